@@ -1,0 +1,73 @@
+// Package peertree arranges workers in the tree along which snapshot chunks are
+// distributed. A worker requests a chunk from its parent, which fetches it from
+// its own parent if necessary, so the servers send each chunk once and no machine
+// sends it more than fanOut times, whatever the cluster's size.
+package peertree
+
+import (
+	"cmp"
+	"net"
+	"slices"
+)
+
+// fanOut is the number of machines that one machine supplies. Chunks are
+// pipelined, so distribution time grows with fanOut and hardly with depth.
+const fanOut = 2
+
+// Tree is an immutable distribution tree over a set of worker addresses.
+//
+// An ancestor always sorts before its descendants by (host, address). Trees built
+// from different memberships therefore never make two workers wait for each other.
+type Tree struct {
+	// gateways holds the first worker of each machine, as an implicit heap.
+	gateways           []string
+	gatewayIndexByHost map[string]int
+}
+
+// New builds the tree for the given "host:port" addresses, in any order.
+func New(addresses []string) *Tree {
+	sorted := slices.Clone(addresses)
+	slices.SortFunc(sorted, func(left, right string) int {
+		return cmp.Or(cmp.Compare(parseHost(left), parseHost(right)), cmp.Compare(left, right))
+	})
+	tree := &Tree{gatewayIndexByHost: map[string]int{}}
+	for _, address := range sorted {
+		host := parseHost(address)
+		if _, exists := tree.gatewayIndexByHost[host]; !exists {
+			tree.gatewayIndexByHost[host] = len(tree.gateways)
+			tree.gateways = append(tree.gateways, address)
+		}
+	}
+	return tree
+}
+
+// ListAncestors returns the path from the parent of address to the root. It is
+// empty for the root and for an address on an unknown machine.
+func (t *Tree) ListAncestors(address string) []string {
+	index, exists := t.gatewayIndexByHost[parseHost(address)]
+	if !exists {
+		return nil
+	}
+	var ancestors []string
+	if t.gateways[index] < address {
+		ancestors = append(ancestors, t.gateways[index])
+	}
+	for index > 0 {
+		index = (index - 1) / fanOut
+		ancestors = append(ancestors, t.gateways[index])
+	}
+	return ancestors
+}
+
+// IsSameMachine reports whether two "host:port" addresses have the same host.
+func IsSameMachine(left, right string) bool {
+	return parseHost(left) == parseHost(right)
+}
+
+func parseHost(address string) string {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return address
+	}
+	return host
+}
