@@ -80,3 +80,30 @@ type HostGroup struct {
 	// those in the current stages of other rollouts.
 	Reserved int `json:"reserved"`
 }
+
+// GetNextBudget returns the maximum number of hosts in the next stage. A
+// reverse stage has the largest budget that the forward direction reached.
+func (r *Rollout) GetNextBudget() int {
+	budget := 0
+	for index, stage := range r.Stages {
+		switch {
+		case r.Reversing && index < max(r.StagesStarted, 1):
+			budget = max(budget, stage.Budget)
+		case !r.Reversing && index <= r.StagesStarted:
+			budget = max(0, stage.Budget)
+		}
+	}
+	if r.MaxStageHosts > 0 {
+		return min(budget, r.MaxStageHosts)
+	}
+	return budget
+}
+
+// CountEligible returns how many of the group's hosts a forward stage, or a
+// reverse stage if reversing is true, can still touch.
+func (g HostGroup) CountEligible(reversing bool) int {
+	if reversing {
+		return max(g.Updated, 0)
+	}
+	return max(g.Hosts-g.Updated, 0)
+}

@@ -1,0 +1,106 @@
+// Package repair is the stock repair controller. It escalates from restart to
+// reimage to replacement, with exponential backoff and a circuit breaker.
+//
+// It keeps no state: each host's history is part of the observation.
+package repair
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/kobaltline/twin/controller"
+)
+
+// Controller is the stock repair controller.
+type Controller struct{}
+
+// Decide repairs each host that has reached the failure threshold and whose
+// backoff has elapsed, unless too much of the service is unhealthy.
+func (Controller) Decide(input *controller.RepairInput, decision *controller.Decision) error {
+	decision.Wake.OnChange = true
+	observation := &input.Observation
+	unhealthyCount, err := countUnhealthy(input)
+	if err != nil {
+		return err
+	}
+	for i := range observation.Failing {
+		host := &observation.Failing[i]
+		settings := &input.Settings[host.SettingsIndex]
+		// The limit is at least one host, or a small service is never repaired.
+		limit := max(1, int(settings.MaxUnhealthy*int64(observation.Hosts)/controller.One))
+		if !settings.Enabled || unhealthyCount > limit {
+			continue
+		}
+		dueTime := getDetectionTime(host, settings)
+		if hasHistory(host) {
+			dueTime = max(dueTime, host.LastRepairAt+getBackoff(input.Seed, host, settings))
+		}
+		if dueTime <= input.Now {
+			decision.Actions = append(decision.Actions, controller.Action{Kind: chooseAction(host, settings), Target: host.Host})
+		} else if decision.Wake.At == 0 || dueTime < decision.Wake.At {
+			decision.Wake.At = dueTime
+		}
+	}
+	return nil
+}
+
+// countUnhealthy returns the circuit breaker's input: hosts past the failure
+// threshold, under repair, or not yet recovered from one. A host in its first
+// startup grace is not unhealthy.
+func countUnhealthy(input *controller.RepairInput) (int, error) {
+	count := input.Observation.Repairing
+	for i := range input.Observation.Failing {
+		host := &input.Observation.Failing[i]
+		if host.SettingsIndex < 0 || host.SettingsIndex >= len(input.Settings) {
+			return 0, fmt.Errorf("host %d has settings_index %d, but there are %d settings", host.Host, host.SettingsIndex, len(input.Settings))
+		}
+		if hasHistory(host) || getDetectionTime(host, &input.Settings[host.SettingsIndex]) <= input.Now {
+			count++
+		}
+	}
+	return count, nil
+}
+
+func hasHistory(host *controller.FailingHost) bool {
+	return host.Restarts > 0 || host.Reimages > 0
+}
+
+// getDetectionTime returns when the host reaches the failure threshold. Probes
+// that fail during the startup grace do not count.
+func getDetectionTime(host *controller.FailingHost, settings *controller.RepairSettings) controller.Millis {
+	firstFailure := host.FailingSince
+	if host.Starting {
+		firstFailure = max(firstFailure, host.StartedAt+settings.StartupGrace)
+	}
+	return firstFailure + int64(max(settings.FailureThreshold-1, 0))*settings.ProbePeriod
+}
+
+// getBackoff returns the minimum delay after the host's last repair. It doubles
+// with each restart up to MaxBackoff, and jitter shortens it by up to half.
+func getBackoff(seed uint32, host *controller.FailingHost, settings *controller.RepairSettings) controller.Millis {
+	backoff := settings.Backoff
+	for restarts := 1; restarts < host.Restarts && 0 < backoff && backoff < settings.MaxBackoff; restarts++ {
+		backoff *= 2
+	}
+	backoff = min(backoff, settings.MaxBackoff)
+	if backoff <= 0 {
+		return 0
+	}
+	var source rand.PCG
+	source.Seed(uint64(seed)<<32|uint64(uint32(host.Host)), uint64(host.LastRepairAt))
+	return backoff - int64(source.Uint64()%uint64(backoff/2+1))
+}
+
+// chooseAction returns the next step of the escalation.
+func chooseAction(host *controller.FailingHost, settings *controller.RepairSettings) controller.ActionKind {
+	switch {
+	case host.Unreachable:
+		return controller.Replace
+	case host.Restarts < settings.RestartsBeforeReimage:
+		return controller.Restart
+	case host.Reimages == 0:
+		return controller.Reimage
+	default:
+		return controller.Replace
+	}
+}
