@@ -1,0 +1,10 @@
+package cli
+
+import "github.com/spf13/cobra"
+
+// registerCommands builds the command tree.
+func registerCommands(root *cobra.Command) {
+	snapshots := newCommandGroup("snapshot", "Store and inspect fleet snapshots")
+	benchmarks := newCommandGroup("bench", "Run benchmarks")
+	root.AddCommand(snapshots, benchmarks)
+}

@@ -1,0 +1,120 @@
+package spec
+
+// HealthCheck is the value of the health_check key.
+type HealthCheck string
+
+// CrashMode is the value of the crash key.
+type CrashMode string
+
+// ReloadMode is the value of the reload key.
+type ReloadMode string
+
+// Algorithm is the value of the autoscaler.algorithm key.
+type Algorithm string
+
+// Values of the enumerated keys.
+const (
+	HealthCheckShallow      HealthCheck = "shallow"
+	HealthCheckDeep         HealthCheck = "deep"
+	CrashNever              CrashMode   = "never"
+	CrashAlways             CrashMode   = "always"
+	CrashOnBoot             CrashMode   = "on_boot"
+	ReloadHot               ReloadMode  = "hot"
+	ReloadRestart           ReloadMode  = "restart"
+	AlgorithmHPA            Algorithm   = "hpa"
+	AlgorithmTargetTracking Algorithm   = "target_tracking"
+)
+
+// Config holds the resolved value of every built-in key for one service. It is
+// comparable with ==. The key table in keys.go describes each field.
+type Config struct {
+	CPUCost        Ratio
+	StartupTime    Duration
+	WarmupTime     Duration
+	WarmupCPUCost  Ratio
+	ColdCallFactor Ratio
+	RequestTimeout Duration
+	MaxRetries     int
+	RetryBudget    Ratio
+	LoadShedding   bool
+	HealthCheck    HealthCheck
+	Crash          CrashMode
+	CrashAfter     Duration
+	Reload         ReloadMode
+	ReloadCPUCost  Ratio
+	MembershipPush bool
+	MaxBackends    int
+	Autoscaler     AutoscalerConfig
+	Repair         RepairConfig
+	Pusher         PusherConfig
+	Platform       PlatformConfig
+}
+
+// AutoscalerConfig holds the autoscaler.* keys.
+type AutoscalerConfig struct {
+	Enabled         bool
+	Algorithm       Algorithm
+	Period          Duration
+	TargetCPU       Ratio
+	Tolerance       Ratio
+	ScaleDownWindow Duration
+	MinHosts        int
+	MaxHosts        int
+}
+
+// RepairConfig holds the repair.* keys.
+type RepairConfig struct {
+	Enabled               bool
+	ProbePeriod           Duration
+	FailureThreshold      int
+	StartupGrace          Duration
+	Backoff               Duration
+	MaxBackoff            Duration
+	RestartsBeforeReimage int
+	MaxUnhealthy          Ratio
+}
+
+// PusherConfig holds the pusher.* keys.
+type PusherConfig struct {
+	MaxErrorRate       Ratio
+	AutoRollback       bool
+	MembershipDebounce Duration
+}
+
+// PlatformConfig holds the platform.* keys, which are equal for all services.
+type PlatformConfig struct {
+	ProvisionTime  Duration
+	ReimageTime    Duration
+	ProvisionRate  int // hosts per minute in each zone
+	PushRate       int // hosts per second
+	MaxRepairing   Ratio
+	RequestTimeout Duration
+}
+
+// Inferred holds the defaults that come from a service's recording.
+type Inferred struct {
+	TargetCPU Ratio
+	MinHosts  int
+	MaxHosts  int
+}
+
+var defaultConfig = func() (config Config) {
+	for _, key := range builtInKeys {
+		if key.Default == "" {
+			continue
+		}
+		if err := key.set(&config, key.Default); err != nil {
+			panic(err)
+		}
+	}
+	return config
+}()
+
+// NewDefaultConfig returns the configuration of a service that sets no key.
+func NewDefaultConfig(inferred Inferred) Config {
+	config := defaultConfig
+	config.Autoscaler.TargetCPU = inferred.TargetCPU
+	config.Autoscaler.MinHosts = inferred.MinHosts
+	config.Autoscaler.MaxHosts = inferred.MaxHosts
+	return config
+}

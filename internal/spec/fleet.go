@@ -1,0 +1,175 @@
+package spec
+
+import (
+	"maps"
+	"slices"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// FleetConfig is the content of fleet.yaml. The zero value is a fleet on defaults.
+type FleetConfig struct {
+	Defaults    Settings                             `json:"defaults,omitempty"`
+	Services    map[string]Settings                  `json:"services,omitempty"`
+	Keys        map[string]ApplicationKey            `json:"keys,omitempty"`
+	Controllers map[ControllerName]ControllerProcess `json:"controllers,omitempty"` // absent: the stock controller
+	Checks      *Margins                             `json:"checks,omitempty"`      // read it with GetMargins
+}
+
+// ApplicationKey declares what a key that is not built in does.
+type ApplicationKey struct {
+	Effects map[string]string `json:"effects,omitempty"` // built-in key to CEL expression over `value`
+	Inert   bool              `json:"inert,omitempty"`
+}
+
+// ControllerProcess describes a controller that runs as a child process.
+type ControllerProcess struct {
+	Executable string   `json:"executable"` // relative to the fleet directory
+	Args       []string `json:"args,omitempty"`
+	Codec      string   `json:"codec,omitempty"` // protobuf or json
+}
+
+// GetMargins returns the fleet's verdict margins.
+func (f *FleetConfig) GetMargins() Margins {
+	if f.Checks == nil {
+		return NewDefaultMargins()
+	}
+	return *f.Checks
+}
+
+// CheckKey returns an *InputError unless the key is built in or declared.
+func (f *FleetConfig) CheckKey(name string) error {
+	if _, isDeclared := f.Keys[name]; isDeclared || keysByName[name] != nil {
+		return nil
+	}
+	known := sortUnique(slices.AppendSeq(slices.Collect(maps.Keys(keysByName)), maps.Keys(f.Keys)))
+	return Errorf("", 0, "key %q is neither built in nor declared under `keys` in fleet.yaml%s", name, SuggestName(name, known))
+}
+
+// LoadFleetConfig reads fleet.yaml and checks it against the fleet's services.
+func LoadFleetConfig(path string, serviceNames []string) (FleetConfig, error) {
+	return loadDocument(path, func(file string, data []byte) (FleetConfig, error) {
+		return parseDocument(file, data, func(d *decoder, node *yaml.Node) FleetConfig {
+			fleet, serviceNodes := d.readFleetConfig(node)
+			configured := slices.Sorted(maps.Keys(serviceNodes))
+			if service, cause := findUnknownService(configured, serviceNames); cause != "" {
+				d.failf(serviceNodes[service], "%s", cause)
+			}
+			serviceNodes[""] = node // A service without settings resolves the defaults alone.
+			for _, service := range append(configured, "") {
+				if d.err != nil {
+					break
+				}
+				if _, err := fleet.Resolve(service, Inferred{}); err != nil {
+					d.failf(serviceNodes[service], "%v", err)
+				}
+			}
+			return fleet
+		})
+	})
+}
+
+// ParseFleetConfig parses a fleet configuration in YAML or JSON.
+func ParseFleetConfig(file string, data []byte) (FleetConfig, error) {
+	return parseDocument(file, data, func(d *decoder, node *yaml.Node) FleetConfig {
+		fleet, _ := d.readFleetConfig(node)
+		return fleet
+	})
+}
+
+// UnmarshalJSON decodes and validates a configuration as ParseFleetConfig does.
+func (f *FleetConfig) UnmarshalJSON(data []byte) (err error) {
+	*f, err = ParseFleetConfig("", data)
+	return err
+}
+
+func (d *decoder) readFleetConfig(node *yaml.Node) (fleet FleetConfig, serviceNodes map[string]*yaml.Node) {
+	// Settings are read last, because `keys` may follow them in the file.
+	var defaultsNode, servicesNode *yaml.Node
+	d.readFields("the fleet configuration", node, fields{
+		"defaults":    func(_ string, node *yaml.Node) { defaultsNode = node },
+		"services":    func(_ string, node *yaml.Node) { servicesNode = node },
+		"keys":        func(name string, node *yaml.Node) { fleet.Keys = d.readApplicationKeys(name, node) },
+		"controllers": func(name string, node *yaml.Node) { fleet.Controllers = d.readControllers(name, node) },
+		"checks":      func(name string, node *yaml.Node) { fleet.Checks = d.readMargins(name, node) },
+	})
+	checkKey := func(keyName string, value *yaml.Node) {
+		if err := fleet.CheckKey(keyName); err != nil {
+			d.failf(value, "%v", err)
+		}
+	}
+	if defaultsNode != nil {
+		fleet.Defaults = d.readSettings("defaults", defaultsNode, checkKey)
+	}
+	serviceNodes = map[string]*yaml.Node{}
+	if servicesNode == nil {
+		return fleet, serviceNodes
+	}
+	fleet.Services = map[string]Settings{}
+	d.visitMapping("services", servicesNode, func(key, value *yaml.Node) {
+		service := readScalar(d, "services", key, parseName)
+		serviceNodes[service] = key
+		fleet.Services[service] = d.readSettings(service, value, func(keyName string, value *yaml.Node) {
+			checkKey(keyName, value)
+			if isPlatformKey(keyName) {
+				d.failf(value, "%s is fleet-wide; set it under `defaults`", keyName)
+			}
+		})
+	})
+	return fleet, serviceNodes
+}
+
+func (d *decoder) readApplicationKeys(name string, node *yaml.Node) map[string]ApplicationKey {
+	keys := map[string]ApplicationKey{}
+	d.visitMapping(name, node, func(key, value *yaml.Node) {
+		keyName := readScalar(d, name, key, parseName)
+		if keysByName[normalizeName(keyName)] != nil {
+			d.failf(key, "%s is a built-in key and cannot be declared", keyName)
+		}
+		var declaration ApplicationKey
+		d.readFields(keyName, value, fields{
+			"inert":   bindScalar(d, &declaration.Inert, parseBoolean),
+			"effects": func(name string, node *yaml.Node) { declaration.Effects = d.readEffects(name, node) },
+		})
+		if declaration.Inert == (len(declaration.Effects) > 0) {
+			d.failf(key, "%s needs either `effects` or `inert: true`", keyName)
+		}
+		keys[keyName] = declaration
+	})
+	return keys
+}
+
+func (d *decoder) readEffects(name string, node *yaml.Node) map[string]string {
+	effects := map[string]string{}
+	d.visitKeys(name, node, func(keyName string, value *yaml.Node) {
+		if keysByName[keyName] == nil || isPlatformKey(keyName) {
+			d.failf(value, "the target of an effect must be a built-in service key, not %q%s",
+				keyName, SuggestName(keyName, slices.DeleteFunc(slices.Sorted(maps.Keys(keysByName)), isPlatformKey)))
+		}
+		effects[keyName] = readScalar(d, keyName, value, func(expression string) (string, error) {
+			_, err := compileEffect(expression)
+			return expression, err
+		})
+	})
+	return effects
+}
+
+func (d *decoder) readControllers(name string, node *yaml.Node) map[ControllerName]ControllerProcess {
+	const maxArgumentCount = 256
+	controllers := map[ControllerName]ControllerProcess{}
+	d.visitMapping(name, node, func(key, value *yaml.Node) {
+		process := ControllerProcess{Codec: "protobuf"}
+		controllerName := readScalar(d, name, key, ParseControllerName)
+		d.readFields(key.Value, value, fields{
+			"executable": bindScalar(d, &process.Executable, parseName),
+			"codec":      bindScalar(d, &process.Codec, newChoiceParser("protobuf", "json")),
+			"args": func(name string, node *yaml.Node) {
+				process.Args = readList(d, name, node, maxArgumentCount, func(item *yaml.Node) string {
+					return readScalar(d, name, item, parseText)
+				})
+			},
+		}, "executable")
+		controllers[controllerName] = process
+	})
+	return controllers
+}

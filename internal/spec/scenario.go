@@ -1,0 +1,175 @@
+package spec
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"go.yaml.in/yaml/v3"
+)
+
+const (
+	maxScenarioCount = 1000
+	maxFaultCount    = 100
+)
+
+// ChangeMode says how a scenario meets the change.
+type ChangeMode string
+
+// Change modes.
+const (
+	ModeDeployed ChangeMode = "deployed" // on all target hosts from the start
+	ModeStaged   ChangeMode = "staged"   // pushed by the simulated pusher
+	ModeReverted ChangeMode = "reverted" // staged, then rolled back
+)
+
+// ControllerName identifies one of the three controllers.
+type ControllerName string
+
+// Controller names.
+const (
+	Autoscaler ControllerName = "autoscaler"
+	Repair     ControllerName = "repair"
+	Pusher     ControllerName = "pusher"
+)
+
+// ParseControllerName reads a controller name, ignoring letter case.
+var ParseControllerName = newChoiceParser(Autoscaler, Repair, Pusher)
+
+// FaultKind is the type of an injected fault.
+type FaultKind string
+
+// Fault kinds.
+const (
+	FaultHostLoss             FaultKind = "host_loss"
+	FaultBadValue             FaultKind = "bad_value"
+	FaultTrafficSurge         FaultKind = "traffic_surge"
+	FaultSlowdown             FaultKind = "slowdown"
+	FaultErrors               FaultKind = "errors"
+	FaultFalseHealth          FaultKind = "false_health"
+	FaultTelemetryDelay       FaultKind = "telemetry_delay"
+	FaultProvisioningSlowdown FaultKind = "provisioning_slowdown"
+	FaultControllerStall      FaultKind = "controller_stall"
+	FaultMassRestart          FaultKind = "mass_restart"
+	FaultRestartLoop          FaultKind = "restart_loop"
+)
+
+// faultParameters maps each fault kind to the name of its parameter, if any.
+var faultParameters = map[FaultKind]string{
+	FaultHostLoss: "", FaultBadValue: "set", FaultTrafficSurge: "factor", FaultSlowdown: "latency",
+	FaultErrors: "rate", FaultFalseHealth: "", FaultTelemetryDelay: "delay", FaultProvisioningSlowdown: "factor",
+	FaultControllerStall: "controller", FaultMassRestart: "", FaultRestartLoop: "factor",
+}
+
+// ListFaultKinds returns every fault kind, sorted.
+func ListFaultKinds() []FaultKind { return slices.Sorted(maps.Keys(faultParameters)) }
+
+// Fault is one injected fault. Only the parameter of its kind is set.
+type Fault struct {
+	Kind FaultKind `json:"kind"`
+	Selector
+	At       Duration `json:"at"`                 // from the start of the window
+	Duration Duration `json:"duration,omitempty"` // zero: until the end of the window
+
+	Set        Settings       `json:"set,omitempty"`
+	Factor     Ratio          `json:"factor,omitempty"`
+	Latency    Duration       `json:"latency,omitempty"`
+	Rate       Ratio          `json:"rate,omitempty"`
+	Delay      Duration       `json:"delay,omitempty"` // zero: controllers see no metrics
+	Controller ControllerName `json:"controller,omitempty"`
+}
+
+// Scenario is a named list of faults.
+type Scenario struct {
+	Name        string     `json:"name"`
+	Description string     `json:"description,omitempty"`
+	Mode        ChangeMode `json:"change,omitempty"`
+	Faults      []Fault    `json:"faults,omitempty"`
+}
+
+// Digest returns the SHA-256 of every field but Description, in canonical form.
+func (s *Scenario) Digest() string {
+	canonical := Scenario{Name: s.Name, Mode: cmp.Or(s.Mode, ModeDeployed)}
+	for _, fault := range s.Faults {
+		fault.Selector, fault.Set = fault.normalize(), fault.Set.normalize()
+		canonical.Faults = append(canonical.Faults, fault)
+	}
+	return computeDigest("twin scenario 1", canonical)
+}
+
+// UnmarshalJSON decodes and validates a scenario as ParseScenarios does.
+func (s *Scenario) UnmarshalJSON(data []byte) (err error) {
+	*s, err = parseDocument("", data, (*decoder).readScenario)
+	return err
+}
+
+// LoadScenarios reads a file that holds just the scenarios key.
+func LoadScenarios(path string) ([]Scenario, error) { return loadDocument(path, ParseScenarios) }
+
+// ParseScenarios parses a document that holds just the scenarios key.
+func ParseScenarios(file string, data []byte) ([]Scenario, error) {
+	return parseDocument(file, data, func(d *decoder, node *yaml.Node) (scenarios []Scenario) {
+		d.readFields("the scenario file", node, fields{"scenarios": d.bindScenarios(&scenarios)}, "scenarios")
+		return scenarios
+	})
+}
+
+func (d *decoder) bindScenarios(target *[]Scenario) func(string, *yaml.Node) {
+	return func(name string, node *yaml.Node) {
+		seen := map[string]bool{}
+		*target = readList(d, name, node, maxScenarioCount, func(item *yaml.Node) Scenario {
+			scenario := d.readScenario(item)
+			if seen[scenario.Name] {
+				d.failf(item, "two scenarios have the name %q", scenario.Name)
+			}
+			seen[scenario.Name] = true
+			return scenario
+		})
+		if len(*target) == 0 {
+			d.failf(node, "scenarios is empty; list at least one, or omit the key in a policy to require the built-in ones")
+		}
+	}
+}
+
+func (d *decoder) readScenario(node *yaml.Node) Scenario {
+	scenario := Scenario{Mode: ModeDeployed}
+	d.readFields("a scenario", node, fields{
+		"name":        bindScalar(d, &scenario.Name, parseName),
+		"description": bindScalar(d, &scenario.Description, parseText),
+		"change":      bindScalar(d, &scenario.Mode, newChoiceParser(ModeDeployed, ModeStaged, ModeReverted)),
+		"faults": func(name string, node *yaml.Node) {
+			scenario.Faults = readList(d, name, node, maxFaultCount, d.readFault)
+		},
+	}, "name")
+	return scenario
+}
+
+func (d *decoder) readFault(node *yaml.Node) (fault Fault) {
+	parsePositiveDuration := newRangeParser(ParseDuration, Millisecond, maxDuration)
+	parameters := fields{
+		"set": func(name string, node *yaml.Node) {
+			fault.Set = d.readSettings(name, node, func(string, *yaml.Node) {})
+		},
+		"factor":     bindScalar(d, &fault.Factor, newRangeParser(ParseRatio, 1, 1000*One)),
+		"latency":    bindScalar(d, &fault.Latency, parsePositiveDuration),
+		"rate":       bindScalar(d, &fault.Rate, newRangeParser(ParseRatio, 1, One)),
+		"delay":      bindScalar(d, &fault.Delay, parsePositiveDuration),
+		"controller": bindScalar(d, &fault.Controller, ParseControllerName),
+	}
+	readers := d.bindSelector(&fault.Selector)
+	maps.Copy(readers, parameters)
+	readers["kind"] = bindScalar(d, &fault.Kind, newChoiceParser(ListFaultKinds()...))
+	readers["at"] = bindScalar(d, &fault.At, newRangeParser(ParseDuration, 0, maxDuration))
+	readers["duration"] = bindScalar(d, &fault.Duration, parsePositiveDuration)
+	present := d.readFields("a fault", node, readers, "kind")
+	present["set"] = len(fault.Set) > 0
+	for _, name := range slices.Sorted(maps.Keys(parameters)) {
+		switch isExpected := name == faultParameters[fault.Kind]; {
+		case present[name] && !isExpected:
+			d.failf(node, "a fault of kind %s has no parameter %q", fault.Kind, name)
+		case isExpected && !present[name] && fault.Kind != FaultTelemetryDelay:
+			d.failf(node, "a fault of kind %s needs the parameter %q", fault.Kind, name)
+		}
+	}
+	return fault
+}
