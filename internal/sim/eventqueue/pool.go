@@ -1,0 +1,42 @@
+package eventqueue
+
+import (
+	"slices"
+
+	"github.com/kobaltline/twin/internal/sim"
+)
+
+// Pool stores events under reusable non-negative handles. The zero value is an empty pool.
+type Pool struct {
+	events []sim.Event
+	free   []int32
+}
+
+// Add stores a copy of event and returns its handle. Unused handles are assigned consecutively.
+func (p *Pool) Add(event *sim.Event) int32 {
+	if last := len(p.free) - 1; last >= 0 {
+		handle := p.free[last]
+		p.free = p.free[:last]
+		p.events[handle] = *event
+		return handle
+	}
+	p.events = append(p.events, *event)
+	return int32(len(p.events) - 1)
+}
+
+// Get returns the event of handle. The pointer is valid until the next Add.
+func (p *Pool) Get(handle int32) *sim.Event { return &p.events[handle] }
+
+// Release makes handle available for reuse.
+func (p *Pool) Release(handle int32) { p.free = append(p.free, handle) }
+
+// Len returns the count of stored events.
+func (p *Pool) Len() int { return len(p.events) - len(p.free) }
+
+// SortHandles sorts handles by the order of their events.
+func (p *Pool) SortHandles(handles []int32) {
+	if len(handles) > 1 {
+		events := p.events
+		slices.SortFunc(handles, func(a, b int32) int { return sim.CompareEvents(&events[a], &events[b]) })
+	}
+}
