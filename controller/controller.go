@@ -1,6 +1,6 @@
 // Package controller is the contract between twin and the three controllers
-// that it rehearses: the autoscaler, repair and the pusher. It also contains
-// the SDK that runs a controller as a child process (see Serve).
+// that it rehearses: the autoscaler, repair and the pusher. Package sdk runs a
+// controller as a child process, and package wire defines the messages.
 //
 // A controller is a pure function from an Input to a Decision. The runtime
 // stores its state, rolls that state back, and may repeat or reorder calls. A
