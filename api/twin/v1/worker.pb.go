@@ -756,9 +756,12 @@ type Assignment struct {
 	// (peertree.Tree.ListAncestors). Chunks come from servers when it is empty.
 	ChunkSources []string `protobuf:"bytes,9,rep,name=chunk_sources,json=chunkSources,proto3" json:"chunk_sources,omitempty"`
 	// Idle cores of the assigned worker, besides the task's own, that it may use.
-	FreeCores     uint32 `protobuf:"varint,10,opt,name=free_cores,json=freeCores,proto3" json:"free_cores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FreeCores uint32 `protobuf:"varint,10,opt,name=free_cores,json=freeCores,proto3" json:"free_cores,omitempty"`
+	// When a task is assigned again, the last TaskProgress.checkpoint_holders of
+	// its previous worker. Runs resume from the checkpoints that they hold.
+	CheckpointHolders []string `protobuf:"bytes,11,rep,name=checkpoint_holders,json=checkpointHolders,proto3" json:"checkpoint_holders,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -861,6 +864,13 @@ func (x *Assignment) GetFreeCores() uint32 {
 	return 0
 }
 
+func (x *Assignment) GetCheckpointHolders() []string {
+	if x != nil {
+		return x.CheckpointHolders
+	}
+	return nil
+}
+
 // Cancellation stops a task. The worker answers with a TaskResult, which carries
 // the CPU time used. An unknown task_id is ignored.
 type Cancellation struct {
@@ -925,8 +935,10 @@ type TaskProgress struct {
 	Rollbacks       uint64 `protobuf:"varint,9,opt,name=rollbacks,proto3" json:"rollbacks,omitempty"`
 	// Peers that host partitions of the active runs.
 	PeerAddresses []string `protobuf:"bytes,10,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Peers that hold copies of the task's checkpoints.
+	CheckpointHolders []string `protobuf:"bytes,11,rep,name=checkpoint_holders,json=checkpointHolders,proto3" json:"checkpoint_holders,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TaskProgress) Reset() {
@@ -1025,6 +1037,13 @@ func (x *TaskProgress) GetRollbacks() uint64 {
 func (x *TaskProgress) GetPeerAddresses() []string {
 	if x != nil {
 		return x.PeerAddresses
+	}
+	return nil
+}
+
+func (x *TaskProgress) GetCheckpointHolders() []string {
+	if x != nil {
+		return x.CheckpointHolders
 	}
 	return nil
 }
@@ -1380,7 +1399,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x04Peer\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"free_cores\x18\x02 \x01(\rR\tfreeCores\"\xcf\x02\n" +
+	"free_cores\x18\x02 \x01(\rR\tfreeCores\"\xfe\x02\n" +
 	"\n" +
 	"Assignment\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.twin.v1.TaskIdentityR\x04task\x12\x1f\n" +
@@ -1397,9 +1416,10 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\rchunk_sources\x18\t \x03(\tR\fchunkSources\x12\x1d\n" +
 	"\n" +
 	"free_cores\x18\n" +
-	" \x01(\rR\tfreeCores\"'\n" +
+	" \x01(\rR\tfreeCores\x12-\n" +
+	"\x12checkpoint_holders\x18\v \x03(\tR\x11checkpointHolders\"'\n" +
 	"\fCancellation\x12\x17\n" +
-	"\atask_id\x18\x01 \x01(\tR\x06taskId\"\xeb\x02\n" +
+	"\atask_id\x18\x01 \x01(\tR\x06taskId\"\x9a\x03\n" +
 	"\fTaskProgress\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.twin.v1.TaskIdentityR\x04task\x12'\n" +
 	"\x0felapsed_seconds\x18\x02 \x01(\x01R\x0eelapsedSeconds\x12%\n" +
@@ -1411,7 +1431,8 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x0fevents_executed\x18\b \x01(\x04R\x0eeventsExecuted\x12\x1c\n" +
 	"\trollbacks\x18\t \x01(\x04R\trollbacks\x12%\n" +
 	"\x0epeer_addresses\x18\n" +
-	" \x03(\tR\rpeerAddresses\"\x8b\x02\n" +
+	" \x03(\tR\rpeerAddresses\x12-\n" +
+	"\x12checkpoint_holders\x18\v \x03(\tR\x11checkpointHolders\"\x8b\x02\n" +
 	"\n" +
 	"TaskResult\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.twin.v1.TaskIdentityR\x04task\x12.\n" +
