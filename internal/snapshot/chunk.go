@@ -1,0 +1,95 @@
+package snapshot
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// MaxChunkBytes bounds the decompressed size of a chunk, and so of a controller executable.
+const MaxChunkBytes = 256 << 20
+
+// FetchChunk returns the stored bytes of the chunk with the given digest. It is called concurrently.
+type FetchChunk func(ctx context.Context, digest string) ([]byte, error)
+
+// ComputeDigest returns the address of a chunk: the hexadecimal SHA-256 of its stored bytes.
+func ComputeDigest(chunk []byte) string {
+	sum := sha256.Sum256(chunk)
+	return hex.EncodeToString(sum[:])
+}
+
+func isDigest(text string) bool {
+	decoded, err := hex.DecodeString(text)
+	return err == nil && len(decoded) == sha256.Size
+}
+
+var (
+	getEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
+		// Telemetry has few repeats but skewed bytes, so literals must be entropy-coded even
+		// in blocks without matches. The chunk digest replaces the frame checksum.
+		return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+			zstd.WithAllLitEntropyCompression(true), zstd.WithZeroFrames(true), zstd.WithWindowSize(1<<20))
+	})
+	getDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
+		return zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(MaxChunkBytes))
+	})
+)
+
+// chunkSet collects stored chunks by digest. It is safe for concurrent use.
+type chunkSet struct {
+	mutex  sync.Mutex
+	chunks map[string][]byte
+}
+
+// addContent compresses content into a chunk and returns the chunk's digest.
+func (s *chunkSet) addContent(content []byte) (string, error) {
+	if len(content) > MaxChunkBytes {
+		return "", fmt.Errorf("chunk of %d bytes exceeds the limit of %d bytes", len(content), MaxChunkBytes)
+	}
+	encoder, err := getEncoder()
+	if err != nil {
+		return "", fmt.Errorf("create zstd encoder: %w", err)
+	}
+	chunk := encoder.EncodeAll(content, make([]byte, 0, len(content)/2))
+	digest := ComputeDigest(chunk)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.chunks[digest] = chunk
+	return digest, nil
+}
+
+// fetchVerified fetches a chunk and checks it against its digest.
+func fetchVerified(ctx context.Context, fetch FetchChunk, digest string) ([]byte, error) {
+	chunk, err := fetch(ctx, digest)
+	if err != nil {
+		return nil, fmt.Errorf("fetch chunk %s: %w", digest, err)
+	}
+	if actual := ComputeDigest(chunk); actual != digest {
+		return nil, fmt.Errorf("chunk %s is corrupt: its bytes have digest %s", digest, actual)
+	}
+	return chunk, nil
+}
+
+// decodeChunk fetches, verifies and decompresses a chunk, and passes its content to decode.
+func decodeChunk(ctx context.Context, fetch FetchChunk, digest string, decode func([]byte) error) error {
+	chunk, err := fetchVerified(ctx, fetch, digest)
+	if err != nil {
+		return err
+	}
+	decoder, err := getDecoder()
+	if err != nil {
+		return fmt.Errorf("create zstd decoder: %w", err)
+	}
+	content, err := decoder.DecodeAll(chunk, nil)
+	if err != nil {
+		return fmt.Errorf("decompress chunk %s: %w", digest, err)
+	}
+	if err := decode(content); err != nil {
+		return fmt.Errorf("decode chunk %s: %w", digest, err)
+	}
+	return nil
+}
