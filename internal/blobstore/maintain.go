@@ -1,0 +1,174 @@
+package blobstore
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+const (
+	maintenanceInterval = 5 * time.Second
+	// scrubInterval is the period at which the checksums of all referenced chunks are verified.
+	scrubInterval = 24 * time.Hour
+	// uploadGracePeriod keeps the unreferenced chunks of an upload in progress. Safety does not
+	// depend on it: an upload that takes longer fails in Replicate.
+	uploadGracePeriod = 30 * time.Minute
+	// pinNameFormat is the epoch and the digest of the file's content.
+	pinNameFormat = "%d-%s"
+)
+
+// Catalog tells which chunks must exist. *ledger.Ledger implements it.
+type Catalog interface {
+	// ListChunkReferences returns the referenced chunks and the deletion epoch of one consistent
+	// state. The catalog must refuse new references that were replicated under an older epoch.
+	ListChunkReferences(ctx context.Context) (chunks []string, epoch uint64, err error)
+}
+
+// pin protects chunks between Replicate and the commit of their references to the catalog.
+type pin struct {
+	Epoch  uint64   `json:"epoch"`
+	Chunks []string `json:"chunks"`
+}
+
+func decodePin(reader io.Reader) (pin, error) {
+	var decoded pin
+	if err := json.NewDecoder(reader).Decode(&decoded); err != nil {
+		return pin{}, fmt.Errorf("%w: decode pin: %w", ErrInvalidChunk, err)
+	}
+	return decoded, checkDigests(decoded.Chunks...)
+}
+
+func (s *Store) writePin(request pin) error {
+	data, err := json.Marshal(request)
+	if err != nil {
+		return err
+	}
+	s.collectionMutex.RLock()
+	defer s.collectionMutex.RUnlock()
+	name := fmt.Sprintf(pinNameFormat, request.Epoch, ComputeDigest(data))
+	if err := s.writeFile(filepath.Join(s.pinDirectory, name), data); err != nil {
+		return err
+	}
+	return syncPath(s.pinDirectory)
+}
+
+// Maintain runs Reconcile at once and then periodically, until ctx ends. The first pass, and one
+// pass a day, also verifies checksums.
+func (s *Store) Maintain(ctx context.Context, catalog Catalog) {
+	var lastScrub time.Time
+	for ctx.Err() == nil {
+		scrub := time.Since(lastScrub) > scrubInterval
+		err := s.Reconcile(ctx, catalog, scrub)
+		if err != nil && ctx.Err() == nil {
+			s.logger.Warn("chunk maintenance failed", "error", err)
+		}
+		if scrub && (err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrDiskFull)) {
+			lastScrub = time.Now()
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(maintenanceInterval):
+		}
+	}
+}
+
+// Reconcile removes the chunks that catalog does not reference, and downloads the referenced chunks
+// that this server lacks. With scrub, it also verifies the others and replaces corrupt ones.
+func (s *Store) Reconcile(ctx context.Context, catalog Catalog, scrub bool) error {
+	referenced, epoch, err := catalog.ListChunkReferences(ctx)
+	if err != nil {
+		return err
+	}
+	missing, unreferenced, err := s.compareWithDisk(referenced)
+	if err != nil {
+		return err
+	}
+	if scrub {
+		missing = slices.Concat(missing, referenced) // Missing chunks have fewer copies, so they go first.
+	}
+	err = s.collectChunks(unreferenced, epoch)
+	if len(missing) > 0 {
+		err = errors.Join(err, s.ensureChunks(ctx, missing))
+	}
+	return err
+}
+
+func (s *Store) compareWithDisk(referenced []string) (missing []string, unreferenced map[string]bool, err error) {
+	entries, err := os.ReadDir(s.chunkDirectory)
+	if err != nil {
+		return nil, nil, err
+	}
+	unreferenced = make(map[string]bool, len(entries))
+	for _, entry := range entries {
+		unreferenced[entry.Name()] = true
+	}
+	for _, digest := range referenced {
+		if !unreferenced[digest] {
+			missing = append(missing, digest)
+		}
+		delete(unreferenced, digest)
+	}
+	return missing, unreferenced, nil
+}
+
+// collectChunks removes the candidates, which were unreferenced at epoch, unless they are pinned or
+// within the grace period.
+func (s *Store) collectChunks(candidates map[string]bool, epoch uint64) error {
+	if len(candidates) == 0 {
+		return nil
+	}
+	s.collectionMutex.Lock()
+	defer s.collectionMutex.Unlock()
+	if err := s.excludePinned(candidates, epoch); err != nil {
+		return err
+	}
+	var failures []error
+	for digest := range candidates {
+		if info, err := os.Stat(s.getChunkPath(digest)); err == nil && time.Since(info.ModTime()) > uploadGracePeriod {
+			failures = append(failures, os.Remove(s.getChunkPath(digest)))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// excludePinned deletes from candidates the chunks that are pinned at epoch or later, and removes
+// older pins: their uploads have either committed or will be refused by the catalog.
+func (s *Store) excludePinned(candidates map[string]bool, epoch uint64) error {
+	entries, err := os.ReadDir(s.pinDirectory)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		path := filepath.Join(s.pinDirectory, entry.Name())
+		var pinEpoch uint64
+		var digest string
+		if _, err := fmt.Sscanf(entry.Name(), pinNameFormat, &pinEpoch, &digest); err != nil {
+			return fmt.Errorf("parse name of pin %s: %w", path, err)
+		}
+		if pinEpoch < epoch {
+			if err := os.Remove(path); err != nil {
+				return err
+			}
+			continue
+		}
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		decoded, err := decodePin(bytes.NewReader(data))
+		if err != nil || ComputeDigest(data) != digest {
+			return fmt.Errorf("pin %s is corrupt: no chunk is collected until the next snapshot deletion", path)
+		}
+		for _, chunk := range decoded.Chunks {
+			delete(candidates, chunk)
+		}
+	}
+	return nil
+}

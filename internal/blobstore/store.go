@@ -1,0 +1,225 @@
+// Package blobstore stores content-addressed chunks on the servers' disks.
+//
+// A chunk's name is the hexadecimal SHA-256 of its content, which is verified on every write and
+// read. Put stores a chunk on one server; Replicate makes a set of chunks durable on a majority;
+// Maintain copies every referenced chunk to this server and removes unreferenced ones.
+package blobstore
+
+import (
+	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// MaxChunkBytes is the size limit of one chunk.
+	MaxChunkBytes = 256 << 20
+	// DefaultReservedBytes is the default of Config.ReservedBytes.
+	DefaultReservedBytes = 1 << 30
+	// formatVersion names the directory that contains this layout.
+	formatVersion = "v1"
+)
+
+var (
+	// ErrNotFound means that no reachable server has the chunk.
+	ErrNotFound = errors.New("chunk not found")
+	// ErrInvalidChunk means a malformed digest, or content that is too large or has another digest.
+	ErrInvalidChunk = errors.New("invalid chunk")
+	// ErrDiskFull means that the write would use the disk space that is reserved for the ledger.
+	ErrDiskFull = errors.New("not enough disk space for chunks")
+	// ErrNoMajority means that fewer than a majority of servers stored the chunks.
+	ErrNoMajority = errors.New("chunks are not on a majority of servers")
+)
+
+// Config configures one server's store.
+type Config struct {
+	// DataDirectory is the server's data directory; the store uses its "blobs" subdirectory.
+	DataDirectory string
+	// Address is this server's element of Peers.
+	Address string
+	// Peers lists the host:port of all servers.
+	Peers []string
+	// Client sends HTTPS requests to peers. Its Timeout must be zero.
+	Client *http.Client
+	// ReservedBytes is the free disk space that chunks leave for the ledger.
+	ReservedBytes uint64
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Store is one server's chunk store. It is safe for concurrent use.
+type Store struct {
+	chunkDirectory     string
+	pinDirectory       string
+	temporaryDirectory string
+	otherPeers         []string
+	client             *http.Client
+	reservedBytes      uint64
+	logger             *slog.Logger
+	// pendingBytes is the total size of the writes in progress.
+	pendingBytes atomic.Int64
+	// collectionMutex is held exclusively while chunks are collected, and shared while a pin is written.
+	collectionMutex sync.RWMutex
+	// preferredPeer is the index in otherPeers of the peer that served the last download.
+	preferredPeer atomic.Int64
+}
+
+// Open opens the store, and creates it if necessary. Open the ledger first: its lock keeps a second
+// process out of the data directory.
+func Open(config Config) (*Store, error) {
+	root := filepath.Join(config.DataDirectory, "blobs", formatVersion)
+	store := &Store{
+		chunkDirectory:     filepath.Join(root, "chunks"),
+		pinDirectory:       filepath.Join(root, "pins"),
+		temporaryDirectory: filepath.Join(root, "tmp"),
+		otherPeers:         slices.DeleteFunc(slices.Clone(config.Peers), func(peer string) bool { return peer == config.Address }),
+		client:             config.Client,
+		reservedBytes:      cmp.Or(config.ReservedBytes, DefaultReservedBytes),
+		logger:             cmp.Or(config.Logger, slog.Default()),
+	}
+	err := errors.Join(
+		os.RemoveAll(store.temporaryDirectory), os.MkdirAll(store.temporaryDirectory, 0o700),
+		os.MkdirAll(store.chunkDirectory, 0o700), os.MkdirAll(store.pinDirectory, 0o700),
+		syncPath(root), syncPath(filepath.Dir(root)), syncPath(config.DataDirectory),
+	)
+	if err != nil {
+		return nil, fmt.Errorf("open blob store %s: %w", root, err)
+	}
+	return store, nil
+}
+
+// ComputeDigest returns the name of the chunk with content data.
+func ComputeDigest(data []byte) string {
+	hash := sha256.Sum256(data)
+	return hex.EncodeToString(hash[:])
+}
+
+func checkDigests(digests ...string) error {
+	for _, digest := range digests {
+		if len(digest) != 2*sha256.Size || strings.Trim(digest, "0123456789abcdef") != "" {
+			return fmt.Errorf("%w: digest %.80q is not 64 lowercase hexadecimal digits", ErrInvalidChunk, digest)
+		}
+	}
+	return nil
+}
+
+func (s *Store) getChunkPath(digest string) string { return filepath.Join(s.chunkDirectory, digest) }
+
+// Put verifies data against digest and stores it on this server. The chunk is durable only after
+// Replicate.
+func (s *Store) Put(digest string, data []byte) error {
+	if len(data) > MaxChunkBytes {
+		return fmt.Errorf("%w: size exceeds the limit of %d bytes", ErrInvalidChunk, MaxChunkBytes)
+	}
+	if actual := ComputeDigest(data); actual != digest {
+		return fmt.Errorf("%w: content has digest %s, expected %.80q", ErrInvalidChunk, actual, digest)
+	}
+	pendingBytes := s.pendingBytes.Add(int64(len(data)))
+	defer s.pendingBytes.Add(-int64(len(data)))
+	usage, err := vfs.Default.GetDiskUsage(s.chunkDirectory)
+	if err != nil {
+		return fmt.Errorf("get free space of %s: %w", s.chunkDirectory, err)
+	}
+	if usage.AvailBytes < s.reservedBytes+uint64(pendingBytes) {
+		return fmt.Errorf("%w: %d bytes are free and %d are reserved for the ledger", ErrDiskFull, usage.AvailBytes, s.reservedBytes)
+	}
+	return s.writeFile(s.getChunkPath(digest), data)
+}
+
+// writeFile replaces path atomically with synced content. The caller syncs the directory.
+func (s *Store) writeFile(path string, data []byte) error {
+	temporaryPath := filepath.Join(s.temporaryDirectory, rand.Text())
+	err := os.WriteFile(temporaryPath, data, 0o600)
+	if err == nil {
+		err = syncPath(temporaryPath)
+	}
+	if err == nil {
+		err = os.Rename(temporaryPath, path)
+	}
+	if err != nil {
+		_ = os.Remove(temporaryPath) // Open removes what remains.
+	}
+	if errors.Is(err, syscall.ENOSPC) {
+		return fmt.Errorf("%w: %w", ErrDiskFull, err)
+	}
+	return err
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// GetLocal returns a verified chunk from this server's disk. A corrupt chunk is removed, so that it
+// is fetched again, and reported as ErrNotFound.
+func (s *Store) GetLocal(digest string) ([]byte, error) {
+	if err := checkDigests(digest); err != nil {
+		return nil, err
+	}
+	data, err := s.readVerified(digest)
+	if errors.Is(err, ErrInvalidChunk) {
+		data, err = s.removeIfCorrupt(digest)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %s", ErrNotFound, digest)
+	}
+	return data, err
+}
+
+func (s *Store) readVerified(digest string) ([]byte, error) {
+	data, err := os.ReadFile(s.getChunkPath(digest))
+	if errors.Is(err, syscall.EIO) || (err == nil && ComputeDigest(data) != digest) {
+		return nil, ErrInvalidChunk
+	}
+	return data, err
+}
+
+// removeIfCorrupt verifies the chunk again under the lock, so that a reader of the corrupt file
+// cannot remove the replacement that another reader has fetched since.
+func (s *Store) removeIfCorrupt(digest string) ([]byte, error) {
+	s.collectionMutex.Lock()
+	defer s.collectionMutex.Unlock()
+	data, err := s.readVerified(digest)
+	if !errors.Is(err, ErrInvalidChunk) {
+		return data, err
+	}
+	s.logger.Error("removing corrupt chunk", "digest", digest)
+	return nil, cmp.Or(os.Remove(s.getChunkPath(digest)), fs.ErrNotExist)
+}
+
+// FindMissing returns the digests that an uploader must Put on this server. It restarts the grace
+// period of the others, during which an unreferenced chunk is not collected.
+func (s *Store) FindMissing(digests []string) ([]string, error) {
+	if err := checkDigests(digests...); err != nil {
+		return nil, err
+	}
+	missing := []string{}
+	now := time.Now()
+	for _, digest := range digests {
+		if err := os.Chtimes(s.getChunkPath(digest), now, now); errors.Is(err, fs.ErrNotExist) {
+			missing = append(missing, digest)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return missing, nil
+}

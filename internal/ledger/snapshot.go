@@ -1,0 +1,157 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+)
+
+// deletionEpochCounter counts snapshot deletions. It fences uploads against chunk collection.
+const deletionEpochCounter = "deletion_epoch"
+
+var errStaleEpoch = &RefusalError{Code: "stale_epoch", Message: "a snapshot was deleted during the upload"}
+
+// Snapshot is the catalog record of a fleet snapshot whose chunks are in the blob store.
+type Snapshot struct {
+	ID string `json:"id"`
+	// Parent is the snapshot that this one was derived from; it is empty for a recording.
+	Parent       string    `json:"parent,omitempty"`
+	RecordingEnd time.Time `json:"recording_end"`
+	// Controllers holds the digests of the pinned controller executables.
+	Controllers []string `json:"controllers,omitempty"`
+	// PendingChanges holds the digests of the pinned pending changes.
+	PendingChanges []string `json:"pending_changes,omitempty"`
+	// Summary is opaque to the ledger.
+	Summary   json.RawMessage `json:"summary,omitempty"`
+	CreatedBy string          `json:"created_by,omitempty"`
+	// Sequence and CreatedAt are set by the ledger. Adding a snapshot again renews its Sequence.
+	Sequence  uint64    `json:"sequence"`
+	CreatedAt time.Time `json:"created_at"`
+}
+
+// ChunkReplicator makes chunks durable. *blobstore.Store implements it.
+type ChunkReplicator interface {
+	// Replicate returns once a majority of servers hold all chunks and have pinned them for as long
+	// as the ledger's deletion epoch equals epoch.
+	Replicate(ctx context.Context, chunks []string, epoch uint64) error
+}
+
+type addSnapshotInput struct {
+	Snapshot Snapshot `json:"snapshot"`
+	Chunks   []string `json:"chunks"`
+	Epoch    uint64   `json:"epoch"`
+}
+
+var (
+	addSnapshotCommand    = defineCommand("add_snapshot", applyAddSnapshot)
+	deleteSnapshotCommand = defineCommand("delete_snapshot", applyDeleteSnapshot)
+)
+
+// AddSnapshot replicates chunks to a majority of servers and then records the snapshot. chunks
+// lists every digest that the snapshot needs, including its manifest and the chunks that it shares
+// with other snapshots. It is idempotent by snapshot.ID.
+func (l *Ledger) AddSnapshot(ctx context.Context, snapshot Snapshot, chunks []string, replicator ChunkReplicator) (Snapshot, error) {
+	input := addSnapshotInput{Snapshot: snapshot, Chunks: chunks}
+	for {
+		err := l.Read(ctx, func(view *View) error {
+			input.Epoch = view.getCounter(deletionEpochCounter)
+			return nil
+		})
+		if err != nil {
+			return Snapshot{}, err
+		}
+		if err := replicator.Replicate(ctx, chunks, input.Epoch); err != nil {
+			return Snapshot{}, err
+		}
+		if stored, err := addSnapshotCommand.execute(ctx, l, "", input); !errors.Is(err, errStaleEpoch) {
+			return stored, err
+		}
+	}
+}
+
+func applyAddSnapshot(tx *transaction, input addSnapshotInput) (Snapshot, error) {
+	if err := checkIdentifiers("snapshot ID", input.Snapshot.ID); err != nil {
+		return Snapshot{}, err
+	}
+	if input.Epoch != tx.getCounter(deletionEpochCounter) {
+		return Snapshot{}, errStaleEpoch
+	}
+	snapshot, found := tx.GetSnapshot(input.Snapshot.ID)
+	if !found {
+		snapshot = input.Snapshot
+		snapshot.CreatedAt = tx.now
+		tx.putRecord(tableSnapshotChunks, snapshot.ID, input.Chunks)
+	}
+	snapshot.Sequence = tx.incrementCounter("snapshots")
+	tx.putRecord(TableSnapshots, snapshot.ID, snapshot)
+	return snapshot, nil
+}
+
+// DeleteSnapshot removes a snapshot from the catalog and keeps its verdicts. It refuses with
+// ErrNotFound, or with ErrConflict while an unfinished rehearsal uses the snapshot.
+func (l *Ledger) DeleteSnapshot(ctx context.Context, requestID, id string) error {
+	_, err := deleteSnapshotCommand.execute(ctx, l, requestID, id)
+	return err
+}
+
+func applyDeleteSnapshot(tx *transaction, id string) (struct{}, error) {
+	if _, found := tx.GetSnapshot(id); !found {
+		return struct{}{}, newRefusal(ErrNotFound, "snapshot %q does not exist", id)
+	}
+	for _, rehearsal := range tx.ListUnfinishedRehearsals() {
+		if rehearsal.Snapshot == id {
+			return struct{}{}, newRefusal(ErrConflict, "snapshot %s is used by unfinished rehearsal %s", id, rehearsal.ID)
+		}
+	}
+	tx.batch.Delete(TableSnapshots, id)
+	tx.batch.Delete(tableSnapshotChunks, id)
+	tx.incrementCounter(deletionEpochCounter)
+	return struct{}{}, nil
+}
+
+// GetSnapshot returns the snapshot with the given ID.
+func (v *View) GetSnapshot(id string) (Snapshot, bool) {
+	return getRecord[Snapshot](v, TableSnapshots, id)
+}
+
+// ListSnapshots returns all snapshots in descending order of RecordingEnd, then of Sequence.
+func (v *View) ListSnapshots() []Snapshot {
+	return slices.SortedFunc(scanRecords[Snapshot](v, TableSnapshots, ""), func(a, b Snapshot) int {
+		return cmp.Or(b.RecordingEnd.Compare(a.RecordingEnd), cmp.Compare(b.Sequence, a.Sequence))
+	})
+}
+
+// GetLatestRecording returns the first snapshot of ListSnapshots that has no Parent.
+func (v *View) GetLatestRecording() (Snapshot, bool) {
+	for _, snapshot := range v.ListSnapshots() {
+		if snapshot.Parent == "" {
+			return snapshot, true
+		}
+	}
+	return Snapshot{}, false
+}
+
+// ListChunks returns the sorted digests of the chunks that any snapshot references.
+func (v *View) ListChunks() []string {
+	referenced := map[string]bool{}
+	for chunks := range scanRecords[[]string](v, tableSnapshotChunks, "") {
+		for _, digest := range chunks {
+			referenced[digest] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(referenced))
+}
+
+// ListChunkReferences returns View.ListChunks and the deletion epoch from one linearizable read.
+// It implements blobstore.Catalog.
+func (l *Ledger) ListChunkReferences(ctx context.Context) (chunks []string, epoch uint64, err error) {
+	err = l.Read(ctx, func(view *View) error {
+		chunks, epoch = view.ListChunks(), view.getCounter(deletionEpochCounter)
+		return nil
+	})
+	return chunks, epoch, err
+}

@@ -1,0 +1,121 @@
+package ledger
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+	"time"
+)
+
+// Roles of a token, in increasing order of privilege.
+const (
+	RoleViewer   = "viewer"
+	RoleProposer = "proposer"
+	RoleOperator = "operator"
+)
+
+const tokenIDLength = 16
+
+// Token describes a client credential. The ledger stores only the SHA-256 of its secret.
+type Token struct {
+	ID string `json:"id"`
+	// Name is the submitter identity. Several tokens can share it, which allows rotation.
+	Name      string    `json:"name"`
+	Role      string    `json:"role"`
+	CreatedAt time.Time `json:"created_at,omitzero"`
+	Revoked   bool      `json:"revoked"`
+}
+
+type createTokenInput struct {
+	ID   string `json:"id"`
+	Name string `json:"name"`
+	Role string `json:"role"`
+	Hash string `json:"hash"`
+}
+
+var (
+	createTokenCommand  = defineCommand("create_token", applyCreateToken)
+	revokeTokensCommand = defineCommand("revoke_tokens", applyRevokeTokens)
+)
+
+// NewTokenSecret returns a secret with at least 128 random bits.
+func NewTokenSecret() string { return "twin_" + rand.Text() }
+
+func hashSecret(secret string) string {
+	hash := sha256.Sum256([]byte(secret))
+	return hex.EncodeToString(hash[:])
+}
+
+// CreateToken creates a token and returns its secret. The secret of a lost reply cannot be read
+// back, so a retry with the same requestID returns another secret for the same token.
+func (l *Ledger) CreateToken(ctx context.Context, requestID, name, role string) (token Token, secret string, err error) {
+	secret = NewTokenSecret()
+	id := hashSecret(ensureRequestID(requestID) + keySeparator + name + keySeparator + role)[:tokenIDLength]
+	token, err = createTokenCommand.executeIdempotent(ctx, l, createTokenInput{ID: id, Name: name, Role: role, Hash: hashSecret(secret)})
+	if err != nil {
+		return Token{}, "", err
+	}
+	return token, secret, nil
+}
+
+func applyCreateToken(tx *transaction, input createTokenInput) (Token, error) {
+	if err := checkIdentifiers("token name", input.Name); err != nil {
+		return Token{}, err
+	}
+	if roles := []string{RoleViewer, RoleProposer, RoleOperator}; !slices.Contains(roles, input.Role) {
+		return Token{}, newRefusal(ErrInvalid, "token role %q must be one of %q", input.Role, roles)
+	}
+	token, found := getRecord[Token](tx.View, TableTokens, input.ID)
+	if !found {
+		token = Token{ID: input.ID, Name: input.Name, Role: input.Role, CreatedAt: tx.now}
+		tx.putRecord(TableTokens, token.ID, token)
+	}
+	tx.putRecord(tableTokenHashes, input.Hash, token.ID)
+	return token, nil
+}
+
+// RevokeTokens revokes and returns every token whose ID or name is idOrName. It refuses with
+// ErrNotFound if there is none, and with ErrConflict if no operator token would remain.
+func (l *Ledger) RevokeTokens(ctx context.Context, requestID, idOrName string) ([]Token, error) {
+	return revokeTokensCommand.execute(ctx, l, requestID, idOrName)
+}
+
+func applyRevokeTokens(tx *transaction, idOrName string) ([]Token, error) {
+	var revoked []Token
+	operatorRemains := false
+	for _, token := range tx.ListTokens() {
+		if token.ID == idOrName || token.Name == idOrName {
+			token.Revoked = true
+			tx.putRecord(TableTokens, token.ID, token)
+			revoked = append(revoked, token)
+		}
+		operatorRemains = operatorRemains || (token.Role == RoleOperator && !token.Revoked)
+	}
+	if len(revoked) == 0 {
+		return nil, newRefusal(ErrNotFound, "no token has the ID or name %q", idOrName)
+	}
+	if !operatorRemains {
+		return nil, newRefusal(ErrConflict, "revoking %q would leave no operator token: create another one first", idOrName)
+	}
+	return revoked, nil
+}
+
+// AuthenticateToken returns the token that secret belongs to, or false if it is unknown or revoked.
+func (v *View) AuthenticateToken(secret string) (Token, bool) {
+	id, found := getRecord[string](v, tableTokenHashes, hashSecret(secret))
+	if !found {
+		return Token{}, false
+	}
+	token, found := getRecord[Token](v, TableTokens, id)
+	if !found || token.Revoked {
+		return Token{}, false
+	}
+	return token, true
+}
+
+// ListTokens returns all tokens, including revoked ones, ordered by ID.
+func (v *View) ListTokens() []Token {
+	return slices.Collect(scanRecords[Token](v, TableTokens, ""))
+}

@@ -1,0 +1,120 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Results of a verdict.
+const (
+	ResultPass = "pass"
+	ResultFail = "fail"
+)
+
+// VerdictKey identifies a verdict by the content digests of its inputs.
+type VerdictKey struct {
+	Change   string `json:"change"`
+	Snapshot string `json:"snapshot"`
+	Scenario string `json:"scenario"`
+}
+
+func (k VerdictKey) encode() string {
+	return k.Change + keySeparator + k.Snapshot + keySeparator + k.Scenario
+}
+
+// Verdict is the write-once result of one scenario.
+type Verdict struct {
+	Key VerdictKey `json:"key,omitzero"`
+	// Result is ResultPass or ResultFail.
+	Result string `json:"result"`
+	// Canonical is the deterministic encoding of all pure fields. The ledger compares it bytewise.
+	Canonical []byte `json:"canonical,omitempty"`
+	// Stats and Reporter describe the execution that saved the verdict, and are not compared.
+	Stats    json.RawMessage `json:"stats,omitempty"`
+	Reporter string          `json:"reporter,omitempty"`
+	// SavedAt is set by the ledger.
+	SavedAt time.Time `json:"saved_at,omitzero"`
+}
+
+// SaveOutcome tells how a reported verdict relates to the saved one.
+type SaveOutcome string
+
+// Outcomes of SaveVerdict.
+const (
+	// VerdictCreated means that the key had no verdict.
+	VerdictCreated SaveOutcome = "created"
+	// VerdictConfirmed means that an equal verdict was already saved, possibly by this same call.
+	VerdictConfirmed SaveOutcome = "confirmed"
+	// VerdictMismatch means that a different verdict stays saved, and that an Alarm was raised.
+	VerdictMismatch SaveOutcome = "mismatch"
+)
+
+// Alarm records a result that differed from the saved verdict. It permanently closes the gate for
+// Key.Change.
+type Alarm struct {
+	Key         VerdictKey `json:"key"`
+	Conflicting Verdict    `json:"conflicting"`
+	RaisedAt    time.Time  `json:"raised_at"`
+}
+
+var saveVerdictCommand = defineCommand("save_verdict", applySaveVerdict)
+
+// SaveVerdict returns once a majority of replicas hold a verdict for verdict.Key on disk. It never
+// overwrites, and is idempotent without a request ID. Concurrent calls share one fsync.
+func (l *Ledger) SaveVerdict(ctx context.Context, verdict Verdict) (SaveOutcome, error) {
+	return saveVerdictCommand.executeIdempotent(ctx, l, verdict)
+}
+
+func applySaveVerdict(tx *transaction, verdict Verdict) (SaveOutcome, error) {
+	key := verdict.Key
+	if err := checkIdentifiers("verdict key digest", key.Change, key.Snapshot, key.Scenario); err != nil {
+		return "", err
+	}
+	if verdict.Result != ResultPass && verdict.Result != ResultFail {
+		return "", newRefusal(ErrInvalid, "verdict result %q must be %q or %q", verdict.Result, ResultPass, ResultFail)
+	}
+	if len(verdict.Canonical) == 0 {
+		return "", newRefusal(ErrInvalid, "verdict has no canonical encoding")
+	}
+	saved, found := tx.GetVerdict(key)
+	if !found {
+		// The stored value is one JSON line followed by the canonical bytes, which compress
+		// better than their base64 form.
+		header := Verdict{Result: verdict.Result, Stats: verdict.Stats, Reporter: verdict.Reporter, SavedAt: tx.now}
+		tx.batch.Set(TableVerdicts, key.encode(), slices.Concat(tx.encodeRecord(header), []byte{'\n'}, verdict.Canonical))
+		return VerdictCreated, nil
+	}
+	if saved.Result == verdict.Result && bytes.Equal(saved.Canonical, verdict.Canonical) {
+		return VerdictConfirmed, nil
+	}
+	alarmKey := fmt.Sprintf("%s%s%s%x", key.encode(), keySeparator, verdict.Result, sha256.Sum256(verdict.Canonical))
+	if _, raised := tx.batch.Get(TableAlarms, alarmKey); !raised {
+		tx.putRecord(TableAlarms, alarmKey, Alarm{Key: key, Conflicting: verdict, RaisedAt: tx.now})
+	}
+	return VerdictMismatch, nil
+}
+
+// GetVerdict returns the saved verdict for key.
+func (v *View) GetVerdict(key VerdictKey) (Verdict, bool) {
+	data, found := v.reader.Get(TableVerdicts, key.encode())
+	if !found {
+		return Verdict{}, false
+	}
+	header, canonical, _ := bytes.Cut(data, []byte{'\n'})
+	verdict := decodeRecord[Verdict](v, header)
+	verdict.Key, verdict.Canonical = key, canonical
+	return verdict, true
+}
+
+// ListAlarms returns the alarms of the change with digest change, or all alarms if it is empty.
+func (v *View) ListAlarms(change string) []Alarm {
+	if change != "" {
+		change += keySeparator
+	}
+	return slices.Collect(scanRecords[Alarm](v, TableAlarms, change))
+}
