@@ -1,0 +1,123 @@
+package api
+
+import (
+	"time"
+
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+// Priority orders the queue: a lower priority runs only on otherwise idle cores.
+type Priority string
+
+// Priorities, highest first.
+const (
+	PriorityUrgent Priority = "urgent"
+	PriorityNormal Priority = "normal"
+	PriorityBatch  Priority = "batch"
+)
+
+// SourceFile is the unparsed text of a YAML file. Errors cite Name and a line.
+type SourceFile struct {
+	Name string `json:"name"`
+	Text string `json:"text"`
+}
+
+// RunOptions select how verdicts are computed. They never affect a verdict.
+type RunOptions struct {
+	// Engine is "optimistic" (the default), "conservative" or "sequential".
+	Engine string `json:"engine,omitempty"`
+	// Partitions per run; zero lets the worker choose.
+	Partitions int `json:"partitions,omitempty"`
+	// NoReuse executes every event again and compares with any saved verdict.
+	NoReuse bool `json:"no_reuse,omitempty"`
+	// Speed is virtual seconds per wall-clock second; zero is unpaced.
+	Speed float64 `json:"speed,omitempty"`
+}
+
+// RehearsalRequest is the body of POST /v1/rehearsals. It has either Change or ChangeFile.
+type RehearsalRequest struct {
+	Change     *spec.Change `json:"change,omitempty"`
+	ChangeFile *SourceFile  `json:"change_file,omitempty"`
+	// Snapshot is an ID or a unique prefix; empty selects the latest recording.
+	Snapshot string `json:"snapshot,omitempty"`
+	// Scenarios replaces the policy's scenarios.
+	Scenarios []spec.Scenario `json:"scenarios,omitempty"`
+	// ScenarioNames selects a subset; empty selects all.
+	ScenarioNames []string `json:"scenario_names,omitempty"`
+	Priority      Priority `json:"priority,omitempty"`
+	// TimeoutSeconds after submission, the server cancels the rehearsal; zero is no timeout.
+	TimeoutSeconds float64 `json:"timeout_seconds,omitempty"`
+	RunOptions
+}
+
+// RehearsalStatus is the state of a rehearsal.
+type RehearsalStatus string
+
+// Rehearsal states. Pass and fail require a saved verdict for every requested scenario.
+const (
+	StatusQueued     RehearsalStatus = "queued"
+	StatusRunning    RehearsalStatus = "running"
+	StatusIncomplete RehearsalStatus = "incomplete"
+	StatusPass       RehearsalStatus = "pass"
+	StatusFail       RehearsalStatus = "fail"
+)
+
+// IsFinal reports whether a rehearsal with this status has ended.
+func (s RehearsalStatus) IsFinal() bool { return s != StatusQueued && s != StatusRunning }
+
+// RehearsalSummary is a rehearsal without its verdicts.
+type RehearsalSummary struct {
+	ID string `json:"id"`
+	// Change and Snapshot are content digests.
+	Change         string          `json:"change"`
+	ChangeName     string          `json:"change_name"`
+	Snapshot       string          `json:"snapshot"`
+	Status         RehearsalStatus `json:"status"`
+	Submitter      string          `json:"submitter"`
+	Priority       Priority        `json:"priority"`
+	SubmittedAt    time.Time       `json:"submitted_at"`
+	ScenarioCount  int             `json:"scenario_count"`
+	ElapsedSeconds float64         `json:"elapsed_seconds"`
+	// CPUSeconds counts all work done for this rehearsal, control runs included.
+	CPUSeconds float64 `json:"cpu_seconds"`
+	// Error says why the status is StatusIncomplete.
+	Error *Error `json:"error,omitempty"`
+}
+
+// Rehearsal is the result, or the progress so far, of one submission.
+type Rehearsal struct {
+	RehearsalSummary
+	// MissingRequired names the policy's scenarios that have no verdict.
+	MissingRequired []string `json:"missing_required"`
+	// Verdicts are in the order of the requested scenarios.
+	Verdicts []Verdict `json:"verdicts"`
+	// Pending lists the requested scenarios that have no verdict.
+	Pending []PendingScenario `json:"pending,omitempty"`
+}
+
+// PendingScenario is the progress of a scenario without a verdict.
+type PendingScenario struct {
+	Scenario string `json:"scenario"`
+	// Worker is the address of the worker that evaluates it; empty if none does.
+	Worker        string `json:"worker,omitempty"`
+	RunsCompleted int    `json:"runs_completed"`
+	// GVTFraction is the committed share of the least advanced active run.
+	GVTFraction float64 `json:"gvt_fraction"`
+}
+
+// RehearsalInput holds what is needed to execute a rehearsal again.
+type RehearsalInput struct {
+	Snapshot  string          `json:"snapshot"`
+	Change    spec.Change     `json:"change"`
+	Scenarios []spec.Scenario `json:"scenarios"`
+}
+
+// RehearsalList holds rehearsals, newest first.
+type RehearsalList struct {
+	Rehearsals []RehearsalSummary `json:"rehearsals"`
+}
+
+// CancelRequest is the body of POST /v1/rehearsals/cancel.
+type CancelRequest struct {
+	Submitter string `json:"submitter"`
+}

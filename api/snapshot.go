@@ -1,0 +1,42 @@
+package api
+
+import "time"
+
+// Snapshot describes a stored snapshot.
+type Snapshot struct {
+	ID             string    `json:"id"`
+	RecordingStart time.Time `json:"recording_start"`
+	RecordingEnd   time.Time `json:"recording_end"`
+	CreatedAt      time.Time `json:"created_at"`
+	HostCount      int       `json:"host_count"`
+	ServiceCount   int       `json:"service_count"`
+	CallCount      int       `json:"call_count"`
+	ModelVersion   int       `json:"model_version"`
+	// BaseID is set on a snapshot that was derived for pending changes.
+	BaseID string `json:"base_id,omitempty"`
+}
+
+// SnapshotList holds snapshots, the latest recording first.
+type SnapshotList struct {
+	Snapshots []Snapshot `json:"snapshots"`
+}
+
+// SnapshotRequest is the body of POST /v1/snapshots. ID is the digest of an
+// uploaded manifest.
+type SnapshotRequest struct {
+	ID string `json:"id"`
+}
+
+// ChunkList is the request and the response of POST /v1/chunks/missing.
+type ChunkList struct {
+	Digests []string `json:"digests"`
+}
+
+// SnapshotUpload is a stored snapshot with the amount of data that was sent for it.
+type SnapshotUpload struct {
+	Snapshot
+	TotalChunks    int   `json:"total_chunks"`
+	UploadedChunks int   `json:"uploaded_chunks"`
+	TotalBytes     int64 `json:"total_bytes"`
+	UploadedBytes  int64 `json:"uploaded_bytes"`
+}

@@ -1,0 +1,70 @@
+package api
+
+import "time"
+
+// Status is the state of the cluster.
+type Status struct {
+	// Leader is the address of the ledger's leader. While it is empty, only
+	// Replicas and Error are filled in.
+	Leader   string    `json:"leader"`
+	Replicas []Replica `json:"replicas"`
+	// QueueDepth counts the accepted rehearsals that have not ended.
+	QueueDepth   int      `json:"queue_depth"`
+	QueuedTasks  int      `json:"queued_tasks"`
+	RunningTasks int      `json:"running_tasks"`
+	Workers      []Worker `json:"workers"`
+	// CPUSeconds is cumulative over every worker process that the leader has seen.
+	CPUSeconds  float64      `json:"cpu_seconds"`
+	Alarms      []Alarm      `json:"alarms"`
+	Quarantines []Quarantine `json:"quarantines"`
+	// Error is set if the cluster has no leader.
+	Error *Error `json:"error,omitempty"`
+}
+
+// ReplicaUnreachable is the Replica.State of a server that did not answer.
+const ReplicaUnreachable = "unreachable"
+
+// Replica is the state of one server's ledger replica.
+type Replica struct {
+	Address string `json:"address"`
+	// State is "leader", "follower", "candidate", "recovering" or "unreachable".
+	State        string `json:"state"`
+	Term         uint64 `json:"term"`
+	AppliedIndex uint64 `json:"applied_index"`
+	// WaitingFor says what a recovering replica needs before it may vote.
+	WaitingFor string `json:"waiting_for,omitempty"`
+	// CPUSeconds is the CPU time of the server process.
+	CPUSeconds float64 `json:"cpu_seconds"`
+}
+
+// Worker is the load of one connected worker.
+type Worker struct {
+	Address           string `json:"address"`
+	Cores             int    `json:"cores"`
+	RunningTasks      int    `json:"running_tasks"`
+	RunningPartitions int    `json:"running_partitions"`
+	// Load is RunningPartitions per core.
+	Load         float64 `json:"load"`
+	CPUSeconds   float64 `json:"cpu_seconds"`
+	MemoryBytes  uint64  `json:"memory_bytes"`
+	ModelVersion int     `json:"model_version"`
+	Draining     bool    `json:"draining,omitempty"`
+	// Slowdown is the worker's recent task duration relative to the prediction.
+	Slowdown float64 `json:"slowdown"`
+}
+
+// Alarm records that two executions of one verdict differed. It closes the gate for the change.
+type Alarm struct {
+	Change         string    `json:"change"`
+	Snapshot       string    `json:"snapshot"`
+	ScenarioDigest string    `json:"scenario_digest"`
+	RaisedAt       time.Time `json:"raised_at"`
+	Message        string    `json:"message"`
+}
+
+// Quarantine records a nondeterministic controller executable. No verdict made
+// with it opens the gate.
+type Quarantine struct {
+	ControllerDigest string `json:"controller_digest"`
+	Message          string `json:"message"`
+}
