@@ -145,7 +145,7 @@ func ParseChange(file string, data []byte) (Change, error) {
 
 // UnmarshalJSON decodes and validates a change as ParseChange does.
 func (c *Change) UnmarshalJSON(data []byte) (err error) {
-	*c, err = ParseChange("", data)
+	*c, err = parseJSONDocument(data, (*decoder).readChange)
 	c.source = nil
 	return err
 }

@@ -54,27 +54,68 @@ func parseDocument[T any](file string, data []byte, read func(*decoder, *yaml.No
 	if len(data) > maxDocumentBytes {
 		return document, Errorf(file, 0, "the document exceeds the limit of %d MiB", maxDocumentBytes>>20)
 	}
+	root, err := parseTree(file, data)
+	if err != nil {
+		return document, err
+	}
+	d := &decoder{file: file}
+	document = read(d, root)
+	return document, d.err
+}
+
+func parseTree(file string, data []byte) (*yaml.Node, error) {
 	root := &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!null", Line: 1}
 	for stream := yaml.NewDecoder(bytes.NewReader(data)); ; {
 		var next yaml.Node
 		if err := stream.Decode(&next); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return document, convertSyntaxError(file, err)
+			return nil, convertSyntaxError(file, err)
 		}
 		if isNull(next.Content[0]) {
 			continue
 		}
 		if !isNull(root) {
-			return document, Errorf(file, next.Line, "the file holds more than one YAML document")
+			return nil, Errorf(file, next.Line, "the file holds more than one YAML document")
 		}
 		root = next.Content[0]
 	}
-	d := &decoder{file: file}
-	if parsed := read(d, root); d.err == nil {
-		return parsed, nil
+	return root, nil
+}
+
+// parseJSONDocument is parseDocument for UnmarshalJSON methods. JSON is not an
+// exact subset of YAML: it also allows surrogate pairs and raw control characters.
+func parseJSONDocument[T any](data []byte, read func(*decoder, *yaml.Node) T) (document T, err error) {
+	var value any
+	stream := json.NewDecoder(bytes.NewReader(data))
+	stream.UseNumber()
+	if err := stream.Decode(&value); err != nil {
+		return document, Errorf("", 0, "invalid JSON: %v", err)
 	}
+	d := &decoder{}
+	document = read(d, convertJSONValue(value))
 	return document, d.err
+}
+
+func convertJSONValue(value any) *yaml.Node {
+	node := &yaml.Node{Kind: yaml.ScalarNode}
+	switch value := value.(type) {
+	case map[string]any:
+		node.Kind = yaml.MappingNode
+		for _, key := range slices.Sorted(maps.Keys(value)) {
+			node.Content = append(node.Content, convertJSONValue(key), convertJSONValue(value[key]))
+		}
+	case []any:
+		node.Kind = yaml.SequenceNode
+		for _, item := range value {
+			node.Content = append(node.Content, convertJSONValue(item))
+		}
+	case string:
+		node.Tag, node.Value = "!!str", value
+	case json.Number, bool:
+		node.Value = fmt.Sprint(value)
+	}
+	return node
 }
 
 func convertSyntaxError(file string, err error) error {

@@ -50,7 +50,7 @@ func (f *FleetConfig) CheckKey(name string) error {
 func LoadFleetConfig(path string, serviceNames []string) (FleetConfig, error) {
 	return loadDocument(path, func(file string, data []byte) (FleetConfig, error) {
 		return parseDocument(file, data, func(d *decoder, node *yaml.Node) FleetConfig {
-			fleet, serviceNodes := d.readFleetConfig(node)
+			fleet, serviceNodes := d.readFleetSections(node)
 			configured := slices.Sorted(maps.Keys(serviceNodes))
 			if service, cause := findUnknownService(configured, serviceNames); cause != "" {
 				d.failf(serviceNodes[service], "%s", cause)
@@ -71,19 +71,22 @@ func LoadFleetConfig(path string, serviceNames []string) (FleetConfig, error) {
 
 // ParseFleetConfig parses a fleet configuration in YAML or JSON.
 func ParseFleetConfig(file string, data []byte) (FleetConfig, error) {
-	return parseDocument(file, data, func(d *decoder, node *yaml.Node) FleetConfig {
-		fleet, _ := d.readFleetConfig(node)
-		return fleet
-	})
+	return parseDocument(file, data, (*decoder).readFleetConfig)
 }
 
 // UnmarshalJSON decodes and validates a configuration as ParseFleetConfig does.
 func (f *FleetConfig) UnmarshalJSON(data []byte) (err error) {
-	*f, err = ParseFleetConfig("", data)
+	*f, err = parseJSONDocument(data, (*decoder).readFleetConfig)
 	return err
 }
 
-func (d *decoder) readFleetConfig(node *yaml.Node) (fleet FleetConfig, serviceNodes map[string]*yaml.Node) {
+func (d *decoder) readFleetConfig(node *yaml.Node) FleetConfig {
+	fleet, _ := d.readFleetSections(node)
+	return fleet
+}
+
+// readFleetSections also returns the node of each configured service's name.
+func (d *decoder) readFleetSections(node *yaml.Node) (fleet FleetConfig, serviceNodes map[string]*yaml.Node) {
 	// Settings are read last, because `keys` may follow them in the file.
 	var defaultsNode, servicesNode *yaml.Node
 	d.readFields("the fleet configuration", node, fields{

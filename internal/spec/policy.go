@@ -30,25 +30,27 @@ func LoadPolicy(path string) (Policy, error) { return loadDocument(path, ParsePo
 
 // ParsePolicy parses a policy in YAML or JSON. Omitted fields take their defaults.
 func ParsePolicy(file string, data []byte) (Policy, error) {
-	return parseDocument(file, data, func(d *decoder, node *yaml.Node) Policy {
-		policy := NewDefaultPolicy()
-		if isNull(node) {
-			d.failf(node, "the policy is empty; write {} for the defaults")
-		}
-		d.readFields("the policy", node, fields{
-			"max_stage_hosts":     bindScalar(d, &policy.MaxStageHosts, parseHostCount),
-			"max_service_percent": bindScalar(d, &policy.MaxServicePercent, parsePercent),
-			"max_active_hosts":    bindScalar(d, &policy.MaxActiveHosts, parseHostCount),
-			"max_snapshot_age":    bindScalar(d, &policy.MaxSnapshotAge, newRangeParser(ParseDuration, Millisecond, 2_000_000*Hour)),
-			"scenarios":           d.bindScenarios(&policy.Scenarios),
-		})
-		return policy
+	return parseDocument(file, data, (*decoder).readPolicy)
+}
+
+func (d *decoder) readPolicy(node *yaml.Node) Policy {
+	policy := NewDefaultPolicy()
+	if isNull(node) {
+		d.failf(node, "the policy is empty; write {} for the defaults")
+	}
+	d.readFields("the policy", node, fields{
+		"max_stage_hosts":     bindScalar(d, &policy.MaxStageHosts, parseHostCount),
+		"max_service_percent": bindScalar(d, &policy.MaxServicePercent, parsePercent),
+		"max_active_hosts":    bindScalar(d, &policy.MaxActiveHosts, parseHostCount),
+		"max_snapshot_age":    bindScalar(d, &policy.MaxSnapshotAge, newRangeParser(ParseDuration, Millisecond, 2_000_000*Hour)),
+		"scenarios":           d.bindScenarios(&policy.Scenarios),
 	})
+	return policy
 }
 
 // UnmarshalJSON decodes and validates a policy as ParsePolicy does.
 func (p *Policy) UnmarshalJSON(data []byte) (err error) {
-	*p, err = ParsePolicy("", data)
+	*p, err = parseJSONDocument(data, (*decoder).readPolicy)
 	return err
 }
 

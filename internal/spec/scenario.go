@@ -99,7 +99,7 @@ func (s *Scenario) Digest() string {
 
 // UnmarshalJSON decodes and validates a scenario as ParseScenarios does.
 func (s *Scenario) UnmarshalJSON(data []byte) (err error) {
-	*s, err = parseDocument("", data, (*decoder).readScenario)
+	*s, err = parseJSONDocument(data, (*decoder).readScenario)
 	return err
 }
 
