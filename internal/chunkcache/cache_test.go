@@ -1,0 +1,66 @@
+package chunkcache
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func computeDigest(content string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(content))) }
+
+func openCache(t *testing.T, directory string, limitBytes int64) *Cache {
+	t.Helper()
+	cache, err := Open(directory, limitBytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return cache
+}
+
+func checkGet(t *testing.T, cache *Cache, content string, expectFetch bool) {
+	t.Helper()
+	fetched := false
+	data, err := cache.Get(t.Context(), computeDigest(content), func(context.Context) ([]byte, error) {
+		fetched = true
+		return []byte(content), nil
+	})
+	if err != nil || string(data) != content || fetched != expectFetch {
+		t.Fatalf("Get = %q, %v, fetched %t; expected %q, fetched %t", data, err, fetched, content, expectFetch)
+	}
+}
+
+func TestCacheEvictsLeastRecentlyUsedAndSurvivesReopening(t *testing.T) {
+	directory := t.TempDir()
+	cache := openCache(t, directory, 8)
+	checkGet(t, cache, "aaaa", true)
+	checkGet(t, cache, "bbbb", true)
+	checkGet(t, cache, "aaaa", false)
+	checkGet(t, cache, "cccc", true)
+
+	cache = openCache(t, directory, 8)
+	checkGet(t, cache, "aaaa", false)
+	checkGet(t, cache, "cccc", false)
+	checkGet(t, cache, "bbbb", true)
+	if entries, _ := os.ReadDir(directory); len(entries) != 2 {
+		t.Errorf("directory holds %d files, expected 2", len(entries))
+	}
+}
+
+func TestCacheReplacesCorruptFile(t *testing.T) {
+	directory := t.TempDir()
+	if err := os.WriteFile(filepath.Join(directory, computeDigest("aaaa")), []byte("aa"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	cache := openCache(t, directory, 100)
+	checkGet(t, cache, "aaaa", true)
+	checkGet(t, cache, "aaaa", false)
+}
+
+func TestCacheRejectsMalformedDigest(t *testing.T) {
+	if _, err := openCache(t, t.TempDir(), 100).Get(t.Context(), "../name", nil); err == nil {
+		t.Error("Get accepted a path as a digest")
+	}
+}

@@ -1,0 +1,241 @@
+// Package transport connects workers to each other.
+//
+// A pair of workers shares one TLS connection, opened on demand by either side.
+// It carries batches (one-way, for events and GVT) and streams (two-way message
+// sequences, for run control and snapshot chunks). Delivery on a connection is
+// reliable and ordered. A connection is never repaired: when it fails, all of its
+// users are told, within 2 s even if the peer is paused or the path is cut one way.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+)
+
+const (
+	defaultPingInterval = 300 * time.Millisecond
+	// failurePingCount is the number of ping intervals without progress after
+	// which a connection or a dial fails. Counting intervals instead of elapsed
+	// time keeps a process that was itself descheduled from suspecting its peers.
+	failurePingCount = 5
+	// idlePingCount is the number of ping intervals after which an unused
+	// connection is retired.
+	idlePingCount = 100
+	// acceptTimeout bounds the handshake of an inbound connection.
+	acceptTimeout = 10 * time.Second
+)
+
+// ErrClosed reports that the local Node was closed.
+var ErrClosed = errors.New("transport is closed")
+
+// PeerError reports that a peer is unreachable or that its connection failed.
+type PeerError struct {
+	Address string
+	Cause   error
+}
+
+func (e *PeerError) Error() string { return fmt.Sprintf("peer %s: %v", e.Address, e.Cause) }
+
+// Config configures a Node.
+type Config struct {
+	// Listener accepts plain TCP connections. The Node closes it.
+	Listener net.Listener
+	// Address is the address at which peers reach Listener.
+	Address string
+	// ServerTLS and ClientTLS must accept only workers.
+	ServerTLS *tls.Config
+	ClientTLS *tls.Config
+	// HandleBatch is called on the connection's read goroutine. It must not block
+	// and must not retain batch.
+	HandleBatch func(route Route, batch []byte)
+	// HandleStream is called on a new goroutine for each stream that a peer opens.
+	// The stream is closed when it returns.
+	HandleStream func(*Stream)
+	// PingInterval defaults to 300 ms.
+	PingInterval time.Duration
+}
+
+// Node is one worker's endpoint.
+type Node struct {
+	config     Config
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	dials      singleflight.Group
+	goroutines sync.WaitGroup
+
+	sentBytes       atomic.Int64
+	connectionCount atomic.Int64
+
+	// mutex guards connections and each connection's userCount.
+	mutex sync.Mutex
+	// connections holds, by peer address, the connection that new users get.
+	connections map[string]*Connection
+}
+
+// Start returns a Node that accepts connections until it is closed.
+func Start(config Config) *Node {
+	if config.PingInterval == 0 {
+		config.PingInterval = defaultPingInterval
+	}
+	node := &Node{config: config, connections: map[string]*Connection{}}
+	node.ctx, node.cancel = context.WithCancelCause(context.Background())
+	node.goroutines.Go(node.acceptConnections)
+	return node
+}
+
+// Close fails all connections and waits for the stream handlers to return.
+func (n *Node) Close() {
+	n.mutex.Lock()
+	n.cancel(ErrClosed)
+	n.mutex.Unlock()
+	_ = n.config.Listener.Close()
+	n.goroutines.Wait()
+}
+
+// SentBytes returns the number of bytes written to all peers, before encryption.
+func (n *Node) SentBytes() int64 { return n.sentBytes.Load() }
+
+// ConnectionCount returns the number of open connections.
+func (n *Node) ConnectionCount() int { return int(n.connectionCount.Load()) }
+
+// Connect returns the connection to address, and dials if there is none. The
+// caller must Release it. An unreachable peer yields a *PeerError.
+func (n *Node) Connect(ctx context.Context, address string) (*Connection, error) {
+	for {
+		if connection := n.acquireConnection(address); connection != nil {
+			return connection, nil
+		}
+		dial := n.dials.DoChan(address, func() (any, error) { return nil, n.dialPeer(address) })
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case result := <-dial:
+			if result.Err != nil {
+				return nil, &PeerError{Address: address, Cause: result.Err}
+			}
+		}
+	}
+}
+
+// OpenStream opens a stream to address. The caller must Close it.
+func (n *Node) OpenStream(ctx context.Context, address string) (*Stream, error) {
+	connection, err := n.Connect(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return connection.openStream(), nil
+}
+
+func (n *Node) acquireConnection(address string) *Connection {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	connection := n.connections[address]
+	if connection == nil || connection.ctx.Err() != nil {
+		return nil
+	}
+	connection.userCount++
+	connection.idlePings.Store(0)
+	return connection
+}
+
+func (n *Node) dialPeer(address string) error {
+	if connection := n.acquireConnection(address); connection != nil {
+		connection.Release()
+		return nil
+	}
+	ctx, cancel := context.WithCancelCause(n.ctx)
+	defer cancel(nil)
+	go n.enforceDialTimeout(ctx, cancel)
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err == nil {
+		err = n.establishConnection(ctx, tls.Client(socket, n.config.ClientTLS), address)
+	}
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func (n *Node) enforceDialTimeout(ctx context.Context, cancel context.CancelCauseFunc) {
+	for range failurePingCount + 1 {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(n.config.PingInterval):
+		}
+	}
+	cancel(errors.New("handshake timed out"))
+}
+
+func (n *Node) acceptConnections() {
+	for {
+		socket, err := n.config.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil { // For example, the file descriptor limit.
+			time.Sleep(n.config.PingInterval)
+			continue
+		}
+		n.goroutines.Go(func() {
+			ctx, cancel := context.WithTimeout(n.ctx, acceptTimeout)
+			defer cancel()
+			// The dialing side reports the error.
+			_ = n.establishConnection(ctx, tls.Server(socket, n.config.ServerTLS), "")
+		})
+	}
+}
+
+// establishConnection performs the handshake and registers the connection.
+// dialedAddress is empty for an inbound socket.
+func (n *Node) establishConnection(ctx context.Context, socket *tls.Conn, dialedAddress string) error {
+	connection := newConnection(n, socket, dialedAddress)
+	stopWatching := context.AfterFunc(ctx, func() { _ = socket.NetConn().Close() })
+	err := connection.exchangeHello(ctx)
+	if !stopWatching() {
+		err = context.Cause(ctx)
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.ctx.Err() != nil {
+		err = ErrClosed
+	}
+	if err != nil {
+		connection.fail(err)
+		return err
+	}
+	// After a simultaneous dial both sides keep the connection that the lower
+	// address dialed. The other one is retired when it becomes idle.
+	existing := n.connections[connection.peerAddress]
+	dialedByLower := connection.outbound == (n.config.Address < connection.peerAddress)
+	if existing == nil || existing.ctx.Err() != nil || existing.outbound == connection.outbound || dialedByLower {
+		n.connections[connection.peerAddress] = connection
+	}
+	n.connectionCount.Add(1)
+	n.goroutines.Go(connection.readFrames)
+	n.goroutines.Go(connection.writeFrames)
+	n.goroutines.Go(func() {
+		connection.monitorPeer()
+		n.unregisterConnection(connection)
+		n.connectionCount.Add(-1)
+	})
+	return nil
+}
+
+// unregisterConnection stops handing out connection, and reports whether it is unused.
+func (n *Node) unregisterConnection(connection *Connection) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.connections[connection.peerAddress] == connection {
+		delete(n.connections, connection.peerAddress)
+	}
+	return connection.userCount == 0
+}
