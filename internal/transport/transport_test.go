@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/kobaltline/twin/internal/pki"
 	"github.com/kobaltline/twin/internal/transport/transporttest"
