@@ -97,6 +97,16 @@ func (x *Executor) CommitCalls(calls []Call) {
 	}
 }
 
+// VerifyCalls runs the model's Verifier, if it has one.
+func (x *Executor) VerifyCalls() error {
+	if verifier, ok := x.model.Caller.(Verifier); ok {
+		if err := verifier.Verify(); err != nil {
+			return fmt.Errorf("verify committed calls: %w", err)
+		}
+	}
+	return nil
+}
+
 // resumeStep resumes ctx with the leading replies of answered and returns the remaining ones.
 func (x *Executor) resumeStep(ctx *Context, answered []Call) []Call {
 	pending := ctx.calls[ctx.answeredCount:]

@@ -57,6 +57,13 @@ type CommitObserver interface {
 	ObserveCommitted(calls []Call)
 }
 
+// Verifier is optionally implemented by a Caller that checks its replies for determinism.
+type Verifier interface {
+	// Verify returns an error unless all calls committed so far are verified. An engine calls it
+	// before it hands out a result, a checkpoint or a control log.
+	Verify() error
+}
+
 // Model describes one simulation run. Its functions must be safe for concurrent use.
 type Model struct {
 	LPCount int

@@ -3,6 +3,7 @@ package sim
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 )
 
 // Counters is the engine's accounting for one LP. It is saved and restored with the LP's state.
@@ -47,4 +48,52 @@ func (p *Process) BuildResult(scratch *[]byte) LPResult {
 	return LPResult{
 		ID: p.ID, Digest: sha256.Sum256(buffer), Records: p.Records, EventCount: p.Counters.EventCount, Failure: p.Failure,
 	}
+}
+
+// SnapshotHeaderSize is the length of the counters and the record offset that precede the LP's
+// state in a snapshot.
+const SnapshotHeaderSize = 48
+
+// AppendSnapshot appends the counters, the length of Records and the LP's state.
+func (p *Process) AppendSnapshot(buffer []byte) []byte {
+	counters := &p.Counters
+	for _, word := range [...]uint64{
+		counters.Hash.Left, counters.Hash.Right, uint64(counters.EventCount),
+		uint64(counters.SpanEnd), uint64(counters.SpanEventCount), uint64(len(p.Records)),
+	} {
+		buffer = binary.LittleEndian.AppendUint64(buffer, word)
+	}
+	if p.Failure != nil {
+		return buffer
+	}
+	return p.LP.AppendState(buffer)
+}
+
+// RestoreSnapshot reverts the process to a snapshot that was taken before its step at stepTime.
+// It truncates Records and clears a failure at or after stepTime.
+func (p *Process) RestoreSnapshot(snapshot []byte, stepTime Time) error {
+	readWord := func(index int) uint64 { return binary.LittleEndian.Uint64(snapshot[8*index:]) }
+	if len(snapshot) < SnapshotHeaderSize || readWord(5) > uint64(len(p.Records)) {
+		return fmt.Errorf("snapshot of LP %d has an invalid header (%d bytes)", p.ID, len(snapshot))
+	}
+	p.Counters = Counters{
+		Hash: Hash{readWord(0), readWord(1)}, EventCount: int64(readWord(2)),
+		SpanEnd: Time(readWord(3)), SpanEventCount: int64(readWord(4)),
+	}
+	p.Records = p.Records[:readWord(5)]
+	if p.Failure != nil && p.Failure.Time < stepTime {
+		p.WakeTime = Never
+		return nil
+	}
+	p.Failure = nil
+	return p.RestoreState(snapshot[SnapshotHeaderSize:])
+}
+
+// RestoreState restores the LP's state and updates WakeTime.
+func (p *Process) RestoreState(state []byte) error {
+	if err := p.LP.RestoreState(state); err != nil {
+		return fmt.Errorf("restore state of LP %d: %w", p.ID, err)
+	}
+	p.WakeTime = max(p.LP.WakeTime(), 0)
+	return nil
 }

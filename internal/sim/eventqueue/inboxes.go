@@ -39,6 +39,34 @@ func (b *Inboxes) Prepend(lp, handle int32) {
 	b.heads[lp] = int32(len(b.nodes) - 1)
 }
 
+// PrependAll inserts an event handle at the front of the inbox of each of lps.
+func (b *Inboxes) PrependAll(lps []int32, handle int32) {
+	heads, nodes := b.heads, b.nodes
+	for _, lp := range lps {
+		head := heads[lp]
+		if head == 0 {
+			b.active = append(b.active, lp)
+		}
+		heads[lp] = int32(len(nodes))
+		nodes = append(nodes, listNode{item: handle, next: head})
+	}
+	b.nodes = nodes
+}
+
+// ActivateTimers splits queue items in place. It returns the non-negative ones, which are event
+// handles. The others are complemented LP indexes, which it activates if their timer is still now.
+func (b *Inboxes) ActivateTimers(items []int32, timers []sim.Time, now sim.Time) (handles []int32) {
+	handles = items[:0]
+	for _, item := range items {
+		if item >= 0 {
+			handles = append(handles, item)
+		} else if timers[^item] == now {
+			b.Activate(^item)
+		}
+	}
+	return handles
+}
+
 // ListActive returns the active LPs in ascending order, which is also their order in memory.
 func (b *Inboxes) ListActive() []int32 {
 	if len(b.active) <= 1 {

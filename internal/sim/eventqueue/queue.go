@@ -90,6 +90,16 @@ func (q *Queue) PopEarliest(items []int32) []int32 {
 	return items
 }
 
+// AppendItems appends all queued items, in no particular order, without removing them.
+func (q *Queue) AppendItems(items []int32) []int32 {
+	for _, entry := range q.heap {
+		for node := entry.node; node != 0; node = q.nodes[node].next {
+			items = append(items, q.nodes[node].item)
+		}
+	}
+	return items
+}
+
 func (q *Queue) removeRoot() {
 	last := q.heap[len(q.heap)-1]
 	q.heap = q.heap[:len(q.heap)-1]

@@ -71,6 +71,9 @@ func Run(ctx context.Context, model sim.Model, options Options) (*sim.Result, er
 			return nil, err
 		}
 	}
+	if err := e.executor.VerifyCalls(); err != nil {
+		return nil, err
+	}
 	results := make([]sim.LPResult, model.LPCount)
 	var scratch []byte
 	for id := range results {
@@ -106,14 +109,7 @@ func (e *engine) executeTime(now sim.Time) error {
 // fillInboxes moves the queue's items at now to the inboxes and returns the event handles.
 func (e *engine) fillInboxes(now sim.Time) []int32 {
 	e.items = e.queue.PopEarliest(e.items[:0])
-	handles := e.items[:0]
-	for _, item := range e.items {
-		if item >= 0 {
-			handles = append(handles, item)
-		} else if e.timers[^item] == now {
-			e.inboxes.Activate(^item)
-		}
-	}
+	handles := e.inboxes.ActivateTimers(e.items, e.timers, now)
 	e.pool.SortHandles(handles)
 	for _, handle := range slices.Backward(handles) {
 		target := e.pool.Get(handle).Target

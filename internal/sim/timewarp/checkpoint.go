@@ -1,0 +1,164 @@
+package timewarp
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/sim/wire"
+)
+
+const checkpointVersion = 1
+
+// Checkpoint is a committed cut of a run: the state of every LP before Time, and the events that
+// were sent before Time and are received at or after it. It does not depend on the partitioning.
+// It is immutable, so partitions can share it.
+type Checkpoint struct {
+	Time   sim.Time
+	lps    []lpCheckpoint
+	events []sim.Event
+}
+
+type lpCheckpoint struct {
+	id              sim.LPID
+	costNanoseconds int64
+	snapshot        []byte
+	records         sim.RecordLog
+	failure         *sim.Failure
+}
+
+// RequestCheckpoint starts a checkpoint of the run with the next GVT round. It has an effect only on
+// partition 0. Every partition then passes its part to Options.OnCheckpoint, unless the run ends first.
+func (p *Partition) RequestCheckpoint() { p.checkpointRequested = p.index == 0 }
+
+// takeCheckpoint is called when GVT has reached cutTime and the round is drained, so that every
+// event sent before cutTime is final and has arrived.
+func (p *Partition) takeCheckpoint() error {
+	cutTime, undoneCount := p.cutTime, p.throttle.undoneCount
+	if err := p.rollBackAll(cutTime); err != nil {
+		return err
+	}
+	p.collectAllFossils()
+	p.cutTime, p.throttle.undoneCount = sim.Never, undoneCount
+	if p.options.OnCheckpoint == nil {
+		return nil
+	}
+	if err := p.executor.VerifyCalls(); err != nil {
+		return err
+	}
+	p.options.OnCheckpoint(cutTime, p.encodeCheckpointPart(cutTime))
+	return nil
+}
+
+func (p *Partition) encodeCheckpointPart(cutTime sim.Time) []byte {
+	var part []byte
+	for _, value := range []int64{int64(cutTime), int64(p.index), int64(len(p.peers)), int64(len(p.lps))} {
+		part = wire.AppendUint(part, value)
+	}
+	pending := p.queue.AppendItems(nil)
+	for index := range p.lps {
+		lp := &p.lps[index]
+		p.encoded = lp.AppendSnapshot(p.encoded[:0])
+		part = wire.AppendUint(wire.AppendUint(part, lp.ID), lp.costNanoseconds)
+		part = sim.AppendFailure(wire.AppendBytes(wire.AppendBytes(part, p.encoded), lp.Records), lp.Failure)
+		pending = append(pending, lp.redoInputs...)
+	}
+	slices.Sort(pending)
+	for _, item := range slices.Compact(pending) {
+		if item >= 0 && !p.store.statuses[item].cancelled && p.store.pool.Get(item).SendTime < cutTime {
+			part = sim.AppendEvent(part, p.store.pool.Get(item))
+		}
+	}
+	return wire.Seal(part, checkpointVersion)
+}
+
+// DecodeCheckpoint combines the parts of all partitions, in any order. It retains the parts.
+func DecodeCheckpoint(parts [][]byte) (*Checkpoint, error) {
+	if len(parts) == 0 {
+		return nil, errors.New("checkpoint has no parts")
+	}
+	checkpoint, seen := &Checkpoint{}, make([]bool, len(parts))
+	for position, part := range parts {
+		reader, err := wire.Open(part, checkpointVersion)
+		if err != nil {
+			return nil, fmt.Errorf("checkpoint part %d: %w", position, err)
+		}
+		cutTime, index, count := sim.ReadTime(&reader), reader.ReadUint(), reader.ReadUint()
+		if count != uint64(len(parts)) || index >= count || seen[index] || position > 0 && cutTime != checkpoint.Time {
+			return nil, fmt.Errorf("checkpoint part of partition %d of %d at time %d does not complete a set of %d parts",
+				index, count, cutTime, len(parts))
+		}
+		checkpoint.Time, seen[index] = cutTime, true
+		if err := checkpoint.readPart(&reader); err != nil {
+			return nil, fmt.Errorf("checkpoint part %d: %w", position, err)
+		}
+	}
+	slices.SortFunc(checkpoint.lps, func(a, b lpCheckpoint) int { return cmp.Compare(a.id, b.id) })
+	for index := range checkpoint.lps {
+		if id := checkpoint.lps[index].id; int(id) != index {
+			return nil, fmt.Errorf("checkpoint has LP %d where LP %d is expected", id, index)
+		}
+	}
+	// A publication appears in the part of every partition that has a subscriber.
+	slices.SortFunc(checkpoint.events, func(a, b sim.Event) int { return sim.CompareEvents(&a, &b) })
+	checkpoint.events = slices.Compact(checkpoint.events)
+	return checkpoint, nil
+}
+
+func (c *Checkpoint) readPart(reader *wire.Reader) error {
+	for range reader.ReadCount(sim.SnapshotHeaderSize) {
+		id := sim.LPID(reader.ReadBounded(math.MaxInt32))
+		c.lps = append(c.lps, lpCheckpoint{
+			id: id, costNanoseconds: reader.ReadBounded(math.MaxInt64),
+			snapshot: reader.ReadBytes(), records: reader.ReadBytes(), failure: sim.ReadFailure(reader, id),
+		})
+	}
+	for reader.Len() > 0 {
+		var event sim.Event
+		sim.ReadEvent(reader, &event)
+		c.events = append(c.events, event)
+	}
+	return reader.Err()
+}
+
+// ListCosts returns each LP's estimated execution time in nanoseconds from time 0 to the checkpoint.
+// The difference between two checkpoints shows which LPs are hot.
+func (c *Checkpoint) ListCosts() []int64 {
+	costs := make([]int64, len(c.lps))
+	for id := range c.lps {
+		costs[id] = c.lps[id].costNanoseconds
+	}
+	return costs
+}
+
+// restoreCheckpoint loads the local LPs and their pending events into a new partition.
+func (p *Partition) restoreCheckpoint(checkpoint *Checkpoint) error {
+	if len(checkpoint.lps) != p.model.LPCount || checkpoint.Time > p.model.EndTime {
+		return fmt.Errorf("checkpoint of %d LPs at time %d does not fit a model of %d LPs with end time %d",
+			len(checkpoint.lps), checkpoint.Time, p.model.LPCount, p.model.EndTime)
+	}
+	for index := range p.lps {
+		lp := &p.lps[index]
+		saved := &checkpoint.lps[lp.ID]
+		lp.Records, lp.Failure, lp.costNanoseconds = slices.Clone(saved.records), saved.failure, saved.costNanoseconds
+		if err := lp.RestoreSnapshot(saved.snapshot, checkpoint.Time); err != nil {
+			return err
+		}
+		p.stats.EventsExecuted += lp.Counters.EventCount
+	}
+	for index := range checkpoint.events {
+		event := &checkpoint.events[index]
+		if !p.model.HasTarget(event.Target) || event.ReceiveTime < checkpoint.Time {
+			return fmt.Errorf("checkpoint at time %d has an invalid event for target %d at time %d",
+				checkpoint.Time, event.Target, event.ReceiveTime)
+		}
+		if localLPs, _ := p.routes.resolve(event.Target); len(localLPs) > 0 {
+			p.enqueue(p.store.add(event), event.ReceiveTime)
+		}
+	}
+	p.gvt.bounds = timeBounds{checkpoint.Time, checkpoint.Time, checkpoint.Time}
+	return nil
+}

@@ -1,0 +1,41 @@
+package timewarp
+
+import "github.com/kobaltline/twin/internal/sim"
+
+const (
+	// meanSampleInterval is the mean count of steps per timed step.
+	meanSampleInterval = 32
+	// maxSampleNanoseconds caps a sample, so that a preemption is not charged to one LP.
+	maxSampleNanoseconds = 500_000
+	// deliveryNanoseconds estimates the fan-out cost of one delivery, which precedes the timed step.
+	deliveryNanoseconds = 10
+)
+
+// costSampler estimates the execution cost of LPs by timing steps at random intervals.
+type costSampler struct {
+	// readClock returns monotonic nanoseconds. If it is nil, nothing is sampled.
+	readClock        func() int64
+	stepsUntilSample int64
+	startNanoseconds int64
+}
+
+// begin reports whether the next step is timed. If so, the caller calls end after the step.
+func (s *costSampler) begin() bool {
+	s.stepsUntilSample--
+	return s.stepsUntilSample < 0 && s.startSample()
+}
+
+func (s *costSampler) startSample() bool {
+	if s.readClock == nil {
+		return false
+	}
+	s.startNanoseconds = s.readClock()
+	s.stepsUntilSample = int64(sim.Mix64(uint64(s.startNanoseconds)) % (2*meanSampleInterval - 1))
+	return true
+}
+
+// end returns the cost that the timed step, with deliveryCount events, stands for.
+func (s *costSampler) end(deliveryCount int) int64 {
+	elapsed := min(s.readClock()-s.startNanoseconds, maxSampleNanoseconds)
+	return (elapsed + int64(deliveryCount)*deliveryNanoseconds) * meanSampleInterval
+}

@@ -1,0 +1,206 @@
+package timewarp
+
+import (
+	"errors"
+
+	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/sim/wire"
+)
+
+// GVT is computed by Mattern's algorithm with vector counters, in one pass up and down a tree of the
+// run's partitions per round. A partition's report for round k ends its epoch k. It covers the
+// partition's pending work and everything it sent in that epoch, and counts that epoch's frames per
+// destination. The result tells each partition how many frames of epoch k it must receive before it
+// reports for round k+1. Execution never waits for a round, except through the throttle.
+const (
+	treeArity = 16
+	// trackedEpochs exceeds the count of epochs whose frames can be in flight at once.
+	trackedEpochs = 4
+	// reportWorkInterval is the work after which a partition reports although it is not throttled.
+	reportWorkInterval = 4096
+)
+
+func getParent(partition int) int { return (partition - 1) / treeArity }
+
+// timeBounds holds lower bounds over a set of partitions.
+type timeBounds struct {
+	// minimum covers pending work, held output and messages in flight. Over all partitions it is GVT.
+	minimum sim.Time
+	// horizon bounds the receive time of every message that is transmitted in a later epoch.
+	horizon sim.Time
+	// frontier covers pending work only. It estimates progress without the lag of GVT.
+	frontier sim.Time
+}
+
+// gvtSummary is the content of a report on its way up the tree, or of a result on its way down.
+type gvtSummary struct {
+	timeBounds
+	// cutTime announces a checkpoint in a result. Otherwise it is sim.Never.
+	cutTime     sim.Time
+	frameCounts []int64
+}
+
+func (s *gvtSummary) reset() {
+	s.timeBounds, s.cutTime = timeBounds{sim.Never, sim.Never, sim.Never}, sim.Never
+	clear(s.frameCounts)
+}
+
+func (s *gvtSummary) mergeBounds(other timeBounds) {
+	s.timeBounds = timeBounds{min(s.minimum, other.minimum), min(s.horizon, other.horizon), min(s.frontier, other.frontier)}
+}
+
+func (s *gvtSummary) appendTo(buffer []byte) []byte {
+	for _, time := range [...]sim.Time{s.minimum, s.horizon, s.frontier, s.cutTime} {
+		buffer = wire.AppendUint(buffer, time)
+	}
+	for _, count := range s.frameCounts {
+		buffer = wire.AppendUint(buffer, count)
+	}
+	return buffer
+}
+
+// mergeEncoded merges the output of appendTo into s.
+func (s *gvtSummary) mergeEncoded(reader *wire.Reader) error {
+	s.mergeBounds(timeBounds{sim.ReadTime(reader), sim.ReadTime(reader), sim.ReadTime(reader)})
+	s.cutTime = min(s.cutTime, sim.ReadTime(reader))
+	for index := range s.frameCounts {
+		s.frameCounts[index] += int64(reader.ReadUint())
+	}
+	return reader.Finish()
+}
+
+// gvtState is one partition's state in the GVT protocol.
+type gvtState struct {
+	firstChild, childCount int
+	// epoch is the count of own reports. It exceeds completedRounds while a result is outstanding.
+	epoch, completedRounds uint64
+	// report accumulates the subtree's report for the current epoch.
+	report           gvtSummary
+	childReportCount int
+	// sentMinimum is the earliest receive time of the messages transmitted in the current epoch.
+	sentMinimum sim.Time
+	// reportedMinimum is this partition's share of the outstanding report, or 0 if there is none.
+	reportedMinimum sim.Time
+	workAtReport    int64
+	// missingFrames holds, per epoch, the announced minus the received frames.
+	missingFrames [trackedEpochs]int64
+	// sentBytes holds, per epoch, the bytes that no result has acknowledged yet.
+	sentBytes [trackedEpochs]int64
+	// bounds holds the result of the latest round.
+	bounds timeBounds
+	result gvtSummary
+}
+
+func newGVTState(index, partitionCount int) gvtState {
+	state := gvtState{
+		firstChild:  index*treeArity + 1,
+		sentMinimum: sim.Never,
+		report:      gvtSummary{frameCounts: make([]int64, partitionCount)},
+		result:      gvtSummary{frameCounts: make([]int64, partitionCount)},
+	}
+	state.childCount = max(min(partitionCount-state.firstChild, treeArity), 0)
+	state.report.reset()
+	return state
+}
+
+// isDrained reports whether the latest round is complete and all frames of its epoch have arrived.
+func (g *gvtState) isDrained() bool {
+	return g.epoch == g.completedRounds && g.missingFrames[(g.epoch-1)%trackedEpochs] == 0
+}
+
+func (g *gvtState) countUnacknowledgedBytes() (total int64) {
+	for _, size := range g.sentBytes {
+		total += size
+	}
+	return total
+}
+
+func (g *gvtState) receiveReport(reader *wire.Reader) error {
+	if g.childReportCount++; g.childReportCount > g.childCount || g.epoch != g.completedRounds {
+		return errors.New("unexpected GVT report")
+	}
+	return g.report.mergeEncoded(reader)
+}
+
+// isReportDue reports whether the protocol permits a report and the report would be useful. The
+// partition that holds GVT back does not report until it has advanced, which paces the rounds.
+func (p *Partition) isReportDue() bool {
+	g, next := &p.gvt, p.queue.MinTime()
+	if p.IsDone() || !g.isDrained() || g.childReportCount < g.childCount || next <= g.bounds.minimum {
+		return false
+	}
+	return p.countWork()-g.workAtReport >= reportWorkInterval || p.checkpointRequested ||
+		next > p.computeExecutionLimit() || next >= p.safeTime && next > p.throttle.computeReportTime(g.bounds)
+}
+
+// sendReport ends the current epoch. All event frames must have been flushed.
+func (p *Partition) sendReport() error {
+	g, next := &p.gvt, p.queue.MinTime()
+	own := timeBounds{minimum: min(next, g.sentMinimum), frontier: next}
+	own.horizon = own.minimum.Add(p.model.MinimumDelay())
+	for _, handle := range p.heldOutput {
+		receiveTime := p.store.pool.Get(handle).ReceiveTime
+		own = timeBounds{min(own.minimum, receiveTime), min(own.horizon, receiveTime), min(own.frontier, receiveTime)}
+	}
+	g.report.mergeBounds(own)
+	g.epoch++
+	g.childReportCount, g.sentMinimum, g.reportedMinimum, g.workAtReport = 0, sim.Never, own.minimum, p.countWork()
+	defer g.report.reset()
+	if p.index > 0 {
+		return p.sendSummary(getParent(p.index), frameReport, &g.report)
+	}
+	if p.checkpointRequested && p.cutTime == sim.Never {
+		// No partition has treated a step at or after any horizon so far as safe.
+		p.checkpointRequested, g.report.cutTime = false, max(g.report.horizon, g.bounds.horizon)
+	}
+	return p.completeRound(&g.report)
+}
+
+func (p *Partition) sendSummary(destination int, kind frameType, summary *gvtSummary) error {
+	p.encoded = summary.appendTo(p.appendFrameHeader(p.encoded[:0], &p.peers[destination], kind))
+	return p.sendFrame(destination, p.encoded)
+}
+
+func (p *Partition) receiveResult(reader *wire.Reader) error {
+	if p.gvt.epoch == p.gvt.completedRounds {
+		return errors.New("unexpected GVT result")
+	}
+	p.gvt.result.reset()
+	if err := p.gvt.result.mergeEncoded(reader); err != nil {
+		return err
+	}
+	return p.completeRound(&p.gvt.result)
+}
+
+// completeRound adopts the result of a round and forwards it to the children.
+func (p *Partition) completeRound(result *gvtSummary) error {
+	g := &p.gvt
+	for child := g.firstChild; child < g.firstChild+g.childCount; child++ {
+		if err := p.sendSummary(child, frameResult, result); err != nil {
+			return err
+		}
+	}
+	g.missingFrames[g.completedRounds%trackedEpochs] += result.frameCounts[p.index]
+	// Every partition had received the previous epoch's frames when it reported: their credit returns.
+	g.sentBytes[(g.completedRounds-1)%trackedEpochs] = 0
+	g.completedRounds++
+	g.bounds = timeBounds{max(g.bounds.minimum, result.minimum), max(g.bounds.horizon, result.horizon), result.frontier}
+	g.reportedMinimum = 0
+	p.cutTime = min(p.cutTime, result.cutTime)
+	p.throttle.adapt(p.executor.ExecutedCount)
+	return nil
+}
+
+// applyBounds advances safeTime, and takes a due checkpoint, once the latest round is drained.
+func (p *Partition) applyBounds() error {
+	if !p.gvt.isDrained() || p.IsDone() {
+		return nil
+	}
+	if p.gvt.bounds.minimum >= p.cutTime {
+		if err := p.takeCheckpoint(); err != nil {
+			return err
+		}
+	}
+	p.safeTime = max(p.safeTime, min(p.gvt.bounds.horizon, p.cutTime))
+	return nil
+}

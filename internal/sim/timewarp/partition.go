@@ -1,0 +1,156 @@
+package timewarp
+
+import (
+	"slices"
+
+	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/sim/eventqueue"
+)
+
+// SendFunc transmits a frame to another partition. It must not retain frame. Frames may be delayed,
+// reordered or duplicated, but not lost.
+type SendFunc func(partition int, frame []byte) error
+
+// Partition executes a subset of a run's LPs. It does no I/O and starts no goroutine: the caller
+// passes frames to Receive and calls Advance until IsDone. It is not safe for concurrent use.
+type Partition struct {
+	model    sim.Model
+	options  Options
+	index    int
+	send     SendFunc
+	routes   routingTable
+	executor *sim.Executor
+	lps      []localLP
+	// visitTimes holds, per local LP, the time of its latest entry in queue.
+	visitTimes []sim.Time
+
+	// queue holds event handles, and LP visits as complemented local indexes. Every kind of pending
+	// work has an entry, so its minimum is the partition's contribution to GVT.
+	queue   eventqueue.Queue
+	store   eventStore
+	inboxes *eventqueue.Inboxes
+
+	peers []peer
+	// dirtyPeers lists the peers with a non-empty outgoing frame.
+	dirtyPeers []int32
+	// heldOutput lists speculative events whose transmission waits until they are final.
+	heldOutput []int32
+	lastSerial uint64
+
+	gvt      gvtState
+	throttle throttle
+	sampler  costSampler
+	// safeTime bounds the steps that cannot be rolled back: no event or anti-message with an
+	// earlier receive time can still arrive.
+	safeTime sim.Time
+	// cutTime is the time of the checkpoint in progress, or sim.Never.
+	cutTime             sim.Time
+	checkpointRequested bool
+
+	historyBytes int64
+	// visitCount counts LP visits. With the executed events, it measures the work done.
+	visitCount int64
+	stats      sim.Stats
+
+	// Scratch buffers.
+	items, inputs []int32
+	inbox         []sim.Event
+	encoded       []byte
+}
+
+// NewPartition returns partition index of a run, at time 0 or at options.Resume.
+func NewPartition(model sim.Model, layout Layout, index int, send SendFunc, options Options) (*Partition, error) {
+	if err := model.Validate(); err != nil {
+		return nil, err
+	}
+	if err := layout.validate(model.LPCount, index); err != nil {
+		return nil, err
+	}
+	var ids []sim.LPID
+	for id, partition := range layout.Assignment {
+		if partition == index {
+			ids = append(ids, sim.LPID(id))
+		}
+	}
+	p := &Partition{
+		model: model, options: options, index: index, send: send,
+		routes:     newRoutingTable(&model, layout, index),
+		lps:        make([]localLP, len(ids)),
+		visitTimes: slices.Repeat([]sim.Time{sim.Never}, len(ids)),
+		inboxes:    eventqueue.NewInboxes(len(ids)),
+		peers:      make([]peer, layout.PartitionCount),
+		gvt:        newGVTState(index, layout.PartitionCount),
+		throttle:   newThrottle(&model, layout.PartitionCount, options.Throttle),
+		cutTime:    sim.Never,
+	}
+	p.executor = sim.NewExecutor(&p.model)
+	for localIndex, id := range ids {
+		p.lps[localIndex] = localLP{
+			Process: sim.NewProcess(&model, id), index: int32(localIndex), lastStepTime: -1, committedStepTime: -1,
+		}
+	}
+	if options.Resume != nil {
+		if err := p.restoreCheckpoint(options.Resume); err != nil {
+			return nil, err
+		}
+	}
+	for localIndex := range p.lps {
+		p.scheduleVisit(&p.lps[localIndex])
+	}
+	if p.isAlone() {
+		p.safeTime = sim.Never
+	}
+	return p, nil
+}
+
+// isAlone reports whether this is the run's only partition, in which every step is safe.
+func (p *Partition) isAlone() bool { return len(p.peers) == 1 }
+
+// GVT returns the latest known global virtual time. Every earlier step of the run is committed.
+func (p *Partition) GVT() sim.Time { return min(p.gvt.bounds.minimum, p.model.EndTime) }
+
+// IsDone reports whether the whole run is committed.
+func (p *Partition) IsDone() bool { return p.gvt.bounds.minimum >= p.model.EndTime }
+
+// Advance executes pending times up to maxTime until it has done about workLimit events of work,
+// then sends its frames and takes its turn in the GVT protocol. If it returns false, the next call
+// is useful only after Receive or with a later maxTime.
+func (p *Partition) Advance(workLimit int64, maxTime sim.Time) (runnable bool, err error) {
+	if err := p.applyBounds(); err != nil {
+		return false, err
+	}
+	limit := min(p.computeExecutionLimit(), maxTime)
+	for workEnd := p.countWork() + workLimit; p.queue.MinTime() <= limit && p.countWork() < workEnd; {
+		if err := p.executeTime(p.queue.MinTime()); err != nil {
+			return false, err
+		}
+	}
+	p.releaseHeldOutput()
+	if err := p.flushEventFrames(); err != nil {
+		return false, err
+	}
+	round := p.gvt.completedRounds
+	if p.isReportDue() {
+		if err := p.sendReport(); err != nil {
+			return false, err
+		}
+	}
+	return p.gvt.completedRounds != round || p.queue.MinTime() <= min(p.computeExecutionLimit(), maxTime), nil
+}
+
+func (p *Partition) countWork() int64 { return p.visitCount + p.executor.ExecutedCount }
+
+// Stats returns the partition's statistics so far. EventsCommitted is set only in the result.
+func (p *Partition) Stats() sim.Stats {
+	stats := p.stats
+	stats.EventsExecuted += p.executor.ExecutedCount
+	stats.EventsCoasted = p.executor.CoastedCount
+	stats.GVTRounds = int64(p.gvt.completedRounds)
+	return stats
+}
+
+// enqueue adds a stored event to the queue.
+func (p *Partition) enqueue(handle int32, receiveTime sim.Time) {
+	p.store.retain(handle)
+	p.queue.Push(receiveTime, handle)
+}

@@ -1,0 +1,139 @@
+package timewarp
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/kobaltline/twin/internal/sim"
+)
+
+const (
+	defaultMemoryLimitBytes = 64 << 20
+	defaultCreditBytes      = 1 << 20
+
+	// The window starts at, and is limited to, these fractions of the end time.
+	initialWindowDivisor = 2048
+	maxWindowDivisor     = 8
+	// frontierWindowDivisor is the ratio of the window over GVT to the window over the frontier.
+	frontierWindowDivisor = 4
+	// The window adapts after this many executed events or GVT rounds, whichever comes first.
+	adaptationEvents = 512
+	adaptationRounds = 8
+	// fastGrowthStreak is the count of consecutive efficient periods after which the window doubles.
+	fastGrowthStreak = 32
+)
+
+// throttle adapts the optimism window, and the holding of output, to the share of undone events.
+type throttle struct {
+	options           ThrottleOptions
+	window, maxWindow sim.Time
+	memoryLimitBytes  int64
+	creditBytes       int64
+	holdingOutput     bool
+	// sweptGVT is the GVT of the latest fossil sweep under memory pressure.
+	sweptGVT sim.Time
+
+	// Measurements of the current adaptation period.
+	executedAtStart, undoneCount int64
+	roundCount                   int
+	windowReached                bool
+	// Counts of consecutive periods with little and with heavy waste.
+	efficientStreak, wastefulStreak int
+}
+
+func newThrottle(model *sim.Model, partitionCount int, options ThrottleOptions) throttle {
+	t := throttle{
+		options:          options,
+		window:           model.EndTime / initialWindowDivisor,
+		maxWindow:        model.EndTime / maxWindowDivisor,
+		memoryLimitBytes: defaultMemoryLimitBytes,
+		creditBytes:      cmp.Or(options.CreditBytes, defaultCreditBytes),
+		efficientStreak:  fastGrowthStreak,
+	}
+	if options.DisableMemoryLimit {
+		t.memoryLimitBytes = math.MaxInt64
+	} else if options.MemoryLimitBytes > 0 {
+		t.memoryLimitBytes = options.MemoryLimitBytes / int64(partitionCount)
+	}
+	if options.DisableCredits {
+		t.creditBytes = math.MaxInt64
+	}
+	return t
+}
+
+// computeWindowEnd returns the latest time that the window, divided by divisor, permits.
+func (t *throttle) computeWindowEnd(bounds timeBounds, divisor sim.Time) sim.Time {
+	switch {
+	case t.options.DisableWindow:
+		return sim.Never
+	case t.options.FixedWindow > 0:
+		return bounds.minimum.Add(t.options.FixedWindow / divisor)
+	default:
+		window := t.window / divisor
+		return min(bounds.minimum.Add(window), bounds.frontier.Add(window/frontierWindowDivisor))
+	}
+}
+
+// computeReportTime returns the middle of the window. Reporting there overlaps the GVT round with
+// the execution of the second half.
+func (t *throttle) computeReportTime(bounds timeBounds) sim.Time {
+	return t.computeWindowEnd(bounds, 2)
+}
+
+// adapt is called after each GVT round with the partition's total count of executed events.
+func (t *throttle) adapt(executedTotal int64) {
+	executed := executedTotal - t.executedAtStart
+	if t.roundCount++; executed < adaptationEvents && t.roundCount < adaptationRounds {
+		return
+	}
+	wastePercent := 100 * t.undoneCount / max(executed, 1)
+	switch {
+	case wastePercent > 50:
+		t.window, t.efficientStreak = t.window/2, 0
+		t.wastefulStreak++
+	case wastePercent > 15:
+		t.window, t.efficientStreak = t.window-t.window/4, 0
+	case wastePercent <= 5:
+		t.wastefulStreak = 0
+		if t.windowReached {
+			t.growWindow()
+		}
+	}
+	t.holdingOutput = t.wastefulStreak >= 3 && !t.options.DisableHeldOutput
+	t.executedAtStart, t.undoneCount, t.roundCount, t.windowReached = executedTotal, 0, 0, false
+}
+
+func (t *throttle) growWindow() {
+	growth := t.window / 16
+	if t.efficientStreak++; t.efficientStreak > fastGrowthStreak {
+		growth = t.window
+	}
+	t.window = min(t.window+growth+1, t.maxWindow)
+}
+
+// computeExecutionLimit returns the latest time that the partition may execute now.
+func (p *Partition) computeExecutionLimit() sim.Time {
+	limit := max(p.gvt.bounds.minimum, p.safeTime-1)
+	if !p.isAlone() && p.gvt.countUnacknowledgedBytes() <= p.throttle.creditBytes && p.reclaimMemory() {
+		limit = max(limit, p.throttle.computeWindowEnd(p.gvt.bounds, 1))
+		if next := p.queue.MinTime(); next > limit && next != sim.Never {
+			p.throttle.windowReached = true
+		}
+	}
+	return min(limit, p.cutTime-1, p.model.EndTime-1)
+}
+
+// reclaimMemory reports whether the partition is within its memory limit, if necessary after a
+// fossil sweep.
+func (p *Partition) reclaimMemory() bool {
+	p.stats.PeakHistoryBytes = max(p.stats.PeakHistoryBytes, p.measureMemory())
+	if p.measureMemory() > p.throttle.memoryLimitBytes && p.throttle.sweptGVT != p.gvt.bounds.minimum {
+		p.throttle.sweptGVT = p.gvt.bounds.minimum
+		p.collectAllFossils()
+	}
+	return p.measureMemory() <= p.throttle.memoryLimitBytes
+}
+
+func (p *Partition) measureMemory() int64 {
+	return p.historyBytes + int64(p.store.pool.Len())*storedEventBytes
+}
