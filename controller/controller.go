@@ -11,6 +11,9 @@ package controller
 // Millis is a time or a duration in milliseconds. The epoch is arbitrary.
 type Millis = int64
 
+// MaxTime is the latest valid time. Every JSON implementation represents it exactly.
+const MaxTime Millis = 1 << 53
+
 // Millionths is a ratio in millionths.
 type Millionths = int64
 

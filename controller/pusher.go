@@ -1,5 +1,7 @@
 package controller
 
+import "slices"
+
 // Pusher stages config changes and distributes membership changes. The
 // runtime may use separate instances for the rollout and for membership.
 type Pusher = Controller[PusherSettings, PusherObservation]
@@ -97,6 +99,19 @@ func (r *Rollout) GetNextBudget() int {
 		return min(budget, r.MaxStageHosts)
 	}
 	return budget
+}
+
+// GetStageKind returns the kind of the actions that form the next stage.
+func (r *Rollout) GetStageKind() ActionKind {
+	if r.Reversing {
+		return Revert
+	}
+	return Push
+}
+
+// HasEligibleHosts reports whether a host is left for the current direction.
+func (r *Rollout) HasEligibleHosts() bool {
+	return slices.ContainsFunc(r.Groups, func(group HostGroup) bool { return group.CountEligible(r.Reversing) > 0 })
 }
 
 // CountEligible returns how many of the group's hosts a forward stage, or a

@@ -6,7 +6,6 @@ package pusher
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/kobaltline/twin/controller"
 )
@@ -72,7 +71,7 @@ func advanceReverse(now controller.Millis, rollout *controller.Rollout, decision
 	if rollout.InFlight > 0 {
 		return
 	}
-	if rollout.ReverseStagesStarted > 0 && hasEligibleHosts(rollout) &&
+	if rollout.ReverseStagesStarted > 0 && rollout.HasEligibleHosts() &&
 		waitUntil(now, rollout.AppliedAt+rollout.ReverseBake, decision) {
 		return
 	}
@@ -81,16 +80,12 @@ func advanceReverse(now controller.Millis, rollout *controller.Rollout, decision
 
 // startStage appends the next stage, or Complete if no host is left.
 func startStage(now controller.Millis, rollout *controller.Rollout, decision *controller.Decision) {
-	if !hasEligibleHosts(rollout) {
+	if !rollout.HasEligibleHosts() {
 		decision.Actions = append(decision.Actions, controller.Action{Kind: controller.Complete})
 		decision.Wake.AtLeast = 0
 		return
 	}
-	kind := controller.Push
-	if rollout.Reversing {
-		kind = controller.Revert
-	}
-	previousCount := len(decision.Actions)
+	kind, previousCount := rollout.GetStageKind(), len(decision.Actions)
 	for group, count := range spreadStage(rollout) {
 		if count > 0 {
 			decision.Actions = append(decision.Actions, controller.Action{Kind: kind, Target: group, Count: count})
@@ -103,12 +98,6 @@ func startStage(now controller.Millis, rollout *controller.Rollout, decision *co
 
 func getStage(rollout *controller.Rollout, index int) controller.Stage {
 	return rollout.Stages[min(index, len(rollout.Stages)-1)]
-}
-
-func hasEligibleHosts(rollout *controller.Rollout) bool {
-	return slices.ContainsFunc(rollout.Groups, func(group controller.HostGroup) bool {
-		return group.CountEligible(rollout.Reversing) > 0
-	})
 }
 
 // waitUntil reports whether deadline is in the future, and if so makes sure

@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os/exec"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/controller/sdk"
+	"github.com/kobaltline/twin/controller/wire"
+	"github.com/kobaltline/twin/internal/controllers/autoscaler"
+	"github.com/kobaltline/twin/internal/controllers/process"
+	"github.com/kobaltline/twin/internal/controllers/pusher"
+	"github.com/kobaltline/twin/internal/controllers/repair"
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+const controllerCheckHelp = `Run a controller on generated inputs, validate every decision, and repeat them
+all in a second process in reverse order. This finds a controller that reads the
+clock, depends on map order, keeps hidden state, crashes, hangs or writes invalid
+output. Its roles and codec are detected unless --role and --codec name them.
+
+The exit code is 0 if the controller passes and 1 if it is faulty.`
+
+func newControllerCommand() *cobra.Command {
+	return newCommandGroup("controller", "Run and test controller processes", newControllerServeCommand(), newControllerCheckCommand())
+}
+
+func newControllerServeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:       "serve autoscaler|repair|pusher",
+		Short:     "Run a stock controller as a process on stdin and stdout, with either codec",
+		Args:      cobra.ExactArgs(1),
+		ValidArgs: []string{"autoscaler", "repair", "pusher"},
+		RunE: func(command *cobra.Command, arguments []string) error {
+			role, err := controller.ParseRole(arguments[0])
+			if err != nil {
+				return spec.Errorf("", 0, "%v", err)
+			}
+			stock := [controller.RoleCount]sdk.Controllers{
+				controller.RoleAutoscaler: {Autoscaler: autoscaler.Controller{}},
+				controller.RoleRepair:     {Repair: repair.Controller{}},
+				controller.RolePusher:     {Pusher: pusher.Controller{}},
+			}
+			return sdk.Serve(command.InOrStdin(), command.OutOrStdout(), stock[role])
+		},
+	}
+}
+
+func newControllerCheckCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "check [flags] -- COMMAND...",
+		Short: "Test a controller for nondeterminism and protocol violations",
+		Long:  controllerCheckHelp,
+		Args:  cobra.MinimumNArgs(1),
+	}
+	roleNames := command.Flags().StringSlice("role", []string{"autoscaler", "repair", "pusher"}, "roles to try")
+	codecNames := command.Flags().StringSlice("codec", []string{"json", "protobuf"}, "codecs to try")
+	timeout := command.Flags().Duration("timeout", process.DefaultTimeout, "time limit for one batch")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		options, err := parseControllerCheckOptions(arguments, *roleNames, *codecNames)
+		if err != nil {
+			return spec.Errorf("", 0, "%v", err)
+		}
+		if options.Timeout = *timeout; *timeout <= 0 || len(options.Roles) == 0 || len(options.Codecs) == 0 {
+			return spec.Errorf("", 0, "--timeout must be positive, and --role and --codec must not be empty")
+		}
+		results, err := process.Check(command.Context(), options)
+		if err != nil {
+			return err
+		}
+		return printControllerCheck(command, results)
+	}
+	return command
+}
+
+func parseControllerCheckOptions(arguments, roleNames, codecNames []string) (process.CheckOptions, error) {
+	options := process.CheckOptions{Command: arguments}
+	for _, name := range roleNames {
+		role, err := controller.ParseRole(name)
+		if err != nil {
+			return options, err
+		}
+		options.Roles = append(options.Roles, role)
+	}
+	for _, name := range codecNames {
+		codec, err := wire.ParseCodec(name)
+		if err != nil {
+			return options, err
+		}
+		options.Codecs = append(options.Codecs, codec)
+	}
+	_, err := exec.LookPath(arguments[0])
+	return options, err
+}
+
+func printControllerCheck(command *cobra.Command, results []process.CheckResult) error {
+	isFaulty := slices.ContainsFunc(results, func(result process.CheckResult) bool { return result.Fault != nil })
+	status := "pass"
+	if isFaulty {
+		status = "fail"
+	}
+	err := printResult(command, map[string]any{"status": status, "controllers": results}, func(output io.Writer) {
+		for _, result := range results {
+			if result.Fault != nil {
+				fmt.Fprintf(output, "FAIL  %v\n", result.Fault)
+			} else {
+				fmt.Fprintf(output, "PASS  %s controller, %s codec: %d valid and repeatable decisions\n", result.Role, result.Codec, result.DecisionCount)
+			}
+		}
+	})
+	if err == nil && isFaulty {
+		return exitFailed
+	}
+	return err
+}

@@ -1,0 +1,238 @@
+package process
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/controller/wire"
+)
+
+const (
+	readBufferBytes = 64 << 10
+	// stderrTailBytes is how much of a process's stderr a fault quotes.
+	stderrTailBytes = 1024
+	// exitGrace is how long a process that closed stdout may take to exit, and
+	// how long its descendants may keep stderr open.
+	exitGrace = time.Second
+)
+
+// inheritedVariables lists the only environment variables that a controller
+// receives: enough to find an interpreter, and no credentials.
+var inheritedVariables = []string{"PATH", "HOME", "LANG", "TMPDIR"}
+
+// program describes how to start the processes of one controller.
+type program struct {
+	role         controller.Role
+	name, digest string
+	command      []string
+	// directory is the working directory; empty inherits it.
+	directory string
+	codec     wire.Codec
+	timeout   time.Duration
+}
+
+// child is one controller process. It handles one batch at a time.
+type child struct {
+	*program
+	process       *exec.Cmd
+	stdin, stdout *os.File
+	reader        *bufio.Reader
+	// stderr may be read once exited is closed.
+	stderr tailBuffer
+	exited chan struct{}
+
+	batchID      int64
+	frame        []byte
+	accountedCPU time.Duration
+}
+
+// startChild starts a process in its own process group.
+func (p *program) startChild() (*child, error) {
+	childStdin, stdin, err := os.Pipe()
+	if err != nil {
+		return nil, fmt.Errorf("create stdin of the %s controller: %w", p.role, err)
+	}
+	defer closeFiles(childStdin)
+	stdout, childStdout, err := os.Pipe()
+	if err != nil {
+		closeFiles(stdin)
+		return nil, fmt.Errorf("create stdout of the %s controller: %w", p.role, err)
+	}
+	defer closeFiles(childStdout)
+
+	c := &child{
+		program: p, process: exec.Command(p.command[0], p.command[1:]...), stdin: stdin, stdout: stdout,
+		reader: bufio.NewReaderSize(stdout, readBufferBytes), exited: make(chan struct{}),
+	}
+	c.process.Dir, c.process.Env, c.process.SysProcAttr = p.directory, buildEnvironment(), newProcessAttributes()
+	c.process.Stdin, c.process.Stdout, c.process.Stderr = childStdin, childStdout, &c.stderr
+	c.process.WaitDelay = exitGrace
+	if err := c.process.Start(); err != nil {
+		closeFiles(stdin, stdout)
+		return nil, p.newFault(FaultCrash, "it could not be started: %v", err)
+	}
+	go func() {
+		_ = c.process.Wait() // The exit status is in ProcessState.
+		close(c.exited)
+	}()
+	return c, nil
+}
+
+func buildEnvironment() []string {
+	// A controller is single-threaded, and idle Go scheduler threads spin.
+	environment := []string{"GOMAXPROCS=1"}
+	for _, name := range inheritedVariables {
+		if value, isSet := os.LookupEnv(name); isSet {
+			environment = append(environment, name+"="+value)
+		}
+	}
+	return environment
+}
+
+// exchangeBatch sends requests and returns one reply for each. After an error
+// the process has been stopped.
+func (c *child) exchangeBatch(ctx context.Context, requests [][]byte) ([][]byte, error) {
+	return c.runWithTimeout(ctx, func() ([][]byte, error) {
+		if err := c.writeBatch(requests); err != nil {
+			return nil, err
+		}
+		return c.readBatch(len(requests))
+	})
+}
+
+// exchangeFinalBatch is exchangeBatch, except that it closes stdin before it
+// reads. A process that expects another codec then exits instead of blocking.
+func (c *child) exchangeFinalBatch(ctx context.Context, requests [][]byte) ([][]byte, error) {
+	return c.runWithTimeout(ctx, func() ([][]byte, error) {
+		if err := errors.Join(c.writeBatch(requests), c.stdin.Close()); err != nil {
+			return nil, err
+		}
+		return c.readBatch(len(requests))
+	})
+}
+
+// runWithTimeout runs exchange, interrupts its pipe I/O on a timeout or on
+// cancellation, and converts its error into a Fault.
+func (c *child) runWithTimeout(ctx context.Context, exchange func() ([][]byte, error)) ([][]byte, error) {
+	c.setDeadline(time.Now().Add(c.timeout))
+	unregister := context.AfterFunc(ctx, func() { c.setDeadline(time.Now()) })
+	replies, err := exchange()
+	if !unregister() {
+		c.stop()
+		return nil, context.Cause(ctx)
+	}
+	if err != nil {
+		return nil, c.stopWithFault(err)
+	}
+	return replies, nil
+}
+
+func (c *child) setDeadline(deadline time.Time) {
+	// SetDeadline fails only on a closed pipe, where I/O fails too.
+	_, _ = c.stdin.SetDeadline(deadline), c.stdout.SetDeadline(deadline)
+}
+
+func (c *child) writeBatch(requests [][]byte) (err error) {
+	c.batchID++
+	if c.frame, err = c.codec.AppendRequests(c.frame[:0], wire.Batch{ID: c.batchID, Role: c.role, Messages: requests}); err != nil {
+		return err
+	}
+	if _, err = c.stdin.Write(c.frame); errors.Is(err, syscall.EPIPE) {
+		return nil // readBatch tells a crash from invalid output.
+	}
+	return err
+}
+
+func (c *child) readBatch(expectedCount int) ([][]byte, error) {
+	frame, err := c.codec.ReadFrame(c.reader)
+	if err != nil {
+		return nil, err
+	}
+	batch, err := c.codec.ParseResponses(frame)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w in %.80q", wire.ErrInvalidFrame, err, frame)
+	case batch.ID != c.batchID || len(batch.Messages) != expectedCount:
+		return nil, fmt.Errorf("%w: response has id %d and %d decisions, expected id %d and %d",
+			wire.ErrInvalidFrame, batch.ID, len(batch.Messages), c.batchID, expectedCount)
+	}
+	return batch.Messages, nil
+}
+
+// stopWithFault stops the process and classifies the error of its last exchange.
+func (c *child) stopWithFault(err error) *Fault {
+	var fault *Fault
+	switch {
+	case errors.Is(err, wire.ErrInvalidFrame):
+		fault = c.newFault(FaultProtocol, "%s codec: %v", c.codec.Name(), err)
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		fault = c.newFault(FaultHang, "no %s response within %v", c.codec.Name(), c.timeout)
+	default:
+		select {
+		case <-c.exited:
+			fault = c.newFault(FaultCrash, "%v", c.process.ProcessState)
+		case <-time.After(exitGrace):
+			fault = c.newFault(FaultCrash, "pipe failed: %v", err)
+		}
+	}
+	c.stop()
+	if tail := bytes.TrimSpace(c.stderr); len(tail) > 0 {
+		fault.Detail += fmt.Sprintf("; stderr: %q", tail)
+	}
+	return fault
+}
+
+func (c *child) hasExited() bool {
+	select {
+	case <-c.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+// stop kills the process group and waits for the process. It is idempotent.
+func (c *child) stop() {
+	closeFiles(c.stdin, c.stdout)
+	// The ID of a reaped process may already belong to another one.
+	if !c.hasExited() {
+		_ = syscall.Kill(-c.process.Process.Pid, syscall.SIGKILL)
+		_ = c.process.Process.Kill()
+	}
+	<-c.exited
+}
+
+// collectCPUTime returns the CPU time used since the previous call. If the
+// process's CPU clock is unavailable it returns elapsed, the last batch's duration.
+func (c *child) collectCPUTime(elapsed time.Duration) time.Duration {
+	total, err := readCPUClock(c.process.Process.Pid)
+	if err != nil {
+		return elapsed
+	}
+	used := total - c.accountedCPU
+	c.accountedCPU = total
+	return used
+}
+
+func closeFiles(files ...*os.File) {
+	for _, file := range files {
+		_ = file.Close()
+	}
+}
+
+// tailBuffer is a writer that retains the last stderrTailBytes bytes.
+type tailBuffer []byte
+
+func (b *tailBuffer) Write(data []byte) (int, error) {
+	*b = append(*b, data...)
+	*b = (*b)[max(0, len(*b)-stderrTailBytes):]
+	return len(data), nil
+}

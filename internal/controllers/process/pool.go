@@ -1,0 +1,124 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A batch is limited, so that the timeout suits a slow interpreter and the JSON
+// encoding stays within wire.MaxFrameBytes.
+const (
+	maxBatchRequests = 1024
+	maxBatchBytes    = 1 << 20
+)
+
+var errHostClosed = errors.New("controller process host is closed")
+
+// pool holds interchangeable processes of one program. It starts them on
+// demand, up to one per core.
+type pool struct {
+	program *program
+	// slots has one element per process in use.
+	slots chan struct{}
+
+	mutex    sync.Mutex
+	idle     []*child
+	isClosed bool
+}
+
+func newPool(program *program) *pool {
+	return &pool{program: program, slots: make(chan struct{}, runtime.GOMAXPROCS(0))}
+}
+
+// exchange returns one reply per request, and adds the nanoseconds of CPU time
+// that the process used to cpuTime.
+func (p *pool) exchange(ctx context.Context, requests [][]byte, cpuTime *atomic.Int64) ([][]byte, error) {
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	select {
+	case p.slots <- struct{}{}:
+		defer func() { <-p.slots }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	process, err := p.acquireChild()
+	if err != nil {
+		return nil, err
+	}
+	start := time.Now()
+	replies := make([][]byte, 0, len(requests))
+	for len(replies) < len(requests) {
+		batch, err := process.exchangeBatch(ctx, limitBatch(requests[len(replies):]))
+		if err != nil {
+			return nil, err
+		}
+		replies = append(replies, batch...)
+	}
+	cpuTime.Add(int64(process.collectCPUTime(time.Since(start))))
+	p.releaseChild(process)
+	return replies, nil
+}
+
+// limitBatch returns the longest non-empty prefix of requests within the limits.
+func limitBatch(requests [][]byte) [][]byte {
+	byteCount := 0
+	for index, request := range requests {
+		if byteCount += len(request); index == maxBatchRequests || index > 0 && byteCount > maxBatchBytes {
+			return requests[:index]
+		}
+	}
+	return requests
+}
+
+// acquireChild returns the most recently used live process, or a new one.
+func (p *pool) acquireChild() (*child, error) {
+	for {
+		process, err := p.popIdle()
+		switch {
+		case err != nil:
+			return nil, err
+		case process == nil:
+			return p.program.startChild()
+		case !process.hasExited():
+			return process, nil
+		}
+		process.stop()
+	}
+}
+
+func (p *pool) popIdle() (process *child, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isClosed {
+		return nil, errHostClosed
+	}
+	if last := len(p.idle) - 1; last >= 0 {
+		process, p.idle = p.idle[last], p.idle[:last]
+	}
+	return process, nil
+}
+
+func (p *pool) releaseChild(process *child) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isClosed {
+		process.stop()
+		return
+	}
+	p.idle = append(p.idle, process)
+}
+
+// close stops the idle processes. Those in use stop when their batch ends.
+func (p *pool) close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, process := range p.idle {
+		process.stop()
+	}
+	p.idle, p.isClosed = nil, true
+}
