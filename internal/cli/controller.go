@@ -98,16 +98,19 @@ func parseControllerCheckOptions(arguments, roleNames, codecNames []string) (pro
 }
 
 func printControllerCheck(command *cobra.Command, results []process.CheckResult) error {
-	isFaulty := slices.ContainsFunc(results, func(result process.CheckResult) bool { return result.Fault != nil })
-	status := "pass"
+	isFaulty := slices.ContainsFunc(results, func(result process.CheckResult) bool { return result.Status == process.CheckFailed })
+	status := process.CheckPassed
 	if isFaulty {
-		status = "fail"
+		status = process.CheckFailed
 	}
 	err := printResult(command, map[string]any{"status": status, "controllers": results}, func(output io.Writer) {
 		for _, result := range results {
-			if result.Fault != nil {
+			switch result.Status {
+			case process.CheckFailed:
 				fmt.Fprintf(output, "FAIL  %v\n", result.Fault)
-			} else {
+			case process.CheckSkipped:
+				fmt.Fprintf(output, "SKIP  %s controller, taken as not implemented: %.100s\n", result.Role, result.Fault.Detail)
+			case process.CheckPassed:
 				fmt.Fprintf(output, "PASS  %s controller, %s codec: %d valid and repeatable decisions\n", result.Role, result.Codec, result.DecisionCount)
 			}
 		}

@@ -6,8 +6,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
@@ -24,63 +25,85 @@ const (
 // CheckOptions describes the command that Check tests.
 type CheckOptions struct {
 	Command []string
-	// Roles and Codecs list what to try. Each role is checked with the first
-	// codec in which the command answers it, and one role must be answered.
+	// Roles and Codecs list what to try; neither is empty.
+	// Each role is checked with the first codec in which the command answers it.
 	Roles  []controller.Role
 	Codecs []wire.Codec
 	// Timeout limits the wait for one batch.
 	Timeout time.Duration
 }
 
-// CheckResult is the outcome for one role.
+// CheckStatus is the outcome for one role.
+type CheckStatus string
+
+// The outcomes of Check.
+const (
+	CheckPassed CheckStatus = "pass"
+	CheckFailed CheckStatus = "fail"
+	// CheckSkipped means that the command exits or returns only errors for this
+	// role, and implements another one.
+	CheckSkipped CheckStatus = "skip"
+)
+
+// CheckResult is the result for one role.
 type CheckResult struct {
-	Role  controller.Role `json:"role"`
-	Codec string          `json:"codec"`
+	Role   controller.Role `json:"role"`
+	Status CheckStatus     `json:"status"`
+	Codec  string          `json:"codec"`
 	// DecisionCount counts the decisions that were made, validated and repeated.
 	DecisionCount int `json:"decisions"`
-	// Fault is nil if the controller passed.
+	// Fault is nil if the role passed.
 	Fault *Fault `json:"fault,omitempty"`
 }
 
 // Check runs a controller on generated inputs, under the validation and
-// verification of a rehearsal. It returns a result for each role that the
-// command implements or, if there is none, the most specific fault.
+// verification of a rehearsal. It returns one result per role.
 func Check(ctx context.Context, options CheckOptions) ([]CheckResult, error) {
-	var programs []*program
-	for _, role := range options.Roles {
-		for _, codec := range options.Codecs {
-			programs = append(programs, &program{
-				role: role, name: strings.Join(options.Command, " "), command: options.Command, codec: codec, timeout: options.Timeout,
-			})
+	results := make([]CheckResult, len(options.Roles))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, role := range options.Roles {
+		group.Go(func() (err error) {
+			results[index], err = checkRole(ctx, options, role)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	// A wrong codec can cause any fault, and a wrong role a crash or an error.
+	// So a fault counts if it is in the codec that another role works with.
+	implemented := slices.IndexFunc(results, func(result CheckResult) bool { return result.Status != CheckSkipped })
+	for index, result := range results {
+		if result.Status == CheckSkipped && (implemented < 0 ||
+			result.Codec == results[implemented].Codec && (result.Fault.Kind == FaultHang || result.Fault.Kind == FaultProtocol)) {
+			results[index].Status = CheckFailed
 		}
 	}
-	probeErrors := make([]error, len(programs))
-	var probes sync.WaitGroup
-	for index, program := range programs {
-		probes.Go(func() { probeErrors[index] = program.probeSupport(ctx) })
-	}
-	probes.Wait()
+	return results, nil
+}
 
-	var checked, unsupported []CheckResult
-	for index, program := range programs {
-		if len(checked) > 0 && checked[len(checked)-1].Role == program.role {
+// checkRole checks role with the first codec in which the command answers it. If
+// there is none, the result is CheckSkipped with the most specific fault.
+func checkRole(ctx context.Context, options CheckOptions, role controller.Role) (CheckResult, error) {
+	var skipped []CheckResult
+	for _, codec := range options.Codecs {
+		program := &program{role: role, name: strings.Join(options.Command, " "), command: options.Command, codec: codec, timeout: options.Timeout}
+		result := CheckResult{Role: role, Status: CheckSkipped, Codec: codec.Name()}
+		err := program.probeSupport(ctx)
+		if errors.As(err, &result.Fault) {
+			skipped = append(skipped, result)
 			continue
 		}
-		result, err := CheckResult{Role: program.role, Codec: program.codec.Name()}, probeErrors[index]
-		destination := &unsupported
 		if err == nil {
-			destination = &checked
+			result.Status = CheckPassed
 			result.DecisionCount, err = program.runWorkload(ctx)
 		}
-		if err != nil && !errors.As(err, &result.Fault) {
-			return nil, err
+		if errors.As(err, &result.Fault) {
+			result.Status, err = CheckFailed, nil
 		}
-		*destination = append(*destination, result)
+		return result, err
 	}
-	if len(checked) == 0 && len(unsupported) > 0 {
-		return []CheckResult{slices.MinFunc(unsupported, compareSpecificity)}, nil
-	}
-	return checked, nil
+	return slices.MinFunc(skipped, compareSpecificity), nil
 }
 
 // compareSpecificity orders first the faults that a wrong role or codec is least
