@@ -7,4 +7,5 @@ func registerCommands(root *cobra.Command) {
 	snapshots := newCommandGroup("snapshot", "Store and inspect fleet snapshots")
 	benchmarks := newCommandGroup("bench", "Run benchmarks")
 	root.AddCommand(snapshots, benchmarks)
+	root.AddCommand(newControllerCommand())
 }
