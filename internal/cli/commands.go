@@ -6,6 +6,7 @@ import "github.com/spf13/cobra"
 func registerCommands(root *cobra.Command) {
 	snapshots := newCommandGroup("snapshot", "Store and inspect fleet snapshots")
 	benchmarks := newCommandGroup("bench", "Run benchmarks")
+	root.AddCommand(newFleetCommand())
 	root.AddCommand(snapshots, benchmarks)
 	root.AddCommand(newControllerCommand())
 }

@@ -9,10 +9,11 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/telemetry"
 )
 
 // CPUScale is the CPU sample value of a fully utilized host.
-const CPUScale = 10000
+const CPUScale = telemetry.CPUScale
 
 // Window is the sampling grid of a recording. Sample i applies from i*Interval after the start
 // until the next sample.
@@ -20,6 +21,22 @@ type Window struct {
 	StartUnixMilli int64         `json:"start_unix_ms"`
 	Interval       spec.Duration `json:"interval"`
 	SampleCount    int           `json:"sample_count"`
+}
+
+// NewWindow returns the six-hour window whose last sample is at or just before end. Invalid
+// arguments yield a *spec.InputError.
+func NewWindow(end time.Time, interval time.Duration) (Window, error) {
+	step := spec.Duration(interval.Milliseconds())
+	if step < telemetry.MinInterval || step > telemetry.MaxInterval || interval%time.Second != 0 {
+		return Window{}, spec.Errorf("", 0, "interval is %v; expected whole seconds from %v to %v",
+			interval, telemetry.MinInterval, telemetry.MaxInterval)
+	}
+	sampleCount := telemetry.CountWindowSamples(step)
+	start := (end.UnixMilli()/int64(step) - int64(sampleCount-1)) * int64(step)
+	if start < 0 || start > maxStartUnixMilli {
+		return Window{}, spec.Errorf("", 0, "end time %s is out of range", end.UTC().Format(time.RFC3339))
+	}
+	return Window{StartUnixMilli: start, Interval: step, SampleCount: sampleCount}, nil
 }
 
 // Duration returns the virtual time that the window covers.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/telemetry"
 )
 
 // Limits on the size of a fleet.
@@ -16,11 +17,10 @@ const (
 	// MaxCapacity bounds Host.Capacity, so that fixed-point sums over a service cannot overflow.
 	MaxCapacity = 1000 * spec.One
 
-	maxSampleCount      = 8640
-	maxTotalSampleCount = 2_000_000_000
-	maxIntervalMillis   = 3_600_000
-	maxStartUnixMilli   = 1 << 46
-	maxDurationMillis   = 24 * 3_600_000
+	maxSampleCount    = 8640
+	maxIntervalMillis = 3_600_000
+	maxStartUnixMilli = 1 << 46
+	maxDurationMillis = 24 * 3_600_000
 )
 
 func validateSize(window Window, hostCount, serviceCount, callCount int) error {
@@ -35,7 +35,7 @@ func validateSize(window Window, hostCount, serviceCount, callCount int) error {
 		{"service count", int64(serviceCount), 1, MaxServiceCount},
 		{"host count", int64(hostCount), 1, MaxHostCount},
 		{"call count", int64(callCount), 0, MaxCallCount},
-		{"host count times sample count", int64(hostCount) * int64(window.SampleCount), 1, maxTotalSampleCount},
+		{"host count times sample count", int64(hostCount) * int64(window.SampleCount), 1, telemetry.MaxTotalSampleCount},
 	}
 	for _, limit := range limits {
 		if limit.value < limit.minimum || limit.value > limit.maximum {

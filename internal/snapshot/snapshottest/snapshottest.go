@@ -87,14 +87,12 @@ func Build(description Fleet) (*snapshot.Snapshot, error) {
 		}
 		fleet.Calls = append(fleet.Calls, snapshot.Call{
 			Caller: caller, Callee: callee, Kind: call.Kind,
-			Share: convertToRatio(call.Share), CallerFraction: convertToRatio(cmp.Or(call.CallerFraction, 1)),
+			Share: snapshot.RoundToRatio(call.Share), CallerFraction: snapshot.RoundToRatio(cmp.Or(call.CallerFraction, 1)),
 		})
 	}
 	slices.SortFunc(fleet.Calls, snapshot.CompareCalls)
 	return snapshot.New(fleet, description.Executables)
 }
-
-func convertToRatio(value float64) spec.Ratio { return spec.Ratio(math.Round(value * 1e6)) }
 
 func buildWindow(description Fleet) snapshot.Window {
 	duration := cmp.Or(description.Duration, 6*time.Hour)
@@ -113,7 +111,7 @@ func buildHost(fleet *snapshot.Fleet, prefix string, index int) snapshot.Host {
 		Name:     fmt.Sprintf("%s-%04d", prefix, index),
 		Zone:     zone,
 		Rack:     fmt.Sprintf("%s-r%d", fleet.Zones[zone].Name, index/len(fleet.Zones)/hostsPerRack),
-		Capacity: convertToRatio(1),
+		Capacity: snapshot.RoundToRatio(1),
 	}
 }
 

@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobaltline/twin/internal/snapshot"
+	"github.com/kobaltline/twin/internal/telemetry"
+)
+
+func newFleetCommand() *cobra.Command {
+	return newCommandGroup("fleet", "Create and validate fleet directories",
+		newFleetGenerateCommand(), newFleetValidateCommand())
+}
+
+func newFleetValidateCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "validate FLEET_DIR",
+		Short: "Read a fleet directory without a cluster, and print its coverage and snapshot ID",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			built, coverage, err := snapshot.Build(command.Context(), arguments[0])
+			if err != nil {
+				return err
+			}
+			document := struct {
+				fleetSummary
+				ID       string             `json:"id"`
+				Coverage telemetry.Coverage `json:"coverage"`
+			}{summarizeFleet(arguments[0], &built.Fleet), built.ID, coverage}
+			return printResult(command, document, func(output io.Writer) {
+				fmt.Fprintf(output, "Valid: %d services, %d calls, %d spares\n%v\nsnapshot ID %s\n",
+					document.ServiceCount, document.CallCount, document.SpareCount, coverage, built.ID)
+			})
+		},
+	}
+}

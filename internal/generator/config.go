@@ -1,0 +1,80 @@
+package generator
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+)
+
+const configPreamble = `# Current config of a generated fleet. Services that are not listed use the defaults.
+defaults: {worker_threads: 16, banner_text: welcome}
+keys:
+  worker_threads: {effects: {cpu_cost: "1.0 + 0.01 * (double(value) - 16.0)"}}
+  banner_text: {inert: true}
+services:
+`
+
+// maxRestartCalleeCount limits reload: restart to services that receive few membership pushes.
+const maxRestartCalleeCount = 3
+
+// optionalSettings are the departures from the defaults that an ordinary service may have. Each
+// applies with its probability if isEligible is nil or true, using one of its choices.
+var optionalSettings = []struct {
+	probability float64
+	choices     []string
+	isEligible  func(service *profile) bool
+}{
+	{0.30, []string{"startup_time: 10s", "startup_time: 30s", "startup_time: 45s", "startup_time: 60s",
+		"startup_time: 150s, repair.startup_grace: 6m"}, nil},
+	{0.10, []string{"warmup_time: 30s, warmup_cpu_cost: 1.2", "warmup_time: 3m, cold_call_factor: 1.5"}, nil},
+	{0.15, []string{"request_timeout: 500ms", "request_timeout: 2s", "request_timeout: 5s"}, nil},
+	{0.15, []string{"max_retries: 0", "max_retries: 1, retry_budget: 0.1", "max_retries: 3"}, nil},
+	{0.03, []string{"load_shedding: false"}, isSmall},
+	{0.05, []string{"health_check: deep"}, isSmall},
+	{0.10, []string{"reload: restart"}, func(service *profile) bool {
+		return isSmall(service) && service.calleeCount <= maxRestartCalleeCount
+	}},
+	{0.25, []string{"membership_push: false"}, nil},
+	{0.15, []string{"autoscaler.algorithm: target_tracking"}, isAutoscaled},
+	{0.10, []string{"autoscaler.scale_down_window: 10m", "autoscaler.period: 1m"}, isAutoscaled},
+	{0.10, []string{"repair.failure_threshold: 5", "repair.backoff: 30s", "repair.restarts_before_reimage: 5"}, nil},
+}
+
+var featuredSettings = map[role]string{
+	roleSlowStart: "startup_time: 40s, autoscaler.algorithm: target_tracking",
+	roleReloading: "reload: restart",
+	roleSafe:      "startup_time: 30s",
+}
+
+func isSmall(service *profile) bool { return service.hostCount < minElasticHostCount }
+
+func isAutoscaled(service *profile) bool { return service.isAutoscaled }
+
+func formatConfig(random *rand.Rand, profiles []*profile) string {
+	var lines []string
+	for _, service := range profiles {
+		if settings := cmp.Or(featuredSettings[service.role], drawSettings(random, service)); settings != "" {
+			lines = append(lines, fmt.Sprintf("  %s: {%s}\n", service.name, settings))
+		}
+	}
+	slices.Sort(lines)
+	return configPreamble + strings.Join(lines, "")
+}
+
+func drawSettings(random *rand.Rand, service *profile) string {
+	var settings []string
+	if !service.isAutoscaled {
+		settings = append(settings, "autoscaler.enabled: false")
+	}
+	if service.isElastic {
+		settings = append(settings, fmt.Sprintf("autoscaler.target_cpu: %.2f", service.utilization))
+	}
+	for _, setting := range optionalSettings {
+		if random.Float64() < setting.probability && (setting.isEligible == nil || setting.isEligible(service)) {
+			settings = append(settings, setting.choices[random.IntN(len(setting.choices))])
+		}
+	}
+	return strings.Join(settings, ", ")
+}
