@@ -15,6 +15,8 @@ import (
 const (
 	// imbalanceDivisor lets a partition exceed the mean cost by 1/imbalanceDivisor.
 	imbalanceDivisor = 50
+	// minRebalanceGainNanoseconds is about the time that a restart takes.
+	minRebalanceGainNanoseconds = 30_000_000
 	// fixedOne is 1.0 in the fixed-point affinity arithmetic.
 	fixedOne = 1 << 12
 )
@@ -22,12 +24,12 @@ const (
 // Assign returns the partition index of each LP. costs holds the measured cost of
 // each LP; if it is nil, the model's estimates are used. The result is a
 // deterministic function of the arguments.
-func Assign(model *sim.Model, partitionCount int, costs []int64) []int32 {
+func Assign(model *sim.Model, partitionCount int, costs []int64) []int {
 	if partitionCount == 1 {
-		return make([]int32, model.LPCount)
+		return make([]int, model.LPCount)
 	}
 	if costs == nil && model.Cost == nil && len(model.Subscribers) == 0 {
-		return AssignBlocks(model.LPCount, partitionCount)
+		return assignBlocks(model.LPCount, partitionCount)
 	}
 	if costs == nil {
 		costs = estimateCosts(model)
@@ -47,27 +49,40 @@ func Assign(model *sim.Model, partitionCount int, costs []int64) []int32 {
 		loads:             make([]int64, partitionCount),
 		affinities:        make([]int64, partitionCount),
 		subscribers:       model.Subscribers,
-		partitionsByTopic: make([][]int32, len(model.Subscribers)),
+		partitionsByTopic: make([][]int, len(model.Subscribers)),
 	}
 	topicsByLP := listTopicsByLP(model)
-	assignment := make([]int32, model.LPCount)
+	assignment := make([]int, model.LPCount)
 	for _, id := range order {
 		assignment[id] = assigner.assignLP(max(costs[id], 1), topicsByLP[id])
 	}
 	return assignment
 }
 
-// AssignBlocks gives each partition a contiguous range of LPs, of equal size.
-func AssignBlocks(lpCount, partitionCount int) []int32 {
-	assignment := make([]int32, lpCount)
+// assignBlocks gives each partition a contiguous range of LPs, of equal size.
+func assignBlocks(lpCount, partitionCount int) []int {
+	assignment := make([]int, lpCount)
 	for id := range assignment {
-		assignment[id] = int32(id * partitionCount / lpCount)
+		assignment[id] = id * partitionCount / lpCount
 	}
 	return assignment
 }
 
-// ComputeMaxLoad returns the cost of the most loaded partition.
-func ComputeMaxLoad(assignment []int32, partitionCount int, costs []int64) int64 {
+// IsRebalanceWorthwhile reports whether a new assignment would have shortened the
+// interval in which costs were measured, in nanoseconds, by enough to pay for
+// restarting the run from a checkpoint.
+func IsRebalanceWorthwhile(assignment []int, partitionCount int, costs []int64) bool {
+	var totalCost, maxCost int64
+	for _, cost := range costs {
+		totalCost, maxCost = totalCost+cost, max(maxCost, cost)
+	}
+	achievableLoad := max(totalCost/int64(partitionCount), maxCost)
+	gain := computeMaxLoad(assignment, partitionCount, costs) - achievableLoad
+	return gain > achievableLoad/2 && gain > minRebalanceGainNanoseconds
+}
+
+// computeMaxLoad returns the cost of the most loaded partition.
+func computeMaxLoad(assignment []int, partitionCount int, costs []int64) int64 {
 	loads := make([]int64, partitionCount)
 	for id, partition := range assignment {
 		loads[partition] += costs[id]
@@ -102,10 +117,10 @@ type greedyAssigner struct {
 	loads             []int64
 	affinities        []int64
 	subscribers       [][]sim.LPID
-	partitionsByTopic [][]int32
+	partitionsByTopic [][]int
 }
 
-func (a *greedyAssigner) assignLP(cost int64, topics []sim.TopicID) int32 {
+func (a *greedyAssigner) assignLP(cost int64, topics []sim.TopicID) int {
 	clear(a.affinities)
 	for _, topic := range topics {
 		// A topic with many subscribers reaches every partition in any case.
@@ -114,11 +129,11 @@ func (a *greedyAssigner) assignLP(cost int64, topics []sim.TopicID) int32 {
 			a.affinities[partition] += weight
 		}
 	}
-	best, bestScore := int32(slices.Index(a.loads, slices.Min(a.loads))), int64(0)
+	best, bestScore := slices.Index(a.loads, slices.Min(a.loads)), int64(0)
 	for partition, load := range a.loads {
 		remainingFraction := (a.capacity - load - cost) * fixedOne / a.capacity
 		if score := a.affinities[partition] * remainingFraction; score > bestScore {
-			best, bestScore = int32(partition), score
+			best, bestScore = partition, score
 		}
 	}
 	a.loads[best] += cost

@@ -24,7 +24,7 @@ func TestAssignBalancesRandomModels(t *testing.T) {
 		}
 		meanCost := totalCost / int64(partitionCount)
 		limit := meanCost + max(meanCost/imbalanceDivisor+1, slices.Max(costs))
-		if load := ComputeMaxLoad(Assign(&model, partitionCount, costs), partitionCount, costs); load > limit {
+		if load := computeMaxLoad(Assign(&model, partitionCount, costs), partitionCount, costs); load > limit {
 			t.Fatalf("maximum load is %d, expected at most %d", load, limit)
 		}
 	})
@@ -50,13 +50,13 @@ func TestAssignSpreadsAdjacentHotLPs(t *testing.T) {
 	costs := slices.Repeat([]int64{1}, 64)
 	copy(costs, []int64{100, 100, 100, 100})
 	assignment := Assign(&sim.Model{LPCount: len(costs)}, 4, costs)
-	if load := ComputeMaxLoad(assignment, 4, costs); load != 115 {
+	if load := computeMaxLoad(assignment, 4, costs); load != 115 {
 		t.Errorf("maximum load is %d, expected 115", load)
 	}
 }
 
 func TestAssignUsesBlocksWithoutHints(t *testing.T) {
-	expected := []int32{0, 0, 1, 1, 2, 2}
+	expected := []int{0, 0, 1, 1, 2, 2}
 	if assignment := Assign(&sim.Model{LPCount: 6}, 3, nil); !slices.Equal(assignment, expected) {
 		t.Errorf("assignment is %v, expected %v", assignment, expected)
 	}

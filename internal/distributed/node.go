@@ -1,0 +1,230 @@
+// Package distributed executes Time Warp runs across worker processes.
+//
+// The worker that calls Node.Run coordinates the run: it places the partitions,
+// collects and replicates checkpoints, and starts a new attempt from the last one
+// when a peer fails or the load is unbalanced. Events and GVT messages go directly
+// between the workers that host partitions. The package is independent of the
+// model: every worker builds it from an opaque description.
+package distributed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/cpumeter"
+	"github.com/kobaltline/twin/internal/pki"
+	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/transport"
+)
+
+// suspicionPeriod is how long new work avoids a peer after it failed.
+const suspicionPeriod = 5 * time.Second
+
+// ModelLoader builds the model that description defines. The model is needed until
+// release is called. CPU time of child processes is added to account.
+type ModelLoader func(ctx context.Context, description []byte, account *cpumeter.Account) (model sim.Model, release func(), err error)
+
+// Config configures a Node.
+type Config struct {
+	// Listener accepts TCP connections from peers, which reach it at Address.
+	Listener  net.Listener
+	Address   string
+	Identity  *pki.Identity
+	Meter     *cpumeter.Meter
+	Logger    *slog.Logger
+	LoadModel ModelLoader
+	// ServeChunk, which is optional, answers a peer's FetchChunk.
+	ServeChunk func(ctx context.Context, digest string, sources []string) ([]byte, error)
+	// ClassifyError, which is optional, types an error of LoadModel or of an engine
+	// for the coordinator. By default such an error is permanent.
+	ClassifyError func(error) *twinv1.TaskFailure
+	// CheckpointStoreBytes limits the checkpoint copies held for other workers.
+	CheckpointStoreBytes int64
+}
+
+// Node is one worker's member of the peer-to-peer network.
+type Node struct {
+	config      Config
+	transport   *transport.Node
+	started     chan struct{}
+	checkpoints *checkpointStore
+	// attempts maps an attemptKey to its *hostedAttempt.
+	attempts sync.Map
+	// suspects maps an address to the time.Time at which it failed.
+	suspects       sync.Map
+	partitionCount atomic.Int64
+	counters       Counters
+}
+
+// Counters holds a Node's cumulative counts as a coordinator.
+type Counters struct {
+	FailedAttempts        atomic.Int64
+	ResumedAttempts       atomic.Int64
+	Rebalances            atomic.Int64
+	ReplicatedCheckpoints atomic.Int64
+}
+
+// RemoteError is a failure that a reachable peer reported.
+type RemoteError struct {
+	Address string
+	Failure *twinv1.TaskFailure
+}
+
+func (e *RemoteError) Error() string {
+	return fmt.Sprintf("worker %s: %s", e.Address, e.Failure.GetMessage())
+}
+
+// Start returns a Node that serves its peers until it is closed.
+func Start(config Config) *Node {
+	node := &Node{config: config, started: make(chan struct{}), checkpoints: newCheckpointStore(config.CheckpointStoreBytes)}
+	node.transport = transport.Start(transport.Config{
+		Listener:     config.Listener,
+		Address:      config.Address,
+		ServerTLS:    config.Identity.ServerTLS(pki.RoleWorker),
+		ClientTLS:    config.Identity.ClientTLS(pki.RoleWorker),
+		HandleBatch:  node.deliverBatch,
+		HandleStream: node.serveStream,
+	})
+	close(node.started)
+	return node
+}
+
+// Close ends all connections, and the attempts that the Node hosts for peers.
+func (n *Node) Close() { n.transport.Close() }
+
+// Address returns the address at which peers reach the Node.
+func (n *Node) Address() string { return n.config.Address }
+
+// PartitionCount returns the number of partitions that the Node hosts now.
+func (n *Node) PartitionCount() int { return int(n.partitionCount.Load()) }
+
+// Counters returns the Node's live counters.
+func (n *Node) Counters() *Counters { return &n.counters }
+
+// Transport returns the Node's endpoint, for its statistics.
+func (n *Node) Transport() *transport.Node { return n.transport }
+
+// IsSuspected reports whether the peer at address was unreachable recently.
+func (n *Node) IsSuspected(address string) bool {
+	_, exists := n.suspects.Load(address)
+	return exists
+}
+
+// recordFailure suspects the peer that err names, if err is a connection failure.
+func (n *Node) recordFailure(err error) {
+	if peerError, ok := errors.AsType[*transport.PeerError](err); ok {
+		now := time.Now()
+		n.suspects.Store(peerError.Address, now)
+		time.AfterFunc(suspicionPeriod, func() { n.suspects.CompareAndDelete(peerError.Address, now) })
+	}
+}
+
+// FetchChunk requests a blob from the peer at address. sources lists the workers
+// from which that peer may fetch it. The caller verifies the content.
+func (n *Node) FetchChunk(ctx context.Context, address, digest string, sources []string) ([]byte, error) {
+	response, err := n.callPeer(ctx, address, &twinv1.PeerRequest{Message: &twinv1.PeerRequest_FetchChunk{
+		FetchChunk: &twinv1.PeerChunkRequest{Digest: digest, Sources: sources},
+	}})
+	return response.GetChunk(), err
+}
+
+// callPeer performs an operation that has one response.
+func (n *Node) callPeer(ctx context.Context, address string, request *twinv1.PeerRequest) (_ *twinv1.PeerResponse, err error) {
+	defer func() { n.recordFailure(err) }()
+	stream, err := n.transport.OpenStream(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	if err := sendMessage(stream, request); err != nil {
+		return nil, err
+	}
+	return n.receiveResponse(ctx, stream)
+}
+
+// receiveResponse returns the next response, with an error if it is a failure.
+func (n *Node) receiveResponse(ctx context.Context, stream *transport.Stream) (*twinv1.PeerResponse, error) {
+	response := &twinv1.PeerResponse{}
+	if err := receiveMessage(ctx, stream, response); err != nil {
+		return nil, err
+	}
+	failure := response.GetFailure()
+	if failure == nil {
+		return response, nil
+	}
+	remoteError := &RemoteError{Address: stream.PeerAddress(), Failure: failure.GetFailure()}
+	if address := failure.GetUnreachableAddress(); address != "" && address != n.config.Address {
+		return response, &transport.PeerError{Address: address, Cause: remoteError}
+	}
+	return response, remoteError
+}
+
+func (n *Node) serveStream(stream *transport.Stream) {
+	<-n.started
+	request := &twinv1.PeerRequest{}
+	if receiveMessage(stream.Context(), stream, request) != nil {
+		return
+	}
+	response, err := newAckResponse(), errors.ErrUnsupported
+	switch message := request.GetMessage().(type) {
+	case *twinv1.PeerRequest_HostAttempt:
+		n.serveAttempt(stream, message.HostAttempt)
+		return
+	case *twinv1.PeerRequest_FetchChunk:
+		if n.config.ServeChunk != nil {
+			chunk := &twinv1.PeerResponse_Chunk{}
+			chunk.Chunk, err = n.config.ServeChunk(stream.Context(), message.FetchChunk.GetDigest(), message.FetchChunk.GetSources())
+			response.Message = chunk
+		}
+	case *twinv1.PeerRequest_StoreCheckpoint:
+		err = n.checkpoints.storeCheckpoint(message.StoreCheckpoint)
+	case *twinv1.PeerRequest_LoadCheckpointKey:
+		response.Message, err = &twinv1.PeerResponse_Checkpoint{Checkpoint: n.checkpoints.loadCheckpoint(message.LoadCheckpointKey)}, nil
+	case *twinv1.PeerRequest_DeleteCheckpointKey:
+		n.checkpoints.deleteCheckpoint(message.DeleteCheckpointKey)
+		err = nil
+	}
+	if err != nil {
+		response = n.newFailureResponse(err)
+	}
+	_ = sendMessage(stream, response) // The caller notices a broken stream by itself.
+}
+
+func newAckResponse() *twinv1.PeerResponse {
+	return &twinv1.PeerResponse{Message: &twinv1.PeerResponse_Ack{Ack: &twinv1.PeerSignal{}}}
+}
+
+func (n *Node) newFailureResponse(err error) *twinv1.PeerResponse {
+	failure := &twinv1.PeerFailure{Failure: &twinv1.TaskFailure{Kind: twinv1.FailureKind_FAILURE_KIND_PERMANENT, Message: err.Error()}}
+	if peerError, ok := errors.AsType[*transport.PeerError](err); ok {
+		failure.Failure.Kind, failure.UnreachableAddress = twinv1.FailureKind_FAILURE_KIND_RETRYABLE, peerError.Address
+	} else if n.config.ClassifyError != nil {
+		failure.Failure = n.config.ClassifyError(err)
+	}
+	return &twinv1.PeerResponse{Message: &twinv1.PeerResponse_Failure{Failure: failure}}
+}
+
+func sendMessage(stream *transport.Stream, message proto.Message) error {
+	encoded, err := proto.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return stream.Send(encoded)
+}
+
+func receiveMessage(ctx context.Context, stream *transport.Stream, message proto.Message) error {
+	encoded, err := stream.Receive(ctx)
+	if err != nil {
+		return err
+	}
+	return proto.Unmarshal(encoded, message)
+}
