@@ -1,8 +1,11 @@
 package api
 
+import "github.com/kobaltline/twin/internal/verdict"
+
 // Verdict is the judgment of one scenario.
 type Verdict struct {
-	Scenario string `json:"scenario"`
+	verdict.Verdict
 	// Saved reports that a majority of ledger replicas hold the verdict.
-	Saved bool `json:"saved"`
+	Saved bool          `json:"saved"`
+	Stats verdict.Stats `json:"stats"`
 }

@@ -1,0 +1,55 @@
+// Package rehearsal turns (snapshot, change, scenario) into a verdict: it plans the control and
+// candidate runs, executes them through a Runner, and passes their results to package verdict.
+package rehearsal
+
+import (
+	"context"
+
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/verdict"
+)
+
+// The values of Options.Engine.
+const (
+	EngineOptimistic   = "optimistic"
+	EngineConservative = "conservative"
+	EngineSequential   = "sequential"
+)
+
+// Options says how runs are executed. No option affects a verdict.
+type Options struct {
+	// Engine defaults to EngineOptimistic.
+	Engine string `json:"engine,omitempty"`
+	// Partitions is the partition count of each run. With 0 the Runner chooses.
+	Partitions int `json:"partitions,omitempty"`
+	// NoReuse executes every event again, those of the control runs included.
+	NoReuse bool `json:"no_reuse,omitempty"`
+	// Speed paces a run, in virtual seconds per wall-clock second; 0 is unpaced. Evaluate paces
+	// only the candidate run of replicate 0.
+	Speed float64 `json:"speed,omitempty"`
+	// Cache stores control runs between evaluations. It may be nil.
+	Cache *ControlCache `json:"-"`
+}
+
+// RunRequest identifies one simulation run. It is JSON-serializable, and equal requests give equal results.
+type RunRequest struct {
+	SnapshotID string `json:"snapshot"`
+	model.RunSpec
+}
+
+// Runner executes runs. It must be safe for concurrent use.
+type Runner interface {
+	// Run executes fleet.BuildModel(request) to its end time. The statistics describe the work
+	// done, also when there is an error.
+	Run(ctx context.Context, fleet *Fleet, request RunRequest, options Options) (*sim.Result, verdict.Stats, error)
+}
+
+// NewRunStats returns the statistics of one run that one worker finished in one attempt.
+func NewRunStats(engine string, partitionCount int, stats sim.Stats) verdict.Stats {
+	return verdict.Stats{
+		Engine: engine, Partitions: partitionCount, Workers: 1, Attempts: 1, Runs: 1,
+		EventsCommitted: stats.EventsCommitted, EventsExecuted: stats.EventsExecuted, EventsReused: stats.EventsReused,
+		Rollbacks: stats.Rollbacks, MaxGVTStallSeconds: float64(stats.MaxGVTStallNanoseconds) / 1e9,
+	}
+}
