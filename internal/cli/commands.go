@@ -7,6 +7,9 @@ func registerCommands(root *cobra.Command) {
 	snapshots := newCommandGroup("snapshot", "Store and inspect fleet snapshots")
 	benchmarks := newCommandGroup("bench", "Run benchmarks")
 	root.AddCommand(newFleetCommand())
+	snapshots.AddCommand(newSnapshotStoreCommands()...)
+	root.AddCommand(newUpCommand(), newInitCommand(), newCertificateCommand())
+	root.AddCommand(newStatusCommand(), newPolicyCommand(), newTokenCommand())
 	root.AddCommand(snapshots, benchmarks)
 	root.AddCommand(newControllerCommand())
 }

@@ -6,16 +6,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/api"
 )
 
 // exitCode is the error of a command that has already printed its result.
 type exitCode int
 
 const (
-	exitFailed       exitCode = 1
-	exitInvalidInput exitCode = 2
-	exitNoAnswer     exitCode = 3
+	exitFailed   exitCode = 1
+	exitNoAnswer exitCode = 3
 )
 
 func (code exitCode) Error() string { return fmt.Sprintf("exit code %d", int(code)) }
@@ -25,13 +24,13 @@ func reportError(command *cobra.Command, err error, asJSON bool) int {
 	if code, isReported := errors.AsType[exitCode](err); isReported {
 		return int(code)
 	}
-	name, code := "unavailable", exitNoAnswer
-	if _, isInput := errors.AsType[*spec.InputError](err); isInput {
-		name, code = "invalid_input", exitInvalidInput
+	failure := api.ConvertError(err)
+	printProgress(command, "twin: %s", failure.Message)
+	if failure.RetryAfterSeconds > 0 {
+		printProgress(command, "Retry in %.1f s.", failure.RetryAfterSeconds)
 	}
-	fmt.Fprintln(command.ErrOrStderr(), "twin:", err)
 	if asJSON {
-		_ = writeJSON(command.OutOrStdout(), map[string]any{"error": map[string]string{"code": name, "message": err.Error()}})
+		_ = writeJSON(command.OutOrStdout(), api.ErrorDocument{Error: failure}) // stderr already has the error.
 	}
-	return int(code)
+	return failure.Code.ExitCode()
 }

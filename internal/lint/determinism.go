@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	bannedImports  = []string{"math/rand", "crypto/rand", "hash/maphash", "os", "net", "syscall"}
+	bannedImports  = []string{"crypto/rand", "hash/maphash", "os", "net", "syscall"}
 	clockFunctions = []string{"time.Now", "time.Since", "time.Until", "time.Sleep", "time.After", "time.AfterFunc", "time.Tick", "time.NewTimer", "time.NewTicker"}
 	mapIterators   = []string{"maps.Keys", "maps.Values", "maps.All", "(*sync.Map).Range"}
 )
@@ -77,6 +77,9 @@ func findViolatedRule(info *types.Info, node ast.Node, ancestors []ast.Node) str
 		name := getCalleeName(info, node)
 		if slices.Contains(clockFunctions, name) {
 			return "wall-clock function " + name + "; use virtual time"
+		}
+		if strings.HasPrefix(name, "math/rand") && !strings.Contains(name, ".New") {
+			return "global random source " + name + "; use the hash-based random numbers of package sim"
 		}
 		if slices.Contains(mapIterators, name) && !strings.HasPrefix(getCalleeName(info, ancestors[len(ancestors)-1]), sortingFunction) {
 			return "unsorted " + name + "; pass it directly to slices.Sorted or slices.SortedFunc"

@@ -24,7 +24,7 @@ func TestDeterministicPackagesFollowTheRules(t *testing.T) {
 
 func TestEachRuleIsDetected(t *testing.T) {
 	findings, err := FindNondeterminism("./testdata/violations")
-	expected := []string{"math/rand/v2", "go statement", "map iteration", "time.Now", "unsorted maps.Keys", "floating-point", "select statement"}
+	expected := []string{"go statement", "math/rand/v2", "map iteration", "time.Now", "unsorted maps.Keys", "floating-point", "select statement"}
 	if err != nil || len(findings) != len(expected) {
 		t.Fatalf("findings = %q, error = %v; expected %d findings", findings, err, len(expected))
 	}

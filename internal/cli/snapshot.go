@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/client"
+	"github.com/kobaltline/twin/internal/snapshot"
+	"github.com/kobaltline/twin/internal/telemetry"
+)
+
+// createdSnapshot is the document of `twin snapshot create`.
+type createdSnapshot struct {
+	api.SnapshotUpload
+	Coverage telemetry.Coverage `json:"coverage"`
+}
+
+func newSnapshotStoreCommands() []*cobra.Command {
+	return []*cobra.Command{{
+		Use: "create FLEET_DIRECTORY", Short: "Store a fleet directory as a snapshot", Args: cobra.ExactArgs(1),
+		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, arguments []string) (createdSnapshot, error) {
+			return createSnapshot(ctx, cluster, arguments[0])
+		}, writeCreatedSnapshot),
+	}, {
+		Use: "list", Short: "List the stored snapshots, the latest recording first", Args: cobra.NoArgs,
+		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, _ []string) (api.SnapshotList, error) {
+			return cluster.ListSnapshots(ctx)
+		}, writeSnapshots),
+	}, {
+		Use: "delete ID", Short: "Delete a snapshot; its verdicts stay saved", Args: cobra.ExactArgs(1),
+		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, arguments []string) (api.Snapshot, error) {
+			return cluster.DeleteSnapshot(ctx, arguments[0])
+		}, func(output io.Writer, deleted api.Snapshot) { fmt.Fprintln(output, "Deleted snapshot", deleted.ID) }),
+	}}
+}
+
+func createSnapshot(ctx context.Context, cluster *client.Client, fleetDirectory string) (createdSnapshot, error) {
+	built, coverage, err := snapshot.Build(ctx, fleetDirectory)
+	if err != nil {
+		return createdSnapshot{}, err
+	}
+	upload, err := cluster.UploadSnapshot(ctx, built)
+	return createdSnapshot{upload, coverage}, err
+}
+
+func writeCreatedSnapshot(output io.Writer, created createdSnapshot) {
+	fmt.Fprintf(output, "Snapshot %s\n%d hosts, %d services and %d calls, recorded from %s to %s\n%s\n",
+		created.ID, created.HostCount, created.ServiceCount, created.CallCount,
+		created.RecordingStart.Format(time.RFC3339), created.RecordingEnd.Format(time.RFC3339), created.Coverage)
+	fmt.Fprintf(output, "Uploaded %.1f of %.1f MB\n", float64(created.UploadedBytes)/1e6, float64(created.TotalBytes)/1e6)
+}
+
+func writeSnapshots(output io.Writer, list api.SnapshotList) {
+	fmt.Fprintln(output, "ID\tRECORDING END\tHOSTS\tSERVICES\tMODEL\tDERIVED FROM")
+	for _, stored := range list.Snapshots {
+		fmt.Fprintf(output, "%.12s\t%s\t%d\t%d\t%d\t%.12s\n", stored.ID, stored.RecordingEnd.Format(time.RFC3339),
+			stored.HostCount, stored.ServiceCount, stored.ModelVersion, stored.BaseID)
+	}
+}

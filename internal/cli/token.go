@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/client"
+)
+
+func newTokenCommand() *cobra.Command {
+	var name, role string
+	create := &cobra.Command{
+		Use: "create --name NAME --role ROLE", Short: "Create a token and print its secret, once", Args: cobra.NoArgs,
+		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, _ []string) (api.Token, error) {
+			return cluster.CreateToken(ctx, name, api.Role(strings.ToLower(role)))
+		}, func(output io.Writer, token api.Token) { fmt.Fprintln(output, token.Token) }),
+	}
+	create.Flags().StringVar(&name, "name", "", "submitter identity")
+	create.Flags().StringVar(&role, "role", "", "viewer, proposer or operator")
+	cobra.CheckErr(cmp.Or(create.MarkFlagRequired("name"), create.MarkFlagRequired("role")))
+	list := &cobra.Command{
+		Use: "list", Short: "List the valid tokens", Args: cobra.NoArgs,
+		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, _ []string) (api.TokenList, error) {
+			return cluster.ListTokens(ctx)
+		}, writeTokens),
+	}
+	revoke := &cobra.Command{
+		Use: "revoke ID_OR_NAME", Short: "Revoke one token, or every token with a name", Args: cobra.ExactArgs(1),
+		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, arguments []string) (api.TokenList, error) {
+			return cluster.RevokeTokens(ctx, arguments[0])
+		}, func(output io.Writer, revoked api.TokenList) {
+			fmt.Fprintln(output, "Revoked:")
+			writeTokens(output, revoked)
+		}),
+	}
+	return newCommandGroup("token", "Manage client tokens", create, list, revoke)
+}
+
+func writeTokens(output io.Writer, list api.TokenList) {
+	fmt.Fprintln(output, "ID\tNAME\tROLE\tCREATED")
+	for _, token := range list.Tokens {
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", token.ID, token.Name, token.Role, token.CreatedAt.Format(time.RFC3339))
+	}
+}
