@@ -1,30 +1,69 @@
-// Package model simulates a fleet as logical processes.
+// Package model simulates a fleet as logical processes (LPs): one per service, one per zone and
+// one that distributes pushes. It replays the recorded demand and computes utilization, errors,
+// health and host counts from it, so that controller loops emerge from the mechanisms.
+//
+// The package is deterministic: it has no I/O, clock, goroutine or floating-point operation.
+// docs/model.md gives the formulas.
 package model
 
 import (
-	"errors"
-
 	"github.com/kobaltline/twin/internal/controllers"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/snapshot"
 )
 
 // Version identifies the behavior of the model, the stock controllers and the verdict rules.
-const Version = 1
+const Version = snapshot.ModelVersion
 
-// Prepared is the immutable data that all runs of one snapshot share.
-type Prepared struct {
-	Snapshot  *snapshot.Snapshot
-	tickCount tick
-	zones     []int
-	services  []struct {
-		spans            []SpanMetrics
-		initialHostCount int
+// New returns the model of one run. The caller sets Model.Caller if set has process controllers.
+func New(prepared *Prepared, runSpec RunSpec, set *controllers.Set) (*sim.Model, error) {
+	r, err := newRun(prepared, runSpec, set)
+	if err != nil {
+		return nil, err
+	}
+	return &sim.Model{
+		LPCount:          int(prepared.GetDistributorLP()) + 1,
+		NewLP:            r.newLP,
+		Subscribers:      prepared.subscribers,
+		EndTime:          prepared.tickCount.toTime(),
+		Lookahead:        controlDelay,
+		SpanLength:       SpanLength,
+		EventBudget:      prepared.eventBudget,
+		Cost:             r.estimateCost,
+		AppendParameters: r.appendParameters,
+	}, nil
+}
+
+func (r *run) newLP(id sim.LPID) sim.LP {
+	switch {
+	case int(id) < len(r.services):
+		return newService(r, int(id))
+	case id < r.GetDistributorLP():
+		return newZone(r, int(id)-len(r.services))
+	default:
+		return newDistributor(r)
 	}
 }
 
-// Prepare derives the shared data of a snapshot.
-func Prepare(*snapshot.Snapshot) (*Prepared, error) { return nil, errors.ErrUnsupported }
+// estimateCost returns the relative cost of an LP, in units of one host's share of a step.
+func (r *run) estimateCost(id sim.LPID) int64 {
+	const stepCost = 30
+	if int(id) >= len(r.services) {
+		return stepCost
+	}
+	service := &r.services[id]
+	return int64(stepCost + len(service.slots) + len(service.callers) + len(service.callees))
+}
 
-// New returns the model of one run. The caller sets Model.Caller if set has process controllers.
-func New(*Prepared, RunSpec, *controllers.Set) (*sim.Model, error) { return nil, errors.ErrUnsupported }
+func (r *run) appendParameters(buffer []byte, id sim.LPID) []byte {
+	buffer = append(buffer, r.commonParameters...)
+	switch {
+	case int(id) < len(r.services):
+		return append(buffer, r.plans[id].parameters...)
+	case id < r.GetDistributorLP():
+		return append(append(buffer, r.platformPlan.parameters...), r.zonePlans[int(id)-len(r.services)].parameters...)
+	case r.rolloutPlan != nil:
+		buffer = append(buffer, r.rolloutPlan.parameters...)
+	}
+	return append(buffer, r.platformPlan.parameters...)
+}

@@ -1,0 +1,80 @@
+// Package fixed provides binary fixed-point arithmetic. Go may fuse floating-point operations
+// differently on each architecture, so the fleet model computes only with these integers.
+package fixed
+
+import (
+	"math"
+	"math/bits"
+)
+
+// Value is a signed number with 20 fractional bits.
+type Value int64
+
+const (
+	// One is the Value 1.0.
+	One Value = 1 << 20
+	// Max is the largest magnitude for which the product of two Values cannot overflow.
+	Max = 2048 * One
+
+	million = 1_000_000
+)
+
+// FromMillionths converts a non-negative count of millionths to the nearest Value, at most Max.
+func FromMillionths[T ~int64](millionths T) Value {
+	return (Value(min(int64(millionths), int64(Max/One)*million))*One + million/2) / million
+}
+
+// FromFraction returns numerator/denominator, rounded down. See MulDiv for the operands' ranges.
+func FromFraction[T ~int | ~int32 | ~int64](numerator, denominator T) Value {
+	return One.MulDiv(int64(numerator), int64(denominator))
+}
+
+// ToMillionths converts a Value from 0 to Max. It rounds up, which undoes the truncation of a
+// decimal fraction: 45/100 gives 450000, not 449999.
+func (v Value) ToMillionths() int64 { return int64((v*million + One - 1) / One) }
+
+// Mul returns v*factor, truncated toward zero. The product's magnitude must not exceed Max*Max.
+func (v Value) Mul(factor Value) Value { return v * factor / One }
+
+// MulClamped returns the smaller of v.Mul(factor) and Max.
+func (v Value) MulClamped(factor Value) Value { return min(v.Mul(factor), Max) }
+
+// Div returns v/divisor, truncated toward zero.
+func (v Value) Div(divisor Value) Value { return v * One / divisor }
+
+// MulDiv returns v*numerator/denominator, rounded down, with a 128-bit intermediate product. It
+// saturates at math.MaxInt64. No operand may be negative, and denominator must not be 0.
+func (v Value) MulDiv(numerator, denominator int64) Value {
+	high, low := bits.Mul64(uint64(v), uint64(numerator))
+	if high >= uint64(denominator) {
+		return math.MaxInt64
+	}
+	quotient, _ := bits.Div64(high, low, uint64(denominator))
+	return Value(min(quotient, math.MaxInt64))
+}
+
+// CombineProbabilities returns the probability that at least one of two independent events occurs.
+func CombineProbabilities(a, b Value) Value { return a + b - a.Mul(b) }
+
+// Grid is a logarithmic grid with a deadband around zero.
+type Grid struct {
+	// SignificantBits gives 2^(SignificantBits-1) grid points per doubling.
+	SignificantBits int
+	// Deadband is the smallest magnitude that does not truncate to 0. It must be a grid point.
+	Deadband Value
+}
+
+// Truncate returns the grid point nearest to v between 0 and v. It never increases a magnitude, so
+// a damped feedback loop over truncated values reaches 0.
+func (g Grid) Truncate(v Value) Value {
+	magnitude := max(v, -v)
+	if magnitude < g.Deadband {
+		return 0
+	}
+	shift := uint(max(bits.Len64(uint64(magnitude))-g.SignificantBits, 0))
+	magnitude = magnitude >> shift << shift
+	if v < 0 {
+		return -magnitude
+	}
+	return magnitude
+}

@@ -1,0 +1,64 @@
+package model
+
+import (
+	"math"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/snapshot"
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+const (
+	cpuPercent = snapshot.CPUScale / 100
+	// minStaticTarget is the lowest inferred target of a service whose size does not follow its
+	// demand. Without it a nearly idle service would scale up at a few percent of utilization.
+	minStaticTarget = 30 * cpuPercent
+	// inferenceTolerancePercent is the default of autoscaler.tolerance.
+	inferenceTolerancePercent = 10
+)
+
+// inferDefaults returns the autoscaler settings under which a replay stays closest to the recorded
+// host counts. The peak utilization is a target that never scales; a lower quantile replaces it
+// only if it explains the recorded scaling better.
+func inferDefaults(r *recording, memberCounts []int) spec.Inferred {
+	inferred := spec.Inferred{MinHosts: math.MaxInt}
+	meanCPUs := make([]int64, 0, len(memberCounts))
+	target := int64(minStaticTarget)
+	for index, count := range memberCounts {
+		if count > 0 {
+			inferred.MinHosts, inferred.MaxHosts = min(inferred.MinHosts, count), max(inferred.MaxHosts, 2*count)
+			meanCPUs = append(meanCPUs, min(r.samples[index].demand/int64(count*meanCapacity), snapshot.CPUScale))
+		}
+	}
+	target = max(target, slices.Max(meanCPUs))
+	if 2*inferred.MinHosts != inferred.MaxHosts {
+		slices.Sort(meanCPUs)
+		lowestError := measureScalingError(r, memberCounts, inferred, target)
+		for decile := 9; decile > 0; decile-- {
+			candidate := max(meanCPUs[len(meanCPUs)*decile/10], cpuPercent)
+			if scalingError := measureScalingError(r, memberCounts, inferred, candidate); scalingError < lowestError {
+				target, lowestError = candidate, scalingError
+			}
+		}
+	}
+	inferred.TargetCPU = spec.Ratio(target) * spec.One / snapshot.CPUScale
+	return inferred
+}
+
+// measureScalingError sums, over the samples, the distance between the recorded host count and
+// that of an autoscaler without delays.
+func measureScalingError(r *recording, memberCounts []int, limits spec.Inferred, target int64) int64 {
+	hostCount, demandPerHost, total := int64(r.initialHostCount), target*meanCapacity, int64(0)
+	for index, recorded := range memberCounts {
+		demand, targetDemand := r.samples[index].demand, hostCount*demandPerHost
+		if 100*max(demand-targetDemand, targetDemand-demand) > inferenceTolerancePercent*targetDemand {
+			hostCount = clamp((demand+demandPerHost-1)/demandPerHost, int64(limits.MinHosts), int64(limits.MaxHosts))
+		}
+		total += max(hostCount-int64(recorded), int64(recorded)-hostCount)
+	}
+	return total
+}
+
+func clamp[T ~int | ~int32 | ~int64](value, lowest, highest T) T {
+	return max(min(value, highest), lowest)
+}

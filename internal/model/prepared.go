@@ -1,0 +1,107 @@
+package model
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/snapshot"
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+// The event budget allows each tick ten times the deliveries of a 100-fold restart storm on every
+// edge of an LP, and several control-plane requests for every host.
+const (
+	budgetEventsPerEdge = 1000
+	budgetEventsPerHost = 8
+)
+
+// Prepared is the immutable data that all runs of one snapshot share.
+type Prepared struct {
+	Snapshot *snapshot.Snapshot
+
+	tickCount tick
+	// sampleOfTick maps a tick to the index of the telemetry sample that applies to it.
+	sampleOfTick  []int32
+	recordingSeed uint64
+	services      []preparedService
+	zones         []preparedZone
+	// platform resolves the platform.* keys, which belong to no service.
+	platform    configSource
+	subscribers [][]sim.LPID
+	eventBudget int64
+}
+
+// preparedService is everything about one service that does not depend on the run.
+type preparedService struct {
+	recording
+	edges
+	configSource
+}
+
+// preparedZone counts a zone's machines. Hosts that join a service during the recording start as spares.
+type preparedZone struct {
+	hostCount, spareCount int32
+}
+
+// Prepare derives the shared data of a snapshot, which must include its telemetry.
+func Prepare(source *snapshot.Snapshot) (*Prepared, error) {
+	digest := sha256.Sum256([]byte(source.RecordingDigest))
+	p := &Prepared{
+		Snapshot:      source,
+		tickCount:     ceilTicks(source.Duration()),
+		recordingSeed: binary.LittleEndian.Uint64(digest[:]),
+		services:      make([]preparedService, len(source.Services)),
+		zones:         make([]preparedZone, len(source.Zones)),
+	}
+	for now := range p.tickCount {
+		p.sampleOfTick = append(p.sampleOfTick, int32(now.toMillis()/int64(source.Interval)))
+	}
+	for index := range source.Services {
+		if err := p.prepareService(index); err != nil {
+			return nil, err
+		}
+	}
+	for index := range source.Spares {
+		zone := &p.zones[source.Spares[index].Zone]
+		zone.hostCount++
+		zone.spareCount++
+	}
+	var err error
+	if p.platform, err = newConfigSource(&source.Fleet, "", spec.Inferred{}); err != nil {
+		return nil, err
+	}
+	p.linkServices()
+	maxEdgeCount := 0
+	for index := range p.services {
+		maxEdgeCount = max(maxEdgeCount, p.services[index].edgeCount)
+	}
+	p.eventBudget = int64(spanTicks) * int64(budgetEventsPerEdge*(maxEdgeCount+1)+budgetEventsPerHost*source.HostCount())
+	return p, nil
+}
+
+func (p *Prepared) prepareService(index int) (err error) {
+	source, service := &p.Snapshot.Services[index], &p.services[index]
+	if expected := p.Snapshot.SampleCount * len(source.Slots); len(source.CPU) != expected || expected == 0 {
+		return fmt.Errorf("service %q has %d CPU samples: expected %d, and at least 1", source.Name, len(source.CPU), expected)
+	}
+	memberCounts := countMembers(source, p.Snapshot.SampleCount)
+	service.recording = p.newRecording(source, memberCounts)
+	for _, slot := range service.slots {
+		p.zones[slot.zone].hostCount++
+		if !slot.isInitial {
+			p.zones[slot.zone].spareCount++
+		}
+	}
+	service.configSource, err = newConfigSource(&p.Snapshot.Fleet, source.Name, inferDefaults(&service.recording, memberCounts))
+	return err
+}
+
+// GetInferred returns the config defaults that were inferred from a service's recording.
+func (p *Prepared) GetInferred(service int) spec.Inferred { return p.services[service].inferred }
+
+func (p *Prepared) getZoneLP(zone int) sim.LPID { return sim.LPID(len(p.services) + zone) }
+
+// getSpanEnd returns the first tick after the span that contains now.
+func (p *Prepared) getSpanEnd(now tick) tick { return min((now/spanTicks+1)*spanTicks, p.tickCount) }

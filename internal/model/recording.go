@@ -1,0 +1,208 @@
+package model
+
+import (
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fixed"
+	"github.com/kobaltline/twin/internal/snapshot"
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+const (
+	// meanCapacity is the capacity of a service's average host.
+	meanCapacity = 256
+	// hostDemand is the demand that fully utilizes an average host. Demand is in units of one CPU
+	// sample step times one capacity step.
+	hostDemand = snapshot.CPUScale * meanCapacity
+)
+
+// recording is one service's telemetry in the form that the model replays.
+type recording struct {
+	slots []slot
+	// weights holds each slot's share of the demand per unit of capacity, at index
+	// sample*len(slots)+slot. It is the recorded CPU, or 0 if the slot had no serving host.
+	weights   []uint16
+	samples   []sample
+	envelopes []envelope // per span
+	failures  []failureOnset
+	spans     []SpanMetrics
+
+	initialHostCount int32
+}
+
+// slot is a position for a host. Indexes past the recorded slots repeat their zones and capacities.
+type slot struct {
+	capacity  int32
+	zone      int32
+	isInitial bool
+}
+
+// sample summarizes the serving hosts at one recorded time.
+type sample struct {
+	demand  int64
+	meanCPU uint16
+	// isOutage is true if every member was down. The other fields then repeat the previous sample.
+	isOutage bool
+}
+
+// envelope bounds the samples of one span, so that the model can prove that no host saturates
+// during the span without reading per-host telemetry.
+type envelope struct {
+	minDemand, maxDemand int64
+	// maxDeficit bounds the demand by which the slots below the mean fall short of it.
+	maxDeficit         int64
+	minMeanCPU, maxCPU uint16
+	hasOutage          bool
+}
+
+// failureOnset is the start of a recorded host failure.
+type failureOnset struct {
+	at   tick
+	slot int
+}
+
+func (r *recording) getSlot(index int) *slot {
+	if index >= len(r.slots) {
+		index %= len(r.slots)
+	}
+	return &r.slots[index]
+}
+
+func (r *recording) getWeights(sample int32) []uint16 {
+	return r.weights[int(sample)*len(r.slots):][:len(r.slots)]
+}
+
+// countRequests returns the sample's demand in the unit of SpanMetrics.Requests.
+func (s *sample) countRequests() int64 { return s.demand / meanCapacity }
+
+func countMembers(source *snapshot.Service, sampleCount int) []int {
+	counts := make([]int, sampleCount+1)
+	for index := range source.Slots {
+		counts[source.Slots[index].FirstSample]++
+		counts[source.Slots[index].LastSample+1]--
+	}
+	for index := 1; index < sampleCount; index++ {
+		counts[index] += counts[index-1]
+	}
+	return counts[:sampleCount]
+}
+
+func (p *Prepared) newRecording(source *snapshot.Service, memberCounts []int) recording {
+	r := recording{weights: buildWeights(source), samples: make([]sample, len(memberCounts))}
+	r.addSlots(source.Slots)
+	for _, failure := range source.Failures {
+		r.failures = append(r.failures, failureOnset{ceilTicks(spec.Duration(failure.FirstSample) * p.Snapshot.Interval), failure.Slot})
+	}
+	bounds := make([]envelope, len(r.samples))
+	for index := range r.samples {
+		r.samples[index], bounds[index] = r.summarizeSample(int32(index))
+		if r.samples[index].demand == 0 && memberCounts[index] > 0 {
+			r.samples[index] = r.samples[max(index-1, 0)]
+			r.samples[index].isOutage, bounds[index].hasOutage = true, true
+		}
+	}
+	for start := tick(0); start < p.tickCount; start += spanTicks {
+		var metrics SpanMetrics
+		var cpuSum, servingTicks int64
+		bound := bounds[p.sampleOfTick[start]]
+		for _, index := range p.sampleOfTick[start:p.getSpanEnd(start)] {
+			current := &r.samples[index]
+			bound.include(&bounds[index])
+			metrics.Requests += current.countRequests()
+			metrics.HostTicks += int64(memberCounts[index])
+			if !current.isOutage {
+				cpuSum += int64(current.meanCPU)
+				servingTicks++
+			}
+		}
+		metrics.Utilization = spec.Ratio(cpuSum * int64(spec.One) / snapshot.CPUScale / max(servingTicks, 1))
+		r.envelopes, r.spans = append(r.envelopes, bound), append(r.spans, metrics)
+	}
+	return r
+}
+
+// addSlots normalizes the capacities. The service starts with its earliest recorded members.
+func (r *recording) addSlots(slots []snapshot.Slot) {
+	totalCapacity, firstSample := int64(0), slots[0].FirstSample
+	for index := range slots {
+		totalCapacity += int64(slots[index].Capacity)
+		firstSample = min(firstSample, slots[index].FirstSample)
+	}
+	r.slots = make([]slot, len(slots))
+	for index := range slots {
+		source := &slots[index]
+		capacity := fixed.Value(meanCapacity*len(slots)).MulDiv(int64(source.Capacity), max(totalCapacity, 1))
+		r.slots[index] = slot{capacity: int32(max(capacity, 1)), zone: int32(source.Zone), isInitial: source.FirstSample == firstSample}
+		if r.slots[index].isInitial {
+			r.initialHostCount++
+		}
+	}
+}
+
+// buildWeights returns the CPU samples with 0 exactly where a slot had no serving host. It shares
+// the snapshot's memory unless a sample has to change.
+func buildWeights(source *snapshot.Service) []uint16 {
+	slotCount := len(source.Slots)
+	weights := make([]uint16, len(source.CPU))
+	for sample := range len(weights) / slotCount {
+		row := weights[sample*slotCount:]
+		for index, cpu := range source.CPURow(sample) {
+			if cpu == 0 && source.Slots[index].IsMember(sample) {
+				cpu = 1
+			}
+			row[index] = cpu
+		}
+	}
+	for _, failure := range source.Failures {
+		for sample := failure.FirstSample; sample <= failure.LastSample; sample++ {
+			weights[sample*slotCount+failure.Slot] = 0
+		}
+	}
+	if slices.Equal(weights, source.CPU) {
+		return source.CPU
+	}
+	return weights
+}
+
+func (r *recording) summarizeSample(index int32) (sample, envelope) {
+	weights := r.getWeights(index)
+	var demand, capacity, deficit int64
+	maxCPU := uint16(1)
+	for slot, weight := range weights {
+		if weight != 0 {
+			demand += int64(weight) * int64(r.slots[slot].capacity)
+			capacity += int64(r.slots[slot].capacity)
+			maxCPU = max(maxCPU, weight)
+		}
+	}
+	meanCPU := max(demand/max(capacity, 1), 1)
+	for slot, weight := range weights {
+		if weight != 0 {
+			deficit += max(meanCPU-int64(weight), 0) * int64(r.slots[slot].capacity)
+		}
+	}
+	return sample{demand: demand, meanCPU: uint16(meanCPU)},
+		envelope{minDemand: demand, maxDemand: demand, maxDeficit: deficit, minMeanCPU: uint16(meanCPU), maxCPU: maxCPU}
+}
+
+func (e *envelope) include(other *envelope) {
+	e.minDemand, e.maxDemand = min(e.minDemand, other.minDemand), max(e.maxDemand, other.maxDemand)
+	e.minMeanCPU, e.maxCPU = min(e.minMeanCPU, other.minMeanCPU), max(e.maxCPU, other.maxCPU)
+	e.maxDeficit = max(e.maxDeficit, other.maxDeficit)
+	e.hasOutage = e.hasOutage || other.hasOutage
+}
+
+// hasHeadroom reports whether any set of hosts of the given total capacity serves factor times the
+// demand throughout the span with no saturated host and no queueing delay.
+func (e *envelope) hasHeadroom(factor fixed.Value, capacity int64) bool {
+	factor++ // covers the truncation of the caller's product
+	minTotalWeight := int64(e.minMeanCPU)*capacity - e.maxDeficit
+	return !e.hasOutage && minTotalWeight > 0 &&
+		factor.MulDiv(e.maxDemand*int64(e.maxCPU), minTotalWeight*snapshot.CPUScale) < fixed.One &&
+		computeUtilization(e.maxDemand, factor, capacity) <= queueingUtilization
+}
+
+// computeUtilization returns the mean utilization of hosts that serve factor times demand.
+func computeUtilization(demand int64, factor fixed.Value, capacity int64) fixed.Value {
+	return min(factor.MulDiv(demand, capacity*snapshot.CPUScale), fixed.Max)
+}

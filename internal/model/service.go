@@ -1,0 +1,210 @@
+package model
+
+import (
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fixed"
+	"github.com/kobaltline/twin/internal/sim"
+)
+
+// service is the LP of one service. Its methods are spread over one file per mechanism.
+type service struct {
+	run      *run
+	prepared *preparedService
+	plan     *plan
+	index    int
+	random   randomSource
+
+	serviceState
+
+	// The following fields are caches, which RestoreState rebuilds from serviceState.
+	epoch *epoch
+	// groupDeviations sums the weighted load deviations of each of prepared.callerGroups.
+	groupDeviations []fixed.Value
+	dependencies    dependencies
+	census          census
+
+	step   stepData
+	inputs controllerInputs
+}
+
+// serviceState is everything that affects a service's future. Fields that have no further effect
+// are zeroed, so that two runs that behave alike have equal states.
+type serviceState struct {
+	wakeTime   sim.Time
+	epochIndex int
+	hosts      []host
+
+	// callerLoads and calleeHealth hold the latest deviation received on each edge.
+	callerLoads     []int32
+	calleeHealth    []health
+	callerPolicies  []callerPolicy
+	publishedLoad   fixed.Value
+	publishedHealth health
+	publishedPolicy policyOverride
+
+	metrics     spanAccumulator
+	membership  membershipState
+	staging     stagingState
+	scaling     scalingState
+	controllers [instanceCount]controllerInstance
+	// repairSawFailures is true if repair's latest observation listed a failing host.
+	repairSawFailures bool
+}
+
+// stepData is valid during one step, including its suspension on a process controller.
+type stepData struct {
+	ctx    *sim.Context
+	now    tick
+	sample *sample
+
+	// bootDemand is the demand that booting callers add to this tick.
+	bootDemand int64
+	// hotReload is the cause of a hot reload of every host, if isReloading is true.
+	hotReload   Activity
+	isReloading bool
+	traffic     traffic
+	bootCount   int64
+	// observedCPU is the autoscaler's signal, in millionths.
+	observedCPU int64
+	// needsNextTick is true if an input of traffic changed after traffic was computed.
+	needsNextTick bool
+	hasRequests   bool
+	activities    []Activity
+}
+
+func newService(r *run, index int) *service {
+	prepared := &r.services[index]
+	s := &service{
+		run: r, prepared: prepared, plan: r.plans[index], index: index, random: r.getRandomSource(index),
+		groupDeviations: make([]fixed.Value, len(prepared.callerGroups)),
+	}
+	s.hosts = make([]host, len(prepared.slots))
+	s.callerLoads = make([]int32, len(prepared.callers))
+	s.calleeHealth = make([]health, len(prepared.callees))
+	s.metrics.hostCount = prepared.initialHostCount
+	for slot := range s.hosts {
+		if prepared.slots[slot].isInitial {
+			s.hosts[slot] = host{phase: phaseRunning, flags: flagAdmitted}
+		}
+	}
+	s.forceDecisions()
+	s.rebuildCaches()
+	return s
+}
+
+func (s *service) rebuildCaches() {
+	s.epoch = &s.plan.epochs[s.epochIndex]
+	s.sumCallerLoads()
+	s.aggregateCallees()
+	s.countHosts()
+}
+
+// WakeTime implements sim.LP.
+func (s *service) WakeTime() sim.Time { return s.wakeTime }
+
+// Step implements sim.LP. It executes one tick up to the controllers' decisions, and the rest of
+// the tick too unless it has to wait for a process controller.
+func (s *service) Step(ctx *sim.Context, inbox []sim.Event) {
+	if ctx.Now()%TickLength != 0 {
+		s.stepRestartLoop(ctx)
+		return
+	}
+	now := tick(ctx.Now() / TickLength)
+	s.step = stepData{ctx: ctx, now: now, sample: &s.prepared.samples[s.run.sampleOfTick[now]], activities: s.step.activities[:0]}
+	for index := range inbox {
+		s.receiveMessage(&inbox[index])
+	}
+	s.injectFaults()
+	if s.dependencies.isStale {
+		s.aggregateCallees()
+	}
+	s.advanceHosts()
+	s.serveTraffic()
+	s.traceHotReload()
+	s.probeHosts()
+	if s.startDecisions() {
+		s.finishStep()
+	}
+}
+
+// Resume implements sim.Resumer.
+func (s *service) Resume(ctx *sim.Context, replies [][]byte) {
+	s.step.ctx = ctx
+	if s.receiveDecisions(replies) {
+		s.finishStep()
+	}
+}
+
+func (s *service) finishStep() {
+	s.applyDecisions()
+	s.sendRequests()
+	s.refreshCensus()
+	s.publishDeviations()
+	s.reportErrorIncrease()
+	for index := range s.step.activities {
+		s.step.activities[index].trace(s.step.ctx)
+	}
+	s.accumulateMetrics()
+	s.scheduleWake()
+}
+
+func (s *service) receiveMessage(event *sim.Event) {
+	payload := &event.Payload
+	switch event.Kind {
+	case messageLoad:
+		s.setCallerLoad(findEdge(s.prepared.callerIDs, event.Sender), fixed.Value(payload[0]))
+	case messageRetryPolicy:
+		s.setCallerPolicy(findEdge(s.prepared.callerIDs, event.Sender), decodePolicyOverride(payload))
+	case messageHealth:
+		s.calleeHealth[findEdge(s.prepared.calleeIDs, event.Sender)] = health{errorRate: int32(payload[0]), latency: int32(payload[1])}
+		s.dependencies.isStale = true
+	case messageBoots:
+		s.step.bootDemand += payload[0] * s.prepared.bootDemands[findEdge(s.prepared.bootCallerIDs, event.Sender)]
+	case messageBackendReset:
+		s.step.isReloading = true
+	case messageGrant:
+		s.receiveGrant(int(payload[0]), int(event.Sender-s.run.getZoneLP(0)), tick(payload[1]))
+	case messageDenial:
+		s.receiveDenial(int(payload[0]), tick(payload[1]), payload[2] != 0)
+	case messagePushDelivered:
+		s.listHosts()
+	case messagePushTimeout:
+		s.countActivity(RecordRequestFailed, ReasonNone)
+		s.markMembershipChanged()
+	case messageMembership:
+		s.reloadHosts(int(payload[0]), sim.Time(payload[1]))
+	case messageStage:
+		s.applyStage(int32(payload[0]), int(payload[1]), configVersion(payload[2]))
+	case messageRolloutEnd:
+		s.endRollout(configVersion(payload[0]))
+	}
+}
+
+func findEdge(ids []sim.LPID, sender sim.LPID) int {
+	index, _ := slices.BinarySearch(ids, sender)
+	return index
+}
+
+func (s *service) hasSubscribers(kind topicKind) bool {
+	return len(s.run.subscribers[getTopic(s.index, kind)]) > 0
+}
+
+// publish sends a message to the subscribers of one of the service's topics, for the next tick.
+func (s *service) publish(topic topicKind, kind sim.Kind, payload sim.Payload) {
+	if s.hasSubscribers(topic) {
+		s.step.ctx.Publish(getTopic(s.index, topic), getDelayUntil(s.step.ctx, s.step.now+1), kind, payload)
+	}
+}
+
+// countActivity adds one host to this tick's activity of a kind and reason, and returns it.
+func (s *service) countActivity(kind RecordKind, reason Reason) *Activity {
+	for index := range s.step.activities {
+		if activity := &s.step.activities[index]; activity.Kind == kind && activity.Reason == reason {
+			activity.HostCount++
+			return activity
+		}
+	}
+	s.step.activities = append(s.step.activities, Activity{Kind: kind, Reason: reason, HostCount: 1})
+	return &s.step.activities[len(s.step.activities)-1]
+}
