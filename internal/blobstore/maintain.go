@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 )
 
@@ -29,6 +28,8 @@ type Catalog interface {
 	// ListChunkReferences returns the referenced chunks and the deletion epoch of one consistent
 	// state. The catalog must refuse new references that were replicated under an older epoch.
 	ListChunkReferences(ctx context.Context) (chunks []string, epoch uint64, err error)
+	// ReportMissingChunks receives the number of referenced chunks that this server lacks.
+	ReportMissingChunks(count int)
 }
 
 // pin protects chunks between Replicate and the commit of their references to the catalog.
@@ -90,12 +91,17 @@ func (s *Store) Reconcile(ctx context.Context, catalog Catalog, scrub bool) erro
 	if err != nil {
 		return err
 	}
-	if scrub {
-		missing = slices.Concat(missing, referenced) // Missing chunks have fewer copies, so they go first.
-	}
+	catalog.ReportMissingChunks(len(missing))
 	err = s.collectChunks(unreferenced, epoch)
 	if len(missing) > 0 {
-		err = errors.Join(err, s.ensureChunks(ctx, missing))
+		downloadErr := s.ensureChunks(ctx, missing)
+		if downloadErr == nil {
+			catalog.ReportMissingChunks(0)
+		}
+		err = errors.Join(err, downloadErr)
+	}
+	if scrub {
+		err = errors.Join(err, s.ensureChunks(ctx, referenced))
 	}
 	return err
 }

@@ -92,7 +92,7 @@ func (s *Store) ensureChunks(ctx context.Context, digests []string) error {
 			return s.Put(digest, data)
 		})
 	}
-	return errors.Join(group.Wait(), syncPath(s.chunkDirectory))
+	return errors.Join(group.Wait(), s.Sync())
 }
 
 // pinChunks makes the chunks durable on this server. The pin is written first, so a chunk that is

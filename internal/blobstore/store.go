@@ -121,14 +121,25 @@ func checkDigests(digests ...string) error {
 
 func (s *Store) getChunkPath(digest string) string { return filepath.Join(s.chunkDirectory, digest) }
 
-// Put verifies data against digest and stores it on this server. The chunk is durable only after
-// Replicate.
-func (s *Store) Put(digest string, data []byte) error {
+// VerifyChunk returns ErrInvalidChunk if data is too large or does not have the given digest.
+func VerifyChunk(digest string, data []byte) error {
 	if len(data) > MaxChunkBytes {
 		return fmt.Errorf("%w: size exceeds the limit of %d bytes", ErrInvalidChunk, MaxChunkBytes)
 	}
 	if actual := ComputeDigest(data); actual != digest {
 		return fmt.Errorf("%w: content has digest %s, expected %.80q", ErrInvalidChunk, actual, digest)
+	}
+	return nil
+}
+
+// Sync makes the chunks that Put has stored durable on this server.
+func (s *Store) Sync() error { return syncPath(s.chunkDirectory) }
+
+// Put verifies data against digest and stores it on this server. The chunk is durable only after
+// Replicate or Sync.
+func (s *Store) Put(digest string, data []byte) error {
+	if err := VerifyChunk(digest, data); err != nil {
+		return err
 	}
 	pendingBytes := s.pendingBytes.Add(int64(len(data)))
 	defer s.pendingBytes.Add(-int64(len(data)))

@@ -17,3 +17,8 @@ func VerifyState(input io.Reader) error { return storage.VerifyState(input) }
 func Restore(dataDirectory string, input io.Reader) error {
 	return storage.Restore(getStorageOptions(dataDirectory), input)
 }
+
+// CheckNotBootstrapped returns ErrAlreadyBootstrapped if dataDirectory contains a ledger.
+func CheckNotBootstrapped(dataDirectory string) error {
+	return storage.CheckNotExists(getStorageOptions(dataDirectory))
+}

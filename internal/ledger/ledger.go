@@ -96,6 +96,7 @@ func Open(config Config) (*Ledger, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open ledger: %w", err)
 	}
+	node.SetPendingRecovery("a check of its snapshot chunks")
 	return &Ledger{node: node}, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -154,4 +155,15 @@ func (l *Ledger) ListChunkReferences(ctx context.Context) (chunks []string, epoc
 		return nil
 	})
 	return chunks, epoch, err
+}
+
+// ReportMissingChunks records how many referenced chunks this server lacks. Until the count is
+// zero, ListReplicas shows the server as recovering, so that an operator does not wipe the next
+// server too early. It implements blobstore.Catalog.
+func (l *Ledger) ReportMissingChunks(count int) {
+	if count == 0 {
+		l.node.SetPendingRecovery("")
+	} else {
+		l.node.SetPendingRecovery(fmt.Sprintf("%d snapshot chunks from its peers", count))
+	}
 }

@@ -69,6 +69,8 @@ type Node struct {
 	outboxes      []chan []byte
 	status        atomic.Pointer[Status]
 	subscriptions subscriptions
+	// pendingRecovery holds the argument of SetPendingRecovery.
+	pendingRecovery atomic.Value
 }
 
 // Start opens the store and starts the replica in the recovering state.

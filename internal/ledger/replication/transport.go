@@ -44,7 +44,7 @@ func (n *Node) Handler() http.Handler {
 	mux.HandleFunc("POST "+messagesPath, n.serveMessages)
 	mux.HandleFunc("GET "+statePath, n.serveState)
 	mux.HandleFunc("GET "+statusPath, func(writer http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(writer).Encode(n.GetStatus()) // The peer reports a failed response.
+		_ = json.NewEncoder(writer).Encode(n.getReportedStatus()) // The peer reports a failed response.
 	})
 	return mux
 }
@@ -171,6 +171,21 @@ func (n *Node) downloadState(donor int) (*storage.StagedState, error) {
 	return n.store.StageState(io.TeeReader(body, progressFunc(func() { idleTimer.Reset(transferIdleTimeout) })))
 }
 
+// SetPendingRecovery describes recovery work of this server outside the ledger; "" means none.
+// It affects only what ListReplicas reports.
+func (n *Node) SetPendingRecovery(description string) { n.pendingRecovery.Store(description) }
+
+func (n *Node) getReportedStatus() Status {
+	status := n.GetStatus()
+	if pending, _ := n.pendingRecovery.Load().(string); pending != "" && status.WaitingFor == "" {
+		status.WaitingFor = pending
+		if !status.IsLeader() {
+			status.State = StateRecovering
+		}
+	}
+	return status
+}
+
 // ListReplicas returns the status of every replica, in the order of Config.Peers.
 func (n *Node) ListReplicas(ctx context.Context) []Status {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
@@ -186,7 +201,7 @@ func (n *Node) ListReplicas(ctx context.Context) []Status {
 
 func (n *Node) requestStatus(ctx context.Context, peer int) (status Status) {
 	if peer == n.config.Index {
-		return n.GetStatus()
+		return n.getReportedStatus()
 	}
 	body, err := n.callPeer(ctx, http.MethodGet, peer, statusPath, nil)
 	if err == nil {

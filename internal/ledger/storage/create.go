@@ -37,12 +37,20 @@ func Restore(options Options, input io.Reader) error {
 	})
 }
 
+// CheckNotExists returns ErrExists if options.Directory exists.
+func CheckNotExists(options Options) error {
+	if _, err := options.withDefaults().FS.Stat(options.Directory); err == nil {
+		return fmt.Errorf("%w: %s", ErrExists, options.Directory)
+	}
+	return nil
+}
+
 // createAtomically populates a temporary directory and renames it, so that a failure leaves no store.
 func createAtomically(options Options, populate func(*Store) error) error {
 	options = options.withDefaults()
 	filesystem, directory := options.FS, options.Directory
-	if _, err := filesystem.Stat(directory); err == nil {
-		return fmt.Errorf("%w: %s", ErrExists, directory)
+	if err := CheckNotExists(options); err != nil {
+		return err
 	}
 	lock, err := lockDirectory(options)
 	if err != nil {

@@ -19,6 +19,7 @@ import (
 
 const (
 	streamMagic    = "twinstat"
+	blockBytes     = 64 << 10
 	maxRecordBytes = 64 << 20
 )
 
@@ -54,7 +55,7 @@ func (w interruptibleWriter) Write(data []byte) (int, error) {
 
 // WriteState streams the state that r sees to output.
 func (r *Reader) WriteState(output io.Writer) error {
-	compressor := s2.NewWriter(output, s2.WriterConcurrency(1), s2.WriterBlockSize(64<<10))
+	compressor := newCompressor(output)
 	checksum := crc32.New(checksumTable)
 	writer := io.MultiWriter(compressor, checksum)
 	metadata, applied := r.getMetadata()
@@ -76,6 +77,10 @@ func (r *Reader) WriteState(output io.Writer) error {
 	return errors.Join(err, binary.Write(compressor, binary.BigEndian, checksum.Sum32()), compressor.Close())
 }
 
+func newCompressor(output io.Writer) *s2.Writer {
+	return s2.NewWriter(output, s2.WriterConcurrency(1), s2.WriterBlockSize(blockBytes))
+}
+
 func appendRecord(buffer, key, value []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(key)))
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(value)))
@@ -84,7 +89,7 @@ func appendRecord(buffer, key, value []byte) []byte {
 
 // readStream calls visit for each record. The records are valid only if it returns no error.
 func readStream(input io.Reader, visit func(key, value []byte) error) (streamHeader, error) {
-	decompressor := bufio.NewReader(s2.NewReader(input, s2.ReaderMaxBlockSize(64<<10)))
+	decompressor := bufio.NewReader(s2.NewReader(input, s2.ReaderMaxBlockSize(blockBytes)))
 	checksum := crc32.New(checksumTable)
 	reader := io.TeeReader(decompressor, checksum)
 	var header streamHeader
