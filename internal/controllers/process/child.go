@@ -22,6 +22,8 @@ const (
 	// exitGrace is how long a process that closed stdout may take to exit, and
 	// how long its descendants may keep stderr open.
 	exitGrace = time.Second
+	// pendingOutputTimeout limits a read of output that is already in the pipe.
+	pendingOutputTimeout = 50 * time.Millisecond
 )
 
 // inheritedVariables lists the only environment variables that a controller
@@ -147,6 +149,13 @@ func (c *child) writeBatch(requests [][]byte) (err error) {
 	}
 	if _, err = c.stdin.Write(c.frame); errors.Is(err, syscall.EPIPE) {
 		return nil // readBatch tells a crash from invalid output.
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		// The process may have stopped reading because invalid output filled stdout.
+		c.setDeadline(time.Now().Add(pendingOutputTimeout))
+		if _, readError := c.readBatch(len(requests)); errors.Is(readError, wire.ErrInvalidFrame) {
+			return readError
+		}
 	}
 	return err
 }
