@@ -1,0 +1,156 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/kobaltline/twin/internal/kernelbench"
+	"github.com/kobaltline/twin/internal/sim/phold"
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+const (
+	maxBenchPartitions = 4096
+	// benchSpinDuration applies when every partition has a core of its own.
+	benchSpinDuration = 50 * time.Microsecond
+)
+
+// kernelBenchFlags holds the flags that all single-run benchmarks share.
+type kernelBenchFlags struct {
+	benchmark kernelbench.Benchmark
+	cluster   kernelbench.ClusterOptions
+	useTCP    bool
+}
+
+func (f *kernelBenchFlags) register(command *cobra.Command, defaultPartitionCount int) {
+	flags := command.Flags()
+	flags.IntVar(&f.benchmark.PartitionCount, "partitions", defaultPartitionCount, "number of partitions")
+	flags.StringVar(&f.benchmark.Engine, "engine", kernelbench.EngineOptimistic, "optimistic or sequential")
+	flags.BoolVar(&f.useTCP, "tcp", f.useTCP, "run each partition in its own process, connected by TLS over loopback TCP")
+	flags.StringSliceVar(&f.cluster.RemoteAddresses, "nodes", nil, "addresses of running 'twin bench node' processes that host the partitions with this one")
+	registerNodeFlags(flags, &f.cluster.Node)
+	command.MarkFlagsRequiredTogether("nodes", "credentials")
+}
+
+func registerNodeFlags(flags *pflag.FlagSet, options *kernelbench.NodeOptions) {
+	flags.StringVar(&options.ListenAddress, "listen", "127.0.0.1:0", "address on which this process accepts other nodes")
+	flags.StringVar(&options.AdvertiseAddress, "advertise", "", "address at which other nodes reach this process (default: --listen)")
+	flags.StringVar(&options.CredentialsDirectory, "credentials", "", "directory of a worker's credentials")
+}
+
+// runBenchmark measures f.benchmark and prints the result.
+func (f *kernelBenchFlags) runBenchmark(command *cobra.Command) (err error) {
+	benchmark := f.benchmark
+	if benchmark.PartitionCount < 1 || benchmark.PartitionCount > maxBenchPartitions {
+		return spec.Errorf("", 0, "--partitions is %d, expected 1 to %d", benchmark.PartitionCount, maxBenchPartitions)
+	}
+	if benchmark.Engine != kernelbench.EngineOptimistic && benchmark.Engine != kernelbench.EngineSequential {
+		return spec.Errorf("", 0, "--engine is %q, expected optimistic or sequential", benchmark.Engine)
+	}
+	if f.useTCP || len(f.cluster.RemoteAddresses) > 0 {
+		if benchmark.Cluster, err = f.startCluster(command); err != nil {
+			return err
+		}
+		defer benchmark.Cluster.Close()
+	} else if benchmark.PartitionCount <= runtime.GOMAXPROCS(0) {
+		benchmark.Settings.SpinDuration = benchSpinDuration
+	}
+	measurement, err := benchmark.Measure(command.Context())
+	if err != nil {
+		return err
+	}
+	return printResult(command, measurement, func(output io.Writer) { writeMeasurement(output, measurement) })
+}
+
+func (f *kernelBenchFlags) startCluster(command *cobra.Command) (*kernelbench.Cluster, error) {
+	options := f.cluster
+	options.Node.Logger = newLogger(command)
+	if len(options.RemoteAddresses) == 0 && f.benchmark.Engine != kernelbench.EngineSequential {
+		executable, err := os.Executable()
+		if err != nil {
+			return nil, err
+		}
+		options.ChildCount = f.benchmark.PartitionCount - 1
+		options.ChildCommand = []string{executable, "bench", "node", "--exit-with-stdin", "--credentials"}
+	}
+	return kernelbench.StartCluster(command.Context(), options)
+}
+
+func writeMeasurement(output io.Writer, m kernelbench.Measurement) {
+	fmt.Fprintf(output, "engine\t%s, %d partitions in %d processes\n", m.Engine, m.Partitions, m.Processes)
+	fmt.Fprintf(output, "events committed\t%d\n", m.EventsCommitted)
+	fmt.Fprintf(output, "events executed\t%d (%.1f%% committed)\n", m.EventsExecuted, 100*float64(m.EventsCommitted)/float64(max(m.EventsExecuted, 1)))
+	fmt.Fprintf(output, "events per second\t%.0f\n", m.EventsPerSecond)
+	fmt.Fprintf(output, "remote events\t%d\n", m.RemoteEvents)
+	fmt.Fprintf(output, "rollbacks\t%d, with %d anti-messages\n", m.Rollbacks, m.AntiMessages)
+	fmt.Fprintf(output, "GVT\t%d rounds, longest stall %.3f s\n", m.GVTRounds, m.MaxGVTStallSeconds)
+	fmt.Fprintf(output, "peak history\t%.1f MiB\n", float64(m.PeakHistoryBytes)/(1<<20))
+	fmt.Fprintf(output, "attempts\t%d, and %d rebalances\n", m.Attempts, m.Rebalances)
+	fmt.Fprintf(output, "time\t%.3f s, %.3f core-seconds\n", m.ElapsedSeconds, m.CPUSeconds)
+	fmt.Fprintf(output, "trace digest\t%s\n", m.TraceDigest)
+}
+
+func newBenchPHOLDCommand() *cobra.Command {
+	var (
+		shared     kernelBenchFlags
+		parameters phold.Parameters
+	)
+	command := &cobra.Command{
+		Use: "phold", Short: "Measure a simulation engine on the PHOLD model", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if _, err := phold.NewModel(parameters); err != nil {
+				return spec.Errorf("", 0, "%v", err)
+			}
+			shared.benchmark.Workload.PHOLD = &parameters
+			return shared.runBenchmark(command)
+		},
+	}
+	shared.register(command, 1)
+	command.Flags().IntVar(&parameters.LPCount, "lps", 16384, "number of logical processes")
+	command.Flags().Float64Var(&parameters.RemoteProbability, "remote", 0.25, "probability that an event goes to a random logical process")
+	command.Flags().Float64Var(&parameters.Lookahead, "lookahead", 0.01, "minimum delay of an event")
+	command.Flags().Float64Var(&parameters.EndTime, "end", 256, "virtual end time")
+	return command
+}
+
+func newBenchNodeCommand() *cobra.Command {
+	var (
+		options       kernelbench.NodeOptions
+		exitWithStdin bool
+	)
+	command := &cobra.Command{
+		Use: "node", Short: "Host partitions of a benchmark that another machine runs with --nodes", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			ctx, cancel := context.WithCancel(command.Context())
+			defer cancel()
+			options.Logger = newLogger(command)
+			node, err := kernelbench.StartNode(ctx, options)
+			if err != nil {
+				return err
+			}
+			defer node.Close()
+			if exitWithStdin {
+				go func() {
+					_, _ = io.Copy(io.Discard, command.InOrStdin())
+					cancel()
+				}()
+			}
+			err = printResult(command, map[string]string{"address": node.Address()}, func(output io.Writer) { fmt.Fprintln(output, node.Address()) })
+			if err == nil {
+				<-ctx.Done()
+			}
+			return err
+		},
+	}
+	registerNodeFlags(command.Flags(), &options)
+	command.Flags().BoolVar(&exitWithStdin, "exit-with-stdin", false, "exit when stdin ends, so that the node does not outlive its parent")
+	_ = command.MarkFlagRequired("credentials")
+	return command
+}
