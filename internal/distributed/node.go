@@ -55,7 +55,6 @@ type Config struct {
 type Node struct {
 	config      Config
 	transport   *transport.Node
-	started     chan struct{}
 	checkpoints *checkpointStore
 	// attempts maps an attemptKey to its *hostedAttempt.
 	attempts sync.Map
@@ -83,10 +82,10 @@ func (e *RemoteError) Error() string {
 	return fmt.Sprintf("worker %s: %s", e.Address, e.Failure.GetMessage())
 }
 
-// Start returns a Node that serves its peers until it is closed.
-func Start(config Config) *Node {
-	node := &Node{config: config, started: make(chan struct{}), checkpoints: newCheckpointStore(config.CheckpointStoreBytes)}
-	node.transport = transport.Start(transport.Config{
+// New returns a Node that serves no peer until Start is called.
+func New(config Config) *Node {
+	node := &Node{config: config, checkpoints: newCheckpointStore(config.CheckpointStoreBytes)}
+	node.transport = transport.New(transport.Config{
 		Listener:     config.Listener,
 		Address:      config.Address,
 		ServerTLS:    config.Identity.ServerTLS(pki.RoleWorker),
@@ -94,9 +93,11 @@ func Start(config Config) *Node {
 		HandleBatch:  node.deliverBatch,
 		HandleStream: node.serveStream,
 	})
-	close(node.started)
 	return node
 }
+
+// Start serves peers in the background until the Node is closed.
+func (n *Node) Start() { n.transport.Start() }
 
 // Close ends all connections, and the attempts that the Node hosts for peers.
 func (n *Node) Close() { n.transport.Close() }
@@ -169,7 +170,6 @@ func (n *Node) receiveResponse(ctx context.Context, stream *transport.Stream) (*
 }
 
 func (n *Node) serveStream(stream *transport.Stream) {
-	<-n.started
 	request := &twinv1.PeerRequest{}
 	if receiveMessage(stream.Context(), stream, request) != nil {
 		return

@@ -53,10 +53,11 @@ func StartNode(ctx context.Context, options NodeOptions) (*Node, error) {
 		return nil, err
 	}
 	node := &Node{meter: cpumeter.New(cpumeter.ReadProcessTime), models: &modelLoader{}}
-	node.Node = distributed.Start(distributed.Config{
+	node.Node = distributed.New(distributed.Config{
 		Listener: listener, Address: cmp.Or(options.AdvertiseAddress, listener.Addr().String()), Identity: identity,
 		Meter: node.meter, Logger: options.Logger, LoadModel: node.models.loadModel,
 	})
+	node.Start()
 	return node, nil
 }
 

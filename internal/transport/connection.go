@@ -194,7 +194,7 @@ func (c *Connection) handleFrame(kind frameType, payload []byte) error {
 // monitorPeer pings until the connection fails. The peer counts as alive only
 // while it reports receiving new frames, which needs both directions to work.
 func (c *Connection) monitorPeer() {
-	ticker := time.NewTicker(c.node.config.PingInterval)
+	ticker := time.NewTicker(pingInterval)
 	defer ticker.Stop()
 	var lastAcknowledged uint64
 	// The first acknowledgment takes one interval more than later ones.
@@ -217,7 +217,7 @@ func (c *Connection) monitorPeer() {
 		}
 		c.enqueueFrame(framePing, ping[:], nil)
 	}
-	c.fail(fmt.Errorf("no acknowledgment for %v", failurePingCount*c.node.config.PingInterval))
+	c.fail(fmt.Errorf("no acknowledgment for %v", failurePingCount*pingInterval))
 }
 
 // retireIfIdle closes an unused connection in two steps, so that neither side

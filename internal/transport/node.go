@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	defaultPingInterval = 300 * time.Millisecond
+	pingInterval = 300 * time.Millisecond
 	// failurePingCount is the number of ping intervals without progress after
 	// which a connection or a dial fails. Counting intervals instead of elapsed
 	// time keeps a process that was itself descheduled from suspecting its peers.
@@ -59,8 +59,6 @@ type Config struct {
 	// HandleStream is called on a new goroutine for each stream that a peer opens.
 	// The stream is closed when it returns.
 	HandleStream func(*Stream)
-	// PingInterval defaults to 300 ms.
-	PingInterval time.Duration
 }
 
 // Node is one worker's endpoint.
@@ -80,16 +78,15 @@ type Node struct {
 	connections map[string]*Connection
 }
 
-// Start returns a Node that accepts connections until it is closed.
-func Start(config Config) *Node {
-	if config.PingInterval == 0 {
-		config.PingInterval = defaultPingInterval
-	}
+// New returns a Node that accepts no connection until Start is called.
+func New(config Config) *Node {
 	node := &Node{config: config, connections: map[string]*Connection{}}
 	node.ctx, node.cancel = context.WithCancelCause(context.Background())
-	node.goroutines.Go(node.acceptConnections)
 	return node
 }
+
+// Start accepts connections in the background until the Node is closed.
+func (n *Node) Start() { n.goroutines.Go(n.acceptConnections) }
 
 // Close fails all connections and waits for the stream handlers to return.
 func (n *Node) Close() {
@@ -169,7 +166,7 @@ func (n *Node) enforceDialTimeout(ctx context.Context, cancel context.CancelCaus
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(n.config.PingInterval):
+		case <-time.After(pingInterval):
 		}
 	}
 	cancel(errors.New("handshake timed out"))
@@ -182,7 +179,7 @@ func (n *Node) acceptConnections() {
 			return
 		}
 		if err != nil { // For example, the file descriptor limit.
-			time.Sleep(n.config.PingInterval)
+			time.Sleep(pingInterval)
 			continue
 		}
 		n.goroutines.Go(func() {

@@ -24,7 +24,7 @@ func echoStream(stream *Stream) {
 	}
 }
 
-// startPair starts two nodes with the handlers and the ping interval of template.
+// startPair starts two nodes with the handlers of template.
 func startPair(t *testing.T, template Config) (first, second *Node) {
 	t.Helper()
 	t.Parallel()
@@ -33,7 +33,8 @@ func startPair(t *testing.T, template Config) (first, second *Node) {
 	startNode := func() *Node {
 		template.Listener = transporttest.Listen(t)
 		template.Address = template.Listener.Addr().String()
-		node := Start(template)
+		node := New(template)
+		node.Start()
 		t.Cleanup(node.Close)
 		return node
 	}

@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"net/http"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobaltline/twin/internal/pki"
+	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/worker"
+)
+
+type workerFlags struct {
+	config                   worker.Config
+	listenAddress            string
+	monitoringAddress        string
+	credentialsDirectory     string
+	memoryMiB, chunkCacheMiB int64
+	drainTimeout             time.Duration
+}
+
+func newWorkerCommand() *cobra.Command {
+	var options workerFlags
+	command := &cobra.Command{
+		Use: "worker", Short: "Run a simulation worker", Args: cobra.NoArgs,
+		Long: "Run a simulation worker. On SIGTERM it finishes its running tasks first; a second signal ends it at once.",
+		RunE: func(command *cobra.Command, _ []string) error { return options.runWorker(command) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.config.DataDirectory, "data-dir", "", "directory of the snapshot chunk cache")
+	flags.StringVar(&options.listenAddress, "listen", "127.0.0.1:0", "address on which the worker accepts its peers")
+	flags.StringVar(&options.config.Address, "advertise", "", "address at which peers reach the worker (default: --listen)")
+	flags.StringSliceVar(&options.config.Servers, "servers", nil, "addresses of all servers")
+	flags.StringVar(&options.credentialsDirectory, "credentials", "", "directory of the worker's credentials")
+	flags.IntVar(&options.config.Cores, "cores", runtime.GOMAXPROCS(0), "cores that the worker offers")
+	flags.Int64Var(&options.memoryMiB, "memory-mib", 0, "memory limit (default: 2048 per core)")
+	flags.Int64Var(&options.chunkCacheMiB, "chunk-cache-mib", worker.DefaultChunkCacheBytes>>20, "disk limit of the snapshot chunk cache")
+	flags.DurationVar(&options.config.CheckpointInterval, "checkpoint-interval", worker.DefaultCheckpointInterval, "time between the checkpoints of a run")
+	flags.DurationVar(&options.drainTimeout, "drain-timeout", 30*time.Second, "how long to wait for running tasks after SIGTERM")
+	flags.StringVar(&options.monitoringAddress, "metrics-listen", "", "address for /metrics, /healthz and /readyz over plain HTTP (default: none)")
+	for _, name := range []string{"data-dir", "servers", "credentials"} {
+		_ = command.MarkFlagRequired(name)
+	}
+	return command
+}
+
+func (f *workerFlags) buildConfig(command *cobra.Command) (config worker.Config, err error) {
+	config = f.config
+	if config.Cores < 1 || f.memoryMiB < 0 || f.chunkCacheMiB < 1 || config.CheckpointInterval <= 0 {
+		return config, spec.Errorf("", 0, "--cores, --memory-mib, --chunk-cache-mib and --checkpoint-interval must be positive")
+	}
+	host, _, err := net.SplitHostPort(cmp.Or(config.Address, f.listenAddress))
+	if err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
+		return config, spec.Errorf("", 0, "peers cannot connect to %q: set --advertise to this machine's HOST:PORT", cmp.Or(config.Address, f.listenAddress))
+	}
+	config.Logger = newLogger(command)
+	config.MemoryLimitBytes = cmp.Or(f.memoryMiB<<20, int64(config.Cores)*worker.DefaultMemoryBytesPerCore)
+	config.ChunkCacheBytes = f.chunkCacheMiB << 20
+	if config.Identity, err = pki.Load(f.credentialsDirectory); err != nil {
+		return config, err
+	}
+	if config.Listener, err = new(net.ListenConfig).Listen(command.Context(), "tcp", f.listenAddress); err != nil {
+		return config, err
+	}
+	config.Address = cmp.Or(config.Address, config.Listener.Addr().String())
+	return config, nil
+}
+
+func (f *workerFlags) runWorker(command *cobra.Command) error {
+	config, err := f.buildConfig(command)
+	if err != nil {
+		return err
+	}
+	// The extra thread lets socket and heartbeat goroutines run without waiting for
+	// the preemption of a partition.
+	runtime.GOMAXPROCS(config.Cores + 1)
+	debug.SetMemoryLimit(config.MemoryLimitBytes / 10 * 9)
+	running, err := worker.Start(config)
+	if err != nil {
+		return err
+	}
+	defer running.Close()
+	if f.monitoringAddress != "" {
+		listener, err := new(net.ListenConfig).Listen(command.Context(), "tcp", f.monitoringAddress)
+		if err != nil {
+			return err
+		}
+		monitoring := &http.Server{Handler: running.NewMonitoringHandler(), ReadHeaderTimeout: 10 * time.Second}
+		defer monitoring.Close()
+		go func() { _ = monitoring.Serve(listener) }()
+	}
+	config.Logger.Info("started", "address", config.Address, "cores", config.Cores, "memory_limit_bytes", config.MemoryLimitBytes)
+	<-command.Context().Done()
+	ctx, cancel := context.WithTimeout(context.Background(), f.drainTimeout)
+	defer cancel()
+	running.Drain(ctx)
+	return nil
+}

@@ -1,0 +1,80 @@
+package worker
+
+import (
+	"context"
+	"math"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/snapshot"
+)
+
+// fleetCache holds decoded snapshots. It always keeps the most recently used one.
+type fleetCache struct {
+	// ctx bounds loads, which outlive a canceled caller because they are shared.
+	ctx        context.Context
+	chunks     *chunkFetcher
+	limitBytes int64
+	loads      singleflight.Group
+
+	mutex      sync.Mutex
+	fleets     *simplelru.LRU[string, *rehearsal.Fleet]
+	totalBytes int64
+}
+
+func newFleetCache(ctx context.Context, chunks *chunkFetcher, limitBytes int64) *fleetCache {
+	cache := &fleetCache{ctx: ctx, chunks: chunks, limitBytes: limitBytes}
+	// NewLRU fails only for a size below 1.
+	cache.fleets, _ = simplelru.NewLRU(math.MaxInt, func(_ string, fleet *rehearsal.Fleet) { cache.totalBytes -= estimateFleetBytes(fleet) })
+	return cache
+}
+
+func estimateFleetBytes(fleet *rehearsal.Fleet) int64 {
+	const bytesPerHost = 4 << 10
+	return int64(len(fleet.Snapshot.Hosts)) * bytesPerHost
+}
+
+func (c *fleetCache) getFleet(ctx context.Context, snapshotID string, chunkSources []string) (*rehearsal.Fleet, error) {
+	select {
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	case result := <-c.loads.DoChan(snapshotID, func() (any, error) { return c.loadFleet(snapshotID, chunkSources) }):
+		fleet, _ := result.Val.(*rehearsal.Fleet)
+		return fleet, result.Err
+	}
+}
+
+func (c *fleetCache) loadFleet(snapshotID string, chunkSources []string) (*rehearsal.Fleet, error) {
+	c.mutex.Lock()
+	fleet, exists := c.fleets.Get(snapshotID)
+	c.mutex.Unlock()
+	if exists {
+		return fleet, nil
+	}
+	source, err := snapshot.Open(c.ctx, snapshotID, func(ctx context.Context, digest string) ([]byte, error) {
+		return c.chunks.getChunk(ctx, digest, chunkSources)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if fleet, err = rehearsal.NewFleet(source); err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.fleets.Add(snapshotID, fleet)
+	c.totalBytes += estimateFleetBytes(fleet)
+	for c.totalBytes > c.limitBytes && c.fleets.Len() > 1 {
+		c.fleets.RemoveOldest()
+	}
+	return fleet, nil
+}
+
+func (c *fleetCache) listSnapshotIDs() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.fleets.Keys()
+}

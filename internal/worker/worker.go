@@ -1,0 +1,161 @@
+// Package worker is the simulation node of a cluster. It takes tasks from the
+// leader, evaluates them with the help of peer workers, and reports the verdicts.
+// It keeps nothing that cannot be recomputed.
+package worker
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/chunkcache"
+	"github.com/kobaltline/twin/internal/controllers/process"
+	"github.com/kobaltline/twin/internal/cpumeter"
+	"github.com/kobaltline/twin/internal/distributed"
+	"github.com/kobaltline/twin/internal/pki"
+	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/snapshot"
+)
+
+// Defaults of the command line.
+const (
+	DefaultMemoryBytesPerCore = 2 << 30
+	DefaultChunkCacheBytes    = 4 << 30
+	DefaultCheckpointInterval = 2 * time.Second
+)
+
+// Config configures a Worker. Every field is required.
+type Config struct {
+	DataDirectory string
+	// Listener accepts TCP connections from peers, which reach it at Address.
+	Listener net.Listener
+	Address  string
+	Servers  []string
+	Identity *pki.Identity
+	Logger   *slog.Logger
+
+	Cores              int
+	MemoryLimitBytes   int64
+	ChunkCacheBytes    int64
+	CheckpointInterval time.Duration
+}
+
+// Worker is a running worker.
+type Worker struct {
+	config     Config
+	bootID     uint64
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	node        *distributed.Node
+	meter       *cpumeter.Meter
+	tasks       *taskTable
+	chunks      *chunkFetcher
+	fleets      *fleetCache
+	controls    *rehearsal.ControlCache
+	controllers *process.Host
+	metrics     *metrics
+
+	// controllerNanoseconds is the CPU time of controller processes so far.
+	controllerNanoseconds atomic.Int64
+	hasSession            atomic.Bool
+	isDraining            atomic.Bool
+	sessionFailureLog     rate.Sometimes
+}
+
+// Start returns a Worker that runs until it is closed.
+func Start(config Config) (*Worker, error) {
+	if len(config.Servers) == 0 {
+		return nil, errors.New("worker has no server address")
+	}
+	cache, err := chunkcache.Open(filepath.Join(config.DataDirectory, "chunks"), config.ChunkCacheBytes)
+	if err != nil {
+		return nil, err
+	}
+	controllerDirectory := filepath.Join(config.DataDirectory, "controllers")
+	if err := os.RemoveAll(controllerDirectory); err != nil {
+		return nil, err
+	}
+	w := &Worker{
+		config: config, bootID: rand.Uint64(),
+		meter:             cpumeter.New(cpumeter.ReadProcessTime),
+		tasks:             newTaskTable(),
+		chunks:            &chunkFetcher{cache: cache, servers: config.Servers, transport: newServerTransport(config.Identity.ClientTLS(pki.RoleServer))},
+		controls:          rehearsal.NewControlCache(config.MemoryLimitBytes / 100 * controlCachePercent),
+		controllers:       &process.Host{Directory: controllerDirectory},
+		sessionFailureLog: rate.Sometimes{Interval: 5 * time.Second},
+	}
+	w.ctx, w.cancel = context.WithCancel(context.Background())
+	w.chunks.firstServer.Store(rand.Int64N(int64(len(config.Servers))))
+	w.fleets = newFleetCache(w.ctx, w.chunks, config.MemoryLimitBytes/100*fleetCachePercent)
+	w.node = distributed.New(distributed.Config{
+		Listener: config.Listener, Address: config.Address, Identity: config.Identity, Meter: w.meter, Logger: config.Logger,
+		LoadModel: w.loadPeerModel, ServeChunk: w.chunks.getChunk, ClassifyError: classifyError,
+		CheckpointStoreBytes: config.MemoryLimitBytes / 100 * checkpointStorePercent,
+	})
+	w.chunks.node = w.node
+	w.metrics = newMetrics(w)
+	w.node.Start()
+	w.goroutines.Go(w.maintainSession)
+	return w, nil
+}
+
+// Drain refuses new work, and returns when the leader has acknowledged every task
+// and no peer's partition is left, or when ctx ends.
+func (w *Worker) Drain(ctx context.Context) {
+	w.isDraining.Store(true)
+	w.config.Logger.Info("draining", "tasks", len(w.tasks.listTasks()), "partitions", w.node.PartitionCount())
+	for ctx.Err() == nil && !w.isDrained() {
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// isDrained does not wait for tasks whose results no leader is there to take.
+func (w *Worker) isDrained() bool {
+	return !w.hasSession.Load() || len(w.tasks.listTasks()) == 0 && w.node.PartitionCount() == 0
+}
+
+// Close abandons all work and stops the worker.
+func (w *Worker) Close() error {
+	w.cancel()
+	w.node.Close()
+	w.goroutines.Wait()
+	w.chunks.transport.CloseIdleConnections()
+	return w.controllers.Close()
+}
+
+// checkAdmission returns an error if the worker takes no new task or partition.
+func (w *Worker) checkAdmission() error {
+	if w.isDraining.Load() {
+		return retryableError{errors.New("worker is draining")}
+	}
+	return nil
+}
+
+func (w *Worker) readCPUSeconds() float64 {
+	return (cpumeter.ReadProcessTime() + time.Duration(w.controllerNanoseconds.Load())).Seconds()
+}
+
+func (w *Worker) buildHeartbeat() *twinv1.Heartbeat {
+	heartbeat := &twinv1.Heartbeat{
+		Address: w.config.Address, BootId: w.bootID, ModelVersion: snapshot.ModelVersion,
+		Cores: uint32(w.config.Cores), RunningPartitions: uint32(w.node.PartitionCount()), CpuSeconds: w.readCPUSeconds(),
+		MemoryBytes: uint64(readMemoryUsage().residentBytes), MemoryLimitBytes: uint64(w.config.MemoryLimitBytes),
+		Draining: w.isDraining.Load(), SnapshotIds: w.fleets.listSnapshotIDs(),
+	}
+	for _, held := range w.tasks.listTasks() {
+		heartbeat.Tasks = append(heartbeat.Tasks, held.buildProgress(w.config.Address))
+	}
+	return heartbeat
+}
