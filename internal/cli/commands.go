@@ -13,4 +13,5 @@ func registerCommands(root *cobra.Command) {
 	root.AddCommand(newStatusCommand(), newPolicyCommand(), newTokenCommand())
 	root.AddCommand(snapshots, benchmarks)
 	root.AddCommand(newControllerCommand())
+	root.AddCommand(newWorkerCommand())
 }

@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"math"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -11,6 +10,8 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/snapshot"
 )
+
+const maxFleetCount = 32
 
 // fleetCache holds decoded snapshots. It always keeps the most recently used one.
 type fleetCache struct {
@@ -28,13 +29,13 @@ type fleetCache struct {
 func newFleetCache(ctx context.Context, chunks *chunkFetcher, limitBytes int64) *fleetCache {
 	cache := &fleetCache{ctx: ctx, chunks: chunks, limitBytes: limitBytes}
 	// NewLRU fails only for a size below 1.
-	cache.fleets, _ = simplelru.NewLRU(math.MaxInt, func(_ string, fleet *rehearsal.Fleet) { cache.totalBytes -= estimateFleetBytes(fleet) })
+	cache.fleets, _ = simplelru.NewLRU(maxFleetCount, func(_ string, fleet *rehearsal.Fleet) { cache.totalBytes -= estimateFleetBytes(fleet) })
 	return cache
 }
 
 func estimateFleetBytes(fleet *rehearsal.Fleet) int64 {
-	const bytesPerHost = 4 << 10
-	return int64(len(fleet.Snapshot.Hosts)) * bytesPerHost
+	const bytesPerHost, bytesPerSample = 512, 4
+	return int64(fleet.Snapshot.HostCount()) * int64(bytesPerHost+bytesPerSample*fleet.Snapshot.SampleCount)
 }
 
 func (c *fleetCache) getFleet(ctx context.Context, snapshotID string, chunkSources []string) (*rehearsal.Fleet, error) {

@@ -5,10 +5,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 
 	"github.com/kobaltline/twin/internal/cpumeter"
 	"github.com/kobaltline/twin/internal/distributed"
-	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/snapshot"
@@ -113,7 +113,7 @@ func (r *taskRunner) newJob(request rehearsal.RunRequest, options rehearsal.Opti
 		ModelDescription: description,
 		Settings: distributed.EngineSettings{
 			CheckpointInterval: r.worker.config.CheckpointInterval,
-			UnitsPerSecond:     int64(options.Speed * float64(model.Second)),
+			UnitsPerSecond:     int64(math.Ceil(options.Speed * 1000)),
 		},
 		PlacePartitions: distributed.PlaceRoundRobin(addresses, cmp.Or(options.Partitions, defaultPartitionCount)),
 		Replication: distributed.Replication{

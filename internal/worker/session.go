@@ -31,7 +31,9 @@ const (
 // redirectError ends a session with a server that does not lead.
 type redirectError struct{ leaderAddress string }
 
-func (e *redirectError) Error() string { return fmt.Sprintf("redirected to leader %q", e.leaderAddress) }
+func (e *redirectError) Error() string {
+	return fmt.Sprintf("redirected to leader %q", e.leaderAddress)
+}
 
 func newServerTransport(config *tls.Config) *http.Transport {
 	protocols := &http.Protocols{}
