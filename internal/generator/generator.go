@@ -123,5 +123,5 @@ func (f *Fleet) WriteDirectory(ctx context.Context, outputDirectory, telemetryFi
 			return err
 		}
 	}
-	return f.WriteCalls(outputDirectory)
+	return nil
 }

@@ -135,14 +135,7 @@ func readExecutables(configPath string, config *spec.FleetConfig) (map[spec.Cont
 // that have no samples in the window.
 func (f *Fleet) readTelemetry(ctx context.Context, path string) (telemetry.Coverage, error) {
 	options := telemetry.Options{LatestTime: time.Now().Add(maxClockSkew)}
-	for _, service := range f.Services {
-		for _, slot := range service.Slots {
-			options.Hosts = append(options.Hosts, slot.Name)
-		}
-	}
-	for _, spare := range f.Spares {
-		options.Spares = append(options.Spares, spare.Name)
-	}
+	options.Hosts, options.Spares = f.ListHostNames()
 	recording, err := telemetry.ReadFile(ctx, path, options)
 	if err != nil {
 		return telemetry.Coverage{}, err

@@ -167,3 +167,16 @@ func (f *Fleet) HostCount() int {
 	}
 	return count
 }
+
+// ListHostNames returns the names of the services' hosts, by service and slot, and of the spares.
+func (f *Fleet) ListHostNames() (hosts, spares []string) {
+	for _, service := range f.Services {
+		for _, slot := range service.Slots {
+			hosts = append(hosts, slot.Name)
+		}
+	}
+	for _, spare := range f.Spares {
+		spares = append(spares, spare.Name)
+	}
+	return hosts, spares
+}

@@ -189,6 +189,10 @@ func OpenTopology(ctx context.Context, id string, fetch FetchChunk) (*Snapshot, 
 	if err := opened.validateTopology(); err != nil {
 		return nil, fmt.Errorf("open snapshot %s: %w", id, err)
 	}
+	if opened.HostCount() != manifest.HostCount || len(opened.Services) != manifest.ServiceCount || len(opened.Calls) != manifest.CallCount {
+		return nil, fmt.Errorf("open snapshot %s: the manifest lists %d hosts, %d services and %d calls; the chunks hold %d, %d and %d",
+			id, manifest.HostCount, manifest.ServiceCount, manifest.CallCount, opened.HostCount(), len(opened.Services), len(opened.Calls))
+	}
 	return opened, opened.setManifest(id, *manifest)
 }
 

@@ -26,11 +26,18 @@ func GetTelemetryFileName(format string) (string, error) {
 	return "", spec.Errorf("", 0, "format %q is not one of csv, csv.gz, parquet", format)
 }
 
-// WriteRecording writes hosts.csv and the telemetry file into directory, which it creates if
-// necessary, and removes telemetry files of the other formats. Each file is replaced atomically.
+// WriteRecording writes the telemetry file, hosts.csv and calls.csv into directory.
 func (f *Fleet) WriteRecording(ctx context.Context, directory, telemetryFileName string) error {
+	if err := WriteTelemetry(ctx, directory, telemetryFileName, f.SampleCount, f.appendTelemetryRows); err != nil {
+		return err
+	}
+	return errors.Join(f.WriteHosts(directory), f.WriteCalls(directory))
+}
+
+// WriteTelemetry writes the telemetry file into directory, and removes those of the other formats.
+func WriteTelemetry(ctx context.Context, directory, telemetryFileName string, sampleCount int, appendRows telemetry.AppendRows) error {
 	err := WriteFile(filepath.Join(directory, telemetryFileName), func(output io.Writer) error {
-		return telemetry.WriteRows(ctx, output, telemetryFileName, f.SampleCount, f.appendTelemetryRows)
+		return telemetry.WriteRows(ctx, output, telemetryFileName, sampleCount, appendRows)
 	})
 	if err != nil {
 		return err
@@ -43,7 +50,7 @@ func (f *Fleet) WriteRecording(ctx context.Context, directory, telemetryFileName
 			return err
 		}
 	}
-	return writeCSV(filepath.Join(directory, HostsFileName), f.formatHostRows())
+	return nil
 }
 
 // WriteCalls writes calls.csv into directory.
@@ -58,7 +65,8 @@ func (f *Fleet) WriteCalls(directory string) error {
 	return writeCSV(filepath.Join(directory, CallsFileName), rows)
 }
 
-func (f *Fleet) formatHostRows() [][]string {
+// WriteHosts writes hosts.csv into directory.
+func (f *Fleet) WriteHosts(directory string) error {
 	rows := [][]string{{"host", "service", "zone", "rack", "region", "capacity"}}
 	appendRow := func(host Host, serviceName string) {
 		zone := f.Zones[host.Zone]
@@ -72,7 +80,7 @@ func (f *Fleet) formatHostRows() [][]string {
 	for _, spare := range f.Spares {
 		appendRow(spare, "")
 	}
-	return rows
+	return writeCSV(filepath.Join(directory, HostsFileName), rows)
 }
 
 func (f *Fleet) appendTelemetryRows(rows []telemetry.Row, sample int) []telemetry.Row {

@@ -59,8 +59,8 @@ func (s *timeSpan) merge(other timeSpan) {
 // are known only after the last row, so samples cannot go straight to the grid.
 type collector struct {
 	options         Options
-	hostIndexes     map[string]int32 // spares follow the hosts of services
-	newestUnixMilli atomic.Int64     // written under mutex
+	hostIndex       HostIndex
+	newestUnixMilli atomic.Int64 // written under mutex
 
 	mutex   sync.Mutex
 	batches []batch
@@ -68,11 +68,7 @@ type collector struct {
 }
 
 func newCollector(options Options) *collector {
-	c := &collector{options: options, hostIndexes: make(map[string]int32, len(options.Hosts)+len(options.Spares))}
-	for index, name := range slices.Concat(options.Hosts, options.Spares) {
-		c.hostIndexes[name] = int32(index)
-	}
-	return c
+	return &collector{options: options, hostIndex: NewHostIndex(options.Hosts, options.Spares)}
 }
 
 // sampleSink buffers the samples of one goroutine.

@@ -15,7 +15,7 @@ const maxInspectedHosts = 256
 // scrape jitter cannot move the grid between two recordings.
 var commonIntervalSeconds = []spec.Duration{10, 15, 20, 30, 45, 60, 90, 120, 180, 240, 300}
 
-// detectInterval returns the median over hosts of each host's median time between samples.
+// detectInterval returns the median over hosts of each host's regular time between samples.
 func (c *collector) detectInterval(hostSpans []timeSpan) (spec.Duration, error) {
 	var hostIntervals []int64
 	for _, times := range c.collectInspectedTimes(hostSpans) {
@@ -28,7 +28,7 @@ func (c *collector) detectInterval(hostSpans []timeSpan) (spec.Duration, error) 
 		for i := range gaps {
 			gaps[i] = times[i+1] - times[i]
 		}
-		hostIntervals = append(hostIntervals, findMedian(gaps))
+		hostIntervals = append(hostIntervals, findRegularGap(gaps))
 	}
 	if len(hostIntervals) == 0 {
 		return 0, errors.New("too little coverage: no host has samples at two different times in the last six hours")
@@ -69,6 +69,14 @@ func (c *collector) collectInspectedTimes(hostSpans []timeSpan) map[int32][]int6
 		}
 	}
 	return times
+}
+
+// findRegularGap returns the median of the gaps that span no missing sample: those under 1.5 times
+// the lower quartile.
+func findRegularGap(gaps []int64) int64 {
+	slices.Sort(gaps)
+	regularCount, _ := slices.BinarySearch(gaps, gaps[len(gaps)/4]*3/2+1)
+	return gaps[regularCount/2]
 }
 
 func findMedian(values []int64) int64 {

@@ -1,13 +1,11 @@
 package telemetry
 
 import (
+	"errors"
 	"fmt"
-	"net"
 	"regexp"
 	"slices"
 	"strings"
-
-	"golang.org/x/text/unicode/norm"
 
 	"github.com/kobaltline/twin/internal/csvtable"
 	"github.com/kobaltline/twin/internal/spec"
@@ -91,22 +89,16 @@ func (l *layout) bindHostColumns(header *csvtable.Header, samples *collector) er
 	return nil
 }
 
-// findHost returns the index of a host. A port after the name is ignored unless hosts.csv has it too.
 func (c *collector) findHost(field []byte) (int32, error) {
-	if host, found := c.hostIndexes[string(field)]; found {
+	if host, found := c.hostIndex.FindHost(field); found {
 		return host, nil
 	}
-	name := norm.NFC.String(string(field))
-	if host, found := c.hostIndexes[name]; found {
-		return host, nil
-	}
-	if withoutPort, _, err := net.SplitHostPort(name); err == nil {
-		if host, found := c.hostIndexes[withoutPort]; found {
-			return host, nil
-		}
-	}
-	if _, err := csvtable.ParseName("host", field); err != nil {
+	name, err := csvtable.ParseName("host", field)
+	if err != nil {
 		return 0, err
+	}
+	if name == "" {
+		return 0, errors.New("host is empty")
 	}
 	return 0, fmt.Errorf("host %q is not in hosts.csv%s", name, spec.SuggestName(name, slices.Concat(c.options.Hosts, c.options.Spares)))
 }

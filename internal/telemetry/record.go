@@ -10,9 +10,9 @@ import (
 	"github.com/kobaltline/twin/internal/csvtable"
 )
 
-// cpuTolerance is how far outside 0 to 1 a value is clamped instead of rejected. Rates computed
+// CPUTolerance is how far outside 0 to 1 a value is clamped instead of rejected. Rates computed
 // from counters overshoot by this much when scrapes are late.
-const cpuTolerance = 0.05
+const CPUTolerance = 0.05
 
 // recordParser converts the records of one goroutine to samples.
 type recordParser struct {
@@ -108,15 +108,19 @@ func (p *recordParser) parseCPU(column string, field []byte, isPercentColumn boo
 		fraction /= 100
 	}
 	if fraction < 0 || fraction > 1 {
-		if fraction < -cpuTolerance || fraction > 1+cpuTolerance {
+		if fraction < -CPUTolerance || fraction > 1+CPUTolerance {
 			return 0, false, p.describeRangeError(column, field, isPercent)
 		}
 		p.sink.clampedCount++
-		fraction = min(max(fraction, 0), 1)
 	}
+	return reading(QuantizeCPU(fraction)), true, nil
+}
+
+// QuantizeCPU clamps a utilization to the range 0 to 1 and rounds it to a sample value.
+func QuantizeCPU(fraction float64) uint16 {
 	// The conversion prevents a fused multiply-add, and the epsilon rounds a decimal tie the same
 	// way whether it was written as a fraction or as a percentage.
-	return reading(float64(fraction*CPUScale) + (0.5 + 1e-9)), true, nil
+	return uint16(float64(min(max(fraction, 0), 1)*CPUScale) + (0.5 + 1e-9))
 }
 
 func (p *recordParser) describeRangeError(column string, field []byte, isPercent bool) error {

@@ -26,7 +26,7 @@ func ParseTime(text string) (time.Time, error) {
 
 // parseTimestamp reads RFC 3339 and its common relaxations, or Unix time. A time without an offset is UTC.
 func parseTimestamp(field []byte) (unixMilli int64, hasZone bool, err error) {
-	isValid := false
+	var isValid bool
 	if len(field) > len(time.DateOnly) && (field[4] == '-' || field[4] == '/') {
 		unixMilli, hasZone, isValid = parseCalendarTime(field)
 	} else {

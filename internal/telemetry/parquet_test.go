@@ -1,0 +1,61 @@
+package telemetry
+
+import (
+	"bytes"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/deprecated"
+)
+
+func encodeParquet[T any](t *testing.T, createRow func(at time.Time, host string, cpu float64) T) string {
+	var rows []T
+	for sample := range testSampleCount {
+		for host, name := range testHosts {
+			rows = append(rows, createRow(getTestTime(sample), name, getTestCPU(host, sample)))
+		}
+	}
+	var output bytes.Buffer
+	if err := parquet.Write(&output, rows, parquet.MaxRowsPerRowGroup(25), parquet.Compression(&parquet.Zstd)); err != nil {
+		t.Fatal(err)
+	}
+	return output.String()
+}
+
+func TestParquetOptionalAndUnknownColumns(t *testing.T) {
+	type row struct {
+		Tags      []string  `parquet:"tags,list"`
+		Timestamp time.Time `parquet:"Timestamp,optional"`
+		Host      string    `parquet:"host,optional"`
+		CPU       *float64  `parquet:"cpu"`
+		Up        *int32    `parquet:"up"`
+	}
+	assertTestRecording(t, "telemetry.parquet", encodeParquet(t, func(at time.Time, host string, cpu float64) row {
+		return row{[]string{"a", "b"}, at, host, &cpu, nil}
+	}))
+}
+
+func TestParquetLegacyTimestampsAndDecimals(t *testing.T) {
+	type row struct {
+		Timestamp  deprecated.Int96 `parquet:"timestamp"`
+		Host       string           `parquet:"host"`
+		CPUPercent [2]byte          `parquet:"cpu_percent,decimal(2:4)"`
+	}
+	assertTestRecording(t, "telemetry.parquet", encodeParquet(t, func(at time.Time, host string, cpu float64) row {
+		const julianDay = 2461046 // 2026-01-05
+		nanoseconds, unscaled := at.Sub(at.Truncate(24*time.Hour)), int(math.Round(cpu*10000))
+		return row{deprecated.Int96{uint32(nanoseconds), uint32(nanoseconds >> 32), julianDay}, host, [2]byte{byte(unscaled >> 8), byte(unscaled)}}
+	}))
+}
+
+func TestParquetErrorNamesTheRow(t *testing.T) {
+	_, err := readContent(t, "telemetry.parquet", encodeParquet(t, func(at time.Time, host string, cpu float64) parquetRow {
+		if !at.Before(getTestTime(30)) {
+			cpu = 55
+		}
+		return parquetRow{at.UnixMilli(), host, float32(cpu), true}
+	}))
+	assertInputError(t, err, `telemetry.parquet:61: cpu "55" is outside the range 0 to 1`)
+}
