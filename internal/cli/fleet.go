@@ -12,7 +12,7 @@ import (
 
 func newFleetCommand() *cobra.Command {
 	return newCommandGroup("fleet", "Create and validate fleet directories",
-		newFleetGenerateCommand(), newFleetValidateCommand())
+		newFleetGenerateCommand(), newFleetImportCommand(), newFleetValidateCommand())
 }
 
 func newFleetValidateCommand() *cobra.Command {
@@ -25,15 +25,22 @@ func newFleetValidateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			document := struct {
-				fleetSummary
-				ID       string             `json:"id"`
-				Coverage telemetry.Coverage `json:"coverage"`
-			}{summarizeFleet(arguments[0], &built.Fleet), built.ID, coverage}
+			document := newFleetReport(arguments[0], built, coverage)
 			return printResult(command, document, func(output io.Writer) {
 				fmt.Fprintf(output, "Valid: %d services, %d calls, %d spares\n%v\nsnapshot ID %s\n",
 					document.ServiceCount, document.CallCount, document.SpareCount, coverage, built.ID)
 			})
 		},
 	}
+}
+
+// fleetReport describes a fleet directory that has been read.
+type fleetReport struct {
+	fleetSummary
+	ID       string             `json:"id"`
+	Coverage telemetry.Coverage `json:"coverage"`
+}
+
+func newFleetReport(directory string, built *snapshot.Snapshot, coverage telemetry.Coverage) fleetReport {
+	return fleetReport{summarizeFleet(directory, &built.Fleet), built.ID, coverage}
 }

@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/kobaltline/twin/internal/client"
+	"github.com/kobaltline/twin/internal/promimport"
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+func newFleetImportCommand() *cobra.Command {
+	options := promimport.NewDefaultOptions()
+	var recording recordingFlags
+	var period time.Duration
+	command := &cobra.Command{
+		Use:   "import --prometheus URL --out FLEET_DIR",
+		Short: "Record the last six hours from Prometheus into a fleet directory",
+		Example: `  twin fleet import --prometheus http://prometheus:9090 --selector 'env="prod"' --out fleet
+  twin fleet import --prometheus http://prometheus:9090 --out fleet --every 15m`,
+		Args: cobra.NoArgs,
+	}
+	recording.register(command, "csv.gz")
+	registerImportFlags(command.Flags(), &options)
+	command.Flags().DurationVar(&period, "every", 0, "repeat with this period, and store each recording as a snapshot in the cluster")
+	command.MarkFlagsMutuallyExclusive("every", "end")
+	cobra.CheckErr(command.MarkFlagRequired("prometheus"))
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		options.OutputDirectory, options.Interval = recording.outputDirectory, recording.interval
+		if options.End, options.TelemetryFileName, err = recording.parseValues(); err != nil {
+			return err
+		}
+		if command.Flags().Changed("every") {
+			return withClient(func(command *cobra.Command, cluster *client.Client, _ []string) error {
+				return importPeriodically(command, cluster, options, period)
+			})(command, arguments)
+		}
+		printProgress(command, "Querying the six hours before %s", options.End.UTC().Format(time.RFC3339))
+		result, err := promimport.Import(command.Context(), options)
+		if err != nil {
+			return err
+		}
+		return printImportReport(command, newFleetReport(options.OutputDirectory, result.Snapshot, result.Coverage))
+	}
+	return command
+}
+
+func registerImportFlags(flags *pflag.FlagSet, options *promimport.Options) {
+	addString := func(value *string, name, usage string) { flags.StringVar(value, name, *value, usage) }
+	addString(&options.URL, "prometheus", "base URL of Prometheus or a compatible server")
+	addString(&options.HTTPConfigFile, "http-config", "file in Prometheus's http_config format: basic_auth, oauth2, tls_config, http_headers")
+	addString(&options.BearerTokenFile, "bearer-token-file", "file that holds a bearer token")
+	addString(&options.Selector, "selector", `label matchers that replace $selector in the queries, such as env="prod"`)
+	addString(&options.CPUQuery, "cpu-query", "PromQL for each host's CPU utilization, from 0 to 1")
+	addString(&options.UpQuery, "up-query", "PromQL for each host's state, 0 or 1; empty to record no failures")
+	addString(&options.CallsQuery, "calls-query", "PromQL for the request rate by caller and callee; writes calls.csv")
+	addString(&options.RequestsQuery, "requests-query", "PromQL for each service's total request rate, by the callee label")
+	addString(&options.HostLabel, "host-label", "label that names the host")
+	addString(&options.CallerLabel, "caller-label", "label that names the calling service")
+	addString(&options.CalleeLabel, "callee-label", "label that names the called service")
+	addString(&options.KindLabel, "kind-label", "label that holds hard, soft or boot; a call without it is hard")
+	for column, labels := range map[string]*[]string{
+		"service": &options.ServiceLabels, "zone": &options.ZoneLabels, "rack": &options.RackLabels, "region": &options.RegionLabels,
+	} {
+		flags.StringSliceVar(labels, column+"-label", *labels, "label that names a host's "+column+"; the first that exists is used")
+	}
+	flags.BoolVar(&options.KeepHosts, "keep-hosts", false, "keep the existing hosts.csv instead of deriving it from labels")
+	flags.BoolVar(&options.AllowPartial, "allow-partial", false, "accept results that come with warnings")
+	flags.IntVar(&options.HostsPerQuery, "hosts-per-query", options.HostsPerQuery, "hosts in one query")
+	flags.IntVar(&options.Concurrency, "concurrency", options.Concurrency, "queries in flight")
+	flags.DurationVar(&options.QueryTimeout, "query-timeout", options.QueryTimeout, "timeout of one query")
+}
+
+func printImportReport(command *cobra.Command, report fleetReport) error {
+	return printResult(command, report, func(output io.Writer) {
+		report.writeText(output)
+		fmt.Fprintln(output, report.Coverage)
+	})
+}
+
+// importPeriodically runs until the command is canceled, and then prints the last stored snapshot.
+// A failure of the first cycle ends it, since that is usually a wrong flag; later failures are logged.
+func importPeriodically(command *cobra.Command, cluster *client.Client, options promimport.Options, period time.Duration) error {
+	if period < time.Second {
+		return spec.Errorf("", 0, "--every is %v; the minimum is 1s", period)
+	}
+	ctx, logger := command.Context(), newLogger(command)
+	ticker := time.NewTicker(period)
+	defer ticker.Stop()
+	var stored fleetReport
+	for ctx.Err() == nil || stored.ID == "" {
+		switch report, err := importAndUpload(ctx, cluster, options); {
+		case err == nil:
+			stored = report
+			logger.Info("stored snapshot", "id", report.ID, "end", report.End, "hosts", report.HostCount,
+				"coverage", report.Coverage.Fraction, "warnings", report.Coverage.Warnings)
+		case stored.ID == "":
+			return err
+		case ctx.Err() == nil:
+			logger.Error("import failed; the cluster keeps the previous snapshot", "error", err, "previous_end", stored.End)
+		}
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		}
+	}
+	return printImportReport(command, stored)
+}
+
+func importAndUpload(ctx context.Context, cluster *client.Client, options promimport.Options) (fleetReport, error) {
+	options.End = time.Now()
+	result, err := promimport.Import(ctx, options)
+	if err != nil {
+		return fleetReport{}, err
+	}
+	_, err = cluster.UploadSnapshot(ctx, result.Snapshot)
+	return newFleetReport(options.OutputDirectory, result.Snapshot, result.Coverage), err
+}

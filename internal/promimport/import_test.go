@@ -1,0 +1,139 @@
+package promimport
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/internal/snapshot"
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func assertEqual[T any](t *testing.T, subject string, actual, expected T) {
+	t.Helper()
+	if !reflect.DeepEqual(actual, expected) {
+		t.Errorf("%s: got %+v; expected %+v", subject, actual, expected)
+	}
+}
+
+func runImport(t *testing.T, url string, modify func(*Options)) (Result, error) {
+	options := NewDefaultOptions()
+	options.URL, options.End, options.Interval = url, testEnd, time.Minute
+	options.OutputDirectory, options.TelemetryFileName = t.TempDir(), "telemetry.csv.gz"
+	if modify != nil {
+		modify(&options)
+	}
+	return Import(t.Context(), options)
+}
+
+func TestImportFromRealPrometheus(t *testing.T) {
+	url := "http://twin:secret@" + startPrometheus(t)
+	for name, test := range map[string]func(*testing.T, string){
+		"node_exporter defaults": testDefaults, "equivalent options": testEquivalentOptions,
+		"calls": testCalls, "existing hosts.csv": testKeepHosts, "invalid input": testInvalidInput,
+	} {
+		t.Run(name, func(t *testing.T) { test(t, url) })
+	}
+}
+
+func testDefaults(t *testing.T, url string) {
+	result, err := runImport(t, url, nil)
+	requireNoError(t, err)
+	fleet := result.Snapshot
+	assertEqual(t, "window", fleet.Window, snapshot.Window{StartUnixMilli: testStart.UnixMilli(), Interval: spec.Minute, SampleCount: 360})
+	assertEqual(t, "zones", fleet.Zones, []snapshot.Zone{{Name: "a", Region: "east"}, {Name: "b"}})
+	assertEqual(t, "spares", fleet.Spares, []snapshot.Host{{Name: "idle", Capacity: spec.One}})
+	database, web := fleet.Services[0], fleet.Services[1]
+	assertEqual(t, "slots", database.Slots, []snapshot.Slot{
+		{Host: snapshot.Host{Name: "db-1", Rack: "r1", Capacity: spec.One}, LastSample: 359},
+		{Host: snapshot.Host{Name: "db-2", Zone: 1, Capacity: spec.One}, FirstSample: 201, LastSample: 359},
+		{Host: snapshot.Host{Name: "moved", Capacity: spec.One}, FirstSample: 61, LastSample: 359},
+	})
+	assertEqual(t, "failures", database.Failures, []snapshot.Failure{{FirstSample: 100, LastSample: 110}})
+	assertEqual(t, "CPU at the onset", database.CPURow(100), []uint16{0, 0, 1000})
+	assertEqual(t, "CPU when db-2 joins", database.CPURow(201), []uint16{6000, 2000, 1000})
+	assertEqual(t, "CPU of the last web host", web.CPURow(359)[29], 5900)
+	assertEqual(t, "warnings", result.Coverage.Warnings, []string{
+		`hosts imported as spares because they have no "service" label: 1 (idle)`,
+		"hosts with several services, recorded only for the latest: 1 (moved)",
+		"targets left out because they have no CPU samples: 1 (dead:9100)",
+	})
+	if result.QueryCount <= 3 {
+		t.Errorf("the import sent %d queries; the server's sample limit should have split them", result.QueryCount)
+	}
+}
+
+func testEquivalentOptions(t *testing.T, url string) {
+	expected, err := runImport(t, url, nil)
+	requireNoError(t, err)
+	for name, modify := range map[string]func(*Options){
+		"small batches": func(o *Options) { o.HostsPerQuery = 3 },
+		"selector":      func(o *Options) { o.Selector = `{job="node"}` },
+		"split by time": func(o *Options) { o.CPUQuery, o.UpQuery = strings.ReplaceAll(o.CPUQuery, ",$selector", ""), "up" },
+		"HTTP config": func(o *Options) {
+			writeTestFile(t, o.OutputDirectory, "password", "secret\n")
+			o.URL = strings.Replace(url, "twin:secret@", "", 1)
+			o.HTTPConfigFile = writeTestFile(t, o.OutputDirectory, "http.yml", "basic_auth: {username: twin, password_file: password}")
+		},
+	} {
+		actual, err := runImport(t, url, modify)
+		requireNoError(t, err)
+		assertEqual(t, "snapshot ID with "+name, actual.Snapshot.ID, expected.Snapshot.ID)
+	}
+}
+
+func testCalls(t *testing.T, url string) {
+	result, err := runImport(t, url, func(o *Options) {
+		o.CallsQuery, o.RequestsQuery = "rate(requests_total[1h])", `2 * sum by (callee) (rate(requests_total{callee="db"}[1h]))`
+	})
+	requireNoError(t, err)
+	assertEqual(t, "calls", result.Snapshot.Calls, []snapshot.Call{
+		{Kind: snapshot.CallSoft, Share: spec.One / 4, CallerFraction: spec.One / 4},
+		{Caller: 1, Kind: snapshot.CallHard, Share: spec.One / 4, CallerFraction: spec.One / 4},
+	})
+}
+
+func testKeepHosts(t *testing.T, url string) {
+	result, err := runImport(t, url, func(o *Options) {
+		o.KeepHosts = true
+		writeTestFile(t, o.OutputDirectory, "hosts.csv", "host,service,zone\ndb-1,storage,z\nweb-00.example:9100,storage,z\n")
+	})
+	requireNoError(t, err)
+	assertEqual(t, "services", result.Snapshot.ServiceNames(), []string{"storage"})
+	assertEqual(t, "CPU", result.Snapshot.Services[0].CPURow(0), []uint16{6000, 3000})
+	if !slices.ContainsFunc(result.Coverage.Warnings, func(warning string) bool { return strings.Contains(warning, "not in hosts.csv: 32") }) {
+		t.Errorf("warnings %q do not count the unlisted hosts", result.Coverage.Warnings)
+	}
+}
+
+func testInvalidInput(t *testing.T, url string) {
+	for expected, modify := range map[string]func(*Options){
+		"authentication failed":           func(o *Options) { o.URL = strings.Replace(url, "secret", "secret-2", 1) },
+		"the URL must end before /api/v1": func(o *Options) { o.URL += "/api/v1" },
+		"http:// or https:// URL":         func(o *Options) { o.URL = strings.TrimPrefix(url, "http://") },
+		"parse error":                     func(o *Options) { o.CPUQuery = "sum(limit" },
+		"returned no samples":             func(o *Options) { o.Selector = `env="absent"` },
+		"divide the query by 100":         func(o *Options) { o.CPUQuery = "100 * (" + o.CPUQuery + ")" },
+		`label "instance" is missing`:     func(o *Options) { o.CPUQuery = "avg(" + o.CPUQuery + ")" },
+		"set --service-label":             func(o *Options) { o.ServiceLabels = []string{"team"} },
+		"too little coverage":             func(o *Options) { o.End = testEnd.Add(-3 * time.Hour) },
+		"in the future":                   func(o *Options) { o.End = time.Now().Add(time.Hour) },
+		"names services of the fleet":     func(o *Options) { o.CallsQuery, o.CallerLabel = "rate(requests_total[1h])", "source" },
+	} {
+		_, err := runImport(t, url, modify)
+		_, isInput := errors.AsType[*spec.InputError](err)
+		if !isInput || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), "secret") {
+			t.Errorf("got error %v; expected an input error with %q and without the password", err, expected)
+		}
+	}
+}
