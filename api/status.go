@@ -49,7 +49,9 @@ type Worker struct {
 	MemoryBytes  uint64  `json:"memory_bytes"`
 	ModelVersion int     `json:"model_version"`
 	Draining     bool    `json:"draining,omitempty"`
-	// Slowdown is the worker's recent task duration relative to the prediction.
+	// Snapshots are the IDs of the snapshots in memory.
+	Snapshots []string `json:"snapshots,omitempty"`
+	// Slowdown is the wall-clock time per CPU second of recent tasks, relative to the other workers.
 	Slowdown float64 `json:"slowdown"`
 }
 

@@ -1,0 +1,96 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/peertree"
+)
+
+const (
+	minPeerCount = 16
+	// sparePeerCount peers replace those that fail during a task.
+	sparePeerCount = 4
+)
+
+// sendAssignments sends the attempts that one step started. The cluster's idle
+// cores are shared among all running attempts by predicted cost.
+func (s *Scheduler) sendAssignments(started []*attempt) {
+	if len(started) == 0 {
+		return
+	}
+	idleCoreCount, runningSeconds := 0, 0.0
+	for _, w := range s.workers {
+		w.idleCores = 0
+		if w.isEligible && !w.speed.isSlow {
+			w.idleCores = max(0, w.countCores()-max(len(w.attempts), int(w.heartbeat.GetRunningPartitions())))
+		}
+		idleCoreCount += w.idleCores
+		for _, a := range w.attempts {
+			runningSeconds += a.task.predictSeconds(a.isWarm)
+		}
+	}
+	for _, a := range started {
+		coreBudget := int(float64(idleCoreCount) * a.task.predictSeconds(a.isWarm) / runningSeconds)
+		takeIdleCores := func(w *worker) uint32 {
+			count := min(coreBudget, w.idleCores)
+			coreBudget, w.idleCores = coreBudget-count, w.idleCores-count
+			return uint32(count)
+		}
+		assignment := s.buildAssignment(a.task, a.worker)
+		assignment.FreeCores = takeIdleCores(a.worker)
+		for _, peer := range s.listPeers(a.worker, max(a.task.input.Options.Partitions, minPeerCount)+sparePeerCount) {
+			assignment.Peers = append(assignment.Peers, &twinv1.Peer{Address: peer.address, FreeCores: takeIdleCores(peer)})
+		}
+		a.sequence = s.sendAssignment(a.worker, assignment)
+		s.counters.Assignments++
+		if a.computesControl {
+			s.counters.ColdAssignments++
+		}
+	}
+}
+
+func (s *Scheduler) buildAssignment(t *task, w *worker) *twinv1.Assignment {
+	if s.tree == nil {
+		var addresses []string
+		for _, member := range s.workers {
+			if member.isEligible {
+				addresses = append(addresses, member.address)
+			}
+		}
+		s.tree = peertree.New(addresses)
+	}
+	options := t.input.Options
+	return &twinv1.Assignment{
+		Task: t.identity, ChangeJson: t.input.ChangeJSON, ScenarioJson: t.scenario.JSON,
+		Engine: options.Engine, Partitions: uint32(options.Partitions), NoReuse: options.NoReuse, Speed: options.Speed,
+		ChunkSources: s.tree.ListAncestors(w.address), CheckpointHolders: t.checkpointHolders,
+	}
+}
+
+// sendAssignment returns the assignment's sequence number in w's session.
+func (s *Scheduler) sendAssignment(w *worker, assignment *twinv1.Assignment) uint64 {
+	s.sendMessage(w, &twinv1.SessionResponse{Message: &twinv1.SessionResponse_Assignment{Assignment: assignment}})
+	w.assignmentsSent++
+	return w.assignmentsSent
+}
+
+// listPeers returns up to count workers that follow owner in address order, the
+// least loaded first and slow ones last. Neighbors tend to share a machine, and
+// they bound each worker's connections in a cluster of any size.
+func (s *Scheduler) listPeers(owner *worker, count int) []*worker {
+	ownerIndex, _ := s.findWorkerIndex(owner.address)
+	var peers, slowPeers []*worker
+	for offset := 1; offset < len(s.workers) && len(peers)+len(slowPeers) < count; offset++ {
+		switch w := s.workers[(ownerIndex+offset)%len(s.workers)]; {
+		case !w.isEligible:
+		case w.speed.isSlow:
+			slowPeers = append(slowPeers, w)
+		default:
+			peers = append(peers, w)
+		}
+	}
+	slices.SortStableFunc(peers, func(a, b *worker) int { return cmp.Compare(b.idleCores, a.idleCores) })
+	return append(peers, slowPeers...)
+}

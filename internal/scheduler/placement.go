@@ -1,0 +1,193 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// maxDeferredTasks, plus one per free worker, bounds how far one step looks
+	// past the tasks that wait for a holder.
+	maxDeferredTasks = 2000
+	// An affinity group that has started no task for stallFactor times a cold
+	// task's duration, and at least minStallSeconds, takes the next free core.
+	stallFactor     = 3
+	minStallSeconds = 2
+)
+
+// placement is the state of one step's assignment of tasks to free cores.
+type placement struct {
+	scheduler *Scheduler
+	now       time.Time
+	// free holds the workers that have a free slot.
+	free     []*worker
+	started  []*attempt
+	deferred []deferredTask
+	// backlogs has an entry for each group whose holders are all busy.
+	backlogs map[*affinityGroup]*backlog
+}
+
+// deferredTask waits for a busy worker that holds its control run.
+type deferredTask struct {
+	task *task
+	// gainSeconds is how much earlier the task is predicted to end on a worker without the control run.
+	gainSeconds float64
+}
+
+// backlog is the deferred work of an affinity group, and the cores that serve it.
+type backlog struct{ coreSeconds, cores float64 }
+
+func (s *Scheduler) newPlacement(now time.Time) *placement {
+	p := &placement{scheduler: s, now: now, backlogs: map[*affinityGroup]*backlog{}}
+	for _, w := range s.workers {
+		if w.hasFreeSlot() {
+			p.free = append(p.free, w)
+		}
+	}
+	return p
+}
+
+// placeQueuedTasks offers the free cores to the queued tasks in fair order.
+// Cores that are still free then steal deferred tasks.
+func (p *placement) placeQueuedTasks() {
+	flows := slices.DeleteFunc(slices.Clone(p.scheduler.flows), func(f *flow) bool { return len(f.queue) == 0 })
+	// cursors holds the index of each flow's first task that was not offered a core.
+	cursors := make(map[*flow]int, len(flows))
+	for len(flows) > 0 && len(p.free) > 0 {
+		f := slices.MinFunc(flows, compareFlows)
+		index, isPlaced := cursors[f], false
+		for !isPlaced && index < min(len(f.queue), maxDeferredTasks+len(p.free)) {
+			if isPlaced = p.offerCore(f.queue[index]); !isPlaced {
+				index++
+			}
+		}
+		if cursors[f] = index; !isPlaced {
+			flows = removeElement(flows, f)
+		}
+	}
+	p.stealDeferredTasks()
+}
+
+// offerCore starts or defers t, and reports whether it left the queue.
+func (p *placement) offerCore(t *task) bool {
+	if t.isPrewarm() && len(t.group.holdings) > 0 {
+		p.scheduler.removeTask(t)
+		return true
+	}
+	if t.readyAt.After(p.now) {
+		return false
+	}
+	if t.input.Options.NoReuse || t.lastFailedWorker != nil {
+		return p.startTask(t, p.selectWorker(t))
+	}
+	queued := p.backlogs[t.group]
+	if queued == nil {
+		holder, cores := t.findFreeHolder()
+		if holder != nil {
+			return p.startTask(t, holder)
+		}
+		queued = &backlog{cores: cores}
+		p.backlogs[t.group] = queued
+	}
+	stallSeconds := min(p.now.Sub(t.readyAt), p.now.Sub(t.group.lastStart)).Seconds()
+	if queued.cores == 0 || stallSeconds > max(minStallSeconds, stallFactor*t.predictSeconds(false)) {
+		return p.startTask(t, p.selectWorker(t))
+	}
+	queued.coreSeconds += t.predictSeconds(true)
+	p.deferred = append(p.deferred, deferredTask{t, stallSeconds + queued.coreSeconds/queued.cores - t.predictControlSeconds()})
+	return false
+}
+
+// stealDeferredTasks gives idle workers the tasks whose predicted wait exceeds
+// the cost of computing their control run again, the longest wait first.
+func (p *placement) stealDeferredTasks() {
+	if len(p.free) == 0 {
+		return
+	}
+	candidates := slices.DeleteFunc(p.deferred, func(d deferredTask) bool { return d.gainSeconds <= 0 })
+	slices.SortStableFunc(candidates, func(a, b deferredTask) int {
+		return cmp.Or(cmp.Compare(a.task.flow.priorityRank, b.task.flow.priorityRank), cmp.Compare(b.gainSeconds, a.gainSeconds))
+	})
+	for _, candidate := range candidates {
+		if !p.startTask(candidate.task, p.selectWorker(candidate.task)) {
+			return
+		}
+	}
+}
+
+// findFreeHolder returns the least loaded worker of normal speed that holds t's
+// control run and has a free slot, or nil. cores is the group's share of the
+// cores of all such holders, free or not.
+func (t *task) findFreeHolder() (holder *worker, cores float64) {
+	taskSeconds := t.predictSeconds(true)
+	for _, held := range t.group.holdings {
+		w := held.worker
+		if !w.isEligible || w.speed.isSlow {
+			continue
+		}
+		cores += float64(w.countCores()) * min(1, taskSeconds/t.group.snapshot.heldSeconds[w])
+		if w.hasFreeSlot() && (holder == nil || w.computeUtilization() < holder.computeUtilization()) {
+			holder = w
+		}
+	}
+	return holder, cores
+}
+
+func (w *worker) computeUtilization() float64 {
+	return float64(w.usedSlots) / float64(w.countCores()*slotsPerCore)
+}
+
+// workerRank orders the free workers for one task; less is better.
+type workerRank struct {
+	// penalty has one bit for each of: failed the task, is slow, lacks the control run.
+	penalty int
+	// heldSecondsPerCore spreads the affinity groups, so that later rehearsals are balanced too.
+	heldSecondsPerCore float64
+	utilization        float64
+	rendezvousScore    uint64
+}
+
+func (t *task) rankWorker(w *worker) workerRank {
+	rank := workerRank{utilization: w.computeUtilization(), rendezvousScore: t.group.computeRendezvousScore(w)}
+	needsControl := !t.input.Options.NoReuse && w.holdings[t.group] == nil
+	if needsControl {
+		rank.heldSecondsPerCore = t.group.snapshot.heldSeconds[w] / float64(w.countCores())
+	}
+	for _, isPenalized := range [...]bool{w == t.lastFailedWorker, w.speed.isSlow, needsControl} {
+		if rank.penalty <<= 1; isPenalized {
+			rank.penalty++
+		}
+	}
+	return rank
+}
+
+func (r workerRank) isBetterThan(other workerRank) bool {
+	return cmp.Or(cmp.Compare(r.penalty, other.penalty), cmp.Compare(r.heldSecondsPerCore, other.heldSecondsPerCore),
+		cmp.Compare(r.utilization, other.utilization), cmp.Compare(r.rendezvousScore, other.rendezvousScore)) < 0
+}
+
+// selectWorker returns the best free worker that does not already execute t, or nil.
+func (p *placement) selectWorker(t *task) *worker {
+	var best *worker
+	var bestRank workerRank
+	for _, w := range p.free {
+		if rank := t.rankWorker(w); (best == nil || rank.isBetterThan(bestRank)) && t.findAttempt(w) == nil {
+			best, bestRank = w, rank
+		}
+	}
+	return best
+}
+
+// startTask starts an attempt of t on w, unless w is nil.
+func (p *placement) startTask(t *task, w *worker) bool {
+	if w == nil {
+		return false
+	}
+	p.started = append(p.started, t.startAttempt(p.now, w))
+	delete(p.backlogs, t.group)
+	if !w.hasFreeSlot() {
+		p.free = removeElement(p.free, w)
+	}
+	return true
+}

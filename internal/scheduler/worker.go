@@ -1,0 +1,181 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+)
+
+const (
+	// HeartbeatTimeout is the silence after which a worker's tasks are assigned elsewhere.
+	HeartbeatTimeout = 1600 * time.Millisecond
+	// workerRetention is how long a disconnected worker's control runs and CPU time are attributed to it.
+	workerRetention = 10 * time.Minute
+	// maxStepGap is the gap between two steps that indicates a pause of the leader itself.
+	maxStepGap = 10 * TickInterval
+)
+
+var heartbeatAck = &twinv1.SessionResponse{Message: &twinv1.SessionResponse_HeartbeatAck{HeartbeatAck: &twinv1.HeartbeatAck{}}}
+
+type worker struct {
+	address string
+	hash    uint64
+
+	session         SessionID
+	assignmentsSent uint64
+	heartbeat       *twinv1.Heartbeat
+	lastHeard       time.Time
+	// isEligible reports that the worker may get tasks and partitions.
+	isEligible bool
+
+	attempts  []*attempt
+	usedSlots int
+	holdings  map[*affinityGroup]*holding
+	speed     workerSpeed
+	// idleCores is valid during sendAssignments.
+	idleCores int
+}
+
+func (w *worker) isConnected() bool { return w.session != 0 }
+
+func (w *worker) countCores() int { return max(1, int(w.heartbeat.GetCores())) }
+
+func (w *worker) hasFreeSlot() bool { return w.isEligible && w.usedSlots < w.countCores()*slotsPerCore }
+
+func (s *Scheduler) findWorkerIndex(address string) (int, bool) {
+	return slices.BinarySearchFunc(s.workers, address, func(w *worker, address string) int { return cmp.Compare(w.address, address) })
+}
+
+// ReceiveHeartbeat updates the state of a worker. The first heartbeat of a
+// session registers the worker, and supersedes its earlier sessions.
+func (s *Scheduler) ReceiveHeartbeat(now time.Time, session SessionID, heartbeat *twinv1.Heartbeat) {
+	w := s.sessions[session]
+	if w == nil {
+		if w = s.openSession(session, heartbeat); w == nil {
+			s.output.ExpiredSessions = append(s.output.ExpiredSessions, session)
+			return
+		}
+	}
+	w.heartbeat, w.lastHeard = heartbeat, now
+	s.setEligibility(w, !heartbeat.GetDraining() && heartbeat.GetModelVersion() == s.config.ModelVersion)
+	s.sendMessage(w, heartbeatAck)
+	s.reconcileAttempts(now, w)
+}
+
+// openSession binds a session to its worker. It returns nil if the worker has a later session.
+func (s *Scheduler) openSession(session SessionID, heartbeat *twinv1.Heartbeat) *worker {
+	address := heartbeat.GetAddress()
+	index, isKnown := s.findWorkerIndex(address)
+	if !isKnown {
+		created := &worker{address: address, hash: xxhash.Sum64String(address), holdings: map[*affinityGroup]*holding{}}
+		s.workers = slices.Insert(s.workers, index, created)
+	}
+	w := s.workers[index]
+	if w.session > session {
+		return nil
+	}
+	if w.isConnected() {
+		s.output.ExpiredSessions = append(s.output.ExpiredSessions, w.session)
+		delete(s.sessions, w.session)
+	}
+	if w.heartbeat.GetBootId() != heartbeat.GetBootId() {
+		s.retireProcess(w)
+	}
+	w.session, w.assignmentsSent = session, 0
+	for _, a := range w.attempts {
+		a.sequence = 0
+	}
+	s.sessions[session] = w
+	return w
+}
+
+func (s *Scheduler) retireProcess(w *worker) {
+	s.retiredCPUSeconds += w.heartbeat.GetCpuSeconds()
+	w.dropHoldings()
+	w.speed = workerSpeed{}
+}
+
+func (s *Scheduler) setEligibility(w *worker, isEligible bool) {
+	if w.isEligible != isEligible {
+		w.isEligible, s.tree = isEligible, nil
+	}
+}
+
+// reconcileAttempts makes w's attempts agree with the tasks in its heartbeat.
+func (s *Scheduler) reconcileAttempts(now time.Time, w *worker) {
+	for _, a := range w.attempts {
+		a.progress = nil
+	}
+	for _, progress := range w.heartbeat.GetTasks() {
+		s.recordProgress(now, w, progress)
+	}
+	for _, a := range slices.Backward(w.attempts) {
+		if a.progress == nil && a.sequence <= w.heartbeat.GetAssignmentsReceived() {
+			a.interrupt(now)
+			s.counters.LostAttempts++
+		}
+	}
+}
+
+func (s *Scheduler) recordProgress(now time.Time, w *worker, progress *twinv1.TaskProgress) {
+	identity := progress.GetTask()
+	t := s.tasks[identity.GetId()]
+	if t == nil || t.savingResult != nil {
+		// A prewarm task is useful even if this leader did not assign it.
+		if !progress.GetFinished() && identity.GetKind() != twinv1.TaskKind_TASK_KIND_PREWARM {
+			s.sendCancellation(w, identity.GetId())
+		}
+		return
+	}
+	a := t.findAttempt(w)
+	if a == nil {
+		if progress.GetFinished() {
+			return
+		}
+		a = t.startAttempt(now, w)
+		a.startedAt = now.Add(-time.Duration(progress.GetElapsedSeconds() * float64(time.Second)))
+		s.counters.AdoptedAttempts++
+	}
+	a.progress = progress
+	if holders := progress.GetCheckpointHolders(); len(holders) > 0 {
+		t.checkpointHolders = holders
+	}
+}
+
+// CloseSession queues the tasks of the session's worker again. If the worker
+// reconnects, the tasks that it still runs are adopted.
+func (s *Scheduler) CloseSession(now time.Time, session SessionID) {
+	w := s.sessions[session]
+	if w == nil {
+		return
+	}
+	delete(s.sessions, session)
+	w.session = 0
+	s.setEligibility(w, false)
+	for len(w.attempts) > 0 {
+		w.attempts[0].interrupt(now)
+		s.counters.LostAttempts++
+	}
+}
+
+func (s *Scheduler) expireWorkers(now time.Time) {
+	// After a pause of the leader, the missing heartbeats wait in its socket buffers.
+	wasPaused := now.Sub(s.lastStep) > maxStepGap
+	s.workers = slices.DeleteFunc(s.workers, func(w *worker) bool {
+		switch silence := now.Sub(w.lastHeard); {
+		case w.isConnected() && wasPaused:
+			w.lastHeard = now
+		case w.isConnected() && silence > HeartbeatTimeout:
+			s.output.ExpiredSessions = append(s.output.ExpiredSessions, w.session)
+			s.CloseSession(now, w.session)
+		case silence > workerRetention:
+			s.retireProcess(w)
+			return true
+		}
+		return false
+	})
+}
