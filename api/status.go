@@ -8,6 +8,8 @@ type Status struct {
 	// Replicas and Error are filled in.
 	Leader   string    `json:"leader"`
 	Replicas []Replica `json:"replicas"`
+	// LeaderCPUSeconds is the CPU time of the leader's process.
+	LeaderCPUSeconds float64 `json:"leader_cpu_seconds"`
 	// QueueDepth counts the accepted rehearsals that have not ended.
 	QueueDepth   int      `json:"queue_depth"`
 	QueuedTasks  int      `json:"queued_tasks"`
@@ -21,20 +23,15 @@ type Status struct {
 	Error *Error `json:"error,omitempty"`
 }
 
-// ReplicaUnreachable is the Replica.State of a server that did not answer.
-const ReplicaUnreachable = "unreachable"
-
 // Replica is the state of one server's ledger replica.
 type Replica struct {
 	Address string `json:"address"`
-	// State is "leader", "follower", "candidate", "recovering" or "unreachable".
+	// State is "leader", "follower", "candidate", "recovering", "disk_full", "stopped" or "unreachable".
 	State        string `json:"state"`
 	Term         uint64 `json:"term"`
 	AppliedIndex uint64 `json:"applied_index"`
 	// WaitingFor says what a recovering replica needs before it may vote.
 	WaitingFor string `json:"waiting_for,omitempty"`
-	// CPUSeconds is the CPU time of the server process.
-	CPUSeconds float64 `json:"cpu_seconds"`
 }
 
 // Worker is the load of one connected worker.

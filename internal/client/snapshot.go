@@ -13,11 +13,23 @@ import (
 	"github.com/kobaltline/twin/internal/snapshot"
 )
 
-const uploadConcurrency = 32
+const (
+	uploadConcurrency = 32
+	maxUploadAttempts = 4
+)
 
 // UploadSnapshot sends the chunks of source that the cluster lacks, and returns
 // once a majority of servers hold all of them.
 func (c *Client) UploadSnapshot(ctx context.Context, source *snapshot.Snapshot) (api.SnapshotUpload, error) {
+	for attempt := 1; ; attempt++ {
+		// A server that takes over during the upload lacks the chunks that were sent before.
+		if upload, err := c.uploadChunks(ctx, source); attempt == maxUploadAttempts || !api.HasCode(err, api.CodeNotFound) {
+			return upload, err
+		}
+	}
+}
+
+func (c *Client) uploadChunks(ctx context.Context, source *snapshot.Snapshot) (api.SnapshotUpload, error) {
 	chunks := source.Chunks()
 	upload := api.SnapshotUpload{TotalChunks: len(chunks)}
 	for _, chunk := range chunks {

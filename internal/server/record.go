@@ -1,0 +1,95 @@
+package server
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/ledger"
+	"github.com/kobaltline/twin/internal/scheduler"
+)
+
+// storedRequestVersion is the format version of storedRequest and storedSummary.
+const storedRequestVersion = 1
+
+// storedRequest is the content of ledger.Rehearsal.Request: all that a leader
+// needs to schedule the rehearsal.
+type storedRequest struct {
+	Version     int             `json:"version"`
+	Change      json.RawMessage `json:"change"`
+	ChangeName  string          `json:"change_name,omitempty"`
+	IsFleetWide bool            `json:"fleet_wide,omitempty"`
+	HostCount   int             `json:"host_count"`
+	// CustomScenarios holds, by digest, the requested scenarios that are not built in.
+	CustomScenarios map[string]json.RawMessage `json:"custom_scenarios,omitempty"`
+	Priority        api.Priority               `json:"priority"`
+	TimeoutSeconds  float64                    `json:"timeout_seconds,omitempty"`
+	Options         api.RunOptions             `json:"options"`
+}
+
+// storedSummary is the content of ledger.Rehearsal.Summary.
+type storedSummary struct {
+	CPUSeconds float64 `json:"cpu_seconds"`
+	// ErrorCode classifies the reason of an incomplete rehearsal.
+	ErrorCode api.ErrorCode `json:"error_code,omitempty"`
+}
+
+// rehearsalRecord is a ledger record with its opaque fields decoded.
+type rehearsalRecord struct {
+	ledger.Rehearsal
+	request storedRequest
+	summary storedSummary
+}
+
+func decodeRehearsal(stored ledger.Rehearsal) (*rehearsalRecord, error) {
+	record := &rehearsalRecord{Rehearsal: stored}
+	err := json.Unmarshal(stored.Request, &record.request)
+	if err == nil && record.request.Version != storedRequestVersion {
+		err = fmt.Errorf("format version %d is not supported", record.request.Version)
+	}
+	if err == nil && len(stored.Summary) > 0 {
+		err = json.Unmarshal(stored.Summary, &record.summary)
+	}
+	if err != nil {
+		return nil, api.Errorf(api.CodeInternal, "decode the record of rehearsal %s: %v", stored.ID, err)
+	}
+	return record, nil
+}
+
+func readRehearsal(view *ledger.View, id string) (*rehearsalRecord, error) {
+	stored, found := view.GetRehearsal(id)
+	if !found {
+		return nil, api.Errorf(api.CodeNotFound, "rehearsal %.80q does not exist", id)
+	}
+	return decodeRehearsal(stored)
+}
+
+// readVerdict returns the rehearsal's saved verdict for a scenario. Without reuse
+// it counts only once this rehearsal has executed it, and has that execution's statistics.
+func (r *rehearsalRecord) readVerdict(view *ledger.View, scenarioDigest string) (ledger.Verdict, bool) {
+	saved, found := view.GetVerdict(r.GetVerdictKey(scenarioDigest))
+	if found && r.request.Options.NoReuse {
+		var execution ledger.Execution
+		execution, found = view.GetExecution(r.ID, scenarioDigest)
+		saved.Stats = execution.Stats
+	}
+	return saved, found
+}
+
+func (r *rehearsalRecord) getScenario(reference ledger.ScenarioReference) (scheduler.Scenario, error) {
+	if encoded, isCustom := r.request.CustomScenarios[reference.Digest]; isCustom {
+		return scheduler.Scenario{Name: reference.Name, Digest: reference.Digest, JSON: encoded}, nil
+	}
+	if builtIn, found := getBuiltInScenarios().findDigest(reference.Digest); found {
+		return builtIn, nil
+	}
+	return scheduler.Scenario{}, api.Errorf(api.CodeConflict, "the built-in scenario %q has changed since rehearsal %s was accepted", reference.Name, r.ID)
+}
+
+func (r *rehearsalRecord) getSchedulerInput() scheduler.Input {
+	return scheduler.Input{
+		SnapshotID: r.Snapshot, HostCount: r.request.HostCount,
+		ChangeDigest: r.Change, ChangeJSON: r.request.Change, IsFleetWide: r.request.IsFleetWide,
+		Options: r.request.Options,
+	}
+}

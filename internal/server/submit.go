@@ -1,0 +1,174 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/ledger"
+	"github.com/kobaltline/twin/internal/scenario"
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+const (
+	rehearsalIDLength  = 16
+	maxPartitionCount  = 1024
+	maxScenarioCount   = 1000
+	maxTimeoutSeconds  = 365 * 24 * 60 * 60
+	maxSourceNameBytes = 4096
+)
+
+var (
+	engineNames = []string{"optimistic", "conservative", "sequential"}
+	priorities  = []api.Priority{api.PriorityUrgent, api.PriorityNormal, api.PriorityBatch}
+)
+
+func (c *coordinator) submitRehearsal(r *http.Request) (api.Rehearsal, error) {
+	request, err := decodeBody[api.RehearsalRequest](r)
+	if err != nil {
+		return api.Rehearsal{}, err
+	}
+	id := getRequestID(r)[:rehearsalIDLength]
+	if err := c.acceptRehearsal(r.Context(), id, getCaller(r).Name, request); err != nil {
+		return api.Rehearsal{}, err
+	}
+	return c.describeRehearsal(r.Context(), id)
+}
+
+// acceptRehearsal validates and admits a request, and records it in the ledger
+// under id. It is idempotent by id.
+func (c *coordinator) acceptRehearsal(ctx context.Context, id, submitter string, request api.RehearsalRequest) error {
+	if err := normalizeRequest(&request); err != nil {
+		return err
+	}
+	var target api.Snapshot
+	var policy *decodedPolicy
+	var previous ledger.Rehearsal
+	var isRetry bool
+	err := c.readLedger(ctx, func(view *ledger.View) (err error) {
+		if previous, isRetry = view.GetRehearsal(id); isRetry {
+			return nil
+		}
+		if target, err = findSnapshot(view, request.Snapshot); err != nil {
+			return err
+		}
+		policy, err = c.readPolicy(view)
+		return err
+	})
+	if isRetry && (previous.Change != request.Change.Digest() || previous.Submitter != submitter) {
+		return api.Errorf(api.CodeConflict, "the %s was already used for change %s", api.RequestIDHeader, previous.Change)
+	}
+	if err != nil || isRetry {
+		return err
+	}
+	// Admission precedes validation, so that a refusal costs almost nothing.
+	c.updateScheduler(func(time.Time) { err = c.scheduler.Reserve(submitter, request.Priority) })
+	if err != nil {
+		return err
+	}
+	defer c.updateScheduler(func(time.Time) { c.scheduler.Release(submitter, request.Priority) })
+	record, err := c.buildRehearsal(ctx, request, target, policy)
+	if err != nil {
+		return err
+	}
+	record.ID, record.Submitter = id, submitter
+	err = c.callLedger(ctx, func(ctx context.Context) error {
+		_, err := c.ledger.AcceptRehearsal(ctx, id, record)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	c.logger.Info("rehearsal accepted", "rehearsal", id, "submitter", submitter, "change", record.Change, "snapshot", record.Snapshot)
+	return c.syncRehearsals()
+}
+
+// normalizeRequest checks the options, fills in defaults and parses ChangeFile into Change.
+func normalizeRequest(request *api.RehearsalRequest) error {
+	request.Priority = cmp.Or(request.Priority, api.PriorityNormal)
+	request.Engine = cmp.Or(request.Engine, engineNames[0])
+	switch {
+	case (request.Change == nil) == (request.ChangeFile == nil):
+		return api.Errorf(api.CodeInvalidInput, "the request needs exactly one of change and change_file")
+	case !slices.Contains(priorities, request.Priority):
+		return api.Errorf(api.CodeInvalidInput, "priority %.80q must be one of %q", request.Priority, priorities)
+	case !slices.Contains(engineNames, request.Engine):
+		return api.Errorf(api.CodeInvalidInput, "engine %.80q must be one of %q", request.Engine, engineNames)
+	case request.Partitions < 0 || request.Partitions > maxPartitionCount:
+		return api.Errorf(api.CodeInvalidInput, "partitions (%d) must be between 0 and %d", request.Partitions, maxPartitionCount)
+	case request.Speed < 0:
+		return api.Errorf(api.CodeInvalidInput, "speed (%v) must not be negative", request.Speed)
+	case request.TimeoutSeconds < 0 || request.TimeoutSeconds > maxTimeoutSeconds:
+		return api.Errorf(api.CodeInvalidInput, "timeout_seconds (%v) must be between 0 and %d", request.TimeoutSeconds, maxTimeoutSeconds)
+	case max(len(request.Scenarios), len(request.ScenarioNames)) > maxScenarioCount:
+		return api.Errorf(api.CodeInvalidInput, "a rehearsal has at most %d scenarios", maxScenarioCount)
+	case request.ChangeFile == nil:
+		return nil
+	case len(request.ChangeFile.Name) > maxSourceNameBytes:
+		return api.Errorf(api.CodeInvalidInput, "change_file.name exceeds %d bytes", maxSourceNameBytes)
+	}
+	change, err := spec.ParseChange(cmp.Or(request.ChangeFile.Name, "change_file"), []byte(request.ChangeFile.Text))
+	request.Change = &change
+	return err
+}
+
+// buildRehearsal validates a normalized request against its snapshot, and returns its ledger record.
+func (s *Server) buildRehearsal(ctx context.Context, request api.RehearsalRequest, target api.Snapshot, policy *decodedPolicy) (record ledger.Rehearsal, err error) {
+	scenarios, err := selectScenarios(request, policy.required)
+	if err = cmp.Or(err, checkModelVersion(target)); err != nil {
+		return record, err
+	}
+	topology, err := s.topologies.getTopology(ctx, target.ID)
+	if err != nil {
+		return record, api.Errorf(api.CodeUnavailable, "read snapshot %s: %v", target.ID, err)
+	}
+	if err := request.Change.Validate(&topology.Config, topology.ServiceNames()); err != nil {
+		return record, err
+	}
+	stored := storedRequest{
+		Version: storedRequestVersion, ChangeName: request.Change.Name, IsFleetWide: request.Change.Services.IsAll(),
+		HostCount: target.HostCount, CustomScenarios: map[string]json.RawMessage{},
+		Priority: request.Priority, TimeoutSeconds: request.TimeoutSeconds, Options: request.RunOptions,
+	}
+	record = ledger.Rehearsal{Change: request.Change.Digest(), Snapshot: target.ID}
+	for _, selected := range scenarios {
+		record.Scenarios = append(record.Scenarios, ledger.ScenarioReference{Name: selected.Name, Digest: selected.Digest})
+		if _, isBuiltIn := getBuiltInScenarios().findDigest(selected.Digest); isBuiltIn {
+			continue
+		}
+		if err := scenario.Validate(&topology.Fleet, &selected.definition); err != nil {
+			return record, err
+		}
+		stored.CustomScenarios[selected.Digest] = selected.JSON
+	}
+	if stored.Change, err = json.Marshal(request.Change); err == nil {
+		record.Request, err = json.Marshal(stored)
+	}
+	return record, err
+}
+
+// selectScenarios returns the scenarios that a request names, in the order of their definition.
+func selectScenarios(request api.RehearsalRequest, available scenarioSet) (selected scenarioSet, err error) {
+	if len(request.Scenarios) > 0 {
+		if available, err = encodeScenarios(request.Scenarios); err != nil {
+			return nil, err
+		}
+	}
+	var availableNames []string
+	for _, candidate := range available {
+		availableNames = append(availableNames, candidate.Name)
+		if len(request.ScenarioNames) == 0 || slices.Contains(request.ScenarioNames, candidate.Name) {
+			selected = append(selected, candidate)
+		}
+	}
+	for _, name := range request.ScenarioNames {
+		if !slices.Contains(availableNames, name) {
+			return nil, api.Errorf(api.CodeInvalidInput, "unknown scenario %.80q%s", name, spec.SuggestName(name, availableNames))
+		}
+	}
+	return selected, nil
+}
