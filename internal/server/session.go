@@ -43,15 +43,15 @@ func (s *Server) newWorkerHandler() (path string, handler http.Handler) {
 }
 
 // FetchChunk returns one chunk.
-func (w workerService) FetchChunk(ctx context.Context, request *twinv1.FetchChunkRequest) (*twinv1.FetchChunkResponse, error) {
-	data, err := w.server.blobs.Get(ctx, request.GetDigest())
+func (w workerService) FetchChunk(ctx context.Context, request *connect.Request[twinv1.FetchChunkRequest]) (*connect.Response[twinv1.FetchChunkResponse], error) {
+	data, err := w.server.blobs.Get(ctx, request.Msg.GetDigest())
 	switch {
 	case errors.Is(err, blobstore.ErrNotFound):
 		return nil, connect.NewError(connect.CodeNotFound, err)
 	case err != nil:
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
-	return &twinv1.FetchChunkResponse{Data: data}, nil
+	return connect.NewResponse(&twinv1.FetchChunkResponse{Data: data}), nil
 }
 
 // Session serves a worker while this server leads, and then redirects it.

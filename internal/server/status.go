@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"syscall"
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cpumeter"
 	"github.com/kobaltline/twin/internal/ledger"
 	"github.com/kobaltline/twin/internal/scheduler"
 )
@@ -33,7 +33,7 @@ func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
 	status := api.Status{Workers: []api.Worker{}}
 	if c, leader := s.findLeader(r.Context()); c != nil {
 		status = readScheduler(c, (*scheduler.Scheduler).GetStatus)
-		status.Leader, status.LeaderCPUSeconds = s.config.Address, readProcessCPUSeconds()
+		status.Leader, status.LeaderCPUSeconds = s.config.Address, cpumeter.ReadProcessTime().Seconds()
 	} else if err := s.forwardRequest(w, r, leader); err != nil {
 		status.Error = api.ConvertError(err)
 	} else {
@@ -67,11 +67,4 @@ func (s *Server) listNondeterminism() ([]api.Alarm, []api.Quarantine, error) {
 		return nil
 	})
 	return alarms, quarantines, err
-}
-
-func readProcessCPUSeconds() float64 {
-	var usage syscall.Rusage
-	// Getrusage fails only for an invalid target.
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
 }

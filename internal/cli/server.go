@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"cmp"
+	"net"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobaltline/twin/internal/pki"
+	"github.com/kobaltline/twin/internal/server"
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+func newServerCommand() *cobra.Command {
+	var config server.Config
+	var listenAddress, credentialsDirectory string
+	command := &cobra.Command{
+		Use:   "server",
+		Short: "Run a server: API, ledger replica, snapshot store and scheduler",
+		Long: `Run one of a cluster's servers. Create its credentials and its ledger with
+twin init. On SIGTERM it finishes the requests in flight and exits; running
+rehearsals continue under the next leader.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			config.Address, config.Logger = cmp.Or(config.Address, listenAddress), newLogger(command)
+			if len(config.Peers) == 0 {
+				config.Peers = []string{config.Address}
+			}
+			if !slices.Contains(config.Peers, config.Address) {
+				return spec.Errorf("", 0, "--peers %q does not contain this server's address %q; set --advertise", config.Peers, config.Address)
+			}
+			if config.QueueCapacity < 1 {
+				return spec.Errorf("", 0, "--queue-capacity (%d) must be at least 1", config.QueueCapacity)
+			}
+			if config.Identity, err = pki.Load(credentialsDirectory); err != nil {
+				return spec.Errorf("", 0, "--credentials: %v", err)
+			}
+			if role := config.Identity.GetSubject().Role; role != pki.RoleServer {
+				return spec.Errorf("", 0, "--credentials holds a certificate with the role %s; expected %s", role, pki.RoleServer)
+			}
+			listener, err := net.Listen("tcp", listenAddress)
+			if err != nil {
+				return err
+			}
+			return server.Run(command.Context(), config, listener)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory of the ledger replica and the snapshot chunks")
+	flags.StringVar(&credentialsDirectory, "credentials", "", "directory of this server's certificate")
+	flags.StringVar(&listenAddress, "listen", "127.0.0.1:7400", "host:port to listen on")
+	flags.StringVar(&config.Address, "advertise", "", "host:port at which others reach this server (default: --listen)")
+	flags.StringSliceVar(&config.Peers, "peers", nil, "advertised addresses of all servers, in the same order on each")
+	flags.IntVar(&config.QueueCapacity, "queue-capacity", server.DefaultQueueCapacity, "most unfinished rehearsals; one submitter gets up to a quarter")
+	flags.DurationVar(&config.AuditInterval, "audit-interval", server.DefaultAuditInterval, "idle time before each audit of a saved verdict; 0 disables audits")
+	_ = command.MarkFlagRequired("data-dir")
+	_ = command.MarkFlagRequired("credentials")
+	return command
+}

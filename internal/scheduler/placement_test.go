@@ -1,0 +1,82 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+)
+
+func TestRehearsalsUsePrewarmedControlRuns(t *testing.T) {
+	s := newSimulation(t, 8, 4)
+	s.scheduler.Prewarm(s.now, testSnapshotID, testHostCount, listScenarios(50))
+	s.advance(10 * time.Second)
+	for _, id := range []string{"first", "second"} {
+		s.mustSubmit(id, "alice", 50)
+		s.drainQueue()
+		s.requireWaitBelow(id, 1500*time.Millisecond)
+	}
+	if s.controlCount != 50 {
+		t.Fatalf("%d control runs; expected one per scenario", s.controlCount)
+	}
+}
+
+func TestIdleWorkersStealFromBackloggedHolder(t *testing.T) {
+	s := newSimulation(t, 8, 1)
+	s.submitBacklog("alice", 160, 1)
+	// One holder alone would need 82 s.
+	if elapsed := s.drainQueue(); elapsed > 14*time.Second {
+		t.Fatalf("the backlog took %v of virtual time", elapsed)
+	}
+}
+
+func TestAssignmentsShareIdleCoresAndSkipDrainingPeers(t *testing.T) {
+	s := newSimulation(t, 5, 4)
+	s.workers[4].isDraining = true
+	s.advance(time.Second)
+	s.mustSubmit("change", "alice", 2)
+	s.drainQueue()
+	for _, assignment := range s.assignments {
+		coreCount := assignment.GetFreeCores()
+		for _, peer := range assignment.GetPeers() {
+			coreCount += peer.GetFreeCores()
+		}
+		if len(assignment.GetPeers()) != 3 || coreCount != 7 {
+			t.Errorf("assignment %v; expected 3 peers and half of the 14 idle cores", assignment)
+		}
+	}
+	if len(s.assignments) != 2 || s.workers[4].assignmentsReceived != 0 {
+		t.Errorf("%d assignments, %d of them to the draining worker", len(s.assignments), s.workers[4].assignmentsReceived)
+	}
+}
+
+func TestPacedTasksShareCores(t *testing.T) {
+	s := newSimulation(t, 1, 2)
+	s.mustSubmit("paced", "alice", 50, withOptions(api.RunOptions{Speed: 60}))
+	s.advance(time.Second)
+	if len(s.assignments) != 2*slotsPerCore {
+		t.Fatalf("%d paced tasks run on 2 cores", len(s.assignments))
+	}
+}
+
+func TestStalledTaskIsDuplicated(t *testing.T) {
+	s := newSimulation(t, 4, 1)
+	s.workers[0].speed = 0
+	s.mustSubmit("change", "alice", 4)
+	s.drainQueue()
+	s.advance(time.Second)
+	s.requireWaitBelow("change", 30*time.Second)
+	if count := s.scheduler.GetCounters().DuplicateAttempts; count != 1 || len(s.workers[0].tasks) != 0 {
+		t.Fatalf("%d duplicates; the stalled worker still has %d tasks", count, len(s.workers[0].tasks))
+	}
+}
+
+func TestSlowWorkerLosesItsScenarios(t *testing.T) {
+	s := newSimulation(t, 10, 2)
+	s.workers[0].speed = 0.2
+	for _, id := range []string{"a", "b", "c", "d", "e", "f"} {
+		s.mustSubmit(id, "alice", 10)
+		s.drainQueue()
+	}
+	s.requireWaitBelow("f", time.Second)
+}

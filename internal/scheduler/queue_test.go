@@ -1,0 +1,154 @@
+package scheduler
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+)
+
+func withPriority(priority api.Priority) func(*Rehearsal) {
+	return func(r *Rehearsal) { r.Priority = priority }
+}
+
+func withChange(digest string) func(*Rehearsal) {
+	return func(r *Rehearsal) { r.ChangeDigest = digest }
+}
+
+func withOptions(options api.RunOptions) func(*Rehearsal) {
+	return func(r *Rehearsal) { r.Options = options }
+}
+
+func (s *simulation) submitBacklog(submitter string, rehearsalCount, scenarioCount int, edits ...func(*Rehearsal)) {
+	for index := range rehearsalCount {
+		s.mustSubmit(fmt.Sprintf("%s-%d", submitter, index), submitter, scenarioCount, edits...)
+	}
+}
+
+func (s *simulation) requireWaitBelow(id string, limit time.Duration) {
+	s.Helper()
+	if result, found := s.completed[id]; !found || result.IncompleteReason != "" || result.wait >= limit {
+		s.Fatalf("rehearsal %s: %+v after %v of virtual time; expected completion within %v", id, result.Completion, result.wait, limit)
+	}
+}
+
+func TestHigherPriorityRunsFirst(t *testing.T) {
+	s := newSimulation(t, 2, 2)
+	s.submitBacklog("batch", 5, 8, withPriority(api.PriorityBatch))
+	s.submitBacklog("normal", 5, 8)
+	s.submitBacklog("urgent", 5, 8, withPriority(api.PriorityUrgent))
+	s.drainQueue()
+	s.requireWaitBelow("urgent-4", s.completed["normal-0"].wait)
+	s.requireWaitBelow("normal-4", s.completed["batch-0"].wait)
+}
+
+func TestSubmitterDoesNotWaitBehindAnotherBacklog(t *testing.T) {
+	s := newSimulation(t, 4, 2)
+	s.submitBacklog("flood", 200, 16)
+	s.advance(10 * time.Second)
+	s.mustSubmit("other", "other", 16)
+	s.drainQueue()
+	s.requireWaitBelow("other", 4*time.Second)
+}
+
+func TestOverloadRefusesOnlyTheFloodAndKeepsThroughput(t *testing.T) {
+	s := newSimulation(t, 4, 2)
+	// A rehearsal costs 8 core-seconds, so the capacity is one per second.
+	const durationSeconds = 300
+	var lastRefusal error
+	for second := range durationSeconds {
+		for index := range 5 {
+			lastRefusal = s.submitRehearsal(fmt.Sprintf("flood-%d-%d", second, index), "flood", 16)
+		}
+		if second%10 == 0 {
+			s.mustSubmit(fmt.Sprint("other-", second), "other", 16)
+		}
+		s.advance(time.Second)
+	}
+	if !api.HasCode(lastRefusal, api.CodeOverloaded) || api.ConvertError(lastRefusal).RetryAfterSeconds < 1 {
+		t.Errorf("last submission of the flood: %#v; expected an overload refusal with a retry time", lastRefusal)
+	}
+	if len(s.completed) < durationSeconds*9/10 || len(s.unfinished) > 257 {
+		t.Errorf("%d rehearsals completed and %d are unfinished", len(s.completed), len(s.unfinished))
+	}
+}
+
+func TestQueueAdmitsNewSubmitterAmongManyFloods(t *testing.T) {
+	s := newSimulation(t, 0, 0)
+	for index := range 5000 {
+		_ = s.submitRehearsal(fmt.Sprint(index), fmt.Sprint("flood-", index%20), 1)
+	}
+	s.mustSubmit("new", "new", 1)
+	if len(s.unfinished) > 1024 {
+		t.Fatalf("the queue holds %d rehearsals", len(s.unfinished))
+	}
+}
+
+func TestIdenticalRequestsShareOneExecution(t *testing.T) {
+	s := newSimulation(t, 2, 2)
+	s.submitBacklog("alice", 3, 10, withChange("same"))
+	s.advance(time.Second)
+	s.removeRehearsal("alice-0")
+	s.drainQueue()
+	if len(s.assignments) != 10 || len(s.completed) != 2 || s.completed["alice-2"].CPUSeconds != 0 {
+		t.Fatalf("%d assignments, completions %v", len(s.assignments), s.completed)
+	}
+}
+
+func TestSharedTaskInheritsHighestPriority(t *testing.T) {
+	s := newSimulation(t, 2, 2)
+	s.submitBacklog("normal", 50, 4)
+	s.mustSubmit("batch", "alice", 4, withPriority(api.PriorityBatch))
+	s.mustSubmit("urgent", "bob", 4, withPriority(api.PriorityUrgent), withChange("batch"))
+	s.drainQueue()
+	s.requireWaitBelow("urgent", 3*time.Second)
+}
+
+func TestNoReuseRehearsalsShareNothing(t *testing.T) {
+	s := newSimulation(t, 2, 2)
+	s.submitBacklog("alice", 2, 5, withChange("same"), withOptions(api.RunOptions{NoReuse: true}))
+	s.drainQueue()
+	if len(s.assignments) != 10 || !s.assignments[0].GetNoReuse() {
+		t.Fatalf("assignments: %v", s.assignments)
+	}
+}
+
+func TestRemovedRehearsalStopsItsTasks(t *testing.T) {
+	s := newSimulation(t, 1, 2)
+	s.mustSubmit("canceled", "alice", 10)
+	s.advance(time.Second)
+	s.removeRehearsal("canceled")
+	s.advance(100 * time.Millisecond)
+	if status := s.scheduler.GetStatus(); status.QueueDepth+status.QueuedTasks+status.RunningTasks+len(s.workers[0].tasks) != 0 {
+		t.Fatalf("status %+v, worker tasks %v", status, s.workers[0].tasks)
+	}
+}
+
+func TestFleetWideChangeStartsFirst(t *testing.T) {
+	s := newSimulation(t, 1, 1)
+	s.mustSubmit("small", "alice", 1)
+	s.mustSubmit("fleet-wide", "alice", 1, func(r *Rehearsal) { r.IsFleetWide = true })
+	s.drainQueue()
+	s.requireWaitBelow("fleet-wide", s.completed["small"].wait)
+}
+
+func TestAuditYieldsToRehearsals(t *testing.T) {
+	s := newSimulation(t, 1, 1)
+	addAudit := func() {
+		s.scheduler.AddAudit(s.now, Input{SnapshotID: testSnapshotID, ChangeDigest: "audited"}, listScenarios(1)[0])
+	}
+	addAudit()
+	s.advance(time.Second)
+	s.mustSubmit("change", "alice", 1)
+	addAudit()
+	s.advance(10 * time.Second)
+	if count := s.saveCounts["auditedscenario-0"]; count != 0 {
+		t.Fatalf("%d audits completed beside a rehearsal", count)
+	}
+	addAudit()
+	s.advance(10 * time.Second)
+	if count := s.saveCounts["auditedscenario-0"]; count != 1 {
+		t.Fatalf("%d audits completed on the idle cluster; expected 1", count)
+	}
+}
