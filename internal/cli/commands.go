@@ -14,4 +14,5 @@ func registerCommands(root *cobra.Command) {
 	root.AddCommand(snapshots, benchmarks)
 	root.AddCommand(newControllerCommand())
 	root.AddCommand(newWorkerCommand())
+	root.AddCommand(newServerCommand())
 }

@@ -14,8 +14,6 @@ const (
 	// task's duration, and at least minStallSeconds, takes the next free core.
 	stallFactor     = 3
 	minStallSeconds = 2
-	// otherWorkerTimeout is how long a failed task waits for a worker other than the one that failed it.
-	otherWorkerTimeout = 10 * time.Second
 )
 
 // placement is the state of one step's assignment of tasks to free cores.
@@ -83,7 +81,7 @@ func (p *placement) offerCore(t *task) bool {
 	if t.lastFailedWorker != nil {
 		// A worker that fails at once is always free, and would use up every attempt.
 		target := p.selectWorker(t)
-		hasAlternative := len(p.scheduler.sessions) > 1 && p.now.Sub(t.readyAt) < otherWorkerTimeout
+		hasAlternative := slices.ContainsFunc(p.scheduler.workers, func(w *worker) bool { return w.isEligible && w != t.lastFailedWorker })
 		return (target != t.lastFailedWorker || !hasAlternative) && p.startTask(t, target)
 	}
 	if t.input.Options.NoReuse {

@@ -91,7 +91,7 @@ func (s *Server) authorizeToken(r *http.Request, required access) (ledger.Token,
 	if required.allowsStaleToken {
 		return token, nil
 	}
-	return token, s.rateLimits.admitRequest(token.Name)
+	return token, s.rateLimits.admitRequest(time.Now(), token.Name)
 }
 
 func (s *Server) checkNotDraining() error {
@@ -106,9 +106,9 @@ func (s *Server) checkNotDraining() error {
 // rateLimits holds one *rate.Limiter per submitter.
 type rateLimits struct{ limiters sync.Map }
 
-func (l *rateLimits) admitRequest(submitter string) error {
+func (l *rateLimits) admitRequest(now time.Time, submitter string) error {
 	limiter, _ := l.limiters.LoadOrStore(submitter, rate.NewLimiter(requestsPerSecond, requestBurst))
-	if limiter.(*rate.Limiter).Allow() {
+	if limiter.(*rate.Limiter).AllowN(now, 1) {
 		return nil
 	}
 	refusal := api.Errorf(api.CodeOverloaded, "submitter %q exceeds %d requests per second", submitter, requestsPerSecond)

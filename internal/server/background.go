@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/kobaltline/twin/api"
@@ -9,30 +11,44 @@ import (
 	"github.com/kobaltline/twin/internal/scheduler"
 )
 
-// auditSampleSize is the number of most recent rehearsals from which an audit draws.
-const auditSampleSize = 200
+const (
+	// maxPrewarmAge keeps a new leader from prewarming what its predecessor already did.
+	maxPrewarmAge = 5 * time.Second
+	// auditSampleSize is the number of most recent rehearsals from which an audit draws.
+	auditSampleSize = 200
+)
 
-// runPrewarmer starts the control runs of each recording that becomes the latest one.
+// runPrewarmer starts the control runs of each snapshot that is stored.
 func (c *coordinator) runPrewarmer() {
-	// The recording that is the latest at the start of the term was prewarmed by an earlier leader.
-	latestID, isFirstRead := "", true
+	var prewarmedSequence uint64
 	c.watchTable(ledger.TableSnapshots, func() error {
 		return c.ledger.ReadLocal(func(view *ledger.View) error {
-			latest, err := findSnapshot(view, latestSnapshotAlias)
-			isNew := err == nil && !isFirstRead && latest.ID != latestID
-			latestID, isFirstRead = latest.ID, false
-			if !isNew {
+			records := view.ListSnapshots()
+			if len(records) == 0 {
 				return nil
 			}
-			policy, err := c.readPolicy(view)
-			var scenarios []scheduler.Scenario
-			for _, required := range policy.required {
-				scenarios = append(scenarios, required.Scenario)
+			newest := slices.MaxFunc(records, func(a, b ledger.Snapshot) int { return cmp.Compare(a.Sequence, b.Sequence) })
+			if newest.Sequence <= prewarmedSequence || time.Since(newest.CreatedAt) > maxPrewarmAge {
+				return nil
 			}
-			c.updateScheduler(func(now time.Time) { c.scheduler.Prewarm(now, latest.ID, latest.HostCount, scenarios) })
-			return err
+			prewarmedSequence = newest.Sequence
+			return c.prewarmSnapshot(view, newest)
 		})
 	})
+}
+
+func (c *coordinator) prewarmSnapshot(view *ledger.View, record ledger.Snapshot) error {
+	target, snapshotError := describeSnapshot(record)
+	policy, policyError := c.readPolicy(view)
+	if err := cmp.Or(snapshotError, policyError); err != nil {
+		return err
+	}
+	var scenarios []scheduler.Scenario
+	for _, required := range policy.required {
+		scenarios = append(scenarios, required.Scenario)
+	}
+	c.updateScheduler(func(now time.Time) { c.scheduler.Prewarm(now, target.ID, target.HostCount, scenarios) })
+	return nil
 }
 
 // runAuditor executes one saved verdict again whenever the cluster has been idle

@@ -61,6 +61,7 @@ type Server struct {
 	topologies       *topologyCache
 	rateLimits       rateLimits
 	metrics          *metrics
+	peerClient       *http.Client
 	forwardTransport *http.Transport
 	// policy caches the revision that was decoded last.
 	policy atomic.Pointer[decodedPolicy]
@@ -78,18 +79,10 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 	defer listener.Close()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	config.QueueCapacity = cmp.Or(config.QueueCapacity, DefaultQueueCapacity)
-	s := &Server{config: config, logger: config.Logger, draining: ctx.Done()}
-	s.forwardTransport = client.NewTransport(config.Identity.ClientTLS(pki.RoleServer))
-	defer s.forwardTransport.CloseIdleConnections()
-	peerClient := newPeerClient(config.Identity)
-	defer peerClient.CloseIdleConnections()
-	if err := s.openStores(peerClient); err != nil {
+	s, err := openServer(config, ctx.Done())
+	if err != nil {
 		return err
 	}
-	s.topologies = newTopologyCache(s.blobs.Get)
-	s.metrics = newMetrics(s)
-
 	httpServer := s.newHTTPServer()
 	serveErrors := make(chan error, 1)
 	var background sync.WaitGroup
@@ -98,7 +91,6 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 	background.Go(func() { s.followLeadership(ctx) })
 	s.logger.Info("server started", "address", config.Address, "peers", config.Peers)
 
-	var err error
 	select {
 	case <-ctx.Done():
 	case err = <-serveErrors:
@@ -108,7 +100,7 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 	stop()
 	s.drainRequests(httpServer)
 	background.Wait()
-	return errors.Join(err, s.ledger.Close())
+	return errors.Join(err, s.close())
 }
 
 // newPeerClient returns an HTTP/1.1 client, so that a bulk transfer has its own
@@ -123,20 +115,32 @@ func newPeerClient(identity *pki.Identity) *http.Client {
 	return &http.Client{Transport: transport}
 }
 
-func (s *Server) openStores(peerClient *http.Client) (err error) {
+func openServer(config Config, draining <-chan struct{}) (s *Server, err error) {
+	config.QueueCapacity = cmp.Or(config.QueueCapacity, DefaultQueueCapacity)
+	s = &Server{
+		config: config, logger: config.Logger, draining: draining,
+		peerClient: newPeerClient(config.Identity), forwardTransport: client.NewTransport(config.Identity.ClientTLS(pki.RoleServer)),
+	}
 	s.ledger, err = ledger.Open(ledger.Config{
-		DataDirectory: s.config.DataDirectory, Address: s.config.Address, Peers: s.config.Peers, Client: peerClient, Logger: s.logger,
+		DataDirectory: config.DataDirectory, Address: config.Address, Peers: config.Peers, Client: s.peerClient, Logger: s.logger,
 	})
 	if err != nil {
-		return fmt.Errorf("open the ledger: %w", err)
+		return nil, fmt.Errorf("open the ledger: %w", err)
 	}
 	s.blobs, err = blobstore.Open(blobstore.Config{
-		DataDirectory: s.config.DataDirectory, Address: s.config.Address, Peers: s.config.Peers, Client: peerClient, Logger: s.logger,
+		DataDirectory: config.DataDirectory, Address: config.Address, Peers: config.Peers, Client: s.peerClient, Logger: s.logger,
 	})
 	if err != nil {
-		return errors.Join(fmt.Errorf("open the chunk store: %w", err), s.ledger.Close())
+		return nil, errors.Join(fmt.Errorf("open the chunk store: %w", err), s.close())
 	}
-	return nil
+	s.topologies, s.metrics = newTopologyCache(s.blobs.Get), newMetrics(s)
+	return s, nil
+}
+
+func (s *Server) close() error {
+	defer s.peerClient.CloseIdleConnections()
+	s.forwardTransport.CloseIdleConnections()
+	return s.ledger.Close()
 }
 
 func (s *Server) newHTTPServer() *http.Server {

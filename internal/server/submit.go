@@ -10,7 +10,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/ledger"
-	"github.com/kobaltline/twin/internal/scenario"
+	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/spec"
 )
 
@@ -23,7 +23,7 @@ const (
 )
 
 var (
-	engineNames = []string{"optimistic", "conservative", "sequential"}
+	engineNames = []string{rehearsal.EngineOptimistic, rehearsal.EngineConservative, rehearsal.EngineSequential}
 	priorities  = []api.Priority{api.PriorityUrgent, api.PriorityNormal, api.PriorityBatch}
 )
 
@@ -90,7 +90,7 @@ func (c *coordinator) acceptRehearsal(ctx context.Context, id, submitter string,
 // normalizeRequest checks the options, fills in defaults and parses ChangeFile into Change.
 func normalizeRequest(request *api.RehearsalRequest) error {
 	request.Priority = cmp.Or(request.Priority, api.PriorityNormal)
-	request.Engine = cmp.Or(request.Engine, engineNames[0])
+	request.Engine = cmp.Or(request.Engine, rehearsal.EngineOptimistic)
 	switch {
 	case (request.Change == nil) == (request.ChangeFile == nil):
 		return api.Errorf(api.CodeInvalidInput, "the request needs exactly one of change and change_file")
@@ -139,9 +139,6 @@ func (s *Server) buildRehearsal(ctx context.Context, request api.RehearsalReques
 		record.Scenarios = append(record.Scenarios, ledger.ScenarioReference{Name: selected.Name, Digest: selected.Digest})
 		if _, isBuiltIn := getBuiltInScenarios().findDigest(selected.Digest); isBuiltIn {
 			continue
-		}
-		if err := scenario.Validate(&topology.Fleet, &selected.definition); err != nil {
-			return record, err
 		}
 		stored.CustomScenarios[selected.Digest] = selected.JSON
 	}

@@ -1,0 +1,54 @@
+package server
+
+import (
+	"net/http"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/snapshot"
+	"github.com/kobaltline/twin/internal/snapshot/snapshottest"
+)
+
+func TestSnapshotUploadSendsOnlyMissingChunksAndSurvivesItsServer(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	for _, address := range c.clientConfig.Servers {
+		requireValue(c.newClient(address).ListSnapshots(t.Context()))
+	}
+	uploader, source := c.newClient(c.servers[0].config.Address), newTestSnapshot(t, snapshottest.Fleet{})
+	first := requireValue(uploader.UploadSnapshot(t.Context(), source))
+	second := requireValue(uploader.UploadSnapshot(t.Context(), newTestSnapshot(t, snapshottest.Fleet{ConfigYAML: "defaults: {max_retries: 1}"})))
+	if first.UploadedChunks != first.TotalChunks || second.UploadedChunks != 2 {
+		t.Fatalf("uploads %+v and %+v; expected only the config and the manifest in the second", first, second)
+	}
+	c.servers[0].stop()
+	downloaded := requireValue(snapshot.Open(t.Context(), first.ID, c.operator.FetchChunk))
+	if !reflect.DeepEqual(downloaded.Services[0].CPU, source.Services[0].CPU) {
+		t.Fatal("the downloaded telemetry differs")
+	}
+	if latest := requireValue(c.operator.GetSnapshot(t.Context(), "latest")); latest.ID != second.ID {
+		t.Fatalf("latest snapshot %s; expected %s", latest.ID, second.ID)
+	}
+	c.submitRehearsal(newRequest(30))
+	_, err := c.operator.DeleteSnapshot(t.Context(), second.ID)
+	c.requireCode(err, api.CodeConflict)
+	requireValue(c.operator.DeleteSnapshot(t.Context(), first.ID[:12]))
+	if remaining := requireValue(c.operator.ListSnapshots(t.Context())).Snapshots; len(remaining) != 1 || remaining[0].HostCount != 6 {
+		t.Fatalf("remaining snapshots: %+v", remaining)
+	}
+}
+
+func TestInvalidSnapshotsAreRefused(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	_, err := c.operator.UploadSnapshot(t.Context(), newTestSnapshot(t, snapshottest.Fleet{End: time.Now().Add(time.Hour)}))
+	c.requireCode(err, api.CodeInvalidInput)
+	digest := snapshot.ComputeDigest([]byte("no manifest"))
+	create := rawRequest{method: http.MethodPost, path: "/v1/snapshots", token: c.clientConfig.Token, body: `{"id": "` + digest + `"}`}
+	put := rawRequest{method: http.MethodPut, path: "/v1/chunks/" + digest, token: c.clientConfig.Token, body: "other content"}
+	c.requireCode(c.sendRequest(put).Error, api.CodeInvalidInput)
+	c.requireCode(c.sendRequest(create).Error, api.CodeNotFound)
+	put.body = "no manifest"
+	c.sendRequest(put)
+	c.requireCode(c.sendRequest(create).Error, api.CodeInvalidInput)
+}
