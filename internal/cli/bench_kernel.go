@@ -4,16 +4,20 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/time/rate"
 
 	"github.com/kobaltline/twin/internal/kernelbench"
 	"github.com/kobaltline/twin/internal/sim/phold"
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/worker"
 )
 
 const (
@@ -24,9 +28,10 @@ const (
 
 // kernelBenchFlags holds the flags that all single-run benchmarks share.
 type kernelBenchFlags struct {
-	benchmark kernelbench.Benchmark
-	cluster   kernelbench.ClusterOptions
-	useTCP    bool
+	benchmark        kernelbench.Benchmark
+	cluster          kernelbench.ClusterOptions
+	useTCP           bool
+	disabledControls []string
 }
 
 func (f *kernelBenchFlags) register(command *cobra.Command, defaultPartitionCount int) {
@@ -35,6 +40,9 @@ func (f *kernelBenchFlags) register(command *cobra.Command, defaultPartitionCoun
 	flags.StringVar(&f.benchmark.Engine, "engine", kernelbench.EngineOptimistic, "optimistic or sequential")
 	flags.BoolVar(&f.useTCP, "tcp", f.useTCP, "run each partition in its own process, connected by TLS over loopback TCP")
 	flags.StringSliceVar(&f.cluster.RemoteAddresses, "nodes", nil, "addresses of running 'twin bench node' processes that host the partitions with this one")
+	flags.StringSliceVar(&f.disabledControls, "disable", nil, "controls of optimism to switch off: window, credits, memory-limit, held-output, rebalancing, or all")
+	flags.DurationVar(&f.benchmark.Settings.CheckpointInterval, "checkpoint-interval", worker.DefaultCheckpointInterval, "time between checkpoints over TCP; 0 for none")
+	flags.DurationVar(&f.benchmark.TimeLimit, "time-limit", 0, "abandon a run over TCP after this time, and report its work so far")
 	registerNodeFlags(flags, &f.cluster.Node)
 	command.MarkFlagsRequiredTogether("nodes", "credentials")
 }
@@ -54,7 +62,17 @@ func (f *kernelBenchFlags) runBenchmark(command *cobra.Command) (err error) {
 	if benchmark.Engine != kernelbench.EngineOptimistic && benchmark.Engine != kernelbench.EngineSequential {
 		return spec.Errorf("", 0, "--engine is %q, expected optimistic or sequential", benchmark.Engine)
 	}
-	if f.useTCP || len(f.cluster.RemoteAddresses) > 0 {
+	if _, err := benchmark.Workload.BuildModel(); err != nil {
+		return spec.Errorf("", 0, "%v", err)
+	}
+	if err := disableControls(&benchmark, f.disabledControls); err != nil {
+		return err
+	}
+	progressLog := rate.Sometimes{Interval: time.Second}
+	benchmark.OnProgress = func(fraction float64) {
+		progressLog.Do(func() { printProgress(command, "GVT at %.1f%% of the end time", 100*fraction) })
+	}
+	if (f.useTCP || len(f.cluster.RemoteAddresses) > 0) && benchmark.Engine != kernelbench.EngineSequential {
 		if benchmark.Cluster, err = f.startCluster(command); err != nil {
 			return err
 		}
@@ -69,10 +87,27 @@ func (f *kernelBenchFlags) runBenchmark(command *cobra.Command) (err error) {
 	return printResult(command, measurement, func(output io.Writer) { writeMeasurement(output, measurement) })
 }
 
+func disableControls(benchmark *kernelbench.Benchmark, names []string) error {
+	throttle := &benchmark.Settings.Throttle
+	switches := map[string]*bool{
+		"window": &throttle.DisableWindow, "credits": &throttle.DisableCredits, "memory-limit": &throttle.DisableMemoryLimit,
+		"held-output": &throttle.DisableHeldOutput, "rebalancing": &benchmark.DisableRebalancing, "all": new(bool),
+	}
+	for _, name := range names {
+		if switches[name] == nil {
+			return spec.Errorf("", 0, "--disable has %q, expected one of %v", name, slices.Sorted(maps.Keys(switches)))
+		}
+	}
+	for name, isDisabled := range switches {
+		*isDisabled = slices.Contains(names, name) || slices.Contains(names, "all")
+	}
+	return nil
+}
+
 func (f *kernelBenchFlags) startCluster(command *cobra.Command) (*kernelbench.Cluster, error) {
 	options := f.cluster
 	options.Node.Logger = newLogger(command)
-	if len(options.RemoteAddresses) == 0 && f.benchmark.Engine != kernelbench.EngineSequential {
+	if len(options.RemoteAddresses) == 0 {
 		executable, err := os.Executable()
 		if err != nil {
 			return nil, err
@@ -98,26 +133,42 @@ func writeMeasurement(output io.Writer, m kernelbench.Measurement) {
 }
 
 func newBenchPHOLDCommand() *cobra.Command {
-	var (
-		shared     kernelBenchFlags
-		parameters phold.Parameters
-	)
+	var shared kernelBenchFlags
+	parameters := phold.Parameters{LPCount: 16384, EndTime: 256}
 	command := &cobra.Command{
 		Use: "phold", Short: "Measure a simulation engine on the PHOLD model", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if _, err := phold.NewModel(parameters); err != nil {
-				return spec.Errorf("", 0, "%v", err)
-			}
 			shared.benchmark.Workload.PHOLD = &parameters
 			return shared.runBenchmark(command)
 		},
 	}
 	shared.register(command, 1)
-	command.Flags().IntVar(&parameters.LPCount, "lps", 16384, "number of logical processes")
-	command.Flags().Float64Var(&parameters.RemoteProbability, "remote", 0.25, "probability that an event goes to a random logical process")
-	command.Flags().Float64Var(&parameters.Lookahead, "lookahead", 0.01, "minimum delay of an event")
-	command.Flags().Float64Var(&parameters.EndTime, "end", 256, "virtual end time")
+	registerPHOLDFlags(command.Flags(), &parameters)
 	return command
+}
+
+func newBenchStormCommand() *cobra.Command {
+	shared := kernelBenchFlags{useTCP: true}
+	parameters := phold.StormParameters{Parameters: phold.Parameters{LPCount: 200_000, EndTime: 64}}
+	command := &cobra.Command{
+		Use: "storm", Short: "Measure a restart storm: one partition floods all others with events", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			parameters.HotLPCount = parameters.LPCount / max(shared.benchmark.PartitionCount, 1)
+			shared.benchmark.Workload.Storm = &parameters
+			return shared.runBenchmark(command)
+		},
+	}
+	shared.register(command, 200)
+	registerPHOLDFlags(command.Flags(), &parameters.Parameters)
+	command.Flags().Float64Var(&parameters.Factor, "factor", 100, "event rate of the first partition's logical processes, relative to normal; 1 is the quiet run")
+	return command
+}
+
+func registerPHOLDFlags(flags *pflag.FlagSet, parameters *phold.Parameters) {
+	flags.IntVar(&parameters.LPCount, "lps", parameters.LPCount, "number of logical processes")
+	flags.Float64Var(&parameters.RemoteProbability, "remote", 0.25, "probability that an event goes to a random logical process")
+	flags.Float64Var(&parameters.Lookahead, "lookahead", 0.01, "minimum delay of an event")
+	flags.Float64Var(&parameters.EndTime, "end", parameters.EndTime, "virtual end time")
 }
 
 func newBenchNodeCommand() *cobra.Command {

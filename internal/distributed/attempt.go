@@ -58,6 +58,7 @@ func (r *run) newAttempt(ctx context.Context, number uint32) *attempt {
 	}
 	a.ctx, a.cancel = context.WithCancelCause(ctx)
 	a.unreadyCount.Store(int64(len(a.workers)))
+	r.outcome.PartitionCount, r.outcome.WorkerCount = len(addresses), len(a.workers)
 	if a.resume != nil {
 		r.outcome.ResumeTime = a.resume.Time
 		r.node.counters.ResumedAttempts.Add(1)
@@ -246,7 +247,7 @@ func (a *attempt) sumOwnStats() (total sim.Stats) {
 func (a *attempt) buildOutcome() (*Outcome, error) {
 	result, err := timewarp.MergeResults(a.job.Model.LPCount, a.results)
 	if err != nil {
-		return nil, err
+		return &Outcome{Result: &sim.Result{}}, err
 	}
 	last := result.Stats
 	result.Stats = combineStats(a.earlierStats, a.sumOwnStats())
@@ -255,6 +256,5 @@ func (a *attempt) buildOutcome() (*Outcome, error) {
 	result.Stats.MaxGVTStallNanoseconds = max(result.Stats.MaxGVTStallNanoseconds, int64(a.maxStall))
 	outcome := a.outcome
 	outcome.Result, outcome.Costs = result, timewarp.MergeCosts(a.job.Model.LPCount, a.results)
-	outcome.PartitionCount, outcome.WorkerCount = len(a.addresses), len(a.workers)
 	return &outcome, nil
 }

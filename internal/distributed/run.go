@@ -90,7 +90,8 @@ type run struct {
 }
 
 // Run executes job to its end time. The failure of a peer costs an attempt, never
-// the run: if no peer is left, the last attempt is local.
+// the run: if no peer is left, the last attempt is local. With an error, the outcome
+// describes the work done, and its Result has only Stats.
 func (n *Node) Run(ctx context.Context, job Job) (*Outcome, error) {
 	r := &run{node: n, job: job, id: rand.Uint64(), failedPeers: map[string]bool{}, recentCosts: job.Costs}
 	r.outcome.AttemptCount = 1
@@ -106,10 +107,11 @@ func (n *Node) Run(ctx context.Context, job Job) (*Outcome, error) {
 			succeeded = true
 			return current.buildOutcome()
 		}
-		if ctx.Err() != nil {
-			return nil, context.Cause(ctx)
-		}
 		r.earlierStats = combineStats(r.earlierStats, current.sumOwnStats())
+		r.outcome.Result = &sim.Result{Stats: r.earlierStats}
+		if ctx.Err() != nil {
+			return &r.outcome, context.Cause(ctx)
+		}
 		if errors.Is(err, errUnbalanced) {
 			r.outcome.RebalanceCount++
 			n.counters.Rebalances.Add(1)
@@ -117,7 +119,7 @@ func (n *Node) Run(ctx context.Context, job Job) (*Outcome, error) {
 		}
 		address := findFailedPeer(err)
 		if address == n.config.Address || !slices.Contains(current.addresses, address) {
-			return nil, err
+			return &r.outcome, err
 		}
 		n.config.Logger.Warn("attempt failed", "run", r.id, "attempt", number, "error", err)
 		n.recordFailure(err)

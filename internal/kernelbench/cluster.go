@@ -38,7 +38,6 @@ type NodeOptions struct {
 // Node is a running simulation node.
 type Node struct {
 	*distributed.Node
-	meter  *cpumeter.Meter
 	models *modelLoader
 }
 
@@ -52,11 +51,12 @@ func StartNode(ctx context.Context, options NodeOptions) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	node := &Node{meter: cpumeter.New(cpumeter.ReadProcessTime), models: &modelLoader{}}
+	node := &Node{models: &modelLoader{}}
 	node.Node = distributed.New(distributed.Config{
 		Listener: listener, Address: cmp.Or(options.AdvertiseAddress, listener.Addr().String()), Identity: identity,
-		Meter: node.meter, Logger: options.Logger, LoadModel: node.models.loadModel,
+		Meter: cpumeter.New(cpumeter.ReadProcessTime), Logger: options.Logger, LoadModel: node.models.loadModel, ServeChunk: node.models.serveChunk,
 	})
+	node.models.node = node.Node
 	node.Start()
 	return node, nil
 }
@@ -134,6 +134,7 @@ func (c *childNode) start(ctx context.Context, options ClusterOptions) error {
 	arguments := slices.Concat(options.ChildCommand[1:], []string{options.Node.CredentialsDirectory})
 	command := exec.CommandContext(ctx, options.ChildCommand[0], arguments...)
 	command.Stderr = os.Stderr
+	command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...) // As in a one-core worker.
 	stdin, err := command.StdinPipe()
 	if err != nil {
 		return err

@@ -1,10 +1,13 @@
 package kernelbench
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/kobaltline/twin/internal/cpumeter"
@@ -31,10 +34,15 @@ type Benchmark struct {
 	Cluster *Cluster
 	// DisableRebalancing is described in distributed.Job.
 	DisableRebalancing bool
+	// TimeLimit, if positive, abandons a run on a Cluster. The measurement then has no
+	// TraceDigest, and its counts are those that the partitions reported last.
+	TimeLimit time.Duration
+	// OnProgress optionally receives GVT as a fraction of the end time, on a Cluster.
+	OnProgress func(fraction float64)
 }
 
-// Measurement is the outcome of a Benchmark. Its time includes creating the LPs,
-// connecting the nodes and collecting the results.
+// Measurement is the outcome of a Benchmark. Its time includes creating the LPs and
+// collecting the results, but not connecting the nodes or loading a snapshot.
 type Measurement struct {
 	Engine             string  `json:"engine"`
 	Partitions         int     `json:"partitions"`
@@ -57,11 +65,11 @@ type Measurement struct {
 
 // Measure executes the benchmark.
 func (b Benchmark) Measure(ctx context.Context) (Measurement, error) {
-	meter, loader := cpumeter.New(cpumeter.ReadProcessTime), &modelLoader{}
-	if b.Cluster != nil {
-		loader = b.Cluster.node.models
+	meter := cpumeter.New(cpumeter.ReadProcessTime)
+	model, err := b.Workload.BuildModel()
+	if err == nil && b.Cluster != nil {
+		err = b.warmUpCluster(ctx, model, meter.NewAccount())
 	}
-	model, err := loader.buildModel(ctx, b.Workload)
 	if err != nil {
 		return Measurement{}, err
 	}
@@ -78,6 +86,10 @@ func (b Benchmark) Measure(ctx context.Context) (Measurement, error) {
 		timerCount := min(int64(model.LPCount), stats.EventsCommitted)
 		stats.EventsCommitted, stats.EventsExecuted = stats.EventsCommitted-timerCount, stats.EventsExecuted-timerCount
 	}
+	var digest string
+	if outcome.Result.LPs != nil {
+		digest = hex.EncodeToString(outcome.Result.Digest[:])
+	}
 	return Measurement{
 		Engine: b.Engine, Partitions: outcome.PartitionCount, Processes: outcome.WorkerCount,
 		Attempts: outcome.AttemptCount, Rebalances: outcome.RebalanceCount,
@@ -86,7 +98,7 @@ func (b Benchmark) Measure(ctx context.Context) (Measurement, error) {
 		RemoteEvents:    stats.RemoteEvents, Rollbacks: stats.Rollbacks, AntiMessages: stats.AntiMessages,
 		GVTRounds: stats.GVTRounds, MaxGVTStallSeconds: time.Duration(stats.MaxGVTStallNanoseconds).Seconds(),
 		PeakHistoryBytes: stats.PeakHistoryBytes, ElapsedSeconds: elapsed.Seconds(), CPUSeconds: account.ReadTotal().Seconds(),
-		TraceDigest: hex.EncodeToString(outcome.Result.Digest[:]),
+		TraceDigest: digest,
 	}, nil
 }
 
@@ -108,14 +120,39 @@ func (b Benchmark) executeRun(ctx context.Context, model sim.Model, account *cpu
 	return outcome, err
 }
 
+// warmUpCluster connects the nodes to each other and makes them load the snapshot.
+func (b Benchmark) warmUpCluster(ctx context.Context, model sim.Model, account *cpumeter.Account) error {
+	b.Cluster.node.models.fleet.Store(b.Workload.Fleet)
+	b.TimeLimit, model.EndTime = 0, 1
+	_, err := b.executeOnCluster(ctx, model, account)
+	return err
+}
+
+var errTimeLimit = errors.New("time limit reached")
+
+// executeOnCluster returns, at the time limit, an outcome that has only statistics.
 func (b Benchmark) executeOnCluster(ctx context.Context, model sim.Model, account *cpumeter.Account) (*distributed.Outcome, error) {
-	description, err := json.Marshal(b.Workload)
+	description, err := json.Marshal(modelDescription{Workload: b.Workload, Coordinator: b.Cluster.node.Address(), EndTime: model.EndTime})
 	if err != nil {
 		return nil, err
 	}
-	return b.Cluster.node.Run(ctx, distributed.Job{
+	ctx, cancel := context.WithTimeoutCause(ctx, cmp.Or(b.TimeLimit, math.MaxInt64), errTimeLimit)
+	defer cancel()
+	lastAdvance := time.Now()
+	outcome, err := b.Cluster.node.Run(ctx, distributed.Job{
 		Model: model, ModelDescription: description, Settings: b.Settings, Account: account,
 		PlacePartitions:    distributed.PlaceRoundRobin(b.Cluster.addresses, b.PartitionCount),
 		DisableRebalancing: b.DisableRebalancing,
+		OnProgress: func(gvt sim.Time, _ []string) {
+			lastAdvance = time.Now()
+			if b.OnProgress != nil && model.EndTime > 1 {
+				b.OnProgress(float64(gvt) / float64(model.EndTime))
+			}
+		},
 	})
+	if errors.Is(err, errTimeLimit) {
+		stats := &outcome.Result.Stats
+		stats.MaxGVTStallNanoseconds, err = max(stats.MaxGVTStallNanoseconds, int64(time.Since(lastAdvance))), nil
+	}
+	return outcome, err
 }
