@@ -1,0 +1,94 @@
+package model_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"reflect"
+	"testing"
+
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/sim"
+)
+
+var randomRunCount = flag.Uint64("random-runs", 200, "count of random runs per invariant test")
+
+func forEachRandomRun(t *testing.T, check func(t *testing.T, fleet testFleet, runSpec model.RunSpec)) {
+	t.Parallel()
+	for seed := uint64(0); seed < *randomRunCount && !t.Failed(); seed++ {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			fleet, runSpec := drawRun(t, seed)
+			check(t, fleet, runSpec)
+		})
+	}
+}
+
+func expectEqualRuns(t *testing.T, expected, actual testRun) {
+	t.Helper()
+	if expected.Digest != actual.Digest {
+		t.Errorf("digest is %v: expected %v", actual.Digest, expected.Digest)
+	}
+	for _, name := range expected.Snapshot.ServiceNames() {
+		report := actual.getReport(name)
+		for index := range report.Spans {
+			report.Spans[index].Utilization = 0
+		}
+		if !reflect.DeepEqual(expected.getReport(name), report) {
+			t.Errorf("the reports of service %s differ", name)
+		}
+	}
+}
+
+// MeasureUtilization executes every tick and visits every host, so it is the naive reference.
+func TestSkippedTicksAndHostsHaveNoEffect(t *testing.T) {
+	forEachRandomRun(t, func(t *testing.T, fleet testFleet, runSpec model.RunSpec) {
+		expected := fleet.executeRun(runSpec)
+		runSpec.MeasureUtilization = true
+		expectEqualRuns(t, expected, fleet.executeRun(runSpec))
+	})
+}
+
+// restoringLP alternates between two instances of an LP, and moves the state before every step.
+type restoringLP struct {
+	sim.LP
+	standby sim.LP
+}
+
+func (r *restoringLP) Step(ctx *sim.Context, inbox []sim.Event) {
+	state := r.AppendState(nil)
+	r.LP, r.standby = r.standby, r.LP
+	if err := r.RestoreState(state); err != nil || !bytes.Equal(r.AppendState(nil), state) {
+		ctx.Fail(fmt.Sprintf("the state does not round-trip (error: %v)", err))
+		return
+	}
+	r.LP.Step(ctx, inbox)
+}
+
+func TestStateDeterminesBehavior(t *testing.T) {
+	forEachRandomRun(t, func(t *testing.T, fleet testFleet, runSpec model.RunSpec) {
+		built := fleet.buildModel(runSpec)
+		expected, newLP := fleet.executeModel(built), built.NewLP
+		built.NewLP = func(id sim.LPID) sim.LP { return &restoringLP{LP: newLP(id), standby: newLP(id)} }
+		expectEqualRuns(t, expected, fleet.executeModel(built))
+	})
+}
+
+// Differential execution relies on this: an LP with equal parameters is the same state machine.
+func TestLPsWithEqualParametersAreInterchangeable(t *testing.T) {
+	forEachRandomRun(t, func(t *testing.T, fleet testFleet, runSpec model.RunSpec) {
+		candidate := fleet.buildModel(runSpec)
+		expected := fleet.executeModel(candidate)
+		runSpec.Change = nil
+		for _, faults := range [][]model.Fault{runSpec.Faults, nil} {
+			runSpec.Faults = faults
+			control, mixed := fleet.buildModel(runSpec), *candidate
+			mixed.NewLP = func(id sim.LPID) sim.LP {
+				if bytes.Equal(control.AppendParameters(nil, id), candidate.AppendParameters(nil, id)) {
+					return control.NewLP(id)
+				}
+				return candidate.NewLP(id)
+			}
+			expectEqualRuns(t, expected, fleet.executeModel(&mixed))
+		}
+	})
+}
