@@ -13,7 +13,6 @@ import (
 func (s *service) injectFaults() {
 	now := s.step.now
 	if now >= s.epoch.end {
-		s.epochIndex++
 		s.enterEpoch(s.epoch)
 	} else if now == 0 && len(s.epoch.onsets) > 0 {
 		s.enterEpoch(&epoch{configs: s.epoch.configs[:versionCount]})
@@ -45,7 +44,7 @@ func (s *service) listFailuresFrom(first tick) []failureOnset {
 }
 
 func (s *service) enterEpoch(previous *epoch) {
-	s.epoch = &s.plan.epochs[s.epochIndex]
+	s.epoch = s.plan.findEpoch(s.step.now)
 	if !slices.Equal(previous.badValues, s.epoch.badValues) {
 		s.pushBadValues(previous)
 	}

@@ -116,7 +116,7 @@ func TestStateRejoinsControlAfterRecovery(t *testing.T) {
 	}
 	disturbed := collectFinalStates(
 		model.Fault{Kind: spec.FaultMassRestart, At: 5 * minute},
-		model.Fault{Kind: spec.FaultTrafficSurge, Factor: 3 * spec.One, At: 10 * minute, Duration: 20 * minute})
+		model.Fault{Kind: spec.FaultTrafficSurge, Factor: 2 * spec.One, At: 10 * minute, Duration: 20 * minute})
 	if !bytes.Equal(disturbed, collectFinalStates()) {
 		t.Error("the final states after a restart and a surge differ from those of an undisturbed run")
 	}

@@ -31,9 +31,8 @@ type service struct {
 // serviceState is everything that affects a service's future. Fields that have no further effect
 // are zeroed, so that two runs that behave alike have equal states.
 type serviceState struct {
-	wakeTime   sim.Time
-	epochIndex int
-	hosts      []host
+	wakeTime sim.Time
+	hosts    []host
 
 	// callerLoads and calleeHealth hold the latest deviation received on each edge.
 	callerLoads     []int32
@@ -94,7 +93,8 @@ func newService(r *run, index int) *service {
 }
 
 func (s *service) rebuildCaches() {
-	s.epoch = &s.plan.epochs[s.epochIndex]
+	// A service wakes at the end of its epoch at the latest.
+	s.epoch = s.plan.findEpoch(tick((s.wakeTime - 1) / TickLength))
 	s.sumCallerLoads()
 	s.aggregateCallees()
 	s.countHosts()

@@ -22,8 +22,7 @@ func (s *service) RestoreState(state []byte) error {
 }
 
 func (s *service) codeState(c *codec) {
-	codeInteger(c, &s.wakeTime)
-	codeIndex(c, &s.epochIndex, len(s.plan.epochs))
+	codeIndex(c, &s.wakeTime, s.run.tickCount.toTime()+1)
 	s.codeHosts(c)
 	s.codeDeviations(c)
 
