@@ -1,0 +1,54 @@
+package fixed
+
+import (
+	"math"
+	"math/big"
+	"math/rand/v2"
+	"testing"
+)
+
+func TestWholePercentagesSurviveConversion(t *testing.T) {
+	for percent := range int64(101) {
+		if actual := FromFraction(percent, 100).ToMillionths() / 10_000; actual != percent {
+			t.Errorf("%d%% converts to %d%%", percent, actual)
+		}
+	}
+	if actual := FromMillionths(int64(math.MaxInt64)); actual != Max {
+		t.Errorf("the largest input converts to %d: expected Max", actual)
+	}
+}
+
+func TestMulTruncatesTowardZero(t *testing.T) {
+	if positive, negative := Value(3).Mul(One/2), Value(-3).Mul(One/2); positive != 1 || negative != -1 {
+		t.Errorf("half of 3 and -3 is %d and %d: expected 1 and -1", positive, negative)
+	}
+	if actual := Max.MulClamped(Max); actual != Max {
+		t.Errorf("Max squared clamps to %d: expected Max", actual)
+	}
+}
+
+func TestMulDivMatchesBigIntegers(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	drawOperand := func() int64 { return random.Int64() >> random.IntN(63) }
+	for range 10_000 {
+		value, numerator, denominator := drawOperand(), drawOperand(), max(drawOperand(), 1)
+		expected := new(big.Int).Mul(big.NewInt(value), big.NewInt(numerator))
+		if !expected.Div(expected, big.NewInt(denominator)).IsInt64() {
+			expected.SetInt64(math.MaxInt64)
+		}
+		if actual := Value(value).MulDiv(numerator, denominator); int64(actual) != expected.Int64() {
+			t.Fatalf("%d*%d/%d is %d: expected %v", value, numerator, denominator, actual, expected)
+		}
+	}
+}
+
+func TestGridTruncatesTowardZero(t *testing.T) {
+	grid := Grid{SignificantBits: 3, Deadband: One / 32}
+	for value, expected := range map[Value]Value{
+		0: 0, One/32 - 1: 0, One / 32: One / 32, One - 1: One * 7 / 8, One: One, One * 13 / 10: One * 5 / 4,
+	} {
+		if positive, negative := grid.Truncate(value), grid.Truncate(-value); positive != expected || negative != -expected {
+			t.Errorf("±%d truncates to %d and %d: expected ±%d", value, positive, negative, expected)
+		}
+	}
+}
