@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobaltline/twin/internal/client"
+	"github.com/kobaltline/twin/internal/loadbench"
+)
+
+const benchLoadHelp = `Submit generated changes to the cluster, measure the waits and check the answers.
+It needs an operator token and stores synthetic snapshots, so use a test cluster.
+
+Modes:
+  open-loop  bursty arrivals at a mean --rate for --duration, on sliding snapshots
+  burst      --bursts times: a fresh snapshot, then --changes within --window
+  serial     --changes one after another, once the control runs are stored
+
+A refused, timed-out or incomplete rehearsal counts as an infinite wait. The exit
+code is 1 if an answer was wrong.`
+
+func newBenchLoadCommand() *cobra.Command {
+	var options loadbench.Options
+	command := &cobra.Command{
+		Use: "load", Short: "Measure rehearsal waits under load", Long: benchLoadHelp, Args: cobra.NoArgs,
+		RunE: withClient(func(command *cobra.Command, cluster *client.Client, _ []string) error {
+			if !command.Flags().Changed("seed") {
+				options.Seed = uint64(rand.Uint32())
+			}
+			if !command.Flags().Changed("duplicate-share") && options.Mode == loadbench.ModeOpenLoop {
+				options.Mix.Duplicate = 0.1
+			}
+			options.Logf = func(format string, arguments ...any) { printProgress(command, format, arguments...) }
+			report, err := loadbench.Run(command.Context(), cluster, options)
+			if err == nil {
+				err = printResult(command, report, func(output io.Writer) { writeLoadReport(output, report) })
+			}
+			if err == nil && len(report.WrongAnswers) > 0 {
+				return exitFailed
+			}
+			return err
+		}),
+	}
+	flags := command.Flags()
+	flags.StringVar((*string)(&options.Mode), "mode", string(loadbench.ModeOpenLoop), "open-loop, burst or serial")
+	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the changes and arrivals (default: random); a repeated seed reuses saved verdicts")
+	flags.IntVar(&options.Fleet.HostCount, "hosts", 40000, "hosts of the generated fleet")
+	flags.IntVar(&options.Fleet.ServiceCount, "services", 3000, "services of the generated fleet")
+	flags.IntVar(&options.Fleet.CallCount, "calls", 60000, "call edges of the generated fleet")
+	flags.Uint64Var(&options.Fleet.Seed, "fleet-seed", 1, "seed of the generated fleet")
+	flags.StringVar(&options.SnapshotID, "snapshot", "", "use this stored snapshot (or `latest`) throughout, and generate none")
+	flags.Float64Var(&options.Mix.FleetWide, "fleet-wide-share", 0.1, "share of fleet-wide changes")
+	flags.Float64Var(&options.Mix.Harmful, "harmful-share", 0.05, "share of changes that must fail")
+	flags.Float64Var(&options.Mix.Duplicate, "duplicate-share", 0, "share of repeated changes (default 0.1 in open-loop mode)")
+	flags.IntVar(&options.SubmitterCount, "submitters", 20, "number of submitters")
+	flags.IntVar(&options.ChangeCount, "changes", 20, "changes per burst, or in serial mode")
+	flags.IntVar(&options.BurstCount, "bursts", 3, "number of bursts")
+	flags.DurationVar(&options.BurstWindow, "window", 5*time.Second, "time within which a burst arrives")
+	flags.Float64Var(&options.Rate, "rate", 0.5, "mean submissions per second")
+	flags.DurationVar(&options.Duration, "duration", 2*time.Minute, "time during which changes arrive")
+	flags.DurationVar(&options.SlideInterval, "slide-every", time.Minute, "time between two snapshots")
+	flags.DurationVar(&options.Timeout, "timeout", time.Hour, "timeout of one rehearsal")
+	flags.IntVar(&options.VerifyCount, "verify", 3, "verdicts to compute again with the sequential engine")
+	return command
+}
+
+func writeLoadReport(output io.Writer, report loadbench.Report) {
+	fmt.Fprintf(output, "%s, seed %d, %d workers with %d cores\n", report.Mode, report.Seed, report.WorkerCount, report.CoreCount)
+	fmt.Fprintf(output, "%d of %d answered in %.1f s: %.0f changes a day\n", report.Answered, report.Submitted, report.ElapsedSeconds, report.ChangesPerDay)
+	if len(report.Misses) > 0 {
+		fmt.Fprintf(output, "misses: %v, such as: %s\n", report.Misses, report.MissExample)
+	}
+	if len(report.BurstSeconds) > 0 {
+		fmt.Fprintf(output, "bursts ended after %.1f s\n", report.BurstSeconds)
+	}
+	if report.DistributionSeconds > 0 {
+		fmt.Fprintf(output, "the snapshot reached every worker in %.1f s\n", report.DistributionSeconds)
+	}
+	fmt.Fprintf(output, "CPU seconds: workers %.1f, leader %.1f; runs on several workers committed %.0f%% of events\n\n",
+		report.WorkerCPUSeconds, report.LeaderCPUSeconds, 100*report.MultiWorkerEventShare)
+	fmt.Fprintln(output, "KIND\tCOUNT\tWAIT P50\tP90\tP99\tMAX\tCPU P50\tP90\tP99\tMAX")
+	for _, kind := range slices.Sorted(maps.Keys(report.ByKind)) {
+		row := report.ByKind[kind]
+		fmt.Fprintf(output, "%s\t%d\t%s%s\n", kind, row.Count, formatQuantiles(row.WaitSeconds), formatQuantiles(row.CPUSeconds))
+	}
+	fmt.Fprintf(output, "all\t%d\t%s\n\n", report.Submitted, formatQuantiles(report.WaitSeconds))
+	fmt.Fprintf(output, "%d wrong answers, %d verdicts verified, %d harmless changes blocked\n", len(report.WrongAnswers), report.VerifiedVerdicts, report.HarmlessBlocked)
+	for _, description := range report.WrongAnswers {
+		fmt.Fprintln(output, description)
+	}
+}
+
+func formatQuantiles(quantiles loadbench.Quantiles) (cells string) {
+	for _, seconds := range []*float64{quantiles.P50, quantiles.P90, quantiles.P99, quantiles.Max} {
+		if seconds == nil {
+			cells += "miss\t"
+		} else {
+			cells += fmt.Sprintf("%.2f s\t", *seconds)
+		}
+	}
+	return cells
+}
