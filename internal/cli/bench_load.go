@@ -54,7 +54,7 @@ func newBenchLoadCommand() *cobra.Command {
 	flags.IntVar(&options.Fleet.ServiceCount, "services", 3000, "services of the generated fleet")
 	flags.IntVar(&options.Fleet.CallCount, "calls", 60000, "call edges of the generated fleet")
 	flags.Uint64Var(&options.Fleet.Seed, "fleet-seed", 1, "seed of the generated fleet")
-	flags.StringVar(&options.SnapshotID, "snapshot", "", "use this stored snapshot (or `latest`) throughout, and generate none")
+	flags.StringVar(&options.SnapshotID, "snapshot", "", "use this stored snapshot (or latest) throughout, and generate none")
 	flags.Float64Var(&options.Mix.FleetWide, "fleet-wide-share", 0.1, "share of fleet-wide changes")
 	flags.Float64Var(&options.Mix.Harmful, "harmful-share", 0.05, "share of changes that must fail")
 	flags.Float64Var(&options.Mix.Duplicate, "duplicate-share", 0, "share of repeated changes (default 0.1 in open-loop mode)")

@@ -15,4 +15,5 @@ func registerCommands(root *cobra.Command) {
 	root.AddCommand(newControllerCommand())
 	root.AddCommand(newWorkerCommand())
 	root.AddCommand(newServerCommand())
+	benchmarks.AddCommand(newBenchLoadCommand())
 }
