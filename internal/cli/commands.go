@@ -11,6 +11,7 @@ func registerCommands(root *cobra.Command) {
 	snapshots.AddCommand(newSnapshotStoreCommands()...)
 	root.AddCommand(newUpCommand(), newInitCommand(), newCertificateCommand())
 	root.AddCommand(newStatusCommand(), newPolicyCommand(), newTokenCommand())
+	root.AddCommand(newRehearseCommand(), newRehearsalCommand())
 	root.AddCommand(snapshots, benchmarks)
 	root.AddCommand(newControllerCommand())
 	root.AddCommand(newWorkerCommand())

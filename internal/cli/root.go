@@ -44,6 +44,7 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	root := &cobra.Command{Use: "twin", Long: rootHelp, Version: version, SilenceErrors: true, SilenceUsage: true}
 	root.PersistentFlags().Bool("json", false, "print one JSON document on stdout")
 	registerCommands(root)
+	registerCompletions(root)
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)

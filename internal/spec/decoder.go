@@ -15,6 +15,8 @@ import (
 	"unicode"
 
 	"go.yaml.in/yaml/v3"
+	textencoding "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // Limits on one document. The value count includes values reached through aliases.
@@ -35,16 +37,25 @@ type decoder struct {
 // fields maps each field name of a mapping to the function that reads its value.
 type fields map[string]func(name string, node *yaml.Node)
 
-// loadDocument reads the file at path and passes it to parse.
-func loadDocument[T any](path string, parse func(file string, data []byte) (T, error)) (document T, err error) {
+// ReadDocument returns the text of a YAML file in UTF-8.
+func ReadDocument(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return document, Errorf("", 0, "%v", err)
+		return nil, Errorf("", 0, "%v", err)
 	}
 	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, maxDocumentBytes+1))
+	data, err := io.ReadAll(io.LimitReader(transform.NewReader(file, textencoding.BOMOverride(transform.Nop)), maxDocumentBytes+1))
 	if err != nil {
-		return document, Errorf("", 0, "%v", err)
+		return nil, Errorf("", 0, "%v", err)
+	}
+	return data, nil
+}
+
+// loadDocument reads the file at path and passes it to parse.
+func loadDocument[T any](path string, parse func(file string, data []byte) (T, error)) (document T, err error) {
+	data, err := ReadDocument(path)
+	if err != nil {
+		return document, err
 	}
 	return parse(path, data)
 }

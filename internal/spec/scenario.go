@@ -173,3 +173,21 @@ func (d *decoder) readFault(node *yaml.Node) (fault Fault) {
 	}
 	return fault
 }
+
+// SelectScenarios returns the available scenarios that have one of names, in
+// their original order, or all of them if names is empty.
+func SelectScenarios(available []Scenario, names []string) (selected []Scenario, err error) {
+	var availableNames []string
+	for _, scenario := range available {
+		availableNames = append(availableNames, scenario.Name)
+		if len(names) == 0 || slices.Contains(names, scenario.Name) {
+			selected = append(selected, scenario)
+		}
+	}
+	for _, name := range names {
+		if !slices.Contains(availableNames, name) {
+			return nil, Errorf("", 0, "unknown scenario %.80q%s", name, SuggestName(name, availableNames))
+		}
+	}
+	return selected, nil
+}

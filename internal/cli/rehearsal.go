@@ -1,0 +1,197 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/client"
+	"github.com/kobaltline/twin/internal/report"
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+// reportFiles holds the paths of the optional reports of one rehearsal.
+type reportFiles struct{ junitPath, markdownPath string }
+
+func (r *reportFiles) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&r.junitPath, "junit", "", "also write a JUnit XML report to this `file`")
+	command.Flags().StringVar(&r.markdownPath, "markdown", "", "also write a Markdown report to this `file`")
+}
+
+// printRehearsal writes the reports and the result, and returns the exit code of its status.
+func (r *reportFiles) printRehearsal(command *cobra.Command, result api.Rehearsal) error {
+	if err := errors.Join(writeReport(r.junitPath, result, report.RenderJUnit), writeReport(r.markdownPath, result, report.RenderMarkdown)); err != nil {
+		return spec.Errorf("", 0, "report of rehearsal %s: %v", result.ID, err)
+	}
+	if err := printResult(command, result, func(output io.Writer) { writeRehearsal(output, result) }); err != nil {
+		return err
+	}
+	return getExitCode(result)
+}
+
+func writeReport(path string, result api.Rehearsal, render func(api.Rehearsal) []byte) error {
+	if path == "" {
+		return nil
+	}
+	return os.WriteFile(path, render(result), 0o644)
+}
+
+func writeRehearsal(output io.Writer, result api.Rehearsal) {
+	fmt.Fprintf(output, "%s", report.RenderText(result))
+	switch {
+	case result.ID == localRehearsalID && result.Status == api.StatusFail:
+		fmt.Fprintln(output, "\nNext: twin explain CHANGE_FILE --local FLEET_DIRECTORY")
+	case result.ID == localRehearsalID:
+		fmt.Fprintln(output, "\nLocal verdicts are not saved and do not open the gate.")
+	case result.Status == api.StatusFail:
+		fmt.Fprintln(output, "\nNext: twin explain", result.ID)
+	case result.Status == api.StatusPass && len(result.MissingRequired) == 0:
+		fmt.Fprintln(output, "\nNext: twin rollout start", result.ID)
+	}
+}
+
+// getExitCode returns 0 only for a rehearsal that has passed.
+func getExitCode(result api.Rehearsal) exitCode {
+	switch {
+	case result.Status == api.StatusPass:
+		return 0
+	case result.Status == api.StatusFail:
+		return exitFailed
+	case result.Error != nil:
+		return exitCode(result.Error.Code.ExitCode())
+	}
+	return exitNoAnswer
+}
+
+func waitForRehearsal(command *cobra.Command, cluster *client.Client, id string) (api.Rehearsal, error) {
+	progress := newVerdictProgress(command)
+	defer progress.close()
+	result, err := cluster.WaitForRehearsal(command.Context(), id, func(current api.Rehearsal) {
+		progress.addVerdicts(current.ScenarioCount, current.Verdicts...)
+	})
+	if err != nil && command.Context().Err() != nil {
+		err = fmt.Errorf("%w; see `twin rehearsal show %s`", describeCancellation(command.Context()), id)
+	}
+	return result, err
+}
+
+// describeCancellation returns why ctx has ended: a timeout or a signal.
+func describeCancellation(ctx context.Context) *api.Error {
+	if cause, isTimeout := errors.AsType[*api.Error](context.Cause(ctx)); isTimeout {
+		return cause
+	}
+	return api.Errorf(api.CodeCanceled, "interrupted")
+}
+
+func newRehearsalCommand() *cobra.Command {
+	return newCommandGroup("rehearsal", "Read back or cancel rehearsals",
+		newRehearsalShowCommand(), newRehearsalWaitCommand(), newRehearsalListCommand(), newRehearsalCancelCommand())
+}
+
+func newRehearsalShowCommand() *cobra.Command {
+	var reports reportFiles
+	command := &cobra.Command{
+		Use: "show ID", Short: "Show a rehearsal; exits with 0 only if it has passed", Args: cobra.ExactArgs(1),
+		RunE: withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
+			result, err := cluster.GetRehearsal(command.Context(), arguments[0])
+			if err != nil {
+				return err
+			}
+			if !result.Status.IsFinal() {
+				result.Error = &api.Error{Code: api.CodeIncomplete, Message: "the rehearsal is still " + string(result.Status), RetryAfterSeconds: 1}
+			}
+			return reports.printRehearsal(command, result)
+		}),
+	}
+	reports.addFlags(command)
+	return command
+}
+
+// awaitedRehearsals is the document of `twin rehearsal wait` with several IDs.
+type awaitedRehearsals struct {
+	Rehearsals []api.Rehearsal `json:"rehearsals"`
+	Error      *api.Error      `json:"error,omitempty"`
+}
+
+func newRehearsalWaitCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "wait ID...", Short: "Wait for rehearsals; exits with the highest of their exit codes", Args: cobra.MinimumNArgs(1),
+		RunE: withClient(func(command *cobra.Command, cluster *client.Client, ids []string) error {
+			var awaited awaitedRehearsals
+			var highestCode exitCode
+			for _, id := range ids {
+				result, err := waitForRehearsal(command, cluster, id)
+				if err != nil {
+					return err
+				}
+				awaited.Rehearsals = append(awaited.Rehearsals, result)
+				if code := getExitCode(result); code > highestCode {
+					highestCode, awaited.Error = code, result.Error
+				}
+			}
+			if len(ids) == 1 {
+				return new(reportFiles).printRehearsal(command, awaited.Rehearsals[0])
+			}
+			if err := printResult(command, awaited, func(output io.Writer) {
+				for _, result := range awaited.Rehearsals {
+					fmt.Fprintf(output, "%s\n", report.RenderText(result))
+				}
+			}); err != nil {
+				return err
+			}
+			return highestCode
+		}),
+	}
+}
+
+func newRehearsalListCommand() *cobra.Command {
+	var submitter string
+	var limit int
+	command := &cobra.Command{
+		Use: "list", Short: "List rehearsals, newest first", Args: cobra.NoArgs,
+		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, _ []string) (api.RehearsalList, error) {
+			return cluster.ListRehearsals(ctx, submitter, limit)
+		}, writeRehearsalList),
+	}
+	command.Flags().StringVar(&submitter, "submitter", "", "only this submitter's rehearsals")
+	command.Flags().IntVar(&limit, "limit", 0, "maximum count (default: the server's)")
+	return command
+}
+
+func newRehearsalCancelCommand() *cobra.Command {
+	var submitter string
+	cancelOne := callAndPrint(func(ctx context.Context, cluster *client.Client, arguments []string) (api.Rehearsal, error) {
+		return cluster.CancelRehearsal(ctx, arguments[0])
+	}, writeRehearsal)
+	cancelAll := callAndPrint(func(ctx context.Context, cluster *client.Client, _ []string) (api.RehearsalList, error) {
+		return cluster.CancelRehearsals(ctx, submitter)
+	}, writeRehearsalList)
+	command := &cobra.Command{
+		Use: "cancel {ID | --submitter NAME}", Short: "Cancel one rehearsal, or all of a submitter's", Args: cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			switch {
+			case (submitter == "") == (len(arguments) == 0):
+				return spec.Errorf("", 0, "give either a rehearsal ID or --submitter")
+			case submitter == "":
+				return cancelOne(command, arguments)
+			}
+			return cancelAll(command, arguments)
+		},
+	}
+	command.Flags().StringVar(&submitter, "submitter", "", "cancel every unfinished rehearsal of this submitter")
+	return command
+}
+
+func writeRehearsalList(output io.Writer, list api.RehearsalList) {
+	fmt.Fprintln(output, "ID\tSTATUS\tCHANGE\tSUBMITTER\tPRIORITY\tSCENARIOS\tSUBMITTED\tELAPSED")
+	for _, row := range list.Rehearsals {
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%d\t%s\t%.1f s\n", row.ID, row.Status, row.ChangeName, row.Submitter,
+			row.Priority, row.ScenarioCount, row.SubmittedAt.Format(time.RFC3339), row.ElapsedSeconds)
+	}
+}

@@ -1,0 +1,105 @@
+// Package report renders rehearsal results as text, Markdown and JUnit XML.
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/verdict"
+)
+
+// FormatMeasure renders a value of a check in that check's unit.
+func FormatMeasure(check verdict.Check, value spec.Ratio) string {
+	switch check {
+	case verdict.CheckFailedRequests, verdict.CheckErrorSpike, verdict.CheckRecovery:
+		return FormatPercent(value)
+	case verdict.CheckCost:
+		return fmt.Sprintf("%.1f host-hours", value.Float64())
+	case verdict.CheckChurn:
+		return fmt.Sprintf("%s repairs", value)
+	case verdict.CheckOscillation:
+		return fmt.Sprintf("%s reversals", value)
+	case verdict.CheckRollout:
+		return map[bool]string{true: "finished", false: "not finished"}[value > 0]
+	case verdict.CheckEventBudget:
+		return map[bool]string{true: "exceeded", false: "within budget"}[value > 0]
+	}
+	return value.String()
+}
+
+// FormatPercent renders a fraction as a percentage.
+func FormatPercent(value spec.Ratio) string { return fmt.Sprintf("%.2f%%", (value * 100).Float64()) }
+
+// FormatViolation describes a violation in one line.
+func FormatViolation(v verdict.Violation) string {
+	return fmt.Sprintf("%s: %s %s (control %s, limit %s)", cmp.Or(v.Service, "fleet"), v.Check,
+		FormatMeasure(v.Check, v.Candidate), FormatMeasure(v.Check, v.Control), FormatMeasure(v.Check, v.Limit))
+}
+
+// FormatInteraction describes a causal chain in one line.
+func FormatInteraction(interaction verdict.Interaction) string {
+	label := "chain"
+	if interaction.Cyclic {
+		label = "loop"
+	}
+	return fmt.Sprintf("%s: %s (%d times, control %d; %s)", label, strings.Join(interaction.Chain, " -> "),
+		interaction.Count, interaction.ControlCount, formatNames(interaction.Services))
+}
+
+func formatFidelity(f verdict.ServiceFidelity) string {
+	return fmt.Sprintf("%s: utilization error %.1f points; %.1f hosts (recorded %.1f); %d repairs (recorded failures: %d)",
+		f.Service, (f.UtilizationError * 100).Float64(), f.SimulatedHosts.Float64(), f.RecordedHosts.Float64(), f.SimulatedRepairs, f.RecordedFailures)
+}
+
+func formatNames(names []string) string {
+	const limit = 6
+	if len(names) <= limit {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:limit], ", "), len(names)-limit)
+}
+
+func getChangeLabel(rehearsal api.Rehearsal) string {
+	return cmp.Or(rehearsal.ChangeName, fmt.Sprintf("%.12s", rehearsal.Change))
+}
+
+// ListFailures returns the failed verdicts, those with the longest controller loop first.
+func ListFailures(rehearsal api.Rehearsal) []api.Verdict {
+	failures := slices.DeleteFunc(slices.Clone(rehearsal.Verdicts), func(v api.Verdict) bool { return v.Result == verdict.Pass })
+	slices.SortStableFunc(failures, func(a, b api.Verdict) int { return getLoopLength(b) - getLoopLength(a) })
+	return failures
+}
+
+func getLoopLength(failure api.Verdict) int {
+	if len(failure.Interactions) == 0 || !failure.Interactions[0].Cyclic {
+		return 0
+	}
+	return len(failure.Interactions[0].Chain)
+}
+
+func formatTally(rehearsal api.Rehearsal) string {
+	failedCount := len(ListFailures(rehearsal))
+	tally := fmt.Sprintf("%d of %d scenarios passed, %d failed", len(rehearsal.Verdicts)-failedCount, rehearsal.ScenarioCount, failedCount)
+	if pendingCount := rehearsal.ScenarioCount - len(rehearsal.Verdicts); pendingCount > 0 {
+		tally += fmt.Sprintf(", %d without a verdict", pendingCount)
+	}
+	return fmt.Sprintf("%s (%.1f s, %.1f core-seconds)", tally, rehearsal.ElapsedSeconds, rehearsal.CPUSeconds)
+}
+
+// listFindings returns at most limit violations and limit interactions of a verdict.
+func listFindings(judged api.Verdict, limit int) (lines []string) {
+	for _, violation := range judged.Violations[:min(limit, len(judged.Violations))] {
+		lines = append(lines, FormatViolation(violation))
+	}
+	if omittedCount := judged.ViolationCount - len(lines); omittedCount > 0 {
+		lines = append(lines, fmt.Sprintf("further violations: %d", omittedCount))
+	}
+	for _, interaction := range judged.Interactions[:min(limit, len(judged.Interactions))] {
+		lines = append(lines, FormatInteraction(interaction))
+	}
+	return lines
+}

@@ -1,0 +1,42 @@
+package report
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/kobaltline/twin/api"
+)
+
+// RenderText returns the report that the CLI prints.
+func RenderText(rehearsal api.Rehearsal) []byte {
+	output := fmt.Appendf(nil, "%s %s: %s\n", strings.ToUpper(string(rehearsal.Status)), getChangeLabel(rehearsal), formatTally(rehearsal))
+	output = fmt.Appendln(output, formatIdentity(rehearsal))
+	for _, section := range listSections(rehearsal) {
+		output = fmt.Appendf(output, "\n%s\n  %s\n", section.title, strings.Join(section.lines, "\n  "))
+	}
+	return output
+}
+
+// RenderMarkdown returns the same report for a pull request comment or job summary.
+func RenderMarkdown(rehearsal api.Rehearsal) []byte {
+	output := fmt.Appendf(nil, "## %s: %s\n\n%s\n\n%s\n", strings.ToUpper(string(rehearsal.Status)),
+		escapeMarkdown(getChangeLabel(rehearsal)), formatTally(rehearsal), escapeMarkdown(formatIdentity(rehearsal)))
+	for _, section := range listSections(rehearsal) {
+		output = fmt.Appendf(output, "\n### %s\n\n", escapeMarkdown(section.title))
+		for _, line := range section.lines {
+			output = fmt.Appendf(output, "- %s\n", escapeMarkdown(line))
+		}
+	}
+	return output
+}
+
+func formatIdentity(rehearsal api.Rehearsal) string {
+	return fmt.Sprintf("Rehearsal %s, change %.12s, snapshot %.12s", rehearsal.ID, rehearsal.Change, rehearsal.Snapshot)
+}
+
+var markdownSyntax = regexp.MustCompile("[\\\\`*_~\\[\\]<>&#|!@$]|^[-+]")
+
+func escapeMarkdown(text string) string {
+	return markdownSyntax.ReplaceAllString(strings.Join(strings.Fields(text), " "), `\$0`)
+}
