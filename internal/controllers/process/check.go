@@ -13,6 +13,7 @@ import (
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
 	"github.com/kobaltline/twin/internal/controllers/workload"
+	"github.com/kobaltline/twin/internal/sim"
 )
 
 const (
@@ -137,13 +138,15 @@ func (p *program) runWorkload(ctx context.Context) (int, error) {
 
 	decisions := make([]controller.Decision, checkInstanceCount)
 	for step := range checkStepCount {
-		requests := generateRequests(p.role, step, decisions)
-		replies, err := session.decideBatch(p.role, requests)
-		if err != nil {
+		var calls []sim.Call
+		for _, request := range generateRequests(p.role, step, decisions) {
+			calls = append(calls, sim.Call{Endpoint: sim.Endpoint(p.role), Request: request})
+		}
+		if err := session.CallBatch(calls); err != nil {
 			return 0, p.diagnoseMismatch(ctx, err)
 		}
-		for index, reply := range replies {
-			if err := p.parseReply(requests[index], reply, &decisions[index]); err != nil {
+		for index, call := range calls {
+			if err := p.parseReply(call.Request, call.Reply, &decisions[index]); err != nil {
 				return 0, err
 			}
 		}

@@ -172,21 +172,21 @@ func TestCancellationIsNotAFault(t *testing.T) {
 func TestHostSharesReplacesAndStopsProcesses(t *testing.T) {
 	t.Parallel()
 	host := &Host{Directory: t.TempDir()}
-	runSession := func() *child {
+	runSession := func(seed uint64) *child {
 		session := openBehaviorSession(t.Context(), t, host, controllertest.Stock)
 		defer session.Close()
-		calls, _ := generateCalls(t, 1, 1)
+		calls, _ := generateCalls(t, seed, 10)
 		if err := session.CallBatch(calls); err != nil {
 			t.Fatal(err)
 		}
 		return session.endpoints[controller.RoleRepair].backend.deciders.idle[0]
 	}
-	first := runSession()
-	if runSession() != first {
+	first := runSession(1)
+	if runSession(2) != first {
 		t.Error("the second session started another process")
 	}
 	first.stop()
-	replacement := runSession()
+	replacement := runSession(3)
 	if err := host.Close(); err != nil {
 		t.Fatal(err)
 	}

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync"
@@ -21,6 +22,7 @@ const maxUnverifiedBytes = 256 << 10
 type backend struct {
 	deciders *pool
 	verifier verifier
+	cache    decisionCache
 }
 
 func newBackend(program *program) *backend {
@@ -60,66 +62,86 @@ type endpoint struct {
 // becomes an error reply, which counts only if the engine commits it. A
 // process that crashes, hangs or writes invalid output yields a *Fault.
 func (s *Session) CallBatch(calls []sim.Call) error {
-	var requests [controller.RoleCount][][]byte
-	for index, call := range calls {
+	var callsByRole [controller.RoleCount][]*sim.Call
+	for index := range calls {
+		call := &calls[index]
 		if call.Endpoint >= controller.RoleCount || s.endpoints[call.Endpoint].backend == nil {
 			return fmt.Errorf("endpoint %d has no controller process", call.Endpoint)
 		}
-		if requests[call.Endpoint] == nil {
-			requests[call.Endpoint] = make([][]byte, 0, len(calls)-index)
-		}
-		requests[call.Endpoint] = append(requests[call.Endpoint], call.Request)
+		callsByRole[call.Endpoint] = append(callsByRole[call.Endpoint], call)
 	}
-	var replies [controller.RoleCount][][]byte
-	for role := range requests {
-		if len(requests[role]) == 0 {
-			continue
-		}
-		var err error
-		if replies[role], err = s.decideBatch(controller.Role(role), requests[role]); err != nil {
+	for role, roleCalls := range callsByRole {
+		if err := s.answerCalls(&s.endpoints[role], roleCalls); err != nil {
 			return err
 		}
-	}
-	for index := range calls {
-		remaining := &replies[calls[index].Endpoint]
-		calls[index].Reply, *remaining = (*remaining)[0], (*remaining)[1:]
 	}
 	return nil
 }
 
-// decideBatch obtains, records and validates one reply per request.
-func (s *Session) decideBatch(role controller.Role, requests [][]byte) ([][]byte, error) {
-	endpoint := &s.endpoints[role]
-	replies, err := endpoint.backend.deciders.exchange(s.ctx, requests, &s.cpuTime)
+// answerCalls answers calls from the cache or from a process, and records the
+// decisions that still need verification.
+func (s *Session) answerCalls(endpoint *endpoint, calls []*sim.Call) error {
+	var records []decisionRecord
+	var missedCalls []*sim.Call
+	for _, call := range calls {
+		decision := endpoint.backend.cache.getDecision(call.Request)
+		if decision == nil {
+			missedCalls = append(missedCalls, call)
+			continue
+		}
+		call.Reply = decision.validReply
+		if !decision.isVerified.Load() {
+			records = append(records, decisionRecord{call.Request, decision})
+		}
+	}
+	if len(missedCalls) > 0 {
+		newRecords, err := s.callProcess(endpoint.backend, missedCalls)
+		if err != nil {
+			return err
+		}
+		records = append(records, newRecords...)
+	}
+	if len(records) == 0 {
+		return nil
+	}
+	return s.recordDecisions(endpoint, records)
+}
+
+// callProcess obtains, validates and caches the reply of each call.
+func (s *Session) callProcess(backend *backend, calls []*sim.Call) ([]decisionRecord, error) {
+	requests := make([][]byte, len(calls))
+	for index, call := range calls {
+		requests[index] = call.Request
+	}
+	replies, err := backend.deciders.exchange(s.ctx, requests, &s.cpuTime)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.recordDecisions(endpoint, requests, replies); err != nil {
-		return nil, err
-	}
 	var validator controllers.Validator
-	var decision controller.Decision
-	for index, reply := range replies {
-		errorMessage, err := wire.ParseDecision(reply, &decision)
+	var parsed controller.Decision
+	program, records := backend.deciders.program, make([]decisionRecord, len(calls))
+	for index, call := range calls {
+		reply := bytes.Clone(replies[index]) // A cache entry must not retain the frame.
+		errorMessage, err := wire.ParseDecision(reply, &parsed)
 		if err != nil {
-			return nil, endpoint.backend.deciders.program.newFault(FaultProtocol, "decision %.80q: %v", reply, err)
+			return nil, program.newFault(FaultProtocol, "decision %.80q: %v", reply, err)
 		}
-		if errorMessage != "" {
-			continue
+		call.Reply = reply
+		if err := validator.CheckDecision(program.role, call.Request, &parsed); err != nil && errorMessage == "" {
+			call.Reply = wire.AppendDecisionError(nil, err.Error())
 		}
-		if err := validator.CheckDecision(role, requests[index], &decision); err != nil {
-			replies[index] = wire.AppendDecisionError(nil, err.Error())
-		}
+		records[index] = decisionRecord{call.Request, &cachedDecision{reply: reply, validReply: call.Reply}}
+		backend.cache.addDecision(call.Request, records[index].cachedDecision)
 	}
-	return replies, nil
+	return records, nil
 }
 
-func (s *Session) recordDecisions(endpoint *endpoint, requests, replies [][]byte) error {
+func (s *Session) recordDecisions(endpoint *endpoint, records []decisionRecord) error {
 	endpoint.mutex.Lock()
 	defer endpoint.mutex.Unlock()
-	for index, request := range requests {
-		endpoint.unverified = append(endpoint.unverified, decisionRecord{request, replies[index]})
-		endpoint.unverifiedBytes += len(request) + len(replies[index])
+	endpoint.unverified = append(endpoint.unverified, records...)
+	for _, record := range records {
+		endpoint.unverifiedBytes += len(record.request) + len(record.reply)
 	}
 	if endpoint.backend.verifier.getRemainingDelay() > 0 || endpoint.unverifiedBytes < maxUnverifiedBytes {
 		return endpoint.verifyError
@@ -144,7 +166,7 @@ func (s *Session) Verify() error {
 
 // verifyEndpoint requires endpoint.mutex.
 func (s *Session) verifyEndpoint(endpoint *endpoint) error {
-	if endpoint.verifyError == nil && len(endpoint.unverified) > 0 {
+	if endpoint.verifyError == nil && endpoint.backend != nil {
 		endpoint.verifyError = endpoint.backend.verifier.verifyRecords(s.ctx, endpoint.unverified, &s.cpuTime)
 	}
 	clear(endpoint.unverified)

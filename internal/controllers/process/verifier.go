@@ -24,12 +24,18 @@ const (
 )
 
 // decisionRecord is a request with the reply that a process gave.
-type decisionRecord struct{ request, reply []byte }
+type decisionRecord struct {
+	request []byte
+	*cachedDecision
+}
 
 // verifier repeats the decisions of one program in processes that never make an
 // original decision.
 type verifier struct {
 	pool *pool
+	// mismatch is the first nondeterminism found. It fails every later
+	// verification, since the cache may hold replies that agreed by chance.
+	mismatch atomic.Pointer[Fault]
 
 	mutex sync.Mutex
 	// readyAt is clockProbeDelay after the program's first decision.
@@ -50,11 +56,20 @@ func (v *verifier) getRemainingDelay() time.Duration {
 	return time.Until(v.readyAt)
 }
 
-// verifyRecords repeats records, which is not empty, in reverse order. It
+// verifyRecords repeats the unverified records in reverse order. It
 // returns a Fault of kind FaultNondeterministic if a decision differs.
 func (v *verifier) verifyRecords(ctx context.Context, records []decisionRecord, cpuTime *atomic.Int64) error {
-	if err := sleep(ctx, v.getRemainingDelay()); err != nil {
-		return err
+	if len(records) > 0 {
+		if err := sleep(ctx, v.getRemainingDelay()); err != nil {
+			return err
+		}
+	}
+	if fault := v.mismatch.Load(); fault != nil {
+		return fault
+	}
+	records = slices.DeleteFunc(records, func(record decisionRecord) bool { return record.isVerified.Load() })
+	if len(records) == 0 {
+		return nil
 	}
 	records = v.mixWithSample(records)
 	slices.Reverse(records)
@@ -72,8 +87,12 @@ func (v *verifier) verifyRecords(ctx context.Context, records []decisionRecord, 
 			fault := program.newFault(FaultNondeterministic, "one process decided %s and another decided %s for the input %s",
 				formatReply(record.reply), formatReply(replies[index]), formatRequest(program.role, record.request))
 			fault.request = record.request
+			v.mismatch.CompareAndSwap(nil, fault)
 			return fault
 		}
+	}
+	for _, record := range records {
+		record.isVerified.Store(true)
 	}
 	return nil
 }
@@ -88,7 +107,6 @@ func (v *verifier) mixWithSample(records []decisionRecord) []decisionRecord {
 	if len(selected.request) > maxSampleBytes {
 		return mixed
 	}
-	selected = decisionRecord{bytes.Clone(selected.request), bytes.Clone(selected.reply)}
 	if len(v.sample) < sampleCapacity {
 		v.sample = append(v.sample, selected)
 	} else {
