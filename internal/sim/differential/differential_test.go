@@ -69,3 +69,56 @@ func TestRandomDifferencesMatchFullRuns(t *testing.T) {
 		t.Errorf("the runs reused or woke too little: %+v", total)
 	}
 }
+
+// newPipelineModel returns 20 LPs that tick every 10 units. LP 0 sends each tick's number to LP 1,
+// plus offset at time 500. LP 1 remembers only its latest input.
+func newPipelineModel(offset int64) sim.Model {
+	lp := simtest.ScriptedLP{OnStep: func(lp *simtest.ScriptedLP, ctx *sim.Context, inbox []sim.Event) {
+		lp.Timer = ctx.Now() + 10
+		for _, event := range inbox {
+			lp.Value = event.Payload[0]
+		}
+		ctx.Trace(0, lp.Value)
+		if value := int64(ctx.Now()); ctx.Self() == 0 && value == 500 {
+			ctx.Send(1, 10, 0, sim.Payload{value + offset})
+		} else if ctx.Self() == 0 {
+			ctx.Send(1, 10, 0, sim.Payload{value})
+		}
+	}}
+	model := simtest.NewScriptedModel(2400, slices.Repeat([]simtest.ScriptedLP{lp}, 20)...)
+	model.SpanLength = 100
+	model.AppendParameters = func(buffer []byte, id sim.LPID) []byte {
+		if id == 0 {
+			return append(buffer, byte(offset))
+		}
+		return buffer
+	}
+	return model
+}
+
+func TestOnlyReachedLPsExecuteUntilTheyRejoin(t *testing.T) {
+	_, base := checkAgainstFullRun(t, 0, newPipelineModel(0), nil)
+	if result, _ := checkAgainstFullRun(t, 0, newPipelineModel(0), base); result.Stats.EventsExecuted != 0 {
+		t.Errorf("an identical run executed %d events", result.Stats.EventsExecuted)
+	}
+	result, log := checkAgainstFullRun(t, 0, newPipelineModel(1), base)
+	// LP 0 has 240 timers. LP 1 has a timer and an event at each of the 9 ticks from 510 to 590.
+	if expected := int64(240 + 2*9); result.Stats.EventsExecuted != expected {
+		t.Errorf("the run executed %d events, expected %d", result.Stats.EventsExecuted, expected)
+	}
+	if 4*log.OwnSizeBytes() > log.SizeBytes() {
+		t.Errorf("the derived log owns %d of %d bytes although 2 of 20 LPs differ", log.OwnSizeBytes(), log.SizeBytes())
+	}
+}
+
+func TestLogOfAnotherShapeIsIgnored(t *testing.T) {
+	_, base := checkAgainstFullRun(t, 0, newPipelineModel(0), nil)
+	model := newPipelineModel(0)
+	model.EventBudget = 15
+	if base.CanAccelerate(model) || !base.CanAccelerate(newPipelineModel(1)) {
+		t.Error("CanAccelerate must hold exactly for the model with the log's event budget")
+	}
+	if result, _ := checkAgainstFullRun(t, 0, model, base); result.Failure == nil {
+		t.Error("the run reused a log that had no event budget")
+	}
+}

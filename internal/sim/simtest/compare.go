@@ -16,7 +16,7 @@ func CompareResults(expected, actual *sim.Result) error {
 	for id := range expected.LPs {
 		switch expectedLP, actualLP := &expected.LPs[id], &actual.LPs[id]; {
 		case !reflect.DeepEqual(actualLP.Failure, expectedLP.Failure):
-			return fmt.Errorf("LP %d has failure %#v, expected %#v", id, actualLP.Failure, expectedLP.Failure)
+			return fmt.Errorf("LP %d has failure %w, expected %w", id, actualLP.Failure, expectedLP.Failure)
 		case actualLP.EventCount != expectedLP.EventCount:
 			return fmt.Errorf("LP %d committed %d events, expected %d", id, actualLP.EventCount, expectedLP.EventCount)
 		case !bytes.Equal(actualLP.Records, expectedLP.Records):

@@ -150,8 +150,10 @@ func (p *Partition) sendReport() error {
 		return p.sendSummary(getParent(p.index), frameReport, &g.report)
 	}
 	if p.checkpointRequested && p.cutTime == sim.Never {
-		// No partition has treated a step at or after any horizon so far as safe.
-		p.checkpointRequested, g.report.cutTime = false, max(g.report.horizon, g.bounds.horizon)
+		// No partition has treated a step at or after any horizon so far as safe. The cut is also later
+		// than GVT, so that every partition transmits its held output before GVT reaches the cut.
+		p.checkpointRequested = false
+		g.report.cutTime = max(g.report.horizon, g.bounds.horizon, max(g.report.minimum, g.bounds.minimum).Add(1))
 	}
 	return p.completeRound(&g.report)
 }

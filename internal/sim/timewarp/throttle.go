@@ -21,6 +21,8 @@ const (
 	adaptationRounds = 8
 	// fastGrowthStreak is the count of consecutive efficient periods after which the window doubles.
 	fastGrowthStreak = 32
+	// holdOutputStreak is the count of periods of heavy waste after which output is held.
+	holdOutputStreak = 2
 )
 
 // throttle adapts the optimism window, and the holding of output, to the share of undone events.
@@ -99,7 +101,7 @@ func (t *throttle) adapt(executedTotal int64) {
 			t.growWindow()
 		}
 	}
-	t.holdingOutput = t.wastefulStreak >= 3 && !t.options.DisableHeldOutput
+	t.holdingOutput = t.wastefulStreak >= holdOutputStreak && !t.options.DisableHeldOutput
 	t.executedAtStart, t.undoneCount, t.roundCount, t.windowReached = executedTotal, 0, 0, false
 }
 

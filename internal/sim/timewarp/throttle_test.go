@@ -1,0 +1,67 @@
+package timewarp_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/sim/simtest"
+	"github.com/kobaltline/twin/internal/sim/timewarp"
+)
+
+// Partition 0 is stalled, so GVT stays at 0 and only the limit under test can stop partition 1.
+func TestEachLimitStopsSpeculationWithoutDeadlock(t *testing.T) {
+	const endTime = 5000
+	for name, test := range map[string]struct {
+		throttle timewarp.ThrottleOptions
+		limited  bool
+	}{
+		"none":    {timewarp.ThrottleOptions{DisableCredits: true, DisableMemoryLimit: true, CreditBytes: 1, MemoryLimitBytes: 1}, false},
+		"window":  {timewarp.ThrottleOptions{FixedWindow: 50}, true},
+		"credits": {timewarp.ThrottleOptions{CreditBytes: 1000}, true},
+		"memory":  {timewarp.ThrottleOptions{MemoryLimitBytes: 20_000}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, simtest.NewScriptedModel(endTime, newRecorder(), newTicker(0)), timewarp.Options{Throttle: test.throttle})
+			h.runPartition(1, sim.Never)
+			if executed := h.partitions[1].Stats().EventsExecuted; executed == 0 || (executed < 200) != test.limited {
+				t.Errorf("partition 1 executed %d of %d events, expected limited = %t", executed, endTime, test.limited)
+			}
+			h.finishRun()
+		})
+	}
+}
+
+func TestSinglePartitionSavesNoState(t *testing.T) {
+	model := simtest.NewRandomModel(1)
+	result, err := timewarp.RunLocal(t.Context(), model, timewarp.NewBlockLayout(model.LPCount, 1), timewarp.Options{})
+	requireNoError(t, err)
+	if stats := result.Stats; stats.StatesSaved != 0 || stats.EventsExecuted != stats.EventsCommitted || stats.EventsExecuted == 0 {
+		t.Errorf("stats are %+v, expected no saved state and no wasted event", stats)
+	}
+}
+
+func TestPacedRunKeepsResultAndTakesItsTime(t *testing.T) {
+	model := simtest.NewScriptedModel(101, newTicker(1), newTicker(0))
+	start := time.Now()
+	result, err := timewarp.RunLocal(t.Context(), model, timewarp.NewBlockLayout(2, 2), timewarp.Options{UnitsPerSecond: 1000})
+	requireNoError(t, err)
+	if elapsed := time.Since(start); elapsed < 100*time.Millisecond {
+		t.Errorf("100 units at 1000 per second took %v", elapsed)
+	}
+	requireNoError(t, simtest.CompareResults(runSequential(t, model), result))
+}
+
+func TestCancelledRunHasNoResult(t *testing.T) {
+	cause := errors.New("peer lost")
+	ctx, cancel := context.WithCancelCause(t.Context())
+	defer cancel(nil)
+	model := simtest.NewScriptedModel(1<<40, newTicker(1), newTicker(0))
+	result, err := timewarp.RunLocal(ctx, model, timewarp.NewBlockLayout(2, 2),
+		timewarp.Options{OnGVT: func(sim.Time, sim.Stats) { cancel(cause) }})
+	if result != nil || !errors.Is(err, cause) {
+		t.Errorf("result is %v and error %v, expected only the cause of the cancellation", result, err)
+	}
+}
