@@ -1,0 +1,45 @@
+# Prometheus alerting rules for a twin cluster whose servers are scraped as job "twin".
+groups:
+  - name: twin
+    rules:
+      - alert: TwinNoLeader
+        expr: absent(twin_ledger_is_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The ledger has no leader. `twin status` says what each replica waits for."}
+      - alert: TwinReplicaUnavailable
+        expr: up{job="twin"} == 0 or twin_ledger_has_leader == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Server {{ $labels.instance }} is down, cut off or recovering."}
+      - alert: TwinFrequentElections
+        expr: max(changes(twin_ledger_term[15m])) > 5
+        labels: {severity: warning}
+        annotations: {summary: "The ledger keeps electing leaders. Check the servers' disks and network."}
+      - alert: TwinDeterminismAlarm
+        expr: max(delta(twin_determinism_alarms[1h])) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A result differed from a saved verdict. `twin status` names the change and the worker."}
+      - alert: TwinControllerQuarantined
+        expr: max(delta(twin_quarantined_controllers[1h])) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A controller is nondeterministic. Test it with `twin controller check`."}
+      - alert: TwinNoWorkers
+        expr: twin_workers == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "No worker is connected, so rehearsals stay queued."}
+      - alert: TwinRefusingRehearsals
+        expr: sum(rate(twin_refused_rehearsals_total[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A submitter has filled its share of the queue."}
+      - alert: TwinSlowRehearsals
+        expr: histogram_quantile(0.99, sum by (le) (rate(twin_rehearsal_duration_seconds_bucket[15m]))) > 30
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 wait is {{ $value | humanizeDuration }}. Add workers."}
+      - alert: TwinCertificateExpiring
+        expr: twin_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days."}
