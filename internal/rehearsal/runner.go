@@ -4,9 +4,11 @@ package rehearsal
 
 import (
 	"context"
+	"encoding/json"
 
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/spec"
 	"github.com/kobaltline/twin/internal/verdict"
 )
 
@@ -36,6 +38,31 @@ type Options struct {
 type RunRequest struct {
 	SnapshotID string `json:"snapshot"`
 	model.RunSpec
+}
+
+// UnmarshalJSON decodes a request. Unlike a change file, it accepts the empty edit of an inert push.
+func (r *RunRequest) UnmarshalJSON(data []byte) error {
+	type plainRequest RunRequest
+	type plainChange spec.Change
+	var decoded struct {
+		plainRequest
+		Change *struct {
+			plainChange
+			Services json.RawMessage `json:"services"`
+		} `json:"change"`
+	}
+	if err := json.Unmarshal(data, &decoded); err != nil {
+		return err
+	}
+	*r = RunRequest(decoded.plainRequest)
+	if decoded.Change == nil {
+		return nil
+	}
+	r.Change = (*spec.Change)(&decoded.Change.plainChange)
+	if json.Unmarshal(decoded.Change.Services, &r.Change.Services.Group) == nil {
+		return nil
+	}
+	return json.Unmarshal(decoded.Change.Services, &r.Change.Services.Names)
 }
 
 // Runner executes runs. It must be safe for concurrent use.

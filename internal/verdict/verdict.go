@@ -24,7 +24,7 @@ const (
 	CheckChurn          Check = "churn"           // restarts and reimages by repair
 	CheckOscillation    Check = "oscillation"     // reversals of scaling direction
 	CheckCost           Check = "cost"            // host-hours
-	CheckRollout        Check = "rollout"         // 1 if the push finished as planned, otherwise 0
+	CheckRollout        Check = "rollout"         // 1 if the push did not finish as planned, otherwise 0
 	CheckEventBudget    Check = "event_budget"    // 1 if the budget was exceeded, otherwise 0
 )
 

@@ -1,0 +1,86 @@
+package verdict
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+const (
+	// saturatedErrorRate is the error rate, over the window or over its last 30 minutes, from
+	// which a control can hide harm to a service.
+	saturatedErrorRate = spec.One / 2
+	// A control with more than one saturated service in saturatedFleetDivisor has collapsed.
+	saturatedFleetDivisor = 10
+	maxNoteServiceCount   = 3
+)
+
+// Control is a control run with a summary that is computed once. It is safe for concurrent use.
+type Control struct {
+	Result     *sim.Result
+	getSummary func() *controlSummary
+}
+
+type controlSummary struct {
+	weaknesses        []Weakness
+	weaknessCount     int
+	saturatedServices []int
+}
+
+// NewControl wraps the result of a run without a change.
+func NewControl(prepared *model.Prepared, result *sim.Result) *Control {
+	return &Control{Result: result, getSummary: sync.OnceValue(func() *controlSummary { return summarizeControl(prepared, result) })}
+}
+
+// summarizeControl applies the checks to a control run, with the recording as the reference.
+func summarizeControl(prepared *model.Prepared, result *sim.Result) *controlSummary {
+	summary, margins := &controlSummary{}, prepared.Snapshot.Config.GetMargins()
+	var violated []Measurement
+	for service := range prepared.Snapshot.Services {
+		pair := servicePair{
+			control:   model.ServiceReport{Spans: prepared.GetRecordedSpans(service)},
+			candidate: prepared.DecodeService(service, getRecords(result, service)),
+			margins:   &margins, duration: prepared.Snapshot.Duration(),
+		}
+		for _, measurement := range pair.measureAll() {
+			if measurement.IsViolated() {
+				measurement.Service = service
+				violated = append(violated, measurement)
+			}
+		}
+		if spans := pair.candidate.Spans; max(computeErrorRate(spans), computeFinalErrorRate(spans)) >= saturatedErrorRate {
+			summary.saturatedServices = append(summary.saturatedServices, service)
+		}
+	}
+	summary.weaknessCount = len(violated)
+	slices.SortStableFunc(violated, compareSeverity)
+	for _, m := range truncate(violated, maxWeaknessCount) {
+		summary.weaknesses = append(summary.weaknesses, Weakness{m.Check, prepared.Snapshot.Services[m.Service].Name, m.Control})
+	}
+	return summary
+}
+
+func (j *Judge) describeSaturation(summary *controlSummary) (notes []Note) {
+	const condition = "at least half of the requests fail, over the window or in its last 30 minutes, in"
+	if count, total := len(summary.saturatedServices), len(j.prepared.Snapshot.Services); count*saturatedFleetDivisor > total {
+		notes = append(notes, Note{NoteControlSaturated,
+			fmt.Sprintf("the control run can hide harm: without the change, %s %d of %d services", condition, count, total)})
+	}
+	var names []string
+	for _, service := range summary.saturatedServices {
+		if j.isChanged(service) {
+			names = append(names, j.getServiceName(service))
+		}
+	}
+	if len(names) > 0 {
+		notes = append(notes, Note{NoteControlSaturated,
+			fmt.Sprintf("the control run can hide harm: without the change, %s %d of the changed services (%s)",
+				condition, len(names), strings.Join(truncate(names, maxNoteServiceCount), ", "))})
+	}
+	return notes
+}

@@ -1,0 +1,166 @@
+package verdict
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+// Limits on the lists in a verdict, which keep a ledger entry small.
+const (
+	maxViolationCount          = 20
+	maxWeaknessCount           = 5
+	maxInteractionCount        = 6
+	maxInteractionServiceCount = 8
+	maxFidelityCount           = 10
+)
+
+// Judge compares runs of one change on one snapshot with their controls.
+type Judge struct {
+	prepared *model.Prepared
+	change   *spec.Change
+	margins  spec.Margins
+}
+
+// NewJudge returns the judge of a change that is valid for the prepared snapshot.
+func NewJudge(prepared *model.Prepared, change *spec.Change) *Judge {
+	return &Judge{prepared: prepared, change: change, margins: prepared.Snapshot.Config.GetMargins()}
+}
+
+func getRecords(result *sim.Result, service int) sim.RecordLog {
+	return result.LPs[model.GetServiceLP(service)].Records
+}
+
+func (j *Judge) isChanged(service int) bool {
+	return j.change.TargetsService(j.prepared.Snapshot.Services[service].Name)
+}
+
+func (j *Judge) getServiceName(service int) string {
+	if service == NoService {
+		return ""
+	}
+	return j.prepared.Snapshot.Services[service].Name
+}
+
+// CompareRuns returns, in service order, every measurement in which candidate is worse than control.
+// It decodes only the services whose records differ.
+func (j *Judge) CompareRuns(control, candidate *sim.Result) []Measurement {
+	var measurements []Measurement
+	for service := range j.prepared.Snapshot.Services {
+		controlRecords, candidateRecords := getRecords(control, service), getRecords(candidate, service)
+		if bytes.Equal(controlRecords, candidateRecords) {
+			continue
+		}
+		pair := servicePair{
+			control: j.prepared.DecodeService(service, controlRecords), candidate: j.prepared.DecodeService(service, candidateRecords),
+			margins: &j.margins, duration: j.prepared.Snapshot.Duration(),
+		}
+		if cost := pair.measureCost(); cost.IsViolated() {
+			pair.raisedMinHosts = j.findRaisedMinHosts(service)
+		}
+		for _, measurement := range pair.measureAll() {
+			if measurement.Candidate > measurement.Control {
+				measurement.Service = service
+				measurements = append(measurements, measurement)
+			}
+		}
+	}
+	return measurements
+}
+
+// findRaisedMinHosts returns the service's autoscaler.min_hosts if the change raises it, and otherwise 0.
+func (j *Judge) findRaisedMinHosts(service int) int {
+	if !j.isChanged(service) {
+		return 0
+	}
+	fleet, name, inferred := j.prepared.Snapshot, j.getServiceName(service), j.prepared.GetInferred(service)
+	var edits []spec.Edit
+	for _, pending := range fleet.PendingChanges {
+		if pending.TargetsService(name) {
+			edits = append(edits, pending.Edit)
+		}
+	}
+	before, errBefore := fleet.Config.Resolve(name, inferred, edits...)
+	after, errAfter := fleet.Config.Resolve(name, inferred, append(edits, j.change.Edit)...)
+	if errBefore != nil || errAfter != nil || after.Autoscaler.MinHosts <= before.Autoscaler.MinHosts {
+		return 0
+	}
+	return after.Autoscaler.MinHosts
+}
+
+// CheckRollout returns a violated measurement if the push of a run in the given mode did not finish as planned.
+func (j *Judge) CheckRollout(run *sim.Result, mode spec.ChangeMode) (measurement Measurement, isViolated bool) {
+	outcome := model.DecodeRollout(run.LPs[j.prepared.GetDistributorLP()].Records)
+	expected := model.RolloutCompleted
+	if mode == spec.ModeReverted {
+		expected = model.RolloutReverted
+	}
+	measurement = Measurement{Check: CheckRollout, Service: NoService, Candidate: spec.One}
+	if outcome.GateFailed {
+		measurement.Service = outcome.Service
+	} else if names := j.change.Services.Names; len(names) > 0 {
+		measurement.Service, _ = j.prepared.Snapshot.FindService(slices.Min(names))
+	}
+	return measurement, outcome.Status != expected || outcome.GateFailed
+}
+
+// CheckFailures returns a violated measurement for each LP that exceeded the event budget. Any other
+// failure of an LP is an error, because the run is then no evidence for or against the change.
+func (j *Judge) CheckFailures(run *sim.Result) (measurements []Measurement, err error) {
+	for index := 0; index < len(run.LPs) && run.Failure != nil; index++ {
+		failure := run.LPs[index].Failure
+		if failure == nil {
+			continue
+		}
+		if failure.Cause != sim.FailureEventBudget {
+			return nil, failure
+		}
+		measurement := Measurement{Check: CheckEventBudget, Service: NoService, Candidate: spec.One}
+		if index < len(j.prepared.Snapshot.Services) {
+			measurement.Service = index
+		}
+		measurements = append(measurements, measurement)
+	}
+	return measurements, nil
+}
+
+// BuildVerdict returns the verdict for the runs of replicate 0 and the confirmed measurements.
+func (j *Judge) BuildVerdict(scenario *spec.Scenario, control *Control, candidate *sim.Result, confirmed []Measurement) Verdict {
+	summary := control.getSummary()
+	result := Verdict{
+		Scenario: scenario.Name, Result: Pass, ScenarioDigest: scenario.Digest(), ModelVersion: model.Version,
+		TraceDigest: candidate.Digest.String(), ControlDigest: control.Result.Digest.String(),
+		Violations: []Violation{}, ViolationCount: len(confirmed),
+		Interactions: j.findInteractions(control.Result, candidate, confirmed),
+		Weaknesses:   summary.weaknesses, WeaknessCount: summary.weaknessCount,
+		Notes: j.describeSaturation(summary),
+	}
+	confirmed = slices.Clone(confirmed)
+	slices.SortStableFunc(confirmed, func(a, b Measurement) int {
+		return cmp.Or(cmp.Compare(j.getListRank(&a), j.getListRank(&b)), compareSeverity(a, b))
+	})
+	for _, m := range truncate(confirmed, maxViolationCount) {
+		result.Result = Fail
+		result.Violations = append(result.Violations, Violation{m.Check, j.getServiceName(m.Service), m.Control, m.Candidate, m.Limit})
+	}
+	return result
+}
+
+// getListRank orders violations: those of the whole run, those of changed services, then the others.
+func (j *Judge) getListRank(measurement *Measurement) int {
+	switch {
+	case measurement.Check == CheckRollout || measurement.Check == CheckEventBudget:
+		return 0
+	case j.isChanged(measurement.Service):
+		return 1
+	}
+	return 2
+}
+
+func compareSeverity(a, b Measurement) int { return cmp.Compare(b.GetSeverity(), a.GetSeverity()) }
+
+func truncate[T any](values []T, limit int) []T { return values[:min(len(values), limit)] }
