@@ -9,6 +9,7 @@ func registerCommands(root *cobra.Command) {
 	benchmarks.AddCommand(newBenchPHOLDCommand(), newBenchStormCommand(), newBenchNodeCommand())
 	root.AddCommand(newFleetCommand())
 	snapshots.AddCommand(newSnapshotStoreCommands()...)
+	snapshots.AddCommand(newSnapshotCheckCommand())
 	root.AddCommand(newDemoCommand(), newUpCommand(), newInitCommand(), newCertificateCommand())
 	root.AddCommand(newStatusCommand(), newPolicyCommand(), newTokenCommand())
 	root.AddCommand(newRehearseCommand(), newRehearsalCommand())

@@ -7,6 +7,8 @@ import (
 
 var deterministicPackages = []string{
 	"../sim",
+	"../scenario",
+	"../verdict",
 	"../controllers/autoscaler",
 	"../controllers/repair",
 	"../controllers/pusher",

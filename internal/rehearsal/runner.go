@@ -3,6 +3,7 @@
 package rehearsal
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 
@@ -79,4 +80,20 @@ func NewRunStats(engine string, partitionCount int, stats sim.Stats) verdict.Sta
 		EventsCommitted: stats.EventsCommitted, EventsExecuted: stats.EventsExecuted, EventsReused: stats.EventsReused,
 		Rollbacks: stats.Rollbacks, MaxGVTStallSeconds: float64(stats.MaxGVTStallNanoseconds) / 1e9,
 	}
+}
+
+// addStats accumulates the statistics of further runs in total.
+func addStats(total *verdict.Stats, other verdict.Stats) {
+	total.Engine = cmp.Or(other.Engine, total.Engine)
+	total.Partitions = max(total.Partitions, other.Partitions)
+	total.Workers = max(total.Workers, other.Workers)
+	total.Attempts = max(total.Attempts, other.Attempts)
+	total.Runs += other.Runs
+	total.EventsCommitted += other.EventsCommitted
+	total.EventsExecuted += other.EventsExecuted
+	total.EventsReused += other.EventsReused
+	total.MultiWorkerEvents += other.MultiWorkerEvents
+	total.Rollbacks += other.Rollbacks
+	total.MaxGVTStallSeconds = max(total.MaxGVTStallSeconds, other.MaxGVTStallSeconds)
+	total.CPUSeconds += other.CPUSeconds
 }

@@ -1,7 +1,5 @@
 package verdict
 
-import "cmp"
-
 // Stats describes how the runs of a verdict were executed. It is not part of the pure verdict.
 type Stats struct {
 	Engine string `json:"engine"`
@@ -17,20 +15,4 @@ type Stats struct {
 	Rollbacks          int64   `json:"rollbacks"`
 	MaxGVTStallSeconds float64 `json:"max_gvt_stall_seconds"`
 	CPUSeconds         float64 `json:"cpu_seconds"`
-}
-
-// Add accumulates the statistics of further runs.
-func (s *Stats) Add(other Stats) {
-	s.Engine = cmp.Or(other.Engine, s.Engine)
-	s.Partitions = max(s.Partitions, other.Partitions)
-	s.Workers = max(s.Workers, other.Workers)
-	s.Attempts = max(s.Attempts, other.Attempts)
-	s.Runs += other.Runs
-	s.EventsCommitted += other.EventsCommitted
-	s.EventsExecuted += other.EventsExecuted
-	s.EventsReused += other.EventsReused
-	s.MultiWorkerEvents += other.MultiWorkerEvents
-	s.Rollbacks += other.Rollbacks
-	s.MaxGVTStallSeconds = max(s.MaxGVTStallSeconds, other.MaxGVTStallSeconds)
-	s.CPUSeconds += other.CPUSeconds
 }

@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobaltline/twin/internal/client"
+	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/snapshot"
+	"github.com/kobaltline/twin/internal/verdict"
+)
+
+func newSnapshotCheckCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "check ID|FLEET_DIRECTORY", Short: "Compare a replay without change or fault with the recording", Args: cobra.ExactArgs(1),
+		Long: `Replay a stored snapshot, or a fleet directory without a cluster, with no change
+and no fault, and compare each service's utilization, host count and repairs
+with the recording. A large error usually means that the controller settings in
+fleet.yaml are not those that were running.`,
+	}
+	rowCount := command.Flags().Uint("top", 10, "list this many services, the largest error first; --json lists all")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		source, err := openSnapshotArgument(command.Context(), arguments[0])
+		if err != nil {
+			return err
+		}
+		fleet, err := rehearsal.NewFleet(source)
+		if err != nil {
+			return err
+		}
+		fidelity, err := rehearsal.CheckFidelity(command.Context(), rehearsal.LocalRunner{}, fleet, rehearsal.Options{})
+		if err != nil {
+			return err
+		}
+		return printResult(command, fidelity, func(output io.Writer) { writeSnapshotFidelity(output, fidelity, *rowCount) })
+	}
+	return command
+}
+
+// openSnapshotArgument builds the snapshot of a fleet directory, or downloads the one with that ID.
+func openSnapshotArgument(ctx context.Context, argument string) (*snapshot.Snapshot, error) {
+	if info, err := os.Stat(argument); err == nil && info.IsDir() {
+		built, _, err := snapshot.Build(ctx, argument)
+		return built, err
+	}
+	cluster, err := client.NewFromEnvironment()
+	if err != nil {
+		return nil, fmt.Errorf("%q is not a directory, and a snapshot ID needs a cluster: %w", argument, err)
+	}
+	defer cluster.Close()
+	stored, err := cluster.GetSnapshot(ctx, argument)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.Open(ctx, stored.ID, cluster.FetchChunk)
+}
+
+func writeSnapshotFidelity(output io.Writer, fidelity *verdict.Fidelity, rowCount uint) {
+	if fidelity.FollowsRecording {
+		fmt.Fprintln(output, "The replay follows the recording.")
+	} else {
+		fmt.Fprintln(output, "The replay deviates from the recording. Check that fleet.yaml has the controller settings that were running.")
+	}
+	fmt.Fprintf(output, "Mean utilization error: %.2f points; %d of %d services are over %s points\n",
+		100*fidelity.MeanUtilizationError.Float64(), fidelity.ServicesOverTolerance, len(fidelity.Services), 100*verdict.UtilizationTolerance)
+	fmt.Fprintf(output, "Host count error: %.2f%%\nRepairs: %d, for %d recorded host failures\n\n",
+		100*fidelity.HostCountError.Float64(), fidelity.SimulatedRepairs, fidelity.RecordedFailures)
+	fmt.Fprintln(output, "SERVICE\tERROR (POINTS)\tUTILIZATION\tRECORDED\tHOSTS\tRECORDED\tREPAIRS\tRECORDED FAILURES")
+	for _, service := range fidelity.Services[:min(rowCount, uint(len(fidelity.Services)))] {
+		fmt.Fprintf(output, "%s\t%.2f\t%.1f%%\t%.1f%%\t%.1f\t%.1f\t%d\t%d\n", service.Service, 100*service.UtilizationError.Float64(),
+			100*service.SimulatedUtilization.Float64(), 100*service.RecordedUtilization.Float64(),
+			service.SimulatedHosts.Float64(), service.RecordedHosts.Float64(), service.SimulatedRepairs, service.RecordedFailures)
+	}
+}
