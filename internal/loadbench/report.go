@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/verdict"
 )
 
@@ -105,7 +106,7 @@ func (r *Report) summarizeOutcomes(outcomes []outcome) {
 			r.HarmlessBlocked++
 		}
 		for _, saved := range o.result.Verdicts {
-			total.Add(saved.Stats)
+			rehearsal.AddStats(&total, saved.Stats)
 		}
 	}
 	r.MultiWorkerEventShare = float64(total.MultiWorkerEvents) / float64(max(1, total.EventsCommitted))

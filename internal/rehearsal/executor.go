@@ -28,7 +28,7 @@ func (e *executor) executeRun(ctx context.Context, run model.RunSpec, isPaced bo
 		options.Speed = 0
 	}
 	result, stats, err := e.runner.Run(ctx, e.fleet, e.newRequest(run), options)
-	addStats(&e.stats, stats)
+	AddStats(&e.stats, stats)
 	return result, err
 }
 

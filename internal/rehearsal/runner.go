@@ -82,8 +82,8 @@ func NewRunStats(engine string, partitionCount int, stats sim.Stats) verdict.Sta
 	}
 }
 
-// addStats accumulates the statistics of further runs in total.
-func addStats(total *verdict.Stats, other verdict.Stats) {
+// AddStats accumulates the statistics of further runs in total.
+func AddStats(total *verdict.Stats, other verdict.Stats) {
 	total.Engine = cmp.Or(other.Engine, total.Engine)
 	total.Partitions = max(total.Partitions, other.Partitions)
 	total.Workers = max(total.Workers, other.Workers)

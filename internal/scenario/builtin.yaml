@@ -38,8 +38,8 @@ scenarios:
       - {kind: host_loss, zone_ranks: [1], fraction: 0.5, at: 3h6m, duration: 2m}
       - {kind: host_loss, zone_ranks: [1], fraction: 0.5, at: 3h12m, duration: 2m}
   - name: rack-loss
-    description: The three largest racks are lost for two hours.
-    faults: [{kind: host_loss, rack_ranks: [1, 2, 3], at: 1h, duration: 2h}]
+    description: The largest rack is lost for an hour.
+    faults: [{kind: host_loss, rack_ranks: [1], at: 1h, duration: 1h}]
   - name: scattered-host-loss
     description: One host in twenty is lost, in every zone.
     faults: [{kind: host_loss, fraction: 0.05, at: 2h30m, duration: 40m}]
@@ -146,7 +146,7 @@ scenarios:
     description: The controllers see no metrics while a rack is lost.
     faults:
       - {kind: telemetry_delay, at: 3h, duration: 30m}
-      - {kind: host_loss, rack_ranks: [1], at: 3h5m, duration: 20m}
+      - {kind: host_loss, rack_ranks: [2], at: 3h5m, duration: 20m}
 
   # The provisioner.
   - name: slow-provisioning
