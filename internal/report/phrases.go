@@ -67,10 +67,12 @@ func getChangeLabel(rehearsal api.Rehearsal) string {
 	return cmp.Or(rehearsal.ChangeName, fmt.Sprintf("%.12s", rehearsal.Change))
 }
 
-// ListFailures returns the failed verdicts, those with the longest controller loop first.
+// ListFailures returns the failed verdicts, by the longest controller loop and then the most violations.
 func ListFailures(rehearsal api.Rehearsal) []api.Verdict {
 	failures := slices.DeleteFunc(slices.Clone(rehearsal.Verdicts), func(v api.Verdict) bool { return v.Result == verdict.Pass })
-	slices.SortStableFunc(failures, func(a, b api.Verdict) int { return getLoopLength(b) - getLoopLength(a) })
+	slices.SortStableFunc(failures, func(a, b api.Verdict) int {
+		return cmp.Or(getLoopLength(b)-getLoopLength(a), b.ViolationCount-a.ViolationCount)
+	})
 	return failures
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/kobaltline/twin/internal/sim"
 )
@@ -75,28 +76,31 @@ func isAmplified(control, candidate int) bool {
 
 func (a *amplifiedChain) isCyclic() bool { return isAmplified(a.control.cyclic, a.candidate.cyclic) }
 
-// countControllers returns how many different controllers act in the chain.
-func (a *amplifiedChain) countControllers() (count int) {
-	var kinds kindSet
+// listControllers returns the controllers that act in the chain, in order and without direct repeats.
+func (a *amplifiedChain) listControllers() (controllers []string) {
 	for _, kind := range []byte(a.chain) {
-		kinds |= 1 << kind
+		controller, _, _ := strings.Cut(actionKind(kind).String(), ".")
+		controllers = append(controllers, controller)
 	}
-	for _, controller := range []kindSet{repairKinds, pushKinds, ^(repairKinds | pushKinds)} {
-		if kinds&controller != 0 {
-			count++
-		}
-	}
-	return count
+	return slices.Compact(controllers)
 }
 
-// covers reports whether other is a part or a rotation of this chain that adds no cycle.
+func (a *amplifiedChain) countControllers() int {
+	return len(slices.Compact(slices.Sorted(slices.Values(a.listControllers()))))
+}
+
+// covers reports whether other adds no cycle and is a part or a rotation of this chain, or passes
+// through the same controllers in the same order.
 func (a *amplifiedChain) covers(other *amplifiedChain) bool {
 	sequence := a.chain
 	if a.isCyclic() {
 		sequence += a.chain
 	}
+	if slices.Equal(a.listControllers(), other.listControllers()) {
+		return a.isCyclic() || !other.isCyclic()
+	}
 	addsCycle := other.isCyclic() && (len(other.chain) < len(a.chain) || !a.isCyclic())
-	return !addsCycle && bytes.Contains([]byte(sequence), []byte(other.chain))
+	return !addsCycle && strings.Contains(string(sequence), string(other.chain))
 }
 
 // listFocusServices returns the services whose chains are attributed to the change: the changed
@@ -166,7 +170,7 @@ func (j *Judge) findInteractions(control, candidate *sim.Result, confirmed []Mea
 		if index < 0 {
 			listed = append(listed, current)
 		} else if len(current.chain) == len(listed[index].chain) {
-			// A rotation ends in the other services of the same cycle.
+			// A rotation or a variant ends in further services of the same interaction.
 			maps.Copy(current.countByService, listed[index].countByService)
 			listed[index].countByService = current.countByService
 		}
