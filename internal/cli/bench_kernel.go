@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -120,16 +121,18 @@ func (f *kernelBenchFlags) startCluster(command *cobra.Command) (*kernelbench.Cl
 
 func writeMeasurement(output io.Writer, m kernelbench.Measurement) {
 	fmt.Fprintf(output, "engine\t%s, %d partitions in %d processes\n", m.Engine, m.Partitions, m.Processes)
-	fmt.Fprintf(output, "events committed\t%d\n", m.EventsCommitted)
-	fmt.Fprintf(output, "events executed\t%d (%.1f%% committed)\n", m.EventsExecuted, 100*float64(m.EventsCommitted)/float64(max(m.EventsExecuted, 1)))
-	fmt.Fprintf(output, "events per second\t%.0f\n", m.EventsPerSecond)
+	fmt.Fprintf(output, "events executed\t%d\n", m.EventsExecuted)
+	if m.TraceDigest != "" {
+		fmt.Fprintf(output, "events committed\t%d (%.1f%%)\n", m.EventsCommitted, 100*float64(m.EventsCommitted)/float64(max(m.EventsExecuted, 1)))
+		fmt.Fprintf(output, "events per second\t%.0f\n", m.EventsPerSecond)
+	}
 	fmt.Fprintf(output, "remote events\t%d\n", m.RemoteEvents)
 	fmt.Fprintf(output, "rollbacks\t%d, with %d anti-messages\n", m.Rollbacks, m.AntiMessages)
 	fmt.Fprintf(output, "GVT\t%d rounds, longest stall %.3f s\n", m.GVTRounds, m.MaxGVTStallSeconds)
 	fmt.Fprintf(output, "peak history\t%.1f MiB\n", float64(m.PeakHistoryBytes)/(1<<20))
 	fmt.Fprintf(output, "attempts\t%d, and %d rebalances\n", m.Attempts, m.Rebalances)
 	fmt.Fprintf(output, "time\t%.3f s, %.3f core-seconds\n", m.ElapsedSeconds, m.CPUSeconds)
-	fmt.Fprintf(output, "trace digest\t%s\n", m.TraceDigest)
+	fmt.Fprintf(output, "trace digest\t%s\n", cmp.Or(m.TraceDigest, "none: the run reached --time-limit"))
 }
 
 func newBenchPHOLDCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import "github.com/spf13/cobra"
 func registerCommands(root *cobra.Command) {
 	snapshots := newCommandGroup("snapshot", "Store and inspect fleet snapshots")
 	benchmarks := newCommandGroup("bench", "Run benchmarks")
-	benchmarks.AddCommand(newBenchPHOLDCommand(), newBenchStormCommand(), newBenchNodeCommand())
+	benchmarks.AddCommand(newBenchPHOLDCommand(), newBenchStormCommand(), newBenchScenarioCommand(), newBenchNodeCommand())
 	root.AddCommand(newFleetCommand())
 	snapshots.AddCommand(newSnapshotStoreCommands()...)
 	snapshots.AddCommand(newSnapshotCheckCommand())

@@ -48,10 +48,14 @@ type attempt struct {
 func (r *run) newAttempt(ctx context.Context, number uint32) *attempt {
 	defer r.job.Account.StartActivities(1)()
 	addresses := r.job.PlacePartitions(r.isUsable)
+	costs := r.job.Costs
+	if r.checkpoint != nil {
+		costs = r.recentProfile.EstimateCosts()
+	}
 	a := &attempt{
 		run: r, number: number, addresses: addresses, resume: r.checkpoint,
 		workers:        slices.Compact(slices.Sorted(slices.Values(addresses))),
-		assignment:     partitioning.Assign(&r.job.Model, len(addresses), r.recentCosts),
+		assignment:     partitioning.Assign(&r.job.Model, len(addresses), costs),
 		allReady:       make(chan struct{}),
 		stats:          make([]sim.Stats, len(addresses)),
 		partsByCutTime: map[int64][][]byte{},
@@ -226,7 +230,7 @@ func (a *attempt) recordCheckpointPart(cutTime int64, part []byte) error {
 	if err := a.adoptCheckpoint(parts, a.outcome.AttemptCount); err != nil {
 		return err
 	}
-	if !a.job.DisableRebalancing && partitioning.IsRebalanceWorthwhile(a.assignment, len(a.addresses), a.recentCosts) {
+	if !a.job.DisableRebalancing && a.recentProfile.IsRebalanceWorthwhile(a.assignment, len(a.addresses), a.outcome.RebalanceCount) {
 		return errUnbalanced
 	}
 	return nil
@@ -239,7 +243,9 @@ func (a *attempt) sumOwnStats() (total sim.Stats) {
 		total.Add(stats)
 	}
 	if a.resume != nil {
-		total.EventsExecuted = max(total.EventsExecuted-a.resume.CountCommittedEvents(), 0)
+		for _, eventCount := range a.resume.ListEventCounts() {
+			total.EventsExecuted = max(total.EventsExecuted-eventCount, 0)
+		}
 	}
 	return total
 }
@@ -254,7 +260,11 @@ func (a *attempt) buildOutcome() (*Outcome, error) {
 	// Attempts of an earlier coordinator, and unreported work, count as free of waste.
 	result.Stats.EventsExecuted = max(result.Stats.EventsExecuted, last.EventsExecuted)
 	result.Stats.MaxGVTStallNanoseconds = max(result.Stats.MaxGVTStallNanoseconds, int64(a.maxStall))
+	profile := partitioning.Profile{SampledNanoseconds: timewarp.MergeCosts(len(result.LPs), a.results), EventCounts: make([]int64, len(result.LPs))}
+	for id := range result.LPs {
+		profile.EventCounts[id] = result.LPs[id].EventCount
+	}
 	outcome := a.outcome
-	outcome.Result, outcome.Costs = result, timewarp.MergeCosts(a.job.Model.LPCount, a.results)
+	outcome.Result, outcome.Costs = result, profile.EstimateCosts()
 	return &outcome, nil
 }

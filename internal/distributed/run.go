@@ -11,6 +11,7 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/cpumeter"
 	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/sim/partitioning"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
 	"github.com/kobaltline/twin/internal/transport"
 )
@@ -78,8 +79,8 @@ type run struct {
 	outcome Outcome
 	// checkpoint is the latest complete checkpoint, or nil.
 	checkpoint *timewarp.Checkpoint
-	// recentCosts holds the LP costs from which the next attempt is partitioned.
-	recentCosts []int64
+	// recentProfile covers the interval between the last two checkpoints.
+	recentProfile partitioning.Profile
 	// earlierStats sums the attempts that have ended without a result.
 	earlierStats sim.Stats
 	// gvt is the highest GVT so far; advancingAttempt reported it at lastAdvance.
@@ -93,7 +94,7 @@ type run struct {
 // the run: if no peer is left, the last attempt is local. With an error, the outcome
 // describes the work done, and its Result has only Stats.
 func (n *Node) Run(ctx context.Context, job Job) (*Outcome, error) {
-	r := &run{node: n, job: job, id: rand.Uint64(), failedPeers: map[string]bool{}, recentCosts: job.Costs}
+	r := &run{node: n, job: job, id: rand.Uint64(), failedPeers: map[string]bool{}}
 	r.outcome.AttemptCount = 1
 	r.replicator = n.startReplicator(job.Replication)
 	succeeded := false
@@ -162,20 +163,22 @@ func (r *run) adoptCheckpoint(parts [][]byte, attemptCount int) error {
 	if err != nil {
 		return err
 	}
-	costs := checkpoint.ListCosts()
-	if len(costs) != r.job.Model.LPCount {
+	profile := buildProfile(checkpoint)
+	if len(profile.EventCounts) != r.job.Model.LPCount {
 		return errors.New("checkpoint and model differ in LP count")
 	}
 	if r.checkpoint != nil {
-		for id, earlierCost := range r.checkpoint.ListCosts() {
-			costs[id] -= earlierCost
-		}
+		profile.Subtract(buildProfile(r.checkpoint))
 	}
-	r.checkpoint, r.recentCosts, r.outcome.AttemptCount = checkpoint, costs, attemptCount
+	r.checkpoint, r.recentProfile, r.outcome.AttemptCount = checkpoint, profile, attemptCount
 	r.replicator.offerCheckpoint(&twinv1.RunCheckpoint{
 		Key: r.job.Replication.Key, CutTime: int64(checkpoint.Time), Parts: parts, AttemptCount: uint32(attemptCount),
 	})
 	return nil
+}
+
+func buildProfile(checkpoint *timewarp.Checkpoint) partitioning.Profile {
+	return partitioning.Profile{SampledNanoseconds: checkpoint.ListCosts(), EventCounts: checkpoint.ListEventCounts()}
 }
 
 // combineStats returns the statistics of two consecutive attempts.

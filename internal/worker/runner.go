@@ -71,7 +71,7 @@ func (r *taskRunner) Run(
 	ctx context.Context, fleet *rehearsal.Fleet, request rehearsal.RunRequest, options rehearsal.Options,
 ) (result *sim.Result, stats verdict.Stats, err error) {
 	if cmp.Or(options.Engine, rehearsal.EngineOptimistic) != rehearsal.EngineOptimistic {
-		return rehearsal.LocalRunner{}.Run(ctx, fleet, request, options)
+		return rehearsal.LocalRunner{Controllers: r.worker.controllers}.Run(ctx, fleet, request, options)
 	}
 	job, err := r.newJob(request, options)
 	if err != nil {

@@ -15,8 +15,6 @@ import (
 const (
 	// imbalanceDivisor lets a partition exceed the mean cost by 1/imbalanceDivisor.
 	imbalanceDivisor = 50
-	// minRebalanceGainNanoseconds is about the time that a restart takes.
-	minRebalanceGainNanoseconds = 30_000_000
 	// fixedOne is 1.0 in the fixed-point affinity arithmetic.
 	fixedOne = 1 << 12
 )
@@ -32,7 +30,7 @@ func Assign(model *sim.Model, partitionCount int, costs []int64) []int {
 		return assignBlocks(model.LPCount, partitionCount)
 	}
 	if costs == nil {
-		costs = estimateCosts(model)
+		costs = listModelCosts(model)
 	}
 	order := make([]sim.LPID, model.LPCount)
 	var totalCost int64
@@ -68,29 +66,7 @@ func assignBlocks(lpCount, partitionCount int) []int {
 	return assignment
 }
 
-// IsRebalanceWorthwhile reports whether a new assignment would have shortened the
-// interval in which costs were measured, in nanoseconds, by enough to pay for
-// restarting the run from a checkpoint.
-func IsRebalanceWorthwhile(assignment []int, partitionCount int, costs []int64) bool {
-	var totalCost, maxCost int64
-	for _, cost := range costs {
-		totalCost, maxCost = totalCost+cost, max(maxCost, cost)
-	}
-	achievableLoad := max(totalCost/int64(partitionCount), maxCost)
-	gain := computeMaxLoad(assignment, partitionCount, costs) - achievableLoad
-	return gain > achievableLoad/2 && gain > minRebalanceGainNanoseconds
-}
-
-// computeMaxLoad returns the cost of the most loaded partition.
-func computeMaxLoad(assignment []int, partitionCount int, costs []int64) int64 {
-	loads := make([]int64, partitionCount)
-	for id, partition := range assignment {
-		loads[partition] += costs[id]
-	}
-	return slices.Max(loads)
-}
-
-func estimateCosts(model *sim.Model) []int64 {
+func listModelCosts(model *sim.Model) []int64 {
 	costs := make([]int64, model.LPCount)
 	if model.Cost != nil {
 		for id := range costs {

@@ -24,7 +24,7 @@ func TestAssignBalancesRandomModels(t *testing.T) {
 		}
 		meanCost := totalCost / int64(partitionCount)
 		limit := meanCost + max(meanCost/imbalanceDivisor+1, slices.Max(costs))
-		if load := computeMaxLoad(Assign(&model, partitionCount, costs), partitionCount, costs); load > limit {
+		if load := slices.Max(sumByPartition(Assign(&model, partitionCount, costs), partitionCount, costs)); load > limit {
 			t.Fatalf("maximum load is %d, expected at most %d", load, limit)
 		}
 	})
@@ -50,7 +50,7 @@ func TestAssignSpreadsAdjacentHotLPs(t *testing.T) {
 	costs := slices.Repeat([]int64{1}, 64)
 	copy(costs, []int64{100, 100, 100, 100})
 	assignment := Assign(&sim.Model{LPCount: len(costs)}, 4, costs)
-	if load := computeMaxLoad(assignment, 4, costs); load != 115 {
+	if load := slices.Max(sumByPartition(assignment, 4, costs)); load != 115 {
 		t.Errorf("maximum load is %d, expected 115", load)
 	}
 }

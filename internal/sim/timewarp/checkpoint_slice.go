@@ -53,15 +53,16 @@ func DecodeCheckpointSlice(data []byte, lpCount int) (*Checkpoint, error) {
 	return checkpoint, nil
 }
 
-// CountCommittedEvents returns the number of events before Time. A resumed run includes them in
+// ListEventCounts returns each LP's number of events before Time. A resumed run includes them in
 // Stats.EventsExecuted.
-func (c *Checkpoint) CountCommittedEvents() (total int64) {
-	for _, lp := range c.lps {
+func (c *Checkpoint) ListEventCounts() []int64 {
+	eventCounts := make([]int64, len(c.lps))
+	for id, lp := range c.lps {
 		// Restoring a failed process reads its counters and needs no LP.
 		process := sim.Process{Records: lp.records, Failure: &sim.Failure{}}
 		if process.RestoreSnapshot(lp.snapshot, sim.Never) == nil {
-			total += process.Counters.EventCount
+			eventCounts[id] = process.Counters.EventCount
 		}
 	}
-	return total
+	return eventCounts
 }

@@ -1,0 +1,70 @@
+package partitioning
+
+import "slices"
+
+const (
+	// minRebalanceGainNanoseconds is about the time that a restart takes.
+	minRebalanceGainNanoseconds = 30_000_000
+	// priorEventCount is the event count at which an LP's sampled time and the
+	// prediction from its event count have equal weight.
+	priorEventCount = 1024
+)
+
+// Profile holds what was measured for each LP in an interval of a run.
+type Profile struct {
+	SampledNanoseconds []int64
+	EventCounts        []int64
+}
+
+// Subtract removes a profile of an earlier part of the same interval, in place.
+func (p Profile) Subtract(earlier Profile) {
+	for id := range earlier.EventCounts {
+		p.SampledNanoseconds[id] -= earlier.SampledNanoseconds[id]
+		p.EventCounts[id] -= earlier.EventCounts[id]
+	}
+}
+
+// EstimateCosts returns the cost of each LP in nanoseconds. Engines time only a
+// sample of steps, so an LP with few events often has no sampled time at all, and
+// Assign would put any number of those in one partition. Each sampled time is
+// therefore shrunk toward the LP's event count times the mean time per event.
+func (p Profile) EstimateCosts() []int64 {
+	var totalNanoseconds, totalEventCount int64
+	for id, eventCount := range p.EventCounts {
+		totalNanoseconds, totalEventCount = totalNanoseconds+p.SampledNanoseconds[id], totalEventCount+eventCount
+	}
+	meanNanoseconds := max(totalNanoseconds/max(totalEventCount, 1), 1)
+	costs := make([]int64, len(p.EventCounts))
+	for id, eventCount := range p.EventCounts {
+		predicted := (eventCount + 1) * meanNanoseconds
+		sampleWeight := eventCount * fixedOne / (eventCount + priorEventCount)
+		costs[id] = predicted + (p.SampledNanoseconds[id]-predicted)*sampleWeight/fixedOne
+	}
+	return costs
+}
+
+// IsRebalanceWorthwhile reports whether a new assignment would have shortened the
+// interval of profile by enough to pay for restarting the run from a checkpoint.
+// The required gain doubles with each earlier rebalance, so that a load that cannot
+// be balanced causes few restarts.
+func (p Profile) IsRebalanceWorthwhile(assignment []int, partitionCount, earlierRebalanceCount int) bool {
+	loads := Profile{
+		SampledNanoseconds: sumByPartition(assignment, partitionCount, p.SampledNanoseconds),
+		EventCounts:        sumByPartition(assignment, partitionCount, p.EventCounts),
+	}.EstimateCosts()
+	var totalLoad int64
+	for _, load := range loads {
+		totalLoad += load
+	}
+	achievableLoad := slices.Max(append(p.EstimateCosts(), totalLoad/int64(partitionCount)))
+	gain := slices.Max(loads) - achievableLoad
+	return gain>>earlierRebalanceCount > max(achievableLoad/2, minRebalanceGainNanoseconds)
+}
+
+func sumByPartition(assignment []int, partitionCount int, values []int64) []int64 {
+	sums := make([]int64, partitionCount)
+	for id, partition := range assignment {
+		sums[partition] += values[id]
+	}
+	return sums
+}
