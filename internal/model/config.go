@@ -110,6 +110,8 @@ type configSource struct {
 	// The recorded values are those before the pending changes; deviations are relative to them.
 	recordedCPUCost spec.Ratio
 	recordedPolicy  retryPolicy
+	// rollingRestartTicks is the duration of a rolling restart, which suits the recorded startup_time.
+	rollingRestartTicks tick
 	// basePlan is the plan of every run whose change and faults do not select the service.
 	basePlan plan
 }
@@ -122,6 +124,7 @@ func newConfigSource(fleet *snapshot.Fleet, name string, inferred spec.Inferred)
 	current := newHostConfig(recorded, recorded.CPUCost)
 	source := configSource{
 		fleet: &fleet.Config, name: name, inferred: inferred, recordedCPUCost: recorded.CPUCost, recordedPolicy: current.policy,
+		rollingRestartTicks: ceilTicks(max(minRollingRestart, rollingRestartFactor*recorded.StartupTime)),
 	}
 	for index := range fleet.PendingChanges {
 		if change := &fleet.PendingChanges[index]; change.TargetsService(name) {

@@ -47,7 +47,7 @@ func (s *service) advanceHost(slot int) {
 		s.endPhase(slot)
 	}
 	if isDue(h.reloadAt) {
-		s.startProcess(slot)
+		s.restartInTurn(slot)
 	}
 	if isDue(h.warmAt) {
 		h.warmAt = 0
@@ -104,13 +104,18 @@ func (s *service) finishBoot(slot int) {
 		s.failBoot(slot, ReasonCrashed)
 	default:
 		h.phase = phaseRunning
-		if config.warmupTicks > 0 {
-			h.warmAt = s.step.now + config.warmupTicks
-		}
-		s.scheduleLeak(slot, config)
+		s.resetUptime(slot, config)
 		s.countActivity(RecordHostsReady, ReasonNone)
 		s.setProbeResult(slot, s.probeProcess(slot))
 	}
+}
+
+// resetUptime makes a running process cold, and restarts its leak.
+func (s *service) resetUptime(slot int, config *hostConfig) {
+	if config.warmupTicks > 0 {
+		s.hosts[slot].warmAt = s.step.now + config.warmupTicks
+	}
+	s.scheduleLeak(slot, config)
 }
 
 func (s *service) failBoot(slot int, reason Reason) {

@@ -12,9 +12,13 @@ import (
 const (
 	// drainTicks is how long a removed host still answers callers that list it.
 	drainTicks = tick(3 * spec.Minute / spec.Duration(TickLength))
-	// rollingRestartTicks is the interval over which the restarts of one reload are spread. The
-	// pace is fixed: it does not wait for restarted hosts to be ready.
-	rollingRestartTicks = tick(4 * spec.Minute / spec.Duration(TickLength))
+	// The restarts of one reload are spread over rollingRestartFactor times the recorded
+	// startup_time, at least minRollingRestart. The pace does not wait for hosts to be ready.
+	rollingRestartFactor = 6
+	minRollingRestart    = 4 * spec.Minute
+	// A service with fewer than minDrainedHostCount recorded hosts cannot spare one, so its rolling
+	// restart keeps the old process until the new one is ready.
+	minDrainedHostCount = 4
 )
 
 // membershipState is the difference between a service's hosts and the list that its callers hold.
@@ -126,9 +130,21 @@ func (s *service) reloadHosts(source int, pushTime sim.Time) {
 // getRollingDelay returns the time until a slot's next turn to restart. Turns recur at fixed times,
 // so overlapping reloads restart no more hosts at once than a single one.
 func (s *service) getRollingDelay(slot int) tick {
-	slotCount := len(s.prepared.slots)
-	turn := tick(slot%slotCount*int(rollingRestartTicks)/slotCount + slot/slotCount)
-	return 1 + (turn+rollingRestartTicks-s.step.now%rollingRestartTicks)%rollingRestartTicks
+	slotCount, period := len(s.prepared.slots), s.prepared.rollingRestartTicks
+	turn := tick(slot%slotCount*int(period)/slotCount + slot/slotCount)
+	return 1 + (turn+period-s.step.now%period)%period
+}
+
+// restartInTurn performs one host's part of a rolling restart.
+func (s *service) restartInTurn(slot int) {
+	h, config := &s.hosts[slot], s.getConfig(slot)
+	if s.prepared.initialHostCount >= minDrainedHostCount || h.phase != phaseRunning || config.Crash != spec.CrashNever {
+		s.startProcess(slot)
+		return
+	}
+	h.reloadAt = 0
+	s.step.bootCount++
+	s.resetUptime(slot, config)
 }
 
 // traceHotReload records a callee's membership push if it had an effect that a controller can see.
