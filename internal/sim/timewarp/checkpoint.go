@@ -30,6 +30,11 @@ type lpCheckpoint struct {
 	failure         *sim.Failure
 }
 
+func (c lpCheckpoint) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendUint(wire.AppendUint(buffer, c.id), c.costNanoseconds)
+	return sim.AppendFailure(wire.AppendBytes(wire.AppendBytes(buffer, c.snapshot), c.records), c.failure)
+}
+
 // RequestCheckpoint starts a checkpoint of the run with the next GVT round. It has an effect only on
 // partition 0. Every partition then passes its part to Options.OnCheckpoint, unless the run ends first.
 func (p *Partition) RequestCheckpoint() { p.checkpointRequested = p.index == 0 }
@@ -62,8 +67,7 @@ func (p *Partition) encodeCheckpointPart(cutTime sim.Time) []byte {
 	for index := range p.lps {
 		lp := &p.lps[index]
 		p.encoded = lp.AppendSnapshot(p.encoded[:0])
-		part = wire.AppendUint(wire.AppendUint(part, lp.ID), lp.costNanoseconds)
-		part = sim.AppendFailure(wire.AppendBytes(wire.AppendBytes(part, p.encoded), lp.Records), lp.Failure)
+		part = lpCheckpoint{lp.ID, lp.costNanoseconds, p.encoded, lp.Records, lp.Failure}.appendTo(part)
 		pending = append(pending, lp.redoInputs...)
 	}
 	slices.Sort(pending)

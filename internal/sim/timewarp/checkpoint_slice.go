@@ -17,8 +17,7 @@ func (c *Checkpoint) EncodeSlice(model *sim.Model, isHosted func(sim.LPID) bool)
 	hosted := slices.DeleteFunc(slices.Clone(c.lps), func(lp lpCheckpoint) bool { return !isHosted(lp.id) })
 	slice = wire.AppendUint(slice, len(hosted))
 	for _, lp := range hosted {
-		slice = wire.AppendUint(wire.AppendUint(slice, lp.id), lp.costNanoseconds)
-		slice = sim.AppendFailure(wire.AppendBytes(wire.AppendBytes(slice, lp.snapshot), lp.records), lp.failure)
+		slice = lp.appendTo(slice)
 	}
 	for index := range c.events {
 		target := c.events[index].Target

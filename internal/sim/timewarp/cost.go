@@ -5,8 +5,10 @@ import "github.com/kobaltline/twin/internal/sim"
 const (
 	// meanSampleInterval is the mean count of steps per timed step.
 	meanSampleInterval = 32
-	// maxSampleNanoseconds caps a sample, so that a preemption is not charged to one LP.
-	maxSampleNanoseconds = 500_000
+	// A sample is capped at sampleAllowanceNanoseconds plus maxSampleRatio times the LP's mean, so
+	// that a preemption is not charged to one LP. The cap of a costly LP rises within a few samples.
+	sampleAllowanceNanoseconds = 8000
+	maxSampleRatio             = 16
 	// deliveryNanoseconds estimates the fan-out cost of one delivery, which precedes the timed step.
 	deliveryNanoseconds = 10
 )
@@ -34,8 +36,10 @@ func (s *costSampler) startSample() bool {
 	return true
 }
 
-// end returns the cost that the timed step, with deliveryCount events, stands for.
-func (s *costSampler) end(deliveryCount int) int64 {
-	elapsed := min(s.readClock()-s.startNanoseconds, maxSampleNanoseconds)
-	return (elapsed + int64(deliveryCount)*deliveryNanoseconds) * meanSampleInterval
+// end charges lp for the steps that the timed one, with deliveryCount events, stands for.
+func (s *costSampler) end(lp *localLP, deliveryCount int) {
+	lp.sampleCount++
+	mean := lp.costNanoseconds / (lp.sampleCount * meanSampleInterval)
+	elapsed := min(s.readClock()-s.startNanoseconds, sampleAllowanceNanoseconds+maxSampleRatio*mean)
+	lp.costNanoseconds += (elapsed + int64(deliveryCount)*deliveryNanoseconds) * meanSampleInterval
 }

@@ -88,10 +88,15 @@ func (d *driver) observeProgress() {
 	}
 	if partition.cutTime != sim.Never {
 		d.lastCheckpoint = now
-	} else if interval := d.options.CheckpointInterval; interval > 0 && now-d.lastCheckpoint >= interval {
+	} else if partition.index == 0 && d.isCheckpointDue(now) {
 		d.lastCheckpoint = now
 		partition.RequestCheckpoint()
 	}
+}
+
+func (d *driver) isCheckpointDue(now time.Duration) bool {
+	interval, isRequested := d.options.CheckpointInterval, d.options.IsCheckpointRequested
+	return interval > 0 && now-d.lastCheckpoint >= interval || isRequested != nil && isRequested()
 }
 
 // waitForFrames returns when a frame has arrived, the pace has moved on or ctx is done.

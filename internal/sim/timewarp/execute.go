@@ -15,7 +15,8 @@ type localLP struct {
 	// lastStepTime is the time of the latest step that is not rolled back, and committedStepTime that
 	// of the latest step that is not in history. They are -1 if there is none.
 	lastStepTime, committedStepTime sim.Time
-	costNanoseconds                 int64
+	// costNanoseconds estimates the execution time of all steps, from sampleCount timed ones.
+	costNanoseconds, sampleCount int64
 	// redoInputs holds the inputs of rolled-back steps, and lazyOutputs their outputs, which are
 	// cancelled only if they are not sent again. Both are stacks with the earliest event on top.
 	redoInputs, lazyOutputs []int32
@@ -97,7 +98,7 @@ func (p *Partition) visitLP(lp *localLP, now sim.Time) error {
 		p.completeStep(lp, now, outputs, nil)
 	}
 	if sampled {
-		lp.costNanoseconds += p.sampler.end(len(p.inbox))
+		p.sampler.end(lp, len(p.inbox))
 	}
 	return nil
 }

@@ -21,6 +21,8 @@ type Options struct {
 	// CheckpointInterval is the wall-clock time after which partition 0 starts the next checkpoint.
 	// Zero disables periodic checkpoints.
 	CheckpointInterval time.Duration
+	// IsCheckpointRequested is polled by partition 0 when GVT advances. True starts a checkpoint.
+	IsCheckpointRequested func() bool
 	// OnCheckpoint receives, and may retain, this partition's part of the checkpoint at cutTime.
 	// DecodeCheckpoint combines the parts of all partitions.
 	OnCheckpoint func(cutTime sim.Time, part []byte)
