@@ -24,7 +24,7 @@ func TestDocumentedMetricsAreExported(t *testing.T) {
 	})
 	documented := slices.Concat(requireValue(os.ReadFile(alertsPath)), requireValue(os.ReadFile("../../docs/monitoring.md")))
 	for _, name := range regexp.MustCompile(`\btwin_\w*[a-z]\b`).FindAllString(string(documented), -1) {
-		if !regexp.MustCompile(`\n` + name + `[ {]`).MatchString(exported) {
+		if !regexp.MustCompile(`\n` + name + `(_count)?[ {]`).MatchString(exported) {
 			t.Errorf("metric %s is documented but not exported", name)
 		}
 	}
