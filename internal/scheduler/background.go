@@ -22,7 +22,7 @@ func (s *Scheduler) Prewarm(now time.Time, snapshotID string, hostCount int, sce
 		}
 	}
 	for _, scenario := range scenarios {
-		if t := newTask(twinv1.TaskKind_TASK_KIND_PREWARM, input, scenario, ""); s.tasks[t.identity.Id] == nil {
+		if t := newTask(twinv1.TaskKind_TASK_KIND_PREWARM, input, scenario, ""); t.hasAffinity() && s.tasks[t.identity.Id] == nil {
 			s.addTask(now, t, background, now)
 		}
 	}

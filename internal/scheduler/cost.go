@@ -60,7 +60,7 @@ func (m costModel) getScenarioCost(scenarioDigest string, hostCount int) *scenar
 
 // predictControlSeconds returns what t costs extra on a worker that lacks its control run.
 func (t *task) predictControlSeconds() float64 {
-	if t.input.Options.NoReuse {
+	if !t.hasAffinity() {
 		return 0
 	}
 	return t.predictRunSeconds()

@@ -84,7 +84,7 @@ func (p *placement) offerCore(t *task) bool {
 		hasAlternative := slices.ContainsFunc(p.scheduler.workers, func(w *worker) bool { return w.isEligible && w != t.lastFailedWorker })
 		return (target != t.lastFailedWorker || !hasAlternative) && p.startTask(t, target)
 	}
-	if t.input.Options.NoReuse {
+	if !t.hasAffinity() {
 		return p.startTask(t, p.selectWorker(t))
 	}
 	queued := p.backlogs[t.group]
@@ -156,7 +156,7 @@ type workerRank struct {
 
 func (t *task) rankWorker(w *worker) workerRank {
 	rank := workerRank{utilization: w.computeUtilization(), rendezvousScore: t.group.computeRendezvousScore(w)}
-	needsControl := !t.input.Options.NoReuse && w.holdings[t.group] == nil
+	needsControl := t.hasAffinity() && w.holdings[t.group] == nil
 	if needsControl {
 		rank.heldSecondsPerCore = t.group.snapshot.heldSeconds[w] / float64(w.countCores())
 	}

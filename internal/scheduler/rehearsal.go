@@ -13,6 +13,8 @@ import (
 type Scenario struct {
 	Name, Digest string
 	JSON         []byte
+	// IsRelative reports that the faults, and so the control run, depend on the change.
+	IsRelative bool
 }
 
 // Input is what the tasks of one rehearsal have in common.

@@ -63,6 +63,9 @@ func newTask(kind twinv1.TaskKind, input *Input, scenario Scenario, rehearsalID 
 	}}
 }
 
+// hasAffinity reports whether t uses a control run that other rehearsals use too.
+func (t *task) hasAffinity() bool { return !t.input.Options.NoReuse && !t.scenario.IsRelative }
+
 func (t *task) isPaced() bool { return t.input.Options.Speed > 0 }
 
 func (t *task) isPrewarm() bool { return t.identity.Kind == twinv1.TaskKind_TASK_KIND_PREWARM }
@@ -113,7 +116,7 @@ func (s *Scheduler) stopTask(t *task) {
 // startAttempt records that w executes t.
 func (t *task) startAttempt(now time.Time, w *worker) *attempt {
 	a := &attempt{task: t, worker: w, startedAt: now}
-	if !t.input.Options.NoReuse {
+	if t.hasAffinity() {
 		held := w.holdings[t.group]
 		if a.computesControl = held == nil; a.computesControl {
 			held = t.group.addHolder(w, t.predictSeconds(true))

@@ -50,7 +50,9 @@ func encodeScenarios(definitions []spec.Scenario) (scenarioSet, error) {
 		if err != nil {
 			return nil, api.Errorf(api.CodeInvalidInput, "encode scenario %q: %v", definition.Name, err)
 		}
-		set = append(set, encodedScenario{scheduler.Scenario{Name: definition.Name, Digest: definition.Digest(), JSON: encoded}, definition})
+		set = append(set, encodedScenario{scheduler.Scenario{
+			Name: definition.Name, Digest: definition.Digest(), JSON: encoded, IsRelative: scenario.IsRelative(&definition),
+		}, definition})
 	}
 	return set, nil
 }

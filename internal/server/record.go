@@ -21,10 +21,15 @@ type storedRequest struct {
 	IsFleetWide bool            `json:"fleet_wide,omitempty"`
 	HostCount   int             `json:"host_count"`
 	// CustomScenarios holds, by digest, the requested scenarios that are not built in.
-	CustomScenarios map[string]json.RawMessage `json:"custom_scenarios,omitempty"`
-	Priority        api.Priority               `json:"priority"`
-	TimeoutSeconds  float64                    `json:"timeout_seconds,omitempty"`
-	Options         api.RunOptions             `json:"options"`
+	CustomScenarios map[string]storedScenario `json:"custom_scenarios,omitempty"`
+	Priority        api.Priority              `json:"priority"`
+	TimeoutSeconds  float64                   `json:"timeout_seconds,omitempty"`
+	Options         api.RunOptions            `json:"options"`
+}
+
+type storedScenario struct {
+	Definition json.RawMessage `json:"definition"`
+	IsRelative bool            `json:"relative,omitempty"`
 }
 
 // storedSummary is the content of ledger.Rehearsal.Summary.
@@ -77,8 +82,8 @@ func (r *rehearsalRecord) readVerdict(view *ledger.View, scenarioDigest string) 
 }
 
 func (r *rehearsalRecord) getScenario(reference ledger.ScenarioReference) (scheduler.Scenario, error) {
-	if encoded, isCustom := r.request.CustomScenarios[reference.Digest]; isCustom {
-		return scheduler.Scenario{Name: reference.Name, Digest: reference.Digest, JSON: encoded}, nil
+	if stored, isCustom := r.request.CustomScenarios[reference.Digest]; isCustom {
+		return scheduler.Scenario{Name: reference.Name, Digest: reference.Digest, JSON: stored.Definition, IsRelative: stored.IsRelative}, nil
 	}
 	if builtIn, found := getBuiltInScenarios().findDigest(reference.Digest); found {
 		return builtIn, nil

@@ -6,11 +6,13 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/ledger"
 	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/scenario"
 	"github.com/kobaltline/twin/internal/spec"
 )
 
@@ -131,16 +133,20 @@ func (s *Server) buildRehearsal(ctx context.Context, request api.RehearsalReques
 	}
 	stored := storedRequest{
 		Version: storedRequestVersion, ChangeName: request.Change.Name, IsFleetWide: request.Change.Services.IsAll(),
-		HostCount: target.HostCount, CustomScenarios: map[string]json.RawMessage{},
+		HostCount: target.HostCount, CustomScenarios: map[string]storedScenario{},
 		Priority: request.Priority, TimeoutSeconds: request.TimeoutSeconds, Options: request.RunOptions,
 	}
 	record = ledger.Rehearsal{Change: request.Change.Digest(), Snapshot: target.ID}
+	getResolver := sync.OnceValue(func() *scenario.Resolver { return scenario.NewResolver(&topology.Fleet) })
 	for _, selected := range scenarios {
 		record.Scenarios = append(record.Scenarios, ledger.ScenarioReference{Name: selected.Name, Digest: selected.Digest})
 		if _, isBuiltIn := getBuiltInScenarios().findDigest(selected.Digest); isBuiltIn {
 			continue
 		}
-		stored.CustomScenarios[selected.Digest] = selected.JSON
+		if _, err := getResolver().ResolveFaults(&selected.definition, request.Change); err != nil {
+			return record, err
+		}
+		stored.CustomScenarios[selected.Digest] = storedScenario{Definition: selected.JSON, IsRelative: selected.IsRelative}
 	}
 	if stored.Change, err = json.Marshal(request.Change); err == nil {
 		record.Request, err = json.Marshal(stored)
@@ -155,17 +161,14 @@ func selectScenarios(request api.RehearsalRequest, available scenarioSet) (selec
 			return nil, err
 		}
 	}
-	var availableNames []string
-	for _, candidate := range available {
-		availableNames = append(availableNames, candidate.Name)
-		if len(request.ScenarioNames) == 0 || slices.Contains(request.ScenarioNames, candidate.Name) {
-			selected = append(selected, candidate)
-		}
+	definitions := make([]spec.Scenario, len(available))
+	byName := make(map[string]encodedScenario, len(available))
+	for index, candidate := range available {
+		definitions[index], byName[candidate.Name] = candidate.definition, candidate
 	}
-	for _, name := range request.ScenarioNames {
-		if !slices.Contains(availableNames, name) {
-			return nil, api.Errorf(api.CodeInvalidInput, "unknown scenario %.80q%s", name, spec.SuggestName(name, availableNames))
-		}
+	definitions, err = spec.SelectScenarios(definitions, request.ScenarioNames)
+	for _, definition := range definitions {
+		selected = append(selected, byName[definition.Name])
 	}
-	return selected, nil
+	return selected, err
 }
