@@ -21,7 +21,9 @@ const localRehearsalID = "local"
 // loadLocalFleet reads a fleet directory and checks change against it.
 func loadLocalFleet(ctx context.Context, fleetDirectory string, change *spec.Change) (*rehearsal.Fleet, error) {
 	built, _, err := snapshot.Build(ctx, fleetDirectory)
-	if err != nil {
+	if ctx.Err() != nil {
+		return nil, describeCancellation(ctx)
+	} else if err != nil {
 		return nil, err
 	}
 	if err := change.Validate(&built.Config, built.ServiceNames()); err != nil {

@@ -19,10 +19,8 @@ func FormatMeasure(check verdict.Check, value spec.Ratio) string {
 		return FormatPercent(value)
 	case verdict.CheckCost:
 		return fmt.Sprintf("%.1f host-hours", value.Float64())
-	case verdict.CheckChurn:
-		return fmt.Sprintf("%s repairs", value)
-	case verdict.CheckOscillation:
-		return fmt.Sprintf("%s reversals", value)
+	case verdict.CheckChurn, verdict.CheckOscillation:
+		return (value - value%spec.One).String()
 	case verdict.CheckRollout:
 		return map[bool]string{true: "finished", false: "not finished"}[value > 0]
 	case verdict.CheckEventBudget:
