@@ -17,6 +17,9 @@ const (
 	bootRetrySpread = fixed.One / 2
 	// leakSpread is the per-host variation of crash_after.
 	leakSpread = fixed.One / 20
+	// A service with fewer than minDrainedHostCount initial hosts cannot spare one, so its reloads
+	// keep the old process until the new one is ready.
+	minDrainedHostCount = 4
 )
 
 // advanceHosts fires the host timers that are due.
@@ -47,7 +50,7 @@ func (s *service) advanceHost(slot int) {
 		s.endPhase(slot)
 	}
 	if isDue(h.reloadAt) {
-		s.restartInTurn(slot)
+		s.reloadByRestart(slot)
 	}
 	if isDue(h.warmAt) {
 		h.warmAt = 0
@@ -180,11 +183,23 @@ func (s *service) applyConfig(slot int, previous *hostConfig, restartDelay tick)
 // scheduleRestart restarts a process after delay. A restart that is already scheduled covers it.
 func (s *service) scheduleRestart(slot int, delay tick) {
 	if h := &s.hosts[slot]; delay == 0 {
-		s.startProcess(slot)
+		s.reloadByRestart(slot)
 	} else if h.reloadAt == 0 {
 		h.reloadAt = s.step.now + delay
 		s.markHostsChanged()
 	}
+}
+
+// reloadByRestart replaces the process of a host whose config says reload: restart.
+func (s *service) reloadByRestart(slot int) {
+	h, config := &s.hosts[slot], s.getConfig(slot)
+	if s.prepared.initialHostCount >= minDrainedHostCount || h.phase != phaseRunning || config.Crash != spec.CrashNever {
+		s.startProcess(slot)
+		return
+	}
+	h.reloadAt = 0
+	s.step.bootCount++
+	s.resetUptime(slot, config)
 }
 
 // delayWarmup holds back the warm-up of every host for one tick, with the probability that a call

@@ -16,9 +16,6 @@ const (
 	// startup_time, at least minRollingRestart. The pace does not wait for hosts to be ready.
 	rollingRestartFactor = 6
 	minRollingRestart    = 4 * spec.Minute
-	// A service with fewer than minDrainedHostCount recorded hosts cannot spare one, so its rolling
-	// restart keeps the old process until the new one is ready.
-	minDrainedHostCount = 4
 )
 
 // membershipState is the difference between a service's hosts and the list that its callers hold.
@@ -133,18 +130,6 @@ func (s *service) getRollingDelay(slot int) tick {
 	slotCount, period := len(s.prepared.slots), s.prepared.rollingRestartTicks
 	turn := tick(slot%slotCount*int(period)/slotCount + slot/slotCount)
 	return 1 + (turn+period-s.step.now%period)%period
-}
-
-// restartInTurn performs one host's part of a rolling restart.
-func (s *service) restartInTurn(slot int) {
-	h, config := &s.hosts[slot], s.getConfig(slot)
-	if s.prepared.initialHostCount >= minDrainedHostCount || h.phase != phaseRunning || config.Crash != spec.CrashNever {
-		s.startProcess(slot)
-		return
-	}
-	h.reloadAt = 0
-	s.step.bootCount++
-	s.resetUptime(slot, config)
 }
 
 // traceHotReload records a callee's membership push if it had an effect that a controller can see.
