@@ -23,7 +23,8 @@ var errHostClosed = errors.New("controller process host is closed")
 type pool struct {
 	program *program
 	// slots has one element per process in use.
-	slots chan struct{}
+	slots   chan struct{}
+	breaker hangBreaker
 
 	mutex    sync.Mutex
 	idle     []*child
@@ -46,15 +47,19 @@ func (p *pool) exchange(ctx context.Context, requests [][]byte, cpuTime *atomic.
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
+	start := time.Now()
+	if err := p.breaker.checkClosed(start); err != nil {
+		return nil, err
+	}
 	process, err := p.acquireChild()
 	if err != nil {
 		return nil, err
 	}
-	start := time.Now()
 	replies := make([][]byte, 0, len(requests))
 	for len(replies) < len(requests) {
 		batch, err := process.exchangeBatch(ctx, limitBatch(requests[len(replies):]))
 		if err != nil {
+			p.breaker.recordError(err, start, time.Now())
 			return nil, err
 		}
 		replies = append(replies, batch...)
