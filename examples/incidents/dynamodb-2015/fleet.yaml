@@ -1,0 +1,2 @@
+services:
+  table-metadata: {load_shedding: false, autoscaler.enabled: false}
