@@ -31,9 +31,7 @@ func newTestFleet(t testing.TB, description snapshottest.Fleet) testFleet {
 func prepareFleet(t testing.TB, source *snapshot.Snapshot) testFleet {
 	t.Helper()
 	prepared, err := model.Prepare(source)
-	if err != nil {
-		t.Fatal(err)
-	}
+	checkError(t, err)
 	return testFleet{Prepared: prepared, t: t}
 }
 
@@ -53,9 +51,7 @@ func (f testFleet) findServices(names ...string) []int {
 func (f testFleet) buildModel(runSpec model.RunSpec) *sim.Model {
 	f.t.Helper()
 	built, err := model.New(f.Prepared, runSpec, controllers.NewSet())
-	if err != nil {
-		f.t.Fatal(err)
-	}
+	checkError(f.t, err)
 	return built
 }
 
@@ -135,9 +131,7 @@ func (r testRun) countHosts(service string, kind model.RecordKind) (hostCount in
 func parseChange(t testing.TB, text string) *spec.Change {
 	t.Helper()
 	change, err := spec.ParseChange("change.yaml", []byte(text))
-	if err != nil {
-		t.Fatal(err)
-	}
+	checkError(t, err)
 	return &change
 }
 
@@ -145,5 +139,12 @@ func expectBetween[T ~int | ~int64 | ~float64](t testing.TB, name string, actual
 	t.Helper()
 	if isWithin := actual >= lowest && actual <= highest; !isWithin {
 		t.Errorf("%s is %v: expected %v to %v", name, actual, lowest, highest)
+	}
+}
+
+func checkError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
 }

@@ -76,9 +76,7 @@ func TestPendingChangeDeviatesFromRecording(t *testing.T) {
 	fleet := newChainFleet(t, "defaults: {autoscaler.enabled: false}")
 	change := parseChange(t, "services: [api]\nmultiply: {cpu_cost: 2}")
 	derived, err := fleet.Snapshot.Derive([]spec.Change{*change})
-	if err != nil {
-		t.Fatal(err)
-	}
+	checkError(t, err)
 	pending := prepareFleet(t, derived)
 	expectBetween(t, "error rate of the change alone", fleet.executeRun(model.RunSpec{Change: change}).getErrorRate("api", hour), 0, 0)
 	expectBetween(t, "error rate of the pending change alone", pending.injectFaults().getErrorRate("api", hour), 0, 0)

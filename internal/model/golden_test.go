@@ -1,0 +1,82 @@
+package model_test
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/snapshot"
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+const goldenPath = "testdata/golden.txt"
+
+var updateGolden = flag.Bool("update", false, "rewrite "+goldenPath+" after raising snapshot.ModelVersion")
+
+// listTraceDigests covers the model and the stock controllers: traces and metric records.
+func listTraceDigests(t *testing.T) (lines []string) {
+	const runCount, runsPerLine = 200, 20
+	for first := uint64(0); first < runCount; first += runsPerLine {
+		hasher := sha256.New()
+		for seed := first; seed < first+runsPerLine; seed++ {
+			fleet, runSpec := drawRun(t, seed)
+			run := fleet.executeRun(runSpec)
+			hasher.Write(run.Digest[:])
+			for _, lp := range run.LPs {
+				hasher.Write(lp.Records)
+			}
+		}
+		lines = append(lines, fmt.Sprintf("%x random runs from seed %d", hasher.Sum(nil), first))
+	}
+	return lines
+}
+
+// listVerdictDigests covers the verdict rules, on the example incidents.
+func listVerdictDigests(t *testing.T) (lines []string) {
+	scenarioPaths, err := filepath.Glob("../../examples/incidents/*/scenario.yaml")
+	checkError(t, err)
+	for _, path := range scenarioPaths {
+		directory := filepath.Dir(path)
+		source, _, err := snapshot.Build(t.Context(), directory)
+		checkError(t, err)
+		fleet, err := rehearsal.NewFleet(source)
+		checkError(t, err)
+		scenarios, err := spec.LoadScenarios(path)
+		checkError(t, err)
+		for _, file := range []string{"change.yaml", "fix.yaml"} {
+			change, err := spec.LoadChange(filepath.Join(directory, file))
+			checkError(t, err)
+			options := rehearsal.Options{Engine: rehearsal.EngineSequential}
+			result, _, err := rehearsal.Evaluate(t.Context(), rehearsal.LocalRunner{}, fleet, &change, &scenarios[0], options)
+			checkError(t, err)
+			result.ModelVersion = 0
+			encoded, err := json.Marshal(result)
+			checkError(t, err)
+			lines = append(lines, fmt.Sprintf("%x verdict of %s/%s", sha256.Sum256(encoded), filepath.Base(directory), file))
+		}
+	}
+	return lines
+}
+
+// A saved verdict never changes, so any change in behavior needs a new model version.
+func TestGoldenDigests(t *testing.T) {
+	header := fmt.Sprintf("model version %d\n", model.Version)
+	actual := header + strings.Join(append(listTraceDigests(t), listVerdictDigests(t)...), "\n") + "\n"
+	expected, err := os.ReadFile(goldenPath)
+	checkError(t, err)
+	switch {
+	case actual == string(expected):
+	case *updateGolden && !strings.HasPrefix(string(expected), header):
+		checkError(t, os.WriteFile(goldenPath, []byte(actual), 0o644))
+	default:
+		t.Errorf("the digests differ from %s. If the behavior changed on purpose, raise snapshot.ModelVersion and run\n"+
+			"  go test ./internal/model -run TestGoldenDigests -update\nactual:\n%sexpected:\n%s", goldenPath, actual, expected)
+	}
+}

@@ -1,0 +1,77 @@
+package model_test
+
+import (
+	"testing"
+
+	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/controller/wire"
+	"github.com/kobaltline/twin/internal/controllers"
+	"github.com/kobaltline/twin/internal/controllers/autoscaler"
+	"github.com/kobaltline/twin/internal/controllers/pusher"
+	"github.com/kobaltline/twin/internal/controllers/repair"
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/sim/sequential"
+)
+
+// callerFunc answers the calls of suspended LPs one at a time.
+type callerFunc func(call *sim.Call) error
+
+func (f callerFunc) CallBatch(calls []sim.Call) error {
+	for index := range calls {
+		if err := f(&calls[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func decideEncoded[S, O any](call *sim.Call, schema wire.Schema[S, O], stock controller.Controller[S, O]) error {
+	var input controller.Input[S, O]
+	var decision controller.Decision
+	if err := schema.ParseInput(call.Request, &input); err != nil {
+		return err
+	}
+	err := stock.Decide(&input, &decision)
+	call.Reply = wire.AppendDecision(nil, &decision)
+	return err
+}
+
+func callStockController(call *sim.Call) error {
+	switch controller.Role(call.Endpoint) {
+	case controller.RoleAutoscaler:
+		return decideEncoded(call, wire.Autoscaler, autoscaler.Controller{})
+	case controller.RoleRepair:
+		return decideEncoded(call, wire.Repair, repair.Controller{})
+	default:
+		return decideEncoded(call, wire.Pusher, pusher.Controller{})
+	}
+}
+
+func (f testFleet) buildSuspendingModel(runSpec model.RunSpec, caller callerFunc, roles ...controller.Role) *sim.Model {
+	built, err := model.New(f.Prepared, runSpec, controllers.NewSet(roles...))
+	checkError(f.t, err)
+	built.Caller = caller
+	return built
+}
+
+func TestSuspendedControllersGiveSameTrace(t *testing.T) {
+	roles := []controller.Role{controller.RoleRepair, controller.RolePusher, controller.RoleAutoscaler}
+	forEachRandomRun(t, func(t *testing.T, fleet testFleet, runSpec model.RunSpec) {
+		suspending := fleet.buildSuspendingModel(runSpec, callStockController, roles[runSpec.Replicate:]...)
+		expectEqualRuns(t, fleet.executeRun(runSpec), fleet.executeModel(suspending))
+	})
+}
+
+func TestControllerErrorFailsTheRun(t *testing.T) {
+	failDecision := func(call *sim.Call) error {
+		call.Reply = wire.AppendDecisionError(nil, "division by zero")
+		return nil
+	}
+	built := newChainFleet(t, "").buildSuspendingModel(model.RunSpec{}, failDecision, controller.RoleRepair)
+	result, err := sequential.Run(t.Context(), *built, sequential.Options{})
+	checkError(t, err)
+	if result.Failure == nil || !controllers.IsDecisionError(result.Failure.Message) {
+		t.Errorf("the failure is %v: expected a decision error", result.Failure)
+	}
+}
