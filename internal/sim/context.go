@@ -9,6 +9,7 @@ import (
 // engine reports as a failure of the LP if the step commits.
 type Context struct {
 	model   *Model
+	sorter  *EventSorter
 	process *Process
 	now     Time
 	// hash chains the traced records and the events of this step.

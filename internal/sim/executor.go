@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 )
 
 // Executor runs LP steps for an engine: it enforces the event budget, converts panics to failures,
@@ -22,7 +21,7 @@ type Executor struct {
 
 // NewExecutor returns an executor for the LPs of model.
 func NewExecutor(model *Model) *Executor {
-	return &Executor{model: model, contexts: []*Context{{model: model}}}
+	return &Executor{model: model, contexts: []*Context{{model: model, sorter: &EventSorter{}}}}
 }
 
 // Step executes one step of process. If the step completes, Step returns its events, sorted by
@@ -36,7 +35,7 @@ func (x *Executor) Step(process *Process, now Time, inbox []Event) (outputs []Ev
 	}
 	x.suspendedCount++
 	if x.suspendedCount == len(x.contexts) {
-		x.contexts = append(x.contexts, &Context{model: x.model})
+		x.contexts = append(x.contexts, &Context{model: x.model, sorter: ctx.sorter})
 	}
 	return nil, false
 }
@@ -180,7 +179,8 @@ func (c *Context) finishStep() []Event {
 		return nil
 	}
 	if len(outputs) > 1 {
-		sortAndNumberEvents(outputs)
+		c.sorter.SortEvents(outputs)
+		numberEvents(outputs)
 	}
 	hash := c.hash
 	for index := range outputs {
@@ -195,16 +195,8 @@ func (c *Context) finishStep() []Event {
 	return outputs
 }
 
-// sortAndNumberEvents sorts events whose Index is zero and numbers those with equal keys.
-func sortAndNumberEvents(events []Event) {
-	sortedCount := 1
-	for sortedCount < len(events) && CompareEvents(&events[sortedCount-1], &events[sortedCount]) < 0 {
-		sortedCount++
-	}
-	if sortedCount == len(events) {
-		return
-	}
-	slices.SortStableFunc(events, func(a, b Event) int { return CompareEvents(&a, &b) })
+// numberEvents sets the Index of sorted events whose keys are equal.
+func numberEvents(events []Event) {
 	first := 0
 	for index := 1; index < len(events); index++ {
 		if CompareEvents(&events[first], &events[index]) == 0 {

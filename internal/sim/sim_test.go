@@ -142,3 +142,20 @@ func TestDrawBelowIsUniformOverConsecutiveArguments(t *testing.T) {
 		t.Errorf("counts are %v, expected about 10000 each", counts)
 	}
 }
+
+func TestEventSorterMatchesStableSort(t *testing.T) {
+	var sorter sim.EventSorter
+	random := simtest.NewRandom(1)
+	for length := range 300 {
+		actual := make([]sim.Event, length)
+		for index := range actual {
+			actual[index] = sim.Event{Sender: sim.LPID(index % (1 + length%40)), Payload: sim.Payload{int64(index)}}
+			actual[index].ReceiveTime = sim.Time(random.IntN(1 + length%3))
+		}
+		expected := slices.Clone(actual)
+		slices.SortStableFunc(expected, func(a, b sim.Event) int { return sim.CompareEvents(&a, &b) })
+		if sorter.SortEvents(actual); !slices.Equal(actual, expected) {
+			t.Fatalf("%d events are sorted as %v, expected %v", length, actual, expected)
+		}
+	}
+}

@@ -111,7 +111,7 @@ func (r *run) coastForward(id sim.LPID, now sim.Time) error {
 			inputs = cursor.appendEvent(inputs, r.shape.getTarget(index))
 		}
 	})
-	slices.SortFunc(inputs, func(a, b sim.Event) int { return sim.CompareEvents(&a, &b) })
+	r.sorter.SortEvents(inputs)
 	r.coastInputs, r.calls = inputs, r.base.lps[id].appendCalls(r.calls[:0], r.segment, now)
 	if r.recorded != nil {
 		r.recorded.lps[id].appendReplies(r.calls)

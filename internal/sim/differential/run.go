@@ -28,6 +28,7 @@ type run struct {
 	segment      int
 
 	// Scratch buffers.
+	sorter                                  sim.EventSorter
 	handles, dueChannels, differingChannels []int32
 	expected, reused, coastInputs           []sim.Event
 	calls                                   []sim.Call

@@ -1,8 +1,6 @@
 package eventqueue
 
 import (
-	"slices"
-
 	"github.com/kobaltline/twin/internal/sim"
 )
 
@@ -10,6 +8,7 @@ import (
 type Pool struct {
 	events []sim.Event
 	free   []int32
+	sorter sim.EventSorter
 }
 
 // Add stores a copy of event and returns its handle. Unused handles are assigned consecutively.
@@ -36,7 +35,6 @@ func (p *Pool) Len() int { return len(p.events) - len(p.free) }
 // SortHandles sorts handles by the order of their events.
 func (p *Pool) SortHandles(handles []int32) {
 	if len(handles) > 1 {
-		events := p.events
-		slices.SortFunc(handles, func(a, b int32) int { return sim.CompareEvents(&events[a], &events[b]) })
+		p.sorter.SortIndexes(handles, p.events)
 	}
 }
