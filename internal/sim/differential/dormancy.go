@@ -7,10 +7,19 @@ import (
 	"github.com/kobaltline/twin/internal/sim"
 )
 
+// With over divergedPercent of the LPs awake, an LP that rejoins is soon woken again, which costs
+// more than staying awake. States are then compared only at one boundary in divergedRejoinPeriod.
+const (
+	divergedPercent      = 50
+	divergedRejoinPeriod = 6
+)
+
 // lpStatus is a run's state for one LP.
 type lpStatus struct {
 	// transitions holds the ascending times at which the LP woke and, alternately, became dormant.
 	transitions []sim.Time
+	// comparedEventCount is the LP's event count at the latest state comparison since it woke, or -1.
+	comparedEventCount int64
 	// changed is true if the LP's parameters differ from the log's. It is then always awake.
 	changed bool
 	// matchCount is the count of consecutive boundaries at which the state equaled the log's.
@@ -64,7 +73,8 @@ func (r *run) attachLP(id sim.LPID, now sim.Time) {
 	if r.base == nil {
 		return
 	}
-	r.lps[id].transitions, r.lps[id].matchCount = append(r.lps[id].transitions, now), 0
+	status := &r.lps[id]
+	status.transitions, status.matchCount, status.comparedEventCount = append(status.transitions, now), 0, -1
 	r.visitInputChannels(id, func(index int32) { r.watchChannel(index, now) })
 	for _, index := range r.base.lps[id].outputChannels {
 		r.watchChannel(index, now)
@@ -139,25 +149,55 @@ func (r *run) coastForward(id sim.LPID, now sim.Time) error {
 // more per event than staying awake.
 func (r *run) rejoinLPs() {
 	now := r.shape.getSegmentStart(r.segment)
+	if r.base == nil || now == r.model.EndTime || r.segment%divergedRejoinPeriod != 0 && r.isMostlyAwake() {
+		return
+	}
+	var rejoined []sim.LPID
 	for _, id := range r.touched {
 		process, status := &r.stepper.Processes[id], &r.lps[id]
-		if status.changed || !r.stepper.IsAttached(id) || process.Failure != nil || now == r.model.EndTime {
+		if status.changed || !r.stepper.IsAttached(id) || process.Failure != nil {
 			continue
 		}
-		log := r.base.lps[id]
-		r.state = process.LP.AppendState(r.state[:0])
-		if log.getFailureBefore(now) != nil || !bytes.Equal(r.state, log.getState(r.segment)) {
+		if r.base.lps[id].getFailureBefore(now) != nil || !r.matchesLoggedState(id) {
 			status.matchCount = 0
 		} else if status.matchCount++; int(status.matchCount) > len(status.transitions)/2 {
-			r.detachLP(id, now)
+			r.markDormant(id, now)
+			rejoined = append(rejoined, id)
 		}
 	}
+	r.stepper.Detach(rejoined)
 }
 
-func (r *run) detachLP(id sim.LPID, now sim.Time) {
+// isMostlyAwake reports whether over divergedPercent of the LPs are awake.
+func (r *run) isMostlyAwake() bool {
+	awakeCount := 0
+	for _, id := range r.touched {
+		if r.stepper.IsAttached(id) {
+			awakeCount++
+		}
+	}
+	return 100*awakeCount > divergedPercent*len(r.lps)
+}
+
+// matchesLoggedState compares the state of awake LP id with the base log's at the current boundary.
+// Encoding the state dominates the cost, so it is avoided where the answer is known.
+func (r *run) matchesLoggedState(id sim.LPID) bool {
+	process, status, log := &r.stepper.Processes[id], &r.lps[id], r.base.lps[id]
+	if r.recorded != nil {
+		return bytes.Equal(r.recorded.lps[id].getState(r.segment), log.getState(r.segment))
+	}
+	if process.Counters.EventCount == status.comparedEventCount &&
+		log.boundaries[r.segment].eventCount == log.boundaries[r.segment-1].eventCount {
+		return status.matchCount > 0
+	}
+	status.comparedEventCount = process.Counters.EventCount
+	r.state = process.LP.AppendState(r.state[:0])
+	return bytes.Equal(r.state, log.getState(r.segment))
+}
+
+func (r *run) markDormant(id sim.LPID, now sim.Time) {
 	status, log := &r.lps[id], r.base.lps[id]
 	status.transitions, status.syncedSegment = append(status.transitions, now), int32(r.segment)
-	r.stepper.Detach(id)
 	r.visitInputChannels(id, func(index int32) { r.unwatchChannel(index, 0) })
 	for _, index := range log.outputChannels {
 		r.unwatchChannel(index, now.Add(log.maxDelay))

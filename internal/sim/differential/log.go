@@ -95,7 +95,7 @@ func hashParameters(model *sim.Model) []sim.Digest {
 
 // maxChangedPercent is the share of a log's events, in LPs whose parameters differ, above which
 // comparing with the log costs more than it can save.
-const maxChangedPercent = 85
+const maxChangedPercent = 50
 
 // isUsefulFor reports whether a run with shape and parameters should start from the log.
 func (l *Log) isUsefulFor(shape *runShape, parameters []sim.Digest) bool {

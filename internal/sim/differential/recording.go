@@ -60,6 +60,8 @@ func (r *run) recordBoundary() {
 			log.appendBoundary(process, base.getState(r.segment))
 		case process.Failure != nil:
 			log.appendBoundary(process, nil)
+		case r.segment > 0 && process.Counters.EventCount == log.boundaries[r.segment-1].eventCount:
+			log.appendBoundary(process, log.getState(r.segment-1))
 		default:
 			r.state = process.LP.AppendState(r.state[:0])
 			log.appendBoundary(process, r.state)

@@ -38,23 +38,38 @@ type Stepper struct {
 
 // NewStepper returns a stepper without attached LPs. It calls onStep, if not nil, after every step.
 func NewStepper(model *sim.Model, onStep sim.CompletionFunc) *Stepper {
-	subscriptions := make([][]sim.TopicID, model.LPCount)
-	for topic, subscribers := range model.Subscribers {
-		for _, id := range subscribers {
-			subscriptions[id] = append(subscriptions[id], sim.TopicID(topic))
-		}
-	}
 	return &Stepper{
 		Executor:      sim.NewExecutor(model),
 		Processes:     make([]sim.Process, model.LPCount),
 		model:         model,
 		onStep:        onStep,
-		subscriptions: subscriptions,
+		subscriptions: listSubscriptions(model),
 		receivers:     make([][]int32, len(model.Subscribers)),
 		attached:      make([]bool, model.LPCount),
 		timers:        slices.Repeat([]sim.Time{sim.Never}, model.LPCount),
 		inboxes:       eventqueue.NewInboxes(model.LPCount),
 	}
+}
+
+// listSubscriptions inverts model.Subscribers into lists that share one array.
+func listSubscriptions(model *sim.Model) [][]sim.TopicID {
+	counts, total := make([]int, model.LPCount), 0
+	for _, subscribers := range model.Subscribers {
+		total += len(subscribers)
+		for _, id := range subscribers {
+			counts[id]++
+		}
+	}
+	subscriptions, array := make([][]sim.TopicID, model.LPCount), make([]sim.TopicID, total)
+	for id, count := range counts {
+		subscriptions[id], array = array[:0:count], array[count:]
+	}
+	for topic, subscribers := range model.Subscribers {
+		for _, id := range subscribers {
+			subscriptions[id] = append(subscriptions[id], sim.TopicID(topic))
+		}
+	}
+	return subscriptions
 }
 
 // ListSubscriptions returns the topics to which LP id subscribes.
@@ -75,12 +90,22 @@ func (s *Stepper) Attach(id sim.LPID) {
 	s.scheduleTimer(&s.Processes[id])
 }
 
-// Detach stops executing LP id. Events that it has already sent are still delivered.
-func (s *Stepper) Detach(id sim.LPID) {
-	s.attached[id], s.timers[id] = false, sim.Never
-	for _, topic := range s.subscriptions[id] {
-		index := slices.Index(s.receivers[topic], int32(id))
-		s.receivers[topic] = slices.Delete(s.receivers[topic], index, index+1)
+// Detach stops executing the LPs of ids. Events that they have already sent are still delivered.
+func (s *Stepper) Detach(ids []sim.LPID) {
+	var topics []sim.TopicID
+	for _, id := range ids {
+		s.attached[id], s.timers[id] = false, sim.Never
+		topics = append(topics, s.ListSubscriptions(id)...)
+	}
+	slices.Sort(topics)
+	for _, topic := range slices.Compact(topics) {
+		remaining := s.receivers[topic][:0]
+		for _, id := range s.receivers[topic] {
+			if s.attached[id] {
+				remaining = append(remaining, id)
+			}
+		}
+		s.receivers[topic] = remaining
 	}
 }
 

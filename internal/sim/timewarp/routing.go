@@ -37,49 +37,54 @@ func (l Layout) validate(lpCount, index int) error {
 
 // routingTable resolves a target to local LP indexes and remote partition indexes.
 type routingTable struct {
-	// bounds has two elements per target, and a final one: the offsets in destinations of its local
-	// LPs and of its remote partitions. Topics come first, in descending order, like their targets.
+	// locations holds, per LP, its local index, or the complement of its partition if it is remote.
+	locations []int32
+	// bounds has two elements per topic, and a final one: the offsets in destinations of its local
+	// LPs and of its remote partitions.
 	bounds       []int32
 	destinations []int32
-	topicCount   int
+	// partitions holds the partition indexes in order, as a source of one-element slices.
+	partitions []int32
 }
 
 func newRoutingTable(model *sim.Model, layout Layout, index int) routingTable {
-	localIndexes, localCount := make([]int32, model.LPCount), int32(0)
+	table := routingTable{locations: make([]int32, model.LPCount), bounds: make([]int32, 1, 2*len(model.Subscribers)+1)}
+	localCount := int32(0)
 	for id, partition := range layout.Assignment {
-		if partition == index {
-			localIndexes[id] = localCount
+		if table.locations[id] = ^int32(partition); partition == index {
+			table.locations[id] = localCount
 			localCount++
 		}
 	}
-	table := routingTable{topicCount: len(model.Subscribers)}
-	table.bounds = make([]int32, 1, 2*(table.topicCount+model.LPCount)+1)
-	lastRoute := make([]int, layout.PartitionCount)
-	addRoute := func(receivers ...sim.LPID) {
-		for _, id := range receivers {
-			if layout.Assignment[id] == index {
-				table.destinations = append(table.destinations, localIndexes[id])
+	for partition := range int32(layout.PartitionCount) {
+		table.partitions = append(table.partitions, partition)
+	}
+	lastTopic := make([]int, layout.PartitionCount)
+	for topic, subscribers := range model.Subscribers {
+		for _, id := range subscribers {
+			if location := table.locations[id]; location >= 0 {
+				table.destinations = append(table.destinations, location)
 			}
 		}
 		table.bounds = append(table.bounds, int32(len(table.destinations)))
-		for _, id := range receivers {
-			if partition := layout.Assignment[id]; partition != index && lastRoute[partition] != len(table.bounds) {
-				lastRoute[partition] = len(table.bounds)
-				table.destinations = append(table.destinations, int32(partition))
+		for _, id := range subscribers {
+			if partition := ^table.locations[id]; partition >= 0 && lastTopic[partition] != topic+1 {
+				lastTopic[partition] = topic + 1
+				table.destinations = append(table.destinations, partition)
 			}
 		}
 		table.bounds = append(table.bounds, int32(len(table.destinations)))
-	}
-	for topic := table.topicCount - 1; topic >= 0; topic-- {
-		addRoute(model.Subscribers[topic]...)
-	}
-	for id := range model.LPCount {
-		addRoute(sim.LPID(id))
 	}
 	return table
 }
 
 func (t *routingTable) resolve(target sim.Target) (localLPs, remotePartitions []int32) {
-	bounds := t.bounds[2*(int(target)+t.topicCount):][:3]
-	return t.destinations[bounds[0]:bounds[1]], t.destinations[bounds[1]:bounds[2]]
+	if target.IsTopic() {
+		bounds := t.bounds[2*target.Topic():][:3]
+		return t.destinations[bounds[0]:bounds[1]], t.destinations[bounds[1]:bounds[2]]
+	}
+	if partition := ^t.locations[target]; partition >= 0 {
+		return nil, t.partitions[partition : partition+1]
+	}
+	return t.locations[target : target+1], nil
 }
