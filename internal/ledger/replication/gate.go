@@ -156,6 +156,7 @@ func (r *replica) answerFetch(request message) (err error) {
 	from, after := int(request.From), request.AppliedIndex
 	answer := &raftpb.Message{Index: &after}
 	if after < r.store.GetCompacted().Index {
+		r.pinLog()
 		return r.send(from, kindCompacted, answer)
 	}
 	appliedIndex := r.store.GetApplied().Index

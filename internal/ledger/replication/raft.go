@@ -23,6 +23,10 @@ const (
 	// checkQuorumTicks is the period in which a leader must hear from a majority.
 	checkQuorumTicks = 20
 
+	logPinTicks = 600
+	// maxPinnedLogBytes bounds the log when the transfers to a peer keep failing.
+	maxPinnedLogBytes = 512 << 20
+
 	defaultBatchBytes   = 1 << 20
 	maxUncommittedBytes = 32 << 20
 	maxInflightBytes    = 16 << 20
@@ -184,7 +188,15 @@ func (r *replica) processReady(ready raft.Ready) error {
 	for _, payload := range ready.Messages {
 		if payload.GetType() == raftpb.MsgSnap { // The leader keeps probing during the download.
 			r.raft.ReportSnapshot(payload.GetTo(), raft.SnapshotFailure)
+			r.pinLog()
 		}
 	}
-	return r.store.CompactLog()
+	if r.tickCount < r.logPinEndTick {
+		return r.store.CompactLog(maxPinnedLogBytes)
+	}
+	return r.store.CompactLog(0)
 }
+
+// pinLog defers compaction for a peer that needs a state transfer. If the entries that follow the
+// transferred state were compacted, the peer would need one transfer after another.
+func (r *replica) pinLog() { r.logPinEndTick = r.tickCount + logPinTicks }

@@ -42,9 +42,10 @@ type replica struct {
 	gate *gate
 	raft *raft.RawNode
 
-	tickCount uint64
-	election  electionTimer
-	requests  requests
+	tickCount     uint64
+	logPinEndTick uint64
+	election      electionTimer
+	requests      requests
 	// transferDonor is the peer of the state transfer in progress, or noPeer.
 	transferDonor int
 	// foreignPeers marks the peers whose last message had another cluster ID.

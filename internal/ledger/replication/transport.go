@@ -34,8 +34,6 @@ const (
 	// transferIdleTimeout ends a state transfer that makes no progress.
 	transferIdleTimeout = 10 * time.Second
 	transferRetryDelay  = 500 * time.Millisecond
-	// logPinDuration is how long a donor keeps its log after a state transfer.
-	logPinDuration = 30 * time.Second
 )
 
 // Handler serves the other replicas under PathPrefix. The caller authenticates them.
@@ -148,7 +146,6 @@ func (f progressFunc) Write(data []byte) (int, error) {
 }
 
 func (n *Node) serveState(writer http.ResponseWriter, _ *http.Request) {
-	defer time.AfterFunc(logPinDuration, n.store.PinLog())
 	// Without deadline support in writer, a dead receiver is detected by TCP instead.
 	setDeadline := func(deadline time.Time) { _ = http.NewResponseController(writer).SetWriteDeadline(deadline) }
 	defer setDeadline(time.Time{})

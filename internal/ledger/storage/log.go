@@ -151,21 +151,15 @@ func (s *Store) commitWithMetadata(batch *pebble.Batch, durability *pebble.Write
 	return batch.Commit(durability)
 }
 
-// PinLog suspends CompactLog until release is called, so that the receiver of a state transfer
-// finds the entries that follow the transferred state.
-func (s *Store) PinLog() (release func()) {
-	s.logPinCount.Add(1)
-	return func() { s.logPinCount.Add(-1) }
-}
-
-// CompactLog trims the applied part of the log to Options.RetainedLogBytes once it has twice that size.
-func (s *Store) CompactLog() error {
+// CompactLog trims the applied part of the log to Options.RetainedLogBytes, once it has twice that
+// size and at least thresholdBytes.
+func (s *Store) CompactLog(thresholdBytes uint64) error {
 	appliedLog := s.log[:s.applied.Index-s.compacted.Index]
-	if len(appliedLog) == 0 || s.logPinCount.Load() > 0 {
+	if len(appliedLog) == 0 {
 		return nil
 	}
 	appliedBytes := appliedLog[len(appliedLog)-1].endOffset
-	if appliedBytes < 2*s.options.RetainedLogBytes {
+	if appliedBytes < max(2*s.options.RetainedLogBytes, thresholdBytes) {
 		return nil
 	}
 	count := sort.Search(len(appliedLog), func(i int) bool {

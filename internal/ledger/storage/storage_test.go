@@ -142,15 +142,13 @@ func TestInstallStateDoesNotChangeOpenView(t *testing.T) {
 	}))
 }
 
-func TestCompactLogRespectsPinsAndUnappliedEntries(t *testing.T) {
+func TestCompactLogRespectsThresholdAndUnappliedEntries(t *testing.T) {
 	store := newStore(t, vfs.NewMem(), 1, 100, 200)
-	release := store.PinLog()
-	requireNoError(t, store.CompactLog())
+	requireNoError(t, store.CompactLog(1<<20))
 	if store.GetCompacted().Index != 0 {
-		t.Errorf("a pinned log was compacted to %+v", store.GetCompacted())
+		t.Errorf("a log below the threshold was compacted to %+v", store.GetCompacted())
 	}
-	release()
-	requireNoError(t, store.CompactLog())
+	requireNoError(t, store.CompactLog(0))
 	requireNoError(t, store.load())
 	// Nine entries of 56 bytes are the shortest suffix with at least 500 bytes.
 	if store.GetCompacted().Index != 91 || store.GetLast().Index != 200 {

@@ -80,7 +80,7 @@ type metadataRecord struct {
 	Compacted Position `json:"compacted"`
 }
 
-// Store is the database of one replica. Read, WriteState, StageState, PinLog and GetFreeBytes are
+// Store is the database of one replica. Read, WriteState, StageState and GetFreeBytes are
 // safe for concurrent use; all other methods belong to one goroutine.
 type Store struct {
 	options       Options
@@ -94,8 +94,7 @@ type Store struct {
 	compacted Position
 	log       []entrySummary
 
-	logPinCount atomic.Int64
-	opened      atomic.Bool
+	opened atomic.Bool
 	// readerMutex orders additions to readers against Close.
 	readerMutex sync.Mutex
 	readers     sync.WaitGroup
