@@ -8,6 +8,7 @@ func registerCommands(root *cobra.Command) {
 	benchmarks := newCommandGroup("bench", "Run benchmarks")
 	benchmarks.AddCommand(newBenchPHOLDCommand(), newBenchStormCommand(), newBenchScenarioCommand(), newBenchNodeCommand())
 	root.AddCommand(newFleetCommand())
+	root.AddCommand(newBackupCommand())
 	snapshots.AddCommand(newSnapshotStoreCommands()...)
 	snapshots.AddCommand(newSnapshotCheckCommand())
 	root.AddCommand(newDemoCommand(), newUpCommand(), newInitCommand(), newCertificateCommand())

@@ -93,6 +93,8 @@ func CallServer[Response any](ctx context.Context, c *Client, address, method, p
 type request struct {
 	method, path, id, contentType string
 	body                          []byte
+	// consume, if set, reads a successful response instead of buffering it.
+	consume func(io.Reader) error
 }
 
 func exchangeJSON[Response any](method, path string, body any, send func(request) ([]byte, error)) (response Response, err error) {
@@ -160,6 +162,9 @@ func (c *Client) send(ctx context.Context, address string, r request) ([]byte, e
 		return nil, err
 	}
 	defer response.Body.Close()
+	if r.consume != nil && response.StatusCode == http.StatusOK {
+		return nil, r.consume(response.Body)
+	}
 	data, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
 	if err != nil {
 		return nil, fmt.Errorf("read the response of %s: %w", address, err)

@@ -54,6 +54,7 @@ func (c *testCluster) sendRequest(r rawRequest) rawResponse {
 // expression that matches a route's pattern applies.
 var expectedCallers = []struct{ expression, callers string }{
 	{`^GET /(healthz|readyz)$`, "anonymous revoked viewer proposer operator server worker relay agent"},
+	{`^GET /v1/backup$`, "operator"},
 	{`^\w+ /v1/tokens`, "operator"},
 	{`^GET /(v1/|metrics$)|^/v1/$`, "viewer proposer operator"},
 	{`^POST /v1/rehearsals`, "proposer operator"},

@@ -70,6 +70,8 @@ func (s *Server) listRoutes() []route {
 		{"GET /v1/tokens", operatorAccess, serveJSON(s.listTokens)},
 		{"DELETE /v1/tokens/{id}", operatorAccess, serveJSON(s.revokeTokens)},
 
+		{"GET /v1/backup", operatorAccess, http.HandlerFunc(s.serveBackup)},
+
 		{"/v1/", viewerAccess, serveJSON(rejectUnknownEndpoint)},
 
 		{workerPath, workerAccess, workerHandler},

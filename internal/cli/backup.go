@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/kobaltline/twin/internal/backup"
+	"github.com/kobaltline/twin/internal/client"
+	"github.com/kobaltline/twin/internal/ledger"
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+func newBackupCommand() *cobra.Command {
+	create := &cobra.Command{
+		Use: "create FILE", Short: "Save the ledger and all snapshots of the running cluster", Args: cobra.ExactArgs(1),
+		RunE: callAndPrint(createBackup, writeBackupSummary),
+	}
+	verify := &cobra.Command{
+		Use: "verify FILE", Short: "Check the version and checksums of a backup", Args: cobra.ExactArgs(1),
+		RunE: withBackupFile(backup.Verify),
+	}
+	var dataDirectory string
+	restore := &cobra.Command{
+		Use: "restore FILE --data-dir DIRECTORY", Short: "Create one server's data directory from a backup", Args: cobra.ExactArgs(1),
+		Long: "Create one server's data directory from a backup.\n\n" +
+			"Stop all servers, move their data directories away, and restore the same file for each.\n" +
+			"Everything saved after the backup is lost. To repair a single server, start it with an\n" +
+			"empty data directory instead: it recovers from its peers.",
+		RunE: withBackupFile(func(path string) (backup.Summary, error) { return backup.Restore(path, dataDirectory) }),
+	}
+	restore.Flags().StringVar(&dataDirectory, "data-dir", "", "the server's data directory; it must contain no ledger")
+	cobra.CheckErr(restore.MarkFlagRequired("data-dir"))
+	return newCommandGroup("backup", "Back up and restore the ledger and snapshots", create, verify, restore)
+}
+
+// createBackup replaces the file only with a verified archive.
+func createBackup(ctx context.Context, cluster *client.Client, arguments []string) (summary backup.Summary, err error) {
+	path := arguments[0]
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return summary, spec.Errorf(path, 0, "cannot create the file: %v", err)
+	}
+	defer func() { err = errors.Join(err, file.Cleanup()) }()
+	if err := cluster.DownloadBackup(ctx, file.File); err != nil {
+		return summary, err
+	}
+	if summary, err = backup.Verify(file.Name()); err != nil {
+		return summary, err
+	}
+	return summary, file.CloseAtomicallyReplace()
+}
+
+// withBackupFile returns a RunE function that calls read with the FILE argument.
+func withBackupFile(read func(path string) (backup.Summary, error)) runFunction {
+	return func(command *cobra.Command, arguments []string) error {
+		summary, err := read(arguments[0])
+		if errors.Is(err, backup.ErrInvalidArchive) || errors.Is(err, ledger.ErrAlreadyBootstrapped) {
+			return spec.Errorf(arguments[0], 0, "%v", err)
+		} else if err != nil {
+			return err
+		}
+		return printResult(command, summary, func(output io.Writer) { writeBackupSummary(output, summary) })
+	}
+}
+
+func writeBackupSummary(output io.Writer, summary backup.Summary) {
+	fmt.Fprintf(output, "Done: %.1f MiB of ledger state and %d snapshot chunks (%.1f MiB); all checksums match.\n",
+		float64(summary.LedgerBytes)/(1<<20), summary.ChunkCount, float64(summary.ChunkBytes)/(1<<20))
+}
