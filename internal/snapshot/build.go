@@ -47,6 +47,7 @@ func Build(ctx context.Context, fleetDirectory string) (*Snapshot, telemetry.Cov
 	if err != nil {
 		return nil, telemetry.Coverage{}, err
 	}
+	coverage.AddWarning("services or zones that are treated as distinct but differ only in letter case", fleet.findCaseCollisions())
 	built, err := New(*fleet, executables)
 	return built, coverage, err
 }

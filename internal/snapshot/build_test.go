@@ -78,6 +78,14 @@ func TestBuildReadsEveryFile(t *testing.T) {
 	assertEqual(t, "executable", string(executable), "script")
 }
 
+func TestBuildWarnsAboutNamesThatDifferInCase(t *testing.T) {
+	_, coverage, err := snapshot.Build(t.Context(), writeFleetDirectory(t, map[string]string{"hosts.csv": validHosts + "spare-2,,B\n"}))
+	requireNoError(t, err)
+	if report := coverage.String(); !strings.HasSuffix(report, "differ only in letter case: 1 (B and b)") {
+		t.Errorf("got report %q", report)
+	}
+}
+
 func TestBuildScalesRoundedSharesToOne(t *testing.T) {
 	built, _, err := snapshot.Build(t.Context(), writeFleetDirectory(t, map[string]string{
 		"calls.csv": "caller,callee,share,kind\nweb,db,0.501,hard\ndb,db,0.501,hard\n",

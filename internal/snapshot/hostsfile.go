@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/kobaltline/twin/internal/csvtable"
 	"github.com/kobaltline/twin/internal/spec"
@@ -72,6 +73,25 @@ func (v *Inventory) BuildFleet() *Fleet {
 		fleet.Services = append(fleet.Services, Service{Name: name, Slots: slotsByService[name]})
 	}
 	return fleet
+}
+
+// findCaseCollisions lists the pairs of services, and of zones, whose names differ only in letter case.
+func (f *Fleet) findCaseCollisions() (collisions []string) {
+	var zoneNames []string
+	for _, zone := range f.Zones {
+		zoneNames = append(zoneNames, zone.Name)
+	}
+	for _, names := range [][]string{f.ServiceNames(), zoneNames} {
+		namesByFolded := map[string]string{}
+		for _, name := range names {
+			folded := strings.ToLower(name)
+			if other, found := namesByFolded[folded]; found {
+				collisions = append(collisions, other+" and "+name)
+			}
+			namesByFolded[folded] = name
+		}
+	}
+	return collisions
 }
 
 type hostColumns struct{ host, service, zone, rack, region, capacity int }

@@ -60,6 +60,7 @@ func (s *timeSpan) merge(other timeSpan) {
 type collector struct {
 	options         Options
 	hostIndex       HostIndex
+	ignoredColumns  []string     // of a file with one column per host
 	newestUnixMilli atomic.Int64 // written under mutex
 
 	mutex   sync.Mutex

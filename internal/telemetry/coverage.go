@@ -65,6 +65,7 @@ func measureCoverage(recording *Recording, totals *sampleSink, filledCounts []in
 	coverage.AddWarning("hosts left out because they have no samples", missingHosts)
 	coverage.AddWarning("hosts left out because their last sample precedes the window", departedHosts)
 	coverage.AddWarning("hosts with more filled than recorded samples", sparseHosts)
+	coverage.AddWarning("columns ignored because they name no host in hosts.csv", totals.collector.ignoredColumns)
 	if totals.clampedCount > 0 {
 		coverage.Warnings = append(coverage.Warnings, fmt.Sprintf("CPU values slightly out of range and clamped: %d", totals.clampedCount))
 	}

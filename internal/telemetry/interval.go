@@ -11,6 +11,9 @@ import (
 // maxInspectedHosts is the number of hosts whose timestamps determine the interval.
 const maxInspectedHosts = 256
 
+// maxSpreadsheetDay is above the number that a spreadsheet stores for any date before 2173.
+const maxSpreadsheetDay = 100_000
+
 // commonIntervalSeconds are the intervals to which an estimate within 3% is rounded, so that
 // scrape jitter cannot move the grid between two recordings.
 var commonIntervalSeconds = []spec.Duration{10, 15, 20, 30, 45, 60, 90, 120, 180, 240, 300}
@@ -40,6 +43,9 @@ func (c *collector) detectInterval(hostSpans []timeSpan) (spec.Duration, error) 
 		}
 	}
 	interval := (estimate + spec.Second/2) / spec.Second * spec.Second
+	if interval == 0 && c.newestUnixMilli.Load() < maxSpreadsheetDay*int64(spec.Second) {
+		return 0, errors.New("the timestamps look like spreadsheet day numbers; format the column as yyyy-mm-dd hh:mm:ss")
+	}
 	if interval < MinInterval || interval > MaxInterval {
 		return 0, fmt.Errorf("the interval between a host's samples is %v; expected %v to %v", estimate, MinInterval, MaxInterval)
 	}

@@ -80,11 +80,15 @@ func (l *layout) bindHostColumns(header *csvtable.Header, samples *collector) er
 		if label := hostLabelPattern.FindStringSubmatch(name); label != nil {
 			name, isPercent = label[1], isPercent || strings.HasPrefix(name, "cpu_percent{")
 		}
-		host, err := samples.findHost([]byte(name))
-		if err != nil {
-			return header.Errorf(`without "host" and "cpu" columns, each column must name a host; column %d: %v`, index+1, err)
+		if host, found := samples.hostIndex.FindHost([]byte(name)); found {
+			l.hostColumns = append(l.hostColumns, hostColumn{"cpu of " + name, index, host, isPercent})
+		} else {
+			samples.ignoredColumns = append(samples.ignoredColumns, fmt.Sprintf("%.80q", column))
 		}
-		l.hostColumns = append(l.hostColumns, hostColumn{"cpu of " + name, index, host, isPercent})
+	}
+	if len(l.hostColumns) == 0 {
+		return header.Errorf(`expected "host" and "cpu" columns, or one column for each host in hosts.csv; unknown columns: %s`,
+			SummarizeNames(samples.ignoredColumns))
 	}
 	return nil
 }

@@ -104,7 +104,7 @@ func TestCSVFormsGiveTheSameRecording(t *testing.T) {
 		"percent column": formatLongForm("CPU (%);Instance;Time", func(at time.Time, host string, cpu float64) string {
 			return strings.Replace(fmt.Sprintf("%.2f;%s:9100;%d", 100*cpu, host, at.Unix()), ".", ",", 1)
 		}),
-		"host columns":         formatWideForm("timestamp,web-1,web-2,", "%s,%v,%v,", 1),
+		"host columns":         formatWideForm("timestamp,WEB-1,web-2,Remarks,", "%s,%v,%v,ok,", 1),
 		"host columns percent": formatWideForm("Time,web-1 (%),web-2 (%)", "%s,%.2f,%.2f", 100),
 		"Grafana": formatWideForm(`"Time","{instance=""web-1:9100"", job=""node""}","{instance=""web-2:9100"", job=""node""}"`,
 			"%s,%.2f%%,%.2f%%", 100),
@@ -155,7 +155,8 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		`:1: required column "cpu" (0 to 1) or "cpu_percent"`:                       "timestamp,host,load\n",
 		`:1: required column "host"`:                                                "timestamp,cpu\n",
 		`:1: the header has both`:                                                   "timestamp,host,cpu,cpu_percent\n",
-		`column 3: host "value" is not in hosts.csv`:                                "timestamp,web-1,value\n",
+		`unknown columns: 2 ("node", "value")`:                                      "timestamp,node,value\n",
+		"spreadsheet day numbers":                                                   formatWithTimes(func(at time.Time) any { return 25569 + float64(at.Unix())/86400 }),
 		`:2: cpu of web-1 "10" is outside the range 0 to 1`:                         formatWideForm("time,web-1,web-2", "%s,%.0f,%.0f", 100),
 		"no CPU sample": lines[0],
 		"no host has samples at two different times": lines[0] + lines[1],

@@ -1,0 +1,85 @@
+package cli_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/internal/cli"
+	"github.com/kobaltline/twin/internal/localcluster"
+	"github.com/kobaltline/twin/internal/localcluster/clustertest"
+)
+
+func runFleetCommand(ctx context.Context, t *testing.T, expectedExitCode int, arguments ...string) (document map[string]any, stderr string) {
+	t.Helper()
+	var output, progress bytes.Buffer
+	exitCode := cli.Run(ctx, append([]string{"fleet", "--json"}, arguments...), &output, &progress)
+	if err := json.Unmarshal(output.Bytes(), &document); err != nil || exitCode != expectedExitCode {
+		t.Fatalf("%q: got exit code %d, expected %d; JSON error: %v\n%s%s", arguments, exitCode, expectedExitCode, err, &output, &progress)
+	}
+	return document, progress.String()
+}
+
+func TestFleetGenerateIsReproducibleInEveryFormat(t *testing.T) {
+	directory, ids := t.TempDir(), map[any]bool{}
+	for _, format := range []string{"csv", "parquet", "csv.gz"} {
+		runFleetCommand(t.Context(), t, 0, "generate", "--hosts", "50", "--end", "2026-01-05T12:00:00Z", "--format", format, "--out", directory)
+		report, _ := runFleetCommand(t.Context(), t, 0, "validate", directory)
+		if ids[report["id"]] = true; len(ids) != 1 || report["hosts"] != 50.0 || report["end"] != "2026-01-05T12:00:00Z" {
+			t.Errorf("format %s: got report %v after IDs %v", format, report, ids)
+		}
+	}
+}
+
+func TestFleetValidateRejectsARecordingFromTheFuture(t *testing.T) {
+	directory := t.TempDir()
+	runFleetCommand(t.Context(), t, 0, "generate", "--hosts", "5", "--end", time.Now().Add(time.Hour).Format(time.RFC3339), "--out", directory)
+	if _, stderr := runFleetCommand(t.Context(), t, 2, "validate", directory); !strings.Contains(stderr, "is in the future") {
+		t.Errorf("got message %q", stderr)
+	}
+}
+
+func TestFleetImportEveryStoresSnapshotsAndSurvivesAFailedCycle(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{})
+	t.Setenv("TWIN_CONFIG", cluster.ClientConfigPath)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var cycleCount atomic.Int64
+	prometheus := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var data any = []string{"web-1"}
+		if strings.HasSuffix(request.URL.Path, "query_range") {
+			switch cycleCount.Add(1) {
+			case 2:
+				writer.WriteHeader(http.StatusUnauthorized)
+				return
+			case 4:
+				cancel()
+			}
+			start, _ := strconv.Atoi(request.FormValue("start"))
+			var points [][]any
+			for sample := range 720 {
+				points = append(points, []any{start + 30*sample, "0." + strconv.FormatInt(cycleCount.Load(), 10)})
+			}
+			series := map[string]any{"metric": map[string]string{"instance": "web-1", "job": "web"}, "values": points}
+			data = map[string]any{"resultType": "matrix", "result": []any{series}}
+		}
+		_ = json.NewEncoder(writer).Encode(map[string]any{"status": "success", "data": data})
+	}))
+	defer prometheus.Close()
+
+	report, log := runFleetCommand(ctx, t, 0, "import", "--prometheus", prometheus.URL, "--up-query=", "--every", "1s", "--out", t.TempDir())
+	if strings.Count(log, "stored snapshot") != 2 || strings.Count(log, "import failed") != 1 {
+		t.Errorf("expected two stored snapshots and one failure in the log:\n%s", log)
+	}
+	id, _ := report["id"].(string)
+	if list := clustertest.RunCommand(t, cluster, "snapshot", "list", "--json").Stdout; id == "" || !strings.Contains(list, id) {
+		t.Errorf("snapshot %q is not in the cluster's list:\n%s", id, list)
+	}
+}
