@@ -75,6 +75,10 @@ func (g *callGraph) addFeaturedEdges() {
 			g.addEdge(rank, target)
 		}
 	}
+	// The call back makes the first caller's membership pushes restart the target in turn.
+	if target+1 < len(g.profiles) {
+		g.addEdge(target, target+1)
+	}
 	if target != 0 {
 		g.addEdge(target, 0)
 	}
@@ -151,6 +155,9 @@ func (g *callGraph) drawCall(drawn edge) snapshot.Call {
 	call := snapshot.Call{Caller: caller.index, Callee: callee.index, Kind: snapshot.CallSoft, CallerFraction: spec.One}
 	isAcrossTiers := g.depths[drawn.callee]-g.depths[drawn.caller] > maxCycleDepthDifference
 	switch draw := g.random.Float64(); {
+	case caller.role == roleSlowStart && callee.role == roleReloading:
+		call.CallerFraction = spec.One / 40
+		return call
 	case caller.isInSlowStartLoop():
 		call.Kind = snapshot.CallHard
 		return call

@@ -43,8 +43,8 @@ var optionalSettings = []struct {
 }
 
 var featuredSettings = map[role]string{
-	roleSlowStart: "startup_time: 40s, autoscaler.algorithm: target_tracking",
-	roleReloading: "reload: restart",
+	roleSlowStart: "startup_time: 40s, autoscaler.algorithm: target_tracking, reload: restart",
+	roleReloading: "autoscaler.algorithm: target_tracking, reload: restart",
 	roleSafe:      "startup_time: 30s",
 }
 

@@ -12,7 +12,7 @@ type role int
 
 const (
 	roleOrdinary  role = iota
-	roleSlowStart      // the target of slow-start.yaml: it uses target tracking
+	roleSlowStart      // the target of slow-start.yaml, with target tracking and reload: restart
 	roleReloading      // a caller of that target, which restarts on each of its membership pushes
 	roleSafe           // the target of safe.yaml
 )
