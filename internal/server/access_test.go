@@ -60,6 +60,7 @@ var expectedCallers = []struct{ expression, callers string }{
 	{`^POST /v1/rehearsals`, "proposer operator"},
 	{`^(POST|PUT|DELETE) /v1/(chunks|snapshots|policy)`, "operator"},
 	{`^/twin.v1.WorkerService/$`, "worker"},
+	{`^GET /debug/`, "operator"},
 	{`^/peer/`, "server"},
 }
 
@@ -98,7 +99,7 @@ func TestEveryRouteEnforcesItsRole(t *testing.T) {
 	for _, pattern := range c.listRoutePatterns() {
 		method, path, _ := strings.Cut(strings.TrimSuffix(wildcard.ReplaceAllString(pattern, "x"), "{$}"), "/")
 		for name, request := range callers {
-			request.method, request.path = cmp.Or(strings.TrimSpace(method), http.MethodPost), "/"+path
+			request.method, request.path = cmp.Or(strings.TrimSpace(method), http.MethodPost), "/"+path+"?seconds=1"
 			statusCode := c.sendRequest(request).statusCode
 			isAdmitted := statusCode != http.StatusUnauthorized && statusCode != http.StatusForbidden
 			if expected := listExpectedCallers(pattern); isAdmitted != slices.Contains(expected, name) {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"net/http"
+	"net/http/pprof"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/blobstore"
@@ -46,6 +47,8 @@ func (s *Server) listRoutes() []route {
 		{"GET /healthz", publicAccess, serveJSON(s.checkLiveness)},
 		{"GET /readyz", publicAccess, serveJSON(s.checkReadiness)},
 		{"GET /metrics", monitorAccess, s.metrics.newHandler()},
+		{"GET /debug/pprof/profile", operatorAccess, http.HandlerFunc(pprof.Profile)},
+		{"GET /debug/pprof/{name}", operatorAccess, http.HandlerFunc(pprof.Index)},
 		{"GET /v1/status", monitorAccess, http.HandlerFunc(s.serveStatus)},
 
 		{"POST /v1/rehearsals", proposerAccess, serveOnLeader(s, (*coordinator).submitRehearsal)},
