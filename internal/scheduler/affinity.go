@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -52,6 +53,21 @@ func (g *affinityGroup) addHolder(w *worker, taskSeconds float64) *holding {
 	g.snapshot.heldSeconds[w] += taskSeconds
 	w.holdings[g] = held
 	return held
+}
+
+// RestoreHolder tells a new leader that the worker at address has reported a
+// verdict for a scenario, and so probably still holds its control run.
+func (s *Scheduler) RestoreHolder(now time.Time, input Input, scenario Scenario, address string) {
+	t := &task{input: &input, scenario: scenario, cost: s.costs.getScenarioCost(scenario.Digest, input.HostCount)}
+	group, w := s.getAffinityGroup(now, input.SnapshotID, scenario.Digest), s.getWorker(now, address)
+	if t.hasAffinity() && w.holdings[group] == nil {
+		group.addHolder(w, t.predictSeconds(true)).isReady = true
+	}
+}
+
+// isComputing reports whether an attempt on held's worker is still computing the control run.
+func (g *affinityGroup) isComputing(held *holding) bool {
+	return !held.isReady && slices.ContainsFunc(held.worker.attempts, func(a *attempt) bool { return a.computesControl && a.task.group == g })
 }
 
 // computeRendezvousScore ranks w for the group. The ranking is the same under

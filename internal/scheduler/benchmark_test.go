@@ -80,6 +80,19 @@ func BenchmarkBurst(b *testing.B) {
 	}
 }
 
+func BenchmarkBurstAfterLeaderChange(b *testing.B) {
+	reportWaits(b, 5, func(seed int) *simulation {
+		s := newSkewedSimulation(b, seed, 32, 4)
+		s.submitBacklog("earlier", 4, 50)
+		s.drainQueue()
+		clear(s.completed)
+		s.workers[0].isFrozen = true
+		s.changeLeader()
+		s.submitChanges(20, 250*time.Millisecond)
+		return s
+	})
+}
+
 func BenchmarkStragglers(b *testing.B) {
 	for _, slowCount := range []int{0, 3} {
 		b.Run(fmt.Sprint("slow=", slowCount), func(b *testing.B) {

@@ -100,8 +100,8 @@ func (p *placement) offerCore(t *task) bool {
 	if queued.cores == 0 || stallSeconds > max(minStallSeconds, stallFactor*t.predictSeconds(false)) {
 		return p.startTask(t, p.selectWorker(t))
 	}
-	queued.coreSeconds += t.predictSeconds(true)
 	p.deferred = append(p.deferred, deferredTask{t, stallSeconds + queued.coreSeconds/queued.cores - t.predictControlSeconds()})
+	queued.coreSeconds += t.predictSeconds(true)
 	return false
 }
 
@@ -123,8 +123,9 @@ func (p *placement) stealDeferredTasks() {
 }
 
 // findFreeHolder returns the least loaded worker of normal speed that holds t's
-// control run and has a free slot, or nil. cores is the group's share of the
-// cores of all such holders, free or not.
+// control run and has a free slot, or nil. It skips one that still computes the
+// run, where t would occupy a core only to wait. cores is the group's share of
+// the cores of all holders of normal speed.
 func (t *task) findFreeHolder() (holder *worker, cores float64) {
 	taskSeconds := t.predictSeconds(true)
 	for _, held := range t.group.holdings {
@@ -133,7 +134,7 @@ func (t *task) findFreeHolder() (holder *worker, cores float64) {
 			continue
 		}
 		cores += float64(w.countCores()) * min(1, taskSeconds/t.group.snapshot.heldSeconds[w])
-		if w.hasFreeSlot() && (holder == nil || w.computeUtilization() < holder.computeUtilization()) {
+		if w.hasFreeSlot() && !t.group.isComputing(held) && (holder == nil || w.computeUtilization() < holder.computeUtilization()) {
 			holder = w
 		}
 	}

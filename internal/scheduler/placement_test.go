@@ -7,7 +7,7 @@ import (
 	"github.com/kobaltline/twin/api"
 )
 
-func TestRehearsalsUsePrewarmedControlRuns(t *testing.T) {
+func TestRehearsalsUsePrewarmedControlRunsAcrossLeaders(t *testing.T) {
 	s := newSimulation(t, 8, 4)
 	s.scheduler.Prewarm(s.now, testSnapshotID, testHostCount, listScenarios(50))
 	s.advance(10 * time.Second)
@@ -15,6 +15,7 @@ func TestRehearsalsUsePrewarmedControlRuns(t *testing.T) {
 		s.mustSubmit(id, "alice", 50)
 		s.drainQueue()
 		s.requireWaitBelow(id, 1500*time.Millisecond)
+		s.changeLeader()
 	}
 	if s.controlCount != 50 {
 		t.Fatalf("%d control runs; expected one per scenario", s.controlCount)

@@ -34,6 +34,7 @@ type simulation struct {
 
 	unfinished map[string]Rehearsal
 	saveCounts map[string]int
+	saves      []Save
 	completed  map[string]completedRehearsal
 	// assignments holds every assignment in order, and controlCount counts the control runs started.
 	assignments  []*twinv1.Assignment
@@ -133,6 +134,10 @@ func (s *simulation) removeRehearsal(id string) {
 
 func (s *simulation) changeLeader() {
 	s.scheduler = New(s.now, Config{QueueCapacity: 1024})
+	for _, save := range s.saves {
+		input := Input{SnapshotID: testSnapshotID, HostCount: testHostCount}
+		s.scheduler.RestoreHolder(s.now, input, Scenario{Digest: save.Result.GetTask().GetScenarioDigest()}, save.Reporter)
+	}
 	for _, id := range slices.Sorted(maps.Keys(s.unfinished)) {
 		s.loadRehearsal(s.unfinished[id])
 	}
@@ -237,6 +242,7 @@ func (s *simulation) performOutput(output Output) {
 	}
 	for _, save := range output.Saves {
 		if save.Result.GetFailure() == nil {
+			s.saves = append(s.saves, save)
 			s.saveCounts[save.Result.GetTask().GetChangeDigest()+save.Result.GetTask().GetScenarioDigest()]++
 		}
 		s.scheduler.ConfirmSave(save, nil)

@@ -50,12 +50,22 @@ func (s *Scheduler) findWorkerIndex(address string) (int, bool) {
 	return slices.BinarySearchFunc(s.workers, address, func(w *worker, address string) int { return cmp.Compare(w.address, address) })
 }
 
+// getWorker returns the worker with the given address, and creates it if necessary.
+func (s *Scheduler) getWorker(now time.Time, address string) *worker {
+	index, isKnown := s.findWorkerIndex(address)
+	if !isKnown {
+		created := &worker{address: address, hash: xxhash.Sum64String(address), lastHeard: now, holdings: map[*affinityGroup]*holding{}}
+		s.workers = slices.Insert(s.workers, index, created)
+	}
+	return s.workers[index]
+}
+
 // ReceiveHeartbeat updates the state of a worker. The first heartbeat of a
 // session registers the worker, and supersedes its earlier sessions.
 func (s *Scheduler) ReceiveHeartbeat(now time.Time, session SessionID, heartbeat *twinv1.Heartbeat) {
 	w := s.sessions[session]
 	if w == nil {
-		if w = s.openSession(session, heartbeat); w == nil {
+		if w = s.openSession(now, session, heartbeat); w == nil {
 			s.output.ExpiredSessions = append(s.output.ExpiredSessions, session)
 			return
 		}
@@ -67,14 +77,8 @@ func (s *Scheduler) ReceiveHeartbeat(now time.Time, session SessionID, heartbeat
 }
 
 // openSession binds a session to its worker. It returns nil if the worker has a later session.
-func (s *Scheduler) openSession(session SessionID, heartbeat *twinv1.Heartbeat) *worker {
-	address := heartbeat.GetAddress()
-	index, isKnown := s.findWorkerIndex(address)
-	if !isKnown {
-		created := &worker{address: address, hash: xxhash.Sum64String(address), holdings: map[*affinityGroup]*holding{}}
-		s.workers = slices.Insert(s.workers, index, created)
-	}
-	w := s.workers[index]
+func (s *Scheduler) openSession(now time.Time, session SessionID, heartbeat *twinv1.Heartbeat) *worker {
+	w := s.getWorker(now, heartbeat.GetAddress())
 	if w.session > session {
 		return nil
 	}
@@ -82,7 +86,7 @@ func (s *Scheduler) openSession(session SessionID, heartbeat *twinv1.Heartbeat) 
 		s.output.ExpiredSessions = append(s.output.ExpiredSessions, w.session)
 		delete(s.sessions, w.session)
 	}
-	if w.heartbeat.GetBootId() != heartbeat.GetBootId() {
+	if w.heartbeat != nil && w.heartbeat.GetBootId() != heartbeat.GetBootId() {
 		s.retireProcess(w)
 	}
 	w.session, w.assignmentsSent = session, 0

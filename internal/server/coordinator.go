@@ -50,7 +50,7 @@ func (c *coordinator) run() {
 	// Workers connect only once every unfinished rehearsal is loaded, since the
 	// scheduler cancels the running tasks that it does not know.
 	err := c.retryLedger(func(ctx context.Context) error {
-		if err := c.ledger.Read(ctx, func(*ledger.View) error { return nil }); err != nil {
+		if err := c.ledger.Read(ctx, c.restoreHolders); err != nil {
 			return err
 		}
 		return c.syncRehearsals()

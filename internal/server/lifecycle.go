@@ -19,6 +19,24 @@ type unfinishedRehearsal struct {
 	scenarioCount int
 }
 
+// restoreHolders rebuilds the scheduler's affinity from the reporters of recent verdicts.
+func (c *coordinator) restoreHolders(view *ledger.View) error {
+	const recentRehearsalCount = 24
+	for _, stored := range view.ListRehearsals("", recentRehearsalCount) {
+		record, err := decodeRehearsal(stored)
+		if err != nil {
+			continue
+		}
+		for _, reference := range record.Scenarios {
+			saved, found := view.GetVerdict(record.GetVerdictKey(reference.Digest))
+			if held, err := record.getScenario(reference); found && err == nil {
+				c.updateScheduler(func(now time.Time) { c.scheduler.RestoreHolder(now, record.getSchedulerInput(), held, saved.Reporter) })
+			}
+		}
+	}
+	return nil
+}
+
 // syncRehearsals makes the scheduler's rehearsals equal to the ledger's unfinished
 // ones. It is the only path into the scheduler, for a submission as for a new leader.
 func (c *coordinator) syncRehearsals() error {
