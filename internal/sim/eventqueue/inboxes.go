@@ -97,14 +97,6 @@ func (b *Inboxes) AppendEvents(events []sim.Event, lp int32, pool *Pool) []sim.E
 	return events
 }
 
-// AppendHandles appends the handles in the inbox of lp to handles.
-func (b *Inboxes) AppendHandles(handles []int32, lp int32) []int32 {
-	for node := b.heads[lp]; node > 0; node = b.nodes[node].next {
-		handles = append(handles, b.nodes[node].item)
-	}
-	return handles
-}
-
 // Reset empties all inboxes.
 func (b *Inboxes) Reset() {
 	for _, lp := range b.active {

@@ -11,7 +11,7 @@ type Pool struct {
 	sorter sim.EventSorter
 }
 
-// Add stores a copy of event and returns its handle. Unused handles are assigned consecutively.
+// Add stores a copy of event and returns its handle.
 func (p *Pool) Add(event *sim.Event) int32 {
 	if last := len(p.free) - 1; last >= 0 {
 		handle := p.free[last]
@@ -26,8 +26,12 @@ func (p *Pool) Add(event *sim.Event) int32 {
 // Get returns the event of handle. The pointer is valid until the next Add.
 func (p *Pool) Get(handle int32) *sim.Event { return &p.events[handle] }
 
-// Release makes handle available for reuse.
-func (p *Pool) Release(handle int32) { p.free = append(p.free, handle) }
+// ReleaseAll makes handles available for reuse.
+func (p *Pool) ReleaseAll(handles []int32) {
+	for _, handle := range handles {
+		p.free = append(p.free, handle)
+	}
+}
 
 // Len returns the count of stored events.
 func (p *Pool) Len() int { return len(p.events) - len(p.free) }

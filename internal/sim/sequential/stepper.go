@@ -145,9 +145,7 @@ func (s *Stepper) Execute(ctx context.Context, now sim.Time, handles []int32) er
 		}
 	}
 	s.inboxes.Reset()
-	for _, handle := range handles {
-		s.Pool.Release(handle)
-	}
+	s.Pool.ReleaseAll(handles)
 	return s.Executor.ResumeSuspended(s.completeStep)
 }
 

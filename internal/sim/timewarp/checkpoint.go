@@ -63,20 +63,38 @@ func (p *Partition) encodeCheckpointPart(cutTime sim.Time) []byte {
 	for _, value := range []int64{int64(cutTime), int64(p.index), int64(len(p.peers)), int64(len(p.lps))} {
 		part = wire.AppendUint(part, value)
 	}
-	pending := p.queue.AppendItems(nil)
 	for index := range p.lps {
 		lp := &p.lps[index]
 		p.encoded = lp.AppendSnapshot(p.encoded[:0])
-		part = lpCheckpoint{lp.ID, lp.costNanoseconds, p.encoded, lp.Records, lp.Failure}.appendTo(part)
-		pending = append(pending, lp.redoInputs...)
+		part = lpCheckpoint{lp.ID, p.costs[index].nanoseconds, p.encoded, lp.Records, lp.Failure}.appendTo(part)
 	}
-	slices.Sort(pending)
-	for _, item := range slices.Compact(pending) {
-		if item >= 0 && !p.store.statuses[item].cancelled && p.store.pool.Get(item).SendTime < cutTime {
-			part = sim.AppendEvent(part, p.store.pool.Get(item))
-		}
+	for _, event := range p.listCrossingEvents(cutTime) {
+		part = sim.AppendEvent(part, &event)
 	}
 	return wire.Seal(part, checkpointVersion)
+}
+
+// listCrossingEvents returns the pending events that were sent before cutTime and are not cancelled.
+func (p *Partition) listCrossingEvents(cutTime sim.Time) []sim.Event {
+	var events []sim.Event
+	// balances holds each event's copies minus its anti-messages.
+	balances := map[sim.Event]int{}
+	for index := range p.undone {
+		for _, event := range p.undone[index].inputs {
+			if balances[event] == 0 { // One delivered publication is an input of several LPs.
+				events, balances[event] = append(events, event), 1
+			}
+		}
+	}
+	for _, item := range p.queue.AppendItems(nil) {
+		if item>>antiMessageShift > 0 {
+			balances[*p.pool.Get(item &^ (1 << antiMessageShift))]--
+		} else if item >= 0 {
+			events = append(events, *p.pool.Get(item))
+			balances[*p.pool.Get(item)]++
+		}
+	}
+	return slices.DeleteFunc(events, func(event sim.Event) bool { return event.SendTime >= cutTime || balances[event] <= 0 })
 }
 
 // DecodeCheckpoint combines the parts of all partitions, in any order. It retains the parts.
@@ -147,7 +165,7 @@ func (p *Partition) restoreCheckpoint(checkpoint *Checkpoint) error {
 	for index := range p.lps {
 		lp := &p.lps[index]
 		saved := &checkpoint.lps[lp.ID]
-		lp.Records, lp.Failure, lp.costNanoseconds = slices.Clone(saved.records), saved.failure, saved.costNanoseconds
+		lp.Records, lp.Failure, p.costs[index].nanoseconds = slices.Clone(saved.records), saved.failure, saved.costNanoseconds
 		if err := lp.RestoreSnapshot(saved.snapshot, checkpoint.Time); err != nil {
 			return err
 		}
@@ -160,7 +178,7 @@ func (p *Partition) restoreCheckpoint(checkpoint *Checkpoint) error {
 				checkpoint.Time, event.Target, event.ReceiveTime)
 		}
 		if localLPs, _ := p.routes.resolve(event.Target); len(localLPs) > 0 {
-			p.enqueue(p.store.add(event), event.ReceiveTime)
+			p.enqueue(event, signEvent)
 		}
 	}
 	p.gvt.bounds = timeBounds{checkpoint.Time, checkpoint.Time, checkpoint.Time}

@@ -13,6 +13,9 @@ const (
 	deliveryNanoseconds = 10
 )
 
+// lpCost estimates the execution time of all steps of an LP, from sampleCount timed ones.
+type lpCost struct{ nanoseconds, sampleCount int64 }
+
 // costSampler estimates the execution cost of LPs by timing steps at random intervals.
 type costSampler struct {
 	// readClock returns monotonic nanoseconds. If it is nil, nothing is sampled.
@@ -36,10 +39,10 @@ func (s *costSampler) startSample() bool {
 	return true
 }
 
-// end charges lp for the steps that the timed one, with deliveryCount events, stands for.
-func (s *costSampler) end(lp *localLP, deliveryCount int) {
-	lp.sampleCount++
-	mean := lp.costNanoseconds / (lp.sampleCount * meanSampleInterval)
+// end adds to cost the steps that the timed one, with deliveryCount events, stands for.
+func (s *costSampler) end(cost *lpCost, deliveryCount int) {
+	cost.sampleCount++
+	mean := cost.nanoseconds / (cost.sampleCount * meanSampleInterval)
 	elapsed := min(s.readClock()-s.startNanoseconds, sampleAllowanceNanoseconds+maxSampleRatio*mean)
-	lp.costNanoseconds += (elapsed + int64(deliveryCount)*deliveryNanoseconds) * meanSampleInterval
+	cost.nanoseconds += (elapsed + int64(deliveryCount)*deliveryNanoseconds) * meanSampleInterval
 }

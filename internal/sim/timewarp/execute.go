@@ -1,201 +1,170 @@
 package timewarp
 
 import (
-	"slices"
-
 	"github.com/kobaltline/twin/internal/sim"
 )
 
-// localLP is an LP of this partition with its rollback data.
+const (
+	// maxSaveInterval bounds coast-forward. An LP reaches it only if its state has at least
+	// stateBytesPerStep bytes per step of the interval: small states are cheaper to save than to replay.
+	maxSaveInterval   = 64
+	stateBytesPerStep = 16
+)
+
+// localLP is an LP of this partition with the data that every step uses. It fills two cache lines.
 type localLP struct {
 	sim.Process
-	index int32
-	// logging is true if the current step is recorded in history.
-	logging bool
-	// lastStepTime is the time of the latest step that is not rolled back, and committedStepTime that
-	// of the latest step that is not in history. They are -1 if there is none.
-	lastStepTime, committedStepTime sim.Time
-	// costNanoseconds estimates the execution time of all steps, from sampleCount timed ones.
-	costNanoseconds, sampleCount int64
-	// redoInputs holds the inputs of rolled-back steps, and lazyOutputs their outputs, which are
-	// cancelled only if they are not sent again. Both are stacks with the earliest event on top.
-	redoInputs, lazyOutputs []int32
-	history
+	// lastStep is the latest step that is not rolled back. Its time is -1 if there is none.
+	lastStep stepLink
+	// generation is the history's generation at the latest saved state.
+	generation uint32
+	// saveInterval grows by one per saved state, up to maxInterval, and halves per rollback, so it
+	// settles near the optimum, the inverse square root of the rollback probability.
+	saveInterval, maxInterval, stepsUntilSave int8
+	hasUndoneSteps                            bool
 }
 
-// executeTime visits every LP that has an event, a cancellation, a timer or a lazy output at now.
+func (p *Partition) getLocalIndex(lp *localLP) int32 { return p.routes.locations[lp.ID] }
+
+// executeTime visits every LP that has an event, an anti-message, a timer or an undone step at now.
 func (p *Partition) executeTime(now sim.Time) error {
 	handles := p.fillInboxes(now)
 	active := p.inboxes.ListActive()
 	p.visitCount += int64(len(active))
 	for _, index := range active {
-		if err := p.visitLP(&p.lps[index], now); err != nil {
+		if err := p.visitLP(index, now); err != nil {
 			return err
 		}
 	}
 	p.inboxes.Reset()
-	p.store.releaseAll(handles)
-	return p.executor.ResumeSuspended(func(process *sim.Process, outputs []sim.Event, calls []sim.Call) {
-		localLPs, _ := p.routes.resolve(sim.LPTarget(process.ID))
-		p.completeStep(&p.lps[localLPs[0]], now, outputs, calls)
+	p.pool.ReleaseAll(handles)
+	p.pool.ReleaseAll(p.antiMessages)
+	err := p.executor.ResumeSuspended(func(process *sim.Process, outputs []sim.Event, calls []sim.Call) {
+		p.completeStep(&p.lps[p.routes.locations[process.ID]], now, outputs, calls)
 	})
+	if p.history.isSegmentFull() {
+		p.history.closeSegment()
+	}
+	return err
 }
 
 // fillInboxes fans the queue's items at now out to the local LPs and returns the event handles.
 func (p *Partition) fillInboxes(now sim.Time) []int32 {
 	p.items = p.queue.PopEarliest(p.items[:0])
-	handles := p.inboxes.ActivateTimers(p.items, p.visitTimes, now)
-	p.store.pool.SortHandles(handles)
-	for _, handle := range slices.Backward(handles) {
-		localLPs, _ := p.routes.resolve(p.store.pool.Get(handle).Target)
-		switch status := &p.store.statuses[handle]; {
-		case !status.cancelled:
-			status.delivered = true
-			p.inboxes.PrependAll(localLPs, handle)
-		case status.delivered:
-			for _, index := range localLPs {
-				p.inboxes.Activate(index)
-			}
+	handles := p.annihilate(p.inboxes.ActivateTimers(p.items, p.visitTimes, now))
+	for position := len(handles) - 1; position >= 0; position-- {
+		localLPs, _ := p.routes.resolve(p.pool.Get(handles[position]).Target)
+		p.inboxes.PrependAll(localLPs, handles[position])
+	}
+	for _, handle := range p.antiMessages {
+		localLPs, _ := p.routes.resolve(p.pool.Get(handle).Target)
+		for _, index := range localLPs {
+			p.inboxes.Activate(index)
 		}
 	}
 	return handles
 }
 
-// visitLP rolls lp back if it is already past now, and executes its step at now if it has one.
-// Stragglers and cancellations thus take effect when they reach the front of the queue, so an LP
+// visitLP rolls an LP back if it is already past now, and executes its step at now if it has one.
+// Stragglers and anti-messages thus take effect when they reach the front of the queue, so an LP
 // rolls back once for a whole batch of them.
-func (p *Partition) visitLP(lp *localLP, now sim.Time) error {
-	if lp.lastStepTime >= now {
+func (p *Partition) visitLP(index int32, now sim.Time) error {
+	lp := &p.lps[index]
+	if lp.lastStep.time >= now {
 		if err := p.rollBackLP(lp, now); err != nil {
 			return err
 		}
 	}
-	saveDue := lp.stepsUntilSave <= 0
-	// A safe step extends a usable history, which is cheaper than saving the state again later.
-	lp.logging = now >= p.safeTime || !saveDue
-	if lp.logging || len(lp.redoInputs) > 0 {
-		p.collectInputs(lp, now)
-	} else {
-		p.inputs, p.inbox = p.inputs[:0], p.inboxes.AppendEvents(p.inbox[:0], lp.index, &p.store.pool)
+	// The inbox is assembled in the history, so logging it needs no copy.
+	segment := p.history.current
+	start := len(segment.events)
+	segment.events = p.inboxes.AppendEvents(segment.events, index, &p.pool)
+	if lp.hasUndoneSteps {
+		segment.events = p.appendUndoneInputs(segment.events, start, lp, now)
 	}
-	if len(p.inbox) == 0 && lp.WakeTime != now {
-		p.completeStep(lp, now, nil, nil)
+	inbox := segment.events[start:]
+	if len(inbox) == 0 && lp.WakeTime != now {
+		p.sendOutputs(lp, now, nil)
 		return nil
 	}
-	if lp.logging {
-		p.logStep(lp, now, saveDue)
+	// A safe step is logged only to extend a usable snapshot, which is cheaper than a new one later.
+	if saveDue := lp.stepsUntilSave <= 0 || lp.generation != p.history.generation; now >= p.safeTime || !saveDue {
+		p.logStep(lp, now, indexRange{int32(start), int32(len(segment.events))}, saveDue)
 	} else {
-		p.store.releaseAll(p.inputs)
-		if len(lp.steps) > 0 {
-			p.discardSteps(lp, len(lp.steps))
-		}
-		lp.committedStepTime = now
+		lp.lastStep, segment.events = stepLink{time: now, segment: unloggedSegment}, segment.events[:start]
 	}
-	lp.lastStepTime = now
 	sampled := p.sampler.begin()
-	outputs, completed := p.executor.Step(&lp.Process, now, p.inbox)
-	if completed {
+	if outputs, completed := p.executor.Step(&lp.Process, now, inbox); completed {
 		p.completeStep(lp, now, outputs, nil)
 	}
 	if sampled {
-		p.sampler.end(lp, len(p.inbox))
+		p.sampler.end(&p.costs[index], len(inbox))
 	}
 	return nil
 }
 
-// collectInputs merges the new and the rolled-back inputs of lp at now into p.inputs, which then
-// holds one reference to each, and copies the events to p.inbox.
-func (p *Partition) collectInputs(lp *localLP, now sim.Time) {
-	inputs := p.inboxes.AppendHandles(p.inputs[:0], lp.index)
-	for _, handle := range inputs {
-		p.store.retain(handle)
-	}
-	newCount := len(inputs)
-	for top := len(lp.redoInputs) - 1; top >= 0 && p.store.pool.Get(lp.redoInputs[top]).ReceiveTime == now; top-- {
-		if handle := lp.redoInputs[top]; p.store.statuses[handle].cancelled {
-			p.store.release(handle)
-		} else {
-			inputs = append(inputs, handle)
+// logStep appends the step of lp at now to the history.
+func (p *Partition) logStep(lp *localLP, now sim.Time, inputs indexRange, saveState bool) {
+	segment := p.history.current
+	segment.steps = append(segment.steps, stepRecord{})
+	step := &segment.steps[len(segment.steps)-1]
+	step.previous, step.traceCheck, step.inputs = lp.lastStep, lp.Counters.Hash.Left, inputs
+	lp.lastStep = stepLink{time: now, segment: p.history.currentIndex, index: int32(len(segment.steps) - 1)}
+	if saveState {
+		start := len(segment.snapshots)
+		segment.snapshots = lp.AppendSnapshot(segment.snapshots)
+		step.snapshot = indexRange{int32(start), int32(len(segment.snapshots))}
+		p.stats.StatesSaved++
+		stateSize := len(segment.snapshots) - start - sim.SnapshotHeaderSize
+		lp.generation, lp.maxInterval = p.history.generation, int8(min(max(stateSize/stateBytesPerStep, 1), maxSaveInterval))
+		if lp.saveInterval = min(lp.saveInterval+1, lp.maxInterval); p.options.StateSaveInterval > 0 {
+			lp.saveInterval = int8(min(p.options.StateSaveInterval, maxSaveInterval))
 		}
-		lp.redoInputs = lp.redoInputs[:top]
+		lp.stepsUntilSave = lp.saveInterval
 	}
-	if newCount > 0 && len(inputs) > newCount {
-		p.store.pool.SortHandles(inputs)
-	}
-	p.inputs = inputs
-	p.copyToInbox(inputs)
+	lp.stepsUntilSave--
+	segment.maxTime = max(segment.maxTime, now)
+	segment.load += int(maxSaveInterval / uint8(lp.maxInterval))
 }
 
-func (p *Partition) copyToInbox(handles []int32) {
-	inbox := p.inbox[:0]
-	for _, handle := range handles {
-		inbox = append(inbox, *p.store.pool.Get(handle))
-	}
-	p.inbox = inbox
-}
-
-// completeStep sends the outputs of the step of lp at now, except those that it had already sent
-// before a rollback, and cancels the earlier outputs of that time that it did not reproduce.
+// completeStep logs and sends the outputs of the step of lp at now. It keeps the calls of a logged
+// step for coast-forward, and commits those of any other step.
 func (p *Partition) completeStep(lp *localLP, now sim.Time, outputs []sim.Event, calls []sim.Call) {
-	speculative := now >= p.safeTime
-	for index := range outputs {
-		event := &outputs[index]
-		handle, reproduced := int32(0), false
-		if len(lp.lazyOutputs) > 0 {
-			handle, reproduced = p.resolveLazyOutputs(lp, now, event)
+	if lp.lastStep.segment == unloggedSegment {
+		p.executor.CommitCalls(calls)
+	} else {
+		segment, step := p.history.getStep(lp.lastStep)
+		step.outputs = appendRange(&segment.events, outputs)
+		if len(calls) > 0 {
+			step.calls = appendRange(&segment.calls, calls)
 		}
-		switch {
-		case reproduced && speculative:
-			p.logOutput(lp, handle)
-		case reproduced:
-			p.store.release(handle)
-		case speculative:
-			p.logOutput(lp, p.sendSpeculative(event))
-		default:
-			p.sendFinal(event)
+		for index := range calls {
+			segment.callBytes += len(calls[index].Request) + len(calls[index].Reply)
 		}
 	}
-	if len(lp.lazyOutputs) > 0 {
-		p.resolveLazyOutputs(lp, now, &sim.Event{ReceiveTime: sim.Never})
-	}
-	if len(calls) > 0 {
-		p.logCalls(lp, calls)
+	p.sendOutputs(lp, now, outputs)
+}
+
+func (p *Partition) sendOutputs(lp *localLP, now sim.Time, outputs []sim.Event) {
+	if lp.hasUndoneSteps {
+		p.resendLazily(lp, now, outputs)
+	} else {
+		for index := range outputs {
+			p.sendEvent(&outputs[index])
+		}
 	}
 	p.scheduleVisit(lp)
 }
 
-// resolveLazyOutputs pops the lazy outputs sent at now that do not sort after event. It returns the
-// one that equals event, with its reference, and cancels the others.
-func (p *Partition) resolveLazyOutputs(lp *localLP, now sim.Time, event *sim.Event) (handle int32, found bool) {
-	for top := len(lp.lazyOutputs) - 1; top >= 0; top-- {
-		handle = lp.lazyOutputs[top]
-		previous := p.store.pool.Get(handle)
-		if previous.SendTime != now || sim.CompareEvents(previous, event) > 0 {
-			break
-		}
-		lp.lazyOutputs = lp.lazyOutputs[:top]
-		if *previous == *event {
-			p.stats.LazyHits++
-			return handle, true
-		}
-		p.cancelOutput(handle)
-	}
-	return 0, false
-}
-
-// scheduleVisit queues the next visit of lp: for its timer, a rolled-back input, or a lazy output,
-// which must be resolved even if the LP has no step at its send time.
+// scheduleVisit queues the next visit of lp, for its timer or for an undone step.
 func (p *Partition) scheduleVisit(lp *localLP) {
-	next := lp.WakeTime
-	if top := len(lp.redoInputs) - 1; top >= 0 {
-		next = min(next, p.store.pool.Get(lp.redoInputs[top]).ReceiveTime)
+	index, next := p.getLocalIndex(lp), lp.WakeTime
+	if lp.hasUndoneSteps {
+		next = min(next, p.undone[index].getNextTime())
 	}
-	if top := len(lp.lazyOutputs) - 1; top >= 0 {
-		next = min(next, p.store.pool.Get(lp.lazyOutputs[top]).SendTime)
-	}
-	if next != p.visitTimes[lp.index] {
-		if p.visitTimes[lp.index] = next; next < p.model.EndTime {
-			p.queue.Push(next, ^lp.index)
+	if next != p.visitTimes[index] {
+		if p.visitTimes[index] = next; next < p.model.EndTime {
+			p.queue.Push(next, ^index)
 		}
 	}
 }

@@ -27,9 +27,6 @@ type peer struct {
 	sendSequence, receiveSequence uint64
 	// earlyFrames holds frames that overtook their predecessors, by sequence number.
 	earlyFrames map[uint64][]byte
-	// cancellable lists received speculative events in ascending order of serial.
-	cancellable    []cancellableEvent
-	pruneThreshold int
 }
 
 func (p *Partition) appendFrameHeader(buffer []byte, destination *peer, kind frameType) []byte {
@@ -107,7 +104,7 @@ func (p *Partition) applyFrame(source int, reader *wire.Reader) error {
 	switch kind := frameType(reader.ReadBounded(int64(frameResult))); {
 	case kind == frameEvents:
 		p.gvt.missingFrames[reader.ReadUint()%trackedEpochs]--
-		return p.receiveMessages(&p.peers[source], reader)
+		return p.receiveMessages(reader)
 	case kind == frameReport && source > 0 && getParent(source) == p.index:
 		return p.gvt.receiveReport(reader)
 	case kind == frameResult && p.index > 0 && getParent(p.index) == source:

@@ -2,6 +2,7 @@ package timewarp
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/wire"
@@ -138,8 +139,8 @@ func (p *Partition) sendReport() error {
 	g, next := &p.gvt, p.queue.MinTime()
 	own := timeBounds{minimum: min(next, g.sentMinimum), frontier: next}
 	own.horizon = own.minimum.Add(p.model.MinimumDelay())
-	for _, handle := range p.heldOutput {
-		receiveTime := p.store.pool.Get(handle).ReceiveTime
+	for index := range p.heldOutput {
+		receiveTime := p.heldOutput[index].ReceiveTime
 		own = timeBounds{min(own.minimum, receiveTime), min(own.horizon, receiveTime), min(own.frontier, receiveTime)}
 	}
 	g.report.mergeBounds(own)
@@ -171,6 +172,9 @@ func (p *Partition) receiveResult(reader *wire.Reader) error {
 	if err := p.gvt.result.mergeEncoded(reader); err != nil {
 		return err
 	}
+	if gvt := p.gvt.result.minimum; gvt > p.queue.MinTime() || p.gvt.result.cutTime <= max(gvt, p.gvt.bounds.minimum) && p.gvt.result.cutTime != sim.Never {
+		return fmt.Errorf("GVT %d is later than pending work or than the checkpoint cut", gvt)
+	}
 	return p.completeRound(&p.gvt.result)
 }
 
@@ -189,6 +193,7 @@ func (p *Partition) completeRound(result *gvtSummary) error {
 	g.bounds = timeBounds{max(g.bounds.minimum, result.minimum), max(g.bounds.horizon, result.horizon), result.frontier}
 	g.reportedMinimum = 0
 	p.cutTime = min(p.cutTime, result.cutTime)
+	p.collectFossils()
 	p.throttle.adapt(p.executor.ExecutedCount)
 	return nil
 }

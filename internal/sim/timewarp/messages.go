@@ -1,7 +1,6 @@
 package timewarp
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -9,82 +8,60 @@ import (
 	"github.com/kobaltline/twin/internal/sim/wire"
 )
 
-// A message in an event frame starts with a header of serial<<1|antiMessageFlag. An event follows
-// unless the flag is set. Serial 0 marks an event that is final and cannot be cancelled.
-const antiMessageFlag = 1
+// messageSign distinguishes an event from its anti-message, which is an exact copy of it. In a
+// frame it is a byte before the event, and in a queue item the bit antiMessageShift.
+type messageSign uint8
 
-// cancellableEvent maps the serial of a received speculative event to its handle. An anti-message
-// names the serial, so it can match no other event, not even a later one with the same key.
-type cancellableEvent struct {
-	serial      uint64
-	receiveTime sim.Time
-	handle      int32
+const (
+	signEvent messageSign = iota
+	signAntiMessage
+
+	antiMessageShift = 30
+)
+
+// enqueue adds a message to the queue, once for all of its local receivers.
+func (p *Partition) enqueue(event *sim.Event, sign messageSign) {
+	p.queue.Push(event.ReceiveTime, p.pool.Add(event)|int32(sign)<<antiMessageShift)
 }
 
-// sendFinal sends the output of a safe step.
-func (p *Partition) sendFinal(event *sim.Event) {
+func (p *Partition) sendEvent(event *sim.Event) {
 	localLPs, remotePartitions := p.routes.resolve(event.Target)
 	if len(localLPs) > 0 {
-		p.enqueue(p.store.add(event), event.ReceiveTime)
-	}
-	if len(remotePartitions) > 0 {
-		p.transmitEvent(remotePartitions, event, 0)
-	}
-}
-
-// sendSpeculative sends a cancellable event and returns its handle with one reference.
-func (p *Partition) sendSpeculative(event *sim.Event) int32 {
-	handle := p.store.add(event)
-	p.store.retain(handle)
-	localLPs, remotePartitions := p.routes.resolve(event.Target)
-	if len(localLPs) > 0 {
-		p.enqueue(handle, event.ReceiveTime)
+		p.enqueue(event, signEvent)
 	}
 	switch {
 	case len(remotePartitions) == 0:
-	case p.throttle.holdingOutput:
-		p.store.retain(handle)
-		p.heldOutput = append(p.heldOutput, handle)
+	case p.throttle.holdingOutput && event.SendTime >= p.safeTime:
+		p.heldOutput = append(p.heldOutput, *event)
+		p.isHeld[*event] = true
 	default:
-		p.transmitCancellable(remotePartitions, handle)
+		p.transmit(remotePartitions, event, signEvent)
 	}
-	return handle
 }
 
-func (p *Partition) transmitCancellable(partitions []int32, handle int32) {
-	p.lastSerial++
-	p.store.statuses[handle].serial = p.lastSerial
-	p.transmitEvent(partitions, p.store.pool.Get(handle), p.lastSerial)
+// sendAntiMessage cancels an event. Remote partitions need no anti-message if it is still held.
+func (p *Partition) sendAntiMessage(event *sim.Event) {
+	localLPs, remotePartitions := p.routes.resolve(event.Target)
+	if len(localLPs) > 0 {
+		p.enqueue(event, signAntiMessage)
+	}
+	switch {
+	case len(remotePartitions) == 0:
+	case p.isHeld[*event]:
+		delete(p.isHeld, *event)
+	default:
+		p.transmit(remotePartitions, event, signAntiMessage)
+	}
 }
 
-// transmitEvent encodes event once and adds it to the frame of each destination partition.
-func (p *Partition) transmitEvent(partitions []int32, event *sim.Event, serial uint64) {
-	p.encoded = sim.AppendEvent(wire.AppendUint(p.encoded[:0], serial<<1), event)
+// transmit encodes a message once and adds it to the frame of each destination partition.
+func (p *Partition) transmit(partitions []int32, event *sim.Event, sign messageSign) {
+	p.encoded = sim.AppendEvent(append(p.encoded[:0], byte(sign)), event)
 	p.appendMessage(partitions, p.encoded, event.ReceiveTime)
-	p.stats.RemoteEvents += int64(len(partitions))
-}
-
-// cancelOutput cancels an own event everywhere and releases the caller's reference. An event that
-// is still held is dropped by releaseHeldOutput and needs no anti-message.
-func (p *Partition) cancelOutput(handle int32) {
-	p.cancelLocally(handle)
-	if serial := p.store.statuses[handle].serial; serial != 0 {
-		event := p.store.pool.Get(handle)
-		_, partitions := p.routes.resolve(event.Target)
-		p.encoded = wire.AppendUint(p.encoded[:0], serial<<1|antiMessageFlag)
-		p.appendMessage(partitions, p.encoded, event.ReceiveTime)
+	if sign == signEvent {
+		p.stats.RemoteEvents += int64(len(partitions))
+	} else {
 		p.stats.AntiMessages += int64(len(partitions))
-	}
-	p.store.release(handle)
-}
-
-// cancelLocally marks an event as cancelled. If it was delivered, it is queued again, so that its
-// receivers roll back when it reaches the front.
-func (p *Partition) cancelLocally(handle int32) {
-	status := &p.store.statuses[handle]
-	status.cancelled = true
-	if status.delivered {
-		p.enqueue(handle, p.store.pool.Get(handle).ReceiveTime)
 	}
 }
 
@@ -95,60 +72,83 @@ func (p *Partition) releaseHeldOutput() {
 	if p.throttle.holdingOutput && p.cutTime == sim.Never {
 		finalTime = min(p.safeTime, p.queue.MinTime())
 	}
-	p.heldOutput = slices.DeleteFunc(p.heldOutput, func(handle int32) bool {
-		if event := p.store.pool.Get(handle); !p.store.statuses[handle].cancelled {
-			if event.SendTime >= finalTime {
-				return false
-			}
-			_, partitions := p.routes.resolve(event.Target)
-			p.transmitCancellable(partitions, handle)
+	hasCancelled := len(p.heldOutput) > len(p.isHeld)
+	p.heldOutput = slices.DeleteFunc(p.heldOutput, func(event sim.Event) bool {
+		if hasCancelled && !p.isHeld[event] {
+			return true
 		}
-		p.store.release(handle)
-		return true
+		if event.SendTime < finalTime {
+			_, partitions := p.routes.resolve(event.Target)
+			p.transmit(partitions, &event, signEvent)
+			delete(p.isHeld, event)
+		}
+		return event.SendTime < finalTime
 	})
 }
 
-// receiveMessages applies the events and anti-messages of one frame from source.
-func (p *Partition) receiveMessages(source *peer, reader *wire.Reader) error {
-	if len(source.cancellable) >= source.pruneThreshold {
-		source.cancellable = slices.DeleteFunc(source.cancellable,
-			func(entry cancellableEvent) bool { return entry.receiveTime < p.safeTime })
-		source.pruneThreshold = 2*len(source.cancellable) + 64
-	}
+// receiveMessages queues the events and anti-messages of one frame.
+func (p *Partition) receiveMessages(reader *wire.Reader) error {
+	earliest := max(p.safeTime, p.gvt.bounds.minimum)
 	var event sim.Event
 	for reader.Len() > 0 {
-		header := reader.ReadUint()
-		if header&antiMessageFlag != 0 {
-			if err := p.receiveAntiMessage(source, header>>1); err != nil {
-				return err
-			}
-			continue
-		}
+		sign := messageSign(reader.ReadBounded(int64(signAntiMessage)))
 		if sim.ReadEvent(reader, &event); reader.Err() != nil {
 			break
 		}
-		if !p.model.HasTarget(event.Target) || event.ReceiveTime < p.safeTime || event.ReceiveTime >= p.model.EndTime {
-			return fmt.Errorf("event for target %d at time %d has no receiver or is outside [%d, %d)",
-				event.Target, event.ReceiveTime, p.safeTime, p.model.EndTime)
+		if !p.model.HasTarget(event.Target) || event.ReceiveTime < earliest || event.ReceiveTime >= p.model.EndTime {
+			return fmt.Errorf("message for target %d at time %d has no receiver or is outside [%d, %d)",
+				event.Target, event.ReceiveTime, earliest, p.model.EndTime)
 		}
-		handle := p.store.add(&event)
-		p.enqueue(handle, event.ReceiveTime)
-		if header != 0 {
-			source.cancellable = append(source.cancellable, cancellableEvent{header >> 1, event.ReceiveTime, handle})
-		}
+		p.enqueue(&event, sign)
 	}
 	return reader.Err()
 }
 
-// receiveAntiMessage cancels the event that source sent with serial. An event at or after safeTime
-// is still referenced by the queue or by its receivers, so its handle is valid.
-func (p *Partition) receiveAntiMessage(source *peer, serial uint64) error {
-	index, found := slices.BinarySearchFunc(source.cancellable, serial,
-		func(entry cancellableEvent, serial uint64) int { return cmp.Compare(entry.serial, serial) })
-	if !found || source.cancellable[index].receiveTime < p.safeTime {
-		return fmt.Errorf("anti-message for serial %d matches no uncommitted event", serial)
+// annihilate takes the queued messages of one time, removes each pair of an event and its
+// anti-message, and returns the handles of the remaining events, sorted. An event never arrives
+// after its anti-message, so the remaining anti-messages, which it leaves sorted in p.antiMessages,
+// cancel events that were delivered earlier.
+func (p *Partition) annihilate(items []int32) []int32 {
+	events, antiMessages := items[:0], p.antiMessages[:0]
+	for _, item := range items {
+		if item>>antiMessageShift == 0 {
+			events = append(events, item)
+		} else {
+			antiMessages = append(antiMessages, item&^(1<<antiMessageShift))
+		}
 	}
-	p.cancelLocally(source.cancellable[index].handle)
-	source.cancellable[index].receiveTime = -1
-	return nil
+	p.pool.SortHandles(events)
+	if p.antiMessages = antiMessages; len(antiMessages) == 0 {
+		return events
+	}
+	p.pool.SortHandles(antiMessages)
+	p.antiMessages = slices.DeleteFunc(antiMessages, func(handle int32) bool {
+		position := p.findEvent(events, p.pool.Get(handle))
+		if position >= 0 {
+			p.pool.ReleaseAll([]int32{handle, events[position]})
+			events[position] = ^events[position]
+		}
+		return position >= 0
+	})
+	return slices.DeleteFunc(events, func(handle int32) bool { return handle < 0 })
+}
+
+// findEvent returns the position in the sorted handles of an exact copy of event, or -1. It skips
+// complemented handles. Speculative events can share a key, so it compares the payload too.
+func (p *Partition) findEvent(handles []int32, event *sim.Event) int {
+	compareKey := func(handle int32, event *sim.Event) int {
+		return sim.CompareEvents(p.pool.Get(max(handle, ^handle)), event)
+	}
+	position, _ := slices.BinarySearchFunc(handles, event, compareKey)
+	for ; position < len(handles) && compareKey(handles[position], event) == 0; position++ {
+		if handle := handles[position]; handle >= 0 && p.pool.Get(handle).Payload == event.Payload {
+			return position
+		}
+	}
+	return -1
+}
+
+// isCancelled reports whether an anti-message of the current time cancels a delivered event.
+func (p *Partition) isCancelled(event *sim.Event) bool {
+	return len(p.antiMessages) > 0 && p.findEvent(p.antiMessages, event) >= 0
 }

@@ -20,22 +20,27 @@ type Partition struct {
 	send     SendFunc
 	routes   routingTable
 	executor *sim.Executor
-	lps      []localLP
-	// visitTimes holds, per local LP, the time of its latest entry in queue.
+	// lps, undone, costs and visitTimes are indexed by local index.
+	lps    []localLP
+	undone []undoneSteps
+	costs  []lpCost
+	// visitTimes holds the time of each LP's latest entry in queue.
 	visitTimes []sim.Time
 
-	// queue holds event handles, and LP visits as complemented local indexes. Every kind of pending
+	// queue holds message handles, and LP visits as complemented local indexes. Every kind of pending
 	// work has an entry, so its minimum is the partition's contribution to GVT.
 	queue   eventqueue.Queue
-	store   eventStore
+	pool    eventqueue.Pool
+	history history
 	inboxes *eventqueue.Inboxes
 
 	peers []peer
 	// dirtyPeers lists the peers with a non-empty outgoing frame.
 	dirtyPeers []int32
 	// heldOutput lists speculative events whose transmission waits until they are final.
-	heldOutput []int32
-	lastSerial uint64
+	// Those missing from isHeld have been cancelled.
+	heldOutput []sim.Event
+	isHeld     map[sim.Event]bool
 
 	gvt      gvtState
 	throttle throttle
@@ -47,15 +52,15 @@ type Partition struct {
 	cutTime             sim.Time
 	checkpointRequested bool
 
-	historyBytes int64
 	// visitCount counts LP visits. With the executed events, it measures the work done.
 	visitCount int64
 	stats      sim.Stats
 
 	// Scratch buffers.
-	items, inputs []int32
-	inbox         []sim.Event
-	encoded       []byte
+	items, antiMessages []int32
+	coastSteps          []stepLink
+	sorter              sim.EventSorter
+	encoded             []byte
 }
 
 // NewPartition returns partition index of a run, at time 0 or at options.Resume.
@@ -76,6 +81,10 @@ func NewPartition(model sim.Model, layout Layout, index int, send SendFunc, opti
 		model: model, options: options, index: index, send: send,
 		routes:     newRoutingTable(&model, layout, index),
 		lps:        make([]localLP, len(ids)),
+		undone:     make([]undoneSteps, len(ids)),
+		costs:      make([]lpCost, len(ids)),
+		history:    newHistory(),
+		isHeld:     map[sim.Event]bool{},
 		visitTimes: slices.Repeat([]sim.Time{sim.Never}, len(ids)),
 		inboxes:    eventqueue.NewInboxes(len(ids)),
 		peers:      make([]peer, layout.PartitionCount),
@@ -85,9 +94,7 @@ func NewPartition(model sim.Model, layout Layout, index int, send SendFunc, opti
 	}
 	p.executor = sim.NewExecutor(&p.model)
 	for localIndex, id := range ids {
-		p.lps[localIndex] = localLP{
-			Process: sim.NewProcess(&model, id), index: int32(localIndex), lastStepTime: -1, committedStepTime: -1,
-		}
+		p.lps[localIndex] = localLP{Process: sim.NewProcess(&model, id), lastStep: stepLink{time: -1, segment: unloggedSegment}}
 	}
 	if options.Resume != nil {
 		if err := p.restoreCheckpoint(options.Resume); err != nil {
@@ -147,10 +154,4 @@ func (p *Partition) Stats() sim.Stats {
 	stats.EventsCoasted = p.executor.CoastedCount
 	stats.GVTRounds = int64(p.gvt.completedRounds)
 	return stats
-}
-
-// enqueue adds a stored event to the queue.
-func (p *Partition) enqueue(handle int32, receiveTime sim.Time) {
-	p.store.retain(handle)
-	p.queue.Push(receiveTime, handle)
 }

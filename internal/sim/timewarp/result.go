@@ -32,7 +32,7 @@ func (p *Partition) BuildResult() (*PartitionResult, error) {
 	result := &PartitionResult{LPs: make([]sim.LPResult, len(p.lps)), Costs: make([]int64, len(p.lps)), Stats: p.Stats()}
 	for index := range p.lps {
 		lp := &p.lps[index]
-		result.LPs[index], result.Costs[index] = lp.BuildResult(&p.encoded), lp.costNanoseconds
+		result.LPs[index], result.Costs[index] = lp.BuildResult(&p.encoded), p.costs[index].nanoseconds
 		result.Stats.EventsCommitted += lp.Counters.EventCount
 	}
 	return result, nil

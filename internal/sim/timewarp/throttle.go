@@ -137,5 +137,5 @@ func (p *Partition) reclaimMemory() bool {
 }
 
 func (p *Partition) measureMemory() int64 {
-	return p.historyBytes + int64(p.store.pool.Len())*storedEventBytes
+	return p.history.measureSize() + int64(p.pool.Len())*eventBytes
 }
