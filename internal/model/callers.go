@@ -35,7 +35,7 @@ func decodePolicyOverride(payload *sim.Payload) policyOverride {
 func (s *service) publishRetryPolicy() {
 	var override policyOverride
 	for index, count := range s.census.liveByConfig {
-		if policy := &s.epoch.configs[index].policy; count > 0 && *policy != s.prepared.recordedPolicy {
+		if policy := &s.epoch.configs[index].policy; count > 0 && *policy != s.prepared.recorded.policy {
 			share := fixed.One / policyShareSteps * fixed.Value(policyShareSteps*count/s.census.live)
 			if share > override.share {
 				override = policyOverride{share: share, policy: *policy}

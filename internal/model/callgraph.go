@@ -95,7 +95,7 @@ func (p *Prepared) subscribe(subscriber, publisher int, kind topicKind) {
 }
 
 func (e *edges) addCaller(index int, caller *preparedService, share, damping fixed.Value) {
-	policy := caller.recordedPolicy
+	policy := caller.recorded.policy
 	group := slices.IndexFunc(e.callerGroups, func(group callerGroup) bool { return group.policy == policy })
 	if group < 0 {
 		group, e.callerGroups = len(e.callerGroups), append(e.callerGroups, callerGroup{policy: policy})

@@ -5,7 +5,9 @@ package model
 type census struct {
 	isStale bool
 	// isUniform is true if every backend is a warm process with uniformCosts.
-	isUniform    bool
+	isUniform bool
+	// isTruncated is true if max_backends excludes a host.
+	isTruncated  bool
 	uniformCosts cpuCosts
 	nextTimer    tick
 
@@ -106,7 +108,10 @@ func (s *service) listBackends(failsOpen bool) {
 			c.ready++
 			c.readyCapacity += int64(capacity)
 		}
-		if h.has(flagUnlisted) || len(c.backends) == limit {
+		if h.has(flagUnlisted) {
+			continue
+		}
+		if c.isTruncated = len(c.backends) == limit; c.isTruncated {
 			continue
 		}
 		config := s.getConfigIndex(slot, s.epoch)

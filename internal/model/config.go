@@ -107,9 +107,8 @@ type configSource struct {
 	inferred spec.Inferred
 	// pendingEdits are the pending changes that target the service.
 	pendingEdits []spec.Edit
-	// The recorded values are those before the pending changes; deviations are relative to them.
-	recordedCPUCost spec.Ratio
-	recordedPolicy  retryPolicy
+	// recorded is the config before the pending changes. Deviations are relative to it.
+	recorded *hostConfig
 	// rollingRestartTicks is the duration of a rolling restart, which suits the recorded startup_time.
 	rollingRestartTicks tick
 	// basePlan is the plan of every run whose change and faults do not select the service.
@@ -123,7 +122,7 @@ func newConfigSource(fleet *snapshot.Fleet, name string, inferred spec.Inferred)
 	}
 	current := newHostConfig(recorded, recorded.CPUCost)
 	source := configSource{
-		fleet: &fleet.Config, name: name, inferred: inferred, recordedCPUCost: recorded.CPUCost, recordedPolicy: current.policy,
+		fleet: &fleet.Config, name: name, inferred: inferred, recorded: current,
 		rollingRestartTicks: ceilTicks(max(minRollingRestart, rollingRestartFactor*recorded.StartupTime)),
 	}
 	for index := range fleet.PendingChanges {
@@ -153,7 +152,7 @@ func (c *configSource) resolveConfig(edits ...spec.Edit) (*hostConfig, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newHostConfig(config, c.recordedCPUCost), nil
+	return newHostConfig(config, c.recorded.CPUCost), nil
 }
 
 // selectPlatformKeys returns the part of edit that can affect a platform.* key. The other keys may

@@ -12,6 +12,9 @@ import (
 // injectFaults applies this tick's scenario faults and recorded host failures.
 func (s *service) injectFaults() {
 	now := s.step.now
+	if now == 0 {
+		s.applyInitialConfig()
+	}
 	if now >= s.epoch.end {
 		s.enterEpoch(s.epoch)
 	} else if now == 0 && len(s.epoch.onsets) > 0 {

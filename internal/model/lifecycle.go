@@ -22,6 +22,27 @@ const (
 	minDrainedHostCount = 4
 )
 
+// applyInitialConfig gives the initial processes the effects of a deployed or pending change that
+// would otherwise need a push. A leak that the recording already had is at a random point of its cycle.
+func (s *service) applyInitialConfig() {
+	config, recorded := s.epoch.configs[versionOld], s.prepared.recorded
+	if config.Crash != spec.CrashAlways && config.CrashAfter == 0 {
+		return
+	}
+	for slot := range s.hosts {
+		switch h := &s.hosts[slot]; {
+		case h.phase != phaseRunning:
+		case config.Crash == spec.CrashAlways:
+			s.crashProcess(slot, ReasonCrashed)
+		case recorded.CrashAfter > 0:
+			h.deadline = scaleDuration(config.CrashAfter, s.random.drawFraction(slot, purposeLeak, 0))
+		default:
+			s.scheduleLeak(slot, config)
+		}
+	}
+	s.markHostsChanged()
+}
+
 // advanceHosts fires the host timers that are due.
 func (s *service) advanceHosts() {
 	s.refreshCensus()

@@ -273,16 +273,22 @@ func TestEveryConfigKeyAffectsTheTrace(t *testing.T) {
 		{Kind: spec.FaultSlowdown, Services: onDB, Latency: 1200, At: 70 * minute, Duration: 5 * minute},
 		{Kind: spec.FaultTrafficSurge, Factor: spec.One / 2, At: 100 * minute},
 	}
-	computeDigest := func(defaults string) sim.Digest {
+	computeDigest := func(defaults, change string, mode spec.ChangeMode) sim.Digest {
 		description := describeChainFleet("defaults: {" + defaults + "}")
 		description.Services[0].HostCount = 60
-		runSpec := model.RunSpec{Change: parseChange(t, "services: [api]\nmultiply: {cpu_cost: 1.1}"), Mode: spec.ModeStaged, Faults: faults}
+		runSpec := model.RunSpec{Change: parseChange(t, change), Mode: mode, Faults: faults}
 		return newTestFleet(t, description).executeRun(runSpec).Digest
 	}
-	base := computeDigest("")
+	const push = "services: [api]\nmultiply: {cpu_cost: 1.1}"
+	base, inert := computeDigest("", push, spec.ModeStaged), computeDigest("", "services: all\nset: {cpu_cost: 1}", spec.ModeDeployed)
 	for _, key := range spec.ListKeys() {
+		setting := key.Name + ": " + alternativeValues[key.Name][0]
+		isGateKey := key.Name == "pusher.max_error_rate" || key.Name == "pusher.auto_rollback"
+		if hasEffect := computeDigest("", "services: all\nset: {"+setting+"}", spec.ModeDeployed) != inert; hasEffect == isGateKey {
+			t.Errorf("%s: deploying it changed the trace: %t", key.Name, hasEffect)
+		}
 		// The snapshot's cpu_cost corresponds to the recording, so only a change of it has an effect.
-		if hasEffect := computeDigest(key.Name+": "+alternativeValues[key.Name][0]) != base; hasEffect != (key.Name != "cpu_cost") {
+		if hasEffect := computeDigest(setting, push, spec.ModeStaged) != base; hasEffect != (key.Name != "cpu_cost") {
 			t.Errorf("%s: the trace changed: %t", key.Name, hasEffect)
 		}
 	}

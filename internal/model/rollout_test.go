@@ -65,3 +65,22 @@ func TestStagedAutoscalerSettingStaysWithinBudget(t *testing.T) {
 	expectBetween(t, "scale-downs", run.countHosts("web", model.RecordScaleDown), 0, 0)
 	expectBetween(t, "hosts if deployed", stageChange(t, spec.ModeDeployed, "", change).getHostCount("web", 25*minute), 24, 24)
 }
+
+func TestDeployedAndPendingChangesActOnInitialHosts(t *testing.T) {
+	fleet := newChainFleet(t, "")
+	for settings, firstCrash := range map[string]spec.Duration{"crash: always": 0, "crash_after: 20m": 19 * minute} {
+		change := parseChange(t, "services: [db]\nset: {"+settings+"}")
+		derived, err := fleet.Snapshot.Derive([]spec.Change{*change})
+		checkError(t, err)
+		for _, run := range []testRun{fleet.executeRun(model.RunSpec{Change: change}), prepareFleet(t, derived).injectFaults()} {
+			expectBetween(t, settings+": first crash", run.getFirstTime("db", model.RecordHostsFailed), firstCrash, firstCrash+minute)
+			expectBetween(t, settings+": crashes", run.countHosts("db", model.RecordHostsFailed), 12, 1000)
+		}
+	}
+}
+
+func TestRecordedLeakIsSpreadOverItsCycle(t *testing.T) {
+	run := runChain(t, "crash_after: 1h")
+	expectBetween(t, "crashes of 12 hosts in two hours", run.countHosts("db", model.RecordHostsFailed), 21, 27)
+	expectBetween(t, "most crashes in one tick", slices.Max(run.listStageSizes("db", model.RecordHostsFailed)), 1, 2)
+}

@@ -101,6 +101,9 @@ func (s *service) loadBackends(load fixed.Value) hostOutcome {
 func (s *service) loadEachBackend(load fixed.Value) hostOutcome {
 	c, step := &s.census, &s.step
 	weights, meanCPU := s.prepared.getWeights(s.run.sampleOfTick[step.now]), fixed.Value(step.sample.meanCPU)
+	if c.isTruncated {
+		weights = nil // the recorded shares belong to another set of listed hosts
+	}
 	getWeight := func(slot int32) fixed.Value {
 		if int(slot) < len(weights) && weights[slot] != 0 {
 			return fixed.Value(weights[slot])
