@@ -34,6 +34,7 @@ func BenchmarkReferenceFleet(b *testing.B) {
 			}
 		})
 	}
+	timeRun("exhaustive", model.RunSpec{}.WithoutFastPaths())
 	timeRun("fidelity", model.RunSpec{MeasureUtilization: true})
 	for _, current := range scenario.ListBuiltIn() {
 		faults, err := resolver.ResolveFaults(&current, change)

@@ -29,22 +29,28 @@ func expectEqualRuns(t *testing.T, expected, actual testRun) {
 		t.Errorf("digest is %v: expected %v", actual.Digest, expected.Digest)
 	}
 	for _, name := range expected.Snapshot.ServiceNames() {
-		report := actual.getReport(name)
-		for index := range report.Spans {
-			report.Spans[index].Utilization = 0
+		expectedReport, report := expected.getReport(name), actual.getReport(name)
+		for index, span := range expectedReport.Spans {
+			// Extrapolating over skipped ticks rounds differently.
+			expectBetween(t, "utilization difference", (report.Spans[index].Utilization - span.Utilization).Float64(), -0.001, 0.001)
+			report.Spans[index].Utilization = span.Utilization
 		}
-		if !reflect.DeepEqual(expected.getReport(name), report) {
+		if !reflect.DeepEqual(expectedReport, report) {
 			t.Errorf("the reports of service %s differ", name)
 		}
 	}
 }
 
-// MeasureUtilization executes every tick and visits every host, so it is the naive reference.
 func TestSkippedTicksAndHostsHaveNoEffect(t *testing.T) {
 	forEachRandomRun(t, func(t *testing.T, fleet testFleet, runSpec model.RunSpec) {
-		expected := fleet.executeRun(runSpec)
-		runSpec.MeasureUtilization = true
+		expected := fleet.executeRun(runSpec.WithoutFastPaths())
 		expectEqualRuns(t, expected, fleet.executeRun(runSpec))
+		runSpec.MeasureUtilization = true
+		measured, exhaustive := fleet.executeRun(runSpec), fleet.executeRun(runSpec.WithoutFastPaths())
+		expectEqualRuns(t, exhaustive, measured)
+		if expected.Digest != measured.Digest {
+			t.Error("MeasureUtilization changes the digest")
+		}
 	})
 }
 
@@ -66,6 +72,7 @@ func (r *restoringLP) Step(ctx *sim.Context, inbox []sim.Event) {
 
 func TestStateDeterminesBehavior(t *testing.T) {
 	forEachRandomRun(t, func(t *testing.T, fleet testFleet, runSpec model.RunSpec) {
+		runSpec.MeasureUtilization = runSpec.Replicate == 0
 		built := fleet.buildModel(runSpec)
 		expected, newLP := fleet.executeModel(built), built.NewLP
 		built.NewLP = func(id sim.LPID) sim.LP { return &restoringLP{LP: newLP(id), standby: newLP(id)} }

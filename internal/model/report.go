@@ -46,7 +46,7 @@ func (p *Prepared) DecodeService(service int, records sim.RecordLog) ServiceRepo
 		case RecordErrors:
 			report.Spans[record.Time/SpanLength].FailedRequests = record.Values[0]
 		case RecordUtilization:
-			report.Spans[record.Time/SpanLength].Utilization = spec.Ratio(record.Values[0])
+			report.Spans[record.Values[1]].Utilization = spec.Ratio(record.Values[0])
 		case RecordHostCount:
 			addHostTicks(tick(record.Time / TickLength))
 			hostCount = record.Values[0]

@@ -19,6 +19,7 @@ type run struct {
 	seed               sim.Seed
 	isFrozen           [controller.RoleCount]bool
 	measureUtilization bool
+	isExhaustive       bool
 
 	change *spec.Change
 	// isStaged is true if the change goes through the simulated pusher.
@@ -36,7 +37,7 @@ type run struct {
 func newRun(prepared *Prepared, runSpec RunSpec, set *controllers.Set) (*run, error) {
 	r := &run{
 		Prepared: prepared, controllers: set, change: runSpec.Change, measureUtilization: runSpec.MeasureUtilization,
-		seed: sim.NewSeed(prepared.recordingSeed, uint64(runSpec.Replicate)),
+		isExhaustive: runSpec.isExhaustive, seed: sim.NewSeed(prepared.recordingSeed, uint64(runSpec.Replicate)),
 	}
 	for _, name := range runSpec.Frozen {
 		role, err := controller.ParseRole(string(name))

@@ -14,9 +14,12 @@ type RunSpec struct {
 	// Frozen lists controllers that make no decision. A frozen pusher pushes no membership change;
 	// it still stages the change, which would otherwise never reach a host.
 	Frozen []spec.ControllerName `json:"frozen,omitempty"`
-	// MeasureUtilization fills SpanMetrics.Utilization. It executes every tick of every service,
-	// so only the fidelity check sets it. It does not affect the trace digest.
+	// MeasureUtilization fills SpanMetrics.Utilization. It does not affect the trace digest.
 	MeasureUtilization bool `json:"measure_utilization,omitempty"`
+
+	// isExhaustive executes every tick and visits every host. Tests compare the fast paths with it;
+	// journal/model-speed.md has its cost.
+	isExhaustive bool
 }
 
 // Fault is an injected fault whose selectors are resolved against one snapshot.

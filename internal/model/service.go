@@ -43,6 +43,7 @@ type serviceState struct {
 	publishedPolicy policyOverride
 
 	metrics     spanAccumulator
+	utilization utilizationAccumulator
 	membership  membershipState
 	staging     stagingState
 	scaling     scalingState

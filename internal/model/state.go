@@ -1,5 +1,7 @@
 package model
 
+import "github.com/kobaltline/twin/internal/fixed"
+
 // maxSlotCount bounds the hosts of a decoded state. It exceeds the largest autoscaler.max_hosts.
 const maxSlotCount = 1 << 24
 
@@ -27,10 +29,17 @@ func (s *service) codeState(c *codec) {
 	s.codeDeviations(c)
 
 	metrics, membership, staging := &s.metrics, &s.membership, &s.staging
-	c.codeBools(&s.repairSawFailures, &membership.hasChange, &staging.isWatched)
+	u, hasUtilization := &s.utilization, s.utilization.nextTick != 0
+	c.codeBools(&s.repairSawFailures, &membership.hasChange, &staging.isWatched, &hasUtilization, &u.isServing)
+	if hasUtilization {
+		codeIntegers(c, &u.sum, &u.cpu, (*fixed.Value)(&u.demand))
+		codeIntegers(c, &u.tickCount, &u.nextTick)
+	} else {
+		*u = utilizationAccumulator{}
+	}
 	codeIntegers(c, &metrics.hostCount, &membership.staleCount)
-	codeIntegers(c, &metrics.errorRate, &metrics.failedRequests, &metrics.cpuSum, &staging.preStageErrorRate, &staging.reportedIncrease)
-	codeIntegers(c, &metrics.cpuTicks, &membership.changedAt, &membership.staleAt, &staging.reportAt)
+	codeIntegers(c, &metrics.errorRate, &metrics.failedRequests, &staging.preStageErrorRate, &staging.reportedIncrease)
+	codeIntegers(c, &membership.changedAt, &membership.staleAt, &staging.reportAt)
 	codeIndex(c, &staging.imageVersion, versionCount)
 
 	counts := &s.scaling.observedCounts

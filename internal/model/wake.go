@@ -17,7 +17,7 @@ func (s *service) scheduleWake() {
 	switch {
 	case len(s.epoch.restartLoops) > 0:
 		s.setWakeTime(s.getNextCrashTime())
-	case s.step.needsNextTick || s.census.warming > 0 || s.run.measureUtilization:
+	case s.step.needsNextTick || s.census.warming > 0 || s.run.isExhaustive:
 		s.setWakeTime((now + 1).toTime())
 	default:
 		limit := max(min(s.findNextTimer(), s.findNextDecision()), now+1)
@@ -37,6 +37,9 @@ func (s *service) findNextTimer() tick {
 	}
 	if s.metrics.errorRate != 0 || s.metrics.failedRequests != 0 {
 		next = min(next, s.run.getSpanEnd(now+1)-1)
+	}
+	if s.run.measureUtilization {
+		next = min(next, s.findNextMeasurement())
 	}
 	if s.membership.staleAt > now {
 		next = min(next, s.membership.staleAt)
