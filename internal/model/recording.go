@@ -1,6 +1,7 @@
 package model
 
 import (
+	"math"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fixed"
@@ -45,14 +46,15 @@ type sample struct {
 	isOutage bool
 }
 
-// envelope bounds the samples of one span, so that the model can prove that no host saturates
-// during the span without reading per-host telemetry.
+// envelope bounds the samples of an interval, so that the model can prove that no host saturates
+// during it without reading per-host telemetry.
 type envelope struct {
 	minDemand, maxDemand int64
-	// maxDeficit bounds the demand by which the slots below the mean fall short of it.
-	maxDeficit         int64
-	minMeanCPU, maxCPU uint16
-	hasOutage          bool
+	// maxPeakDemand bounds the demand if every host were as busy as the busiest one.
+	maxPeakDemand int64
+	// maxUnusedCapacity bounds the capacity that takes no load because slots have less than the mean
+	// share. It is math.MaxInt64 if the interval has an outage.
+	maxUnusedCapacity int64
 }
 
 // failureOnset is the start of a recorded host failure.
@@ -98,7 +100,7 @@ func (p *Prepared) newRecording(source *snapshot.Service, memberCounts []int) re
 		r.samples[index], bounds[index] = r.summarizeSample(int32(index))
 		if r.samples[index].demand == 0 && memberCounts[index] > 0 {
 			r.samples[index] = r.samples[max(index-1, 0)]
-			r.samples[index].isOutage, bounds[index].hasOutage = true, true
+			r.samples[index].isOutage, bounds[index].maxUnusedCapacity = true, math.MaxInt64
 		}
 	}
 	for start := tick(0); start < p.tickCount; start += spanTicks {
@@ -181,24 +183,22 @@ func (r *recording) summarizeSample(index int32) (sample, envelope) {
 			deficit += max(meanCPU-int64(weight), 0) * int64(r.slots[slot].capacity)
 		}
 	}
-	return sample{demand: demand, meanCPU: uint16(meanCPU)},
-		envelope{minDemand: demand, maxDemand: demand, maxDeficit: deficit, minMeanCPU: uint16(meanCPU), maxCPU: maxCPU}
+	return sample{demand: demand, meanCPU: uint16(meanCPU)}, envelope{
+		minDemand: demand, maxDemand: demand, maxPeakDemand: demand*int64(maxCPU)/meanCPU + 1, maxUnusedCapacity: deficit/meanCPU + 1,
+	}
 }
 
 func (e *envelope) include(other *envelope) {
 	e.minDemand, e.maxDemand = min(e.minDemand, other.minDemand), max(e.maxDemand, other.maxDemand)
-	e.minMeanCPU, e.maxCPU = min(e.minMeanCPU, other.minMeanCPU), max(e.maxCPU, other.maxCPU)
-	e.maxDeficit = max(e.maxDeficit, other.maxDeficit)
-	e.hasOutage = e.hasOutage || other.hasOutage
+	e.maxPeakDemand, e.maxUnusedCapacity = max(e.maxPeakDemand, other.maxPeakDemand), max(e.maxUnusedCapacity, other.maxUnusedCapacity)
 }
 
 // hasHeadroom reports whether any set of hosts of the given total capacity serves factor times the
-// demand throughout the span with no saturated host and no queueing delay.
+// demand throughout the interval with no saturated host and no queueing delay.
 func (e *envelope) hasHeadroom(factor fixed.Value, capacity int64) bool {
 	factor++ // covers the truncation of the caller's product
-	minTotalWeight := int64(e.minMeanCPU)*capacity - e.maxDeficit
-	return !e.hasOutage && minTotalWeight > 0 &&
-		factor.MulDiv(e.maxDemand*int64(e.maxCPU), minTotalWeight*snapshot.CPUScale) < fixed.One &&
+	return capacity > e.maxUnusedCapacity &&
+		computeUtilization(e.maxPeakDemand, factor, capacity-e.maxUnusedCapacity) < fixed.One &&
 		computeUtilization(e.maxDemand, factor, capacity) <= queueingUtilization
 }
 
