@@ -24,7 +24,7 @@ type recording struct {
 	// sample*len(slots)+slot. It is the recorded CPU, or 0 if the slot had no serving host.
 	weights   []uint16
 	samples   []sample
-	envelopes []envelope // per span
+	envelopes []spanEnvelopes
 	failures  []failureOnset
 	spans     []SpanMetrics
 
@@ -55,6 +55,11 @@ type envelope struct {
 	// maxUnusedCapacity bounds the capacity that takes no load because slots have less than the mean
 	// share. It is math.MaxInt64 if the interval has an outage.
 	maxUnusedCapacity int64
+}
+
+// spanEnvelopes bounds one span, and the remainder of the recording from that span on.
+type spanEnvelopes struct {
+	span, remainder envelope
 }
 
 // failureOnset is the start of a recorded host failure.
@@ -103,6 +108,8 @@ func (p *Prepared) newRecording(source *snapshot.Service, memberCounts []int) re
 			r.samples[index].isOutage, bounds[index].maxUnusedCapacity = true, math.MaxInt64
 		}
 	}
+	spanCount := (p.tickCount + spanTicks - 1) / spanTicks
+	r.envelopes, r.spans = make([]spanEnvelopes, 0, spanCount), make([]SpanMetrics, 0, spanCount)
 	for start := tick(0); start < p.tickCount; start += spanTicks {
 		var metrics SpanMetrics
 		var cpuSum, servingTicks int64
@@ -118,7 +125,10 @@ func (p *Prepared) newRecording(source *snapshot.Service, memberCounts []int) re
 			}
 		}
 		metrics.Utilization = spec.Ratio(cpuSum * int64(spec.One) / snapshot.CPUScale / max(servingTicks, 1))
-		r.envelopes, r.spans = append(r.envelopes, bound), append(r.spans, metrics)
+		r.envelopes, r.spans = append(r.envelopes, spanEnvelopes{bound, bound}), append(r.spans, metrics)
+	}
+	for index := len(r.envelopes) - 2; index >= 0; index-- {
+		r.envelopes[index].remainder.include(&r.envelopes[index+1].remainder)
 	}
 	return r
 }

@@ -88,7 +88,7 @@ func (s *service) loadBackends(load fixed.Value) hostOutcome {
 		return outcome
 	}
 	actualCost, measuredCost := c.uniformCosts.getCosts(step.isReloading)
-	if s.run.isExhaustive || !s.prepared.envelopes[step.now/spanTicks].hasHeadroom(load.MulClamped(actualCost), c.liveCapacity) {
+	if s.run.isExhaustive || !s.prepared.envelopes[step.now/spanTicks].span.hasHeadroom(load.MulClamped(actualCost), c.liveCapacity) {
 		if outcome := s.loadEachBackend(load); !outcome.isLinear {
 			return outcome
 		}

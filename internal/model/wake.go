@@ -78,9 +78,16 @@ func (s *service) findNextDemandEffect(limit tick) tick {
 	step := &s.step
 	next := step.now + 1
 	if step.traffic.isLinear && s.epoch.historyTicks == 0 {
-		limit = min(limit, (step.now/horizonTicks+1)*horizonTicks, s.run.tickCount)
-		for next < limit && s.isSpanIdle(&s.prepared.envelopes[next/spanTicks]) {
+		envelopes := s.prepared.envelopes
+		if s.isIdleWithin(&envelopes[step.now/spanTicks].remainder) {
+			return limit
+		}
+		horizon := min(limit, (step.now/horizonTicks+1)*horizonTicks, s.run.tickCount)
+		for next < horizon && s.isIdleWithin(&envelopes[next/spanTicks].span) {
 			next = (next/spanTicks + 1) * spanTicks
+		}
+		if next == horizon && next < s.run.tickCount && s.isIdleWithin(&envelopes[next/spanTicks].remainder) {
+			return limit
 		}
 	}
 	if !step.isReloading && step.bootDemand == 0 {
@@ -90,9 +97,9 @@ func (s *service) findNextDemandEffect(limit tick) tick {
 	return min(next, limit)
 }
 
-// isSpanIdle reports whether, at the current load and on the current hosts, every demand within
+// isIdleWithin reports whether, at the current load and on the current hosts, every demand within
 // bounds is served linearly and leaves the autoscaler's signal inside its wake thresholds.
-func (s *service) isSpanIdle(bounds *envelope) bool {
+func (s *service) isIdleWithin(bounds *envelope) bool {
 	c, current := &s.census, &s.step.traffic
 	factor := current.load.MulClamped(c.uniformCosts.cost)
 	if !bounds.hasHeadroom(factor, c.liveCapacity) {
