@@ -33,6 +33,9 @@ func decodePolicyOverride(payload *sim.Payload) policyOverride {
 
 // publishRetryPolicy announces the most common policy that differs from the recorded one.
 func (s *service) publishRetryPolicy() {
+	if !s.epoch.hasPolicyOverride && s.publishedPolicy.share == 0 {
+		return
+	}
 	var override policyOverride
 	for index, count := range s.census.liveByConfig {
 		if policy := &s.epoch.configs[index].policy; count > 0 && *policy != s.prepared.recorded.policy {

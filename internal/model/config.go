@@ -137,6 +137,7 @@ func newConfigSource(fleet *snapshot.Fleet, name string, inferred spec.Inferred)
 		source.basePlan.parameters = hashParameters("pending", source.pendingEdits)
 	}
 	source.basePlan.epochs = []epoch{newEpoch(0, neverTick, []*hostConfig{current, current})}
+	source.basePlan.epochs[0].summarizeConfigs(source.recorded.policy)
 	return source, nil
 }
 

@@ -1,8 +1,6 @@
 package model
 
 import (
-	"slices"
-
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/fixed"
 	"github.com/kobaltline/twin/internal/sim"
@@ -110,7 +108,7 @@ func (s *service) listHosts() {
 func (s *service) reloadHosts(source int, pushTime sim.Time) {
 	activity := Activity{Kind: RecordReload, Source: source, SourceTime: pushTime}
 	s.step.hotReload, s.step.isReloading = activity, true
-	if !slices.ContainsFunc(s.epoch.configs, func(config *hostConfig) bool { return config.Reload == spec.ReloadRestart }) {
+	if !s.epoch.hasRestartReload {
 		return
 	}
 	for slot := range s.hosts {
@@ -134,7 +132,7 @@ func (s *service) getRollingDelay(slot int) tick {
 
 // traceHotReload records a callee's membership push if it had an effect that a controller can see.
 func (s *service) traceHotReload() {
-	if s.step.hotReload.Kind != RecordReload {
+	if s.step.hotReload.Kind != RecordReload || (!s.epoch.hasMeasuredReload && len(s.census.overloadedSlots) == 0) {
 		return
 	}
 	config := s.getMajorityConfig()

@@ -43,12 +43,22 @@ type epoch struct {
 	// historyTicks is how long CPU measurements must be kept for a current or later telemetryDelay.
 	historyTicks tick
 	isStalled    [controller.RoleCount]bool
+	// These summarize configs, so that most steps read none of them.
+	hasPolicyOverride, hasRestartReload, hasMeasuredReload bool
 
 	onsets, badValues, falseHealth, restartLoops, provisioningSlowdowns []*serviceFault
 }
 
 func newEpoch(start, end tick, configs []*hostConfig) epoch {
 	return epoch{start: start, end: end, configs: configs, surge: fixed.One}
+}
+
+func (e *epoch) summarizeConfigs(recordedPolicy retryPolicy) {
+	for _, config := range e.configs {
+		e.hasPolicyOverride = e.hasPolicyOverride || config.policy != recordedPolicy
+		e.hasRestartReload = e.hasRestartReload || config.Reload == spec.ReloadRestart
+		e.hasMeasuredReload = e.hasMeasuredReload || config.measuredReloadingCost != config.cost
+	}
 }
 
 // getServiceConfig returns the config for keys that apply to a service as a whole: the given
@@ -98,6 +108,7 @@ func (r *run) buildPlan(source *configSource, faults []*serviceFault) (*plan, er
 		if err := current.resolveBadValues(source, edits); err != nil {
 			return nil, err
 		}
+		current.summarizeConfigs(source.recorded.policy)
 	}
 	return built, nil
 }

@@ -24,6 +24,14 @@ type service struct {
 	dependencies    dependencies
 	census          census
 
+	// inline backs the short slices of the caches in the common case, which saves their allocations
+	// and a cache miss for each in every step.
+	inline struct {
+		liveByConfig    [versionCount]int32
+		groupDeviations [4]fixed.Value
+		effects         [versionCount]calleeEffect
+	}
+
 	step   stepData
 	inputs controllerInputs
 }
@@ -75,10 +83,10 @@ type stepData struct {
 
 func newService(r *run, index int) *service {
 	prepared := &r.services[index]
-	s := &service{
-		run: r, prepared: prepared, plan: r.plans[index], index: index, random: r.getRandomSource(index),
-		groupDeviations: make([]fixed.Value, len(prepared.callerGroups)),
-	}
+	s := &service{run: r, prepared: prepared, plan: r.plans[index], index: index, random: r.getRandomSource(index)}
+	s.groupDeviations = append(s.inline.groupDeviations[:0], make([]fixed.Value, len(prepared.callerGroups))...)
+	s.dependencies.effects, s.census.liveByConfig = s.inline.effects[:], s.inline.liveByConfig[:]
+	s.census.backends = make([]backend, 0, len(prepared.slots))
 	s.hosts = make([]host, len(prepared.slots))
 	s.callerLoads = make([]int32, len(prepared.callers))
 	s.calleeHealth = make([]health, len(prepared.callees))
