@@ -14,23 +14,30 @@ type listNode struct {
 	item, next int32
 }
 
-// timedNode refers to the head (in the heap) or the tail (in the cache) of a list of one time.
-type timedNode struct {
+// heapEntry is one item, or the list that starts at node if that is not 0.
+type heapEntry struct {
+	time       sim.Time
+	item, node int32
+}
+
+// tailEntry holds a recently pushed time and the last node of its list, or 0 if it has no list.
+type tailEntry struct {
 	time sim.Time
 	node int32
 }
 
-// Queue is a priority queue of int32 items by virtual time. Items of one time share a linked list
-// and one heap entry, found through a direct-mapped cache, so pushing to a recently used time is
-// O(1). A cache miss only adds a second heap entry for that time. The zero value is an empty queue.
+// Queue is a priority queue of int32 items by non-negative virtual time. The first item of a time
+// is stored in a 4-ary heap. Further items share one linked list, found through a direct-mapped
+// cache, so pushing to a recently used time is O(1). A cache miss only adds heap entries.
+// The zero value is an empty queue.
 type Queue struct {
-	heap     []timedNode
+	heap     []heapEntry
 	nodes    []listNode
 	freeNode int32
-	tails    [1 << tailCacheBits]timedNode
+	tails    [1 << tailCacheBits]tailEntry
 }
 
-func (q *Queue) getTail(time sim.Time) *timedNode {
+func (q *Queue) getTail(time sim.Time) *tailEntry {
 	return &q.tails[uint64(time)*0x9e3779b97f4a7c15>>(64-tailCacheBits)]
 }
 
@@ -44,27 +51,33 @@ func (q *Queue) MinTime() sim.Time {
 
 // Push adds item at time.
 func (q *Queue) Push(time sim.Time, item int32) {
-	node := q.freeNode
-	if node != 0 {
-		q.freeNode = q.nodes[node].next
-		q.nodes[node] = listNode{item: item}
-	} else {
-		if len(q.nodes) == 0 {
-			q.nodes = append(q.nodes, listNode{})
+	entry, tail := heapEntry{time: time, item: item}, q.getTail(time)
+	if tail.time == time {
+		entry.node = q.allocateNode(item)
+		if tail.node != 0 {
+			q.nodes[tail.node].next, tail.node = entry.node, entry.node
+			return
 		}
-		node = int32(len(q.nodes))
-		q.nodes = append(q.nodes, listNode{item: item})
 	}
-	tail := q.getTail(time)
-	if tail.time == time && tail.node != 0 {
-		q.nodes[tail.node].next, tail.node = node, node
-		return
-	}
-	entry := timedNode{time: time, node: node}
-	*tail = entry
+	*tail = tailEntry{time: time, node: entry.node}
 	q.heap = append(q.heap, entry)
-	heap, index := q.heap, len(q.heap)-1
-	for index > 0 && heap[(index-1)/heapArity].time > time {
+	siftUp(q.heap, len(q.heap)-1, entry)
+}
+
+func (q *Queue) allocateNode(item int32) int32 {
+	if node := q.freeNode; node != 0 {
+		q.freeNode, q.nodes[node] = q.nodes[node].next, listNode{item: item}
+		return node
+	}
+	if len(q.nodes) == 0 {
+		q.nodes = append(q.nodes, listNode{})
+	}
+	q.nodes = append(q.nodes, listNode{item: item})
+	return int32(len(q.nodes) - 1)
+}
+
+func siftUp(heap []heapEntry, index int, entry heapEntry) {
+	for index > 0 && heap[(index-1)/heapArity].time > entry.time {
 		heap[index] = heap[(index-1)/heapArity]
 		index = (index - 1) / heapArity
 	}
@@ -73,19 +86,20 @@ func (q *Queue) Push(time sim.Time, item int32) {
 
 // PopEarliest removes all items at MinTime and appends them to items.
 func (q *Queue) PopEarliest(items []int32) []int32 {
-	time := q.MinTime()
-	if tail := q.getTail(time); tail.time == time {
-		tail.node = 0
-	}
-	for len(q.heap) > 0 && q.heap[0].time == time {
+	for time := q.MinTime(); len(q.heap) > 0 && q.heap[0].time == time; q.removeRoot() {
 		head := q.heap[0].node
+		if items = append(items, q.heap[0].item); head == 0 {
+			continue
+		}
 		node := &q.nodes[head]
-		for ; node.next != 0; node = &q.nodes[node.next] {
+		for node.next != 0 {
+			node = &q.nodes[node.next]
 			items = append(items, node.item)
 		}
-		items = append(items, node.item)
 		node.next, q.freeNode = q.freeNode, head
-		q.removeRoot()
+		if tail := q.getTail(time); tail.time == time {
+			tail.node = 0
+		}
 	}
 	return items
 }
@@ -93,6 +107,9 @@ func (q *Queue) PopEarliest(items []int32) []int32 {
 // AppendItems appends all queued items, in no particular order, without removing them.
 func (q *Queue) AppendItems(items []int32) []int32 {
 	for _, entry := range q.heap {
+		if entry.node == 0 {
+			items = append(items, entry.item)
+		}
 		for node := entry.node; node != 0; node = q.nodes[node].next {
 			items = append(items, q.nodes[node].item)
 		}
@@ -100,26 +117,33 @@ func (q *Queue) AppendItems(items []int32) []int32 {
 	return items
 }
 
+// isEarlier returns 1 if a is before b and otherwise 0, without a branch.
+func isEarlier(a, b sim.Time) int { return int(uint64(a-b) >> 63) }
+
+// removeRoot moves the hole down to a leaf and sifts the last entry up from there, which avoids
+// the unpredictable branches of a sift-down.
 func (q *Queue) removeRoot() {
 	last := q.heap[len(q.heap)-1]
 	q.heap = q.heap[:len(q.heap)-1]
-	heap, index := q.heap, 0
+	heap, index, first := q.heap, 0, 1
 	if len(heap) == 0 {
 		return
 	}
-	for first := 1; first < len(heap); first = index*heapArity + 1 {
-		best, bestTime := first, heap[first].time
-		for child := first + 1; child < min(first+heapArity, len(heap)); child++ {
-			// Branch-free selection: times are non-negative, so the difference cannot overflow.
-			difference := heap[child].time - bestTime
-			mask := difference >> 63
-			bestTime += difference & mask
-			best += (child - best) & int(mask)
-		}
-		if bestTime >= last.time {
-			break
+	for ; first+heapArity <= len(heap); first = index*heapArity + 1 {
+		children := (*[heapArity]heapEntry)(heap[first:])
+		t0, t1, t2, t3 := children[0].time, children[1].time, children[2].time, children[3].time
+		left, right := isEarlier(t1, t0), 2+isEarlier(t3, t2)
+		leftTime, rightTime := t0+(t1-t0)&((t1-t0)>>63), t2+(t3-t2)&((t3-t2)>>63)
+		best := left + (right-left)&-isEarlier(rightTime, leftTime)
+		heap[index], index = children[best%heapArity], first+best
+	}
+	if best := first; first < len(heap) {
+		for child := first + 1; child < len(heap); child++ {
+			if heap[child].time < heap[best].time {
+				best = child
+			}
 		}
 		heap[index], index = heap[best], best
 	}
-	heap[index] = last
+	siftUp(heap, index, last)
 }
