@@ -27,11 +27,17 @@ func New(prepared *Prepared, runSpec RunSpec, set *controllers.Set) (*sim.Model,
 		Subscribers:      prepared.subscribers,
 		EndTime:          prepared.tickCount.toTime(),
 		Lookahead:        controlDelay,
+		ReceiveTimeBound: getReceiveTimeBound,
 		SpanLength:       SpanLength,
 		EventBudget:      prepared.eventBudget,
 		Cost:             r.estimateCost,
 		AppendParameters: r.appendParameters,
 	}, nil
+}
+
+// getReceiveTimeBound implements sim.Model.ReceiveTimeBound: between ticks, LPs send only to services.
+func getReceiveTimeBound(sendTime sim.Time) sim.Time {
+	return (sendTime + TickLength - 1) / TickLength * TickLength
 }
 
 func (r *run) newLP(id sim.LPID) sim.LP {

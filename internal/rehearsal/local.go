@@ -37,11 +37,14 @@ func (r LocalRunner) Run(ctx context.Context, fleet *Fleet, request RunRequest, 
 		return r.RunObserved(ctx, fleet, request, sequential.Options{BeforeTime: NewPacer(ctx, options.Speed)})
 	}
 	return r.runModel(ctx, fleet, request, engine, partitionCount, func(simulation *sim.Model) (*sim.Result, error) {
-		if engine != EngineOptimistic {
-			return nil, spec.Errorf("", 0, "engine %q is not one of optimistic, sequential", engine)
+		if engine != EngineOptimistic && engine != EngineConservative {
+			return nil, spec.Errorf("", 0, "engine %q is not one of optimistic, conservative, sequential", engine)
 		}
 		layout := timewarp.Layout{PartitionCount: partitionCount, Assignment: partitioning.Assign(simulation, partitionCount, nil)}
-		return timewarp.RunLocal(ctx, *simulation, layout, timewarp.Options{UnitsPerSecond: int64(options.Speed * float64(spec.Second))})
+		return timewarp.RunLocal(ctx, *simulation, layout, timewarp.Options{
+			UnitsPerSecond: int64(options.Speed * float64(spec.Second)),
+			Throttle:       timewarp.ThrottleOptions{Conservative: engine == EngineConservative},
+		})
 	})
 }
 

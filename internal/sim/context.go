@@ -28,7 +28,7 @@ func (c *Context) Now() Time { return c.now }
 // Self returns the ID of the executing LP.
 func (c *Context) Self() LPID { return c.process.ID }
 
-// Send schedules an event for destination at Now()+delay. The delay is at least Model.MinimumDelay.
+// Send schedules an event for destination at Now()+delay. The delay respects the lookahead.
 func (c *Context) Send(destination LPID, delay Time, kind Kind, payload Payload) {
 	if destination < 0 || int(destination) >= c.model.LPCount {
 		panic(fmt.Sprintf("destination %d is out of range (LPCount %d)", destination, c.model.LPCount))
@@ -45,12 +45,13 @@ func (c *Context) Publish(topic TopicID, delay Time, kind Kind, payload Payload)
 }
 
 func (c *Context) appendOutput(target Target, delay Time, kind Kind, payload *Payload) {
-	if delay < c.model.MinimumDelay() {
-		panic(fmt.Sprintf("delay %d of event kind %d is below the lookahead %d", delay, kind, c.model.MinimumDelay()))
+	if lookahead := c.model.EarliestReceiveTime(c.now) - c.now; delay < lookahead {
+		panic(fmt.Sprintf("delay %d of event kind %d is below the lookahead %d", delay, kind, lookahead))
 	}
-	c.outputs = append(c.outputs, Event{
-		ReceiveTime: c.now.Add(delay), SendTime: c.now, Sender: c.process.ID, Target: target, Kind: kind, Payload: *payload,
-	})
+	c.outputs = append(c.outputs, Event{})
+	event := &c.outputs[len(c.outputs)-1]
+	event.ReceiveTime, event.SendTime, event.Sender = c.now.Add(delay), c.now, c.process.ID
+	event.Target, event.Kind, event.Payload = target, kind, *payload
 }
 
 // Trace emits a record of at most MaxRecordValues values that is part of the trace digest.

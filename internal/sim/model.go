@@ -75,6 +75,9 @@ type Model struct {
 	EndTime Time
 	// Lookahead is the minimum delay of any event. Zero means 1.
 	Lookahead Time
+	// ReceiveTimeBound optionally refines Lookahead: it returns a lower bound of the receive time of
+	// every event sent at sendTime. It must be non-decreasing.
+	ReceiveTimeBound func(sendTime Time) Time
 	// SpanLength is the period of EventBudget, and the granularity at which an LP can rejoin a
 	// control run. Zero means one span.
 	SpanLength Time
@@ -93,6 +96,15 @@ type Model struct {
 
 // MinimumDelay returns the effective lookahead, which is at least 1.
 func (m *Model) MinimumDelay() Time { return max(m.Lookahead, 1) }
+
+// EarliestReceiveTime bounds the receive time of every event sent at or after sendTime.
+func (m *Model) EarliestReceiveTime(sendTime Time) Time {
+	earliest := sendTime.Add(m.MinimumDelay())
+	if m.ReceiveTimeBound == nil || sendTime >= m.EndTime {
+		return earliest
+	}
+	return max(earliest, m.ReceiveTimeBound(sendTime))
+}
 
 // SpanEnd returns the exclusive end of the span that contains now.
 func (m *Model) SpanEnd(now Time) Time {

@@ -36,7 +36,7 @@ func runSingleStep(t *testing.T, step stepFunc) *sim.Result {
 
 // The digest is pinned, so it fails if map order or the CPU architecture affects a result.
 func TestGoldenDigestOfRandomModels(t *testing.T) {
-	const expected = "055d04024d304f67b0fec61dd20255236f2cb1cda6b2c0fd8eaf39c86dfadfb5"
+	const expected = "66705f27439e8a067446b6d6b6f8540051aee0d4a61e5fa716fe027700ebf625"
 	hasher := sha256.New()
 	for seed := range uint64(50) {
 		hasher.Write(runModel(t, simtest.NewRandomModel(seed)).Digest[:])

@@ -39,6 +39,8 @@ type modelShape struct {
 	maxSends              uint64
 }
 
+func (s *modelShape) isAlwaysOnTick() bool { return s.seed%4 == 0 }
+
 // NewRandomModel returns a small model that uses the whole LP contract: timers, sends, publications,
 // equal keys, records, calls, failures and the event budget. Its LPs are sensitive to inbox order.
 func NewRandomModel(seed uint64, perturbations ...Perturbation) sim.Model {
@@ -62,7 +64,7 @@ func NewRandomModel(seed uint64, perturbations ...Perturbation) sim.Model {
 	for _, perturbation := range perturbations {
 		byLP[perturbation.LP] = append(byLP[perturbation.LP], perturbation)
 	}
-	return sim.Model{
+	model := sim.Model{
 		LPCount: shape.lpCount, Subscribers: subscribers, Lookahead: shape.lookahead,
 		EndTime:     sim.Time(20 + random.IntN(200)),
 		SpanLength:  chooseOne[sim.Time](random, 0, 5, 10, 16),
@@ -74,6 +76,10 @@ func NewRandomModel(seed uint64, perturbations ...Perturbation) sim.Model {
 		},
 		AppendParameters: func(buffer []byte, id sim.LPID) []byte { return fmt.Append(buffer, byLP[id]) },
 	}
+	if shape.isAlwaysOnTick() {
+		model.ReceiveTimeBound = func(sendTime sim.Time) sim.Time { return (sendTime/shape.tick + 1) * shape.tick }
+	}
+	return model
 }
 
 // randomLP hashes its inputs into memory and derives its actions from memory and the time.
@@ -160,7 +166,7 @@ func (lp *randomLP) emitOutputs(ctx *sim.Context) {
 func (lp *randomLP) drawDelay(now sim.Time, draws *drawSequence) sim.Time {
 	shape := lp.shape
 	delay := shape.lookahead + sim.Time(draws.drawBelow(uint64(shape.maxDelay)))
-	if draws.drawBelow(8) != 0 {
+	if draws.drawBelow(8) != 0 || shape.isAlwaysOnTick() {
 		delay += (shape.tick - (now+delay)%shape.tick) % shape.tick
 	}
 	return delay

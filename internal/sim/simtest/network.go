@@ -44,6 +44,7 @@ func NewRandomNetwork(seed uint64, lpCount int) Network {
 				MemoryLimitBytes:  chooseOne[int64](random, 0, 0, 0, 1, 40_000),
 				CreditBytes:       chooseOne[int64](random, 0, 0, 1, 500),
 				DisableHeldOutput: random.IntN(4) == 0,
+				Conservative:      random.IntN(10) == 0,
 			},
 		},
 		MaxDelay:       chooseOne(random, 1, 5, 30, 200),

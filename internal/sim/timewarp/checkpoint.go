@@ -181,6 +181,6 @@ func (p *Partition) restoreCheckpoint(checkpoint *Checkpoint) error {
 			p.enqueue(event, signEvent)
 		}
 	}
-	p.gvt.bounds = timeBounds{checkpoint.Time, checkpoint.Time, checkpoint.Time}
+	p.gvt.bounds.minimum = checkpoint.Time
 	return nil
 }

@@ -39,7 +39,7 @@ func RunPartition(
 		return nil, err
 	}
 	d := &driver{partition: partition, link: link, options: options, startTime: time.Now(), startGVT: partition.GVT()}
-	partition.sampler.readClock = func() int64 { return int64(time.Since(d.startTime)) }
+	partition.SetClock(func() int64 { return int64(time.Since(d.startTime)) })
 	for !partition.IsDone() {
 		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)

@@ -127,7 +127,8 @@ func (g *gvtState) receiveReport(reader *wire.Reader) error {
 // partition that holds GVT back does not report until it has advanced, which paces the rounds.
 func (p *Partition) isReportDue() bool {
 	g, next := &p.gvt, p.queue.MinTime()
-	if p.IsDone() || !g.isDrained() || g.childReportCount < g.childCount || next <= g.bounds.minimum {
+	if p.IsDone() || !g.isDrained() || g.childReportCount < g.childCount || next <= g.bounds.minimum ||
+		next < p.safeTime && !p.isAlone() {
 		return false
 	}
 	return p.countWork()-g.workAtReport >= reportWorkInterval || p.checkpointRequested ||
@@ -138,7 +139,7 @@ func (p *Partition) isReportDue() bool {
 func (p *Partition) sendReport() error {
 	g, next := &p.gvt, p.queue.MinTime()
 	own := timeBounds{minimum: min(next, g.sentMinimum), frontier: next}
-	own.horizon = own.minimum.Add(p.model.MinimumDelay())
+	own.horizon = p.model.EarliestReceiveTime(own.minimum)
 	for index := range p.heldOutput {
 		receiveTime := p.heldOutput[index].ReceiveTime
 		own = timeBounds{min(own.minimum, receiveTime), min(own.horizon, receiveTime), min(own.frontier, receiveTime)}

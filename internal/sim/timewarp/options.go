@@ -41,6 +41,11 @@ type Options struct {
 // The Disable switches gain nothing in production and are off. Turn them on only to reproduce a
 // rollback cascade or to measure one control by itself; see journal/optimism-control.md.
 type ThrottleOptions struct {
+	// Conservative selects the conservative engine, which executes only provably safe steps: one
+	// lookahead window per GVT round, as in YAWNS. It saves the CPU time of speculation but waits for a
+	// round trip per window, so it is off. Turn it on if round trips are short and cores are scarce;
+	// see journal/time-warp-and-conservative.md.
+	Conservative bool
 	// FixedWindow replaces the adaptive optimism window by a constant distance from GVT.
 	FixedWindow sim.Time
 	// MemoryLimitBytes caps the rollback history of a run, in equal shares per partition.

@@ -104,11 +104,16 @@ func NewPartition(model sim.Model, layout Layout, index int, send SendFunc, opti
 	for localIndex := range p.lps {
 		p.scheduleVisit(&p.lps[localIndex])
 	}
+	start := p.gvt.bounds.minimum
+	p.gvt.bounds = timeBounds{minimum: start, horizon: model.EarliestReceiveTime(start), frontier: start}
 	if p.isAlone() {
 		p.safeTime = sim.Never
 	}
 	return p, nil
 }
+
+// SetClock gives the partition a monotonic clock in nanoseconds, with which it measures LP costs.
+func (p *Partition) SetClock(readClock func() int64) { p.sampler.readClock = readClock }
 
 // isAlone reports whether this is the run's only partition, in which every step is safe.
 func (p *Partition) isAlone() bool { return len(p.peers) == 1 }

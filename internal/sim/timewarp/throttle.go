@@ -115,8 +115,11 @@ func (t *throttle) growWindow() {
 
 // computeExecutionLimit returns the latest time that the partition may execute now.
 func (p *Partition) computeExecutionLimit() sim.Time {
+	if p.options.Throttle.Conservative || p.isAlone() {
+		return min(p.safeTime, p.cutTime, p.model.EndTime) - 1
+	}
 	limit := max(p.gvt.bounds.minimum, p.safeTime-1)
-	if !p.isAlone() && p.gvt.countUnacknowledgedBytes() <= p.throttle.creditBytes && p.reclaimMemory() {
+	if p.gvt.countUnacknowledgedBytes() <= p.throttle.creditBytes && p.reclaimMemory() {
 		limit = max(limit, p.throttle.computeWindowEnd(p.gvt.bounds, 1))
 		if next := p.queue.MinTime(); next > limit && next != sim.Never {
 			p.throttle.windowReached = true

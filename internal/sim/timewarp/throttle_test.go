@@ -65,3 +65,15 @@ func TestCancelledRunHasNoResult(t *testing.T) {
 		t.Errorf("result is %v and error %v, expected only the cause of the cancellation", result, err)
 	}
 }
+
+func TestConservativeEngineNeverSpeculates(t *testing.T) {
+	for seed := range uint64(100) {
+		model := simtest.NewRandomModel(seed)
+		network := simtest.NewRandomNetwork(seed, model.LPCount)
+		network.Options.Throttle.Conservative = true
+		stats := checkNetworkRun(t, network, model, runSequential(t, model)).Result.Stats
+		if stats.StatesSaved+stats.Rollbacks+stats.AntiMessages != 0 || stats.EventsExecuted != stats.EventsCommitted {
+			t.Fatalf("seed %d: stats are %+v, expected no speculation", seed, stats)
+		}
+	}
+}
