@@ -1,0 +1,73 @@
+# Controllers as processes
+
+## Problem
+
+An operator's controller must give the same verdicts as a linked one, cost little more, and never yield a pass if it is
+faulty. Unless stated otherwise, the figures are from a shared 32-core VM under varying load.
+
+## The round trip dominates
+
+`BenchmarkSession`, wall time per autoscaler decision with validation and verification, three runs, before the cache:
+
+| Codec | Batch of 1 | 16 | 256 |
+|---|---|---|---|
+| protobuf | 192 to 295 µs | 15 to 19 µs | 4.6 to 5.3 µs |
+| JSON | 270 to 319 µs | 45 to 56 µs | 30 to 33 µs |
+
+Wake conditions make real batches small: a zone loss has 35,085 decisions in 1,673 batches, and 9,000 of those decisions
+are in the first three.
+
+**Wrong guess: Go's network poller causes the cost.** A 64-byte echo with blocking, polled or raw reads, and with `cat`
+as the child, took 78 to 384 µs per round trip, and no mode was consistently best. With both processes pinned to one
+core, the modes took 12 to 20 µs. So the cost is waking another virtual CPU. Pinning a child to a goroutine's core would
+need locked threads and blocking reads without deadlines, and was not built. The polled pipes stayed, because they give
+timeouts and cancellation.
+
+## A cache of decisions
+
+A decision is a pure function of its encoded input, so runs can share it. Inputs that no earlier run in this table had:
+
+| Run on the reference fleet | Decisions | New inputs | Round trips | With the cache |
+|---|---|---|---|---|
+| No fault, control | 10,116 | 10,116 | 915 | 915 |
+| No fault, candidate | 10,155 | 39 | 950 | 39 |
+| Zone loss, control | 35,085 | 25,016 | 1,673 | 853 |
+| Zone loss, candidate | 35,085 | 6 | 1,673 | 6 |
+
+The last run took 1.52 core-seconds without the cache and 0.75 with it (one run each; about 0.6 linked). A whole
+`twin rehearse safe.yaml --local` on 6 cores, three alternating runs, with equal digests:
+
+| Controllers | Seconds | Core-seconds |
+|---|---|---|
+| Linked | 9.6, 6.1, 10.2 | 46, 29, 40 |
+| Processes, no cache | 20.5, 22.4, 18.3 | 65, 66, 63 |
+| Processes, cache | 20.8, 19.9, 16.2 | 71, 61, 53 |
+
+The load average passed 700 during that series, and its first pair shows no gain. Two earlier rounds at a load of 30
+gave 44 and 34 core-seconds linked, 70 and 63 without the cache, and 51 and 48 with it.
+
+## Verification
+
+- **Deferred and reversed, not in lockstep.** Two processes that receive the same sequence have the same hidden state,
+  and a batch of one has no other order. So decisions accumulate, up to 256 KiB, and are repeated backwards in processes
+  that make no original decisions. The engines verify before each checkpoint and result, so a resumed run inherits
+  nothing unverified.
+- **Every distinct input, not only committed ones.** This is a superset, needs no commit tracking, and a mismatch on a
+  speculative input is nondeterminism too. A cached decision is marked once it has been repeated; until then each run
+  that uses it must verify it, because the run that made it may be canceled.
+- **The first verification waits until 1.1 s after the first decision.** A run takes 0.1 s, so a controller that reads
+  whole seconds would usually agree with itself. The wait occurs once per executable and worker.
+- **Contract violations become error replies**, so they roll back with a speculative step.
+
+## Hangs
+
+With only a 10 s timeout, a hung autoscaler took about 90 s to be reported on four one-core workers, because each
+queued run and each retry waited for its own timeout. Failing fast after one hang would turn a paused worker into three
+instantly failed retries. The circuit breaker opens after two hangs that do not overlap; the same test now takes 21 s.
+
+## Codecs
+
+The protobuf messages are written with `protowire`, straight from the contract's structs. Generated types were not
+measured; they would add a conversion in each direction. A test fills every field at random and checks the bytes against
+`controller.proto` with the protobuf library. JSON uses the structs' tags, because `protojson` writes 64-bit integers as
+strings, which is a trap for a Python controller.
