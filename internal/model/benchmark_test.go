@@ -36,9 +36,18 @@ func BenchmarkReferenceFleet(b *testing.B) {
 	}
 	timeRun("exhaustive", model.RunSpec{}.WithoutFastPaths())
 	timeRun("fidelity", model.RunSpec{MeasureUtilization: true})
+	var runSpecs []model.RunSpec
 	for _, current := range scenario.ListBuiltIn() {
 		faults, err := resolver.ResolveFaults(&current, change)
 		checkError(b, err)
-		timeRun("scenario="+current.Name, model.RunSpec{Change: change, Mode: current.Mode, Faults: faults})
+		runSpecs = append(runSpecs, model.RunSpec{Change: change, Mode: current.Mode, Faults: faults})
+		timeRun("scenario="+current.Name, runSpecs[len(runSpecs)-1])
 	}
+	b.Run("build-all-models", func(b *testing.B) {
+		for b.Loop() {
+			for _, runSpec := range runSpecs {
+				fleet.buildModel(runSpec)
+			}
+		}
+	})
 }
