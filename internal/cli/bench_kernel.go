@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kobaltline/twin/internal/kernelbench"
+	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/sim/phold"
 	"github.com/kobaltline/twin/internal/spec"
 	"github.com/kobaltline/twin/internal/worker"
@@ -38,11 +39,12 @@ type kernelBenchFlags struct {
 func (f *kernelBenchFlags) register(command *cobra.Command, defaultPartitionCount int) {
 	flags := command.Flags()
 	flags.IntVar(&f.benchmark.PartitionCount, "partitions", defaultPartitionCount, "number of partitions")
-	flags.StringVar(&f.benchmark.Engine, "engine", kernelbench.EngineOptimistic, "optimistic or sequential")
+	flags.StringVar(&f.benchmark.Engine, "engine", rehearsal.EngineOptimistic, "optimistic, conservative or sequential")
 	flags.BoolVar(&f.useTCP, "tcp", f.useTCP, "run each partition in its own process, connected by TLS over loopback TCP")
 	flags.StringSliceVar(&f.cluster.RemoteAddresses, "nodes", nil, "addresses of running 'twin bench node' processes that host the partitions with this one")
 	flags.StringSliceVar(&f.disabledControls, "disable", nil, "controls of optimism to switch off: window, credits, memory-limit, held-output, rebalancing, or all")
 	flags.DurationVar(&f.benchmark.Settings.CheckpointInterval, "checkpoint-interval", worker.DefaultCheckpointInterval, "time between checkpoints over TCP; 0 for none")
+	flags.DurationVar(&f.benchmark.Settings.AddedRoundTrip, "round-trip", 0, "network round trip to add between the processes of a run over TCP")
 	flags.DurationVar(&f.benchmark.TimeLimit, "time-limit", 0, "abandon a run over TCP after this time, and report its work so far")
 	registerNodeFlags(flags, &f.cluster.Node)
 	command.MarkFlagsRequiredTogether("nodes", "credentials")
@@ -60,8 +62,8 @@ func (f *kernelBenchFlags) runBenchmark(command *cobra.Command) (err error) {
 	if benchmark.PartitionCount < 1 || benchmark.PartitionCount > maxBenchPartitions {
 		return spec.Errorf("", 0, "--partitions is %d, expected 1 to %d", benchmark.PartitionCount, maxBenchPartitions)
 	}
-	if benchmark.Engine != kernelbench.EngineOptimistic && benchmark.Engine != kernelbench.EngineSequential {
-		return spec.Errorf("", 0, "--engine is %q, expected optimistic or sequential", benchmark.Engine)
+	if !slices.Contains([]string{rehearsal.EngineOptimistic, rehearsal.EngineConservative, rehearsal.EngineSequential}, benchmark.Engine) {
+		return spec.Errorf("", 0, "--engine is %q, expected optimistic, conservative or sequential", benchmark.Engine)
 	}
 	if _, err := benchmark.Workload.BuildModel(); err != nil {
 		return spec.Errorf("", 0, "%v", err)
@@ -73,7 +75,7 @@ func (f *kernelBenchFlags) runBenchmark(command *cobra.Command) (err error) {
 	benchmark.OnProgress = func(fraction float64) {
 		progressLog.Do(func() { printProgress(command, "GVT at %.1f%% of the end time", 100*fraction) })
 	}
-	if (f.useTCP || len(f.cluster.RemoteAddresses) > 0) && benchmark.Engine != kernelbench.EngineSequential {
+	if (f.useTCP || len(f.cluster.RemoteAddresses) > 0) && benchmark.Engine != rehearsal.EngineSequential {
 		if benchmark.Cluster, err = f.startCluster(command); err != nil {
 			return err
 		}

@@ -19,8 +19,8 @@ import (
 
 // The causes with which a coordinator ends an attempt that has not failed.
 var (
-	errCompleted  = errors.New("all partitions have reported their results")
-	errUnbalanced = errors.New("partition loads are unbalanced")
+	errCompleted   = errors.New("all partitions have reported their results")
+	errRepartition = errors.New("the run moves to another layout")
 )
 
 // attempt is the coordinator's side of one attempt of a run. It starts in two
@@ -37,6 +37,9 @@ type attempt struct {
 
 	unreadyCount atomic.Int64
 	allReady     chan struct{}
+	// isCheckpointRequested has an effect only if partition 0 is local.
+	isCheckpointRequested atomic.Bool
+	isSplitPending        atomic.Bool
 
 	// The report state, guarded by run.mutex.
 	stats   []sim.Stats
@@ -75,6 +78,7 @@ func (r *run) newAttempt(ctx context.Context, number uint32) *attempt {
 // execute returns nil once every partition has reported its result.
 func (a *attempt) execute() error {
 	var group sync.WaitGroup
+	group.Go(a.reviewLayout)
 	for _, address := range a.workers {
 		group.Go(func() {
 			if address == a.node.config.Address {
@@ -88,6 +92,7 @@ func (a *attempt) execute() error {
 	if len(a.results) == len(a.addresses) {
 		return nil
 	}
+	a.recordCommitted(countEvents(a.checkpoint))
 	return context.Cause(a.ctx)
 }
 
@@ -113,6 +118,7 @@ func (a *attempt) hostLocally() error {
 	hosted := a.node.hostAttempt(a.ctx, a.newPlan(), a.job.Account)
 	defer hosted.close()
 	hosted.model, hosted.settings, hosted.checkpoint = a.job.Model, a.job.Settings, a.resume
+	hosted.takeCheckpointRequest = func() bool { return a.isCheckpointRequested.Swap(false) }
 	if err := hosted.dialPeers(); err != nil {
 		return err
 	}
@@ -230,8 +236,8 @@ func (a *attempt) recordCheckpointPart(cutTime int64, part []byte) error {
 	if err := a.adoptCheckpoint(parts, a.outcome.AttemptCount); err != nil {
 		return err
 	}
-	if !a.job.DisableRebalancing && a.recentProfile.IsRebalanceWorthwhile(a.assignment, len(a.addresses), a.outcome.RebalanceCount) {
-		return errUnbalanced
+	if a.isRepartitionDue() {
+		return errRepartition
 	}
 	return nil
 }
@@ -242,12 +248,25 @@ func (a *attempt) sumOwnStats() (total sim.Stats) {
 	for _, stats := range a.stats {
 		total.Add(stats)
 	}
-	if a.resume != nil {
-		for _, eventCount := range a.resume.ListEventCounts() {
-			total.EventsExecuted = max(total.EventsExecuted-eventCount, 0)
+	total.EventsExecuted = max(total.EventsExecuted-countEvents(a.resume), 0)
+	return total
+}
+
+// countEvents returns the number of events before checkpoint, which may be nil.
+func countEvents(checkpoint *timewarp.Checkpoint) (total int64) {
+	if checkpoint != nil {
+		for _, eventCount := range checkpoint.ListEventCounts() {
+			total += eventCount
 		}
 	}
 	return total
+}
+
+// recordCommitted notes that the run had committed eventCount events when the attempt ended.
+func (a *attempt) recordCommitted(eventCount int64) {
+	if len(a.workers) > 1 {
+		a.outcome.MultiWorkerEventCount += eventCount - countEvents(a.resume)
+	}
 }
 
 func (a *attempt) buildOutcome() (*Outcome, error) {
@@ -256,6 +275,7 @@ func (a *attempt) buildOutcome() (*Outcome, error) {
 		return &Outcome{Result: &sim.Result{}}, err
 	}
 	last := result.Stats
+	a.recordCommitted(last.EventsCommitted)
 	result.Stats = combineStats(a.earlierStats, a.sumOwnStats())
 	// Attempts of an earlier coordinator, and unreported work, count as free of waste.
 	result.Stats.EventsExecuted = max(result.Stats.EventsExecuted, last.EventsExecuted)

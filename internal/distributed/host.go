@@ -29,6 +29,10 @@ type EngineSettings struct {
 	// UnitsPerSecond and SpinDuration are described in timewarp.Options.
 	UnitsPerSecond int64
 	SpinDuration   time.Duration
+	// AddedRoundTrip delays each batch between two workers by half of it. It gains
+	// nothing, and is set only to compare engines on a slow network; see
+	// journal/time-warp-and-conservative.md.
+	AddedRoundTrip time.Duration
 }
 
 type attemptKey struct {
@@ -55,6 +59,8 @@ type hostedAttempt struct {
 	layout       timewarp.Layout
 	settings     EngineSettings
 	checkpoint   *timewarp.Checkpoint
+	// takeCheckpointRequest is set only on the coordinator.
+	takeCheckpointRequest func() bool
 }
 
 // hostAttempt registers the local partitions of plan. The caller must close the result.
@@ -103,6 +109,19 @@ func (h *hostedAttempt) unloadModel() {
 		h.releaseModel()
 		h.releaseModel = nil
 	}
+}
+
+// AbortPeerAttempts fails the attempts that the Node hosts for other coordinators
+// with cause, and reports whether there were any.
+func (n *Node) AbortPeerAttempts(cause error) (isAnyAborted bool) {
+	for _, value := range n.attempts.Range {
+		// Only a plan that crossed the network describes the model.
+		if hosted, _ := value.(*hostedAttempt); len(hosted.plan.GetModelDescription()) > 0 {
+			hosted.cancel(cause)
+			isAnyAborted = true
+		}
+	}
+	return isAnyAborted
 }
 
 // deliverBatch drops a batch unless this worker hosts its attempt.
@@ -216,6 +235,9 @@ func (h *hostedAttempt) executePartition(
 			sendReport(report)
 		},
 	}
+	if index == 0 {
+		options.IsCheckpointRequested = h.takeCheckpointRequest
+	}
 	result, err := timewarp.RunPartition(ctx, h.model, h.layout, index, link{h.mailboxes[index], h, uint32(index)}, options)
 	if err != nil {
 		return nil, err
@@ -240,7 +262,13 @@ func (l link) Send(partition int, frame []byte) error {
 	}
 	plan := l.hosted.plan
 	route := transport.Route{Run: plan.GetRunId(), Attempt: plan.GetAttempt(), Source: l.source, Destination: uint32(partition)}
-	l.hosted.connections[partition].SendBatch(route, frame)
+	connection := l.hosted.connections[partition]
+	if delay := l.hosted.settings.AddedRoundTrip / 2; delay > 0 {
+		delayed := slices.Clone(frame)
+		time.AfterFunc(delay, func() { connection.SendBatch(route, delayed) })
+	} else {
+		connection.SendBatch(route, frame)
+	}
 	return nil
 }
 

@@ -44,6 +44,8 @@ type Config struct {
 	LoadModel ModelLoader
 	// ServeChunk, which is optional, answers a peer's FetchChunk.
 	ServeChunk func(ctx context.Context, digest string, sources []string) ([]byte, error)
+	// CountIdleCores, which is optional, answers a peer's ListIdleCores.
+	CountIdleCores func() int
 	// ClassifyError, which is optional, types an error of LoadModel or of an engine
 	// for the coordinator. By default such an error is permanent.
 	ClassifyError func(error) *twinv1.TaskFailure
@@ -184,6 +186,10 @@ func (n *Node) serveStream(stream *transport.Stream) {
 			chunk := &twinv1.PeerResponse_Chunk{}
 			chunk.Chunk, err = n.config.ServeChunk(stream.Context(), message.FetchChunk.GetDigest(), message.FetchChunk.GetSources())
 			response.Message = chunk
+		}
+	case *twinv1.PeerRequest_CountIdleCores:
+		if n.config.CountIdleCores != nil {
+			response.Message, err = &twinv1.PeerResponse_IdleCores{IdleCores: uint32(n.config.CountIdleCores())}, nil
 		}
 	case *twinv1.PeerRequest_StoreCheckpoint:
 		err = n.checkpoints.storeCheckpoint(message.StoreCheckpoint)

@@ -26,6 +26,9 @@ type Job struct {
 	// attempt. It must return at least one, and only addresses that isUsable accepts.
 	// The Node's own address is always usable.
 	PlacePartitions func(isUsable func(address string) bool) []string
+	// IsSplitLater calls PlacePartitions periodically while the run has one partition.
+	// If it returns more, the run moves to them at a checkpoint.
+	IsSplitLater bool
 	// Costs optionally holds the LP costs that a similar run measured.
 	Costs []int64
 	// DisableRebalancing keeps hot LPs where they are. It gains nothing in production,
@@ -51,6 +54,8 @@ type Outcome struct {
 	RebalanceCount int
 	// ResumeTime is the virtual time at which the last attempt started.
 	ResumeTime sim.Time
+	// MultiWorkerEventCount counts the events that attempts on several workers committed.
+	MultiWorkerEventCount int64
 }
 
 // PlaceRoundRobin returns a Job.PlacePartitions that deals partitionCount
@@ -113,7 +118,7 @@ func (n *Node) Run(ctx context.Context, job Job) (*Outcome, error) {
 		if ctx.Err() != nil {
 			return &r.outcome, context.Cause(ctx)
 		}
-		if errors.Is(err, errUnbalanced) {
+		if errors.Is(err, errRepartition) {
 			r.outcome.RebalanceCount++
 			n.counters.Rebalances.Add(1)
 			continue

@@ -275,3 +275,22 @@ func TestHotLPsMoveAtCheckpoint(t *testing.T) {
 		t.Errorf("run has %d rebalances and resumed at %d", outcome.RebalanceCount, outcome.ResumeTime)
 	}
 }
+
+func TestRunIsSplitLater(t *testing.T) {
+	cluster := startCluster(t, 3)
+	var partitionCount atomic.Int64
+	partitionCount.Store(1)
+	run := cluster.startRun(0, 1, slowModel, func(job *Job) {
+		job.IsSplitLater, job.Settings.CheckpointInterval = true, time.Hour
+		job.PlacePartitions = func(isUsable func(string) bool) []string {
+			return PlaceRoundRobin(cluster.addresses, int(partitionCount.Load()))(isUsable)
+		}
+	})
+	transporttest.WaitUntil(t, "GVT advances", func() bool { return run.gvt.Load() > 0 })
+	partitionCount.Store(3)
+	transporttest.WaitUntil(t, "a peer hosts a partition", func() bool { return cluster.nodes[2].PartitionCount() > 0 })
+	outcome := run.finish()
+	if count := outcome.MultiWorkerEventCount; outcome.PartitionCount != 3 || count <= 0 || count >= outcome.Result.Stats.EventsCommitted {
+		t.Errorf("%d partitions committed %d of %d events, expected 3 and a part", outcome.PartitionCount, count, outcome.Result.Stats.EventsCommitted)
+	}
+}

@@ -6,27 +6,22 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"math"
 	"time"
 
 	"github.com/kobaltline/twin/internal/cpumeter"
 	"github.com/kobaltline/twin/internal/distributed"
+	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/partitioning"
 	"github.com/kobaltline/twin/internal/sim/sequential"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
 )
 
-// The engines that a benchmark can use.
-const (
-	EngineOptimistic = "optimistic"
-	EngineSequential = "sequential"
-)
-
 // Benchmark describes one measured run.
 type Benchmark struct {
-	Workload       Workload
+	Workload Workload
+	// Engine is one of the values of rehearsal.Options.Engine.
 	Engine         string
 	PartitionCount int
 	Settings       distributed.EngineSettings
@@ -65,6 +60,7 @@ type Measurement struct {
 
 // Measure executes the benchmark.
 func (b Benchmark) Measure(ctx context.Context) (Measurement, error) {
+	b.Settings.Throttle.Conservative = b.Engine == rehearsal.EngineConservative
 	meter := cpumeter.New(cpumeter.ReadProcessTime)
 	model, err := b.Workload.BuildModel()
 	if err == nil && b.Cluster != nil {
@@ -105,10 +101,8 @@ func (b Benchmark) Measure(ctx context.Context) (Measurement, error) {
 func (b Benchmark) executeRun(ctx context.Context, model sim.Model, account *cpumeter.Account) (_ *distributed.Outcome, err error) {
 	outcome := &distributed.Outcome{PartitionCount: 1, WorkerCount: 1, AttemptCount: 1}
 	switch {
-	case b.Engine == EngineSequential:
+	case b.Engine == rehearsal.EngineSequential:
 		outcome.Result, err = sequential.Run(ctx, model, sequential.Options{})
-	case b.Engine != EngineOptimistic:
-		err = fmt.Errorf("unknown engine %q", b.Engine)
 	case b.Cluster != nil:
 		return b.executeOnCluster(ctx, model, account)
 	default:

@@ -33,6 +33,7 @@ type PeerRequest struct {
 	//	*PeerRequest_StoreCheckpoint
 	//	*PeerRequest_LoadCheckpointKey
 	//	*PeerRequest_DeleteCheckpointKey
+	//	*PeerRequest_CountIdleCores
 	Message       isPeerRequest_Message `protobuf_oneof:"message"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -129,6 +130,15 @@ func (x *PeerRequest) GetDeleteCheckpointKey() string {
 	return ""
 }
 
+func (x *PeerRequest) GetCountIdleCores() *PeerSignal {
+	if x != nil {
+		if x, ok := x.Message.(*PeerRequest_CountIdleCores); ok {
+			return x.CountIdleCores
+		}
+	}
+	return nil
+}
+
 type isPeerRequest_Message interface {
 	isPeerRequest_Message()
 }
@@ -163,6 +173,11 @@ type PeerRequest_DeleteCheckpointKey struct {
 	DeleteCheckpointKey string `protobuf:"bytes,6,opt,name=delete_checkpoint_key,json=deleteCheckpointKey,proto3,oneof"`
 }
 
+type PeerRequest_CountIdleCores struct {
+	// Answered by idle_cores.
+	CountIdleCores *PeerSignal `protobuf:"bytes,7,opt,name=count_idle_cores,json=countIdleCores,proto3,oneof"`
+}
+
 func (*PeerRequest_HostAttempt) isPeerRequest_Message() {}
 
 func (*PeerRequest_Start) isPeerRequest_Message() {}
@@ -175,6 +190,8 @@ func (*PeerRequest_LoadCheckpointKey) isPeerRequest_Message() {}
 
 func (*PeerRequest_DeleteCheckpointKey) isPeerRequest_Message() {}
 
+func (*PeerRequest_CountIdleCores) isPeerRequest_Message() {}
+
 // PeerResponse is a message to the worker that opened a transport stream.
 type PeerResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -185,6 +202,7 @@ type PeerResponse struct {
 	//	*PeerResponse_PartitionReport
 	//	*PeerResponse_Chunk
 	//	*PeerResponse_Checkpoint
+	//	*PeerResponse_IdleCores
 	Message isPeerResponse_Message `protobuf_oneof:"message"`
 	// CPU time that the sender has used for this stream's attempt so far.
 	CpuNanoseconds int64 `protobuf:"varint,6,opt,name=cpu_nanoseconds,json=cpuNanoseconds,proto3" json:"cpu_nanoseconds,omitempty"`
@@ -274,6 +292,15 @@ func (x *PeerResponse) GetCheckpoint() *RunCheckpoint {
 	return nil
 }
 
+func (x *PeerResponse) GetIdleCores() uint32 {
+	if x != nil {
+		if x, ok := x.Message.(*PeerResponse_IdleCores); ok {
+			return x.IdleCores
+		}
+	}
+	return 0
+}
+
 func (x *PeerResponse) GetCpuNanoseconds() int64 {
 	if x != nil {
 		return x.CpuNanoseconds
@@ -305,6 +332,10 @@ type PeerResponse_Checkpoint struct {
 	Checkpoint *RunCheckpoint `protobuf:"bytes,5,opt,name=checkpoint,proto3,oneof"`
 }
 
+type PeerResponse_IdleCores struct {
+	IdleCores uint32 `protobuf:"varint,7,opt,name=idle_cores,json=idleCores,proto3,oneof"`
+}
+
 func (*PeerResponse_Ack) isPeerResponse_Message() {}
 
 func (*PeerResponse_Failure) isPeerResponse_Message() {}
@@ -314,6 +345,8 @@ func (*PeerResponse_PartitionReport) isPeerResponse_Message() {}
 func (*PeerResponse_Chunk) isPeerResponse_Message() {}
 
 func (*PeerResponse_Checkpoint) isPeerResponse_Message() {}
+
+func (*PeerResponse_IdleCores) isPeerResponse_Message() {}
 
 // PeerSignal is a message without content.
 type PeerSignal struct {
@@ -720,7 +753,7 @@ var File_twin_v1_peer_proto protoreflect.FileDescriptor
 
 const file_twin_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x12twin/v1/peer.proto\x12\atwin.v1\x1a\x14twin/v1/worker.proto\"\xeb\x02\n" +
+	"\x12twin/v1/peer.proto\x12\atwin.v1\x1a\x14twin/v1/worker.proto\"\xac\x03\n" +
 	"\vPeerRequest\x129\n" +
 	"\fhost_attempt\x18\x01 \x01(\v2\x14.twin.v1.AttemptPlanH\x00R\vhostAttempt\x12+\n" +
 	"\x05start\x18\x02 \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x05start\x12<\n" +
@@ -728,8 +761,9 @@ const file_twin_v1_peer_proto_rawDesc = "" +
 	"fetchChunk\x12C\n" +
 	"\x10store_checkpoint\x18\x04 \x01(\v2\x16.twin.v1.RunCheckpointH\x00R\x0fstoreCheckpoint\x120\n" +
 	"\x13load_checkpoint_key\x18\x05 \x01(\tH\x00R\x11loadCheckpointKey\x124\n" +
-	"\x15delete_checkpoint_key\x18\x06 \x01(\tH\x00R\x13deleteCheckpointKeyB\t\n" +
-	"\amessage\"\xb6\x02\n" +
+	"\x15delete_checkpoint_key\x18\x06 \x01(\tH\x00R\x13deleteCheckpointKey\x12?\n" +
+	"\x10count_idle_cores\x18\a \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x0ecountIdleCoresB\t\n" +
+	"\amessage\"\xd7\x02\n" +
 	"\fPeerResponse\x12'\n" +
 	"\x03ack\x18\x01 \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x03ack\x120\n" +
 	"\afailure\x18\x02 \x01(\v2\x14.twin.v1.PeerFailureH\x00R\afailure\x12E\n" +
@@ -737,7 +771,9 @@ const file_twin_v1_peer_proto_rawDesc = "" +
 	"\x05chunk\x18\x04 \x01(\fH\x00R\x05chunk\x128\n" +
 	"\n" +
 	"checkpoint\x18\x05 \x01(\v2\x16.twin.v1.RunCheckpointH\x00R\n" +
-	"checkpoint\x12'\n" +
+	"checkpoint\x12\x1f\n" +
+	"\n" +
+	"idle_cores\x18\a \x01(\rH\x00R\tidleCores\x12'\n" +
 	"\x0fcpu_nanoseconds\x18\x06 \x01(\x03R\x0ecpuNanosecondsB\t\n" +
 	"\amessage\"\f\n" +
 	"\n" +
@@ -796,20 +832,21 @@ var file_twin_v1_peer_proto_goTypes = []any{
 	(*TaskFailure)(nil),      // 8: twin.v1.TaskFailure
 }
 var file_twin_v1_peer_proto_depIdxs = []int32{
-	4, // 0: twin.v1.PeerRequest.host_attempt:type_name -> twin.v1.AttemptPlan
-	2, // 1: twin.v1.PeerRequest.start:type_name -> twin.v1.PeerSignal
-	7, // 2: twin.v1.PeerRequest.fetch_chunk:type_name -> twin.v1.PeerChunkRequest
-	6, // 3: twin.v1.PeerRequest.store_checkpoint:type_name -> twin.v1.RunCheckpoint
-	2, // 4: twin.v1.PeerResponse.ack:type_name -> twin.v1.PeerSignal
-	3, // 5: twin.v1.PeerResponse.failure:type_name -> twin.v1.PeerFailure
-	5, // 6: twin.v1.PeerResponse.partition_report:type_name -> twin.v1.PartitionReport
-	6, // 7: twin.v1.PeerResponse.checkpoint:type_name -> twin.v1.RunCheckpoint
-	8, // 8: twin.v1.PeerFailure.failure:type_name -> twin.v1.TaskFailure
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	4,  // 0: twin.v1.PeerRequest.host_attempt:type_name -> twin.v1.AttemptPlan
+	2,  // 1: twin.v1.PeerRequest.start:type_name -> twin.v1.PeerSignal
+	7,  // 2: twin.v1.PeerRequest.fetch_chunk:type_name -> twin.v1.PeerChunkRequest
+	6,  // 3: twin.v1.PeerRequest.store_checkpoint:type_name -> twin.v1.RunCheckpoint
+	2,  // 4: twin.v1.PeerRequest.count_idle_cores:type_name -> twin.v1.PeerSignal
+	2,  // 5: twin.v1.PeerResponse.ack:type_name -> twin.v1.PeerSignal
+	3,  // 6: twin.v1.PeerResponse.failure:type_name -> twin.v1.PeerFailure
+	5,  // 7: twin.v1.PeerResponse.partition_report:type_name -> twin.v1.PartitionReport
+	6,  // 8: twin.v1.PeerResponse.checkpoint:type_name -> twin.v1.RunCheckpoint
+	8,  // 9: twin.v1.PeerFailure.failure:type_name -> twin.v1.TaskFailure
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_twin_v1_peer_proto_init() }
@@ -825,6 +862,7 @@ func file_twin_v1_peer_proto_init() {
 		(*PeerRequest_StoreCheckpoint)(nil),
 		(*PeerRequest_LoadCheckpointKey)(nil),
 		(*PeerRequest_DeleteCheckpointKey)(nil),
+		(*PeerRequest_CountIdleCores)(nil),
 	}
 	file_twin_v1_peer_proto_msgTypes[1].OneofWrappers = []any{
 		(*PeerResponse_Ack)(nil),
@@ -832,6 +870,7 @@ func file_twin_v1_peer_proto_init() {
 		(*PeerResponse_PartitionReport)(nil),
 		(*PeerResponse_Chunk)(nil),
 		(*PeerResponse_Checkpoint)(nil),
+		(*PeerResponse_IdleCores)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
