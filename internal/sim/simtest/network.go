@@ -101,6 +101,9 @@ func (n Network) Run(model sim.Model) (NetworkOutcome, error) {
 		if err != nil {
 			return NetworkOutcome{}, err
 		}
+		// The clock's speed decides how often the partition finds speculation unprofitable.
+		clock, maxIncrement := int64(0), chooseOne[int64](run.random, 1, 1, 1, 100_000)
+		partition.SetClock(func() int64 { clock += run.random.Int64N(maxIncrement) << run.random.IntN(4); return clock })
 		run.nodes[index] = networkNode{partition: partition, runnable: true, workLimit: chooseOne[int64](run.random, 1, 10, 100)}
 	}
 	for ; slices.ContainsFunc(run.nodes, func(node networkNode) bool { return node.runnable || len(node.incoming) > 0 }); run.action++ {

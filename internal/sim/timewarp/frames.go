@@ -106,7 +106,7 @@ func (p *Partition) applyFrame(source int, reader *wire.Reader) error {
 		p.gvt.missingFrames[reader.ReadUint()%trackedEpochs]--
 		return p.receiveMessages(reader)
 	case kind == frameReport && source > 0 && getParent(source) == p.index:
-		return p.gvt.receiveReport(reader)
+		return p.receiveReport(reader)
 	case kind == frameResult && p.index > 0 && getParent(p.index) == source:
 		return p.receiveResult(reader)
 	default:

@@ -116,9 +116,13 @@ func (g *gvtState) countUnacknowledgedBytes() (total int64) {
 	return total
 }
 
-func (g *gvtState) receiveReport(reader *wire.Reader) error {
+func (p *Partition) receiveReport(reader *wire.Reader) error {
+	g := &p.gvt
 	if g.childReportCount++; g.childReportCount > g.childCount || g.epoch != g.completedRounds {
 		return errors.New("unexpected GVT report")
+	}
+	if p.index == 0 && g.epoch > 0 && g.childReportCount == g.childCount {
+		p.density.endWait(p.readClock())
 	}
 	return g.report.mergeEncoded(reader)
 }
@@ -148,6 +152,7 @@ func (p *Partition) sendReport() error {
 	g.epoch++
 	g.childReportCount, g.sentMinimum, g.reportedMinimum, g.workAtReport = 0, sim.Never, own.minimum, p.countWork()
 	defer g.report.reset()
+	p.density.waitStartNanoseconds = p.readClock()
 	if p.index > 0 {
 		return p.sendSummary(getParent(p.index), frameReport, &g.report)
 	}
@@ -169,6 +174,7 @@ func (p *Partition) receiveResult(reader *wire.Reader) error {
 	if p.gvt.epoch == p.gvt.completedRounds {
 		return errors.New("unexpected GVT result")
 	}
+	p.density.endWait(p.readClock())
 	p.gvt.result.reset()
 	if err := p.gvt.result.mergeEncoded(reader); err != nil {
 		return err
@@ -195,7 +201,7 @@ func (p *Partition) completeRound(result *gvtSummary) error {
 	g.reportedMinimum = 0
 	p.cutTime = min(p.cutTime, result.cutTime)
 	p.collectFossils()
-	p.throttle.adapt(p.executor.ExecutedCount)
+	p.throttle.adapt(p.executor.ExecutedCount, p.readClock())
 	return nil
 }
 

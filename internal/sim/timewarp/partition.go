@@ -45,6 +45,7 @@ type Partition struct {
 	gvt      gvtState
 	throttle throttle
 	sampler  costSampler
+	density  densityEstimator
 	// safeTime bounds the steps that cannot be rolled back: no event or anti-message with an
 	// earlier receive time can still arrive.
 	safeTime sim.Time
@@ -112,7 +113,8 @@ func NewPartition(model sim.Model, layout Layout, index int, send SendFunc, opti
 	return p, nil
 }
 
-// SetClock gives the partition a monotonic clock in nanoseconds, with which it measures LP costs.
+// SetClock gives the partition a monotonic clock in nanoseconds, with which it measures LP costs
+// and decides whether speculation pays. Without a clock it always speculates.
 func (p *Partition) SetClock(readClock func() int64) { p.sampler.readClock = readClock }
 
 // isAlone reports whether this is the run's only partition, in which every step is safe.
@@ -131,11 +133,8 @@ func (p *Partition) Advance(workLimit int64, maxTime sim.Time) (runnable bool, e
 	if err := p.applyBounds(); err != nil {
 		return false, err
 	}
-	limit := min(p.computeExecutionLimit(), maxTime)
-	for workEnd := p.countWork() + workLimit; p.queue.MinTime() <= limit && p.countWork() < workEnd; {
-		if err := p.executeTime(p.queue.MinTime()); err != nil {
-			return false, err
-		}
+	if err := p.executeUntil(min(p.computeExecutionLimit(), maxTime), workLimit); err != nil {
+		return false, err
 	}
 	p.releaseHeldOutput()
 	if err := p.flushEventFrames(); err != nil {
@@ -148,6 +147,31 @@ func (p *Partition) Advance(workLimit int64, maxTime sim.Time) (runnable bool, e
 		}
 	}
 	return p.gvt.completedRounds != round || p.queue.MinTime() <= min(p.computeExecutionLimit(), maxTime), nil
+}
+
+func (p *Partition) executeUntil(limit sim.Time, workLimit int64) error {
+	if p.queue.MinTime() > limit {
+		return nil
+	}
+	start, workEnd := p.readClock(), p.countWork()+workLimit
+	for now := p.queue.MinTime(); now <= limit && p.countWork() < workEnd; now = p.queue.MinTime() {
+		p.density.countTime(now, &p.model)
+		if err := p.executeTime(now); err != nil {
+			return err
+		}
+	}
+	elapsed := p.readClock() - start
+	p.density.addExecutionTime(elapsed)
+	p.throttle.busyNanoseconds += elapsed
+	return nil
+}
+
+// readClock returns 0 if the partition has no clock.
+func (p *Partition) readClock() int64 {
+	if p.sampler.readClock == nil {
+		return 0
+	}
+	return p.sampler.readClock()
 }
 
 func (p *Partition) countWork() int64 { return p.visitCount + p.executor.ExecutedCount }

@@ -19,6 +19,10 @@ const (
 	// The window adapts after this many executed events or GVT rounds, whichever comes first.
 	adaptationEvents = 512
 	adaptationRounds = 8
+	// The window grows while the share of undone events is below a target, and shrinks above twice
+	// the target. These are the targets of a partition that never waits and of one that always waits.
+	busyWastePercent = 3
+	idleWastePercent = 18
 	// fastGrowthStreak is the count of consecutive efficient periods after which the window doubles.
 	fastGrowthStreak = 32
 	// holdOutputStreak is the count of periods of heavy waste after which output is held.
@@ -36,9 +40,10 @@ type throttle struct {
 	sweptGVT sim.Time
 
 	// Measurements of the current adaptation period.
-	executedAtStart, undoneCount int64
-	roundCount                   int
-	windowReached                bool
+	executedAtStart, undoneCount      int64
+	startNanoseconds, busyNanoseconds int64
+	roundCount                        int
+	windowReached                     bool
 	// Counts of consecutive periods with little and with heavy waste.
 	efficientStreak, wastefulStreak int
 }
@@ -82,26 +87,30 @@ func (t *throttle) computeReportTime(bounds timeBounds) sim.Time {
 	return t.computeWindowEnd(bounds, 2)
 }
 
-// adapt is called after each GVT round with the partition's total count of executed events.
-func (t *throttle) adapt(executedTotal int64) {
+// adapt is called after each GVT round with the partition's total count of executed events
+// and its clock. The longer the partition waits, the more waste it accepts for fewer rounds.
+func (t *throttle) adapt(executedTotal, nowNanoseconds int64) {
 	executed := executedTotal - t.executedAtStart
 	if t.roundCount++; executed < adaptationEvents && t.roundCount < adaptationRounds {
 		return
 	}
 	wastePercent := 100 * t.undoneCount / max(executed, 1)
+	elapsed := nowNanoseconds - t.startNanoseconds
+	targetPercent := busyWastePercent + (idleWastePercent-busyWastePercent)*(elapsed-t.busyNanoseconds)/max(elapsed, 1)
 	switch {
 	case wastePercent > 50:
 		t.window, t.efficientStreak = t.window/2, 0
 		t.wastefulStreak++
-	case wastePercent > 15:
+	case wastePercent > 2*targetPercent:
 		t.window, t.efficientStreak = t.window-t.window/4, 0
-	case wastePercent <= 5:
+	case wastePercent <= targetPercent:
 		t.wastefulStreak = 0
 		if t.windowReached {
 			t.growWindow()
 		}
 	}
 	t.holdingOutput = t.wastefulStreak >= holdOutputStreak && !t.options.DisableHeldOutput
+	t.startNanoseconds, t.busyNanoseconds = nowNanoseconds, 0
 	t.executedAtStart, t.undoneCount, t.roundCount, t.windowReached = executedTotal, 0, 0, false
 }
 
@@ -115,12 +124,17 @@ func (t *throttle) growWindow() {
 
 // computeExecutionLimit returns the latest time that the partition may execute now.
 func (p *Partition) computeExecutionLimit() sim.Time {
-	if p.options.Throttle.Conservative || p.isAlone() {
-		return min(p.safeTime, p.cutTime, p.model.EndTime) - 1
-	}
-	limit := max(p.gvt.bounds.minimum, p.safeTime-1)
-	if p.gvt.countUnacknowledgedBytes() <= p.throttle.creditBytes && p.reclaimMemory() {
-		limit = max(limit, p.throttle.computeWindowEnd(p.gvt.bounds, 1))
+	limit, gvt := p.safeTime-1, p.gvt.bounds.minimum
+	switch options := &p.options.Throttle; {
+	case options.Conservative || p.isAlone():
+	case p.density.isDense() && !options.DisableWindow && options.FixedWindow == 0:
+		if p.gvt.isDrained() {
+			limit = max(limit, gvt) // Output held by another partition can keep safeTime at GVT.
+		}
+	case p.gvt.countUnacknowledgedBytes() > p.throttle.creditBytes || !p.reclaimMemory():
+		limit = max(limit, gvt)
+	default:
+		limit = max(limit, gvt, p.throttle.computeWindowEnd(p.gvt.bounds, 1))
 		if next := p.queue.MinTime(); next > limit && next != sim.Never {
 			p.throttle.windowReached = true
 		}

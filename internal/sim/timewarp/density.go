@@ -1,0 +1,49 @@
+package timewarp
+
+import "github.com/kobaltline/twin/internal/sim"
+
+const (
+	// densitySmoothing is the count of lookahead windows over which their cost is averaged.
+	densitySmoothing = 4
+	// A window is dense if it takes over minDenseNanoseconds and over the shortest round trip
+	// divided by denseRoundTripDivisor.
+	minDenseNanoseconds   = 60_000
+	denseRoundTripDivisor = 4
+)
+
+// densityEstimator decides whether speculation can pay. Speculation hides at most one round trip
+// per lookahead window, but state saving and rollbacks cost in proportion to the work. A partition
+// whose windows are dense therefore executes only safe steps.
+type densityEstimator struct {
+	// windowEnd is the end of the lookahead window that starts at windowStart and is being executed.
+	windowStart, windowEnd sim.Time
+	windowCount            int64
+	// windowNanoseconds is the moving average of the execution time per lookahead window.
+	windowNanoseconds int64
+	// roundTripNanoseconds is the shortest wait so far for the next step of the GVT protocol, or 0.
+	roundTripNanoseconds, waitStartNanoseconds int64
+}
+
+func (d *densityEstimator) countTime(now sim.Time, model *sim.Model) {
+	if now >= d.windowEnd || now < d.windowStart {
+		d.windowStart, d.windowEnd = now, model.EarliestReceiveTime(now)
+		d.windowCount++
+	}
+}
+
+// addExecutionTime attributes elapsed nanoseconds to the windows counted since the last call.
+func (d *densityEstimator) addExecutionTime(elapsed int64) {
+	d.windowNanoseconds += (elapsed - d.windowCount*d.windowNanoseconds) / max(d.windowCount, densitySmoothing)
+	d.windowCount = 0
+}
+
+// endWait records a round trip that began at waitStartNanoseconds.
+func (d *densityEstimator) endWait(now int64) {
+	if elapsed := now - d.waitStartNanoseconds; d.roundTripNanoseconds == 0 || elapsed < d.roundTripNanoseconds {
+		d.roundTripNanoseconds = elapsed
+	}
+}
+
+func (d *densityEstimator) isDense() bool {
+	return d.windowNanoseconds > max(d.roundTripNanoseconds/denseRoundTripDivisor, minDenseNanoseconds)
+}
