@@ -13,7 +13,7 @@ func registerCommands(root *cobra.Command) {
 	snapshots.AddCommand(newSnapshotCheckCommand())
 	root.AddCommand(newDemoCommand(), newUpCommand(), newInitCommand(), newCertificateCommand())
 	root.AddCommand(newStatusCommand(), newPolicyCommand(), newTokenCommand())
-	root.AddCommand(newRehearseCommand(), newRehearsalCommand())
+	root.AddCommand(newRehearseCommand(), newRehearsalCommand(), newExplainCommand(), newReplayCommand())
 	root.AddCommand(snapshots, benchmarks)
 	root.AddCommand(newControllerCommand())
 	root.AddCommand(newWorkerCommand())

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/explain"
 	"github.com/kobaltline/twin/internal/generator"
 	"github.com/kobaltline/twin/internal/localcluster"
 	"github.com/kobaltline/twin/internal/report"
@@ -22,9 +23,10 @@ const (
 
 // demo holds the state of `twin demo`. Its exported fields are the JSON document.
 type demo struct {
-	Snapshot createdSnapshot `json:"snapshot"`
-	Safe     api.Rehearsal   `json:"safe"`
-	Harmful  api.Rehearsal   `json:"harmful"`
+	Snapshot    createdSnapshot      `json:"snapshot"`
+	Safe        api.Rehearsal        `json:"safe"`
+	Harmful     api.Rehearsal        `json:"harmful"`
+	Explanation *explain.Explanation `json:"explanation"`
 
 	Cluster *localcluster.Cluster `json:"cluster"`
 
@@ -74,6 +76,9 @@ func (d *demo) run(dataDirectory string, keep bool) (err error) {
 	if d.Harmful, err = d.rehearseSample(harmfulChangePath, api.StatusFail); err != nil {
 		return err
 	}
+	if err := d.explainFailure(); err != nil {
+		return err
+	}
 	err = printResult(d.command, d, func(output io.Writer) {
 		if keep {
 			fmt.Fprintln(output)
@@ -116,4 +121,17 @@ func (d *demo) rehearseSample(path string, expected api.RehearsalStatus) (api.Re
 		return result, api.Errorf(api.CodeInternal, "the rehearsal of %s ended as %s; expected %s", path, result.Status, expected)
 	}
 	return result, nil
+}
+
+func (d *demo) explainFailure() error {
+	d.printHeading("Explaining the failure")
+	var flags subjectFlags
+	subject, err := flags.downloadSubject(d.command, d.Cluster.Client, d.Harmful.ID)
+	if err != nil {
+		return err
+	}
+	if d.Explanation, err = flags.explainSubject(d.command, subject, d.Harmful.ID); err != nil {
+		return err
+	}
+	return writeAligned(d.output, d.Explanation.WriteText)
 }

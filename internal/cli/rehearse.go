@@ -75,11 +75,12 @@ func (o *rehearseOptions) run(command *cobra.Command, arguments []string) error 
 	if o.fleetDirectory == "" {
 		return withClient(o.submitRequest)(command, arguments)
 	}
-	result, err := rehearseLocally(command, o.fleetDirectory, &change, o.request)
+	o.request.Change = &change
+	local, err := prepareLocalRehearsal(command.Context(), o.fleetDirectory, o.request)
 	if err != nil {
 		return err
 	}
-	return o.reports.printRehearsal(command, result)
+	return o.reports.printRehearsal(command, local.run(command))
 }
 
 // loadRequest validates the flags and reads the files that they name.

@@ -18,55 +18,56 @@ import (
 
 const localRehearsalID = "local"
 
-// loadLocalFleet reads a fleet directory and checks change against it.
-func loadLocalFleet(ctx context.Context, fleetDirectory string, change *spec.Change) (*rehearsal.Fleet, error) {
+// localRehearsal is a validated request with its fleet.
+type localRehearsal struct {
+	request   api.RehearsalRequest
+	scenarios []spec.Scenario
+	fleet     *rehearsal.Fleet
+	startTime time.Time
+}
+
+// prepareLocalRehearsal reads a fleet directory. request.Change must be set.
+func prepareLocalRehearsal(ctx context.Context, fleetDirectory string, request api.RehearsalRequest) (local *localRehearsal, err error) {
+	local = &localRehearsal{request: request, startTime: time.Now()}
+	if request.Scenarios == nil {
+		request.Scenarios = scenario.ListBuiltIn()
+	}
+	if local.scenarios, err = spec.SelectScenarios(request.Scenarios, request.ScenarioNames); err != nil {
+		return nil, err
+	}
 	built, _, err := snapshot.Build(ctx, fleetDirectory)
 	if ctx.Err() != nil {
 		return nil, describeCancellation(ctx)
 	} else if err != nil {
 		return nil, err
 	}
-	if err := change.Validate(&built.Config, built.ServiceNames()); err != nil {
+	if local.fleet, err = rehearsal.NewFleet(built); err != nil {
 		return nil, err
 	}
-	return rehearsal.NewFleet(built)
+	return local, local.fleet.ValidateInput(request.Change, local.scenarios)
 }
 
-// rehearseLocally returns the document that a cluster would, with unsaved verdicts.
-func rehearseLocally(command *cobra.Command, fleetDirectory string, change *spec.Change, request api.RehearsalRequest) (result api.Rehearsal, err error) {
-	ctx, startTime := command.Context(), time.Now()
-	if request.Scenarios == nil {
-		request.Scenarios = scenario.ListBuiltIn()
-	}
-	scenarios, err := spec.SelectScenarios(request.Scenarios, request.ScenarioNames)
-	if err != nil {
-		return result, err
-	}
-	fleet, err := loadLocalFleet(ctx, fleetDirectory, change)
-	if err != nil {
-		return result, err
-	}
+// run returns the document that a cluster would, with unsaved verdicts.
+func (l *localRehearsal) run(command *cobra.Command) api.Rehearsal {
+	ctx, request := command.Context(), l.request
 	var verdictsByDigest sync.Map
 	progress := newVerdictProgress(command)
 	defer progress.close()
 	options := rehearsal.Options{Engine: request.Engine, Partitions: request.Partitions, NoReuse: request.NoReuse, Speed: request.Speed}
-	_, err = rehearsal.RehearseLocally(ctx, fleet, change, scenarios, options, func(outcome rehearsal.Outcome) {
+	_, err := rehearsal.RehearseLocally(ctx, l.fleet, request.Change, l.scenarios, options, func(outcome rehearsal.Outcome) {
 		judged := api.Verdict{Verdict: outcome.Verdict, Stats: outcome.Stats}
 		verdictsByDigest.Store(judged.ScenarioDigest, judged)
-		progress.addVerdicts(len(scenarios), judged)
+		progress.addVerdicts(len(l.scenarios), judged)
 	})
-	if api.HasCode(err, api.CodeInvalidInput) {
-		return result, err
-	}
-	result = collectLocalVerdicts(scenarios, &verdictsByDigest)
-	result.Change, result.ChangeName, result.Snapshot = change.Digest(), change.Name, fleet.Snapshot.ID
-	result.Priority, result.SubmittedAt, result.ElapsedSeconds = request.Priority, startTime, time.Since(startTime).Seconds()
+	result := collectLocalVerdicts(l.scenarios, &verdictsByDigest)
+	result.Change, result.ChangeName, result.Snapshot = request.Change.Digest(), request.Change.Name, l.fleet.Snapshot.ID
+	result.Priority, result.SubmittedAt, result.ElapsedSeconds = request.Priority, l.startTime, time.Since(l.startTime).Seconds()
 	if ctx.Err() != nil {
 		result.Status, result.Error = api.StatusIncomplete, describeCancellation(ctx)
 	} else if err != nil {
 		result.Status, result.Error = api.StatusIncomplete, api.Errorf(api.CodeIncomplete, "%v", err)
 	}
-	return result, nil
+	return result
 }
 
 func collectLocalVerdicts(scenarios []spec.Scenario, verdictsByDigest *sync.Map) api.Rehearsal {

@@ -38,6 +38,11 @@ func FormatViolation(v verdict.Violation) string {
 		FormatMeasure(v.Check, v.Candidate), FormatMeasure(v.Check, v.Control), FormatMeasure(v.Check, v.Limit))
 }
 
+// FormatWeakness describes a weakness of the control run in one line.
+func FormatWeakness(weakness verdict.Weakness) string {
+	return fmt.Sprintf("%s: %s %s", weakness.Service, weakness.Check, FormatMeasure(weakness.Check, weakness.Control))
+}
+
 // FormatInteraction describes a causal chain in one line.
 func FormatInteraction(interaction verdict.Interaction) string {
 	label := "chain"

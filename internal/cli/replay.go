@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobaltline/twin/internal/explain"
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+type replayFlags struct {
+	subjectFlags
+	options   explain.ReplayOptions
+	tracePath string
+}
+
+func newReplayCommand() *cobra.Command {
+	var replay replayFlags
+	command := &cobra.Command{
+		Use: "replay ID --scenario NAME", Short: "Execute a run again, verify its digest and export its trace",
+		Args: cobra.ExactArgs(1), RunE: replay.run,
+	}
+	replay.addFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&replay.tracePath, "trace", "", "write the trace as JSON Lines to this `file`")
+	flags.StringArrayVar(&replay.options.Services, "service", nil, "export only what this service did, sent or received; repeatable")
+	flags.TextVar(&replay.options.From, "from", spec.Duration(0), "export from this virtual `time`, such as 20m")
+	flags.TextVar(&replay.options.Until, "until", spec.Duration(0), "export until this virtual `time`; 0s is the end")
+	flags.Float64Var(&replay.options.Speed, "speed", 0, "virtual seconds per second, such as 60 (default: unpaced)")
+	flags.BoolVar(&replay.options.Control, "control", false, "replay the run without the change")
+	return command
+}
+
+func (f *replayFlags) run(command *cobra.Command, arguments []string) error {
+	if f.options.Speed < 0 || f.options.Until != 0 && f.options.Until <= f.options.From {
+		return spec.Errorf("", 0, "--speed must not be negative, and --until must be later than --from")
+	}
+	subject, err := f.loadSubject(command, arguments[0])
+	if err != nil {
+		return err
+	}
+	closeTrace := func() error { return nil }
+	if f.tracePath != "" {
+		file, err := os.Create(f.tracePath)
+		if err != nil {
+			return spec.Errorf("", 0, "--trace: %v", err)
+		}
+		f.options.Trace, closeTrace = file, file.Close
+	}
+	result, err := subject.Replay(command.Context(), f.options)
+	if err := errors.Join(err, closeTrace()); err != nil {
+		return err
+	}
+	err = printResult(command, result, func(output io.Writer) {
+		if result.Verified {
+			fmt.Fprintf(output, "Verified %s: %d events, digest %s\n", result.Scenario, result.EventsCommitted, result.TraceDigest)
+		} else {
+			fmt.Fprintf(output, "MISMATCH in %s: digest %s, but the verdict has %s\n", result.Scenario, result.TraceDigest, result.ExpectedDigest)
+		}
+		if f.tracePath != "" {
+			fmt.Fprintf(output, "Wrote %d lines to %s\n", result.LinesWritten, f.tracePath)
+		}
+	})
+	if err == nil && !result.Verified {
+		return exitFailed
+	}
+	return err
+}
