@@ -63,7 +63,7 @@ func (s *Subject) compareActivities(service string, control, candidate []model.A
 			return "no such event"
 		}
 		event := s.newEvent(service, activities[0])
-		return fmt.Sprintf("%s, %s (%s)", event.Kind, formatHostCount(event.HostCount), describeObservation(event))
+		return fmt.Sprintf("%s (%s)", event.Kind, describeObservation(event, formatHostCount(event.HostCount)))
 	}
 	return &Divergence{spec.Duration(earliest), service, describeFirst(control), describeFirst(candidate)}
 }

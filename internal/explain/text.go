@@ -84,15 +84,21 @@ func writeList[T any](output io.Writer, title string, items []T, totalCount int,
 	}
 }
 
-func describeObservation(event Event) string {
-	description := fmt.Sprintf("%d of %d ready", event.ReadyHosts, event.TotalHosts)
+// describeObservation returns details followed by what was observed at the event.
+func describeObservation(event Event, details ...string) string {
+	if event.TotalHosts > 0 {
+		details = append(details, fmt.Sprintf("%d of %d ready", event.ReadyHosts, event.TotalHosts))
+	}
 	if event.Utilization > 0 {
-		description += fmt.Sprintf(", CPU %.0f%%", (event.Utilization * 100).Float64())
+		details = append(details, fmt.Sprintf("CPU %.0f%%", (event.Utilization*100).Float64()))
 	}
 	if event.Reason != "" {
-		description += "; " + cmp.Or(reasonPhrases[event.Reason], event.Reason)
+		details = append(details, cmp.Or(reasonPhrases[event.Reason], event.Reason))
 	}
-	return description
+	if event.Kind == model.RecordMembershipPush.String() {
+		details = append(details, "the host list had changed, so every caller reloads")
+	}
+	return strings.Join(details, "; ")
 }
 
 func formatHostCount(count int) string {

@@ -1,0 +1,114 @@
+package explain
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/internal/generator"
+	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/scenario"
+	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/verdict"
+)
+
+const slowStart = "{services: [checkout], set: {startup_time: 240s}}"
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func newSubject(t *testing.T, changeText, scenarioName string) *Subject {
+	options := generator.Options{HostCount: 400, ServiceCount: 30, CallCount: 120, Seed: 1, End: time.Date(2027, 1, 5, 18, 0, 0, 0, time.UTC)}
+	subject := &Subject{
+		Fleet:    must(rehearsal.NewFleet(must(generator.GenerateSnapshot(t.Context(), options)))),
+		Change:   new(must(spec.ParseChange("change.yaml", []byte(changeText)))),
+		Scenario: &must(spec.SelectScenarios(scenario.ListBuiltIn(), []string{scenarioName}))[0],
+	}
+	var err error
+	subject.Verdict, _, err = rehearsal.Evaluate(t.Context(), rehearsal.LocalRunner{}, subject.Fleet, subject.Change, subject.Scenario, rehearsal.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return subject
+}
+
+func explainSubject(t *testing.T, subject *Subject) *Explanation {
+	explanation, _, err := subject.Explain(t.Context(), rehearsal.LocalRunner{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return explanation
+}
+
+func TestSlowStartNeedsRepair(t *testing.T) {
+	subject := newSubject(t, slowStart, "zone-loss-1")
+	explanation := explainSubject(t, subject)
+	if !slices.Contains(explanation.NecessaryControllers, spec.Repair) || explanation.FirstDivergence.Service != "checkout" {
+		t.Errorf("necessary = %v, divergence = %+v", explanation.NecessaryControllers, explanation.FirstDivergence)
+	}
+	if timeline := explanation.Timeline; len(timeline) < 2 || !slices.IsSortedFunc(timeline, func(a, b Event) int { return int(a.Time - b.Time) }) {
+		t.Errorf("timeline = %+v", timeline)
+	}
+	var text strings.Builder
+	explanation.WriteText(&text)
+	for _, expected := range []string{"FAIL zone-loss-1", "First divergence: checkout", "WHAT THE CONTROLLER SAW", "repair\tpass\tgone"} {
+		if !strings.Contains(text.String(), expected) {
+			t.Errorf("the text lacks %q:\n%s", expected, &text)
+		}
+	}
+}
+
+func TestCrashNeedsNoController(t *testing.T) {
+	explanation := explainSubject(t, newSubject(t, "{services: [checkout], set: {crash: always}}", "zone-loss-1"))
+	if explanation.Result != verdict.Fail || len(explanation.Ablations) != 4 || len(explanation.NecessaryControllers) != 0 {
+		t.Errorf("explanation = %+v", explanation)
+	}
+}
+
+func TestIneffectiveChangeHasNoDivergence(t *testing.T) {
+	explanation := explainSubject(t, newSubject(t, "{services: [checkout], multiply: {cpu_cost: 1}}", "zone-loss-1"))
+	if explanation.FirstDivergence != nil || len(explanation.Ablations)+len(explanation.Timeline) != 0 {
+		t.Errorf("explanation = %+v", explanation)
+	}
+}
+
+func TestFiltersAndPacingKeepTheDigest(t *testing.T) {
+	subject := newSubject(t, slowStart, "zone-loss-1")
+	var full, filtered bytes.Buffer
+	for _, options := range []ReplayOptions{
+		{Trace: &full}, {Control: true},
+		{Trace: &filtered, Services: []string{"checkout"}, From: spec.Hour, Until: 3 * spec.Hour, Speed: 100_000},
+	} {
+		if result := must(subject.Replay(t.Context(), options)); !result.Verified {
+			t.Errorf("options %+v: %+v", options, result)
+		}
+	}
+	if filtered.Len() == 0 || filtered.Len() >= full.Len() {
+		t.Fatalf("the filtered trace has %d of %d bytes", filtered.Len(), full.Len())
+	}
+	for text := range bytes.Lines(filtered.Bytes()) {
+		var line activityLine
+		err := json.Unmarshal(text, &line)
+		if now := spec.Duration(line.TimeMilliseconds); err != nil || now < spec.Hour || now >= 3*spec.Hour || line.Type != "message" && line.Service != "checkout" {
+			t.Fatalf("line %s does not match the filters; error = %v", text, err)
+		}
+	}
+}
+
+func TestWrongDigestIsDetected(t *testing.T) {
+	subject := newSubject(t, slowStart, "zone-loss-1")
+	subject.Verdict.TraceDigest = subject.Verdict.ControlDigest
+	if must(subject.Replay(t.Context(), ReplayOptions{})).Verified {
+		t.Error("Replay verified a wrong digest")
+	}
+	if _, _, err := subject.Explain(t.Context(), rehearsal.LocalRunner{}); err == nil {
+		t.Error("Explain accepted a wrong digest")
+	}
+}
