@@ -6,16 +6,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/kobaltline/twin/internal/generator"
 	"github.com/kobaltline/twin/internal/rehearsal"
-	"github.com/kobaltline/twin/internal/scenario"
+	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/spec"
 	"github.com/kobaltline/twin/internal/verdict"
 )
 
-const slowStart = "{services: [checkout], set: {startup_time: 240s}}"
+const slowStart = "{services: [orders], set: {startup_time: 240s}}"
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -24,14 +22,14 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func newSubject(t *testing.T, changeText, scenarioName string) *Subject {
-	options := generator.Options{HostCount: 400, ServiceCount: 30, CallCount: 120, Seed: 1, End: time.Date(2027, 1, 5, 18, 0, 0, 0, time.UTC)}
+func newSubject(t *testing.T, changeText string) *Subject {
+	const directory = "../../examples/incidents/slow-start"
+	source, _, err := snapshot.Build(t.Context(), directory)
 	subject := &Subject{
-		Fleet:    must(rehearsal.NewFleet(must(generator.GenerateSnapshot(t.Context(), options)))),
+		Fleet:    must(rehearsal.NewFleet(must(source, err))),
 		Change:   new(must(spec.ParseChange("change.yaml", []byte(changeText)))),
-		Scenario: &must(spec.SelectScenarios(scenario.ListBuiltIn(), []string{scenarioName}))[0],
+		Scenario: &must(spec.LoadScenarios(directory + "/scenario.yaml"))[0],
 	}
-	var err error
 	subject.Verdict, _, err = rehearsal.Evaluate(t.Context(), rehearsal.LocalRunner{}, subject.Fleet, subject.Change, subject.Scenario, rehearsal.Options{})
 	if err != nil {
 		t.Fatal(err)
@@ -47,10 +45,10 @@ func explainSubject(t *testing.T, subject *Subject) *Explanation {
 	return explanation
 }
 
-func TestSlowStartNeedsRepair(t *testing.T) {
-	subject := newSubject(t, slowStart, "zone-loss-1")
+func TestSlowStartNeedsEveryController(t *testing.T) {
+	subject := newSubject(t, slowStart)
 	explanation := explainSubject(t, subject)
-	if !slices.Contains(explanation.NecessaryControllers, spec.Repair) || explanation.FirstDivergence.Service != "checkout" {
+	if len(explanation.NecessaryControllers) != 3 || explanation.FirstDivergence.Service != "orders" {
 		t.Errorf("necessary = %v, divergence = %+v", explanation.NecessaryControllers, explanation.FirstDivergence)
 	}
 	if timeline := explanation.Timeline; len(timeline) < 2 || !slices.IsSortedFunc(timeline, func(a, b Event) int { return int(a.Time - b.Time) }) {
@@ -58,7 +56,7 @@ func TestSlowStartNeedsRepair(t *testing.T) {
 	}
 	var text strings.Builder
 	explanation.WriteText(&text)
-	for _, expected := range []string{"FAIL zone-loss-1", "First divergence: checkout", "WHAT THE CONTROLLER SAW", "repair\tpass\tgone"} {
+	for _, expected := range []string{"FAIL callee-scales-up", "First divergence: orders", "WHAT THE CONTROLLER SAW", "repair\tpass\tgone"} {
 		if !strings.Contains(text.String(), expected) {
 			t.Errorf("the text lacks %q:\n%s", expected, &text)
 		}
@@ -66,25 +64,25 @@ func TestSlowStartNeedsRepair(t *testing.T) {
 }
 
 func TestCrashNeedsNoController(t *testing.T) {
-	explanation := explainSubject(t, newSubject(t, "{services: [checkout], set: {crash: always}}", "zone-loss-1"))
+	explanation := explainSubject(t, newSubject(t, "{services: [orders], set: {crash: always}}"))
 	if explanation.Result != verdict.Fail || len(explanation.Ablations) != 4 || len(explanation.NecessaryControllers) != 0 {
 		t.Errorf("explanation = %+v", explanation)
 	}
 }
 
 func TestIneffectiveChangeHasNoDivergence(t *testing.T) {
-	explanation := explainSubject(t, newSubject(t, "{services: [checkout], multiply: {cpu_cost: 1}}", "zone-loss-1"))
+	explanation := explainSubject(t, newSubject(t, "{services: [orders], multiply: {cpu_cost: 1}}"))
 	if explanation.FirstDivergence != nil || len(explanation.Ablations)+len(explanation.Timeline) != 0 {
 		t.Errorf("explanation = %+v", explanation)
 	}
 }
 
 func TestFiltersAndPacingKeepTheDigest(t *testing.T) {
-	subject := newSubject(t, slowStart, "zone-loss-1")
+	subject := newSubject(t, slowStart)
 	var full, filtered bytes.Buffer
 	for _, options := range []ReplayOptions{
 		{Trace: &full}, {Control: true},
-		{Trace: &filtered, Services: []string{"checkout"}, From: spec.Hour, Until: 3 * spec.Hour, Speed: 100_000},
+		{Trace: &filtered, Services: []string{"orders"}, From: spec.Hour, Until: 3 * spec.Hour, Speed: 100_000},
 	} {
 		if result := must(subject.Replay(t.Context(), options)); !result.Verified {
 			t.Errorf("options %+v: %+v", options, result)
@@ -96,14 +94,14 @@ func TestFiltersAndPacingKeepTheDigest(t *testing.T) {
 	for text := range bytes.Lines(filtered.Bytes()) {
 		var line activityLine
 		err := json.Unmarshal(text, &line)
-		if now := spec.Duration(line.TimeMilliseconds); err != nil || now < spec.Hour || now >= 3*spec.Hour || line.Type != "message" && line.Service != "checkout" {
+		if now := spec.Duration(line.TimeMilliseconds); err != nil || now < spec.Hour || now >= 3*spec.Hour || line.Type != "message" && line.Service != "orders" {
 			t.Fatalf("line %s does not match the filters; error = %v", text, err)
 		}
 	}
 }
 
 func TestWrongDigestIsDetected(t *testing.T) {
-	subject := newSubject(t, slowStart, "zone-loss-1")
+	subject := newSubject(t, slowStart)
 	subject.Verdict.TraceDigest = subject.Verdict.ControlDigest
 	if must(subject.Replay(t.Context(), ReplayOptions{})).Verified {
 		t.Error("Replay verified a wrong digest")

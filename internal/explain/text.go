@@ -67,7 +67,14 @@ func (e *Explanation) writeAblations(output io.Writer) {
 		}
 		fmt.Fprintf(output, "  %s\t%s\t%s\t%s\n", joinControllers(ablation.Frozen), ablation.Result, outcome, worst)
 	}
-	fmt.Fprintln(output, "  Necessary for the failure:", cmp.Or(joinControllers(e.NecessaryControllers), "no single controller"))
+	switch allFrozen := e.Ablations[len(e.Ablations)-1]; {
+	case len(e.NecessaryControllers) > 0:
+		fmt.Fprintln(output, "  Necessary for the failure:", joinControllers(e.NecessaryControllers))
+	case allFrozen.RemovesFailure:
+		fmt.Fprintln(output, "  The controllers cause the failure, in more than one way: freezing one is not enough.")
+	default:
+		fmt.Fprintln(output, "  The change does harm even without any controller.")
+	}
 }
 
 func writeList[T any](output io.Writer, title string, items []T, totalCount int, format func(T) string) {
