@@ -43,7 +43,7 @@ var optionalSettings = []struct {
 }
 
 var featuredSettings = map[role]string{
-	roleSlowStart: "startup_time: 40s, autoscaler.algorithm: target_tracking, reload: restart",
+	roleSlowStart: "startup_time: 20s, warmup_cpu_cost: 1.2, autoscaler.target_cpu: 0.6, autoscaler.algorithm: target_tracking, reload: restart",
 	roleReloading: "autoscaler.algorithm: target_tracking, reload: restart",
 	roleSafe:      "startup_time: 30s",
 }

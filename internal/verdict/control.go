@@ -60,7 +60,7 @@ func summarizeControl(prepared *model.Prepared, result *sim.Result) *controlSumm
 	summary.weaknessCount = len(violated)
 	slices.SortStableFunc(violated, compareSeverity)
 	for _, m := range truncate(violated, maxWeaknessCount) {
-		summary.weaknesses = append(summary.weaknesses, Weakness{m.Check, prepared.Snapshot.Services[m.Service].Name, m.Control})
+		summary.weaknesses = append(summary.weaknesses, Weakness{m.Check, prepared.Snapshot.Services[m.Service].Name, m.Candidate})
 	}
 	return summary
 }
