@@ -5,6 +5,10 @@ import "slices"
 const (
 	// minRebalanceGainNanoseconds is about the time that a restart takes.
 	minRebalanceGainNanoseconds = 30_000_000
+	// Sampled times omit sending, which dominates in a partition that floods its
+	// peers. A gain of stormFactor times the balanced load therefore needs less evidence.
+	stormFactor             = 4
+	minStormGainNanoseconds = 1_000_000
 	// priorEventCount is the event count at which an LP's sampled time and the
 	// prediction from its event count have equal weight.
 	priorEventCount = 1024
@@ -57,8 +61,8 @@ func (p Profile) IsRebalanceWorthwhile(assignment []int, partitionCount, earlier
 		totalLoad += load
 	}
 	achievableLoad := slices.Max(append(p.EstimateCosts(), totalLoad/int64(partitionCount)))
-	gain := slices.Max(loads) - achievableLoad
-	return gain>>earlierRebalanceCount > max(achievableLoad/2, minRebalanceGainNanoseconds)
+	gain := (slices.Max(loads) - achievableLoad) >> earlierRebalanceCount
+	return gain > max(achievableLoad/2, minRebalanceGainNanoseconds) || gain > max(stormFactor*achievableLoad, minStormGainNanoseconds)
 }
 
 func sumByPartition(assignment []int, partitionCount int, values []int64) []int64 {
