@@ -1,0 +1,108 @@
+package kernelbench_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/internal/generator"
+	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/scenario"
+	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/sim/differential"
+	"github.com/kobaltline/twin/internal/sim/sequential"
+	"github.com/kobaltline/twin/internal/sim/simtest"
+	"github.com/kobaltline/twin/internal/snapshot"
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+func failOnError(b *testing.B, err error) {
+	b.Helper()
+	if err != nil {
+		b.Fatal(err)
+	}
+}
+
+// generateReferenceInputs returns the reference fleet and changes of growing reach.
+func generateReferenceInputs(b *testing.B) (*rehearsal.Fleet, []spec.Change) {
+	b.Helper()
+	generated, err := generator.Generate(b.Context(), generator.Options{
+		HostCount: 40_000, ServiceCount: 3000, CallCount: 60_000, Seed: 1, End: time.Date(2027, 1, 8, 4, 0, 0, 0, time.UTC),
+	})
+	failOnError(b, err)
+	source, err := snapshot.New(generated.Fleet, nil)
+	failOnError(b, err)
+	fleet, err := rehearsal.NewFleet(source)
+	failOnError(b, err)
+	var changes []spec.Change
+	for _, name := range []string{"safe", "slow-start", "hub-cheaper", "fleet-wide"} {
+		change, err := spec.ParseChange(name, []byte(generated.Files["changes/"+name+".yaml"]))
+		failOnError(b, err)
+		changes = append(changes, change)
+	}
+	// The worst case: the log is still used, but little of it can be reused.
+	document := "name: third-of-fleet\nmultiply: {cpu_cost: 1.05}\nservices:\n"
+	for index, name := range source.ServiceNames() {
+		if index%3 == 0 {
+			document += "- " + name + "\n"
+		}
+	}
+	change, err := spec.ParseChange("third-of-fleet", []byte(document))
+	failOnError(b, err)
+	return fleet, append(changes, change)
+}
+
+// BenchmarkDifferential times the candidate runs of all built-in scenarios in full and from their
+// control logs, alternately, and requires equal results.
+func BenchmarkDifferential(b *testing.B) {
+	fleet, changes := generateReferenceInputs(b)
+	buildModel := func(request rehearsal.RunRequest) sim.Model {
+		model, err := fleet.BuildModel(request)
+		failOnError(b, err)
+		return *model
+	}
+	_, noFaultLog, err := differential.Record(b.Context(), buildModel(rehearsal.RunRequest{SnapshotID: fleet.Snapshot.ID}), nil)
+	failOnError(b, err)
+	for _, change := range changes {
+		b.Run(change.Name, func(b *testing.B) {
+			var totals differentialTotals
+			for b.Loop() {
+				totals = differentialTotals{}
+				for _, source := range scenario.ListBuiltIn() {
+					request, err := fleet.PlanCandidate(&change, &source)
+					failOnError(b, err)
+					candidate := buildModel(request)
+					request.Change = nil
+					totals.measureScenario(b, noFaultLog, buildModel(request), candidate)
+				}
+			}
+			b.ReportMetric(totals.controls.Seconds(), "controls-s")
+			b.ReportMetric(totals.full.Seconds(), "full-s")
+			b.ReportMetric(totals.differential.Seconds(), "differential-s")
+			b.ReportMetric(totals.worstRatio, "worst-ratio")
+			b.ReportMetric(float64(totals.logBytes)/1e6, "log-MB")
+		})
+	}
+}
+
+type differentialTotals struct {
+	controls, full, differential time.Duration
+	worstRatio                   float64
+	logBytes                     int64
+}
+
+func (t *differentialTotals) measureScenario(b *testing.B, noFaultLog *differential.Log, control, candidate sim.Model) {
+	b.Helper()
+	start := time.Now()
+	_, log, err := differential.Record(b.Context(), control, noFaultLog)
+	failOnError(b, err)
+	controlEnd := time.Now()
+	expected, err := sequential.Run(b.Context(), candidate, sequential.Options{})
+	failOnError(b, err)
+	fullTime := time.Since(controlEnd)
+	actual, err := differential.Run(b.Context(), candidate, log)
+	failOnError(b, err)
+	differentialTime := time.Since(controlEnd) - fullTime
+	failOnError(b, simtest.CompareResults(expected, actual))
+	t.controls, t.full, t.differential = t.controls+controlEnd.Sub(start), t.full+fullTime, t.differential+differentialTime
+	t.worstRatio, t.logBytes = max(t.worstRatio, differentialTime.Seconds()/fullTime.Seconds()), t.logBytes+log.OwnSizeBytes()
+}
