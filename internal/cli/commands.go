@@ -12,7 +12,7 @@ func registerCommands(root *cobra.Command) {
 	snapshots.AddCommand(newSnapshotStoreCommands()...)
 	snapshots.AddCommand(newSnapshotCheckCommand())
 	root.AddCommand(newDemoCommand(), newUpCommand(), newInitCommand(), newCertificateCommand())
-	root.AddCommand(newStatusCommand(), newPolicyCommand(), newTokenCommand())
+	root.AddCommand(newStatusCommand(), newPolicyCommand(), newTokenCommand(), newSchemaCommand())
 	root.AddCommand(newRehearseCommand(), newRehearsalCommand(), newExplainCommand(), newReplayCommand())
 	root.AddCommand(snapshots, benchmarks)
 	root.AddCommand(newControllerCommand())

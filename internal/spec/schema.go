@@ -1,0 +1,114 @@
+package spec
+
+import (
+	"maps"
+	"slices"
+)
+
+// Schema is a JSON Schema. It describes the canonical spelling of a document, for
+// editors; the parsers also accept other letter cases and nested key names.
+type Schema map[string]any
+
+var (
+	nameSchema     = Schema{"type": "string", "minLength": 1}
+	countSchema    = Schema{"type": "integer", "minimum": 0}
+	booleanSchema  = Schema{"type": "boolean"}
+	ratioSchema    = Schema{"type": []string{"number", "string"}, "minimum": 0, "pattern": `^[0-9.]+ ?%?$`}
+	durationSchema = Schema{"type": "string", "pattern": `^([0-9.]+(ms|s|m|h))+$`}
+)
+
+// BuildSchemas returns the schema of each YAML file by document name.
+func BuildSchemas() map[string]Schema {
+	scenarios := newListSchema(newObjectSchema(Schema{
+		"name": nameSchema, "description": Schema{"type": "string"},
+		"change": newEnumSchema(ModeDeployed, ModeStaged, ModeReverted), "faults": newListSchema(newFaultSchema()),
+	}, "name"))
+	schemas := map[string]Schema{
+		"change": newObjectSchema(Schema{
+			"name": nameSchema, "services": newServiceSetSchema(GroupAll), "set": settingsReference, "multiply": newMapSchema(ratioSchema),
+			"rollout": newListSchema(newObjectSchema(Schema{"budget": ratioSchema, "bake": durationSchema}, "budget")),
+		}, "services"),
+		"scenarios": newObjectSchema(Schema{"scenarios": scenarios}, "scenarios"),
+		"policy": newObjectSchema(Schema{
+			"max_stage_hosts": countSchema, "max_service_percent": ratioSchema, "max_active_hosts": countSchema,
+			"max_snapshot_age": durationSchema, "scenarios": scenarios,
+		}),
+		"fleet": newFleetSchema(),
+	}
+	for name, schema := range schemas {
+		schema["$schema"], schema["title"] = "http://json-schema.org/draft-07/schema#", "twin "+name
+		schema["definitions"] = Schema{"settings": newSettingsSchema()}
+	}
+	return schemas
+}
+
+var settingsReference = Schema{"$ref": "#/definitions/settings"}
+
+func newSettingsSchema() Schema {
+	schemasByType := map[string]Schema{"number": ratioSchema, "integer": countSchema, "duration": durationSchema, "boolean": booleanSchema}
+	properties := Schema{}
+	for _, key := range builtInKeys {
+		schema := Schema{"description": key.Description}
+		maps.Copy(schema, schemasByType[key.Type])
+		if key.Choices != nil {
+			schema["enum"] = key.Choices
+		}
+		if key.Default != "" {
+			schema["default"] = Value(key.Default)
+		}
+		properties[key.Name] = schema
+	}
+	settings := newMapSchema(Schema{"type": []string{"string", "number", "boolean"}})
+	settings["properties"] = properties
+	return settings
+}
+
+func newFaultSchema() Schema {
+	names, ranks := newListSchema(nameSchema), newListSchema(countSchema)
+	return newObjectSchema(Schema{
+		"kind": newEnumSchema(ListFaultKinds()...), "at": durationSchema, "duration": durationSchema,
+		"services":     newServiceSetSchema(GroupAll, GroupChanged, GroupCallersOfChanged, GroupCalleesOfChanged),
+		"service_rank": newObjectSchema(Schema{"by": newEnumSchema(rankMetrics...), "from": countSchema, "count": countSchema}, "by"),
+		"regions":      names, "zones": names, "racks": names, "hosts": names,
+		"region_ranks": ranks, "zone_ranks": ranks, "rack_ranks": ranks, "fraction": ratioSchema,
+		"set": settingsReference, "factor": ratioSchema, "latency": durationSchema, "rate": ratioSchema,
+		"delay": durationSchema, "controller": newEnumSchema(Autoscaler, Repair, Pusher),
+	}, "kind")
+}
+
+func newFleetSchema() Schema {
+	process := newObjectSchema(Schema{"executable": nameSchema, "args": Schema{"type": "array"}, "codec": newEnumSchema("protobuf", "json")}, "executable")
+	rate := newObjectSchema(Schema{"rate": ratioSchema})
+	return newObjectSchema(Schema{
+		"defaults": settingsReference, "services": newMapSchema(settingsReference),
+		"keys":        newMapSchema(newObjectSchema(Schema{"inert": booleanSchema, "effects": newMapSchema(Schema{"type": "string"})})),
+		"controllers": newObjectSchema(Schema{string(Autoscaler): process, string(Repair): process, string(Pusher): process}),
+		"checks": newObjectSchema(Schema{
+			"failed_requests": newObjectSchema(Schema{"factor": ratioSchema, "fraction": ratioSchema}),
+			"error_spike":     rate, "recovery": rate,
+			"churn":       newObjectSchema(Schema{"factor": ratioSchema, "per_host": ratioSchema, "count": countSchema}),
+			"oscillation": newObjectSchema(Schema{"factor": ratioSchema, "count": countSchema}),
+			"cost":        newObjectSchema(Schema{"factor": ratioSchema, "hosts": countSchema}),
+		}),
+	})
+}
+
+func newObjectSchema(properties Schema, required ...string) Schema {
+	schema := Schema{"type": "object", "properties": properties, "additionalProperties": false}
+	if len(required) > 0 {
+		schema["required"] = required
+	}
+	return schema
+}
+
+func newServiceSetSchema(groups ...ServiceGroup) Schema {
+	return Schema{"anyOf": []Schema{newEnumSchema(groups...), newListSchema(nameSchema)}}
+}
+
+func newMapSchema(values Schema) Schema {
+	return Schema{"type": "object", "additionalProperties": values}
+}
+
+func newListSchema(items Schema) Schema { return Schema{"type": "array", "items": items} }
+
+func newEnumSchema[T ~string](choices ...T) Schema { return Schema{"enum": slices.Clone(choices)} }
