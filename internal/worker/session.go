@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,10 @@ const (
 	maxUnansweredHeartbeats = 4
 	serverTimeout           = maxUnansweredHeartbeats * heartbeatInterval
 	meanReconnectDelay      = 100 * time.Millisecond
+	// After promptRetryCount timeouts each further one doubles the delay, or the
+	// handshakes of thousands of workers would keep an overloaded server overloaded.
+	promptRetryCount    = 2
+	maxBackoffDoublings = 5
 )
 
 // redirectError ends a session with a server that does not lead.
@@ -57,11 +62,16 @@ func newServerClient(transport *http.Transport, address string) twinv1connect.Wo
 
 // maintainSession keeps a session with the leader until the worker stops.
 func (w *Worker) maintainSession() {
-	servers := w.config.Servers
+	servers, timeoutCount := w.config.Servers, 0
 	for index := rand.IntN(len(servers)); ; index++ {
-		err := w.runSession(servers[index%len(servers)])
+		wasAccepted, err := w.runSession(servers[index%len(servers)])
 		if redirect, ok := errors.AsType[*redirectError](err); ok && redirect.leaderAddress != "" {
-			err = w.runSession(redirect.leaderAddress)
+			wasAccepted, err = w.runSession(redirect.leaderAddress)
+		}
+		if networkError, ok := errors.AsType[net.Error](err); wasAccepted {
+			timeoutCount = 0
+		} else if ok && networkError.Timeout() {
+			timeoutCount++
 		}
 		if w.ctx.Err() == nil {
 			w.sessionFailureLog.Do(func() { w.config.Logger.Warn("no session with the leader", "error", err) })
@@ -69,7 +79,7 @@ func (w *Worker) maintainSession() {
 		select {
 		case <-w.ctx.Done():
 			return
-		case <-time.After(rand.N(2 * meanReconnectDelay)):
+		case <-time.After(rand.N(2 * meanReconnectDelay << min(max(timeoutCount-promptRetryCount, 0), maxBackoffDoublings))):
 		}
 	}
 }
@@ -83,8 +93,8 @@ type session struct {
 	unansweredHeartbeats atomic.Int64
 }
 
-// runSession returns the cause of the session's end.
-func (w *Worker) runSession(address string) error {
+// runSession returns whether the server accepted the session, and the cause of its end.
+func (w *Worker) runSession(address string) (wasAccepted bool, cause error) {
 	// A new transport never reuses a connection that the previous session found dead.
 	transport := newServerTransport(w.config.Identity.ClientTLS(pki.RoleServer))
 	defer transport.CloseIdleConnections()
@@ -106,13 +116,12 @@ func (w *Worker) runSession(address string) error {
 		case <-ctx.Done():
 		case <-time.After(heartbeatInterval):
 			if s.unansweredHeartbeats.Add(1) > maxUnansweredHeartbeats {
-				cancel(fmt.Errorf("no response for %v", serverTimeout))
+				cancel(fmt.Errorf("no response for %v: %w", serverTimeout, os.ErrDeadlineExceeded))
 			}
 		}
 	}
 	<-receiverDone
-	w.hasSession.Store(false)
-	return fmt.Errorf("server %s: %w", address, context.Cause(ctx))
+	return w.hasSession.Swap(false), fmt.Errorf("server %s: %w", address, context.Cause(ctx))
 }
 
 func (s *session) sendRequests(ctx context.Context) error {

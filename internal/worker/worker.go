@@ -4,6 +4,7 @@
 package worker
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -147,12 +148,18 @@ func (w *Worker) readCPUSeconds() float64 {
 	return (cpumeter.ReadProcessTime() + time.Duration(w.controllerNanoseconds.Load())).Seconds()
 }
 
+// countMachineCores ignores the process's affinity mask, unlike runtime.NumCPU.
+var countMachineCores = sync.OnceValue(func() uint32 {
+	statistics, _ := os.ReadFile("/proc/stat")
+	return uint32(bytes.Count(statistics, []byte("\ncpu")))
+})
+
 func (w *Worker) buildHeartbeat() *twinv1.Heartbeat {
 	heartbeat := &twinv1.Heartbeat{
 		Address: w.config.Address, BootId: w.bootID, ModelVersion: snapshot.ModelVersion,
 		Cores: uint32(w.config.Cores), RunningPartitions: uint32(w.node.PartitionCount()), CpuSeconds: w.readCPUSeconds(),
 		MemoryBytes: uint64(readMemoryUsage().residentBytes), MemoryLimitBytes: uint64(w.config.MemoryLimitBytes),
-		Draining: w.isDraining.Load(), SnapshotIds: w.fleets.listSnapshotIDs(),
+		MachineCores: countMachineCores(), Draining: w.isDraining.Load(), SnapshotIds: w.fleets.listSnapshotIDs(),
 	}
 	for _, held := range w.tasks.listTasks() {
 		heartbeat.Tasks = append(heartbeat.Tasks, held.buildProgress(w.config.Address))

@@ -382,7 +382,9 @@ type Heartbeat struct {
 	// is absent from tasks, and has no result, is lost.
 	AssignmentsReceived uint64 `protobuf:"varint,11,opt,name=assignments_received,json=assignmentsReceived,proto3" json:"assignments_received,omitempty"`
 	// Snapshots that are loaded in memory.
-	SnapshotIds   []string `protobuf:"bytes,12,rep,name=snapshot_ids,json=snapshotIds,proto3" json:"snapshot_ids,omitempty"`
+	SnapshotIds []string `protobuf:"bytes,12,rep,name=snapshot_ids,json=snapshotIds,proto3" json:"snapshot_ids,omitempty"`
+	// Online CPUs of the worker's machine, which other workers may share. 0 if unknown.
+	MachineCores  uint32 `protobuf:"varint,13,opt,name=machine_cores,json=machineCores,proto3" json:"machine_cores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +501,13 @@ func (x *Heartbeat) GetSnapshotIds() []string {
 		return x.SnapshotIds
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetMachineCores() uint32 {
+	if x != nil {
+		return x.MachineCores
+	}
+	return 0
 }
 
 // HeartbeatAck answers every Heartbeat. A worker that receives nothing for
@@ -1368,7 +1377,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\fcancellation\x18\x04 \x01(\v2\x15.twin.v1.CancellationH\x00R\fcancellation\x123\n" +
 	"\n" +
 	"result_ack\x18\x05 \x01(\v2\x12.twin.v1.ResultAckH\x00R\tresultAckB\t\n" +
-	"\amessage\"\xb9\x03\n" +
+	"\amessage\"\xde\x03\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12#\n" +
@@ -1383,7 +1392,8 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x05tasks\x18\n" +
 	" \x03(\v2\x15.twin.v1.TaskProgressR\x05tasks\x121\n" +
 	"\x14assignments_received\x18\v \x01(\x04R\x13assignmentsReceived\x12!\n" +
-	"\fsnapshot_ids\x18\f \x03(\tR\vsnapshotIds\"\x0e\n" +
+	"\fsnapshot_ids\x18\f \x03(\tR\vsnapshotIds\x12#\n" +
+	"\rmachine_cores\x18\r \x01(\rR\fmachineCores\"\x0e\n" +
 	"\fHeartbeatAck\"1\n" +
 	"\bRedirect\x12%\n" +
 	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\"\xfe\x01\n" +
