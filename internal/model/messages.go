@@ -65,9 +65,9 @@ func getTopic(service int, kind topicKind) sim.TopicID {
 // The grids of the values that cross between LPs. A difference between two runs that stays within
 // one grid cell does not leave its LP. Latency is in seconds.
 var (
-	loadGrid    = fixed.Grid{SignificantBits: 3, Deadband: fixed.One / 32}
-	errorGrid   = fixed.Grid{SignificantBits: 3, Deadband: fixed.One / 128}
-	latencyGrid = fixed.Grid{SignificantBits: 3, Deadband: fixed.One / 32}
+	loadGrid    = fixed.Grid{SignificantBits: 5, Deadband: fixed.One / 32}
+	errorGrid   = fixed.Grid{SignificantBits: 5, Deadband: fixed.One / 128}
+	latencyGrid = fixed.Grid{SignificantBits: 5, Deadband: fixed.One / 32}
 	gateGrid    = fixed.Grid{SignificantBits: 5, Deadband: fixed.One / 1024}
 )
 
