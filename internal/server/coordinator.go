@@ -59,6 +59,7 @@ func (c *coordinator) run() {
 		return
 	}
 	c.coordinator.Store(c)
+	c.leaderChanges.notifyAll()
 	defer c.coordinator.Store(nil)
 	c.background.Go(c.runScheduler)
 	c.background.Go(func() { c.watchTable(ledger.TableRehearsals, c.syncRehearsals) })
@@ -81,9 +82,10 @@ func (c *coordinator) watchTable(table ledger.Table, reconcile func() error) {
 }
 
 // retryLedger repeats an idempotent call until it succeeds, the ledger refuses it, or the term ends.
+// An attempt has no timeout, because repeating proposals would add load to a slow ledger.
 func (c *coordinator) retryLedger(call func(context.Context) error) error {
 	for {
-		err := c.callLedger(c.term, call)
+		err := call(c.term)
 		if _, isRefusal := errors.AsType[*ledger.RefusalError](err); err == nil || isRefusal || c.term.Err() != nil {
 			return err
 		}

@@ -17,8 +17,7 @@ const (
 	// forwardedHeader marks a request that a server forwarded, which is not forwarded again.
 	forwardedHeader = "Twin-Forwarded"
 	// leaderWaitTimeout is how long a request waits for an election to end.
-	leaderWaitTimeout  = time.Second
-	leaderPollInterval = 20 * time.Millisecond
+	leaderWaitTimeout = time.Second
 )
 
 // followLeadership runs one coordinator for each term in which this server leads.
@@ -32,6 +31,7 @@ func (s *Server) followLeadership(ctx context.Context) {
 			}
 			select {
 			case <-changed:
+				s.leaderChanges.notifyAll()
 			case <-ctx.Done():
 			}
 		}
@@ -55,16 +55,48 @@ func (s *Server) followLeadership(ctx context.Context) {
 // findLeader returns this server's coordinator, or else the address of the
 // leader. Both are zero if there is no leader within leaderWaitTimeout.
 func (s *Server) findLeader(ctx context.Context) (*coordinator, string) {
-	for deadline := time.Now().Add(leaderWaitTimeout); ; time.Sleep(leaderPollInterval) {
-		if c := s.coordinator.Load(); c != nil {
+	ctx, cancel := context.WithTimeout(ctx, leaderWaitTimeout)
+	defer cancel()
+	for {
+		changed := s.leaderChanges.subscribe()
+		if c := s.coordinator.Load(); c != nil && c.term.Err() == nil {
 			return c, ""
 		}
 		if leader := s.ledger.GetStatus().Leader; leader != "" && leader != s.config.Address {
 			return nil, leader
 		}
-		if ctx.Err() != nil || s.checkNotDraining() != nil || time.Now().After(deadline) {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ""
+		case <-s.draining:
 			return nil, ""
 		}
+	}
+}
+
+// broadcast wakes any number of waiters. Its zero value is ready to use.
+type broadcast struct {
+	mutex sync.Mutex
+	next  chan struct{}
+}
+
+// subscribe returns a channel that the next notifyAll closes.
+func (b *broadcast) subscribe() <-chan struct{} {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.next == nil {
+		b.next = make(chan struct{})
+	}
+	return b.next
+}
+
+func (b *broadcast) notifyAll() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.next != nil {
+		close(b.next)
+		b.next = nil
 	}
 }
 

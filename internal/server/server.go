@@ -67,6 +67,8 @@ type Server struct {
 	policy atomic.Pointer[decodedPolicy]
 	// coordinator is nil unless this server leads.
 	coordinator atomic.Pointer[coordinator]
+	// leaderChanges fires when the known leader or the coordinator may have changed.
+	leaderChanges broadcast
 	// draining is closed when shutdown begins.
 	draining <-chan struct{}
 	// activeRequestCount counts the client requests in flight.
@@ -146,7 +148,7 @@ func (s *Server) close() error {
 func (s *Server) newHTTPServer() *http.Server {
 	return &http.Server{
 		Handler:           s.newRouter(),
-		TLSConfig:         s.config.Identity.ServerTLS(),
+		TLSConfig:         paceHandshakes(s.config.Identity.ServerTLS()),
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,

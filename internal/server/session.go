@@ -115,15 +115,20 @@ func (c *coordinator) receiveRequests(id scheduler.SessionID, stream *sessionStr
 			}
 			c.logger.Info("worker connected", "worker", address, "cores", request.GetHeartbeat().GetCores())
 		}
-		c.updateScheduler(func(now time.Time) {
-			switch {
-			case c.sessions[id] == nil:
-			case request.GetHeartbeat() != nil:
-				c.scheduler.ReceiveHeartbeat(now, id, request.GetHeartbeat())
-			case request.GetResult() != nil:
-				c.scheduler.ReceiveResult(now, id, request.GetResult())
-			}
-		})
+		if heartbeat := request.GetHeartbeat(); heartbeat != nil {
+			c.receiveHeartbeat(id, heartbeat)
+		} else if result := request.GetResult(); result != nil {
+			c.updateScheduler(func(now time.Time) { c.scheduler.ReceiveResult(now, id, result) })
+		}
+	}
+}
+
+// receiveHeartbeat requests no step, so the acknowledgments of a whole tick are sent together.
+func (c *coordinator) receiveHeartbeat(id scheduler.SessionID, heartbeat *twinv1.Heartbeat) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.sessions[id] != nil {
+		c.scheduler.ReceiveHeartbeat(time.Now(), id, heartbeat)
 	}
 }
 
