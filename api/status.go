@@ -46,6 +46,8 @@ type Worker struct {
 	MemoryBytes  uint64  `json:"memory_bytes"`
 	ModelVersion int     `json:"model_version"`
 	Draining     bool    `json:"draining,omitempty"`
+	// Standby reports that the worker only hosts partitions, because other workers fill its machine.
+	Standby bool `json:"standby,omitempty"`
 	// Snapshots are the IDs of the snapshots in memory.
 	Snapshots []string `json:"snapshots,omitempty"`
 	// Slowdown is the wall-clock time per CPU second of recent tasks, relative to the other workers.

@@ -192,7 +192,9 @@ func (b *benchmark) waitForControlRuns(ctx context.Context) error {
 			return err
 		}
 		isDistributed := b.SnapshotID != "" || b.report.DistributionSeconds > 0
-		lacksSnapshot := func(worker api.Worker) bool { return !slices.Contains(worker.Snapshots, *b.snapshotID.Load()) }
+		lacksSnapshot := func(worker api.Worker) bool {
+			return !worker.Standby && !slices.Contains(worker.Snapshots, *b.snapshotID.Load())
+		}
 		if !isDistributed && !slices.ContainsFunc(status.Workers, lacksSnapshot) {
 			b.report.DistributionSeconds = time.Since(start).Seconds()
 		}

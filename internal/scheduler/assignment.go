@@ -23,7 +23,7 @@ func (s *Scheduler) sendAssignments(started []*attempt) {
 	idleCoreCount, runningSeconds := 0, 0.0
 	for _, w := range s.workers {
 		w.idleCores = 0
-		if w.isEligible && !w.speed.isSlow {
+		if w.takesTasks() && !w.speed.isSlow {
 			w.idleCores = max(0, w.countCores()-max(len(w.attempts), int(w.heartbeat.GetRunningPartitions())))
 		}
 		idleCoreCount += w.idleCores

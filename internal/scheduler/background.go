@@ -6,7 +6,7 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 )
 
-// Prewarm makes every worker load a new snapshot, and queues its control runs at
+// Prewarm makes the workers load a new snapshot, and queues its control runs at
 // the lowest priority. It supersedes the queued control runs of earlier snapshots.
 func (s *Scheduler) Prewarm(now time.Time, snapshotID string, hostCount int, scenarios []Scenario) {
 	background := s.getFlow("", priorityBackground)
@@ -17,7 +17,7 @@ func (s *Scheduler) Prewarm(now time.Time, snapshotID string, hostCount int, sce
 	// Loading is mostly network transfer, so it occupies no slot and is not tracked.
 	load := newTask(twinv1.TaskKind_TASK_KIND_PREWARM, input, Scenario{}, "")
 	for _, w := range s.workers {
-		if w.isEligible {
+		if w.takesTasks() {
 			s.sendAssignment(w, s.buildAssignment(load, w))
 		}
 	}

@@ -81,7 +81,7 @@ func (p *placement) offerCore(t *task) bool {
 	if t.lastFailedWorker != nil {
 		// A worker that fails at once is always free, and would use up every attempt.
 		target := p.selectWorker(t)
-		hasAlternative := slices.ContainsFunc(p.scheduler.workers, func(w *worker) bool { return w.isEligible && w != t.lastFailedWorker })
+		hasAlternative := slices.ContainsFunc(p.scheduler.workers, func(w *worker) bool { return w.takesTasks() && w != t.lastFailedWorker })
 		return (target != t.lastFailedWorker || !hasAlternative) && p.startTask(t, target)
 	}
 	if !t.hasAffinity() {
@@ -130,7 +130,7 @@ func (t *task) findFreeHolder() (holder *worker, cores float64) {
 	taskSeconds := t.predictSeconds(true)
 	for _, held := range t.group.holdings {
 		w := held.worker
-		if !w.isEligible || w.speed.isSlow {
+		if !w.takesTasks() || w.speed.isSlow {
 			continue
 		}
 		cores += float64(w.countCores()) * min(1, taskSeconds/t.group.snapshot.heldSeconds[w])

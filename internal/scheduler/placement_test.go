@@ -81,3 +81,19 @@ func TestSlowWorkerLosesItsScenarios(t *testing.T) {
 	}
 	s.requireWaitBelow("f", time.Second)
 }
+
+func TestWorkersDoNotOversubscribeTheirMachine(t *testing.T) {
+	s := newSimulation(t, 8, 1)
+	for _, w := range s.workers {
+		w.machineCoreCount = 1
+	}
+	s.advance(time.Second)
+	s.mustSubmit("change", "alice", 50)
+	for _, w := range s.workers[:2] {
+		s.advance(2 * time.Second)
+		if count := s.scheduler.GetStatus().RunningTasks; count != 2*maxOversubscription {
+			t.Fatalf("%d tasks run on two machines of one core", count)
+		}
+		w.isFrozen = true
+	}
+}

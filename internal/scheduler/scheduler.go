@@ -114,6 +114,7 @@ func (s *Scheduler) Step(now time.Time) Output {
 		s.expireWorkers(now)
 		s.expireSnapshots(now)
 		s.classifyWorkers(now)
+		s.selectStandbyWorkers()
 	}
 	if now.Sub(s.startedAt) >= adoptionPeriod && len(s.tasks) > 0 {
 		pass := s.newPlacement(now)

@@ -47,9 +47,10 @@ type completedRehearsal struct {
 }
 
 type simulatedWorker struct {
-	address   string
-	bootID    uint64
-	coreCount int
+	address          string
+	bootID           uint64
+	coreCount        int
+	machineCoreCount uint32
 	// speed is the share of a core that each task gets. A frozen worker also sends nothing.
 	speed                float64
 	isFrozen, isDraining bool
@@ -187,6 +188,7 @@ func (s *simulation) reportState(w *simulatedWorker) {
 	w.nextHeartbeat = s.now.Add(heartbeatInterval)
 	heartbeat := &twinv1.Heartbeat{
 		Address: w.address, BootId: w.bootID, Cores: uint32(w.coreCount), Draining: w.isDraining, AssignmentsReceived: w.assignmentsReceived,
+		MachineCores: w.machineCoreCount,
 	}
 	for _, t := range w.tasks {
 		heartbeat.Tasks = append(heartbeat.Tasks, &twinv1.TaskProgress{

@@ -39,7 +39,7 @@ func (s *Scheduler) GetStatus() api.Status {
 			Address: w.address, Cores: w.countCores(), RunningTasks: len(w.attempts),
 			RunningPartitions: partitionCount, Load: float64(partitionCount) / float64(w.countCores()),
 			CPUSeconds: w.heartbeat.GetCpuSeconds(), MemoryBytes: w.heartbeat.GetMemoryBytes(),
-			ModelVersion: int(w.heartbeat.GetModelVersion()), Draining: w.heartbeat.GetDraining(),
+			ModelVersion: int(w.heartbeat.GetModelVersion()), Draining: w.heartbeat.GetDraining(), Standby: w.isStandby,
 			Slowdown: max(1, w.speed.slowdown), Snapshots: w.heartbeat.GetSnapshotIds(),
 		})
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/peertree"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	HeartbeatTimeout = 1600 * time.Millisecond
 	// workerRetention is how long a disconnected worker's control runs and CPU time are attributed to it.
 	workerRetention = 10 * time.Minute
+	// maxOversubscription bounds the cores that a machine's active workers offer, per core that it has.
+	maxOversubscription = 2
 	// maxStepGap is the gap between two steps that indicates a pause of the leader itself.
 	maxStepGap = 10 * TickInterval
 )
@@ -31,6 +34,8 @@ type worker struct {
 	lastHeard       time.Time
 	// isEligible reports that the worker may get tasks and partitions.
 	isEligible bool
+	// isStandby reports that the worker gets no tasks, because others fill its machine.
+	isStandby bool
 
 	attempts  []*attempt
 	usedSlots int
@@ -44,7 +49,11 @@ func (w *worker) isConnected() bool { return w.session != 0 }
 
 func (w *worker) countCores() int { return max(1, int(w.heartbeat.GetCores())) }
 
-func (w *worker) hasFreeSlot() bool { return w.isEligible && w.usedSlots < w.countCores()*slotsPerCore }
+func (w *worker) takesTasks() bool { return w.isEligible && !w.isStandby }
+
+func (w *worker) hasFreeSlot() bool {
+	return w.takesTasks() && w.usedSlots < w.countCores()*slotsPerCore
+}
 
 func (s *Scheduler) findWorkerIndex(address string) (int, bool) {
 	return slices.BinarySearchFunc(s.workers, address, func(w *worker, address string) int { return cmp.Compare(w.address, address) })
@@ -105,7 +114,8 @@ func (s *Scheduler) retireProcess(w *worker) {
 
 func (s *Scheduler) setEligibility(w *worker, isEligible bool) {
 	if w.isEligible != isEligible {
-		w.isEligible, s.tree = isEligible, nil
+		// Resetting lastTick makes the next step select the standby workers before it assigns.
+		w.isEligible, s.tree, s.lastTick = isEligible, nil, time.Time{}
 	}
 }
 
@@ -163,6 +173,22 @@ func (s *Scheduler) CloseSession(now time.Time, session SessionID) {
 	for len(w.attempts) > 0 {
 		w.attempts[0].interrupt(now)
 		s.counters.LostAttempts++
+	}
+}
+
+// selectStandbyWorkers keeps the workers of one machine from starving each other,
+// and any server there, of CPU. Standby workers still host partitions as peers.
+func (s *Scheduler) selectStandbyWorkers() {
+	activeCoreCount := 0
+	for index, w := range s.workers {
+		if index > 0 && !peertree.IsSameMachine(w.address, s.workers[index-1].address) {
+			activeCoreCount = 0
+		}
+		coreLimit := maxOversubscription * int(w.heartbeat.GetMachineCores())
+		w.isStandby = coreLimit > 0 && activeCoreCount >= coreLimit
+		if w.takesTasks() && !w.speed.isSlow {
+			activeCoreCount += w.countCores()
+		}
 	}
 }
 

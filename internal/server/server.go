@@ -148,7 +148,7 @@ func (s *Server) close() error {
 func (s *Server) newHTTPServer() *http.Server {
 	return &http.Server{
 		Handler:           s.newRouter(),
-		TLSConfig:         paceHandshakes(s.config.Identity.ServerTLS()),
+		TLSConfig:         s.config.Identity.ServerTLS(),
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
