@@ -7,6 +7,7 @@ package spec
 import (
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/agnivade/levenshtein"
 )
@@ -40,7 +41,7 @@ func SuggestName(name string, candidates []string) string {
 	if len(name) > maxNameBytes {
 		return ""
 	}
-	best, bestDistance := "", max(2, len(name)/3)+1
+	best, bestDistance := "", max(2, utf8.RuneCountInString(name)/3)+1
 	name = strings.ToLower(name)
 	for _, candidate := range candidates {
 		distance := levenshtein.ComputeDistance(name, strings.ToLower(candidate))
