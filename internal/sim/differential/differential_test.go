@@ -122,3 +122,30 @@ func TestLogOfAnotherShapeIsIgnored(t *testing.T) {
 		t.Error("the run reused a log that had no event budget")
 	}
 }
+
+// LP 1 wakes twice, so it needs two matching boundaries. Between them it is idle, but only because
+// it misses an event that the logged run received.
+func TestIdleLPDoesNotRejoinALogThatMovedOn(t *testing.T) {
+	newModel := func(values map[sim.Time]int64) sim.Model {
+		model := newPipelineModel(int64(len(values)))
+		newLP := model.NewLP
+		model.NewLP = func(id sim.LPID) sim.LP {
+			switch id {
+			case 0:
+				return &simtest.ScriptedLP{OnStep: func(_ *simtest.ScriptedLP, ctx *sim.Context, _ []sim.Event) {
+					for time, value := range values {
+						ctx.Send(1, time, 0, sim.Payload{value})
+					}
+				}}
+			case 1:
+				return &simtest.ScriptedLP{Timer: sim.Never, OnStep: func(lp *simtest.ScriptedLP, _ *sim.Context, inbox []sim.Event) {
+					lp.Value = inbox[0].Payload[0]
+				}}
+			}
+			return newLP(id)
+		}
+		return model
+	}
+	_, base := checkAgainstFullRun(t, 0, newModel(map[sim.Time]int64{110: 1, 120: 0, 210: 1, 220: 0, 350: 9}), nil)
+	checkAgainstFullRun(t, 0, newModel(map[sim.Time]int64{110: 2, 120: 0, 210: 2, 220: 0}), base)
+}

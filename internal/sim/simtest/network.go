@@ -97,12 +97,15 @@ func (n Network) Run(model sim.Model) (NetworkOutcome, error) {
 			run.checkpoints[checkpointCount] = append(run.checkpoints[checkpointCount], part)
 			checkpointCount++
 		}
+		// With a running clock and an adaptive window, a partition often stops speculating while others go on.
+		clock, maxIncrement := int64(0), chooseOne[int64](run.random, 1, 1, 1, 100_000)
+		if maxIncrement > 1 {
+			options.Throttle.DisableWindow, options.Throttle.FixedWindow = false, 0
+		}
 		partition, err := timewarp.NewPartition(model, n.Layout, index, run.sendFrame, options)
 		if err != nil {
 			return NetworkOutcome{}, err
 		}
-		// The clock's speed decides how often the partition finds speculation unprofitable.
-		clock, maxIncrement := int64(0), chooseOne[int64](run.random, 1, 1, 1, 100_000)
 		partition.SetClock(func() int64 { clock += run.random.Int64N(maxIncrement) << run.random.IntN(4); return clock })
 		run.nodes[index] = networkNode{partition: partition, runnable: true, workLimit: chooseOne[int64](run.random, 1, 10, 100)}
 	}

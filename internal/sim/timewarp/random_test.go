@@ -101,3 +101,20 @@ func TestRunLocalMatchesSequentialEngine(t *testing.T) {
 		}
 	}
 }
+
+// In a ring of tickers all speculation is wrong, so partitions hold their output most of the time.
+func TestEveryCheckpointIsCompleteWhileOutputIsHeld(t *testing.T) {
+	t.Parallel()
+	model := simtest.NewScriptedModel(60, newTicker(1), newTicker(2), newTicker(3), newTicker(0))
+	expected := runSequential(t, model)
+	for seed := range uint64(150) {
+		network := simtest.NewRandomNetwork(seed, model.LPCount)
+		network.Options.Throttle, network.CheckpointOdds = timewarp.ThrottleOptions{FixedWindow: 10}, 15
+		for _, parts := range checkNetworkRun(t, network, model, expected).Checkpoints {
+			checkpoint, err := timewarp.DecodeCheckpoint(parts)
+			requireNoError(t, err)
+			resumed := simtest.Network{Seed: seed, Layout: timewarp.NewBlockLayout(model.LPCount, 1), Options: timewarp.Options{Resume: checkpoint}}
+			checkNetworkRun(t, resumed, model, expected)
+		}
+	}
+}
