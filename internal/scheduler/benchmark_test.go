@@ -68,15 +68,19 @@ func reportWaits(b *testing.B, seedCount int, run func(seed int) *simulation) {
 	b.ReportMetric(duplicates.value, "duplicates")
 }
 
+func benchmarkShape(b *testing.B, workerCount, coreCount, seedCount, changeCount int, interval time.Duration) {
+	b.Run(fmt.Sprintf("%dx%d", workerCount, coreCount), func(b *testing.B) {
+		reportWaits(b, seedCount, func(seed int) *simulation {
+			s := newSkewedSimulation(b, seed, workerCount, coreCount)
+			s.submitChanges(changeCount, interval)
+			return s
+		})
+	})
+}
+
 func BenchmarkBurst(b *testing.B) {
 	for _, shape := range [][2]int{{8, 4}, {16, 8}, {32, 4}, {128, 1}} {
-		b.Run(fmt.Sprintf("%dx%d", shape[0], shape[1]), func(b *testing.B) {
-			reportWaits(b, 5, func(seed int) *simulation {
-				s := newSkewedSimulation(b, seed, shape[0], shape[1])
-				s.submitChanges(20, 250*time.Millisecond)
-				return s
-			})
-		})
+		benchmarkShape(b, shape[0], shape[1], 5, 20, 250*time.Millisecond)
 	}
 }
 
@@ -109,10 +113,8 @@ func BenchmarkStragglers(b *testing.B) {
 	}
 }
 
-func BenchmarkDrainOn4000Workers(b *testing.B) {
-	reportWaits(b, 1, func(seed int) *simulation {
-		s := newSkewedSimulation(b, seed, 4000, 1)
-		s.submitChanges(200, 0)
-		return s
-	})
+func BenchmarkDrain(b *testing.B) {
+	for _, shape := range [][2]int{{8, 4}, {4000, 1}} {
+		benchmarkShape(b, shape[0], shape[1], 1, 200, 0)
+	}
 }

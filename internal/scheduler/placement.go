@@ -14,6 +14,8 @@ const (
 	// task's duration, and at least minStallSeconds, takes the next free core.
 	stallFactor     = 3
 	minStallSeconds = 2
+	// So does a group whose holders have a backlog of maxBacklogFactor control runs per core.
+	maxBacklogFactor = 4
 )
 
 // placement is the state of one step's assignment of tasks to free cores.
@@ -97,7 +99,8 @@ func (p *placement) offerCore(t *task) bool {
 		p.backlogs[t.group] = queued
 	}
 	stallSeconds := min(p.now.Sub(t.readyAt), p.now.Sub(t.group.lastStart)).Seconds()
-	if queued.cores == 0 || stallSeconds > max(minStallSeconds, stallFactor*t.predictSeconds(false)) {
+	isStalled := stallSeconds > max(minStallSeconds, stallFactor*t.predictSeconds(false))
+	if isStalled || queued.coreSeconds >= maxBacklogFactor*t.predictControlSeconds()*queued.cores {
 		return p.startTask(t, p.selectWorker(t))
 	}
 	p.deferred = append(p.deferred, deferredTask{t, stallSeconds + queued.coreSeconds/queued.cores - t.predictControlSeconds()})
