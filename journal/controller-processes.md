@@ -71,3 +71,18 @@ The protobuf messages are written with `protowire`, straight from the contract's
 measured; they would add a conversion in each direction. A test fills every field at random and checks the bytes against
 `controller.proto` with the protobuf library. JSON uses the structs' tags, because `protojson` writes 64-bit integers as
 strings, which is a trap for a Python controller.
+
+## Result on a quiet machine
+
+Reference fleet, default `twin up` cluster, quiet 32-core AMD EPYC, commit 088549c (before differential execution).
+Median (range) of three alternating runs of `scripts/bench-rehearsal`, without its harmful change. For the process
+columns, the twin binary was copied into the fleet and `examples/controllers/stock-processes.yaml` appended to `fleet.yaml`.
+
+| Rehearsal | Linked, s | Processes, s | Linked, core-s | Processes, core-s | Target with processes |
+|---|---|---|---|---|---|
+| Fresh snapshot | 6.9 (5.2 to 8.7) | 7.9 (7.4 to 10.3) | 66 (53 to 74) | 70 (66 to 77) | 360 s |
+| Single service, controls stored | 2.1 (2.1 to 3.1) | 2.3 (2.2 to 2.7) | 41 (40 to 51) | 45.8 (44.4 to 50.2) | 4 s, 50 core-s |
+| `--no-reuse` | 4.3 (4.2 to 5.3) | 5.3 (4.6 to 6.1) | 85 (83 to 95) | 106 (101 to 112) | |
+
+`--no-reuse` executes every event again, but the workers' caches of controller decisions were warm. The sum of the
+servers' and workers' peak memory rose from 4.4 to 5.4 GiB; that excludes the controller processes.
