@@ -6,9 +6,12 @@ import (
 	"encoding/json"
 	"math"
 	"sync"
+	"unsafe"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/sim/differential"
 	"github.com/kobaltline/twin/internal/verdict"
 )
 
@@ -16,15 +19,40 @@ import (
 type storedRun struct {
 	control *verdict.Control
 	// fidelity replaces control if the run measured utilization.
-	fidelity  *verdict.Fidelity
+	fidelity *verdict.Fidelity
+	// log is nil unless the run was differential.
+	log *differential.Log
+	// base is the run with which log shares memory, or nil.
+	base *storedRun
+
+	// The cache sets key and sizeBytes.
+	key       runKey
 	sizeBytes int64
 }
 
-type runKey [sha256.Size]byte
+// measureSize estimates the memory of the run, without what it shares with its base if isBaseStored.
+func (r *storedRun) measureSize(isBaseStored bool) int64 {
+	if r.fidelity != nil {
+		return int64(cap(r.fidelity.Services)) * int64(unsafe.Sizeof(verdict.ServiceFidelity{}))
+	}
+	resultBytes := int64(len(r.control.Result.LPs)) * int64(unsafe.Sizeof(sim.LPResult{}))
+	switch {
+	case r.log == nil:
+		return r.control.Result.SizeBytes()
+	case isBaseStored:
+		return resultBytes + r.log.OwnSizeBytes()
+	}
+	return resultBytes + r.log.SizeBytes()
+}
 
-func computeRunKey(request RunRequest) runKey {
+type runKey struct {
+	request [sha256.Size]byte
+	hasLog  bool
+}
+
+func computeRunKey(request RunRequest, hasLog bool) runKey {
 	encoded, _ := json.Marshal(request) // A RunRequest always encodes.
-	return sha256.Sum256(encoded)
+	return runKey{sha256.Sum256(encoded), hasLog}
 }
 
 // ControlCache stores control runs of any number of snapshots within a memory limit, and evicts
@@ -52,10 +80,9 @@ func (c *ControlCache) GetSizeBytes() int64 {
 	return c.sizeBytes
 }
 
-// getOrRun returns the stored run for request, calling execute if there is none. Concurrent callers
+// getOrRun returns the stored run for key, calling execute if there is none. Concurrent callers
 // share one execution. If that fails, as it does when its caller cancels, a waiting caller executes.
-func (c *ControlCache) getOrRun(ctx context.Context, request RunRequest, execute func() (*storedRun, error)) (run *storedRun, err error) {
-	key := computeRunKey(request)
+func (c *ControlCache) getOrRun(ctx context.Context, key runKey, execute func() (*storedRun, error)) (run *storedRun, err error) {
 	for {
 		stored, finished := c.claim(key)
 		if stored != nil {
@@ -79,6 +106,7 @@ func (c *ControlCache) claim(key runKey) (*storedRun, <-chan struct{}) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	run, _ := c.runs.Get(key)
+	c.touchBase(run)
 	finished := c.running[key]
 	if run == nil && finished == nil {
 		c.running[key] = make(chan struct{})
@@ -91,11 +119,38 @@ func (c *ControlCache) release(key runKey, run *storedRun) {
 	defer c.mutex.Unlock()
 	close(c.running[key])
 	delete(c.running, key)
-	if run == nil || run.sizeBytes > c.maxBytes {
+	if run == nil {
 		return
 	}
 	c.runs.Add(key, run)
-	for c.sizeBytes += run.sizeBytes; c.sizeBytes > c.maxBytes; {
+	if !c.touchBase(run) {
+		run.base = nil
+	}
+	run.key, run.sizeBytes = key, run.measureSize(run.base != nil)
+	c.sizeBytes += run.sizeBytes
+	c.evictExcess()
+}
+
+// touchBase makes the base of a run the most recently used, so that the memory which they share is
+// counted until both are evicted. It reports whether the cache holds the base.
+func (c *ControlCache) touchBase(run *storedRun) bool {
+	if run == nil || run.base == nil {
+		return false
+	}
+	stored, _ := c.runs.Get(run.base.key)
+	return stored == run.base
+}
+
+func (c *ControlCache) evictExcess() {
+	for c.sizeBytes > max(c.maxBytes, 0) {
 		c.runs.RemoveOldest()
 	}
+}
+
+// Resize changes the memory limit, and evicts the runs that exceed it.
+func (c *ControlCache) Resize(maxBytes int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.maxBytes = maxBytes
+	c.evictExcess()
 }

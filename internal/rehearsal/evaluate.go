@@ -7,7 +7,6 @@ import (
 
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/scenario"
-	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/spec"
 	"github.com/kobaltline/twin/internal/verdict"
 )
@@ -18,15 +17,6 @@ type evaluation struct {
 	judge *verdict.Judge
 	// candidate describes the candidate run of replicate 0.
 	candidate model.RunSpec
-}
-
-// pair is one paired replicate.
-type pair struct {
-	control      *verdict.Control
-	candidate    *sim.Result
-	measurements []verdict.Measurement
-	// budgetViolations fail the scenario without confirmation: the candidate run is incomplete.
-	budgetViolations []verdict.Measurement
 }
 
 // Evaluate returns the verdict of one scenario. The statistics describe the work done, also when
@@ -51,10 +41,10 @@ func Evaluate(
 
 func (e *evaluation) computeVerdict(ctx context.Context, source *spec.Scenario) (verdict.Verdict, error) {
 	var test verdict.SequentialTest
-	var first, latest *pair
+	var first, latest *Pair
 	for isDone := false; !isDone; {
 		var err error
-		if latest, err = e.runPair(ctx, test.ReplicateCount); err != nil {
+		if latest, err = e.runPair(ctx, e.judge, scenario.DeriveReplicate(e.candidate, test.ReplicateCount)); err != nil {
 			return verdict.Verdict{}, err
 		}
 		first = cmp.Or(first, latest)
@@ -64,12 +54,16 @@ func (e *evaluation) computeVerdict(ctx context.Context, source *spec.Scenario) 
 	if len(confirmed) == 0 {
 		confirmed = test.ListConfirmed()
 	}
-	result := e.judge.BuildVerdict(source, first.control, first.candidate, confirmed)
+	result := e.judge.BuildVerdict(source, first.Control, first.Candidate, confirmed)
 	result.Replicates = test.ReplicateCount
 	result.Notes = append(result.Notes, e.describeMissedFaults()...)
 	if len(confirmed) == 0 && test.NominatedCount > 0 {
 		result.Notes = append(result.Notes, verdict.Note{Code: verdict.NoteUnconfirmed,
 			Message: fmt.Sprintf("the first pair of runs had violations (%d), and further replicates confirmed none", test.NominatedCount)})
+	}
+	if first.hasPushExemption {
+		result.Notes = append(result.Notes, verdict.Note{Code: verdict.NoteUnavoidablePushCost,
+			Message: "an inert push to the same services also causes errors or does not finish; that is not held against the change"})
 	}
 	if len(e.candidate.Faults) == 0 && e.candidate.Mode == spec.ModeStaged {
 		fidelity, err := e.getFidelity(ctx)
@@ -77,40 +71,6 @@ func (e *evaluation) computeVerdict(ctx context.Context, source *spec.Scenario) 
 			return verdict.Verdict{}, err
 		}
 		result.Fidelity = fidelity.ListChanged(e.candidate.Change)
-	}
-	return result, nil
-}
-
-func (e *evaluation) runPair(ctx context.Context, replicate int) (*pair, error) {
-	stored, err := e.getStoredRun(ctx, model.RunSpec{Faults: e.candidate.Faults, Replicate: replicate})
-	if err != nil {
-		return nil, err
-	}
-	if _, err := e.judge.CheckFailures(stored.control.Result); err != nil {
-		return nil, fmt.Errorf("control run: %w", err)
-	}
-	run := e.candidate
-	run.Replicate = replicate
-	result := &pair{control: stored.control}
-	if result.candidate, err = e.executeRun(ctx, run, replicate == 0); err != nil {
-		return nil, err
-	}
-	if result.budgetViolations, err = e.judge.CheckFailures(result.candidate); err != nil {
-		return nil, err
-	}
-	result.measurements = e.judge.CompareRuns(stored.control.Result, result.candidate)
-	if run.Mode == spec.ModeDeployed || len(run.Faults) > 0 {
-		return result, nil
-	}
-	if measurement, isViolated := e.judge.CheckRollout(result.candidate, run.Mode); isViolated {
-		run.Change = &spec.Change{Services: run.Change.Services, Rollout: run.Change.Rollout}
-		inert, err := e.getStoredRun(ctx, run)
-		if err != nil {
-			return nil, err
-		}
-		if _, isInertViolated := e.judge.CheckRollout(inert.control.Result, run.Mode); !isInertViolated {
-			result.measurements = append(result.measurements, measurement)
-		}
 	}
 	return result, nil
 }
@@ -134,7 +94,7 @@ func Prewarm(ctx context.Context, runner Runner, fleet *Fleet, source *spec.Scen
 		return verdict.Stats{}, err
 	}
 	e := &executor{runner: runner, fleet: fleet, options: options}
-	_, err = e.getStoredRun(ctx, model.RunSpec{Faults: faults})
+	_, err = e.getControl(ctx, faults, 0)
 	if err == nil && len(faults) == 0 && source.Mode == spec.ModeStaged {
 		_, err = e.getFidelity(ctx)
 	}

@@ -2,10 +2,11 @@ package rehearsal
 
 import (
 	"context"
-	"unsafe"
+	"slices"
 
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/sim/differential"
 	"github.com/kobaltline/twin/internal/verdict"
 )
 
@@ -32,26 +33,75 @@ func (e *executor) executeRun(ctx context.Context, run model.RunSpec, isPaced bo
 	return result, err
 }
 
-// getStoredRun returns a run from the cache if the options allow that, and otherwise executes it.
-func (e *executor) getStoredRun(ctx context.Context, run model.RunSpec) (*storedRun, error) {
-	execute := func() (*storedRun, error) {
+// executeCandidate executes a run with a change. A fleet-wide change reaches every LP, so its run
+// is a full one, which the Runner can partition.
+func (e *executor) executeCandidate(ctx context.Context, run model.RunSpec, control *storedRun, isPaced bool) (*sim.Result, error) {
+	if control.log == nil || run.Change.Services.IsAll() {
+		return e.executeRun(ctx, run, isPaced)
+	}
+	result, _, stats, err := e.runner.RunDifferential(ctx, e.fleet, e.newRequest(run), control.log, false)
+	AddStats(&e.stats, stats)
+	return result, err
+}
+
+// getStoredRun returns a run from the cache if the options allow that, and otherwise from execute.
+func (e *executor) getStoredRun(ctx context.Context, run model.RunSpec, hasLog bool, execute func() (*storedRun, error)) (*storedRun, error) {
+	if e.options.NoReuse || e.options.Cache == nil {
+		return execute()
+	}
+	return e.options.Cache.getOrRun(ctx, computeRunKey(e.newRequest(run), hasLog), execute)
+}
+
+// getControl returns the run of faults without a change.
+func (e *executor) getControl(ctx context.Context, faults []model.Fault, replicate int) (*storedRun, error) {
+	run := model.RunSpec{Faults: faults, Replicate: replicate}
+	return e.getStoredRun(ctx, run, e.options.isDifferential(), func() (*storedRun, error) {
+		if e.options.isDifferential() {
+			return e.recordControl(ctx, run)
+		}
 		result, err := e.executeRun(ctx, run, false)
 		if err != nil {
 			return nil, err
 		}
-		if !run.MeasureUtilization {
-			return &storedRun{control: verdict.NewControl(e.fleet.Prepared, result), sizeBytes: result.SizeBytes()}, nil
+		return &storedRun{control: verdict.NewControl(e.fleet.Prepared, result)}, nil
+	})
+}
+
+// recordControl executes a control run and keeps its log. Unless a fault reaches every service,
+// the run is a difference from the control without faults.
+func (e *executor) recordControl(ctx context.Context, run model.RunSpec) (stored *storedRun, err error) {
+	reachesEveryService := func(fault model.Fault) bool { return fault.Services == nil && fault.Racks == nil && fault.Hosts == nil }
+	stored = &storedRun{}
+	var baseLog *differential.Log
+	if len(run.Faults) > 0 && e.options.Cache != nil && !slices.ContainsFunc(run.Faults, reachesEveryService) {
+		if stored.base, err = e.getControl(ctx, nil, run.Replicate); err != nil {
+			return nil, err
 		}
-		if result.Failure != nil {
-			return nil, result.Failure
+		baseLog = stored.base.log
+	}
+	result, log, stats, err := e.runner.RunDifferential(ctx, e.fleet, e.newRequest(run), baseLog, true)
+	AddStats(&e.stats, stats)
+	if err != nil {
+		return nil, err
+	}
+	stored.control, stored.log = verdict.NewControl(e.fleet.Prepared, result), log
+	return stored, nil
+}
+
+// getInertPush returns the run in which the target services of run receive an empty edit in stages.
+func (e *executor) getInertPush(ctx context.Context, run model.RunSpec, control *storedRun, stages []spec.Stage) (*sim.Result, error) {
+	run.Change = &spec.Change{Services: run.Change.Services, Rollout: stages}
+	stored, err := e.getStoredRun(ctx, run, false, func() (*storedRun, error) {
+		result, err := e.executeCandidate(ctx, run, control, false)
+		if err != nil {
+			return nil, err
 		}
-		fidelity := verdict.MeasureFidelity(e.fleet.Prepared, result)
-		return &storedRun{fidelity: fidelity, sizeBytes: int64(cap(fidelity.Services)) * int64(unsafe.Sizeof(verdict.ServiceFidelity{}))}, nil
+		return &storedRun{control: verdict.NewControl(e.fleet.Prepared, result)}, nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	if e.options.NoReuse || e.options.Cache == nil {
-		return execute()
-	}
-	return e.options.Cache.getOrRun(ctx, e.newRequest(run), execute)
+	return stored.control.Result, nil
 }
 
 // CheckFidelity replays a snapshot without change or fault, and compares the replay with the recording.
@@ -60,9 +110,19 @@ func CheckFidelity(ctx context.Context, runner Runner, fleet *Fleet, options Opt
 }
 
 func (e *executor) getFidelity(ctx context.Context) (*verdict.Fidelity, error) {
-	run, err := e.getStoredRun(ctx, model.RunSpec{MeasureUtilization: true})
+	run := model.RunSpec{MeasureUtilization: true}
+	stored, err := e.getStoredRun(ctx, run, false, func() (*storedRun, error) {
+		result, err := e.executeRun(ctx, run, false)
+		if err != nil {
+			return nil, err
+		}
+		if result.Failure != nil {
+			return nil, result.Failure
+		}
+		return &storedRun{fidelity: verdict.MeasureFidelity(e.fleet.Prepared, result)}, nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	return run.fidelity, nil
+	return stored.fidelity, nil
 }

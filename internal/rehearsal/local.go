@@ -3,14 +3,17 @@ package rehearsal
 import (
 	"cmp"
 	"context"
+	"errors"
 	"runtime"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobaltline/twin/internal/controllers/process"
 	"github.com/kobaltline/twin/internal/cpumeter"
 	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/sim/differential"
 	"github.com/kobaltline/twin/internal/sim/partitioning"
 	"github.com/kobaltline/twin/internal/sim/sequential"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
@@ -28,6 +31,8 @@ var localMeter = sync.OnceValue(func() *cpumeter.Meter { return cpumeter.New(cpu
 type LocalRunner struct {
 	// Controllers keeps controller processes between runs. If it is nil, each run starts its own.
 	Controllers *process.Host
+	// OnControllerTime, unless it is nil, receives the CPU time of each run's controller processes.
+	OnControllerTime func(time.Duration)
 }
 
 // Run implements Runner.
@@ -55,30 +60,61 @@ func (r LocalRunner) RunObserved(ctx context.Context, fleet *Fleet, request RunR
 	})
 }
 
-// runModel builds the model of a request, connects its controller processes, and measures execute.
+// RunDifferential implements Runner.
+func (r LocalRunner) RunDifferential(
+	ctx context.Context, fleet *Fleet, request RunRequest, base *differential.Log, keepLog bool,
+) (result *sim.Result, log *differential.Log, stats verdict.Stats, err error) {
+	result, stats, err = r.runModel(ctx, fleet, request, EngineOptimistic, 1, func(simulation *sim.Model) (result *sim.Result, err error) {
+		if !keepLog {
+			return differential.Run(ctx, *simulation, base)
+		}
+		result, log, err = differential.Record(ctx, *simulation, base)
+		return result, err
+	})
+	return result, log, stats, err
+}
+
+// OpenModel builds the model of a request and connects it to its controller processes until release is called.
+func (r LocalRunner) OpenModel(ctx context.Context, fleet *Fleet, request RunRequest) (simulation *sim.Model, release func(), err error) {
+	if simulation, err = fleet.BuildModel(request); err != nil {
+		return nil, nil, err
+	}
+	ownHost := &process.Host{}
+	session, err := cmp.Or(r.Controllers, ownHost).OpenSession(ctx, fleet.Snapshot)
+	if err != nil {
+		return nil, nil, errors.Join(err, ownHost.Close())
+	}
+	simulation.Caller = session
+	return simulation, func() {
+		defer ownHost.Close()
+		session.Close()
+		if r.OnControllerTime != nil {
+			r.OnControllerTime(session.CPUTime())
+		}
+	}, nil
+}
+
+// runModel passes the model of a request to execute, and measures both.
 func (r LocalRunner) runModel(
 	ctx context.Context, fleet *Fleet, request RunRequest, engine string, partitionCount int, execute func(*sim.Model) (*sim.Result, error),
 ) (result *sim.Result, stats verdict.Stats, err error) {
 	account := localMeter().NewAccount()
 	defer account.StartActivities(partitionCount)()
-	if r.Controllers == nil {
-		r.Controllers = &process.Host{}
-		defer r.Controllers.Close()
-	}
-	simulation, err := fleet.BuildModel(request)
+	metered := LocalRunner{Controllers: r.Controllers, OnControllerTime: func(duration time.Duration) {
+		account.AddTime(duration)
+		if r.OnControllerTime != nil {
+			r.OnControllerTime(duration)
+		}
+	}}
+	simulation, release, err := metered.OpenModel(ctx, fleet, request)
 	if err != nil {
 		return nil, stats, err
 	}
-	session, err := r.Controllers.OpenSession(ctx, fleet.Snapshot)
-	if err != nil {
-		return nil, stats, err
-	}
-	defer session.Close()
-	simulation.Caller = session
 	if result, err = execute(simulation); err == nil {
 		stats = NewRunStats(engine, partitionCount, result.Stats)
 	}
-	stats.CPUSeconds = (account.ReadTotal() + session.CPUTime()).Seconds()
+	release()
+	stats.CPUSeconds = account.ReadTotal().Seconds()
 	return result, stats, err
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/sim/differential"
 	"github.com/kobaltline/twin/internal/spec"
 	"github.com/kobaltline/twin/internal/verdict"
 )
@@ -33,6 +34,12 @@ type Options struct {
 	Speed float64 `json:"speed,omitempty"`
 	// Cache stores control runs between evaluations. It may be nil.
 	Cache *ControlCache `json:"-"`
+}
+
+// isDifferential reports whether runs may start from control logs. A request for a particular
+// engine, partition count or pace is a request for full runs.
+func (o Options) isDifferential() bool {
+	return !o.NoReuse && cmp.Or(o.Engine, EngineOptimistic) == EngineOptimistic && o.Partitions == 0 && o.Speed == 0
 }
 
 // RunRequest identifies one simulation run. It is JSON-serializable, and equal requests give equal results.
@@ -71,6 +78,11 @@ type Runner interface {
 	// Run executes fleet.BuildModel(request) to its end time. The statistics describe the work
 	// done, also when there is an error.
 	Run(ctx context.Context, fleet *Fleet, request RunRequest, options Options) (*sim.Result, verdict.Stats, error)
+	// RunDifferential gives the result of Run, but executes only what differs from base, which may
+	// be nil. With keepLog it also returns the log of this run.
+	RunDifferential(
+		ctx context.Context, fleet *Fleet, request RunRequest, base *differential.Log, keepLog bool,
+	) (*sim.Result, *differential.Log, verdict.Stats, error)
 }
 
 // NewRunStats returns the statistics of one run that one worker finished in one attempt.

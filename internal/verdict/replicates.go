@@ -2,8 +2,8 @@ package verdict
 
 import "slices"
 
-// confirmationCount is the number of paired replicates in which a violation must occur.
-const confirmationCount = 5
+// MaxReplicateCount is the number of paired replicates in which a violation must occur.
+const MaxReplicateCount = 9
 
 // SequentialTest decides which violations of replicate 0 recur in further paired replicates.
 type SequentialTest struct {
@@ -12,25 +12,25 @@ type SequentialTest struct {
 	open                           []Measurement
 }
 
-// subject identifies a measurement across replicates.
-type subject struct {
+// Subject identifies a measurement across replicates.
+type Subject struct {
 	check   Check
 	service int
 }
 
-func (m *Measurement) getSubject() subject {
+func (m *Measurement) GetSubject() Subject {
 	if m.Check == CheckRollout {
-		return subject{m.Check, NoService} // The service that trips the health gate may vary.
+		return Subject{m.Check, NoService} // The service that trips the health gate may vary.
 	}
-	return subject{m.Check, m.Service}
+	return Subject{m.Check, m.Service}
 }
 
 // AddReplicate takes the measurements of the next pair of runs, and reports whether the test has ended.
 func (t *SequentialTest) AddReplicate(measurements []Measurement) (isDone bool) {
-	isViolated := map[subject]bool{}
+	isViolated := map[Subject]bool{}
 	for _, measurement := range measurements {
 		if measurement.IsViolated() {
-			isViolated[measurement.getSubject()] = true
+			isViolated[measurement.GetSubject()] = true
 			if t.ReplicateCount == 0 {
 				t.open = append(t.open, measurement)
 				t.NominatedCount++
@@ -38,8 +38,8 @@ func (t *SequentialTest) AddReplicate(measurements []Measurement) (isDone bool) 
 		}
 	}
 	t.ReplicateCount++
-	t.open = slices.DeleteFunc(t.open, func(m Measurement) bool { return !isViolated[m.getSubject()] })
-	return len(t.open) == 0 || t.ReplicateCount == confirmationCount
+	t.open = slices.DeleteFunc(t.open, func(m Measurement) bool { return !isViolated[m.GetSubject()] })
+	return len(t.open) == 0 || t.ReplicateCount == MaxReplicateCount
 }
 
 // ListConfirmed returns, once the test has ended, the measurements of replicate 0 that block the change.

@@ -87,9 +87,10 @@ type NoteCode string
 
 // The note codes.
 const (
-	NoteFaultHitNothing  NoteCode = "fault_hit_nothing"
-	NoteControlSaturated NoteCode = "control_saturated"
-	NoteUnconfirmed      NoteCode = "unconfirmed_violations"
+	NoteFaultHitNothing     NoteCode = "fault_hit_nothing"
+	NoteControlSaturated    NoteCode = "control_saturated"
+	NoteUnconfirmed         NoteCode = "unconfirmed_violations"
+	NoteUnavoidablePushCost NoteCode = "unavoidable_push_cost"
 )
 
 // Note qualifies a verdict without changing its result.
