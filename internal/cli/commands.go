@@ -19,4 +19,5 @@ func registerCommands(root *cobra.Command) {
 	root.AddCommand(newWorkerCommand())
 	root.AddCommand(newServerCommand())
 	benchmarks.AddCommand(newBenchLoadCommand())
+	benchmarks.AddCommand(newBenchAccuracyCommand())
 }

@@ -48,7 +48,7 @@ func (e *evaluation) computeVerdict(ctx context.Context, source *spec.Scenario) 
 			return verdict.Verdict{}, err
 		}
 		first = cmp.Or(first, latest)
-		isDone = test.AddReplicate(latest.measurements) || len(latest.budgetViolations) > 0
+		isDone = test.AddReplicate(latest.Measurements) || len(latest.budgetViolations) > 0
 	}
 	confirmed := latest.budgetViolations
 	if len(confirmed) == 0 {

@@ -7,6 +7,7 @@ import (
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/differential"
+	"github.com/kobaltline/twin/internal/spec"
 	"github.com/kobaltline/twin/internal/verdict"
 )
 

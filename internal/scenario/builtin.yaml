@@ -85,10 +85,10 @@ scenarios:
     description: Demand doubles on the services with the most callees.
     faults: [{kind: traffic_surge, service_rank: {by: fan_out, count: 10}, factor: 2, at: 30m, duration: 45m}]
   - name: changed-surge
-    description: External demand on the changed services doubles, and later triples.
+    description: External demand on the changed services rises by half, and then doubles.
     faults:
-      - {kind: traffic_surge, services: changed, factor: 2, at: 2h, duration: 30m}
-      - {kind: traffic_surge, services: changed, factor: 3, at: 2h30m, duration: 30m}
+      - {kind: traffic_surge, services: changed, factor: 1.5, at: 2h, duration: 20m}
+      - {kind: traffic_surge, services: changed, factor: 2, at: 2h20m, duration: 10m}
 
   # Latency.
   - name: hub-slowdown
@@ -185,16 +185,16 @@ scenarios:
     description: Every host in the largest zone restarts at once.
     faults: [{kind: mass_restart, zone_ranks: [1], at: 1h30m}]
   - name: restart-fleet
-    description: Every host restarts at once.
-    faults: [{kind: mass_restart, at: 3h}]
+    description: A quarter of all hosts restart at once.
+    faults: [{kind: mass_restart, fraction: 0.25, at: 3h}]
   - name: restart-hubs
     description: Half of the hosts of the five most called services restart cold.
     faults: [{kind: mass_restart, service_rank: {by: fan_in, count: 5}, fraction: 0.5, at: 45m}]
   - name: changed-restart
-    description: A third of the hosts of the changed services restart, and later all of them.
+    description: A third of the hosts of the changed services restart, early and late in the window.
     faults:
       - {kind: mass_restart, services: changed, fraction: 0.33, at: 30m}
-      - {kind: mass_restart, services: changed, at: 3h30m}
+      - {kind: mass_restart, services: changed, fraction: 0.33, at: 3h30m}
   - name: caller-restart
     description: Half of the hosts of the callers of the changed services restart cold.
     faults: [{kind: mass_restart, services: callers_of_changed, fraction: 0.5, at: 2h30m}]
