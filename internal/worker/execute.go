@@ -95,7 +95,7 @@ func (w *Worker) executeTask(ctx context.Context, current *task) (*twinv1.TaskRe
 	if err != nil {
 		return nil, err
 	}
-	runner := &taskRunner{worker: w, task: current}
+	runner := &taskRunner{LocalRunner: rehearsal.LocalRunner{Controllers: w.controllers}, worker: w, task: current}
 	options := rehearsal.Options{
 		Engine: assignment.GetEngine(), Partitions: int(assignment.GetPartitions()), Speed: assignment.GetSpeed(),
 		NoReuse: assignment.GetNoReuse() || kind == twinv1.TaskKind_TASK_KIND_AUDIT, Cache: w.controls,

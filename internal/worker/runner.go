@@ -63,6 +63,7 @@ func (w *Worker) openModel(
 // taskRunner is the rehearsal.Runner of one task. It leaves Stats.CPUSeconds to the
 // task's account.
 type taskRunner struct {
+	rehearsal.LocalRunner
 	worker *Worker
 	task   *task
 }
