@@ -21,6 +21,8 @@ type Evidence struct {
 	// Reseeded replicates differ only in their random numbers; Varied ones are those of a rehearsal.
 	Reseeded Series `json:"reseeded"`
 	Varied   Series `json:"varied"`
+	// BeyondPlacebo holds the violations of replicate 0 that the placebo change does not explain.
+	BeyondPlacebo []verdict.Measurement `json:"beyond_placebo"`
 }
 
 // recordEvidence stops after a scenario that fails under every rule.
@@ -38,11 +40,11 @@ func (b *benchmark) recordEvidence(ctx context.Context, change *spec.Change) (al
 		if err != nil {
 			return nil, err
 		}
-		nominated := slices.Clone(slices.DeleteFunc(first.Measurements, func(m verdict.Measurement) bool { return !m.IsViolated() }))
+		nominated := verdict.ListViolated(first.Measurements)
 		if len(nominated) == 0 {
 			continue
 		}
-		evidence := Evidence{Scenario: current.Name}
+		evidence := Evidence{Scenario: current.Name, BeyondPlacebo: verdict.ListViolated(verdict.AllowSensitivity(nominated, first.Placebo))}
 		if evidence.Reseeded, err = b.recordSeries(ctx, request.RunSpec, nominated, reseedRun); err != nil {
 			return nil, err
 		}

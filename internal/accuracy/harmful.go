@@ -21,8 +21,9 @@ var harmfulTemplates = []template{
 	{name: "fast-leak", drawEdit: func(random *rand.Rand, _ *target) (spec.Edit, bool) {
 		return setKeys("crash_after", drawDuration(random, 10*spec.Minute, spec.Hour)), true
 	}},
-	{name: "slow-leak", drawEdit: func(random *rand.Rand, _ *target) (spec.Edit, bool) {
-		return setKeys("crash_after", drawDuration(random, 2*spec.Hour, 5*spec.Hour)), true
+	{name: "slow-leak", drawEdit: func(random *rand.Rand, service *target) (spec.Edit, bool) {
+		// With reload: restart, membership pushes can keep the uptime below crash_after.
+		return setKeys("crash_after", drawDuration(random, 2*spec.Hour, 5*spec.Hour)), service.config.Reload == spec.ReloadHot
 	}},
 	{name: "cpu-beyond-capacity", drawEdit: func(random *rand.Rand, service *target) (spec.Edit, bool) {
 		saturatingFactor := service.getMaxGrowth() / max(service.utilization, 0.01)
@@ -33,7 +34,7 @@ var harmfulTemplates = []template{
 		return multiplyKey(random, "cpu_cost", 0.9/service.utilization, 0.95/service.utilization), !isAutoscaled(service) && service.hostCount >= 3
 	}},
 	newFactorTemplate("cpu-70-percent-higher", "cpu_cost", 1.7, 1.8, func(service *target) bool {
-		return service.utilization >= 0.45 && service.hostCount >= 3 // saturates on 70% of its hosts
+		return service.utilization >= 0.45 && service.hostCount >= 10 // saturates on 70% of its hosts, or needs 70% more
 	}),
 	newFleetTemplate("fleet-cpu-much-higher", "cpu_cost", 1.7, 2.5),
 	{name: "max-hosts-below-demand", drawEdit: func(random *rand.Rand, service *target) (spec.Edit, bool) {

@@ -17,9 +17,10 @@ import (
 
 // storedRun is what the cache keeps of a run that does not depend on the change's edit.
 type storedRun struct {
-	control *verdict.Control
-	// fidelity replaces control if the run measured utilization.
-	fidelity *verdict.Fidelity
+	// Exactly one of control, reference and fidelity is set.
+	control   *verdict.Control
+	reference *reference
+	fidelity  *verdict.Fidelity
 	// log is nil unless the run was differential.
 	log *differential.Log
 	// base is the run with which log shares memory, or nil.
@@ -34,6 +35,9 @@ type storedRun struct {
 func (r *storedRun) measureSize(isBaseStored bool) int64 {
 	if r.fidelity != nil {
 		return int64(cap(r.fidelity.Services)) * int64(unsafe.Sizeof(verdict.ServiceFidelity{}))
+	}
+	if r.reference != nil {
+		return int64(unsafe.Sizeof(*r)) + int64(cap(r.reference.measurements))*int64(unsafe.Sizeof(verdict.Measurement{}))
 	}
 	resultBytes := int64(len(r.control.Result.LPs)) * int64(unsafe.Sizeof(sim.LPResult{}))
 	switch {

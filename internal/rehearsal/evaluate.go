@@ -48,7 +48,7 @@ func (e *evaluation) computeVerdict(ctx context.Context, source *spec.Scenario) 
 			return verdict.Verdict{}, err
 		}
 		first = cmp.Or(first, latest)
-		isDone = test.AddReplicate(latest.Measurements) || len(latest.budgetViolations) > 0
+		isDone = test.AddReplicate(verdict.AllowSensitivity(latest.Measurements, latest.Placebo)) || len(latest.budgetViolations) > 0
 	}
 	confirmed := latest.budgetViolations
 	if len(confirmed) == 0 {
@@ -60,6 +60,10 @@ func (e *evaluation) computeVerdict(ctx context.Context, source *spec.Scenario) 
 	if len(confirmed) == 0 && test.NominatedCount > 0 {
 		result.Notes = append(result.Notes, verdict.Note{Code: verdict.NoteUnconfirmed,
 			Message: fmt.Sprintf("the first pair of runs had violations (%d), and further replicates confirmed none", test.NominatedCount)})
+	}
+	if count := len(verdict.ListViolated(first.Measurements)) - test.NominatedCount; count > 0 {
+		result.Notes = append(result.Notes, verdict.Note{Code: verdict.NoteControlSaturated,
+			Message: fmt.Sprintf("the control run is at a limit, where 1%% more CPU has an effect comparable to the change's; dismissed violations: %d", count)})
 	}
 	if first.hasPushExemption {
 		result.Notes = append(result.Notes, verdict.Note{Code: verdict.NoteUnavoidablePushCost,

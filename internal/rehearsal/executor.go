@@ -7,7 +7,6 @@ import (
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/differential"
-	"github.com/kobaltline/twin/internal/spec"
 	"github.com/kobaltline/twin/internal/verdict"
 )
 
@@ -87,22 +86,6 @@ func (e *executor) recordControl(ctx context.Context, run model.RunSpec) (stored
 	}
 	stored.control, stored.log = verdict.NewControl(e.fleet.Prepared, result), log
 	return stored, nil
-}
-
-// getInertPush returns the run in which the target services of run receive an empty edit in stages.
-func (e *executor) getInertPush(ctx context.Context, run model.RunSpec, control *storedRun, stages []spec.Stage) (*sim.Result, error) {
-	run.Change = &spec.Change{Services: run.Change.Services, Rollout: stages}
-	stored, err := e.getStoredRun(ctx, run, false, func() (*storedRun, error) {
-		result, err := e.executeCandidate(ctx, run, control, false)
-		if err != nil {
-			return nil, err
-		}
-		return &storedRun{control: verdict.NewControl(e.fleet.Prepared, result)}, nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return stored.control.Result, nil
 }
 
 // CheckFidelity replays a snapshot without change or fault, and compares the replay with the recording.

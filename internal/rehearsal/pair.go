@@ -18,6 +18,9 @@ type Pair struct {
 	Control      *verdict.Control
 	Candidate    *sim.Result
 	Measurements []verdict.Measurement
+	// Placebo compares the placebo change with the control. It is set only in replicate 0, and only
+	// if a measurement is violated.
+	Placebo []verdict.Measurement
 	// budgetViolations fail the scenario without confirmation: the candidate run is incomplete.
 	budgetViolations []verdict.Measurement
 	// hasPushExemption is true if a violation was dismissed because an inert push has it too.
@@ -46,27 +49,58 @@ func (e *executor) runPair(ctx context.Context, judge *verdict.Judge, run model.
 		return nil, err
 	}
 	pair.Measurements = judge.CompareRuns(pair.Control.Result, pair.Candidate)
-	if run.Mode == spec.ModeDeployed {
-		return pair, nil
+	if run.Mode != spec.ModeDeployed {
+		err = pair.comparePush(judge, run, func(stages []spec.Stage) (*reference, error) {
+			return e.getReference(ctx, run, control, &spec.Change{Services: run.Change.Services, Rollout: stages}, run.Mode)
+		})
 	}
-	return pair, pair.comparePush(judge, run, func(stages []spec.Stage) (*sim.Result, error) {
-		inert, err := e.getInertPush(ctx, run, control, stages)
-		if err == nil {
-			_, err = judge.CheckFailures(inert)
+	if err != nil || run.Replicate > 0 || len(verdict.ListViolated(pair.Measurements)) == 0 {
+		return pair, err
+	}
+	placebo, err := e.getReference(ctx, run, control, verdict.NewPlaceboChange(), spec.ModeDeployed)
+	if err != nil {
+		return nil, err
+	}
+	pair.Placebo = placebo.measurements
+	return pair, nil
+}
+
+// reference is the comparison of a control with a change that is known to be harmless.
+type reference struct {
+	measurements        []verdict.Measurement
+	isRolloutUnfinished bool
+}
+
+// getReference compares control with the variant of run that has the given change and mode.
+func (e *executor) getReference(ctx context.Context, run model.RunSpec, control *storedRun, change *spec.Change, mode spec.ChangeMode) (*reference, error) {
+	run.Change, run.Mode = change, mode
+	stored, err := e.getStoredRun(ctx, run, false, func() (*storedRun, error) {
+		result, err := e.executeCandidate(ctx, run, control, false)
+		if err != nil {
+			return nil, err
 		}
-		return inert, err
+		judge := verdict.NewJudge(e.fleet.Prepared, change)
+		if _, err := judge.CheckFailures(result); err != nil {
+			return nil, err
+		}
+		_, isUnfinished := judge.CheckRollout(result, mode)
+		return &storedRun{reference: &reference{judge.CompareRuns(control.control.Result, result), isUnfinished}}, nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	return stored.reference, nil
 }
 
 // comparePush separates what the change does to a staged push from what any push would do.
-func (p *Pair) comparePush(judge *verdict.Judge, run model.RunSpec, runInertPush func([]spec.Stage) (*sim.Result, error)) error {
-	if violationCount := p.countViolations(); violationCount > 0 {
+func (p *Pair) comparePush(judge *verdict.Judge, run model.RunSpec, runInertPush func([]spec.Stage) (*reference, error)) error {
+	if violationCount := len(verdict.ListViolated(p.Measurements)); violationCount > 0 {
 		inert, err := runInertPush(smallestStages)
 		if err != nil {
 			return err
 		}
-		verdict.ExemptPushCost(p.Measurements, judge.CompareRuns(p.Control.Result, inert))
-		p.hasPushExemption = p.countViolations() < violationCount
+		p.Measurements = verdict.AllowPushCost(p.Measurements, inert.measurements)
+		p.hasPushExemption = len(verdict.ListViolated(p.Measurements)) < violationCount
 	}
 	measurement, isViolated := judge.CheckRollout(p.Candidate, run.Mode)
 	if !isViolated || len(run.Faults) > 0 {
@@ -76,19 +110,10 @@ func (p *Pair) comparePush(judge *verdict.Judge, run model.RunSpec, runInertPush
 	if err != nil {
 		return err
 	}
-	if _, isInertViolated := judge.CheckRollout(inert, run.Mode); isInertViolated {
+	if inert.isRolloutUnfinished {
 		p.hasPushExemption = true
 	} else {
 		p.Measurements = append(p.Measurements, measurement)
 	}
 	return nil
-}
-
-func (p *Pair) countViolations() (count int) {
-	for _, measurement := range p.Measurements {
-		if measurement.IsViolated() {
-			count++
-		}
-	}
-	return count
 }

@@ -48,7 +48,7 @@ scenarios:
     faults: [{kind: host_loss, service_rank: {by: fan_in}, fraction: 0.4, at: 1h30m, duration: 20m}]
   - name: changed-host-loss
     description: The changed services lose 30% of their hosts.
-    faults: [{kind: host_loss, services: changed, fraction: 0.3, at: 3h, duration: 45m}]
+    faults: [{kind: host_loss, services: changed, min_service_hosts: 3, fraction: 0.3, at: 3h, duration: 45m}]
 
   # Bad config values.
   - name: bad-value-1
@@ -62,9 +62,21 @@ scenarios:
     faults:
       - {kind: bad_value, service_rank: {by: hosts, count: 10}, set: {crash: on_boot}, at: 1h, duration: 40m}
       - {kind: mass_restart, service_rank: {by: hosts, count: 10}, fraction: 0.1, at: 1h5m}
-  - name: bad-value-leak
-    description: A leak ends the processes of the busiest services every 15 minutes.
-    faults: [{kind: bad_value, service_rank: {by: utilization, count: 10}, set: {crash_after: 15m}, at: 2h, duration: 50m}]
+  - name: bad-value-ramp
+    description: Three values make the busiest services ever more expensive; only scaling up avoids errors.
+    faults:
+      - {kind: bad_value, service_rank: {by: utilization, count: 3}, set: {cpu_cost: 1.4}, at: 2h, duration: 15m}
+      - {kind: bad_value, service_rank: {by: utilization, count: 3}, set: {cpu_cost: 1.8}, at: 2h15m, duration: 15m}
+      - {kind: bad_value, service_rank: {by: utilization, count: 3}, set: {cpu_cost: 2.2}, at: 2h30m, duration: 30m}
+  - name: changed-crashes
+    description: A leak ends every process of the changed services once, one zone after another.
+    faults:
+      - {kind: bad_value, services: changed, zone_ranks: [1], set: {crash_after: 100m}, at: 10m, duration: 3h}
+      - {kind: bad_value, services: changed, zone_ranks: [2], set: {crash_after: 100m}, at: 20m, duration: 3h}
+      - {kind: bad_value, services: changed, zone_ranks: [3], set: {crash_after: 100m}, at: 30m, duration: 3h}
+      - {kind: bad_value, services: changed, zone_ranks: [4], set: {crash_after: 100m}, at: 40m, duration: 3h}
+      - {kind: bad_value, services: changed, zone_ranks: [5], set: {crash_after: 100m}, at: 50m, duration: 3h}
+      - {kind: bad_value, services: changed, zone_ranks: [6], set: {crash_after: 100m}, at: 60m, duration: 3h}
   - name: bad-value-retries
     description: The widest callers retry without a budget while the most called services fail.
     faults:
@@ -134,7 +146,7 @@ scenarios:
     faults: [{kind: false_health, fraction: 0.3, at: 2h, duration: 20s}]
   - name: changed-false-health
     description: Probes fail on every host of the changed services for 20 minutes.
-    faults: [{kind: false_health, services: changed, at: 2h, duration: 20m}]
+    faults: [{kind: false_health, services: changed, min_service_hosts: 2, at: 2h, duration: 20m}]
 
   # Stale views.
   - name: stale-metrics
@@ -149,9 +161,6 @@ scenarios:
       - {kind: host_loss, rack_ranks: [2], at: 3h5m, duration: 20m}
 
   # The provisioner.
-  - name: slow-provisioning
-    description: Provisioning takes five times as long for two hours.
-    faults: [{kind: provisioning_slowdown, factor: 5, at: 1h, duration: 2h}]
   - name: slow-provisioning-surge
     description: Provisioning takes three times as long while demand rises by 30%.
     faults:

@@ -70,7 +70,7 @@ func (r *Resolver) ResolveFaults(scenario *spec.Scenario, change *spec.Change) (
 		regions := intersect(listOrNil(fault.Regions), selectRanks(r.regions, fault.RegionRanks))
 		faults = append(faults, model.Fault{
 			Kind: fault.Kind, At: fault.At, Duration: fault.Duration,
-			Services: intersect(r.selectServices(fault.Services, change), r.selectServicesByRank(fault.ServiceRank)),
+			Services: intersect(r.selectServices(fault.Services, change), r.selectServicesByRank(fault.ServiceRank), r.selectServicesBySize(fault.MinServiceHosts)),
 			Zones:    intersect(findIndexes(fault.Zones, r.fleet.FindZone), selectRanks(r.zones, fault.ZoneRanks), r.listZones(regions)),
 			Racks:    intersect(listOrNil(fault.Racks), selectRanks(r.racks, fault.RackRanks)),
 			Hosts:    intersect(listOrNil(fault.Hosts)),
@@ -181,6 +181,19 @@ func (r *Resolver) selectServicesByRank(rank spec.ServiceRank) []int {
 	ranked := cached.([]int)
 	first := min(max(rank.From, 1)-1, len(ranked))
 	return append([]int{}, ranked[first:min(first+max(rank.Count, 1), len(ranked))]...)
+}
+
+func (r *Resolver) selectServicesBySize(minHostCount int) []int {
+	if minHostCount == 0 {
+		return nil
+	}
+	services := []int{}
+	for index := range r.fleet.Services {
+		if len(r.fleet.Services[index].Slots) >= minHostCount {
+			services = append(services, index)
+		}
+	}
+	return services
 }
 
 // DescribeMiss returns why a resolved fault cannot affect the fleet, or "" if it can.

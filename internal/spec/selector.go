@@ -71,19 +71,21 @@ type ServiceRank struct {
 type Selector struct {
 	Services    ServiceSet  `json:"services"`
 	ServiceRank ServiceRank `json:"service_rank,omitzero"`
-	Regions     []string    `json:"regions,omitempty"`
-	Zones       []string    `json:"zones,omitempty"`
-	Racks       []string    `json:"racks,omitempty"`
-	Hosts       []string    `json:"hosts,omitempty"`
-	RegionRanks []int       `json:"region_ranks,omitempty"`
-	ZoneRanks   []int       `json:"zone_ranks,omitempty"`
-	RackRanks   []int       `json:"rack_ranks,omitempty"`
-	Fraction    Ratio       `json:"fraction,omitempty"` // of the hosts that the other fields select
+	// MinServiceHosts omits spares, and services with fewer recorded hosts.
+	MinServiceHosts int      `json:"min_service_hosts,omitempty"`
+	Regions         []string `json:"regions,omitempty"`
+	Zones           []string `json:"zones,omitempty"`
+	Racks           []string `json:"racks,omitempty"`
+	Hosts           []string `json:"hosts,omitempty"`
+	RegionRanks     []int    `json:"region_ranks,omitempty"`
+	ZoneRanks       []int    `json:"zone_ranks,omitempty"`
+	RackRanks       []int    `json:"rack_ranks,omitempty"`
+	Fraction        Ratio    `json:"fraction,omitempty"` // of the hosts that the other fields select
 }
 
 func (s Selector) normalize() Selector {
 	return Selector{
-		Services: s.Services.normalize(), ServiceRank: s.ServiceRank,
+		Services: s.Services.normalize(), ServiceRank: s.ServiceRank, MinServiceHosts: s.MinServiceHosts,
 		Regions: sortUnique(s.Regions), Zones: sortUnique(s.Zones), Racks: sortUnique(s.Racks), Hosts: sortUnique(s.Hosts),
 		RegionRanks: sortUnique(s.RegionRanks), ZoneRanks: sortUnique(s.ZoneRanks), RackRanks: sortUnique(s.RackRanks),
 		Fraction: s.Fraction % One,
@@ -130,13 +132,14 @@ func (d *decoder) bindSelector(selector *Selector) fields {
 				"count": bindScalar(d, &selector.ServiceRank.Count, parseHostCount),
 			}, "by")
 		},
-		"regions":      bindList(d, &selector.Regions, parseName),
-		"zones":        bindList(d, &selector.Zones, parseName),
-		"racks":        bindList(d, &selector.Racks, parseName),
-		"hosts":        bindList(d, &selector.Hosts, parseName),
-		"region_ranks": bindList(d, &selector.RegionRanks, parseHostCount),
-		"zone_ranks":   bindList(d, &selector.ZoneRanks, parseHostCount),
-		"rack_ranks":   bindList(d, &selector.RackRanks, parseHostCount),
-		"fraction":     bindScalar(d, &selector.Fraction, newRangeParser(ParseRatio, 1, One)),
+		"min_service_hosts": bindScalar(d, &selector.MinServiceHosts, parseHostCount),
+		"regions":           bindList(d, &selector.Regions, parseName),
+		"zones":             bindList(d, &selector.Zones, parseName),
+		"racks":             bindList(d, &selector.Racks, parseName),
+		"hosts":             bindList(d, &selector.Hosts, parseName),
+		"region_ranks":      bindList(d, &selector.RegionRanks, parseHostCount),
+		"zone_ranks":        bindList(d, &selector.ZoneRanks, parseHostCount),
+		"rack_ranks":        bindList(d, &selector.RackRanks, parseHostCount),
+		"fraction":          bindScalar(d, &selector.Fraction, newRangeParser(ParseRatio, 1, One)),
 	}
 }

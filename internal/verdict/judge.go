@@ -92,19 +92,6 @@ func (j *Judge) findRaisedMinHosts(service int) int {
 	return after.Autoscaler.MinHosts
 }
 
-// ExemptPushCost widens the limits of measurements by what an inert push costs, as given by
-// CompareRuns for that push. The factor covers an outage that falls into two spans in the inert run.
-func ExemptPushCost(measurements, inertPush []Measurement) {
-	const factor = 2
-	costs := map[Subject]spec.Ratio{}
-	for _, measurement := range inertPush {
-		costs[measurement.GetSubject()] = measurement.Candidate - measurement.Control
-	}
-	for index := range measurements {
-		measurements[index].Limit += factor * costs[measurements[index].GetSubject()]
-	}
-}
-
 // CheckRollout returns a violated measurement if the push of a run in the given mode did not finish as planned.
 func (j *Judge) CheckRollout(run *sim.Result, mode spec.ChangeMode) (measurement Measurement, isViolated bool) {
 	outcome := model.DecodeRollout(run.LPs[j.prepared.GetDistributorLP()].Records)

@@ -1,0 +1,49 @@
+package verdict
+
+import (
+	"slices"
+
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+// AllowPushCost returns measurements with limits that admit what an inert push costs, as given by
+// CompareRuns for that push. The factor covers an outage that the inert run splits over two spans.
+func AllowPushCost(measurements, inertPush []Measurement) []Measurement {
+	return widenLimits(measurements, inertPush, 2)
+}
+
+// NewPlaceboChange returns a change that is too small to be harmful: 1% more CPU in every service.
+func NewPlaceboChange() *spec.Change {
+	return &spec.Change{
+		Services: spec.ServiceSet{Group: spec.GroupAll},
+		Edit:     spec.Edit{Multiply: map[string]spec.Ratio{"cpu_cost": spec.One + spec.One/100}},
+	}
+}
+
+// AllowSensitivity returns measurements with limits that admit three times the effect of the
+// placebo change, as given by CompareRuns. That effect is 0 unless the control is at a limit.
+func AllowSensitivity(measurements, placebo []Measurement) []Measurement {
+	return widenLimits(measurements, placebo, 3)
+}
+
+func widenLimits(measurements, reference []Measurement, factor spec.Ratio) []Measurement {
+	excess := make(map[Subject]spec.Ratio, len(reference))
+	for _, measurement := range reference {
+		excess[measurement.GetSubject()] = measurement.Candidate - measurement.Control
+	}
+	widened := slices.Clone(measurements)
+	for index := range widened {
+		widened[index].Limit += factor * excess[widened[index].GetSubject()]
+	}
+	return widened
+}
+
+// ListViolated returns the measurements that exceed their limits.
+func ListViolated(measurements []Measurement) (violated []Measurement) {
+	for _, measurement := range measurements {
+		if measurement.IsViolated() {
+			violated = append(violated, measurement)
+		}
+	}
+	return violated
+}
