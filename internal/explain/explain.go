@@ -97,7 +97,7 @@ func (s *Subject) evaluateAblation(ctx context.Context, runner rehearsal.Runner,
 
 // freezingRunner executes every run with some controllers frozen. Its results must not be cached.
 type freezingRunner struct {
-	runner rehearsal.Runner
+	rehearsal.Runner
 	frozen []spec.ControllerName
 }
 
@@ -105,5 +105,5 @@ func (r freezingRunner) Run(
 	ctx context.Context, fleet *rehearsal.Fleet, request rehearsal.RunRequest, options rehearsal.Options,
 ) (*sim.Result, verdict.Stats, error) {
 	request.Frozen = r.frozen
-	return r.runner.Run(ctx, fleet, request, options)
+	return r.Runner.Run(ctx, fleet, request, options)
 }

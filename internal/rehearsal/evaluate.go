@@ -67,7 +67,7 @@ func (e *evaluation) computeVerdict(ctx context.Context, source *spec.Scenario) 
 	}
 	if first.hasPushExemption {
 		result.Notes = append(result.Notes, verdict.Note{Code: verdict.NoteUnavoidablePushCost,
-			Message: "an inert push to the same services also causes errors or does not finish; that is not held against the change"})
+			Message: "an inert push to the same services has some of the same violations; they are not held against the change"})
 	}
 	if len(e.candidate.Faults) == 0 && e.candidate.Mode == spec.ModeStaged {
 		fidelity, err := e.getFidelity(ctx)

@@ -3,6 +3,7 @@ package rehearsal
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
@@ -67,8 +68,7 @@ func (e *executor) runPair(ctx context.Context, judge *verdict.Judge, run model.
 
 // reference is the comparison of a control with a change that is known to be harmless.
 type reference struct {
-	measurements        []verdict.Measurement
-	isRolloutUnfinished bool
+	measurements []verdict.Measurement
 }
 
 // getReference compares control with the variant of run that has the given change and mode.
@@ -83,8 +83,11 @@ func (e *executor) getReference(ctx context.Context, run model.RunSpec, control 
 		if _, err := judge.CheckFailures(result); err != nil {
 			return nil, err
 		}
-		_, isUnfinished := judge.CheckRollout(result, mode)
-		return &storedRun{reference: &reference{judge.CompareRuns(control.control.Result, result), isUnfinished}}, nil
+		measurements := judge.CompareRuns(control.control.Result, result)
+		if measurement, isViolated := judge.CheckRollout(result, mode); isViolated && mode != spec.ModeDeployed {
+			measurements = append(measurements, measurement)
+		}
+		return &storedRun{reference: &reference{measurements}}, nil
 	})
 	if err != nil {
 		return nil, err
@@ -94,26 +97,30 @@ func (e *executor) getReference(ctx context.Context, run model.RunSpec, control 
 
 // comparePush separates what the change does to a staged push from what any push would do.
 func (p *Pair) comparePush(judge *verdict.Judge, run model.RunSpec, runInertPush func([]spec.Stage) (*reference, error)) error {
-	if violationCount := len(verdict.ListViolated(p.Measurements)); violationCount > 0 {
-		inert, err := runInertPush(smallestStages)
+	if measurement, isViolated := judge.CheckRollout(p.Candidate, run.Mode); isViolated && len(run.Faults) == 0 {
+		p.Measurements = append(p.Measurements, measurement)
+	}
+	violationCount := len(verdict.ListViolated(p.Measurements))
+	// Harm that smaller stages would avoid counts against the change. But the end of a push, and one
+	// scaling step per stage, are properties of the plan, so they are compared under the same plan.
+	for _, usesOwnPlan := range []bool{true, false} {
+		isCovered := func(m verdict.Measurement) bool {
+			return usesOwnPlan == (m.Check == verdict.CheckRollout || m.Check == verdict.CheckOscillation)
+		}
+		if !slices.ContainsFunc(verdict.ListViolated(p.Measurements), isCovered) {
+			continue
+		}
+		stages := smallestStages
+		if usesOwnPlan {
+			stages = run.Change.Rollout
+		}
+		inert, err := runInertPush(stages)
 		if err != nil {
 			return err
 		}
-		p.Measurements = verdict.AllowPushCost(p.Measurements, inert.measurements)
-		p.hasPushExemption = len(verdict.ListViolated(p.Measurements)) < violationCount
+		covered := slices.DeleteFunc(slices.Clone(inert.measurements), func(m verdict.Measurement) bool { return !isCovered(m) })
+		p.Measurements = verdict.AllowPushCost(p.Measurements, covered)
 	}
-	measurement, isViolated := judge.CheckRollout(p.Candidate, run.Mode)
-	if !isViolated || len(run.Faults) > 0 {
-		return nil
-	}
-	inert, err := runInertPush(run.Change.Rollout)
-	if err != nil {
-		return err
-	}
-	if inert.isRolloutUnfinished {
-		p.hasPushExemption = true
-	} else {
-		p.Measurements = append(p.Measurements, measurement)
-	}
+	p.hasPushExemption = len(verdict.ListViolated(p.Measurements)) < violationCount
 	return nil
 }
