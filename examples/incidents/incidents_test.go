@@ -67,11 +67,14 @@ func (i *incident) loadChange(t *testing.T, file string) *spec.Change {
 }
 
 // freezingRunner freezes controllers in every run, controls included.
-type freezingRunner struct{ frozen controllerNames }
+type freezingRunner struct {
+	rehearsal.LocalRunner
+	frozen controllerNames
+}
 
 func (r freezingRunner) Run(ctx context.Context, fleet *rehearsal.Fleet, request rehearsal.RunRequest, options rehearsal.Options) (*sim.Result, verdict.Stats, error) {
 	request.Frozen = r.frozen
-	return rehearsal.LocalRunner{}.Run(ctx, fleet, request, options)
+	return r.LocalRunner.Run(ctx, fleet, request, options)
 }
 
 func (i *incident) evaluateChange(t *testing.T, file string, frozen ...spec.ControllerName) verdict.Verdict {
@@ -81,7 +84,7 @@ func (i *incident) evaluateChange(t *testing.T, file string, frozen ...spec.Cont
 	scenarios, err := spec.LoadScenarios(filepath.Join(i.directory, "scenario.yaml"))
 	checkError(t, err)
 	options := rehearsal.Options{Engine: rehearsal.EngineSequential, NoReuse: true}
-	result, _, err := rehearsal.Evaluate(t.Context(), freezingRunner{frozen}, fleet, i.loadChange(t, file), &scenarios[0], options)
+	result, _, err := rehearsal.Evaluate(t.Context(), freezingRunner{frozen: frozen}, fleet, i.loadChange(t, file), &scenarios[0], options)
 	checkError(t, err)
 	return result
 }
