@@ -19,6 +19,9 @@ type Status struct {
 	CPUSeconds  float64      `json:"cpu_seconds"`
 	Alarms      []Alarm      `json:"alarms"`
 	Quarantines []Quarantine `json:"quarantines"`
+	Relays      []Relay      `json:"relays"`
+	// AgentCount counts the hosts that have a stream to at least one relay.
+	AgentCount int `json:"agent_count"`
 	// Error is set if the cluster has no leader.
 	Error *Error `json:"error,omitempty"`
 }

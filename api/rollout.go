@@ -1,0 +1,137 @@
+package api
+
+import "time"
+
+// RolloutRequest is the body of POST /v1/rollouts.
+type RolloutRequest struct {
+	// Rehearsal is the ID of a passed rehearsal of every required scenario.
+	Rehearsal string `json:"rehearsal"`
+	// Change, if set, is the digest of the change that the caller intends to push.
+	// The gate refuses if the rehearsal is of another change.
+	Change string `json:"change,omitempty"`
+	// DryRun asks the gate and starts nothing. The response then has no ID and no status.
+	DryRun bool `json:"dry_run,omitempty"`
+}
+
+// RolloutStatus is the state of a rollout.
+type RolloutStatus string
+
+// Rollout states. A rollout that is being rolled back is running in DirectionReverse.
+const (
+	RolloutRunning  RolloutStatus = "running"
+	RolloutHalted   RolloutStatus = "halted"
+	RolloutComplete RolloutStatus = "complete"
+	RolloutReverted RolloutStatus = "reverted"
+	RolloutAborted  RolloutStatus = "aborted"
+)
+
+// IsFinal reports whether a rollout with this status has ended.
+func (s RolloutStatus) IsFinal() bool { return s != RolloutRunning && s != RolloutHalted }
+
+// Direction says whether stages apply a change or remove it.
+type Direction string
+
+// Directions.
+const (
+	DirectionForward Direction = "forward"
+	DirectionReverse Direction = "reverse"
+)
+
+// GetDirection converts a flag to a Direction.
+func GetDirection(isReverse bool) Direction {
+	if isReverse {
+		return DirectionReverse
+	}
+	return DirectionForward
+}
+
+// RolloutSummary is a rollout without its stages.
+type RolloutSummary struct {
+	ID        string        `json:"id,omitempty"`
+	Status    RolloutStatus `json:"status,omitempty"`
+	Direction Direction     `json:"direction"`
+	// Reason says why the rollout was reversed or aborted.
+	Reason string `json:"reason,omitempty"`
+	// WaitingFor says what keeps the next stage from starting, other than a bake or a halt.
+	WaitingFor string `json:"waiting_for,omitempty"`
+	Rehearsal  string `json:"rehearsal"`
+	// Change is a content digest. Snapshot is the one whose verdicts open the gate.
+	Change     string    `json:"change"`
+	ChangeName string    `json:"change_name"`
+	Snapshot   string    `json:"snapshot"`
+	StartedBy  string    `json:"started_by"`
+	StartedAt  time.Time `json:"started_at,omitzero"`
+	EndedAt    time.Time `json:"ended_at,omitzero"`
+	// StageCount counts the started stages of both directions.
+	StageCount      int `json:"stage_count"`
+	TargetHostCount int `json:"target_host_count"`
+	// UpdatedHostCount counts the hosts that have confirmed the new config and not its removal.
+	UpdatedHostCount   int `json:"updated_host_count"`
+	UnhealthyHostCount int `json:"unhealthy_host_count"`
+	// Halts are the committed halts that stop the rollout in its current direction.
+	Halts []Halt `json:"halts"`
+}
+
+// Rollout is the progress of one staged live push.
+type Rollout struct {
+	RolloutSummary
+	Stages []RolloutStage `json:"stages"`
+}
+
+// RolloutStage is one started stage. The last one is the current stage.
+type RolloutStage struct {
+	// Index counts from 0 through both directions. Agents record it as "stage".
+	Index     int       `json:"index"`
+	Direction Direction `json:"direction"`
+	// Budget is the change's budget in hosts, lowered to the policy's max_stage_hosts.
+	Budget int `json:"budget"`
+	// HostCount includes the unconfirmed hosts of earlier stages, which are listed again.
+	HostCount      int       `json:"host_count"`
+	ConfirmedCount int       `json:"confirmed_count"`
+	BakeSeconds    float64   `json:"bake_seconds"`
+	StartedAt      time.Time `json:"started_at"`
+	// Hosts is filled in for GET /v1/rollouts/{id}?hosts=true.
+	Hosts []string `json:"hosts,omitempty"`
+}
+
+// RolloutList holds rollouts, newest first.
+type RolloutList struct {
+	Rollouts []RolloutSummary `json:"rollouts"`
+}
+
+// Relay is the state of one relay that is connected to the answering server.
+type Relay struct {
+	Address   string `json:"address"`
+	HostCount int    `json:"host_count"`
+}
+
+// AgentEventKind is the type of an AgentEvent.
+type AgentEventKind string
+
+// Agent event kinds.
+const (
+	EventApplied       AgentEventKind = "applied"
+	EventHalted        AgentEventKind = "halted"
+	EventPermitExpired AgentEventKind = "permit_expired"
+)
+
+// AgentEventsFile is the name of the event log in an agent's data directory.
+const AgentEventsFile = "events.jsonl"
+
+// AgentEvent is one line of AgentEventsFile.
+type AgentEvent struct {
+	// Time is the agent's wall clock. For EventApplied it is the start of the apply.
+	Time time.Time `json:"time"`
+	Host string    `json:"host"`
+	// Rollout is empty for a fleet-wide halt.
+	Rollout string         `json:"rollout"`
+	Stage   int            `json:"stage"`
+	Event   AgentEventKind `json:"event"`
+	// Halt is the halt's ID, for EventHalted.
+	Halt string `json:"halt,omitempty"`
+	// Direction is set for EventApplied.
+	Direction Direction `json:"direction,omitempty"`
+	// CatchUp marks the apply of an ended rollout's final version on a new, reimaged or
+	// returning host. It belongs to no stage; Stage is the rollout's stage count.
+	CatchUp bool `json:"catch_up,omitempty"`
+}
