@@ -304,7 +304,12 @@ func (s *simulation) runRound() {
 			m.handleInput((*replica).tick)
 		}
 	}
+	const maxPacketsPerRound = 100_000
+	packetCount := 0
 	for due := s.takeDuePackets(); len(due) > 0; due = s.takeDuePackets() {
+		if packetCount += len(due); packetCount > maxPacketsPerRound {
+			s.t.Fatalf("round %d: liveness violation: more than %d messages in one round", s.round, maxPacketsPerRound)
+		}
 		for _, p := range due {
 			if target := s.machines[p.to]; target.replica != nil && s.links[p.from][p.to] == linkUp {
 				decoded, err := decodeMessage(p.data)
