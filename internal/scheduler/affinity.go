@@ -67,7 +67,11 @@ func (s *Scheduler) RestoreHolder(now time.Time, input Input, scenario Scenario,
 
 // isComputing reports whether an attempt on held's worker is still computing the control run.
 func (g *affinityGroup) isComputing(held *holding) bool {
-	return !held.isReady && slices.ContainsFunc(held.worker.attempts, func(a *attempt) bool { return a.computesControl && a.task.group == g })
+	// The control run is among a task's first two, and is never paced.
+	const maxRunsUntilControl = 2
+	return !held.isReady && slices.ContainsFunc(held.worker.attempts, func(a *attempt) bool {
+		return a.computesControl && a.task.group == g && a.progress.GetRunsCompleted() < maxRunsUntilControl && !a.task.isPaced()
+	})
 }
 
 // computeRendezvousScore ranks w for the group. The ranking is the same under

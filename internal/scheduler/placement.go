@@ -119,9 +119,7 @@ func (p *placement) stealDeferredTasks() {
 		return cmp.Or(cmp.Compare(a.task.flow.priorityRank, b.task.flow.priorityRank), cmp.Compare(b.gainSeconds, a.gainSeconds))
 	})
 	for _, candidate := range candidates {
-		if !p.startTask(candidate.task, p.selectWorker(candidate.task)) {
-			return
-		}
+		p.startTask(candidate.task, p.selectWorker(candidate.task))
 	}
 }
 
@@ -137,7 +135,7 @@ func (t *task) findFreeHolder() (holder *worker, cores float64) {
 			continue
 		}
 		cores += float64(w.countCores()) * min(1, taskSeconds/t.group.snapshot.heldSeconds[w])
-		if w.hasFreeSlot() && !t.group.isComputing(held) && (holder == nil || w.computeUtilization() < holder.computeUtilization()) {
+		if t.canStartOn(w) && !t.group.isComputing(held) && (holder == nil || w.computeUtilization() < holder.computeUtilization()) {
 			holder = w
 		}
 	}
@@ -145,7 +143,7 @@ func (t *task) findFreeHolder() (holder *worker, cores float64) {
 }
 
 func (w *worker) computeUtilization() float64 {
-	return float64(w.usedSlots) / float64(w.countCores()*slotsPerCore)
+	return float64(len(w.attempts)) / float64(w.countCores())
 }
 
 // workerRank orders the free workers for one task; less is better.
@@ -177,12 +175,12 @@ func (r workerRank) isBetterThan(other workerRank) bool {
 		cmp.Compare(r.utilization, other.utilization), cmp.Compare(r.rendezvousScore, other.rendezvousScore)) < 0
 }
 
-// selectWorker returns the best free worker that does not already execute t, or nil.
+// selectWorker returns the best free worker that has room for t, or nil.
 func (p *placement) selectWorker(t *task) *worker {
 	var best *worker
 	var bestRank workerRank
 	for _, w := range p.free {
-		if rank := t.rankWorker(w); (best == nil || rank.isBetterThan(bestRank)) && t.findAttempt(w) == nil {
+		if rank := t.rankWorker(w); (best == nil || rank.isBetterThan(bestRank)) && t.canStartOn(w) {
 			best, bestRank = w, rank
 		}
 	}

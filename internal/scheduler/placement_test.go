@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 )
 
 func TestRehearsalsUsePrewarmedControlRunsAcrossLeaders(t *testing.T) {
@@ -51,13 +52,19 @@ func TestAssignmentsShareIdleCoresAndSkipDrainingPeers(t *testing.T) {
 	}
 }
 
-func TestPacedTasksShareCores(t *testing.T) {
+func TestPacedTasksAreBoundedAndDelayNoOtherTask(t *testing.T) {
 	s := newSimulation(t, 1, 2)
+	s.getCosts = func(identity *twinv1.TaskIdentity) (float64, float64) {
+		return 0, map[string]float64{"paced": 360, "unpaced": 1}[identity.GetChangeDigest()]
+	}
 	s.mustSubmit("paced", "alice", 50, withOptions(api.RunOptions{Speed: 60}))
 	s.advance(time.Second)
-	if len(s.assignments) != 2*slotsPerCore {
+	if len(s.assignments) != 2*pacedTasksPerCore {
 		t.Fatalf("%d paced tasks run on 2 cores", len(s.assignments))
 	}
+	s.mustSubmit("unpaced", "alice", 4)
+	s.advance(5 * time.Second)
+	s.requireWaitBelow("unpaced", 3*time.Second)
 }
 
 func TestStalledTaskIsDuplicated(t *testing.T) {

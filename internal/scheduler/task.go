@@ -9,9 +9,8 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 )
 
-// A task occupies slotsPerCore slots of its worker. A paced task mostly sleeps,
-// and occupies one.
-const slotsPerCore = 4
+// pacedTasksPerCore bounds the memory of paced tasks, which occupy no slot.
+const pacedTasksPerCore = 8
 
 // task is one execution that rehearsals, an audit or a prewarm wait for. It is
 // queued, has attempts, or has a result that is being saved.
@@ -70,11 +69,19 @@ func (t *task) isPaced() bool { return t.input.Options.Speed > 0 }
 
 func (t *task) isPrewarm() bool { return t.identity.Kind == twinv1.TaskKind_TASK_KIND_PREWARM }
 
+// countSlots returns how many of its worker's slots, one per core, t occupies. A
+// paced task mostly sleeps, for minutes, and must not keep other tasks waiting.
 func (t *task) countSlots() int {
 	if t.isPaced() {
-		return 1
+		return 0
 	}
-	return slotsPerCore
+	return 1
+}
+
+// canStartOn reports whether w has room for an attempt of t.
+func (t *task) canStartOn(w *worker) bool {
+	hasPacedCapacity := len(w.attempts)-w.usedSlots < pacedTasksPerCore*w.countCores()
+	return w.hasFreeSlot() && (hasPacedCapacity || !t.isPaced()) && t.findAttempt(w) == nil
 }
 
 func (t *task) findAttempt(w *worker) *attempt {

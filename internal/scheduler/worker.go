@@ -52,7 +52,7 @@ func (w *worker) countCores() int { return max(1, int(w.heartbeat.GetCores())) }
 func (w *worker) takesTasks() bool { return w.isEligible && !w.isStandby }
 
 func (w *worker) hasFreeSlot() bool {
-	return w.takesTasks() && w.usedSlots < w.countCores()*slotsPerCore
+	return w.takesTasks() && w.usedSlots < w.countCores()
 }
 
 func (s *Scheduler) findWorkerIndex(address string) (int, bool) {

@@ -1,0 +1,35 @@
+# Admission and failover of client requests
+
+## Bounding the queue
+
+One flooding submitter must be refused while the others are not. A single bound refuses everyone. A fixed bound per submitter
+plus a total needs two settings, and still fills up under four floods. The chosen rule is the dynamic threshold of
+shared-memory switches: admit while the submitter's count is below a third of the *free* capacity. One flood settles at a
+quarter of the capacity, and n floods leave 3/(n+3) of it free. These alternatives were reasoned about, not built.
+
+In virtual time (`TestOverloadRefusesOnlyTheFloodAndKeepsThroughput`), a submitter at five times capacity for 300 s leaves
+throughput above 90% of capacity and the queue at 257 or fewer, and no other submitter is refused.
+
+A retry of an accepted submission must not be refused by a queue that the submission itself filled. So the rehearsal ID is
+a hash of the submitter and the idempotency key, and the server looks it up before admission.
+
+## `--no-reuse` across a leader change
+
+Such a rehearsal's verdicts usually exist already, so the verdict table cannot say which scenarios it has executed. Kept as
+soft state, that progress would make verdicts that a client has seen disappear after an election. Each execution is
+therefore recorded in the ledger, in the same command that compares the verdict.
+
+## Noticing a silent server
+
+A long poll on a powered-off leader would wait for TCP's timeouts. Clients and forwarding servers send an HTTP/2 ping after
+0.4 s of silence and give up 1.4 s later. A false alarm costs one retry.
+
+The wait for a rehearsal that takes 0.23 s without a fault (400 hosts, three servers, four workers, busy shared machine), with
+the fault injected right after submission:
+
+| Fault | Wait |
+|---|---|
+| Leader paused with SIGSTOP | 1.83, 1.98, 2.08 s |
+| Leader killed | 1.20, 1.47 s |
+| Leader stopped with SIGTERM | 1.28 s |
+| Worker paused | 1.60, 1.95, 2.08 s; gone from `twin status` after 1.38 to 1.50 s |
