@@ -24,7 +24,7 @@ func (s *Scheduler) sendAssignments(started []*attempt) {
 	for _, w := range s.workers {
 		w.idleCores = 0
 		if w.takesTasks() && !w.speed.isSlow {
-			w.idleCores = max(0, w.countCores()-max(w.usedSlots, int(w.heartbeat.GetRunningPartitions())))
+			w.idleCores = max(0, w.countCores()-max(w.usedSlots[coreSlot], int(w.heartbeat.GetRunningPartitions())))
 		}
 		idleCoreCount += w.idleCores
 		for _, a := range w.attempts {

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -106,7 +107,7 @@ func TestRandomFaults(t *testing.T) {
 			leakCount |= f.rehearsalCount | f.taskCount | f.runningCount | len(f.queue)
 		}
 		for index, w := range s.scheduler.workers {
-			leakCount |= w.usedSlots | len(w.attempts) | len(s.workers[index].tasks)
+			leakCount |= slices.Max(w.usedSlots[:]) | len(w.attempts) | len(s.workers[index].tasks)
 		}
 		if leakCount != 0 {
 			t.Fatalf("seed %d: the idle scheduler retains tasks or counts: %+v", seed, s.scheduler.GetStatus())

@@ -59,7 +59,7 @@ func TestPacedTasksAreBoundedAndDelayNoOtherTask(t *testing.T) {
 	}
 	s.mustSubmit("paced", "alice", 50, withOptions(api.RunOptions{Speed: 60}))
 	s.advance(time.Second)
-	if len(s.assignments) != 2*pacedTasksPerCore {
+	if len(s.assignments) != 2*pacedSlotsPerCore {
 		t.Fatalf("%d paced tasks run on 2 cores", len(s.assignments))
 	}
 	s.mustSubmit("unpaced", "alice", 4)
@@ -103,4 +103,18 @@ func TestWorkersDoNotOversubscribeTheirMachine(t *testing.T) {
 		}
 		w.isFrozen = true
 	}
+}
+
+func TestSmallChangeDoesNotWaitForFleetWideTasks(t *testing.T) {
+	s := newSimulation(t, 2, 2)
+	s.getCosts = func(identity *twinv1.TaskIdentity) (float64, float64) {
+		return 1, map[string]float64{"fleet-wide": 20, "small": 0.05}[identity.GetChangeDigest()]
+	}
+	s.scheduler.Prewarm(s.now, testSnapshotID, testHostCount, listScenarios(10))
+	s.advance(10 * time.Second)
+	s.mustSubmit("fleet-wide", "alice", 10, func(r *Rehearsal) { r.IsFleetWide = true })
+	s.advance(time.Second)
+	s.mustSubmit("small", "bob", 10, func(r *Rehearsal) { r.Scenarios[9].IsRelative = true })
+	s.drainQueue()
+	s.requireWaitBelow("small", time.Second)
 }

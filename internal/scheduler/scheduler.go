@@ -119,6 +119,7 @@ func (s *Scheduler) Step(now time.Time) Output {
 	if now.Sub(s.startedAt) >= adoptionPeriod && len(s.tasks) > 0 {
 		pass := s.newPlacement(now)
 		pass.placeQueuedTasks()
+		pass.fillSpareSlots()
 		if isTick {
 			pass.duplicateStragglers()
 		}

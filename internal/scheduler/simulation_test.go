@@ -64,6 +64,7 @@ type simulatedWorker struct {
 }
 
 type simulatedTask struct {
+	isPaced                                      bool
 	identity                                     *twinv1.TaskIdentity
 	remainingSeconds, cpuSeconds, elapsedSeconds float64
 	result                                       *twinv1.TaskResult
@@ -210,9 +211,16 @@ func getControlKey(identity *twinv1.TaskIdentity) string {
 // executeTasks advances w's tasks by one step. One task computes a missing control run, and the others wait for it.
 func (s *simulation) executeTasks(w *simulatedWorker) {
 	var activeControls []string
+	activeCount := 0
+	for _, t := range w.tasks {
+		if t.result == nil && !t.isPaced {
+			activeCount++
+		}
+	}
+	coreShare := float64(w.coreCount) / float64(max(w.coreCount, activeCount))
 	for _, t := range w.tasks {
 		t.elapsedSeconds += simulationStep.Seconds()
-		key, work := getControlKey(t.identity), w.speed*simulationStep.Seconds()
+		key, work := getControlKey(t.identity), coreShare*w.speed*simulationStep.Seconds()
 		if t.result != nil || slices.Contains(activeControls, key) {
 			continue
 		}
@@ -269,7 +277,7 @@ func (s *simulation) deliverMessage(w *simulatedWorker, response *twinv1.Session
 		w.assignmentsReceived++
 		s.assignments = append(s.assignments, response.GetAssignment())
 		if index < 0 && response.GetAssignment().GetScenarioJson() != nil {
-			s.startTask(w, response.GetAssignment().GetTask())
+			s.startTask(w, response.GetAssignment())
 		}
 	case index < 0:
 	case response.GetCancellation() != nil && w.tasks[index].result == nil:
@@ -279,7 +287,8 @@ func (s *simulation) deliverMessage(w *simulatedWorker, response *twinv1.Session
 	}
 }
 
-func (s *simulation) startTask(w *simulatedWorker, identity *twinv1.TaskIdentity) {
+func (s *simulation) startTask(w *simulatedWorker, assignment *twinv1.Assignment) {
+	identity := assignment.GetTask()
 	controlSeconds, candidateSeconds := s.getCosts(identity)
 	if _, isStarted := w.controlSeconds[getControlKey(identity)]; !isStarted {
 		w.controlSeconds[getControlKey(identity)] = controlSeconds
@@ -288,5 +297,5 @@ func (s *simulation) startTask(w *simulatedWorker, identity *twinv1.TaskIdentity
 	if identity.GetKind() == twinv1.TaskKind_TASK_KIND_PREWARM {
 		candidateSeconds = 0
 	}
-	w.tasks = append(w.tasks, &simulatedTask{identity: identity, remainingSeconds: candidateSeconds})
+	w.tasks = append(w.tasks, &simulatedTask{identity: identity, remainingSeconds: candidateSeconds, isPaced: assignment.GetSpeed() > 0})
 }

@@ -9,9 +9,6 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 )
 
-// pacedTasksPerCore bounds the memory of paced tasks, which occupy no slot.
-const pacedTasksPerCore = 8
-
 // task is one execution that rehearsals, an audit or a prewarm wait for. It is
 // queued, has attempts, or has a result that is being saved.
 type task struct {
@@ -42,6 +39,7 @@ type task struct {
 type attempt struct {
 	task      *task
 	worker    *worker
+	slot      slotKind
 	startedAt time.Time
 	// sequence is the assignment's number in the worker's session; zero if the attempt is older.
 	sequence uint64
@@ -68,21 +66,6 @@ func (t *task) hasAffinity() bool { return !t.input.Options.NoReuse && !t.scenar
 func (t *task) isPaced() bool { return t.input.Options.Speed > 0 }
 
 func (t *task) isPrewarm() bool { return t.identity.Kind == twinv1.TaskKind_TASK_KIND_PREWARM }
-
-// countSlots returns how many of its worker's slots, one per core, t occupies. A
-// paced task mostly sleeps, for minutes, and must not keep other tasks waiting.
-func (t *task) countSlots() int {
-	if t.isPaced() {
-		return 0
-	}
-	return 1
-}
-
-// canStartOn reports whether w has room for an attempt of t.
-func (t *task) canStartOn(w *worker) bool {
-	hasPacedCapacity := len(w.attempts)-w.usedSlots < pacedTasksPerCore*w.countCores()
-	return w.hasFreeSlot() && (hasPacedCapacity || !t.isPaced()) && t.findAttempt(w) == nil
-}
 
 func (t *task) findAttempt(w *worker) *attempt {
 	for _, a := range t.attempts {
@@ -122,7 +105,7 @@ func (s *Scheduler) stopTask(t *task) {
 
 // startAttempt records that w executes t.
 func (t *task) startAttempt(now time.Time, w *worker) *attempt {
-	a := &attempt{task: t, worker: w, startedAt: now}
+	a := &attempt{task: t, worker: w, slot: t.selectSlot(w), startedAt: now}
 	if t.hasAffinity() {
 		held := w.holdings[t.group]
 		if a.computesControl = held == nil; a.computesControl {
@@ -133,7 +116,7 @@ func (t *task) startAttempt(now time.Time, w *worker) *attempt {
 	t.flow.dequeueTask(t)
 	t.attempts = append(t.attempts, a)
 	w.attempts = append(w.attempts, a)
-	w.usedSlots += t.countSlots()
+	w.usedSlots[a.slot]++
 	t.flow.runningCount++
 	t.flow.lastStart, t.group.lastStart = now, now
 	for _, r := range t.rehearsals {
@@ -145,7 +128,7 @@ func (t *task) startAttempt(now time.Time, w *worker) *attempt {
 func (a *attempt) detach() {
 	a.task.attempts = removeElement(a.task.attempts, a)
 	a.worker.attempts = removeElement(a.worker.attempts, a)
-	a.worker.usedSlots -= a.task.countSlots()
+	a.worker.usedSlots[a.slot]--
 	a.task.flow.runningCount--
 }
 

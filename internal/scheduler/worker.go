@@ -38,7 +38,7 @@ type worker struct {
 	isStandby bool
 
 	attempts  []*attempt
-	usedSlots int
+	usedSlots [slotKindCount]int
 	holdings  map[*affinityGroup]*holding
 	speed     workerSpeed
 	// idleCores is valid during sendAssignments.
@@ -52,7 +52,7 @@ func (w *worker) countCores() int { return max(1, int(w.heartbeat.GetCores())) }
 func (w *worker) takesTasks() bool { return w.isEligible && !w.isStandby }
 
 func (w *worker) hasFreeSlot() bool {
-	return w.takesTasks() && w.usedSlots < w.countCores()
+	return w.takesTasks() && w.usedSlots[coreSlot] < w.countCores()
 }
 
 func (s *Scheduler) findWorkerIndex(address string) (int, bool) {

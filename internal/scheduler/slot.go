@@ -1,0 +1,79 @@
+package scheduler
+
+import "slices"
+
+// slotKind is the capacity of a worker that an attempt occupies.
+type slotKind int
+
+const (
+	// A worker has one coreSlot per core.
+	coreSlot slotKind = iota
+	// A worker has one spareSlot, so that a short task need not wait for long ones to end.
+	spareSlot
+	// A paced task mostly sleeps, for minutes, and must not keep other tasks waiting.
+	pacedSlot
+	slotKindCount
+
+	// pacedSlotsPerCore bounds the memory of paced tasks.
+	pacedSlotsPerCore = 8
+)
+
+func (t *task) selectSlot(w *worker) slotKind {
+	switch {
+	case t.isPaced():
+		return pacedSlot
+	case w.usedSlots[coreSlot] < w.countCores():
+		return coreSlot
+	default:
+		return spareSlot
+	}
+}
+
+// canStartOn reports whether w has a free core for an attempt of t.
+func (t *task) canStartOn(w *worker) bool {
+	hasPacedSlot := w.usedSlots[pacedSlot] < pacedSlotsPerCore*w.countCores()
+	return w.hasFreeSlot() && (hasPacedSlot || !t.isPaced()) && t.findAttempt(w) == nil
+}
+
+// isDifferential reports whether t executes only the few LPs that its change reaches.
+func (t *task) isDifferential() bool {
+	options := t.input.Options
+	return len(t.rehearsals) > 0 && !t.input.IsFleetWide && !options.NoReuse && options.Partitions == 0 && !t.isPaced()
+}
+
+// fillSpareSlots starts differential tasks that got no core on workers that have their control run.
+func (p *placement) fillSpareSlots() {
+	isFull := map[*affinityGroup]bool{}
+	for _, f := range slices.SortedStableFunc(slices.Values(p.scheduler.flows), compareFlows) {
+		for index := 0; index < min(len(f.queue), maxDeferredTasks); index++ {
+			t := f.queue[index]
+			if isFull[t.group] || !t.isDifferential() || t.lastFailedWorker != nil || t.readyAt.After(p.now) {
+				continue
+			}
+			if p.startTask(t, p.findSpareSlot(t)) {
+				index--
+			} else {
+				isFull[t.group] = true
+			}
+		}
+	}
+}
+
+func (p *placement) findSpareSlot(t *task) *worker {
+	hasSpareSlot := func(w *worker) bool { return w.usedSlots[spareSlot] == 0 && w.takesTasks() && !w.speed.isSlow }
+	if t.hasAffinity() {
+		for _, held := range t.group.holdings {
+			if held.isReady && hasSpareSlot(held.worker) {
+				return held.worker
+			}
+		}
+		return nil
+	}
+	// A relative scenario's control run is a difference from the fault-free one, which every holder has.
+	for _, w := range p.scheduler.workers {
+		if hasSpareSlot(w) && t.group.snapshot.heldSeconds[w] > 0 {
+			return w
+		}
+	}
+	return nil
+}
