@@ -80,7 +80,7 @@ func (f *workerFlags) runWorker(command *cobra.Command) error {
 	// The extra thread lets socket and heartbeat goroutines run without waiting for
 	// the preemption of a partition.
 	runtime.GOMAXPROCS(config.Cores + 1)
-	debug.SetMemoryLimit(config.MemoryLimitBytes / 10 * 9)
+	debug.SetMemoryLimit(config.ComputeMemoryShare(worker.GarbageCollectorPercent))
 	running, err := worker.Start(config)
 	if err != nil {
 		return err

@@ -65,13 +65,19 @@ func (c *fleetCache) loadFleet(snapshotID string, chunkSources []string) (*rehea
 		return nil, err
 	}
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	c.fleets.Add(snapshotID, fleet)
 	c.totalBytes += estimateFleetBytes(fleet)
-	for c.totalBytes > c.limitBytes && c.fleets.Len() > 1 {
+	c.mutex.Unlock()
+	c.evictDownTo(c.limitBytes)
+	return fleet, nil
+}
+
+func (c *fleetCache) evictDownTo(limitBytes int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.totalBytes > limitBytes && c.fleets.Len() > 1 {
 		c.fleets.RemoveOldest()
 	}
-	return fleet, nil
 }
 
 func (c *fleetCache) listSnapshotIDs() []string {

@@ -1,21 +1,102 @@
 package worker
 
-import runtimemetrics "runtime/metrics"
+import (
+	"fmt"
+	"runtime"
+	runtimemetrics "runtime/metrics"
+	"slices"
+	"time"
+)
 
-// Shares of the memory limit. The rest is for running work and for garbage.
+// Percentages of the memory limit.
 const (
-	controlCachePercent    = 15
+	controlCachePercent    = 35
 	fleetCachePercent      = 15
 	checkpointStorePercent = 10
+	// Live memory above evictionPercent is taken from the caches.
+	evictionPercent = 65
+	// Above abortPercent, with the caches empty, the worker sheds work.
+	abortPercent = 80
+	// GarbageCollectorPercent is the limit to give to the Go runtime, which then
+	// collects as often as necessary. The rest is for memory that it does not manage.
+	GarbageCollectorPercent = 90
 )
+
+const memoryCheckInterval = 50 * time.Millisecond
 
 type memoryUsage struct {
 	// residentBytes is the memory that the Go runtime holds from the operating system.
 	residentBytes int64
+	// liveBytes is the heap that was reachable in the latest of collectionCount collections.
+	liveBytes       int64
+	collectionCount uint64
 }
 
 func readMemoryUsage() memoryUsage {
-	samples := []runtimemetrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	samples := []runtimemetrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
+	}
 	runtimemetrics.Read(samples)
-	return memoryUsage{residentBytes: int64(samples[0].Value.Uint64() - samples[1].Value.Uint64())}
+	return memoryUsage{
+		residentBytes: int64(samples[0].Value.Uint64() - samples[1].Value.Uint64()),
+		liveBytes:     int64(samples[2].Value.Uint64()), collectionCount: samples[3].Value.Uint64(),
+	}
+}
+
+// ComputeMemoryShare returns a percentage of the memory limit, in bytes.
+func (c Config) ComputeMemoryShare(percent int64) int64 { return c.MemoryLimitBytes / 100 * percent }
+
+// enforceMemoryLimit keeps the live heap far enough below the limit for the garbage
+// collector to keep the process within it.
+func (w *Worker) enforceMemoryLimit() {
+	var handledCollection uint64
+	for {
+		select {
+		case <-w.ctx.Done():
+			return
+		case <-time.After(memoryCheckInterval):
+		}
+		usage := readMemoryUsage()
+		if usage.collectionCount != handledCollection {
+			handledCollection = usage.collectionCount
+			w.resizeCaches(w.config.ComputeMemoryShare(evictionPercent) - usage.liveBytes)
+		}
+		isExhausted := usage.liveBytes > w.config.ComputeMemoryShare(abortPercent) && w.countBusyCores() > 0
+		if isExhausted {
+			runtime.GC() // The evictions, or the work that was shed last, may have been enough.
+			usage = readMemoryUsage()
+			isExhausted = usage.liveBytes > w.config.ComputeMemoryShare(abortPercent)
+		}
+		w.isMemoryExhausted.Store(isExhausted)
+		if isExhausted {
+			w.shedWork()
+		}
+	}
+}
+
+// resizeCaches lets the control cache grow by headroomBytes, which may be negative.
+func (w *Worker) resizeCaches(headroomBytes int64) {
+	if headroomBytes < 0 {
+		w.fleets.evictDownTo(0)
+	}
+	w.controls.Resize(max(0, min(w.controls.GetSizeBytes()+headroomBytes, w.config.ComputeMemoryShare(controlCachePercent))))
+}
+
+// shedWork aborts the partitions of other workers, whose runs resume elsewhere, or
+// if there are none, the newest task, which the leader assigns again.
+func (w *Worker) shedWork() {
+	if w.node.AbortPeerAttempts(w.newMemoryError()) {
+		return
+	}
+	for _, newest := range slices.Backward(w.tasks.listTasks()) {
+		if !newest.isFinished() {
+			newest.cancel(w.newMemoryError())
+			return
+		}
+	}
+}
+
+func (w *Worker) newMemoryError() error {
+	return retryableError{fmt.Errorf("worker %s is at its memory limit of %d MiB (--memory-mib)", w.config.Address, w.config.MemoryLimitBytes>>20)}
 }

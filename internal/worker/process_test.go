@@ -13,6 +13,8 @@ import (
 	"github.com/kobaltline/twin/internal/localcluster"
 	"github.com/kobaltline/twin/internal/localcluster/clustertest"
 	"github.com/kobaltline/twin/internal/pki"
+	"github.com/kobaltline/twin/internal/scenario"
+	"github.com/kobaltline/twin/internal/spec"
 	"github.com/kobaltline/twin/internal/transport/transporttest"
 )
 
@@ -163,4 +165,33 @@ func TestSIGTERMLetsTheRunningTaskFinish(t *testing.T) {
 		t.Errorf("run took %d attempts on %d workers, expected 1 on 4", stats.Attempts, stats.Workers)
 	}
 	transporttest.WaitUntil(t, "the worker exits", func() bool { return coordinator.CheckRunning() != nil })
+}
+
+func TestDifferentialVerdictsSurviveLossOfStoredControls(t *testing.T) {
+	p := startProcessTest(t)
+	p.submitRehearsal(api.RunOptions{})
+	p.waitForVerdict()
+
+	scenarios := scenario.ListBuiltIn()
+	submitted, err := p.cluster.Client.SubmitRehearsal(t.Context(), api.RehearsalRequest{Change: &p.input.change})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, victim := range p.cluster.ListProcesses(pki.RoleWorker)[1:] {
+		victim.Kill()
+	}
+	finished, waitErr := p.cluster.Client.WaitForRehearsal(t.Context(), submitted.ID, func(api.Rehearsal) {})
+	if waitErr != nil || len(finished.Verdicts) != len(scenarios) {
+		t.Fatalf("rehearsal has %d verdicts and errors %v, %v", len(finished.Verdicts), finished.Error, waitErr)
+	}
+	var reusedEventCount int64
+	for _, saved := range finished.Verdicts {
+		p.input.scenario = scenarios[slices.IndexFunc(scenarios, func(s spec.Scenario) bool { return s.Name == saved.Scenario })]
+		encoded, _ := json.Marshal(saved.Verdict)
+		p.input.checkVerdict(t, encoded)
+		reusedEventCount += saved.Stats.EventsReused
+	}
+	if reusedEventCount == 0 {
+		t.Error("no run reused a control log")
+	}
 }

@@ -39,8 +39,8 @@ type runProgress struct {
 	addresses    []string
 }
 
-// trackRun reports a run in heartbeats until finishRun is called.
-func (t *task) trackRun(endTime sim.Time) (recordProgress func(gvt sim.Time, addresses []string), finishRun func(*sim.Result)) {
+// trackRun reports a run in heartbeats until stopTracking is called.
+func (t *task) trackRun(endTime sim.Time) (recordProgress func(gvt sim.Time, addresses []string), stopTracking func()) {
 	progress := &runProgress{endTime: endTime}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -50,16 +50,28 @@ func (t *task) trackRun(endTime sim.Time) (recordProgress func(gvt sim.Time, add
 		defer t.mutex.Unlock()
 		progress.gvt, progress.addresses = gvt, addresses
 	}
-	finishRun = func(result *sim.Result) {
+	return recordProgress, func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		delete(t.activeRuns, progress)
-		if result != nil {
-			t.completedRunCount++
-			t.completedStats.Add(result.Stats)
-		}
 	}
-	return recordProgress, finishRun
+}
+
+// recordRun counts a run, unless it has no result.
+func (t *task) recordRun(result *sim.Result) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if result != nil {
+		t.completedRunCount++
+		t.completedStats.Add(result.Stats)
+	}
+}
+
+// isComputingAlone reports whether the task uses a core other than through partitions.
+func (t *task) isComputingAlone() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.result == nil && len(t.activeRuns) == 0
 }
 
 func (t *task) addCheckpointHolder(address string) {

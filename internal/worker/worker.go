@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -67,10 +68,13 @@ type Worker struct {
 	controls    *rehearsal.ControlCache
 	controllers *process.Host
 	metrics     *metrics
+	// runCosts holds the measured LP costs of recent runs, by computeCostKey.
+	runCosts *lru.Cache[string, []int64]
 
 	// controllerNanoseconds is the CPU time of controller processes so far.
 	controllerNanoseconds atomic.Int64
 	hasSession            atomic.Bool
+	isMemoryExhausted     atomic.Bool
 	isDraining            atomic.Bool
 	sessionFailureLog     rate.Sometimes
 }
@@ -93,22 +97,24 @@ func Start(config Config) (*Worker, error) {
 		meter:             cpumeter.New(cpumeter.ReadProcessTime),
 		tasks:             newTaskTable(),
 		chunks:            &chunkFetcher{cache: cache, servers: config.Servers, transport: newServerTransport(config.Identity.ClientTLS(pki.RoleServer))},
-		controls:          rehearsal.NewControlCache(config.MemoryLimitBytes / 100 * controlCachePercent),
+		controls:          rehearsal.NewControlCache(config.ComputeMemoryShare(controlCachePercent)),
 		controllers:       &process.Host{Directory: controllerDirectory},
 		sessionFailureLog: rate.Sometimes{Interval: 5 * time.Second},
 	}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
 	w.chunks.firstServer.Store(rand.Int64N(int64(len(config.Servers))))
-	w.fleets = newFleetCache(w.ctx, w.chunks, config.MemoryLimitBytes/100*fleetCachePercent)
+	w.fleets = newFleetCache(w.ctx, w.chunks, config.ComputeMemoryShare(fleetCachePercent))
 	w.node = distributed.New(distributed.Config{
 		Listener: config.Listener, Address: config.Address, Identity: config.Identity, Meter: w.meter, Logger: config.Logger,
 		LoadModel: w.loadPeerModel, ServeChunk: w.chunks.getChunk, ClassifyError: classifyError,
-		CheckpointStoreBytes: config.MemoryLimitBytes / 100 * checkpointStorePercent,
+		CheckpointStoreBytes: config.ComputeMemoryShare(checkpointStorePercent), CountIdleCores: w.countIdleCores,
 	})
 	w.chunks.node = w.node
+	w.runCosts, _ = lru.New[string, []int64](maxCostEntries) // Fails only for a size below 1.
 	w.metrics = newMetrics(w)
 	w.node.Start()
 	w.goroutines.Go(w.maintainSession)
+	w.goroutines.Go(w.enforceMemoryLimit)
 	return w, nil
 }
 
@@ -140,6 +146,9 @@ func (w *Worker) Close() error {
 func (w *Worker) checkAdmission() error {
 	if w.isDraining.Load() {
 		return retryableError{errors.New("worker is draining")}
+	}
+	if w.isMemoryExhausted.Load() {
+		return w.newMemoryError()
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -128,4 +129,25 @@ func TestDrainingWorkerFinishesItsTaskAndRefusesOthers(t *testing.T) {
 			t.Errorf("%s does not contain %q", path, expected)
 		}
 	}
+}
+
+func TestTaskOverTheMemoryLimitFailsAsRetryable(t *testing.T) {
+	t.Parallel()
+	leader := startLeader(t)
+	worker := leader.startWorker(func(config *Config) { config.MemoryLimitBytes = 1 << 20 })
+	leader.assignTask("a", &twinv1.Assignment{Speed: 100})
+	failure := leader.waitForResult("a", twinv1.FailureKind_FAILURE_KIND_RETRYABLE).GetFailure()
+	if !strings.Contains(failure.GetMessage(), "memory limit of 1 MiB") || worker.controls.GetSizeBytes() != 0 {
+		t.Errorf("failure is %v, and the control cache holds %d bytes", failure, worker.controls.GetSizeBytes())
+	}
+}
+
+func TestPeersReportTheirIdleCores(t *testing.T) {
+	t.Parallel()
+	leader := startLeader(t)
+	busy, idle := leader.startWorker(func(config *Config) { config.Cores = 8 }), leader.startSibling().startWorker()
+	leader.assignTask("a", &twinv1.Assignment{Speed: 100, Partitions: 3})
+	transporttest.WaitUntil(t, "the workers report 1 and 5 idle cores", func() bool {
+		return slices.Equal(idle.node.ListIdleCores(t.Context(), []string{idle.config.Address, busy.config.Address}), []int{1, 5})
+	})
 }
