@@ -40,6 +40,9 @@ func (f *chunkFetcher) getChunk(ctx context.Context, digest string, sources []st
 				f.peerBytes.Add(int64(len(data)))
 				return data, nil
 			}
+			if errors.As(err, new(*distributed.RemoteError)) {
+				break // That ancestor has already tried the others.
+			}
 		}
 		return f.fetchFromServers(ctx, digest)
 	})

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"runtime/debug"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/controllers/process"
@@ -84,7 +85,14 @@ func decodeDocument[T any](encoded []byte) (document *T, err error) {
 	return document, err
 }
 
-func (w *Worker) executeTask(ctx context.Context, current *task) (*twinv1.TaskResult, error) {
+func (w *Worker) executeTask(ctx context.Context, current *task) (_ *twinv1.TaskResult, err error) {
+	// The leader would pass a task that crashes its worker to every worker in turn.
+	defer func() {
+		if value := recover(); value != nil {
+			w.config.Logger.Error("task panicked", "stack", string(debug.Stack()))
+			err = fmt.Errorf("internal error: %v", value)
+		}
+	}()
 	assignment, kind := current.assignment, current.assignment.GetTask().GetKind()
 	change, changeErr := decodeDocument[spec.Change](assignment.GetChangeJson())
 	scenario, scenarioErr := decodeDocument[spec.Scenario](assignment.GetScenarioJson())
