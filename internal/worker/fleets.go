@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"fmt"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -60,6 +61,9 @@ func (c *fleetCache) loadFleet(snapshotID string, chunkSources []string) (*rehea
 	})
 	if err != nil {
 		return nil, err
+	}
+	if version := source.Manifest.ModelVersion; version != snapshot.ModelVersion {
+		return nil, fmt.Errorf("snapshot %s pins model version %d, but this worker has version %d", snapshotID, version, snapshot.ModelVersion)
 	}
 	if fleet, err = rehearsal.NewFleet(source); err != nil {
 		return nil, err
