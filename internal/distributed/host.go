@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,10 @@ import (
 const (
 	reportInterval     = 100 * time.Millisecond
 	maxConcurrentDials = 8
+	// A worker probes its connections when GVT has not advanced for minStallInterval
+	// plus stallIntervalPerPartition for each partition, since probes cost their square.
+	minStallInterval          = 150 * time.Millisecond
+	stallIntervalPerPartition = 4 * time.Millisecond
 )
 
 // EngineSettings holds the engine options that all partitions of a run share.
@@ -53,6 +58,7 @@ type hostedAttempt struct {
 	localCount int
 	// connections is indexed by partition, and is nil for local partitions.
 	connections []*transport.Connection
+	hasAdvanced atomic.Bool
 
 	model        sim.Model
 	releaseModel func()
@@ -185,6 +191,7 @@ func (h *hostedAttempt) executePartitions(sendReport func(*twinv1.PartitionRepor
 	if err := h.connectPeers(""); err != nil {
 		return err
 	}
+	go h.probeWhileStalled()
 	group, ctx := errgroup.WithContext(h.ctx)
 	finalReports := make([]*twinv1.PartitionReport, len(h.mailboxes))
 	for index, mailbox := range h.mailboxes {
@@ -203,6 +210,26 @@ func (h *hostedAttempt) executePartitions(sendReport func(*twinv1.PartitionRepor
 		sendReport(report)
 	}
 	return nil
+}
+
+// probeWhileStalled finds a cut between two workers that both reach the coordinator.
+// A lost batch always stops GVT, so connections need no checks while it advances.
+func (h *hostedAttempt) probeWhileStalled() {
+	for {
+		select {
+		case <-h.ctx.Done():
+			return
+		case <-time.After(minStallInterval + time.Duration(len(h.connections))*stallIntervalPerPartition):
+		}
+		if h.hasAdvanced.Swap(false) {
+			continue
+		}
+		for _, connection := range h.connections {
+			if connection != nil {
+				connection.Probe()
+			}
+		}
+	}
 }
 
 // executePartition returns the partition's final report.
@@ -225,6 +252,7 @@ func (h *hostedAttempt) executePartition(
 		UnitsPerSecond:     h.settings.UnitsPerSecond,
 		SpinDuration:       h.settings.SpinDuration,
 		OnGVT: func(currentGVT sim.Time, currentStats sim.Stats) {
+			h.hasAdvanced.Store(true)
 			if gvt, stats = currentGVT, currentStats; time.Since(lastReport) >= reportInterval {
 				sendReport(newReport())
 			}

@@ -214,6 +214,23 @@ func TestRunResumesFromCheckpointWhenPeerFails(t *testing.T) {
 	}
 }
 
+func TestRunResumesWhenTwoPeersAreCutFromEachOther(t *testing.T) {
+	cluster := startCluster(t, 3)
+	// Node 2 dials the coordinator, so only node 1 reaches it through its proxy.
+	connection, err := cluster.nodes[2].transport.Connect(t.Context(), cluster.addresses[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Release()
+	transporttest.WaitUntil(t, "the coordinator has the connection", func() bool { return cluster.nodes[0].transport.ConnectionCount() == 1 })
+	run := cluster.startRun(0, 3, slowModel)
+	run.waitForCopies()
+	cluster.proxies[2].CutToTarget.Store(true)
+	if outcome := run.finish(); outcome.AttemptCount < 2 || outcome.ResumeTime == 0 {
+		t.Errorf("attempt %d resumed at %d, expected a resumed attempt", outcome.AttemptCount, outcome.ResumeTime)
+	}
+}
+
 func TestRunSurvivesCoordinatorAndItsSuccessor(t *testing.T) {
 	cluster := startCluster(t, 5)
 	var holders []string

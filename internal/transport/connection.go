@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
 // Connection is a shared, reference-counted connection to one peer.
@@ -26,10 +25,7 @@ type Connection struct {
 	// retiredByPeer is set once the peer has promised to start no new use.
 	retiredByPeer atomic.Bool
 
-	receivedFrames atomic.Uint64
-	// acknowledgedFrames is the peer's receivedFrames, from its last ping.
-	acknowledgedFrames atomic.Uint64
-	idlePings          atomic.Int64
+	idleTicks atomic.Int64
 
 	writeSignal chan struct{}
 	// fragmentSlots holds one element per stream fragment that awaits writing.
@@ -40,6 +36,7 @@ type Connection struct {
 	pendingFragments int
 	streams          map[uint64]*Stream
 	nextStreamID     uint64
+	liveness         livenessState
 }
 
 const maxPendingFragments = 8
@@ -82,7 +79,7 @@ func (c *Connection) addUsers(delta int) (userCount int) {
 	defer c.node.mutex.Unlock()
 	c.userCount += delta
 	if delta != 0 {
-		c.idlePings.Store(0)
+		c.idleTicks.Store(0)
 	}
 	return c.userCount
 }
@@ -120,6 +117,9 @@ func (c *Connection) enqueueFrame(kind frameType, prefix, body []byte) {
 	c.pending = appendFrame(c.pending, kind, prefix, body)
 	if kind == frameStreamFragment {
 		c.pendingFragments++
+	}
+	if kind == frameBatch {
+		c.liveness.sentBatches++
 	}
 	c.mutex.Unlock()
 	sendSignal(c.writeSignal)
@@ -161,7 +161,6 @@ func (c *Connection) readFrames() {
 	for {
 		kind, payload, err := c.reader.readFrame()
 		if err == nil {
-			c.receivedFrames.Add(1)
 			err = c.handleFrame(kind, payload)
 		}
 		if err != nil {
@@ -176,10 +175,9 @@ func (c *Connection) handleFrame(kind frameType, payload []byte) error {
 	case frameBatch:
 		c.node.config.HandleBatch(decodeRoute(payload), payload[routeBytes:])
 	case framePing:
-		c.acknowledgedFrames.Store(binary.LittleEndian.Uint64(payload))
-		if payload[pingBytes-1] != 0 {
-			c.idlePings.Store(0)
-		}
+		c.enqueueFrame(framePong, payload[:pingBytes], nil)
+	case framePong:
+		c.recordPong(binary.LittleEndian.Uint64(payload))
 	case frameRetire:
 		c.node.unregisterConnection(c)
 		c.retiredByPeer.Store(true)
@@ -189,46 +187,4 @@ func (c *Connection) handleFrame(kind frameType, payload []byte) error {
 		return c.handleStreamFrame(kind, binary.LittleEndian.Uint64(payload), payload[streamIDBytes:])
 	}
 	return nil
-}
-
-// monitorPeer pings until the connection fails. The peer counts as alive only
-// while it reports receiving new frames, which needs both directions to work.
-func (c *Connection) monitorPeer() {
-	ticker := time.NewTicker(pingInterval)
-	defer ticker.Stop()
-	var lastAcknowledged uint64
-	// The first acknowledgment takes one interval more than later ones.
-	for missedPings := -1; missedPings < failurePingCount; {
-		select {
-		case <-c.ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		missedPings++
-		if acknowledged := c.acknowledgedFrames.Load(); acknowledged != lastAcknowledged {
-			lastAcknowledged, missedPings = acknowledged, 0
-		}
-		var ping [pingBytes]byte
-		binary.LittleEndian.PutUint64(ping[:], c.receivedFrames.Load())
-		if c.addUsers(0) > 0 {
-			ping[pingBytes-1] = 1
-		} else {
-			c.retireIfIdle()
-		}
-		c.enqueueFrame(framePing, ping[:], nil)
-	}
-	c.fail(fmt.Errorf("no acknowledgment for %v", failurePingCount*pingInterval))
-}
-
-// retireIfIdle closes an unused connection in two steps, so that neither side
-// closes it just as the other starts to use it.
-func (c *Connection) retireIfIdle() {
-	if c.idlePings.Add(1) < idlePingCount || !c.node.unregisterConnection(c) {
-		return
-	}
-	if c.retiredByPeer.Load() {
-		c.fail(errors.New("connection was idle"))
-		return
-	}
-	c.enqueueFrame(frameRetire, nil, nil)
 }

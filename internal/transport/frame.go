@@ -16,9 +16,9 @@ const (
 	// frameHello is the first frame in each direction: protocolVersion (1 byte)
 	// and the sender's advertised address.
 	frameHello frameType = iota + 1
-	// framePing holds the number of frames that the sender has received (8 bytes)
-	// and whether it is using the connection (1 byte).
+	// framePing holds the number of batches that precede it (8 bytes). framePong echoes it.
 	framePing
+	framePong
 	// frameRetire asks the receiver to close the connection once it is unused.
 	frameRetire
 	// frameBatch holds a Route and a batch.
@@ -32,11 +32,11 @@ const (
 )
 
 const (
-	protocolVersion  = 1
+	protocolVersion  = 2
 	frameHeaderBytes = 5
 	routeBytes       = 20
 	streamIDBytes    = 8
-	pingBytes        = 9
+	pingBytes        = 8
 
 	maxFrameBytes   = 64 << 20
 	maxMessageBytes = 1 << 30
@@ -47,6 +47,7 @@ const (
 var minPayloadBytes = [...]int{
 	frameHello:          1,
 	framePing:           pingBytes,
+	framePong:           pingBytes,
 	frameRetire:         0,
 	frameBatch:          routeBytes,
 	frameStreamOpen:     streamIDBytes,

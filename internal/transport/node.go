@@ -4,7 +4,8 @@
 // It carries batches (one-way, for events and GVT) and streams (two-way message
 // sequences, for run control and snapshot chunks). Delivery on a connection is
 // reliable and ordered. A connection is never repaired: when it fails, all of its
-// users are told, within 2 s even if the peer is paused or the path is cut one way.
+// users are told. With an open stream, or after Connection.Probe, that takes under
+// 2 s even if the peer is paused or the path is cut one way.
 package transport
 
 import (
@@ -12,7 +13,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,18 +23,8 @@ import (
 	"golang.org/x/sync/singleflight"
 )
 
-const (
-	pingInterval = 300 * time.Millisecond
-	// failurePingCount is the number of ping intervals without progress after
-	// which a connection or a dial fails. Counting intervals instead of elapsed
-	// time keeps a process that was itself descheduled from suspecting its peers.
-	failurePingCount = 5
-	// idlePingCount is the number of ping intervals after which an unused
-	// connection is retired.
-	idlePingCount = 100
-	// acceptTimeout bounds the handshake of an inbound connection.
-	acceptTimeout = 10 * time.Second
-)
+// acceptTimeout bounds the handshake of an inbound connection.
+const acceptTimeout = 10 * time.Second
 
 // ErrClosed reports that the local Node was closed.
 var ErrClosed = errors.New("transport is closed")
@@ -69,24 +62,28 @@ type Node struct {
 	dials      singleflight.Group
 	goroutines sync.WaitGroup
 
-	sentBytes       atomic.Int64
-	connectionCount atomic.Int64
+	sentBytes atomic.Int64
 
-	// mutex guards connections and each connection's userCount.
+	// mutex guards the maps and each connection's userCount.
 	mutex sync.Mutex
 	// connections holds, by peer address, the connection that new users get.
 	connections map[string]*Connection
+	// openConnections also holds the retired and the superseded connections.
+	openConnections map[*Connection]bool
 }
 
 // New returns a Node that accepts no connection until Start is called.
 func New(config Config) *Node {
-	node := &Node{config: config, connections: map[string]*Connection{}}
+	node := &Node{config: config, connections: map[string]*Connection{}, openConnections: map[*Connection]bool{}}
 	node.ctx, node.cancel = context.WithCancelCause(context.Background())
 	return node
 }
 
 // Start accepts connections in the background until the Node is closed.
-func (n *Node) Start() { n.goroutines.Go(n.acceptConnections) }
+func (n *Node) Start() {
+	n.goroutines.Go(n.acceptConnections)
+	n.goroutines.Go(n.monitorConnections)
+}
 
 // Close fails all connections and waits for the stream handlers to return.
 func (n *Node) Close() {
@@ -101,7 +98,13 @@ func (n *Node) Close() {
 func (n *Node) SentBytes() int64 { return n.sentBytes.Load() }
 
 // ConnectionCount returns the number of open connections.
-func (n *Node) ConnectionCount() int { return int(n.connectionCount.Load()) }
+func (n *Node) ConnectionCount() int { return len(n.listConnections()) }
+
+func (n *Node) listConnections() []*Connection {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return slices.Collect(maps.Keys(n.openConnections))
+}
 
 // Connect returns the connection to address, and dials if there is none. The
 // caller must Release it. An unreachable peer yields a *PeerError.
@@ -139,7 +142,7 @@ func (n *Node) acquireConnection(address string) *Connection {
 		return nil
 	}
 	connection.userCount++
-	connection.idlePings.Store(0)
+	connection.idleTicks.Store(0)
 	return connection
 }
 
@@ -162,11 +165,11 @@ func (n *Node) dialPeer(address string) error {
 }
 
 func (n *Node) enforceDialTimeout(ctx context.Context, cancel context.CancelCauseFunc) {
-	for range failurePingCount + 1 {
+	for range failureTickCount + 1 {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(pingInterval):
+		case <-time.After(tickInterval):
 		}
 	}
 	cancel(errors.New("handshake timed out"))
@@ -179,7 +182,7 @@ func (n *Node) acceptConnections() {
 			return
 		}
 		if err != nil { // For example, the file descriptor limit.
-			time.Sleep(pingInterval)
+			time.Sleep(tickInterval)
 			continue
 		}
 		n.goroutines.Go(func() {
@@ -216,13 +219,14 @@ func (n *Node) establishConnection(ctx context.Context, socket *tls.Conn, dialed
 	if existing == nil || existing.ctx.Err() != nil || existing.outbound == connection.outbound || dialedByLower {
 		n.connections[connection.peerAddress] = connection
 	}
-	n.connectionCount.Add(1)
-	n.goroutines.Go(connection.readFrames)
+	n.openConnections[connection] = true
 	n.goroutines.Go(connection.writeFrames)
 	n.goroutines.Go(func() {
-		connection.monitorPeer()
+		connection.readFrames()
 		n.unregisterConnection(connection)
-		n.connectionCount.Add(-1)
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		delete(n.openConnections, connection)
 	})
 	return nil
 }

@@ -142,6 +142,28 @@ func TestOneWayCutFailsBothSides(t *testing.T) {
 	}
 }
 
+func TestProbeFindsLostBatch(t *testing.T) {
+	first, second := startPair(t, Config{HandleBatch: func(Route, []byte) {}})
+	proxy := transporttest.StartProxy(t, second.config.Address)
+	connection, err := first.Connect(t.Context(), proxy.Address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Release()
+	connection.SendBatch(Route{}, []byte("delivered"))
+	connection.Probe()
+	transporttest.WaitUntil(t, "the batch is confirmed", func() bool {
+		connection.mutex.Lock()
+		defer connection.mutex.Unlock()
+		return connection.liveness.confirmedBatches == 1
+	})
+
+	proxy.CutToTarget.Store(true)
+	connection.SendBatch(Route{}, []byte("lost"))
+	connection.Probe()
+	transporttest.WaitUntil(t, "the connection fails", func() bool { return connection.Context().Err() != nil })
+}
+
 func TestConnectionIsClosedOnlyWhenBothSidesAreIdle(t *testing.T) {
 	first, second := startPair(t, Config{HandleStream: echoStream})
 	stream := openStream(t, first, second.config.Address)
@@ -152,8 +174,8 @@ func TestConnectionIsClosedOnlyWhenBothSidesAreIdle(t *testing.T) {
 		t.Fatal(err)
 	}
 	expireIdleTimers := func() {
-		stream.connection.idlePings.Store(idlePingCount)
-		held.idlePings.Store(idlePingCount)
+		stream.connection.idleTicks.Store(idleTickCount)
+		held.idleTicks.Store(idleTickCount)
 	}
 	transporttest.WaitUntil(t, "the idle side retires the connection", func() bool {
 		expireIdleTimers()

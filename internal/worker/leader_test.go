@@ -18,11 +18,19 @@ import (
 	"github.com/kobaltline/twin/internal/generator"
 	"github.com/kobaltline/twin/internal/pki"
 	"github.com/kobaltline/twin/internal/rehearsal"
-	"github.com/kobaltline/twin/internal/scenario"
 	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/spec"
 	"github.com/kobaltline/twin/internal/transport/transporttest"
 )
+
+// The restart loop leaves no idle interval, over which the GVT of a paced run would jump.
+const testScenarios = `
+scenarios:
+  - name: busy
+    faults:
+      - {kind: host_loss, zone_ranks: [1], at: 2h, duration: 30m}
+      - {kind: restart_loop, services: changed, fraction: 0.25, factor: 2, at: 0s, duration: 6h}
+`
 
 // testInput is a small rehearsal with a fault that makes the LPs interact.
 type testInput struct {
@@ -37,7 +45,7 @@ func newTestInput(t *testing.T) testInput {
 		HostCount: 400, ServiceCount: 30, CallCount: 120, Seed: 1, End: time.Unix(1_700_000_000, 0),
 	})
 	change, changeErr := spec.ParseChange("change.yaml", []byte("{name: test, services: [catalog], multiply: {cpu_cost: 1.02}}"))
-	scenarios, scenarioErr := spec.SelectScenarios(scenario.ListBuiltIn(), []string{"zone-loss-1"})
+	scenarios, scenarioErr := spec.ParseScenarios("scenarios.yaml", []byte(testScenarios))
 	if err := errors.Join(sourceErr, changeErr, scenarioErr); err != nil {
 		t.Fatal(err)
 	}

@@ -38,12 +38,19 @@ func startProcessTest(t *testing.T) *processTest {
 	if _, err := p.cluster.Client.UploadSnapshot(t.Context(), p.input.snapshot); err != nil {
 		t.Fatal(err)
 	}
+	// Otherwise findPeer would wait for the prewarm tasks while the paced run goes by.
+	transporttest.WaitUntil(t, "the control runs are stored", func() bool {
+		time.Sleep(50 * time.Millisecond)
+		status, err := p.cluster.Client.GetStatus(t.Context())
+		isLoaded := !slices.ContainsFunc(status.Workers, func(w api.Worker) bool { return len(w.Snapshots) == 0 })
+		return err == nil && isLoaded && status.QueuedTasks+status.RunningTasks == 0
+	})
 	return p
 }
 
 func (p *processTest) submitRehearsal(options api.RunOptions) {
 	p.t.Helper()
-	request := api.RehearsalRequest{Change: &p.input.change, ScenarioNames: []string{p.input.scenario.Name}, RunOptions: options}
+	request := api.RehearsalRequest{Change: &p.input.change, Scenarios: []spec.Scenario{p.input.scenario}, RunOptions: options}
 	submitted, err := p.cluster.Client.SubmitRehearsal(p.t.Context(), request)
 	if err != nil {
 		p.t.Fatal(err)

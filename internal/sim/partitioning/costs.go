@@ -6,8 +6,9 @@ const (
 	// minRebalanceGainNanoseconds is about the time that a restart takes.
 	minRebalanceGainNanoseconds = 30_000_000
 	// Sampled times omit sending, which dominates in a partition that floods its
-	// peers. A gain of stormFactor times the balanced load therefore needs less evidence.
-	stormFactor             = 4
+	// peers, and lag when an LP turns hot. A gain of stormFactor times the balanced
+	// load therefore needs less evidence.
+	stormFactor             = 2
 	minStormGainNanoseconds = 1_000_000
 	// priorEventCount is the event count at which an LP's sampled time and the
 	// prediction from its event count have equal weight.

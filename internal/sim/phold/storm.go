@@ -7,10 +7,9 @@ import (
 	"github.com/kobaltline/twin/internal/sim"
 )
 
-const (
-	kindRestartNotice sim.Kind = 1
-	maxStormFactor             = 1e6
-)
+const kindRestartNotice sim.Kind = 1
+
+const maxStormFactor = 1e6
 
 // StormParameters defines PHOLD with a restart storm. From a tenth of the end time
 // on, each of the first HotLPCount LPs sends Factor times its normal number of
