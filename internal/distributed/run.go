@@ -84,8 +84,9 @@ type run struct {
 	outcome Outcome
 	// checkpoint is the latest complete checkpoint, or nil.
 	checkpoint *timewarp.Checkpoint
-	// recentProfile covers the interval between the last two checkpoints.
-	recentProfile partitioning.Profile
+	// recentProfile covers the interval from profileBaseline to checkpoint. The interval
+	// spans several checkpoints if it takes that many to become significant.
+	recentProfile, profileBaseline partitioning.Profile
 	// earlierStats sums the attempts that have ended without a result.
 	earlierStats sim.Stats
 	// gvt is the highest GVT so far; advancingAttempt reported it at lastAdvance.
@@ -172,9 +173,10 @@ func (r *run) adoptCheckpoint(parts [][]byte, attemptCount int) error {
 	if len(profile.EventCounts) != r.job.Model.LPCount {
 		return errors.New("checkpoint and model differ in LP count")
 	}
-	if r.checkpoint != nil {
-		profile.Subtract(buildProfile(r.checkpoint))
+	if r.recentProfile.IsSignificant(r.outcome.PartitionCount) {
+		r.profileBaseline = buildProfile(r.checkpoint)
 	}
+	profile.Subtract(r.profileBaseline)
 	r.checkpoint, r.recentProfile, r.outcome.AttemptCount = checkpoint, profile, attemptCount
 	r.replicator.offerCheckpoint(&twinv1.RunCheckpoint{
 		Key: r.job.Replication.Key, CutTime: int64(checkpoint.Time), Parts: parts, AttemptCount: uint32(attemptCount),

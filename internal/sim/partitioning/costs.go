@@ -29,16 +29,25 @@ func (p Profile) Subtract(earlier Profile) {
 	}
 }
 
+// IsSignificant reports whether the profile has enough events for the sampled times
+// of partitionCount partitions to be trusted.
+func (p Profile) IsSignificant(partitionCount int) bool {
+	return sumValues(p.EventCounts) > 8*priorEventCount*int64(partitionCount)
+}
+
+func sumValues(values []int64) (total int64) {
+	for _, value := range values {
+		total += value
+	}
+	return total
+}
+
 // EstimateCosts returns the cost of each LP in nanoseconds. Engines time only a
 // sample of steps, so an LP with few events often has no sampled time at all, and
 // Assign would put any number of those in one partition. Each sampled time is
 // therefore shrunk toward the LP's event count times the mean time per event.
 func (p Profile) EstimateCosts() []int64 {
-	var totalNanoseconds, totalEventCount int64
-	for id, eventCount := range p.EventCounts {
-		totalNanoseconds, totalEventCount = totalNanoseconds+p.SampledNanoseconds[id], totalEventCount+eventCount
-	}
-	meanNanoseconds := max(totalNanoseconds/max(totalEventCount, 1), 1)
+	meanNanoseconds := max(sumValues(p.SampledNanoseconds)/max(sumValues(p.EventCounts), 1), 1)
 	costs := make([]int64, len(p.EventCounts))
 	for id, eventCount := range p.EventCounts {
 		predicted := (eventCount + 1) * meanNanoseconds
@@ -57,11 +66,7 @@ func (p Profile) IsRebalanceWorthwhile(assignment []int, partitionCount, earlier
 		SampledNanoseconds: sumByPartition(assignment, partitionCount, p.SampledNanoseconds),
 		EventCounts:        sumByPartition(assignment, partitionCount, p.EventCounts),
 	}.EstimateCosts()
-	var totalLoad int64
-	for _, load := range loads {
-		totalLoad += load
-	}
-	achievableLoad := slices.Max(append(p.EstimateCosts(), totalLoad/int64(partitionCount)))
+	achievableLoad := slices.Max(append(p.EstimateCosts(), sumValues(loads)/int64(partitionCount)))
 	gain := (slices.Max(loads) - achievableLoad) >> earlierRebalanceCount
 	return gain > max(achievableLoad/2, minRebalanceGainNanoseconds) || gain > max(stormFactor*achievableLoad, minStormGainNanoseconds)
 }
