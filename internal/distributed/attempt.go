@@ -27,13 +27,16 @@ var (
 // phases, so that no batch reaches a worker before that worker hosts the attempt.
 type attempt struct {
 	*run
-	number     uint32
-	ctx        context.Context
-	cancel     context.CancelCauseFunc
-	addresses  []string
-	workers    []string
-	assignment []int
-	resume     *timewarp.Checkpoint
+	number            uint32
+	ctx               context.Context
+	cancel            context.CancelCauseFunc
+	addresses         []string
+	workers           []string
+	assignment        []int
+	encodedAssignment []byte
+	resume            *timewarp.Checkpoint
+	// resumeSlices holds the slice of resume for each of workers.
+	resumeSlices [][]byte
 
 	unreadyCount atomic.Int64
 	allReady     chan struct{}
@@ -66,13 +69,28 @@ func (r *run) newAttempt(ctx context.Context, number uint32) *attempt {
 	a.ctx, a.cancel = context.WithCancelCause(ctx)
 	a.unreadyCount.Store(int64(len(a.workers)))
 	r.outcome.PartitionCount, r.outcome.WorkerCount = len(addresses), len(a.workers)
+	for _, partition := range a.assignment {
+		a.encodedAssignment = wire.AppendUint(a.encodedAssignment, partition)
+	}
 	if a.resume != nil {
+		a.resumeSlices = a.resume.EncodeSlices(&r.job.Model, a.listWorkerIndexByLP(), len(a.workers))
 		r.outcome.ResumeTime = a.resume.Time
 		r.node.counters.ResumedAttempts.Add(1)
 		r.node.config.Logger.Info("resuming from checkpoint", "run", r.id, "attempt", number,
 			"virtual_time", a.resume.Time, "partitions", len(addresses))
 	}
 	return a
+}
+
+func (a *attempt) listWorkerIndexByLP() []int {
+	byPartition, byLP := make([]int, len(a.addresses)), make([]int, len(a.assignment))
+	for partition, address := range a.addresses {
+		byPartition[partition], _ = slices.BinarySearch(a.workers, address)
+	}
+	for id, partition := range a.assignment {
+		byLP[id] = byPartition[partition]
+	}
+	return byLP
 }
 
 // execute returns nil once every partition has reported its result.
@@ -97,7 +115,7 @@ func (a *attempt) execute() error {
 }
 
 func (a *attempt) newPlan() *twinv1.AttemptPlan {
-	return &twinv1.AttemptPlan{RunId: a.id, Attempt: a.number, Addresses: a.addresses, Assignment: convertIntegers[int32](a.assignment)}
+	return &twinv1.AttemptPlan{RunId: a.id, Attempt: a.number, Addresses: a.addresses, Assignment: a.encodedAssignment}
 }
 
 // waitUntilAllReady is called once per worker, when that worker is ready.
@@ -173,7 +191,7 @@ func (a *attempt) newPeerPlan(address string) (plan *twinv1.AttemptPlan, err err
 	plan = a.newPlan()
 	plan.ModelDescription = a.job.ModelDescription
 	if a.resume != nil {
-		plan.CheckpointSlice = a.resume.EncodeSlice(&a.job.Model, func(id sim.LPID) bool { return a.addresses[a.assignment[id]] == address })
+		plan.CheckpointSlice = a.resumeSlices[slices.Index(a.workers, address)]
 	}
 	plan.SettingsJson, err = json.Marshal(a.job.Settings)
 	return plan, err

@@ -14,12 +14,13 @@ import (
 	"github.com/kobaltline/twin/internal/cpumeter"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
+	"github.com/kobaltline/twin/internal/sim/wire"
 	"github.com/kobaltline/twin/internal/transport"
 )
 
 const (
 	reportInterval     = 100 * time.Millisecond
-	maxConcurrentDials = 8
+	maxConcurrentDials = 4
 	// A worker probes its connections when GVT has not advanced for minStallInterval
 	// plus stallIntervalPerPartition for each partition, since probes cost their square.
 	minStallInterval          = 150 * time.Millisecond
@@ -76,7 +77,7 @@ func (n *Node) hostAttempt(ctx context.Context, plan *twinv1.AttemptPlan, accoun
 		node: n, plan: plan, account: account,
 		mailboxes:   make([]*timewarp.Mailbox, partitionCount),
 		connections: make([]*transport.Connection, partitionCount),
-		layout:      timewarp.Layout{PartitionCount: partitionCount, Assignment: convertIntegers[int](plan.GetAssignment())},
+		layout:      timewarp.Layout{PartitionCount: partitionCount},
 	}
 	hosted.ctx, hosted.cancel = context.WithCancelCause(ctx)
 	for index, address := range plan.GetAddresses() {
@@ -88,14 +89,6 @@ func (n *Node) hostAttempt(ctx context.Context, plan *twinv1.AttemptPlan, accoun
 	n.partitionCount.Add(int64(hosted.localCount))
 	n.attempts.Store(attemptKey{plan.GetRunId(), plan.GetAttempt()}, hosted)
 	return hosted
-}
-
-func convertIntegers[To, From int | int32](values []From) []To {
-	converted := make([]To, len(values))
-	for index, value := range values {
-		converted[index] = To(value)
-	}
-	return converted
 }
 
 func (h *hostedAttempt) close() {
@@ -151,8 +144,16 @@ func (h *hostedAttempt) decodePlan() (err error) {
 	if h.model, h.releaseModel, err = h.node.config.LoadModel(h.ctx, h.plan.GetModelDescription(), h.account); err != nil {
 		return err
 	}
+	reader := wire.NewReader(h.plan.GetAssignment())
+	h.layout.Assignment = make([]int, h.model.LPCount)
+	for id := range h.layout.Assignment {
+		h.layout.Assignment[id] = int(reader.ReadUint())
+	}
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("decode assignment of %d LPs: %w", h.model.LPCount, err)
+	}
 	if slice := h.plan.GetCheckpointSlice(); len(slice) > 0 {
-		h.checkpoint, err = timewarp.DecodeCheckpointSlice(slice, h.model.LPCount)
+		h.checkpoint, err = timewarp.DecodeCheckpointSlice(slice)
 	}
 	return err
 }
@@ -162,7 +163,12 @@ func (h *hostedAttempt) decodePlan() (err error) {
 func (h *hostedAttempt) connectPeers(minAddress string) error {
 	group, ctx := errgroup.WithContext(h.ctx)
 	group.SetLimit(maxConcurrentDials)
-	for index, address := range h.plan.GetAddresses() {
+	// Each worker starts after its own partition, or all would dial the same peer at once.
+	addresses := h.plan.GetAddresses()
+	ownIndex := max(slices.Index(addresses, h.node.config.Address), 0)
+	for offset := range addresses {
+		index := (ownIndex + offset) % len(addresses)
+		address := addresses[index]
 		if address <= minAddress || h.mailboxes[index] != nil || h.connections[index] != nil {
 			continue
 		}

@@ -134,7 +134,9 @@ func (c *childNode) start(ctx context.Context, options ClusterOptions) error {
 	arguments := slices.Concat(options.ChildCommand[1:], []string{options.Node.CredentialsDirectory})
 	command := exec.CommandContext(ctx, options.ChildCommand[0], arguments...)
 	command.Stderr = os.Stderr
-	command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...) // As in a one-core worker.
+	// A second thread for the sockets pays only if the machine has a core for it.
+	threadCount := min(2, 1+runtime.NumCPU()/(options.ChildCount+1))
+	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", threadCount)}, os.Environ()...)
 	stdin, err := command.StdinPipe()
 	if err != nil {
 		return err

@@ -448,8 +448,8 @@ type AttemptPlan struct {
 	ModelDescription []byte `protobuf:"bytes,3,opt,name=model_description,json=modelDescription,proto3" json:"model_description,omitempty"`
 	// The worker of each partition.
 	Addresses []string `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	// The partition of each LP.
-	Assignment []int32 `protobuf:"varint,5,rep,packed,name=assignment,proto3" json:"assignment,omitempty"`
+	// The partition of each LP, as consecutive varints.
+	Assignment []byte `protobuf:"bytes,5,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	// The receiver's slice of the checkpoint to resume from, if there is one.
 	CheckpointSlice []byte `protobuf:"bytes,6,opt,name=checkpoint_slice,json=checkpointSlice,proto3" json:"checkpoint_slice,omitempty"`
 	// JSON encoding of distributed.EngineSettings.
@@ -516,7 +516,7 @@ func (x *AttemptPlan) GetAddresses() []string {
 	return nil
 }
 
-func (x *AttemptPlan) GetAssignment() []int32 {
+func (x *AttemptPlan) GetAssignment() []byte {
 	if x != nil {
 		return x.Assignment
 	}
@@ -787,7 +787,7 @@ const file_twin_v1_peer_proto_rawDesc = "" +
 	"\x11model_description\x18\x03 \x01(\fR\x10modelDescription\x12\x1c\n" +
 	"\taddresses\x18\x04 \x03(\tR\taddresses\x12\x1e\n" +
 	"\n" +
-	"assignment\x18\x05 \x03(\x05R\n" +
+	"assignment\x18\x05 \x01(\fR\n" +
 	"assignment\x12)\n" +
 	"\x10checkpoint_slice\x18\x06 \x01(\fR\x0fcheckpointSlice\x12#\n" +
 	"\rsettings_json\x18\a \x01(\fR\fsettingsJson\"\xb3\x01\n" +

@@ -20,6 +20,8 @@ type Checkpoint struct {
 	Time   sim.Time
 	lps    []lpCheckpoint
 	events []sim.Event
+	// omittedLPCount is positive only in a slice of a checkpoint.
+	omittedLPCount int
 }
 
 type lpCheckpoint struct {
@@ -158,13 +160,13 @@ func (c *Checkpoint) ListCosts() []int64 {
 
 // restoreCheckpoint loads the local LPs and their pending events into a new partition.
 func (p *Partition) restoreCheckpoint(checkpoint *Checkpoint) error {
-	if len(checkpoint.lps) != p.model.LPCount || checkpoint.Time > p.model.EndTime {
+	if len(checkpoint.lps)+checkpoint.omittedLPCount != p.model.LPCount || checkpoint.Time > p.model.EndTime {
 		return fmt.Errorf("checkpoint of %d LPs at time %d does not fit a model of %d LPs with end time %d",
 			len(checkpoint.lps), checkpoint.Time, p.model.LPCount, p.model.EndTime)
 	}
 	for index := range p.lps {
 		lp := &p.lps[index]
-		saved := &checkpoint.lps[lp.ID]
+		saved := checkpoint.findLP(lp.ID)
 		lp.Records, lp.Failure, p.costs[index].nanoseconds = slices.Clone(saved.records), saved.failure, saved.costNanoseconds
 		if err := lp.RestoreSnapshot(saved.snapshot, checkpoint.Time); err != nil {
 			return err

@@ -1,7 +1,9 @@
 package timewarp
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/sim"
@@ -10,46 +12,61 @@ import (
 
 const checkpointSliceVersion = 1
 
-// EncodeSlice encodes what a process needs to resume the LPs that isHosted selects: their states
-// and the events that they receive. The slices of all processes are about as large as one checkpoint.
-func (c *Checkpoint) EncodeSlice(model *sim.Model, isHosted func(sim.LPID) bool) []byte {
-	slice := wire.AppendUint(nil, c.Time)
-	hosted := slices.DeleteFunc(slices.Clone(c.lps), func(lp lpCheckpoint) bool { return !isHosted(lp.id) })
-	slice = wire.AppendUint(slice, len(hosted))
-	for _, lp := range hosted {
-		slice = lp.appendTo(slice)
+// EncodeSlices encodes, for each of sliceCount processes, what it needs to resume the LPs that
+// sliceByLP gives it: their states and the events that they receive.
+func (c *Checkpoint) EncodeSlices(model *sim.Model, sliceByLP []int, sliceCount int) [][]byte {
+	encoded, lpCounts := make([][]byte, sliceCount), make([]int, sliceCount)
+	for _, slice := range sliceByLP {
+		lpCounts[slice]++
 	}
+	for slice, lpCount := range lpCounts {
+		encoded[slice] = wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, c.Time), len(c.lps)-lpCount), lpCount)
+	}
+	for id, slice := range sliceByLP {
+		encoded[slice] = c.lps[id].appendTo(encoded[slice])
+	}
+	lastEvents := make([]*sim.Event, sliceCount)
 	for index := range c.events {
-		target := c.events[index].Target
-		if !model.HasTarget(target) || // Kept so that restoring reports it.
-			target.IsTopic() && slices.ContainsFunc(model.Subscribers[target.Topic()], isHosted) ||
-			!target.IsTopic() && isHosted(target.LP()) {
-			slice = sim.AppendEvent(slice, &c.events[index])
+		event := &c.events[index]
+		receivers := []sim.LPID{event.Target.LP()}
+		if !model.HasTarget(event.Target) {
+			receivers[0] = 0 // Restoring that slice reports the event.
+		} else if event.Target.IsTopic() {
+			receivers = model.Subscribers[event.Target.Topic()]
+		}
+		for _, id := range receivers {
+			if slice := sliceByLP[id]; lastEvents[slice] != event {
+				encoded[slice], lastEvents[slice] = sim.AppendEvent(encoded[slice], event), event
+			}
 		}
 	}
-	return wire.Seal(slice, checkpointSliceVersion)
+	for slice := range encoded {
+		encoded[slice] = wire.Seal(encoded[slice], checkpointSliceVersion)
+	}
+	return encoded
 }
 
-// DecodeCheckpointSlice decodes the output of EncodeSlice for a model of lpCount LPs. It retains
-// data. Resuming an LP that the slice omits is an error.
-func DecodeCheckpointSlice(data []byte, lpCount int) (*Checkpoint, error) {
+// DecodeCheckpointSlice decodes one result of EncodeSlices. It retains data. Resuming an LP that the
+// slice omits is an error.
+func DecodeCheckpointSlice(data []byte) (*Checkpoint, error) {
 	reader, err := wire.Open(data, checkpointSliceVersion)
 	if err != nil {
 		return nil, fmt.Errorf("checkpoint slice: %w", err)
 	}
-	checkpoint := &Checkpoint{Time: sim.ReadTime(&reader)}
+	checkpoint := &Checkpoint{Time: sim.ReadTime(&reader), omittedLPCount: int(reader.ReadBounded(math.MaxInt32))}
 	if err := checkpoint.readPart(&reader); err != nil {
 		return nil, fmt.Errorf("checkpoint slice: %w", err)
 	}
-	lpsByID := make([]lpCheckpoint, lpCount)
-	for _, lp := range checkpoint.lps {
-		if int(lp.id) >= lpCount {
-			return nil, fmt.Errorf("checkpoint slice has LP %d, but the model has %d LPs", lp.id, lpCount)
-		}
-		lpsByID[lp.id] = lp
-	}
-	checkpoint.lps = lpsByID
 	return checkpoint, nil
+}
+
+// findLP returns the state of an LP, which is empty, and so invalid, if a slice omits it.
+func (c *Checkpoint) findLP(id sim.LPID) *lpCheckpoint {
+	index, exists := slices.BinarySearchFunc(c.lps, id, func(lp lpCheckpoint, id sim.LPID) int { return cmp.Compare(lp.id, id) })
+	if !exists {
+		return &lpCheckpoint{}
+	}
+	return &c.lps[index]
 }
 
 // ListEventCounts returns each LP's number of events before Time. A resumed run includes them in

@@ -18,12 +18,12 @@ func resumeFromSlices(t *testing.T, model sim.Model, parts [][]byte) (*sim.Resul
 		return nil, err
 	}
 	layout := timewarp.NewBlockLayout(model.LPCount, 3)
+	encoded := checkpoint.EncodeSlices(&model, layout.Assignment, layout.PartitionCount)
 	results := make([]*timewarp.PartitionResult, layout.PartitionCount)
 	group, ctx := errgroup.WithContext(t.Context())
 	for index, link := range timewarp.NewLocalLinks(layout.PartitionCount) {
 		group.Go(func() error {
-			encoded := checkpoint.EncodeSlice(&model, func(id sim.LPID) bool { return layout.Assignment[id] == index })
-			slice, err := timewarp.DecodeCheckpointSlice(encoded, model.LPCount)
+			slice, err := timewarp.DecodeCheckpointSlice(encoded[index])
 			if err == nil {
 				results[index], err = timewarp.RunPartition(ctx, model, layout, index, link, timewarp.Options{Resume: slice})
 			}
@@ -58,12 +58,11 @@ func TestRunsResumeFromCheckpointSlices(t *testing.T) {
 }
 
 func FuzzDecodeCheckpointSlice(f *testing.F) {
-	const lpCount = 8
-	f.Add([]byte{5, 0})
+	f.Add([]byte{5, 0, 0})
 	f.Fuzz(func(t *testing.T, body []byte) {
-		slice, err := timewarp.DecodeCheckpointSlice(wire.Seal(body, 1), lpCount)
-		if err == nil && len(slice.ListEventCounts()) != lpCount {
-			t.Errorf("slice does not have %d LPs", lpCount)
+		slice, err := timewarp.DecodeCheckpointSlice(wire.Seal(body, 1))
+		if err == nil && len(slice.ListEventCounts()) > len(body) {
+			t.Errorf("slice has more LPs than its %d bytes", len(body))
 		}
 	})
 }
