@@ -1,0 +1,85 @@
+package rollout
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+)
+
+// clearedHistoryLength bounds the cleared IDs that a HaltSet remembers. Forgetting one is
+// safe: a delayed copy of that halt is held until the next reply clears it again.
+const clearedHistoryLength = 16
+
+var idPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
+
+// ValidateHalt checks the syntax of a halt's ID and of its rollout ID, if it has one.
+func ValidateHalt(halt *twinv1.Halt) error {
+	if !idPattern.MatchString(halt.GetId()) || halt.GetRollout() != "" && !idPattern.MatchString(halt.GetRollout()) {
+		return fmt.Errorf("halt ID %.80q and rollout ID %.80q must have 1 to 64 letters, digits, '-' or '_'", halt.GetId(), halt.GetRollout())
+	}
+	return nil
+}
+
+// CoversRollout reports whether halt is fleet-wide or names the rollout.
+func CoversRollout(halt *twinv1.Halt, rolloutID string) bool {
+	return halt.GetRollout() == "" || halt.GetRollout() == rolloutID
+}
+
+// HaltSet is the halts that one server, relay or host holds. A halt leaves it only by its
+// ID, so the order in which halts and resumes arrive does not matter. The zero value is empty.
+type HaltSet struct {
+	// held is replaced and never modified, so callers may keep it.
+	held    []*twinv1.Halt
+	cleared []string
+}
+
+// ListHalts returns the held halts, oldest first. Callers must not modify the slice.
+func (s *HaltSet) ListHalts() []*twinv1.Halt { return s.held }
+
+// ListNotices returns a notice for each held halt.
+func (s *HaltSet) ListNotices() []*twinv1.HaltNotice {
+	notices := make([]*twinv1.HaltNotice, len(s.held))
+	for index, halt := range s.held {
+		notices[index] = &twinv1.HaltNotice{Halt: halt}
+	}
+	return notices
+}
+
+// ApplyNotice holds or clears a halt, and reports whether the held halts changed.
+func (s *HaltSet) ApplyNotice(notice *twinv1.HaltNotice) bool {
+	id := notice.GetHalt().GetId()
+	if slices.Contains(s.cleared, id) {
+		return false
+	}
+	index := slices.IndexFunc(s.held, func(halt *twinv1.Halt) bool { return halt.GetId() == id })
+	if !notice.GetCleared() {
+		if index < 0 {
+			s.held = append(slices.Clip(s.held), notice.GetHalt())
+		}
+		return index < 0
+	}
+	s.cleared = append(s.cleared[max(0, len(s.cleared)+1-clearedHistoryLength):], id)
+	if index >= 0 {
+		s.held = slices.Concat(s.held[:index], s.held[index+1:])
+	}
+	return index >= 0
+}
+
+// NewClearedNotice returns the notice that the resume of a halt is committed.
+func NewClearedNotice(id string) *twinv1.HaltNotice {
+	return &twinv1.HaltNotice{Halt: &twinv1.Halt{Id: id}, Cleared: true}
+}
+
+// BlocksPermit reports whether one of updates does not clear a held halt that covers it.
+func (s *HaltSet) BlocksPermit(updates []*twinv1.ConfigUpdate) bool {
+	for _, update := range updates {
+		for _, halt := range s.held {
+			if CoversRollout(halt, update.GetRollout()) && !slices.Contains(update.GetClearedHalts(), halt.GetId()) {
+				return true
+			}
+		}
+	}
+	return false
+}
