@@ -108,6 +108,9 @@ func applyDeleteSnapshot(tx *transaction, id string) (struct{}, error) {
 			return struct{}{}, newRefusal(ErrConflict, "snapshot %s is used by unfinished rehearsal %s", id, rehearsal.ID)
 		}
 	}
+	if err := tx.checkSnapshotUnused(id); err != nil {
+		return struct{}{}, err
+	}
 	tx.batch.Delete(TableSnapshots, id)
 	tx.batch.Delete(tableSnapshotChunks, id)
 	tx.incrementCounter(deletionEpochCounter)
