@@ -1,0 +1,141 @@
+package agent
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/agentlink"
+	"github.com/kobaltline/twin/internal/pki"
+)
+
+const (
+	// linkCount is the number of relays to which each host holds a stream.
+	linkCount = 2
+	// dialTimeout and maxReconnectDelay together stay well below the 5 s in which a halt must
+	// reach a host that has become reachable.
+	dialTimeout       = 2 * time.Second
+	maxReconnectDelay = time.Second
+)
+
+// hostGroup is the hosts whose streams share connections. A host's index is its stream number.
+type hostGroup struct {
+	agent *Agent
+	hosts []*host
+
+	mutex sync.Mutex
+	// presences holds the latest presence of each host, with which a new connection starts.
+	presences []*twinv1.HostPresence
+	// outboxes holds nil for a link that is down.
+	outboxes [linkCount]*agentlink.Queue[hostMessage]
+}
+
+func newHostGroup(a *Agent, hosts []*host) *hostGroup {
+	group := &hostGroup{agent: a, hosts: hosts}
+	for _, h := range hosts {
+		group.presences = append(group.presences, h.buildPresence())
+	}
+	return group
+}
+
+// splitRelays deals the relays, in random order, into one disjoint list for each link.
+func splitRelays(relays []string) [][]string {
+	relays = slices.Compact(slices.Sorted(slices.Values(relays)))
+	lists := make([][]string, min(linkCount, len(relays)))
+	for position, index := range rand.Perm(len(relays)) {
+		lists[position%linkCount] = append(lists[position%linkCount], relays[index])
+	}
+	return lists
+}
+
+// sendMessages sends on every link. The first reply counts, so a dead or paused relay costs no time.
+func (g *hostGroup) sendMessages(messages []hostMessage) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, message := range messages {
+		if message.GetPresence() != nil {
+			g.presences[message.GetStream()] = message.GetPresence()
+		}
+	}
+	for _, outbox := range g.outboxes {
+		if outbox != nil {
+			outbox.Push(messages...)
+		}
+	}
+}
+
+// maintainLink keeps a connection to one of relays until ctx ends.
+func (g *hostGroup) maintainLink(ctx context.Context, linkIndex int, relays []string) {
+	tlsConfig := g.agent.config.Identity.ClientTLS(pki.RoleRelay)
+	tlsConfig.NextProtos, tlsConfig.Time = []string{agentlink.Protocol}, g.agent.readWallClock
+	for attempt := 0; ; attempt++ {
+		address := relays[attempt%len(relays)]
+		if err := g.runLink(ctx, linkIndex, address, tlsConfig); ctx.Err() == nil {
+			g.agent.warnings.Do(func() { g.agent.config.Logger.Warn("no connection to a relay", "relay", address, "error", err) })
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(rand.N(maxReconnectDelay)):
+		}
+	}
+}
+
+func (g *hostGroup) runLink(ctx context.Context, linkIndex int, address string, tlsConfig *tls.Config) error {
+	dialed, err := (&net.Dialer{Timeout: dialTimeout, KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	defer dialed.Close()
+	connection := tls.Client(dialed, tlsConfig)
+	if err := agentlink.CompleteHandshake(ctx, connection); err != nil {
+		return err
+	}
+	outbox := g.openStreams(linkIndex)
+	defer g.closeStreams(linkIndex)
+	return agentlink.ExchangeMessages(ctx, connection, outbox, g.handleMessage)
+}
+
+func (g *hostGroup) openStreams(linkIndex int) *agentlink.Queue[hostMessage] {
+	outbox := agentlink.NewQueue[hostMessage]()
+	g.mutex.Lock()
+	for stream, presence := range g.presences {
+		outbox.Push(&twinv1.AgentMessage{Stream: uint32(stream), Presence: presence})
+	}
+	wasCutOff := g.outboxes == [linkCount]*agentlink.Queue[hostMessage]{}
+	g.outboxes[linkIndex] = outbox
+	g.mutex.Unlock()
+	g.agent.connectionCount.Add(1)
+	if wasCutOff {
+		for _, h := range g.hosts {
+			h.schedulePoll()
+		}
+		g.agent.requestStep()
+	}
+	return outbox
+}
+
+func (g *hostGroup) closeStreams(linkIndex int) {
+	g.agent.connectionCount.Add(-1)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.outboxes[linkIndex] = nil
+}
+
+func (g *hostGroup) handleMessage(message *twinv1.RelayMessage) error {
+	if message.GetNotice() == nil && message.GetInvitation() == nil && message.GetReply() == nil {
+		return nil
+	}
+	if int(message.GetStream()) >= len(g.hosts) {
+		return fmt.Errorf("stream %d is not open", message.GetStream())
+	}
+	g.hosts[message.GetStream()].handleMessage(message)
+	g.agent.requestStep()
+	return nil
+}
