@@ -5,7 +5,7 @@ import "time"
 // Status is the state of the cluster.
 type Status struct {
 	// Leader is the address of the ledger's leader. While it is empty, only
-	// Replicas and Error are filled in.
+	// Replicas, Relays, AgentCount, Halts and Error are filled in.
 	Leader   string    `json:"leader"`
 	Replicas []Replica `json:"replicas"`
 	// LeaderCPUSeconds is the CPU time of the leader's process.
@@ -22,6 +22,8 @@ type Status struct {
 	Relays      []Relay      `json:"relays"`
 	// AgentCount counts the hosts that have a stream to at least one relay.
 	AgentCount int `json:"agent_count"`
+	// Halts are the halts that the answering server holds.
+	Halts []HaltProgress `json:"halts"`
 	// Error is set if the cluster has no leader.
 	Error *Error `json:"error,omitempty"`
 }

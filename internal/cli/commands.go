@@ -18,6 +18,7 @@ func registerCommands(root *cobra.Command) {
 	root.AddCommand(newControllerCommand())
 	root.AddCommand(newWorkerCommand())
 	root.AddCommand(newServerCommand())
+	root.AddCommand(newRolloutCommand(), newHaltCommand(), newRelayCommand(), newAgentCommand())
 	benchmarks.AddCommand(newBenchLoadCommand())
 	benchmarks.AddCommand(newBenchAccuracyCommand())
 }

@@ -19,6 +19,8 @@ import (
 const (
 	safeChangePath    = "changes/safe.yaml"
 	harmfulChangePath = "changes/slow-start.yaml"
+	// demoRolloutPlan replaces the default bakes of 10 minutes, which are real time in a live push.
+	demoRolloutPlan = "rollout: [{budget: 1, bake: 500ms}, {budget: 10%, bake: 500ms}, {budget: 25%, bake: 500ms}]\n"
 )
 
 // demo holds the state of `twin demo`. Its exported fields are the JSON document.
@@ -27,6 +29,7 @@ type demo struct {
 	Safe        api.Rehearsal        `json:"safe"`
 	Harmful     api.Rehearsal        `json:"harmful"`
 	Explanation *explain.Explanation `json:"explanation"`
+	Rollout     api.Rollout          `json:"rollout"`
 
 	Cluster *localcluster.Cluster `json:"cluster"`
 
@@ -38,7 +41,7 @@ type demo struct {
 func newDemoCommand() *cobra.Command {
 	var keep bool
 	command := &cobra.Command{
-		Use: "demo", Short: "Rehearse a safe and a harmful change on a temporary local cluster", Args: cobra.NoArgs,
+		Use: "demo", Short: "Rehearse a safe and a harmful change on a temporary local cluster, and push the safe one", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			dataDirectory, err := os.MkdirTemp("", "twin-demo-")
 			if err != nil {
@@ -62,7 +65,7 @@ func (d *demo) run(dataDirectory string, keep bool) (err error) {
 		return err
 	}
 	d.printHeading("Starting a local cluster and storing the snapshot")
-	if d.Cluster, err = localcluster.Start(ctx, localcluster.Options{DataDirectory: dataDirectory}); err != nil {
+	if d.Cluster, err = localcluster.Start(ctx, localcluster.Options{DataDirectory: dataDirectory, AgentFleetDirectory: fleetDirectory}); err != nil {
 		return err
 	}
 	defer d.Cluster.Stop()
@@ -77,6 +80,9 @@ func (d *demo) run(dataDirectory string, keep bool) (err error) {
 		return err
 	}
 	if err := d.explainFailure(); err != nil {
+		return err
+	}
+	if err := d.pushChanges(); err != nil {
 		return err
 	}
 	err = printResult(d.command, d, func(output io.Writer) {
@@ -102,6 +108,7 @@ func (d *demo) generateFleet(fleetDirectory string) (err error) {
 	if d.fleet, err = generator.Generate(d.command.Context(), options); err != nil {
 		return err
 	}
+	d.fleet.Files[safeChangePath] += demoRolloutPlan
 	return d.fleet.WriteDirectory(d.command.Context(), fleetDirectory, "telemetry.csv")
 }
 
@@ -134,4 +141,21 @@ func (d *demo) explainFailure() error {
 		return err
 	}
 	return writeAligned(d.output, d.Explanation.WriteText)
+}
+
+func (d *demo) pushChanges() (err error) {
+	ctx, cluster := d.command.Context(), d.Cluster.Client
+	d.printHeading("Asking the gate to push %s", harmfulChangePath)
+	if _, err = cluster.StartRollout(ctx, api.RolloutRequest{Rehearsal: d.Harmful.ID}); !api.HasCode(err, api.CodeGateRefused) {
+		return api.Errorf(api.CodeInternal, "the gate did not refuse %s: %v", harmfulChangePath, err)
+	}
+	fmt.Fprintf(d.output, "Refused: %v\n", err)
+	d.printHeading("Pushing %s to the stand-in agents", safeChangePath)
+	if d.Rollout, err = cluster.StartRollout(ctx, api.RolloutRequest{Rehearsal: d.Safe.ID}); err != nil {
+		return err
+	}
+	if d.Rollout, err = waitForRollout(d.command, cluster, d.Rollout.ID); err != nil {
+		return err
+	}
+	return writeAligned(d.output, func(output io.Writer) { writeRollout(output, d.Rollout) })
 }

@@ -33,11 +33,8 @@ rehearsals continue under the next leader.`,
 			if config.QueueCapacity < 1 {
 				return spec.Errorf("", 0, "--queue-capacity (%d) must be at least 1", config.QueueCapacity)
 			}
-			if config.Identity, err = pki.Load(credentialsDirectory); err != nil {
-				return spec.Errorf("", 0, "--credentials: %v", err)
-			}
-			if role := config.Identity.GetSubject().Role; role != pki.RoleServer {
-				return spec.Errorf("", 0, "--credentials holds a certificate with the role %s; expected %s", role, pki.RoleServer)
+			if config.Identity, err = loadCredentials(credentialsDirectory, pki.RoleServer); err != nil {
+				return err
 			}
 			listener, err := net.Listen("tcp", listenAddress)
 			if err != nil {

@@ -13,7 +13,7 @@ import (
 
 func newStatusCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "status", Short: "Show the ledger replicas, the queue and the workers", Args: cobra.NoArgs,
+		Use: "status", Short: "Show the ledger replicas, the queue, the workers, the relays and any halts", Args: cobra.NoArgs,
 		RunE: withClient(func(command *cobra.Command, cluster *client.Client, _ []string) error {
 			status, err := cluster.GetStatus(command.Context())
 			if err != nil {
@@ -33,6 +33,9 @@ func writeStatus(output io.Writer, status api.Status) {
 	for _, replica := range status.Replicas {
 		fmt.Fprintf(output, "%s\t%s\t%d\t%d\t%s\n", replica.Address, replica.State, replica.Term, replica.AppliedIndex, cmp.Or(replica.WaitingFor, "-"))
 	}
+	for _, halt := range status.Halts {
+		fmt.Fprintf(output, "\nHALTED: %d of %d agents have confirmed %s\n", halt.ConfirmedCount, halt.AgentCount, formatHalt(halt.Halt))
+	}
 	if status.Error != nil {
 		fmt.Fprintf(output, "\n%s\n", status.Error.Message)
 		return
@@ -46,6 +49,12 @@ func writeStatus(output io.Writer, status api.Status) {
 		}
 		fmt.Fprintf(output, "%s\t%d\t%d\t%d\t%.2f\t%.1f s\t%d MiB\n", worker.Address, worker.Cores,
 			worker.RunningTasks, worker.RunningPartitions, worker.Load, worker.CPUSeconds, worker.MemoryBytes>>20)
+	}
+	if len(status.Relays) > 0 {
+		fmt.Fprintf(output, "\nAgents: %d hosts connected\n\nRELAY\tHOSTS\n", status.AgentCount)
+	}
+	for _, relay := range status.Relays {
+		fmt.Fprintf(output, "%s\t%d\n", relay.Address, relay.HostCount)
 	}
 	for _, alarm := range status.Alarms {
 		fmt.Fprintf(output, "\nALARM: the gate is closed for change %.12s: %s\n", alarm.Change, alarm.Message)

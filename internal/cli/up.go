@@ -33,6 +33,9 @@ func newUpCommand() *cobra.Command {
 	flags.IntVar(&options.ServerCount, "servers", 0, "server count (default 3)")
 	flags.IntVar(&options.WorkerCount, "workers", 0, "worker count (default: one per 4 cores, at least 4)")
 	flags.IntVar(&options.CoresPerWorker, "worker-cores", 0, "cores of each worker (default: an equal share of the machine)")
+	flags.IntVar(&options.RelayCount, "relays", 0, "relay count (default: 2 with --agents, otherwise none)")
+	flags.StringVar(&options.AgentFleetDirectory, "agents", "", "fleet directory whose hosts run as stand-in agents")
+	flags.IntVar(&options.AgentCount, "agent-processes", 0, "processes that share the stand-in agents (default 4)")
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 	return command
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"net"
-	"net/http"
 	"runtime"
 	"runtime/debug"
 	"time"
@@ -43,7 +42,7 @@ func newWorkerCommand() *cobra.Command {
 	flags.Int64Var(&options.chunkCacheMiB, "chunk-cache-mib", worker.DefaultChunkCacheBytes>>20, "disk limit of the snapshot chunk cache")
 	flags.DurationVar(&options.config.CheckpointInterval, "checkpoint-interval", worker.DefaultCheckpointInterval, "time between the checkpoints of a run")
 	flags.DurationVar(&options.drainTimeout, "drain-timeout", 30*time.Second, "how long to wait for running tasks after SIGTERM")
-	flags.StringVar(&options.monitoringAddress, "metrics-listen", "", "address for /metrics, /healthz and /readyz over plain HTTP (default: none)")
+	flags.StringVar(&options.monitoringAddress, "metrics-listen", "", monitoringFlagUsage)
 	for _, name := range []string{"data-dir", "servers", "credentials"} {
 		_ = command.MarkFlagRequired(name)
 	}
@@ -62,7 +61,7 @@ func (f *workerFlags) buildConfig(command *cobra.Command) (config worker.Config,
 	config.Logger = newLogger(command)
 	config.MemoryLimitBytes = cmp.Or(f.memoryMiB<<20, int64(config.Cores)*worker.DefaultMemoryBytesPerCore)
 	config.ChunkCacheBytes = f.chunkCacheMiB << 20
-	if config.Identity, err = pki.Load(f.credentialsDirectory); err != nil {
+	if config.Identity, err = loadCredentials(f.credentialsDirectory, pki.RoleWorker); err != nil {
 		return config, err
 	}
 	if config.Listener, err = new(net.ListenConfig).Listen(command.Context(), "tcp", f.listenAddress); err != nil {
@@ -86,15 +85,11 @@ func (f *workerFlags) runWorker(command *cobra.Command) error {
 		return err
 	}
 	defer running.Close()
-	if f.monitoringAddress != "" {
-		listener, err := new(net.ListenConfig).Listen(command.Context(), "tcp", f.monitoringAddress)
-		if err != nil {
-			return err
-		}
-		monitoring := &http.Server{Handler: running.NewMonitoringHandler(), ReadHeaderTimeout: 10 * time.Second}
-		defer monitoring.Close()
-		go func() { _ = monitoring.Serve(listener) }()
+	stopMonitoring, err := serveMonitoring(f.monitoringAddress, running.NewMonitoringHandler())
+	if err != nil {
+		return err
 	}
+	defer stopMonitoring()
 	config.Logger.Info("started", "address", config.Address, "cores", config.Cores, "memory_limit_bytes", config.MemoryLimitBytes)
 	<-command.Context().Done()
 	ctx, cancel := context.WithTimeout(context.Background(), f.drainTimeout)

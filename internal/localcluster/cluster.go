@@ -34,6 +34,10 @@ type Options struct {
 	ServerCount    int    // default: 3, or the count of the cluster being reopened
 	WorkerCount    int    // default: one per 4 cores, at least 4
 	CoresPerWorker int    // default: an equal share of the machine
+	// AgentFleetDirectory, if set, is the fleet directory whose hosts run as stand-in agents.
+	AgentFleetDirectory string
+	AgentCount          int // agent processes; default: 4
+	RelayCount          int // default: 2 with agents, otherwise none
 	// ExtraArguments are appended to the command line of each process of a role.
 	ExtraArguments map[pki.Role][]string
 }
@@ -47,8 +51,9 @@ type Cluster struct {
 	Directory deployment.Directory `json:"-"`
 	Client    *client.Client       `json:"-"` // has the operator's token
 
-	lockFile *os.File
-	ports    portReservations
+	lockFile         *os.File
+	ports            portReservations
+	standInHostCount int
 }
 
 // Start creates or reopens the cluster in options.DataDirectory and returns once
@@ -147,7 +152,7 @@ func (c *Cluster) checkReadiness(ctx context.Context) error {
 			return fmt.Errorf("worker %s has not registered", process.Address)
 		}
 	}
-	return nil
+	return c.checkLivePush(status)
 }
 
 // Stop ends every process, servers last, and releases the data directory.

@@ -53,7 +53,7 @@ func (c *Cluster) planProcesses(options Options) (err error) {
 		}
 		c.addProcess(options, pki.RoleWorker, index, address, "--servers", serverList, "--cores", strconv.Itoa(coresPerWorker))
 	}
-	return nil
+	return c.planLivePush(options, serverList)
 }
 
 // openDeployment initializes a new directory, or reopens one with the previous

@@ -25,6 +25,7 @@ type coordinator struct {
 	stepRequests chan struct{}
 	// syncMutex serializes syncRehearsals. It is taken before mutex.
 	syncMutex sync.Mutex
+	starts    startQueue
 
 	mutex         sync.Mutex
 	scheduler     *scheduler.Scheduler
@@ -65,6 +66,7 @@ func (c *coordinator) run() {
 	c.background.Go(func() { c.watchTable(ledger.TableRehearsals, c.syncRehearsals) })
 	c.background.Go(c.runPrewarmer)
 	c.background.Go(c.runAuditor)
+	c.background.Go(c.superviseRollouts)
 	<-c.term.Done()
 }
 

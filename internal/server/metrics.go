@@ -83,6 +83,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 		sink.addGauge("twin_determinism_alarms", "Results that differed from a saved verdict.", float64(len(alarms)))
 		sink.addGauge("twin_quarantined_controllers", "Controller executables that were found nondeterministic.", float64(len(quarantines)))
 	}
+	sink.addPushMetrics(c.server)
 	if leading := c.server.coordinator.Load(); leading != nil {
 		sink.addSchedulerMetrics(leading)
 	}

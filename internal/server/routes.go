@@ -36,6 +36,8 @@ var (
 	proposerAccess = access{tokenRole: api.RoleProposer}
 	operatorAccess = access{tokenRole: api.RoleOperator}
 	monitorAccess  = access{tokenRole: api.RoleViewer, allowsStaleToken: true}
+	haltAccess     = access{tokenRole: api.RoleProposer, allowsStaleToken: true}
+	relayAccess    = access{certificateRole: pki.RoleRelay}
 	serverAccess   = access{certificateRole: pki.RoleServer}
 	workerAccess   = access{certificateRole: pki.RoleWorker}
 )
@@ -43,6 +45,7 @@ var (
 // listRoutes returns everything that the server's port serves.
 func (s *Server) listRoutes() []route {
 	workerPath, workerHandler := s.newWorkerHandler()
+	relayPath, relayHandler := s.hub.NewHandler()
 	return []route{
 		{"GET /healthz", publicAccess, serveJSON(s.checkLiveness)},
 		{"GET /readyz", publicAccess, serveJSON(s.checkReadiness)},
@@ -57,6 +60,17 @@ func (s *Server) listRoutes() []route {
 		{"GET /v1/rehearsals/{id}", viewerAccess, serveOnLeader(s, (*coordinator).getRehearsal)},
 		{"GET /v1/rehearsals/{id}/input", viewerAccess, serveJSON(s.getRehearsalInput)},
 		{"POST /v1/rehearsals/{id}/cancel", proposerAccess, serveOnLeader(s, (*coordinator).cancelRehearsal)},
+
+		{"POST /v1/rollouts", proposerAccess, serveOnLeader(s, (*coordinator).startRollout)},
+		{"GET /v1/rollouts", viewerAccess, serveJSON(s.listRollouts)},
+		{"POST /v1/rollouts/resume", operatorAccess, serveJSON(s.resumeAllRollouts)},
+		{"GET /v1/rollouts/{id}", viewerAccess, serveJSON(s.getRollout)},
+		{"POST /v1/rollouts/{id}/resume", operatorAccess, s.serveIntervention(s.ledger.ResumeRollouts)},
+		{"POST /v1/rollouts/{id}/abort", operatorAccess, s.serveIntervention(s.ledger.AbortRollout)},
+		{"POST /v1/rollouts/{id}/revert", operatorAccess, s.serveIntervention(s.ledger.RevertRollout)},
+		{"POST /v1/halts", haltAccess, serveJSON(s.createHalt)},
+		{"GET /v1/halts", monitorAccess, serveJSON(s.listHalts)},
+		{"GET /v1/halts/{id}", monitorAccess, serveJSON(s.getHalt)},
 
 		{"POST /v1/chunks/missing", operatorAccess, serveJSON(s.findMissingChunks)},
 		{"PUT /v1/chunks/{digest}", operatorAccess, serveJSON(s.putChunk)},
@@ -78,6 +92,7 @@ func (s *Server) listRoutes() []route {
 		{"/v1/", viewerAccess, serveJSON(rejectUnknownEndpoint)},
 
 		{workerPath, workerAccess, workerHandler},
+		{relayPath, relayAccess, relayHandler},
 		{ledger.PeerPathPrefix, serverAccess, s.ledger.PeerHandler()},
 		{blobstore.PeerPathPrefix, serverAccess, s.blobs.PeerHandler()},
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/kobaltline/twin/internal/blobstore"
 	"github.com/kobaltline/twin/internal/client"
 	"github.com/kobaltline/twin/internal/ledger"
+	"github.com/kobaltline/twin/internal/livepush"
 	"github.com/kobaltline/twin/internal/pki"
 )
 
@@ -57,6 +58,7 @@ type Server struct {
 	logger *slog.Logger
 	ledger *ledger.Ledger
 	blobs  *blobstore.Store
+	hub    *livepush.Hub
 
 	topologies       *topologyCache
 	rateLimits       rateLimits
@@ -90,6 +92,7 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 	var background sync.WaitGroup
 	background.Go(func() { serveErrors <- httpServer.ServeTLS(listener, "", "") })
 	background.Go(func() { s.blobs.Maintain(ctx, s.ledger) })
+	background.Go(func() { s.hub.Run(ctx) })
 	background.Go(func() { s.followLeadership(ctx) })
 	s.logger.Info("server started", "address", config.Address, "peers", config.Peers)
 
@@ -135,6 +138,7 @@ func openServer(config Config, draining <-chan struct{}) (s *Server, err error) 
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the chunk store: %w", err), s.close())
 	}
+	s.hub = livepush.NewHub(s.ledger, s.logger)
 	s.topologies, s.metrics = newTopologyCache(s.blobs.Get), newMetrics(s)
 	return s, nil
 }

@@ -44,6 +44,8 @@ func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
 			Address: replica.Address, State: replica.State, Term: replica.Term, AppliedIndex: replica.AppliedIndex, WaitingFor: replica.WaitingFor,
 		})
 	}
+	status.Relays, status.AgentCount = s.hub.Presence.ListRelays(), s.hub.Presence.GetConnected().CountMembers()
+	status.Halts = s.addConfirmations(s.listHeldHalts())
 	var err error
 	if status.Alarms, status.Quarantines, err = s.listNondeterminism(); err != nil && status.Error == nil {
 		status.Error = api.ConvertError(err)

@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/client"
+)
+
+const haltHelp = `Stop pushing one rollout, or all of them.
+
+The halt goes to every server, and each broadcasts it at once. The command exits
+with 0 once the halt is committed. Without a ledger majority it exits with 3, but
+the agents still stop, and the halt commits when a majority is back.`
+
+func newHaltCommand() *cobra.Command {
+	var request api.HaltRequest
+	command := &cobra.Command{
+		Use: "halt {ROLLOUT_ID | --all}", Short: "Stop pushing", Long: haltHelp, Args: requireIDOrAll(&request.All),
+		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, arguments []string) (api.Halt, error) {
+			if !request.All {
+				request.Rollout = arguments[0]
+			}
+			return cluster.SendHalt(ctx, request)
+		}, func(output io.Writer, halt api.Halt) {
+			if halt.Cleared {
+				fmt.Fprintf(output, "Halt %s is not in force: its rollout has ended, or a resume has already cleared this ID.\n", halt.ID)
+			} else {
+				fmt.Fprintf(output, "Committed %s\n", formatHalt(halt))
+			}
+		}),
+	}
+	command.Flags().BoolVar(&request.All, "all", false, "halt every rollout, and block new ones until twin rollout resume --all")
+	command.Flags().StringVar(&request.ID, "id", "", "ID of the halt, which acts only once (default: random)")
+	return command
+}
+
+func formatHalt(halt api.Halt) string {
+	if halt.All {
+		return fmt.Sprintf("halt %s of all rollouts (clear it with `twin rollout resume --all`)", halt.ID)
+	}
+	return fmt.Sprintf("halt %s (clear it with `twin rollout resume %s`)", halt.ID, halt.Rollout)
+}

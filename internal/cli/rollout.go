@@ -1,0 +1,186 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/client"
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+const rolloutStartHelp = `Push a rehearsed change to the live hosts, in stages.
+
+The gate needs saved passing verdicts for every required scenario on a recent
+recording, and has no bypass. If other rollouts are not yet in that recording, the
+command first rehearses the change together with them. A refusal exits with 1.`
+
+func newRolloutCommand() *cobra.Command {
+	list := &cobra.Command{
+		Use: "list", Short: "List the newest rollouts", Args: cobra.NoArgs,
+		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, _ []string) (api.RolloutList, error) {
+			return cluster.ListRollouts(ctx)
+		}, writeRolloutList),
+	}
+	return newCommandGroup("rollout", "Push rehearsed changes to the live hosts",
+		newRolloutStartCommand(), newRolloutShowCommand(), newRolloutWaitCommand(), list, newRolloutResumeCommand(),
+		newInterventionCommand("abort ID", "End a rollout and leave every host as it is", (*client.Client).AbortRollout),
+		newInterventionCommand("revert ID", "Roll a rollout back in budgeted stages, also while it is halted", (*client.Client).RevertRollout))
+}
+
+func newInterventionCommand(usage, summary string, call func(*client.Client, context.Context, string) (api.Rollout, error)) *cobra.Command {
+	return &cobra.Command{
+		Use: usage, Short: summary, Args: cobra.ExactArgs(1),
+		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, arguments []string) (api.Rollout, error) {
+			return call(cluster, ctx, arguments[0])
+		}, writeRollout),
+	}
+}
+
+func newRolloutStartCommand() *cobra.Command {
+	var request api.RolloutRequest
+	var changePath string
+	command := &cobra.Command{
+		Use: "start REHEARSAL_ID", Short: "Start a staged push if the gate admits it", Long: rolloutStartHelp, Args: cobra.ExactArgs(1),
+		RunE: withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
+			if request.Rehearsal = arguments[0]; changePath != "" {
+				change, err := spec.LoadChange(changePath)
+				if err != nil {
+					return err
+				}
+				request.Change = change.Digest()
+			}
+			notice := time.AfterFunc(2*time.Second, func() {
+				printProgress(command, "Waiting for the gate; `twin rehearsal list` shows any rehearsal that it needs.")
+			})
+			started, err := cluster.StartRollout(command.Context(), request)
+			if notice.Stop(); err != nil {
+				return err
+			}
+			return printResult(command, started, func(output io.Writer) {
+				if request.DryRun {
+					fmt.Fprintf(output, "The gate is open for change %.12s on snapshot %.12s. Nothing was started.\n", started.Change, started.Snapshot)
+				} else {
+					fmt.Fprintf(output, "Started rollout %[1]s to %[2]d hosts.\nFollow it:\ttwin rollout wait %[1]s\nStop it:\ttwin halt %[1]s\n", started.ID, started.TargetHostCount)
+				}
+			})
+		}),
+	}
+	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "only ask the gate")
+	command.Flags().StringVar(&changePath, "change", "", "refuse unless this change file is the rehearsed change")
+	return command
+}
+
+func newRolloutShowCommand() *cobra.Command {
+	var includeHosts bool
+	command := newInterventionCommand("show ID", "Show a rollout and its stages", func(cluster *client.Client, ctx context.Context, id string) (api.Rollout, error) {
+		return cluster.GetRollout(ctx, id, includeHosts)
+	})
+	command.Flags().BoolVar(&includeHosts, "hosts", false, "list the hosts of each stage")
+	return command
+}
+
+func newRolloutWaitCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "wait ID", Short: "Wait until a rollout ends; exit with 1 unless it is complete", Args: cobra.ExactArgs(1),
+		RunE: withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
+			ended, err := waitForRollout(command, cluster, arguments[0])
+			if err == nil {
+				err = printResult(command, ended, func(output io.Writer) { writeRollout(output, ended) })
+			}
+			if err == nil && ended.Status != api.RolloutComplete {
+				return exitFailed
+			}
+			return err
+		}),
+	}
+}
+
+// waitForRollout prints a line for each new stage, status or obstacle until the rollout ends.
+func waitForRollout(command *cobra.Command, cluster *client.Client, id string) (api.Rollout, error) {
+	var printed string
+	return cluster.WaitForRollout(command.Context(), id, func(current api.Rollout) bool {
+		line := string(current.Status)
+		if count := len(current.Stages); count > 0 {
+			line += fmt.Sprintf(": stage %d (%s, %d hosts)", count-1, current.Stages[count-1].Direction, current.Stages[count-1].HostCount)
+		}
+		if current.WaitingFor != "" {
+			line += "; waiting for " + current.WaitingFor
+		}
+		if line != printed && !current.Status.IsFinal() {
+			printProgress(command, "%s", line)
+		}
+		printed = line
+		return current.Status.IsFinal()
+	})
+}
+
+// requireIDOrAll accepts either one argument or the flag --all.
+func requireIDOrAll(all *bool) cobra.PositionalArgs {
+	return func(_ *cobra.Command, arguments []string) error {
+		if len(arguments) > 1 || *all == (len(arguments) == 1) {
+			return spec.Errorf("", 0, "expected either one rollout ID or --all")
+		}
+		return nil
+	}
+}
+
+func newRolloutResumeCommand() *cobra.Command {
+	var all bool
+	command := newInterventionCommand("resume {ID | --all}", "Clear a rollout's halts, or the fleet-wide ones", (*client.Client).ResumeRollout)
+	resumeOne := command.RunE
+	resumeAll := callAndPrint(func(ctx context.Context, cluster *client.Client, _ []string) (api.HaltList, error) {
+		return cluster.ResumeAll(ctx)
+	}, func(output io.Writer, remaining api.HaltList) {
+		fmt.Fprintln(output, "Cleared the fleet-wide halts.")
+		for _, halt := range remaining.Halts {
+			fmt.Fprintf(output, "Still in force: %s\n", formatHalt(halt.Halt))
+		}
+	})
+	command.Args, command.RunE = requireIDOrAll(&all), func(command *cobra.Command, arguments []string) error {
+		if all {
+			return resumeAll(command, arguments)
+		}
+		return resumeOne(command, arguments)
+	}
+	command.Flags().BoolVar(&all, "all", false, "clear the halts of twin halt --all; a rollout's own halts stay")
+	return command
+}
+
+func writeRolloutList(output io.Writer, list api.RolloutList) {
+	fmt.Fprintln(output, "ID\tSTATUS\tDIRECTION\tCHANGE\tSTAGES\tUPDATED\tSTARTED\tBY")
+	for _, r := range list.Rollouts {
+		fmt.Fprintf(output, "%s\t%s\t%s\t%.40s\t%d\t%d/%d\t%s\t%s\n", r.ID, r.Status, r.Direction, cmp.Or(r.ChangeName, r.Change),
+			r.StageCount, r.UpdatedHostCount, r.TargetHostCount, r.StartedAt.Format(time.RFC3339), r.StartedBy)
+	}
+}
+
+func writeRollout(output io.Writer, r api.Rollout) {
+	fmt.Fprintf(output, "Rollout:\t%s\nStatus:\t%s (%s)\nChange:\t%s (rehearsal %s, snapshot %.12s)\nUpdated:\t%d of %d hosts, %d unhealthy\n",
+		r.ID, r.Status, r.Direction, cmp.Or(r.ChangeName, r.Change), r.Rehearsal, r.Snapshot, r.UpdatedHostCount, r.TargetHostCount, r.UnhealthyHostCount)
+	if r.Reason != "" {
+		fmt.Fprintf(output, "Reason:\t%s\n", r.Reason)
+	}
+	if r.WaitingFor != "" {
+		fmt.Fprintf(output, "Waiting for:\t%s\n", r.WaitingFor)
+	}
+	for _, halt := range r.Halts {
+		fmt.Fprintf(output, "Stopped by:\t%s\n", formatHalt(halt))
+	}
+	fmt.Fprintln(output, "\nSTAGE\tDIRECTION\tBUDGET\tHOSTS\tCONFIRMED\tBAKE\tSTARTED")
+	for _, stage := range r.Stages {
+		fmt.Fprintf(output, "%d\t%s\t%d\t%d\t%d\t%v\t%s\n", stage.Index, stage.Direction, stage.Budget, stage.HostCount, stage.ConfirmedCount,
+			time.Duration(stage.BakeSeconds*float64(time.Second)), stage.StartedAt.Format(time.RFC3339))
+	}
+	for _, stage := range r.Stages {
+		if len(stage.Hosts) > 0 {
+			fmt.Fprintf(output, "\nStage %d: %s\n", stage.Index, strings.Join(stage.Hosts, " "))
+		}
+	}
+}
