@@ -136,6 +136,7 @@ func (a *attempt) hostLocally() error {
 	hosted := a.node.hostAttempt(a.ctx, a.newPlan(), a.job.Account)
 	defer hosted.close()
 	hosted.model, hosted.settings, hosted.checkpoint = a.job.Model, a.job.Settings, a.resume
+	hosted.layout.Assignment = a.assignment
 	hosted.takeCheckpointRequest = func() bool { return a.isCheckpointRequested.Swap(false) }
 	if err := hosted.dialPeers(); err != nil {
 		return err
