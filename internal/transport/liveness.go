@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,6 +17,23 @@ const (
 	// idleTickCount is the number of intervals after which an unused connection is retired.
 	idleTickCount = 120
 )
+
+// withFailureTimeout returns a context that ends with a *PeerError after the time in
+// which a connection to address would have failed.
+func withFailureTimeout(ctx context.Context, address string) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for range failureTickCount + 1 {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(tickInterval):
+			}
+		}
+		cancel(&PeerError{Address: address, Cause: errors.New("connecting timed out")})
+	}()
+	return ctx, func() { cancel(nil) }
+}
 
 // livenessState is guarded by its connection's mutex. A connection is pinged only
 // while it has streams or an unanswered probe: periodic pings on the full mesh of a

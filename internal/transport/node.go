@@ -9,6 +9,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -23,8 +24,8 @@ import (
 	"golang.org/x/sync/singleflight"
 )
 
-// acceptTimeout bounds the handshake of an inbound connection.
-const acceptTimeout = 10 * time.Second
+// handshakeTimeout is long because a large run makes all its connections at once.
+const handshakeTimeout = 10 * time.Second
 
 // ErrClosed reports that the local Node was closed.
 var ErrClosed = errors.New("transport is closed")
@@ -127,6 +128,8 @@ func (n *Node) Connect(ctx context.Context, address string) (*Connection, error)
 
 // OpenStream opens a stream to address. The caller must Close it.
 func (n *Node) OpenStream(ctx context.Context, address string) (*Stream, error) {
+	ctx, cancel := withFailureTimeout(ctx, address)
+	defer cancel()
 	connection, err := n.Connect(ctx, address)
 	if err != nil {
 		return nil, err
@@ -151,28 +154,16 @@ func (n *Node) dialPeer(address string) error {
 		connection.Release()
 		return nil
 	}
-	ctx, cancel := context.WithCancelCause(n.ctx)
-	defer cancel(nil)
-	go n.enforceDialTimeout(ctx, cancel)
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err == nil {
-		err = n.establishConnection(ctx, tls.Client(socket, n.config.ClientTLS), address)
+	ctx, cancel := context.WithTimeout(n.ctx, handshakeTimeout)
+	defer cancel()
+	// The peer's kernel accepts the socket promptly, however busy the peer is.
+	socketContext, cancelSocket := withFailureTimeout(ctx, address)
+	defer cancelSocket()
+	socket, err := new(net.Dialer).DialContext(socketContext, "tcp", address)
+	if err != nil {
+		return cmp.Or(context.Cause(socketContext), err)
 	}
-	if err != nil && ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return err
-}
-
-func (n *Node) enforceDialTimeout(ctx context.Context, cancel context.CancelCauseFunc) {
-	for range failureTickCount + 1 {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(tickInterval):
-		}
-	}
-	cancel(errors.New("handshake timed out"))
+	return n.establishConnection(ctx, tls.Client(socket, n.config.ClientTLS), address)
 }
 
 func (n *Node) acceptConnections() {
@@ -186,7 +177,7 @@ func (n *Node) acceptConnections() {
 			continue
 		}
 		n.goroutines.Go(func() {
-			ctx, cancel := context.WithTimeout(n.ctx, acceptTimeout)
+			ctx, cancel := context.WithTimeout(n.ctx, handshakeTimeout)
 			defer cancel()
 			// The dialing side reports the error.
 			_ = n.establishConnection(ctx, tls.Server(socket, n.config.ServerTLS), "")
