@@ -69,6 +69,9 @@ func (r *run) newAttempt(ctx context.Context, number uint32) *attempt {
 	a.ctx, a.cancel = context.WithCancelCause(ctx)
 	a.unreadyCount.Store(int64(len(a.workers)))
 	r.outcome.PartitionCount, r.outcome.WorkerCount = len(addresses), len(a.workers)
+	if r.job.OnProgress != nil {
+		r.job.OnProgress(r.gvt, a.workers)
+	}
 	for _, partition := range a.assignment {
 		a.encodedAssignment = wire.AppendUint(a.encodedAssignment, partition)
 	}

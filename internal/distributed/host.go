@@ -19,6 +19,7 @@ import (
 )
 
 const (
+	// reportInterval does not apply to partition 0, which is normally the coordinator's.
 	reportInterval     = 100 * time.Millisecond
 	maxConcurrentDials = 4
 	// A worker probes its connections when GVT has not advanced for minStallInterval
@@ -259,7 +260,7 @@ func (h *hostedAttempt) executePartition(
 		SpinDuration:       h.settings.SpinDuration,
 		OnGVT: func(currentGVT sim.Time, currentStats sim.Stats) {
 			h.hasAdvanced.Store(true)
-			if gvt, stats = currentGVT, currentStats; time.Since(lastReport) >= reportInterval {
+			if gvt, stats = currentGVT, currentStats; index == 0 || time.Since(lastReport) >= reportInterval {
 				sendReport(newReport())
 			}
 		},

@@ -37,7 +37,8 @@ type Job struct {
 	Replication        Replication
 	// Account is charged for the run on all workers, failed attempts included.
 	Account *cpumeter.Account
-	// OnProgress, which is optional, is called when GVT advances. It must not block.
+	// OnProgress, which is optional, is called when an attempt starts and when GVT
+	// advances. It must not block.
 	OnProgress func(gvt sim.Time, addresses []string)
 }
 
