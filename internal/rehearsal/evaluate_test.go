@@ -1,0 +1,203 @@
+package rehearsal
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/snapshot/snapshottest"
+	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/verdict"
+)
+
+type testFailer interface {
+	Helper()
+	Fatal(arguments ...any)
+}
+
+func requireNoError(t testFailer, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newTestFleet returns a fleet in which web calls api, batch is saturated for an hour, and cron
+// restarts on a push but cannot spare a host.
+func newTestFleet(t *testing.T, defaults string) *Fleet {
+	t.Helper()
+	fleet, err := NewFleet(snapshottest.New(t, snapshottest.Fleet{
+		Services: []snapshottest.Service{
+			{Name: "api", HostCount: 12, CPU: 0.4}, {Name: "cron", HostCount: 4, CPU: 0.95}, {Name: "web", HostCount: 12, CPU: 0.4},
+			{Name: "batch", HostCount: 6, GetCPU: func(_ int, at time.Duration) float64 {
+				if at/time.Hour == 4 {
+					return 1
+				}
+				return 0.5
+			}},
+		},
+		Calls:         []snapshottest.Call{{Caller: "web", Callee: "api", Share: 0.8}},
+		SparesPerZone: 10,
+		ConfigYAML:    "defaults: {" + defaults + "}\nservices: {cron: {reload: restart, startup_time: 60s, autoscaler.enabled: false}, batch: {autoscaler.enabled: false}}",
+	}))
+	requireNoError(t, err)
+	return fleet
+}
+
+func parseInput(t *testing.T, changeFields, scenarioFields string) (*spec.Change, *spec.Scenario) {
+	t.Helper()
+	change, err := spec.ParseChange("change", []byte("{"+changeFields+"}"))
+	requireNoError(t, err)
+	scenarios, err := spec.ParseScenarios("scenarios", []byte("scenarios: [{name: test, "+scenarioFields+"}]"))
+	requireNoError(t, err)
+	return &change, &scenarios[0]
+}
+
+const (
+	harmlessChange = "services: [api], multiply: {cpu_cost: 1.02}"
+	apiHostLoss    = "faults: [{kind: host_loss, services: [api], fraction: 0.25, at: 1h, duration: 30m}]"
+)
+
+func TestVerdictsNameTheViolatedCheckOrTheLimitOfTheirEvidence(t *testing.T) {
+	fleet := newTestFleet(t, "")
+	for _, test := range []struct {
+		name, change, scenario string
+		check                  verdict.Check
+		service                string
+		note                   verdict.NoteCode
+	}{
+		{name: "harmless", change: harmlessChange, scenario: apiHostLoss},
+		{name: "harm to a caller", change: "services: [api], set: {crash: always}", check: verdict.CheckRecovery, service: "web"},
+		{name: "slow leak", change: "services: [api], set: {crash_after: 2h}", check: verdict.CheckChurn, service: "api"},
+		{name: "low target", change: "services: [api], set: {autoscaler.target_cpu: 0.1}", check: verdict.CheckCost, service: "api"},
+		{name: "raised min_hosts", change: "services: [api], set: {autoscaler.min_hosts: 24}"},
+		{name: "health gate", change: "services: [api], multiply: {cpu_cost: 3.5}", scenario: "change: staged", check: verdict.CheckRollout, service: "api"},
+		{name: "unavoidable restart", change: "services: [cron], multiply: {cpu_cost: 1.02}", scenario: "change: staged", note: verdict.NoteUnavoidablePushCost},
+		{
+			name: "avoidable restart", change: "services: [api], set: {reload: restart, startup_time: 90s}, rollout: [{budget: 100%}]",
+			scenario: "change: staged", check: verdict.CheckErrorSpike, service: "api",
+		},
+		{name: "negligible at saturation", change: "services: [batch], multiply: {cpu_cost: 1.02}", note: verdict.NoteControlSaturated},
+		{name: "harmful at saturation", change: "services: [batch], multiply: {cpu_cost: 1.1}", check: verdict.CheckFailedRequests, service: "batch"},
+		{name: "missed fault", change: harmlessChange, scenario: "faults: [{kind: host_loss, zone_ranks: [7]}]", note: verdict.NoteFaultHitNothing},
+		{name: "broken control", change: harmlessChange, scenario: "faults: [{kind: errors, services: [api], rate: 1}]", note: verdict.NoteControlSaturated},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			change, source := parseInput(t, test.change, test.scenario)
+			result, _, err := Evaluate(t.Context(), LocalRunner{}, fleet, change, source, Options{})
+			requireNoError(t, err)
+			isViolated := slices.ContainsFunc(result.Violations, func(v verdict.Violation) bool { return v.Check == test.check && v.Service == test.service })
+			hasNote := slices.ContainsFunc(result.Notes, func(note verdict.Note) bool { return note.Code == test.note })
+			if expected := test.check != ""; isViolated != expected || (result.Result == verdict.Fail) != expected || hasNote != (test.note != "") {
+				t.Errorf("verdict is %+v", result)
+			}
+		})
+	}
+}
+
+func TestWeaknessesOfTheControlDoNotBlock(t *testing.T) {
+	change, source := parseInput(t, harmlessChange, "faults: [{kind: errors, services: [web], rate: 0.5, at: 1h, duration: 36m}]")
+	result, _, err := Evaluate(t.Context(), LocalRunner{}, newTestFleet(t, ""), change, source, Options{})
+	requireNoError(t, err)
+	isExpected := func(w verdict.Weakness) bool {
+		return w.Check == verdict.CheckFailedRequests && w.Service == "web" && (w.Control+500)/1000 == 50
+	}
+	if result.Result != verdict.Pass || !slices.ContainsFunc(result.Weaknesses, isExpected) {
+		t.Errorf("verdict is %+v, expected a pass in which 5%% of web's requests fail", result)
+	}
+}
+
+func TestFidelityRevealsControllerSettingsThatWereNotRunning(t *testing.T) {
+	change, source := parseInput(t, harmlessChange, "change: staged")
+	for defaults, isFaithful := range map[string]bool{"": true, "autoscaler.target_cpu: 0.25": false} {
+		fleet := newTestFleet(t, defaults)
+		fidelity, err := CheckFidelity(t.Context(), LocalRunner{}, fleet, Options{})
+		requireNoError(t, err)
+		if fidelity.FollowsRecording != isFaithful || (fidelity.HostCountError == 0) != isFaithful {
+			t.Errorf("defaults {%s}: fidelity is %+v", defaults, fidelity)
+		}
+		result, _, err := Evaluate(t.Context(), LocalRunner{}, fleet, change, source, Options{})
+		requireNoError(t, err)
+		if len(result.Fidelity) != 1 || result.Fidelity[0].Service != "api" || !slices.Contains(fidelity.Services, result.Fidelity[0]) {
+			t.Errorf("defaults {%s}: verdict has fidelity %+v", defaults, result.Fidelity)
+		}
+	}
+}
+
+func TestStoredControlsAreReusedUnlessNoReuseIsSet(t *testing.T) {
+	fleet, cache := newTestFleet(t, ""), NewControlCache(1<<30)
+	change, source := parseInput(t, harmlessChange, apiHostLoss)
+	_, err := Prewarm(t.Context(), LocalRunner{}, fleet, source, Options{Cache: cache})
+	requireNoError(t, err)
+	_, stats, err := Evaluate(t.Context(), LocalRunner{}, fleet, change, source, Options{Cache: cache})
+	if err != nil || stats.Runs != 1 || stats.EventsReused == 0 {
+		t.Errorf("with a stored control: statistics %+v, error %v; expected one differential run", stats, err)
+	}
+	_, stats, err = Evaluate(t.Context(), LocalRunner{}, fleet, change, source, Options{Cache: cache, NoReuse: true})
+	if err != nil || stats.Runs != 2 || stats.EventsReused != 0 {
+		t.Errorf("with NoReuse: statistics %+v, error %v; expected two full runs", stats, err)
+	}
+}
+
+// failingRunner reports a failure of LP 0 in every candidate run.
+type failingRunner struct {
+	LocalRunner
+	cause sim.FailureCause
+}
+
+func (r failingRunner) Run(ctx context.Context, fleet *Fleet, request RunRequest, options Options) (*sim.Result, verdict.Stats, error) {
+	result, stats, err := r.LocalRunner.Run(ctx, fleet, request, options)
+	if err == nil && request.Change != nil {
+		result.Failure = &sim.Failure{Cause: r.cause}
+		result.LPs[0].Failure = result.Failure
+	}
+	return result, stats, err
+}
+
+func TestAnIncompleteRunNeverPasses(t *testing.T) {
+	fleet := newTestFleet(t, "")
+	change, source := parseInput(t, harmlessChange, "")
+	result, _, err := Evaluate(t.Context(), failingRunner{cause: sim.FailureEventBudget}, fleet, change, source, Options{NoReuse: true})
+	if err != nil || result.Result != verdict.Fail || result.Violations[0].Check != verdict.CheckEventBudget {
+		t.Errorf("event budget: verdict %+v, error %v", result, err)
+	}
+	result, _, err = Evaluate(t.Context(), failingRunner{cause: sim.FailurePanic}, fleet, change, source, Options{NoReuse: true})
+	if _, isFailure := errors.AsType[*sim.Failure](err); !isFailure || result.Result != "" {
+		t.Errorf("panic: verdict %+v, error %v", result, err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if result, _, err = Evaluate(ctx, LocalRunner{}, fleet, change, source, Options{}); !errors.Is(err, context.Canceled) || result.Result != "" {
+		t.Errorf("cancellation: verdict %+v, error %v", result, err)
+	}
+}
+
+func TestRunRequestsKeepTheirKeyThroughJSON(t *testing.T) {
+	change, _ := parseInput(t, "services: [api], set: {startup_time: 40s}, multiply: {cpu_cost: 1.1}, rollout: [{budget: 5%}]", "")
+	inertPush := &spec.Change{Services: change.Services, Rollout: smallestStages}
+	for _, current := range []*spec.Change{nil, change, inertPush, verdict.NewPlaceboChange()} {
+		request := RunRequest{"id", model.RunSpec{Change: current, Replicate: 2, Faults: []model.Fault{{Kind: spec.FaultHostLoss, Zones: []int{}}}}}
+		encoded, err := json.Marshal(request)
+		requireNoError(t, err)
+		var decoded RunRequest
+		if err := json.Unmarshal(encoded, &decoded); err != nil || computeRunKey(decoded, false) != computeRunKey(request, false) {
+			t.Errorf("%s decodes to %+v with error %v", encoded, decoded, err)
+		}
+	}
+}
+
+func FuzzRunRequest(f *testing.F) {
+	f.Add([]byte(`{"snapshot":"id","change":{"services":["api"],"rollout":[{"budget":"2%","bake":"1m"}]},"faults":[{"kind":"errors"}]}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var request RunRequest
+		if json.Unmarshal(data, &request) == nil {
+			_, err := json.Marshal(request)
+			requireNoError(t, err)
+		}
+	})
+}

@@ -1,0 +1,112 @@
+package rehearsal
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/kobaltline/twin/internal/generator"
+	"github.com/kobaltline/twin/internal/scenario"
+	"github.com/kobaltline/twin/internal/snapshot"
+	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/verdict"
+)
+
+func generateFleet(t testFailer, serviceCount int, seed uint64) (*Fleet, map[string]string) {
+	t.Helper()
+	generated, err := generator.Generate(context.Background(), generator.Options{
+		HostCount: serviceCount * 40 / 3, ServiceCount: serviceCount, CallCount: 4 * serviceCount, Seed: seed, End: time.Unix(1_767_600_000, 0),
+	})
+	requireNoError(t, err)
+	source, err := snapshot.New(generated.Fleet, nil)
+	requireNoError(t, err)
+	fleet, err := NewFleet(source)
+	requireNoError(t, err)
+	return fleet, generated.Files
+}
+
+func TestSampleChangesGetTheirVerdictsUnderTheBuiltInScenarios(t *testing.T) {
+	fleet, files := generateFleet(t, 30, 1)
+	for name, isHarmful := range map[string]bool{"safe": false, "fleet-wide": false, "memory-leak": true, "slow-start": true} {
+		change, err := spec.ParseChange(name, []byte(files["changes/"+name+".yaml"]))
+		requireNoError(t, err)
+		reportedCount := 0
+		outcomes, err := RehearseLocally(t.Context(), fleet, &change, scenario.ListBuiltIn(), Options{}, func(Outcome) { reportedCount++ })
+		requireNoError(t, err)
+		isBlocked := slices.ContainsFunc(outcomes, func(outcome Outcome) bool { return outcome.Verdict.Result != verdict.Pass })
+		if isBlocked != isHarmful || reportedCount != 50 {
+			t.Errorf("%s: blocked is %t after %d verdicts, expected %t after 50", name, isBlocked, reportedCount, isHarmful)
+		}
+	}
+}
+
+func TestSlowStartShowsTheCycleThroughAllControllers(t *testing.T) {
+	fleet, files := generateFleet(t, 30, 1)
+	change, err := spec.ParseChange("slow-start", []byte(files["changes/slow-start.yaml"]))
+	requireNoError(t, err)
+	scenarios, err := spec.SelectScenarios(scenario.ListBuiltIn(), []string{"changed-restart"})
+	requireNoError(t, err)
+	result, _, err := Evaluate(t.Context(), LocalRunner{}, fleet, &change, &scenarios[0], Options{})
+	requireNoError(t, err)
+	expected := []string{"repair.restart", "autoscaler.scale_up", "pusher.push"}
+	if len(result.Interactions) == 0 || !slices.Equal(result.Interactions[0].Chain, expected) || !result.Interactions[0].Cyclic {
+		t.Fatalf("interactions are %+v, expected first the cycle %v", result.Interactions, expected)
+	}
+
+	request, err := fleet.PlanCandidate(&change, &scenarios[0])
+	requireNoError(t, err)
+	run, _, err := LocalRunner{}.Run(t.Context(), fleet, request, Options{})
+	requireNoError(t, err)
+	steps := verdict.TraceChain(fleet.Prepared, run, &result.Interactions[0], 6)
+	if run.Digest.String() != result.TraceDigest || len(steps) != 6 {
+		t.Fatalf("planned run has digest %s and timeline %+v, expected %s and 6 steps", run.Digest, steps, result.TraceDigest)
+	}
+	for index, step := range steps {
+		if step.Kind.String() != expected[index%3] || index > 0 && step.Time < steps[index-1].Time {
+			t.Errorf("step %d is %+v, expected %s no earlier than its cause", index, step, expected[index%3])
+		}
+	}
+}
+
+var randomEdits = []string{
+	"multiply: {cpu_cost: 1.02}", "multiply: {cpu_cost: 0.9}", "multiply: {cpu_cost: 1.8}", "set: {startup_time: 240s}",
+	"set: {crash_after: 50m}", "set: {crash: on_boot}", "set: {reload: restart}", "set: {request_timeout: 100ms, retry_budget: 3}",
+	"set: {autoscaler.min_hosts: 40}", "set: {autoscaler.target_cpu: 0.9}", "set: {repair.failure_threshold: 1, health_check: deep}",
+	"set: {banner_text: hello}", "set: {cold_call_factor: 8, load_shedding: false}, rollout: [{budget: 50%}]",
+}
+
+func drawChange(t *rapid.T, fleet *Fleet) *spec.Change {
+	services := "all"
+	if names := rapid.SliceOfN(rapid.SampledFrom(fleet.Snapshot.ServiceNames()), 0, 3).Draw(t, "services"); len(names) > 0 {
+		services = "[" + strings.Join(names, ", ") + "]"
+	}
+	change, err := spec.ParseChange("change", fmt.Appendf(nil, "{services: %s, %s}", services, rapid.SampledFrom(randomEdits).Draw(t, "edit")))
+	requireNoError(t, err)
+	return &change
+}
+
+// Several changes share one cache, which is sometimes too small to keep a control or its base.
+func TestVerdictsDoNotDependOnReuseOrEngine(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		fleet, _ := generateFleet(t, rapid.IntRange(10, 24).Draw(t, "serviceCount"), rapid.Uint64().Draw(t, "seed"))
+		cache := NewControlCache(rapid.SampledFrom([]int64{1 << 30, 1 << 17, 0}).Draw(t, "cacheBytes"))
+		source := rapid.SampledFrom(scenario.ListBuiltIn()).Draw(t, "scenario")
+		source.Mode = rapid.SampledFrom([]spec.ChangeMode{source.Mode, spec.ModeStaged, spec.ModeReverted}).Draw(t, "mode")
+		for _, options := range []Options{{Cache: cache}, {Cache: cache}, {Cache: cache, Partitions: rapid.IntRange(1, 3).Draw(t, "partitions")}} {
+			change := drawChange(t, fleet)
+			expected, _, err := Evaluate(t.Context(), LocalRunner{}, fleet, change, &source, Options{Engine: EngineSequential, NoReuse: true})
+			requireNoError(t, err)
+			actual, _, err := Evaluate(t.Context(), LocalRunner{}, fleet, change, &source, options)
+			requireNoError(t, err)
+			if !reflect.DeepEqual(actual, expected) {
+				t.Fatalf("verdict with %+v is\n%+v, expected\n%+v", options, actual, expected)
+			}
+		}
+	})
+}

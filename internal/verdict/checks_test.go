@@ -1,0 +1,79 @@
+package verdict
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+const (
+	testSpanCount    = 72
+	testSpanRequests = 1_000_000_000_000_000 // A window of these times spec.One overflows 64 bits.
+)
+
+// newReport returns six hours on hostCount hosts, with errorRate in the spans from first to last.
+func newReport(hostCount int64, errorRate spec.Ratio, first, last int) model.ServiceReport {
+	spans := slices.Repeat([]model.SpanMetrics{{Requests: testSpanRequests, HostTicks: 30 * hostCount}}, testSpanCount)
+	for index := first; index <= last; index++ {
+		spans[index].FailedRequests = testSpanRequests / int64(spec.One) * int64(errorRate)
+	}
+	return model.ServiceReport{Spans: spans}
+}
+
+// newActiveReport returns a report on ten hosts with count activities, whose kinds repeat kinds.
+func newActiveReport(count int, kinds ...model.RecordKind) model.ServiceReport {
+	report := newReport(10, 0, 0, 0)
+	for index := range count {
+		report.Activities = append(report.Activities, model.Activity{Kind: kinds[index%len(kinds)], HostCount: 1})
+	}
+	return report
+}
+
+func TestEachCheckIsViolatedJustAboveItsLimit(t *testing.T) {
+	margins := spec.NewDefaultMargins()
+	for _, test := range []struct {
+		check          Check
+		buildReport    func(value int) model.ServiceReport
+		control, limit int
+		raisedMinHosts int
+	}{
+		{CheckFailedRequests, func(rate int) model.ServiceReport { return newReport(10, spec.Ratio(rate), 0, 71) }, 40_000, 51_000, 0},
+		{CheckErrorSpike, func(rate int) model.ServiceReport { return newReport(10, spec.Ratio(rate), 9, 9) }, 0, 100_000, 0},
+		{CheckRecovery, func(rate int) model.ServiceReport { return newReport(10, spec.Ratio(rate), 66, 71) }, 10_000, 30_000, 0},
+		{CheckChurn, func(count int) model.ServiceReport {
+			return newActiveReport(count, model.RecordRestart, model.RecordReimage)
+		}, 4, 16, 0},
+		{CheckOscillation, func(count int) model.ServiceReport {
+			return newActiveReport(count+1, model.RecordScaleUp, model.RecordScaleDown)
+		}, 2, 10, 0},
+		{CheckCost, func(hosts int) model.ServiceReport { return newReport(int64(hosts), 0, 0, 0) }, 10, 16, 0},
+		{CheckCost, func(hosts int) model.ServiceReport { return newReport(int64(hosts), 0, 0, 0) }, 10, 36, 30},
+	} {
+		for _, candidate := range []int{test.limit, test.limit + 1} {
+			pair := servicePair{test.buildReport(test.control), test.buildReport(candidate), &margins, 6 * spec.Hour, test.raisedMinHosts}
+			all := pair.measureAll()
+			measurement := all[slices.IndexFunc(all[:], func(m Measurement) bool { return m.Check == test.check })]
+			if measurement.IsViolated() != (candidate > test.limit) {
+				t.Errorf("control %d, candidate %d: measurement %+v, expected a limit of %d", test.control, candidate, measurement, test.limit)
+			}
+		}
+	}
+}
+
+func TestErrorSpikeComparesEqualTimes(t *testing.T) {
+	margins := spec.NewDefaultMargins()
+	pair := servicePair{control: newReport(10, spec.One, 5, 5), candidate: newReport(10, spec.One/2, 40, 40), margins: &margins}
+	if measurement := pair.measureErrorSpike(); measurement.Control != 0 || measurement.Candidate != spec.One/2 {
+		t.Errorf("measurement is %+v: an earlier spike of the control must not hide the candidate's", measurement)
+	}
+}
+
+func TestAllowancesApplyOnlyToTheSameServiceAndCheck(t *testing.T) {
+	measurements := []Measurement{{CheckChurn, 1, 0, 20, 10}, {CheckChurn, 2, 0, 20, 10}, {CheckCost, 1, 0, 20, 10}}
+	widened := AllowSensitivity(measurements, []Measurement{{CheckChurn, 1, 0, 4, 10}})
+	if widened[0].Limit != 22 || !slices.Equal(ListViolated(widened), measurements[1:]) || measurements[0].Limit != 10 {
+		t.Errorf("widened %+v to %+v", measurements, widened)
+	}
+}
