@@ -1,0 +1,38 @@
+package verdict
+
+import (
+	"testing"
+
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+func TestSequentialTestEndsAsSoonAsTheResultIsKnown(t *testing.T) {
+	// Each string holds one service's severity in successive replicates.
+	for _, test := range []struct {
+		name                           string
+		severities                     []string
+		replicateCount, confirmedCount int
+	}{
+		{"not nominated", []string{"199999999"}, 1, 0},
+		{"severe", []string{"999999999"}, 3, 1},
+		{"mild", []string{"222222222"}, 6, 1},
+		{"noise moves between services", []string{"909090909", "090909090"}, 2, 0},
+		{"severe with one exception", []string{"990999999"}, 6, 1},
+		{"mild with one exception", []string{"222202222"}, 8, 0},
+		{"mild violations accompany a severe one", []string{"999", "222", "220"}, 3, 2},
+	} {
+		var sequentialTest SequentialTest
+		for isDone := false; !isDone; {
+			var measurements []Measurement
+			for service, digits := range test.severities {
+				candidate := spec.Ratio(digits[sequentialTest.ReplicateCount] - '0')
+				measurements = append(measurements, Measurement{Check: CheckChurn, Service: service, Candidate: candidate, Limit: 1})
+			}
+			isDone = sequentialTest.AddReplicate(measurements)
+		}
+		if confirmed := sequentialTest.ListConfirmed(); sequentialTest.ReplicateCount != test.replicateCount || len(confirmed) != test.confirmedCount {
+			t.Errorf("%s: %d confirmed after %d replicates, expected %d after %d",
+				test.name, len(confirmed), sequentialTest.ReplicateCount, test.confirmedCount, test.replicateCount)
+		}
+	}
+}
