@@ -20,9 +20,13 @@ import (
 
 func generateFleet(t testFailer, serviceCount int, seed uint64) (*Fleet, map[string]string) {
 	t.Helper()
-	generated, err := generator.Generate(context.Background(), generator.Options{
-		HostCount: serviceCount * 40 / 3, ServiceCount: serviceCount, CallCount: 4 * serviceCount, Seed: seed, End: time.Unix(1_767_600_000, 0),
-	})
+	return prepareFleet(t, generator.Options{HostCount: serviceCount * 40 / 3, ServiceCount: serviceCount, CallCount: 4 * serviceCount, Seed: seed})
+}
+
+func prepareFleet(t testFailer, options generator.Options) (*Fleet, map[string]string) {
+	t.Helper()
+	options.End = time.Unix(1_767_600_000, 0)
+	generated, err := generator.Generate(context.Background(), options)
 	requireNoError(t, err)
 	source, err := snapshot.New(generated.Fleet, nil)
 	requireNoError(t, err)

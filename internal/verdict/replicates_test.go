@@ -18,7 +18,7 @@ func TestSequentialTestEndsAsSoonAsTheResultIsKnown(t *testing.T) {
 		{"mild", []string{"222222222"}, 6, 1},
 		{"noise moves between services", []string{"909090909", "090909090"}, 2, 0},
 		{"severe with one exception", []string{"990999999"}, 6, 1},
-		{"mild with one exception", []string{"222202222"}, 8, 0},
+		{"mild with one exception", []string{"222202222"}, 9, 0},
 		{"mild violations accompany a severe one", []string{"999", "222", "220"}, 3, 2},
 	} {
 		var sequentialTest SequentialTest

@@ -1,0 +1,47 @@
+package rehearsal
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/internal/cpumeter"
+	"github.com/kobaltline/twin/internal/generator"
+	"github.com/kobaltline/twin/internal/scenario"
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+// BenchmarkReuse rehearses sample changes on the reference fleet, with each level of reuse.
+func BenchmarkReuse(b *testing.B) {
+	fleet, files := prepareFleet(b, generator.Options{HostCount: 40_000, ServiceCount: 3000, CallCount: 60_000, Seed: 1})
+	for _, level := range []struct {
+		name    string
+		options Options
+	}{{"none", Options{NoReuse: true}}, {"controls", Options{Partitions: 1}}, {"differential", Options{}}} {
+		b.Run(level.name, func(b *testing.B) {
+			options := level.options
+			options.Cache = NewControlCache(8 << 30)
+			rehearseChange := func(b *testing.B, name string) time.Duration {
+				change, err := spec.ParseChange(name, []byte(files["changes/"+name+".yaml"]))
+				requireNoError(b, err)
+				start := cpumeter.ReadProcessTime()
+				_, err = RehearseLocally(b.Context(), fleet, &change, scenario.ListBuiltIn(), options, nil)
+				requireNoError(b, err)
+				return cpumeter.ReadProcessTime() - start
+			}
+			for _, name := range []string{"safe", "hub-cheaper", "slow-start", "fleet-wide"} {
+				b.Run(name, func(b *testing.B) {
+					var first, total time.Duration
+					if !options.NoReuse {
+						first = rehearseChange(b, name)
+					}
+					for b.Loop() {
+						total += rehearseChange(b, name)
+					}
+					b.ReportMetric(total.Seconds()/float64(b.N), "core-s/op")
+					b.ReportMetric(first.Seconds(), "first-core-s")
+					b.ReportMetric(float64(options.Cache.sizeBytes)/(1<<20), "cache-MiB")
+				})
+			}
+		})
+	}
+}
