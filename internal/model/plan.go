@@ -1,17 +1,12 @@
 package model
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/fixed"
 	"github.com/kobaltline/twin/internal/spec"
 )
-
-// maxOverlappingBadValues limits the bad_value faults that are active on one service at once,
-// because an epoch resolves a config for every subset of them.
-const maxOverlappingBadValues = 6
 
 // configVersion is a host's position in a staged rollout. In other runs every host has versionOld,
 // which then includes a deployed change.
@@ -99,13 +94,14 @@ func (r *run) buildPlan(source *configSource, faults []*serviceFault) (*plan, er
 	}
 	boundaries := listEpochBoundaries(faults)
 	built.epochs = make([]epoch, len(boundaries)-1)
+	resolver := badValueResolver{source: source, versionEdits: edits}
 	for index := range built.epochs {
 		current := &built.epochs[index]
 		*current = newEpoch(boundaries[index], boundaries[index+1], slices.Clip(configs))
 		for _, fault := range faults {
 			current.addFault(fault)
 		}
-		if err := current.resolveBadValues(source, edits); err != nil {
+		if err := resolver.extendConfigs(current); err != nil {
 			return nil, err
 		}
 		current.summarizeConfigs(source.recorded.policy)
@@ -172,29 +168,3 @@ func (e *epoch) addServiceFault(fault *serviceFault) {
 	}
 }
 
-// resolveBadValues extends configs by every non-empty subset of the active bad values.
-func (e *epoch) resolveBadValues(source *configSource, versionEdits [versionCount]spec.Edit) error {
-	if len(e.badValues) > maxOverlappingBadValues {
-		return fmt.Errorf("%d bad_value faults overlap on service %q: the limit is %d", len(e.badValues), source.name, maxOverlappingBadValues)
-	}
-	for subset := 1; subset < 1<<len(e.badValues); subset++ {
-		edits := []spec.Edit{{}}
-		for bit, fault := range e.badValues {
-			if subset&(1<<bit) != 0 {
-				edits = append(edits, spec.Edit{Set: fault.Set})
-			}
-		}
-		var config *hostConfig
-		for version := range versionCount {
-			if config == nil || e.configs[versionOld] != e.configs[versionNew] {
-				edits[0] = versionEdits[version]
-				var err error
-				if config, err = source.resolveConfig(edits...); err != nil {
-					return err
-				}
-			}
-			e.configs = append(e.configs, config)
-		}
-	}
-	return nil
-}
