@@ -1,6 +1,7 @@
 # The built-in scenarios. They select by rank, so that they fit any fleet. Every fault ends by hour 4,
 # so that recovery can be judged. At most ten select relative to the change, because the control run
-# of such a scenario cannot be shared between changes.
+# of such a scenario cannot be shared between changes. Where a fault on every target of a very wide change
+# would collapse the fleet, which hides harm, max_services bounds it.
 scenarios:
   # The push itself.
   - name: no-fault
@@ -48,7 +49,7 @@ scenarios:
     faults: [{kind: host_loss, service_rank: {by: fan_in}, fraction: 0.4, at: 1h30m, duration: 20m}]
   - name: changed-host-loss
     description: The changed services lose 30% of their hosts.
-    faults: [{kind: host_loss, services: changed, min_service_hosts: 3, fraction: 0.3, at: 3h, duration: 45m}]
+    faults: [{kind: host_loss, services: changed, max_services: 100, min_service_hosts: 3, fraction: 0.3, at: 3h, duration: 45m}]
 
   # Bad config values.
   - name: bad-value-1
@@ -71,12 +72,12 @@ scenarios:
   - name: changed-crashes
     description: A leak ends every process of the changed services once, one zone after another.
     faults:
-      - {kind: bad_value, services: changed, zone_ranks: [1], set: {crash_after: 100m}, at: 10m, duration: 3h}
-      - {kind: bad_value, services: changed, zone_ranks: [2], set: {crash_after: 100m}, at: 20m, duration: 3h}
-      - {kind: bad_value, services: changed, zone_ranks: [3], set: {crash_after: 100m}, at: 30m, duration: 3h}
-      - {kind: bad_value, services: changed, zone_ranks: [4], set: {crash_after: 100m}, at: 40m, duration: 3h}
-      - {kind: bad_value, services: changed, zone_ranks: [5], set: {crash_after: 100m}, at: 50m, duration: 3h}
-      - {kind: bad_value, services: changed, zone_ranks: [6], set: {crash_after: 100m}, at: 60m, duration: 3h}
+      - {kind: bad_value, services: changed, max_services: 100, zone_ranks: [1], set: {crash_after: 100m}, at: 10m, duration: 3h}
+      - {kind: bad_value, services: changed, max_services: 100, zone_ranks: [2], set: {crash_after: 100m}, at: 20m, duration: 3h}
+      - {kind: bad_value, services: changed, max_services: 100, zone_ranks: [3], set: {crash_after: 100m}, at: 30m, duration: 3h}
+      - {kind: bad_value, services: changed, max_services: 100, zone_ranks: [4], set: {crash_after: 100m}, at: 40m, duration: 3h}
+      - {kind: bad_value, services: changed, max_services: 100, zone_ranks: [5], set: {crash_after: 100m}, at: 50m, duration: 3h}
+      - {kind: bad_value, services: changed, max_services: 100, zone_ranks: [6], set: {crash_after: 100m}, at: 60m, duration: 3h}
   - name: bad-value-retries
     description: The widest callers retry without a budget while the most called services fail.
     faults:
@@ -99,8 +100,8 @@ scenarios:
   - name: changed-surge
     description: External demand on the changed services rises by half, and then doubles.
     faults:
-      - {kind: traffic_surge, services: changed, factor: 1.5, at: 2h, duration: 20m}
-      - {kind: traffic_surge, services: changed, factor: 2, at: 2h20m, duration: 10m}
+      - {kind: traffic_surge, services: changed, max_services: 100, factor: 1.5, at: 2h, duration: 20m}
+      - {kind: traffic_surge, services: changed, max_services: 100, factor: 2, at: 2h20m, duration: 10m}
 
   # Latency.
   - name: hub-slowdown
@@ -212,4 +213,4 @@ scenarios:
     faults: [{kind: restart_loop, service_rank: {by: fan_in}, fraction: 0.2, factor: 100, at: 1h, duration: 30m}]
   - name: changed-restart-loop
     description: A quarter of the hosts of the changed services crash and restart for ten minutes.
-    faults: [{kind: restart_loop, services: changed, fraction: 0.25, factor: 5, at: 1h, duration: 10m}]
+    faults: [{kind: restart_loop, services: changed, max_services: 100, fraction: 0.25, factor: 5, at: 1h, duration: 10m}]

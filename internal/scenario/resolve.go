@@ -68,9 +68,10 @@ func (r *Resolver) ResolveFaults(scenario *spec.Scenario, change *spec.Change) (
 			return nil, spec.Errorf("", 0, "scenario %q, fault %d: %v", scenario.Name, index+1, err)
 		}
 		regions := intersect(listOrNil(fault.Regions), selectRanks(r.regions, fault.RegionRanks))
+		services := intersect(r.selectServices(fault.Services, change), r.selectServicesByRank(fault.ServiceRank), r.selectServicesBySize(fault.MinServiceHosts))
 		faults = append(faults, model.Fault{
 			Kind: fault.Kind, At: fault.At, Duration: fault.Duration,
-			Services: intersect(r.selectServices(fault.Services, change), r.selectServicesByRank(fault.ServiceRank), r.selectServicesBySize(fault.MinServiceHosts)),
+			Services: r.thinServices(services, fault.MaxServices),
 			Zones:    intersect(findIndexes(fault.Zones, r.fleet.FindZone), selectRanks(r.zones, fault.ZoneRanks), r.listZones(regions)),
 			Racks:    intersect(listOrNil(fault.Racks), selectRanks(r.racks, fault.RackRanks)),
 			Hosts:    intersect(listOrNil(fault.Hosts)),
@@ -170,15 +171,34 @@ func (r *Resolver) selectServices(set spec.ServiceSet, change *spec.Change) []in
 	return neighbors
 }
 
+func (r *Resolver) getRankedServices(metric spec.RankMetric) []int {
+	cached, found := r.serviceRanks.Load(metric)
+	if !found {
+		cached, _ = r.serviceRanks.LoadOrStore(metric, RankServices(r.fleet, metric))
+	}
+	return cached.([]int)
+}
+
+// thinServices splits a selection of over maxCount services into maxCount strata by host count, and
+// returns the median service of each. A maxCount of 0 is no limit.
+func (r *Resolver) thinServices(services []int, maxCount int) []int {
+	if maxCount == 0 || services != nil && len(services) <= maxCount {
+		return services
+	}
+	ranked := slices.DeleteFunc(slices.Clone(r.getRankedServices(spec.RankByHosts)), func(service int) bool { return !isSelected(services, service) })
+	thinned := make([]int, min(maxCount, len(ranked)))
+	for stratum := range thinned {
+		thinned[stratum] = ranked[(2*stratum+1)*len(ranked)/(2*len(thinned))]
+	}
+	slices.Sort(thinned)
+	return thinned
+}
+
 func (r *Resolver) selectServicesByRank(rank spec.ServiceRank) []int {
 	if rank.By == "" {
 		return nil
 	}
-	cached, found := r.serviceRanks.Load(rank.By)
-	if !found {
-		cached, _ = r.serviceRanks.LoadOrStore(rank.By, RankServices(r.fleet, rank.By))
-	}
-	ranked := cached.([]int)
+	ranked := r.getRankedServices(rank.By)
 	first := min(max(rank.From, 1)-1, len(ranked))
 	return append([]int{}, ranked[first:min(first+max(rank.Count, 1), len(ranked))]...)
 }

@@ -71,6 +71,8 @@ type ServiceRank struct {
 type Selector struct {
 	Services    ServiceSet  `json:"services"`
 	ServiceRank ServiceRank `json:"service_rank,omitzero"`
+	// MaxServices omits spares, and thins the selected services to at most this many, evenly spaced by size.
+	MaxServices int `json:"max_services,omitempty"`
 	// MinServiceHosts omits spares, and services with fewer recorded hosts.
 	MinServiceHosts int      `json:"min_service_hosts,omitempty"`
 	Regions         []string `json:"regions,omitempty"`
@@ -85,7 +87,7 @@ type Selector struct {
 
 func (s Selector) normalize() Selector {
 	return Selector{
-		Services: s.Services.normalize(), ServiceRank: s.ServiceRank, MinServiceHosts: s.MinServiceHosts,
+		Services: s.Services.normalize(), ServiceRank: s.ServiceRank, MaxServices: s.MaxServices, MinServiceHosts: s.MinServiceHosts,
 		Regions: sortUnique(s.Regions), Zones: sortUnique(s.Zones), Racks: sortUnique(s.Racks), Hosts: sortUnique(s.Hosts),
 		RegionRanks: sortUnique(s.RegionRanks), ZoneRanks: sortUnique(s.ZoneRanks), RackRanks: sortUnique(s.RackRanks),
 		Fraction: s.Fraction % One,
@@ -132,6 +134,7 @@ func (d *decoder) bindSelector(selector *Selector) fields {
 				"count": bindScalar(d, &selector.ServiceRank.Count, parseHostCount),
 			}, "by")
 		},
+		"max_services":      bindScalar(d, &selector.MaxServices, parseHostCount),
 		"min_service_hosts": bindScalar(d, &selector.MinServiceHosts, parseHostCount),
 		"regions":           bindList(d, &selector.Regions, parseName),
 		"zones":             bindList(d, &selector.Zones, parseName),
