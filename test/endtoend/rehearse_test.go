@@ -100,8 +100,14 @@ func TestExitCodesAndErrorDocuments(t *testing.T) {
 }
 
 func TestDemoRunsToCompletion(t *testing.T) {
-	result := clustertest.RunJSON[struct{ Safe, Harmful api.Rehearsal }](t, nil, 0, "demo")
+	result := clustertest.RunJSON[struct {
+		Safe, Harmful api.Rehearsal
+		Rollout       api.Rollout
+	}](t, nil, 0, "demo")
 	if result.Safe.Status != api.StatusPass || result.Harmful.Status != api.StatusFail {
 		t.Errorf("safe = %s, harmful = %s", result.Safe.Status, result.Harmful.Status)
+	}
+	if pushed := result.Rollout; pushed.Status != api.RolloutComplete || pushed.UpdatedHostCount != pushed.TargetHostCount {
+		t.Errorf("rollout = %+v", pushed)
 	}
 }
