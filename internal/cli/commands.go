@@ -19,6 +19,7 @@ func registerCommands(root *cobra.Command) {
 	root.AddCommand(newWorkerCommand())
 	root.AddCommand(newServerCommand())
 	root.AddCommand(newRolloutCommand(), newHaltCommand(), newRelayCommand(), newAgentCommand())
+	benchmarks.AddCommand(newBenchHaltCommand(), newBenchFirstStageCommand())
 	benchmarks.AddCommand(newBenchLoadCommand())
 	benchmarks.AddCommand(newBenchAccuracyCommand())
 }

@@ -75,9 +75,14 @@ func computeQuantiles(outcomes []outcome, getValue func(outcome) float64) Quanti
 			values = append(values, getValue(o))
 		}
 	}
+	return NewQuantiles(values, len(outcomes))
+}
+
+// NewQuantiles sorts values, which are the finite ones of totalCount measurements.
+func NewQuantiles(values []float64, totalCount int) Quantiles {
 	slices.Sort(values)
 	getQuantile := func(percent int) *float64 {
-		if rank := (len(outcomes)*percent + 99) / 100; rank >= 1 && rank <= len(values) {
+		if rank := (totalCount*percent + 99) / 100; rank >= 1 && rank <= len(values) {
 			return new(math.Round(values[rank-1]*1000) / 1000)
 		}
 		return nil
