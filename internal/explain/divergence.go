@@ -3,6 +3,7 @@ package explain
 import (
 	"bytes"
 	"fmt"
+	"iter"
 
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
@@ -27,21 +28,45 @@ func (s *Subject) decodeService(run *sim.Result, service int) model.ServiceRepor
 	return s.Fleet.Prepared.DecodeService(service, run.LPs[model.GetServiceLP(service)].Records)
 }
 
-// findFirstDivergence returns the earliest difference in any service's activity or errors.
-func (s *Subject) findFirstDivergence(runs Runs) (first *Divergence) {
-	for service := range s.Fleet.Snapshot.Services {
-		if lp := model.GetServiceLP(service); bytes.Equal(runs.Control.LPs[lp].Records, runs.Candidate.LPs[lp].Records) {
-			continue
-		}
-		name := s.Fleet.Snapshot.Services[service].Name
-		control, candidate := s.decodeService(runs.Control, service), s.decodeService(runs.Candidate, service)
-		for _, found := range []*Divergence{s.compareActivities(name, control.Activities, candidate.Activities), compareErrors(name, control.Spans, candidate.Spans)} {
-			if found != nil && (first == nil || found.Time < first.Time) {
-				first = found
+// serviceDifference is a service whose records differ between the two runs.
+type serviceDifference struct {
+	name               string
+	control, candidate model.ServiceReport
+}
+
+// listDifferences decodes one service at a time, because a collapse affects all of them.
+func (s *Subject) listDifferences(runs Runs) iter.Seq[serviceDifference] {
+	return func(yield func(serviceDifference) bool) {
+		for service := range s.Fleet.Snapshot.Services {
+			if lp := model.GetServiceLP(service); bytes.Equal(runs.Control.LPs[lp].Records, runs.Candidate.LPs[lp].Records) {
+				continue
+			}
+			name := s.Fleet.Snapshot.Services[service].Name
+			if !yield(serviceDifference{name, s.decodeService(runs.Control, service), s.decodeService(runs.Candidate, service)}) {
+				return
 			}
 		}
 	}
+}
+
+// findFirstDivergence returns the earliest difference in any service's activity or errors.
+func (s *Subject) findFirstDivergence(runs Runs) (first *Divergence) {
+	for difference := range s.listDifferences(runs) {
+		first = selectEarlier(first, s.findDivergence(difference))
+	}
 	return first
+}
+
+func (s *Subject) findDivergence(d serviceDifference) *Divergence {
+	return selectEarlier(s.compareActivities(d.name, d.control.Activities, d.candidate.Activities), compareErrors(d.name, d.control.Spans, d.candidate.Spans))
+}
+
+// selectEarlier accepts nil for either argument.
+func selectEarlier(a, b *Divergence) *Divergence {
+	if a == nil || b != nil && b.Time < a.Time {
+		return b
+	}
+	return a
 }
 
 func (s *Subject) compareActivities(service string, control, candidate []model.Activity) *Divergence {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/sim/differential"
 	"github.com/kobaltline/twin/internal/spec"
 	"github.com/kobaltline/twin/internal/verdict"
 )
@@ -19,23 +20,27 @@ type Subject struct {
 	Change   *spec.Change
 	Scenario *spec.Scenario
 	Verdict  verdict.Verdict
+	// Controls, unless it is nil, supplies the control log from which the runs start.
+	Controls *rehearsal.ControlCache
 }
 
 // Runs holds the control and the candidate run of replicate 0.
 type Runs struct{ Control, Candidate *sim.Result }
 
-// ExecuteRuns repeats the subject's first pair of runs and verifies their digests.
-func (s *Subject) ExecuteRuns(ctx context.Context, runner rehearsal.Runner) (runs Runs, err error) {
+// executeRuns repeats the subject's first pair of runs and verifies their digests. The runs
+// record the utilization of measuredServices.
+func (s *Subject) executeRuns(ctx context.Context, runner rehearsal.Runner, measuredServices ...int) (runs Runs, err error) {
 	candidate, err := s.Fleet.PlanCandidate(s.Change, s.Scenario)
 	if err != nil {
 		return runs, err
 	}
+	candidate.MeasuredServices = measuredServices
 	control := candidate
 	control.Change = nil
 	group, ctx := errgroup.WithContext(ctx)
 	startRun := func(request rehearsal.RunRequest, expectedDigest string, result **sim.Result) {
 		group.Go(func() (err error) {
-			if *result, _, err = runner.Run(ctx, s.Fleet, request, rehearsal.Options{}); err != nil {
+			if *result, err = rehearsal.RepeatRun(ctx, runner, s.Fleet, request.RunSpec, s.Controls); err != nil {
 				return err
 			}
 			return checkDigest(*result, expectedDigest)
@@ -66,11 +71,11 @@ func (s *Subject) Explain(ctx context.Context, runner rehearsal.Runner) (*Explan
 	var runs Runs
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		runs, err = s.ExecuteRuns(ctx, runner)
+		runs, err = s.executeRuns(ctx, runner)
 		return err
 	})
 	for index := range explanation.Ablations {
-		group.Go(func() error { return s.evaluateAblation(ctx, runner, &explanation.Ablations[index]) })
+		group.Go(func() error { return s.EvaluateAblation(ctx, runner, &explanation.Ablations[index]) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, runs, err
@@ -84,8 +89,9 @@ func (s *Subject) Explain(ctx context.Context, runner rehearsal.Runner) (*Explan
 	return explanation, runs, nil
 }
 
-func (s *Subject) evaluateAblation(ctx context.Context, runner rehearsal.Runner, ablation *Ablation) error {
-	judged, _, err := rehearsal.Evaluate(ctx, freezingRunner{runner, ablation.Frozen}, s.Fleet, s.Change, s.Scenario, rehearsal.Options{NoReuse: true})
+// EvaluateAblation judges the scenario with the controllers in ablation.Frozen frozen, and fills in the other fields.
+func (s *Subject) EvaluateAblation(ctx context.Context, runner rehearsal.Runner, ablation *Ablation) error {
+	judged, _, err := rehearsal.Evaluate(ctx, freezingRunner{runner, ablation.Frozen}, s.Fleet, s.Change, s.Scenario, rehearsal.Options{})
 	ablation.Result, ablation.Violations = judged.Result, judged.Violations
 	ablation.RemovesFailure = !slices.ContainsFunc(judged.Violations, func(current verdict.Violation) bool {
 		return slices.ContainsFunc(s.Verdict.Violations, func(original verdict.Violation) bool {
@@ -106,4 +112,11 @@ func (r freezingRunner) Run(
 ) (*sim.Result, verdict.Stats, error) {
 	request.Frozen = r.frozen
 	return r.Runner.Run(ctx, fleet, request, options)
+}
+
+func (r freezingRunner) RunDifferential(
+	ctx context.Context, fleet *rehearsal.Fleet, request rehearsal.RunRequest, base *differential.Log, keepLog bool,
+) (*sim.Result, *differential.Log, verdict.Stats, error) {
+	request.Frozen = r.frozen
+	return r.Runner.RunDifferential(ctx, fleet, request, base, keepLog)
 }

@@ -99,9 +99,9 @@ func (s *Subject) newTraceWriter(request rehearsal.RunRequest, options ReplayOpt
 	writer.buffer = bufio.NewWriterSize(options.Trace, 1<<16)
 	writer.encoder = json.NewEncoder(writer.buffer)
 	for _, name := range options.Services {
-		service, found := s.Fleet.Snapshot.FindService(name)
-		if !found {
-			return nil, spec.Errorf("", 0, "the fleet has no service %q%s", name, spec.SuggestName(name, s.Fleet.Snapshot.ServiceNames()))
+		service, err := s.findService(name)
+		if err != nil {
+			return nil, err
 		}
 		writer.selectedLPs[model.GetServiceLP(service)] = true
 	}

@@ -25,7 +25,7 @@ func (s *service) accumulateMetrics() {
 		metrics.errorRate = step.traffic.errorRate
 		metrics.failedRequests += change * s.countRemainingRequests(step.now)
 	}
-	if s.run.measureUtilization {
+	if s.run.isMeasured(s.index) {
 		s.accumulateUtilization()
 	}
 	if step.now+1 != s.run.getSpanEnd(step.now) {

@@ -65,6 +65,9 @@ func (r *run) appendParameters(buffer []byte, id sim.LPID) []byte {
 	buffer = append(buffer, r.commonParameters...)
 	switch {
 	case int(id) < len(r.services):
+		if r.isMeasured(int(id)) {
+			buffer = append(buffer, "measured"...)
+		}
 		return append(buffer, r.plans[id].parameters...)
 	case id < r.GetDistributorLP():
 		return append(append(buffer, r.platformPlan.parameters...), r.zonePlans[int(id)-len(r.services)].parameters...)

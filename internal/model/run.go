@@ -19,6 +19,7 @@ type run struct {
 	seed               sim.Seed
 	isFrozen           [controller.RoleCount]bool
 	measureUtilization bool
+	measuredServices   []int
 	isExhaustive       bool
 
 	change *spec.Change
@@ -38,6 +39,7 @@ func newRun(prepared *Prepared, runSpec RunSpec, set *controllers.Set) (*run, er
 	r := &run{
 		Prepared: prepared, controllers: set, change: runSpec.Change, measureUtilization: runSpec.MeasureUtilization,
 		isExhaustive: runSpec.isExhaustive, seed: sim.NewSeed(prepared.recordingSeed, uint64(runSpec.Replicate)),
+		measuredServices: runSpec.MeasuredServices,
 	}
 	for _, name := range runSpec.Frozen {
 		role, err := controller.ParseRole(string(name))
@@ -113,6 +115,10 @@ func (r *run) planPlatform(faults []compiledFault) error {
 // getPlatformConfig returns the platform.* keys of a config version at a tick.
 func (r *run) getPlatformConfig(now tick, version configVersion) *spec.PlatformConfig {
 	return &r.platformPlan.findEpoch(now).getServiceConfig(version).Platform
+}
+
+func (r *run) isMeasured(service int) bool {
+	return r.measureUtilization || slices.Contains(r.measuredServices, service)
 }
 
 func (r *run) getRandomSource(service int) randomSource {

@@ -16,6 +16,9 @@ type RunSpec struct {
 	Frozen []spec.ControllerName `json:"frozen,omitempty"`
 	// MeasureUtilization fills SpanMetrics.Utilization. It does not affect the trace digest.
 	MeasureUtilization bool `json:"measure_utilization,omitempty"`
+	// MeasuredServices is MeasureUtilization for some services, by index. The parameters of the
+	// other LPs stay the same, so a differential run can start from a log without measurements.
+	MeasuredServices []int `json:"measured_services,omitempty"`
 
 	// isExhaustive executes every tick and visits every host. Tests compare the fast paths with it;
 	// journal/model-speed.md has its cost.

@@ -38,7 +38,7 @@ func (s *service) findNextTimer() tick {
 	if s.metrics.errorRate != 0 || s.metrics.failedRequests != 0 {
 		next = min(next, s.run.getSpanEnd(now+1)-1)
 	}
-	if s.run.measureUtilization {
+	if s.run.isMeasured(s.index) {
 		next = min(next, s.findNextMeasurement())
 	}
 	if s.membership.staleAt > now {
