@@ -1,0 +1,48 @@
+import { useLayoutEffect, useState } from "preact/hooks";
+import { sendRequest, storeToken } from "./api/request";
+import { Notice } from "./components/feedback";
+
+/** Signs in with the code of a link from `twin console`, or with a token that the user enters. */
+export function SignInPage({ code }: { code?: string }) {
+  const [enteredToken, setEnteredToken] = useState("");
+  const [error, setError] = useState<Error>();
+  const completeSignIn = (token: string) => {
+    storeToken(token);
+    if (code !== undefined) location.replace("#/");
+  };
+  useLayoutEffect(() => {
+    document.title = "Sign in · twin";
+    if (code)
+      sendRequest<{ token: string }>("/v1/sign-in", { body: { code }, token: null }).then(
+        ({ token }) => completeSignIn(token),
+        setError,
+      );
+  }, [code]);
+  const submitToken = (event: Event) => {
+    event.preventDefault();
+    const token = enteredToken.trim();
+    sendRequest("/v1/identity", { token }).then(() => completeSignIn(token), setError);
+  };
+  return (
+    <form class="sign-in panel" onSubmit={submitToken}>
+      <h1 class="brand">
+        <img src="/assets/icon.svg" alt="" />
+        Sign in to twin
+      </h1>
+      <p>
+        Run <code>twin console</code> and open the link that it prints, or enter a token.
+      </p>
+      <input
+        type="password"
+        aria-label="Token"
+        placeholder="twin_…"
+        required
+        autofocus
+        value={enteredToken}
+        onInput={(event) => setEnteredToken(event.currentTarget.value)}
+      />
+      <button class="primary">Sign in</button>
+      {error && <Notice severity="error">{error.message}</Notice>}
+    </form>
+  );
+}

@@ -1,0 +1,70 @@
+// Components that show state: badges, progress, notices and loading.
+import type { ComponentChildren } from "preact";
+import type { Resource } from "../api/resource";
+import { formatNumber } from "../format";
+
+type Severity = "success" | "info" | "warning" | "error" | "neutral";
+
+const STATUS_SEVERITIES: Record<string, Severity> = {
+  pass: "success",
+  complete: "success",
+  leader: "success",
+  ready: "success",
+  running: "info",
+  follower: "info",
+  current: "info",
+  incomplete: "warning",
+  halted: "warning",
+  reverted: "warning",
+  candidate: "warning",
+  recovering: "warning",
+  draining: "warning",
+  fail: "error",
+  aborted: "error",
+  unreachable: "error",
+  stopped: "error",
+  disk_full: "error",
+};
+
+export function Badge({ status, severity = STATUS_SEVERITIES[status] ?? "neutral" }: { status: string; severity?: Severity }) {
+  return <span class={`badge ${severity}`}>{status}</span>;
+}
+
+export function ProgressBar({ value, max, label }: { value: number; max: number; label?: string }) {
+  return (
+    <label class="progress">
+      <progress value={value} max={max || 1} />
+      <span>{label ?? `${formatNumber(value)} of ${formatNumber(max)}`}</span>
+    </label>
+  );
+}
+
+export function Notice({ severity, children }: { severity: Severity; children: ComponentChildren }) {
+  return (
+    <div class={`notice ${severity}`} role={severity === "error" ? "alert" : "status"}>
+      {children}
+    </div>
+  );
+}
+
+interface LoadedProps<Document> {
+  resource: Resource<Document>;
+  loadingText?: string;
+  children: (document: Document) => ComponentChildren;
+}
+
+/** Renders a resource's document. After an error it keeps the last document, and says that it is out of date. */
+export function Loaded<Document>({ resource: { data, error }, loadingText = "Loading…", children }: LoadedProps<Document>) {
+  return (
+    <>
+      {error && (
+        <Notice severity="error">
+          {data && "This view is out of date: "}
+          {error.message}
+          {error.isRetryable && ". Retrying…"}
+        </Notice>
+      )}
+      {data ? children(data) : !error && <p class="empty loading">{loadingText}</p>}
+    </>
+  );
+}

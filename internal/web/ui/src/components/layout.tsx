@@ -1,0 +1,72 @@
+// Components that arrange a page.
+import type { ComponentChildren } from "preact";
+import { useEffect } from "preact/hooks";
+import { Badge } from "./feedback";
+
+interface PageHeaderProps {
+  title: string;
+  status?: string;
+  description?: ComponentChildren;
+  /** The ancestor pages, outermost first. */
+  breadcrumbs?: { title: string; url: string }[];
+  /** The page's buttons. */
+  children?: ComponentChildren;
+}
+
+export function PageHeader({ title, status, description, breadcrumbs = [], children }: PageHeaderProps) {
+  useEffect(() => {
+    document.title = `${title} · twin`;
+  }, [title]);
+  return (
+    <header class="page-header">
+      <div>
+        <div class="title">
+          {breadcrumbs.map((page) => (
+            <a href={page.url}>{page.title}</a>
+          ))}
+          <h1>{title}</h1>
+          {status && <Badge status={status} />}
+        </div>
+        {description && <p class="secondary">{description}</p>}
+      </div>
+      {children}
+    </header>
+  );
+}
+
+export function Panel({ title, detail, children }: { title: string; detail?: ComponentChildren; children: ComponentChildren }) {
+  return (
+    <section class="panel" aria-label={title}>
+      <header>
+        <h2>{title}</h2>
+        <div class="secondary">{detail}</div>
+      </header>
+      {children}
+    </section>
+  );
+}
+
+export function Statistics({ values }: { values: Record<string, ComponentChildren> }) {
+  return (
+    <dl class="statistics">
+      {Object.entries(values).map(([label, value]) => (
+        <div class="panel">
+          <dt>{label}</dt>
+          <dd>{value}</dd>
+        </div>
+      ))}
+    </dl>
+  );
+}
+
+export function FilterInput({ label, value, onChange }: { label: string; value: string; onChange: (value: string) => void }) {
+  return (
+    <input
+      type="search"
+      aria-label={label}
+      placeholder={label}
+      value={value}
+      onInput={(event) => onChange(event.currentTarget.value)}
+    />
+  );
+}

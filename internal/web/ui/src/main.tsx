@@ -1,0 +1,61 @@
+import { render } from "preact";
+import { useLayoutEffect } from "preact/hooks";
+import type { Identity } from "./api/cluster";
+import { loadToken, storeToken, TOKEN_EVENT } from "./api/request";
+import { useResource } from "./api/resource";
+import { ClusterPage } from "./cluster/ClusterPage";
+import { IdentityContext } from "./identity";
+import { QueuePage } from "./rehearsals/QueuePage";
+import { RehearsalPage } from "./rehearsals/RehearsalPage";
+import { RolloutListPage } from "./rollouts/RolloutListPage";
+import { RolloutPage } from "./rollouts/RolloutPage";
+import { useRoute, useWindowValue } from "./routing";
+import { ScenarioPage } from "./scenario/ScenarioPage";
+import { SignInPage } from "./SignInPage";
+
+const SECTION_TITLES = { rehearsals: "Rehearsals", rollouts: "Rollouts", cluster: "Cluster" };
+
+function selectPage([section, id, scenario, service = ""]: string[]) {
+  if (section === "cluster") return <ClusterPage />;
+  if (section === "rollouts") return id ? <RolloutPage id={id} /> : <RolloutListPage />;
+  if (id && scenario) return <ScenarioPage rehearsalId={id} scenarioName={scenario} service={service} />;
+  return id ? <RehearsalPage id={id} /> : <QueuePage />;
+}
+
+function Layout({ route }: { route: string[] }) {
+  const identity = useResource<Identity>("/v1/identity").data;
+  const pageKey = route.slice(0, 3).join("/");
+  useLayoutEffect(() => {
+    scrollTo(0, 0);
+  }, [pageKey]);
+  return (
+    <IdentityContext.Provider value={identity}>
+      <nav>
+        <a class="brand" href="#/">
+          <img src="/assets/icon.svg" alt="" />
+          twin
+        </a>
+        {Object.entries(SECTION_TITLES).map(([section, title]) => (
+          <a href={`#/${section}`} aria-current={section === (route[0] || "rehearsals") ? "page" : undefined}>
+            {title}
+          </a>
+        ))}
+        <span class="identity">
+          {identity?.name}
+          {identity?.name !== identity?.role && ` (${identity?.role})`}
+        </span>
+        <button onClick={() => storeToken(null)}>Sign out</button>
+      </nav>
+      <main key={pageKey}>{selectPage(route)}</main>
+    </IdentityContext.Provider>
+  );
+}
+
+function Console() {
+  const route = useRoute();
+  const token = useWindowValue(loadToken, TOKEN_EVENT, "storage");
+  if (route[0] === "sign-in") return <SignInPage code={route[1] ?? ""} />;
+  return token ? <Layout key={token} route={route} /> : <SignInPage />;
+}
+
+render(<Console />, document.getElementById("console")!);

@@ -1,0 +1,46 @@
+import type { Ablation } from "../api/rehearsal";
+import { encodeUrl } from "../api/request";
+import { type Resource, useResource } from "../api/resource";
+import { Badge } from "../components/feedback";
+import { Panel } from "../components/layout";
+import { type Column, Table } from "../components/Table";
+import { formatViolation } from "../format";
+import { CONTROLLERS } from "./controllers";
+
+const FROZEN_SETS = [...CONTROLLERS.map((controller) => [controller]), CONTROLLERS];
+
+type Row = Resource<Ablation> & { frozen: string[] };
+
+const COLUMNS: Column<Row>[] = [
+  { title: "Frozen", renderCell: ({ frozen }) => (frozen.length > 1 ? <b>all three</b> : <b class={frozen[0]}>{frozen[0]}</b>) },
+  { title: "Verdict", renderCell: ({ data, error }) => <Badge status={data?.result ?? (error ? "no verdict" : "running")} /> },
+  { title: "Original failure", renderCell: ({ data }) => data && (data.removes_failure ? "gone" : "remains") },
+  {
+    title: "Worst violation",
+    renderCell: ({ data, error }) =>
+      error?.message ?? (data && (data.violations[0] ? formatViolation(data.violations[0]) : "none")),
+  },
+];
+
+function summarizeAblations(rows: Row[]): string {
+  if (rows.some(({ data }) => !data)) return "Each row is a new verdict, which a worker computes.";
+  const necessary = rows.filter(({ data, frozen }) => data?.removes_failure && frozen.length === 1);
+  if (necessary.length > 0) return `Necessary for the failure: ${necessary.map(({ frozen }) => frozen[0]).join(", ")}.`;
+  return rows.at(-1)?.data?.removes_failure
+    ? "The controllers cause the failure in more than one way: freezing one is not enough."
+    : "The change does harm even without any controller.";
+}
+
+export function AblationTable({ rehearsalId, scenarioName }: { rehearsalId: string; scenarioName: string }) {
+  // FROZEN_SETS is constant, so the order of the hooks is too.
+  const rows = FROZEN_SETS.map((frozen) => ({
+    frozen,
+    ...useResource<Ablation>(encodeUrl`/v1/rehearsals/${rehearsalId}/ablation?scenario=${scenarioName}&frozen=${frozen.join()}`),
+  }));
+  return (
+    <Panel title="Ablation" detail="the scenario again, with controllers frozen in both runs">
+      <Table columns={COLUMNS} rows={rows} emptyText="" />
+      <p class="conclusion">{summarizeAblations(rows)}</p>
+    </Panel>
+  );
+}

@@ -1,0 +1,33 @@
+import { useEffect, useState } from "preact/hooks";
+
+const FRAME_MILLISECONDS = 100;
+
+/** Virtual seconds per wall-clock second. The first is the default. */
+export const SPEEDS = [60, 300, 1200];
+
+/** The virtual time of a playback. It starts paused at the end, where the whole run is visible. */
+export function usePlaybackClock(durationSeconds: number) {
+  const [time, setTime] = useState(durationSeconds);
+  const [speed, setSpeed] = useState(SPEEDS[0]!);
+  const [isStarted, setIsStarted] = useState(false);
+  const isPlaying = isStarted && time < durationSeconds;
+  useEffect(() => {
+    if (!isPlaying) return;
+    let previous = performance.now();
+    const timer = setInterval(() => {
+      const elapsedMilliseconds = performance.now() - previous;
+      previous += elapsedMilliseconds;
+      setTime((current) => Math.min(durationSeconds, current + (speed * elapsedMilliseconds) / 1000));
+    }, FRAME_MILLISECONDS);
+    return () => clearInterval(timer);
+  }, [isPlaying, speed, durationSeconds]);
+  const togglePlaying = () => {
+    if (time >= durationSeconds) setTime(0);
+    setIsStarted(!isPlaying);
+  };
+  const seekTo = (seconds: number) => {
+    setIsStarted(isPlaying);
+    setTime(seconds);
+  };
+  return { time, speed, isPlaying, setSpeed, togglePlaying, seekTo };
+}

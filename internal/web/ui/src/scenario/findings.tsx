@@ -1,0 +1,118 @@
+// The tables of the scenario page.
+import type { Playback, Verdict } from "../api/rehearsal";
+import { Panel } from "../components/layout";
+import { type Column, Table } from "../components/Table";
+import { formatCount, formatMeasure, formatNumber, formatPercent, formatVirtualTime, parseDuration } from "../format";
+import { splitActionKind } from "./controllers";
+
+const PAGE_SIZE = 10;
+
+interface ServiceLinks {
+  getServiceUrl: (service: string) => string;
+}
+
+function buildServiceColumn({ getServiceUrl }: ServiceLinks): Column<{ service: string }> {
+  const scrollToCharts = () => scrollTo({ top: 0, behavior: "smooth" });
+  return {
+    title: "Service",
+    renderCell: ({ service }) =>
+      service ? (
+        <a href={getServiceUrl(service)} onClick={scrollToCharts}>
+          {service}
+        </a>
+      ) : (
+        "fleet"
+      ),
+  };
+}
+
+const describeTruncation = (rows: unknown[], totalCount: number) =>
+  totalCount > rows.length && `the worst ${rows.length} of ${formatNumber(totalCount)}`;
+
+export function Violations({ verdict, ...links }: ServiceLinks & { verdict: Verdict }) {
+  return (
+    <Panel title="Violations" detail={describeTruncation(verdict.violations, verdict.violation_count)}>
+      <Table
+        rows={verdict.violations}
+        pageSize={PAGE_SIZE}
+        emptyText="The change violates no check."
+        columns={[
+          buildServiceColumn(links),
+          { title: "Check", renderCell: (row) => row.check },
+          { title: "Control", renderCell: (row) => formatMeasure(row.check, row.control), isNumeric: true },
+          { title: "Limit", renderCell: (row) => formatMeasure(row.check, row.limit), isNumeric: true },
+          {
+            title: "Candidate",
+            renderCell: (row) => <b class="candidate">{formatMeasure(row.check, row.candidate)}</b>,
+            isNumeric: true,
+          },
+        ]}
+      />
+    </Panel>
+  );
+}
+
+export function Weaknesses({ verdict, ...links }: ServiceLinks & { verdict: Verdict }) {
+  return (
+    <Panel title="Weaknesses without the change" detail="these do not block it">
+      <Table
+        rows={verdict.weaknesses ?? []}
+        emptyText="The control run has no weakness."
+        columns={[
+          buildServiceColumn(links),
+          { title: "Check", renderCell: (row) => row.check },
+          { title: "Control", renderCell: (row) => formatMeasure(row.check, row.control), isNumeric: true },
+        ]}
+      />
+    </Panel>
+  );
+}
+
+export function AffectedServices({ playback, ...links }: ServiceLinks & { playback: Playback }) {
+  return (
+    <Panel title="Affected services" detail={describeTruncation(playback.affected_services, playback.affected_service_count)}>
+      <Table
+        rows={playback.affected_services}
+        pageSize={PAGE_SIZE}
+        emptyText="No service behaves differently."
+        columns={[
+          buildServiceColumn(links),
+          { title: "Control errors", renderCell: (row) => formatPercent(row.control_error_rate), isNumeric: true },
+          { title: "Candidate errors", renderCell: (row) => formatPercent(row.candidate_error_rate), isNumeric: true },
+        ]}
+      />
+    </Panel>
+  );
+}
+
+export function CausalChain({ playback: { first_divergence: divergence, timeline } }: { playback: Playback }) {
+  const renderTime = (time: string) => <time>{formatVirtualTime(parseDuration(time))}</time>;
+  return (
+    <Panel title="Sequence of events">
+      {divergence ? (
+        <ol class="events">
+          <li>
+            {renderTime(divergence.time)}
+            <div>
+              <b>First divergence</b> in {divergence.service}
+              <p class="secondary">candidate: {divergence.candidate}</p>
+              <p class="secondary">control: {divergence.control}</p>
+            </div>
+          </li>
+          {timeline.map((action) => (
+            <li>
+              {renderTime(action.time)}
+              <div>
+                <b class={splitActionKind(action.kind).controller}>{action.kind}</b> on {formatCount(action.hosts, "host")} of{" "}
+                {action.service}
+                <p class="secondary">{action.observation}</p>
+              </div>
+            </li>
+          ))}
+        </ol>
+      ) : (
+        <p class="empty">The change alters no controller action, host transition or error count.</p>
+      )}
+    </Panel>
+  );
+}
