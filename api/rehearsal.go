@@ -80,6 +80,8 @@ type RehearsalSummary struct {
 	ElapsedSeconds float64         `json:"elapsed_seconds"`
 	// CPUSeconds counts all work done for this rehearsal, control runs included.
 	CPUSeconds float64 `json:"cpu_seconds"`
+	// PendingCount counts the scenarios without a verdict, until the rehearsal ends.
+	PendingCount int `json:"pending_count,omitempty"`
 	// Error says why the status is StatusIncomplete.
 	Error *Error `json:"error,omitempty"`
 }

@@ -9,6 +9,7 @@ func registerCommands(root *cobra.Command) {
 	benchmarks.AddCommand(newBenchPHOLDCommand(), newBenchStormCommand(), newBenchScenarioCommand(), newBenchNodeCommand())
 	root.AddCommand(newFleetCommand())
 	root.AddCommand(newBackupCommand())
+	root.AddCommand(newConsoleCommand())
 	snapshots.AddCommand(newSnapshotStoreCommands()...)
 	snapshots.AddCommand(newSnapshotCheckCommand())
 	root.AddCommand(newDemoCommand(), newUpCommand(), newInitCommand(), newCertificateCommand())

@@ -43,5 +43,5 @@ func newUpCommand() *cobra.Command {
 func writeClusterUsage(output io.Writer, cluster *localcluster.Cluster) {
 	fmt.Fprintf(output, "The cluster is ready with %d processes. Ctrl-C stops it. In another shell:\n\n", len(cluster.Processes))
 	fmt.Fprintf(output, "  export TWIN_CONFIG=%s\n\n", cluster.ClientConfigPath)
-	fmt.Fprintf(output, "Web console: %s (sign in with the token in that file)\n", cluster.WebURL)
+	writeConsoleUsage(output, cluster)
 }

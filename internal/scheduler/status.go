@@ -65,10 +65,7 @@ func (s *Scheduler) GetProgress(rehearsalID string) Progress {
 	progress := Progress{HasStarted: r.hasStarted, CPUSeconds: r.cpuSeconds, PendingCount: len(r.pending), Running: map[string]api.PendingScenario{}}
 	for _, t := range r.pending {
 		for _, a := range t.attempts {
-			progress.Running[t.scenario.Digest] = api.PendingScenario{
-				Scenario: t.scenario.Name, Worker: a.worker.address,
-				RunsCompleted: int(a.progress.GetRunsCompleted()), GVTFraction: a.computeGVTFraction(),
-			}
+			progress.Running[t.scenario.Digest] = a.describeProgress()
 		}
 	}
 	return progress

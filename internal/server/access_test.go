@@ -54,6 +54,8 @@ func (c *testCluster) sendRequest(r rawRequest) rawResponse {
 // expression that matches a route's pattern applies.
 var expectedCallers = []struct{ expression, callers string }{
 	{`^GET /(healthz|readyz)$`, "anonymous revoked viewer proposer operator server worker relay agent"},
+	{`^GET /(\{\$\}|assets/)|^POST /v1/sign-in$`, "anonymous revoked viewer proposer operator server worker relay agent"},
+	{`^POST /v1/sign-in-codes$`, "viewer proposer operator"},
 	{`^GET /v1/backup$`, "operator"},
 	{`^\w+ /v1/tokens`, "operator"},
 	{`^GET /(v1/|metrics$)|^/v1/$`, "viewer proposer operator"},

@@ -24,8 +24,10 @@ type coordinator struct {
 	// stepRequests holds a value while the scheduler has inputs that no step has seen.
 	stepRequests chan struct{}
 	// syncMutex serializes syncRehearsals. It is taken before mutex.
-	syncMutex sync.Mutex
-	starts    startQueue
+	syncMutex   sync.Mutex
+	starts      startQueue
+	analyses    *analysisTable
+	eventTotals eventTotals
 
 	mutex         sync.Mutex
 	scheduler     *scheduler.Scheduler
@@ -37,7 +39,7 @@ type coordinator struct {
 
 func newCoordinator(term context.Context, s *Server) *coordinator {
 	return &coordinator{
-		Server: s, term: term,
+		Server: s, term: term, analyses: newAnalysisTable(),
 		stepRequests: make(chan struct{}, 1),
 		scheduler:    scheduler.New(time.Now(), scheduler.Config{QueueCapacity: s.config.QueueCapacity, ModelVersion: snapshot.ModelVersion}),
 		sessions:     map[scheduler.SessionID]*workerSession{},

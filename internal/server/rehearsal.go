@@ -125,6 +125,7 @@ func (r *rehearsalRecord) buildSummary(progress scheduler.Progress) api.Rehearsa
 	switch r.Status {
 	case ledger.StatusAccepted:
 		summary.Status, summary.ElapsedSeconds, summary.CPUSeconds = api.StatusQueued, max(0, time.Since(r.AcceptedAt).Seconds()), progress.CPUSeconds
+		summary.PendingCount = progress.PendingCount
 		if progress.HasStarted {
 			summary.Status = api.StatusRunning
 		}

@@ -54,6 +54,7 @@ func (c *coordinator) saveVerdict(save scheduler.Save) error {
 		return err
 	}
 	c.metrics.recordResult(task.GetKind(), outcome, stats)
+	c.eventTotals.addStats(stats)
 	if outcome == ledger.VerdictMismatch {
 		c.logger.Error("determinism alarm: a result differs from the saved verdict",
 			"change", record.Key.Change, "snapshot", record.Key.Snapshot, "scenario", record.Key.Scenario, "worker", save.Reporter)

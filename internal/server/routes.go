@@ -8,6 +8,7 @@ import (
 	"github.com/kobaltline/twin/internal/blobstore"
 	"github.com/kobaltline/twin/internal/ledger"
 	"github.com/kobaltline/twin/internal/pki"
+	"github.com/kobaltline/twin/internal/web"
 )
 
 // route is one entry of the route table.
@@ -88,6 +89,15 @@ func (s *Server) listRoutes() []route {
 		{"DELETE /v1/tokens/{id}", operatorAccess, serveJSON(s.revokeTokens)},
 
 		{"GET /v1/backup", operatorAccess, http.HandlerFunc(s.serveBackup)},
+
+		{"GET /{$}", publicAccess, web.NewHandler()},
+		{"GET /assets/{name}", publicAccess, web.NewHandler()},
+		{"POST /v1/sign-in-codes", monitorAccess, serveJSON(s.createSignInCode)},
+		{"POST /v1/sign-in", publicAccess, http.HandlerFunc(s.serveSignIn)},
+		{"GET /v1/identity", monitorAccess, serveJSON(getIdentity)},
+		{"GET /v1/activity", viewerAccess, serveOnLeader(s, (*coordinator).getActivity)},
+		{"GET /v1/rehearsals/{id}/playback", viewerAccess, serveOnLeader(s, (*coordinator).getPlayback)},
+		{"GET /v1/rehearsals/{id}/ablation", viewerAccess, serveOnLeader(s, (*coordinator).getAblation)},
 
 		{"/v1/", viewerAccess, serveJSON(rejectUnknownEndpoint)},
 

@@ -62,6 +62,7 @@ type Server struct {
 
 	topologies       *topologyCache
 	rateLimits       rateLimits
+	signInCodes      signInCodes
 	metrics          *metrics
 	peerClient       *http.Client
 	forwardTransport *http.Transport

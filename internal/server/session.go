@@ -34,6 +34,7 @@ type workerService struct{ server *Server }
 type workerSession struct {
 	responses chan *twinv1.SessionResponse
 	close     context.CancelCauseFunc
+	closed    <-chan struct{}
 }
 
 func (s *Server) newWorkerHandler() (path string, handler http.Handler) {
@@ -69,7 +70,7 @@ func (w workerService) Session(ctx context.Context, stream *sessionStream) error
 func (c *coordinator) serveSession(ctx context.Context, stream *sessionStream) error {
 	ctx, closeSession := context.WithCancelCause(ctx)
 	defer closeSession(nil)
-	session := &workerSession{responses: make(chan *twinv1.SessionResponse, sessionQueueLength), close: closeSession}
+	session := &workerSession{responses: make(chan *twinv1.SessionResponse, sessionQueueLength), close: closeSession, closed: ctx.Done()}
 	var id scheduler.SessionID
 	c.updateScheduler(func(time.Time) {
 		c.lastSessionID++
@@ -119,6 +120,8 @@ func (c *coordinator) receiveRequests(id scheduler.SessionID, stream *sessionStr
 			c.receiveHeartbeat(id, heartbeat)
 		} else if result := request.GetResult(); result != nil {
 			c.updateScheduler(func(now time.Time) { c.scheduler.ReceiveResult(now, id, result) })
+		} else if response := request.GetAnalysisResponse(); response != nil {
+			c.analyses.deliverResponse(response)
 		}
 	}
 }

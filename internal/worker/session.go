@@ -91,6 +91,7 @@ type session struct {
 	stream               *connect.BidiStreamForClient[twinv1.SessionRequest, twinv1.SessionResponse]
 	assignmentCount      atomic.Uint64
 	unansweredHeartbeats atomic.Int64
+	analyzer             *analyzer
 }
 
 // runSession returns whether the server accepted the session, and the cause of its end.
@@ -101,6 +102,7 @@ func (w *Worker) runSession(address string) (wasAccepted bool, cause error) {
 	ctx, cancel := context.WithCancelCause(w.ctx)
 	defer cancel(nil)
 	s := &session{worker: w, address: address, stream: newServerClient(transport, address).Session(ctx)}
+	s.analyzer = newAnalyzer(ctx, w)
 	receiverDone := make(chan struct{})
 	go func() {
 		cancel(s.sendRequests(ctx))
@@ -136,6 +138,8 @@ func (s *session) sendRequests(ctx context.Context) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-s.worker.tasks.resultReady:
+		case response := <-s.analyzer.responses:
+			err = errors.Join(err, s.stream.Send(response))
 		case <-ticker.C:
 			err = errors.Join(err, s.sendHeartbeat())
 		}
@@ -173,6 +177,8 @@ func (s *session) receiveResponses() error {
 			s.assignmentCount.Add(1)
 		case *twinv1.SessionResponse_Cancellation:
 			s.worker.tasks.cancelTask(message.Cancellation.GetTaskId())
+		case *twinv1.SessionResponse_AnalysisRequest:
+			s.analyzer.receiveRequest(message.AnalysisRequest)
 		case *twinv1.SessionResponse_ResultAck:
 			s.worker.tasks.acknowledgeResult(message.ResultAck.GetTaskId())
 		}

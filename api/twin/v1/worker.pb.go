@@ -149,6 +149,7 @@ type SessionRequest struct {
 	//
 	//	*SessionRequest_Heartbeat
 	//	*SessionRequest_Result
+	//	*SessionRequest_AnalysisResponse
 	Message       isSessionRequest_Message `protobuf_oneof:"message"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -209,6 +210,15 @@ func (x *SessionRequest) GetResult() *TaskResult {
 	return nil
 }
 
+func (x *SessionRequest) GetAnalysisResponse() *AnalysisResponse {
+	if x != nil {
+		if x, ok := x.Message.(*SessionRequest_AnalysisResponse); ok {
+			return x.AnalysisResponse
+		}
+	}
+	return nil
+}
+
 type isSessionRequest_Message interface {
 	isSessionRequest_Message()
 }
@@ -221,9 +231,15 @@ type SessionRequest_Result struct {
 	Result *TaskResult `protobuf:"bytes,2,opt,name=result,proto3,oneof"`
 }
 
+type SessionRequest_AnalysisResponse struct {
+	AnalysisResponse *AnalysisResponse `protobuf:"bytes,20,opt,name=analysis_response,json=analysisResponse,proto3,oneof"`
+}
+
 func (*SessionRequest_Heartbeat) isSessionRequest_Message() {}
 
 func (*SessionRequest_Result) isSessionRequest_Message() {}
+
+func (*SessionRequest_AnalysisResponse) isSessionRequest_Message() {}
 
 // SessionResponse is a message from the leader to a worker.
 type SessionResponse struct {
@@ -235,6 +251,7 @@ type SessionResponse struct {
 	//	*SessionResponse_Assignment
 	//	*SessionResponse_Cancellation
 	//	*SessionResponse_ResultAck
+	//	*SessionResponse_AnalysisRequest
 	Message       isSessionResponse_Message `protobuf_oneof:"message"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -322,6 +339,15 @@ func (x *SessionResponse) GetResultAck() *ResultAck {
 	return nil
 }
 
+func (x *SessionResponse) GetAnalysisRequest() *AnalysisRequest {
+	if x != nil {
+		if x, ok := x.Message.(*SessionResponse_AnalysisRequest); ok {
+			return x.AnalysisRequest
+		}
+	}
+	return nil
+}
+
 type isSessionResponse_Message interface {
 	isSessionResponse_Message()
 }
@@ -346,6 +372,10 @@ type SessionResponse_ResultAck struct {
 	ResultAck *ResultAck `protobuf:"bytes,5,opt,name=result_ack,json=resultAck,proto3,oneof"`
 }
 
+type SessionResponse_AnalysisRequest struct {
+	AnalysisRequest *AnalysisRequest `protobuf:"bytes,20,opt,name=analysis_request,json=analysisRequest,proto3,oneof"`
+}
+
 func (*SessionResponse_HeartbeatAck) isSessionResponse_Message() {}
 
 func (*SessionResponse_Redirect) isSessionResponse_Message() {}
@@ -355,6 +385,8 @@ func (*SessionResponse_Assignment) isSessionResponse_Message() {}
 func (*SessionResponse_Cancellation) isSessionResponse_Message() {}
 
 func (*SessionResponse_ResultAck) isSessionResponse_Message() {}
+
+func (*SessionResponse_AnalysisRequest) isSessionResponse_Message() {}
 
 // Heartbeat is the complete state of a worker, sent every 400 ms, so a new
 // leader rebuilds its view from the first one.
@@ -1270,6 +1302,220 @@ func (x *TaskFailure) GetControllerDigest() string {
 	return ""
 }
 
+// AnalysisRequest asks a worker to execute the runs of a saved verdict again, for
+// a client that waits. Unlike a task, an analysis ends with its session.
+type AnalysisRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unique within the session.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// If absent, the analysis with this id is canceled.
+	Analysis      *Analysis `protobuf:"bytes,2,opt,name=analysis,proto3" json:"analysis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnalysisRequest) Reset() {
+	*x = AnalysisRequest{}
+	mi := &file_twin_v1_worker_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnalysisRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnalysisRequest) ProtoMessage() {}
+
+func (x *AnalysisRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_worker_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnalysisRequest.ProtoReflect.Descriptor instead.
+func (*AnalysisRequest) Descriptor() ([]byte, []int) {
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *AnalysisRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *AnalysisRequest) GetAnalysis() *Analysis {
+	if x != nil {
+		return x.Analysis
+	}
+	return nil
+}
+
+// Analysis describes a playback or, if it has frozen controllers, an ablation.
+type Analysis struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotId string                 `protobuf:"bytes,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	// JSON encodings of spec.Change, spec.Scenario and verdict.Verdict.
+	ChangeJson   []byte `protobuf:"bytes,2,opt,name=change_json,json=changeJson,proto3" json:"change_json,omitempty"`
+	ScenarioJson []byte `protobuf:"bytes,3,opt,name=scenario_json,json=scenarioJson,proto3" json:"scenario_json,omitempty"`
+	VerdictJson  []byte `protobuf:"bytes,4,opt,name=verdict_json,json=verdictJson,proto3" json:"verdict_json,omitempty"`
+	// The service of a playback. Empty selects the most affected one.
+	Service           string   `protobuf:"bytes,5,opt,name=service,proto3" json:"service,omitempty"`
+	FrozenControllers []string `protobuf:"bytes,6,rep,name=frozen_controllers,json=frozenControllers,proto3" json:"frozen_controllers,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Analysis) Reset() {
+	*x = Analysis{}
+	mi := &file_twin_v1_worker_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Analysis) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Analysis) ProtoMessage() {}
+
+func (x *Analysis) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_worker_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Analysis.ProtoReflect.Descriptor instead.
+func (*Analysis) Descriptor() ([]byte, []int) {
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Analysis) GetSnapshotId() string {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return ""
+}
+
+func (x *Analysis) GetChangeJson() []byte {
+	if x != nil {
+		return x.ChangeJson
+	}
+	return nil
+}
+
+func (x *Analysis) GetScenarioJson() []byte {
+	if x != nil {
+		return x.ScenarioJson
+	}
+	return nil
+}
+
+func (x *Analysis) GetVerdictJson() []byte {
+	if x != nil {
+		return x.VerdictJson
+	}
+	return nil
+}
+
+func (x *Analysis) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *Analysis) GetFrozenControllers() []string {
+	if x != nil {
+		return x.FrozenControllers
+	}
+	return nil
+}
+
+// AnalysisResponse answers the AnalysisRequest with the same id.
+type AnalysisResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// JSON of explain.Playback or explain.Ablation; empty if there is an error.
+	DocumentJson []byte `protobuf:"bytes,2,opt,name=document_json,json=documentJson,proto3" json:"document_json,omitempty"`
+	// An error code of the HTTP API.
+	ErrorCode     string `protobuf:"bytes,3,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	ErrorMessage  string `protobuf:"bytes,4,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnalysisResponse) Reset() {
+	*x = AnalysisResponse{}
+	mi := &file_twin_v1_worker_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnalysisResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnalysisResponse) ProtoMessage() {}
+
+func (x *AnalysisResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_worker_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnalysisResponse.ProtoReflect.Descriptor instead.
+func (*AnalysisResponse) Descriptor() ([]byte, []int) {
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AnalysisResponse) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *AnalysisResponse) GetDocumentJson() []byte {
+	if x != nil {
+		return x.DocumentJson
+	}
+	return nil
+}
+
+func (x *AnalysisResponse) GetErrorCode() string {
+	if x != nil {
+		return x.ErrorCode
+	}
+	return ""
+}
+
+func (x *AnalysisResponse) GetErrorMessage() string {
+	if x != nil {
+		return x.ErrorMessage
+	}
+	return ""
+}
+
 type FetchChunkRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// SHA-256 of the blob, in hexadecimal.
@@ -1280,7 +1526,7 @@ type FetchChunkRequest struct {
 
 func (x *FetchChunkRequest) Reset() {
 	*x = FetchChunkRequest{}
-	mi := &file_twin_v1_worker_proto_msgTypes[13]
+	mi := &file_twin_v1_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1538,7 @@ func (x *FetchChunkRequest) String() string {
 func (*FetchChunkRequest) ProtoMessage() {}
 
 func (x *FetchChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[13]
+	mi := &file_twin_v1_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1551,7 @@ func (x *FetchChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchChunkRequest.ProtoReflect.Descriptor instead.
 func (*FetchChunkRequest) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{13}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FetchChunkRequest) GetDigest() string {
@@ -1324,7 +1570,7 @@ type FetchChunkResponse struct {
 
 func (x *FetchChunkResponse) Reset() {
 	*x = FetchChunkResponse{}
-	mi := &file_twin_v1_worker_proto_msgTypes[14]
+	mi := &file_twin_v1_worker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1582,7 @@ func (x *FetchChunkResponse) String() string {
 func (*FetchChunkResponse) ProtoMessage() {}
 
 func (x *FetchChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[14]
+	mi := &file_twin_v1_worker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1595,7 @@ func (x *FetchChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchChunkResponse.ProtoReflect.Descriptor instead.
 func (*FetchChunkResponse) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{14}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FetchChunkResponse) GetData() []byte {
@@ -1363,11 +1609,12 @@ var File_twin_v1_worker_proto protoreflect.FileDescriptor
 
 const file_twin_v1_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x14twin/v1/worker.proto\x12\atwin.v1\"~\n" +
+	"\x14twin/v1/worker.proto\x12\atwin.v1\"\xc8\x01\n" +
 	"\x0eSessionRequest\x122\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x12.twin.v1.HeartbeatH\x00R\theartbeat\x12-\n" +
-	"\x06result\x18\x02 \x01(\v2\x13.twin.v1.TaskResultH\x00R\x06resultB\t\n" +
-	"\amessage\"\xb4\x02\n" +
+	"\x06result\x18\x02 \x01(\v2\x13.twin.v1.TaskResultH\x00R\x06result\x12H\n" +
+	"\x11analysis_response\x18\x14 \x01(\v2\x19.twin.v1.AnalysisResponseH\x00R\x10analysisResponseB\t\n" +
+	"\amessage\"\xfb\x02\n" +
 	"\x0fSessionResponse\x12<\n" +
 	"\rheartbeat_ack\x18\x01 \x01(\v2\x15.twin.v1.HeartbeatAckH\x00R\fheartbeatAck\x12/\n" +
 	"\bredirect\x18\x02 \x01(\v2\x11.twin.v1.RedirectH\x00R\bredirect\x125\n" +
@@ -1376,7 +1623,8 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"assignment\x12;\n" +
 	"\fcancellation\x18\x04 \x01(\v2\x15.twin.v1.CancellationH\x00R\fcancellation\x123\n" +
 	"\n" +
-	"result_ack\x18\x05 \x01(\v2\x12.twin.v1.ResultAckH\x00R\tresultAckB\t\n" +
+	"result_ack\x18\x05 \x01(\v2\x12.twin.v1.ResultAckH\x00R\tresultAck\x12E\n" +
+	"\x10analysis_request\x18\x14 \x01(\v2\x18.twin.v1.AnalysisRequestH\x00R\x0fanalysisRequestB\t\n" +
 	"\amessage\"\xde\x03\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
@@ -1460,7 +1708,25 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.twin.v1.FailureKindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12'\n" +
 	"\x0fcontroller_name\x18\x03 \x01(\tR\x0econtrollerName\x12+\n" +
-	"\x11controller_digest\x18\x04 \x01(\tR\x10controllerDigest\"+\n" +
+	"\x11controller_digest\x18\x04 \x01(\tR\x10controllerDigest\"P\n" +
+	"\x0fAnalysisRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
+	"\banalysis\x18\x02 \x01(\v2\x11.twin.v1.AnalysisR\banalysis\"\xdd\x01\n" +
+	"\bAnalysis\x12\x1f\n" +
+	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
+	"snapshotId\x12\x1f\n" +
+	"\vchange_json\x18\x02 \x01(\fR\n" +
+	"changeJson\x12#\n" +
+	"\rscenario_json\x18\x03 \x01(\fR\fscenarioJson\x12!\n" +
+	"\fverdict_json\x18\x04 \x01(\fR\vverdictJson\x12\x18\n" +
+	"\aservice\x18\x05 \x01(\tR\aservice\x12-\n" +
+	"\x12frozen_controllers\x18\x06 \x03(\tR\x11frozenControllers\"\x8b\x01\n" +
+	"\x10AnalysisResponse\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
+	"\rdocument_json\x18\x02 \x01(\fR\fdocumentJson\x12\x1d\n" +
+	"\n" +
+	"error_code\x18\x03 \x01(\tR\terrorCode\x12#\n" +
+	"\rerror_message\x18\x04 \x01(\tR\ferrorMessage\"+\n" +
 	"\x11FetchChunkRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\"(\n" +
 	"\x12FetchChunkResponse\x12\x12\n" +
@@ -1495,7 +1761,7 @@ func file_twin_v1_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_twin_v1_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twin_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_twin_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_twin_v1_worker_proto_goTypes = []any{
 	(TaskKind)(0),              // 0: twin.v1.TaskKind
 	(FailureKind)(0),           // 1: twin.v1.FailureKind
@@ -1512,34 +1778,40 @@ var file_twin_v1_worker_proto_goTypes = []any{
 	(*TaskResult)(nil),         // 12: twin.v1.TaskResult
 	(*ResultAck)(nil),          // 13: twin.v1.ResultAck
 	(*TaskFailure)(nil),        // 14: twin.v1.TaskFailure
-	(*FetchChunkRequest)(nil),  // 15: twin.v1.FetchChunkRequest
-	(*FetchChunkResponse)(nil), // 16: twin.v1.FetchChunkResponse
+	(*AnalysisRequest)(nil),    // 15: twin.v1.AnalysisRequest
+	(*Analysis)(nil),           // 16: twin.v1.Analysis
+	(*AnalysisResponse)(nil),   // 17: twin.v1.AnalysisResponse
+	(*FetchChunkRequest)(nil),  // 18: twin.v1.FetchChunkRequest
+	(*FetchChunkResponse)(nil), // 19: twin.v1.FetchChunkResponse
 }
 var file_twin_v1_worker_proto_depIdxs = []int32{
 	4,  // 0: twin.v1.SessionRequest.heartbeat:type_name -> twin.v1.Heartbeat
 	12, // 1: twin.v1.SessionRequest.result:type_name -> twin.v1.TaskResult
-	5,  // 2: twin.v1.SessionResponse.heartbeat_ack:type_name -> twin.v1.HeartbeatAck
-	6,  // 3: twin.v1.SessionResponse.redirect:type_name -> twin.v1.Redirect
-	9,  // 4: twin.v1.SessionResponse.assignment:type_name -> twin.v1.Assignment
-	10, // 5: twin.v1.SessionResponse.cancellation:type_name -> twin.v1.Cancellation
-	13, // 6: twin.v1.SessionResponse.result_ack:type_name -> twin.v1.ResultAck
-	11, // 7: twin.v1.Heartbeat.tasks:type_name -> twin.v1.TaskProgress
-	0,  // 8: twin.v1.TaskIdentity.kind:type_name -> twin.v1.TaskKind
-	7,  // 9: twin.v1.Assignment.task:type_name -> twin.v1.TaskIdentity
-	8,  // 10: twin.v1.Assignment.peers:type_name -> twin.v1.Peer
-	7,  // 11: twin.v1.TaskProgress.task:type_name -> twin.v1.TaskIdentity
-	7,  // 12: twin.v1.TaskResult.task:type_name -> twin.v1.TaskIdentity
-	14, // 13: twin.v1.TaskResult.failure:type_name -> twin.v1.TaskFailure
-	1,  // 14: twin.v1.TaskFailure.kind:type_name -> twin.v1.FailureKind
-	2,  // 15: twin.v1.WorkerService.Session:input_type -> twin.v1.SessionRequest
-	15, // 16: twin.v1.WorkerService.FetchChunk:input_type -> twin.v1.FetchChunkRequest
-	3,  // 17: twin.v1.WorkerService.Session:output_type -> twin.v1.SessionResponse
-	16, // 18: twin.v1.WorkerService.FetchChunk:output_type -> twin.v1.FetchChunkResponse
-	17, // [17:19] is the sub-list for method output_type
-	15, // [15:17] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	17, // 2: twin.v1.SessionRequest.analysis_response:type_name -> twin.v1.AnalysisResponse
+	5,  // 3: twin.v1.SessionResponse.heartbeat_ack:type_name -> twin.v1.HeartbeatAck
+	6,  // 4: twin.v1.SessionResponse.redirect:type_name -> twin.v1.Redirect
+	9,  // 5: twin.v1.SessionResponse.assignment:type_name -> twin.v1.Assignment
+	10, // 6: twin.v1.SessionResponse.cancellation:type_name -> twin.v1.Cancellation
+	13, // 7: twin.v1.SessionResponse.result_ack:type_name -> twin.v1.ResultAck
+	15, // 8: twin.v1.SessionResponse.analysis_request:type_name -> twin.v1.AnalysisRequest
+	11, // 9: twin.v1.Heartbeat.tasks:type_name -> twin.v1.TaskProgress
+	0,  // 10: twin.v1.TaskIdentity.kind:type_name -> twin.v1.TaskKind
+	7,  // 11: twin.v1.Assignment.task:type_name -> twin.v1.TaskIdentity
+	8,  // 12: twin.v1.Assignment.peers:type_name -> twin.v1.Peer
+	7,  // 13: twin.v1.TaskProgress.task:type_name -> twin.v1.TaskIdentity
+	7,  // 14: twin.v1.TaskResult.task:type_name -> twin.v1.TaskIdentity
+	14, // 15: twin.v1.TaskResult.failure:type_name -> twin.v1.TaskFailure
+	1,  // 16: twin.v1.TaskFailure.kind:type_name -> twin.v1.FailureKind
+	16, // 17: twin.v1.AnalysisRequest.analysis:type_name -> twin.v1.Analysis
+	2,  // 18: twin.v1.WorkerService.Session:input_type -> twin.v1.SessionRequest
+	18, // 19: twin.v1.WorkerService.FetchChunk:input_type -> twin.v1.FetchChunkRequest
+	3,  // 20: twin.v1.WorkerService.Session:output_type -> twin.v1.SessionResponse
+	19, // 21: twin.v1.WorkerService.FetchChunk:output_type -> twin.v1.FetchChunkResponse
+	20, // [20:22] is the sub-list for method output_type
+	18, // [18:20] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_twin_v1_worker_proto_init() }
@@ -1550,6 +1822,7 @@ func file_twin_v1_worker_proto_init() {
 	file_twin_v1_worker_proto_msgTypes[0].OneofWrappers = []any{
 		(*SessionRequest_Heartbeat)(nil),
 		(*SessionRequest_Result)(nil),
+		(*SessionRequest_AnalysisResponse)(nil),
 	}
 	file_twin_v1_worker_proto_msgTypes[1].OneofWrappers = []any{
 		(*SessionResponse_HeartbeatAck)(nil),
@@ -1557,6 +1830,7 @@ func file_twin_v1_worker_proto_init() {
 		(*SessionResponse_Assignment)(nil),
 		(*SessionResponse_Cancellation)(nil),
 		(*SessionResponse_ResultAck)(nil),
+		(*SessionResponse_AnalysisRequest)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1564,7 +1838,7 @@ func file_twin_v1_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twin_v1_worker_proto_rawDesc), len(file_twin_v1_worker_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
