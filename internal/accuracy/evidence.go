@@ -27,10 +27,6 @@ type Evidence struct {
 
 // recordEvidence stops after a scenario that fails under every rule.
 func (b *benchmark) recordEvidence(ctx context.Context, change *spec.Change) (all []Evidence, err error) {
-	reseedRun := func(run model.RunSpec, replicate int) model.RunSpec {
-		run.Replicate = replicate
-		return run
-	}
 	for _, current := range scenario.ListBuiltIn() {
 		request, err := b.fleet.PlanCandidate(change, &current)
 		if err != nil {
@@ -45,10 +41,10 @@ func (b *benchmark) recordEvidence(ctx context.Context, change *spec.Change) (al
 			continue
 		}
 		evidence := Evidence{Scenario: current.Name, BeyondPlacebo: verdict.ListViolated(verdict.AllowSensitivity(nominated, first.Placebo))}
-		if evidence.Reseeded, err = b.recordSeries(ctx, request.RunSpec, nominated, reseedRun); err != nil {
+		if evidence.Reseeded, err = b.recordSeries(ctx, request.RunSpec, nominated, false); err != nil {
 			return nil, err
 		}
-		if evidence.Varied, err = b.recordSeries(ctx, request.RunSpec, nominated, scenario.DeriveReplicate); err != nil {
+		if evidence.Varied, err = b.recordSeries(ctx, request.RunSpec, nominated, true); err != nil {
 			return nil, err
 		}
 		all = append(all, evidence)
@@ -59,16 +55,14 @@ func (b *benchmark) recordEvidence(ctx context.Context, change *spec.Change) (al
 	return all, nil
 }
 
-func (b *benchmark) recordSeries(
-	ctx context.Context, run model.RunSpec, nominated []verdict.Measurement, deriveRun func(model.RunSpec, int) model.RunSpec,
-) (Series, error) {
+func (b *benchmark) recordSeries(ctx context.Context, run model.RunSpec, nominated []verdict.Measurement, variesFaults bool) (Series, error) {
 	isNominated := map[verdict.Subject]bool{}
 	for _, measurement := range nominated {
 		isNominated[measurement.GetSubject()] = true
 	}
 	series := Series{nominated}
 	for replicate := 1; replicate < verdict.MaxReplicateCount; replicate++ {
-		pair, err := rehearsal.RunPair(ctx, b.runner, b.fleet, deriveRun(run, replicate), b.options)
+		pair, err := rehearsal.RunPair(ctx, b.runner, b.fleet, scenario.DeriveReplicate(run, replicate, variesFaults), b.options)
 		if err != nil {
 			return nil, err
 		}

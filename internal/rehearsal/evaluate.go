@@ -44,7 +44,7 @@ func (e *evaluation) computeVerdict(ctx context.Context, source *spec.Scenario) 
 	var first, latest *Pair
 	for isDone := false; !isDone; {
 		var err error
-		if latest, err = e.runPair(ctx, e.judge, scenario.DeriveReplicate(e.candidate, test.ReplicateCount)); err != nil {
+		if latest, err = e.runPair(ctx, e.judge, scenario.DeriveReplicate(e.candidate, test.ReplicateCount, source.Vary)); err != nil {
 			return verdict.Verdict{}, err
 		}
 		first = cmp.Or(first, latest)

@@ -84,6 +84,10 @@ func TestVerdictsNameTheViolatedCheckOrTheLimitOfTheirEvidence(t *testing.T) {
 		},
 		{name: "negligible at saturation", change: "services: [batch], multiply: {cpu_cost: 1.02}", note: verdict.NoteControlSaturated},
 		{name: "harmful at saturation", change: "services: [batch], multiply: {cpu_cost: 1.1}", check: verdict.CheckFailedRequests, service: "batch"},
+		{
+			name: "fault in the last minutes", change: "services: [api], multiply: {cpu_cost: 1.5}, set: {autoscaler.enabled: false}",
+			scenario: "faults: [{kind: traffic_surge, factor: 2.2, at: 5h57m}]", check: verdict.CheckErrorSpike, service: "api",
+		},
 		{name: "missed fault", change: harmlessChange, scenario: "faults: [{kind: host_loss, zone_ranks: [7]}]", note: verdict.NoteFaultHitNothing},
 		{name: "broken control", change: harmlessChange, scenario: "faults: [{kind: errors, services: [api], rate: 1}]", note: verdict.NoteControlSaturated},
 	} {

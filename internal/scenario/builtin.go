@@ -17,6 +17,9 @@ var parseBuiltIn = sync.OnceValue(func() []spec.Scenario {
 	if err != nil {
 		panic(err)
 	}
+	for index := range scenarios {
+		scenarios[index].Vary = true // Their times and intensities are arbitrary.
+	}
 	return scenarios
 })
 

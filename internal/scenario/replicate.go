@@ -25,11 +25,11 @@ var variations = []variation{
 }
 
 // DeriveReplicate returns a replicate of a run. Replicate 0 has the faults as written. The others
-// have different random numbers, and faults that start a few minutes later and are up to a tenth
-// weaker or stronger.
-func DeriveReplicate(run model.RunSpec, replicate int) model.RunSpec {
+// have different random numbers, and with variesFaults, faults that start a few minutes later and
+// are up to a tenth weaker or stronger.
+func DeriveReplicate(run model.RunSpec, replicate int, variesFaults bool) model.RunSpec {
 	run.Replicate = replicate
-	if replicate == 0 {
+	if replicate == 0 || !variesFaults {
 		return run
 	}
 	current := variations[(replicate-1)%len(variations)]

@@ -112,7 +112,7 @@ func TestReplicatesVaryFaultsWithinLimits(t *testing.T) {
 	}
 	run := model.RunSpec{Faults: slices.Clone(original)}
 	for replicate := 1; replicate <= 2*len(variations); replicate++ {
-		faults := DeriveReplicate(run, replicate).Faults
+		faults := DeriveReplicate(run, replicate, true).Faults
 		surge, outage := faults[0], faults[1]
 		if surge.At == spec.Hour || outage.At-surge.At != spec.Hour {
 			t.Errorf("replicate %d starts the faults at %s and %s, expected one positive delay", replicate, surge.At, outage.At)
@@ -121,7 +121,9 @@ func TestReplicatesVaryFaultsWithinLimits(t *testing.T) {
 			t.Errorf("replicate %d has faults %+v", replicate, faults)
 		}
 	}
-	if faults := DeriveReplicate(run, 0).Faults; !reflect.DeepEqual(faults, original) {
-		t.Errorf("replicate 0 has faults %+v, expected %+v", faults, original)
+	for _, exact := range []model.RunSpec{DeriveReplicate(run, 0, true), DeriveReplicate(run, 1, false)} {
+		if !reflect.DeepEqual(exact.Faults, original) {
+			t.Errorf("replicate %d has faults %+v, expected %+v", exact.Replicate, exact.Faults, original)
+		}
 	}
 }

@@ -85,11 +85,13 @@ type Scenario struct {
 	Description string     `json:"description,omitempty"`
 	Mode        ChangeMode `json:"change,omitempty"`
 	Faults      []Fault    `json:"faults,omitempty"`
+	// Vary lets confirming replicates vary the time and the intensity of the faults.
+	Vary bool `json:"vary,omitempty"`
 }
 
 // Digest returns the SHA-256 of every field but Description, in canonical form.
 func (s *Scenario) Digest() string {
-	canonical := Scenario{Name: s.Name, Mode: cmp.Or(s.Mode, ModeDeployed)}
+	canonical := Scenario{Name: s.Name, Mode: cmp.Or(s.Mode, ModeDeployed), Vary: s.Vary}
 	for _, fault := range s.Faults {
 		fault.Selector, fault.Set = fault.normalize(), fault.Set.normalize()
 		canonical.Faults = append(canonical.Faults, fault)
@@ -137,6 +139,7 @@ func (d *decoder) readScenario(node *yaml.Node) Scenario {
 		"name":        bindScalar(d, &scenario.Name, parseName),
 		"description": bindScalar(d, &scenario.Description, parseText),
 		"change":      bindScalar(d, &scenario.Mode, newChoiceParser(ModeDeployed, ModeStaged, ModeReverted)),
+		"vary":        bindScalar(d, &scenario.Vary, parseBoolean),
 		"faults": func(name string, node *yaml.Node) {
 			scenario.Faults = readList(d, name, node, maxFaultCount, d.readFault)
 		},

@@ -20,7 +20,7 @@ var (
 // BuildSchemas returns the schema of each YAML file by document name.
 func BuildSchemas() map[string]Schema {
 	scenarios := newListSchema(newObjectSchema(Schema{
-		"name": nameSchema, "description": Schema{"type": "string"},
+		"name": nameSchema, "description": Schema{"type": "string"}, "vary": booleanSchema,
 		"change": newEnumSchema(ModeDeployed, ModeStaged, ModeReverted), "faults": newListSchema(newFaultSchema()),
 	}, "name"))
 	schemas := map[string]Schema{
