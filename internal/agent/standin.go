@@ -12,7 +12,7 @@ import (
 	"github.com/kobaltline/twin/internal/snapshot"
 )
 
-// UnhealthyRulesFile, in a stand-in agent's data directory, holds one rule on each line.
+// UnhealthyRulesFile is a file in a stand-in agent's data directory with one rule on each line.
 const UnhealthyRulesFile = "unhealthy"
 
 // StandInOptions configures hosts that have a state and streams, but no config file or service.

@@ -6,12 +6,17 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"sync"
 	"time"
 
 	"github.com/kobaltline/twin/api"
 )
 
-const rolloutPollInterval = 100 * time.Millisecond
+const (
+	rolloutPollInterval = 100 * time.Millisecond
+	// haltDeliveryTimeout bounds the wait for the other servers once a halt is committed.
+	haltDeliveryTimeout = 500 * time.Millisecond
+)
 
 func formatRolloutPath(id string) string { return "/v1/rollouts/" + url.PathEscape(id) }
 
@@ -110,9 +115,16 @@ func (c *Client) SendHalt(ctx context.Context, request api.HaltRequest) (api.Hal
 		err  error
 	}
 	results := make(chan result, len(c.servers))
+	// A server that is cut off from the others may still reach relays, so its first attempt may finish.
+	var firstAttempts sync.WaitGroup
+	firstAttempts.Add(len(c.servers))
+	defer func() {
+		defer time.AfterFunc(haltDeliveryTimeout, cancel).Stop()
+		firstAttempts.Wait()
+	}()
 	for _, address := range c.servers {
 		go func() {
-			halt, err := c.sendHaltToServer(ctx, address, request)
+			halt, err := c.sendHaltToServer(ctx, address, request, sync.OnceFunc(firstAttempts.Done))
 			results <- result{halt, err}
 		}()
 	}
@@ -131,10 +143,11 @@ func (c *Client) SendHalt(ctx context.Context, request api.HaltRequest) (api.Hal
 }
 
 // sendHaltToServer retries until the server gives an answer other than api.CodeUnavailable, or ctx ends.
-func (c *Client) sendHaltToServer(ctx context.Context, address string, request api.HaltRequest) (api.Halt, error) {
+func (c *Client) sendHaltToServer(ctx context.Context, address string, request api.HaltRequest, onAttempt func()) (api.Halt, error) {
 	var reported error
 	for {
 		halt, err := CallServer[api.Halt](ctx, c, address, http.MethodPost, "/v1/halts", request)
+		onAttempt()
 		if !api.HasCode(err, api.CodeUnavailable) {
 			return halt, err
 		}

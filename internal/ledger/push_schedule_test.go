@@ -112,7 +112,7 @@ func (o *pushOracle) checkBudgets() {
 	s, counts := o.s, map[string]int{}
 	for _, id := range simulatedRollouts {
 		r := s.getRollout(id)
-		if r.HasEnded() || r.IsReversing && r.Charged == nil {
+		if r.Charged == nil && (r.HasEnded() || r.IsReversing) {
 			continue
 		}
 		listed := readState(s.stateMachine, func(view *View) []string { return view.ListStageHosts(id, r.CountStages()-1) })

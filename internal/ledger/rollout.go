@@ -188,13 +188,3 @@ func (tx *transaction) recordReports(r *rollout.Rollout, reports []rollout.Repor
 		tx.putRollout(r)
 	}
 }
-
-// checkSnapshotUnused refuses if the gate of a rollout under way depends on the snapshot.
-func (v *View) checkSnapshotUnused(snapshotID string) error {
-	for _, r := range v.ListOpenRollouts() {
-		if r.Snapshot == snapshotID && !r.HasEnded() {
-			return newRefusal(ErrConflict, "snapshot %s is used by rollout %s", snapshotID, r.ID)
-		}
-	}
-	return nil
-}

@@ -161,8 +161,8 @@ func (v *View) ListPendingRollouts(snapshotID, change string) ([]rollout.Rollout
 	}
 	unreflected := v.listRolloutsActiveAfter(cutoff)
 	for _, other := range unreflected {
-		if other.Outcome == rollout.OutcomeReverted && !other.CompletedAt.IsZero() && other.CompletedAt.Before(cutoff) {
-			return nil, newRefusal(ErrGateRefused, "snapshot %.12s records the config of rollout %s, which is reverted; store a new snapshot and rehearse again", snapshotID, other.ID)
+		if other.IsReversing && !other.CompletedAt.IsZero() && other.CompletedAt.Before(cutoff) {
+			return nil, newRefusal(ErrGateRefused, "snapshot %.12s records the config of rollout %s, which was reverted since; store a snapshot from after the revert and rehearse again", snapshotID, other.ID)
 		}
 	}
 	return rollout.SelectPending(unreflected, change), nil

@@ -189,3 +189,36 @@ func TestStartNeedsTheRollbackVerdictAndTheCurrentPendingChanges(t *testing.T) {
 	m.saveVerdict(&started, testBuiltIn.Rollback, "a different verdict")
 	m.requireStage("b", ErrGateRefused, "api-0")
 }
+
+func TestDeletingARecordingTakesItsDerivedSnapshotsOnceUnused(t *testing.T) {
+	m := newStateMachine(t, `{}`)
+	m.startRollout("a", "[{budget: 1}]")
+	m.requireError(commitCommand(m, deleteSnapshotCommand, "recording"), ErrConflict)
+	m.requireError(commitCommand(m, abortRolloutCommand, Intervention{Rollout: "a"}), nil)
+	m.requireError(commitCommand(m, deleteSnapshotCommand, "recording"), nil)
+	if remaining := readState(m, (*View).ListSnapshots); len(remaining) > 0 {
+		t.Errorf("snapshots = %+v", remaining)
+	}
+}
+
+func TestARecordingReflectsOnlyRolloutsThatEndedBeforeIt(t *testing.T) {
+	m := newStateMachine(t, `{}`)
+	m.startRollout("a", "[{budget: 1}]")
+	m.requireError(m.commitProposal(m.buildProposal("a", rollout.ActionFinish)), nil)
+	m.wallTime = m.wallTime.Add(time.Minute)
+	m.requireError(commitCommand(m, addSnapshotCommand, addSnapshotInput{Snapshot: Snapshot{ID: "newer", RecordingEnd: m.wallTime}}), nil)
+	assertPending := func(snapshotID string, expectedCount int, expectedError error) {
+		t.Helper()
+		m.requireError(readState(m, func(view *View) error {
+			pending, err := view.ListPendingRollouts(snapshotID, "")
+			if len(pending) != expectedCount {
+				t.Errorf("%s has %d pending rollouts; expected %d", snapshotID, len(pending), expectedCount)
+			}
+			return err
+		}), expectedError)
+	}
+	assertPending("recording", 1, nil)
+	assertPending("newer", 0, nil)
+	m.requireError(commitCommand(m, revertRolloutCommand, Intervention{Rollout: "a"}), nil)
+	assertPending("newer", 0, ErrGateRefused)
+}

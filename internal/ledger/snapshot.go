@@ -92,8 +92,9 @@ func applyAddSnapshot(tx *transaction, input addSnapshotInput) (Snapshot, error)
 	return snapshot, nil
 }
 
-// DeleteSnapshot removes a snapshot from the catalog and keeps its verdicts. It refuses with
-// ErrNotFound, or with ErrConflict while an unfinished rehearsal uses the snapshot.
+// DeleteSnapshot removes a snapshot and those derived from it, which would keep its chunks, from
+// the catalog. Their verdicts stay. It refuses with ErrNotFound, or with ErrConflict while an
+// unfinished rehearsal or rollout uses one of them.
 func (l *Ledger) DeleteSnapshot(ctx context.Context, requestID, id string) error {
 	_, err := deleteSnapshotCommand.execute(ctx, l, requestID, id)
 	return err
@@ -103,16 +104,24 @@ func applyDeleteSnapshot(tx *transaction, id string) (struct{}, error) {
 	if _, found := tx.GetSnapshot(id); !found {
 		return struct{}{}, newRefusal(ErrNotFound, "snapshot %q does not exist", id)
 	}
+	isDeleted := map[string]bool{}
+	for _, snapshot := range tx.ListSnapshots() {
+		if snapshot.ID == id || snapshot.Parent == id {
+			isDeleted[snapshot.ID] = true
+			tx.batch.Delete(TableSnapshots, snapshot.ID)
+			tx.batch.Delete(tableSnapshotChunks, snapshot.ID)
+		}
+	}
 	for _, rehearsal := range tx.ListUnfinishedRehearsals() {
-		if rehearsal.Snapshot == id {
+		if isDeleted[rehearsal.Snapshot] {
 			return struct{}{}, newRefusal(ErrConflict, "snapshot %s is used by unfinished rehearsal %s", id, rehearsal.ID)
 		}
 	}
-	if err := tx.checkSnapshotUnused(id); err != nil {
-		return struct{}{}, err
+	for _, r := range tx.ListOpenRollouts() {
+		if isDeleted[r.Snapshot] && !r.HasEnded() {
+			return struct{}{}, newRefusal(ErrConflict, "snapshot %s is used by rollout %s", id, r.ID)
+		}
 	}
-	tx.batch.Delete(TableSnapshots, id)
-	tx.batch.Delete(tableSnapshotChunks, id)
 	tx.incrementCounter(deletionEpochCounter)
 	return struct{}{}, nil
 }

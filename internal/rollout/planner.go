@@ -145,11 +145,15 @@ func (p *Planner) callPusher(hosts *census, proposal *Proposal) {
 		proposal.Checkpoint = p.checkpoint
 		if observed.ErrorIncrease > r.Pusher.MaxErrorRate {
 			proposal.WaitingFor = "recovery: " + failure
-		} else if r.CountStages() == 0 {
-			proposal.WaitingFor = "budget that other rollouts hold"
+		} else if !isBaking(input.Now, &observed) {
+			proposal.WaitingFor = "the pusher's next stage; other rollouts or unconfirmed hosts may hold the budget"
 		}
 	case decision.Actions[0].Kind == controller.Rollback:
 		proposal.Action, proposal.Reason = ActionReverse, failure
+	case !r.IsReversing && hosts.silentCount > hosts.reportingCount:
+		// A config that cuts its hosts off would otherwise pass every bake.
+		proposal.WaitingFor = fmt.Sprintf("health reports: %d of the %d hosts of stage %d are unconfirmed or disconnected",
+			hosts.silentCount, hosts.silentCount+hosts.reportingCount, r.CountStages()-1)
 	case decision.Actions[0].Kind == controller.Complete:
 		hosts.proposeFinish(proposal)
 	default:
@@ -164,6 +168,17 @@ func (p *Planner) callPusher(hosts *census, proposal *Proposal) {
 	if proposal.Action != ActionWait {
 		proposal.Departed, proposal.Recording, proposal.ServiceSizes = hosts.departed, hosts.Recording.ID, sizes
 	}
+}
+
+// isBaking reports whether the current stage is still in flight or within its bake.
+func isBaking(now controller.Millis, observed *controller.Rollout) bool {
+	var bake controller.Millis
+	if observed.Reversing && observed.ReverseStagesStarted > 0 {
+		bake = observed.ReverseBake
+	} else if !observed.Reversing && observed.StagesStarted > 0 {
+		bake = observed.Stages[min(observed.StagesStarted, len(observed.Stages))-1].Bake
+	}
+	return observed.InFlight > 0 || now < observed.AppliedAt+bake
 }
 
 func (c *census) proposeFinish(proposal *Proposal) {
@@ -182,12 +197,6 @@ func (c *census) proposeFinish(proposal *Proposal) {
 }
 
 func (c *census) proposeStage(proposal *Proposal, actions []controller.Action, groups []*hostGroup, budget *Budget) {
-	// A config that cuts its hosts off would otherwise pass every bake.
-	if !c.Rollout.IsReversing && c.silentCount > c.reportingCount {
-		proposal.WaitingFor = fmt.Sprintf("health reports: %d of the %d hosts of stage %d are unconfirmed or disconnected",
-			c.silentCount, c.silentCount+c.reportingCount, c.Rollout.CountStages()-1)
-		return
-	}
 	var refusal error
 	for _, action := range actions {
 		for _, candidate := range groups[action.Target].selectCandidates(action.Count) {

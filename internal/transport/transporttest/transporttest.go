@@ -13,7 +13,7 @@ import (
 )
 
 // IssueCredentials creates an authority and returns, by role, the credentials
-// directories of a server and a worker.
+// directories of one process of each role.
 func IssueCredentials(t testing.TB) map[pki.Role]string {
 	t.Helper()
 	root := t.TempDir()
@@ -22,7 +22,7 @@ func IssueCredentials(t testing.TB) map[pki.Role]string {
 		t.Fatal(err)
 	}
 	directories := map[pki.Role]string{}
-	for _, role := range []pki.Role{pki.RoleServer, pki.RoleWorker} {
+	for _, role := range []pki.Role{pki.RoleServer, pki.RoleWorker, pki.RoleRelay, pki.RoleAgent} {
 		directories[role] = filepath.Join(root, string(role))
 		if err := authority.Issue(directories[role], pki.Request{Role: role, Name: string(role)}); err != nil {
 			t.Fatal(err)
