@@ -85,6 +85,9 @@ func readAnalysisInput(view *ledger.View, rehearsalID, scenarioName string, anal
 	if !found {
 		return saved, api.Errorf(api.CodeNotFound, "rehearsal %s has no verdict for scenario %q", record.ID, scenarioName)
 	}
+	if _, found := view.GetSnapshot(record.Snapshot); !found {
+		return saved, api.Errorf(api.CodeNotFound, "snapshot %.12s has been deleted, so the runs cannot be executed again", record.Snapshot)
+	}
 	scenario, err := record.getScenario(record.Scenarios[index])
 	analysis.SnapshotId, analysis.ChangeJson, analysis.ScenarioJson, analysis.VerdictJson = record.Snapshot, record.request.Change, scenario.JSON, saved.Canonical
 	return saved, err

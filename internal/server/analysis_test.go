@@ -25,6 +25,11 @@ func TestAnalysisRequestsAreValidated(t *testing.T) {
 			t.Errorf("%s: %s; expected the code %s", query, response.body, expected)
 		}
 	}
+	requireValue(c.operator.DeleteSnapshot(t.Context(), requireValue(c.operator.GetRehearsal(t.Context(), id)).Snapshot))
+	response := c.sendRequest(rawRequest{path: "/v1/rehearsals/" + id + "/playback?scenario=no-fault", token: c.clientConfig.Token})
+	if response.Error == nil || response.Error.Code != api.CodeNotFound {
+		t.Errorf("playback of a deleted snapshot: %s", response.body)
+	}
 }
 
 func TestPendingAnalysesAreBounded(t *testing.T) {

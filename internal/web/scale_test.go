@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"runtime"
 	"slices"
 	"strings"
@@ -63,31 +64,38 @@ func (b browserTab) logLoadTimes(name, selector string, urls []string) {
 		b.waitForText(selector, "")
 		durations = append(durations, time.Since(start).Round(time.Millisecond))
 	}
+	slowestURL := urls[slices.Index(durations, slices.Max(durations))]
 	slices.Sort(durations)
 	withinTargetCount, _ := slices.BinarySearch(durations, time.Second)
-	fmt.Printf("%-36s median %7v  max %7v  %d of %d within 1s\n", name, durations[len(urls)/2], slices.Max(durations), withinTargetCount, len(urls))
+	fmt.Printf("%-36s median %7v  max %7v  %d of %d within 1s  (slowest: %s)\n",
+		name, durations[len(urls)/2], slices.Max(durations), withinTargetCount, len(urls), path.Base(slowestURL))
+}
+
+func repeatURL(url string) []string { return slices.Repeat([]string{url}, 5) }
+
+func (c consoleTest) logRehearsalLoadTimes(rehearsal api.Rehearsal) {
+	rehearsalURL := c.cluster.WebURL + "/#/rehearsals/" + rehearsal.ID
+	var scenarioURLs []string
+	for _, verdict := range rehearsal.Verdicts {
+		scenarioURLs = append(scenarioURLs, rehearsalURL+"/"+verdict.Scenario)
+	}
+	c.logLoadTimes(rehearsal.ChangeName+": rehearsal", "[data-status]", repeatURL(rehearsalURL))
+	c.logLoadTimes(rehearsal.ChangeName+": charts, first view", ".chart canvas", scenarioURLs)
+	c.logLoadTimes(rehearsal.ChangeName+": charts, second view", ".chart canvas", scenarioURLs[:5])
 }
 
 // BenchmarkPageLoad prints page load times on the reference fleet. Run it with -benchtime 1x.
 func BenchmarkPageLoad(b *testing.B) {
 	const workerCount = 4
 	fleetDirectory := generateFleet(b, "--hosts=40000", "--services=3000", "--calls=60000")
-	c := startConsole(b, fleetDirectory, localcluster.Options{WorkerCount: workerCount, CoresPerWorker: max(2, runtime.NumCPU()/workerCount)})
-	repeatURL := func(url string) []string { return slices.Repeat([]string{url}, 5) }
-	expectedExitCodes := map[string]int{"slow-start": 1}
-	for _, change := range []string{"safe", "slow-start", "fleet-wide"} {
-		rehearsal := c.rehearseSample(change, expectedExitCodes[change])
-		rehearsalURL := c.cluster.WebURL + "/#/rehearsals/" + rehearsal.ID
-		var scenarioURLs []string
-		for _, verdict := range rehearsal.Verdicts {
-			scenarioURLs = append(scenarioURLs, rehearsalURL+"/"+verdict.Scenario)
-		}
-		c.logLoadTimes(change+": rehearsal", "[data-status]", repeatURL(rehearsalURL))
-		c.logLoadTimes(change+": charts, first view", ".chart canvas", scenarioURLs)
-		c.logLoadTimes(change+": charts, second view", ".chart canvas", scenarioURLs)
-	}
-	c.logLoadTimes("queue", "td", repeatURL(c.cluster.WebURL))
-	c.logLoadTimes("rollouts", ".empty:not(.loading)", repeatURL(c.cluster.WebURL+"/#/rollouts"))
-	c.logLoadTimes("cluster", "[aria-label=Workers] td", repeatURL(c.cluster.WebURL+"/#/cluster"))
-	c.logLoadTimes("cluster, 4,000 mock workers", ".heat-map", repeatURL(signInToLargeCluster(c.browserTab)+"/#/cluster"))
+	c := startConsole(b, fleetDirectory, localcluster.Options{WorkerCount: workerCount, CoresPerWorker: max(2, runtime.GOMAXPROCS(0)/workerCount)})
+	b.Run("safe", func(*testing.B) { c.logRehearsalLoadTimes(c.rehearseSample("safe", 0)) })
+	b.Run("slow-start", func(*testing.B) { c.logRehearsalLoadTimes(c.rehearseSample("slow-start", 1)) })
+	b.Run("fleet-wide", func(*testing.B) { c.logRehearsalLoadTimes(c.rehearseSample("fleet-wide", 0)) })
+	b.Run("overview", func(*testing.B) {
+		c.logLoadTimes("queue", ".statistics", repeatURL(c.cluster.WebURL+"/#/rehearsals"))
+		c.logLoadTimes("rollouts", ".empty:not(.loading)", repeatURL(c.cluster.WebURL+"/#/rollouts"))
+		c.logLoadTimes("cluster", "[aria-label=Workers] td", repeatURL(c.cluster.WebURL+"/#/cluster"))
+		c.logLoadTimes("cluster, 4,000 mock workers", ".heat-map", repeatURL(signInToLargeCluster(c.browserTab)+"/#/cluster"))
+	})
 }

@@ -73,7 +73,8 @@ func classifyAnalysisError(err error) api.ErrorCode {
 	return code
 }
 
-func (a *analyzer) executeAnalysis(ctx context.Context, analysis *twinv1.Analysis) ([]byte, error) {
+func (a *analyzer) executeAnalysis(ctx context.Context, analysis *twinv1.Analysis) (_ []byte, err error) {
+	defer a.worker.recoverPanic(&err)
 	slots, execute := a.playbackSlots, buildPlayback
 	if len(analysis.GetFrozenControllers()) > 0 {
 		slots, execute = a.ablationSlots, evaluateAblation

@@ -85,14 +85,16 @@ func decodeDocument[T any](encoded []byte) (document *T, err error) {
 	return document, err
 }
 
+// recoverPanic must be deferred. Work that crashed its worker would be retried on every worker in turn.
+func (w *Worker) recoverPanic(err *error) {
+	if value := recover(); value != nil {
+		w.config.Logger.Error("task panicked", "stack", string(debug.Stack()))
+		*err = fmt.Errorf("internal error: %v", value)
+	}
+}
+
 func (w *Worker) executeTask(ctx context.Context, current *task) (_ *twinv1.TaskResult, err error) {
-	// The leader would pass a task that crashes its worker to every worker in turn.
-	defer func() {
-		if value := recover(); value != nil {
-			w.config.Logger.Error("task panicked", "stack", string(debug.Stack()))
-			err = fmt.Errorf("internal error: %v", value)
-		}
-	}()
+	defer w.recoverPanic(&err)
 	assignment, kind := current.assignment, current.assignment.GetTask().GetKind()
 	change, changeErr := decodeDocument[spec.Change](assignment.GetChangeJson())
 	scenario, scenarioErr := decodeDocument[spec.Scenario](assignment.GetScenarioJson())

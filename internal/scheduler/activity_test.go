@@ -1,0 +1,39 @@
+package scheduler
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+)
+
+func TestAnalysisPrefersTheReporterAndThenTheSnapshot(t *testing.T) {
+	now := time.Now()
+	s := New(now, Config{})
+	s.ReceiveHeartbeat(now, 1, &twinv1.Heartbeat{Address: "cold:1"})
+	s.ReceiveHeartbeat(now, 2, &twinv1.Heartbeat{Address: "busy:1", SnapshotIds: []string{"snapshot"}})
+	s.ReceiveHeartbeat(now, 3, &twinv1.Heartbeat{Address: "idle:1", SnapshotIds: []string{"snapshot"}})
+	s.ReceiveHeartbeat(now, 4, &twinv1.Heartbeat{Address: "draining:1", SnapshotIds: []string{"snapshot"}, Draining: true})
+	for reporter, expected := range map[string]SessionID{"cold:1": 1, "busy:1": 2, "draining:1": 3, "unknown:1": 3} {
+		if actual := s.SelectAnalysisSession("snapshot", reporter, map[SessionID]int{2: 1}); actual != expected {
+			t.Errorf("reporter %s: session %d; expected %d", reporter, actual, expected)
+		}
+	}
+}
+
+func TestRunningTasksAreLimitedToTheOldest(t *testing.T) {
+	now := time.Now()
+	s := New(now, Config{})
+	w := s.getWorker(now, "worker:1")
+	for _, age := range []time.Duration{2, 1, 5, 3, 0, 4} {
+		w.attempts = append(w.attempts, &attempt{task: &task{}, worker: w, startedAt: now.Add(-age * time.Second)})
+	}
+	var ages []float64
+	for _, running := range s.ListRunningTasks(now, 3) {
+		ages = append(ages, running.ElapsedSeconds)
+	}
+	if !slices.Equal(ages, []float64{5, 4, 3}) {
+		t.Errorf("elapsed seconds = %v", ages)
+	}
+}
