@@ -46,6 +46,8 @@ type Config struct {
 	ServeChunk func(ctx context.Context, digest string, sources []string) ([]byte, error)
 	// CountIdleCores, which is optional, answers a peer's ListIdleCores.
 	CountIdleCores func() int
+	// ServeDelegation, which is optional, answers Delegate, and charges its CPU time to account.
+	ServeDelegation func(ctx context.Context, work []byte, account *cpumeter.Account) ([]byte, error)
 	// ClassifyError, which is optional, types an error of LoadModel or of an engine
 	// for the coordinator. By default such an error is permanent.
 	ClassifyError func(error) *twinv1.TaskFailure
@@ -191,6 +193,8 @@ func (n *Node) serveStream(stream *transport.Stream) {
 		if n.config.CountIdleCores != nil {
 			response.Message, err = &twinv1.PeerResponse_IdleCores{IdleCores: uint32(n.config.CountIdleCores())}, nil
 		}
+	case *twinv1.PeerRequest_DelegatedWork:
+		response, err = n.serveDelegation(stream.Context(), message.DelegatedWork)
 	case *twinv1.PeerRequest_StoreCheckpoint:
 		err = n.checkpoints.storeCheckpoint(message.StoreCheckpoint)
 	case *twinv1.PeerRequest_LoadCheckpointKey:

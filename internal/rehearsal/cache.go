@@ -84,6 +84,12 @@ func (c *ControlCache) GetSizeBytes() int64 {
 	return c.sizeBytes
 }
 
+func (c *ControlCache) contains(key runKey) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.runs.Contains(key)
+}
+
 // getOrRun returns the stored run for key, calling execute if there is none. Concurrent callers
 // share one execution. If that fails, as it does when its caller cancels, a waiting caller executes.
 func (c *ControlCache) getOrRun(ctx context.Context, key runKey, execute func() (*storedRun, error)) (run *storedRun, err error) {

@@ -1,7 +1,6 @@
 package rehearsal
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -17,6 +16,7 @@ type evaluation struct {
 	judge *verdict.Judge
 	// candidate describes the candidate run of replicate 0.
 	candidate model.RunSpec
+	source    *spec.Scenario
 }
 
 // Evaluate returns the verdict of one scenario. The statistics describe the work done, also when
@@ -30,31 +30,49 @@ func Evaluate(
 	}
 	e := &evaluation{
 		executor: executor{runner: runner, fleet: fleet, options: options},
-		judge:    verdict.NewJudge(fleet.Prepared, change), candidate: request.RunSpec,
+		judge:    verdict.NewJudge(fleet.Prepared, change), candidate: request.RunSpec, source: source,
 	}
-	result, err := e.computeVerdict(ctx, source)
+	result, err := e.computeVerdict(ctx)
 	if err != nil {
 		return verdict.Verdict{}, e.stats, fmt.Errorf("scenario %s: %w", source.Name, err)
 	}
 	return result, e.stats, nil
 }
 
-func (e *evaluation) computeVerdict(ctx context.Context, source *spec.Scenario) (verdict.Verdict, error) {
-	var test verdict.SequentialTest
-	var first, latest *Pair
-	for isDone := false; !isDone; {
-		var err error
-		if latest, err = e.runPair(ctx, e.judge, scenario.DeriveReplicate(e.candidate, test.ReplicateCount, source.Vary)); err != nil {
-			return verdict.Verdict{}, err
+// confirmViolations passes replicates to test, starting with first, and returns the violations that block the change.
+func (e *evaluation) confirmViolations(ctx context.Context, test *verdict.SequentialTest, first *Pair) ([]verdict.Measurement, error) {
+	series := e.newReplicateSeries(ctx)
+	defer series.close()
+	if first.hasViolation() {
+		series.delegateBatch(1)
+		if err := e.measurePlacebo(ctx, e.candidate, first); err != nil {
+			return nil, err
 		}
-		first = cmp.Or(first, latest)
-		isDone = test.AddReplicate(verdict.AllowSensitivity(latest.Measurements, latest.Placebo)) || len(latest.budgetViolations) > 0
 	}
-	confirmed := latest.budgetViolations
-	if len(confirmed) == 0 {
-		confirmed = test.ListConfirmed()
+	latest := &Replicate{Violations: verdict.AllowSensitivity(first.Measurements, first.Placebo), BudgetViolations: first.budgetViolations}
+	for !test.AddReplicate(latest.Violations) && len(latest.BudgetViolations) == 0 {
+		var err error
+		if latest, err = series.getReplicate(test.ReplicateCount); err != nil {
+			return nil, err
+		}
 	}
-	result := e.judge.BuildVerdict(source, first.Control, first.Candidate, confirmed)
+	if len(latest.BudgetViolations) > 0 {
+		return latest.BudgetViolations, nil
+	}
+	return test.ListConfirmed(), nil
+}
+
+func (e *evaluation) computeVerdict(ctx context.Context) (verdict.Verdict, error) {
+	first, err := e.runPair(ctx, e.judge, e.candidate)
+	if err != nil {
+		return verdict.Verdict{}, err
+	}
+	var test verdict.SequentialTest
+	confirmed, err := e.confirmViolations(ctx, &test, first)
+	if err != nil {
+		return verdict.Verdict{}, err
+	}
+	result := e.judge.BuildVerdict(e.source, first.Control, first.Candidate, confirmed)
 	result.Replicates = test.ReplicateCount
 	result.Notes = append(result.Notes, e.describeMissedFaults()...)
 	if len(confirmed) == 0 && test.NominatedCount > 0 {

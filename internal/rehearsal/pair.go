@@ -21,7 +21,8 @@ type Pair struct {
 	Measurements []verdict.Measurement
 	// Placebo compares the placebo change with the control. It is set only in replicate 0, and only
 	// if a measurement is violated.
-	Placebo []verdict.Measurement
+	Placebo       []verdict.Measurement
+	storedControl *storedRun
 	// budgetViolations fail the scenario without confirmation: the candidate run is incomplete.
 	budgetViolations []verdict.Measurement
 	// hasPushExemption is true if a violation was dismissed because an inert push has it too.
@@ -31,7 +32,11 @@ type Pair struct {
 // RunPair executes and compares one candidate run and its control, as Evaluate does per replicate.
 func RunPair(ctx context.Context, runner Runner, fleet *Fleet, candidate model.RunSpec, options Options) (*Pair, error) {
 	e := &executor{runner: runner, fleet: fleet, options: options}
-	return e.runPair(ctx, verdict.NewJudge(fleet.Prepared, candidate.Change), candidate)
+	pair, err := e.runPair(ctx, verdict.NewJudge(fleet.Prepared, candidate.Change), candidate)
+	if err == nil && candidate.Replicate == 0 && pair.hasViolation() {
+		err = e.measurePlacebo(ctx, candidate, pair)
+	}
+	return pair, err
 }
 
 func (e *executor) runPair(ctx context.Context, judge *verdict.Judge, run model.RunSpec) (*Pair, error) {
@@ -39,7 +44,7 @@ func (e *executor) runPair(ctx context.Context, judge *verdict.Judge, run model.
 	if err != nil {
 		return nil, err
 	}
-	pair := &Pair{Control: control.control}
+	pair := &Pair{Control: control.control, storedControl: control}
 	if _, err := judge.CheckFailures(pair.Control.Result); err != nil {
 		return nil, fmt.Errorf("control run: %w", err)
 	}
@@ -55,15 +60,18 @@ func (e *executor) runPair(ctx context.Context, judge *verdict.Judge, run model.
 			return e.getReference(ctx, run, control, &spec.Change{Services: run.Change.Services, Rollout: stages}, run.Mode)
 		})
 	}
-	if err != nil || run.Replicate > 0 || len(verdict.ListViolated(pair.Measurements)) == 0 {
-		return pair, err
+	return pair, err
+}
+
+func (p *Pair) hasViolation() bool { return len(verdict.ListViolated(p.Measurements)) > 0 }
+
+// measurePlacebo sets pair.Placebo.
+func (e *executor) measurePlacebo(ctx context.Context, run model.RunSpec, pair *Pair) error {
+	placebo, err := e.getReference(ctx, run, pair.storedControl, verdict.NewPlaceboChange(), spec.ModeDeployed)
+	if err == nil {
+		pair.Placebo = placebo.measurements
 	}
-	placebo, err := e.getReference(ctx, run, control, verdict.NewPlaceboChange(), spec.ModeDeployed)
-	if err != nil {
-		return nil, err
-	}
-	pair.Placebo = placebo.measurements
-	return pair, nil
+	return err
 }
 
 // reference is the comparison of a control with a change that is known to be harmless.

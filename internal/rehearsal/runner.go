@@ -34,6 +34,8 @@ type Options struct {
 	Speed float64 `json:"speed,omitempty"`
 	// Cache stores control runs between evaluations. It may be nil.
 	Cache *ControlCache `json:"-"`
+	// Delegate executes replicates concurrently. If it is nil, they execute one after another.
+	Delegate DelegateFunc `json:"-"`
 }
 
 // isDifferential reports whether runs may start from control logs. A request for a particular

@@ -110,6 +110,9 @@ func (w *Worker) executeTask(ctx context.Context, current *task) (_ *twinv1.Task
 		Engine: assignment.GetEngine(), Partitions: int(assignment.GetPartitions()), Speed: assignment.GetSpeed(),
 		NoReuse: assignment.GetNoReuse() || kind == twinv1.TaskKind_TASK_KIND_AUDIT, Cache: w.controls,
 	}
+	if options.Partitions == 0 {
+		options.Delegate = runner.delegateReplicate
+	}
 	if kind == twinv1.TaskKind_TASK_KIND_PREWARM {
 		var stats verdict.Stats
 		if scenario != nil {

@@ -49,11 +49,16 @@ func (c *fleetCache) getFleet(ctx context.Context, snapshotID string, chunkSourc
 	}
 }
 
-func (c *fleetCache) loadFleet(snapshotID string, chunkSources []string) (*rehearsal.Fleet, error) {
+// findFleet returns nil unless the snapshot is loaded.
+func (c *fleetCache) findFleet(snapshotID string) *rehearsal.Fleet {
 	c.mutex.Lock()
-	fleet, exists := c.fleets.Get(snapshotID)
-	c.mutex.Unlock()
-	if exists {
+	defer c.mutex.Unlock()
+	fleet, _ := c.fleets.Get(snapshotID)
+	return fleet
+}
+
+func (c *fleetCache) loadFleet(snapshotID string, chunkSources []string) (*rehearsal.Fleet, error) {
+	if fleet := c.findFleet(snapshotID); fleet != nil {
 		return fleet, nil
 	}
 	source, err := snapshot.Open(c.ctx, snapshotID, func(ctx context.Context, digest string) ([]byte, error) {
@@ -65,7 +70,8 @@ func (c *fleetCache) loadFleet(snapshotID string, chunkSources []string) (*rehea
 	if version := source.Manifest.ModelVersion; version != snapshot.ModelVersion {
 		return nil, fmt.Errorf("snapshot %s pins model version %d, but this worker has version %d", snapshotID, version, snapshot.ModelVersion)
 	}
-	if fleet, err = rehearsal.NewFleet(source); err != nil {
+	fleet, err := rehearsal.NewFleet(source)
+	if err != nil {
 		return nil, err
 	}
 	c.mutex.Lock()

@@ -84,9 +84,9 @@ func (p automaticPlacement) listIdleCores(addresses []string) []int {
 	return idleCores
 }
 
-// countBusyCores counts the hosted partitions, and the tasks that compute outside them.
+// countBusyCores counts the hosted partitions and replicates, and the tasks that compute outside them.
 func (w *Worker) countBusyCores() int {
-	count := w.node.PartitionCount()
+	count := w.node.PartitionCount() + int(w.replicateCount.Load())
 	for _, held := range w.tasks.listTasks() {
 		if held.isComputingAlone() {
 			count++

@@ -70,6 +70,10 @@ type Worker struct {
 	metrics     *metrics
 	// runCosts holds the measured LP costs of recent runs, by computeCostKey.
 	runCosts *lru.Cache[string, []int64]
+	// controlHolders maps the control run of a delegated replicate to the worker that executed it.
+	controlHolders *lru.Cache[string, string]
+	// replicateCount counts the delegated replicates that execute on this worker.
+	replicateCount atomic.Int64
 
 	// controllerNanoseconds is the CPU time of controller processes so far.
 	controllerNanoseconds atomic.Int64
@@ -106,11 +110,12 @@ func Start(config Config) (*Worker, error) {
 	w.fleets = newFleetCache(w.ctx, w.chunks, config.ComputeMemoryShare(fleetCachePercent))
 	w.node = distributed.New(distributed.Config{
 		Listener: config.Listener, Address: config.Address, Identity: config.Identity, Meter: w.meter, Logger: config.Logger,
-		LoadModel: w.loadPeerModel, ServeChunk: w.chunks.getChunk, ClassifyError: classifyError,
+		LoadModel: w.loadPeerModel, ServeChunk: w.chunks.getChunk, ServeDelegation: w.serveReplicate, ClassifyError: classifyError,
 		CheckpointStoreBytes: config.ComputeMemoryShare(checkpointStorePercent), CountIdleCores: w.countIdleCores,
 	})
 	w.chunks.node = w.node
 	w.runCosts, _ = lru.New[string, []int64](maxCostEntries) // Fails only for a size below 1.
+	w.controlHolders, _ = lru.New[string, string](maxHolderEntries)
 	w.metrics = newMetrics(w)
 	w.node.Start()
 	w.goroutines.Go(w.maintainSession)

@@ -34,6 +34,7 @@ type PeerRequest struct {
 	//	*PeerRequest_LoadCheckpointKey
 	//	*PeerRequest_DeleteCheckpointKey
 	//	*PeerRequest_CountIdleCores
+	//	*PeerRequest_DelegatedWork
 	Message       isPeerRequest_Message `protobuf_oneof:"message"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -139,6 +140,15 @@ func (x *PeerRequest) GetCountIdleCores() *PeerSignal {
 	return nil
 }
 
+func (x *PeerRequest) GetDelegatedWork() []byte {
+	if x != nil {
+		if x, ok := x.Message.(*PeerRequest_DelegatedWork); ok {
+			return x.DelegatedWork
+		}
+	}
+	return nil
+}
+
 type isPeerRequest_Message interface {
 	isPeerRequest_Message()
 }
@@ -178,6 +188,12 @@ type PeerRequest_CountIdleCores struct {
 	CountIdleCores *PeerSignal `protobuf:"bytes,7,opt,name=count_idle_cores,json=countIdleCores,proto3,oneof"`
 }
 
+type PeerRequest_DelegatedWork struct {
+	// Opaque work for an idle core. Answered by delegated_result, which is empty if
+	// the receiver declines.
+	DelegatedWork []byte `protobuf:"bytes,10,opt,name=delegated_work,json=delegatedWork,proto3,oneof"`
+}
+
 func (*PeerRequest_HostAttempt) isPeerRequest_Message() {}
 
 func (*PeerRequest_Start) isPeerRequest_Message() {}
@@ -192,6 +208,8 @@ func (*PeerRequest_DeleteCheckpointKey) isPeerRequest_Message() {}
 
 func (*PeerRequest_CountIdleCores) isPeerRequest_Message() {}
 
+func (*PeerRequest_DelegatedWork) isPeerRequest_Message() {}
+
 // PeerResponse is a message to the worker that opened a transport stream.
 type PeerResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -203,8 +221,9 @@ type PeerResponse struct {
 	//	*PeerResponse_Chunk
 	//	*PeerResponse_Checkpoint
 	//	*PeerResponse_IdleCores
+	//	*PeerResponse_DelegatedResult
 	Message isPeerResponse_Message `protobuf_oneof:"message"`
-	// CPU time that the sender has used for this stream's attempt so far.
+	// CPU time that the sender has used for this stream so far.
 	CpuNanoseconds int64 `protobuf:"varint,6,opt,name=cpu_nanoseconds,json=cpuNanoseconds,proto3" json:"cpu_nanoseconds,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -301,6 +320,15 @@ func (x *PeerResponse) GetIdleCores() uint32 {
 	return 0
 }
 
+func (x *PeerResponse) GetDelegatedResult() []byte {
+	if x != nil {
+		if x, ok := x.Message.(*PeerResponse_DelegatedResult); ok {
+			return x.DelegatedResult
+		}
+	}
+	return nil
+}
+
 func (x *PeerResponse) GetCpuNanoseconds() int64 {
 	if x != nil {
 		return x.CpuNanoseconds
@@ -336,6 +364,10 @@ type PeerResponse_IdleCores struct {
 	IdleCores uint32 `protobuf:"varint,7,opt,name=idle_cores,json=idleCores,proto3,oneof"`
 }
 
+type PeerResponse_DelegatedResult struct {
+	DelegatedResult []byte `protobuf:"bytes,10,opt,name=delegated_result,json=delegatedResult,proto3,oneof"`
+}
+
 func (*PeerResponse_Ack) isPeerResponse_Message() {}
 
 func (*PeerResponse_Failure) isPeerResponse_Message() {}
@@ -347,6 +379,8 @@ func (*PeerResponse_Chunk) isPeerResponse_Message() {}
 func (*PeerResponse_Checkpoint) isPeerResponse_Message() {}
 
 func (*PeerResponse_IdleCores) isPeerResponse_Message() {}
+
+func (*PeerResponse_DelegatedResult) isPeerResponse_Message() {}
 
 // PeerSignal is a message without content.
 type PeerSignal struct {
@@ -753,7 +787,7 @@ var File_twin_v1_peer_proto protoreflect.FileDescriptor
 
 const file_twin_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x12twin/v1/peer.proto\x12\atwin.v1\x1a\x14twin/v1/worker.proto\"\xac\x03\n" +
+	"\x12twin/v1/peer.proto\x12\atwin.v1\x1a\x14twin/v1/worker.proto\"\xd5\x03\n" +
 	"\vPeerRequest\x129\n" +
 	"\fhost_attempt\x18\x01 \x01(\v2\x14.twin.v1.AttemptPlanH\x00R\vhostAttempt\x12+\n" +
 	"\x05start\x18\x02 \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x05start\x12<\n" +
@@ -762,8 +796,10 @@ const file_twin_v1_peer_proto_rawDesc = "" +
 	"\x10store_checkpoint\x18\x04 \x01(\v2\x16.twin.v1.RunCheckpointH\x00R\x0fstoreCheckpoint\x120\n" +
 	"\x13load_checkpoint_key\x18\x05 \x01(\tH\x00R\x11loadCheckpointKey\x124\n" +
 	"\x15delete_checkpoint_key\x18\x06 \x01(\tH\x00R\x13deleteCheckpointKey\x12?\n" +
-	"\x10count_idle_cores\x18\a \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x0ecountIdleCoresB\t\n" +
-	"\amessage\"\xd7\x02\n" +
+	"\x10count_idle_cores\x18\a \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x0ecountIdleCores\x12'\n" +
+	"\x0edelegated_work\x18\n" +
+	" \x01(\fH\x00R\rdelegatedWorkB\t\n" +
+	"\amessage\"\x84\x03\n" +
 	"\fPeerResponse\x12'\n" +
 	"\x03ack\x18\x01 \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x03ack\x120\n" +
 	"\afailure\x18\x02 \x01(\v2\x14.twin.v1.PeerFailureH\x00R\afailure\x12E\n" +
@@ -773,7 +809,9 @@ const file_twin_v1_peer_proto_rawDesc = "" +
 	"checkpoint\x18\x05 \x01(\v2\x16.twin.v1.RunCheckpointH\x00R\n" +
 	"checkpoint\x12\x1f\n" +
 	"\n" +
-	"idle_cores\x18\a \x01(\rH\x00R\tidleCores\x12'\n" +
+	"idle_cores\x18\a \x01(\rH\x00R\tidleCores\x12+\n" +
+	"\x10delegated_result\x18\n" +
+	" \x01(\fH\x00R\x0fdelegatedResult\x12'\n" +
 	"\x0fcpu_nanoseconds\x18\x06 \x01(\x03R\x0ecpuNanosecondsB\t\n" +
 	"\amessage\"\f\n" +
 	"\n" +
@@ -863,6 +901,7 @@ func file_twin_v1_peer_proto_init() {
 		(*PeerRequest_LoadCheckpointKey)(nil),
 		(*PeerRequest_DeleteCheckpointKey)(nil),
 		(*PeerRequest_CountIdleCores)(nil),
+		(*PeerRequest_DelegatedWork)(nil),
 	}
 	file_twin_v1_peer_proto_msgTypes[1].OneofWrappers = []any{
 		(*PeerResponse_Ack)(nil),
@@ -871,6 +910,7 @@ func file_twin_v1_peer_proto_init() {
 		(*PeerResponse_Chunk)(nil),
 		(*PeerResponse_Checkpoint)(nil),
 		(*PeerResponse_IdleCores)(nil),
+		(*PeerResponse_DelegatedResult)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
