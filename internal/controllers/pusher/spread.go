@@ -2,16 +2,47 @@ package pusher
 
 import (
 	"cmp"
-	"slices"
+	"container/heap"
 
 	"github.com/kobaltline/twin/controller"
 )
 
-// candidate is the rank-th host, from 0, that a service of hostCount hosts can
-// contribute. The service's groups are Groups[firstGroup:endGroup].
+// candidate is a service of hostCount hosts that can contribute its hosts from rank, counted
+// from 0, to before endRank. The service's groups are Groups[firstGroup:endGroup].
 type candidate struct {
-	rank, hostCount      int
-	firstGroup, endGroup int
+	rank, endRank, hostCount int
+	firstGroup, endGroup     int
+}
+
+// candidateHeap is a heap.Interface whose minimum is the service that has advanced least.
+type candidateHeap []candidate
+
+func (h candidateHeap) Len() int      { return len(h) }
+func (h candidateHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+
+func (h candidateHeap) Less(i, j int) bool {
+	a, b := &h[i], &h[j]
+	order := compareProgress(a.rank, a.hostCount, b.rank, b.hostCount)
+	return order < 0 || order == 0 && a.firstGroup < b.firstGroup
+}
+
+func (h *candidateHeap) Push(value any) { *h = append(*h, value.(candidate)) }
+
+func (h *candidateHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// takeHost returns the service that contributes the next host.
+func (h *candidateHeap) takeHost() candidate {
+	next := &(*h)[0]
+	if next.rank++; next.rank == next.endRank {
+		return heap.Pop(h).(candidate)
+	}
+	selected := *next
+	heap.Fix(h, 0)
+	return selected
 }
 
 // spreadStage returns how many hosts of each group the next stage touches. It
@@ -21,9 +52,7 @@ type candidate struct {
 func spreadStage(rollout *controller.Rollout) []int {
 	budget := rollout.GetNextBudget()
 	candidates := listCandidates(rollout, budget)
-	slices.SortFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(compareProgress(a.rank, a.hostCount, b.rank, b.hostCount), cmp.Compare(a.firstGroup, b.firstGroup))
-	})
+	heap.Init(&candidates)
 
 	counts := make([]int, len(rollout.Groups))
 	countByZone := map[int]int{}
@@ -36,8 +65,8 @@ func spreadStage(rollout *controller.Rollout) []int {
 		}
 		return cmp.Compare(countByZone[a.Zone], countByZone[b.Zone])
 	}
-	for _, selected := range candidates[:min(budget, len(candidates))] {
-		best := -1
+	for ; budget > 0 && len(candidates) > 0; budget-- {
+		selected, best := candidates.takeHost(), -1
 		for i := selected.firstGroup; i < selected.endGroup; i++ {
 			if counts[i] < rollout.Groups[i].CountEligible(rollout.Reversing) && (best < 0 || compareGroups(i, best) < 0) {
 				best = i
@@ -49,10 +78,10 @@ func spreadStage(rollout *controller.Rollout) []int {
 	return counts
 }
 
-// listCandidates returns one candidate per host that its service may contribute
+// listCandidates returns the services that may contribute hosts
 // under budget and MaxServiceShare.
-func listCandidates(rollout *controller.Rollout, budget int) []candidate {
-	var candidates []candidate
+func listCandidates(rollout *controller.Rollout, budget int) candidateHeap {
+	var candidates candidateHeap
 	groups := rollout.Groups
 	for first, end := 0, 0; first < len(groups); first = end {
 		hostCount, eligible, reserved := 0, 0, 0
@@ -65,8 +94,8 @@ func listCandidates(rollout *controller.Rollout, budget int) []candidate {
 		if rollout.MaxServiceShare > 0 {
 			limit = min(limit, max(1, int(rollout.MaxServiceShare*int64(hostCount)/controller.One))-reserved)
 		}
-		for i := range limit {
-			candidates = append(candidates, candidate{hostCount - eligible + i, hostCount, first, end})
+		if rank := hostCount - eligible; limit > 0 {
+			candidates = append(candidates, candidate{rank, rank + limit, hostCount, first, end})
 		}
 	}
 	return candidates
