@@ -58,8 +58,9 @@ func Prepare(source *snapshot.Snapshot) (*Prepared, error) {
 	for now := range p.tickCount {
 		p.sampleOfTick = append(p.sampleOfTick, int32(now.toMillis()/int64(source.Interval)))
 	}
+	sampleBounds := make([]envelope, source.SampleCount)
 	for index := range source.Services {
-		if err := p.prepareService(index); err != nil {
+		if err := p.prepareService(index, sampleBounds); err != nil {
 			return nil, err
 		}
 	}
@@ -81,13 +82,13 @@ func Prepare(source *snapshot.Snapshot) (*Prepared, error) {
 	return p, nil
 }
 
-func (p *Prepared) prepareService(index int) (err error) {
+func (p *Prepared) prepareService(index int, sampleBounds []envelope) (err error) {
 	source, service := &p.Snapshot.Services[index], &p.services[index]
 	if expected := p.Snapshot.SampleCount * len(source.Slots); len(source.CPU) != expected || expected == 0 {
 		return fmt.Errorf("service %q has %d CPU samples: expected %d, and at least 1", source.Name, len(source.CPU), expected)
 	}
 	memberCounts := countMembers(source, p.Snapshot.SampleCount)
-	service.recording = p.newRecording(source, memberCounts)
+	service.recording = p.newRecording(source, memberCounts, sampleBounds)
 	for _, slot := range service.slots {
 		p.zones[slot.zone].hostCount++
 		if !slot.isInitial {

@@ -94,13 +94,13 @@ func countMembers(source *snapshot.Service, sampleCount int) []int {
 	return counts[:sampleCount]
 }
 
-func (p *Prepared) newRecording(source *snapshot.Service, memberCounts []int) recording {
-	r := recording{weights: buildWeights(source), samples: make([]sample, len(memberCounts))}
+// newRecording overwrites bounds, a buffer with one element per sample.
+func (p *Prepared) newRecording(source *snapshot.Service, memberCounts []int, bounds []envelope) recording {
+	r := recording{weights: buildWeights(source, memberCounts), samples: make([]sample, len(memberCounts))}
 	r.addSlots(source.Slots)
 	for _, failure := range source.Failures {
 		r.failures = append(r.failures, failureOnset{ceilTicks(spec.Duration(failure.FirstSample) * p.Snapshot.Interval), failure.Slot})
 	}
-	bounds := make([]envelope, len(r.samples))
 	for index := range r.samples {
 		r.samples[index], bounds[index] = r.summarizeSample(int32(index))
 		if r.samples[index].demand == 0 && memberCounts[index] > 0 {
@@ -113,10 +113,13 @@ func (p *Prepared) newRecording(source *snapshot.Service, memberCounts []int) re
 	for start := tick(0); start < p.tickCount; start += spanTicks {
 		var metrics SpanMetrics
 		var cpuSum, servingTicks int64
-		bound := bounds[p.sampleOfTick[start]]
-		for _, index := range p.sampleOfTick[start:p.getSpanEnd(start)] {
-			current := &r.samples[index]
+		indexes := p.sampleOfTick[start:p.getSpanEnd(start)]
+		bound := bounds[indexes[0]]
+		for index := indexes[0] + 1; index <= indexes[len(indexes)-1]; index++ {
 			bound.include(&bounds[index])
+		}
+		for _, index := range indexes {
+			current := &r.samples[index]
 			metrics.Requests += current.countRequests()
 			metrics.HostTicks += int64(memberCounts[index])
 			if !current.isOutage {
@@ -153,16 +156,21 @@ func (r *recording) addSlots(slots []snapshot.Slot) {
 
 // buildWeights returns the CPU samples with 0 exactly where a slot had no serving host. It shares
 // the snapshot's memory unless a sample has to change.
-func buildWeights(source *snapshot.Service) []uint16 {
-	slotCount := len(source.Slots)
-	weights := make([]uint16, len(source.CPU))
-	for sample := range len(weights) / slotCount {
-		row := weights[sample*slotCount:]
-		for index, cpu := range source.CPURow(sample) {
-			if cpu == 0 && source.Slots[index].IsMember(sample) {
-				cpu = 1
-			}
-			row[index] = cpu
+func buildWeights(source *snapshot.Service, memberCounts []int) []uint16 {
+	slotCount, idleMemberCount := len(source.Slots), 0
+	for _, count := range memberCounts {
+		idleMemberCount += count
+	}
+	for _, cpu := range source.CPU {
+		idleMemberCount -= int(encodeBool(cpu != 0))
+	}
+	if idleMemberCount == 0 && len(source.Failures) == 0 {
+		return source.CPU
+	}
+	weights := slices.Clone(source.CPU)
+	for index, cpu := range weights {
+		if cpu == 0 && source.Slots[index%slotCount].IsMember(index/slotCount) {
+			weights[index] = 1
 		}
 	}
 	for _, failure := range source.Failures {
