@@ -63,7 +63,7 @@ func (e *executor) getControl(ctx context.Context, faults []model.Fault, replica
 		if err != nil {
 			return nil, err
 		}
-		return &storedRun{control: verdict.NewControl(e.fleet.Prepared, result)}, nil
+		return &storedRun{control: verdict.NewControl(result)}, nil
 	})
 }
 
@@ -84,7 +84,7 @@ func (e *executor) recordControl(ctx context.Context, run model.RunSpec) (stored
 	if err != nil {
 		return nil, err
 	}
-	stored.control, stored.log = verdict.NewControl(e.fleet.Prepared, result), log
+	stored.control, stored.log = verdict.NewControl(result), log
 	return stored, nil
 }
 

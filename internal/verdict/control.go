@@ -22,8 +22,9 @@ const (
 
 // Control is a control run with a summary that is computed once. It is safe for concurrent use.
 type Control struct {
-	Result     *sim.Result
-	getSummary func() *controlSummary
+	Result      *sim.Result
+	summaryOnce sync.Once
+	summary     *controlSummary
 }
 
 type controlSummary struct {
@@ -33,8 +34,12 @@ type controlSummary struct {
 }
 
 // NewControl wraps the result of a run without a change.
-func NewControl(prepared *model.Prepared, result *sim.Result) *Control {
-	return &Control{Result: result, getSummary: sync.OnceValue(func() *controlSummary { return summarizeControl(prepared, result) })}
+func NewControl(result *sim.Result) *Control { return &Control{Result: result} }
+
+// getSummary takes the snapshot as a parameter, so that a cached Control does not keep it in memory.
+func (c *Control) getSummary(prepared *model.Prepared) *controlSummary {
+	c.summaryOnce.Do(func() { c.summary = summarizeControl(prepared, c.Result) })
+	return c.summary
 }
 
 // summarizeControl applies the checks to a control run, with the recording as the reference.

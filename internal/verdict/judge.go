@@ -130,7 +130,7 @@ func (j *Judge) CheckFailures(run *sim.Result) (measurements []Measurement, err 
 
 // BuildVerdict returns the verdict for the runs of replicate 0 and the confirmed measurements.
 func (j *Judge) BuildVerdict(scenario *spec.Scenario, control *Control, candidate *sim.Result, confirmed []Measurement) Verdict {
-	summary := control.getSummary()
+	summary := control.getSummary(j.prepared)
 	result := Verdict{
 		Scenario: scenario.Name, Result: Pass, ScenarioDigest: scenario.Digest(), ModelVersion: model.Version,
 		TraceDigest: candidate.Digest.String(), ControlDigest: control.Result.Digest.String(),
