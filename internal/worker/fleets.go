@@ -30,13 +30,15 @@ type fleetCache struct {
 func newFleetCache(ctx context.Context, chunks *chunkFetcher, limitBytes int64) *fleetCache {
 	cache := &fleetCache{ctx: ctx, chunks: chunks, limitBytes: limitBytes}
 	// NewLRU fails only for a size below 1.
-	cache.fleets, _ = simplelru.NewLRU(maxFleetCount, func(_ string, fleet *rehearsal.Fleet) { cache.totalBytes -= estimateFleetBytes(fleet) })
+	cache.fleets, _ = simplelru.NewLRU(maxFleetCount, func(_ string, fleet *rehearsal.Fleet) {
+		cache.totalBytes -= estimateFleetBytes(&fleet.Snapshot.Manifest)
+	})
 	return cache
 }
 
-func estimateFleetBytes(fleet *rehearsal.Fleet) int64 {
+func estimateFleetBytes(manifest *snapshot.Manifest) int64 {
 	const bytesPerHost, bytesPerSample = 512, 4
-	return int64(fleet.Snapshot.HostCount()) * int64(bytesPerHost+bytesPerSample*fleet.Snapshot.SampleCount)
+	return int64(manifest.HostCount) * int64(bytesPerHost+bytesPerSample*manifest.SampleCount)
 }
 
 func (c *fleetCache) getFleet(ctx context.Context, snapshotID string, chunkSources []string) (*rehearsal.Fleet, error) {
@@ -61,14 +63,21 @@ func (c *fleetCache) loadFleet(snapshotID string, chunkSources []string) (*rehea
 	if fleet := c.findFleet(snapshotID); fleet != nil {
 		return fleet, nil
 	}
-	source, err := snapshot.Open(c.ctx, snapshotID, func(ctx context.Context, digest string) ([]byte, error) {
+	fetchChunk := func(ctx context.Context, digest string) ([]byte, error) {
 		return c.chunks.getChunk(ctx, digest, chunkSources)
-	})
+	}
+	manifest, err := snapshot.OpenManifest(c.ctx, snapshotID, fetchChunk)
 	if err != nil {
 		return nil, err
 	}
-	if version := source.Manifest.ModelVersion; version != snapshot.ModelVersion {
+	if version := manifest.ModelVersion; version != snapshot.ModelVersion {
 		return nil, fmt.Errorf("snapshot %s pins model version %d, but this worker has version %d", snapshotID, version, snapshot.ModelVersion)
+	}
+	// Evicting first lets a worker replace a snapshot that does not fit in its memory twice.
+	c.evictDownTo(c.limitBytes-estimateFleetBytes(manifest), 0)
+	source, err := snapshot.Open(c.ctx, snapshotID, fetchChunk)
+	if err != nil {
+		return nil, err
 	}
 	fleet, err := rehearsal.NewFleet(source)
 	if err != nil {
@@ -76,16 +85,16 @@ func (c *fleetCache) loadFleet(snapshotID string, chunkSources []string) (*rehea
 	}
 	c.mutex.Lock()
 	c.fleets.Add(snapshotID, fleet)
-	c.totalBytes += estimateFleetBytes(fleet)
+	c.totalBytes += estimateFleetBytes(&fleet.Snapshot.Manifest)
 	c.mutex.Unlock()
-	c.evictDownTo(c.limitBytes)
+	c.evictDownTo(c.limitBytes, 1)
 	return fleet, nil
 }
 
-func (c *fleetCache) evictDownTo(limitBytes int64) {
+func (c *fleetCache) evictDownTo(limitBytes int64, minFleetCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for c.totalBytes > limitBytes && c.fleets.Len() > 1 {
+	for c.totalBytes > limitBytes && c.fleets.Len() > minFleetCount {
 		c.fleets.RemoveOldest()
 	}
 }

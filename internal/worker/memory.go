@@ -78,7 +78,7 @@ func (w *Worker) enforceMemoryLimit() {
 // resizeCaches lets the control cache grow by headroomBytes, which may be negative.
 func (w *Worker) resizeCaches(headroomBytes int64) {
 	if headroomBytes < 0 {
-		w.fleets.evictDownTo(0)
+		w.fleets.evictDownTo(0, 1)
 	}
 	w.controls.Resize(max(0, min(w.controls.GetSizeBytes()+headroomBytes, w.config.ComputeMemoryShare(controlCachePercent))))
 }
