@@ -1,6 +1,7 @@
 package loadbench
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -8,6 +9,8 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/verdict"
 )
+
+const maxSlowestCount = 20
 
 // Report is the result of a benchmark.
 type Report struct {
@@ -30,6 +33,8 @@ type Report struct {
 	ChangesPerDay float64             `json:"changes_per_day"`
 	WaitSeconds   Quantiles           `json:"wait_seconds"`
 	ByKind        map[Kind]KindReport `json:"by_kind"`
+	// Slowest lists the answered submissions with the longest waits, longest first.
+	Slowest []SlowRehearsal `json:"slowest"`
 	// BurstSeconds holds the time from the start of each burst to its last answer.
 	BurstSeconds []float64 `json:"burst_seconds,omitempty"`
 	// DistributionSeconds is the time from storing the snapshot until every worker had loaded it, in ModeSerial.
@@ -46,6 +51,13 @@ type Report struct {
 	HarmlessBlocked  int      `json:"harmless_blocked"`
 	VerifiedVerdicts int      `json:"verified_verdicts"`
 	WrongAnswers     []string `json:"wrong_answers"`
+}
+
+// SlowRehearsal identifies a submission, for `twin rehearsal show`.
+type SlowRehearsal struct {
+	ID          string  `json:"id"`
+	Kind        Kind    `json:"kind"`
+	WaitSeconds float64 `json:"wait_seconds"`
 }
 
 // KindReport describes the submissions of one kind.
@@ -103,6 +115,7 @@ func (r *Report) summarizeOutcomes(outcomes []outcome) {
 			r.addMiss(o)
 			continue
 		}
+		r.Slowest = append(r.Slowest, SlowRehearsal{o.result.ID, o.kind, o.wait.Seconds()})
 		if r.Answered++; o.kind == KindDuplicate {
 			continue
 		}
@@ -114,6 +127,8 @@ func (r *Report) summarizeOutcomes(outcomes []outcome) {
 			rehearsal.AddStats(&total, saved.Stats)
 		}
 	}
+	slices.SortFunc(r.Slowest, func(a, b SlowRehearsal) int { return cmp.Compare(b.WaitSeconds, a.WaitSeconds) })
+	r.Slowest = r.Slowest[:min(len(r.Slowest), maxSlowestCount)]
 	r.MultiWorkerEventShare = float64(total.MultiWorkerEvents) / float64(max(1, total.EventsCommitted))
 	for kind, members := range outcomesByKind {
 		r.ByKind[kind] = KindReport{
