@@ -31,10 +31,10 @@ const (
 	SkipReadIndex = "skip-read-index"
 )
 
-// replacement changes a file of the replication package. original must occur exactly once.
-type replacement struct{ file, original, replacement string }
+// Replacement changes a source file. Original must occur in it exactly once.
+type Replacement struct{ File, Original, Replacement string }
 
-var bugs = map[string][]replacement{
+var bugs = map[string][]Replacement{
 	AcknowledgeEarly: {{"requests.go", "\treturn q.lastProposal\n", `
 		_ = r.store.Apply(storage.Position{}, &storage.TableSet{}, func(batch *storage.Batch) error {
 			if result, err := r.apply(batch, command); err == nil && !bytes.Contains(command, []byte("request_id")) {
@@ -63,7 +63,12 @@ func WriteOverlay(moduleDirectory, outputDirectory, name string) (string, error)
 	if bugs[name] == nil {
 		return "", fmt.Errorf("unknown planted bug %q: expected one of %q", name, ListNames())
 	}
-	packageDirectory, err := filepath.Abs(filepath.Join(moduleDirectory, "internal", "ledger", "replication"))
+	return WriteReplacements(filepath.Join(moduleDirectory, "internal", "ledger", "replication"), outputDirectory, name, bugs[name])
+}
+
+// WriteReplacements is WriteOverlay for any edits, whose files are relative to sourceDirectory.
+func WriteReplacements(sourceDirectory, outputDirectory, name string, edits []Replacement) (string, error) {
+	sourceDirectory, err := filepath.Abs(sourceDirectory)
 	if err != nil {
 		return "", err
 	}
@@ -71,17 +76,17 @@ func WriteOverlay(moduleDirectory, outputDirectory, name string) (string, error)
 		return "", err
 	}
 	overlay := map[string]string{}
-	for _, edit := range bugs[name] {
-		sourcePath := filepath.Join(packageDirectory, edit.file)
+	for _, edit := range edits {
+		sourcePath := filepath.Join(sourceDirectory, edit.File)
 		source, err := os.ReadFile(cmp.Or(overlay[sourcePath], sourcePath))
 		if err != nil {
 			return "", err
 		}
-		if count := strings.Count(string(source), edit.original); count != 1 {
-			return "", fmt.Errorf("planted bug %s: %s contains %q %d times, expected once", name, sourcePath, edit.original, count)
+		if count := strings.Count(string(source), edit.Original); count != 1 {
+			return "", fmt.Errorf("planted bug %s: %s contains %q %d times, expected once", name, sourcePath, edit.Original, count)
 		}
-		overlay[sourcePath] = filepath.Join(outputDirectory, name+"-"+edit.file)
-		if err := os.WriteFile(overlay[sourcePath], []byte(strings.Replace(string(source), edit.original, edit.replacement, 1)), 0o600); err != nil {
+		overlay[sourcePath] = filepath.Join(outputDirectory, name+"-"+strings.ReplaceAll(edit.File, "/", "-"))
+		if err := os.WriteFile(overlay[sourcePath], []byte(strings.Replace(string(source), edit.Original, edit.Replacement, 1)), 0o600); err != nil {
 			return "", err
 		}
 	}

@@ -1,0 +1,49 @@
+package faults
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/internal/localcluster/clustertest"
+	"github.com/kobaltline/twin/test/faults/history"
+)
+
+func TestPromisesHoldUnderSeededFaults(t *testing.T) {
+	plans := []string{
+		"server/unreplicated-writes", "server/stale-majority", "server/outage-with-disk-loss",
+		"server/leader/pause", "server/leader/cut-inbound", "server/followers/corrupt-disk",
+		"worker/coordinator/(kill|pause|cut-outbound)", "worker/one/(corrupt-disk|cut-link)", "worker/successor",
+		"(relay|agent)/one/(kill|pause|cut-inbound|cut-outbound)",
+	}
+	outputDirectory, err := os.MkdirTemp("", "twin-faults-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the history and the logs are in %s", outputDirectory)
+		} else {
+			os.RemoveAll(outputDirectory)
+		}
+	})
+	report, err := RunLocal(t.Context(), Options{
+		Executable: clustertest.BuildExecutable(t), OutputDirectory: outputDirectory, Seed: 1, ProgressTimeout: DefaultProgressTimeout,
+		ServerCount: 3, WorkerCount: 3, PlanPattern: "^(" + strings.Join(plans, "|") + ")$", PlanCount: 6,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	report.WriteText(t.Output())
+	for check, count := range report.ViolationCounts {
+		// A latency depends on the machine's other load, so only `faultcheck run` enforces it.
+		if check != history.CheckHaltLatency {
+			t.Errorf("check %s has %d violations", check, count)
+		}
+	}
+	for _, name := range []string{"faults on servers", "faults on workers", "verdicts from differential runs", "chunks read back"} {
+		if report.Counts[name] == 0 {
+			t.Errorf("the history has no %s", name)
+		}
+	}
+}

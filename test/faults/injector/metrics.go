@@ -1,0 +1,35 @@
+package injector
+
+import (
+	"io"
+	"net/http"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/kobaltline/twin/internal/pki"
+	"github.com/kobaltline/twin/test/faults/history"
+)
+
+var (
+	resumedAttemptsPattern = regexp.MustCompile(`(?m)^twin_worker_resumed_attempts_total (\d+)$`)
+	metricsClient          = http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+)
+
+// recordMetrics records how often a worker resumed a run from a checkpoint. It is called just before
+// the process ends. The total is a lower bound, because a worker that does not answer is skipped.
+func (c *Cluster) recordMetrics(target *node) {
+	if target.Role != pki.RoleWorker {
+		return
+	}
+	response, err := metricsClient.Get("http://" + target.getAddressOn(metricsHost) + "/metrics")
+	if err != nil {
+		return
+	}
+	defer response.Body.Close()
+	metrics, _ := io.ReadAll(response.Body)
+	if match := resumedAttemptsPattern.FindSubmatch(metrics); match != nil {
+		count, _ := strconv.Atoi(string(match[1]))
+		c.recorder.Append(history.History{Counts: map[string]int{"runs resumed from a checkpoint": count}})
+	}
+}

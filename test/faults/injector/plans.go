@@ -1,0 +1,129 @@
+package injector
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kobaltline/twin/internal/pki"
+)
+
+// plan is a sequence of faults on the processes of one role. It heals them before it returns.
+type plan struct {
+	// name has the form ROLE/TARGETS/FAULT or ROLE/SEQUENCE.
+	name string
+	run  func(*scheduler)
+}
+
+// selector chooses targets among nodes, whose first element is the leader or the busiest worker.
+type selector struct {
+	name          string
+	selectTargets func(nodes []*node) []*node
+}
+
+func selectFirst(nodes []*node) []*node { return nodes[:1] }
+
+var (
+	selectLeader      = selector{"leader", selectFirst}
+	selectCoordinator = selector{"coordinator", selectFirst}
+	selectFollowers   = selector{"followers", func(nodes []*node) []*node { return nodes[len(nodes)/2+1:] }} // f of 2f+1
+	selectMajority    = selector{"majority", func(nodes []*node) []*node { return nodes[:len(nodes)/2+1] }}
+	selectOne         = selector{"one", func(nodes []*node) []*node { return nodes[len(nodes)-1:] }}
+	selectAll         = selector{"all", func(nodes []*node) []*node { return nodes }}
+)
+
+func (c *Cluster) listPlans(role pki.Role) (plans []plan) {
+	addPlans := func(targets selector, kinds ...faultKind) {
+		for _, kind := range kinds {
+			plans = append(plans, plan{fmt.Sprintf("%s/%s/%s", role, targets.name, kind), func(s *scheduler) {
+				defer s.injectFault(kind, targets.selectTargets(s.rankMembers())...)()
+				s.holdFault()
+			}})
+		}
+	}
+	processFaults := append([]faultKind{faultTerminate, faultDelay}, isolatingFaults...)
+	allFaults := append([]faultKind{faultCutPeers, faultCutLink, faultOldDisk, faultEmptyDisk, faultCorruptDisk, faultWriteError}, processFaults...)
+	if c.options.UseTmpfs {
+		allFaults = append(allFaults, faultFullDisk)
+	}
+	switch role {
+	case pki.RoleServer:
+		addPlans(selectLeader, allFaults...)
+		addPlans(selectFollowers, allFaults...)
+		addPlans(selectMajority, faultKill, faultPause)
+		addPlans(selectAll, faultKill, faultCutPeers)
+		plans = append(plans, plan{"server/unreplicated-writes", loseUnreplicatedWrites}, plan{"server/stale-majority", formStaleMajority},
+			plan{"server/rolling-erase", eraseEveryDisk}, plan{"server/outage-with-disk-loss", killAllAndDamageMinority},
+			plan{"server/lasting-outage", requireProgressDuringOutage})
+	case pki.RoleWorker:
+		addPlans(selectCoordinator, allFaults...)
+		addPlans(selectOne, allFaults...)
+		addPlans(selectAll, faultKill, faultEmptyDisk, faultCutPeers)
+		plans = append(plans, plan{"worker/successor", failCoordinatorAndSuccessor}, plan{"worker/lasting-outage", requireProgressDuringOutage})
+	default:
+		addPlans(selectOne, processFaults...)
+		addPlans(selectAll, faultKill, faultPause, faultCutOutbound)
+	}
+	return plans
+}
+
+// loseUnreplicatedWrites kills a leader whose latest entries are still in transit. It exposes an
+// acknowledgement that precedes replication.
+func loseUnreplicatedWrites(s *scheduler) {
+	leader := s.rankMembers()[0]
+	defer s.injectFault(faultDelay, leader)()
+	s.sleepBetween(time.Second, 2*time.Second)
+	defer s.injectFault(faultSilentKill, leader)()
+	s.sleepBetween(2*time.Second, 3*time.Second)
+}
+
+// formStaleMajority commits entries on a bare majority, rolls back the disk of one of its members,
+// and leaves that member alone with the servers that missed the entries. Without the recovery
+// gate, those elect a leader that lacks acknowledged entries.
+func formStaleMajority(s *scheduler) {
+	servers := s.rankMembers()
+	middle := len(servers) / 2
+	reconnect := s.injectFault(faultCutPeers, servers[middle+1:]...)
+	s.sleepBetween(2*time.Second, 3*time.Second)
+	defer s.injectFault(faultSilentKill, servers[:middle]...)()
+	restart := s.injectFault(faultOldDisk, servers[middle])
+	s.network.ResetConnections(servers[middle].name)
+	reconnect()
+	restart()
+	s.sleepBetween(3*time.Second, 4*time.Second)
+}
+
+// eraseEveryDisk replaces the servers one after another, each as soon as the status permits it.
+func eraseEveryDisk(s *scheduler) {
+	for _, server := range s.rankMembers() {
+		if s.waitForServers() {
+			s.injectFault(faultEmptyDisk, server)()
+		}
+	}
+}
+
+// killAllAndDamageMinority kills every server, and damages f disks, the leader's included.
+func killAllAndDamageMinority(s *scheduler) {
+	servers := s.rankMembers()
+	middle := len(servers) / 2
+	defer s.injectFault(faultKill, servers[middle:]...)()
+	defer s.injectFault(drawElement(s, faultOldDisk, faultEmptyDisk, faultCorruptDisk), servers[:middle]...)()
+}
+
+// failCoordinatorAndSuccessor fails the busiest worker, and then the one that is busiest afterwards.
+func failCoordinatorAndSuccessor(s *scheduler) {
+	coordinator := s.rankMembers()[0]
+	defer s.injectFault(drawElement(s, isolatingFaults...), coordinator)()
+	s.sleepBetween(300*time.Millisecond, 2500*time.Millisecond)
+	survivors := slices.DeleteFunc(s.rankMembers(), func(member *node) bool { return member == coordinator })
+	defer s.injectFault(drawElement(s, isolatingFaults...), survivors[0])()
+	s.holdFault()
+}
+
+// requireProgressDuringOutage fails the largest minority that includes the leader or the busiest
+// worker, and heals it only after a new rehearsal has finished.
+func requireProgressDuringOutage(s *scheduler) {
+	nodes, kind := s.rankMembers(), drawElement(s, isolatingFaults...)
+	defer s.injectFault(kind, nodes[:(len(nodes)-1)/2]...)()
+	s.requireProgress(fmt.Sprintf("a rehearsal during %s of %s", kind, nodes[0].name), s.schedule.Rehearse)
+}

@@ -1,0 +1,77 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/kobaltline/twin/internal/ledger/plantedbug"
+	"github.com/kobaltline/twin/test/faults/checker"
+	"github.com/kobaltline/twin/test/faults/history"
+)
+
+// plantedProgressTimeout is short, because a broken cluster may never recover.
+const plantedProgressTimeout = 20 * time.Second
+
+// PlantedBug is a deliberate defect that the harness must detect. It exists only in a build overlay.
+type PlantedBug struct {
+	Name          string
+	ExpectedCheck history.Check
+
+	planPattern string
+	planCount   int
+	// edits are relative to internal/. They are nil for a bug that package plantedbug defines.
+	edits []plantedbug.Replacement
+}
+
+func replaceText(file, original, replacement string) []plantedbug.Replacement {
+	return []plantedbug.Replacement{{File: file, Original: original, Replacement: replacement}}
+}
+
+// PlantedBugs holds at least one bug for each promise.
+var PlantedBugs = []PlantedBug{
+	{"checkpoint-drops-events", history.CheckDeterminism, "worker/.*/kill", 15,
+		replaceText("sim/timewarp/checkpoint.go", "range p.listCrossingEvents(cutTime)", "range p.listCrossingEvents(cutTime)[:0]")},
+	{plantedbug.AcknowledgeEarly, history.CheckLinearizability, "server/unreplicated-writes", 4, nil},
+	{plantedbug.SkipGate, history.CheckLinearizability, "server/stale-majority", 3, nil},
+	{plantedbug.SingleReply, history.CheckLinearizability, "server/stale-majority", 3, nil},
+	{plantedbug.SkipReadIndex, history.CheckLinearizability, "server/.*/cut", 4, nil},
+	{"chunks-not-replicated", history.CheckChunks, "server/rolling-erase", 4,
+		replaceText("ledger/snapshot.go", "replicator.Replicate(ctx, chunks, input.Epoch)", "error(nil)")},
+	{"partial-rehearsal-passes", history.CheckFalsePass, "worker/.*/pause", 4,
+		replaceText("ledger/rehearsal.go", "= StatusIncomplete, completion.IncompleteReason", "= StatusPass, completion.IncompleteReason")},
+}
+
+// Run builds twin from moduleDirectory with the bug, and runs the fault plans that expose it.
+func (b PlantedBug) Run(ctx context.Context, moduleDirectory, outputDirectory string, seed uint64) (*checker.Report, error) {
+	outputDirectory, err := filepath.Abs(outputDirectory)
+	if err != nil {
+		return nil, err
+	}
+	overlayPath, err := b.writeOverlay(moduleDirectory, outputDirectory)
+	if err != nil {
+		return nil, err
+	}
+	executable := filepath.Join(outputDirectory, "twin")
+	build := exec.CommandContext(ctx, "go", "build", "-C", moduleDirectory, "-overlay", overlayPath, "-o", executable, "./cmd/twin")
+	if output, err := build.CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("go build: %w\n%s", err, output)
+	}
+	return RunLocal(ctx, Options{
+		Executable: executable, OutputDirectory: outputDirectory, Seed: seed, ProgressTimeout: plantedProgressTimeout,
+		ServerCount: 3, WorkerCount: 3, PlanPattern: b.planPattern, PlanCount: b.planCount,
+	})
+}
+
+func (b PlantedBug) writeOverlay(moduleDirectory, outputDirectory string) (string, error) {
+	if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
+		return "", err
+	}
+	if b.edits == nil {
+		return plantedbug.WriteOverlay(moduleDirectory, outputDirectory, b.Name)
+	}
+	return plantedbug.WriteReplacements(filepath.Join(moduleDirectory, "internal"), outputDirectory, b.Name, b.edits)
+}

@@ -1,0 +1,116 @@
+// Package faults checks the promises on real processes: it injects faults into a local cluster under
+// load, records every client request and reply, and judges that history. See docs/testing.md.
+package faults
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"regexp"
+	"time"
+
+	"github.com/kobaltline/twin/test/faults/checker"
+	"github.com/kobaltline/twin/test/faults/history"
+	"github.com/kobaltline/twin/test/faults/injector"
+	"github.com/kobaltline/twin/test/faults/workload"
+)
+
+const (
+	// DefaultProgressTimeout is far above a normal recovery, so that only a stall exceeds it.
+	DefaultProgressTimeout = 3 * time.Minute
+
+	historyFileName = "history.jsonl.zst"
+)
+
+// Options describes one run.
+type Options struct {
+	// Executable is the twin binary.
+	Executable string
+	// OutputDirectory receives the history, and the logs and data of a local cluster.
+	OutputDirectory string
+	Seed            uint64
+	ProgressTimeout time.Duration
+
+	// The remaining fields apply only to a local cluster; see injector.Options and injector.Schedule.
+	ServerCount, WorkerCount int
+	UseTmpfs                 bool
+	PlanPattern              string
+	PlanCount                int
+}
+
+// RunLocal starts a cluster, injects faults under load, and checks the history.
+func RunLocal(ctx context.Context, options Options) (*checker.Report, error) {
+	plans, err := regexp.Compile(options.PlanPattern)
+	if err != nil {
+		return nil, err
+	}
+	if options.ServerCount < 3 || options.WorkerCount < 3 || options.PlanCount < 1 {
+		return nil, errors.New("a run needs at least 3 servers, 3 workers and 1 plan")
+	}
+	return options.recordAndCheck(ctx, func(recorder *history.Recorder) error {
+		cluster, err := injector.StartCluster(ctx, injector.Options{
+			Executable: options.Executable, DataDirectory: filepath.Join(options.OutputDirectory, "cluster"),
+			ServerCount: options.ServerCount, WorkerCount: options.WorkerCount, UseTmpfs: options.UseTmpfs,
+		}, recorder)
+		if err != nil {
+			return err
+		}
+		defer cluster.Stop()
+		load, err := options.startWorkload(ctx, cluster.ClientConfigPath, recorder)
+		if err != nil {
+			return err
+		}
+		defer load.Finish(ctx)
+		return cluster.InjectFaults(ctx, injector.Schedule{
+			Seed: options.Seed, Plans: plans, PlanCount: options.PlanCount, ProgressTimeout: options.ProgressTimeout, Rehearse: load.Rehearse,
+		})
+	})
+}
+
+// RunExternal loads an existing cluster for duration, and checks the history. The faults come from
+// outside, and must be healed when the duration ends.
+func RunExternal(ctx context.Context, options Options, clientConfigPath string, duration time.Duration) (*checker.Report, error) {
+	return options.recordAndCheck(ctx, func(recorder *history.Recorder) error {
+		load, err := options.startWorkload(ctx, clientConfigPath, recorder)
+		if err != nil {
+			return err
+		}
+		defer load.Finish(ctx)
+		select {
+		case <-ctx.Done():
+		case <-time.After(duration):
+		}
+		return ctx.Err()
+	})
+}
+
+func (o Options) startWorkload(ctx context.Context, clientConfigPath string, recorder *history.Recorder) (*workload.Workload, error) {
+	return workload.Start(ctx, workload.Options{
+		ClientConfigPath: clientConfigPath, Executable: o.Executable, Seed: o.Seed, ProgressTimeout: o.ProgressTimeout,
+	}, recorder)
+}
+
+func (o Options) recordAndCheck(ctx context.Context, record func(*history.Recorder) error) (*checker.Report, error) {
+	if err := os.MkdirAll(o.OutputDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	historyPath := filepath.Join(o.OutputDirectory, historyFileName)
+	recorder, err := history.NewRecorder(historyPath)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(record(recorder), recorder.Close()); err != nil {
+		return nil, err
+	}
+	return CheckFiles(ctx, historyPath)
+}
+
+// CheckFiles merges history files and checks the result.
+func CheckFiles(ctx context.Context, paths ...string) (*checker.Report, error) {
+	recorded, err := history.Load(paths...)
+	if err != nil {
+		return nil, err
+	}
+	return checker.CheckHistory(ctx, recorded)
+}

@@ -1,0 +1,93 @@
+package workload
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/generator"
+	"github.com/kobaltline/twin/internal/snapshot"
+	"github.com/kobaltline/twin/test/faults/history"
+)
+
+const (
+	recordingInterval  = 30 * time.Second
+	ownedSnapshotCount = 6
+)
+
+// FleetOptions generate the fleet that the workload rehearses and pushes to.
+var FleetOptions = generator.Options{HostCount: 200, ServiceCount: 16, CallCount: 50, Seed: 1, Interval: recordingInterval}
+
+// uploadRecording stores the rehearsed fleet's latest window, once for each sample interval.
+func (s *session) uploadRecording(ctx context.Context) error {
+	if latest := s.latestSnapshot.Load(); latest != nil && time.Since(latest.EndTime()) < recordingInterval {
+		s.sleepUpTo(ctx, time.Second)
+		return nil
+	}
+	options := FleetOptions
+	options.End = time.Now()
+	stored, err := s.storeSnapshot(ctx, options)
+	if err == nil {
+		s.latestSnapshot.Store(stored)
+	}
+	return err
+}
+
+// rotateSnapshot stores a window of a second fleet, which shares chunks with the previous windows.
+// It then downloads the session's oldest snapshot and deletes it.
+func (s *session) rotateSnapshot(ctx context.Context) error {
+	s.sleepUpTo(ctx, time.Second)
+	firstEndTime := time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
+	stored, err := s.storeSnapshot(ctx, generator.Options{
+		HostCount: 20, ServiceCount: 3, CallCount: 2, Seed: 2, End: firstEndTime.Add(time.Duration(s.sequence.Add(1)) * recordingInterval),
+	})
+	if err != nil {
+		return err
+	}
+	if s.ownedIDs = append(s.ownedIDs, stored.ID); len(s.ownedIDs) <= ownedSnapshotCount {
+		return nil
+	}
+	oldestID := s.ownedIDs[0]
+	s.ownedIDs = s.ownedIDs[1:]
+	digests, _ := s.storedSnapshots.LoadAndDelete(oldestID)
+	for _, digest := range digests.([]string) {
+		s.sendUntilDefinite(ctx, s.newRequest(http.MethodGet, "/v1/chunks/"+digest, nil))
+	}
+	_, err = call[any](ctx, s, http.MethodDelete, "/v1/snapshots/"+oldestID, nil)
+	return err
+}
+
+func (s *session) storeSnapshot(ctx context.Context, options generator.Options) (*snapshot.Snapshot, error) {
+	generated, err := generator.GenerateSnapshot(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	s.recorder.Append(history.History{Snapshots: []history.Snapshot{{ID: generated.ID, Options: options}}})
+	for {
+		// After a failover, the server may lack the chunks that were sent to another one.
+		if err := s.uploadChunks(ctx, generated); !api.HasCode(err, api.CodeNotFound) {
+			return generated, err
+		}
+	}
+}
+
+func (s *session) uploadChunks(ctx context.Context, source *snapshot.Snapshot) error {
+	digests := slices.Sorted(maps.Keys(source.Chunks()))
+	missing, err := call[api.ChunkList](ctx, s, http.MethodPost, "/v1/chunks/missing", api.ChunkList{Digests: digests})
+	if err != nil {
+		return err
+	}
+	for _, digest := range missing.Digests {
+		if _, err := callSameServer[any](ctx, s, http.MethodPut, "/v1/chunks/"+digest, source.Chunks()[digest]); err != nil {
+			return err
+		}
+	}
+	if _, err := callSameServer[any](ctx, s, http.MethodPost, "/v1/snapshots", api.SnapshotRequest{ID: source.ID}); err != nil {
+		return err
+	}
+	s.storedSnapshots.Store(source.ID, digests)
+	return nil
+}
