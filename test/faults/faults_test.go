@@ -29,7 +29,7 @@ func TestPromisesHoldUnderSeededFaults(t *testing.T) {
 	})
 	report, err := RunLocal(t.Context(), Options{
 		Executable: clustertest.BuildExecutable(t), OutputDirectory: outputDirectory, Seed: 1, ProgressTimeout: DefaultProgressTimeout,
-		ServerCount: 3, WorkerCount: 3, PlanPattern: "^(" + strings.Join(plans, "|") + ")$", PlanCount: 6,
+		ServerCount: 3, WorkerCount: 3, PlanPattern: "^(" + strings.Join(plans, "|") + ")$", RoundCount: 1,
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -22,7 +22,7 @@ type PlantedBug struct {
 	ExpectedCheck history.Check
 
 	planPattern string
-	planCount   int
+	roundCount  int
 	// edits are relative to internal/. They are nil for a bug that package plantedbug defines.
 	edits []plantedbug.Replacement
 }
@@ -33,16 +33,28 @@ func replaceText(file, original, replacement string) []plantedbug.Replacement {
 
 // PlantedBugs holds at least one bug for each promise.
 var PlantedBugs = []PlantedBug{
-	{"checkpoint-drops-events", history.CheckDeterminism, "worker/.*/kill", 15,
+	{"checkpoint-drops-events", history.CheckDeterminism, "worker/.*/kill", 4,
 		replaceText("sim/timewarp/checkpoint.go", "range p.listCrossingEvents(cutTime)", "range p.listCrossingEvents(cutTime)[:0]")},
 	{plantedbug.AcknowledgeEarly, history.CheckLinearizability, "server/unreplicated-writes", 4, nil},
 	{plantedbug.SkipGate, history.CheckLinearizability, "server/stale-majority", 3, nil},
 	{plantedbug.SingleReply, history.CheckLinearizability, "server/stale-majority", 3, nil},
-	{plantedbug.SkipReadIndex, history.CheckLinearizability, "server/.*/cut", 4, nil},
+	{plantedbug.SkipReadIndex, history.CheckLinearizability, "server/.*/cut(-peers)?$", 1, nil},
 	{"chunks-not-replicated", history.CheckChunks, "server/rolling-erase", 4,
 		replaceText("ledger/snapshot.go", "replicator.Replicate(ctx, chunks, input.Epoch)", "error(nil)")},
-	{"partial-rehearsal-passes", history.CheckFalsePass, "worker/.*/pause", 4,
+	{"partial-rehearsal-passes", history.CheckFalsePass, "worker/.*/pause", 2,
 		replaceText("ledger/rehearsal.go", "= StatusIncomplete, completion.IncompleteReason", "= StatusPass, completion.IncompleteReason")},
+	{"start-ignores-rehearsal", history.CheckGate, "worker/.*/pause", 4,
+		replaceText("ledger/rollout_gate.go", "\tif rehearsal.Status != StatusPass {", "\tif found {\nreturn nil\n} else if rehearsal.Status != StatusPass {")},
+	{"stage-ignores-policy", history.CheckGate, "worker/.*/delay", 20,
+		replaceText("ledger/rollout_gate.go", "return v.checkVerdicts(r.ChangeDigest, r.Snapshot, required)", "return v.checkVerdicts(r.ChangeDigest, r.Snapshot, required[:0])")},
+	{"budget-off-by-one", history.CheckBudget, "agent/one/kill", 2,
+		replaceText("rollout/budget.go", "stage.Budget.CountHosts(b.TargetHostCount)", "stage.Budget.CountHosts(b.TargetHostCount) + 1")},
+	{"budgets-not-shared", history.CheckBudget, "relay/one/delay", 15,
+		replaceText("rollout/budget.go", "if open[index].ID != r.ID {", "if false {")},
+	{"agent-drops-halts", history.CheckHaltLatency, "relay/one/kill", 6,
+		replaceText("agent/host.go", "notice != nil && h.machine.ReceiveNotice(notice)", "notice.GetCleared() && h.machine.ReceiveNotice(notice)")},
+	{"permits-expire-late", history.CheckHalt, "/stale-permits", 15,
+		replaceText("rollout/host.go", "PermitLifetime = 3 * time.Second", "PermitLifetime = 8 * time.Second")},
 }
 
 // Run builds twin from moduleDirectory with the bug, and runs the fault plans that expose it.
@@ -62,7 +74,7 @@ func (b PlantedBug) Run(ctx context.Context, moduleDirectory, outputDirectory st
 	}
 	return RunLocal(ctx, Options{
 		Executable: executable, OutputDirectory: outputDirectory, Seed: seed, ProgressTimeout: plantedProgressTimeout,
-		ServerCount: 3, WorkerCount: 3, PlanPattern: b.planPattern, PlanCount: b.planCount,
+		ServerCount: 3, WorkerCount: 3, PlanPattern: b.planPattern, RoundCount: b.roundCount,
 	})
 }
 

@@ -31,12 +31,14 @@ type Options struct {
 	OutputDirectory string
 	Seed            uint64
 	ProgressTimeout time.Duration
+	// HasAgents adds rollouts to the load. A local cluster always has agents.
+	HasAgents bool
 
 	// The remaining fields apply only to a local cluster; see injector.Options and injector.Schedule.
 	ServerCount, WorkerCount int
 	UseTmpfs                 bool
 	PlanPattern              string
-	PlanCount                int
+	RoundCount               int
 }
 
 // RunLocal starts a cluster, injects faults under load, and checks the history.
@@ -45,10 +47,11 @@ func RunLocal(ctx context.Context, options Options) (*checker.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	if options.ServerCount < 3 || options.WorkerCount < 3 || options.PlanCount < 1 {
-		return nil, errors.New("a run needs at least 3 servers, 3 workers and 1 plan")
+	if options.ServerCount < 3 || options.WorkerCount < 3 || options.RoundCount < 1 {
+		return nil, errors.New("a run needs at least 3 servers, 3 workers and 1 round")
 	}
-	return options.recordAndCheck(ctx, func(recorder *history.Recorder) error {
+	options.HasAgents = true
+	err = options.recordHistory(func(recorder *history.Recorder) error {
 		cluster, err := injector.StartCluster(ctx, injector.Options{
 			Executable: options.Executable, DataDirectory: filepath.Join(options.OutputDirectory, "cluster"),
 			ServerCount: options.ServerCount, WorkerCount: options.WorkerCount, UseTmpfs: options.UseTmpfs,
@@ -63,15 +66,19 @@ func RunLocal(ctx context.Context, options Options) (*checker.Report, error) {
 		}
 		defer load.Finish(ctx)
 		return cluster.InjectFaults(ctx, injector.Schedule{
-			Seed: options.Seed, Plans: plans, PlanCount: options.PlanCount, ProgressTimeout: options.ProgressTimeout, Rehearse: load.Rehearse,
+			Seed: options.Seed, Plans: plans, RoundCount: options.RoundCount, ProgressTimeout: options.ProgressTimeout, Rehearse: load.Rehearse,
 		})
 	})
+	if err != nil {
+		return nil, err
+	}
+	return CheckFiles(ctx, options.getHistoryPath())
 }
 
-// RunExternal loads an existing cluster for duration, and checks the history. The faults come from
+// RecordExternal loads an existing cluster for duration, and writes the history. The faults come from
 // outside, and must be healed when the duration ends.
-func RunExternal(ctx context.Context, options Options, clientConfigPath string, duration time.Duration) (*checker.Report, error) {
-	return options.recordAndCheck(ctx, func(recorder *history.Recorder) error {
+func RecordExternal(ctx context.Context, options Options, clientConfigPath string, duration time.Duration) error {
+	return options.recordHistory(func(recorder *history.Recorder) error {
 		load, err := options.startWorkload(ctx, clientConfigPath, recorder)
 		if err != nil {
 			return err
@@ -87,23 +94,21 @@ func RunExternal(ctx context.Context, options Options, clientConfigPath string, 
 
 func (o Options) startWorkload(ctx context.Context, clientConfigPath string, recorder *history.Recorder) (*workload.Workload, error) {
 	return workload.Start(ctx, workload.Options{
-		ClientConfigPath: clientConfigPath, Executable: o.Executable, Seed: o.Seed, ProgressTimeout: o.ProgressTimeout,
+		ClientConfigPath: clientConfigPath, Executable: o.Executable, Seed: o.Seed, HasAgents: o.HasAgents, ProgressTimeout: o.ProgressTimeout,
 	}, recorder)
 }
 
-func (o Options) recordAndCheck(ctx context.Context, record func(*history.Recorder) error) (*checker.Report, error) {
+func (o Options) getHistoryPath() string { return filepath.Join(o.OutputDirectory, historyFileName) }
+
+func (o Options) recordHistory(record func(*history.Recorder) error) error {
 	if err := os.MkdirAll(o.OutputDirectory, 0o700); err != nil {
-		return nil, err
+		return err
 	}
-	historyPath := filepath.Join(o.OutputDirectory, historyFileName)
-	recorder, err := history.NewRecorder(historyPath)
+	recorder, err := history.NewRecorder(o.getHistoryPath())
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if err := errors.Join(record(recorder), recorder.Close()); err != nil {
-		return nil, err
-	}
-	return CheckFiles(ctx, historyPath)
+	return errors.Join(record(recorder), recorder.Close())
 }
 
 // CheckFiles merges history files and checks the result.

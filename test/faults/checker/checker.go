@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/test/faults/history"
 )
 
@@ -43,6 +44,9 @@ type checker struct {
 	*history.History
 	report *Report
 	rehearsalIndex
+	rolloutIndex
+	// fleets is keyed by snapshot ID.
+	fleets map[string]*rehearsal.Fleet
 }
 
 // CheckHistory runs every check. An error means that a check could not be completed.
@@ -53,13 +57,20 @@ func CheckHistory(ctx context.Context, recorded *history.History) (*Report, erro
 	}
 	c.countRecords()
 	c.indexRehearsals()
+	c.indexRollouts()
 	c.checkRehearsals()
 	c.checkAdmission()
 	c.checkChunks()
 	c.checkAlarms()
+	c.checkHalts()
+	c.checkIsolatedAgents()
 	if err := c.checkLinearizability(); err != nil {
 		return c.report, err
 	}
+	if err := c.regenerateFleets(ctx); err != nil {
+		return c.report, err
+	}
+	c.checkRollouts()
 	return c.report, c.checkVerdicts(ctx)
 }
 

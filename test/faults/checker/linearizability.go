@@ -60,7 +60,7 @@ func (o ledgerOperation) applyTo(state string) (isLegal bool, nextState string) 
 
 func encodeSet(elements []string) string {
 	slices.Sort(elements)
-	return strings.Join(elements, " ")
+	return strings.Join(slices.Compact(elements), " ")
 }
 
 // ledgerObjects holds the operations of each object by its name.
@@ -84,6 +84,7 @@ func (c *checker) checkLinearizability() error {
 	c.addSnapshotOperations(objects)
 	c.addRehearsalOperations(objects)
 	c.addVerdictOperations(objects)
+	c.addStageOperations(objects)
 	for _, name := range slices.Sorted(maps.Keys(objects)) {
 		c.report.Counts["ledger operations"] += len(objects[name])
 		switch porcupine.CheckOperationsTimeout(ledgerModel, objects[name], linearizabilityTimeout) {
@@ -189,6 +190,22 @@ func (c *checker) addRehearsalOperations(objects ledgerObjects) {
 	for read := range c.listExchanges("GET /v1/rehearsals/*") {
 		if read.Status == http.StatusNotFound {
 			objects.addOperation("rehearsal "+read.GetResourceID(), operationObserve, "", read)
+		}
+	}
+}
+
+// addStageOperations models the start of each rollout and of each stage as a write-once object.
+func (c *checker) addStageOperations(objects ledgerObjects) {
+	for _, read := range c.rolloutReads {
+		document := read.document
+		objects.addOperation("rollout "+document.ID, operationObserve, document.StartedAt.UTC().String(), read.Exchange)
+		for index := range len(document.Stages) + 1 {
+			var value string
+			if index < len(document.Stages) {
+				stage := document.Stages[index]
+				value = fmt.Sprintln(stage.StartedAt.UTC(), stage.Direction, stage.HostCount)
+			}
+			objects.addOperation(fmt.Sprintf("stage %d of rollout %s", index, document.ID), operationObserve, value, read.Exchange)
 		}
 	}
 }

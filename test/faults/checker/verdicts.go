@@ -3,6 +3,7 @@ package checker
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"runtime"
 	"sync"
@@ -45,16 +46,12 @@ func (c *checker) collectVerdicts() map[verdictKey]map[string]bool {
 // checkVerdicts compares every verdict, its trace digest included, with a run of the sequential
 // engine in this process.
 func (c *checker) checkVerdicts(ctx context.Context) error {
-	fleets, err := c.regenerateFleets(ctx)
-	if err != nil {
-		return err
-	}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for key, encodings := range c.collectVerdicts() {
 		group.Go(func() error {
-			expected, err := evaluateSequentially(ctx, fleets[key.snapshot], c.changes[key.change], key.scenario)
+			expected, err := evaluateSequentially(ctx, c.fleets[key.snapshot], c.changes[key.change], key.scenario)
 			if err != nil {
 				return fmt.Errorf("compute the reference verdict of %+v: %w", key, err)
 			}
@@ -74,7 +71,7 @@ func (c *checker) checkVerdicts(ctx context.Context) error {
 func evaluateSequentially(ctx context.Context, fleet *rehearsal.Fleet, change *spec.Change, scenarioName string) ([]byte, error) {
 	scenarios, err := spec.SelectScenarios(scenario.ListBuiltIn(), []string{scenarioName})
 	if err != nil || change == nil {
-		return nil, fmt.Errorf("no client submitted this change and scenario (%w)", err)
+		return nil, errors.New("no client submitted this change and scenario")
 	}
 	options := rehearsal.Options{Engine: rehearsal.EngineSequential, NoReuse: true}
 	result, _, err := rehearsal.Evaluate(ctx, rehearsal.LocalRunner{}, fleet, change, &scenarios[0], options)
@@ -84,12 +81,12 @@ func evaluateSequentially(ctx context.Context, fleet *rehearsal.Fleet, change *s
 	return json.Marshal(result)
 }
 
-// regenerateFleets returns the fleet of each rehearsed snapshot by ID.
-func (c *checker) regenerateFleets(ctx context.Context) (map[string]*rehearsal.Fleet, error) {
-	fleets := map[string]*rehearsal.Fleet{}
+// regenerateFleets builds the fleet of each rehearsed snapshot.
+func (c *checker) regenerateFleets(ctx context.Context) error {
+	c.fleets = map[string]*rehearsal.Fleet{}
 	for _, read := range c.rehearsals {
 		id := read.document.Snapshot
-		if fleets[id] != nil {
+		if c.fleets[id] != nil {
 			continue
 		}
 		source, err := c.regenerateSnapshot(ctx, id)
@@ -97,13 +94,13 @@ func (c *checker) regenerateFleets(ctx context.Context) (map[string]*rehearsal.F
 			err = fmt.Errorf("the result has ID %s; the checker must be built from the cluster's commit", source.ID)
 		}
 		if err == nil {
-			fleets[id], err = rehearsal.NewFleet(source)
+			c.fleets[id], err = rehearsal.NewFleet(source)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("regenerate snapshot %s: %w", id, err)
+			return fmt.Errorf("regenerate snapshot %s: %w", id, err)
 		}
 	}
-	return fleets, nil
+	return nil
 }
 
 // regenerateSnapshot builds an uploaded snapshot from its generator options, and a derived one from

@@ -80,9 +80,12 @@ type Fault struct {
 	// Target is a Process.Name.
 	Target string `json:"target"`
 	// IsIsolated means that the target could complete no round trip with any other process.
-	IsIsolated bool      `json:"isolated,omitempty"`
-	StartTime  time.Time `json:"start_time"`
-	EndTime    time.Time `json:"end_time"`
+	IsIsolated bool `json:"isolated,omitempty"`
+	// IsReachable means that the target could still pass on a halt.
+	IsReachable bool `json:"reachable,omitempty"`
+	// StartTime precedes the injection, and EndTime the healing.
+	StartTime time.Time `json:"start_time"`
+	EndTime   time.Time `json:"end_time"`
 }
 
 // Snapshot says how to generate an uploaded snapshot again.
@@ -93,10 +96,10 @@ type Snapshot struct {
 
 // Process is one process of the cluster.
 type Process struct {
-	Name string `json:"name"`
-	Role string `json:"role"`
-	// Hosts and Events are those of an agent. Events is the content of its event log.
-	Hosts  []string         `json:"hosts,omitempty"`
+	Name    string `json:"name"`
+	Role    string `json:"role"`
+	Address string `json:"address,omitempty"`
+	// Events is the content of an agent's event log.
 	Events []api.AgentEvent `json:"events,omitempty"`
 }
 
@@ -112,6 +115,7 @@ const (
 	CheckAdmission       Check = "admission"
 	CheckGate            Check = "gate"
 	CheckBudget          Check = "budget"
+	CheckFinalConfig     Check = "final-config"
 	CheckHalt            Check = "halt"
 	CheckHaltLatency     Check = "halt-latency"
 	CheckPermitExpiry    Check = "permit-expiry"

@@ -12,10 +12,12 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/kobaltline/twin/internal/generator"
 	"github.com/kobaltline/twin/internal/localcluster"
 	"github.com/kobaltline/twin/internal/pki"
 	"github.com/kobaltline/twin/test/faults/history"
 	"github.com/kobaltline/twin/test/faults/proxy"
+	"github.com/kobaltline/twin/test/faults/workload"
 )
 
 // A process keeps its port number on each of these loopback addresses.
@@ -25,10 +27,11 @@ const (
 	metricsHost = "127.0.0.3"
 )
 
-// extraArguments make a small load reach admission control, audits and checkpoints.
+// extraArguments make a small load reach admission control, audits, checkpoints and rollbacks.
 var extraArguments = map[pki.Role][]string{
 	pki.RoleServer: {"--queue-capacity=32", "--audit-interval=500ms"},
 	pki.RoleWorker: {"--checkpoint-interval=250ms", "--drain-timeout=1s"},
+	pki.RoleAgent:  {"--hosts-per-connection=20", "--unhealthy=" + workload.UnhealthyRule},
 }
 
 var crashPattern = regexp.MustCompile(`(?ms)^(panic: |fatal error: |WARNING: DATA RACE).{0,1000}`)
@@ -63,9 +66,18 @@ type node struct {
 
 // StartCluster returns once every process is ready. The caller must call Stop.
 func StartCluster(ctx context.Context, options Options, recorder *history.Recorder) (*Cluster, error) {
+	fleetDirectory := filepath.Join(options.DataDirectory, "fleet")
+	fleet, err := generator.Generate(ctx, workload.FleetOptions)
+	if err == nil {
+		err = fleet.WriteHosts(fleetDirectory)
+	}
+	if err != nil {
+		return nil, err
+	}
 	base, err := localcluster.Start(ctx, localcluster.Options{
 		DataDirectory: options.DataDirectory, Executable: options.Executable, ExtraArguments: extraArguments,
 		ServerCount: options.ServerCount, WorkerCount: options.WorkerCount, CoresPerWorker: 1,
+		AgentFleetDirectory: fleetDirectory, AgentCount: 4, RelayCount: 2,
 	})
 	if err != nil {
 		return nil, err
@@ -85,6 +97,9 @@ func (c *Cluster) restartBehindProxies(ctx context.Context) error {
 		c.nodes = append(c.nodes, &node{Process: process, name: filepath.Base(process.DataDirectory)})
 	}
 	for _, target := range c.nodes {
+		if offset := clockOffsets[target.name]; offset != 0 {
+			target.Argv = append(target.Argv, "--clock-offset="+offset.String())
+		}
 		for _, prepare := range []func(*node) error{c.prepareDisk, c.addProxy, c.startNode} {
 			if err := prepare(target); err != nil {
 				return fmt.Errorf("prepare %s: %w", target.name, err)
@@ -165,7 +180,7 @@ func (c *Cluster) Stop() {
 		if crash := crashPattern.Find(log); crash != nil || err != nil {
 			c.recorder.AppendViolation(history.CheckCrash, "%s (read error: %v): %s", member.LogPath, err, crash)
 		}
-		c.recorder.Append(history.History{Processes: []history.Process{{Name: member.name, Role: string(member.Role)}}})
+		c.recordProcess(member)
 	}
 	c.network.Close()
 	c.Cluster.Stop()

@@ -43,14 +43,15 @@ func (s *scheduler) injectFault(kind faultKind, targets ...*node) (heal func()) 
 	var undoFunctions []func()
 	for _, target := range targets {
 		faults = append(faults, history.Fault{
-			Kind: string(kind), Target: target.name, IsIsolated: slices.Contains(isolatingFaults, kind), StartTime: s.recorder.ReadClock(),
+			Kind: string(kind), Target: target.name, StartTime: s.recorder.ReadClock(),
+			IsIsolated: slices.Contains(isolatingFaults, kind), IsReachable: kind == faultDelay || kind == faultCutPeers || kind == faultCutLink,
 		})
 		undoFunctions = append(undoFunctions, s.applyFault(kind, target))
 	}
 	return func() {
 		for index, undo := range undoFunctions {
-			undo()
 			faults[index].EndTime = s.recorder.ReadClock()
+			undo()
 		}
 		s.recorder.Append(history.History{Faults: faults})
 	}

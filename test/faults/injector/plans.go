@@ -63,6 +63,7 @@ func (c *Cluster) listPlans(role pki.Role) (plans []plan) {
 	default:
 		addPlans(selectOne, processFaults...)
 		addPlans(selectAll, faultKill, faultPause, faultCutOutbound)
+		plans = append(plans, plan{string(role) + "/stale-permits", holdPermits})
 	}
 	return plans
 }
@@ -118,6 +119,14 @@ func failCoordinatorAndSuccessor(s *scheduler) {
 	survivors := slices.DeleteFunc(s.rankMembers(), func(member *node) bool { return member == coordinator })
 	defer s.injectFault(drawElement(s, isolatingFaults...), survivors[0])()
 	s.holdFault()
+}
+
+// holdPermits pauses all relays or agents while permits are in transit, until those have expired.
+func holdPermits(s *scheduler) {
+	defer s.injectFault(faultDelay, s.members...)()
+	s.sleepBetween(500*time.Millisecond, 1500*time.Millisecond)
+	defer s.injectFault(faultPause, s.members...)()
+	s.sleepBetween(4500*time.Millisecond, 6*time.Second)
 }
 
 // requireProgressDuringOutage fails the largest minority that includes the leader or the busiest

@@ -31,9 +31,9 @@ type Schedule struct {
 	Seed uint64
 	// Plans selects plans by name.
 	Plans *regexp.Regexp
-	// PlanCount is the least number of plans for each role. A role runs all its selected plans before it
-	// repeats one, and continues until every role has reached the count. Roles run concurrently.
-	PlanCount int
+	// RoundCount is how often each selected plan runs at least. The roles run their plans concurrently,
+	// in a new order for each round, and continue until all of them have finished the rounds.
+	RoundCount int
 	// ProgressTimeout bounds each recovery.
 	ProgressTimeout time.Duration
 	// Rehearse returns nil once a new rehearsal has its verdicts.
@@ -73,7 +73,7 @@ func (c *Cluster) InjectFaults(ctx context.Context, schedule Schedule) error {
 		group.Go(func() {
 			for index := 0; ctx.Err() == nil && int(finishedCount.Load()) < len(schedulers); index++ {
 				s.runPlan(index)
-				if index+1 == schedule.PlanCount {
+				if index+1 == schedule.RoundCount*len(s.plans) {
 					finishedCount.Add(1)
 				}
 			}
@@ -95,7 +95,9 @@ func (s *scheduler) runPlan(index int) {
 	if s.role == pki.RoleServer {
 		s.waitForServers()
 	}
-	s.sleepBetween(200*time.Millisecond, 1500*time.Millisecond)
+	if s.sleepBetween(200*time.Millisecond, 1500*time.Millisecond); s.isLivePushRole() {
+		s.sleepBetween(0, 3*time.Second) // Rollouts advance only while all roles work.
+	}
 	s.abortOnError(s.restartExited(s.members))
 }
 
@@ -120,8 +122,14 @@ func (s *scheduler) sleepBetween(minimum, maximum time.Duration) {
 	}
 }
 
-// holdFault sleeps for a time on either side of the failure detectors' timeouts.
-func (s *scheduler) holdFault() { s.sleepBetween(100*time.Millisecond, 3500*time.Millisecond) }
+// holdFault sleeps for a time on either side of the failure detectors' timeouts, or of a permit's lifetime.
+func (s *scheduler) holdFault() {
+	if s.sleepBetween(100*time.Millisecond, 3500*time.Millisecond); s.isLivePushRole() {
+		s.sleepBetween(0, 3500*time.Millisecond)
+	}
+}
+
+func (s *scheduler) isLivePushRole() bool { return s.role == pki.RoleRelay || s.role == pki.RoleAgent }
 
 // rankMembers returns the role's nodes in random order, but with the leader or the worker with the
 // most tasks first, if the cluster reports one.

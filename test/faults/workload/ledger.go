@@ -38,13 +38,19 @@ func (s *session) requireNewCluster(ctx context.Context) error {
 	return err
 }
 
-// writePolicy uses the policy as a register: each write has a unique max_snapshot_age.
-func (s *session) writePolicy(ctx context.Context) error {
-	s.sleepUpTo(ctx, 2*maxLedgerDelay)
-	names := requiredScenarios
-	if time.Now().Unix()%policyPeriodSeconds < extraScenarioSeconds {
-		names = append(slices.Clone(names), extraScenario)
+// updatePolicy ends with a write that lacks extraScenario, so that the last policy lets rollouts finish.
+func (s *session) updatePolicy(ctx context.Context) error {
+	for time.Now().Unix()%policyPeriodSeconds < extraScenarioSeconds {
+		if err := s.writePolicy(ctx, append(slices.Clone(requiredScenarios), extraScenario)); err != nil {
+			return err
+		}
 	}
+	return s.writePolicy(ctx, requiredScenarios)
+}
+
+// writePolicy uses the policy as a register: each write has a unique max_snapshot_age.
+func (s *session) writePolicy(ctx context.Context, names []string) error {
+	s.sleepUpTo(ctx, 2*maxLedgerDelay)
 	scenarios, err := spec.SelectScenarios(scenario.ListBuiltIn(), names)
 	if err != nil {
 		return err

@@ -21,6 +21,9 @@ const (
 // FleetOptions generate the fleet that the workload rehearses and pushes to.
 var FleetOptions = generator.Options{HostCount: 200, ServiceCount: 16, CallCount: 50, Seed: 1, Interval: recordingInterval}
 
+// staleEndTime ends the recordings that must never be the latest one.
+var staleEndTime = time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
+
 // uploadRecording stores the rehearsed fleet's latest window, once for each sample interval.
 func (s *session) uploadRecording(ctx context.Context) error {
 	if latest := s.latestSnapshot.Load(); latest != nil && time.Since(latest.EndTime()) < recordingInterval {
@@ -40,9 +43,8 @@ func (s *session) uploadRecording(ctx context.Context) error {
 // It then downloads the session's oldest snapshot and deletes it.
 func (s *session) rotateSnapshot(ctx context.Context) error {
 	s.sleepUpTo(ctx, time.Second)
-	firstEndTime := time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
 	stored, err := s.storeSnapshot(ctx, generator.Options{
-		HostCount: 20, ServiceCount: 3, CallCount: 2, Seed: 2, End: firstEndTime.Add(time.Duration(s.sequence.Add(1)) * recordingInterval),
+		HostCount: 20, ServiceCount: 3, CallCount: 2, Seed: 2, End: staleEndTime.Add(time.Duration(s.sequence.Add(1)) * recordingInterval),
 	})
 	if err != nil {
 		return err

@@ -26,6 +26,8 @@ type Options struct {
 	// Executable is the twin binary, for the clients that use the CLI.
 	Executable string
 	Seed       uint64
+	// HasAgents adds rollouts. Stand-in agents must run the hosts of FleetOptions.
+	HasAgents bool
 	// ProgressTimeout bounds the setup, the clients' last operations, and the final reads.
 	ProgressTimeout time.Duration
 }
@@ -85,7 +87,7 @@ func (w *Workload) prepareClients(ctx context.Context) (map[*session]operation, 
 	ctx, cancel := context.WithTimeout(ctx, w.options.ProgressTimeout)
 	defer cancel()
 	setup := w.newSession("setup")
-	for _, run := range []operation{(*session).requireNewCluster, (*session).writePolicy, (*session).uploadRecording} {
+	for _, run := range []operation{(*session).requireNewCluster, (*session).updatePolicy, (*session).uploadRecording} {
 		if err := run(setup, ctx); err != nil {
 			return nil, err
 		}
@@ -113,8 +115,8 @@ type clientGroup struct {
 }
 
 func (w *Workload) listClientGroups() []clientGroup {
-	return []clientGroup{
-		{"policy", 2, (*session).writePolicy},
+	groups := []clientGroup{
+		{"policy", 2, (*session).updatePolicy},
 		{"tokens", 3, (*session).rotateToken},
 		{"reader", len(w.config.Servers), (*session).readOwnServer},
 		{"recording", 1, (*session).uploadRecording},
@@ -126,6 +128,11 @@ func (w *Workload) listClientGroups() []clientGroup {
 		{"overload", 1, (*session).overloadQueue},
 		{"cli", 1, (*session).rehearseWithCLI},
 	}
+	if w.options.HasAgents {
+		groups = append(groups, clientGroup{"rollout", len(rolloutServices), (*session).pushChange},
+			clientGroup{"halt", 1, (*session).haltFleet}, clientGroup{"gate", 1, (*session).probeGate})
+	}
+	return groups
 }
 
 func (w *Workload) newSession(name string) *session {
@@ -153,7 +160,7 @@ func (w *Workload) Finish(ctx context.Context) {
 	w.clients.Wait()
 
 	s := w.newSession("final")
-	for _, read := range []operation{(*session).readAllRehearsals, (*session).readAllServers} {
+	for _, read := range []operation{(*session).readAllRollouts, (*session).readAllRehearsals, (*session).readAllServers} {
 		ctx, cancel := context.WithTimeout(ctx, w.options.ProgressTimeout)
 		if err := read(s, ctx); err != nil {
 			s.reportError(ctx, err)

@@ -67,7 +67,7 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&options.ServerCount, "servers", 3, "server count")
 	flags.IntVar(&options.WorkerCount, "workers", 4, "worker count")
 	flags.StringVar(&options.PlanPattern, "plans", "", "regular expression that selects fault plans, such as 'server/leader/|worker/.*/pause'")
-	flags.IntVar(&options.PlanCount, "plan-count", 39, "least number of fault plans for each role; the default runs every plan")
+	flags.IntVar(&options.RoundCount, "rounds", 1, "how often each plan runs at least")
 	flags.BoolVar(&options.UseTmpfs, "tmpfs", false, "add full-disk faults; run under 'unshare --map-root-user --mount'")
 	return command
 }
@@ -77,13 +77,14 @@ func newRecordCommand() *cobra.Command {
 	var clientConfigPath string
 	var duration time.Duration
 	command := &cobra.Command{
-		Use: "record", Short: "Load a new test cluster whose faults come from outside, and check the history", Args: cobra.NoArgs,
+		Use: "record", Short: "Load a new test cluster whose faults come from outside, and write the history", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return printReport(faults.RunExternal(command.Context(), options, clientConfigPath, duration))
+			return faults.RecordExternal(command.Context(), options, clientConfigPath, duration)
 		},
 	}
 	addWorkloadFlags(command, &options)
 	command.Flags().StringVar(&clientConfigPath, "config", "", "the cluster's client.yaml, with an operator token")
+	command.Flags().BoolVar(&options.HasAgents, "agents", false, "add rollouts, for a cluster with stand-in agents")
 	command.Flags().DurationVar(&duration, "duration", 5*time.Minute, "duration of the load; heal all faults before it ends")
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command

@@ -1,0 +1,88 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/test/faults/history"
+)
+
+// countShare rounds down, to at least one host. The checker does not rely on the product's budget arithmetic.
+func countShare(hostCount int, fraction spec.Ratio) int {
+	return max(1, hostCount*int(fraction)/int(spec.One))
+}
+
+// checkStageBudgets compares the hosts that recorded an apply in each stage with the change's and
+// the policy's limits. The fleet's membership is constant, so no apply may fall outside a stage.
+func (c *checker) checkStageBudgets(pushed api.Rollout, targets map[string]string) {
+	touchedHosts := make([][]string, len(pushed.Stages))
+	for _, event := range c.applies[pushed.ID] {
+		switch {
+		case event.CatchUp || event.Stage >= len(pushed.Stages) || targets[event.Host] == "" || !slices.Contains(pushed.Stages[event.Stage].Hosts, event.Host):
+			c.addViolation(history.CheckBudget, "no stage lists the host of %+v", event)
+		case event.Time.Add(clockTolerance).Before(pushed.Stages[event.Stage].StartedAt):
+			c.addViolation(history.CheckBudget, "%+v precedes the start of its stage", event)
+		case !slices.Contains(touchedHosts[event.Stage], event.Host):
+			touchedHosts[event.Stage] = append(touchedHosts[event.Stage], event.Host)
+		}
+	}
+	serviceSizes := map[string]int{}
+	for _, service := range targets {
+		serviceSizes[service]++
+	}
+	plan, limits, stageCounts := c.changes[pushed.Change].GetStages(), c.getLimits(), map[api.Direction]int{}
+	for index, stage := range pushed.Stages {
+		budget := plan[min(stageCounts[stage.Direction], len(plan)-1)].Budget
+		stageCounts[stage.Direction]++
+		if limit := min(max(budget.Hosts, countShare(len(targets), budget.Fraction)), limits.MaxStageHosts); len(touchedHosts[index]) > limit {
+			c.addViolation(history.CheckBudget, "stage %d of rollout %s touched %d hosts; its budget is %d", index, pushed.ID, len(touchedHosts[index]), limit)
+		}
+		serviceCounts := map[string]int{}
+		for _, host := range touchedHosts[index] {
+			serviceCounts[targets[host]]++
+		}
+		for service, count := range serviceCounts {
+			if limit := countShare(serviceSizes[service], limits.MaxServicePercent/100); count > limit {
+				c.addViolation(history.CheckBudget, "stage %d of rollout %s touched %d hosts of %s; the limit is %d", index, pushed.ID, count, service, limit)
+			}
+		}
+	}
+}
+
+// activeStage is an interval in which a stage was certainly its rollout's current one.
+type activeStage struct {
+	startTime, endTime time.Time
+	hostCount          int
+}
+
+func (c *checker) listActiveStages() (stages []activeStage) {
+	for _, pushed := range c.rollouts {
+		for index, stage := range pushed.Stages {
+			active := activeStage{startTime: stage.StartedAt, endTime: stage.StartedAt.Add(time.Nanosecond), hostCount: len(stage.Hosts)}
+			if index+1 < len(pushed.Stages) && pushed.Stages[index+1].Direction == stage.Direction {
+				active.endTime = pushed.Stages[index+1].StartedAt
+			}
+			stages = append(stages, active)
+		}
+	}
+	return stages
+}
+
+// checkActiveHosts sums the current stages of all rollouts at the start of each stage.
+func (c *checker) checkActiveHosts() {
+	stages := c.listActiveStages()
+	for _, started := range stages {
+		hostCount := 0
+		for _, other := range stages {
+			if !other.startTime.After(started.startTime) && other.endTime.After(started.startTime) {
+				hostCount += other.hostCount
+			}
+		}
+		c.countIf(hostCount > started.hostCount, "rollout stages that overlap another rollout")
+		if limit := c.getLimits().MaxActiveHosts; hostCount > limit {
+			c.addViolation(history.CheckBudget, "at %s the current stages have %d hosts; max_active_hosts is %d", history.FormatTime(started.startTime), hostCount, limit)
+		}
+	}
+}

@@ -1,0 +1,166 @@
+package checker
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/verdict"
+	"github.com/kobaltline/twin/test/faults/history"
+)
+
+// clockTolerance allows for the difference between the clocks of two machines.
+const clockTolerance = 100 * time.Millisecond
+
+// agentEvent is an event with the name of the process that recorded it.
+type agentEvent struct {
+	api.AgentEvent
+	agent string
+}
+
+// rolloutIndex holds the decoded records about live push.
+type rolloutIndex struct {
+	rolloutReads []reply[api.Rollout]
+	// rollouts holds the last document of each rollout by ID.
+	rollouts map[string]api.Rollout
+	// applies is keyed by rollout ID, and haltEvents by halt ID.
+	applies, haltEvents map[string][]agentEvent
+	agentsByHost        map[string]string
+}
+
+func (c *checker) indexRollouts() {
+	c.rolloutIndex = rolloutIndex{
+		rolloutReads: listReplies[api.Rollout](c, "POST /v1/rollouts", "GET /v1/rollouts/*", "POST /v1/rollouts/*/*"),
+		rollouts:     map[string]api.Rollout{}, agentsByHost: map[string]string{},
+		applies: map[string][]agentEvent{}, haltEvents: map[string][]agentEvent{},
+	}
+	for _, read := range c.rolloutReads {
+		c.rollouts[read.document.ID] = read.document
+	}
+	for _, process := range c.Processes {
+		for _, event := range process.Events {
+			c.report.Counts["agent events of kind "+string(event.Event)]++
+			c.agentsByHost[event.Host] = process.Name
+			switch event.Event {
+			case api.EventApplied:
+				c.applies[event.Rollout] = append(c.applies[event.Rollout], agentEvent{event, process.Name})
+			case api.EventHalted:
+				c.haltEvents[event.Halt] = append(c.haltEvents[event.Halt], agentEvent{event, process.Name})
+			}
+		}
+	}
+}
+
+func (c *checker) checkRollouts() {
+	for id, events := range c.applies {
+		if _, isKnown := c.rollouts[id]; !isKnown {
+			c.addViolation(history.CheckGate, "the ledger does not know the rollout of %+v", events[0])
+		}
+	}
+	c.checkStarts()
+	hasPassed := map[verdictKey]bool{}
+	for _, read := range c.rehearsals {
+		for _, saved := range read.document.Verdicts {
+			hasPassed[verdictKey{read.document.Change, read.document.Snapshot, saved.Scenario}] = saved.Saved && saved.Result == verdict.Pass
+		}
+	}
+	for _, pushed := range c.rollouts {
+		c.report.Counts["rollouts"]++
+		c.report.Counts["rollouts with status "+string(pushed.Status)]++
+		c.report.Counts["rollout stages"] += len(pushed.Stages)
+		if c.changes[pushed.Change] == nil || c.fleets[pushed.Snapshot] == nil {
+			c.addViolation(history.CheckGate, "rollout %s has a change or a snapshot that was never rehearsed", pushed.ID)
+			continue
+		}
+		for _, stage := range pushed.Stages {
+			isSatisfied := func(policy spec.Policy) bool {
+				return !slices.ContainsFunc(policy.Scenarios, func(required spec.Scenario) bool {
+					return !hasPassed[verdictKey{pushed.Change, pushed.Snapshot, required.Name}]
+				})
+			}
+			if stage.Direction == api.DirectionForward && !slices.ContainsFunc(c.listPossiblePolicies(pushed.ID, stage), isSatisfied) {
+				c.addViolation(history.CheckGate, "stage %d of rollout %s started without a passing verdict for every required scenario", stage.Index, pushed.ID)
+			}
+		}
+		targets := c.listTargets(pushed)
+		c.checkStageBudgets(pushed, targets)
+		c.checkFinalConfig(pushed, targets)
+	}
+	c.checkActiveHosts()
+}
+
+// checkStarts requires that a start names a finished, complete and passing rehearsal of a recent recording.
+func (c *checker) checkStarts() {
+	finalDocuments, requiredCount := map[string]api.Rehearsal{}, len(c.listAlwaysRequiredScenarios())
+	for _, read := range c.rehearsals {
+		if read.document.Status.IsFinal() {
+			finalDocuments[read.document.ID] = read.document
+		}
+	}
+	for _, start := range listReplies[api.Rollout](c, "POST /v1/rollouts") {
+		rehearsed := finalDocuments[decodeDocument[api.RolloutRequest](c, start.Request).Rehearsal]
+		elapsed := start.ReturnTime.Add(clockTolerance).Sub(rehearsed.SubmittedAt)
+		if rehearsed.Status != api.StatusPass || len(rehearsed.Verdicts) < requiredCount || elapsed.Seconds() < rehearsed.ElapsedSeconds {
+			c.addViolation(history.CheckGate, "rollout %s started before rehearsal %s had passed every required scenario", start.document.ID, rehearsed.ID)
+		} else if age := start.CallTime.Sub(c.fleets[rehearsed.Snapshot].Snapshot.EndTime()); age > 2*c.getLimits().MaxSnapshotAge.Standard() {
+			c.addViolation(history.CheckGate, "rollout %s started on a recording of age %v", start.document.ID, age)
+		}
+	}
+}
+
+// getLimits returns the policy's limits, which the workload keeps constant but for a few seconds of max_snapshot_age.
+func (c *checker) getLimits() spec.Policy { return c.policies[0].document }
+
+// listPossiblePolicies returns the policies that may have been current when a stage was committed:
+// after its proposal, which is its start time, and before its first apply.
+func (c *checker) listPossiblePolicies(rolloutID string, stage api.RolloutStage) (possible []spec.Policy) {
+	var supersededBefore, firstApply time.Time
+	for _, event := range c.applies[rolloutID] {
+		if event.Stage == stage.Index && (firstApply.IsZero() || event.Time.Before(firstApply)) {
+			firstApply = event.Time
+		}
+	}
+	for _, write := range c.policies {
+		if write.IsSuccess() && write.ReturnTime.Before(stage.StartedAt.Add(-clockTolerance)) && write.CallTime.After(supersededBefore) {
+			supersededBefore = write.CallTime
+		}
+	}
+	for _, write := range c.policies {
+		isSuperseded := write.IsDefinite() && write.ReturnTime.Before(supersededBefore)
+		if !isSuperseded && (firstApply.IsZero() || write.CallTime.Before(firstApply.Add(clockTolerance))) {
+			possible = append(possible, write.document)
+		}
+	}
+	return possible
+}
+
+// listTargets returns the service of each host that a rollout targets.
+func (c *checker) listTargets(pushed api.Rollout) map[string]string {
+	targets := map[string]string{}
+	for _, service := range c.fleets[pushed.Snapshot].Snapshot.Services {
+		if c.changes[pushed.Change].TargetsService(service.Name) {
+			for _, slot := range service.Slots {
+				targets[slot.Name] = service.Name
+			}
+		}
+	}
+	return targets
+}
+
+// checkFinalConfig compares the outcome of a rollout with each host's last apply.
+func (c *checker) checkFinalConfig(pushed api.Rollout, targets map[string]string) {
+	isUpdated := map[string]bool{}
+	for _, event := range c.applies[pushed.ID] {
+		isUpdated[event.Host] = event.Direction == api.DirectionForward
+	}
+	if !pushed.Status.IsFinal() {
+		c.addViolation(history.CheckProgress, "rollout %s never ended; it is %s and waits for %q", pushed.ID, pushed.Status, pushed.WaitingFor)
+	}
+	for _, host := range slices.Sorted(maps.Keys(targets)) {
+		if pushed.Status == api.RolloutComplete && !isUpdated[host] || pushed.Status == api.RolloutReverted && isUpdated[host] {
+			c.addViolation(history.CheckFinalConfig, "rollout %s is %s, which contradicts the records of host %s", pushed.ID, pushed.Status, host)
+		}
+	}
+}

@@ -1,0 +1,179 @@
+package workload
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+// UnhealthyRule, given to `twin agent --unhealthy`, makes some of the rollouts roll back by themselves.
+const UnhealthyRule = unhealthyKey + "=" + unhealthyValue
+
+const (
+	unhealthyKey, unhealthyValue = "worker_threads", "15"
+	// longHaltDuration lets the checker demand that every reachable host has recorded the halt.
+	longHaltDuration = 6 * time.Second
+	bakeDuration     = 100 * spec.Millisecond
+)
+
+var (
+	// rolloutServices has the disjoint targets of each rollout client. Together their stages would
+	// exceed the policy's max_active_hosts.
+	rolloutServices = [][]string{{"auth-store", "fraud-ranker"}, {"catalog", "billing-worker"}, {"order-gateway", "session-sync", "geo-index"}}
+	rolloutStages   = []spec.Stage{
+		{Budget: spec.Budget{Hosts: 1}, Bake: bakeDuration},
+		{Budget: spec.Budget{Fraction: spec.One / 10}, Bake: bakeDuration},
+		{Budget: spec.Budget{Fraction: spec.One * 3 / 10}, Bake: bakeDuration},
+	}
+)
+
+func (s *session) drawRolloutRequest(services ...string) api.RehearsalRequest {
+	request := s.drawRequest(len(requiredScenarios), api.RunOptions{})
+	request.Change = s.newHarmlessChange(spec.ServiceSet{Names: services})
+	request.Change.Rollout = rolloutStages
+	return request
+}
+
+// startRollout returns an empty ID if the start is refused.
+func (s *session) startRollout(ctx context.Context, rehearsalID string) (id string, err error) {
+	started, err := call[api.Rollout](ctx, s, http.MethodPost, "/v1/rollouts", api.RolloutRequest{Rehearsal: rehearsalID})
+	if api.HasCode(err, api.CodeGateRefused) || api.HasCode(err, api.CodeOverloaded) {
+		return "", nil
+	}
+	return started.ID, err
+}
+
+// pushChange rehearses and pushes a change, and intervenes at random until the rollout ends.
+func (s *session) pushChange(ctx context.Context) error {
+	request := s.drawRolloutRequest(rolloutServices[s.index]...)
+	if s.random.IntN(6) == 0 {
+		request.Change.Set[unhealthyKey] = unhealthyValue
+	}
+	rehearsed, err := s.runRehearsal(ctx, request)
+	if err != nil {
+		return err
+	}
+	id, err := s.startRollout(ctx, rehearsed.ID)
+	if id == "" {
+		return err
+	}
+	return s.superviseRollout(ctx, id)
+}
+
+// superviseRollout returns once the rollout has ended. It stops intervening when the workload stops.
+func (s *session) superviseRollout(ctx context.Context, id string) error {
+	for {
+		current, err := call[api.Rollout](ctx, s, http.MethodGet, "/v1/rollouts/"+id+"?hosts=true", nil)
+		if err != nil || current.Status.IsFinal() {
+			return err
+		}
+		s.sleepUpTo(ctx, time.Second)
+		if s.isStopping.Load() || current.Status == api.RolloutHalted || s.random.IntN(4) > 0 {
+			continue
+		}
+		if err := s.haltAndRelease(ctx, id); err != nil {
+			return err
+		}
+	}
+}
+
+// haltAndRelease halts a rollout, and then resumes, reverts or aborts it.
+func (s *session) haltAndRelease(ctx context.Context, id string) (err error) {
+	halts, path := s.holdHalt(ctx, api.HaltRequest{Rollout: id}), "/v1/rollouts/"+id
+	switch s.random.IntN(10) {
+	case 0:
+		_, err = call[any](ctx, s, http.MethodPost, path+"/abort", nil)
+	case 1, 2:
+		_, err = call[any](ctx, s, http.MethodPost, path+"/revert", halts)
+	case 3, 4: // The second halt can overtake the resume on its way to the agents.
+		s.sendUntilDefinite(ctx, s.newRequest(http.MethodPost, path+"/resume", halts))
+		_, err = call[any](ctx, s, http.MethodPost, path+"/resume", s.holdHalt(ctx, api.HaltRequest{Rollout: id}))
+	default:
+		_, err = call[any](ctx, s, http.MethodPost, path+"/resume", halts)
+	}
+	if api.HasCode(err, api.CodeConflict) {
+		return nil // The rollout ended before the halt.
+	}
+	return err
+}
+
+// haltFleet occasionally halts and resumes all rollouts.
+func (s *session) haltFleet(ctx context.Context) error {
+	if s.sleepUpTo(ctx, 2*time.Second); s.random.IntN(12) > 0 {
+		return nil
+	}
+	_, err := call[any](ctx, s, http.MethodPost, "/v1/rollouts/resume", s.holdHalt(ctx, api.HaltRequest{All: true}))
+	return err
+}
+
+// holdHalt commits a halt, with the CLI or through a single server, and waits for a short or a long
+// time. It returns the request that clears the halt.
+func (s *session) holdHalt(ctx context.Context, halt api.HaltRequest) api.ResumeRequest {
+	halt.ID = s.newName()
+	r, scope := s.newRequest(http.MethodPost, "/v1/halts", halt), halt.Rollout
+	if halt.All {
+		scope = "--all"
+	}
+	if s.random.IntN(2) == 0 || !s.runCommand(ctx, r, "halt", scope, "--id", halt.ID).IsSuccess() {
+		s.serverIndex = s.random.IntN(len(s.config.Servers))
+		if _, err := decodeReply[api.Halt](s.sendUntilDefinite(ctx, r)); err != nil {
+			s.reportError(ctx, err)
+		}
+	}
+	sleep(ctx, time.Duration(s.random.IntN(2))*longHaltDuration)
+	s.sleepUpTo(ctx, 200*time.Millisecond)
+	return api.ResumeRequest{Halts: []string{halt.ID}}
+}
+
+// probeGate tries to push a failed, partial, stale, timed-out or unfinished rehearsal.
+func (s *session) probeGate(ctx context.Context) error {
+	s.sleepUpTo(ctx, 2*time.Second)
+	request, rehearse := s.drawRolloutRequest("review-api"), s.runRehearsal
+	switch s.random.IntN(5) {
+	case 0:
+		request.Change = s.newHarmfulChange()
+	case 1:
+		request.ScenarioNames = request.ScenarioNames[1:]
+	case 2:
+		options := FleetOptions
+		options.End = staleEndTime
+		stale, err := s.storeSnapshot(ctx, options)
+		if err != nil {
+			return err
+		}
+		request.Snapshot = stale.ID
+	case 3:
+		request.Speed, request.TimeoutSeconds = pacedSpeed, 0.1
+	default:
+		request.Speed, rehearse = 4*pacedSpeed, s.submitRehearsal
+	}
+	rehearsed, err := rehearse(ctx, request)
+	if err == nil {
+		_, err = s.startRollout(ctx, rehearsed.ID)
+	}
+	return err
+}
+
+// readAllRollouts waits for the end of every rollout, and adds the manifests of the snapshots that
+// the gate has derived to the chunks that readAllServers downloads.
+func (s *session) readAllRollouts(ctx context.Context) error {
+	snapshots, err := call[api.SnapshotList](ctx, s, http.MethodGet, "/v1/snapshots", nil)
+	if err != nil {
+		return err
+	}
+	for _, stored := range snapshots.Snapshots {
+		if stored.BaseID != "" {
+			s.storedSnapshots.Store(stored.ID, []string{stored.ID})
+		}
+	}
+	list, err := call[api.RolloutList](ctx, s, http.MethodGet, "/v1/rollouts", nil)
+	for _, listed := range list.Rollouts {
+		if err := s.superviseRollout(ctx, listed.ID); err != nil {
+			return err
+		}
+	}
+	return err
+}
