@@ -98,6 +98,7 @@ func (c *checker) countRecords() {
 	}
 	for _, exchange := range c.Exchanges {
 		c.countIf(!exchange.IsSuccess(), fmt.Sprintf("requests with status %d", exchange.Status))
+		c.countIf(!exchange.IsDefinite() && exchange.Matches("PUT /v1/chunks/*"), "chunk uploads interrupted")
 	}
 }
 

@@ -13,7 +13,7 @@ var clockOffsets = map[string]time.Duration{"agent-1": 10 * time.Minute, "agent-
 
 // recordProcess records a stopped process. An agent's events are converted to the true time.
 func (c *Cluster) recordProcess(member *node) {
-	process := history.Process{Name: member.name, Role: string(member.Role)}
+	process := history.Process{Name: member.name, Role: string(member.Role), Address: member.Address}
 	if member.Role == pki.RoleAgent {
 		var err error
 		if process.Events, err = agent.ReadEvents(member.DataDirectory); err != nil {

@@ -9,7 +9,7 @@ import (
 	"github.com/kobaltline/twin/internal/spec"
 )
 
-// UnhealthyRule, given to `twin agent --unhealthy`, makes some of the rollouts roll back by themselves.
+// UnhealthyRule is for `twin agent --unhealthy`. It makes some of the rollouts roll back by themselves.
 const UnhealthyRule = unhealthyKey + "=" + unhealthyValue
 
 const (

@@ -16,6 +16,8 @@ import (
 const (
 	recordingInterval  = 30 * time.Second
 	ownedSnapshotCount = 6
+	// maxUploadDuration spreads the chunks of an upload, so that most faults interrupt one.
+	maxUploadDuration = 1500 * time.Millisecond
 )
 
 // FleetOptions generate the fleet that the workload rehearses and pushes to.
@@ -42,7 +44,6 @@ func (s *session) uploadRecording(ctx context.Context) error {
 // rotateSnapshot stores a window of a second fleet, which shares chunks with the previous windows.
 // It then downloads the session's oldest snapshot and deletes it.
 func (s *session) rotateSnapshot(ctx context.Context) error {
-	s.sleepUpTo(ctx, time.Second)
 	stored, err := s.storeSnapshot(ctx, generator.Options{
 		HostCount: 20, ServiceCount: 3, CallCount: 2, Seed: 2, End: staleEndTime.Add(time.Duration(s.sequence.Add(1)) * recordingInterval),
 	})
@@ -83,6 +84,7 @@ func (s *session) uploadChunks(ctx context.Context, source *snapshot.Snapshot) e
 		return err
 	}
 	for _, digest := range missing.Digests {
+		s.sleepUpTo(ctx, maxUploadDuration/time.Duration(len(missing.Digests)))
 		if _, err := callSameServer[any](ctx, s, http.MethodPut, "/v1/chunks/"+digest, source.Chunks()[digest]); err != nil {
 			return err
 		}

@@ -1,0 +1,93 @@
+package checker
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/test/faults/history"
+)
+
+// defects each extend or alter a correct history, so that exactly the expected check fails.
+var defects = []struct {
+	name     string
+	expected history.Check
+	apply    func(*fixture)
+}{
+	{"wrong trace digest", history.CheckDeterminism, func(f *fixture) { f.result.Verdicts[0].TraceDigest = "0" }},
+	{"alarm", history.CheckDeterminism, func(f *fixture) { f.addExchange(50, "GET /v1/status", nil, api.Status{Alarms: []api.Alarm{{}}}) }},
+	{"stale policy", history.CheckLinearizability, func(f *fixture) { f.addExchange(50, "GET /v1/policy", nil, spec.NewDefaultPolicy()) }},
+	{"lost token", history.CheckLinearizability, func(f *fixture) {
+		f.addExchange(50, "POST /v1/tokens", api.TokenRequest{Name: "token"}, nil)
+		f.addExchange(51, "GET /v1/tokens", nil, api.TokenList{})
+	}},
+	{"lost rehearsal", history.CheckLinearizability, func(f *fixture) {
+		f.addExchange(50, "GET /v1/rehearsals/rehearsal", nil, nil).Status = http.StatusNotFound
+	}},
+	{"verdict lost and computed again", history.CheckLinearizability, func(f *fixture) {
+		f.addExchange(50, "GET /v1/rehearsals/rehearsal", nil, f.result)
+		f.result.Verdicts[0].Stats.CPUSeconds++
+	}},
+	{"corrupt chunk", history.CheckChunks, func(f *fixture) { f.addExchange(50, "GET /v1/chunks/abc", nil, nil).ResponseDigest = "def" }},
+	{"pass without every verdict", history.CheckFalsePass, func(f *fixture) { f.result.ScenarioCount++ }},
+	{"pass after the timeout", history.CheckFalsePass, func(f *fixture) { f.request.TimeoutSeconds, f.result.ElapsedSeconds = 1, 5 }},
+	{"exit code 0 without an answer", history.CheckFalsePass, func(f *fixture) {
+		command := f.addExchange(50, "POST /v1/rehearsals", f.request, nil)
+		command.Status, command.ExitCode = 0, new(0)
+	}},
+	{"refused but accepted", history.CheckAdmission, func(f *fixture) {
+		f.addExchange(50, "POST /v1/rehearsals", f.request, api.ErrorDocument{Error: &api.Error{RetryAfterSeconds: 1}}).Status = http.StatusTooManyRequests
+	}},
+	{"start before the rehearsal ends", history.CheckGate, func(f *fixture) { f.result.ElapsedSeconds = 30 }},
+	{"stage after the policy gained a scenario", history.CheckGate, func(f *fixture) {
+		f.policy.Scenarios = f.selectScenarios("no-fault", "rollback")
+		f.addExchange(5, "PUT /v1/policy", f.policy, nil)
+	}},
+	{"two hosts in a stage of one", history.CheckBudget, func(f *fixture) {
+		f.rollout.Stages[0].Hosts = f.hosts[:2]
+		f.addEvent(11, api.EventApplied, f.hosts[1])
+		f.addEvent(21, api.EventHalted, f.hosts[1])
+	}},
+	{"host outside the stage", history.CheckBudget, func(f *fixture) { f.rollout.Stages[0].Hosts = f.hosts[1:2] }},
+	{"complete with old hosts", history.CheckFinalConfig, func(f *fixture) { f.rollout.Status = api.RolloutComplete }},
+	{"rollout never ends", history.CheckProgress, func(f *fixture) { f.rollout.Status = api.RolloutRunning }},
+	{"apply after receiving the halt", history.CheckHalt, func(f *fixture) { f.addEvent(22, api.EventApplied, f.hosts[0]) }},
+	{"apply under a permit from before the halt", history.CheckHalt, func(f *fixture) {
+		f.addFault("relay", 19, 27)
+		f.events[1].Time = convertSeconds(28)
+		f.addEvent(27, api.EventApplied, f.hosts[0])
+	}},
+	{"late halt", history.CheckHaltLatency, func(f *fixture) { f.events[1].Time = convertSeconds(26) }},
+	{"missing halt", history.CheckHaltLatency, func(f *fixture) { f.events = f.events[:1] }},
+	{"apply while cut off", history.CheckPermitExpiry, func(f *fixture) { f.addFault("agent", 7, 12) }},
+}
+
+func TestEachDefectFailsItsCheck(t *testing.T) {
+	for _, defect := range defects {
+		t.Run(defect.name, func(t *testing.T) {
+			f := newFixture(t)
+			defect.apply(f)
+			if report := f.checkHistory(); !slices.Equal(slices.Collect(maps.Keys(report.ViolationCounts)), []history.Check{defect.expected}) {
+				t.Errorf("violations = %+v; expected only %s", report.Violations, defect.expected)
+			}
+		})
+	}
+}
+
+func TestCorrectHistoryWithUncertainOutcomesPasses(t *testing.T) {
+	f := newFixture(t)
+	// A write without a reply may take effect long afterwards.
+	f.addExchange(50, "POST /v1/tokens", api.TokenRequest{Name: "token"}, nil).Status = 0
+	f.addExchange(51, "GET /v1/tokens", nil, api.TokenList{})
+	f.addExchange(52, "GET /v1/tokens", nil, api.TokenList{Tokens: []api.Token{{Name: "token"}}})
+	// An unreachable host may receive a halt late, and any host may apply after the resume.
+	f.addFault("agent", 19, 27)
+	f.events[1].Time = convertSeconds(28)
+	f.addEvent(31, api.EventApplied, f.hosts[0])
+	if report := f.checkHistory(); len(report.Violations) > 0 || report.Counts["verdicts"] != 1 || report.Counts["halts"] != 1 {
+		t.Errorf("report = %+v; expected one verdict, one halt and no violation", report)
+	}
+}

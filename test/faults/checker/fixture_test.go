@@ -1,0 +1,115 @@
+package checker
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/generator"
+	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/scenario"
+	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/test/faults/history"
+)
+
+// fixture is a correct history. A rehearsal passes at second 1. Its rollout starts at 10, is applied
+// by one host at 11, is halted from 20 to 30, and is then aborted.
+type fixture struct {
+	history.History
+	t       *testing.T
+	hosts   []string
+	policy  spec.Policy
+	request api.RehearsalRequest
+	result  api.Rehearsal
+	rollout api.Rollout
+	events  []api.AgentEvent
+}
+
+func convertSeconds(seconds int) time.Time { return time.Unix(1_600_000_000+int64(seconds), 0) }
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{t: t, policy: spec.NewDefaultPolicy()}
+	options := generator.Options{HostCount: 12, ServiceCount: 1, End: convertSeconds(0)}
+	source, err := generator.GenerateSnapshot(t.Context(), options)
+	f.requireNoError(err)
+	fleet, err := rehearsal.NewFleet(source)
+	f.requireNoError(err)
+	f.Snapshots = []history.Snapshot{{ID: source.ID, Options: options}}
+	f.hosts, _ = source.ListHostNames()
+	f.policy.Scenarios, f.policy.MaxSnapshotAge = f.selectScenarios("no-fault"), 2*spec.Hour
+	f.addExchange(0, "PUT /v1/policy", f.policy, nil)
+
+	change, err := spec.ParseChange("change", []byte("{name: change, services: all, multiply: {cpu_cost: 0.99}}"))
+	f.requireNoError(err)
+	judged, _, err := rehearsal.Evaluate(t.Context(), rehearsal.LocalRunner{}, fleet, &change, &f.policy.Scenarios[0], rehearsal.Options{})
+	f.requireNoError(err)
+	f.request = api.RehearsalRequest{Change: &change, Snapshot: source.ID, ScenarioNames: []string{"no-fault"}}
+	f.result = api.Rehearsal{Verdicts: []api.Verdict{{Verdict: judged, Saved: true}}, RehearsalSummary: api.RehearsalSummary{
+		ID: "rehearsal", Change: change.Digest(), ChangeName: change.Name, Snapshot: source.ID, Status: api.StatusPass, ScenarioCount: 1,
+		SubmittedAt: convertSeconds(1),
+	}}
+	f.rollout = api.Rollout{
+		RolloutSummary: api.RolloutSummary{ID: "rollout", Status: api.RolloutAborted, Change: change.Digest(), Snapshot: source.ID},
+		Stages:         []api.RolloutStage{{Direction: api.DirectionForward, StartedAt: convertSeconds(10), Hosts: f.hosts[:1]}},
+	}
+	f.addEvent(11, api.EventApplied, f.hosts[0])
+	f.addExchange(20, "POST /v1/halts", api.HaltRequest{ID: "halt", Rollout: "rollout"}, api.Halt{Committed: true})
+	f.addEvent(21, api.EventHalted, f.hosts[0])
+	f.addExchange(30, "POST /v1/rollouts/rollout/resume", api.ResumeRequest{Halts: []string{"halt"}}, f.rollout)
+	return f
+}
+
+func (f *fixture) requireNoError(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *fixture) selectScenarios(names ...string) []spec.Scenario {
+	scenarios, err := spec.SelectScenarios(scenario.ListBuiltIn(), names)
+	f.requireNoError(err)
+	return scenarios
+}
+
+func (f *fixture) encodeJSON(document any) []byte {
+	encoded, err := json.Marshal(document)
+	f.requireNoError(err)
+	return encoded
+}
+
+func (f *fixture) addExchange(second int, endpoint string, request, response any) *history.Exchange {
+	exchange := &history.Exchange{
+		RequestID: fmt.Sprint(len(f.Exchanges)), Request: f.encodeJSON(request), Response: f.encodeJSON(response),
+		Status: http.StatusOK, CallTime: convertSeconds(second), ReturnTime: convertSeconds(second).Add(time.Millisecond),
+	}
+	exchange.Method, exchange.Path, _ = strings.Cut(endpoint, " ")
+	f.Exchanges = append(f.Exchanges, exchange)
+	return exchange
+}
+
+func (f *fixture) addEvent(second int, kind api.AgentEventKind, host string) {
+	f.events = append(f.events, api.AgentEvent{
+		Time: convertSeconds(second), Host: host, Rollout: "rollout", Event: kind, Halt: "halt", Direction: api.DirectionForward,
+	})
+}
+
+func (f *fixture) addFault(target string, startSecond, endSecond int) {
+	f.Faults = append(f.Faults, history.Fault{
+		Kind: "cut", Target: target, IsIsolated: true, StartTime: convertSeconds(startSecond), EndTime: convertSeconds(endSecond),
+	})
+}
+
+// checkHistory adds the records whose documents a test may have changed, and runs the checker.
+func (f *fixture) checkHistory() *Report {
+	f.addExchange(1, "POST /v1/rehearsals", f.request, f.result)
+	f.addExchange(10, "POST /v1/rollouts", api.RolloutRequest{Rehearsal: "rehearsal"}, f.rollout)
+	f.Processes = []history.Process{{Name: "server", Role: "server"}, {Name: "relay", Role: "relay"}, {Name: "agent", Role: "agent", Events: f.events}}
+	report, err := CheckHistory(f.t.Context(), &f.History)
+	f.requireNoError(err)
+	return report
+}
