@@ -1,0 +1,102 @@
+// Package manual checks the Markdown pages against the product.
+package manual
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/internal/localcluster"
+	"github.com/kobaltline/twin/internal/localcluster/clustertest"
+)
+
+const repositoryRoot = "../.."
+
+var (
+	// A page's blocks marked "sh tested" run as one script. "sh cluster" also gets a cluster with a snapshot.
+	testedBlock = regexp.MustCompile("(?s)```sh (tested|cluster)\n(.*?)```")
+	localLink   = regexp.MustCompile(`\]\(([^:)#]*)(?:#([^)]*))?\)`)
+	heading     = regexp.MustCompile(`(?m)^#+ (.*)`)
+	punctuation = regexp.MustCompile(`[^\w -]`)
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func readPage(path string) string { return string(must(os.ReadFile(path))) }
+
+func listPages() (paths []string) {
+	for _, pattern := range []string{"*.md", "docs/*.md", "examples/*/*.md"} {
+		paths = append(paths, must(filepath.Glob(filepath.Join(repositoryRoot, pattern)))...)
+	}
+	return paths
+}
+
+func TestDocumentedCommandsSucceed(t *testing.T) {
+	for _, program := range []string{"jq", "curl", "python3"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip(err)
+		}
+	}
+	for _, path := range listPages() {
+		script, needsCluster := "", false
+		for _, block := range testedBlock.FindAllStringSubmatch(readPage(path), -1) {
+			script, needsCluster = script+block[2], needsCluster || block[1] == "cluster"
+		}
+		if script != "" {
+			t.Run(must(filepath.Rel(repositoryRoot, path)), func(t *testing.T) { runScript(t, script, needsCluster) })
+		}
+	}
+}
+
+func runScript(t *testing.T, script string, needsCluster bool) {
+	directory := t.TempDir()
+	if err := os.CopyFS(filepath.Join(directory, "examples"), os.DirFS(filepath.Join(repositoryRoot, "examples"))); err != nil {
+		t.Fatal(err)
+	}
+	environment := append(os.Environ(), "PATH="+filepath.Dir(clustertest.BuildExecutable(t))+":"+os.Getenv("PATH"))
+	if needsCluster {
+		cluster := clustertest.Start(t, localcluster.Options{DataDirectory: filepath.Join(directory, "cluster")})
+		environment = append(environment, "TWIN_CONFIG="+cluster.ClientConfigPath)
+		script = "twin fleet generate --hosts 400 --out fleet\ntwin snapshot create fleet\n" + script
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+	defer cancel()
+	command := exec.CommandContext(ctx, "bash", "-eux", "-o", "pipefail", "-c", "trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT\n"+script)
+	command.Dir, command.Env, command.WaitDelay = directory, environment, time.Minute
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Errorf("%v:\n%s", err, output)
+	}
+}
+
+func TestLinksResolve(t *testing.T) {
+	for _, path := range listPages() {
+		for _, link := range localLink.FindAllStringSubmatch(readPage(path), -1) {
+			target, anchor := path, link[2]
+			if link[1] != "" {
+				target = filepath.Join(filepath.Dir(path), link[1])
+			}
+			if _, err := os.Stat(target); err != nil || anchor != "" && !hasAnchor(target, anchor) {
+				t.Errorf("%s has the broken link %s", path, link[0])
+			}
+		}
+	}
+}
+
+func hasAnchor(path, anchor string) bool {
+	return slices.ContainsFunc(heading.FindAllStringSubmatch(readPage(path), -1), func(match []string) bool {
+		return anchor == strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-")
+	})
+}

@@ -1,0 +1,46 @@
+// Package release checks the output of scripts/release.
+package release
+
+import (
+	"debug/elf"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+func TestPackagedBinaryRunsTheDemoOutsideTheCheckout(t *testing.T) {
+	if _, err := exec.LookPath("dpkg-deb"); err != nil {
+		t.Skip(err)
+	}
+	directory := t.TempDir()
+	assertOutput := func(expected string, argv ...string) {
+		t.Helper()
+		command := exec.CommandContext(t.Context(), argv[0], argv[1:]...)
+		command.Dir = directory
+		if output, err := command.CombinedOutput(); err != nil || !strings.Contains(string(output), expected) {
+			t.Fatalf("%q: error = %v; expected %q in:\n%s", argv, err, expected, output)
+		}
+	}
+	script, err := filepath.Abs("../../scripts/release")
+	if err != nil {
+		t.Fatal(err)
+	}
+	debianPackage, archive := "twin_9.9.9_"+runtime.GOARCH+".deb", "twin_9.9.9_linux_"+runtime.GOARCH
+	assertOutput(debianPackage, script, "v9.9.9", directory, runtime.GOARCH)
+	assertOutput(debianPackage, "sha256sum", "--check", "SHA256SUMS")
+	assertOutput("schemas/change.json", "tar", "-xvf", archive+".tar.gz")
+	assertOutput("9.9.9", archive+"/twin", "--version")
+	assertOutput("lib/systemd/system/twin-agent.service", "dpkg-deb", "--vextract", debianPackage, "root")
+	assertOutput("FAIL slow-start", "env", "GOMAXPROCS=2", "root/usr/bin/twin", "demo")
+
+	binary, err := elf.Open(filepath.Join(directory, "root/usr/bin/twin"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer binary.Close()
+	if binary.Section(".interp") != nil {
+		t.Error("the packaged binary is dynamically linked")
+	}
+}
