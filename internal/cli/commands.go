@@ -2,25 +2,28 @@ package cli
 
 import "github.com/spf13/cobra"
 
-// registerCommands builds the command tree.
-func registerCommands(root *cobra.Command) {
-	snapshots := newCommandGroup("snapshot", "Store and inspect fleet snapshots")
-	benchmarks := newCommandGroup("bench", "Run benchmarks")
-	benchmarks.AddCommand(newBenchPHOLDCommand(), newBenchStormCommand(), newBenchScenarioCommand(), newBenchNodeCommand())
-	root.AddCommand(newFleetCommand())
-	root.AddCommand(newBackupCommand())
-	root.AddCommand(newConsoleCommand())
-	snapshots.AddCommand(newSnapshotStoreCommands()...)
-	snapshots.AddCommand(newSnapshotCheckCommand())
-	root.AddCommand(newDemoCommand(), newUpCommand(), newInitCommand(), newCertificateCommand())
-	root.AddCommand(newStatusCommand(), newPolicyCommand(), newTokenCommand(), newSchemaCommand())
-	root.AddCommand(newRehearseCommand(), newRehearsalCommand(), newExplainCommand(), newReplayCommand())
-	root.AddCommand(snapshots, benchmarks)
-	root.AddCommand(newControllerCommand())
-	root.AddCommand(newWorkerCommand())
-	root.AddCommand(newServerCommand())
-	root.AddCommand(newRolloutCommand(), newHaltCommand(), newRelayCommand(), newAgentCommand())
-	benchmarks.AddCommand(newBenchHaltCommand(), newBenchFirstStageCommand())
-	benchmarks.AddCommand(newBenchLoadCommand())
-	benchmarks.AddCommand(newBenchAccuracyCommand())
+// newRootCommand builds the command tree.
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{Use: "twin", Long: rootHelp, Version: version, SilenceErrors: true, SilenceUsage: true}
+	root.PersistentFlags().Bool("json", false, "print one JSON document on stdout")
+	addSection := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, command := range commands {
+			command.GroupID = title
+			root.AddCommand(command)
+		}
+	}
+	snapshots := newCommandGroup("snapshot", "Store and inspect fleet snapshots", append(newSnapshotStoreCommands(), newSnapshotCheckCommand())...)
+	addSection("Get started", newDemoCommand(), newUpCommand(), newConsoleCommand())
+	addSection("Describe a fleet", newFleetCommand(), snapshots, newControllerCommand(), newSchemaCommand())
+	addSection("Rehearse and push", newRehearseCommand(), newRehearsalCommand(), newExplainCommand(), newReplayCommand(),
+		newRolloutCommand(), newHaltCommand())
+	addSection("Operate a cluster", newInitCommand(), newStatusCommand(), newPolicyCommand(), newTokenCommand(),
+		newCertificateCommand(), newBackupCommand())
+	addSection("Run one process", newServerCommand(), newWorkerCommand(), newRelayCommand(), newAgentCommand())
+	root.AddCommand(newCommandGroup("bench", "Run benchmarks",
+		newBenchPHOLDCommand(), newBenchStormCommand(), newBenchScenarioCommand(), newBenchNodeCommand(),
+		newBenchHaltCommand(), newBenchFirstStageCommand(), newBenchLoadCommand(), newBenchAccuracyCommand()))
+	registerCompletions(root)
+	return root
 }

@@ -41,10 +41,7 @@ func Main() int {
 
 // Run executes one command line and returns its exit code.
 func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
-	root := &cobra.Command{Use: "twin", Long: rootHelp, Version: version, SilenceErrors: true, SilenceUsage: true}
-	root.PersistentFlags().Bool("json", false, "print one JSON document on stdout")
-	registerCommands(root)
-	registerCompletions(root)
+	root := newRootCommand()
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)

@@ -38,6 +38,7 @@ func newWorkerCommand() *cobra.Command {
 	flags.StringSliceVar(&options.config.Servers, "servers", nil, "addresses of all servers")
 	flags.StringVar(&options.credentialsDirectory, "credentials", "", "directory of the worker's credentials")
 	flags.IntVar(&options.config.Cores, "cores", runtime.GOMAXPROCS(0), "cores that the worker offers")
+	flags.Lookup("cores").DefValue = "all"
 	flags.Int64Var(&options.memoryMiB, "memory-mib", 0, "memory limit (default: 2048 per core)")
 	flags.Int64Var(&options.chunkCacheMiB, "chunk-cache-mib", worker.DefaultChunkCacheBytes>>20, "disk limit of the snapshot chunk cache")
 	flags.DurationVar(&options.config.CheckpointInterval, "checkpoint-interval", worker.DefaultCheckpointInterval, "time between the checkpoints of a run")

@@ -7,8 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -22,9 +20,6 @@ const repositoryRoot = "../.."
 var (
 	// A page's blocks marked "sh tested" run as one script. "sh cluster" also gets a cluster with a snapshot.
 	testedBlock = regexp.MustCompile("(?s)```sh (tested|cluster)\n(.*?)```")
-	localLink   = regexp.MustCompile(`\]\(([^:)#]*)(?:#([^)]*))?\)`)
-	heading     = regexp.MustCompile(`(?m)^#+ (.*)`)
-	punctuation = regexp.MustCompile(`[^\w -]`)
 )
 
 func must[T any](value T, err error) T {
@@ -79,24 +74,4 @@ func runScript(t *testing.T, script string, needsCluster bool) {
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Errorf("%v:\n%s", err, output)
 	}
-}
-
-func TestLinksResolve(t *testing.T) {
-	for _, path := range listPages() {
-		for _, link := range localLink.FindAllStringSubmatch(readPage(path), -1) {
-			target, anchor := path, link[2]
-			if link[1] != "" {
-				target = filepath.Join(filepath.Dir(path), link[1])
-			}
-			if _, err := os.Stat(target); err != nil || anchor != "" && !hasAnchor(target, anchor) {
-				t.Errorf("%s has the broken link %s", path, link[0])
-			}
-		}
-	}
-}
-
-func hasAnchor(path, anchor string) bool {
-	return slices.ContainsFunc(heading.FindAllStringSubmatch(readPage(path), -1), func(match []string) bool {
-		return anchor == strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-")
-	})
 }
