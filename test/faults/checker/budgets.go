@@ -32,10 +32,13 @@ func (c *checker) checkStageBudgets(pushed api.Rollout, targets map[string]strin
 	for _, service := range targets {
 		serviceSizes[service]++
 	}
-	plan, limits, stageCounts := c.changes[pushed.Change].GetStages(), c.getLimits(), map[api.Direction]int{}
+	plan, limits := c.changes[pushed.Change].GetStages(), c.getLimits()
+	var budget spec.Budget
 	for index, stage := range pushed.Stages {
-		budget := plan[min(stageCounts[stage.Direction], len(plan)-1)].Budget
-		stageCounts[stage.Direction]++
+		// A reverse stage has the largest budget that a forward stage had. The workload's budgets ascend.
+		if stage.Direction == api.DirectionForward {
+			budget = plan[min(index, len(plan)-1)].Budget
+		}
 		if limit := min(max(budget.Hosts, countShare(len(targets), budget.Fraction)), limits.MaxStageHosts); len(touchedHosts[index]) > limit {
 			c.addViolation(history.CheckBudget, "stage %d of rollout %s touched %d hosts; its budget is %d", index, pushed.ID, len(touchedHosts[index]), limit)
 		}
