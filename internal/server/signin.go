@@ -64,7 +64,11 @@ func (c *signInCodes) redeemCode(now time.Time, code string) (api.Token, error) 
 func (s *Server) createSignInCode(r *http.Request) (api.SignInCode, error) {
 	token := describeToken(getCaller(r))
 	_, token.Token, _ = strings.Cut(r.Header.Get("Authorization"), " ")
-	return s.signInCodes.issueCode(time.Now(), token)
+	code, err := s.signInCodes.issueCode(time.Now(), token)
+	if err == nil { // Redeeming removes the secret from memory.
+		time.AfterFunc(signInCodeLifetime, func() { _, _ = s.signInCodes.redeemCode(time.Now(), code.Code) })
+	}
+	return code, err
 }
 
 // serveSignIn exchanges a code for its token. The route is public, so it has tighter limits than other bodies.
