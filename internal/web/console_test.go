@@ -1,6 +1,7 @@
 package web
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/client"
+	"github.com/kobaltline/twin/internal/explain"
 	"github.com/kobaltline/twin/internal/localcluster"
 	"github.com/kobaltline/twin/internal/localcluster/clustertest"
 	"github.com/kobaltline/twin/internal/pki"
@@ -119,7 +121,10 @@ func TestScenarioPageExplainsAFailure(t *testing.T) {
 	c.waitForCount(".chart canvas", 3)
 	c.waitForCount(".causal-graph polyline", len(failures[0].Interactions[0].Chain))
 	c.waitForCount("[data-run=candidate]:has(i)", 3)
-	c.waitForText(".conclusion", "Necessary for the failure")
+	c.waitForCount("[aria-label=Ablation] .badge:is(.success, .error)", 4)
+	for index, ablation := range clustertest.RunJSON[explain.Explanation](t, c.cluster, 0, "explain", harmful.ID).Ablations {
+		c.waitForText(fmt.Sprintf("[aria-label=Ablation] tr:nth-child(%d) .badge", index+1), string(ablation.Result))
+	}
 	c.saveScreenshot("scenario")
 
 	start := time.Now()

@@ -15,12 +15,16 @@ function describeAction({ time, kind, hosts, observation }: Action): string {
 function renderTracks({ playback, faults }: Omit<PlaybackViewProps, "time">) {
   const duration = parseDuration(playback.duration);
   const getOffset = (seconds: number) => `${(100 * seconds) / duration}%`;
-  const faultTracks = faults.map(({ kind, start, end }, index) => (
+  const faultTracks = [...new Set(faults.map(({ kind }) => kind))].map((kind, index) => (
     <div class="track-group">
       <b>{index === 0 && "faults"}</b>
       <span>{kind}</span>
       <div class="track">
-        <i class="fault" style={{ left: getOffset(start), width: getOffset(end - start) }} />
+        {faults
+          .filter((fault) => fault.kind === kind)
+          .map(({ start, end }) => (
+            <i class="fault" style={{ left: getOffset(start), width: getOffset(end - start) }} />
+          ))}
       </div>
     </div>
   ));
