@@ -47,7 +47,8 @@ columns are a fleet-wide surge to three times the demand.
 | 64 | 607,000 | 93 | 0.907% | 7.8 million |
 
 With 16 steps a deviation takes 37 ticks to leave a call cycle. The test's limit of 36 had been a guess
-that suited 4 steps. It is now 48, just over the 47 that the damping factor alone needs.
+that suited 4 steps. A first replacement, 48, also passed with a damping of 0.91 (44 ticks) and 0.92 (48), as a
+review showed. It is now 38.
 
 ## Noise from reloads
 

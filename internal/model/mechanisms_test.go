@@ -121,8 +121,8 @@ func TestDeviationsDecayInCallCycles(t *testing.T) {
 	run := newTestFleet(t, description).injectFaults(
 		newOutage(onDB, 1), model.Fault{Kind: spec.FaultSlowdown, Latency: spec.Second, At: 10 * minute, Duration: 20 * minute})
 	expectBetween(t, "errors during the fault", run.getErrorRate("web", 20*minute), 0.7, 1)
-	// Damping alone takes an error rate of 1 below the deadband in 47 ticks: 0.9^47 < 1/128.
-	expectBetween(t, "time of the last message", run.events[len(run.events)-1].SendTime, sim.Time(30*minute), sim.Time(38*minute))
+	// A damping of 0.9 and truncation take 37 ticks; a damping of 0.91 takes 44.
+	expectBetween(t, "time of the last message", run.events[len(run.events)-1].SendTime, sim.Time(30*minute), sim.Time(36*minute+20*spec.Second))
 }
 
 func TestColdHostsCostCPUAndCalls(t *testing.T) {
