@@ -138,7 +138,9 @@ func (s *Stepper) Execute(ctx context.Context, now sim.Time, handles []int32) er
 			s.inboxes.Prepend(int32(target.LP()), handle)
 		}
 	}
-	for _, id := range s.inboxes.ListActive() {
+	active := s.inboxes.ListActive()
+	for index, id := range active {
+		sim.PrefetchSteps(now, active[index+1:], func(id int32) *sim.Process { return &s.Processes[id] })
 		s.inbox = s.inboxes.AppendEvents(s.inbox[:0], id, &s.Pool)
 		if outputs, completed := s.Executor.Step(&s.Processes[id], now, s.inbox); completed {
 			s.completeStep(&s.Processes[id], outputs, nil)

@@ -31,7 +31,8 @@ func (p *Partition) executeTime(now sim.Time) error {
 	handles := p.fillInboxes(now)
 	active := p.inboxes.ListActive()
 	p.visitCount += int64(len(active))
-	for _, index := range active {
+	for position, index := range active {
+		sim.PrefetchSteps(now, active[position+1:], func(index int32) *sim.Process { return &p.lps[index].Process })
 		if err := p.visitLP(index, now); err != nil {
 			return err
 		}

@@ -1,0 +1,32 @@
+package model
+
+import (
+	"github.com/kobaltline/twin/internal/prefetch"
+	"github.com/kobaltline/twin/internal/sim"
+)
+
+// Prefetch implements sim.Prefetcher.
+func (s *service) Prefetch(now sim.Time, depth int) {
+	switch depth {
+	case 0:
+		prefetch.Value(s)
+	case 1:
+		prefetch.Value(s.prepared)
+		prefetch.Value(s.epoch)
+		prefetch.Slice(s.census.backends)
+		prefetch.Slice(s.callerLoads)
+		prefetch.Slice(s.calleeHealth)
+		if s.census.nextTimer.toTime() <= now {
+			prefetch.Slice(s.hosts)
+		}
+	default:
+		prepared, current := s.prepared, tick(now/TickLength)
+		sample := s.run.sampleOfTick[current]
+		prefetch.Value(&prepared.samples[sample])
+		prefetch.Value(&prepared.envelopes[current/spanTicks])
+		prefetch.Slice(prepared.getWeights(sample))
+		prefetch.Slice(prepared.callerIDs)
+		prefetch.Slice(prepared.calleeIDs)
+		prefetch.Slice(s.epoch.configs)
+	}
+}
