@@ -1,5 +1,7 @@
 package model
 
+import "slices"
+
 // census summarizes a service's hosts. It is recomputed only after a host changed, so a step of a
 // stable service does not depend on the service's size.
 type census struct {
@@ -97,6 +99,7 @@ func (s *service) listBackends(failsOpen bool) {
 	if limit == 0 {
 		limit = len(s.hosts)
 	}
+	backends, count := slices.Grow(c.backends, len(s.hosts))[:len(s.hosts)], 0
 	for slot := range s.hosts {
 		h := &s.hosts[slot]
 		isLive := h.phase == phaseRunning
@@ -111,20 +114,21 @@ func (s *service) listBackends(failsOpen bool) {
 		if h.has(flagUnlisted) {
 			continue
 		}
-		if c.isTruncated = len(c.backends) == limit; c.isTruncated {
+		if c.isTruncated = count == limit; c.isTruncated {
 			continue
 		}
-		config := s.getConfigIndex(slot, s.epoch)
-		c.backends = append(c.backends, backend{
-			slot: int32(slot), capacity: capacity, warmAt: h.warmAt, config: uint8(config), isLive: isLive, isReloading: h.has(flagReloading),
-		})
-		if isLive {
+		// Copying a composite literal instead stalls on store forwarding.
+		listed, config := &backends[count], s.getConfigIndex(slot, s.epoch)
+		listed.slot, listed.capacity, listed.warmAt = int32(slot), capacity, h.warmAt
+		listed.config, listed.isLive, listed.isReloading = uint8(config), isLive, h.has(flagReloading)
+		if count++; isLive {
 			c.live++
 			c.liveByConfig[config]++
 			c.liveCapacity += int64(capacity)
 			c.warming += int32(encodeBool(h.warmAt != 0))
 		}
 	}
+	c.backends = backends[:count]
 }
 
 func (s *service) checkUniformity() {
