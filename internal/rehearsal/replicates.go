@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// replicateBatchSize replicates are delegated together, because the sequential test confirms a
-	// severe violation after that many, and a mild one after twice as many.
-	replicateBatchSize = 3
+	// The replicates before firstBatchSize are delegated together, and then all others. The
+	// sequential test ends within the first batch for a severe violation and for most chance ones.
+	firstBatchSize = 3
 	// delegationInterval is the time between two searches for an idle core.
 	delegationInterval = 100 * time.Millisecond
 )
@@ -77,7 +77,7 @@ func (e *evaluation) newReplicateSeries(ctx context.Context) *replicateSeries {
 
 // delegateBatch offers the replicates from first to the end of its batch to idle cores.
 func (s *replicateSeries) delegateBatch(first int) {
-	for index := first; index%replicateBatchSize != 0 && index < len(s.delegations) && s.options.Delegate != nil; index++ {
+	for index := first; index != firstBatchSize && index < len(s.delegations) && s.options.Delegate != nil; index++ {
 		if s.delegations[index] != nil {
 			continue
 		}
