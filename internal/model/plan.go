@@ -167,4 +167,3 @@ func (e *epoch) addServiceFault(fault *serviceFault) {
 		e.restartLoops = append(e.restartLoops, fault)
 	}
 }
-
