@@ -13,6 +13,8 @@ const (
 	// priorEventCount is the event count at which an LP's sampled time and the
 	// prediction from its event count have equal weight.
 	priorEventCount = 1024
+	// fixedOne is a weight of 1.0.
+	fixedOne = 1 << 12
 )
 
 // Profile holds what was measured for each LP in an interval of a run.
