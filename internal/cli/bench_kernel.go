@@ -25,7 +25,8 @@ import (
 const (
 	maxBenchPartitions = 4096
 	// benchSpinDuration applies when every partition has a core of its own.
-	benchSpinDuration = 50 * time.Microsecond
+	// Waking a blocked partition can take longer than its work between two GVT rounds.
+	benchSpinDuration = 2 * time.Millisecond
 )
 
 // kernelBenchFlags holds the flags that all single-run benchmarks share.

@@ -5,8 +5,11 @@ import "github.com/kobaltline/twin/internal/sim"
 const (
 	// densitySmoothing is the count of lookahead windows over which their cost is averaged.
 	densitySmoothing = 4
+	// slowSmoothing is the corresponding count of frames or rounds.
+	slowSmoothing = 32
 	// A window is dense if it takes over minDenseNanoseconds and over the shortest round trip
-	// divided by denseRoundTripDivisor.
+	// divided by denseRoundTripDivisor, and if so many messages are urgent that running ahead would fail.
+	minUrgentPermille     = 300
 	minDenseNanoseconds   = 60_000
 	denseRoundTripDivisor = 4
 )
@@ -20,7 +23,9 @@ type densityEstimator struct {
 	windowCount            int64
 	// windowNanoseconds is the moving average of the execution time per lookahead window.
 	windowNanoseconds int64
-	// roundTripNanoseconds is the shortest wait so far for the next step of the GVT protocol, or 0.
+	// urgentPermille is the moving average of the share of urgent messages.
+	urgentPermille int64
+	// roundTripNanoseconds is the shortest recent wait for the next step of the GVT protocol, or 0.
 	roundTripNanoseconds, waitStartNanoseconds int64
 }
 
@@ -39,11 +44,21 @@ func (d *densityEstimator) addExecutionTime(elapsed int64) {
 
 // endWait records a round trip that began at waitStartNanoseconds.
 func (d *densityEstimator) endWait(now int64) {
+	d.roundTripNanoseconds += d.roundTripNanoseconds / slowSmoothing
 	if elapsed := now - d.waitStartNanoseconds; d.roundTripNanoseconds == 0 || elapsed < d.roundTripNanoseconds {
 		d.roundTripNanoseconds = elapsed
 	}
 }
 
+// sampleMessage notes whether a received message is urgent: due within two lookahead windows.
+func (d *densityEstimator) sampleMessage(event *sim.Event, model *sim.Model) {
+	d.urgentPermille -= d.urgentPermille / slowSmoothing
+	if event.ReceiveTime <= model.EarliestReceiveTime(model.EarliestReceiveTime(event.SendTime)) {
+		d.urgentPermille += 1000 / slowSmoothing
+	}
+}
+
 func (d *densityEstimator) isDense() bool {
-	return d.windowNanoseconds > max(d.roundTripNanoseconds/denseRoundTripDivisor, minDenseNanoseconds)
+	return d.urgentPermille > minUrgentPermille &&
+		d.windowNanoseconds > max(d.roundTripNanoseconds/denseRoundTripDivisor, minDenseNanoseconds)
 }

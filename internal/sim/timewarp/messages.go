@@ -99,7 +99,9 @@ func (p *Partition) receiveMessages(reader *wire.Reader) error {
 			return fmt.Errorf("message for target %d at time %d has no receiver or is outside [%d, %d)",
 				event.Target, event.ReceiveTime, earliest, p.model.EndTime)
 		}
-		p.enqueue(&event, sign)
+		if p.enqueue(&event, sign); reader.Len() == 0 {
+			p.density.sampleMessage(&event, &p.model)
+		}
 	}
 	return reader.Err()
 }

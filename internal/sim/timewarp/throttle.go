@@ -21,11 +21,12 @@ const (
 	adaptationRounds = 8
 	// The window grows while the share of undone events is below a target, and shrinks above twice
 	// the target. These are the targets of a partition that never waits and of one that always waits.
-	busyWastePercent = 3
-	idleWastePercent = 18
+	busyWastePercent  = 3
+	idleWastePercent  = 18
+	heavyWastePercent = 50
 	// fastGrowthStreak is the count of consecutive efficient periods after which the window doubles.
 	fastGrowthStreak = 32
-	// holdOutputStreak is the count of periods of heavy waste after which output is held.
+	// holdOutputStreak is the count of consecutive periods of heavy waste after which output is held.
 	holdOutputStreak = 2
 )
 
@@ -97,17 +98,18 @@ func (t *throttle) adapt(executedTotal, nowNanoseconds int64) {
 	wastePercent := 100 * t.undoneCount / max(executed, 1)
 	elapsed := nowNanoseconds - t.startNanoseconds
 	targetPercent := busyWastePercent + (idleWastePercent-busyWastePercent)*(elapsed-t.busyNanoseconds)/max(elapsed, 1)
+	// Holding delays every event by a round, which itself causes moderate waste in all partitions.
+	// It must therefore end as soon as the waste is no longer heavy.
+	if t.wastefulStreak++; wastePercent <= heavyWastePercent {
+		t.wastefulStreak = 0
+	}
 	switch {
-	case wastePercent > 50:
+	case wastePercent > heavyWastePercent:
 		t.window, t.efficientStreak = t.window/2, 0
-		t.wastefulStreak++
 	case wastePercent > 2*targetPercent:
 		t.window, t.efficientStreak = t.window-t.window/4, 0
-	case wastePercent <= targetPercent:
-		t.wastefulStreak = 0
-		if t.windowReached {
-			t.growWindow()
-		}
+	case wastePercent <= targetPercent && t.windowReached:
+		t.growWindow()
 	}
 	t.holdingOutput = t.wastefulStreak >= holdOutputStreak && !t.options.DisableHeldOutput
 	t.startNanoseconds, t.busyNanoseconds = nowNanoseconds, 0
