@@ -9,14 +9,11 @@ import (
 // A split run costs up to several times the core-seconds of a whole one, so only
 // long runs are split. See journal/partition-count.md.
 const (
-	// A run of at least minSplitDuration on one core is spread over idle cores, if it
-	// gets minSplitPartitions of them, with durationPerPartition of work for each.
-	minSplitDuration     = 750 * time.Millisecond
-	durationPerPartition = 125 * time.Millisecond
-	minSplitPartitions   = 4
+	// A run of at least minSplitDuration on one core is spread over idle cores, with
+	// durationPerPartition of work for each, and over two workers even if none is idle.
+	minSplitDuration     = 4 * time.Second
+	durationPerPartition = 500 * time.Millisecond
 	maxSplitPartitions   = 16
-	// A run of at least heavyDuration uses two workers even if no core is idle.
-	heavyDuration = 4 * time.Second
 	// assignmentFreshness is how long the idle cores that the leader granted are used
 	// instead of asking the peers, which may not have received their own tasks yet.
 	assignmentFreshness = 200 * time.Millisecond
@@ -28,8 +25,8 @@ const (
 // idleCores holds the idle cores of each, besides the task's own.
 func choosePlacement(remaining time.Duration, addresses []string, idleCores []int) []string {
 	placement := []string{addresses[0]}
-	// One core of each worker in turn leaves the others for that worker's next tasks.
 	limit := min(int(remaining/durationPerPartition), maxSplitPartitions)
+	// One core of each worker in turn leaves the others for that worker's next tasks.
 	for round := range limit {
 		for index, address := range addresses {
 			if idleCores[index] > round && len(placement) < limit {
@@ -37,12 +34,8 @@ func choosePlacement(remaining time.Duration, addresses []string, idleCores []in
 			}
 		}
 	}
-	isLocal := !slices.ContainsFunc(placement, func(address string) bool { return address != addresses[0] })
-	switch {
-	case remaining >= heavyDuration && isLocal && len(addresses) > 1:
+	if len(addresses) > 1 && !slices.ContainsFunc(placement, func(address string) bool { return address != addresses[0] }) {
 		return append(placement, addresses[1])
-	case remaining < heavyDuration && len(placement) < minSplitPartitions:
-		return placement[:1]
 	}
 	return placement
 }

@@ -12,10 +12,8 @@ func TestChoosePlacement(t *testing.T) {
 		idleCores []int
 		expected  string
 	}{
-		"busy cluster":              {time.Second, []int{0, 0, 0}, "a"},
-		"too few idle cores":        {time.Second, []int{1, 0, 1}, "a"},
-		"limited by idle cores":     {time.Second, []int{0, 3, 1}, "abcbb"},
-		"limited by cost":           {time.Second, []int{9, 9, 9}, "aabcabca"},
+		"limited by idle cores":     {minSplitDuration, []int{0, 3, 1}, "abcbb"},
+		"limited by cost":           {minSplitDuration, []int{9, 9, 9}, "aabcabca"},
 		"heavy run, idle cluster":   {time.Minute, []int{9, 9, 9}, "aabcabcabcabcabc"},
 		"heavy run, busy cluster":   {time.Minute, []int{0, 0, 0}, "ab"},
 		"heavy run, one idle core":  {time.Minute, []int{0, 0, 1}, "ac"},
