@@ -5,8 +5,8 @@ import "math/bits"
 const (
 	// Until a scenario has been measured, a run is predicted to take
 	// initialRunSecondsPerHost, and a differential run initialDifferentialShare of that.
-	initialRunSecondsPerHost = 2.0 / 40000
-	initialDifferentialShare = 0.25
+	initialRunSecondsPerHost = 1.0 / 40000
+	initialDifferentialShare = 0.05
 	minPredictedSeconds      = 0.01
 	costSmoothing            = 0.2
 	// maxCostEntries bounds the model's memory, since clients can define scenarios.

@@ -103,6 +103,9 @@ func (p *placement) offerCore(t *task) bool {
 	if isStalled || queued.coreSeconds >= maxBacklogFactor*t.predictControlSeconds()*queued.cores {
 		return p.startTask(t, p.selectWorker(t))
 	}
+	if slices.ContainsFunc(t.group.holdings, t.group.isComputing) {
+		stallSeconds = 0 // The longer a control run has taken, the less a second one gains.
+	}
 	p.deferred = append(p.deferred, deferredTask{t, stallSeconds + queued.coreSeconds/queued.cores - t.predictControlSeconds()})
 	queued.coreSeconds += t.predictSeconds(true)
 	return false
