@@ -40,7 +40,7 @@ func (s *Scheduler) sendAssignments(started []*attempt) {
 		}
 		assignment := s.buildAssignment(a.task, a.worker)
 		assignment.FreeCores = takeIdleCores(a.worker)
-		for _, peer := range s.listPeers(a.worker, max(a.task.input.Options.Partitions, minPeerCount)+sparePeerCount) {
+		for _, peer := range s.listPeers(a.worker, a.task.input.Options.Partitions) {
 			assignment.Peers = append(assignment.Peers, &twinv1.Peer{Address: peer.address, FreeCores: takeIdleCores(peer)})
 		}
 		a.sequence = s.sendAssignment(a.worker, assignment)
@@ -76,15 +76,17 @@ func (s *Scheduler) sendAssignment(w *worker, assignment *twinv1.Assignment) uin
 	return w.assignmentsSent
 }
 
-// listPeers returns up to count workers that follow owner in address order, the
+// listPeers returns workers that follow owner in address order, the
 // least loaded first and slow ones last. Neighbors tend to share a machine, and
-// they bound each worker's connections in a cluster of any size.
-func (s *Scheduler) listPeers(owner *worker, count int) []*worker {
+// they bound each worker's connections in a cluster of any size. Standby workers have
+// no core of their own, so only a request for partitionCount partitions gets them.
+func (s *Scheduler) listPeers(owner *worker, partitionCount int) []*worker {
+	count := max(partitionCount, minPeerCount) + sparePeerCount
 	ownerIndex, _ := s.findWorkerIndex(owner.address)
 	var peers, slowPeers []*worker
 	for offset := 1; offset < len(s.workers) && len(peers)+len(slowPeers) < count; offset++ {
 		switch w := s.workers[(ownerIndex+offset)%len(s.workers)]; {
-		case !w.isEligible:
+		case !w.isEligible || w.isStandby && partitionCount == 0:
 		case w.speed.isSlow:
 			slowPeers = append(slowPeers, w)
 		default:

@@ -105,6 +105,20 @@ func TestWorkersDoNotOversubscribeTheirMachine(t *testing.T) {
 	}
 }
 
+func TestWorkersBeyondTheirMachinesMemoryGetNeitherTasksNorAutomaticPartitions(t *testing.T) {
+	s := newSimulation(t, 8, 1)
+	for _, w := range s.workers {
+		w.machineCoreCount, w.memoryLimitBytes = 1, 3<<30
+	}
+	s.advance(time.Second)
+	s.mustSubmit("change", "alice", 50)
+	s.advance(2 * time.Second)
+	owner, taskCount := s.scheduler.workers[0], s.scheduler.GetStatus().RunningTasks
+	if automatic, requested := s.scheduler.listPeers(owner, 0), s.scheduler.listPeers(owner, 8); taskCount != 2 || len(automatic) != 1 || len(requested) != 7 {
+		t.Errorf("%d tasks run, with %d peers, or %d for 8 partitions; expected 2, 1 and 7", taskCount, len(automatic), len(requested))
+	}
+}
+
 func TestSmallChangeDoesNotWaitForFleetWideTasks(t *testing.T) {
 	s := newSimulation(t, 2, 2)
 	s.getCosts = func(identity *twinv1.TaskIdentity) (float64, float64) {

@@ -51,6 +51,7 @@ type simulatedWorker struct {
 	bootID           uint64
 	coreCount        int
 	machineCoreCount uint32
+	memoryLimitBytes uint64
 	// speed is the share of a core that each task gets. A frozen worker also sends nothing.
 	speed                float64
 	isFrozen, isDraining bool
@@ -189,7 +190,7 @@ func (s *simulation) reportState(w *simulatedWorker) {
 	w.nextHeartbeat = s.now.Add(heartbeatInterval)
 	heartbeat := &twinv1.Heartbeat{
 		Address: w.address, BootId: w.bootID, Cores: uint32(w.coreCount), Draining: w.isDraining, AssignmentsReceived: w.assignmentsReceived,
-		MachineCores: w.machineCoreCount,
+		MachineCores: w.machineCoreCount, MachineMemoryBytes: 4 << 30, MemoryLimitBytes: w.memoryLimitBytes,
 	}
 	for _, t := range w.tasks {
 		heartbeat.Tasks = append(heartbeat.Tasks, &twinv1.TaskProgress{

@@ -176,18 +176,26 @@ func (s *Scheduler) CloseSession(now time.Time, session SessionID) {
 	}
 }
 
-// selectStandbyWorkers keeps the workers of one machine from starving each other,
-// and any server there, of CPU. Standby workers still host partitions as peers.
+// selectStandbyWorkers keeps the workers of one machine from starving each other, and
+// any server there, of CPU. Once the active workers cover the machine's cores, a further
+// one must also fit in its memory, because each decodes the snapshots for itself.
 func (s *Scheduler) selectStandbyWorkers() {
-	activeCoreCount := 0
+	// The totals cover the machine's active workers so far. A slow one keeps its memory, but not its cores.
+	var coreCount, responsiveCoreCount int
+	var memoryBytes uint64
 	for index, w := range s.workers {
 		if index > 0 && !peertree.IsSameMachine(w.address, s.workers[index-1].address) {
-			activeCoreCount = 0
+			coreCount, responsiveCoreCount, memoryBytes = 0, 0, 0
 		}
-		coreLimit := maxOversubscription * int(w.heartbeat.GetMachineCores())
-		w.isStandby = coreLimit > 0 && activeCoreCount >= coreLimit
-		if w.takesTasks() && !w.speed.isSlow {
-			activeCoreCount += w.countCores()
+		machineCores := int(w.heartbeat.GetMachineCores())
+		lacksMemory := coreCount >= machineCores && memoryBytes+w.heartbeat.GetMemoryLimitBytes() > w.heartbeat.GetMachineMemoryBytes()
+		w.isStandby = machineCores > 0 && (lacksMemory || responsiveCoreCount >= maxOversubscription*machineCores)
+		if !w.takesTasks() {
+			continue
+		}
+		coreCount, memoryBytes = coreCount+w.countCores(), memoryBytes+w.heartbeat.GetMemoryLimitBytes()
+		if !w.speed.isSlow {
+			responsiveCoreCount += w.countCores()
 		}
 	}
 }

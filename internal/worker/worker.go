@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -168,12 +169,20 @@ var countMachineCores = sync.OnceValue(func() uint32 {
 	return uint32(bytes.Count(statistics, []byte("\ncpu")))
 })
 
+var readMachineMemoryBytes = sync.OnceValue(func() uint64 {
+	var kibibytes uint64
+	information, _ := os.ReadFile("/proc/meminfo")
+	_, _ = fmt.Sscanf(string(information), "MemTotal: %d kB", &kibibytes)
+	return kibibytes << 10
+})
+
 func (w *Worker) buildHeartbeat() *twinv1.Heartbeat {
 	heartbeat := &twinv1.Heartbeat{
 		Address: w.config.Address, BootId: w.bootID, ModelVersion: snapshot.ModelVersion,
 		Cores: uint32(w.config.Cores), RunningPartitions: uint32(w.node.PartitionCount()), CpuSeconds: w.readCPUSeconds(),
 		MemoryBytes: uint64(readMemoryUsage().residentBytes), MemoryLimitBytes: uint64(w.config.MemoryLimitBytes),
-		MachineCores: countMachineCores(), Draining: w.isDraining.Load(), SnapshotIds: w.fleets.listSnapshotIDs(),
+		MachineCores: countMachineCores(), MachineMemoryBytes: readMachineMemoryBytes(),
+		Draining: w.isDraining.Load(), SnapshotIds: w.fleets.listSnapshotIDs(),
 	}
 	for _, held := range w.tasks.listTasks() {
 		heartbeat.Tasks = append(heartbeat.Tasks, held.buildProgress(w.config.Address))

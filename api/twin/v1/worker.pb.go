@@ -416,9 +416,11 @@ type Heartbeat struct {
 	// Snapshots that are loaded in memory.
 	SnapshotIds []string `protobuf:"bytes,12,rep,name=snapshot_ids,json=snapshotIds,proto3" json:"snapshot_ids,omitempty"`
 	// Online CPUs of the worker's machine, which other workers may share. 0 if unknown.
-	MachineCores  uint32 `protobuf:"varint,13,opt,name=machine_cores,json=machineCores,proto3" json:"machine_cores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MachineCores uint32 `protobuf:"varint,13,opt,name=machine_cores,json=machineCores,proto3" json:"machine_cores,omitempty"`
+	// Memory of the worker's machine. 0 if unknown.
+	MachineMemoryBytes uint64 `protobuf:"varint,14,opt,name=machine_memory_bytes,json=machineMemoryBytes,proto3" json:"machine_memory_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -538,6 +540,13 @@ func (x *Heartbeat) GetSnapshotIds() []string {
 func (x *Heartbeat) GetMachineCores() uint32 {
 	if x != nil {
 		return x.MachineCores
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetMachineMemoryBytes() uint64 {
+	if x != nil {
+		return x.MachineMemoryBytes
 	}
 	return 0
 }
@@ -1625,7 +1634,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"result_ack\x18\x05 \x01(\v2\x12.twin.v1.ResultAckH\x00R\tresultAck\x12E\n" +
 	"\x10analysis_request\x18\x14 \x01(\v2\x18.twin.v1.AnalysisRequestH\x00R\x0fanalysisRequestB\t\n" +
-	"\amessage\"\xde\x03\n" +
+	"\amessage\"\x90\x04\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12#\n" +
@@ -1641,7 +1650,8 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	" \x03(\v2\x15.twin.v1.TaskProgressR\x05tasks\x121\n" +
 	"\x14assignments_received\x18\v \x01(\x04R\x13assignmentsReceived\x12!\n" +
 	"\fsnapshot_ids\x18\f \x03(\tR\vsnapshotIds\x12#\n" +
-	"\rmachine_cores\x18\r \x01(\rR\fmachineCores\"\x0e\n" +
+	"\rmachine_cores\x18\r \x01(\rR\fmachineCores\x120\n" +
+	"\x14machine_memory_bytes\x18\x0e \x01(\x04R\x12machineMemoryBytes\"\x0e\n" +
 	"\fHeartbeatAck\"1\n" +
 	"\bRedirect\x12%\n" +
 	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\"\xfe\x01\n" +
