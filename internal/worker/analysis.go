@@ -12,16 +12,11 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/explain"
 	"github.com/kobaltline/twin/internal/rehearsal"
-	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/spec"
-	"github.com/kobaltline/twin/internal/verdict"
 )
 
-const (
-	// coresPerAnalysis limits the playbacks, and separately the ablations, that run beside the tasks.
-	coresPerAnalysis      = 4
-	maxPlaybackPartitions = 8
-)
+// coresPerAnalysis limits the playbacks, and separately the ablations, that run beside the tasks.
+const coresPerAnalysis = 4
 
 // analyzer executes the analyses of one session, with which they end.
 type analyzer struct {
@@ -80,7 +75,7 @@ func classifyAnalysisError(err error) api.ErrorCode {
 
 func (a *analyzer) executeAnalysis(ctx context.Context, analysis *twinv1.Analysis) (_ []byte, err error) {
 	defer a.worker.recoverPanic(&err)
-	slots, execute := a.playbackSlots, a.worker.buildPlayback
+	slots, execute := a.playbackSlots, buildPlayback
 	if len(analysis.GetFrozenControllers()) > 0 {
 		slots, execute = a.ablationSlots, evaluateAblation
 	}
@@ -114,21 +109,8 @@ func (w *Worker) loadSubject(ctx context.Context, analysis *twinv1.Analysis) (*e
 	return subject, err
 }
 
-func (w *Worker) buildPlayback(ctx context.Context, subject *explain.Subject, runner rehearsal.Runner, analysis *twinv1.Analysis) (any, error) {
-	return subject.BuildPlayback(ctx, splittingRunner{runner, min(w.countIdleCores(), maxPlaybackPartitions)}, analysis.GetService())
-}
-
-// splittingRunner executes full runs, which a fleet-wide change needs, in partitionCount partitions.
-type splittingRunner struct {
-	rehearsal.Runner
-	partitionCount int
-}
-
-func (r splittingRunner) Run(
-	ctx context.Context, fleet *rehearsal.Fleet, request rehearsal.RunRequest, options rehearsal.Options,
-) (*sim.Result, verdict.Stats, error) {
-	options.Partitions = r.partitionCount
-	return r.Runner.Run(ctx, fleet, request, options)
+func buildPlayback(ctx context.Context, subject *explain.Subject, runner rehearsal.Runner, analysis *twinv1.Analysis) (any, error) {
+	return subject.BuildPlayback(ctx, runner, analysis.GetService())
 }
 
 func evaluateAblation(ctx context.Context, subject *explain.Subject, runner rehearsal.Runner, analysis *twinv1.Analysis) (any, error) {

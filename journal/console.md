@@ -1,0 +1,51 @@
+# The console's data
+
+## Problem
+
+The scenario page charts a control and a candidate run, and should load within 1 s on the reference fleet. The ledger
+holds only digests, so the runs have to be executed again, and not on a server: servers hold the ledger and must not run
+a snapshot's controller executables.
+
+## Where to compute
+
+| Option | Decision |
+|---|---|
+| Store series with each verdict | Not built. It charges every rehearsal for pages that are rarely opened, and has to choose the services in advance. |
+| A scheduler task | Not built. It would wait in the queue during a burst, and needs neither adoption by a new leader nor a saved result. |
+| A request over the worker's session | Chosen. It goes to the worker that reported the verdict, needs no new port, and ends with the HTTP request. The cost is that the scheduler does not count it, so it is bounded per worker and per leader. |
+
+## How to compute
+
+Utilization was recorded for all services or none, as a parameter of every LP, so a run with it could not start from a
+stored control log. `RunSpec.MeasuredServices` makes it a parameter of one LP. A test checks that both ways give the
+same document.
+
+Time of `BuildPlayback` on the reference fleet in ms, as the range of three alternating runs, with `GOMAXPROCS=8` on a
+shared 32-core machine at a load average of about 50:
+
+| Change | Scenario | Two full runs, in parallel | From the control log | Also 4 partitions | Also 8 partitions |
+|---|---|---|---|---|---|
+| safe | zone-loss-1 | 879–890 | 15–25 | | |
+| safe | surge-fleet | 969–1,020 | 223–317 | | |
+| fleet-wide | zone-loss-1 | 799–897 | 708–906 | 674–732 | 741–797 |
+| fleet-wide | surge-fleet | 947–1,121 | 848–1,106 | 928–956 | 941–1,128 |
+
+The control log is the whole gain. It does nothing for the wait of a fleet-wide change, whose candidate is a full run.
+I expected splitting that run over the worker's idle cores to help, but the ranges overlap. The machine had no idle
+cores, so this does not settle it for an idle worker. Commit ebedd2b has the split; it is reverted until a gain is measured.
+
+In one pass of `BenchmarkPageLoad` on the same machine, 141 of 150 first views had their charts within 1 s, and the
+slowest took 1.5 s. Seven of the nine misses were for the fleet-wide change. The verdict, its violations and the causal
+graph do not wait for the runs.
+
+A document holds one service (4 to 30 kB in the runs above), so any service can be shown, at the price of another
+execution for each. The four ablations are separate requests, which spreads them over workers. They start after the
+charts have arrived, so that they do not compete with them.
+
+## Signing in
+
+A token in the URL's fragment would stay out of server logs, but not out of the browser's history or a captured
+terminal. So the link holds a single-use code, and `twin up` prints it only on a terminal. The browser keeps the token
+in local storage, not in a cookie: cookies are shared by all ports of a host, and would need protection against
+cross-site requests on every route. The price is that a script injection could read the token, which the
+Content-Security-Policy is there to prevent.
