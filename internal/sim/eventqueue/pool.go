@@ -27,11 +27,7 @@ func (p *Pool) Add(event *sim.Event) int32 {
 func (p *Pool) Get(handle int32) *sim.Event { return &p.events[handle] }
 
 // ReleaseAll makes handles available for reuse.
-func (p *Pool) ReleaseAll(handles []int32) {
-	for _, handle := range handles {
-		p.free = append(p.free, handle)
-	}
-}
+func (p *Pool) ReleaseAll(handles []int32) { p.free = append(p.free, handles...) }
 
 // Len returns the count of stored events.
 func (p *Pool) Len() int { return len(p.events) - len(p.free) }
