@@ -50,3 +50,8 @@ The simulator now gives each partition a random clock.
 
 Of the defects that other kernels shipped, seven have a scripted test in `timewarp/pitfalls_test.go`, checkpoints of
 restored runs have a random one, and pinned digests cover map order and differences between architectures.
+
+After the history was rewritten, 100,000 further random models passed. To test the tests I planted eleven defects in
+GVT, cancellation, fossil collection, throttling and checkpoints. Nine were caught at once, and the deadlock above
+after I added a model whose speculation is always wrong. One is still not caught: keeping output held while a
+checkpoint is in progress. The ordinary release rule appears to cover that case; the explicit flush stays.

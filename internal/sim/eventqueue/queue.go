@@ -49,6 +49,18 @@ func (q *Queue) MinTime() sim.Time {
 	return q.heap[0].time
 }
 
+// PeekCount is the count of items that PeekItem can return.
+const PeekCount = 1 + heapArity
+
+// PeekItem returns the next item for index 0, and otherwise a candidate for the one after it.
+// It returns -1 if there is none.
+func (q *Queue) PeekItem(index int) int32 {
+	if index >= len(q.heap) {
+		return -1
+	}
+	return q.heap[index].item
+}
+
 // Push adds item at time.
 func (q *Queue) Push(time sim.Time, item int32) {
 	entry, tail := heapEntry{time: time, item: item}, q.getTail(time)

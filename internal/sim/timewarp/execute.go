@@ -1,7 +1,9 @@
 package timewarp
 
 import (
+	"github.com/kobaltline/twin/internal/prefetch"
 	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/sim/eventqueue"
 )
 
 const (
@@ -9,6 +11,8 @@ const (
 	// stateBytesPerStep bytes per step of the interval: small states are cheaper to save than to replay.
 	maxSaveInterval   = 64
 	stateBytesPerStep = 16
+	// minPrefetchLPs is the partition size from which LPs and events no longer fit the L2 cache.
+	minPrefetchLPs = 4096
 )
 
 // localLP is an LP of this partition with the data that every step uses. It fills two cache lines.
@@ -29,6 +33,9 @@ func (p *Partition) getLocalIndex(lp *localLP) int32 { return p.routes.locations
 // executeTime visits every LP that has an event, an anti-message, a timer or an undone step at now.
 func (p *Partition) executeTime(now sim.Time) error {
 	handles := p.fillInboxes(now)
+	if len(p.lps) >= minPrefetchLPs {
+		p.prefetchNextVisit()
+	}
 	active := p.inboxes.ListActive()
 	p.visitCount += int64(len(active))
 	for position, index := range active {
@@ -47,6 +54,21 @@ func (p *Partition) executeTime(now sim.Time) error {
 		p.history.closeSegment()
 	}
 	return err
+}
+
+// prefetchNextVisit loads the next event's LP, and the events that may follow it, into the cache.
+func (p *Partition) prefetchNextVisit() {
+	for index := eventqueue.PeekCount - 1; index >= 0; index-- {
+		item := p.queue.PeekItem(index)
+		if item>>antiMessageShift != 0 {
+			continue
+		}
+		if event := p.pool.Get(item); index > 0 {
+			prefetch.Value(event)
+		} else if localLPs, _ := p.routes.resolve(event.Target); len(localLPs) > 0 {
+			prefetch.Value(&p.lps[localLPs[0]])
+		}
+	}
 }
 
 // fillInboxes fans the queue's items at now out to the local LPs and returns the event handles.
