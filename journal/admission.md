@@ -10,6 +10,11 @@ quarter of the capacity, and n floods leave 3/(n+3) of it free. These alternativ
 In virtual time (`TestOverloadRefusesOnlyTheFloodAndKeepsThroughput`), a submitter at five times capacity for 300 s leaves
 throughput above 90% of capacity and the queue at 257 or fewer, and no other submitter is refused.
 
+On real processes (400 hosts, 4 cores of a shared machine, one run of 45 s), a flood at five times capacity got 246 verdicts
+a second, against 244 when draining a short backlog. The queue stayed at 256, and five rehearsals of another submitter took
+0.13 to 0.18 s. The leader's resident memory still rose from 107 to 127 MiB while the queue was full; the run was too short
+to show where it levels off.
+
 A retry of an accepted submission must not be refused by a queue that the submission itself filled. So the rehearsal ID is
 a hash of the submitter and the idempotency key, and the server looks it up before admission.
 
