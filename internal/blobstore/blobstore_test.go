@@ -117,7 +117,7 @@ func TestDeletionCollectsOnlyUnsharedChunks(t *testing.T) {
 	server := ledgertest.Start(t, 1).Servers[0]
 	deleted, kept := server.AddSnapshot(t, "deleted", "a", "b"), server.AddSnapshot(t, "kept", "b", "c")
 	uploading := server.PutChunks(t, "d")
-	requireNoError(t, server.Ledger.DeleteSnapshot(t.Context(), "", "deleted"))
+	deleteSnapshot(t, server, "deleted")
 	requireNoError(t, server.Blobs.Reconcile(t.Context(), server.Ledger, false))
 	requireChunkCount(t, server, uploading, 1)
 	collectChunks(t, server)
@@ -141,7 +141,7 @@ func TestUploadFailsIfConcurrentDeletionCollectsItsChunks(t *testing.T) {
 	server := ledgertest.Start(t, 1).Servers[0]
 	digests := server.AddSnapshot(t, "old", "a")
 	_, err := server.Ledger.AddSnapshot(t.Context(), ledger.Snapshot{ID: "new"}, digests, interruptedReplicator{server.Blobs, sync.OnceFunc(func() {
-		requireNoError(t, server.Ledger.DeleteSnapshot(t.Context(), "", "old"))
+		deleteSnapshot(t, server, "old")
 		collectChunks(t, server)
 	})})
 	requireError(t, err, blobstore.ErrNotFound)
@@ -154,7 +154,7 @@ func TestPinProtectsUploadAcrossRestart(t *testing.T) {
 	t.Parallel()
 	server := ledgertest.Start(t, 1).Servers[0]
 	digests := server.AddSnapshot(t, "old", "a")
-	requireNoError(t, server.Ledger.DeleteSnapshot(t.Context(), "", "old"))
+	deleteSnapshot(t, server, "old")
 	_, err := server.Ledger.AddSnapshot(t.Context(), ledger.Snapshot{ID: "new"}, digests, interruptedReplicator{server.Blobs, func() {
 		reopened, err := blobstore.Open(blobstore.Config{DataDirectory: server.DataDirectory})
 		requireNoError(t, err)
@@ -163,4 +163,10 @@ func TestPinProtectsUploadAcrossRestart(t *testing.T) {
 	}})
 	requireNoError(t, err)
 	requireChunkCount(t, server, digests, 1)
+}
+
+func deleteSnapshot(t *testing.T, server *ledgertest.Server, id string) {
+	t.Helper()
+	_, err := server.Ledger.DeleteSnapshot(t.Context(), "", id)
+	requireNoError(t, err)
 }

@@ -164,11 +164,15 @@ func TestSnapshotCatalog(t *testing.T) {
 	})
 	id := f.acceptRehearsal("", "r1", "alice")
 	f.requireOutcome(newVerdict(0), ledger.VerdictCreated)
-	requireError(t, f.DeleteSnapshot(ctx, "", "snapshot"), ledger.ErrConflict)
+	deleteSnapshot := func(requestID string) error {
+		_, err := f.DeleteSnapshot(ctx, requestID, "snapshot")
+		return err
+	}
+	requireError(t, deleteSnapshot(""), ledger.ErrConflict)
 	f.requireFinalStatus(ledger.Completion{ID: id, IncompleteReason: "cancelled"}, ledger.StatusIncomplete)
-	requireNoError(t, f.DeleteSnapshot(ctx, "request", "snapshot"))
-	requireNoError(t, f.DeleteSnapshot(ctx, "request", "snapshot"))
-	requireError(t, f.DeleteSnapshot(ctx, "", "snapshot"), ledger.ErrNotFound)
+	requireNoError(t, deleteSnapshot("request"))
+	requireNoError(t, deleteSnapshot("request"))
+	requireError(t, deleteSnapshot(""), ledger.ErrNotFound)
 	_, err := f.AcceptRehearsal(ctx, "", newRehearsal("r2", "alice"))
 	requireError(t, err, ledger.ErrNotFound)
 	requireVerdicts(t, f.cluster, 0, 1)

@@ -95,14 +95,14 @@ func applyAddSnapshot(tx *transaction, input addSnapshotInput) (Snapshot, error)
 // DeleteSnapshot removes a snapshot and those derived from it, which would keep its chunks, from
 // the catalog. Their verdicts stay. It refuses with ErrNotFound, or with ErrConflict while an
 // unfinished rehearsal or rollout uses one of them.
-func (l *Ledger) DeleteSnapshot(ctx context.Context, requestID, id string) error {
-	_, err := deleteSnapshotCommand.execute(ctx, l, requestID, id)
-	return err
+func (l *Ledger) DeleteSnapshot(ctx context.Context, requestID, id string) (Snapshot, error) {
+	return deleteSnapshotCommand.execute(ctx, l, requestID, id)
 }
 
-func applyDeleteSnapshot(tx *transaction, id string) (struct{}, error) {
-	if _, found := tx.GetSnapshot(id); !found {
-		return struct{}{}, newRefusal(ErrNotFound, "snapshot %q does not exist", id)
+func applyDeleteSnapshot(tx *transaction, id string) (Snapshot, error) {
+	deleted, found := tx.GetSnapshot(id)
+	if !found {
+		return Snapshot{}, newRefusal(ErrNotFound, "snapshot %q does not exist", id)
 	}
 	isDeleted := map[string]bool{}
 	for _, snapshot := range tx.ListSnapshots() {
@@ -114,16 +114,16 @@ func applyDeleteSnapshot(tx *transaction, id string) (struct{}, error) {
 	}
 	for _, rehearsal := range tx.ListUnfinishedRehearsals() {
 		if isDeleted[rehearsal.Snapshot] {
-			return struct{}{}, newRefusal(ErrConflict, "snapshot %s is used by unfinished rehearsal %s", id, rehearsal.ID)
+			return Snapshot{}, newRefusal(ErrConflict, "snapshot %s is used by unfinished rehearsal %s", id, rehearsal.ID)
 		}
 	}
 	for _, r := range tx.ListOpenRollouts() {
 		if isDeleted[r.Snapshot] && !r.HasEnded() {
-			return struct{}{}, newRefusal(ErrConflict, "snapshot %s is used by rollout %s", id, r.ID)
+			return Snapshot{}, newRefusal(ErrConflict, "snapshot %s is used by rollout %s", id, r.ID)
 		}
 	}
 	tx.incrementCounter(deletionEpochCounter)
-	return struct{}{}, nil
+	return deleted, nil
 }
 
 // GetSnapshot returns the snapshot with the given ID.

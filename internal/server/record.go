@@ -15,7 +15,9 @@ const storedRequestVersion = 1
 // storedRequest is the content of ledger.Rehearsal.Request: all that a leader
 // needs to schedule the rehearsal.
 type storedRequest struct {
-	Version     int             `json:"version"`
+	Version int `json:"version"`
+	// Digest distinguishes a retry from another request with the same idempotency key.
+	Digest      string          `json:"digest"`
 	Change      json.RawMessage `json:"change"`
 	ChangeName  string          `json:"change_name,omitempty"`
 	IsFleetWide bool            `json:"fleet_wide,omitempty"`

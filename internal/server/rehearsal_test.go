@@ -87,6 +87,8 @@ func TestFullQueueRefusesOnlyItsSubmitterAndNotRetries(t *testing.T) {
 	if first, retry := c.sendRequest(request), c.sendRequest(request); first.ID == "" || retry.ID != first.ID {
 		t.Fatalf("first response %s, retry %s", first.body, retry.body)
 	}
+	request.body = strings.Replace(request.body, "{", `{"scenario_names": ["surge"],`, 1)
+	c.requireCode(c.sendRequest(request).Error, api.CodeConflict)
 	_, err := c.operator.SubmitRehearsal(t.Context(), newRequest(2))
 	if c.requireCode(err, api.CodeOverloaded); api.ConvertError(err).RetryAfterSeconds <= 0 {
 		t.Fatalf("refusal without a retry time: %#v", err)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
@@ -160,12 +161,20 @@ func (s *Server) listSnapshots(r *http.Request) (api.SnapshotList, error) {
 }
 
 func (s *Server) deleteSnapshot(r *http.Request) (api.Snapshot, error) {
-	document, err := s.getSnapshot(r)
-	if err == nil {
-		err = s.callLedger(r.Context(), func(ctx context.Context) error { return s.ledger.DeleteSnapshot(ctx, getRequestID(r), document.ID) })
+	reference := r.PathValue("id")
+	// A retry no longer finds the snapshot, and gets the first outcome from the ledger.
+	target, err := s.getSnapshot(r)
+	if err != nil && !api.HasCode(err, api.CodeNotFound) {
+		return target, err
 	}
-	if err == nil {
-		s.logger.Info("snapshot deleted", "snapshot", document.ID, "caller", getCaller(r).Name)
+	var deleted ledger.Snapshot
+	err = s.callLedger(r.Context(), func(ctx context.Context) (err error) {
+		deleted, err = s.ledger.DeleteSnapshot(ctx, getRequestID(r)+reference, cmp.Or(target.ID, reference))
+		return err
+	})
+	if err != nil {
+		return api.Snapshot{}, err
 	}
-	return document, err
+	s.logger.Info("snapshot deleted", "snapshot", deleted.ID, "caller", getCaller(r).Name)
+	return describeSnapshot(deleted)
 }

@@ -52,3 +52,14 @@ func TestInvalidSnapshotsAreRefused(t *testing.T) {
 	c.sendRequest(put)
 	c.requireCode(c.sendRequest(create).Error, api.CodeInvalidInput)
 }
+
+func TestRetriedDeletionReturnsTheFirstOutcome(t *testing.T) {
+	c := startRehearsalCluster(t, 1, Config{})
+	requireValue(c.operator.UploadSnapshot(t.Context(), newTestSnapshot(t, snapshottest.Fleet{ConfigYAML: "defaults: {max_retries: 1}"})))
+	for _, expected := range requireValue(c.operator.ListSnapshots(t.Context())).Snapshots {
+		request := rawRequest{method: http.MethodDelete, path: "/v1/snapshots/latest", token: c.clientConfig.Token, requestID: expected.ID}
+		if first, retry := c.sendRequest(request), c.sendRequest(request); first.ID != expected.ID || retry.ID != expected.ID {
+			t.Fatalf("first response %s, retry %s; expected snapshot %s", first.body, retry.body, expected.ID)
+		}
+	}
+}

@@ -3,7 +3,9 @@ package server
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -53,7 +55,7 @@ func (c *coordinator) acceptRehearsal(ctx context.Context, id, submitter string,
 	var isRetry bool
 	err := c.readLedger(ctx, func(view *ledger.View) (err error) {
 		if previous, isRetry = view.GetRehearsal(id); isRetry {
-			return nil
+			return checkSameRequest(previous, request)
 		}
 		if target, err = findSnapshot(view, request.Snapshot); err != nil {
 			return err
@@ -61,9 +63,6 @@ func (c *coordinator) acceptRehearsal(ctx context.Context, id, submitter string,
 		policy, err = c.readPolicy(view)
 		return err
 	})
-	if isRetry && (previous.Change != request.Change.Digest() || previous.Submitter != submitter) {
-		return api.Errorf(api.CodeConflict, "the %s was already used for change %s", api.RequestIDHeader, previous.Change)
-	}
 	if err != nil || isRetry {
 		return err
 	}
@@ -79,14 +78,31 @@ func (c *coordinator) acceptRehearsal(ctx context.Context, id, submitter string,
 	}
 	record.ID, record.Submitter = id, submitter
 	err = c.callLedger(ctx, func(ctx context.Context) error {
-		_, err := c.ledger.AcceptRehearsal(ctx, id, record)
-		return err
+		accepted, err := c.ledger.AcceptRehearsal(ctx, id, record)
+		return cmp.Or(err, checkSameRequest(accepted, request))
 	})
 	if err != nil {
 		return err
 	}
 	c.logger.Info("rehearsal accepted", "rehearsal", id, "submitter", submitter, "change", record.Change, "snapshot", record.Snapshot)
 	return c.syncRehearsals()
+}
+
+// computeRequestDigest identifies the content of a normalized request.
+func computeRequestDigest(request api.RehearsalRequest) string {
+	request.ChangeFile = nil
+	// Encoding fails only for a number that JSON cannot hold, and so that no decoded request has.
+	encoded, _ := json.Marshal(request)
+	return fmt.Sprintf("%x", sha256.Sum256(encoded))
+}
+
+// checkSameRequest refuses a request that reuses the ID of another, whose result would not answer it.
+func checkSameRequest(accepted ledger.Rehearsal, request api.RehearsalRequest) error {
+	record, err := decodeRehearsal(accepted)
+	if err == nil && record.request.Digest != computeRequestDigest(request) {
+		return api.Errorf(api.CodeConflict, "the %s was already used for rehearsal %s, whose request differs", api.RequestIDHeader, accepted.ID)
+	}
+	return err
 }
 
 // normalizeRequest checks the options, fills in defaults and parses ChangeFile into Change.
@@ -132,7 +148,8 @@ func (s *Server) buildRehearsal(ctx context.Context, request api.RehearsalReques
 		return record, err
 	}
 	stored := storedRequest{
-		Version: storedRequestVersion, ChangeName: request.Change.Name, IsFleetWide: request.Change.Services.IsAll(),
+		Version: storedRequestVersion, Digest: computeRequestDigest(request),
+		ChangeName: request.Change.Name, IsFleetWide: request.Change.Services.IsAll(),
 		HostCount: target.HostCount, CustomScenarios: map[string]storedScenario{},
 		Priority: request.Priority, TimeoutSeconds: request.TimeoutSeconds, Options: request.RunOptions,
 	}
