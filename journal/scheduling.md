@@ -50,6 +50,20 @@ Wrong guesses:
 A worker's speed is its wall-clock time per CPU second, not its time against the prediction: task costs vary too much with
 the change. That misses a CPU that is itself slow, which only the lag rule catches.
 
+## On real processes
+
+These runs used 4,000 hosts on 8 or 10 cores of a machine with a load average near 50, so they are noisy. Each triple is
+seeds 1, 2 and 3, with the two variants run alternately.
+
+The assumed costs were wrong: a fleet-wide change took 17 core-seconds and the median single-service one 0.08. That
+suggested the **spare slot**, added after the table above, so that short tasks do not wait for long ones. Its gain is
+unproven. The p99 of a burst was 1.20, 1.80 and 3.29 s with it and 1.41, 1.76 and 3.07 s without, and under the assumed
+costs it loses up to 14% in virtual time. It stays because, in virtual time, a small change that arrives behind 20 s tasks
+ends within 1 s.
+
+With one of ten workers at a fifth of its speed and another frozen, the p99 over 200 single-service changes was 7.8, 7.7
+and 4.8 s, against 4.4, 8.6 and 4.7 s without faults: +80%, -10% and +2%. That does not establish the target of +30%.
+
 ## One scheduler, not one shard per 256 workers
 
 The starting design had shards. Before building them, the leader was loaded with 4,000 real TLS sessions from a throwaway
