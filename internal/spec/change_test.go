@@ -80,11 +80,13 @@ func TestChangeDigestCoversEveryField(t *testing.T) {
 func TestInvalidChangeNamesLineAndCause(t *testing.T) {
 	fleet := mustParse(t, ParseFleetConfig, "keys: {banner: {inert: true}}")
 	for text, expected := range map[string]string{
-		"":                                  `input.yaml:1: the change needs the field "services"`,
-		"services: all":                     "at least one key",
-		"services: []\nset: {crash: never}": ":1: services is empty",
-		"services: all\nsett: {}":           `:2: unknown field "sett"`,
-		"services: all\nset:\n\tcrash: 1":   ":3: invalid YAML",
+		"":                                                          `input.yaml:1: the change needs the field "services"`,
+		"```yaml\nservices: all\n```":                               "code fence in line 1",
+		"name:\u00a0x\nservices: all":                               "(U+00A0) with a space in line 1",
+		"services: all":                                             "at least one key",
+		"services: []\nset: {crash: never}":                         ":1: services is empty",
+		"services: all\nsett: {}":                                   `:2: unknown field "sett"`,
+		"services: all\nset:\n\tcrash: 1":                           ":3: invalid YAML",
 		"services: all\nset: {startup_time: 240}":                   ":2: startup_time: \"240\" is not a duration with a unit",
 		"services: all\nset:\n  cpu_cost: 1,5":                      `:3: cpu_cost: "1,5" is not a number`,
 		"services: all\nset: {autoscaler.target_cpu: 50}":           "outside the range 0.01 to 1",

@@ -81,7 +81,7 @@ func parseTree(file string, data []byte) (*yaml.Node, error) {
 		if err := stream.Decode(&next); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return nil, convertSyntaxError(file, err)
+			return nil, convertSyntaxError(file, data, err)
 		}
 		if isNull(next.Content[0]) {
 			continue
@@ -129,7 +129,13 @@ func convertJSONValue(value any) *yaml.Node {
 	return node
 }
 
-func convertSyntaxError(file string, err error) error {
+// convertSyntaxError also names what pasting from a web page leaves behind, which the parser's messages do not.
+func convertSyntaxError(file string, data []byte, err error) error {
+	for _, artifact := range [][2]string{{"```", "remove the Markdown code fence"}, {"\u00a0", "replace the non-breaking space (U+00A0) with a space"}} {
+		if prefix, _, found := bytes.Cut(data, []byte(artifact[0])); found {
+			err = fmt.Errorf("%w; %s in line %d", err, artifact[1], bytes.Count(prefix, []byte("\n"))+1)
+		}
+	}
 	line, cause := 0, strings.TrimPrefix(err.Error(), "yaml: ")
 	if _, scanErr := fmt.Sscanf(cause, "line %d:", &line); scanErr == nil {
 		_, cause, _ = strings.Cut(cause, ": ")
