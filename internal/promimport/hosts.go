@@ -19,9 +19,10 @@ const missingValue = -1
 // cpuSeries is one series of the CPU query. A host has several if its labels changed, or if
 // several replicas of Prometheus scrape it.
 type cpuSeries struct {
-	labels     model.Metric
-	values     []int16 // from 0 to telemetry.CPUScale
-	lastSample int
+	labels      model.Metric
+	values      []int16 // from 0 to telemetry.CPUScale
+	firstSample int
+	lastSample  int
 }
 
 // host holds everything fetched for one value of the host label.
@@ -100,7 +101,7 @@ func (t *hostTable) addCPUSeries(stream *model.SampleStream) error {
 		}
 		// An idle counter can advance faster than the clock, which makes the utilization negative.
 		series.values[sample] = int16(telemetry.QuantizeCPU(fraction))
-		series.lastSample = max(series.lastSample, sample)
+		series.firstSample, series.lastSample = min(series.firstSample, sample), max(series.lastSample, sample)
 	}
 	return nil
 }
@@ -111,7 +112,8 @@ func (t *hostTable) findOrAddSeries(hostLabel model.LabelValue, labels model.Met
 	}
 	series, fingerprint := t.byLabel[hostLabel].series, labels.Fingerprint()
 	if series[fingerprint] == nil {
-		series[fingerprint] = &cpuSeries{labels: labels, values: slices.Repeat([]int16{missingValue}, t.server.window.SampleCount)}
+		sampleCount := t.server.window.SampleCount
+		series[fingerprint] = &cpuSeries{labels: labels, values: slices.Repeat([]int16{missingValue}, sampleCount), firstSample: sampleCount}
 		t.jobs[labels[model.JobLabel]] = true
 	}
 	return series[fingerprint]

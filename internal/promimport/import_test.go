@@ -37,12 +37,38 @@ func runImport(t *testing.T, url string, modify func(*Options)) (Result, error) 
 }
 
 func TestImportFromRealPrometheus(t *testing.T) {
-	url := "http://twin:secret@" + startPrometheus(t)
+	url := startPrometheus(t, listTestTargets())
 	for name, test := range map[string]func(*testing.T, string){
 		"node_exporter defaults": testDefaults, "equivalent options": testEquivalentOptions,
 		"calls": testCalls, "existing hosts.csv": testKeepHosts, "invalid input": testInvalidInput,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, url) })
+	}
+}
+
+func TestStalenessResetsAndNaNInRealPrometheus(t *testing.T) {
+	url := startPrometheus(t, []testTarget{
+		{`instance="a-removed",service="web",zone="a"`, 0.5, scrapeAbsent, 100, 360},
+		{`instance="b-rebooted",service="web",zone="a"`, 0.2, scrapeRebooting, 200, 202},
+		{`instance="c-nan",service="web",zone="a"`, 0.3, scrapeNaN, 50, 52},
+		{`instance="d-moved",service="web",zone="a"`, 0.9, scrapeAbsent, 357, 360},
+		{`instance="d-moved",service="db",zone="a"`, 0.1, scrapeAbsent, -10, 357},
+		{labels: `instance="e",service="db",zone="a"`, cpu: 0.1},
+	})
+	result, err := runImport(t, url, nil)
+	requireNoError(t, err)
+	database, web := result.Snapshot.Services[0], result.Snapshot.Services[1]
+	assertEqual(t, "last sample of the removed target", web.Slots[0].LastSample, 99)
+	assertEqual(t, "CPU during NaN samples", web.CPURow(51)[2], 3000)
+	assertEqual(t, "slot count of the service that a host joined in the last minutes", len(database.Slots), 2)
+	if cpu := web.CPURow(202)[1]; cpu > 2000 || len(web.Failures) != 1 || web.Failures[0].FirstSample != 200 {
+		t.Errorf("CPU across a counter reset is %d with failures %+v; expected at most 2000 and one onset at 200", cpu, web.Failures)
+	}
+
+	result, err = runImport(t, url, func(o *Options) { o.UpQuery = `up{job="misspelled"}` })
+	requireNoError(t, err)
+	if !strings.Contains(strings.Join(result.Coverage.Warnings, "\n"), "no series of --up-query") {
+		t.Errorf("warnings %q do not report that failures were not recorded", result.Coverage.Warnings)
 	}
 }
 

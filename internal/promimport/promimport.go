@@ -54,7 +54,9 @@ func NewDefaultOptions() Options {
 	return Options{
 		QueryTimeout: 2 * time.Minute, Concurrency: 4, HostsPerQuery: 500,
 		// rate() would divide by the whole range, and so report a host that just started as busy.
-		CPUQuery:  `1 - avg without (cpu, mode) (irate(node_cpu_seconds_total{mode="idle",$selector}[5m]))`,
+		// The second part drops the rate across a reboot, in which the downtime would count as busy.
+		CPUQuery: `1 - avg without (cpu, mode) (irate(node_cpu_seconds_total{mode="idle",$selector}[5m]))` +
+			` unless ignoring (cpu, mode) idelta(node_cpu_seconds_total{mode="idle",cpu="0",$selector}[5m]) < 0`,
 		UpQuery:   `up{$selector}`,
 		HostLabel: "instance", ServiceLabels: []string{"service", "app", "job"},
 		ZoneLabels: []string{"zone", "availability_zone", "datacenter"}, RackLabels: []string{"rack"}, RegionLabels: []string{"region"},

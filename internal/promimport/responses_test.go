@@ -10,7 +10,7 @@ import (
 	"testing"
 )
 
-// stubServer gives responses that a backfilled Prometheus cannot: warnings, staleness and overload.
+// stubServer gives responses that one Prometheus does not: warnings, replicas and overload.
 type stubServer struct {
 	warnings     []string
 	failureCodes []int // the status codes of the first requests
@@ -85,4 +85,33 @@ func TestPartialResultsNeedAllowPartial(t *testing.T) {
 	result, _, err := importFromStub(t, &stubServer{warnings: warnings}, true)
 	requireNoError(t, err)
 	assertEqual(t, "first warning", result.Coverage.Warnings[0], "--cpu-query: store 2 is unavailable")
+}
+
+func TestCredentialsAreNotRedirectedToAnotherOrigin(t *testing.T) {
+	stub := &stubServer{}
+	other := httptest.NewServer(stub)
+	defer other.Close()
+	for _, test := range []struct {
+		location   string
+		status     int
+		isFollowed bool
+	}{
+		{other.URL, http.StatusTemporaryRedirect, false},
+		{"/moved", http.StatusFound, false}, // The body of a query would be dropped.
+		{"/moved", http.StatusTemporaryRedirect, true},
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if strings.HasPrefix(request.URL.Path, "/moved") {
+				(&stubServer{}).ServeHTTP(writer, request)
+			} else {
+				http.Redirect(writer, request, test.location+request.URL.RequestURI(), test.status)
+			}
+		}))
+		_, err := runImport(t, server.URL, func(o *Options) { o.BearerTokenFile = writeTestFile(t, t.TempDir(), "token", "token") })
+		server.Close()
+		if (err == nil) != test.isFollowed || err != nil && !strings.Contains(err.Error(), "redirects to") {
+			t.Errorf("%+v: got error %v", test, err)
+		}
+	}
+	assertEqual(t, "request count of the other origin", stub.requestCount.Load(), 0)
 }

@@ -29,8 +29,9 @@ const (
 	maxAttemptCount   = 4
 	initialRetryDelay = 500 * time.Millisecond
 	// responseGrace lets the server report its own timeout, after which the query can be split.
-	responseGrace   = 10 * time.Second
-	maxWarningCount = 20
+	responseGrace    = 10 * time.Second
+	maxWarningCount  = 20
+	maxRedirectCount = 5
 )
 
 // errQueryTooLarge marks a query that exceeded a server limit and may succeed in smaller parts.
@@ -60,6 +61,9 @@ func newServer(options *Options, window snapshot.Window) (*server, error) {
 	httpClient, err := newHTTPClient(options, address.User)
 	if err != nil {
 		return nil, spec.Errorf(options.HTTPConfigFile, 0, "invalid HTTP client configuration: %v", err)
+	}
+	if httpClient.CheckRedirect == nil { // It is set if follow_redirects is false.
+		httpClient.CheckRedirect = checkRedirect
 	}
 	address.User = nil
 	client, err := promapi.NewClient(promapi.Config{Address: address.String(), Client: httpClient})
@@ -97,6 +101,16 @@ func newHTTPClient(options *Options, user *url.Userinfo) (*http.Client, error) {
 	return config.NewClientFromConfig(clientConfig, "twin", config.WithUserAgent("twin"))
 }
 
+// checkRedirect admits only a redirect that keeps the origin and the method. The client library
+// would send the credentials to any scheme and port of the host, and custom headers to any host.
+func checkRedirect(request *http.Request, previous []*http.Request) error {
+	first, target := previous[0], url.URL{Scheme: request.URL.Scheme, Host: request.URL.Host, Path: request.URL.Path}
+	if target.Scheme == first.URL.Scheme && target.Host == first.URL.Host && request.Method == first.Method && len(previous) <= maxRedirectCount {
+		return nil
+	}
+	return spec.Errorf("", 0, "--prometheus redirects to %.300s; pass the final URL, up to /api/v1", target.String())
+}
+
 // sendRequest calls request, with retries after transient failures. subject names it in errors.
 func (s *server) sendRequest(ctx context.Context, subject string, request func(context.Context) (promv1.Warnings, error)) error {
 	for attempt := 1; ; attempt++ {
@@ -120,6 +134,9 @@ func (s *server) sendRequest(ctx context.Context, subject string, request func(c
 }
 
 func classifyError(subject string, err error) (isTransient bool, classified error) {
+	if redirect, isRedirect := errors.AsType[*spec.InputError](err); isRedirect {
+		return false, redirect
+	}
 	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
 		return false, spec.Errorf("", 0, "%s: %v; set tls_config.ca_file in --http-config", subject, err)
 	}

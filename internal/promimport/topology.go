@@ -32,7 +32,7 @@ func (t *hostTable) resolveTopology() (*snapshot.Fleet, error) {
 		t.findLabel(options.ServiceLabels), t.findLabel(options.ZoneLabels), t.findLabel(options.RackLabels), t.findLabel(options.RegionLabels),
 	}
 	var rows []snapshot.HostRow
-	var movedHosts []string
+	var movedHosts, hostsWithoutUp []string
 	for _, hostLabel := range slices.Sorted(maps.Keys(t.byLabel)) {
 		source := t.byLabel[hostLabel]
 		current, hasMoved := source.mergeSeries(labels.service)
@@ -43,9 +43,13 @@ func (t *hostTable) resolveTopology() (*snapshot.Fleet, error) {
 		if source.name = row.Host; hasMoved {
 			movedHosts = append(movedHosts, row.Host)
 		}
+		if source.up == nil && options.UpQuery != "" {
+			hostsWithoutUp = append(hostsWithoutUp, row.Host)
+		}
 		rows, t.included = append(rows, row), append(t.included, source)
 	}
 	t.server.warnAboutNames("hosts with several services, recorded only for the latest", movedHosts)
+	t.server.warnAboutNames("hosts recorded as always up because they have no series of --up-query", hostsWithoutUp)
 	if options.KeepHosts {
 		return t.readExistingHosts()
 	}
@@ -73,8 +77,9 @@ func (t *hostTable) findLabel(candidates []string) model.LabelName {
 // mergeSeries sets cpu to the maximum over the series of the host's latest service, and returns the
 // latest labels. hasMoved reports that series of another service were dropped.
 func (h *host) mergeSeries(serviceLabel model.LabelName) (labels model.Metric, hasMoved bool) {
+	// A range function ignores staleness, so a replaced series can also reach the end of the window.
 	latest := slices.MaxFunc(slices.Collect(maps.Values(h.series)), func(a, b *cpuSeries) int {
-		return cmp.Or(cmp.Compare(a.lastSample, b.lastSample), cmp.Compare(a.labels.String(), b.labels.String()))
+		return cmp.Or(cmp.Compare(a.lastSample, b.lastSample), cmp.Compare(a.firstSample, b.firstSample), cmp.Compare(a.labels.String(), b.labels.String()))
 	})
 	h.cpu = latest.values
 	for _, series := range h.series {
