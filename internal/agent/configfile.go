@@ -9,8 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/kobaltline/twin/internal/durable"
 	"github.com/kobaltline/twin/internal/spec"
 )
 
@@ -86,13 +85,13 @@ func (f *configFile) writeConfig(settings map[string]string) (isChanged bool, er
 	return isChanged, f.saveOriginals(owned)
 }
 
-// replaceContent renames a synced temporary file over the config file, which keeps its permissions.
+// replaceContent is durable, because the caller then forgets the original values that it restored.
 func (f *configFile) replaceContent(content map[string]json.RawMessage) error {
 	data, err := json.MarshalIndent(content, "", "  ")
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(f.path, append(data, '\n'), 0o644, renameio.WithTempDir(filepath.Dir(f.path)))
+	return durable.WriteFile(f.path, append(data, '\n'), 0o644)
 }
 
 func (f *configFile) saveOriginals(originals map[string]string) error {

@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/durable"
 )
 
 const (
@@ -28,18 +29,20 @@ type quietLogger struct{ pebble.Logger }
 func (quietLogger) Infof(string, ...any) {}
 
 func openStore(dataDirectory string) (*store, error) {
-	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
+	if err := durable.MkdirAll(vfs.Default, dataDirectory, 0o700); err != nil {
 		return nil, err
 	}
 	directory := filepath.Join(dataDirectory, "state")
-	db, err := pebble.Open(directory, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}})
+	// The default format reads a corrupt log record as a torn tail, and drops all later writes.
+	db, err := pebble.Open(directory, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}, FormatMajorVersion: pebble.FormatWALSyncChunks})
 	if err != nil {
 		return nil, fmt.Errorf("open the agent's state in %s: %w", directory, err)
 	}
 	s := &store{db: db}
 	version, err := s.getValue(versionKey)
 	if err == nil && version == nil {
-		err = s.putValue(versionKey, []byte(formatVersion))
+		// Pebble creates the first log before it raises the format. Flush starts another log.
+		err = errors.Join(s.putValue(versionKey, []byte(formatVersion)), db.Flush())
 	} else if err == nil && string(version) != formatVersion {
 		err = fmt.Errorf("the state in %s has format version %q; this release reads version %s", directory, version, formatVersion)
 	}

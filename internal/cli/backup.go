@@ -12,6 +12,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/backup"
 	"github.com/kobaltline/twin/internal/client"
+	"github.com/kobaltline/twin/internal/durable"
 	"github.com/kobaltline/twin/internal/ledger"
 	"github.com/kobaltline/twin/internal/spec"
 )
@@ -53,7 +54,7 @@ func createBackup(ctx context.Context, cluster *client.Client, arguments []strin
 	if summary, err = backup.Verify(file.Name()); err != nil {
 		return summary, err
 	}
-	return summary, file.CloseAtomicallyReplace()
+	return summary, durable.CommitFile(file)
 }
 
 // withBackupFile returns a RunE function that calls read with the FILE argument.

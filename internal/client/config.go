@@ -6,9 +6,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v3"
 
+	"github.com/kobaltline/twin/internal/durable"
 	"github.com/kobaltline/twin/internal/spec"
 )
 
@@ -58,7 +58,7 @@ func (c Config) Save(path string) error {
 	if err != nil {
 		return fmt.Errorf("encode the client configuration: %w", err)
 	}
-	return renameio.WriteFile(path, data, 0o600)
+	return durable.WriteFile(path, data, 0o600)
 }
 
 // NewFromEnvironment returns the client that TWIN_CONFIG and TWIN_TOKEN describe.

@@ -12,11 +12,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/client"
 	"github.com/kobaltline/twin/internal/deployment"
+	"github.com/kobaltline/twin/internal/durable"
 	"github.com/kobaltline/twin/internal/pki"
 	"github.com/kobaltline/twin/internal/spec"
 )
@@ -104,7 +103,7 @@ func (c *Cluster) startProcesses(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(c.Directory.Join(descriptionFile), append(description, '\n'), 0o600)
+	return durable.WriteFile(c.Directory.Join(descriptionFile), append(description, '\n'), 0o600)
 }
 
 // ListProcesses returns the processes of one role.

@@ -18,7 +18,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kobaltline/twin/internal/durable"
 )
 
 // Role is what a certificate authorizes its holder to do.
@@ -140,14 +142,14 @@ func (a *Authority) writeKeyPair(directory, fileName string, keyPair tls.Certifi
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.MkdirAll(vfs.Default, directory, 0o700); err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(filepath.Join(directory, CAFile), a.EncodeCertificate(), 0o644); err != nil {
+	if err := durable.WriteFile(filepath.Join(directory, CAFile), a.EncodeCertificate(), 0o644); err != nil {
 		return err
 	}
 	content := append(encodeCertificate(keyPair.Leaf), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
-	return renameio.WriteFile(filepath.Join(directory, fileName), content, 0o600)
+	return durable.WriteFile(filepath.Join(directory, fileName), content, 0o600)
 }
 
 // EncodeCertificate returns the authority's public certificate in PEM.

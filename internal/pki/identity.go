@@ -110,18 +110,16 @@ func NewTokenClientTLS(authorityPEM []byte) (*tls.Config, error) {
 }
 
 func newDialerConfig(roots *x509.CertPool, expectedRoles []Role) *tls.Config {
-	return &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		// VerifyConnection verifies the chain, and the role instead of the host name.
-		InsecureSkipVerify: true,
-		VerifyConnection: func(state tls.ConnectionState) error {
-			leaf := state.PeerCertificates[0]
-			if _, err := leaf.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
-				return err
-			}
-			return checkRole(leaf, expectedRoles)
-		},
+	// VerifyConnection verifies the chain, and the role instead of the host name.
+	config := &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true, Time: time.Now}
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		leaf := state.PeerCertificates[0]
+		if _, err := leaf.Verify(x509.VerifyOptions{Roots: roots, CurrentTime: config.Time()}); err != nil {
+			return err
+		}
+		return checkRole(leaf, expectedRoles)
 	}
+	return config
 }
 
 // PeerIdentity returns the verified client of an accepted connection, or false

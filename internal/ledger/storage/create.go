@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+
+	"github.com/kobaltline/twin/internal/durable"
 )
 
 // Create initializes the store of a new cluster with the state that initialize writes. It fails
@@ -71,5 +73,5 @@ func createAtomically(options Options, populate func(*Store) error) error {
 	if err := filesystem.Rename(options.Directory, directory); err != nil {
 		return err
 	}
-	return syncDirectory(filesystem, filesystem.PathDir(directory))
+	return durable.SyncDirectory(filesystem, filesystem.PathDir(directory))
 }

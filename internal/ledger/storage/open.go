@@ -8,11 +8,14 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kobaltline/twin/internal/durable"
 )
 
 const (
@@ -83,7 +86,7 @@ func Open(options Options) (*Store, error) {
 
 // lockDirectory locks a sibling of the directory, so that the lock also covers renaming it.
 func lockDirectory(options Options) (io.Closer, error) {
-	if err := options.FS.MkdirAll(options.FS.PathDir(options.Directory), 0o700); err != nil {
+	if err := durable.MkdirAll(options.FS, options.FS.PathDir(options.Directory), 0o700); err != nil {
 		return nil, err
 	}
 	lock, err := options.FS.Lock(options.Directory + ".lock")
@@ -128,9 +131,12 @@ func openDatabase(options Options) (*Store, error) {
 		return nil, err
 	}
 	if store.db, err = pebble.Open(options.Directory, store.pebbleOptions); err != nil {
+		if strings.Contains(err.Error(), "written in unknown format major version") { // Pebble has no sentinel for this error.
+			err = fmt.Errorf("%w: %w", ErrUnsupportedVersion, err)
+		}
 		return nil, err
 	}
-	if err := errors.Join(syncDirectory(options.FS, options.FS.PathDir(options.Directory)), store.load()); err != nil {
+	if err := errors.Join(durable.SyncDirectory(options.FS, options.FS.PathDir(options.Directory)), store.load()); err != nil {
 		return nil, errors.Join(err, store.db.Close())
 	}
 	store.opened.Store(true)
@@ -163,19 +169,11 @@ func (s *Store) reportCorruption(info pebble.DataCorruptionInfo) {
 	filesystem, directory := s.options.FS, s.options.Directory
 	marker, err := filesystem.Create(filesystem.PathJoin(directory, corruptionMarker), vfs.WriteCategoryUnspecified)
 	if err == nil {
-		err = errors.Join(marker.Close(), syncDirectory(filesystem, directory))
+		err = errors.Join(marker.Close(), durable.SyncDirectory(filesystem, directory))
 	}
 	if s.opened.Load() { // During Open, the failed read returns the error.
 		s.options.OnFailure(errors.Join(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details), err))
 	}
-}
-
-func syncDirectory(filesystem vfs.FS, path string) error {
-	directory, err := filesystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 type pebbleLogger struct{ store *Store }
