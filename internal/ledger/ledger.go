@@ -140,3 +140,9 @@ func (l *Ledger) Read(ctx context.Context, read func(*View) error) error {
 func (l *Ledger) ReadLocal(read func(*View) error) error {
 	return l.node.ReadLocal(func(reader *storage.Reader) error { return read(&View{reader: reader}) })
 }
+
+// ReadUnrecovered is ReadLocal that also works while the replica is recovering or its disk is full.
+// The view may then lack any number of acknowledged commands.
+func (l *Ledger) ReadUnrecovered(read func(*View) error) error {
+	return l.node.ReadUnrecovered(func(reader *storage.Reader) error { return read(&View{reader: reader}) })
+}

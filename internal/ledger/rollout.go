@@ -56,7 +56,7 @@ func applyStartRollout(tx *transaction, start RolloutStart) (none struct{}, err 
 	}
 	r := &rollout.Rollout{
 		Definition: definition, ChangeDigest: definition.Change.Digest(), TargetHostCount: start.TargetHostCount,
-		Sequence: tx.incrementCounter("rollouts"), StartedAt: tx.now,
+		Sequence: tx.advanceSequence("rollouts"), StartedAt: tx.now,
 	}
 	for _, service := range slices.Sorted(maps.Keys(start.MultipliedValues)) {
 		tx.putRecord(tableMultipliedValues, r.ID+keySeparator+service, start.MultipliedValues[service])

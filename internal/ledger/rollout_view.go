@@ -187,7 +187,7 @@ func (tx *transaction) putRolloutHost(rolloutID string, record rollout.HostRecor
 
 // endRollout sets r's outcome. End times never decrease, so that a scan by time can stop early.
 func (tx *transaction) endRollout(r *rollout.Rollout, outcome rollout.Outcome) {
-	r.Outcome, r.WaitingFor, r.EndedAt, r.EndSequence = outcome, "", tx.now, tx.incrementCounter("rollout_ends")
+	r.Outcome, r.WaitingFor, r.EndedAt, r.EndSequence = outcome, "", tx.now, tx.advanceSequence("rollout_ends")
 	for previous := range scanRecords[rolloutEnd](tx.View, tableEndIndex, anyRolloutScope+keySeparator) {
 		if previous.Time.After(r.EndedAt) {
 			r.EndedAt = previous.Time

@@ -100,3 +100,11 @@ func (tx *transaction) incrementCounter(name string) uint64 {
 	tx.putRecord(tableCounters, name, value)
 	return value
 }
+
+// advanceSequence is incrementCounter for a value that hosts store. It is at least the Unix time in
+// milliseconds, so that it also exceeds the values that were lost by restoring a backup.
+func (tx *transaction) advanceSequence(name string) uint64 {
+	value := max(tx.getCounter(name)+1, uint64(max(0, tx.now.UnixMilli())))
+	tx.putRecord(tableCounters, name, value)
+	return value
+}

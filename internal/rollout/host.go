@@ -151,7 +151,12 @@ func (a *Apply) addUpdate(update *twinv1.ConfigUpdate) bool {
 	layer := findLayer(a.next, update.GetRollout())
 	// A rollout never turns forward again, so a reverse layer is final.
 	if layer != nil && (layer.GetUpdate().GetReverse() || !update.GetReverse()) {
-		return false
+		// A ledger that was restored from a backup may list a host that has stopped reporting.
+		needsReport := layer.GetReport() == nil && update.GetEndSequence() == 0
+		if needsReport {
+			layer.Report = &twinv1.HostReport{Rollout: update.GetRollout(), Version: 1}
+		}
+		return needsReport
 	}
 	if layer != nil || !update.GetReverse() {
 		a.Updates = append(a.Updates, update)

@@ -217,6 +217,11 @@ func (n *Node) ReadLocal(read func(*storage.Reader) error) error {
 	if state := n.GetStatus().State; state == StateRecovering || state == StateDiskFull || state == StateStopped {
 		return n.newUnavailableError()
 	}
+	return n.ReadUnrecovered(read)
+}
+
+// ReadUnrecovered calls read with the state on this replica's disk, which may be old or empty.
+func (n *Node) ReadUnrecovered(read func(*storage.Reader) error) error {
 	err := n.store.Read(read)
 	if errors.Is(err, storage.ErrClosed) {
 		return n.newUnavailableError()
