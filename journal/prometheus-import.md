@@ -33,8 +33,8 @@ change look safer, so warnings fail the import. `--allow-partial` is for warning
 
 ## What is not tested against a real server
 
-Backfilled blocks have no staleness markers and give no warnings. Staleness, warnings, replicas, NaN and
-HTTP 429 and 503 are tested against a stub. No Thanos or Mimir was run.
+Warnings, replicas, redirects and HTTP 429 and 503 are tested against a stub. No Thanos or Mimir was run.
+Staleness, NaN and counter resets were tested on the real server later; see [library-assumptions.md](library-assumptions.md).
 
 `--every` queries all six hours in each cycle. Querying only the new part would be cheaper, but would
 miss samples that arrive late.
