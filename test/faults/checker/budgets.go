@@ -15,11 +15,14 @@ func countShare(hostCount int, fraction spec.Ratio) int {
 }
 
 // checkStageBudgets compares the hosts that recorded an apply in each stage with the change's and
-// the policy's limits. The fleet's membership is constant, so no apply may fall outside a stage.
+// the policy's limits. The fleet's membership is constant, so only a host that has lost its state
+// may catch up with an ended rollout outside a stage.
 func (c *checker) checkStageBudgets(pushed api.Rollout, targets map[string]string) {
 	touchedHosts := make([][]string, len(pushed.Stages))
 	for _, event := range c.applies[pushed.ID] {
 		switch {
+		case event.CatchUp && c.hasLostState(event.Host, time.Time{}, event.Time) && mayHaveEnded(pushed, event):
+			c.report.Counts["applies that catch up after a lost disk"]++
 		case event.CatchUp || event.Stage >= len(pushed.Stages) || targets[event.Host] == "" || !slices.Contains(pushed.Stages[event.Stage].Hosts, event.Host):
 			c.addViolation(history.CheckBudget, "no stage lists the host of %+v", event)
 		case event.Time.Add(clockTolerance).Before(pushed.Stages[event.Stage].StartedAt):
@@ -52,6 +55,20 @@ func (c *checker) checkStageBudgets(pushed api.Rollout, targets map[string]strin
 			}
 		}
 	}
+}
+
+// mayHaveEnded reports whether a rollout had ended when a host caught up with it. A revert reopens
+// a complete rollout, so reverse stages may follow.
+func mayHaveEnded(pushed api.Rollout, catchUp agentEvent) bool {
+	return !slices.ContainsFunc(pushed.Stages, func(stage api.RolloutStage) bool {
+		return stage.Direction == catchUp.Direction && stage.StartedAt.After(catchUp.Time.Add(clockTolerance))
+	})
+}
+
+func (c *checker) hasLostState(host string, after, before time.Time) bool {
+	return slices.ContainsFunc(c.Faults, func(fault history.Fault) bool {
+		return fault.LosesData && fault.Target == c.agentsByHost[host] && fault.EndTime.After(after) && fault.StartTime.Before(before)
+	})
 }
 
 // activeStage is an interval in which a stage was certainly its rollout's current one.

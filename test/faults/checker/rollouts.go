@@ -159,6 +159,9 @@ func (c *checker) checkFinalConfig(pushed api.Rollout, targets map[string]string
 		c.addViolation(history.CheckProgress, "rollout %s never ended; it is %s and waits for %q", pushed.ID, pushed.Status, pushed.WaitingFor)
 	}
 	for _, host := range slices.Sorted(maps.Keys(targets)) {
+		if c.hasLostState(host, pushed.StartedAt, endOfTime) {
+			continue // Its config has changed without an event.
+		}
 		if pushed.Status == api.RolloutComplete && !isUpdated[host] || pushed.Status == api.RolloutReverted && isUpdated[host] {
 			c.addViolation(history.CheckFinalConfig, "rollout %s is %s, which contradicts the records of host %s", pushed.ID, pushed.Status, host)
 		}

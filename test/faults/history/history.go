@@ -83,6 +83,8 @@ type Fault struct {
 	IsIsolated bool `json:"isolated,omitempty"`
 	// IsReachable means that the target could still pass on a halt.
 	IsReachable bool `json:"reachable,omitempty"`
+	// LosesData means that the target's disk lost synced writes.
+	LosesData bool `json:"loses_data,omitempty"`
 	// StartTime precedes the injection, and EndTime the healing.
 	StartTime time.Time `json:"start_time"`
 	EndTime   time.Time `json:"end_time"`

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kobaltline/twin/api"
 )
 
 const (
@@ -35,18 +37,22 @@ func (c *Cluster) prepareDisk(target *node) error {
 
 // saveImage copies the data directory of a stopped process.
 func (n *node) saveImage() error {
-	return errors.Join(os.RemoveAll(n.getImagePath()), os.CopyFS(n.getImagePath(), os.DirFS(n.DataDirectory)))
+	image := n.getImagePath()
+	return errors.Join(os.RemoveAll(image), os.CopyFS(image, os.DirFS(n.DataDirectory)), os.RemoveAll(filepath.Join(image, api.AgentEventsFile)))
 }
 
 func (n *node) restoreImage() error {
 	return errors.Join(n.eraseDisk(), os.CopyFS(n.DataDirectory, os.DirFS(n.getImagePath())))
 }
 
-// eraseDisk keeps the directory itself, which may be a mount point.
+// eraseDisk keeps the directory itself, which may be a mount point, and an agent's event log, which
+// the checker needs.
 func (n *node) eraseDisk() error {
 	entries, err := os.ReadDir(n.DataDirectory)
 	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(n.DataDirectory, entry.Name())))
+		if entry.Name() != api.AgentEventsFile {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(n.DataDirectory, entry.Name())))
+		}
 	}
 	return err
 }

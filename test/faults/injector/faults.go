@@ -44,6 +44,7 @@ func (s *scheduler) injectFault(kind faultKind, targets ...*node) (heal func()) 
 	for _, target := range targets {
 		faults = append(faults, history.Fault{
 			Kind: string(kind), Target: target.name, StartTime: s.recorder.ReadClock(),
+			LosesData:  kind == faultOldDisk || kind == faultEmptyDisk || kind == faultCorruptDisk,
 			IsIsolated: slices.Contains(isolatingFaults, kind), IsReachable: kind == faultDelay || kind == faultCutPeers || kind == faultCutLink,
 		})
 		undoFunctions = append(undoFunctions, s.applyFault(kind, target))

@@ -60,6 +60,9 @@ func (c *Cluster) listPlans(role pki.Role) (plans []plan) {
 		addPlans(selectOne, allFaults...)
 		addPlans(selectAll, faultKill, faultEmptyDisk, faultCutPeers)
 		plans = append(plans, plan{"worker/successor", failCoordinatorAndSuccessor}, plan{"worker/lasting-outage", requireProgressDuringOutage})
+	case pki.RoleAgent:
+		addPlans(selectOne, faultOldDisk, faultEmptyDisk, faultWriteError)
+		fallthrough
 	default:
 		addPlans(selectOne, processFaults...)
 		addPlans(selectAll, faultKill, faultPause, faultCutOutbound)
