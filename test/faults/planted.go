@@ -53,7 +53,7 @@ var PlantedBugs = []PlantedBug{
 		replaceText("rollout/budget.go", "if open[index].ID != r.ID {", "if false {")},
 	{"agent-drops-halts", history.CheckHaltLatency, "relay/one/kill", 6,
 		replaceText("agent/host.go", "notice != nil && h.machine.ReceiveNotice(notice)", "notice.GetCleared() && h.machine.ReceiveNotice(notice)")},
-	{"permits-expire-late", history.CheckHalt, "/stale-permits", 15,
+	{"permits-expire-late", history.CheckHalt, "agent/stale-permits", 15,
 		replaceText("rollout/host.go", "PermitLifetime = 3 * time.Second", "PermitLifetime = 8 * time.Second")},
 }
 

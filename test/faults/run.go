@@ -66,7 +66,8 @@ func RunLocal(ctx context.Context, options Options) (*checker.Report, error) {
 		}
 		defer load.Finish(ctx)
 		return cluster.InjectFaults(ctx, injector.Schedule{
-			Seed: options.Seed, Plans: plans, RoundCount: options.RoundCount, ProgressTimeout: options.ProgressTimeout, Rehearse: load.Rehearse,
+			Seed: options.Seed, Plans: plans, RoundCount: options.RoundCount, ProgressTimeout: options.ProgressTimeout,
+			Rehearse: load.Rehearse, HaltFleet: load.HaltFleet,
 		})
 	})
 	if err != nil {

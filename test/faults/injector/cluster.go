@@ -152,7 +152,7 @@ func (c *Cluster) listNodes(role pki.Role) []*node {
 }
 
 // restartExited does the job of a service manager. An exit without a disk fault is a violation.
-func (c *Cluster) restartExited(nodes []*node) error {
+func (c *Cluster) restartExited(nodes ...*node) error {
 	for _, member := range nodes {
 		cause := member.CheckRunning()
 		if cause == nil {

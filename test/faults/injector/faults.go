@@ -1,6 +1,7 @@
 package injector
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"syscall"
@@ -77,11 +78,11 @@ func (s *scheduler) applyFault(kind faultKind, target *node) (undo func()) {
 		target.hasDiskFault = true
 		// The sizes reach the chunk store's reserve, the ledger's reserve, and ENOSPC.
 		s.abortOnError(target.limitFreeSpace(drawElement[uint64](s, 512<<20, 32<<20, 0, 0)))
-		return func() { s.abortOnError(target.resizeDisk(tmpfsBytes)) }
+		return func() { s.abortOnError(errors.Join(target.resizeDisk(tmpfsBytes), s.restartExited(target))) }
 	case faultWriteError:
 		target.hasDiskFault = true
 		s.abortOnError(target.limitFileSize(0))
-		return func() { s.abortOnError(target.limitFileSize(unix.RLIM_INFINITY)) }
+		return func() { s.abortOnError(errors.Join(target.limitFileSize(unix.RLIM_INFINITY), s.restartExited(target))) }
 	default:
 		s.abortOnError(s.stopNode(kind, target))
 		return func() { s.abortOnError(s.startNode(target)) }

@@ -3,6 +3,7 @@ package injector
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kobaltline/twin/internal/pki"
@@ -124,12 +125,16 @@ func failCoordinatorAndSuccessor(s *scheduler) {
 	s.holdFault()
 }
 
-// holdPermits pauses all relays or agents while permits are in transit, until those have expired.
+// holdPermits pauses all relays or agents while permits are in transit, halts the fleet, and lets
+// them continue once the permits have expired.
 func holdPermits(s *scheduler) {
+	var halt sync.WaitGroup
+	defer halt.Wait()
 	defer s.injectFault(faultDelay, s.members...)()
 	s.sleepBetween(500*time.Millisecond, 1500*time.Millisecond)
 	defer s.injectFault(faultPause, s.members...)()
-	s.sleepBetween(4500*time.Millisecond, 6*time.Second)
+	halt.Go(func() { s.requireProgress("a halt and its resume", s.schedule.HaltFleet) })
+	s.sleepBetween(3500*time.Millisecond, 5500*time.Millisecond)
 }
 
 // requireProgressDuringOutage fails the largest minority that includes the leader or the busiest

@@ -38,6 +38,8 @@ type Schedule struct {
 	ProgressTimeout time.Duration
 	// Rehearse returns nil once a new rehearsal has its verdicts.
 	Rehearse func(context.Context) error
+	// HaltFleet halts all rollouts, and resumes them 6 s later.
+	HaltFleet func(context.Context) error
 }
 
 // scheduler runs the plans of one role, one at a time.
@@ -98,7 +100,7 @@ func (s *scheduler) runPlan(index int) {
 	if s.sleepBetween(200*time.Millisecond, 1500*time.Millisecond); s.isLivePushRole() {
 		s.sleepBetween(0, 3*time.Second) // Rollouts advance only while all roles work.
 	}
-	s.abortOnError(s.restartExited(s.members))
+	s.abortOnError(s.restartExited(s.members...))
 }
 
 func (s *scheduler) abortOnError(err error) {
@@ -175,7 +177,7 @@ func (s *scheduler) requireProgress(description string, attempt func(context.Con
 // waits for anything.
 func (s *scheduler) waitForServers() bool {
 	return s.requireProgress("the recovery of the servers", func(ctx context.Context) error {
-		s.abortOnError(s.restartExited(s.members))
+		s.abortOnError(s.restartExited(s.members...))
 		status, err := s.Client.GetStatus(ctx)
 		if err == nil && (status.Leader == "" || slices.ContainsFunc(status.Replicas, isRecovering)) {
 			err = fmt.Errorf("leader %q, replicas %+v", status.Leader, status.Replicas)

@@ -87,7 +87,7 @@ func (s *session) runRehearsal(ctx context.Context, request api.RehearsalRequest
 
 // Rehearse returns nil once a new rehearsal on several partitions has its verdict.
 func (w *Workload) Rehearse(ctx context.Context) error {
-	s := w.newSession(fmt.Sprint("probe-", w.sequence.Add(1)))
+	s := w.newProbeSession()
 	request := s.drawRequest(1, api.RunOptions{Partitions: 2})
 	request.Change, request.Priority = s.newHarmlessChange(request.Change.Services), api.PriorityUrgent
 	result, err := s.runRehearsal(ctx, request)

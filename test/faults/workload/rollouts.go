@@ -82,7 +82,7 @@ func (s *session) superviseRollout(ctx context.Context, id string) error {
 
 // haltAndRelease halts a rollout, and then resumes, reverts or aborts it.
 func (s *session) haltAndRelease(ctx context.Context, id string) (err error) {
-	halts, path := s.holdHalt(ctx, api.HaltRequest{Rollout: id}), "/v1/rollouts/"+id
+	halts, path := s.holdHalt(ctx, api.HaltRequest{Rollout: id}, s.drawHaltDuration()), "/v1/rollouts/"+id
 	switch s.random.IntN(10) {
 	case 0:
 		_, err = call[any](ctx, s, http.MethodPost, path+"/abort", nil)
@@ -90,7 +90,7 @@ func (s *session) haltAndRelease(ctx context.Context, id string) (err error) {
 		_, err = call[any](ctx, s, http.MethodPost, path+"/revert", halts)
 	case 3, 4: // The second halt can overtake the resume on its way to the agents.
 		s.sendUntilDefinite(ctx, s.newRequest(http.MethodPost, path+"/resume", halts))
-		_, err = call[any](ctx, s, http.MethodPost, path+"/resume", s.holdHalt(ctx, api.HaltRequest{Rollout: id}))
+		_, err = call[any](ctx, s, http.MethodPost, path+"/resume", s.holdHalt(ctx, api.HaltRequest{Rollout: id}, s.drawHaltDuration()))
 	default:
 		_, err = call[any](ctx, s, http.MethodPost, path+"/resume", halts)
 	}
@@ -100,18 +100,30 @@ func (s *session) haltAndRelease(ctx context.Context, id string) (err error) {
 	return err
 }
 
-// haltFleet occasionally halts and resumes all rollouts.
-func (s *session) haltFleet(ctx context.Context) error {
+func (s *session) haltFleetOccasionally(ctx context.Context) error {
 	if s.sleepUpTo(ctx, 2*time.Second); s.random.IntN(12) > 0 {
 		return nil
 	}
-	_, err := call[any](ctx, s, http.MethodPost, "/v1/rollouts/resume", s.holdHalt(ctx, api.HaltRequest{All: true}))
+	return s.haltFleet(ctx, s.drawHaltDuration())
+}
+
+// HaltFleet halts all rollouts, and resumes them after longHaltDuration.
+func (w *Workload) HaltFleet(ctx context.Context) error {
+	return w.newProbeSession().haltFleet(ctx, longHaltDuration)
+}
+
+func (s *session) haltFleet(ctx context.Context, duration time.Duration) error {
+	_, err := call[any](ctx, s, http.MethodPost, "/v1/rollouts/resume", s.holdHalt(ctx, api.HaltRequest{All: true}, duration))
 	return err
 }
 
-// holdHalt commits a halt, with the CLI or through a single server, and waits for a short or a long
-// time. It returns the request that clears the halt.
-func (s *session) holdHalt(ctx context.Context, halt api.HaltRequest) api.ResumeRequest {
+func (s *session) drawHaltDuration() time.Duration {
+	return time.Duration(s.random.IntN(2))*longHaltDuration + time.Duration(s.random.IntN(200))*time.Millisecond
+}
+
+// holdHalt commits a halt, with the CLI or through a single server, and waits for duration.
+// It returns the request that clears the halt.
+func (s *session) holdHalt(ctx context.Context, halt api.HaltRequest, duration time.Duration) api.ResumeRequest {
 	halt.ID = s.newName()
 	r, scope := s.newRequest(http.MethodPost, "/v1/halts", halt), halt.Rollout
 	if halt.All {
@@ -123,8 +135,7 @@ func (s *session) holdHalt(ctx context.Context, halt api.HaltRequest) api.Resume
 			s.reportError(ctx, err)
 		}
 	}
-	sleep(ctx, time.Duration(s.random.IntN(2))*longHaltDuration)
-	s.sleepUpTo(ctx, 200*time.Millisecond)
+	sleep(ctx, duration)
 	return api.ResumeRequest{Halts: []string{halt.ID}}
 }
 

@@ -130,7 +130,7 @@ func (w *Workload) listClientGroups() []clientGroup {
 	}
 	if w.options.HasAgents {
 		groups = append(groups, clientGroup{"rollout", len(rolloutServices), (*session).pushChange},
-			clientGroup{"halt", 1, (*session).haltFleet}, clientGroup{"gate", 1, (*session).probeGate})
+			clientGroup{"halt", 1, (*session).haltFleetOccasionally}, clientGroup{"gate", 1, (*session).probeGate})
 	}
 	return groups
 }
@@ -139,6 +139,11 @@ func (w *Workload) newSession(name string) *session {
 	hash := fnv.New64a()
 	hash.Write([]byte(name))
 	return &session{Workload: w, name: name, token: w.config.Token, random: rand.New(rand.NewPCG(w.options.Seed, hash.Sum64()))}
+}
+
+// newProbeSession returns a session for one operation that the injector requests.
+func (w *Workload) newProbeSession() *session {
+	return w.newSession(fmt.Sprint("probe-", w.sequence.Add(1)))
 }
 
 // reportError records a timeout as a lack of progress, and any other error as an unexpected reply.
