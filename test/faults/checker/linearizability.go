@@ -157,20 +157,22 @@ func (c *checker) addTokenOperations(objects ledgerObjects) {
 	}
 }
 
+func shortenDigest(digest string) string { return fmt.Sprintf("%.16s", digest) }
+
 // addSnapshotOperations ignores derived snapshots, which the servers create.
 func (c *checker) addSnapshotOperations(objects ledgerObjects) {
 	for _, creation := range c.listRequests("POST /v1/snapshots") {
 		c.countIf(creation.IsSuccess(), "snapshots acknowledged")
-		objects.addOperation("snapshots", operationAdd, decodeDocument[api.SnapshotRequest](c, creation.Request).ID, creation)
+		objects.addOperation("snapshots", operationAdd, shortenDigest(decodeDocument[api.SnapshotRequest](c, creation.Request).ID), creation)
 	}
 	for _, deletion := range c.listRequests("DELETE /v1/snapshots/*") {
-		objects.addOperation("snapshots", operationRemove, deletion.GetResourceID(), deletion)
+		objects.addOperation("snapshots", operationRemove, shortenDigest(deletion.GetResourceID()), deletion)
 	}
 	for _, read := range listReplies[api.SnapshotList](c, "GET /v1/snapshots") {
 		var ids []string
 		for _, stored := range read.document.Snapshots {
 			if stored.BaseID == "" {
-				ids = append(ids, stored.ID)
+				ids = append(ids, shortenDigest(stored.ID))
 			}
 		}
 		objects.addOperation("snapshots", operationRead, encodeSet(ids), read.Exchange)
@@ -215,7 +217,7 @@ func (c *checker) addStageOperations(objects ledgerObjects) {
 func (c *checker) addVerdictOperations(objects ledgerObjects) {
 	for _, read := range c.rehearsals {
 		document := read.document
-		scope := fmt.Sprintf("change %.16s on snapshot %.16s", document.Change, document.Snapshot)
+		scope := "change " + shortenDigest(document.Change) + " on snapshot " + shortenDigest(document.Snapshot)
 		if c.findRequest(document.RehearsalSummary).NoReuse {
 			scope = "rehearsal " + document.ID // It shows only its own executions.
 		}

@@ -77,8 +77,12 @@ func (c *checker) checkRehearsals() {
 		}
 	}
 	for command := range c.listExchanges("POST /v1/rehearsals") {
-		if command.ExitCode != nil && !command.IsSuccess() && *command.ExitCode != exitCodeNoAnswer {
-			c.addViolation(history.CheckFalsePass, "exit code %d without a rehearsal: %v", *command.ExitCode, command)
+		switch {
+		case command.ExitCode == nil || command.IsSuccess():
+		case *command.ExitCode == 0:
+			c.addViolation(history.CheckFalsePass, "exit code 0 without a rehearsal: %v", command)
+		case *command.ExitCode != exitCodeNoAnswer:
+			c.addViolation(history.CheckReply, "exit code %d without a rehearsal: %v", *command.ExitCode, command)
 		}
 	}
 	for _, outcome := range outcomes {

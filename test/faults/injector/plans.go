@@ -55,7 +55,7 @@ func (c *Cluster) listPlans(role pki.Role) (plans []plan) {
 		addPlans(selectAll, faultKill, faultCutPeers)
 		plans = append(plans, plan{"server/unreplicated-writes", loseUnreplicatedWrites}, plan{"server/stale-majority", formStaleMajority},
 			plan{"server/rolling-erase", eraseEveryDisk}, plan{"server/outage-with-disk-loss", killAllAndDamageMinority},
-			plan{"server/lasting-outage", requireProgressDuringOutage})
+			plan{"server/repeated-corruption", corruptDiskRepeatedly}, plan{"server/lasting-outage", requireProgressDuringOutage})
 	case pki.RoleWorker:
 		addPlans(selectCoordinator, allFaults...)
 		addPlans(selectOne, allFaults...)
@@ -103,6 +103,19 @@ func eraseEveryDisk(s *scheduler) {
 	for _, server := range s.rankMembers() {
 		if s.waitForServers() {
 			s.injectFault(faultEmptyDisk, server)()
+		}
+	}
+}
+
+// corruptDiskRepeatedly corrupts disks just after a state transfer or another recovery, when parts of
+// the state are in files that the write-ahead log does not cover.
+func corruptDiskRepeatedly(s *scheduler) {
+	targets := selectFollowers.selectTargets(s.rankMembers())
+	for range 8 {
+		for _, kind := range []faultKind{drawElement(s, faultEmptyDisk, faultEmptyDisk, faultKill), faultCorruptDisk} {
+			if s.waitForServers() {
+				s.injectFault(kind, targets...)()
+			}
 		}
 	}
 }

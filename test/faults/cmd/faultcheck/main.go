@@ -36,11 +36,11 @@ func main() {
 }
 
 func printReport(report *checker.Report, err error) error {
-	if report != nil {
-		report.WriteText(os.Stdout)
+	if report == nil {
+		return err
 	}
-	if err == nil && len(report.Violations) > 0 {
-		return errCheckFailed
+	if report.WriteText(os.Stdout); len(report.Violations) > 0 {
+		return errors.Join(errCheckFailed, err)
 	}
 	return err
 }
