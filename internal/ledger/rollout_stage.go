@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/internal/rollout"
+	"github.com/kobaltline/twin/internal/spec"
 )
 
 type advanceRolloutInput struct {
@@ -92,7 +93,10 @@ func (tx *transaction) startStage(r *rollout.Rollout, proposal *rollout.Proposal
 	if err = cmp.Or(err, policyError, tx.CheckStageGate(r, builtIn)); err != nil {
 		return err
 	}
-	budget := rollout.NewBudget(r, &policy, proposal.ServiceSizes, tx.ListOpenRollouts(), listed)
+	budget, err := tx.chargeUnconfirmed(r, &policy, proposal.ServiceSizes, listed)
+	if err != nil {
+		return err
+	}
 	for _, record := range listed {
 		if record.IsReverse != r.IsReversing {
 			tx.listHost(r, record)
@@ -115,6 +119,21 @@ func (tx *transaction) startStage(r *rollout.Rollout, proposal *rollout.Proposal
 	}
 	tx.recordStage(r, budget, listed)
 	return nil
+}
+
+// chargeUnconfirmed returns the next stage's budget. Hosts that are still charged keep their
+// share; those that an abort released must fit again.
+func (v *View) chargeUnconfirmed(r *rollout.Rollout, policy *spec.Policy, serviceSizes map[string]int, unconfirmed []rollout.HostRecord) (*rollout.Budget, error) {
+	if len(r.Charged) > 0 {
+		return rollout.NewBudget(r, policy, serviceSizes, v.ListOpenRollouts(), unconfirmed), nil
+	}
+	budget := rollout.NewBudget(r, policy, serviceSizes, v.ListOpenRollouts(), nil)
+	for _, record := range unconfirmed {
+		if err := budget.ChargeHost(record.Service); err != nil {
+			return nil, newRefusal(ErrGateRefused, "stage %d cannot list host %s again: %v", r.CountStages(), record.Name, err)
+		}
+	}
+	return budget, nil
 }
 
 // listHost records that r's next stage lists a host for the first time in r's direction.

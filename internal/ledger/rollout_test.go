@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/ledger/storage"
 	"github.com/kobaltline/twin/internal/rollout"
@@ -221,4 +222,24 @@ func TestARecordingReflectsOnlyRolloutsThatEndedBeforeIt(t *testing.T) {
 	assertPending("newer", 0, nil)
 	m.requireError(commitCommand(m, revertRolloutCommand, Intervention{Rollout: "a"}), nil)
 	assertPending("newer", 0, ErrGateRefused)
+}
+
+func TestRevertAfterAnAbortChargesTheUnconfirmedHostsAgain(t *testing.T) {
+	m := newStateMachine(t, `{}`)
+	m.startRollout("a", "[{budget: 2}]")
+	m.startRollout("b", "[{budget: 2}]")
+	m.requireStage("a", nil, "api-0", "api-1")
+	m.requireError(commitCommand(m, revertRolloutCommand, Intervention{Rollout: "a"}), nil)
+	m.requireStage("a", nil)
+	m.requireError(commitCommand(m, abortRolloutCommand, Intervention{Rollout: "a"}), nil)
+	m.requireError(m.commitProposal(m.buildProposal("a", rollout.ActionFinish)), nil)
+	m.requireStage("b", nil, "api-7")
+	m.requireError(commitCommand(m, revertRolloutCommand, Intervention{Rollout: "a"}), nil)
+	m.requireStage("a", ErrGateRefused)
+	batch := &twinv1.GrantPermitsRequest{Requests: []*twinv1.PermitRequest{{Host: "api-0", Service: "api"}, {Host: "api-7", Service: "web"}}}
+	for index, reply := range readState(m, func(view *View) rollout.Grant { return rollout.GrantPermits(view, nil, batch) }).Response.GetReplies() {
+		if len(reply.GetUpdates()) > 0 {
+			t.Errorf("an uncharged host, or one that changed its service, has a permit: %v for %v", reply, batch.GetRequests()[index])
+		}
+	}
 }

@@ -133,7 +133,7 @@ func (d *driver) inviteUnconfirmed(current *observation) {
 	}
 	var hosts []string
 	for name, record := range current.Records {
-		if record.Status == rollout.HostListed && record.IsReverse == current.Rollout.IsReversing {
+		if current.Rollout.IsPermitted(&record) {
 			hosts = append(hosts, name)
 		}
 	}

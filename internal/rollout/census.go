@@ -52,13 +52,33 @@ type census struct {
 	// inFlightCount counts the unconfirmed hosts that can obtain a permit now.
 	inFlightCount  int
 	confirmedCount int
-	// Of the hosts that the current stage listed first, these have and have not both
-	// confirmed it and stayed connected.
-	reportingCount, silentCount int
+	// down holds the hosts that would be unreachable, had the recording not shown them as down.
+	down []Member
+	// stageContact covers the hosts that the current stage listed first, and serviceContact
+	// the confirmed hosts of each service.
+	stageContact   contactCount
+	serviceContact map[string]contactCount
 }
 
+// contactCount counts the hosts that have confirmed and are still connected, and the others.
+// A config that cuts its hosts off would pass every bake if silence were not counted.
+type contactCount struct{ reporting, silent int }
+
+func (c contactCount) addHost(isReporting bool) contactCount {
+	if isReporting {
+		c.reporting++
+	} else {
+		c.silent++
+	}
+	return c
+}
+
+func (c contactCount) isMostlySilent() bool { return c.silent > c.reporting }
+
 func takeCensus(observation *Observation) *census {
-	c := &census{Observation: observation, groups: map[[2]string]*hostGroup{}, health: map[healthKey]healthCount{}}
+	c := &census{
+		Observation: observation, groups: map[[2]string]*hostGroup{}, health: map[healthKey]healthCount{}, serviceContact: map[string]contactCount{},
+	}
 	for _, record := range c.Records {
 		c.addHost(record)
 	}
@@ -69,7 +89,7 @@ func takeCensus(observation *Observation) *census {
 	}
 	c.Recording.visitTargets(&c.Rollout.Change, addUnlisted)
 	c.Connected.visitTargets(&c.Rollout.Change, func(member Member) {
-		if !c.Recording.HasMember(member.Name) {
+		if c.Recording.byName[member.Name].Service != member.Service {
 			addUnlisted(member)
 		}
 	})
@@ -81,7 +101,9 @@ func takeCensus(observation *Observation) *census {
 func (c *census) addHost(record HostRecord) {
 	isConnected, isMember := c.Connected.HasMember(record.Name), c.Recording.HasMember(record.Name)
 	isTouched := record.Status == HostListed || record.Status == HostConfirmed
-	if !isConnected && !isMember && c.Recording.End.After(record.ListedAt) {
+	// The agent knows its service better than a recording does. A host that moved can still be reverted.
+	hasMoved := isConnected && c.Connected.byName[record.Name].Service != record.Service && (!c.Rollout.IsReversing || record.Status == "")
+	if hasMoved || !isConnected && !isMember && c.Recording.End.After(record.ListedAt) {
 		if record.Status == HostListed {
 			c.departed = append(c.departed, record.Name)
 		}
@@ -91,7 +113,9 @@ func (c *census) addHost(record HostRecord) {
 		c.addTouchedHost(record, isConnected)
 	}
 	needsStage := record.NeedsStage(c.Rollout.IsReversing)
-	if needsStage && !isConnected && (isMember || isTouched) && !c.Recording.IsDown[record.Name] {
+	if needsStage && !isConnected && c.Recording.IsDown[record.Name] {
+		c.down = append(c.down, record.Member)
+	} else if needsStage && !isConnected && (isMember || isTouched) {
 		c.unreachable = append(c.unreachable, record.Name)
 	}
 	if !isConnected && !isTouched {
@@ -113,16 +137,17 @@ func (c *census) addTouchedHost(record HostRecord, isConnected bool) {
 	isInCurrentStage := record.Stage == c.Rollout.CountStages()-1
 	if record.Status == HostConfirmed {
 		c.confirmedCount++
+		if !c.Rollout.IsReversing {
+			c.serviceContact[record.Service] = c.serviceContact[record.Service].addHost(isConnected)
+		}
 	} else {
 		c.unconfirmed = append(c.unconfirmed, record)
-		if isConnected && record.IsReverse == c.Rollout.IsReversing {
+		if isConnected && c.Rollout.IsPermitted(&record) {
 			c.inFlightCount++
 		}
 	}
-	if isInCurrentStage && isConnected && record.Status == HostConfirmed {
-		c.reportingCount++
-	} else if isInCurrentStage {
-		c.silentCount++
+	if isInCurrentStage {
+		c.stageContact = c.stageContact.addHost(isConnected && record.Status == HostConfirmed)
 	}
 	if record.IsUpdated {
 		c.addHealth(healthKey{record.Service, false}, record.IsUnhealthy)
@@ -162,6 +187,9 @@ func (c *census) listGroups(budget *Budget) ([]*hostGroup, []controller.HostGrou
 	for index, group := range groups {
 		if _, found := zoneIndexes[group.zone]; !found {
 			zoneIndexes[group.zone] = len(zoneIndexes)
+		}
+		if c.serviceContact[group.service].isMostlySilent() {
+			group.candidates = nil
 		}
 		entry := controller.HostGroup{Zone: zoneIndexes[group.zone], Hosts: group.hostCount, Updated: group.hostCount - len(group.candidates)}
 		if c.Rollout.IsReversing {

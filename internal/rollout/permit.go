@@ -185,7 +185,7 @@ func (b *grantBuilder) addCatchUps(request *twinv1.PermitRequest, reply *twinv1.
 		return
 	}
 	for _, id := range b.view.ListEndedRollouts(request.GetService(), request.GetEndSequence()) {
-		if r := b.getRollout(id); r.Outcome != OutcomeAborted && !b.addUpdate(r, request.GetService(), request, reply) {
+		if r := b.getRollout(id); r.Outcome != OutcomeAborted && !b.addUpdate(r, request, reply) {
 			return
 		}
 	}
@@ -194,14 +194,14 @@ func (b *grantBuilder) addCatchUps(request *twinv1.PermitRequest, reply *twinv1.
 func (b *grantBuilder) addStageUpdates(request *twinv1.PermitRequest, reply *twinv1.PermitReply) {
 	for _, id := range b.view.ListUnconfirmedRollouts(request.GetHost()) {
 		r := b.getRollout(id)
-		if record, _ := b.view.GetRolloutHost(id, request.GetHost()); !r.HasEnded() && record.IsReverse == r.IsReversing {
-			b.addUpdate(r, record.Service, request, reply)
+		if record, _ := b.view.GetRolloutHost(id, request.GetHost()); r.IsPermitted(&record) && (r.IsReversing || record.Service == request.GetService()) {
+			b.addUpdate(r, request, reply)
 		}
 	}
 }
 
 // addUpdate permits r's current direction, unless a halt that anyone on the path holds stops it.
-func (b *grantBuilder) addUpdate(r *Rollout, service string, request *twinv1.PermitRequest, reply *twinv1.PermitReply) bool {
+func (b *grantBuilder) addUpdate(r *Rollout, request *twinv1.PermitRequest, reply *twinv1.PermitReply) bool {
 	update := &twinv1.ConfigUpdate{Rollout: r.ID, Sequence: r.Sequence, Stage: uint32(r.CountStages()), Reverse: r.IsReversing, EndSequence: r.EndSequence}
 	if !r.HasEnded() {
 		update.Stage--
@@ -216,7 +216,7 @@ func (b *grantBuilder) addUpdate(r *Rollout, service string, request *twinv1.Per
 		update.ClearedHalts = append(update.ClearedHalts, halt.GetId())
 	}
 	if !r.IsReversing {
-		update.Settings = b.view.GetRolloutSettings(r, service)
+		update.Settings = b.view.GetRolloutSettings(r, request.GetService())
 	}
 	reply.Updates = append(reply.Updates, update)
 	return true

@@ -1,7 +1,9 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/kobaltline/twin/controller"
@@ -121,6 +123,9 @@ func (p *Planner) advanceClock(elapsed controller.Millis, hosts *census) bool {
 func (p *Planner) callPusher(hosts *census, proposal *Proposal) {
 	r, sizes := hosts.Rollout, hosts.Recording.CountTargets(&hosts.Rollout.Change)
 	budget := NewBudget(r, hosts.Policy, sizes, hosts.Open, hosts.unconfirmed)
+	for service, contact := range hosts.serviceContact {
+		budget.serviceCounts[service] += contact.silent
+	}
 	observed := budget.plan
 	var groups []*hostGroup
 	groups, observed.Groups = hosts.listGroups(budget)
@@ -146,21 +151,20 @@ func (p *Planner) callPusher(hosts *census, proposal *Proposal) {
 		if observed.ErrorIncrease > r.Pusher.MaxErrorRate {
 			proposal.WaitingFor = "recovery: " + failure
 		} else if !isBaking(input.Now, &observed) {
-			proposal.WaitingFor = "the pusher's next stage; other rollouts or unconfirmed hosts may hold the budget"
+			proposal.WaitingFor = "the pusher's next stage; other rollouts or silent hosts may hold the budget"
 		}
 	case decision.Actions[0].Kind == controller.Rollback:
 		proposal.Action, proposal.Reason = ActionReverse, failure
-	case !r.IsReversing && hosts.silentCount > hosts.reportingCount:
-		// A config that cuts its hosts off would otherwise pass every bake.
+	case !r.IsReversing && hosts.stageContact.isMostlySilent():
 		proposal.WaitingFor = fmt.Sprintf("health reports: %d of the %d hosts of stage %d are unconfirmed or disconnected",
-			hosts.silentCount, hosts.silentCount+hosts.reportingCount, r.CountStages()-1)
+			hosts.stageContact.silent, hosts.stageContact.silent+hosts.stageContact.reporting, r.CountStages()-1)
 	case decision.Actions[0].Kind == controller.Complete:
-		hosts.proposeFinish(proposal)
+		hosts.proposeFinish(proposal, NewBudget(r, hosts.Policy, sizes, nil, nil))
 	default:
 		hosts.proposeStage(proposal, decision.Actions, groups, budget)
 	}
-	// Hosts that are listed forward need a reverse stage, also if it has no other host.
-	if proposal.Action == ActionWait && r.IsReversing && r.ReverseStageCount == 0 && len(hosts.unconfirmed) > 0 {
+	// Unconfirmed hosts without permits need a reverse stage, also if it has no other host.
+	if proposal.Action == ActionWait && r.IsReversing && len(hosts.unconfirmed) > 0 && !r.IsPermitted(&hosts.unconfirmed[0]) {
 		proposal.Action, proposal.WaitingFor = ActionStage, ""
 	} else if proposal.Action != ActionWait {
 		proposal.Checkpoint.PusherState = decision.State
@@ -181,8 +185,22 @@ func isBaking(now controller.Millis, observed *controller.Rollout) bool {
 	return observed.InFlight > 0 || now < observed.AppliedAt+bake
 }
 
-func (c *census) proposeFinish(proposal *Proposal) {
+// proposeFinish leaves out hosts that are down only as far as they fit into the empty budget
+// catchUp, because they may all return at once.
+func (c *census) proposeFinish(proposal *Proposal, catchUp *Budget) {
+	for _, service := range slices.Sorted(maps.Keys(c.serviceContact)) {
+		if c.serviceContact[service].isMostlySilent() {
+			proposal.WaitingFor = fmt.Sprintf("health reports: most updated hosts of service %q are disconnected", service)
+			return
+		}
+	}
 	missing := slices.Clone(c.unreachable)
+	slices.SortFunc(c.down, func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
+	for _, member := range c.down {
+		if catchUp.ChargeHost(member.Service) != nil {
+			missing = append(missing, member.Name)
+		}
+	}
 	for _, record := range c.unconfirmed {
 		missing = append(missing, record.Name)
 	}

@@ -100,3 +100,59 @@ func TestAbortedRolloutStaysPendingUnlessItsChangeIsPushedAgain(t *testing.T) {
 		t.Errorf("pending = %+v; expected the sequences 2 and 5", pending)
 	}
 }
+
+// countProposedHosts records a baked stage in which the updated hosts confirmed, leaves only the
+// hosts that isConnected accepts connected, and counts the next proposal's hosts by service.
+func countProposedHosts(o *Observation, updated []Member, isConnected func(Member) bool) (Proposal, map[string]int) {
+	o.Rollout.ForwardStageCount, o.Connected = 1, &Membership{}
+	for _, member := range updated {
+		o.Records[member.Name] = HostRecord{Member: member, Status: HostConfirmed, IsUpdated: true}
+	}
+	o.Recording.visitTargets(&o.Rollout.Change, func(member Member) {
+		if isConnected(member) {
+			o.Connected.AddMember(member)
+		}
+	})
+	planner, counts := NewPlanner(pusher.Controller{}, o.Rollout), map[string]int{}
+	planner.PlanStep(1, o)
+	proposal := planner.PlanStep(testBake, o)
+	for _, member := range proposal.Hosts {
+		counts[member.Service]++
+	}
+	return proposal, counts
+}
+
+func TestSilentHostsUseUpTheirOwnServicesBudget(t *testing.T) {
+	for updatedCount, expected := range map[int]int{1: 0, 3: 2} {
+		o := newObservation(24)
+		updated := slices.Concat(o.Recording.byService["api"][:updatedCount], o.Recording.byService["web"][:3])
+		if _, counts := countProposedHosts(o, updated, func(member Member) bool { return member.Name != "api0" }); counts["api"] != expected || counts["web"] != 3 {
+			t.Errorf("one of %d updated api hosts is silent: the next stage has %v", updatedCount, counts)
+		}
+	}
+}
+
+func TestRolloutCompletesWithoutDownHostsOnlyIfTheyFitOneStage(t *testing.T) {
+	for downCount, expected := range map[int]Action{3: ActionFinish, 4: ActionWait} {
+		o := newObservation(24)
+		o.Recording.IsDown = map[string]bool{}
+		for _, member := range o.Recording.byService["api"][:downCount] {
+			o.Recording.IsDown[member.Name] = true
+		}
+		updated := slices.Concat(o.Recording.byService["api"][downCount:], o.Recording.byService["web"])
+		if proposal, _ := countProposedHosts(o, updated, func(member Member) bool { return !o.Recording.IsDown[member.Name] }); proposal.Action != expected {
+			t.Errorf("%d hosts are down: %+v", downCount, proposal)
+		}
+	}
+}
+
+func TestHostBelongsToTheServiceThatItsAgentNames(t *testing.T) {
+	for service, expectedCount := range map[string]int{"api": 0, "web": 1} {
+		o := newObservation(24)
+		o.Rollout.Change.Services.Names, o.Connected = []string{service}, &Membership{}
+		o.Connected.AddMember(Member{Name: "api0", Service: "web"})
+		if proposal := NewPlanner(pusher.Controller{}, o.Rollout).PlanStep(1, o); len(proposal.Hosts) != expectedCount {
+			t.Errorf("rollout to %s: %+v", service, proposal)
+		}
+	}
+}

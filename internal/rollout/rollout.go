@@ -115,6 +115,12 @@ func (r *Rollout) CountStages() int { return r.ForwardStageCount + r.ReverseStag
 // HasEnded reports whether the rollout is complete, reverted or aborted.
 func (r *Rollout) HasEnded() bool { return r.Outcome != "" }
 
+// IsPermitted reports whether the current stage, unless it is halted, lets a host apply. The
+// stage of an aborted rollout that was released permits nothing, also after a revert.
+func (r *Rollout) IsPermitted(record *HostRecord) bool {
+	return !r.HasEnded() && record.Status == HostListed && record.IsReverse == r.IsReversing && len(r.Charged) > 0
+}
+
 // FindSharedKey returns a service and a key that both changes edit.
 func FindSharedKey(a, b *spec.Change) (service, key string, found bool) {
 	keys := b.ListKeys()
