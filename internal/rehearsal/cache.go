@@ -148,6 +148,7 @@ func (c *ControlCache) touchBase(run *storedRun) bool {
 		return false
 	}
 	stored, _ := c.runs.Get(run.base.key)
+	c.touchBase(stored)
 	return stored == run.base
 }
 

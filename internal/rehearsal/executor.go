@@ -67,13 +67,15 @@ func (e *executor) getControl(ctx context.Context, faults []model.Fault, replica
 	})
 }
 
-// recordControl executes a control run and keeps its log. Unless a fault reaches every service,
-// the run is a difference from the control without faults.
+// recordControl executes a control run and keeps its log. The run is a difference from the parent
+// snapshot's or, unless a fault reaches every service, from the control without faults.
 func (e *executor) recordControl(ctx context.Context, run model.RunSpec) (stored *storedRun, err error) {
 	reachesEveryService := func(fault model.Fault) bool { return fault.Services == nil && fault.Racks == nil && fault.Hosts == nil }
-	stored = &storedRun{}
+	stored = &storedRun{base: e.findParentControl(run)}
 	var baseLog *differential.Log
-	if len(run.Faults) > 0 && e.options.Cache != nil && !slices.ContainsFunc(run.Faults, reachesEveryService) {
+	if stored.base != nil {
+		baseLog = stored.base.log
+	} else if len(run.Faults) > 0 && e.options.Cache != nil && !slices.ContainsFunc(run.Faults, reachesEveryService) {
 		if stored.base, err = e.getControl(ctx, nil, run.Replicate); err != nil {
 			return nil, err
 		}

@@ -18,6 +18,8 @@ type Fleet struct {
 	Snapshot *snapshot.Snapshot
 	Prepared *model.Prepared
 	resolver *scenario.Resolver
+	// parent is nil unless the fleet comes from Derive.
+	parent *Fleet
 }
 
 // NewFleet prepares a snapshot for runs. Callers keep the result as long as they use the snapshot.

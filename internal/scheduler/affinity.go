@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,7 +35,8 @@ type holding struct {
 	isReady bool
 }
 
-func (s *Scheduler) getAffinityGroup(now time.Time, snapshotID, scenarioDigest string) *affinityGroup {
+func (s *Scheduler) getAffinityGroup(now time.Time, input *Input, scenarioDigest string) *affinityGroup {
+	snapshotID := cmp.Or(input.BaseID, input.SnapshotID)
 	snapshot := s.snapshots[snapshotID]
 	if snapshot == nil {
 		snapshot = &snapshotAffinity{groups: map[string]*affinityGroup{}, heldSeconds: map[*worker]float64{}}
@@ -59,7 +61,7 @@ func (g *affinityGroup) addHolder(w *worker, taskSeconds float64) *holding {
 // verdict for a scenario, and so probably still holds its control run.
 func (s *Scheduler) RestoreHolder(now time.Time, input Input, scenario Scenario, address string) {
 	t := &task{input: &input, scenario: scenario, cost: s.costs.getScenarioCost(scenario.Digest, input.HostCount)}
-	group, w := s.getAffinityGroup(now, input.SnapshotID, scenario.Digest), s.getWorker(now, address)
+	group, w := s.getAffinityGroup(now, &input, scenario.Digest), s.getWorker(now, address)
 	if t.hasAffinity() && w.holdings[group] == nil {
 		group.addHolder(w, t.predictSeconds(true)).isReady = true
 	}

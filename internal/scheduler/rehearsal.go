@@ -20,6 +20,8 @@ type Scenario struct {
 // Input is what the tasks of one rehearsal have in common.
 type Input struct {
 	SnapshotID string
+	// BaseID is set for a derived snapshot, whose tasks run where its base's control runs are.
+	BaseID string
 	// HostCount is the size of the snapshot's fleet. It scales cost predictions.
 	HostCount    int
 	ChangeDigest string

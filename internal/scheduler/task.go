@@ -78,7 +78,7 @@ func (t *task) findAttempt(w *worker) *attempt {
 
 func (s *Scheduler) addTask(now time.Time, t *task, owner *flow, acceptedAt time.Time) {
 	t.flow, t.readyAt = owner, now
-	t.group = s.getAffinityGroup(now, t.input.SnapshotID, t.scenario.Digest)
+	t.group = s.getAffinityGroup(now, t.input, t.scenario.Digest)
 	t.cost = s.costs.getScenarioCost(t.scenario.Digest, t.input.HostCount)
 	t.startBy = acceptedAt.Add(-time.Duration(t.predictSeconds(len(t.group.holdings) > 0) * float64(time.Second)))
 	t.group.snapshot.taskCount++

@@ -18,12 +18,13 @@ const (
 	auditSampleSize = 200
 )
 
-// runPrewarmer starts the control runs of each snapshot that is stored.
+// runPrewarmer starts the control runs of each recording that is stored.
 func (c *coordinator) runPrewarmer() {
 	var prewarmedSequence uint64
 	c.watchTable(ledger.TableSnapshots, func() error {
 		return c.ledger.ReadLocal(func(view *ledger.View) error {
-			records := view.ListSnapshots()
+			// The control runs of a derived snapshot are cheap differences from those of its recording.
+			records := slices.DeleteFunc(view.ListSnapshots(), func(record ledger.Snapshot) bool { return record.Parent != "" })
 			if len(records) == 0 {
 				return nil
 			}

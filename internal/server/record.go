@@ -22,6 +22,7 @@ type storedRequest struct {
 	ChangeName  string          `json:"change_name,omitempty"`
 	IsFleetWide bool            `json:"fleet_wide,omitempty"`
 	HostCount   int             `json:"host_count"`
+	BaseID      string          `json:"base_id,omitempty"`
 	// CustomScenarios holds, by digest, the requested scenarios that are not built in.
 	CustomScenarios map[string]storedScenario `json:"custom_scenarios,omitempty"`
 	Priority        api.Priority              `json:"priority"`
@@ -95,7 +96,7 @@ func (r *rehearsalRecord) getScenario(reference ledger.ScenarioReference) (sched
 
 func (r *rehearsalRecord) getSchedulerInput() scheduler.Input {
 	return scheduler.Input{
-		SnapshotID: r.Snapshot, HostCount: r.request.HostCount,
+		SnapshotID: r.Snapshot, BaseID: r.request.BaseID, HostCount: r.request.HostCount,
 		ChangeDigest: r.Change, ChangeJSON: r.request.Change, IsFleetWide: r.request.IsFleetWide,
 		Options: r.request.Options,
 	}

@@ -150,7 +150,7 @@ func (s *Server) buildRehearsal(ctx context.Context, request api.RehearsalReques
 	stored := storedRequest{
 		Version: storedRequestVersion, Digest: computeRequestDigest(request),
 		ChangeName: request.Change.Name, IsFleetWide: request.Change.Services.IsAll(),
-		HostCount: target.HostCount, CustomScenarios: map[string]storedScenario{},
+		HostCount: target.HostCount, BaseID: target.BaseID, CustomScenarios: map[string]storedScenario{},
 		Priority: request.Priority, TimeoutSeconds: request.TimeoutSeconds, Options: request.RunOptions,
 	}
 	record = ledger.Rehearsal{Change: request.Change.Digest(), Snapshot: target.ID}

@@ -73,13 +73,7 @@ func (c *fleetCache) loadFleet(snapshotID string, chunkSources []string) (*rehea
 	if version := manifest.ModelVersion; version != snapshot.ModelVersion {
 		return nil, fmt.Errorf("snapshot %s pins model version %d, but this worker has version %d", snapshotID, version, snapshot.ModelVersion)
 	}
-	// Evicting first lets a worker replace a snapshot that does not fit in its memory twice.
-	c.evictDownTo(c.limitBytes-estimateFleetBytes(manifest), 0)
-	source, err := snapshot.Open(c.ctx, snapshotID, fetchChunk)
-	if err != nil {
-		return nil, err
-	}
-	fleet, err := rehearsal.NewFleet(source)
+	fleet, err := c.buildFleet(snapshotID, manifest, fetchChunk)
 	if err != nil {
 		return nil, err
 	}
@@ -89,6 +83,23 @@ func (c *fleetCache) loadFleet(snapshotID string, chunkSources []string) (*rehea
 	c.mutex.Unlock()
 	c.evictDownTo(c.limitBytes, 1)
 	return fleet, nil
+}
+
+// buildFleet derives a snapshot from its base if that is loaded, and otherwise decodes it. The
+// derived ID proves that the manifest differs from its base only in the pending changes.
+func (c *fleetCache) buildFleet(snapshotID string, manifest *snapshot.Manifest, fetchChunk snapshot.FetchChunk) (*rehearsal.Fleet, error) {
+	if base := c.findFleet(manifest.BaseID); base != nil {
+		if derived, err := base.Derive(manifest.PendingChanges); err == nil && derived.Snapshot.ID == snapshotID {
+			return derived, nil
+		}
+	}
+	// Evicting first lets a worker replace a snapshot that does not fit in its memory twice.
+	c.evictDownTo(c.limitBytes-estimateFleetBytes(manifest), 0)
+	source, err := snapshot.Open(c.ctx, snapshotID, fetchChunk)
+	if err != nil {
+		return nil, err
+	}
+	return rehearsal.NewFleet(source)
 }
 
 func (c *fleetCache) evictDownTo(limitBytes int64, minFleetCount int) {
