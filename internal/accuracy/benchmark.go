@@ -29,6 +29,8 @@ type Options struct {
 	// Fleet.Seed also chooses the changes and the time of day of the recording.
 	Fleet                       generator.Options
 	HarmlessCount, HarmfulCount int
+	// Class, unless it is empty, keeps only the generated cases of that class.
+	Class string
 	// RecordEvidence fills Outcome.Evidence, at several times the cost.
 	RecordEvidence bool
 }
@@ -60,6 +62,7 @@ func RunFleet(ctx context.Context, options Options) ([]Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
+	cases = slices.DeleteFunc(cases, func(current Case) bool { return options.Class != "" && current.Class != options.Class })
 	b := &benchmark{fleet: fleet, options: rehearsal.Options{Cache: rehearsal.NewControlCache(cacheBytes)}}
 	outcomes := make([]Outcome, len(cases))
 	group, ctx := errgroup.WithContext(ctx)

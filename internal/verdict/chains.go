@@ -109,7 +109,7 @@ func (a *amplifiedChain) covers(other *amplifiedChain) bool {
 func (j *Judge) listFocusServices(confirmed []Measurement) (services []int) {
 	isChanged := make([]bool, len(j.prepared.Snapshot.Services))
 	for service := range isChanged {
-		isChanged[service] = j.isChanged(service) && !j.change.Services.IsAll()
+		isChanged[service] = j.isNamed(service)
 	}
 	isFocus := slices.Clone(isChanged)
 	for _, measurement := range confirmed {

@@ -31,6 +31,7 @@ type controlSummary struct {
 	weaknesses        []Weakness
 	weaknessCount     int
 	saturatedServices []int
+	starvedCount      int
 }
 
 // NewControl wraps the result of a run without a change.
@@ -57,6 +58,9 @@ func summarizeControl(prepared *model.Prepared, result *sim.Result) *controlSumm
 				measurement.Service = service
 				violated = append(violated, measurement)
 			}
+		}
+		if isStarved(&pair.candidate) {
+			summary.starvedCount++
 		}
 		if spans := pair.candidate.Spans; max(computeErrorRate(spans), computeFinalErrorRate(spans)) >= saturatedErrorRate {
 			summary.saturatedServices = append(summary.saturatedServices, service)
@@ -86,6 +90,10 @@ func (j *Judge) describeSaturation(summary *controlSummary) (notes []Note) {
 		notes = append(notes, Note{NoteControlSaturated,
 			fmt.Sprintf("the control run can hide harm: without the change, %s %d of the changed services (%s)",
 				condition, len(names), strings.Join(truncate(names, maxNoteServiceCount), ", "))})
+	}
+	if summary.starvedCount > 1 {
+		notes = append(notes, Note{NoteHostsExhausted,
+			fmt.Sprintf("without the change, the requests of %d services for hosts or repairs time out; their errors are judged as a group", summary.starvedCount)})
 	}
 	return notes
 }

@@ -39,6 +39,9 @@ func (j *Judge) isChanged(service int) bool {
 	return j.change.TargetsService(j.prepared.Snapshot.Services[service].Name)
 }
 
+// isNamed reports whether the change lists the service by name.
+func (j *Judge) isNamed(service int) bool { return !j.change.Services.IsAll() && j.isChanged(service) }
+
 func (j *Judge) getServiceName(service int) string {
 	if service == NoService {
 		return ""
@@ -46,10 +49,11 @@ func (j *Judge) getServiceName(service int) string {
 	return j.prepared.Snapshot.Services[service].Name
 }
 
-// CompareRuns returns, in service order, every measurement in which candidate is worse than control.
-// It decodes only the services whose records differ.
+// CompareRuns returns, in service order, the measurements in which candidate is worse than control,
+// except errors that only moved within a starvedGroup. It decodes only the services whose records differ.
 func (j *Judge) CompareRuns(control, candidate *sim.Result) []Measurement {
 	var measurements []Measurement
+	var starved starvedGroup
 	for service := range j.prepared.Snapshot.Services {
 		controlRecords, candidateRecords := getRecords(control, service), getRecords(candidate, service)
 		if bytes.Equal(controlRecords, candidateRecords) {
@@ -58,6 +62,9 @@ func (j *Judge) CompareRuns(control, candidate *sim.Result) []Measurement {
 		pair := servicePair{
 			control: j.prepared.DecodeService(service, controlRecords), candidate: j.prepared.DecodeService(service, candidateRecords),
 			margins: &j.margins, duration: j.prepared.Snapshot.Duration(),
+		}
+		if isStarved(&pair.control) {
+			starved.addService(service, &pair)
 		}
 		if cost := pair.measureCost(); cost.IsViolated() {
 			pair.raisedMinHosts = j.findRaisedMinHosts(service)
@@ -69,7 +76,7 @@ func (j *Judge) CompareRuns(control, candidate *sim.Result) []Measurement {
 			}
 		}
 	}
-	return measurements
+	return starved.removeDisplacedErrors(measurements, j.margins.FailedRequests.Factor, j.prepared.Snapshot.Calls, j.isNamed)
 }
 
 // findRaisedMinHosts returns the service's autoscaler.min_hosts if the change raises it, and otherwise 0.

@@ -89,6 +89,7 @@ type NoteCode string
 const (
 	NoteFaultHitNothing     NoteCode = "fault_hit_nothing"
 	NoteControlSaturated    NoteCode = "control_saturated"
+	NoteHostsExhausted      NoteCode = "hosts_exhausted"
 	NoteUnconfirmed         NoteCode = "unconfirmed_violations"
 	NoteUnavoidablePushCost NoteCode = "unavoidable_push_cost"
 )
