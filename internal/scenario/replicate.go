@@ -9,23 +9,24 @@ import (
 
 // variation is how one replicate departs from the faults as written.
 type variation struct {
-	// delay postpones all faults alike, so that their order and overlap stay the same.
-	delay spec.Duration
+	// shift moves all faults alike, so that their order and overlap stay the same.
+	shift spec.Duration
 	// intensityPercent scales each fault's deviation from normal operation.
 	intensityPercent int64
 }
 
-// variations alternate between weaker and stronger faults, so that the first two already test both
-// sides of a threshold. See journal/verdict-rule.md.
+// variations alternate between later and earlier faults, and the first two already test both sides
+// of a threshold in intensity. See journal/verdict-rule.md.
 var variations = []variation{
-	{3*spec.Minute + 10*spec.Second, 90}, {7*spec.Minute + 20*spec.Second, 110},
-	{1*spec.Minute + 30*spec.Second, 105}, {9*spec.Minute + 40*spec.Second, 95},
-	{5*spec.Minute + 50*spec.Second, 92}, {2*spec.Minute + 20*spec.Second, 108},
-	{8*spec.Minute + 30*spec.Second, 102}, {4*spec.Minute + 10*spec.Second, 98},
+	{47 * spec.Minute, 90}, {-38 * spec.Minute, 110}, {21 * spec.Minute, 105}, {-56 * spec.Minute, 95},
+	{59 * spec.Minute, 92}, {-17 * spec.Minute, 108}, {33 * spec.Minute, 102}, {-44 * spec.Minute, 98},
 }
 
+// stagedShiftDivisor shortens the shift in a staged scenario, whose faults must still meet the push.
+const stagedShiftDivisor = 6
+
 // DeriveReplicate returns a replicate of a run. Replicate 0 has the faults as written. The others
-// have different random numbers, and with variesFaults, faults that start a few minutes later and
+// have different random numbers, and with variesFaults, faults that move by up to an hour and
 // are up to a tenth weaker or stronger.
 func DeriveReplicate(run model.RunSpec, replicate int, variesFaults bool) model.RunSpec {
 	run.Replicate = replicate
@@ -33,6 +34,12 @@ func DeriveReplicate(run model.RunSpec, replicate int, variesFaults bool) model.
 		return run
 	}
 	current := variations[(replicate-1)%len(variations)]
+	if run.Mode == spec.ModeStaged || run.Mode == spec.ModeReverted {
+		current.shift /= stagedShiftDivisor
+	}
+	if slices.ContainsFunc(run.Faults, func(fault model.Fault) bool { return fault.At+current.shift < 0 }) {
+		current.shift = -current.shift
+	}
 	run.Faults = slices.Clone(run.Faults)
 	for index := range run.Faults {
 		current.varyFault(&run.Faults[index])
@@ -41,7 +48,7 @@ func DeriveReplicate(run model.RunSpec, replicate int, variesFaults bool) model.
 }
 
 func (v variation) varyFault(fault *model.Fault) {
-	fault.At += v.delay
+	fault.At += v.shift
 	fault.Latency = scalePositive(fault.Latency, v.intensityPercent)
 	fault.Fraction = min(scalePositive(fault.Fraction, v.intensityPercent), spec.One)
 	if fault.Rate < spec.One { // A complete outage stays complete.

@@ -107,15 +107,15 @@ func TestUnknownNamesAreInvalidInput(t *testing.T) {
 
 func TestReplicatesVaryFaultsWithinLimits(t *testing.T) {
 	original := []model.Fault{
-		{Kind: spec.FaultTrafficSurge, At: spec.Hour, Factor: 2 * spec.One, Fraction: spec.One * 95 / 100},
-		{Kind: spec.FaultErrors, At: 2 * spec.Hour, Rate: spec.One},
+		{Kind: spec.FaultTrafficSurge, At: 30 * spec.Minute, Factor: 2 * spec.One, Fraction: spec.One * 95 / 100},
+		{Kind: spec.FaultErrors, At: 90 * spec.Minute, Rate: spec.One},
 	}
 	run := model.RunSpec{Faults: slices.Clone(original)}
 	for replicate := 1; replicate <= 2*len(variations); replicate++ {
 		faults := DeriveReplicate(run, replicate, true).Faults
 		surge, outage := faults[0], faults[1]
-		if surge.At == spec.Hour || outage.At-surge.At != spec.Hour {
-			t.Errorf("replicate %d starts the faults at %s and %s, expected one positive delay", replicate, surge.At, outage.At)
+		if surge.At == original[0].At || surge.At < 0 || outage.At-surge.At != spec.Hour {
+			t.Errorf("replicate %d starts the faults at %s and %s, expected one shift within the window", replicate, surge.At, outage.At)
 		}
 		if surge.Factor < spec.One*19/10 || surge.Factor > spec.One*21/10 || surge.Fraction > spec.One || outage.Rate != spec.One || outage.Fraction != 0 {
 			t.Errorf("replicate %d has faults %+v", replicate, faults)

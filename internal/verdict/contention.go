@@ -31,12 +31,12 @@ func isErrorViolation(m Measurement) bool {
 	return m.IsViolated() && (m.Check == CheckFailedRequests || m.Check == CheckErrorSpike)
 }
 
-// removeDisplacedErrors removes the error violations of the group's services, and of the callers
-// that inherit them, unless the group's errors exceed factor times the control's. It keeps the
+// allowDisplacedErrors raises the limits of the error violations of the group's services, and of
+// the callers that inherit them, unless the group's errors exceed factor times the control's. It keeps the
 // violations of a service for which isNamed is true.
-func (g *starvedGroup) removeDisplacedErrors(measurements []Measurement, factor spec.Ratio, calls []snapshot.Call, isNamed func(int) bool) []Measurement {
+func (g *starvedGroup) allowDisplacedErrors(measurements []Measurement, factor spec.Ratio, calls []snapshot.Call, isNamed func(int) bool) {
 	if len(g.services) == 0 || g.candidateErrors > multiply(g.controlErrors, factor) {
-		return measurements
+		return
 	}
 	isRemovable, isDisplaced := map[int]bool{}, map[int]bool{}
 	for _, measurement := range measurements {
@@ -55,5 +55,9 @@ func (g *starvedGroup) removeDisplacedErrors(measurements []Measurement, factor 
 			}
 		}
 	}
-	return slices.DeleteFunc(measurements, func(m Measurement) bool { return isErrorViolation(m) && isDisplaced[m.Service] })
+	for index, measurement := range measurements {
+		if isErrorViolation(measurement) && isDisplaced[measurement.Service] {
+			measurements[index].Limit = measurement.Candidate
+		}
+	}
 }

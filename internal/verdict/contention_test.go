@@ -18,8 +18,9 @@ func TestErrorsOfStarvedServicesCountOnlyIfTheirGroupIsWorse(t *testing.T) {
 	measurements = append(measurements, Measurement{Check: CheckRecovery, Service: 2, Candidate: 1})
 	for candidateErrors, expected := range map[spec.Ratio][]Measurement{200: measurements[3:], 201: measurements} {
 		group := starvedGroup{services: []int{2, 7}, controlErrors: 100, candidateErrors: candidateErrors}
-		actual := group.removeDisplacedErrors(slices.Clone(measurements), 2*spec.One, calls, func(service int) bool { return service == 4 })
-		if !slices.Equal(actual, expected) {
+		actual := slices.Clone(measurements)
+		group.allowDisplacedErrors(actual, 2*spec.One, calls, func(service int) bool { return service == 4 })
+		if actual = ListViolated(actual); !slices.Equal(actual, expected) {
 			t.Errorf("group errors %d: kept %+v, expected %+v", candidateErrors, actual, expected)
 		}
 	}

@@ -49,8 +49,8 @@ func (j *Judge) getServiceName(service int) string {
 	return j.prepared.Snapshot.Services[service].Name
 }
 
-// CompareRuns returns, in service order, the measurements in which candidate is worse than control,
-// except errors that only moved within a starvedGroup. It decodes only the services whose records differ.
+// CompareRuns returns, in service order, the measurements in which candidate is worse than control.
+// It decodes only the services whose records differ.
 func (j *Judge) CompareRuns(control, candidate *sim.Result) []Measurement {
 	var measurements []Measurement
 	var starved starvedGroup
@@ -76,7 +76,8 @@ func (j *Judge) CompareRuns(control, candidate *sim.Result) []Measurement {
 			}
 		}
 	}
-	return starved.removeDisplacedErrors(measurements, j.margins.FailedRequests.Factor, j.prepared.Snapshot.Calls, j.isNamed)
+	starved.allowDisplacedErrors(measurements, j.margins.FailedRequests.Factor, j.prepared.Snapshot.Calls, j.isNamed)
+	return measurements
 }
 
 // findRaisedMinHosts returns the service's autoscaler.min_hosts if the change raises it, and otherwise 0.
