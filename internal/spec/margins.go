@@ -40,7 +40,7 @@ func NewDefaultMargins() (margins Margins) {
 	margins.FailedRequests.Factor, margins.FailedRequests.Fraction = One*5/4, One/1000
 	margins.ErrorSpike.Rate = One / 10
 	margins.Recovery.Rate = One / 50
-	margins.Churn.Factor, margins.Churn.PerHost, margins.Churn.Count = 2*One, One/2, 3
+	margins.Churn.Factor, margins.Churn.PerHost, margins.Churn.Count = 2*One, One/2, 1
 	margins.Oscillation.Factor, margins.Oscillation.Count = 2*One, 6
 	margins.Cost.Factor, margins.Cost.Hosts = One*3/2, 1
 	return margins

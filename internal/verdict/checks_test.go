@@ -44,7 +44,7 @@ func TestEachCheckIsViolatedJustAboveItsLimit(t *testing.T) {
 		{CheckRecovery, func(rate int) model.ServiceReport { return newReport(10, spec.Ratio(rate), 66, 71) }, 10_000, 30_000, 0},
 		{CheckChurn, func(count int) model.ServiceReport {
 			return newActiveReport(count, model.RecordRestart, model.RecordReimage)
-		}, 4, 16, 0},
+		}, 4, 14, 0},
 		{CheckOscillation, func(count int) model.ServiceReport {
 			return newActiveReport(count+1, model.RecordScaleUp, model.RecordScaleDown)
 		}, 2, 10, 0},

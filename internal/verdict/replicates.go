@@ -11,6 +11,7 @@ const (
 	violatedScore     = 1
 	absentScore       = -3
 	confirmationScore = 6
+	dismissalScore    = -2
 	// A violation is severe if its Measurement.GetSeverity exceeds severeThreshold.
 	severeThreshold = 5 * spec.One
 )
@@ -68,7 +69,7 @@ func (t *SequentialTest) AddReplicate(measurements []Measurement) (isDone bool) 
 		}
 		current.score += score
 		isConfirmed = isConfirmed || current.score >= confirmationScore
-		if current.score > 0 && current.score+severeScore*(MaxReplicateCount-t.ReplicateCount) >= confirmationScore {
+		if current.score > dismissalScore && current.score+severeScore*(MaxReplicateCount-t.ReplicateCount) >= confirmationScore {
 			stillOpen = append(stillOpen, current)
 		}
 	}

@@ -16,8 +16,9 @@ func TestSequentialTestEndsAsSoonAsTheResultIsKnown(t *testing.T) {
 		{"not nominated", []string{"199999999"}, 1, 0},
 		{"severe", []string{"999999999"}, 3, 1},
 		{"mild", []string{"222222222"}, 6, 1},
-		{"noise moves between services", []string{"909090909", "090909090"}, 2, 0},
-		{"severe with one exception", []string{"990999999"}, 6, 1},
+		{"noise moves between services", []string{"909090909", "090909090"}, 4, 0},
+		{"mild and absent at once", []string{"202222222"}, 2, 0},
+		{"severe with one exception", []string{"909999999"}, 6, 1},
 		{"mild with one exception", []string{"222202222"}, 9, 0},
 		{"mild violations accompany a severe one", []string{"999", "222", "220"}, 3, 2},
 	} {
