@@ -88,7 +88,7 @@ func generateFleet(ctx context.Context, options generator.Options, duringInciden
 		return nil, err
 	}
 	if duringIncident {
-		addIncident(&generated.Fleet)
+		addIncident(&generated.Fleet, options.Seed)
 	}
 	source, err := snapshot.New(generated.Fleet, nil)
 	if err != nil {

@@ -66,7 +66,7 @@ func (b *benchmark) recordSeries(ctx context.Context, run model.RunSpec, nominat
 		if err != nil {
 			return nil, err
 		}
-		kept := slices.DeleteFunc(pair.Measurements, func(m verdict.Measurement) bool { return !isNominated[m.GetSubject()] })
+		kept := slices.DeleteFunc(pair.Measurements, func(m verdict.Measurement) bool { return !isNominated[m.GetSubject()] && !m.IsPooled })
 		series = append(series, slices.Clone(kept))
 	}
 	return series, nil

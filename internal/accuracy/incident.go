@@ -18,9 +18,10 @@ const (
 	incidentSlotStride    = 5
 )
 
-// addIncident edits a recording so that it shows 40 minutes of overload and host failures.
-func addIncident(fleet *snapshot.Fleet) {
-	first := fleet.SampleCount * 2 / 5
+// addIncident edits a recording so that it shows 40 minutes of overload and host failures,
+// from a time that depends on seed.
+func addIncident(fleet *snapshot.Fleet, seed uint64) {
+	first := fleet.SampleCount * int(10+seed*11%70) / 100
 	last := min(first+int(40*spec.Minute/fleet.Interval), fleet.SampleCount) - 1
 	hubs := scenario.RankServices(fleet, spec.RankByFanIn)
 	hubs = hubs[:min(len(hubs), incidentHubCount)]

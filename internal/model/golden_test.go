@@ -12,8 +12,10 @@ import (
 
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/scenario"
 	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/verdict"
 )
 
 const goldenPath = "testdata/golden.txt"
@@ -50,14 +52,21 @@ func listVerdictDigests(t *testing.T) (lines []string) {
 		checkError(t, err)
 		scenarios, err := spec.LoadScenarios(path)
 		checkError(t, err)
+		if filepath.Base(directory) == "slow-start" {
+			scenarios = append(scenarios, scenario.ListBuiltIn()...) // These also cover varied replicates and pushes.
+		}
 		for _, file := range []string{"change.yaml", "fix.yaml"} {
 			change, err := spec.LoadChange(filepath.Join(directory, file))
 			checkError(t, err)
 			options := rehearsal.Options{Engine: rehearsal.EngineSequential}
-			result, _, err := rehearsal.Evaluate(t.Context(), rehearsal.LocalRunner{}, fleet, &change, &scenarios[0], options)
+			outcomes, err := rehearsal.RehearseLocally(t.Context(), fleet, &change, scenarios, options, nil)
 			checkError(t, err)
-			result.ModelVersion = 0
-			encoded, err := json.Marshal(result)
+			var verdicts []verdict.Verdict
+			for _, outcome := range outcomes {
+				outcome.Verdict.ModelVersion = 0
+				verdicts = append(verdicts, outcome.Verdict)
+			}
+			encoded, err := json.Marshal(verdicts)
 			checkError(t, err)
 			lines = append(lines, fmt.Sprintf("%x verdict of %s/%s", sha256.Sum256(encoded), filepath.Base(directory), file))
 		}

@@ -39,11 +39,15 @@ scenarios:
       - {kind: host_loss, zone_ranks: [1], fraction: 0.5, at: 3h6m, duration: 2m}
       - {kind: host_loss, zone_ranks: [1], fraction: 0.5, at: 3h12m, duration: 2m}
   - name: rack-loss
-    description: The largest rack is lost for an hour.
-    faults: [{kind: host_loss, rack_ranks: [1], at: 1h, duration: 1h}]
+    description: The largest rack is lost for an hour, and later the third largest.
+    faults:
+      - {kind: host_loss, rack_ranks: [1], at: 1h, duration: 1h}
+      - {kind: host_loss, rack_ranks: [3], at: 3h, duration: 1h}
   - name: scattered-host-loss
-    description: One host in twenty is lost, in every zone.
-    faults: [{kind: host_loss, fraction: 0.05, at: 2h30m, duration: 40m}]
+    description: One host in twenty is lost, in every zone, early and again late in the window.
+    faults:
+      - {kind: host_loss, fraction: 0.05, at: 30m, duration: 40m}
+      - {kind: host_loss, fraction: 0.05, at: 3h, duration: 40m}
   - name: hub-host-loss
     description: The most called service loses 40% of its hosts.
     faults: [{kind: host_loss, service_rank: {by: fan_in}, fraction: 0.4, at: 1h30m, duration: 20m}]

@@ -23,6 +23,8 @@ type Measurement struct {
 	Control   spec.Ratio `json:"control"`
 	Candidate spec.Ratio `json:"candidate"`
 	Limit     spec.Ratio `json:"limit"`
+	// IsPooled marks a violation that one of any other service, also pooled, can confirm.
+	IsPooled bool `json:"pooled,omitempty"`
 }
 
 // IsViolated reports whether the candidate exceeds the margin.

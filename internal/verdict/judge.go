@@ -54,6 +54,7 @@ func (j *Judge) getServiceName(service int) string {
 func (j *Judge) CompareRuns(control, candidate *sim.Result) []Measurement {
 	var measurements []Measurement
 	var starved starvedGroup
+	var controlErrors spec.Ratio
 	for service := range j.prepared.Snapshot.Services {
 		controlRecords, candidateRecords := getRecords(control, service), getRecords(candidate, service)
 		if bytes.Equal(controlRecords, candidateRecords) {
@@ -63,6 +64,7 @@ func (j *Judge) CompareRuns(control, candidate *sim.Result) []Measurement {
 			control: j.prepared.DecodeService(service, controlRecords), candidate: j.prepared.DecodeService(service, candidateRecords),
 			margins: &j.margins, duration: j.prepared.Snapshot.Duration(),
 		}
+		controlErrors += computeErrorRate(pair.control.Spans)
 		if isStarved(&pair.control) {
 			starved.addService(service, &pair)
 		}
@@ -77,6 +79,7 @@ func (j *Judge) CompareRuns(control, candidate *sim.Result) []Measurement {
 		}
 	}
 	starved.allowDisplacedErrors(measurements, j.margins.FailedRequests.Factor, j.prepared.Snapshot.Calls, j.isNamed)
+	poolFailedRequests(measurements, controlErrors)
 	return measurements
 }
 

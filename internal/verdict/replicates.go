@@ -1,6 +1,10 @@
 package verdict
 
-import "github.com/kobaltline/twin/internal/spec"
+import (
+	"slices"
+
+	"github.com/kobaltline/twin/internal/spec"
+)
 
 // MaxReplicateCount is the largest number of paired replicates that a verdict needs.
 const MaxReplicateCount = 9
@@ -22,6 +26,9 @@ type Subject struct {
 	service int
 }
 
+// pooledSubject stands for all pooled violations.
+var pooledSubject = Subject{CheckFailedRequests, NoService}
+
 // GetSubject returns the measurement's check and service.
 func (m *Measurement) GetSubject() Subject {
 	if m.Check == CheckRollout {
@@ -30,10 +37,27 @@ func (m *Measurement) GetSubject() Subject {
 	return Subject{m.Check, m.Service}
 }
 
+// poolFailedRequests marks the failed_requests violations as pooled if together they more than
+// double controlErrors, the sum of the control's error rates. Replicates pick different hosts for
+// a fault, so harm of that size must count even if its victims change.
+func poolFailedRequests(measurements []Measurement, controlErrors spec.Ratio) {
+	var violated []*Measurement
+	var excess spec.Ratio
+	for index := range measurements {
+		if measurement := &measurements[index]; measurement.Check == CheckFailedRequests && measurement.IsViolated() {
+			violated, excess = append(violated, measurement), excess+measurement.Candidate-measurement.Control
+		}
+	}
+	for _, measurement := range violated {
+		measurement.IsPooled = excess > controlErrors
+	}
+}
+
 // nomination is a violation of replicate 0 with its score so far.
 type nomination struct {
 	Measurement
-	score int
+	subject Subject
+	score   int
 }
 
 // SequentialTest decides which violations of replicate 0 recur in further paired replicates.
@@ -49,21 +73,11 @@ type SequentialTest struct {
 // AddReplicate takes the measurements of the next pair of runs. It reports whether the test has
 // ended, because a violation is confirmed or none can be.
 func (t *SequentialTest) AddReplicate(measurements []Measurement) (isDone bool) {
-	scores := map[Subject]int{}
-	for _, measurement := range ListViolated(measurements) {
-		scores[measurement.GetSubject()] = violatedScore
-		if measurement.GetSeverity() > severeThreshold {
-			scores[measurement.GetSubject()] = severeScore
-		}
-		if t.ReplicateCount == 0 {
-			t.open = append(t.open, nomination{Measurement: measurement})
-			t.NominatedCount++
-		}
-	}
+	scores := t.scoreViolations(ListViolated(measurements))
 	t.ReplicateCount++
 	stillOpen, isConfirmed := t.open[:0], false
 	for _, current := range t.open {
-		score, isViolated := scores[current.GetSubject()]
+		score, isViolated := scores[current.subject]
 		if !isViolated {
 			score = absentScore
 		}
@@ -76,11 +90,33 @@ func (t *SequentialTest) AddReplicate(measurements []Measurement) (isDone bool) 
 	t.open = stillOpen
 	for _, current := range t.open {
 		// Once one violation blocks, milder ones that recurred as consistently are listed with it.
-		if isConfirmed && current.score >= min(confirmationScore, violatedScore*t.ReplicateCount) {
+		if isConfirmed && current.score >= min(confirmationScore, violatedScore*t.ReplicateCount) && (current.subject != pooledSubject || len(t.confirmed) == 0) {
 			t.confirmed = append(t.confirmed, current.Measurement)
 		}
 	}
 	return isConfirmed || len(t.open) == 0
+}
+
+// scoreViolations returns the score of each violated subject, and in replicate 0 nominates them.
+// The pooled subject comes last, represented by its most severe violation.
+func (t *SequentialTest) scoreViolations(violations []Measurement) map[Subject]int {
+	scores := map[Subject]int{}
+	addScore := func(subject Subject, violation Measurement) {
+		scores[subject] = violatedScore
+		if violation.GetSeverity() > severeThreshold {
+			scores[subject] = severeScore
+		}
+		if t.ReplicateCount == 0 {
+			t.open, t.NominatedCount = append(t.open, nomination{Measurement: violation, subject: subject}), len(violations)
+		}
+	}
+	for _, violation := range violations {
+		addScore(violation.GetSubject(), violation)
+	}
+	if pooled := slices.DeleteFunc(violations, func(m Measurement) bool { return !m.IsPooled }); len(pooled) > 0 {
+		addScore(pooledSubject, slices.MinFunc(pooled, compareSeverity))
+	}
+	return scores
 }
 
 // ListConfirmed returns, once the test has ended, the measurements of replicate 0 that block the change.

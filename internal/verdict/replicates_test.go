@@ -37,3 +37,17 @@ func TestSequentialTestEndsAsSoonAsTheResultIsKnown(t *testing.T) {
 		}
 	}
 }
+
+func TestChangingVictimsConfirmOnlyIfTheyDoubleTheErrors(t *testing.T) {
+	for controlErrors, expectedCount := range map[spec.Ratio]int{99: 1, 100: 0} {
+		var test SequentialTest
+		for isDone := false; !isDone; {
+			measurements := []Measurement{{Check: CheckFailedRequests, Service: test.ReplicateCount, Candidate: 100, Limit: 1}}
+			poolFailedRequests(measurements, controlErrors)
+			isDone = test.AddReplicate(measurements)
+		}
+		if confirmed := test.ListConfirmed(); len(confirmed) != expectedCount {
+			t.Errorf("control errors %d: confirmed %+v, expected %d violations", controlErrors, confirmed, expectedCount)
+		}
+	}
+}
