@@ -25,14 +25,16 @@ type pushOracle struct {
 	isCleared             map[string]bool
 	abortedAt, reversedAt map[string]time.Duration
 	// appliedAt is the time of the forward apply, by "ROLLOUT/HOST".
-	appliedAt  map[string]time.Duration
-	applyCount int
+	appliedAt   map[string]time.Duration
+	requestedAt map[uint64]time.Duration
+	applyCount  int
 }
 
 func newPushOracle(s *pushSimulation) *pushOracle {
 	return &pushOracle{
 		s: s, received: map[string][]*twinv1.Halt{}, committedAt: map[*twinv1.Halt]time.Duration{}, isCleared: map[string]bool{},
 		abortedAt: map[string]time.Duration{}, reversedAt: map[string]time.Duration{}, appliedAt: map[string]time.Duration{},
+		requestedAt: map[uint64]time.Duration{},
 	}
 }
 
@@ -64,7 +66,7 @@ func (o *pushOracle) isStopping(halt *twinv1.Halt, rolloutID string, isReverse b
 	return !isCleared && (halt.GetRollout() == "" || halt.GetRollout() == rolloutID)
 }
 
-func (o *pushOracle) checkApply(h *simulatedHost, update *twinv1.ConfigUpdate) {
+func (o *pushOracle) checkApply(h *simulatedHost, requestID uint64, update *twinv1.ConfigUpdate) {
 	s, id := o.s, update.GetRollout()
 	const permitLifetime = 3 * time.Second
 	forbid := func(isViolated bool, format string, arguments ...any) {
@@ -72,6 +74,7 @@ func (o *pushOracle) checkApply(h *simulatedHost, update *twinv1.ConfigUpdate) {
 			s.Fatalf("at %v, host %s applies {%v} %s", s.now, h.Name, update, fmt.Sprintf(format, arguments...))
 		}
 	}
+	forbid(s.now-o.requestedAt[requestID] >= permitLifetime, "though it asked at %v", o.requestedAt[requestID])
 	for _, halt := range o.received[h.Name] {
 		forbid(o.isStopping(halt, id, update.GetReverse()), "after it received %v", halt)
 	}

@@ -54,7 +54,9 @@ type simulatedHost struct {
 	// A cut drops what the host sends, or what it receives.
 	isSendCut, isReceiveCut bool
 	cutAt                   time.Duration
-	isUnhealthy             bool
+	// inbox is not empty while the host's process is paused.
+	inbox       []func()
+	isUnhealthy bool
 }
 
 func newPushSimulation(t *testing.T, seed uint64) *pushSimulation {
@@ -95,9 +97,23 @@ func (s *pushSimulation) sendMessage(deliver func()) {
 
 func (s *pushSimulation) sendToHost(h *simulatedHost, deliver func()) {
 	s.sendMessage(func() {
-		if !h.isReceiveCut {
-			deliver()
+		if h.isReceiveCut {
+			return
+		}
+		if h.inbox = append(h.inbox, deliver); len(h.inbox) > 1 {
+			return
+		}
+		readInbox := func() {
+			for _, handle := range h.inbox {
+				handle()
+			}
+			h.inbox = nil
 			s.stepHost(h)
+		}
+		if s.isFaulty && s.random.IntN(12) == 0 {
+			s.scheduleAction(8*time.Second, readInbox)
+		} else {
+			readInbox()
 		}
 	})
 }
@@ -112,10 +128,7 @@ func (s *pushSimulation) runTick() {
 		if s.random.IntN(10) == 0 {
 			h.machine.ScheduleRequest(nil)
 		}
-		// A host that skips its steps imitates a paused process.
-		if !s.isFaulty || s.random.IntN(3) == 0 {
-			s.stepHost(h)
-		}
+		s.stepHost(h)
 	}
 	end := s.now + tickInterval
 	for len(s.agenda) > 0 && s.agenda[0].time < end {
@@ -218,10 +231,14 @@ func (s *pushSimulation) stepHost(h *simulatedHost) {
 	if state := h.machine.TakeDirtyState(); state != nil {
 		h.durable = proto.CloneOf(state)
 	}
+	if len(h.inbox) > 0 {
+		return
+	}
 	request, _ := h.machine.PollRequest(s.now + h.clockOffset)
 	if request == nil || h.isSendCut {
 		return
 	}
+	s.oracle.requestedAt[request.GetId()] = s.now
 	request.Host, request.Service = h.Name, h.Service
 	for index := range s.relays {
 		s.sendMessage(func() { s.forwardRequest(&s.relays[index], h, request) })
@@ -260,7 +277,7 @@ func (s *pushSimulation) receiveReply(h *simulatedHost, reply *twinv1.PermitRepl
 		return
 	}
 	for _, update := range apply.Updates {
-		s.oracle.checkApply(h, update)
+		s.oracle.checkApply(h, reply.GetRequestId(), update)
 	}
 	machine.CommitApply(apply, true)
 	s.scheduleAction(300*time.Millisecond, func() {
