@@ -1,20 +1,19 @@
 package worker
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/monitoring"
 	"github.com/kobaltline/twin/internal/verdict"
 )
 
 type metrics struct {
-	registry    *prometheus.Registry
+	registry    *monitoring.Registry
 	taskSeconds *prometheus.HistogramVec
 	events      *prometheus.CounterVec
 	rollbacks   prometheus.Counter
@@ -22,14 +21,9 @@ type metrics struct {
 }
 
 func newMetrics(w *Worker) *metrics {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	factory := promauto.With(prometheus.WrapRegistererWithPrefix("twin_worker_", registry))
+	registry := monitoring.NewRegistry("twin_worker_")
 	addCounter := func(name, help string, read func() int64) {
-		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
-	}
-	addGauge := func(name, help string, read func() int) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+		registry.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
 	}
 	counters := w.node.Counters()
 	addCounter("failed_attempts_total", "Attempts of runs that a peer's failure ended.", counters.FailedAttempts.Load)
@@ -39,20 +33,20 @@ func newMetrics(w *Worker) *metrics {
 	addCounter("peer_chunk_bytes_total", "Snapshot bytes fetched from peers.", w.chunks.peerBytes.Load)
 	addCounter("server_chunk_bytes_total", "Snapshot bytes fetched from servers.", w.chunks.serverBytes.Load)
 	addCounter("peer_sent_bytes_total", "Bytes sent to peers.", w.node.Transport().SentBytes)
-	addGauge("peer_connections", "Open connections to peers.", w.node.Transport().ConnectionCount)
-	addGauge("partitions", "Partitions hosted now.", w.node.PartitionCount)
-	addGauge("tasks", "Tasks that run or await acknowledgment.", func() int { return len(w.tasks.listTasks()) })
-	addGauge("cores", "Configured cores.", func() int { return w.config.Cores })
-	addGauge("memory_limit_bytes", "Configured memory limit.", func() int { return int(w.config.MemoryLimitBytes) })
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: "cpu_seconds_total", Help: "CPU time, controller processes included."}, w.readCPUSeconds)
+	registry.AddGauge("peer_connections", "Open connections to peers.", w.node.Transport().ConnectionCount)
+	registry.AddGauge("partitions", "Partitions hosted now.", w.node.PartitionCount)
+	registry.AddGauge("tasks", "Tasks that run or await acknowledgment.", func() int { return len(w.tasks.listTasks()) })
+	registry.AddGauge("cores", "Configured cores.", func() int { return w.config.Cores })
+	registry.AddGauge("memory_limit_bytes", "Configured memory limit.", func() int { return int(w.config.MemoryLimitBytes) })
+	registry.NewCounterFunc(prometheus.CounterOpts{Name: "cpu_seconds_total", Help: "CPU time, controller processes included."}, w.readCPUSeconds)
 	return &metrics{
 		registry: registry,
-		taskSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+		taskSeconds: registry.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "task_seconds", Help: "Duration of tasks by outcome.", Buckets: prometheus.ExponentialBuckets(0.01, 3, 10),
 		}, []string{"outcome"}),
-		events:    factory.NewCounterVec(prometheus.CounterOpts{Name: "events_total", Help: "Events of this worker's tasks."}, []string{"kind"}),
-		rollbacks: factory.NewCounter(prometheus.CounterOpts{Name: "rollbacks_total", Help: "Rollbacks in this worker's tasks."}),
-		gvtStalls: factory.NewHistogram(prometheus.HistogramOpts{Name: "max_gvt_stall_seconds", Help: "Longest GVT stall of each task."}),
+		events:    registry.NewCounterVec(prometheus.CounterOpts{Name: "events_total", Help: "Events of this worker's tasks."}, []string{"kind"}),
+		rollbacks: registry.NewCounter(prometheus.CounterOpts{Name: "rollbacks_total", Help: "Rollbacks in this worker's tasks."}),
+		gvtStalls: registry.NewHistogram(prometheus.HistogramOpts{Name: "max_gvt_stall_seconds", Help: "Longest GVT stall of each task."}),
 	}
 }
 
@@ -76,15 +70,10 @@ func (m *metrics) recordStats(stats verdict.Stats) {
 // NewMonitoringHandler serves /metrics, /healthz (the process runs) and /readyz (it
 // is connected to the leader and takes work).
 func (w *Worker) NewMonitoringHandler() http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(w.metrics.registry, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
-	mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
-		if err := w.checkAdmission(); err != nil {
-			http.Error(response, err.Error(), http.StatusServiceUnavailable)
-		} else if !w.hasSession.Load() {
-			http.Error(response, "no session with the leader", http.StatusServiceUnavailable)
+	return w.metrics.registry.NewHandler(func() error {
+		if err := w.checkAdmission(); err != nil || w.hasSession.Load() {
+			return err
 		}
+		return errors.New("no session with the leader")
 	})
-	return mux
 }
