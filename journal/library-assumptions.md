@@ -49,7 +49,7 @@ No path was found on which a partial or timed-out rehearsal passes, or a stage s
 | A host that had stopped reporting never confirmed a rollout that a restored ledger continued. | Fixed. |
 | A recovering server could not authenticate a halt, so it broadcast none. | Fixed: it uses the tokens on its disk. |
 | A request ID reused with another snapshot returned the old rehearsal. A retried snapshot deletion gave a wrong answer. | Fixed. |
-| Hosts that confirmed and then disconnected were not counted per service; the recorded service overrode the agent's; a revert after an abort could grant uncharged permits; hosts recorded as down caught up without a budget. | Found by reading; handled with the planner. |
+| Hosts that confirmed and then disconnected were not counted per service; the recorded service overrode the agent's; a revert after an abort could grant uncharged permits; hosts recorded as down caught up without a budget. | Fixed; see [the stages of a live push](live-stages.md). |
 
 ## Remaining limits
 
