@@ -40,3 +40,17 @@ Chosen: the ledger counts deletions. An upload reads the count, durably pins its
 if the count is unchanged. A collector reads the references and the count together, and honors pins with at least that count. An
 upload under an older count has either committed, so its chunks are referenced, or will be refused and repeated. The 30-minute
 grace period only spares slow uploads an error.
+
+## A gap in the writes
+
+The fault harness lost a whole ledger with never more than f bad disks. One replica had lost the end of its manifest and
+the WAL of a state transfer. Pebble opened it, and a later WAL supplied current metadata and log entries, so it passed the gate
+without its state and later donated that state. We had assumed that any lost range of writes leaves a gap in the Raft log. A state
+transfer does not, and neither does a WAL that holds only applied commands.
+
+| Option | Result |
+|---|---|
+| An ID per state transfer | Not built: it misses the second case |
+| A running checksum of the state | Not built: checking it at start would scan 10 million verdicts |
+| Each write deletes the previous write's marker key, numbered from 1 again after a transfer | The reproduction still failed: later writes deleted the stale marker |
+| The same, numbered continuously (chosen) | Both cases are detected at start, for two small operations per write |

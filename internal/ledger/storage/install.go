@@ -102,6 +102,7 @@ func (s *Store) InstallState(staged *StagedState) error {
 	metadata.ClusterID = header.ClusterID
 	encoded, err := encodeMetadata(metadata, header.Applied)
 	err = errors.Join(err, reader.err, table.Set(appliedKey, encodePosition(header.Applied)), table.Set(metadataKey, encoded),
+		table.Set(encodeMarkerKey(0), nil), table.Set(encodeMarkerKey(s.writeCount+1), nil),
 		finishTable(table, []byte{logPrefix}, []byte{statePrefix}))
 	if err != nil {
 		return err

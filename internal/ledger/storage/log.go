@@ -148,7 +148,7 @@ func (s *Store) commitWithMetadata(batch *pebble.Batch, durability *pebble.Write
 	if err := errors.Join(err, batch.Set(metadataKey, value, nil)); err != nil {
 		return err
 	}
-	return batch.Commit(durability)
+	return s.commitBatch(batch, durability)
 }
 
 // CompactLog trims the applied part of the log to Options.RetainedLogBytes, once it has twice that

@@ -19,9 +19,7 @@ import (
 )
 
 const (
-	blockCacheBytes = 128 << 20
-	// defaultRetainedLogBytes exceeds the memtable size, so the loss of a whole flush leaves a gap
-	// in the log, which Open detects.
+	blockCacheBytes         = 128 << 20
 	defaultRetainedLogBytes = 32 << 20
 	defaultMemTableBytes    = 16 << 20
 	// corruptionMarker is a file that tells the next Open to discard the directory.

@@ -93,6 +93,8 @@ type Store struct {
 	// compacted is the position of the entry that precedes log[0].
 	compacted Position
 	log       []entrySummary
+	// writeCount is the number of the latest write marker.
+	writeCount uint64
 
 	opened atomic.Bool
 	// readerMutex orders additions to readers against Close.
@@ -108,7 +110,7 @@ func (s *Store) load() error {
 		return reader.err
 	}
 	s.metadata, s.compacted, s.applied = record.Metadata, record.Compacted, applied
-	if err := s.loadLog(reader); err != nil {
+	if err := errors.Join(s.loadWriteCount(reader), s.loadLog(reader)); err != nil {
 		return err
 	}
 	if !s.Contains(s.applied) {
@@ -163,7 +165,7 @@ func (s *Store) Apply(position Position, changed *TableSet, update func(*Batch) 
 		return batch.err
 	}
 	s.applied = position
-	return writes.Commit(pebble.NoSync)
+	return s.commitBatch(writes, pebble.NoSync)
 }
 
 // Read calls read with a point-in-time view of the state.
