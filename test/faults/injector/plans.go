@@ -146,6 +146,7 @@ func holdPermits(s *scheduler) {
 	defer s.injectFault(faultDelay, s.members...)()
 	s.sleepBetween(500*time.Millisecond, 1500*time.Millisecond)
 	defer s.injectFault(faultPause, s.members...)()
+	s.sleepBetween(2*linkDelay, 3*linkDelay) // The delayed requests must be granted before the halt.
 	halt.Go(func() { s.requireProgress("a halt and its resume", s.schedule.HaltFleet) })
 	s.sleepBetween(3500*time.Millisecond, 5500*time.Millisecond)
 }
