@@ -1,11 +1,14 @@
 package kernelbench_test
 
 import (
+	"log/slog"
 	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/kernelbench"
 	"github.com/kobaltline/twin/internal/localcluster/clustertest"
+	"github.com/kobaltline/twin/internal/pki"
+	"github.com/kobaltline/twin/internal/transport/transporttest"
 )
 
 // measureVariants runs a benchmark with each variant of flags, and checks that all
@@ -43,6 +46,26 @@ func TestEnginesAgreeOnPHOLD(t *testing.T) {
 
 func TestStormDigestIsIndependentOfTheControls(t *testing.T) {
 	measureVariants(t, "storm --lps 400 --end 8 --partitions 4", "--engine sequential", "", "--disable all")
+}
+
+func TestStormUsesRunningNodesAndSkipsStoppedOnes(t *testing.T) {
+	credentials := transporttest.IssueCredentials(t)[pki.RoleWorker]
+	startNode := func() *kernelbench.Node {
+		node, err := kernelbench.StartNode(t.Context(), kernelbench.NodeOptions{
+			ListenAddress: "127.0.0.1:0", CredentialsDirectory: credentials, Logger: slog.New(slog.DiscardHandler),
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(node.Close)
+		return node
+	}
+	running, stopped := startNode(), startNode()
+	stopped.Close()
+	flags := "--credentials " + credentials + " --nodes " + running.Address() + "," + stopped.Address()
+	if measurement := measureVariants(t, "storm --lps 300 --end 4 --partitions 3", flags, "--engine sequential")[0]; measurement.Processes != 2 {
+		t.Errorf("run used %d processes, expected 2", measurement.Processes)
+	}
 }
 
 func TestScenarioRunsOnNodesThatFetchTheSnapshot(t *testing.T) {
