@@ -11,8 +11,8 @@ const (
 	// stateBytesPerStep bytes per step of the interval: small states are cheaper to save than to replay.
 	maxSaveInterval   = 64
 	stateBytesPerStep = 16
-	// minPrefetchLPs is the partition size from which LPs and events no longer fit the L2 cache.
-	minPrefetchLPs = 4096
+	// minPrefetchLPs is the partition size from which LPs, events and history no longer fit the L2 cache.
+	minPrefetchLPs = 1024
 )
 
 // localLP is an LP of this partition with the data that every step uses. It fills two cache lines.

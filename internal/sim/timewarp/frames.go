@@ -21,6 +21,9 @@ const (
 // maxReorderDistance bounds the frames that are buffered per peer until their predecessors arrive.
 const maxReorderDistance = 1 << 16
 
+// minWorkPerFrame trades the cost of sending frames against the rollbacks that late events cause.
+const minWorkPerFrame = 64
+
 // peer is the state of the channels to and from another partition.
 type peer struct {
 	outgoing                      []byte
@@ -48,6 +51,11 @@ func (p *Partition) appendMessage(partitions []int32, message []byte, receiveTim
 	}
 }
 
+// isFlushDue reports whether a busy partition has done enough work to amortize its outgoing frames.
+func (p *Partition) isFlushDue() bool {
+	return p.countWork()-p.workAtFlush >= min(minWorkPerFrame*int64(len(p.dirtyPeers)), reportWorkInterval)
+}
+
 // flushEventFrames sends all outgoing event frames.
 func (p *Partition) flushEventFrames() error {
 	for _, index := range p.dirtyPeers {
@@ -59,7 +67,7 @@ func (p *Partition) flushEventFrames() error {
 		}
 		destination.outgoing = destination.outgoing[:0]
 	}
-	p.dirtyPeers = p.dirtyPeers[:0]
+	p.dirtyPeers, p.workAtFlush = p.dirtyPeers[:0], p.countWork()
 	return nil
 }
 

@@ -201,7 +201,10 @@ func (p *Partition) completeRound(result *gvtSummary) error {
 	g.reportedMinimum = 0
 	p.cutTime = min(p.cutTime, result.cutTime)
 	p.collectFossils()
-	p.throttle.adapt(p.executor.ExecutedCount, p.readClock())
+	window := p.throttle.window
+	if p.throttle.adapt(p.executor.ExecutedCount, p.readClock(), p.GVT()); p.throttle.window < window && p.throttle.isAdaptive() {
+		p.throttle.shrinkGeneration = p.history.generation
+	}
 	return nil
 }
 

@@ -47,13 +47,14 @@ type stepRecord struct {
 // segment logs steps of any LPs in execution order. An LP's first step in a segment has a
 // snapshot, so coast-forward never leaves a segment, and a segment is freed as a whole.
 type segment struct {
-	steps     []stepRecord
-	events    []sim.Event
-	snapshots []byte
-	calls     []sim.Call
-	callBytes int
-	maxTime   sim.Time
-	load      int
+	steps      []stepRecord
+	events     []sim.Event
+	snapshots  []byte
+	calls      []sim.Call
+	callBytes  int
+	maxTime    sim.Time
+	load       int
+	generation uint32
 }
 
 func (s *segment) measureSize() int64 {
@@ -75,7 +76,7 @@ type history struct {
 }
 
 func newHistory() history {
-	first := &segment{}
+	first := &segment{generation: 1}
 	return history{segments: []*segment{first}, current: first, generation: 1}
 }
 
@@ -100,6 +101,7 @@ func (h *history) closeSegment() {
 	}
 	h.current = h.segments[h.currentIndex]
 	h.generation++
+	h.current.generation = h.generation
 }
 
 // collectFossils commits and frees the closed segments whose steps all precede GVT.

@@ -36,7 +36,8 @@ type Partition struct {
 
 	peers []peer
 	// dirtyPeers lists the peers with a non-empty outgoing frame.
-	dirtyPeers []int32
+	dirtyPeers  []int32
+	workAtFlush int64
 	// heldOutput lists speculative events whose transmission waits until they are final.
 	// Those missing from isHeld have been cancelled.
 	heldOutput []sim.Event
@@ -137,16 +138,22 @@ func (p *Partition) Advance(workLimit int64, maxTime sim.Time) (runnable bool, e
 		return false, err
 	}
 	p.releaseHeldOutput()
-	if err := p.flushEventFrames(); err != nil {
-		return false, err
-	}
 	round := p.gvt.completedRounds
-	if p.isReportDue() {
+	if p.isReportDue() || !p.isRunnable(maxTime) || p.isFlushDue() {
+		if err := p.flushEventFrames(); err != nil {
+			return false, err
+		}
+	}
+	if p.isReportDue() { // The flush may have used up the credit, which makes a report due.
 		if err := p.sendReport(); err != nil {
 			return false, err
 		}
 	}
-	return p.gvt.completedRounds != round || p.queue.MinTime() <= min(p.computeExecutionLimit(), maxTime), nil
+	return p.gvt.completedRounds != round || p.isRunnable(maxTime), nil
+}
+
+func (p *Partition) isRunnable(maxTime sim.Time) bool {
+	return p.queue.MinTime() <= min(p.computeExecutionLimit(), maxTime)
 }
 
 func (p *Partition) executeUntil(limit sim.Time, workLimit int64) error {

@@ -38,7 +38,9 @@ func (p *Partition) rollBackLP(lp *localLP, target sim.Time) error {
 	}
 	lp.hasUndoneSteps, lp.saveInterval, lp.stepsUntilSave = true, lp.saveInterval/2, 0
 	p.stats.Rollbacks++
-	p.throttle.undoneCount += eventCount - lp.Counters.EventCount
+	if p.history.segments[earliest.segment].generation >= p.throttle.shrinkGeneration {
+		p.throttle.undoneCount += eventCount - lp.Counters.EventCount
+	}
 	return nil
 }
 

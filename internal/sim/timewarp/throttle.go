@@ -16,6 +16,8 @@ const (
 	maxWindowDivisor     = 8
 	// frontierWindowDivisor is the ratio of the window over GVT to the window over the frontier.
 	frontierWindowDivisor = 4
+	// A window longer than maxWindowRounds advances of GVT is not what limits the run, and stops growing.
+	maxWindowRounds = 32
 	// The window adapts after this many executed events or GVT rounds, whichever comes first.
 	adaptationEvents = 512
 	adaptationRounds = 8
@@ -32,17 +34,21 @@ const (
 
 // throttle adapts the optimism window, and the holding of output, to the share of undone events.
 type throttle struct {
-	options           ThrottleOptions
-	window, maxWindow sim.Time
-	memoryLimitBytes  int64
-	creditBytes       int64
-	holdingOutput     bool
+	options                      ThrottleOptions
+	window, minWindow, maxWindow sim.Time
+	memoryLimitBytes             int64
+	creditBytes                  int64
+	holdingOutput                bool
+	// shrinkGeneration is the history's generation when the window last shrank. Undoing older steps
+	// says nothing about the current window, so it does not count as waste.
+	shrinkGeneration uint32
 	// sweptGVT is the GVT of the latest fossil sweep under memory pressure.
 	sweptGVT sim.Time
 
 	// Measurements of the current adaptation period.
 	executedAtStart, undoneCount      int64
 	startNanoseconds, busyNanoseconds int64
+	gvtAtStart                        sim.Time
 	roundCount                        int
 	windowReached                     bool
 	// Counts of consecutive periods with little and with heavy waste.
@@ -53,6 +59,7 @@ func newThrottle(model *sim.Model, partitionCount int, options ThrottleOptions) 
 	t := throttle{
 		options:          options,
 		window:           model.EndTime / initialWindowDivisor,
+		minWindow:        min(model.MinimumDelay(), model.EndTime/maxWindowDivisor/frontierWindowDivisor) * frontierWindowDivisor,
 		maxWindow:        model.EndTime / maxWindowDivisor,
 		memoryLimitBytes: defaultMemoryLimitBytes,
 		creditBytes:      cmp.Or(options.CreditBytes, defaultCreditBytes),
@@ -68,6 +75,8 @@ func newThrottle(model *sim.Model, partitionCount int, options ThrottleOptions) 
 	}
 	return t
 }
+
+func (t *throttle) isAdaptive() bool { return !t.options.DisableWindow && t.options.FixedWindow == 0 }
 
 // computeWindowEnd returns the latest time that the window, divided by divisor, permits.
 func (t *throttle) computeWindowEnd(bounds timeBounds, divisor sim.Time) sim.Time {
@@ -90,7 +99,7 @@ func (t *throttle) computeReportTime(bounds timeBounds) sim.Time {
 
 // adapt is called after each GVT round with the partition's total count of executed events
 // and its clock. The longer the partition waits, the more waste it accepts for fewer rounds.
-func (t *throttle) adapt(executedTotal, nowNanoseconds int64) {
+func (t *throttle) adapt(executedTotal, nowNanoseconds int64, gvt sim.Time) {
 	executed := executedTotal - t.executedAtStart
 	if t.roundCount++; executed < adaptationEvents && t.roundCount < adaptationRounds {
 		return
@@ -105,14 +114,14 @@ func (t *throttle) adapt(executedTotal, nowNanoseconds int64) {
 	}
 	switch {
 	case wastePercent > heavyWastePercent:
-		t.window, t.efficientStreak = t.window/2, 0
+		t.window, t.efficientStreak = max(t.window/2, t.minWindow), 0
 	case wastePercent > 2*targetPercent:
-		t.window, t.efficientStreak = t.window-t.window/4, 0
-	case wastePercent <= targetPercent && t.windowReached:
+		t.window, t.efficientStreak = max(t.window-t.window/4, t.minWindow), 0
+	case wastePercent <= targetPercent && t.windowReached && (gvt-t.gvtAtStart)/sim.Time(t.roundCount) >= t.window/maxWindowRounds:
 		t.growWindow()
 	}
 	t.holdingOutput = t.wastefulStreak >= holdOutputStreak && !t.options.DisableHeldOutput
-	t.startNanoseconds, t.busyNanoseconds = nowNanoseconds, 0
+	t.startNanoseconds, t.busyNanoseconds, t.gvtAtStart = nowNanoseconds, 0, gvt
 	t.executedAtStart, t.undoneCount, t.roundCount, t.windowReached = executedTotal, 0, 0, false
 }
 
@@ -127,9 +136,9 @@ func (t *throttle) growWindow() {
 // computeExecutionLimit returns the latest time that the partition may execute now.
 func (p *Partition) computeExecutionLimit() sim.Time {
 	limit, gvt := p.safeTime-1, p.gvt.bounds.minimum
-	switch options := &p.options.Throttle; {
-	case options.Conservative || p.isAlone():
-	case p.density.isDense() && !options.DisableWindow && options.FixedWindow == 0:
+	switch {
+	case p.options.Throttle.Conservative || p.isAlone():
+	case p.density.isDense() && p.throttle.isAdaptive():
 		if p.gvt.isDrained() {
 			limit = max(limit, gvt) // Output held by another partition can keep safeTime at GVT.
 		}
