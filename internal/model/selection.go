@@ -142,7 +142,8 @@ func (p *Prepared) sampleSlots(fault *compiledFault, service int, candidates []i
 
 // selectsHost reports whether the fault applies to the host in a slot, whose machine is in zone.
 func (f *serviceFault) selectsHost(slot, zone int) bool {
-	if f.slots != nil && (!f.slots[slot%len(f.slots)] || (slot >= len(f.slots) && f.Hosts != nil)) {
+	selectsMachines := f.Hosts != nil || f.Racks != nil // An added host is another machine, in no recorded rack.
+	if f.slots != nil && (!f.slots[slot%len(f.slots)] || (slot >= len(f.slots) && selectsMachines)) {
 		return false
 	}
 	return matchesSelector(f.Zones, zone)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/snapshot/snapshottest"
 	"github.com/kobaltline/twin/internal/spec"
 	"github.com/kobaltline/twin/internal/verdict"
@@ -204,4 +205,17 @@ func FuzzRunRequest(f *testing.F) {
 			requireNoError(t, err)
 		}
 	})
+}
+
+func TestASecondHostIsNotLostWithTheRackOfTheFirst(t *testing.T) {
+	source := snapshottest.New(t, snapshottest.Fleet{Services: []snapshottest.Service{{Name: "api", HostCount: 1, CPU: 0.2}}, SparesPerZone: 3}).Fleet
+	source.Services[0].Slots[0].Rack = "rack-1"
+	withRack, err := snapshot.New(source, nil)
+	requireNoError(t, err)
+	fleet, err := NewFleet(withRack)
+	requireNoError(t, err)
+	change, rackLoss := parseInput(t, "services: [api], set: {autoscaler.min_hosts: 2}", "faults: [{kind: host_loss, racks: [rack-1], at: 1h, duration: 1h}]")
+	if result, _, err := Evaluate(t.Context(), LocalRunner{}, fleet, change, rackLoss, Options{}); err != nil || result.Result != verdict.Pass {
+		t.Errorf("violations %+v, error %v; expected a pass", result.Violations, err)
+	}
 }
