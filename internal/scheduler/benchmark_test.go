@@ -97,22 +97,6 @@ func BenchmarkBurstAfterLeaderChange(b *testing.B) {
 	})
 }
 
-func BenchmarkStragglers(b *testing.B) {
-	for _, slowCount := range []int{0, 3} {
-		b.Run(fmt.Sprint("slow=", slowCount), func(b *testing.B) {
-			reportWaits(b, 5, func(seed int) *simulation {
-				s := newSkewedSimulation(b, seed, 32, 4)
-				s.advance(10 * time.Second)
-				for _, w := range s.workers[:slowCount] {
-					w.speed, s.workers[31].isFrozen = 0.2, true
-				}
-				s.submitChanges(200, 400*time.Millisecond)
-				return s
-			})
-		})
-	}
-}
-
 func BenchmarkDrain(b *testing.B) {
 	for _, shape := range [][2]int{{8, 4}, {4000, 1}} {
 		benchmarkShape(b, shape[0], shape[1], 1, 200, 0)

@@ -1,0 +1,57 @@
+package scheduler
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+)
+
+// simulateStragglers submits 200 changes in bursts to 32 workers of one core, at the task costs of the
+// reference fleet. With hasFaults, three workers are slow from the first change, and one freezes at the 80th.
+func simulateStragglers(b *testing.B, seed int, changesPerSecond float64, hasFleetWide, hasFaults bool) *simulation {
+	const meanBurstSize = 5
+	s, random := newSimulation(b, 32, 1), rand.New(rand.NewPCG(uint64(seed), 0))
+	s.getCosts = func(identity *twinv1.TaskIdentity) (control, candidate float64) {
+		control = 0.35 * drawSkewFactor(fmt.Sprint(seed, identity.GetScenarioDigest()), 0.6)
+		if strings.HasPrefix(identity.GetChangeDigest(), "fleet-wide") {
+			return control, control
+		}
+		return control, control * min(1, 0.06*drawSkewFactor(fmt.Sprint(seed, identity.GetId()), 1))
+	}
+	s.scheduler.Prewarm(s.now, testSnapshotID, testHostCount, listScenarios(50))
+	s.advance(5 * time.Second)
+	for index := range 200 {
+		if hasFaults {
+			s.workers[0].speed, s.workers[1].speed, s.workers[2].speed, s.workers[31].isFrozen = 0.2, 0.2, 0.2, index >= 80
+		}
+		s.mustSubmit(fmt.Sprint(index), fmt.Sprint(random.IntN(1+random.IntN(8))), 50, func(r *Rehearsal) {
+			if r.IsFleetWide = hasFleetWide && index%10 == 5; r.IsFleetWide {
+				r.ChangeDigest = "fleet-wide-" + r.ID
+			}
+		})
+		if random.IntN(meanBurstSize) == 0 {
+			s.advance(time.Duration(random.ExpFloat64() * meanBurstSize / changesPerSecond * float64(time.Second)))
+		}
+	}
+	s.drainQueue()
+	return s
+}
+
+func BenchmarkStragglers(b *testing.B) {
+	for _, load := range []struct {
+		changesPerSecond float64
+		hasFleetWide     bool
+	}{{3, false}, {10, false}, {5, true}} {
+		for _, hasFaults := range []bool{false, true} {
+			b.Run(fmt.Sprintf("rate=%v/fleet-wide=%v/faults=%v", load.changesPerSecond, load.hasFleetWide, hasFaults), func(b *testing.B) {
+				reportWaits(b, 20, func(seed int) *simulation {
+					return simulateStragglers(b, seed, load.changesPerSecond, load.hasFleetWide, hasFaults)
+				})
+			})
+		}
+	}
+}
