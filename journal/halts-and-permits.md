@@ -1,0 +1,60 @@
+# Halts and permits
+
+## Problem
+
+A halt must reach 40,000 agents within 5 s, also without a ledger majority, and an agent that hears nothing must stop by itself.
+
+## Design
+
+Two independent mechanisms. The broadcast is fast: server, relay, agent, with no disk and no lock that rehearsals or presence
+updates hold. The permit is safe: without a fresh one nothing is applied, so losing the whole broadcast costs 3 s.
+
+- Agent to relay is length-delimited protobuf over TLS, with a stream number in each message. One HTTP/2 stream per host was
+  not built: it needs several goroutines for each of 80,000 streams, and the protocol uses none of its features.
+- A host sends each request on both of its streams, and the first reply counts. That doubles the requests, but a paused relay
+  needs no failure detector.
+- Confirmations and health are ledger entries, not leader memory, so a new leader needs nothing from the old one.
+- Halts are not signed. An agent can therefore invent one. That fails safe, and is stated in the security page.
+
+## Measurements
+
+`twin bench halt --trials 1 --quiet-trials 15`, three runs of each column, alternating. 32 cores (AMD EPYC) run everything:
+3 servers, 8 workers, 10 relays and 10 agent processes with 40,000 hosts. Seconds from before the start of the `twin halt`
+process to the last host's record. Every halt reached every host.
+
+| Condition | 100 hosts per connection (800 connections) | 1 host per connection (80,000) |
+|---|---|---|
+| Quiet, median | 0.06, 0.05, 0.05 | 0.44, 0.41, 0.35 |
+| Quiet, worst | 0.10, 0.08, 0.09 | 0.53, 0.55, 0.46 |
+| Saturated workers | 0.08, 0.12, 0.09 | 0.36, 0.30, 0.33 |
+| Leader killed just before | 0.04, 0.05, 0.05 | 0.29, 0.41, 0.21 |
+| No majority | 0.05, 0.05, 0.05 | 0.30, 0.37, 0.31 |
+| Busiest relay killed | 0.06, 0.05, 0.04 | 0.57, 0.27, 0.29 |
+| Busiest relay paused | 0.04, 0.05, 0.05 | 0.29, 0.44, 0.38 |
+| 12,000 hosts restarting | 0.34, 0.40, 0.34 | 4.84, 4.32, 3.81 |
+
+Sharing connections makes a halt look about eight times faster, so the right column is the one that resembles a fleet. Its
+last row has almost no margin: both ends of 24,000 TLS handshakes run on a machine that is already about 80% busy over the
+whole run. A real fleet spreads the client ends over its hosts. Session resumption would not help, because the agents restart.
+
+## Seeded schedules
+
+`TestSeededPushSchedulesAreSafeAndConverge` runs the production state machine, planner, permit logic and hosts over a network
+that loses, delays, reorders and duplicates, with crashes, one-way cuts, pauses, clock jumps and delayed operator commands.
+1,000 schedules (19,913 applies) found no violation. To learn what that is worth, nine bugs were planted, one at a time:
+
+| Planted bug | Failing schedules of 40 |
+|---|---|
+| A permit does not expire | 32 |
+| A reply to an earlier request is accepted | 21 |
+| A resume clears halts that it does not name | 23 |
+| The ledger starts a stage under a halt | 16 |
+| Budgets are not summed over rollouts | 28 |
+| Unconfirmed hosts are not charged | 10 |
+| A host ignores the halts that it holds | 2 |
+| An aborted rollout grants permits | 2 |
+| A restart forgets halts | 0 |
+
+The first version of the schedules missed the first bug entirely: hosts stepped so often that they had always replaced an old
+request. Paused processes were added. The last bug needs every other holder of the halt to fail as well;
+`TestHaltWithoutAMajoritySurvivesInTheAgentsAlone` arranges that with real processes, and fails with the bug planted.
