@@ -35,3 +35,18 @@ over the sum, across 10 s ticks, of the busiest partition's time in that tick.
 The cut weight was linear deterministic greedy partitioning on the hypergraph of topics; it is in v0.1.0. It saves at most 7% of remote
 events, because the busy topics belong to hubs and reach every partition in any case. And it costs 6 to 19% of the bound, since subscribers of one
 topic wake in the same tick. It was removed. A fleet of nearly independent regions might benefit, and was not tried.
+
+## The heaviest scenario on 16 processes: target missed
+
+The target is 6 times one core. `twin bench scenario FLEET NAME --partitions 16 --tcp`, quiet 32-core VM, commit e0c5f3b, three runs each:
+
+| Run | Sequential, seconds | 16 processes, seconds | Speed-up of the medians | Core-seconds on 16 |
+|---|---|---|---|---|
+| Reference fleet, `surge-spike` | 0.43, 0.56, 0.61 | 0.77, 0.81, 0.94 | 0.7 | 7.3 to 8.3 |
+| Reference fleet, `restart-storm` | 0.44, 0.45, 0.53 | 0.44, 0.48, 0.53 | 0.9 | 3.4 to 3.6 |
+| 400,000 hosts (5-minute samples), `surge-spike` | 7.2, 7.8, 8.0 | 3.7, 4.1, 4.7 | 1.9 | 36 to 44 |
+
+Six times would be 90 ms for the first row, which has about 780 GVT rounds. `restart-storm` had reached 2.2 at 575a6e2, with 140 rounds
+instead of 340, before the kernel stopped speculating in dense ticks. Rollbacks are not the limit: the last row commits over 99% of its events.
+Its profile over the 15 peers, on a busy machine, has no single bottleneck: 10 core-seconds in model steps, 11 in the engine, 12 in sockets and TLS, 5 in the
+Go scheduler, and up to 6 in building the model and the routing tables once per process.
