@@ -22,7 +22,7 @@ func FormatMeasure(check verdict.Check, value spec.Ratio) string {
 	case verdict.CheckChurn, verdict.CheckOscillation:
 		return (value - value%spec.One).String()
 	case verdict.CheckRollout:
-		return map[bool]string{true: "finished", false: "not finished"}[value > 0]
+		return map[bool]string{true: "not finished", false: "finished"}[value > 0]
 	case verdict.CheckEventBudget:
 		return map[bool]string{true: "exceeded", false: "within budget"}[value > 0]
 	}
@@ -34,8 +34,11 @@ func FormatPercent(value spec.Ratio) string { return fmt.Sprintf("%.2f%%", (valu
 
 // FormatViolation describes a violation in one line.
 func FormatViolation(v verdict.Violation) string {
-	return fmt.Sprintf("%s: %s %s (control %s, limit %s)", cmp.Or(v.Service, "fleet"), v.Check,
-		FormatMeasure(v.Check, v.Candidate), FormatMeasure(v.Check, v.Control), FormatMeasure(v.Check, v.Limit))
+	reference := "control " + FormatMeasure(v.Check, v.Control)
+	if v.Check != verdict.CheckRollout && v.Check != verdict.CheckEventBudget { // Their values are boolean.
+		reference += ", limit " + FormatMeasure(v.Check, v.Limit)
+	}
+	return fmt.Sprintf("%s: %s %s (%s)", cmp.Or(v.Service, "fleet"), v.Check, FormatMeasure(v.Check, v.Candidate), reference)
 }
 
 // FormatWeakness describes a weakness of the control run in one line.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/spec"
 	"github.com/kobaltline/twin/internal/verdict"
 )
 
@@ -55,5 +56,16 @@ func TestJUnitReportsMissingVerdictsAsErrors(t *testing.T) {
 	}
 	if suite.Cases[0].Failure != nil || suite.Cases[1].Failure == nil || suite.Cases[2].Error == nil {
 		t.Errorf("cases = %+v", suite.Cases)
+	}
+}
+
+func TestBooleanViolationsNameTheFailingRun(t *testing.T) {
+	for check, expected := range map[verdict.Check]string{
+		verdict.CheckRollout:     "fleet: rollout not finished (control finished)",
+		verdict.CheckEventBudget: "fleet: event_budget exceeded (control within budget)",
+	} {
+		if actual := FormatViolation(verdict.Violation{Check: check, Candidate: spec.One}); actual != expected {
+			t.Errorf("got %q; expected %q", actual, expected)
+		}
 	}
 }
