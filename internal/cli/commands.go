@@ -4,7 +4,7 @@ import "github.com/spf13/cobra"
 
 // newRootCommand builds the command tree.
 func newRootCommand() *cobra.Command {
-	root := &cobra.Command{Use: "twin", Long: rootHelp, Version: version, SilenceErrors: true, SilenceUsage: true}
+	root := &cobra.Command{Use: "twin", Long: rootHelp, Version: getVersion(), SilenceErrors: true, SilenceUsage: true}
 	root.PersistentFlags().Bool("json", false, "print one JSON document on stdout")
 	addSection := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
@@ -21,7 +21,7 @@ func newRootCommand() *cobra.Command {
 	addSection("Operate a cluster", newInitCommand(), newStatusCommand(), newPolicyCommand(), newTokenCommand(),
 		newCertificateCommand(), newBackupCommand())
 	addSection("Run one process", newServerCommand(), newWorkerCommand(), newRelayCommand(), newAgentCommand())
-	root.AddCommand(newCommandGroup("bench", "Run benchmarks",
+	root.AddCommand(newVersionCommand(), newCommandGroup("bench", "Run benchmarks",
 		newBenchPHOLDCommand(), newBenchStormCommand(), newBenchScenarioCommand(), newBenchNodeCommand(),
 		newBenchHaltCommand(), newBenchFirstStageCommand(), newBenchLoadCommand(), newBenchAccuracyCommand()))
 	registerCompletions(root)

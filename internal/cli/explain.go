@@ -1,101 +1,13 @@
 package cli
 
 import (
-	"cmp"
-	"slices"
-
 	"al.essio.dev/pkg/shellescape"
 	"github.com/spf13/cobra"
 
-	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/client"
 	"github.com/kobaltline/twin/internal/controllers/process"
 	"github.com/kobaltline/twin/internal/explain"
 	"github.com/kobaltline/twin/internal/rehearsal"
-	"github.com/kobaltline/twin/internal/report"
-	"github.com/kobaltline/twin/internal/snapshot"
-	"github.com/kobaltline/twin/internal/spec"
 )
-
-// subjectFlags selects one verdict of a stored rehearsal, or of a change file with --local.
-type subjectFlags struct{ scenarioName, scenariosFile, fleetDirectory string }
-
-func (f *subjectFlags) addFlags(command *cobra.Command) {
-	command.Flags().StringVar(&f.scenarioName, "scenario", "", "scenario name (default: the first failure in the report)")
-	command.Flags().StringVar(&f.fleetDirectory, "local", "", "take a change file instead of an ID, and rehearse it on this fleet `directory`")
-	command.Flags().StringVar(&f.scenariosFile, "scenarios", "", "with --local: file with scenarios to use instead of the built-in ones")
-}
-
-func (f *subjectFlags) loadSubject(command *cobra.Command, argument string) (*explain.Subject, error) {
-	if f.fleetDirectory == "" {
-		cluster, err := client.NewFromEnvironment()
-		if err != nil {
-			return nil, err
-		}
-		return f.downloadSubject(command, cluster, argument)
-	}
-	change, err := spec.LoadChange(argument)
-	if err != nil {
-		return nil, err
-	}
-	request := api.RehearsalRequest{Change: &change}
-	if f.scenarioName != "" {
-		request.ScenarioNames = []string{f.scenarioName}
-	}
-	if f.scenariosFile != "" {
-		if request.Scenarios, err = spec.LoadScenarios(f.scenariosFile); err != nil {
-			return nil, err
-		}
-	}
-	local, err := prepareLocalRehearsal(command.Context(), f.fleetDirectory, request)
-	if err != nil {
-		return nil, err
-	}
-	result := local.run(command)
-	if result.Error != nil {
-		return nil, result.Error
-	}
-	subject := &explain.Subject{Fleet: local.fleet, Change: &change}
-	return subject, f.selectVerdict(subject, result, local.scenarios)
-}
-
-func (f *subjectFlags) downloadSubject(command *cobra.Command, cluster *client.Client, id string) (*explain.Subject, error) {
-	result, err := cluster.GetRehearsal(command.Context(), id)
-	if err != nil {
-		return nil, err
-	}
-	input, err := cluster.GetRehearsalInput(command.Context(), id)
-	if err != nil {
-		return nil, err
-	}
-	subject := &explain.Subject{Change: &input.Change}
-	if err := f.selectVerdict(subject, result, input.Scenarios); err != nil {
-		return nil, err
-	}
-	source, err := snapshot.Open(command.Context(), input.Snapshot, cluster.FetchChunk)
-	if err != nil {
-		return nil, err
-	}
-	subject.Fleet, err = rehearsal.NewFleet(source)
-	return subject, err
-}
-
-func (f *subjectFlags) selectVerdict(subject *explain.Subject, result api.Rehearsal, scenarios []spec.Scenario) error {
-	name := f.scenarioName
-	if ranked := append(report.ListFailures(result), result.Verdicts...); len(ranked) > 0 {
-		name = cmp.Or(name, ranked[0].Scenario)
-	}
-	selected, err := spec.SelectScenarios(scenarios, []string{cmp.Or(name, scenarios[0].Name)})
-	if err != nil {
-		return err
-	}
-	index := slices.IndexFunc(result.Verdicts, func(judged api.Verdict) bool { return judged.Scenario == name })
-	if index < 0 {
-		return api.Errorf(api.CodeIncomplete, "rehearsal %s is %s and has no verdict for scenario %s", result.ID, result.Status, selected[0].Name)
-	}
-	subject.Scenario, subject.Verdict = &selected[0], result.Verdicts[index].Verdict
-	return nil
-}
 
 func (f *subjectFlags) explainSubject(command *cobra.Command, subject *explain.Subject, argument string) (*explain.Explanation, error) {
 	runner := rehearsal.LocalRunner{Controllers: &process.Host{}}

@@ -29,6 +29,7 @@ func newFleetImportCommand() *cobra.Command {
 	registerImportFlags(command.Flags(), &options)
 	command.Flags().DurationVar(&period, "every", 0, "repeat with this period, and store each recording as a snapshot in the cluster")
 	command.MarkFlagsMutuallyExclusive("every", "end")
+	command.MarkFlagsMutuallyExclusive("keep-hosts", "spare-percent")
 	cobra.CheckErr(command.MarkFlagRequired("prometheus"))
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		options.OutputDirectory, options.Interval = recording.outputDirectory, recording.interval
@@ -71,6 +72,7 @@ func registerImportFlags(flags *pflag.FlagSet, options *promimport.Options) {
 	}
 	flags.BoolVar(&options.KeepHosts, "keep-hosts", false, "keep the existing hosts.csv instead of deriving it from labels")
 	flags.BoolVar(&options.AllowPartial, "allow-partial", false, "accept results that come with warnings")
+	flags.IntVar(&options.SparePercent, "spare-percent", 0, "spares to add to each zone, in percent of its hosts, for capacity that is not monitored")
 	flags.IntVar(&options.HostsPerQuery, "hosts-per-query", options.HostsPerQuery, "hosts in one query")
 	flags.IntVar(&options.Concurrency, "concurrency", options.Concurrency, "queries in flight")
 	flags.DurationVar(&options.QueryTimeout, "query-timeout", options.QueryTimeout, "timeout of one query")

@@ -46,7 +46,7 @@ func writeRehearsal(output io.Writer, result api.Rehearsal) {
 	fmt.Fprintf(output, "%s", report.RenderText(result))
 	switch {
 	case result.ID == localRehearsalID && result.Status == api.StatusFail:
-		fmt.Fprintln(output, "\nNext: twin explain CHANGE_FILE --local FLEET_DIRECTORY")
+		fmt.Fprintln(output, "\nNext: twin explain CHANGE_FILE --local FLEET_DIR")
 	case result.ID == localRehearsalID:
 		fmt.Fprintln(output, "\nLocal verdicts are not saved and do not open the gate.")
 	case result.Status == api.StatusFail:

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/kobaltline/twin/api"
@@ -67,7 +68,9 @@ func newRolloutStartCommand() *cobra.Command {
 				if request.DryRun {
 					fmt.Fprintf(output, "The gate is open for change %.12s on snapshot %.12s. Nothing was started.\n", started.Change, started.Snapshot)
 				} else {
-					fmt.Fprintf(output, "Started rollout %[1]s to %[2]d hosts.\nFollow it:\ttwin rollout wait %[1]s\nStop it:\ttwin halt %[1]s\n", started.ID, started.TargetHostCount)
+					fmt.Fprintf(output, "Started rollout %[1]s to %[2]s.\nFollow it:\ttwin rollout wait %[1]s\nStop it:\ttwin halt %[1]s\n",
+						started.ID, english.Plural(started.TargetHostCount, "host", ""))
+					writeMissingAgentsWarning(command.Context(), output, cluster)
 				}
 			})
 		}),
@@ -75,6 +78,15 @@ func newRolloutStartCommand() *cobra.Command {
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "only ask the gate")
 	command.Flags().StringVar(&changePath, "change", "", "refuse unless this change file is the rehearsed change")
 	return command
+}
+
+// writeMissingAgentsWarning reports that no stage can start. The rollout exists either way, so a failed request is ignored.
+func writeMissingAgentsWarning(ctx context.Context, output io.Writer, cluster *client.Client) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	if status, err := cluster.GetStatus(ctx); err == nil && status.Error == nil && status.AgentCount == 0 {
+		fmt.Fprintln(output, "\nwarning: no agent is connected, so the rollout waits. Run `twin agent` on each host, or `twin up --agents FLEET_DIR` for stand-ins.")
+	}
 }
 
 func newRolloutShowCommand() *cobra.Command {
@@ -102,13 +114,13 @@ func newRolloutWaitCommand() *cobra.Command {
 	}
 }
 
-// waitForRollout prints a line for each new stage, status or obstacle until the rollout ends.
+// waitForRollout prints a line for each new stage, status or wait reason until the rollout ends.
 func waitForRollout(command *cobra.Command, cluster *client.Client, id string) (api.Rollout, error) {
 	var printed string
 	return cluster.WaitForRollout(command.Context(), id, func(current api.Rollout) bool {
 		line := string(current.Status)
 		if count := len(current.Stages); count > 0 {
-			line += fmt.Sprintf(": stage %d (%s, %d hosts)", count-1, current.Stages[count-1].Direction, current.Stages[count-1].HostCount)
+			line += fmt.Sprintf(": stage %d (%s, %s)", count-1, current.Stages[count-1].Direction, english.Plural(current.Stages[count-1].HostCount, "host", ""))
 		}
 		if current.WaitingFor != "" {
 			line += "; waiting for " + current.WaitingFor

@@ -4,6 +4,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/signal"
@@ -14,9 +15,6 @@ import (
 
 	"github.com/kobaltline/twin/internal/spec"
 )
-
-// version is set by the release script through the linker.
-var version = "development"
 
 const rootHelp = `twin rehearses a configuration change on recorded telemetry, with the real
 controller logic and under fault scenarios, and pushes it only if it passes.
@@ -56,6 +54,9 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	if err == nil {
 		return 0
 	}
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) && errors.Unwrap(err) == nil {
+		err = describeCancellation(ctx)
+	}
 	if !isUsageValid {
 		err = spec.Errorf("", 0, "%v (see `%s --help`)", err, command.CommandPath())
 	}
@@ -66,9 +67,20 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 // newCommandGroup returns a parent command that rejects unknown subcommands.
 func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
 	group := &cobra.Command{
-		Use: name, Short: summary, Args: cobra.NoArgs,
+		Use: name, Short: summary, Args: rejectUnknownSubcommand,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	group.AddCommand(subcommands...)
 	return group
+}
+
+func rejectUnknownSubcommand(group *cobra.Command, arguments []string) error {
+	if len(arguments) == 0 {
+		return nil
+	}
+	var names []string
+	for _, subcommand := range group.Commands() {
+		names = append(names, subcommand.Name())
+	}
+	return fmt.Errorf("unknown command %q for %q%s", arguments[0], group.CommandPath(), spec.SuggestName(arguments[0], names))
 }

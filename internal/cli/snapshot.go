@@ -6,11 +6,13 @@ import (
 	"io"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/client"
 	"github.com/kobaltline/twin/internal/snapshot"
+	"github.com/kobaltline/twin/internal/spec"
 	"github.com/kobaltline/twin/internal/telemetry"
 )
 
@@ -22,7 +24,7 @@ type createdSnapshot struct {
 
 func newSnapshotStoreCommands() []*cobra.Command {
 	return []*cobra.Command{{
-		Use: "create FLEET_DIRECTORY", Short: "Store a fleet directory as a snapshot", Args: cobra.ExactArgs(1),
+		Use: "create FLEET_DIR", Short: "Store a fleet directory as a snapshot", Args: cobra.ExactArgs(1),
 		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, arguments []string) (createdSnapshot, error) {
 			return createSnapshot(ctx, cluster, arguments[0])
 		}, writeCreatedSnapshot),
@@ -48,11 +50,29 @@ func createSnapshot(ctx context.Context, cluster *client.Client, fleetDirectory 
 	return createdSnapshot{upload, coverage}, err
 }
 
+// downloadSnapshot returns a stored snapshot that this executable can simulate.
+func downloadSnapshot(ctx context.Context, cluster *client.Client, id string) (*snapshot.Snapshot, error) {
+	source, err := snapshot.Open(ctx, id, cluster.FetchChunk)
+	if err != nil {
+		return nil, err
+	}
+	return source, requireModelVersion("snapshot "+id, source.Manifest.ModelVersion)
+}
+
+// requireModelVersion rejects an input for which this executable would compute other results than the cluster did.
+func requireModelVersion(subject string, modelVersion int) error {
+	if modelVersion == snapshot.ModelVersion {
+		return nil
+	}
+	return spec.Errorf("", 0, "%s has model version %d, and this executable has version %d; use the release that created it",
+		subject, modelVersion, snapshot.ModelVersion)
+}
+
 func writeCreatedSnapshot(output io.Writer, created createdSnapshot) {
 	fmt.Fprintf(output, "Snapshot %s\n%d hosts, %d services and %d calls, recorded from %s to %s\n%s\n",
 		created.ID, created.HostCount, created.ServiceCount, created.CallCount,
 		created.RecordingStart.Format(time.RFC3339), created.RecordingEnd.Format(time.RFC3339), created.Coverage)
-	fmt.Fprintf(output, "Uploaded %.1f of %.1f MB\n", float64(created.UploadedBytes)/1e6, float64(created.TotalBytes)/1e6)
+	fmt.Fprintf(output, "Uploaded %s of %s\n", humanize.Bytes(uint64(created.UploadedBytes)), humanize.Bytes(uint64(created.TotalBytes)))
 }
 
 func writeSnapshots(output io.Writer, list api.SnapshotList) {

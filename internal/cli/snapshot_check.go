@@ -16,7 +16,7 @@ import (
 
 func newSnapshotCheckCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "check ID|FLEET_DIRECTORY", Short: "Compare a replay without change or fault with the recording", Args: cobra.ExactArgs(1),
+		Use: "check ID|FLEET_DIR", Short: "Compare a replay without change or fault with the recording", Args: cobra.ExactArgs(1),
 		Long: `Replay a stored snapshot, or a fleet directory without a cluster, with no change
 and no fault, and compare each service's utilization, host count and repairs
 with the recording. A large error usually means that the controller settings in
@@ -56,7 +56,7 @@ func openSnapshotArgument(ctx context.Context, argument string) (*snapshot.Snaps
 	if err != nil {
 		return nil, err
 	}
-	return snapshot.Open(ctx, stored.ID, cluster.FetchChunk)
+	return downloadSnapshot(ctx, cluster, stored.ID)
 }
 
 func writeSnapshotFidelity(output io.Writer, fidelity *verdict.Fidelity, rowCount uint) {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/spec"
@@ -88,7 +90,7 @@ func (s *Subject) compareActivities(service string, control, candidate []model.A
 			return "no such event"
 		}
 		event := s.newEvent(service, activities[0])
-		return fmt.Sprintf("%s (%s)", event.Kind, describeObservation(event, formatHostCount(event.HostCount)))
+		return fmt.Sprintf("%s (%s)", event.Kind, describeObservation(event, english.Plural(event.HostCount, "host", "")))
 	}
 	return &Divergence{spec.Duration(earliest), service, describeFirst(control), describeFirst(candidate)}
 }

@@ -108,13 +108,6 @@ func describeObservation(event Event, details ...string) string {
 	return strings.Join(details, "; ")
 }
 
-func formatHostCount(count int) string {
-	if count == 1 {
-		return "1 host"
-	}
-	return fmt.Sprintf("%d hosts", count)
-}
-
 func joinControllers(controllers []spec.ControllerName) string {
 	names := make([]string, len(controllers))
 	for index, controller := range controllers {

@@ -40,7 +40,7 @@ func TestImportFromRealPrometheus(t *testing.T) {
 	url := startPrometheus(t, listTestTargets())
 	for name, test := range map[string]func(*testing.T, string){
 		"node_exporter defaults": testDefaults, "equivalent options": testEquivalentOptions,
-		"calls": testCalls, "existing hosts.csv": testKeepHosts, "invalid input": testInvalidInput,
+		"calls": testCalls, "existing hosts.csv": testKeepHosts, "invalid input": testInvalidInput, "spares": testSpares,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, url) })
 	}
@@ -93,6 +93,7 @@ func testDefaults(t *testing.T, url string) {
 		`hosts imported as spares because they have no "service" label: 1 (idle)`,
 		"hosts with several services, recorded only for the latest: 1 (moved)",
 		"targets left out because they have no CPU samples: 1 (dead:9100)",
+		"the fleet has no calls, so rehearsals cannot show harm to a service's callers or callees; see --calls-query",
 	})
 	if result.QueryCount <= 3 {
 		t.Errorf("the import sent %d queries; the server's sample limit should have split them", result.QueryCount)
@@ -129,6 +130,15 @@ func testCalls(t *testing.T, url string) {
 	})
 }
 
+func testSpares(t *testing.T, url string) {
+	for percent, expectedCount := range map[int]int{0: 0, 1: 1, 50: 15} {
+		result, err := runImport(t, url, func(o *Options) { o.Selector, o.SparePercent = `service="web",zone="b"`, percent })
+		requireNoError(t, err)
+		assertEqual(t, "spare count", len(result.Snapshot.Spares), expectedCount)
+		assertEqual(t, "has a warning", strings.Contains(result.Coverage.String(), "the fleet has no spares"), expectedCount == 0)
+	}
+}
+
 func testKeepHosts(t *testing.T, url string) {
 	result, err := runImport(t, url, func(o *Options) {
 		o.KeepHosts = true
@@ -153,6 +163,7 @@ func testInvalidInput(t *testing.T, url string) {
 		`label "instance" is missing`:     func(o *Options) { o.CPUQuery = "avg(" + o.CPUQuery + ")" },
 		"set --service-label":             func(o *Options) { o.ServiceLabels = []string{"team"} },
 		"too little coverage":             func(o *Options) { o.End = testEnd.Add(-3 * time.Hour) },
+		"--spare-percent (-1)":            func(o *Options) { o.SparePercent = -1 },
 		"in the future":                   func(o *Options) { o.End = time.Now().Add(time.Hour) },
 		"names services of the fleet":     func(o *Options) { o.CallsQuery, o.CallerLabel = "rate(requests_total[1h])", "source" },
 	} {

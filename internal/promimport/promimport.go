@@ -42,6 +42,10 @@ type Options struct {
 	CallerLabel, CalleeLabel, KindLabel                 string
 	// KeepHosts takes services and zones from the existing hosts.csv instead of from labels.
 	KeepHosts bool
+	// SparePercent adds spares to each zone, in percent of its hosts, for capacity that monitoring cannot
+	// see. It is 0 because capacity that does not exist would hide an overload; set it to the unused quota
+	// of a cloud fleet. See journal/new-user-trial.md.
+	SparePercent int
 
 	End               time.Time
 	Interval          time.Duration
@@ -102,8 +106,21 @@ func Import(ctx context.Context, options Options) (Result, error) {
 		return Result{}, err
 	}
 	built, coverage, err := snapshot.Build(ctx, options.OutputDirectory)
+	if err == nil {
+		warnAboutOmissions(server, &built.Fleet)
+	}
 	coverage.Warnings = append(coverage.Warnings, server.listWarnings()...)
 	return Result{built, coverage, int(server.queryCount.Load())}, err
+}
+
+// warnAboutOmissions names the effects that rehearsals on fleet cannot show.
+func warnAboutOmissions(server *server, fleet *snapshot.Fleet) {
+	if len(fleet.Spares) == 0 {
+		server.addWarning("the fleet has no spares, so rehearsals cannot grow it or replace a lost host; see --spare-percent")
+	}
+	if len(fleet.Calls) == 0 && len(fleet.Services) > 1 {
+		server.addWarning("the fleet has no calls, so rehearsals cannot show harm to a service's callers or callees; see --calls-query")
+	}
 }
 
 // validate checks the options, removes braces around the selector and returns the window to record.
@@ -111,6 +128,9 @@ func (o *Options) validate() (snapshot.Window, error) {
 	if o.Concurrency < 1 || o.HostsPerQuery < 1 || o.QueryTimeout <= 0 {
 		return snapshot.Window{}, spec.Errorf("", 0, "--concurrency (%d), --hosts-per-query (%d) and --query-timeout (%v) must be positive",
 			o.Concurrency, o.HostsPerQuery, o.QueryTimeout)
+	}
+	if o.SparePercent < 0 || o.SparePercent > maxSparePercent {
+		return snapshot.Window{}, spec.Errorf("", 0, "--spare-percent (%d) must be between 0 and %d", o.SparePercent, maxSparePercent)
 	}
 	if !model.LegacyValidation.IsValidLabelName(o.HostLabel) {
 		return snapshot.Window{}, spec.Errorf("", 0, "--host-label %q is not a label name of letters, digits and underscores", o.HostLabel)

@@ -19,6 +19,7 @@ import (
 const (
 	nodeExporterPortSuffix = ":9100"
 	defaultZone            = "default"
+	maxSparePercent        = 1000
 )
 
 // topologyLabels names the label of each column of hosts.csv; a name is empty if no host has one.
@@ -116,6 +117,7 @@ func (l topologyLabels) createRow(hostLabel model.LabelValue, labels model.Metri
 func (t *hostTable) buildFleet(rows []snapshot.HostRow, labels topologyLabels) (*snapshot.Fleet, error) {
 	inventory := snapshot.NewInventory()
 	var spares, zonelessHosts []string
+	hostCountsByZone := map[string]int{}
 	for _, row := range rows {
 		if row.Service == "" {
 			spares = append(spares, row.Host)
@@ -123,13 +125,29 @@ func (t *hostTable) buildFleet(rows []snapshot.HostRow, labels topologyLabels) (
 		if row.Zone == "" {
 			row.Zone, zonelessHosts = cmp.Or(row.Region, defaultZone), append(zonelessHosts, row.Host)
 		}
+		hostCountsByZone[row.Zone]++
 		if err := inventory.AddHost(row); err != nil {
 			return nil, spec.Errorf("", 0, "the labels of --cpu-query are inconsistent: %v", err)
 		}
 	}
 	t.server.warnAboutNames(fmt.Sprintf("hosts imported as spares because they have no %q label", labels.service), spares)
 	t.server.warnAboutNames("hosts without a zone label (see --zone-label), assigned to one zone per region", zonelessHosts)
+	if err := addSpares(inventory, hostCountsByZone, t.server.options.SparePercent); err != nil {
+		return nil, spec.Errorf("", 0, "--spare-percent: %v", err)
+	}
 	return inventory.BuildFleet(), nil
+}
+
+// addSpares gives each zone percent of its host count as spares, rounded up.
+func addSpares(inventory *snapshot.Inventory, hostCountsByZone map[string]int, percent int) error {
+	for zone, hostCount := range hostCountsByZone {
+		for index := range (hostCount*percent + 99) / 100 {
+			if err := inventory.AddHost(snapshot.HostRow{Host: fmt.Sprintf("assumed-spare-%d.%s", index, zone), Zone: zone, Capacity: spec.One}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // readExistingHosts reads hosts.csv and excludes the hosts that it does not list.

@@ -47,6 +47,20 @@ func TestSampleChangesGetSavedVerdictsThatSurviveARestart(t *testing.T) {
 	}
 }
 
+func TestRolloutStartWarnsOfMissingAgents(t *testing.T) {
+	cluster, directory := clustertest.Start(t, localcluster.Options{WorkerCount: 1}), t.TempDir()
+	clustertest.RunJSON[any](t, nil, 0, "fleet", "generate", "--hosts=60", "--out", directory)
+	clustertest.RunJSON[any](t, cluster, 0, "snapshot", "create", directory)
+	changePath := filepath.Join(directory, "unchanged.yaml")
+	if err := os.WriteFile(changePath, []byte("{services: [catalog], set: {crash: never}}"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	passed := clustertest.RunJSON[api.Rehearsal](t, cluster, 0, "rehearse", changePath)
+	if started := clustertest.RunCommand(t, cluster, "rollout", "start", passed.ID); started.ExitCode != 0 || !strings.Contains(started.Stdout, "no agent is connected") {
+		t.Errorf("expected exit code 0 and a warning: %+v", started)
+	}
+}
+
 func TestVerdictsDoNotDependOnEngineOrPartitioning(t *testing.T) {
 	cluster, fleet := startClusterWithSnapshot(t)
 	rehearse := func(flags ...string) api.Rehearsal {

@@ -155,7 +155,7 @@ func (c *testCluster) waitForUpdatedHosts(id string, count int) {
 	c.waitUntil(fmt.Sprint(count, " hosts are updated"), func() bool { return c.getRollout(id).UpdatedHostCount >= count })
 }
 
-func (c *testCluster) waitForObstacle(id, expected string) api.Rollout {
+func (c *testCluster) waitUntilBlocked(id, expected string) api.Rollout {
 	c.Helper()
 	c.waitUntil("the rollout waits for "+expected, func() bool { return strings.Contains(c.getRollout(id).WaitingFor, expected) })
 	return c.getRollout(id)

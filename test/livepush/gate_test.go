@@ -53,7 +53,7 @@ func TestNextStageWaitsForAScenarioThatThePolicyGained(t *testing.T) {
 	c.waitForUpdatedHosts(id, 1)
 	c.applyPolicy("scenarios: [{name: steady-state}, {name: surge, faults: [{kind: traffic_surge, factor: 1.2, at: 1h, duration: 10m}]}]")
 	stageCount := c.getRollout(id).StageCount
-	if waiting := c.waitForObstacle(id, "no verdict for: surge"); waiting.StageCount != stageCount {
+	if waiting := c.waitUntilBlocked(id, "no verdict for: surge"); waiting.StageCount != stageCount {
 		t.Errorf("stage count = %d; expected %d", waiting.StageCount, stageCount)
 	}
 	c.rehearseChange(change, api.RehearsalRequest{}, api.StatusPass)

@@ -55,7 +55,7 @@ func TestUnhealthyStageRollsBackWithinBudget(t *testing.T) {
 func TestPercentagesFollowAShrinkingService(t *testing.T) {
 	c := startCluster(t, 1, 0)
 	id := c.pushChange("services: [api]\nset: {flag0: a}\nrollout: [{budget: 25%, bake: 0s}]")
-	c.waitForObstacle(id, "the agents of 16 hosts")
+	c.waitUntilBlocked(id, "the agents of 16 hosts")
 	requireValue(c.Client.UploadSnapshot(t.Context(), snapshottest.New(t, describeFleet(apiHostCount/2))))
 	c.startAgent(c.listRelayAddresses(), "--stand-in", c.fleetDirectory)
 	for _, stage := range c.waitForStatus(id, api.RolloutComplete).Stages {

@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobaltline/twin/internal/snapshot"
+)
+
+// version is set by the release script through the linker.
+var version string
+
+// getVersion falls back to the module version that the go command derives from the commit.
+func getVersion() string {
+	if build, isAvailable := debug.ReadBuildInfo(); isAvailable && build.Main.Version != "" {
+		return cmp.Or(version, build.Main.Version)
+	}
+	return cmp.Or(version, "development")
+}
+
+func newVersionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "version", Short: "Print the release and its model version", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return printResult(command, map[string]any{"version": getVersion(), "model_version": snapshot.ModelVersion}, func(output io.Writer) {
+				fmt.Fprintf(output, "twin version %s, model version %d\n", getVersion(), snapshot.ModelVersion)
+			})
+		},
+	}
+}
