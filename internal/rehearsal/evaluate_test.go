@@ -219,3 +219,18 @@ func TestASecondHostIsNotLostWithTheRackOfTheFirst(t *testing.T) {
 		t.Errorf("violations %+v, error %v; expected a pass", result.Violations, err)
 	}
 }
+
+func TestRequestedHostsCostEvenWithoutSpares(t *testing.T) {
+	fleet, err := NewFleet(snapshottest.New(t, snapshottest.Fleet{Services: []snapshottest.Service{{Name: "api", HostCount: 12, CPU: 0.4}}}))
+	requireNoError(t, err)
+	for edit, expected := range map[string]verdict.Result{
+		"set: {autoscaler.target_cpu: 0.1}":                                        verdict.Fail,
+		"multiply: {cpu_cost: 1.15}":                                               verdict.Pass,
+		"multiply: {cpu_cost: 1.15}, set: {autoscaler.algorithm: target_tracking}": verdict.Pass,
+	} {
+		change, source := parseInput(t, "services: [api], "+edit, "")
+		if result, _, err := Evaluate(t.Context(), LocalRunner{}, fleet, change, source, Options{}); err != nil || result.Result != expected {
+			t.Errorf("%s: violations %+v, error %v; expected %s", edit, result.Violations, err, expected)
+		}
+	}
+}

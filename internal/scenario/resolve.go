@@ -65,7 +65,8 @@ func (r *Resolver) ResolveFaults(scenario *spec.Scenario, change *spec.Change) (
 	var faults []model.Fault
 	for index, fault := range scenario.Faults {
 		if err := r.checkNames(&fault); err != nil {
-			return nil, spec.Errorf("", 0, "scenario %q, fault %d: %v", scenario.Name, index+1, err)
+			file, line := scenario.LocateFault(index)
+			return nil, spec.Errorf(file, line, "scenario %q, fault %d: %v", scenario.Name, index+1, err)
 		}
 		regions := intersect(listOrNil(fault.Regions), selectRanks(r.regions, fault.RegionRanks))
 		services := intersect(r.selectServices(fault.Services, change), r.selectServicesByRank(fault.ServiceRank), r.selectServicesBySize(fault.MinServiceHosts))

@@ -99,7 +99,7 @@ func TestSelectorsResolveToServicesAndZones(t *testing.T) {
 func TestUnknownNamesAreInvalidInput(t *testing.T) {
 	for _, noun := range []string{"service", "region", "zone", "rack", "host"} {
 		_, _, err := resolveFault(t, noun+"s: [unknown]")
-		if _, isInput := errors.AsType[*spec.InputError](err); !isInput || !strings.Contains(err.Error(), "no "+noun+` "unknown"`) {
+		if input, isInput := errors.AsType[*spec.InputError](err); !isInput || input.Line != 1 || !strings.Contains(err.Error(), "no "+noun+` "unknown"`) {
 			t.Errorf("unknown %s: error %v", noun, err)
 		}
 	}

@@ -87,6 +87,18 @@ type Scenario struct {
 	Faults      []Fault    `json:"faults,omitempty"`
 	// Vary lets confirming replicates vary the time and the intensity of the faults.
 	Vary bool `json:"vary,omitempty"`
+
+	// file and faultLines locate the faults of a scenario that was parsed from a file.
+	file       string
+	faultLines []int
+}
+
+// LocateFault returns the file and the line of a fault, or zero values if they are unknown.
+func (s *Scenario) LocateFault(index int) (file string, line int) {
+	if index >= len(s.faultLines) {
+		return "", 0
+	}
+	return s.file, s.faultLines[index]
 }
 
 // Digest returns the SHA-256 of every field but Description, in canonical form.
@@ -102,6 +114,7 @@ func (s *Scenario) Digest() string {
 // UnmarshalJSON decodes and validates a scenario as ParseScenarios does.
 func (s *Scenario) UnmarshalJSON(data []byte) (err error) {
 	*s, err = parseJSONDocument(data, (*decoder).readScenario)
+	s.file, s.faultLines = "", nil
 	return err
 }
 
@@ -142,6 +155,9 @@ func (d *decoder) readScenario(node *yaml.Node) Scenario {
 		"vary":        bindScalar(d, &scenario.Vary, parseBoolean),
 		"faults": func(name string, node *yaml.Node) {
 			scenario.Faults = readList(d, name, node, maxFaultCount, d.readFault)
+			for _, item := range listItems(node) {
+				scenario.file, scenario.faultLines = d.file, append(scenario.faultLines, item.Line)
+			}
 		},
 	}, "name")
 	return scenario

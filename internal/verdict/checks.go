@@ -127,17 +127,32 @@ func (p *servicePair) measureChurn() Measurement {
 	}
 }
 
+// getSizeChange returns the hosts that an activity adds to the size that the autoscaler asks for.
+func getSizeChange(activity *model.Activity) int {
+	switch activity.Kind {
+	case model.RecordScaleUp:
+		return activity.HostCount
+	case model.RecordScaleDown:
+		return -activity.HostCount
+	}
+	return 0
+}
+
+// countReversals counts how often the size moves back by two or more hosts from an extreme. A
+// single host is the rounding step of a small service.
 func countReversals(activities []model.Activity) (count int) {
-	var previous model.RecordKind
+	var size, lowest, highest, direction int
 	for index := range activities {
-		if kind := activities[index].Kind; kind == model.RecordScaleUp || kind == model.RecordScaleDown {
-			if previous != 0 && previous != kind {
-				count++
-			}
-			previous = kind
+		size += getSizeChange(&activities[index])
+		lowest, highest = min(lowest, size), max(highest, size)
+		switch {
+		case direction <= 0 && size-lowest > 1:
+			direction, highest, count = 1, size, count+1
+		case direction >= 0 && highest-size > 1:
+			direction, lowest, count = -1, size, count+1
 		}
 	}
-	return count
+	return max(0, count-1)
 }
 
 func (p *servicePair) measureOscillation() Measurement {
@@ -165,14 +180,31 @@ func countSpanTicks(span int, duration spec.Duration) int64 {
 	return countTicks(min(spanLength, duration-spec.Duration(span)*spanLength))
 }
 
+// computeHostHours charges for the hosts that the autoscaler asks for, if those are more than it
+// gets. Otherwise a fleet without spares would make any request free.
+func computeHostHours(report *model.ServiceReport, duration spec.Duration) spec.Ratio {
+	var requestedTicks int64
+	isFirst := true
+	for index := range report.Activities {
+		activity := &report.Activities[index]
+		if change := getSizeChange(activity); change != 0 {
+			if isFirst {
+				requestedTicks, isFirst = int64(activity.Total)*countTicks(duration), false
+			}
+			requestedTicks += int64(change) * countTicks(duration-spec.Duration(activity.Time))
+		}
+	}
+	return divide(max(requestedTicks, sumHostTicks(report.Spans)), ticksPerHour)
+}
+
 func (p *servicePair) measureCost() Measurement {
 	var exemptTicks int64
 	for index, span := range p.control.Spans {
 		exemptTicks += max(0, int64(p.raisedMinHosts)*countSpanTicks(index, p.duration)-span.HostTicks)
 	}
-	control, margin := divide(sumHostTicks(p.control.Spans), ticksPerHour), p.margins.Cost
+	control, margin := computeHostHours(&p.control, p.duration), p.margins.Cost
 	return Measurement{
-		Check: CheckCost, Control: control, Candidate: divide(sumHostTicks(p.candidate.Spans), ticksPerHour),
+		Check: CheckCost, Control: control, Candidate: computeHostHours(&p.candidate, p.duration),
 		Limit: multiply(control, margin.Factor) + divide(exemptTicks+int64(margin.Hosts)*countTicks(p.duration), ticksPerHour),
 	}
 }

@@ -22,11 +22,11 @@ func newReport(hostCount int64, errorRate spec.Ratio, first, last int) model.Ser
 	return model.ServiceReport{Spans: spans}
 }
 
-// newActiveReport returns a report on ten hosts with count activities, whose kinds repeat kinds.
-func newActiveReport(count int, kinds ...model.RecordKind) model.ServiceReport {
+// newActiveReport returns a report on ten hosts with count activities on hostCount hosts each.
+func newActiveReport(count, hostCount int, kinds ...model.RecordKind) model.ServiceReport {
 	report := newReport(10, 0, 0, 0)
 	for index := range count {
-		report.Activities = append(report.Activities, model.Activity{Kind: kinds[index%len(kinds)], HostCount: 1})
+		report.Activities = append(report.Activities, model.Activity{Kind: kinds[index%len(kinds)], HostCount: hostCount})
 	}
 	return report
 }
@@ -43,10 +43,10 @@ func TestEachCheckIsViolatedJustAboveItsLimit(t *testing.T) {
 		{CheckErrorSpike, func(rate int) model.ServiceReport { return newReport(10, spec.Ratio(rate), 9, 9) }, 0, 100_000, 0},
 		{CheckRecovery, func(rate int) model.ServiceReport { return newReport(10, spec.Ratio(rate), 66, 71) }, 10_000, 30_000, 0},
 		{CheckChurn, func(count int) model.ServiceReport {
-			return newActiveReport(count, model.RecordRestart, model.RecordReimage)
+			return newActiveReport(count, 1, model.RecordRestart, model.RecordReimage)
 		}, 4, 14, 0},
 		{CheckOscillation, func(count int) model.ServiceReport {
-			return newActiveReport(count+1, model.RecordScaleUp, model.RecordScaleDown)
+			return newActiveReport(count+1, 2, model.RecordScaleUp, model.RecordScaleDown)
 		}, 2, 10, 0},
 		{CheckCost, func(hosts int) model.ServiceReport { return newReport(int64(hosts), 0, 0, 0) }, 10, 16, 0},
 		{CheckCost, func(hosts int) model.ServiceReport { return newReport(int64(hosts), 0, 0, 0) }, 10, 36, 30},
@@ -75,5 +75,15 @@ func TestAllowancesApplyOnlyToTheSameServiceAndCheck(t *testing.T) {
 	widened := AllowSensitivity(measurements, []Measurement{{CheckChurn, 1, 0, 4, 10, false}})
 	if widened[0].Limit != 22 || !slices.Equal(ListViolated(widened), measurements[1:]) || measurements[0].Limit != 10 {
 		t.Errorf("widened %+v to %+v", measurements, widened)
+	}
+}
+
+func TestReversalsNeedASwingOfTwoHosts(t *testing.T) {
+	up, down := model.RecordScaleUp, model.RecordScaleDown
+	if count := countReversals(newActiveReport(20, 1, up, down).Activities); count != 0 {
+		t.Errorf("swings of one host have %d reversals, expected 0", count)
+	}
+	if count := countReversals(newActiveReport(20, 1, up, up, down, down).Activities); count != 9 {
+		t.Errorf("swings of two single hosts have %d reversals, expected 9", count)
 	}
 }
