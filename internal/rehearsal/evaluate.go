@@ -99,6 +99,10 @@ func (e *evaluation) computeVerdict(ctx context.Context) (verdict.Verdict, error
 
 func (e *evaluation) describeMissedFaults() (notes []verdict.Note) {
 	for index, fault := range e.candidate.Faults {
+		// A series of faults over zone ranks may be longer than the fleet's list of zones.
+		if index > 0 && e.candidate.Faults[index-1].Kind == fault.Kind && fault.Zones != nil && len(fault.Zones) == 0 {
+			continue
+		}
 		if cause := e.fleet.resolver.DescribeMiss(&fault); cause != "" {
 			notes = append(notes, verdict.Note{Code: verdict.NoteFaultHitNothing, Message: fmt.Sprintf("fault %d (%s) %s", index+1, fault.Kind, cause)})
 		}

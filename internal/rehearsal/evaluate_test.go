@@ -1,6 +1,7 @@
 package rehearsal
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -90,6 +91,7 @@ func TestVerdictsNameTheViolatedCheckOrTheLimitOfTheirEvidence(t *testing.T) {
 			scenario: "faults: [{kind: traffic_surge, factor: 2.2, at: 5h57m}]", check: verdict.CheckErrorSpike, service: "api",
 		},
 		{name: "missed fault", change: harmlessChange, scenario: "faults: [{kind: host_loss, zone_ranks: [7]}]", note: verdict.NoteFaultHitNothing},
+		{name: "series beyond the last zone", change: harmlessChange, scenario: "faults: [{kind: slowdown, latency: 1ms, zone_ranks: [3]}, {kind: slowdown, latency: 1ms, zone_ranks: [4]}]"},
 		{name: "broken control", change: harmlessChange, scenario: "faults: [{kind: errors, services: [api], rate: 1}]", note: verdict.NoteControlSaturated},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -97,7 +99,7 @@ func TestVerdictsNameTheViolatedCheckOrTheLimitOfTheirEvidence(t *testing.T) {
 			result, _, err := Evaluate(t.Context(), LocalRunner{}, fleet, change, source, Options{})
 			requireNoError(t, err)
 			isViolated := slices.ContainsFunc(result.Violations, func(v verdict.Violation) bool { return v.Check == test.check && v.Service == test.service })
-			hasNote := slices.ContainsFunc(result.Notes, func(note verdict.Note) bool { return note.Code == test.note })
+			hasNote := slices.ContainsFunc(result.Notes, func(note verdict.Note) bool { return note.Code == cmp.Or(test.note, verdict.NoteFaultHitNothing) })
 			if expected := test.check != ""; isViolated != expected || (result.Result == verdict.Fail) != expected || hasNote != (test.note != "") {
 				t.Errorf("verdict is %+v", result)
 			}
