@@ -146,7 +146,7 @@ func (c *Connection) writeFrames() {
 		fragmentCount := c.pendingFragments
 		c.pendingFragments = 0
 		c.mutex.Unlock()
-		if _, err := c.socket.Write(buffer); err != nil {
+		if err := writeCoalesced(c.socket, buffer); err != nil {
 			c.fail(err)
 			return
 		}

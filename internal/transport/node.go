@@ -163,7 +163,7 @@ func (n *Node) dialPeer(address string) error {
 	if err != nil {
 		return cmp.Or(context.Cause(socketContext), err)
 	}
-	return n.establishConnection(ctx, tls.Client(socket, n.config.ClientTLS), address)
+	return n.establishConnection(ctx, tls.Client(&coalescingSocket{Conn: socket}, n.config.ClientTLS), address)
 }
 
 func (n *Node) acceptConnections() {
@@ -180,7 +180,7 @@ func (n *Node) acceptConnections() {
 			ctx, cancel := context.WithTimeout(n.ctx, handshakeTimeout)
 			defer cancel()
 			// The dialing side reports the error.
-			_ = n.establishConnection(ctx, tls.Server(socket, n.config.ServerTLS), "")
+			_ = n.establishConnection(ctx, tls.Server(&coalescingSocket{Conn: socket}, n.config.ServerTLS), "")
 		})
 	}
 }
