@@ -89,6 +89,14 @@ func (c *Cache) Get(ctx context.Context, digest string, fetch func(context.Conte
 	}
 }
 
+// Contains reports whether the cache has a file for digest, without verifying it.
+func (c *Cache) Contains(digest string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, exists := c.sizes.Get(digest)
+	return exists
+}
+
 func (c *Cache) loadBlob(ctx context.Context, digest string, fetch func(context.Context) ([]byte, error)) ([]byte, error) {
 	path := filepath.Join(c.directory, digest)
 	data, err := os.ReadFile(path)

@@ -8,11 +8,16 @@ import (
 	"sync/atomic"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/chunkcache"
 	"github.com/kobaltline/twin/internal/distributed"
+	"github.com/kobaltline/twin/internal/snapshot"
 )
+
+// downloadConcurrency is high enough that many chunks share a packet and a wake-up.
+const downloadConcurrency = 128
 
 // chunkFetcher obtains blobs from the disk cache, the worker's ancestors in the
 // distribution tree, or the servers, in that order.
@@ -46,6 +51,26 @@ func (f *chunkFetcher) getChunk(ctx context.Context, digest string, sources []st
 		}
 		return f.fetchFromServers(ctx, digest)
 	})
+}
+
+func (f *chunkFetcher) bindSources(sources []string) snapshot.FetchChunk {
+	return func(ctx context.Context, digest string) ([]byte, error) { return f.getChunk(ctx, digest, sources) }
+}
+
+// downloadChunks fills the disk cache. A worker does so before it decodes anything,
+// because the slowest worker on a path of the tree sets the pace of all below it.
+func (f *chunkFetcher) downloadChunks(ctx context.Context, digests, sources []string) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(downloadConcurrency)
+	for _, digest := range digests {
+		if !f.cache.Contains(digest) && ctx.Err() == nil {
+			group.Go(func() error {
+				_, err := f.getChunk(ctx, digest, sources)
+				return err
+			})
+		}
+	}
+	return group.Wait()
 }
 
 func (f *chunkFetcher) fetchFromServers(ctx context.Context, digest string) ([]byte, error) {

@@ -63,17 +63,14 @@ func (c *fleetCache) loadFleet(snapshotID string, chunkSources []string) (*rehea
 	if fleet := c.findFleet(snapshotID); fleet != nil {
 		return fleet, nil
 	}
-	fetchChunk := func(ctx context.Context, digest string) ([]byte, error) {
-		return c.chunks.getChunk(ctx, digest, chunkSources)
-	}
-	manifest, err := snapshot.OpenManifest(c.ctx, snapshotID, fetchChunk)
+	manifest, err := snapshot.OpenManifest(c.ctx, snapshotID, c.chunks.bindSources(chunkSources))
 	if err != nil {
 		return nil, err
 	}
 	if version := manifest.ModelVersion; version != snapshot.ModelVersion {
 		return nil, fmt.Errorf("snapshot %s pins model version %d, but this worker has version %d", snapshotID, version, snapshot.ModelVersion)
 	}
-	fleet, err := c.buildFleet(snapshotID, manifest, fetchChunk)
+	fleet, err := c.buildFleet(snapshotID, manifest, chunkSources)
 	if err != nil {
 		return nil, err
 	}
@@ -87,15 +84,18 @@ func (c *fleetCache) loadFleet(snapshotID string, chunkSources []string) (*rehea
 
 // buildFleet derives a snapshot from its base if that is loaded, and otherwise decodes it. The
 // derived ID proves that the manifest differs from its base only in the pending changes.
-func (c *fleetCache) buildFleet(snapshotID string, manifest *snapshot.Manifest, fetchChunk snapshot.FetchChunk) (*rehearsal.Fleet, error) {
+func (c *fleetCache) buildFleet(snapshotID string, manifest *snapshot.Manifest, chunkSources []string) (*rehearsal.Fleet, error) {
 	if base := c.findFleet(manifest.BaseID); base != nil {
 		if derived, err := base.Derive(manifest.PendingChanges); err == nil && derived.Snapshot.ID == snapshotID {
 			return derived, nil
 		}
 	}
+	if err := c.chunks.downloadChunks(c.ctx, manifest.ChunkDigests(), chunkSources); err != nil {
+		return nil, err
+	}
 	// Evicting first lets a worker replace a snapshot that does not fit in its memory twice.
 	c.evictDownTo(c.limitBytes-estimateFleetBytes(manifest), 0)
-	source, err := snapshot.Open(c.ctx, snapshotID, fetchChunk)
+	source, err := snapshot.Open(c.ctx, snapshotID, c.chunks.bindSources(chunkSources))
 	if err != nil {
 		return nil, err
 	}

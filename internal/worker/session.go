@@ -49,7 +49,7 @@ func newServerTransport(config *tls.Config) *http.Transport {
 		DialContext:         (&net.Dialer{Timeout: serverTimeout}).DialContext,
 		TLSHandshakeTimeout: serverTimeout,
 		IdleConnTimeout:     10 * time.Second,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: heartbeatInterval + serverTimeout/2, PingTimeout: serverTimeout},
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: heartbeatInterval + serverTimeout/2, PingTimeout: serverTimeout, MaxReadFrameSize: 1 << 20},
 	}
 }
 
