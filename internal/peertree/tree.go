@@ -1,6 +1,6 @@
 // Package peertree arranges workers in the tree along which snapshot chunks are
 // distributed. A worker requests a chunk from its parent, which fetches it from
-// its own parent if necessary, so the servers send each chunk once and no machine
+// its own parent if necessary, so the servers send each chunk once per root and no machine
 // sends it more than fanOut times, whatever the cluster's size.
 package peertree
 
@@ -14,14 +14,22 @@ import (
 // pipelined, so distribution time grows with fanOut and hardly with depth.
 const fanOut = 2
 
+// A slow machine slows all below it, so a large cluster has a root for every
+// machinesPerRoot machines, up to maxRootCount.
+const (
+	machinesPerRoot = 16
+	maxRootCount    = 24
+)
+
 // Tree is an immutable distribution tree over a set of worker addresses.
 //
 // An ancestor always sorts before its descendants by (host, address). Trees built
 // from different memberships therefore never make two workers wait for each other.
 type Tree struct {
-	// gateways holds the first worker of each machine, as an implicit heap.
+	// gateways holds the first worker of each machine, as an implicit heap with rootCount roots.
 	gateways           []string
 	gatewayIndexByHost map[string]int
+	rootCount          int
 }
 
 // New builds the tree for the given "host:port" addresses, in any order.
@@ -38,11 +46,12 @@ func New(addresses []string) *Tree {
 			tree.gateways = append(tree.gateways, address)
 		}
 	}
+	tree.rootCount = min(1+(len(tree.gateways)-1)/machinesPerRoot, maxRootCount)
 	return tree
 }
 
-// ListAncestors returns the path from the parent of address to the root. It is
-// empty for the root and for an address on an unknown machine.
+// ListAncestors returns the path from the parent of address to its root. It is
+// empty for a root and for an address on an unknown machine.
 func (t *Tree) ListAncestors(address string) []string {
 	index, exists := t.gatewayIndexByHost[parseHost(address)]
 	if !exists {
@@ -52,8 +61,8 @@ func (t *Tree) ListAncestors(address string) []string {
 	if t.gateways[index] < address {
 		ancestors = append(ancestors, t.gateways[index])
 	}
-	for index > 0 {
-		index = (index - 1) / fanOut
+	for index >= t.rootCount {
+		index = (index - t.rootCount) / fanOut
 		ancestors = append(ancestors, t.gateways[index])
 	}
 	return ancestors

@@ -27,8 +27,8 @@ func TestTreeBoundsUploadsAndDepth(t *testing.T) {
 			rootCount++
 			continue
 		}
-		if len(ancestors) > 10 {
-			t.Fatalf("%s has %d ancestors, expected at most 10", address, len(ancestors))
+		if len(ancestors) > 6 {
+			t.Fatalf("%s has %d ancestors, expected at most 6", address, len(ancestors))
 		}
 		if expected := tree.ListAncestors(ancestors[0]); !slices.Equal(ancestors[1:], expected) {
 			t.Fatalf("ancestors of %s continue with %v, expected %v", address, ancestors[1:], expected)
@@ -37,8 +37,8 @@ func TestTreeBoundsUploadsAndDepth(t *testing.T) {
 			uploadsByHost[parseHost(ancestors[0])]++
 		}
 	}
-	if rootCount != 1 {
-		t.Errorf("%d workers fetch from the servers, expected 1", rootCount)
+	if rootCount != maxRootCount {
+		t.Errorf("%d workers fetch from the servers, expected %d", rootCount, maxRootCount)
 	}
 	for host, uploadCount := range uploadsByHost {
 		if uploadCount > fanOut {
