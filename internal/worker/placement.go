@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/kobaltline/twin/internal/peertree"
 )
 
 // A split run costs up to several times the core-seconds of a whole one, so only
@@ -55,7 +57,10 @@ func (p automaticPlacement) placePartitions(isUsable func(string) bool) []string
 	// Run times are heavy-tailed: a run is expected to need as long again as it has run.
 	elapsed := time.Since(p.startTime)
 	remaining := max(p.predicted-elapsed, elapsed)
-	addresses := slices.DeleteFunc(p.runner.listWorkers(), func(address string) bool { return !isUsable(address) })
+	// Across machines, the round trips of GVT cost more than the further cores gain.
+	addresses := slices.DeleteFunc(p.runner.listWorkers(), func(address string) bool {
+		return !isUsable(address) || !peertree.IsSameMachine(address, p.runner.worker.config.Address)
+	})
 	if remaining < minSplitDuration {
 		return addresses[:1]
 	}
