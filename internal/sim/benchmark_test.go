@@ -40,7 +40,7 @@ func runOnPartitions(ctx context.Context, model sim.Model, partitionCount int) (
 	if partitionCount == 0 {
 		return sequential.Run(ctx, model, sequential.Options{})
 	}
-	return timewarp.RunLocal(ctx, model, timewarp.NewBlockLayout(model.LPCount, partitionCount), timewarp.Options{})
+	return timewarp.RunLocal(ctx, model, simtest.NewBlockLayout(model.LPCount, partitionCount), timewarp.Options{})
 }
 
 func benchmarkEngines(b *testing.B, model sim.Model) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/sim/partitioning"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
 )
 
@@ -25,6 +26,11 @@ type Network struct {
 	// One frame in DuplicateOdds is duplicated, one action in RollbackOdds forces a rollback and one in
 	// CheckpointOdds requests a checkpoint. Zero means never.
 	DuplicateOdds, RollbackOdds, CheckpointOdds int
+}
+
+// NewBlockLayout returns a layout with contiguous blocks of LPs of equal size.
+func NewBlockLayout(lpCount, partitionCount int) timewarp.Layout {
+	return timewarp.Layout{PartitionCount: partitionCount, Assignment: partitioning.Assign(&sim.Model{LPCount: lpCount}, partitionCount, nil)}
 }
 
 // NewRandomNetwork returns a network with a random layout, random throttles and random faults.

@@ -17,7 +17,7 @@ func resumeFromSlices(t *testing.T, model sim.Model, parts [][]byte) (*sim.Resul
 	if err != nil {
 		return nil, err
 	}
-	layout := timewarp.NewBlockLayout(model.LPCount, 3)
+	layout := simtest.NewBlockLayout(model.LPCount, 3)
 	encoded := checkpoint.EncodeSlices(&model, layout.Assignment, layout.PartitionCount)
 	results := make([]*timewarp.PartitionResult, layout.PartitionCount)
 	group, ctx := errgroup.WithContext(t.Context())

@@ -17,7 +17,7 @@ func newPingPongModel() sim.Model { return simtest.NewScriptedModel(60, newTicke
 
 func takeCheckpoints(t testing.TB) [][][]byte {
 	t.Helper()
-	outcome, err := simtest.Network{Layout: timewarp.NewBlockLayout(2, 2), CheckpointOdds: 2}.Run(newPingPongModel())
+	outcome, err := simtest.Network{Layout: simtest.NewBlockLayout(2, 2), CheckpointOdds: 2}.Run(newPingPongModel())
 	requireNoError(t, err)
 	return outcome.Checkpoints
 }
@@ -55,7 +55,7 @@ func FuzzDecodeCheckpoint(f *testing.F) {
 		if err != nil {
 			return
 		}
-		result, err := timewarp.RunLocal(t.Context(), newPingPongModel(), timewarp.NewBlockLayout(2, 1), timewarp.Options{Resume: checkpoint})
+		result, err := timewarp.RunLocal(t.Context(), newPingPongModel(), simtest.NewBlockLayout(2, 1), timewarp.Options{Resume: checkpoint})
 		if (result == nil) == (err == nil) {
 			t.Errorf("result is %v and error %v, expected exactly one", result, err)
 		}

@@ -10,7 +10,7 @@ const (
 	// A window is dense if it takes over minDenseNanoseconds and over the shortest round trip
 	// divided by denseRoundTripDivisor, and if so many messages are urgent that running ahead would fail.
 	minUrgentPermille     = 300
-	minDenseNanoseconds   = 60_000
+	minDenseNanoseconds   = 15_000
 	denseRoundTripDivisor = 4
 )
 

@@ -23,7 +23,8 @@ type driver struct {
 	options   Options
 	startTime time.Time
 	startGVT  sim.Time
-	lastGVT   sim.Time
+	// lastGVT is the latest GVT seen, and reportedGVT the latest one passed to OnGVT.
+	lastGVT, reportedGVT sim.Time
 	// Times since startTime of the latest GVT advance, OnGVT call and checkpoint.
 	lastAdvance, lastProgress, lastCheckpoint time.Duration
 }
@@ -54,6 +55,7 @@ func RunPartition(
 			return nil, err
 		}
 		d.observeProgress()
+		d.reportProgress()
 		if !runnable && !partition.IsDone() {
 			d.waitForFrames(ctx)
 		}
@@ -73,7 +75,7 @@ func (d *driver) computePacedTime() sim.Time {
 	return d.startGVT.Add(sim.Time(permitted))
 }
 
-// observeProgress measures GVT stalls, reports progress and starts periodic checkpoints.
+// observeProgress measures GVT stalls and starts periodic checkpoints.
 func (d *driver) observeProgress() {
 	partition := d.partition
 	if partition.GVT() == d.lastGVT {
@@ -82,15 +84,22 @@ func (d *driver) observeProgress() {
 	now := time.Since(d.startTime)
 	partition.stats.MaxGVTStallNanoseconds = max(partition.stats.MaxGVTStallNanoseconds, int64(now-d.lastAdvance))
 	d.lastGVT, d.lastAdvance = partition.GVT(), now
-	if d.options.OnGVT != nil && (now-d.lastProgress >= progressInterval || partition.IsDone()) {
-		d.lastProgress = now
-		d.options.OnGVT(d.lastGVT, partition.Stats())
-	}
 	if partition.cutTime != sim.Never {
 		d.lastCheckpoint = now
 	} else if partition.index == 0 && d.isCheckpointDue(now) {
 		d.lastCheckpoint = now
 		partition.RequestCheckpoint()
+	}
+}
+
+// reportProgress calls OnGVT with an unreported GVT once the rate limit permits it.
+func (d *driver) reportProgress() {
+	if d.options.OnGVT == nil || d.reportedGVT == d.lastGVT {
+		return
+	}
+	if now := time.Since(d.startTime); now-d.lastProgress >= progressInterval || d.partition.IsDone() {
+		d.lastProgress, d.reportedGVT = now, d.lastGVT
+		d.options.OnGVT(d.lastGVT, d.partition.Stats())
 	}
 }
 

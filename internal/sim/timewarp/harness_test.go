@@ -30,7 +30,7 @@ func newHarness(t testing.TB, model sim.Model, options timewarp.Options) *harnes
 	h := &harness{t: t, model: model, inFlight: make([][][]byte, model.LPCount)}
 	options.Throttle.DisableWindow = options.Throttle.FixedWindow == 0
 	for index := range model.LPCount {
-		partition, err := timewarp.NewPartition(model, timewarp.NewBlockLayout(model.LPCount, model.LPCount), index,
+		partition, err := timewarp.NewPartition(model, simtest.NewBlockLayout(model.LPCount, model.LPCount), index,
 			func(destination int, frame []byte) error {
 				h.inFlight[destination] = append(h.inFlight[destination], bytes.Clone(frame))
 				return nil

@@ -91,7 +91,7 @@ func TestRunLocalMatchesSequentialEngine(t *testing.T) {
 		model := simtest.NewRandomModel(seed)
 		expected := runSequential(t, model)
 		for _, partitionCount := range []int{1, 4, 16} {
-			actual, err := timewarp.RunLocal(t.Context(), model, timewarp.NewBlockLayout(model.LPCount, partitionCount), timewarp.Options{})
+			actual, err := timewarp.RunLocal(t.Context(), model, simtest.NewBlockLayout(model.LPCount, partitionCount), timewarp.Options{})
 			if err == nil {
 				err = simtest.CompareResults(expected, actual)
 			}
@@ -113,7 +113,7 @@ func TestEveryCheckpointIsCompleteWhileOutputIsHeld(t *testing.T) {
 		for _, parts := range checkNetworkRun(t, network, model, expected).Checkpoints {
 			checkpoint, err := timewarp.DecodeCheckpoint(parts)
 			requireNoError(t, err)
-			resumed := simtest.Network{Seed: seed, Layout: timewarp.NewBlockLayout(model.LPCount, 1), Options: timewarp.Options{Resume: checkpoint}}
+			resumed := simtest.Network{Seed: seed, Layout: simtest.NewBlockLayout(model.LPCount, 1), Options: timewarp.Options{Resume: checkpoint}}
 			checkNetworkRun(t, resumed, model, expected)
 		}
 	}

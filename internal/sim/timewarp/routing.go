@@ -13,15 +13,6 @@ type Layout struct {
 	Assignment []int
 }
 
-// NewBlockLayout returns a layout with contiguous blocks of LPs of equal size.
-func NewBlockLayout(lpCount, partitionCount int) Layout {
-	assignment := make([]int, lpCount)
-	for id := range assignment {
-		assignment[id] = id * partitionCount / lpCount
-	}
-	return Layout{PartitionCount: partitionCount, Assignment: assignment}
-}
-
 func (l Layout) validate(lpCount, index int) error {
 	if index < 0 || index >= l.PartitionCount || len(l.Assignment) != lpCount {
 		return fmt.Errorf("invalid layout: partition %d of %d, %d assignments for %d LPs",

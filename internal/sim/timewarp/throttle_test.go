@@ -36,7 +36,7 @@ func TestEachLimitStopsSpeculationWithoutDeadlock(t *testing.T) {
 
 func TestSinglePartitionSavesNoState(t *testing.T) {
 	model := simtest.NewRandomModel(1)
-	result, err := timewarp.RunLocal(t.Context(), model, timewarp.NewBlockLayout(model.LPCount, 1), timewarp.Options{})
+	result, err := timewarp.RunLocal(t.Context(), model, simtest.NewBlockLayout(model.LPCount, 1), timewarp.Options{})
 	requireNoError(t, err)
 	if stats := result.Stats; stats.StatesSaved != 0 || stats.EventsExecuted != stats.EventsCommitted || stats.EventsExecuted == 0 {
 		t.Errorf("stats are %+v, expected no saved state and no wasted event", stats)
@@ -46,7 +46,7 @@ func TestSinglePartitionSavesNoState(t *testing.T) {
 func TestPacedRunKeepsResultAndTakesItsTime(t *testing.T) {
 	model := simtest.NewScriptedModel(101, newTicker(1), newTicker(0))
 	start := time.Now()
-	result, err := timewarp.RunLocal(t.Context(), model, timewarp.NewBlockLayout(2, 2), timewarp.Options{UnitsPerSecond: 1000})
+	result, err := timewarp.RunLocal(t.Context(), model, simtest.NewBlockLayout(2, 2), timewarp.Options{UnitsPerSecond: 1000})
 	requireNoError(t, err)
 	if elapsed := time.Since(start); elapsed < 100*time.Millisecond {
 		t.Errorf("100 units at 1000 per second took %v", elapsed)
@@ -59,7 +59,7 @@ func TestCancelledRunHasNoResult(t *testing.T) {
 	ctx, cancel := context.WithCancelCause(t.Context())
 	defer cancel(nil)
 	model := simtest.NewScriptedModel(1<<40, newTicker(1), newTicker(0))
-	result, err := timewarp.RunLocal(ctx, model, timewarp.NewBlockLayout(2, 2),
+	result, err := timewarp.RunLocal(ctx, model, simtest.NewBlockLayout(2, 2),
 		timewarp.Options{OnGVT: func(sim.Time, sim.Stats) { cancel(cause) }})
 	if result != nil || !errors.Is(err, cause) {
 		t.Errorf("result is %v and error %v, expected only the cause of the cancellation", result, err)
@@ -75,5 +75,24 @@ func TestConservativeEngineNeverSpeculates(t *testing.T) {
 		if stats.StatesSaved+stats.Rollbacks+stats.AntiMessages != 0 || stats.EventsExecuted != stats.EventsCommitted {
 			t.Fatalf("seed %d: stats are %+v, expected no speculation", seed, stats)
 		}
+	}
+}
+
+// GVT advances once, within the rate limit of OnGVT, and the pace then keeps the run idle for days.
+func TestIdlePacedRunReportsItsLatestGVT(t *testing.T) {
+	const timer = 1_000_000
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	model := simtest.NewScriptedModel(2*timer, newSender(0, timer, 1, 1), newRecorder())
+	_, err := timewarp.RunLocal(ctx, model, simtest.NewBlockLayout(2, 2), timewarp.Options{
+		UnitsPerSecond: 1,
+		OnGVT: func(gvt sim.Time, _ sim.Stats) {
+			if gvt == timer {
+				cancel()
+			}
+		},
+	})
+	if !errors.Is(err, context.Canceled) {
+		t.Errorf("error is %v, expected the cancellation by the report of GVT %d", err, timer)
 	}
 }
