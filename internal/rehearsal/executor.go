@@ -28,8 +28,14 @@ func (e *executor) executeRun(ctx context.Context, run model.RunSpec, isPaced bo
 	if !isPaced {
 		options.Speed = 0
 	}
+	waitForVirtualTime := NewPacer(ctx, options.Speed)
 	result, stats, err := e.runner.Run(ctx, e.fleet, e.newRequest(run), options)
 	AddStats(&e.stats, stats)
+	// An engine returns after the last event, which on a quiet fleet is long before the window ends.
+	// A run that resumed from a checkpoint, or had further attempts, did not start at virtual time 0.
+	if err == nil && waitForVirtualTime != nil && stats.Attempts <= 1 {
+		err = waitForVirtualTime(sim.Time(e.fleet.Snapshot.Duration()))
+	}
 	return result, err
 }
 
