@@ -10,7 +10,8 @@ export const formatNumber = (value: number) => plainNumber.format(value);
 export const formatCompact = (value: number) => compactNumber.format(value);
 export const formatPercent = (fraction: number) => percentage.format(fraction);
 export const formatTimestamp = (timestamp: string) => dateAndTime.format(new Date(timestamp));
-export const formatDigest = (digest: string) => digest.slice(0, 12);
+// Rehearsal and rollout IDs have 16 digits, and the CLI needs all of them.
+export const formatDigest = (digest: string) => digest.slice(0, 16);
 export const formatCount = (count: number, noun: string) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const formatChangeName = (source: { change: string; change_name: string }) =>
   source.change_name || formatDigest(source.change);
