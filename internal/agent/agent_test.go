@@ -17,15 +17,9 @@ import (
 	"github.com/kobaltline/twin/internal/agentlink"
 	"github.com/kobaltline/twin/internal/pki"
 	"github.com/kobaltline/twin/internal/rollout"
+	"github.com/kobaltline/twin/internal/testsupport"
 	"github.com/kobaltline/twin/internal/transport/transporttest"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func newConfig(t testing.TB) Config {
 	return Config{
@@ -39,7 +33,7 @@ func connectAgent(t *testing.T, config Config) (*agentlink.Queue[*twinv1.RelayMe
 	credentials, listener := transporttest.IssueCredentials(t), transporttest.Listen(t)
 	config.Identity, config.Relays = transporttest.LoadIdentity(t, credentials[pki.RoleAgent]), []string{listener.Addr().String()}
 	a, err := Open(config)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() {
@@ -48,7 +42,7 @@ func connectAgent(t *testing.T, config Config) (*agentlink.Queue[*twinv1.RelayMe
 		}
 	})
 	accepted, err := listener.Accept()
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	tlsConfig := transporttest.LoadIdentity(t, credentials[pki.RoleRelay]).ServerTLS(pki.RoleAgent)
 	tlsConfig.NextProtos = []string{agentlink.Protocol}
 	outbox, requests := agentlink.NewQueue[*twinv1.RelayMessage](), make(chan *twinv1.PermitRequest, 100)
@@ -85,17 +79,17 @@ func TestDelayedPermitIsRecordedAsExpiredAndNotApplied(t *testing.T) {
 
 func TestRestartUndoesAWriteThatWasNotStoredAndDropsAPartialEvent(t *testing.T) {
 	config := newConfig(t)
-	requireNoError(t, os.WriteFile(config.File.ConfigPath, []byte(`{"key": "old"}`), 0o640))
+	testsupport.RequireNoError(t, os.WriteFile(config.File.ConfigPath, []byte(`{"key": "old"}`), 0o640))
 	crashed, err := Open(config)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	_, err = crashed.hosts[0].target.writeConfig(map[string]string{"key": "new"})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	_, err = crashed.events.file.WriteString("{}\n{\"time\":")
-	requireNoError(t, err)
-	requireNoError(t, crashed.Close())
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, crashed.Close())
 
 	restarted, err := Open(config)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	defer restarted.Close()
 	content, _ := os.ReadFile(config.File.ConfigPath)
 	log, _ := os.ReadFile(restarted.events.file.Name())
@@ -109,11 +103,11 @@ func FuzzRevertRestoresTheConfigFile(f *testing.F) {
 	f.Add([]byte(`{"key": null}`), `"1.10"`)
 	f.Add([]byte(`[]`), "true")
 	states, err := openStore(f.TempDir())
-	requireNoError(f, err)
+	testsupport.RequireNoError(f, err)
 	f.Cleanup(func() { _ = states.close() })
 	f.Fuzz(func(t *testing.T, original []byte, value string) {
 		file := &configFile{path: filepath.Join(t.TempDir(), "config.json"), store: states, originals: map[string]string{}}
-		requireNoError(t, os.WriteFile(file.path, original, 0o600))
+		testsupport.RequireNoError(t, os.WriteFile(file.path, original, 0o600))
 		_, _ = file.writeConfig(map[string]string{"key": value, "added": value})
 		_, _ = file.writeConfig(nil)
 		restored, _ := os.ReadFile(file.path)

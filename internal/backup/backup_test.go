@@ -10,6 +10,7 @@ import (
 	"github.com/kobaltline/twin/internal/backup"
 	"github.com/kobaltline/twin/internal/ledger"
 	"github.com/kobaltline/twin/internal/ledger/ledgertest"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 var verdict = ledger.Verdict{
@@ -22,15 +23,15 @@ func createArchive(t testing.TB, serverCount int) (cluster *ledgertest.Cluster, 
 	ctx, source := ledgertest.NewContext(t), cluster.Servers[serverCount-1]
 	digests = cluster.Servers[0].AddSnapshot(t, "snapshot", "first chunk", "second chunk")
 	_, err := cluster.Servers[0].Ledger.SaveVerdict(ctx, verdict)
-	ledgertest.RequireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	var output bytes.Buffer
-	ledgertest.RequireNoError(t, backup.Write(ctx, &output, source.Ledger, source.Blobs))
+	testsupport.RequireNoError(t, backup.Write(ctx, &output, source.Ledger, source.Blobs))
 	return cluster, digests, output.Bytes()
 }
 
 func writeArchive(t *testing.T, archive []byte) string {
 	path := filepath.Join(t.TempDir(), "backup.zip")
-	ledgertest.RequireNoError(t, os.WriteFile(path, archive, 0o600))
+	testsupport.RequireNoError(t, os.WriteFile(path, archive, 0o600))
 	return path
 }
 
@@ -47,7 +48,7 @@ func TestRestoreOnMajorityOfLargerCluster(t *testing.T) {
 		restored.StartServer(index)
 	}
 	for index, server := range restored.Servers {
-		ledgertest.RequireNoError(t, server.Blobs.Reconcile(ledgertest.NewContext(t), server.Ledger, false))
+		testsupport.RequireNoError(t, server.Blobs.Reconcile(ledgertest.NewContext(t), server.Ledger, false))
 		restored.Read(index, func(view *ledger.View) {
 			saved, _ := view.GetVerdict(verdict.Key)
 			_, authenticated := view.AuthenticateToken(ledgertest.OperatorSecret)
@@ -63,13 +64,13 @@ func TestRestoredReplicaDoesNotJoinOriginalCluster(t *testing.T) {
 	cluster, _, archive := createArchive(t, 3)
 	path, server := writeArchive(t, archive), cluster.Servers[0]
 	_, err := backup.Restore(path, server.DataDirectory)
-	ledgertest.RequireError(t, err, ledger.ErrAlreadyBootstrapped)
+	testsupport.RequireError(t, err, ledger.ErrAlreadyBootstrapped)
 	cluster.StopServer(0)
-	ledgertest.RequireNoError(t, os.RemoveAll(server.DataDirectory))
+	testsupport.RequireNoError(t, os.RemoveAll(server.DataDirectory))
 	_, err = backup.Restore(path, server.DataDirectory)
-	ledgertest.RequireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	cluster.StartServer(0)
-	ledgertest.WaitUntil(t, "the replica reports the conflict", func() bool {
+	testsupport.WaitUntil(t, "the replica reports the conflict", func() bool {
 		return strings.Contains(server.Ledger.GetStatus().WaitingFor, "belongs to another cluster")
 	})
 }
@@ -82,7 +83,7 @@ func TestDamagedArchiveRestoresNothing(t *testing.T) {
 	for _, damaged := range [][]byte{nil, archive[:len(archive)-1], damagedState, bytes.Replace(archive, []byte("first"), []byte("third"), 1)} {
 		directory := t.TempDir()
 		_, err := backup.Restore(writeArchive(t, damaged), directory)
-		ledgertest.RequireError(t, err, backup.ErrInvalidArchive)
-		ledgertest.RequireNoError(t, ledger.CheckNotBootstrapped(directory))
+		testsupport.RequireError(t, err, backup.ErrInvalidArchive)
+		testsupport.RequireNoError(t, ledger.CheckNotBootstrapped(directory))
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/kobaltline/twin/internal/localcluster"
 	"github.com/kobaltline/twin/internal/localcluster/clustertest"
 	"github.com/kobaltline/twin/internal/pki"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 // The backup reads every chunk, so it also shows that the snapshot survived the wipes.
@@ -25,9 +26,9 @@ func TestProcessesSurviveWipesAndTotalLoss(t *testing.T) {
 
 	for _, server := range servers {
 		server.Kill()
-		ledgertest.RequireNoError(t, os.RemoveAll(server.DataDirectory))
-		ledgertest.RequireNoError(t, server.Start())
-		ledgertest.RequireNoError(t, cluster.WaitUntilReady(ledgertest.NewContext(t)))
+		testsupport.RequireNoError(t, os.RemoveAll(server.DataDirectory))
+		testsupport.RequireNoError(t, server.Start())
+		testsupport.RequireNoError(t, cluster.WaitUntilReady(ledgertest.NewContext(t)))
 	}
 	created := clustertest.RunJSON[backup.Summary](t, cluster, 0, "backup", "create", path)
 	clustertest.RunJSON[any](t, nil, 0, "backup", "verify", path)
@@ -37,13 +38,13 @@ func TestProcessesSurviveWipesAndTotalLoss(t *testing.T) {
 		server.Kill()
 		restore := []string{"backup", "restore", path, "--data-dir", server.DataDirectory}
 		clustertest.RunJSON[any](t, nil, 2, restore...)
-		ledgertest.RequireNoError(t, os.RemoveAll(server.DataDirectory))
+		testsupport.RequireNoError(t, os.RemoveAll(server.DataDirectory))
 		clustertest.RunJSON[any](t, nil, 0, restore...)
 	}
 	for _, server := range servers {
-		ledgertest.RequireNoError(t, server.Start())
+		testsupport.RequireNoError(t, server.Start())
 	}
-	ledgertest.RequireNoError(t, cluster.WaitUntilReady(ledgertest.NewContext(t)))
+	testsupport.RequireNoError(t, cluster.WaitUntilReady(ledgertest.NewContext(t)))
 	restored := clustertest.RunJSON[api.Rehearsal](t, cluster, 0, "rehearsal", "show", original.ID)
 	if len(restored.Verdicts) != 1 || restored.Verdicts[0].TraceDigest != original.Verdicts[0].TraceDigest {
 		t.Errorf("restored rehearsal = %+v, expected %+v", restored, original)

@@ -14,11 +14,7 @@ import (
 	"github.com/kobaltline/twin/internal/blobstore"
 	"github.com/kobaltline/twin/internal/ledger"
 	"github.com/kobaltline/twin/internal/ledger/ledgertest"
-)
-
-var (
-	requireNoError = ledgertest.RequireNoError
-	requireError   = ledgertest.RequireError
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 func getChunkPath(server *ledgertest.Server, digest string) string {
@@ -30,9 +26,9 @@ func collectChunks(t *testing.T, server *ledgertest.Server) {
 	t.Helper()
 	paths, _ := filepath.Glob(getChunkPath(server, "*"))
 	for _, path := range paths {
-		requireNoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+		testsupport.RequireNoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
 	}
-	requireNoError(t, server.Blobs.Reconcile(ledgertest.NewContext(t), server.Ledger, false))
+	testsupport.RequireNoError(t, server.Blobs.Reconcile(ledgertest.NewContext(t), server.Ledger, false))
 }
 
 func requireChunkCount(t *testing.T, server *ledgertest.Server, digests []string, expected int) {
@@ -44,24 +40,24 @@ func requireChunkCount(t *testing.T, server *ledgertest.Server, digests []string
 
 func TestInvalidChunksAreRefused(t *testing.T) {
 	store, err := blobstore.Open(blobstore.Config{DataDirectory: t.TempDir(), ReservedBytes: 1})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	stored, absent := blobstore.ComputeDigest([]byte("a")), blobstore.ComputeDigest([]byte("b"))
-	requireNoError(t, store.Put(stored, []byte("a")))
-	requireError(t, store.Put(absent, []byte("a")), blobstore.ErrInvalidChunk)
+	testsupport.RequireNoError(t, store.Put(stored, []byte("a")))
+	testsupport.RequireError(t, store.Put(absent, []byte("a")), blobstore.ErrInvalidChunk)
 	for _, digest := range []string{"", strings.ToUpper(stored), stored[:30] + "/../" + stored[:30]} {
 		_, err := store.Get(t.Context(), digest)
-		requireError(t, err, blobstore.ErrInvalidChunk)
+		testsupport.RequireError(t, err, blobstore.ErrInvalidChunk)
 	}
 	if missing, err := store.FindMissing([]string{stored, absent}); err != nil || !slices.Equal(missing, []string{absent}) {
 		t.Errorf("FindMissing = %q, %v; expected %q", missing, err, absent)
 	}
-	requireError(t, store.Replicate(t.Context(), []string{stored, absent}, 0), blobstore.ErrNotFound)
+	testsupport.RequireError(t, store.Replicate(t.Context(), []string{stored, absent}, 0), blobstore.ErrNotFound)
 }
 
 func TestReservedSpaceRefusesUploads(t *testing.T) {
 	store, err := blobstore.Open(blobstore.Config{DataDirectory: t.TempDir(), ReservedBytes: math.MaxInt64})
-	requireNoError(t, err)
-	requireError(t, store.Put(blobstore.ComputeDigest([]byte("a")), []byte("a")), blobstore.ErrDiskFull)
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireError(t, store.Put(blobstore.ComputeDigest([]byte("a")), []byte("a")), blobstore.ErrDiskFull)
 }
 
 func TestReplicateNeedsMajority(t *testing.T) {
@@ -71,7 +67,7 @@ func TestReplicateNeedsMajority(t *testing.T) {
 	cluster.StopServer(2)
 	requireChunkCount(t, cluster.Servers[1], server.AddSnapshot(t, "snapshot", "a", "b"), 2)
 	cluster.StopServer(1)
-	requireError(t, server.Blobs.Replicate(t.Context(), server.PutChunks(t, "c"), 0), blobstore.ErrNoMajority)
+	testsupport.RequireError(t, server.Blobs.Replicate(t.Context(), server.PutChunks(t, "c"), 0), blobstore.ErrNoMajority)
 }
 
 func TestSnapshotSurvivesWipingEachServer(t *testing.T) {
@@ -87,7 +83,7 @@ func TestSnapshotSurvivesWipingEachServer(t *testing.T) {
 		var maintenance sync.WaitGroup
 		maintenance.Go(func() { server.Blobs.Maintain(ctx, server.Ledger) })
 		// The status alone must tell an operator when the next server can be wiped.
-		ledgertest.WaitUntil(t, "the server waits for nothing", func() bool {
+		testsupport.WaitUntil(t, "the server waits for nothing", func() bool {
 			return server.Ledger.ListReplicas(ctx)[index].WaitingFor == ""
 		})
 		cancel()
@@ -103,12 +99,12 @@ func TestCorruptChunksAreReplaced(t *testing.T) {
 	server := cluster.Servers[0]
 	digests := server.AddSnapshot(t, "snapshot", "a", "b")
 	for _, digest := range digests {
-		requireNoError(t, os.WriteFile(getChunkPath(server, digest), []byte("x"), 0o600))
+		testsupport.RequireNoError(t, os.WriteFile(getChunkPath(server, digest), []byte("x"), 0o600))
 	}
 	if data, err := server.Blobs.Get(t.Context(), digests[0]); err != nil || string(data) != "a" {
 		t.Errorf("Get = %q, %v; expected the peer's copy", data, err)
 	}
-	requireNoError(t, server.Blobs.Reconcile(t.Context(), server.Ledger, true))
+	testsupport.RequireNoError(t, server.Blobs.Reconcile(t.Context(), server.Ledger, true))
 	requireChunkCount(t, server, digests, 2)
 }
 
@@ -118,7 +114,7 @@ func TestDeletionCollectsOnlyUnsharedChunks(t *testing.T) {
 	deleted, kept := server.AddSnapshot(t, "deleted", "a", "b"), server.AddSnapshot(t, "kept", "b", "c")
 	uploading := server.PutChunks(t, "d")
 	deleteSnapshot(t, server, "deleted")
-	requireNoError(t, server.Blobs.Reconcile(t.Context(), server.Ledger, false))
+	testsupport.RequireNoError(t, server.Blobs.Reconcile(t.Context(), server.Ledger, false))
 	requireChunkCount(t, server, uploading, 1)
 	collectChunks(t, server)
 	requireChunkCount(t, server, deleted[:1], 0)
@@ -144,7 +140,7 @@ func TestUploadFailsIfConcurrentDeletionCollectsItsChunks(t *testing.T) {
 		deleteSnapshot(t, server, "old")
 		collectChunks(t, server)
 	})})
-	requireError(t, err, blobstore.ErrNotFound)
+	testsupport.RequireError(t, err, blobstore.ErrNotFound)
 	if chunks, _, err := server.Ledger.ListChunkReferences(t.Context()); err != nil || len(chunks) > 0 {
 		t.Errorf("references = %q, %v; expected none", chunks, err)
 	}
@@ -157,16 +153,16 @@ func TestPinProtectsUploadAcrossRestart(t *testing.T) {
 	deleteSnapshot(t, server, "old")
 	_, err := server.Ledger.AddSnapshot(t.Context(), ledger.Snapshot{ID: "new"}, digests, interruptedReplicator{server.Blobs, func() {
 		reopened, err := blobstore.Open(blobstore.Config{DataDirectory: server.DataDirectory})
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		server.Blobs = reopened
 		collectChunks(t, server)
 	}})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	requireChunkCount(t, server, digests, 1)
 }
 
 func deleteSnapshot(t *testing.T, server *ledgertest.Server, id string) {
 	t.Helper()
 	_, err := server.Ledger.DeleteSnapshot(t.Context(), "", id)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 }

@@ -27,7 +27,7 @@ func newRelayCommand() *cobra.Command {
 				return err
 			}
 			defer listener.Close()
-			config.Address, config.Logger = cmp.Or(config.Address, nameListener(listener)), newLogger(command)
+			config.Address, config.Logger = cmp.Or(config.Address, getListenerAddress(listener)), newLogger(command)
 			running := relay.New(config)
 			stopMonitoring, err := serveMonitoring(monitoringAddress, running.NewMonitoringHandler())
 			if err != nil {
@@ -49,8 +49,8 @@ func newRelayCommand() *cobra.Command {
 	return command
 }
 
-// nameListener returns the listener's address, with the machine's name in place of a wildcard.
-func nameListener(listener net.Listener) string {
+// getListenerAddress returns the listener's address, with the machine's name in place of a wildcard.
+func getListenerAddress(listener net.Listener) string {
 	host, port, _ := net.SplitHostPort(listener.Addr().String())
 	if name, err := os.Hostname(); err == nil && net.ParseIP(host).IsUnspecified() {
 		host = name

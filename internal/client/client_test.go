@@ -11,24 +11,18 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/pki"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
-
-func requireValue[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // startServers serves each handler on a loopback port, and returns a configuration that lists them.
 func startServers(t *testing.T, handlers ...http.HandlerFunc) Config {
-	authority, credentialsDirectory := requireValue(pki.CreateAuthority(filepath.Join(t.TempDir(), "authority"))), t.TempDir()
+	authority, credentialsDirectory := testsupport.RequireValue(pki.CreateAuthority(filepath.Join(t.TempDir(), "authority"))), t.TempDir()
 	if err := authority.Issue(credentialsDirectory, pki.Request{Role: pki.RoleServer, Name: "server"}); err != nil {
 		t.Fatal(err)
 	}
 	config := Config{Token: "file-token", CACertificate: string(authority.EncodeCertificate())}
 	for _, handler := range handlers {
-		listener := requireValue(tls.Listen("tcp", "127.0.0.1:0", requireValue(pki.Load(credentialsDirectory)).ServerTLS()))
+		listener := testsupport.RequireValue(tls.Listen("tcp", "127.0.0.1:0", testsupport.RequireValue(pki.Load(credentialsDirectory)).ServerTLS()))
 		server := &http.Server{Handler: handler}
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(func() { _ = server.Close() })
@@ -48,7 +42,7 @@ func respondWithError(code api.ErrorCode, requestIDs chan<- string) http.Handler
 
 func TestFailoverKeepsTheRequestIDAndStopsAtARefusal(t *testing.T) {
 	unavailable, overloaded := make(chan string, 1000), make(chan string, 1000)
-	c := requireValue(New(startServers(t, respondWithError(api.CodeUnavailable, unavailable), respondWithError(api.CodeOverloaded, overloaded))))
+	c := testsupport.RequireValue(New(startServers(t, respondWithError(api.CodeUnavailable, unavailable), respondWithError(api.CodeOverloaded, overloaded))))
 	_, err := c.SubmitRehearsal(t.Context(), api.RehearsalRequest{})
 	if !api.HasCode(err, api.CodeOverloaded) || len(unavailable) == 0 || len(overloaded) != 1 {
 		t.Fatalf("error %v after %d and %d requests", err, len(unavailable), len(overloaded))
@@ -59,7 +53,7 @@ func TestFailoverKeepsTheRequestIDAndStopsAtARefusal(t *testing.T) {
 }
 
 func TestFailoverTimeoutReportsTheServersExplanation(t *testing.T) {
-	c := requireValue(New(startServers(t, respondWithError(api.CodeUnavailable, make(chan string, 1000)))))
+	c := testsupport.RequireValue(New(startServers(t, respondWithError(api.CodeUnavailable, make(chan string, 1000)))))
 	c.FailoverTimeout = 4 * retryDelay
 	if _, err := c.GetPolicy(t.Context()); !api.HasCode(err, api.CodeUnavailable) || !strings.Contains(err.Error(), "scripted unavailable") {
 		t.Fatalf("error %v", err)
@@ -84,7 +78,7 @@ func TestEnvironmentSelectsConfigAndToken(t *testing.T) {
 	}
 	for override, expected := range map[string]string{"": "Bearer file-token", "other\n": "Bearer other"} {
 		t.Setenv(TokenVariable, override)
-		if echoed := requireValue(requireValue(NewFromEnvironment()).GetSnapshot(t.Context(), "latest")).ID; echoed != expected {
+		if echoed := testsupport.RequireValue(testsupport.RequireValue(NewFromEnvironment()).GetSnapshot(t.Context(), "latest")).ID; echoed != expected {
 			t.Errorf("%s=%q: Authorization %q; expected %q", TokenVariable, override, echoed, expected)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
@@ -14,9 +13,6 @@ import (
 	"github.com/kobaltline/twin/internal/controllers/pusher"
 	"github.com/kobaltline/twin/internal/controllers/repair"
 )
-
-// decisionErrorMarker occurs in every error that an Invoker returns.
-const decisionErrorMarker = " controller could not decide: "
 
 // requestCapacity is enough for an autoscaler input, or a small repair input.
 const requestCapacity = 128
@@ -77,11 +73,5 @@ func (i *Invoker[S, O]) wrapError(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%s%s%w", i.schema.Role, decisionErrorMarker, err)
-}
-
-// IsDecisionError reports whether message contains an error from an Invoker. A
-// simulation failure carries only text, because it travels between workers.
-func IsDecisionError(message string) bool {
-	return strings.Contains(message, decisionErrorMarker)
+	return fmt.Errorf("%s controller could not decide: %w", i.schema.Role, err)
 }

@@ -10,25 +10,19 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/testsupport"
 	"github.com/kobaltline/twin/internal/verdict"
 )
 
 const slowStart = "{services: [orders], set: {startup_time: 240s}}"
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func newSubject(t *testing.T, changeText string) *Subject {
 	const directory = "../../examples/incidents/slow-start"
 	source, _, err := snapshot.Build(t.Context(), directory)
 	subject := &Subject{
-		Fleet:    must(rehearsal.NewFleet(must(source, err))),
-		Change:   new(must(spec.ParseChange("change.yaml", []byte(changeText)))),
-		Scenario: &must(spec.LoadScenarios(directory + "/scenario.yaml"))[0],
+		Fleet:    testsupport.RequireValue(rehearsal.NewFleet(testsupport.RequireValue(source, err))),
+		Change:   new(testsupport.RequireValue(spec.ParseChange("change.yaml", []byte(changeText)))),
+		Scenario: &testsupport.RequireValue(spec.LoadScenarios(directory + "/scenario.yaml"))[0],
 	}
 	subject.Verdict, _, err = rehearsal.Evaluate(t.Context(), rehearsal.LocalRunner{}, subject.Fleet, subject.Change, subject.Scenario, rehearsal.Options{})
 	if err != nil {
@@ -84,7 +78,7 @@ func TestFiltersAndPacingKeepTheDigest(t *testing.T) {
 		{Trace: &full}, {Control: true},
 		{Trace: &filtered, Services: []string{"orders"}, From: spec.Hour, Until: 3 * spec.Hour, Speed: 100_000},
 	} {
-		if result := must(subject.Replay(t.Context(), options)); !result.Verified {
+		if result := testsupport.RequireValue(subject.Replay(t.Context(), options)); !result.Verified {
 			t.Errorf("options %+v: %+v", options, result)
 		}
 	}
@@ -103,7 +97,7 @@ func TestFiltersAndPacingKeepTheDigest(t *testing.T) {
 func TestWrongDigestIsDetected(t *testing.T) {
 	subject := newSubject(t, slowStart)
 	subject.Verdict.TraceDigest = subject.Verdict.ControlDigest
-	if must(subject.Replay(t.Context(), ReplayOptions{})).Verified {
+	if testsupport.RequireValue(subject.Replay(t.Context(), ReplayOptions{})).Verified {
 		t.Error("Replay verified a wrong digest")
 	}
 	if _, _, err := subject.Explain(t.Context(), rehearsal.LocalRunner{}); err == nil {

@@ -9,10 +9,11 @@ import (
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 func TestPlaybackShowsTheHarm(t *testing.T) {
-	playback := must(newSubject(t, slowStart).BuildPlayback(t.Context(), rehearsal.LocalRunner{}, ""))
+	playback := testsupport.RequireValue(newSubject(t, slowStart).BuildPlayback(t.Context(), rehearsal.LocalRunner{}, ""))
 	control, candidate := playback.Control, playback.Candidate
 	if playback.Service != "orders" || len(candidate.Hosts) != int(playback.Duration/playback.SpanLength) {
 		t.Fatalf("service %q has %d spans in %v", playback.Service, len(candidate.Hosts), playback.Duration)
@@ -34,8 +35,8 @@ func TestPlaybackFromAControlLogEqualsFullRuns(t *testing.T) {
 		differential := *full
 		differential.Controls = rehearsal.NewControlCache(1 << 30)
 		for _, service := range append(full.Fleet.Snapshot.ServiceNames(), "") {
-			expected := must(full.BuildPlayback(t.Context(), rehearsal.LocalRunner{}, service))
-			if actual := must(differential.BuildPlayback(t.Context(), rehearsal.LocalRunner{}, service)); !reflect.DeepEqual(actual, expected) {
+			expected := testsupport.RequireValue(full.BuildPlayback(t.Context(), rehearsal.LocalRunner{}, service))
+			if actual := testsupport.RequireValue(differential.BuildPlayback(t.Context(), rehearsal.LocalRunner{}, service)); !reflect.DeepEqual(actual, expected) {
 				t.Errorf("change %s, service %q: %+v; expected %+v", change, service, actual, expected)
 			}
 		}

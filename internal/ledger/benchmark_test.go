@@ -17,6 +17,7 @@ import (
 	"github.com/kobaltline/twin/internal/blobstore"
 	"github.com/kobaltline/twin/internal/ledger"
 	"github.com/kobaltline/twin/internal/ledger/ledgertest"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 var backupPath = flag.String("backup", "", "file to which BenchmarkLargeLedger writes a backup of its ledger")
@@ -51,7 +52,7 @@ func runClients(b *testing.B, clientCount int, operation func(number int) error)
 			return err
 		})
 	}
-	requireNoError(b, group.Wait())
+	testsupport.RequireNoError(b, group.Wait())
 	b.StopTimer()
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "ops/s")
 }
@@ -108,7 +109,7 @@ func BenchmarkFailover(b *testing.B) {
 		start := time.Now()
 		fault(target)
 		_, err := cluster.Servers[index].Ledger.SaveVerdict(b.Context(), newRealisticVerdict(len(failovers)+len(restarts)))
-		requireNoError(b, err)
+		testsupport.RequireNoError(b, err)
 		return time.Since(start)
 	}
 	for b.Loop() {
@@ -144,10 +145,10 @@ func BenchmarkLargeLedger(b *testing.B) {
 	})
 	if *backupPath != "" {
 		file, err := os.Create(*backupPath)
-		requireNoError(b, err)
-		requireNoError(b, errors.Join(backup.Write(b.Context(), file, server.Ledger, server.Blobs), file.Close()))
+		testsupport.RequireNoError(b, err)
+		testsupport.RequireNoError(b, errors.Join(backup.Write(b.Context(), file, server.Ledger, server.Blobs), file.Close()))
 	}
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	testsupport.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	b.ReportMetric(float64(usage.Maxrss)/1024, "peak-RSS-MiB")
 }

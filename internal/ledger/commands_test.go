@@ -13,6 +13,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/ledger"
 	"github.com/kobaltline/twin/internal/ledger/ledgertest"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 // fixture is one replica that contains the snapshot of newVerdict.
@@ -32,7 +33,7 @@ func newFixture(t *testing.T) (*fixture, context.Context) {
 
 func (f *fixture) addSnapshot(snapshot ledger.Snapshot) {
 	_, err := f.AddSnapshot(f.t.Context(), snapshot, nil, f.cluster.Servers[0].Blobs)
-	requireNoError(f.t, err)
+	testsupport.RequireNoError(f.t, err)
 }
 
 // newRehearsal requests the scenarios of newVerdict(0) and newVerdict(1).
@@ -44,7 +45,7 @@ func newRehearsal(id, submitter string) ledger.Rehearsal {
 
 func (f *fixture) acceptRehearsal(requestID, id, submitter string) string {
 	rehearsal, err := f.AcceptRehearsal(f.t.Context(), requestID, newRehearsal(id, submitter))
-	requireNoError(f.t, err)
+	testsupport.RequireNoError(f.t, err)
 	return rehearsal.ID
 }
 
@@ -93,7 +94,7 @@ func TestInvalidVerdictsAreRefused(t *testing.T) {
 		verdict := newVerdict(0)
 		modify(&verdict)
 		_, err := f.SaveVerdict(ctx, verdict)
-		requireError(t, err, ledger.ErrInvalid)
+		testsupport.RequireError(t, err, ledger.ErrInvalid)
 	}
 }
 
@@ -102,7 +103,7 @@ func TestRehearsalPassesOnlyWithAllVerdicts(t *testing.T) {
 	complete, cancelled := f.acceptRehearsal("", "r1", "alice"), f.acceptRehearsal("", "r2", "alice")
 	f.requireOutcome(newVerdict(0), ledger.VerdictCreated)
 	_, err := f.FinishRehearsal(ctx, ledger.Completion{ID: complete})
-	requireError(t, err, ledger.ErrConflict)
+	testsupport.RequireError(t, err, ledger.ErrConflict)
 	f.requireFinalStatus(ledger.Completion{ID: cancelled, IncompleteReason: "cancelled"}, ledger.StatusIncomplete)
 
 	f.requireOutcome(newVerdict(1), ledger.VerdictCreated)
@@ -110,7 +111,7 @@ func TestRehearsalPassesOnlyWithAllVerdicts(t *testing.T) {
 	f.requireFinalStatus(ledger.Completion{ID: complete, IncompleteReason: "cancelled"}, ledger.StatusPass)
 	f.requireFinalStatus(ledger.Completion{ID: cancelled}, ledger.StatusIncomplete)
 
-	requireNoError(t, f.QuarantineController(ctx, "controller", "reads the clock"))
+	testsupport.RequireNoError(t, f.QuarantineController(ctx, "controller", "reads the clock"))
 	f.requireFinalStatus(ledger.Completion{ID: f.acceptRehearsal("", "r3", "alice")}, ledger.StatusIncomplete)
 }
 
@@ -135,7 +136,7 @@ func TestRequestIDActsOncePerSubmitter(t *testing.T) {
 	otherChange := newRehearsal("r5", "alice")
 	otherChange.Change = "other"
 	_, err := f.AcceptRehearsal(ctx, "request", otherChange)
-	requireError(t, err, ledger.ErrConflict)
+	testsupport.RequireError(t, err, ledger.ErrConflict)
 
 	f.requireFinalStatus(ledger.Completion{ID: "r3", IncompleteReason: "cancelled"}, ledger.StatusIncomplete)
 	f.cluster.Read(0, func(view *ledger.View) {
@@ -168,13 +169,13 @@ func TestSnapshotCatalog(t *testing.T) {
 		_, err := f.DeleteSnapshot(ctx, requestID, "snapshot")
 		return err
 	}
-	requireError(t, deleteSnapshot(""), ledger.ErrConflict)
+	testsupport.RequireError(t, deleteSnapshot(""), ledger.ErrConflict)
 	f.requireFinalStatus(ledger.Completion{ID: id, IncompleteReason: "cancelled"}, ledger.StatusIncomplete)
-	requireNoError(t, deleteSnapshot("request"))
-	requireNoError(t, deleteSnapshot("request"))
-	requireError(t, deleteSnapshot(""), ledger.ErrNotFound)
+	testsupport.RequireNoError(t, deleteSnapshot("request"))
+	testsupport.RequireNoError(t, deleteSnapshot("request"))
+	testsupport.RequireError(t, deleteSnapshot(""), ledger.ErrNotFound)
 	_, err := f.AcceptRehearsal(ctx, "", newRehearsal("r2", "alice"))
-	requireError(t, err, ledger.ErrNotFound)
+	testsupport.RequireError(t, err, ledger.ErrNotFound)
 	requireVerdicts(t, f.cluster, 0, 1)
 }
 
@@ -184,9 +185,9 @@ func TestRetriedPolicyDoesNotReplaceNewerOne(t *testing.T) {
 	defer unsubscribe()
 	for _, document := range []string{`{"max_stage_hosts":1}`, `{"max_stage_hosts":2}`, `{"max_stage_hosts":1}`} {
 		_, err := f.SetPolicy(ctx, "request"+document, json.RawMessage(document), "operator")
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 	}
-	ledgertest.WaitUntil(t, "the subscriber is notified", func() bool { return len(changed) > 0 })
+	testsupport.WaitUntil(t, "the subscriber is notified", func() bool { return len(changed) > 0 })
 	f.cluster.Read(0, func(view *ledger.View) {
 		if policy, _ := view.GetPolicy(); policy.Revision != 2 || string(policy.Document) != `{"max_stage_hosts":2}` {
 			t.Errorf("policy = %+v, expected the second one", policy)
@@ -206,7 +207,7 @@ func TestTokenLifecycle(t *testing.T) {
 	}
 	createToken := func() string {
 		_, secret, err := f.CreateToken(ctx, "request", "ci", ledger.RoleProposer)
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		return secret
 	}
 	secret, retriedSecret := createToken(), createToken()
@@ -220,11 +221,11 @@ func TestTokenLifecycle(t *testing.T) {
 		requireRole(revokedSecret, "")
 	}
 	_, err := f.RevokeTokens(ctx, "", "operator")
-	requireError(t, err, ledger.ErrConflict)
+	testsupport.RequireError(t, err, ledger.ErrConflict)
 	requireRole(ledgertest.OperatorSecret, ledger.RoleOperator) // The refusal discarded its writes.
 
 	var stream bytes.Buffer
-	requireNoError(t, f.Read(ctx, func(view *ledger.View) error { return view.WriteState(&stream) }))
+	testsupport.RequireNoError(t, f.Read(ctx, func(view *ledger.View) error { return view.WriteState(&stream) }))
 	if state, err := io.ReadAll(s2.NewReader(&stream)); err != nil || bytes.Contains(state, []byte(secret)) {
 		t.Errorf("the state contains a token secret, or is unreadable: %v", err)
 	}

@@ -16,11 +16,7 @@ import (
 	"github.com/kobaltline/twin/internal/ledger"
 	"github.com/kobaltline/twin/internal/ledger/ledgertest"
 	"github.com/kobaltline/twin/internal/ledger/storage"
-)
-
-var (
-	requireNoError = ledgertest.RequireNoError
-	requireError   = ledgertest.RequireError
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 func newVerdict(number int) ledger.Verdict {
@@ -42,7 +38,7 @@ func saveVerdicts(t *testing.T, server *ledgertest.Server, start, end int) {
 			return err
 		})
 	}
-	requireNoError(t, group.Wait())
+	testsupport.RequireNoError(t, group.Wait())
 }
 
 func requireVerdicts(t *testing.T, cluster *ledgertest.Cluster, index, count int) {
@@ -60,13 +56,13 @@ func requireVerdicts(t *testing.T, cluster *ledgertest.Cluster, index, count int
 // requireWaitingFor waits until the server reports text, and checks that it answers nothing.
 func requireWaitingFor(t *testing.T, server *ledgertest.Server, text string) {
 	t.Helper()
-	ledgertest.WaitUntil(t, "the status contains "+text, func() bool {
+	testsupport.WaitUntil(t, "the status contains "+text, func() bool {
 		return strings.Contains(server.Ledger.GetStatus().WaitingFor, text)
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
-	requireError(t, server.Ledger.Read(ctx, func(*ledger.View) error { return nil }), ledger.ErrUnavailable)
-	requireError(t, server.Ledger.ReadLocal(func(*ledger.View) error { return nil }), ledger.ErrUnavailable)
+	testsupport.RequireError(t, server.Ledger.Read(ctx, func(*ledger.View) error { return nil }), ledger.ErrUnavailable)
+	testsupport.RequireError(t, server.Ledger.ReadLocal(func(*ledger.View) error { return nil }), ledger.ErrUnavailable)
 }
 
 func TestVerdictsSurviveRestartOfAllReplicas(t *testing.T) {
@@ -110,7 +106,7 @@ func TestMinorityAcknowledgesNothing(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
 	_, err := cluster.Servers[leader].Ledger.SaveVerdict(ctx, newVerdict(0))
-	requireError(t, err, ledger.ErrUnavailable)
+	testsupport.RequireError(t, err, ledger.ErrUnavailable)
 }
 
 // Stock Raft loses the verdicts here: they are on servers 0 and 1, server 0 is down, and server 1
@@ -120,15 +116,15 @@ func TestOldDiskWaitsForReplicaWithNewerLog(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	directory, oldCopy := cluster.Servers[1].DataDirectory, t.TempDir()
 	cluster.StopServer(1)
-	requireNoError(t, os.CopyFS(oldCopy, os.DirFS(directory)))
+	testsupport.RequireNoError(t, os.CopyFS(oldCopy, os.DirFS(directory)))
 	cluster.StartServer(1)
 	cluster.WaitForRecovery()
 	cluster.StopServer(2)
 	saveVerdicts(t, cluster.Servers[0], 0, 10)
 	cluster.StopServer(0)
 	cluster.StopServer(1)
-	requireNoError(t, os.RemoveAll(directory))
-	requireNoError(t, os.CopyFS(directory, os.DirFS(oldCopy)))
+	testsupport.RequireNoError(t, os.RemoveAll(directory))
+	testsupport.RequireNoError(t, os.CopyFS(directory, os.DirFS(oldCopy)))
 	cluster.StartServer(1)
 	cluster.StartServer(2)
 	requireWaitingFor(t, cluster.Servers[1], cluster.Servers[0].Address+" has not replied")
@@ -151,9 +147,9 @@ func TestReplicaOfAnotherClusterIsIgnored(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	server := cluster.Servers[0]
 	cluster.StopServer(0)
-	requireError(t, ledger.Bootstrap(server.DataDirectory, "operator", "other"), ledger.ErrAlreadyBootstrapped)
-	requireNoError(t, os.RemoveAll(server.DataDirectory))
-	requireNoError(t, ledger.Bootstrap(server.DataDirectory, "operator", "other"))
+	testsupport.RequireError(t, ledger.Bootstrap(server.DataDirectory, "operator", "other"), ledger.ErrAlreadyBootstrapped)
+	testsupport.RequireNoError(t, os.RemoveAll(server.DataDirectory))
+	testsupport.RequireNoError(t, ledger.Bootstrap(server.DataDirectory, "operator", "other"))
 	cluster.StartServer(0)
 	requireWaitingFor(t, server, "belongs to another cluster")
 	saveVerdicts(t, cluster.Servers[1], 0, 1)
@@ -215,13 +211,13 @@ func TestCorruptFilesAreRecoveredFromPeers(t *testing.T) {
 				}
 				for _, path := range paths {
 					data, err := os.ReadFile(path)
-					requireNoError(t, err)
-					requireNoError(t, corrupt(path, data))
+					testsupport.RequireNoError(t, err)
+					testsupport.RequireNoError(t, corrupt(path, data))
 				}
 				cluster.StartServer(0)
 				// A block that Open does not read stops the replica at its first read.
 				if err := server.Ledger.Read(ledgertest.NewContext(t), func(view *ledger.View) error { return view.WriteState(io.Discard) }); err != nil {
-					requireError(t, server.Ledger.Err(), storage.ErrCorrupt)
+					testsupport.RequireError(t, server.Ledger.Err(), storage.ErrCorrupt)
 					cluster.StopServer(0)
 					cluster.StartServer(0)
 				}

@@ -1,6 +1,7 @@
 package model_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/controller"
@@ -71,7 +72,7 @@ func TestControllerErrorFailsTheRun(t *testing.T) {
 	built := newChainFleet(t, "").buildSuspendingModel(model.RunSpec{}, failDecision, controller.RoleRepair)
 	result, err := sequential.Run(t.Context(), *built, sequential.Options{})
 	checkError(t, err)
-	if result.Failure == nil || !controllers.IsDecisionError(result.Failure.Message) {
+	if result.Failure == nil || !strings.Contains(result.Failure.Message, "repair controller could not decide") {
 		t.Errorf("the failure is %v: expected a decision error", result.Failure)
 	}
 }

@@ -7,30 +7,25 @@ import (
 	"os"
 	"testing"
 	"time"
-)
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
+	"github.com/kobaltline/twin/internal/testsupport"
+)
 
 func issueIdentity(t *testing.T, authority *Authority, directory string, request Request) *Identity {
 	t.Helper()
 	if err := authority.Issue(directory, request); err != nil {
 		t.Fatal(err)
 	}
-	return must(Load(directory))
+	return testsupport.RequireValue(Load(directory))
 }
 
 // performHandshake returns the client as the server sees it.
 func performHandshake(serverConfig, clientConfig *tls.Config) (Peer, error) {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := testsupport.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
-	client := tls.Client(must(net.Dial("tcp", listener.Addr().String())), clientConfig)
+	client := tls.Client(testsupport.RequireValue(net.Dial("tcp", listener.Addr().String())), clientConfig)
 	defer client.Close()
-	server := tls.Server(must(listener.Accept()), serverConfig)
+	server := tls.Server(testsupport.RequireValue(listener.Accept()), serverConfig)
 	defer server.Close()
 	clientError := make(chan error, 1)
 	go func() { clientError <- client.Handshake() }()
@@ -40,13 +35,13 @@ func performHandshake(serverConfig, clientConfig *tls.Config) (Peer, error) {
 }
 
 func TestHandshakeChecksAuthorityRoleAndExpiry(t *testing.T) {
-	authority, foreignAuthority := must(CreateAuthority(t.TempDir())), must(CreateAuthority(t.TempDir()))
+	authority, foreignAuthority := testsupport.RequireValue(CreateAuthority(t.TempDir())), testsupport.RequireValue(CreateAuthority(t.TempDir()))
 	server := issueIdentity(t, authority, t.TempDir(), Request{Role: RoleServer})
 	worker := issueIdentity(t, authority, t.TempDir(), Request{Role: RoleWorker})
 	expired := issueIdentity(t, authority, t.TempDir(), Request{Role: RoleServer, Validity: -time.Hour})
 	foreign := issueIdentity(t, foreignAuthority, t.TempDir(), Request{Role: RoleServer})
 	foreign.roots = server.roots
-	tokenClient := must(NewTokenClientTLS(authority.EncodeCertificate()))
+	tokenClient := testsupport.RequireValue(NewTokenClientTLS(authority.EncodeCertificate()))
 	for name, test := range map[string]struct {
 		server, client *tls.Config
 		isAccepted     bool
@@ -67,11 +62,11 @@ func TestHandshakeChecksAuthorityRoleAndExpiry(t *testing.T) {
 }
 
 func TestRenewalAppliesToTheNextHandshake(t *testing.T) {
-	authority, directory := must(CreateAuthority(t.TempDir())), t.TempDir()
+	authority, directory := testsupport.RequireValue(CreateAuthority(t.TempDir())), t.TempDir()
 	server := issueIdentity(t, authority, t.TempDir(), Request{Role: RoleServer}).ServerTLS()
 	client := issueIdentity(t, authority, directory, Request{Role: RoleAgent, Hosts: []string{"old"}}).ClientTLS(RoleServer)
 	issueIdentity(t, authority, directory, Request{Role: RoleAgent, Hosts: []string{"web 1:9100"}})
-	peer := must(performHandshake(server, client))
+	peer := testsupport.RequireValue(performHandshake(server, client))
 	if !peer.CoversHost("web 1:9100") || peer.CoversHost("old") {
 		t.Errorf("peer = %+v; expected the renewed host list", peer)
 	}
@@ -79,11 +74,11 @@ func TestRenewalAppliesToTheNextHandshake(t *testing.T) {
 
 func TestCreateAuthorityNeverReplacesOne(t *testing.T) {
 	directory := t.TempDir()
-	original := must(CreateAuthority(directory))
+	original := testsupport.RequireValue(CreateAuthority(directory))
 	if _, err := CreateAuthority(directory); !errors.Is(err, os.ErrExist) {
 		t.Errorf("error = %v; expected os.ErrExist", err)
 	}
-	if !must(LoadAuthority(directory)).keyPair.Leaf.Equal(original.keyPair.Leaf) {
+	if !testsupport.RequireValue(LoadAuthority(directory)).keyPair.Leaf.Equal(original.keyPair.Leaf) {
 		t.Error("the stored authority changed")
 	}
 }

@@ -2,7 +2,6 @@ package promimport
 
 import (
 	"errors"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -10,21 +9,8 @@ import (
 
 	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func assertEqual[T any](t *testing.T, subject string, actual, expected T) {
-	t.Helper()
-	if !reflect.DeepEqual(actual, expected) {
-		t.Errorf("%s: got %+v; expected %+v", subject, actual, expected)
-	}
-}
 
 func runImport(t *testing.T, url string, modify func(*Options)) (Result, error) {
 	options := NewDefaultOptions()
@@ -56,17 +42,17 @@ func TestStalenessResetsAndNaNInRealPrometheus(t *testing.T) {
 		{labels: `instance="e",service="db",zone="a"`, cpu: 0.1},
 	})
 	result, err := runImport(t, url, nil)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	database, web := result.Snapshot.Services[0], result.Snapshot.Services[1]
-	assertEqual(t, "last sample of the removed target", web.Slots[0].LastSample, 99)
-	assertEqual(t, "CPU during NaN samples", web.CPURow(51)[2], 3000)
-	assertEqual(t, "slot count of the service that a host joined in the last minutes", len(database.Slots), 2)
+	testsupport.AssertEqual(t, "last sample of the removed target", web.Slots[0].LastSample, 99)
+	testsupport.AssertEqual(t, "CPU during NaN samples", web.CPURow(51)[2], 3000)
+	testsupport.AssertEqual(t, "slot count of the service that a host joined in the last minutes", len(database.Slots), 2)
 	if cpu := web.CPURow(202)[1]; cpu > 2000 || len(web.Failures) != 1 || web.Failures[0].FirstSample != 200 {
 		t.Errorf("CPU across a counter reset is %d with failures %+v; expected at most 2000 and one onset at 200", cpu, web.Failures)
 	}
 
 	result, err = runImport(t, url, func(o *Options) { o.UpQuery = `up{job="misspelled"}` })
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if !strings.Contains(strings.Join(result.Coverage.Warnings, "\n"), "no series of --up-query") {
 		t.Errorf("warnings %q do not report that failures were not recorded", result.Coverage.Warnings)
 	}
@@ -74,22 +60,22 @@ func TestStalenessResetsAndNaNInRealPrometheus(t *testing.T) {
 
 func testDefaults(t *testing.T, url string) {
 	result, err := runImport(t, url, nil)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	fleet := result.Snapshot
-	assertEqual(t, "window", fleet.Window, snapshot.Window{StartUnixMilli: testStart.UnixMilli(), Interval: spec.Minute, SampleCount: 360})
-	assertEqual(t, "zones", fleet.Zones, []snapshot.Zone{{Name: "a", Region: "east"}, {Name: "b"}})
-	assertEqual(t, "spares", fleet.Spares, []snapshot.Host{{Name: "idle", Capacity: spec.One}})
+	testsupport.AssertEqual(t, "window", fleet.Window, snapshot.Window{StartUnixMilli: testStart.UnixMilli(), Interval: spec.Minute, SampleCount: 360})
+	testsupport.AssertEqual(t, "zones", fleet.Zones, []snapshot.Zone{{Name: "a", Region: "east"}, {Name: "b"}})
+	testsupport.AssertEqual(t, "spares", fleet.Spares, []snapshot.Host{{Name: "idle", Capacity: spec.One}})
 	database, web := fleet.Services[0], fleet.Services[1]
-	assertEqual(t, "slots", database.Slots, []snapshot.Slot{
+	testsupport.AssertEqual(t, "slots", database.Slots, []snapshot.Slot{
 		{Host: snapshot.Host{Name: "db-1", Rack: "r1", Capacity: spec.One}, LastSample: 359},
 		{Host: snapshot.Host{Name: "db-2", Zone: 1, Capacity: spec.One}, FirstSample: 201, LastSample: 359},
 		{Host: snapshot.Host{Name: "moved", Capacity: spec.One}, FirstSample: 61, LastSample: 359},
 	})
-	assertEqual(t, "failures", database.Failures, []snapshot.Failure{{FirstSample: 100, LastSample: 110}})
-	assertEqual(t, "CPU at the onset", database.CPURow(100), []uint16{0, 0, 1000})
-	assertEqual(t, "CPU when db-2 joins", database.CPURow(201), []uint16{6000, 2000, 1000})
-	assertEqual(t, "CPU of the last web host", web.CPURow(359)[29], 5900)
-	assertEqual(t, "warnings", result.Coverage.Warnings, []string{
+	testsupport.AssertEqual(t, "failures", database.Failures, []snapshot.Failure{{FirstSample: 100, LastSample: 110}})
+	testsupport.AssertEqual(t, "CPU at the onset", database.CPURow(100), []uint16{0, 0, 1000})
+	testsupport.AssertEqual(t, "CPU when db-2 joins", database.CPURow(201), []uint16{6000, 2000, 1000})
+	testsupport.AssertEqual(t, "CPU of the last web host", web.CPURow(359)[29], 5900)
+	testsupport.AssertEqual(t, "warnings", result.Coverage.Warnings, []string{
 		`hosts imported as spares because they have no "service" label: 1 (idle)`,
 		"hosts with several services, recorded only for the latest: 1 (moved)",
 		"targets left out because they have no CPU samples: 1 (dead:9100)",
@@ -102,7 +88,7 @@ func testDefaults(t *testing.T, url string) {
 
 func testEquivalentOptions(t *testing.T, url string) {
 	expected, err := runImport(t, url, nil)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	for name, modify := range map[string]func(*Options){
 		"small batches": func(o *Options) { o.HostsPerQuery = 3 },
 		"selector":      func(o *Options) { o.Selector = `{job="node"}` },
@@ -114,8 +100,8 @@ func testEquivalentOptions(t *testing.T, url string) {
 		},
 	} {
 		actual, err := runImport(t, url, modify)
-		requireNoError(t, err)
-		assertEqual(t, "snapshot ID with "+name, actual.Snapshot.ID, expected.Snapshot.ID)
+		testsupport.RequireNoError(t, err)
+		testsupport.AssertEqual(t, "snapshot ID with "+name, actual.Snapshot.ID, expected.Snapshot.ID)
 	}
 }
 
@@ -123,8 +109,8 @@ func testCalls(t *testing.T, url string) {
 	result, err := runImport(t, url, func(o *Options) {
 		o.CallsQuery, o.RequestsQuery = "rate(requests_total[1h])", `2 * sum by (callee) (rate(requests_total{callee="db"}[1h]))`
 	})
-	requireNoError(t, err)
-	assertEqual(t, "calls", result.Snapshot.Calls, []snapshot.Call{
+	testsupport.RequireNoError(t, err)
+	testsupport.AssertEqual(t, "calls", result.Snapshot.Calls, []snapshot.Call{
 		{Kind: snapshot.CallSoft, Share: spec.One / 4, CallerFraction: spec.One / 4},
 		{Caller: 1, Kind: snapshot.CallHard, Share: spec.One / 4, CallerFraction: spec.One / 4},
 	})
@@ -133,9 +119,9 @@ func testCalls(t *testing.T, url string) {
 func testSpares(t *testing.T, url string) {
 	for percent, expectedCount := range map[int]int{0: 0, 1: 1, 50: 15} {
 		result, err := runImport(t, url, func(o *Options) { o.Selector, o.SparePercent = `service="web",zone="b"`, percent })
-		requireNoError(t, err)
-		assertEqual(t, "spare count", len(result.Snapshot.Spares), expectedCount)
-		assertEqual(t, "has a warning", strings.Contains(result.Coverage.String(), "the fleet has no spares"), expectedCount == 0)
+		testsupport.RequireNoError(t, err)
+		testsupport.AssertEqual(t, "spare count", len(result.Snapshot.Spares), expectedCount)
+		testsupport.AssertEqual(t, "has a warning", strings.Contains(result.Coverage.String(), "the fleet has no spares"), expectedCount == 0)
 	}
 }
 
@@ -144,9 +130,9 @@ func testKeepHosts(t *testing.T, url string) {
 		o.KeepHosts = true
 		writeTestFile(t, o.OutputDirectory, "hosts.csv", "host,service,zone\ndb-1,storage,z\nweb-00.example:9100,storage,z\n")
 	})
-	requireNoError(t, err)
-	assertEqual(t, "services", result.Snapshot.ServiceNames(), []string{"storage"})
-	assertEqual(t, "CPU", result.Snapshot.Services[0].CPURow(0), []uint16{6000, 3000})
+	testsupport.RequireNoError(t, err)
+	testsupport.AssertEqual(t, "services", result.Snapshot.ServiceNames(), []string{"storage"})
+	testsupport.AssertEqual(t, "CPU", result.Snapshot.Services[0].CPURow(0), []uint16{6000, 3000})
 	if !slices.ContainsFunc(result.Coverage.Warnings, func(warning string) bool { return strings.Contains(warning, "not in hosts.csv: 32") }) {
 		t.Errorf("warnings %q do not count the unlisted hosts", result.Coverage.Warnings)
 	}

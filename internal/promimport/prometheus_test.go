@@ -17,6 +17,8 @@ import (
 
 	"github.com/klauspost/compress/snappy"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 // The recording has one scrape a minute, at minutes -10 to 359 of the window.
@@ -131,7 +133,7 @@ func appendSample(request []byte, labels string, valueBits uint64, sampleTime ti
 
 func writeTestFile(t *testing.T, directory, name, content string) string {
 	path := filepath.Join(directory, name)
-	requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+	testsupport.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
 }
 
@@ -139,8 +141,8 @@ func writeTestFile(t *testing.T, directory, name, content string) string {
 func startPrometheus(t *testing.T, targets []testTarget) string {
 	url := "http://twin:secret@" + startEmptyPrometheus(t)
 	response, err := http.Post(url+"/api/v1/write", "application/x-protobuf", bytes.NewReader(encodeRemoteWrite(targets)))
-	requireNoError(t, err)
-	requireNoError(t, response.Body.Close())
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, response.Body.Close())
 	if response.StatusCode != http.StatusNoContent {
 		t.Fatalf("remote write: %s", response.Status)
 	}
@@ -155,16 +157,16 @@ func startEmptyPrometheus(t *testing.T) string {
 	}
 	directory := t.TempDir()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	address := listener.Addr().String()
-	requireNoError(t, listener.Close())
+	testsupport.RequireNoError(t, listener.Close())
 	process := exec.CommandContext(t.Context(), "prometheus", "--web.listen-address", address, "--query.max-samples", "5000",
 		"--storage.tsdb.path", filepath.Join(directory, "data"), "--storage.tsdb.retention.time", "100y", "--web.enable-remote-write-receiver",
 		"--config.file", writeTestFile(t, directory, "prometheus.yml", ""),
 		"--web.config.file", writeTestFile(t, directory, "web.yml", "basic_auth_users: {twin: '"+testPasswordHash+"'}"))
 	var log bytes.Buffer
 	process.Stderr = &log
-	requireNoError(t, process.Start())
+	testsupport.RequireNoError(t, process.Start())
 	t.Cleanup(func() {
 		if err := process.Wait(); t.Failed() {
 			t.Logf("prometheus: %v\n%s", err, &log)
@@ -172,7 +174,7 @@ func startEmptyPrometheus(t *testing.T) string {
 	})
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 		if response, err := http.Get("http://twin:secret@" + address + "/-/ready"); err == nil {
-			requireNoError(t, response.Body.Close())
+			testsupport.RequireNoError(t, response.Body.Close())
 			if response.StatusCode == http.StatusOK {
 				return address
 			}

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 // stubServer gives responses that one Prometheus does not: warnings, replicas and overload.
@@ -58,18 +60,18 @@ func importFromStub(t *testing.T, stub *stubServer, allowPartial bool) (result R
 
 func TestStalenessReplicasAndNonFiniteValues(t *testing.T) {
 	result, _, err := importFromStub(t, &stubServer{}, false)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	web := result.Snapshot.Services[0]
-	assertEqual(t, "last sample of the removed target", web.Slots[1].LastSample, 99)
-	assertEqual(t, "failures that only one replica saw", len(web.Failures), 0)
-	assertEqual(t, "CPU", web.CPU[:8], []uint16{5000, 2500, 5000, 2500, 5000, 2500, 0, 2500})
-	assertEqual(t, "filled samples", result.Coverage.FilledSampleCount, 180)
+	testsupport.AssertEqual(t, "last sample of the removed target", web.Slots[1].LastSample, 99)
+	testsupport.AssertEqual(t, "failures that only one replica saw", len(web.Failures), 0)
+	testsupport.AssertEqual(t, "CPU", web.CPU[:8], []uint16{5000, 2500, 5000, 2500, 5000, 2500, 0, 2500})
+	testsupport.AssertEqual(t, "filled samples", result.Coverage.FilledSampleCount, 180)
 }
 
 func TestTransientFailuresAreRetried(t *testing.T) {
 	result, _, err := importFromStub(t, &stubServer{failureCodes: []int{http.StatusServiceUnavailable, http.StatusTooManyRequests}}, false)
-	requireNoError(t, err)
-	assertEqual(t, "query count", result.QueryCount, 5)
+	testsupport.RequireNoError(t, err)
+	testsupport.AssertEqual(t, "query count", result.QueryCount, 5)
 }
 
 func TestPartialResultsNeedAllowPartial(t *testing.T) {
@@ -79,12 +81,12 @@ func TestPartialResultsNeedAllowPartial(t *testing.T) {
 		t.Errorf("got error %v", err)
 	}
 	entries, err := os.ReadDir(outputDirectory)
-	requireNoError(t, err)
-	assertEqual(t, "files written by the failed import", len(entries), 0)
+	testsupport.RequireNoError(t, err)
+	testsupport.AssertEqual(t, "files written by the failed import", len(entries), 0)
 
 	result, _, err := importFromStub(t, &stubServer{warnings: warnings}, true)
-	requireNoError(t, err)
-	assertEqual(t, "first warning", result.Coverage.Warnings[0], "--cpu-query: store 2 is unavailable")
+	testsupport.RequireNoError(t, err)
+	testsupport.AssertEqual(t, "first warning", result.Coverage.Warnings[0], "--cpu-query: store 2 is unavailable")
 }
 
 func TestCredentialsAreNotRedirectedToAnotherOrigin(t *testing.T) {
@@ -113,5 +115,5 @@ func TestCredentialsAreNotRedirectedToAnotherOrigin(t *testing.T) {
 			t.Errorf("%+v: got error %v", test, err)
 		}
 	}
-	assertEqual(t, "request count of the other origin", stub.requestCount.Load(), 0)
+	testsupport.AssertEqual(t, "request count of the other origin", stub.requestCount.Load(), 0)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/kobaltline/twin/internal/pki"
 	"github.com/kobaltline/twin/internal/snapshot/snapshottest"
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 const (
@@ -38,13 +39,6 @@ type testCluster struct {
 	*testing.T
 	*localcluster.Cluster
 	fleetDirectory string
-}
-
-func requireValue[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }
 
 func describeFleet(apiHostCount int) snapshottest.Fleet {
@@ -72,7 +66,7 @@ func startCluster(t *testing.T, serverCount, agentCount int) *testCluster {
 	c.Cluster = clustertest.Start(t, options)
 	c.Client.FailoverTimeout = testTimeout
 	c.applyPolicy(requiredScenarios)
-	requireValue(c.Client.UploadSnapshot(t.Context(), fleet))
+	testsupport.RequireValue(c.Client.UploadSnapshot(t.Context(), fleet))
 	return c
 }
 
@@ -99,17 +93,17 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 }
 
 func (c *testCluster) applyPolicy(text string) {
-	requireValue(c.Client.ApplyPolicy(c.Context(), requireValue(spec.ParsePolicy("policy.yaml", []byte(text)))))
+	testsupport.RequireValue(c.Client.ApplyPolicy(c.Context(), testsupport.RequireValue(spec.ParsePolicy("policy.yaml", []byte(text)))))
 }
 
 func (c *testCluster) submitChange(text string, request api.RehearsalRequest) string {
 	request.ChangeFile = &api.SourceFile{Name: "change.yaml", Text: text}
-	return requireValue(c.Client.SubmitRehearsal(c.Context(), request)).ID
+	return testsupport.RequireValue(c.Client.SubmitRehearsal(c.Context(), request)).ID
 }
 
 func (c *testCluster) rehearseChange(text string, request api.RehearsalRequest, expected api.RehearsalStatus) string {
 	c.Helper()
-	result := requireValue(c.Client.WaitForRehearsal(c.Context(), c.submitChange(text, request), nil))
+	result := testsupport.RequireValue(c.Client.WaitForRehearsal(c.Context(), c.submitChange(text, request), nil))
 	if result.Status != expected {
 		c.Fatalf("rehearsal %+v; expected the status %s", result, expected)
 	}
@@ -141,7 +135,7 @@ func (c *testCluster) assertRefusal(expectedMessage string, arguments ...string)
 }
 
 func (c *testCluster) getRollout(id string) api.Rollout {
-	return requireValue(c.Client.GetRollout(c.Context(), id, true))
+	return testsupport.RequireValue(c.Client.GetRollout(c.Context(), id, true))
 }
 
 func (c *testCluster) waitForStatus(id string, expected api.RolloutStatus) api.Rollout {
@@ -164,7 +158,7 @@ func (c *testCluster) waitUntilBlocked(id, expected string) api.Rollout {
 // listEvents returns the agents' records of one kind for a rollout, ordered by time.
 func (c *testCluster) listEvents(kind api.AgentEventKind, rolloutID string) (events []api.AgentEvent) {
 	for _, process := range c.ListProcesses(pki.RoleAgent) {
-		events = append(events, requireValue(agent.ReadEvents(process.DataDirectory))...)
+		events = append(events, testsupport.RequireValue(agent.ReadEvents(process.DataDirectory))...)
 	}
 	slices.SortFunc(events, func(a, b api.AgentEvent) int { return a.Time.Compare(b.Time) })
 	return slices.DeleteFunc(events, func(event api.AgentEvent) bool { return event.Event != kind || event.Rollout != rolloutID })
@@ -231,14 +225,14 @@ func (c *testCluster) listRelayAddresses() (addresses []string) {
 
 func (c *testCluster) waitForAgentCount(expected int) {
 	c.Helper()
-	c.waitUntil(fmt.Sprint(expected, " hosts are connected"), func() bool { return requireValue(c.Client.GetStatus(c.Context())).AgentCount == expected })
+	c.waitUntil(fmt.Sprint(expected, " hosts are connected"), func() bool { return testsupport.RequireValue(c.Client.GetStatus(c.Context())).AgentCount == expected })
 }
 
 // listServers returns the servers, the leader first.
 func (c *testCluster) listServers() []*localcluster.Process {
 	servers := c.ListProcesses(pki.RoleServer)
 	c.waitUntil("there is a leader", func() bool {
-		leader := requireValue(c.Client.GetStatus(c.Context())).Leader
+		leader := testsupport.RequireValue(c.Client.GetStatus(c.Context())).Leader
 		index := max(0, slices.IndexFunc(servers, func(server *localcluster.Process) bool { return server.Address == leader }))
 		servers[0], servers[index] = servers[index], servers[0]
 		return leader != ""

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 func TestGateNamesWhatIsMissing(t *testing.T) {
@@ -20,7 +21,7 @@ func TestGateNamesWhatIsMissing(t *testing.T) {
 	c.assertRefusal("no-fault (a different scenario", "start", c.rehearseChange(change, sameNames, api.StatusPass))
 	paced := c.submitChange("services: [api]\nset: {flag0: paced}", api.RehearsalRequest{RunOptions: api.RunOptions{Speed: 1}})
 	c.assertRefusal("has not finished", "start", paced)
-	requireValue(c.Client.CancelRehearsal(t.Context(), paced))
+	testsupport.RequireValue(c.Client.CancelRehearsal(t.Context(), paced))
 	c.assertRefusal("is incomplete", "start", paced, "--dry-run")
 
 	passed := c.rehearseChange(change, api.RehearsalRequest{}, api.StatusPass)
@@ -32,7 +33,7 @@ func TestGateNamesWhatIsMissing(t *testing.T) {
 	c.assertRefusal("resume --all", "start", passed)
 	c.runRolloutCommand("resume", "--all")
 	c.runRolloutCommand("start", passed, "--dry-run")
-	if rollouts := requireValue(c.Client.ListRollouts(t.Context())).Rollouts; len(rollouts) > 0 {
+	if rollouts := testsupport.RequireValue(c.Client.ListRollouts(t.Context())).Rollouts; len(rollouts) > 0 {
 		t.Fatalf("a refusal or a dry run started %+v", rollouts)
 	}
 
@@ -89,7 +90,7 @@ func TestHarmlessChangesKeepStartingWithThirtyRolloutsLive(t *testing.T) {
 	}
 	c.requireNoError(starts.Wait())
 	countApplies := func() (count int) {
-		for _, listed := range requireValue(c.Client.ListRollouts(t.Context())).Rollouts {
+		for _, listed := range testsupport.RequireValue(c.Client.ListRollouts(t.Context())).Rollouts {
 			count += len(c.listEvents(api.EventApplied, listed.ID))
 		}
 		return count

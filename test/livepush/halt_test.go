@@ -10,6 +10,7 @@ import (
 	"github.com/kobaltline/twin/internal/client"
 	"github.com/kobaltline/twin/internal/localcluster/clustertest"
 	"github.com/kobaltline/twin/internal/pki"
+	"github.com/kobaltline/twin/internal/testsupport"
 	"github.com/kobaltline/twin/internal/transport/transporttest"
 )
 
@@ -37,7 +38,7 @@ func TestHaltReachesEveryHostPastADeadLeaderAndAPausedRelay(t *testing.T) {
 	c.waitForHaltRecords(halt.HaltRequest, hostCount)
 	haltedAt := time.Now()
 	c.waitUntil("every host has confirmed", func() bool {
-		return len(requireValue(c.Client.GetHalt(t.Context(), halt.ID)).ConfirmedHosts) == hostCount
+		return len(testsupport.RequireValue(c.Client.GetHalt(t.Context(), halt.ID)).ConfirmedHosts) == hostCount
 	})
 	c.assertStopped(id, haltedAt)
 	halted := c.waitForStatus(id, api.RolloutHalted)
@@ -48,7 +49,7 @@ func TestHaltReachesEveryHostPastADeadLeaderAndAPausedRelay(t *testing.T) {
 	c.sendHalt("--all")
 	c.assertRefusal("resume --all", "resume", id)
 	c.runRolloutCommand("revert", id)
-	if reverted := c.waitForStatus(id, api.RolloutReverted); reverted.UpdatedHostCount != 0 || len(requireValue(c.Client.ListHalts(t.Context())).Halts) != 1 {
+	if reverted := c.waitForStatus(id, api.RolloutReverted); reverted.UpdatedHostCount != 0 || len(testsupport.RequireValue(c.Client.ListHalts(t.Context())).Halts) != 1 {
 		t.Errorf("rollout %+v; expected no updated host, and the fleet-wide halt in force", reverted)
 	}
 }
@@ -82,7 +83,7 @@ func TestHaltResumeHaltThroughALaggingServer(t *testing.T) {
 	lagging := c.listServers()[1]
 	lagging.Signal(syscall.SIGSTOP)
 	first := c.sendHalt(id)
-	requireValue(c.Client.ResumeRollout(t.Context(), id))
+	testsupport.RequireValue(c.Client.ResumeRollout(t.Context(), id))
 	second := c.sendHalt(id)
 	c.waitForHaltRecords(second.HaltRequest, hostCount)
 	haltedAt := time.Now()

@@ -17,6 +17,7 @@ import (
 	"github.com/kobaltline/twin/internal/pki"
 	"github.com/kobaltline/twin/internal/snapshot/snapshottest"
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 func TestPushKeepsItsBudgetsAndBakesAcrossALeaderCrash(t *testing.T) {
@@ -56,7 +57,7 @@ func TestPercentagesFollowAShrinkingService(t *testing.T) {
 	c := startCluster(t, 1, 0)
 	id := c.pushChange("services: [api]\nset: {flag0: a}\nrollout: [{budget: 25%, bake: 0s}]")
 	c.waitUntilBlocked(id, "the agents of 16 hosts")
-	requireValue(c.Client.UploadSnapshot(t.Context(), snapshottest.New(t, describeFleet(apiHostCount/2))))
+	testsupport.RequireValue(c.Client.UploadSnapshot(t.Context(), snapshottest.New(t, describeFleet(apiHostCount/2))))
 	c.startAgent(c.listRelayAddresses(), "--stand-in", c.fleetDirectory)
 	for _, stage := range c.waitForStatus(id, api.RolloutComplete).Stages {
 		if stage.HostCount > apiHostCount/2/4 {
@@ -75,9 +76,9 @@ func TestSnapshotsPusherProcessProposesTheStages(t *testing.T) {
 	fleet.ConfigYAML += "controllers: {pusher: {executable: ./pusher}}\n"
 	script := fmt.Sprintf("#!/bin/sh\necho \"$0\" >>%q\nexec %q controller serve pusher\n", startsPath, clustertest.BuildExecutable(t))
 	fleet.Executables = map[spec.ControllerName][]byte{spec.Pusher: []byte(script)}
-	requireValue(c.Client.UploadSnapshot(t.Context(), snapshottest.New(t, fleet)))
+	testsupport.RequireValue(c.Client.UploadSnapshot(t.Context(), snapshottest.New(t, fleet)))
 	c.waitForStatus(c.pushChange("services: [web]\nset: {flag0: a}\n"+fastPlan), api.RolloutComplete)
-	if starts := string(requireValue(os.ReadFile(startsPath))); !strings.Contains(starts, c.listServers()[0].DataDirectory) {
+	if starts := string(testsupport.RequireValue(os.ReadFile(startsPath))); !strings.Contains(starts, c.listServers()[0].DataDirectory) {
 		t.Errorf("the server started no pusher process: %q", starts)
 	}
 }

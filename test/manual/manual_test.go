@@ -13,6 +13,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/localcluster"
 	"github.com/kobaltline/twin/internal/localcluster/clustertest"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 const repositoryRoot = "../.."
@@ -22,18 +23,11 @@ var (
 	testedBlock = regexp.MustCompile("(?s)```sh (tested|cluster)\n(.*?)```")
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func readPage(path string) string { return string(must(os.ReadFile(path))) }
+func readPage(path string) string { return string(testsupport.RequireValue(os.ReadFile(path))) }
 
 func listPages() (paths []string) {
 	for _, pattern := range []string{"*.md", "docs/*.md", "examples/*/*.md"} {
-		paths = append(paths, must(filepath.Glob(filepath.Join(repositoryRoot, pattern)))...)
+		paths = append(paths, testsupport.RequireValue(filepath.Glob(filepath.Join(repositoryRoot, pattern)))...)
 	}
 	return paths
 }
@@ -50,7 +44,7 @@ func TestDocumentedCommandsSucceed(t *testing.T) {
 			script, needsCluster = script+block[2], needsCluster || block[1] == "cluster"
 		}
 		if script != "" {
-			t.Run(must(filepath.Rel(repositoryRoot, path)), func(t *testing.T) { runScript(t, script, needsCluster) })
+			t.Run(testsupport.RequireValue(filepath.Rel(repositoryRoot, path)), func(t *testing.T) { runScript(t, script, needsCluster) })
 		}
 	}
 }

@@ -143,7 +143,7 @@ func TestInvalidDecisionBecomesErrorReply(t *testing.T) {
 			t.Fatalf("%s: a possibly speculative decision aborted the run: %v", behavior, err)
 		}
 		err := controllers.NewSet(controller.RoleAutoscaler).Autoscaler.Finish(calls[0].Reply, new(controller.Decision))
-		if err == nil || !controllers.IsDecisionError(err.Error()) || !strings.Contains(err.Error(), expectedFaults[behavior].detail) {
+		if err == nil || !strings.Contains(err.Error(), "could not decide") || !strings.Contains(err.Error(), expectedFaults[behavior].detail) {
 			t.Errorf("%s: Finish returned %v", behavior, err)
 		}
 	}

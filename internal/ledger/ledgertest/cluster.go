@@ -4,7 +4,6 @@ package ledgertest
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -12,17 +11,14 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/kobaltline/twin/internal/blobstore"
 	"github.com/kobaltline/twin/internal/ledger"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 // OperatorSecret is the secret of the token that Start bootstraps the cluster with.
 const OperatorSecret = "twin_test_operator"
-
-// timeout is generous, because tests also run on overloaded machines.
-const timeout = 2 * time.Minute
 
 // Server is one member of a Cluster. Ledger and Blobs are replaced by each start.
 type Server struct {
@@ -55,7 +51,7 @@ func New(t testing.TB, serverCount int) *Cluster {
 func Start(t testing.TB, serverCount int) *Cluster {
 	c := New(t, serverCount)
 	for index, server := range c.Servers {
-		RequireNoError(t, ledger.Bootstrap(server.DataDirectory, "operator", OperatorSecret))
+		testsupport.RequireNoError(t, ledger.Bootstrap(server.DataDirectory, "operator", OperatorSecret))
 		c.StartServer(index)
 	}
 	c.WaitForRecovery()
@@ -92,12 +88,12 @@ func (c *Cluster) StartServer(index int) {
 	server.Ledger, err = ledger.Open(ledger.Config{
 		DataDirectory: server.DataDirectory, Address: server.Address, Peers: peers, Client: server.client, Logger: logger,
 	})
-	RequireNoError(c.t, err)
+	testsupport.RequireNoError(c.t, err)
 	server.Blobs, err = blobstore.Open(blobstore.Config{
 		DataDirectory: server.DataDirectory, Address: server.Address, Peers: peers, Client: server.client, Logger: logger,
 		ReservedBytes: 1,
 	})
-	RequireNoError(c.t, err)
+	testsupport.RequireNoError(c.t, err)
 	mux := http.NewServeMux()
 	mux.Handle(ledger.PeerPathPrefix, server.Ledger.PeerHandler())
 	mux.Handle(blobstore.PeerPathPrefix, server.Blobs.PeerHandler())
@@ -109,14 +105,14 @@ func (c *Cluster) StopServer(index int) { c.Servers[index].stop(c.t) }
 
 func (s *Server) stop(t testing.TB) {
 	if s.handler.Swap(nil) != nil {
-		RequireNoError(t, s.Ledger.Close())
+		testsupport.RequireNoError(t, s.Ledger.Close())
 	}
 }
 
 // WipeServer restarts a server with an empty data directory.
 func (c *Cluster) WipeServer(index int) {
 	c.StopServer(index)
-	RequireNoError(c.t, os.RemoveAll(c.Servers[index].DataDirectory))
+	testsupport.RequireNoError(c.t, os.RemoveAll(c.Servers[index].DataDirectory))
 	c.StartServer(index)
 }
 
@@ -133,7 +129,7 @@ func (c *Cluster) WaitForRecovery() {
 // WaitForLeader returns the index of a server that considers itself the leader.
 func (c *Cluster) WaitForLeader() (leader int) {
 	c.t.Helper()
-	WaitUntil(c.t, "a leader exists", func() bool {
+	testsupport.WaitUntil(c.t, "a leader exists", func() bool {
 		leader = slices.IndexFunc(c.Servers, func(server *Server) bool {
 			return server.Ledger != nil && server.Ledger.GetStatus().IsLeader()
 		})
@@ -145,7 +141,7 @@ func (c *Cluster) WaitForLeader() (leader int) {
 // Read calls read with a linearizable view from the server at index.
 func (c *Cluster) Read(index int, read func(*ledger.View)) {
 	c.t.Helper()
-	RequireNoError(c.t, c.Servers[index].Ledger.Read(NewContext(c.t), func(view *ledger.View) error {
+	testsupport.RequireNoError(c.t, c.Servers[index].Ledger.Read(NewContext(c.t), func(view *ledger.View) error {
 		read(view)
 		return nil
 	}))
@@ -153,33 +149,7 @@ func (c *Cluster) Read(index int, read func(*ledger.View)) {
 
 // NewContext returns a context that ends with the test, or after a timeout.
 func NewContext(t testing.TB) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), testsupport.Timeout)
 	t.Cleanup(cancel)
 	return ctx
-}
-
-// WaitUntil polls condition, and fails the test after a timeout.
-func WaitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %s waiting until %s", timeout, description)
-		}
-	}
-}
-
-// RequireNoError fails the test if err is not nil.
-func RequireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-// RequireError fails the test unless err wraps expected.
-func RequireError(t testing.TB, err, expected error) {
-	t.Helper()
-	if !errors.Is(err, expected) {
-		t.Fatalf("error = %v, expected %v", err, expected)
-	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/blobstore"
 	"github.com/kobaltline/twin/internal/ledger"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 // PutChunks stores one chunk for each of contents on the server, and returns the digests.
@@ -12,7 +13,7 @@ func (s *Server) PutChunks(t testing.TB, contents ...string) (digests []string) 
 	t.Helper()
 	for _, content := range contents {
 		digest := blobstore.ComputeDigest([]byte(content))
-		RequireNoError(t, s.Blobs.Put(digest, []byte(content)))
+		testsupport.RequireNoError(t, s.Blobs.Put(digest, []byte(content)))
 		digests = append(digests, digest)
 	}
 	return digests
@@ -23,7 +24,7 @@ func (s *Server) AddSnapshot(t testing.TB, id string, contents ...string) []stri
 	t.Helper()
 	digests := s.PutChunks(t, contents...)
 	_, err := s.Ledger.AddSnapshot(NewContext(t), ledger.Snapshot{ID: id}, digests, s.Blobs)
-	RequireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	return digests
 }
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 // A directory with an old manifest and a newer write-ahead log is valid for Pebble, but lacks the
@@ -14,7 +16,7 @@ import (
 func TestOpenDetectsWritesLostBeforeSurvivingOnes(t *testing.T) {
 	applyNext := func(store *Store) {
 		next := Position{Term: 2, Index: store.GetApplied().Index + 1}
-		requireNoError(t, store.Apply(next, &TableSet{}, func(batch *Batch) error {
+		testsupport.RequireNoError(t, store.Apply(next, &TableSet{}, func(batch *Batch) error {
 			batch.Set('t', fmt.Sprint(next.Index), []byte("value"))
 			return nil
 		}))
@@ -25,15 +27,15 @@ func TestOpenDetectsWritesLostBeforeSurvivingOnes(t *testing.T) {
 	} {
 		disk := vfs.NewCrashableMem()
 		store := newStore(t, disk, 2, 5, 300)
-		requireNoError(t, store.db.Flush())
+		testsupport.RequireNoError(t, store.db.Flush())
 		damaged := disk.CrashClone(vfs.CrashCloneCfg{})
 
 		performLostWrite(store)
-		requireNoError(t, store.db.Flush())
+		testsupport.RequireNoError(t, store.db.Flush())
 		applyNext(store)
-		requireNoError(t, store.Save(store.GetMetadata(), nil))
+		testsupport.RequireNoError(t, store.Save(store.GetMetadata(), nil))
 		names, err := disk.List(store.options.Directory)
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		newestLog := ""
 		for _, name := range names {
 			if strings.HasSuffix(name, ".log") {
@@ -41,7 +43,7 @@ func TestOpenDetectsWritesLostBeforeSurvivingOnes(t *testing.T) {
 			}
 		}
 		path := disk.PathJoin(store.options.Directory, newestLog)
-		requireNoError(t, vfs.CopyAcrossFS(disk, path, damaged, path))
+		testsupport.RequireNoError(t, vfs.CopyAcrossFS(disk, path, damaged, path))
 
 		if _, err := Open(newOptions(damaged)); !errors.Is(err, ErrCorrupt) {
 			t.Errorf("lost %s: error = %v; expected ErrCorrupt", name, err)

@@ -15,16 +15,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/klauspost/compress/s2"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 const testTable Table = 't'
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func newOptions(disk vfs.FS) Options {
 	return Options{Directory: "/ledger", FS: disk, Logger: slog.New(slog.DiscardHandler), RetainedLogBytes: 500}
@@ -33,8 +28,8 @@ func newOptions(disk vfs.FS) Options {
 func openStore(t testing.TB, options Options) *Store {
 	t.Helper()
 	store, err := Open(options)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, store.Close()) })
+	testsupport.RequireNoError(t, err)
+	t.Cleanup(func() { testsupport.RequireNoError(t, store.Close()) })
 	return store
 }
 
@@ -43,16 +38,16 @@ func newStore(t testing.TB, disk vfs.FS, term, appliedIndex, lastIndex uint64) *
 	store := openStore(t, newOptions(disk))
 	for index := uint64(1); index <= lastIndex; index++ {
 		entry := &raftpb.Entry{Term: &term, Index: &index, Data: make([]byte, 50)}
-		requireNoError(t, store.Save(Metadata{Term: term}, []*raftpb.Entry{entry}))
+		testsupport.RequireNoError(t, store.Save(Metadata{Term: term}, []*raftpb.Entry{entry}))
 		if index <= appliedIndex {
-			requireNoError(t, store.Apply(Position{Term: term, Index: index}, &TableSet{}, func(batch *Batch) error {
+			testsupport.RequireNoError(t, store.Apply(Position{Term: term, Index: index}, &TableSet{}, func(batch *Batch) error {
 				batch.Set(testTable, fmt.Sprint(index), fmt.Append(nil, "value-", index))
 				batch.Delete(testTable, fmt.Sprint(index/2))
 				return nil
 			}))
 		}
 	}
-	requireNoError(t, store.Save(store.GetMetadata(), nil))
+	testsupport.RequireNoError(t, store.Save(store.GetMetadata(), nil))
 	return store
 }
 
@@ -65,7 +60,7 @@ func readAll(reader *Reader) map[string]string {
 }
 
 func getContent(t testing.TB, store *Store) (content map[string]string) {
-	requireNoError(t, store.Read(func(reader *Reader) error {
+	testsupport.RequireNoError(t, store.Read(func(reader *Reader) error {
 		content = readAll(reader)
 		return nil
 	}))
@@ -74,17 +69,17 @@ func getContent(t testing.TB, store *Store) (content map[string]string) {
 
 func getStream(t testing.TB, store *Store) []byte {
 	var stream bytes.Buffer
-	requireNoError(t, store.WriteState(&stream))
+	testsupport.RequireNoError(t, store.WriteState(&stream))
 	return stream.Bytes()
 }
 
 func transferState(t *testing.T, donor, receiver *Store) {
 	staged, err := receiver.StageState(bytes.NewReader(getStream(t, donor)))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if len(staged.paths) < 2 {
 		t.Fatalf("state was staged in %d tables, expected several", len(staged.paths))
 	}
-	requireNoError(t, receiver.InstallState(staged))
+	testsupport.RequireNoError(t, receiver.InstallState(staged))
 }
 
 func TestInstallStateIsAtomicUnderPowerLoss(t *testing.T) {
@@ -132,7 +127,7 @@ func TestInstallStateKeepsOnlyMatchingLogSuffix(t *testing.T) {
 
 func TestInstallStateDoesNotChangeOpenView(t *testing.T) {
 	receiver := newStore(t, vfs.NewMem(), 1, 20, 20)
-	requireNoError(t, receiver.Read(func(reader *Reader) error {
+	testsupport.RequireNoError(t, receiver.Read(func(reader *Reader) error {
 		before := readAll(reader)
 		transferState(t, newStore(t, vfs.NewMem(), 1, 200, 200), receiver)
 		if after := readAll(reader); !maps.Equal(before, after) {
@@ -144,12 +139,12 @@ func TestInstallStateDoesNotChangeOpenView(t *testing.T) {
 
 func TestCompactLogRespectsThresholdAndUnappliedEntries(t *testing.T) {
 	store := newStore(t, vfs.NewMem(), 1, 100, 200)
-	requireNoError(t, store.CompactLog(1<<20))
+	testsupport.RequireNoError(t, store.CompactLog(1<<20))
 	if store.GetCompacted().Index != 0 {
 		t.Errorf("a log below the threshold was compacted to %+v", store.GetCompacted())
 	}
-	requireNoError(t, store.CompactLog(0))
-	requireNoError(t, store.load())
+	testsupport.RequireNoError(t, store.CompactLog(0))
+	testsupport.RequireNoError(t, store.load())
 	// Nine entries of 56 bytes are the shortest suffix with at least 500 bytes.
 	if store.GetCompacted().Index != 91 || store.GetLast().Index != 200 {
 		t.Errorf("log covers (%d, %d], expected (91, 200]", store.GetCompacted().Index, store.GetLast().Index)
@@ -158,7 +153,7 @@ func TestCompactLogRespectsThresholdAndUnappliedEntries(t *testing.T) {
 
 func TestDamagedStreamIsRejected(t *testing.T) {
 	stream := getStream(t, newStore(t, vfs.NewMem(), 1, 50, 50))
-	requireNoError(t, VerifyState(bytes.NewReader(stream)))
+	testsupport.RequireNoError(t, VerifyState(bytes.NewReader(stream)))
 	for offset := range stream {
 		flipped := bytes.Clone(stream)
 		flipped[offset] ^= 0xff
@@ -174,7 +169,7 @@ func TestOpenClassifiesUnusableDirectories(t *testing.T) {
 		ErrUnsupportedVersion: func(db *pebble.DB) error { return db.Set(metadataKey, []byte(`{"version":2}`), pebble.Sync) },
 	} {
 		disk := vfs.NewCrashableMem()
-		requireNoError(t, damage(newStore(t, disk, 1, 10, 10).db))
+		testsupport.RequireNoError(t, damage(newStore(t, disk, 1, 10, 10).db))
 		options := newOptions(disk.CrashClone(vfs.CrashCloneCfg{}))
 		if _, err := Open(options); !errors.Is(err, expected) {
 			t.Fatalf("Open error = %v, expected %v", err, expected)
@@ -190,7 +185,7 @@ func TestOpenClassifiesUnusableDirectories(t *testing.T) {
 			t.Errorf("the replacement store has last position %+v", store.GetLast())
 		}
 		_, err := options.FS.Stat("/ledger.corrupt-1")
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 	}
 }
 
@@ -199,15 +194,15 @@ func FuzzStageState(f *testing.F) {
 	store := newStore(f, vfs.NewMem(), 1, 5, 5)
 	var seed bytes.Buffer
 	_, err := seed.ReadFrom(s2.NewReader(bytes.NewReader(getStream(f, store))))
-	requireNoError(f, err)
+	testsupport.RequireNoError(f, err)
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var stream bytes.Buffer
 		compressor := newCompressor(&stream)
 		_, err := compressor.Write(data)
-		requireNoError(t, errors.Join(err, compressor.Close()))
+		testsupport.RequireNoError(t, errors.Join(err, compressor.Close()))
 		if _, err := store.StageState(bytes.NewReader(stream.Bytes())); err == nil {
-			requireNoError(t, VerifyState(&stream))
+			testsupport.RequireNoError(t, VerifyState(&stream))
 		}
 	})
 }
