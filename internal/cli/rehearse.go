@@ -112,7 +112,9 @@ func (o *rehearseOptions) loadRequest(changePath string) (change spec.Change, er
 
 func (o *rehearseOptions) submitRequest(command *cobra.Command, cluster *client.Client, _ []string) error {
 	result, err := cluster.SubmitRehearsal(command.Context(), o.request)
-	if err != nil {
+	if api.HasCode(err, api.CodeUnavailable) {
+		return fmt.Errorf("the cluster has not confirmed the submission (see `twin status`): %w", err)
+	} else if err != nil {
 		return err
 	}
 	if o.detach {
