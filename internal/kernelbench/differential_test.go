@@ -40,13 +40,13 @@ func generateReferenceInputs(b *testing.B) (*rehearsal.Fleet, []spec.Change) {
 		changes = append(changes, change)
 	}
 	// The worst case: the log is still used, but little of it can be reused.
-	document := "name: third-of-fleet\nmultiply: {cpu_cost: 1.05}\nservices:\n"
+	document := "name: tenth-of-fleet\nmultiply: {cpu_cost: 1.05}\nservices:\n"
 	for index, name := range source.ServiceNames() {
-		if index%3 == 0 {
+		if index%10 == 0 {
 			document += "- " + name + "\n"
 		}
 	}
-	change, err := spec.ParseChange("third-of-fleet", []byte(document))
+	change, err := spec.ParseChange("tenth-of-fleet", []byte(document))
 	failOnError(b, err)
 	return fleet, append(changes, change)
 }

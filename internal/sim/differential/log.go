@@ -93,9 +93,14 @@ func hashParameters(model *sim.Model) []sim.Digest {
 	return digests
 }
 
-// maxChangedPercent is the share of a log's events, in LPs whose parameters differ, above which
-// comparing with the log costs more than it can save.
-const maxChangedPercent = 50
+// A log costs more than it saves if the LPs whose parameters differ hold over maxChangedEventPercent
+// of its events. The same holds if they are over maxChangedLPPercent of the LPs, and more than
+// smallChangeLPCount, because they then wake most of the others.
+const (
+	maxChangedEventPercent = 50
+	maxChangedLPPercent    = 15
+	smallChangeLPCount     = 64
+)
 
 // isUsefulFor reports whether a run with shape and parameters should start from the log.
 func (l *Log) isUsefulFor(shape *runShape, parameters []sim.Digest) bool {
@@ -103,13 +108,16 @@ func (l *Log) isUsefulFor(shape *runShape, parameters []sim.Digest) bool {
 		return false
 	}
 	var changedEvents, allEvents int64
+	changedCount := 0
 	for id, lp := range l.lps {
 		allEvents += lp.result.EventCount
 		if lp.parameters != parameters[id] {
+			changedCount++
 			changedEvents += lp.result.EventCount
 		}
 	}
-	return 100*changedEvents <= maxChangedPercent*allEvents
+	return 100*changedEvents <= maxChangedEventPercent*allEvents &&
+		changedCount <= max(len(l.lps)*maxChangedLPPercent/100, smallChangeLPCount)
 }
 
 // CanAccelerate reports whether Run would reuse the log, which may be nil, for model. If not, the
