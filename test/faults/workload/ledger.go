@@ -101,6 +101,7 @@ func (s *session) readAllServers(ctx context.Context) error {
 	}
 	slices.Sort(paths)
 	for _, path := range slices.Compact(paths) {
+		s.resetWatchdog()
 		for s.serverIndex = range s.config.Servers {
 			if err := s.readWithoutFailover(ctx, path); err != nil {
 				return err

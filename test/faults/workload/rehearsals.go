@@ -179,6 +179,7 @@ func (s *session) rehearseWithCLI(ctx context.Context) error {
 func (s *session) readAllRehearsals(ctx context.Context) error {
 	list, err := call[api.RehearsalList](ctx, s, http.MethodGet, "/v1/rehearsals?limit=10000", nil)
 	for _, listed := range list.Rehearsals {
+		s.resetWatchdog()
 		if _, err := s.waitForRehearsal(ctx, listed.ID); err != nil {
 			return err
 		}

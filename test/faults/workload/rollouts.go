@@ -182,6 +182,7 @@ func (s *session) readAllRollouts(ctx context.Context) error {
 	}
 	list, err := call[api.RolloutList](ctx, s, http.MethodGet, "/v1/rollouts", nil)
 	for _, listed := range list.Rollouts {
+		s.resetWatchdog()
 		if err := s.superviseRollout(ctx, listed.ID); err != nil {
 			return err
 		}

@@ -40,6 +40,8 @@ type session struct {
 	serverIndex int
 	// ownedIDs are the tokens or snapshots that the session has created and not yet removed.
 	ownedIDs []string
+	// watchdog ends the final reads when one of them stalls. It is nil in other sessions.
+	watchdog *time.Timer
 }
 
 // request is the part of an exchange that all attempts share. A body of type []byte is sent as it

@@ -28,7 +28,7 @@ type Options struct {
 	Seed       uint64
 	// HasAgents adds rollouts. Stand-in agents must run the hosts of FleetOptions.
 	HasAgents bool
-	// ProgressTimeout bounds the setup, the clients' last operations, and the final reads.
+	// ProgressTimeout bounds the setup, the clients' last operations, and each final read.
 	ProgressTimeout time.Duration
 }
 
@@ -166,10 +166,15 @@ func (w *Workload) Finish(ctx context.Context) {
 
 	s := w.newSession("final")
 	for _, read := range []operation{(*session).readAllRollouts, (*session).readAllRehearsals, (*session).readAllServers} {
-		ctx, cancel := context.WithTimeout(ctx, w.options.ProgressTimeout)
+		ctx, cancel := context.WithCancel(ctx)
+		s.watchdog = time.AfterFunc(w.options.ProgressTimeout, cancel)
 		if err := read(s, ctx); err != nil {
 			s.reportError(ctx, err)
 		}
+		s.watchdog.Stop()
 		cancel()
 	}
 }
+
+// resetWatchdog gives each final read its own timeout, because their number grows with the run.
+func (s *session) resetWatchdog() { s.watchdog.Reset(s.options.ProgressTimeout) }
