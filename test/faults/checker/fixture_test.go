@@ -13,6 +13,7 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/scenario"
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/testsupport"
 	"github.com/kobaltline/twin/test/faults/history"
 )
 
@@ -35,18 +36,18 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, policy: spec.NewDefaultPolicy()}
 	options := generator.Options{HostCount: 12, ServiceCount: 1, End: convertSeconds(0)}
 	source, err := generator.GenerateSnapshot(t.Context(), options)
-	f.requireNoError(err)
+	testsupport.RequireNoError(f.t, err)
 	fleet, err := rehearsal.NewFleet(source)
-	f.requireNoError(err)
+	testsupport.RequireNoError(f.t, err)
 	f.Snapshots = []history.Snapshot{{ID: source.ID, Options: options}}
 	f.hosts, _ = source.ListHostNames()
 	f.policy.Scenarios, f.policy.MaxSnapshotAge = f.selectScenarios("no-fault"), 2*spec.Hour
 	f.addExchange(0, "PUT /v1/policy", f.policy, nil)
 
 	change, err := spec.ParseChange("change", []byte("{name: change, services: all, multiply: {cpu_cost: 0.99}}"))
-	f.requireNoError(err)
+	testsupport.RequireNoError(f.t, err)
 	judged, _, err := rehearsal.Evaluate(t.Context(), rehearsal.LocalRunner{}, fleet, &change, &f.policy.Scenarios[0], rehearsal.Options{})
-	f.requireNoError(err)
+	testsupport.RequireNoError(f.t, err)
 	f.request = api.RehearsalRequest{Change: &change, Snapshot: source.ID, ScenarioNames: []string{"no-fault"}}
 	f.result = api.Rehearsal{Verdicts: []api.Verdict{{Verdict: judged, Saved: true}}, RehearsalSummary: api.RehearsalSummary{
 		ID: "rehearsal", Change: change.Digest(), ChangeName: change.Name, Snapshot: source.ID, Status: api.StatusPass, ScenarioCount: 1,
@@ -63,22 +64,15 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) requireNoError(err error) {
-	f.t.Helper()
-	if err != nil {
-		f.t.Fatal(err)
-	}
-}
-
 func (f *fixture) selectScenarios(names ...string) []spec.Scenario {
 	scenarios, err := spec.SelectScenarios(scenario.ListBuiltIn(), names)
-	f.requireNoError(err)
+	testsupport.RequireNoError(f.t, err)
 	return scenarios
 }
 
 func (f *fixture) encodeJSON(document any) []byte {
 	encoded, err := json.Marshal(document)
-	f.requireNoError(err)
+	testsupport.RequireNoError(f.t, err)
 	return encoded
 }
 
@@ -110,6 +104,6 @@ func (f *fixture) checkHistory() *Report {
 	f.addExchange(10, "POST /v1/rollouts", api.RolloutRequest{Rehearsal: "rehearsal"}, f.rollout)
 	f.Processes = []history.Process{{Name: "server", Role: "server"}, {Name: "relay", Role: "relay"}, {Name: "agent", Role: "agent", Events: f.events}}
 	report, err := CheckHistory(f.t.Context(), &f.History)
-	f.requireNoError(err)
+	testsupport.RequireNoError(f.t, err)
 	return report
 }
