@@ -13,14 +13,8 @@ import (
 	"github.com/kobaltline/twin/internal/sim/simtest"
 	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
-
-func failOnError(b *testing.B, err error) {
-	b.Helper()
-	if err != nil {
-		b.Fatal(err)
-	}
-}
 
 // generateReferenceInputs returns the reference fleet and changes of growing reach.
 func generateReferenceInputs(b *testing.B) (*rehearsal.Fleet, []spec.Change) {
@@ -28,15 +22,15 @@ func generateReferenceInputs(b *testing.B) (*rehearsal.Fleet, []spec.Change) {
 	generated, err := generator.Generate(b.Context(), generator.Options{
 		HostCount: 40_000, ServiceCount: 3000, CallCount: 60_000, Seed: 1, End: time.Date(2027, 1, 8, 4, 0, 0, 0, time.UTC),
 	})
-	failOnError(b, err)
+	testsupport.RequireNoError(b, err)
 	source, err := snapshot.New(generated.Fleet, nil)
-	failOnError(b, err)
+	testsupport.RequireNoError(b, err)
 	fleet, err := rehearsal.NewFleet(source)
-	failOnError(b, err)
+	testsupport.RequireNoError(b, err)
 	var changes []spec.Change
 	for _, name := range []string{"safe", "slow-start", "hub-cheaper", "fleet-wide"} {
 		change, err := spec.ParseChange(name, []byte(generated.Files["changes/"+name+".yaml"]))
-		failOnError(b, err)
+		testsupport.RequireNoError(b, err)
 		changes = append(changes, change)
 	}
 	// The worst case: the log is still used, but little of it can be reused.
@@ -47,7 +41,7 @@ func generateReferenceInputs(b *testing.B) (*rehearsal.Fleet, []spec.Change) {
 		}
 	}
 	change, err := spec.ParseChange("tenth-of-fleet", []byte(document))
-	failOnError(b, err)
+	testsupport.RequireNoError(b, err)
 	return fleet, append(changes, change)
 }
 
@@ -57,11 +51,11 @@ func BenchmarkDifferential(b *testing.B) {
 	fleet, changes := generateReferenceInputs(b)
 	buildModel := func(request rehearsal.RunRequest) sim.Model {
 		model, err := fleet.BuildModel(request)
-		failOnError(b, err)
+		testsupport.RequireNoError(b, err)
 		return *model
 	}
 	_, noFaultLog, err := differential.Record(b.Context(), buildModel(rehearsal.RunRequest{SnapshotID: fleet.Snapshot.ID}), nil)
-	failOnError(b, err)
+	testsupport.RequireNoError(b, err)
 	for _, change := range changes {
 		b.Run(change.Name, func(b *testing.B) {
 			var totals differentialTotals
@@ -69,7 +63,7 @@ func BenchmarkDifferential(b *testing.B) {
 				totals = differentialTotals{}
 				for _, source := range scenario.ListBuiltIn() {
 					request, err := fleet.PlanCandidate(&change, &source)
-					failOnError(b, err)
+					testsupport.RequireNoError(b, err)
 					candidate := buildModel(request)
 					request.Change = nil
 					totals.measureScenario(b, noFaultLog, buildModel(request), candidate)
@@ -94,7 +88,7 @@ func (t *differentialTotals) measureScenario(b *testing.B, noFaultLog *different
 	b.Helper()
 	start := time.Now()
 	_, log, err := differential.Record(b.Context(), control, noFaultLog)
-	failOnError(b, err)
+	testsupport.RequireNoError(b, err)
 	t.controls, t.logBytes = t.controls+time.Since(start), t.logBytes+log.OwnSizeBytes()
 	fullTime, differentialTime := timeCandidate(b, candidate, log)
 	t.full, t.differential = t.full+fullTime, t.differential+differentialTime
@@ -110,11 +104,11 @@ func timeCandidate(b *testing.B, candidate sim.Model, log *differential.Log) (fu
 	b.Helper()
 	start := time.Now()
 	expected, err := sequential.Run(b.Context(), candidate, sequential.Options{})
-	failOnError(b, err)
+	testsupport.RequireNoError(b, err)
 	fullTime = time.Since(start)
 	actual, err := differential.Run(b.Context(), candidate, log)
-	failOnError(b, err)
+	testsupport.RequireNoError(b, err)
 	differentialTime = time.Since(start) - fullTime
-	failOnError(b, simtest.CompareResults(expected, actual))
+	testsupport.RequireNoError(b, simtest.CompareResults(expected, actual))
 	return fullTime, differentialTime
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/kobaltline/twin/internal/sim/simtest"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
 	"github.com/kobaltline/twin/internal/sim/wire"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 // sealBytes is the length of the version and the checksum. Fuzzers reseal their input to get past it.
@@ -18,7 +19,7 @@ func newPingPongModel() sim.Model { return simtest.NewScriptedModel(60, newTicke
 func takeCheckpoints(t testing.TB) [][][]byte {
 	t.Helper()
 	outcome, err := simtest.Network{Layout: simtest.NewBlockLayout(2, 2), CheckpointOdds: 2}.Run(newPingPongModel())
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	return outcome.Checkpoints
 }
 

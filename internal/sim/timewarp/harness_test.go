@@ -7,14 +7,8 @@ import (
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/simtest"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // harness runs each LP on its own partition, without a window, and moves frames only on request.
 type harness struct {
@@ -35,7 +29,7 @@ func newHarness(t testing.TB, model sim.Model, options timewarp.Options) *harnes
 				h.inFlight[destination] = append(h.inFlight[destination], bytes.Clone(frame))
 				return nil
 			}, options)
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		h.partitions = append(h.partitions, partition)
 	}
 	return h
@@ -44,7 +38,7 @@ func newHarness(t testing.TB, model sim.Model, options timewarp.Options) *harnes
 // runPartition delivers the partition's frames and executes it up to maxTime.
 func (h *harness) runPartition(index int, maxTime sim.Time) {
 	h.t.Helper()
-	requireNoError(h.t, h.tryPartition(index, maxTime))
+	testsupport.RequireNoError(h.t, h.tryPartition(index, maxTime))
 }
 
 func (h *harness) tryPartition(index int, maxTime sim.Time) (err error) {
@@ -71,12 +65,12 @@ func (h *harness) finishRun() *sim.Result {
 	var parts []*timewarp.PartitionResult
 	for _, partition := range h.partitions {
 		part, err := partition.BuildResult()
-		requireNoError(h.t, err)
+		testsupport.RequireNoError(h.t, err)
 		parts = append(parts, part)
 	}
 	result, err := timewarp.MergeResults(h.model.LPCount, parts)
-	requireNoError(h.t, err)
-	requireNoError(h.t, simtest.CompareResults(runSequential(h.t, h.model), result))
+	testsupport.RequireNoError(h.t, err)
+	testsupport.RequireNoError(h.t, simtest.CompareResults(runSequential(h.t, h.model), result))
 	return result
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/kobaltline/twin/internal/sim/sequential"
 	"github.com/kobaltline/twin/internal/sim/simtest"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 var (
@@ -112,7 +113,7 @@ func TestEveryCheckpointIsCompleteWhileOutputIsHeld(t *testing.T) {
 		network.Options.Throttle, network.CheckpointOdds = timewarp.ThrottleOptions{FixedWindow: 10}, 15
 		for _, parts := range checkNetworkRun(t, network, model, expected).Checkpoints {
 			checkpoint, err := timewarp.DecodeCheckpoint(parts)
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 			resumed := simtest.Network{Seed: seed, Layout: simtest.NewBlockLayout(model.LPCount, 1), Options: timewarp.Options{Resume: checkpoint}}
 			checkNetworkRun(t, resumed, model, expected)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/simtest"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 // Partition 0 is stalled, so GVT stays at 0 and only the limit under test can stop partition 1.
@@ -37,7 +38,7 @@ func TestEachLimitStopsSpeculationWithoutDeadlock(t *testing.T) {
 func TestSinglePartitionSavesNoState(t *testing.T) {
 	model := simtest.NewRandomModel(1)
 	result, err := timewarp.RunLocal(t.Context(), model, simtest.NewBlockLayout(model.LPCount, 1), timewarp.Options{})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if stats := result.Stats; stats.StatesSaved != 0 || stats.EventsExecuted != stats.EventsCommitted || stats.EventsExecuted == 0 {
 		t.Errorf("stats are %+v, expected no saved state and no wasted event", stats)
 	}
@@ -47,11 +48,11 @@ func TestPacedRunKeepsResultAndTakesItsTime(t *testing.T) {
 	model := simtest.NewScriptedModel(101, newTicker(1), newTicker(0))
 	start := time.Now()
 	result, err := timewarp.RunLocal(t.Context(), model, simtest.NewBlockLayout(2, 2), timewarp.Options{UnitsPerSecond: 1000})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if elapsed := time.Since(start); elapsed < 100*time.Millisecond {
 		t.Errorf("100 units at 1000 per second took %v", elapsed)
 	}
-	requireNoError(t, simtest.CompareResults(runSequential(t, model), result))
+	testsupport.RequireNoError(t, simtest.CompareResults(runSequential(t, model), result))
 }
 
 func TestCancelledRunHasNoResult(t *testing.T) {
