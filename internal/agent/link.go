@@ -22,12 +22,17 @@ const (
 	// reach a host that has become reachable.
 	dialTimeout       = 2 * time.Second
 	maxReconnectDelay = time.Second
+	// secondLinkDelay halves the handshakes that compete when many agents start together. With its
+	// jitter it also stays below the 5 s, in case the first relay is paused.
+	secondLinkDelay = 2 * time.Second
 )
 
 // hostGroup is the hosts whose streams share connections. A host's index is its stream number.
 type hostGroup struct {
 	agent *Agent
 	hosts []*host
+	// linkEnded signals a failed link, which ends secondLinkDelay.
+	linkEnded chan struct{}
 
 	mutex sync.Mutex
 	// presences holds the latest presence of each host, with which a new connection starts.
@@ -37,7 +42,7 @@ type hostGroup struct {
 }
 
 func newHostGroup(a *Agent, hosts []*host) *hostGroup {
-	group := &hostGroup{agent: a, hosts: hosts}
+	group := &hostGroup{agent: a, hosts: hosts, linkEnded: make(chan struct{}, 1)}
 	for _, h := range hosts {
 		group.presences = append(group.presences, h.buildPresence())
 	}
@@ -74,10 +79,20 @@ func (g *hostGroup) sendMessages(messages []hostMessage) {
 func (g *hostGroup) maintainLink(ctx context.Context, linkIndex int, relays []string) {
 	tlsConfig := g.agent.config.Identity.ClientTLS(pki.RoleRelay)
 	tlsConfig.NextProtos, tlsConfig.Time = []string{agentlink.Protocol}, g.agent.readWallClock
+	if linkIndex > 0 {
+		select {
+		case <-g.linkEnded:
+		case <-time.After(secondLinkDelay + rand.N(maxReconnectDelay)):
+		}
+	}
 	for attempt := 0; ; attempt++ {
 		address := relays[attempt%len(relays)]
 		if err := g.runLink(ctx, linkIndex, address, tlsConfig); ctx.Err() == nil {
 			g.agent.warnings.Do(func() { g.agent.config.Logger.Warn("no connection to a relay", "relay", address, "error", err) })
+		}
+		select {
+		case g.linkEnded <- struct{}{}:
+		default:
 		}
 		select {
 		case <-ctx.Done():

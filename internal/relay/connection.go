@@ -31,9 +31,11 @@ type stream struct {
 	queued atomic.Pointer[pendingRequest]
 }
 
-func (r *Relay) serveConnection(ctx context.Context, tlsConnection *tls.Conn) error {
+func (r *Relay) serveConnection(ctx context.Context, tlsConnection *tls.Conn, onHandshakeEnd func()) error {
 	defer tlsConnection.Close()
-	if err := agentlink.CompleteHandshake(ctx, tlsConnection); err != nil {
+	err := agentlink.CompleteHandshake(ctx, tlsConnection)
+	onHandshakeEnd()
+	if err != nil {
 		return err
 	}
 	c := &connection{relay: r, outbox: agentlink.NewQueue[*twinv1.RelayMessage]()}

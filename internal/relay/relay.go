@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,11 @@ import (
 const (
 	retryDelay      = 100 * time.Millisecond
 	warningInterval = 5 * time.Second
+	// handshakesPerCore bounds the concurrent TLS handshakes. Without a bound, thousands of
+	// agents share the CPU until all of them time out. See journal/halts-and-permits.md.
+	handshakesPerCore = 128
+	// handshakeSlotTimeout frees the slot of a stalled peer, whose handshake may still finish.
+	handshakeSlotTimeout = 500 * time.Millisecond
 )
 
 // Config configures a relay.
@@ -76,6 +82,7 @@ func (r *Relay) Serve(ctx context.Context, listener net.Listener) {
 	tlsConfig := r.config.Identity.ServerTLS(pki.RoleAgent)
 	tlsConfig.NextProtos = []string{agentlink.Protocol}
 	r.config.Logger.Info("relay started", "address", r.config.Address, "servers", r.config.Servers)
+	handshakeSlots := make(chan struct{}, handshakesPerCore*runtime.GOMAXPROCS(0))
 	for {
 		accepted, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -86,8 +93,11 @@ func (r *Relay) Serve(ctx context.Context, listener net.Listener) {
 			time.Sleep(retryDelay)
 			continue
 		}
+		handshakeSlots <- struct{}{}
+		releaseSlot := sync.OnceFunc(func() { <-handshakeSlots })
+		time.AfterFunc(handshakeSlotTimeout, releaseSlot)
 		running.Go(func() {
-			if err := r.serveConnection(ctx, tls.Server(accepted, tlsConfig)); ctx.Err() == nil {
+			if err := r.serveConnection(ctx, tls.Server(accepted, tlsConfig), releaseSlot); ctx.Err() == nil {
 				r.agentWarnings.Do(func() {
 					r.config.Logger.Warn("agent connection ended", "peer", accepted.RemoteAddr().String(), "error", err)
 				})
