@@ -66,7 +66,7 @@ and 4.8 s, against 4.4, 8.6 and 4.7 s without faults: +80%, -10% and +2%. That d
 
 ## One scheduler, not one shard per 256 workers
 
-The starting design had shards. Before building them, the leader was loaded with 4,000 real TLS sessions from a throwaway
+Before building shards, the leader was loaded with 4,000 real TLS sessions from a throwaway
 program whose tasks sleep for 0.5 to 2.5 s (three real servers with `GOMAXPROCS=4`, on a busy shared machine; two runs):
 
 | Measure | Result |

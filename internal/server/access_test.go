@@ -15,6 +15,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/client"
 	"github.com/kobaltline/twin/internal/pki"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 type rawRequest struct {
@@ -32,20 +33,20 @@ type rawResponse struct {
 
 // sendRequest sends one request to the first server, on a new connection.
 func (c *testCluster) sendRequest(r rawRequest) rawResponse {
-	tlsConfig := requireValue(pki.NewTokenClientTLS(c.authority.EncodeCertificate()))
+	tlsConfig := testsupport.RequireValue(pki.NewTokenClientTLS(c.authority.EncodeCertificate()))
 	if r.identity != nil {
 		tlsConfig = r.identity.ClientTLS(pki.RoleServer)
 	}
 	transport := client.NewTransport(tlsConfig)
 	transport.TLSHandshakeTimeout, transport.HTTP2 = testTimeout, nil
 	defer transport.CloseIdleConnections()
-	request := requireValue(http.NewRequestWithContext(c.Context(), r.method, "https://"+c.servers[0].config.Address+r.path, strings.NewReader(r.body)))
+	request := testsupport.RequireValue(http.NewRequestWithContext(c.Context(), r.method, "https://"+c.servers[0].config.Address+r.path, strings.NewReader(r.body)))
 	request.Header.Set("Authorization", "Bearer "+r.token)
 	request.Header.Set(api.RequestIDHeader, r.requestID)
 	response, err := transport.RoundTrip(request)
 	c.requireCode(err, "")
 	defer response.Body.Close()
-	result := rawResponse{statusCode: response.StatusCode, body: string(requireValue(io.ReadAll(response.Body))), tlsState: response.TLS}
+	result := rawResponse{statusCode: response.StatusCode, body: string(testsupport.RequireValue(io.ReadAll(response.Body))), tlsState: response.TLS}
 	_ = json.Unmarshal([]byte(result.body), &result)
 	return result
 }
@@ -82,7 +83,7 @@ func listExpectedCallers(pattern string) []string {
 func (c *testCluster) listRoutePatterns() (patterns []string) {
 	config := c.servers[0].config
 	config.DataDirectory = c.TempDir()
-	unserved := requireValue(openServer(config, nil))
+	unserved := testsupport.RequireValue(openServer(config, nil))
 	defer func() { c.requireCode(unserved.close(), "") }()
 	for _, entry := range unserved.listRoutes() {
 		patterns = append(patterns, entry.pattern)
@@ -94,9 +95,9 @@ func TestEveryRouteEnforcesItsRole(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	callers := map[string]rawRequest{"anonymous": {}}
 	for name, role := range map[string]api.Role{"viewer": "viewer", "proposer": "proposer", "operator": "operator", "revoked": "operator"} {
-		callers[name] = rawRequest{token: requireValue(c.operator.CreateToken(t.Context(), name, role)).Token}
+		callers[name] = rawRequest{token: testsupport.RequireValue(c.operator.CreateToken(t.Context(), name, role)).Token}
 	}
-	requireValue(c.operator.RevokeTokens(t.Context(), "revoked"))
+	testsupport.RequireValue(c.operator.RevokeTokens(t.Context(), "revoked"))
 	for _, role := range []pki.Role{pki.RoleServer, pki.RoleWorker, pki.RoleRelay, pki.RoleAgent} {
 		callers[string(role)] = rawRequest{identity: c.issueIdentity(t.TempDir(), pki.Request{Role: role, Name: "peer", Hosts: []string{"host"}})}
 	}
@@ -116,7 +117,7 @@ func TestEveryRouteEnforcesItsRole(t *testing.T) {
 
 func TestRevocationTakesEffectOnEveryServerAtOnce(t *testing.T) {
 	c := startCluster(t, 3, Config{})
-	token := requireValue(c.operator.CreateToken(t.Context(), "ci/deploy", api.RoleProposer))
+	token := testsupport.RequireValue(c.operator.CreateToken(t.Context(), "ci/deploy", api.RoleProposer))
 	requireEveryServer := func(expected api.ErrorCode) {
 		for _, address := range c.clientConfig.Servers {
 			_, err := c.newClient(address).WithToken(token.Token).GetPolicy(t.Context())
@@ -124,9 +125,9 @@ func TestRevocationTakesEffectOnEveryServerAtOnce(t *testing.T) {
 		}
 	}
 	requireEveryServer("")
-	requireValue(c.operator.RevokeTokens(t.Context(), token.Name))
+	testsupport.RequireValue(c.operator.RevokeTokens(t.Context(), token.Name))
 	requireEveryServer(api.CodeUnauthenticated)
-	if tokens := requireValue(c.operator.ListTokens(t.Context())).Tokens; len(tokens) != 1 || tokens[0].Token != "" {
+	if tokens := testsupport.RequireValue(c.operator.ListTokens(t.Context())).Tokens; len(tokens) != 1 || tokens[0].Token != "" {
 		t.Fatalf("tokens: %+v", tokens)
 	}
 }
@@ -160,7 +161,7 @@ func TestRateLimitIsPerSubmitter(t *testing.T) {
 }
 
 func FuzzRehearsalRequest(f *testing.F) {
-	f.Add(requireValue(json.Marshal(newRequest(30))))
+	f.Add(testsupport.RequireValue(json.Marshal(newRequest(30))))
 	f.Add([]byte(`{"change": {"services": "all", "multiply": {"cpu_cost": 1.1}}, "scenarios": [{"name": "a"}], "scenario_names": ["a"], "speed": 60}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var request api.RehearsalRequest

@@ -6,6 +6,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/scheduler"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 func TestAnalysisRequestsAreValidated(t *testing.T) {
@@ -25,7 +26,7 @@ func TestAnalysisRequestsAreValidated(t *testing.T) {
 			t.Errorf("%s: %s; expected the code %s", query, response.body, expected)
 		}
 	}
-	requireValue(c.operator.DeleteSnapshot(t.Context(), requireValue(c.operator.GetRehearsal(t.Context(), id)).Snapshot))
+	testsupport.RequireValue(c.operator.DeleteSnapshot(t.Context(), testsupport.RequireValue(c.operator.GetRehearsal(t.Context(), id)).Snapshot))
 	response := c.sendRequest(rawRequest{path: "/v1/rehearsals/" + id + "/playback?scenario=no-fault", token: c.clientConfig.Token})
 	if response.Error == nil || response.Error.Code != api.CodeNotFound {
 		t.Errorf("playback of a deleted snapshot: %s", response.body)
@@ -37,7 +38,7 @@ func TestPendingAnalysesAreBounded(t *testing.T) {
 	selectSession := func(map[scheduler.SessionID]int) scheduler.SessionID { return 1 }
 	var last pendingAnalysis
 	for range maxPendingAnalysisCount {
-		last = requireValue(table.addPending(selectSession))
+		last = testsupport.RequireValue(table.addPending(selectSession))
 	}
 	if _, err := table.addPending(selectSession); !api.HasCode(err, api.CodeOverloaded) {
 		t.Errorf("analysis beyond the limit: error %v", err)

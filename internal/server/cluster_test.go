@@ -17,6 +17,7 @@ import (
 	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/snapshot/snapshottest"
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 const (
@@ -45,20 +46,13 @@ type testServer struct {
 	stop                 func()
 }
 
-func requireValue[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func startCluster(t *testing.T, serverCount int, config Config) *testCluster {
 	t.Parallel()
-	c := &testCluster{T: t, authority: requireValue(pki.CreateAuthority(filepath.Join(t.TempDir(), "authority")))}
+	c := &testCluster{T: t, authority: testsupport.RequireValue(pki.CreateAuthority(filepath.Join(t.TempDir(), "authority")))}
 	c.clientConfig = client.Config{Token: ledger.NewTokenSecret(), CACertificate: string(c.authority.EncodeCertificate())}
 	var listeners []net.Listener
 	for range serverCount {
-		listener := requireValue(net.Listen("tcp", "127.0.0.1:0"))
+		listener := testsupport.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
 		listeners = append(listeners, listener)
 		c.clientConfig.Servers = append(c.clientConfig.Servers, listener.Addr().String())
 	}
@@ -78,8 +72,8 @@ func startCluster(t *testing.T, serverCount int, config Config) *testCluster {
 // startRehearsalCluster is startCluster with a snapshot and testPolicy.
 func startRehearsalCluster(t *testing.T, serverCount int, config Config) *testCluster {
 	c := startCluster(t, serverCount, config)
-	requireValue(c.operator.ApplyPolicy(t.Context(), requireValue(spec.ParsePolicy("", []byte(testPolicy)))))
-	requireValue(c.operator.UploadSnapshot(t.Context(), newTestSnapshot(t, snapshottest.Fleet{})))
+	testsupport.RequireValue(c.operator.ApplyPolicy(t.Context(), testsupport.RequireValue(spec.ParsePolicy("", []byte(testPolicy)))))
+	testsupport.RequireValue(c.operator.UploadSnapshot(t.Context(), newTestSnapshot(t, snapshottest.Fleet{})))
 	return c
 }
 
@@ -90,7 +84,7 @@ func newTestSnapshot(t *testing.T, fleet snapshottest.Fleet) *snapshot.Snapshot 
 
 func (c *testCluster) issueIdentity(directory string, request pki.Request) *pki.Identity {
 	c.requireCode(c.authority.Issue(directory, request), "")
-	return requireValue(pki.Load(directory))
+	return testsupport.RequireValue(pki.Load(directory))
 }
 
 func (c *testCluster) runServer(s *testServer, listener net.Listener) {
@@ -109,14 +103,14 @@ func (c *testCluster) runServer(s *testServer, listener net.Listener) {
 func (c *testCluster) newClient(addresses ...string) *client.Client {
 	config := c.clientConfig
 	config.Servers = addresses
-	created := requireValue(client.New(config))
+	created := testsupport.RequireValue(client.New(config))
 	created.FailoverTimeout = testTimeout
 	c.Cleanup(created.Close)
 	return created
 }
 
 func (c *testCluster) newClientWithRole(name string, role api.Role) *client.Client {
-	return c.operator.WithToken(requireValue(c.operator.CreateToken(c.Context(), name, role)).Token)
+	return c.operator.WithToken(testsupport.RequireValue(c.operator.CreateToken(c.Context(), name, role)).Token)
 }
 
 func (c *testCluster) waitUntil(description string, condition func() bool) {
@@ -128,7 +122,9 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 	}
 }
 
-func (c *testCluster) getStatus() api.Status { return requireValue(c.operator.GetStatus(c.Context())) }
+func (c *testCluster) getStatus() api.Status {
+	return testsupport.RequireValue(c.operator.GetStatus(c.Context()))
+}
 
 func (c *testCluster) findLeader() (leader *testServer) {
 	c.waitUntil("there is a leader", func() bool {
@@ -157,7 +153,7 @@ func newRequest(startupSeconds int) api.RehearsalRequest {
 }
 
 func (c *testCluster) submitRehearsal(request api.RehearsalRequest) string {
-	return requireValue(c.operator.SubmitRehearsal(c.Context(), request)).ID
+	return testsupport.RequireValue(c.operator.SubmitRehearsal(c.Context(), request)).ID
 }
 
 func (c *testCluster) waitForStatus(id string, expected api.RehearsalStatus) api.Rehearsal {

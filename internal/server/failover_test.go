@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 func TestTasksOfDeadWorkerRunAgain(t *testing.T) {
@@ -29,14 +30,14 @@ func TestRunningRehearsalSurvivesLeaderChanges(t *testing.T) {
 	request.NoReuse = true
 	id := c.submitRehearsal(request)
 	isLastScenarioRunning := func() bool {
-		progress := requireValue(c.operator.GetRehearsal(t.Context(), id))
+		progress := testsupport.RequireValue(c.operator.GetRehearsal(t.Context(), id))
 		return len(progress.Pending) == 1 && progress.Pending[0].Worker != ""
 	}
 	for range 2 {
 		c.waitUntil("only the last scenario runs", isLastScenarioRunning)
 		leader := c.findLeader()
 		leader.stop()
-		c.runServer(leader, requireValue(net.Listen("tcp", leader.config.Address)))
+		c.runServer(leader, testsupport.RequireValue(net.Listen("tcp", leader.config.Address)))
 	}
 	c.waitUntil("only the last scenario runs", isLastScenarioRunning)
 	worker.setEvaluate(reportPass)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 func TestEveryServerAnswersAndVerdictsAreReused(t *testing.T) {
@@ -22,16 +23,16 @@ func TestEveryServerAnswersAndVerdictsAreReused(t *testing.T) {
 	}
 	for _, address := range c.clientConfig.Servers {
 		single := c.newClient(address)
-		repeated := requireValue(single.WaitForRehearsal(t.Context(), requireValue(single.SubmitRehearsal(t.Context(), newRequest(240))).ID, nil))
+		repeated := testsupport.RequireValue(single.WaitForRehearsal(t.Context(), testsupport.RequireValue(single.SubmitRehearsal(t.Context(), newRequest(240))).ID, nil))
 		if !reflect.DeepEqual(repeated.Verdicts, first.Verdicts) || repeated.CPUSeconds != 0 {
 			t.Fatalf("result through %s: %+v", address, repeated)
 		}
 	}
-	listed := requireValue(c.operator.ListRehearsals(t.Context(), "operator", 0)).Rehearsals
+	listed := testsupport.RequireValue(c.operator.ListRehearsals(t.Context(), "operator", 0)).Rehearsals
 	if worker.countStartedTasks() != 3 || len(listed) != 4 || listed[3].ID != first.ID {
 		t.Fatalf("%d tasks started; list %+v", worker.countStartedTasks(), listed)
 	}
-	input := requireValue(c.operator.GetRehearsalInput(t.Context(), first.ID))
+	input := testsupport.RequireValue(c.operator.GetRehearsalInput(t.Context(), first.ID))
 	if input.Change.Digest() != first.Change || input.Scenarios[1].Digest() != first.Verdicts[1].ScenarioDigest {
 		t.Fatalf("input: %+v", input)
 	}
@@ -82,7 +83,7 @@ func TestInvalidSubmissionsNameTheCause(t *testing.T) {
 func TestFullQueueRefusesOnlyItsSubmitterAndNotRetries(t *testing.T) {
 	c := startRehearsalCluster(t, 1, Config{QueueCapacity: 4})
 	request := rawRequest{
-		method: http.MethodPost, path: "/v1/rehearsals", token: c.clientConfig.Token, requestID: "key", body: string(requireValue(json.Marshal(newRequest(1)))),
+		method: http.MethodPost, path: "/v1/rehearsals", token: c.clientConfig.Token, requestID: "key", body: string(testsupport.RequireValue(json.Marshal(newRequest(1)))),
 	}
 	if first, retry := c.sendRequest(request), c.sendRequest(request); first.ID == "" || retry.ID != first.ID {
 		t.Fatalf("first response %s, retry %s", first.body, retry.body)
@@ -93,8 +94,8 @@ func TestFullQueueRefusesOnlyItsSubmitterAndNotRetries(t *testing.T) {
 	if c.requireCode(err, api.CodeOverloaded); api.ConvertError(err).RetryAfterSeconds <= 0 {
 		t.Fatalf("refusal without a retry time: %#v", err)
 	}
-	requireValue(c.newClientWithRole("alice", api.RoleProposer).SubmitRehearsal(t.Context(), newRequest(2)))
-	if canceled := requireValue(c.operator.CancelRehearsals(t.Context(), "operator")).Rehearsals; len(canceled) != 1 || canceled[0].Status != api.StatusIncomplete {
+	testsupport.RequireValue(c.newClientWithRole("alice", api.RoleProposer).SubmitRehearsal(t.Context(), newRequest(2)))
+	if canceled := testsupport.RequireValue(c.operator.CancelRehearsals(t.Context(), "operator")).Rehearsals; len(canceled) != 1 || canceled[0].Status != api.StatusIncomplete {
 		t.Fatalf("canceled: %+v", canceled)
 	}
 	c.submitRehearsal(newRequest(2))
@@ -104,11 +105,11 @@ func TestPartialRehearsalNeverPasses(t *testing.T) {
 	c := startRehearsalCluster(t, 1, Config{})
 	worker := c.startWorker(reportPassExcept("surge"))
 	id := c.submitRehearsal(newRequest(30))
-	canceled := requireValue(c.operator.WaitForRehearsal(t.Context(), id, func(progress api.Rehearsal) {
+	canceled := testsupport.RequireValue(c.operator.WaitForRehearsal(t.Context(), id, func(progress api.Rehearsal) {
 		if len(progress.Verdicts) == 2 && progress.Status == api.StatusRunning {
 			_, err := c.newClientWithRole("alice", api.RoleProposer).CancelRehearsal(t.Context(), id)
 			c.requireCode(err, api.CodeForbidden)
-			requireValue(c.operator.CancelRehearsal(t.Context(), id))
+			testsupport.RequireValue(c.operator.CancelRehearsal(t.Context(), id))
 		}
 	}))
 	if canceled.Status != api.StatusIncomplete || canceled.Error.Code != api.CodeCanceled || !slices.Equal(canceled.MissingRequired, []string{"surge"}) {

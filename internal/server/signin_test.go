@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 func TestSignInCodeWorksOnceUntilItExpires(t *testing.T) {
 	var codes signInCodes
 	now, token := time.Now(), api.Token{ID: "1", Token: "secret"}
-	used, expired := requireValue(codes.issueCode(now, token)), requireValue(codes.issueCode(now, token))
+	used, expired := testsupport.RequireValue(codes.issueCode(now, token)), testsupport.RequireValue(codes.issueCode(now, token))
 	if redeemed, err := codes.redeemCode(now, used.Code); err != nil || redeemed != token {
 		t.Fatalf("token %+v, error %v", redeemed, err)
 	}
@@ -25,13 +26,13 @@ func TestUnusedSignInCodesAreLimitedPerToken(t *testing.T) {
 	var codes signInCodes
 	now, token := time.Now(), api.Token{ID: "1"}
 	for range maxSignInCodesPerToken {
-		requireValue(codes.issueCode(now, token))
+		testsupport.RequireValue(codes.issueCode(now, token))
 	}
 	if _, err := codes.issueCode(now, token); !api.HasCode(err, api.CodeOverloaded) {
 		t.Errorf("code beyond the limit: error %v", err)
 	}
-	requireValue(codes.issueCode(now, api.Token{ID: "2"}))
-	requireValue(codes.issueCode(now.Add(2*signInCodeLifetime), token))
+	testsupport.RequireValue(codes.issueCode(now, api.Token{ID: "2"}))
+	testsupport.RequireValue(codes.issueCode(now.Add(2*signInCodeLifetime), token))
 	if len(codes.grants) != 1 {
 		t.Errorf("%d codes remain after the others expired; expected 1", len(codes.grants))
 	}

@@ -9,32 +9,33 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/snapshot/snapshottest"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 func TestSnapshotUploadSendsOnlyMissingChunksAndSurvivesItsServer(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	for _, address := range c.clientConfig.Servers {
-		requireValue(c.newClient(address).ListSnapshots(t.Context()))
+		testsupport.RequireValue(c.newClient(address).ListSnapshots(t.Context()))
 	}
 	uploader, source := c.newClient(c.servers[0].config.Address), newTestSnapshot(t, snapshottest.Fleet{})
-	first := requireValue(uploader.UploadSnapshot(t.Context(), source))
-	second := requireValue(uploader.UploadSnapshot(t.Context(), newTestSnapshot(t, snapshottest.Fleet{ConfigYAML: "defaults: {max_retries: 1}"})))
+	first := testsupport.RequireValue(uploader.UploadSnapshot(t.Context(), source))
+	second := testsupport.RequireValue(uploader.UploadSnapshot(t.Context(), newTestSnapshot(t, snapshottest.Fleet{ConfigYAML: "defaults: {max_retries: 1}"})))
 	if first.UploadedChunks != first.TotalChunks || second.UploadedChunks != 2 {
 		t.Fatalf("uploads %+v and %+v; expected only the config and the manifest in the second", first, second)
 	}
 	c.servers[0].stop()
-	downloaded := requireValue(snapshot.Open(t.Context(), first.ID, c.operator.FetchChunk))
+	downloaded := testsupport.RequireValue(snapshot.Open(t.Context(), first.ID, c.operator.FetchChunk))
 	if !reflect.DeepEqual(downloaded.Services[0].CPU, source.Services[0].CPU) {
 		t.Fatal("the downloaded telemetry differs")
 	}
-	if latest := requireValue(c.operator.GetSnapshot(t.Context(), "latest")); latest.ID != second.ID {
+	if latest := testsupport.RequireValue(c.operator.GetSnapshot(t.Context(), "latest")); latest.ID != second.ID {
 		t.Fatalf("latest snapshot %s; expected %s", latest.ID, second.ID)
 	}
 	c.submitRehearsal(newRequest(30))
 	_, err := c.operator.DeleteSnapshot(t.Context(), second.ID)
 	c.requireCode(err, api.CodeConflict)
-	requireValue(c.operator.DeleteSnapshot(t.Context(), first.ID[:12]))
-	if remaining := requireValue(c.operator.ListSnapshots(t.Context())).Snapshots; len(remaining) != 1 || remaining[0].HostCount != 6 {
+	testsupport.RequireValue(c.operator.DeleteSnapshot(t.Context(), first.ID[:12]))
+	if remaining := testsupport.RequireValue(c.operator.ListSnapshots(t.Context())).Snapshots; len(remaining) != 1 || remaining[0].HostCount != 6 {
 		t.Fatalf("remaining snapshots: %+v", remaining)
 	}
 }
@@ -55,8 +56,8 @@ func TestInvalidSnapshotsAreRefused(t *testing.T) {
 
 func TestRetriedDeletionReturnsTheFirstOutcome(t *testing.T) {
 	c := startRehearsalCluster(t, 1, Config{})
-	requireValue(c.operator.UploadSnapshot(t.Context(), newTestSnapshot(t, snapshottest.Fleet{ConfigYAML: "defaults: {max_retries: 1}"})))
-	for _, expected := range requireValue(c.operator.ListSnapshots(t.Context())).Snapshots {
+	testsupport.RequireValue(c.operator.UploadSnapshot(t.Context(), newTestSnapshot(t, snapshottest.Fleet{ConfigYAML: "defaults: {max_retries: 1}"})))
+	for _, expected := range testsupport.RequireValue(c.operator.ListSnapshots(t.Context())).Snapshots {
 		request := rawRequest{method: http.MethodDelete, path: "/v1/snapshots/latest", token: c.clientConfig.Token, requestID: expected.ID}
 		if first, retry := c.sendRequest(request), c.sendRequest(request); first.ID != expected.ID || retry.ID != expected.ID {
 			t.Fatalf("first response %s, retry %s; expected snapshot %s", first.body, retry.body, expected.ID)

@@ -14,6 +14,7 @@ import (
 	"github.com/kobaltline/twin/internal/pki"
 	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/testsupport"
 	"github.com/kobaltline/twin/internal/verdict"
 )
 
@@ -143,7 +144,7 @@ func reportVerdicts(traceDigest, failingScenario string) evaluateFunc {
 		stats := verdict.Stats{Engine: assignment.GetEngine(), Partitions: int(assignment.GetPartitions()), Attempts: 1, CPUSeconds: 2}
 		return &twinv1.TaskResult{
 			Task: assignment.GetTask(), Passed: reported.Result == "pass", CpuSeconds: stats.CPUSeconds,
-			VerdictJson: requireValue(json.Marshal(reported)), StatsJson: requireValue(json.Marshal(stats)),
+			VerdictJson: testsupport.RequireValue(json.Marshal(reported)), StatsJson: testsupport.RequireValue(json.Marshal(stats)),
 		}
 	}
 }
