@@ -21,10 +21,16 @@ func (s *Scheduler) Prewarm(now time.Time, snapshotID string, hostCount int, sce
 			s.sendAssignment(w, s.buildAssignment(load, w))
 		}
 	}
+	s.prewarmTasks = nil
 	for _, scenario := range scenarios {
-		if t := newTask(twinv1.TaskKind_TASK_KIND_PREWARM, input, scenario, ""); t.hasAffinity() && s.tasks[t.identity.Id] == nil {
+		t := newTask(twinv1.TaskKind_TASK_KIND_PREWARM, input, scenario, "")
+		if !t.hasAffinity() {
+			continue
+		}
+		if s.tasks[t.identity.Id] == nil {
 			s.addTask(now, t, background, now)
 		}
+		s.prewarmTasks = append(s.prewarmTasks, s.tasks[t.identity.Id])
 	}
 }
 

@@ -111,8 +111,8 @@ func (p *placement) offerCore(t *task) bool {
 	return false
 }
 
-// stealDeferredTasks gives idle workers the tasks whose predicted wait exceeds
-// the cost of computing their control run again, the longest wait first.
+// stealDeferredTasks gives idle workers of normal speed the tasks whose predicted
+// wait exceeds the cost of computing their control run again, the longest wait first.
 func (p *placement) stealDeferredTasks() {
 	if len(p.free) == 0 {
 		return
@@ -122,7 +122,9 @@ func (p *placement) stealDeferredTasks() {
 		return cmp.Or(cmp.Compare(a.task.flow.priorityRank, b.task.flow.priorityRank), cmp.Compare(b.gainSeconds, a.gainSeconds))
 	})
 	for _, candidate := range candidates {
-		p.startTask(candidate.task, p.selectWorker(candidate.task))
+		if target := p.selectWorker(candidate.task); target != nil && !target.speed.isSlow {
+			p.startTask(candidate.task, target)
+		}
 	}
 }
 

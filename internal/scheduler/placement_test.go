@@ -18,8 +18,8 @@ func TestRehearsalsUsePrewarmedControlRunsAcrossLeaders(t *testing.T) {
 		s.requireWaitBelow(id, 1500*time.Millisecond)
 		s.changeLeader()
 	}
-	if s.controlCount != 50 {
-		t.Fatalf("%d control runs; expected one per scenario", s.controlCount)
+	if s.controlCount != 50*minHolderCount {
+		t.Fatalf("%d control runs; expected %d per scenario", s.controlCount, minHolderCount)
 	}
 }
 

@@ -79,6 +79,8 @@ type Scheduler struct {
 	flows      []*flow
 	costs      costModel
 	snapshots  map[string]*snapshotAffinity
+	// prewarmTasks holds the tasks, finished ones too, for the control runs of the latest snapshot.
+	prewarmTasks []*task
 	// lastBusy is the last time at which a rehearsal or a task existed.
 	lastBusy time.Time
 
@@ -124,6 +126,9 @@ func (s *Scheduler) Step(now time.Time) Output {
 			pass.duplicateStragglers()
 		}
 		s.sendAssignments(pass.started)
+	}
+	if isTick && s.GetIdleDuration(now) > 0 {
+		s.replicateControlRuns(now)
 	}
 	if len(s.rehearsals)+len(s.tasks) > 0 {
 		s.lastBusy = now

@@ -13,8 +13,8 @@ const (
 	slowWorkerFactor = 2.5
 	speedSmoothing   = 0.3
 	minSpeedSamples  = 2
-	// minSpeedSampleSeconds excludes tasks whose duration is mostly network latency.
-	minSpeedSampleSeconds = 0.02
+	// minSpeedSampleSeconds excludes tasks whose duration is within one time slice of the operating system.
+	minSpeedSampleSeconds = 0.004
 	// speedRetention is how long a worker that gets no task stays classified as slow.
 	speedRetention = 30 * time.Second
 	// suspicionTimeout is the silence after which a worker is treated as slow.

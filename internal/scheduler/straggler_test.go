@@ -10,8 +10,25 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 )
 
+func TestLossOfHolderDelaysNoLaterRehearsal(t *testing.T) {
+	s := newSimulation(t, 4, 8)
+	s.scheduler.Prewarm(s.now, testSnapshotID, testHostCount, listScenarios(8))
+	for _, w := range s.workers[:3] {
+		s.advance(10 * time.Second)
+		w.isFrozen = true
+		s.scheduler.CloseSession(s.now, w.session)
+		s.mustSubmit(w.address, "alice", 8)
+		s.drainQueue()
+		s.requireWaitBelow(w.address, time.Second)
+	}
+	if s.advance(time.Minute); s.scheduler.GetIdleDuration(s.now) < 50*time.Second {
+		t.Errorf("the last worker has been idle for only %v", s.scheduler.GetIdleDuration(s.now))
+	}
+}
+
 // simulateStragglers submits 200 changes in bursts to 32 workers of one core, at the task costs of the
 // reference fleet. With hasFaults, three workers are slow from the first change, and one freezes at the 80th.
+// With a changesPerSecond of 0, each change is submitted when the previous one has ended.
 func simulateStragglers(b *testing.B, seed int, changesPerSecond float64, hasFleetWide, hasFaults bool) *simulation {
 	const meanBurstSize = 5
 	s, random := newSimulation(b, 32, 1), rand.New(rand.NewPCG(uint64(seed), 0))
@@ -33,7 +50,9 @@ func simulateStragglers(b *testing.B, seed int, changesPerSecond float64, hasFle
 				r.ChangeDigest = "fleet-wide-" + r.ID
 			}
 		})
-		if random.IntN(meanBurstSize) == 0 {
+		if changesPerSecond == 0 {
+			s.drainQueue()
+		} else if random.IntN(meanBurstSize) == 0 {
 			s.advance(time.Duration(random.ExpFloat64() * meanBurstSize / changesPerSecond * float64(time.Second)))
 		}
 	}
@@ -45,7 +64,7 @@ func BenchmarkStragglers(b *testing.B) {
 	for _, load := range []struct {
 		changesPerSecond float64
 		hasFleetWide     bool
-	}{{3, false}, {10, false}, {5, true}} {
+	}{{0, false}, {3, false}, {10, false}, {5, true}} {
 		for _, hasFaults := range []bool{false, true} {
 			b.Run(fmt.Sprintf("rate=%v/fleet-wide=%v/faults=%v", load.changesPerSecond, load.hasFleetWide, hasFaults), func(b *testing.B) {
 				reportWaits(b, 20, func(seed int) *simulation {
