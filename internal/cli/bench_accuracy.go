@@ -24,7 +24,7 @@ of 3 is recorded during an incident.`,
 	flags.IntVar(&options.Fleet.HostCount, "hosts", 4000, "hosts per fleet")
 	flags.IntVar(&options.Fleet.ServiceCount, "services", 300, "services per fleet")
 	flags.IntVar(&options.Fleet.CallCount, "calls", 3000, "call edges per fleet")
-	flags.Uint64Var(&options.Fleet.Seed, "seed", 2001, "seed of the first fleet; the others follow it")
+	flags.Uint64Var(&options.Fleet.Seed, "seed", 3001, "seed of the first fleet; the others follow it")
 	flags.IntVar(&options.HarmlessCount, "harmless", 120, "harmless changes per fleet")
 	flags.IntVar(&options.HarmfulCount, "harmful", 40, "harmful changes per fleet")
 	flags.StringVar(&options.Class, "class", "", "keep only the changes of one class: hub, large, busy, one-host, any or fleet-wide")

@@ -19,7 +19,7 @@ type Pair struct {
 	Control      *verdict.Control
 	Candidate    *sim.Result
 	Measurements []verdict.Measurement
-	// Placebo compares the placebo change with the control. It is set only in replicate 0, and only
+	// Placebo compares the placebo changes with the control. It is set only in replicate 0, and only
 	// if a measurement is violated.
 	Placebo       []verdict.Measurement
 	storedControl *storedRun
@@ -65,13 +65,19 @@ func (e *executor) runPair(ctx context.Context, judge *verdict.Judge, run model.
 
 func (p *Pair) hasViolation() bool { return len(verdict.ListViolated(p.Measurements)) > 0 }
 
-// measurePlacebo sets pair.Placebo.
+// measurePlacebo sets pair.Placebo. It runs a further placebo only while a violation remains.
 func (e *executor) measurePlacebo(ctx context.Context, run model.RunSpec, pair *Pair) error {
-	placebo, err := e.getReference(ctx, run, pair.storedControl, verdict.NewPlaceboChange(), spec.ModeDeployed)
-	if err == nil {
-		pair.Placebo = placebo.measurements
+	for _, change := range verdict.ListPlacebos(run.Change) {
+		placebo, err := e.getReference(ctx, run, pair.storedControl, change, spec.ModeDeployed)
+		if err != nil {
+			return err
+		}
+		pair.Placebo = append(pair.Placebo, placebo.measurements...)
+		if len(verdict.ListViolated(verdict.AllowSensitivity(pair.Measurements, pair.Placebo))) == 0 {
+			break
+		}
 	}
-	return err
+	return nil
 }
 
 // reference is the comparison of a control with a change that is known to be harmless.
