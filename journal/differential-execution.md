@@ -43,6 +43,12 @@ boundary and woke again soon after. The changes:
 
 Timing noise on that machine (30%) exceeded each of these, so I have no gain for each by itself.
 
+That was not enough. With a third of the services changed, the 50 runs cost 0.94 to 1.00 times the full ones, and the
+worst scenario 1.45 times (best of four timings): waking took 17% and rejoining 8%. With a tenth they cost 0.70 times
+(worst 1.29), and with a fortieth 0.32 (worst 0.88). So the log is also ignored above 15% of the LPs. The same method
+gave worst ratios of 1.3 to 1.5 for a fleet-wide change, which uses no log at all, so it cannot resolve 1.15 for one
+scenario. The bound is measured per change, not guaranteed per scenario.
+
 ## Checks
 
 52,000 random models, each with four runs derived from each other's logs, equal the sequential engine. Of three planted

@@ -44,6 +44,7 @@ All gave right digests, at one lookahead per GVT round. I had tuned on 4 partiti
 | Spinning 2 ms instead of 50 µs before blocking, in one process | `surge-spike` 0.77 to 0.35 s. Waking a blocked thread dominated a round. Used only by the benchmark, where each partition has a core. |
 | The same over TCP | 0.78 to 2.8 s. Rejected. The spinner presumably delays the connection's goroutines. |
 | Sending frames only after 64 events of work each (measured with the third fix and wider prefetching) | PHOLD over TCP 8.9 to 10.1 and 10.9 to 13.6 million events/s; no gain in one process |
+| Density floor from 60 to 15 µs | In one process, `zone-loss-1` 0.39 to 0.35 s (conservative 0.28) and `surge-spike` 0.44 to 0.33 s (conservative 0.33); separate sessions |
 
 ## Why one run does not get 6 times faster on 16 processes
 

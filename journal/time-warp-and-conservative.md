@@ -55,3 +55,19 @@ After the history was rewritten, 100,000 further random models passed. To test t
 GVT, cancellation, fossil collection, throttling and checkpoints. Nine were caught at once, and the deadlock above
 after I added a model whose speculation is always wrong. One is still not caught: keeping output held while a
 checkpoint is in progress. The ordinary release rule appears to cover that case; the explicit flush stays.
+
+## The comparison
+
+Sixteen partitions, reference fleet, seconds for Time Warp against conservative. The first two columns are medians of
+three on a quiet 32-core VM; the others are single runs on the loaded development machine.
+
+| Scenario | One process, spinning | 16 processes | 2 ms round trip | 20 ms round trip | One core |
+|---|---|---|---|---|---|
+| `no-fault` | not run | 0.17, 0.68 | 0.66, 6.6 | 2.6, 31 | 0.04 |
+| `zone-loss-1` | 0.35, 0.28 | 0.72, 1.13 | 4.9, 10.9 | 15, 44 | 0.39 |
+| `restart-storm` | 0.27, 0.31 | 0.56, 1.12 (two runs) | 2.9, 7.8 | 3.4, 37 | 0.45 |
+
+Time Warp needs a half to a twelfth of the rounds, so it wins wherever a round crosses a socket. It loses by a quarter
+on `zone-loss-1` in shared memory, where rounds are cheap and the state it saves in sparse periods buys little. The
+larger surprise is the last column. The model turned out about ten times cheaper than its prototype, and across processes
+one core beats both parallel engines. See optimism-control.md for the critical path.
