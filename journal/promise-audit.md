@@ -73,3 +73,9 @@ factors of 0.91 and 0.92 take 44 and 48, so both passed. The limit is now 38.
 one is as strict. With the old scenario, the paced run ended before the test had injected its faults (3 of 3 tests, on the planted build
 below). No assertion, fault or limit changed. They miss the planted bug that drops a checkpoint's crossing events (0 of 6); the
 harness detects it, and also covers faults while control runs are being stored.
+
+## Review of the checker's reverse-stage limit
+
+After a failure, the checker's limit for reverse stages changed from the plan's budgets in order to the largest forward budget
+reached. A second reader, who had not written that change, accepted it: the stock pusher and the rehearsed `rollback` scenario
+already used that rule, no reverse stage exceeds a budget that the rollout had reached, and the policy limits are checked as before.
