@@ -93,6 +93,8 @@ type Scheduler struct {
 	retiredCPUSeconds float64
 	// meanDilation is the wall-clock time per CPU second of a typical task, at least 1.
 	meanDilation float64
+	// probeSeconds is the time in which workers answer a probe.
+	probeSeconds movingAverage
 }
 
 // New returns the empty Scheduler of a server that became leader at now.
@@ -115,15 +117,17 @@ func (s *Scheduler) Step(now time.Time) Output {
 		s.lastTick = now
 		s.expireWorkers(now)
 		s.expireSnapshots(now)
+		s.probeWorkers(now)
 		s.classifyWorkers(now)
 		s.selectStandbyWorkers()
 	}
 	if now.Sub(s.startedAt) >= adoptionPeriod && len(s.tasks) > 0 {
 		pass := s.newPlacement(now)
+		pass.duplicateStragglers(func(w *worker) bool { return w.probe.isOverdue })
 		pass.placeQueuedTasks()
 		pass.fillSpareSlots()
 		if isTick {
-			pass.duplicateStragglers()
+			pass.duplicateStragglers((*worker).isConnected)
 		}
 		s.sendAssignments(pass.started)
 	}

@@ -55,6 +55,7 @@ type simulatedWorker struct {
 	// speed is the share of a core that each task gets. A frozen worker also sends nothing.
 	speed                float64
 	isFrozen, isDraining bool
+	probeDelay           time.Duration
 
 	session             SessionID
 	assignmentsReceived uint64
@@ -280,6 +281,8 @@ func (s *simulation) deliverMessage(w *simulatedWorker, response *twinv1.Session
 		if index < 0 && response.GetAssignment().GetScenarioJson() != nil {
 			s.startTask(w, response.GetAssignment())
 		}
+	case response.GetProbe() != nil:
+		w.nextHeartbeat = s.now.Add(w.probeDelay)
 	case index < 0:
 	case response.GetCancellation() != nil && w.tasks[index].result == nil:
 		s.finishTask(w, w.tasks[index], &twinv1.TaskFailure{Kind: twinv1.FailureKind_FAILURE_KIND_CANCELED})

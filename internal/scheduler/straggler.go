@@ -60,14 +60,17 @@ func (s *Scheduler) classifyWorkers(now time.Time) {
 		if w.speed.logDilation.sampleCount >= minSpeedSamples {
 			w.speed.slowdown = math.Exp(w.speed.logDilation.value - mean.value)
 		}
-		w.speed.isSlow = w.speed.slowdown >= slowWorkerFactor || now.Sub(w.lastHeard) > suspicionTimeout
+		w.speed.isSlow = w.speed.slowdown >= slowWorkerFactor || w.probe.isOverdue || now.Sub(w.lastHeard) > suspicionTimeout
 	}
 }
 
-// duplicateStragglers starts a second attempt of late tasks on cores that no
-// queued task uses. Both attempts compute the same verdict, so the first wins.
-func (p *placement) duplicateStragglers() {
+// duplicateStragglers starts a second attempt of the selected workers' late tasks
+// on free cores. Both attempts compute the same verdict, so the first wins.
+func (p *placement) duplicateStragglers(isSelected func(*worker) bool) {
 	for _, w := range p.scheduler.workers {
+		if !isSelected(w) {
+			continue
+		}
 		for _, a := range w.attempts {
 			t := a.task
 			if len(p.free) == 0 {

@@ -26,6 +26,41 @@ func TestLossOfHolderDelaysNoLaterRehearsal(t *testing.T) {
 	}
 }
 
+func newShortTaskSimulation(t *testing.T, candidateSeconds float64) *simulation {
+	s := newSimulation(t, 4, 4)
+	s.getCosts = func(*twinv1.TaskIdentity) (float64, float64) { return 0.3, candidateSeconds }
+	s.scheduler.Prewarm(s.now, testSnapshotID, testHostCount, listScenarios(8))
+	s.advance(5 * time.Second)
+	return s
+}
+
+func TestFrozenWorkerDelaysShortTasksByUnderHalfASecond(t *testing.T) {
+	s := newShortTaskSimulation(t, 0.02)
+	s.workers[0].isFrozen = true
+	s.mustSubmit("first", "alice", 8)
+	s.advance(simulationStep)
+	s.submitBacklog("bob", 200, 8)
+	s.drainQueue()
+	s.requireWaitBelow("first", 500*time.Millisecond)
+}
+
+func TestProbeTimeoutAdaptsToRoundTrip(t *testing.T) {
+	s := newShortTaskSimulation(t, 0.6)
+	for _, w := range s.workers[:2] {
+		w.probeDelay = 300 * time.Millisecond
+	}
+	var duplicateCounts []uint64
+	for _, id := range []string{"first", "second"} {
+		s.mustSubmit(id, "alice", 8)
+		s.drainQueue()
+		clear(s.scheduler.costs) // The tasks must remain overdue.
+		duplicateCounts = append(duplicateCounts, s.scheduler.GetCounters().DuplicateAttempts)
+	}
+	if duplicateCounts[0] == 0 || duplicateCounts[1] != duplicateCounts[0] {
+		t.Fatalf("cumulative duplicates %v; expected some in the first rehearsal only", duplicateCounts)
+	}
+}
+
 // simulateStragglers submits 200 changes in bursts to 32 workers of one core, at the task costs of the
 // reference fleet. With hasFaults, three workers are slow from the first change, and one freezes at the 80th.
 // With a changesPerSecond of 0, each change is submitted when the previous one has ended.

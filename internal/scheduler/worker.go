@@ -32,6 +32,7 @@ type worker struct {
 	assignmentsSent uint64
 	heartbeat       *twinv1.Heartbeat
 	lastHeard       time.Time
+	probe           probeState
 	// isEligible reports that the worker may get tasks and partitions.
 	isEligible bool
 	// isStandby reports that the worker gets no tasks, because others fill its machine.
@@ -80,6 +81,7 @@ func (s *Scheduler) ReceiveHeartbeat(now time.Time, session SessionID, heartbeat
 		}
 	}
 	w.heartbeat, w.lastHeard = heartbeat, now
+	s.finishProbe(now, w)
 	s.setEligibility(w, !heartbeat.GetDraining() && heartbeat.GetModelVersion() == s.config.ModelVersion)
 	s.sendMessage(w, heartbeatAck)
 	s.reconcileAttempts(now, w)
@@ -194,7 +196,8 @@ func (s *Scheduler) selectStandbyWorkers() {
 			continue
 		}
 		coreCount, memoryBytes = coreCount+w.countCores(), memoryBytes+w.heartbeat.GetMemoryLimitBytes()
-		if !w.speed.isSlow {
+		// An overloaded machine delays probes, and must not get more active workers for that.
+		if !w.speed.isSlow || w.probe.isOverdue {
 			responsiveCoreCount += w.countCores()
 		}
 	}

@@ -92,6 +92,8 @@ type session struct {
 	assignmentCount      atomic.Uint64
 	unansweredHeartbeats atomic.Int64
 	analyzer             *analyzer
+	// probes has a value while a probe of the leader is unanswered.
+	probes chan struct{}
 }
 
 // runSession returns whether the server accepted the session, and the cause of its end.
@@ -101,7 +103,7 @@ func (w *Worker) runSession(address string) (wasAccepted bool, cause error) {
 	defer transport.CloseIdleConnections()
 	ctx, cancel := context.WithCancelCause(w.ctx)
 	defer cancel(nil)
-	s := &session{worker: w, address: address, stream: newServerClient(transport, address).Session(ctx)}
+	s := &session{worker: w, address: address, stream: newServerClient(transport, address).Session(ctx), probes: make(chan struct{}, 1)}
 	s.analyzer = newAnalyzer(ctx, w)
 	receiverDone := make(chan struct{})
 	go func() {
@@ -140,6 +142,9 @@ func (s *session) sendRequests(ctx context.Context) error {
 		case <-s.worker.tasks.resultReady:
 		case response := <-s.analyzer.responses:
 			err = errors.Join(err, s.stream.Send(response))
+		case <-s.probes:
+			ticker.Reset(heartbeatInterval)
+			err = errors.Join(err, s.sendHeartbeat())
 		case <-ticker.C:
 			err = errors.Join(err, s.sendHeartbeat())
 		}
@@ -169,6 +174,11 @@ func (s *session) receiveResponses() error {
 		case *twinv1.SessionResponse_HeartbeatAck:
 			if !s.worker.hasSession.Swap(true) {
 				s.worker.config.Logger.Info("connected to the leader", "server", s.address)
+			}
+		case *twinv1.SessionResponse_Probe:
+			select {
+			case s.probes <- struct{}{}:
+			default:
 			}
 		case *twinv1.SessionResponse_Redirect:
 			return &redirectError{leaderAddress: message.Redirect.GetLeaderAddress()}

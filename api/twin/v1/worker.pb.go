@@ -251,6 +251,7 @@ type SessionResponse struct {
 	//	*SessionResponse_Assignment
 	//	*SessionResponse_Cancellation
 	//	*SessionResponse_ResultAck
+	//	*SessionResponse_Probe
 	//	*SessionResponse_AnalysisRequest
 	Message       isSessionResponse_Message `protobuf_oneof:"message"`
 	unknownFields protoimpl.UnknownFields
@@ -339,6 +340,15 @@ func (x *SessionResponse) GetResultAck() *ResultAck {
 	return nil
 }
 
+func (x *SessionResponse) GetProbe() *Probe {
+	if x != nil {
+		if x, ok := x.Message.(*SessionResponse_Probe); ok {
+			return x.Probe
+		}
+	}
+	return nil
+}
+
 func (x *SessionResponse) GetAnalysisRequest() *AnalysisRequest {
 	if x != nil {
 		if x, ok := x.Message.(*SessionResponse_AnalysisRequest); ok {
@@ -372,6 +382,10 @@ type SessionResponse_ResultAck struct {
 	ResultAck *ResultAck `protobuf:"bytes,5,opt,name=result_ack,json=resultAck,proto3,oneof"`
 }
 
+type SessionResponse_Probe struct {
+	Probe *Probe `protobuf:"bytes,6,opt,name=probe,proto3,oneof"`
+}
+
 type SessionResponse_AnalysisRequest struct {
 	AnalysisRequest *AnalysisRequest `protobuf:"bytes,20,opt,name=analysis_request,json=analysisRequest,proto3,oneof"`
 }
@@ -385,6 +399,8 @@ func (*SessionResponse_Assignment) isSessionResponse_Message() {}
 func (*SessionResponse_Cancellation) isSessionResponse_Message() {}
 
 func (*SessionResponse_ResultAck) isSessionResponse_Message() {}
+
+func (*SessionResponse_Probe) isSessionResponse_Message() {}
 
 func (*SessionResponse_AnalysisRequest) isSessionResponse_Message() {}
 
@@ -589,6 +605,43 @@ func (*HeartbeatAck) Descriptor() ([]byte, []int) {
 	return file_twin_v1_worker_proto_rawDescGZIP(), []int{3}
 }
 
+// Probe asks for a Heartbeat at once.
+type Probe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probe) Reset() {
+	*x = Probe{}
+	mi := &file_twin_v1_worker_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probe) ProtoMessage() {}
+
+func (x *Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_worker_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
+func (*Probe) Descriptor() ([]byte, []int) {
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{4}
+}
+
 // Redirect tells a worker that this server does not lead.
 type Redirect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -600,7 +653,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_twin_v1_worker_proto_msgTypes[4]
+	mi := &file_twin_v1_worker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +665,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[4]
+	mi := &file_twin_v1_worker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +678,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{4}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Redirect) GetLeaderAddress() string {
@@ -654,7 +707,7 @@ type TaskIdentity struct {
 
 func (x *TaskIdentity) Reset() {
 	*x = TaskIdentity{}
-	mi := &file_twin_v1_worker_proto_msgTypes[5]
+	mi := &file_twin_v1_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +719,7 @@ func (x *TaskIdentity) String() string {
 func (*TaskIdentity) ProtoMessage() {}
 
 func (x *TaskIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[5]
+	mi := &file_twin_v1_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +732,7 @@ func (x *TaskIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskIdentity.ProtoReflect.Descriptor instead.
 func (*TaskIdentity) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{5}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TaskIdentity) GetId() string {
@@ -743,7 +796,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_twin_v1_worker_proto_msgTypes[6]
+	mi := &file_twin_v1_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +808,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[6]
+	mi := &file_twin_v1_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +821,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{6}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Peer) GetAddress() string {
@@ -816,7 +869,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_twin_v1_worker_proto_msgTypes[7]
+	mi := &file_twin_v1_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +881,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[7]
+	mi := &file_twin_v1_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +894,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{7}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Assignment) GetTask() *TaskIdentity {
@@ -932,7 +985,7 @@ type Cancellation struct {
 
 func (x *Cancellation) Reset() {
 	*x = Cancellation{}
-	mi := &file_twin_v1_worker_proto_msgTypes[8]
+	mi := &file_twin_v1_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +997,7 @@ func (x *Cancellation) String() string {
 func (*Cancellation) ProtoMessage() {}
 
 func (x *Cancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[8]
+	mi := &file_twin_v1_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1010,7 @@ func (x *Cancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
 func (*Cancellation) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{8}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cancellation) GetTaskId() string {
@@ -993,7 +1046,7 @@ type TaskProgress struct {
 
 func (x *TaskProgress) Reset() {
 	*x = TaskProgress{}
-	mi := &file_twin_v1_worker_proto_msgTypes[9]
+	mi := &file_twin_v1_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1058,7 @@ func (x *TaskProgress) String() string {
 func (*TaskProgress) ProtoMessage() {}
 
 func (x *TaskProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[9]
+	mi := &file_twin_v1_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1071,7 @@ func (x *TaskProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskProgress.ProtoReflect.Descriptor instead.
 func (*TaskProgress) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{9}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TaskProgress) GetTask() *TaskIdentity {
@@ -1119,7 +1172,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_twin_v1_worker_proto_msgTypes[10]
+	mi := &file_twin_v1_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1184,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[10]
+	mi := &file_twin_v1_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1197,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{10}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TaskResult) GetTask() *TaskIdentity {
@@ -1206,7 +1259,7 @@ type ResultAck struct {
 
 func (x *ResultAck) Reset() {
 	*x = ResultAck{}
-	mi := &file_twin_v1_worker_proto_msgTypes[11]
+	mi := &file_twin_v1_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1271,7 @@ func (x *ResultAck) String() string {
 func (*ResultAck) ProtoMessage() {}
 
 func (x *ResultAck) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[11]
+	mi := &file_twin_v1_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1284,7 @@ func (x *ResultAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultAck.ProtoReflect.Descriptor instead.
 func (*ResultAck) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{11}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ResultAck) GetTaskId() string {
@@ -1255,7 +1308,7 @@ type TaskFailure struct {
 
 func (x *TaskFailure) Reset() {
 	*x = TaskFailure{}
-	mi := &file_twin_v1_worker_proto_msgTypes[12]
+	mi := &file_twin_v1_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1320,7 @@ func (x *TaskFailure) String() string {
 func (*TaskFailure) ProtoMessage() {}
 
 func (x *TaskFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[12]
+	mi := &file_twin_v1_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1333,7 @@ func (x *TaskFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskFailure.ProtoReflect.Descriptor instead.
 func (*TaskFailure) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{12}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TaskFailure) GetKind() FailureKind {
@@ -1325,7 +1378,7 @@ type AnalysisRequest struct {
 
 func (x *AnalysisRequest) Reset() {
 	*x = AnalysisRequest{}
-	mi := &file_twin_v1_worker_proto_msgTypes[13]
+	mi := &file_twin_v1_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1390,7 @@ func (x *AnalysisRequest) String() string {
 func (*AnalysisRequest) ProtoMessage() {}
 
 func (x *AnalysisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[13]
+	mi := &file_twin_v1_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1403,7 @@ func (x *AnalysisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnalysisRequest.ProtoReflect.Descriptor instead.
 func (*AnalysisRequest) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{13}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AnalysisRequest) GetId() uint64 {
@@ -1384,7 +1437,7 @@ type Analysis struct {
 
 func (x *Analysis) Reset() {
 	*x = Analysis{}
-	mi := &file_twin_v1_worker_proto_msgTypes[14]
+	mi := &file_twin_v1_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1449,7 @@ func (x *Analysis) String() string {
 func (*Analysis) ProtoMessage() {}
 
 func (x *Analysis) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[14]
+	mi := &file_twin_v1_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1462,7 @@ func (x *Analysis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Analysis.ProtoReflect.Descriptor instead.
 func (*Analysis) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{14}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Analysis) GetSnapshotId() string {
@@ -1469,7 +1522,7 @@ type AnalysisResponse struct {
 
 func (x *AnalysisResponse) Reset() {
 	*x = AnalysisResponse{}
-	mi := &file_twin_v1_worker_proto_msgTypes[15]
+	mi := &file_twin_v1_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1534,7 @@ func (x *AnalysisResponse) String() string {
 func (*AnalysisResponse) ProtoMessage() {}
 
 func (x *AnalysisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[15]
+	mi := &file_twin_v1_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1547,7 @@ func (x *AnalysisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnalysisResponse.ProtoReflect.Descriptor instead.
 func (*AnalysisResponse) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{15}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AnalysisResponse) GetId() uint64 {
@@ -1535,7 +1588,7 @@ type FetchChunkRequest struct {
 
 func (x *FetchChunkRequest) Reset() {
 	*x = FetchChunkRequest{}
-	mi := &file_twin_v1_worker_proto_msgTypes[16]
+	mi := &file_twin_v1_worker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1600,7 @@ func (x *FetchChunkRequest) String() string {
 func (*FetchChunkRequest) ProtoMessage() {}
 
 func (x *FetchChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[16]
+	mi := &file_twin_v1_worker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1613,7 @@ func (x *FetchChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchChunkRequest.ProtoReflect.Descriptor instead.
 func (*FetchChunkRequest) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{16}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FetchChunkRequest) GetDigest() string {
@@ -1579,7 +1632,7 @@ type FetchChunkResponse struct {
 
 func (x *FetchChunkResponse) Reset() {
 	*x = FetchChunkResponse{}
-	mi := &file_twin_v1_worker_proto_msgTypes[17]
+	mi := &file_twin_v1_worker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1644,7 @@ func (x *FetchChunkResponse) String() string {
 func (*FetchChunkResponse) ProtoMessage() {}
 
 func (x *FetchChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[17]
+	mi := &file_twin_v1_worker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1657,7 @@ func (x *FetchChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchChunkResponse.ProtoReflect.Descriptor instead.
 func (*FetchChunkResponse) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{17}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FetchChunkResponse) GetData() []byte {
@@ -1623,7 +1676,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\theartbeat\x18\x01 \x01(\v2\x12.twin.v1.HeartbeatH\x00R\theartbeat\x12-\n" +
 	"\x06result\x18\x02 \x01(\v2\x13.twin.v1.TaskResultH\x00R\x06result\x12H\n" +
 	"\x11analysis_response\x18\x14 \x01(\v2\x19.twin.v1.AnalysisResponseH\x00R\x10analysisResponseB\t\n" +
-	"\amessage\"\xfb\x02\n" +
+	"\amessage\"\xa3\x03\n" +
 	"\x0fSessionResponse\x12<\n" +
 	"\rheartbeat_ack\x18\x01 \x01(\v2\x15.twin.v1.HeartbeatAckH\x00R\fheartbeatAck\x12/\n" +
 	"\bredirect\x18\x02 \x01(\v2\x11.twin.v1.RedirectH\x00R\bredirect\x125\n" +
@@ -1632,7 +1685,8 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"assignment\x12;\n" +
 	"\fcancellation\x18\x04 \x01(\v2\x15.twin.v1.CancellationH\x00R\fcancellation\x123\n" +
 	"\n" +
-	"result_ack\x18\x05 \x01(\v2\x12.twin.v1.ResultAckH\x00R\tresultAck\x12E\n" +
+	"result_ack\x18\x05 \x01(\v2\x12.twin.v1.ResultAckH\x00R\tresultAck\x12&\n" +
+	"\x05probe\x18\x06 \x01(\v2\x0e.twin.v1.ProbeH\x00R\x05probe\x12E\n" +
 	"\x10analysis_request\x18\x14 \x01(\v2\x18.twin.v1.AnalysisRequestH\x00R\x0fanalysisRequestB\t\n" +
 	"\amessage\"\x90\x04\n" +
 	"\tHeartbeat\x12\x18\n" +
@@ -1652,7 +1706,8 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\fsnapshot_ids\x18\f \x03(\tR\vsnapshotIds\x12#\n" +
 	"\rmachine_cores\x18\r \x01(\rR\fmachineCores\x120\n" +
 	"\x14machine_memory_bytes\x18\x0e \x01(\x04R\x12machineMemoryBytes\"\x0e\n" +
-	"\fHeartbeatAck\"1\n" +
+	"\fHeartbeatAck\"\a\n" +
+	"\x05Probe\"1\n" +
 	"\bRedirect\x12%\n" +
 	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\"\xfe\x01\n" +
 	"\fTaskIdentity\x12\x0e\n" +
@@ -1771,7 +1826,7 @@ func file_twin_v1_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_twin_v1_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twin_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_twin_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_twin_v1_worker_proto_goTypes = []any{
 	(TaskKind)(0),              // 0: twin.v1.TaskKind
 	(FailureKind)(0),           // 1: twin.v1.FailureKind
@@ -1779,49 +1834,51 @@ var file_twin_v1_worker_proto_goTypes = []any{
 	(*SessionResponse)(nil),    // 3: twin.v1.SessionResponse
 	(*Heartbeat)(nil),          // 4: twin.v1.Heartbeat
 	(*HeartbeatAck)(nil),       // 5: twin.v1.HeartbeatAck
-	(*Redirect)(nil),           // 6: twin.v1.Redirect
-	(*TaskIdentity)(nil),       // 7: twin.v1.TaskIdentity
-	(*Peer)(nil),               // 8: twin.v1.Peer
-	(*Assignment)(nil),         // 9: twin.v1.Assignment
-	(*Cancellation)(nil),       // 10: twin.v1.Cancellation
-	(*TaskProgress)(nil),       // 11: twin.v1.TaskProgress
-	(*TaskResult)(nil),         // 12: twin.v1.TaskResult
-	(*ResultAck)(nil),          // 13: twin.v1.ResultAck
-	(*TaskFailure)(nil),        // 14: twin.v1.TaskFailure
-	(*AnalysisRequest)(nil),    // 15: twin.v1.AnalysisRequest
-	(*Analysis)(nil),           // 16: twin.v1.Analysis
-	(*AnalysisResponse)(nil),   // 17: twin.v1.AnalysisResponse
-	(*FetchChunkRequest)(nil),  // 18: twin.v1.FetchChunkRequest
-	(*FetchChunkResponse)(nil), // 19: twin.v1.FetchChunkResponse
+	(*Probe)(nil),              // 6: twin.v1.Probe
+	(*Redirect)(nil),           // 7: twin.v1.Redirect
+	(*TaskIdentity)(nil),       // 8: twin.v1.TaskIdentity
+	(*Peer)(nil),               // 9: twin.v1.Peer
+	(*Assignment)(nil),         // 10: twin.v1.Assignment
+	(*Cancellation)(nil),       // 11: twin.v1.Cancellation
+	(*TaskProgress)(nil),       // 12: twin.v1.TaskProgress
+	(*TaskResult)(nil),         // 13: twin.v1.TaskResult
+	(*ResultAck)(nil),          // 14: twin.v1.ResultAck
+	(*TaskFailure)(nil),        // 15: twin.v1.TaskFailure
+	(*AnalysisRequest)(nil),    // 16: twin.v1.AnalysisRequest
+	(*Analysis)(nil),           // 17: twin.v1.Analysis
+	(*AnalysisResponse)(nil),   // 18: twin.v1.AnalysisResponse
+	(*FetchChunkRequest)(nil),  // 19: twin.v1.FetchChunkRequest
+	(*FetchChunkResponse)(nil), // 20: twin.v1.FetchChunkResponse
 }
 var file_twin_v1_worker_proto_depIdxs = []int32{
 	4,  // 0: twin.v1.SessionRequest.heartbeat:type_name -> twin.v1.Heartbeat
-	12, // 1: twin.v1.SessionRequest.result:type_name -> twin.v1.TaskResult
-	17, // 2: twin.v1.SessionRequest.analysis_response:type_name -> twin.v1.AnalysisResponse
+	13, // 1: twin.v1.SessionRequest.result:type_name -> twin.v1.TaskResult
+	18, // 2: twin.v1.SessionRequest.analysis_response:type_name -> twin.v1.AnalysisResponse
 	5,  // 3: twin.v1.SessionResponse.heartbeat_ack:type_name -> twin.v1.HeartbeatAck
-	6,  // 4: twin.v1.SessionResponse.redirect:type_name -> twin.v1.Redirect
-	9,  // 5: twin.v1.SessionResponse.assignment:type_name -> twin.v1.Assignment
-	10, // 6: twin.v1.SessionResponse.cancellation:type_name -> twin.v1.Cancellation
-	13, // 7: twin.v1.SessionResponse.result_ack:type_name -> twin.v1.ResultAck
-	15, // 8: twin.v1.SessionResponse.analysis_request:type_name -> twin.v1.AnalysisRequest
-	11, // 9: twin.v1.Heartbeat.tasks:type_name -> twin.v1.TaskProgress
-	0,  // 10: twin.v1.TaskIdentity.kind:type_name -> twin.v1.TaskKind
-	7,  // 11: twin.v1.Assignment.task:type_name -> twin.v1.TaskIdentity
-	8,  // 12: twin.v1.Assignment.peers:type_name -> twin.v1.Peer
-	7,  // 13: twin.v1.TaskProgress.task:type_name -> twin.v1.TaskIdentity
-	7,  // 14: twin.v1.TaskResult.task:type_name -> twin.v1.TaskIdentity
-	14, // 15: twin.v1.TaskResult.failure:type_name -> twin.v1.TaskFailure
-	1,  // 16: twin.v1.TaskFailure.kind:type_name -> twin.v1.FailureKind
-	16, // 17: twin.v1.AnalysisRequest.analysis:type_name -> twin.v1.Analysis
-	2,  // 18: twin.v1.WorkerService.Session:input_type -> twin.v1.SessionRequest
-	18, // 19: twin.v1.WorkerService.FetchChunk:input_type -> twin.v1.FetchChunkRequest
-	3,  // 20: twin.v1.WorkerService.Session:output_type -> twin.v1.SessionResponse
-	19, // 21: twin.v1.WorkerService.FetchChunk:output_type -> twin.v1.FetchChunkResponse
-	20, // [20:22] is the sub-list for method output_type
-	18, // [18:20] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	7,  // 4: twin.v1.SessionResponse.redirect:type_name -> twin.v1.Redirect
+	10, // 5: twin.v1.SessionResponse.assignment:type_name -> twin.v1.Assignment
+	11, // 6: twin.v1.SessionResponse.cancellation:type_name -> twin.v1.Cancellation
+	14, // 7: twin.v1.SessionResponse.result_ack:type_name -> twin.v1.ResultAck
+	6,  // 8: twin.v1.SessionResponse.probe:type_name -> twin.v1.Probe
+	16, // 9: twin.v1.SessionResponse.analysis_request:type_name -> twin.v1.AnalysisRequest
+	12, // 10: twin.v1.Heartbeat.tasks:type_name -> twin.v1.TaskProgress
+	0,  // 11: twin.v1.TaskIdentity.kind:type_name -> twin.v1.TaskKind
+	8,  // 12: twin.v1.Assignment.task:type_name -> twin.v1.TaskIdentity
+	9,  // 13: twin.v1.Assignment.peers:type_name -> twin.v1.Peer
+	8,  // 14: twin.v1.TaskProgress.task:type_name -> twin.v1.TaskIdentity
+	8,  // 15: twin.v1.TaskResult.task:type_name -> twin.v1.TaskIdentity
+	15, // 16: twin.v1.TaskResult.failure:type_name -> twin.v1.TaskFailure
+	1,  // 17: twin.v1.TaskFailure.kind:type_name -> twin.v1.FailureKind
+	17, // 18: twin.v1.AnalysisRequest.analysis:type_name -> twin.v1.Analysis
+	2,  // 19: twin.v1.WorkerService.Session:input_type -> twin.v1.SessionRequest
+	19, // 20: twin.v1.WorkerService.FetchChunk:input_type -> twin.v1.FetchChunkRequest
+	3,  // 21: twin.v1.WorkerService.Session:output_type -> twin.v1.SessionResponse
+	20, // 22: twin.v1.WorkerService.FetchChunk:output_type -> twin.v1.FetchChunkResponse
+	21, // [21:23] is the sub-list for method output_type
+	19, // [19:21] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_twin_v1_worker_proto_init() }
@@ -1840,6 +1897,7 @@ func file_twin_v1_worker_proto_init() {
 		(*SessionResponse_Assignment)(nil),
 		(*SessionResponse_Cancellation)(nil),
 		(*SessionResponse_ResultAck)(nil),
+		(*SessionResponse_Probe)(nil),
 		(*SessionResponse_AnalysisRequest)(nil),
 	}
 	type x struct{}
@@ -1848,7 +1906,7 @@ func file_twin_v1_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twin_v1_worker_proto_rawDesc), len(file_twin_v1_worker_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
