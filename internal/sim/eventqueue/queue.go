@@ -2,11 +2,16 @@
 // queue for masses of equal timestamps, an event pool, and the grouping of deliveries into inboxes.
 package eventqueue
 
-import "github.com/kobaltline/twin/internal/sim"
+import (
+	"slices"
+
+	"github.com/kobaltline/twin/internal/sim"
+)
 
 const (
-	heapArity     = 4
 	tailCacheBits = 6
+	// previewLength is the count of items whose cache misses a caller of AppendPreview overlaps.
+	previewLength = 32
 )
 
 // listNode is an element of a singly linked list in a slice. Index 0 is the nil link.
@@ -14,8 +19,8 @@ type listNode struct {
 	item, next int32
 }
 
-// heapEntry is one item, or the list that starts at node if that is not 0.
-type heapEntry struct {
+// entry is one item, or the list that starts at node if that is not 0.
+type entry struct {
 	time       sim.Time
 	item, node int32
 }
@@ -27,11 +32,21 @@ type tailEntry struct {
 }
 
 // Queue is a priority queue of int32 items by non-negative virtual time. The first item of a time
-// is stored in a 4-ary heap. Further items share one linked list, found through a direct-mapped
-// cache, so pushing to a recently used time is O(1). A cache miss only adds heap entries.
-// The zero value is an empty queue.
+// is an entry. Further items share one linked list, found through a direct-mapped cache, so pushing
+// to a recently used time is O(1). A cache miss only adds entries.
+//
+// Entries are ordered lazily: they wait unsorted in a far tier, and move in sorted batches to a
+// near tier, which is empty only if the queue is. The zero value is an empty queue.
 type Queue struct {
-	heap     []heapEntry
+	// The near tier has the entries up to nearLimit: sorted holds the latest batch, earliest last,
+	// and heap those pushed since.
+	sorted    []entry
+	heap      entryHeap
+	nearLimit sim.Time
+	// previewStart is the lowest index in sorted that AppendPreview has returned.
+	previewStart int
+	far, scratch []entry
+
 	nodes    []listNode
 	freeNode int32
 	tails    [1 << tailCacheBits]tailEntry
@@ -43,38 +58,50 @@ func (q *Queue) getTail(time sim.Time) *tailEntry {
 
 // MinTime returns the earliest time in the queue, or sim.Never if it is empty.
 func (q *Queue) MinTime() sim.Time {
-	if len(q.heap) == 0 {
-		return sim.Never
+	earliest := sim.Never
+	if len(q.sorted) > 0 {
+		earliest = q.sorted[len(q.sorted)-1].time
 	}
-	return q.heap[0].time
+	if len(q.heap) > 0 {
+		earliest = min(earliest, q.heap[0].time)
+	}
+	return earliest
 }
 
-// PeekCount is the count of items that PeekItem can return.
-const PeekCount = 1 + heapArity
+// IsPreviewDue reports whether AppendPreview has items and all of its earlier ones are popped.
+func (q *Queue) IsPreviewDue() bool { return len(q.sorted) > 0 && len(q.sorted) <= q.previewStart }
 
-// PeekItem returns the next item for index 0, and otherwise a candidate for the one after it.
-// It returns -1 if there is none.
-func (q *Queue) PeekItem(index int) int32 {
-	if index >= len(q.heap) {
-		return -1
+// AppendPreview appends items that will be popped soon, so that the caller can prefetch their data.
+func (q *Queue) AppendPreview(items []int32) []int32 {
+	q.previewStart = max(len(q.sorted)-previewLength, 0)
+	for _, upcoming := range q.sorted[q.previewStart:] {
+		items = append(items, upcoming.item)
 	}
-	return q.heap[index].item
+	return items
 }
 
 // Push adds item at time.
 func (q *Queue) Push(time sim.Time, item int32) {
-	entry, tail := heapEntry{time: time, item: item}, q.getTail(time)
+	added, tail := entry{time: time, item: item}, q.getTail(time)
 	if tail.time == time {
-		entry.node = q.allocateNode(item)
+		added.node = q.allocateNode(item)
 		if tail.node != 0 {
-			q.nodes[tail.node].next, tail.node = entry.node, entry.node
+			q.nodes[tail.node].next, tail.node = added.node, added.node
 			return
 		}
 	}
-	*tail = tailEntry{time: time, node: entry.node}
-	q.heap = append(q.heap, entry)
-	siftUp(q.heap, len(q.heap)-1, entry)
+	*tail = tailEntry{time: time, node: added.node}
+	if q.isNearTierEmpty() {
+		q.nearLimit = time
+	}
+	if time > q.nearLimit {
+		q.far = append(q.far, added)
+	} else {
+		q.heap.push(added)
+	}
 }
+
+func (q *Queue) isNearTierEmpty() bool { return len(q.sorted)+len(q.heap) == 0 }
 
 func (q *Queue) allocateNode(item int32) int32 {
 	if node := q.freeNode; node != 0 {
@@ -88,74 +115,48 @@ func (q *Queue) allocateNode(item int32) int32 {
 	return int32(len(q.nodes) - 1)
 }
 
-func siftUp(heap []heapEntry, index int, entry heapEntry) {
-	for index > 0 && heap[(index-1)/heapArity].time > entry.time {
-		heap[index] = heap[(index-1)/heapArity]
-		index = (index - 1) / heapArity
-	}
-	heap[index] = entry
-}
-
 // PopEarliest removes all items at MinTime and appends them to items.
 func (q *Queue) PopEarliest(items []int32) []int32 {
-	for time := q.MinTime(); len(q.heap) > 0 && q.heap[0].time == time; q.removeRoot() {
-		head := q.heap[0].node
-		if items = append(items, q.heap[0].item); head == 0 {
-			continue
-		}
-		node := &q.nodes[head]
-		for node.next != 0 {
-			node = &q.nodes[node.next]
-			items = append(items, node.item)
-		}
-		node.next, q.freeNode = q.freeNode, head
-		if tail := q.getTail(time); tail.time == time {
-			tail.node = 0
-		}
+	time := q.MinTime()
+	for last := len(q.sorted) - 1; last >= 0 && q.sorted[last].time == time; last-- {
+		items = q.releaseEntry(items, q.sorted[last])
+		q.sorted = q.sorted[:last]
+	}
+	for ; len(q.heap) > 0 && q.heap[0].time == time; q.heap.removeRoot() {
+		items = q.releaseEntry(items, q.heap[0])
+	}
+	if q.isNearTierEmpty() {
+		q.refill()
+	}
+	return items
+}
+
+// releaseEntry appends the items of removed and frees its list.
+func (q *Queue) releaseEntry(items []int32, removed entry) []int32 {
+	if items = append(items, removed.item); removed.node == 0 {
+		return items
+	}
+	node := &q.nodes[removed.node]
+	for node.next != 0 {
+		node = &q.nodes[node.next]
+		items = append(items, node.item)
+	}
+	node.next, q.freeNode = q.freeNode, removed.node
+	if tail := q.getTail(removed.time); tail.time == removed.time {
+		tail.node = 0
 	}
 	return items
 }
 
 // AppendItems appends all queued items, in no particular order, without removing them.
 func (q *Queue) AppendItems(items []int32) []int32 {
-	for _, entry := range q.heap {
-		if entry.node == 0 {
-			items = append(items, entry.item)
+	for _, queued := range slices.Concat(q.sorted, q.heap, q.far) {
+		if queued.node == 0 {
+			items = append(items, queued.item)
 		}
-		for node := entry.node; node != 0; node = q.nodes[node].next {
+		for node := queued.node; node != 0; node = q.nodes[node].next {
 			items = append(items, q.nodes[node].item)
 		}
 	}
 	return items
-}
-
-// isEarlier returns 1 if a is before b and otherwise 0, without a branch.
-func isEarlier(a, b sim.Time) int { return int(uint64(a-b) >> 63) }
-
-// removeRoot moves the hole down to a leaf and sifts the last entry up from there, which avoids
-// the unpredictable branches of a sift-down.
-func (q *Queue) removeRoot() {
-	last := q.heap[len(q.heap)-1]
-	q.heap = q.heap[:len(q.heap)-1]
-	heap, index, first := q.heap, 0, 1
-	if len(heap) == 0 {
-		return
-	}
-	for ; first+heapArity <= len(heap); first = index*heapArity + 1 {
-		children := (*[heapArity]heapEntry)(heap[first:])
-		t0, t1, t2, t3 := children[0].time, children[1].time, children[2].time, children[3].time
-		left, right := isEarlier(t1, t0), 2+isEarlier(t3, t2)
-		leftTime, rightTime := t0+(t1-t0)&((t1-t0)>>63), t2+(t3-t2)&((t3-t2)>>63)
-		best := left + (right-left)&-isEarlier(rightTime, leftTime)
-		heap[index], index = children[best%heapArity], first+best
-	}
-	if best := first; first < len(heap) {
-		for child := first + 1; child < len(heap); child++ {
-			if heap[child].time < heap[best].time {
-				best = child
-			}
-		}
-		heap[index], index = heap[best], best
-	}
-	siftUp(heap, index, last)
 }

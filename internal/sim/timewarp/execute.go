@@ -3,7 +3,6 @@ package timewarp
 import (
 	"github.com/kobaltline/twin/internal/prefetch"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/sim/eventqueue"
 )
 
 const (
@@ -11,8 +10,6 @@ const (
 	// stateBytesPerStep bytes per step of the interval: small states are cheaper to save than to replay.
 	maxSaveInterval   = 64
 	stateBytesPerStep = 16
-	// minPrefetchLPs is the partition size from which LPs, events and history no longer fit the L2 cache.
-	minPrefetchLPs = 1024
 )
 
 // localLP is an LP of this partition with the data that every step uses. It fills two cache lines.
@@ -32,10 +29,10 @@ func (p *Partition) getLocalIndex(lp *localLP) int32 { return p.routes.locations
 
 // executeTime visits every LP that has an event, an anti-message, a timer or an undone step at now.
 func (p *Partition) executeTime(now sim.Time) error {
-	handles := p.fillInboxes(now)
-	if len(p.lps) >= minPrefetchLPs {
-		p.prefetchNextVisit()
+	if p.queue.IsPreviewDue() {
+		p.prefetchVisits()
 	}
+	handles := p.fillInboxes(now)
 	active := p.inboxes.ListActive()
 	p.visitCount += int64(len(active))
 	for position, index := range active {
@@ -56,18 +53,25 @@ func (p *Partition) executeTime(now sim.Time) error {
 	return err
 }
 
-// prefetchNextVisit loads the next event's LP, and the events that may follow it, into the cache.
-func (p *Partition) prefetchNextVisit() {
-	for index := eventqueue.PeekCount - 1; index >= 0; index-- {
-		item := p.queue.PeekItem(index)
-		if item>>antiMessageShift != 0 {
-			continue
+// prefetchVisits loads upcoming events and their receivers into the cache. Each loop follows one
+// more pointer for the whole batch, so that its cache misses overlap.
+func (p *Partition) prefetchVisits() {
+	p.items = p.queue.AppendPreview(p.items[:0])
+	ids := p.items[:0]
+	for _, item := range p.items {
+		if item>>antiMessageShift == 0 && !p.pool.Get(item).Target.IsTopic() {
+			ids = append(ids, int32(p.pool.Get(item).Target.LP()))
 		}
-		if event := p.pool.Get(item); index > 0 {
-			prefetch.Value(event)
-		} else if localLPs, _ := p.routes.resolve(event.Target); len(localLPs) > 0 {
-			prefetch.Value(&p.lps[localLPs[0]])
+	}
+	indexes := ids[:0]
+	for _, id := range ids {
+		if index := p.routes.locations[id]; index >= 0 {
+			indexes = append(indexes, index)
+			prefetch.Value(&p.lps[index])
 		}
+	}
+	for _, index := range indexes {
+		prefetch.DynamicValue(p.lps[index].LP)
 	}
 }
 
