@@ -40,6 +40,9 @@ func (x *Executor) Step(process *Process, now Time, inbox []Event) (outputs []Ev
 	return nil, false
 }
 
+// HasSuspended reports whether any step awaits ResumeSuspended.
+func (x *Executor) HasSuspended() bool { return x.suspendedCount > 0 }
+
 // CompletionFunc receives a step that was suspended, with its outputs as described at Executor.Step
 // and its answered calls. It must not retain either slice or use the executor.
 type CompletionFunc func(process *Process, outputs []Event, calls []Call)

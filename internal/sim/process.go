@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 )
 
 // Counters is the engine's accounting for one LP. It is saved and restored with the LP's state.
@@ -56,13 +57,14 @@ const SnapshotHeaderSize = 48
 
 // AppendSnapshot appends the counters, the length of Records and the LP's state.
 func (p *Process) AppendSnapshot(buffer []byte) []byte {
-	counters := &p.Counters
-	for _, word := range [...]uint64{
-		counters.Hash.Left, counters.Hash.Right, uint64(counters.EventCount),
-		uint64(counters.SpanEnd), uint64(counters.SpanEventCount), uint64(len(p.Records)),
-	} {
-		buffer = binary.LittleEndian.AppendUint64(buffer, word)
-	}
+	buffer = slices.Grow(buffer, SnapshotHeaderSize)[:len(buffer)+SnapshotHeaderSize]
+	header := (*[SnapshotHeaderSize]byte)(buffer[len(buffer)-SnapshotHeaderSize:])
+	binary.LittleEndian.PutUint64(header[0:], p.Counters.Hash.Left)
+	binary.LittleEndian.PutUint64(header[8:], p.Counters.Hash.Right)
+	binary.LittleEndian.PutUint64(header[16:], uint64(p.Counters.EventCount))
+	binary.LittleEndian.PutUint64(header[24:], uint64(p.Counters.SpanEnd))
+	binary.LittleEndian.PutUint64(header[32:], uint64(p.Counters.SpanEventCount))
+	binary.LittleEndian.PutUint64(header[40:], uint64(len(p.Records)))
 	if p.Failure != nil {
 		return buffer
 	}

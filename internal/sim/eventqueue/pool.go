@@ -26,6 +26,9 @@ func (p *Pool) Add(event *sim.Event) int32 {
 // Get returns the event of handle. The pointer is valid until the next Add.
 func (p *Pool) Get(handle int32) *sim.Event { return &p.events[handle] }
 
+// Release makes handle available for reuse.
+func (p *Pool) Release(handle int32) { p.free = append(p.free, handle) }
+
 // ReleaseAll makes handles available for reuse.
 func (p *Pool) ReleaseAll(handles []int32) { p.free = append(p.free, handles...) }
 

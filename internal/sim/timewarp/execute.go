@@ -32,25 +32,56 @@ func (p *Partition) executeTime(now sim.Time) error {
 	if p.queue.IsPreviewDue() {
 		p.prefetchVisits()
 	}
-	handles := p.fillInboxes(now)
-	active := p.inboxes.ListActive()
-	p.visitCount += int64(len(active))
+	var err error
+	if p.items = p.queue.PopEarliest(p.items[:0]); len(p.items) == 1 && p.items[0]>>antiMessageShift == 0 {
+		err = p.deliverEvent(p.items[0], now)
+	} else {
+		err = p.deliverItems(p.items, now)
+	}
+	if err == nil && p.executor.HasSuspended() {
+		err = p.executor.ResumeSuspended(func(process *sim.Process, outputs []sim.Event, calls []sim.Call) {
+			lp := &p.lps[p.routes.locations[process.ID]]
+			p.completeStep(lp, now, outputs, calls)
+			p.scheduleVisit(lp)
+		})
+	}
+	if p.history.isSegmentFull() {
+		p.history.closeSegment()
+	}
+	return err
+}
+
+// deliverEvent visits the receivers of the only item at now, which needs no sorting or grouping.
+func (p *Partition) deliverEvent(handle int32, now sim.Time) error {
+	localLPs, _ := p.routes.resolve(p.pool.Get(handle).Target)
+	segment := p.history.current
+	for _, index := range localLPs {
+		segment.events = append(segment.events, *p.pool.Get(handle))
+		if err := p.visitLP(index, now, len(segment.events)-1); err != nil {
+			return err
+		}
+	}
+	p.pool.Release(handle)
+	return nil
+}
+
+// deliverItems visits the LPs that the queue's items at now concern.
+func (p *Partition) deliverItems(items []int32, now sim.Time) error {
+	handles := p.fillInboxes(items, now)
+	active, segment := p.inboxes.ListActive(), p.history.current
 	for position, index := range active {
 		sim.PrefetchSteps(now, active[position+1:], func(index int32) *sim.Process { return &p.lps[index].Process })
-		if err := p.visitLP(index, now); err != nil {
+		start := len(segment.events)
+		segment.events = p.inboxes.AppendEvents(segment.events, index, &p.pool)
+		if err := p.visitLP(index, now, start); err != nil {
 			return err
 		}
 	}
 	p.inboxes.Reset()
 	p.pool.ReleaseAll(handles)
 	p.pool.ReleaseAll(p.antiMessages)
-	err := p.executor.ResumeSuspended(func(process *sim.Process, outputs []sim.Event, calls []sim.Call) {
-		p.completeStep(&p.lps[p.routes.locations[process.ID]], now, outputs, calls)
-	})
-	if p.history.isSegmentFull() {
-		p.history.closeSegment()
-	}
-	return err
+	p.antiMessages = p.antiMessages[:0]
+	return nil
 }
 
 // prefetchVisits loads upcoming events and their receivers into the cache. Each loop follows one
@@ -76,9 +107,8 @@ func (p *Partition) prefetchVisits() {
 }
 
 // fillInboxes fans the queue's items at now out to the local LPs and returns the event handles.
-func (p *Partition) fillInboxes(now sim.Time) []int32 {
-	p.items = p.queue.PopEarliest(p.items[:0])
-	handles := p.annihilate(p.inboxes.ActivateTimers(p.items, p.visitTimes, now))
+func (p *Partition) fillInboxes(items []int32, now sim.Time) []int32 {
+	handles := p.annihilate(p.inboxes.ActivateTimers(items, p.visitTimes, now))
 	for position := len(handles) - 1; position >= 0; position-- {
 		localLPs, _ := p.routes.resolve(p.pool.Get(handles[position]).Target)
 		p.inboxes.PrependAll(localLPs, handles[position])
@@ -94,24 +124,24 @@ func (p *Partition) fillInboxes(now sim.Time) []int32 {
 
 // visitLP rolls an LP back if it is already past now, and executes its step at now if it has one.
 // Stragglers and anti-messages thus take effect when they reach the front of the queue, so an LP
-// rolls back once for a whole batch of them.
-func (p *Partition) visitLP(index int32, now sim.Time) error {
+// rolls back once for a whole batch of them. The LP's new events are those of the current segment
+// from start on: the inbox is assembled in the history, so logging it needs no copy.
+func (p *Partition) visitLP(index int32, now sim.Time, start int) error {
+	p.visitCount++
 	lp := &p.lps[index]
 	if lp.lastStep.time >= now {
 		if err := p.rollBackLP(lp, now); err != nil {
 			return err
 		}
 	}
-	// The inbox is assembled in the history, so logging it needs no copy.
-	segment := p.history.current
-	start := len(segment.events)
-	segment.events = p.inboxes.AppendEvents(segment.events, index, &p.pool)
-	if lp.hasUndoneSteps {
+	segment, wakeTime, hadUndoneSteps := p.history.current, lp.WakeTime, lp.hasUndoneSteps
+	if hadUndoneSteps {
 		segment.events = p.appendUndoneInputs(segment.events, start, lp, now)
 	}
 	inbox := segment.events[start:]
 	if len(inbox) == 0 && lp.WakeTime != now {
 		p.sendOutputs(lp, now, nil)
+		p.scheduleVisit(lp)
 		return nil
 	}
 	// A safe step is logged only to extend a usable snapshot, which is cheaper than a new one later.
@@ -123,6 +153,9 @@ func (p *Partition) visitLP(index int32, now sim.Time) error {
 	sampled := p.sampler.begin()
 	if outputs, completed := p.executor.Step(&lp.Process, now, inbox); completed {
 		p.completeStep(lp, now, outputs, nil)
+		if hadUndoneSteps || lp.WakeTime != wakeTime {
+			p.scheduleVisit(lp)
+		}
 	}
 	if sampled {
 		p.sampler.end(&p.costs[index], len(inbox))
@@ -180,7 +213,6 @@ func (p *Partition) sendOutputs(lp *localLP, now sim.Time, outputs []sim.Event) 
 			p.sendEvent(&outputs[index])
 		}
 	}
-	p.scheduleVisit(lp)
 }
 
 // scheduleVisit queues the next visit of lp, for its timer or for an undone step.
