@@ -81,8 +81,11 @@ func (p *Partition) listCrossingEvents(cutTime sim.Time) []sim.Event {
 	var events []sim.Event
 	// balances holds each event's copies minus its anti-messages.
 	balances := map[sim.Event]int{}
-	for index := range p.undone {
-		for _, event := range p.undone[index].inputs {
+	for _, undone := range p.undone {
+		if undone == nil {
+			continue
+		}
+		for _, event := range undone.inputs {
 			if balances[event] == 0 { // One delivered publication is an input of several LPs.
 				events, balances[event] = append(events, event), 1
 			}

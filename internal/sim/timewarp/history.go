@@ -57,6 +57,15 @@ type segment struct {
 	generation uint32
 }
 
+// newSegment returns an empty segment with slightly more capacity than previous has used.
+func newSegment(previous *segment) *segment {
+	return &segment{
+		steps:     make([]stepRecord, 0, len(previous.steps)*9/8),
+		events:    make([]sim.Event, 0, len(previous.events)*9/8),
+		snapshots: make([]byte, 0, len(previous.snapshots)*9/8),
+	}
+}
+
 func (s *segment) measureSize() int64 {
 	return int64(len(s.steps)*stepRecordBytes + len(s.events)*eventBytes + len(s.snapshots) + s.callBytes)
 }
@@ -97,7 +106,7 @@ func (h *history) closeSegment() {
 	if last := len(h.free) - 1; last >= 0 {
 		h.currentIndex, h.free = h.free[last], h.free[:last]
 	} else {
-		h.currentIndex, h.segments = int32(len(h.segments)), append(h.segments, &segment{})
+		h.currentIndex, h.segments = int32(len(h.segments)), append(h.segments, newSegment(h.current))
 	}
 	h.current = h.segments[h.currentIndex]
 	h.generation++

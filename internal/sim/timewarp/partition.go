@@ -22,10 +22,12 @@ type Partition struct {
 	executor *sim.Executor
 	// lps, undone, costs and visitTimes are indexed by local index.
 	lps    []localLP
-	undone []undoneSteps
+	undone []*undoneSteps
 	costs  []lpCost
 	// visitTimes holds the time of each LP's latest entry in queue.
 	visitTimes []sim.Time
+	// freeUndone holds empty stacks. An LP without undone steps has nil in undone.
+	freeUndone []*undoneSteps
 
 	// queue holds message handles, and LP visits as complemented local indexes. Every kind of pending
 	// work has an entry, so its minimum is the partition's contribution to GVT.
@@ -83,7 +85,7 @@ func NewPartition(model sim.Model, layout Layout, index int, send SendFunc, opti
 		model: model, options: options, index: index, send: send,
 		routes:     newRoutingTable(&model, layout, index),
 		lps:        make([]localLP, len(ids)),
-		undone:     make([]undoneSteps, len(ids)),
+		undone:     make([]*undoneSteps, len(ids)),
 		costs:      make([]lpCost, len(ids)),
 		history:    newHistory(),
 		isHeld:     map[sim.Event]bool{},

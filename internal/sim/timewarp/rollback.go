@@ -13,6 +13,21 @@ type undoneSteps struct {
 	inputs, outputs []sim.Event
 }
 
+// acquireUndoneSteps returns the stacks of lp. An LP without any gets the most recently emptied
+// ones, which are still in the cache.
+func (p *Partition) acquireUndoneSteps(lp *localLP) *undoneSteps {
+	index, last := p.getLocalIndex(lp), len(p.freeUndone)-1
+	switch {
+	case lp.hasUndoneSteps:
+	case last >= 0:
+		p.undone[index], p.freeUndone = p.freeUndone[last], p.freeUndone[:last]
+	default:
+		p.undone[index] = &undoneSteps{}
+	}
+	lp.hasUndoneSteps = true
+	return p.undone[index]
+}
+
 func appendReversed(stack, events []sim.Event) []sim.Event {
 	for index := range slices.Backward(events) {
 		stack = append(stack, events[index])
@@ -22,7 +37,7 @@ func appendReversed(stack, events []sim.Event) []sim.Event {
 
 // rollBackLP undoes the steps of lp at or after target, of which there is at least one.
 func (p *Partition) rollBackLP(lp *localLP, target sim.Time) error {
-	undone, eventCount := &p.undone[p.getLocalIndex(lp)], lp.Counters.EventCount
+	undone, eventCount := p.acquireUndoneSteps(lp), lp.Counters.EventCount
 	var earliest stepLink
 	for lp.lastStep.time >= target {
 		if earliest = lp.lastStep; earliest.segment == unloggedSegment {
@@ -36,7 +51,7 @@ func (p *Partition) rollBackLP(lp *localLP, target sim.Time) error {
 	if err := p.reconstructState(lp, earliest); err != nil {
 		return err
 	}
-	lp.hasUndoneSteps, lp.saveInterval, lp.stepsUntilSave = true, lp.saveInterval/2, 0
+	lp.saveInterval, lp.stepsUntilSave = lp.saveInterval/2, 0
 	p.stats.Rollbacks++
 	if p.history.segments[earliest.segment].generation >= p.throttle.shrinkGeneration {
 		p.throttle.undoneCount += eventCount - lp.Counters.EventCount
@@ -92,7 +107,7 @@ func (p *Partition) rollBackAll(target sim.Time) error {
 // appendUndoneInputs moves the rolled-back inputs of lp at now that are not cancelled to events,
 // and sorts them together with the new inputs, events[start:].
 func (p *Partition) appendUndoneInputs(events []sim.Event, start int, lp *localLP, now sim.Time) []sim.Event {
-	undone, newEnd := &p.undone[p.getLocalIndex(lp)], len(events)
+	undone, newEnd := p.undone[p.getLocalIndex(lp)], len(events)
 	for top := len(undone.inputs) - 1; top >= 0 && undone.inputs[top].ReceiveTime == now; top-- {
 		if !p.isCancelled(&undone.inputs[top]) {
 			events = append(events, undone.inputs[top])
@@ -108,7 +123,7 @@ func (p *Partition) appendUndoneInputs(events []sim.Event, start int, lp *localL
 // resendLazily compares the outputs of the step of lp at now with those that it had sent at now
 // before a rollback. It cancels those that it no longer sends and sends only the new ones.
 func (p *Partition) resendLazily(lp *localLP, now sim.Time, outputs []sim.Event) {
-	undone := &p.undone[p.getLocalIndex(lp)]
+	undone := p.undone[p.getLocalIndex(lp)]
 	for top := len(undone.outputs) - 1; top >= 0 && undone.outputs[top].SendTime == now; top-- {
 		previous := &undone.outputs[top]
 		for ; len(outputs) > 0 && sim.CompareEvents(&outputs[0], previous) < 0; outputs = outputs[1:] {
@@ -125,7 +140,9 @@ func (p *Partition) resendLazily(lp *localLP, now sim.Time, outputs []sim.Event)
 	for index := range outputs {
 		p.sendEvent(&outputs[index])
 	}
-	lp.hasUndoneSteps = len(undone.inputs)+len(undone.outputs) > 0
+	if len(undone.inputs)+len(undone.outputs) == 0 {
+		lp.hasUndoneSteps, p.undone[p.getLocalIndex(lp)], p.freeUndone = false, nil, append(p.freeUndone, undone)
+	}
 }
 
 // getNextTime returns the time of the earliest rolled-back step with an event. Its outputs must be
