@@ -3,11 +3,14 @@ package sim
 import (
 	"bytes"
 	"fmt"
+
+	"golang.org/x/sys/cpu"
 )
 
 // Context is an LP's access to the engine during one step. Invalid arguments panic, which the
 // engine reports as a failure of the LP if the step commits.
 type Context struct {
+	_       cpu.CacheLinePad
 	model   *Model
 	sorter  *EventSorter
 	process *Process
@@ -20,6 +23,7 @@ type Context struct {
 	// calls holds all calls of this step; those from answeredCount on await their replies.
 	calls         []Call
 	answeredCount int
+	_             cpu.CacheLinePad
 }
 
 // Now returns the virtual time of the step.

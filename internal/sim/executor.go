@@ -2,12 +2,16 @@ package sim
 
 import (
 	"fmt"
+
+	"golang.org/x/sys/cpu"
 )
 
 // Executor runs LP steps for an engine: it enforces the event budget, converts panics to failures,
 // batches calls, numbers and hashes outputs, and updates the Process. Models do not use it.
-// It is not safe for concurrent use.
+// It is not safe for concurrent use. Every step writes to it and to a Context, so both are padded
+// against false sharing between partitions.
 type Executor struct {
+	_ cpu.CacheLinePad
 	// ExecutedCount is the count of events passed to Step, and CoastedCount of those passed to Replay.
 	ExecutedCount, CoastedCount int64
 
@@ -17,11 +21,14 @@ type Executor struct {
 	suspendedCount int
 	batch          []Call
 	replies        [][]byte
+	_              cpu.CacheLinePad
 }
 
 // NewExecutor returns an executor for the LPs of model.
 func NewExecutor(model *Model) *Executor {
-	return &Executor{model: model, contexts: []*Context{{model: model, sorter: &EventSorter{}}}}
+	const contextCapacity = 16 // Fills whole cache lines.
+	first := &Context{model: model, sorter: &EventSorter{}}
+	return &Executor{model: model, contexts: append(make([]*Context, 0, contextCapacity), first)}
 }
 
 // Step executes one step of process. If the step completes, Step returns its events, sorted by
