@@ -53,7 +53,7 @@ func (p *Partition) appendMessage(partitions []int32, message []byte, receiveTim
 
 // isFlushDue reports whether a busy partition has done enough work to amortize its outgoing frames.
 func (p *Partition) isFlushDue() bool {
-	return p.countWork()-p.workAtFlush >= min(minWorkPerFrame*int64(len(p.dirtyPeers)), reportWorkInterval)
+	return p.countWork()-p.workAtFlush >= min(minWorkPerFrame*int64(len(p.dirtyPeers)), maxReportWork)
 }
 
 // flushEventFrames sends all outgoing event frames.

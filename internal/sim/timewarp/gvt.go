@@ -17,8 +17,9 @@ const (
 	treeArity = 16
 	// trackedEpochs exceeds the count of epochs whose frames can be in flight at once.
 	trackedEpochs = 4
-	// reportWorkInterval is the work after which a partition reports although it is not throttled.
-	reportWorkInterval = 4096
+	// These are the bounds of computeReportInterval.
+	minReportWork = 1024
+	maxReportWork = 4096
 )
 
 func getParent(partition int) int { return (partition - 1) / treeArity }
@@ -127,6 +128,12 @@ func (p *Partition) receiveReport(reader *wire.Reader) error {
 	return g.report.mergeEncoded(reader)
 }
 
+// computeReportInterval returns the work after which a partition reports although it is not
+// throttled. Short rounds keep the history in the CPU cache, but each flushes a frame to every peer.
+func (p *Partition) computeReportInterval() int64 {
+	return min(max(minWorkPerFrame*int64(len(p.peers)), minReportWork), maxReportWork)
+}
+
 // isReportDue reports whether the protocol permits a report and the report would be useful. The
 // partition that holds GVT back does not report until it has advanced, which paces the rounds.
 func (p *Partition) isReportDue() bool {
@@ -135,7 +142,7 @@ func (p *Partition) isReportDue() bool {
 		next < p.safeTime && !p.isAlone() {
 		return false
 	}
-	return p.countWork()-g.workAtReport >= reportWorkInterval || p.checkpointRequested ||
+	return p.countWork()-g.workAtReport >= p.computeReportInterval() || p.checkpointRequested ||
 		next > p.computeExecutionLimit() || next >= p.safeTime && next > p.throttle.computeReportTime(g.bounds)
 }
 

@@ -12,7 +12,7 @@ const (
 	// A segment closes when its steps, each weighted by the inverse of its LP's longest save
 	// interval, add up to segmentCapacity. Small states thus get short segments, which stay in the
 	// CPU cache, and large states get long ones, which amortize their first snapshot.
-	segmentCapacity = 128 * maxSaveInterval
+	segmentCapacity = 512 * maxSaveInterval
 	maxSegmentBytes = 1 << 20
 	// unloggedSegment is the segment of a step that is not in the history.
 	unloggedSegment = -1
