@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/sim/phold"
 	"github.com/kobaltline/twin/internal/sim/sequential"
 	"github.com/kobaltline/twin/internal/sim/simtest"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
@@ -117,5 +118,18 @@ func TestEveryCheckpointIsCompleteWhileOutputIsHeld(t *testing.T) {
 			resumed := simtest.Network{Seed: seed, Layout: simtest.NewBlockLayout(model.LPCount, 1), Options: timewarp.Options{Resume: checkpoint}}
 			checkNetworkRun(t, resumed, model, expected)
 		}
+	}
+}
+
+// The random models are too small for the queue's sorted batches.
+func TestLargeQueuesMatchSequentialEngine(t *testing.T) {
+	t.Parallel()
+	model, err := phold.NewStormModel(phold.StormParameters{
+		Parameters: phold.Parameters{LPCount: 3000, RemoteProbability: 0.5, Lookahead: 0.01, EndTime: 3}, HotLPCount: 30, Factor: 20,
+	})
+	testsupport.RequireNoError(t, err)
+	expected := runSequential(t, model)
+	for seed := *firstSeed; seed <= *firstSeed+*seedCount/100; seed++ {
+		checkNetworkRun(t, simtest.NewRandomNetwork(seed, model.LPCount), model, expected)
 	}
 }
