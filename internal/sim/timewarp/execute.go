@@ -207,11 +207,14 @@ func (p *Partition) completeStep(lp *localLP, now sim.Time, outputs []sim.Event,
 
 func (p *Partition) sendOutputs(lp *localLP, now sim.Time, outputs []sim.Event) {
 	if lp.hasUndoneSteps {
+		p.routeOutbox() // An event must precede its anti-message.
 		p.resendLazily(lp, now, outputs)
-	} else {
-		for index := range outputs {
-			p.sendEvent(&outputs[index])
-		}
+		return
+	}
+	for index := range outputs {
+		p.outbox = append(p.outbox, outputs[index])
+		p.outboxTime = min(p.outboxTime, outputs[index].ReceiveTime)
+		p.routes.prefetchRoute(outputs[index].Target)
 	}
 }
 

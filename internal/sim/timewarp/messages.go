@@ -19,9 +19,20 @@ const (
 	antiMessageShift = 30
 )
 
+// maxOutboxLength is the count of events at which the outbox is routed although none is due.
+const maxOutboxLength = 32
+
 // enqueue adds a message to the queue, once for all of its local receivers.
 func (p *Partition) enqueue(event *sim.Event, sign messageSign) {
 	p.queue.Push(event.ReceiveTime, p.pool.Add(event)|int32(sign)<<antiMessageShift)
+}
+
+// routeOutbox sends the events in the outbox. It must run before any of them is due.
+func (p *Partition) routeOutbox() {
+	for index := range p.outbox {
+		p.sendEvent(&p.outbox[index])
+	}
+	p.outbox, p.outboxTime = p.outbox[:0], sim.Never
 }
 
 func (p *Partition) sendEvent(event *sim.Event) {

@@ -36,6 +36,11 @@ type Partition struct {
 	history history
 	inboxes *eventqueue.Inboxes
 
+	// outbox holds sent events while their routes are prefetched, and outboxTime their earliest
+	// receive time. It is empty outside executeUntil.
+	outbox     []sim.Event
+	outboxTime sim.Time
+
 	peers []peer
 	// dirtyPeers lists the peers with a non-empty outgoing frame.
 	dirtyPeers  []int32
@@ -95,6 +100,7 @@ func NewPartition(model sim.Model, layout Layout, index int, send SendFunc, opti
 		gvt:        newGVTState(index, layout.PartitionCount),
 		throttle:   newThrottle(&model, layout.PartitionCount, options.Throttle),
 		cutTime:    sim.Never,
+		outboxTime: sim.Never,
 	}
 	p.executor = sim.NewExecutor(&p.model)
 	for localIndex, id := range ids {
@@ -168,7 +174,11 @@ func (p *Partition) executeUntil(limit sim.Time, workLimit int64) error {
 		if err := p.executeTime(now); err != nil {
 			return err
 		}
+		if p.outboxTime <= p.queue.MinTime() || len(p.outbox) >= maxOutboxLength {
+			p.routeOutbox()
+		}
 	}
+	p.routeOutbox()
 	elapsed := p.readClock() - start
 	p.density.addExecutionTime(elapsed)
 	p.throttle.busyNanoseconds += elapsed

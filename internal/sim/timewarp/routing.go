@@ -3,6 +3,7 @@ package timewarp
 import (
 	"fmt"
 
+	"github.com/kobaltline/twin/internal/prefetch"
 	"github.com/kobaltline/twin/internal/sim"
 )
 
@@ -67,6 +68,12 @@ func newRoutingTable(model *sim.Model, layout Layout, index int) routingTable {
 		table.bounds = append(table.bounds, int32(len(table.destinations)))
 	}
 	return table
+}
+
+func (t *routingTable) prefetchRoute(target sim.Target) {
+	if !target.IsTopic() {
+		prefetch.Value(&t.locations[target])
+	}
 }
 
 func (t *routingTable) resolve(target sim.Target) (localLPs, remotePartitions []int32) {
