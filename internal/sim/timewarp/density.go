@@ -12,6 +12,11 @@ const (
 	minUrgentPermille     = 300
 	minDenseNanoseconds   = 15_000
 	denseRoundTripDivisor = 4
+	// A run is dense if one partition in denseRunDivisor is. The others then stop speculating too:
+	// they would only delay the GVT rounds for which the dense ones wait. That holds only if a round
+	// can take under fastRoundNanoseconds; otherwise the rounds that they save are worth more.
+	denseRunDivisor      = 4
+	fastRoundNanoseconds = 50_000
 )
 
 // densityEstimator decides whether speculation can pay. Speculation hides at most one round trip
@@ -27,6 +32,10 @@ type densityEstimator struct {
 	urgentPermille int64
 	// roundTripNanoseconds is the shortest recent wait for the next step of the GVT protocol, or 0.
 	roundTripNanoseconds, waitStartNanoseconds int64
+	// isRunDense is the outcome of the latest GVT round; see denseRunDivisor.
+	isRunDense bool
+	// hasFastRounds is true once a round trip has taken under fastRoundNanoseconds.
+	hasFastRounds bool
 }
 
 func (d *densityEstimator) countTime(now sim.Time, model *sim.Model) {
@@ -47,6 +56,7 @@ func (d *densityEstimator) endWait(now int64) {
 	d.roundTripNanoseconds += d.roundTripNanoseconds / slowSmoothing
 	if elapsed := now - d.waitStartNanoseconds; d.roundTripNanoseconds == 0 || elapsed < d.roundTripNanoseconds {
 		d.roundTripNanoseconds = elapsed
+		d.hasFastRounds = d.hasFastRounds || elapsed < fastRoundNanoseconds
 	}
 }
 

@@ -40,10 +40,14 @@ type gvtSummary struct {
 	// cutTime announces a checkpoint in a result. Otherwise it is sim.Never.
 	cutTime     sim.Time
 	frameCounts []int64
+	// denseCount is the count of partitions whose lookahead windows are dense. A result has 0
+	// unless the rounds of partition 0 are fast.
+	denseCount uint64
 }
 
 func (s *gvtSummary) reset() {
 	s.timeBounds, s.cutTime = timeBounds{sim.Never, sim.Never, sim.Never}, sim.Never
+	s.denseCount = 0
 	clear(s.frameCounts)
 }
 
@@ -58,7 +62,7 @@ func (s *gvtSummary) appendTo(buffer []byte) []byte {
 	for _, count := range s.frameCounts {
 		buffer = wire.AppendUint(buffer, count)
 	}
-	return buffer
+	return wire.AppendUint(buffer, s.denseCount)
 }
 
 // mergeEncoded merges the output of appendTo into s.
@@ -68,6 +72,7 @@ func (s *gvtSummary) mergeEncoded(reader *wire.Reader) error {
 	for index := range s.frameCounts {
 		s.frameCounts[index] += int64(reader.ReadUint())
 	}
+	s.denseCount += reader.ReadUint()
 	return reader.Finish()
 }
 
@@ -156,12 +161,18 @@ func (p *Partition) sendReport() error {
 		own = timeBounds{min(own.minimum, receiveTime), min(own.horizon, receiveTime), min(own.frontier, receiveTime)}
 	}
 	g.report.mergeBounds(own)
+	if p.density.isDense() {
+		g.report.denseCount++
+	}
 	g.epoch++
 	g.childReportCount, g.sentMinimum, g.reportedMinimum, g.workAtReport = 0, sim.Never, own.minimum, p.countWork()
 	defer g.report.reset()
 	p.density.waitStartNanoseconds = p.readClock()
 	if p.index > 0 {
 		return p.sendSummary(getParent(p.index), frameReport, &g.report)
+	}
+	if !p.density.hasFastRounds {
+		g.report.denseCount = 0
 	}
 	if p.checkpointRequested && p.cutTime == sim.Never {
 		// No partition has treated a step at or after any horizon so far as safe. The cut is also later
@@ -206,6 +217,7 @@ func (p *Partition) completeRound(result *gvtSummary) error {
 	g.completedRounds++
 	g.bounds = timeBounds{max(g.bounds.minimum, result.minimum), max(g.bounds.horizon, result.horizon), result.frontier}
 	g.reportedMinimum = 0
+	p.density.isRunDense = result.denseCount*denseRunDivisor >= uint64(len(p.peers))
 	p.cutTime = min(p.cutTime, result.cutTime)
 	p.collectFossils()
 	window := p.throttle.window

@@ -138,7 +138,7 @@ func (p *Partition) computeExecutionLimit() sim.Time {
 	limit, gvt := p.safeTime-1, p.gvt.bounds.minimum
 	switch {
 	case p.options.Throttle.Conservative || p.isAlone():
-	case p.density.isDense() && p.throttle.isAdaptive():
+	case (p.density.isDense() || p.density.isRunDense) && p.throttle.isAdaptive():
 		if p.gvt.isDrained() {
 			limit = max(limit, gvt) // Output held by another partition can keep safeTime at GVT.
 		}
