@@ -152,3 +152,23 @@ func TestAuditYieldsToRehearsals(t *testing.T) {
 		t.Fatalf("%d audits completed on the idle cluster; expected 1", count)
 	}
 }
+
+func TestTasksWaitForAStalledLedger(t *testing.T) {
+	const changeCount, scenarioCount, slotCount = 10, 50, 4 * (8 + 1)
+	s := newSimulation(t, 4, 8)
+	s.isLedgerStalled = true
+	for index := range changeCount {
+		s.mustSubmit(fmt.Sprint("change-", index), "alice", scenarioCount)
+	}
+	s.advance(2 * time.Minute)
+	if count := len(s.saves); count < maxPendingSaves || count > maxPendingSaves+2*slotCount {
+		t.Fatalf("%d results await the ledger, expected %d and at most two more per slot", count, maxPendingSaves)
+	}
+	s.isLedgerStalled = false
+	for _, save := range s.saves {
+		s.scheduler.ConfirmSave(save, nil)
+	}
+	if s.advance(2 * time.Minute); len(s.completed) != changeCount {
+		t.Errorf("%d rehearsals completed after the stall, expected %d", len(s.completed), changeCount)
+	}
+}

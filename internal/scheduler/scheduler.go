@@ -19,6 +19,9 @@ const (
 	// adoptionPeriod delays a new leader's first assignments, so that workers can
 	// report the tasks that they already run.
 	adoptionPeriod = 300 * time.Millisecond
+	// No task starts while maxPendingSaves results await the ledger. Otherwise a large cluster
+	// outruns it, and submissions time out behind the verdicts.
+	maxPendingSaves = 256
 )
 
 // Config holds the parameters of a Scheduler.
@@ -74,6 +77,9 @@ type Scheduler struct {
 	output                        Output
 	counters                      Counters
 
+	// pendingSaveCount counts the Saves of earlier steps that ConfirmSave has not reported.
+	pendingSaveCount int
+
 	rehearsals map[string]*rehearsal
 	tasks      map[string]*task
 	flows      []*flow
@@ -121,7 +127,7 @@ func (s *Scheduler) Step(now time.Time) Output {
 		s.classifyWorkers(now)
 		s.selectStandbyWorkers()
 	}
-	if now.Sub(s.startedAt) >= adoptionPeriod && len(s.tasks) > 0 {
+	if now.Sub(s.startedAt) >= adoptionPeriod && s.pendingSaveCount < maxPendingSaves && len(s.tasks) > 0 {
 		pass := s.newPlacement(now)
 		pass.duplicateStragglers(func(w *worker) bool { return w.probe.isOverdue })
 		pass.placeQueuedTasks()
@@ -138,6 +144,7 @@ func (s *Scheduler) Step(now time.Time) Output {
 		s.lastBusy = now
 	}
 	s.lastStep = now
+	s.pendingSaveCount += len(s.output.Saves)
 	output := s.output
 	s.output = Output{}
 	return output

@@ -32,6 +32,9 @@ type simulation struct {
 	// getFailure returns the failure with which an attempt ends, or nil.
 	getFailure func(*simulatedWorker, *twinv1.TaskIdentity) *twinv1.TaskFailure
 
+	// isLedgerStalled leaves it to the test to confirm the saves.
+	isLedgerStalled bool
+
 	unfinished map[string]Rehearsal
 	saveCounts map[string]int
 	saves      []Save
@@ -257,7 +260,9 @@ func (s *simulation) performOutput(output Output) {
 			s.saves = append(s.saves, save)
 			s.saveCounts[save.Result.GetTask().GetChangeDigest()+save.Result.GetTask().GetScenarioDigest()]++
 		}
-		s.scheduler.ConfirmSave(save, nil)
+		if !s.isLedgerStalled {
+			s.scheduler.ConfirmSave(save, nil)
+		}
 	}
 	for _, completion := range output.Completions {
 		r, isUnfinished := s.unfinished[completion.RehearsalID]
