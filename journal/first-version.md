@@ -26,3 +26,25 @@ The first test of `twin explain` expected `crash: always` to fail without any co
 the model applied crash settings on a start or a push, and the initial hosts of a `deployed` scenario have
 neither. The staged scenarios still blocked the change, which is why whole rehearsals looked right. The fix
 precedes the tag, and a test now deploys every key and requires an effect.
+
+## The total against v0.1.0
+
+`scripts/bench-rehearsal 40000 3000 60000 SEED` at v0.1.0 and at `d509858`, alternately, on a 32-core virtual machine that ran
+nothing else. The seeds 8201, 8202 and 8203 were new. The last column is the median of the three ratios.
+
+| Row | v0.1.0 | `d509858` | Gain |
+|---|---|---|---|
+| Safe change on a fresh snapshot, s | 6.6, 5.7, 5.9 | 2.1, 2.2, 2.6 | 2.6x |
+| Safe change, controls stored, s | 1.5, 1.6, 2.4 | 0.5, 0.3, 0.5 | 4.8x |
+| The same, core-seconds | 29.9, 29.3, 45.5 | 2.9, 1.5, 1.7 | 20x |
+| Harmful change, controls stored, s | 12.7, 12.8, 22.0 | 4.9, 2.3, 3.7 | 5.6x |
+| The same, core-seconds | 262, 205, 408 | 63, 39, 74 | 5.2x |
+| `--no-reuse`, s | 2.8, 4.3, 3.8 | 1.9, 2.2, 1.8 | 2.0x |
+| The same, core-seconds | 56.6, 64.0, 76.4 | 23.9, 26.6, 27.4 | 2.4x |
+| `snapshot create`, s | 2.7, 3.6, 3.6 | 2.3, 3.1, 3.1 | 1.2x |
+| Sum of peak memory, GiB | 4.1, 3.9, 4.1 | 4.9, 4.5, 5.0 | 0.84x |
+
+The host had other tenants. They delayed both versions in the first pair, but mostly v0.1.0 in the other two, so the first
+pair's ratios are the cautious ones: 3.0x and 10x for the safe change with stored controls, 2.6x and 4.2x for the harmful one,
+and 1.5x and 2.4x for `--no-reuse`. The model and the replicate rule changed between the versions too, so the two do not
+execute the same events.
