@@ -46,6 +46,27 @@ All gave right digests, at one lookahead per GVT round. I had tuned on 4 partiti
 | Sending frames only after 64 events of work each (measured with the third fix and wider prefetching) | PHOLD over TCP 8.9 to 10.1 and 10.9 to 13.6 million events/s; no gain in one process |
 | Density floor from 60 to 15 µs | In one process, `zone-loss-1` 0.39 to 0.35 s (conservative 0.28) and `surge-spike` 0.44 to 0.33 s (conservative 0.33); separate sessions |
 
+## Density is a property of the run
+
+In one process Time Warp still trailed the conservative engine. Partitions with little work were not dense, ran ahead,
+and reported late, while the dense ones waited for the round. GVT reports now count the dense partitions. Medians of
+nine alternating runs in ms, 16 partitions, on the shared development machine:
+
+| Rule | `no-fault` | `zone-loss-1` | `surge-spike` | `restart-storm` |
+|---|---|---|---|---|
+| Conservative engine | 52 | 135 | 185 | 179 |
+| Each partition decides alone | 40 | 161 | 173 | 226 |
+| The same with a density floor of 2 µs | 45 | 139 | 189 | 235 |
+| All stop speculating if one is dense | 49 | 139 | 175 | 169 |
+| All stop if a quarter are dense (chosen) | 48 | 127 | 180 | 179 |
+
+It costs `no-fault` 8 ms. Over TCP it raised `restart-storm` from 360 to 600 rounds and from 0.40 to 0.48 s, so it applies
+only once partition 0 has seen a round of under 50 µs. Quiet, with the changes of kernel-throughput.md, three medians of
+seven: `zone-loss-1` went from 173, 162, 157 ms to 135, 125, 120 (conservative 131, 125, 125), and `restart-storm` from
+237, 224, 218 to 168, 123, 122 (conservative 130, 125, 124). These runs were repeated within one process. The slowest
+of each seven took 270 to 320 ms for Time Warp, which always ran first, and 130 to 170 for the conservative engine;
+I did not separate warm-up from an effect of the engine.
+
 ## Why one run does not get 6 times faster on 16 processes
 
 I timed every step (best of three sequential runs) and summed, over the lookahead windows, the busiest partition's time.

@@ -70,4 +70,5 @@ three on a quiet 32-core VM; the others are single runs on the loaded developmen
 Time Warp needs a half to a twelfth of the rounds, so it wins wherever a round crosses a socket. It loses by a quarter
 on `zone-loss-1` in shared memory, where rounds are cheap and the state it saves in sparse periods buys little. The
 larger surprise is the last column. The model turned out about ten times cheaper than its prototype, and across processes
-one core beats both parallel engines. See optimism-control.md for the critical path.
+one core beats both parallel engines. See optimism-control.md for the critical path, and for the later rule that closed
+the gap in shared memory.
