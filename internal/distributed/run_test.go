@@ -18,6 +18,7 @@ import (
 	"github.com/kobaltline/twin/internal/sim/phold"
 	"github.com/kobaltline/twin/internal/sim/sequential"
 	"github.com/kobaltline/twin/internal/sim/simtest"
+	"github.com/kobaltline/twin/internal/testsupport"
 	"github.com/kobaltline/twin/internal/transport/transporttest"
 )
 
@@ -170,7 +171,7 @@ func (r *testRun) finish() *Outcome {
 
 func (c *testCluster) waitUntilIdle() {
 	c.t.Helper()
-	transporttest.WaitUntil(c.t, "no node hosts a partition", func() bool {
+	testsupport.WaitUntil(c.t, "no node hosts a partition", func() bool {
 		return !slices.ContainsFunc(c.nodes, func(node *Node) bool { return node.PartitionCount() > 0 })
 	})
 }
@@ -202,7 +203,7 @@ func TestRunResumesFromCheckpointWhenPeerFails(t *testing.T) {
 			run := cluster.startRun(0, 4, slowModel)
 			run.waitForCopies()
 			injectFault(cluster)
-			transporttest.WaitUntil(t, "the next attempt starts", func() bool { return cluster.nodes[0].counters.ResumedAttempts.Load() > 0 })
+			testsupport.WaitUntil(t, "the next attempt starts", func() bool { return cluster.nodes[0].counters.ResumedAttempts.Load() > 0 })
 			// Healing delivers the held bytes of the failed attempt.
 			cluster.proxies[3].CutToTarget.Store(false)
 			cluster.proxies[3].CutFromTarget.Store(false)
@@ -222,7 +223,7 @@ func TestRunResumesWhenTwoPeersAreCutFromEachOther(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer connection.Release()
-	transporttest.WaitUntil(t, "the coordinator has the connection", func() bool { return cluster.nodes[0].transport.ConnectionCount() == 1 })
+	testsupport.WaitUntil(t, "the coordinator has the connection", func() bool { return cluster.nodes[0].transport.ConnectionCount() == 1 })
 	run := cluster.startRun(0, 3, slowModel)
 	run.waitForCopies()
 	cluster.proxies[2].CutToTarget.Store(true)
@@ -246,7 +247,7 @@ func TestRunSurvivesCoordinatorAndItsSuccessor(t *testing.T) {
 	if expectedTime == 0 || outcome.ResumeTime < expectedTime || outcome.AttemptCount < 3 {
 		t.Errorf("attempt %d resumed at %d, expected attempt 3 at %d", outcome.AttemptCount, outcome.ResumeTime, expectedTime)
 	}
-	transporttest.WaitUntil(t, "the copies are deleted", func() bool { return cluster.nodes[3].checkpoints.loadCheckpoint(slowModel) == nil })
+	testsupport.WaitUntil(t, "the copies are deleted", func() bool { return cluster.nodes[3].checkpoints.loadCheckpoint(slowModel) == nil })
 }
 
 func TestRefusingPeersAreReplaced(t *testing.T) {
@@ -273,7 +274,7 @@ func TestTypedFailureOfPeerEndsTheRun(t *testing.T) {
 func TestCancellationStopsAllPartitions(t *testing.T) {
 	cluster := startCluster(t, 3)
 	run := cluster.startRun(0, 3, slowModel)
-	transporttest.WaitUntil(t, "GVT advances", func() bool { return run.gvt.Load() > 0 })
+	testsupport.WaitUntil(t, "GVT advances", func() bool { return run.gvt.Load() > 0 })
 	run.cancel()
 	if <-run.done; !errors.Is(run.err, context.Canceled) {
 		t.Errorf("Run returned %v, expected cancellation", run.err)
@@ -287,7 +288,7 @@ func TestHotLPsMoveAtCheckpoint(t *testing.T) {
 		// Equal costs deal the LPs in turn, which puts every slow one in partition 0.
 		job.Costs, job.DisableRebalancing = make([]int64, job.Model.LPCount), false
 	})
-	transporttest.WaitUntil(t, "the LPs are rebalanced", func() bool { return cluster.nodes[0].counters.Rebalances.Load() > 0 })
+	testsupport.WaitUntil(t, "the LPs are rebalanced", func() bool { return cluster.nodes[0].counters.Rebalances.Load() > 0 })
 	if outcome := run.finish(); outcome.RebalanceCount == 0 || outcome.ResumeTime == 0 {
 		t.Errorf("run has %d rebalances and resumed at %d", outcome.RebalanceCount, outcome.ResumeTime)
 	}
@@ -303,9 +304,9 @@ func TestRunIsSplitLater(t *testing.T) {
 			return PlaceRoundRobin(cluster.addresses, int(partitionCount.Load()))(isUsable)
 		}
 	})
-	transporttest.WaitUntil(t, "GVT advances", func() bool { return run.gvt.Load() > 0 })
+	testsupport.WaitUntil(t, "GVT advances", func() bool { return run.gvt.Load() > 0 })
 	partitionCount.Store(3)
-	transporttest.WaitUntil(t, "a peer hosts a partition", func() bool { return cluster.nodes[2].PartitionCount() > 0 })
+	testsupport.WaitUntil(t, "a peer hosts a partition", func() bool { return cluster.nodes[2].PartitionCount() > 0 })
 	outcome := run.finish()
 	if count := outcome.MultiWorkerEventCount; outcome.PartitionCount != 3 || count <= 0 || count >= outcome.Result.Stats.EventsCommitted {
 		t.Errorf("%d partitions committed %d of %d events, expected 3 and a part", outcome.PartitionCount, count, outcome.Result.Stats.EventsCommitted)

@@ -6,12 +6,12 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"reflect"
 	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 const (
@@ -39,48 +39,34 @@ func writeFleetDirectory(t *testing.T, replacements map[string]string) string {
 	return directory
 }
 
-func assertEqual[T any](t *testing.T, subject string, actual, expected T) {
-	t.Helper()
-	if !reflect.DeepEqual(actual, expected) {
-		t.Errorf("%s: got %.2000s\nexpected %.2000s", subject, fmt.Sprintf("%+v", actual), fmt.Sprintf("%+v", expected))
-	}
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestBuildReadsEveryFile(t *testing.T) {
 	built, coverage, err := snapshot.Build(t.Context(), writeFleetDirectory(t, map[string]string{
 		"fleet.yaml": "services: {web: {startup_time: 40s}}\ncontrollers: {repair: {executable: ./repair.py}}\n", "repair.py": "script",
 	}))
-	requireNoError(t, err)
-	assertEqual(t, "zones", built.Zones, []snapshot.Zone{{Name: "a", Region: "east"}, {Name: "b", Region: "west"}})
-	assertEqual(t, "services", built.ServiceNames(), []string{"db", "web"})
-	assertEqual(t, "spares", built.Spares, []snapshot.Host{{Name: "spare-1", Zone: 1, Capacity: spec.One}})
-	assertEqual(t, "slot", built.Services[1].Slots[0],
+	testsupport.RequireNoError(t, err)
+	testsupport.AssertEqual(t, "zones", built.Zones, []snapshot.Zone{{Name: "a", Region: "east"}, {Name: "b", Region: "west"}})
+	testsupport.AssertEqual(t, "services", built.ServiceNames(), []string{"db", "web"})
+	testsupport.AssertEqual(t, "spares", built.Spares, []snapshot.Host{{Name: "spare-1", Zone: 1, Capacity: spec.One}})
+	testsupport.AssertEqual(t, "slot", built.Services[1].Slots[0],
 		snapshot.Slot{Host: snapshot.Host{Name: "web-1", Rack: "r1", Capacity: 2 * spec.One}, LastSample: 71})
-	assertEqual(t, "CPU row", built.Services[1].CPURow(71), []uint16{1000, 2000})
-	assertEqual(t, "calls", built.Calls, []snapshot.Call{
+	testsupport.AssertEqual(t, "CPU row", built.Services[1].CPURow(71), []uint16{1000, 2000})
+	testsupport.AssertEqual(t, "calls", built.Calls, []snapshot.Call{
 		{Kind: snapshot.CallSoft, Share: spec.One / 10, CallerFraction: spec.One},
 		{Caller: 1, Kind: snapshot.CallHard, Share: spec.One / 2, CallerFraction: spec.One / 4},
 	})
-	assertEqual(t, "config", built.Config.Services["web"]["startup_time"], "40s")
-	assertEqual(t, "warning", coverage.Warnings[1], "services left out, with their calls, because no host has samples: 1 (cache)")
+	testsupport.AssertEqual(t, "config", built.Config.Services["web"]["startup_time"], "40s")
+	testsupport.AssertEqual(t, "warning", coverage.Warnings[1], "services left out, with their calls, because no host has samples: 1 (cache)")
 
 	opened, err := snapshot.Open(t.Context(), built.ID, built.FetchChunk)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	executable, err := opened.ReadExecutable(t.Context(), spec.Repair)
-	requireNoError(t, err)
-	assertEqual(t, "executable", string(executable), "script")
+	testsupport.RequireNoError(t, err)
+	testsupport.AssertEqual(t, "executable", string(executable), "script")
 }
 
 func TestBuildWarnsAboutNamesThatDifferInCase(t *testing.T) {
 	_, coverage, err := snapshot.Build(t.Context(), writeFleetDirectory(t, map[string]string{"hosts.csv": validHosts + "spare-2,,B\n"}))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if report := coverage.String(); !strings.HasSuffix(report, "differ only in letter case: 1 (B and b)") {
 		t.Errorf("got report %q", report)
 	}
@@ -90,8 +76,8 @@ func TestBuildScalesRoundedSharesToOne(t *testing.T) {
 	built, _, err := snapshot.Build(t.Context(), writeFleetDirectory(t, map[string]string{
 		"calls.csv": "caller,callee,share,kind\nweb,db,0.501,hard\ndb,db,0.501,hard\n",
 	}))
-	requireNoError(t, err)
-	assertEqual(t, "share", built.Calls[0].Share, spec.One/2)
+	testsupport.RequireNoError(t, err)
+	testsupport.AssertEqual(t, "share", built.Calls[0].Share, spec.One/2)
 }
 
 func TestBuildErrorsNameFileLineAndCause(t *testing.T) {
@@ -126,9 +112,9 @@ func FuzzBuild(f *testing.F) {
 		if _, isInput := errors.AsType[*spec.InputError](err); isInput {
 			return
 		}
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		opened, err := snapshot.Open(t.Context(), built.ID, built.FetchChunk)
-		requireNoError(t, err)
-		assertEqual(t, "services", opened.Services, built.Services)
+		testsupport.RequireNoError(t, err)
+		testsupport.AssertEqual(t, "services", opened.Services, built.Services)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/snapshot/snapshottest"
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 var testEnd = time.Date(2026, time.January, 5, 4, 2, 0, 0, time.UTC)
@@ -21,13 +22,13 @@ func generateFleet(t testing.TB, hostCount int, end time.Time) *generator.Fleet 
 	fleet, err := generator.Generate(t.Context(), generator.Options{
 		HostCount: hostCount, ServiceCount: hostCount * 3 / 40, CallCount: hostCount * 3 / 2, Seed: 1, End: end,
 	})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	return fleet
 }
 
 func generateSnapshot(t testing.TB, hostCount int, end time.Time) *snapshot.Snapshot {
 	built, err := snapshot.New(generateFleet(t, hostCount, end).Fleet, nil)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	return built
 }
 
@@ -37,11 +38,11 @@ func TestOpenReturnsWhatNewStored(t *testing.T) {
 		t.Fatalf("the test needs several service ranges; got %d", len(built.Manifest.Telemetry))
 	}
 	opened, err := snapshot.Open(t.Context(), built.ID, built.FetchChunk)
-	requireNoError(t, err)
-	assertEqual(t, "fleet", opened.Fleet, built.Fleet)
-	assertEqual(t, "recording digest", opened.RecordingDigest, built.RecordingDigest)
+	testsupport.RequireNoError(t, err)
+	testsupport.AssertEqual(t, "fleet", opened.Fleet, built.Fleet)
+	testsupport.AssertEqual(t, "recording digest", opened.RecordingDigest, built.RecordingDigest)
 	referenced := slices.Sorted(slices.Values(append(opened.Manifest.ChunkDigests(), opened.ID)))
-	assertEqual(t, "chunks", referenced, slices.Sorted(maps.Keys(built.Chunks())))
+	testsupport.AssertEqual(t, "chunks", referenced, slices.Sorted(maps.Keys(built.Chunks())))
 }
 
 // measureUpload returns the size of a snapshot, and of its chunks that stored lacks.
@@ -64,7 +65,7 @@ func TestSlideWithNewHostUploadsUnderTenPercent(t *testing.T) {
 	joined := snapshot.Slot{Host: snapshot.Host{Name: "zz-new", Capacity: spec.One}, FirstSample: 710, LastSample: 719}
 	service.CPU, service.Slots = cpu, append(service.Slots, joined)
 	slid, err := snapshot.New(later, nil)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if totalBytes, newBytes := measureUpload(generateSnapshot(t, 2000, testEnd), slid); newBytes*10 >= totalBytes {
 		t.Errorf("%d of %d bytes are new; expected under 10%%", newBytes, totalBytes)
 	}
@@ -77,18 +78,18 @@ func createTinySnapshot(t testing.TB) *snapshot.Snapshot {
 func TestDeriveChangesOnlyTheManifest(t *testing.T) {
 	base := createTinySnapshot(t)
 	change, err := spec.ParseChange("change.yaml", []byte("name: slower\nservices: [web]\nset: {startup_time: 1m}\n"))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	derived, err := base.Derive([]spec.Change{change})
-	requireNoError(t, err)
-	assertEqual(t, "new chunk count", len(derived.Chunks()), 1)
+	testsupport.RequireNoError(t, err)
+	testsupport.AssertEqual(t, "new chunk count", len(derived.Chunks()), 1)
 	opened, err := snapshot.OpenTopology(t.Context(), derived.ID, derived.FetchChunk)
-	requireNoError(t, err)
-	assertEqual(t, "base ID", opened.Manifest.BaseID, base.ID)
-	assertEqual(t, "recording digest", opened.RecordingDigest, base.RecordingDigest)
-	assertEqual(t, "pending change", opened.PendingChanges[0].Digest(), change.Digest())
+	testsupport.RequireNoError(t, err)
+	testsupport.AssertEqual(t, "base ID", opened.Manifest.BaseID, base.ID)
+	testsupport.AssertEqual(t, "recording digest", opened.RecordingDigest, base.RecordingDigest)
+	testsupport.AssertEqual(t, "pending change", opened.PendingChanges[0].Digest(), change.Digest())
 	restored, err := opened.Derive(nil)
-	requireNoError(t, err)
-	assertEqual(t, "ID without pending changes", restored.ID, base.ID)
+	testsupport.RequireNoError(t, err)
+	testsupport.AssertEqual(t, "ID without pending changes", restored.ID, base.ID)
 }
 
 func TestOpenDetectsCorruptionOfEveryChunk(t *testing.T) {
@@ -126,7 +127,7 @@ func TestNewRejectsBrokenInvariants(t *testing.T) {
 
 func TestCheckNotInFuture(t *testing.T) {
 	window := createTinySnapshot(t).Window
-	requireNoError(t, window.CheckNotInFuture(window.EndTime().Add(-time.Minute)))
+	testsupport.RequireNoError(t, window.CheckNotInFuture(window.EndTime().Add(-time.Minute)))
 	if window.CheckNotInFuture(window.EndTime().Add(-2*time.Minute)) == nil {
 		t.Error("a recording that ends in two minutes was accepted")
 	}
@@ -137,10 +138,10 @@ func BenchmarkBuild(b *testing.B) {
 	for _, fileName := range snapshot.TelemetryFileNames {
 		b.Run(fileName, func(b *testing.B) {
 			directory := b.TempDir()
-			requireNoError(b, fleet.WriteDirectory(b.Context(), directory, fileName))
+			testsupport.RequireNoError(b, fleet.WriteDirectory(b.Context(), directory, fileName))
 			for b.Loop() {
 				_, coverage, err := snapshot.Build(b.Context(), directory)
-				requireNoError(b, err)
+				testsupport.RequireNoError(b, err)
 				b.ReportMetric(float64(coverage.RowCount), "rows")
 			}
 		})
@@ -154,7 +155,7 @@ func BenchmarkOpen(b *testing.B) {
 			totalBytes, newBytes := measureUpload(generateSnapshot(b, hostCount, testEnd.Add(-15*time.Minute)), built)
 			for b.Loop() {
 				_, err := snapshot.Open(b.Context(), built.ID, built.FetchChunk)
-				requireNoError(b, err)
+				testsupport.RequireNoError(b, err)
 			}
 			b.ReportMetric(float64(totalBytes)/1e6, "stored-MB")
 			b.ReportMetric(float64(len(built.Chunks())), "chunks")

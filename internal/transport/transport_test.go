@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/internal/pki"
+	"github.com/kobaltline/twin/internal/testsupport"
 	"github.com/kobaltline/twin/internal/transport/transporttest"
 )
 
@@ -101,7 +102,7 @@ func TestBatchesArriveInOrderWithTheirRoute(t *testing.T) {
 		connection.SendBatch(expectedRoute, buffer)
 	}
 	connection.Release()
-	transporttest.WaitUntil(t, "all batches arrive", func() bool { return receivedCount.Load() == batchCount })
+	testsupport.WaitUntil(t, "all batches arrive", func() bool { return receivedCount.Load() == batchCount })
 }
 
 func TestMessagesSentBeforeCloseAreDelivered(t *testing.T) {
@@ -130,7 +131,7 @@ func TestOneWayCutFailsBothSides(t *testing.T) {
 			if peerError, ok := errors.AsType[*PeerError](err); !ok || peerError.Address != proxy.Address {
 				t.Errorf("Receive returned %v, expected a PeerError for %s", err, proxy.Address)
 			}
-			transporttest.WaitUntil(t, "the accepting side fails", func() bool { return second.ConnectionCount() == 0 })
+			testsupport.WaitUntil(t, "the accepting side fails", func() bool { return second.ConnectionCount() == 0 })
 			if _, err := first.Connect(t.Context(), proxy.Address); err == nil {
 				t.Error("Connect succeeded through a cut proxy")
 			}
@@ -152,7 +153,7 @@ func TestProbeFindsLostBatch(t *testing.T) {
 	defer connection.Release()
 	connection.SendBatch(Route{}, []byte("delivered"))
 	connection.Probe()
-	transporttest.WaitUntil(t, "the batch is confirmed", func() bool {
+	testsupport.WaitUntil(t, "the batch is confirmed", func() bool {
 		connection.mutex.Lock()
 		defer connection.mutex.Unlock()
 		return connection.liveness.confirmedBatches == 1
@@ -161,7 +162,7 @@ func TestProbeFindsLostBatch(t *testing.T) {
 	proxy.CutToTarget.Store(true)
 	connection.SendBatch(Route{}, []byte("lost"))
 	connection.Probe()
-	transporttest.WaitUntil(t, "the connection fails", func() bool { return connection.Context().Err() != nil })
+	testsupport.WaitUntil(t, "the connection fails", func() bool { return connection.Context().Err() != nil })
 }
 
 func TestConnectionIsClosedOnlyWhenBothSidesAreIdle(t *testing.T) {
@@ -177,14 +178,14 @@ func TestConnectionIsClosedOnlyWhenBothSidesAreIdle(t *testing.T) {
 		stream.connection.idleTicks.Store(idleTickCount)
 		held.idleTicks.Store(idleTickCount)
 	}
-	transporttest.WaitUntil(t, "the idle side retires the connection", func() bool {
+	testsupport.WaitUntil(t, "the idle side retires the connection", func() bool {
 		expireIdleTimers()
 		return held.retiredByPeer.Load()
 	})
 	lastStream := held.openStream()
 	checkEcho(t, lastStream, 1)
 	lastStream.Close()
-	transporttest.WaitUntil(t, "both sides close the connection", func() bool {
+	testsupport.WaitUntil(t, "both sides close the connection", func() bool {
 		expireIdleTimers()
 		return first.ConnectionCount()+second.ConnectionCount() == 0
 	})

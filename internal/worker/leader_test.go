@@ -20,6 +20,7 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/testsupport"
 	"github.com/kobaltline/twin/internal/transport/transporttest"
 )
 
@@ -187,7 +188,7 @@ func (l *fakeLeader) waitForResult(id string, expectedFailure twinv1.FailureKind
 
 func (l *fakeLeader) waitForProgress() {
 	l.t.Helper()
-	transporttest.WaitUntil(l.t, "a heartbeat reports GVT progress", func() bool {
+	testsupport.WaitUntil(l.t, "a heartbeat reports GVT progress", func() bool {
 		tasks := l.heartbeat.Load().GetTasks()
 		return len(tasks) > 0 && tasks[0].GetGvt() > 0 && tasks[0].GetGvt() < tasks[0].GetEndTime()
 	})

@@ -15,7 +15,7 @@ import (
 	"github.com/kobaltline/twin/internal/pki"
 	"github.com/kobaltline/twin/internal/scenario"
 	"github.com/kobaltline/twin/internal/spec"
-	"github.com/kobaltline/twin/internal/transport/transporttest"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 // processTest follows one rehearsal on a cluster of real processes.
@@ -39,7 +39,7 @@ func startProcessTest(t *testing.T) *processTest {
 		t.Fatal(err)
 	}
 	// Otherwise findPeer would wait for the prewarm tasks while the paced run goes by.
-	transporttest.WaitUntil(t, "the control runs are stored", func() bool {
+	testsupport.WaitUntil(t, "the control runs are stored", func() bool {
 		time.Sleep(50 * time.Millisecond)
 		status, err := p.cluster.Client.GetStatus(t.Context())
 		isLoaded := !slices.ContainsFunc(status.Workers, func(w api.Worker) bool { return len(w.Snapshots) == 0 })
@@ -67,7 +67,7 @@ func (p *processTest) findWorker(address string) *localcluster.Process {
 func (p *processTest) waitForAdvance(previous *localcluster.Process) *localcluster.Process {
 	p.t.Helper()
 	var first api.PendingScenario
-	transporttest.WaitUntil(p.t, "the candidate run advances", func() bool {
+	testsupport.WaitUntil(p.t, "the candidate run advances", func() bool {
 		time.Sleep(50 * time.Millisecond)
 		current, err := p.cluster.Client.GetRehearsal(p.t.Context(), p.rehearsalID)
 		if err != nil || len(current.Pending) == 0 {
@@ -88,7 +88,7 @@ func (p *processTest) waitForAdvance(previous *localcluster.Process) *localclust
 // findPeer returns a worker that hosts a partition of the run and has no task.
 func (p *processTest) findPeer() (peer *localcluster.Process) {
 	p.t.Helper()
-	transporttest.WaitUntil(p.t, "the run is the cluster's only work", func() bool {
+	testsupport.WaitUntil(p.t, "the run is the cluster's only work", func() bool {
 		status, _ := p.cluster.Client.GetStatus(p.t.Context())
 		index := slices.IndexFunc(status.Workers, func(w api.Worker) bool {
 			return w.RunningTasks == 0 && w.RunningPartitions > 0 && p.findWorker(w.Address).CheckRunning() == nil
@@ -171,7 +171,7 @@ func TestSIGTERMLetsTheRunningTaskFinish(t *testing.T) {
 	if stats := p.waitForVerdict().Stats; stats.Attempts != 1 || stats.Workers != 4 {
 		t.Errorf("run took %d attempts on %d workers, expected 1 on 4", stats.Attempts, stats.Workers)
 	}
-	transporttest.WaitUntil(t, "the worker exits", func() bool { return coordinator.CheckRunning() != nil })
+	testsupport.WaitUntil(t, "the worker exits", func() bool { return coordinator.CheckRunning() != nil })
 }
 
 func TestDifferentialVerdictsSurviveLossOfStoredControls(t *testing.T) {

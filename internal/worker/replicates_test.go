@@ -7,7 +7,7 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/spec"
-	"github.com/kobaltline/twin/internal/transport/transporttest"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 func TestReplicateGoesToAnIdlePeerAndThenToTheHolderOfItsControl(t *testing.T) {
@@ -16,7 +16,7 @@ func TestReplicateGoesToAnIdlePeerAndThenToTheHolderOfItsControl(t *testing.T) {
 	peerLeader := ownerLeader.startSibling()
 	owner, peer := ownerLeader.startWorker(), peerLeader.startWorker()
 	ownerLeader.assignTask("paced", &twinv1.Assignment{Speed: 100, Peers: []*twinv1.Peer{{Address: peer.config.Address}}})
-	transporttest.WaitUntil(t, "the owner is busy", func() bool { return owner.node.PartitionCount() > 0 })
+	testsupport.WaitUntil(t, "the owner is busy", func() bool { return owner.node.PartitionCount() > 0 })
 
 	input := ownerLeader.input
 	input.change.Set = spec.Settings{"crash": "always"}
@@ -44,7 +44,7 @@ func TestReplicateGoesToAnIdlePeerAndThenToTheHolderOfItsControl(t *testing.T) {
 	}
 	checkDelegation("idle", 2)
 	peerLeader.assignTask("paced", &twinv1.Assignment{Speed: 100})
-	transporttest.WaitUntil(t, "the peer is busy", func() bool { return peer.countIdleCores() == 0 })
+	testsupport.WaitUntil(t, "the peer is busy", func() bool { return peer.countIdleCores() == 0 })
 	checkDelegation("busy, with the control run", 1)
 	candidate.Replicate = 2
 	checkDelegation("busy, without the control run", 0)

@@ -12,7 +12,7 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/controllers/process"
 	"github.com/kobaltline/twin/internal/distributed"
-	"github.com/kobaltline/twin/internal/transport/transporttest"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 func TestResultIsRepeatedUntilAcknowledged(t *testing.T) {
@@ -27,7 +27,7 @@ func TestResultIsRepeatedUntilAcknowledged(t *testing.T) {
 		t.Errorf("result has %g core-seconds, or the duplicate assignment was executed", result.GetCpuSeconds())
 	}
 	leader.acknowledgeResult("a")
-	transporttest.WaitUntil(t, "the worker forgets the task", func() bool {
+	testsupport.WaitUntil(t, "the worker forgets the task", func() bool {
 		heartbeat := leader.heartbeat.Load()
 		return len(heartbeat.GetTasks()) == 0 && heartbeat.GetAssignmentsReceived() == 2
 	})
@@ -109,7 +109,7 @@ func TestDrainingWorkerFinishesItsTaskAndRefusesOthers(t *testing.T) {
 		worker.Drain(t.Context())
 		close(drained)
 	}()
-	transporttest.WaitUntil(t, "a heartbeat reports draining", func() bool { return leader.heartbeat.Load().GetDraining() })
+	testsupport.WaitUntil(t, "a heartbeat reports draining", func() bool { return leader.heartbeat.Load().GetDraining() })
 	leader.assignTask("late", &twinv1.Assignment{})
 	leader.waitForResult("late", twinv1.FailureKind_FAILURE_KIND_RETRYABLE)
 	leader.waitForResult("running", noFailure)
@@ -147,7 +147,7 @@ func TestPeersReportTheirIdleCores(t *testing.T) {
 	leader := startLeader(t)
 	busy, idle := leader.startWorker(func(config *Config) { config.Cores = 8 }), leader.startSibling().startWorker()
 	leader.assignTask("a", &twinv1.Assignment{Speed: 100, Partitions: 3})
-	transporttest.WaitUntil(t, "the workers report 1 and 5 idle cores", func() bool {
+	testsupport.WaitUntil(t, "the workers report 1 and 5 idle cores", func() bool {
 		return slices.Equal(idle.node.ListIdleCores(t.Context(), []string{idle.config.Address, busy.config.Address}), []int{1, 5})
 	})
 }

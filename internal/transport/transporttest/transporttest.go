@@ -96,13 +96,3 @@ func StartProxy(t testing.TB, targetAddress string) *Proxy {
 	}()
 	return proxy
 }
-
-// WaitUntil polls condition, and fails the test if it stays false for a minute.
-func WaitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
