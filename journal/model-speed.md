@@ -56,3 +56,18 @@ floor of this design is 27 to 75 ms, against a measured median of 109 ms.
 
 The largest remaining item is rebuilding the census of large services, 18% of the run. An incremental census
 could save at most that, at the price of a second implementation of every count, so it is not done.
+
+## Prefetching
+
+An engine knows which LPs step next at the same virtual time, so it requests their memory three, two and one steps ahead, one
+pointer deeper each time. Seconds for `bad-value-1`, `zone-loss-1` and `surge-fleet` together; old and new ran at the same time, once:
+
+| | Controls, before | After | Fleet-wide candidates, before | After |
+|---|---|---|---|---|
+| Prefetching, 40,000 hosts | 3.18 | 2.81 | 3.27 | 2.68 |
+| Prefetching, 160,000 hosts | 16.3 | 13.4 | 29.0 | 23.7 |
+| Then filling the census's backends in place, 40,000 hosts | 2.67 | 2.55 | 2.49 | 2.28 |
+
+The hope had been a factor of 1.5. The prefetch instructions themselves now take 15 to 18% of a run, half of it for the telemetry
+sample, which suggests page-table walks. Preparing a recording without copying its samples gained nothing above the noise
+(0.35 to 0.47 s before, 0.23 to 0.44 s after).

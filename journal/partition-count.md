@@ -50,3 +50,18 @@ Six times would be 90 ms for the first row, which has about 780 GVT rounds. `res
 instead of 340, before the kernel stopped speculating in dense ticks. Rollbacks are not the limit: the last row commits over 99% of its events.
 Its profile over the 15 peers, on a busy machine, has no single bottleneck: 10 core-seconds in model steps, 11 in the engine, 12 in sockets and TLS, 5 in the
 Go scheduler, and up to 6 in building the model and the routing tables once per process.
+
+## On separate machines
+
+The threshold of 0.75 s was wrong. On 16 machines of 8 cores, runs of 0.5 to 1.2 s were split into 6 to 16 partitions, and tasks of one or two
+such runs cost 4 to 14 core-seconds. The threshold is now 4 s.
+
+Even long runs lost across machines. Control and candidate of `surge-fleet` on 400,000 hosts, one-core machines, round trip 2 ms, one run each:
+
+| Machines | 1 | 4 | 16 |
+|---|---|---|---|
+| Seconds | 28.1 | 36.5 | over 50 |
+| Core-seconds | 22.6 | 49.0 | |
+
+So automatic partitions stay on the task's machine, and other machines take whole replicates ([burst-latency.md](burst-latency.md)).
+At the reference size no built-in run reaches 4 s, so under default flags runs on several workers commit 0% of the events.

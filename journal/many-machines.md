@@ -1,0 +1,69 @@
+# 200 and 1,000 machines
+
+All machines were virtual, with one AMD EPYC core and 4 GiB; the three servers and the client had 8 cores each. Traffic went through
+a user-space tunnel on each machine, with a round trip of 2 ms. Some machines were half as fast as others. Most figures are single runs.
+
+## Snapshot distribution
+
+On 200 machines, a drain of 200 changes took 25 s, and 12 s of that went to distributing 34 MB in 878 chunks. Every machine advanced
+in step with the root of the tree, which was one of the slow ones and had no idle time.
+
+| Change | Seconds until every active worker has loaded a new snapshot |
+|---|---|
+| None; two active workers per machine | 8.6, 9.1, 9.7, 10.3 |
+| 128 requests in flight, download before decoding, one system call for many TLS records | 8.9, 9.0 |
+| The same with `GOMAXPROCS=1` (not kept) | 8.6, 8.7 |
+| The second row with one active worker per machine, and transparent huge pages | 6.8 |
+| The same with 13 trees | 7.5, 8.7, and under 5.9 by coarser polling |
+
+None of the three code changes shows a gain above the noise. The guess that system calls and window size were the cost was wrong: a chunk
+costs each machine several milliseconds, and the time is that of the slowest path. The trees and the earlier download were kept because they
+bound how many machines a slow one holds back; with them, 996 machines had a 340 MB snapshot after 49 s, and 200 machines with one tree after 59 s.
+Fewer and larger chunks are the next thing to try.
+
+## The leader outran its ledger
+
+With 996 machines, 1,500 changes at once got 329 answers. The leader changed every few seconds, and each change brought
+2,000 TLS handshakes to the next leader.
+
+| Change, on 896 machines and with arrivals over 15 s | Answered | Observation |
+|---|---|---|
+| Raft timeouts six times as long (not kept) | 366 of 1,500 | One leader throughout, but 39,000 results awaited the ledger, and submissions timed out behind them |
+| Start no task while 256 results await the ledger | 1,500 in 37.6 s | No election; the leader used 3.1 cores |
+
+The cause was a missing bound: a result freed its core at once, so the cluster produced verdicts faster than they were replicated.
+The simulated cluster of [scheduling.md](scheduling.md) had not shown this, because its drains had only 10,000 verdicts.
+
+The leader now limits the cluster to about 2,500 verdicts a second, with the workers a quarter busy. More needs fewer messages
+per verdict: several scenarios per task, or sessions on the followers. Both drains of 200 changes on 996 machines were made before this fix,
+and both lost their leader without any fault: 32 s with three workers per machine, and 12 s with two.
+Heartbeats of 2,988 idle workers took 1.1 cores of the leader and 0.6 of its tunnel.
+
+## 400,000 hosts: target missed
+
+A decoded snapshot takes 1.3 GiB, so two active workers do not fit on a machine. The scheduler now activates workers beyond a machine's
+cores only within its memory, a worker evicts the old snapshot before it decodes the next, and a cached control run no longer retains its snapshot.
+
+| Burst of 20 | Longest wait | Single-service changes | Loaded everywhere after |
+|---|---|---|---|
+| 200 machines, empty caches, runs split across machines, no fault | 187 s | 51 to 94 s | 59 s |
+| 996 machines, empty caches, 100 lose power | 122 s | 44 to 68 s | 49 s |
+| 996 machines, the next window, 100 destroyed | 97 s | 22 to 64 s | about 28 s |
+
+The target is 30 s, and more machines cannot reach it. The longest runs take 10 to 15 s on one core. A fleet-wide change needs up to six in a row:
+control and candidate, for the first pair and for each of two batches of replicates. With ten times the services, chance violations
+are nominated in many more scenarios. Reaching 30 s needs one run to be several times faster, and these did not do that:
+
+| Idea | Result |
+|---|---|
+| Split the run across machines | Slower; see [partition-count.md](partition-count.md) |
+| Give the generated fleet ten times the control-plane rates (not kept) | Three longest controls: 33.8 s to 31.3 s. The backlog was not the cause of the cost. |
+| Select a stage's hosts with a heap, not a sort of all hosts | Kept: it removes 50 sorts of up to 400,000 hosts from a staged run. Not timed by itself. |
+
+Three of these six harmless fleet-wide changes were blocked, two of them by `push-during-zone-loss`. That was before fleet-wide
+changes got a second placebo; accuracy at this size has not been measured since.
+
+## Halts with one connection per host
+
+40,000 stand-in agents with a connection each, started at once against 20 one-core relays, never all connected: dials and handshakes timed out and
+were repeated within a second. A halt in that state took 22.5 s. With 100 hosts per connection they connected within seconds.
