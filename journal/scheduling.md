@@ -63,6 +63,7 @@ ends within 1 s.
 
 With one of ten workers at a fifth of its speed and another frozen, the p99 over 200 single-service changes was 7.8, 7.7
 and 4.8 s, against 4.4, 8.6 and 4.7 s without faults: +80%, -10% and +2%. That does not establish the target of +30%.
+[Stragglers](stragglers.md) has the later work on both questions, which replaced the benchmark of the "Slow" column.
 
 ## One scheduler, not one shard per 256 workers
 
