@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/generator"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/scenario"
 	"github.com/kobaltline/twin/internal/snapshot"
@@ -35,6 +34,7 @@ func (c *checker) collectVerdicts() map[verdictKey]map[string]bool {
 				c.countIf(saved.Stats.Attempts > 1, "verdicts after a failed attempt")
 				c.countIf(saved.Stats.Workers > 1, "verdicts from several workers")
 				c.countIf(saved.Stats.EventsReused > 0, "verdicts from differential runs")
+				c.countIf(len(c.fleets[key.snapshot].Snapshot.ControllerDigests) > 0, "verdicts from process controllers")
 			}
 			encoded, _ := json.Marshal(saved.Verdict)
 			encodings[key][string(encoded)] = true
@@ -81,7 +81,7 @@ func evaluateSequentially(ctx context.Context, fleet *rehearsal.Fleet, change *s
 	return json.Marshal(result)
 }
 
-// regenerateFleets builds the fleet of each rehearsed snapshot.
+// regenerateFleets builds the fleet of each rehearsed snapshot, always with linked controllers.
 func (c *checker) regenerateFleets(ctx context.Context) error {
 	c.fleets = map[string]*rehearsal.Fleet{}
 	for _, read := range c.rehearsals {
@@ -94,6 +94,7 @@ func (c *checker) regenerateFleets(ctx context.Context) error {
 			err = fmt.Errorf("the result has ID %s; the checker must be built from the cluster's commit", source.ID)
 		}
 		if err == nil {
+			source.Config.Controllers = nil
 			c.fleets[id], err = rehearsal.NewFleet(source)
 		}
 		if err != nil {
@@ -108,7 +109,7 @@ func (c *checker) regenerateFleets(ctx context.Context) error {
 func (c *checker) regenerateSnapshot(ctx context.Context, id string) (*snapshot.Snapshot, error) {
 	for _, uploaded := range c.Snapshots {
 		if uploaded.ID == id {
-			return generator.GenerateSnapshot(ctx, uploaded.Options)
+			return uploaded.Generate(ctx)
 		}
 	}
 	for _, download := range c.Exchanges {

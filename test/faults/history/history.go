@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/generator"
 )
 
 // History is everything that the checker knows about a run.
@@ -88,12 +87,6 @@ type Fault struct {
 	// StartTime precedes the injection, and EndTime the healing.
 	StartTime time.Time `json:"start_time"`
 	EndTime   time.Time `json:"end_time"`
-}
-
-// Snapshot says how to generate an uploaded snapshot again.
-type Snapshot struct {
-	ID      string            `json:"id"`
-	Options generator.Options `json:"options"`
 }
 
 // Process is one process of the cluster.

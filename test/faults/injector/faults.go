@@ -2,7 +2,11 @@ package injector
 
 import (
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -32,6 +36,8 @@ const (
 	faultCorruptDisk faultKind = "corrupt-disk"
 	faultFullDisk    faultKind = "full-disk"
 	faultWriteError  faultKind = "write-error"
+
+	faultKillControllers faultKind = "kill-controllers" // a worker's child processes
 )
 
 const linkDelay = 150 * time.Millisecond
@@ -74,6 +80,9 @@ func (s *scheduler) applyFault(kind faultKind, target *node) (undo func()) {
 			reconnect()
 			restart()
 		}
+	case faultKillControllers:
+		s.recorder.Append(history.History{Counts: map[string]int{"controller processes killed": target.killChildren()}})
+		return func() {}
 	case faultFullDisk:
 		target.hasDiskFault = true
 		// The sizes reach the chunk store's reserve, the ledger's reserve, and ENOSPC.
@@ -109,6 +118,20 @@ func (s *scheduler) stopNode(kind faultKind, target *node) error {
 		return target.saveImage() // for a later old-disk fault
 	}
 	return nil
+}
+
+// killChildren sends SIGKILL to the node's child processes, and returns their count.
+func (n *node) killChildren() (count int) {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", n.PID))
+	for _, path := range paths {
+		content, _ := os.ReadFile(path) // The thread may have exited.
+		for field := range strings.FieldsSeq(string(content)) {
+			if pid, err := strconv.Atoi(field); err == nil && syscall.Kill(pid, syscall.SIGKILL) == nil {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 func (s *scheduler) buildRule(kind faultKind, target *node) proxy.Rule {

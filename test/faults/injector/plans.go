@@ -59,7 +59,8 @@ func (c *Cluster) listPlans(role pki.Role) (plans []plan) {
 	case pki.RoleWorker:
 		addPlans(selectCoordinator, allFaults...)
 		addPlans(selectOne, allFaults...)
-		addPlans(selectAll, faultKill, faultEmptyDisk, faultCutPeers)
+		addPlans(selectCoordinator, faultKillControllers)
+		addPlans(selectAll, faultKill, faultEmptyDisk, faultCutPeers, faultKillControllers)
 		plans = append(plans, plan{"worker/successor", failCoordinatorAndSuccessor}, plan{"worker/lasting-outage", requireProgressDuringOutage})
 	case pki.RoleAgent:
 		addPlans(selectOne, faultOldDisk, faultEmptyDisk, faultWriteError)

@@ -114,6 +114,18 @@ func (s *session) rehearseCheckpointed(ctx context.Context) error {
 	return err
 }
 
+// rehearseWithProcessControllers requests differential runs in the first session, and partitioned
+// ones, half of them checkpointed, in the others.
+func (s *session) rehearseWithProcessControllers(ctx context.Context) error {
+	request := s.drawRequest(1, api.RunOptions{})
+	if s.index > 0 {
+		request.RunOptions = api.RunOptions{Partitions: 1 + s.random.IntN(4), NoReuse: true, Speed: pacedSpeed * float64(s.random.IntN(2))}
+	}
+	request.Snapshot = s.processSnapshot.ID
+	_, err := s.runRehearsal(ctx, request)
+	return err
+}
+
 // rehearseInterrupted cancels a rehearsal, or lets it time out, at about the time of its verdicts.
 // One of its scenarios already has a verdict.
 func (s *session) rehearseInterrupted(ctx context.Context) error {

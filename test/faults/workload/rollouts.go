@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/test/faults/history"
 )
 
 // UnhealthyRule is for `twin agent --unhealthy`. It makes some of the rollouts roll back by themselves.
@@ -151,7 +152,7 @@ func (s *session) probeGate(ctx context.Context) error {
 	case 2:
 		options := FleetOptions
 		options.End = staleEndTime
-		stale, err := s.storeSnapshot(ctx, options)
+		stale, err := s.storeSnapshot(ctx, history.Snapshot{Options: options})
 		if err != nil {
 			return err
 		}

@@ -34,19 +34,27 @@ func (s *session) uploadRecording(ctx context.Context) error {
 	}
 	options := FleetOptions
 	options.End = time.Now()
-	stored, err := s.storeSnapshot(ctx, options)
+	stored, err := s.storeSnapshot(ctx, history.Snapshot{Options: options})
 	if err == nil {
 		s.latestSnapshot.Store(stored)
 	}
 	return err
 }
 
+// uploadProcessSnapshot stores an old window of the rehearsed fleet with process controllers.
+func (s *session) uploadProcessSnapshot(ctx context.Context) (err error) {
+	options := FleetOptions
+	options.End = staleEndTime
+	s.processSnapshot, err = s.storeSnapshot(ctx, history.Snapshot{Options: options, HasProcessControllers: true})
+	return err
+}
+
 // rotateSnapshot stores a window of a second fleet, which shares chunks with the previous windows.
 // It then downloads the session's oldest snapshot and deletes it.
 func (s *session) rotateSnapshot(ctx context.Context) error {
-	stored, err := s.storeSnapshot(ctx, generator.Options{
+	stored, err := s.storeSnapshot(ctx, history.Snapshot{Options: generator.Options{
 		HostCount: 20, ServiceCount: 3, CallCount: 2, Seed: 2, End: staleEndTime.Add(time.Duration(s.sequence.Add(1)) * recordingInterval),
-	})
+	}})
 	if err != nil {
 		return err
 	}
@@ -63,12 +71,13 @@ func (s *session) rotateSnapshot(ctx context.Context) error {
 	return err
 }
 
-func (s *session) storeSnapshot(ctx context.Context, options generator.Options) (*snapshot.Snapshot, error) {
-	generated, err := generator.GenerateSnapshot(ctx, options)
+func (s *session) storeSnapshot(ctx context.Context, record history.Snapshot) (*snapshot.Snapshot, error) {
+	generated, err := record.Generate(ctx)
 	if err != nil {
 		return nil, err
 	}
-	s.recorder.Append(history.History{Snapshots: []history.Snapshot{{ID: generated.ID, Options: options}}})
+	record.ID = generated.ID
+	s.recorder.Append(history.History{Snapshots: []history.Snapshot{record}})
 	for {
 		// After a failover, the server may lack the chunks that were sent to another one.
 		if err := s.uploadChunks(ctx, generated); !api.HasCode(err, api.CodeNotFound) {

@@ -47,6 +47,8 @@ type Workload struct {
 
 	// latestSnapshot is the last acknowledged snapshot of the rehearsed fleet.
 	latestSnapshot atomic.Pointer[snapshot.Snapshot]
+	// processSnapshot has process controllers. It is stored before the clients start.
+	processSnapshot *snapshot.Snapshot
 	// storedSnapshots maps the ID of each acknowledged, undeleted snapshot to its chunk digests.
 	storedSnapshots sync.Map
 }
@@ -87,7 +89,7 @@ func (w *Workload) prepareClients(ctx context.Context) (map[*session]operation, 
 	ctx, cancel := context.WithTimeout(ctx, w.options.ProgressTimeout)
 	defer cancel()
 	setup := w.newSession("setup")
-	for _, run := range []operation{(*session).requireNewCluster, (*session).updatePolicy, (*session).uploadRecording} {
+	for _, run := range []operation{(*session).requireNewCluster, (*session).updatePolicy, (*session).uploadProcessSnapshot, (*session).uploadRecording} {
 		if err := run(setup, ctx); err != nil {
 			return nil, err
 		}
@@ -124,6 +126,7 @@ func (w *Workload) listClientGroups() []clientGroup {
 		{"differential", 1, (*session).rehearseDifferential},
 		{"partitioned", 1, (*session).rehearsePartitioned},
 		{"checkpointed", 2, (*session).rehearseCheckpointed},
+		{"processes", 2, (*session).rehearseWithProcessControllers},
 		{"interrupted", 1, (*session).rehearseInterrupted},
 		{"overload", 1, (*session).overloadQueue},
 		{"cli", 1, (*session).rehearseWithCLI},
