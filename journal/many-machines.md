@@ -67,3 +67,8 @@ changes got a second placebo; accuracy at this size has not been measured since.
 
 40,000 stand-in agents with a connection each, started at once against 20 one-core relays, never all connected: dials and handshakes timed out and
 were repeated within a second. A halt in that state took 22.5 s. With 100 hosts per connection they connected within seconds.
+
+After a relay's concurrent handshakes were bounded and an agent's second link delayed (b40145d), all 80,000 connections were up
+after 20 s; the agents then ran on 16 larger machines, not 160. But the heartbeats of 4,000 connections leave such a relay machine under 40%
+idle, and seven halts took 2.0 to 4.8 s. The benchmark's time limit interrupted an eighth, whose time is unknown. On 8 relays of 8 cores, the agents
+connected in 4 s, and ten halts took 0.5 to 1.4 s.

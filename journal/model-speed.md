@@ -68,6 +68,10 @@ pointer deeper each time. Seconds for `bad-value-1`, `zone-loss-1` and `surge-fl
 | Prefetching, 160,000 hosts | 16.3 | 13.4 | 29.0 | 23.7 |
 | Then filling the census's backends in place, 40,000 hosts | 2.67 | 2.55 | 2.49 | 2.28 |
 
+On a quiet 32-core VM there was no gain at 40,000 hosts. Five scenarios of `BenchmarkReferenceFleet`, f8e8fec against 96ce840, four
+alternating runs: 2.14 s (1.96 to 2.42) against 2.11 s (1.80 to 2.45); with 24 copies at once, 2.65 s (2.63 to 2.82) against 2.71 s (2.58 to 2.78).
+So it is kept only for larger fleets, where its gain is not confirmed on a quiet machine. If that fails too, remove it.
+
 The hope had been a factor of 1.5. The prefetch instructions themselves now take 15 to 18% of a run, half of it for the telemetry
 sample, which suggests page-table walks. Preparing a recording without copying its samples gained nothing above the noise
 (0.35 to 0.47 s before, 0.23 to 0.44 s after).
