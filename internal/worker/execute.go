@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"syscall"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/controllers/process"
@@ -35,7 +36,7 @@ func classifyError(err error) *twinv1.TaskFailure {
 	case errors.Is(err, errCanceled):
 		failure.Kind = twinv1.FailureKind_FAILURE_KIND_CANCELED
 	case errors.As(err, new(retryableError)), errors.As(err, new(*transport.PeerError)), errors.Is(err, transport.ErrClosed),
-		errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded), errors.As(err, new(syscall.Errno)):
 		failure.Kind = twinv1.FailureKind_FAILURE_KIND_RETRYABLE
 	}
 	return failure

@@ -3,10 +3,12 @@ package worker
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -63,6 +65,10 @@ func TestFailuresAreTyped(t *testing.T) {
 	leader.assignTask("no snapshot", &twinv1.Assignment{Task: &twinv1.TaskIdentity{SnapshotId: strings.Repeat("0", 64)}})
 	leader.waitForResult("no snapshot", twinv1.FailureKind_FAILURE_KIND_RETRYABLE)
 
+	fullDisk := fmt.Errorf("install controller: %w", &fs.PathError{Op: "write", Err: syscall.ENOSPC})
+	if failure := classifyError(fullDisk); failure.GetKind() != twinv1.FailureKind_FAILURE_KIND_RETRYABLE {
+		t.Errorf("a worker's full disk is reported as %v", failure)
+	}
 	for kind, expected := range map[process.FaultKind]twinv1.FailureKind{
 		process.FaultHang:             twinv1.FailureKind_FAILURE_KIND_CONTROLLER_FAULT,
 		process.FaultNondeterministic: twinv1.FailureKind_FAILURE_KIND_NONDETERMINISTIC_CONTROLLER,
