@@ -47,6 +47,10 @@ A log of late attempts for the first seed, on a busy machine, showed two causes.
 have no stored control run, and took up to 3 s on a slow worker while no core was free to duplicate them. And tasks waited up
 to 4 s for the holders of the costliest scenarios, while further holders computed those control runs.
 
+Giving slow workers no tasks at all (`&& !w.speed.isSlow` in `newPlacement`) addresses the first cause. With faults it gave 2.26,
+0.72 and 0.49 s, which is +147%, -11% and +28% over the earlier runs without faults. It is not adopted: those runs did not
+alternate with the current version, and a worker that is wrongly classified would stay idle for 30 s, a cost under overload that is unmeasured.
+
 ## The spare slot
 
 The p99 of a burst of 20 on 8 workers of 4 cores, in seconds:
