@@ -28,7 +28,7 @@ A fault is one fault on one process. All runs have 4 workers, 2 relays and 220 h
 
 The separate machines had 20 power losses, which discard unsynced writes, and 23 partitions, 15 of them one way. Seven power losses
 hit all servers at once; four of those interrupted a snapshot upload to the smaller cluster, and three one to the larger. That run
-precedes the storage fix, and had no control with `fsync` removed.
+precedes the storage fix, and had no control with `fsync` removed. The [second audit](promise-audit.md#second-audit-after-the-last-product-change) has both.
 
 ## Planted bugs
 

@@ -79,3 +79,54 @@ harness detects it, and also covers faults while control runs are being stored.
 After a failure, the checker's limit for reverse stages changed from the plan's budgets in order to the largest forward budget
 reached. A second reader, who had not written that change, accepted it: the stock pusher and the rehearsed `rollback` scenario
 already used that rule, no reverse stage exceeds a budget that the rollout had reached, and the policy limits are checked as before.
+
+## Second audit, after the last product change
+
+Another reader, who wrote neither product code nor the original harness, repeated the check on 3d6dce8. The harness gained two
+clients whose controllers are processes, compared with linked ones, and a fault that kills those processes. No check or limit changed.
+
+### Results
+
+A fault is one fault on one process. Each cluster has 4 workers, 2 relays and 220 hosts. Each row ran once, on commit 3d6dce8.
+
+| Runs | Faults | Requests | Verdicts compared | Of those, with process controllers | Stages | Halts | Slowest halt | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 8, with 3 or 5 servers, on a shared 32-core machine at a load average of 90 | 1,732 | 152,462 | 15,576 | 895 | 948 | 577 | 1,838 ms | None |
+| 14 machines, 3 servers | 66 | 36,373 | 5,204 | 389 | 442 | 130 | 245 ms | None |
+| The same machines at the same time, 5 servers | 96 | 42,359 | 4,763 | 350 | 423 | 140 | 264 ms | None |
+
+The separate machines had 21 power losses, which discard unsynced writes, and 21 partitions, 11 of them one way. Ten power losses
+hit all servers at once. A control cluster on the same machines, built without the `fsync` of the ledger's write-ahead log, lost
+acknowledged data in the first of them, and the checker reported that.
+
+The first row is `scripts/check-faults 201`; it resumed 384 runs from checkpoints and killed 279 controller processes. Seeds 101 to
+103 on 4fcbf93 (516 faults), and two runs of worker faults with process controllers (80 faults), also had no violation. The kernel
+matched the sequential engine on 30,000 new random models, from seed 7,000,000.
+
+### Promises that the manual gained since 822163d
+
+| Promise | Checked by |
+|---|---|
+| An agent's second stream opens within 3 s of its start | Only by reading. `halt-latency` enforces the 5 s from 1 s after an agent's restart, but no plan aims at a new agent whose first relay stalls. |
+| A late task's worker is probed, and its tasks are duplicated | FrozenWorkerDelaysShortTasksByUnderHalfASecond; `determinism` after pauses |
+| An idle cluster gives each control run a second holder | LossOfHolderDelaysNoLaterRehearsal |
+| A machine sends a chunk at most twice, also with several trees | TreeBoundsUploadsAndDepth. The harness has only one tree. |
+| Automatic partitions stay on the task's machine | Only by reading; the harness's runs are too short to be split automatically. |
+| The verdicts of 0.1.0 open no gate | An upgrade from the 0.1.0 binary: refused under the default policy and under the old one. The gate does not compare model versions; the refusal follows from the changed scenario digests. |
+| The revised `oscillation`, `cost` and placebo rules | ReversalsNeedASwingOfTwoHosts, RequestedHostsCostEvenWithoutSpares; `determinism` |
+| A refusal retains no memory; purging the package keeps the data | Not checked by this audit |
+
+### Findings
+
+3. **One worker with an unwritable disk ended rehearsals with process controllers** as `incomplete`, although three workers were
+   healthy: the failure to install the executable counted as permanent. No verdict was wrong. With `RLIMIT_FSIZE` at 0 on one worker
+   before the snapshot's upload, 0 of 50 scenarios had a verdict before the fix (3d6dce8), and 50 after it. I found it by reading. The
+   harness missed it in its one run of disk faults before the fix, probably because workers install the executables before such a fault.
+4. The manual omitted that a controller's crash or hang ends a scenario after 3 failed attempts, not 12. Corrected.
+
+Under continuous worker faults, one paced, failing verdict with process controllers took 15 attempts and 71 s. It was correct.
+A wrong guess: that an idle cluster would repeat the control runs of a crashing controller forever, in search of a second holder.
+It stopped after 80 process starts.
+
+The harness's final reads have had one timeout each since 91d947b, not one in total. That is looser in sum, but it is the documented
+limit, a stall of 3 minutes, and every read is still made and checked. Accepted.
