@@ -58,3 +58,18 @@ that loses, delays, reorders and duplicates, with crashes, one-way cuts, pauses,
 The first version of the schedules missed the first bug entirely: hosts stepped so often that they had always replaced an old
 request. Paused processes were added. The last bug needs every other holder of the halt to fail as well;
 `TestHaltWithoutAMajoritySurvivesInTheAgentsAlone` arranges that with real processes, and fails with the bug planted.
+
+## Many agents connecting at once
+
+40,000 agents with a connection each never all connected to 20 one-core relays: every handshake got a share of the CPU, timed out
+and was repeated. Two changes went in together (b40145d), and were not timed separately. A relay admits 128 handshakes per core at a
+time, and an agent opens its second link 2 to 3 s after its first. Exponential backoff was rejected, because it would delay
+a halt for a host that has just become reachable.
+
+| Setting | Before | After |
+|---|---|---|
+| 20 one-core relays | Never all connected; a halt took 22.5 s | All connect; worst halt 4.8 s |
+| 12,000 hosts restart on one machine, whose host withheld a quarter of the CPU; alternating runs | 4.85, 9.31, 5.80 s | 6.65, 6.38, 4.96 s |
+| 13,200 of 44,000 hosts restart; 40 agent machines, 10 relays of 8 cores | Not measured | Worst of 4 halts: 1.27 s |
+
+So the change ends the collapse, and gains nothing measurable on one saturated machine, where both versions miss the 5 s.

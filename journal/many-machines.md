@@ -61,7 +61,8 @@ are nominated in many more scenarios. Reaching 30 s needs one run to be several 
 | Select a stage's hosts with a heap, not a sort of all hosts | Kept: it removes 50 sorts of up to 400,000 hosts from a staged run. Not timed by itself. |
 
 Three of these six harmless fleet-wide changes were blocked, two of them by `push-during-zone-loss`. That was before fleet-wide
-changes got a second placebo; accuracy at this size has not been measured since.
+changes got a second placebo; with it, at 3d6dce8 on one machine, 5 of 6 other harmless fleet-wide changes were blocked. This is
+not diagnosed. The likely cause is that the replicate test's error rate per service is fixed, while ten times as many services are tested.
 
 ## Halts with one connection per host
 
@@ -72,3 +73,9 @@ After a relay's concurrent handshakes were bounded and an agent's second link de
 after 20 s; the agents then ran on 16 larger machines, not 160. But the heartbeats of 4,000 connections leave such a relay machine under 40%
 idle, and seven halts took 2.0 to 4.8 s. The benchmark's time limit interrupted an eighth, whose time is unknown. On 8 relays of 8 cores, the agents
 connected in 4 s, and ten halts took 0.5 to 1.4 s.
+[halts-and-permits.md](halts-and-permits.md) has the fix.
+
+## Machine time
+
+All runs on separate machines together took 594 core-hours: 421 for 1,000 machines, 85 for 200 machines, 17 for fault checks, and
+71 for the runs on 128 cores and the other halt runs.

@@ -78,3 +78,6 @@ reference size, and I changed the rule after each, so only the third is untouche
 False alarms cluster: one service at a threshold blocks most fleet-wide CPU changes on its fleet. The effective sample is therefore
 nearer the number of fleets than of changes, and round 3 was partly lucky. In it, 2,209 of the 2,520 harmless changes altered a
 metric or a controller action; the rate among those is 0.09%.
+
+A fourth round repeated the final rule, unchanged, on six more reference fleets (seeds from 4001), because that size had caused most
+false alarms. It blocked 0 of 720 harmless changes, 127 of them fleet-wide, and 240 of 240 harmful ones.
