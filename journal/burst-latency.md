@@ -3,7 +3,7 @@
 ## Problem
 
 The target is a p99 of 10 s for bursts of 20 changes in 5 s, on a fresh snapshot and 128 cores, while a machine fails.
-The first probe (commit c4718f0, 16 machines of 8 cores, round trip 3 ms, no faults) was far from it:
+The first probe (commit 9c7e388, 16 machines of 8 cores, round trip 3 ms, no faults) was far from it:
 
 | | Wait | Core-seconds |
 |---|---|---|
@@ -25,13 +25,13 @@ Unless a row says otherwise, times are single runs on one core of a shared, busy
 | `max_services: 100` in four relative scenarios; cost of a fleet-wide change | `changed-surge` 9.3 s, `changed-restart-loop` 5.3 s; `changed-crashes` not finished after 25 s even with the previous row | 0.36 s, 0.55 s, 0.89 s |
 | A scored sequential test ([verdict-rule.md](verdict-rule.md)) | 9 pairs for severe harm | 3 pairs |
 | Replicates on idle cores, of any worker | Severe harm: 4 full runs in a row (3 controls and the placebo) | 2 in a row; not timed by itself |
-| The four together, on 128 cores without faults (50b63b6) | Bursts of 51 to 64 s; drain over 100 s | 6.3 to 8.7 s, p99 6.2 s; drain 15.7 s |
+| The four together, on 128 cores without faults (0638a86) | Bursts of 51 to 64 s; drain over 100 s | 6.3 to 8.7 s, p99 6.2 s; drain 15.7 s |
 | Split a run from 4 s, not 0.75 s, and only within a machine ([partition-count.md](partition-count.md)) | On 128 cores, tasks of two 0.5 s runs cost up to 14 core-seconds | 1.1 to 1.4 core-seconds |
 | Steal no task merely because its control run is long; lower cost priors | Scheduler simulation, 16 by 8 cores: 84 control runs, p99 10.1 s | 59 control runs, p99 10.2 s. After a leader change the p99 rose from 6.4 to 7.6 s. |
 | Prefetch the memory of upcoming steps ([model-speed.md](model-speed.md)) | | 12 to 18% less time in the longest runs, but no gain on a quiet machine |
 
 Two probes with power loss before the last three rows had longest waits of 7.3 s (the fault came after the burst) and 10.0 s
-(the leader). With all of them (443e464), 16 bursts with power loss had a p99 of 6.5 s and a maximum of 7.9 s.
+(the leader). With all of them (fcd0053), 16 bursts with power loss had a p99 of 6.5 s and a maximum of 7.9 s.
 
 ## Replicates, not partitions
 

@@ -32,7 +32,7 @@ shared 32-core machine at a load average of about 50:
 
 The control log is the whole gain. It does nothing for the wait of a fleet-wide change, whose candidate is a full run.
 I expected splitting that run over the worker's idle cores to help, but the ranges overlap. The machine had no idle
-cores, so this does not settle it for an idle worker. Commit ebedd2b has the split; it is reverted until a gain is measured.
+cores, so this does not settle it for an idle worker. Commit 0918ca6 has the split; it is reverted until a gain is measured.
 
 In one pass of `BenchmarkPageLoad` on the same machine, 141 of 150 first views had their charts within 1 s, and the
 slowest took 1.5 s. Seven of the nine misses were for the fleet-wide change. The verdict, its violations and the causal

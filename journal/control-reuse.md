@@ -7,7 +7,7 @@ target for a single-service change is 25 core-seconds.
 
 ## Each step by itself
 
-Core-seconds for 50 scenarios on the reference fleet, as the range of three alternating runs at e0c5f3b, on three cores of a shared machine:
+Core-seconds for 50 scenarios on the reference fleet, as the range of three alternating runs at afba131, on three cores of a shared machine:
 `go test ./internal/rehearsal -run XXX -bench Reuse -benchtime 1x`.
 
 | Reuse | `safe` | `hub-cheaper` | `fleet-wide` | Cache after `safe` |

@@ -21,10 +21,10 @@ A fault is one fault on one process. All runs have 4 workers, 2 relays and 220 h
 
 | Runs | Commit | Faults | Requests | Verdicts compared | Resumed checkpoints | Stages | Halts | Slowest halt | Violations |
 |---|---|---|---|---|---|---|---|---|---|
-| 16, each on a 4-core machine | 36b4ac1 | 5,672 | 642,224 | 55,498 seen; one run's check ended early | 633 | 3,442 | 1,955 | 557 ms | 3 runs, from 2 bugs |
-| 8, `scripts/check-faults 11`, on a loaded 32-core machine | 822163d | 1,544 | 191,078 | 19,680 | 282 | 1,270 | 622 | 266 ms | None |
-| 14 machines, 3 servers | 36b4ac1 | 61 | 38,638 | 5,740 | Not counted | 413 | 147 | 230 ms | None |
-| The same machines at the same time, 5 servers | 36b4ac1 | 86 | 44,785 | 5,140 | Not counted | 515 | 156 | 33 ms | None |
+| 16, each on a 4-core machine | 441776e | 5,672 | 642,224 | 55,498 seen; one run's check ended early | 633 | 3,442 | 1,955 | 557 ms | 3 runs, from 2 bugs |
+| 8, `scripts/check-faults 11`, on a loaded 32-core machine | 7780b84 | 1,544 | 191,078 | 19,680 | 282 | 1,270 | 622 | 266 ms | None |
+| 14 machines, 3 servers | 441776e | 61 | 38,638 | 5,740 | Not counted | 413 | 147 | 230 ms | None |
+| The same machines at the same time, 5 servers | 441776e | 86 | 44,785 | 5,140 | Not counted | 515 | 156 | 33 ms | None |
 
 The separate machines had 20 power losses, which discard unsynced writes, and 23 partitions, 15 of them one way. Seven power losses
 hit all servers at once; four of those interrupted a snapshot upload to the smaller cluster, and three one to the larger. That run

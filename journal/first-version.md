@@ -1,6 +1,6 @@
 # The first version
 
-v0.1.0 is commit `7f05f0286b3cee19399b2b597799f7de870d8a21`. Later versions are measured against it with
+v0.1.0 is commit `57d3dfdd64a8e990e8f81e7c32ef8fa4f72b9776`. Later versions are measured against it with
 `scripts/bench-rehearsal`.
 
 ## Acceptance at that commit
@@ -29,10 +29,10 @@ precedes the tag, and a test now deploys every key and requires an effect.
 
 ## The total against v0.1.0
 
-`scripts/bench-rehearsal 40000 3000 60000 SEED` at v0.1.0 and at `d509858`, alternately, on a 32-core virtual machine that ran
+`scripts/bench-rehearsal 40000 3000 60000 SEED` at v0.1.0 and at `7f96ed7`, alternately, on a 32-core virtual machine that ran
 nothing else. The seeds 8201, 8202 and 8203 were new. The last column is the median of the three ratios.
 
-| Row | v0.1.0 | `d509858` | Gain |
+| Row | v0.1.0 | `7f96ed7` | Gain |
 |---|---|---|---|
 | Safe change on a fresh snapshot, s | 6.6, 5.7, 5.9 | 2.1, 2.2, 2.6 | 2.6x |
 | Safe change, controls stored, s | 1.5, 1.6, 2.4 | 0.5, 0.3, 0.5 | 4.8x |

@@ -34,7 +34,7 @@ each day, in steps that follow a demand ramp.
 
 ## Recovery
 
-At commit d120178, on the reference fleet, no service of any of the 50 control runs for `safe.yaml`
+At commit 499dd92, on the reference fleet, no service of any of the 50 control runs for `safe.yaml`
 violates the `recovery` check against the recording. `safe.yaml` passes all 50. `slow-start.yaml` fails 31,
 each with `repair.restart -> autoscaler.scale_up -> pusher.push`, which is cyclic in 30.
 

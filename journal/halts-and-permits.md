@@ -62,7 +62,7 @@ request. Paused processes were added. The last bug needs every other holder of t
 ## Many agents connecting at once
 
 40,000 agents with a connection each never all connected to 20 one-core relays: every handshake got a share of the CPU, timed out
-and was repeated. Two changes went in together (b40145d), and were not timed separately. A relay admits 128 handshakes per core at a
+and was repeated. Two changes went in together (244eed0), and were not timed separately. A relay admits 128 handshakes per core at a
 time, and an agent opens its second link 2 to 3 s after its first. Exponential backoff was rejected, because it would delay
 a halt for a host that has just become reachable.
 

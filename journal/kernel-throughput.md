@@ -20,13 +20,13 @@ machine. Its speed drifted, so compare only within a cell. Differences under abo
 
 | Change | Partitions | 1,024 LPs each | 8,192 LPs each |
 |---|---|---|---|
-| Unsorted far tier, radix-sorted batches, 32 events prefetched at once (b92ed13) | 4 | 636, 622 | 1,029, 756 |
-| No inbox grouping for a time's only event; no requeueing of an unchanged timer (0dd1528) | 4 | 622, 512 | 756, 658 |
-| A GVT report after 1,024 units of work instead of 4,096, which cuts the history by 40% (b2a2725) | 8 | 594, 538 | not run |
-| Reused stacks of undone steps; preallocated segments (aea64a0) | 12 | 652, 626 | 710, 665 |
-| Executor and context padded to their own cache lines (1769f32) | 12 | 626, 588 | 665, 626 |
-| Segments of 512 steps instead of 128 (b2a2725) | 12 | 444, 434 | 496, 477 |
-| Sent events wait in an outbox while their routes are prefetched (879d484) | 12 | 436, 444 | 508, 486 |
+| Unsorted far tier, radix-sorted batches, 32 events prefetched at once (454b483) | 4 | 636, 622 | 1,029, 756 |
+| No inbox grouping for a time's only event; no requeueing of an unchanged timer (5c26267) | 4 | 622, 512 | 756, 658 |
+| A GVT report after 1,024 units of work instead of 4,096, which cuts the history by 40% (9ee3115) | 8 | 594, 538 | not run |
+| Reused stacks of undone steps; preallocated segments (caba092) | 12 | 652, 626 | 710, 665 |
+| Executor and context padded to their own cache lines (36839ab) | 12 | 626, 588 | 665, 626 |
+| Segments of 512 steps instead of 128 (9ee3115) | 12 | 444, 434 | 496, 477 |
+| Sent events wait in an outbox while their routes are prefetched (0e4c1c6) | 12 | 436, 444 | 508, 486 |
 
 I expected the queue to be the main gain. For small partitions it gained almost nothing; its value is that a sorted
 batch shows far enough ahead to overlap cache misses. I had not expected false sharing, since each partition allocates
@@ -46,7 +46,7 @@ Tried and dropped, measured the same way:
 
 All kept changes together, on a quiet 32-core VM, alternating, million committed events/s:
 
-| Run | Before (d509858) | After (4b52e01) |
+| Run | Before (7f96ed7) | After (3d21a27) |
 |---|---|---|
 | 16,384 LPs, one process | 18.6, 23.4, 21.1 | 31.8, 33.0, 32.6 |
 | 131,072 LPs, one process | 18.0, 19.6, 20.6 | 29.4, 31.6, 32.8 |

@@ -36,7 +36,7 @@ full control runs. The three parts were measured together only.
 `twin bench first-stage --trials 3`: reference fleet, 50 scenarios, 40,000 stand-in hosts, ten single-service rollouts under way,
 32 cores (AMD EPYC). Three alternating runs, in seconds:
 
-| | Before (24cdb71) | After (9edba2b) |
+| | Before (790842a) | After (a960e81) |
 |---|---|---|
 | Submission to the first host's record, median | 2.18, 1.88, 1.77 | 0.71, 0.53, 0.60 |
 | The same, worst | 2.29, 3.00, 2.41 | 0.75, 0.65, 0.60 |

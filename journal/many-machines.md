@@ -61,7 +61,7 @@ are nominated in many more scenarios. Reaching 30 s needs one run to be several 
 | Select a stage's hosts with a heap, not a sort of all hosts | Kept: it removes 50 sorts of up to 400,000 hosts from a staged run. Not timed by itself. |
 
 Three of these six harmless fleet-wide changes were blocked, two of them by `push-during-zone-loss`. That was before fleet-wide
-changes got a second placebo; with it, at 3d6dce8 on one machine, 5 of 6 other harmless fleet-wide changes were blocked. This is
+changes got a second placebo; with it, at e4ef44a on one machine, 5 of 6 other harmless fleet-wide changes were blocked. This is
 not diagnosed. The likely cause is that the replicate test's error rate per service is fixed, while ten times as many services are tested.
 
 ## Halts with one connection per host
@@ -69,7 +69,7 @@ not diagnosed. The likely cause is that the replicate test's error rate per serv
 40,000 stand-in agents with a connection each, started at once against 20 one-core relays, never all connected: dials and handshakes timed out and
 were repeated within a second. A halt in that state took 22.5 s. With 100 hosts per connection they connected within seconds.
 
-After a relay's concurrent handshakes were bounded and an agent's second link delayed (b40145d), all 80,000 connections were up
+After a relay's concurrent handshakes were bounded and an agent's second link delayed (244eed0), all 80,000 connections were up
 after 20 s; the agents then ran on 16 larger machines, not 160. But the heartbeats of 4,000 connections leave such a relay machine under 40%
 idle, and seven halts took 2.0 to 4.8 s. The benchmark's time limit interrupted an eighth, whose time is unknown. On 8 relays of 8 cores, the agents
 connected in 4 s, and ten halts took 0.5 to 1.4 s.

@@ -35,7 +35,7 @@ tick. That alone misses the target, so a service sleeps instead:
 
 Together, and with the kernel's changes in the same interval, in three alternating runs (ms):
 
-| | 799378d | c4718f0 |
+| | 799378d | 9c7e388 |
 |---|---|---|
 | Mean of the 50 scenarios | 196, 141, 186 | 148, 92, 109 |
 | Longest scenario | 727, 433, 689 | 853, 316, 397 |
@@ -68,7 +68,7 @@ pointer deeper each time. Seconds for `bad-value-1`, `zone-loss-1` and `surge-fl
 | Prefetching, 160,000 hosts | 16.3 | 13.4 | 29.0 | 23.7 |
 | Then filling the census's backends in place, 40,000 hosts | 2.67 | 2.55 | 2.49 | 2.28 |
 
-On a quiet 32-core VM there was no gain at 40,000 hosts. Five scenarios of `BenchmarkReferenceFleet`, f8e8fec against 96ce840, four
+On a quiet 32-core VM there was no gain at 40,000 hosts. Five scenarios of `BenchmarkReferenceFleet`, 6102a11 against 415bc78, four
 alternating runs: 2.14 s (1.96 to 2.42) against 2.11 s (1.80 to 2.45); with 24 copies at once, 2.65 s (2.63 to 2.82) against 2.71 s (2.58 to 2.78).
 So it is kept only for larger fleets, where its gain is not confirmed on a quiet machine. If that fails too, remove it.
 

@@ -21,7 +21,7 @@ place, a higher tolerance of waste cut the rounds at a 2 ms round trip from abou
 rises from 3% to 18% with the share of time spent waiting. Both together, quiet, 16 processes (the model also changed
 between the two commits, from 2,272 to 1,648 windows, so compare the commit shares rather than the times):
 
-| Scenario | Window only (c45bbae) | With the density rule (5bdfe91) |
+| Scenario | Window only (e975405) | With the density rule (3ff0ad7) |
 |---|---|---|
 | `zone-loss-1` | 0.97 to 1.23 s, 31 to 42% commit | 0.67 to 0.82 s, 93 to 94% |
 | `surge-spike` | 1.11 to 1.35 s, 49 to 58% | 0.73 to 0.88 s, 98% |

@@ -38,7 +38,7 @@ topic wake in the same tick. It was removed. A fleet of nearly independent regio
 
 ## The heaviest scenario on 16 processes: target missed
 
-The target is 6 times one core. `twin bench scenario FLEET NAME --partitions 16 --tcp`, quiet 32-core VM, commit e0c5f3b, three runs each:
+The target is 6 times one core. `twin bench scenario FLEET NAME --partitions 16 --tcp`, quiet 32-core VM, commit afba131, three runs each:
 
 | Run | Sequential, seconds | 16 processes, seconds | Speed-up of the medians | Core-seconds on 16 |
 |---|---|---|---|---|

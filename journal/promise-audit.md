@@ -82,12 +82,12 @@ already used that rule, no reverse stage exceeds a budget that the rollout had r
 
 ## Second audit, after the last product change
 
-Another reader, who wrote neither product code nor the original harness, repeated the check on 3d6dce8. The harness gained two
+Another reader, who wrote neither product code nor the original harness, repeated the check on e4ef44a. The harness gained two
 clients whose controllers are processes, compared with linked ones, and a fault that kills those processes. No check or limit changed.
 
 ### Results
 
-A fault is one fault on one process. Each cluster has 4 workers, 2 relays and 220 hosts. Each row ran once, on commit 3d6dce8.
+A fault is one fault on one process. Each cluster has 4 workers, 2 relays and 220 hosts. Each row ran once, on commit e4ef44a.
 
 | Runs | Faults | Requests | Verdicts compared | Of those, with process controllers | Stages | Halts | Slowest halt | Violations |
 |---|---|---|---|---|---|---|---|---|
@@ -100,10 +100,10 @@ hit all servers at once. A control cluster on the same machines, built without t
 acknowledged data in the first of them, and the checker reported that.
 
 The first row is `scripts/check-faults 201`; it resumed 384 runs from checkpoints and killed 279 controller processes. Seeds 101 to
-103 on 4fcbf93 (516 faults), and two runs of worker faults with process controllers (80 faults), also had no violation. The kernel
+103 on 5c3e0ad (516 faults), and two runs of worker faults with process controllers (80 faults), also had no violation. The kernel
 matched the sequential engine on 30,000 new random models, from seed 7,000,000.
 
-### Promises that the manual gained since 822163d
+### Promises that the manual gained since 7780b84
 
 | Promise | Checked by |
 |---|---|
@@ -120,7 +120,7 @@ matched the sequential engine on 30,000 new random models, from seed 7,000,000.
 
 3. **One worker with an unwritable disk ended rehearsals with process controllers** as `incomplete`, although three workers were
    healthy: the failure to install the executable counted as permanent. No verdict was wrong. With `RLIMIT_FSIZE` at 0 on one worker
-   before the snapshot's upload, 0 of 50 scenarios had a verdict before the fix (3d6dce8), and 50 after it. I found it by reading. The
+   before the snapshot's upload, 0 of 50 scenarios had a verdict before the fix (e4ef44a), and 50 after it. I found it by reading. The
    harness missed it in its one run of disk faults before the fix, probably because workers install the executables before such a fault.
 4. The manual omitted that a controller's crash or hang ends a scenario after 3 failed attempts, not 12. Corrected.
 
@@ -128,5 +128,5 @@ Under continuous worker faults, one paced, failing verdict with process controll
 A wrong guess: that an idle cluster would repeat the control runs of a crashing controller forever, in search of a second holder.
 It stopped after 80 process starts.
 
-The harness's final reads have had one timeout each since 91d947b, not one in total. That is looser in sum, but it is the documented
+The harness's final reads have had one timeout each since 17ef88b, not one in total. That is looser in sum, but it is the documented
 limit, a stall of 3 minutes, and every read is still made and checked. Accepted.

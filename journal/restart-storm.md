@@ -12,7 +12,7 @@ rebalanced, and runs at that LP's pace.
 
 ## Result
 
-`twin bench storm --end 32`, 200 processes on a quiet 32-core AMD EPYC VM, commit 52d4b29, three runs each.
+`twin bench storm --end 32`, 200 processes on a quiet 32-core AMD EPYC VM, commit a280a0c, three runs each.
 
 | | Quiet (`--factor 1`) | Storm, `--disable all` | Storm, defaults |
 |---|---|---|---|

@@ -17,7 +17,7 @@ effects inside the model, and nothing about real fleets.
 
 ## Rules compared
 
-Medium fleets, seeds 1001 to 1003, at 8e2fae2, before any tuning on those seeds. All rows include the allowances for the push itself and for exhausted hosts.
+Medium fleets, seeds 1001 to 1003, at e9c48ca, before any tuning on those seeds. All rows include the allowances for the push itself and for exhausted hosts.
 
 | Rule | Harmless blocked, of 360 | Harmful blocked, of 120 |
 |---|---|---|
