@@ -76,7 +76,7 @@ func TestDocumentedCommandsAndFlagsExist(t *testing.T) {
 			if strings.HasPrefix(line, "completion") {
 				continue // cobra adds it at execution.
 			}
-			if err != nil || command.HasSubCommands() && len(rest) > 0 {
+			if err != nil || command.HasSubCommands() && len(rest) > 0 && !strings.HasPrefix(rest[0], "-") {
 				t.Errorf("%s: unknown command in %q", path, line)
 			}
 			for _, name := range regexp.MustCompile(` --([a-z-]+)`).FindAllStringSubmatch(line, -1) {
