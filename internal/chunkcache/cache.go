@@ -29,6 +29,10 @@ type Cache struct {
 	limitBytes int64
 	loads      singleflight.Group
 
+	// closeMutex is read-locked while a load modifies the directory.
+	closeMutex sync.RWMutex
+	isClosed   bool
+
 	mutex      sync.Mutex
 	sizes      *simplelru.LRU[string, int64]
 	totalBytes int64
@@ -57,6 +61,13 @@ func Open(directory string, limitBytes int64) (*Cache, error) {
 		}
 	}
 	return cache, nil
+}
+
+// Close returns once no fetch that is still under way can modify the directory.
+func (c *Cache) Close() {
+	c.closeMutex.Lock()
+	defer c.closeMutex.Unlock()
+	c.isClosed = true
 }
 
 // VerifyDigest returns an error unless digest is the hexadecimal SHA-256 of data.
@@ -100,10 +111,18 @@ func (c *Cache) Contains(digest string) bool {
 func (c *Cache) loadBlob(ctx context.Context, digest string, fetch func(context.Context) ([]byte, error)) ([]byte, error) {
 	path := filepath.Join(c.directory, digest)
 	data, err := os.ReadFile(path)
-	if err != nil || VerifyDigest(digest, data) != nil {
+	isMiss := err != nil || VerifyDigest(digest, data) != nil
+	if isMiss {
 		if data, err = fetch(ctx); err != nil {
 			return nil, err
 		}
+	}
+	c.closeMutex.RLock()
+	defer c.closeMutex.RUnlock()
+	if c.isClosed {
+		return data, nil
+	}
+	if isMiss {
 		// With a full disk the worker carries on without caching.
 		_ = os.WriteFile(path, data, 0o600)
 	}

@@ -64,3 +64,15 @@ func TestCacheRejectsMalformedDigest(t *testing.T) {
 		t.Error("Get accepted a path as a digest")
 	}
 }
+
+func TestFetchThatOutlivesCloseWritesNothing(t *testing.T) {
+	directory, data := t.TempDir(), []byte("late")
+	cache := openCache(t, directory, 1<<20)
+	_, err := cache.Get(t.Context(), computeDigest(string(data)), func(context.Context) ([]byte, error) {
+		cache.Close()
+		return data, nil
+	})
+	if entries, _ := os.ReadDir(directory); err != nil || len(entries) > 0 {
+		t.Errorf("error = %v, files = %v; expected neither", err, entries)
+	}
+}

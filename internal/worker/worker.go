@@ -144,6 +144,7 @@ func (w *Worker) Close() error {
 	w.cancel()
 	w.node.Close()
 	w.goroutines.Wait()
+	w.chunks.cache.Close()
 	w.chunks.transport.CloseIdleConnections()
 	return w.controllers.Close()
 }
