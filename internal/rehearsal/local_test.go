@@ -103,14 +103,28 @@ func TestVerdictsDoNotDependOnReuseOrEngine(t *testing.T) {
 		source := rapid.SampledFrom(scenario.ListBuiltIn()).Draw(t, "scenario")
 		source.Mode = rapid.SampledFrom([]spec.ChangeMode{source.Mode, spec.ModeStaged, spec.ModeReverted}).Draw(t, "mode")
 		for _, options := range []Options{{Cache: cache}, {Cache: cache}, {Cache: cache, Partitions: rapid.IntRange(1, 3).Draw(t, "partitions")}} {
-			change := drawChange(t, fleet)
-			expected, _, err := Evaluate(t.Context(), LocalRunner{}, fleet, change, &source, Options{Engine: EngineSequential, NoReuse: true})
-			requireNoError(t, err)
-			actual, _, err := Evaluate(t.Context(), LocalRunner{}, fleet, change, &source, options)
-			requireNoError(t, err)
-			if !reflect.DeepEqual(actual, expected) {
-				t.Fatalf("verdict with %+v is\n%+v, expected\n%+v", options, actual, expected)
-			}
+			assertVerdictEqualsFullRuns(t, fleet, drawChange(t, fleet), &source, options)
 		}
 	})
+}
+
+// A zone matches the log once, stays idle while state comparisons are suspended, and differs afterwards.
+func TestIdleZoneDoesNotRejoinAChangedControl(t *testing.T) {
+	fleet, _ := generateFleet(t, 14, 0x44c05573e6f)
+	change, err := spec.ParseChange("change", []byte("{services: [review-api, mobile-api, billing-worker], set: {cold_call_factor: 8, load_shedding: false}}"))
+	requireNoError(t, err)
+	scenarios, err := spec.SelectScenarios(scenario.ListBuiltIn(), []string{"bad-value-1"})
+	requireNoError(t, err)
+	assertVerdictEqualsFullRuns(t, fleet, &change, &scenarios[0], Options{Cache: NewControlCache(0)})
+}
+
+func assertVerdictEqualsFullRuns(t rapid.TB, fleet *Fleet, change *spec.Change, source *spec.Scenario, options Options) {
+	t.Helper()
+	expected, _, err := Evaluate(context.Background(), LocalRunner{}, fleet, change, source, Options{Engine: EngineSequential, NoReuse: true})
+	requireNoError(t, err)
+	actual, _, err := Evaluate(context.Background(), LocalRunner{}, fleet, change, source, options)
+	requireNoError(t, err)
+	if !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("verdict with %+v is\n%+v, expected\n%+v", options, actual, expected)
+	}
 }

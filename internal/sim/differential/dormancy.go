@@ -20,6 +20,8 @@ type lpStatus struct {
 	transitions []sim.Time
 	// comparedEventCount is the LP's event count at the latest state comparison since it woke, or -1.
 	comparedEventCount int64
+	// comparedLogEventCount is the log's event count at that comparison, which may be several boundaries ago.
+	comparedLogEventCount int64
 	// changed is true if the LP's parameters differ from the log's. It is then always awake.
 	changed bool
 	// matchCount is the count of consecutive boundaries at which the state equaled the log's.
@@ -186,11 +188,11 @@ func (r *run) matchesLoggedState(id sim.LPID) bool {
 	if r.recorded != nil {
 		return bytes.Equal(r.recorded.lps[id].getState(r.segment), log.getState(r.segment))
 	}
-	if process.Counters.EventCount == status.comparedEventCount &&
-		log.boundaries[r.segment].eventCount == log.boundaries[r.segment-1].eventCount {
+	logEventCount := log.boundaries[r.segment].eventCount
+	if process.Counters.EventCount == status.comparedEventCount && logEventCount == status.comparedLogEventCount {
 		return status.matchCount > 0
 	}
-	status.comparedEventCount = process.Counters.EventCount
+	status.comparedEventCount, status.comparedLogEventCount = process.Counters.EventCount, logEventCount
 	r.state = process.LP.AppendState(r.state[:0])
 	return bytes.Equal(r.state, log.getState(r.segment))
 }
