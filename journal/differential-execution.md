@@ -54,3 +54,13 @@ scenario. The bound is measured per change, not guaranteed per scenario.
 52,000 random models, each with four runs derived from each other's logs, equal the sequential engine. Of three planted
 defects the random test caught one. The second (an idle LP rejoining a log that had moved on) now has a scripted test.
 The third changes nothing unless an LP's state is empty.
+
+## Two shortcuts that were wrong together
+
+The whole-verdict property test failed once in a late CI run: a zone's final state, and so the trace digest, differed from the full
+run's. One shortcut skipped state comparisons while most LPs were awake. The other reused the previous comparison if the LP had been
+idle since, and the log had been idle *in the latest segment*. After skipped boundaries the log could have changed earlier, and
+the LP then rejoined a state that was not its own. Neither the kernel's random models nor two fault campaigns had reached this.
+
+The shortcut now compares the log's event count with that at the previous comparison. The failing case is a test, and 24,000 further
+random cases of three changes each agree with full runs.
