@@ -130,3 +130,9 @@ It stopped after 80 process starts.
 
 The harness's final reads have had one timeout each since 17ef88b, not one in total. That is looser in sum, but it is the documented
 limit, a stall of 3 minutes, and every read is still made and checked. Accepted.
+
+## After the last two fixes
+
+The chunk cache's shutdown and a wrong rejoin in differential execution were fixed after the check above. The author of those fixes
+ran the unchanged harness again (`scripts/check-faults 301`, at 96c6ad5): 8 new seeds, 17,147 verdicts, no violation.
+The run on separate machines was not repeated.
