@@ -162,6 +162,7 @@ func (b *benchmark) obtainSnapshot(ctx context.Context) (*snapshot.Snapshot, err
 	b.Fleet.End = b.Fleet.End.Add(slideStep)
 	source, err := generator.GenerateSnapshot(ctx, b.Fleet)
 	if err == nil {
+		b.Logf("uploading snapshot %s", source.ID)
 		_, err = b.operator.UploadSnapshot(ctx, source)
 	}
 	return source, err
