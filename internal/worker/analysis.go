@@ -22,17 +22,17 @@ const coresPerAnalysis = 4
 type analyzer struct {
 	ctx       context.Context
 	worker    *Worker
-	responses chan *twinv1.SessionRequest
+	responses chan<- *twinv1.SessionRequest
 	// Playbacks have their own slots, so that they never wait for the much longer ablations.
 	playbackSlots, ablationSlots *semaphore.Weighted
 	// cancelFunctions holds the context.CancelFunc of each unfinished analysis, by ID.
 	cancelFunctions sync.Map
 }
 
-func newAnalyzer(ctx context.Context, w *Worker) *analyzer {
+func newAnalyzer(ctx context.Context, w *Worker, responses chan<- *twinv1.SessionRequest) *analyzer {
 	slotCount := int64(max(1, w.config.Cores/coresPerAnalysis))
 	return &analyzer{
-		ctx: ctx, worker: w, responses: make(chan *twinv1.SessionRequest),
+		ctx: ctx, worker: w, responses: responses,
 		playbackSlots: semaphore.NewWeighted(slotCount), ablationSlots: semaphore.NewWeighted(slotCount),
 	}
 }

@@ -71,7 +71,7 @@ func (m *metrics) recordStats(stats verdict.Stats) {
 // is connected to the leader and takes work).
 func (w *Worker) NewMonitoringHandler() http.Handler {
 	return w.metrics.registry.NewHandler(func() error {
-		if err := w.checkAdmission(); err != nil || w.hasSession.Load() {
+		if err := w.checkAdmission(); err != nil || w.link.hasSession.Load() {
 			return err
 		}
 		return errors.New("no session with the leader")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/api/twin/v1/twinv1connect"
@@ -60,24 +62,59 @@ func newServerClient(transport *http.Transport, address string) twinv1connect.Wo
 		connect.WithAcceptCompression("gzip", nil, nil)) // Chunks are already compressed.
 }
 
-// maintainSession keeps a session with the leader until the worker stops.
-func (w *Worker) maintainSession() {
-	servers, timeoutCount := w.config.Servers, 0
+// linkOwner is the part of a worker that a leaderLink calls. No method may block.
+type linkOwner interface {
+	// buildHeartbeat describes the worker, without its tasks.
+	buildHeartbeat() *twinv1.Heartbeat
+	startTask(*twinv1.Assignment)
+	// newResponseHandler returns the handler of the messages that the link does not
+	// interpret, for the session that ends with ctx and sends replies.
+	newResponseHandler(ctx context.Context, replies chan<- *twinv1.SessionRequest) func(*twinv1.SessionResponse)
+}
+
+// leaderLink connects a task table to the current leader.
+type leaderLink struct {
+	owner    linkOwner
+	tasks    *taskTable
+	servers  []string
+	identity *pki.Identity
+	logger   *slog.Logger
+
+	hasSession atomic.Bool
+	// heartbeatRequests has a value while a heartbeat is due before its interval ends.
+	heartbeatRequests chan struct{}
+}
+
+func newLeaderLink(owner linkOwner, tasks *taskTable, servers []string, identity *pki.Identity, logger *slog.Logger) *leaderLink {
+	return &leaderLink{owner: owner, tasks: tasks, servers: servers, identity: identity, logger: logger, heartbeatRequests: make(chan struct{}, 1)}
+}
+
+// requestHeartbeat makes the session send a heartbeat at once.
+func (l *leaderLink) requestHeartbeat() {
+	select {
+	case l.heartbeatRequests <- struct{}{}:
+	default:
+	}
+}
+
+// maintainSession keeps a session with the leader until ctx ends.
+func (l *leaderLink) maintainSession(ctx context.Context) {
+	servers, timeoutCount, failureLog := l.servers, 0, rate.Sometimes{Interval: 5 * time.Second}
 	for index := rand.IntN(len(servers)); ; index++ {
-		wasAccepted, err := w.runSession(servers[index%len(servers)])
+		wasAccepted, err := l.runSession(ctx, servers[index%len(servers)])
 		if redirect, ok := errors.AsType[*redirectError](err); ok && redirect.leaderAddress != "" {
-			wasAccepted, err = w.runSession(redirect.leaderAddress)
+			wasAccepted, err = l.runSession(ctx, redirect.leaderAddress)
 		}
 		if networkError, ok := errors.AsType[net.Error](err); wasAccepted {
 			timeoutCount = 0
 		} else if ok && networkError.Timeout() {
 			timeoutCount++
 		}
-		if w.ctx.Err() == nil {
-			w.sessionFailureLog.Do(func() { w.config.Logger.Warn("no session with the leader", "error", err) })
+		if ctx.Err() == nil {
+			failureLog.Do(func() { l.logger.Warn("no session with the leader", "error", err) })
 		}
 		select {
-		case <-w.ctx.Done():
+		case <-ctx.Done():
 			return
 		case <-time.After(rand.N(2 * meanReconnectDelay << min(max(timeoutCount-promptRetryCount, 0), maxBackoffDoublings))):
 		}
@@ -86,25 +123,24 @@ func (w *Worker) maintainSession() {
 
 // session is one stream to one server.
 type session struct {
-	worker               *Worker
+	link                 *leaderLink
 	address              string
 	stream               *connect.BidiStreamForClient[twinv1.SessionRequest, twinv1.SessionResponse]
 	assignmentCount      atomic.Uint64
 	unansweredHeartbeats atomic.Int64
-	analyzer             *analyzer
-	// probes has a value while a probe of the leader is unanswered.
-	probes chan struct{}
+	replies              chan *twinv1.SessionRequest
+	handleResponse       func(*twinv1.SessionResponse)
 }
 
 // runSession returns whether the server accepted the session, and the cause of its end.
-func (w *Worker) runSession(address string) (wasAccepted bool, cause error) {
+func (l *leaderLink) runSession(ctx context.Context, address string) (wasAccepted bool, cause error) {
 	// A new transport never reuses a connection that the previous session found dead.
-	transport := newServerTransport(w.config.Identity.ClientTLS(pki.RoleServer))
+	transport := newServerTransport(l.identity.ClientTLS(pki.RoleServer))
 	defer transport.CloseIdleConnections()
-	ctx, cancel := context.WithCancelCause(w.ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	s := &session{worker: w, address: address, stream: newServerClient(transport, address).Session(ctx), probes: make(chan struct{}, 1)}
-	s.analyzer = newAnalyzer(ctx, w)
+	s := &session{link: l, address: address, stream: newServerClient(transport, address).Session(ctx), replies: make(chan *twinv1.SessionRequest)}
+	s.handleResponse = l.owner.newResponseHandler(ctx, s.replies)
 	receiverDone := make(chan struct{})
 	go func() {
 		cancel(s.sendRequests(ctx))
@@ -125,7 +161,7 @@ func (w *Worker) runSession(address string) (wasAccepted bool, cause error) {
 		}
 	}
 	<-receiverDone
-	return w.hasSession.Swap(false), fmt.Errorf("server %s: %w", address, context.Cause(ctx))
+	return l.hasSession.Swap(false), fmt.Errorf("server %s: %w", address, context.Cause(ctx))
 }
 
 func (s *session) sendRequests(ctx context.Context) error {
@@ -133,16 +169,16 @@ func (s *session) sendRequests(ctx context.Context) error {
 	defer ticker.Stop()
 	err := s.sendHeartbeat()
 	for err == nil {
-		for _, result := range s.worker.tasks.takeDueResults(startTime) {
+		for _, result := range s.link.tasks.takeDueResults(startTime) {
 			err = errors.Join(err, s.stream.Send(&twinv1.SessionRequest{Message: &twinv1.SessionRequest_Result{Result: result}}))
 		}
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case <-s.worker.tasks.resultReady:
-		case response := <-s.analyzer.responses:
+		case <-s.link.tasks.resultReady:
+		case response := <-s.replies:
 			err = errors.Join(err, s.stream.Send(response))
-		case <-s.probes:
+		case <-s.link.heartbeatRequests:
 			ticker.Reset(heartbeatInterval)
 			err = errors.Join(err, s.sendHeartbeat())
 		case <-ticker.C:
@@ -158,8 +194,11 @@ func (s *session) sendRequests(ctx context.Context) error {
 func (s *session) sendHeartbeat() error {
 	// The count is read first: every assignment within it is then in the table.
 	assignmentCount := s.assignmentCount.Load()
-	heartbeat := s.worker.buildHeartbeat()
+	heartbeat := s.link.owner.buildHeartbeat()
 	heartbeat.AssignmentsReceived = assignmentCount
+	for _, held := range s.link.tasks.listTasks() {
+		heartbeat.Tasks = append(heartbeat.Tasks, held.buildProgress(heartbeat.GetAddress()))
+	}
 	return s.stream.Send(&twinv1.SessionRequest{Message: &twinv1.SessionRequest_Heartbeat{Heartbeat: heartbeat}})
 }
 
@@ -172,25 +211,22 @@ func (s *session) receiveResponses() error {
 		s.unansweredHeartbeats.Store(0)
 		switch message := response.GetMessage().(type) {
 		case *twinv1.SessionResponse_HeartbeatAck:
-			if !s.worker.hasSession.Swap(true) {
-				s.worker.config.Logger.Info("connected to the leader", "server", s.address)
+			if !s.link.hasSession.Swap(true) {
+				s.link.logger.Info("connected to the leader", "server", s.address)
 			}
 		case *twinv1.SessionResponse_Probe:
-			select {
-			case s.probes <- struct{}{}:
-			default:
-			}
+			s.link.requestHeartbeat()
 		case *twinv1.SessionResponse_Redirect:
 			return &redirectError{leaderAddress: message.Redirect.GetLeaderAddress()}
 		case *twinv1.SessionResponse_Assignment:
-			s.worker.startTask(message.Assignment)
+			s.link.owner.startTask(message.Assignment)
 			s.assignmentCount.Add(1)
 		case *twinv1.SessionResponse_Cancellation:
-			s.worker.tasks.cancelTask(message.Cancellation.GetTaskId())
-		case *twinv1.SessionResponse_AnalysisRequest:
-			s.analyzer.receiveRequest(message.AnalysisRequest)
+			s.link.tasks.cancelTask(message.Cancellation.GetTaskId())
 		case *twinv1.SessionResponse_ResultAck:
-			s.worker.tasks.acknowledgeResult(message.ResultAck.GetTaskId())
+			s.link.tasks.acknowledgeResult(message.ResultAck.GetTaskId())
+		default:
+			s.handleResponse(response)
 		}
 	}
 }

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/time/rate"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/chunkcache"
@@ -64,6 +63,7 @@ type Worker struct {
 	node        *distributed.Node
 	meter       *cpumeter.Meter
 	tasks       *taskTable
+	link        *leaderLink
 	chunks      *chunkFetcher
 	fleets      *fleetCache
 	controls    *rehearsal.ControlCache
@@ -78,10 +78,8 @@ type Worker struct {
 
 	// controllerNanoseconds is the CPU time of controller processes so far.
 	controllerNanoseconds atomic.Int64
-	hasSession            atomic.Bool
 	isMemoryExhausted     atomic.Bool
 	isDraining            atomic.Bool
-	sessionFailureLog     rate.Sometimes
 }
 
 // Start returns a Worker that runs until it is closed.
@@ -99,12 +97,11 @@ func Start(config Config) (*Worker, error) {
 	}
 	w := &Worker{
 		config: config, bootID: rand.Uint64(),
-		meter:             cpumeter.New(cpumeter.ReadProcessTime),
-		tasks:             newTaskTable(),
-		chunks:            &chunkFetcher{cache: cache, servers: config.Servers, transport: newServerTransport(config.Identity.ClientTLS(pki.RoleServer))},
-		controls:          rehearsal.NewControlCache(config.ComputeMemoryShare(controlCachePercent)),
-		controllers:       &process.Host{Directory: controllerDirectory},
-		sessionFailureLog: rate.Sometimes{Interval: 5 * time.Second},
+		meter:       cpumeter.New(cpumeter.ReadProcessTime),
+		tasks:       newTaskTable(),
+		chunks:      &chunkFetcher{cache: cache, servers: config.Servers, transport: newServerTransport(config.Identity.ClientTLS(pki.RoleServer))},
+		controls:    rehearsal.NewControlCache(config.ComputeMemoryShare(controlCachePercent)),
+		controllers: &process.Host{Directory: controllerDirectory},
 	}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
 	w.chunks.firstServer.Store(rand.Int64N(int64(len(config.Servers))))
@@ -117,9 +114,10 @@ func Start(config Config) (*Worker, error) {
 	w.chunks.node = w.node
 	w.runCosts, _ = lru.New[string, []int64](maxCostEntries) // Fails only for a size below 1.
 	w.controlHolders, _ = lru.New[string, string](maxHolderEntries)
+	w.link = newLeaderLink(w, w.tasks, config.Servers, config.Identity, config.Logger)
 	w.metrics = newMetrics(w)
 	w.node.Start()
-	w.goroutines.Go(w.maintainSession)
+	w.goroutines.Go(func() { w.link.maintainSession(w.ctx) })
 	w.goroutines.Go(w.enforceMemoryLimit)
 	return w, nil
 }
@@ -136,7 +134,7 @@ func (w *Worker) Drain(ctx context.Context) {
 
 // isDrained does not wait for tasks whose results no leader is there to take.
 func (w *Worker) isDrained() bool {
-	return !w.hasSession.Load() || len(w.tasks.listTasks()) == 0 && w.node.PartitionCount() == 0
+	return !w.link.hasSession.Load() || len(w.tasks.listTasks()) == 0 && w.node.PartitionCount() == 0
 }
 
 // Close abandons all work and stops the worker.
@@ -178,15 +176,20 @@ var readMachineMemoryBytes = sync.OnceValue(func() uint64 {
 })
 
 func (w *Worker) buildHeartbeat() *twinv1.Heartbeat {
-	heartbeat := &twinv1.Heartbeat{
+	return &twinv1.Heartbeat{
 		Address: w.config.Address, BootId: w.bootID, ModelVersion: snapshot.ModelVersion,
 		Cores: uint32(w.config.Cores), RunningPartitions: uint32(w.node.PartitionCount()), CpuSeconds: w.readCPUSeconds(),
 		MemoryBytes: uint64(readMemoryUsage().residentBytes), MemoryLimitBytes: uint64(w.config.MemoryLimitBytes),
 		MachineCores: countMachineCores(), MachineMemoryBytes: readMachineMemoryBytes(),
 		Draining: w.isDraining.Load(), SnapshotIds: w.fleets.listSnapshotIDs(),
 	}
-	for _, held := range w.tasks.listTasks() {
-		heartbeat.Tasks = append(heartbeat.Tasks, held.buildProgress(w.config.Address))
+}
+
+func (w *Worker) newResponseHandler(ctx context.Context, replies chan<- *twinv1.SessionRequest) func(*twinv1.SessionResponse) {
+	analyzer := newAnalyzer(ctx, w, replies)
+	return func(response *twinv1.SessionResponse) {
+		if request := response.GetAnalysisRequest(); request != nil {
+			analyzer.receiveRequest(request)
+		}
 	}
-	return heartbeat
 }
