@@ -6,7 +6,7 @@ import (
 )
 
 // Prefetch implements sim.Prefetcher.
-func (s *service) Prefetch(now sim.Time, depth int) {
+func (s *service) Prefetch(now sim.Time, _ sim.KindSet, depth int) {
 	switch depth {
 	case 0:
 		prefetch.Value(s)

@@ -71,6 +71,8 @@ type Model struct {
 	NewLP func(id LPID) LP
 	// Subscribers lists, per TopicID, the distinct LPs that receive the topic's publications.
 	Subscribers [][]LPID
+	// Subscriptions optionally holds the result of ListSubscriptions, so that runs can share it.
+	Subscriptions [][]TopicID
 	// EndTime is exclusive: events and timers at or after it are not executed.
 	EndTime Time
 	// Lookahead is the minimum delay of any event. Zero means 1.
@@ -122,8 +124,8 @@ func (m *Model) HasTarget(target Target) bool {
 	return int(target.LP()) < m.LPCount
 }
 
-// Validate returns an error if the model cannot be executed.
-func (m *Model) Validate() error {
+// Validate returns an error if the model cannot be executed. It sets Subscriptions if that is nil.
+func (m *Model) Validate() (err error) {
 	if m.NewLP == nil {
 		return errors.New("model has no NewLP function")
 	}
@@ -131,14 +133,36 @@ func (m *Model) Validate() error {
 		return fmt.Errorf("model has LPCount %d, EndTime %d and SpanLength %d: expected finite non-negative values",
 			m.LPCount, m.EndTime, m.SpanLength)
 	}
-	lastTopic := make([]int, m.LPCount)
-	for topic, subscribers := range m.Subscribers {
-		for _, id := range subscribers {
-			if id < 0 || int(id) >= m.LPCount || lastTopic[id] == topic+1 {
-				return fmt.Errorf("topic %d has duplicate or out-of-range subscriber %d (LPCount %d)", topic, id, m.LPCount)
+	if m.Subscriptions == nil {
+		m.Subscriptions, err = ListSubscriptions(m.LPCount, m.Subscribers)
+	}
+	return err
+}
+
+// ListSubscriptions inverts Model.Subscribers: it returns the ascending topics of each LP.
+func ListSubscriptions(lpCount int, subscribers [][]LPID) ([][]TopicID, error) {
+	counts, total := make([]int, lpCount), 0
+	for topic, ids := range subscribers {
+		total += len(ids)
+		for _, id := range ids {
+			if id < 0 || int(id) >= lpCount {
+				return nil, fmt.Errorf("topic %d has the out-of-range subscriber %d (LPCount %d)", topic, id, lpCount)
 			}
-			lastTopic[id] = topic + 1
+			counts[id]++
 		}
 	}
-	return nil
+	subscriptions, array := make([][]TopicID, lpCount), make([]TopicID, total)
+	for id, count := range counts {
+		subscriptions[id], array = array[:0:count], array[count:]
+	}
+	for topic, ids := range subscribers {
+		for _, id := range ids {
+			topics := subscriptions[id]
+			if len(topics) > 0 && topics[len(topics)-1] == TopicID(topic) {
+				return nil, fmt.Errorf("topic %d has the duplicate subscriber %d", topic, id)
+			}
+			subscriptions[id] = append(topics, TopicID(topic))
+		}
+	}
+	return subscriptions, nil
 }

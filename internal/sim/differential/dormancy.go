@@ -45,7 +45,9 @@ func (r *run) startChangedLP(id sim.LPID, parameters sim.Digest) {
 	if r.recorded != nil {
 		r.recorded.lps[id] = &lpLog{parameters: parameters, boundaries: make([]boundary, 0, r.shape.segmentCount+1)}
 	}
-	r.attachLP(id, 0)
+	if r.base != nil {
+		r.attachLP(id, 0)
+	}
 }
 
 // wakeLP brings LP id, if it is dormant, to its logged state before now, and attaches it.
@@ -72,9 +74,6 @@ func (r *run) wakeLP(id sim.LPID, now sim.Time) error {
 
 func (r *run) attachLP(id sim.LPID, now sim.Time) {
 	r.stepper.Attach(id)
-	if r.base == nil {
-		return
-	}
 	status := &r.lps[id]
 	status.transitions, status.matchCount, status.comparedEventCount = append(status.transitions, now), 0, -1
 	r.visitInputChannels(id, func(index int32) { r.watchChannel(index, now) })
@@ -85,7 +84,7 @@ func (r *run) attachLP(id sim.LPID, now sim.Time) {
 
 func (r *run) visitInputChannels(id sim.LPID, visit func(index int32)) {
 	visit(r.shape.getChannelIndex(sim.LPTarget(id)))
-	for _, topic := range r.stepper.ListSubscriptions(id) {
+	for _, topic := range r.model.Subscriptions[id] {
 		visit(r.shape.getChannelIndex(sim.TopicTarget(topic)))
 	}
 }

@@ -63,8 +63,10 @@ func newRunShape(model *sim.Model) runShape {
 func (s *runShape) isEqual(other *runShape) bool {
 	return s.lpCount == other.lpCount && s.endTime == other.endTime && s.spanLength == other.spanLength &&
 		s.lookahead == other.lookahead && s.eventBudget == other.eventBudget &&
-		slices.EqualFunc(s.subscribers, other.subscribers, slices.Equal)
+		(isSameSlice(s.subscribers, other.subscribers) || slices.EqualFunc(s.subscribers, other.subscribers, slices.Equal))
 }
+
+func isSameSlice[T any](a, b []T) bool { return len(a) == len(b) && len(a) > 0 && &a[0] == &b[0] }
 
 // getSegmentStart returns the time of boundary segment. The last boundary is the end time.
 func (s *runShape) getSegmentStart(segment int) sim.Time {

@@ -98,6 +98,9 @@ func newRun(model sim.Model, base *Log, recording bool) (*run, error) {
 			r.startChangedLP(id, parameters[id])
 		}
 	}
+	if r.base == nil {
+		r.stepper.AttachAll()
+	}
 	return r, nil
 }
 

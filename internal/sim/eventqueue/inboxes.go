@@ -4,77 +4,123 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/kobaltline/twin/internal/prefetch"
 	"github.com/kobaltline/twin/internal/sim"
 )
 
-// Inboxes groups the deliveries of one virtual time by receiving LP. Events are sorted once, before
-// fan-out, and prepended in descending order, so that no inbox needs sorting.
-type Inboxes struct {
-	// heads holds, per LP, 0 if the LP is inactive, endOfList if its inbox is empty, or a node index.
-	heads  []int32
-	nodes  []listNode
-	active []int32
-	bitmap []uint64
+// receiverPrefetchDistance is how many batches ahead a list of receivers is prefetched.
+const receiverPrefetchDistance = 8
+
+// Inboxes groups the deliveries of one virtual time by receiving LP, with a counting sort. Events
+// are sorted once, before fan-out, so no inbox needs sorting. Index is the type of an LP's index.
+type Inboxes[Index ~int32] struct {
+	// events holds copies of the events, because the pool changes while the LPs execute.
+	events  []sim.Event
+	batches []eventBatch[Index]
+	// deliveries holds ranges of events, grouped by receiver.
+	deliveries []eventRange
+	inboxes    []inbox
+	active     []Index
+	bitmap     []uint64
+	merged     []sim.Event
 }
 
-const endOfList = -1
+type eventRange struct{ start, end int32 }
+
+// eventBatch is a maximal range of consecutive events with the same target. It is fanned out as one.
+type eventBatch[Index ~int32] struct {
+	eventRange
+	kinds     sim.KindSet
+	receivers []Index
+}
+
+// inbox refers to Inboxes.deliveries[end-count:end].
+type inbox struct {
+	end, count int32
+	kinds      sim.KindSet
+	isActive   bool
+}
 
 // NewInboxes returns empty inboxes for LP indexes from 0 to lpCount-1.
-func NewInboxes(lpCount int) *Inboxes {
-	return &Inboxes{heads: make([]int32, lpCount), nodes: make([]listNode, 1), bitmap: make([]uint64, lpCount/64+1)}
+func NewInboxes[Index ~int32](lpCount int) *Inboxes[Index] {
+	return &Inboxes[Index]{inboxes: make([]inbox, lpCount), bitmap: make([]uint64, lpCount/64+1)}
 }
 
-// Activate includes lp in ListActive even if it receives no event.
-func (b *Inboxes) Activate(lp int32) {
-	if b.heads[lp] == 0 {
-		b.heads[lp] = endOfList
+// Activate includes lp in the result of the next DeliverEvents even if it receives no event.
+func (b *Inboxes[Index]) Activate(lp Index) {
+	if current := &b.inboxes[lp]; !current.isActive {
+		current.isActive = true
 		b.active = append(b.active, lp)
 	}
 }
 
-// Prepend inserts an event handle at the front of the inbox of lp.
-func (b *Inboxes) Prepend(lp, handle int32) {
-	b.Activate(lp)
-	b.nodes = append(b.nodes, listNode{item: handle, next: b.heads[lp]})
-	b.heads[lp] = int32(len(b.nodes) - 1)
-}
-
-// PrependAll inserts an event handle at the front of the inbox of each of lps.
-func (b *Inboxes) PrependAll(lps []int32, handle int32) {
-	heads, nodes := b.heads, b.nodes
-	for _, lp := range lps {
-		head := heads[lp]
-		if head == 0 {
-			b.active = append(b.active, lp)
-		}
-		heads[lp] = int32(len(nodes))
-		nodes = append(nodes, listNode{item: handle, next: head})
-	}
-	b.nodes = nodes
-}
-
 // ActivateTimers splits queue items in place. It returns the non-negative ones, which are event
 // handles. The others are complemented LP indexes, which it activates if their timer is still now.
-func (b *Inboxes) ActivateTimers(items []int32, timers []sim.Time, now sim.Time) (handles []int32) {
+func (b *Inboxes[Index]) ActivateTimers(items []int32, timers []sim.Time, now sim.Time) (handles []int32) {
 	handles = items[:0]
 	for _, item := range items {
 		if item >= 0 {
 			handles = append(handles, item)
 		} else if timers[^item] == now {
-			b.Activate(^item)
+			b.Activate(Index(^item))
 		}
 	}
 	return handles
 }
 
-// ListActive returns the active LPs in ascending order, which is also their order in memory.
-func (b *Inboxes) ListActive() []int32 {
-	if len(b.active) <= 1 {
-		return b.active
+// DeliverEvents fills the inboxes with the events of the sorted handles. It returns the active LPs
+// in ascending order, which is also their order in memory. Reset must precede the next call.
+func (b *Inboxes[Index]) DeliverEvents(pool *Pool, handles []int32, listReceivers func(sim.Target) []Index) []Index {
+	b.batchEvents(pool, handles)
+	for index := range b.batches {
+		batch := &b.batches[index]
+		batch.receivers = listReceivers(b.events[batch.start].Target)
 	}
-	if len(b.active) < len(b.bitmap)/4 {
+	for index := range b.batches {
+		if upcoming := index + receiverPrefetchDistance; upcoming < len(b.batches) {
+			prefetch.Slice(b.batches[upcoming].receivers)
+		}
+		batch := &b.batches[index]
+		for _, lp := range batch.receivers {
+			b.Activate(lp)
+			b.inboxes[lp].count++
+			b.inboxes[lp].kinds |= batch.kinds
+		}
+	}
+	b.sortActive()
+	total := int32(0)
+	for _, lp := range b.active {
+		b.inboxes[lp].end = total
+		total += b.inboxes[lp].count
+	}
+	b.deliveries = slices.Grow(b.deliveries[:0], int(total))[:total]
+	for index := range b.batches {
+		batch := &b.batches[index]
+		for _, lp := range batch.receivers {
+			b.deliveries[b.inboxes[lp].end] = batch.eventRange
+			b.inboxes[lp].end++
+		}
+	}
+	return b.active
+}
+
+func (b *Inboxes[Index]) batchEvents(pool *Pool, handles []int32) {
+	b.events = slices.Grow(b.events, len(handles))
+	for index, handle := range handles {
+		event := pool.Get(handle)
+		if index == 0 || event.Target != b.events[index-1].Target {
+			b.batches = append(b.batches, eventBatch[Index]{eventRange: eventRange{start: int32(index)}})
+		}
+		b.events = append(b.events, *event)
+		batch := &b.batches[len(b.batches)-1]
+		batch.end, batch.kinds = int32(index+1), batch.kinds|sim.NewKindSet(event.Kind)
+	}
+}
+
+func (b *Inboxes[Index]) sortActive() {
+	if len(b.active) <= max(len(b.bitmap)/16, 1) {
 		slices.Sort(b.active)
-		return b.active
+		return
 	}
 	for _, lp := range b.active {
 		b.bitmap[lp>>6] |= 1 << (lp & 63)
@@ -82,25 +128,36 @@ func (b *Inboxes) ListActive() []int32 {
 	b.active = b.active[:0]
 	for index, word := range b.bitmap {
 		for ; word != 0; word &= word - 1 {
-			b.active = append(b.active, int32(index<<6+bits.TrailingZeros64(word)))
+			b.active = append(b.active, Index(index<<6+bits.TrailingZeros64(word)))
 		}
 	}
 	clear(b.bitmap)
-	return b.active
 }
 
-// AppendEvents appends copies of the events in the inbox of lp to events.
-func (b *Inboxes) AppendEvents(events []sim.Event, lp int32, pool *Pool) []sim.Event {
-	for node := b.heads[lp]; node > 0; node = b.nodes[node].next {
-		events = append(events, pool.events[b.nodes[node].item])
+// GetKinds returns the kinds of the events in the inbox of lp.
+func (b *Inboxes[Index]) GetKinds(lp Index) sim.KindSet { return b.inboxes[lp].kinds }
+
+// ListEvents returns the inbox of lp. The result is read-only and valid until the next call.
+func (b *Inboxes[Index]) ListEvents(lp Index) []sim.Event {
+	current := &b.inboxes[lp]
+	deliveries := b.deliveries[current.end-current.count : current.end]
+	if len(deliveries) == 1 {
+		return b.events[deliveries[0].start:deliveries[0].end]
 	}
-	return events
+	merged := b.merged[:0]
+	for _, delivery := range deliveries {
+		for index := delivery.start; index < delivery.end; index++ {
+			merged = append(merged, b.events[index])
+		}
+	}
+	b.merged = merged
+	return merged
 }
 
 // Reset empties all inboxes.
-func (b *Inboxes) Reset() {
+func (b *Inboxes[Index]) Reset() {
 	for _, lp := range b.active {
-		b.heads[lp] = 0
+		b.inboxes[lp] = inbox{}
 	}
-	b.active, b.nodes = b.active[:0], b.nodes[:1]
+	b.active, b.events, b.batches = b.active[:0], b.events[:0], b.batches[:0]
 }

@@ -1,6 +1,8 @@
 package eventqueue
 
 import (
+	"slices"
+
 	"github.com/kobaltline/twin/internal/sim"
 )
 
@@ -19,12 +21,18 @@ func (p *Pool) Add(event *sim.Event) int32 {
 		p.events[handle] = *event
 		return handle
 	}
+	if len(p.events) == cap(p.events) {
+		p.events = slices.Grow(p.events, len(p.events)) // Append would grow a large pool by only a quarter.
+	}
 	p.events = append(p.events, *event)
 	return int32(len(p.events) - 1)
 }
 
 // Get returns the event of handle. The pointer is valid until the next Add.
 func (p *Pool) Get(handle int32) *sim.Event { return &p.events[handle] }
+
+// GetSlice is Get as a slice of one event.
+func (p *Pool) GetSlice(handle int32) []sim.Event { return p.events[handle : handle+1] }
 
 // Release makes handle available for reuse.
 func (p *Pool) Release(handle int32) { p.free = append(p.free, handle) }

@@ -9,30 +9,27 @@ import (
 )
 
 const (
-	tailCacheBits = 6
+	listCacheBits = 8
+	// maxRetainedCapacity is the largest list that is reused. Without it, all would grow to the longest.
+	maxRetainedCapacity = 1 << 14
 	// previewLength is the count of items whose cache misses a caller of AppendPreview overlaps.
 	previewLength = 32
 )
 
-// listNode is an element of a singly linked list in a slice. Index 0 is the nil link.
-type listNode struct {
-	item, next int32
-}
-
-// entry is one item, or the list that starts at node if that is not 0.
+// entry is one item, or the items of Queue.lists[list-1] if list is not 0.
 type entry struct {
 	time       sim.Time
-	item, node int32
+	item, list int32
 }
 
-// tailEntry holds a recently pushed time and the last node of its list, or 0 if it has no list.
-type tailEntry struct {
+// cachedList holds a recently pushed time and its entry's list, or 0 if it has no list.
+type cachedList struct {
 	time sim.Time
-	node int32
+	list int32
 }
 
 // Queue is a priority queue of int32 items by non-negative virtual time. The first item of a time
-// is an entry. Further items share one linked list, found through a direct-mapped cache, so pushing
+// is an entry. Further items share one list, found through a direct-mapped cache, so pushing
 // to a recently used time is O(1). A cache miss only adds entries.
 //
 // Entries are ordered lazily: they wait unsorted in a far tier, and move in sorted batches to a
@@ -47,13 +44,13 @@ type Queue struct {
 	previewStart int
 	far, scratch []entry
 
-	nodes    []listNode
-	freeNode int32
-	tails    [1 << tailCacheBits]tailEntry
+	lists     [][]int32
+	freeLists []int32
+	listCache [1 << listCacheBits]cachedList
 }
 
-func (q *Queue) getTail(time sim.Time) *tailEntry {
-	return &q.tails[uint64(time)*0x9e3779b97f4a7c15>>(64-tailCacheBits)]
+func (q *Queue) getCachedList(time sim.Time) *cachedList {
+	return &q.listCache[uint64(time)*0x9e3779b97f4a7c15>>(64-listCacheBits)]
 }
 
 // MinTime returns the earliest time in the queue, or sim.Never if it is empty.
@@ -82,15 +79,15 @@ func (q *Queue) AppendPreview(items []int32) []int32 {
 
 // Push adds item at time.
 func (q *Queue) Push(time sim.Time, item int32) {
-	added, tail := entry{time: time, item: item}, q.getTail(time)
-	if tail.time == time {
-		added.node = q.allocateNode(item)
-		if tail.node != 0 {
-			q.nodes[tail.node].next, tail.node = added.node, added.node
+	added, cached := entry{time: time, item: item}, q.getCachedList(time)
+	if cached.time == time {
+		if cached.list != 0 {
+			q.lists[cached.list-1] = append(q.lists[cached.list-1], item)
 			return
 		}
+		added.list = q.allocateList(item)
 	}
-	*tail = tailEntry{time: time, node: added.node}
+	*cached = cachedList{time: time, list: added.list}
 	if q.isNearTierEmpty() {
 		q.nearLimit = time
 	}
@@ -103,16 +100,15 @@ func (q *Queue) Push(time sim.Time, item int32) {
 
 func (q *Queue) isNearTierEmpty() bool { return len(q.sorted)+len(q.heap) == 0 }
 
-func (q *Queue) allocateNode(item int32) int32 {
-	if node := q.freeNode; node != 0 {
-		q.freeNode, q.nodes[node] = q.nodes[node].next, listNode{item: item}
-		return node
+func (q *Queue) allocateList(item int32) int32 {
+	last := len(q.freeLists) - 1
+	if last < 0 {
+		q.lists = append(q.lists, []int32{item})
+		return int32(len(q.lists))
 	}
-	if len(q.nodes) == 0 {
-		q.nodes = append(q.nodes, listNode{})
-	}
-	q.nodes = append(q.nodes, listNode{item: item})
-	return int32(len(q.nodes) - 1)
+	list := q.freeLists[last]
+	q.freeLists, q.lists[list-1] = q.freeLists[:last], append(q.lists[list-1][:0], item)
+	return list
 }
 
 // PopEarliest removes all items at MinTime and appends them to items.
@@ -131,19 +127,23 @@ func (q *Queue) PopEarliest(items []int32) []int32 {
 	return items
 }
 
+func (q *Queue) appendEntry(items []int32, queued entry) []int32 {
+	if queued.list == 0 {
+		return append(items, queued.item)
+	}
+	return append(items, q.lists[queued.list-1]...)
+}
+
 // releaseEntry appends the items of removed and frees its list.
 func (q *Queue) releaseEntry(items []int32, removed entry) []int32 {
-	if items = append(items, removed.item); removed.node == 0 {
+	if items = q.appendEntry(items, removed); removed.list == 0 {
 		return items
 	}
-	node := &q.nodes[removed.node]
-	for node.next != 0 {
-		node = &q.nodes[node.next]
-		items = append(items, node.item)
+	if q.freeLists = append(q.freeLists, removed.list); cap(q.lists[removed.list-1]) > maxRetainedCapacity {
+		q.lists[removed.list-1] = nil
 	}
-	node.next, q.freeNode = q.freeNode, removed.node
-	if tail := q.getTail(removed.time); tail.time == removed.time {
-		tail.node = 0
+	if cached := q.getCachedList(removed.time); cached.time == removed.time {
+		cached.list = 0
 	}
 	return items
 }
@@ -151,12 +151,7 @@ func (q *Queue) releaseEntry(items []int32, removed entry) []int32 {
 // AppendItems appends all queued items, in no particular order, without removing them.
 func (q *Queue) AppendItems(items []int32) []int32 {
 	for _, queued := range slices.Concat(q.sorted, q.heap, q.far) {
-		if queued.node == 0 {
-			items = append(items, queued.item)
-		}
-		for node := queued.node; node != 0; node = q.nodes[node].next {
-			items = append(items, q.nodes[node].item)
-		}
+		items = q.appendEntry(items, queued)
 	}
 	return items
 }

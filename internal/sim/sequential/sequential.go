@@ -28,8 +28,8 @@ func Run(ctx context.Context, model sim.Model, options Options) (*sim.Result, er
 	stepper := NewStepper(&model, observer.observeStep)
 	for id := range sim.LPID(model.LPCount) {
 		stepper.Processes[id] = sim.NewProcess(&model, id)
-		stepper.Attach(id)
 	}
+	stepper.AttachAll()
 	var handles []int32
 	for now := stepper.NextTime(); now < model.EndTime && observer.err == nil; now = stepper.NextTime() {
 		if options.BeforeTime != nil {

@@ -11,6 +11,8 @@ import (
 // cancellationInterval is the count of events between two checks of the context.
 const cancellationInterval = 4096
 
+const detachedID sim.LPID = -1
+
 // Stepper executes a set of LPs one virtual time after another, without rollback. The sequential
 // engine attaches all LPs; differential execution attaches and detaches them as they diverge.
 type Stepper struct {
@@ -22,90 +24,68 @@ type Stepper struct {
 
 	model  *sim.Model
 	onStep sim.CompletionFunc
-	// subscriptions lists the topics of each LP, and receivers the attached LPs of each topic.
-	subscriptions [][]sim.TopicID
-	receivers     [][]int32
-	attached      []bool
+	// receivers lists the attached LPs of each topic. After AttachAll it is model.Subscribers itself.
+	receivers [][]sim.LPID
+	// attachedIDs holds each LP's own ID if it is attached, and otherwise detachedID.
+	attachedIDs []sim.LPID
 	// timers holds, per LP, the time of its latest timer entry in queue.
 	timers []sim.Time
 	// queue holds event handles, and timers as complemented LP IDs.
 	queue     eventqueue.Queue
-	inboxes   *eventqueue.Inboxes
+	inboxes   *eventqueue.Inboxes[sim.LPID]
 	items     []int32
-	inbox     []sim.Event
 	nextCheck int64
 }
 
-// NewStepper returns a stepper without attached LPs. It calls onStep, if not nil, after every step.
+// NewStepper returns a stepper without attached LPs for a validated model. It calls onStep, if not
+// nil, after every step.
 func NewStepper(model *sim.Model, onStep sim.CompletionFunc) *Stepper {
 	return &Stepper{
-		Executor:      sim.NewExecutor(model),
-		Processes:     make([]sim.Process, model.LPCount),
-		model:         model,
-		onStep:        onStep,
-		subscriptions: listSubscriptions(model),
-		receivers:     make([][]int32, len(model.Subscribers)),
-		attached:      make([]bool, model.LPCount),
-		timers:        slices.Repeat([]sim.Time{sim.Never}, model.LPCount),
-		inboxes:       eventqueue.NewInboxes(model.LPCount),
+		Executor:    sim.NewExecutor(model),
+		Processes:   make([]sim.Process, model.LPCount),
+		model:       model,
+		onStep:      onStep,
+		receivers:   make([][]sim.LPID, len(model.Subscribers)),
+		attachedIDs: slices.Repeat([]sim.LPID{detachedID}, model.LPCount),
+		timers:      slices.Repeat([]sim.Time{sim.Never}, model.LPCount),
+		inboxes:     eventqueue.NewInboxes[sim.LPID](model.LPCount),
 	}
 }
-
-// listSubscriptions inverts model.Subscribers into lists that share one array.
-func listSubscriptions(model *sim.Model) [][]sim.TopicID {
-	counts, total := make([]int, model.LPCount), 0
-	for _, subscribers := range model.Subscribers {
-		total += len(subscribers)
-		for _, id := range subscribers {
-			counts[id]++
-		}
-	}
-	subscriptions, array := make([][]sim.TopicID, model.LPCount), make([]sim.TopicID, total)
-	for id, count := range counts {
-		subscriptions[id], array = array[:0:count], array[count:]
-	}
-	for topic, subscribers := range model.Subscribers {
-		for _, id := range subscribers {
-			subscriptions[id] = append(subscriptions[id], sim.TopicID(topic))
-		}
-	}
-	return subscriptions
-}
-
-// ListSubscriptions returns the topics to which LP id subscribes.
-func (s *Stepper) ListSubscriptions(id sim.LPID) []sim.TopicID { return s.subscriptions[id] }
 
 // IsAttached reports whether LP id receives events and timers.
-func (s *Stepper) IsAttached(id sim.LPID) bool { return s.attached[id] }
+func (s *Stepper) IsAttached(id sim.LPID) bool { return s.attachedIDs[id] != detachedID }
 
 // CountReceivers returns the count of attached subscribers of topic.
 func (s *Stepper) CountReceivers(topic sim.TopicID) int { return len(s.receivers[topic]) }
 
 // Attach starts to execute the detached LP id.
 func (s *Stepper) Attach(id sim.LPID) {
-	s.attached[id] = true
-	for _, topic := range s.subscriptions[id] {
-		s.receivers[topic] = append(s.receivers[topic], int32(id))
+	s.attachedIDs[id] = id
+	for _, topic := range s.model.Subscriptions[id] {
+		s.receivers[topic] = append(s.receivers[topic], id)
 	}
 	s.scheduleTimer(&s.Processes[id])
+}
+
+// AttachAll attaches every LP of a new stepper. No LP may be detached afterwards.
+func (s *Stepper) AttachAll() {
+	s.receivers = s.model.Subscribers
+	for id := range sim.LPID(len(s.Processes)) {
+		s.attachedIDs[id] = id
+		s.scheduleTimer(&s.Processes[id])
+	}
 }
 
 // Detach stops executing the LPs of ids. Events that they have already sent are still delivered.
 func (s *Stepper) Detach(ids []sim.LPID) {
 	var topics []sim.TopicID
 	for _, id := range ids {
-		s.attached[id], s.timers[id] = false, sim.Never
-		topics = append(topics, s.ListSubscriptions(id)...)
+		s.attachedIDs[id], s.timers[id] = detachedID, sim.Never
+		topics = append(topics, s.model.Subscriptions[id]...)
 	}
 	slices.Sort(topics)
 	for _, topic := range slices.Compact(topics) {
-		remaining := s.receivers[topic][:0]
-		for _, id := range s.receivers[topic] {
-			if s.attached[id] {
-				remaining = append(remaining, id)
-			}
-		}
-		s.receivers[topic] = remaining
+		s.receivers[topic] = slices.DeleteFunc(s.receivers[topic], func(id sim.LPID) bool { return !s.IsAttached(id) })
 	}
 }
 
@@ -131,24 +111,28 @@ func (s *Stepper) Execute(ctx context.Context, now sim.Time, handles []int32) er
 		}
 		s.nextCheck = s.Executor.ExecutedCount + cancellationInterval
 	}
-	for _, handle := range slices.Backward(handles) {
-		if target := s.Pool.Get(handle).Target; target.IsTopic() {
-			s.inboxes.PrependAll(s.receivers[target.Topic()], handle)
-		} else if s.attached[target.LP()] {
-			s.inboxes.Prepend(int32(target.LP()), handle)
-		}
-	}
-	active := s.inboxes.ListActive()
+	active := s.inboxes.DeliverEvents(&s.Pool, handles, s.listReceivers)
+	describeStep := func(id sim.LPID) (*sim.Process, sim.KindSet) { return &s.Processes[id], s.inboxes.GetKinds(id) }
 	for index, id := range active {
-		sim.PrefetchSteps(now, active[index+1:], func(id int32) *sim.Process { return &s.Processes[id] })
-		s.inbox = s.inboxes.AppendEvents(s.inbox[:0], id, &s.Pool)
-		if outputs, completed := s.Executor.Step(&s.Processes[id], now, s.inbox); completed {
+		sim.PrefetchSteps(now, active[index+1:], describeStep)
+		if outputs, completed := s.Executor.Step(&s.Processes[id], now, s.inboxes.ListEvents(id)); completed {
 			s.completeStep(&s.Processes[id], outputs, nil)
 		}
 	}
 	s.inboxes.Reset()
 	s.Pool.ReleaseAll(handles)
 	return s.Executor.ResumeSuspended(s.completeStep)
+}
+
+func (s *Stepper) listReceivers(target sim.Target) []sim.LPID {
+	switch {
+	case target.IsTopic():
+		return s.receivers[target.Topic()]
+	case s.IsAttached(target.LP()):
+		return s.attachedIDs[target : target+1]
+	default:
+		return nil
+	}
 }
 
 func (s *Stepper) completeStep(process *sim.Process, outputs []sim.Event, calls []sim.Call) {

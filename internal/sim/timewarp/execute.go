@@ -53,11 +53,8 @@ func (p *Partition) executeTime(now sim.Time) error {
 
 // deliverEvent visits the receivers of the only item at now, which needs no sorting or grouping.
 func (p *Partition) deliverEvent(handle int32, now sim.Time) error {
-	localLPs, _ := p.routes.resolve(p.pool.Get(handle).Target)
-	segment := p.history.current
-	for _, index := range localLPs {
-		segment.events = append(segment.events, *p.pool.Get(handle))
-		if err := p.visitLP(index, now, len(segment.events)-1); err != nil {
+	for _, index := range p.listLocalReceivers(p.pool.Get(handle).Target) {
+		if err := p.visitLP(index, now, p.pool.GetSlice(handle)); err != nil {
 			return err
 		}
 	}
@@ -67,13 +64,17 @@ func (p *Partition) deliverEvent(handle int32, now sim.Time) error {
 
 // deliverItems visits the LPs that the queue's items at now concern.
 func (p *Partition) deliverItems(items []int32, now sim.Time) error {
-	handles := p.fillInboxes(items, now)
-	active, segment := p.inboxes.ListActive(), p.history.current
+	handles := p.annihilate(p.inboxes.ActivateTimers(items, p.visitTimes, now))
+	for _, handle := range p.antiMessages {
+		for _, index := range p.listLocalReceivers(p.pool.Get(handle).Target) {
+			p.inboxes.Activate(index)
+		}
+	}
+	active := p.inboxes.DeliverEvents(&p.pool, handles, p.listLocalReceivers)
+	describeStep := func(index int32) (*sim.Process, sim.KindSet) { return &p.lps[index].Process, p.inboxes.GetKinds(index) }
 	for position, index := range active {
-		sim.PrefetchSteps(now, active[position+1:], func(index int32) *sim.Process { return &p.lps[index].Process })
-		start := len(segment.events)
-		segment.events = p.inboxes.AppendEvents(segment.events, index, &p.pool)
-		if err := p.visitLP(index, now, start); err != nil {
+		sim.PrefetchSteps(now, active[position+1:], describeStep)
+		if err := p.visitLP(index, now, p.inboxes.ListEvents(index)); err != nil {
 			return err
 		}
 	}
@@ -106,27 +107,15 @@ func (p *Partition) prefetchVisits() {
 	}
 }
 
-// fillInboxes fans the queue's items at now out to the local LPs and returns the event handles.
-func (p *Partition) fillInboxes(items []int32, now sim.Time) []int32 {
-	handles := p.annihilate(p.inboxes.ActivateTimers(items, p.visitTimes, now))
-	for position := len(handles) - 1; position >= 0; position-- {
-		localLPs, _ := p.routes.resolve(p.pool.Get(handles[position]).Target)
-		p.inboxes.PrependAll(localLPs, handles[position])
-	}
-	for _, handle := range p.antiMessages {
-		localLPs, _ := p.routes.resolve(p.pool.Get(handle).Target)
-		for _, index := range localLPs {
-			p.inboxes.Activate(index)
-		}
-	}
-	return handles
+func (p *Partition) listLocalReceivers(target sim.Target) []int32 {
+	localLPs, _ := p.routes.resolve(target)
+	return localLPs
 }
 
 // visitLP rolls an LP back if it is already past now, and executes its step at now if it has one.
 // Stragglers and anti-messages thus take effect when they reach the front of the queue, so an LP
-// rolls back once for a whole batch of them. The LP's new events are those of the current segment
-// from start on: the inbox is assembled in the history, so logging it needs no copy.
-func (p *Partition) visitLP(index int32, now sim.Time, start int) error {
+// rolls back once for a whole batch of them. inbox holds the LP's new events.
+func (p *Partition) visitLP(index int32, now sim.Time, inbox []sim.Event) error {
 	p.visitCount++
 	lp := &p.lps[index]
 	if lp.lastStep.time >= now {
@@ -135,10 +124,11 @@ func (p *Partition) visitLP(index int32, now sim.Time, start int) error {
 		}
 	}
 	segment, wakeTime, hadUndoneSteps := p.history.current, lp.WakeTime, lp.hasUndoneSteps
+	start := len(segment.events)
 	if hadUndoneSteps {
-		segment.events = p.appendUndoneInputs(segment.events, start, lp, now)
+		segment.events = p.appendUndoneInputs(append(segment.events, inbox...), start, lp, now)
+		inbox = segment.events[start:]
 	}
-	inbox := segment.events[start:]
 	if len(inbox) == 0 && lp.WakeTime != now {
 		p.sendOutputs(lp, now, nil)
 		p.scheduleVisit(lp)
@@ -146,6 +136,9 @@ func (p *Partition) visitLP(index int32, now sim.Time, start int) error {
 	}
 	// A safe step is logged only to extend a usable snapshot, which is cheaper than a new one later.
 	if saveDue := lp.stepsUntilSave <= 0 || lp.generation != p.history.generation; now >= p.safeTime || !saveDue {
+		if !hadUndoneSteps {
+			segment.events = append(segment.events, inbox...)
+		}
 		p.logStep(lp, now, indexRange{int32(start), int32(len(segment.events))}, saveDue)
 	} else {
 		lp.lastStep, segment.events = stepLink{time: now, segment: unloggedSegment}, segment.events[:start]

@@ -34,7 +34,7 @@ type Partition struct {
 	queue   eventqueue.Queue
 	pool    eventqueue.Pool
 	history history
-	inboxes *eventqueue.Inboxes
+	inboxes *eventqueue.Inboxes[int32]
 
 	// outbox holds sent events while their routes are prefetched, and outboxTime their earliest
 	// receive time. It is empty outside executeUntil.
@@ -95,7 +95,7 @@ func NewPartition(model sim.Model, layout Layout, index int, send SendFunc, opti
 		history:    newHistory(),
 		isHeld:     map[sim.Event]bool{},
 		visitTimes: slices.Repeat([]sim.Time{sim.Never}, len(ids)),
-		inboxes:    eventqueue.NewInboxes(len(ids)),
+		inboxes:    eventqueue.NewInboxes[int32](len(ids)),
 		peers:      make([]peer, layout.PartitionCount),
 		gvt:        newGVTState(index, layout.PartitionCount),
 		throttle:   newThrottle(&model, layout.PartitionCount, options.Throttle),
