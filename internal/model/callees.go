@@ -70,12 +70,12 @@ func (s *service) computeCalleeEffect(config *hostConfig) calleeEffect {
 
 // blendCalleeEffects averages the inherited error rate and wait over the live backends.
 func (s *service) blendCalleeEffects() (errorRate, wait fixed.Value) {
-	if !s.dependencies.hasEffect || s.census.live == 0 {
+	if !s.dependencies.hasEffect || s.census.counts[classLive] == 0 {
 		return 0, 0
 	}
 	for index, count := range s.census.liveByConfig {
 		errorRate += s.dependencies.effects[index].errorRate * fixed.Value(count)
 		wait += s.dependencies.effects[index].wait * fixed.Value(count)
 	}
-	return errorRate / fixed.Value(s.census.live), wait / fixed.Value(s.census.live)
+	return errorRate / fixed.Value(s.census.counts[classLive]), wait / fixed.Value(s.census.counts[classLive])
 }

@@ -39,13 +39,13 @@ func (s *service) publishRetryPolicy() {
 	var override policyOverride
 	for index, count := range s.census.liveByConfig {
 		if policy := &s.epoch.configs[index].policy; count > 0 && *policy != s.prepared.recorded.policy {
-			share := fixed.One / policyShareSteps * fixed.Value(policyShareSteps*count/s.census.live)
+			share := fixed.One / policyShareSteps * fixed.Value(policyShareSteps*count/s.census.counts[classLive])
 			if share > override.share {
 				override = policyOverride{share: share, policy: *policy}
 			}
 		}
 	}
-	if override != s.publishedPolicy && s.census.live > 0 {
+	if override != s.publishedPolicy && s.census.counts[classLive] > 0 {
 		s.publishedPolicy = override
 		policy := &override.policy
 		s.publish(topicLoad, messageRetryPolicy, sim.Payload{int64(override.share), int64(policy.timeout), policy.maxRetries, int64(policy.budget)})

@@ -34,15 +34,8 @@ type controllerInstance struct {
 	status              callStatus
 	wake                controller.Wake
 	state               []byte
-	// decision is a reusable buffer, allocated on first use. It is not state.
+	// decision is the buffer of the current step's decision. It is not state.
 	decision *controller.Decision
-}
-
-// controllerInputs holds reusable buffers, so that a linked decision allocates nothing.
-type controllerInputs struct {
-	repair     controller.RepairInput
-	autoscaler controller.AutoscalerInput
-	pusher     controller.PusherInput
 }
 
 func (c *controllerInstance) isDue(now tick, signal controller.Millionths) bool {
@@ -66,9 +59,6 @@ func (c *controllerInstance) getDueTick(now tick, signal controller.Millionths) 
 func invokeController[S, O any](ctx *sim.Context, instance *controllerInstance, invoker *controllers.Invoker[S, O],
 	role controller.Role, random randomSource, input *controller.Input[S, O],
 ) {
-	if instance.decision == nil {
-		instance.decision = new(controller.Decision)
-	}
 	input.Now, input.Seed, input.State = int64(ctx.Now()-ctx.Now()%TickLength), uint32(random)+uint32(role), instance.state
 	request, err := invoker.Invoke(input, instance.decision)
 	if request != nil {
@@ -96,6 +86,12 @@ func (c *controllerInstance) takeActions() []controller.Action {
 	c.state, c.wake = append(c.state[:0], c.decision.State...), c.decision.Wake
 	c.status, c.hasChange, c.isForced = callNone, false, false
 	return c.decision.Actions
+}
+
+// prepareInstance returns a controller instance with a decision buffer for this step.
+func (s *service) prepareInstance(index int) *controllerInstance {
+	s.controllers[index].decision = &s.step.decisions[index]
+	return &s.controllers[index]
 }
 
 func (s *service) canDecide(role controller.Role) bool {

@@ -70,7 +70,7 @@ func (s *service) enterEpoch(previous *epoch) {
 // pushBadValues reloads, all at once, the hosts on which a bad value was set or removed.
 func (s *service) pushBadValues(previous *epoch) {
 	s.dependencies.isStale = true
-	s.markHostsChanged()
+	s.markAllHostsChanged()
 	s.forceDecisions()
 	for slot := range s.hosts {
 		isPushed := func(fault *serviceFault) bool {
@@ -114,8 +114,7 @@ func (s *service) runRestartLoop(fault *serviceFault) {
 
 // stepRestartLoop executes one crash of a restart loop between two ticks: the callers lose their
 // connections, which costs them a hot reload. runRestartLoop accounts for the host itself.
-func (s *service) stepRestartLoop(ctx *sim.Context) {
-	s.step.ctx, s.step.now = ctx, tick(ctx.Now()/TickLength)
+func (s *service) stepRestartLoop() {
 	s.publish(topicMembership, messageBackendReset, sim.Payload{})
 	s.setWakeTime(s.getNextCrashTime())
 }

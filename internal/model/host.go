@@ -155,12 +155,3 @@ func (s *service) getConfigIndex(slot int, current *epoch) int {
 func (s *service) getConfig(slot int) *hostConfig {
 	return s.epoch.configs[s.getConfigIndex(slot, s.epoch)]
 }
-
-// markHostsChanged must follow every change to a host.
-func (s *service) markHostsChanged() { s.census.isStale, s.step.needsNextTick = true, true }
-
-// markHealthChanged must follow every change to a host that repair can observe.
-func (s *service) markHealthChanged() {
-	s.markHostsChanged()
-	s.controllers[instanceRepair].hasChange = true
-}

@@ -40,22 +40,26 @@ func (s *service) applyInitialConfig() {
 			s.scheduleLeak(slot, config)
 		}
 	}
-	s.markHostsChanged()
+	s.markAllHostsChanged()
 }
 
 // advanceHosts fires the host timers that are due.
 func (s *service) advanceHosts() {
 	s.refreshCensus()
 	s.delayWarmup()
-	if s.census.nextTimer > s.step.now {
+	now, summaries := s.step.now, s.census.summaries
+	if s.census.nextTimer > now {
 		return
 	}
-	for slot := range s.hosts {
-		if h := &s.hosts[slot]; h.mayHaveTimer() {
+	if s.run.isExhaustive {
+		now = neverTick
+	}
+	for slot := range summaries {
+		if summaries[slot].nextTimer <= now {
 			s.advanceHost(slot)
+			s.markHostChanged(slot)
 		}
 	}
-	s.markHostsChanged()
 }
 
 func (s *service) advanceHost(slot int) {
@@ -170,7 +174,7 @@ func (s *service) loseHost(slot int, until tick) {
 		s.abandonProvisioning(slot, until)
 	case phaseLost:
 		h.deadline = max(h.deadline, until)
-		s.markHostsChanged()
+		s.markHostChanged(slot)
 	default:
 		h.endProcess(phaseLost, until)
 		h.cancelRequest()
@@ -183,7 +187,7 @@ func (s *service) loseHost(slot int, until tick) {
 // if restartDelay is 0. A push also starts a process that has crashed.
 func (s *service) applyConfig(slot int, previous *hostConfig, restartDelay tick) {
 	h, config := &s.hosts[slot], s.getConfig(slot)
-	s.markHealthChanged()
+	s.markHealthChanged(slot)
 	switch {
 	case !h.isReachable():
 	case h.phase == phaseCrashed:
@@ -207,7 +211,7 @@ func (s *service) scheduleRestart(slot int, delay tick) {
 		s.reloadByRestart(slot)
 	} else if h.reloadAt == 0 {
 		h.reloadAt = s.step.now + delay
-		s.markHostsChanged()
+		s.markHostChanged(slot)
 	}
 }
 
@@ -227,14 +231,14 @@ func (s *service) reloadByRestart(slot int) {
 // fails: a cache does not fill from a callee that does not answer.
 func (s *service) delayWarmup() {
 	now := s.step.now
-	if s.census.warming == 0 || !s.dependencies.hasEffect {
+	if s.census.counts[classWarming] == 0 || !s.dependencies.hasEffect {
 		return
 	}
 	draw := s.random.drawFraction(0, purposeWarmup, now)
-	for index := range s.census.backends {
-		if backend := &s.census.backends[index]; backend.warmAt != 0 && draw < s.dependencies.effects[backend.config].attemptFailure {
-			s.hosts[backend.slot].warmAt++
-			s.markHostsChanged()
+	for slot := range s.census.listSlots(classWarming) {
+		if draw < s.dependencies.effects[s.census.summaries[slot].config].attemptFailure {
+			s.hosts[slot].warmAt++
+			s.markHostChanged(slot)
 		}
 	}
 }

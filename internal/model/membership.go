@@ -67,7 +67,7 @@ func (s *service) computeStaleViewErrors() fixed.Value {
 	if stale == 0 || s.step.now < s.membership.staleAt {
 		return 0
 	}
-	return fixed.FromFraction(stale, stale+s.census.live).Mul(fixed.One - s.prepared.externalShare)
+	return fixed.FromFraction(stale, stale+s.census.counts[classLive]).Mul(fixed.One - s.prepared.externalShare)
 }
 
 func (s *service) startPusherDecision() {
@@ -75,13 +75,13 @@ func (s *service) startPusherDecision() {
 	if !s.canDecide(controller.RolePusher) || !instance.isDue(s.step.now, 0) {
 		return
 	}
-	input := &s.inputs.pusher
+	input := &s.step.pusherInput
 	input.Settings, input.Observation.Membership = s.getImageConfig().getPusherSettings(), input.Observation.Membership[:0]
 	if s.membership.hasChange {
 		change := controller.MembershipChange{Service: s.index, Since: s.membership.changedAt.toMillis()}
 		input.Observation.Membership = append(input.Observation.Membership, change)
 	}
-	invokeController(s.step.ctx, instance, &s.run.controllers.Pusher, controller.RolePusher, s.random, input)
+	invokeController(s.step.ctx, s.prepareInstance(instancePusher), &s.run.controllers.Pusher, controller.RolePusher, s.random, input)
 }
 
 func (s *service) applyPusherActions(actions []controller.Action) {
@@ -97,10 +97,10 @@ func (s *service) applyPusherActions(actions []controller.Action) {
 // listHosts records that the callers have received the current host list.
 func (s *service) listHosts() {
 	s.membership.staleCount, s.membership.staleAt = 0, 0
-	for slot := range s.hosts {
+	for slot := range s.census.listSlots(classUnlisted) {
 		s.hosts[slot].flags &^= flagUnlisted
+		s.markHostChanged(slot)
 	}
-	s.markHostsChanged()
 }
 
 // reloadHosts applies the membership push of a callee: a hot reload in this tick, or a rolling
@@ -132,12 +132,12 @@ func (s *service) getRollingDelay(slot int) tick {
 
 // traceHotReload records a callee's membership push if it had an effect that a controller can see.
 func (s *service) traceHotReload() {
-	if s.step.hotReload.Kind != RecordReload || (!s.epoch.hasMeasuredReload && len(s.census.overloadedSlots) == 0) {
+	if s.step.hotReload.Kind != RecordReload || (!s.epoch.hasMeasuredReload && len(s.step.overloadedSlots) == 0) {
 		return
 	}
 	config := s.getMajorityConfig()
-	if config.measuredReloadingCost != config.cost || (config.reloadingCost != config.cost && len(s.census.overloadedSlots) > 0) {
-		s.step.hotReload.HostCount = int(s.census.live)
+	if config.measuredReloadingCost != config.cost || (config.reloadingCost != config.cost && len(s.step.overloadedSlots) > 0) {
+		s.step.hotReload.HostCount = int(s.census.counts[classLive])
 		s.step.activities = append(s.step.activities, s.step.hotReload)
 	}
 }

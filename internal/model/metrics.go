@@ -16,9 +16,9 @@ type spanAccumulator struct {
 // accumulateMetrics accounts for this tick, and emits the span's records in its last tick. A span
 // without errors has no record.
 func (s *service) accumulateMetrics() {
-	metrics, step := &s.metrics, &s.step
-	if metrics.hostCount != s.census.machines {
-		metrics.hostCount = s.census.machines
+	metrics, step := &s.metrics, s.step
+	if metrics.hostCount != s.census.countMachines() {
+		metrics.hostCount = s.census.countMachines()
 		step.ctx.Output(sim.Kind(RecordHostCount), int64(metrics.hostCount))
 	}
 	if change := step.traffic.errorRate - metrics.errorRate; change != 0 {
@@ -63,7 +63,7 @@ type utilizationAccumulator struct {
 // accumulateUtilization accounts for this tick and for the skipped ticks before it, in which the
 // CPU was proportional to the demand.
 func (s *service) accumulateUtilization() {
-	u, step := &s.utilization, &s.step
+	u, step := &s.utilization, s.step
 	for ; u.nextTick <= step.now; u.nextTick++ {
 		if u.nextTick == step.now {
 			u.cpu, u.demand, u.isServing = step.traffic.cpu, step.sample.demand, step.traffic.ready > 0 && !step.sample.isOutage
@@ -85,7 +85,7 @@ func (s *service) accumulateUtilization() {
 // findNextMeasurement returns the last tick to which accumulateUtilization can extrapolate this one.
 func (s *service) findNextMeasurement() tick {
 	const minPreciseCPU = fixed.One / 256 // below it, extrapolation magnifies the rounding error
-	if step := &s.step; step.isReloading || step.bootDemand != 0 || step.traffic.cpu < minPreciseCPU {
+	if step := s.step; step.isReloading || step.bootDemand != 0 || step.traffic.cpu < minPreciseCPU {
 		return step.now + 1
 	}
 	return s.run.tickCount - 1

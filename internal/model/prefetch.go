@@ -13,7 +13,7 @@ func (s *service) Prefetch(now sim.Time, _ sim.KindSet, depth int) {
 	case 1:
 		prefetch.Value(s.prepared)
 		prefetch.Value(s.epoch)
-		prefetch.Slice(s.census.backends)
+		prefetch.Slice(s.census.summaries)
 		prefetch.Slice(s.callerLoads)
 		prefetch.Slice(s.calleeHealth)
 		if s.census.nextTimer.toTime() <= now {

@@ -15,16 +15,21 @@ const (
 
 // probeHosts derives the probe result of every running process from this tick's state.
 func (s *service) probeHosts() {
-	overloaded := s.census.overloadedSlots
+	overloaded := s.step.overloadedSlots
 	hasFailingCheck := len(s.epoch.falseHealth) > 0 || s.dependencies.failsDeepCheck
-	if !hasFailingCheck && len(overloaded) == 0 && s.census.failingRunning == 0 && s.census.reloading == 0 {
+	if !hasFailingCheck && len(overloaded) == 0 && s.census.counts[classFailingRunning] == 0 && s.census.counts[classReloading] == 0 {
 		return
 	}
-	for slot := range s.hosts {
+	summaries := s.census.summaries
+	for slot := range summaries {
+		isOverloaded := len(overloaded) > 0 && overloaded[0] == slot
+		if !hasFailingCheck && !isOverloaded && summaries[slot].classes&(1<<classReloading|1<<classFailingRunning) == 0 {
+			continue
+		}
 		h := &s.hosts[slot]
 		if h.has(flagReloading) {
 			h.flags &^= flagReloading
-			s.markHostsChanged()
+			s.markHostChanged(slot)
 		}
 		if h.phase != phaseRunning {
 			continue
@@ -33,7 +38,7 @@ func (s *service) probeHosts() {
 		if hasFailingCheck {
 			result = s.probeProcess(slot)
 		}
-		if len(overloaded) > 0 && int(overloaded[0]) == slot {
+		if isOverloaded {
 			overloaded = overloaded[1:]
 			result = cmp.Or(result, ReasonOverloaded)
 		}
@@ -73,7 +78,7 @@ func (s *service) setProbeResult(slot int, result Reason) {
 	if h.restarts > 0 || h.reimages > 0 {
 		h.historyResetAt = s.step.now + repairHistoryTicks
 	}
-	s.markHealthChanged()
+	s.markHealthChanged(slot)
 }
 
 // setFailure makes a host fail probes from its next probe on.
@@ -84,7 +89,7 @@ func (s *service) setFailure(slot int, reason Reason) {
 		h.failingSince, h.historyResetAt = (s.step.now+period-1)/period*period, 0
 	}
 	h.failure = reason
-	s.markHealthChanged()
+	s.markHealthChanged(slot)
 	s.advanceFailure(slot)
 }
 
@@ -93,7 +98,7 @@ func (s *service) advanceFailure(slot int) {
 	h := &s.hosts[slot]
 	if !h.has(flagProbeFailed) && h.failingSince <= s.step.now {
 		h.flags |= flagProbeFailed
-		s.markHealthChanged()
+		s.markHealthChanged(slot)
 	}
 	if h.has(flagAdmitted) && h.getEjectionTick(s.getConfig(slot)) <= s.step.now {
 		h.flags &^= flagAdmitted

@@ -2,6 +2,7 @@ package model
 
 import (
 	"math"
+	"slices"
 
 	"github.com/kobaltline/twin/internal/fixed"
 	"github.com/kobaltline/twin/internal/sim"
@@ -33,22 +34,23 @@ func (s *service) queueRequest(slot int, kind requestKind) {
 	h := &s.hosts[slot]
 	h.flags |= flagRequestDue
 	h.request, h.retryAt = kind, 0
-	s.step.hasRequests = true
-	s.markHostsChanged()
+	s.step.requestingSlots = append(s.step.requestingSlots, slot)
+	s.markHostChanged(slot)
 }
 
 // sendRequests is the last change to hosts in a tick, and the replies are handled first in the next
 // tick. So a reply always finds its request unchanged, and needs no identifier.
 func (s *service) sendRequests() {
-	if !s.step.hasRequests {
+	if len(s.step.requestingSlots) == 0 {
 		return
 	}
 	hasPlatformChange := s.run.platformPlan != &s.run.platform.basePlan
-	for slot := range s.hosts {
-		h := &s.hosts[slot]
-		if !h.has(flagRequestDue) {
+	slices.Sort(s.step.requestingSlots)
+	for _, slot := range s.step.requestingSlots {
+		if slot >= len(s.hosts) || !s.hosts[slot].has(flagRequestDue) {
 			continue
 		}
+		h := &s.hosts[slot]
 		h.flags &^= flagRequestDue
 		payload := sim.Payload{int64(slot), int64(h.request)}
 		if hasPlatformChange {
@@ -79,7 +81,7 @@ func (s *service) receiveDenial(slot int, timeout tick, mayTryOtherZone bool) {
 		return
 	}
 	h.attempt, h.retryAt = 0, timeout
-	s.markHostsChanged()
+	s.markHostChanged(slot)
 }
 
 func (s *service) receiveGrant(slot, zone int, completion tick) {
@@ -96,7 +98,7 @@ func (s *service) receiveGrant(slot, zone int, completion tick) {
 		*h = host{phase: phaseProvisioning, request: h.request, zoneOffset: uint16(zoneOffset), deadline: completion}
 	}
 	h.setVersion(s.staging.imageVersion)
-	s.markHostsChanged()
+	s.markHostChanged(slot)
 }
 
 // getRefurbishedTick returns when a machine that is discarded as faulty now is a spare again.

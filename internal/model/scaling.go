@@ -79,7 +79,7 @@ func (s *service) getNextPeriodTick(earliest tick) tick {
 
 // hasStagedScaling reports whether an unfinished rollout has put other autoscaler settings on some hosts.
 func (s *service) hasStagedScaling() bool {
-	return s.census.updated > 0 && s.staging.imageVersion == versionOld &&
+	return s.census.counts[classUpdated] > 0 && s.staging.imageVersion == versionOld &&
 		s.epoch.getServiceConfig(versionOld).Autoscaler != s.epoch.getServiceConfig(versionNew).Autoscaler
 }
 
@@ -98,12 +98,12 @@ func (s *service) startScalingDecisions() {
 		return
 	}
 	s.scaling.observedCounts = counts
-	input, invoker := &s.inputs.autoscaler, &s.run.controllers.Autoscaler
+	input, invoker := &s.step.autoscalerInput, &s.run.controllers.Autoscaler
 	input.Observation, input.Settings = observation, s.getImageConfig().getAutoscalerSettings()
-	invokeController(s.step.ctx, primary, invoker, controller.RoleAutoscaler, s.random, input)
+	invokeController(s.step.ctx, s.prepareInstance(instanceAutoscaler), invoker, controller.RoleAutoscaler, s.random, input)
 	if hasStaged {
 		input.Settings = s.epoch.getServiceConfig(versionNew).getAutoscalerSettings()
-		invokeController(s.step.ctx, staged, invoker, controller.RoleAutoscaler, s.random, input)
+		invokeController(s.step.ctx, s.prepareInstance(instanceStagedAutoscaler), invoker, controller.RoleAutoscaler, s.random, input)
 	}
 }
 
@@ -121,12 +121,12 @@ func sumScalingActions(actions []controller.Action) (delta int) {
 func (s *service) applyScalingDecisions() {
 	delta := sumScalingActions(s.controllers[instanceAutoscaler].takeActions())
 	if staged := &s.controllers[instanceStagedAutoscaler]; staged.status == callDecided {
-		delta = s.scaling.limitStagedDelta(delta, sumScalingActions(staged.takeActions()), int(s.census.updated))
+		delta = s.scaling.limitStagedDelta(delta, sumScalingActions(staged.takeActions()), int(s.census.counts[classUpdated]))
 	}
 	if delta == 0 {
 		return
 	}
-	observation := &s.inputs.autoscaler.Observation
+	observation := &s.step.autoscalerInput.Observation
 	activity := Activity{
 		Kind: RecordScaleUp, Reason: s.findScalingReason(delta),
 		Ready: observation.Ready, Total: observation.Total(), Utilization: spec.Ratio(observation.CPU),
@@ -160,7 +160,7 @@ func (s *service) findScalingReason(delta int) Reason {
 	switch {
 	case delta > 0 && current.unready > 0:
 		return ReasonUnreadyHosts
-	case delta > 0 && s.census.warming > 0:
+	case delta > 0 && s.census.counts[classWarming] > 0:
 		return ReasonWarmup
 	case delta < 0 && current.activeShare < fixed.One:
 		return ReasonWaiting
@@ -179,7 +179,7 @@ func (s *service) isRecordedMember(slot int) bool {
 // addHosts requests hosts for up to count empty slots, those with a recorded share first, and
 // returns how many it requested.
 func (s *service) addHosts(count int) int {
-	count = min(count, max(requestQuotaFactor*len(s.prepared.slots)+requestQuotaBase-int(s.census.requested), 0))
+	count = min(count, max(requestQuotaFactor*len(s.prepared.slots)+requestQuotaBase-int(s.census.counts[classRequested]), 0))
 	remaining := count
 	requestHost := func(slot int) {
 		s.hosts[slot].phase = phaseRequested
@@ -235,6 +235,7 @@ func (s *service) removeHosts(count int) (removed int) {
 				s.removeMember(slot)
 				s.releaseMachine(slot, s.step.now)
 				s.hosts[slot] = host{}
+				s.markHostChanged(slot)
 				removed++
 			}
 		}
@@ -242,6 +243,6 @@ func (s *service) removeHosts(count int) (removed int) {
 	for len(s.hosts) > len(s.prepared.slots) && s.hosts[len(s.hosts)-1].phase == phaseAbsent {
 		s.hosts = s.hosts[:len(s.hosts)-1]
 	}
-	s.markHealthChanged()
+	s.step.needsNextTick, s.controllers[instanceRepair].hasChange = true, true
 	return removed
 }

@@ -32,8 +32,7 @@ type service struct {
 		effects         [versionCount]calleeEffect
 	}
 
-	step   stepData
-	inputs controllerInputs
+	step *stepData
 }
 
 // serviceState is everything that affects a service's future. Fields that have no further effect
@@ -60,33 +59,11 @@ type serviceState struct {
 	repairSawFailures bool
 }
 
-// stepData is valid during one step, including its suspension on a process controller.
-type stepData struct {
-	ctx    *sim.Context
-	now    tick
-	sample *sample
-
-	// bootDemand is the demand that booting callers add to this tick.
-	bootDemand int64
-	// hotReload is the cause of a hot reload of every host, if isReloading is true.
-	hotReload   Activity
-	isReloading bool
-	traffic     traffic
-	bootCount   int64
-	// observedCPU is the autoscaler's signal, in millionths.
-	observedCPU int64
-	// needsNextTick is true if an input of traffic changed after traffic was computed.
-	needsNextTick bool
-	hasRequests   bool
-	activities    []Activity
-}
-
 func newService(r *run, index int) *service {
 	prepared := &r.services[index]
 	s := &service{run: r, prepared: prepared, plan: r.plans[index], index: index, random: r.getRandomSource(index)}
 	s.groupDeviations = append(s.inline.groupDeviations[:0], make([]fixed.Value, len(prepared.callerGroups))...)
 	s.dependencies.effects, s.census.liveByConfig = s.inline.effects[:], s.inline.liveByConfig[:]
-	s.census.backends = make([]backend, 0, len(prepared.slots))
 	s.hosts = make([]host, len(prepared.slots))
 	s.callerLoads = make([]int32, len(prepared.callers))
 	s.calleeHealth = make([]health, len(prepared.callees))
@@ -106,7 +83,7 @@ func (s *service) rebuildCaches() {
 	s.epoch = s.plan.findEpoch(tick((s.wakeTime - 1) / TickLength))
 	s.sumCallerLoads()
 	s.aggregateCallees()
-	s.countHosts()
+	s.countAllHosts()
 }
 
 // WakeTime implements sim.LP.
@@ -115,12 +92,12 @@ func (s *service) WakeTime() sim.Time { return s.wakeTime }
 // Step implements sim.LP. It executes one tick up to the controllers' decisions, and the rest of
 // the tick too unless it has to wait for a process controller.
 func (s *service) Step(ctx *sim.Context, inbox []sim.Event) {
+	s.step = beginStep(ctx)
 	if ctx.Now()%TickLength != 0 {
-		s.stepRestartLoop(ctx)
+		s.stepRestartLoop()
 		return
 	}
-	now := tick(ctx.Now() / TickLength)
-	s.step = stepData{ctx: ctx, now: now, sample: &s.prepared.samples[s.run.sampleOfTick[now]], activities: s.step.activities[:0]}
+	s.step.sample = &s.prepared.samples[s.run.sampleOfTick[s.step.now]]
 	for index := range inbox {
 		s.receiveMessage(&inbox[index])
 	}
@@ -139,7 +116,6 @@ func (s *service) Step(ctx *sim.Context, inbox []sim.Event) {
 
 // Resume implements sim.Resumer.
 func (s *service) Resume(ctx *sim.Context, replies [][]byte) {
-	s.step.ctx = ctx
 	if s.receiveDecisions(replies) {
 		s.finishStep()
 	}

@@ -49,8 +49,8 @@ type hostOutcome struct {
 // serveTraffic computes this tick's traffic from the demand, the hosts and the callees.
 func (s *service) serveTraffic() {
 	s.refreshCensus()
-	c, step := &s.census, &s.step
-	step.needsNextTick, c.overloadedSlots = false, c.overloadedSlots[:0]
+	c, step := &s.census, s.step
+	step.needsNextTick = false
 	load := s.computeOfferedLoad()
 	outcome := s.loadBackends(load)
 	inheritedErrors, wait := s.blendCalleeEffects()
@@ -62,7 +62,7 @@ func (s *service) serveTraffic() {
 		latency:      outcome.latency + s.epoch.addedLatency + wait,
 		outgoingLoad: load.Mul(fixed.One - localErrors).MulClamped(fixed.One + outcome.extraCalls),
 		cpu:          outcome.cpu, activeShare: fixed.One,
-		ready: c.ready, unready: c.unready, pending: c.pending,
+		ready: c.counts[classReady], unready: c.countUnready(), pending: c.counts[classPending],
 		isLinear: outcome.isLinear,
 	}
 	if wait > toleratedWait {
@@ -78,8 +78,8 @@ func (s *service) serveTraffic() {
 // loadBackends gives the backends load times the recorded demand. It visits them one by one only
 // if they differ or the span's envelope cannot rule out saturation.
 func (s *service) loadBackends(load fixed.Value) hostOutcome {
-	c, step := &s.census, &s.step
-	if c.live == 0 {
+	c, step := &s.census, s.step
+	if c.counts[classLive] == 0 {
 		return hostOutcome{errorRate: fixed.One}
 	}
 	if !c.isUniform || step.bootDemand != 0 {
@@ -87,7 +87,7 @@ func (s *service) loadBackends(load fixed.Value) hostOutcome {
 		outcome.isLinear = outcome.isLinear && c.isUniform
 		return outcome
 	}
-	actualCost, measuredCost := c.uniformCosts.getCosts(step.isReloading)
+	actualCost, measuredCost := c.maxCosts.getCosts(step.isReloading)
 	if s.run.isExhaustive || !s.prepared.envelopes[step.now/spanTicks].span.hasHeadroom(load.MulClamped(actualCost), c.liveCapacity) {
 		if outcome := s.loadEachBackend(load); !outcome.isLinear {
 			return outcome
@@ -99,30 +99,36 @@ func (s *service) loadBackends(load fixed.Value) hostOutcome {
 // loadEachBackend splits the load over the backends in proportion to their recorded shares. A slot
 // without a recorded share has the mean share.
 func (s *service) loadEachBackend(load fixed.Value) hostOutcome {
-	c, step := &s.census, &s.step
+	c, step := &s.census, s.step
 	weights, meanCPU := s.prepared.getWeights(s.run.sampleOfTick[step.now]), fixed.Value(step.sample.meanCPU)
-	if c.isTruncated {
+	if c.counts[classBackend] < c.counts[classEligible] {
 		weights = nil // the recorded shares belong to another set of listed hosts
 	}
-	getWeight := func(slot int32) fixed.Value {
-		if int(slot) < len(weights) && weights[slot] != 0 {
+	getWeight := func(slot int) fixed.Value {
+		if slot < len(weights) && weights[slot] != 0 {
 			return fixed.Value(weights[slot])
 		}
 		return meanCPU
 	}
 	var totalWeight int64
-	for index := range c.backends {
-		totalWeight += int64(getWeight(c.backends[index].slot)) * int64(c.backends[index].capacity)
+	summaries := c.summaries
+	for slot := range summaries {
+		if summaries[slot].isIn(classBackend) {
+			totalWeight += int64(getWeight(slot)) * int64(summaries[slot].capacity)
+		}
 	}
 	const maxScale = fixed.Max * snapshot.CPUScale
 	scale := min(load.MulDiv(step.sample.demand, totalWeight), maxScale) + min(fixed.FromFraction(step.bootDemand, totalWeight), maxScale)
 
 	// failed is weighted by load, extraCalls by host, and the other sums by capacity.
 	var failed, offered, measured, backlog, extraCalls fixed.Value
-	for index := range c.backends {
-		backend := &c.backends[index]
-		weight, capacity := getWeight(backend.slot), fixed.Value(backend.capacity)
-		if !backend.isLive {
+	for slot := range summaries {
+		backend := &summaries[slot]
+		if !backend.isIn(classBackend) {
+			continue
+		}
+		weight, capacity := getWeight(slot), fixed.Value(backend.capacity)
+		if !backend.isIn(classLive) {
 			failed += weight * capacity * fixed.One
 			continue
 		}
@@ -133,7 +139,7 @@ func (s *service) loadEachBackend(load fixed.Value) hostOutcome {
 			requests = requests.MulClamped(fixed.One + config.warmupExtraCPU.Mul(coldness))
 			extraCalls += config.warmupExtraCalls.Mul(coldness)
 		}
-		actualCost, measuredCost := config.getCosts(step.isReloading || backend.isReloading)
+		actualCost, measuredCost := config.getCosts(step.isReloading || backend.isIn(classReloading))
 		utilization := requests.MulClamped(actualCost)
 		offered += utilization * capacity
 		measured += min(requests.Mul(measuredCost), fixed.One) * capacity
@@ -147,7 +153,7 @@ func (s *service) loadEachBackend(load fixed.Value) hostOutcome {
 		}
 		failed += weight * capacity * (fixed.One - success)
 		if utilization > config.probeFailureUtilization {
-			c.overloadedSlots = append(c.overloadedSlots, backend.slot)
+			step.overloadedSlots = append(step.overloadedSlots, slot)
 		}
 	}
 	queueing := computeQueueingDelay(offered/fixed.Value(c.liveCapacity)) - computeQueueingDelay((meanCPU+1)*fixed.One/snapshot.CPUScale)
@@ -155,7 +161,7 @@ func (s *service) loadEachBackend(load fixed.Value) hostOutcome {
 		errorRate:  failed / fixed.Value(totalWeight),
 		latency:    max(queueing, 0) + backlogLatency.Mul(backlog/fixed.Value(c.liveCapacity)),
 		cpu:        measured / fixed.Value(c.readyCapacity),
-		extraCalls: extraCalls / fixed.Value(c.live),
+		extraCalls: extraCalls / fixed.Value(c.counts[classLive]),
 		isLinear:   failed == 0 && queueing <= 0,
 	}
 }

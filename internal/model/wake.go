@@ -17,7 +17,7 @@ func (s *service) scheduleWake() {
 	switch {
 	case len(s.epoch.restartLoops) > 0:
 		s.setWakeTime(s.getNextCrashTime())
-	case s.step.needsNextTick || s.census.warming > 0 || s.run.isExhaustive:
+	case s.step.needsNextTick || s.census.counts[classWarming] > 0 || s.run.isExhaustive:
 		s.setWakeTime((now + 1).toTime())
 	default:
 		limit := max(min(s.findNextTimer(), s.findNextDecision()), now+1)
@@ -75,7 +75,7 @@ func (s *service) findNextDecision() tick {
 // findNextDemandEffect returns the first tick, at most limit, at which the demand may cause
 // saturation or queueing, or may wake the autoscaler.
 func (s *service) findNextDemandEffect(limit tick) tick {
-	step := &s.step
+	step := s.step
 	next := step.now + 1
 	if step.traffic.isLinear && s.epoch.historyTicks == 0 {
 		envelopes := s.prepared.envelopes
@@ -101,7 +101,7 @@ func (s *service) findNextDemandEffect(limit tick) tick {
 // bounds is served linearly and leaves the autoscaler's signal inside its wake thresholds.
 func (s *service) isIdleWithin(bounds *envelope) bool {
 	c, current := &s.census, &s.step.traffic
-	factor := current.load.MulClamped(c.uniformCosts.cost)
+	factor := current.load.MulClamped(c.maxCosts.cost)
 	if !bounds.hasHeadroom(factor, c.liveCapacity) {
 		return false
 	}

@@ -10,7 +10,11 @@ import (
 // Context is an LP's access to the engine during one step. Invalid arguments panic, which the
 // engine reports as a failure of the LP if the step commits.
 type Context struct {
-	_       cpu.CacheLinePad
+	_ cpu.CacheLinePad
+	// Scratch is for the model's buffers. A step owns it from Step to its last Resume, and a later
+	// step of any LP of the run may get it next, so it stays in the cache and must hold no state.
+	Scratch any
+
 	model   *Model
 	sorter  *EventSorter
 	process *Process

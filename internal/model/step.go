@@ -1,0 +1,56 @@
+package model
+
+import (
+	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/sim"
+)
+
+// stepData is valid during one step of a service, including its suspension on a process controller.
+// The services of a run share it through sim.Context.Scratch.
+type stepData struct {
+	stepValues
+	activities []Activity
+	// changedSlots lists the slots whose census is out of date, and requestingSlots those that got flagRequestDue.
+	changedSlots, requestingSlots []int
+	// overloadedSlots lists the backends whose probes time out in this tick.
+	overloadedSlots []int
+
+	repairInput     controller.RepairInput
+	autoscalerInput controller.AutoscalerInput
+	pusherInput     controller.PusherInput
+	decisions       [instanceCount]controller.Decision
+}
+
+// stepValues is the part of stepData that holds no reusable buffer.
+type stepValues struct {
+	ctx    *sim.Context
+	now    tick
+	sample *sample
+
+	// bootDemand is the demand that booting callers add to this tick.
+	bootDemand int64
+	// hotReload is the cause of a hot reload of every host, if isReloading is true.
+	hotReload   Activity
+	isReloading bool
+	traffic     traffic
+	bootCount   int64
+	// observedCPU is the autoscaler's signal, in millionths.
+	observedCPU int64
+	// needsNextTick is true if an input of traffic changed after traffic was computed.
+	needsNextTick   bool
+	needsFullCensus bool
+}
+
+// beginStep returns the emptied stepData of ctx.
+func beginStep(ctx *sim.Context) *stepData {
+	step, _ := ctx.Scratch.(*stepData)
+	if step == nil {
+		step = new(stepData)
+		ctx.Scratch = step
+	}
+	step.stepValues = stepValues{}
+	step.ctx, step.now = ctx, tick(ctx.Now()/TickLength)
+	step.activities, step.changedSlots = step.activities[:0], step.changedSlots[:0]
+	step.requestingSlots, step.overloadedSlots = step.requestingSlots[:0], step.overloadedSlots[:0]
+	return step
+}
