@@ -33,7 +33,7 @@ type traffic struct {
 	cpu, activeShare fixed.Value
 	// ready, unready and pending are the host counts to which cpu belongs.
 	ready, unready, pending int32
-	// isLinear is true if uniform hosts served the demand without saturation or queueing. Only cpu
+	// isLinear is true if warm hosts served the demand without saturation or queueing. Only cpu
 	// then depends on the demand.
 	isLinear bool
 }
@@ -84,7 +84,7 @@ func (s *service) loadBackends(load fixed.Value) hostOutcome {
 	}
 	if !c.isUniform || step.bootDemand != 0 {
 		outcome := s.loadEachBackend(load)
-		outcome.isLinear = outcome.isLinear && c.isUniform
+		outcome.isLinear = outcome.isLinear && (c.isUniform || s.canBoundMixedCosts(load))
 		return outcome
 	}
 	actualCost, measuredCost := c.maxCosts.getCosts(step.isReloading)

@@ -2,6 +2,7 @@ package model
 
 import (
 	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/fixed"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/spec"
 )
@@ -9,6 +10,15 @@ import (
 // horizonTicks bounds the search for the next effect of the demand, which every step repeats. The
 // search ends at a multiple of it, so the result does not depend on when the service last stepped.
 const horizonTicks = 6 * spanTicks
+
+const (
+	// mixedCostLimit bounds the load and the relative costs for which canBoundMixedCosts holds, so
+	// that no product is clamped.
+	mixedCostLimit = 16
+	// mixedCostRoundingError bounds what loadEachBackend loses by truncation: under 8 units in a
+	// host's requests, times its cost, and 2 more.
+	mixedCostRoundingError = 8*mixedCostLimit + 2
+)
 
 // scheduleWake sets the timer to the first tick in which a step without a message might change the
 // state or emit anything. Executing the ticks before it would give the same trace.
@@ -97,6 +107,14 @@ func (s *service) findNextDemandEffect(limit tick) tick {
 	return min(next, limit)
 }
 
+// canBoundMixedCosts reports whether the utilization of hosts with different costs stays between
+// that at the lowest cost and that at the highest. A measured service needs its exact value.
+func (s *service) canBoundMixedCosts(load fixed.Value) bool {
+	c := &s.census
+	return c.isSteady && c.minCost >= fixed.One/mixedCostLimit && max(c.maxCosts.cost, load) <= mixedCostLimit*fixed.One &&
+		!s.run.isMeasured(s.index)
+}
+
 // isIdleWithin reports whether, at the current load and on the current hosts, every demand within
 // bounds is served linearly and leaves the autoscaler's signal inside its wake thresholds.
 func (s *service) isIdleWithin(bounds *envelope) bool {
@@ -108,8 +126,13 @@ func (s *service) isIdleWithin(bounds *envelope) bool {
 	if !s.canDecide(controller.RoleAutoscaler) || s.epoch.telemetryDelay == neverTick {
 		return true
 	}
-	for _, demand := range [...]int64{bounds.minDemand, bounds.maxDemand} {
-		signal := computeUtilization(demand, factor, c.readyCapacity).Mul(current.activeShare).ToMillionths()
+	minCPU := computeUtilization(bounds.minDemand, current.load.MulClamped(c.minCost), c.readyCapacity)
+	if !c.isUniform {
+		// loadEachBackend truncates per host, and does not truncate the product of load and cost.
+		minCPU, factor = max(minCPU-mixedCostRoundingError, 0), factor+1
+	}
+	for _, cpu := range [...]fixed.Value{minCPU, computeUtilization(bounds.maxDemand, factor, c.readyCapacity)} {
+		signal := cpu.Mul(current.activeShare).ToMillionths()
 		if s.controllers[instanceAutoscaler].isDue(s.step.now, signal) || s.controllers[instanceStagedAutoscaler].isDue(s.step.now, signal) {
 			return false
 		}
