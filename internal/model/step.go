@@ -6,7 +6,6 @@ import (
 )
 
 // stepData is valid during one step of a service, including its suspension on a process controller.
-// The services of a run share it through sim.Context.Scratch.
 type stepData struct {
 	stepValues
 	activities []Activity
@@ -41,13 +40,24 @@ type stepValues struct {
 	needsFullCensus bool
 }
 
+// scratch holds the buffers that the LPs of a run share through sim.Context.Scratch.
+type scratch struct {
+	service stepData
+	zone    zoneBuffers
+}
+
+func getScratch(ctx *sim.Context) *scratch {
+	buffers, _ := ctx.Scratch.(*scratch)
+	if buffers == nil {
+		buffers = new(scratch)
+		ctx.Scratch = buffers
+	}
+	return buffers
+}
+
 // beginStep returns the emptied stepData of ctx.
 func beginStep(ctx *sim.Context) *stepData {
-	step, _ := ctx.Scratch.(*stepData)
-	if step == nil {
-		step = new(stepData)
-		ctx.Scratch = step
-	}
+	step := &getScratch(ctx).service
 	step.stepValues = stepValues{}
 	step.ctx, step.now = ctx, tick(ctx.Now()/TickLength)
 	step.activities, step.changedSlots = step.activities[:0], step.changedSlots[:0]

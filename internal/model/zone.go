@@ -1,7 +1,6 @@
 package model
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -63,15 +62,31 @@ type zone struct {
 	// returns lists machines that will be spares, and repairEnds the repairs under way.
 	returns, repairEnds schedule
 	provisioner         workQueue
+}
 
-	requests []zoneRequest // reusable buffer
+// zoneBuffers is valid during one step of a zone.
+type zoneBuffers struct {
+	// requests is sorted by service and slot, and replies by service and then by priority.
+	requests []zoneRequest
+	replies  []zoneReply
+	// order holds a request's priority in the high 32 bits and its index in the low ones.
+	order []uint64
 }
 
 type zoneRequest struct {
-	priority      fixed.Value
-	service, slot int
-	kind          requestKind
-	version       configVersion
+	service, slot int32
+	// firstIndex is the index of the service's first request, which counts the service's replies.
+	firstIndex, replyCount int32
+	kind                   requestKind
+	version                uint8
+}
+
+type zoneReply struct {
+	slot int32
+	// at is the tick of completion of a grant, or the timeout of a denial.
+	at         tick
+	kind       sim.Kind
+	lacksSpare bool
 }
 
 func newZone(r *run, index int) *zone {
@@ -82,37 +97,55 @@ func newZone(r *run, index int) *zone {
 // always last when the spares run out.
 func (z *zone) Step(ctx *sim.Context, inbox []sim.Event) {
 	now := tick(ctx.Now() / TickLength)
-	z.requests = z.requests[:0]
+	buffers := &getScratch(ctx).zone
+	z.receiveRequests(now, inbox, buffers)
+	z.spareCount += z.returns.takeDue(now)
+	z.repairingCount -= z.repairEnds.takeDue(now)
+	slices.Sort(buffers.order)
+	requests := buffers.requests
+	buffers.replies = slices.Grow(buffers.replies[:0], len(requests))[:len(requests)]
+	for _, key := range buffers.order {
+		request := &requests[uint32(key)]
+		first := &requests[request.firstIndex]
+		buffers.replies[request.firstIndex+first.replyCount] = z.answerRequest(now, request)
+		first.replyCount++
+	}
+	// This is the order of sim.CompareEvents, so the engine need not sort the replies.
+	for _, kind := range [...]sim.Kind{messageGrant, messageDenial} {
+		for index, reply := range buffers.replies {
+			if reply.kind == kind {
+				payload := sim.Payload{int64(reply.slot), int64(reply.at), encodeBool(reply.lacksSpare)}
+				ctx.Send(sim.LPID(requests[index].service), getDelayUntil(ctx, now+1), kind, payload)
+			}
+		}
+	}
+	z.provisioner.discardFinished(now)
+}
+
+func (z *zone) receiveRequests(now tick, inbox []sim.Event, buffers *zoneBuffers) {
+	requests, order := slices.Grow(buffers.requests[:0], len(inbox)), slices.Grow(buffers.order[:0], len(inbox))
+	firstIndex := 0
 	for index := range inbox {
 		event := &inbox[index]
 		if event.Kind == messageRelease {
 			z.returns.addItem(tick(event.Payload[0]))
 			continue
 		}
-		service, slot := int(event.Sender), int(event.Payload[0])
-		z.requests = append(z.requests, zoneRequest{
-			priority: z.run.getRandomSource(service).drawFraction(slot, purposeQueueOrder, now),
-			service:  service, slot: slot, kind: requestKind(event.Payload[1]), version: configVersion(event.Payload[2]),
+		if len(requests) > 0 && requests[firstIndex].service != int32(event.Sender) {
+			firstIndex = len(requests)
+		}
+		priority := z.run.getRandomSource(int(event.Sender)).drawFraction(int(event.Payload[0]), purposeQueueOrder, now)
+		order = append(order, uint64(priority)<<32|uint64(len(requests)))
+		requests = append(requests, zoneRequest{
+			service: int32(event.Sender), slot: int32(event.Payload[0]), firstIndex: int32(firstIndex),
+			kind: requestKind(event.Payload[1]), version: uint8(event.Payload[2]),
 		})
 	}
-	z.spareCount += z.returns.takeDue(now)
-	z.repairingCount -= z.repairEnds.takeDue(now)
-	slices.SortFunc(z.requests, func(a, b zoneRequest) int {
-		if a.priority != b.priority {
-			return cmp.Compare(a.priority, b.priority)
-		}
-		return cmp.Or(cmp.Compare(a.service, b.service), cmp.Compare(a.slot, b.slot))
-	})
-	for index := range z.requests {
-		request := &z.requests[index]
-		kind, payload := z.answerRequest(now, request)
-		ctx.Send(GetServiceLP(request.service), getDelayUntil(ctx, now+1), kind, payload)
-	}
-	z.provisioner.discardFinished(now)
+	buffers.requests, buffers.order = requests, order
 }
 
-func (z *zone) answerRequest(now tick, request *zoneRequest) (sim.Kind, sim.Payload) {
-	platform := z.run.getPlatformConfig(now, request.version)
+func (z *zone) answerRequest(now tick, request *zoneRequest) zoneReply {
+	platform := z.run.getPlatformConfig(now, configVersion(request.version))
 	timeout := ceilTicks(platform.RequestTimeout)
 	needsSpare, isRepair := request.kind != requestReimage, request.kind != requestScaleUp
 	duration, delay := platform.ReimageTime, tick(0)
@@ -121,7 +154,7 @@ func (z *zone) answerRequest(now tick, request *zoneRequest) (sim.Kind, sim.Payl
 	}
 	lacksSpare := needsSpare && !z.hasSpare(now)
 	if lacksSpare || delay > timeout || (isRepair && z.repairingCount >= z.getRepairLimit(platform)) {
-		return messageDenial, sim.Payload{int64(request.slot), int64(now + timeout), encodeBool(lacksSpare)}
+		return zoneReply{kind: messageDenial, slot: request.slot, at: now + timeout, lacksSpare: lacksSpare}
 	}
 	slowdown := z.getSlowdown(now, request)
 	if needsSpare {
@@ -135,8 +168,9 @@ func (z *zone) answerRequest(now tick, request *zoneRequest) (sim.Kind, sim.Payl
 		z.repairEnds.addItem(now + delay + scaleDuration(duration, slowdown.Mul(fixed.One+durationSpread)))
 	}
 	duration = spec.Duration(slowdown.MulDiv(int64(duration), int64(fixed.One)))
-	completion := now + delay + z.run.getRandomSource(request.service).drawDuration(request.slot, purposePlatformTime, now, duration, durationSpread)
-	return messageGrant, sim.Payload{int64(request.slot), int64(min(completion, neverTick))}
+	random := z.run.getRandomSource(int(request.service))
+	completion := now + delay + random.drawDuration(int(request.slot), purposePlatformTime, now, duration, durationSpread)
+	return zoneReply{kind: messageGrant, slot: request.slot, at: min(completion, neverTick)}
 }
 
 func (z *zone) hasSpare(now tick) bool {
@@ -158,7 +192,7 @@ func (z *zone) getRepairLimit(platform *spec.PlatformConfig) int32 {
 func (z *zone) getSlowdown(now tick, request *zoneRequest) fixed.Value {
 	slowdown := fixed.One
 	for _, fault := range z.run.plans[request.service].findEpoch(now).provisioningSlowdowns {
-		if fault.selectsHost(request.slot, z.index) {
+		if fault.selectsHost(int(request.slot), z.index) {
 			slowdown = slowdown.MulClamped(fixed.FromMillionths(fault.Factor))
 		}
 	}
