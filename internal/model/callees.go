@@ -57,11 +57,11 @@ func (s *service) computeCalleeEffect(config *hostConfig) calleeEffect {
 		if edge.isBoot {
 			effect.bootFailure = max(effect.bootFailure, callFailure)
 		}
-		if edge.weight > 0 {
+		if weight := fixed.Value(edge.weight); weight > 0 {
 			hardFailure = max(hardFailure, callFailure)
-			effect.attemptFailure = max(effect.attemptFailure, attemptFailure.Mul(edge.weight))
-			effect.errorRate = max(effect.errorRate, callFailure.Mul(edge.weight))
-			effect.wait = max(effect.wait, min(fixed.Value(callee.latency), config.policy.timeout).Mul(edge.weight))
+			effect.attemptFailure = max(effect.attemptFailure, attemptFailure.Mul(weight))
+			effect.errorRate = max(effect.errorRate, callFailure.Mul(weight))
+			effect.wait = max(effect.wait, min(fixed.Value(callee.latency), config.policy.timeout).Mul(weight))
 		}
 	}
 	effect.failsDeepCheck = hardFailure >= deepCheckFailure && config.HealthCheck == spec.HealthCheckDeep

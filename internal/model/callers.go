@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fixed"
+	"github.com/kobaltline/twin/internal/prefetch"
 	"github.com/kobaltline/twin/internal/sim"
 )
 
@@ -64,16 +65,29 @@ func (s *service) setCallerPolicy(edge int, override policyOverride) {
 	}
 }
 
-// setCallerLoad updates groupDeviations incrementally. The sums are exact, so they equal those of
-// sumCallerLoads after any sequence of updates.
-func (s *service) setCallerLoad(index int, deviation fixed.Value) {
-	edge := &s.prepared.callers[index]
-	s.groupDeviations[edge.group] += edge.dampedShare.Mul(deviation) - s.getWeightedDeviation(index)
-	s.callerLoads[index] = int32(deviation)
+// loadUpdate is a deviation received on a caller edge.
+type loadUpdate struct{ edge, deviation int32 }
+
+// receiveCallerLoad defers the update to applyCallerLoads, so that the cache misses of a hub's
+// edges overlap.
+func (s *service) receiveCallerLoad(edge int, deviation int32) {
+	prefetch.Value(&s.prepared.callers[edge])
+	prefetch.Value(&s.callerLoads[edge])
+	s.step.loadUpdates = append(s.step.loadUpdates, loadUpdate{int32(edge), deviation})
+}
+
+// applyCallerLoads updates groupDeviations incrementally. The sums are exact, so they equal those
+// of sumCallerLoads after any sequence of updates.
+func (s *service) applyCallerLoads() {
+	for _, update := range s.step.loadUpdates {
+		previous := s.getWeightedDeviation(int(update.edge))
+		s.callerLoads[update.edge] = update.deviation
+		s.groupDeviations[s.prepared.callers[update.edge].group] += s.getWeightedDeviation(int(update.edge)) - previous
+	}
 }
 
 func (s *service) getWeightedDeviation(edge int) fixed.Value {
-	return s.prepared.callers[edge].dampedShare.Mul(fixed.Value(s.callerLoads[edge]))
+	return fixed.Value(s.prepared.callers[edge].dampedShare).Mul(fixed.Value(s.callerLoads[edge]))
 }
 
 func (s *service) sumCallerLoads() {
@@ -108,7 +122,7 @@ func (s *service) computeOfferedLoad() fixed.Value {
 		for index := range s.callerPolicies {
 			override := &s.callerPolicies[index]
 			edge := &s.prepared.callers[override.edge]
-			firstAttempts := (edge.share + s.getWeightedDeviation(override.edge)).Mul(override.share)
+			firstAttempts := (fixed.Value(edge.share) + s.getWeightedDeviation(override.edge)).Mul(override.share)
 			load += firstAttempts.Mul(computeRetries(&override.policy) - computeRetries(&groups[edge.group].policy))
 		}
 	}

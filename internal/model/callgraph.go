@@ -14,6 +14,11 @@ const cycleDamping = fixed.One * 9 / 10
 // edges is one service's part of the call graph. Each ID list is sorted and parallel to the list
 // that follows it.
 type edges struct {
+	externalShare fixed.Value
+	// isTopicUsed is true for the topics that have a subscriber.
+	isTopicUsed    [topicsPerService]bool
+	hasBootCallees bool
+
 	callerIDs []sim.LPID
 	callers   []callerEdge
 	calleeIDs []sim.LPID
@@ -23,18 +28,15 @@ type edges struct {
 	bootDemands   []int64
 
 	// callerGroups partitions the callers by their recorded retry policy.
-	callerGroups   []callerGroup
-	externalShare  fixed.Value
-	hasBootCallees bool
-	edgeCount      int
+	callerGroups []callerGroup
+	edgeCount    int
 	// callerHostCount is the size of a membership push: the callers' initial hosts.
 	callerHostCount int64
 }
 
-// callerEdge merges the hard and soft calls from one caller.
+// callerEdge merges the hard and soft calls from one caller. The shares are fixed.Value.
 type callerEdge struct {
-	share, dampedShare fixed.Value
-	group              int
+	share, dampedShare, group int32
 }
 
 type callerGroup struct {
@@ -44,17 +46,24 @@ type callerGroup struct {
 
 // calleeEdge merges the hard and boot calls to one callee.
 type calleeEdge struct {
-	// weight is the damped fraction of requests that fail with the callee; 0 without a hard call.
-	weight fixed.Value
+	// weight is the damped fraction of requests that fail with the callee, as a fixed.Value; 0
+	// without a hard call.
+	weight int32
 	isBoot bool
 }
 
 // linkServices fills in the edges of every service and the subscribers of every topic.
-func (p *Prepared) linkServices() {
-	p.subscribers = make([][]sim.LPID, len(p.services)*int(topicsPerService))
-	components := findComponents(len(p.services), p.Snapshot.Calls)
+func (p *Prepared) linkServices() (err error) {
+	p.allocateEdges()
+	for _, call := range p.Snapshot.Calls {
+		visitSubscriptions(&call, func(topic sim.TopicID, subscriber int) { appendDistinct(&p.subscribers[topic], subscriber) })
+	}
+	components := p.findComponents()
 	for index := range p.services {
 		p.services[index].externalShare = fixed.One
+		for kind := range topicsPerService {
+			p.services[index].isTopicUsed[kind] = len(p.subscribers[getTopic(index, kind)]) > 0
+		}
 	}
 	for _, call := range p.Snapshot.Calls {
 		damping := fixed.One
@@ -68,17 +77,60 @@ func (p *Prepared) linkServices() {
 		if call.Kind == snapshot.CallBoot {
 			callee.bootCallerIDs = append(callee.bootCallerIDs, GetServiceLP(call.Caller))
 			callee.bootDemands = append(callee.bootDemands, int64(share.Mul(hostDemand)))
-			p.subscribe(call.Callee, call.Caller, topicBoots)
 		} else {
 			callee.addCaller(call.Caller, caller, share, damping)
-			p.subscribe(call.Callee, call.Caller, topicLoad)
-			p.subscribe(call.Caller, call.Callee, topicMembership)
 		}
 		if call.Kind != snapshot.CallSoft {
 			caller.addCallee(call, damping)
-			p.subscribe(call.Caller, call.Callee, topicHealth)
 		}
 	}
+	p.subscriptions, err = sim.ListSubscriptions(int(p.GetDistributorLP())+1, p.subscribers)
+	return err
+}
+
+// visitSubscriptions calls visit for each subscription that a call causes.
+func visitSubscriptions(call *snapshot.Call, visit func(topic sim.TopicID, subscriber int)) {
+	if call.Kind == snapshot.CallBoot {
+		visit(getTopic(call.Caller, topicBoots), call.Callee)
+	} else {
+		visit(getTopic(call.Caller, topicLoad), call.Callee)
+		visit(getTopic(call.Callee, topicMembership), call.Caller)
+	}
+	if call.Kind != snapshot.CallSoft {
+		visit(getTopic(call.Callee, topicHealth), call.Caller)
+	}
+}
+
+// allocateEdges gives each long list its final capacity in an array that all services share. A run
+// visits the services in order, so it then reads few pages of memory.
+func (p *Prepared) allocateEdges() {
+	p.subscribers = make([][]sim.LPID, len(p.services)*int(topicsPerService))
+	subscriberCounts, calleeCounts := make([]int, len(p.subscribers)), make([]int, len(p.services))
+	subscriptionCount, callCount := 0, len(p.Snapshot.Calls)
+	for _, call := range p.Snapshot.Calls {
+		calleeCounts[call.Caller] += int(encodeBool(call.Kind != snapshot.CallSoft))
+		visitSubscriptions(&call, func(topic sim.TopicID, _ int) {
+			subscriberCounts[topic]++
+			subscriptionCount++
+		})
+	}
+	subscribers := make([]sim.LPID, subscriptionCount)
+	for topic, count := range subscriberCounts {
+		p.subscribers[topic] = reserveCapacity(&subscribers, count)
+	}
+	callerIDs, callers := make([]sim.LPID, callCount), make([]callerEdge, callCount)
+	calleeIDs, callees := make([]sim.LPID, callCount), make([]calleeEdge, callCount)
+	for index, calleeCount := range calleeCounts {
+		e, callerCount := &p.services[index].edges, subscriberCounts[getTopic(index, topicMembership)]
+		e.callerIDs, e.callers = reserveCapacity(&callerIDs, callerCount), reserveCapacity(&callers, callerCount)
+		e.calleeIDs, e.callees = reserveCapacity(&calleeIDs, calleeCount), reserveCapacity(&callees, calleeCount)
+	}
+}
+
+// reserveCapacity removes the first capacity elements from array and returns them as an empty slice.
+func reserveCapacity[T any](array *[]T, capacity int) (reserved []T) {
+	reserved, *array = (*array)[:0:capacity], (*array)[capacity:]
+	return reserved
 }
 
 // appendDistinct appends a service's LP to a sorted list, and reports whether the list grew.
@@ -90,10 +142,6 @@ func appendDistinct(ids *[]sim.LPID, service int) bool {
 	return true
 }
 
-func (p *Prepared) subscribe(subscriber, publisher int, kind topicKind) {
-	appendDistinct(&p.subscribers[getTopic(publisher, kind)], subscriber)
-}
-
 func (e *edges) addCaller(index int, caller *preparedService, share, damping fixed.Value) {
 	policy := caller.recorded.policy
 	group := slices.IndexFunc(e.callerGroups, func(group callerGroup) bool { return group.policy == policy })
@@ -102,11 +150,11 @@ func (e *edges) addCaller(index int, caller *preparedService, share, damping fix
 	}
 	if appendDistinct(&e.callerIDs, index) {
 		e.callerHostCount += int64(caller.initialHostCount)
-		e.callers = append(e.callers, callerEdge{group: group})
+		e.callers = append(e.callers, callerEdge{group: int32(group)})
 	}
 	edge := &e.callers[len(e.callers)-1]
-	edge.share += share
-	edge.dampedShare = edge.share.Mul(damping)
+	edge.share += int32(share)
+	edge.dampedShare = int32(fixed.Value(edge.share).Mul(damping))
 	e.callerGroups[group].share += share
 	e.externalShare = max(e.externalShare-share, 0)
 }
@@ -119,39 +167,33 @@ func (e *edges) addCallee(call snapshot.Call, damping fixed.Value) {
 	if call.Kind == snapshot.CallBoot {
 		edge.isBoot, e.hasBootCallees = true, true
 	} else {
-		edge.weight = min(fixed.FromMillionths(call.CallerFraction), fixed.One).Mul(damping)
+		edge.weight = int32(min(fixed.FromMillionths(call.CallerFraction), fixed.One).Mul(damping))
 	}
 }
 
 // findComponents labels each service with its strongly connected component in the graph of hard
 // and soft calls, by Kosaraju's algorithm.
-func findComponents(serviceCount int, calls []snapshot.Call) []int {
-	callees, callers := make([][]int, serviceCount), make([][]int, serviceCount)
-	for _, call := range calls {
-		if call.Kind != snapshot.CallBoot {
-			callees[call.Caller] = append(callees[call.Caller], call.Callee)
-			callers[call.Callee] = append(callers[call.Callee], call.Caller)
-		}
-	}
+func (p *Prepared) findComponents() []int {
+	serviceCount := len(p.services)
 	labels := make([]int, serviceCount)
 	var postorder []int
-	var labelReachable func(neighbors [][]int, service, label int)
-	labelReachable = func(neighbors [][]int, service, label int) {
+	var labelReachable func(direction topicKind, service, label int)
+	labelReachable = func(direction topicKind, service, label int) {
 		if labels[service] != 0 {
 			return
 		}
 		labels[service] = label
-		for _, neighbor := range neighbors[service] {
-			labelReachable(neighbors, neighbor, label)
+		for _, neighbor := range p.subscribers[getTopic(service, direction)] {
+			labelReachable(direction, int(neighbor), label)
 		}
 		postorder = append(postorder, service)
 	}
 	for service := range serviceCount {
-		labelReachable(callees, service, 1)
+		labelReachable(topicLoad, service, 1)
 	}
 	clear(labels)
 	for _, service := range slices.Backward(postorder[:serviceCount]) {
-		labelReachable(callers, service, service+1)
+		labelReachable(topicMembership, service, service+1)
 	}
 	return labels
 }

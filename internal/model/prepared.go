@@ -28,9 +28,10 @@ type Prepared struct {
 	services      []preparedService
 	zones         []preparedZone
 	// platform resolves the platform.* keys, which belong to no service.
-	platform    configSource
-	subscribers [][]sim.LPID
-	eventBudget int64
+	platform      configSource
+	subscribers   [][]sim.LPID
+	subscriptions [][]sim.TopicID
+	eventBudget   int64
 }
 
 // preparedService is everything about one service that does not depend on the run.
@@ -73,7 +74,9 @@ func Prepare(source *snapshot.Snapshot) (*Prepared, error) {
 	if p.platform, err = newConfigSource(&source.Fleet, "", spec.Inferred{}); err != nil {
 		return nil, err
 	}
-	p.linkServices()
+	if err := p.linkServices(); err != nil {
+		return nil, err
+	}
 	maxEdgeCount := 0
 	for index := range p.services {
 		maxEdgeCount = max(maxEdgeCount, p.services[index].edgeCount)

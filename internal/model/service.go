@@ -106,6 +106,7 @@ func (s *service) Step(ctx *sim.Context, inbox []sim.Event) {
 		s.aggregateCallees()
 	}
 	s.advanceHosts()
+	s.applyCallerLoads()
 	s.serveTraffic()
 	s.traceHotReload()
 	s.probeHosts()
@@ -138,7 +139,7 @@ func (s *service) receiveMessage(event *sim.Event) {
 	payload := &event.Payload
 	switch event.Kind {
 	case messageLoad:
-		s.setCallerLoad(findEdge(s.prepared.callerIDs, event.Sender), fixed.Value(payload[0]))
+		s.receiveCallerLoad(findEdge(s.prepared.callerIDs, event.Sender), int32(payload[0]))
 	case messageRetryPolicy:
 		s.setCallerPolicy(findEdge(s.prepared.callerIDs, event.Sender), decodePolicyOverride(payload))
 	case messageHealth:
@@ -172,7 +173,7 @@ func findEdge(ids []sim.LPID, sender sim.LPID) int {
 }
 
 func (s *service) hasSubscribers(kind topicKind) bool {
-	return len(s.run.subscribers[getTopic(s.index, kind)]) > 0
+	return s.prepared.isTopicUsed[kind]
 }
 
 // publish sends a message to the subscribers of one of the service's topics, for the next tick.

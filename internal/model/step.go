@@ -13,6 +13,7 @@ type stepData struct {
 	changedSlots, requestingSlots []int
 	// overloadedSlots lists the backends whose probes time out in this tick.
 	overloadedSlots []int
+	loadUpdates     []loadUpdate
 
 	repairInput     controller.RepairInput
 	autoscalerInput controller.AutoscalerInput
@@ -62,5 +63,6 @@ func beginStep(ctx *sim.Context) *stepData {
 	step.ctx, step.now = ctx, tick(ctx.Now()/TickLength)
 	step.activities, step.changedSlots = step.activities[:0], step.changedSlots[:0]
 	step.requestingSlots, step.overloadedSlots = step.requestingSlots[:0], step.overloadedSlots[:0]
+	step.loadUpdates = step.loadUpdates[:0]
 	return step
 }
