@@ -19,24 +19,24 @@ const (
 
 // inferDefaults returns the autoscaler settings under which a replay stays closest to the recorded
 // host counts. The peak utilization is a target that never scales; a lower quantile replaces it
-// only if it explains the recorded scaling better.
-func inferDefaults(r *recording, memberCounts []int) spec.Inferred {
+// only if it explains the recorded scaling better. It follows summarizeService, and overwrites s.meanCPUs.
+func (s *summarizer) inferDefaults(r *recording) spec.Inferred {
 	inferred := spec.Inferred{MinHosts: math.MaxInt}
-	meanCPUs := make([]int64, 0, len(memberCounts))
+	meanCPUs := s.meanCPUs[:0]
 	target := int64(minStaticTarget)
-	for index, count := range memberCounts {
+	for index, count := range s.memberCounts {
 		if count > 0 {
 			inferred.MinHosts, inferred.MaxHosts = min(inferred.MinHosts, count), max(inferred.MaxHosts, 2*count)
-			meanCPUs = append(meanCPUs, min(r.samples[index].demand/int64(count*meanCapacity), snapshot.CPUScale))
+			meanCPUs = append(meanCPUs, min(s.samples[index].demand/int64(count*meanCapacity), snapshot.CPUScale))
 		}
 	}
 	target = max(target, slices.Max(meanCPUs))
 	if 2*inferred.MinHosts != inferred.MaxHosts {
 		slices.Sort(meanCPUs)
-		lowestError := measureScalingError(r, memberCounts, inferred, target)
+		lowestError := s.measureScalingError(r, inferred, target)
 		for decile := 9; decile > 0; decile-- {
 			candidate := max(meanCPUs[len(meanCPUs)*decile/10], cpuPercent)
-			if scalingError := measureScalingError(r, memberCounts, inferred, candidate); scalingError < lowestError {
+			if scalingError := s.measureScalingError(r, inferred, candidate); scalingError < lowestError {
 				target, lowestError = candidate, scalingError
 			}
 		}
@@ -47,10 +47,10 @@ func inferDefaults(r *recording, memberCounts []int) spec.Inferred {
 
 // measureScalingError sums, over the samples, the distance between the recorded host count and
 // that of an autoscaler without delays.
-func measureScalingError(r *recording, memberCounts []int, limits spec.Inferred, target int64) int64 {
+func (s *summarizer) measureScalingError(r *recording, limits spec.Inferred, target int64) int64 {
 	hostCount, demandPerHost, total := int64(r.initialHostCount), target*meanCapacity, int64(0)
-	for index, recorded := range memberCounts {
-		demand, targetDemand := r.samples[index].demand, hostCount*demandPerHost
+	for index, recorded := range s.memberCounts {
+		demand, targetDemand := s.samples[index].demand, hostCount*demandPerHost
 		if 100*max(demand-targetDemand, targetDemand-demand) > inferenceTolerancePercent*targetDemand {
 			hostCount = clamp((demand+demandPerHost-1)/demandPerHost, int64(limits.MinHosts), int64(limits.MaxHosts))
 		}

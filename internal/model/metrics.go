@@ -44,7 +44,7 @@ func (s *service) accumulateMetrics() {
 func (s *service) countRemainingRequests(first tick) fixed.Value {
 	var requests int64
 	for _, index := range s.run.sampleOfTick[first:s.run.getSpanEnd(first)] {
-		requests += s.prepared.samples[index].countRequests()
+		requests += s.getSample(index).countRequests()
 	}
 	return fixed.Value(requests)
 }
@@ -69,7 +69,7 @@ func (s *service) accumulateUtilization() {
 			u.cpu, u.demand, u.isServing = step.traffic.cpu, step.sample.demand, step.traffic.ready > 0 && !step.sample.isOutage
 		}
 		if u.isServing {
-			u.sum += u.cpu.MulDiv(s.prepared.samples[s.run.sampleOfTick[u.nextTick]].demand, max(u.demand, 1))
+			u.sum += u.cpu.MulDiv(s.getSample(s.run.sampleOfTick[u.nextTick]).demand, max(u.demand, 1))
 			u.tickCount++
 		}
 		if u.nextTick+1 == s.run.getSpanEnd(u.nextTick) && u.tickCount > 0 {

@@ -22,9 +22,8 @@ func (s *service) Prefetch(now sim.Time, _ sim.KindSet, depth int) {
 	default:
 		prepared, current := s.prepared, tick(now/TickLength)
 		sample := s.run.sampleOfTick[current]
-		prefetch.Value(&prepared.samples[sample])
-		prefetch.Value(&prepared.envelopes[current/spanTicks])
-		prefetch.Slice(prepared.getWeights(sample))
+		prefetch.Value(s.run.locateSample(s.index, sample))
+		prefetch.Value(s.run.getEnvelopes(s.index, current/spanTicks))
 		prefetch.Slice(prepared.callerIDs)
 		prefetch.Slice(prepared.calleeIDs)
 		prefetch.Slice(s.epoch.configs)

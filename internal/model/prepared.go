@@ -27,6 +27,10 @@ type Prepared struct {
 	recordingSeed uint64
 	services      []preparedService
 	zones         []preparedZone
+	// samples holds encoded sample values. It and envelopes have a row per time with a column per
+	// service, because a run visits many services at one time.
+	samples   []uint32
+	envelopes []spanEnvelopes
 	// platform resolves the platform.* keys, which belong to no service.
 	platform      configSource
 	subscribers   [][]sim.LPID
@@ -48,6 +52,9 @@ type preparedZone struct {
 
 // Prepare derives the shared data of a snapshot, which must include its telemetry.
 func Prepare(source *snapshot.Snapshot) (*Prepared, error) {
+	if source.PackedCPU == nil {
+		return nil, fmt.Errorf("snapshot %s was opened without its CPU samples", source.ID)
+	}
 	digest := sha256.Sum256([]byte(source.RecordingDigest))
 	p := &Prepared{
 		Snapshot:      source,
@@ -59,9 +66,11 @@ func Prepare(source *snapshot.Snapshot) (*Prepared, error) {
 	for now := range p.tickCount {
 		p.sampleOfTick = append(p.sampleOfTick, int32(now.toMillis()/int64(source.Interval)))
 	}
-	sampleBounds := make([]envelope, source.SampleCount)
+	p.samples = make([]uint32, source.SampleCount*len(p.services))
+	p.envelopes = make([]spanEnvelopes, p.countSpans()*len(p.services))
+	summaries := newSummarizer(p)
 	for index := range source.Services {
-		if err := p.prepareService(index, sampleBounds); err != nil {
+		if err := p.prepareService(index, summaries); err != nil {
 			return nil, err
 		}
 	}
@@ -85,20 +94,16 @@ func Prepare(source *snapshot.Snapshot) (*Prepared, error) {
 	return p, nil
 }
 
-func (p *Prepared) prepareService(index int, sampleBounds []envelope) (err error) {
+func (p *Prepared) prepareService(index int, summaries *summarizer) (err error) {
 	source, service := &p.Snapshot.Services[index], &p.services[index]
-	if expected := p.Snapshot.SampleCount * len(source.Slots); len(source.CPU) != expected || expected == 0 {
-		return fmt.Errorf("service %q has %d CPU samples: expected %d, and at least 1", source.Name, len(source.CPU), expected)
-	}
-	memberCounts := countMembers(source, p.Snapshot.SampleCount)
-	service.recording = p.newRecording(source, memberCounts, sampleBounds)
+	summaries.summarizeService(index)
 	for _, slot := range service.slots {
 		p.zones[slot.zone].hostCount++
 		if !slot.isInitial {
 			p.zones[slot.zone].spareCount++
 		}
 	}
-	service.configSource, err = newConfigSource(&p.Snapshot.Fleet, source.Name, inferDefaults(&service.recording, memberCounts))
+	service.configSource, err = newConfigSource(&p.Snapshot.Fleet, source.Name, summaries.inferDefaults(&service.recording))
 	return err
 }
 
@@ -106,6 +111,8 @@ func (p *Prepared) prepareService(index int, sampleBounds []envelope) (err error
 func (p *Prepared) GetInferred(service int) spec.Inferred { return p.services[service].inferred }
 
 func (p *Prepared) getZoneLP(zone int) sim.LPID { return sim.LPID(len(p.services) + zone) }
+
+func (p *Prepared) countSpans() int { return int((p.tickCount + spanTicks - 1) / spanTicks) }
 
 // getSpanEnd returns the first tick after the span that contains now.
 func (p *Prepared) getSpanEnd(now tick) tick { return min((now/spanTicks+1)*spanTicks, p.tickCount) }

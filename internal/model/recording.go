@@ -1,12 +1,11 @@
 package model
 
 import (
-	"math"
+	"cmp"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fixed"
 	"github.com/kobaltline/twin/internal/snapshot"
-	"github.com/kobaltline/twin/internal/spec"
 )
 
 const (
@@ -17,18 +16,21 @@ const (
 	hostDemand = snapshot.CPUScale * meanCapacity
 )
 
-// recording is one service's telemetry in the form that the model replays.
+// recording is one service's telemetry in the form that the model replays, apart from the tables of
+// Prepared that hold all services.
 type recording struct {
 	slots []slot
-	// weights holds each slot's share of the demand per unit of capacity, at index
-	// sample*len(slots)+slot. It is the recorded CPU, or 0 if the slot had no serving host.
-	weights   []uint16
-	samples   []sample
-	envelopes []spanEnvelopes
-	failures  []failureOnset
-	spans     []SpanMetrics
+	// wideSamples replaces the service's part of Prepared.samples if a demand might not fit there.
+	wideSamples []uint64
+	failures    []failureOnset
 
 	initialHostCount int32
+	// demandShift is the unit of the demands in the service's packedEnvelope values, as a power of 2.
+	demandShift uint8
+
+	// servingCapacities is sorted, and starts at sample 0.
+	servingCapacities []capacityChange
+	spans             []SpanMetrics
 }
 
 // slot is a position for a host. Indexes past the recorded slots repeat their zones and capacities.
@@ -40,26 +42,20 @@ type slot struct {
 
 // sample summarizes the serving hosts at one recorded time.
 type sample struct {
-	demand  int64
-	meanCPU uint16
-	// isOutage is true if every member was down. The other fields then repeat the previous sample.
+	demand int64
+	// isOutage is true if every member was down. The demand and the serving capacity then repeat the
+	// previous sample's.
 	isOutage bool
 }
 
-// envelope bounds the samples of an interval, so that the model can prove that no host saturates
-// during it without reading per-host telemetry.
-type envelope struct {
-	minDemand, maxDemand int64
-	// maxPeakDemand bounds the demand if every host were as busy as the busiest one.
-	maxPeakDemand int64
-	// maxUnusedCapacity bounds the capacity that takes no load because slots have less than the mean
-	// share. It is math.MaxInt64 if the interval has an outage.
-	maxUnusedCapacity int64
-}
+func (s sample) encode() uint64 { return uint64(s.demand)<<1 | uint64(encodeBool(s.isOutage)) }
 
-// spanEnvelopes bounds one span, and the remainder of the recording from that span on.
-type spanEnvelopes struct {
-	span, remainder envelope
+// countRequests returns the sample's demand in the unit of SpanMetrics.Requests.
+func (s sample) countRequests() int64 { return s.demand / meanCapacity }
+
+// capacityChange is the total capacity of the serving hosts from one sample on.
+type capacityChange struct {
+	firstSample, capacity int32
 }
 
 // failureOnset is the start of a recorded host failure.
@@ -75,65 +71,53 @@ func (r *recording) getSlot(index int) *slot {
 	return &r.slots[index]
 }
 
-func (r *recording) getWeights(sample int32) []uint16 {
-	return r.weights[int(sample)*len(r.slots):][:len(r.slots)]
+func (p *Prepared) locateSample(service int, index int32) *uint32 {
+	return &p.samples[int(index)*len(p.services)+service]
 }
 
-// countRequests returns the sample's demand in the unit of SpanMetrics.Requests.
-func (s *sample) countRequests() int64 { return s.demand / meanCapacity }
-
-func countMembers(source *snapshot.Service, sampleCount int) []int {
-	counts := make([]int, sampleCount+1)
-	for index := range source.Slots {
-		counts[source.Slots[index].FirstSample]++
-		counts[source.Slots[index].LastSample+1]--
+func (s *service) getSample(index int32) sample {
+	encoded := uint64(*s.run.locateSample(s.index, index))
+	if wide := s.prepared.wideSamples; wide != nil {
+		encoded = wide[index]
 	}
-	for index := 1; index < sampleCount; index++ {
-		counts[index] += counts[index-1]
-	}
-	return counts[:sampleCount]
+	return sample{demand: int64(encoded >> 1), isOutage: encoded&1 != 0}
 }
 
-// newRecording overwrites bounds, a buffer with one element per sample.
-func (p *Prepared) newRecording(source *snapshot.Service, memberCounts []int, bounds []envelope) recording {
-	r := recording{weights: buildWeights(source, memberCounts), samples: make([]sample, len(memberCounts))}
-	r.addSlots(source.Slots)
-	for _, failure := range source.Failures {
-		r.failures = append(r.failures, failureOnset{ceilTicks(spec.Duration(failure.FirstSample) * p.Snapshot.Interval), failure.Slot})
+// getMeanCPU returns the recorded utilization of the serving hosts in this tick, weighted by capacity.
+func (s *service) getMeanCPU() int64 {
+	changes := s.prepared.servingCapacities
+	next, _ := slices.BinarySearchFunc(changes, s.run.sampleOfTick[s.step.now]+1, func(change capacityChange, index int32) int {
+		return cmp.Compare(change.firstSample, index)
+	})
+	return computeMeanCPU(s.step.sample.demand, int64(changes[next-1].capacity))
+}
+
+func computeMeanCPU(demand, servingCapacity int64) int64 {
+	return max(demand/max(servingCapacity, 1), 1)
+}
+
+// getWeights returns each slot's share of this tick's demand per unit of capacity. It is the recorded
+// CPU, or 0 if the slot had no serving host. The result is valid during the step.
+func (s *service) getWeights() []uint16 {
+	index := int(s.run.sampleOfTick[s.step.now])
+	if !s.weights.Contains(index) {
+		s.run.unpackWeights(s.index, index, &s.weights)
 	}
-	for index := range r.samples {
-		r.samples[index], bounds[index] = r.summarizeSample(int32(index))
-		if r.samples[index].demand == 0 && memberCounts[index] > 0 {
-			r.samples[index] = r.samples[max(index-1, 0)]
-			r.samples[index].isOutage, bounds[index].maxUnusedCapacity = true, math.MaxInt64
+	return s.weights.GetRow(index)
+}
+
+// unpackWeights overwrites weights with the CPU samples of the time block that contains a sample,
+// with 0 exactly where a slot had no serving host.
+func (p *Prepared) unpackWeights(service, sample int, weights *snapshot.CPUBlock) {
+	p.Snapshot.PackedCPU.UnpackBlock(service, sample, 1, weights)
+	for _, failure := range p.Snapshot.Services[service].Failures {
+		if failure.FirstSample >= weights.EndSample {
+			break
+		}
+		for index := max(failure.FirstSample, weights.FirstSample); index < min(failure.LastSample+1, weights.EndSample); index++ {
+			weights.GetRow(index)[failure.Slot] = 0
 		}
 	}
-	spanCount := (p.tickCount + spanTicks - 1) / spanTicks
-	r.envelopes, r.spans = make([]spanEnvelopes, 0, spanCount), make([]SpanMetrics, 0, spanCount)
-	for start := tick(0); start < p.tickCount; start += spanTicks {
-		var metrics SpanMetrics
-		var cpuSum, servingTicks int64
-		indexes := p.sampleOfTick[start:p.getSpanEnd(start)]
-		bound := bounds[indexes[0]]
-		for index := indexes[0] + 1; index <= indexes[len(indexes)-1]; index++ {
-			bound.include(&bounds[index])
-		}
-		for _, index := range indexes {
-			current := &r.samples[index]
-			metrics.Requests += current.countRequests()
-			metrics.HostTicks += int64(memberCounts[index])
-			if !current.isOutage {
-				cpuSum += int64(current.meanCPU)
-				servingTicks++
-			}
-		}
-		metrics.Utilization = spec.Ratio(cpuSum * int64(spec.One) / snapshot.CPUScale / max(servingTicks, 1))
-		r.envelopes, r.spans = append(r.envelopes, spanEnvelopes{bound, bound}), append(r.spans, metrics)
-	}
-	for index := len(r.envelopes) - 2; index >= 0; index-- {
-		r.envelopes[index].remainder.include(&r.envelopes[index+1].remainder)
-	}
-	return r
 }
 
 // addSlots normalizes the capacities. The service starts with its earliest recorded members.
@@ -152,75 +136,4 @@ func (r *recording) addSlots(slots []snapshot.Slot) {
 			r.initialHostCount++
 		}
 	}
-}
-
-// buildWeights returns the CPU samples with 0 exactly where a slot had no serving host. It shares
-// the snapshot's memory unless a sample has to change.
-func buildWeights(source *snapshot.Service, memberCounts []int) []uint16 {
-	slotCount, idleMemberCount := len(source.Slots), 0
-	for _, count := range memberCounts {
-		idleMemberCount += count
-	}
-	for _, cpu := range source.CPU {
-		idleMemberCount -= int(encodeBool(cpu != 0))
-	}
-	if idleMemberCount == 0 && len(source.Failures) == 0 {
-		return source.CPU
-	}
-	weights := slices.Clone(source.CPU)
-	for index, cpu := range weights {
-		if cpu == 0 && source.Slots[index%slotCount].IsMember(index/slotCount) {
-			weights[index] = 1
-		}
-	}
-	for _, failure := range source.Failures {
-		for sample := failure.FirstSample; sample <= failure.LastSample; sample++ {
-			weights[sample*slotCount+failure.Slot] = 0
-		}
-	}
-	if slices.Equal(weights, source.CPU) {
-		return source.CPU
-	}
-	return weights
-}
-
-func (r *recording) summarizeSample(index int32) (sample, envelope) {
-	weights := r.getWeights(index)
-	var demand, capacity, deficit int64
-	maxCPU := uint16(1)
-	for slot, weight := range weights {
-		if weight != 0 {
-			demand += int64(weight) * int64(r.slots[slot].capacity)
-			capacity += int64(r.slots[slot].capacity)
-			maxCPU = max(maxCPU, weight)
-		}
-	}
-	meanCPU := max(demand/max(capacity, 1), 1)
-	for slot, weight := range weights {
-		if weight != 0 {
-			deficit += max(meanCPU-int64(weight), 0) * int64(r.slots[slot].capacity)
-		}
-	}
-	return sample{demand: demand, meanCPU: uint16(meanCPU)}, envelope{
-		minDemand: demand, maxDemand: demand, maxPeakDemand: demand*int64(maxCPU)/meanCPU + 1, maxUnusedCapacity: deficit/meanCPU + 1,
-	}
-}
-
-func (e *envelope) include(other *envelope) {
-	e.minDemand, e.maxDemand = min(e.minDemand, other.minDemand), max(e.maxDemand, other.maxDemand)
-	e.maxPeakDemand, e.maxUnusedCapacity = max(e.maxPeakDemand, other.maxPeakDemand), max(e.maxUnusedCapacity, other.maxUnusedCapacity)
-}
-
-// hasHeadroom reports whether any set of hosts of the given total capacity serves factor times the
-// demand throughout the interval with no saturated host and no queueing delay.
-func (e *envelope) hasHeadroom(factor fixed.Value, capacity int64) bool {
-	factor++ // covers the truncation of the caller's product
-	return capacity > e.maxUnusedCapacity &&
-		computeUtilization(e.maxPeakDemand, factor, capacity-e.maxUnusedCapacity) < fixed.One &&
-		computeUtilization(e.maxDemand, factor, capacity) <= queueingUtilization
-}
-
-// computeUtilization returns the mean utilization of hosts that serve factor times demand.
-func computeUtilization(demand int64, factor fixed.Value, capacity int64) fixed.Value {
-	return min(factor.MulDiv(demand, capacity*snapshot.CPUScale), fixed.Max)
 }

@@ -173,7 +173,7 @@ func (s *service) findScalingReason(delta int) Reason {
 
 // isRecordedMember reports whether the recording has a serving host in the slot at this tick.
 func (s *service) isRecordedMember(slot int) bool {
-	return slot < len(s.prepared.slots) && s.prepared.getWeights(s.run.sampleOfTick[s.step.now])[slot] != 0
+	return slot < len(s.prepared.slots) && s.getWeights()[slot] != 0
 }
 
 // addHosts requests hosts for up to count empty slots, those with a recorded share first, and

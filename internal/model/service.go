@@ -5,6 +5,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/fixed"
 	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/snapshot"
 )
 
 // service is the LP of one service. Its methods are spread over one file per mechanism.
@@ -33,6 +34,8 @@ type service struct {
 	}
 
 	step *stepData
+	// weights is the time block that getWeights unpacked last. It does not depend on the state.
+	weights snapshot.CPUBlock
 }
 
 // serviceState is everything that affects a service's future. Fields that have no further effect
@@ -97,7 +100,7 @@ func (s *service) Step(ctx *sim.Context, inbox []sim.Event) {
 		s.stepRestartLoop()
 		return
 	}
-	s.step.sample = &s.prepared.samples[s.run.sampleOfTick[s.step.now]]
+	s.step.sample = s.getSample(s.run.sampleOfTick[s.step.now])
 	for index := range inbox {
 		s.receiveMessage(&inbox[index])
 	}

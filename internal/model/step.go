@@ -25,7 +25,7 @@ type stepData struct {
 type stepValues struct {
 	ctx    *sim.Context
 	now    tick
-	sample *sample
+	sample sample
 
 	// bootDemand is the demand that booting callers add to this tick.
 	bootDemand int64

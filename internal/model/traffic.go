@@ -88,7 +88,7 @@ func (s *service) loadBackends(load fixed.Value) hostOutcome {
 		return outcome
 	}
 	actualCost, measuredCost := c.maxCosts.getCosts(step.isReloading)
-	if s.run.isExhaustive || !s.prepared.envelopes[step.now/spanTicks].span.hasHeadroom(load.MulClamped(actualCost), c.liveCapacity) {
+	if s.run.isExhaustive || !s.hasSpanHeadroom(load.MulClamped(actualCost)) {
 		if outcome := s.loadEachBackend(load); !outcome.isLinear {
 			return outcome
 		}
@@ -100,7 +100,7 @@ func (s *service) loadBackends(load fixed.Value) hostOutcome {
 // without a recorded share has the mean share.
 func (s *service) loadEachBackend(load fixed.Value) hostOutcome {
 	c, step := &s.census, s.step
-	weights, meanCPU := s.prepared.getWeights(s.run.sampleOfTick[step.now]), fixed.Value(step.sample.meanCPU)
+	weights, meanCPU := s.getWeights(), fixed.Value(s.getMeanCPU())
 	if c.counts[classBackend] < c.counts[classEligible] {
 		weights = nil // the recorded shares belong to another set of listed hosts
 	}

@@ -88,15 +88,14 @@ func (s *service) findNextDemandEffect(limit tick) tick {
 	step := s.step
 	next := step.now + 1
 	if step.traffic.isLinear && s.epoch.historyTicks == 0 {
-		envelopes := s.prepared.envelopes
-		if s.isIdleWithin(&envelopes[step.now/spanTicks].remainder) {
+		if s.isIdleWithin(&s.run.getEnvelopes(s.index, step.now/spanTicks).remainder) {
 			return limit
 		}
 		horizon := min(limit, (step.now/horizonTicks+1)*horizonTicks, s.run.tickCount)
-		for next < horizon && s.isIdleWithin(&envelopes[next/spanTicks].span) {
+		for next < horizon && s.isIdleWithin(&s.run.getEnvelopes(s.index, next/spanTicks).span) {
 			next = (next/spanTicks + 1) * spanTicks
 		}
-		if next == horizon && next < s.run.tickCount && s.isIdleWithin(&envelopes[next/spanTicks].remainder) {
+		if next == horizon && next < s.run.tickCount && s.isIdleWithin(&s.run.getEnvelopes(s.index, next/spanTicks).remainder) {
 			return limit
 		}
 	}
@@ -116,9 +115,9 @@ func (s *service) canBoundMixedCosts(load fixed.Value) bool {
 }
 
 // isIdleWithin reports whether, at the current load and on the current hosts, every demand within
-// bounds is served linearly and leaves the autoscaler's signal inside its wake thresholds.
-func (s *service) isIdleWithin(bounds *envelope) bool {
-	c, current := &s.census, &s.step.traffic
+// an envelope is served linearly and leaves the autoscaler's signal inside its wake thresholds.
+func (s *service) isIdleWithin(packed *packedEnvelope) bool {
+	c, current, bounds := &s.census, &s.step.traffic, packed.unpack(s.prepared.demandShift)
 	factor := current.load.MulClamped(c.maxCosts.cost)
 	if !bounds.hasHeadroom(factor, c.liveCapacity) {
 		return false

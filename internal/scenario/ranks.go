@@ -28,7 +28,7 @@ func RankServices(fleet *snapshot.Fleet, metric spec.RankMetric) []int {
 		case spec.RankByHosts:
 			scores[index] = int64(len(fleet.Services[index].Slots))
 		case spec.RankByUtilization:
-			scores[index] = estimateUtilization(&fleet.Services[index], fleet.SampleCount)
+			scores[index] = estimateUtilization(fleet, index)
 		}
 	}
 	for _, call := range fleet.Calls {
@@ -45,11 +45,11 @@ func RankServices(fleet *snapshot.Fleet, metric spec.RankMetric) []int {
 	return rankKeys(scores)
 }
 
-func estimateUtilization(service *snapshot.Service, sampleCount int) int64 {
+func estimateUtilization(fleet *snapshot.Fleet, service int) int64 {
 	var sum, count int64
-	for sample := 0; sample < sampleCount && service.CPU != nil; sample += max(1, sampleCount/utilizationSampleCount) {
-		for slot, cpu := range service.CPURow(sample) {
-			if service.Slots[slot].IsMember(sample) {
+	for sample := 0; sample < fleet.SampleCount; sample += max(1, fleet.SampleCount/utilizationSampleCount) {
+		for slot, cpu := range fleet.ReadCPURow(service, sample) {
+			if fleet.Services[service].Slots[slot].IsMember(sample) {
 				sum += int64(cpu)
 				count++
 			}

@@ -39,7 +39,8 @@ var (
 	})
 )
 
-// chunkSet collects stored chunks by digest. It is safe for concurrent use.
+// chunkSet collects stored chunks by digest. It is safe for concurrent use. The zero value only
+// computes digests.
 type chunkSet struct {
 	mutex  sync.Mutex
 	chunks map[string][]byte
@@ -54,16 +55,22 @@ func (s *chunkSet) addContent(content []byte) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("create zstd encoder: %w", err)
 	}
-	chunk := encoder.EncodeAll(content, make([]byte, 0, len(content)/2))
+	return s.addChunk(encoder.EncodeAll(content, make([]byte, 0, len(content)/2))), nil
+}
+
+// addChunk stores chunk as it is, and returns its digest.
+func (s *chunkSet) addChunk(chunk []byte) string {
 	digest := ComputeDigest(chunk)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.chunks[digest] = chunk
-	return digest, nil
+	if s.chunks != nil {
+		s.chunks[digest] = chunk
+	}
+	return digest
 }
 
 // fetchVerified fetches a chunk and checks it against its digest.
-func fetchVerified(ctx context.Context, fetch FetchChunk, digest string) ([]byte, error) {
+func (fetch FetchChunk) fetchVerified(ctx context.Context, digest string) ([]byte, error) {
 	chunk, err := fetch(ctx, digest)
 	if err != nil {
 		return nil, fmt.Errorf("fetch chunk %s: %w", digest, err)
@@ -74,9 +81,9 @@ func fetchVerified(ctx context.Context, fetch FetchChunk, digest string) ([]byte
 	return chunk, nil
 }
 
-// decodeChunk fetches, verifies and decompresses a chunk, and passes its content to decode.
+// decodeChunk fetches and decompresses a chunk, and passes its content to decode.
 func decodeChunk(ctx context.Context, fetch FetchChunk, digest string, decode func([]byte) error) error {
-	chunk, err := fetchVerified(ctx, fetch, digest)
+	chunk, err := fetch(ctx, digest)
 	if err != nil {
 		return err
 	}

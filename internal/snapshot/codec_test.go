@@ -24,8 +24,8 @@ func createOneHostSnapshot(t testing.TB) *Snapshot {
 
 func TestDecodeManifestRejectsOtherFormatVersions(t *testing.T) {
 	built := createOneHostSnapshot(t)
-	_, err := DecodeManifest(bytes.Replace(built.Chunks()[built.ID], []byte(`"format_version":1`), []byte(`"format_version":2`), 1))
-	if err == nil || !strings.Contains(err.Error(), "format_version is 2") {
+	_, err := DecodeManifest(bytes.Replace(built.Chunks()[built.ID], []byte(`"format_version":2`), []byte(`"format_version":3`), 1))
+	if err == nil || !strings.Contains(err.Error(), "format_version is 3") {
 		t.Errorf("got error %v", err)
 	}
 }
@@ -45,7 +45,9 @@ func TestOpenRejectsCountsThatDifferFromTheManifest(t *testing.T) {
 // FuzzOpen gives Open arbitrary content with correct digests. What it accepts must be a valid fleet.
 func FuzzOpen(f *testing.F) {
 	seed := createOneHostSnapshot(f)
-	f.Add(seed.Chunks()[seed.ID], seed.encodeHosts(), seed.encodeCalls(), seed.encodeMembership(), encodeTelemetry(seed.Services, sampleBlock{0, 2}))
+	f.Add(seed.Chunks()[seed.ID], seed.encodeHosts(), seed.encodeCalls(), seed.encodeMembership(), seed.Chunks()[seed.Manifest.Telemetry[0].BlockChunks[0]])
+	f.Add(bytes.Replace(seed.Chunks()[seed.ID], []byte(`"format_version":2`), []byte(`"format_version":1`), 1),
+		seed.encodeHosts(), seed.encodeCalls(), seed.encodeMembership(), encodeDeltas(seed.Services, sampleBlock{0, 2}))
 	f.Fuzz(func(t *testing.T, manifestChunk, hosts, calls, membership, telemetry []byte) {
 		manifest, err := DecodeManifest(manifestChunk)
 		if err != nil {
@@ -59,6 +61,9 @@ func FuzzOpen(f *testing.F) {
 			if *digest, err = chunks.addContent(content); err != nil {
 				t.Fatal(err)
 			}
+		}
+		if manifest.FormatVersion != deltaFormatVersion {
+			manifest.Telemetry[0].BlockChunks[0] = chunks.addChunk(telemetry)
 		}
 		stored := &Snapshot{newChunks: chunks.chunks}
 		if err := stored.storeManifest(*manifest); err != nil {

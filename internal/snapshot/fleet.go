@@ -62,6 +62,9 @@ type Fleet struct {
 	PendingChanges []spec.Change
 	// ControllerDigests maps the name of each process controller to the chunk that holds its executable.
 	ControllerDigests map[spec.ControllerName]string
+	// PackedCPU holds the samples of every Service.CPU in the form that runs read. New sets it. It is
+	// nil in a snapshot from OpenTopology.
+	PackedCPU *PackedCPU
 }
 
 // Zone is a failure domain with its own spare pool. Region is empty if the fleet names none.
@@ -103,13 +106,26 @@ type Service struct {
 	Slots    []Slot    // sorted by host name; never empty
 	Failures []Failure // sorted by first sample, then slot
 	// CPU holds utilization from 0 to CPUScale at index sample*len(Slots)+slot. It is 0 outside
-	// a slot's membership, and nil in a snapshot from OpenTopology.
+	// a slot's membership, and nil in a snapshot from OpenTopology or OpenPacked.
 	CPU []uint16
 }
 
 // CPURow returns the utilization of every slot at one sample.
 func (s *Service) CPURow(sample int) []uint16 {
 	return s.CPU[sample*len(s.Slots) : (sample+1)*len(s.Slots)]
+}
+
+// ReadCPURow is Service.CPURow for any fleet. It returns nil if the fleet has no telemetry.
+func (f *Fleet) ReadCPURow(service, sample int) []uint16 {
+	switch {
+	case f.Services[service].CPU != nil:
+		return f.Services[service].CPURow(sample)
+	case f.PackedCPU != nil:
+		var block CPUBlock
+		f.PackedCPU.UnpackBlock(service, sample, 0, &block)
+		return block.GetRow(sample)
+	}
+	return nil
 }
 
 // CallKind says how a caller depends on a callee.

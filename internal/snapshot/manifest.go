@@ -10,8 +10,8 @@ import (
 	"github.com/kobaltline/twin/internal/spec"
 )
 
-// FormatVersion is the version of the manifest and of every chunk encoding.
-const FormatVersion = 1
+// FormatVersion is the version of the manifest and of every chunk encoding in new snapshots.
+const FormatVersion = 2
 
 // maxClockSkew is how far the recording machine's clock may be ahead of the validating machine's.
 const maxClockSkew = time.Minute
@@ -22,7 +22,9 @@ type Manifest struct {
 	FormatVersion int `json:"format_version"`
 	ModelVersion  int `json:"model_version"`
 	Recording
-	ConfigChunk string `json:"config_chunk"`
+	// RecordingDigest is Snapshot.RecordingDigest. It is empty in format version 1.
+	RecordingDigest string `json:"recording_digest,omitempty"`
+	ConfigChunk     string `json:"config_chunk"`
 	// ControllerDigests maps the name of each process controller to the chunk that holds its executable.
 	ControllerDigests map[spec.ControllerName]string `json:"controller_chunks,omitempty"`
 	// BaseID is the ID of the same snapshot without pending changes; empty if there are none.
@@ -40,6 +42,14 @@ type Recording struct {
 	CallsChunk      string           `json:"calls_chunk"`
 	MembershipChunk string           `json:"membership_chunk"`
 	Telemetry       []TelemetryRange `json:"telemetry"`
+}
+
+func (r *Recording) computeDigest() (string, error) {
+	encoded, err := json.Marshal(r)
+	if err != nil {
+		return "", fmt.Errorf("encode recording: %w", err)
+	}
+	return ComputeDigest(encoded), nil
 }
 
 // TelemetryRange holds the CPU samples of consecutive services, one chunk per time block.
@@ -61,8 +71,11 @@ func DecodeManifest(chunk []byte) (*Manifest, error) {
 }
 
 func (m *Manifest) validate() error {
-	if m.FormatVersion != FormatVersion {
-		return fmt.Errorf("format_version is %d; this binary reads version %d", m.FormatVersion, FormatVersion)
+	if m.FormatVersion < deltaFormatVersion || m.FormatVersion > FormatVersion {
+		return fmt.Errorf("format_version is %d; this binary reads versions %d to %d", m.FormatVersion, deltaFormatVersion, FormatVersion)
+	}
+	if m.FormatVersion != deltaFormatVersion && !isDigest(m.RecordingDigest) {
+		return fmt.Errorf("recording_digest %.80q is not a hexadecimal SHA-256", m.RecordingDigest)
 	}
 	if err := validateSize(m.Window, m.HostCount, m.ServiceCount, m.CallCount); err != nil {
 		return err

@@ -13,9 +13,6 @@ import (
 	"github.com/kobaltline/twin/internal/spec"
 )
 
-// minFetchConcurrency keeps chunk requests in flight on machines with few cores.
-const minFetchConcurrency = 16
-
 // Snapshot is a fleet with its identity. It is immutable and safe for concurrent use.
 type Snapshot struct {
 	Fleet
@@ -37,9 +34,8 @@ func New(fleet Fleet, executables map[spec.ControllerName][]byte) (*Snapshot, er
 		return nil, err
 	}
 	chunks := &chunkSet{chunks: map[string][]byte{}}
-	manifest := Manifest{FormatVersion: FormatVersion, ModelVersion: ModelVersion}
-	var err error
-	if manifest.Recording, err = encodeRecording(&fleet, chunks); err != nil {
+	manifest, err := encodeRecording(&fleet, chunks)
+	if err != nil {
 		return nil, err
 	}
 	config, err := json.Marshal(&fleet.Config)
@@ -65,31 +61,40 @@ func New(fleet Fleet, executables map[spec.ControllerName][]byte) (*Snapshot, er
 	return base, base.storeManifest(manifest)
 }
 
-func encodeRecording(fleet *Fleet, chunks *chunkSet) (Recording, error) {
-	recording := Recording{
+// encodeRecording sets fleet.PackedCPU, and returns a manifest that lists the fleet's topology and telemetry.
+func encodeRecording(fleet *Fleet, chunks *chunkSet) (manifest Manifest, err error) {
+	manifest = Manifest{FormatVersion: FormatVersion, ModelVersion: ModelVersion, Recording: Recording{
 		Window: fleet.Window, HostCount: fleet.HostCount(), ServiceCount: len(fleet.Services), CallCount: len(fleet.Calls),
-	}
+	}}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	addChunk := func(digest *string, encode func() []byte) {
+	addChunk := func(target *chunkSet, digest *string, encode func() []byte) {
 		group.Go(func() (err error) {
-			*digest, err = chunks.addContent(encode())
+			*digest, err = target.addContent(encode())
 			return err
 		})
 	}
-	addChunk(&recording.HostsChunk, fleet.encodeHosts)
-	addChunk(&recording.CallsChunk, fleet.encodeCalls)
-	addChunk(&recording.MembershipChunk, fleet.encodeMembership)
-	blocks := fleet.splitIntoBlocks()
-	for _, services := range splitIntoRanges(fleet.Services) {
+	addChunk(chunks, &manifest.HostsChunk, fleet.encodeHosts)
+	addChunk(chunks, &manifest.CallsChunk, fleet.encodeCalls)
+	addChunk(chunks, &manifest.MembershipChunk, fleet.encodeMembership)
+	var deltaRanges []TelemetryRange
+	blocks, discarded := fleet.splitIntoBlocks(), &chunkSet{}
+	for _, services := range deltaRangeLimits.splitIntoRanges(fleet.Services) {
 		digests := make([]string, len(blocks))
-		recording.Telemetry = append(recording.Telemetry, TelemetryRange{len(services), digests})
+		deltaRanges = append(deltaRanges, TelemetryRange{len(services), digests})
 		for i, block := range blocks {
-			addChunk(&digests[i], func() []byte { return encodeTelemetry(services, block) })
+			addChunk(discarded, &digests[i], func() []byte { return encodeDeltas(services, block) })
 		}
 	}
-	err := group.Wait()
-	return recording, err
+	if err := group.Wait(); err != nil {
+		return manifest, err
+	}
+	manifest.Telemetry = deltaRanges
+	if manifest.RecordingDigest, err = manifest.computeDigest(); err != nil {
+		return manifest, err
+	}
+	manifest.Telemetry, err = fleet.packTelemetry(chunks)
+	return manifest, err
 }
 
 // storeManifest encodes manifest as a new chunk and makes it the snapshot's manifest.
@@ -103,14 +108,13 @@ func (s *Snapshot) storeManifest(manifest Manifest) error {
 	return s.setManifest(id, manifest)
 }
 
-func (s *Snapshot) setManifest(id string, manifest Manifest) error {
-	recording, err := json.Marshal(manifest.Recording)
-	if err != nil {
-		return fmt.Errorf("encode recording: %w", err)
-	}
-	s.ID, s.RecordingDigest, s.Manifest = id, ComputeDigest(recording), manifest
+func (s *Snapshot) setManifest(id string, manifest Manifest) (err error) {
+	s.ID, s.RecordingDigest, s.Manifest = id, manifest.RecordingDigest, manifest
 	s.PendingChanges, s.ControllerDigests = manifest.PendingChanges, manifest.ControllerDigests
-	return nil
+	if manifest.FormatVersion == deltaFormatVersion {
+		s.RecordingDigest, err = manifest.computeDigest()
+	}
+	return err
 }
 
 // Derive returns the snapshot with the same recording and config whose pending changes are exactly
@@ -149,83 +153,9 @@ func (s *Snapshot) ReadExecutable(ctx context.Context, controllerName spec.Contr
 		return nil, fmt.Errorf("snapshot %s has no executable for controller %q", s.ID, controllerName)
 	}
 	var executable []byte
-	err := decodeChunk(ctx, s.FetchChunk, digest, func(content []byte) error {
+	err := decodeChunk(ctx, FetchChunk(s.FetchChunk).fetchVerified, digest, func(content []byte) error {
 		executable = content
 		return nil
 	})
 	return executable, err
-}
-
-// OpenManifest fetches and decodes only the manifest of a snapshot.
-func OpenManifest(ctx context.Context, id string, fetch FetchChunk) (*Manifest, error) {
-	chunk, err := fetchVerified(ctx, fetch, id)
-	if err != nil {
-		return nil, err
-	}
-	return DecodeManifest(chunk)
-}
-
-// OpenTopology decodes a stored snapshot without its CPU samples, which are most of its bytes.
-func OpenTopology(ctx context.Context, id string, fetch FetchChunk) (*Snapshot, error) {
-	manifest, err := OpenManifest(ctx, id, fetch)
-	if err != nil {
-		return nil, err
-	}
-	opened := &Snapshot{Fleet: Fleet{Window: manifest.Window}, fetch: fetch}
-	parts := []struct {
-		digest string
-		decode func([]byte) error
-	}{
-		{manifest.HostsChunk, opened.decodeHosts},
-		{manifest.CallsChunk, opened.decodeCalls},
-		{manifest.MembershipChunk, opened.decodeMembership},
-		{manifest.ConfigChunk, func(content []byte) error { return json.Unmarshal(content, &opened.Config) }},
-	}
-	for _, part := range parts {
-		if err := decodeChunk(ctx, fetch, part.digest, part.decode); err != nil {
-			return nil, fmt.Errorf("open snapshot %s: %w", id, err)
-		}
-	}
-	if err := opened.validateTopology(); err != nil {
-		return nil, fmt.Errorf("open snapshot %s: %w", id, err)
-	}
-	if opened.HostCount() != manifest.HostCount || len(opened.Services) != manifest.ServiceCount || len(opened.Calls) != manifest.CallCount {
-		return nil, fmt.Errorf("open snapshot %s: the manifest lists %d hosts, %d services and %d calls; the chunks hold %d, %d and %d",
-			id, manifest.HostCount, manifest.ServiceCount, manifest.CallCount, opened.HostCount(), len(opened.Services), len(opened.Calls))
-	}
-	return opened, opened.setManifest(id, *manifest)
-}
-
-// Open decodes a stored snapshot, verifying every chunk against its digest. Controller executables
-// are fetched only by ReadExecutable.
-func Open(ctx context.Context, id string, fetch FetchChunk) (*Snapshot, error) {
-	opened, err := OpenTopology(ctx, id, fetch)
-	if err != nil {
-		return nil, err
-	}
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(max(minFetchConcurrency, runtime.GOMAXPROCS(0)))
-	blocks := opened.splitIntoBlocks()
-	remaining := opened.Services
-	for _, serviceRange := range opened.Manifest.Telemetry {
-		services := remaining[:serviceRange.ServiceCount]
-		remaining = remaining[serviceRange.ServiceCount:]
-		for i := range services {
-			services[i].CPU = make([]uint16, opened.SampleCount*len(services[i].Slots))
-		}
-		for i, digest := range serviceRange.BlockChunks {
-			group.Go(func() error {
-				if err := groupContext.Err(); err != nil {
-					return err
-				}
-				return decodeChunk(groupContext, fetch, digest, func(content []byte) error {
-					return decodeTelemetry(content, services, blocks[i])
-				})
-			})
-		}
-	}
-	if err := group.Wait(); err != nil {
-		return nil, fmt.Errorf("open snapshot %s: %w", id, err)
-	}
-	return opened, nil
 }

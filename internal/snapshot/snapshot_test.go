@@ -33,7 +33,10 @@ func generateSnapshot(t testing.TB, hostCount int, end time.Time) *snapshot.Snap
 }
 
 func TestOpenReturnsWhatNewStored(t *testing.T) {
-	built := generateSnapshot(t, 16_000, testEnd)
+	fleet := generateFleet(t, 4000, testEnd).Fleet
+	const boundaryName = "a-1397" // Its hash ends a service range.
+	fleet.Services[0].Name = boundaryName
+	built := testsupport.RequireValue(snapshot.New(fleet, nil))
 	if len(built.Manifest.Telemetry) < 2 {
 		t.Fatalf("the test needs several service ranges; got %d", len(built.Manifest.Telemetry))
 	}
