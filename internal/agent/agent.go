@@ -124,6 +124,7 @@ func (a *Agent) Run(ctx context.Context) error {
 		for index, relays := range splitRelays(a.config.Relays) {
 			background.Go(func() { group.maintainLink(linkContext, index, relays) })
 		}
+		background.Go(func() { group.sendHeartbeats(linkContext) })
 	}
 	background.Go(func() { a.monitorHealth(linkContext) })
 	a.config.Logger.Info("agent started", "hosts", len(a.hosts), "relays", a.config.Relays)

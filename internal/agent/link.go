@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -60,6 +61,7 @@ func splitRelays(relays []string) [][]string {
 }
 
 // sendMessages sends on every link. The first reply counts, so a dead or paused relay costs no time.
+// Confirmations of halts wait for the next heartbeat, or they would compete with the broadcast.
 func (g *hostGroup) sendMessages(messages []hostMessage) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -68,10 +70,34 @@ func (g *hostGroup) sendMessages(messages []hostMessage) {
 			g.presences[message.GetStream()] = message.GetPresence()
 		}
 	}
+	hasRequest := slices.ContainsFunc(messages, func(message hostMessage) bool { return message.GetRequest() != nil })
 	for _, outbox := range g.outboxes {
-		if outbox != nil {
+		switch {
+		case outbox == nil:
+		case hasRequest:
 			outbox.Push(messages...)
+		default:
+			outbox.PushDeferred(messages...)
 		}
+	}
+}
+
+// sendHeartbeats alternates between the links that are up, until ctx ends. The random phase
+// spreads the heartbeats of agents that started together.
+func (g *hostGroup) sendHeartbeats(ctx context.Context) {
+	timer := time.NewTimer(rand.N(agentlink.HeartbeatInterval))
+	for linkIndex := rand.N(linkCount); ; linkIndex = (linkIndex + 1) % linkCount {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		}
+		timer.Reset(agentlink.HeartbeatInterval)
+		g.mutex.Lock()
+		if outbox := cmp.Or(g.outboxes[linkIndex], cmp.Or(g.outboxes[:]...)); outbox != nil {
+			outbox.Push(&twinv1.AgentMessage{})
+		}
+		g.mutex.Unlock()
 	}
 }
 
@@ -121,7 +147,7 @@ func (g *hostGroup) openStreams(linkIndex int) *agentlink.Queue[hostMessage] {
 	outbox := agentlink.NewQueue[hostMessage]()
 	g.mutex.Lock()
 	for stream, presence := range g.presences {
-		outbox.Push(&twinv1.AgentMessage{Stream: uint32(stream), Presence: presence})
+		outbox.Push(&twinv1.AgentMessage{Stream: uint32(stream), Presence: presence, Secondary: linkIndex > 0})
 	}
 	wasCutOff := g.outboxes == [linkCount]*agentlink.Queue[hostMessage]{}
 	g.outboxes[linkIndex] = outbox

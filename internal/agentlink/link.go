@@ -1,5 +1,5 @@
 // Package agentlink is the connection between an agent and a relay: length-delimited
-// protobuf messages over mutual TLS, with heartbeats in both directions.
+// protobuf messages over mutual TLS. The agent sends heartbeats, and the relay answers them.
 package agentlink
 
 import (
@@ -19,9 +19,11 @@ const (
 	// Protocol is the ALPN name, which carries the protocol's version.
 	Protocol = "twin-agent/1"
 
-	heartbeatInterval = 2 * time.Second
+	// HeartbeatInterval is the time between two heartbeats of an agent, which alternates
+	// between its two links.
+	HeartbeatInterval = 1500 * time.Millisecond
 	// silenceTimeout ends a connection on which a read, a write or the handshake makes no progress.
-	silenceTimeout = 3 * heartbeatInterval
+	silenceTimeout = 4 * HeartbeatInterval
 	// MaxMessageBytes bounds one message.
 	MaxMessageBytes = 4 << 20
 	// MaxStreamCount bounds the hosts that share one connection.
@@ -34,8 +36,10 @@ type message[Body any] interface {
 	proto.Message
 }
 
-// CompleteHandshake performs the TLS handshake and checks that the peer speaks Protocol.
+// CompleteHandshake performs the TLS handshake and checks that the peer speaks Protocol. It
+// first shortens the socket's retransmission timeouts.
 func CompleteHandshake(ctx context.Context, connection *tls.Conn) error {
+	shortenRetransmissionTimeouts(connection.NetConn())
 	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
 	defer cancel()
 	if err := connection.HandshakeContext(ctx); err != nil {
@@ -50,7 +54,7 @@ func CompleteHandshake(ctx context.Context, connection *tls.Conn) error {
 // ExchangeMessages sends the messages of outbox and passes received ones, heartbeats
 // included, to handle. It returns after a failure, or after ctx has ended and outbox is
 // flushed. It closes connection.
-func ExchangeMessages[In, Out any, InMessage message[In], OutMessage message[Out]](
+func ExchangeMessages[In any, InMessage message[In], OutMessage proto.Message](
 	ctx context.Context, connection net.Conn, outbox *Queue[OutMessage], handle func(InMessage) error,
 ) error {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -77,14 +81,11 @@ func readMessages[Body any, Message message[Body]](input io.Reader, handle func(
 	}
 }
 
-func writeMessages[Body any, Message message[Body]](ctx context.Context, output io.Writer, outbox *Queue[Message]) error {
-	writer, heartbeats := bufio.NewWriter(output), time.NewTicker(heartbeatInterval)
-	defer heartbeats.Stop()
+func writeMessages[Message proto.Message](ctx context.Context, output io.Writer, outbox *Queue[Message]) error {
+	writer := bufio.NewWriter(output)
 	for isOpen := true; isOpen; {
 		select {
 		case <-outbox.Ready():
-		case <-heartbeats.C:
-			outbox.Push(new(Body))
 		case <-ctx.Done():
 			isOpen = false
 		}

@@ -15,13 +15,19 @@ func NewQueue[Item any]() *Queue[Item] { return &Queue[Item]{ready: make(chan st
 
 // Push appends items.
 func (q *Queue[Item]) Push(items ...Item) {
-	q.mutex.Lock()
-	q.items = append(q.items, items...)
-	q.mutex.Unlock()
+	q.PushDeferred(items...)
 	select {
 	case q.ready <- struct{}{}:
 	default:
 	}
+}
+
+// PushDeferred appends items without waking the consumer, so that they share a packet with
+// those of the next Push.
+func (q *Queue[Item]) PushDeferred(items ...Item) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.items = append(q.items, items...)
 }
 
 // Ready receives a value after a Push. Notifications coalesce.

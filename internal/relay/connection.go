@@ -18,8 +18,9 @@ type connection struct {
 	relay  *Relay
 	peer   pki.Peer
 	outbox *agentlink.Queue[*twinv1.RelayMessage]
-	// Only the connection's reader appends to streams, and holds Relay.haltMutex for reading.
-	streams []*stream
+	// Only the connection's reader writes these fields, and holds Relay.haltMutex for reading.
+	streams     []*stream
+	isSecondary bool
 }
 
 // stream is one host's share of a connection.
@@ -55,10 +56,11 @@ func (r *Relay) serveConnection(ctx context.Context, tlsConnection *tls.Conn, on
 func (c *connection) handleMessage(message *twinv1.AgentMessage) error {
 	presence, request, index := message.GetPresence(), message.GetRequest(), int(message.GetStream())
 	if presence == nil && request == nil {
+		c.outbox.Push(&twinv1.RelayMessage{})
 		return nil
 	}
 	if presence != nil && index == len(c.streams) {
-		if err := c.openStream(presence.GetHost(), presence.GetService()); err != nil {
+		if err := c.openStream(presence.GetHost(), presence.GetService(), message.GetSecondary()); err != nil {
 			return err
 		}
 	}
@@ -83,7 +85,7 @@ func (c *connection) handleMessage(message *twinv1.AgentMessage) error {
 }
 
 // openStream admits a host that the certificate covers. The held halts are the stream's first messages.
-func (c *connection) openStream(host, service string) error {
+func (c *connection) openStream(host, service string, isSecondary bool) error {
 	if err := rollout.ValidateMember(rollout.Member{Name: host, Service: service}); err != nil {
 		return err
 	}
@@ -96,18 +98,23 @@ func (c *connection) openStream(host, service string) error {
 	s := &stream{outbox: c.outbox, index: uint32(len(c.streams)), host: host, service: service}
 	c.relay.haltMutex.RLock()
 	defer c.relay.haltMutex.RUnlock()
-	c.streams = append(c.streams, s)
+	c.streams, c.isSecondary = append(c.streams, s), isSecondary
 	for _, notice := range c.relay.halts.ListNotices() {
 		c.outbox.Push(&twinv1.RelayMessage{Stream: s.index, Notice: notice})
 	}
 	return nil
 }
 
-// broadcastNotice needs Relay.haltMutex for writing.
+// broadcastNotice needs Relay.haltMutex for writing. The notice of a resume waits for the next
+// message: no apply needs it, because a permit names the halts that it clears.
 func (c *connection) broadcastNotice(notice *twinv1.HaltNotice) {
 	messages := make([]*twinv1.RelayMessage, len(c.streams))
 	for index := range messages {
 		messages[index] = &twinv1.RelayMessage{Stream: uint32(index), Notice: notice}
 	}
-	c.outbox.Push(messages...)
+	if notice.GetCleared() {
+		c.outbox.PushDeferred(messages...)
+	} else {
+		c.outbox.Push(messages...)
+	}
 }

@@ -106,7 +106,8 @@ func (r *Relay) Serve(ctx context.Context, listener net.Listener) {
 	}
 }
 
-// applyNotices updates the held halts, and passes each change on to every stream.
+// applyNotices updates the held halts, and passes each change on to every stream: first to
+// the hosts' primary links, so that the relays together reach every host in half the time.
 func (r *Relay) applyNotices(notices ...*twinv1.HaltNotice) {
 	r.haltMutex.Lock()
 	defer r.haltMutex.Unlock()
@@ -114,8 +115,12 @@ func (r *Relay) applyNotices(notices ...*twinv1.HaltNotice) {
 		if !r.halts.ApplyNotice(notice) {
 			continue
 		}
-		for agent := range r.connections {
-			agent.broadcastNotice(notice)
+		for _, isSecondary := range [...]bool{false, true} {
+			for agent := range r.connections {
+				if agent.isSecondary == isSecondary {
+					agent.broadcastNotice(notice)
+				}
+			}
 		}
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/kobaltline/twin/api/twin/v1/twinv1connect"
 	"github.com/kobaltline/twin/internal/agentlink"
 	"github.com/kobaltline/twin/internal/pki"
+	"github.com/kobaltline/twin/internal/rollout"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 // addConnection adds a connection whose certificate covers only the host "own".
@@ -72,5 +74,29 @@ func TestRelayWithholdsAPermitThatAHaltOvertook(t *testing.T) {
 	}
 	if sent := c.outbox.PopAll(); len(sent) != 2 || sent[0].GetNotice() == nil || len(sent[1].GetReply().GetUpdates()) > 0 {
 		t.Errorf("messages = %v; expected the halt, then an empty reply", sent)
+	}
+}
+
+func TestHaltIsSentAtOnceAndItsResumeWithTheNextHeartbeat(t *testing.T) {
+	for _, isSecondary := range []bool{false, true} {
+		r := New(Config{})
+		c := addConnection(r)
+		testsupport.RequireNoError(t, c.handleMessage(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: "own"}, Secondary: isSecondary}))
+		popReady := func() []*twinv1.RelayMessage {
+			select {
+			case <-c.outbox.Ready():
+				return c.outbox.PopAll()
+			default:
+				return nil
+			}
+		}
+		r.applyNotices(&twinv1.HaltNotice{Halt: &twinv1.Halt{Id: "h"}})
+		testsupport.AssertEqual(t, "message count after the halt", len(popReady()), 1)
+		r.applyNotices(rollout.NewClearedNotice("h"))
+		testsupport.AssertEqual(t, "message count after the resume", len(popReady()), 0)
+		testsupport.RequireNoError(t, c.handleMessage(&twinv1.AgentMessage{}))
+		if sent := popReady(); len(sent) != 2 || !sent[0].GetNotice().GetCleared() || proto.Size(sent[1]) != 0 {
+			t.Errorf("messages = %v; expected the resume, then the answer to the heartbeat", sent)
+		}
 	}
 }

@@ -237,13 +237,16 @@ func (x *GrantPermitsResponse) GetClearedHalts() []string {
 }
 
 // AgentMessage is a message on one host's stream from an agent to a relay. A
-// message with no body is a heartbeat of the connection.
+// message with no body is a heartbeat of the connection, which the relay answers.
 type AgentMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Streams count from 0 in the order of their first message, a presence.
-	Stream        uint32         `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	Presence      *HostPresence  `protobuf:"bytes,2,opt,name=presence,proto3" json:"presence,omitempty"`
-	Request       *PermitRequest `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	Stream   uint32         `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Presence *HostPresence  `protobuf:"bytes,2,opt,name=presence,proto3" json:"presence,omitempty"`
+	Request  *PermitRequest `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	// Set in the messages that open streams on a host's second link. A relay sends
+	// a halt to such links last, because the first link has probably delivered it.
+	Secondary     bool `protobuf:"varint,4,opt,name=secondary,proto3" json:"secondary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,8 +302,15 @@ func (x *AgentMessage) GetRequest() *PermitRequest {
 	return nil
 }
 
+func (x *AgentMessage) GetSecondary() bool {
+	if x != nil {
+		return x.Secondary
+	}
+	return false
+}
+
 // RelayMessage is a message on one host's stream from a relay to an agent. A
-// message with no body is a heartbeat of the connection.
+// message with no body answers a heartbeat.
 type RelayMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        uint32                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -1112,11 +1122,12 @@ const file_twin_v1_push_proto_rawDesc = "" +
 	"\x05halts\x18\x02 \x03(\v2\r.twin.v1.HaltR\x05halts\"k\n" +
 	"\x14GrantPermitsResponse\x12.\n" +
 	"\areplies\x18\x01 \x03(\v2\x14.twin.v1.PermitReplyR\areplies\x12#\n" +
-	"\rcleared_halts\x18\x02 \x03(\tR\fclearedHalts\"\x8b\x01\n" +
+	"\rcleared_halts\x18\x02 \x03(\tR\fclearedHalts\"\xa9\x01\n" +
 	"\fAgentMessage\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x121\n" +
 	"\bpresence\x18\x02 \x01(\v2\x15.twin.v1.HostPresenceR\bpresence\x120\n" +
-	"\arequest\x18\x03 \x01(\v2\x16.twin.v1.PermitRequestR\arequest\"\xb4\x01\n" +
+	"\arequest\x18\x03 \x01(\v2\x16.twin.v1.PermitRequestR\arequest\x12\x1c\n" +
+	"\tsecondary\x18\x04 \x01(\bR\tsecondary\"\xb4\x01\n" +
 	"\fRelayMessage\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12+\n" +
 	"\x06notice\x18\x02 \x01(\v2\x13.twin.v1.HaltNoticeR\x06notice\x123\n" +
