@@ -20,6 +20,9 @@ func (s *service) Prefetch(now sim.Time, _ sim.KindSet, depth int) {
 			prefetch.Slice(s.hosts)
 		}
 	default:
+		if now == sim.Never {
+			return
+		}
 		prepared, current := s.prepared, tick(now/TickLength)
 		sample := s.run.sampleOfTick[current]
 		prefetch.Value(s.run.locateSample(s.index, sample))

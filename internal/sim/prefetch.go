@@ -18,7 +18,8 @@ func NewKindSet(kind Kind) KindSet { return 1 << (kind % 32) }
 // Prefetcher is implemented by LPs whose steps would otherwise wait for memory.
 type Prefetcher interface {
 	// Prefetch requests the memory that a step at now with events of the given kinds reads and that
-	// is depth pointers away from the LP. It must change nothing. Engines may omit any call.
+	// is depth pointers away from the LP. If now is Never, AppendState follows instead of a step.
+	// It must change nothing. Engines may omit any call.
 	Prefetch(now Time, kinds KindSet, depth int)
 }
 

@@ -108,12 +108,16 @@ func (c *channelCursor) advance() {
 	c.time += sim.Time(c.fields[0])
 }
 
+func (c *channelCursor) getDelay() sim.Time { return sim.Time(c.fields[1]) }
+
+func (c *channelCursor) getSender() sim.LPID { return sim.LPID(c.fields[2]) }
+
 // appendEvent appends the current event and advances.
 func (c *channelCursor) appendEvent(events []sim.Event, target sim.Target) []sim.Event {
 	events = append(events, sim.Event{})
 	event := &events[len(events)-1]
-	event.ReceiveTime, event.SendTime, event.Target = c.time, c.time-sim.Time(c.fields[1]), target
-	event.Sender, event.Index, event.Kind = sim.LPID(c.fields[2]), uint32(c.fields[3]>>16), sim.Kind(c.fields[3])
+	event.ReceiveTime, event.SendTime, event.Target = c.time, c.time-c.getDelay(), target
+	event.Sender, event.Index, event.Kind = c.getSender(), uint32(c.fields[3]>>16), sim.Kind(c.fields[3])
 	event.Payload = sim.Payload(c.fields[4:])
 	c.advance()
 	return events

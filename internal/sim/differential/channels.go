@@ -108,7 +108,7 @@ func (r *run) wakeReceivers(index int32, now sim.Time) error {
 		return r.wakeLP(target.LP(), now)
 	}
 	subscribers := r.model.Subscribers[target.Topic()]
-	if r.stepper.CountReceivers(target.Topic()) == len(subscribers) {
+	if len(r.stepper.ListReceivers(target)) == len(subscribers) {
 		return nil
 	}
 	for _, id := range subscribers {

@@ -22,6 +22,8 @@ type lpStatus struct {
 	comparedEventCount int64
 	// comparedLogEventCount is the log's event count at that comparison, which may be several boundaries ago.
 	comparedLogEventCount int64
+	// recordedEventCount is the LP's event count at the latest boundary that this run recorded.
+	recordedEventCount int64
 	// changed is true if the LP's parameters differ from the log's. It is then always awake.
 	changed bool
 	// matchCount is the count of consecutive boundaries at which the state equaled the log's.
@@ -43,7 +45,7 @@ func (r *run) startChangedLP(id sim.LPID, parameters sim.Digest) {
 	r.stepper.Processes[id] = sim.NewProcess(&r.model, id)
 	r.touched, r.lps[id].changed = append(r.touched, id), true
 	if r.recorded != nil {
-		r.recorded.lps[id] = &lpLog{parameters: parameters, boundaries: make([]boundary, 0, r.shape.segmentCount+1)}
+		r.recorded.lps[id] = &lpLog{parameters: parameters}
 	}
 	if r.base != nil {
 		r.attachLP(id, 0)
@@ -92,7 +94,7 @@ func (r *run) visitInputChannels(id sim.LPID, visit func(index int32)) {
 // spliceLog adds the logged counters and records of dormant LP id up to the current boundary.
 func (r *run) spliceLog(id sim.LPID) {
 	process, status, log := &r.stepper.Processes[id], &r.lps[id], r.base.lps[id]
-	from, to := &log.boundaries[status.syncedSegment], &log.boundaries[r.segment]
+	from, to := log.getBoundary(int(status.syncedSegment)), log.getBoundary(r.segment)
 	process.Counters = sim.Counters{
 		Hash:       process.Counters.Hash.Add(to.hash.Subtract(from.hash)),
 		EventCount: process.Counters.EventCount + to.eventCount - from.eventCount,
@@ -187,7 +189,7 @@ func (r *run) matchesLoggedState(id sim.LPID) bool {
 	if r.recorded != nil {
 		return bytes.Equal(r.recorded.lps[id].getState(r.segment), log.getState(r.segment))
 	}
-	logEventCount := log.boundaries[r.segment].eventCount
+	logEventCount := log.getBoundary(r.segment).eventCount
 	if process.Counters.EventCount == status.comparedEventCount && logEventCount == status.comparedLogEventCount {
 		return status.matchCount > 0
 	}

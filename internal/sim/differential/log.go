@@ -13,6 +13,7 @@ import (
 
 // maxSegmentCount is the maximum count of segments into which a log divides virtual time. More
 // segments cost memory and state comparisons; fewer lengthen coast-forward and delay rejoining.
+// The boundaries must fit lpLog.boundaryMask.
 const maxSegmentCount = 24
 
 // Log is what a later run needs of a finished one: the events per target, and each LP's state at

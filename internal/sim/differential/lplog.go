@@ -1,7 +1,7 @@
 package differential
 
 import (
-	"bytes"
+	"math/bits"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/sim"
@@ -13,16 +13,19 @@ type boundary struct {
 	hash                      sim.Hash
 	eventCount                int64
 	recordOffset, replyOffset uint32
-	// The state is lpLog.states[stateStart:stateEnd]. It is empty after a failure.
-	stateStart, stateEnd uint32
+	// state is empty after a failure.
+	state []byte
 }
 
 // lpLog is the log of one LP.
 type lpLog struct {
 	parameters sim.Digest
 	result     sim.LPResult
-	boundaries []boundary
-	states     []byte
+	// boundaries has an element for each set bit of boundaryMask. The LP was idle in the segment
+	// before any other boundary.
+	boundaries   []boundary
+	boundaryMask uint32
+	stateBytes   int
 	// replies holds the time and the reply of each call, so that coast-forward makes no calls.
 	replies []byte
 	// outputChannels is a sorted superset of the channels to which the LP sent events, and maxDelay
@@ -32,14 +35,19 @@ type lpLog struct {
 }
 
 func (l *lpLog) measureSize() int64 {
-	const headerBytes, boundaryBytes = 224, 40
-	return int64(headerBytes + boundaryBytes*cap(l.boundaries) + cap(l.states) + cap(l.replies) +
+	const headerBytes, boundaryBytes = 224, 56
+	return int64(headerBytes + boundaryBytes*cap(l.boundaries) + l.stateBytes + cap(l.replies) +
 		4*cap(l.outputChannels) + cap(l.result.Records))
 }
 
-func (l *lpLog) getState(segment int) []byte {
-	return l.states[l.boundaries[segment].stateStart:l.boundaries[segment].stateEnd]
+// getMaskThrough returns the part of boundaryMask up to and including boundary segment.
+func (l *lpLog) getMaskThrough(segment int) uint32 { return l.boundaryMask & (2<<segment - 1) }
+
+func (l *lpLog) getBoundary(segment int) *boundary {
+	return &l.boundaries[bits.OnesCount32(l.getMaskThrough(segment))-1]
 }
+
+func (l *lpLog) getState(segment int) []byte { return l.getBoundary(segment).state }
 
 // getFailureBefore returns the LP's failure if it precedes now, and otherwise nil.
 func (l *lpLog) getFailureBefore(now sim.Time) *sim.Failure {
@@ -49,15 +57,12 @@ func (l *lpLog) getFailureBefore(now sim.Time) *sim.Failure {
 	return nil
 }
 
-// appendBoundary adds the next boundary, with the counters of process. An unchanged state is stored once.
-func (l *lpLog) appendBoundary(process *sim.Process, state []byte) {
-	if len(l.boundaries) == 0 || !bytes.Equal(state, l.getState(len(l.boundaries)-1)) {
-		l.states = append(l.states, state...)
-	}
+// appendBoundary adds boundary segment, with the counters of process. It retains state.
+func (l *lpLog) appendBoundary(segment int, process *sim.Process, state []byte) {
+	l.boundaryMask |= 1 << segment
 	l.boundaries = append(l.boundaries, boundary{
 		hash: process.Counters.Hash, eventCount: process.Counters.EventCount,
-		recordOffset: uint32(len(process.Records)), replyOffset: uint32(len(l.replies)),
-		stateStart: uint32(len(l.states) - len(state)), stateEnd: uint32(len(l.states)),
+		recordOffset: uint32(len(process.Records)), replyOffset: uint32(len(l.replies)), state: state,
 	})
 }
 
@@ -69,7 +74,7 @@ func (l *lpLog) appendReplies(calls []sim.Call) {
 
 // appendCalls appends the logged calls of segment before now, with only Time and Reply set.
 func (l *lpLog) appendCalls(calls []sim.Call, segment int, now sim.Time) []sim.Call {
-	for reader := wire.NewReader(l.replies[l.boundaries[segment].replyOffset:]); reader.Len() > 0; {
+	for reader := wire.NewReader(l.replies[l.getBoundary(segment).replyOffset:]); reader.Len() > 0; {
 		call := sim.Call{Time: sim.ReadTime(&reader), Reply: reader.ReadBytes()}
 		if call.Time >= now {
 			break
@@ -79,26 +84,35 @@ func (l *lpLog) appendCalls(calls []sim.Call, segment int, now sim.Time) []sim.C
 	return calls
 }
 
-// noteOutput records that the LP sent an event with delay to a channel.
-func (l *lpLog) noteOutput(channelIndex int32, delay sim.Time) {
-	l.maxDelay = max(l.maxDelay, delay)
-	if position, found := slices.BinarySearch(l.outputChannels, channelIndex); !found {
-		l.outputChannels = slices.Insert(l.outputChannels, position, channelIndex)
-	}
-}
-
-// clonePrefix returns a copy of the log up to and including boundary segment.
+// clonePrefix returns a copy of the log up to and including boundary segment, without its outputs.
 func (l *lpLog) clonePrefix(segment int) *lpLog {
-	last := l.boundaries[segment]
+	mask := l.getMaskThrough(segment)
 	return &lpLog{
-		parameters: l.parameters, outputChannels: slices.Clone(l.outputChannels), maxDelay: l.maxDelay,
-		boundaries: append(make([]boundary, 0, len(l.boundaries)), l.boundaries[:segment+1]...),
-		states:     slices.Clip(l.states[:last.stateEnd]), replies: slices.Clip(l.replies[:last.replyOffset]),
+		parameters: l.parameters, boundaryMask: mask, boundaries: slices.Clone(l.boundaries[:bits.OnesCount32(mask)]),
+		replies: slices.Clip(l.replies[:l.getBoundary(segment).replyOffset]),
 	}
 }
 
 // finish stores the LP's result and releases spare capacity.
 func (l *lpLog) finish(result sim.LPResult) {
 	l.result = result
-	l.result.Records, l.states, l.replies = slices.Clone(result.Records), slices.Clone(l.states), slices.Clone(l.replies)
+	l.result.Records, l.replies = slices.Clone(result.Records), slices.Clone(l.replies)
+	var previous []byte
+	for index := range l.boundaries {
+		if state := l.boundaries[index].state; !isSameSlice(state, previous) {
+			l.stateBytes, previous = l.stateBytes+len(state), state
+		}
+	}
+}
+
+// stateArena stores the states of one run in a few large arrays, so that recording writes sequentially.
+type stateArena struct{ current []byte }
+
+func (a *stateArena) storeState(state []byte) []byte {
+	const maxArrayBytes = 256 << 10
+	if len(state) > cap(a.current)-len(a.current) {
+		a.current = make([]byte, 0, max(min(2*cap(a.current), maxArrayBytes), len(state)))
+	}
+	a.current = append(a.current, state...)
+	return slices.Clip(a.current[len(a.current)-len(state):])
 }

@@ -1,24 +1,42 @@
 package differential
 
 import (
+	"bytes"
 	"slices"
 
+	"github.com/kobaltline/twin/internal/prefetch"
 	"github.com/kobaltline/twin/internal/sim"
 )
 
-// recordStep logs the replies and the output channels of an executed step.
-func (r *run) recordStep(process *sim.Process, outputs []sim.Event, calls []sim.Call) {
-	log := r.recorded.lps[process.ID]
-	log.appendReplies(calls)
-	for index := range outputs {
-		event := &outputs[index]
-		log.noteOutput(r.shape.getChannelIndex(event.Target), event.ReceiveTime-event.SendTime)
+// prefetchStride is the count of elements between two prefetches that depend on each other.
+const prefetchStride = 6
+
+// recordReplies logs the calls of an executed step.
+func (r *run) recordReplies(process *sim.Process, _ []sim.Event, calls []sim.Call) {
+	if len(calls) > 0 {
+		r.recorded.lps[process.ID].appendReplies(calls)
+	}
+}
+
+// prefetchWriters requests the status, the writer and the end of the data of upcoming events' channels.
+func (r *run) prefetchWriters(upcoming []int32) {
+	if len(upcoming) <= 3*prefetchStride {
+		return
+	}
+	getChannel := func(distance int) *channelStatus {
+		return &r.channels[r.shape.getChannelIndex(r.stepper.Pool.Get(upcoming[distance]).Target)]
+	}
+	prefetch.Value(&getChannel(3 * prefetchStride).writer)
+	prefetch.Value(getChannel(2 * prefetchStride).writer)
+	if writer := getChannel(prefetchStride).writer; writer != nil {
+		prefetch.SliceEnd(writer.log.data)
 	}
 }
 
 // recordEvents logs the events of r.handles on the channels that are not shared with the base log.
 func (r *run) recordEvents() {
-	for _, handle := range r.handles {
+	for index, handle := range r.handles {
+		r.prefetchWriters(r.handles[index:])
 		event := r.stepper.Pool.Get(handle)
 		channel := &r.channels[r.shape.getChannelIndex(event.Target)]
 		if channel.writer == nil && r.base == nil {
@@ -51,39 +69,99 @@ func (r *run) recordBoundary() {
 	if r.recorded == nil {
 		return
 	}
+	r.executedLPs = r.executedLPs[:0]
 	for _, id := range r.touched {
-		switch process, log := &r.stepper.Processes[id], r.recorded.lps[id]; {
-		case !r.stepper.IsAttached(id):
-			base := r.base.lps[id]
-			log.replies = append(log.replies, base.replies[base.boundaries[r.segment-1].replyOffset:base.boundaries[r.segment].replyOffset]...)
+		isAwake := r.stepper.IsAttached(id)
+		if !isAwake {
 			r.spliceLog(id)
-			log.appendBoundary(process, base.getState(r.segment))
-		case process.Failure != nil:
-			log.appendBoundary(process, nil)
-		case r.segment > 0 && process.Counters.EventCount == log.boundaries[r.segment-1].eventCount:
-			log.appendBoundary(process, log.getState(r.segment-1))
-		default:
-			r.state = process.LP.AppendState(r.state[:0])
-			log.appendBoundary(process, r.state)
+		}
+		process, status := &r.stepper.Processes[id], &r.lps[id]
+		if r.segment > 0 && process.Counters.EventCount == status.recordedEventCount {
+			continue
+		}
+		if status.recordedEventCount = process.Counters.EventCount; isAwake {
+			r.executedLPs = append(r.executedLPs, id)
+			continue
+		}
+		log, base := r.recorded.lps[id], r.base.lps[id]
+		log.replies = append(log.replies, base.replies[base.getBoundary(r.segment-1).replyOffset:base.getBoundary(r.segment).replyOffset]...)
+		log.appendBoundary(r.segment, process, base.getState(r.segment))
+	}
+	for index, id := range r.executedLPs {
+		r.prefetchStates(r.executedLPs[index+1:])
+		r.recordState(id)
+	}
+}
+
+func (r *run) prefetchStates(upcoming []sim.LPID) {
+	sim.PrefetchSteps(sim.Never, upcoming, func(id sim.LPID) (*sim.Process, sim.KindSet) { return &r.stepper.Processes[id], 0 })
+	if len(upcoming) > 3*prefetchStride && r.segment > 0 {
+		prefetch.Value(r.recorded.lps[upcoming[3*prefetchStride]])
+		prefetch.Value(r.recorded.lps[upcoming[2*prefetchStride]].getBoundary(r.segment))
+		prefetch.Slice(r.recorded.lps[upcoming[prefetchStride]].getState(r.segment))
+	}
+}
+
+// recordState logs the current boundary of awake LP id. An unchanged state is stored once.
+func (r *run) recordState(id sim.LPID) {
+	process, log := &r.stepper.Processes[id], r.recorded.lps[id]
+	if r.state = r.state[:0]; process.Failure == nil {
+		r.state = process.LP.AppendState(r.state)
+	}
+	if r.segment > 0 && bytes.Equal(r.state, log.getState(r.segment-1)) {
+		log.appendBoundary(r.segment, process, log.getState(r.segment-1))
+	} else {
+		log.appendBoundary(r.segment, process, r.states.storeState(r.state))
+	}
+}
+
+// recordOutputs finds the output channels of the touched LPs: those of the base log, and the new
+// channel logs in which they are senders. Reading those once is cheaper than a lookup per event sent.
+func (r *run) recordOutputs() {
+	type senderStatus struct {
+		// nextChannel is one more than the latest channel that was found.
+		nextChannel int
+		maxDelay    sim.Time
+	}
+	senders := make([]senderStatus, len(r.lps))
+	var cursor channelCursor
+	for index := range r.channels {
+		if r.channels[index].writer == nil {
+			continue
+		}
+		for cursor.seekSegment(r.recorded.channels[index], 0); cursor.time != sim.Never; cursor.advance() {
+			sender, log := &senders[cursor.getSender()], r.recorded.lps[cursor.getSender()]
+			if sender.maxDelay = max(sender.maxDelay, cursor.getDelay()); sender.nextChannel <= index && log != nil {
+				sender.nextChannel, log.outputChannels = index+1, append(log.outputChannels, int32(index))
+			}
+		}
+	}
+	for _, id := range r.touched {
+		log := r.recorded.lps[id]
+		if log.maxDelay = senders[id].maxDelay; r.base != nil {
+			channels := slices.Concat(log.outputChannels, r.base.lps[id].outputChannels)
+			slices.Sort(channels)
+			log.outputChannels, log.maxDelay = slices.Compact(channels), max(log.maxDelay, r.base.lps[id].maxDelay)
 		}
 	}
 }
 
 // finishLog completes the recorded log. The results then share their records with it.
 func (r *run) finishLog(results []sim.LPResult) {
+	for index := range r.channels {
+		if writer := r.channels[index].writer; writer != nil {
+			r.recorded.channels[index] = writer.finish()
+		} else if r.base != nil {
+			r.recorded.channels[index] = r.base.channels[index]
+		}
+	}
+	r.recordOutputs()
 	for id, log := range r.recorded.lps {
 		if log == nil {
 			r.recorded.lps[id] = r.base.lps[id]
 		} else {
 			log.finish(results[id])
 			results[id] = log.result
-		}
-	}
-	for index := range r.channels {
-		if writer := r.channels[index].writer; writer != nil {
-			r.recorded.channels[index] = writer.finish()
-		} else if r.base != nil {
-			r.recorded.channels[index] = r.base.channels[index]
 		}
 	}
 	r.recorded.measureSize(r.base)

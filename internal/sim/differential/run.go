@@ -18,6 +18,7 @@ type run struct {
 	base *Log
 	// recorded is the log under construction, or nil.
 	recorded *Log
+	states   stateArena
 
 	lps []lpStatus
 	// touched lists the LPs that are or have been awake.
@@ -31,6 +32,7 @@ type run struct {
 	sorter                                  sim.EventSorter
 	handles, dueChannels, differingChannels []int32
 	expected, reused, coastInputs           []sim.Event
+	executedLPs                             []sim.LPID
 	calls                                   []sim.Call
 	state                                   []byte
 }
@@ -90,7 +92,7 @@ func newRun(model sim.Model, base *Log, recording bool) (*run, error) {
 	var onStep sim.CompletionFunc
 	if recording {
 		r.recorded = &Log{shape: r.shape, lps: make([]*lpLog, len(r.lps)), channels: make([]*channelLog, len(r.channels))}
-		onStep = r.recordStep
+		onStep = r.recordReplies
 	}
 	r.stepper = sequential.NewStepper(&r.model, onStep)
 	for id := range sim.LPID(model.LPCount) {
@@ -108,9 +110,8 @@ func (r *run) getNextTime() sim.Time { return min(r.stepper.NextTime(), r.channe
 
 // executeTime wakes the LPs whose inputs at now differ from the log's and executes all awake LPs.
 func (r *run) executeTime(ctx context.Context, now sim.Time) error {
-	pool := &r.stepper.Pool
 	r.handles = r.stepper.PopEvents(r.handles[:0], now)
-	pool.SortHandles(r.handles)
+	r.stepper.Pool.SortHandles(r.handles)
 	if r.base != nil {
 		r.compareWithLog(now)
 		for _, index := range r.differingChannels {
@@ -119,17 +120,26 @@ func (r *run) executeTime(ctx context.Context, now sim.Time) error {
 			}
 		}
 		r.handles = r.stepper.PopEvents(r.handles, now) // Timers of the LPs just woken.
-		for index := range r.reused {
-			r.handles = append(r.handles, pool.Add(&r.reused[index]))
-		}
-		if len(r.reused) > 0 {
-			pool.SortHandles(r.handles)
-		}
+		r.addReusedEvents()
 	}
 	if r.recorded != nil {
 		r.recordEvents()
 	}
 	return r.stepper.Execute(ctx, now, r.handles)
+}
+
+// addReusedEvents merges into r.handles the reused events that an awake LP or the new log needs.
+// The others are on channels that are watched only for a sender.
+func (r *run) addReusedEvents() {
+	ownCount := len(r.handles)
+	for index := range r.reused {
+		if event := &r.reused[index]; len(r.stepper.ListReceivers(event.Target)) > 0 || r.channels[r.shape.getChannelIndex(event.Target)].writer != nil {
+			r.handles = append(r.handles, r.stepper.Pool.Add(event))
+		}
+	}
+	if len(r.handles) > ownCount {
+		r.stepper.Pool.SortHandles(r.handles)
+	}
 }
 
 // buildResult combines the results of the touched LPs with the base run's, and finishes the log.

@@ -14,15 +14,17 @@ const receiverPrefetchDistance = 8
 // Inboxes groups the deliveries of one virtual time by receiving LP, with a counting sort. Events
 // are sorted once, before fan-out, so no inbox needs sorting. Index is the type of an LP's index.
 type Inboxes[Index ~int32] struct {
-	// events holds copies of the events, because the pool changes while the LPs execute.
-	events  []sim.Event
+	pool    *Pool
+	handles []int32
 	batches []eventBatch[Index]
-	// deliveries holds ranges of events, grouped by receiver.
+	// deliveries holds ranges of handles, grouped by receiver.
 	deliveries []eventRange
 	inboxes    []inbox
 	active     []Index
 	bitmap     []uint64
-	merged     []sim.Event
+	// events is the latest result of ListEvents, and listedRange its range if it has only one.
+	events      []sim.Event
+	listedRange eventRange
 }
 
 type eventRange struct{ start, end int32 }
@@ -30,6 +32,7 @@ type eventRange struct{ start, end int32 }
 // eventBatch is a maximal range of consecutive events with the same target. It is fanned out as one.
 type eventBatch[Index ~int32] struct {
 	eventRange
+	target    sim.Target
 	kinds     sim.KindSet
 	receivers []Index
 }
@@ -71,10 +74,11 @@ func (b *Inboxes[Index]) ActivateTimers(items []int32, timers []sim.Time, now si
 // DeliverEvents fills the inboxes with the events of the sorted handles. It returns the active LPs
 // in ascending order, which is also their order in memory. Reset must precede the next call.
 func (b *Inboxes[Index]) DeliverEvents(pool *Pool, handles []int32, listReceivers func(sim.Target) []Index) []Index {
-	b.batchEvents(pool, handles)
+	b.pool, b.handles = pool, handles
+	b.batchEvents()
 	for index := range b.batches {
 		batch := &b.batches[index]
-		batch.receivers = listReceivers(b.events[batch.start].Target)
+		batch.receivers = listReceivers(batch.target)
 	}
 	for index := range b.batches {
 		if upcoming := index + receiverPrefetchDistance; upcoming < len(b.batches) {
@@ -93,7 +97,7 @@ func (b *Inboxes[Index]) DeliverEvents(pool *Pool, handles []int32, listReceiver
 		b.inboxes[lp].end = total
 		total += b.inboxes[lp].count
 	}
-	b.deliveries = slices.Grow(b.deliveries[:0], int(total))[:total]
+	b.deliveries = extendByDoubling(b.deliveries[:0], int(total))
 	for index := range b.batches {
 		batch := &b.batches[index]
 		for _, lp := range batch.receivers {
@@ -104,14 +108,13 @@ func (b *Inboxes[Index]) DeliverEvents(pool *Pool, handles []int32, listReceiver
 	return b.active
 }
 
-func (b *Inboxes[Index]) batchEvents(pool *Pool, handles []int32) {
-	b.events = slices.Grow(b.events, len(handles))
-	for index, handle := range handles {
-		event := pool.Get(handle)
-		if index == 0 || event.Target != b.events[index-1].Target {
-			b.batches = append(b.batches, eventBatch[Index]{eventRange: eventRange{start: int32(index)}})
+func (b *Inboxes[Index]) batchEvents() {
+	for index, handle := range b.handles {
+		event := b.pool.Get(handle)
+		if last := len(b.batches) - 1; last < 0 || event.Target != b.batches[last].target {
+			b.batches = extendByDoubling(b.batches, last+2)
+			b.batches[last+1] = eventBatch[Index]{eventRange: eventRange{start: int32(index)}, target: event.Target}
 		}
-		b.events = append(b.events, *event)
 		batch := &b.batches[len(b.batches)-1]
 		batch.end, batch.kinds = int32(index+1), batch.kinds|sim.NewKindSet(event.Kind)
 	}
@@ -141,17 +144,20 @@ func (b *Inboxes[Index]) GetKinds(lp Index) sim.KindSet { return b.inboxes[lp].k
 func (b *Inboxes[Index]) ListEvents(lp Index) []sim.Event {
 	current := &b.inboxes[lp]
 	deliveries := b.deliveries[current.end-current.count : current.end]
-	if len(deliveries) == 1 {
-		return b.events[deliveries[0].start:deliveries[0].end]
+	if len(deliveries) == 1 && deliveries[0] == b.listedRange {
+		return b.events
 	}
-	merged := b.merged[:0]
+	events := b.events[:0]
 	for _, delivery := range deliveries {
-		for index := delivery.start; index < delivery.end; index++ {
-			merged = append(merged, b.events[index])
+		for _, handle := range b.handles[delivery.start:delivery.end] {
+			events = extendByDoubling(events, len(events)+1)
+			events[len(events)-1] = *b.pool.Get(handle)
 		}
 	}
-	b.merged = merged
-	return merged
+	if b.events, b.listedRange = events, (eventRange{}); len(deliveries) == 1 {
+		b.listedRange = deliveries[0]
+	}
+	return events
 }
 
 // Reset empties all inboxes.
@@ -159,5 +165,5 @@ func (b *Inboxes[Index]) Reset() {
 	for _, lp := range b.active {
 		b.inboxes[lp] = inbox{}
 	}
-	b.active, b.events, b.batches = b.active[:0], b.events[:0], b.batches[:0]
+	b.active, b.batches, b.listedRange = b.active[:0], b.batches[:0], eventRange{}
 }

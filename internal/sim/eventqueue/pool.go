@@ -1,8 +1,6 @@
 package eventqueue
 
 import (
-	"slices"
-
 	"github.com/kobaltline/twin/internal/sim"
 )
 
@@ -21,10 +19,8 @@ func (p *Pool) Add(event *sim.Event) int32 {
 		p.events[handle] = *event
 		return handle
 	}
-	if len(p.events) == cap(p.events) {
-		p.events = slices.Grow(p.events, len(p.events)) // Append would grow a large pool by only a quarter.
-	}
-	p.events = append(p.events, *event)
+	p.events = extendByDoubling(p.events, len(p.events)+1)
+	p.events[len(p.events)-1] = *event
 	return int32(len(p.events) - 1)
 }
 

@@ -9,23 +9,29 @@ import (
 )
 
 const (
-	listCacheBits = 8
-	// maxRetainedCapacity is the largest list that is reused. Without it, all would grow to the longest.
-	maxRetainedCapacity = 1 << 14
+	tailCacheBits = 8
+	// chunkCapacity makes a listChunk two cache lines.
+	chunkCapacity = 30
 	// previewLength is the count of items whose cache misses a caller of AppendPreview overlaps.
 	previewLength = 32
 )
 
-// entry is one item, or the items of Queue.lists[list-1] if list is not 0.
-type entry struct {
-	time       sim.Time
-	item, list int32
+// listChunk is an element of an unrolled linked list in a slice. Index 0 is the nil link.
+type listChunk struct {
+	count, next int32
+	items       [chunkCapacity]int32
 }
 
-// cachedList holds a recently pushed time and its entry's list, or 0 if it has no list.
-type cachedList struct {
-	time sim.Time
-	list int32
+// entry is one item, or the list that starts at chunk if that is not 0.
+type entry struct {
+	time        sim.Time
+	item, chunk int32
+}
+
+// tailEntry holds a recently pushed time and the last chunk of its list, or 0 if it has no list.
+type tailEntry struct {
+	time  sim.Time
+	chunk int32
 }
 
 // Queue is a priority queue of int32 items by non-negative virtual time. The first item of a time
@@ -44,13 +50,13 @@ type Queue struct {
 	previewStart int
 	far, scratch []entry
 
-	lists     [][]int32
-	freeLists []int32
-	listCache [1 << listCacheBits]cachedList
+	chunks    []listChunk
+	freeChunk int32
+	tails     [1 << tailCacheBits]tailEntry
 }
 
-func (q *Queue) getCachedList(time sim.Time) *cachedList {
-	return &q.listCache[uint64(time)*0x9e3779b97f4a7c15>>(64-listCacheBits)]
+func (q *Queue) getTail(time sim.Time) *tailEntry {
+	return &q.tails[uint64(time)*0x9e3779b97f4a7c15>>(64-tailCacheBits)]
 }
 
 // MinTime returns the earliest time in the queue, or sim.Never if it is empty.
@@ -79,15 +85,15 @@ func (q *Queue) AppendPreview(items []int32) []int32 {
 
 // Push adds item at time.
 func (q *Queue) Push(time sim.Time, item int32) {
-	added, cached := entry{time: time, item: item}, q.getCachedList(time)
-	if cached.time == time {
-		if cached.list != 0 {
-			q.lists[cached.list-1] = append(q.lists[cached.list-1], item)
+	added, tail := entry{time: time, item: item}, q.getTail(time)
+	if tail.time == time {
+		if tail.chunk != 0 {
+			q.appendToList(tail, item)
 			return
 		}
-		added.list = q.allocateList(item)
+		added.chunk = q.allocateChunk(item)
 	}
-	*cached = cachedList{time: time, list: added.list}
+	*tail = tailEntry{time: time, chunk: added.chunk}
 	if q.isNearTierEmpty() {
 		q.nearLimit = time
 	}
@@ -100,15 +106,33 @@ func (q *Queue) Push(time sim.Time, item int32) {
 
 func (q *Queue) isNearTierEmpty() bool { return len(q.sorted)+len(q.heap) == 0 }
 
-func (q *Queue) allocateList(item int32) int32 {
-	last := len(q.freeLists) - 1
-	if last < 0 {
-		q.lists = append(q.lists, []int32{item})
-		return int32(len(q.lists))
+func (q *Queue) appendToList(tail *tailEntry, item int32) {
+	if last := &q.chunks[tail.chunk]; last.count < chunkCapacity {
+		last.items[last.count] = item
+		last.count++
+		return
 	}
-	list := q.freeLists[last]
-	q.freeLists, q.lists[list-1] = q.freeLists[:last], append(q.lists[list-1][:0], item)
-	return list
+	added := q.allocateChunk(item)
+	q.chunks[tail.chunk].next, tail.chunk = added, added
+}
+
+func (q *Queue) allocateChunk(item int32) int32 {
+	if q.freeChunk == 0 {
+		q.freeChunk = int32(max(len(q.chunks), 1))
+		q.chunks = extendByDoubling(q.chunks, int(q.freeChunk)+1)
+	}
+	index, chunk := q.freeChunk, &q.chunks[q.freeChunk]
+	q.freeChunk, chunk.count, chunk.next, chunk.items[0] = chunk.next, 1, 0, item
+	return index
+}
+
+// extendByDoubling returns elements with a greater length. Append would grow a large slice by only
+// a quarter at a time, which allocates five times its final size.
+func extendByDoubling[T any](elements []T, length int) []T {
+	if length > cap(elements) {
+		elements = append(make([]T, 0, max(2*cap(elements), length)), elements...)
+	}
+	return elements[:length]
 }
 
 // PopEarliest removes all items at MinTime and appends them to items.
@@ -127,23 +151,26 @@ func (q *Queue) PopEarliest(items []int32) []int32 {
 	return items
 }
 
-func (q *Queue) appendEntry(items []int32, queued entry) []int32 {
-	if queued.list == 0 {
-		return append(items, queued.item)
+// appendEntry appends the items of queued, and returns the last chunk of its list, if any.
+func (q *Queue) appendEntry(items []int32, queued entry) (_ []int32, last *listChunk) {
+	if queued.chunk == 0 {
+		return append(items, queued.item), nil
 	}
-	return append(items, q.lists[queued.list-1]...)
+	for index := queued.chunk; index != 0; index = last.next {
+		last = &q.chunks[index]
+		items = append(items, last.items[:last.count]...)
+	}
+	return items, last
 }
 
 // releaseEntry appends the items of removed and frees its list.
 func (q *Queue) releaseEntry(items []int32, removed entry) []int32 {
-	if items = q.appendEntry(items, removed); removed.list == 0 {
-		return items
-	}
-	if q.freeLists = append(q.freeLists, removed.list); cap(q.lists[removed.list-1]) > maxRetainedCapacity {
-		q.lists[removed.list-1] = nil
-	}
-	if cached := q.getCachedList(removed.time); cached.time == removed.time {
-		cached.list = 0
+	items, last := q.appendEntry(items, removed)
+	if last != nil {
+		last.next, q.freeChunk = q.freeChunk, removed.chunk
+		if tail := q.getTail(removed.time); tail.time == removed.time {
+			tail.chunk = 0
+		}
 	}
 	return items
 }
@@ -151,7 +178,7 @@ func (q *Queue) releaseEntry(items []int32, removed entry) []int32 {
 // AppendItems appends all queued items, in no particular order, without removing them.
 func (q *Queue) AppendItems(items []int32) []int32 {
 	for _, queued := range slices.Concat(q.sorted, q.heap, q.far) {
-		items = q.appendEntry(items, queued)
+		items, _ = q.appendEntry(items, queued)
 	}
 	return items
 }

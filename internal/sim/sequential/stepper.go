@@ -55,9 +55,6 @@ func NewStepper(model *sim.Model, onStep sim.CompletionFunc) *Stepper {
 // IsAttached reports whether LP id receives events and timers.
 func (s *Stepper) IsAttached(id sim.LPID) bool { return s.attachedIDs[id] != detachedID }
 
-// CountReceivers returns the count of attached subscribers of topic.
-func (s *Stepper) CountReceivers(topic sim.TopicID) int { return len(s.receivers[topic]) }
-
 // Attach starts to execute the detached LP id.
 func (s *Stepper) Attach(id sim.LPID) {
 	s.attachedIDs[id] = id
@@ -111,7 +108,7 @@ func (s *Stepper) Execute(ctx context.Context, now sim.Time, handles []int32) er
 		}
 		s.nextCheck = s.Executor.ExecutedCount + cancellationInterval
 	}
-	active := s.inboxes.DeliverEvents(&s.Pool, handles, s.listReceivers)
+	active := s.inboxes.DeliverEvents(&s.Pool, handles, s.ListReceivers)
 	describeStep := func(id sim.LPID) (*sim.Process, sim.KindSet) { return &s.Processes[id], s.inboxes.GetKinds(id) }
 	for index, id := range active {
 		sim.PrefetchSteps(now, active[index+1:], describeStep)
@@ -124,7 +121,8 @@ func (s *Stepper) Execute(ctx context.Context, now sim.Time, handles []int32) er
 	return s.Executor.ResumeSuspended(s.completeStep)
 }
 
-func (s *Stepper) listReceivers(target sim.Target) []sim.LPID {
+// ListReceivers returns the attached LPs that target addresses.
+func (s *Stepper) ListReceivers(target sim.Target) []sim.LPID {
 	switch {
 	case target.IsTopic():
 		return s.receivers[target.Topic()]
