@@ -1,7 +1,5 @@
-// Package chunkcache is a worker's bounded disk cache of content-addressed blobs.
-//
-// A file's name is the SHA-256 of its content, and every read verifies it. Nothing
-// is synced: a blob that power loss damaged is fetched again.
+// Package chunkcache is a worker's cache of content-addressed blobs. Pinned blobs are in memory,
+// where all their users share one copy, and the most recently used ones are on disk.
 package chunkcache
 
 import (
@@ -9,65 +7,69 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"math"
-	"os"
-	"path/filepath"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/singleflight"
 )
 
-// fetchTimeout bounds one fetch, which outlives the caller that started it
-// because other callers may be waiting for the same blob.
-const fetchTimeout = 2 * time.Minute
+const (
+	// fetchTimeout bounds one fetch, which outlives the caller that started it
+	// because other callers may be waiting for the same blob.
+	fetchTimeout = 2 * time.Minute
+	// writeDelay keeps disk writes, which only a restart needs, from delaying a download and the
+	// first runs after it.
+	writeDelay = time.Minute
+)
+
+// Config configures a Cache.
+type Config struct {
+	Directory      string
+	DiskLimitBytes int64
+	// UnwrittenLimitBytes bounds the blobs that wait in memory for their write. Others are written at once.
+	UnwrittenLimitBytes int64
+}
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	directory  string
-	limitBytes int64
-	loads      singleflight.Group
+	disk                *diskCache
+	unwrittenLimitBytes int64
+	loads               singleflight.Group
 
-	// closeMutex is read-locked while a load modifies the directory.
-	closeMutex sync.RWMutex
-	isClosed   bool
-
-	mutex      sync.Mutex
-	sizes      *simplelru.LRU[string, int64]
-	totalBytes int64
+	mutex       sync.Mutex
+	pinned      map[string]*pinnedBlob
+	pinnedBytes int64
+	// unwritten holds the function that writes each fetched blob and releases its pin.
+	unwritten      map[string]func()
+	unwrittenBytes int64
 }
 
-// Open creates or reopens the cache in directory.
-func Open(directory string, limitBytes int64) (*Cache, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	entries, err := os.ReadDir(directory)
+type pinnedBlob struct {
+	// data is nil until Get has loaded the blob.
+	data     []byte
+	pinCount int
+}
+
+// Open creates or reopens a cache.
+func Open(config Config) (*Cache, error) {
+	disk, err := openDiskCache(config.Directory, config.DiskLimitBytes)
 	if err != nil {
 		return nil, err
 	}
-	cache := &Cache{directory: directory, limitBytes: limitBytes}
-	cache.sizes, err = simplelru.NewLRU(math.MaxInt, func(digest string, size int64) {
-		cache.totalBytes -= size
-		_ = os.Remove(filepath.Join(directory, digest))
-	})
-	if err != nil {
-		return nil, err
-	}
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil {
-			cache.recordUse(entry.Name(), info.Size())
-		}
-	}
-	return cache, nil
+	return &Cache{disk: disk, unwrittenLimitBytes: config.UnwrittenLimitBytes, pinned: map[string]*pinnedBlob{}, unwritten: map[string]func(){}}, nil
 }
 
-// Close returns once no fetch that is still under way can modify the directory.
+// Close writes the fetched blobs, and returns once no fetch that is still under way can modify the directory.
 func (c *Cache) Close() {
-	c.closeMutex.Lock()
-	defer c.closeMutex.Unlock()
-	c.isClosed = true
+	c.mutex.Lock()
+	writes := slices.Collect(maps.Values(c.unwritten))
+	c.mutex.Unlock()
+	for _, write := range writes {
+		write()
+	}
+	c.disk.close()
 }
 
 // VerifyDigest returns an error unless digest is the hexadecimal SHA-256 of data.
@@ -79,7 +81,7 @@ func VerifyDigest(digest string, data []byte) error {
 	return nil
 }
 
-// Get returns the blob with the given digest, which the caller must not modify.
+// Get returns the verified blob with the given digest, which the caller must not modify.
 // On a miss it calls fetch, once for all concurrent callers. fetch must check its
 // result with VerifyDigest.
 func (c *Cache) Get(ctx context.Context, digest string, fetch func(context.Context) ([]byte, error)) ([]byte, error) {
@@ -100,43 +102,76 @@ func (c *Cache) Get(ctx context.Context, digest string, fetch func(context.Conte
 	}
 }
 
-// Contains reports whether the cache has a file for digest, without verifying it.
-func (c *Cache) Contains(digest string) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	_, exists := c.sizes.Get(digest)
-	return exists
+// Pin keeps blobs in memory, from their next Get until the one call of unpin.
+func (c *Cache) Pin(digests ...string) (unpin func()) {
+	c.addPins(digests, 1)
+	return func() { c.addPins(digests, -1) }
 }
 
-func (c *Cache) loadBlob(ctx context.Context, digest string, fetch func(context.Context) ([]byte, error)) ([]byte, error) {
-	path := filepath.Join(c.directory, digest)
-	data, err := os.ReadFile(path)
-	isMiss := err != nil || VerifyDigest(digest, data) != nil
-	if isMiss {
+// PinnedBytes returns the size of the blobs in memory.
+func (c *Cache) PinnedBytes() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.pinnedBytes
+}
+
+func (c *Cache) addPins(digests []string, delta int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, digest := range digests {
+		blob := c.pinned[digest]
+		if blob == nil {
+			blob = &pinnedBlob{}
+			c.pinned[digest] = blob
+		}
+		if blob.pinCount += delta; blob.pinCount == 0 {
+			c.pinnedBytes -= int64(len(blob.data))
+			delete(c.pinned, digest)
+		}
+	}
+}
+
+func (c *Cache) loadBlob(ctx context.Context, digest string, fetch func(context.Context) ([]byte, error)) (data []byte, err error) {
+	defer c.Pin(digest)()
+	c.mutex.Lock()
+	blob := c.pinned[digest]
+	data = blob.data
+	c.mutex.Unlock()
+	if data != nil {
+		c.disk.markUsed(digest)
+		return data, nil
+	}
+	data, isOnDisk := c.disk.readBlob(digest)
+	if !isOnDisk {
 		if data, err = fetch(ctx); err != nil {
 			return nil, err
 		}
+		c.scheduleWrite(digest, data)
 	}
-	c.closeMutex.RLock()
-	defer c.closeMutex.RUnlock()
-	if c.isClosed {
-		return data, nil
-	}
-	if isMiss {
-		// With a full disk the worker carries on without caching.
-		_ = os.WriteFile(path, data, 0o600)
-	}
-	c.recordUse(digest, int64(len(data)))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	blob.data, c.pinnedBytes = data, c.pinnedBytes+int64(len(data))
 	return data, nil
 }
 
-func (c *Cache) recordUse(digest string, size int64) {
+// scheduleWrite pins a blob until it is on disk.
+func (c *Cache) scheduleWrite(digest string, data []byte) {
+	unpin := c.Pin(digest)
+	write := sync.OnceFunc(func() {
+		defer unpin()
+		c.disk.writeBlob(digest, data)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.unwrittenBytes -= int64(len(data))
+		delete(c.unwritten, digest)
+	})
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	previousSize, _ := c.sizes.Peek(digest)
-	c.sizes.Add(digest, size)
-	c.totalBytes += size - previousSize
-	for c.totalBytes > c.limitBytes {
-		c.sizes.RemoveOldest()
+	c.unwritten[digest], c.unwrittenBytes = write, c.unwrittenBytes+int64(len(data))
+	isOverLimit := c.unwrittenBytes > c.unwrittenLimitBytes
+	c.mutex.Unlock()
+	if isOverLimit {
+		write()
+	} else {
+		time.AfterFunc(writeDelay, write)
 	}
 }

@@ -7,13 +7,17 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 func computeDigest(content string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(content))) }
 
 func openCache(t *testing.T, directory string, limitBytes int64) *Cache {
 	t.Helper()
-	cache, err := Open(directory, limitBytes)
+	cache, err := Open(Config{Directory: directory, DiskLimitBytes: limitBytes})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -75,4 +79,38 @@ func TestFetchThatOutlivesCloseWritesNothing(t *testing.T) {
 	if entries, _ := os.ReadDir(directory); err != nil || len(entries) > 0 {
 		t.Errorf("error = %v, files = %v; expected neither", err, entries)
 	}
+}
+
+func TestBlobStaysInMemoryUntilItsLastPinIsReleased(t *testing.T) {
+	cache := openCache(t, t.TempDir(), 0)
+	unpinFirst, unpinSecond := cache.Pin(computeDigest("aaaa")), cache.Pin(computeDigest("aaaa"))
+	checkGet(t, cache, "aaaa", true)
+	unpinFirst()
+	checkGet(t, cache, "aaaa", false)
+	testsupport.AssertEqual(t, "pinned bytes", cache.PinnedBytes(), 4)
+	unpinSecond()
+	checkGet(t, cache, "aaaa", true)
+	testsupport.AssertEqual(t, "pinned bytes", cache.PinnedBytes(), 0)
+}
+
+func TestBlobIsWrittenAfterTheDelayOverTheLimitOrOnClose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		cache := testsupport.RequireValue(Open(Config{Directory: directory, DiskLimitBytes: 100, UnwrittenLimitBytes: 4}))
+		checkState := func(fileCount int, pinnedBytes int64) {
+			t.Helper()
+			testsupport.AssertEqual(t, "file count", len(testsupport.RequireValue(os.ReadDir(directory))), fileCount)
+			testsupport.AssertEqual(t, "pinned bytes", cache.PinnedBytes(), pinnedBytes)
+		}
+		checkGet(t, cache, "aaaa", true)
+		checkGet(t, cache, "aaaa", false)
+		checkState(0, 4)
+		checkGet(t, cache, "bbbb", true)
+		checkState(1, 4)
+		time.Sleep(writeDelay + time.Second)
+		checkState(2, 0)
+		checkGet(t, cache, "cccc", true)
+		cache.Close()
+		checkState(3, 0)
+	})
 }

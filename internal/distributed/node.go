@@ -133,27 +133,28 @@ func (n *Node) recordFailure(err error) {
 	}
 }
 
-// FetchChunk requests a blob from the peer at address. sources lists the workers
-// from which that peer may fetch it. The caller verifies the content.
-func (n *Node) FetchChunk(ctx context.Context, address, digest string, sources []string) ([]byte, error) {
-	response, err := n.callPeer(ctx, address, &twinv1.PeerRequest{Message: &twinv1.PeerRequest_FetchChunk{
-		FetchChunk: &twinv1.PeerChunkRequest{Digest: digest, Sources: sources},
-	}})
-	return response.GetChunk(), err
-}
-
 // callPeer performs an operation that has one response.
 func (n *Node) callPeer(ctx context.Context, address string, request *twinv1.PeerRequest) (_ *twinv1.PeerResponse, err error) {
 	defer func() { n.recordFailure(err) }()
-	stream, err := n.transport.OpenStream(ctx, address)
+	stream, err := n.openOperation(ctx, address, request)
 	if err != nil {
 		return nil, err
 	}
 	defer stream.Close()
-	if err := sendMessage(stream, request); err != nil {
+	return n.receiveResponse(ctx, stream)
+}
+
+// openOperation opens a stream and sends its first request. The caller must close the stream.
+func (n *Node) openOperation(ctx context.Context, address string, request *twinv1.PeerRequest) (*transport.Stream, error) {
+	stream, err := n.transport.OpenStream(ctx, address)
+	if err != nil {
 		return nil, err
 	}
-	return n.receiveResponse(ctx, stream)
+	if err := sendMessage(stream, request); err != nil {
+		stream.Close()
+		return nil, err
+	}
+	return stream, nil
 }
 
 // receiveResponse returns the next response, with an error if it is a failure.
@@ -184,10 +185,8 @@ func (n *Node) serveStream(stream *transport.Stream) {
 		n.serveAttempt(stream, message.HostAttempt)
 		return
 	case *twinv1.PeerRequest_FetchChunk:
-		if n.config.ServeChunk != nil {
-			chunk := &twinv1.PeerResponse_Chunk{}
-			chunk.Chunk, err = n.config.ServeChunk(stream.Context(), message.FetchChunk.GetDigest(), message.FetchChunk.GetSources())
-			response.Message = chunk
+		if err = n.serveChunk(stream, message.FetchChunk); err == nil {
+			return
 		}
 	case *twinv1.PeerRequest_CountIdleCores:
 		if n.config.CountIdleCores != nil {

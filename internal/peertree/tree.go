@@ -1,69 +1,96 @@
-// Package peertree arranges workers in the tree along which snapshot chunks are
+// Package peertree arranges workers in the trees along which snapshot chunks are
 // distributed. A worker requests a chunk from its parent, which fetches it from
-// its own parent if necessary, so the servers send each chunk once per root and no machine
-// sends it more than fanOut times, whatever the cluster's size.
+// its own parent if necessary, so the servers send each chunk once per root.
+//
+// The chunks are divided into stripes with one tree each. A machine has StripeCount
+// children in about one tree and none in the others, so it uploads as much as it
+// downloads, and a slow or failed parent delays only one stripe.
 package peertree
 
 import (
 	"cmp"
 	"net"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 )
 
-// fanOut is the number of machines that one machine supplies. Chunks are
-// pipelined, so distribution time grows with fanOut and hardly with depth.
-const fanOut = 2
+// StripeCount is the number of trees, and of machines that one machine supplies in a tree.
+const StripeCount = 4
 
-// A slow machine slows all below it, so a large cluster has a root for every
-// machinesPerRoot machines, up to maxRootCount.
+// A tree has a root for every machinesPerRoot machines. maxRootCount bounds the
+// copies of a snapshot that the servers send.
 const (
 	machinesPerRoot = 16
-	maxRootCount    = 24
+	maxRootCount    = 6
 )
 
-// Tree is an immutable distribution tree over a set of worker addresses.
+// Tree holds the immutable distribution trees over a set of worker addresses.
 //
-// An ancestor always sorts before its descendants by (host, address). Trees built
-// from different memberships therefore never make two workers wait for each other.
+// In each stripe an ancestor sorts before its descendants, in an order that depends only on
+// their addresses. Trees built from different memberships therefore never make two workers
+// wait for each other.
 type Tree struct {
-	// gateways holds the first worker of each machine, as an implicit heap with rootCount roots.
-	gateways           []string
-	gatewayIndexByHost map[string]int
-	rootCount          int
+	machinesByHost map[string]*machine
+	// heaps holds the machines of each stripe, as an implicit heap with rootCount roots.
+	heaps     [StripeCount][]*machine
+	rootCount int
 }
 
-// New builds the tree for the given "host:port" addresses, in any order.
+type machine struct {
+	// gateway is the lowest address on the machine. It supplies the others.
+	gateway     string
+	hostHash    uint64
+	heapIndexes [StripeCount]int
+}
+
+// SelectStripe returns the stripe of the chunk with the given digest.
+func SelectStripe(digest string) int { return int(xxhash.Sum64String(digest) % StripeCount) }
+
+// New builds the trees for the given "host:port" addresses, in any order.
 func New(addresses []string) *Tree {
-	sorted := slices.Clone(addresses)
-	slices.SortFunc(sorted, func(left, right string) int {
-		return cmp.Or(cmp.Compare(parseHost(left), parseHost(right)), cmp.Compare(left, right))
-	})
-	tree := &Tree{gatewayIndexByHost: map[string]int{}}
-	for _, address := range sorted {
+	tree := &Tree{machinesByHost: map[string]*machine{}}
+	var ring []*machine
+	for _, address := range addresses {
 		host := parseHost(address)
-		if _, exists := tree.gatewayIndexByHost[host]; !exists {
-			tree.gatewayIndexByHost[host] = len(tree.gateways)
-			tree.gateways = append(tree.gateways, address)
+		if known := tree.machinesByHost[host]; known != nil {
+			known.gateway = min(known.gateway, address)
+		} else {
+			ring = append(ring, &machine{gateway: address, hostHash: xxhash.Sum64String(host)})
+			tree.machinesByHost[host] = ring[len(ring)-1]
 		}
 	}
-	tree.rootCount = min(1+(len(tree.gateways)-1)/machinesPerRoot, maxRootCount)
+	slices.SortFunc(ring, func(left, right *machine) int {
+		return cmp.Or(cmp.Compare(left.hostHash, right.hostHash), cmp.Compare(left.gateway, right.gateway))
+	})
+	// Only the first part of a heap has children, and each stripe starts at another part of the ring.
+	for stripe := range StripeCount {
+		start, _ := slices.BinarySearchFunc(ring, uint64(stripe)*(1<<64/StripeCount), func(member *machine, hash uint64) int {
+			return cmp.Compare(member.hostHash, hash)
+		})
+		tree.heaps[stripe] = slices.Concat(ring[start:], ring[:start])
+		for index, member := range tree.heaps[stripe] {
+			member.heapIndexes[stripe] = index
+		}
+	}
+	tree.rootCount = min(1+(len(ring)-1)/machinesPerRoot, maxRootCount)
 	return tree
 }
 
-// ListAncestors returns the path from the parent of address to its root. It is
+// ListAncestors returns the path from the parent of address to its root in one stripe. It is
 // empty for a root and for an address on an unknown machine.
-func (t *Tree) ListAncestors(address string) []string {
-	index, exists := t.gatewayIndexByHost[parseHost(address)]
-	if !exists {
+func (t *Tree) ListAncestors(address string, stripe int) []string {
+	member := t.machinesByHost[parseHost(address)]
+	if member == nil {
 		return nil
 	}
 	var ancestors []string
-	if t.gateways[index] < address {
-		ancestors = append(ancestors, t.gateways[index])
+	if member.gateway < address {
+		ancestors = append(ancestors, member.gateway)
 	}
-	for index >= t.rootCount {
-		index = (index - t.rootCount) / fanOut
-		ancestors = append(ancestors, t.gateways[index])
+	for index := member.heapIndexes[stripe]; index >= t.rootCount; {
+		index = (index - t.rootCount) / StripeCount
+		ancestors = append(ancestors, t.heaps[stripe][index].gateway)
 	}
 	return ancestors
 }

@@ -16,33 +16,39 @@ func buildAddresses(machineCount, workersPerMachine int) []string {
 	return addresses
 }
 
-func TestTreeBoundsUploadsAndDepth(t *testing.T) {
-	addresses := buildAddresses(1000, 4)
+func TestTreesBoundUploadsAndDepth(t *testing.T) {
+	const machineCount = 1000
+	addresses := buildAddresses(machineCount, 4)
 	tree := New(addresses)
-	rootCount := 0
 	uploadsByHost := map[string]int{}
-	for _, address := range addresses {
-		ancestors := tree.ListAncestors(address)
-		if len(ancestors) == 0 {
-			rootCount++
-			continue
+	for stripe := range StripeCount {
+		rootCount := 0
+		for _, address := range addresses {
+			ancestors := tree.ListAncestors(address, stripe)
+			if len(ancestors) == 0 {
+				rootCount++
+				continue
+			}
+			if len(ancestors) > 5 {
+				t.Fatalf("%s has %d ancestors, expected at most 5", address, len(ancestors))
+			}
+			if expected := tree.ListAncestors(ancestors[0], stripe); !slices.Equal(ancestors[1:], expected) {
+				t.Fatalf("ancestors of %s continue with %v, expected %v", address, ancestors[1:], expected)
+			}
+			if !IsSameMachine(address, ancestors[0]) {
+				uploadsByHost[parseHost(ancestors[0])]++
+			}
 		}
-		if len(ancestors) > 6 {
-			t.Fatalf("%s has %d ancestors, expected at most 6", address, len(ancestors))
-		}
-		if expected := tree.ListAncestors(ancestors[0]); !slices.Equal(ancestors[1:], expected) {
-			t.Fatalf("ancestors of %s continue with %v, expected %v", address, ancestors[1:], expected)
-		}
-		if !IsSameMachine(address, ancestors[0]) {
-			uploadsByHost[parseHost(ancestors[0])]++
+		if rootCount != maxRootCount {
+			t.Errorf("%d workers fetch stripe %d from the servers, expected %d", rootCount, stripe, maxRootCount)
 		}
 	}
-	if rootCount != maxRootCount {
-		t.Errorf("%d workers fetch from the servers, expected %d", rootCount, maxRootCount)
+	if len(uploadsByHost) < machineCount*9/10 {
+		t.Errorf("%d of %d machines upload, expected at least nine tenths", len(uploadsByHost), machineCount)
 	}
 	for host, uploadCount := range uploadsByHost {
-		if uploadCount > fanOut {
-			t.Errorf("%s supplies %d machines, expected at most %d", host, uploadCount, fanOut)
+		if uploadCount > 2*StripeCount {
+			t.Errorf("%s uploads %d stripes, expected at most two snapshots", host, uploadCount)
 		}
 	}
 }
@@ -50,10 +56,12 @@ func TestTreeBoundsUploadsAndDepth(t *testing.T) {
 func TestTreesOfDifferentMembershipsHaveNoMutualAncestors(t *testing.T) {
 	addresses := buildAddresses(30, 2)
 	full, partial := New(addresses), New(addresses[7:41])
-	for _, address := range addresses {
-		for _, ancestor := range full.ListAncestors(address) {
-			if slices.Contains(partial.ListAncestors(ancestor), address) {
-				t.Fatalf("%s and %s are ancestors of each other", address, ancestor)
+	for stripe := range StripeCount {
+		for _, address := range addresses {
+			for _, ancestor := range full.ListAncestors(address, stripe) {
+				if slices.Contains(partial.ListAncestors(ancestor, stripe), address) {
+					t.Fatalf("%s and %s are ancestors of each other in stripe %d", address, ancestor, stripe)
+				}
 			}
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/internal/peertree"
 )
 
 const (
@@ -52,20 +51,11 @@ func (s *Scheduler) sendAssignments(started []*attempt) {
 }
 
 func (s *Scheduler) buildAssignment(t *task, w *worker) *twinv1.Assignment {
-	if s.tree == nil {
-		var addresses []string
-		for _, member := range s.workers {
-			if member.isEligible {
-				addresses = append(addresses, member.address)
-			}
-		}
-		s.tree = peertree.New(addresses)
-	}
 	options := t.input.Options
 	return &twinv1.Assignment{
 		Task: t.identity, ChangeJson: t.input.ChangeJSON, ScenarioJson: t.scenario.JSON,
 		Engine: options.Engine, Partitions: uint32(options.Partitions), NoReuse: options.NoReuse, Speed: options.Speed,
-		ChunkSources: s.tree.ListAncestors(w.address), CheckpointHolders: t.checkpointHolders,
+		ChunkSources: s.listChunkSources(w, t.input.SnapshotID), CheckpointHolders: t.checkpointHolders,
 	}
 }
 

@@ -183,7 +183,7 @@ func (c *Connection) handleFrame(kind frameType, payload []byte) error {
 		c.retiredByPeer.Store(true)
 	case frameHello:
 		return errors.New("second hello frame")
-	case frameStreamOpen, frameStreamFragment, frameStreamMessage, frameStreamClose:
+	case frameStreamOpen, frameStreamFragment, frameStreamMessage, frameStreamClose, frameStreamSize:
 		return c.handleStreamFrame(kind, binary.LittleEndian.Uint64(payload), payload[streamIDBytes:])
 	}
 	return nil

@@ -23,20 +23,22 @@ const (
 	frameRetire
 	// frameBatch holds a Route and a batch.
 	frameBatch
-	// The stream frames start with a stream ID (8 bytes). A message is any number
-	// of frameStreamFragment and one frameStreamMessage.
+	// The stream frames start with a stream ID (8 bytes). A message is one frameStreamMessage. If it
+	// is large, frameStreamSize with its size (4 bytes) and some frameStreamFragment precede that.
 	frameStreamOpen
 	frameStreamFragment
 	frameStreamMessage
 	frameStreamClose
+	frameStreamSize
 )
 
 const (
-	protocolVersion  = 2
+	protocolVersion  = 3
 	frameHeaderBytes = 5
 	routeBytes       = 20
 	streamIDBytes    = 8
 	pingBytes        = 8
+	messageSizeBytes = 4
 
 	maxFrameBytes   = 64 << 20
 	maxMessageBytes = 1 << 30
@@ -54,6 +56,7 @@ var minPayloadBytes = [...]int{
 	frameStreamFragment: streamIDBytes,
 	frameStreamMessage:  streamIDBytes,
 	frameStreamClose:    streamIDBytes,
+	frameStreamSize:     streamIDBytes + messageSizeBytes,
 }
 
 // Route addresses a batch. Receivers drop batches of attempts that they do not

@@ -42,6 +42,9 @@ func (s *Stream) Send(message []byte) error {
 	}
 	s.sendMutex.Lock()
 	defer s.sendMutex.Unlock()
+	if len(message) > fragmentBytes {
+		s.enqueueFrame(frameStreamSize, binary.LittleEndian.AppendUint32(nil, uint32(len(message))))
+	}
 	for ; len(message) > fragmentBytes; message = message[fragmentBytes:] {
 		select {
 		case <-s.ctx.Done():
@@ -115,10 +118,6 @@ func (s *Stream) receiveFragment(fragment []byte, isLast bool) error {
 	if len(s.partial)+len(fragment) > maxMessageBytes {
 		return fmt.Errorf("message on stream %d exceeds %d bytes", s.id, maxMessageBytes)
 	}
-	if len(s.partial)+len(fragment) > cap(s.partial) {
-		// append grows large slices by a quarter, which copies a message five times.
-		s.partial = append(make([]byte, 0, 2*len(s.partial)+len(fragment)), s.partial...)
-	}
 	s.partial = append(s.partial, fragment...)
 	if isLast {
 		s.receiveMutex.Lock()
@@ -167,6 +166,8 @@ func (c *Connection) handleStreamFrame(kind frameType, id uint64, body []byte) e
 	case stream == nil: // This side has closed the stream.
 	case kind == frameStreamClose:
 		stream.end()
+	case kind == frameStreamSize:
+		stream.partial = make([]byte, 0, min(binary.LittleEndian.Uint32(body), maxFrameBytes))
 	default:
 		return stream.receiveFragment(body, kind == frameStreamMessage)
 	}

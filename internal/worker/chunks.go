@@ -13,13 +13,24 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/chunkcache"
 	"github.com/kobaltline/twin/internal/distributed"
+	"github.com/kobaltline/twin/internal/peertree"
 	"github.com/kobaltline/twin/internal/snapshot"
 )
 
-// downloadConcurrency is high enough that many chunks share a packet and a wake-up.
-const downloadConcurrency = 128
+// requestsPerStripe covers the delay of a chunk at all levels of its tree.
+const requestsPerStripe = 16
 
-// chunkFetcher obtains blobs from the disk cache, the worker's ancestors in the
+// chunkSources holds the sources of each stripe. A single element applies to all stripes.
+type chunkSources []*twinv1.ChunkSources
+
+func (s chunkSources) listAddresses(digest string) []string {
+	if len(s) == 0 {
+		return nil
+	}
+	return s[peertree.SelectStripe(digest)%len(s)].GetAddresses()
+}
+
+// chunkFetcher obtains blobs from the cache, the worker's ancestors in the
 // distribution tree, or the servers, in that order.
 type chunkFetcher struct {
 	cache     *chunkcache.Cache
@@ -53,20 +64,33 @@ func (f *chunkFetcher) getChunk(ctx context.Context, digest string, sources []st
 	})
 }
 
-func (f *chunkFetcher) bindSources(sources []string) snapshot.FetchChunk {
-	return func(ctx context.Context, digest string) ([]byte, error) { return f.getChunk(ctx, digest, sources) }
+func (f *chunkFetcher) bindSources(sources chunkSources) snapshot.FetchChunk {
+	return func(ctx context.Context, digest string) ([]byte, error) {
+		return f.getChunk(ctx, digest, sources.listAddresses(digest))
+	}
 }
 
-// downloadChunks fills the disk cache. A worker does so before it decodes anything,
-// because the slowest worker on a path of the tree sets the pace of all below it.
-func (f *chunkFetcher) downloadChunks(ctx context.Context, digests, sources []string) error {
+// downloadChunks loads chunks into the cache. The stripes advance independently, so a failed
+// parent delays only its own. A worker decodes nothing meanwhile, because its descendants
+// depend on its CPU.
+func (f *chunkFetcher) downloadChunks(ctx context.Context, digests []string, sources chunkSources) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(downloadConcurrency)
-	for _, digest := range digests {
-		if !f.cache.Contains(digest) && ctx.Err() == nil {
+	for stripe := range peertree.StripeCount {
+		queue := make(chan string, len(digests))
+		for _, digest := range digests {
+			if peertree.SelectStripe(digest) == stripe {
+				queue <- digest
+			}
+		}
+		close(queue)
+		for range requestsPerStripe {
 			group.Go(func() error {
-				_, err := f.getChunk(ctx, digest, sources)
-				return err
+				for digest := range queue {
+					if _, err := f.getChunk(ctx, digest, sources.listAddresses(digest)); err != nil {
+						return err
+					}
+				}
+				return nil
 			})
 		}
 	}

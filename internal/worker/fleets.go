@@ -3,7 +3,10 @@ package worker
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/singleflight"
@@ -20,32 +23,44 @@ type fleetCache struct {
 	ctx        context.Context
 	chunks     *chunkFetcher
 	limitBytes int64
+	logger     *slog.Logger
 	loads      singleflight.Group
+	// lastDownloadTime and lastDecodeTime hold the time.Duration of the phases of the latest load.
+	lastDownloadTime, lastDecodeTime atomic.Int64
 
 	mutex      sync.Mutex
-	fleets     *simplelru.LRU[string, *rehearsal.Fleet]
+	fleets     *simplelru.LRU[string, cachedFleet]
 	totalBytes int64
 }
 
-func newFleetCache(ctx context.Context, chunks *chunkFetcher, limitBytes int64) *fleetCache {
-	cache := &fleetCache{ctx: ctx, chunks: chunks, limitBytes: limitBytes}
+type cachedFleet struct {
+	*rehearsal.Fleet
+	// unpinChunks releases the fleet's chunks, which it shares with peers and with the next window.
+	unpinChunks func()
+}
+
+func newFleetCache(ctx context.Context, chunks *chunkFetcher, limitBytes int64, logger *slog.Logger) *fleetCache {
+	cache := &fleetCache{ctx: ctx, chunks: chunks, limitBytes: limitBytes, logger: logger}
 	// NewLRU fails only for a size below 1.
-	cache.fleets, _ = simplelru.NewLRU(maxFleetCount, func(_ string, fleet *rehearsal.Fleet) {
+	cache.fleets, _ = simplelru.NewLRU(maxFleetCount, func(_ string, fleet cachedFleet) {
 		cache.totalBytes -= estimateFleetBytes(&fleet.Snapshot.Manifest)
+		fleet.unpinChunks()
 	})
 	return cache
 }
 
 func estimateFleetBytes(manifest *snapshot.Manifest) int64 {
-	const bytesPerHost, bytesPerSample = 512, 4
-	return int64(manifest.HostCount) * int64(bytesPerHost+bytesPerSample*manifest.SampleCount)
+	const bytesPerHost, bitsPerHostSample = 128, 10
+	const bytesPerService, bytesPerServiceSample, bytesPerCall = 6500, 4, 100
+	return int64(manifest.HostCount*(bytesPerHost+bitsPerHostSample*manifest.SampleCount/8) +
+		manifest.ServiceCount*(bytesPerService+bytesPerServiceSample*manifest.SampleCount) + manifest.CallCount*bytesPerCall)
 }
 
-func (c *fleetCache) getFleet(ctx context.Context, snapshotID string, chunkSources []string) (*rehearsal.Fleet, error) {
+func (c *fleetCache) getFleet(ctx context.Context, snapshotID string, sources chunkSources) (*rehearsal.Fleet, error) {
 	select {
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
-	case result := <-c.loads.DoChan(snapshotID, func() (any, error) { return c.loadFleet(snapshotID, chunkSources) }):
+	case result := <-c.loads.DoChan(snapshotID, func() (any, error) { return c.loadFleet(snapshotID, sources) }):
 		fleet, _ := result.Val.(*rehearsal.Fleet)
 		return fleet, result.Err
 	}
@@ -56,26 +71,28 @@ func (c *fleetCache) findFleet(snapshotID string) *rehearsal.Fleet {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	fleet, _ := c.fleets.Get(snapshotID)
-	return fleet
+	return fleet.Fleet
 }
 
-func (c *fleetCache) loadFleet(snapshotID string, chunkSources []string) (*rehearsal.Fleet, error) {
+func (c *fleetCache) loadFleet(snapshotID string, sources chunkSources) (*rehearsal.Fleet, error) {
 	if fleet := c.findFleet(snapshotID); fleet != nil {
 		return fleet, nil
 	}
-	manifest, err := snapshot.OpenManifest(c.ctx, snapshotID, c.chunks.bindSources(chunkSources))
+	manifest, err := snapshot.OpenManifest(c.ctx, snapshotID, c.chunks.bindSources(sources))
 	if err != nil {
 		return nil, err
 	}
 	if version := manifest.ModelVersion; version != snapshot.ModelVersion {
 		return nil, fmt.Errorf("snapshot %s pins model version %d, but this worker has version %d", snapshotID, version, snapshot.ModelVersion)
 	}
-	fleet, err := c.buildFleet(snapshotID, manifest, chunkSources)
+	unpinChunks := c.chunks.cache.Pin(manifest.ChunkDigests()...)
+	fleet, err := c.buildFleet(snapshotID, manifest, sources)
 	if err != nil {
+		unpinChunks()
 		return nil, err
 	}
 	c.mutex.Lock()
-	c.fleets.Add(snapshotID, fleet)
+	c.fleets.Add(snapshotID, cachedFleet{fleet, unpinChunks})
 	c.totalBytes += estimateFleetBytes(&fleet.Snapshot.Manifest)
 	c.mutex.Unlock()
 	c.evictDownTo(c.limitBytes, 1)
@@ -84,22 +101,33 @@ func (c *fleetCache) loadFleet(snapshotID string, chunkSources []string) (*rehea
 
 // buildFleet derives a snapshot from its base if that is loaded, and otherwise decodes it. The
 // derived ID proves that the manifest differs from its base only in the pending changes.
-func (c *fleetCache) buildFleet(snapshotID string, manifest *snapshot.Manifest, chunkSources []string) (*rehearsal.Fleet, error) {
+func (c *fleetCache) buildFleet(snapshotID string, manifest *snapshot.Manifest, sources chunkSources) (*rehearsal.Fleet, error) {
 	if base := c.findFleet(manifest.BaseID); base != nil {
 		if derived, err := base.Derive(manifest.PendingChanges); err == nil && derived.Snapshot.ID == snapshotID {
 			return derived, nil
 		}
 	}
-	if err := c.chunks.downloadChunks(c.ctx, manifest.ChunkDigests(), chunkSources); err != nil {
-		return nil, err
-	}
 	// Evicting first lets a worker replace a snapshot that does not fit in its memory twice.
 	c.evictDownTo(c.limitBytes-estimateFleetBytes(manifest), 0)
-	source, err := snapshot.Open(c.ctx, snapshotID, c.chunks.bindSources(chunkSources))
+	startTime := time.Now()
+	if err := c.chunks.downloadChunks(c.ctx, manifest.ChunkDigests(), sources); err != nil {
+		return nil, err
+	}
+	downloadTime := time.Since(startTime)
+	source, err := snapshot.OpenPacked(c.ctx, snapshotID, manifest, c.chunks.bindSources(sources))
 	if err != nil {
 		return nil, err
 	}
-	return rehearsal.NewFleet(source)
+	fleet, err := rehearsal.NewFleet(source)
+	if err != nil {
+		return nil, err
+	}
+	decodeTime := time.Since(startTime) - downloadTime
+	c.lastDownloadTime.Store(int64(downloadTime))
+	c.lastDecodeTime.Store(int64(decodeTime))
+	c.logger.Info("snapshot loaded", "snapshot", snapshotID, "hosts", manifest.HostCount,
+		"download_seconds", downloadTime.Seconds(), "decode_seconds", decodeTime.Seconds())
+	return fleet, nil
 }
 
 func (c *fleetCache) evictDownTo(limitBytes int64, minFleetCount int) {

@@ -13,6 +13,8 @@ const (
 	controlCachePercent    = 35
 	fleetCachePercent      = 15
 	checkpointStorePercent = 10
+	// Chunks that await their write to disk mostly belong to a loaded snapshot, and then cost nothing more.
+	unwrittenChunkPercent = 25
 	// Live memory above evictionPercent is taken from the caches.
 	evictionPercent = 65
 	// Above abortPercent, with the caches empty, the worker sheds work.
@@ -60,6 +62,7 @@ func (w *Worker) enforceMemoryLimit() {
 		usage := readMemoryUsage()
 		if usage.collectionCount != handledCollection {
 			handledCollection = usage.collectionCount
+			excludeFromCollectorHeadroom(w.chunks.cache.PinnedBytes(), usage.liveBytes)
 			w.resizeCaches(w.config.ComputeMemoryShare(evictionPercent) - usage.liveBytes)
 		}
 		isExhausted := usage.liveBytes > w.config.ComputeMemoryShare(abortPercent) && w.countBusyCores() > 0

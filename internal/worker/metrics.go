@@ -4,6 +4,8 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -32,6 +34,11 @@ func newMetrics(w *Worker) *metrics {
 	addCounter("checkpoint_copies_total", "Checkpoint copies stored on peers.", counters.ReplicatedCheckpoints.Load)
 	addCounter("peer_chunk_bytes_total", "Snapshot bytes fetched from peers.", w.chunks.peerBytes.Load)
 	addCounter("server_chunk_bytes_total", "Snapshot bytes fetched from servers.", w.chunks.serverBytes.Load)
+	addDuration := func(name, help string, duration *atomic.Int64) {
+		registry.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return time.Duration(duration.Load()).Seconds() })
+	}
+	addDuration("snapshot_download_seconds", "Time to obtain the chunks of the snapshot that was loaded last.", &w.fleets.lastDownloadTime)
+	addDuration("snapshot_decode_seconds", "Time to decode and prepare the snapshot that was loaded last.", &w.fleets.lastDecodeTime)
 	addCounter("peer_sent_bytes_total", "Bytes sent to peers.", w.node.Transport().SentBytes)
 	registry.AddGauge("peer_connections", "Open connections to peers.", w.node.Transport().ConnectionCount)
 	registry.AddGauge("partitions", "Partitions hosted now.", w.node.PartitionCount)

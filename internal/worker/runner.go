@@ -38,7 +38,7 @@ func (w *Worker) loadPeerModel(ctx context.Context, encoded []byte, account *cpu
 	if err := w.checkAdmission(); err != nil {
 		return sim.Model{}, nil, err
 	}
-	fleet, err := w.fleets.getFleet(ctx, description.Request.SnapshotID, []string{description.Coordinator})
+	fleet, err := w.fleets.getFleet(ctx, description.Request.SnapshotID, chunkSources{{Addresses: []string{description.Coordinator}}})
 	if err != nil {
 		return sim.Model{}, nil, retryableError{err} // The coordinator could load the snapshot.
 	}

@@ -87,7 +87,10 @@ func Start(config Config) (*Worker, error) {
 	if len(config.Servers) == 0 {
 		return nil, errors.New("worker has no server address")
 	}
-	cache, err := chunkcache.Open(filepath.Join(config.DataDirectory, "chunks"), config.ChunkCacheBytes)
+	cache, err := chunkcache.Open(chunkcache.Config{
+		Directory: filepath.Join(config.DataDirectory, "chunks"), DiskLimitBytes: config.ChunkCacheBytes,
+		UnwrittenLimitBytes: config.ComputeMemoryShare(unwrittenChunkPercent),
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +108,7 @@ func Start(config Config) (*Worker, error) {
 	}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
 	w.chunks.firstServer.Store(rand.Int64N(int64(len(config.Servers))))
-	w.fleets = newFleetCache(w.ctx, w.chunks, config.ComputeMemoryShare(fleetCachePercent))
+	w.fleets = newFleetCache(w.ctx, w.chunks, config.ComputeMemoryShare(fleetCachePercent), config.Logger)
 	w.node = distributed.New(distributed.Config{
 		Listener: config.Listener, Address: config.Address, Identity: config.Identity, Meter: w.meter, Logger: config.Logger,
 		LoadModel: w.loadPeerModel, ServeChunk: w.chunks.getChunk, ServeDelegation: w.serveReplicate, ClassifyError: classifyError,

@@ -90,7 +90,7 @@ func TestChunksComeFromPeersFirst(t *testing.T) {
 	for _, parent := range []*Worker{idleParent, idleParent, deadParent} {
 		leader := rootLeader.startSibling()
 		leader.startWorker()
-		leader.assignTask("a", &twinv1.Assignment{ChunkSources: []string{parent.config.Address, root.config.Address}})
+		leader.assignTask("a", &twinv1.Assignment{ChunkSources: chunkSources{{Addresses: []string{parent.config.Address, root.config.Address}}}})
 		leaders = append(leaders, leader)
 	}
 	for _, leader := range leaders {

@@ -164,7 +164,7 @@ type PeerRequest_Start struct {
 }
 
 type PeerRequest_FetchChunk struct {
-	// Answered by chunk.
+	// Answered by ack, and then a stream message that is the blob itself.
 	FetchChunk *PeerChunkRequest `protobuf:"bytes,3,opt,name=fetch_chunk,json=fetchChunk,proto3,oneof"`
 }
 
@@ -218,7 +218,6 @@ type PeerResponse struct {
 	//	*PeerResponse_Ack
 	//	*PeerResponse_Failure
 	//	*PeerResponse_PartitionReport
-	//	*PeerResponse_Chunk
 	//	*PeerResponse_Checkpoint
 	//	*PeerResponse_IdleCores
 	//	*PeerResponse_DelegatedResult
@@ -293,15 +292,6 @@ func (x *PeerResponse) GetPartitionReport() *PartitionReport {
 	return nil
 }
 
-func (x *PeerResponse) GetChunk() []byte {
-	if x != nil {
-		if x, ok := x.Message.(*PeerResponse_Chunk); ok {
-			return x.Chunk
-		}
-	}
-	return nil
-}
-
 func (x *PeerResponse) GetCheckpoint() *RunCheckpoint {
 	if x != nil {
 		if x, ok := x.Message.(*PeerResponse_Checkpoint); ok {
@@ -352,10 +342,6 @@ type PeerResponse_PartitionReport struct {
 	PartitionReport *PartitionReport `protobuf:"bytes,3,opt,name=partition_report,json=partitionReport,proto3,oneof"`
 }
 
-type PeerResponse_Chunk struct {
-	Chunk []byte `protobuf:"bytes,4,opt,name=chunk,proto3,oneof"`
-}
-
 type PeerResponse_Checkpoint struct {
 	Checkpoint *RunCheckpoint `protobuf:"bytes,5,opt,name=checkpoint,proto3,oneof"`
 }
@@ -373,8 +359,6 @@ func (*PeerResponse_Ack) isPeerResponse_Message() {}
 func (*PeerResponse_Failure) isPeerResponse_Message() {}
 
 func (*PeerResponse_PartitionReport) isPeerResponse_Message() {}
-
-func (*PeerResponse_Chunk) isPeerResponse_Message() {}
 
 func (*PeerResponse_Checkpoint) isPeerResponse_Message() {}
 
@@ -799,12 +783,11 @@ const file_twin_v1_peer_proto_rawDesc = "" +
 	"\x10count_idle_cores\x18\a \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x0ecountIdleCores\x12'\n" +
 	"\x0edelegated_work\x18\n" +
 	" \x01(\fH\x00R\rdelegatedWorkB\t\n" +
-	"\amessage\"\x84\x03\n" +
+	"\amessage\"\xec\x02\n" +
 	"\fPeerResponse\x12'\n" +
 	"\x03ack\x18\x01 \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x03ack\x120\n" +
 	"\afailure\x18\x02 \x01(\v2\x14.twin.v1.PeerFailureH\x00R\afailure\x12E\n" +
-	"\x10partition_report\x18\x03 \x01(\v2\x18.twin.v1.PartitionReportH\x00R\x0fpartitionReport\x12\x16\n" +
-	"\x05chunk\x18\x04 \x01(\fH\x00R\x05chunk\x128\n" +
+	"\x10partition_report\x18\x03 \x01(\v2\x18.twin.v1.PartitionReportH\x00R\x0fpartitionReport\x128\n" +
 	"\n" +
 	"checkpoint\x18\x05 \x01(\v2\x16.twin.v1.RunCheckpointH\x00R\n" +
 	"checkpoint\x12\x1f\n" +
@@ -907,7 +890,6 @@ func file_twin_v1_peer_proto_init() {
 		(*PeerResponse_Ack)(nil),
 		(*PeerResponse_Failure)(nil),
 		(*PeerResponse_PartitionReport)(nil),
-		(*PeerResponse_Chunk)(nil),
 		(*PeerResponse_Checkpoint)(nil),
 		(*PeerResponse_IdleCores)(nil),
 		(*PeerResponse_DelegatedResult)(nil),

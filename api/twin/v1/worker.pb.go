@@ -855,9 +855,9 @@ type Assignment struct {
 	// Other workers, most preferred first. The worker uses a prefix; the rest
 	// replace peers that fail. List about max(partitions, 16) + 4.
 	Peers []*Peer `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`
-	// The worker's ancestors in the snapshot distribution tree, nearest first
-	// (peertree.Tree.ListAncestors). Chunks come from servers when it is empty.
-	ChunkSources []string `protobuf:"bytes,9,rep,name=chunk_sources,json=chunkSources,proto3" json:"chunk_sources,omitempty"`
+	// One entry per stripe of the snapshot's chunks (peertree.SelectStripe). There are
+	// none if the worker has reported the snapshot as loaded.
+	ChunkSources []*ChunkSources `protobuf:"bytes,20,rep,name=chunk_sources,json=chunkSources,proto3" json:"chunk_sources,omitempty"`
 	// Idle cores of the assigned worker, besides the task's own, that it may use.
 	FreeCores uint32 `protobuf:"varint,10,opt,name=free_cores,json=freeCores,proto3" json:"free_cores,omitempty"`
 	// When a task is assigned again, the last TaskProgress.checkpoint_holders of
@@ -953,7 +953,7 @@ func (x *Assignment) GetPeers() []*Peer {
 	return nil
 }
 
-func (x *Assignment) GetChunkSources() []string {
+func (x *Assignment) GetChunkSources() []*ChunkSources {
 	if x != nil {
 		return x.ChunkSources
 	}
@@ -974,6 +974,52 @@ func (x *Assignment) GetCheckpointHolders() []string {
 	return nil
 }
 
+// ChunkSources lists a worker's ancestors in one snapshot distribution tree, nearest
+// first. Chunks come from the servers if it is empty.
+type ChunkSources struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkSources) Reset() {
+	*x = ChunkSources{}
+	mi := &file_twin_v1_worker_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkSources) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkSources) ProtoMessage() {}
+
+func (x *ChunkSources) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_worker_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkSources.ProtoReflect.Descriptor instead.
+func (*ChunkSources) Descriptor() ([]byte, []int) {
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ChunkSources) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 // Cancellation stops a task. The worker answers with a TaskResult, which carries
 // the CPU time used. An unknown task_id is ignored.
 type Cancellation struct {
@@ -985,7 +1031,7 @@ type Cancellation struct {
 
 func (x *Cancellation) Reset() {
 	*x = Cancellation{}
-	mi := &file_twin_v1_worker_proto_msgTypes[9]
+	mi := &file_twin_v1_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1043,7 @@ func (x *Cancellation) String() string {
 func (*Cancellation) ProtoMessage() {}
 
 func (x *Cancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[9]
+	mi := &file_twin_v1_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1056,7 @@ func (x *Cancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
 func (*Cancellation) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{9}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Cancellation) GetTaskId() string {
@@ -1046,7 +1092,7 @@ type TaskProgress struct {
 
 func (x *TaskProgress) Reset() {
 	*x = TaskProgress{}
-	mi := &file_twin_v1_worker_proto_msgTypes[10]
+	mi := &file_twin_v1_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1104,7 @@ func (x *TaskProgress) String() string {
 func (*TaskProgress) ProtoMessage() {}
 
 func (x *TaskProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[10]
+	mi := &file_twin_v1_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1117,7 @@ func (x *TaskProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskProgress.ProtoReflect.Descriptor instead.
 func (*TaskProgress) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{10}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TaskProgress) GetTask() *TaskIdentity {
@@ -1172,7 +1218,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_twin_v1_worker_proto_msgTypes[11]
+	mi := &file_twin_v1_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1230,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[11]
+	mi := &file_twin_v1_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1243,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{11}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TaskResult) GetTask() *TaskIdentity {
@@ -1259,7 +1305,7 @@ type ResultAck struct {
 
 func (x *ResultAck) Reset() {
 	*x = ResultAck{}
-	mi := &file_twin_v1_worker_proto_msgTypes[12]
+	mi := &file_twin_v1_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1317,7 @@ func (x *ResultAck) String() string {
 func (*ResultAck) ProtoMessage() {}
 
 func (x *ResultAck) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[12]
+	mi := &file_twin_v1_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1330,7 @@ func (x *ResultAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultAck.ProtoReflect.Descriptor instead.
 func (*ResultAck) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{12}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ResultAck) GetTaskId() string {
@@ -1308,7 +1354,7 @@ type TaskFailure struct {
 
 func (x *TaskFailure) Reset() {
 	*x = TaskFailure{}
-	mi := &file_twin_v1_worker_proto_msgTypes[13]
+	mi := &file_twin_v1_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1366,7 @@ func (x *TaskFailure) String() string {
 func (*TaskFailure) ProtoMessage() {}
 
 func (x *TaskFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[13]
+	mi := &file_twin_v1_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1379,7 @@ func (x *TaskFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskFailure.ProtoReflect.Descriptor instead.
 func (*TaskFailure) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{13}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TaskFailure) GetKind() FailureKind {
@@ -1378,7 +1424,7 @@ type AnalysisRequest struct {
 
 func (x *AnalysisRequest) Reset() {
 	*x = AnalysisRequest{}
-	mi := &file_twin_v1_worker_proto_msgTypes[14]
+	mi := &file_twin_v1_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1436,7 @@ func (x *AnalysisRequest) String() string {
 func (*AnalysisRequest) ProtoMessage() {}
 
 func (x *AnalysisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[14]
+	mi := &file_twin_v1_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1449,7 @@ func (x *AnalysisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnalysisRequest.ProtoReflect.Descriptor instead.
 func (*AnalysisRequest) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{14}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AnalysisRequest) GetId() uint64 {
@@ -1437,7 +1483,7 @@ type Analysis struct {
 
 func (x *Analysis) Reset() {
 	*x = Analysis{}
-	mi := &file_twin_v1_worker_proto_msgTypes[15]
+	mi := &file_twin_v1_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1495,7 @@ func (x *Analysis) String() string {
 func (*Analysis) ProtoMessage() {}
 
 func (x *Analysis) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[15]
+	mi := &file_twin_v1_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1508,7 @@ func (x *Analysis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Analysis.ProtoReflect.Descriptor instead.
 func (*Analysis) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{15}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Analysis) GetSnapshotId() string {
@@ -1522,7 +1568,7 @@ type AnalysisResponse struct {
 
 func (x *AnalysisResponse) Reset() {
 	*x = AnalysisResponse{}
-	mi := &file_twin_v1_worker_proto_msgTypes[16]
+	mi := &file_twin_v1_worker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1580,7 @@ func (x *AnalysisResponse) String() string {
 func (*AnalysisResponse) ProtoMessage() {}
 
 func (x *AnalysisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[16]
+	mi := &file_twin_v1_worker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1593,7 @@ func (x *AnalysisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnalysisResponse.ProtoReflect.Descriptor instead.
 func (*AnalysisResponse) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{16}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AnalysisResponse) GetId() uint64 {
@@ -1588,7 +1634,7 @@ type FetchChunkRequest struct {
 
 func (x *FetchChunkRequest) Reset() {
 	*x = FetchChunkRequest{}
-	mi := &file_twin_v1_worker_proto_msgTypes[17]
+	mi := &file_twin_v1_worker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1646,7 @@ func (x *FetchChunkRequest) String() string {
 func (*FetchChunkRequest) ProtoMessage() {}
 
 func (x *FetchChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[17]
+	mi := &file_twin_v1_worker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1659,7 @@ func (x *FetchChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchChunkRequest.ProtoReflect.Descriptor instead.
 func (*FetchChunkRequest) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{17}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FetchChunkRequest) GetDigest() string {
@@ -1632,7 +1678,7 @@ type FetchChunkResponse struct {
 
 func (x *FetchChunkResponse) Reset() {
 	*x = FetchChunkResponse{}
-	mi := &file_twin_v1_worker_proto_msgTypes[18]
+	mi := &file_twin_v1_worker_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1690,7 @@ func (x *FetchChunkResponse) String() string {
 func (*FetchChunkResponse) ProtoMessage() {}
 
 func (x *FetchChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[18]
+	mi := &file_twin_v1_worker_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1703,7 @@ func (x *FetchChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchChunkResponse.ProtoReflect.Descriptor instead.
 func (*FetchChunkResponse) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{18}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FetchChunkResponse) GetData() []byte {
@@ -1722,7 +1768,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x04Peer\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"free_cores\x18\x02 \x01(\rR\tfreeCores\"\xfe\x02\n" +
+	"free_cores\x18\x02 \x01(\rR\tfreeCores\"\x9b\x03\n" +
 	"\n" +
 	"Assignment\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.twin.v1.TaskIdentityR\x04task\x12\x1f\n" +
@@ -1735,12 +1781,15 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"partitions\x12\x19\n" +
 	"\bno_reuse\x18\x06 \x01(\bR\anoReuse\x12\x14\n" +
 	"\x05speed\x18\a \x01(\x01R\x05speed\x12#\n" +
-	"\x05peers\x18\b \x03(\v2\r.twin.v1.PeerR\x05peers\x12#\n" +
-	"\rchunk_sources\x18\t \x03(\tR\fchunkSources\x12\x1d\n" +
+	"\x05peers\x18\b \x03(\v2\r.twin.v1.PeerR\x05peers\x12:\n" +
+	"\rchunk_sources\x18\x14 \x03(\v2\x15.twin.v1.ChunkSourcesR\fchunkSources\x12\x1d\n" +
 	"\n" +
 	"free_cores\x18\n" +
 	" \x01(\rR\tfreeCores\x12-\n" +
-	"\x12checkpoint_holders\x18\v \x03(\tR\x11checkpointHolders\"'\n" +
+	"\x12checkpoint_holders\x18\v \x03(\tR\x11checkpointHoldersJ\x04\b\t\x10\n" +
+	"\",\n" +
+	"\fChunkSources\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"'\n" +
 	"\fCancellation\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\tR\x06taskId\"\x9a\x03\n" +
 	"\fTaskProgress\x12)\n" +
@@ -1826,7 +1875,7 @@ func file_twin_v1_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_twin_v1_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twin_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_twin_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_twin_v1_worker_proto_goTypes = []any{
 	(TaskKind)(0),              // 0: twin.v1.TaskKind
 	(FailureKind)(0),           // 1: twin.v1.FailureKind
@@ -1839,46 +1888,48 @@ var file_twin_v1_worker_proto_goTypes = []any{
 	(*TaskIdentity)(nil),       // 8: twin.v1.TaskIdentity
 	(*Peer)(nil),               // 9: twin.v1.Peer
 	(*Assignment)(nil),         // 10: twin.v1.Assignment
-	(*Cancellation)(nil),       // 11: twin.v1.Cancellation
-	(*TaskProgress)(nil),       // 12: twin.v1.TaskProgress
-	(*TaskResult)(nil),         // 13: twin.v1.TaskResult
-	(*ResultAck)(nil),          // 14: twin.v1.ResultAck
-	(*TaskFailure)(nil),        // 15: twin.v1.TaskFailure
-	(*AnalysisRequest)(nil),    // 16: twin.v1.AnalysisRequest
-	(*Analysis)(nil),           // 17: twin.v1.Analysis
-	(*AnalysisResponse)(nil),   // 18: twin.v1.AnalysisResponse
-	(*FetchChunkRequest)(nil),  // 19: twin.v1.FetchChunkRequest
-	(*FetchChunkResponse)(nil), // 20: twin.v1.FetchChunkResponse
+	(*ChunkSources)(nil),       // 11: twin.v1.ChunkSources
+	(*Cancellation)(nil),       // 12: twin.v1.Cancellation
+	(*TaskProgress)(nil),       // 13: twin.v1.TaskProgress
+	(*TaskResult)(nil),         // 14: twin.v1.TaskResult
+	(*ResultAck)(nil),          // 15: twin.v1.ResultAck
+	(*TaskFailure)(nil),        // 16: twin.v1.TaskFailure
+	(*AnalysisRequest)(nil),    // 17: twin.v1.AnalysisRequest
+	(*Analysis)(nil),           // 18: twin.v1.Analysis
+	(*AnalysisResponse)(nil),   // 19: twin.v1.AnalysisResponse
+	(*FetchChunkRequest)(nil),  // 20: twin.v1.FetchChunkRequest
+	(*FetchChunkResponse)(nil), // 21: twin.v1.FetchChunkResponse
 }
 var file_twin_v1_worker_proto_depIdxs = []int32{
 	4,  // 0: twin.v1.SessionRequest.heartbeat:type_name -> twin.v1.Heartbeat
-	13, // 1: twin.v1.SessionRequest.result:type_name -> twin.v1.TaskResult
-	18, // 2: twin.v1.SessionRequest.analysis_response:type_name -> twin.v1.AnalysisResponse
+	14, // 1: twin.v1.SessionRequest.result:type_name -> twin.v1.TaskResult
+	19, // 2: twin.v1.SessionRequest.analysis_response:type_name -> twin.v1.AnalysisResponse
 	5,  // 3: twin.v1.SessionResponse.heartbeat_ack:type_name -> twin.v1.HeartbeatAck
 	7,  // 4: twin.v1.SessionResponse.redirect:type_name -> twin.v1.Redirect
 	10, // 5: twin.v1.SessionResponse.assignment:type_name -> twin.v1.Assignment
-	11, // 6: twin.v1.SessionResponse.cancellation:type_name -> twin.v1.Cancellation
-	14, // 7: twin.v1.SessionResponse.result_ack:type_name -> twin.v1.ResultAck
+	12, // 6: twin.v1.SessionResponse.cancellation:type_name -> twin.v1.Cancellation
+	15, // 7: twin.v1.SessionResponse.result_ack:type_name -> twin.v1.ResultAck
 	6,  // 8: twin.v1.SessionResponse.probe:type_name -> twin.v1.Probe
-	16, // 9: twin.v1.SessionResponse.analysis_request:type_name -> twin.v1.AnalysisRequest
-	12, // 10: twin.v1.Heartbeat.tasks:type_name -> twin.v1.TaskProgress
+	17, // 9: twin.v1.SessionResponse.analysis_request:type_name -> twin.v1.AnalysisRequest
+	13, // 10: twin.v1.Heartbeat.tasks:type_name -> twin.v1.TaskProgress
 	0,  // 11: twin.v1.TaskIdentity.kind:type_name -> twin.v1.TaskKind
 	8,  // 12: twin.v1.Assignment.task:type_name -> twin.v1.TaskIdentity
 	9,  // 13: twin.v1.Assignment.peers:type_name -> twin.v1.Peer
-	8,  // 14: twin.v1.TaskProgress.task:type_name -> twin.v1.TaskIdentity
-	8,  // 15: twin.v1.TaskResult.task:type_name -> twin.v1.TaskIdentity
-	15, // 16: twin.v1.TaskResult.failure:type_name -> twin.v1.TaskFailure
-	1,  // 17: twin.v1.TaskFailure.kind:type_name -> twin.v1.FailureKind
-	17, // 18: twin.v1.AnalysisRequest.analysis:type_name -> twin.v1.Analysis
-	2,  // 19: twin.v1.WorkerService.Session:input_type -> twin.v1.SessionRequest
-	19, // 20: twin.v1.WorkerService.FetchChunk:input_type -> twin.v1.FetchChunkRequest
-	3,  // 21: twin.v1.WorkerService.Session:output_type -> twin.v1.SessionResponse
-	20, // 22: twin.v1.WorkerService.FetchChunk:output_type -> twin.v1.FetchChunkResponse
-	21, // [21:23] is the sub-list for method output_type
-	19, // [19:21] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	11, // 14: twin.v1.Assignment.chunk_sources:type_name -> twin.v1.ChunkSources
+	8,  // 15: twin.v1.TaskProgress.task:type_name -> twin.v1.TaskIdentity
+	8,  // 16: twin.v1.TaskResult.task:type_name -> twin.v1.TaskIdentity
+	16, // 17: twin.v1.TaskResult.failure:type_name -> twin.v1.TaskFailure
+	1,  // 18: twin.v1.TaskFailure.kind:type_name -> twin.v1.FailureKind
+	18, // 19: twin.v1.AnalysisRequest.analysis:type_name -> twin.v1.Analysis
+	2,  // 20: twin.v1.WorkerService.Session:input_type -> twin.v1.SessionRequest
+	20, // 21: twin.v1.WorkerService.FetchChunk:input_type -> twin.v1.FetchChunkRequest
+	3,  // 22: twin.v1.WorkerService.Session:output_type -> twin.v1.SessionResponse
+	21, // 23: twin.v1.WorkerService.FetchChunk:output_type -> twin.v1.FetchChunkResponse
+	22, // [22:24] is the sub-list for method output_type
+	20, // [20:22] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_twin_v1_worker_proto_init() }
@@ -1906,7 +1957,7 @@ func file_twin_v1_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twin_v1_worker_proto_rawDesc), len(file_twin_v1_worker_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

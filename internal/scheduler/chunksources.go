@@ -1,0 +1,29 @@
+package scheduler
+
+import (
+	"slices"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/peertree"
+)
+
+// listChunkSources returns w's ancestors in each distribution tree, or nil if w has loaded the snapshot.
+func (s *Scheduler) listChunkSources(w *worker, snapshotID string) []*twinv1.ChunkSources {
+	if slices.Contains(w.heartbeat.GetSnapshotIds(), snapshotID) {
+		return nil
+	}
+	if s.tree == nil {
+		var addresses []string
+		for _, member := range s.workers {
+			if member.isEligible {
+				addresses = append(addresses, member.address)
+			}
+		}
+		s.tree = peertree.New(addresses)
+	}
+	sources := make([]*twinv1.ChunkSources, peertree.StripeCount)
+	for stripe := range sources {
+		sources[stripe] = &twinv1.ChunkSources{Addresses: s.tree.ListAncestors(w.address, stripe)}
+	}
+	return sources
+}
