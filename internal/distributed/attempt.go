@@ -32,9 +32,9 @@ type attempt struct {
 	cancel            context.CancelCauseFunc
 	addresses         []string
 	workers           []string
-	assignment        []int
 	encodedAssignment []byte
 	resume            *timewarp.Checkpoint
+	resumedEventCount int64
 	// resumeSlices holds the slice of resume for each of workers.
 	resumeSlices [][]byte
 
@@ -54,26 +54,25 @@ type attempt struct {
 func (r *run) newAttempt(ctx context.Context, number uint32) *attempt {
 	defer r.job.Account.StartActivities(1)()
 	addresses := r.job.PlacePartitions(r.isUsable)
-	costs := r.job.Costs
-	if r.checkpoint != nil {
-		costs = r.recentProfile.EstimateCosts()
+	if r.checkpoint == nil {
+		r.assignment = partitioning.Assign(&r.job.Model, len(addresses), r.job.Costs)
+	} else {
+		r.assignment = partitioning.Reassign(r.assignment, len(addresses), r.recentProfile.EstimateCosts())
 	}
 	a := &attempt{
 		run: r, number: number, addresses: addresses, resume: r.checkpoint,
-		workers:        slices.Compact(slices.Sorted(slices.Values(addresses))),
-		assignment:     partitioning.Assign(&r.job.Model, len(addresses), costs),
-		allReady:       make(chan struct{}),
-		stats:          make([]sim.Stats, len(addresses)),
-		partsByCutTime: map[int64][][]byte{},
+		workers:           slices.Compact(slices.Sorted(slices.Values(addresses))),
+		encodedAssignment: partitioning.EncodeAssignment(r.assignment),
+		resumedEventCount: r.checkpointProfile.CountEvents(),
+		allReady:          make(chan struct{}),
+		stats:             make([]sim.Stats, len(addresses)),
+		partsByCutTime:    map[int64][][]byte{},
 	}
 	a.ctx, a.cancel = context.WithCancelCause(ctx)
 	a.unreadyCount.Store(int64(len(a.workers)))
 	r.outcome.PartitionCount, r.outcome.WorkerCount = len(addresses), len(a.workers)
 	if r.job.OnProgress != nil {
 		r.job.OnProgress(r.gvt, a.workers)
-	}
-	for _, partition := range a.assignment {
-		a.encodedAssignment = wire.AppendUint(a.encodedAssignment, partition)
 	}
 	if a.resume != nil {
 		a.resumeSlices = a.resume.EncodeSlices(&r.job.Model, a.listWorkerIndexByLP(), len(a.workers))
@@ -113,7 +112,7 @@ func (a *attempt) execute() error {
 	if len(a.results) == len(a.addresses) {
 		return nil
 	}
-	a.recordCommitted(countEvents(a.checkpoint))
+	a.recordCommitted(a.checkpointProfile.CountEvents())
 	return context.Cause(a.ctx)
 }
 
@@ -270,24 +269,14 @@ func (a *attempt) sumOwnStats() (total sim.Stats) {
 	for _, stats := range a.stats {
 		total.Add(stats)
 	}
-	total.EventsExecuted = max(total.EventsExecuted-countEvents(a.resume), 0)
-	return total
-}
-
-// countEvents returns the number of events before checkpoint, which may be nil.
-func countEvents(checkpoint *timewarp.Checkpoint) (total int64) {
-	if checkpoint != nil {
-		for _, eventCount := range checkpoint.ListEventCounts() {
-			total += eventCount
-		}
-	}
+	total.EventsExecuted = max(total.EventsExecuted-a.resumedEventCount, 0)
 	return total
 }
 
 // recordCommitted notes that the run had committed eventCount events when the attempt ended.
 func (a *attempt) recordCommitted(eventCount int64) {
 	if len(a.workers) > 1 {
-		a.outcome.MultiWorkerEventCount += eventCount - countEvents(a.resume)
+		a.outcome.MultiWorkerEventCount += eventCount - a.resumedEventCount
 	}
 }
 

@@ -13,8 +13,8 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/cpumeter"
 	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/sim/partitioning"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
-	"github.com/kobaltline/twin/internal/sim/wire"
 	"github.com/kobaltline/twin/internal/transport"
 )
 
@@ -145,12 +145,7 @@ func (h *hostedAttempt) decodePlan() (err error) {
 	if h.model, h.releaseModel, err = h.node.config.LoadModel(h.ctx, h.plan.GetModelDescription(), h.account); err != nil {
 		return err
 	}
-	reader := wire.NewReader(h.plan.GetAssignment())
-	h.layout.Assignment = make([]int, h.model.LPCount)
-	for id := range h.layout.Assignment {
-		h.layout.Assignment[id] = int(reader.ReadUint())
-	}
-	if err := reader.Finish(); err != nil {
+	if h.layout.Assignment, err = partitioning.DecodeAssignment(h.plan.GetAssignment(), h.model.LPCount); err != nil {
 		return fmt.Errorf("decode assignment of %d LPs: %w", h.model.LPCount, err)
 	}
 	if slice := h.plan.GetCheckpointSlice(); len(slice) > 0 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/sim"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 // reviewLayout requests a checkpoint ahead of the interval when the run should be
 // split or has a hot partition. It returns when the attempt ends.
 func (a *attempt) reviewLayout() {
-	executedCounts := make([]int64, len(a.addresses))
+	reviewedStats := make([]sim.Stats, len(a.addresses))
 	// A hot partition that no checkpoint can fix causes ever fewer checkpoints.
 	hotReviewCount, requiredCount := 0, 1
 	for {
@@ -35,7 +36,7 @@ func (a *attempt) reviewLayout() {
 			a.isSplitPending.Store(true)
 			a.isCheckpointRequested.Store(true)
 		}
-		if !a.job.DisableRebalancing && a.hasHotPartition(executedCounts) {
+		if !a.job.DisableRebalancing && a.hasHotPartition(reviewedStats) {
 			if hotReviewCount++; hotReviewCount == requiredCount {
 				requiredCount *= 2
 				a.isCheckpointRequested.Store(true)
@@ -44,15 +45,20 @@ func (a *attempt) reviewLayout() {
 	}
 }
 
-// hasHotPartition compares the events executed since executedCounts, and updates those.
-func (a *attempt) hasHotPartition(executedCounts []int64) bool {
+// hasHotPartition compares the events executed since reviewedStats, and updates those. It waits
+// for a new report of every partition, or the first to report would look hot.
+func (a *attempt) hasHotPartition(reviewedStats []sim.Stats) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	var total, maximum int64
 	for index, stats := range a.stats {
-		recent := stats.EventsExecuted - executedCounts[index]
-		total, maximum, executedCounts[index] = total+recent, max(maximum, recent), stats.EventsExecuted
+		if stats.GVTRounds == reviewedStats[index].GVTRounds {
+			return false
+		}
+		recent := stats.EventsExecuted - reviewedStats[index].EventsExecuted
+		total, maximum = total+recent, max(maximum, recent)
 	}
+	copy(reviewedStats, a.stats)
 	return maximum*int64(len(a.stats)) > hotPartitionFactor*total
 }
 

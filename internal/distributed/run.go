@@ -79,12 +79,16 @@ type run struct {
 	id          uint64
 	replicator  *replicator
 	failedPeers map[string]bool
+	// assignment holds the partition of each LP in the current attempt.
+	assignment []int
 
 	// mutex guards the fields below, and the report state of the current attempt.
 	mutex   sync.Mutex
 	outcome Outcome
 	// checkpoint is the latest complete checkpoint, or nil.
 	checkpoint *timewarp.Checkpoint
+	// checkpointProfile covers the run from time 0 to checkpoint.
+	checkpointProfile partitioning.Profile
 	// recentProfile covers the interval from profileBaseline to checkpoint. The interval
 	// spans several checkpoints if it takes that many to become significant.
 	recentProfile, profileBaseline partitioning.Profile
@@ -170,23 +174,20 @@ func (r *run) adoptCheckpoint(parts [][]byte, attemptCount int) error {
 	if err != nil {
 		return err
 	}
-	profile := buildProfile(checkpoint)
+	profile := partitioning.Profile{SampledNanoseconds: checkpoint.ListCosts(), EventCounts: checkpoint.ListEventCounts()}
 	if len(profile.EventCounts) != r.job.Model.LPCount {
 		return errors.New("checkpoint and model differ in LP count")
 	}
 	if r.recentProfile.IsSignificant(r.outcome.PartitionCount) {
-		r.profileBaseline = buildProfile(r.checkpoint)
+		r.profileBaseline = r.checkpointProfile
 	}
-	profile.Subtract(r.profileBaseline)
-	r.checkpoint, r.recentProfile, r.outcome.AttemptCount = checkpoint, profile, attemptCount
+	r.recentProfile = partitioning.Profile{SampledNanoseconds: slices.Clone(profile.SampledNanoseconds), EventCounts: slices.Clone(profile.EventCounts)}
+	r.recentProfile.Subtract(r.profileBaseline)
+	r.checkpoint, r.checkpointProfile, r.outcome.AttemptCount = checkpoint, profile, attemptCount
 	r.replicator.offerCheckpoint(&twinv1.RunCheckpoint{
 		Key: r.job.Replication.Key, CutTime: int64(checkpoint.Time), Parts: parts, AttemptCount: uint32(attemptCount),
 	})
 	return nil
-}
-
-func buildProfile(checkpoint *timewarp.Checkpoint) partitioning.Profile {
-	return partitioning.Profile{SampledNanoseconds: checkpoint.ListCosts(), EventCounts: checkpoint.ListEventCounts()}
 }
 
 // combineStats returns the statistics of two consecutive attempts.

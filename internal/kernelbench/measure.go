@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kobaltline/twin/internal/cpumeter"
@@ -122,6 +123,16 @@ func (b Benchmark) warmUpCluster(ctx context.Context, model sim.Model, account *
 	return err
 }
 
+// placePartitions drops the partition of a failed node if each partition had a node of its own,
+// as a worker does for a run that it has split. A node with two would halve the pace of all.
+func (b Benchmark) placePartitions(isUsable func(address string) bool) []string {
+	placement := distributed.PlaceRoundRobin(b.Cluster.addresses, b.PartitionCount)(isUsable)
+	if repeat := slices.Index(placement[1:], placement[0]); repeat >= 0 && b.PartitionCount <= len(b.Cluster.addresses) {
+		return placement[:1+repeat]
+	}
+	return placement
+}
+
 var errTimeLimit = errors.New("time limit reached")
 
 // executeOnCluster returns, at the time limit, an outcome that has only statistics.
@@ -135,7 +146,7 @@ func (b Benchmark) executeOnCluster(ctx context.Context, model sim.Model, accoun
 	lastAdvance := time.Now()
 	outcome, err := b.Cluster.node.Run(ctx, distributed.Job{
 		Model: model, ModelDescription: description, Settings: b.Settings, Account: account,
-		PlacePartitions:    distributed.PlaceRoundRobin(b.Cluster.addresses, b.PartitionCount),
+		PlacePartitions:    b.placePartitions,
 		DisableRebalancing: b.DisableRebalancing,
 		OnProgress: func(gvt sim.Time, _ []string) {
 			lastAdvance = time.Now()

@@ -466,7 +466,7 @@ type AttemptPlan struct {
 	ModelDescription []byte `protobuf:"bytes,3,opt,name=model_description,json=modelDescription,proto3" json:"model_description,omitempty"`
 	// The worker of each partition.
 	Addresses []string `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	// The partition of each LP, as consecutive varints.
+	// The partition of each LP, as partitioning.EncodeAssignment writes it.
 	Assignment []byte `protobuf:"bytes,5,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	// The receiver's slice of the checkpoint to resume from, if there is one.
 	CheckpointSlice []byte `protobuf:"bytes,6,opt,name=checkpoint_slice,json=checkpointSlice,proto3" json:"checkpoint_slice,omitempty"`

@@ -31,10 +31,13 @@ func (p Profile) Subtract(earlier Profile) {
 	}
 }
 
+// CountEvents returns the number of events of all LPs.
+func (p Profile) CountEvents() int64 { return sumValues(p.EventCounts) }
+
 // IsSignificant reports whether the profile has enough events for the sampled times
 // of partitionCount partitions to be trusted.
 func (p Profile) IsSignificant(partitionCount int) bool {
-	return sumValues(p.EventCounts) > 8*priorEventCount*int64(partitionCount)
+	return p.CountEvents() > 8*priorEventCount*int64(partitionCount)
 }
 
 func sumValues(values []int64) (total int64) {

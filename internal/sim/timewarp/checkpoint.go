@@ -1,7 +1,6 @@
 package timewarp
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -11,15 +10,21 @@ import (
 	"github.com/kobaltline/twin/internal/sim/wire"
 )
 
-const checkpointVersion = 1
+const (
+	checkpointVersion = 1
+	// maxCutRounds bounds how far a cut is ahead of GVT, in advances of the latest round.
+	maxCutRounds = 4
+)
 
 // Checkpoint is a committed cut of a run: the state of every LP before Time, and the events that
 // were sent before Time and are received at or after it. It does not depend on the partitioning.
 // It is immutable, so partitions can share it.
 type Checkpoint struct {
-	Time   sim.Time
-	lps    []lpCheckpoint
-	events []sim.Event
+	Time sim.Time
+	lps  []lpCheckpoint
+	// encodedEvents holds a reader of each part's events, which would be four times as large if decoded.
+	encodedEvents []wire.Reader
+	sizeBytes     int
 	// omittedLPCount is positive only in a slice of a checkpoint.
 	omittedLPCount int
 }
@@ -37,9 +42,28 @@ func (c lpCheckpoint) appendTo(buffer []byte) []byte {
 	return sim.AppendFailure(wire.AppendBytes(wire.AppendBytes(buffer, c.snapshot), c.records), c.failure)
 }
 
+func readLPCheckpoint(reader *wire.Reader) lpCheckpoint {
+	id := sim.LPID(reader.ReadBounded(math.MaxInt32))
+	return lpCheckpoint{
+		id: id, costNanoseconds: reader.ReadBounded(math.MaxInt64),
+		snapshot: reader.ReadBytes(), records: reader.ReadBytes(), failure: sim.ReadFailure(reader, id),
+	}
+}
+
 // RequestCheckpoint starts a checkpoint of the run with the next GVT round. It has an effect only on
 // partition 0. Every partition then passes its part to Options.OnCheckpoint, unless the run ends first.
 func (p *Partition) RequestCheckpoint() { p.checkpointRequested = p.index == 0 }
+
+// chooseCutTime returns the cut of a checkpoint that the round with the given result announces.
+func (g *gvtState) chooseCutTime(result *gvtSummary) sim.Time {
+	// A checkpoint undoes every step after its cut, so the cut follows the executed steps, as far as
+	// GVT will soon get.
+	gvt := max(result.minimum, g.bounds.minimum)
+	preferred := min(result.latestStep, gvt.Add(min(gvt-g.bounds.minimum, sim.Never/maxCutRounds)*maxCutRounds))
+	// No partition has treated a step at or after any horizon so far as safe. The cut is also later
+	// than GVT, so that every partition transmits its held output before GVT reaches the cut.
+	return max(result.horizon, g.bounds.horizon, max(gvt, preferred).Add(1))
+}
 
 // takeCheckpoint is called when GVT has reached cutTime and the round is drained, so that every
 // event sent before cutTime is final and has arrived.
@@ -99,7 +123,11 @@ func (p *Partition) listCrossingEvents(cutTime sim.Time) []sim.Event {
 			balances[*p.pool.Get(item)]++
 		}
 	}
-	return slices.DeleteFunc(events, func(event sim.Event) bool { return event.SendTime >= cutTime || balances[event] <= 0 })
+	return slices.DeleteFunc(events, func(event sim.Event) bool {
+		isCrossing := event.SendTime < cutTime && balances[event] > 0
+		delete(balances, event) // An event that was cancelled and sent again is listed twice.
+		return !isCrossing
+	})
 }
 
 // DecodeCheckpoint combines the parts of all partitions, in any order. It retains the parts.
@@ -107,7 +135,7 @@ func DecodeCheckpoint(parts [][]byte) (*Checkpoint, error) {
 	if len(parts) == 0 {
 		return nil, errors.New("checkpoint has no parts")
 	}
-	checkpoint, seen := &Checkpoint{}, make([]bool, len(parts))
+	checkpoint, seen, lpCounts, totalLPCount := &Checkpoint{}, make([]bool, len(parts)), make([]int, len(parts)), 0
 	for position, part := range parts {
 		reader, err := wire.Open(part, checkpointVersion)
 		if err != nil {
@@ -118,37 +146,55 @@ func DecodeCheckpoint(parts [][]byte) (*Checkpoint, error) {
 			return nil, fmt.Errorf("checkpoint part of partition %d of %d at time %d does not complete a set of %d parts",
 				index, count, cutTime, len(parts))
 		}
-		checkpoint.Time, seen[index] = cutTime, true
-		if err := checkpoint.readPart(&reader); err != nil {
+		checkpoint.Time, seen[index], lpCounts[position] = cutTime, true, reader.ReadCount(sim.SnapshotHeaderSize)
+		checkpoint.encodedEvents = append(checkpoint.encodedEvents, reader)
+		checkpoint.sizeBytes += len(part)
+		totalLPCount += lpCounts[position]
+	}
+	checkpoint.lps = make([]lpCheckpoint, totalLPCount)
+	hasLP := make([]bool, totalLPCount)
+	for position, lpCount := range lpCounts {
+		reader := &checkpoint.encodedEvents[position]
+		for range lpCount {
+			lp := readLPCheckpoint(reader)
+			if int(lp.id) >= totalLPCount || hasLP[lp.id] {
+				return nil, fmt.Errorf("checkpoint part %d: LP %d is repeated or not among %d LPs", position, lp.id, totalLPCount)
+			}
+			checkpoint.lps[lp.id], hasLP[lp.id] = lp, true
+		}
+		if err := validateEvents(*reader); err != nil {
 			return nil, fmt.Errorf("checkpoint part %d: %w", position, err)
 		}
 	}
-	slices.SortFunc(checkpoint.lps, func(a, b lpCheckpoint) int { return cmp.Compare(a.id, b.id) })
-	for index := range checkpoint.lps {
-		if id := checkpoint.lps[index].id; int(id) != index {
-			return nil, fmt.Errorf("checkpoint has LP %d where LP %d is expected", id, index)
-		}
-	}
-	// A publication appears in the part of every partition that has a subscriber.
-	slices.SortFunc(checkpoint.events, func(a, b sim.Event) int { return sim.CompareEvents(&a, &b) })
-	checkpoint.events = slices.Compact(checkpoint.events)
 	return checkpoint, nil
 }
 
-func (c *Checkpoint) readPart(reader *wire.Reader) error {
-	for range reader.ReadCount(sim.SnapshotHeaderSize) {
-		id := sim.LPID(reader.ReadBounded(math.MaxInt32))
-		c.lps = append(c.lps, lpCheckpoint{
-			id: id, costNanoseconds: reader.ReadBounded(math.MaxInt64),
-			snapshot: reader.ReadBytes(), records: reader.ReadBytes(), failure: sim.ReadFailure(reader, id),
-		})
-	}
+func validateEvents(reader wire.Reader) error {
+	var event sim.Event
 	for reader.Len() > 0 {
-		var event sim.Event
-		sim.ReadEvent(reader, &event)
-		c.events = append(c.events, event)
+		sim.ReadEvent(&reader, &event)
 	}
 	return reader.Err()
+}
+
+// iterateEvents yields each event once. The event is valid only during the call of yield.
+func (c *Checkpoint) iterateEvents(yield func(*sim.Event) bool) {
+	// A publication appears in the part of every partition that has a subscriber.
+	isYielded := map[sim.Event]bool{}
+	var event sim.Event
+	for _, reader := range c.encodedEvents {
+		for reader.Len() > 0 {
+			if sim.ReadEvent(&reader, &event); event.Target.IsTopic() {
+				if isYielded[event] {
+					continue
+				}
+				isYielded[event] = true
+			}
+			if !yield(&event) {
+				return
+			}
+		}
+	}
 }
 
 // ListCosts returns each LP's estimated execution time in nanoseconds from time 0 to the checkpoint.
@@ -176,8 +222,7 @@ func (p *Partition) restoreCheckpoint(checkpoint *Checkpoint) error {
 		}
 		p.stats.EventsExecuted += lp.Counters.EventCount
 	}
-	for index := range checkpoint.events {
-		event := &checkpoint.events[index]
+	for event := range checkpoint.iterateEvents {
 		if !p.model.HasTarget(event.Target) || event.ReceiveTime < checkpoint.Time {
 			return fmt.Errorf("checkpoint at time %d has an invalid event for target %d at time %d",
 				checkpoint.Time, event.Target, event.ReceiveTime)

@@ -20,14 +20,16 @@ func (c *Checkpoint) EncodeSlices(model *sim.Model, sliceByLP []int, sliceCount 
 		lpCounts[slice]++
 	}
 	for slice, lpCount := range lpCounts {
-		encoded[slice] = wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, c.Time), len(c.lps)-lpCount), lpCount)
+		expectedBytes := c.sizeBytes * lpCount / max(len(c.lps), 1)
+		buffer := make([]byte, 0, expectedBytes+expectedBytes/8)
+		encoded[slice] = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, c.Time), len(c.lps)-lpCount), lpCount)
 	}
 	for id, slice := range sliceByLP {
 		encoded[slice] = c.lps[id].appendTo(encoded[slice])
 	}
-	lastEvents := make([]*sim.Event, sliceCount)
-	for index := range c.events {
-		event := &c.events[index]
+	eventNumber, lastEventNumbers := 0, make([]int, sliceCount)
+	for event := range c.iterateEvents {
+		eventNumber++
 		receivers := []sim.LPID{event.Target.LP()}
 		if !model.HasTarget(event.Target) {
 			receivers[0] = 0 // Restoring that slice reports the event.
@@ -35,8 +37,8 @@ func (c *Checkpoint) EncodeSlices(model *sim.Model, sliceByLP []int, sliceCount 
 			receivers = model.Subscribers[event.Target.Topic()]
 		}
 		for _, id := range receivers {
-			if slice := sliceByLP[id]; lastEvents[slice] != event {
-				encoded[slice], lastEvents[slice] = sim.AppendEvent(encoded[slice], event), event
+			if slice := sliceByLP[id]; lastEventNumbers[slice] != eventNumber {
+				encoded[slice], lastEventNumbers[slice] = sim.AppendEvent(encoded[slice], event), eventNumber
 			}
 		}
 	}
@@ -54,7 +56,12 @@ func DecodeCheckpointSlice(data []byte) (*Checkpoint, error) {
 		return nil, fmt.Errorf("checkpoint slice: %w", err)
 	}
 	checkpoint := &Checkpoint{Time: sim.ReadTime(&reader), omittedLPCount: int(reader.ReadBounded(math.MaxInt32))}
-	if err := checkpoint.readPart(&reader); err != nil {
+	checkpoint.lps = make([]lpCheckpoint, reader.ReadCount(sim.SnapshotHeaderSize))
+	for index := range checkpoint.lps {
+		checkpoint.lps[index] = readLPCheckpoint(&reader)
+	}
+	checkpoint.encodedEvents = []wire.Reader{reader}
+	if err := validateEvents(reader); err != nil {
 		return nil, fmt.Errorf("checkpoint slice: %w", err)
 	}
 	return checkpoint, nil
@@ -73,9 +80,11 @@ func (c *Checkpoint) findLP(id sim.LPID) *lpCheckpoint {
 // Stats.EventsExecuted.
 func (c *Checkpoint) ListEventCounts() []int64 {
 	eventCounts := make([]int64, len(c.lps))
+	var process sim.Process
+	failure := &sim.Failure{}
 	for id, lp := range c.lps {
 		// Restoring a failed process reads its counters and needs no LP.
-		process := sim.Process{Records: lp.records, Failure: &sim.Failure{}}
+		process = sim.Process{Records: lp.records, Failure: failure}
 		if process.RestoreSnapshot(lp.snapshot, sim.Never) == nil {
 			eventCounts[id] = process.Counters.EventCount
 		}

@@ -38,7 +38,9 @@ type timeBounds struct {
 type gvtSummary struct {
 	timeBounds
 	// cutTime announces a checkpoint in a result. Otherwise it is sim.Never.
-	cutTime     sim.Time
+	cutTime sim.Time
+	// latestStep is the maximum, over the partitions, of the time that each executed last.
+	latestStep  sim.Time
 	frameCounts []int64
 	// denseCount is the count of partitions whose lookahead windows are dense. A result has 0
 	// unless the rounds of partition 0 are fast.
@@ -47,7 +49,7 @@ type gvtSummary struct {
 
 func (s *gvtSummary) reset() {
 	s.timeBounds, s.cutTime = timeBounds{sim.Never, sim.Never, sim.Never}, sim.Never
-	s.denseCount = 0
+	s.denseCount, s.latestStep = 0, 0
 	clear(s.frameCounts)
 }
 
@@ -56,7 +58,7 @@ func (s *gvtSummary) mergeBounds(other timeBounds) {
 }
 
 func (s *gvtSummary) appendTo(buffer []byte) []byte {
-	for _, time := range [...]sim.Time{s.minimum, s.horizon, s.frontier, s.cutTime} {
+	for _, time := range [...]sim.Time{s.minimum, s.horizon, s.frontier, s.cutTime, s.latestStep} {
 		buffer = wire.AppendUint(buffer, time)
 	}
 	for _, count := range s.frameCounts {
@@ -69,6 +71,7 @@ func (s *gvtSummary) appendTo(buffer []byte) []byte {
 func (s *gvtSummary) mergeEncoded(reader *wire.Reader) error {
 	s.mergeBounds(timeBounds{sim.ReadTime(reader), sim.ReadTime(reader), sim.ReadTime(reader)})
 	s.cutTime = min(s.cutTime, sim.ReadTime(reader))
+	s.latestStep = max(s.latestStep, sim.ReadTime(reader))
 	for index := range s.frameCounts {
 		s.frameCounts[index] += int64(reader.ReadUint())
 	}
@@ -161,6 +164,7 @@ func (p *Partition) sendReport() error {
 		own = timeBounds{min(own.minimum, receiveTime), min(own.horizon, receiveTime), min(own.frontier, receiveTime)}
 	}
 	g.report.mergeBounds(own)
+	g.report.latestStep = max(g.report.latestStep, p.lastStepTime)
 	if p.density.isDense() {
 		g.report.denseCount++
 	}
@@ -175,10 +179,7 @@ func (p *Partition) sendReport() error {
 		g.report.denseCount = 0
 	}
 	if p.checkpointRequested && p.cutTime == sim.Never {
-		// No partition has treated a step at or after any horizon so far as safe. The cut is also later
-		// than GVT, so that every partition transmits its held output before GVT reaches the cut.
-		p.checkpointRequested = false
-		g.report.cutTime = max(g.report.horizon, g.bounds.horizon, max(g.report.minimum, g.bounds.minimum).Add(1))
+		p.checkpointRequested, g.report.cutTime = false, g.chooseCutTime(&g.report)
 	}
 	return p.completeRound(&g.report)
 }

@@ -60,6 +60,7 @@ type Partition struct {
 	// cutTime is the time of the checkpoint in progress, or sim.Never.
 	cutTime             sim.Time
 	checkpointRequested bool
+	lastStepTime        sim.Time
 
 	// visitCount counts LP visits. With the executed events, it measures the work done.
 	visitCount int64
@@ -171,6 +172,7 @@ func (p *Partition) executeUntil(limit sim.Time, workLimit int64) error {
 	start, workEnd := p.readClock(), p.countWork()+workLimit
 	for now := p.queue.MinTime(); now <= limit && p.countWork() < workEnd; now = p.queue.MinTime() {
 		p.density.countTime(now, &p.model)
+		p.lastStepTime = now
 		if err := p.executeTime(now); err != nil {
 			return err
 		}
