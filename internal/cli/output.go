@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -42,7 +43,11 @@ func printProgress(command *cobra.Command, format string, arguments ...any) {
 	fmt.Fprintf(command.ErrOrStderr(), format+"\n", arguments...)
 }
 
-// newLogger returns the structured logger of a long-running role.
+// newLogger returns the structured logger of a long-running role. TWIN_DEBUG adds debug lines.
 func newLogger(command *cobra.Command) *slog.Logger {
-	return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("role", command.Name())
+	options := &slog.HandlerOptions{}
+	if os.Getenv("TWIN_DEBUG") != "" {
+		options.Level = slog.LevelDebug
+	}
+	return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options)).With("role", command.Name())
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/kobaltline/twin/internal/generator"
 	"github.com/kobaltline/twin/internal/scenario"
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 // BenchmarkReuse rehearses sample changes on the reference fleet, with each level of reuse.
@@ -22,10 +23,10 @@ func BenchmarkReuse(b *testing.B) {
 			options.Cache = NewControlCache(8 << 30)
 			rehearseChange := func(b *testing.B, name string) time.Duration {
 				change, err := spec.ParseChange(name, []byte(files["changes/"+name+".yaml"]))
-				requireNoError(b, err)
+				testsupport.RequireNoError(b, err)
 				start := cpumeter.ReadProcessTime()
 				_, err = RehearseLocally(b.Context(), fleet, &change, scenario.ListBuiltIn(), options, nil)
-				requireNoError(b, err)
+				testsupport.RequireNoError(b, err)
 				return cpumeter.ReadProcessTime() - start
 			}
 			for _, name := range []string{"safe", "hub-cheaper", "slow-start", "fleet-wide"} {

@@ -17,10 +17,12 @@ import (
 
 // storedRun is what the cache keeps of a run that does not depend on the change's edit.
 type storedRun struct {
-	// Exactly one of control, reference and fidelity is set.
-	control   *verdict.Control
+	// Exactly one of result, reference and fidelity is set.
+	result    *sim.Result
 	reference *reference
 	fidelity  *verdict.Fidelity
+	// control wraps result.
+	control *verdict.Control
 	// log is nil unless the run was differential.
 	log *differential.Log
 	// base is the run with which log shares memory, or nil.
@@ -31,6 +33,10 @@ type storedRun struct {
 	sizeBytes int64
 }
 
+func newStoredRun(result *sim.Result) *storedRun {
+	return &storedRun{result: result, control: verdict.NewControl(result)}
+}
+
 // measureSize estimates the memory of the run, without what it shares with its base if isBaseStored.
 func (r *storedRun) measureSize(isBaseStored bool) int64 {
 	if r.fidelity != nil {
@@ -39,24 +45,35 @@ func (r *storedRun) measureSize(isBaseStored bool) int64 {
 	if r.reference != nil {
 		return int64(unsafe.Sizeof(*r)) + int64(cap(r.reference.measurements))*int64(unsafe.Sizeof(verdict.Measurement{}))
 	}
-	resultBytes := int64(len(r.control.Result.LPs)) * int64(unsafe.Sizeof(sim.LPResult{}))
+	resultBytes := int64(len(r.result.LPs)) * int64(unsafe.Sizeof(sim.LPResult{}))
 	switch {
 	case r.log == nil:
-		return r.control.Result.SizeBytes()
+		return r.result.SizeBytes()
 	case isBaseStored:
 		return resultBytes + r.log.OwnSizeBytes()
 	}
 	return resultBytes + r.log.SizeBytes()
 }
 
+// storedKind says what a storedRun has of its run.
+type storedKind int
+
+const (
+	storedResult storedKind = iota
+	// storedLog has the result and the log.
+	storedLog
+	// storedSummary has only a reference or a fidelity.
+	storedSummary
+)
+
 type runKey struct {
 	request [sha256.Size]byte
-	hasLog  bool
+	kind    storedKind
 }
 
-func computeRunKey(request RunRequest, hasLog bool) runKey {
+func computeRunKey(request RunRequest, kind storedKind) runKey {
 	encoded, _ := json.Marshal(request) // A RunRequest always encodes.
-	return runKey{sha256.Sum256(encoded), hasLog}
+	return runKey{sha256.Sum256(encoded), kind}
 }
 
 // ControlCache stores control runs of any number of snapshots within a memory limit, and evicts
@@ -65,13 +82,22 @@ type ControlCache struct {
 	mutex               sync.Mutex
 	maxBytes, sizeBytes int64
 	runs                *simplelru.LRU[runKey, *storedRun]
-	// running holds a channel per run in progress, which is closed when the run ends.
-	running map[runKey]chan struct{}
+	running             map[runKey]*execution
+}
+
+// execution is a run in progress. It is canceled once all of its callers are.
+type execution struct {
+	ctx         context.Context
+	cancel      context.CancelCauseFunc
+	callerCount int
+	// finished is closed when the run ends, after run is set unless it failed.
+	finished chan struct{}
+	run      *storedRun
 }
 
 // NewControlCache returns a cache that holds at most maxBytes.
 func NewControlCache(maxBytes int64) *ControlCache {
-	cache := &ControlCache{maxBytes: maxBytes, running: map[runKey]chan struct{}{}}
+	cache := &ControlCache{maxBytes: maxBytes, running: map[runKey]*execution{}}
 	// NewLRU fails only for a non-positive size.
 	cache.runs, _ = simplelru.NewLRU(math.MaxInt, func(_ runKey, run *storedRun) { cache.sizeBytes -= run.sizeBytes })
 	return cache
@@ -84,50 +110,71 @@ func (c *ControlCache) GetSizeBytes() int64 {
 	return c.sizeBytes
 }
 
+// contains reports whether a run is stored or in progress.
 func (c *ControlCache) contains(key runKey) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.runs.Contains(key)
+	return c.runs.Contains(key) || c.running[key] != nil
 }
 
-// getOrRun returns the stored run for key, calling execute if there is none. Concurrent callers
-// share one execution. If that fails, as it does when its caller cancels, a waiting caller executes.
-func (c *ControlCache) getOrRun(ctx context.Context, key runKey, execute func() (*storedRun, error)) (run *storedRun, err error) {
-	for {
-		stored, finished := c.claim(key)
-		if stored != nil {
-			return stored, nil
-		}
-		if finished == nil {
-			break
-		}
-		select {
-		case <-finished:
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
-		}
+// getOrRun returns the stored run for key, calling execute if there is none. Concurrent callers share
+// one execution, which a canceled caller continues while others wait. If it fails, a waiting caller executes.
+func (c *ControlCache) getOrRun(ctx context.Context, key runKey, execute func(context.Context) (*storedRun, error)) (run *storedRun, err error) {
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
 	}
-	defer func() { c.release(key, run) }()
-	return execute()
+	stored, current, isFirst := c.joinExecution(ctx, key)
+	if stored != nil {
+		return stored, nil
+	}
+	defer context.AfterFunc(ctx, func() { c.leaveExecution(current, context.Cause(ctx)) })()
+	if isFirst {
+		defer func() { c.release(key, run) }()
+		return execute(current.ctx)
+	}
+	select {
+	case <-current.finished:
+		if current.run != nil {
+			return current.run, nil
+		}
+	case <-ctx.Done():
+	}
+	return c.getOrRun(ctx, key, execute)
 }
 
-// claim returns the stored run or the channel of the run in progress. With neither, the caller must call release.
-func (c *ControlCache) claim(key runKey) (*storedRun, <-chan struct{}) {
+// joinExecution returns the stored run or its execution. With isFirst, the caller must call release.
+func (c *ControlCache) joinExecution(ctx context.Context, key runKey) (_ *storedRun, _ *execution, isFirst bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	run, _ := c.runs.Get(key)
-	c.touchBase(run)
-	finished := c.running[key]
-	if run == nil && finished == nil {
-		c.running[key] = make(chan struct{})
+	if run, isStored := c.runs.Get(key); isStored {
+		c.touchBase(run)
+		return run, nil, false
 	}
-	return run, finished
+	current := c.running[key]
+	if isFirst = current == nil; isFirst {
+		current = &execution{finished: make(chan struct{})}
+		current.ctx, current.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
+		c.running[key] = current
+	}
+	current.callerCount++
+	return nil, current, isFirst
+}
+
+func (c *ControlCache) leaveExecution(current *execution, cause error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if current.callerCount--; current.callerCount == 0 {
+		current.cancel(cause)
+	}
 }
 
 func (c *ControlCache) release(key runKey, run *storedRun) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	close(c.running[key])
+	current := c.running[key]
+	current.run = run
+	current.cancel(nil)
+	close(current.finished)
 	delete(c.running, key)
 	if run == nil {
 		return

@@ -10,20 +10,20 @@ import (
 	"github.com/kobaltline/twin/internal/verdict"
 )
 
-func newTestRun() (*storedRun, error) {
+func newTestRun(context.Context) (*storedRun, error) {
 	return &storedRun{fidelity: &verdict.Fidelity{Services: make([]verdict.ServiceFidelity, 1)}}, nil
 }
 
 func newTestKey(index byte) runKey { return runKey{request: [32]byte{index}} }
 
 func TestCacheEvictsABaseAfterTheRunsThatShareItsMemory(t *testing.T) {
-	sample, _ := newTestRun()
+	sample, _ := newTestRun(t.Context())
 	runBytes := sample.measureSize(false)
 	cache := NewControlCache(3 * runBytes)
 	base, _ := cache.getOrRun(t.Context(), newTestKey(0), newTestRun)
 	for index := range byte(5) {
-		if _, err := cache.getOrRun(t.Context(), newTestKey(index+1), func() (*storedRun, error) {
-			run, err := newTestRun()
+		if _, err := cache.getOrRun(t.Context(), newTestKey(index+1), func(context.Context) (*storedRun, error) {
+			run, err := newTestRun(t.Context())
 			run.base = base
 			return run, err
 		}); err != nil || cache.sizeBytes > 3*runBytes {
@@ -38,12 +38,12 @@ func TestCacheEvictsABaseAfterTheRunsThatShareItsMemory(t *testing.T) {
 	}
 }
 
-func TestWaitingCallersShareOneExecutionAfterTheFirstIsCanceled(t *testing.T) {
+func TestWaitingCallersShareOneExecutionAfterTheFirstFails(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cache := NewControlCache(1 << 20)
 		ctx, cancel := context.WithCancel(t.Context())
 		go func() {
-			_, err := cache.getOrRun(ctx, newTestKey(0), func() (*storedRun, error) {
+			_, err := cache.getOrRun(ctx, newTestKey(0), func(context.Context) (*storedRun, error) {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			})
@@ -55,9 +55,9 @@ func TestWaitingCallersShareOneExecutionAfterTheFirstIsCanceled(t *testing.T) {
 		var executionCount, resultCount atomic.Int32
 		for range 4 {
 			go func() {
-				if run, _ := cache.getOrRun(t.Context(), newTestKey(0), func() (*storedRun, error) {
+				if run, _ := cache.getOrRun(t.Context(), newTestKey(0), func(context.Context) (*storedRun, error) {
 					executionCount.Add(1)
-					return newTestRun()
+					return newTestRun(t.Context())
 				}); run != nil {
 					resultCount.Add(1)
 				}
@@ -69,6 +69,32 @@ func TestWaitingCallersShareOneExecutionAfterTheFirstIsCanceled(t *testing.T) {
 		cancel()
 		if synctest.Wait(); executionCount.Load() != 1 || resultCount.Load() != 4 {
 			t.Errorf("%d executions gave %d results, expected 1 and 4", executionCount.Load(), resultCount.Load())
+		}
+	})
+}
+
+func TestExecutionEndsOnlyWithItsLastCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache := NewControlCache(1 << 20)
+		var executionCount atomic.Int32
+		var cancelFunctions []context.CancelFunc
+		for range 2 {
+			ctx, cancel := context.WithCancel(t.Context())
+			cancelFunctions = append(cancelFunctions, cancel)
+			go func() {
+				_, _ = cache.getOrRun(ctx, newTestKey(0), func(ctx context.Context) (*storedRun, error) {
+					executionCount.Add(1)
+					<-ctx.Done()
+					return nil, ctx.Err()
+				})
+			}()
+			synctest.Wait()
+		}
+		for index, cancel := range cancelFunctions {
+			cancel()
+			if synctest.Wait(); cache.contains(newTestKey(0)) != (index == 0) || executionCount.Load() != 1 {
+				t.Errorf("after %d cancellations: %d executions, in progress: %v", index+1, executionCount.Load(), cache.contains(newTestKey(0)))
+			}
 		}
 	})
 }

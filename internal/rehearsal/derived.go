@@ -24,7 +24,7 @@ func (e *executor) findParentControl(run model.RunSpec) *storedRun {
 	if e.fleet.parent == nil || e.options.Cache == nil || slices.ContainsFunc(e.fleet.Snapshot.PendingChanges, isFleetWide) {
 		return nil
 	}
-	return e.options.Cache.findRun(computeRunKey(RunRequest{SnapshotID: e.fleet.parent.Snapshot.ID, RunSpec: run}, true))
+	return e.options.Cache.findRun(computeRunKey(RunRequest{SnapshotID: e.fleet.parent.Snapshot.ID, RunSpec: run}, storedLog))
 }
 
 func (c *ControlCache) findRun(key runKey) *storedRun {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/scenario"
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 func TestDerivedFleetGivesTheVerdictsOfFullRunsWithLessWork(t *testing.T) {
@@ -14,22 +15,22 @@ func TestDerivedFleetGivesTheVerdictsOfFullRunsWithLessWork(t *testing.T) {
 	for _, pendingFields := range []string{"services: [web], set: {max_retries: 5, startup_time: 90s}", "services: [api], multiply: {cpu_cost: 1.4}"} {
 		pending, _ := parseInput(t, pendingFields, "")
 		derived, err := parent.Derive([]spec.Change{*pending})
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		independent, err := NewFleet(derived.Snapshot)
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		var savedEventCount int64
 		for _, source := range scenario.ListBuiltIn() {
 			_, err := Prewarm(t.Context(), LocalRunner{}, parent, &source, Options{Cache: cache})
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 			actual, stats, err := Evaluate(t.Context(), LocalRunner{}, derived, change, &source, Options{Cache: cache})
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 			expected, _, err := Evaluate(t.Context(), LocalRunner{}, independent, change, &source, Options{Engine: EngineSequential})
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 			if !reflect.DeepEqual(actual, expected) {
 				t.Errorf("pending {%s}, scenario %s: verdict %+v; expected %+v", pendingFields, source.Name, actual, expected)
 			}
 			_, coldStats, err := Evaluate(t.Context(), LocalRunner{}, independent, change, &source, Options{})
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 			savedEventCount += coldStats.EventsExecuted - stats.EventsExecuted
 		}
 		if savedEventCount <= 0 {

@@ -32,7 +32,12 @@ func Evaluate(
 		executor: executor{runner: runner, fleet: fleet, options: options},
 		judge:    verdict.NewJudge(fleet.Prepared, change), candidate: request.RunSpec, source: source,
 	}
+	e.isDivergent = options.ExpectsViolation
+	ctx, cancelOffers := context.WithCancel(ctx)
+	defer cancelOffers()
+	e.prefetchFirstPair(ctx)
 	result, err := e.computeVerdict(ctx)
+	e.addDelegatedStats()
 	if err != nil {
 		return verdict.Verdict{}, e.stats, fmt.Errorf("scenario %s: %w", source.Name, err)
 	}
@@ -41,10 +46,8 @@ func Evaluate(
 
 // confirmViolations passes replicates to test, starting with first, and returns the violations that block the change.
 func (e *evaluation) confirmViolations(ctx context.Context, test *verdict.SequentialTest, first *Pair) ([]verdict.Measurement, error) {
-	series := e.newReplicateSeries(ctx)
-	defer series.close()
 	if first.hasViolation() {
-		series.delegateBatch(1)
+		e.prefetchConfirmation(ctx)
 		if err := e.measurePlacebo(ctx, e.candidate, first); err != nil {
 			return nil, err
 		}
@@ -52,7 +55,7 @@ func (e *evaluation) confirmViolations(ctx context.Context, test *verdict.Sequen
 	latest := &Replicate{Violations: verdict.AllowSensitivity(first.Measurements, first.Placebo), BudgetViolations: first.budgetViolations}
 	for !test.AddReplicate(latest.Violations) && len(latest.BudgetViolations) == 0 {
 		var err error
-		if latest, err = series.getReplicate(test.ReplicateCount); err != nil {
+		if latest, err = e.getReplicate(ctx, test.ReplicateCount); err != nil {
 			return nil, err
 		}
 	}
@@ -87,7 +90,7 @@ func (e *evaluation) computeVerdict(ctx context.Context) (verdict.Verdict, error
 		result.Notes = append(result.Notes, verdict.Note{Code: verdict.NoteUnavoidablePushCost,
 			Message: "an inert push to the same services has some of the same violations; they are not held against the change"})
 	}
-	if len(e.candidate.Faults) == 0 && e.candidate.Mode == spec.ModeStaged {
+	if e.reportsFidelity() {
 		fidelity, err := e.getFidelity(ctx)
 		if err != nil {
 			return verdict.Verdict{}, err
@@ -95,6 +98,10 @@ func (e *evaluation) computeVerdict(ctx context.Context) (verdict.Verdict, error
 		result.Fidelity = fidelity.ListChanged(e.candidate.Change)
 	}
 	return result, nil
+}
+
+func (e *evaluation) reportsFidelity() bool {
+	return len(e.candidate.Faults) == 0 && e.candidate.Mode == spec.ModeStaged
 }
 
 func (e *evaluation) describeMissedFaults() (notes []verdict.Note) {

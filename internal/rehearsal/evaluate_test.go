@@ -14,20 +14,9 @@ import (
 	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/snapshot/snapshottest"
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/testsupport"
 	"github.com/kobaltline/twin/internal/verdict"
 )
-
-type testFailer interface {
-	Helper()
-	Fatal(arguments ...any)
-}
-
-func requireNoError(t testFailer, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // newTestFleet returns a fleet in which web calls api, batch is saturated for an hour, and cron
 // restarts on a push but cannot spare a host.
@@ -47,16 +36,16 @@ func newTestFleet(t *testing.T, defaults string) *Fleet {
 		SparesPerZone: 10,
 		ConfigYAML:    "defaults: {" + defaults + "}\nservices: {cron: {reload: restart, startup_time: 60s, autoscaler.enabled: false}, batch: {autoscaler.enabled: false}}",
 	}))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	return fleet
 }
 
 func parseInput(t *testing.T, changeFields, scenarioFields string) (*spec.Change, *spec.Scenario) {
 	t.Helper()
 	change, err := spec.ParseChange("change", []byte("{"+changeFields+"}"))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	scenarios, err := spec.ParseScenarios("scenarios", []byte("scenarios: [{name: test, "+scenarioFields+"}]"))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	return &change, &scenarios[0]
 }
 
@@ -97,7 +86,7 @@ func TestVerdictsNameTheViolatedCheckOrTheLimitOfTheirEvidence(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			change, source := parseInput(t, test.change, test.scenario)
 			result, _, err := Evaluate(t.Context(), LocalRunner{}, fleet, change, source, Options{})
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 			isViolated := slices.ContainsFunc(result.Violations, func(v verdict.Violation) bool { return v.Check == test.check && v.Service == test.service })
 			hasNote := slices.ContainsFunc(result.Notes, func(note verdict.Note) bool { return note.Code == cmp.Or(test.note, verdict.NoteFaultHitNothing) })
 			if expected := test.check != ""; isViolated != expected || (result.Result == verdict.Fail) != expected || hasNote != (test.note != "") {
@@ -110,7 +99,7 @@ func TestVerdictsNameTheViolatedCheckOrTheLimitOfTheirEvidence(t *testing.T) {
 func TestWeaknessesOfTheControlDoNotBlock(t *testing.T) {
 	change, source := parseInput(t, harmlessChange, "faults: [{kind: errors, services: [web], rate: 0.5, at: 1h, duration: 36m}]")
 	result, _, err := Evaluate(t.Context(), LocalRunner{}, newTestFleet(t, ""), change, source, Options{})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	isExpected := func(w verdict.Weakness) bool {
 		return w.Check == verdict.CheckFailedRequests && w.Service == "web" && (w.Control+500)/1000 == 50
 	}
@@ -124,12 +113,12 @@ func TestFidelityRevealsControllerSettingsThatWereNotRunning(t *testing.T) {
 	for defaults, isFaithful := range map[string]bool{"": true, "autoscaler.target_cpu: 0.25": false} {
 		fleet := newTestFleet(t, defaults)
 		fidelity, err := CheckFidelity(t.Context(), LocalRunner{}, fleet, Options{})
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		if fidelity.FollowsRecording != isFaithful || (fidelity.HostCountError == 0) != isFaithful {
 			t.Errorf("defaults {%s}: fidelity is %+v", defaults, fidelity)
 		}
 		result, _, err := Evaluate(t.Context(), LocalRunner{}, fleet, change, source, Options{})
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		if len(result.Fidelity) != 1 || result.Fidelity[0].Service != "api" || !slices.Contains(fidelity.Services, result.Fidelity[0]) {
 			t.Errorf("defaults {%s}: verdict has fidelity %+v", defaults, result.Fidelity)
 		}
@@ -140,7 +129,7 @@ func TestStoredControlsAreReusedUnlessNoReuseIsSet(t *testing.T) {
 	fleet, cache := newTestFleet(t, ""), NewControlCache(1<<30)
 	change, source := parseInput(t, harmlessChange, apiHostLoss)
 	_, err := Prewarm(t.Context(), LocalRunner{}, fleet, source, Options{Cache: cache})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	_, stats, err := Evaluate(t.Context(), LocalRunner{}, fleet, change, source, Options{Cache: cache})
 	if err != nil || stats.Runs != 1 || stats.EventsReused == 0 {
 		t.Errorf("with a stored control: statistics %+v, error %v; expected one differential run", stats, err)
@@ -190,9 +179,9 @@ func TestRunRequestsKeepTheirKeyThroughJSON(t *testing.T) {
 	for _, current := range []*spec.Change{nil, change, inertPush, verdict.ListPlacebos(change)[0]} {
 		request := RunRequest{"id", model.RunSpec{Change: current, Replicate: 2, Faults: []model.Fault{{Kind: spec.FaultHostLoss, Zones: []int{}}}}}
 		encoded, err := json.Marshal(request)
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		var decoded RunRequest
-		if err := json.Unmarshal(encoded, &decoded); err != nil || computeRunKey(decoded, false) != computeRunKey(request, false) {
+		if err := json.Unmarshal(encoded, &decoded); err != nil || computeRunKey(decoded, storedResult) != computeRunKey(request, storedResult) {
 			t.Errorf("%s decodes to %+v with error %v", encoded, decoded, err)
 		}
 	}
@@ -204,7 +193,7 @@ func FuzzRunRequest(f *testing.F) {
 		var request RunRequest
 		if json.Unmarshal(data, &request) == nil {
 			_, err := json.Marshal(request)
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 		}
 	})
 }
@@ -213,9 +202,9 @@ func TestASecondHostIsNotLostWithTheRackOfTheFirst(t *testing.T) {
 	source := snapshottest.New(t, snapshottest.Fleet{Services: []snapshottest.Service{{Name: "api", HostCount: 1, CPU: 0.2}}, SparesPerZone: 3}).Fleet
 	source.Services[0].Slots[0].Rack = "rack-1"
 	withRack, err := snapshot.New(source, nil)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	fleet, err := NewFleet(withRack)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	change, rackLoss := parseInput(t, "services: [api], set: {autoscaler.min_hosts: 2}", "faults: [{kind: host_loss, racks: [rack-1], at: 1h, duration: 1h}]")
 	if result, _, err := Evaluate(t.Context(), LocalRunner{}, fleet, change, rackLoss, Options{}); err != nil || result.Result != verdict.Pass {
 		t.Errorf("violations %+v, error %v; expected a pass", result.Violations, err)
@@ -224,7 +213,7 @@ func TestASecondHostIsNotLostWithTheRackOfTheFirst(t *testing.T) {
 
 func TestRequestedHostsCostEvenWithoutSpares(t *testing.T) {
 	fleet, err := NewFleet(snapshottest.New(t, snapshottest.Fleet{Services: []snapshottest.Service{{Name: "api", HostCount: 12, CPU: 0.4}}}))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	for edit, expected := range map[string]verdict.Result{
 		"set: {autoscaler.target_cpu: 0.1}":                                        verdict.Fail,
 		"multiply: {cpu_cost: 1.15}":                                               verdict.Pass,

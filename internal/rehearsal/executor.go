@@ -7,16 +7,26 @@ import (
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/differential"
+	"github.com/kobaltline/twin/internal/spec"
 	"github.com/kobaltline/twin/internal/verdict"
 )
 
-// executor executes the runs of one task, one at a time, and sums their statistics.
+// executor executes or delegates the runs of one task, and sums their statistics. It is not safe for concurrent use.
 type executor struct {
 	runner  Runner
 	fleet   *Fleet
 	options Options
 	stats   verdict.Stats
+	// offers holds the prefetched runs.
+	offers map[runKey]*Offer
+	// isDivergent reports that the change reaches too much of the fleet for delegated runs to be differential.
+	isDivergent bool
+	// inertPushes holds the inert pushes that replicate 0 needed.
+	inertPushes []*spec.Change
 }
+
+// fidelityRun is the replay that is compared with the recording.
+var fidelityRun = model.RunSpec{MeasureUtilization: true}
 
 func (e *executor) newRequest(run model.RunSpec) RunRequest {
 	return RunRequest{SnapshotID: e.fleet.Snapshot.ID, RunSpec: run}
@@ -39,10 +49,15 @@ func (e *executor) executeRun(ctx context.Context, run model.RunSpec, isPaced bo
 	return result, err
 }
 
-// executeCandidate executes a run with a change. A fleet-wide change reaches every LP, so its run
-// is a full one, which the Runner can partition.
+// canStartFromLog reports whether run can be a difference from control, which may be nil. A fleet-wide
+// change reaches every LP, so its run is a full one, which the Runner can partition.
+func canStartFromLog(run model.RunSpec, control *storedRun) bool {
+	return control != nil && control.log != nil && !run.Change.Services.IsAll()
+}
+
+// executeCandidate executes a run, from the log of control if it can.
 func (e *executor) executeCandidate(ctx context.Context, run model.RunSpec, control *storedRun, isPaced bool) (*sim.Result, error) {
-	if control.log == nil || run.Change.Services.IsAll() {
+	if !canStartFromLog(run, control) {
 		return e.executeRun(ctx, run, isPaced)
 	}
 	result, _, stats, err := e.runner.RunDifferential(ctx, e.fleet, e.newRequest(run), control.log, false)
@@ -51,26 +66,25 @@ func (e *executor) executeCandidate(ctx context.Context, run model.RunSpec, cont
 }
 
 // getStoredRun returns a run from the cache if the options allow that, and otherwise from execute.
-func (e *executor) getStoredRun(ctx context.Context, run model.RunSpec, hasLog bool, execute func() (*storedRun, error)) (*storedRun, error) {
+func (e *executor) getStoredRun(ctx context.Context, run model.RunSpec, kind storedKind, execute func(context.Context) (*storedRun, error)) (*storedRun, error) {
 	if e.options.NoReuse || e.options.Cache == nil {
-		return execute()
+		return execute(ctx)
 	}
-	return e.options.Cache.getOrRun(ctx, computeRunKey(e.newRequest(run), hasLog), execute)
+	return e.options.Cache.getOrRun(ctx, computeRunKey(e.newRequest(run), kind), execute)
+}
+
+// isStored reports whether getStoredRun would start no execution.
+func (e *executor) isStored(run model.RunSpec, kind storedKind) bool {
+	return !e.options.NoReuse && e.options.Cache != nil && e.options.Cache.contains(computeRunKey(e.newRequest(run), kind))
 }
 
 // getControl returns the run of faults without a change.
 func (e *executor) getControl(ctx context.Context, faults []model.Fault, replicate int) (*storedRun, error) {
 	run := model.RunSpec{Faults: faults, Replicate: replicate}
-	return e.getStoredRun(ctx, run, e.options.isDifferential(), func() (*storedRun, error) {
-		if e.options.isDifferential() {
-			return e.recordControl(ctx, run)
-		}
-		result, err := e.executeRun(ctx, run, false)
-		if err != nil {
-			return nil, err
-		}
-		return &storedRun{control: verdict.NewControl(result)}, nil
-	})
+	if !e.options.isDifferential() {
+		return e.getSharedRun(ctx, run)
+	}
+	return e.getStoredRun(ctx, run, storedLog, func(ctx context.Context) (*storedRun, error) { return e.recordControl(ctx, run) })
 }
 
 // recordControl executes a control run and keeps its log. The run is a difference from the parent
@@ -92,7 +106,7 @@ func (e *executor) recordControl(ctx context.Context, run model.RunSpec) (stored
 	if err != nil {
 		return nil, err
 	}
-	stored.control, stored.log = verdict.NewControl(result), log
+	stored.result, stored.control, stored.log = result, verdict.NewControl(result), log
 	return stored, nil
 }
 
@@ -102,9 +116,8 @@ func CheckFidelity(ctx context.Context, runner Runner, fleet *Fleet, options Opt
 }
 
 func (e *executor) getFidelity(ctx context.Context) (*verdict.Fidelity, error) {
-	run := model.RunSpec{MeasureUtilization: true}
-	stored, err := e.getStoredRun(ctx, run, false, func() (*storedRun, error) {
-		result, err := e.executeRun(ctx, run, false)
+	stored, err := e.getStoredRun(ctx, fidelityRun, storedSummary, func(ctx context.Context) (*storedRun, error) {
+		result, err := e.getReferenceRun(ctx, fidelityRun, nil)
 		if err != nil {
 			return nil, err
 		}

@@ -15,23 +15,24 @@ import (
 	"github.com/kobaltline/twin/internal/scenario"
 	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/testsupport"
 	"github.com/kobaltline/twin/internal/verdict"
 )
 
-func generateFleet(t testFailer, serviceCount int, seed uint64) (*Fleet, map[string]string) {
+func generateFleet(t testsupport.Failer, serviceCount int, seed uint64) (*Fleet, map[string]string) {
 	t.Helper()
 	return prepareFleet(t, generator.Options{HostCount: serviceCount * 40 / 3, ServiceCount: serviceCount, CallCount: 4 * serviceCount, Seed: seed})
 }
 
-func prepareFleet(t testFailer, options generator.Options) (*Fleet, map[string]string) {
+func prepareFleet(t testsupport.Failer, options generator.Options) (*Fleet, map[string]string) {
 	t.Helper()
 	options.End = time.Unix(1_767_600_000, 0)
 	generated, err := generator.Generate(context.Background(), options)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	source, err := snapshot.New(generated.Fleet, nil)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	fleet, err := NewFleet(source)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	return fleet, generated.Files
 }
 
@@ -39,10 +40,10 @@ func TestSampleChangesGetTheirVerdictsUnderTheBuiltInScenarios(t *testing.T) {
 	fleet, files := generateFleet(t, 30, 1)
 	for name, isHarmful := range map[string]bool{"safe": false, "fleet-wide": false, "memory-leak": true, "slow-start": true} {
 		change, err := spec.ParseChange(name, []byte(files["changes/"+name+".yaml"]))
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		reportedCount := 0
 		outcomes, err := RehearseLocally(t.Context(), fleet, &change, scenario.ListBuiltIn(), Options{}, func(Outcome) { reportedCount++ })
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		isBlocked := slices.ContainsFunc(outcomes, func(outcome Outcome) bool { return outcome.Verdict.Result != verdict.Pass })
 		if isBlocked != isHarmful || reportedCount != 50 {
 			t.Errorf("%s: blocked is %t after %d verdicts, expected %t after 50", name, isBlocked, reportedCount, isHarmful)
@@ -53,20 +54,20 @@ func TestSampleChangesGetTheirVerdictsUnderTheBuiltInScenarios(t *testing.T) {
 func TestSlowStartShowsTheCycleThroughAllControllers(t *testing.T) {
 	fleet, files := generateFleet(t, 30, 1)
 	change, err := spec.ParseChange("slow-start", []byte(files["changes/slow-start.yaml"]))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	scenarios, err := spec.SelectScenarios(scenario.ListBuiltIn(), []string{"changed-restart"})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	result, _, err := Evaluate(t.Context(), LocalRunner{}, fleet, &change, &scenarios[0], Options{})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	expected := []string{"repair.restart", "autoscaler.scale_up", "pusher.push"}
 	if len(result.Interactions) == 0 || !slices.Equal(result.Interactions[0].Chain, expected) || !result.Interactions[0].Cyclic {
 		t.Fatalf("interactions are %+v, expected first the cycle %v", result.Interactions, expected)
 	}
 
 	request, err := fleet.PlanCandidate(&change, &scenarios[0])
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	run, _, err := LocalRunner{}.Run(t.Context(), fleet, request, Options{})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	steps := verdict.TraceChain(fleet.Prepared, run, &result.Interactions[0], 6)
 	if run.Digest.String() != result.TraceDigest || len(steps) != 6 {
 		t.Fatalf("planned run has digest %s and timeline %+v, expected %s and 6 steps", run.Digest, steps, result.TraceDigest)
@@ -91,7 +92,7 @@ func drawChange(t *rapid.T, fleet *Fleet) *spec.Change {
 		services = "[" + strings.Join(names, ", ") + "]"
 	}
 	change, err := spec.ParseChange("change", fmt.Appendf(nil, "{services: %s, %s}", services, rapid.SampledFrom(randomEdits).Draw(t, "edit")))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	return &change
 }
 
@@ -112,18 +113,18 @@ func TestVerdictsDoNotDependOnReuseOrEngine(t *testing.T) {
 func TestIdleZoneDoesNotRejoinAChangedControl(t *testing.T) {
 	fleet, _ := generateFleet(t, 14, 0x44c05573e6f)
 	change, err := spec.ParseChange("change", []byte("{services: [review-api, mobile-api, billing-worker], set: {cold_call_factor: 8, load_shedding: false}}"))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	scenarios, err := spec.SelectScenarios(scenario.ListBuiltIn(), []string{"bad-value-1"})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	assertVerdictEqualsFullRuns(t, fleet, &change, &scenarios[0], Options{Cache: NewControlCache(0)})
 }
 
 func assertVerdictEqualsFullRuns(t rapid.TB, fleet *Fleet, change *spec.Change, source *spec.Scenario, options Options) {
 	t.Helper()
 	expected, _, err := Evaluate(context.Background(), LocalRunner{}, fleet, change, source, Options{Engine: EngineSequential, NoReuse: true})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	actual, _, err := Evaluate(context.Background(), LocalRunner{}, fleet, change, source, options)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("verdict with %+v is\n%+v, expected\n%+v", options, actual, expected)
 	}

@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/internal/snapshot/snapshottest"
+	"github.com/kobaltline/twin/internal/testsupport"
 )
 
 func TestPacedRunLastsForTheWholeWindow(t *testing.T) {
 	fleet, err := NewFleet(snapshottest.New(t, snapshottest.Fleet{Services: []snapshottest.Service{{Name: "api", HostCount: 4, CPU: 0.4}}}))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	change, source := parseInput(t, "services: [api], set: {max_retries: 1}", "")
 	for _, engine := range []string{EngineOptimistic, EngineSequential} {
 		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)

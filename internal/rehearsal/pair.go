@@ -40,16 +40,13 @@ func RunPair(ctx context.Context, runner Runner, fleet *Fleet, candidate model.R
 }
 
 func (e *executor) runPair(ctx context.Context, judge *verdict.Judge, run model.RunSpec) (*Pair, error) {
-	control, err := e.getControl(ctx, run.Faults, run.Replicate)
+	control, candidate, err := e.getPair(ctx, run)
 	if err != nil {
 		return nil, err
 	}
-	pair := &Pair{Control: control.control, storedControl: control}
+	pair := &Pair{Control: control.control, Candidate: candidate, storedControl: control}
 	if _, err := judge.CheckFailures(pair.Control.Result); err != nil {
 		return nil, fmt.Errorf("control run: %w", err)
-	}
-	if pair.Candidate, err = e.executeCandidate(ctx, run, control, run.Replicate == 0); err != nil {
-		return nil, err
 	}
 	if pair.budgetViolations, err = judge.CheckFailures(pair.Candidate); err != nil {
 		return nil, err
@@ -88,8 +85,11 @@ type reference struct {
 // getReference compares control with the variant of run that has the given change and mode.
 func (e *executor) getReference(ctx context.Context, run model.RunSpec, control *storedRun, change *spec.Change, mode spec.ChangeMode) (*reference, error) {
 	run.Change, run.Mode = change, mode
-	stored, err := e.getStoredRun(ctx, run, false, func() (*storedRun, error) {
-		result, err := e.executeCandidate(ctx, run, control, false)
+	if mode != spec.ModeDeployed && run.Replicate == 0 {
+		e.inertPushes = append(e.inertPushes, change)
+	}
+	stored, err := e.getStoredRun(ctx, run, storedSummary, func(ctx context.Context) (*storedRun, error) {
+		result, err := e.getReferenceRun(ctx, run, control)
 		if err != nil {
 			return nil, err
 		}

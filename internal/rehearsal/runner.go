@@ -34,8 +34,10 @@ type Options struct {
 	Speed float64 `json:"speed,omitempty"`
 	// Cache stores control runs between evaluations. It may be nil.
 	Cache *ControlCache `json:"-"`
-	// Delegate executes replicates concurrently. If it is nil, they execute one after another.
-	Delegate DelegateFunc `json:"-"`
+	// Delegator executes runs concurrently. If it is nil, they execute one after another.
+	Delegator Delegator `json:"-"`
+	// ExpectsViolation offers the Delegator the runs that confirm a violation before the first pair has ended.
+	ExpectsViolation bool `json:"-"`
 }
 
 // isDifferential reports whether runs may start from control logs. A request for a particular
@@ -48,6 +50,11 @@ func (o Options) isDifferential() bool {
 type RunRequest struct {
 	SnapshotID string `json:"snapshot"`
 	model.RunSpec
+}
+
+// ToControl returns the control run of a candidate run.
+func (r RunRequest) ToControl() RunRequest {
+	return RunRequest{r.SnapshotID, model.RunSpec{Faults: r.Faults, Replicate: r.Replicate}}
 }
 
 // UnmarshalJSON decodes a request. Unlike a change file, it accepts the empty edit of an inert push.

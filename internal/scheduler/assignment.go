@@ -52,11 +52,15 @@ func (s *Scheduler) sendAssignments(started []*attempt) {
 
 func (s *Scheduler) buildAssignment(t *task, w *worker) *twinv1.Assignment {
 	options := t.input.Options
-	return &twinv1.Assignment{
+	assignment := &twinv1.Assignment{
 		Task: t.identity, ChangeJson: t.input.ChangeJSON, ScenarioJson: t.scenario.JSON,
 		Engine: options.Engine, Partitions: uint32(options.Partitions), NoReuse: options.NoReuse, Speed: options.Speed,
-		ChunkSources: s.listChunkSources(w, t.input.SnapshotID), CheckpointHolders: t.checkpointHolders,
+		ChunkSources: s.listChunkSources(w, t.input.SnapshotID), CheckpointHolders: t.checkpointHolders, ExpectsViolation: t.expectsViolation,
 	}
+	if holder := t.findControlHolder(""); holder != nil {
+		assignment.ControlHolder = holder.address
+	}
+	return assignment
 }
 
 // sendAssignment returns the assignment's sequence number in w's session.

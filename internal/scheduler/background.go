@@ -14,13 +14,8 @@ func (s *Scheduler) Prewarm(now time.Time, snapshotID string, hostCount int, sce
 		s.removeTask(background.queue[0])
 	}
 	input := &Input{SnapshotID: snapshotID, HostCount: hostCount}
-	// Loading is mostly network transfer, so it occupies no slot and is not tracked.
-	load := newTask(twinv1.TaskKind_TASK_KIND_PREWARM, input, Scenario{}, "")
-	for _, w := range s.workers {
-		if w.takesTasks() {
-			s.sendAssignment(w, s.buildAssignment(load, w))
-		}
-	}
+	s.loadTask = newTask(twinv1.TaskKind_TASK_KIND_PREWARM, input, Scenario{}, "")
+	s.startLoads()
 	s.prewarmTasks = nil
 	for _, scenario := range scenarios {
 		t := newTask(twinv1.TaskKind_TASK_KIND_PREWARM, input, scenario, "")

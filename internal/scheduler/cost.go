@@ -60,7 +60,7 @@ func (m costModel) getScenarioCost(scenarioDigest string, hostCount int) *scenar
 
 // predictControlSeconds returns what t costs extra on a worker that lacks its control run.
 func (t *task) predictControlSeconds() float64 {
-	if !t.hasAffinity() {
+	if t.input.Options.NoReuse || t.scenario.IsRelative {
 		return 0
 	}
 	return t.predictRunSeconds()
@@ -75,7 +75,7 @@ func (t *task) selectCostClass() (average *movingAverage, runCount float64) {
 	switch {
 	case t.input.Options.NoReuse:
 		return &t.cost.noReuse, 2
-	case t.input.IsFleetWide:
+	case t.input.IsFleetWide || t.expectsViolation:
 		return &t.cost.fleetWide, 1
 	default:
 		return &t.cost.differential, initialDifferentialShare
@@ -97,6 +97,7 @@ func (a *attempt) recordCost(cpuSeconds float64) {
 	switch t := a.task; {
 	case t.isPrewarm():
 		t.cost.control.addSample(cpuSeconds, costSmoothing)
+	case a.hasViolation || t.expectsViolation: // Replicates say nothing about the next change.
 	case a.computesControl:
 		t.cost.control.addSample(cpuSeconds*t.predictControlSeconds()/t.predictSeconds(false), costSmoothing)
 	default:

@@ -26,8 +26,12 @@ type placement struct {
 	free     []*worker
 	started  []*attempt
 	deferred []deferredTask
+	// violated holds the deferred tasks that wait for a control run and probably need replicates.
+	violated []*task
 	// backlogs has an entry for each group whose holders are all busy.
 	backlogs map[*affinityGroup]*backlog
+	// rankings is indexed by snapshot ID.
+	rankings map[string]*ranking
 }
 
 // deferredTask waits for a busy worker that holds its control run.
@@ -40,10 +44,11 @@ type deferredTask struct {
 // backlog is the deferred work of an affinity group, and the cores that serve it.
 type backlog struct{ coreSeconds, cores float64 }
 
-func (s *Scheduler) newPlacement(now time.Time) *placement {
-	p := &placement{scheduler: s, now: now, backlogs: map[*affinityGroup]*backlog{}}
+// newPlacement returns a placement on the workers for which isFree is true.
+func (s *Scheduler) newPlacement(now time.Time, isFree func(*worker) bool) *placement {
+	p := &placement{scheduler: s, now: now, backlogs: map[*affinityGroup]*backlog{}, rankings: map[string]*ranking{}}
 	for _, w := range s.workers {
-		if w.hasFreeSlot() {
+		if isFree(w) {
 			p.free = append(p.free, w)
 		}
 	}
@@ -105,6 +110,9 @@ func (p *placement) offerCore(t *task) bool {
 	}
 	if slices.ContainsFunc(t.group.holdings, t.group.isComputing) {
 		stallSeconds = 0 // The longer a control run has taken, the less a second one gains.
+		if t.isLikelyViolated() {
+			p.violated = append(p.violated, t)
+		}
 	}
 	p.deferred = append(p.deferred, deferredTask{t, stallSeconds + queued.coreSeconds/queued.cores - t.predictControlSeconds()})
 	queued.coreSeconds += t.predictSeconds(true)
@@ -117,11 +125,24 @@ func (p *placement) stealDeferredTasks() {
 	if len(p.free) == 0 {
 		return
 	}
-	candidates := slices.DeleteFunc(p.deferred, func(d deferredTask) bool { return d.gainSeconds <= 0 })
+	// Harm spreads, so such a task's differential run would take nearly as long as the control before it.
+	for _, t := range p.violated {
+		if target := p.selectIdleCore(t, ""); target != nil {
+			t.expectsViolation = true
+			p.startTask(t, target)
+		}
+	}
+	candidates := slices.DeleteFunc(p.deferred, func(d deferredTask) bool { return d.gainSeconds <= 0 || !d.task.isQueued })
 	slices.SortStableFunc(candidates, func(a, b deferredTask) int {
 		return cmp.Or(cmp.Compare(a.task.flow.priorityRank, b.task.flow.priorityRank), cmp.Compare(b.gainSeconds, a.gainSeconds))
 	})
+	// A new holder shortens the waits of its whole group, so the next step predicts them again.
+	isStolen := map[*affinityGroup]bool{}
 	for _, candidate := range candidates {
+		if isStolen[candidate.task.group] {
+			continue
+		}
+		isStolen[candidate.task.group] = true
 		if target := p.selectWorker(candidate.task); target != nil && !target.speed.isSlow {
 			p.startTask(candidate.task, target)
 		}
@@ -136,7 +157,7 @@ func (t *task) findFreeHolder() (holder *worker, cores float64) {
 	taskSeconds := t.predictSeconds(true)
 	for _, held := range t.group.holdings {
 		w := held.worker
-		if !w.takesTasks() || w.speed.isSlow {
+		if !w.isResponsive() {
 			continue
 		}
 		cores += float64(w.countCores()) * min(1, taskSeconds/t.group.snapshot.heldSeconds[w])
@@ -145,51 +166,6 @@ func (t *task) findFreeHolder() (holder *worker, cores float64) {
 		}
 	}
 	return holder, cores
-}
-
-func (w *worker) computeUtilization() float64 {
-	return float64(len(w.attempts)) / float64(w.countCores())
-}
-
-// workerRank orders the free workers for one task; less is better.
-type workerRank struct {
-	// penalty has one bit for each of: failed the task, is slow, lacks the control run.
-	penalty int
-	// heldSecondsPerCore spreads the affinity groups, so that later rehearsals are balanced too.
-	heldSecondsPerCore float64
-	utilization        float64
-	rendezvousScore    uint64
-}
-
-func (t *task) rankWorker(w *worker) workerRank {
-	rank := workerRank{utilization: w.computeUtilization(), rendezvousScore: t.group.computeRendezvousScore(w)}
-	needsControl := t.hasAffinity() && w.holdings[t.group] == nil
-	if needsControl {
-		rank.heldSecondsPerCore = t.group.snapshot.heldSeconds[w] / float64(w.countCores())
-	}
-	for _, isPenalized := range [...]bool{w == t.lastFailedWorker, w.speed.isSlow, needsControl} {
-		if rank.penalty <<= 1; isPenalized {
-			rank.penalty++
-		}
-	}
-	return rank
-}
-
-func (r workerRank) isBetterThan(other workerRank) bool {
-	return cmp.Or(cmp.Compare(r.penalty, other.penalty), cmp.Compare(r.heldSecondsPerCore, other.heldSecondsPerCore),
-		cmp.Compare(r.utilization, other.utilization), cmp.Compare(r.rendezvousScore, other.rendezvousScore)) < 0
-}
-
-// selectWorker returns the best free worker that has room for t, or nil.
-func (p *placement) selectWorker(t *task) *worker {
-	var best *worker
-	var bestRank workerRank
-	for _, w := range p.free {
-		if rank := t.rankWorker(w); (best == nil || rank.isBetterThan(bestRank)) && t.canStartOn(w) {
-			best, bestRank = w, rank
-		}
-	}
-	return best
 }
 
 // startTask starts an attempt of t on w, unless w is nil.

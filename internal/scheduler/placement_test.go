@@ -126,7 +126,7 @@ func TestSmallChangeDoesNotWaitForFleetWideTasks(t *testing.T) {
 	}
 	s.scheduler.Prewarm(s.now, testSnapshotID, testHostCount, listScenarios(10))
 	s.advance(10 * time.Second)
-	s.mustSubmit("fleet-wide", "alice", 10, func(r *Rehearsal) { r.IsFleetWide = true })
+	s.mustSubmit("fleet-wide", "alice", 10, makeFleetWide)
 	s.advance(time.Second)
 	s.mustSubmit("small", "bob", 10, func(r *Rehearsal) { r.Scenarios[9].IsRelative = true })
 	s.drainQueue()

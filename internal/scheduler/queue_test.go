@@ -128,7 +128,7 @@ func TestRemovedRehearsalStopsItsTasks(t *testing.T) {
 func TestFleetWideChangeStartsFirst(t *testing.T) {
 	s := newSimulation(t, 1, 1)
 	s.mustSubmit("small", "alice", 1)
-	s.mustSubmit("fleet-wide", "alice", 1, func(r *Rehearsal) { r.IsFleetWide = true })
+	s.mustSubmit("fleet-wide", "alice", 1, makeFleetWide)
 	s.drainQueue()
 	s.requireWaitBelow("fleet-wide", s.completed["small"].wait)
 }

@@ -50,6 +50,8 @@ type rehearsal struct {
 	pending    []*task
 	cpuSeconds float64
 	hasStarted bool
+	// violatedCount counts the attempts that have demanded replicates.
+	violatedCount int
 	// isCompleting reports that the rehearsal's Completion was emitted.
 	isCompleting bool
 }

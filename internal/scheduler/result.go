@@ -29,6 +29,7 @@ func (s *Scheduler) ReceiveResult(now time.Time, session SessionID, result *twin
 	save, taskID := Save{Result: result, Reporter: w.address}, result.GetTask().GetId()
 	t := s.tasks[taskID]
 	if t == nil {
+		w.finishLoad(result)
 		if isEvidence(result) {
 			s.output.Saves = append(s.output.Saves, save)
 		} else {

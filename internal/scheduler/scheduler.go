@@ -9,6 +9,8 @@ package scheduler
 import (
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/peertree"
 )
@@ -87,6 +89,11 @@ type Scheduler struct {
 	snapshots  map[string]*snapshotAffinity
 	// prewarmTasks holds the tasks, finished ones too, for the control runs of the latest snapshot.
 	prewarmTasks []*task
+	// loadTask loads the latest snapshot. It is nil until there is one.
+	loadTask *task
+	// demanding holds the attempts that may have open demands, and runHolders is indexed by RunDemand.Key.
+	demanding  []*attempt
+	runHolders *simplelru.LRU[string, runHolder]
 	// lastBusy is the last time at which a rehearsal or a task existed.
 	lastBusy time.Time
 
@@ -105,8 +112,9 @@ type Scheduler struct {
 
 // New returns the empty Scheduler of a server that became leader at now.
 func New(now time.Time, config Config) *Scheduler {
+	runHolders, _ := simplelru.NewLRU[string, runHolder](maxRunHolderEntries, nil) // Fails only for a size below 1.
 	return &Scheduler{
-		config: config, startedAt: now, lastStep: now, lastBusy: now,
+		config: config, startedAt: now, lastStep: now, lastBusy: now, runHolders: runHolders,
 		rehearsals: map[string]*rehearsal{},
 		tasks:      map[string]*task{},
 		costs:      costModel{},
@@ -126,16 +134,20 @@ func (s *Scheduler) Step(now time.Time) Output {
 		s.probeWorkers(now)
 		s.classifyWorkers(now)
 		s.selectStandbyWorkers()
+		s.startLoads()
 	}
 	if now.Sub(s.startedAt) >= adoptionPeriod && s.pendingSaveCount < maxPendingSaves && len(s.tasks) > 0 {
-		pass := s.newPlacement(now)
+		pass := s.newPlacement(now, (*worker).hasFreeSlot)
 		pass.duplicateStragglers(func(w *worker) bool { return w.probe.isOverdue })
 		pass.placeQueuedTasks()
 		pass.fillSpareSlots()
 		if isTick {
 			pass.duplicateStragglers((*worker).isConnected)
 		}
+		pass.grantDemands()
 		s.sendAssignments(pass.started)
+	} else if len(s.demanding) > 0 {
+		s.newPlacement(now, func(*worker) bool { return false }).grantDemands()
 	}
 	if isTick && s.GetIdleDuration(now) > 0 {
 		s.replicateControlRuns(now)

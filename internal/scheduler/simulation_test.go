@@ -42,6 +42,7 @@ type simulation struct {
 	// assignments holds every assignment in order, and controlCount counts the control runs started.
 	assignments  []*twinv1.Assignment
 	controlCount int
+	grants       []*twinv1.RunGrant
 }
 
 type completedRehearsal struct {
@@ -59,6 +60,7 @@ type simulatedWorker struct {
 	speed                float64
 	isFrozen, isDraining bool
 	probeDelay           time.Duration
+	loadSeconds          float64
 
 	session             SessionID
 	assignmentsReceived uint64
@@ -69,7 +71,8 @@ type simulatedWorker struct {
 }
 
 type simulatedTask struct {
-	isPaced                                      bool
+	demands                                      []*twinv1.RunDemand
+	isPaced, isWaiting                           bool
 	identity                                     *twinv1.TaskIdentity
 	remainingSeconds, cpuSeconds, elapsedSeconds float64
 	result                                       *twinv1.TaskResult
@@ -199,6 +202,7 @@ func (s *simulation) reportState(w *simulatedWorker) {
 	for _, t := range w.tasks {
 		heartbeat.Tasks = append(heartbeat.Tasks, &twinv1.TaskProgress{
 			Task: t.identity, ElapsedSeconds: t.elapsedSeconds, Finished: t.result != nil, CheckpointHolders: []string{"peer-of-" + w.address},
+			RunDemands: t.demands, Waiting: t.isWaiting,
 		})
 	}
 	s.scheduler.ReceiveHeartbeat(s.now, w.session, heartbeat)
@@ -285,7 +289,11 @@ func (s *simulation) deliverMessage(w *simulatedWorker, response *twinv1.Session
 		s.assignments = append(s.assignments, response.GetAssignment())
 		if index < 0 && response.GetAssignment().GetScenarioJson() != nil {
 			s.startTask(w, response.GetAssignment())
+		} else if index < 0 {
+			w.tasks = append(w.tasks, &simulatedTask{identity: response.GetAssignment().GetTask(), remainingSeconds: w.loadSeconds})
 		}
+	case response.GetRunGrants() != nil:
+		s.grants = append(s.grants, response.GetRunGrants().GetGrants()...)
 	case response.GetProbe() != nil:
 		w.nextHeartbeat = s.now.Add(w.probeDelay)
 	case index < 0:

@@ -12,6 +12,8 @@ const (
 	spareSlot
 	// A paced task mostly sleeps, for minutes, and must not keep other tasks waiting.
 	pacedSlot
+	// A task that waits for other workers' runs occupies no core.
+	waitingSlot
 	slotKindCount
 
 	// pacedSlotsPerCore bounds the memory of paced tasks.
@@ -38,7 +40,7 @@ func (t *task) canStartOn(w *worker) bool {
 // isDifferential reports whether t executes only the few LPs that its change reaches.
 func (t *task) isDifferential() bool {
 	options := t.input.Options
-	return len(t.rehearsals) > 0 && !t.input.IsFleetWide && !options.NoReuse && options.Partitions == 0 && !t.isPaced()
+	return len(t.rehearsals) > 0 && !t.input.IsFleetWide && !t.expectsViolation && !options.NoReuse && options.Partitions == 0 && !t.isPaced()
 }
 
 // fillSpareSlots starts differential tasks that got no core on workers that have their control run.

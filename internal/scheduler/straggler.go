@@ -36,8 +36,8 @@ type workerSpeed struct {
 }
 
 func (a *attempt) recordSpeed(now time.Time, result *twinv1.TaskResult) {
-	// An attempt that waited for a snapshot, a control run or its pace says nothing about its worker.
-	didNotWait := (a.isWarm || a.task.input.Options.NoReuse) && !a.task.isPaced()
+	// An attempt that waited for a snapshot, another run or its pace says nothing about its worker.
+	didNotWait := (a.isWarm || a.task.input.Options.NoReuse) && !a.task.isPaced() && !a.hasDelegated
 	if didNotWait && result.GetCpuSeconds() >= minSpeedSampleSeconds {
 		a.worker.speed.logDilation.addSample(math.Log(max(1, result.GetElapsedSeconds()/result.GetCpuSeconds())), speedSmoothing)
 		a.worker.speed.measuredAt = now
@@ -94,6 +94,9 @@ func (p *placement) isWorthDuplicating(a *attempt, isTargetWarm bool) bool {
 	predictedSeconds, duplicateSeconds := a.task.predictSeconds(a.isWarm), a.task.predictSeconds(isTargetWarm)
 	if a.worker.speed.isSlow {
 		return max(elapsedSeconds, predictedSeconds*a.worker.speed.slowdown-elapsedSeconds) > duplicateSeconds
+	}
+	if len(a.demands) > 0 || a.slot == waitingSlot {
+		return false // A second attempt would wait for the same workers.
 	}
 	// Replicates make a task long without making it late: each run that GVT has
 	// covered is credited with the cost of a full run.

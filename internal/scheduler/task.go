@@ -33,6 +33,8 @@ type task struct {
 	failureCount      int
 	lastFailedWorker  *worker
 	checkpointHolders []string
+	// expectsViolation makes the next attempt execute all of its runs at once, as full runs.
+	expectsViolation bool
 }
 
 // attempt is a task's execution on one worker.
@@ -43,11 +45,16 @@ type attempt struct {
 	startedAt time.Time
 	// sequence is the assignment's number in the worker's session; zero if the attempt is older.
 	sequence uint64
-	// isWarm reports that the worker had the scenario's control run at the start.
+	// isWarm reports that the worker had, or could fetch, the scenario's control run at the start.
 	isWarm bool
 	// computesControl reports that the attempt is its worker's first of the affinity group.
 	computesControl bool
 	progress        *twinv1.TaskProgress
+
+	demands []*demand
+	// isDemanding reports that the attempt is in Scheduler.demanding. The others stay set once it has
+	// demanded any run, or a replicate.
+	isDemanding, hasDelegated, hasViolation bool
 }
 
 // newTask returns a task whose ID depends only on what it computes. Identical
@@ -60,8 +67,11 @@ func newTask(kind twinv1.TaskKind, input *Input, scenario Scenario, rehearsalID 
 	}}
 }
 
-// hasAffinity reports whether t uses a control run that other rehearsals use too.
-func (t *task) hasAffinity() bool { return !t.input.Options.NoReuse && !t.scenario.IsRelative }
+// hasAffinity reports whether t needs, on its own worker, a control run that other rehearsals use too.
+func (t *task) hasAffinity() bool {
+	needsOnlyResult := (t.input.IsFleetWide || t.expectsViolation) && t.canDelegate()
+	return !t.input.Options.NoReuse && !t.scenario.IsRelative && !needsOnlyResult
+}
 
 func (t *task) isPaced() bool { return t.input.Options.Speed > 0 }
 
@@ -112,6 +122,8 @@ func (t *task) startAttempt(now time.Time, w *worker) *attempt {
 			held = t.group.addHolder(w, t.predictSeconds(true))
 		}
 		a.isWarm = held.isReady
+	} else if holder := t.findControlHolder(""); holder != nil {
+		a.isWarm = holder.holdings[t.group].isReady && w.hasSnapshot(t.input)
 	}
 	t.flow.dequeueTask(t)
 	t.attempts = append(t.attempts, a)
@@ -126,6 +138,7 @@ func (t *task) startAttempt(now time.Time, w *worker) *attempt {
 }
 
 func (a *attempt) detach() {
+	a.dropDemands()
 	a.task.attempts = removeElement(a.task.attempts, a)
 	a.worker.attempts = removeElement(a.worker.attempts, a)
 	a.worker.usedSlots[a.slot]--

@@ -42,6 +42,9 @@ type worker struct {
 	usedSlots [slotKindCount]int
 	holdings  map[*affinityGroup]*holding
 	speed     workerSpeed
+	load      snapshotLoad
+	// leaseCount counts the used core slots that other workers' runs occupy.
+	leaseCount int
 	// idleCores is valid during sendAssignments.
 	idleCores int
 }
@@ -103,6 +106,7 @@ func (s *Scheduler) openSession(now time.Time, session SessionID, heartbeat *twi
 	w.session, w.assignmentsSent = session, 0
 	for _, a := range w.attempts {
 		a.sequence = 0
+		a.dropDemands() // Their grants may have been lost.
 	}
 	s.sessions[session] = w
 	return w
@@ -157,6 +161,7 @@ func (s *Scheduler) recordProgress(now time.Time, w *worker, progress *twinv1.Ta
 		s.counters.AdoptedAttempts++
 	}
 	a.progress = progress
+	s.recordDemands(a)
 	if holders := progress.GetCheckpointHolders(); len(holders) > 0 {
 		t.checkpointHolders = holders
 	}

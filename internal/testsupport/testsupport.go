@@ -21,8 +21,14 @@ func RequireValue[Value any](value Value, err error) Value {
 	return value
 }
 
+// Failer is the part of testing.TB that a property test has too.
+type Failer interface {
+	Helper()
+	Fatal(arguments ...any)
+}
+
 // RequireNoError ends the test if err is not nil.
-func RequireNoError(t testing.TB, err error) {
+func RequireNoError(t Failer, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

@@ -59,6 +59,7 @@ func (w *Worker) startTask(assignment *twinv1.Assignment) {
 		}
 		w.tasks.finishTask(started, result)
 		w.metrics.recordTask(result)
+		w.logTask(assignment, result)
 	})
 }
 
@@ -106,24 +107,25 @@ func (w *Worker) executeTask(ctx context.Context, current *task) (_ *twinv1.Task
 	if err != nil {
 		return nil, err
 	}
-	runner := &taskRunner{LocalRunner: rehearsal.LocalRunner{Controllers: w.controllers}, worker: w, task: current}
+	if scenario == nil && kind == twinv1.TaskKind_TASK_KIND_PREWARM {
+		return &twinv1.TaskResult{}, nil
+	}
+	if scenario == nil || change == nil && kind != twinv1.TaskKind_TASK_KIND_PREWARM {
+		return nil, errors.New("assignment has no change or no scenario")
+	}
+	runner := w.logRuns(&taskRunner{worker: w, task: current}, scenario.Name)
 	options := rehearsal.Options{
 		Engine: assignment.GetEngine(), Partitions: int(assignment.GetPartitions()), Speed: assignment.GetSpeed(),
 		NoReuse: assignment.GetNoReuse() || kind == twinv1.TaskKind_TASK_KIND_AUDIT, Cache: w.controls,
 	}
-	if options.Partitions == 0 {
-		options.Delegate = runner.delegateReplicate
-	}
 	if kind == twinv1.TaskKind_TASK_KIND_PREWARM {
-		var stats verdict.Stats
-		if scenario != nil {
-			stats, err = rehearsal.Prewarm(ctx, runner, fleet, scenario, options)
-		}
+		stats, err := rehearsal.Prewarm(ctx, runner, fleet, scenario, options)
 		w.metrics.recordStats(stats)
 		return &twinv1.TaskResult{}, err
 	}
-	if change == nil || scenario == nil {
-		return nil, errors.New("assignment has no change or no scenario")
+	if options.Partitions == 0 {
+		current.delegator.worker, current.delegator.account, current.delegator.controlHolder = w, current.account, assignment.GetControlHolder()
+		options.Delegator, options.ExpectsViolation = &current.delegator, assignment.GetExpectsViolation()
 	}
 	outcome, stats, err := rehearsal.Evaluate(ctx, runner, fleet, change, scenario, options)
 	w.metrics.recordStats(stats)

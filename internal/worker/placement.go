@@ -82,9 +82,9 @@ func (p automaticPlacement) listIdleCores(addresses []string) []int {
 	return idleCores
 }
 
-// countBusyCores counts the hosted partitions and replicates, and the tasks that compute outside them.
+// countBusyCores counts the hosted partitions and jobs, and the tasks that compute outside them.
 func (w *Worker) countBusyCores() int {
-	count := w.node.PartitionCount() + int(w.replicateCount.Load())
+	count := w.node.PartitionCount() + int(w.jobCount.Load())
 	for _, held := range w.tasks.listTasks() {
 		if held.isComputingAlone() {
 			count++

@@ -59,7 +59,6 @@ func (w *Worker) newLocalRunner(account *cpumeter.Account) rehearsal.LocalRunner
 // taskRunner is the rehearsal.Runner of one task. The task's account, not
 // Stats.CPUSeconds, has the CPU time of its runs.
 type taskRunner struct {
-	rehearsal.LocalRunner
 	worker *Worker
 	task   *task
 }

@@ -23,6 +23,7 @@ type task struct {
 	account    *cpumeter.Account
 	startTime  time.Time
 	cancel     context.CancelCauseFunc
+	delegator  delegator
 
 	mutex             sync.Mutex
 	activeRuns        map[*runProgress]bool
@@ -71,7 +72,7 @@ func (t *task) recordRun(result *sim.Result) {
 func (t *task) isComputingAlone() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.result == nil && len(t.activeRuns) == 0
+	return t.result == nil && len(t.activeRuns) == 0 && !t.delegator.isTaskWaiting()
 }
 
 func (t *task) addCheckpointHolder(address string) {
@@ -95,6 +96,7 @@ func (t *task) buildProgress(ownAddress string) *twinv1.TaskProgress {
 		Rollbacks:         uint64(t.completedStats.Rollbacks),
 		CheckpointHolders: slices.Clone(t.checkpointHolders),
 	}
+	t.delegator.reportDemands(progress)
 	for run := range t.activeRuns {
 		if progress.EndTime == 0 || int64(run.gvt) < progress.Gvt {
 			progress.Gvt, progress.EndTime = int64(run.gvt), int64(run.endTime)

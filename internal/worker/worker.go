@@ -71,10 +71,8 @@ type Worker struct {
 	metrics     *metrics
 	// runCosts holds the measured LP costs of recent runs, by computeCostKey.
 	runCosts *lru.Cache[string, []int64]
-	// controlHolders maps the control run of a delegated replicate to the worker that executed it.
-	controlHolders *lru.Cache[string, string]
-	// replicateCount counts the delegated replicates that execute on this worker.
-	replicateCount atomic.Int64
+	// jobCount counts the delegated jobs on this worker.
+	jobCount atomic.Int64
 
 	// controllerNanoseconds is the CPU time of controller processes so far.
 	controllerNanoseconds atomic.Int64
@@ -111,12 +109,11 @@ func Start(config Config) (*Worker, error) {
 	w.fleets = newFleetCache(w.ctx, w.chunks, config.ComputeMemoryShare(fleetCachePercent), config.Logger)
 	w.node = distributed.New(distributed.Config{
 		Listener: config.Listener, Address: config.Address, Identity: config.Identity, Meter: w.meter, Logger: config.Logger,
-		LoadModel: w.loadPeerModel, ServeChunk: w.chunks.getChunk, ServeDelegation: w.serveReplicate, ClassifyError: classifyError,
+		LoadModel: w.loadPeerModel, ServeChunk: w.chunks.getChunk, ServeDelegation: w.serveJob, ClassifyError: classifyError,
 		CheckpointStoreBytes: config.ComputeMemoryShare(checkpointStorePercent), CountIdleCores: w.countIdleCores,
 	})
 	w.chunks.node = w.node
 	w.runCosts, _ = lru.New[string, []int64](maxCostEntries) // Fails only for a size below 1.
-	w.controlHolders, _ = lru.New[string, string](maxHolderEntries)
 	w.link = newLeaderLink(w, w.tasks, config.Servers, config.Identity, config.Logger)
 	w.metrics = newMetrics(w)
 	w.node.Start()
@@ -193,6 +190,9 @@ func (w *Worker) newResponseHandler(ctx context.Context, replies chan<- *twinv1.
 	return func(response *twinv1.SessionResponse) {
 		if request := response.GetAnalysisRequest(); request != nil {
 			analyzer.receiveRequest(request)
+		}
+		if grants := response.GetRunGrants(); grants != nil {
+			w.tasks.receiveGrants(grants)
 		}
 	}
 }

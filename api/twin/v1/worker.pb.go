@@ -78,6 +78,59 @@ func (TaskKind) EnumDescriptor() ([]byte, []int) {
 	return file_twin_v1_worker_proto_rawDescGZIP(), []int{0}
 }
 
+// DemandState says who executes a demanded run.
+type DemandState int32
+
+const (
+	// The demand waits for a grant.
+	DemandState_DEMAND_STATE_UNSPECIFIED DemandState = 0
+	// The demand has a grant, or needs none.
+	DemandState_DEMAND_STATE_SETTLED DemandState = 1
+	// The task executes the run on its own core.
+	DemandState_DEMAND_STATE_LOCAL DemandState = 2
+)
+
+// Enum value maps for DemandState.
+var (
+	DemandState_name = map[int32]string{
+		0: "DEMAND_STATE_UNSPECIFIED",
+		1: "DEMAND_STATE_SETTLED",
+		2: "DEMAND_STATE_LOCAL",
+	}
+	DemandState_value = map[string]int32{
+		"DEMAND_STATE_UNSPECIFIED": 0,
+		"DEMAND_STATE_SETTLED":     1,
+		"DEMAND_STATE_LOCAL":       2,
+	}
+)
+
+func (x DemandState) Enum() *DemandState {
+	p := new(DemandState)
+	*p = x
+	return p
+}
+
+func (x DemandState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DemandState) Descriptor() protoreflect.EnumDescriptor {
+	return file_twin_v1_worker_proto_enumTypes[1].Descriptor()
+}
+
+func (DemandState) Type() protoreflect.EnumType {
+	return &file_twin_v1_worker_proto_enumTypes[1]
+}
+
+func (x DemandState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DemandState.Descriptor instead.
+func (DemandState) EnumDescriptor() ([]byte, []int) {
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{1}
+}
+
 // FailureKind tells the leader what to do with a failed task.
 type FailureKind int32
 
@@ -126,11 +179,11 @@ func (x FailureKind) String() string {
 }
 
 func (FailureKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_twin_v1_worker_proto_enumTypes[1].Descriptor()
+	return file_twin_v1_worker_proto_enumTypes[2].Descriptor()
 }
 
 func (FailureKind) Type() protoreflect.EnumType {
-	return &file_twin_v1_worker_proto_enumTypes[1]
+	return &file_twin_v1_worker_proto_enumTypes[2]
 }
 
 func (x FailureKind) Number() protoreflect.EnumNumber {
@@ -139,7 +192,7 @@ func (x FailureKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FailureKind.Descriptor instead.
 func (FailureKind) EnumDescriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{1}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{2}
 }
 
 // SessionRequest is a message from a worker to the leader.
@@ -253,6 +306,7 @@ type SessionResponse struct {
 	//	*SessionResponse_ResultAck
 	//	*SessionResponse_Probe
 	//	*SessionResponse_AnalysisRequest
+	//	*SessionResponse_RunGrants
 	Message       isSessionResponse_Message `protobuf_oneof:"message"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -358,6 +412,15 @@ func (x *SessionResponse) GetAnalysisRequest() *AnalysisRequest {
 	return nil
 }
 
+func (x *SessionResponse) GetRunGrants() *RunGrants {
+	if x != nil {
+		if x, ok := x.Message.(*SessionResponse_RunGrants); ok {
+			return x.RunGrants
+		}
+	}
+	return nil
+}
+
 type isSessionResponse_Message interface {
 	isSessionResponse_Message()
 }
@@ -390,6 +453,10 @@ type SessionResponse_AnalysisRequest struct {
 	AnalysisRequest *AnalysisRequest `protobuf:"bytes,20,opt,name=analysis_request,json=analysisRequest,proto3,oneof"`
 }
 
+type SessionResponse_RunGrants struct {
+	RunGrants *RunGrants `protobuf:"bytes,30,opt,name=run_grants,json=runGrants,proto3,oneof"`
+}
+
 func (*SessionResponse_HeartbeatAck) isSessionResponse_Message() {}
 
 func (*SessionResponse_Redirect) isSessionResponse_Message() {}
@@ -403,6 +470,8 @@ func (*SessionResponse_ResultAck) isSessionResponse_Message() {}
 func (*SessionResponse_Probe) isSessionResponse_Message() {}
 
 func (*SessionResponse_AnalysisRequest) isSessionResponse_Message() {}
+
+func (*SessionResponse_RunGrants) isSessionResponse_Message() {}
 
 // Heartbeat is the complete state of a worker, sent every 400 ms, so a new
 // leader rebuilds its view from the first one.
@@ -863,8 +932,13 @@ type Assignment struct {
 	// When a task is assigned again, the last TaskProgress.checkpoint_holders of
 	// its previous worker. Runs resume from the checkpoints that they hold.
 	CheckpointHolders []string `protobuf:"bytes,11,rep,name=checkpoint_holders,json=checkpointHolders,proto3" json:"checkpoint_holders,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A worker that has, or is computing, the scenario's control run, for a task
+	// that needs only its result.
+	ControlHolder string `protobuf:"bytes,30,opt,name=control_holder,json=controlHolder,proto3" json:"control_holder,omitempty"`
+	// The task probably has a violation, so it demands its replicates at once.
+	ExpectsViolation bool `protobuf:"varint,31,opt,name=expects_violation,json=expectsViolation,proto3" json:"expects_violation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -972,6 +1046,20 @@ func (x *Assignment) GetCheckpointHolders() []string {
 		return x.CheckpointHolders
 	}
 	return nil
+}
+
+func (x *Assignment) GetControlHolder() string {
+	if x != nil {
+		return x.ControlHolder
+	}
+	return ""
+}
+
+func (x *Assignment) GetExpectsViolation() bool {
+	if x != nil {
+		return x.ExpectsViolation
+	}
+	return false
 }
 
 // ChunkSources lists a worker's ancestors in one snapshot distribution tree, nearest
@@ -1086,8 +1174,12 @@ type TaskProgress struct {
 	PeerAddresses []string `protobuf:"bytes,10,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
 	// Peers that hold copies of the task's checkpoints.
 	CheckpointHolders []string `protobuf:"bytes,11,rep,name=checkpoint_holders,json=checkpointHolders,proto3" json:"checkpoint_holders,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The runs for which the task seeks or uses another core, most urgent first.
+	RunDemands []*RunDemand `protobuf:"bytes,30,rep,name=run_demands,json=runDemands,proto3" json:"run_demands,omitempty"`
+	// The task waits for other workers' runs, and uses no core.
+	Waiting       bool `protobuf:"varint,31,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskProgress) Reset() {
@@ -1197,6 +1289,236 @@ func (x *TaskProgress) GetCheckpointHolders() []string {
 	return nil
 }
 
+func (x *TaskProgress) GetRunDemands() []*RunDemand {
+	if x != nil {
+		return x.RunDemands
+	}
+	return nil
+}
+
+func (x *TaskProgress) GetWaiting() bool {
+	if x != nil {
+		return x.Waiting
+	}
+	return false
+}
+
+// RunDemand asks the leader for a worker that has a full run, or that has an idle
+// core for it. A granted core is reserved until the demand is no longer listed.
+type RunDemand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unique within the task's execution on this worker.
+	Id uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// SHA-256 of the run's request.
+	Key   []byte      `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	State DemandState `protobuf:"varint,3,opt,name=state,proto3,enum=twin.v1.DemandState" json:"state,omitempty"`
+	// Other tasks may need the same run, and the worker that executes it stores it.
+	Shared bool `protobuf:"varint,4,opt,name=shared,proto3" json:"shared,omitempty"`
+	// The worker must have the run's log, not only its result.
+	NeedsLog bool `protobuf:"varint,5,opt,name=needs_log,json=needsLog,proto3" json:"needs_log,omitempty"`
+	// The run is the control of replicate 0.
+	FirstControl bool `protobuf:"varint,6,opt,name=first_control,json=firstControl,proto3" json:"first_control,omitempty"`
+	// The worker that failed or declined the previous demand for this run.
+	FailedAddress string `protobuf:"bytes,7,opt,name=failed_address,json=failedAddress,proto3" json:"failed_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunDemand) Reset() {
+	*x = RunDemand{}
+	mi := &file_twin_v1_worker_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunDemand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunDemand) ProtoMessage() {}
+
+func (x *RunDemand) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_worker_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunDemand.ProtoReflect.Descriptor instead.
+func (*RunDemand) Descriptor() ([]byte, []int) {
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RunDemand) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RunDemand) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *RunDemand) GetState() DemandState {
+	if x != nil {
+		return x.State
+	}
+	return DemandState_DEMAND_STATE_UNSPECIFIED
+}
+
+func (x *RunDemand) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
+}
+
+func (x *RunDemand) GetNeedsLog() bool {
+	if x != nil {
+		return x.NeedsLog
+	}
+	return false
+}
+
+func (x *RunDemand) GetFirstControl() bool {
+	if x != nil {
+		return x.FirstControl
+	}
+	return false
+}
+
+func (x *RunDemand) GetFailedAddress() string {
+	if x != nil {
+		return x.FailedAddress
+	}
+	return ""
+}
+
+// RunGrants answers demands of one task.
+type RunGrants struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TaskId        string                 `protobuf:"bytes,1,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
+	Grants        []*RunGrant            `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunGrants) Reset() {
+	*x = RunGrants{}
+	mi := &file_twin_v1_worker_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunGrants) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunGrants) ProtoMessage() {}
+
+func (x *RunGrants) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_worker_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunGrants.ProtoReflect.Descriptor instead.
+func (*RunGrants) Descriptor() ([]byte, []int) {
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RunGrants) GetTaskId() string {
+	if x != nil {
+		return x.TaskId
+	}
+	return ""
+}
+
+func (x *RunGrants) GetGrants() []*RunGrant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+// RunGrant names the worker for a demanded run.
+type RunGrant struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	DemandId uint32                 `protobuf:"varint,1,opt,name=demand_id,json=demandId,proto3" json:"demand_id,omitempty"`
+	// Empty if no core is idle. Another grant follows once one is.
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// A core of that worker is reserved for the run.
+	HasCore       bool `protobuf:"varint,3,opt,name=has_core,json=hasCore,proto3" json:"has_core,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunGrant) Reset() {
+	*x = RunGrant{}
+	mi := &file_twin_v1_worker_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunGrant) ProtoMessage() {}
+
+func (x *RunGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_worker_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunGrant.ProtoReflect.Descriptor instead.
+func (*RunGrant) Descriptor() ([]byte, []int) {
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RunGrant) GetDemandId() uint32 {
+	if x != nil {
+		return x.DemandId
+	}
+	return 0
+}
+
+func (x *RunGrant) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *RunGrant) GetHasCore() bool {
+	if x != nil {
+		return x.HasCore
+	}
+	return false
+}
+
 // TaskResult ends a task. It is sent again, on every new session and every few
 // seconds, until a ResultAck arrives, so the leader must accept duplicates.
 type TaskResult struct {
@@ -1218,7 +1540,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_twin_v1_worker_proto_msgTypes[12]
+	mi := &file_twin_v1_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1552,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[12]
+	mi := &file_twin_v1_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1565,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{12}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TaskResult) GetTask() *TaskIdentity {
@@ -1305,7 +1627,7 @@ type ResultAck struct {
 
 func (x *ResultAck) Reset() {
 	*x = ResultAck{}
-	mi := &file_twin_v1_worker_proto_msgTypes[13]
+	mi := &file_twin_v1_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1639,7 @@ func (x *ResultAck) String() string {
 func (*ResultAck) ProtoMessage() {}
 
 func (x *ResultAck) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[13]
+	mi := &file_twin_v1_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1652,7 @@ func (x *ResultAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultAck.ProtoReflect.Descriptor instead.
 func (*ResultAck) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{13}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResultAck) GetTaskId() string {
@@ -1354,7 +1676,7 @@ type TaskFailure struct {
 
 func (x *TaskFailure) Reset() {
 	*x = TaskFailure{}
-	mi := &file_twin_v1_worker_proto_msgTypes[14]
+	mi := &file_twin_v1_worker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1688,7 @@ func (x *TaskFailure) String() string {
 func (*TaskFailure) ProtoMessage() {}
 
 func (x *TaskFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[14]
+	mi := &file_twin_v1_worker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1701,7 @@ func (x *TaskFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskFailure.ProtoReflect.Descriptor instead.
 func (*TaskFailure) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{14}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TaskFailure) GetKind() FailureKind {
@@ -1424,7 +1746,7 @@ type AnalysisRequest struct {
 
 func (x *AnalysisRequest) Reset() {
 	*x = AnalysisRequest{}
-	mi := &file_twin_v1_worker_proto_msgTypes[15]
+	mi := &file_twin_v1_worker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1758,7 @@ func (x *AnalysisRequest) String() string {
 func (*AnalysisRequest) ProtoMessage() {}
 
 func (x *AnalysisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[15]
+	mi := &file_twin_v1_worker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1771,7 @@ func (x *AnalysisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnalysisRequest.ProtoReflect.Descriptor instead.
 func (*AnalysisRequest) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{15}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AnalysisRequest) GetId() uint64 {
@@ -1483,7 +1805,7 @@ type Analysis struct {
 
 func (x *Analysis) Reset() {
 	*x = Analysis{}
-	mi := &file_twin_v1_worker_proto_msgTypes[16]
+	mi := &file_twin_v1_worker_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1817,7 @@ func (x *Analysis) String() string {
 func (*Analysis) ProtoMessage() {}
 
 func (x *Analysis) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[16]
+	mi := &file_twin_v1_worker_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1830,7 @@ func (x *Analysis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Analysis.ProtoReflect.Descriptor instead.
 func (*Analysis) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{16}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Analysis) GetSnapshotId() string {
@@ -1568,7 +1890,7 @@ type AnalysisResponse struct {
 
 func (x *AnalysisResponse) Reset() {
 	*x = AnalysisResponse{}
-	mi := &file_twin_v1_worker_proto_msgTypes[17]
+	mi := &file_twin_v1_worker_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1902,7 @@ func (x *AnalysisResponse) String() string {
 func (*AnalysisResponse) ProtoMessage() {}
 
 func (x *AnalysisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[17]
+	mi := &file_twin_v1_worker_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1915,7 @@ func (x *AnalysisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnalysisResponse.ProtoReflect.Descriptor instead.
 func (*AnalysisResponse) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{17}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AnalysisResponse) GetId() uint64 {
@@ -1634,7 +1956,7 @@ type FetchChunkRequest struct {
 
 func (x *FetchChunkRequest) Reset() {
 	*x = FetchChunkRequest{}
-	mi := &file_twin_v1_worker_proto_msgTypes[18]
+	mi := &file_twin_v1_worker_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1968,7 @@ func (x *FetchChunkRequest) String() string {
 func (*FetchChunkRequest) ProtoMessage() {}
 
 func (x *FetchChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[18]
+	mi := &file_twin_v1_worker_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1981,7 @@ func (x *FetchChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchChunkRequest.ProtoReflect.Descriptor instead.
 func (*FetchChunkRequest) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{18}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FetchChunkRequest) GetDigest() string {
@@ -1678,7 +2000,7 @@ type FetchChunkResponse struct {
 
 func (x *FetchChunkResponse) Reset() {
 	*x = FetchChunkResponse{}
-	mi := &file_twin_v1_worker_proto_msgTypes[19]
+	mi := &file_twin_v1_worker_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +2012,7 @@ func (x *FetchChunkResponse) String() string {
 func (*FetchChunkResponse) ProtoMessage() {}
 
 func (x *FetchChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[19]
+	mi := &file_twin_v1_worker_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +2025,7 @@ func (x *FetchChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchChunkResponse.ProtoReflect.Descriptor instead.
 func (*FetchChunkResponse) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{19}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FetchChunkResponse) GetData() []byte {
@@ -1722,7 +2044,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\theartbeat\x18\x01 \x01(\v2\x12.twin.v1.HeartbeatH\x00R\theartbeat\x12-\n" +
 	"\x06result\x18\x02 \x01(\v2\x13.twin.v1.TaskResultH\x00R\x06result\x12H\n" +
 	"\x11analysis_response\x18\x14 \x01(\v2\x19.twin.v1.AnalysisResponseH\x00R\x10analysisResponseB\t\n" +
-	"\amessage\"\xa3\x03\n" +
+	"\amessage\"\xd8\x03\n" +
 	"\x0fSessionResponse\x12<\n" +
 	"\rheartbeat_ack\x18\x01 \x01(\v2\x15.twin.v1.HeartbeatAckH\x00R\fheartbeatAck\x12/\n" +
 	"\bredirect\x18\x02 \x01(\v2\x11.twin.v1.RedirectH\x00R\bredirect\x125\n" +
@@ -1733,7 +2055,9 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"result_ack\x18\x05 \x01(\v2\x12.twin.v1.ResultAckH\x00R\tresultAck\x12&\n" +
 	"\x05probe\x18\x06 \x01(\v2\x0e.twin.v1.ProbeH\x00R\x05probe\x12E\n" +
-	"\x10analysis_request\x18\x14 \x01(\v2\x18.twin.v1.AnalysisRequestH\x00R\x0fanalysisRequestB\t\n" +
+	"\x10analysis_request\x18\x14 \x01(\v2\x18.twin.v1.AnalysisRequestH\x00R\x0fanalysisRequest\x123\n" +
+	"\n" +
+	"run_grants\x18\x1e \x01(\v2\x12.twin.v1.RunGrantsH\x00R\trunGrantsB\t\n" +
 	"\amessage\"\x90\x04\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
@@ -1768,7 +2092,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x04Peer\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"free_cores\x18\x02 \x01(\rR\tfreeCores\"\x9b\x03\n" +
+	"free_cores\x18\x02 \x01(\rR\tfreeCores\"\xef\x03\n" +
 	"\n" +
 	"Assignment\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.twin.v1.TaskIdentityR\x04task\x12\x1f\n" +
@@ -1786,12 +2110,14 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"free_cores\x18\n" +
 	" \x01(\rR\tfreeCores\x12-\n" +
-	"\x12checkpoint_holders\x18\v \x03(\tR\x11checkpointHoldersJ\x04\b\t\x10\n" +
+	"\x12checkpoint_holders\x18\v \x03(\tR\x11checkpointHolders\x12%\n" +
+	"\x0econtrol_holder\x18\x1e \x01(\tR\rcontrolHolder\x12+\n" +
+	"\x11expects_violation\x18\x1f \x01(\bR\x10expectsViolationJ\x04\b\t\x10\n" +
 	"\",\n" +
 	"\fChunkSources\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"'\n" +
 	"\fCancellation\x12\x17\n" +
-	"\atask_id\x18\x01 \x01(\tR\x06taskId\"\x9a\x03\n" +
+	"\atask_id\x18\x01 \x01(\tR\x06taskId\"\xe9\x03\n" +
 	"\fTaskProgress\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.twin.v1.TaskIdentityR\x04task\x12'\n" +
 	"\x0felapsed_seconds\x18\x02 \x01(\x01R\x0eelapsedSeconds\x12%\n" +
@@ -1804,7 +2130,25 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\trollbacks\x18\t \x01(\x04R\trollbacks\x12%\n" +
 	"\x0epeer_addresses\x18\n" +
 	" \x03(\tR\rpeerAddresses\x12-\n" +
-	"\x12checkpoint_holders\x18\v \x03(\tR\x11checkpointHolders\"\x8b\x02\n" +
+	"\x12checkpoint_holders\x18\v \x03(\tR\x11checkpointHolders\x123\n" +
+	"\vrun_demands\x18\x1e \x03(\v2\x12.twin.v1.RunDemandR\n" +
+	"runDemands\x12\x18\n" +
+	"\awaiting\x18\x1f \x01(\bR\awaiting\"\xda\x01\n" +
+	"\tRunDemand\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12*\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x14.twin.v1.DemandStateR\x05state\x12\x16\n" +
+	"\x06shared\x18\x04 \x01(\bR\x06shared\x12\x1b\n" +
+	"\tneeds_log\x18\x05 \x01(\bR\bneedsLog\x12#\n" +
+	"\rfirst_control\x18\x06 \x01(\bR\ffirstControl\x12%\n" +
+	"\x0efailed_address\x18\a \x01(\tR\rfailedAddress\"O\n" +
+	"\tRunGrants\x12\x17\n" +
+	"\atask_id\x18\x01 \x01(\tR\x06taskId\x12)\n" +
+	"\x06grants\x18\x02 \x03(\v2\x11.twin.v1.RunGrantR\x06grants\"\\\n" +
+	"\bRunGrant\x12\x1b\n" +
+	"\tdemand_id\x18\x01 \x01(\rR\bdemandId\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x19\n" +
+	"\bhas_core\x18\x03 \x01(\bR\ahasCore\"\x8b\x02\n" +
 	"\n" +
 	"TaskResult\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.twin.v1.TaskIdentityR\x04task\x12.\n" +
@@ -1849,7 +2193,11 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x15TASK_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12TASK_KIND_EVALUATE\x10\x01\x12\x15\n" +
 	"\x11TASK_KIND_PREWARM\x10\x02\x12\x13\n" +
-	"\x0fTASK_KIND_AUDIT\x10\x03*\xcf\x01\n" +
+	"\x0fTASK_KIND_AUDIT\x10\x03*]\n" +
+	"\vDemandState\x12\x1c\n" +
+	"\x18DEMAND_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14DEMAND_STATE_SETTLED\x10\x01\x12\x16\n" +
+	"\x12DEMAND_STATE_LOCAL\x10\x02*\xcf\x01\n" +
 	"\vFailureKind\x12\x1c\n" +
 	"\x18FAILURE_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FAILURE_KIND_RETRYABLE\x10\x01\x12\x1a\n" +
@@ -1874,62 +2222,70 @@ func file_twin_v1_worker_proto_rawDescGZIP() []byte {
 	return file_twin_v1_worker_proto_rawDescData
 }
 
-var file_twin_v1_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twin_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_twin_v1_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_twin_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_twin_v1_worker_proto_goTypes = []any{
 	(TaskKind)(0),              // 0: twin.v1.TaskKind
-	(FailureKind)(0),           // 1: twin.v1.FailureKind
-	(*SessionRequest)(nil),     // 2: twin.v1.SessionRequest
-	(*SessionResponse)(nil),    // 3: twin.v1.SessionResponse
-	(*Heartbeat)(nil),          // 4: twin.v1.Heartbeat
-	(*HeartbeatAck)(nil),       // 5: twin.v1.HeartbeatAck
-	(*Probe)(nil),              // 6: twin.v1.Probe
-	(*Redirect)(nil),           // 7: twin.v1.Redirect
-	(*TaskIdentity)(nil),       // 8: twin.v1.TaskIdentity
-	(*Peer)(nil),               // 9: twin.v1.Peer
-	(*Assignment)(nil),         // 10: twin.v1.Assignment
-	(*ChunkSources)(nil),       // 11: twin.v1.ChunkSources
-	(*Cancellation)(nil),       // 12: twin.v1.Cancellation
-	(*TaskProgress)(nil),       // 13: twin.v1.TaskProgress
-	(*TaskResult)(nil),         // 14: twin.v1.TaskResult
-	(*ResultAck)(nil),          // 15: twin.v1.ResultAck
-	(*TaskFailure)(nil),        // 16: twin.v1.TaskFailure
-	(*AnalysisRequest)(nil),    // 17: twin.v1.AnalysisRequest
-	(*Analysis)(nil),           // 18: twin.v1.Analysis
-	(*AnalysisResponse)(nil),   // 19: twin.v1.AnalysisResponse
-	(*FetchChunkRequest)(nil),  // 20: twin.v1.FetchChunkRequest
-	(*FetchChunkResponse)(nil), // 21: twin.v1.FetchChunkResponse
+	(DemandState)(0),           // 1: twin.v1.DemandState
+	(FailureKind)(0),           // 2: twin.v1.FailureKind
+	(*SessionRequest)(nil),     // 3: twin.v1.SessionRequest
+	(*SessionResponse)(nil),    // 4: twin.v1.SessionResponse
+	(*Heartbeat)(nil),          // 5: twin.v1.Heartbeat
+	(*HeartbeatAck)(nil),       // 6: twin.v1.HeartbeatAck
+	(*Probe)(nil),              // 7: twin.v1.Probe
+	(*Redirect)(nil),           // 8: twin.v1.Redirect
+	(*TaskIdentity)(nil),       // 9: twin.v1.TaskIdentity
+	(*Peer)(nil),               // 10: twin.v1.Peer
+	(*Assignment)(nil),         // 11: twin.v1.Assignment
+	(*ChunkSources)(nil),       // 12: twin.v1.ChunkSources
+	(*Cancellation)(nil),       // 13: twin.v1.Cancellation
+	(*TaskProgress)(nil),       // 14: twin.v1.TaskProgress
+	(*RunDemand)(nil),          // 15: twin.v1.RunDemand
+	(*RunGrants)(nil),          // 16: twin.v1.RunGrants
+	(*RunGrant)(nil),           // 17: twin.v1.RunGrant
+	(*TaskResult)(nil),         // 18: twin.v1.TaskResult
+	(*ResultAck)(nil),          // 19: twin.v1.ResultAck
+	(*TaskFailure)(nil),        // 20: twin.v1.TaskFailure
+	(*AnalysisRequest)(nil),    // 21: twin.v1.AnalysisRequest
+	(*Analysis)(nil),           // 22: twin.v1.Analysis
+	(*AnalysisResponse)(nil),   // 23: twin.v1.AnalysisResponse
+	(*FetchChunkRequest)(nil),  // 24: twin.v1.FetchChunkRequest
+	(*FetchChunkResponse)(nil), // 25: twin.v1.FetchChunkResponse
 }
 var file_twin_v1_worker_proto_depIdxs = []int32{
-	4,  // 0: twin.v1.SessionRequest.heartbeat:type_name -> twin.v1.Heartbeat
-	14, // 1: twin.v1.SessionRequest.result:type_name -> twin.v1.TaskResult
-	19, // 2: twin.v1.SessionRequest.analysis_response:type_name -> twin.v1.AnalysisResponse
-	5,  // 3: twin.v1.SessionResponse.heartbeat_ack:type_name -> twin.v1.HeartbeatAck
-	7,  // 4: twin.v1.SessionResponse.redirect:type_name -> twin.v1.Redirect
-	10, // 5: twin.v1.SessionResponse.assignment:type_name -> twin.v1.Assignment
-	12, // 6: twin.v1.SessionResponse.cancellation:type_name -> twin.v1.Cancellation
-	15, // 7: twin.v1.SessionResponse.result_ack:type_name -> twin.v1.ResultAck
-	6,  // 8: twin.v1.SessionResponse.probe:type_name -> twin.v1.Probe
-	17, // 9: twin.v1.SessionResponse.analysis_request:type_name -> twin.v1.AnalysisRequest
-	13, // 10: twin.v1.Heartbeat.tasks:type_name -> twin.v1.TaskProgress
-	0,  // 11: twin.v1.TaskIdentity.kind:type_name -> twin.v1.TaskKind
-	8,  // 12: twin.v1.Assignment.task:type_name -> twin.v1.TaskIdentity
-	9,  // 13: twin.v1.Assignment.peers:type_name -> twin.v1.Peer
-	11, // 14: twin.v1.Assignment.chunk_sources:type_name -> twin.v1.ChunkSources
-	8,  // 15: twin.v1.TaskProgress.task:type_name -> twin.v1.TaskIdentity
-	8,  // 16: twin.v1.TaskResult.task:type_name -> twin.v1.TaskIdentity
-	16, // 17: twin.v1.TaskResult.failure:type_name -> twin.v1.TaskFailure
-	1,  // 18: twin.v1.TaskFailure.kind:type_name -> twin.v1.FailureKind
-	18, // 19: twin.v1.AnalysisRequest.analysis:type_name -> twin.v1.Analysis
-	2,  // 20: twin.v1.WorkerService.Session:input_type -> twin.v1.SessionRequest
-	20, // 21: twin.v1.WorkerService.FetchChunk:input_type -> twin.v1.FetchChunkRequest
-	3,  // 22: twin.v1.WorkerService.Session:output_type -> twin.v1.SessionResponse
-	21, // 23: twin.v1.WorkerService.FetchChunk:output_type -> twin.v1.FetchChunkResponse
-	22, // [22:24] is the sub-list for method output_type
-	20, // [20:22] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	5,  // 0: twin.v1.SessionRequest.heartbeat:type_name -> twin.v1.Heartbeat
+	18, // 1: twin.v1.SessionRequest.result:type_name -> twin.v1.TaskResult
+	23, // 2: twin.v1.SessionRequest.analysis_response:type_name -> twin.v1.AnalysisResponse
+	6,  // 3: twin.v1.SessionResponse.heartbeat_ack:type_name -> twin.v1.HeartbeatAck
+	8,  // 4: twin.v1.SessionResponse.redirect:type_name -> twin.v1.Redirect
+	11, // 5: twin.v1.SessionResponse.assignment:type_name -> twin.v1.Assignment
+	13, // 6: twin.v1.SessionResponse.cancellation:type_name -> twin.v1.Cancellation
+	19, // 7: twin.v1.SessionResponse.result_ack:type_name -> twin.v1.ResultAck
+	7,  // 8: twin.v1.SessionResponse.probe:type_name -> twin.v1.Probe
+	21, // 9: twin.v1.SessionResponse.analysis_request:type_name -> twin.v1.AnalysisRequest
+	16, // 10: twin.v1.SessionResponse.run_grants:type_name -> twin.v1.RunGrants
+	14, // 11: twin.v1.Heartbeat.tasks:type_name -> twin.v1.TaskProgress
+	0,  // 12: twin.v1.TaskIdentity.kind:type_name -> twin.v1.TaskKind
+	9,  // 13: twin.v1.Assignment.task:type_name -> twin.v1.TaskIdentity
+	10, // 14: twin.v1.Assignment.peers:type_name -> twin.v1.Peer
+	12, // 15: twin.v1.Assignment.chunk_sources:type_name -> twin.v1.ChunkSources
+	9,  // 16: twin.v1.TaskProgress.task:type_name -> twin.v1.TaskIdentity
+	15, // 17: twin.v1.TaskProgress.run_demands:type_name -> twin.v1.RunDemand
+	1,  // 18: twin.v1.RunDemand.state:type_name -> twin.v1.DemandState
+	17, // 19: twin.v1.RunGrants.grants:type_name -> twin.v1.RunGrant
+	9,  // 20: twin.v1.TaskResult.task:type_name -> twin.v1.TaskIdentity
+	20, // 21: twin.v1.TaskResult.failure:type_name -> twin.v1.TaskFailure
+	2,  // 22: twin.v1.TaskFailure.kind:type_name -> twin.v1.FailureKind
+	22, // 23: twin.v1.AnalysisRequest.analysis:type_name -> twin.v1.Analysis
+	3,  // 24: twin.v1.WorkerService.Session:input_type -> twin.v1.SessionRequest
+	24, // 25: twin.v1.WorkerService.FetchChunk:input_type -> twin.v1.FetchChunkRequest
+	4,  // 26: twin.v1.WorkerService.Session:output_type -> twin.v1.SessionResponse
+	25, // 27: twin.v1.WorkerService.FetchChunk:output_type -> twin.v1.FetchChunkResponse
+	26, // [26:28] is the sub-list for method output_type
+	24, // [24:26] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_twin_v1_worker_proto_init() }
@@ -1950,14 +2306,15 @@ func file_twin_v1_worker_proto_init() {
 		(*SessionResponse_ResultAck)(nil),
 		(*SessionResponse_Probe)(nil),
 		(*SessionResponse_AnalysisRequest)(nil),
+		(*SessionResponse_RunGrants)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twin_v1_worker_proto_rawDesc), len(file_twin_v1_worker_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   20,
+			NumEnums:      3,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

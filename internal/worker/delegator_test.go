@@ -1,0 +1,53 @@
+package worker
+
+import (
+	"encoding/json"
+	"testing"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/testsupport"
+	"github.com/kobaltline/twin/internal/transport/transporttest"
+)
+
+func TestDemandedRunsMoveFromASilentWorkerToTheNextGrant(t *testing.T) {
+	t.Parallel()
+	leader := startLeader(t)
+	leader.input.change.Set = spec.Settings{"crash": "always"}
+	owner := leader.startWorker()
+	peer, silentAddress := leader.startSibling().startWorker(), transporttest.Listen(t).Addr().String()
+	leader.assignTask("harmful", &twinv1.Assignment{ControlHolder: silentAddress, ExpectsViolation: true})
+	testsupport.WaitUntil(t, "the task has a result", func() bool {
+		for _, progress := range leader.heartbeat.Swap(nil).GetTasks() {
+			message := &twinv1.RunGrants{TaskId: "harmful"}
+			for _, demand := range progress.GetRunDemands() {
+				address := map[string]string{"": silentAddress, silentAddress: peer.config.Address}[demand.GetFailedAddress()]
+				message.Grants = append(message.Grants, &twinv1.RunGrant{DemandId: demand.GetId(), Address: address, HasCore: true})
+			}
+			leader.responses <- &twinv1.SessionResponse{Message: &twinv1.SessionResponse_RunGrants{RunGrants: message}}
+			owner.link.requestHeartbeat() // The fake leader sends only in answer to a request.
+		}
+		return len(leader.results) > 0
+	})
+	leader.input.checkVerdict(t, leader.waitForResult("harmful", noFailure).GetVerdictJson())
+	if peer.controls.GetSizeBytes() == 0 {
+		t.Error("the peer stored no run")
+	}
+}
+
+func TestBusyWorkerServesOnlyLeasedAndStoredRuns(t *testing.T) {
+	t.Parallel()
+	leader := startLeader(t)
+	busy := leader.startWorker()
+	leader.assignTask("paced", &twinv1.Assignment{Speed: 100})
+	leader.waitForProgress()
+	job := rehearsal.Job{Request: rehearsal.RunRequest{SnapshotID: leader.input.snapshot.ID}, IsShared: true}
+	for index, test := range []struct{ hasCore, isServed bool }{{false, false}, {true, true}, {false, true}} {
+		work, err := json.Marshal(jobRequest{job, test.hasCore})
+		testsupport.RequireNoError(t, err)
+		if result, err := busy.serveJob(t.Context(), work, busy.meter.NewAccount()); err != nil || (len(result) > 0) != test.isServed {
+			t.Errorf("request %d, %+v: result of %d bytes, error %v", index, test, len(result), err)
+		}
+	}
+}
