@@ -1,7 +1,6 @@
 package spec
 
 import (
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -94,7 +93,19 @@ func (c *Change) TargetsService(service string) bool {
 
 // ListKeys returns the sorted keys that the edit sets or multiplies.
 func (e Edit) ListKeys() []string {
-	return sortUnique(slices.AppendSeq(slices.Collect(maps.Keys(e.Set)), maps.Keys(e.Multiply)))
+	return e.appendKeys(nil)
+}
+
+// appendKeys is ListKeys with an empty buffer for the result.
+func (e Edit) appendKeys(keys []string) []string {
+	for key := range e.Set {
+		keys = append(keys, key)
+	}
+	for key := range e.Multiply {
+		keys = append(keys, key)
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
 }
 
 // Digest returns the SHA-256 of every field but Name, in canonical form.

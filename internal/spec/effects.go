@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	maxExpressionBytes = 4096
-	maxExpressionCost  = 10_000
-	effectCacheSize    = 4096
+	maxExpressionBytes  = 4096
+	maxExpressionCost   = 10_000
+	effectCacheSize     = 4096
+	maxCachedValueBytes = 256
 )
 
 var getEffectEnvironment = sync.OnceValues(func() (*cel.Env, error) {
@@ -46,8 +47,29 @@ func compileEffect(expression string) (cel.Program, error) {
 	return program, nil
 }
 
+type effectInput struct {
+	expression string
+	value      Value
+	target     *Key
+}
+
+// effectResults caches evaluateEffect, whose input is the same for most services of a fleet.
+var effectResults, _ = lru.New[effectInput, Value](effectCacheSize)
+
 // evaluateEffect returns the result of expression as a value of the target key.
 func evaluateEffect(expression string, value Value, target *Key) (Value, error) {
+	input := effectInput{expression, value, target}
+	if result, isCached := effectResults.Get(input); isCached {
+		return result, nil
+	}
+	result, err := runEffect(expression, value, target)
+	if err == nil && len(value) <= maxCachedValueBytes {
+		effectResults.Add(input, result)
+	}
+	return result, err
+}
+
+func runEffect(expression string, value Value, target *Key) (Value, error) {
 	program, err := compileEffect(expression)
 	if err != nil {
 		return "", err

@@ -22,6 +22,7 @@ type Key struct {
 
 	set      func(config *Config, text string) error
 	get      func(config *Config) string
+	reformat func(text string) (string, error)
 	multiply func(config *Config, factor Ratio) error // nil unless the key is numeric
 }
 
@@ -125,16 +126,20 @@ func isPlatformKey(name string) bool { return strings.HasPrefix(name, "platform.
 
 // normalizeValue validates text and returns its canonical spelling.
 func (k *Key) normalizeValue(text string) (Value, error) {
-	var config Config
-	if err := k.set(&config, text); err != nil {
+	canonical, err := k.reformat(text)
+	if err != nil {
 		return "", err
 	}
-	return Value(k.get(&config)), nil
+	return Value(canonical), nil
 }
 
 func bindKey[T any](key Key, typeName string, field func(*Config) *T, parse func(string) (T, error)) Key {
 	key.Type = typeName
 	key.get = func(config *Config) string { return fmt.Sprint(*field(config)) }
+	key.reformat = func(text string) (string, error) {
+		value, err := parse(text)
+		return fmt.Sprint(value), err
+	}
 	key.set = func(config *Config, text string) (err error) {
 		*field(config), err = parse(text)
 		return err
@@ -145,7 +150,7 @@ func bindKey[T any](key Key, typeName string, field func(*Config) *T, parse func
 func bindNumericKey[T ~int | ~int64](key Key, typeName string, field func(*Config) *T, parse func(string) (T, error)) Key {
 	key = bindKey(key, typeName, field, parse)
 	key.multiply = func(config *Config, factor Ratio) error {
-		if *field(config) == 0 {
+		if *field(config) == 0 || factor == One {
 			return nil
 		}
 		return key.set(config, fmt.Sprint(T(multiplyRounded(int64(*field(config)), factor).Int64())))

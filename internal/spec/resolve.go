@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 )
 
 const (
@@ -17,8 +18,13 @@ const (
 type resolver struct {
 	fleet  *FleetConfig
 	config Config
-	// explicit holds the current value of each key that some layer names.
-	explicit Settings
+	// previous is the configuration before the current layer, and names holds that layer's keys.
+	previous Config
+	names    []string
+	// explicit holds the current value of each key that some layer names. Unless
+	// listsBuiltInKeys is set, it omits the built-in keys other than the host limits.
+	explicit         Settings
+	listsBuiltInKeys bool
 	// cpuFactors holds each application key's current effect on cpu_cost.
 	cpuFactors map[string]Ratio
 }
@@ -28,44 +34,64 @@ type resolver struct {
 // on cpu_cost is a factor; an effect on any other key sets that key in the layer
 // that names the application key. Errors are of type *InputError.
 func (f *FleetConfig) Resolve(service string, inferred Inferred, edits ...Edit) (Config, error) {
-	r, err := f.applyLayers(service, inferred, edits)
+	r := f.newResolver(inferred)
+	defer r.release()
+	err := r.applyLayers(service, edits)
 	return r.config, err
 }
 
 // ResolveSettings returns the keys that the fleet or the edits name for a
 // service, with their final values: the content of a host's config file.
 func (f *FleetConfig) ResolveSettings(service string, inferred Inferred, edits ...Edit) (Settings, error) {
-	r, err := f.applyLayers(service, inferred, edits)
-	return r.explicit, err
+	r := f.newResolver(inferred)
+	defer r.release()
+	r.listsBuiltInKeys = true
+	err := r.applyLayers(service, edits)
+	return maps.Clone(r.explicit), err
 }
 
-func (f *FleetConfig) applyLayers(service string, inferred Inferred, edits []Edit) (r resolver, err error) {
-	r = resolver{fleet: f, config: NewDefaultConfig(inferred), explicit: Settings{}, cpuFactors: map[string]Ratio{}}
-	layers := append([]Edit{{Set: f.Defaults}, {Set: f.Services[service]}}, edits...)
+// resolverPool saves allocations: loading a snapshot, and every fleet-wide run, resolves all services.
+var resolverPool = sync.Pool{New: func() any { return &resolver{explicit: Settings{}, cpuFactors: map[string]Ratio{}} }}
+
+func (f *FleetConfig) newResolver(inferred Inferred) *resolver {
+	r := resolverPool.Get().(*resolver)
+	r.fleet, r.config, r.listsBuiltInKeys = f, NewDefaultConfig(inferred), false
+	clear(r.explicit)
+	clear(r.cpuFactors)
+	return r
+}
+
+func (r *resolver) release() {
+	r.fleet = nil // It may point into a snapshot, which the pool must not keep in memory.
+	resolverPool.Put(r)
+}
+
+func (r *resolver) applyLayers(service string, edits []Edit) (err error) {
+	layers := append([]Edit{{Set: r.fleet.Defaults}, {Set: r.fleet.Services[service]}}, edits...)
 	for index := 0; index < len(layers) && err == nil; index++ {
 		err = r.applyEdit(layers[index])
 	}
 	if err = cmp.Or(err, r.applyCPUFactors(), r.reconcileHostLimits()); err == nil {
-		return r, nil
+		return nil
 	}
 	if service == "" {
-		return r, Errorf("", 0, "defaults: %v", err)
+		return Errorf("", 0, "defaults: %v", err)
 	}
-	return r, Errorf("", 0, "service %q: %v", service, err)
+	return Errorf("", 0, "service %q: %v", service, err)
 }
 
 // applyEdit applies application keys first, so that a built-in key in the same
 // layer overrides their effects.
 func (r *resolver) applyEdit(edit Edit) error {
-	names, previous := edit.ListKeys(), r.config
-	for _, name := range names {
+	r.names, r.previous = edit.appendKeys(r.names[:0]), r.config
+	for _, name := range r.names {
 		if keysByName[name] == nil {
-			if err := r.applyApplicationKey(name, edit, &previous); err != nil {
+			if err := r.applyApplicationKey(name, edit); err != nil {
 				return err
 			}
 		}
 	}
-	for _, name := range names {
+	for _, name := range r.names {
 		if key := keysByName[name]; key != nil {
 			if err := r.applyBuiltInKey(key, edit); err != nil {
 				return fmt.Errorf("%s: %w", name, err)
@@ -85,11 +111,13 @@ func (r *resolver) applyBuiltInKey(key *Key, edit Edit) (err error) {
 		}
 		err = key.multiply(&r.config, factor)
 	}
-	r.explicit[key.Name] = Value(key.get(&r.config))
+	if r.listsBuiltInKeys || key.Name == minHostsKey || key.Name == maxHostsKey {
+		r.explicit[key.Name] = Value(key.get(&r.config))
+	}
 	return err
 }
 
-func (r *resolver) applyApplicationKey(name string, edit Edit, previous *Config) (err error) {
+func (r *resolver) applyApplicationKey(name string, edit Edit) (err error) {
 	if err := r.fleet.CheckKey(name); err != nil {
 		return err
 	}
@@ -102,15 +130,14 @@ func (r *resolver) applyApplicationKey(name string, edit Edit, previous *Config)
 		}
 	}
 	for _, target := range slices.Sorted(maps.Keys(r.fleet.Keys[name].Effects)) {
-		if err := r.applyEffect(name, keysByName[target], previous); err != nil {
+		if err := r.applyEffect(name, keysByName[target]); err != nil {
 			return fmt.Errorf("effect of %s = %s on %s: %w", name, r.explicit[name], target, err)
 		}
 	}
 	return nil
 }
 
-// applyEffect applies one effect; previous is the configuration before this layer.
-func (r *resolver) applyEffect(name string, target *Key, previous *Config) error {
+func (r *resolver) applyEffect(name string, target *Key) error {
 	result, err := evaluateEffect(r.fleet.Keys[name].Effects[target.Name], r.explicit[name], target)
 	if err != nil {
 		return err
@@ -119,7 +146,7 @@ func (r *resolver) applyEffect(name string, target *Key, previous *Config) error
 		r.cpuFactors[name], err = ParseRatio(string(result))
 		return err
 	}
-	previousValue, currentValue := Value(target.get(previous)), Value(target.get(&r.config))
+	previousValue, currentValue := Value(target.get(&r.previous)), Value(target.get(&r.config))
 	if result == previousValue {
 		return nil
 	}
@@ -130,7 +157,7 @@ func (r *resolver) applyEffect(name string, target *Key, previous *Config) error
 }
 
 func (r *resolver) applyCPUFactors() error {
-	for _, name := range slices.Sorted(maps.Keys(r.cpuFactors)) {
+	for _, name := range (Edit{Multiply: r.cpuFactors}).appendKeys(r.names[:0]) {
 		if err := keysByName[cpuCostKey].multiply(&r.config, r.cpuFactors[name]); err != nil {
 			return fmt.Errorf("effect of %s on %s: %w", name, cpuCostKey, err)
 		}
