@@ -71,14 +71,15 @@ type loadUpdate struct{ edge, deviation int32 }
 // receiveCallerLoad defers the update to applyCallerLoads, so that the cache misses of a hub's
 // edges overlap.
 func (s *service) receiveCallerLoad(edge int, deviation int32) {
-	prefetch.Value(&s.prepared.callers[edge])
-	prefetch.Value(&s.callerLoads[edge])
+	prefetch.AddValue(&s.step.prefetches, &s.prepared.callers[edge])
+	prefetch.AddValue(&s.step.prefetches, &s.callerLoads[edge])
 	s.step.loadUpdates = append(s.step.loadUpdates, loadUpdate{int32(edge), deviation})
 }
 
 // applyCallerLoads updates groupDeviations incrementally. The sums are exact, so they equal those
 // of sumCallerLoads after any sequence of updates.
 func (s *service) applyCallerLoads() {
+	s.step.prefetches.Flush()
 	for _, update := range s.step.loadUpdates {
 		previous := s.getWeightedDeviation(int(update.edge))
 		s.callerLoads[update.edge] = update.deviation

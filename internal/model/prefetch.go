@@ -5,30 +5,77 @@ import (
 	"github.com/kobaltline/twin/internal/sim"
 )
 
+// trafficKinds are the messages that usually change no host.
+const trafficKinds sim.KindSet = 1<<messageLoad | 1<<messageHealth | 1<<messageMembership | 1<<messageBackendReset
+
 // Prefetch implements sim.Prefetcher.
-func (s *service) Prefetch(now sim.Time, _ sim.KindSet, depth int) {
-	switch depth {
-	case 0:
-		prefetch.Value(s)
-	case 1:
-		prefetch.Value(s.prepared)
-		prefetch.Value(s.epoch)
-		prefetch.Slice(s.census.summaries)
-		prefetch.Slice(s.callerLoads)
-		prefetch.Slice(s.calleeHealth)
-		if s.census.nextTimer.toTime() <= now {
-			prefetch.Slice(s.hosts)
+func (s *service) Prefetch(batch *prefetch.Batch, now sim.Time, kinds sim.KindSet, depth int) {
+	switch {
+	case depth == 0:
+		prefetch.AddValue(batch, s)
+	case now == sim.Never:
+		if depth == 1 {
+			s.prefetchState(batch)
 		}
 	default:
-		if now == sim.Never {
-			return
+		s.prefetchTraffic(batch, tick(now/TickLength), kinds, depth)
+		if s.wakeTime == now || kinds&^trafficKinds != 0 || !s.census.isUniform {
+			s.prefetchHosts(batch, tick(now/TickLength), depth)
 		}
-		prepared, current := s.prepared, tick(now/TickLength)
-		sample := s.run.sampleOfTick[current]
-		prefetch.Value(s.run.locateSample(s.index, sample))
-		prefetch.Value(s.run.getEnvelopes(s.index, current/spanTicks))
-		prefetch.Slice(prepared.callerIDs)
-		prefetch.Slice(prepared.calleeIDs)
-		prefetch.Slice(s.epoch.configs)
+	}
+}
+
+func (s *service) prefetchState(batch *prefetch.Batch) {
+	prefetch.AddSlice(batch, s.hosts)
+	prefetch.AddSlice(batch, s.callerLoads)
+	prefetch.AddSlice(batch, s.calleeHealth)
+	prefetch.AddSlice(batch, s.controllers[instanceAutoscaler].state)
+}
+
+// prefetchTraffic requests what a step reads if it changes no host.
+func (s *service) prefetchTraffic(batch *prefetch.Batch, now tick, kinds sim.KindSet, depth int) {
+	prepared, hasLoad, hasHealth := s.prepared, kinds&(1<<messageLoad) != 0, kinds&(1<<messageHealth) != 0
+	switch depth {
+	case 1:
+		prefetch.AddValue(batch, prepared)
+		prefetch.AddValue(batch, s.epoch)
+	case 2:
+		prefetch.AddValue(batch, s.run.locateSample(s.index, s.run.sampleOfTick[now]))
+		prefetch.AddValue(batch, s.run.getEnvelopes(s.index, now/spanTicks))
+		prefetch.AddSlice(batch, s.epoch.configs)
+		prefetch.AddSlice(batch, prepared.failures)
+		if s.publishedHealth != (health{}) {
+			prefetch.AddSlice(batch, prepared.callerGroups)
+		}
+		if hasLoad {
+			prefetch.AddSlice(batch, prepared.callerIDs)
+			prefetch.AddSlice(batch, prepared.callers)
+			prefetch.AddSlice(batch, s.callerLoads)
+		}
+		if hasHealth {
+			prefetch.AddSlice(batch, prepared.calleeIDs)
+			prefetch.AddSlice(batch, prepared.callees)
+			prefetch.AddSlice(batch, s.calleeHealth)
+		}
+	default:
+		if hasHealth || s.controllers[instanceAutoscaler].wake.At != 0 {
+			prefetch.AddValue(batch, s.getImageConfig())
+		}
+	}
+}
+
+func (s *service) prefetchHosts(batch *prefetch.Batch, now tick, depth int) {
+	switch depth {
+	case 2:
+		prefetch.AddSlice(batch, s.hosts)
+		prefetch.AddSlice(batch, s.census.summaries)
+		prefetch.AddSlice(batch, s.controllers[instanceAutoscaler].state)
+		prefetch.AddSlice(batch, s.prepared.slots)
+		prefetch.AddSlice(batch, s.prepared.servingCapacities)
+		if sample := int(s.run.sampleOfTick[now]); s.weights.Contains(sample) {
+			prefetch.AddSlice(batch, s.weights.GetRow(sample))
+		}
+	case 3:
+		prefetch.AddValue(batch, s.getImageConfig())
 	}
 }

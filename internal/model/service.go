@@ -102,7 +102,11 @@ func (s *service) Step(ctx *sim.Context, inbox []sim.Event) {
 	}
 	s.step.sample = s.getSample(s.run.sampleOfTick[s.step.now])
 	for index := range inbox {
-		s.receiveMessage(&inbox[index])
+		if inbox[index].Kind == messageBackendReset { // A restart loop sends 100 of these per tick.
+			s.step.isReloading = true
+		} else {
+			s.receiveMessage(&inbox[index])
+		}
 	}
 	s.injectFaults()
 	if s.dependencies.isStale {
@@ -150,8 +154,6 @@ func (s *service) receiveMessage(event *sim.Event) {
 		s.dependencies.isStale = true
 	case messageBoots:
 		s.step.bootDemand += payload[0] * s.prepared.bootDemands[findEdge(s.prepared.bootCallerIDs, event.Sender)]
-	case messageBackendReset:
-		s.step.isReloading = true
 	case messageGrant:
 		s.receiveGrant(int(payload[0]), int(event.Sender-s.run.getZoneLP(0)), tick(payload[1]))
 	case messageDenial:

@@ -2,6 +2,7 @@ package model
 
 import (
 	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/prefetch"
 	"github.com/kobaltline/twin/internal/sim"
 )
 
@@ -14,6 +15,7 @@ type stepData struct {
 	// overloadedSlots lists the backends whose probes time out in this tick.
 	overloadedSlots []int
 	loadUpdates     []loadUpdate
+	prefetches      prefetch.Batch
 
 	repairInput     controller.RepairInput
 	autoscalerInput controller.AutoscalerInput

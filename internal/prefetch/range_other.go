@@ -5,3 +5,5 @@ package prefetch
 import "unsafe"
 
 func prefetchRange(unsafe.Pointer, uintptr) {}
+
+func prefetchRanges(*addressRange, int) {}

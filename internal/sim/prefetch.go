@@ -4,9 +4,11 @@ import "github.com/kobaltline/twin/internal/prefetch"
 
 const (
 	// PrefetchDepth is the number of calls of Prefetcher.Prefetch before a step.
-	PrefetchDepth = 3
-	// prefetchStride is the count of steps between two of those calls. It covers the latency of memory.
-	prefetchStride = 2
+	PrefetchDepth = 4
+	// PrefetchGroupSize is the count of steps whose cache misses overlap. Their memory fits the L2 cache.
+	PrefetchGroupSize = 32
+	// minPrefetchGroupSize is the smallest group for which prefetching saves more than it costs.
+	minPrefetchGroupSize = 4
 )
 
 // KindSet is a bit mask of event kinds. Kinds that are equal modulo 32 share a bit.
@@ -17,25 +19,37 @@ func NewKindSet(kind Kind) KindSet { return 1 << (kind % 32) }
 
 // Prefetcher is implemented by LPs whose steps would otherwise wait for memory.
 type Prefetcher interface {
-	// Prefetch requests the memory that a step at now with events of the given kinds reads and that
+	// Prefetch adds to batch the memory that a step at now with events of the given kinds reads and that
 	// is depth pointers away from the LP. If now is Never, AppendState follows instead of a step.
 	// It must change nothing. Engines may omit any call.
-	Prefetch(now Time, kinds KindSet, depth int)
+	Prefetch(batch *prefetch.Batch, now Time, kinds KindSet, depth int)
 }
 
-// PrefetchSteps overlaps the current step with the cache misses of the upcoming ones at now. The
-// nearer an LP's step is, the deeper its memory is requested.
-func PrefetchSteps[Index ~int32](now Time, upcoming []Index, describeStep func(Index) (*Process, KindSet)) {
-	const processDistance = (PrefetchDepth+1)*prefetchStride - 1
-	if len(upcoming) > processDistance {
-		process, _ := describeStep(upcoming[processDistance])
-		prefetch.Value(process)
+// PrefetchSteps loads the memory for the steps of a group of LPs at now. Each pass follows one more
+// pointer for the whole group, so that its cache misses overlap.
+func PrefetchSteps[Index ~int32](batch *prefetch.Batch, now Time, group []Index, describeStep func(Index) (*Process, KindSet)) {
+	if len(group) < minPrefetchGroupSize {
+		return
 	}
-	for depth := range PrefetchDepth {
-		if distance := (PrefetchDepth-depth)*prefetchStride - 1; distance < len(upcoming) {
-			process, kinds := describeStep(upcoming[distance])
-			if prefetcher, ok := process.LP.(Prefetcher); ok {
-				prefetcher.Prefetch(now, kinds, depth)
+	var steps [PrefetchGroupSize]struct {
+		process    *Process
+		prefetcher Prefetcher
+		kinds      KindSet
+	}
+	for index, lp := range group {
+		steps[index].process, steps[index].kinds = describeStep(lp)
+		prefetch.AddValue(batch, steps[index].process)
+	}
+	for depth := 0; batch.Flush() && depth < PrefetchDepth; depth++ {
+		for index := range group {
+			step := &steps[index]
+			if depth == 0 {
+				if step.prefetcher, _ = step.process.LP.(Prefetcher); step.process.WakeTime == now {
+					prefetch.AddEnd(batch, step.process.Records)
+				}
+			}
+			if step.prefetcher != nil {
+				step.prefetcher.Prefetch(batch, now, step.kinds, depth)
 			}
 		}
 	}

@@ -8,9 +8,6 @@ import (
 	"github.com/kobaltline/twin/internal/sim"
 )
 
-// prefetchStride is the count of elements between two prefetches that depend on each other.
-const prefetchStride = 6
-
 // recordReplies logs the calls of an executed step.
 func (r *run) recordReplies(process *sim.Process, _ []sim.Event, calls []sim.Call) {
 	if len(calls) > 0 {
@@ -18,25 +15,30 @@ func (r *run) recordReplies(process *sim.Process, _ []sim.Event, calls []sim.Cal
 	}
 }
 
-// prefetchWriters requests the status, the writer and the end of the data of upcoming events' channels.
-func (r *run) prefetchWriters(upcoming []int32) {
-	if len(upcoming) <= 3*prefetchStride {
-		return
-	}
-	getChannel := func(distance int) *channelStatus {
-		return &r.channels[r.shape.getChannelIndex(r.stepper.Pool.Get(upcoming[distance]).Target)]
-	}
-	prefetch.Value(&getChannel(3 * prefetchStride).writer)
-	prefetch.Value(getChannel(2 * prefetchStride).writer)
-	if writer := getChannel(prefetchStride).writer; writer != nil {
-		prefetch.SliceEnd(writer.log.data)
+// prefetchWriters loads the status, the writer and the end of the data of the events' channels.
+func (r *run) prefetchWriters(handles []int32) {
+	for depth := range 3 {
+		for _, handle := range handles {
+			switch channel := &r.channels[r.shape.getChannelIndex(r.stepper.Pool.Get(handle).Target)]; {
+			case depth == 0:
+				prefetch.AddValue(&r.prefetches, &channel.writer)
+			case channel.writer == nil:
+			case depth == 1:
+				prefetch.AddValue(&r.prefetches, channel.writer)
+			default:
+				prefetch.AddEnd(&r.prefetches, channel.writer.log.data)
+			}
+		}
+		r.prefetches.Flush()
 	}
 }
 
 // recordEvents logs the events of r.handles on the channels that are not shared with the base log.
 func (r *run) recordEvents() {
 	for index, handle := range r.handles {
-		r.prefetchWriters(r.handles[index:])
+		if index%sim.PrefetchGroupSize == 0 {
+			r.prefetchWriters(r.handles[index:min(index+sim.PrefetchGroupSize, len(r.handles))])
+		}
 		event := r.stepper.Pool.Get(handle)
 		channel := &r.channels[r.shape.getChannelIndex(event.Target)]
 		if channel.writer == nil && r.base == nil {
@@ -87,19 +89,30 @@ func (r *run) recordBoundary() {
 		log.replies = append(log.replies, base.replies[base.getBoundary(r.segment-1).replyOffset:base.getBoundary(r.segment).replyOffset]...)
 		log.appendBoundary(r.segment, process, base.getState(r.segment))
 	}
-	for index, id := range r.executedLPs {
-		r.prefetchStates(r.executedLPs[index+1:])
-		r.recordState(id)
+	for group := range slices.Chunk(r.executedLPs, sim.PrefetchGroupSize) {
+		if r.segment > 0 {
+			r.prefetchStates(group)
+		}
+		for _, id := range group {
+			r.recordState(id)
+		}
 	}
 }
 
-func (r *run) prefetchStates(upcoming []sim.LPID) {
-	sim.PrefetchSteps(sim.Never, upcoming, func(id sim.LPID) (*sim.Process, sim.KindSet) { return &r.stepper.Processes[id], 0 })
-	if len(upcoming) > 3*prefetchStride && r.segment > 0 {
-		prefetch.Value(r.recorded.lps[upcoming[3*prefetchStride]])
-		prefetch.Value(r.recorded.lps[upcoming[2*prefetchStride]].getBoundary(r.segment))
-		prefetch.Slice(r.recorded.lps[upcoming[prefetchStride]].getState(r.segment))
+// prefetchStates loads the current and the previous state of each LP of group.
+func (r *run) prefetchStates(group []sim.LPID) {
+	sim.PrefetchSteps(&r.prefetches, sim.Never, group, func(id sim.LPID) (*sim.Process, sim.KindSet) {
+		prefetch.AddValue(&r.prefetches, r.recorded.lps[id])
+		return &r.stepper.Processes[id], 0
+	})
+	for _, id := range group {
+		prefetch.AddValue(&r.prefetches, r.recorded.lps[id].getBoundary(r.segment-1))
 	}
+	r.prefetches.Flush()
+	for _, id := range group {
+		prefetch.AddSlice(&r.prefetches, r.recorded.lps[id].getState(r.segment-1))
+	}
+	r.prefetches.Flush()
 }
 
 // recordState logs the current boundary of awake LP id. An unchanged state is stored once.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/kobaltline/twin/internal/prefetch"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/eventqueue"
 	"github.com/kobaltline/twin/internal/sim/sequential"
@@ -29,6 +30,7 @@ type run struct {
 	segment      int
 
 	// Scratch buffers.
+	prefetches                              prefetch.Batch
 	sorter                                  sim.EventSorter
 	handles, dueChannels, differingChannels []int32
 	expected, reused, coastInputs           []sim.Event

@@ -8,9 +8,6 @@ import (
 	"github.com/kobaltline/twin/internal/sim"
 )
 
-// receiverPrefetchDistance is how many batches ahead a list of receivers is prefetched.
-const receiverPrefetchDistance = 8
-
 // Inboxes groups the deliveries of one virtual time by receiving LP, with a counting sort. Events
 // are sorted once, before fan-out, so no inbox needs sorting. Index is the type of an LP's index.
 type Inboxes[Index ~int32] struct {
@@ -25,6 +22,7 @@ type Inboxes[Index ~int32] struct {
 	// events is the latest result of ListEvents, and listedRange its range if it has only one.
 	events      []sim.Event
 	listedRange eventRange
+	prefetches  prefetch.Batch
 }
 
 type eventRange struct{ start, end int32 }
@@ -76,19 +74,18 @@ func (b *Inboxes[Index]) ActivateTimers(items []int32, timers []sim.Time, now si
 func (b *Inboxes[Index]) DeliverEvents(pool *Pool, handles []int32, listReceivers func(sim.Target) []Index) []Index {
 	b.pool, b.handles = pool, handles
 	b.batchEvents()
-	for index := range b.batches {
-		batch := &b.batches[index]
-		batch.receivers = listReceivers(batch.target)
-	}
-	for index := range b.batches {
-		if upcoming := index + receiverPrefetchDistance; upcoming < len(b.batches) {
-			prefetch.Slice(b.batches[upcoming].receivers)
+	for group := range slices.Chunk(b.batches, sim.PrefetchGroupSize) {
+		for index := range group {
+			group[index].receivers = listReceivers(group[index].target)
+			prefetch.AddSlice(&b.prefetches, group[index].receivers)
 		}
-		batch := &b.batches[index]
-		for _, lp := range batch.receivers {
-			b.Activate(lp)
-			b.inboxes[lp].count++
-			b.inboxes[lp].kinds |= batch.kinds
+		b.prefetches.Flush()
+		for _, batch := range group {
+			for _, lp := range batch.receivers {
+				b.Activate(lp)
+				b.inboxes[lp].count++
+				b.inboxes[lp].kinds |= batch.kinds
+			}
 		}
 	}
 	b.sortActive()

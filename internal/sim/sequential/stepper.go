@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/kobaltline/twin/internal/prefetch"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/eventqueue"
 )
@@ -31,10 +32,11 @@ type Stepper struct {
 	// timers holds, per LP, the time of its latest timer entry in queue.
 	timers []sim.Time
 	// queue holds event handles, and timers as complemented LP IDs.
-	queue     eventqueue.Queue
-	inboxes   *eventqueue.Inboxes[sim.LPID]
-	items     []int32
-	nextCheck int64
+	queue      eventqueue.Queue
+	inboxes    *eventqueue.Inboxes[sim.LPID]
+	items      []int32
+	nextCheck  int64
+	prefetches prefetch.Batch
 }
 
 // NewStepper returns a stepper without attached LPs for a validated model. It calls onStep, if not
@@ -109,11 +111,16 @@ func (s *Stepper) Execute(ctx context.Context, now sim.Time, handles []int32) er
 		s.nextCheck = s.Executor.ExecutedCount + cancellationInterval
 	}
 	active := s.inboxes.DeliverEvents(&s.Pool, handles, s.ListReceivers)
-	describeStep := func(id sim.LPID) (*sim.Process, sim.KindSet) { return &s.Processes[id], s.inboxes.GetKinds(id) }
-	for index, id := range active {
-		sim.PrefetchSteps(now, active[index+1:], describeStep)
-		if outputs, completed := s.Executor.Step(&s.Processes[id], now, s.inboxes.ListEvents(id)); completed {
-			s.completeStep(&s.Processes[id], outputs, nil)
+	describeStep := func(id sim.LPID) (*sim.Process, sim.KindSet) {
+		prefetch.AddValue(&s.prefetches, &s.timers[id])
+		return &s.Processes[id], s.inboxes.GetKinds(id)
+	}
+	for group := range slices.Chunk(active, sim.PrefetchGroupSize) {
+		sim.PrefetchSteps(&s.prefetches, now, group, describeStep)
+		for _, id := range group {
+			if outputs, completed := s.Executor.Step(&s.Processes[id], now, s.inboxes.ListEvents(id)); completed {
+				s.completeStep(&s.Processes[id], outputs, nil)
+			}
 		}
 	}
 	s.inboxes.Reset()

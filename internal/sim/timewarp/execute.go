@@ -1,6 +1,8 @@
 package timewarp
 
 import (
+	"slices"
+
 	"github.com/kobaltline/twin/internal/prefetch"
 	"github.com/kobaltline/twin/internal/sim"
 )
@@ -71,11 +73,16 @@ func (p *Partition) deliverItems(items []int32, now sim.Time) error {
 		}
 	}
 	active := p.inboxes.DeliverEvents(&p.pool, handles, p.listLocalReceivers)
-	describeStep := func(index int32) (*sim.Process, sim.KindSet) { return &p.lps[index].Process, p.inboxes.GetKinds(index) }
-	for position, index := range active {
-		sim.PrefetchSteps(now, active[position+1:], describeStep)
-		if err := p.visitLP(index, now, p.inboxes.ListEvents(index)); err != nil {
-			return err
+	describeStep := func(index int32) (*sim.Process, sim.KindSet) {
+		prefetch.AddValue(&p.prefetches, &p.visitTimes[index])
+		return &p.lps[index].Process, p.inboxes.GetKinds(index)
+	}
+	for group := range slices.Chunk(active, sim.PrefetchGroupSize) {
+		sim.PrefetchSteps(&p.prefetches, now, group, describeStep)
+		for _, index := range group {
+			if err := p.visitLP(index, now, p.inboxes.ListEvents(index)); err != nil {
+				return err
+			}
 		}
 	}
 	p.inboxes.Reset()

@@ -3,6 +3,7 @@ package timewarp
 import (
 	"slices"
 
+	"github.com/kobaltline/twin/internal/prefetch"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/eventqueue"
 )
@@ -31,10 +32,11 @@ type Partition struct {
 
 	// queue holds message handles, and LP visits as complemented local indexes. Every kind of pending
 	// work has an entry, so its minimum is the partition's contribution to GVT.
-	queue   eventqueue.Queue
-	pool    eventqueue.Pool
-	history history
-	inboxes *eventqueue.Inboxes[int32]
+	queue      eventqueue.Queue
+	pool       eventqueue.Pool
+	history    history
+	inboxes    *eventqueue.Inboxes[int32]
+	prefetches prefetch.Batch
 
 	// outbox holds sent events while their routes are prefetched, and outboxTime their earliest
 	// receive time. It is empty outside executeUntil.
