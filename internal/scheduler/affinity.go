@@ -27,6 +27,8 @@ type affinityGroup struct {
 	hash      uint64
 	holdings  []*holding
 	lastStart time.Time
+	// prewarm is the task that computes only the control run, or nil.
+	prewarm *task
 }
 
 // holding says that a worker has, or is computing, a group's control run.

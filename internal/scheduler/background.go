@@ -25,7 +25,8 @@ func (s *Scheduler) Prewarm(now time.Time, snapshotID string, hostCount int, sce
 		if s.tasks[t.identity.Id] == nil {
 			s.addTask(now, t, background, now)
 		}
-		s.prewarmTasks = append(s.prewarmTasks, s.tasks[t.identity.Id])
+		t = s.tasks[t.identity.Id]
+		s.prewarmTasks, t.group.prewarm = append(s.prewarmTasks, t), t
 	}
 }
 

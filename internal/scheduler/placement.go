@@ -91,6 +91,10 @@ func (p *placement) offerCore(t *task) bool {
 		hasAlternative := slices.ContainsFunc(p.scheduler.workers, func(w *worker) bool { return w.takesTasks() && w != t.lastFailedWorker })
 		return (target != t.lastFailedWorker || !hasAlternative) && p.startTask(t, target)
 	}
+	// As a task of its own, the control run is ready for the group whatever t's candidate run costs.
+	if prewarm := t.group.prewarm; prewarm != nil && prewarm != t && prewarm.isQueued && t.canDelegate() && !t.input.Options.NoReuse {
+		p.offerCore(prewarm)
+	}
 	if !t.hasAffinity() {
 		return p.startTask(t, p.selectWorker(t))
 	}
@@ -136,13 +140,7 @@ func (p *placement) stealDeferredTasks() {
 	slices.SortStableFunc(candidates, func(a, b deferredTask) int {
 		return cmp.Or(cmp.Compare(a.task.flow.priorityRank, b.task.flow.priorityRank), cmp.Compare(b.gainSeconds, a.gainSeconds))
 	})
-	// A new holder shortens the waits of its whole group, so the next step predicts them again.
-	isStolen := map[*affinityGroup]bool{}
 	for _, candidate := range candidates {
-		if isStolen[candidate.task.group] {
-			continue
-		}
-		isStolen[candidate.task.group] = true
 		if target := p.selectWorker(candidate.task); target != nil && !target.speed.isSlow {
 			p.startTask(candidate.task, target)
 		}

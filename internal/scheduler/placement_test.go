@@ -132,3 +132,15 @@ func TestSmallChangeDoesNotWaitForFleetWideTasks(t *testing.T) {
 	s.drainQueue()
 	s.requireWaitBelow("small", time.Second)
 }
+
+func TestCostlyFirstTaskDoesNotWithholdTheControlRun(t *testing.T) {
+	s := newSimulation(t, 1, 1)
+	s.getCosts = func(identity *twinv1.TaskIdentity) (float64, float64) {
+		return 1, map[string]float64{"costly": 20, "small": 0.05}[identity.GetChangeDigest()]
+	}
+	s.scheduler.Prewarm(s.now, testSnapshotID, testHostCount, listScenarios(1))
+	s.mustSubmit("costly", "alice", 1)
+	s.mustSubmit("small", "alice", 1)
+	s.drainQueue()
+	s.requireWaitBelow("small", 2*time.Second)
+}

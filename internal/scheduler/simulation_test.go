@@ -19,7 +19,7 @@ const (
 )
 
 // simulation drives a Scheduler in virtual time, in place of the server, the
-// ledger and the workers. A simulated task runs on one core, without peers.
+// ledger and the workers. A simulated task runs on one core, without replicates.
 type simulation struct {
 	testing.TB
 	scheduler *Scheduler
@@ -71,6 +71,8 @@ type simulatedWorker struct {
 }
 
 type simulatedTask struct {
+	// controlHolder is the worker from which the task fetches its control run, or nil.
+	controlHolder                                *simulatedWorker
 	demands                                      []*twinv1.RunDemand
 	isPaced, isWaiting                           bool
 	identity                                     *twinv1.TaskIdentity
@@ -230,17 +232,21 @@ func (s *simulation) executeTasks(w *simulatedWorker) {
 	for _, t := range w.tasks {
 		t.elapsedSeconds += simulationStep.Seconds()
 		key, work := getControlKey(t.identity), coreShare*w.speed*simulationStep.Seconds()
-		if t.result != nil || slices.Contains(activeControls, key) {
+		if t.result != nil || t.controlHolder == nil && slices.Contains(activeControls, key) {
 			continue
 		}
 		t.cpuSeconds += work
-		if w.controlSeconds[key] > 0 {
+		if t.controlHolder == nil && w.controlSeconds[key] > 0 {
 			w.controlSeconds[key] -= work
 			activeControls = append(activeControls, key)
-		} else if t.remainingSeconds -= work; t.remainingSeconds <= 0 {
+		} else if t.remainingSeconds -= work; t.remainingSeconds <= 0 && !t.waitsForControl() {
 			s.finishTask(w, t, s.getFailure(w, t.identity))
 		}
 	}
+}
+
+func (t *simulatedTask) waitsForControl() bool {
+	return t.controlHolder != nil && !t.controlHolder.isFrozen && t.controlHolder.controlSeconds[getControlKey(t.identity)] > 0
 }
 
 func (s *simulation) finishTask(w *simulatedWorker, t *simulatedTask, failure *twinv1.TaskFailure) {
@@ -307,12 +313,15 @@ func (s *simulation) deliverMessage(w *simulatedWorker, response *twinv1.Session
 func (s *simulation) startTask(w *simulatedWorker, assignment *twinv1.Assignment) {
 	identity := assignment.GetTask()
 	controlSeconds, candidateSeconds := s.getCosts(identity)
-	if _, isStarted := w.controlSeconds[getControlKey(identity)]; !isStarted {
+	var holder *simulatedWorker
+	if address := assignment.GetControlHolder(); address != "" {
+		holder = s.sessions[s.scheduler.getWorker(s.now, address).session]
+	} else if _, isStarted := w.controlSeconds[getControlKey(identity)]; !isStarted {
 		w.controlSeconds[getControlKey(identity)] = controlSeconds
 		s.controlCount++
 	}
 	if identity.GetKind() == twinv1.TaskKind_TASK_KIND_PREWARM {
 		candidateSeconds = 0
 	}
-	w.tasks = append(w.tasks, &simulatedTask{identity: identity, remainingSeconds: candidateSeconds, isPaced: assignment.GetSpeed() > 0})
+	w.tasks = append(w.tasks, &simulatedTask{identity: identity, controlHolder: holder, remainingSeconds: candidateSeconds, isPaced: assignment.GetSpeed() > 0})
 }
