@@ -89,11 +89,7 @@ func (s *service) getMeanCPU() int64 {
 	next, _ := slices.BinarySearchFunc(changes, s.run.sampleOfTick[s.step.now]+1, func(change capacityChange, index int32) int {
 		return cmp.Compare(change.firstSample, index)
 	})
-	return computeMeanCPU(s.step.sample.demand, int64(changes[next-1].capacity))
-}
-
-func computeMeanCPU(demand, servingCapacity int64) int64 {
-	return max(demand/max(servingCapacity, 1), 1)
+	return snapshot.ComputeMeanCPU(s.step.sample.demand, int64(changes[next-1].capacity))
 }
 
 // getWeights returns each slot's share of this tick's demand per unit of capacity. It is the recorded
@@ -101,23 +97,9 @@ func computeMeanCPU(demand, servingCapacity int64) int64 {
 func (s *service) getWeights() []uint16 {
 	index := int(s.run.sampleOfTick[s.step.now])
 	if !s.weights.Contains(index) {
-		s.run.unpackWeights(s.index, index, &s.weights)
+		s.run.Snapshot.UnpackServingCPU(s.index, index, &s.weights)
 	}
 	return s.weights.GetRow(index)
-}
-
-// unpackWeights overwrites weights with the CPU samples of the time block that contains a sample,
-// with 0 exactly where a slot had no serving host.
-func (p *Prepared) unpackWeights(service, sample int, weights *snapshot.CPUBlock) {
-	p.Snapshot.PackedCPU.UnpackBlock(service, sample, 1, weights)
-	for _, failure := range p.Snapshot.Services[service].Failures {
-		if failure.FirstSample >= weights.EndSample {
-			break
-		}
-		for index := max(failure.FirstSample, weights.FirstSample); index < min(failure.LastSample+1, weights.EndSample); index++ {
-			weights.GetRow(index)[failure.Slot] = 0
-		}
-	}
 }
 
 // addSlots normalizes the capacities. The service starts with its earliest recorded members.

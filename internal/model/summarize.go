@@ -17,6 +17,7 @@ type summarizer struct {
 	weights      snapshot.CPUBlock
 	capacities   []uint32
 	memberCounts []int
+	summaries    []snapshot.SampleSummary
 	samples      []sample
 	meanCPUs     []int64
 	sampleBounds []envelope
@@ -33,7 +34,7 @@ func newSummarizer(p *Prepared) *summarizer {
 	count := p.Snapshot.SampleCount
 	s := &summarizer{
 		Prepared: p, memberCounts: make([]int, count), samples: make([]sample, count), meanCPUs: make([]int64, count),
-		sampleBounds: make([]envelope, count), spanBounds: make([]envelope, p.countSpans()),
+		summaries: make([]snapshot.SampleSummary, count), sampleBounds: make([]envelope, count), spanBounds: make([]envelope, p.countSpans()),
 	}
 	for start := tick(0); start < p.tickCount; start += spanTicks {
 		indexes := p.sampleOfTick[start:p.getSpanEnd(start)]
@@ -96,23 +97,18 @@ func (s *summarizer) countMembers(source *snapshot.Service) {
 
 func (s *summarizer) summarizeSamples(service int) {
 	r := &s.services[service].recording
-	s.weights.EndSample = 0
+	s.Snapshot.SummarizeSamples(service, s.capacities, &s.weights, s.summaries)
 	var previousDemand, previousCapacity int64
 	for index := range s.samples {
-		if !s.weights.Contains(index) {
-			s.unpackWeights(service, index, &s.weights)
-		}
-		weights := s.weights.GetRow(index)
-		demand, capacity, maxCPU := sumWeights(weights, s.capacities)
-		meanCPU := computeMeanCPU(demand, capacity)
+		summary := &s.summaries[index]
+		demand, capacity, meanCPU := summary.Demand, summary.Capacity, summary.MeanCPU
 		s.sampleBounds[index] = envelope{
-			minDemand: demand, maxDemand: demand, maxPeakDemand: demand*maxCPU/meanCPU + 1,
-			maxUnusedCapacity: sumDeficits(weights, s.capacities, meanCPU)/meanCPU + 1,
+			minDemand: demand, maxDemand: demand, maxPeakDemand: demand*summary.MaxCPU/meanCPU + 1, maxUnusedCapacity: summary.Deficit/meanCPU + 1,
 		}
 		isOutage := demand == 0 && s.memberCounts[index] > 0
 		if isOutage {
 			demand, capacity, s.sampleBounds[index].maxUnusedCapacity = previousDemand, previousCapacity, unboundedCapacity
-			meanCPU = computeMeanCPU(demand, capacity)
+			meanCPU = snapshot.ComputeMeanCPU(demand, capacity)
 		}
 		if index == 0 || capacity != previousCapacity {
 			r.servingCapacities = append(r.servingCapacities, capacityChange{int32(index), int32(capacity)})
@@ -120,32 +116,6 @@ func (s *summarizer) summarizeSamples(service int) {
 		s.samples[index], s.meanCPUs[index] = sample{demand, isOutage}, meanCPU
 		previousDemand, previousCapacity = demand, capacity
 	}
-}
-
-// sumWeights returns the demand of one sample, and the total capacity and highest CPU of its serving hosts.
-//
-//go:noinline
-func sumWeights(weights []uint16, capacities []uint32) (demand, servingCapacity, maxCPU int64) {
-	capacities = capacities[:len(weights)]
-	for slot := range weights {
-		if weight, capacity := int64(weights[slot]), int64(capacities[slot]); weight != 0 {
-			demand, servingCapacity, maxCPU = demand+weight*capacity, servingCapacity+capacity, max(maxCPU, weight)
-		}
-	}
-	return demand, servingCapacity, maxCPU
-}
-
-// sumDeficits returns the demand that would raise all serving hosts to at least meanCPU.
-//
-//go:noinline
-func sumDeficits(weights []uint16, capacities []uint32, meanCPU int64) (deficit int64) {
-	capacities = capacities[:len(weights)]
-	for slot, weight := range weights {
-		if weight != 0 {
-			deficit += max(meanCPU-int64(weight), 0) * int64(capacities[slot])
-		}
-	}
-	return deficit
 }
 
 func (s *summarizer) summarizeSpan(samples []spanSample) (metrics SpanMetrics, bounds envelope) {

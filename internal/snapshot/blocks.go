@@ -20,6 +20,8 @@ type rangeLimits struct {
 // sampleBlock is the half-open range of samples in one time block.
 type sampleBlock struct{ start, end int }
 
+func (b sampleBlock) contains(sample int) bool { return b.start <= sample && sample < b.end }
+
 func (w Window) splitIntoBlocks() []sampleBlock {
 	var blocks []sampleBlock
 	previousBlockNumber := int64(-1)

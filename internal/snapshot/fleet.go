@@ -122,7 +122,7 @@ func (f *Fleet) ReadCPURow(service, sample int) []uint16 {
 		return f.Services[service].CPURow(sample)
 	case f.PackedCPU != nil:
 		var block CPUBlock
-		f.PackedCPU.UnpackBlock(service, sample, 0, &block)
+		f.PackedCPU.unpackBlock(service, sample, 0, &block)
 		return block.GetRow(sample)
 	}
 	return nil

@@ -32,25 +32,30 @@ type packedRange struct {
 
 type packedChunk struct {
 	data []byte
-	// offsets holds the start of each service's record in data.
+	// offsets holds the start of each service's record in data, or of the padding if it has none.
 	offsets []uint32
 }
 
 // CPUBlock holds the samples of one service in one time block. The zero value holds none.
 type CPUBlock struct {
-	// The block covers the samples from FirstSample to just before EndSample.
-	FirstSample, EndSample int
-
+	samples   sampleBlock
 	slotCount int
 	values    []uint16
 }
 
 // Contains reports whether the block covers a sample.
-func (b *CPUBlock) Contains(sample int) bool { return b.FirstSample <= sample && sample < b.EndSample }
+func (b *CPUBlock) Contains(sample int) bool { return b.samples.contains(sample) }
 
 // GetRow returns the value of every slot at a sample that the block covers.
 func (b *CPUBlock) GetRow(sample int) []uint16 {
-	return b.values[(sample-b.FirstSample)*b.slotCount:][:b.slotCount]
+	return b.values[(sample-b.samples.start)*b.slotCount:][:b.slotCount]
+}
+
+// reset makes the block cover samples, with every value 0.
+func (b *CPUBlock) reset(samples sampleBlock, slotCount int) {
+	valueCount := (samples.end - samples.start) * slotCount
+	b.samples, b.slotCount, b.values = samples, slotCount, slices.Grow(b.values[:0], valueCount)[:valueCount]
+	clear(b.values)
 }
 
 // newPackedCPU returns a PackedCPU that needs a call of setChunk for every range and time block.
@@ -85,25 +90,30 @@ func (p *PackedCPU) setChunk(rangeIndex, blockIndex int, data []byte) error {
 			return errMalformedChunk
 		}
 		offsets[index], offset = uint32(offset), offset+size
+		if size == 0 {
+			offsets[index] = uint32(len(data) - paddingBytes)
+		}
 	}
-	if offset+paddingBytes != len(data) {
+	if !slices.Equal(data[offset:], make([]byte, paddingBytes)) {
 		return errMalformedChunk
 	}
 	target.chunks[blockIndex] = packedChunk{data, offsets}
 	return nil
 }
 
-// UnpackBlock overwrites output with the time block of a service that contains sample. The samples
-// of members are raised to minCPU, and all others are 0.
-func (p *PackedCPU) UnpackBlock(service, sample int, minCPU uint16, output *CPUBlock) {
-	source, blockIndex := &p.services[service], p.blockOfSample[sample]
-	serviceRange, block := &p.ranges[source.rangeIndex], p.blocks[blockIndex]
-	valueCount := (block.end - block.start) * len(source.members)
-	output.FirstSample, output.EndSample, output.slotCount = block.start, block.end, len(source.members)
-	output.values = slices.Grow(output.values[:0], valueCount)[:valueCount]
-	clear(output.values)
+// getRecord returns a chunk from the start of a service's record on.
+func (p *PackedCPU) getRecord(service, blockIndex int) []byte {
+	serviceRange := &p.ranges[p.services[service].rangeIndex]
 	chunk := &serviceRange.chunks[blockIndex]
-	unpackRecord(chunk.data[chunk.offsets[service-serviceRange.firstService]:], source.members, block, minCPU, output.values)
+	return chunk.data[chunk.offsets[service-serviceRange.firstService]:]
+}
+
+// unpackBlock overwrites output with the time block of a service that contains sample. The samples
+// of members are raised to minCPU, and all others are 0.
+func (p *PackedCPU) unpackBlock(service, sample int, minCPU uint16, output *CPUBlock) {
+	members, blockIndex := p.services[service].members, int(p.blockOfSample[sample])
+	output.reset(p.blocks[blockIndex], len(members))
+	unpackRecord(p.getRecord(service, blockIndex), members, output.samples, minCPU, output.values)
 }
 
 // unpackService returns the value of Service.CPU.
@@ -111,7 +121,7 @@ func (p *PackedCPU) unpackService(service int) []uint16 {
 	cpu := make([]uint16, 0, len(p.blockOfSample)*len(p.services[service].members))
 	var unpacked CPUBlock
 	for _, block := range p.blocks {
-		p.UnpackBlock(service, block.start, 0, &unpacked)
+		p.unpackBlock(service, block.start, 0, &unpacked)
 		cpu = append(cpu, unpacked.values...)
 	}
 	return cpu
@@ -130,7 +140,7 @@ func (f *Fleet) packTelemetry(chunks *chunkSet) ([]TelemetryRange, error) {
 		rangeIndex, blockIndex := index/blockCount, index%blockCount
 		var writer recordWriter
 		for service := packed.ranges[rangeIndex].firstService; service < packed.ranges[rangeIndex].endService; service++ {
-			writer.writeRecord(f.Services[service].CPU, packed.services[service].members, packed.blocks[blockIndex])
+			writer.writeRecord(&f.Services[service], packed.services[service].members, packed.blocks[blockIndex])
 		}
 		data := slices.Concat(writer.data, make([]byte, paddingBytes))
 		ranges[rangeIndex].BlockChunks[blockIndex] = chunks.addChunk(data)

@@ -11,21 +11,26 @@ import (
 //
 //	hasScale (1 bit), and if it is set, scale; otherwise the scale is 1
 //	minBase, baseBits, minWidth, widthBits
+//	hasSummaries (1 bit), and if it is set, countBits and for each sample of the block:
+//	    serving hosts (countBits), highest CPU, sum of CPU and deficit (each countBits + valueFieldBits)
 //	for each slot that is a member in the block:
 //	    base - minBase (baseBits), width - minWidth (widthBits)
 //	    for each sample of its membership: cpu/scale - base (width bits)
 //
 // A decoded value above CPUScale counts as CPUScale.
 const (
-	valueFieldBits = 14 // scale and minBase
+	valueFieldBits = 14 // scale, minBase and highest CPU
 	sizeFieldBits  = 4  // baseBits and minWidth
 	widthFieldBits = 3  // widthBits
-	// paddingBytes lets a reader load 8 bytes at any position of a record header that starts inside the records.
-	paddingBytes = 16
+	countFieldBits = 5  // countBits
+	// paddingBytes lets a reader load 8 bytes at any position of a record.
+	paddingBytes = 8
 )
 
 type recordHeader struct {
 	scale, minBase, baseBits, minWidth, widthBits uint
+	// countBits is 0 in a record without summaries.
+	countBits uint
 }
 
 // slotExtent describes the samples of one member in a time block.
@@ -42,8 +47,10 @@ type recordWriter struct {
 	pending         uint64
 	pendingBitCount uint
 	extents         []slotExtent
+	servingCPU      CPUBlock
 }
 
+// writeBits writes at most 32 bits.
 func (w *recordWriter) writeBits(value, bitCount uint) {
 	w.pending |= uint64(value) << w.pendingBitCount
 	if w.pendingBitCount += bitCount; w.pendingBitCount >= 32 {
@@ -52,21 +59,32 @@ func (w *recordWriter) writeBits(value, bitCount uint) {
 	}
 }
 
-// writeRecord encodes one time block of a Service.CPU.
-func (w *recordWriter) writeRecord(cpu []uint16, members []membership, block sampleBlock) {
+// writeOptional writes a flag, and then value unless it is defaultValue.
+func (w *recordWriter) writeOptional(value, defaultValue, bitCount uint) {
+	if value == defaultValue {
+		w.writeBits(0, 1)
+	} else {
+		w.writeBits(1|value<<1, 1+bitCount)
+	}
+}
+
+// writeRecord encodes one time block of a service.
+func (w *recordWriter) writeRecord(service *Service, members []membership, block sampleBlock) {
+	cpu := service.CPU
 	header := w.measureExtents(cpu, members, block)
 	if len(w.extents) == 0 {
 		return
 	}
-	if header.scale == 1 {
-		w.writeBits(0, 1)
-	} else {
-		w.writeBits(1|header.scale<<1, 1+valueFieldBits)
-	}
+	header.countBits = w.selectCountBits(service.Slots)
+	w.writeOptional(header.scale, 1, valueFieldBits)
 	w.writeBits(header.minBase, valueFieldBits)
 	w.writeBits(header.baseBits, sizeFieldBits)
 	w.writeBits(header.minWidth, sizeFieldBits)
 	w.writeBits(header.widthBits, widthFieldBits)
+	w.writeOptional(header.countBits, 0, countFieldBits)
+	if header.countBits != 0 {
+		w.writeSummaries(service, block, header.countBits)
+	}
 	for _, extent := range w.extents {
 		w.writeBits(extent.base-header.minBase, header.baseBits)
 		w.writeBits(extent.width-header.minWidth, header.widthBits)
@@ -130,8 +148,8 @@ func splitBits(word uint64, bitCount uint) (field uint, rest uint64) {
 	return uint(word & (1<<(bitCount%64) - 1)), word >> (bitCount % 64)
 }
 
-// decode reads the header at the start of record, and returns its size in bits.
-func (h *recordHeader) decode(record []byte) uint {
+// decode reads the header at the start of record, and returns the bit positions of the parts that follow.
+func (h *recordHeader) decode(record []byte, sampleCount int) (summariesPosition, slotsPosition uint) {
 	hasScale, word := splitBits(loadBits(record, 0), 1)
 	if h.scale = 1; hasScale == 1 {
 		h.scale, word = splitBits(word, valueFieldBits)
@@ -139,8 +157,15 @@ func (h *recordHeader) decode(record []byte) uint {
 	h.minBase, word = splitBits(word, valueFieldBits)
 	h.baseBits, word = splitBits(word, sizeFieldBits)
 	h.minWidth, word = splitBits(word, sizeFieldBits)
-	h.widthBits, _ = splitBits(word, widthFieldBits)
-	return 1 + (1+hasScale)*valueFieldBits + 2*sizeFieldBits + widthFieldBits
+	h.widthBits, word = splitBits(word, widthFieldBits)
+	position := 2 + (1+hasScale)*valueFieldBits + 2*sizeFieldBits + widthFieldBits
+	hasSummaries, word := splitBits(word, 1)
+	if hasSummaries == 0 {
+		return position, position
+	}
+	h.countBits, _ = splitBits(word, countFieldBits)
+	position += countFieldBits
+	return position, position + uint(sampleCount)*countSummaryBits(h.countBits)
 }
 
 // measureRecord returns the size in bytes of the record at the start of data, which ends with the
@@ -150,13 +175,14 @@ func measureRecord(data []byte, members []membership, block sampleBlock) (size i
 		return 0, false
 	}
 	var header recordHeader
-	position, limit := header.decode(data), uint(len(data)-paddingBytes)*8
+	_, position := header.decode(data, block.end-block.start)
+	limit := uint(len(data)-paddingBytes) * 8
 	for _, member := range members {
 		samples := block.intersectMembership(member)
 		if samples.start == samples.end {
 			continue
 		}
-		width, _ := splitBits(loadBits(data, position+header.baseBits), header.widthBits)
+		width, _ := splitBits(loadBits(data, min(position+header.baseBits, limit)), header.widthBits)
 		width += header.minWidth
 		position += header.baseBits + header.widthBits + width*uint(samples.end-samples.start)
 		if width > valueFieldBits || position > limit {
@@ -170,7 +196,7 @@ func measureRecord(data []byte, members []membership, block sampleBlock) (size i
 // unpackRecord writes the members' samples to values, which has a row for each sample of the block.
 func unpackRecord(record []byte, members []membership, block sampleBlock, minCPU uint16, values []uint16) {
 	var header recordHeader
-	position := header.decode(record)
+	_, position := header.decode(record, block.end-block.start)
 	for slot, member := range members {
 		samples := block.intersectMembership(member)
 		if samples.start == samples.end {
