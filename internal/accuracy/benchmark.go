@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/kobaltline/twin/internal/generator"
 	"github.com/kobaltline/twin/internal/rehearsal"
@@ -19,9 +20,11 @@ import (
 )
 
 const (
-	cacheBytes = 4 << 30
+	minCacheBytes, cacheBytesPerHost = 4 << 30, 24 << 10
 	// Every fleet whose seed is a multiple of incidentSeedStride is recorded during an incident.
 	incidentSeedStride = 3
+	// scenarioStride separates the first scenarios of successive fleet-wide cases.
+	scenarioStride = 7
 )
 
 // Options describes the benchmark on one generated fleet.
@@ -63,18 +66,19 @@ func RunFleet(ctx context.Context, options Options) ([]Outcome, error) {
 		return nil, err
 	}
 	cases = slices.DeleteFunc(cases, func(current Case) bool { return options.Class != "" && current.Class != options.Class })
-	b := &benchmark{fleet: fleet, options: rehearsal.Options{Cache: rehearsal.NewControlCache(cacheBytes)}}
+	b := &benchmark{fleet: fleet, cache: rehearsal.NewControlCache(max(minCacheBytes, cacheBytesPerHost*int64(options.Fleet.HostCount)))}
 	outcomes := make([]Outcome, len(cases))
+	for index := range cases {
+		outcomes[index] = Outcome{Case: cases[index], Seed: seed, DuringIncident: duringIncident}
+	}
+	if err := b.rehearseCases(ctx, outcomes); err != nil || !options.RecordEvidence {
+		return outcomes, err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index := range cases {
-		group.Go(func() error {
-			outcome := &outcomes[index]
-			*outcome = Outcome{Case: cases[index], Seed: seed, DuringIncident: duringIncident}
-			err := b.rehearseCase(ctx, outcome)
-			if err == nil && options.RecordEvidence {
-				outcome.Evidence, err = b.recordEvidence(ctx, &outcome.Change)
-			}
+	for index := range outcomes {
+		group.Go(func() (err error) {
+			outcomes[index].Evidence, err = b.recordEvidence(ctx, &outcomes[index].Change)
 			return err
 		})
 	}
@@ -87,6 +91,7 @@ func generateFleet(ctx context.Context, options generator.Options, duringInciden
 	if err != nil {
 		return nil, err
 	}
+	addOutliers(&generated.Fleet, options.Seed)
 	if duringIncident {
 		addIncident(&generated.Fleet, options.Seed)
 	}
@@ -99,30 +104,58 @@ func generateFleet(ctx context.Context, options generator.Options, duringInciden
 
 // benchmark rehearses changes on one fleet, with shared controls.
 type benchmark struct {
-	fleet   *rehearsal.Fleet
-	runner  rehearsal.LocalRunner
-	options rehearsal.Options
+	fleet  *rehearsal.Fleet
+	runner rehearsal.LocalRunner
+	cache  *rehearsal.ControlCache
 }
 
-func (b *benchmark) rehearseCase(ctx context.Context, outcome *Outcome) error {
-	for _, current := range scenario.ListBuiltIn() {
-		result, _, err := rehearsal.Evaluate(ctx, b.runner, b.fleet, &outcome.Change, &current, b.options)
-		if err != nil {
-			return err
-		}
-		outcome.ScenarioCount++
-		outcome.PairCount += result.Replicates
-		if result.Result == verdict.Fail {
-			outcome.BlockedBy, outcome.Violation, outcome.IsPerturbing = current.Name, &result.Violations[0], true
-			return nil
-		}
-		if !outcome.IsPerturbing && current.Mode == spec.ModeDeployed && result.TraceDigest != result.ControlDigest {
-			if outcome.IsPerturbing, err = b.altersRecords(ctx, &outcome.Change, &current); err != nil {
-				return err
-			}
-		}
+// getOptions keeps no logs for a fleet-wide change, which cannot use them.
+func (b *benchmark) getOptions(change *spec.Change) rehearsal.Options {
+	if change.Services.IsAll() {
+		return rehearsal.Options{Cache: b.cache, Engine: rehearsal.EngineSequential}
 	}
-	return nil
+	return rehearsal.Options{Cache: b.cache}
+}
+
+// rehearseCases takes each case through the scenarios until one fails. The cases take turns, so that
+// they need the same controls at about the same time. Twice as many evaluations as cores are under
+// way, because some wait for a control.
+func (b *benchmark) rehearseCases(ctx context.Context, outcomes []Outcome) error {
+	turns := semaphore.NewWeighted(2 * int64(runtime.GOMAXPROCS(0)))
+	group, ctx := errgroup.WithContext(ctx)
+	for index := range outcomes {
+		outcome, scenarios := &outcomes[index], scenario.ListBuiltIn()
+		if outcome.Change.Services.IsAll() && !outcome.IsHarmful {
+			// Controls without logs all fit in the cache, so these cases compute different ones at a time.
+			offset := index * scenarioStride % len(scenarios)
+			scenarios = slices.Concat(scenarios[offset:], scenarios[:offset])
+		}
+		group.Go(func() (err error) {
+			for next := 0; next < len(scenarios) && outcome.BlockedBy == "" && err == nil; next++ {
+				if err = turns.Acquire(ctx, 1); err == nil {
+					err = b.evaluateScenario(ctx, outcome, &scenarios[next])
+					turns.Release(1)
+				}
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (b *benchmark) evaluateScenario(ctx context.Context, outcome *Outcome, source *spec.Scenario) error {
+	result, _, err := rehearsal.Evaluate(ctx, b.runner, b.fleet, &outcome.Change, source, b.getOptions(&outcome.Change))
+	if err != nil {
+		return err
+	}
+	outcome.ScenarioCount++
+	outcome.PairCount += result.Replicates
+	if result.Result == verdict.Fail {
+		outcome.BlockedBy, outcome.Violation, outcome.IsPerturbing = source.Name, &result.Violations[0], true
+	} else if !outcome.IsPerturbing && source.Mode == spec.ModeDeployed && result.TraceDigest != result.ControlDigest {
+		outcome.IsPerturbing, err = b.altersRecords(ctx, &outcome.Change, source)
+	}
+	return err
 }
 
 // altersRecords is stricter than a comparison of digests, which also cover the final states.
@@ -131,7 +164,7 @@ func (b *benchmark) altersRecords(ctx context.Context, change *spec.Change, sour
 	if err != nil {
 		return false, err
 	}
-	pair, err := rehearsal.RunPair(ctx, b.runner, b.fleet, request.RunSpec, b.options)
+	pair, err := rehearsal.RunPair(ctx, b.runner, b.fleet, request.RunSpec, b.getOptions(change))
 	if err != nil {
 		return false, err
 	}

@@ -5,6 +5,7 @@ package accuracy
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/spec"
@@ -22,12 +23,14 @@ type Case struct {
 	Class    string `json:"class"`
 }
 
-// template constructs edits of one kind. It has either of the two functions.
+// template constructs edits of one kind. It has either drawEdit or drawFleetEdit.
 type template struct {
 	name string
 	// drawEdit returns false if the service does not meet the precondition of the label.
 	drawEdit      func(random *rand.Rand, service *target) (spec.Edit, bool)
 	drawFleetEdit func(random *rand.Rand) spec.Edit
+	// isVictim, unless it is nil, must hold for some service of the fleet for drawFleetEdit to apply.
+	isVictim func(service *target) bool
 }
 
 // setKeys returns the edit that sets alternating keys and values.
@@ -61,13 +64,14 @@ func GenerateCases(fleet *rehearsal.Fleet, seed uint64, harmlessCount, harmfulCo
 		return nil, err
 	}
 	generator := caseGenerator{
-		random: rand.New(rand.NewPCG(seed, 0)), classes: classifyTargets(&fleet.Snapshot.Fleet, targets), isUsed: map[string]bool{},
+		random: rand.New(rand.NewPCG(seed, 0)), targets: targets, classes: classifyTargets(&fleet.Snapshot.Fleet, targets), isUsed: map[string]bool{},
 	}
 	return append(generator.drawCases(harmlessTemplates, harmlessCount, false), generator.drawCases(harmfulTemplates, harmfulCount, true)...), nil
 }
 
 type caseGenerator struct {
 	random  *rand.Rand
+	targets []*target
 	classes []targetClass
 	// isUsed holds the digests of the changes drawn so far.
 	isUsed map[string]bool
@@ -90,7 +94,7 @@ func (g *caseGenerator) drawCase(source template) (Case, bool) {
 		drawn, isEligible := Case{Template: source.name, Change: spec.Change{Name: source.name}}, false
 		if source.drawFleetEdit != nil {
 			drawn.Class, drawn.Change.Services.Group = "fleet-wide", spec.GroupAll
-			drawn.Change.Edit, isEligible = source.drawFleetEdit(g.random), true
+			drawn.Change.Edit, isEligible = source.drawFleetEdit(g.random), source.isVictim == nil || slices.ContainsFunc(g.targets, source.isVictim)
 		} else if class := g.classes[g.random.IntN(len(g.classes))]; len(class.targets) > 0 {
 			service := class.targets[g.random.IntN(len(class.targets))]
 			drawn.Class, drawn.Change.Services.Names = class.name, []string{service.name}

@@ -11,7 +11,7 @@ import (
 	"github.com/kobaltline/twin/internal/verdict"
 )
 
-// Series holds, per replicate, the measurements of the violations that replicate 0 nominated.
+// Series holds the violations of each replicate that bear on those of replicate 0.
 type Series [][]verdict.Measurement
 
 // Evidence holds every replicate of one scenario in which replicate 0 had a violation, so that
@@ -21,8 +21,8 @@ type Evidence struct {
 	// Reseeded replicates differ only in their random numbers; Varied ones are those of a rehearsal.
 	Reseeded Series `json:"reseeded"`
 	Varied   Series `json:"varied"`
-	// BeyondPlacebo holds the violations of replicate 0 that the placebo change does not explain.
-	BeyondPlacebo []verdict.Measurement `json:"beyond_placebo"`
+	// BeyondPlacebo is Varied without what the placebo changes explain.
+	BeyondPlacebo Series `json:"beyond_placebo"`
 }
 
 // recordEvidence stops after a scenario that fails under every rule.
@@ -32,19 +32,18 @@ func (b *benchmark) recordEvidence(ctx context.Context, change *spec.Change) (al
 		if err != nil {
 			return nil, err
 		}
-		first, err := rehearsal.RunPair(ctx, b.runner, b.fleet, request.RunSpec, b.options)
+		first, err := rehearsal.RunPair(ctx, b.runner, b.fleet, request.RunSpec, b.getOptions(change))
 		if err != nil {
 			return nil, err
 		}
-		nominated := verdict.ListViolated(first.Measurements)
-		if len(nominated) == 0 {
+		if len(first.BeforePlacebo) == 0 {
 			continue
 		}
-		evidence := Evidence{Scenario: current.Name, BeyondPlacebo: verdict.ListViolated(verdict.AllowSensitivity(nominated, first.Placebo))}
-		if evidence.Reseeded, err = b.recordSeries(ctx, request.RunSpec, nominated, false); err != nil {
+		evidence := Evidence{Scenario: current.Name}
+		if evidence.Reseeded, _, err = b.recordSeries(ctx, request.RunSpec, first, false); err != nil {
 			return nil, err
 		}
-		if evidence.Varied, err = b.recordSeries(ctx, request.RunSpec, nominated, true); err != nil {
+		if evidence.Varied, evidence.BeyondPlacebo, err = b.recordSeries(ctx, request.RunSpec, first, true); err != nil {
 			return nil, err
 		}
 		all = append(all, evidence)
@@ -55,19 +54,23 @@ func (b *benchmark) recordEvidence(ctx context.Context, change *spec.Change) (al
 	return all, nil
 }
 
-func (b *benchmark) recordSeries(ctx context.Context, run model.RunSpec, nominated []verdict.Measurement, variesFaults bool) (Series, error) {
+func (b *benchmark) recordSeries(
+	ctx context.Context, run model.RunSpec, first *rehearsal.Pair, variesFaults bool,
+) (beforePlacebo, beyondPlacebo Series, err error) {
 	isNominated := map[verdict.Subject]bool{}
-	for _, measurement := range nominated {
+	for _, measurement := range first.BeforePlacebo {
 		isNominated[measurement.GetSubject()] = true
 	}
-	series := Series{nominated}
-	for replicate := 1; replicate < verdict.MaxReplicateCount; replicate++ {
-		pair, err := rehearsal.RunPair(ctx, b.runner, b.fleet, scenario.DeriveReplicate(run, replicate, variesFaults), b.options)
-		if err != nil {
-			return nil, err
-		}
-		kept := slices.DeleteFunc(pair.Measurements, func(m verdict.Measurement) bool { return !isNominated[m.GetSubject()] && !m.IsPooled })
-		series = append(series, slices.Clone(kept))
+	listRelevant := func(violations []verdict.Measurement) []verdict.Measurement {
+		return slices.DeleteFunc(slices.Clone(violations), func(m verdict.Measurement) bool { return !isNominated[m.GetSubject()] && !m.IsPooled })
 	}
-	return series, nil
+	beforePlacebo, beyondPlacebo = Series{first.BeforePlacebo}, Series{first.Violations}
+	for replicate := 1; replicate < verdict.MaxReplicateCount; replicate++ {
+		pair, err := rehearsal.RunPair(ctx, b.runner, b.fleet, scenario.DeriveReplicate(run, replicate, variesFaults), b.getOptions(run.Change))
+		if err != nil {
+			return nil, nil, err
+		}
+		beforePlacebo, beyondPlacebo = append(beforePlacebo, listRelevant(pair.BeforePlacebo)), append(beyondPlacebo, listRelevant(pair.Violations))
+	}
+	return beforePlacebo, beyondPlacebo, nil
 }

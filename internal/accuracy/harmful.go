@@ -69,6 +69,20 @@ var harmfulTemplates = []template{
 		return setKeys("repair.failure_threshold", 1, "repair.restarts_before_reimage", 0, "repair.max_unhealthy", 1), service.hostCount <= 10
 	}},
 	newFleetTemplate("fleet-provisioning-much-slower", "platform.provision_time", 10, 30),
+	{
+		// The new grace is longer than before for every service but the slow outlier, which it keeps from starting.
+		name:     "fleet-grace-below-one-start",
+		isVictim: func(service *target) bool { return service.config.StartupTime == slowStartupTime },
+		drawFleetEdit: func(random *rand.Rand) spec.Edit {
+			return setKeys("repair.startup_grace", drawDuration(random, 6*spec.Minute, 7*spec.Minute))
+		},
+	},
+	{
+		// The cost moves by at most 1% for every service but the cheap outlier, which then cannot lose a host.
+		name:          "fleet-cpu-without-headroom-in-one",
+		isVictim:      func(service *target) bool { return service.config.CPUCost < spec.One*3/4 },
+		drawFleetEdit: func(random *rand.Rand) spec.Edit { return setKeys("cpu_cost", drawUniform(random, 0.99, 1.01)) },
+	},
 }
 
 // drawInsufficientHostCount returns a host count that cannot serve the lowest recorded demand.

@@ -38,7 +38,7 @@ var harmlessTemplates = []template{
 		return service.hasEssentialCallee() && service.config.MaxRetries > 0
 	}),
 	newFactorTemplate("target-slightly-lower", "autoscaler.target_cpu", 0.92, 0.98, isAutoscaled),
-	newFleetTemplate("fleet-cpu-slightly-higher", "cpu_cost", 1.002, 1.01),
+	newFleetTemplate("fleet-cpu-slightly-higher", "cpu_cost", 1.002, 1.02),
 	newFactorTemplate("scale-down-later", "autoscaler.scale_down_window", 1.1, 2, isAutoscaled),
 	{name: "one-more-host", drawEdit: func(_ *rand.Rand, service *target) (spec.Edit, bool) {
 		return setKeys("autoscaler.min_hosts", service.config.Autoscaler.MinHosts+1), isAutoscaled(service)
@@ -51,5 +51,10 @@ var harmlessTemplates = []template{
 	newFactorTemplate("warmup-cheaper", "warmup_cpu_cost", 0.85, 0.98, isAnyService),
 	{name: "threads-adjusted", drawEdit: func(random *rand.Rand, _ *target) (spec.Edit, bool) {
 		return setKeys("worker_threads", []int{13, 14, 15, 17, 18}[random.IntN(5)]), true // 1% of CPU per thread from 16
+	}},
+	{name: "fleet-timer-adjusted", drawFleetEdit: func(random *rand.Rand) spec.Edit {
+		// No placebo edits these keys.
+		keys := []string{"startup_time", "warmup_time", "repair.backoff", "autoscaler.scale_down_window"}
+		return multiplyKey(random, keys[random.IntN(len(keys))], 0.95, 1.03)
 	}},
 }

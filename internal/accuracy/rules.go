@@ -24,8 +24,8 @@ var rules = []rule{
 	{"5 of 5 varied", func(e *Evidence) bool { return e.Varied.hasRecurrence(5, 5, spec.One) }},
 	{"9 of 9 varied", func(e *Evidence) bool { return e.Varied.hasRecurrence(9, 9, spec.One) }},
 	{"sequential test, varied", func(e *Evidence) bool { return e.Varied.failsSequentialTest() }},
-	{"one pair, placebo", func(e *Evidence) bool { return len(e.BeyondPlacebo) > 0 }},
-	{"sequential test, varied, placebo", func(e *Evidence) bool { return append(Series{e.BeyondPlacebo}, e.Varied[1:]...).failsSequentialTest() }},
+	{"one pair, placebo", func(e *Evidence) bool { return len(e.BeyondPlacebo[0]) > 0 }},
+	{"sequential test, varied, placebo", func(e *Evidence) bool { return e.BeyondPlacebo.failsSequentialTest() }},
 }
 
 // hasRecurrence reports whether one subject exceeds severity in requiredCount of the first replicateCount replicates.

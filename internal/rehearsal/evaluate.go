@@ -46,13 +46,13 @@ func Evaluate(
 
 // confirmViolations passes replicates to test, starting with first, and returns the violations that block the change.
 func (e *evaluation) confirmViolations(ctx context.Context, test *verdict.SequentialTest, first *Pair) ([]verdict.Measurement, error) {
-	if first.hasViolation() {
+	if len(first.Violations) > 0 {
 		e.prefetchConfirmation(ctx)
 		if err := e.measurePlacebo(ctx, e.candidate, first); err != nil {
 			return nil, err
 		}
 	}
-	latest := &Replicate{Violations: verdict.AllowSensitivity(first.Measurements, first.Placebo), BudgetViolations: first.budgetViolations}
+	latest := &Replicate{Violations: first.Violations, BudgetViolations: first.budgetViolations}
 	for !test.AddReplicate(latest.Violations) && len(latest.BudgetViolations) == 0 {
 		var err error
 		if latest, err = e.getReplicate(ctx, test.ReplicateCount); err != nil {
@@ -82,9 +82,9 @@ func (e *evaluation) computeVerdict(ctx context.Context) (verdict.Verdict, error
 		result.Notes = append(result.Notes, verdict.Note{Code: verdict.NoteUnconfirmed,
 			Message: fmt.Sprintf("the first pair of runs had violations (%d), and further replicates confirmed none", test.NominatedCount)})
 	}
-	if count := len(verdict.ListViolated(first.Measurements)) - test.NominatedCount; count > 0 {
+	if count := len(first.BeforePlacebo) - test.NominatedCount; count > 0 {
 		result.Notes = append(result.Notes, verdict.Note{Code: verdict.NoteControlSaturated,
-			Message: fmt.Sprintf("the control run is at a limit, where 1%% more CPU has an effect comparable to the change's; dismissed violations: %d", count)})
+			Message: fmt.Sprintf("the control run is at a limit, where a negligible change in CPU cost has an effect comparable to the change's; dismissed violations: %d", count)})
 	}
 	if first.hasPushExemption {
 		result.Notes = append(result.Notes, verdict.Note{Code: verdict.NoteUnavoidablePushCost,

@@ -176,7 +176,7 @@ func TestAnIncompleteRunNeverPasses(t *testing.T) {
 func TestRunRequestsKeepTheirKeyThroughJSON(t *testing.T) {
 	change, _ := parseInput(t, "services: [api], set: {startup_time: 40s}, multiply: {cpu_cost: 1.1}, rollout: [{budget: 5%}]", "")
 	inertPush := &spec.Change{Services: change.Services, Rollout: smallestStages}
-	for _, current := range []*spec.Change{nil, change, inertPush, verdict.ListPlacebos(change)[0]} {
+	for _, current := range []*spec.Change{nil, change, inertPush, verdict.ListPlacebos(change, 0)[0]} {
 		request := RunRequest{"id", model.RunSpec{Change: current, Replicate: 2, Faults: []model.Fault{{Kind: spec.FaultHostLoss, Zones: []int{}}}}}
 		encoded, err := json.Marshal(request)
 		testsupport.RequireNoError(t, err)

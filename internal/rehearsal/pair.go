@@ -16,12 +16,13 @@ var smallestStages = []spec.Stage{{Budget: spec.Budget{Fraction: spec.One / 50},
 
 // Pair is a candidate run and its control, compared.
 type Pair struct {
-	Control      *verdict.Control
-	Candidate    *sim.Result
-	Measurements []verdict.Measurement
-	// Placebo compares the placebo changes with the control. It is set only in replicate 0, and only
-	// if a measurement is violated.
-	Placebo       []verdict.Measurement
+	Control   *verdict.Control
+	Candidate *sim.Result
+	// BeforePlacebo lists the violations that neither contention nor an inert push explains, and
+	// Violations those that no placebo explains either.
+	BeforePlacebo, Violations []verdict.Measurement
+
+	comparison    *verdict.Comparison
 	storedControl *storedRun
 	// budgetViolations fail the scenario without confirmation: the candidate run is incomplete.
 	budgetViolations []verdict.Measurement
@@ -32,11 +33,16 @@ type Pair struct {
 // RunPair executes and compares one candidate run and its control, as Evaluate does per replicate.
 func RunPair(ctx context.Context, runner Runner, fleet *Fleet, candidate model.RunSpec, options Options) (*Pair, error) {
 	e := &executor{runner: runner, fleet: fleet, options: options}
-	pair, err := e.runPair(ctx, verdict.NewJudge(fleet.Prepared, candidate.Change), candidate)
-	if err == nil && candidate.Replicate == 0 && pair.hasViolation() {
-		err = e.measurePlacebo(ctx, candidate, pair)
+	return e.runReplicate(ctx, candidate)
+}
+
+// runReplicate executes a pair and the placebos that it needs.
+func (e *executor) runReplicate(ctx context.Context, candidate model.RunSpec) (*Pair, error) {
+	pair, err := e.runPair(ctx, verdict.NewJudge(e.fleet.Prepared, candidate.Change), candidate)
+	if err != nil {
+		return nil, err
 	}
-	return pair, err
+	return pair, e.measurePlacebo(ctx, candidate, pair)
 }
 
 func (e *executor) runPair(ctx context.Context, judge *verdict.Judge, run model.RunSpec) (*Pair, error) {
@@ -51,30 +57,67 @@ func (e *executor) runPair(ctx context.Context, judge *verdict.Judge, run model.
 	if pair.budgetViolations, err = judge.CheckFailures(pair.Candidate); err != nil {
 		return nil, err
 	}
-	pair.Measurements = judge.CompareRuns(pair.Control.Result, pair.Candidate)
+	pair.comparison = judge.CompareRuns(pair.Control.Result, pair.Candidate)
 	if run.Mode != spec.ModeDeployed {
 		err = pair.comparePush(judge, run, func(stages []spec.Stage) (*reference, error) {
-			return e.getReference(ctx, run, control, &spec.Change{Services: run.Change.Services, Rollout: stages}, run.Mode)
+			push := &spec.Change{Services: run.Change.Services, Rollout: stages}
+			if run.Replicate == 0 {
+				e.inertPushes = append(e.inertPushes, push)
+			}
+			return e.getReference(ctx, run, control, push, run.Mode)
 		})
 	}
+	pair.BeforePlacebo = pair.comparison.ListViolations()
+	pair.Violations = pair.BeforePlacebo
 	return pair, err
 }
 
-func (p *Pair) hasViolation() bool { return len(verdict.ListViolated(p.Measurements)) > 0 }
-
-// measurePlacebo sets pair.Placebo. It runs a further placebo only while a violation remains.
+// measurePlacebo removes from pair.Violations what the placebos explain. It runs a placebo only while a violation remains.
 func (e *executor) measurePlacebo(ctx context.Context, run model.RunSpec, pair *Pair) error {
-	for _, change := range verdict.ListPlacebos(run.Change) {
-		placebo, err := e.getReference(ctx, run, pair.storedControl, change, spec.ModeDeployed)
+	for _, placebo := range listPlaceboRuns(run) {
+		if len(pair.Violations) == 0 {
+			break
+		}
+		effect, err := e.getPlaceboEffect(ctx, placebo, pair.storedControl)
 		if err != nil {
 			return err
 		}
-		pair.Placebo = append(pair.Placebo, placebo.measurements...)
-		if len(verdict.ListViolated(verdict.AllowSensitivity(pair.Measurements, pair.Placebo))) == 0 {
-			break
-		}
+		pair.comparison.AllowSensitivity(effect)
+		pair.Violations = pair.comparison.ListViolations()
 	}
 	return nil
+}
+
+// listPlaceboRuns returns the placebo runs of a candidate run. They are deployed, except that those of
+// a broad change in a staged scenario are pushed as the change is.
+func listPlaceboRuns(candidate model.RunSpec) (runs []model.RunSpec) {
+	for _, placebo := range verdict.ListPlacebos(candidate.Change, candidate.Replicate) {
+		run := candidate
+		if run.Change = placebo; run.Mode != spec.ModeDeployed && verdict.IsBroad(candidate.Change) {
+			placebo.Services, placebo.Rollout = candidate.Change.Services, candidate.Change.Rollout
+		} else {
+			run.Mode = spec.ModeDeployed
+		}
+		runs = append(runs, run)
+	}
+	return runs
+}
+
+// getPlaceboEffect returns what a placebo does to control. What an inert push with the same stages
+// does is not its effect, or a plan with too large stages would excuse itself.
+func (e *executor) getPlaceboEffect(ctx context.Context, placebo model.RunSpec, control *storedRun) (effect []verdict.Measurement, err error) {
+	inert := &reference{}
+	if placebo.Mode != spec.ModeDeployed {
+		push := &spec.Change{Services: placebo.Change.Services, Rollout: placebo.Change.Rollout}
+		if inert, err = e.getReference(ctx, placebo, control, push, placebo.Mode); err != nil {
+			return nil, err
+		}
+	}
+	result, err := e.getReference(ctx, placebo, control, placebo.Change, placebo.Mode)
+	if err != nil {
+		return nil, err
+	}
+	return verdict.SubtractEffect(result.measurements, inert.measurements), nil
 }
 
 // reference is the comparison of a control with a change that is known to be harmless.
@@ -85,9 +128,6 @@ type reference struct {
 // getReference compares control with the variant of run that has the given change and mode.
 func (e *executor) getReference(ctx context.Context, run model.RunSpec, control *storedRun, change *spec.Change, mode spec.ChangeMode) (*reference, error) {
 	run.Change, run.Mode = change, mode
-	if mode != spec.ModeDeployed && run.Replicate == 0 {
-		e.inertPushes = append(e.inertPushes, change)
-	}
 	stored, err := e.getStoredRun(ctx, run, storedSummary, func(ctx context.Context) (*storedRun, error) {
 		result, err := e.getReferenceRun(ctx, run, control)
 		if err != nil {
@@ -97,7 +137,7 @@ func (e *executor) getReference(ctx context.Context, run model.RunSpec, control 
 		if _, err := judge.CheckFailures(result); err != nil {
 			return nil, err
 		}
-		measurements := judge.CompareRuns(control.control.Result, result)
+		measurements := judge.CompareRuns(control.control.Result, result).Measurements
 		if measurement, isViolated := judge.CheckRollout(result, mode); isViolated && mode != spec.ModeDeployed {
 			measurements = append(measurements, measurement)
 		}
@@ -112,16 +152,16 @@ func (e *executor) getReference(ctx context.Context, run model.RunSpec, control 
 // comparePush separates what the change does to a staged push from what any push would do.
 func (p *Pair) comparePush(judge *verdict.Judge, run model.RunSpec, runInertPush func([]spec.Stage) (*reference, error)) error {
 	if measurement, isViolated := judge.CheckRollout(p.Candidate, run.Mode); isViolated && len(run.Faults) == 0 {
-		p.Measurements = append(p.Measurements, measurement)
+		p.comparison.Measurements = append(p.comparison.Measurements, measurement)
 	}
-	violationCount := len(verdict.ListViolated(p.Measurements))
+	violationCount := len(p.comparison.ListViolations())
 	// Harm that smaller stages would avoid counts against the change. But the end of a push, and one
 	// scaling step per stage, are properties of the plan, so they are compared under the same plan.
 	for _, usesOwnPlan := range []bool{true, false} {
 		isCovered := func(m verdict.Measurement) bool {
 			return usesOwnPlan == (m.Check == verdict.CheckRollout || m.Check == verdict.CheckOscillation)
 		}
-		if !slices.ContainsFunc(verdict.ListViolated(p.Measurements), isCovered) {
+		if !slices.ContainsFunc(p.comparison.ListViolations(), isCovered) {
 			continue
 		}
 		stages := smallestStages
@@ -133,8 +173,8 @@ func (p *Pair) comparePush(judge *verdict.Judge, run model.RunSpec, runInertPush
 			return err
 		}
 		covered := slices.DeleteFunc(slices.Clone(inert.measurements), func(m verdict.Measurement) bool { return !isCovered(m) })
-		p.Measurements = verdict.AllowPushCost(p.Measurements, covered)
+		p.comparison.AllowPushCost(covered)
 	}
-	p.hasPushExemption = len(verdict.ListViolated(p.Measurements)) < violationCount
+	p.hasPushExemption = len(p.comparison.ListViolations()) < violationCount
 	return nil
 }

@@ -20,14 +20,17 @@ type Replicate struct {
 
 // getReplicate compares the pair of runs of a replicate after the first.
 func (e *evaluation) getReplicate(ctx context.Context, index int) (*Replicate, error) {
-	if index == firstBatchSize {
+	switch index {
+	case 1:
+		e.prefetchReplicates(ctx, index, firstBatchSize)
+	case firstBatchSize:
 		e.prefetchReplicates(ctx, index, verdict.MaxReplicateCount)
 	}
-	pair, err := e.runPair(ctx, e.judge, scenario.DeriveReplicate(e.candidate, index, e.source.Vary))
+	pair, err := e.runReplicate(ctx, scenario.DeriveReplicate(e.candidate, index, e.source.Vary))
 	if err != nil {
 		return nil, err
 	}
-	return &Replicate{verdict.ListViolated(pair.Measurements), pair.budgetViolations}, nil
+	return &Replicate{pair.Violations, pair.budgetViolations}, nil
 }
 
 // prefetchFirstPair offers the runs that are likely to be needed before any result is known.
@@ -48,13 +51,22 @@ func (e *evaluation) prefetchFirstPair(ctx context.Context) {
 
 // prefetchConfirmation offers the runs that confirm or dismiss most violations of the first pair.
 func (e *evaluation) prefetchConfirmation(ctx context.Context) {
-	for _, placebo := range verdict.ListPlacebos(e.candidate.Change) {
-		e.prefetchReference(ctx, e.candidate, placebo, spec.ModeDeployed)
+	e.prefetchPlacebos(ctx, e.candidate)
+	if verdict.IsBroad(e.candidate.Change) && !e.options.ExpectsViolation {
+		// The placebos and one more pair dismiss nearly all chance violations of a broad change.
+		e.prefetchPair(ctx, scenario.DeriveReplicate(e.candidate, 1, e.source.Vary))
+		return
 	}
 	e.prefetchReplicates(ctx, 1, firstBatchSize)
 }
 
-// prefetchReplicates offers the replicates from first to before end, with the inert pushes that earlier ones needed.
+func (e *evaluation) prefetchPlacebos(ctx context.Context, run model.RunSpec) {
+	for _, placebo := range listPlaceboRuns(run) {
+		e.prefetchRun(ctx, placebo, true)
+	}
+}
+
+// prefetchReplicates offers the replicates from first to before end, with their placebos and the inert pushes that earlier ones needed.
 func (e *evaluation) prefetchReplicates(ctx context.Context, first, end int) {
 	for index := first; index < end && e.options.Delegator != nil; index++ {
 		run := scenario.DeriveReplicate(e.candidate, index, e.source.Vary)
@@ -62,6 +74,7 @@ func (e *evaluation) prefetchReplicates(ctx context.Context, first, end int) {
 		for _, push := range e.inertPushes {
 			e.prefetchReference(ctx, run, push, run.Mode)
 		}
+		e.prefetchPlacebos(ctx, run)
 	}
 }
 

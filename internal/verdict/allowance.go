@@ -1,24 +1,35 @@
 package verdict
 
-import (
-	"slices"
+import "github.com/kobaltline/twin/internal/spec"
 
-	"github.com/kobaltline/twin/internal/spec"
+// See journal/verdict-rule.md for the choice of these values.
+const (
+	// maxNarrowServiceCount is the largest count of services that a narrow change names.
+	maxNarrowServiceCount = 10
+	// referenceFactor is how far an effect may exceed that of a harmless reference. It covers an
+	// outage that the reference run splits over two spans.
+	referenceFactor = 2
+	// extrapolationFactor extends the effect of 1% more CPU to 3%.
+	extrapolationFactor = 3
+	// backgroundCountFactor is how far violations may outnumber those of a harmless reference.
+	backgroundCountFactor = 3
 )
 
-// AllowPushCost returns measurements with limits that admit what an inert push costs, as given by
-// CompareRuns for that push. The factor covers an outage that the inert run splits over two spans.
-func AllowPushCost(measurements, inertPush []Measurement) []Measurement {
-	return widenLimits(measurements, inertPush, 2)
+// IsBroad reports whether a change targets so many services that some of them are at a threshold by chance.
+func IsBroad(change *spec.Change) bool {
+	return change.Services.IsAll() || len(change.Services.Names) > maxNarrowServiceCount
 }
 
 // ListPlacebos returns changes that are too small to be harmful, to be compared with the same
-// control as change. The first is 1% more CPU in every service. A fleet-wide change also gets 3%
-// less, because among all services some scaling step then falls just before a recorded peak.
-func ListPlacebos(change *spec.Change) (placebos []*spec.Change) {
-	percentages := []spec.Ratio{101}
-	if change.Services.IsAll() {
-		percentages = append(percentages, 97)
+// control as change. A narrow change has 1% more CPU in every service, in replicate 0. A broad one has
+// 3% more and 3% less, because no extrapolation finds the services that have a threshold in between.
+// It has them in every replicate, because each has other services at a threshold.
+func ListPlacebos(change *spec.Change, replicate int) (placebos []*spec.Change) {
+	var percentages []spec.Ratio
+	if IsBroad(change) {
+		percentages = []spec.Ratio{103, 97}
+	} else if replicate == 0 {
+		percentages = []spec.Ratio{101}
 	}
 	for _, percentage := range percentages {
 		placebos = append(placebos, &spec.Change{
@@ -29,31 +40,79 @@ func ListPlacebos(change *spec.Change) (placebos []*spec.Change) {
 	return placebos
 }
 
-// AllowSensitivity returns measurements with limits that admit three times the largest effect of
-// a placebo, as given by CompareRuns. That effect is 0 unless the control is at a limit.
-func AllowSensitivity(measurements, placebo []Measurement) []Measurement {
-	return widenLimits(measurements, placebo, 3)
+// AllowPushCost raises the limits by what an inert push costs, given its measurements. Which services
+// a broad push restarts at a bad time depends on its plan, so any service can stand for another.
+func (c *Comparison) AllowPushCost(inertPush []Measurement) {
+	c.allowSameSubject(indexExcesses(inertPush), referenceFactor)
+	if c.isBroad {
+		c.allowBackground(inertPush, func(*Measurement) bool { return true })
+	}
 }
 
-func widenLimits(measurements, reference []Measurement, factor spec.Ratio) []Measurement {
-	excess := make(map[Subject]spec.Ratio, len(reference))
-	for _, measurement := range reference {
-		subject := measurement.GetSubject()
-		excess[subject] = max(excess[subject], measurement.Candidate-measurement.Control)
+// AllowSensitivity raises the limits by the effect of one placebo, given its measurements. A check
+// that is 0 in both the control and the placebo run gets no allowance, unless its service is contended.
+func (c *Comparison) AllowSensitivity(placebo []Measurement) {
+	excesses := indexExcesses(placebo)
+	if !c.isBroad {
+		c.allowSameSubject(excesses, extrapolationFactor)
+		return
 	}
-	widened := slices.Clone(measurements)
-	for index := range widened {
-		widened[index].Limit += factor * excess[widened[index].GetSubject()]
-	}
-	return widened
+	c.allowSameSubject(excesses, referenceFactor)
+	c.allowBackground(placebo, func(m *Measurement) bool {
+		return m.Control > 0 || excesses[m.GetSubject()] > 0 || c.isContended[m.Service]
+	})
 }
 
-// ListViolated returns the measurements that exceed their limits.
-func ListViolated(measurements []Measurement) (violated []Measurement) {
+// SubtractEffect returns what remains of measurements if the excesses of baseline, which has the
+// same control, are added to that control.
+func SubtractEffect(measurements, baseline []Measurement) (remaining []Measurement) {
+	excesses := indexExcesses(baseline)
 	for _, measurement := range measurements {
-		if measurement.IsViolated() {
-			violated = append(violated, measurement)
+		excess := excesses[measurement.GetSubject()]
+		measurement.Control, measurement.Limit = measurement.Control+excess, measurement.Limit+excess
+		if measurement.Candidate > measurement.Control {
+			remaining = append(remaining, measurement)
 		}
 	}
-	return violated
+	return remaining
+}
+
+func indexExcesses(measurements []Measurement) map[Subject]spec.Ratio {
+	excesses := make(map[Subject]spec.Ratio, len(measurements))
+	for _, measurement := range measurements {
+		excesses[measurement.GetSubject()] = measurement.Candidate - measurement.Control
+	}
+	return excesses
+}
+
+func (c *Comparison) allowSameSubject(excesses map[Subject]spec.Ratio, factor spec.Ratio) {
+	for index := range c.Measurements {
+		measurement := &c.Measurements[index]
+		measurement.raiseLimit(factor * excesses[measurement.GetSubject()])
+	}
+}
+
+// allowBackground dismisses the eligible violations that do not stand out, by count or by severity,
+// from those of the same check in a harmless reference, whichever services have them there. Both
+// sides grow with the fleet, so the rate of false nominations does not.
+func (c *Comparison) allowBackground(reference []Measurement, isEligible func(*Measurement) bool) {
+	allowedCounts, allowedSeverities := map[Check]int{}, map[Check]spec.Ratio{}
+	for _, measurement := range reference {
+		if severity := measurement.getRawSeverity(); severity > spec.One {
+			allowedCounts[measurement.Check] += backgroundCountFactor
+			allowedSeverities[measurement.Check] = max(allowedSeverities[measurement.Check], referenceFactor*severity)
+		}
+	}
+	var violations []*Measurement
+	for index := range c.Measurements {
+		if measurement := &c.Measurements[index]; measurement.IsViolated() && isEligible(measurement) {
+			violations = append(violations, measurement)
+			allowedCounts[measurement.Check]--
+		}
+	}
+	for _, violation := range violations {
+		if allowedCounts[violation.Check] >= 0 && violation.getRawSeverity() <= allowedSeverities[violation.Check] {
+			violation.raiseLimit(violation.Candidate - violation.Limit)
+		}
+	}
 }

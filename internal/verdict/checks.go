@@ -23,6 +23,8 @@ type Measurement struct {
 	Control   spec.Ratio `json:"control"`
 	Candidate spec.Ratio `json:"candidate"`
 	Limit     spec.Ratio `json:"limit"`
+	// Allowance is the part of Limit beyond the check's margin.
+	Allowance spec.Ratio `json:"allowance,omitempty"`
 	// IsPooled marks a violation that one of any other service, also pooled, can confirm.
 	IsPooled bool `json:"pooled,omitempty"`
 }
@@ -33,6 +35,16 @@ func (m *Measurement) IsViolated() bool { return m.Candidate > m.Limit }
 // GetSeverity returns the candidate's excess over the control in units of the margin, or 0 without an excess.
 func (m *Measurement) GetSeverity() spec.Ratio {
 	return divide(int64(m.Candidate-m.Control), int64(m.Limit-m.Control))
+}
+
+// getRawSeverity is GetSeverity without the allowance.
+func (m *Measurement) getRawSeverity() spec.Ratio {
+	return divide(int64(m.Candidate-m.Control), int64(m.Limit-m.Allowance-m.Control))
+}
+
+func (m *Measurement) raiseLimit(allowance spec.Ratio) {
+	m.Limit += allowance
+	m.Allowance += allowance
 }
 
 // divide returns numerator/denominator. It treats a negative numerator as 0 and a denominator below 1 as 1.
@@ -60,6 +72,17 @@ func (p *servicePair) measureAll() [6]Measurement {
 		p.measureFailedRequests(), p.measureErrorSpike(), p.measureRecovery(),
 		p.measureChurn(), p.measureOscillation(), p.measureCost(),
 	}
+}
+
+// appendExcesses appends the measurements in which the candidate is worse than the control.
+func (p *servicePair) appendExcesses(measurements []Measurement, service int) []Measurement {
+	for _, measurement := range p.measureAll() {
+		if measurement.Candidate > measurement.Control {
+			measurement.Service = service
+			measurements = append(measurements, measurement)
+		}
+	}
+	return measurements
 }
 
 func computeErrorRate(spans []model.SpanMetrics) spec.Ratio {

@@ -70,14 +70,6 @@ func TestErrorSpikeComparesEqualTimes(t *testing.T) {
 	}
 }
 
-func TestAllowancesApplyOnlyToTheSameServiceAndCheck(t *testing.T) {
-	measurements := []Measurement{{CheckChurn, 1, 0, 20, 10, false}, {CheckChurn, 2, 0, 20, 10, false}, {CheckCost, 1, 0, 20, 10, false}}
-	widened := AllowSensitivity(measurements, []Measurement{{CheckChurn, 1, 0, 4, 10, false}, {CheckChurn, 1, 0, 1, 10, false}})
-	if widened[0].Limit != 22 || !slices.Equal(ListViolated(widened), measurements[1:]) || measurements[0].Limit != 10 {
-		t.Errorf("widened %+v to %+v", measurements, widened)
-	}
-}
-
 func TestReversalsNeedASwingOfTwoHosts(t *testing.T) {
 	up, down := model.RecordScaleUp, model.RecordScaleDown
 	if count := countReversals(newActiveReport(20, 1, up, down).Activities); count != 0 {

@@ -5,59 +5,50 @@ import (
 
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/snapshot"
-	"github.com/kobaltline/twin/internal/spec"
 )
 
-// starvedGroup collects the services whose requests for hosts already time out in the control.
-// They compete for an exhausted resource, so any change can reorder them. That makes one service
-// worse and another better, in every replicate, and is harm only if the group as a whole is worse.
-type starvedGroup struct {
-	services []int
-	// controlErrors and candidateErrors sum the services' error rates.
-	controlErrors, candidateErrors spec.Ratio
-}
-
+// isStarved reports whether a request of the service to the control plane failed.
 func isStarved(report *model.ServiceReport) bool {
 	return countHosts(report.Activities, model.RecordRequestFailed, model.RecordRequestFailed) > 0
 }
 
-func (g *starvedGroup) addService(service int, pair *servicePair) {
-	g.services = append(g.services, service)
-	g.controlErrors += computeErrorRate(pair.control.Spans)
-	g.candidateErrors += computeErrorRate(pair.candidate.Spans)
-}
-
-func isErrorViolation(m Measurement) bool {
-	return m.IsViolated() && (m.Check == CheckFailedRequests || m.Check == CheckErrorSpike)
-}
-
-// allowDisplacedErrors raises the limits of the error violations of the group's services, and of
-// the callers that inherit them, unless the group's errors exceed factor times the control's. It keeps the
-// violations of a service for which isNamed is true.
-func (g *starvedGroup) allowDisplacedErrors(measurements []Measurement, factor spec.Ratio, calls []snapshot.Call, isNamed func(int) bool) {
-	if len(g.services) == 0 || g.candidateErrors > multiply(g.controlErrors, factor) {
+// allowContention handles services that compete for an exhausted control plane. Any change reorders
+// their requests, which makes as many of them better as worse. So the improvements, which are the
+// measurements with control and candidate exchanged, are a sample of what chance does to them.
+// A service for which isNamed is true is on neither side.
+func (c *Comparison) allowContention(improvements []Measurement, calls []snapshot.Call, isNamed func(int) bool) {
+	if len(c.isContended) == 0 || !c.HasViolation() {
 		return
 	}
-	isRemovable, isDisplaced := map[int]bool{}, map[int]bool{}
+	c.markInheritingCallers(c.Measurements, calls)
+	c.markInheritingCallers(improvements, calls)
+	isEligible := func(m *Measurement) bool { return c.isContended[m.Service] && !isNamed(m.Service) }
+	c.allowBackground(slices.DeleteFunc(improvements, func(m Measurement) bool { return !isEligible(&m) }), isEligible)
+}
+
+// markInheritingCallers extends isContended along hard calls between services that both have an
+// excess of errors in measurements.
+func (c *Comparison) markInheritingCallers(measurements []Measurement, calls []snapshot.Call) {
+	hasErrors := map[int]bool{}
+	var pending []int
 	for _, measurement := range measurements {
-		if service := measurement.Service; isErrorViolation(measurement) && !isNamed(service) {
-			isRemovable[service] = true
-			if _, isMember := slices.BinarySearch(g.services, service); isMember {
-				isDisplaced[service] = true
+		if service := measurement.Service; measurement.Check == CheckErrorSpike {
+			if hasErrors[service] = true; c.isContended[service] {
+				pending = append(pending, service)
 			}
 		}
 	}
-	for previousCount := 0; len(isDisplaced) > previousCount; {
-		previousCount = len(isDisplaced)
-		for _, call := range calls {
-			if call.Kind == snapshot.CallHard && isDisplaced[call.Callee] && isRemovable[call.Caller] {
-				isDisplaced[call.Caller] = true
-			}
+	callers := map[int][]int{}
+	for _, call := range calls {
+		if call.Kind == snapshot.CallHard && hasErrors[call.Callee] && hasErrors[call.Caller] {
+			callers[call.Callee] = append(callers[call.Callee], call.Caller)
 		}
 	}
-	for index, measurement := range measurements {
-		if isErrorViolation(measurement) && isDisplaced[measurement.Service] {
-			measurements[index].Limit = measurement.Candidate
+	for index := 0; index < len(pending); index++ {
+		for _, caller := range callers[pending[index]] {
+			if !c.isContended[caller] {
+				c.isContended[caller], pending = true, append(pending, caller)
+			}
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package verdict
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -39,48 +38,14 @@ func (j *Judge) isChanged(service int) bool {
 	return j.change.TargetsService(j.prepared.Snapshot.Services[service].Name)
 }
 
-// isNamed reports whether the change lists the service by name.
-func (j *Judge) isNamed(service int) bool { return !j.change.Services.IsAll() && j.isChanged(service) }
+// isNamed reports whether the change is narrow and lists the service.
+func (j *Judge) isNamed(service int) bool { return !IsBroad(j.change) && j.isChanged(service) }
 
 func (j *Judge) getServiceName(service int) string {
 	if service == NoService {
 		return ""
 	}
 	return j.prepared.Snapshot.Services[service].Name
-}
-
-// CompareRuns returns, in service order, the measurements in which candidate is worse than control.
-// It decodes only the services whose records differ.
-func (j *Judge) CompareRuns(control, candidate *sim.Result) []Measurement {
-	var measurements []Measurement
-	var starved starvedGroup
-	var controlErrors spec.Ratio
-	for service := range j.prepared.Snapshot.Services {
-		controlRecords, candidateRecords := getRecords(control, service), getRecords(candidate, service)
-		if bytes.Equal(controlRecords, candidateRecords) {
-			continue
-		}
-		pair := servicePair{
-			control: j.prepared.DecodeService(service, controlRecords), candidate: j.prepared.DecodeService(service, candidateRecords),
-			margins: &j.margins, duration: j.prepared.Snapshot.Duration(),
-		}
-		controlErrors += computeErrorRate(pair.control.Spans)
-		if isStarved(&pair.control) {
-			starved.addService(service, &pair)
-		}
-		if cost := pair.measureCost(); cost.IsViolated() {
-			pair.raisedMinHosts = j.findRaisedMinHosts(service)
-		}
-		for _, measurement := range pair.measureAll() {
-			if measurement.Candidate > measurement.Control {
-				measurement.Service = service
-				measurements = append(measurements, measurement)
-			}
-		}
-	}
-	starved.allowDisplacedErrors(measurements, j.margins.FailedRequests.Factor, j.prepared.Snapshot.Calls, j.isNamed)
-	poolFailedRequests(measurements, controlErrors)
-	return measurements
 }
 
 // findRaisedMinHosts returns the service's autoscaler.min_hosts if the change raises it, and otherwise 0.

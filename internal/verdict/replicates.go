@@ -37,22 +37,6 @@ func (m *Measurement) GetSubject() Subject {
 	return Subject{m.Check, m.Service}
 }
 
-// poolFailedRequests marks the failed_requests violations as pooled if together they more than
-// double controlErrors, the sum of the control's error rates. Replicates pick different hosts for
-// a fault, so harm of that size must count even if its victims change.
-func poolFailedRequests(measurements []Measurement, controlErrors spec.Ratio) {
-	var violated []*Measurement
-	var excess spec.Ratio
-	for index := range measurements {
-		if measurement := &measurements[index]; measurement.Check == CheckFailedRequests && measurement.IsViolated() {
-			violated, excess = append(violated, measurement), excess+measurement.Candidate-measurement.Control
-		}
-	}
-	for _, measurement := range violated {
-		measurement.IsPooled = excess > controlErrors
-	}
-}
-
 // nomination is a violation of replicate 0 with its score so far.
 type nomination struct {
 	Measurement
@@ -70,10 +54,10 @@ type SequentialTest struct {
 	confirmed []Measurement
 }
 
-// AddReplicate takes the measurements of the next pair of runs. It reports whether the test has
+// AddReplicate takes the violations of the next pair of runs. It reports whether the test has
 // ended, because a violation is confirmed or none can be.
-func (t *SequentialTest) AddReplicate(measurements []Measurement) (isDone bool) {
-	scores := t.scoreViolations(ListViolated(measurements))
+func (t *SequentialTest) AddReplicate(violations []Measurement) (isDone bool) {
+	scores := t.scoreViolations(violations)
 	t.ReplicateCount++
 	stillOpen, isConfirmed := t.open[:0], false
 	for _, current := range t.open {
@@ -113,7 +97,7 @@ func (t *SequentialTest) scoreViolations(violations []Measurement) map[Subject]i
 	for _, violation := range violations {
 		addScore(violation.GetSubject(), violation)
 	}
-	if pooled := slices.DeleteFunc(violations, func(m Measurement) bool { return !m.IsPooled }); len(pooled) > 0 {
+	if pooled := slices.DeleteFunc(slices.Clone(violations), func(m Measurement) bool { return !m.IsPooled }); len(pooled) > 0 {
 		addScore(pooledSubject, slices.MinFunc(pooled, compareSeverity))
 	}
 	return scores

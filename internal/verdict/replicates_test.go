@@ -29,7 +29,7 @@ func TestSequentialTestEndsAsSoonAsTheResultIsKnown(t *testing.T) {
 				candidate := spec.Ratio(digits[sequentialTest.ReplicateCount] - '0')
 				measurements = append(measurements, Measurement{Check: CheckChurn, Service: service, Candidate: candidate, Limit: 1})
 			}
-			isDone = sequentialTest.AddReplicate(measurements)
+			isDone = sequentialTest.AddReplicate((&Comparison{Measurements: measurements}).ListViolations())
 		}
 		if confirmed := sequentialTest.ListConfirmed(); sequentialTest.ReplicateCount != test.replicateCount || len(confirmed) != test.confirmedCount {
 			t.Errorf("%s: %d confirmed after %d replicates, expected %d after %d",
@@ -43,8 +43,8 @@ func TestChangingVictimsConfirmOnlyIfTheyDoubleTheErrors(t *testing.T) {
 		var test SequentialTest
 		for isDone := false; !isDone; {
 			measurements := []Measurement{{Check: CheckFailedRequests, Service: test.ReplicateCount, Candidate: 100, Limit: 1}}
-			poolFailedRequests(measurements, controlErrors)
-			isDone = test.AddReplicate(measurements)
+			comparison := Comparison{Measurements: measurements, controlErrors: controlErrors}
+			isDone = test.AddReplicate(comparison.ListViolations())
 		}
 		if confirmed := test.ListConfirmed(); len(confirmed) != expectedCount {
 			t.Errorf("control errors %d: confirmed %+v, expected %d violations", controlErrors, confirmed, expectedCount)

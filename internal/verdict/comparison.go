@@ -1,0 +1,75 @@
+package verdict
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/spec"
+)
+
+// Comparison is the difference between a candidate run and its control.
+type Comparison struct {
+	// Measurements lists, in service order, the checks in which the candidate is worse.
+	Measurements []Measurement
+
+	isBroad bool
+	// isContended holds the services whose results depend on the order of requests at the control plane.
+	isContended map[int]bool
+	// controlErrors sums the control's error rates of the services that differ.
+	controlErrors spec.Ratio
+}
+
+// CompareRuns compares two runs and applies the allowance for contention. It decodes only the
+// services whose records differ.
+func (j *Judge) CompareRuns(control, candidate *sim.Result) *Comparison {
+	comparison := &Comparison{isBroad: IsBroad(j.change), isContended: map[int]bool{}}
+	var improvements []Measurement
+	for service := range j.prepared.Snapshot.Services {
+		controlRecords, candidateRecords := getRecords(control, service), getRecords(candidate, service)
+		if bytes.Equal(controlRecords, candidateRecords) {
+			continue
+		}
+		pair := servicePair{
+			control: j.prepared.DecodeService(service, controlRecords), candidate: j.prepared.DecodeService(service, candidateRecords),
+			margins: &j.margins, duration: j.prepared.Snapshot.Duration(),
+		}
+		comparison.controlErrors += computeErrorRate(pair.control.Spans)
+		if isStarved(&pair.control) || isStarved(&pair.candidate) {
+			comparison.isContended[service] = true
+		}
+		if cost := pair.measureCost(); cost.IsViolated() {
+			pair.raisedMinHosts = j.findRaisedMinHosts(service)
+		}
+		comparison.Measurements = pair.appendExcesses(comparison.Measurements, service)
+		pair.control, pair.candidate, pair.raisedMinHosts = pair.candidate, pair.control, 0
+		improvements = pair.appendExcesses(improvements, service)
+	}
+	comparison.allowContention(improvements, j.prepared.Snapshot.Calls, j.isNamed)
+	return comparison
+}
+
+// HasViolation reports whether a measurement exceeds its limit.
+func (c *Comparison) HasViolation() bool {
+	return slices.ContainsFunc(c.Measurements, func(m Measurement) bool { return m.IsViolated() })
+}
+
+// ListViolations returns the measurements that exceed their limits. It marks those of
+// failed_requests as pooled if together they more than double the control's errors. Replicates pick
+// different hosts for a fault, so harm of that size must count even if its victims change.
+func (c *Comparison) ListViolations() (violations []Measurement) {
+	var excess spec.Ratio
+	for _, measurement := range c.Measurements {
+		if !measurement.IsViolated() {
+			continue
+		}
+		violations = append(violations, measurement)
+		if measurement.Check == CheckFailedRequests {
+			excess += measurement.Candidate - measurement.Control
+		}
+	}
+	for index := range violations {
+		violations[index].IsPooled = violations[index].Check == CheckFailedRequests && excess > c.controlErrors
+	}
+	return violations
+}
