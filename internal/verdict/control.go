@@ -93,7 +93,7 @@ func (j *Judge) describeSaturation(summary *controlSummary) (notes []Note) {
 	}
 	if summary.starvedCount > 1 {
 		notes = append(notes, Note{NoteHostsExhausted,
-			fmt.Sprintf("without the change, the requests of %d services for hosts or repairs time out; their errors are judged as a group", summary.starvedCount)})
+			fmt.Sprintf("without the change, the requests of %d services for hosts, repairs or pushes time out; they are judged as a group", summary.starvedCount)})
 	}
 	return notes
 }
