@@ -47,7 +47,7 @@ func Evaluate(
 // confirmViolations passes replicates to test, starting with first, and returns the violations that block the change.
 func (e *evaluation) confirmViolations(ctx context.Context, test *verdict.SequentialTest, first *Pair) ([]verdict.Measurement, error) {
 	if len(first.Violations) > 0 {
-		e.prefetchConfirmation(ctx)
+		e.prefetchConfirmation(ctx, first.Violations)
 		if err := e.measurePlacebo(ctx, e.candidate, first); err != nil {
 			return nil, err
 		}

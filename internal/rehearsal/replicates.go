@@ -2,6 +2,7 @@ package rehearsal
 
 import (
 	"context"
+	"slices"
 
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/scenario"
@@ -45,15 +46,18 @@ func (e *evaluation) prefetchFirstPair(ctx context.Context) {
 		}
 	}
 	if e.options.ExpectsViolation {
-		e.prefetchConfirmation(ctx)
+		e.prefetchConfirmation(ctx, nil)
 	}
 }
 
 // prefetchConfirmation offers the runs that confirm or dismiss most violations of the first pair.
-func (e *evaluation) prefetchConfirmation(ctx context.Context) {
+func (e *evaluation) prefetchConfirmation(ctx context.Context, violations []verdict.Measurement) {
 	e.prefetchPlacebos(ctx, e.candidate)
-	if verdict.IsBroad(e.candidate.Change) && !e.options.ExpectsViolation {
-		// The placebos and one more pair dismiss nearly all chance violations of a broad change.
+	isLasting := func(m verdict.Measurement) bool {
+		return m.Check != verdict.CheckFailedRequests && m.Check != verdict.CheckErrorSpike
+	}
+	if verdict.IsBroad(e.candidate.Change) && !e.options.ExpectsViolation && !slices.ContainsFunc(violations, isLasting) {
+		// Transient errors of a broad change are mostly chance, which the placebos or one more pair dismiss.
 		e.prefetchPair(ctx, scenario.DeriveReplicate(e.candidate, 1, e.source.Vary))
 		return
 	}
