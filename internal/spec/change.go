@@ -117,35 +117,6 @@ func (c *Change) Digest() string {
 	})
 }
 
-// Validate checks that the change's services and keys exist in a fleet, and
-// that every resulting value is in range.
-func (c *Change) Validate(fleet *FleetConfig, serviceNames []string) error {
-	source := c.source
-	if source == nil {
-		source = &changeSource{}
-	}
-	if service, cause := findUnknownService(c.Services.Names, serviceNames); cause != "" {
-		return &InputError{source.file, source.serviceLines[service], cause}
-	}
-	for _, keyName := range c.ListKeys() {
-		if err := fleet.CheckKey(keyName); err != nil {
-			return Errorf(source.file, source.keyLines[keyName], "%v", err)
-		}
-		if isPlatformKey(keyName) && !c.Services.IsAll() {
-			return Errorf(source.file, source.keyLines[keyName], "%s is fleet-wide, so the change needs `services: all`", keyName)
-		}
-	}
-	if !c.Services.IsAll() {
-		serviceNames = c.Services.Names
-	}
-	for _, service := range serviceNames {
-		if _, err := fleet.Resolve(service, Inferred{}, c.Edit); err != nil {
-			return Errorf(source.file, 0, "%v", err)
-		}
-	}
-	return nil
-}
-
 // LoadChange reads a change file.
 func LoadChange(path string) (Change, error) { return loadDocument(path, ParseChange) }
 

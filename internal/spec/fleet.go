@@ -52,7 +52,7 @@ func LoadFleetConfig(path string, serviceNames []string) (FleetConfig, error) {
 		return parseDocument(file, data, func(d *decoder, node *yaml.Node) FleetConfig {
 			fleet, serviceNodes := d.readFleetSections(node)
 			configured := slices.Sorted(maps.Keys(serviceNodes))
-			if service, cause := findUnknownService(configured, serviceNames); cause != "" {
+			if service, cause := newServiceIndex(serviceNames).findUnknownService(configured); cause != "" {
 				d.failf(serviceNodes[service], "%s", cause)
 			}
 			serviceNodes[""] = node // A service without settings resolves the defaults alone.

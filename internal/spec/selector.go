@@ -98,16 +98,26 @@ func sortUnique[T cmp.Ordered](values []T) []T {
 	return slices.Compact(slices.Sorted(slices.Values(values)))
 }
 
-// findUnknownService returns the first of names that is not in serviceNames and
-// an error cause for it, or two empty strings.
-func findUnknownService(names, serviceNames []string) (service, cause string) {
+// serviceIndex holds the names of a fleet's services.
+type serviceIndex struct {
+	names   []string
+	isKnown map[string]bool
+}
+
+func newServiceIndex(serviceNames []string) serviceIndex {
 	isKnown := make(map[string]bool, len(serviceNames))
 	for _, name := range serviceNames {
 		isKnown[name] = true
 	}
+	return serviceIndex{serviceNames, isKnown}
+}
+
+// findUnknownService returns the first of names that is not in the index and
+// an error cause for it, or two empty strings.
+func (s serviceIndex) findUnknownService(names []string) (service, cause string) {
 	for _, name := range names {
-		if !isKnown[name] {
-			return name, fmt.Sprintf("the fleet has no service %q%s", name, SuggestName(name, serviceNames))
+		if !s.isKnown[name] {
+			return name, fmt.Sprintf("the fleet has no service %q%s", name, SuggestName(name, s.names))
 		}
 	}
 	return "", ""
