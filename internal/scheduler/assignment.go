@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/peertree"
 )
 
 const (
@@ -74,9 +75,13 @@ func (s *Scheduler) sendAssignment(w *worker, assignment *twinv1.Assignment) uin
 // least loaded first and slow ones last. Neighbors tend to share a machine, and
 // they bound each worker's connections in a cluster of any size. Standby workers have
 // no core of their own, so only a request for partitionCount partitions gets them.
+// Without that request a run stays on its machine, and others only hold its checkpoints.
 func (s *Scheduler) listPeers(owner *worker, partitionCount int) []*worker {
 	count := max(partitionCount, minPeerCount) + sparePeerCount
 	ownerIndex, _ := s.findWorkerIndex(owner.address)
+	if partitionCount == 0 && !s.sharesMachine(ownerIndex) {
+		count = sparePeerCount
+	}
 	var peers, slowPeers []*worker
 	for offset := 1; offset < len(s.workers) && len(peers)+len(slowPeers) < count; offset++ {
 		switch w := s.workers[(ownerIndex+offset)%len(s.workers)]; {
@@ -89,4 +94,17 @@ func (s *Scheduler) listPeers(owner *worker, partitionCount int) []*worker {
 	}
 	slices.SortStableFunc(peers, func(a, b *worker) int { return cmp.Compare(b.idleCores, a.idleCores) })
 	return append(peers, slowPeers...)
+}
+
+// sharesMachine reports whether the machine of s.workers[ownerIndex] has another active worker.
+func (s *Scheduler) sharesMachine(ownerIndex int) bool {
+	address := s.workers[ownerIndex].address
+	for _, direction := range [...]int{-1, 1} {
+		for index := ownerIndex + direction; index >= 0 && index < len(s.workers) && peertree.IsSameMachine(address, s.workers[index].address); index += direction {
+			if s.workers[index].takesTasks() {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -47,9 +47,12 @@ func (f *flow) enqueueTask(t *task) {
 	t.isQueued = true
 }
 
+// dequeueTask shifts the tasks before t, because tasks leave near the head of a long queue.
 func (f *flow) dequeueTask(t *task) {
 	if t.isQueued {
-		f.queue, t.isQueued = removeElement(f.queue, t), false
+		copy(f.queue[1:], f.queue[:slices.Index(f.queue, t)])
+		f.queue[0] = nil
+		f.queue, t.isQueued = f.queue[1:], false
 	}
 }
 

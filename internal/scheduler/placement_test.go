@@ -90,32 +90,34 @@ func TestSlowWorkerLosesItsScenarios(t *testing.T) {
 }
 
 func TestWorkersDoNotOversubscribeTheirMachine(t *testing.T) {
-	s := newSimulation(t, 8, 1)
-	for _, w := range s.workers {
-		w.machineCoreCount = 1
-	}
-	s.advance(time.Second)
-	s.mustSubmit("change", "alice", 50)
-	for _, w := range s.workers[:2] {
-		s.advance(2 * time.Second)
-		if count := s.scheduler.GetStatus().RunningTasks; count != 2*maxOversubscription {
-			t.Fatalf("%d tasks run on two machines of one core", count)
+	for coreCount, tasksPerMachine := range map[int]int{1: 1, 2: 2 * maxOversubscription} {
+		s := newSimulation(t, 8, coreCount)
+		for _, w := range s.workers {
+			w.machineCoreCount = uint32(coreCount)
 		}
-		w.isFrozen = true
+		s.advance(time.Second)
+		s.mustSubmit("change", "alice", 50)
+		for _, w := range s.workers[:2] {
+			s.advance(2 * time.Second)
+			if count := s.scheduler.GetStatus().RunningTasks; count != 2*tasksPerMachine {
+				t.Fatalf("%d tasks run on two machines of %d cores", count, coreCount)
+			}
+			w.isFrozen = true
+		}
 	}
 }
 
 func TestWorkersBeyondTheirMachinesMemoryGetNeitherTasksNorAutomaticPartitions(t *testing.T) {
-	s := newSimulation(t, 8, 1)
+	s := newSimulation(t, 8, 2)
 	for _, w := range s.workers {
-		w.machineCoreCount, w.memoryLimitBytes = 1, 3<<30
+		w.machineCoreCount, w.memoryLimitBytes = 2, 3<<30
 	}
 	s.advance(time.Second)
 	s.mustSubmit("change", "alice", 50)
 	s.advance(2 * time.Second)
 	owner, taskCount := s.scheduler.workers[0], s.scheduler.GetStatus().RunningTasks
-	if automatic, requested := s.scheduler.listPeers(owner, 0), s.scheduler.listPeers(owner, 8); taskCount != 2 || len(automatic) != 1 || len(requested) != 7 {
-		t.Errorf("%d tasks run, with %d peers, or %d for 8 partitions; expected 2, 1 and 7", taskCount, len(automatic), len(requested))
+	if automatic, requested := s.scheduler.listPeers(owner, 0), s.scheduler.listPeers(owner, 8); taskCount != 4 || len(automatic) != 1 || len(requested) != 7 {
+		t.Errorf("%d tasks run, with %d peers, or %d for 8 partitions; expected 4, 1 and 7", taskCount, len(automatic), len(requested))
 	}
 }
 

@@ -161,8 +161,8 @@ func TestTasksWaitForAStalledLedger(t *testing.T) {
 		s.mustSubmit(fmt.Sprint("change-", index), "alice", scenarioCount)
 	}
 	s.advance(2 * time.Minute)
-	if count := len(s.saves); count < maxPendingSaves || count > maxPendingSaves+2*slotCount {
-		t.Fatalf("%d results await the ledger, expected %d and at most two more per slot", count, maxPendingSaves)
+	if count := len(s.saves); count < minSaveWindow || count > minSaveWindow+2*slotCount {
+		t.Fatalf("%d results await the ledger, expected %d and at most two more per slot", count, minSaveWindow)
 	}
 	s.isLedgerStalled = false
 	for _, save := range s.saves {

@@ -120,7 +120,7 @@ func (s *Scheduler) failAttempt(now time.Time, a *attempt, failure *twinv1.TaskF
 // ConfirmSave reports that the ledger has committed a Save, or with a non-nil
 // refusal that it never will.
 func (s *Scheduler) ConfirmSave(save Save, refusal error) {
-	s.pendingSaveCount--
+	s.saves.recordConfirmation()
 	taskID := save.Result.GetTask().GetId()
 	if index, isKnown := s.findWorkerIndex(save.Reporter); isKnown {
 		s.sendResultAck(s.workers[index], taskID)

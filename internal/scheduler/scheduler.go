@@ -21,9 +21,6 @@ const (
 	// adoptionPeriod delays a new leader's first assignments, so that workers can
 	// report the tasks that they already run.
 	adoptionPeriod = 300 * time.Millisecond
-	// No task starts while maxPendingSaves results await the ledger. Otherwise a large cluster
-	// outruns it, and submissions time out behind the verdicts.
-	maxPendingSaves = 256
 )
 
 // Config holds the parameters of a Scheduler.
@@ -78,9 +75,7 @@ type Scheduler struct {
 	startedAt, lastStep, lastTick time.Time
 	output                        Output
 	counters                      Counters
-
-	// pendingSaveCount counts the Saves of earlier steps that ConfirmSave has not reported.
-	pendingSaveCount int
+	saves                         saveWindow
 
 	rehearsals map[string]*rehearsal
 	tasks      map[string]*task
@@ -136,7 +131,7 @@ func (s *Scheduler) Step(now time.Time) Output {
 		s.selectStandbyWorkers()
 		s.startLoads()
 	}
-	if now.Sub(s.startedAt) >= adoptionPeriod && s.pendingSaveCount < maxPendingSaves && len(s.tasks) > 0 {
+	if now.Sub(s.startedAt) >= adoptionPeriod && !s.saves.isFull() && len(s.tasks) > 0 {
 		pass := s.newPlacement(now, (*worker).hasFreeSlot)
 		pass.duplicateStragglers(func(w *worker) bool { return w.probe.isOverdue })
 		pass.placeQueuedTasks()
@@ -155,8 +150,8 @@ func (s *Scheduler) Step(now time.Time) Output {
 	if len(s.rehearsals)+len(s.tasks) > 0 {
 		s.lastBusy = now
 	}
+	s.saves.recordStep(now.Sub(s.lastStep), len(s.output.Saves))
 	s.lastStep = now
-	s.pendingSaveCount += len(s.output.Saves)
 	output := s.output
 	s.output = Output{}
 	return output

@@ -45,14 +45,14 @@ func (t *task) isDifferential() bool {
 
 // fillSpareSlots starts differential tasks that got no core on workers that have their control run.
 func (p *placement) fillSpareSlots() {
-	isFull := map[*affinityGroup]bool{}
+	isFull, cursors := map[*affinityGroup]bool{}, map[*snapshotAffinity]int{}
 	for _, f := range slices.SortedStableFunc(slices.Values(p.scheduler.flows), compareFlows) {
 		for index := 0; index < min(len(f.queue), maxDeferredTasks); index++ {
 			t := f.queue[index]
-			if isFull[t.group] || !t.isDifferential() || t.lastFailedWorker != nil || t.readyAt.After(p.now) {
+			if !t.isDifferential() || isFull[t.group] || t.lastFailedWorker != nil || t.readyAt.After(p.now) {
 				continue
 			}
-			if p.startTask(t, p.findSpareSlot(t)) {
+			if p.startTask(t, p.findSpareSlot(t, cursors)) {
 				index--
 			} else {
 				isFull[t.group] = true
@@ -61,7 +61,9 @@ func (p *placement) fillSpareSlots() {
 	}
 }
 
-func (p *placement) findSpareSlot(t *task) *worker {
+// findSpareSlot returns a worker for t, or nil. cursors holds, per snapshot, the index of the
+// first worker that the calls of this step have not passed.
+func (p *placement) findSpareSlot(t *task, cursors map[*snapshotAffinity]int) *worker {
 	hasSpareSlot := func(w *worker) bool { return w.usedSlots[spareSlot] == 0 && w.takesTasks() && !w.speed.isSlow }
 	if t.hasAffinity() {
 		for _, held := range t.group.holdings {
@@ -72,10 +74,13 @@ func (p *placement) findSpareSlot(t *task) *worker {
 		return nil
 	}
 	// A relative scenario's control run is a difference from the fault-free one, which every holder has.
-	for _, w := range p.scheduler.workers {
-		if hasSpareSlot(w) && t.group.snapshot.heldSeconds[w] > 0 {
+	snapshot, workers := t.group.snapshot, p.scheduler.workers
+	for index := cursors[snapshot]; index < len(workers); index++ {
+		if w := workers[index]; hasSpareSlot(w) && snapshot.heldSeconds[w] > 0 {
+			cursors[snapshot] = index + 1
 			return w
 		}
 	}
+	cursors[snapshot] = len(workers)
 	return nil
 }

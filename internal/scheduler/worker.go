@@ -17,6 +17,7 @@ const (
 	// workerRetention is how long a disconnected worker's control runs and CPU time are attributed to it.
 	workerRetention = 10 * time.Minute
 	// maxOversubscription bounds the cores that a machine's active workers offer, per core that it has.
+	// A machine with one core has one active worker: a second would double the time to load a snapshot.
 	maxOversubscription = 2
 	// maxStepGap is the gap between two steps that indicates a pause of the leader itself.
 	maxStepGap = 10 * TickInterval
@@ -196,7 +197,7 @@ func (s *Scheduler) selectStandbyWorkers() {
 		}
 		machineCores := int(w.heartbeat.GetMachineCores())
 		lacksMemory := coreCount >= machineCores && memoryBytes+w.heartbeat.GetMemoryLimitBytes() > w.heartbeat.GetMachineMemoryBytes()
-		w.isStandby = machineCores > 0 && (lacksMemory || responsiveCoreCount >= maxOversubscription*machineCores)
+		w.isStandby = machineCores > 0 && (lacksMemory || responsiveCoreCount >= min(maxOversubscription, machineCores)*machineCores)
 		if !w.takesTasks() {
 			continue
 		}
