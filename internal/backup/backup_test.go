@@ -22,7 +22,7 @@ func createArchive(t testing.TB, serverCount int) (cluster *ledgertest.Cluster, 
 	cluster = ledgertest.Start(t, serverCount)
 	ctx, source := ledgertest.NewContext(t), cluster.Servers[serverCount-1]
 	digests = cluster.Servers[0].AddSnapshot(t, "snapshot", "first chunk", "second chunk")
-	_, err := cluster.Servers[0].Ledger.SaveVerdict(ctx, verdict)
+	_, err := ledgertest.SaveVerdict(ctx, cluster.Servers[0].Ledger, verdict)
 	testsupport.RequireNoError(t, err)
 	var output bytes.Buffer
 	testsupport.RequireNoError(t, backup.Write(ctx, &output, source.Ledger, source.Blobs))

@@ -82,7 +82,7 @@ func BenchmarkSaveVerdict(b *testing.B) {
 	for _, clientCount := range []int{1, 50, 5000} {
 		b.Run(fmt.Sprint("clients=", clientCount), func(b *testing.B) {
 			measureLatency(b, clientCount, func(leader *ledger.Ledger, number int) error {
-				_, err := leader.SaveVerdict(b.Context(), newRealisticVerdict(number))
+				_, err := ledgertest.SaveVerdict(b.Context(), leader, newRealisticVerdict(number))
 				return err
 			})
 		})
@@ -108,7 +108,7 @@ func BenchmarkFailover(b *testing.B) {
 	measureSave := func(index int, fault func(int), target int) time.Duration {
 		start := time.Now()
 		fault(target)
-		_, err := cluster.Servers[index].Ledger.SaveVerdict(b.Context(), newRealisticVerdict(len(failovers)+len(restarts)))
+		_, err := ledgertest.SaveVerdict(b.Context(), cluster.Servers[index].Ledger, newRealisticVerdict(len(failovers)+len(restarts)))
 		testsupport.RequireNoError(b, err)
 		return time.Since(start)
 	}
@@ -127,7 +127,7 @@ func BenchmarkLargeLedger(b *testing.B) {
 	cluster := ledgertest.Start(b, 1)
 	server := cluster.Servers[0]
 	runClients(b, 2000, func(number int) error {
-		_, err := server.Ledger.SaveVerdict(b.Context(), newRealisticVerdict(number))
+		_, err := ledgertest.SaveVerdict(b.Context(), server.Ledger, newRealisticVerdict(number))
 		return err
 	})
 	cluster.StopServer(0)

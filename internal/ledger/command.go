@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// commandVersion is the format version of a log entry.
+	// commandVersion is the format version of a JSON log entry.
 	commandVersion = 1
 	// retainedRequestCount is the number of most recent request IDs whose outcomes are kept.
 	retainedRequestCount = 1_000_000
@@ -157,6 +158,9 @@ func ensureRequestID(requestID string) string {
 // returns the encoded outcome. An unknown command is an error, because skipping it would make this
 // replica diverge from replicas that run a newer release.
 func applyEntry(batch *storage.Batch, data []byte) ([]byte, error) {
+	if compressed, isBatch := bytes.CutPrefix(data, []byte{verdictBatchVersion}); isBatch {
+		return applyVerdictBatch(batch, compressed)
+	}
 	var entry logEntry
 	if err := json.Unmarshal(data, &entry); err != nil {
 		return nil, fmt.Errorf("decode command: %w", err)

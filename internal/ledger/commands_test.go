@@ -51,7 +51,7 @@ func (f *fixture) acceptRehearsal(requestID, id, submitter string) string {
 
 func (f *fixture) requireOutcome(verdict ledger.Verdict, expected ledger.SaveOutcome) {
 	f.t.Helper()
-	if outcome, err := f.SaveVerdict(f.t.Context(), verdict); err != nil || outcome != expected {
+	if outcome, err := ledgertest.SaveVerdict(f.t.Context(), f.Ledger, verdict); err != nil || outcome != expected {
 		f.t.Fatalf("SaveVerdict = %q, %v; expected %q", outcome, err, expected)
 	}
 }
@@ -93,7 +93,7 @@ func TestInvalidVerdictsAreRefused(t *testing.T) {
 	} {
 		verdict := newVerdict(0)
 		modify(&verdict)
-		_, err := f.SaveVerdict(ctx, verdict)
+		_, err := ledgertest.SaveVerdict(ctx, f.Ledger, verdict)
 		testsupport.RequireError(t, err, ledger.ErrInvalid)
 	}
 }

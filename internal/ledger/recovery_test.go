@@ -34,7 +34,7 @@ func saveVerdicts(t *testing.T, server *ledgertest.Server, start, end int) {
 	var group errgroup.Group
 	for number := start; number < end; number++ {
 		group.Go(func() error {
-			_, err := server.Ledger.SaveVerdict(ctx, newVerdict(number))
+			_, err := ledgertest.SaveVerdict(ctx, server.Ledger, newVerdict(number))
 			return err
 		})
 	}
@@ -105,7 +105,7 @@ func TestMinorityAcknowledgesNothing(t *testing.T) {
 	cluster.StopServer((leader + 2) % 3)
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
-	_, err := cluster.Servers[leader].Ledger.SaveVerdict(ctx, newVerdict(0))
+	_, err := ledgertest.SaveVerdict(ctx, cluster.Servers[leader].Ledger, newVerdict(0))
 	testsupport.RequireError(t, err, ledger.ErrUnavailable)
 }
 

@@ -49,8 +49,8 @@ func (r *Rehearsal) GetVerdictKey(scenarioDigest string) VerdictKey {
 	return VerdictKey{Change: r.Change, Snapshot: r.Snapshot, Scenario: scenarioDigest}
 }
 
-// getIndexKey returns a key that sorts newer rehearsals first.
-func (r *Rehearsal) getIndexKey() string { return fmt.Sprintf("%016x", ^r.Sequence) }
+// formatIndexKey returns a key that sorts newer rehearsals first.
+func formatIndexKey(sequence uint64) string { return fmt.Sprintf("%016x", ^sequence) }
 
 // Completion ends a rehearsal.
 type Completion struct {
@@ -120,7 +120,7 @@ func applyAcceptRehearsal(tx *transaction, input Rehearsal) (string, error) {
 		Scenarios: input.Scenarios, Request: input.Request,
 		Sequence: tx.incrementCounter("rehearsals"), Status: StatusAccepted, AcceptedAt: tx.now,
 	}
-	indexKey := rehearsal.getIndexKey()
+	indexKey := formatIndexKey(rehearsal.Sequence)
 	tx.putRecord(TableRehearsals, rehearsal.ID, rehearsal)
 	tx.putRecord(tableSequenceIndex, indexKey, rehearsal.ID)
 	tx.putRecord(tableUnfinishedIndex, indexKey, rehearsal.ID)
@@ -148,14 +148,14 @@ func applyFinishRehearsal(tx *transaction, completion Completion) (string, error
 	}
 	rehearsal.FinishedAt, rehearsal.Summary = tx.now, completion.Summary
 	tx.putRecord(TableRehearsals, rehearsal.ID, rehearsal)
-	tx.batch.Delete(tableUnfinishedIndex, rehearsal.getIndexKey())
+	tx.batch.Delete(tableUnfinishedIndex, formatIndexKey(rehearsal.Sequence))
 	return rehearsal.ID, nil
 }
 
 func (v *View) deriveStatus(rehearsal *Rehearsal) (string, error) {
-	status := StatusPass
+	status, verdicts := StatusPass, v.GetVerdicts(rehearsal.Change, rehearsal.Snapshot)
 	for _, scenario := range rehearsal.Scenarios {
-		verdict, found := v.GetVerdict(rehearsal.GetVerdictKey(scenario.Digest))
+		verdict, found := verdicts[scenario.Digest]
 		if !found {
 			return "", newRefusal(ErrConflict, "rehearsal %s has no saved verdict for scenario %q", rehearsal.ID, scenario.Name)
 		}
@@ -208,6 +208,12 @@ func (v *View) ListUnfinishedIDs() []string {
 	ids := slices.Collect(scanRecords[string](v, tableUnfinishedIndex, ""))
 	slices.Reverse(ids)
 	return ids
+}
+
+// IsUnfinished reports whether the rehearsal with the given Sequence has StatusAccepted.
+func (v *View) IsUnfinished(sequence uint64) bool {
+	_, found := v.reader.Get(tableUnfinishedIndex, formatIndexKey(sequence))
+	return found
 }
 
 func (v *View) listIndexedRehearsals(index Table, prefix string, limit int) []Rehearsal {

@@ -47,11 +47,8 @@ func newStateMachine(t *testing.T, policy string) *stateMachine {
 func commitCommand[Input, Output any](m *stateMachine, c command[Input, Output], input Input) error {
 	entry, err := c.encodeEntry("", m.wallTime, input)
 	m.requireError(err, nil)
-	var encoded []byte
-	m.requireError(m.store.Apply(storage.Position{}, &storage.TableSet{}, func(batch *storage.Batch) (err error) {
-		encoded, err = applyEntry(batch, entry)
-		return err
-	}), nil)
+	encoded, err := m.applyEncodedEntry(entry)
+	m.requireError(err, nil)
 	_, err = c.decodeOutcome(encoded)
 	return err
 }
@@ -80,7 +77,9 @@ func (m *stateMachine) getRollout(id string) *rollout.Rollout {
 
 func (m *stateMachine) saveVerdict(start *RolloutStart, scenario ScenarioReference, canonical string) {
 	key := VerdictKey{Change: start.Definition.Change.Digest(), Snapshot: start.Definition.Snapshot, Scenario: scenario.Digest}
-	m.requireError(commitCommand(m, saveVerdictCommand, Verdict{Key: key, Result: ResultPass, Canonical: []byte(canonical)}), nil)
+	if result := m.saveVerdicts(VerdictReport{Verdict: Verdict{Key: key, Result: ResultPass, Canonical: []byte(canonical)}})[0]; result.Refusal != nil {
+		m.Fatal(result.Refusal)
+	}
 }
 
 // prepareStart records a passed rehearsal of a fleet-wide change of the key id, on a snapshot

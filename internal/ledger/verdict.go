@@ -2,12 +2,13 @@ package ledger
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
+
+	fastjson "github.com/segmentio/encoding/json"
 )
 
 // Results of a verdict.
@@ -41,10 +42,19 @@ type Verdict struct {
 	SavedAt time.Time `json:"saved_at,omitzero"`
 }
 
+// verdictHeader is the first line of a stored verdict. The canonical bytes follow it, and
+// compress better than their base64 form.
+type verdictHeader struct {
+	Result   string          `json:"result"`
+	Stats    json.RawMessage `json:"stats,omitempty"`
+	Reporter string          `json:"reporter,omitempty"`
+	SavedAt  time.Time       `json:"saved_at"`
+}
+
 // SaveOutcome tells how a reported verdict relates to the saved one.
 type SaveOutcome string
 
-// Outcomes of SaveVerdict.
+// Outcomes of SaveVerdicts.
 const (
 	// VerdictCreated means that the key had no verdict.
 	VerdictCreated SaveOutcome = "created"
@@ -62,13 +72,11 @@ type Alarm struct {
 	RaisedAt    time.Time  `json:"raised_at"`
 }
 
-var saveVerdictCommand = defineCommand("save_verdict", applySaveVerdict)
-
-// SaveVerdict returns once a majority of replicas hold a verdict for verdict.Key on disk. It never
-// overwrites, and is idempotent without a request ID. Concurrent calls share one fsync.
-func (l *Ledger) SaveVerdict(ctx context.Context, verdict Verdict) (SaveOutcome, error) {
-	return saveVerdictCommand.executeIdempotent(ctx, l, verdict)
-}
+// Earlier releases saved each verdict with one of these commands, which their logs still contain.
+var (
+	_ = defineCommand("save_verdict", applySaveVerdict)
+	_ = defineCommand("save_execution", applyVerdictReport)
+)
 
 func applySaveVerdict(tx *transaction, verdict Verdict) (SaveOutcome, error) {
 	key := verdict.Key
@@ -81,12 +89,13 @@ func applySaveVerdict(tx *transaction, verdict Verdict) (SaveOutcome, error) {
 	if len(verdict.Canonical) == 0 {
 		return "", newRefusal(ErrInvalid, "verdict has no canonical encoding")
 	}
+	header, err := fastjson.Marshal(&verdictHeader{Result: verdict.Result, Stats: verdict.Stats, Reporter: verdict.Reporter, SavedAt: tx.now})
+	if err != nil || bytes.ContainsRune(header, '\n') || len(verdict.Stats) > 0 && !fastjson.Valid(verdict.Stats) {
+		return "", newRefusal(ErrInvalid, "verdict statistics must be one line of JSON")
+	}
 	saved, found := tx.GetVerdict(key)
 	if !found {
-		// The stored value is one JSON line followed by the canonical bytes, which compress
-		// better than their base64 form.
-		header := Verdict{Result: verdict.Result, Stats: verdict.Stats, Reporter: verdict.Reporter, SavedAt: tx.now}
-		tx.batch.Set(TableVerdicts, key.encode(), slices.Concat(tx.encodeRecord(header), []byte{'\n'}, verdict.Canonical))
+		tx.batch.Set(TableVerdicts, key.encode(), slices.Concat(header, []byte{'\n'}, verdict.Canonical))
 		return VerdictCreated, nil
 	}
 	if saved.Result == verdict.Result && bytes.Equal(saved.Canonical, verdict.Canonical) {
@@ -105,10 +114,25 @@ func (v *View) GetVerdict(key VerdictKey) (Verdict, bool) {
 	if !found {
 		return Verdict{}, false
 	}
-	header, canonical, _ := bytes.Cut(data, []byte{'\n'})
-	verdict := decodeRecord[Verdict](v, header)
-	verdict.Key, verdict.Canonical = key, canonical
-	return verdict, true
+	return v.decodeVerdict(key, data), true
+}
+
+// GetVerdicts returns the saved verdicts of a change on a snapshot, by scenario digest.
+func (v *View) GetVerdicts(change, snapshot string) map[string]Verdict {
+	verdicts, key := map[string]Verdict{}, VerdictKey{Change: change, Snapshot: snapshot}
+	prefix := key.encode()
+	for encodedKey, data := range v.reader.Scan(TableVerdicts, prefix) {
+		key.Scenario = encodedKey[len(prefix):]
+		verdicts[key.Scenario] = v.decodeVerdict(key, bytes.Clone(data))
+	}
+	return verdicts
+}
+
+// decodeVerdict retains data.
+func (v *View) decodeVerdict(key VerdictKey, data []byte) Verdict {
+	line, canonical, _ := bytes.Cut(data, []byte{'\n'})
+	header := decodeRecord[verdictHeader](v, line)
+	return Verdict{Key: key, Result: header.Result, Canonical: canonical, Stats: header.Stats, Reporter: header.Reporter, SavedAt: header.SavedAt}
 }
 
 // ListAlarms returns the alarms of the change with digest change, or all alarms if it is empty.

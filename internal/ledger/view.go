@@ -6,6 +6,8 @@ import (
 	"iter"
 	"time"
 
+	fastjson "github.com/segmentio/encoding/json"
+
 	"github.com/kobaltline/twin/internal/ledger/storage"
 )
 
@@ -52,7 +54,12 @@ func newTransaction(batch *storage.Batch, now time.Time) *transaction {
 }
 
 func decodeRecord[Record any](view *View, data []byte) (record Record) {
-	if err := json.Unmarshal(data, &record); err != nil {
+	unmarshal := json.Unmarshal
+	switch any(&record).(type) {
+	case *Rehearsal, *verdictHeader: // Nearly all records read are of these types, for which a test compares the two decoders.
+		unmarshal = fastjson.Unmarshal
+	}
+	if err := unmarshal(data, &record); err != nil {
 		view.reader.Fail(fmt.Errorf("decode stored %T: %w", record, err))
 	}
 	return record

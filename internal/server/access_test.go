@@ -65,7 +65,7 @@ var expectedCallers = []struct{ expression, callers string }{
 	{`^POST /v1/(rollouts|halts)$`, "proposer operator"},
 	{`^POST /v1/rollouts/`, "operator"},
 	{`^/twin.v1.RelayService/$`, "relay"},
-	{`^/twin.v1.WorkerService/$`, "worker"},
+	{`^/twin.v1.WorkerService/$|^GET /worker/`, "worker"},
 	{`^GET /debug/`, "operator"},
 	{`^/peer/`, "server"},
 }

@@ -81,7 +81,7 @@ func readAnalysisInput(view *ledger.View, rehearsalID, scenarioName string, anal
 	if index < 0 {
 		return ledger.Verdict{}, api.Errorf(api.CodeNotFound, "rehearsal %s has no scenario %.80q", record.ID, scenarioName)
 	}
-	saved, found := record.readVerdict(view, record.Scenarios[index].Digest)
+	saved, found := record.readVerdicts(view)[record.Scenarios[index].Digest]
 	if !found {
 		return saved, api.Errorf(api.CodeNotFound, "rehearsal %s has no verdict for scenario %q", record.ID, scenarioName)
 	}
@@ -113,6 +113,7 @@ func (c *coordinator) requestAnalysis(ctx context.Context, analysis *twinv1.Anal
 	sendRequest := func(analysis *twinv1.Analysis) {
 		request := &twinv1.AnalysisRequest{Id: pending.id, Analysis: analysis}
 		session.enqueueResponse(&twinv1.SessionResponse{Message: &twinv1.SessionResponse_AnalysisRequest{AnalysisRequest: request}})
+		session.requestFlush()
 	}
 	sendRequest(analysis)
 	ctx, cancel := context.WithTimeout(ctx, analysisTimeout)

@@ -11,7 +11,7 @@ import (
 	"github.com/kobaltline/twin/internal/ledger"
 )
 
-func (c *coordinator) cancelRehearsal(r *http.Request) (api.Rehearsal, error) {
+func (c *coordinator) cancelRehearsal(r *http.Request) (rehearsalDocument, error) {
 	document, err := c.describeRehearsal(r.Context(), r.PathValue("id"))
 	if err == nil {
 		err = checkMayCancel(getCaller(r), document.Submitter)
@@ -70,8 +70,5 @@ func checkMayCancel(caller ledger.Token, submitter string) error {
 // recordCancellation returns once the rehearsal's queue capacity is free again.
 func (c *coordinator) recordCancellation(r *http.Request, id string) error {
 	cause := api.Errorf(api.CodeCanceled, "the rehearsal was canceled by %q", getCaller(r).Name)
-	if err := c.callLedger(r.Context(), func(ctx context.Context) error { return c.abortRehearsal(ctx, id, cause) }); err != nil {
-		return err
-	}
-	return c.syncRehearsals()
+	return c.callLedger(r.Context(), func(ctx context.Context) error { return c.abortRehearsal(ctx, id, cause) })
 }

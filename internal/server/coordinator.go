@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kobaltline/twin/internal/ledger"
@@ -23,18 +24,24 @@ type coordinator struct {
 	background sync.WaitGroup
 	// stepRequests holds a value while the scheduler has inputs that no step has seen.
 	stepRequests chan struct{}
-	// syncMutex serializes syncRehearsals. It is taken before mutex.
-	syncMutex   sync.Mutex
-	starts      startQueue
-	analyses    *analysisTable
-	eventTotals eventTotals
+	starts       startQueue
+	analyses     *analysisTable
+	eventTotals  eventTotals
 
-	mutex         sync.Mutex
-	scheduler     *scheduler.Scheduler
-	sessions      map[scheduler.SessionID]*workerSession
-	lastSessionID scheduler.SessionID
+	lastSessionID atomic.Uint64
+
 	// unfinished holds the rehearsals that the scheduler knows, by ID.
-	unfinished map[string]*unfinishedRehearsal
+	unfinishedMutex sync.Mutex
+	unfinished      map[string]*unfinishedRehearsal
+
+	// inputs holds the updates that the scheduler has not seen, so that no producer waits for a step.
+	inputMutex sync.Mutex
+	inputs     []func(now time.Time)
+
+	// mutex is taken through lockScheduler.
+	mutex     sync.Mutex
+	scheduler *scheduler.Scheduler
+	sessions  map[scheduler.SessionID]*workerSession
 }
 
 func newCoordinator(term context.Context, s *Server) *coordinator {
@@ -65,7 +72,7 @@ func (c *coordinator) run() {
 	c.leaderChanges.notifyAll()
 	defer c.coordinator.Store(nil)
 	c.background.Go(c.runScheduler)
-	c.background.Go(func() { c.watchTable(ledger.TableRehearsals, c.syncRehearsals) })
+	c.background.Go(c.followRehearsals)
 	c.background.Go(c.runPrewarmer)
 	c.background.Go(c.runAuditor)
 	c.background.Go(c.superviseRollouts)
@@ -98,28 +105,51 @@ func (c *coordinator) retryLedger(call func(context.Context) error) error {
 	}
 }
 
-// updateScheduler gives the scheduler an input, and requests a step.
+// enqueueInput defers update to the next step or read. Updates run in order, with exclusive access to the scheduler.
+func (c *coordinator) enqueueInput(update func(now time.Time)) {
+	c.inputMutex.Lock()
+	defer c.inputMutex.Unlock()
+	c.inputs = append(c.inputs, update)
+}
+
+// updateScheduler is enqueueInput that also requests a step.
 func (c *coordinator) updateScheduler(update func(now time.Time)) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	update(time.Now())
+	c.enqueueInput(update)
+	sendSignal(c.stepRequests)
+}
+
+// sendSignal sends on a channel with capacity 1 unless a value is already pending.
+func sendSignal(channel chan<- struct{}) {
 	select {
-	case c.stepRequests <- struct{}{}:
+	case channel <- struct{}{}:
 	default:
 	}
 }
 
+// lockScheduler takes c.mutex, and applies the queued inputs at the time that it returns.
+func (c *coordinator) lockScheduler() time.Time {
+	c.mutex.Lock()
+	c.inputMutex.Lock()
+	inputs := c.inputs
+	c.inputs = nil
+	c.inputMutex.Unlock()
+	now := time.Now()
+	for _, update := range inputs {
+		update(now)
+	}
+	return now
+}
+
 // readScheduler returns the result of read, which has exclusive access to the scheduler.
 func readScheduler[Result any](c *coordinator, read func(*scheduler.Scheduler) Result) Result {
-	c.mutex.Lock()
+	c.lockScheduler()
 	defer c.mutex.Unlock()
 	return read(c.scheduler)
 }
 
 func (c *coordinator) runScheduler() {
-	// Pausing for stepPauseFactor times a step's duration batches the inputs of a
-	// large cluster, and bounds the scheduler to a fifth of a core.
-	const stepPauseFactor = 4
+	// A step has a cost per worker. Pausing for as long as it took, up to maxStepPause, batches the inputs of a large cluster.
+	const maxStepPause = 2 * time.Millisecond
 	ticker := time.NewTicker(scheduler.TickInterval)
 	defer ticker.Stop()
 	for {
@@ -129,29 +159,22 @@ func (c *coordinator) runScheduler() {
 		case <-c.stepRequests:
 		case <-ticker.C:
 		}
-		time.Sleep(min(scheduler.TickInterval, stepPauseFactor*c.stepScheduler()))
+		time.Sleep(min(maxStepPause, c.stepScheduler()))
 	}
 }
 
 // stepScheduler performs the output of one step, and returns the step's duration.
 func (c *coordinator) stepScheduler() time.Duration {
-	c.mutex.Lock()
+	start := c.lockScheduler()
 	defer c.mutex.Unlock()
-	start := time.Now()
 	output := c.scheduler.Step(start)
-	for _, message := range output.Messages {
-		if session := c.sessions[message.Session]; session != nil {
-			session.enqueueResponse(message.Response)
-		}
-	}
+	c.sendMessages(output.Messages)
 	for _, id := range output.ExpiredSessions {
 		if session := c.sessions[id]; session != nil {
 			session.close(errSessionExpired)
 		}
 	}
-	for _, save := range output.Saves {
-		c.background.Go(func() { c.saveResult(save) })
-	}
+	c.startSaves(output.Saves)
 	for _, completion := range output.Completions {
 		c.background.Go(func() { c.completeRehearsal(completion) })
 	}

@@ -63,7 +63,11 @@ func writeJSON(w http.ResponseWriter, status int, document any) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.WriteHeader(status)
 	// An error means that the client has gone.
-	_ = json.NewEncoder(w).Encode(document)
+	if rehearsal, isRehearsal := document.(rehearsalDocument); isRehearsal {
+		_ = rehearsal.writeJSON(w)
+	} else {
+		_ = json.NewEncoder(w).Encode(document)
+	}
 }
 
 func writeError(w http.ResponseWriter, err error) {

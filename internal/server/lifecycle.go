@@ -37,43 +37,92 @@ func (c *coordinator) restoreHolders(view *ledger.View) error {
 	return nil
 }
 
-// syncRehearsals makes the scheduler's rehearsals equal to the ledger's unfinished
-// ones. It is the only path into the scheduler, for a submission as for a new leader.
+// syncRehearsals makes the scheduler's rehearsals equal to the ledger's unfinished ones. It serves
+// a new leader, and finds the commands that committed after their proposer had stopped waiting.
 func (c *coordinator) syncRehearsals() error {
-	c.syncMutex.Lock()
-	defer c.syncMutex.Unlock()
-	// Only this function writes c.unfinished, so it may read the map without c.mutex.
+	// The clone precedes the read, so a rehearsal that is only in the clone has ended.
+	c.unfinishedMutex.Lock()
 	ended := maps.Clone(c.unfinished)
-	var added []plannedRehearsal
+	c.unfinishedMutex.Unlock()
+	var ids []string
 	err := c.ledger.ReadLocal(func(view *ledger.View) error {
-		for _, id := range view.ListUnfinishedIDs() {
-			if ended[id] == nil {
-				added = append(added, planRehearsal(view, id))
-			}
-			delete(ended, id)
+		ids = view.ListUnfinishedIDs()
+		return nil
+	})
+	for _, id := range ids {
+		if ended[id] == nil && err == nil {
+			err = c.loadRehearsal(id)
 		}
+		delete(ended, id)
+	}
+	if err != nil {
+		return err
+	}
+	for id := range ended {
+		c.unloadRehearsal(id)
+	}
+	return nil
+}
+
+// followRehearsals calls syncRehearsals after changes of the ledger, until the term ends.
+func (c *coordinator) followRehearsals() {
+	// A call takes time in proportion to the queue, and the pause bounds its share of a core.
+	const pauseFactor = 50
+	c.watchTable(ledger.TableRehearsals, func() error {
+		start := time.Now()
+		err := c.syncRehearsals()
+		select {
+		case <-time.After(min(time.Second, pauseFactor*time.Since(start))):
+		case <-c.term.Done():
+		}
+		return err
+	})
+}
+
+// loadRehearsal gives the scheduler an accepted rehearsal, unless it has it or the rehearsal has
+// ended. It is the only path into the scheduler, for a submission as for a new leader.
+func (c *coordinator) loadRehearsal(id string) error {
+	var plan plannedRehearsal
+	err := c.ledger.ReadLocal(func(view *ledger.View) error {
+		plan = planRehearsal(view, id)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	c.updateScheduler(func(now time.Time) {
-		for _, plan := range added {
-			c.startRehearsal(now, plan)
+	c.unfinishedMutex.Lock()
+	defer c.unfinishedMutex.Unlock()
+	// Under the mutex, the unloadRehearsal of an unfinished rehearsal is still to come.
+	return c.ledger.ReadLocal(func(view *ledger.View) error {
+		if c.unfinished[id] == nil && view.IsUnfinished(plan.sequence) {
+			c.startRehearsal(plan)
 		}
-		for id, entry := range ended {
-			c.scheduler.RemoveRehearsal(id)
-			delete(c.unfinished, id)
-			close(entry.ended)
-		}
+		return nil
 	})
-	return nil
+}
+
+// unloadRehearsal removes a rehearsal that has ended in the ledger, and wakes its waiting clients.
+func (c *coordinator) unloadRehearsal(id string) {
+	c.unfinishedMutex.Lock()
+	defer c.unfinishedMutex.Unlock()
+	if entry := c.unfinished[id]; entry != nil {
+		c.updateScheduler(func(time.Time) { c.scheduler.RemoveRehearsal(id) })
+		delete(c.unfinished, id)
+		close(entry.ended)
+	}
+}
+
+func (c *coordinator) findUnfinished(id string) *unfinishedRehearsal {
+	c.unfinishedMutex.Lock()
+	defer c.unfinishedMutex.Unlock()
+	return c.unfinished[id]
 }
 
 // plannedRehearsal is the remaining work of an unfinished rehearsal.
 type plannedRehearsal struct {
 	scheduler.Rehearsal
-	timeout time.Duration
+	sequence uint64
+	timeout  time.Duration
 	// scenarioCount includes the scenarios that have a verdict.
 	scenarioCount int
 	// err says why this server cannot execute the rehearsal.
@@ -81,9 +130,10 @@ type plannedRehearsal struct {
 }
 
 func planRehearsal(view *ledger.View, id string) (plan plannedRehearsal) {
-	plan.ID = id
+	stored, _ := view.GetRehearsal(id)
+	plan.ID, plan.sequence = id, stored.Sequence
 	var record *rehearsalRecord
-	if record, plan.err = readRehearsal(view, id); plan.err != nil {
+	if record, plan.err = decodeRehearsal(stored); plan.err != nil {
 		return plan
 	}
 	plan.Input, plan.Submitter, plan.Priority, plan.AcceptedAt = record.getSchedulerInput(), record.Submitter, record.request.Priority, record.AcceptedAt
@@ -93,8 +143,9 @@ func planRehearsal(view *ledger.View, id string) (plan plannedRehearsal) {
 		plan.err = api.Errorf(api.CodeIncomplete, "%s", reason)
 		return plan
 	}
+	verdicts := record.readVerdicts(view)
 	for _, reference := range record.Scenarios {
-		if saved, found := record.readVerdict(view, reference.Digest); found {
+		if saved, found := verdicts[reference.Digest]; found {
 			if record.request.Options.NoReuse || saved.SavedAt.After(record.AcceptedAt) {
 				plan.CPUSeconds += decodeStats(saved.Stats).CPUSeconds
 			}
@@ -109,8 +160,8 @@ func planRehearsal(view *ledger.View, id string) (plan plannedRehearsal) {
 	return plan
 }
 
-// startRehearsal needs c.mutex.
-func (c *coordinator) startRehearsal(now time.Time, plan plannedRehearsal) {
+// startRehearsal needs c.unfinishedMutex.
+func (c *coordinator) startRehearsal(plan plannedRehearsal) {
 	entry := &unfinishedRehearsal{ended: make(chan struct{}), scenarioCount: plan.scenarioCount}
 	c.unfinished[plan.ID] = entry
 	abort := func(cause *api.Error) {
@@ -120,7 +171,7 @@ func (c *coordinator) startRehearsal(now time.Time, plan plannedRehearsal) {
 		go abort(api.Errorf(api.CodeIncomplete, "%v", plan.err))
 		return
 	}
-	c.scheduler.AddRehearsal(now, plan.Rehearsal)
+	c.updateScheduler(func(now time.Time) { c.scheduler.AddRehearsal(now, plan.Rehearsal) })
 	if plan.timeout == 0 {
 		return
 	}
@@ -161,6 +212,7 @@ func (c *coordinator) finishRehearsal(ctx context.Context, id, incompleteReason 
 	if err != nil {
 		return err
 	}
+	c.unloadRehearsal(id)
 	elapsedSeconds := record.FinishedAt.Sub(record.AcceptedAt).Seconds()
 	c.metrics.rehearsalSeconds.WithLabelValues(record.Status).Observe(elapsedSeconds)
 	c.logger.Info("rehearsal ended", "rehearsal", id, "status", record.Status, "reason", record.Reason,

@@ -72,16 +72,22 @@ func readRehearsal(view *ledger.View, id string) (*rehearsalRecord, error) {
 	return decodeRehearsal(stored)
 }
 
-// readVerdict returns the rehearsal's saved verdict for a scenario. Without reuse
-// it counts only once this rehearsal has executed it, and has that execution's statistics.
-func (r *rehearsalRecord) readVerdict(view *ledger.View, scenarioDigest string) (ledger.Verdict, bool) {
-	saved, found := view.GetVerdict(r.GetVerdictKey(scenarioDigest))
-	if found && r.request.Options.NoReuse {
-		var execution ledger.Execution
-		execution, found = view.GetExecution(r.ID, scenarioDigest)
-		saved.Stats = execution.Stats
+// readVerdicts returns the saved verdicts of the rehearsal's change, by scenario digest. Without reuse,
+// one counts only once this rehearsal has executed it, and has that execution's statistics.
+func (r *rehearsalRecord) readVerdicts(view *ledger.View) map[string]ledger.Verdict {
+	verdicts := view.GetVerdicts(r.Change, r.Snapshot)
+	if !r.request.Options.NoReuse {
+		return verdicts
 	}
-	return saved, found
+	for scenarioDigest, saved := range verdicts {
+		if execution, found := view.GetExecution(r.ID, scenarioDigest); found {
+			saved.Stats = execution.Stats
+			verdicts[scenarioDigest] = saved
+		} else {
+			delete(verdicts, scenarioDigest)
+		}
+	}
+	return verdicts
 }
 
 func (r *rehearsalRecord) getScenario(reference ledger.ScenarioReference) (scheduler.Scenario, error) {

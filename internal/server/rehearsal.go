@@ -1,12 +1,17 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
+	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
+
+	fastjson "github.com/segmentio/encoding/json"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/ledger"
@@ -22,6 +27,22 @@ const (
 	maxListLimit     = 10000
 )
 
+// rehearsalDocument encodes as an api.Rehearsal, but leaves the verdicts as the ledger stores them.
+type rehearsalDocument struct {
+	api.RehearsalSummary
+	MissingRequired []string              `json:"missing_required"`
+	Verdicts        []json.RawMessage     `json:"verdicts"`
+	Pending         []api.PendingScenario `json:"pending,omitempty"`
+}
+
+// writeJSON copies the verdicts, which the standard encoder would parse again.
+func (d *rehearsalDocument) writeJSON(output io.Writer) error {
+	encoder := fastjson.NewEncoder(output)
+	encoder.SetTrustRawMessage(true)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(d)
+}
+
 // parseQuery returns the value of a query parameter, or fallback if it is absent.
 func parseQuery[Value int | time.Duration](r *http.Request, name string, parse func(string) (Value, error), fallback, limit Value) (Value, error) {
 	text := r.URL.Query().Get(name)
@@ -35,17 +56,17 @@ func parseQuery[Value int | time.Duration](r *http.Request, name string, parse f
 	return value, nil
 }
 
-func (c *coordinator) getRehearsal(r *http.Request) (api.Rehearsal, error) {
+func (c *coordinator) getRehearsal(r *http.Request) (rehearsalDocument, error) {
 	wait, waitError := parseQuery(r, "wait", time.ParseDuration, 0, maxWaitDuration)
 	knownVerdictCount, countError := parseQuery(r, "verdict_count", strconv.Atoi, maxScenarioCount, maxScenarioCount)
 	if err := cmp.Or(waitError, countError); err != nil {
-		return api.Rehearsal{}, err
+		return rehearsalDocument{}, err
 	}
 	waitContext, cancel := context.WithTimeout(r.Context(), wait)
 	defer cancel()
 	c.waitForRehearsal(waitContext, r.PathValue("id"), knownVerdictCount)
 	if c.term.Err() != nil {
-		return api.Rehearsal{}, api.Errorf(api.CodeUnavailable, "server %s no longer leads", c.config.Address)
+		return rehearsalDocument{}, api.Errorf(api.CodeUnavailable, "server %s no longer leads", c.config.Address)
 	}
 	return c.describeRehearsal(r.Context(), r.PathValue("id"))
 }
@@ -53,7 +74,7 @@ func (c *coordinator) getRehearsal(r *http.Request) (api.Rehearsal, error) {
 // waitForRehearsal returns once the rehearsal has ended or has more than
 // knownVerdictCount verdicts, or once ctx or the term ends.
 func (c *coordinator) waitForRehearsal(ctx context.Context, id string, knownVerdictCount int) {
-	entry := readScheduler(c, func(*scheduler.Scheduler) *unfinishedRehearsal { return c.unfinished[id] })
+	entry := c.findUnfinished(id)
 	if entry == nil {
 		return
 	}
@@ -75,7 +96,7 @@ func (c *coordinator) waitForRehearsal(ctx context.Context, id string, knownVerd
 
 // describeRehearsal builds a rehearsal's document. Its final status and its
 // verdicts come from a linearizable read of the ledger, never from the scheduler.
-func (c *coordinator) describeRehearsal(ctx context.Context, id string) (document api.Rehearsal, err error) {
+func (c *coordinator) describeRehearsal(ctx context.Context, id string) (document rehearsalDocument, err error) {
 	progress := c.getProgress(id)
 	err = c.readLedger(ctx, func(view *ledger.View) error {
 		record, err := readRehearsal(view, id)
@@ -86,26 +107,22 @@ func (c *coordinator) describeRehearsal(ctx context.Context, id string) (documen
 		if err != nil {
 			return err
 		}
-		document, err = record.buildDocument(view, policy.required, progress)
-		return err
+		document = record.buildDocument(view, policy.required, progress)
+		return nil
 	})
 	return document, err
 }
 
-func (r *rehearsalRecord) buildDocument(view *ledger.View, required scenarioSet, progress scheduler.Progress) (api.Rehearsal, error) {
-	document := api.Rehearsal{RehearsalSummary: r.buildSummary(progress), MissingRequired: []string{}, Verdicts: []api.Verdict{}}
-	hasVerdict := map[string]bool{}
+func (r *rehearsalRecord) buildDocument(view *ledger.View, required scenarioSet, progress scheduler.Progress) rehearsalDocument {
+	document := rehearsalDocument{RehearsalSummary: r.buildSummary(progress), MissingRequired: []string{}, Verdicts: []json.RawMessage{}}
+	verdicts, hasVerdict := r.readVerdicts(view), map[string]bool{}
 	for _, reference := range r.Scenarios {
-		saved, found := r.readVerdict(view, reference.Digest)
+		saved, found := verdicts[reference.Digest]
 		if !found {
 			document.Pending = append(document.Pending, cmp.Or(progress.Running[reference.Digest], api.PendingScenario{Scenario: reference.Name}))
 			continue
 		}
-		entry := api.Verdict{Saved: true, Stats: decodeStats(saved.Stats)}
-		if err := json.Unmarshal(saved.Canonical, &entry.Verdict); err != nil {
-			return document, api.Errorf(api.CodeInternal, "decode the saved verdict of scenario %q: %v", reference.Name, err)
-		}
-		document.Verdicts = append(document.Verdicts, entry)
+		document.Verdicts = append(document.Verdicts, encodeSavedVerdict(saved))
 		hasVerdict[reference.Digest] = true
 	}
 	for index := range required {
@@ -113,7 +130,14 @@ func (r *rehearsalRecord) buildDocument(view *ledger.View, required scenarioSet,
 			document.MissingRequired = append(document.MissingRequired, required[index].Name)
 		}
 	}
-	return document, nil
+	return document
+}
+
+// encodeSavedVerdict returns the JSON of an api.Verdict. It extends the canonical encoding,
+// which convertResult has checked to be an object with at least one field, by the statistics from buildReport.
+func encodeSavedVerdict(saved ledger.Verdict) json.RawMessage {
+	openObject := bytes.TrimSuffix(bytes.TrimSpace(saved.Canonical), []byte("}"))
+	return slices.Concat(openObject, []byte(`,"saved":true,"stats":`), saved.Stats, []byte("}"))
 }
 
 func (r *rehearsalRecord) buildSummary(progress scheduler.Progress) api.RehearsalSummary {

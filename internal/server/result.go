@@ -2,9 +2,11 @@ package server
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"time"
+
+	fastjson "github.com/segmentio/encoding/json"
+	"google.golang.org/protobuf/proto"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/ledger"
@@ -12,54 +14,93 @@ import (
 	"github.com/kobaltline/twin/internal/verdict"
 )
 
-// saveResult writes a worker's result to the ledger, and then lets the scheduler
-// acknowledge it. If the term ends first, the worker reports it to the next leader.
-func (c *coordinator) saveResult(save scheduler.Save) {
-	var refusal error
-	if failure := save.Result.GetFailure(); failure != nil {
-		c.logger.Error("nondeterministic controller", "controller", failure.GetControllerName(), "digest", failure.GetControllerDigest(), "cause", failure.GetMessage())
-		refusal = c.retryLedger(func(ctx context.Context) error {
-			return c.ledger.QuarantineController(ctx, failure.GetControllerDigest(), failure.GetMessage())
-		})
-	} else {
-		refusal = c.saveVerdict(save)
+// maxSaveBatchBytes bounds the results of one ledger command, and so the time for which applying it blocks the replica.
+const maxSaveBatchBytes = 256 << 10
+
+// startSaves writes the results of one step to the ledger, the verdicts in as few commands as possible.
+func (c *coordinator) startSaves(saves []scheduler.Save) {
+	var batches [][]scheduler.Save
+	freeBytes := 0
+	for _, save := range saves {
+		if save.Result.GetFailure() != nil {
+			c.background.Go(func() { c.saveQuarantine(save) })
+			continue
+		}
+		size := proto.Size(save.Result) + len(save.Reporter)
+		if size >= freeBytes {
+			batches, freeBytes = append(batches, nil), maxSaveBatchBytes
+		}
+		batches[len(batches)-1], freeBytes = append(batches[len(batches)-1], save), freeBytes-size
 	}
+	for _, batch := range batches {
+		c.background.Go(func() { c.saveVerdicts(batch) })
+	}
+}
+
+// confirmSave lets the scheduler acknowledge a result. If the term has ended, the worker
+// reports it to the next leader instead.
+func (c *coordinator) confirmSave(save scheduler.Save, refusal error) {
 	if c.term.Err() == nil {
 		c.updateScheduler(func(time.Time) { c.scheduler.ConfirmSave(save, refusal) })
 	}
 }
 
-func (c *coordinator) saveVerdict(save scheduler.Save) error {
-	task := save.Result.GetTask()
-	record, err := convertResult(save.Result)
-	if err != nil {
-		return fmt.Errorf("worker %s reported an invalid result: %w", save.Reporter, err)
-	}
-	stats := decodeStats(save.Result.GetStatsJson())
-	stats.Attempts += save.InterruptedAttempts
-	record.Reporter = save.Reporter
-	if record.Stats, err = json.Marshal(stats); err != nil {
-		return err
-	}
-	var outcome ledger.SaveOutcome
-	err = c.retryLedger(func(ctx context.Context) (err error) {
-		if task.GetRehearsalId() != "" {
-			outcome, err = c.ledger.SaveExecution(ctx, task.GetRehearsalId(), record)
+func (c *coordinator) saveQuarantine(save scheduler.Save) {
+	failure := save.Result.GetFailure()
+	c.logger.Error("nondeterministic controller", "controller", failure.GetControllerName(), "digest", failure.GetControllerDigest(), "cause", failure.GetMessage())
+	c.confirmSave(save, c.retryLedger(func(ctx context.Context) error {
+		return c.ledger.QuarantineController(ctx, failure.GetControllerDigest(), failure.GetMessage())
+	}))
+}
+
+func (c *coordinator) saveVerdicts(saves []scheduler.Save) {
+	validSaves, reports := make([]scheduler.Save, 0, len(saves)), make([]ledger.VerdictReport, 0, len(saves))
+	statistics := make([]verdict.Stats, 0, len(saves))
+	for _, save := range saves {
+		if report, stats, err := buildReport(save); err != nil {
+			c.confirmSave(save, fmt.Errorf("worker %s reported an invalid result: %w", save.Reporter, err))
 		} else {
-			outcome, err = c.ledger.SaveVerdict(ctx, record)
+			validSaves, reports, statistics = append(validSaves, save), append(reports, report), append(statistics, stats)
 		}
+	}
+	var results []ledger.SaveResult
+	err := c.retryLedger(func(ctx context.Context) (err error) {
+		results, err = c.ledger.SaveVerdicts(ctx, reports)
 		return err
 	})
-	if err != nil {
-		return err
+	for index, save := range validSaves {
+		switch {
+		case err != nil:
+			c.confirmSave(save, err)
+		case results[index].Refusal != nil:
+			c.confirmSave(save, results[index].Refusal)
+		default:
+			c.recordOutcome(save, results[index].Outcome, statistics[index])
+			c.confirmSave(save, nil)
+		}
 	}
+}
+
+func (c *coordinator) recordOutcome(save scheduler.Save, outcome ledger.SaveOutcome, stats verdict.Stats) {
+	task := save.Result.GetTask()
 	c.metrics.recordResult(task.GetKind(), outcome, stats)
 	c.eventTotals.addStats(stats)
 	if outcome == ledger.VerdictMismatch {
 		c.logger.Error("determinism alarm: a result differs from the saved verdict",
-			"change", record.Key.Change, "snapshot", record.Key.Snapshot, "scenario", record.Key.Scenario, "worker", save.Reporter)
+			"change", task.GetChangeDigest(), "snapshot", task.GetSnapshotId(), "scenario", task.GetScenarioDigest(), "worker", save.Reporter)
 	}
-	return nil
+}
+
+// buildReport returns the ledger's form of a result, and its statistics.
+func buildReport(save scheduler.Save) (report ledger.VerdictReport, stats verdict.Stats, err error) {
+	if report.Verdict, err = convertResult(save.Result); err != nil {
+		return report, stats, err
+	}
+	stats = decodeStats(save.Result.GetStatsJson())
+	stats.Attempts += save.InterruptedAttempts
+	report.RehearsalID, report.Verdict.Reporter = save.Result.GetTask().GetRehearsalId(), save.Reporter
+	report.Verdict.Stats, err = fastjson.Marshal(stats)
+	return report, stats, err
 }
 
 // convertResult checks that a reported verdict agrees with its task, because a saved one is permanent.
@@ -73,7 +114,7 @@ func convertResult(result *twinv1.TaskResult) (ledger.Verdict, error) {
 		record.Result = ledger.ResultPass
 	}
 	var reported verdict.Verdict
-	if err := json.Unmarshal(record.Canonical, &reported); err != nil {
+	if err := fastjson.Unmarshal(record.Canonical, &reported); err != nil {
 		return record, err
 	}
 	if string(reported.Result) != record.Result || reported.ScenarioDigest != record.Key.Scenario {
@@ -84,6 +125,6 @@ func convertResult(result *twinv1.TaskResult) (ledger.Verdict, error) {
 
 // decodeStats ignores malformed statistics, which never affect a verdict.
 func decodeStats(encoded []byte) (stats verdict.Stats) {
-	_ = json.Unmarshal(encoded, &stats)
+	_ = fastjson.Unmarshal(encoded, &stats)
 	return stats
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/kobaltline/twin/internal/ledger"
 	"github.com/kobaltline/twin/internal/pki"
 	"github.com/kobaltline/twin/internal/web"
+	"github.com/kobaltline/twin/internal/workerlink"
 )
 
 // route is one entry of the route table.
@@ -101,6 +102,7 @@ func (s *Server) listRoutes() []route {
 
 		{"/v1/", viewerAccess, serveJSON(rejectUnknownEndpoint)},
 
+		{"GET " + workerlink.Path, workerAccess, http.HandlerFunc(s.serveWorker)},
 		{workerPath, workerAccess, workerHandler},
 		{relayPath, relayAccess, relayHandler},
 		{ledger.PeerPathPrefix, serverAccess, s.ledger.PeerHandler()},

@@ -29,12 +29,13 @@ const (
 	// DefaultAuditInterval keeps audits below a tenth of one core at the reference size.
 	DefaultAuditInterval = time.Minute
 
-	drainTimeout         = 5 * time.Second
-	readHeaderTimeout    = 10 * time.Second
-	idleTimeout          = 2 * time.Minute
-	maxHeaderBytes       = 32 << 10
-	maxConcurrentStreams = 4096
-	peerConnectionCount  = 32
+	drainTimeout        = 5 * time.Second
+	readHeaderTimeout   = 10 * time.Second
+	idleTimeout         = 2 * time.Minute
+	maxHeaderBytes      = 32 << 10
+	peerConnectionCount = 32
+	// net/http scans a connection's open streams for each frame that it writes. A client with more long polls opens another connection.
+	maxConcurrentStreams = 512
 )
 
 // Config configures a server.

@@ -4,20 +4,23 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/kobaltline/twin/api"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/api/twin/v1/twinv1connect"
 	"github.com/kobaltline/twin/internal/blobstore"
 	"github.com/kobaltline/twin/internal/scheduler"
+	"github.com/kobaltline/twin/internal/workerlink"
 )
 
 const (
-	maxWorkerMessageBytes = 16 << 20
+	maxChunkRequestBytes = 1 << 20
 	// sessionQueueLength exceeds the messages that the largest worker can have outstanding.
-	sessionQueueLength = 2048
+	sessionQueueLength = 8192
 )
 
 var (
@@ -25,22 +28,24 @@ var (
 	errSessionCongested = errors.New("the worker does not read its messages")
 )
 
-type sessionStream = connect.BidiStream[twinv1.SessionRequest, twinv1.SessionResponse]
-
 // workerService implements twinv1connect.WorkerServiceHandler.
 type workerService struct{ server *Server }
 
 // workerSession is the leader's end of one worker's stream.
 type workerSession struct {
-	responses chan *twinv1.SessionResponse
-	close     context.CancelCauseFunc
-	closed    <-chan struct{}
+	close  context.CancelCauseFunc
+	closed <-chan struct{}
+	// flushRequests holds a value while responses are due to be written.
+	flushRequests chan struct{}
+
+	mutex     sync.Mutex
+	responses []*twinv1.SessionResponse
 }
 
 func (s *Server) newWorkerHandler() (path string, handler http.Handler) {
-	// Chunks are already compressed, and the other messages are small.
+	// Chunks are already compressed.
 	withoutCompression := connect.WithCompression("gzip", nil, nil)
-	return twinv1connect.NewWorkerServiceHandler(workerService{s}, connect.WithReadMaxBytes(maxWorkerMessageBytes), withoutCompression)
+	return twinv1connect.NewWorkerServiceHandler(workerService{s}, connect.WithReadMaxBytes(maxChunkRequestBytes), withoutCompression)
 }
 
 // FetchChunk returns one chunk.
@@ -55,56 +60,50 @@ func (w workerService) FetchChunk(ctx context.Context, request *connect.Request[
 	return connect.NewResponse(&twinv1.FetchChunkResponse{Data: data}), nil
 }
 
-// Session serves a worker while this server leads, and then redirects it.
-func (w workerService) Session(ctx context.Context, stream *sessionStream) error {
-	c, leader := w.server.findLeader(ctx)
-	if c != nil {
-		if err := c.serveSession(ctx, stream); err != nil {
-			return connect.NewError(connect.CodeUnavailable, err)
-		}
+// serveWorker serves a worker's session if this server leads, and otherwise redirects the worker.
+func (s *Server) serveWorker(w http.ResponseWriter, r *http.Request) {
+	stream, err := workerlink.Accept(w, r)
+	if err != nil {
+		writeError(w, api.Errorf(api.CodeInvalidInput, "%v", err))
+		return
 	}
-	return stream.Send(&twinv1.SessionResponse{Message: &twinv1.SessionResponse_Redirect{Redirect: &twinv1.Redirect{LeaderAddress: leader}}})
+	defer stream.Close()
+	c, leader := s.findLeader(r.Context())
+	if c != nil {
+		c.serveSession(stream)
+		return
+	}
+	// The worker treats a lost Redirect as one without an address.
+	_ = stream.Send(&twinv1.SessionResponse{Message: &twinv1.SessionResponse_Redirect{Redirect: &twinv1.Redirect{LeaderAddress: leader}}})
+	// Closing a socket with unread data would reset the connection, and could discard the Redirect.
+	defer time.AfterFunc(scheduler.HeartbeatTimeout, stream.Close).Stop()
+	for err == nil {
+		_, err = stream.Receive()
+	}
 }
 
-// serveSession returns nil when the term ends, or the error that ended the session earlier.
-func (c *coordinator) serveSession(ctx context.Context, stream *sessionStream) error {
-	ctx, closeSession := context.WithCancelCause(ctx)
+// serveSession returns when the session or the term has ended.
+func (c *coordinator) serveSession(stream *workerlink.ServerStream) {
+	ctx, closeSession := context.WithCancelCause(c.term)
 	defer closeSession(nil)
-	session := &workerSession{responses: make(chan *twinv1.SessionResponse, sessionQueueLength), close: closeSession, closed: ctx.Done()}
-	var id scheduler.SessionID
-	c.updateScheduler(func(time.Time) {
-		c.lastSessionID++
-		id = c.lastSessionID
-		c.sessions[id] = session
-	})
+	session := &workerSession{flushRequests: make(chan struct{}, 1), close: closeSession, closed: ctx.Done()}
+	id := scheduler.SessionID(c.lastSessionID.Add(1))
+	c.enqueueInput(func(time.Time) { c.sessions[id] = session })
 	context.AfterFunc(ctx, func() {
 		c.updateScheduler(func(now time.Time) {
 			delete(c.sessions, id)
 			c.scheduler.CloseSession(now, id)
 		})
+		stream.Close()
 	})
-	// The return of this handler closes the request body, which ends the receiver.
-	go func() {
-		address, err := c.receiveRequests(id, stream)
-		closeSession(err)
-		c.logger.Info("worker disconnected", "worker", address, "cause", context.Cause(ctx))
-	}()
-	for {
-		select {
-		case <-c.term.Done():
-			return nil
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case response := <-session.responses:
-			if err := stream.Send(response); err != nil {
-				return err
-			}
-		}
-	}
+	go func() { closeSession(session.sendResponses(stream)) }()
+	address, err := c.receiveRequests(id, stream)
+	closeSession(err)
+	c.logger.Info("worker disconnected", "worker", address, "cause", context.Cause(ctx))
 }
 
 // receiveRequests feeds the scheduler until the stream fails, and returns the worker's address.
-func (c *coordinator) receiveRequests(id scheduler.SessionID, stream *sessionStream) (address string, err error) {
+func (c *coordinator) receiveRequests(id scheduler.SessionID, stream *workerlink.ServerStream) (address string, err error) {
 	for {
 		request, err := stream.Receive()
 		if err != nil {
@@ -128,17 +127,53 @@ func (c *coordinator) receiveRequests(id scheduler.SessionID, stream *sessionStr
 
 // receiveHeartbeat requests no step, so the acknowledgments of a whole tick are sent together.
 func (c *coordinator) receiveHeartbeat(id scheduler.SessionID, heartbeat *twinv1.Heartbeat) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.sessions[id] != nil {
-		c.scheduler.ReceiveHeartbeat(time.Now(), id, heartbeat)
+	c.enqueueInput(func(now time.Time) {
+		if c.sessions[id] != nil {
+			c.scheduler.ReceiveHeartbeat(now, id, heartbeat)
+		}
+	})
+}
+
+// sendMessages gives each worker its messages of one step in one write. A ResultAck only frees
+// memory, so it waits for the next other message, which is at the latest a HeartbeatAck. It needs c.mutex.
+func (c *coordinator) sendMessages(messages []scheduler.Message) {
+	var dueSessions []*workerSession
+	for _, message := range messages {
+		if session := c.sessions[message.Session]; session != nil {
+			if session.enqueueResponse(message.Response); message.Response.GetResultAck() == nil {
+				dueSessions = append(dueSessions, session)
+			}
+		}
+	}
+	for _, session := range dueSessions {
+		session.requestFlush()
 	}
 }
 
+// enqueueResponse holds response until the next requestFlush.
 func (s *workerSession) enqueueResponse(response *twinv1.SessionResponse) {
-	select {
-	case s.responses <- response:
-	default:
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.responses = append(s.responses, response); len(s.responses) > sessionQueueLength {
 		s.close(errSessionCongested)
 	}
+}
+
+func (s *workerSession) requestFlush() { sendSignal(s.flushRequests) }
+
+// sendResponses returns when the session has ended or a write has failed.
+func (s *workerSession) sendResponses(stream *workerlink.ServerStream) (err error) {
+	for err == nil {
+		select {
+		case <-s.closed:
+			return nil
+		case <-s.flushRequests:
+		}
+		s.mutex.Lock()
+		responses := s.responses
+		s.responses = nil
+		s.mutex.Unlock()
+		err = stream.Send(responses...)
+	}
+	return err
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/kobaltline/twin/internal/ledger"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/scenario"
+	"github.com/kobaltline/twin/internal/scheduler"
 	"github.com/kobaltline/twin/internal/spec"
 )
 
@@ -31,14 +32,14 @@ var (
 	priorities  = []api.Priority{api.PriorityUrgent, api.PriorityNormal, api.PriorityBatch}
 )
 
-func (c *coordinator) submitRehearsal(r *http.Request) (api.Rehearsal, error) {
+func (c *coordinator) submitRehearsal(r *http.Request) (rehearsalDocument, error) {
 	request, err := decodeBody[api.RehearsalRequest](r)
 	if err != nil {
-		return api.Rehearsal{}, err
+		return rehearsalDocument{}, err
 	}
 	id := getRequestID(r)[:rehearsalIDLength]
 	if err := c.acceptRehearsal(r.Context(), id, getCaller(r).Name, request); err != nil {
-		return api.Rehearsal{}, err
+		return rehearsalDocument{}, err
 	}
 	return c.describeRehearsal(r.Context(), id)
 }
@@ -63,11 +64,14 @@ func (c *coordinator) acceptRehearsal(ctx context.Context, id, submitter string,
 		policy, err = c.readPolicy(view)
 		return err
 	})
-	if err != nil || isRetry {
+	if err != nil {
 		return err
 	}
+	if isRetry {
+		return c.loadRehearsal(id)
+	}
 	// Admission precedes validation, so that a refusal costs almost nothing.
-	c.updateScheduler(func(time.Time) { err = c.scheduler.Reserve(submitter, request.Priority) })
+	err = readScheduler(c, func(s *scheduler.Scheduler) error { return s.Reserve(submitter, request.Priority) })
 	if err != nil {
 		return err
 	}
@@ -85,7 +89,7 @@ func (c *coordinator) acceptRehearsal(ctx context.Context, id, submitter string,
 		return err
 	}
 	c.logger.Info("rehearsal accepted", "rehearsal", id, "submitter", submitter, "change", record.Change, "snapshot", record.Snapshot)
-	return c.syncRehearsals()
+	return c.loadRehearsal(id)
 }
 
 // computeRequestDigest identifies the content of a normalized request.
@@ -140,11 +144,11 @@ func (s *Server) buildRehearsal(ctx context.Context, request api.RehearsalReques
 	if err = cmp.Or(err, checkModelVersion(target)); err != nil {
 		return record, err
 	}
-	topology, err := s.topologies.getTopology(ctx, target.ID)
+	cached, err := s.topologies.getEntry(ctx, target.ID)
 	if err != nil {
 		return record, api.Errorf(api.CodeUnavailable, "read snapshot %s: %v", target.ID, err)
 	}
-	if err := request.Change.Validate(&topology.Config, topology.ServiceNames()); err != nil {
+	if err := cached.validator.ValidateChange(request.Change); err != nil {
 		return record, err
 	}
 	stored := storedRequest{
@@ -154,7 +158,7 @@ func (s *Server) buildRehearsal(ctx context.Context, request api.RehearsalReques
 		Priority: request.Priority, TimeoutSeconds: request.TimeoutSeconds, Options: request.RunOptions,
 	}
 	record = ledger.Rehearsal{Change: request.Change.Digest(), Snapshot: target.ID}
-	getResolver := sync.OnceValue(func() *scenario.Resolver { return scenario.NewResolver(&topology.Fleet) })
+	getResolver := sync.OnceValue(func() *scenario.Resolver { return scenario.NewResolver(&cached.topology.Fleet) })
 	for _, selected := range scenarios {
 		record.Scenarios = append(record.Scenarios, ledger.ScenarioReference{Name: selected.Name, Digest: selected.Digest})
 		if _, isBuiltIn := getBuiltInScenarios().findDigest(selected.Digest); isBuiltIn {

@@ -4,18 +4,16 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"net/http"
 	"sync"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/api/twin/v1/twinv1connect"
-	"github.com/kobaltline/twin/internal/client"
 	"github.com/kobaltline/twin/internal/pki"
 	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/spec"
 	"github.com/kobaltline/twin/internal/testsupport"
 	"github.com/kobaltline/twin/internal/verdict"
+	"github.com/kobaltline/twin/internal/workerlink"
 )
 
 // evaluateFunc returns a task's result, or nil while the task is to keep running.
@@ -39,10 +37,11 @@ func (c *testCluster) startWorker(evaluate evaluateFunc) *fakeWorker {
 	var running sync.WaitGroup
 	w := &fakeWorker{address: rand.Text() + ".invalid:1", evaluate: evaluate, tasks: map[string]*twinv1.Assignment{}}
 	identity := c.issueIdentity(c.TempDir(), pki.Request{Role: pki.RoleWorker, Name: "worker"})
-	httpClient := &http.Client{Transport: client.NewTransport(identity.ClientTLS(pki.RoleServer))}
 	running.Go(func() {
 		for index := 0; ctx.Err() == nil; index = (index + 1) % len(c.servers) {
-			w.runSession(ctx, twinv1connect.NewWorkerServiceClient(httpClient, "https://"+c.clientConfig.Servers[index]))
+			if stream, err := workerlink.Dial(ctx, c.clientConfig.Servers[index], identity.ClientTLS(pki.RoleServer)); err == nil {
+				w.runSession(ctx, stream)
+			}
 			time.Sleep(10 * time.Millisecond)
 		}
 	})
@@ -54,21 +53,17 @@ func (c *testCluster) startWorker(evaluate evaluateFunc) *fakeWorker {
 	return w
 }
 
-func (w *fakeWorker) runSession(ctx context.Context, service twinv1connect.WorkerServiceClient) {
+func (w *fakeWorker) runSession(ctx context.Context, stream *workerlink.WorkerStream) {
 	var sending sync.WaitGroup
 	defer sending.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream := service.Session(ctx)
-	defer func() { _ = stream.CloseResponse() }()
 	w.assignmentsReceived = 0
 	sending.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-			for _, request := range w.listRequests() {
-				_ = stream.Send(request)
-			}
+			_ = stream.Send(w.listRequests()...)
 		}
-		_ = stream.CloseRequest()
+		stream.Close()
 	})
 	for response, err := stream.Receive(); err == nil; response, err = stream.Receive() {
 		w.handleResponse(response)

@@ -22,6 +22,7 @@ import (
 	"github.com/kobaltline/twin/internal/spec"
 	"github.com/kobaltline/twin/internal/testsupport"
 	"github.com/kobaltline/twin/internal/transport/transporttest"
+	"github.com/kobaltline/twin/internal/workerlink"
 )
 
 // The restart loop leaves no idle interval, over which the GVT of a paced run would jump.
@@ -95,7 +96,9 @@ func (l *fakeLeader) startSibling() *fakeLeader {
 		t: l.t, input: l.input, credentials: l.credentials, address: listener.Addr().String(),
 		responses: make(chan *twinv1.SessionResponse, 100), results: make(chan *twinv1.TaskResult, 100),
 	}
-	_, handler := twinv1connect.NewWorkerServiceHandler(sibling)
+	handler := http.NewServeMux()
+	handler.Handle(twinv1connect.NewWorkerServiceHandler(sibling))
+	handler.HandleFunc(workerlink.Path, sibling.serveSession)
 	config := transporttest.LoadIdentity(l.t, l.credentials[pki.RoleServer]).ServerTLS(pki.RoleWorker)
 	server := &http.Server{Handler: handler, TLSConfig: config, ReadHeaderTimeout: time.Minute}
 	go func() { _ = server.ServeTLS(listener, "", "") }()
@@ -103,15 +106,21 @@ func (l *fakeLeader) startSibling() *fakeLeader {
 	return sibling
 }
 
-func (l *fakeLeader) Session(ctx context.Context, stream *connect.BidiStream[twinv1.SessionRequest, twinv1.SessionResponse]) error {
-	if address := l.redirectTo.Load(); address != nil {
-		return stream.Send(&twinv1.SessionResponse{Message: &twinv1.SessionResponse_Redirect{Redirect: &twinv1.Redirect{LeaderAddress: *address}}})
+func (l *fakeLeader) serveSession(w http.ResponseWriter, r *http.Request) {
+	stream, err := workerlink.Accept(w, r)
+	if err != nil {
+		return
 	}
-	for ctx.Err() == nil {
+	defer stream.Close()
+	address := l.redirectTo.Load()
+	for {
 		request, err := stream.Receive()
 		switch {
 		case err != nil:
-			return err
+			return
+		case address != nil:
+			_ = stream.Send(&twinv1.SessionResponse{Message: &twinv1.SessionResponse_Redirect{Redirect: &twinv1.Redirect{LeaderAddress: *address}}})
+			continue
 		case l.isSilent.Load():
 			continue
 		case request.GetResult() != nil:
@@ -124,7 +133,6 @@ func (l *fakeLeader) Session(ctx context.Context, stream *connect.BidiStream[twi
 			_ = stream.Send(<-l.responses)
 		}
 	}
-	return nil
 }
 
 func (l *fakeLeader) FetchChunk(ctx context.Context, request *connect.Request[twinv1.FetchChunkRequest]) (*connect.Response[twinv1.FetchChunkResponse], error) {

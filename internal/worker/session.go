@@ -5,12 +5,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +21,7 @@ import (
 	"github.com/kobaltline/twin/api/twin/v1/twinv1connect"
 	"github.com/kobaltline/twin/internal/pki"
 	"github.com/kobaltline/twin/internal/snapshot"
+	"github.com/kobaltline/twin/internal/workerlink"
 )
 
 const (
@@ -125,7 +126,7 @@ func (l *leaderLink) maintainSession(ctx context.Context) {
 type session struct {
 	link                 *leaderLink
 	address              string
-	stream               *connect.BidiStreamForClient[twinv1.SessionRequest, twinv1.SessionResponse]
+	stream               *workerlink.WorkerStream
 	assignmentCount      atomic.Uint64
 	unansweredHeartbeats atomic.Int64
 	replies              chan *twinv1.SessionRequest
@@ -134,23 +135,19 @@ type session struct {
 
 // runSession returns whether the server accepted the session, and the cause of its end.
 func (l *leaderLink) runSession(ctx context.Context, address string) (wasAccepted bool, cause error) {
-	// A new transport never reuses a connection that the previous session found dead.
-	transport := newServerTransport(l.identity.ClientTLS(pki.RoleServer))
-	defer transport.CloseIdleConnections()
+	dialContext, cancelDial := context.WithTimeout(ctx, serverTimeout)
+	defer cancelDial()
+	stream, err := workerlink.Dial(dialContext, address, l.identity.ClientTLS(pki.RoleServer))
+	if err != nil {
+		return false, fmt.Errorf("server %s: %w", address, err)
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	s := &session{link: l, address: address, stream: newServerClient(transport, address).Session(ctx), replies: make(chan *twinv1.SessionRequest)}
+	s := &session{link: l, address: address, stream: stream, replies: make(chan *twinv1.SessionRequest)}
 	s.handleResponse = l.owner.newResponseHandler(ctx, s.replies)
-	receiverDone := make(chan struct{})
-	go func() {
-		cancel(s.sendRequests(ctx))
-		_ = s.stream.CloseRequest()
-	}()
-	go func() {
-		defer close(receiverDone)
-		cancel(s.receiveResponses())
-		_ = s.stream.CloseResponse()
-	}()
+	var running sync.WaitGroup
+	running.Go(func() { cancel(s.sendRequests(ctx)) })
+	running.Go(func() { cancel(s.receiveResponses()) })
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
@@ -160,38 +157,44 @@ func (l *leaderLink) runSession(ctx context.Context, address string) (wasAccepte
 			}
 		}
 	}
-	<-receiverDone
+	stream.Close()
+	running.Wait()
 	return l.hasSession.Swap(false), fmt.Errorf("server %s: %w", address, context.Cause(ctx))
 }
 
+// sendRequests makes one write of all that is due. A heartbeat that is due within half its interval joins
+// the write, so a busy worker sends no packet for it.
 func (s *session) sendRequests(ctx context.Context) error {
-	ticker, startTime := time.NewTicker(heartbeatInterval), time.Now()
-	defer ticker.Stop()
-	err := s.sendHeartbeat()
-	for err == nil {
-		for _, result := range s.link.tasks.takeDueResults(startTime) {
-			err = errors.Join(err, s.stream.Send(&twinv1.SessionRequest{Message: &twinv1.SessionRequest_Result{Result: result}}))
+	timer, startTime := time.NewTimer(heartbeatInterval), time.Now()
+	defer timer.Stop()
+	var heartbeatTime time.Time
+	var requests []*twinv1.SessionRequest
+	for {
+		if time.Since(heartbeatTime) >= heartbeatInterval/2 {
+			heartbeatTime, requests = time.Now(), append(requests, s.buildHeartbeatRequest())
+			timer.Reset(heartbeatInterval)
 		}
+		for _, result := range s.link.tasks.takeDueResults(startTime) {
+			requests = append(requests, &twinv1.SessionRequest{Message: &twinv1.SessionRequest_Result{Result: result}})
+		}
+		if err := s.stream.Send(requests...); err != nil {
+			return err
+		}
+		requests = nil
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-s.link.tasks.resultReady:
-		case response := <-s.replies:
-			err = errors.Join(err, s.stream.Send(response))
+		case reply := <-s.replies:
+			requests = append(requests, reply)
 		case <-s.link.heartbeatRequests:
-			ticker.Reset(heartbeatInterval)
-			err = errors.Join(err, s.sendHeartbeat())
-		case <-ticker.C:
-			err = errors.Join(err, s.sendHeartbeat())
+			heartbeatTime = time.Time{}
+		case <-timer.C:
 		}
 	}
-	if errors.Is(err, io.EOF) {
-		<-ctx.Done() // The receiver has the cause, such as a redirect.
-	}
-	return err
 }
 
-func (s *session) sendHeartbeat() error {
+func (s *session) buildHeartbeatRequest() *twinv1.SessionRequest {
 	// The count is read first: every assignment within it is then in the table.
 	assignmentCount := s.assignmentCount.Load()
 	heartbeat := s.link.owner.buildHeartbeat()
@@ -199,7 +202,7 @@ func (s *session) sendHeartbeat() error {
 	for _, held := range s.link.tasks.listTasks() {
 		heartbeat.Tasks = append(heartbeat.Tasks, held.buildProgress(heartbeat.GetAddress()))
 	}
-	return s.stream.Send(&twinv1.SessionRequest{Message: &twinv1.SessionRequest_Heartbeat{Heartbeat: heartbeat}})
+	return &twinv1.SessionRequest{Message: &twinv1.SessionRequest_Heartbeat{Heartbeat: heartbeat}}
 }
 
 func (s *session) receiveResponses() error {

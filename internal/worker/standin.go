@@ -26,9 +26,8 @@ type StandInConfig struct {
 	Servers  []string
 	Identity *pki.Identity
 	Logger   *slog.Logger
-	// MachineCount one-core machines are imitated, each with WorkersPerMachine workers,
-	// of which ActivePerMachine fit in its memory.
-	MachineCount, WorkersPerMachine, ActivePerMachine int
+	// MachineCount one-core machines are imitated, each with WorkersPerMachine workers.
+	MachineCount, WorkersPerMachine int
 	// Speed divides the task durations of the reference fleet.
 	Speed float64
 }
@@ -69,7 +68,7 @@ func (s *standIn) buildHeartbeat() *twinv1.Heartbeat {
 	heartbeat := &twinv1.Heartbeat{
 		Address: s.address, ModelVersion: snapshot.ModelVersion, Cores: 1, MachineCores: 1,
 		CpuSeconds:       time.Duration(s.cpuNanoseconds.Load()).Seconds(),
-		MemoryLimitBytes: DefaultMemoryBytesPerCore, MachineMemoryBytes: uint64(s.config.ActivePerMachine) * DefaultMemoryBytesPerCore,
+		MemoryLimitBytes: DefaultMemoryBytesPerCore, MachineMemoryBytes: 2 * DefaultMemoryBytesPerCore,
 	}
 	for id := range s.snapshotIDs.Range {
 		heartbeat.SnapshotIds = append(heartbeat.SnapshotIds, id.(string))

@@ -87,7 +87,7 @@ func (t *task) buildProgress(ownAddress string) *twinv1.TaskProgress {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	progress := &twinv1.TaskProgress{
-		Task:              t.assignment.GetTask(),
+		Task:              &twinv1.TaskIdentity{Id: t.assignment.GetTask().GetId(), Kind: t.assignment.GetTask().GetKind()},
 		ElapsedSeconds:    time.Since(t.startTime).Seconds(),
 		RunsCompleted:     t.completedRunCount,
 		Finished:          t.result != nil,

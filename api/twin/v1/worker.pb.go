@@ -195,7 +195,10 @@ func (FailureKind) EnumDescriptor() ([]byte, []int) {
 	return file_twin_v1_worker_proto_rawDescGZIP(), []int{2}
 }
 
-// SessionRequest is a message from a worker to the leader.
+// SessionRequest is a message from a worker to the leader. A session is an upgraded
+// HTTP connection that carries size-delimited messages (package workerlink). Its first
+// request is a heartbeat. A server that does not lead sends a Redirect, and one that
+// stops leading ends the session. Tasks keep running while the worker has no session.
 type SessionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Message:
@@ -2204,9 +2207,8 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x16FAILURE_KIND_PERMANENT\x10\x02\x12!\n" +
 	"\x1dFAILURE_KIND_CONTROLLER_FAULT\x10\x03\x12,\n" +
 	"(FAILURE_KIND_NONDETERMINISTIC_CONTROLLER\x10\x04\x12\x19\n" +
-	"\x15FAILURE_KIND_CANCELED\x10\x052\x98\x01\n" +
-	"\rWorkerService\x12@\n" +
-	"\aSession\x12\x17.twin.v1.SessionRequest\x1a\x18.twin.v1.SessionResponse(\x010\x01\x12E\n" +
+	"\x15FAILURE_KIND_CANCELED\x10\x052V\n" +
+	"\rWorkerService\x12E\n" +
 	"\n" +
 	"FetchChunk\x12\x1a.twin.v1.FetchChunkRequest\x1a\x1b.twin.v1.FetchChunkResponseB/Z-github.com/kobaltline/twin/api/twin/v1;twinv1b\x06proto3"
 
@@ -2277,12 +2279,10 @@ var file_twin_v1_worker_proto_depIdxs = []int32{
 	20, // 21: twin.v1.TaskResult.failure:type_name -> twin.v1.TaskFailure
 	2,  // 22: twin.v1.TaskFailure.kind:type_name -> twin.v1.FailureKind
 	22, // 23: twin.v1.AnalysisRequest.analysis:type_name -> twin.v1.Analysis
-	3,  // 24: twin.v1.WorkerService.Session:input_type -> twin.v1.SessionRequest
-	24, // 25: twin.v1.WorkerService.FetchChunk:input_type -> twin.v1.FetchChunkRequest
-	4,  // 26: twin.v1.WorkerService.Session:output_type -> twin.v1.SessionResponse
-	25, // 27: twin.v1.WorkerService.FetchChunk:output_type -> twin.v1.FetchChunkResponse
-	26, // [26:28] is the sub-list for method output_type
-	24, // [24:26] is the sub-list for method input_type
+	24, // 24: twin.v1.WorkerService.FetchChunk:input_type -> twin.v1.FetchChunkRequest
+	25, // 25: twin.v1.WorkerService.FetchChunk:output_type -> twin.v1.FetchChunkResponse
+	25, // [25:26] is the sub-list for method output_type
+	24, // [24:25] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name

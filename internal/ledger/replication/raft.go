@@ -31,6 +31,8 @@ const (
 	maxUncommittedBytes = 32 << 20
 	maxInflightBytes    = 16 << 20
 	maxInflightMessages = 256
+	// maxAppliedBytes bounds the entries that one advance applies, while no message is sent or handled.
+	maxAppliedBytes = 128 << 10
 )
 
 // electionTimer replaces the election timer of etcd raft, whose jitter cannot be seeded. Only a
@@ -83,6 +85,7 @@ func (r *replica) restartRaft() (err error) {
 		Storage:                   raftStorage{Store: r.store, voters: voters},
 		Applied:                   r.store.GetApplied().Index,
 		MaxSizePerMsg:             r.maxBatchBytes,
+		MaxCommittedSizePerReady:  min(r.maxBatchBytes, maxAppliedBytes),
 		MaxUncommittedEntriesSize: maxUncommittedBytes,
 		MaxInflightMsgs:           maxInflightMessages,
 		MaxInflightBytes:          maxInflightBytes,

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"iter"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -19,6 +20,8 @@ type TableSet [256]bool
 type Reader struct {
 	source pebble.Reader
 	err    error
+	// absentKeys holds encoded keys that source is known to lack.
+	absentKeys map[string]bool
 }
 
 func encodeStateKey(table Table, key string) []byte {
@@ -48,6 +51,9 @@ func (r *Reader) Get(table Table, key string) ([]byte, bool) {
 }
 
 func (r *Reader) getRaw(key []byte) ([]byte, bool) {
+	if r.absentKeys[string(key)] {
+		return nil, false
+	}
 	value, closer, err := r.source.Get(key)
 	if err != nil {
 		if !errors.Is(err, pebble.ErrNotFound) {
@@ -93,14 +99,43 @@ func (r *Reader) scanRaw(bounds *pebble.IterOptions) iter.Seq2[[]byte, []byte] {
 // Batch is the atomic update of one command. Its reads observe its writes.
 type Batch struct {
 	Reader
-	writes  *pebble.Batch
-	changed *TableSet
+	// committed is the state without the batch.
+	committed pebble.Reader
+	writes    *pebble.Batch
+	changed   *TableSet
+}
+
+// PrefetchAbsence looks keys up on several cores, so that Get is immediate for those that do not
+// exist. Such a lookup passes through every level of the database. It must precede the batch's writes.
+func (b *Batch) PrefetchAbsence(table Table, keys []string) {
+	const keysPerGoroutine = 16
+	if len(keys) <= keysPerGoroutine || !b.writes.Empty() {
+		return
+	}
+	isAbsent := make([]bool, len(keys))
+	var lookups sync.WaitGroup
+	for start := 0; start < len(keys); start += keysPerGoroutine {
+		lookups.Go(func() {
+			reader := Reader{source: b.committed}
+			for index := start; index < min(len(keys), start+keysPerGoroutine); index++ {
+				_, found := reader.Get(table, keys[index])
+				isAbsent[index] = !found && reader.err == nil
+			}
+		})
+	}
+	lookups.Wait()
+	b.absentKeys = make(map[string]bool, len(keys))
+	for index, key := range keys {
+		b.absentKeys[string(encodeStateKey(table, key))] = isAbsent[index]
+	}
 }
 
 // Set stores value under key.
 func (b *Batch) Set(table Table, key string, value []byte) {
 	b.changed[table] = true
-	b.Fail(b.writes.Set(encodeStateKey(table, key), value, nil))
+	encodedKey := encodeStateKey(table, key)
+	delete(b.absentKeys, string(encodedKey))
+	b.Fail(b.writes.Set(encodedKey, value, nil))
 }
 
 // Delete removes key.

@@ -33,8 +33,6 @@ const (
 // reflection-formatted method names, remove the leading slash and convert the remaining slash to a
 // period.
 const (
-	// WorkerServiceSessionProcedure is the fully-qualified name of the WorkerService's Session RPC.
-	WorkerServiceSessionProcedure = "/twin.v1.WorkerService/Session"
 	// WorkerServiceFetchChunkProcedure is the fully-qualified name of the WorkerService's FetchChunk
 	// RPC.
 	WorkerServiceFetchChunkProcedure = "/twin.v1.WorkerService/FetchChunk"
@@ -42,10 +40,6 @@ const (
 
 // WorkerServiceClient is a client for the twin.v1.WorkerService service.
 type WorkerServiceClient interface {
-	// Session connects one worker to the leader. The first request is a
-	// heartbeat. A server that does not lead, or stops leading, sends a Redirect
-	// and ends the stream. Tasks keep running while the worker has no session.
-	Session(context.Context) *connect.BidiStreamForClient[v1.SessionRequest, v1.SessionResponse]
 	// FetchChunk returns one content-addressed blob: a snapshot manifest, a
 	// snapshot chunk or a controller executable. Followers answer it too.
 	FetchChunk(context.Context, *connect.Request[v1.FetchChunkRequest]) (*connect.Response[v1.FetchChunkResponse], error)
@@ -62,12 +56,6 @@ func NewWorkerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 	baseURL = strings.TrimRight(baseURL, "/")
 	workerServiceMethods := v1.File_twin_v1_worker_proto.Services().ByName("WorkerService").Methods()
 	return &workerServiceClient{
-		session: connect.NewClient[v1.SessionRequest, v1.SessionResponse](
-			httpClient,
-			baseURL+WorkerServiceSessionProcedure,
-			connect.WithSchema(workerServiceMethods.ByName("Session")),
-			connect.WithClientOptions(opts...),
-		),
 		fetchChunk: connect.NewClient[v1.FetchChunkRequest, v1.FetchChunkResponse](
 			httpClient,
 			baseURL+WorkerServiceFetchChunkProcedure,
@@ -79,13 +67,7 @@ func NewWorkerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // workerServiceClient implements WorkerServiceClient.
 type workerServiceClient struct {
-	session    *connect.Client[v1.SessionRequest, v1.SessionResponse]
 	fetchChunk *connect.Client[v1.FetchChunkRequest, v1.FetchChunkResponse]
-}
-
-// Session calls twin.v1.WorkerService.Session.
-func (c *workerServiceClient) Session(ctx context.Context) *connect.BidiStreamForClient[v1.SessionRequest, v1.SessionResponse] {
-	return c.session.CallBidiStream(ctx)
 }
 
 // FetchChunk calls twin.v1.WorkerService.FetchChunk.
@@ -95,10 +77,6 @@ func (c *workerServiceClient) FetchChunk(ctx context.Context, req *connect.Reque
 
 // WorkerServiceHandler is an implementation of the twin.v1.WorkerService service.
 type WorkerServiceHandler interface {
-	// Session connects one worker to the leader. The first request is a
-	// heartbeat. A server that does not lead, or stops leading, sends a Redirect
-	// and ends the stream. Tasks keep running while the worker has no session.
-	Session(context.Context, *connect.BidiStream[v1.SessionRequest, v1.SessionResponse]) error
 	// FetchChunk returns one content-addressed blob: a snapshot manifest, a
 	// snapshot chunk or a controller executable. Followers answer it too.
 	FetchChunk(context.Context, *connect.Request[v1.FetchChunkRequest]) (*connect.Response[v1.FetchChunkResponse], error)
@@ -111,12 +89,6 @@ type WorkerServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewWorkerServiceHandler(svc WorkerServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	workerServiceMethods := v1.File_twin_v1_worker_proto.Services().ByName("WorkerService").Methods()
-	workerServiceSessionHandler := connect.NewBidiStreamHandler(
-		WorkerServiceSessionProcedure,
-		svc.Session,
-		connect.WithSchema(workerServiceMethods.ByName("Session")),
-		connect.WithHandlerOptions(opts...),
-	)
 	workerServiceFetchChunkHandler := connect.NewUnaryHandler(
 		WorkerServiceFetchChunkProcedure,
 		svc.FetchChunk,
@@ -125,8 +97,6 @@ func NewWorkerServiceHandler(svc WorkerServiceHandler, opts ...connect.HandlerOp
 	)
 	return "/twin.v1.WorkerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
-		case WorkerServiceSessionProcedure:
-			workerServiceSessionHandler.ServeHTTP(w, r)
 		case WorkerServiceFetchChunkProcedure:
 			workerServiceFetchChunkHandler.ServeHTTP(w, r)
 		default:
@@ -137,10 +107,6 @@ func NewWorkerServiceHandler(svc WorkerServiceHandler, opts ...connect.HandlerOp
 
 // UnimplementedWorkerServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedWorkerServiceHandler struct{}
-
-func (UnimplementedWorkerServiceHandler) Session(context.Context, *connect.BidiStream[v1.SessionRequest, v1.SessionResponse]) error {
-	return connect.NewError(connect.CodeUnimplemented, errors.New("twin.v1.WorkerService.Session is not implemented"))
-}
 
 func (UnimplementedWorkerServiceHandler) FetchChunk(context.Context, *connect.Request[v1.FetchChunkRequest]) (*connect.Response[v1.FetchChunkResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twin.v1.WorkerService.FetchChunk is not implemented"))
