@@ -12,8 +12,12 @@ import (
 	"github.com/kobaltline/twin/internal/sim"
 )
 
-// A partition is overloaded if it exceeds the balanced load by that load over overloadDivisor.
-const overloadDivisor = 4
+const (
+	// A partition is overloaded if it exceeds the balanced load by that load over overloadDivisor.
+	overloadDivisor = 4
+	// Reassign leaves at most one in this many partitions nearly empty.
+	partitionsPerEmptied = 32
+)
 
 // Assign returns the partition index of each LP. costs holds the measured cost of
 // each LP; if it is nil, the model's estimates are used. The result is a
@@ -36,54 +40,50 @@ func assignAll(partitionCount int, costs []int64) []int {
 	for id := range ids {
 		ids[id] = sim.LPID(id)
 	}
-	sortByCost(ids, costs)
-	assignInOrder(assignment, make([]int64, partitionCount), ids, costs)
+	assignByCost(assignment, make([]int64, partitionCount), ids, costs)
 	return assignment
 }
 
-// sortByCost puts the costliest LP first.
-func sortByCost(ids []sim.LPID, costs []int64) {
+// assignByCost gives each of ids, the costliest first, to the least loaded partition, and updates loads.
+func assignByCost(assignment []int, loads []int64, ids []sim.LPID, costs []int64) {
 	slices.SortFunc(ids, func(left, right sim.LPID) int {
 		return cmp.Or(cmp.Compare(costs[right], costs[left]), cmp.Compare(left, right))
 	})
-}
-
-// assignInOrder gives each of ids to the least loaded partition, and updates loads.
-func assignInOrder(assignment []int, loads []int64, ids []sim.LPID, costs []int64) {
 	for _, id := range ids {
 		assignment[id] = slices.Index(loads, slices.Min(loads))
 		loads[assignment[id]] += max(costs[id], 1)
 	}
 }
 
-// Reassign balances costs over partitionCount partitions. It moves only the costliest LPs of
-// overloaded partitions and the LPs of partitions that no longer exist, which keeps the
-// assignment cheap to compute and to transmit. If partitions were added, or those moves leave
-// one overloaded, it assigns all LPs as Assign does.
+// Reassign balances costs over partitionCount partitions. If possible it moves only the LPs of
+// partitions that are overloaded or no longer exist, which keeps a large assignment cheap to
+// compute and to transmit. Otherwise it assigns all LPs as Assign does.
+//
+// An overloaded partition gets back only an equal share of its LPs: the costs of LPs that have
+// just turned hot are underestimates, and must not add up in one partition.
 func Reassign(previous []int, partitionCount int, costs []int64) []int {
-	if len(previous) == 0 || slices.Max(previous) < partitionCount-1 {
+	if len(previous) == 0 || partitionCount < partitionsPerEmptied || slices.Max(previous) < partitionCount-1 {
 		return assignAll(partitionCount, costs)
 	}
 	loads := sumByPartition(previous, slices.Max(previous)+1, costs)[:partitionCount]
 	balancedLoad := max(sumValues(costs)/int64(partitionCount), slices.Max(costs))
 	maxLoad := balancedLoad + balancedLoad/overloadDivisor
-	var candidates, moved []sim.LPID
+	var moved []sim.LPID
 	for id, partition := range previous {
 		if partition >= partitionCount || loads[partition] > maxLoad {
-			candidates = append(candidates, sim.LPID(id))
+			moved = append(moved, sim.LPID(id))
 		}
 	}
-	sortByCost(candidates, costs)
-	for _, id := range candidates {
-		if partition := previous[id]; partition >= partitionCount {
-			moved = append(moved, id)
-		} else if loads[partition] > balancedLoad {
-			moved = append(moved, id)
-			loads[partition] -= costs[id]
+	emptiedCount, medianLoad := 0, slices.Sorted(slices.Values(loads))[partitionCount/2]
+	for partition, load := range loads {
+		if load > maxLoad {
+			loads[partition] = medianLoad
+			emptiedCount++
 		}
 	}
 	assignment := slices.Clone(previous)
-	if assignInOrder(assignment, loads, moved, costs); slices.Max(loads) > maxLoad {
+	assignByCost(assignment, loads, moved, costs)
+	if emptiedCount*partitionsPerEmptied > partitionCount || slices.Max(loads) > maxLoad {
 		return assignAll(partitionCount, costs)
 	}
 	return assignment

@@ -45,8 +45,8 @@ func TestAssignUsesBlocksWithoutHints(t *testing.T) {
 func TestReassignBalancesAnyPreviousAssignment(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		costs := rapid.SliceOfN(rapid.Int64Range(1, 1e9), 1, 300).Draw(t, "costs")
-		previous := assignBlocks(len(costs), rapid.IntRange(1, 20).Draw(t, "previousCount"))
-		partitionCount := rapid.IntRange(1, 20).Draw(t, "partitionCount")
+		previous := assignBlocks(len(costs), rapid.IntRange(1, 80).Draw(t, "previousCount"))
+		partitionCount := rapid.IntRange(1, 80).Draw(t, "partitionCount")
 		findMaxLoad := func(assignment []int) int64 { return slices.Max(sumByPartition(assignment, partitionCount, costs)) }
 		limit := findMaxLoad(assignAll(partitionCount, costs)) * (overloadDivisor + 1) / overloadDivisor
 		if load := findMaxLoad(Reassign(previous, partitionCount, costs)); load > limit {
@@ -56,9 +56,10 @@ func TestReassignBalancesAnyPreviousAssignment(t *testing.T) {
 }
 
 func TestReassignMovesOnlyHotAndOrphanedLPs(t *testing.T) {
-	previous, costs := assignBlocks(1000, 10), slices.Concat(slices.Repeat([]int64{100}, 100), slices.Repeat([]int64{1}, 900))
-	assignment := Reassign(previous, 9, costs)
-	if !slices.Equal(assignment[100:900], previous[100:900]) || slices.Max(assignment) != 8 || slices.Max(assignment[:100]) != 8 {
+	previous, costs := assignBlocks(5000, 50), slices.Concat(slices.Repeat([]int64{20}, 100), slices.Repeat([]int64{1}, 4900))
+	assignment := Reassign(previous, 49, costs)
+	maxHotLoad := slices.Max(sumByPartition(assignment[:100], 49, costs))
+	if !slices.Equal(assignment[100:4900], previous[100:4900]) || slices.Max(assignment) != 48 || maxHotLoad > 3*20 {
 		t.Errorf("assignment is %v, expected only the first and the last 100 LPs to move", assignment)
 	}
 }

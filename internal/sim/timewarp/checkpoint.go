@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	checkpointVersion = 1
+	checkpointVersion = 2
 	// maxCutRounds bounds how far a cut is ahead of GVT, in advances of the latest round.
 	maxCutRounds = 4
 )
@@ -25,6 +25,9 @@ type Checkpoint struct {
 	// encodedEvents holds a reader of each part's events, which would be four times as large if decoded.
 	encodedEvents []wire.Reader
 	sizeBytes     int
+	// window is the median of the partitions' optimism windows. A resumed run would otherwise spend
+	// about 40 GVT rounds on growing its windows again.
+	window sim.Time
 	// omittedLPCount is positive only in a slice of a checkpoint.
 	omittedLPCount int
 }
@@ -86,7 +89,7 @@ func (p *Partition) takeCheckpoint() error {
 
 func (p *Partition) encodeCheckpointPart(cutTime sim.Time) []byte {
 	var part []byte
-	for _, value := range []int64{int64(cutTime), int64(p.index), int64(len(p.peers)), int64(len(p.lps))} {
+	for _, value := range []int64{int64(cutTime), int64(p.index), int64(len(p.peers)), int64(p.throttle.window), int64(len(p.lps))} {
 		part = wire.AppendUint(part, value)
 	}
 	for index := range p.lps {
@@ -136,6 +139,7 @@ func DecodeCheckpoint(parts [][]byte) (*Checkpoint, error) {
 		return nil, errors.New("checkpoint has no parts")
 	}
 	checkpoint, seen, lpCounts, totalLPCount := &Checkpoint{}, make([]bool, len(parts)), make([]int, len(parts)), 0
+	windows := make([]sim.Time, len(parts))
 	for position, part := range parts {
 		reader, err := wire.Open(part, checkpointVersion)
 		if err != nil {
@@ -146,12 +150,14 @@ func DecodeCheckpoint(parts [][]byte) (*Checkpoint, error) {
 			return nil, fmt.Errorf("checkpoint part of partition %d of %d at time %d does not complete a set of %d parts",
 				index, count, cutTime, len(parts))
 		}
-		checkpoint.Time, seen[index], lpCounts[position] = cutTime, true, reader.ReadCount(sim.SnapshotHeaderSize)
+		checkpoint.Time, seen[index] = cutTime, true
+		windows[position], lpCounts[position] = sim.ReadTime(&reader), reader.ReadCount(sim.SnapshotHeaderSize)
 		checkpoint.encodedEvents = append(checkpoint.encodedEvents, reader)
 		checkpoint.sizeBytes += len(part)
 		totalLPCount += lpCounts[position]
 	}
-	checkpoint.lps = make([]lpCheckpoint, totalLPCount)
+	slices.Sort(windows)
+	checkpoint.window, checkpoint.lps = windows[len(windows)/2], make([]lpCheckpoint, totalLPCount)
 	hasLP := make([]bool, totalLPCount)
 	for position, lpCount := range lpCounts {
 		reader := &checkpoint.encodedEvents[position]
@@ -232,5 +238,7 @@ func (p *Partition) restoreCheckpoint(checkpoint *Checkpoint) error {
 		}
 	}
 	p.gvt.bounds.minimum = checkpoint.Time
+	// A new throttle doubles an efficient window, so it starts from half.
+	p.throttle.window = min(max(p.throttle.window, checkpoint.window/2), p.throttle.maxWindow)
 	return nil
 }

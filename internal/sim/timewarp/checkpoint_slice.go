@@ -10,7 +10,7 @@ import (
 	"github.com/kobaltline/twin/internal/sim/wire"
 )
 
-const checkpointSliceVersion = 1
+const checkpointSliceVersion = 2
 
 // EncodeSlices encodes, for each of sliceCount processes, what it needs to resume the LPs that
 // sliceByLP gives it: their states and the events that they receive.
@@ -21,8 +21,8 @@ func (c *Checkpoint) EncodeSlices(model *sim.Model, sliceByLP []int, sliceCount 
 	}
 	for slice, lpCount := range lpCounts {
 		expectedBytes := c.sizeBytes * lpCount / max(len(c.lps), 1)
-		buffer := make([]byte, 0, expectedBytes+expectedBytes/8)
-		encoded[slice] = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, c.Time), len(c.lps)-lpCount), lpCount)
+		buffer := wire.AppendUint(make([]byte, 0, expectedBytes+expectedBytes/8), c.Time)
+		encoded[slice] = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, c.window), len(c.lps)-lpCount), lpCount)
 	}
 	for id, slice := range sliceByLP {
 		encoded[slice] = c.lps[id].appendTo(encoded[slice])
@@ -55,7 +55,7 @@ func DecodeCheckpointSlice(data []byte) (*Checkpoint, error) {
 	if err != nil {
 		return nil, fmt.Errorf("checkpoint slice: %w", err)
 	}
-	checkpoint := &Checkpoint{Time: sim.ReadTime(&reader), omittedLPCount: int(reader.ReadBounded(math.MaxInt32))}
+	checkpoint := &Checkpoint{Time: sim.ReadTime(&reader), window: sim.ReadTime(&reader), omittedLPCount: int(reader.ReadBounded(math.MaxInt32))}
 	checkpoint.lps = make([]lpCheckpoint, reader.ReadCount(sim.SnapshotHeaderSize))
 	for index := range checkpoint.lps {
 		checkpoint.lps[index] = readLPCheckpoint(&reader)

@@ -60,7 +60,7 @@ func TestRunsResumeFromCheckpointSlices(t *testing.T) {
 func FuzzDecodeCheckpointSlice(f *testing.F) {
 	f.Add([]byte{5, 0, 0})
 	f.Fuzz(func(t *testing.T, body []byte) {
-		slice, err := timewarp.DecodeCheckpointSlice(wire.Seal(body, 1))
+		slice, err := timewarp.DecodeCheckpointSlice(wire.Seal(body, 2))
 		if err == nil && len(slice.ListEventCounts()) > len(body) {
 			t.Errorf("slice has more LPs than its %d bytes", len(body))
 		}

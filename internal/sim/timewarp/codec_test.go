@@ -52,7 +52,7 @@ func FuzzDecodeCheckpoint(f *testing.F) {
 	parts := takeCheckpoints(f)[2]
 	f.Add(parts[0][:len(parts[0])-sealBytes])
 	f.Fuzz(func(t *testing.T, body []byte) {
-		checkpoint, err := timewarp.DecodeCheckpoint([][]byte{wire.Seal(slices.Clone(body), 1), parts[1]})
+		checkpoint, err := timewarp.DecodeCheckpoint([][]byte{wire.Seal(slices.Clone(body), 2), parts[1]})
 		if err != nil {
 			return
 		}
