@@ -85,7 +85,8 @@ func (d *driver) observeProgress() {
 	partition.stats.MaxGVTStallNanoseconds = max(partition.stats.MaxGVTStallNanoseconds, int64(now-d.lastAdvance))
 	d.lastGVT, d.lastAdvance = partition.GVT(), now
 	if partition.cutTime != sim.Never {
-		d.lastCheckpoint = now
+		// The interval counts from the request, but half of it follows even a slow checkpoint.
+		d.lastCheckpoint = max(d.lastCheckpoint, now-d.options.CheckpointInterval/2)
 	} else if partition.index == 0 && d.isCheckpointDue(now) {
 		d.lastCheckpoint = now
 		partition.RequestCheckpoint()
