@@ -27,6 +27,8 @@ type affinityGroup struct {
 	hash      uint64
 	holdings  []*holding
 	lastStart time.Time
+	// fullIn is the last placement that found no spare slot for the group.
+	fullIn *placement
 	// prewarm is the task that computes only the control run, or nil.
 	prewarm *task
 }

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/peertree"
@@ -15,27 +16,29 @@ const (
 )
 
 // sendAssignments sends the attempts that one step started. The cluster's idle
-// cores are shared among all running attempts by predicted cost.
+// cores are shared among all running attempts by predicted cost; each takes its share only on its own machine.
 func (s *Scheduler) sendAssignments(started []*attempt) {
 	if len(started) == 0 {
 		return
 	}
-	idleCoreCount, runningSeconds := 0, 0.0
+	idleCoreCount := 0
 	for _, w := range s.workers {
 		w.idleCores = 0
-		if w.takesTasks() && !w.speed.isSlow {
+		if w.isResponsive() {
 			w.idleCores = max(0, w.countCores()-max(w.usedSlots[coreSlot], int(w.heartbeat.GetRunningPartitions())))
 		}
 		idleCoreCount += w.idleCores
-		for _, a := range w.attempts {
-			runningSeconds += a.task.predictSeconds(a.isWarm)
-		}
 	}
+	getRunningSeconds := sync.OnceValue(s.predictRunningSeconds)
 	for _, a := range started {
-		coreBudget := int(float64(idleCoreCount) * a.task.predictSeconds(a.isWarm) / runningSeconds)
+		takenCount := 0
 		takeIdleCores := func(w *worker) uint32 {
-			count := min(coreBudget, w.idleCores)
-			coreBudget, w.idleCores = coreBudget-count, w.idleCores-count
+			if w.idleCores == 0 || !peertree.IsSameMachine(w.address, a.worker.address) {
+				return 0
+			}
+			coreBudget := int(float64(idleCoreCount) * a.task.predictSeconds(a.isWarm) / getRunningSeconds())
+			count := min(coreBudget-takenCount, w.idleCores)
+			takenCount, w.idleCores = takenCount+count, w.idleCores-count
 			return uint32(count)
 		}
 		assignment := s.buildAssignment(a.task, a.worker)
@@ -49,6 +52,16 @@ func (s *Scheduler) sendAssignments(started []*attempt) {
 			s.counters.ColdAssignments++
 		}
 	}
+}
+
+// predictRunningSeconds returns the cost of all running attempts.
+func (s *Scheduler) predictRunningSeconds() (seconds float64) {
+	for _, w := range s.workers {
+		for _, a := range w.attempts {
+			seconds += a.task.predictSeconds(a.isWarm)
+		}
+	}
+	return seconds
 }
 
 func (s *Scheduler) buildAssignment(t *task, w *worker) *twinv1.Assignment {

@@ -45,17 +45,17 @@ func (t *task) isDifferential() bool {
 
 // fillSpareSlots starts differential tasks that got no core on workers that have their control run.
 func (p *placement) fillSpareSlots() {
-	isFull, cursors := map[*affinityGroup]bool{}, map[*snapshotAffinity]int{}
+	cursors := map[*snapshotAffinity]int{}
 	for _, f := range slices.SortedStableFunc(slices.Values(p.scheduler.flows), compareFlows) {
 		for index := 0; index < min(len(f.queue), maxDeferredTasks); index++ {
 			t := f.queue[index]
-			if !t.isDifferential() || isFull[t.group] || t.lastFailedWorker != nil || t.readyAt.After(p.now) {
+			if t.group.fullIn == p || !t.isDifferential() || t.lastFailedWorker != nil || t.readyAt.After(p.now) {
 				continue
 			}
 			if p.startTask(t, p.findSpareSlot(t, cursors)) {
 				index--
 			} else {
-				isFull[t.group] = true
+				t.group.fullIn = p
 			}
 		}
 	}

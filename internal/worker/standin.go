@@ -107,8 +107,10 @@ func (s *standIn) imitateTask(ctx context.Context, current *task) (*twinv1.TaskR
 		return nil, retryableError{errors.New("a stand-in worker accepts only the changes of twin bench load")}
 	}
 	seconds := drawCandidateSeconds(identity, change)
-	if _, isHeld := s.controlRuns.Swap(identity.GetSnapshotId()+identity.GetScenarioDigest(), true); !isHeld {
-		seconds += drawControlSeconds(current.assignment)
+	if current.assignment.GetControlHolder() == "" {
+		if _, isHeld := s.controlRuns.Swap(identity.GetSnapshotId()+identity.GetScenarioDigest(), true); !isHeld {
+			seconds += drawControlSeconds(current.assignment)
+		}
 	}
 	if err := occupyCore(ctx, current.account, time.Duration(seconds/s.config.Speed*float64(time.Second))); err != nil || change == nil {
 		return &twinv1.TaskResult{}, err
