@@ -1,15 +1,23 @@
 package client
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
+	"os"
+	"sync"
 	"time"
 )
 
 const (
 	dialTimeout      = time.Second
 	handshakeTimeout = 2 * time.Second
+	// Every request that finds no connection would dial its own, thousands at once after a leader
+	// change. net/http counts an HTTP/2 connection toward this bound only until it is full.
+	maxConcurrentDials = 4
+	// timeoutRetention is how long a dial's timeout also fails the dials that were queued behind it.
+	timeoutRetention = 200 * time.Millisecond
 	// A connection that receives nothing for pingInterval is pinged, and is closed
 	// after pingTimeout more, so a silent peer fails its requests within 2 s.
 	pingInterval = 400 * time.Millisecond
@@ -21,12 +29,48 @@ const (
 // peer during a long request.
 func NewTransport(tlsConfig *tls.Config) *http.Transport {
 	return &http.Transport{
-		TLSClientConfig:     tlsConfig,
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
-		TLSHandshakeTimeout: handshakeTimeout,
-		IdleConnTimeout:     idleTimeout,
-		ForceAttemptHTTP2:   true,
-		DisableCompression:  true,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
+		DialTLSContext:     (&dialer{tlsConfig: tlsConfig}).dialServer,
+		MaxConnsPerHost:    maxConcurrentDials,
+		IdleConnTimeout:    idleTimeout,
+		ForceAttemptHTTP2:  true,
+		DisableCompression: true,
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
 	}
+}
+
+type dialer struct {
+	tlsConfig *tls.Config
+	// timeouts maps an address to the error of a dial that timed out within timeoutRetention.
+	timeouts sync.Map
+}
+
+func (d *dialer) dialServer(ctx context.Context, network, address string) (net.Conn, error) {
+	if err, found := d.timeouts.Load(address); found {
+		return nil, err.(error)
+	}
+	connection, err := d.connectTLS(ctx, network, address)
+	if os.IsTimeout(err) {
+		d.timeouts.Store(address, err)
+		time.AfterFunc(timeoutRetention, func() { d.timeouts.Delete(address) })
+	}
+	return connection, err
+}
+
+func (d *dialer) connectTLS(ctx context.Context, network, address string) (net.Conn, error) {
+	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	config := d.tlsConfig.Clone()
+	config.ServerName, _, _ = net.SplitHostPort(address)
+	if len(config.NextProtos) == 0 {
+		config.NextProtos = []string{"h2", "http/1.1"}
+	}
+	connection := tls.Client(socket, config)
+	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout)) // Fails only on a closed socket, as the handshake then does.
+	if err := connection.HandshakeContext(ctx); err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	return connection, socket.SetDeadline(time.Time{})
 }

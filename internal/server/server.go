@@ -118,7 +118,7 @@ func newPeerClient(identity *pki.Identity) *http.Client {
 	transport := client.NewTransport(tlsConfig)
 	transport.Protocols = new(http.Protocols)
 	transport.Protocols.SetHTTP1(true)
-	transport.MaxIdleConnsPerHost = peerConnectionCount
+	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = 0, peerConnectionCount
 	return &http.Client{Transport: transport}
 }
 
