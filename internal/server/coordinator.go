@@ -57,6 +57,7 @@ func newCoordinator(term context.Context, s *Server) *coordinator {
 // run returns when the term has ended.
 func (c *coordinator) run() {
 	defer c.background.Wait()
+	c.background.Go(c.runScheduler)
 	// Workers connect only once every unfinished rehearsal is loaded, since the
 	// scheduler cancels the running tasks that it does not know.
 	err := c.retryLedger(func(ctx context.Context) error {
@@ -68,10 +69,10 @@ func (c *coordinator) run() {
 	if err != nil {
 		return
 	}
+	c.stepScheduler() // Queuing a long backlog must not delay the answers to the first heartbeats.
 	c.coordinator.Store(c)
 	c.leaderChanges.notifyAll()
 	defer c.coordinator.Store(nil)
-	c.background.Go(c.runScheduler)
 	c.background.Go(c.followRehearsals)
 	c.background.Go(c.runPrewarmer)
 	c.background.Go(c.runAuditor)

@@ -55,6 +55,11 @@ func (s *Server) followLeadership(ctx context.Context) {
 // findLeader returns this server's coordinator, or else the address of the
 // leader. Both are zero if there is no leader within leaderWaitTimeout.
 func (s *Server) findLeader(ctx context.Context) (*coordinator, string) {
+	return s.findLeaderExcept(ctx, "")
+}
+
+// findLeaderExcept is findLeader that does not count another server at excludedAddress as the leader.
+func (s *Server) findLeaderExcept(ctx context.Context, excludedAddress string) (*coordinator, string) {
 	ctx, cancel := context.WithTimeout(ctx, leaderWaitTimeout)
 	defer cancel()
 	for {
@@ -62,7 +67,7 @@ func (s *Server) findLeader(ctx context.Context) (*coordinator, string) {
 		if c := s.coordinator.Load(); c != nil && c.term.Err() == nil {
 			return c, ""
 		}
-		if leader := s.ledger.GetStatus().Leader; leader != "" && leader != s.config.Address {
+		if leader := s.ledger.GetStatus().Leader; leader != "" && leader != s.config.Address && leader != excludedAddress {
 			return nil, leader
 		}
 		select {

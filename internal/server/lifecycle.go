@@ -1,11 +1,15 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
+	"runtime"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/ledger"
@@ -49,13 +53,15 @@ func (c *coordinator) syncRehearsals() error {
 		ids = view.ListUnfinishedIDs()
 		return nil
 	})
+	var loads errgroup.Group
+	loads.SetLimit(runtime.GOMAXPROCS(0))
 	for _, id := range ids {
-		if ended[id] == nil && err == nil {
-			err = c.loadRehearsal(id)
+		if ended[id] == nil {
+			loads.Go(func() error { return c.loadRehearsal(id) })
 		}
 		delete(ended, id)
 	}
-	if err != nil {
+	if err := cmp.Or(err, loads.Wait()); err != nil {
 		return err
 	}
 	for id := range ended {

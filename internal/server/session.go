@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -68,11 +69,12 @@ func (s *Server) serveWorker(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer stream.Close()
-	c, leader := s.findLeader(r.Context())
+	c, leader := s.findLeaderExcept(r.Context(), r.Header.Get(workerlink.UnreachableHeader))
 	if c != nil {
 		c.serveSession(stream)
 		return
 	}
+	leader = cmp.Or(leader, s.ledger.GetStatus().Leader)
 	// The worker treats a lost Redirect as one without an address.
 	_ = stream.Send(&twinv1.SessionResponse{Message: &twinv1.SessionResponse_Redirect{Redirect: &twinv1.Redirect{LeaderAddress: leader}}})
 	// Closing a socket with unread data would reset the connection, and could discard the Redirect.

@@ -39,7 +39,7 @@ func (c *testCluster) startWorker(evaluate evaluateFunc) *fakeWorker {
 	identity := c.issueIdentity(c.TempDir(), pki.Request{Role: pki.RoleWorker, Name: "worker"})
 	running.Go(func() {
 		for index := 0; ctx.Err() == nil; index = (index + 1) % len(c.servers) {
-			if stream, err := workerlink.Dial(ctx, c.clientConfig.Servers[index], identity.ClientTLS(pki.RoleServer)); err == nil {
+			if stream, err := workerlink.Dial(ctx, c.clientConfig.Servers[index], "", identity.ClientTLS(pki.RoleServer)); err == nil {
 				w.runSession(ctx, stream)
 			}
 			time.Sleep(10 * time.Millisecond)

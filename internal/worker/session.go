@@ -3,10 +3,8 @@ package worker
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -29,19 +27,7 @@ const (
 	// maxUnansweredHeartbeats ends a session with a paused or unreachable server.
 	maxUnansweredHeartbeats = 4
 	serverTimeout           = maxUnansweredHeartbeats * heartbeatInterval
-	meanReconnectDelay      = 100 * time.Millisecond
-	// After promptRetryCount timeouts each further one doubles the delay, or the
-	// handshakes of thousands of workers would keep an overloaded server overloaded.
-	promptRetryCount    = 2
-	maxBackoffDoublings = 5
 )
-
-// redirectError ends a session with a server that does not lead.
-type redirectError struct{ leaderAddress string }
-
-func (e *redirectError) Error() string {
-	return fmt.Sprintf("redirected to leader %q", e.leaderAddress)
-}
 
 func newServerTransport(config *tls.Config) *http.Transport {
 	protocols := &http.Protocols{}
@@ -100,24 +86,17 @@ func (l *leaderLink) requestHeartbeat() {
 
 // maintainSession keeps a session with the leader until ctx ends.
 func (l *leaderLink) maintainSession(ctx context.Context) {
-	servers, timeoutCount, failureLog := l.servers, 0, rate.Sometimes{Interval: 5 * time.Second}
-	for index := rand.IntN(len(servers)); ; index++ {
-		wasAccepted, err := l.runSession(ctx, servers[index%len(servers)])
-		if redirect, ok := errors.AsType[*redirectError](err); ok && redirect.leaderAddress != "" {
-			wasAccepted, err = l.runSession(ctx, redirect.leaderAddress)
-		}
-		if networkError, ok := errors.AsType[net.Error](err); wasAccepted {
-			timeoutCount = 0
-		} else if ok && networkError.Timeout() {
-			timeoutCount++
-		}
-		if ctx.Err() == nil {
+	search, failureLog := newLeaderSearch(l.servers), rate.Sometimes{Interval: 5 * time.Second}
+	for {
+		wasAccepted, err := l.runSession(ctx, search.address, search.unreachableAddress)
+		delay := search.selectNextServer(wasAccepted, err)
+		if ctx.Err() == nil && delay > 0 {
 			failureLog.Do(func() { l.logger.Warn("no session with the leader", "error", err) })
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(rand.N(2 * meanReconnectDelay << min(max(timeoutCount-promptRetryCount, 0), maxBackoffDoublings))):
+		case <-time.After(delay):
 		}
 	}
 }
@@ -134,10 +113,10 @@ type session struct {
 }
 
 // runSession returns whether the server accepted the session, and the cause of its end.
-func (l *leaderLink) runSession(ctx context.Context, address string) (wasAccepted bool, cause error) {
+func (l *leaderLink) runSession(ctx context.Context, address, unreachableAddress string) (wasAccepted bool, cause error) {
 	dialContext, cancelDial := context.WithTimeout(ctx, serverTimeout)
 	defer cancelDial()
-	stream, err := workerlink.Dial(dialContext, address, l.identity.ClientTLS(pki.RoleServer))
+	stream, err := workerlink.Dial(dialContext, address, unreachableAddress, l.identity.ClientTLS(pki.RoleServer))
 	if err != nil {
 		return false, fmt.Errorf("server %s: %w", address, err)
 	}

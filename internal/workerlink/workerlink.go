@@ -25,6 +25,9 @@ import (
 const (
 	// Path is the URL path at which a server accepts sessions.
 	Path = "/worker/v1/session"
+	// UnreachableHeader names the server that the worker last failed to reach. A follower
+	// of that server delays its Redirect, so that workers do not repeat handshakes during an election.
+	UnreachableHeader = "Twin-Unreachable"
 
 	protocolName    = "twin-worker/1"
 	maxMessageBytes = 16 << 20
@@ -46,7 +49,8 @@ type (
 )
 
 // Dial opens a session with the server at address. ctx bounds only the call.
-func Dial(ctx context.Context, address string, config *tls.Config) (*WorkerStream, error) {
+// unreachableAddress is the value of UnreachableHeader, and may be empty.
+func Dial(ctx context.Context, address, unreachableAddress string, config *tls.Config) (*WorkerStream, error) {
 	// Heartbeats detect a dead peer, so TCP keep-alive would only add packets.
 	connection, err := (&tls.Dialer{Config: config, NetDialer: &net.Dialer{KeepAlive: -1}}).DialContext(ctx, "tcp", address)
 	if err != nil {
@@ -54,7 +58,7 @@ func Dial(ctx context.Context, address string, config *tls.Config) (*WorkerStrea
 	}
 	stream := &WorkerStream{connection: connection.(*tls.Conn), reader: bufio.NewReader(connection)}
 	stopClose := context.AfterFunc(ctx, stream.Close)
-	if err = requestUpgrade(ctx, stream, address); !stopClose() {
+	if err = requestUpgrade(ctx, stream, address, unreachableAddress); !stopClose() {
 		err = ctx.Err()
 	}
 	if err != nil {
@@ -69,12 +73,13 @@ func setUpgradeHeaders(header http.Header) {
 	header.Set("Upgrade", protocolName)
 }
 
-func requestUpgrade(ctx context.Context, stream *WorkerStream, address string) error {
+func requestUpgrade(ctx context.Context, stream *WorkerStream, address, unreachableAddress string) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+Path, nil)
 	if err != nil {
 		return err
 	}
 	setUpgradeHeaders(request.Header)
+	request.Header.Set(UnreachableHeader, unreachableAddress)
 	if err := request.Write(stream.connection); err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ func dialHandler(ctx context.Context, t *testing.T, handler http.HandlerFunc) (*
 	server := &http.Server{Handler: handler, TLSConfig: transporttest.LoadIdentity(t, credentials[pki.RoleServer]).ServerTLS(pki.RoleWorker)}
 	go func() { _ = server.ServeTLS(listener, "", "") }()
 	t.Cleanup(func() { _ = server.Close() })
-	return Dial(ctx, listener.Addr().String(), transporttest.LoadIdentity(t, credentials[pki.RoleWorker]).ClientTLS(pki.RoleServer))
+	return Dial(ctx, listener.Addr().String(), "", transporttest.LoadIdentity(t, credentials[pki.RoleWorker]).ClientTLS(pki.RoleServer))
 }
 
 func connectStreams(t *testing.T) (*WorkerStream, *ServerStream) {
