@@ -74,9 +74,11 @@ func (p *placement) findSpareSlot(t *task, cursors map[*snapshotAffinity]int) *w
 		return nil
 	}
 	// A relative scenario's control run is a difference from the fault-free one, which every holder has.
+	// It does not slow down a control run, for which other tasks wait.
+	computesControl := func(a *attempt) bool { return a.computesControl }
 	snapshot, workers := t.group.snapshot, p.scheduler.workers
 	for index := cursors[snapshot]; index < len(workers); index++ {
-		if w := workers[index]; hasSpareSlot(w) && snapshot.heldSeconds[w] > 0 {
+		if w := workers[index]; hasSpareSlot(w) && snapshot.heldSeconds[w] > 0 && !slices.ContainsFunc(w.attempts, computesControl) {
 			cursors[snapshot] = index + 1
 			return w
 		}
