@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -145,4 +146,22 @@ func TestCostlyFirstTaskDoesNotWithholdTheControlRun(t *testing.T) {
 	s.mustSubmit("small", "alice", 1)
 	s.drainQueue()
 	s.requireWaitBelow("small", 2*time.Second)
+}
+
+func TestSlowWorkerGetsTasksOnlyUnderOverload(t *testing.T) {
+	s := newShortTaskSimulation(t, 0.05)
+	slow := s.workers[0]
+	slow.speed = 0.1
+	for index, test := range []struct {
+		rehearsalCount int
+		getsTasks      bool
+	}{{10, true}, {10, false}, {200, true}} {
+		before := slow.assignmentsReceived
+		for number := range test.rehearsalCount {
+			s.mustSubmit(fmt.Sprint(index, number), "alice", 8, func(r *Rehearsal) { r.Scenarios[0].IsRelative = true })
+		}
+		if s.drainQueue(); (slow.assignmentsReceived > before) != test.getsTasks {
+			t.Errorf("backlog %d, %+v: the slow worker got %d tasks", index, test, slow.assignmentsReceived-before)
+		}
+	}
 }

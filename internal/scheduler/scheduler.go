@@ -132,7 +132,7 @@ func (s *Scheduler) Step(now time.Time) Output {
 		s.startLoads()
 	}
 	if now.Sub(s.startedAt) >= adoptionPeriod && !s.saves.isFull() && len(s.tasks) > 0 {
-		pass := s.newPlacement(now, (*worker).hasFreeSlot)
+		pass := s.newPlacement(now, s.isWorthAssigning)
 		pass.duplicateStragglers(func(w *worker) bool { return w.probe.isOverdue })
 		pass.placeQueuedTasks()
 		pass.fillSpareSlots()

@@ -23,6 +23,8 @@ const (
 	// its progress, plus lagMarginSeconds.
 	lagFactor        = 4
 	lagMarginSeconds = 1
+	// With overloadTasksPerCore unfinished tasks, a task ends sooner on a slow core than after its wait for another.
+	overloadTasksPerCore = 64
 )
 
 // workerSpeed measures how much of a core a worker's tasks get.
@@ -62,6 +64,11 @@ func (s *Scheduler) classifyWorkers(now time.Time) {
 		}
 		w.speed.isSlow = w.speed.slowdown >= slowWorkerFactor || w.probe.isOverdue || now.Sub(w.lastHeard) > suspicionTimeout
 	}
+}
+
+// isWorthAssigning reports whether w has a free core, and is of normal speed or in an overloaded cluster.
+func (s *Scheduler) isWorthAssigning(w *worker) bool {
+	return w.hasFreeSlot() && (!w.speed.isSlow || len(s.tasks) > overloadTasksPerCore*len(s.sessions)*w.countCores())
 }
 
 // duplicateStragglers starts a second attempt of the selected workers' late tasks
