@@ -150,8 +150,9 @@ func (b *benchmark) evaluateScenario(ctx context.Context, outcome *Outcome, sour
 	}
 	outcome.ScenarioCount++
 	outcome.PairCount += result.Replicates
-	if result.Result == verdict.Fail {
-		outcome.BlockedBy, outcome.Violation, outcome.IsPerturbing = source.Name, &result.Violations[0], true
+	isBlocking := func(v verdict.Violation) bool { return outcome.Victim == "" || v.Service == outcome.Victim }
+	if index := slices.IndexFunc(result.Violations, isBlocking); index >= 0 {
+		outcome.BlockedBy, outcome.Violation, outcome.IsPerturbing = source.Name, &result.Violations[index], true
 	} else if !outcome.IsPerturbing && source.Mode == spec.ModeDeployed && result.TraceDigest != result.ControlDigest {
 		outcome.IsPerturbing, err = b.altersRecords(ctx, &outcome.Change, source)
 	}

@@ -21,6 +21,8 @@ type Case struct {
 	// Template names the construction, and Class the kind of service that it was applied to.
 	Template string `json:"template"`
 	Class    string `json:"class"`
+	// Victim, unless it is empty, is the only service that the change harms. Only a verdict that lists it counts as blocking.
+	Victim string `json:"victim,omitempty"`
 }
 
 // template constructs edits of one kind. It has either drawEdit or drawFleetEdit.
@@ -94,7 +96,8 @@ func (g *caseGenerator) drawCase(source template) (Case, bool) {
 		drawn, isEligible := Case{Template: source.name, Change: spec.Change{Name: source.name}}, false
 		if source.drawFleetEdit != nil {
 			drawn.Class, drawn.Change.Services.Group = "fleet-wide", spec.GroupAll
-			drawn.Change.Edit, isEligible = source.drawFleetEdit(g.random), source.isVictim == nil || slices.ContainsFunc(g.targets, source.isVictim)
+			drawn.Change.Edit = source.drawFleetEdit(g.random)
+			drawn.Victim, isEligible = g.findVictim(source)
 		} else if class := g.classes[g.random.IntN(len(g.classes))]; len(class.targets) > 0 {
 			service := class.targets[g.random.IntN(len(class.targets))]
 			drawn.Class, drawn.Change.Services.Names = class.name, []string{service.name}
@@ -106,4 +109,14 @@ func (g *caseGenerator) drawCase(source template) (Case, bool) {
 		}
 	}
 	return Case{}, false
+}
+
+func (g *caseGenerator) findVictim(source template) (name string, isEligible bool) {
+	if source.isVictim == nil {
+		return "", true
+	}
+	if index := slices.IndexFunc(g.targets, source.isVictim); index >= 0 {
+		return g.targets[index].name, true
+	}
+	return "", false
 }

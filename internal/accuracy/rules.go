@@ -18,14 +18,14 @@ var rules = []rule{
 	{"3 of 3 reseeded", func(e *Evidence) bool { return e.Reseeded.hasRecurrence(3, 3, spec.One) }},
 	{"5 of 5 reseeded", func(e *Evidence) bool { return e.Reseeded.hasRecurrence(5, 5, spec.One) }},
 	{"9 of 9 reseeded", func(e *Evidence) bool { return e.Reseeded.hasRecurrence(9, 9, spec.One) }},
-	{"sequential test, reseeded", func(e *Evidence) bool { return e.Reseeded.failsSequentialTest() }},
+	{"sequential test, reseeded", func(e *Evidence) bool { return e.Reseeded.failsSequentialTest(e.Reseeded) }},
 	{"3 of 5 varied", func(e *Evidence) bool { return e.Varied.hasRecurrence(3, 5, spec.One) }},
 	{"3 of 3 varied", func(e *Evidence) bool { return e.Varied.hasRecurrence(3, 3, spec.One) }},
 	{"5 of 5 varied", func(e *Evidence) bool { return e.Varied.hasRecurrence(5, 5, spec.One) }},
 	{"9 of 9 varied", func(e *Evidence) bool { return e.Varied.hasRecurrence(9, 9, spec.One) }},
-	{"sequential test, varied", func(e *Evidence) bool { return e.Varied.failsSequentialTest() }},
+	{"sequential test, varied", func(e *Evidence) bool { return e.Varied.failsSequentialTest(e.Varied) }},
 	{"one pair, placebo", func(e *Evidence) bool { return len(e.BeyondPlacebo[0]) > 0 }},
-	{"sequential test, varied, placebo", func(e *Evidence) bool { return e.BeyondPlacebo.failsSequentialTest() }},
+	{"sequential test, varied, placebo", func(e *Evidence) bool { return e.BeyondPlacebo.failsSequentialTest(e.Varied) }},
 }
 
 // hasRecurrence reports whether one subject exceeds severity in requiredCount of the first replicateCount replicates.
@@ -43,10 +43,10 @@ func (s Series) hasRecurrence(requiredCount, replicateCount int, severity spec.R
 	return false
 }
 
-func (s Series) failsSequentialTest() bool {
+func (s Series) failsSequentialTest(beforePlacebo Series) bool {
 	var test verdict.SequentialTest
-	for _, measurements := range s {
-		if test.AddReplicate(measurements) {
+	for index, violations := range s {
+		if test.AddReplicate(beforePlacebo[index], violations) {
 			break
 		}
 	}

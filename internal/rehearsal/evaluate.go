@@ -52,15 +52,15 @@ func (e *evaluation) confirmViolations(ctx context.Context, test *verdict.Sequen
 			return nil, err
 		}
 	}
-	latest := &Replicate{Violations: first.Violations, BudgetViolations: first.budgetViolations}
-	for !test.AddReplicate(latest.Violations) && len(latest.BudgetViolations) == 0 {
+	latest := first
+	for !test.AddReplicate(latest.BeforePlacebo, latest.Violations) && len(latest.budgetViolations) == 0 {
 		var err error
 		if latest, err = e.getReplicate(ctx, test.ReplicateCount); err != nil {
 			return nil, err
 		}
 	}
-	if len(latest.BudgetViolations) > 0 {
-		return latest.BudgetViolations, nil
+	if len(latest.budgetViolations) > 0 {
+		return latest.budgetViolations, nil
 	}
 	return test.ListConfirmed(), nil
 }

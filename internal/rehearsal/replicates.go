@@ -14,24 +14,15 @@ import (
 // sequential test ends within the first batch for a severe violation and for most chance ones.
 const firstBatchSize = 3
 
-// Replicate is what the sequential test needs of a pair of runs.
-type Replicate struct {
-	Violations, BudgetViolations []verdict.Measurement
-}
-
 // getReplicate compares the pair of runs of a replicate after the first.
-func (e *evaluation) getReplicate(ctx context.Context, index int) (*Replicate, error) {
+func (e *evaluation) getReplicate(ctx context.Context, index int) (*Pair, error) {
 	switch index {
 	case 1:
 		e.prefetchReplicates(ctx, index, firstBatchSize)
 	case firstBatchSize:
 		e.prefetchReplicates(ctx, index, verdict.MaxReplicateCount)
 	}
-	pair, err := e.runReplicate(ctx, scenario.DeriveReplicate(e.candidate, index, e.source.Vary))
-	if err != nil {
-		return nil, err
-	}
-	return &Replicate{pair.Violations, pair.budgetViolations}, nil
+	return e.runReplicate(ctx, scenario.DeriveReplicate(e.candidate, index, e.source.Vary))
 }
 
 // prefetchFirstPair offers the runs that are likely to be needed before any result is known.

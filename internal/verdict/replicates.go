@@ -54,14 +54,24 @@ type SequentialTest struct {
 	confirmed []Measurement
 }
 
-// AddReplicate takes the violations of the next pair of runs. It reports whether the test has
-// ended, because a violation is confirmed or none can be.
-func (t *SequentialTest) AddReplicate(violations []Measurement) (isDone bool) {
-	scores := t.scoreViolations(violations)
+// AddReplicate takes the violations of the next pair of runs, before and after the placebos' allowance.
+// It reports whether the test has ended, because a violation is confirmed or none can be.
+func (t *SequentialTest) AddReplicate(beforePlacebo, violations []Measurement) (isDone bool) {
+	scored := scoreViolations(violations)
+	if t.ReplicateCount == 0 {
+		t.NominatedCount = len(violations)
+		for _, current := range scored {
+			t.open = append(t.open, nomination{Measurement: current.Measurement, subject: current.subject})
+		}
+	}
+	scores, scoresBeforePlacebo := indexScores(scored), indexScores(scoreViolations(beforePlacebo))
 	t.ReplicateCount++
 	stillOpen, isConfirmed := t.open[:0], false
 	for _, current := range t.open {
 		score, isViolated := scores[current.subject]
+		if !isViolated && scoresBeforePlacebo[current.subject] > 0 {
+			continue // A placebo does the same, which dismisses a violation in any replicate.
+		}
 		if !isViolated {
 			score = absentScore
 		}
@@ -81,24 +91,29 @@ func (t *SequentialTest) AddReplicate(violations []Measurement) (isDone bool) {
 	return isConfirmed || len(t.open) == 0
 }
 
-// scoreViolations returns the score of each violated subject, and in replicate 0 nominates them.
-// The pooled subject comes last, represented by its most severe violation.
-func (t *SequentialTest) scoreViolations(violations []Measurement) map[Subject]int {
-	scores := map[Subject]int{}
+// scoreViolations returns each violated subject with its score in one replicate. The pooled subject
+// comes last, represented by its most severe violation.
+func scoreViolations(violations []Measurement) (scored []nomination) {
 	addScore := func(subject Subject, violation Measurement) {
-		scores[subject] = violatedScore
+		score := violatedScore
 		if violation.GetSeverity() > severeThreshold {
-			scores[subject] = severeScore
+			score = severeScore
 		}
-		if t.ReplicateCount == 0 {
-			t.open, t.NominatedCount = append(t.open, nomination{Measurement: violation, subject: subject}), len(violations)
-		}
+		scored = append(scored, nomination{violation, subject, score})
 	}
 	for _, violation := range violations {
 		addScore(violation.GetSubject(), violation)
 	}
 	if pooled := slices.DeleteFunc(slices.Clone(violations), func(m Measurement) bool { return !m.IsPooled }); len(pooled) > 0 {
 		addScore(pooledSubject, slices.MinFunc(pooled, compareSeverity))
+	}
+	return scored
+}
+
+func indexScores(scored []nomination) map[Subject]int {
+	scores := make(map[Subject]int, len(scored))
+	for _, current := range scored {
+		scores[current.subject] = current.score
 	}
 	return scores
 }

@@ -29,7 +29,7 @@ func TestSequentialTestEndsAsSoonAsTheResultIsKnown(t *testing.T) {
 				candidate := spec.Ratio(digits[sequentialTest.ReplicateCount] - '0')
 				measurements = append(measurements, Measurement{Check: CheckChurn, Service: service, Candidate: candidate, Limit: 1})
 			}
-			isDone = sequentialTest.AddReplicate((&Comparison{Measurements: measurements}).ListViolations())
+			isDone = sequentialTest.AddReplicate(nil, (&Comparison{Measurements: measurements}).ListViolations())
 		}
 		if confirmed := sequentialTest.ListConfirmed(); sequentialTest.ReplicateCount != test.replicateCount || len(confirmed) != test.confirmedCount {
 			t.Errorf("%s: %d confirmed after %d replicates, expected %d after %d",
@@ -44,10 +44,25 @@ func TestChangingVictimsConfirmOnlyIfTheyDoubleTheErrors(t *testing.T) {
 		for isDone := false; !isDone; {
 			measurements := []Measurement{{Check: CheckFailedRequests, Service: test.ReplicateCount, Candidate: 100, Limit: 1}}
 			comparison := Comparison{Measurements: measurements, controlErrors: controlErrors}
-			isDone = test.AddReplicate(comparison.ListViolations())
+			isDone = test.AddReplicate(nil, comparison.ListViolations())
 		}
 		if confirmed := test.ListConfirmed(); len(confirmed) != expectedCount {
 			t.Errorf("control errors %d: confirmed %+v, expected %d violations", controlErrors, confirmed, expectedCount)
 		}
+	}
+}
+
+func TestPlaceboDismissesAViolationInAnyReplicate(t *testing.T) {
+	var absent, explained SequentialTest
+	violations := newSpikes(0, 9)
+	for range 2 {
+		absent.AddReplicate(violations, violations)
+		explained.AddReplicate(violations, violations)
+	}
+	if absent.AddReplicate(nil, nil) {
+		t.Error("one replicate without the violation ended the test")
+	}
+	if isDone := explained.AddReplicate(violations, nil); !isDone || len(explained.ListConfirmed()) > 0 {
+		t.Errorf("isDone is %t and %+v are confirmed, expected a dismissal", isDone, explained.ListConfirmed())
 	}
 }
