@@ -11,8 +11,6 @@ const (
 	referenceFactor = 2
 	// extrapolationFactor extends the effect of 1% more CPU to 3%.
 	extrapolationFactor = 3
-	// backgroundCountFactor is how far violations may outnumber those of a harmless reference.
-	backgroundCountFactor = 3
 )
 
 // IsBroad reports whether a change targets so many services that some of them are at a threshold by chance.
@@ -45,7 +43,7 @@ func ListPlacebos(change *spec.Change, replicate int) (placebos []*spec.Change) 
 func (c *Comparison) AllowPushCost(inertPush []Measurement) {
 	c.allowSameSubject(indexExcesses(inertPush), referenceFactor)
 	if c.isBroad {
-		c.allowBackground(inertPush, func(*Measurement) bool { return true })
+		c.allowBackground(inertPush, anyDistance, func(*Measurement) bool { return true })
 	}
 }
 
@@ -58,7 +56,7 @@ func (c *Comparison) AllowSensitivity(placebo []Measurement) {
 		return
 	}
 	c.allowSameSubject(excesses, referenceFactor)
-	c.allowBackground(placebo, func(m *Measurement) bool {
+	c.allowBackground(placebo, maxPlaceboSpanDistance, func(m *Measurement) bool {
 		return m.Control > 0 || excesses[m.GetSubject()] > 0 || c.isContended[m.Service]
 	})
 }
@@ -89,30 +87,5 @@ func (c *Comparison) allowSameSubject(excesses map[Subject]spec.Ratio, factor sp
 	for index := range c.Measurements {
 		measurement := &c.Measurements[index]
 		measurement.raiseLimit(factor * excesses[measurement.GetSubject()])
-	}
-}
-
-// allowBackground dismisses the eligible violations that do not stand out, by count or by severity,
-// from those of the same check in a harmless reference, whichever services have them there. Both
-// sides grow with the fleet, so the rate of false nominations does not.
-func (c *Comparison) allowBackground(reference []Measurement, isEligible func(*Measurement) bool) {
-	allowedCounts, allowedSeverities := map[Check]int{}, map[Check]spec.Ratio{}
-	for _, measurement := range reference {
-		if severity := measurement.getRawSeverity(); severity > spec.One {
-			allowedCounts[measurement.Check] += backgroundCountFactor
-			allowedSeverities[measurement.Check] = max(allowedSeverities[measurement.Check], referenceFactor*severity)
-		}
-	}
-	var violations []*Measurement
-	for index := range c.Measurements {
-		if measurement := &c.Measurements[index]; measurement.IsViolated() && isEligible(measurement) {
-			violations = append(violations, measurement)
-			allowedCounts[measurement.Check]--
-		}
-	}
-	for _, violation := range violations {
-		if allowedCounts[violation.Check] >= 0 && violation.getRawSeverity() <= allowedSeverities[violation.Check] {
-			violation.raiseLimit(violation.Candidate - violation.Limit)
-		}
 	}
 }

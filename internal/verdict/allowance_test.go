@@ -50,3 +50,12 @@ func TestViolationsOfABroadChangeMustStandOutFromTheReference(t *testing.T) {
 		}
 	}
 }
+
+func TestPlaceboExcusesOnlyErrorsAtAboutTheSameTime(t *testing.T) {
+	comparison := Comparison{Measurements: newSpikes(0, 2, 2), isBroad: true, isContended: map[int]bool{0: true, 1: true}}
+	comparison.Measurements[0].Span, comparison.Measurements[1].Span = maxPlaceboSpanDistance, maxPlaceboSpanDistance+1
+	comparison.AllowSensitivity(newSpikes(9, 50))
+	if actual := listViolatingServices(&comparison); !slices.Equal(actual, []int{1}) {
+		t.Errorf("services %v violate, expected only 1", actual)
+	}
+}

@@ -25,6 +25,8 @@ type Measurement struct {
 	Limit     spec.Ratio `json:"limit"`
 	// Allowance is the part of Limit beyond the check's margin.
 	Allowance spec.Ratio `json:"allowance,omitempty"`
+	// Span is, for failed_requests and error_spike, the span with the service's largest excess of errors.
+	Span int `json:"span,omitempty"`
 	// IsPooled marks a violation that one of any other service, also pooled, can confirm.
 	IsPooled bool `json:"pooled,omitempty"`
 }
@@ -68,10 +70,9 @@ type servicePair struct {
 }
 
 func (p *servicePair) measureAll() [6]Measurement {
-	return [...]Measurement{
-		p.measureFailedRequests(), p.measureErrorSpike(), p.measureRecovery(),
-		p.measureChurn(), p.measureOscillation(), p.measureCost(),
-	}
+	failed, spike := p.measureFailedRequests(), p.measureErrorSpike()
+	failed.Span = spike.Span
+	return [...]Measurement{failed, spike, p.measureRecovery(), p.measureChurn(), p.measureOscillation(), p.measureCost()}
 }
 
 // appendExcesses appends the measurements in which the candidate is worse than the control.
@@ -110,7 +111,7 @@ func (p *servicePair) measureErrorSpike() Measurement {
 		}
 		control, candidate := computeErrorRate(p.control.Spans[index:index+1]), divide(span.FailedRequests, span.Requests)
 		if candidate-control > worst.Candidate-worst.Control {
-			worst.Control, worst.Candidate = control, candidate
+			worst.Control, worst.Candidate, worst.Span = control, candidate, index
 		}
 	}
 	worst.Limit = worst.Control + p.margins.ErrorSpike.Rate

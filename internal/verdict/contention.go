@@ -23,7 +23,7 @@ func (c *Comparison) allowContention(improvements []Measurement, calls []snapsho
 	c.markInheritingCallers(c.Measurements, calls)
 	c.markInheritingCallers(improvements, calls)
 	isEligible := func(m *Measurement) bool { return c.isContended[m.Service] && !isNamed(m.Service) }
-	c.allowBackground(slices.DeleteFunc(improvements, func(m Measurement) bool { return !isEligible(&m) }), isEligible)
+	c.allowBackground(slices.DeleteFunc(improvements, func(m Measurement) bool { return !isEligible(&m) }), anyDistance, isEligible)
 }
 
 // markInheritingCallers extends isContended along hard calls between services that both have an
