@@ -142,9 +142,11 @@ func (a *Agent) Run(ctx context.Context) error {
 	}
 }
 
-func (a *Agent) requestStep() {
+func (a *Agent) requestStep() { sendSignal(a.stepRequests) }
+
+func sendSignal(signal chan<- struct{}) {
 	select {
-	case a.stepRequests <- struct{}{}:
+	case signal <- struct{}{}:
 	default:
 	}
 }

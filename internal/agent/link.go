@@ -23,17 +23,19 @@ const (
 	// reach a host that has become reachable.
 	dialTimeout       = 2 * time.Second
 	maxReconnectDelay = time.Second
-	// secondLinkDelay halves the handshakes that compete when many agents start together. With its
-	// jitter it also stays below the 5 s, in case the first relay is paused.
+	// The second link opens secondLinkDelay after the first answers, which halves the handshakes that
+	// compete when many agents start together. With its jitter that stays below the 5 s, in case the
+	// first relay then pauses. If the first link has not answered after hedgeDelay, it opens sooner.
 	secondLinkDelay = 2 * time.Second
+	hedgeDelay      = time.Second
 )
 
 // hostGroup is the hosts whose streams share connections. A host's index is its stream number.
 type hostGroup struct {
 	agent *Agent
 	hosts []*host
-	// linkEnded signals a failed link, which ends secondLinkDelay.
-	linkEnded chan struct{}
+	// linkEnded signals a failed link, and linkAnswered a message from a relay.
+	linkEnded, linkAnswered chan struct{}
 
 	mutex sync.Mutex
 	// presences holds the latest presence of each host, with which a new connection starts.
@@ -43,7 +45,7 @@ type hostGroup struct {
 }
 
 func newHostGroup(a *Agent, hosts []*host) *hostGroup {
-	group := &hostGroup{agent: a, hosts: hosts, linkEnded: make(chan struct{}, 1)}
+	group := &hostGroup{agent: a, hosts: hosts, linkEnded: make(chan struct{}, 1), linkAnswered: make(chan struct{}, 1)}
 	for _, h := range hosts {
 		group.presences = append(group.presences, h.buildPresence())
 	}
@@ -106,24 +108,33 @@ func (g *hostGroup) maintainLink(ctx context.Context, linkIndex int, relays []st
 	tlsConfig := g.agent.config.Identity.ClientTLS(pki.RoleRelay)
 	tlsConfig.NextProtos, tlsConfig.Time = []string{agentlink.Protocol}, g.agent.readWallClock
 	if linkIndex > 0 {
-		select {
-		case <-g.linkEnded:
-		case <-time.After(secondLinkDelay + rand.N(maxReconnectDelay)):
-		}
+		g.delaySecondLink()
 	}
 	for attempt := 0; ; attempt++ {
 		address := relays[attempt%len(relays)]
 		if err := g.runLink(ctx, linkIndex, address, tlsConfig); ctx.Err() == nil {
 			g.agent.warnings.Do(func() { g.agent.config.Logger.Warn("no connection to a relay", "relay", address, "error", err) })
 		}
-		select {
-		case g.linkEnded <- struct{}{}:
-		default:
-		}
+		sendSignal(g.linkEnded)
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(rand.N(maxReconnectDelay)):
+		}
+	}
+}
+
+// delaySecondLink returns at once when the first link fails, as it does at shutdown.
+func (g *hostGroup) delaySecondLink() {
+	answered, delay, jitter := g.linkAnswered, hedgeDelay, rand.N(maxReconnectDelay)
+	for {
+		select {
+		case <-answered:
+			answered, delay = nil, secondLinkDelay
+		case <-g.linkEnded:
+			return
+		case <-time.After(delay + jitter):
+			return
 		}
 	}
 }
@@ -170,6 +181,7 @@ func (g *hostGroup) closeStreams(linkIndex int) {
 }
 
 func (g *hostGroup) handleMessage(message *twinv1.RelayMessage) error {
+	sendSignal(g.linkAnswered)
 	if message.GetNotice() == nil && message.GetInvitation() == nil && message.GetReply() == nil {
 		return nil
 	}

@@ -43,3 +43,17 @@ func TestConfirmationWaitsButRequestDoesNot(t *testing.T) {
 		testsupport.AssertEqual(t, "queued messages", len(outbox.PopAll()), 2)
 	}
 }
+
+func TestSecondLinkOpensSoonerIfTheFirstDoesNotAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group := newHostGroup(&Agent{}, nil)
+		for minDelay, signal := range map[time.Duration]chan struct{}{0: group.linkEnded, hedgeDelay: nil, secondLinkDelay: group.linkAnswered} {
+			sendSignal(signal)
+			start := time.Now()
+			group.delaySecondLink()
+			if delay := time.Since(start); delay < minDelay || delay >= minDelay+maxReconnectDelay {
+				t.Errorf("delay is %v; expected %v plus the jitter", delay, minDelay)
+			}
+		}
+	})
+}
