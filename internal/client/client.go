@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -39,6 +40,7 @@ type Client struct {
 
 	servers    []string
 	token      string
+	tlsConfig  *tls.Config
 	httpClient *http.Client
 	// preferredIndex is the server to try first: the leader, if it is known.
 	preferredIndex *atomic.Int64
@@ -61,7 +63,8 @@ func New(config Config) (*Client, error) {
 		FailoverTimeout: DefaultFailoverTimeout,
 		servers:         slices.Clone(config.Servers),
 		token:           token,
-		httpClient:      &http.Client{Transport: NewTransport(tlsConfig)},
+		tlsConfig:       tlsConfig,
+		httpClient:      &http.Client{Transport: NewTransport(tlsConfig.Clone())},
 		preferredIndex:  new(atomic.Int64),
 	}, nil
 }

@@ -114,7 +114,13 @@ func (c *Client) SendHalt(ctx context.Context, request api.HaltRequest) (api.Hal
 		halt api.Halt
 		err  error
 	}
-	results := make(chan result, len(c.servers))
+	// Each server gets the halt on two connections. With 5% packet loss, the handshakes of three
+	// would all be delayed in over 1% of halts.
+	second := *c
+	second.httpClient = &http.Client{Transport: NewTransport(c.tlsConfig.Clone())}
+	defer second.Close()
+	senders := []*Client{c, &second}
+	results := make(chan result, len(senders)*len(c.servers))
 	// A server that is cut off from the others may still reach relays, so its first attempt may finish.
 	var firstAttempts sync.WaitGroup
 	firstAttempts.Add(len(c.servers))
@@ -123,13 +129,16 @@ func (c *Client) SendHalt(ctx context.Context, request api.HaltRequest) (api.Hal
 		firstAttempts.Wait()
 	}()
 	for _, address := range c.servers {
-		go func() {
-			halt, err := c.sendHaltToServer(ctx, address, request, sync.OnceFunc(firstAttempts.Done))
-			results <- result{halt, err}
-		}()
+		onAttempt := sync.OnceFunc(firstAttempts.Done)
+		for _, sender := range senders {
+			go func() {
+				halt, err := sender.sendHaltToServer(ctx, address, request, onAttempt)
+				results <- result{halt, err}
+			}()
+		}
 	}
 	var reported error
-	for range c.servers {
+	for range cap(results) {
 		answer := <-results
 		if !api.HasCode(answer.err, api.CodeUnavailable) {
 			return answer.halt, answer.err
