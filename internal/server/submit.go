@@ -182,6 +182,9 @@ func selectScenarios(request api.RehearsalRequest, available scenarioSet) (selec
 			return nil, err
 		}
 	}
+	if len(request.ScenarioNames) == 0 {
+		return available, nil
+	}
 	definitions := make([]spec.Scenario, len(available))
 	byName := make(map[string]encodedScenario, len(available))
 	for index, candidate := range available {
