@@ -100,6 +100,13 @@ func (s *service) sumCallerLoads() {
 	}
 }
 
+func (s *service) sumGroupDeviations() (sum fixed.Value) {
+	for _, deviation := range s.groupDeviations {
+		sum += deviation
+	}
+	return sum
+}
+
 // computeExternalLoad returns the offered load if every caller follows its recording.
 func (s *service) computeExternalLoad() fixed.Value {
 	return fixed.One + s.prepared.externalShare.Mul(s.epoch.surge-fixed.One)
@@ -108,10 +115,7 @@ func (s *service) computeExternalLoad() fixed.Value {
 // computeOfferedLoad returns the load as a multiple of the recorded demand: external demand, the
 // callers' first attempts, and their retries at the health that they last received.
 func (s *service) computeOfferedLoad() fixed.Value {
-	load := s.computeExternalLoad()
-	for _, deviation := range s.groupDeviations {
-		load += deviation
-	}
+	load := s.computeExternalLoad() + s.sumGroupDeviations()
 	if s.publishedHealth != (health{}) {
 		computeRetries := func(policy *retryPolicy) fixed.Value {
 			return policy.computeRetries(policy.computeAttemptFailure(s.publishedHealth))

@@ -14,13 +14,7 @@ const cycleDamping = fixed.One * 9 / 10
 // edges is one service's part of the call graph. Each ID list is sorted and parallel to the list
 // that follows it.
 type edges struct {
-	externalShare fixed.Value
-	// isTopicUsed is true for the topics that have a subscriber.
-	isTopicUsed    [topicsPerService]bool
-	hasBootCallees bool
-
-	callerIDs []sim.LPID
-	callers   []callerEdge
+	callerList
 	calleeIDs []sim.LPID
 	callees   []calleeEdge
 	// bootDemands holds the demand that one boot of each boot caller adds for one tick.
@@ -28,10 +22,20 @@ type edges struct {
 	bootDemands   []int64
 
 	// callerGroups partitions the callers by their recorded retry policy.
-	callerGroups []callerGroup
-	edgeCount    int
+	callerGroups   []callerGroup
+	externalShare  fixed.Value
+	hasBootCallees bool
+	edgeCount      int
 	// callerHostCount is the size of a membership push: the callers' initial hosts.
 	callerHostCount int64
+}
+
+// callerList is the part of edges that stepIdle reads.
+type callerList struct {
+	callerIDs []sim.LPID
+	callers   []callerEdge
+	// isTopicUsed is true for the topics that have a subscriber.
+	isTopicUsed [topicsPerService]bool
 }
 
 // callerEdge merges the hard and soft calls from one caller. The shares are fixed.Value.

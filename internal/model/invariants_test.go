@@ -76,7 +76,12 @@ func TestStateDeterminesBehavior(t *testing.T) {
 		built := fleet.buildModel(runSpec)
 		expected, newLP := fleet.executeModel(built), built.NewLP
 		built.NewLP = func(id sim.LPID) sim.LP { return &restoringLP{LP: newLP(id), standby: newLP(id)} }
-		expectEqualRuns(t, expected, fleet.executeModel(built))
+		actual := fleet.executeModel(built)
+		expectEqualRuns(t, expected, actual)
+		// A restored service has no idle range, so this also compares the timers of idle and full steps.
+		if actual.Stats.EventsCommitted != expected.Stats.EventsCommitted {
+			t.Errorf("the run has %d events: expected %d", actual.Stats.EventsCommitted, expected.Stats.EventsCommitted)
+		}
 	})
 }
 

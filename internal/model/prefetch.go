@@ -6,18 +6,20 @@ import (
 )
 
 // trafficKinds are the messages that usually change no host.
-const trafficKinds sim.KindSet = 1<<messageLoad | 1<<messageHealth | 1<<messageMembership | 1<<messageBackendReset
+const trafficKinds = idleKinds | 1<<messageHealth
 
 // Prefetch implements sim.Prefetcher.
 func (s *service) Prefetch(batch *prefetch.Batch, now sim.Time, kinds sim.KindSet, depth int) {
 	switch {
 	case depth == 0:
-		prefetch.AddValue(batch, s)
+		prefetch.AddValue(batch, &s.serviceHeader)
+		prefetch.AddValue(batch, &s.loadState)
+	case now < s.idle.until && kinds&^idleKinds == 0:
+		s.prefetchCallers(batch, kinds, depth)
 	case now == sim.Never:
-		if depth == 1 {
-			s.prefetchState(batch)
-		}
+		s.prefetchState(batch, depth)
 	default:
+		s.prefetchCallers(batch, kinds, depth)
 		s.prefetchTraffic(batch, tick(now/TickLength), kinds, depth)
 		if s.wakeTime == now || kinds&^trafficKinds != 0 || !s.census.isUniform {
 			s.prefetchHosts(batch, tick(now/TickLength), depth)
@@ -25,18 +27,36 @@ func (s *service) Prefetch(batch *prefetch.Batch, now sim.Time, kinds sim.KindSe
 	}
 }
 
-func (s *service) prefetchState(batch *prefetch.Batch) {
-	prefetch.AddSlice(batch, s.hosts)
-	prefetch.AddSlice(batch, s.callerLoads)
-	prefetch.AddSlice(batch, s.calleeHealth)
-	prefetch.AddSlice(batch, s.controllers[instanceAutoscaler].state)
+func (s *service) prefetchState(batch *prefetch.Batch, depth int) {
+	switch depth {
+	case 1:
+		prefetch.AddValue(batch, s)
+	case 2:
+		prefetch.AddSlice(batch, s.hosts)
+		prefetch.AddSlice(batch, s.callerLoads)
+		prefetch.AddSlice(batch, s.calleeHealth)
+		prefetch.AddSlice(batch, s.controllers[instanceAutoscaler].state)
+	}
+}
+
+func (s *service) prefetchCallers(batch *prefetch.Batch, kinds sim.KindSet, depth int) {
+	switch {
+	case kinds&(1<<messageLoad) == 0:
+	case depth == 1:
+		prefetch.AddValue(batch, &s.prepared.callerList)
+		prefetch.AddSlice(batch, s.callerLoads)
+	case depth == 2:
+		prefetch.AddSlice(batch, s.prepared.callerIDs)
+		prefetch.AddSlice(batch, s.prepared.callers)
+	}
 }
 
 // prefetchTraffic requests what a step reads if it changes no host.
 func (s *service) prefetchTraffic(batch *prefetch.Batch, now tick, kinds sim.KindSet, depth int) {
-	prepared, hasLoad, hasHealth := s.prepared, kinds&(1<<messageLoad) != 0, kinds&(1<<messageHealth) != 0
+	prepared, hasHealth := s.prepared, kinds&(1<<messageHealth) != 0
 	switch depth {
 	case 1:
+		prefetch.AddValue(batch, s)
 		prefetch.AddValue(batch, prepared)
 		prefetch.AddValue(batch, s.epoch)
 	case 2:
@@ -46,11 +66,6 @@ func (s *service) prefetchTraffic(batch *prefetch.Batch, now tick, kinds sim.Kin
 		prefetch.AddSlice(batch, prepared.failures)
 		if s.publishedHealth != (health{}) {
 			prefetch.AddSlice(batch, prepared.callerGroups)
-		}
-		if hasLoad {
-			prefetch.AddSlice(batch, prepared.callerIDs)
-			prefetch.AddSlice(batch, prepared.callers)
-			prefetch.AddSlice(batch, s.callerLoads)
 		}
 		if hasHealth {
 			prefetch.AddSlice(batch, prepared.calleeIDs)

@@ -10,45 +10,58 @@ import (
 
 // service is the LP of one service. Its methods are spread over one file per mechanism.
 type service struct {
-	run      *run
-	prepared *preparedService
-	plan     *plan
-	index    int
-	random   randomSource
-
+	serviceHeader
 	serviceState
 
+	run    *run
+	plan   *plan
+	random randomSource
+
 	// The following fields are caches, which RestoreState rebuilds from serviceState.
-	epoch *epoch
-	// groupDeviations sums the weighted load deviations of each of prepared.callerGroups.
-	groupDeviations []fixed.Value
-	dependencies    dependencies
-	census          census
+	dependencies dependencies
+	census       census
 
 	// inline backs the short slices of the caches in the common case, which saves their allocations
 	// and a cache miss for each in every step.
 	inline struct {
-		liveByConfig    [versionCount]int32
-		groupDeviations [4]fixed.Value
-		effects         [versionCount]calleeEffect
+		liveByConfig [versionCount]int32
+		effects      [versionCount]calleeEffect
 	}
 
-	step *stepData
 	// weights is the time block that getWeights unpacked last. It does not depend on the state.
 	weights snapshot.CPUBlock
+}
+
+// serviceHeader holds the references and caches that stepIdle and Prefetch read. With the loadState
+// that follows it, it fills three cache lines.
+type serviceHeader struct {
+	idle     idleRange
+	prepared *preparedService
+	index    int
+	step     *stepData
+	epoch    *epoch
+	// groupDeviations sums the weighted load deviations of each of prepared.callerGroups.
+	groupDeviations  []fixed.Value
+	inlineDeviations [4]fixed.Value
+}
+
+// loadState is the part of serviceState that stepIdle uses.
+type loadState struct {
+	wakeTime sim.Time
+	// callerLoads holds the latest deviation received on each edge.
+	callerLoads   []int32
+	publishedLoad fixed.Value
 }
 
 // serviceState is everything that affects a service's future. Fields that have no further effect
 // are zeroed, so that two runs that behave alike have equal states.
 type serviceState struct {
-	wakeTime sim.Time
-	hosts    []host
+	loadState
+	hosts []host
 
-	// callerLoads and calleeHealth hold the latest deviation received on each edge.
-	callerLoads     []int32
+	// calleeHealth holds the latest health received on each edge.
 	calleeHealth    []health
 	callerPolicies  []callerPolicy
-	publishedLoad   fixed.Value
 	publishedHealth health
 	publishedPolicy policyOverride
 
@@ -64,8 +77,8 @@ type serviceState struct {
 
 func newService(r *run, index int) *service {
 	prepared := &r.services[index]
-	s := &service{run: r, prepared: prepared, plan: r.plans[index], index: index, random: r.getRandomSource(index)}
-	s.groupDeviations = append(s.inline.groupDeviations[:0], make([]fixed.Value, len(prepared.callerGroups))...)
+	s := &service{serviceHeader: serviceHeader{prepared: prepared, index: index}, run: r, plan: r.plans[index], random: r.getRandomSource(index)}
+	s.groupDeviations = append(s.inlineDeviations[:0], make([]fixed.Value, len(prepared.callerGroups))...)
 	s.dependencies.effects, s.census.liveByConfig = s.inline.effects[:], s.inline.liveByConfig[:]
 	s.hosts = make([]host, len(prepared.slots))
 	s.callerLoads = make([]int32, len(prepared.callers))
@@ -84,6 +97,7 @@ func newService(r *run, index int) *service {
 func (s *service) rebuildCaches() {
 	// A service wakes at the end of its epoch at the latest.
 	s.epoch = s.plan.findEpoch(tick((s.wakeTime - 1) / TickLength))
+	s.idle = idleRange{}
 	s.sumCallerLoads()
 	s.aggregateCallees()
 	s.countAllHosts()
@@ -100,13 +114,13 @@ func (s *service) Step(ctx *sim.Context, inbox []sim.Event) {
 		s.stepRestartLoop()
 		return
 	}
+	if ctx.Now() < s.idle.until && s.stepIdle(inbox) {
+		return
+	}
+	s.idle, s.step.loadUpdates = idleRange{}, s.step.loadUpdates[:0]
 	s.step.sample = s.getSample(s.run.sampleOfTick[s.step.now])
 	for index := range inbox {
-		if inbox[index].Kind == messageBackendReset { // A restart loop sends 100 of these per tick.
-			s.step.isReloading = true
-		} else {
-			s.receiveMessage(&inbox[index])
-		}
+		s.receiveMessage(&inbox[index])
 	}
 	s.injectFaults()
 	if s.dependencies.isStale {
@@ -154,6 +168,8 @@ func (s *service) receiveMessage(event *sim.Event) {
 		s.dependencies.isStale = true
 	case messageBoots:
 		s.step.bootDemand += payload[0] * s.prepared.bootDemands[findEdge(s.prepared.bootCallerIDs, event.Sender)]
+	case messageBackendReset:
+		s.step.isReloading = true
 	case messageGrant:
 		s.receiveGrant(int(payload[0]), int(event.Sender-s.run.getZoneLP(0)), tick(payload[1]))
 	case messageDenial:

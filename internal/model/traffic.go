@@ -171,14 +171,18 @@ func computeQueueingDelay(utilization fixed.Value) fixed.Value {
 	return saturatedLatency * clamp(utilization-queueingUtilization, 0, width) / width
 }
 
+func (s *service) publishLoad(outgoingLoad fixed.Value) {
+	deviation := loadGrid.Truncate(min(outgoingLoad-fixed.One, maxDeviation))
+	if deviation != s.publishedLoad && s.hasSubscribers(topicLoad) {
+		s.publishedLoad = deviation
+		s.publish(topicLoad, messageLoad, sim.Payload{int64(deviation)})
+	}
+}
+
 // publishDeviations sends the quantized deviations that differ from the last ones sent.
 func (s *service) publishDeviations() {
 	current := &s.step.traffic
-	load := loadGrid.Truncate(min(current.outgoingLoad-fixed.One, maxDeviation))
-	if load != s.publishedLoad && s.hasSubscribers(topicLoad) {
-		s.publishedLoad = load
-		s.publish(topicLoad, messageLoad, sim.Payload{int64(load)})
-	}
+	s.publishLoad(current.outgoingLoad)
 	status := health{
 		errorRate: int32(errorGrid.Truncate(current.errorRate)),
 		latency:   int32(latencyGrid.Truncate(min(current.latency, maxDeviation))),

@@ -88,14 +88,16 @@ func (s *service) findNextDemandEffect(limit tick) tick {
 	step := s.step
 	next := step.now + 1
 	if step.traffic.isLinear && s.epoch.historyTicks == 0 {
-		if s.isIdleWithin(&s.run.getEnvelopes(s.index, step.now/spanTicks).remainder) {
+		load := step.traffic.load
+		if remainder := &s.run.getEnvelopes(s.index, step.now/spanTicks).remainder; s.isIdleWithin(remainder, load) {
+			s.findIdleRange(remainder, limit)
 			return limit
 		}
 		horizon := min(limit, (step.now/horizonTicks+1)*horizonTicks, s.run.tickCount)
-		for next < horizon && s.isIdleWithin(&s.run.getEnvelopes(s.index, next/spanTicks).span) {
+		for next < horizon && s.isIdleWithin(&s.run.getEnvelopes(s.index, next/spanTicks).span, load) {
 			next = (next/spanTicks + 1) * spanTicks
 		}
-		if next == horizon && next < s.run.tickCount && s.isIdleWithin(&s.run.getEnvelopes(s.index, next/spanTicks).remainder) {
+		if next == horizon && next < s.run.tickCount && s.isIdleWithin(&s.run.getEnvelopes(s.index, next/spanTicks).remainder, load) {
 			return limit
 		}
 	}
@@ -114,18 +116,18 @@ func (s *service) canBoundMixedCosts(load fixed.Value) bool {
 		!s.run.isMeasured(s.index)
 }
 
-// isIdleWithin reports whether, at the current load and on the current hosts, every demand within
+// isIdleWithin reports whether, at load and on the current hosts, every demand within
 // an envelope is served linearly and leaves the autoscaler's signal inside its wake thresholds.
-func (s *service) isIdleWithin(packed *packedEnvelope) bool {
+func (s *service) isIdleWithin(packed *packedEnvelope, load fixed.Value) bool {
 	c, current, bounds := &s.census, &s.step.traffic, packed.unpack(s.prepared.demandShift)
-	factor := current.load.MulClamped(c.maxCosts.cost)
+	factor := load.MulClamped(c.maxCosts.cost)
 	if !bounds.hasHeadroom(factor, c.liveCapacity) {
 		return false
 	}
 	if !s.canDecide(controller.RoleAutoscaler) || s.epoch.telemetryDelay == neverTick {
 		return true
 	}
-	minCPU := computeUtilization(bounds.minDemand, current.load.MulClamped(c.minCost), c.readyCapacity)
+	minCPU := computeUtilization(bounds.minDemand, load.MulClamped(c.minCost), c.readyCapacity)
 	if !c.isUniform {
 		// loadEachBackend truncates per host, and does not truncate the product of load and cost.
 		minCPU, factor = max(minCPU-mixedCostRoundingError, 0), factor+1
