@@ -8,11 +8,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/kobaltline/twin/internal/generator"
 	"github.com/kobaltline/twin/internal/rehearsal"
-	"github.com/kobaltline/twin/internal/scenario"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/spec"
@@ -23,8 +21,6 @@ const (
 	minCacheBytes, cacheBytesPerHost = 4 << 30, 24 << 10
 	// Every fleet whose seed is a multiple of incidentSeedStride is recorded during an incident.
 	incidentSeedStride = 3
-	// scenarioStride separates the first scenarios of successive fleet-wide cases.
-	scenarioStride = 7
 )
 
 // Options describes the benchmark on one generated fleet.
@@ -115,48 +111,6 @@ func (b *benchmark) getOptions(change *spec.Change) rehearsal.Options {
 		return rehearsal.Options{Cache: b.cache, Engine: rehearsal.EngineSequential}
 	}
 	return rehearsal.Options{Cache: b.cache}
-}
-
-// rehearseCases takes each case through the scenarios until one fails. The cases take turns, so that
-// they need the same controls at about the same time. Twice as many evaluations as cores are under
-// way, because some wait for a control.
-func (b *benchmark) rehearseCases(ctx context.Context, outcomes []Outcome) error {
-	turns := semaphore.NewWeighted(2 * int64(runtime.GOMAXPROCS(0)))
-	group, ctx := errgroup.WithContext(ctx)
-	for index := range outcomes {
-		outcome, scenarios := &outcomes[index], scenario.ListBuiltIn()
-		if outcome.Change.Services.IsAll() && !outcome.IsHarmful {
-			// Controls without logs all fit in the cache, so these cases compute different ones at a time.
-			offset := index * scenarioStride % len(scenarios)
-			scenarios = slices.Concat(scenarios[offset:], scenarios[:offset])
-		}
-		group.Go(func() (err error) {
-			for next := 0; next < len(scenarios) && outcome.BlockedBy == "" && err == nil; next++ {
-				if err = turns.Acquire(ctx, 1); err == nil {
-					err = b.evaluateScenario(ctx, outcome, &scenarios[next])
-					turns.Release(1)
-				}
-			}
-			return err
-		})
-	}
-	return group.Wait()
-}
-
-func (b *benchmark) evaluateScenario(ctx context.Context, outcome *Outcome, source *spec.Scenario) error {
-	result, _, err := rehearsal.Evaluate(ctx, b.runner, b.fleet, &outcome.Change, source, b.getOptions(&outcome.Change))
-	if err != nil {
-		return err
-	}
-	outcome.ScenarioCount++
-	outcome.PairCount += result.Replicates
-	isBlocking := func(v verdict.Violation) bool { return outcome.Victim == "" || v.Service == outcome.Victim }
-	if index := slices.IndexFunc(result.Violations, isBlocking); index >= 0 {
-		outcome.BlockedBy, outcome.Violation, outcome.IsPerturbing = source.Name, &result.Violations[index], true
-	} else if !outcome.IsPerturbing && source.Mode == spec.ModeDeployed && result.TraceDigest != result.ControlDigest {
-		outcome.IsPerturbing, err = b.altersRecords(ctx, &outcome.Change, source)
-	}
-	return err
 }
 
 // altersRecords is stricter than a comparison of digests, which also cover the final states.
