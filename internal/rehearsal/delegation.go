@@ -33,22 +33,20 @@ func (e *executor) prefetchRun(ctx context.Context, run model.RunSpec, isShared 
 		return
 	}
 	key := computeRunKey(job.Request, storedResult)
-	if e.offers[key] != nil || job.IsStored() || e.isStored(run, storedSummary) {
+	if offer := e.offers[key]; offer != nil {
+		offer.raiseUrgency(e.urgency)
 		return
 	}
-	offer := &Offer{Job: job, Index: len(e.offers), released: make(chan struct{}, 1), withdrawn: make(chan struct{}), finished: make(chan struct{})}
+	if job.IsStored() || e.isStored(run, storedSummary) {
+		return
+	}
 	if e.offers == nil {
 		e.offers = map[runKey]*Offer{}
 	}
+	offer := newOffer(job, len(e.offers))
+	offer.raiseUrgency(e.urgency)
 	e.offers[key] = offer
-	lpCount := int(e.fleet.Prepared.GetDistributorLP()) + 1
-	go func() {
-		defer close(offer.finished)
-		var encoded []byte
-		if encoded, offer.err = job.Options.Delegator.Delegate(ctx, offer); len(encoded) > 0 {
-			offer.result, offer.err = decodeJobResult(encoded, lpCount, job.IsDifferential)
-		}
-	}()
+	go offer.delegate(ctx, int(e.fleet.Prepared.GetDistributorLP())+1)
 }
 
 // prefetchPair offers a candidate run and its control. The first candidate stays on the evaluation's core.
@@ -74,7 +72,7 @@ func (e *executor) findOffer(run model.RunSpec) *Offer {
 // takeDelegated waits for a run that another core has started. It returns nil if none has.
 func (e *executor) takeDelegated(run model.RunSpec) (*jobResult, error) {
 	if offer := e.findOffer(run); offer != nil {
-		return offer.waitForResult(e.options.Delegator)
+		return offer.waitForResult()
 	}
 	return nil, nil
 }

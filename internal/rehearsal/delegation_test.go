@@ -28,6 +28,8 @@ func (f delegateFunc) Delegate(ctx context.Context, offer *Offer) ([]byte, error
 
 func (delegateFunc) StartWaiting() func() { return func() {} }
 
+func (delegateFunc) HasFreeCore() bool { return true }
+
 // newPeerDelegator executes every job as another worker would: from its JSON, and with its own cache.
 func newPeerDelegator(runner Runner, fleet *Fleet) delegateFunc {
 	cache := NewControlCache(1 << 30)
@@ -118,6 +120,49 @@ func TestIdleCoresShortenTheChainOfRunsAndNoCoreAddsNoRun(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyALongFirstPairCausesSpeculativeOffers(t *testing.T) {
+	fleet := newTestFleet(t, "")
+	change, source := parseInput(t, "services: all, set: {startup_time: 31s}", "")
+	for _, duration := range []time.Duration{speculationDelay / 2, 2 * speculationDelay} {
+		synctest.Test(t, func(t *testing.T) {
+			var hasSpeculated atomic.Bool
+			_, _, err := Evaluate(t.Context(), LocalRunner{}, fleet, change, source, Options{Delegator: delegateFunc(func(_ context.Context, offer *Offer) ([]byte, error) {
+				if offer.Job.IsFirstControl() {
+					time.Sleep(duration)
+				}
+				hasSpeculated.CompareAndSwap(false, offer.GetUrgency() == UrgencySpeculative)
+				return nil, nil
+			})})
+			if err != nil || hasSpeculated.Load() != (duration > speculationDelay) {
+				t.Errorf("first pair of %v: speculative offers %v, error %v", duration, hasSpeculated.Load(), err)
+			}
+		})
+	}
+}
+
+// busyDelegator belongs to a worker whose cores execute other long runs.
+type busyDelegator struct{ delegateFunc }
+
+func (busyDelegator) HasFreeCore() bool { return false }
+
+func TestEvaluationWithoutAFreeCoreWaitsForAnotherWorker(t *testing.T) {
+	fleet := newTestFleet(t, "")
+	change, source := parseInput(t, "services: all, set: {crash: always}", "")
+	synctest.Test(t, func(t *testing.T) {
+		var local timedRunner
+		_, _, err := Evaluate(t.Context(), &local, fleet, change, source, Options{Delegator: busyDelegator{func(ctx context.Context, offer *Offer) ([]byte, error) {
+			offer.Release()
+			if time.Sleep(5 * time.Second); !offer.Claim() {
+				return nil, nil
+			}
+			return ExecuteJob(ctx, LocalRunner{}, fleet, &Job{Request: offer.Job.Request})
+		}}})
+		if time.Sleep(time.Minute); err != nil || local.runCount.Load() != 1 {
+			t.Errorf("%d local runs and error %v; expected only the first candidate", local.runCount.Load(), err)
+		}
+	})
 }
 
 func TestOnlyTheErrorOfANeededRunFailsAnEvaluation(t *testing.T) {

@@ -17,8 +17,9 @@ type executor struct {
 	fleet   *Fleet
 	options Options
 	stats   verdict.Stats
-	// offers holds the prefetched runs.
-	offers map[runKey]*Offer
+	// offers holds the prefetched runs, and urgency applies to the next ones.
+	offers  map[runKey]*Offer
+	urgency Urgency
 	// isDivergent reports that the change reaches too much of the fleet for delegated runs to be differential.
 	isDivergent bool
 	// inertPushes holds the inert pushes that replicate 0 needed.

@@ -3,6 +3,7 @@ package rehearsal
 import (
 	"context"
 	"sync/atomic"
+	"time"
 )
 
 // Delegator executes the jobs of one evaluation on other cores, in this process or another.
@@ -12,7 +13,26 @@ type Delegator interface {
 	Delegate(ctx context.Context, offer *Offer) ([]byte, error)
 	// StartWaiting reports that the evaluation needs no core until stop is called.
 	StartWaiting() (stop func())
+	// HasFreeCore reports whether a waiting evaluation could start a run without sharing a core with a long one.
+	HasFreeCore() bool
 }
+
+const (
+	// speculationDelay is how long a speculative offer is withheld, so that short runs cause none.
+	speculationDelay = 3 * time.Second
+	// corePollInterval is the time between two calls of Delegator.HasFreeCore.
+	corePollInterval = 50 * time.Millisecond
+)
+
+// Urgency says how soon an evaluation needs an offered run.
+type Urgency int32
+
+// The urgency of an offer only rises.
+const (
+	UrgencySpeculative Urgency = iota - 1
+	UrgencyLikely
+	UrgencyBlocking
+)
 
 // The states of an Offer.
 const (
@@ -27,12 +47,45 @@ type Offer struct {
 	// Index counts the evaluation's earlier offers, which it needs sooner.
 	Index int
 
-	state atomic.Int32
-	// released has a value after a call of Release. withdrawn and finished are closed.
-	released, withdrawn, finished chan struct{}
+	state, urgency atomic.Int32
+	// released has a value after a call of Release. The others are closed; promoted once the offer is not speculative.
+	released, promoted, withdrawn, finished chan struct{}
 	// result and err are set before finished is closed.
 	result *jobResult
 	err    error
+}
+
+func newOffer(job Job, index int) *Offer {
+	offer := &Offer{
+		Job: job, Index: index,
+		released: make(chan struct{}, 1), promoted: make(chan struct{}), withdrawn: make(chan struct{}), finished: make(chan struct{}),
+	}
+	offer.urgency.Store(int32(UrgencySpeculative))
+	return offer
+}
+
+// GetUrgency returns the offer's current urgency.
+func (o *Offer) GetUrgency() Urgency { return Urgency(o.urgency.Load()) }
+
+func (o *Offer) raiseUrgency(urgency Urgency) {
+	if urgency > o.GetUrgency() && Urgency(o.urgency.Swap(int32(urgency))) == UrgencySpeculative {
+		close(o.promoted)
+	}
+}
+
+// delegate passes the offer to its Delegator, and decodes the result for a model of lpCount LPs.
+func (o *Offer) delegate(ctx context.Context, lpCount int) {
+	defer close(o.finished)
+	select {
+	case <-ctx.Done():
+		return
+	case <-o.promoted:
+	case <-time.After(speculationDelay):
+	}
+	var encoded []byte
+	if encoded, o.err = o.Job.Options.Delegator.Delegate(ctx, o); len(encoded) > 0 {
+		o.result, o.err = decodeJobResult(encoded, lpCount, o.Job.IsDifferential)
+	}
 }
 
 // Release lets the evaluation execute the job itself once it needs the result.
@@ -52,22 +105,21 @@ func (o *Offer) Claim() bool {
 // Withdrawn is closed when the evaluation starts to execute the job itself.
 func (o *Offer) Withdrawn() <-chan struct{} { return o.withdrawn }
 
-// tryWithdraw withdraws a released offer, and reports whether the offer is withdrawn.
-func (o *Offer) tryWithdraw() bool {
-	if o.state.CompareAndSwap(offerReleased, offerWithdrawn) {
-		close(o.withdrawn)
-	}
-	return o.state.Load() == offerWithdrawn
-}
-
 // waitForResult returns nil without an error if the caller must execute the job.
-func (o *Offer) waitForResult(delegator Delegator) (*jobResult, error) {
+func (o *Offer) waitForResult() (*jobResult, error) {
+	o.raiseUrgency(UrgencyBlocking)
+	delegator := o.Job.Options.Delegator
 	defer delegator.StartWaiting()()
-	for !o.tryWithdraw() {
+	for o.state.Load() != offerWithdrawn {
+		if o.state.Load() == offerReleased && delegator.HasFreeCore() && o.state.CompareAndSwap(offerReleased, offerWithdrawn) {
+			close(o.withdrawn)
+			break
+		}
 		select {
 		case <-o.finished:
 			return o.result, o.err
 		case <-o.released:
+		case <-time.After(corePollInterval):
 		}
 	}
 	return nil, nil

@@ -38,6 +38,11 @@ func (e *evaluation) prefetchFirstPair(ctx context.Context) {
 	}
 	if e.options.ExpectsViolation {
 		e.prefetchConfirmation(ctx, nil)
+	} else if e.candidate.Change.Services.IsAll() && e.options.isDifferential() {
+		// About a third of a fleet-wide change's long runs have a chance violation.
+		e.urgency = UrgencySpeculative
+		e.prefetchConfirmation(ctx, nil)
+		e.urgency = UrgencyLikely
 	}
 }
 

@@ -14,6 +14,8 @@ const (
 	maxRunHolderEntries = 1 << 14
 	// A change with violations in minViolatedScenarios scenarios is expected to have them in the others.
 	minViolatedScenarios = 3
+	// Speculative runs leave a free core on one in reserveDivisor workers.
+	reserveDivisor = 4
 )
 
 // runHolder is the worker process that has, or is computing, a shared run.
@@ -59,6 +61,8 @@ func (s *Scheduler) recordDemands(a *attempt) {
 			s.addDemand(a, reported)
 		}
 		d := a.demands[index]
+		d.RunDemand = reported
+		a.recordViolation(reported)
 		d.isSettled = d.isSettled || reported.GetState() != twinv1.DemandState_DEMAND_STATE_UNSPECIFIED
 		if reported.GetState() == twinv1.DemandState_DEMAND_STATE_LOCAL {
 			d.releaseLease()
@@ -72,8 +76,12 @@ func (s *Scheduler) addDemand(a *attempt, reported *twinv1.RunDemand) {
 		s.demanding, a.isDemanding = append(s.demanding, a), true
 	}
 	a.demands, a.hasDelegated = append(a.demands, &demand{RunDemand: reported}), true
+}
+
+func (a *attempt) recordViolation(reported *twinv1.RunDemand) {
 	// Only the candidate of a replicate is differential or of no use to other changes.
-	if isReplicate := reported.GetNeedsLog() || !reported.GetShared(); isReplicate && !a.hasViolation && !a.task.input.Options.NoReuse {
+	isReplicate := reported.GetNeedsLog() || !reported.GetShared()
+	if isReplicate && !reported.GetSpeculative() && !a.hasViolation && !a.task.input.Options.NoReuse {
 		a.hasViolation = true
 		for _, r := range a.task.rehearsals {
 			r.violatedCount++
@@ -109,37 +117,53 @@ func (t *task) isLikelyViolated() bool {
 	return len(t.rehearsals) > 0 && t.rehearsals[0].violatedCount >= minViolatedScenarios && t.canDelegate()
 }
 
+// unblockAttempts serves the demands for which attempts wait, ahead of the queued tasks.
+func (p *placement) unblockAttempts() {
+	for _, a := range p.scheduler.demanding {
+		if a.slot == waitingSlot {
+			p.answerDemands(a, (*demand).GetBlocking)
+		}
+	}
+}
+
 // grantDemands answers the open demands, oldest attempt first. It leases only the cores in p.free.
 func (p *placement) grantDemands() {
 	s := p.scheduler
 	s.demanding = slices.DeleteFunc(s.demanding, func(a *attempt) bool {
-		var grants []*twinv1.RunGrant
-		for _, d := range a.demands {
-			if d.isSettled {
-				continue
-			}
-			if target := p.placeDemand(a.task, d); target != nil {
-				d.isSettled = true
-				grants = append(grants, &twinv1.RunGrant{DemandId: d.GetId(), Address: target.address, HasCore: d.lease != nil})
-			} else if !d.isAnswered {
-				grants = append(grants, &twinv1.RunGrant{DemandId: d.GetId()})
-			}
-			d.isAnswered = true
-		}
-		if len(grants) > 0 {
-			s.sendMessage(a.worker, &twinv1.SessionResponse{Message: &twinv1.SessionResponse_RunGrants{
-				RunGrants: &twinv1.RunGrants{TaskId: a.task.identity.GetId(), Grants: grants},
-			}})
-		}
+		p.answerDemands(a, (*demand).isOpen)
 		a.isDemanding = slices.ContainsFunc(a.demands, (*demand).isOpen)
 		return !a.isDemanding
 	})
+}
+
+func (p *placement) answerDemands(a *attempt, isSelected func(*demand) bool) {
+	var grants []*twinv1.RunGrant
+	for _, d := range a.demands {
+		if d.isSettled || !isSelected(d) {
+			continue
+		}
+		if target := p.placeDemand(a.task, d); target != nil {
+			d.isSettled = true
+			grants = append(grants, &twinv1.RunGrant{DemandId: d.GetId(), Address: target.address, HasCore: d.lease != nil})
+		} else if !d.isAnswered {
+			grants = append(grants, &twinv1.RunGrant{DemandId: d.GetId()})
+		}
+		d.isAnswered = true
+	}
+	if len(grants) > 0 {
+		p.scheduler.sendMessage(a.worker, &twinv1.SessionResponse{Message: &twinv1.SessionResponse_RunGrants{
+			RunGrants: &twinv1.RunGrants{TaskId: a.task.identity.GetId(), Grants: grants},
+		}})
+	}
 }
 
 // placeDemand returns the holder of a run, or else a worker with an idle core, or nil.
 func (p *placement) placeDemand(t *task, d *demand) *worker {
 	target := p.scheduler.findRunHolder(t, d)
 	if target == nil {
+		if d.GetSpeculative() && len(p.free)*reserveDivisor <= len(p.scheduler.sessions) {
+			return nil
+		}
 		if target = p.selectIdleCore(t, d.GetFailedAddress()); target == nil {
 			return nil
 		}
@@ -149,6 +173,7 @@ func (p *placement) placeDemand(t *task, d *demand) *worker {
 		d.lease = target
 		target.usedSlots[coreSlot]++
 		target.leaseCount++
+		p.removeIfFull(target)
 	}
 	return target
 }

@@ -120,3 +120,33 @@ func TestTasksGoToTheWorkersThatLoadFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestBlockingDemandPrecedesTasksAndSpeculativeOnesLeaveAReserve(t *testing.T) {
+	s := newLoadedSimulation(t, 4)
+	s.mustSubmit("first", "alice", 1, makeFleetWide)
+	grants := s.demandRuns("first", &twinv1.RunDemand{Speculative: true}, &twinv1.RunDemand{Id: 1, Speculative: true}, &twinv1.RunDemand{Id: 2, Speculative: true})
+	if !grants[1].GetHasCore() || grants[2].GetHasCore() {
+		t.Errorf("grants %v; expected two of the three idle cores", grants)
+	}
+	s.mustSubmit("second", "alice", 10, makeFleetWide)
+	grants = s.editTasks("first", func(t *simulatedTask) {
+		t.demands, t.isWaiting = []*twinv1.RunDemand{{Id: 3, Blocking: true}, {Id: 4}}, true
+	})
+	if !grants[0].GetHasCore() || grants[1].GetHasCore() {
+		t.Errorf("grants %v; expected a core only for the blocking demand", grants)
+	}
+}
+
+func TestOnlyLongControlRunsAreReplicatedWhileTasksWait(t *testing.T) {
+	for controlSeconds, expectedCount := range map[float64]int{1: 1, 9: maxHolderCount} {
+		s := newLoadedSimulation(t, 8)
+		s.getCosts = func(*twinv1.TaskIdentity) (float64, float64) { return controlSeconds, 0.01 }
+		s.scheduler.Prewarm(s.now, testSnapshotID, 10*testHostCount, listScenarios(1))
+		for _, id := range []string{"a", "b", "c", "d", "e"} {
+			s.mustSubmit(id, "alice", 1, func(r *Rehearsal) { r.HostCount *= 10 })
+		}
+		if elapsed := s.drainQueue(); s.controlCount != expectedCount || elapsed.Seconds() > controlSeconds+1 {
+			t.Errorf("%d control runs of %v s, and a wait of %v; expected %d", s.controlCount, controlSeconds, elapsed, expectedCount)
+		}
+	}
+}

@@ -78,7 +78,7 @@ func (p *placement) placeQueuedTasks() {
 
 // offerCore starts or defers t, and reports whether it left the queue.
 func (p *placement) offerCore(t *task) bool {
-	if t.isPrewarm() && len(t.group.holdings) > 0 {
+	if t.isPrewarm() && t.group.countResponsiveHolders() > 0 {
 		p.scheduler.removeTask(t)
 		return true
 	}
@@ -136,12 +136,13 @@ func (p *placement) stealDeferredTasks() {
 			p.startTask(t, target)
 		}
 	}
-	candidates := slices.DeleteFunc(p.deferred, func(d deferredTask) bool { return d.gainSeconds <= 0 || !d.task.isQueued })
+	candidates := slices.DeleteFunc(slices.Clone(p.deferred), func(d deferredTask) bool { return d.gainSeconds <= 0 || !d.task.isQueued })
 	slices.SortStableFunc(candidates, func(a, b deferredTask) int {
 		return cmp.Or(cmp.Compare(a.task.flow.priorityRank, b.task.flow.priorityRank), cmp.Compare(b.gainSeconds, a.gainSeconds))
 	})
 	for _, candidate := range candidates {
 		if target := p.selectWorker(candidate.task); target != nil && !target.speed.isSlow {
+			candidate.task.expectsViolation = candidate.task.isLikelyViolated()
 			p.startTask(candidate.task, target)
 		}
 	}
@@ -173,8 +174,12 @@ func (p *placement) startTask(t *task, w *worker) bool {
 	}
 	p.started = append(p.started, t.startAttempt(p.now, w))
 	delete(p.backlogs, t.group)
+	p.removeIfFull(w)
+	return true
+}
+
+func (p *placement) removeIfFull(w *worker) {
 	if !w.hasFreeSlot() {
 		p.free = removeElement(p.free, w)
 	}
-	return true
 }

@@ -134,12 +134,16 @@ func (s *Scheduler) Step(now time.Time) Output {
 	if now.Sub(s.startedAt) >= adoptionPeriod && !s.saves.isFull() && len(s.tasks) > 0 {
 		pass := s.newPlacement(now, s.isWorthAssigning)
 		pass.duplicateStragglers(func(w *worker) bool { return w.probe.isOverdue })
+		pass.unblockAttempts()
 		pass.placeQueuedTasks()
 		pass.fillSpareSlots()
 		if isTick {
 			pass.duplicateStragglers((*worker).isConnected)
 		}
 		pass.grantDemands()
+		if isTick {
+			pass.replicateLongControlRuns()
+		}
 		s.sendAssignments(pass.started)
 	} else if len(s.demanding) > 0 {
 		s.newPlacement(now, func(*worker) bool { return false }).grantDemands()

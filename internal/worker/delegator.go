@@ -22,6 +22,8 @@ const (
 	grantTimeout = 300 * time.Millisecond
 	// maxDelegationCount workers are tried for one run.
 	maxDelegationCount = 4
+	// Work that has used a core for longWorkDuration is expected to keep it.
+	longWorkDuration = 250 * time.Millisecond
 )
 
 // delegator is the rehearsal.Delegator of one task. It lists the task's demands in heartbeats, and
@@ -150,6 +152,18 @@ func (d *delegator) StartWaiting() (stop func()) {
 	}
 }
 
+// HasFreeCore implements rehearsal.Delegator.
+func (d *delegator) HasFreeCore() bool {
+	busyCount := int(d.worker.jobCount.Load())
+	for _, other := range d.worker.tasks.listTasks() {
+		isLong := time.Since(other.startTime) > longWorkDuration && other.assignment.GetSpeed() == 0
+		if isLong && &other.delegator != d && !other.isFinished() && !other.delegator.isTaskWaiting() {
+			busyCount++
+		}
+	}
+	return busyCount < d.worker.config.Cores
+}
+
 // updateState calls update under the mutex. With isUrgent, the leader learns of it at once.
 func (d *delegator) updateState(isUrgent bool, update func()) {
 	d.mutex.Lock()
@@ -171,10 +185,11 @@ func (d *delegator) reportDemands(progress *twinv1.TaskProgress) {
 	defer d.mutex.Unlock()
 	progress.Waiting, d.isReportDue = d.isWaiting, false
 	for _, current := range d.demands {
-		job := &current.offer.Job
+		job, urgency := &current.offer.Job, current.offer.GetUrgency()
 		progress.RunDemands = append(progress.RunDemands, &twinv1.RunDemand{
 			Id: current.id, Key: current.key, State: current.state, FailedAddress: current.failedAddress,
 			Shared: job.IsShared, NeedsLog: job.IsDifferential, FirstControl: job.IsFirstControl(),
+			Blocking: urgency == rehearsal.UrgencyBlocking, Speculative: urgency == rehearsal.UrgencySpeculative,
 		})
 	}
 }

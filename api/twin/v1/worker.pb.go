@@ -761,7 +761,7 @@ func (x *Redirect) GetLeaderAddress() string {
 }
 
 // TaskIdentity is chosen by the leader. The worker interprets only id and kind,
-// and repeats all of it in heartbeats and in the result.
+// and repeats those in heartbeats, and all of it in the result.
 type TaskIdentity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An assignment with the id of a task that the worker holds is ignored.
@@ -1323,6 +1323,10 @@ type RunDemand struct {
 	FirstControl bool `protobuf:"varint,6,opt,name=first_control,json=firstControl,proto3" json:"first_control,omitempty"`
 	// The worker that failed or declined the previous demand for this run.
 	FailedAddress string `protobuf:"bytes,7,opt,name=failed_address,json=failedAddress,proto3" json:"failed_address,omitempty"`
+	// The task waits for this run.
+	Blocking bool `protobuf:"varint,8,opt,name=blocking,proto3" json:"blocking,omitempty"`
+	// The task probably never needs this run.
+	Speculative   bool `protobuf:"varint,9,opt,name=speculative,proto3" json:"speculative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1404,6 +1408,20 @@ func (x *RunDemand) GetFailedAddress() string {
 		return x.FailedAddress
 	}
 	return ""
+}
+
+func (x *RunDemand) GetBlocking() bool {
+	if x != nil {
+		return x.Blocking
+	}
+	return false
+}
+
+func (x *RunDemand) GetSpeculative() bool {
+	if x != nil {
+		return x.Speculative
+	}
+	return false
 }
 
 // RunGrants answers demands of one task.
@@ -2136,7 +2154,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x12checkpoint_holders\x18\v \x03(\tR\x11checkpointHolders\x123\n" +
 	"\vrun_demands\x18\x1e \x03(\v2\x12.twin.v1.RunDemandR\n" +
 	"runDemands\x12\x18\n" +
-	"\awaiting\x18\x1f \x01(\bR\awaiting\"\xda\x01\n" +
+	"\awaiting\x18\x1f \x01(\bR\awaiting\"\x98\x02\n" +
 	"\tRunDemand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12*\n" +
@@ -2144,7 +2162,9 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x06shared\x18\x04 \x01(\bR\x06shared\x12\x1b\n" +
 	"\tneeds_log\x18\x05 \x01(\bR\bneedsLog\x12#\n" +
 	"\rfirst_control\x18\x06 \x01(\bR\ffirstControl\x12%\n" +
-	"\x0efailed_address\x18\a \x01(\tR\rfailedAddress\"O\n" +
+	"\x0efailed_address\x18\a \x01(\tR\rfailedAddress\x12\x1a\n" +
+	"\bblocking\x18\b \x01(\bR\bblocking\x12 \n" +
+	"\vspeculative\x18\t \x01(\bR\vspeculative\"O\n" +
 	"\tRunGrants\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\tR\x06taskId\x12)\n" +
 	"\x06grants\x18\x02 \x03(\v2\x11.twin.v1.RunGrantR\x06grants\"\\\n" +
