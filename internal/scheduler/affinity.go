@@ -37,6 +37,8 @@ type affinityGroup struct {
 type holding struct {
 	worker  *worker
 	isReady bool
+	// taskSeconds is the holding's part of snapshotAffinity.heldSeconds.
+	taskSeconds float64
 }
 
 func (s *Scheduler) getAffinityGroup(now time.Time, input *Input, scenarioDigest string) *affinityGroup {
@@ -54,7 +56,7 @@ func (s *Scheduler) getAffinityGroup(now time.Time, input *Input, scenarioDigest
 }
 
 func (g *affinityGroup) addHolder(w *worker, taskSeconds float64) *holding {
-	held := &holding{worker: w}
+	held := &holding{worker: w, taskSeconds: taskSeconds}
 	g.holdings = append(g.holdings, held)
 	g.snapshot.heldSeconds[w] += taskSeconds
 	w.holdings[g] = held

@@ -153,13 +153,12 @@ func (p *placement) stealDeferredTasks() {
 // run, where t would occupy a core only to wait. cores is the group's share of
 // the cores of all holders of normal speed.
 func (t *task) findFreeHolder() (holder *worker, cores float64) {
-	taskSeconds := t.predictSeconds(true)
 	for _, held := range t.group.holdings {
 		w := held.worker
 		if !w.isResponsive() {
 			continue
 		}
-		cores += float64(w.countCores()) * min(1, taskSeconds/t.group.snapshot.heldSeconds[w])
+		cores += float64(w.countCores()) * held.taskSeconds / t.group.snapshot.heldSeconds[w]
 		if t.canStartOn(w) && !t.group.isComputing(held) && (holder == nil || w.computeUtilization() < holder.computeUtilization()) {
 			holder = w
 		}
