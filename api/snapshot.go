@@ -21,8 +21,8 @@ type SnapshotList struct {
 	Snapshots []Snapshot `json:"snapshots"`
 }
 
-// SnapshotRequest is the body of POST /v1/snapshots. ID is the digest of an
-// uploaded manifest.
+// SnapshotRequest is the body of POST /v1/snapshots and /v1/snapshots/announce. ID is
+// the digest of a manifest.
 type SnapshotRequest struct {
 	ID string `json:"id"`
 }

@@ -166,3 +166,22 @@ func deleteSnapshot(t *testing.T, server *ledgertest.Server, id string) {
 	_, err := server.Ledger.DeleteSnapshot(t.Context(), "", id)
 	testsupport.RequireNoError(t, err)
 }
+
+func TestAwaitReturnsAChunkThatArrivesOnAnyServer(t *testing.T) {
+	t.Parallel()
+	cluster, digest := ledgertest.Start(t, 3), blobstore.ComputeDigest([]byte("late"))
+	var waiters sync.WaitGroup
+	for _, server := range slices.Repeat(cluster.Servers, 2) {
+		waiters.Go(func() {
+			if data, err := server.Blobs.Await(t.Context(), digest); err != nil || string(data) != "late" {
+				t.Errorf("Await on %s = %q, %v; expected the chunk", server.Address, data, err)
+			}
+		})
+	}
+	time.Sleep(50 * time.Millisecond) // Lets the calls start to wait; the result is the same otherwise.
+	cluster.Servers[2].PutChunks(t, "late")
+	waiters.Wait()
+	requireChunkCount(t, cluster.Servers[0], []string{digest}, 1)
+	_, err := cluster.Servers[0].Blobs.Await(t.Context(), blobstore.ComputeDigest([]byte("absent")))
+	testsupport.RequireError(t, err, blobstore.ErrNotFound)
+}

@@ -43,7 +43,7 @@ func decodePin(reader io.Reader) (pin, error) {
 	if err := json.NewDecoder(reader).Decode(&decoded); err != nil {
 		return pin{}, fmt.Errorf("%w: decode pin: %w", ErrInvalidChunk, err)
 	}
-	return decoded, checkDigests(decoded.Chunks...)
+	return decoded, CheckDigests(decoded.Chunks...)
 }
 
 func (s *Store) writePin(request pin) error {

@@ -14,7 +14,9 @@ import (
 const PeerPathPrefix = "/peer/blobs/"
 
 const (
-	chunkPath   = PeerPathPrefix + "v1/chunks/"
+	chunkPath = PeerPathPrefix + "v1/chunks/"
+	// awaitPath is chunkPath with a wait for a missing chunk.
+	awaitPath   = PeerPathPrefix + "v1/arrivals/"
 	pinPath     = PeerPathPrefix + "v1/pins"
 	maxPinBytes = 32 << 20
 )
@@ -23,12 +25,22 @@ const (
 func (s *Store) PeerHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+chunkPath+"{digest}", s.serveChunk)
+	mux.HandleFunc("GET "+awaitPath+"{digest}", s.serveArrival)
 	mux.HandleFunc("POST "+pinPath, s.servePin)
 	return mux
 }
 
 func (s *Store) serveChunk(writer http.ResponseWriter, request *http.Request) {
 	data, err := s.GetLocal(request.PathValue("digest"))
+	writeChunk(writer, data, err)
+}
+
+func (s *Store) serveArrival(writer http.ResponseWriter, request *http.Request) {
+	data, err := s.awaitLocal(request.Context(), request.PathValue("digest"))
+	writeChunk(writer, data, err)
+}
+
+func writeChunk(writer http.ResponseWriter, data []byte, err error) {
 	if err != nil {
 		writeError(writer, err)
 		return
@@ -60,8 +72,8 @@ func writeError(writer http.ResponseWriter, err error) {
 	http.Error(writer, err.Error(), status)
 }
 
-func (s *Store) requestChunk(ctx context.Context, peer, digest string) ([]byte, error) {
-	data, err := s.callPeer(ctx, http.MethodGet, peer, chunkPath+digest, nil)
+func (s *Store) requestChunk(ctx context.Context, peer, pathPrefix, digest string) ([]byte, error) {
+	data, err := s.callPeer(ctx, http.MethodGet, peer, pathPrefix+digest, nil)
 	if err == nil && ComputeDigest(data) != digest {
 		return nil, fmt.Errorf("peer %s: content does not match digest %s", peer, digest)
 	}

@@ -27,7 +27,13 @@ func (s *Store) Get(ctx context.Context, digest string) ([]byte, error) {
 	if !errors.Is(err, ErrNotFound) {
 		return data, err
 	}
-	if data, err = s.downloadChunk(ctx, digest); err != nil {
+	return s.copyChunk(ctx, chunkPath, digest)
+}
+
+// copyChunk downloads a chunk and stores it.
+func (s *Store) copyChunk(ctx context.Context, pathPrefix, digest string) ([]byte, error) {
+	data, err := s.downloadChunk(ctx, pathPrefix, digest)
+	if err != nil {
 		return nil, err
 	}
 	if err := s.Put(digest, data); err != nil {
@@ -37,7 +43,7 @@ func (s *Store) Get(ctx context.Context, digest string) ([]byte, error) {
 }
 
 // downloadChunk asks the peers in turn, without waiting longer than hedgeDelay for a paused one.
-func (s *Store) downloadChunk(ctx context.Context, digest string) ([]byte, error) {
+func (s *Store) downloadChunk(ctx context.Context, pathPrefix, digest string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, downloadTimeout)
 	defer cancel()
 	type download struct {
@@ -52,7 +58,7 @@ func (s *Store) downloadChunk(ctx context.Context, digest string) ([]byte, error
 		if attempt < peerCount {
 			peerIndex := (firstIndex + attempt) % peerCount
 			go func() {
-				data, err := s.requestChunk(ctx, s.otherPeers[peerIndex], digest)
+				data, err := s.requestChunk(ctx, s.otherPeers[peerIndex], pathPrefix, digest)
 				downloads <- download{peerIndex, data, err}
 			}()
 		}
@@ -85,7 +91,7 @@ func (s *Store) ensureChunks(ctx context.Context, digests []string) error {
 			if _, err := s.GetLocal(digest); !errors.Is(err, ErrNotFound) {
 				return err
 			}
-			data, err := s.downloadChunk(ctx, digest)
+			data, err := s.downloadChunk(ctx, chunkPath, digest)
 			if err != nil {
 				return err
 			}
@@ -108,7 +114,7 @@ func (s *Store) pinChunks(ctx context.Context, request pin) error {
 // pinned them against collection until the catalog's deletion epoch exceeds epoch. The remaining
 // servers continue in the background. The error wraps ErrNotFound if a chunk was never uploaded.
 func (s *Store) Replicate(ctx context.Context, chunks []string, epoch uint64) error {
-	if err := checkDigests(chunks...); err != nil {
+	if err := CheckDigests(chunks...); err != nil {
 		return err
 	}
 	request := pin{Epoch: epoch, Chunks: slices.Compact(slices.Sorted(slices.Values(chunks)))}

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/singleflight"
 )
 
 const (
@@ -78,6 +79,8 @@ type Store struct {
 	collectionMutex sync.RWMutex
 	// preferredPeer is the index in otherPeers of the peer that served the last download.
 	preferredPeer atomic.Int64
+	arrivals      arrivalTable
+	downloads     singleflight.Group
 }
 
 // Open opens the store, and creates it if necessary. Open the ledger first: its lock keeps a second
@@ -110,7 +113,8 @@ func ComputeDigest(data []byte) string {
 	return hex.EncodeToString(hash[:])
 }
 
-func checkDigests(digests ...string) error {
+// CheckDigests returns ErrInvalidChunk if a digest is malformed.
+func CheckDigests(digests ...string) error {
 	for _, digest := range digests {
 		if len(digest) != 2*sha256.Size || strings.Trim(digest, "0123456789abcdef") != "" {
 			return fmt.Errorf("%w: digest %.80q is not 64 lowercase hexadecimal digits", ErrInvalidChunk, digest)
@@ -136,7 +140,7 @@ func VerifyChunk(digest string, data []byte) error {
 func (s *Store) Sync() error { return syncPath(s.chunkDirectory) }
 
 // Put verifies data against digest and stores it on this server. The chunk is durable only after
-// Replicate or Sync.
+// Replicate or Sync. The caller must not modify data afterwards.
 func (s *Store) Put(digest string, data []byte) error {
 	if err := VerifyChunk(digest, data); err != nil {
 		return err
@@ -150,7 +154,11 @@ func (s *Store) Put(digest string, data []byte) error {
 	if usage.AvailBytes < s.reservedBytes+uint64(pendingBytes) {
 		return fmt.Errorf("%w: %d bytes are free and %d are reserved for the ledger", ErrDiskFull, usage.AvailBytes, s.reservedBytes)
 	}
-	return s.writeFile(s.getChunkPath(digest), data)
+	if err := s.writeFile(s.getChunkPath(digest), data); err != nil {
+		return err
+	}
+	s.arrivals.publish(digest, data)
+	return nil
 }
 
 // writeFile replaces path atomically with synced content. The caller syncs the directory.
@@ -183,7 +191,7 @@ func syncPath(path string) error {
 // GetLocal returns a verified chunk from this server's disk. A corrupt chunk is removed, so that it
 // is fetched again, and reported as ErrNotFound.
 func (s *Store) GetLocal(digest string) ([]byte, error) {
-	if err := checkDigests(digest); err != nil {
+	if err := CheckDigests(digest); err != nil {
 		return nil, err
 	}
 	data, err := s.readVerified(digest)
@@ -220,7 +228,7 @@ func (s *Store) removeIfCorrupt(digest string) ([]byte, error) {
 // FindMissing returns the digests that an uploader must Put on this server. It restarts the grace
 // period of the others, during which an unreferenced chunk is not collected.
 func (s *Store) FindMissing(digests []string) ([]string, error) {
-	if err := checkDigests(digests...); err != nil {
+	if err := CheckDigests(digests...); err != nil {
 		return nil, err
 	}
 	missing := []string{}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +17,7 @@ import (
 const (
 	uploadConcurrency = 32
 	maxUploadAttempts = 4
+	announceTimeout   = 2 * time.Second
 )
 
 // UploadSnapshot sends the chunks of source that the cluster lacks, and returns
@@ -35,7 +37,15 @@ func (c *Client) uploadChunks(ctx context.Context, source *snapshot.Snapshot) (a
 	for _, chunk := range chunks {
 		upload.TotalBytes += int64(len(chunk))
 	}
+	// Workers download during the upload, first the manifest and then by digest. A failed
+	// announcement only delays that until the snapshot is stored.
+	announceContext, cancel := context.WithTimeout(ctx, announceTimeout)
+	_, _ = Call[struct{}](announceContext, c, http.MethodPost, "/v1/snapshots/announce", api.SnapshotRequest{ID: source.ID})
+	cancel()
 	offered := api.ChunkList{Digests: slices.Sorted(maps.Keys(chunks))}
+	if index := slices.Index(offered.Digests, source.ID); index >= 0 {
+		offered.Digests = slices.Insert(slices.Delete(offered.Digests, index, index+1), 0, source.ID)
+	}
 	missing, err := Call[api.ChunkList](ctx, c, http.MethodPost, "/v1/chunks/missing", offered)
 	if err != nil {
 		return upload, err

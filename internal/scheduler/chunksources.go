@@ -7,6 +7,20 @@ import (
 	"github.com/kobaltline/twin/internal/peertree"
 )
 
+// StartDownloads makes the active workers fetch the chunks of a snapshot that is being uploaded.
+// The downloads are not tracked: Prewarm loads the snapshot once it is stored, whatever became of them.
+func (s *Scheduler) StartDownloads(snapshotID string) {
+	download := newTask(twinv1.TaskKind_TASK_KIND_PREWARM, &Input{SnapshotID: snapshotID}, Scenario{}, "")
+	download.identity.Id += "-download"
+	for _, w := range s.workers {
+		if w.takesTasks() {
+			assignment := s.buildAssignment(download, w)
+			assignment.DownloadOnly = true
+			s.sendAssignment(w, assignment)
+		}
+	}
+}
+
 // listChunkSources returns w's ancestors in each distribution tree, or nil if w has loaded the snapshot.
 func (s *Scheduler) listChunkSources(w *worker, snapshotID string) []*twinv1.ChunkSources {
 	if slices.Contains(w.heartbeat.GetSnapshotIds(), snapshotID) {

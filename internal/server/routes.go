@@ -78,6 +78,7 @@ func (s *Server) listRoutes() []route {
 		{"PUT /v1/chunks/{digest}", operatorAccess, serveJSON(s.putChunk)},
 		{"GET /v1/chunks/{digest}", viewerAccess, http.HandlerFunc(s.serveChunk)},
 		{"POST /v1/snapshots", operatorAccess, serveJSON(s.createSnapshot)},
+		{"POST /v1/snapshots/announce", operatorAccess, serveOnLeader(s, (*coordinator).announceSnapshot)},
 		{"GET /v1/snapshots", viewerAccess, serveJSON(s.listSnapshots)},
 		{"GET /v1/snapshots/{id}", viewerAccess, serveJSON(s.getSnapshot)},
 		{"DELETE /v1/snapshots/{id}", operatorAccess, serveJSON(s.deleteSnapshot)},

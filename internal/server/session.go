@@ -51,7 +51,7 @@ func (s *Server) newWorkerHandler() (path string, handler http.Handler) {
 
 // FetchChunk returns one chunk.
 func (w workerService) FetchChunk(ctx context.Context, request *connect.Request[twinv1.FetchChunkRequest]) (*connect.Response[twinv1.FetchChunkResponse], error) {
-	data, err := w.server.blobs.Get(ctx, request.Msg.GetDigest())
+	data, err := w.server.blobs.Await(ctx, request.Msg.GetDigest())
 	switch {
 	case errors.Is(err, blobstore.ErrNotFound):
 		return nil, connect.NewError(connect.CodeNotFound, err)

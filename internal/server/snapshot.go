@@ -51,6 +51,18 @@ func (s *Server) serveChunk(w http.ResponseWriter, r *http.Request) {
 	_, _ = w.Write(data)
 }
 
+// announceSnapshot makes the workers download a snapshot's chunks as they are uploaded.
+func (c *coordinator) announceSnapshot(r *http.Request) (struct{}, error) {
+	request, err := decodeBody[api.SnapshotRequest](r)
+	if err == nil {
+		err = blobstore.CheckDigests(request.ID)
+	}
+	if err == nil {
+		c.updateScheduler(func(time.Time) { c.scheduler.StartDownloads(request.ID) })
+	}
+	return struct{}{}, err
+}
+
 func (s *Server) createSnapshot(r *http.Request) (api.Snapshot, error) {
 	request, err := decodeBody[api.SnapshotRequest](r)
 	if err != nil {

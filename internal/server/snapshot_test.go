@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/client"
 	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/snapshot/snapshottest"
 	"github.com/kobaltline/twin/internal/testsupport"
@@ -63,4 +64,19 @@ func TestRetriedDeletionReturnsTheFirstOutcome(t *testing.T) {
 			t.Fatalf("first response %s, retry %s; expected snapshot %s", first.body, retry.body, expected.ID)
 		}
 	}
+}
+
+func TestUploadIsAnnouncedToWorkers(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	worker := c.startWorker(reportNothing)
+	c.waitUntil("the worker is connected", func() bool { return len(c.getStatus().Workers) == 1 })
+	source := newTestSnapshot(t, snapshottest.Fleet{})
+	testsupport.RequireValue(c.operator.UploadSnapshot(t.Context(), source))
+	c.waitUntil("the worker is told to download", func() bool {
+		worker.mutex.Lock()
+		defer worker.mutex.Unlock()
+		return worker.announcedSnapshotID == source.ID
+	})
+	_, err := client.Call[struct{}](t.Context(), c.operator, http.MethodPost, "/v1/snapshots/announce", api.SnapshotRequest{ID: "latest"})
+	c.requireCode(err, api.CodeInvalidInput)
 }

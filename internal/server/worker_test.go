@@ -29,7 +29,8 @@ type fakeWorker struct {
 	evaluate            evaluateFunc
 	tasks               map[string]*twinv1.Assignment
 	// startedCount counts the assignments that started a task other than a prewarm.
-	startedCount int
+	announcedSnapshotID string
+	startedCount        int
 }
 
 func (c *testCluster) startWorker(evaluate evaluateFunc) *fakeWorker {
@@ -95,6 +96,9 @@ func (w *fakeWorker) handleResponse(response *twinv1.SessionResponse) {
 	if task := response.GetAssignment().GetTask(); task != nil {
 		if w.tasks[task.GetId()] == nil && task.GetKind() != twinv1.TaskKind_TASK_KIND_PREWARM {
 			w.startedCount++
+		}
+		if response.GetAssignment().GetDownloadOnly() {
+			w.announcedSnapshotID = task.GetSnapshotId()
 		}
 		w.assignmentsReceived++
 		w.tasks[task.GetId()] = response.GetAssignment()

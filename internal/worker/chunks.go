@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
@@ -56,7 +57,10 @@ func (f *chunkFetcher) getChunk(ctx context.Context, digest string, sources []st
 				f.peerBytes.Add(int64(len(data)))
 				return data, nil
 			}
-			if errors.As(err, new(*distributed.RemoteError)) {
+			if remote, ok := errors.AsType[*distributed.RemoteError](err); ok {
+				if remote.Failure.GetKind() == twinv1.FailureKind_FAILURE_KIND_PERMANENT {
+					return nil, err // No server has the chunk, and they need not tell every worker.
+				}
 				break // That ancestor has already tried the others.
 			}
 		}
@@ -66,7 +70,28 @@ func (f *chunkFetcher) getChunk(ctx context.Context, digest string, sources []st
 
 func (f *chunkFetcher) bindSources(sources chunkSources) snapshot.FetchChunk {
 	return func(ctx context.Context, digest string) ([]byte, error) {
-		return f.getChunk(ctx, digest, sources.listAddresses(digest))
+		data, err := f.getChunk(ctx, digest, sources.listAddresses(digest))
+		if err != nil {
+			return nil, retryableError{err}
+		}
+		return data, nil
+	}
+}
+
+// downloadSnapshot loads the chunks of a snapshot that is being uploaded into the cache. A slow
+// upload causes errors, so it gives up only after an attempt in which nothing arrived.
+func (f *chunkFetcher) downloadSnapshot(ctx context.Context, snapshotID string, sources chunkSources) error {
+	manifest, err := snapshot.OpenManifest(ctx, snapshotID, f.bindSources(sources))
+	if err != nil {
+		return err
+	}
+	defer f.cache.Pin(manifest.ChunkDigests()...)()
+	for {
+		previousBytes := f.peerBytes.Load() + f.serverBytes.Load()
+		err := f.downloadChunks(ctx, manifest.ChunkDigests(), sources)
+		if err == nil || ctx.Err() != nil || f.peerBytes.Load()+f.serverBytes.Load() == previousBytes {
+			return err
+		}
 	}
 }
 
@@ -75,6 +100,7 @@ func (f *chunkFetcher) bindSources(sources chunkSources) snapshot.FetchChunk {
 // depend on its CPU.
 func (f *chunkFetcher) downloadChunks(ctx context.Context, digests []string, sources chunkSources) error {
 	group, ctx := errgroup.WithContext(ctx)
+	fetch := f.bindSources(sources)
 	for stripe := range peertree.StripeCount {
 		queue := make(chan string, len(digests))
 		for _, digest := range digests {
@@ -86,7 +112,7 @@ func (f *chunkFetcher) downloadChunks(ctx context.Context, digests []string, sou
 		for range requestsPerStripe {
 			group.Go(func() error {
 				for digest := range queue {
-					if _, err := f.getChunk(ctx, digest, sources.listAddresses(digest)); err != nil {
+					if _, err := fetch(ctx, digest); err != nil {
 						return err
 					}
 				}
@@ -97,6 +123,7 @@ func (f *chunkFetcher) downloadChunks(ctx context.Context, digests []string, sou
 	return group.Wait()
 }
 
+// fetchFromServers returns a retryableError unless every server answers that the chunk does not exist.
 func (f *chunkFetcher) fetchFromServers(ctx context.Context, digest string) ([]byte, error) {
 	var errs []error
 	first := int(f.firstServer.Load())
@@ -114,5 +141,9 @@ func (f *chunkFetcher) fetchFromServers(ctx context.Context, digest string) ([]b
 		}
 		errs = append(errs, fmt.Errorf("server %s: %w", f.servers[index], err))
 	}
-	return nil, retryableError{fmt.Errorf("fetch chunk %s: %w", digest, errors.Join(errs...))}
+	err := fmt.Errorf("fetch chunk %s: %w", digest, errors.Join(errs...))
+	if slices.ContainsFunc(errs, func(err error) bool { return connect.CodeOf(err) != connect.CodeNotFound }) {
+		return nil, retryableError{err}
+	}
+	return nil, err
 }

@@ -103,6 +103,9 @@ func (w *Worker) executeTask(ctx context.Context, current *task) (_ *twinv1.Task
 	if err := errors.Join(w.checkAdmission(), changeErr, scenarioErr); err != nil {
 		return nil, err
 	}
+	if assignment.GetDownloadOnly() {
+		return &twinv1.TaskResult{}, w.chunks.downloadSnapshot(ctx, assignment.GetTask().GetSnapshotId(), assignment.GetChunkSources())
+	}
 	fleet, err := w.fleets.getFleet(ctx, assignment.GetTask().GetSnapshotId(), assignment.GetChunkSources())
 	if err != nil {
 		return nil, err

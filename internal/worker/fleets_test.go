@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/generator"
 	"github.com/kobaltline/twin/internal/peertree"
+	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/testsupport"
 	"github.com/kobaltline/twin/internal/transport/transporttest"
 )
@@ -42,7 +44,7 @@ func TestEachStripeComesFromItsNearestLiveAncestor(t *testing.T) {
 	for range peertree.StripeCount {
 		rootLeader := leader.startSibling()
 		rootLeaders = append(rootLeaders, rootLeader)
-		sources = append(sources, chunkSources{{Addresses: []string{rootLeader.startWorker().config.Address}}}...)
+		sources = append(sources, &twinv1.ChunkSources{Addresses: []string{rootLeader.startWorker().config.Address}})
 	}
 	sources[1].Addresses = slices.Insert(sources[1].Addresses, 0, silentParent.Addr().String())
 	testsupport.RequireValue(leader.startWorker().fleets.getFleet(t.Context(), leader.input.snapshot.ID, sources))
@@ -54,4 +56,25 @@ func TestEachStripeComesFromItsNearestLiveAncestor(t *testing.T) {
 		testsupport.AssertEqual(t, "chunks that a root fetched", rootLeader.fetchCount.Load(), expectedCounts[stripe])
 	}
 	testsupport.AssertEqual(t, "chunks that the worker fetched from its server", leader.fetchCount.Load(), 0)
+}
+
+func TestDownloadOnlyTaskFetchesWhatTheLoadNeeds(t *testing.T) {
+	t.Parallel()
+	leader := startLeader(t)
+	worker, chunkCount := leader.startWorker(), int64(len(leader.input.snapshot.Chunks()))
+	leader.assignTask("download", &twinv1.Assignment{DownloadOnly: true})
+	leader.waitForResult("download", noFailure)
+	testsupport.AssertEqual(t, "loaded snapshots", len(worker.fleets.listSnapshotIDs()), 0)
+	testsupport.AssertEqual(t, "fetches", leader.fetchCount.Load(), chunkCount)
+	testsupport.RequireValue(worker.fleets.getFleet(t.Context(), leader.input.snapshot.ID, nil))
+	testsupport.AssertEqual(t, "fetches after the load", leader.fetchCount.Load(), chunkCount)
+}
+
+func TestOnlyTheRootAsksTheServersForAMissingChunk(t *testing.T) {
+	t.Parallel()
+	leader := startLeader(t)
+	sources := chunkSources{{Addresses: []string{leader.startSibling().startWorker().config.Address}}}
+	_, err := leader.startWorker().fleets.getFleet(t.Context(), snapshot.ComputeDigest([]byte("absent")), sources)
+	testsupport.AssertEqual(t, "failure kind", classifyError(err).GetKind(), twinv1.FailureKind_FAILURE_KIND_RETRYABLE)
+	testsupport.AssertEqual(t, "requests of the child to its server", leader.fetchCount.Load(), 0)
 }

@@ -138,7 +138,10 @@ func (l *fakeLeader) serveSession(w http.ResponseWriter, r *http.Request) {
 func (l *fakeLeader) FetchChunk(ctx context.Context, request *connect.Request[twinv1.FetchChunkRequest]) (*connect.Response[twinv1.FetchChunkResponse], error) {
 	l.fetchCount.Add(1)
 	data, err := l.input.snapshot.FetchChunk(ctx, request.Msg.GetDigest())
-	return connect.NewResponse(&twinv1.FetchChunkResponse{Data: data}), err
+	if err != nil {
+		return nil, connect.NewError(connect.CodeNotFound, err)
+	}
+	return connect.NewResponse(&twinv1.FetchChunkResponse{Data: data}), nil
 }
 
 func (l *fakeLeader) startWorker(editConfig ...func(*Config)) *Worker {

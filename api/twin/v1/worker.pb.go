@@ -930,6 +930,8 @@ type Assignment struct {
 	// One entry per stripe of the snapshot's chunks (peertree.SelectStripe). There are
 	// none if the worker has reported the snapshot as loaded.
 	ChunkSources []*ChunkSources `protobuf:"bytes,20,rep,name=chunk_sources,json=chunkSources,proto3" json:"chunk_sources,omitempty"`
+	// The task only fetches the chunks of its snapshot, whose upload may be under way.
+	DownloadOnly bool `protobuf:"varint,21,opt,name=download_only,json=downloadOnly,proto3" json:"download_only,omitempty"`
 	// Idle cores of the assigned worker, besides the task's own, that it may use.
 	FreeCores uint32 `protobuf:"varint,10,opt,name=free_cores,json=freeCores,proto3" json:"free_cores,omitempty"`
 	// When a task is assigned again, the last TaskProgress.checkpoint_holders of
@@ -1035,6 +1037,13 @@ func (x *Assignment) GetChunkSources() []*ChunkSources {
 		return x.ChunkSources
 	}
 	return nil
+}
+
+func (x *Assignment) GetDownloadOnly() bool {
+	if x != nil {
+		return x.DownloadOnly
+	}
+	return false
 }
 
 func (x *Assignment) GetFreeCores() uint32 {
@@ -2113,7 +2122,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x04Peer\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"free_cores\x18\x02 \x01(\rR\tfreeCores\"\xef\x03\n" +
+	"free_cores\x18\x02 \x01(\rR\tfreeCores\"\x94\x04\n" +
 	"\n" +
 	"Assignment\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.twin.v1.TaskIdentityR\x04task\x12\x1f\n" +
@@ -2127,7 +2136,8 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\bno_reuse\x18\x06 \x01(\bR\anoReuse\x12\x14\n" +
 	"\x05speed\x18\a \x01(\x01R\x05speed\x12#\n" +
 	"\x05peers\x18\b \x03(\v2\r.twin.v1.PeerR\x05peers\x12:\n" +
-	"\rchunk_sources\x18\x14 \x03(\v2\x15.twin.v1.ChunkSourcesR\fchunkSources\x12\x1d\n" +
+	"\rchunk_sources\x18\x14 \x03(\v2\x15.twin.v1.ChunkSourcesR\fchunkSources\x12#\n" +
+	"\rdownload_only\x18\x15 \x01(\bR\fdownloadOnly\x12\x1d\n" +
 	"\n" +
 	"free_cores\x18\n" +
 	" \x01(\rR\tfreeCores\x12-\n" +
