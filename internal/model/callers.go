@@ -76,14 +76,17 @@ func (s *service) receiveCallerLoad(edge int, deviation int32) {
 	s.step.loadUpdates = append(s.step.loadUpdates, loadUpdate{int32(edge), deviation})
 }
 
-// applyCallerLoads updates groupDeviations incrementally. The sums are exact, so they equal those
+// applyCallerLoads updates the sums of deviations incrementally. They are exact, so they equal those
 // of sumCallerLoads after any sequence of updates.
-func (s *service) applyCallerLoads() {
+func (s *service) applyCallerLoads(isRetried bool) {
 	s.step.prefetches.Flush()
 	for _, update := range s.step.loadUpdates {
 		previous := s.getWeightedDeviation(int(update.edge))
 		s.callerLoads[update.edge] = update.deviation
-		s.groupDeviations[s.prepared.callers[update.edge].group] += s.getWeightedDeviation(int(update.edge)) - previous
+		change := s.getWeightedDeviation(int(update.edge)) - previous
+		if s.totalDeviation += change; isRetried {
+			s.groupDeviations[s.prepared.callers[update.edge].group] += change
+		}
 	}
 }
 
@@ -92,20 +95,18 @@ func (s *service) getWeightedDeviation(edge int) fixed.Value {
 }
 
 func (s *service) sumCallerLoads() {
-	clear(s.groupDeviations)
+	s.totalDeviation = 0
+	s.groupDeviations = append(s.groupDeviations[:0], make([]fixed.Value, len(s.prepared.callerGroups))...)
 	for edge, deviation := range s.callerLoads {
 		if deviation != 0 {
+			s.totalDeviation += s.getWeightedDeviation(edge)
 			s.groupDeviations[s.prepared.callers[edge].group] += s.getWeightedDeviation(edge)
 		}
 	}
 }
 
-func (s *service) sumGroupDeviations() (sum fixed.Value) {
-	for _, deviation := range s.groupDeviations {
-		sum += deviation
-	}
-	return sum
-}
+// isRetried reports whether the callers have received a health at which they may retry.
+func (s *service) isRetried() bool { return s.publishedHealth != health{} }
 
 // computeExternalLoad returns the offered load if every caller follows its recording.
 func (s *service) computeExternalLoad() fixed.Value {
@@ -115,8 +116,8 @@ func (s *service) computeExternalLoad() fixed.Value {
 // computeOfferedLoad returns the load as a multiple of the recorded demand: external demand, the
 // callers' first attempts, and their retries at the health that they last received.
 func (s *service) computeOfferedLoad() fixed.Value {
-	load := s.computeExternalLoad() + s.sumGroupDeviations()
-	if s.publishedHealth != (health{}) {
+	load := s.computeExternalLoad() + s.totalDeviation
+	if s.isRetried() {
 		computeRetries := func(policy *retryPolicy) fixed.Value {
 			return policy.computeRetries(policy.computeAttemptFailure(s.publishedHealth))
 		}

@@ -23,7 +23,7 @@ type idleRange struct {
 func (s *service) findIdleRange(remainder *packedEnvelope, wakeTick tick) {
 	c, load := &s.census, s.step.traffic.load
 	hasLocalErrors := s.step.traffic.outgoingLoad != load || load == 0
-	if !c.isUniform || hasLocalErrors || s.publishedHealth != (health{}) || s.run.isMeasured(s.index) {
+	if !c.isUniform || hasLocalErrors || s.isRetried() || s.run.isMeasured(s.index) {
 		return
 	}
 	idle := idleRange{until: wakeTick.toTime(), externalLoad: s.computeExternalLoad(), maxReloadingLoad: -1}
@@ -71,8 +71,8 @@ func (s *service) stepIdle(inbox []sim.Event) bool {
 			return false
 		}
 	}
-	s.applyCallerLoads()
-	load := s.idle.externalLoad + s.sumGroupDeviations()
+	s.applyCallerLoads(false)
+	load := s.idle.externalLoad + s.totalDeviation
 	if load < s.idle.minLoad || load > maxLoad {
 		return false
 	}

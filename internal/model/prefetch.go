@@ -64,7 +64,8 @@ func (s *service) prefetchTraffic(batch *prefetch.Batch, now tick, kinds sim.Kin
 		prefetch.AddValue(batch, s.run.getEnvelopes(s.index, now/spanTicks))
 		prefetch.AddSlice(batch, s.epoch.configs)
 		prefetch.AddSlice(batch, prepared.failures)
-		if s.publishedHealth != (health{}) {
+		if s.isRetried() {
+			prefetch.AddSlice(batch, s.groupDeviations)
 			prefetch.AddSlice(batch, prepared.callerGroups)
 		}
 		if hasHealth {

@@ -19,7 +19,9 @@ type service struct {
 
 	// The following fields are caches, which RestoreState rebuilds from serviceState.
 	dependencies dependencies
-	census       census
+	// groupDeviations splits totalDeviation by prepared.callerGroups. It is valid while isRetried.
+	groupDeviations []fixed.Value
+	census          census
 
 	// inline backs the short slices of the caches in the common case, which saves their allocations
 	// and a cache miss for each in every step.
@@ -33,16 +35,15 @@ type service struct {
 }
 
 // serviceHeader holds the references and caches that stepIdle and Prefetch read. With the loadState
-// that follows it, it fills three cache lines.
+// that follows it, it fills two cache lines.
 type serviceHeader struct {
 	idle     idleRange
 	prepared *preparedService
 	index    int
 	step     *stepData
 	epoch    *epoch
-	// groupDeviations sums the weighted load deviations of each of prepared.callerGroups.
-	groupDeviations  []fixed.Value
-	inlineDeviations [4]fixed.Value
+	// totalDeviation sums the weighted load deviations of all callers.
+	totalDeviation fixed.Value
 }
 
 // loadState is the part of serviceState that stepIdle uses.
@@ -78,7 +79,6 @@ type serviceState struct {
 func newService(r *run, index int) *service {
 	prepared := &r.services[index]
 	s := &service{serviceHeader: serviceHeader{prepared: prepared, index: index}, run: r, plan: r.plans[index], random: r.getRandomSource(index)}
-	s.groupDeviations = append(s.inlineDeviations[:0], make([]fixed.Value, len(prepared.callerGroups))...)
 	s.dependencies.effects, s.census.liveByConfig = s.inline.effects[:], s.inline.liveByConfig[:]
 	s.hosts = make([]host, len(prepared.slots))
 	s.callerLoads = make([]int32, len(prepared.callers))
@@ -127,7 +127,7 @@ func (s *service) Step(ctx *sim.Context, inbox []sim.Event) {
 		s.aggregateCallees()
 	}
 	s.advanceHosts()
-	s.applyCallerLoads()
+	s.applyCallerLoads(s.isRetried())
 	s.serveTraffic()
 	s.traceHotReload()
 	s.probeHosts()

@@ -188,6 +188,9 @@ func (s *service) publishDeviations() {
 		latency:   int32(latencyGrid.Truncate(min(current.latency, maxDeviation))),
 	}
 	if status != s.publishedHealth && len(s.prepared.callers)+len(s.prepared.bootCallerIDs) > 0 {
+		if !s.isRetried() {
+			s.sumCallerLoads()
+		}
 		s.publishedHealth, s.step.needsNextTick = status, true // callers retry from the next tick on
 		s.publish(topicHealth, messageHealth, sim.Payload{int64(status.errorRate), int64(status.latency)})
 	}

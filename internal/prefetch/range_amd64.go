@@ -6,9 +6,3 @@ import "unsafe"
 //
 //go:noescape
 func prefetchRange(address unsafe.Pointer, size uintptr)
-
-// prefetchRanges prefetches the first cache line of each of count ranges, so that their page-table
-// walks overlap, and then the other lines. count must be positive.
-//
-//go:noescape
-func prefetchRanges(first *addressRange, count int)

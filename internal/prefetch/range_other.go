@@ -5,5 +5,3 @@ package prefetch
 import "unsafe"
 
 func prefetchRange(unsafe.Pointer, uintptr) {}
-
-func prefetchRanges(*addressRange, int) {}
