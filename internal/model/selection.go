@@ -79,8 +79,10 @@ func (f *compiledFault) roundsFractionUp() bool { return f.hasFraction() && len(
 
 // selectsWholeZones reports whether the fault selects every host of the selected services and zones.
 func (f *compiledFault) selectsWholeZones() bool {
-	return f.Racks == nil && f.Hosts == nil && !f.hasFraction()
+	return !f.selectsMachines() && !f.hasFraction()
 }
+
+func (f *compiledFault) selectsMachines() bool { return f.Hosts != nil || f.Racks != nil }
 
 func (f *compiledFault) matchesMachine(machine *snapshot.Host) bool {
 	return matchesSelector(f.Zones, machine.Zone) && matchesSelector(f.Racks, machine.Rack) && matchesSelector(f.Hosts, machine.Name)
@@ -91,25 +93,25 @@ func (p *Prepared) selectHosts(fault *compiledFault, service int) *serviceFault 
 	if !matchesSelector(fault.Services, service) || fault.start >= p.tickCount {
 		return nil
 	}
-	slots := p.Snapshot.Services[service].Slots
-	var matches []int
+	slots, matches := p.services[service].slots, make([]int, 0, 64) // Most services fit on the stack.
 	for index := range slots {
-		if fault.matchesMachine(&slots[index].Host) {
+		if matchesSelector(fault.Zones, int(slots[index].zone)) &&
+			(!fault.selectsMachines() || fault.matchesMachine(&p.Snapshot.Services[service].Slots[index].Host)) {
 			matches = append(matches, index)
 		}
 	}
 	if fault.hasFraction() {
 		matches = p.sampleSlots(fault, service, matches)
 	}
-	selected := &serviceFault{compiledFault: fault, share: fixed.FromFraction(len(matches), len(slots))}
+	share := fixed.FromFraction(len(matches), len(slots))
 	if fault.selectsWholeZones() {
 		// A replacement host can be in a selected zone even if no recorded host is.
-		return selected
+		return &serviceFault{compiledFault: fault, share: share}
 	}
 	if len(matches) == 0 {
 		return nil
 	}
-	selected.slots = make([]bool, len(slots))
+	selected := &serviceFault{compiledFault: fault, share: share, slots: make([]bool, len(slots))}
 	for _, index := range matches {
 		selected.slots[index] = true
 	}
@@ -142,8 +144,8 @@ func (p *Prepared) sampleSlots(fault *compiledFault, service int, candidates []i
 
 // selectsHost reports whether the fault applies to the host in a slot, whose machine is in zone.
 func (f *serviceFault) selectsHost(slot, zone int) bool {
-	selectsMachines := f.Hosts != nil || f.Racks != nil // An added host is another machine, in no recorded rack.
-	if f.slots != nil && (!f.slots[slot%len(f.slots)] || (slot >= len(f.slots) && selectsMachines)) {
+	// An added host is another machine, in no recorded rack.
+	if f.slots != nil && (!f.slots[slot%len(f.slots)] || (slot >= len(f.slots) && f.selectsMachines())) {
 		return false
 	}
 	return matchesSelector(f.Zones, zone)

@@ -37,6 +37,12 @@ func (l *channelLog) countSegments() int {
 // and the payload.
 type eventFields [8]int64
 
+const (
+	maxEventBytes = 1 + len(eventFields{})*binary.MaxVarintLen64
+	// Above minDoubledBytes, append would grow a channel's data by less than a factor of 2.
+	minDoubledBytes = 256
+)
+
 // channelWriter builds a channelLog.
 type channelWriter struct {
 	log          channelLog
@@ -47,6 +53,9 @@ type channelWriter struct {
 // appendEvent adds an event of segment, which must not sort before the previous one.
 func (w *channelWriter) appendEvent(event *sim.Event, segment int) {
 	data := w.log.data
+	if len(data) > minDoubledBytes && cap(data)-len(data) < maxEventBytes {
+		data = append(make([]byte, 0, 2*len(data)), data...)
+	}
 	for len(w.log.segmentEnds) < segment {
 		w.log.segmentEnds = append(w.log.segmentEnds, uint32(len(data)))
 		w.previous, w.previousTime = eventFields{}, 0

@@ -134,13 +134,24 @@ func (b *Inboxes[Index]) sortActive() {
 	clear(b.bitmap)
 }
 
-// GetKinds returns the kinds of the events in the inbox of lp.
-func (b *Inboxes[Index]) GetKinds(lp Index) sim.KindSet { return b.inboxes[lp].kinds }
+func (b *Inboxes[Index]) listDeliveries(lp Index) []eventRange {
+	current := &b.inboxes[lp]
+	return b.deliveries[current.end-current.count : current.end]
+}
+
+// PrefetchEvents adds the first events for lp to batch, and returns the kinds of all of them.
+func (b *Inboxes[Index]) PrefetchEvents(batch *prefetch.Batch, lp Index) sim.KindSet {
+	const maxEventCount = 8
+	deliveries := b.listDeliveries(lp)
+	for _, delivery := range deliveries[:min(len(deliveries), maxEventCount)] {
+		prefetch.AddValue(batch, b.pool.Get(b.handles[delivery.start]))
+	}
+	return b.inboxes[lp].kinds
+}
 
 // ListEvents returns the inbox of lp. The result is read-only and valid until the next call.
 func (b *Inboxes[Index]) ListEvents(lp Index) []sim.Event {
-	current := &b.inboxes[lp]
-	deliveries := b.deliveries[current.end-current.count : current.end]
+	deliveries := b.listDeliveries(lp)
 	if len(deliveries) == 1 && deliveries[0] == b.listedRange {
 		return b.events
 	}

@@ -113,7 +113,7 @@ func (s *Stepper) Execute(ctx context.Context, now sim.Time, handles []int32) er
 	active := s.inboxes.DeliverEvents(&s.Pool, handles, s.ListReceivers)
 	describeStep := func(id sim.LPID) (*sim.Process, sim.KindSet) {
 		prefetch.AddValue(&s.prefetches, &s.timers[id])
-		return &s.Processes[id], s.inboxes.GetKinds(id)
+		return &s.Processes[id], s.inboxes.PrefetchEvents(&s.prefetches, id)
 	}
 	for group := range slices.Chunk(active, sim.PrefetchGroupSize) {
 		sim.PrefetchSteps(&s.prefetches, now, group, describeStep)

@@ -75,7 +75,7 @@ func (p *Partition) deliverItems(items []int32, now sim.Time) error {
 	active := p.inboxes.DeliverEvents(&p.pool, handles, p.listLocalReceivers)
 	describeStep := func(index int32) (*sim.Process, sim.KindSet) {
 		prefetch.AddValue(&p.prefetches, &p.visitTimes[index])
-		return &p.lps[index].Process, p.inboxes.GetKinds(index)
+		return &p.lps[index].Process, p.inboxes.PrefetchEvents(&p.prefetches, index)
 	}
 	for group := range slices.Chunk(active, sim.PrefetchGroupSize) {
 		sim.PrefetchSteps(&p.prefetches, now, group, describeStep)

@@ -41,16 +41,18 @@ type routingTable struct {
 
 func newRoutingTable(model *sim.Model, layout Layout, index int) routingTable {
 	table := routingTable{locations: make([]int32, model.LPCount), bounds: make([]int32, 1, 2*len(model.Subscribers)+1)}
-	localCount := int32(0)
+	localCount, subscriptionCount := int32(0), 0
 	for id, partition := range layout.Assignment {
 		if table.locations[id] = ^int32(partition); partition == index {
 			table.locations[id] = localCount
 			localCount++
+			subscriptionCount += len(model.Subscriptions[id])
 		}
 	}
 	for partition := range int32(layout.PartitionCount) {
 		table.partitions = append(table.partitions, partition)
 	}
+	table.destinations = make([]int32, 0, subscriptionCount)
 	lastTopic := make([]int, layout.PartitionCount)
 	for topic, subscribers := range model.Subscribers {
 		for _, id := range subscribers {
