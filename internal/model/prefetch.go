@@ -1,6 +1,8 @@
 package model
 
 import (
+	"unsafe"
+
 	"github.com/kobaltline/twin/internal/prefetch"
 	"github.com/kobaltline/twin/internal/sim"
 )
@@ -12,8 +14,7 @@ const trafficKinds = idleKinds | 1<<messageHealth
 func (s *service) Prefetch(batch *prefetch.Batch, now sim.Time, kinds sim.KindSet, depth int) {
 	switch {
 	case depth == 0:
-		prefetch.AddValue(batch, &s.serviceHeader)
-		prefetch.AddValue(batch, &s.loadState)
+		prefetch.AddPrefix(batch, s, unsafe.Sizeof(s.serviceHeader)+unsafe.Sizeof(s.loadState))
 	case now < s.idle.until && kinds&^idleKinds == 0:
 		s.prefetchCallers(batch, kinds, depth)
 	case now == sim.Never:
@@ -43,7 +44,7 @@ func (s *service) prefetchCallers(batch *prefetch.Batch, kinds sim.KindSet, dept
 	switch {
 	case kinds&(1<<messageLoad) == 0:
 	case depth == 1:
-		prefetch.AddValue(batch, &s.prepared.callerList)
+		prefetch.AddPrefix(batch, s.prepared, unsafe.Sizeof(s.prepared.callerList))
 		prefetch.AddSlice(batch, s.callerLoads)
 	case depth == 2:
 		prefetch.AddSlice(batch, s.prepared.callerIDs)
@@ -57,7 +58,7 @@ func (s *service) prefetchTraffic(batch *prefetch.Batch, now tick, kinds sim.Kin
 	switch depth {
 	case 1:
 		prefetch.AddValue(batch, s)
-		prefetch.AddValue(batch, prepared)
+		prefetch.AddPrefix(batch, prepared, unsafe.Offsetof(prepared.configSource))
 		prefetch.AddValue(batch, s.epoch)
 	case 2:
 		prefetch.AddValue(batch, s.run.locateSample(s.index, s.run.sampleOfTick[now]))

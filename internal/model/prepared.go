@@ -40,8 +40,8 @@ type Prepared struct {
 
 // preparedService is everything about one service that does not depend on the run.
 type preparedService struct {
+	edges // first, for prefetchCallers
 	recording
-	edges
 	configSource
 }
 

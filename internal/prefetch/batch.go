@@ -18,9 +18,15 @@ type memoryRange struct {
 	size  uintptr
 }
 
-// AddValue adds *pointer to batch.
+// AddValue adds *pointer, which must not be nil, to batch.
 func AddValue[T any](batch *Batch, pointer *T) {
 	batch.addRange(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer))
+}
+
+// AddPrefix adds the first size bytes of *pointer to batch. Taking the address of a field instead
+// would read *pointer at once, to check for nil.
+func AddPrefix[T any](batch *Batch, pointer *T, size uintptr) {
+	batch.addRange(unsafe.Pointer(pointer), min(size, unsafe.Sizeof(*pointer)))
 }
 
 // AddSlice adds the start of elements to batch.

@@ -1,4 +1,4 @@
-// Package prefetch asks the processor to load memory into its cache without waiting for it.
+// Package prefetch loads memory into the processor's cache before it is used.
 // No function has an effect on a program's results.
 package prefetch
 
