@@ -11,10 +11,9 @@ const (
 	// A worker is slow if its tasks take slowWorkerFactor times the cluster's
 	// mean wall-clock time per CPU second.
 	slowWorkerFactor = 2.5
-	speedSmoothing   = 0.3
-	minSpeedSamples  = 2
-	// minSpeedSampleSeconds excludes tasks whose duration is within one time slice of the operating system.
-	minSpeedSampleSeconds = 0.004
+	// Tasks count by their duration, over about speedWindowSeconds. A short one often fits in one time slice.
+	speedWindowSeconds = 0.3
+	minSpeedSamples    = 2
 	// speedRetention is how long a worker that gets no task stays classified as slow.
 	speedRetention = 30 * time.Second
 	// suspicionTimeout is the silence after which a worker is treated as slow.
@@ -39,11 +38,14 @@ type workerSpeed struct {
 
 func (a *attempt) recordSpeed(now time.Time, result *twinv1.TaskResult) {
 	// An attempt that waited for a snapshot, another run or its pace says nothing about its worker.
-	didNotWait := (a.isWarm || a.task.input.Options.NoReuse) && !a.task.isPaced() && !a.hasDelegated
-	if didNotWait && result.GetCpuSeconds() >= minSpeedSampleSeconds {
-		a.worker.speed.logDilation.addSample(math.Log(max(1, result.GetElapsedSeconds()/result.GetCpuSeconds())), speedSmoothing)
-		a.worker.speed.measuredAt = now
+	t, speed := a.task, &a.worker.speed
+	computesOwnControl := a.computesControl || t.scenario.IsRelative || t.input.Options.NoReuse
+	if didNotWait := a.isWarm || a.hadSnapshot && computesOwnControl; !didNotWait || t.isPaced() || a.hasDelegated {
+		return
 	}
+	dilation := max(1, result.GetElapsedSeconds()/max(result.GetCpuSeconds(), minPredictedSeconds))
+	speed.logDilation.addSample(math.Log(dilation), 1-math.Exp(-result.GetElapsedSeconds()/speedWindowSeconds))
+	speed.measuredAt = now
 }
 
 func (s *Scheduler) classifyWorkers(now time.Time) {
