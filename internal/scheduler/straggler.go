@@ -31,6 +31,8 @@ type workerSpeed struct {
 	// logDilation averages the logarithm of wall-clock time per CPU second.
 	logDilation movingAverage
 	measuredAt  time.Time
+	// baseSnapshotID is a snapshot whose fault-free control run the worker has.
+	baseSnapshotID string
 	// slowdown is the dilation relative to the cluster's mean.
 	slowdown float64
 	isSlow   bool
@@ -39,8 +41,10 @@ type workerSpeed struct {
 func (a *attempt) recordSpeed(now time.Time, result *twinv1.TaskResult) {
 	// An attempt that waited for a snapshot, another run or its pace says nothing about its worker.
 	t, speed := a.task, &a.worker.speed
-	computesOwnControl := a.computesControl || t.scenario.IsRelative || t.input.Options.NoReuse
-	if didNotWait := a.isWarm || a.hadSnapshot && computesOwnControl; !didNotWait || t.isPaced() || a.hasDelegated {
+	if t.scenario.IsRelative && t.isDifferential() {
+		speed.baseSnapshotID = t.input.SnapshotID
+	}
+	if didNotWait := a.isWarm || a.hadBase || t.input.Options.NoReuse; !didNotWait || t.isPaced() || a.hasDelegated {
 		return
 	}
 	dilation := max(1, result.GetElapsedSeconds()/max(result.GetCpuSeconds(), minPredictedSeconds))

@@ -46,8 +46,9 @@ type attempt struct {
 	// sequence is the assignment's number in the worker's session; zero if the attempt is older.
 	sequence uint64
 	// isWarm reports that the worker had, or could fetch, the scenario's control run at the start.
-	isWarm      bool
-	hadSnapshot bool
+	isWarm bool
+	// hadBase is isWarm for a relative scenario, whose control starts from the fault-free one.
+	hadBase bool
 	// computesControl reports that the attempt is its worker's first of the affinity group.
 	computesControl bool
 	progress        *twinv1.TaskProgress
@@ -116,7 +117,8 @@ func (s *Scheduler) stopTask(t *task) {
 
 // startAttempt records that w executes t.
 func (t *task) startAttempt(now time.Time, w *worker) *attempt {
-	a := &attempt{task: t, worker: w, slot: t.selectSlot(w), startedAt: now, hadSnapshot: w.hasSnapshot(t.input)}
+	a := &attempt{task: t, worker: w, slot: t.selectSlot(w), startedAt: now}
+	a.hadBase = t.scenario.IsRelative && w.speed.baseSnapshotID == t.input.SnapshotID
 	if t.hasAffinity() {
 		held := w.holdings[t.group]
 		if a.computesControl = held == nil; a.computesControl {
@@ -124,7 +126,7 @@ func (t *task) startAttempt(now time.Time, w *worker) *attempt {
 		}
 		a.isWarm = held.isReady
 	} else if holder := t.findControlHolder(""); holder != nil {
-		a.isWarm = holder.holdings[t.group].isReady && a.hadSnapshot
+		a.isWarm = holder.holdings[t.group].isReady && w.hasSnapshot(t.input)
 	}
 	t.flow.dequeueTask(t)
 	t.attempts = append(t.attempts, a)
