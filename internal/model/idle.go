@@ -57,7 +57,7 @@ func extendLoad(load, offset fixed.Value, isAccepted func(fixed.Value) bool) fix
 	return load
 }
 
-// stepIdle executes a step within the idle range, with the result of a full step and a tenth of its
+// stepIdle executes a step within the idle range, with the result of a full step and few of its
 // memory accesses. If it returns false, the full step must follow; applying a load twice is harmless.
 func (s *service) stepIdle(inbox []sim.Event) bool {
 	maxLoad := s.idle.maxLoad
