@@ -1,0 +1,61 @@
+# Halts are bound by packets
+
+## Problem
+
+With one host per connection, a halt took 0.68 s on relays of 8 cores, for only 8,800 small writes each, and up to 4.8 s on relays
+of one core. Delay and loss had been measured only with shared connections.
+
+All machines were virtual, with a user-space tunnel that moves about 30,000 packets a second in each direction on one thread, behind
+a transmit queue of 2,000 packets. Their clocks agreed within tens of milliseconds.
+
+## Diagnosis
+
+Two relays with 8,000 hosts carry the load of ten with 40,000, and reproduced the 0.6 s. The relay's interface had dropped 82,813 of
+696,000 outgoing packets, so the last hosts waited for retransmissions. One halt and its resume cost a link about eight packets, of
+which one was urgent, and heartbeats cost two more each second. On one-core relays the first host heard of a halt after 0.43 s,
+probably behind the previous resume.
+
+## Changes
+
+| Change | Packets |
+|---|---|
+| The agent alternates heartbeats between its links, and the relay's answer carries the acknowledgement | 2 to 1 a second on a link |
+| Confirmations and resumes wait for the next heartbeat | 8 to 2 for a halt and its resume |
+| First links before second links | Every host has the halt after half of the packets |
+
+They were timed only together. Silence still ends a link after 6 s. Slower heartbeats were rejected, because they are how an agent finds
+that a relay has rebooted, and how a rollout finds a dead host. The price is that confirmations appear up to 1.5 s late, and that a heartbeat has
+3 s to arrive instead of 4: at 5% loss, 3 to 6 of 80,000 links were reconnecting at any time, against 0 or 1.
+
+| Two relays; median and worst of 6 to 12 halts | 8 cores, 8,000 hosts | 1 core, 4,000 hosts |
+|---|---|---|
+| Before | 0.59, 0.68 s | 1.08, 1.37 s |
+| After | 0.21, 0.28 s | 0.37, 0.50 s |
+| With writes paced at 10 µs (not kept) | 0.24, 0.32 s | 0.29, 0.37 s |
+| At 20 µs | 0.23, 0.26 s | 0.32, 0.41 s |
+| At 35 µs | 0.24, 0.38 s | 0.37, 0.39 s |
+
+Pacing at 35 µs ended the drops and gained nothing, presumably because they now hit only second links.
+
+## Delay and loss
+
+A halt crosses the network seven times: five for TCP, TLS and the request, then to the relay and to the agent. At 75 ms that is 0.53 s,
+and the fan-out takes 0.2 s. At 5% loss, 100 of 40,000 hosts lose the packet on both links, and in one halt of five some host also loses
+both retransmissions. Each takes at least a round trip, so **over TCP the p99 cannot be under 1 s on such a network.**
+
+- A retransmission margin of 50 ms instead of 200, without doubling, took the median of 5 to 7 halts from 1.20 to 1.04 s on the 8-core
+  relays, and from 1.33 to 1.09 s on the others.
+- In 2 of 45 halts on the full fleet, no host had the halt after a second: the command had reached none of three servers in time.
+  It now opens two connections to each.
+- Blind copies in datagrams were not built. Each host would need about six, and one more copy for every host takes these relays
+  over 0.1 s, so they would be no faster than retransmissions.
+
+## Restarts
+
+A handshake cost 2.9 ms for both ends on the loaded development machine, so 12,000 restarting stand-ins are bound by their few
+machines' CPU. Session resumption would need tickets on disk, and would keep the key exchange. Dropping ML-KEM was rejected: it trades
+confidentiality for time that real agents spread over their own hosts.
+
+With 4,000 stand-ins on each 4-core machine, single halts took 3.7 s without loss, 5.9 s at 1% and 6.1 s at 5%, and 3.8, 5.2 and 5.8 s
+after the changes above. The agent processes needed 1.3 to 2.0 s of that to start. A host whose first handshake was slow waited 2 to 3 s for its second
+link, which then competed with those of all connected hosts. It now waits 1 to 2 s, and a connected host counts its delay from the relay's answer.
