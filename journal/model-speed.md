@@ -55,7 +55,7 @@ service, epoch, sample, envelope, edges, hosts). Assuming 30 to 100 ns for each 
 floor of this design is 27 to 75 ms, against a measured median of 109 ms.
 
 The largest remaining item is rebuilding the census of large services, 18% of the run. An incremental census
-could save at most that, at the price of a second implementation of every count, so it is not done.
+could save at most that, at the price of a second implementation of every count, so it was not done then; see [below](#400000-hosts).
 
 ## Prefetching
 
@@ -75,3 +75,60 @@ So it is kept only for larger fleets, where its gain is not confirmed on a quiet
 The hope had been a factor of 1.5. The prefetch instructions themselves now take 15 to 18% of a run, half of it for the telemetry
 sample, which suggests page-table walks. Preparing a recording without copying its samples gained nothing above the noise
 (0.35 to 0.47 s before, 0.23 to 0.44 s after).
+
+## 400,000 hosts
+
+A burst on ten reference fleets must finish in 30 s on one-core machines, and the longest runs took 10 to 16 s each. The budget was 4 to 5 s.
+
+From 40,000 to 400,000 hosts, the events of the 50 controls grew by a factor of 9.9 and their time by 12.5. So the model is linear,
+and the rest is memory. On this VM, in an array of 512 MB, a dependent read takes 506 ns, an independent one 21 ns and a sequential
+cache line 4 ns. `surge-spike` has about 2 million steps, each of which read about 60 cache lines, and it counted 38 million hosts
+(both are ten times the counts on the reference fleet).
+
+### Each change by itself
+
+CPU seconds on one core of the shared, loaded development machine. Each pair is **one run**, old and new at the same time on two cores,
+unless it is marked †. Repeats differ by 20 to 30%, so a smaller difference shows nothing. Bytes and events are exact. The run is the control
+of `surge-spike` unless another is named. No change alters a digest or a record.
+
+| Change | Before, after |
+|---|---|
+| Counting sort for inboxes, one delivery per range of events, no linked list per item in the queue (3247f51) | 13.7, 14.0 †. `restart-storm` went from 12.1 to 5.3 † with this and the next four rows. |
+| Census per changed host, with step buffers shared between services (5746842) | 14.0, 12.7 †; fleet-wide `push-during-zone-loss` 11.3, 7.7 † |
+| Skip ticks while hosts have different costs (0c805e6) | Fleet-wide staged `no-fault`: 1.92 million events to 0.49; 4.9, 2.0 |
+| A zone sorts integer keys and replies in event order | 10.9, 11.8: no gain shown. 34 MB less allocation. |
+| Call graph in shared arrays; runs share the inverted subscriptions (baf12fa) | 10.2, 10.7: no gain shown. The shortest differential run: 0.07, 0.02. |
+| No boundary for an idle LP; output channels derived at the end; reused events without a receiver are not sorted (9915db1) | 10.2, 10.8: no gain shown. Its log: 82 MB to 69; that of `steady-state`: 39 to 15. Sorting had been 40% of the differential run of `surge-spike`. |
+| Prefetch instructions for 32 steps at once (7cbf90e) | 8.3, 8.1: no gain shown |
+| Idle steps (695d29b) | 7.7, 7.2; `restart-storm` 3.5, 1.5 |
+| Reads in place of those prefetch instructions | Sum of four runs: 26.2, 23.2 |
+| Preallocated routes and selections; inbox events prefetched | Three fleet-wide runs: 19.6, 20.5: no gain shown. 28 MB less allocation each. |
+
+The snapshot's time-major tables (9742ea1) arrived in the same interval. Before them, the telemetry sample alone was 9% of a run.
+
+The incremental census needed no second implementation after all: each slot keeps its last contribution, and a full count is that
+update for every slot. The exhaustive mode of the tests counts all hosts after any change, which finds a change that marks the wrong slot.
+
+In four long scenarios, 47 to 58% of the steps only receive a load or a hot reload in a service that stays idle. Such a step now reads two
+cache lines of the service, plus its edges. The range of loads is a cache that a restored state lacks, so the test that restores the state
+before every step compares the two paths, event counts included.
+
+### Wrong guesses
+
+- I expected the census and the queue to be most of the time. Each was about a tenth; the profile was flat, and nearly every hot instruction was a first load.
+- I took the cost to be page-table walks, and so per page. With real reads it is about 18 ns per cache line, whatever the page. Prefetch
+  instructions looked cheaper only because the misses came back in the step, so the processor seems to drop them in a burst.
+- Taking the address of a field of the next LP reads that LP, for Go's nil check. That made 6% of a run wait outside the batched loop.
+
+| Tried and dropped | Before, after |
+|---|---|
+| Huge pages for the heap (`madvise`), early in this work | Two runs of `zone-loss-1`: 15.9, 13.3 |
+| The same near the end, with the heap also touched in advance. Go has no supported way to request them. | Four runs: 23.2, 21.5 |
+| Groups of 8 steps, with prefetch instructions | Four runs: 26.2, 24.6 |
+| Fewer lines loaded for a warm-up step | Three fleet-wide runs: 14.7, 15.1 |
+
+### What remains
+
+About a million full steps of 60 lines cost 1.1 s at 18 ns a line, and the batched reads take 1.3 to 1.9 s. The load formula visits 20 to 35 million
+hosts, in 0.5 to 0.9 s. No other function has over 6%. Another factor of two needs fewer steps, such as one message per service and zone in place of one
+per host, or a closed form for warm-up. Both change the traces.
