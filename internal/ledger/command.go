@@ -93,7 +93,7 @@ func defineCommand[Input, Output any](kind string, apply func(*transaction, Inpu
 	}
 	commandHandlers[kind] = func(tx *transaction, encoded json.RawMessage) (any, error) {
 		var input Input
-		if err := json.Unmarshal(encoded, &input); err != nil {
+		if err := decodeJSON(encoded, &input); err != nil {
 			return nil, newRefusal(ErrInvalid, "input of command %s is malformed", kind)
 		}
 		return apply(tx, input)
@@ -162,7 +162,7 @@ func applyEntry(batch *storage.Batch, data []byte) ([]byte, error) {
 		return applyVerdictBatch(batch, compressed)
 	}
 	var entry logEntry
-	if err := json.Unmarshal(data, &entry); err != nil {
+	if err := decodeJSON(data, &entry); err != nil {
 		return nil, fmt.Errorf("decode command: %w", err)
 	}
 	handler := commandHandlers[entry.Kind]

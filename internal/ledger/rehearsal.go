@@ -115,6 +115,7 @@ func applyAcceptRehearsal(tx *transaction, input Rehearsal) (string, error) {
 	if _, found := tx.GetRehearsal(input.ID); found {
 		return "", newRefusal(ErrConflict, "rehearsal %s already exists", input.ID)
 	}
+	tx.anticipateVerdicts(&input)
 	rehearsal := Rehearsal{
 		ID: input.ID, Submitter: input.Submitter, Change: input.Change, Snapshot: input.Snapshot,
 		Scenarios: input.Scenarios, Request: input.Request,

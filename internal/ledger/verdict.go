@@ -128,6 +128,15 @@ func (v *View) GetVerdicts(change, snapshot string) map[string]Verdict {
 	return verdicts
 }
 
+// anticipateVerdicts speeds up the saving of a new rehearsal's verdicts.
+func (tx *transaction) anticipateVerdicts(rehearsal *Rehearsal) {
+	scenarioDigests := make([]string, len(rehearsal.Scenarios))
+	for index, scenario := range rehearsal.Scenarios {
+		scenarioDigests[index] = scenario.Digest
+	}
+	tx.batch.AnticipateKeys(TableVerdicts, rehearsal.GetVerdictKey("").encode(), scenarioDigests)
+}
+
 // decodeVerdict retains data.
 func (v *View) decodeVerdict(key VerdictKey, data []byte) Verdict {
 	line, canonical, _ := bytes.Cut(data, []byte{'\n'})

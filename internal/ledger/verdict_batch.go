@@ -85,18 +85,12 @@ func applyVerdictBatch(writes *storage.Batch, compressed []byte) ([]byte, error)
 		return nil, fmt.Errorf("decode verdict batch: %w", err)
 	}
 	tx := newTransaction(writes, time.Unix(0, batch.GetUnixNanoseconds()).UTC())
-	reports, keys := make([]VerdictReport, len(batch.GetReports())), make([]string, len(batch.GetReports()))
+	results := make([]SaveResult, len(batch.GetReports()))
 	for index, report := range batch.GetReports() {
-		reports[index] = VerdictReport{RehearsalID: report.GetRehearsalId(), Verdict: Verdict{
+		results[index].Outcome, err = applyVerdictReport(tx, VerdictReport{RehearsalID: report.GetRehearsalId(), Verdict: Verdict{
 			Key:    VerdictKey{Change: report.GetChangeDigest(), Snapshot: report.GetSnapshotId(), Scenario: report.GetScenarioDigest()},
 			Result: report.GetResult(), Canonical: report.GetCanonical(), Stats: report.GetStatsJson(), Reporter: report.GetReporter(),
-		}}
-		keys[index] = reports[index].Verdict.Key.encode()
-	}
-	writes.PrefetchAbsence(TableVerdicts, keys)
-	results := make([]SaveResult, len(reports))
-	for index, report := range reports {
-		results[index].Outcome, err = applyVerdictReport(tx, report)
+		}})
 		if err != nil && !errors.As(err, &results[index].Refusal) {
 			return nil, fmt.Errorf("apply report %d of a verdict batch: %w", index, err)
 		}

@@ -44,22 +44,24 @@ func (m *stateMachine) hasExecution(scenario string) bool {
 }
 
 func TestBatchNeverOverwritesAndRefusesReportsSeparately(t *testing.T) {
-	// Only a large batch prefetches its keys.
-	for _, fillerCount := range []int{0, 100} {
+	// Accepting a rehearsal caches the absence of its verdicts.
+	for _, isAccepted := range []bool{false, true} {
 		m := newStateMachine(t, "{}")
+		if isAccepted {
+			m.requireError(commitCommand(m, acceptRehearsalCommand, Rehearsal{
+				ID: "rehearsal", Submitter: "alice", Change: "change", Snapshot: "recording", Scenarios: []ScenarioReference{{"a", "earlier"}, {"b", "new"}},
+			}), nil)
+		}
 		m.saveVerdicts(newReport("earlier", "first"))
 		invalid, executed := newReport("invalid", "first"), newReport("new", "first")
 		invalid.RehearsalID, invalid.Verdict.Stats, executed.RehearsalID = "rehearsal", json.RawMessage("{} {"), "rehearsal"
 		reports := []VerdictReport{newReport("new", "first"), invalid, newReport("new", "second"), executed, newReport("earlier", "second")}
-		for index := range fillerCount {
-			reports = append(reports, newReport(fmt.Sprint(index), "first"))
-		}
 		results := m.saveVerdicts(reports...)
 		for index, expected := range []SaveOutcome{VerdictCreated, "", VerdictMismatch, VerdictConfirmed, VerdictMismatch} {
 			testsupport.AssertEqual(t, fmt.Sprint("outcome ", index), results[index].Outcome, expected)
 		}
 		m.requireError(results[1].Refusal, ErrInvalid)
-		testsupport.AssertEqual(t, "verdict count", len(m.getVerdicts()), 2+fillerCount)
+		testsupport.AssertEqual(t, "verdict count", len(m.getVerdicts()), 2)
 		for scenario, saved := range m.getVerdicts() {
 			testsupport.AssertEqual(t, "verdict of "+scenario, string(saved.Canonical), "first")
 		}
@@ -102,6 +104,7 @@ func TestRecordsDecodeAsWithTheStandardLibrary(t *testing.T) {
 		text, instant := rapid.String().Draw(t, "text"), time.Unix(0, rapid.Int64().Draw(t, "nanoseconds")).UTC()
 		document := testsupport.RequireValue(json.Marshal(rapid.Make[map[string][]string]().Draw(t, "document")))
 		compareDecoders(t, verdictHeader{Result: text, Stats: document, Reporter: text, SavedAt: instant})
+		compareDecoders(t, logEntry{Version: commandVersion, Kind: text, RequestID: text, Time: instant, Input: document})
 		compareDecoders(t, Rehearsal{
 			ID: text, Submitter: text, Change: text, Snapshot: text, Status: text, Reason: text, Request: document, Summary: document,
 			Scenarios: rapid.Make[[]ScenarioReference]().Draw(t, "scenarios"), Sequence: rapid.Uint64().Draw(t, "sequence"),

@@ -53,13 +53,17 @@ func newTransaction(batch *storage.Batch, now time.Time) *transaction {
 	return &transaction{View: &View{reader: &batch.Reader}, batch: batch, now: now}
 }
 
-func decodeRecord[Record any](view *View, data []byte) (record Record) {
-	unmarshal := json.Unmarshal
-	switch any(&record).(type) {
-	case *Rehearsal, *verdictHeader: // Nearly all records read are of these types, for which a test compares the two decoders.
-		unmarshal = fastjson.Unmarshal
+// decodeJSON uses a faster decoder for the most frequent types, for which a test compares the two.
+func decodeJSON(data []byte, target any) error {
+	switch target.(type) {
+	case *logEntry, *Rehearsal, *verdictHeader:
+		return fastjson.Unmarshal(data, target)
 	}
-	if err := unmarshal(data, &record); err != nil {
+	return json.Unmarshal(data, target)
+}
+
+func decodeRecord[Record any](view *View, data []byte) (record Record) {
+	if err := decodeJSON(data, &record); err != nil {
 		view.reader.Fail(fmt.Errorf("decode stored %T: %w", record, err))
 	}
 	return record

@@ -32,7 +32,7 @@ const (
 	maxInflightBytes    = 16 << 20
 	maxInflightMessages = 256
 	// maxAppliedBytes bounds the entries that one advance applies, while no message is sent or handled.
-	maxAppliedBytes = 128 << 10
+	maxAppliedBytes = 384 << 10
 )
 
 // electionTimer replaces the election timer of etcd raft, whose jitter cannot be seeded. Only a

@@ -83,6 +83,7 @@ func (s *Store) StageState(input io.Reader) (*StagedState, error) {
 // newer or belongs to another cluster. As in Raft's InstallSnapshot, the log after the staged
 // position is kept only if the log contains that position.
 func (s *Store) InstallState(staged *StagedState) error {
+	clear(s.absentKeys)
 	header := staged.header
 	if header.Applied.Index <= s.applied.Index || s.metadata.ClusterID.ConflictsWith(header.ClusterID) {
 		return s.options.FS.RemoveAll(s.getStagingDirectory())

@@ -121,7 +121,7 @@ func openDatabase(options Options) (*Store, error) {
 	if slices.Contains(names, corruptionMarker) {
 		return nil, fmt.Errorf("%w: a checksum failed before the last stop", ErrCorrupt)
 	}
-	store := &Store{options: options}
+	store := &Store{options: options, absentKeys: absenceCache{}}
 	store.pebbleOptions = newPebbleOptions(store)
 	// Without its manifest marker, Pebble would create a new database and delete the tables.
 	store.pebbleOptions.ErrorIfNotExists = len(names) > 0

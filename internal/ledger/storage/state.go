@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"iter"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -20,8 +19,8 @@ type TableSet [256]bool
 type Reader struct {
 	source pebble.Reader
 	err    error
-	// absentKeys holds encoded keys that source is known to lack.
-	absentKeys map[string]bool
+	// absentKeys is nil unless the Reader belongs to a Batch.
+	absentKeys absenceCache
 }
 
 func encodeStateKey(table Table, key string) []byte {
@@ -51,7 +50,7 @@ func (r *Reader) Get(table Table, key string) ([]byte, bool) {
 }
 
 func (r *Reader) getRaw(key []byte) ([]byte, bool) {
-	if r.absentKeys[string(key)] {
+	if r.absentKeys.containsKey(key) {
 		return nil, false
 	}
 	value, closer, err := r.source.Get(key)
@@ -99,42 +98,15 @@ func (r *Reader) scanRaw(bounds *pebble.IterOptions) iter.Seq2[[]byte, []byte] {
 // Batch is the atomic update of one command. Its reads observe its writes.
 type Batch struct {
 	Reader
-	// committed is the state without the batch.
-	committed pebble.Reader
-	writes    *pebble.Batch
-	changed   *TableSet
-}
-
-// PrefetchAbsence looks keys up on several cores, so that Get is immediate for those that do not
-// exist. Such a lookup passes through every level of the database. It must precede the batch's writes.
-func (b *Batch) PrefetchAbsence(table Table, keys []string) {
-	const keysPerGoroutine = 16
-	if len(keys) <= keysPerGoroutine || !b.writes.Empty() {
-		return
-	}
-	isAbsent := make([]bool, len(keys))
-	var lookups sync.WaitGroup
-	for start := 0; start < len(keys); start += keysPerGoroutine {
-		lookups.Go(func() {
-			reader := Reader{source: b.committed}
-			for index := start; index < min(len(keys), start+keysPerGoroutine); index++ {
-				_, found := reader.Get(table, keys[index])
-				isAbsent[index] = !found && reader.err == nil
-			}
-		})
-	}
-	lookups.Wait()
-	b.absentKeys = make(map[string]bool, len(keys))
-	for index, key := range keys {
-		b.absentKeys[string(encodeStateKey(table, key))] = isAbsent[index]
-	}
+	writes  *pebble.Batch
+	changed *TableSet
 }
 
 // Set stores value under key.
 func (b *Batch) Set(table Table, key string, value []byte) {
 	b.changed[table] = true
 	encodedKey := encodeStateKey(table, key)
-	delete(b.absentKeys, string(encodedKey))
+	b.absentKeys.removeKey(encodedKey)
 	b.Fail(b.writes.Set(encodedKey, value, nil))
 }
 

@@ -95,6 +95,7 @@ type Store struct {
 	log       []entrySummary
 	// writeCount is the number of the latest write marker.
 	writeCount uint64
+	absentKeys absenceCache
 
 	opened atomic.Bool
 	// readerMutex orders additions to readers against Close.
@@ -158,7 +159,7 @@ func (s *Store) GetFreeBytes() (uint64, error) {
 func (s *Store) Apply(position Position, changed *TableSet, update func(*Batch) error) error {
 	writes := s.db.NewIndexedBatch()
 	defer writes.Close()
-	batch := &Batch{Reader: Reader{source: writes}, committed: s.db, writes: writes, changed: changed}
+	batch := &Batch{Reader: Reader{source: writes, absentKeys: s.absentKeys}, writes: writes, changed: changed}
 	batch.Fail(update(batch))
 	batch.Fail(writes.Set(appliedKey, encodePosition(position), nil))
 	if batch.err != nil {
