@@ -9,7 +9,7 @@ const (
 	// minSaveWindow results may always await the ledger.
 	minSaveWindow = 256
 	// maxSaveDelay is the time in which the ledger can save a larger window, at its recent rate.
-	maxSaveDelay = 150 * time.Millisecond
+	maxSaveDelay = 300 * time.Millisecond
 )
 
 // saveWindow bounds the results that await the ledger. No task starts while it is full:

@@ -6,7 +6,7 @@ import (
 )
 
 func TestSaveWindowFollowsTheRateOfTheLedger(t *testing.T) {
-	const pendingCount, savesPerMillisecond = 2000, 20
+	const pendingCount, savesPerMillisecond = 4000, 20
 	window := saveWindow{pendingCount: pendingCount}
 	if !window.isFull() {
 		t.Error("the window is open before the ledger has saved anything")
@@ -18,7 +18,7 @@ func TestSaveWindowFollowsTheRateOfTheLedger(t *testing.T) {
 		}
 	}
 	if window.isFull() {
-		t.Error("the window is full although the ledger saves it in 0.1 s")
+		t.Error("the window is full although the ledger saves it in 0.2 s")
 	}
 	if window.recordStep(maxSaveDelay, 0); !window.isFull() {
 		t.Errorf("the window is open after the ledger has stalled for %v", maxSaveDelay)

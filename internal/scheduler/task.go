@@ -62,7 +62,7 @@ type attempt struct {
 // newTask returns a task whose ID depends only on what it computes. Identical
 // requests thus share a task, and a new leader recognizes running ones.
 func newTask(kind twinv1.TaskKind, input *Input, scenario Scenario, rehearsalID string) *task {
-	digest := sha256.Sum256(fmt.Appendln(nil, int32(kind), input.SnapshotID, input.ChangeDigest, scenario.Digest, input.Options, rehearsalID))
+	digest := sha256.Sum256(fmt.Appendln(make([]byte, 0, 512), int32(kind), input.SnapshotID, input.ChangeDigest, scenario.Digest, input.Options, rehearsalID))
 	return &task{input: input, scenario: scenario, identity: &twinv1.TaskIdentity{
 		Id: hex.EncodeToString(digest[:16]), Kind: kind, RehearsalId: rehearsalID,
 		SnapshotId: input.SnapshotID, ChangeDigest: input.ChangeDigest, ScenarioDigest: scenario.Digest,

@@ -169,7 +169,7 @@ func (c *coordinator) stepScheduler() time.Duration {
 	start := c.lockScheduler()
 	defer c.mutex.Unlock()
 	output := c.scheduler.Step(start)
-	c.sendMessages(output.Messages)
+	c.sendMessages(start, output.Messages)
 	for _, id := range output.ExpiredSessions {
 		if session := c.sessions[id]; session != nil {
 			session.close(errSessionExpired)

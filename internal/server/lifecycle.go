@@ -88,6 +88,9 @@ func (c *coordinator) followRehearsals() {
 // loadRehearsal gives the scheduler an accepted rehearsal, unless it has it or the rehearsal has
 // ended. It is the only path into the scheduler, for a submission as for a new leader.
 func (c *coordinator) loadRehearsal(id string) error {
+	if c.findUnfinished(id) != nil {
+		return nil
+	}
 	var plan plannedRehearsal
 	err := c.ledger.ReadLocal(func(view *ledger.View) error {
 		plan = planRehearsal(view, id)

@@ -22,6 +22,8 @@ const (
 	maxChunkRequestBytes = 1 << 20
 	// sessionQueueLength exceeds the messages that the largest worker can have outstanding.
 	sessionQueueLength = 8192
+	// A write shows the worker that the leader is alive, so within recentWriteAge of one a HeartbeatAck can wait.
+	recentWriteAge = 200 * time.Millisecond
 )
 
 var (
@@ -38,6 +40,8 @@ type workerSession struct {
 	closed <-chan struct{}
 	// flushRequests holds a value while responses are due to be written.
 	flushRequests chan struct{}
+	// flushedAt is the time of the last step that caused a write. The coordinator's mutex guards it.
+	flushedAt time.Time
 
 	mutex     sync.Mutex
 	responses []*twinv1.SessionResponse
@@ -136,14 +140,18 @@ func (c *coordinator) receiveHeartbeat(id scheduler.SessionID, heartbeat *twinv1
 	})
 }
 
-// sendMessages gives each worker its messages of one step in one write. A ResultAck only frees
-// memory, so it waits for the next other message, which is at the latest a HeartbeatAck. It needs c.mutex.
-func (c *coordinator) sendMessages(messages []scheduler.Message) {
+// canDelay reports whether response may wait for the next write. A ResultAck only frees memory.
+func (s *workerSession) canDelay(now time.Time, response *twinv1.SessionResponse) bool {
+	return response.GetResultAck() != nil || response.GetHeartbeatAck() != nil && now.Sub(s.flushedAt) < recentWriteAge
+}
+
+// sendMessages gives each worker its messages of one step in at most one write. It needs c.mutex.
+func (c *coordinator) sendMessages(now time.Time, messages []scheduler.Message) {
 	var dueSessions []*workerSession
 	for _, message := range messages {
 		if session := c.sessions[message.Session]; session != nil {
-			if session.enqueueResponse(message.Response); message.Response.GetResultAck() == nil {
-				dueSessions = append(dueSessions, session)
+			if session.enqueueResponse(message.Response); !session.canDelay(now, message.Response) {
+				dueSessions, session.flushedAt = append(dueSessions, session), now
 			}
 		}
 	}

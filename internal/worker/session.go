@@ -141,7 +141,7 @@ func (l *leaderLink) runSession(ctx context.Context, address, unreachableAddress
 	return l.hasSession.Swap(false), fmt.Errorf("server %s: %w", address, context.Cause(ctx))
 }
 
-// sendRequests makes one write of all that is due. A heartbeat that is due within half its interval joins
+// sendRequests makes one write of all that is due. A heartbeat that is due within a quarter of its interval joins
 // the write, so a busy worker sends no packet for it.
 func (s *session) sendRequests(ctx context.Context) error {
 	timer, startTime := time.NewTimer(heartbeatInterval), time.Now()
@@ -149,7 +149,7 @@ func (s *session) sendRequests(ctx context.Context) error {
 	var heartbeatTime time.Time
 	var requests []*twinv1.SessionRequest
 	for {
-		if time.Since(heartbeatTime) >= heartbeatInterval/2 {
+		if time.Since(heartbeatTime) >= heartbeatInterval*3/4 {
 			heartbeatTime, requests = time.Now(), append(requests, s.buildHeartbeatRequest())
 			timer.Reset(heartbeatInterval)
 		}
