@@ -81,3 +81,6 @@ metric or a controller action; the rate among those is 0.09%.
 
 A fourth round repeated the final rule, unchanged, on six more reference fleets (seeds from 4001), because that size had caused most
 false alarms. It blocked 0 of 720 harmless changes, 127 of them fleet-wide, and 240 of 240 harmful ones.
+
+This rule failed at 30,000 services. [verdict-background.md](verdict-background.md) has the diagnosis, and what replaced the group of
+starved services and the placebos of fleet-wide changes.

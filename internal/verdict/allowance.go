@@ -2,7 +2,7 @@ package verdict
 
 import "github.com/kobaltline/twin/internal/spec"
 
-// See journal/verdict-rule.md for the choice of these values.
+// See journal/verdict-background.md for the choice of these values.
 const (
 	// maxNarrowServiceCount is the largest count of services that a narrow change names.
 	maxNarrowServiceCount = 10
