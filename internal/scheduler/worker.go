@@ -14,6 +14,11 @@ import (
 const (
 	// HeartbeatTimeout is the silence after which a worker's tasks are assigned elsewhere.
 	HeartbeatTimeout = 1600 * time.Millisecond
+	// While the ledger saves more than busySavesPerSecond, the leader has no CPU to spare for standby
+	// workers. They omit standbySkipCount heartbeats, which take standbySkipDuration, after each one.
+	busySavesPerSecond  = 5000
+	standbySkipCount    = 4
+	standbySkipDuration = standbySkipCount * 400 * time.Millisecond
 	// workerRetention is how long a disconnected worker's control runs and CPU time are attributed to it.
 	workerRetention = 10 * time.Minute
 	// maxOversubscription bounds the cores that a machine's active workers offer, per core that it has.
@@ -23,7 +28,11 @@ const (
 	maxStepGap = 10 * TickInterval
 )
 
-var heartbeatAck = &twinv1.SessionResponse{Message: &twinv1.SessionResponse_HeartbeatAck{HeartbeatAck: &twinv1.HeartbeatAck{}}}
+var heartbeatAck, skippingHeartbeatAck = newHeartbeatAck(0), newHeartbeatAck(standbySkipCount)
+
+func newHeartbeatAck(skipCount uint32) *twinv1.SessionResponse {
+	return &twinv1.SessionResponse{Message: &twinv1.SessionResponse_HeartbeatAck{HeartbeatAck: &twinv1.HeartbeatAck{SkipCount: skipCount}}}
+}
 
 type worker struct {
 	address string
@@ -32,8 +41,9 @@ type worker struct {
 	session         SessionID
 	assignmentsSent uint64
 	heartbeat       *twinv1.Heartbeat
-	lastHeard       time.Time
-	probe           probeState
+	// lastHeard is the time of the last heartbeat, or of the last one that the worker may skip.
+	lastHeard time.Time
+	probe     probeState
 	// isEligible reports that the worker may get tasks and partitions.
 	isEligible bool
 	// isStandby reports that the worker gets no tasks, because others fill its machine.
@@ -87,7 +97,12 @@ func (s *Scheduler) ReceiveHeartbeat(now time.Time, session SessionID, heartbeat
 	w.heartbeat, w.lastHeard = heartbeat, now
 	s.finishProbe(now, w)
 	s.setEligibility(w, !heartbeat.GetDraining() && heartbeat.GetModelVersion() == s.config.ModelVersion)
-	s.sendMessage(w, heartbeatAck)
+	if w.isStandby && len(heartbeat.GetTasks()) == 0 && s.saves.computeRate() > busySavesPerSecond {
+		w.lastHeard = now.Add(standbySkipDuration)
+		s.sendMessage(w, skippingHeartbeatAck)
+	} else {
+		s.sendMessage(w, heartbeatAck)
+	}
 	s.reconcileAttempts(now, w)
 }
 
@@ -214,7 +229,7 @@ func (s *Scheduler) expireWorkers(now time.Time) {
 	wasPaused := now.Sub(s.lastStep) > maxStepGap
 	s.workers = slices.DeleteFunc(s.workers, func(w *worker) bool {
 		switch silence := now.Sub(w.lastHeard); {
-		case w.isConnected() && wasPaused:
+		case w.isConnected() && wasPaused && silence > 0:
 			w.lastHeard = now
 		case w.isConnected() && silence > HeartbeatTimeout:
 			s.output.ExpiredSessions = append(s.output.ExpiredSessions, w.session)

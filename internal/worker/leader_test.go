@@ -82,6 +82,7 @@ type fakeLeader struct {
 	redirectTo atomic.Pointer[string]
 	isSilent   atomic.Bool
 	fetchCount atomic.Int64
+	skipCount  atomic.Uint32
 }
 
 func startLeader(t *testing.T) *fakeLeader {
@@ -127,7 +128,7 @@ func (l *fakeLeader) serveSession(w http.ResponseWriter, r *http.Request) {
 			l.results <- request.GetResult()
 		default:
 			l.heartbeat.Store(request.GetHeartbeat())
-			l.responses <- &twinv1.SessionResponse{Message: &twinv1.SessionResponse_HeartbeatAck{}}
+			l.responses <- &twinv1.SessionResponse{Message: &twinv1.SessionResponse_HeartbeatAck{HeartbeatAck: &twinv1.HeartbeatAck{SkipCount: l.skipCount.Load()}}}
 		}
 		for len(l.responses) > 0 {
 			_ = stream.Send(<-l.responses)

@@ -108,8 +108,10 @@ type session struct {
 	stream               *workerlink.WorkerStream
 	assignmentCount      atomic.Uint64
 	unansweredHeartbeats atomic.Int64
-	replies              chan *twinv1.SessionRequest
-	handleResponse       func(*twinv1.SessionResponse)
+	// skipCount is the number of periodic heartbeats still to omit, if positive.
+	skipCount      atomic.Int64
+	replies        chan *twinv1.SessionRequest
+	handleResponse func(*twinv1.SessionResponse)
 }
 
 // runSession returns whether the server accepted the session, and the cause of its end.
@@ -169,6 +171,10 @@ func (s *session) sendRequests(ctx context.Context) error {
 		case <-s.link.heartbeatRequests:
 			heartbeatTime = time.Time{}
 		case <-timer.C:
+			if s.skipCount.Add(-1) >= 0 {
+				heartbeatTime = time.Now()
+				timer.Reset(heartbeatInterval)
+			}
 		}
 	}
 }
@@ -190,7 +196,9 @@ func (s *session) receiveResponses() error {
 		if err != nil {
 			return err
 		}
-		s.unansweredHeartbeats.Store(0)
+		skipCount := int64(response.GetHeartbeatAck().GetSkipCount())
+		s.skipCount.Store(skipCount)
+		s.unansweredHeartbeats.Store(-skipCount)
 		switch message := response.GetMessage().(type) {
 		case *twinv1.SessionResponse_HeartbeatAck:
 			if !s.link.hasSession.Swap(true) {

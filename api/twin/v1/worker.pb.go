@@ -642,7 +642,10 @@ func (x *Heartbeat) GetMachineMemoryBytes() uint64 {
 // HeartbeatAck answers every Heartbeat. A worker that receives nothing for
 // 1.5 s connects to another server.
 type HeartbeatAck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Until another message arrives, the worker omits this many periodic heartbeats.
+	// Both ends extend their timeouts by that time.
+	SkipCount     uint32 `protobuf:"varint,1,opt,name=skip_count,json=skipCount,proto3" json:"skip_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -675,6 +678,13 @@ func (x *HeartbeatAck) ProtoReflect() protoreflect.Message {
 // Deprecated: Use HeartbeatAck.ProtoReflect.Descriptor instead.
 func (*HeartbeatAck) Descriptor() ([]byte, []int) {
 	return file_twin_v1_worker_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HeartbeatAck) GetSkipCount() uint32 {
+	if x != nil {
+		return x.SkipCount
+	}
+	return 0
 }
 
 // Probe asks for a Heartbeat at once.
@@ -2105,8 +2115,10 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x14assignments_received\x18\v \x01(\x04R\x13assignmentsReceived\x12!\n" +
 	"\fsnapshot_ids\x18\f \x03(\tR\vsnapshotIds\x12#\n" +
 	"\rmachine_cores\x18\r \x01(\rR\fmachineCores\x120\n" +
-	"\x14machine_memory_bytes\x18\x0e \x01(\x04R\x12machineMemoryBytes\"\x0e\n" +
-	"\fHeartbeatAck\"\a\n" +
+	"\x14machine_memory_bytes\x18\x0e \x01(\x04R\x12machineMemoryBytes\"-\n" +
+	"\fHeartbeatAck\x12\x1d\n" +
+	"\n" +
+	"skip_count\x18\x01 \x01(\rR\tskipCount\"\a\n" +
 	"\x05Probe\"1\n" +
 	"\bRedirect\x12%\n" +
 	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\"\xfe\x01\n" +
