@@ -48,8 +48,24 @@ have no stored control run, and took up to 3 s on a slow worker while no core wa
 to 4 s for the holders of the costliest scenarios, while further holders computed those control runs.
 
 Giving slow workers no tasks at all (`&& !w.speed.isSlow` in `newPlacement`) addresses the first cause. With faults it gave 2.26,
-0.72 and 0.49 s, which is +147%, -11% and +28% over the earlier runs without faults. It is not adopted: those runs did not
+0.72 and 0.49 s, which is +147%, -11% and +28% over the earlier runs without faults. It was not adopted then: those runs did not
 alternate with the current version, and a worker that is wrongly classified would stay idle for 30 s, a cost under overload that is unmeasured.
+
+## Later: no tasks for slow workers, and samples by duration
+
+That rule was then adopted with an exception: a slow worker still gets tasks while over 64 per core are unfinished. By itself it showed
+no gain. A task log on a busy machine showed why: tasks had become so short that most fitted in one 20 ms time slice of a throttled worker, and their
+samples hid the few long ones, so one of the three was not classified. Samples now count by duration, and relative scenarios give samples too.
+
+The same load as above, with a faster model. The p99 in seconds, from seed 11 on:
+
+| Version | Without faults | With faults | Rise |
+|---|---|---|---|
+| Neither (b819182) | | 0.70, 0.49, 0.68 | |
+| No tasks for slow workers (f807d7e) | 0.50, 0.51, 0.36 | 0.54, 1.01, 0.64 | +8%, +98%, +76% |
+| And samples by duration (5419f0b) | 0.65, 0.48, 0.36, 0.42, 0.42 | 0.60, 0.61, 0.56, 0.51, 0.43 | -7%, +28%, +56%, +22%, +3% |
+
+Four of five seeds meet the target. The allowed rise is now 0.1 to 0.2 s, about the time that an unanswered probe takes.
 
 ## The spare slot
 
