@@ -80,6 +80,7 @@ program whose tasks sleep for 0.5 to 2.5 s (three real servers with `GOMAXPROCS=
 
 The drain target is 30 s, and the scheduler is a tenth of the leader's work, so shards would add a failure mode for no
 gain. The next limit is the heartbeats; terminating sessions on the followers would divide it.
+Short tasks later showed other limits: see [throughput.md](throughput.md).
 
 ## 1,000 worker processes on one machine
 
