@@ -113,6 +113,26 @@ In four long scenarios, 47 to 58% of the steps only receive a load or a hot relo
 cache lines of the service, plus its edges. The range of loads is a cache that a restored state lacks, so the test that restores the state
 before every step compares the two paths, event counts included.
 
+### All changes together
+
+`BenchmarkRunCost` on a quiet 32-core VM with fleet seed 7, which was not used for tuning: 311e6e8 against ac5c79b, three alternating runs,
+in seconds. The larger fleet's scenarios ran in seven processes at once. The figures include the new snapshot format and the faster config resolution.
+
+| | 40,000 hosts, before | After | 400,000 hosts, before | After |
+|---|---|---|---|---|
+| 50 controls | 8.1, 9.2, 8.5 | 5.6, 5.1, 6.1 | 120, 106, 108 | 63, 65, 61 |
+| 50 fleet-wide candidates | 10.2, 10.3, 9.6 | 6.0, 6.0, 6.6 | 147, 126, 126 | 75, 74, 72 |
+| 50 single-service candidates | 0.60, 0.61, 0.60 | 0.34, 0.33, 0.36 | 10.4, 8.3, 7.9 | 4.4, 4.5, 3.9 |
+| Longest control | 0.57, 0.72, 0.72 | 0.52, 0.35, 0.52 | 11.7, 10.1, 9.6 | 5.3, 5.5, 5.0 |
+| Longest fleet-wide candidate | 0.60, 0.60, 0.57 | 0.35, 0.36, 0.38 | 11.1, 8.3, 8.6 | 5.8, 5.8, 6.4 |
+| Longest single-service candidate | 0.17, 0.18, 0.18 | 0.10, 0.10, 0.11 | 3.0, 3.0, 2.7 | 2.5, 2.4, 2.0 |
+| Logs, MiB | 233 | 124 | 2,336 | 1,331 |
+| Allocated by all 150 runs, GB | 3.4 | 2.0 | 35.1 | 20.0 |
+
+The gain is a factor of 1.7, and **the longest runs still miss the budget**, by about a second. On the shared machine, with seed 1, the factor was 2.6
+in one pass under unequal load; all 150 of those runs had the old digests and records. PHOLD on 16 partitions committed 31.7 to 33.0 million events/s
+before, and 31.1 to 32.6 after.
+
 ### Wrong guesses
 
 - I expected the census and the queue to be most of the time. Each was about a tenth; the profile was flat, and nearly every hot instruction was a first load.
