@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -31,7 +32,8 @@ const (
 // EngineSettings holds the engine options that all partitions of a run share.
 type EngineSettings struct {
 	Throttle timewarp.ThrottleOptions
-	// CheckpointInterval is the wall-clock time between checkpoints. Zero disables them.
+	// CheckpointInterval is the wall-clock time between the checkpoints of a run with up to
+	// checkpointScalingPartitionCount partitions. Zero disables them.
 	CheckpointInterval time.Duration
 	// UnitsPerSecond and SpinDuration are described in timewarp.Options.
 	UnitsPerSecond int64
@@ -40,6 +42,14 @@ type EngineSettings struct {
 	// nothing, and is set only to compare engines on a slow network; see
 	// journal/time-warp-and-conservative.md.
 	AddedRoundTrip time.Duration
+}
+
+const checkpointScalingPartitionCount = 16
+
+// computeCheckpointInterval shortens the interval of a wide run, which fails more often, by the
+// square root of its width. See journal/restart-storm.md.
+func (s EngineSettings) computeCheckpointInterval(partitionCount int) time.Duration {
+	return time.Duration(float64(s.CheckpointInterval) * min(1, math.Sqrt(checkpointScalingPartitionCount/float64(partitionCount))))
 }
 
 type attemptKey struct {
@@ -250,7 +260,7 @@ func (h *hostedAttempt) executePartition(
 	options := timewarp.Options{
 		Throttle:           h.settings.Throttle,
 		Resume:             h.checkpoint,
-		CheckpointInterval: h.settings.CheckpointInterval,
+		CheckpointInterval: h.settings.computeCheckpointInterval(h.layout.PartitionCount),
 		UnitsPerSecond:     h.settings.UnitsPerSecond,
 		SpinDuration:       h.settings.SpinDuration,
 		OnGVT: func(currentGVT sim.Time, currentStats sim.Stats) {
