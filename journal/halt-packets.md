@@ -59,3 +59,6 @@ confidentiality for time that real agents spread over their own hosts.
 With 4,000 stand-ins on each 4-core machine, single halts took 3.7 s without loss, 5.9 s at 1% and 6.1 s at 5%, and 3.8, 5.2 and 5.8 s
 after the changes above. The agent processes needed 1.3 to 2.0 s of that to start. A host whose first handshake was slow waited 2 to 3 s for its second
 link, which then competed with those of all connected hosts. It now waits 1 to 2 s, and a connected host counts its delay from the relay's answer.
+
+That change and the command's second connection were not measured across machines. On one machine, where the CPU is the limit, the restart
+took 5.5, 3.0 and 3.0 s at 311e6e8, and 2.6, 3.5 and 3.3 s with all changes, alternating: no clear gain.

@@ -51,3 +51,36 @@ The trials below were single runs on a busy machine.
 
 The coordinator also requests a checkpoint as soon as a partition's event rate is three times the mean, instead of waiting up to 2 s.
 That gain was not measured by itself.
+
+## Cheaper checkpoints and restarts
+
+On 200 one-core machines the storm stalled GVT for 1.24 s, and for 3.8 to 4.4 s with a failed machine, when 68 to 71% of the events committed.
+Two later requests for 200 machines were refused, so everything below is from 200 processes on one 32-core machine.
+
+The guess that TLS handshakes cause the stall was wrong: the mesh is connected before the timed run, and outlives an attempt. A timeline
+of the coordinator showed these causes. Each gain is from single runs on the shared development machine.
+
+| Cause | Change | Gain |
+|---|---|---|
+| The coordinator sorted all LPs and events, assigned all LPs anew, and sent every worker a varint per LP | Events stay encoded; only hot and orphaned LPs move; the assignment is sent as runs | `BenchmarkPlanRecovery`: 404 to 60 ms, 197 to 44 MB allocated, 349 to 79 KB per worker |
+| A checkpoint undid all speculation | The cut follows the executed steps | 82 to 94% commit |
+| A restart spent 40 rounds on growing the window. A hot partition kept too many of its hot LPs. | The checkpoint holds the window; an overloaded partition is emptied | 154 to 103 rounds, together |
+| A partition that reported first looked hot, and caused checkpoints | A review waits for all reports | Not measured by itself |
+
+Not flushing frames from an idle partition was tried once, to save packets. The run did not finish in 19 s, and the idea was dropped.
+Removing the sort also exposed that a part could list an event twice, if it had been cancelled and sent again. The sort had hidden that, and the random tests found it.
+
+These changes did little for a failure, which still lost up to 2 s of a 6 s run. The interval now shrinks with the square root of the
+partition count beyond 16, to 0.57 s for 200. That is the shape of Young's formula; the 16 was not tuned.
+
+Longest stall in seconds, and share of events that commit, in three runs. One process is signalled once GVT has passed 30%. Pairs of columns
+alternated; during the last pair, the host withheld up to half of the CPU. All digests were equal.
+
+| Fault | 311e6e8 | With the table's changes | The same | With the shorter interval |
+|---|---|---|---|---|
+| None | 1.09, 0.57, 0.61; 80 to 88% | 0.51, 0.44, 0.49; 94 to 96% | 0.81, 0.77, 0.77; 94 to 96% | 0.46, 0.59, 1.00; 83 to 93% |
+| SIGKILL | 2.35, 2.18, 3.04; 64 to 66% | 1.74, 1.67, 1.77; 68 to 71% | 5.84, 2.00, 2.13; 65 to 86% | 1.91, 0.62, 0.94; 81 to 88% |
+| SIGSTOP | 3.81, 4.20, 3.89; 62 to 66% | 3.51, 3.45, 3.00; 66 to 75% | 7.10, 2.85, 3.82; 71 to 77% | 1.85, 1.94, 2.16; 91 to 93% |
+
+A silent failure takes 1.5 s to detect, so its stall stays above 1 s. The timeout was kept, because a false suspicion costs a restart and a
+worker. Each checkpoint sends about 16 MB to the coordinator; what the shorter interval costs a one-core coordinator is unmeasured.
