@@ -67,7 +67,7 @@ func RunLocal(ctx context.Context, options Options) (*checker.Report, error) {
 		defer load.Finish(ctx)
 		return cluster.InjectFaults(ctx, injector.Schedule{
 			Seed: options.Seed, Plans: plans, RoundCount: options.RoundCount, ProgressTimeout: options.ProgressTimeout,
-			Rehearse: load.Rehearse, HaltFleet: load.HaltFleet,
+			Rehearse: load.Rehearse, RehearseHarmfulChange: load.RehearseHarmfulChange, HaltFleet: load.HaltFleet,
 		})
 	})
 	if err != nil {

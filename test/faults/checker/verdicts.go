@@ -32,6 +32,7 @@ func (c *checker) collectVerdicts() map[verdictKey]map[string]bool {
 				c.report.Counts["verdicts"]++
 				c.report.Counts["verdicts with result "+string(saved.Result)]++
 				c.countIf(saved.Stats.Attempts > 1, "verdicts after a failed attempt")
+				c.countIf(saved.Replicates > 1, "verdicts from several replicates")
 				c.countIf(saved.Stats.Workers > 1, "verdicts from several workers")
 				c.countIf(saved.Stats.EventsReused > 0, "verdicts from differential runs")
 				c.countIf(len(c.fleets[key.snapshot].Snapshot.ControllerDigests) > 0, "verdicts from process controllers")

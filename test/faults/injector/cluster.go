@@ -180,6 +180,7 @@ func (c *Cluster) Stop() {
 		if crash := crashPattern.Find(log); crash != nil || err != nil {
 			c.recorder.AppendViolation(history.CheckCrash, "%s (read error: %v): %s", member.LogPath, err, crash)
 		}
+		c.recordLogCounts(log)
 		c.recordProcess(member)
 	}
 	c.network.Close()

@@ -1,6 +1,7 @@
 package injector
 
 import (
+	"bytes"
 	"io"
 	"net/http"
 	"regexp"
@@ -32,4 +33,12 @@ func (c *Cluster) recordMetrics(target *node) {
 		count, _ := strconv.Atoi(string(match[1]))
 		c.recorder.Append(history.History{Counts: map[string]int{"runs resumed from a checkpoint": count}})
 	}
+}
+
+// recordLogCounts records how often a process's log shows that a fault interrupted a transfer between workers.
+func (c *Cluster) recordLogCounts(log []byte) {
+	c.recorder.Append(history.History{Counts: map[string]int{
+		"delegated runs that failed":           bytes.Count(log, []byte(`"msg":"delegated run failed"`)),
+		"downloads that failed during uploads": bytes.Count(log, []byte(`-download","kind":`)),
+	}})
 }

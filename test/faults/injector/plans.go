@@ -61,7 +61,8 @@ func (c *Cluster) listPlans(role pki.Role) (plans []plan) {
 		addPlans(selectOne, allFaults...)
 		addPlans(selectCoordinator, faultKillControllers)
 		addPlans(selectAll, faultKill, faultEmptyDisk, faultCutPeers, faultKillControllers)
-		plans = append(plans, plan{"worker/successor", failCoordinatorAndSuccessor}, plan{"worker/lasting-outage", requireProgressDuringOutage})
+		plans = append(plans, plan{"worker/successor", failCoordinatorAndSuccessor}, plan{"worker/lasting-outage", requireProgressDuringOutage},
+			plan{"worker/delegated-runs", interruptDelegatedRuns})
 	case pki.RoleAgent:
 		addPlans(selectOne, faultOldDisk, faultEmptyDisk, faultWriteError)
 		fallthrough
@@ -137,6 +138,25 @@ func failCoordinatorAndSuccessor(s *scheduler) {
 	survivors := slices.DeleteFunc(s.rankMembers(), func(member *node) bool { return member == coordinator })
 	defer s.injectFault(drawElement(s, isolatingFaults...), survivors[0])()
 	s.holdFault()
+}
+
+// interruptDelegatedRuns fails each worker in turn, just after new tasks have started to delegate runs.
+// Half of the time its messages are delayed first, so that grants, jobs and results are in transit.
+func interruptDelegatedRuns(s *scheduler) {
+	for _, target := range s.rankMembers() {
+		removeDelay := func() {}
+		if s.random.IntN(2) == 0 {
+			removeDelay = s.injectFault(faultDelay, target)
+		}
+		var rehearsal sync.WaitGroup
+		rehearsal.Go(func() { s.requireProgress("a rehearsal with delegated runs", s.schedule.RehearseHarmfulChange) })
+		s.sleepBetween(20*time.Millisecond, 300*time.Millisecond)
+		heal := s.injectFault(drawElement(s, append([]faultKind{faultTerminate, faultCutPeers}, isolatingFaults...)...), target)
+		s.holdFault()
+		heal()
+		removeDelay()
+		rehearsal.Wait()
+	}
 }
 
 // holdPermits pauses all relays or agents while permits are in transit, halts the fleet, and lets

@@ -38,6 +38,8 @@ type Schedule struct {
 	ProgressTimeout time.Duration
 	// Rehearse returns nil once a new rehearsal has its verdicts.
 	Rehearse func(context.Context) error
+	// RehearseHarmfulChange is Rehearse for a change whose task delegates runs. It submits at once.
+	RehearseHarmfulChange func(context.Context) error
 	// HaltFleet halts all rollouts, and resumes them 6 s later.
 	HaltFleet func(context.Context) error
 }

@@ -87,7 +87,16 @@ func (s *session) storeSnapshot(ctx context.Context, record history.Snapshot) (*
 }
 
 func (s *session) uploadChunks(ctx context.Context, source *snapshot.Snapshot) error {
-	digests := slices.Sorted(maps.Keys(source.Chunks()))
+	// Only half of the uploads are announced: early downloads copy chunks between servers, which
+	// could hide a missing replication.
+	if s.random.IntN(2) == 0 {
+		if _, err := call[any](ctx, s, http.MethodPost, "/v1/snapshots/announce", api.SnapshotRequest{ID: source.ID}); err != nil {
+			return err
+		}
+	}
+	// Workers can download during the upload only if the manifest comes first.
+	digests := slices.DeleteFunc(slices.Sorted(maps.Keys(source.Chunks())), func(digest string) bool { return digest == source.ID })
+	digests = slices.Insert(digests, 0, source.ID)
 	missing, err := call[api.ChunkList](ctx, s, http.MethodPost, "/v1/chunks/missing", api.ChunkList{Digests: digests})
 	if err != nil {
 		return err

@@ -49,6 +49,8 @@ type Workload struct {
 	latestSnapshot atomic.Pointer[snapshot.Snapshot]
 	// processSnapshot has process controllers. It is stored before the clients start.
 	processSnapshot *snapshot.Snapshot
+	// largeSnapshot is generated from largeFleetOptions, also before the clients start.
+	largeSnapshot *snapshot.Snapshot
 	// storedSnapshots maps the ID of each acknowledged, undeleted snapshot to its chunk digests.
 	storedSnapshots sync.Map
 }
@@ -89,7 +91,9 @@ func (w *Workload) prepareClients(ctx context.Context) (map[*session]operation, 
 	ctx, cancel := context.WithTimeout(ctx, w.options.ProgressTimeout)
 	defer cancel()
 	setup := w.newSession("setup")
-	for _, run := range []operation{(*session).requireNewCluster, (*session).updatePolicy, (*session).uploadProcessSnapshot, (*session).uploadRecording} {
+	for _, run := range []operation{
+		(*session).requireNewCluster, (*session).updatePolicy, (*session).uploadProcessSnapshot, (*session).uploadLargeSnapshot, (*session).uploadRecording,
+	} {
 		if err := run(setup, ctx); err != nil {
 			return nil, err
 		}
@@ -127,6 +131,7 @@ func (w *Workload) listClientGroups() []clientGroup {
 		{"partitioned", 1, (*session).rehearsePartitioned},
 		{"checkpointed", 2, (*session).rehearseCheckpointed},
 		{"processes", 2, (*session).rehearseWithProcessControllers},
+		{"delegated", 1, (*session).rehearseWithDelegatedRuns},
 		{"interrupted", 1, (*session).rehearseInterrupted},
 		{"overload", 1, (*session).overloadQueue},
 		{"cli", 1, (*session).rehearseWithCLI},

@@ -1,0 +1,58 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/generator"
+	"github.com/kobaltline/twin/internal/scenario"
+	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/test/faults/history"
+)
+
+// largeFleetOptions generate a fleet whose runs are long enough for faults to interrupt them, and
+// whose largest services have stored telemetry summaries.
+var largeFleetOptions = generator.Options{HostCount: 800, ServiceCount: 24, CallCount: 90, Seed: 3, End: staleEndTime}
+
+func (s *session) uploadLargeSnapshot(ctx context.Context) (err error) {
+	s.largeSnapshot, err = s.storeSnapshot(ctx, history.Snapshot{Options: largeFleetOptions})
+	return err
+}
+
+// drawHarmfulRequest returns a request for a new change that is likely to need placebos and
+// replicates, which its task delegates to other workers. Its scenario is any of the built-in ones.
+func (s *session) drawHarmfulRequest() api.RehearsalRequest {
+	change := s.newHarmlessChange(spec.ServiceSet{Group: spec.GroupAll})
+	if s.random.IntN(2) == 0 {
+		change.Multiply["cpu_cost"] = spec.One + spec.Ratio(1+s.random.Int64N(int64(spec.One)))
+	} else {
+		change.Services = spec.ServiceSet{Names: []string{"checkout"}}
+		change.Set["startup_time"] = spec.Value(fmt.Sprintf("%ds", 180+s.random.IntN(120)))
+	}
+	builtIn := scenario.ListBuiltIn()
+	selected := builtIn[s.random.IntN(len(builtIn))]
+	return api.RehearsalRequest{Snapshot: s.largeSnapshot.ID, Change: change, Scenarios: []spec.Scenario{selected}, ScenarioNames: []string{selected.Name}}
+}
+
+func (s *session) rehearseWithDelegatedRuns(ctx context.Context) error {
+	request := s.drawHarmfulRequest()
+	if !request.Change.Services.IsAll() && s.random.IntN(4) == 0 {
+		request.Snapshot = s.processSnapshot.ID
+	}
+	_, err := s.runRehearsal(ctx, request)
+	return err
+}
+
+// RehearseHarmfulChange submits a change with delegated runs at once, and returns nil once the rehearsal has ended.
+func (w *Workload) RehearseHarmfulChange(ctx context.Context) error {
+	s := w.newProbeSession()
+	request := s.drawHarmfulRequest()
+	request.Priority = api.PriorityUrgent
+	accepted, err := call[api.Rehearsal](ctx, s, http.MethodPost, "/v1/rehearsals", request)
+	if err == nil {
+		_, err = s.waitForRehearsal(ctx, accepted.ID)
+	}
+	return err
+}
