@@ -68,3 +68,14 @@ A recorded incident puts violations into every scenario, so there about half of 
 - A new harmless template adjusts timers fleet-wide, because a CPU placebo is a close match for a CPU change.
 - Two new harmful templates are fleet-wide and harm one service of three or four hosts. They count as blocked only if a verdict lists that
   service: one was first blocked for a side effect on another service.
+
+## Held-out measurement
+
+Seeds from 5001, used once, after the last change to the rule. [performance.md](../docs/performance.md#accuracy) has the counts.
+
+- On 24 fleets of up to 40,000 hosts, no fleet-wide change got a wrong verdict. Five single-service changes were blocked wrongly, all on
+  the incident recordings of seed 5004, and two `cold-calls-overload-callee` changes passed.
+- At 400,000 hosts, the first 80 harmless and 13 harmful fleet-wide changes all got the right verdict. That bounds the false alarm rate at about
+  4% (95% confidence, if changes were independent), so it does not establish 0.5%. A harmless change costs about 180 core-seconds.
+
+A change that collapses the whole fleet, such as 2.35 times the CPU everywhere, took almost eight minutes per deployed scenario at that size.
