@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/generator"
@@ -25,11 +26,16 @@ func (s *session) uploadLargeSnapshot(ctx context.Context) (err error) {
 // replicates, which its task delegates to other workers. Its scenario is any of the built-in ones.
 func (s *session) drawHarmfulRequest() api.RehearsalRequest {
 	change := s.newHarmlessChange(spec.ServiceSet{Group: spec.GroupAll})
-	if s.random.IntN(2) == 0 {
+	switch s.random.IntN(4) {
+	case 0:
 		change.Multiply["cpu_cost"] = spec.One + spec.Ratio(1+s.random.Int64N(int64(spec.One)))
-	} else {
+	case 1:
 		change.Services = spec.ServiceSet{Names: []string{"checkout"}}
 		change.Set["startup_time"] = spec.Value(fmt.Sprintf("%ds", 180+s.random.IntN(120)))
+	default: // Only the replicates of a change with local harm are delegated as differential runs.
+		services := s.largeSnapshot.Services
+		change.Services = spec.ServiceSet{Names: []string{services[s.random.IntN(len(services))].Name}}
+		change.Set["autoscaler.target_cpu"] = "0.15"
 	}
 	builtIn := scenario.ListBuiltIn()
 	selected := builtIn[s.random.IntN(len(builtIn))]
@@ -38,7 +44,7 @@ func (s *session) drawHarmfulRequest() api.RehearsalRequest {
 
 func (s *session) rehearseWithDelegatedRuns(ctx context.Context) error {
 	request := s.drawHarmfulRequest()
-	if !request.Change.Services.IsAll() && s.random.IntN(4) == 0 {
+	if slices.Contains(request.Change.Services.Names, "checkout") && s.random.IntN(2) == 0 {
 		request.Snapshot = s.processSnapshot.ID
 	}
 	_, err := s.runRehearsal(ctx, request)
