@@ -22,6 +22,16 @@ func (q *Queue[Item]) Push(items ...Item) {
 	}
 }
 
+// PushIfEmpty appends item unless other items are queued, and wakes the consumer in either case.
+func (q *Queue[Item]) PushIfEmpty(item Item) {
+	q.mutex.Lock()
+	if len(q.items) == 0 {
+		q.items = append(q.items, item)
+	}
+	q.mutex.Unlock()
+	q.Push()
+}
+
 // PushDeferred appends items without waking the consumer, so that they share a packet with
 // those of the next Push.
 func (q *Queue[Item]) PushDeferred(items ...Item) {

@@ -56,7 +56,8 @@ func (r *Relay) serveConnection(ctx context.Context, tlsConnection *tls.Conn, on
 func (c *connection) handleMessage(message *twinv1.AgentMessage) error {
 	presence, request, index := message.GetPresence(), message.GetRequest(), int(message.GetStream())
 	if presence == nil && request == nil {
-		c.outbox.Push(&twinv1.RelayMessage{})
+		// Any message answers a heartbeat, so an agent that does not read cannot grow the queue.
+		c.outbox.PushIfEmpty(&twinv1.RelayMessage{})
 		return nil
 	}
 	if presence != nil && index == len(c.streams) {

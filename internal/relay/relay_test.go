@@ -95,8 +95,16 @@ func TestHaltIsSentAtOnceAndItsResumeWithTheNextHeartbeat(t *testing.T) {
 		r.applyNotices(rollout.NewClearedNotice("h"))
 		testsupport.AssertEqual(t, "message count after the resume", len(popReady()), 0)
 		testsupport.RequireNoError(t, c.handleMessage(&twinv1.AgentMessage{}))
-		if sent := popReady(); len(sent) != 2 || !sent[0].GetNotice().GetCleared() || proto.Size(sent[1]) != 0 {
-			t.Errorf("messages = %v; expected the resume, then the answer to the heartbeat", sent)
+		if sent := popReady(); len(sent) != 1 || !sent[0].GetNotice().GetCleared() {
+			t.Errorf("messages = %v; expected the resume as the answer to the heartbeat", sent)
 		}
 	}
+}
+
+func TestUnreadHeartbeatAnswersDoNotAccumulate(t *testing.T) {
+	c := addConnection(New(Config{}))
+	for range 1000 {
+		testsupport.RequireNoError(t, c.handleMessage(&twinv1.AgentMessage{}))
+	}
+	testsupport.AssertEqual(t, "queued message count", len(c.outbox.PopAll()), 1)
 }
