@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"strings"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,8 +18,9 @@ import (
 	"github.com/kobaltline/twin/internal/spec"
 )
 
-// benchmarkChangePrefix starts the name of every change that the load benchmark generates.
-const benchmarkChangePrefix = "load-"
+// benchmarkChangeName matches the names of the load benchmark's changes. A saved verdict is
+// permanent, so it must not match a name such as "load-balancer-timeout".
+var benchmarkChangeName = regexp.MustCompile(`^load-[0-9]+$`)
 
 // StandInConfig configures RunStandIns. Every field is required.
 type StandInConfig struct {
@@ -103,7 +104,7 @@ func (s *standIn) imitateTask(ctx context.Context, current *task) (*twinv1.TaskR
 	if err != nil || identity.GetScenarioDigest() == "" {
 		return &twinv1.TaskResult{}, err
 	}
-	if change != nil && !strings.HasPrefix(change.Name, benchmarkChangePrefix) {
+	if change != nil && !benchmarkChangeName.MatchString(change.Name) {
 		return nil, retryableError{errors.New("a stand-in worker accepts only the changes of twin bench load")}
 	}
 	seconds := drawCandidateSeconds(identity, change)
