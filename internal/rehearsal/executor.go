@@ -3,6 +3,7 @@ package rehearsal
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
@@ -71,7 +72,16 @@ func (e *executor) getStoredRun(ctx context.Context, run model.RunSpec, kind sto
 	if e.options.NoReuse || e.options.Cache == nil {
 		return execute(ctx)
 	}
-	return e.options.Cache.getOrRun(ctx, computeRunKey(e.newRequest(run), kind), execute)
+	stopWaiting := func() {}
+	if kind == storedSummary && e.options.Delegator != nil {
+		// The evaluation that computes the summary may itself wait for the core of this one.
+		stopWaiting = sync.OnceFunc(e.options.Delegator.StartWaiting())
+		defer stopWaiting()
+	}
+	return e.options.Cache.getOrRun(ctx, computeRunKey(e.newRequest(run), kind), func(ctx context.Context) (*storedRun, error) {
+		stopWaiting()
+		return execute(ctx)
+	})
 }
 
 // isStored reports whether getStoredRun would start no execution.

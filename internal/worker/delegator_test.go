@@ -2,6 +2,7 @@ package worker
 
 import (
 	"encoding/json"
+	"strings"
 	"testing"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -49,5 +50,45 @@ func TestBusyWorkerServesOnlyLeasedAndStoredRuns(t *testing.T) {
 		if result, err := busy.serveJob(t.Context(), work, busy.meter.NewAccount()); err != nil || (len(result) > 0) != test.isServed {
 			t.Errorf("request %d, %+v: result of %d bytes, error %v", index, test, len(result), err)
 		}
+	}
+}
+
+// The leader grants no core, as in a cluster whose workers are all busy.
+func TestTasksThatShareAPlaceboFinishOnOneCore(t *testing.T) {
+	t.Parallel()
+	leader := startLeader(t)
+	leader.input.change.Services, leader.input.change.Set = spec.ServiceSet{Group: spec.GroupAll}, spec.Settings{"crash": "always"}
+	leader.startWorker()
+	taskIDs := []string{"a", "b"}
+	for _, id := range taskIDs {
+		leader.assignTask(id, &twinv1.Assignment{})
+	}
+	for _, id := range taskIDs {
+		leader.input.checkVerdict(t, leader.waitForResult(id, noFailure).GetVerdictJson())
+	}
+}
+
+func TestJobOverTheMemoryLimitFailsAsRetryable(t *testing.T) {
+	t.Parallel()
+	leader := startLeader(t)
+	worker := leader.startWorker()
+	// The job waits for this load of its snapshot until the test ends.
+	worker.fleets.loads.DoChan(leader.input.snapshot.ID, func() (any, error) {
+		<-t.Context().Done()
+		return nil, t.Context().Err()
+	})
+	work, err := json.Marshal(jobRequest{rehearsal.Job{Request: rehearsal.RunRequest{SnapshotID: leader.input.snapshot.ID}}, true})
+	testsupport.RequireNoError(t, err)
+	jobErrors := make(chan error, 1)
+	go func() {
+		_, err := worker.serveJob(t.Context(), work, worker.meter.NewAccount())
+		jobErrors <- err
+	}()
+	testsupport.WaitUntil(t, "the job has ended", func() bool {
+		worker.shedWork()
+		return len(jobErrors) > 0
+	})
+	if failure := classifyError(<-jobErrors); failure.GetKind() != twinv1.FailureKind_FAILURE_KIND_RETRYABLE || !strings.Contains(failure.GetMessage(), "memory limit") {
+		t.Errorf("failure is %v, expected a retryable one that names the memory limit", failure)
 	}
 }

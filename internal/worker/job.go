@@ -27,6 +27,10 @@ func (w *Worker) serveJob(ctx context.Context, work []byte, account *cpumeter.Ac
 	if w.checkAdmission() != nil || !request.HasCore && !request.Job.IsStored() && w.countIdleCores() == 0 {
 		return nil, nil
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	w.jobCancelFunctions.Store(&request, cancel)
+	defer w.jobCancelFunctions.Delete(&request)
 	w.jobCount.Add(1)
 	defer w.jobCount.Add(-1)
 	defer account.StartActivities(1)()
@@ -35,4 +39,14 @@ func (w *Worker) serveJob(ctx context.Context, work []byte, account *cpumeter.Ac
 		return nil, retryableError{err} // The task's worker could load the snapshot.
 	}
 	return rehearsal.ExecuteJob(ctx, w.logRuns(w.newLocalRunner(account), ""), fleet, &request.Job)
+}
+
+// abortJobs cancels the delegated jobs that no earlier call has canceled, and reports whether there were any.
+func (w *Worker) abortJobs(cause error) (isAnyAborted bool) {
+	for request, cancel := range w.jobCancelFunctions.Range {
+		w.jobCancelFunctions.Delete(request)
+		cancel.(context.CancelCauseFunc)(cause)
+		isAnyAborted = true
+	}
+	return isAnyAborted
 }

@@ -86,10 +86,10 @@ func (w *Worker) resizeCaches(headroomBytes int64) {
 	w.controls.Resize(max(0, min(w.controls.GetSizeBytes()+headroomBytes, w.config.ComputeMemoryShare(controlCachePercent))))
 }
 
-// shedWork aborts the partitions of other workers, whose runs resume elsewhere, or
-// if there are none, the newest task, which the leader assigns again.
+// shedWork aborts the delegated jobs, or else the partitions of other workers, whose
+// runs resume elsewhere, or else the newest task, which the leader assigns again.
 func (w *Worker) shedWork() {
-	if w.node.AbortPeerAttempts(w.newMemoryError()) {
+	if w.abortJobs(w.newMemoryError()) || w.node.AbortPeerAttempts(w.newMemoryError()) {
 		return
 	}
 	for _, newest := range slices.Backward(w.tasks.listTasks()) {

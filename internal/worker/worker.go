@@ -73,6 +73,8 @@ type Worker struct {
 	runCosts *lru.Cache[string, []int64]
 	// jobCount counts the delegated jobs on this worker.
 	jobCount atomic.Int64
+	// jobCancelFunctions holds the context.CancelCauseFunc of each job that is not aborted, by *jobRequest.
+	jobCancelFunctions sync.Map
 
 	// controllerNanoseconds is the CPU time of controller processes so far.
 	controllerNanoseconds atomic.Int64
