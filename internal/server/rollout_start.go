@@ -96,10 +96,18 @@ func (a *startAttempt) admitRequest(ctx context.Context) (isRetry bool, err erro
 		a.definition.Snapshot = record.Snapshot
 		return view.CheckAdmission(&a.definition, getBuiltInReferences(), time.Now())
 	})
-	if err == nil && !isRetry {
-		a.topology, err = a.topologies.getTopology(ctx, a.definition.Snapshot)
+	if err != nil || isRetry {
+		return isRetry, err
 	}
-	return isRetry, err
+	if a.topology, err = a.topologies.getTopology(ctx, a.definition.Snapshot); err != nil {
+		return false, err
+	}
+	// The ledger cannot check this, because every release must apply an entry in the same way.
+	if version := a.topology.Manifest.ModelVersion; version != snapshot.ModelVersion {
+		return false, api.Errorf(api.CodeGateRefused, "rehearsal %s has verdicts of model version %d, and the cluster runs version %d: rehearse the change on a new snapshot",
+			a.request.Rehearsal, version, snapshot.ModelVersion)
+	}
+	return false, nil
 }
 
 // passGate rehearses the change with the pending ones until the ledger accepts or refuses the start.
