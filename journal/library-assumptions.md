@@ -51,6 +51,26 @@ No path was found on which a partial or timed-out rehearsal passes, or a stage s
 | A request ID reused with another snapshot returned the old rehearsal. A retried snapshot deletion gave a wrong answer. | Fixed. |
 | Hosts that confirmed and then disconnected were not counted per service; the recorded service overrode the agent's; a revert after an abort could grant uncharged permits; hosts recorded as down caught up without a budget. | Fixed; see [the stages of a live push](live-stages.md). |
 
+## Delegated runs, verdict batches and snapshot format 2
+
+These changes were read in the same way, except for `internal/model` and the benchmarks. The libraries' source was not opened
+again, so the notes below the table rest on their known behavior.
+
+| Finding | State |
+|---|---|
+| A task that waited for another task's placebo counted as using a core, while that task waited for a free core. Unless the leader granted one elsewhere, neither ended. | Fixed; the test timed out before. |
+| A worker over its memory limit did not abort delegated runs. | Fixed; the test timed out before. |
+| A relay queued one answer per heartbeat, without a bound, for an agent that did not read. | Fixed. The test was written with the fix. |
+| A stand-in worker accepted any change whose name starts with `load-`, and its failing verdict is permanent. | Fixed: only `load-NUMBER`. No test of its own. |
+
+Read without a finding:
+
+- **The absence cache** is filled only before a batch's first write. Every `Set` removes its key, and installing a state clears it.
+- **`MaxCommittedSizePerReady`** only splits committed entries over more `Ready` values. Reads still wait for the applied index.
+- **Hijacked connections** outlive `http.Server.Shutdown`. A worker session is closed when the leader's term ends.
+- **Access.** The session, announcement and chunk arrival routes need the worker, operator and server role respectively.
+- **Decoders.** Verdict batches, packed chunks, job results, assignments of LPs and session messages each have a fuzz target.
+
 ## Remaining limits
 
 - Pebble cannot tell corruption in the last 32 KiB block of a WAL from a torn tail. A replicated ledger treats that as an old disk.
@@ -58,3 +78,6 @@ No path was found on which a partial or timed-out rehearsal passes, or a stage s
 - Two restores of one backup have the same cluster ID, so their data directories must not be mixed.
 - `up` is 0 between a host's shutdown and its removal from service discovery, which replays as a failure.
 - While Prometheus itself is down it writes no staleness markers, so up to five minutes of repeated values count as coverage.
+- A snapshot's stored summaries and `recording_digest` are covered by its ID, but are not compared with its samples.
+- A canceled task continues a shared run for which another task waits, so aborting it frees no memory until that run ends.
+- A draining worker does not wait for delegated runs. Their tasks repeat them elsewhere.
