@@ -781,10 +781,8 @@ type TaskIdentity struct {
 	ChangeDigest   string   `protobuf:"bytes,4,opt,name=change_digest,json=changeDigest,proto3" json:"change_digest,omitempty"`
 	ScenarioDigest string   `protobuf:"bytes,5,opt,name=scenario_digest,json=scenarioDigest,proto3" json:"scenario_digest,omitempty"`
 	RehearsalId    string   `protobuf:"bytes,6,opt,name=rehearsal_id,json=rehearsalId,proto3" json:"rehearsal_id,omitempty"`
-	// Anything else that a leader needs to adopt the task.
-	SchedulerData []byte `protobuf:"bytes,7,opt,name=scheduler_data,json=schedulerData,proto3" json:"scheduler_data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TaskIdentity) Reset() {
@@ -857,13 +855,6 @@ func (x *TaskIdentity) GetRehearsalId() string {
 		return x.RehearsalId
 	}
 	return ""
-}
-
-func (x *TaskIdentity) GetSchedulerData() []byte {
-	if x != nil {
-		return x.SchedulerData
-	}
-	return nil
 }
 
 // Peer is a worker that may host partitions of a task's runs.
@@ -2121,7 +2112,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"skip_count\x18\x01 \x01(\rR\tskipCount\"\a\n" +
 	"\x05Probe\"1\n" +
 	"\bRedirect\x12%\n" +
-	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\"\xfe\x01\n" +
+	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\"\xdd\x01\n" +
 	"\fTaskIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x11.twin.v1.TaskKindR\x04kind\x12\x1f\n" +
@@ -2129,8 +2120,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"snapshotId\x12#\n" +
 	"\rchange_digest\x18\x04 \x01(\tR\fchangeDigest\x12'\n" +
 	"\x0fscenario_digest\x18\x05 \x01(\tR\x0escenarioDigest\x12!\n" +
-	"\frehearsal_id\x18\x06 \x01(\tR\vrehearsalId\x12%\n" +
-	"\x0escheduler_data\x18\a \x01(\fR\rschedulerData\"?\n" +
+	"\frehearsal_id\x18\x06 \x01(\tR\vrehearsalIdJ\x04\b\a\x10\b\"?\n" +
 	"\x04Peer\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
