@@ -59,3 +59,21 @@ fifth planted bug, ignoring boot IDs, needs one acknowledgement delayed across a
   budget so far, and the check now uses exactly that. This is a looser limit than the guess.
 - The snapshot model was a multiset, so storing one snapshot twice looked like a violation.
 - The workload could leave a policy that no rollout satisfied, and all final reads shared one timeout. Both looked like stalls.
+
+## Reaching delegated runs
+
+After single runs were delegated between workers, the harness still passed, but the logs of its first two minutes showed no
+failed delegation: many of its runs take under a millisecond. It also announced no upload. Each step below ran once or twice.
+
+| Step | Result |
+|---|---|
+| A client with new harmful changes on 800 hosts, and faults on workers whose messages are delayed | 1 delegated run failed in 40 worker faults |
+| The plan itself submits such a change, 20 to 300 ms before its fault | 18 of about 1,500 failed in 101 faults |
+| A planted bug drops the records of differential delegated runs | Missed: these changes reach so much of the fleet that their replicates are full runs |
+| Half of the changes harm only one service | Detected in 1 of 3 runs of 18 faults, and in 2 of 2 runs of about 50 |
+
+Only half of the uploads are announced, because early downloads copy chunks between servers and could hide a missing replication.
+Six older planted bugs, at least one for each promise, were run again and detected.
+
+A build with two more log lines showed what a run of 41 faults contains: 306 delegated runs, 70 downloads that fetched announced
+chunks, and 727 verdict commands. Only 77 of those held several verdicts, and none more than four, so large batches never meet its faults.

@@ -136,3 +136,80 @@ limit, a stall of 3 minutes, and every read is still made and checked. Accepted.
 The chunk cache's shutdown and a wrong rejoin in differential execution were fixed after the check above. The author of those fixes
 ran the unchanged harness again (`scripts/check-faults 301`, at 96c6ad5): 8 new seeds, 17,147 verdicts, no violation.
 The run on separate machines was not repeated.
+
+## Third audit, after the work on many machines
+
+A third reader, who wrote no product code, checked the 11,000 lines that followed 311e6e8. The harness gained a client, a plan and a
+planted bug for [paths that it did not reach](fault-harness.md#reaching-delegated-runs). No check or limit changed.
+
+Each row ran once, on commit bab47c3, which follows the fixes below. A fault is one fault on one process.
+
+| Runs | Faults | Requests | Verdicts compared | Failed delegated runs | Stages | Halts | Slowest halt | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 8, `scripts/check-faults 501`, on a shared 32-core machine | 1,621 | 199,960 | 18,588 | 55 | 1,140 | 610 | 1,597 ms | None |
+| 16 machines, 3 servers and 6 workers | 87 | 42,764 | 5,026 | 27 | 409 | 132 | 26 ms | None |
+| The same machines at the same time, 5 servers | 104 | 49,400 | 5,293 | 57 | 490 | 118 | 12 ms | None |
+
+The separate machines had 17 power losses and 12 partitions, 5 of them one way. Seven power losses hit all servers at once, and two
+all workers. Their workers executed 3,917 delegated runs, and 43 downloads failed during an upload. A control cluster without the
+ledger's `fsync` again lost acknowledged data in the first power loss, and the checker reported that.
+
+| Further check, on the product code of ea17a7b | Cases | Differences or violations |
+|---|---|---|
+| `scripts/check-faults 421 4` | 870 faults, 9,141 verdicts | None |
+| The harness on a build with the race detector | 115 faults, 930 verdicts | None |
+| Trace digests of the 311e6e8 binary against the new one, and the new one's differential verdicts against its sequential ones | 5,000, on 20 new fleets of up to 2,700 hosts | None |
+| Time Warp, and differential execution, against the sequential engine, from seed 9,000,000 | 30,000 models each | None |
+| DelegationNeverChangesAVerdict; VerdictsDoNotDependOnReuseOrEngine | 10,000; 4,700 | None |
+| The model's three invariants; packing and stored summaries | 4,000 each; 3,000 each | None |
+| The ledger's FaultSchedules, from seed 9,000,000 | 500 per replica count | None |
+
+A first attempt at 10,000 cases of VerdictsDoNotDependOnReuseOrEngine exceeded my timeout of 20 minutes; a case takes 0.2 s.
+
+### New and changed promises
+
+| Promise | Checked by |
+|---|---|
+| A delegated run gives the verdict of a serial execution, also if its worker fails | `determinism`, `progress`; DelegationNeverChangesAVerdict |
+| A lost task releases its leases; a saturated cluster starts no speculative run | LostTaskReleasesItsLeasesAndRestartsWithItsReplicates, DemandsGetOnlyCoresThatNoTaskTakes; `progress` |
+| Each verdict of a batch is saved, confirmed or refused by itself | `linearizability`, with small batches; BatchNeverOverwritesAndRefusesReportsSeparately |
+| The cache of absent keys changes no answer | `linearizability` across state transfers; AnticipatedKeysNeverChangeALookup |
+| Sessions survive leader changes, and repeat a result until it is acknowledged | `progress`, `linearizability` |
+| Standby workers skip heartbeats; the save window follows the ledger's rate | OnlyStandbyWorkersOfABusyLeaderSkipHeartbeats, SaveWindowFollowsTheRateOfTheLedger. The harness stays far below those rates. |
+| A download during the upload weakens no acknowledgement, and an abandoned one ends | `chunks`. After an announcement without an upload, the workers gave up in 8 s. |
+| A failed parent costs only time; a chunk that was not yet written is fetched again | `progress` and `determinism`, with four different trees only on separate machines. The 1.75 s were not measured. |
+| Both snapshot formats give the same traces, and the optimizations change none | The comparison with the old binary; FormatVersion1OpensWithItsIdentity |
+| The verdict rule of model version 3 is deterministic | `determinism`. Its accuracy is not part of this audit. |
+| Halts arrive with alternating heartbeats and deferred confirmations | `halt-latency`, `halt`, `permit-expiry`. The 1.5 s until a confirmation shows were not measured. |
+| Old and new agents and relays work together | Old agents connected to a new relay, and 220 new ones confirmed a halt through old relays. |
+
+### Upgrade from 311e6e8
+
+The old binary stored snapshots, five rehearsals, an unfinished one, a running and a halted rollout, and a backup. After the
+changelog's steps, the five documents with their 250 verdicts, the snapshot list and the policy were unchanged, and the halt was
+in force. The old backup restored with the new binary, and the old binary explained and replayed a verdict from the new servers.
+
+### Findings
+
+5. **Verdicts of model version 2 opened the gate**, although the changelog said that they open none. The gate compared no model
+   version, and this time no scenario digest had changed. Fixed in bab47c3: the same start now exits with 1. A rollout under
+   way still continues on its old verdicts, and can be reverted; the changelog now says that it continues.
+6. **The manual and the changelog disagreed about upgrades.** With servers restarted one at a time, as the manual said, and one new
+   worker, the remaining old server exited at the first verdict batch, and again at every start. It recovered with the new binary.
+   The manual now defers to the changelog.
+7. **This audit missed a deadlock** between two tasks that share a placebo on one core. I had read that code, and the harness never
+   stalled. Another reader found and fixed it (6a9d70c). TasksThatShareAPlaceboFinishOnOneCore passes with the fix, and had not ended
+   after 25 s without it. Four concurrent fleet-wide changes on one real worker did not reproduce it, so only that test covers it.
+
+### Reviews of changed tests
+
+| Test | Change | As strict? |
+|---|---|---|
+| OpenReturnsWhatNewStored | 4,000 hosts, not 16,000, and a service name that ends a range | Yes: it still requires two ranges. It also passes with 16,000. |
+| TreesBoundUploadsAndDepth | Eight quarters of a snapshot, not two snapshots; depth 5, not 6 | Stricter |
+| WorkersDoNotOversubscribeTheirMachine | One task on a one-core machine, not two; also two cores | Stricter |
+| WorkersBeyondTheirMachinesMemoryGetNeitherTasksNorAutomaticPartitions | Two cores, not one | Yes. With one, the new rule would hide the memory rule. |
+| TasksWaitForAStalledLedger, StateDeterminesBehavior | A renamed limit of 256; a further assertion | Yes; stricter |
+| Three tests of delegated replicates | Replaced by tests of delegated runs | Yes for verdicts and errors. None now checks that `stats.runs` counts delegated runs. |
+| HaltIsSentAtOnceAndItsResumeWithTheNextHeartbeat | The resume itself answers the heartbeat | Yes: the count is still exact. |
+| Two tests of allowances | Replaced with the rule | They test model version 3, which dismisses more on purpose. |
