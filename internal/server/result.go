@@ -1,7 +1,9 @@
 package server
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"time"
 
@@ -114,7 +116,7 @@ func convertResult(result *twinv1.TaskResult) (ledger.Verdict, error) {
 		record.Result = ledger.ResultPass
 	}
 	var reported verdict.Verdict
-	if err := fastjson.Unmarshal(record.Canonical, &reported); err != nil {
+	if err := decodeWorkerJSON(record.Canonical, &reported); err != nil {
 		return record, err
 	}
 	if string(reported.Result) != record.Result || reported.ScenarioDigest != record.Key.Scenario {
@@ -125,6 +127,18 @@ func convertResult(result *twinv1.TaskResult) (ledger.Verdict, error) {
 
 // decodeStats ignores malformed statistics, which never affect a verdict.
 func decodeStats(encoded []byte) (stats verdict.Stats) {
-	_ = fastjson.Unmarshal(encoded, &stats)
+	_ = decodeWorkerJSON(encoded, &stats)
 	return stats
+}
+
+// maxWorkerJSONDepth is the nesting limit of encoding/json.
+const maxWorkerJSONDepth = 10_000
+
+// decodeWorkerJSON uses fastjson only if data cannot exceed maxWorkerJSONDepth. That decoder has no
+// nesting limit, and a stack overflow terminates the process.
+func decodeWorkerJSON(data []byte, target any) error {
+	if bytes.Count(data, []byte{'['})+bytes.Count(data, []byte{'{'}) > maxWorkerJSONDepth {
+		return json.Unmarshal(data, target)
+	}
+	return fastjson.Unmarshal(data, target)
 }
