@@ -48,3 +48,20 @@ The host had other tenants. They delayed both versions in the first pair, but mo
 pair's ratios are the cautious ones: 3.0x and 10x for the safe change with stored controls, 2.6x and 4.2x for the harmful one,
 and 1.5x and 2.4x for `--no-reuse`. The model and the replicate rule changed between the versions too, so the two do not
 execute the same events.
+
+## After the work on large clusters
+
+The same benchmark at `311e6e8` and `bab47c3`, alternately, on the new seeds 9701 to 9703. The v0.1.0 column repeats the medians above, on other seeds.
+
+| Row | v0.1.0 | `311e6e8` | `bab47c3` |
+|---|---|---|---|
+| Safe change on a fresh snapshot, s | 5.9 | 4.3, 2.7, 2.3 | 1.2, 1.1, 1.2 |
+| Safe change, controls stored, core-seconds | 29.9 | 2.2, 1.3, 1.5 | 1.4, 1.2, 1.7 |
+| Harmful change, controls stored, s | 12.8 | 3.7, 2.7, 2.7 | 1.6, 1.5, 1.8 |
+| The same, core-seconds | 262 | 62, 44, 49 | 33, 31, 34 |
+| `--no-reuse`, s | 3.8 | 2.0, 1.4, 1.8 | 0.8, 0.8, 1.2 |
+| The same, core-seconds | 64 | 27, 20, 23 | 15, 15, 18 |
+| Sum of peak memory, GiB | 4.1 | 4.9, 4.9, 4.9 | 3.3, 3.1, 3.1 |
+
+One ratio got worse. With process controllers, a fleet-wide change costs 1.28 to 1.34 times its full runs, against 0.88 to 1.22 before. A guess, not
+tested: a candidate no longer executes on its control's worker, and so misses that worker's cache of decisions.

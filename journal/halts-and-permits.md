@@ -73,3 +73,8 @@ a halt for a host that has just become reachable.
 | 13,200 of 44,000 hosts restart; 40 agent machines, 10 relays of 8 cores | Not measured | Worst of 4 halts: 1.27 s |
 
 So the change ends the collapse, and gains nothing measurable on one saturated machine, where both versions miss the 5 s.
+
+## Faults on one machine, before the change to heartbeats
+
+`twin bench halt --hosts-per-connection 1`, three halts per fault, not repeated since: saturated workers 0.30 to 0.36 s, leader killed 0.21 to 0.41 s,
+no ledger majority 0.30 to 0.37 s, and the busiest relay killed or paused 0.27 to 0.57 s.

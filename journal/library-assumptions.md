@@ -53,8 +53,8 @@ No path was found on which a partial or timed-out rehearsal passes, or a stage s
 
 ## Delegated runs, verdict batches and snapshot format 2
 
-These changes were read in the same way, except for `internal/model` and the benchmarks. The libraries' source was not opened
-again, so the notes below the table rest on their known behavior.
+These changes were read in the same way, except for `internal/model` and the benchmarks. A second reader checked the ledger and
+the metrics against the source of raft 3.7.0, Pebble 2.1.7, the Prometheus client 1.25.0 and zstd.
 
 | Finding | State |
 |---|---|
@@ -62,6 +62,7 @@ again, so the notes below the table rest on their known behavior.
 | A worker over its memory limit did not abort delegated runs. | Fixed; the test timed out before. |
 | A relay queued one answer per heartbeat, without a bound, for an agent that did not read. | Fixed. The test was written with the fix. |
 | A stand-in worker accepted any change whose name starts with `load-`, and its failing verdict is permanent. | Fixed: only `load-NUMBER`. No test of its own. |
+| `segmentio/encoding/json` has no nesting limit, so a worker's result with four million brackets overflowed the leader's stack. | Fixed; the test's input crashed the process before. |
 
 Read without a finding:
 

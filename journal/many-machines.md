@@ -75,7 +75,34 @@ idle, and seven halts took 2.0 to 4.8 s. The benchmark's time limit interrupted 
 connected in 4 s, and ten halts took 0.5 to 1.4 s.
 [halts-and-permits.md](halts-and-permits.md) has the fix.
 
+## After the redesign
+
+The sections above describe 311e6e8 and earlier. Each limit then got its own work: [the verdict rule](verdict-background.md), [the leader](throughput.md),
+[runs in a row](critical-path.md), [the model](model-speed.md), [snapshots](snapshot-format.md) and [the storm](restart-storm.md).
+
+| Measure | Before | After |
+|---|---|---|
+| 128 cores: p99 in bursts with a fault; saturated changes a second | 6.5 s; 28.5 | 3.2 s; 48 (ea17a7b) |
+| Storm on 200 machines: GVT stall; with a power loss | 1.24 s; 3.8 s | 0.66 to 0.75 s; 0.94 to 1.16 s (ea17a7b) |
+| Drain of 200 changes on 200 machines | 25 s | 6.5 s (ea17a7b); 6.2 s on 180 (110c9e1) |
+| 400,000 hosts on 200 machines: longest wait | 187 s, no fault | 35 to 40 s while 20 lose power (a188829) |
+
+These are different clusters, not alternating runs. The first row's servers had 4 cores before and 8 after, and its worker fault was a power loss before and
+a freeze after. Two more bursts on 128 cores are not counted, because no fault arrived during them. One more burst at 400,000 hosts took 45 s: my script
+paused the client after it had announced the snapshot, so the workers downloaded nothing during the upload.
+
+From the start of an upload, 340 MB take 21 to about 27 s to load everywhere, however long the upload is. So a faster upload lengthens the measured wait. Most of that
+time is one core's work to receive, forward and first touch the bytes; shipping fewer would need lossy telemetry.
+
+### The second attempt at 1,000 machines measured nothing
+
+279 core-hours remained for it. I expected 780 more machines to start in 500 s, from the rate of the first 200. They took 660 s, and copying the binary
+took 85 s more. That reached the deadline in my script, which gave the machines back before the first benchmark. 600 machines would have left several minutes.
+
+What is known about 1,000 machines is therefore indirect. With stand-in workers, the servers save 14,100 verdicts a second, and 70% per core needs
+13,100. The distribution trees would be about one level deeper.
+
 ## Machine time
 
-All runs on separate machines together took 594 core-hours: 421 for 1,000 machines, 85 for 200 machines, 17 for fault checks, and
-71 for the runs on 128 cores and the other halt runs.
+All runs on separate machines together took 1,224 core-hours. Of those, 698 were for 1,000 machines: 421 for the first run, and 277 for the second attempt with
+the runs on its last 180 machines. About 100 were charged for three clusters that did not start.

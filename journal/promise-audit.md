@@ -213,3 +213,6 @@ in force. The old backup restored with the new binary, and the old binary explai
 | Three tests of delegated replicates | Replaced by tests of delegated runs | Yes for verdicts and errors. None now checks that `stats.runs` counts delegated runs. |
 | HaltIsSentAtOnceAndItsResumeWithTheNextHeartbeat | The resume itself answers the heartbeat | Yes: the count is still exact. |
 | Two tests of allowances | Replaced with the rule | They test model version 3, which dismisses more on purpose. |
+
+One fix followed this audit: the limit on JSON nesting in workers' results. Its author ran the unchanged harness again
+(`scripts/check-faults 601`, at a188829): 17,900 verdicts, no violation.

@@ -78,4 +78,14 @@ Seeds from 5001, used once, after the last change to the rule. [performance.md](
 - At 400,000 hosts, the first 80 harmless and 13 harmful fleet-wide changes all got the right verdict. That bounds the false alarm rate at about
   4% (95% confidence, if changes were independent), so it does not establish 0.5%. A harmless change costs about 180 core-seconds.
 
+A larger sample at that size, with the same rule, missed both targets: seeds 5021 to 5032 blocked 12 of 109 harmless fleet-wide changes, and seeds
+5101 to 5112 only 25 of 28 harmful ones.
+
+| Seed | Error | Cause |
+|---|---|---|
+| 5028 | All nine harmless changes fail `no-fault` | The default stages. An edit that multiplies by 1 gives one service the same 9.6% of failed requests, and a push to that service alone passes. The rule blocks harm that smaller stages avoid, so this is its intended answer, but the labels ignore the plan. It is counted as an error. |
+| 5025, 5026 | One and two harmless changes blocked, each time by one service | Not diagnosed |
+| 5103, 5110 | A change that saturates one small service passes all 50 scenarios | Its `error_spike` of 0.24 to 0.35 is dismissed as contention. In `surge-fleet` it counts as contended with no failed request of its own. |
+| 5106 | Twelve times the provisioning time passes | In `zone-loss-2`, contended services lose 2 to 10 times what others gain, but the background compares counts and worst cases, not sums. |
+
 A change that collapses the whole fleet, such as 2.35 times the CPU everywhere, took almost eight minutes per deployed scenario at that size.
