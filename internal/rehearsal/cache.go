@@ -17,12 +17,10 @@ import (
 
 // storedRun is what the cache keeps of a run that does not depend on the change's edit.
 type storedRun struct {
-	// Exactly one of result, reference and fidelity is set.
-	result    *sim.Result
+	// Exactly one of control, reference and fidelity is set.
+	control   *verdict.Control
 	reference *reference
 	fidelity  *verdict.Fidelity
-	// control wraps result.
-	control *verdict.Control
 	// log is nil unless the run was differential.
 	log *differential.Log
 	// base is the run with which log shares memory, or nil.
@@ -34,7 +32,7 @@ type storedRun struct {
 }
 
 func newStoredRun(result *sim.Result) *storedRun {
-	return &storedRun{result: result, control: verdict.NewControl(result)}
+	return &storedRun{control: verdict.NewControl(result)}
 }
 
 // measureSize estimates the memory of the run, without what it shares with its base if isBaseStored.
@@ -45,10 +43,10 @@ func (r *storedRun) measureSize(isBaseStored bool) int64 {
 	if r.reference != nil {
 		return int64(unsafe.Sizeof(*r)) + int64(cap(r.reference.measurements))*int64(unsafe.Sizeof(verdict.Measurement{}))
 	}
-	resultBytes := int64(len(r.result.LPs)) * int64(unsafe.Sizeof(sim.LPResult{}))
+	resultBytes := int64(len(r.control.Result.LPs)) * int64(unsafe.Sizeof(sim.LPResult{}))
 	switch {
 	case r.log == nil:
-		return r.result.SizeBytes()
+		return r.control.Result.SizeBytes()
 	case isBaseStored:
 		return resultBytes + r.log.OwnSizeBytes()
 	}

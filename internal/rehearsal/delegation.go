@@ -153,7 +153,7 @@ func (e *executor) getReferenceRun(ctx context.Context, run model.RunSpec, contr
 		if err != nil {
 			return nil, err
 		}
-		return stored.result, nil
+		return stored.control.Result, nil
 	}
 	return e.executeCandidate(ctx, run, control, false)
 }

@@ -117,7 +117,7 @@ func (e *executor) recordControl(ctx context.Context, run model.RunSpec) (stored
 	if err != nil {
 		return nil, err
 	}
-	stored.result, stored.control, stored.log = result, verdict.NewControl(result), log
+	stored.control, stored.log = verdict.NewControl(result), log
 	return stored, nil
 }
 

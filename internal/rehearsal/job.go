@@ -63,7 +63,7 @@ func ExecuteJob(ctx context.Context, runner Runner, fleet *Fleet, job *Job) (_ [
 		return nil, errors.New("differential job has no change")
 	case job.IsDifferential:
 		if stored, err = e.getControl(ctx, run.Faults, run.Replicate); err == nil {
-			result.control = stored.result
+			result.control = stored.control.Result
 			result.run, err = e.executeCandidate(ctx, run, stored, false)
 		}
 	// Later tasks need the log of a first control. Recording one costs a quarter more than the run alone.
@@ -78,7 +78,7 @@ func ExecuteJob(ctx context.Context, runner Runner, fleet *Fleet, job *Job) (_ [
 		return nil, err
 	}
 	if result.stats = e.stats; result.run == nil {
-		result.run = stored.result
+		result.run = stored.control.Result
 	}
 	return result.encode()
 }
