@@ -106,5 +106,8 @@ func TestUnreadHeartbeatAnswersDoNotAccumulate(t *testing.T) {
 	for range 1000 {
 		testsupport.RequireNoError(t, c.handleMessage(&twinv1.AgentMessage{}))
 	}
-	testsupport.AssertEqual(t, "queued message count", len(c.outbox.PopAll()), 1)
+	testsupport.AssertEqual(t, "pending wakeups of the writer", len(c.outbox.Ready()), 1)
+	if sent := c.outbox.PopAll(); len(sent) != 1 || proto.Size(sent[0]) != 0 {
+		t.Errorf("messages = %v; expected one empty answer", sent)
+	}
 }
