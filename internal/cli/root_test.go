@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/snapshot"
 )
 
 func runCommandLine(ctx context.Context, arguments ...string) (exitCode int, output string) {
@@ -31,10 +32,10 @@ func TestVersionReportsTheOnlyAcceptedModelVersion(t *testing.T) {
 	if err := json.Unmarshal([]byte(output), &document); err != nil || document.Version == "" {
 		t.Fatalf("output = %q, error = %v", output, err)
 	}
-	if err := requireModelVersion("snapshot", document.ModelVersion); err != nil {
+	if err := snapshot.CheckModelVersion("id", document.ModelVersion, "this executable"); err != nil {
 		t.Error(err)
 	}
-	if err := requireModelVersion("snapshot", document.ModelVersion-1); !api.HasCode(err, api.CodeInvalidInput) {
+	if err := snapshot.CheckModelVersion("id", document.ModelVersion-1, "this executable"); !api.HasCode(err, api.CodeInvalidInput) {
 		t.Errorf("error for an older model version = %v; expected invalid input", err)
 	}
 }

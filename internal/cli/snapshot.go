@@ -12,7 +12,6 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/client"
 	"github.com/kobaltline/twin/internal/snapshot"
-	"github.com/kobaltline/twin/internal/spec"
 	"github.com/kobaltline/twin/internal/telemetry"
 )
 
@@ -56,16 +55,7 @@ func downloadSnapshot(ctx context.Context, cluster *client.Client, id string) (*
 	if err != nil {
 		return nil, err
 	}
-	return source, requireModelVersion("snapshot "+id, source.Manifest.ModelVersion)
-}
-
-// requireModelVersion rejects an input for which this executable would compute other results than the cluster did.
-func requireModelVersion(subject string, modelVersion int) error {
-	if modelVersion == snapshot.ModelVersion {
-		return nil
-	}
-	return spec.Errorf("", 0, "%s has model version %d, and this executable has version %d; use the release that created it",
-		subject, modelVersion, snapshot.ModelVersion)
+	return source, snapshot.CheckModelVersion(id, source.Manifest.ModelVersion, "this executable")
 }
 
 func writeCreatedSnapshot(output io.Writer, created createdSnapshot) {

@@ -12,6 +12,7 @@ import (
 	"github.com/kobaltline/twin/internal/explain"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/report"
+	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/spec"
 )
 
@@ -64,7 +65,7 @@ func (f *subjectFlags) downloadSubject(command *cobra.Command, cluster *client.C
 		return nil, err
 	}
 	if len(result.Verdicts) > 0 {
-		if err := requireModelVersion("rehearsal "+id, result.Verdicts[0].ModelVersion); err != nil {
+		if err := snapshot.CheckModelVersion(result.Snapshot, result.Verdicts[0].ModelVersion, "this executable"); err != nil {
 			return nil, err
 		}
 	}

@@ -103,9 +103,8 @@ func (a *startAttempt) admitRequest(ctx context.Context) (isRetry bool, err erro
 		return false, err
 	}
 	// The ledger cannot check this, because every release must apply an entry in the same way.
-	if version := a.topology.Manifest.ModelVersion; version != snapshot.ModelVersion {
-		return false, api.Errorf(api.CodeGateRefused, "rehearsal %s has verdicts of model version %d, and the cluster runs version %d: rehearse the change on a new snapshot",
-			a.request.Rehearsal, version, snapshot.ModelVersion)
+	if err := snapshot.CheckModelVersion(a.definition.Snapshot, a.topology.Manifest.ModelVersion, "the cluster"); err != nil {
+		return false, api.Errorf(api.CodeGateRefused, "the change of rehearsal %s must be rehearsed again: %v", a.request.Rehearsal, err)
 	}
 	return false, nil
 }

@@ -109,11 +109,7 @@ func (s *Server) storeSnapshot(ctx context.Context, id, creator string) (api.Sna
 }
 
 func checkModelVersion(document api.Snapshot) error {
-	if document.ModelVersion == snapshot.ModelVersion {
-		return nil
-	}
-	return api.Errorf(api.CodeInvalidInput, "snapshot %s pins model version %d, and the cluster runs version %d: create the snapshot again with the cluster's release",
-		document.ID, document.ModelVersion, snapshot.ModelVersion)
+	return snapshot.CheckModelVersion(document.ID, document.ModelVersion, "the cluster")
 }
 
 func describeSnapshot(record ledger.Snapshot) (document api.Snapshot, err error) {

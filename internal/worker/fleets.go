@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -82,8 +81,8 @@ func (c *fleetCache) loadFleet(snapshotID string, sources chunkSources) (*rehear
 	if err != nil {
 		return nil, err
 	}
-	if version := manifest.ModelVersion; version != snapshot.ModelVersion {
-		return nil, fmt.Errorf("snapshot %s pins model version %d, but this worker has version %d", snapshotID, version, snapshot.ModelVersion)
+	if err := snapshot.CheckModelVersion(snapshotID, manifest.ModelVersion, "this worker"); err != nil {
+		return nil, err
 	}
 	unpinChunks := c.chunks.cache.Pin(manifest.ChunkDigests()...)
 	fleet, err := c.buildFleet(snapshotID, manifest, sources)
