@@ -81,7 +81,7 @@ func readAnalysisInput(view *ledger.View, rehearsalID, scenarioName string, anal
 	if index < 0 {
 		return ledger.Verdict{}, api.Errorf(api.CodeNotFound, "rehearsal %s has no scenario %.80q", record.ID, scenarioName)
 	}
-	saved, found := record.readVerdicts(view)[record.Scenarios[index].Digest]
+	saved, found := record.readVerdict(view, record.Scenarios[index].Digest)
 	if !found {
 		return saved, api.Errorf(api.CodeNotFound, "rehearsal %s has no verdict for scenario %q", record.ID, scenarioName)
 	}

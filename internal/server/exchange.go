@@ -57,14 +57,17 @@ func writeResult(w http.ResponseWriter, document any, err error) {
 	writeJSON(w, http.StatusOK, document)
 }
 
+// jsonWriter is a document with its own encoder. encoding/json would parse a json.Marshaler's output again.
+type jsonWriter interface{ writeJSON(io.Writer) error }
+
 func writeJSON(w http.ResponseWriter, status int, document any) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")
 	w.WriteHeader(status)
 	// An error means that the client has gone.
-	if rehearsal, isRehearsal := document.(rehearsalDocument); isRehearsal {
-		_ = rehearsal.writeJSON(w)
+	if custom, hasEncoder := document.(jsonWriter); hasEncoder {
+		_ = custom.writeJSON(w)
 	} else {
 		_ = json.NewEncoder(w).Encode(document)
 	}

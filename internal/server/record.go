@@ -72,19 +72,27 @@ func readRehearsal(view *ledger.View, id string) (*rehearsalRecord, error) {
 	return decodeRehearsal(stored)
 }
 
-// readVerdicts returns the saved verdicts of the rehearsal's change, by scenario digest. Without reuse,
-// one counts only once this rehearsal has executed it, and has that execution's statistics.
-func (r *rehearsalRecord) readVerdicts(view *ledger.View) map[string]ledger.Verdict {
-	verdicts := view.GetVerdicts(r.Change, r.Snapshot)
-	if !r.request.Options.NoReuse {
-		return verdicts
+// readVerdict returns the saved verdict of one scenario. Without reuse, a verdict counts only once this
+// rehearsal has executed it, and has that execution's statistics.
+func (r *rehearsalRecord) readVerdict(view *ledger.View, scenarioDigest string) (ledger.Verdict, bool) {
+	saved, found := view.GetVerdict(r.GetVerdictKey(scenarioDigest))
+	if !found || !r.request.Options.NoReuse {
+		return saved, found
 	}
-	for scenarioDigest, saved := range verdicts {
-		if execution, found := view.GetExecution(r.ID, scenarioDigest); found {
-			saved.Stats = execution.Stats
-			verdicts[scenarioDigest] = saved
-		} else {
-			delete(verdicts, scenarioDigest)
+	execution, found := view.GetExecution(r.ID, scenarioDigest)
+	saved.Stats = execution.Stats
+	return saved, found
+}
+
+// readVerdicts returns the result of readVerdict for at least the rehearsal's scenarios, by scenario digest.
+func (r *rehearsalRecord) readVerdicts(view *ledger.View) map[string]ledger.Verdict {
+	if !r.request.Options.NoReuse {
+		return view.GetVerdicts(r.Change, r.Snapshot) // One scan costs less than a lookup per scenario.
+	}
+	verdicts := map[string]ledger.Verdict{}
+	for _, reference := range r.Scenarios {
+		if saved, found := r.readVerdict(view, reference.Digest); found {
+			verdicts[reference.Digest] = saved
 		}
 	}
 	return verdicts

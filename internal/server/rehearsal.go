@@ -35,8 +35,10 @@ type rehearsalDocument struct {
 	Pending         []api.PendingScenario `json:"pending,omitempty"`
 }
 
-// writeJSON copies the verdicts, which the standard encoder would parse again.
-func (d *rehearsalDocument) writeJSON(output io.Writer) error {
+var _ jsonWriter = rehearsalDocument{}
+
+// writeJSON copies the verdicts without parsing them.
+func (d rehearsalDocument) writeJSON(output io.Writer) error {
 	encoder := fastjson.NewEncoder(output)
 	encoder.SetTrustRawMessage(true)
 	encoder.SetEscapeHTML(false)
