@@ -29,7 +29,7 @@ linters:
         kernel:
           files: ["**/internal/sim/**", "!$test"]
           list-mode: lax
-          allow: [github.com/kobaltline/twin/internal/sim, github.com/kobaltline/twin/internal/prefetch]
+          allow: [github.com/kobaltline/twin/internal/sim, github.com/kobaltline/twin/internal/prefetch, github.com/kobaltline/twin/internal/wakeup]
           deny:
             - {pkg: github.com/kobaltline/twin, desc: the kernel knows nothing of fleets or of the cluster}
             - {pkg: net, desc: the kernel reaches the network only through its Link interface}

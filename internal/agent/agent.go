@@ -16,6 +16,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/pki"
 	"github.com/kobaltline/twin/internal/rollout"
+	"github.com/kobaltline/twin/internal/wakeup"
 )
 
 const (
@@ -142,14 +143,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	}
 }
 
-func (a *Agent) requestStep() { sendSignal(a.stepRequests) }
-
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
+func (a *Agent) requestStep() { wakeup.Send(a.stepRequests) }
 
 // stepHosts writes the events, then the changed states with one fsync, and only then sends
 // the messages that confirm them. It reports whether an apply is under way.

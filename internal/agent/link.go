@@ -14,6 +14,7 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/agentlink"
 	"github.com/kobaltline/twin/internal/pki"
+	"github.com/kobaltline/twin/internal/wakeup"
 )
 
 const (
@@ -115,7 +116,7 @@ func (g *hostGroup) maintainLink(ctx context.Context, linkIndex int, relays []st
 		if err := g.runLink(ctx, linkIndex, address, tlsConfig); ctx.Err() == nil {
 			g.agent.warnings.Do(func() { g.agent.config.Logger.Warn("no connection to a relay", "relay", address, "error", err) })
 		}
-		sendSignal(g.linkEnded)
+		wakeup.Send(g.linkEnded)
 		select {
 		case <-ctx.Done():
 			return
@@ -181,7 +182,7 @@ func (g *hostGroup) closeStreams(linkIndex int) {
 }
 
 func (g *hostGroup) handleMessage(message *twinv1.RelayMessage) error {
-	sendSignal(g.linkAnswered)
+	wakeup.Send(g.linkAnswered)
 	if message.GetNotice() == nil && message.GetInvitation() == nil && message.GetReply() == nil {
 		return nil
 	}

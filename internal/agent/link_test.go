@@ -8,6 +8,7 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/agentlink"
 	"github.com/kobaltline/twin/internal/testsupport"
+	"github.com/kobaltline/twin/internal/wakeup"
 )
 
 func newConnectedGroup() *hostGroup {
@@ -48,7 +49,7 @@ func TestSecondLinkOpensSoonerIfTheFirstDoesNotAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		group := newHostGroup(&Agent{}, nil)
 		for minDelay, signal := range map[time.Duration]chan struct{}{0: group.linkEnded, hedgeDelay: nil, secondLinkDelay: group.linkAnswered} {
-			sendSignal(signal)
+			wakeup.Send(signal)
 			start := time.Now()
 			group.delaySecondLink()
 			if delay := time.Since(start); delay < minDelay || delay >= minDelay+maxReconnectDelay {

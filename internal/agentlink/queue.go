@@ -1,6 +1,10 @@
 package agentlink
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/kobaltline/twin/internal/wakeup"
+)
 
 // Queue is a FIFO whose producers never block, so that a stalled peer cannot delay a halt
 // for the others. Its consumer bounds it by ending a connection that makes no progress.
@@ -16,10 +20,7 @@ func NewQueue[Item any]() *Queue[Item] { return &Queue[Item]{ready: make(chan st
 // Push appends items.
 func (q *Queue[Item]) Push(items ...Item) {
 	q.PushDeferred(items...)
-	select {
-	case q.ready <- struct{}{}:
-	default:
-	}
+	wakeup.Send(q.ready)
 }
 
 // PushIfEmpty appends item unless other items are queued, and wakes the consumer in either case.

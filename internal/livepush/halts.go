@@ -9,6 +9,7 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/ledger"
 	"github.com/kobaltline/twin/internal/rollout"
+	"github.com/kobaltline/twin/internal/wakeup"
 )
 
 const haltRetryInterval = 250 * time.Millisecond
@@ -20,10 +21,7 @@ func (h *Hub) HoldHalt(halt rollout.HaltRecord) {
 	defer h.mutex.Unlock()
 	if h.broadcastNotice(&twinv1.HaltNotice{Halt: halt.GetHalt()}) {
 		h.uncommitted[halt.ID] = halt
-		select {
-		case h.haltArrivals <- struct{}{}:
-		default:
-		}
+		wakeup.Send(h.haltArrivals)
 	}
 }
 

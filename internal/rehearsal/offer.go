@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"github.com/kobaltline/twin/internal/wakeup"
 )
 
 // Delegator executes the jobs of one evaluation on other cores, in this process or another.
@@ -91,10 +93,7 @@ func (o *Offer) delegate(ctx context.Context, lpCount int) {
 // Release lets the evaluation execute the job itself once it needs the result.
 func (o *Offer) Release() {
 	o.state.CompareAndSwap(offerClaimed, offerReleased)
-	select {
-	case o.released <- struct{}{}:
-	default:
-	}
+	wakeup.Send(o.released)
 }
 
 // Claim reverses Release. It reports false if the evaluation executes the job itself.

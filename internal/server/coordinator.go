@@ -10,6 +10,7 @@ import (
 	"github.com/kobaltline/twin/internal/ledger"
 	"github.com/kobaltline/twin/internal/scheduler"
 	"github.com/kobaltline/twin/internal/snapshot"
+	"github.com/kobaltline/twin/internal/wakeup"
 )
 
 const ledgerRetryDelay = 50 * time.Millisecond
@@ -116,15 +117,7 @@ func (c *coordinator) enqueueInput(update func(now time.Time)) {
 // updateScheduler is enqueueInput that also requests a step.
 func (c *coordinator) updateScheduler(update func(now time.Time)) {
 	c.enqueueInput(update)
-	sendSignal(c.stepRequests)
-}
-
-// sendSignal sends on a channel with capacity 1 unless a value is already pending.
-func sendSignal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
+	wakeup.Send(c.stepRequests)
 }
 
 // lockScheduler takes c.mutex, and applies the queued inputs at the time that it returns.

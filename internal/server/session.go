@@ -15,6 +15,7 @@ import (
 	"github.com/kobaltline/twin/api/twin/v1/twinv1connect"
 	"github.com/kobaltline/twin/internal/blobstore"
 	"github.com/kobaltline/twin/internal/scheduler"
+	"github.com/kobaltline/twin/internal/wakeup"
 	"github.com/kobaltline/twin/internal/workerlink"
 )
 
@@ -169,7 +170,7 @@ func (s *workerSession) enqueueResponse(response *twinv1.SessionResponse) {
 	}
 }
 
-func (s *workerSession) requestFlush() { sendSignal(s.flushRequests) }
+func (s *workerSession) requestFlush() { wakeup.Send(s.flushRequests) }
 
 // sendResponses returns when the session has ended or a write has failed.
 func (s *workerSession) sendResponses(stream *workerlink.ServerStream) (err error) {

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+
+	"github.com/kobaltline/twin/internal/wakeup"
 )
 
 // Connection is a shared, reference-counted connection to one peer.
@@ -122,14 +124,7 @@ func (c *Connection) enqueueFrame(kind frameType, prefix, body []byte) {
 		c.liveness.sentBatches++
 	}
 	c.mutex.Unlock()
-	sendSignal(c.writeSignal)
-}
-
-func sendSignal(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
+	wakeup.Send(c.writeSignal)
 }
 
 // writeFrames writes everything that was queued during the previous write at once.

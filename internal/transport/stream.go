@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+
+	"github.com/kobaltline/twin/internal/wakeup"
 )
 
 var errStreamClosed = errors.New("stream is closed")
@@ -124,7 +126,7 @@ func (s *Stream) receiveFragment(fragment []byte, isLast bool) error {
 		s.received = append(s.received, s.partial)
 		s.receiveMutex.Unlock()
 		s.partial = nil
-		sendSignal(s.receiveSignal)
+		wakeup.Send(s.receiveSignal)
 	}
 	return nil
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/kobaltline/twin/api/twin/v1/twinv1connect"
 	"github.com/kobaltline/twin/internal/pki"
 	"github.com/kobaltline/twin/internal/snapshot"
+	"github.com/kobaltline/twin/internal/wakeup"
 	"github.com/kobaltline/twin/internal/workerlink"
 )
 
@@ -77,12 +78,7 @@ func newLeaderLink(owner linkOwner, tasks *taskTable, servers []string, identity
 }
 
 // requestHeartbeat makes the session send a heartbeat at once.
-func (l *leaderLink) requestHeartbeat() {
-	select {
-	case l.heartbeatRequests <- struct{}{}:
-	default:
-	}
-}
+func (l *leaderLink) requestHeartbeat() { wakeup.Send(l.heartbeatRequests) }
 
 // maintainSession keeps a session with the leader until ctx ends.
 func (l *leaderLink) maintainSession(ctx context.Context) {

@@ -11,6 +11,7 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/cpumeter"
 	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/wakeup"
 )
 
 const resultResendInterval = 3 * time.Second
@@ -148,10 +149,7 @@ func (table *taskTable) finishTask(finished *task, result *twinv1.TaskResult) {
 	finished.mutex.Lock()
 	finished.result = result
 	finished.mutex.Unlock()
-	select {
-	case table.resultReady <- struct{}{}:
-	default:
-	}
+	wakeup.Send(table.resultReady)
 }
 
 func (table *taskTable) cancelTask(id string) {

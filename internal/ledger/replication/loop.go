@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/internal/ledger/storage"
+	"github.com/kobaltline/twin/internal/wakeup"
 )
 
 const (
@@ -65,7 +66,7 @@ func (l *eventLoop) run() (err error) {
 		if err == nil && !l.diskFull {
 			var hasMore bool
 			if hasMore, err = l.replica.advance(); hasMore {
-				sendSignal(pending)
+				wakeup.Send(pending)
 			}
 		}
 		l.publishProgress()

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/kobaltline/twin/internal/ledger/storage"
+	"github.com/kobaltline/twin/internal/wakeup"
 )
 
 // subscriptions maps notification channels to the tables that they watch.
@@ -36,15 +37,7 @@ func (s *subscriptions) notify(changed *storage.TableSet, notifyAll bool) {
 	defer s.mutex.Unlock()
 	for channel, tables := range s.tables {
 		if notifyAll || slices.ContainsFunc(tables, func(table storage.Table) bool { return changed[table] }) {
-			sendSignal(channel)
+			wakeup.Send(channel)
 		}
-	}
-}
-
-// sendSignal sends on a channel with capacity 1 unless a value is already pending.
-func sendSignal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
 	}
 }

@@ -1,6 +1,10 @@
 package timewarp
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/kobaltline/twin/internal/wakeup"
+)
 
 // Link connects one partition to the others of its run. If a frame is lost, the owner of the link
 // must cancel the run's context.
@@ -42,10 +46,7 @@ func (m *Mailbox) Put(frame []byte) {
 	wasEmpty := len(buffer.frames) == 1
 	m.mutex.Unlock()
 	if wasEmpty {
-		select {
-		case m.ready <- struct{}{}:
-		default:
-		}
+		wakeup.Send(m.ready)
 	}
 }
 
