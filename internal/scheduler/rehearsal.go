@@ -76,8 +76,9 @@ func (s *Scheduler) AddRehearsal(now time.Time, accepted Rehearsal) {
 	if accepted.Options.NoReuse {
 		ownerID = r.id
 	}
+	input := accepted.Input // A pointer into accepted would retain its Scenarios.
 	for _, scenario := range accepted.Scenarios {
-		t := newTask(twinv1.TaskKind_TASK_KIND_EVALUATE, &accepted.Input, scenario, ownerID)
+		t := newTask(twinv1.TaskKind_TASK_KIND_EVALUATE, &input, scenario, ownerID)
 		if shared := s.tasks[t.identity.Id]; shared != nil {
 			t = shared
 			r.hasStarted = r.hasStarted || !t.isQueued

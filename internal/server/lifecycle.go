@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"runtime"
@@ -21,6 +22,8 @@ type unfinishedRehearsal struct {
 	// ended is closed once the ledger holds the rehearsal's final status.
 	ended         chan struct{}
 	scenarioCount int
+	// cancelTimeout is nil if the rehearsal has no timeout.
+	cancelTimeout context.CancelFunc
 }
 
 // restoreHolders rebuilds the scheduler's affinity from the reporters of recent verdicts.
@@ -118,6 +121,9 @@ func (c *coordinator) unloadRehearsal(id string) {
 		c.updateScheduler(func(time.Time) { c.scheduler.RemoveRehearsal(id) })
 		delete(c.unfinished, id)
 		close(entry.ended)
+		if entry.cancelTimeout != nil {
+			entry.cancelTimeout()
+		}
 	}
 }
 
@@ -173,25 +179,25 @@ func planRehearsal(view *ledger.View, id string) (plan plannedRehearsal) {
 func (c *coordinator) startRehearsal(plan plannedRehearsal) {
 	entry := &unfinishedRehearsal{ended: make(chan struct{}), scenarioCount: plan.scenarioCount}
 	c.unfinished[plan.ID] = entry
+	id, timeout := plan.ID, plan.timeout // The closures must not retain plan.Scenarios.
 	abort := func(cause *api.Error) {
-		_ = c.retryLedger(func(ctx context.Context) error { return c.abortRehearsal(ctx, plan.ID, cause) })
+		_ = c.retryLedger(func(ctx context.Context) error { return c.abortRehearsal(ctx, id, cause) })
 	}
 	if plan.err != nil {
 		go abort(api.Errorf(api.CodeIncomplete, "%v", plan.err))
 		return
 	}
 	c.updateScheduler(func(now time.Time) { c.scheduler.AddRehearsal(now, plan.Rehearsal) })
-	if plan.timeout == 0 {
+	if timeout == 0 {
 		return
 	}
-	go func() {
-		select {
-		case <-time.After(time.Until(plan.AcceptedAt.Add(plan.timeout))):
-			abort(api.Errorf(api.CodeTimeout, "the rehearsal exceeded its timeout of %v", plan.timeout))
-		case <-entry.ended:
-		case <-c.term.Done():
+	var deadline context.Context
+	deadline, entry.cancelTimeout = context.WithDeadline(c.term, plan.AcceptedAt.Add(timeout))
+	context.AfterFunc(deadline, func() {
+		if errors.Is(deadline.Err(), context.DeadlineExceeded) {
+			abort(api.Errorf(api.CodeTimeout, "the rehearsal exceeded its timeout of %v", timeout))
 		}
-	}()
+	})
 }
 
 // completeRehearsal records the end of a rehearsal that the scheduler has no more work for.

@@ -73,12 +73,12 @@ func (s *Server) serveWorker(w http.ResponseWriter, r *http.Request) {
 		writeError(w, api.Errorf(api.CodeInvalidInput, "%v", err))
 		return
 	}
-	defer stream.Close()
 	c, leader := s.findLeaderExcept(r.Context(), r.Header.Get(workerlink.UnreachableHeader))
 	if c != nil {
-		c.serveSession(stream)
+		go c.serveSession(stream) // Returning frees the request and the write buffers of net/http.
 		return
 	}
+	defer stream.Close()
 	leader = cmp.Or(leader, s.ledger.GetStatus().Leader)
 	// The worker treats a lost Redirect as one without an address.
 	_ = stream.Send(&twinv1.SessionResponse{Message: &twinv1.SessionResponse_Redirect{Redirect: &twinv1.Redirect{LeaderAddress: leader}}})
@@ -89,7 +89,7 @@ func (s *Server) serveWorker(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// serveSession returns when the session or the term has ended.
+// serveSession closes stream and returns when the session or the term has ended.
 func (c *coordinator) serveSession(stream *workerlink.ServerStream) {
 	ctx, closeSession := context.WithCancelCause(c.term)
 	defer closeSession(nil)
