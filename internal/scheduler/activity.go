@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,21 +40,34 @@ func (a *attempt) describeProgress() api.PendingScenario {
 	}
 }
 
-// SelectAnalysisSession returns the session of a worker for an analysis, or zero if there is
-// none. It prefers the worker at preferredAddress, then workers with the snapshot in memory, and
-// among those the one with the fewest analyses and tasks.
-func (s *Scheduler) SelectAnalysisSession(snapshotID, preferredAddress string, analysisCounts map[SessionID]int) (selected SessionID) {
+// AnalysisTarget describes the verdict whose runs an analysis executes again.
+type AnalysisTarget struct {
+	Input
+	// ScenarioDigest and Reporter are empty if the analysis cannot use the verdict's control run.
+	ScenarioDigest, Reporter string
+}
+
+// SelectAnalysisSession returns the session of a worker for an analysis, or zero if there is none.
+// It prefers, in this order, a holder of the control run, the reporter, a worker with the snapshot in
+// memory, and the fewest analyses and tasks. A reporter that fetched the control's result lacks its log.
+func (s *Scheduler) SelectAnalysisSession(target AnalysisTarget, analysisCounts map[SessionID]int) (selected SessionID) {
+	var group *affinityGroup
+	if snapshot := s.snapshots[cmp.Or(target.BaseID, target.SnapshotID)]; snapshot != nil {
+		group = snapshot.groups[target.ScenarioDigest]
+	}
 	var lowestCost []int
 	for _, w := range s.workers {
 		if !w.isEligible {
 			continue
 		}
-		if w.address == preferredAddress {
-			return w.session
-		}
-		cost := []int{1, analysisCounts[w.session], len(w.attempts) - w.countCores()}
-		if slices.Contains(w.heartbeat.GetSnapshotIds(), snapshotID) {
+		cost := []int{3, analysisCounts[w.session], len(w.attempts) - w.countCores()}
+		switch held := w.holdings[group]; {
+		case held != nil && held.isReady && !w.speed.isSlow:
 			cost[0] = 0
+		case w.address == target.Reporter:
+			cost[0] = 1
+		case slices.Contains(w.heartbeat.GetSnapshotIds(), target.SnapshotID):
+			cost[0] = 2
 		}
 		if selected == 0 || slices.Compare(cost, lowestCost) < 0 {
 			selected, lowestCost = w.session, cost

@@ -47,9 +47,12 @@ func (c *coordinator) getAblation(r *http.Request) (json.RawMessage, error) {
 // analyzeVerdict completes analysis with the verdict that r names, and returns its result from
 // the cache or from a worker. Servers execute no simulation.
 func (c *coordinator) analyzeVerdict(r *http.Request, analysis *twinv1.Analysis) (json.RawMessage, error) {
+	var record *rehearsalRecord
 	var saved ledger.Verdict
 	err := c.readLedger(r.Context(), func(view *ledger.View) (err error) {
-		saved, err = readAnalysisInput(view, r.PathValue("id"), r.URL.Query().Get("scenario"), analysis)
+		if record, err = readRehearsal(view, r.PathValue("id")); err == nil {
+			saved, err = readAnalysisInput(view, record, r.URL.Query().Get("scenario"), analysis)
+		}
 		return err
 	})
 	if err != nil {
@@ -59,12 +62,11 @@ func (c *coordinator) analyzeVerdict(r *http.Request, analysis *twinv1.Analysis)
 	if document, found := c.analyses.results.Get(key); found {
 		return document, nil
 	}
-	// The reporter probably holds the control log. An ablation has other control runs.
-	preferredAddress := saved.Reporter
-	if key.frozenControllers != "" {
-		preferredAddress = ""
+	target := scheduler.AnalysisTarget{Input: record.getSchedulerInput()}
+	if key.frozenControllers == "" { // An ablation has other control runs.
+		target.ScenarioDigest, target.Reporter = saved.Key.Scenario, saved.Reporter
 	}
-	document, err := c.requestAnalysis(r.Context(), analysis, preferredAddress)
+	document, err := c.requestAnalysis(r.Context(), analysis, target)
 	if err == nil && len(document) <= maxCachedAnalysisBytes {
 		c.analyses.results.Add(key, document)
 	}
@@ -72,11 +74,7 @@ func (c *coordinator) analyzeVerdict(r *http.Request, analysis *twinv1.Analysis)
 }
 
 // readAnalysisInput fills in the documents of analysis, and returns the saved verdict.
-func readAnalysisInput(view *ledger.View, rehearsalID, scenarioName string, analysis *twinv1.Analysis) (ledger.Verdict, error) {
-	record, err := readRehearsal(view, rehearsalID)
-	if err != nil {
-		return ledger.Verdict{}, err
-	}
+func readAnalysisInput(view *ledger.View, record *rehearsalRecord, scenarioName string, analysis *twinv1.Analysis) (ledger.Verdict, error) {
 	index := slices.IndexFunc(record.Scenarios, func(reference ledger.ScenarioReference) bool { return reference.Name == scenarioName })
 	if index < 0 {
 		return ledger.Verdict{}, api.Errorf(api.CodeNotFound, "rehearsal %s has no scenario %.80q", record.ID, scenarioName)
@@ -94,11 +92,11 @@ func readAnalysisInput(view *ledger.View, rehearsalID, scenarioName string, anal
 }
 
 // requestAnalysis sends analysis to one worker and waits for the result. It cancels the analysis when ctx ends.
-func (c *coordinator) requestAnalysis(ctx context.Context, analysis *twinv1.Analysis, preferredAddress string) (json.RawMessage, error) {
+func (c *coordinator) requestAnalysis(ctx context.Context, analysis *twinv1.Analysis, target scheduler.AnalysisTarget) (json.RawMessage, error) {
 	var session *workerSession
 	pending, err := c.analyses.addPending(func(analysisCounts map[scheduler.SessionID]int) scheduler.SessionID {
 		return readScheduler(c, func(s *scheduler.Scheduler) scheduler.SessionID {
-			id := s.SelectAnalysisSession(analysis.GetSnapshotId(), preferredAddress, analysisCounts)
+			id := s.SelectAnalysisSession(target, analysisCounts)
 			session = c.sessions[id]
 			return id
 		})
