@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -147,6 +148,25 @@ func TestOnlyLongControlRunsAreReplicatedWhileTasksWait(t *testing.T) {
 		}
 		if elapsed := s.drainQueue(); s.controlCount != expectedCount || elapsed.Seconds() > controlSeconds+1 {
 			t.Errorf("%d control runs of %v s, and a wait of %v; expected %d", s.controlCount, controlSeconds, elapsed, expectedCount)
+		}
+	}
+}
+
+func TestFleetWideTasksPreferAHolderThatKeepsAFreeCore(t *testing.T) {
+	for coreCount, expected := range map[int]int{1: 0, 4: 3 * minHolderCount} {
+		s := newSimulation(t, 2*maxComparedWorkers, coreCount)
+		s.scheduler.Prewarm(s.now, testSnapshotID, testHostCount, listScenarios(1))
+		s.advance(10 * time.Second)
+		for index := range 10 {
+			s.mustSubmit(strconv.Itoa(index), "alice", 1, makeFleetWide)
+		}
+		s.advance(TickInterval)
+		actual := 0
+		for _, held := range s.scheduler.prewarmTasks[0].group.holdings {
+			actual += len(held.worker.attempts)
+		}
+		if actual != expected {
+			t.Errorf("%d cores per worker: the holders have %d tasks; expected %d", coreCount, actual, expected)
 		}
 	}
 }

@@ -90,7 +90,7 @@ func (p *placement) selectWorker(t *task) *worker {
 		}
 		rank := t.rankWorker(w)
 		rank.rendezvousScore = t.group.computeRendezvousScore(w)
-		if needsControl {
+		if needsControl || !hasAffinity && !t.prefersHolder(w) {
 			rank.penalty |= lacksControlPenalty
 		}
 		if w == t.lastFailedWorker {
@@ -102,10 +102,16 @@ func (p *placement) selectWorker(t *task) *worker {
 		return true
 	}
 	current.visitBest(compareWorker)
-	for index := 0; hasAffinity && !t.isPrewarm() && len(current.ranks) > maxComparedWorkers && index < len(t.group.holdings); index++ {
+	for index := 0; !t.isPrewarm() && len(current.ranks) > maxComparedWorkers && index < len(t.group.holdings); index++ {
 		compareWorker(t.group.holdings[index].worker)
 	}
 	return best.worker
+}
+
+// prefersHolder reports whether w holds t's control run, and would keep a free core for the tasks that need its log.
+// A full candidate run there fetches no result, and finds the control's decisions in the cache of process controllers.
+func (t *task) prefersHolder(w *worker) bool {
+	return w.holdings[t.group] != nil && w.usedSlots[coreSlot]+1 < w.countCores() && !t.input.Options.NoReuse
 }
 
 // selectIdleCore returns a worker of normal speed that has t's snapshot and a free core, or nil.
