@@ -102,6 +102,15 @@ func (c *Cache) Get(ctx context.Context, digest string, fetch func(context.Conte
 	}
 }
 
+// Contains reports whether Get would find a blob without fetching it, unless its file is corrupt.
+func (c *Cache) Contains(digest string) bool {
+	c.mutex.Lock()
+	blob := c.pinned[digest]
+	isInMemory := blob != nil && blob.data != nil
+	c.mutex.Unlock()
+	return isInMemory || c.disk.markUsed(digest)
+}
+
 // Pin keeps blobs in memory, from their next Get until the one call of unpin.
 func (c *Cache) Pin(digests ...string) (unpin func()) {
 	c.addPins(digests, 1)

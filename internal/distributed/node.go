@@ -43,7 +43,9 @@ type Config struct {
 	Logger    *slog.Logger
 	LoadModel ModelLoader
 	// ServeChunk, which is optional, answers a peer's FetchChunk.
-	ServeChunk func(ctx context.Context, digest string, sources []string) ([]byte, error)
+	ServeChunk func(ctx context.Context, digest string) ([]byte, error)
+	// GetInventory, which is optional, answers a peer's FetchInventory.
+	GetInventory func(snapshotID string) *twinv1.ChunkInventory
 	// CountIdleCores, which is optional, answers a peer's ListIdleCores.
 	CountIdleCores func() int
 	// ServeDelegation, which is optional, answers Delegate, and charges its CPU time to account.
@@ -187,6 +189,10 @@ func (n *Node) serveStream(stream *transport.Stream) {
 	case *twinv1.PeerRequest_FetchChunk:
 		if err = n.serveChunk(stream, message.FetchChunk); err == nil {
 			return
+		}
+	case *twinv1.PeerRequest_InventorySnapshotId:
+		if n.config.GetInventory != nil {
+			response.Message, err = &twinv1.PeerResponse_Inventory{Inventory: n.config.GetInventory(message.InventorySnapshotId)}, nil
 		}
 	case *twinv1.PeerRequest_CountIdleCores:
 		if n.config.CountIdleCores != nil {

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/internal/peertree"
+	"github.com/kobaltline/twin/internal/swarm"
 )
 
 const (
@@ -104,7 +104,7 @@ func (r *replicator) replicateCheckpoints() {
 func orderByMachine(ownAddress string, candidates []string) []string {
 	distinct, others := []string{ownAddress}, []string(nil)
 	for _, candidate := range candidates {
-		if slices.ContainsFunc(distinct, func(address string) bool { return peertree.IsSameMachine(address, candidate) }) {
+		if slices.ContainsFunc(distinct, func(address string) bool { return swarm.IsSameMachine(address, candidate) }) {
 			others = append(others, candidate)
 		} else {
 			distinct = append(distinct, candidate)

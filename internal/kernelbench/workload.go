@@ -78,7 +78,7 @@ func (l *modelLoader) getFleet(ctx context.Context, snapshotID, coordinator stri
 		return fleet, nil
 	}
 	source, err := snapshot.Open(ctx, snapshotID, func(ctx context.Context, digest string) ([]byte, error) {
-		return l.node.FetchChunk(ctx, coordinator, digest, nil)
+		return l.node.FetchChunk(ctx, coordinator, digest)
 	})
 	if err != nil {
 		return nil, err
@@ -88,7 +88,7 @@ func (l *modelLoader) getFleet(ctx context.Context, snapshotID, coordinator stri
 	return fleet, err
 }
 
-func (l *modelLoader) serveChunk(ctx context.Context, digest string, _ []string) ([]byte, error) {
+func (l *modelLoader) serveChunk(ctx context.Context, digest string) ([]byte, error) {
 	if fleet := l.fleet.Load(); fleet != nil {
 		return fleet.Snapshot.FetchChunk(ctx, digest)
 	}

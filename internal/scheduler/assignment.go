@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/internal/peertree"
+	"github.com/kobaltline/twin/internal/swarm"
 )
 
 const (
@@ -33,7 +33,7 @@ func (s *Scheduler) sendAssignments(started []*attempt) {
 	for _, a := range started {
 		takenCount := 0
 		takeIdleCores := func(w *worker) uint32 {
-			if w.idleCores == 0 || !peertree.IsSameMachine(w.address, a.worker.address) {
+			if w.idleCores == 0 || !swarm.IsSameMachine(w.address, a.worker.address) {
 				return 0
 			}
 			coreBudget := int(float64(idleCoreCount) * a.task.predictSeconds(a.isWarm) / getRunningSeconds())
@@ -69,7 +69,7 @@ func (s *Scheduler) buildAssignment(t *task, w *worker) *twinv1.Assignment {
 	assignment := &twinv1.Assignment{
 		Task: t.identity, ChangeJson: t.input.ChangeJSON, ScenarioJson: t.scenario.JSON,
 		Engine: options.Engine, Partitions: uint32(options.Partitions), NoReuse: options.NoReuse, Speed: options.Speed,
-		ChunkSources: s.listChunkSources(w, t.input.SnapshotID), CheckpointHolders: t.checkpointHolders, ExpectsViolation: t.expectsViolation,
+		ChunkSources: s.getChunkSources(w, t.input.SnapshotID), CheckpointHolders: t.checkpointHolders, ExpectsViolation: t.expectsViolation,
 	}
 	if holder := t.findControlHolder(""); holder != nil {
 		assignment.ControlHolder = holder.address
@@ -113,7 +113,7 @@ func (s *Scheduler) listPeers(owner *worker, partitionCount int) []*worker {
 func (s *Scheduler) sharesMachine(ownerIndex int) bool {
 	address := s.workers[ownerIndex].address
 	for _, direction := range [...]int{-1, 1} {
-		for index := ownerIndex + direction; index >= 0 && index < len(s.workers) && peertree.IsSameMachine(address, s.workers[index].address); index += direction {
+		for index := ownerIndex + direction; index >= 0 && index < len(s.workers) && swarm.IsSameMachine(address, s.workers[index].address); index += direction {
 			if s.workers[index].takesTasks() {
 				return true
 			}

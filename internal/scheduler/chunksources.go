@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/internal/peertree"
+	"github.com/kobaltline/twin/internal/swarm"
 )
 
 // StartDownloads makes the active workers fetch the chunks of a snapshot that is being uploaded.
@@ -21,23 +21,19 @@ func (s *Scheduler) StartDownloads(snapshotID string) {
 	}
 }
 
-// listChunkSources returns w's ancestors in each distribution tree, or nil if w has loaded the snapshot.
-func (s *Scheduler) listChunkSources(w *worker, snapshotID string) []*twinv1.ChunkSources {
+// getChunkSources returns nil if w has loaded the snapshot.
+func (s *Scheduler) getChunkSources(w *worker, snapshotID string) *twinv1.ChunkSources {
 	if slices.Contains(w.heartbeat.GetSnapshotIds(), snapshotID) {
 		return nil
 	}
-	if s.tree == nil {
+	if s.mesh == nil {
 		var addresses []string
 		for _, member := range s.workers {
 			if member.isEligible {
 				addresses = append(addresses, member.address)
 			}
 		}
-		s.tree = peertree.New(addresses)
+		s.mesh = swarm.NewMesh(addresses)
 	}
-	sources := make([]*twinv1.ChunkSources, peertree.StripeCount)
-	for stripe := range sources {
-		sources[stripe] = &twinv1.ChunkSources{Addresses: s.tree.ListAncestors(w.address, stripe)}
-	}
-	return sources
+	return s.mesh.GetSources(w.address)
 }

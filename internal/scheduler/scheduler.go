@@ -12,7 +12,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/internal/peertree"
+	"github.com/kobaltline/twin/internal/swarm"
 )
 
 const (
@@ -95,8 +95,8 @@ type Scheduler struct {
 	// workers includes recently disconnected ones, and is sorted by address.
 	workers  []*worker
 	sessions map[SessionID]*worker
-	// tree is nil after a membership change, until it is needed.
-	tree *peertree.Tree
+	// mesh is nil after a membership change, until it is needed.
+	mesh *swarm.Mesh
 	// retiredCPUSeconds is the CPU time of worker processes that are not in workers.
 	retiredCPUSeconds float64
 	// meanDilation is the wall-clock time per CPU second of a typical task, at least 1.

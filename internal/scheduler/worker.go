@@ -8,7 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/internal/peertree"
+	"github.com/kobaltline/twin/internal/swarm"
 )
 
 const (
@@ -137,7 +137,7 @@ func (s *Scheduler) retireProcess(w *worker) {
 func (s *Scheduler) setEligibility(w *worker, isEligible bool) {
 	if w.isEligible != isEligible {
 		// Resetting lastTick makes the next step select the standby workers before it assigns.
-		w.isEligible, s.tree, s.lastTick = isEligible, nil, time.Time{}
+		w.isEligible, s.mesh, s.lastTick = isEligible, nil, time.Time{}
 	}
 }
 
@@ -207,7 +207,7 @@ func (s *Scheduler) selectStandbyWorkers() {
 	var coreCount, responsiveCoreCount int
 	var memoryBytes uint64
 	for index, w := range s.workers {
-		if index > 0 && !peertree.IsSameMachine(w.address, s.workers[index-1].address) {
+		if index > 0 && !swarm.IsSameMachine(w.address, s.workers[index-1].address) {
 			coreCount, responsiveCoreCount, memoryBytes = 0, 0, 0
 		}
 		machineCores := int(w.heartbeat.GetMachineCores())

@@ -4,126 +4,116 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/chunkcache"
 	"github.com/kobaltline/twin/internal/distributed"
-	"github.com/kobaltline/twin/internal/peertree"
 	"github.com/kobaltline/twin/internal/snapshot"
+	"github.com/kobaltline/twin/internal/swarm"
 )
 
-// requestsPerStripe covers the delay of a chunk at all levels of its tree.
-const requestsPerStripe = 16
-
-// chunkSources holds the sources of each stripe. A single element applies to all stripes.
-type chunkSources []*twinv1.ChunkSources
-
-func (s chunkSources) listAddresses(digest string) []string {
-	if len(s) == 0 {
-		return nil
-	}
-	return s[peertree.SelectStripe(digest)%len(s)].GetAddresses()
-}
-
-// chunkFetcher obtains blobs from the cache, the worker's ancestors in the
-// distribution tree, or the servers, in that order.
+// chunkFetcher obtains blobs from the cache, peers and the servers.
 type chunkFetcher struct {
+	// ctx bounds downloads, which outlive a canceled caller because they are shared.
+	ctx       context.Context
 	cache     *chunkcache.Cache
 	node      *distributed.Node
 	servers   []string
 	transport *http.Transport
 	// firstServer is the index of the server that answered last.
 	firstServer atomic.Int64
+	downloads   singleflight.Group
+	// inventories holds the progress or the outcome of recent downloads, by snapshot ID.
+	inventories *lru.Cache[string, *twinv1.ChunkInventory]
 
 	peerBytes, serverBytes atomic.Int64
 }
 
-// getChunk also serves peers, so a chunk flows down the tree even through workers
-// that have no task on its snapshot. sources holds the ancestors, nearest first.
-func (f *chunkFetcher) getChunk(ctx context.Context, digest string, sources []string) ([]byte, error) {
-	return f.cache.Get(ctx, digest, func(ctx context.Context) ([]byte, error) {
-		for index, address := range sources {
-			if address == f.node.Address() || f.node.IsSuspected(address) {
-				continue
-			}
-			data, err := f.node.FetchChunk(ctx, address, digest, sources[index+1:])
-			if err == nil && chunkcache.VerifyDigest(digest, data) == nil {
-				f.peerBytes.Add(int64(len(data)))
-				return data, nil
-			}
-			if remote, ok := errors.AsType[*distributed.RemoteError](err); ok {
-				if remote.Failure.GetKind() == twinv1.FailureKind_FAILURE_KIND_PERMANENT {
-					return nil, err // No server has the chunk, and they need not tell every worker.
-				}
-				break // That ancestor has already tried the others.
-			}
-		}
-		return f.fetchFromServers(ctx, digest)
-	})
+// newChunkFetcher returns a fetcher whose node the caller must set.
+func newChunkFetcher(ctx context.Context, cache *chunkcache.Cache, servers []string, transport *http.Transport) *chunkFetcher {
+	fetcher := &chunkFetcher{ctx: ctx, cache: cache, servers: servers, transport: transport}
+	fetcher.inventories, _ = lru.New[string, *twinv1.ChunkInventory](maxFleetCount) // Fails only for a size below 1.
+	fetcher.firstServer.Store(rand.Int64N(int64(len(servers))))
+	return fetcher
 }
 
-func (f *chunkFetcher) bindSources(sources chunkSources) snapshot.FetchChunk {
-	return func(ctx context.Context, digest string) ([]byte, error) {
-		data, err := f.getChunk(ctx, digest, sources.listAddresses(digest))
-		if err != nil {
-			return nil, retryableError{err}
+// getChunk returns a blob from the cache or the servers.
+func (f *chunkFetcher) getChunk(ctx context.Context, digest string) ([]byte, error) {
+	return f.getChunkFrom(ctx, "", digest)
+}
+
+// getChunkFrom returns a blob from the cache, or else from the peer at address, or the servers if that is empty.
+func (f *chunkFetcher) getChunkFrom(ctx context.Context, address, digest string) ([]byte, error) {
+	data, err := f.cache.Get(ctx, digest, func(ctx context.Context) ([]byte, error) {
+		if address == "" {
+			return f.fetchFromServers(ctx, digest)
 		}
-		return data, nil
+		data, err := f.node.FetchChunk(ctx, address, digest)
+		if err != nil {
+			return nil, err
+		}
+		f.peerBytes.Add(int64(len(data)))
+		return data, chunkcache.VerifyDigest(digest, data)
+	})
+	if err != nil {
+		return nil, retryableError{err}
+	}
+	return data, nil
+}
+
+// getInventory returns nil for a snapshot that the worker has not downloaded.
+func (f *chunkFetcher) getInventory(snapshotID string) *twinv1.ChunkInventory {
+	inventory, _ := f.inventories.Peek(snapshotID)
+	return inventory
+}
+
+// downloadSnapshot loads the chunks of a snapshot, whose upload may be under way, into the cache.
+func (f *chunkFetcher) downloadSnapshot(ctx context.Context, snapshotID string, sources *twinv1.ChunkSources) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case result := <-f.downloads.DoChan(snapshotID, func() (any, error) { return nil, f.runDownload(snapshotID, sources) }):
+		return result.Err
 	}
 }
 
-// downloadSnapshot loads the chunks of a snapshot that is being uploaded into the cache. A slow
-// upload causes errors, so it gives up only after an attempt in which nothing arrived.
-func (f *chunkFetcher) downloadSnapshot(ctx context.Context, snapshotID string, sources chunkSources) error {
-	manifest, err := snapshot.OpenManifest(ctx, snapshotID, f.bindSources(sources))
+func (f *chunkFetcher) runDownload(snapshotID string, sources *twinv1.ChunkSources) error {
+	publishBitmap := func(bitmap []byte) {
+		f.inventories.Add(snapshotID, &twinv1.ChunkInventory{Bitmap: bitmap, Downloading: true})
+	}
+	publishBitmap(f.getInventory(snapshotID).GetBitmap())
+	defer func() {
+		f.inventories.Add(snapshotID, &twinv1.ChunkInventory{Bitmap: f.getInventory(snapshotID).GetBitmap()})
+	}()
+	manifest, err := snapshot.OpenManifest(f.ctx, snapshotID, f.getChunk)
 	if err != nil {
 		return err
 	}
-	defer f.cache.Pin(manifest.ChunkDigests()...)()
-	for {
-		previousBytes := f.peerBytes.Load() + f.serverBytes.Load()
-		err := f.downloadChunks(ctx, manifest.ChunkDigests(), sources)
-		if err == nil || ctx.Err() != nil || f.peerBytes.Load()+f.serverBytes.Load() == previousBytes {
+	digests := manifest.ChunkDigests()
+	defer f.cache.Pin(digests...)()
+	download := swarm.Download{
+		Sources: sources, PublishBitmap: publishBitmap,
+		FetchInventory: func(ctx context.Context, address string) (*twinv1.ChunkInventory, error) {
+			return f.node.FetchInventory(ctx, address, snapshotID)
+		},
+		FetchChunk: func(ctx context.Context, address string, chunkIndex int) error {
+			_, err := f.getChunkFrom(ctx, address, digests[chunkIndex])
 			return err
-		}
+		},
 	}
+	for _, digest := range digests {
+		download.IsHeld = append(download.IsHeld, f.cache.Contains(digest))
+	}
+	return download.Run(f.ctx)
 }
 
-// downloadChunks loads chunks into the cache. The stripes advance independently, so a failed
-// parent delays only its own. A worker decodes nothing meanwhile, because its descendants
-// depend on its CPU.
-func (f *chunkFetcher) downloadChunks(ctx context.Context, digests []string, sources chunkSources) error {
-	group, ctx := errgroup.WithContext(ctx)
-	fetch := f.bindSources(sources)
-	for stripe := range peertree.StripeCount {
-		queue := make(chan string, len(digests))
-		for _, digest := range digests {
-			if peertree.SelectStripe(digest) == stripe {
-				queue <- digest
-			}
-		}
-		close(queue)
-		for range requestsPerStripe {
-			group.Go(func() error {
-				for digest := range queue {
-					if _, err := fetch(ctx, digest); err != nil {
-						return err
-					}
-				}
-				return nil
-			})
-		}
-	}
-	return group.Wait()
-}
-
-// fetchFromServers returns a retryableError unless every server answers that the chunk does not exist.
 func (f *chunkFetcher) fetchFromServers(ctx context.Context, digest string) ([]byte, error) {
 	var errs []error
 	first := int(f.firstServer.Load())
@@ -141,9 +131,5 @@ func (f *chunkFetcher) fetchFromServers(ctx context.Context, digest string) ([]b
 		}
 		errs = append(errs, fmt.Errorf("server %s: %w", f.servers[index], err))
 	}
-	err := fmt.Errorf("fetch chunk %s: %w", digest, errors.Join(errs...))
-	if slices.ContainsFunc(errs, func(err error) bool { return connect.CodeOf(err) != connect.CodeNotFound }) {
-		return nil, retryableError{err}
-	}
-	return nil, err
+	return nil, fmt.Errorf("fetch chunk %s: %w", digest, errors.Join(errs...))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/singleflight"
 
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/snapshot"
 )
@@ -55,7 +56,7 @@ func estimateFleetBytes(manifest *snapshot.Manifest) int64 {
 		manifest.ServiceCount*(bytesPerService+bytesPerServiceSample*manifest.SampleCount) + manifest.CallCount*bytesPerCall)
 }
 
-func (c *fleetCache) getFleet(ctx context.Context, snapshotID string, sources chunkSources) (*rehearsal.Fleet, error) {
+func (c *fleetCache) getFleet(ctx context.Context, snapshotID string, sources *twinv1.ChunkSources) (*rehearsal.Fleet, error) {
 	select {
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
@@ -73,11 +74,11 @@ func (c *fleetCache) findFleet(snapshotID string) *rehearsal.Fleet {
 	return fleet.Fleet
 }
 
-func (c *fleetCache) loadFleet(snapshotID string, sources chunkSources) (*rehearsal.Fleet, error) {
+func (c *fleetCache) loadFleet(snapshotID string, sources *twinv1.ChunkSources) (*rehearsal.Fleet, error) {
 	if fleet := c.findFleet(snapshotID); fleet != nil {
 		return fleet, nil
 	}
-	manifest, err := snapshot.OpenManifest(c.ctx, snapshotID, c.chunks.bindSources(sources))
+	manifest, err := snapshot.OpenManifest(c.ctx, snapshotID, c.chunks.getChunk)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +101,7 @@ func (c *fleetCache) loadFleet(snapshotID string, sources chunkSources) (*rehear
 
 // buildFleet derives a snapshot from its base if that is loaded, and otherwise decodes it. The
 // derived ID proves that the manifest differs from its base only in the pending changes.
-func (c *fleetCache) buildFleet(snapshotID string, manifest *snapshot.Manifest, sources chunkSources) (*rehearsal.Fleet, error) {
+func (c *fleetCache) buildFleet(snapshotID string, manifest *snapshot.Manifest, sources *twinv1.ChunkSources) (*rehearsal.Fleet, error) {
 	if base := c.findFleet(manifest.BaseID); base != nil {
 		if derived, err := base.Derive(manifest.PendingChanges); err == nil && derived.Snapshot.ID == snapshotID {
 			return derived, nil
@@ -109,11 +110,11 @@ func (c *fleetCache) buildFleet(snapshotID string, manifest *snapshot.Manifest, 
 	// Evicting first lets a worker replace a snapshot that does not fit in its memory twice.
 	c.evictDownTo(c.limitBytes-estimateFleetBytes(manifest), 0)
 	startTime := time.Now()
-	if err := c.chunks.downloadChunks(c.ctx, manifest.ChunkDigests(), sources); err != nil {
+	if err := c.chunks.downloadSnapshot(c.ctx, snapshotID, sources); err != nil {
 		return nil, err
 	}
 	downloadTime := time.Since(startTime)
-	source, err := snapshot.OpenPacked(c.ctx, snapshotID, manifest, c.chunks.bindSources(sources))
+	source, err := snapshot.OpenPacked(c.ctx, snapshotID, manifest, c.chunks.getChunk)
 	if err != nil {
 		return nil, err
 	}

@@ -2,13 +2,11 @@ package worker
 
 import (
 	"maps"
-	"slices"
 	"testing"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/generator"
-	"github.com/kobaltline/twin/internal/peertree"
 	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/testsupport"
 	"github.com/kobaltline/twin/internal/transport/transporttest"
@@ -34,28 +32,29 @@ func TestNextWindowFetchesOnlyItsNewChunks(t *testing.T) {
 	}
 }
 
-func TestEachStripeComesFromItsNearestLiveAncestor(t *testing.T) {
+func TestChunksComeFromLivePeersFirst(t *testing.T) {
 	t.Parallel()
 	leader := startLeader(t)
-	silentParent := transporttest.Listen(t) // Its kernel accepts connections, and nothing answers.
-	defer silentParent.Close()
-	var sources chunkSources
-	var rootLeaders []*fakeLeader
-	for range peertree.StripeCount {
-		rootLeader := leader.startSibling()
-		rootLeaders = append(rootLeaders, rootLeader)
-		sources = append(sources, &twinv1.ChunkSources{Addresses: []string{rootLeader.startWorker().config.Address}})
-	}
-	sources[1].Addresses = slices.Insert(sources[1].Addresses, 0, silentParent.Addr().String())
+	snapshotID := leader.input.snapshot.ID
+	holder, idle, stopped := leader.startSibling().startWorker(), leader.startSibling().startWorker(), leader.startSibling().startWorker()
+	testsupport.RequireValue(holder.fleets.getFleet(t.Context(), snapshotID, nil))
+	_ = stopped.Close()
+	silent := transporttest.Listen(t) // Its kernel accepts connections, and nothing answers.
+	defer silent.Close()
+	leader.startWorker()
+	leader.assignTask("a", &twinv1.Assignment{ChunkSources: &twinv1.ChunkSources{
+		Addresses: []string{silent.Addr().String(), stopped.config.Address, idle.config.Address, holder.config.Address},
+	}})
+	leader.waitForResult("a", noFailure)
+	testsupport.AssertEqual(t, "chunks from the server, the manifest included", leader.fetchCount.Load(), 1)
+}
+
+func TestChunksComeFromTheServersIfNoPeerLoadsTheSnapshot(t *testing.T) {
+	t.Parallel()
+	leader := startLeader(t)
+	sources := &twinv1.ChunkSources{Addresses: []string{leader.startSibling().startWorker().config.Address}}
 	testsupport.RequireValue(leader.startWorker().fleets.getFleet(t.Context(), leader.input.snapshot.ID, sources))
-	var expectedCounts [peertree.StripeCount]int64
-	for digest := range leader.input.snapshot.Chunks() {
-		expectedCounts[peertree.SelectStripe(digest)]++
-	}
-	for stripe, rootLeader := range rootLeaders {
-		testsupport.AssertEqual(t, "chunks that a root fetched", rootLeader.fetchCount.Load(), expectedCounts[stripe])
-	}
-	testsupport.AssertEqual(t, "chunks that the worker fetched from its server", leader.fetchCount.Load(), 0)
+	testsupport.AssertEqual(t, "chunks from the server", int(leader.fetchCount.Load()), len(leader.input.snapshot.Chunks()))
 }
 
 func TestDownloadOnlyTaskFetchesWhatTheLoadNeeds(t *testing.T) {
@@ -70,11 +69,8 @@ func TestDownloadOnlyTaskFetchesWhatTheLoadNeeds(t *testing.T) {
 	testsupport.AssertEqual(t, "fetches after the load", leader.fetchCount.Load(), chunkCount)
 }
 
-func TestOnlyTheRootAsksTheServersForAMissingChunk(t *testing.T) {
+func TestMissingChunkIsARetryableFailure(t *testing.T) {
 	t.Parallel()
-	leader := startLeader(t)
-	sources := chunkSources{{Addresses: []string{leader.startSibling().startWorker().config.Address}}}
-	_, err := leader.startWorker().fleets.getFleet(t.Context(), snapshot.ComputeDigest([]byte("absent")), sources)
+	_, err := startLeader(t).startWorker().fleets.getFleet(t.Context(), snapshot.ComputeDigest([]byte("absent")), nil)
 	testsupport.AssertEqual(t, "failure kind", classifyError(err).GetKind(), twinv1.FailureKind_FAILURE_KIND_RETRYABLE)
-	testsupport.AssertEqual(t, "requests of the child to its server", leader.fetchCount.Load(), 0)
 }

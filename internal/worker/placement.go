@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kobaltline/twin/internal/peertree"
+	"github.com/kobaltline/twin/internal/swarm"
 )
 
 // A split run costs up to several times the core-seconds of a whole one, so only
@@ -59,7 +59,7 @@ func (p automaticPlacement) placePartitions(isUsable func(string) bool) []string
 	remaining := max(p.predicted-elapsed, elapsed)
 	// Across machines, the round trips of GVT cost more than the further cores gain.
 	addresses := slices.DeleteFunc(p.runner.listWorkers(), func(address string) bool {
-		return !isUsable(address) || !peertree.IsSameMachine(address, p.runner.worker.config.Address)
+		return !isUsable(address) || !swarm.IsSameMachine(address, p.runner.worker.config.Address)
 	})
 	if remaining < minSplitDuration {
 		return addresses[:1]

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/cpumeter"
 	"github.com/kobaltline/twin/internal/distributed"
 	"github.com/kobaltline/twin/internal/rehearsal"
@@ -38,7 +39,7 @@ func (w *Worker) loadPeerModel(ctx context.Context, encoded []byte, account *cpu
 	if err := w.checkAdmission(); err != nil {
 		return sim.Model{}, nil, err
 	}
-	fleet, err := w.fleets.getFleet(ctx, description.Request.SnapshotID, chunkSources{{Addresses: []string{description.Coordinator}}})
+	fleet, err := w.fleets.getFleet(ctx, description.Request.SnapshotID, &twinv1.ChunkSources{Addresses: []string{description.Coordinator}})
 	if err != nil {
 		return sim.Model{}, nil, retryableError{err} // The coordinator could load the snapshot.
 	}

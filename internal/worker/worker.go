@@ -102,16 +102,16 @@ func Start(config Config) (*Worker, error) {
 		config: config, bootID: rand.Uint64(),
 		meter:       cpumeter.New(cpumeter.ReadProcessTime),
 		tasks:       newTaskTable(),
-		chunks:      &chunkFetcher{cache: cache, servers: config.Servers, transport: newServerTransport(config.Identity.ClientTLS(pki.RoleServer))},
 		controls:    rehearsal.NewControlCache(config.ComputeMemoryShare(controlCachePercent)),
 		controllers: &process.Host{Directory: controllerDirectory},
 	}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
-	w.chunks.firstServer.Store(rand.Int64N(int64(len(config.Servers))))
+	w.chunks = newChunkFetcher(w.ctx, cache, config.Servers, newServerTransport(config.Identity.ClientTLS(pki.RoleServer)))
 	w.fleets = newFleetCache(w.ctx, w.chunks, config.ComputeMemoryShare(fleetCachePercent), config.Logger)
 	w.node = distributed.New(distributed.Config{
 		Listener: config.Listener, Address: config.Address, Identity: config.Identity, Meter: w.meter, Logger: config.Logger,
-		LoadModel: w.loadPeerModel, ServeChunk: w.chunks.getChunk, ServeDelegation: w.serveJob, ClassifyError: classifyError,
+		LoadModel: w.loadPeerModel, ServeDelegation: w.serveJob, ClassifyError: classifyError,
+		ServeChunk: w.chunks.getChunk, GetInventory: w.chunks.getInventory,
 		CheckpointStoreBytes: config.ComputeMemoryShare(checkpointStorePercent), CountIdleCores: w.countIdleCores,
 	})
 	w.chunks.node = w.node

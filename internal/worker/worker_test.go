@@ -81,29 +81,6 @@ func TestFailuresAreTyped(t *testing.T) {
 	}
 }
 
-func TestChunksComeFromPeersFirst(t *testing.T) {
-	t.Parallel()
-	rootLeader := startLeader(t)
-	root, idleParent, deadParent := rootLeader.startWorker(), rootLeader.startSibling().startWorker(), rootLeader.startSibling().startWorker()
-	_ = deadParent.Close()
-	var leaders []*fakeLeader
-	for _, parent := range []*Worker{idleParent, idleParent, deadParent} {
-		leader := rootLeader.startSibling()
-		leader.startWorker()
-		leader.assignTask("a", &twinv1.Assignment{ChunkSources: chunkSources{{Addresses: []string{parent.config.Address, root.config.Address}}}})
-		leaders = append(leaders, leader)
-	}
-	for _, leader := range leaders {
-		leader.waitForResult("a", noFailure)
-		if count := leader.fetchCount.Load(); count != 0 {
-			t.Errorf("a worker with live ancestors fetched %d chunks from its server", count)
-		}
-	}
-	if count, expected := rootLeader.fetchCount.Load(), len(rootLeader.input.snapshot.Chunks()); int(count) != expected {
-		t.Errorf("the root fetched %d chunks, expected each of %d once", count, expected)
-	}
-}
-
 func TestDrainingWorkerFinishesItsTaskAndRefusesOthers(t *testing.T) {
 	t.Parallel()
 	leader := startLeader(t)

@@ -30,6 +30,7 @@ type PeerRequest struct {
 	//	*PeerRequest_HostAttempt
 	//	*PeerRequest_Start
 	//	*PeerRequest_FetchChunk
+	//	*PeerRequest_InventorySnapshotId
 	//	*PeerRequest_StoreCheckpoint
 	//	*PeerRequest_LoadCheckpointKey
 	//	*PeerRequest_DeleteCheckpointKey
@@ -104,6 +105,15 @@ func (x *PeerRequest) GetFetchChunk() *PeerChunkRequest {
 	return nil
 }
 
+func (x *PeerRequest) GetInventorySnapshotId() string {
+	if x != nil {
+		if x, ok := x.Message.(*PeerRequest_InventorySnapshotId); ok {
+			return x.InventorySnapshotId
+		}
+	}
+	return ""
+}
+
 func (x *PeerRequest) GetStoreCheckpoint() *RunCheckpoint {
 	if x != nil {
 		if x, ok := x.Message.(*PeerRequest_StoreCheckpoint); ok {
@@ -168,6 +178,11 @@ type PeerRequest_FetchChunk struct {
 	FetchChunk *PeerChunkRequest `protobuf:"bytes,3,opt,name=fetch_chunk,json=fetchChunk,proto3,oneof"`
 }
 
+type PeerRequest_InventorySnapshotId struct {
+	// Answered by inventory.
+	InventorySnapshotId string `protobuf:"bytes,12,opt,name=inventory_snapshot_id,json=inventorySnapshotId,proto3,oneof"`
+}
+
 type PeerRequest_StoreCheckpoint struct {
 	// Answered by ack.
 	StoreCheckpoint *RunCheckpoint `protobuf:"bytes,4,opt,name=store_checkpoint,json=storeCheckpoint,proto3,oneof"`
@@ -200,6 +215,8 @@ func (*PeerRequest_Start) isPeerRequest_Message() {}
 
 func (*PeerRequest_FetchChunk) isPeerRequest_Message() {}
 
+func (*PeerRequest_InventorySnapshotId) isPeerRequest_Message() {}
+
 func (*PeerRequest_StoreCheckpoint) isPeerRequest_Message() {}
 
 func (*PeerRequest_LoadCheckpointKey) isPeerRequest_Message() {}
@@ -221,6 +238,7 @@ type PeerResponse struct {
 	//	*PeerResponse_Checkpoint
 	//	*PeerResponse_IdleCores
 	//	*PeerResponse_DelegatedResult
+	//	*PeerResponse_Inventory
 	Message isPeerResponse_Message `protobuf_oneof:"message"`
 	// CPU time that the sender has used for this stream so far.
 	CpuNanoseconds int64 `protobuf:"varint,6,opt,name=cpu_nanoseconds,json=cpuNanoseconds,proto3" json:"cpu_nanoseconds,omitempty"`
@@ -319,6 +337,15 @@ func (x *PeerResponse) GetDelegatedResult() []byte {
 	return nil
 }
 
+func (x *PeerResponse) GetInventory() *ChunkInventory {
+	if x != nil {
+		if x, ok := x.Message.(*PeerResponse_Inventory); ok {
+			return x.Inventory
+		}
+	}
+	return nil
+}
+
 func (x *PeerResponse) GetCpuNanoseconds() int64 {
 	if x != nil {
 		return x.CpuNanoseconds
@@ -354,6 +381,10 @@ type PeerResponse_DelegatedResult struct {
 	DelegatedResult []byte `protobuf:"bytes,10,opt,name=delegated_result,json=delegatedResult,proto3,oneof"`
 }
 
+type PeerResponse_Inventory struct {
+	Inventory *ChunkInventory `protobuf:"bytes,12,opt,name=inventory,proto3,oneof"`
+}
+
 func (*PeerResponse_Ack) isPeerResponse_Message() {}
 
 func (*PeerResponse_Failure) isPeerResponse_Message() {}
@@ -365,6 +396,8 @@ func (*PeerResponse_Checkpoint) isPeerResponse_Message() {}
 func (*PeerResponse_IdleCores) isPeerResponse_Message() {}
 
 func (*PeerResponse_DelegatedResult) isPeerResponse_Message() {}
+
+func (*PeerResponse_Inventory) isPeerResponse_Message() {}
 
 // PeerSignal is a message without content.
 type PeerSignal struct {
@@ -715,10 +748,8 @@ func (x *RunCheckpoint) GetAttemptCount() uint32 {
 
 // PeerChunkRequest asks for a blob, which the receiver fetches if it lacks it.
 type PeerChunkRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Digest string                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	// The receiver's ancestors in the distribution tree, nearest first.
-	Sources       []string `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digest        string                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -760,30 +791,79 @@ func (x *PeerChunkRequest) GetDigest() string {
 	return ""
 }
 
-func (x *PeerChunkRequest) GetSources() []string {
+// ChunkInventory lists the chunks of one snapshot that a worker has.
+type ChunkInventory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Bit i%8 of byte i/8 is set for the chunk with the i-th lowest digest. Omitted bytes are 0.
+	Bitmap []byte `protobuf:"bytes,1,opt,name=bitmap,proto3" json:"bitmap,omitempty"`
+	// The worker is fetching the other chunks.
+	Downloading   bool `protobuf:"varint,2,opt,name=downloading,proto3" json:"downloading,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkInventory) Reset() {
+	*x = ChunkInventory{}
+	mi := &file_twin_v1_peer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkInventory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkInventory) ProtoMessage() {}
+
+func (x *ChunkInventory) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_peer_proto_msgTypes[8]
 	if x != nil {
-		return x.Sources
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkInventory.ProtoReflect.Descriptor instead.
+func (*ChunkInventory) Descriptor() ([]byte, []int) {
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ChunkInventory) GetBitmap() []byte {
+	if x != nil {
+		return x.Bitmap
 	}
 	return nil
+}
+
+func (x *ChunkInventory) GetDownloading() bool {
+	if x != nil {
+		return x.Downloading
+	}
+	return false
 }
 
 var File_twin_v1_peer_proto protoreflect.FileDescriptor
 
 const file_twin_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x12twin/v1/peer.proto\x12\atwin.v1\x1a\x14twin/v1/worker.proto\"\xd5\x03\n" +
+	"\x12twin/v1/peer.proto\x12\atwin.v1\x1a\x14twin/v1/worker.proto\"\x8b\x04\n" +
 	"\vPeerRequest\x129\n" +
 	"\fhost_attempt\x18\x01 \x01(\v2\x14.twin.v1.AttemptPlanH\x00R\vhostAttempt\x12+\n" +
 	"\x05start\x18\x02 \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x05start\x12<\n" +
 	"\vfetch_chunk\x18\x03 \x01(\v2\x19.twin.v1.PeerChunkRequestH\x00R\n" +
-	"fetchChunk\x12C\n" +
+	"fetchChunk\x124\n" +
+	"\x15inventory_snapshot_id\x18\f \x01(\tH\x00R\x13inventorySnapshotId\x12C\n" +
 	"\x10store_checkpoint\x18\x04 \x01(\v2\x16.twin.v1.RunCheckpointH\x00R\x0fstoreCheckpoint\x120\n" +
 	"\x13load_checkpoint_key\x18\x05 \x01(\tH\x00R\x11loadCheckpointKey\x124\n" +
 	"\x15delete_checkpoint_key\x18\x06 \x01(\tH\x00R\x13deleteCheckpointKey\x12?\n" +
 	"\x10count_idle_cores\x18\a \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x0ecountIdleCores\x12'\n" +
 	"\x0edelegated_work\x18\n" +
 	" \x01(\fH\x00R\rdelegatedWorkB\t\n" +
-	"\amessage\"\xec\x02\n" +
+	"\amessage\"\xa5\x03\n" +
 	"\fPeerResponse\x12'\n" +
 	"\x03ack\x18\x01 \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x03ack\x120\n" +
 	"\afailure\x18\x02 \x01(\v2\x14.twin.v1.PeerFailureH\x00R\afailure\x12E\n" +
@@ -794,7 +874,8 @@ const file_twin_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"idle_cores\x18\a \x01(\rH\x00R\tidleCores\x12+\n" +
 	"\x10delegated_result\x18\n" +
-	" \x01(\fH\x00R\x0fdelegatedResult\x12'\n" +
+	" \x01(\fH\x00R\x0fdelegatedResult\x127\n" +
+	"\tinventory\x18\f \x01(\v2\x17.twin.v1.ChunkInventoryH\x00R\tinventory\x12'\n" +
 	"\x0fcpu_nanoseconds\x18\x06 \x01(\x03R\x0ecpuNanosecondsB\t\n" +
 	"\amessage\"\f\n" +
 	"\n" +
@@ -823,10 +904,12 @@ const file_twin_v1_peer_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x19\n" +
 	"\bcut_time\x18\x02 \x01(\x03R\acutTime\x12\x14\n" +
 	"\x05parts\x18\x03 \x03(\fR\x05parts\x12#\n" +
-	"\rattempt_count\x18\x04 \x01(\rR\fattemptCount\"D\n" +
+	"\rattempt_count\x18\x04 \x01(\rR\fattemptCount\"0\n" +
 	"\x10PeerChunkRequest\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\tR\x06digest\x12\x18\n" +
-	"\asources\x18\x02 \x03(\tR\asourcesB/Z-github.com/kobaltline/twin/api/twin/v1;twinv1b\x06proto3"
+	"\x06digest\x18\x01 \x01(\tR\x06digestJ\x04\b\x02\x10\x03\"J\n" +
+	"\x0eChunkInventory\x12\x16\n" +
+	"\x06bitmap\x18\x01 \x01(\fR\x06bitmap\x12 \n" +
+	"\vdownloading\x18\x02 \x01(\bR\vdownloadingB/Z-github.com/kobaltline/twin/api/twin/v1;twinv1b\x06proto3"
 
 var (
 	file_twin_v1_peer_proto_rawDescOnce sync.Once
@@ -840,7 +923,7 @@ func file_twin_v1_peer_proto_rawDescGZIP() []byte {
 	return file_twin_v1_peer_proto_rawDescData
 }
 
-var file_twin_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_twin_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_twin_v1_peer_proto_goTypes = []any{
 	(*PeerRequest)(nil),      // 0: twin.v1.PeerRequest
 	(*PeerResponse)(nil),     // 1: twin.v1.PeerResponse
@@ -850,7 +933,8 @@ var file_twin_v1_peer_proto_goTypes = []any{
 	(*PartitionReport)(nil),  // 5: twin.v1.PartitionReport
 	(*RunCheckpoint)(nil),    // 6: twin.v1.RunCheckpoint
 	(*PeerChunkRequest)(nil), // 7: twin.v1.PeerChunkRequest
-	(*TaskFailure)(nil),      // 8: twin.v1.TaskFailure
+	(*ChunkInventory)(nil),   // 8: twin.v1.ChunkInventory
+	(*TaskFailure)(nil),      // 9: twin.v1.TaskFailure
 }
 var file_twin_v1_peer_proto_depIdxs = []int32{
 	4,  // 0: twin.v1.PeerRequest.host_attempt:type_name -> twin.v1.AttemptPlan
@@ -862,12 +946,13 @@ var file_twin_v1_peer_proto_depIdxs = []int32{
 	3,  // 6: twin.v1.PeerResponse.failure:type_name -> twin.v1.PeerFailure
 	5,  // 7: twin.v1.PeerResponse.partition_report:type_name -> twin.v1.PartitionReport
 	6,  // 8: twin.v1.PeerResponse.checkpoint:type_name -> twin.v1.RunCheckpoint
-	8,  // 9: twin.v1.PeerFailure.failure:type_name -> twin.v1.TaskFailure
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 9: twin.v1.PeerResponse.inventory:type_name -> twin.v1.ChunkInventory
+	9,  // 10: twin.v1.PeerFailure.failure:type_name -> twin.v1.TaskFailure
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_twin_v1_peer_proto_init() }
@@ -880,6 +965,7 @@ func file_twin_v1_peer_proto_init() {
 		(*PeerRequest_HostAttempt)(nil),
 		(*PeerRequest_Start)(nil),
 		(*PeerRequest_FetchChunk)(nil),
+		(*PeerRequest_InventorySnapshotId)(nil),
 		(*PeerRequest_StoreCheckpoint)(nil),
 		(*PeerRequest_LoadCheckpointKey)(nil),
 		(*PeerRequest_DeleteCheckpointKey)(nil),
@@ -893,6 +979,7 @@ func file_twin_v1_peer_proto_init() {
 		(*PeerResponse_Checkpoint)(nil),
 		(*PeerResponse_IdleCores)(nil),
 		(*PeerResponse_DelegatedResult)(nil),
+		(*PeerResponse_Inventory)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -900,7 +987,7 @@ func file_twin_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twin_v1_peer_proto_rawDesc), len(file_twin_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -928,9 +928,8 @@ type Assignment struct {
 	// Other workers, most preferred first. The worker uses a prefix; the rest
 	// replace peers that fail. List about max(partitions, 16) + 4.
 	Peers []*Peer `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`
-	// One entry per stripe of the snapshot's chunks (peertree.SelectStripe). There are
-	// none if the worker has reported the snapshot as loaded.
-	ChunkSources []*ChunkSources `protobuf:"bytes,20,rep,name=chunk_sources,json=chunkSources,proto3" json:"chunk_sources,omitempty"`
+	// Absent if the worker has reported the snapshot as loaded.
+	ChunkSources *ChunkSources `protobuf:"bytes,22,opt,name=chunk_sources,json=chunkSources,proto3" json:"chunk_sources,omitempty"`
 	// The task only fetches the chunks of its snapshot, whose upload may be under way.
 	DownloadOnly bool `protobuf:"varint,21,opt,name=download_only,json=downloadOnly,proto3" json:"download_only,omitempty"`
 	// Idle cores of the assigned worker, besides the task's own, that it may use.
@@ -1033,7 +1032,7 @@ func (x *Assignment) GetPeers() []*Peer {
 	return nil
 }
 
-func (x *Assignment) GetChunkSources() []*ChunkSources {
+func (x *Assignment) GetChunkSources() *ChunkSources {
 	if x != nil {
 		return x.ChunkSources
 	}
@@ -1075,11 +1074,15 @@ func (x *Assignment) GetExpectsViolation() bool {
 	return false
 }
 
-// ChunkSources lists a worker's ancestors in one snapshot distribution tree, nearest
-// first. Chunks come from the servers if it is empty.
+// ChunkSources is a worker's position in the mesh that distributes snapshots.
 type ChunkSources struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The peers. All chunks come from the servers if there is none.
+	Addresses []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// These two select the chunks that the worker fetches from the servers. machine_count
+	// is 0 if it is to fetch none while a peer is downloading.
+	MachineIndex  uint32 `protobuf:"varint,2,opt,name=machine_index,json=machineIndex,proto3" json:"machine_index,omitempty"`
+	MachineCount  uint32 `protobuf:"varint,3,opt,name=machine_count,json=machineCount,proto3" json:"machine_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1119,6 +1122,20 @@ func (x *ChunkSources) GetAddresses() []string {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *ChunkSources) GetMachineIndex() uint32 {
+	if x != nil {
+		return x.MachineIndex
+	}
+	return 0
+}
+
+func (x *ChunkSources) GetMachineCount() uint32 {
+	if x != nil {
+		return x.MachineCount
+	}
+	return 0
 }
 
 // Cancellation stops a task. The worker answers with a TaskResult, which carries
@@ -2124,7 +2141,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x04Peer\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"free_cores\x18\x02 \x01(\rR\tfreeCores\"\x94\x04\n" +
+	"free_cores\x18\x02 \x01(\rR\tfreeCores\"\x9a\x04\n" +
 	"\n" +
 	"Assignment\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.twin.v1.TaskIdentityR\x04task\x12\x1f\n" +
@@ -2138,7 +2155,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\bno_reuse\x18\x06 \x01(\bR\anoReuse\x12\x14\n" +
 	"\x05speed\x18\a \x01(\x01R\x05speed\x12#\n" +
 	"\x05peers\x18\b \x03(\v2\r.twin.v1.PeerR\x05peers\x12:\n" +
-	"\rchunk_sources\x18\x14 \x03(\v2\x15.twin.v1.ChunkSourcesR\fchunkSources\x12#\n" +
+	"\rchunk_sources\x18\x16 \x01(\v2\x15.twin.v1.ChunkSourcesR\fchunkSources\x12#\n" +
 	"\rdownload_only\x18\x15 \x01(\bR\fdownloadOnly\x12\x1d\n" +
 	"\n" +
 	"free_cores\x18\n" +
@@ -2146,9 +2163,11 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x12checkpoint_holders\x18\v \x03(\tR\x11checkpointHolders\x12%\n" +
 	"\x0econtrol_holder\x18\x1e \x01(\tR\rcontrolHolder\x12+\n" +
 	"\x11expects_violation\x18\x1f \x01(\bR\x10expectsViolationJ\x04\b\t\x10\n" +
-	"\",\n" +
+	"J\x04\b\x14\x10\x15\"v\n" +
 	"\fChunkSources\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"'\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12#\n" +
+	"\rmachine_index\x18\x02 \x01(\rR\fmachineIndex\x12#\n" +
+	"\rmachine_count\x18\x03 \x01(\rR\fmachineCount\"'\n" +
 	"\fCancellation\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\tR\x06taskId\"\xe9\x03\n" +
 	"\fTaskProgress\x12)\n" +

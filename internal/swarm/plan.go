@@ -1,0 +1,203 @@
+package swarm
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+)
+
+const (
+	// A chunk has a seed, which fetches it from the servers, for every machinesPerSeed machines.
+	machinesPerSeed = 16
+	maxSeedCount    = 4
+	// maxRequestCount bounds the requests to the servers, and those to all peers. Each peer has an equal
+	// part, so a slow one holds back few chunks.
+	maxRequestCount = 16
+)
+
+type chunkState uint8
+
+const (
+	chunkMissing chunkState = iota
+	chunkRequested
+	chunkHeld
+)
+
+// peer is what a download knows about one of its sources.
+type peer struct {
+	address      string
+	inventory    *twinv1.ChunkInventory
+	requestCount int
+	hasFailed    bool
+}
+
+// request asks a peer for a chunk, or the servers if peer is nil.
+type request struct {
+	chunkIndex int
+	peer       *peer
+	// heldCount is plan.heldCount at the start of the request.
+	heldCount int
+}
+
+// plan decides which chunk a download requests from which source. It does no I/O.
+type plan struct {
+	states []chunkState
+	// holderCounts holds the number of peers that have each chunk.
+	holderCounts []int
+	heldCount    int
+	peers        []*peer
+
+	machineIndex, machineCount, initialSeedCount int
+	// seedCount is the number of machines that are to seed each chunk. It rises when the download stalls.
+	seedCount                        int
+	requestCount, serverRequestCount int
+	// hasAdvanced is true if a chunk has arrived since the last checkForStall.
+	hasAdvanced bool
+}
+
+func newPlan(isHeld []bool, sources *twinv1.ChunkSources) *plan {
+	p := &plan{
+		states: make([]chunkState, len(isHeld)), holderCounts: make([]int, len(isHeld)),
+		machineIndex: int(sources.GetMachineIndex()), machineCount: max(1, int(sources.GetMachineCount())),
+		initialSeedCount: min((int(sources.GetMachineCount())+machinesPerSeed-1)/machinesPerSeed, maxSeedCount),
+	}
+	for index := range isHeld {
+		if isHeld[index] {
+			p.states[index] = chunkHeld
+			p.heldCount++
+		}
+	}
+	for _, address := range sources.GetAddresses() {
+		p.peers = append(p.peers, &peer{address: address, inventory: &twinv1.ChunkInventory{Downloading: true}})
+	}
+	if p.seedCount = p.initialSeedCount; len(p.peers) == 0 {
+		p.seedCount = p.machineCount
+	}
+	return p
+}
+
+func containsChunk(inventory *twinv1.ChunkInventory, index int) bool {
+	bitmap := inventory.GetBitmap()
+	return index/8 < len(bitmap) && bitmap[index/8]&(1<<(index%8)) != 0
+}
+
+// buildBitmap returns the ChunkInventory.Bitmap of the held chunks.
+func (p *plan) buildBitmap() []byte {
+	bitmap := make([]byte, (len(p.states)+7)/8)
+	for index, state := range p.states {
+		if state == chunkHeld {
+			bitmap[index/8] |= 1 << (index % 8)
+		}
+	}
+	return bitmap
+}
+
+func (p *plan) isComplete() bool { return p.heldCount == len(p.states) }
+
+// setInventory ignores a peer that has failed.
+func (p *plan) setInventory(source *peer, inventory *twinv1.ChunkInventory) {
+	if source.hasFailed {
+		return
+	}
+	for index := range p.holderCounts {
+		if containsChunk(source.inventory, index) {
+			p.holderCounts[index]--
+		}
+		if containsChunk(inventory, index) {
+			p.holderCounts[index]++
+		}
+	}
+	source.inventory = inventory
+}
+
+// excludePeer stops the use of a peer for the rest of the download.
+func (p *plan) excludePeer(source *peer) {
+	p.setInventory(source, nil)
+	source.hasFailed = true
+}
+
+// startRequests returns the requests to send now. Each needs a call of finishRequest.
+func (p *plan) startRequests() (started []request) {
+	startRequest := func(index int, source *peer) {
+		p.states[index] = chunkRequested
+		p.addRequests(source, 1)
+		started = append(started, request{index, source, p.heldCount})
+	}
+	for _, source := range p.peers {
+		for source.requestCount < max(1, maxRequestCount/len(p.peers)) {
+			index, found := p.findRarestChunk(source)
+			if !found {
+				break
+			}
+			startRequest(index, source)
+		}
+	}
+	// The client uploads the chunks in this order.
+	for index := 0; index < len(p.states) && p.serverRequestCount < maxRequestCount; index++ {
+		if p.states[index] == chunkMissing && p.holderCounts[index] == 0 && p.isSeed(index) {
+			startRequest(index, nil)
+		}
+	}
+	return started
+}
+
+func (p *plan) addRequests(source *peer, delta int) {
+	if p.requestCount += delta; source == nil {
+		p.serverRequestCount += delta
+	} else {
+		source.requestCount += delta
+	}
+}
+
+func (p *plan) isSeed(chunkIndex int) bool {
+	return (p.machineIndex+chunkIndex*p.initialSeedCount)%p.machineCount < p.seedCount
+}
+
+// findRarestChunk returns a missing chunk of source that the fewest peers have. Peers then hold
+// different chunks, and have something to exchange until the end.
+func (p *plan) findRarestChunk(source *peer) (rarest int, found bool) {
+	tieCount := 0
+	for index, state := range p.states {
+		switch {
+		case state != chunkMissing || !containsChunk(source.inventory, index):
+		case !found || p.holderCounts[index] < p.holderCounts[rarest]:
+			rarest, found, tieCount = index, true, 1
+		case p.holderCounts[index] == p.holderCounts[rarest]:
+			if tieCount++; rand.IntN(tieCount) == 0 {
+				rarest = index
+			}
+		}
+	}
+	return rarest, found
+}
+
+// finishRequest returns requestErr if the download must end. A slow upload makes the servers report
+// missing chunks, so that is only if no chunk has arrived during the request.
+func (p *plan) finishRequest(finished request, requestErr error) error {
+	p.addRequests(finished.peer, -1)
+	p.states[finished.chunkIndex] = chunkMissing
+	switch {
+	case requestErr == nil:
+		p.states[finished.chunkIndex], p.hasAdvanced = chunkHeld, true
+		p.heldCount++
+	case finished.peer != nil:
+		p.excludePeer(finished.peer)
+	case finished.heldCount == p.heldCount:
+		return requestErr
+	}
+	return nil
+}
+
+// checkForStall is called periodically. If the download has had nothing to request since the last
+// call, the seeds of the missing chunks have failed or do not load this snapshot. Doubling their
+// count replaces them before all machines ask the servers.
+func (p *plan) checkForStall() {
+	if p.requestCount == 0 && !p.hasAdvanced {
+		p.seedCount = min(2*p.seedCount, p.machineCount)
+		if !slices.ContainsFunc(p.peers, func(source *peer) bool { return source.inventory.GetDownloading() }) {
+			p.seedCount = p.machineCount
+		}
+	}
+	p.hasAdvanced = false
+}
