@@ -9,7 +9,7 @@ import (
 
 const (
 	// A chunk has a seed, which fetches it from the servers, for every machinesPerSeed machines.
-	machinesPerSeed = 16
+	machinesPerSeed = 24
 	maxSeedCount    = 4
 	// maxRequestCount bounds the requests to the servers, and those to all peers. Each peer has an equal
 	// part, so a slow one holds back few chunks.
