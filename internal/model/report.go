@@ -1,6 +1,8 @@
 package model
 
 import (
+	"slices"
+
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/spec"
 )
@@ -27,11 +29,17 @@ type ServiceReport struct {
 func GetServiceLP(service int) sim.LPID { return sim.LPID(service) }
 
 // DecodeService decodes the records of one service LP.
-func (p *Prepared) DecodeService(service int, records sim.RecordLog) ServiceReport {
+func (p *Prepared) DecodeService(service int, records sim.RecordLog) (report ServiceReport) {
+	p.DecodeServiceInto(service, records, &report)
+	return report
+}
+
+// DecodeServiceInto is DecodeService for a loop over many services: it reuses the memory of report.
+func (p *Prepared) DecodeServiceInto(service int, records sim.RecordLog, report *ServiceReport) {
 	recording := &p.services[service]
-	report := ServiceReport{Spans: make([]SpanMetrics, len(recording.spans))}
-	for span := range report.Spans {
-		report.Spans[span].Requests = recording.spans[span].Requests
+	report.Spans, report.Activities = slices.Grow(report.Spans[:0], len(recording.spans)), report.Activities[:0]
+	for span := range recording.spans {
+		report.Spans = append(report.Spans, SpanMetrics{Requests: recording.spans[span].Requests})
 	}
 	hostCount, countedUntil := int64(recording.initialHostCount), tick(0)
 	addHostTicks := func(until tick) {
@@ -57,7 +65,6 @@ func (p *Prepared) DecodeService(service int, records sim.RecordLog) ServiceRepo
 		}
 	}
 	addHostTicks(p.tickCount)
-	return report
 }
 
 // GetRecordedSpans returns the metrics of the recording itself. The result is read-only.

@@ -47,12 +47,10 @@ func (c *Control) getSummary(prepared *model.Prepared) *controlSummary {
 func summarizeControl(prepared *model.Prepared, result *sim.Result) *controlSummary {
 	summary, margins := &controlSummary{}, prepared.Snapshot.Config.GetMargins()
 	var violated []Measurement
+	pair := servicePair{margins: &margins, duration: prepared.Snapshot.Duration()}
 	for service := range prepared.Snapshot.Services {
-		pair := servicePair{
-			control:   model.ServiceReport{Spans: prepared.GetRecordedSpans(service)},
-			candidate: prepared.DecodeService(service, getRecords(result, service)),
-			margins:   &margins, duration: prepared.Snapshot.Duration(),
-		}
+		pair.control.Spans = prepared.GetRecordedSpans(service)
+		prepared.DecodeServiceInto(service, getRecords(result, service), &pair.candidate)
 		for _, measurement := range pair.measureAll() {
 			if measurement.IsViolated() {
 				measurement.Service = service

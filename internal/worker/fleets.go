@@ -50,10 +50,25 @@ func newFleetCache(ctx context.Context, chunks *chunkFetcher, limitBytes int64, 
 }
 
 func estimateFleetBytes(manifest *snapshot.Manifest) int64 {
-	const bytesPerHost, bitsPerHostSample = 128, 10
-	const bytesPerService, bytesPerServiceSample, bytesPerCall = 6500, 4, 100
-	return int64(manifest.HostCount*(bytesPerHost+bitsPerHostSample*manifest.SampleCount/8) +
+	const bitsPerHostSample = 10
+	return int64(manifest.HostCount*(bitsPerHostSample*manifest.SampleCount/8)) + estimateDecodedBytes(manifest)
+}
+
+// estimateDecodedBytes returns the memory of a loaded snapshot without its chunks.
+func estimateDecodedBytes(manifest *snapshot.Manifest) int64 {
+	const bytesPerHost, bytesPerService, bytesPerServiceSample, bytesPerCall = 128, 6500, 4, 100
+	return int64(manifest.HostCount*bytesPerHost +
 		manifest.ServiceCount*(bytesPerService+bytesPerServiceSample*manifest.SampleCount) + manifest.CallCount*bytesPerCall)
+}
+
+// estimateMaxDecodedBytes is not a sum, because derived snapshots share the memory of their base.
+func (c *fleetCache) estimateMaxDecodedBytes() (maxBytes int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, fleet := range c.fleets.Values() {
+		maxBytes = max(maxBytes, estimateDecodedBytes(&fleet.Snapshot.Manifest))
+	}
+	return maxBytes
 }
 
 func (c *fleetCache) getFleet(ctx context.Context, snapshotID string, sources *twinv1.ChunkSources) (*rehearsal.Fleet, error) {

@@ -62,7 +62,7 @@ func (w *Worker) enforceMemoryLimit() {
 		usage := readMemoryUsage()
 		if usage.collectionCount != handledCollection {
 			handledCollection = usage.collectionCount
-			excludeFromCollectorHeadroom(w.chunks.cache.PinnedBytes(), usage.liveBytes)
+			setCollectorHeadroom(usage.liveBytes, w.chunks.cache.PinnedBytes(), w.fleets.estimateMaxDecodedBytes())
 			w.resizeCaches(w.config.ComputeMemoryShare(evictionPercent) - usage.liveBytes)
 		}
 		isExhausted := usage.liveBytes > w.config.ComputeMemoryShare(abortPercent) && w.countBusyCores() > 0
