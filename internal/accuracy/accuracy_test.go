@@ -23,7 +23,7 @@ func TestCasesAreValidReproducibleAndCoverEveryTemplate(t *testing.T) {
 			t.Errorf("%s: %v", current.Template, err)
 		}
 	}
-	if len(templates) != len(harmlessTemplates)+len(harmfulTemplates) || len(classes) != 6 {
+	if len(templates) != len(harmlessTemplates)+len(harmfulTemplates) || len(classes) != 7 {
 		t.Errorf("cases cover only the templates %v and the classes %v", templates, classes)
 	}
 }

@@ -28,8 +28,8 @@ type Options struct {
 	// Fleet.Seed also chooses the changes and the time of day of the recording.
 	Fleet                       generator.Options
 	HarmlessCount, HarmfulCount int
-	// Class, unless it is empty, keeps only the generated cases of that class.
-	Class string
+	// Classes, unless it is empty, keeps only the generated cases of those classes.
+	Classes []string
 	// RecordEvidence fills Outcome.Evidence, at several times the cost.
 	RecordEvidence bool
 }
@@ -61,7 +61,9 @@ func RunFleet(ctx context.Context, options Options) ([]Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	cases = slices.DeleteFunc(cases, func(current Case) bool { return options.Class != "" && current.Class != options.Class })
+	cases = slices.DeleteFunc(cases, func(current Case) bool {
+		return len(options.Classes) > 0 && !slices.Contains(options.Classes, current.Class)
+	})
 	b := &benchmark{fleet: fleet, cache: rehearsal.NewControlCache(max(minCacheBytes, cacheBytesPerHost*int64(options.Fleet.HostCount)))}
 	outcomes := make([]Outcome, len(cases))
 	for index := range cases {

@@ -116,3 +116,26 @@ func TestPushThatMeetsSomePeakUnderEveryPlanPasses(t *testing.T) {
 		t.Errorf("notes are %+v, expected %s", result.Notes, verdict.NoteUnavoidablePushCost)
 	}
 }
+
+func TestStageThatMeetsARecordedPeakOnlyByItsStartTimePasses(t *testing.T) {
+	source := snapshottest.New(t, snapshottest.Fleet{
+		// The second stage restarts a host during the peak. Those of the inert push, ten minutes apart, do not.
+		Services:   []snapshottest.Service{{Name: "api", HostCount: 4, GetCPU: newPeak(42*time.Minute, 10*time.Minute, 0.98)}},
+		ConfigYAML: "defaults: {autoscaler.enabled: false, reload: restart, startup_time: 80s, pusher.max_error_rate: 1}",
+	})
+	result := checkFleetWideVerdict(t, source, "multiply: {cpu_cost: 0.99}, rollout: [{budget: 1, bake: 40m}]", "change: staged", "")
+	if !hasNote(result, verdict.NoteUnconfirmed) {
+		t.Errorf("notes are %+v, expected %s", result.Notes, verdict.NoteUnconfirmed)
+	}
+}
+
+func TestSaturatedServicesDoNotHideOneWhoseOverrideIsReplaced(t *testing.T) {
+	source := snapshottest.New(t, snapshottest.Fleet{
+		Services: []snapshottest.Service{
+			{Name: "saturated", HostCount: 3, GetCPU: newPeak(time.Hour, 5*time.Hour, 0.999)},
+			{Name: "overriding", HostCount: 3, GetCPU: newPeak(time.Hour, 10*time.Minute, 0.975)},
+		},
+		ConfigYAML: "defaults: {autoscaler.enabled: false}\nservices: {overriding: {cpu_cost: 0.89}}",
+	})
+	checkFleetWideVerdict(t, source, "set: {cpu_cost: 1}", "", "overriding")
+}

@@ -11,8 +11,12 @@ import (
 	"github.com/kobaltline/twin/internal/spec"
 )
 
-// maxDrawCount limits the attempts to find a service that meets a template's precondition.
-const maxDrawCount = 200
+const (
+	// maxDrawCount limits the attempts to find a service that meets a template's precondition.
+	maxDrawCount = 200
+	// minListLength is the shortest list of services that makes a change broad.
+	minListLength = 11
+)
 
 // Case is a generated change. Its label is fixed before any run.
 type Case struct {
@@ -33,6 +37,8 @@ type template struct {
 	drawFleetEdit func(random *rand.Rand) spec.Edit
 	// isVictim, unless it is nil, must hold for some service of the fleet for drawFleetEdit to apply.
 	isVictim func(service *target) bool
+	// isListable, unless it is nil, applies drawFleetEdit to a list of such services instead of all.
+	isListable func(service *target) bool
 }
 
 // setKeys returns the edit that sets alternating keys and values.
@@ -94,7 +100,10 @@ func (g *caseGenerator) drawCases(templates []template, count int, isHarmful boo
 func (g *caseGenerator) drawCase(source template) (Case, bool) {
 	for range maxDrawCount {
 		drawn, isEligible := Case{Template: source.name, Change: spec.Change{Name: source.name}}, false
-		if source.drawFleetEdit != nil {
+		if source.isListable != nil {
+			drawn.Class, drawn.Change.Services.Names = "list", g.drawNames(source.isListable)
+			drawn.Change.Edit, isEligible = source.drawFleetEdit(g.random), len(drawn.Change.Services.Names) >= minListLength
+		} else if source.drawFleetEdit != nil {
 			drawn.Class, drawn.Change.Services.Group = "fleet-wide", spec.GroupAll
 			drawn.Change.Edit = source.drawFleetEdit(g.random)
 			drawn.Victim, isEligible = g.findVictim(source)
@@ -109,6 +118,17 @@ func (g *caseGenerator) drawCase(source template) (Case, bool) {
 		}
 	}
 	return Case{}, false
+}
+
+// drawNames returns up to 11, 22, 44, 88 or 176 random services.
+func (g *caseGenerator) drawNames(isListable func(*target) bool) (names []string) {
+	length := minListLength << g.random.IntN(5)
+	for _, index := range g.random.Perm(len(g.targets)) {
+		if service := g.targets[index]; len(names) < length && isListable(service) {
+			names = append(names, service.name)
+		}
+	}
+	return names
 }
 
 func (g *caseGenerator) findVictim(source template) (name string, isEligible bool) {

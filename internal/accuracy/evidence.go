@@ -55,7 +55,7 @@ func (b *benchmark) recordEvidence(ctx context.Context, change *spec.Change) (al
 }
 
 func (b *benchmark) recordSeries(
-	ctx context.Context, run model.RunSpec, first *rehearsal.Pair, variesFaults bool,
+	ctx context.Context, run model.RunSpec, first *rehearsal.Pair, isVaried bool,
 ) (beforePlacebo, beyondPlacebo Series, err error) {
 	isNominated := map[verdict.Subject]bool{}
 	for _, measurement := range first.BeforePlacebo {
@@ -66,7 +66,8 @@ func (b *benchmark) recordSeries(
 	}
 	beforePlacebo, beyondPlacebo = Series{first.BeforePlacebo}, Series{first.Violations}
 	for replicate := 1; replicate < verdict.MaxReplicateCount; replicate++ {
-		pair, err := rehearsal.RunPair(ctx, b.runner, b.fleet, scenario.DeriveReplicate(run, replicate, variesFaults), b.getOptions(run.Change))
+		derived := scenario.DeriveReplicate(run, replicate, isVaried, b.fleet.Snapshot.Duration())
+		pair, err := rehearsal.RunPair(ctx, b.runner, b.fleet, derived, b.getOptions(run.Change))
 		if err != nil {
 			return nil, nil, err
 		}

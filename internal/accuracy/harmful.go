@@ -6,6 +6,11 @@ import (
 	"github.com/kobaltline/twin/internal/spec"
 )
 
+// With immediateReimage, one failed probe takes a host away for 20 minutes, with no circuit breaker.
+var immediateReimage = setKeys("repair.failure_threshold", 1, "repair.restarts_before_reimage", 0, "repair.max_unhealthy", 1)
+
+func isSmall(service *target) bool { return service.hostCount <= 10 }
+
 // harmfulTemplates break a service by arithmetic on its config and recording: at once, or under an
 // ordinary event such as a restart, a lost host or a slow callee.
 var harmfulTemplates = []template{
@@ -65,9 +70,9 @@ var harmfulTemplates = []template{
 		return setKeys("repair.enabled", false), !isAutoscaled(service) // nothing restores a crashed host
 	}},
 	{name: "reimage-on-first-failure", drawEdit: func(_ *rand.Rand, service *target) (spec.Edit, bool) {
-		// One failed probe takes a host away for 20 minutes, with no circuit breaker.
-		return setKeys("repair.failure_threshold", 1, "repair.restarts_before_reimage", 0, "repair.max_unhealthy", 1), service.hostCount <= 10
+		return immediateReimage, isSmall(service)
 	}},
+	{name: "list-reimage-on-first-failure", isListable: isSmall, drawFleetEdit: func(*rand.Rand) spec.Edit { return immediateReimage }},
 	newFleetTemplate("fleet-provisioning-much-slower", "platform.provision_time", 10, 30),
 	{
 		// The new grace is longer than before for every service but the slow outlier, which it keeps from starting.

@@ -57,4 +57,17 @@ var harmlessTemplates = []template{
 		keys := []string{"startup_time", "warmup_time", "repair.backoff", "autoscaler.scale_down_window"}
 		return multiplyKey(random, keys[random.IntN(len(keys))], 0.95, 1.03)
 	}},
+	{name: "fleet-value-unified", drawFleetEdit: func(random *rand.Rand) spec.Edit {
+		// No generated service has a lower value, so each improves, by factors that differ.
+		edits := []spec.Edit{
+			setKeys("startup_time", drawDuration(random, 5*spec.Second, 10*spec.Second)),
+			setKeys("warmup_time", drawDuration(random, 20*spec.Second, 30*spec.Second)),
+			setKeys("warmup_cpu_cost", drawUniform(random, 1.1, 1.2)),
+		}
+		return edits[random.IntN(len(edits))]
+	}},
+	{name: "list-improved", isListable: isAnyService, drawFleetEdit: func(random *rand.Rand) spec.Edit {
+		keys := []string{"cpu_cost", "startup_time", "warmup_time"}
+		return multiplyKey(random, keys[random.IntN(len(keys))], 0.8, 0.89)
+	}},
 }

@@ -27,7 +27,7 @@ of 3 is recorded during an incident.`,
 	flags.Uint64Var(&options.Fleet.Seed, "seed", 3001, "seed of the first fleet; the others follow it")
 	flags.IntVar(&options.HarmlessCount, "harmless", 120, "harmless changes per fleet")
 	flags.IntVar(&options.HarmfulCount, "harmful", 40, "harmful changes per fleet")
-	flags.StringVar(&options.Class, "class", "", "keep only the changes of one class: hub, large, busy, one-host, any or fleet-wide")
+	flags.StringSliceVar(&options.Classes, "class", nil, "keep only the changes of these classes: hub, large, busy, one-host, any, list or fleet-wide")
 	fleetCount := flags.Uint("fleets", 3, "number of fleets")
 	evidencePath := flags.String("evidence", "", "record every replicate in this JSON file, and compare verdict rules on them")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -38,7 +38,7 @@ func BenchmarkReferenceFleet(b *testing.B) {
 	timeRun("fidelity", model.RunSpec{MeasureUtilization: true})
 	var runSpecs []model.RunSpec
 	for _, current := range scenario.ListBuiltIn() {
-		faults, err := resolver.ResolveFaults(&current, change)
+		faults, err := resolver.ResolveFaults(&current, change, nil)
 		checkError(b, err)
 		runSpecs = append(runSpecs, model.RunSpec{Change: change, Mode: current.Mode, Faults: faults})
 		timeRun("scenario="+current.Name, runSpecs[len(runSpecs)-1])

@@ -109,6 +109,8 @@ type configSource struct {
 	pendingEdits []spec.Edit
 	// recorded is the config before the pending changes. Deviations are relative to it.
 	recorded *hostConfig
+	// unitCPUCost is the cpu_cost that gives the recorded utilization.
+	unitCPUCost spec.Ratio
 	// rollingRestartTicks is the duration of a rolling restart, which suits the recorded startup_time.
 	rollingRestartTicks tick
 	// basePlan is the plan of every run whose change and faults do not select the service.
@@ -122,7 +124,7 @@ func newConfigSource(fleet *snapshot.Fleet, name string, inferred spec.Inferred)
 	}
 	current := newHostConfig(recorded, recorded.CPUCost)
 	source := configSource{
-		fleet: &fleet.Config, name: name, inferred: inferred, recorded: current,
+		fleet: &fleet.Config, name: name, inferred: inferred, recorded: current, unitCPUCost: recorded.CPUCost,
 		rollingRestartTicks: ceilTicks(max(minRollingRestart, rollingRestartFactor*recorded.StartupTime)),
 	}
 	for index := range fleet.PendingChanges {
@@ -153,7 +155,14 @@ func (c *configSource) resolveConfig(edits ...spec.Edit) (*hostConfig, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newHostConfig(config, c.recorded.CPUCost), nil
+	return newHostConfig(config, c.unitCPUCost), nil
+}
+
+// addExtraCPU returns a source whose configs all use the fraction extra more CPU, and its base config.
+func (c *configSource) addExtraCPU(extra spec.Ratio) (*configSource, *hostConfig) {
+	scaled := new(*c)
+	scaled.unitCPUCost = max(c.unitCPUCost*spec.One/max(spec.One+extra, 1), 1)
+	return scaled, newHostConfig(c.basePlan.epochs[0].configs[versionOld].Config, scaled.unitCPUCost)
 }
 
 // selectPlatformKeys returns the part of edit that can affect a platform.* key. The other keys may

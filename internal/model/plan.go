@@ -72,11 +72,16 @@ func (p *plan) findEpoch(now tick) *epoch {
 
 func (r *run) buildPlan(source *configSource, faults []*serviceFault) (*plan, error) {
 	isTarget := r.change != nil && r.change.TargetsService(source.name)
-	if !isTarget && len(faults) == 0 {
+	if !isTarget && len(faults) == 0 && r.extraCPU == 0 {
 		return &source.basePlan, nil
 	}
 	built := &plan{parameters: slices.Clone(source.basePlan.parameters)}
 	configs := source.basePlan.epochs[0].configs
+	if r.extraCPU != 0 {
+		var base *hostConfig
+		source, base = source.addExtraCPU(r.extraCPU)
+		configs = []*hostConfig{base, base}
+	}
 	var edits [versionCount]spec.Edit
 	if isTarget {
 		changed, err := source.resolveConfig(r.change.Edit)

@@ -130,5 +130,8 @@ func drawRun(t testing.TB, seed uint64) (testFleet, model.RunSpec) {
 	if random.IntN(8) == 0 {
 		runSpec.Frozen = []spec.ControllerName{pickOne(random, spec.Autoscaler, spec.Repair, spec.Pusher)}
 	}
+	if runSpec.Replicate == 2 {
+		runSpec.ExtraCPU, runSpec.PushDelay = pickOne(random, 0, spec.One/100, -spec.One/100), pickOne(random, 0, 7*spec.Minute)
+	}
 	return fleet, runSpec
 }

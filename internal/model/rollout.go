@@ -25,7 +25,7 @@ type rollout struct {
 
 func newRollout(plan *rolloutPlan) *rollout {
 	return &rollout{
-		plan: plan, wakeAt: ceilTicks(rolloutStart), errorIncreases: make([]controller.Millionths, len(plan.targets)),
+		plan: plan, wakeAt: plan.start, errorIncreases: make([]controller.Millionths, len(plan.targets)),
 		pusher:   controllerInstance{decision: new(controller.Decision)},
 		progress: controller.Rollout{Stages: plan.stages, Groups: slices.Clone(plan.groups), ReverseBake: plan.reverseBake},
 	}

@@ -21,6 +21,7 @@ const (
 
 // rolloutPlan is the immutable part of the simulated rollout.
 type rolloutPlan struct {
+	start   tick
 	targets []sim.LPID
 	// groups counts the targets' initial hosts.
 	groups      []controller.HostGroup
@@ -34,8 +35,8 @@ type rolloutPlan struct {
 	parameters []byte
 }
 
-func (r *run) planRollout(isReverted bool, faults []compiledFault) *rolloutPlan {
-	p := &rolloutPlan{isReverted: isReverted}
+func (r *run) planRollout(isReverted bool, delay spec.Duration, faults []compiledFault) *rolloutPlan {
+	p := &rolloutPlan{start: ceilTicks(rolloutStart + delay), isReverted: isReverted}
 	hostCount := 0
 	for index := range r.services {
 		if service := &r.services[index]; r.change.TargetsService(service.name) {
@@ -48,7 +49,7 @@ func (r *run) planRollout(isReverted bool, faults []compiledFault) *rolloutPlan 
 	}
 	pushTime := spec.Duration(hostCount/r.getPlatformConfig(0, versionOld).PushRate) * spec.Second
 	p.fitBakes(hostCount, min(rolloutDeadline, r.Snapshot.Duration()/2)-rolloutStart-pushTime)
-	p.parameters = hashParameters("rollout", p.targets, p.stages, p.reverseBake, p.settings, isReverted)
+	p.parameters = hashParameters("rollout", p.start, p.targets, p.stages, p.reverseBake, p.settings, isReverted)
 	for index := range faults {
 		fault := &faults[index]
 		selectsTarget := func(target sim.LPID) bool { return r.selectHosts(fault, int(target)) != nil }

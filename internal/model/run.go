@@ -21,6 +21,7 @@ type run struct {
 	measureUtilization bool
 	measuredServices   []int
 	isExhaustive       bool
+	extraCPU           spec.Ratio
 
 	change *spec.Change
 	// isStaged is true if the change goes through the simulated pusher.
@@ -39,7 +40,7 @@ func newRun(prepared *Prepared, runSpec RunSpec, set *controllers.Set) (*run, er
 	r := &run{
 		Prepared: prepared, controllers: set, change: runSpec.Change, measureUtilization: runSpec.MeasureUtilization,
 		isExhaustive: runSpec.isExhaustive, seed: sim.NewSeed(prepared.recordingSeed, uint64(runSpec.Replicate)),
-		measuredServices: runSpec.MeasuredServices,
+		measuredServices: runSpec.MeasuredServices, extraCPU: runSpec.ExtraCPU,
 	}
 	for _, name := range runSpec.Frozen {
 		role, err := controller.ParseRole(string(name))
@@ -48,7 +49,7 @@ func newRun(prepared *Prepared, runSpec RunSpec, set *controllers.Set) (*run, er
 		}
 		r.isFrozen[role] = true
 	}
-	r.commonParameters = hashParameters(runSpec.Replicate, r.isFrozen, r.measureUtilization)
+	r.commonParameters = hashParameters(runSpec.Replicate, r.isFrozen, r.measureUtilization, r.extraCPU)
 	if r.change != nil {
 		r.isStaged = runSpec.Mode == spec.ModeStaged || runSpec.Mode == spec.ModeReverted
 		if !r.isStaged && runSpec.Mode != "" && runSpec.Mode != spec.ModeDeployed {
@@ -68,7 +69,7 @@ func newRun(prepared *Prepared, runSpec RunSpec, set *controllers.Set) (*run, er
 	}
 	r.planZones(faults)
 	if r.isStaged {
-		r.rolloutPlan = r.planRollout(runSpec.Mode == spec.ModeReverted, faults)
+		r.rolloutPlan = r.planRollout(runSpec.Mode == spec.ModeReverted, runSpec.PushDelay, faults)
 	}
 	return r, nil
 }

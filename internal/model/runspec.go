@@ -9,8 +9,12 @@ type RunSpec struct {
 	// Mode is ignored if Change is nil. The empty string means spec.ModeDeployed.
 	Mode   spec.ChangeMode `json:"mode,omitempty"`
 	Faults []Fault         `json:"faults,omitempty"`
+	// PushDelay postpones the rollout of a staged or reverted change.
+	PushDelay spec.Duration `json:"push_delay,omitempty"`
 	// Replicate selects the random numbers.
 	Replicate int `json:"replicate,omitempty"`
+	// ExtraCPU is a small fraction, of either sign, that is added to the CPU per request of every host.
+	ExtraCPU spec.Ratio `json:"extra_cpu,omitempty"`
 	// Frozen lists controllers that make no decision. A frozen pusher pushes no membership change;
 	// it still stages the change, which would otherwise never reach a host.
 	Frozen []spec.ControllerName `json:"frozen,omitempty"`

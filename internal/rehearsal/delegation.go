@@ -131,7 +131,7 @@ func (e *executor) getControlOf(ctx context.Context, run model.RunSpec) (*stored
 			return e.getSharedRun(ctx, controlRun)
 		}
 	}
-	return e.getControl(ctx, run.Faults, run.Replicate)
+	return e.getControl(ctx, run)
 }
 
 // getReferenceRun returns a run that does not depend on the change's edit. control is nil if run has no change.

@@ -122,12 +122,12 @@ func Prewarm(ctx context.Context, runner Runner, fleet *Fleet, source *spec.Scen
 	if scenario.IsRelative(source) {
 		return verdict.Stats{}, nil
 	}
-	faults, err := fleet.resolver.ResolveFaults(source, nil)
+	faults, err := fleet.resolver.ResolveFaults(source, nil, nil)
 	if err != nil {
 		return verdict.Stats{}, err
 	}
 	e := &executor{runner: runner, fleet: fleet, options: options}
-	_, err = e.getControl(ctx, faults, 0)
+	_, err = e.getControl(ctx, model.RunSpec{Faults: faults})
 	if err == nil && len(faults) == 0 && source.Mode == spec.ModeStaged {
 		_, err = e.getFidelity(ctx)
 	}

@@ -89,9 +89,9 @@ func (e *executor) isStored(run model.RunSpec, kind storedKind) bool {
 	return !e.options.NoReuse && e.options.Cache != nil && e.options.Cache.contains(computeRunKey(e.newRequest(run), kind))
 }
 
-// getControl returns the run of faults without a change.
-func (e *executor) getControl(ctx context.Context, faults []model.Fault, replicate int) (*storedRun, error) {
-	run := model.RunSpec{Faults: faults, Replicate: replicate}
+// getControl returns the control of run.
+func (e *executor) getControl(ctx context.Context, run model.RunSpec) (*storedRun, error) {
+	run = e.newRequest(run).ToControl().RunSpec
 	if !e.options.isDifferential() {
 		return e.getSharedRun(ctx, run)
 	}
@@ -107,7 +107,7 @@ func (e *executor) recordControl(ctx context.Context, run model.RunSpec) (stored
 	if stored.base != nil {
 		baseLog = stored.base.log
 	} else if len(run.Faults) > 0 && e.options.Cache != nil && !slices.ContainsFunc(run.Faults, reachesEveryService) {
-		if stored.base, err = e.getControl(ctx, nil, run.Replicate); err != nil {
+		if stored.base, err = e.getControl(ctx, model.RunSpec{Replicate: run.Replicate, ExtraCPU: run.ExtraCPU}); err != nil {
 			return nil, err
 		}
 		baseLog = stored.base.log

@@ -51,7 +51,7 @@ func (f *Fleet) ValidateInput(change *spec.Change, scenarios []spec.Scenario) er
 // PlanCandidate returns the candidate run of replicate 0, whose digest is the verdict's trace digest.
 // With Change set to nil it is the control run.
 func (f *Fleet) PlanCandidate(change *spec.Change, source *spec.Scenario) (RunRequest, error) {
-	faults, err := f.resolver.ResolveFaults(source, change)
+	faults, err := f.resolver.ResolveFaults(source, change, f.Prepared)
 	run := model.RunSpec{Change: change, Mode: cmp.Or(source.Mode, spec.ModeDeployed), Faults: faults}
 	return RunRequest{SnapshotID: f.Snapshot.ID, RunSpec: run}, err
 }

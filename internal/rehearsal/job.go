@@ -62,13 +62,13 @@ func ExecuteJob(ctx context.Context, runner Runner, fleet *Fleet, job *Job) (_ [
 	case job.IsDifferential && run.Change == nil:
 		return nil, errors.New("differential job has no change")
 	case job.IsDifferential:
-		if stored, err = e.getControl(ctx, run.Faults, run.Replicate); err == nil {
+		if stored, err = e.getControl(ctx, run); err == nil {
 			result.control = stored.control.Result
 			result.run, err = e.executeCandidate(ctx, run, stored, false)
 		}
 	// Later tasks need the log of a first control. Recording one costs a quarter more than the run alone.
 	case job.IsFirstControl() || e.isStored(run, storedLog):
-		stored, err = e.getControl(ctx, run.Faults, run.Replicate)
+		stored, err = e.getControl(ctx, run)
 	case job.IsShared:
 		stored, err = e.getSharedRun(ctx, run)
 	default:

@@ -93,7 +93,7 @@ func (e *executor) measurePlacebo(ctx context.Context, run model.RunSpec, pair *
 func listPlaceboRuns(candidate model.RunSpec) (runs []model.RunSpec) {
 	for _, placebo := range verdict.ListPlacebos(candidate.Change, candidate.Replicate) {
 		run := candidate
-		if run.Change = placebo; run.Mode != spec.ModeDeployed && verdict.IsBroad(candidate.Change) {
+		if run.Change = placebo; run.Mode != spec.ModeDeployed && candidate.Change.IsBroad() {
 			placebo.Services, placebo.Rollout = candidate.Change.Services, candidate.Change.Rollout
 		} else {
 			run.Mode = spec.ModeDeployed

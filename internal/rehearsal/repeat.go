@@ -15,7 +15,7 @@ func RepeatRun(ctx context.Context, runner Runner, fleet *Fleet, run model.RunSp
 	if cache == nil || run.Change != nil && run.Change.Services.IsAll() {
 		return e.executeRun(ctx, run, false)
 	}
-	control, err := e.getControl(ctx, run.Faults, run.Replicate)
+	control, err := e.getControl(ctx, run)
 	if err != nil {
 		return nil, err
 	}

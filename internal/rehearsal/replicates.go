@@ -14,6 +14,10 @@ import (
 // sequential test ends within the first batch for a severe violation and for most chance ones.
 const firstBatchSize = 3
 
+func (e *evaluation) deriveReplicate(index int) model.RunSpec {
+	return scenario.DeriveReplicate(e.candidate, index, e.source.Vary, e.fleet.Snapshot.Duration())
+}
+
 // getReplicate compares the pair of runs of a replicate after the first.
 func (e *evaluation) getReplicate(ctx context.Context, index int) (*Pair, error) {
 	switch index {
@@ -22,7 +26,7 @@ func (e *evaluation) getReplicate(ctx context.Context, index int) (*Pair, error)
 	case firstBatchSize:
 		e.prefetchReplicates(ctx, index, verdict.MaxReplicateCount)
 	}
-	return e.runReplicate(ctx, scenario.DeriveReplicate(e.candidate, index, e.source.Vary))
+	return e.runReplicate(ctx, e.deriveReplicate(index))
 }
 
 // prefetchFirstPair offers the runs that are likely to be needed before any result is known.
@@ -52,9 +56,9 @@ func (e *evaluation) prefetchConfirmation(ctx context.Context, violations []verd
 	isLasting := func(m verdict.Measurement) bool {
 		return m.Check != verdict.CheckFailedRequests && m.Check != verdict.CheckErrorSpike
 	}
-	if verdict.IsBroad(e.candidate.Change) && !e.options.ExpectsViolation && !slices.ContainsFunc(violations, isLasting) {
+	if e.candidate.Change.IsBroad() && !e.options.ExpectsViolation && !slices.ContainsFunc(violations, isLasting) {
 		// Transient errors of a broad change are mostly chance, which the placebos or one more pair dismiss.
-		e.prefetchPair(ctx, scenario.DeriveReplicate(e.candidate, 1, e.source.Vary))
+		e.prefetchPair(ctx, e.deriveReplicate(1))
 		return
 	}
 	e.prefetchReplicates(ctx, 1, firstBatchSize)
@@ -69,7 +73,7 @@ func (e *evaluation) prefetchPlacebos(ctx context.Context, run model.RunSpec) {
 // prefetchReplicates offers the replicates from first to before end, with their placebos and the inert pushes that earlier ones needed.
 func (e *evaluation) prefetchReplicates(ctx context.Context, first, end int) {
 	for index := first; index < end && e.options.Delegator != nil; index++ {
-		run := scenario.DeriveReplicate(e.candidate, index, e.source.Vary)
+		run := e.deriveReplicate(index)
 		e.prefetchPair(ctx, run)
 		for _, push := range e.inertPushes {
 			e.prefetchReference(ctx, run, push, run.Mode)

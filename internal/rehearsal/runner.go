@@ -54,7 +54,7 @@ type RunRequest struct {
 
 // ToControl returns the control run of a candidate run.
 func (r RunRequest) ToControl() RunRequest {
-	return RunRequest{r.SnapshotID, model.RunSpec{Faults: r.Faults, Replicate: r.Replicate}}
+	return RunRequest{r.SnapshotID, model.RunSpec{Faults: r.Faults, Replicate: r.Replicate, ExtraCPU: r.ExtraCPU}}
 }
 
 // UnmarshalJSON decodes a request. Unlike a change file, it accepts the empty edit of an inert push.

@@ -59,9 +59,9 @@ func IsRelative(scenario *spec.Scenario) bool {
 }
 
 // ResolveFaults returns one resolved fault per fault of the scenario. change may be nil unless the
-// scenario is relative. A name that the fleet lacks is a *spec.InputError; a rank that it lacks
-// selects nothing.
-func (r *Resolver) ResolveFaults(scenario *spec.Scenario, change *spec.Change) ([]model.Fault, error) {
+// scenario is relative, and prepared also if the caller only validates the scenario. A name that the
+// fleet lacks is a *spec.InputError; a rank that it lacks selects nothing.
+func (r *Resolver) ResolveFaults(scenario *spec.Scenario, change *spec.Change, prepared *model.Prepared) ([]model.Fault, error) {
 	var faults []model.Fault
 	for index, fault := range scenario.Faults {
 		if err := r.checkNames(&fault); err != nil {
@@ -72,7 +72,7 @@ func (r *Resolver) ResolveFaults(scenario *spec.Scenario, change *spec.Change) (
 		services := intersect(r.selectServices(fault.Services, change), r.selectServicesByRank(fault.ServiceRank), r.selectServicesBySize(fault.MinServiceHosts))
 		faults = append(faults, model.Fault{
 			Kind: fault.Kind, At: fault.At, Duration: fault.Duration,
-			Services: r.thinServices(services, fault.MaxServices),
+			Services: r.sampleServices(services, &fault, change, prepared),
 			Zones:    intersect(findIndexes(fault.Zones, r.fleet.FindZone), selectRanks(r.zones, fault.ZoneRanks), r.listZones(regions)),
 			Racks:    intersect(listOrNil(fault.Racks), selectRanks(r.racks, fault.RackRanks)),
 			Hosts:    intersect(listOrNil(fault.Hosts)),
@@ -178,21 +178,6 @@ func (r *Resolver) getRankedServices(metric spec.RankMetric) []int {
 		cached, _ = r.serviceRanks.LoadOrStore(metric, RankServices(r.fleet, metric))
 	}
 	return cached.([]int)
-}
-
-// thinServices splits a selection of over maxCount services into maxCount strata by host count, and
-// returns the median service of each. A maxCount of 0 is no limit.
-func (r *Resolver) thinServices(services []int, maxCount int) []int {
-	if maxCount == 0 || services != nil && len(services) <= maxCount {
-		return services
-	}
-	ranked := slices.DeleteFunc(slices.Clone(r.getRankedServices(spec.RankByHosts)), func(service int) bool { return !isSelected(services, service) })
-	thinned := make([]int, min(maxCount, len(ranked)))
-	for stratum := range thinned {
-		thinned[stratum] = ranked[(2*stratum+1)*len(ranked)/(2*len(thinned))]
-	}
-	slices.Sort(thinned)
-	return thinned
 }
 
 func (r *Resolver) selectServicesByRank(rank spec.ServiceRank) []int {

@@ -54,7 +54,7 @@ func resolveFault(t *testing.T, selector string) (*Resolver, model.Fault, error)
 		t.Fatal(err)
 	}
 	resolver := NewResolver(&source.Fleet)
-	faults, err := resolver.ResolveFaults(&scenarios[0], &spec.Change{Services: spec.ServiceSet{Names: []string{"api"}}})
+	faults, err := resolver.ResolveFaults(&scenarios[0], &spec.Change{Services: spec.ServiceSet{Names: []string{"api"}}}, nil)
 	if err != nil {
 		return nil, model.Fault{}, err
 	}
@@ -112,7 +112,7 @@ func TestReplicatesVaryFaultsWithinLimits(t *testing.T) {
 	}
 	run := model.RunSpec{Faults: slices.Clone(original)}
 	for replicate := 1; replicate <= 2*len(variations); replicate++ {
-		faults := DeriveReplicate(run, replicate, true).Faults
+		faults := DeriveReplicate(run, replicate, true, 6*spec.Hour).Faults
 		surge, outage := faults[0], faults[1]
 		if surge.At == original[0].At || surge.At < 0 || outage.At-surge.At != spec.Hour {
 			t.Errorf("replicate %d starts the faults at %s and %s, expected one shift within the window", replicate, surge.At, outage.At)
@@ -121,9 +121,24 @@ func TestReplicatesVaryFaultsWithinLimits(t *testing.T) {
 			t.Errorf("replicate %d has faults %+v", replicate, faults)
 		}
 	}
-	for _, exact := range []model.RunSpec{DeriveReplicate(run, 0, true), DeriveReplicate(run, 1, false)} {
+	for _, exact := range []model.RunSpec{DeriveReplicate(run, 0, true, 6*spec.Hour), DeriveReplicate(run, 1, false, 6*spec.Hour)} {
 		if !reflect.DeepEqual(exact.Faults, original) {
 			t.Errorf("replicate %d has faults %+v, expected %+v", exact.Replicate, exact.Faults, original)
+		}
+	}
+}
+
+func TestReplicatesMoveFaultsWithThePushAndWithinTheRecording(t *testing.T) {
+	for _, services := range []spec.ServiceSet{{Group: spec.GroupAll}, {Names: []string{"api"}}} {
+		run := model.RunSpec{Change: &spec.Change{Services: services}, Mode: spec.ModeStaged, Faults: []model.Fault{{At: 20 * spec.Minute}}}
+		for _, window := range []spec.Duration{spec.Hour, 6 * spec.Hour} {
+			for replicate := 1; replicate <= len(variations); replicate++ {
+				derived := DeriveReplicate(run, replicate, true, window)
+				offset := derived.Faults[0].At - derived.PushDelay - run.Faults[0].At
+				if derived.PushDelay <= 0 || derived.PushDelay > window/6 || max(offset, -offset) > window/36 || (derived.ExtraCPU != 0) != services.IsAll() {
+					t.Errorf("services %v, window %s: replicate is %+v", services, window, derived)
+				}
+			}
 		}
 	}
 }

@@ -164,7 +164,7 @@ func (s *Server) buildRehearsal(ctx context.Context, request api.RehearsalReques
 		if _, isBuiltIn := getBuiltInScenarios().findDigest(selected.Digest); isBuiltIn {
 			continue
 		}
-		if _, err := getResolver().ResolveFaults(&selected.definition, request.Change); err != nil {
+		if _, err := getResolver().ResolveFaults(&selected.definition, request.Change, nil); err != nil {
 			return record, err
 		}
 		stored.CustomScenarios[selected.Digest] = storedScenario{Definition: selected.JSON, IsRelative: selected.IsRelative}

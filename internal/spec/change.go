@@ -8,7 +8,11 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-const maxStageCount = 100
+const (
+	maxStageCount = 100
+	// maxNarrowServiceCount is the largest count of services that a narrow change names.
+	maxNarrowServiceCount = 10
+)
 
 // Change is a configuration change and its rollout plan.
 type Change struct {
@@ -84,6 +88,11 @@ func (c *Change) GetStages() []Stage {
 		{Budget{Fraction: One / 10}, 10 * Minute},
 		{Budget{Fraction: One / 4}, 10 * Minute},
 	}
+}
+
+// IsBroad reports whether the change targets so many services that some of them are at a threshold by chance.
+func (c *Change) IsBroad() bool {
+	return c.Services.IsAll() || len(c.Services.Names) > maxNarrowServiceCount
 }
 
 // TargetsService reports whether the change applies to the service.

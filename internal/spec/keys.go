@@ -23,6 +23,8 @@ type Key struct {
 	set      func(config *Config, text string) error
 	get      func(config *Config) string
 	reformat func(text string) (string, error)
+	// compare returns the relative difference of two values in tenths, truncated. Unequal choices differ by 1.
+	compare  func(before, after *Config) int
 	multiply func(config *Config, factor Ratio) error // nil unless the key is numeric
 }
 
@@ -133,9 +135,15 @@ func (k *Key) normalizeValue(text string) (Value, error) {
 	return Value(canonical), nil
 }
 
-func bindKey[T any](key Key, typeName string, field func(*Config) *T, parse func(string) (T, error)) Key {
+func bindKey[T comparable](key Key, typeName string, field func(*Config) *T, parse func(string) (T, error)) Key {
 	key.Type = typeName
 	key.get = func(config *Config) string { return fmt.Sprint(*field(config)) }
+	key.compare = func(before, after *Config) int {
+		if *field(before) == *field(after) {
+			return 0
+		}
+		return 1
+	}
 	key.reformat = func(text string) (string, error) {
 		value, err := parse(text)
 		return fmt.Sprint(value), err
@@ -149,6 +157,9 @@ func bindKey[T any](key Key, typeName string, field func(*Config) *T, parse func
 
 func bindNumericKey[T ~int | ~int64](key Key, typeName string, field func(*Config) *T, parse func(string) (T, error)) Key {
 	key = bindKey(key, typeName, field, parse)
+	key.compare = func(before, after *Config) int {
+		return int(10 * (*field(after) - *field(before)) / max(*field(before), *field(after), 1))
+	}
 	key.multiply = func(config *Config, factor Ratio) error {
 		if *field(config) == 0 || factor == One {
 			return nil

@@ -4,8 +4,6 @@ import "github.com/kobaltline/twin/internal/spec"
 
 // See journal/verdict-background.md for the choice of these values.
 const (
-	// maxNarrowServiceCount is the largest count of services that a narrow change names.
-	maxNarrowServiceCount = 10
 	// referenceFactor is how far an effect may exceed that of a harmless reference. It covers an
 	// outage that the reference run splits over two spans.
 	referenceFactor = 2
@@ -13,18 +11,13 @@ const (
 	extrapolationFactor = 3
 )
 
-// IsBroad reports whether a change targets so many services that some of them are at a threshold by chance.
-func IsBroad(change *spec.Change) bool {
-	return change.Services.IsAll() || len(change.Services.Names) > maxNarrowServiceCount
-}
-
 // ListPlacebos returns changes that are too small to be harmful, to be compared with the same
 // control as change. A narrow change has 1% more CPU in every service, in replicate 0. A broad one has
 // 3% more and 3% less, because no extrapolation finds the services that have a threshold in between.
 // It has them in every replicate, because each has other services at a threshold.
 func ListPlacebos(change *spec.Change, replicate int) (placebos []*spec.Change) {
 	var percentages []spec.Ratio
-	if IsBroad(change) {
+	if change.IsBroad() {
 		percentages = []spec.Ratio{103, 97}
 	} else if replicate == 0 {
 		percentages = []spec.Ratio{101}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/spec"
 )
 
@@ -13,6 +14,15 @@ func newSpikes(firstService int, severities ...spec.Ratio) (measurements []Measu
 		measurements = append(measurements, Measurement{Check: CheckErrorSpike, Service: firstService + index, Candidate: 10 * severity, Limit: 10})
 	}
 	return measurements
+}
+
+// isolateServices puts the given services into effect group 1, and the others into group 0.
+func isolateServices(serviceCount int, services ...int) func() model.EffectGroups {
+	groups := model.EffectGroups{GroupByService: make([]int, serviceCount), Sizes: []int{serviceCount - len(services), len(services)}}
+	for _, service := range services {
+		groups.GroupByService[service] = 1
+	}
+	return func() model.EffectGroups { return groups }
 }
 
 func listViolatingServices(comparison *Comparison) (services []int) {
@@ -43,7 +53,7 @@ func TestViolationsOfABroadChangeMustStandOutFromTheReference(t *testing.T) {
 		{"reference within its margin", newSpikes(0, 2), newSpikes(9, 1), []int{0}},
 		{"another check", newSpikes(0, 2), []Measurement{{Check: CheckChurn, Service: 9, Candidate: 90, Limit: 10}}, []int{0}},
 	} {
-		comparison := Comparison{Measurements: test.measurements, isBroad: true}
+		comparison := Comparison{Measurements: test.measurements, isBroad: true, getGroups: isolateServices(10)}
 		comparison.AllowPushCost(test.reference)
 		if actual := listViolatingServices(&comparison); !slices.Equal(actual, test.expected) {
 			t.Errorf("%s: services %v violate, expected %v", test.name, actual, test.expected)
@@ -52,10 +62,20 @@ func TestViolationsOfABroadChangeMustStandOutFromTheReference(t *testing.T) {
 }
 
 func TestPlaceboExcusesOnlyErrorsAtAboutTheSameTime(t *testing.T) {
-	comparison := Comparison{Measurements: newSpikes(0, 2, 2), isBroad: true, isContended: map[int]bool{0: true, 1: true}}
+	comparison := Comparison{Measurements: newSpikes(0, 2, 2), isBroad: true, getGroups: isolateServices(10), isContended: map[int]bool{0: true, 1: true}}
 	comparison.Measurements[0].Span, comparison.Measurements[1].Span = maxPlaceboSpanDistance, maxPlaceboSpanDistance+1
 	comparison.AllowSensitivity(newSpikes(9, 50))
 	if actual := listViolatingServices(&comparison); !slices.Equal(actual, []int{1}) {
 		t.Errorf("services %v violate, expected only 1", actual)
+	}
+}
+
+func TestBackgroundExcusesOnlyItsOwnEffectGroup(t *testing.T) {
+	for referenceService, expected := range map[int][]int{8: {0}, 9: {1}} {
+		comparison := Comparison{Measurements: newSpikes(0, 2, 2), isBroad: true, getGroups: isolateServices(10, 1, 8)}
+		comparison.AllowPushCost(newSpikes(referenceService, 9))
+		if actual := listViolatingServices(&comparison); !slices.Equal(actual, expected) {
+			t.Errorf("reference violation in service %d: services %v violate, expected %v", referenceService, actual, expected)
+		}
 	}
 }

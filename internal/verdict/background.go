@@ -15,23 +15,34 @@ const (
 	anyDistance            = math.MaxInt
 )
 
-// background summarizes the violations of one check in a harmless reference.
+type backgroundKey struct {
+	check Check
+	group int
+}
+
+func (c *Comparison) getBackgroundKey(measurement *Measurement) backgroundKey {
+	group, _ := c.getGroup(measurement.Service)
+	return backgroundKey{measurement.Check, group}
+}
+
+// background summarizes a harmless reference's violations of one check in one effect group.
 type background struct {
 	count             int
 	maxSeverityBySpan []spec.Ratio
 }
 
-func summarizeBackgrounds(reference []Measurement) map[Check]background {
-	backgrounds := map[Check]background{}
+func (c *Comparison) summarizeBackgrounds(reference []Measurement) map[backgroundKey]background {
+	backgrounds := map[backgroundKey]background{}
 	for _, measurement := range reference {
 		if severity := measurement.getRawSeverity(); severity > spec.One {
-			current := backgrounds[measurement.Check]
+			key := c.getBackgroundKey(&measurement)
+			current := backgrounds[key]
 			for len(current.maxSeverityBySpan) <= measurement.Span {
 				current.maxSeverityBySpan = append(current.maxSeverityBySpan, 0)
 			}
 			current.maxSeverityBySpan[measurement.Span] = max(current.maxSeverityBySpan[measurement.Span], severity)
 			current.count++
-			backgrounds[measurement.Check] = current
+			backgrounds[key] = current
 		}
 	}
 	return backgrounds
@@ -49,20 +60,21 @@ func (b background) hasComparable(violation *Measurement, maxSpanDistance int) b
 }
 
 // allowBackground dismisses the eligible violations that do not stand out, by count or by severity,
-// from those of the same check in a harmless reference, whichever services have them there. Both
-// sides grow with the fleet, so the rate of false nominations does not.
+// from those of the same check and effect group in a harmless reference, whichever services have them
+// there. Both sides grow with the fleet, so the rate of false nominations does not.
 func (c *Comparison) allowBackground(reference []Measurement, maxSpanDistance int, isEligible func(*Measurement) bool) {
 	var violations []*Measurement
-	counts, backgrounds := map[Check]int{}, summarizeBackgrounds(reference)
+	counts, backgrounds := map[backgroundKey]int{}, c.summarizeBackgrounds(reference)
 	for index := range c.Measurements {
 		if measurement := &c.Measurements[index]; measurement.IsViolated() && isEligible(measurement) {
 			violations = append(violations, measurement)
-			counts[measurement.Check]++
+			counts[c.getBackgroundKey(measurement)]++
 		}
 	}
 	for _, violation := range violations {
-		current := backgrounds[violation.Check]
-		if counts[violation.Check] <= backgroundCountFactor*current.count && current.hasComparable(violation, maxSpanDistance) {
+		key := c.getBackgroundKey(violation)
+		current := backgrounds[key]
+		if counts[key] <= backgroundCountFactor*current.count && current.hasComparable(violation, maxSpanDistance) {
 			violation.raiseLimit(violation.Candidate - violation.Limit)
 		}
 	}

@@ -29,6 +29,9 @@ type Measurement struct {
 	Span int `json:"span,omitempty"`
 	// IsPooled marks a violation that one of any other service, also pooled, can confirm.
 	IsPooled bool `json:"pooled,omitempty"`
+	// IsInLargeGroup marks a violation of one among so many equally changed services that chance
+	// makes some of them severe several times in a row.
+	IsInLargeGroup bool `json:"large_group,omitempty"`
 }
 
 // IsViolated reports whether the candidate exceeds the margin.

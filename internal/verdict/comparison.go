@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/spec"
 )
 
@@ -13,7 +15,9 @@ type Comparison struct {
 	// Measurements lists, in service order, the checks in which the candidate is worse.
 	Measurements []Measurement
 
-	isBroad bool
+	isBroad   bool
+	calls     []snapshot.Call
+	getGroups func() model.EffectGroups
 	// isContended holds the services whose results depend on the order of requests at the control plane.
 	isContended map[int]bool
 	// controlErrors sums the control's error rates of the services that differ.
@@ -23,7 +27,7 @@ type Comparison struct {
 // CompareRuns compares two runs and applies the allowance for contention. It decodes only the
 // services whose records differ.
 func (j *Judge) CompareRuns(control, candidate *sim.Result) *Comparison {
-	comparison := &Comparison{isBroad: IsBroad(j.change), isContended: map[int]bool{}}
+	comparison := &Comparison{isBroad: j.change.IsBroad(), calls: j.prepared.Snapshot.Calls, getGroups: j.getGroups, isContended: map[int]bool{}}
 	var improvements []Measurement
 	for service := range j.prepared.Snapshot.Services {
 		controlRecords, candidateRecords := getRecords(control, service), getRecords(candidate, service)
@@ -45,8 +49,18 @@ func (j *Judge) CompareRuns(control, candidate *sim.Result) *Comparison {
 		pair.control, pair.candidate, pair.raisedMinHosts = pair.candidate, pair.control, 0
 		improvements = pair.appendExcesses(improvements, service)
 	}
-	comparison.allowContention(improvements, j.prepared.Snapshot.Calls, j.isNamed)
+	comparison.allowContention(improvements, j.isNamed)
 	return comparison
+}
+
+// getGroup returns the effect group of a service and its size. Only a broad change has groups.
+func (c *Comparison) getGroup(service int) (group, size int) {
+	if !c.isBroad || service == NoService {
+		return 0, 0
+	}
+	groups := c.getGroups()
+	group = groups.GroupByService[service]
+	return group, groups.Sizes[group]
 }
 
 // HasViolation reports whether a measurement exceeds its limit.
@@ -54,22 +68,15 @@ func (c *Comparison) HasViolation() bool {
 	return slices.ContainsFunc(c.Measurements, func(m Measurement) bool { return m.IsViolated() })
 }
 
-// ListViolations returns the measurements that exceed their limits. It marks those of
-// failed_requests as pooled if together they more than double the control's errors. Replicates pick
-// different hosts for a fault, so harm of that size must count even if its victims change.
+// ListViolations returns the measurements that exceed their limits.
 func (c *Comparison) ListViolations() (violations []Measurement) {
-	var excess spec.Ratio
 	for _, measurement := range c.Measurements {
-		if !measurement.IsViolated() {
-			continue
-		}
-		violations = append(violations, measurement)
-		if measurement.Check == CheckFailedRequests {
-			excess += measurement.Candidate - measurement.Control
+		if measurement.IsViolated() {
+			_, groupSize := c.getGroup(measurement.Service)
+			measurement.IsInLargeGroup = groupSize > maxSmallGroupSize
+			violations = append(violations, measurement)
 		}
 	}
-	for index := range violations {
-		violations[index].IsPooled = violations[index].Check == CheckFailedRequests && excess > c.controlErrors
-	}
+	c.markPooled(violations)
 	return violations
 }

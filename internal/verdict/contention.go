@@ -16,19 +16,19 @@ func isStarved(report *model.ServiceReport) bool {
 // their requests, which makes as many of them better as worse. So the improvements, which are the
 // measurements with control and candidate exchanged, are a sample of what chance does to them.
 // A service for which isNamed is true is on neither side.
-func (c *Comparison) allowContention(improvements []Measurement, calls []snapshot.Call, isNamed func(int) bool) {
+func (c *Comparison) allowContention(improvements []Measurement, isNamed func(int) bool) {
 	if len(c.isContended) == 0 || !c.HasViolation() {
 		return
 	}
-	c.markInheritingCallers(c.Measurements, calls)
-	c.markInheritingCallers(improvements, calls)
+	c.markInheritingCallers(c.Measurements)
+	c.markInheritingCallers(improvements)
 	isEligible := func(m *Measurement) bool { return c.isContended[m.Service] && !isNamed(m.Service) }
 	c.allowBackground(slices.DeleteFunc(improvements, func(m Measurement) bool { return !isEligible(&m) }), anyDistance, isEligible)
 }
 
 // markInheritingCallers extends isContended along hard calls between services that both have an
 // excess of errors in measurements.
-func (c *Comparison) markInheritingCallers(measurements []Measurement, calls []snapshot.Call) {
+func (c *Comparison) markInheritingCallers(measurements []Measurement) {
 	hasErrors := map[int]bool{}
 	var pending []int
 	for _, measurement := range measurements {
@@ -39,7 +39,7 @@ func (c *Comparison) markInheritingCallers(measurements []Measurement, calls []s
 		}
 	}
 	callers := map[int][]int{}
-	for _, call := range calls {
+	for _, call := range c.calls {
 		if call.Kind == snapshot.CallHard && hasErrors[call.Callee] && hasErrors[call.Caller] {
 			callers[call.Callee] = append(callers[call.Callee], call.Caller)
 		}

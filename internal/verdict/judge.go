@@ -3,6 +3,7 @@ package verdict
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
@@ -20,14 +21,18 @@ const (
 
 // Judge compares runs of one change on one snapshot with their controls.
 type Judge struct {
-	prepared *model.Prepared
-	change   *spec.Change
-	margins  spec.Margins
+	prepared  *model.Prepared
+	change    *spec.Change
+	margins   spec.Margins
+	getGroups func() model.EffectGroups
 }
 
 // NewJudge returns the judge of a change that is valid for the prepared snapshot.
 func NewJudge(prepared *model.Prepared, change *spec.Change) *Judge {
-	return &Judge{prepared: prepared, change: change, margins: prepared.Snapshot.Config.GetMargins()}
+	return &Judge{
+		prepared: prepared, change: change, margins: prepared.Snapshot.Config.GetMargins(),
+		getGroups: sync.OnceValue(func() model.EffectGroups { return prepared.GroupByEffect(change) }),
+	}
 }
 
 func getRecords(result *sim.Result, service int) sim.RecordLog {
@@ -39,7 +44,7 @@ func (j *Judge) isChanged(service int) bool {
 }
 
 // isNamed reports whether the change is narrow and lists the service.
-func (j *Judge) isNamed(service int) bool { return !IsBroad(j.change) && j.isChanged(service) }
+func (j *Judge) isNamed(service int) bool { return !j.change.IsBroad() && j.isChanged(service) }
 
 func (j *Judge) getServiceName(service int) string {
 	if service == NoService {
@@ -53,16 +58,8 @@ func (j *Judge) findRaisedMinHosts(service int) int {
 	if !j.isChanged(service) {
 		return 0
 	}
-	fleet, name, inferred := j.prepared.Snapshot, j.getServiceName(service), j.prepared.GetInferred(service)
-	var edits []spec.Edit
-	for _, pending := range fleet.PendingChanges {
-		if pending.TargetsService(name) {
-			edits = append(edits, pending.Edit)
-		}
-	}
-	before, errBefore := fleet.Config.Resolve(name, inferred, edits...)
-	after, errAfter := fleet.Config.Resolve(name, inferred, append(edits, j.change.Edit)...)
-	if errBefore != nil || errAfter != nil || after.Autoscaler.MinHosts <= before.Autoscaler.MinHosts {
+	before, after, err := j.prepared.ResolveEdit(service, j.change.Edit)
+	if err != nil || after.Autoscaler.MinHosts <= before.Autoscaler.MinHosts {
 		return 0
 	}
 	return after.Autoscaler.MinHosts

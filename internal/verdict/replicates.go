@@ -18,6 +18,8 @@ const (
 	dismissalScore    = -2
 	// A violation is severe if its Measurement.GetSeverity exceeds severeThreshold.
 	severeThreshold = 5 * spec.One
+	// In an effect group of more than maxSmallGroupSize services, one service's violation never scores as severe.
+	maxSmallGroupSize = 1000
 )
 
 // Subject identifies a measurement across runs.
@@ -50,8 +52,8 @@ type SequentialTest struct {
 	// ReplicateCount counts the calls of AddReplicate, and NominatedCount the violations of replicate 0.
 	ReplicateCount, NominatedCount int
 
-	open      []nomination
-	confirmed []Measurement
+	open                 []nomination
+	nominated, confirmed []Measurement
 }
 
 // AddReplicate takes the violations of the next pair of runs, before and after the placebos' allowance.
@@ -59,7 +61,7 @@ type SequentialTest struct {
 func (t *SequentialTest) AddReplicate(beforePlacebo, violations []Measurement) (isDone bool) {
 	scored := scoreViolations(violations)
 	if t.ReplicateCount == 0 {
-		t.NominatedCount = len(violations)
+		t.nominated, t.NominatedCount = violations, len(violations)
 		for _, current := range scored {
 			t.open = append(t.open, nomination{Measurement: current.Measurement, subject: current.subject})
 		}
@@ -82,13 +84,23 @@ func (t *SequentialTest) AddReplicate(beforePlacebo, violations []Measurement) (
 		}
 	}
 	t.open = stillOpen
-	for _, current := range t.open {
-		// Once one violation blocks, milder ones that recurred as consistently are listed with it.
-		if isConfirmed && current.score >= min(confirmationScore, violatedScore*t.ReplicateCount) && (current.subject != pooledSubject || len(t.confirmed) == 0) {
-			t.confirmed = append(t.confirmed, current.Measurement)
-		}
+	if isConfirmed {
+		t.collectConfirmed()
 	}
 	return isConfirmed || len(t.open) == 0
+}
+
+// collectConfirmed lists the violation that blocks, with milder ones that recurred as consistently.
+func (t *SequentialTest) collectConfirmed() {
+	scores := indexScores(t.open)
+	hasRecurred := func(subject Subject) bool {
+		return scores[subject] >= min(confirmationScore, violatedScore*t.ReplicateCount)
+	}
+	for _, violation := range t.nominated {
+		if hasRecurred(violation.GetSubject()) || violation.IsPooled && hasRecurred(pooledSubject) {
+			t.confirmed = append(t.confirmed, violation)
+		}
+	}
 }
 
 // scoreViolations returns each violated subject with its score in one replicate. The pooled subject
@@ -96,7 +108,7 @@ func (t *SequentialTest) AddReplicate(beforePlacebo, violations []Measurement) (
 func scoreViolations(violations []Measurement) (scored []nomination) {
 	addScore := func(subject Subject, violation Measurement) {
 		score := violatedScore
-		if violation.GetSeverity() > severeThreshold {
+		if violation.GetSeverity() > severeThreshold && (!violation.IsInLargeGroup || subject.service == NoService) {
 			score = severeScore
 		}
 		scored = append(scored, nomination{violation, subject, score})

@@ -3,6 +3,7 @@ package verdict
 import (
 	"testing"
 
+	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/spec"
 )
 
@@ -64,5 +65,32 @@ func TestPlaceboDismissesAViolationInAnyReplicate(t *testing.T) {
 	}
 	if isDone := explained.AddReplicate(violations, nil); !isDone || len(explained.ListConfirmed()) > 0 {
 		t.Errorf("isDone is %t and %+v are confirmed, expected a dismissal", isDone, explained.ListConfirmed())
+	}
+}
+
+func TestChangingVictimsConfirmIfEnoughOfThemAreOrigins(t *testing.T) {
+	for kind, expectedCount := range map[snapshot.CallKind]int{snapshot.CallSoft: minPooledOriginCount, snapshot.CallHard: 0} {
+		var test SequentialTest
+		for isDone := false; !isDone; {
+			first := 10 * test.ReplicateCount
+			comparison := Comparison{Measurements: newSpikes(first, 9, 2, 2, 2, 2), calls: []snapshot.Call{{Caller: first + 1, Callee: first, Kind: kind}}}
+			isDone = test.AddReplicate(nil, comparison.ListViolations())
+		}
+		if confirmed := test.ListConfirmed(); len(confirmed) != expectedCount {
+			t.Errorf("%v call between two victims: confirmed %+v, expected %d violations", kind, confirmed, expectedCount)
+		}
+	}
+}
+
+func TestSevereViolationNeedsMoreReplicatesInALargeGroup(t *testing.T) {
+	for service, expectedCount := range map[int]int{0: 6, 1: 3} {
+		var test SequentialTest
+		comparison := Comparison{Measurements: newSpikes(service, 9), isBroad: true, getGroups: isolateServices(2*maxSmallGroupSize, 1)}
+		for isDone := false; !isDone; {
+			isDone = test.AddReplicate(nil, comparison.ListViolations())
+		}
+		if test.ReplicateCount != expectedCount || len(test.ListConfirmed()) != 1 {
+			t.Errorf("service %d: confirmed %+v after %d replicates, expected one after %d", service, test.ListConfirmed(), test.ReplicateCount, expectedCount)
+		}
 	}
 }
