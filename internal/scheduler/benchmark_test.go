@@ -84,6 +84,45 @@ func BenchmarkBurst(b *testing.B) {
 	}
 }
 
+// BenchmarkBurstOnLargeFleet has the costs of 400,000 hosts: a fifth of the scenarios are long, and in
+// those a tenth of the differential runs diverge.
+func BenchmarkBurstOnLargeFleet(b *testing.B) {
+	for _, workerCount := range []int{60, 180, 900} {
+		b.Run(fmt.Sprint(workerCount), func(b *testing.B) {
+			reportWaits(b, 10, func(seed int) *simulation { return simulateBurstOnLargeFleet(b, seed, workerCount) })
+		})
+	}
+}
+
+func simulateBurstOnLargeFleet(b *testing.B, seed, workerCount int) *simulation {
+	s := newSimulation(b, workerCount, 1)
+	for index, w := range s.workers {
+		w.loadSeconds = 7 * drawSkewFactor(fmt.Sprint(seed, index), 0.2)
+	}
+	s.getCosts = func(identity *twinv1.TaskIdentity) (control, candidate float64) {
+		isLong := xxhash.Sum64String(identity.GetScenarioDigest())%5 == 0
+		if control = 2 * drawSkewFactor(fmt.Sprint(seed, identity.GetScenarioDigest()), 0.2); isLong {
+			control *= 4
+		}
+		if strings.HasPrefix(identity.GetChangeDigest(), "fleet-wide") || isLong && xxhash.Sum64String(fmt.Sprint(seed, identity.GetId()))%10 == 0 {
+			return control, control * 0.8
+		}
+		return control, control * 0.05
+	}
+	s.scheduler.Prewarm(s.now, testSnapshotID, 10*testHostCount, listScenarios(50))
+	for index := range 20 {
+		s.mustSubmit(fmt.Sprint(index), "alice", 50, func(r *Rehearsal) {
+			// Further fleet-wide changes stand for the replicates, which the simulation lacks.
+			if r.HostCount, r.IsFleetWide = 10*testHostCount, index%3 == 0; r.IsFleetWide {
+				r.ChangeDigest = "fleet-wide-" + r.ID
+			}
+		})
+		s.advance(250 * time.Millisecond)
+	}
+	s.drainQueue()
+	return s
+}
+
 func BenchmarkBurstAfterLeaderChange(b *testing.B) {
 	reportWaits(b, 5, func(seed int) *simulation {
 		s := newSkewedSimulation(b, seed, 32, 4)

@@ -61,13 +61,28 @@ func (p *placement) fillSpareSlots() {
 	}
 }
 
+// shouldAwaitOtherHolder reports whether t had better take the next free core of any holder than w's spare slot.
+// Some differential runs of a long control are long too, and two of them must not share a core.
+func (t *task) shouldAwaitOtherHolder(w *worker) bool {
+	if t.cost.control.value < minHolderCount*secondsPerHolder || t.group.countResponsiveHolders() < minHolderCount {
+		return false
+	}
+	siblingCount := 0
+	for _, a := range w.attempts {
+		if a.task.group == t.group && a.slot == coreSlot {
+			siblingCount++
+		}
+	}
+	return siblingCount >= w.countCores()
+}
+
 // findSpareSlot returns a worker for t, or nil. cursors holds, per snapshot, the index of the
 // first worker that the calls of this step have not passed.
 func (p *placement) findSpareSlot(t *task, cursors map[*snapshotAffinity]int) *worker {
 	hasSpareSlot := func(w *worker) bool { return w.usedSlots[spareSlot] == 0 && w.takesTasks() && !w.speed.isSlow }
 	if t.hasAffinity() {
 		for _, held := range t.group.holdings {
-			if held.isReady && hasSpareSlot(held.worker) {
+			if held.isReady && hasSpareSlot(held.worker) && !t.shouldAwaitOtherHolder(held.worker) {
 				return held.worker
 			}
 		}
