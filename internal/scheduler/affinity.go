@@ -23,10 +23,11 @@ type snapshotAffinity struct {
 // affinityGroup is the tasks of one snapshot and scenario. They share a control
 // run, which a worker computes during its first task of the group.
 type affinityGroup struct {
-	snapshot  *snapshotAffinity
-	hash      uint64
-	holdings  []*holding
-	lastStart time.Time
+	snapshot    *snapshotAffinity
+	hash        uint64
+	holdings    []*holding
+	lastStart   time.Time
+	queuedCount int
 	// fullIn is the last placement that found no spare slot for the group.
 	fullIn *placement
 	// prewarm is the task that computes only the control run, or nil.

@@ -161,7 +161,7 @@ func (p *placement) answerDemands(a *attempt, isSelected func(*demand) bool) {
 func (p *placement) placeDemand(t *task, d *demand) *worker {
 	target := p.scheduler.findRunHolder(t, d)
 	if target == nil {
-		if d.GetSpeculative() && len(p.free)*reserveDivisor <= len(p.scheduler.sessions) {
+		if d.GetSpeculative() && len(p.free)*reserveDivisor <= p.scheduler.activeWorkerCount {
 			return nil
 		}
 		if target = p.selectIdleCore(t, d.GetFailedAddress()); target == nil {

@@ -45,6 +45,7 @@ func (f *flow) enqueueTask(t *task) {
 	index := sort.Search(len(f.queue), func(index int) bool { return f.queue[index].startBy.After(t.startBy) })
 	f.queue = slices.Insert(f.queue, index, t)
 	t.isQueued = true
+	t.group.queuedCount++
 }
 
 // dequeueTask shifts the tasks before t, because tasks leave near the head of a long queue.
@@ -53,6 +54,7 @@ func (f *flow) dequeueTask(t *task) {
 		copy(f.queue[1:], f.queue[:slices.Index(f.queue, t)])
 		f.queue[0] = nil
 		f.queue, t.isQueued = f.queue[1:], false
+		t.group.queuedCount--
 	}
 }
 

@@ -20,19 +20,15 @@ func (s *Scheduler) replicateControlRuns(now time.Time) {
 	}
 }
 
-// replicateLongControlRuns gives idle cores the long control runs for which several tasks wait. In such a
-// scenario some differential runs take nearly as long, and the loss of an only holder would double the wait.
-func (p *placement) replicateLongControlRuns() {
-	waitingCounts := map[*affinityGroup]int{}
-	for _, deferred := range p.deferred {
-		waitingCounts[deferred.task.group]++
-	}
+// replicateLongControlRuns gives free cores the long control runs for which several tasks wait, up to holderLimit
+// each. In such a scenario some differential runs take nearly as long, and the loss of an only holder would double the wait.
+func (p *placement) replicateLongControlRuns(holderLimit int) {
 	for _, original := range p.scheduler.prewarmTasks {
 		if len(original.attempts) == 0 || len(p.free) == 0 {
 			continue
 		}
 		seconds := max(original.cost.control.value, p.now.Sub(original.attempts[0].startedAt).Seconds())
-		if original.group.countResponsiveHolders() < min(1+int(seconds/secondsPerHolder), maxHolderCount, waitingCounts[original.group]) {
+		if original.group.countResponsiveHolders() < min(1+int(seconds/secondsPerHolder), maxHolderCount, holderLimit, original.group.queuedCount) {
 			p.scheduler.startReplica(p.now, original)
 		}
 	}

@@ -95,6 +95,8 @@ type Scheduler struct {
 	// workers includes recently disconnected ones, and is sorted by address.
 	workers  []*worker
 	sessions map[SessionID]*worker
+	// activeWorkerCount is the number of workers that took tasks at the last tick.
+	activeWorkerCount int
 	// mesh is nil after a membership change, until it is needed.
 	mesh *swarm.Mesh
 	// retiredCPUSeconds is the CPU time of worker processes that are not in workers.
@@ -135,6 +137,8 @@ func (s *Scheduler) Step(now time.Time) Output {
 		pass := s.newPlacement(now, s.isWorthAssigning)
 		pass.duplicateStragglers(func(w *worker) bool { return w.probe.isOverdue })
 		pass.unblockAttempts()
+		// Long control runs are on the critical path, so their share of the workers precedes the queued tasks.
+		pass.replicateLongControlRuns(s.activeWorkerCount / max(1, len(s.prewarmTasks)))
 		pass.placeQueuedTasks()
 		pass.fillSpareSlots()
 		if isTick {
@@ -142,7 +146,7 @@ func (s *Scheduler) Step(now time.Time) Output {
 		}
 		pass.grantDemands()
 		if isTick {
-			pass.replicateLongControlRuns()
+			pass.replicateLongControlRuns(maxHolderCount)
 		}
 		s.sendAssignments(pass.started)
 	} else if len(s.demanding) > 0 {

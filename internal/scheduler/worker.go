@@ -206,6 +206,7 @@ func (s *Scheduler) selectStandbyWorkers() {
 	// The totals cover the machine's active workers so far. A slow one keeps its memory, but not its cores.
 	var coreCount, responsiveCoreCount int
 	var memoryBytes uint64
+	s.activeWorkerCount = 0
 	for index, w := range s.workers {
 		if index > 0 && !swarm.IsSameMachine(w.address, s.workers[index-1].address) {
 			coreCount, responsiveCoreCount, memoryBytes = 0, 0, 0
@@ -216,6 +217,7 @@ func (s *Scheduler) selectStandbyWorkers() {
 		if !w.takesTasks() {
 			continue
 		}
+		s.activeWorkerCount++
 		coreCount, memoryBytes = coreCount+w.countCores(), memoryBytes+w.heartbeat.GetMemoryLimitBytes()
 		// An overloaded machine delays probes, and must not get more active workers for that.
 		if !w.speed.isSlow || w.probe.isOverdue {
