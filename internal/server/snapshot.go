@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -68,7 +69,22 @@ func (s *Server) createSnapshot(r *http.Request) (api.Snapshot, error) {
 	if err != nil {
 		return api.Snapshot{}, err
 	}
+	if err := s.verifyTelemetry(r.Context(), request.ID); err != nil {
+		return api.Snapshot{}, err
+	}
 	return s.storeSnapshot(r.Context(), request.ID, getCaller(r).Name)
+}
+
+// verifyTelemetry checks once what would otherwise cost every worker as much.
+func (s *Server) verifyTelemetry(ctx context.Context, id string) error {
+	topology, err := s.topologies.getTopology(ctx, id)
+	if err == nil {
+		err = topology.VerifyTelemetry(ctx)
+	}
+	if errors.Is(err, snapshot.ErrInvalidTelemetry) {
+		return api.Errorf(api.CodeInvalidInput, "snapshot %s is invalid: %v", id, err)
+	}
+	return err
 }
 
 // storeSnapshot validates the snapshot whose chunks are in the chunk store,

@@ -1,8 +1,11 @@
 package server
 
 import (
+	"bytes"
 	"net/http"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,6 +56,29 @@ func TestInvalidSnapshotsAreRefused(t *testing.T) {
 	put.body = "no manifest"
 	c.sendRequest(put)
 	c.requireCode(c.sendRequest(create).Error, api.CodeInvalidInput)
+}
+
+func TestTelemetryThatIsMalformedOrContradictsItsSummariesIsRefused(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	source := snapshottest.New(t, snapshottest.Fleet{Services: []snapshottest.Service{{
+		Name: "checkout", HostCount: 64, Failures: []snapshot.Failure{{Slot: 3, FirstSample: 12, LastSample: 14}},
+		GetCPU: func(slot int, at time.Duration) float64 { return float64(slot+int(at.Minutes())%7) / 100 },
+	}}})
+	testsupport.RequireValue(c.operator.UploadSnapshot(t.Context(), source))
+	chunks, digest := source.Chunks(), source.Manifest.Telemetry[0].BlockChunks[1]
+	manifest, original := chunks[source.ID], chunks[digest]
+	const firstSumOffset = 8 // after the header, the host count and the highest CPU
+	wrongSummary := slices.Clone(original)
+	wrongSummary[firstSumOffset] ^= 1
+	for expected, chunk := range map[string][]byte{`the summaries of service "checkout"`: wrongSummary, "truncated": original[:len(original)/2]} {
+		edited := bytes.ReplaceAll(manifest, []byte(digest), []byte(snapshot.ComputeDigest(chunk)))
+		source.ID = snapshot.ComputeDigest(edited)
+		chunks[source.ID], chunks[snapshot.ComputeDigest(chunk)] = edited, chunk
+		_, err := c.operator.UploadSnapshot(t.Context(), source)
+		if c.requireCode(err, api.CodeInvalidInput); !strings.Contains(err.Error(), expected) {
+			t.Errorf("error %q; expected it to contain %q", err, expected)
+		}
+	}
 }
 
 func TestRetriedDeletionReturnsTheFirstOutcome(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 )
 
 // Chunks of about 500 KB make the cost of a request negligible, and are still forwarded without a
-// noticeable delay at each level of the distribution tree.
+// noticeable delay at each hop between workers.
 var packedRangeLimits = rangeLimits{meanServiceCount: 4096, maxSlotCount: 250_000}
 
 // PackedCPU gives random access to CPU samples in their stored form. A run reads about a twentieth
