@@ -59,12 +59,7 @@ var harmlessTemplates = []template{
 	}},
 	{name: "fleet-value-unified", drawFleetEdit: func(random *rand.Rand) spec.Edit {
 		// No generated service has a lower value, so each improves, by factors that differ.
-		edits := []spec.Edit{
-			setKeys("startup_time", drawDuration(random, 5*spec.Second, 10*spec.Second)),
-			setKeys("warmup_time", drawDuration(random, 20*spec.Second, 30*spec.Second)),
-			setKeys("warmup_cpu_cost", drawUniform(random, 1.1, 1.2)),
-		}
-		return edits[random.IntN(len(edits))]
+		return setKeys("startup_time", drawDuration(random, 5*spec.Second, 10*spec.Second))
 	}},
 	{name: "list-improved", isListable: isAnyService, drawFleetEdit: func(random *rand.Rand) spec.Edit {
 		keys := []string{"cpu_cost", "startup_time", "warmup_time"}

@@ -14,6 +14,7 @@ import (
 type evaluation struct {
 	executor
 	judge *verdict.Judge
+	test  verdict.SequentialTest
 	// candidate describes the candidate run of replicate 0.
 	candidate model.RunSpec
 	source    *spec.Scenario
@@ -44,25 +45,25 @@ func Evaluate(
 	return result, e.stats, nil
 }
 
-// confirmViolations passes replicates to test, starting with first, and returns the violations that block the change.
-func (e *evaluation) confirmViolations(ctx context.Context, test *verdict.SequentialTest, first *Pair) ([]verdict.Measurement, error) {
+// confirmViolations passes replicates to e.test, starting with first, and returns the violations that block the change.
+func (e *evaluation) confirmViolations(ctx context.Context, first *Pair) ([]verdict.Measurement, error) {
 	if len(first.Violations) > 0 {
 		e.prefetchConfirmation(ctx, first.Violations)
-		if err := e.measurePlacebo(ctx, e.candidate, first); err != nil {
+		if err := e.measurePlacebo(ctx, e.candidate, first, &e.test); err != nil {
 			return nil, err
 		}
 	}
 	latest := first
-	for !test.AddReplicate(latest.BeforePlacebo, latest.Violations) && len(latest.budgetViolations) == 0 {
+	for !e.test.AddReplicate(latest.BeforePlacebo, latest.Violations) && len(latest.budgetViolations) == 0 {
 		var err error
-		if latest, err = e.getReplicate(ctx, test.ReplicateCount); err != nil {
+		if latest, err = e.getReplicate(ctx, e.test.ReplicateCount); err != nil {
 			return nil, err
 		}
 	}
 	if len(latest.budgetViolations) > 0 {
 		return latest.budgetViolations, nil
 	}
-	return test.ListConfirmed(), nil
+	return e.test.ListConfirmed(), nil
 }
 
 func (e *evaluation) computeVerdict(ctx context.Context) (verdict.Verdict, error) {
@@ -70,19 +71,18 @@ func (e *evaluation) computeVerdict(ctx context.Context) (verdict.Verdict, error
 	if err != nil {
 		return verdict.Verdict{}, err
 	}
-	var test verdict.SequentialTest
-	confirmed, err := e.confirmViolations(ctx, &test, first)
+	confirmed, err := e.confirmViolations(ctx, first)
 	if err != nil {
 		return verdict.Verdict{}, err
 	}
 	result := e.judge.BuildVerdict(e.source, first.Control, first.Candidate, confirmed)
-	result.Replicates = test.ReplicateCount
+	result.Replicates = e.test.ReplicateCount
 	result.Notes = append(result.Notes, e.describeMissedFaults()...)
-	if len(confirmed) == 0 && test.NominatedCount > 0 {
+	if len(confirmed) == 0 && e.test.NominatedCount > 0 {
 		result.Notes = append(result.Notes, verdict.Note{Code: verdict.NoteUnconfirmed,
-			Message: fmt.Sprintf("the first pair of runs had violations (%d), and further replicates confirmed none", test.NominatedCount)})
+			Message: fmt.Sprintf("the first pair of runs had violations (%d), and further replicates confirmed none", e.test.NominatedCount)})
 	}
-	if count := len(first.BeforePlacebo) - test.NominatedCount; count > 0 {
+	if count := len(first.BeforePlacebo) - e.test.NominatedCount; count > 0 {
 		result.Notes = append(result.Notes, verdict.Note{Code: verdict.NoteControlSaturated,
 			Message: fmt.Sprintf("the control run is at a limit, where a negligible change in CPU cost has an effect comparable to the change's; dismissed violations: %d", count)})
 	}

@@ -33,16 +33,16 @@ type Pair struct {
 // RunPair executes and compares one candidate run and its control, as Evaluate does per replicate.
 func RunPair(ctx context.Context, runner Runner, fleet *Fleet, candidate model.RunSpec, options Options) (*Pair, error) {
 	e := &executor{runner: runner, fleet: fleet, options: options}
-	return e.runReplicate(ctx, candidate)
+	return e.runReplicate(ctx, candidate, &verdict.SequentialTest{})
 }
 
-// runReplicate executes a pair and the placebos that it needs.
-func (e *executor) runReplicate(ctx context.Context, candidate model.RunSpec) (*Pair, error) {
+// runReplicate executes a pair and the placebos that test needs.
+func (e *executor) runReplicate(ctx context.Context, candidate model.RunSpec, test *verdict.SequentialTest) (*Pair, error) {
 	pair, err := e.runPair(ctx, verdict.NewJudge(e.fleet.Prepared, candidate.Change), candidate)
 	if err != nil {
 		return nil, err
 	}
-	return pair, e.measurePlacebo(ctx, candidate, pair)
+	return pair, e.measurePlacebo(ctx, candidate, pair, test)
 }
 
 func (e *executor) runPair(ctx context.Context, judge *verdict.Judge, run model.RunSpec) (*Pair, error) {
@@ -72,10 +72,11 @@ func (e *executor) runPair(ctx context.Context, judge *verdict.Judge, run model.
 	return pair, err
 }
 
-// measurePlacebo removes from pair.Violations what the placebos explain. It runs a placebo only while a violation remains.
-func (e *executor) measurePlacebo(ctx context.Context, run model.RunSpec, pair *Pair) error {
+// measurePlacebo removes from pair.Violations what the placebos explain. It runs a placebo only while
+// a violation remains that affects test.
+func (e *executor) measurePlacebo(ctx context.Context, run model.RunSpec, pair *Pair, test *verdict.SequentialTest) error {
 	for _, placebo := range listPlaceboRuns(run) {
-		if len(pair.Violations) == 0 {
+		if !test.IsAffectedBy(pair.Violations) {
 			break
 		}
 		effect, err := e.getPlaceboEffect(ctx, placebo, pair.storedControl)

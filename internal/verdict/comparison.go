@@ -29,15 +29,14 @@ type Comparison struct {
 func (j *Judge) CompareRuns(control, candidate *sim.Result) *Comparison {
 	comparison := &Comparison{isBroad: j.change.IsBroad(), calls: j.prepared.Snapshot.Calls, getGroups: j.getGroups, isContended: map[int]bool{}}
 	var improvements []Measurement
+	pair := servicePair{margins: &j.margins, duration: j.prepared.Snapshot.Duration()}
 	for service := range j.prepared.Snapshot.Services {
 		controlRecords, candidateRecords := getRecords(control, service), getRecords(candidate, service)
 		if bytes.Equal(controlRecords, candidateRecords) {
 			continue
 		}
-		pair := servicePair{
-			control: j.prepared.DecodeService(service, controlRecords), candidate: j.prepared.DecodeService(service, candidateRecords),
-			margins: &j.margins, duration: j.prepared.Snapshot.Duration(),
-		}
+		j.prepared.DecodeServiceInto(service, controlRecords, &pair.control)
+		j.prepared.DecodeServiceInto(service, candidateRecords, &pair.candidate)
 		comparison.controlErrors += computeErrorRate(pair.control.Spans)
 		if isStarved(&pair.control) || isStarved(&pair.candidate) {
 			comparison.isContended[service] = true

@@ -90,6 +90,15 @@ func (t *SequentialTest) AddReplicate(beforePlacebo, violations []Measurement) (
 	return isConfirmed || len(t.open) == 0
 }
 
+// IsAffectedBy reports whether violations, as those of the next replicate, would nominate or score.
+func (t *SequentialTest) IsAffectedBy(violations []Measurement) bool {
+	if t.ReplicateCount == 0 {
+		return len(violations) > 0
+	}
+	scores := indexScores(scoreViolations(violations))
+	return slices.ContainsFunc(t.open, func(current nomination) bool { return scores[current.subject] > 0 })
+}
+
 // collectConfirmed lists the violation that blocks, with milder ones that recurred as consistently.
 func (t *SequentialTest) collectConfirmed() {
 	scores := indexScores(t.open)
