@@ -13,9 +13,11 @@ import (
 )
 
 var (
-	localLink   = regexp.MustCompile(`\]\(([^:)#]*)(?:#([^)]*))?\)`)
-	heading     = regexp.MustCompile(`(?m)^#+ (.*)`)
-	punctuation = regexp.MustCompile(`[^\w -]`)
+	localLink       = regexp.MustCompile(`\]\(([^:)#]*)(?:#([^)]*))?\)`)
+	heading         = regexp.MustCompile(`(?m)^#+ (.*)`)
+	layerRow        = regexp.MustCompile("(?m)^[|] (\\w*) ?[|] `([^|]*)` [|]")
+	internalPackage = regexp.MustCompile(`kobaltline/twin/internal/(\w+)`)
+	punctuation     = regexp.MustCompile(`[^\w -]`)
 )
 
 func TestLinksResolve(t *testing.T) {
@@ -38,12 +40,33 @@ func hasAnchor(path, anchor string) bool {
 	})
 }
 
-func TestArchitecturePageListsEveryPackage(t *testing.T) {
-	const prefix = "github.com/kobaltline/twin/internal/"
-	page := readPage(filepath.Join(repositoryRoot, "docs/architecture.md"))
-	for _, path := range strings.Fields(string(testsupport.RequireValue(exec.Command("go", "list", prefix+"...").Output()))) {
-		if name, _, _ := strings.Cut(strings.TrimPrefix(path, prefix), "/"); !strings.Contains(page, "`"+name+"`") {
-			t.Errorf("docs/architecture.md does not list %s", name)
+// readLayers returns the layer of each package in the architecture page's table, counted from the top.
+func readLayers() map[string]int {
+	layers, layerIndex := map[string]int{}, 0
+	for _, row := range layerRow.FindAllStringSubmatch(readPage(filepath.Join(repositoryRoot, "docs/architecture.md")), -1) {
+		if row[1] != "" {
+			layerIndex++
+		}
+		for name := range strings.SplitSeq(row[2], "`, `") {
+			layers[name] = layerIndex
+		}
+	}
+	return layers
+}
+
+func TestArchitecturePageMatchesTheImports(t *testing.T) {
+	layers := readLayers()
+	list := exec.Command("go", "list", "-f", "{{.ImportPath}} {{.Imports}}", "github.com/kobaltline/twin/internal/...")
+	for line := range strings.Lines(string(testsupport.RequireValue(list.Output()))) {
+		packages := internalPackage.FindAllStringSubmatch(line, -1)
+		name := packages[0][1]
+		if layers[name] == 0 && name != "lint" && name != "testsupport" {
+			t.Errorf("the table in docs/architecture.md does not list %s", name)
+		}
+		for _, imported := range packages[1:] {
+			if layer := layers[imported[1]]; layer != 0 && layer < layers[name] {
+				t.Errorf("%s imports %s, which is in a higher layer of docs/architecture.md", name, imported[1])
+			}
 		}
 	}
 }
