@@ -122,6 +122,21 @@ func TestIdleCoresShortenTheChainOfRunsAndNoCoreAddsNoRun(t *testing.T) {
 	}
 }
 
+func TestStatisticsCountDelegatedRuns(t *testing.T) {
+	fleet := newTestFleet(t, "")
+	change, source := parseInput(t, "services: all, set: {crash: always}", "")
+	synctest.Test(t, func(t *testing.T) {
+		var local, peer timedRunner
+		_, stats, err := Evaluate(t.Context(), &local, fleet, change, source, Options{Delegator: newPeerDelegator(&peer, fleet)})
+		testsupport.RequireNoError(t, err)
+		localCount, peerCount := int(local.runCount.Load()), int(peer.runCount.Load())
+		if peerCount == 0 || stats.Runs != localCount+peerCount {
+			t.Errorf("stats.Runs = %d; expected %d local and %d delegated runs", stats.Runs, localCount, peerCount)
+		}
+		time.Sleep(time.Minute) // Canceled runs end.
+	})
+}
+
 func TestOnlyALongFirstPairCausesSpeculativeOffers(t *testing.T) {
 	fleet := newTestFleet(t, "")
 	change, source := parseInput(t, "services: all, set: {startup_time: 31s}", "")
