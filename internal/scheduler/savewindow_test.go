@@ -43,7 +43,7 @@ func TestOnlyStandbyWorkersOfABusyLeaderSkipHeartbeats(t *testing.T) {
 		return counts
 	}
 	testsupport.AssertEqual(t, "skip counts of an idle leader", listSkipCounts(), []uint32{0, 0})
-	s.scheduler.saves.recentCount = busySavesPerSecond
+	s.scheduler.saves.recentCount = DefaultBusySavesPerSecond
 	testsupport.AssertEqual(t, "skip counts of a busy leader", listSkipCounts(), []uint32{0, standbySkipCount})
 	s.workers[0].isFrozen, s.workers[1].isFrozen = true, true
 	s.advance(standbySkipDuration + heartbeatInterval)

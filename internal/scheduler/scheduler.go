@@ -7,6 +7,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -29,6 +30,8 @@ type Config struct {
 	QueueCapacity int
 	// ModelVersion is the version that a worker needs to get tasks.
 	ModelVersion uint32
+	// BusySavesPerSecond is the ledger's rate above which standby workers skip heartbeats; zero selects the default.
+	BusySavesPerSecond float64
 }
 
 // SessionID identifies one stream from a worker. Later streams have greater IDs; zero is none.
@@ -109,6 +112,7 @@ type Scheduler struct {
 
 // New returns the empty Scheduler of a server that became leader at now.
 func New(now time.Time, config Config) *Scheduler {
+	config.BusySavesPerSecond = cmp.Or(config.BusySavesPerSecond, DefaultBusySavesPerSecond)
 	runHolders, _ := simplelru.NewLRU[string, runHolder](maxRunHolderEntries, nil) // Fails only for a size below 1.
 	return &Scheduler{
 		config: config, startedAt: now, lastStep: now, lastBusy: now, runHolders: runHolders,

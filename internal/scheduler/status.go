@@ -17,6 +17,8 @@ type Counters struct {
 	// SharedTasks were requested while an identical task existed.
 	SharedTasks uint64
 	Refusals    uint64
+	// SkippedHeartbeats were waived for standby workers.
+	SkippedHeartbeats uint64
 }
 
 // GetCounters returns the event counts.

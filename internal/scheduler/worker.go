@@ -14,9 +14,9 @@ import (
 const (
 	// HeartbeatTimeout is the silence after which a worker's tasks are assigned elsewhere.
 	HeartbeatTimeout = 1600 * time.Millisecond
-	// While the ledger saves more than busySavesPerSecond, the leader has no CPU to spare for standby
-	// workers. They omit standbySkipCount heartbeats, which take standbySkipDuration, after each one.
-	busySavesPerSecond  = 5000
+	// DefaultBusySavesPerSecond is the default of Config.BusySavesPerSecond.
+	DefaultBusySavesPerSecond = 5000
+	// Standby workers of a busy leader omit standbySkipCount heartbeats, which take standbySkipDuration, after each one.
 	standbySkipCount    = 4
 	standbySkipDuration = standbySkipCount * 400 * time.Millisecond
 	// workerRetention is how long a disconnected worker's control runs and CPU time are attributed to it.
@@ -97,7 +97,8 @@ func (s *Scheduler) ReceiveHeartbeat(now time.Time, session SessionID, heartbeat
 	w.heartbeat, w.lastHeard = heartbeat, now
 	s.finishProbe(now, w)
 	s.setEligibility(w, !heartbeat.GetDraining() && heartbeat.GetModelVersion() == s.config.ModelVersion)
-	if w.isStandby && len(heartbeat.GetTasks()) == 0 && s.saves.computeRate() > busySavesPerSecond {
+	if w.isStandby && len(heartbeat.GetTasks()) == 0 && s.saves.computeRate() > s.config.BusySavesPerSecond {
+		s.counters.SkippedHeartbeats += standbySkipCount
 		w.lastHeard = now.Add(standbySkipDuration)
 		s.sendMessage(w, skippingHeartbeatAck)
 	} else {

@@ -49,9 +49,11 @@ func newCoordinator(term context.Context, s *Server) *coordinator {
 	return &coordinator{
 		Server: s, term: term, analyses: newAnalysisTable(),
 		stepRequests: make(chan struct{}, 1),
-		scheduler:    scheduler.New(time.Now(), scheduler.Config{QueueCapacity: s.config.QueueCapacity, ModelVersion: snapshot.ModelVersion}),
-		sessions:     map[scheduler.SessionID]*workerSession{},
-		unfinished:   map[string]*unfinishedRehearsal{},
+		scheduler: scheduler.New(time.Now(), scheduler.Config{
+			QueueCapacity: s.config.QueueCapacity, ModelVersion: snapshot.ModelVersion, BusySavesPerSecond: s.config.BusySavesPerSecond,
+		}),
+		sessions:   map[scheduler.SessionID]*workerSession{},
+		unfinished: map[string]*unfinishedRehearsal{},
 	}
 }
 

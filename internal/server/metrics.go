@@ -19,6 +19,7 @@ type metrics struct {
 	registry         *prometheus.Registry
 	requestSeconds   *prometheus.HistogramVec
 	rehearsalSeconds *prometheus.HistogramVec
+	batchSizes       prometheus.Histogram
 	results          *prometheus.CounterVec
 	events           *prometheus.CounterVec
 }
@@ -37,6 +38,9 @@ func newMetrics(s *Server) *metrics {
 			Name: "twin_rehearsal_duration_seconds", Help: "Time from the acceptance of a rehearsal to its final status.",
 			Buckets: []float64{0.5, 1, 2, 5, 10, 20, 30, 60, 120, 360, 1800},
 		}, []string{"status"}),
+		batchSizes: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "twin_verdict_batch_size", Help: "Verdicts in one proposed ledger command.", Buckets: prometheus.ExponentialBuckets(1, 4, 5),
+		}),
 		results: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "twin_verdict_results_total", Help: "Reported verdicts, by how they relate to the saved one.",
 		}, []string{"source", "outcome"}),
@@ -109,6 +113,7 @@ func (sink metricSink) addSchedulerMetrics(c *coordinator) {
 	sink.addCounter("twin_cold_assignments_total", "Attempts started on a worker without the control run.", float64(counters.ColdAssignments))
 	sink.addCounter("twin_duplicate_attempts_total", "Second attempts started for stragglers.", float64(counters.DuplicateAttempts))
 	sink.addCounter("twin_adopted_attempts_total", "Attempts found running on a worker that connected.", float64(counters.AdoptedAttempts))
+	sink.addCounter("twin_skipped_heartbeats_total", "Heartbeats that a busy leader waived for standby workers.", float64(counters.SkippedHeartbeats))
 	sink.addCounter("twin_lost_attempts_total", "Attempts lost with their worker.", float64(counters.LostAttempts))
 	sink.addCounter("twin_failed_attempts_total", "Attempts that reported a failure.", float64(counters.FailedAttempts))
 }

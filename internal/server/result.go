@@ -21,11 +21,21 @@ const maxSaveBatchBytes = 256 << 10
 
 // startSaves writes the results of one step to the ledger, the verdicts in as few commands as possible.
 func (c *coordinator) startSaves(saves []scheduler.Save) {
-	var batches [][]scheduler.Save
+	quarantines, batches := groupSaves(saves)
+	for _, save := range quarantines {
+		c.background.Go(func() { c.saveQuarantine(save) })
+	}
+	for _, batch := range batches {
+		c.background.Go(func() { c.saveVerdicts(batch) })
+	}
+}
+
+// groupSaves returns the quarantines, and the verdicts in batches. Only a batch of one exceeds maxSaveBatchBytes.
+func groupSaves(saves []scheduler.Save) (quarantines []scheduler.Save, batches [][]scheduler.Save) {
 	freeBytes := 0
 	for _, save := range saves {
 		if save.Result.GetFailure() != nil {
-			c.background.Go(func() { c.saveQuarantine(save) })
+			quarantines = append(quarantines, save)
 			continue
 		}
 		size := proto.Size(save.Result) + len(save.Reporter)
@@ -34,9 +44,7 @@ func (c *coordinator) startSaves(saves []scheduler.Save) {
 		}
 		batches[len(batches)-1], freeBytes = append(batches[len(batches)-1], save), freeBytes-size
 	}
-	for _, batch := range batches {
-		c.background.Go(func() { c.saveVerdicts(batch) })
-	}
+	return quarantines, batches
 }
 
 // confirmSave lets the scheduler acknowledge a result. If the term has ended, the worker
@@ -65,6 +73,7 @@ func (c *coordinator) saveVerdicts(saves []scheduler.Save) {
 			validSaves, reports, statistics = append(validSaves, save), append(reports, report), append(statistics, stats)
 		}
 	}
+	c.metrics.batchSizes.Observe(float64(len(reports)))
 	var results []ledger.SaveResult
 	err := c.retryLedger(func(ctx context.Context) (err error) {
 		results, err = c.ledger.SaveVerdicts(ctx, reports)

@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"os"
 	"strings"
 	"testing"
 
@@ -16,19 +15,8 @@ func TestPromisesHoldUnderSeededFaults(t *testing.T) {
 		"worker/coordinator/(kill|pause|cut-outbound)", "worker/one/(corrupt-disk|cut-link)", "worker/successor",
 		"(relay|agent)/one/(kill|pause|cut-inbound|cut-outbound)",
 	}
-	outputDirectory, err := os.MkdirTemp("", "twin-faults-")
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		if t.Failed() {
-			t.Logf("the history and the logs are in %s", outputDirectory)
-		} else {
-			os.RemoveAll(outputDirectory)
-		}
-	})
 	report, err := RunLocal(t.Context(), Options{
-		Executable: clustertest.BuildExecutable(t), OutputDirectory: outputDirectory, Seed: 1, ProgressTimeout: DefaultProgressTimeout,
+		Executable: clustertest.BuildExecutable(t), OutputDirectory: clustertest.CreateOutputDirectory(t), Seed: 1, ProgressTimeout: DefaultProgressTimeout,
 		ServerCount: 3, WorkerCount: 3, PlanPattern: "^(" + strings.Join(plans, "|") + ")$", RoundCount: 1,
 	})
 	if err != nil {

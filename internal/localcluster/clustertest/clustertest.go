@@ -31,6 +31,22 @@ func BuildExecutable(t testing.TB) string {
 	return strings.TrimSpace(string(path))
 }
 
+// CreateOutputDirectory returns a directory that is kept if the test fails.
+func CreateOutputDirectory(t testing.TB) string {
+	outputDirectory, err := os.MkdirTemp("", "twin-faults-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the output is in %s", outputDirectory)
+		} else {
+			os.RemoveAll(outputDirectory)
+		}
+	})
+	return outputDirectory
+}
+
 // Start runs a cluster until the test ends, by default with 3 servers and 4
 // one-core workers. A failed test prints the end of each process's log.
 func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {

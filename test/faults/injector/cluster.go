@@ -43,6 +43,8 @@ type Options struct {
 	// UseTmpfs mounts a tmpfs on each data directory, which enables the full-disk fault. It is off by
 	// default because it needs a private mount namespace; see journal/fault-harness.md.
 	UseTmpfs bool
+	// StandInMachineCount, if positive, replaces each worker by a process that imitates so many machines.
+	StandInMachineCount int
 }
 
 // Cluster is a local cluster whose connections all pass through proxies.
@@ -95,6 +97,9 @@ func (c *Cluster) restartBehindProxies(ctx context.Context) error {
 	for _, process := range c.Processes {
 		process.Kill()
 		c.nodes = append(c.nodes, &node{Process: process, name: filepath.Base(process.DataDirectory)})
+	}
+	if c.options.StandInMachineCount > 0 {
+		c.replaceWorkersByStandIns()
 	}
 	for _, target := range c.nodes {
 		if offset := clockOffsets[target.name]; offset != 0 {

@@ -1,0 +1,29 @@
+package injector
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kobaltline/twin/internal/localcluster"
+	"github.com/kobaltline/twin/internal/pki"
+)
+
+// StandInsPerMachine counts the active worker and the standby worker of an imitated machine.
+const StandInsPerMachine = 2
+
+// replaceWorkersByStandIns changes the arguments of the stopped nodes. Any load then makes standby workers skip heartbeats.
+func (c *Cluster) replaceWorkersByStandIns() {
+	for _, server := range c.listNodes(pki.RoleServer) {
+		server.Argv = append(server.Argv, "--busy-verdict-rate=1", "--queue-capacity=1024")
+	}
+	for _, worker := range c.listNodes(pki.RoleWorker) {
+		worker.Argv = []string{
+			c.options.Executable, "bench", "workers", "--credentials", c.Directory.CredentialsPath(pki.RoleWorker),
+			"--servers", strings.Join(c.Client.ListServers(), ","),
+			"--machines", strconv.Itoa(c.options.StandInMachineCount), "--workers-per-machine", strconv.Itoa(StandInsPerMachine),
+		}
+	}
+	// WaitUntilReady would wait for the addresses of the replaced workers.
+	c.Processes = slices.DeleteFunc(c.Processes, func(process *localcluster.Process) bool { return process.Role == pki.RoleWorker })
+}
