@@ -9,6 +9,8 @@ import (
 
 const (
 	stallInterval = 250 * time.Millisecond
+	// retryInterval is the time until an unreachable peer is asked again.
+	retryInterval = time.Second
 	// A peer's inventory is requested again after the download's age over pollDivisor, within these
 	// bounds. A short download then has little latency, and a long one little overhead.
 	pollDivisor     = 8
@@ -83,15 +85,15 @@ func (d *Download) executeRequest(ctx context.Context, started request) planUpda
 func (d *Download) pollPeer(ctx context.Context, source *peer, sendUpdate func(planUpdate)) {
 	for startTime := time.Now(); ; {
 		inventory, err := d.FetchInventory(ctx, source.address)
+		interval := min(max(time.Since(startTime)/pollDivisor, minPollInterval), maxPollInterval)
 		if err != nil {
-			sendUpdate(func(p *plan) error { p.excludePeer(source); return nil })
-			return
+			inventory, interval = nil, retryInterval
 		}
 		sendUpdate(func(p *plan) error { p.setInventory(source, inventory); return nil })
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(min(max(time.Since(startTime)/pollDivisor, minPollInterval), maxPollInterval)):
+		case <-time.After(interval):
 		}
 	}
 }

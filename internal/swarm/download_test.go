@@ -27,8 +27,10 @@ const (
 type testMachine struct {
 	sendDuration time.Duration
 	// lifetime is the time after which the machine fails silently.
-	lifetime          time.Duration
-	isIdle, isCorrupt bool
+	lifetime time.Duration
+	// unreachableDuration is the time before it first answers.
+	unreachableDuration time.Duration
+	isIdle, isCorrupt   bool
 
 	// uplink holds an element while the machine sends a chunk.
 	uplink    chan struct{}
@@ -59,7 +61,7 @@ func newTestCluster(configure func(*testMachine)) *testCluster {
 }
 
 func (c *testCluster) fetchInventory(_ context.Context, address string) (*twinv1.ChunkInventory, error) {
-	if time.Since(c.startTime) >= c.machines[address].lifetime {
+	if elapsed := time.Since(c.startTime); elapsed >= c.machines[address].lifetime || elapsed < c.machines[address].unreachableDuration {
 		time.Sleep(requestTimeout)
 		return nil, errors.New("the peer does not answer")
 	}
@@ -160,6 +162,17 @@ func TestFewLoadingMachinesReplaceTheMissingSeeds(t *testing.T) {
 			cluster.machines[address].isIdle = index%2 != 0
 		}
 		cluster.checkDistribution(t, 2*idealDuration, 2*maxSeedCount)
+	})
+}
+
+func TestPeersAreUsedOnceTheyAreReachable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newTestCluster(func(*testMachine) {})
+		for _, machine := range cluster.machines {
+			machine.unreachableDuration = time.Second
+		}
+		cluster.uploadDuration = 100 * time.Millisecond
+		cluster.checkDistribution(t, testChunkCount*cluster.uploadDuration+requestTimeout, testMachineCount/3)
 	})
 }
 

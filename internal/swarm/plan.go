@@ -14,6 +14,8 @@ const (
 	// maxRequestCount bounds the requests to the servers, and those to all peers. Each peer has an equal
 	// part, so a slow one holds back few chunks.
 	maxRequestCount = 16
+	// maxFailureCount failed requests exclude a peer, which may be listing chunks that it cannot deliver.
+	maxFailureCount = 8
 )
 
 type chunkState uint8
@@ -29,15 +31,13 @@ type peer struct {
 	address      string
 	inventory    *twinv1.ChunkInventory
 	requestCount int
-	hasFailed    bool
+	failureCount int
 }
 
 // request asks a peer for a chunk, or the servers if peer is nil.
 type request struct {
 	chunkIndex int
 	peer       *peer
-	// heldCount is plan.heldCount at the start of the request.
-	heldCount int
 }
 
 // plan decides which chunk a download requests from which source. It does no I/O.
@@ -47,6 +47,8 @@ type plan struct {
 	holderCounts []int
 	heldCount    int
 	peers        []*peer
+	// refusedChunks holds the chunks that the servers have failed to deliver since the last chunk arrived.
+	refusedChunks []int
 
 	machineIndex, machineCount, initialSeedCount int
 	// seedCount is the number of machines that are to seed each chunk. It rises when the download stalls.
@@ -54,6 +56,8 @@ type plan struct {
 	requestCount, serverRequestCount int
 	// hasAdvanced is true if a chunk has arrived since the last checkForStall.
 	hasAdvanced bool
+	// isAlone is true while no peer is known to fetch further chunks. The worker then seeds all of them.
+	isAlone bool
 }
 
 func newPlan(isHeld []bool, sources *twinv1.ChunkSources) *plan {
@@ -71,9 +75,7 @@ func newPlan(isHeld []bool, sources *twinv1.ChunkSources) *plan {
 	for _, address := range sources.GetAddresses() {
 		p.peers = append(p.peers, &peer{address: address, inventory: &twinv1.ChunkInventory{Downloading: true}})
 	}
-	if p.seedCount = p.initialSeedCount; len(p.peers) == 0 {
-		p.seedCount = p.machineCount
-	}
+	p.seedCount, p.isAlone = p.initialSeedCount, len(p.peers) == 0
 	return p
 }
 
@@ -95,10 +97,10 @@ func (p *plan) buildBitmap() []byte {
 
 func (p *plan) isComplete() bool { return p.heldCount == len(p.states) }
 
-// setInventory ignores a peer that has failed.
+// setInventory ignores a peer that has failed maxFailureCount requests.
 func (p *plan) setInventory(source *peer, inventory *twinv1.ChunkInventory) {
-	if source.hasFailed {
-		return
+	if source.failureCount >= maxFailureCount {
+		inventory = nil
 	}
 	for index := range p.holderCounts {
 		if containsChunk(source.inventory, index) {
@@ -108,13 +110,7 @@ func (p *plan) setInventory(source *peer, inventory *twinv1.ChunkInventory) {
 			p.holderCounts[index]++
 		}
 	}
-	source.inventory = inventory
-}
-
-// excludePeer stops the use of a peer for the rest of the download.
-func (p *plan) excludePeer(source *peer) {
-	p.setInventory(source, nil)
-	source.hasFailed = true
+	source.inventory, p.isAlone = inventory, p.isAlone && !inventory.GetDownloading()
 }
 
 // startRequests returns the requests to send now. Each needs a call of finishRequest.
@@ -122,7 +118,7 @@ func (p *plan) startRequests() (started []request) {
 	startRequest := func(index int, source *peer) {
 		p.states[index] = chunkRequested
 		p.addRequests(source, 1)
-		started = append(started, request{index, source, p.heldCount})
+		started = append(started, request{index, source})
 	}
 	for _, source := range p.peers {
 		for source.requestCount < max(1, maxRequestCount/len(p.peers)) {
@@ -151,7 +147,7 @@ func (p *plan) addRequests(source *peer, delta int) {
 }
 
 func (p *plan) isSeed(chunkIndex int) bool {
-	return (p.machineIndex+chunkIndex*p.initialSeedCount)%p.machineCount < p.seedCount
+	return p.isAlone || (p.machineIndex+chunkIndex*p.initialSeedCount)%p.machineCount < p.seedCount
 }
 
 // findRarestChunk returns a missing chunk of source that the fewest peers have. Peers then hold
@@ -173,18 +169,21 @@ func (p *plan) findRarestChunk(source *peer) (rarest int, found bool) {
 }
 
 // finishRequest returns requestErr if the download must end. A slow upload makes the servers report
-// missing chunks, so that is only if no chunk has arrived during the request.
+// missing chunks, so that is only at a chunk's second failure without progress.
 func (p *plan) finishRequest(finished request, requestErr error) error {
 	p.addRequests(finished.peer, -1)
 	p.states[finished.chunkIndex] = chunkMissing
 	switch {
 	case requestErr == nil:
-		p.states[finished.chunkIndex], p.hasAdvanced = chunkHeld, true
+		p.states[finished.chunkIndex], p.hasAdvanced, p.refusedChunks = chunkHeld, true, nil
 		p.heldCount++
 	case finished.peer != nil:
-		p.excludePeer(finished.peer)
-	case finished.heldCount == p.heldCount:
+		finished.peer.failureCount++
+		p.setInventory(finished.peer, nil)
+	case slices.Contains(p.refusedChunks, finished.chunkIndex):
 		return requestErr
+	default:
+		p.refusedChunks = append(p.refusedChunks, finished.chunkIndex)
 	}
 	return nil
 }
@@ -195,9 +194,7 @@ func (p *plan) finishRequest(finished request, requestErr error) error {
 func (p *plan) checkForStall() {
 	if p.requestCount == 0 && !p.hasAdvanced {
 		p.seedCount = min(2*p.seedCount, p.machineCount)
-		if !slices.ContainsFunc(p.peers, func(source *peer) bool { return source.inventory.GetDownloading() }) {
-			p.seedCount = p.machineCount
-		}
+		p.isAlone = !slices.ContainsFunc(p.peers, func(source *peer) bool { return source.inventory.GetDownloading() })
 	}
 	p.hasAdvanced = false
 }
