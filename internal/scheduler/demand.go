@@ -94,11 +94,11 @@ func (a *attempt) setWaiting(isWaiting bool) {
 	if a.slot == pacedSlot || isWaiting == (a.slot == waitingSlot) {
 		return
 	}
-	a.worker.usedSlots[a.slot]--
-	if a.slot = coreSlot; isWaiting {
-		a.slot = waitingSlot
+	if isWaiting {
+		a.moveToSlot(waitingSlot)
+	} else {
+		a.moveToSlot(coreSlot)
 	}
-	a.worker.usedSlots[a.slot]++
 }
 
 // dropDemands releases the leases of an attempt that ends. A further attempt demands its replicates at once.

@@ -138,6 +138,7 @@ func (s *Scheduler) Step(now time.Time) Output {
 		s.startLoads()
 	}
 	if now.Sub(s.startedAt) >= adoptionPeriod && !s.saves.isFull() && len(s.tasks) > 0 {
+		s.promoteSpareAttempts(now)
 		pass := s.newPlacement(now, s.isWorthAssigning)
 		pass.duplicateStragglers(func(w *worker) bool { return w.probe.isOverdue })
 		pass.unblockAttempts()

@@ -1,6 +1,9 @@
 package scheduler
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // slotKind is the capacity of a worker that an attempt occupies.
 type slotKind int
@@ -18,6 +21,8 @@ const (
 
 	// pacedSlotsPerCore bounds the memory of paced tasks.
 	pacedSlotsPerCore = 8
+	// A task of longTaskSeconds gains nothing from starting before a core is free, and delays the task that has it.
+	longTaskSeconds = 0.25
 )
 
 func (t *task) selectSlot(w *worker) slotKind {
@@ -41,6 +46,26 @@ func (t *task) canStartOn(w *worker) bool {
 func (t *task) isDifferential() bool {
 	options := t.input.Options
 	return len(t.rehearsals) > 0 && !t.input.IsFleetWide && !t.expectsViolation && !options.NoReuse && options.Partitions == 0 && !t.isPaced()
+}
+
+// promoteSpareAttempts gives a free core to the long attempt that already uses it from the spare slot.
+func (s *Scheduler) promoteSpareAttempts(now time.Time) {
+	for _, w := range s.workers {
+		if w.usedSlots[spareSlot] == 0 || !w.hasFreeSlot() {
+			continue
+		}
+		for _, a := range w.attempts {
+			if a.slot == spareSlot && now.Sub(a.startedAt).Seconds() > longTaskSeconds {
+				a.moveToSlot(coreSlot)
+			}
+		}
+	}
+}
+
+func (a *attempt) moveToSlot(slot slotKind) {
+	a.worker.usedSlots[a.slot]--
+	a.slot = slot
+	a.worker.usedSlots[slot]++
 }
 
 // fillSpareSlots starts differential tasks that got no core on workers that have their control run.
@@ -86,6 +111,10 @@ func (p *placement) findSpareSlot(t *task, cursors map[*snapshotAffinity]int) *w
 				return held.worker
 			}
 		}
+		return nil
+	}
+	secondsUntilFreeCore := t.predictRunSeconds() / float64(max(1, p.scheduler.activeWorkerCount))
+	if t.predictSeconds(true) > max(longTaskSeconds, secondsUntilFreeCore) {
 		return nil
 	}
 	// A relative scenario's control run is a difference from the fault-free one, which every holder has.
