@@ -2,6 +2,7 @@ package rehearsal
 
 import (
 	"context"
+	"time"
 
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
@@ -41,12 +42,12 @@ func (e *executor) prefetchRun(ctx context.Context, run model.RunSpec, isShared 
 		return
 	}
 	if e.offers == nil {
-		e.offers = map[runKey]*Offer{}
+		e.offers, e.speculationTime = map[runKey]*Offer{}, time.Now().Add(speculationDelay)
 	}
 	offer := newOffer(job, len(e.offers))
 	offer.raiseUrgency(e.urgency)
 	e.offers[key] = offer
-	go offer.delegate(ctx, int(e.fleet.Prepared.GetDistributorLP())+1)
+	go offer.delegate(ctx, int(e.fleet.Prepared.GetDistributorLP())+1, e.speculationTime)
 }
 
 // prefetchPair offers a candidate run and its control. The first candidate stays on the evaluation's core.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
@@ -19,8 +20,9 @@ type executor struct {
 	options Options
 	stats   verdict.Stats
 	// offers holds the prefetched runs, and urgency applies to the next ones.
-	offers  map[runKey]*Offer
-	urgency Urgency
+	offers          map[runKey]*Offer
+	urgency         Urgency
+	speculationTime time.Time
 	// isDivergent reports that the change reaches too much of the fleet for delegated runs to be differential.
 	isDivergent bool
 	// inertPushes holds the inert pushes that replicate 0 needed.

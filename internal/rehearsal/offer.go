@@ -20,7 +20,7 @@ type Delegator interface {
 }
 
 const (
-	// speculationDelay is how long a speculative offer is withheld, so that short runs cause none.
+	// speculationDelay is how long after its first offer an evaluation withholds speculative ones, so that short runs cause none.
 	speculationDelay = 3 * time.Second
 	// corePollInterval is the time between two calls of Delegator.HasFreeCore.
 	corePollInterval = 50 * time.Millisecond
@@ -76,13 +76,14 @@ func (o *Offer) raiseUrgency(urgency Urgency) {
 }
 
 // delegate passes the offer to its Delegator, and decodes the result for a model of lpCount LPs.
-func (o *Offer) delegate(ctx context.Context, lpCount int) {
+// A speculative offer waits until speculationTime.
+func (o *Offer) delegate(ctx context.Context, lpCount int, speculationTime time.Time) {
 	defer close(o.finished)
 	select {
 	case <-ctx.Done():
 		return
 	case <-o.promoted:
-	case <-time.After(speculationDelay):
+	case <-time.After(time.Until(speculationTime)):
 	}
 	var encoded []byte
 	if encoded, o.err = o.Job.Options.Delegator.Delegate(ctx, o); len(encoded) > 0 {

@@ -44,10 +44,15 @@ func (e *evaluation) prefetchFirstPair(ctx context.Context) {
 		e.prefetchConfirmation(ctx, nil)
 	} else if e.candidate.Change.Services.IsAll() && e.options.isDifferential() {
 		// About a third of a fleet-wide change's long runs have a chance violation.
-		e.urgency = UrgencySpeculative
-		e.prefetchConfirmation(ctx, nil)
-		e.urgency = UrgencyLikely
+		e.offerSpeculatively(func() { e.prefetchConfirmation(ctx, nil) })
 	}
+}
+
+// offerSpeculatively gives the offers of prefetch the lowest urgency.
+func (e *evaluation) offerSpeculatively(prefetch func()) {
+	e.urgency = UrgencySpeculative
+	prefetch()
+	e.urgency = UrgencyLikely
 }
 
 // prefetchConfirmation offers the runs that confirm or dismiss most violations of the first pair.
@@ -59,6 +64,9 @@ func (e *evaluation) prefetchConfirmation(ctx context.Context, violations []verd
 	if e.candidate.Change.IsBroad() && !e.options.ExpectsViolation && !slices.ContainsFunc(violations, isLasting) {
 		// Transient errors of a broad change are mostly chance, which the placebos or one more pair dismiss.
 		e.prefetchPair(ctx, e.deriveReplicate(1))
+		if len(violations) > 0 {
+			e.offerSpeculatively(func() { e.prefetchPlacebos(ctx, e.deriveReplicate(1)) })
+		}
 		return
 	}
 	e.prefetchReplicates(ctx, 1, firstBatchSize)
