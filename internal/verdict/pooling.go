@@ -6,7 +6,7 @@ import (
 )
 
 // minPooledOriginCount is more origins than chance leaves after the allowances. See journal/verdict-background.md.
-const minPooledOriginCount = 5
+const minPooledOriginCount = 8
 
 func (m *Measurement) measuresErrors() bool {
 	return m.Check == CheckFailedRequests || m.Check == CheckErrorSpike

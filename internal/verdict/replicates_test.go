@@ -73,7 +73,7 @@ func TestChangingVictimsConfirmIfEnoughOfThemAreOrigins(t *testing.T) {
 		var test SequentialTest
 		for isDone := false; !isDone; {
 			first := 10 * test.ReplicateCount
-			comparison := Comparison{Measurements: newSpikes(first, 9, 2, 2, 2, 2), calls: []snapshot.Call{{Caller: first + 1, Callee: first, Kind: kind}}}
+			comparison := Comparison{Measurements: newSpikes(first, 9, 2, 2, 2, 2, 2, 2, 2), calls: []snapshot.Call{{Caller: first + 1, Callee: first, Kind: kind}}}
 			isDone = test.AddReplicate(nil, comparison.ListViolations())
 		}
 		if confirmed := test.ListConfirmed(); len(confirmed) != expectedCount {
