@@ -5,8 +5,8 @@ import (
 	"github.com/kobaltline/twin/internal/spec"
 )
 
-// minPooledOriginCount is more origins than chance leaves after the allowances. See journal/verdict-background.md.
-const minPooledOriginCount = 8
+// minPooledOriginScore is above what chance leaves after the allowances. See journal/verdict-groups.md.
+const minPooledOriginScore = 12
 
 func (m *Measurement) measuresErrors() bool {
 	return m.Check == CheckFailedRequests || m.Check == CheckErrorSpike
@@ -22,20 +22,20 @@ func (c *Comparison) markPooled(violations []Measurement) {
 			excess += violation.Candidate - violation.Control
 		}
 	}
-	isWidespread := len(violations) >= minPooledOriginCount && c.countOrigins(violations) >= minPooledOriginCount
+	isWidespread := len(violations)*severeScore >= minPooledOriginScore && c.scoreOrigins(violations) >= minPooledOriginScore
 	for index := range violations {
 		violation := &violations[index]
 		violation.IsPooled = isWidespread && violation.measuresErrors() || violation.Check == CheckFailedRequests && excess > c.controlErrors
 	}
 }
 
-// countOrigins counts the services with errors in violations that cannot have inherited them: no hard
-// callee exceeds a margin for errors, whatever its allowance.
-func (c *Comparison) countOrigins(violations []Measurement) int {
-	origins, exceedsMargin := map[int]bool{}, map[int]bool{}
+// scoreOrigins sums the scores of the services with errors in violations that cannot have inherited
+// them: no hard callee exceeds a margin for errors, whatever its allowance.
+func (c *Comparison) scoreOrigins(violations []Measurement) (sum int) {
+	scores, exceedsMargin := map[int]int{}, map[int]bool{}
 	for _, violation := range violations {
 		if violation.measuresErrors() {
-			origins[violation.Service] = true
+			scores[violation.Service] = max(scores[violation.Service], violation.getScore())
 		}
 	}
 	for _, measurement := range c.Measurements {
@@ -45,8 +45,12 @@ func (c *Comparison) countOrigins(violations []Measurement) int {
 	}
 	for _, call := range c.calls {
 		if call.Kind == snapshot.CallHard && call.Caller != call.Callee && exceedsMargin[call.Callee] {
-			delete(origins, call.Caller)
+			delete(scores, call.Caller)
 		}
 	}
-	return len(origins)
+	for _, violation := range violations {
+		sum += scores[violation.Service]
+		delete(scores, violation.Service)
+	}
+	return sum
 }

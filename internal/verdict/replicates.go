@@ -39,6 +39,13 @@ func (m *Measurement) GetSubject() Subject {
 	return Subject{m.Check, m.Service}
 }
 
+func (m *Measurement) getScore() int {
+	if m.GetSeverity() > severeThreshold {
+		return severeScore
+	}
+	return violatedScore
+}
+
 // nomination is a violation of replicate 0 with its score so far.
 type nomination struct {
 	Measurement
@@ -116,9 +123,9 @@ func (t *SequentialTest) collectConfirmed() {
 // comes last, represented by its most severe violation.
 func scoreViolations(violations []Measurement) (scored []nomination) {
 	addScore := func(subject Subject, violation Measurement) {
-		score := violatedScore
-		if violation.GetSeverity() > severeThreshold && (!violation.IsInLargeGroup || subject.service == NoService) {
-			score = severeScore
+		score := violation.getScore()
+		if violation.IsInLargeGroup && subject.service != NoService {
+			score = violatedScore
 		}
 		scored = append(scored, nomination{violation, subject, score})
 	}

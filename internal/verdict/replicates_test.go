@@ -69,11 +69,11 @@ func TestPlaceboDismissesAViolationInAnyReplicate(t *testing.T) {
 }
 
 func TestChangingVictimsConfirmIfEnoughOfThemAreOrigins(t *testing.T) {
-	for kind, expectedCount := range map[snapshot.CallKind]int{snapshot.CallSoft: minPooledOriginCount, snapshot.CallHard: 0} {
+	for kind, expectedCount := range map[snapshot.CallKind]int{snapshot.CallSoft: 7, snapshot.CallHard: 0} {
 		var test SequentialTest
 		for isDone := false; !isDone; {
 			first := 10 * test.ReplicateCount
-			comparison := Comparison{Measurements: newSpikes(first, 9, 2, 2, 2, 2, 2, 2, 2), calls: []snapshot.Call{{Caller: first + 1, Callee: first, Kind: kind}}}
+			comparison := Comparison{Measurements: newSpikes(first, 9, 2, 2, 9, 9, 9, 9), calls: []snapshot.Call{{Caller: first + 1, Callee: first, Kind: kind}}}
 			isDone = test.AddReplicate(nil, comparison.ListViolations())
 		}
 		if confirmed := test.ListConfirmed(); len(confirmed) != expectedCount {
