@@ -11,8 +11,6 @@ const (
 	// A worker is slow if its tasks take slowWorkerFactor times the cluster's
 	// mean wall-clock time per CPU second.
 	slowWorkerFactor = 2.5
-	// It stays slow down to recoveredWorkerFactor, because in a burst the spare slots double that mean.
-	recoveredWorkerFactor = slowWorkerFactor / 2
 	// Tasks count by their duration, over about speedWindowSeconds. A short one often fits in one time slice.
 	speedWindowSeconds = 0.3
 	minSpeedSamples    = 2
@@ -37,8 +35,7 @@ type workerSpeed struct {
 	baseSnapshotID string
 	// slowdown is the dilation relative to the cluster's mean.
 	slowdown float64
-	// isSlow is isMeasuredSlow, or reports that the worker does not answer in time.
-	isMeasuredSlow, isSlow bool
+	isSlow   bool
 }
 
 func (a *attempt) recordSpeed(now time.Time, result *twinv1.TaskResult) {
@@ -71,8 +68,7 @@ func (s *Scheduler) classifyWorkers(now time.Time) {
 		if w.speed.logDilation.sampleCount >= minSpeedSamples {
 			w.speed.slowdown = math.Exp(w.speed.logDilation.value - mean.value)
 		}
-		w.speed.isMeasuredSlow = w.speed.slowdown >= slowWorkerFactor || w.speed.isMeasuredSlow && w.speed.slowdown >= recoveredWorkerFactor
-		w.speed.isSlow = w.speed.isMeasuredSlow || w.probe.isOverdue || now.Sub(w.lastHeard) > suspicionTimeout
+		w.speed.isSlow = w.speed.slowdown >= slowWorkerFactor || w.probe.isOverdue || now.Sub(w.lastHeard) > suspicionTimeout
 	}
 }
 

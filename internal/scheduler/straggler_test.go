@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -107,24 +106,6 @@ func BenchmarkStragglers(b *testing.B) {
 					return simulateStragglers(b, seed, load.changesPerSecond, load.hasFleetWide, hasFaults)
 				})
 			})
-		}
-	}
-}
-
-func TestSlowWorkerStaysSlowWhileOthersShareTheirCores(t *testing.T) {
-	s := newSimulation(t, 32, 1)
-	s.advance(time.Second)
-	workers := s.scheduler.workers
-	for index, step := range []struct {
-		otherDilation float64
-		expectsSlow   bool
-	}{{2, false}, {1, true}, {2, true}, {4, false}} {
-		for _, w := range workers {
-			w.speed.logDilation, w.speed.measuredAt = movingAverage{math.Log(step.otherDilation), minSpeedSamples}, s.now
-		}
-		workers[0].speed.logDilation.value = math.Log(4)
-		if s.scheduler.classifyWorkers(s.now); workers[0].speed.isSlow != step.expectsSlow {
-			t.Errorf("step %d: isSlow is %t for %+v", index, workers[0].speed.isSlow, step)
 		}
 	}
 }
