@@ -88,7 +88,7 @@ A larger sample at that size, with the same rule, missed both targets: seeds 502
 | 5103, 5110 | A change that saturates one small service passes all 50 scenarios | Its `error_spike` of 0.24 to 0.35 is dismissed as contention. In `surge-fleet` it counts as contended with no failed request of its own. |
 | 5106 | Twelve times the provisioning time passes | In `zone-loss-2`, contended services lose 2 to 10 times what others gain, but the background compares counts and worst cases, not sums. |
 
-The three false passes are open. Their changes apply to all services: `set: {cpu_cost: 0.996}` (5103), `set: {cpu_cost: 1.004}` (5110) and
+[verdict-groups.md](verdict-groups.md) has the fixes. The false passes' changes apply to all services: `set: {cpu_cost: 0.996}` (5103), `set: {cpu_cost: 1.004}` (5110) and
 `multiply: {platform.provision_time: 11.953}` (5106). Letting a caller inherit contention only up to twice its callee's excess of errors did not help:
 `surge-fleet` and `scattered-host-loss` still passed on the first two seeds. In `surge-fleet`, two thirds of all services are contended. Not tried: no background
 for a service whose own settings change much more than the placebo's, and a comparison of summed regressions with summed improvements.
