@@ -74,3 +74,34 @@ The scheduler simulation has no replicates, so it shows only the effects on plac
 | Fleet-wide tasks fetch the control; controls are tasks of their own | 8.5; 53 | 14.4; 134 | 9.4; 3,006 |
 | And at most one steal per scenario and step (not kept) | 8.5; 53 | 15.1; 100 | 16.9; 1,179 |
 | **Chosen:** the second row, and further holders of long controls | 8.6; 78 | 12.8; 119 | 9.4; 3,006 |
+
+## On 200 machines, with a power loss
+
+Once [loading](snapshot-distribution.md#a-mesh-in-place-of-the-trees) ended 4 to 9 s after the upload, the runs decided the wait. The longest take 9 to 14 s there, twice
+as long as on a quiet machine. Each row is one burst in which 20 machines lose power; "new" marks the first on its machines.
+
+| Commit | Seed | Power loss after | Longest wait | What ended last |
+|---|---|---|---|---|
+| 3edbe80 | 101, new | 2 s | 29.6 s | Three diverging differential runs on their control's only holder, two of them on one core |
+| | 102 | 8 s | 19.3 s | One long run |
+| bb59164, with the first two changes below and model version 4 | 101, new | 12 s | 25.3 s | A diverging run after a late replica. A relative task in the spare slot slowed a fleet-wide run. |
+| | 103 | 3 s | 25.5 s | A fleet-wide candidate, then its placebo, then the placebos of replicate 1 |
+| ff5a53f, with all, and a rule that dismisses sooner | 201, new | 13 s | 23.3 s | One run of 14 s, and a task that restarted |
+| | 202 | 3 s | 17.7 s | |
+| | 203 | 8 s | 23.2 s | One run of 18 s |
+| 3a8ed1f on the same machines | 202 | 3 s | 28.0 s | |
+
+`BenchmarkBurstOnLargeFleet` has these costs in virtual time, without replicates or relative scenarios. Cells are the p99 in seconds, as a mean of ten seeds.
+
+| Change | 60 workers | 180 | 900 |
+|---|---|---|---|
+| None | 42.4 | 29.2 | 26.1 |
+| Two tasks of a long control do not share a core | 42.8 | 27.2 | 24.7 |
+| And replicas of long controls precede queued tasks | 42.8 | 26.1 | 24.6 |
+| **Chosen:** and a long attempt moves from the spare slot to a free core, and long relative tasks take no spare slot | 41.3 | 26.1 | 24.6 |
+| The third row with a holder per second of a control, not per 2 s (not kept) | 42.8 | 25.9 | 24.3 |
+| That with six holders (not kept) | 42.8 | 25.9 | 24.3 |
+| Instead, tasks behind a diverging run become full runs (not kept: a new kind of task, for little gain at this size) | 35.1 | 25.5 | 24.0 |
+
+The placebos of replicate 1 are now offered with its pair, and the reserve for speculation no longer counts standby workers, which had doubled it. Neither was timed by itself.
+What remains is one long run after the load. The leader does not duplicate an attempt that has delegated runs, however slow its machine is.

@@ -63,3 +63,47 @@ In the fourth, five workers started 5 s early and had a part of the chunks. The 
 The estimate for the second row was 11 s. With all machines busy at once, the two that were inspected lost a third of their time to the hypervisor, and the download was
 bound by CPU at about 35 MB/s. The stripes, the single copy and the collector's headroom were not timed by themselves.
 The median meets the 8 s and the slowest machines do not; the scheduler gives tasks to those that have finished.
+
+## A mesh in place of the trees
+
+With 20 of 200 machines losing power, a burst took 35 to 40 s, about 20 s of it for loading. I sampled `/proc/stat` on 40 new machines, from the start of the upload
+until each had loaded the snapshot. Medians in seconds, one run each, on different clusters:
+
+| | User | System | Tunnel and other processes | Stolen | Idle | Most uploaded, in snapshots |
+|---|---|---|---|---|---|---|
+| Trees | 3.9 | 4.4 | 3.4 | 1.5 | 4.1 | 2.0 |
+| Mesh | 3.8 | 4.2 | 2.6 | 1.6 | 0.6 | 1.4 |
+
+A machine needed all four stripes, so it advanced at the rate of the slowest of all its ancestors. Some machines were parents in two trees, and a failed
+parent gave its children to the next one. On 200 machines with that fault, the median idle time was 4.9 s and the longest 15 s. In the mesh they are 0.7 and 3.0 s, so
+the load is now bound by one core's work.
+
+Alternating on 40 machines, 3a8ed1f against ff5a53f, in seconds from the **start** of the upload. The first mesh run had the new machines, whose memory is slower to touch.
+
+| | Trees | Mesh |
+|---|---|---|
+| Upload ended | 4.9, 4.0, 4.6 | 5.2, 6.3, 6.4 |
+| Median machine loaded | 14.1, 13.1, 12.4 | 12.5, 10.6, 10.3 |
+| Last machine loaded | 17.5, 15.0, 14.5 | 16.0, 13.0, 12.4 |
+| 200 machines, of which 20 lose power, one run: upload; median; last | 6.7; 17.9; 25.4 | 7.7; 13.3; 16.9 |
+
+The upload is 1 to 2 s slower. The servers now send all seeds' copies during it, and check the summaries; I did not separate the two. A wait that
+counts from the end of the upload is shorter by that much, without a gain for the user.
+
+### Memory
+
+The first touch of memory cost 8 s per machine, and half of that fell into the first runs, where the heap grew from 770 to 1,650 MiB. A collection takes only 0.1 s, because the
+tables have no pointers. Without headroom for them, and with one reused report in the control's summary, the mean is 1,150 MiB. Those are different clusters; the time gained was not measured by itself.
+
+### Not kept, or not built
+
+| Idea | Finding |
+|---|---|
+| Samples on demand, after a part that every run needs | That part would be 90 to 130 MB, because a small service's summaries are as large as its samples. The longest runs would fetch about as much again, in round trips to busy cores. The download now ends 0 to 3 s after the upload, which bounds the gain. Estimated, not built. |
+| Decode during the download | The core is idle for under 1 s. Not built. |
+| Load on fewer machines | The burst keeps all 180 cores busy for 4 to 7 s. Not built. |
+| Transparent huge pages, by `madvise` on the future heap | On a long-running machine, system time rose from 1.1 to 6.2 s: it seems that the hypervisor reclaims exactly the free huge pages. User time did not change. One run. |
+| Profile-guided optimization | `Prepare` 2.1 to 2.4 s, a control 4.8 to 5.0 s, a fleet-wide run 7.1 to 6.1 s: within the noise of the shared machine. One run. |
+| Touch 1.1 GiB when the worker starts | An estimated 5 s, but only for a worker's first snapshot, and every idle or standby worker would hold that memory. Not built. |
+
+Decoding takes 4 to 5 s, a third of it for first touches. Its profile is flat: no line has over 6%.

@@ -77,3 +77,13 @@ in old blocks when a host joins. For the 27,500 services of up to four hosts, a 
 
 The recording digest seeds the random numbers, and was the digest of the version 1 chunks. `snapshot.New` still computes those chunks
 and discards them. In exchange, all 50 built-in scenarios on the reference fleet have the trace digests of the previous release.
+
+## What a worker trusts
+
+Nothing compared the stored summaries with the samples. `snapshot.New` derives one from the other, and the digests cover both, so only
+another writer could make them differ. But the API accepts any operator's chunks, and too low a maximum would let the model skip a
+saturated host: a wrong verdict, without an error. The server now checks every chunk before it stores a snapshot. That takes 2 core-seconds at
+400,000 hosts, once; on every worker it would undo what the summaries gain. Snapshots stored earlier have an older model version, and run no more.
+
+`recording_digest` stays unchecked. Its only use is the seed, any seed gives a valid sample, and no cache or verdict is keyed by it.
+A check would also depend on the zstd library's version.
