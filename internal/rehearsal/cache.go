@@ -108,8 +108,8 @@ func (c *ControlCache) GetSizeBytes() int64 {
 	return c.sizeBytes
 }
 
-// contains reports whether a run is stored or in progress.
-func (c *ControlCache) contains(key runKey) bool {
+// containsRun reports whether a run is stored or in progress.
+func (c *ControlCache) containsRun(key runKey) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.runs.Contains(key) || c.running[key] != nil
@@ -127,7 +127,7 @@ func (c *ControlCache) getOrRun(ctx context.Context, key runKey, execute func(co
 	}
 	defer context.AfterFunc(ctx, func() { c.leaveExecution(current, context.Cause(ctx)) })()
 	if isFirst {
-		defer func() { c.release(key, run) }()
+		defer func() { c.finishExecution(key, run) }()
 		return execute(current.ctx)
 	}
 	select {
@@ -140,7 +140,7 @@ func (c *ControlCache) getOrRun(ctx context.Context, key runKey, execute func(co
 	return c.getOrRun(ctx, key, execute)
 }
 
-// joinExecution returns the stored run or its execution. With isFirst, the caller must call release.
+// joinExecution returns the stored run or its execution. With isFirst, the caller must call finishExecution.
 func (c *ControlCache) joinExecution(ctx context.Context, key runKey) (_ *storedRun, _ *execution, isFirst bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -166,7 +166,7 @@ func (c *ControlCache) leaveExecution(current *execution, cause error) {
 	}
 }
 
-func (c *ControlCache) release(key runKey, run *storedRun) {
+func (c *ControlCache) finishExecution(key runKey, run *storedRun) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	current := c.running[key]

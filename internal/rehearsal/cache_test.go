@@ -92,8 +92,8 @@ func TestExecutionEndsOnlyWithItsLastCaller(t *testing.T) {
 		}
 		for index, cancel := range cancelFunctions {
 			cancel()
-			if synctest.Wait(); cache.contains(newTestKey(0)) != (index == 0) || executionCount.Load() != 1 {
-				t.Errorf("after %d cancellations: %d executions, in progress: %v", index+1, executionCount.Load(), cache.contains(newTestKey(0)))
+			if synctest.Wait(); cache.containsRun(newTestKey(0)) != (index == 0) || executionCount.Load() != 1 {
+				t.Errorf("after %d cancellations: %d executions, in progress: %v", index+1, executionCount.Load(), cache.containsRun(newTestKey(0)))
 			}
 		}
 	})

@@ -8,7 +8,7 @@ import (
 	"github.com/kobaltline/twin/internal/sim"
 )
 
-// The verdict rule asks for runs one after another. Prefetching only changes where and when they execute.
+// The verdict rule requests runs sequentially. Prefetching only changes where and when they execute.
 
 // A differential run diverges if it executes over one in divergenceDivisor of its events. A full run
 // beside the control then ends sooner than a differential one after it.
@@ -47,7 +47,7 @@ func (e *executor) prefetchRun(ctx context.Context, run model.RunSpec, isShared 
 	offer := newOffer(job, len(e.offers))
 	offer.raiseUrgency(e.urgency)
 	e.offers[key] = offer
-	go offer.delegate(ctx, int(e.fleet.Prepared.GetDistributorLP())+1, e.speculationTime)
+	go offer.delegateJob(ctx, int(e.fleet.Prepared.GetDistributorLP())+1, e.speculationTime)
 }
 
 // prefetchPair offers a candidate run and its control. The first candidate stays on the evaluation's core.

@@ -88,7 +88,7 @@ func (e *executor) getStoredRun(ctx context.Context, run model.RunSpec, kind sto
 
 // isStored reports whether getStoredRun would start no execution.
 func (e *executor) isStored(run model.RunSpec, kind storedKind) bool {
-	return !e.options.NoReuse && e.options.Cache != nil && e.options.Cache.contains(computeRunKey(e.newRequest(run), kind))
+	return !e.options.NoReuse && e.options.Cache != nil && e.options.Cache.containsRun(computeRunKey(e.newRequest(run), kind))
 }
 
 // getControl returns the control of run.

@@ -50,7 +50,7 @@ func (j *Job) IsStored() bool {
 		return false
 	}
 	key := computeRunKey(j.getFullRun(), storedLog)
-	return j.Options.Cache.contains(key) || !j.IsDifferential && j.Options.Cache.contains(runKey{key.request, storedResult})
+	return j.Options.Cache.containsRun(key) || !j.IsDifferential && j.Options.Cache.containsRun(runKey{key.request, storedResult})
 }
 
 // ExecuteJob returns the encoded result of a job, for the Delegator of the evaluation that offered it.

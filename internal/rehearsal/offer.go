@@ -75,9 +75,9 @@ func (o *Offer) raiseUrgency(urgency Urgency) {
 	}
 }
 
-// delegate passes the offer to its Delegator, and decodes the result for a model of lpCount LPs.
+// delegateJob passes the offer to its Delegator, and decodes the result for a model of lpCount LPs.
 // A speculative offer waits until speculationTime.
-func (o *Offer) delegate(ctx context.Context, lpCount int, speculationTime time.Time) {
+func (o *Offer) delegateJob(ctx context.Context, lpCount int, speculationTime time.Time) {
 	defer close(o.finished)
 	select {
 	case <-ctx.Done():

@@ -17,7 +17,7 @@ type Counters struct {
 	// SharedTasks were requested while an identical task existed.
 	SharedTasks uint64
 	Refusals    uint64
-	// SkippedHeartbeats were waived for standby workers.
+	// SkippedHeartbeats counts the heartbeats that standby workers were told to skip.
 	SkippedHeartbeats uint64
 }
 
