@@ -42,6 +42,18 @@ A document holds one service (4 to 30 kB in the runs above), so any service can 
 execution for each. The four ablations are separate requests, which spreads them over workers. They start after the
 charts have arrived, so that they do not compete with them.
 
+## The reporter no longer holds the log
+
+Since runs are delegated, the worker that reports a harmful or fleet-wide verdict often has only its control's result. A playback there
+recorded the control first. It now goes to a holder. The slowest of 50 first views in seconds, alternating on a quiet 32-core machine:
+
+| Change | Reporter (9225b33) | Holder (67c4fc2) |
+|---|---|---|
+| Harmful | 0.79, 0.95, 0.52 | 0.47, 0.48, 0.48 |
+| Fleet-wide | 0.64, 0.59, 0.64 | 0.58, 0.55, 0.48 |
+
+Neither version misses 1 s there; the earlier misses were on a busy machine.
+
 ## Signing in
 
 A token in the URL's fragment would stay out of server logs, but not out of the browser's history or a captured

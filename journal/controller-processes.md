@@ -86,3 +86,22 @@ columns, the twin binary was copied into the fleet and `examples/controllers/sto
 
 `--no-reuse` executes every event again, but the workers' caches of controller decisions were warm. The sum of the
 servers' and workers' peak memory rose from 4.4 to 5.4 GiB; that excludes the controller processes.
+
+## Fleet-wide changes missed the decision cache
+
+A fleet-wide change cost 1.28 to 1.34 times the same change with `--partitions 1`. Speculative runs were a wrong guess: it had 50 or 51 runs
+once its controls were stored. Statistics per scenario showed two causes.
+
+- Such a task fetches only its control's result, and went to the least loaded worker, whose cache lacks the control's decisions. It now
+  prefers a holder that keeps another core free. A one-core holder is still left to the differential tasks.
+- The benchmark's change is the snapshot's first fleet-wide one. It pays for 12 to 14 further runs, mostly controls that select relative to the change,
+  and fills the caches for the comparison that follows.
+
+Core-seconds in three alternating runs on a quiet 32-core machine, seed 9701:
+
+| | Before (67c4fc2) | With that preference (6d80bca) |
+|---|---|---|
+| First fleet-wide change | 38.4, 36.5, 36.4 | 35.6, 37.2, 36.8 |
+| Then with `--partitions 1`, which took 73 to 86 runs | 31.9, 35.4, 35.2 | 31.0, 37.2, 38.0 |
+| 12 later fleet-wide changes: median (range) | 26.9 (23.6 to 31.3) | 23.1 (19.4 to 27.8) |
+| 12 later ones with `--partitions 1`, 53 to 69 runs | 25.6 (23.3 to 29.7) | 24.9 (20.3 to 28.6) |

@@ -77,3 +77,10 @@ Six older planted bugs, at least one for each promise, were run again and detect
 
 A build with two more log lines showed what a run of 41 faults contains: 306 delegated runs, 70 downloads that fetched announced
 chunks, and 727 verdict commands. Only 77 of those held several verdicts, and none more than four, so large batches never meet its faults.
+
+## Reaching large batches and skipped heartbeats
+
+`test/faults/saturation` uses the same injector with 240 stand-in workers. No test machine is sure to save 5,000 verdicts a second, so
+that threshold became a server flag. In six runs on one to three cores, a round of faults had only 2 to 12 batches of over 64 verdicts,
+so the test adds rounds until it has seen one. It detected a planted bug that acknowledges, but does not write, the verdicts after a batch's 64th.
+A unit test covers the split at 256 KiB.

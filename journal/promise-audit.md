@@ -216,3 +216,16 @@ in force. The old backup restored with the new binary, and the old binary explai
 
 One fix followed this audit: the limit on JSON nesting in workers' results. Its author ran the unchanged harness again
 (`scripts/check-faults 601`, at a188829): 17,900 verdicts, no violation.
+
+## Review of the faster model
+
+A separate review of the changes to `internal/model` and `internal/prefetch` from 311e6e8 to 3a8ed1f found no defect.
+
+| Check | Result |
+|---|---|
+| 13,600 random runs on both commits, with unequal capacities; 1,000 of them with services of up to 9,000 hosts | Equal digests and records |
+| Four local rehearsals under the race detector and its pointer checks, differential and on three partitions | No report |
+| Coverage | No test of the package had a service of over 838 hosts, whose samples are 64 bits wide. One was added. |
+
+The changed relay test was slightly weaker than the table above says: nothing asserted any longer that a heartbeat's answer is empty.
+`TestUnreadHeartbeatAnswersDoNotAccumulate` now does, and `TestStatisticsCountDelegatedRuns` checks `stats.runs`.

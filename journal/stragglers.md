@@ -79,3 +79,18 @@ The p99 of a burst of 20 on 8 workers of 4 cores, in seconds:
 That shows no gain and no loss: among four cores, one is soon free. The slot is for workers of one core. There, in virtual time
 and with a tenth of the changes fleet-wide, it lowers the median from 0.97 to 0.69 s and the p99 from 3.88 to 3.62 s. So it
 stays, though that gain is unconfirmed on real processes.
+
+## Hysteresis for slow workers: no gain
+
+In task logs of seeds 13 to 15 with faults, each run's longest wait (0.69 to 0.94 s) was a task on a slow worker, not on the frozen one.
+One began 15 s into the load, in a burst. The guess was that spare slots then double the mean time per CPU second, so that a slow worker
+stops counting as slow. Commit 47e0d56 kept it slow down to half of the threshold. The p99 in seconds on seeds 21 to 25, alternating:
+
+| Version | p99 | Rise |
+|---|---|---|
+| Without faults (47e0d56) | 0.89, 0.72, 0.43, 0.44, 0.50 | |
+| With faults (5821608) | 1.10, 0.80, 0.52, 0.39, 0.53 | +24%, +11%, +19%, -11%, +6% |
+| With faults and hysteresis (47e0d56, reverted) | 0.77, 0.98, 0.50, 0.48, 0.50 | -13%, +37%, +15%, +10%, -1% |
+
+Both rise by 10% on average, about the lost capacity. A single pair says little: seed 13 had a p99 of 0.36 s without faults above, and
+0.57 s in these logs, again without faults.

@@ -95,6 +95,21 @@ No run on separate machines had an election without a fault.
 Extra holders were expected to be the loss, but they cost about 1% of the long burst. The short burst keeps all cores busy for 6 s and then waits 9 s for a few
 long tasks, which this simulation does not spread over idle cores. A comparison per core needs the same work per core.
 
+## The leader's memory
+
+With 180,000 queued tasks and 3,000 sessions, a profile showed 360 MB of live heap and 147 MB of stacks, and the collector's headroom
+nearly doubles that. Tasks took 86 MB, and Pebble's cache 81 MB. Three parts served nothing:
+
+| Retained | Size | Change |
+|---|---|---|
+| Each rehearsal's list of scenarios, through a pointer into the enclosing struct | 28 MB | Copy the input |
+| Write buffers of HTTP requests, among them the upgraded ones | Up to 29 MB | Serve the session after its handler has returned |
+| A goroutine per rehearsal, for its timeout | 4,200 of 14,500 stacks | A context deadline |
+
+They were measured only together, with `GOMAXPROCS=8 CHANGES=8000 WINDOW=10s scripts/bench-servers --speed 2`, alternating. The peak fell from
+1,076, 1,112 and 1,110 MiB (91a6196) to 1,030, 956 and 938 MiB (9225b33); the host withheld 38 CPU seconds in the first of those.
+A soft memory limit was not tried: with a longer queue, the collector would take up to half of a saturated leader's CPU.
+
 ## Not built
 
 | Option | Reason |
