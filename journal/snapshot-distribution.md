@@ -93,7 +93,7 @@ counts from the end of the upload is shorter by that much, without a gain for th
 ### Memory
 
 The first touch of memory cost 8 s per machine, and half of that fell into the first runs, where the heap grew from 770 to 1,650 MiB. A collection takes only 0.1 s, because the
-tables have no pointers. Without headroom for them, and with one reused report in the control's summary, the mean is 1,150 MiB. Those are different clusters; the time gained was not measured by itself.
+tables have no pointers. Without headroom for them, and with one reused report in the control's summary, the mean is 1,150 MiB. That is on 200 machines, not 40, so each also had fewer runs; the time gained was not measured by itself.
 
 ### Not kept, or not built
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,6 +23,13 @@ const (
 	// idealDuration is the time in which a machine sends every chunk once.
 	idealDuration = testChunkCount * sendDuration
 )
+
+// runInVirtualTime uses one thread. In Go 1.26 the timers of a synctest bubble share one context of
+// the race detector, which crashes if two threads fire them at once.
+func runInVirtualTime(t *testing.T, test func(*testing.T)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, test)
+}
 
 // testMachine is a worker in virtual time.
 type testMachine struct {
@@ -150,13 +158,13 @@ func TestFaultyMachinesHardlyDelayTheOthers(t *testing.T) {
 		"corrupt":             func(m *testMachine) { m.isCorrupt = true },
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { newTestCluster(configure).checkDistribution(t, idealDuration*3/2, maxSeedCount+1) })
+			runInVirtualTime(t, func(t *testing.T) { newTestCluster(configure).checkDistribution(t, idealDuration*3/2, maxSeedCount+1) })
 		})
 	}
 }
 
 func TestFewLoadingMachinesReplaceTheMissingSeeds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		cluster := newTestCluster(func(*testMachine) {})
 		for index, address := range listAddresses(testMachineCount) {
 			cluster.machines[address].isIdle = index%2 != 0
@@ -166,7 +174,7 @@ func TestFewLoadingMachinesReplaceTheMissingSeeds(t *testing.T) {
 }
 
 func TestPeersAreUsedOnceTheyAreReachable(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		cluster := newTestCluster(func(*testMachine) {})
 		for _, machine := range cluster.machines {
 			machine.unreachableDuration = time.Second
@@ -177,7 +185,7 @@ func TestPeersAreUsedOnceTheyAreReachable(t *testing.T) {
 }
 
 func TestDownloadsFollowASlowUpload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		cluster := newTestCluster(func(*testMachine) {})
 		cluster.uploadDuration = 200 * time.Millisecond
 		cluster.checkDistribution(t, testChunkCount*cluster.uploadDuration+requestTimeout, 2*maxSeedCount)
@@ -185,7 +193,7 @@ func TestDownloadsFollowASlowUpload(t *testing.T) {
 }
 
 func TestDownloadsEndAfterAnAbandonedUpload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		cluster := newTestCluster(func(*testMachine) {})
 		cluster.uploadedCount = testChunkCount - 1
 		if duration := cluster.runDownloads(t); duration > 2*idealDuration {
