@@ -105,3 +105,16 @@ Core-seconds in three alternating runs on a quiet 32-core machine, seed 9701:
 | Then with `--partitions 1`, which took 73 to 86 runs | 31.9, 35.4, 35.2 | 31.0, 37.2, 38.0 |
 | 12 later fleet-wide changes: median (range) | 26.9 (23.6 to 31.3) | 23.1 (19.4 to 27.8) |
 | 12 later ones with `--partitions 1`, 53 to 69 runs | 25.6 (23.3 to 29.7) | 24.9 (20.3 to 28.6) |
+
+The preference made the benchmark's ratio worse, because the first change now fills exactly the caches that the comparison uses.
+So the benchmark changed too: it compares the second rehearsal of each mode. Cost relative to `--partitions 1`, on seeds 9801 to 9803:
+
+| Comparison | Ratio |
+|---|---|
+| The default mode first (3a8ed1f) | 1.33, 1.14, 1.23 |
+| The same with the preference (b3c365f) | 1.30, 1.46, 1.49 |
+| The same in the opposite order (4fa84b6) | 0.84, 0.93, 0.94 |
+| Each mode first, on a cluster of its own (a47ca79 and 4fa84b6) | 1.12, 1.02, 1.153 |
+| The second rehearsal of each mode (a47ca79) | 1.153, 0.91, 0.99 |
+
+The full runs include the controls that idle workers compute again when they steal a task, which favors the default mode.
