@@ -206,3 +206,34 @@ func TestDownloadsEndAfterAnAbandonedUpload(t *testing.T) {
 		}
 	})
 }
+
+// A partition's source is its coordinator, and a restarted coordinator's source is its gateway.
+func TestWorkersThatAreEachOthersOnlySourceFinish(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		inventories := map[string]*atomic.Pointer[twinv1.ChunkInventory]{"host:1": {}, "host:2": {}}
+		var downloads sync.WaitGroup
+		for address, sources := range map[string]*twinv1.ChunkSources{
+			"host:1": {Addresses: []string{"host:2"}},
+			"host:2": NewMesh([]string{"host:1", "host:2"}).GetSources("host:2"),
+		} {
+			download := Download{
+				Sources: sources, IsHeld: make([]bool, 10),
+				FetchInventory: func(_ context.Context, peer string) (*twinv1.ChunkInventory, error) {
+					return inventories[peer].Load(), nil
+				},
+				FetchChunk: func(context.Context, string, int) error { return nil },
+				PublishBitmap: func(bitmap []byte) {
+					inventories[address].Store(&twinv1.ChunkInventory{Bitmap: bitmap, Downloading: true})
+				},
+			}
+			downloads.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+				defer cancel()
+				if err := download.Run(ctx); err != nil {
+					t.Errorf("%s: %v", address, err)
+				}
+			})
+		}
+		downloads.Wait()
+	})
+}

@@ -16,6 +16,8 @@ const (
 	maxRequestCount = 16
 	// maxFailureCount failed requests exclude a peer, which may be listing chunks that it cannot deliver.
 	maxFailureCount = 8
+	// After maxStallCount successive stalls, a worker that is no seed becomes one. Its only source may be waiting for it.
+	maxStallCount = 12
 )
 
 type chunkState uint8
@@ -56,6 +58,8 @@ type plan struct {
 	requestCount, serverRequestCount int
 	// hasAdvanced is true if a chunk has arrived since the last checkForStall.
 	hasAdvanced bool
+	// stallCount is the number of stalls since a chunk last arrived.
+	stallCount int
 	// isAlone is true while no peer is known to fetch further chunks. The worker then seeds all of them.
 	isAlone bool
 }
@@ -176,7 +180,7 @@ func (p *plan) finishRequest(finished request, requestErr error) error {
 	switch {
 	case requestErr == nil:
 		p.states[finished.chunkIndex], p.hasAdvanced, p.refusedChunks = chunkHeld, true, nil
-		p.heldCount++
+		p.heldCount, p.stallCount = p.heldCount+1, 0
 	case finished.peer != nil:
 		finished.peer.failureCount++
 		p.setInventory(finished.peer, nil)
@@ -194,6 +198,9 @@ func (p *plan) finishRequest(finished request, requestErr error) error {
 func (p *plan) checkForStall() {
 	if p.requestCount == 0 && !p.hasAdvanced {
 		p.seedCount = min(2*p.seedCount, p.machineCount)
+		if p.stallCount++; p.stallCount >= maxStallCount {
+			p.seedCount = p.machineCount
+		}
 		p.isAlone = !slices.ContainsFunc(p.peers, func(source *peer) bool { return source.inventory.GetDownloading() })
 	}
 	p.hasAdvanced = false
