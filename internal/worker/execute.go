@@ -28,6 +28,8 @@ func classifyError(err error) *twinv1.TaskFailure {
 	failure := &twinv1.TaskFailure{Kind: twinv1.FailureKind_FAILURE_KIND_PERMANENT, Message: err.Error()}
 	fault, isControllerFault := errors.AsType[*process.Fault](err)
 	switch {
+	case isControllerFault && fault.IsKilled:
+		failure.Kind = twinv1.FailureKind_FAILURE_KIND_RETRYABLE
 	case isControllerFault:
 		failure.Kind, failure.ControllerName, failure.ControllerDigest = twinv1.FailureKind_FAILURE_KIND_CONTROLLER_FAULT, fault.Role.String(), fault.Digest
 		if fault.Kind == process.FaultNondeterministic {

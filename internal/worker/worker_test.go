@@ -69,6 +69,9 @@ func TestFailuresAreTyped(t *testing.T) {
 	if failure := classifyError(fullDisk); failure.GetKind() != twinv1.FailureKind_FAILURE_KIND_RETRYABLE {
 		t.Errorf("a worker's full disk is reported as %v", failure)
 	}
+	if failure := classifyError(&process.Fault{Kind: process.FaultCrash, IsKilled: true}); failure.GetKind() != twinv1.FailureKind_FAILURE_KIND_RETRYABLE {
+		t.Errorf("a killed controller is reported as %v", failure)
+	}
 	for kind, expected := range map[process.FaultKind]twinv1.FailureKind{
 		process.FaultHang:             twinv1.FailureKind_FAILURE_KIND_CONTROLLER_FAULT,
 		process.FaultNondeterministic: twinv1.FailureKind_FAILURE_KIND_NONDETERMINISTIC_CONTROLLER,

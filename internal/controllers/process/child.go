@@ -188,6 +188,7 @@ func (c *child) stopWithFault(err error) *Fault {
 		select {
 		case <-c.exited:
 			fault = c.newFault(FaultCrash, "%v", c.process.ProcessState)
+			fault.IsKilled = isKilled(c.process.ProcessState)
 		case <-time.After(exitGrace):
 			fault = c.newFault(FaultCrash, "pipe failed: %v", err)
 		}
@@ -197,6 +198,14 @@ func (c *child) stopWithFault(err error) *Fault {
 		fault.Detail += fmt.Sprintf("; stderr: %q", tail)
 	}
 	return fault
+}
+
+func isKilled(state *os.ProcessState) bool {
+	if state == nil {
+		return false
+	}
+	status, isWaitStatus := state.Sys().(syscall.WaitStatus)
+	return isWaitStatus && status.Signal() == syscall.SIGKILL
 }
 
 func (c *child) hasExited() bool {

@@ -45,6 +45,9 @@ type Fault struct {
 	// Digest identifies a pinned executable. It is empty in Check.
 	Digest string `json:"digest,omitempty"`
 	Detail string `json:"detail"`
+	// IsKilled marks a FaultCrash by a SIGKILL that twin did not send, as the OOM killer's or an
+	// operator's. Another attempt is then likely to succeed.
+	IsKilled bool `json:"-"`
 
 	// request is the input whose decisions differed, for FaultNondeterministic.
 	request []byte

@@ -158,6 +158,17 @@ func TestInvalidExecutableIsCrash(t *testing.T) {
 	}
 }
 
+func TestOnlySIGKILLMarksACrashAsKilled(t *testing.T) {
+	t.Parallel()
+	calls, _ := generateCalls(t, 1, 1)
+	for command, expected := range map[string]bool{"kill -KILL $$": true, "kill -TERM $$": false, "exit 9": false} {
+		err := openSession(t.Context(), t, new(Host), newSnapshot(t, []byte("#!/bin/sh\n"+command+"\n"), "json")).CallBatch(calls)
+		if fault, _ := errors.AsType[*Fault](err); fault == nil || fault.Kind != FaultCrash || fault.IsKilled != expected {
+			t.Errorf("%s: fault is %#v, expected a crash with IsKilled %t", command, fault, expected)
+		}
+	}
+}
+
 func TestCancellationIsNotAFault(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithCancel(t.Context())
