@@ -229,3 +229,51 @@ A separate review of the changes to `internal/model` and `internal/prefetch` fro
 
 The changed relay test was slightly weaker than the table above says: nothing asserted any longer that a heartbeat's answer is empty.
 `TestUnreadHeartbeatAnswersDoNotAccumulate` now does, and `TestStatisticsCountDelegatedRuns` checks `stats.runs`.
+
+## Fourth audit, after the mesh and model version 4
+
+A fourth reader, who wrote no product code, checked the changes from 3a8ed1f to a36f56c. The harness, its checks and its limits are unchanged.
+
+| Runs | Faults | Requests | Verdicts compared | Stages | Halts | Slowest halt | Violations |
+|---|---|---|---|---|---|---|---|
+| 8, `scripts/check-faults 701`, on fa50aaa and 10 shared cores | 1,803 | 148,328 | 11,418 | 879 | 570 | 1,325 ms | **One**, finding 8 |
+| The same seeds after the fixes, on a36f56c | 1,652 | 178,294 | 17,363 | 1,034 | 631 | 1,001 ms | None |
+| 16 machines, 3 servers and 6 workers, on a36f56c | 81 | 37,516 | 4,238 | 390 | 122 | 88 ms | None |
+| The same machines at the same time, 5 servers | 98 | 42,557 | 4,488 | 434 | 115 | 86 ms | None |
+
+The separate machines had 17 power losses, 7 of them of all servers, and 11 partitions, 4 of them one way. A control cluster without
+the ledger's `fsync` lost acknowledged data, and the checker reported that.
+
+| New or changed promise | Check, on fa50aaa | Result |
+|---|---|---|
+| The verdict rule is deterministic | Fleet-wide `set` changes and lists of 12 services, on fleets of 26, 70 and 1,050 services: local and on a cluster, three engines, with and without reuse, delegated, on derived snapshots, with 267 worker kills | 1,686 equal verdicts; 18 explanations and 65 replays succeeded |
+| So are the runs with a delayed push or extra CPU | The new VariedReplicatesDoNotDependOnReuseOrEngine | 1,800 equal pairs of runs |
+| A failure during a download costs only time | Eight workers on five loopback addresses. Halfway through an upload, workers were killed, paused or added, a server was wiped, killed or paused, or the client stopped for 40 s. Repeated on a36f56c. | Equal verdicts within 2 s. The abandoned downloads ended after 13 to 28 s, and on a36f56c after 11 to 16 s. |
+| Timeouts and sessions survive leader changes | The leader killed, terminated or paused; all servers killed | At most 2 ms late, or at recovery. Every worker reconnected. |
+| The upgrade from 3a8ed1f | Five rehearsals, an unfinished one, a running and a halted rollout, and a backup | Unchanged documents, also after a restore. Old verdicts start no rollout. |
+| The new metrics | The sum of `twin_verdict_batch_size` against the saved verdicts | Equal. The ledger's only change is a moved channel send. |
+
+### Findings
+
+8. **Three kills of a healthy controller process ended a rehearsal as `incomplete`** (seed 703). Two attempts failed within 14 ms, and a
+   controller's crash had a limit of 3. The defect is older than 3a8ed1f. Fixed in a36f56c: a SIGKILL from outside has the limit of 12.
+   A seed does not fix the interleaving, so the evidence for the fix is its unit tests, not the second row above.
+9. **Two workers could wait for each other's chunks forever.** A partition's only source is its coordinator, and a restarted coordinator's
+   only source can be that worker. Neither was a seed. Found by reading and reproduced in virtual time, not on real processes
+   (WorkersThatAreEachOthersOnlySourceFinish). Fixed in a384da7.
+10. The changelog said that the old binary cannot open the ledger after a new verdict. That of model version 3 can. Corrected.
+
+### Reviews of changed tests
+
+| Test | Change | As strict? |
+|---|---|---|
+| The mesh's tests | One thread | Yes. A test with only `synctest` timers crashes Go 1.26.8's race detector with the same message. The detector reports nothing on these tests in real time on ten cores, nor on the real processes of the upload check above. |
+| ChunksComeFromPeersFirst, EachStripeComesFromItsNearestLiveAncestor, OnlyTheRootAsksTheServersForAMissingChunk | Replaced with the trees | Yes: the counts of requests to servers are exact, with silent, stopped and idle peers. The manifest now comes from the servers by design. |
+| TreesBoundUploadsAndDepth | Bounds on peers, hops, duration and copies from the servers | Yes, except that a machine's uploads have no bound, by design. |
+| TreesOfDifferentMembershipsHaveNoMutualAncestors | Deleted | **No**: finding 9 is the case that it excluded. The test of that fix replaces it. |
+| The others | New signatures, names or further assertions | Yes, or stricter |
+
+`scripts/bench-rehearsal` now compares the second rehearsal of each mode, which treats both alike. A wrong guess: that factors which differ
+only in the sixth decimal flatter the ratio. On 8,000 hosts with process controllers and a shared machine, they gave 1.14, 1.19 and 0.96, and distinct
+factors 1.03, 1.08 and 1.05. But the ratio omits a snapshot's first fleet-wide change, which cost 1.8 times a later one, so it is not comparable with
+earlier figures. The full runs also include up to 7 further runs, which favors the default mode.
