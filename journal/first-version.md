@@ -65,3 +65,18 @@ The same benchmark at `311e6e8` and `bab47c3`, alternately, on the new seeds 970
 
 One ratio got worse. With process controllers, a fleet-wide change costs 1.28 to 1.34 times its full runs, against 0.88 to 1.22 before. A guess, not
 tested: a candidate no longer executes on its control's worker, and so misses that worker's cache of decisions.
+
+## v0.1.0 against model version 4
+
+v0.1.0 and `a36f56c`, alternately, three times on the new seed 9901. The host withheld CPU mostly from v0.1.0, so the last column is the cautious ratio: its best run over the median of the new ones.
+
+| Row | v0.1.0 | `a36f56c` | Gain |
+|---|---|---|---|
+| Safe change on a fresh snapshot, s | 11.8, 8.1, 4.8 | 2.2, 1.1, 2.0 | 2.4x |
+| Safe change, controls stored, s | 5.7, 1.5, 3.1 | 0.2, 0.2, 0.4 | 7x |
+| The same, core-seconds | 49.7, 31.2, 55.5 | 0.9, 0.9, 1.7 | 35x |
+| Harmful change, controls stored, s | 32.9, 24.5, 17.4 | 2.7, 1.5, 3.2 | 6.4x |
+| The same, core-seconds | 326, 298, 282 | 38, 31, 52 | 7.5x |
+| `--no-reuse`, s | 7.7, 3.1, 5.3 | 1.2, 0.8, 1.3 | 2.6x |
+| The same, core-seconds | 83, 60, 103 | 18, 15, 23 | 3.5x |
+| Sum of peak memory, GiB | 4.2, 4.1, 4.1 | 3.2, 2.9, 3.2 | 1.3x |

@@ -102,7 +102,29 @@ took 85 s more. That reached the deadline in my script, which gave the machines 
 What is known about 1,000 machines is therefore indirect. With stand-in workers, the servers save 14,100 verdicts a second, and 70% per core needs
 13,100. The distribution trees would be about one level deeper.
 
+## With the mesh and model version 4
+
+[The mesh](snapshot-distribution.md), [earlier replicas of long controls](critical-path.md) and [fewer replicates](verdict-groups.md) brought the large burst under 30 s.
+All figures are from fa50aaa, on new seeds.
+
+| Measure | Before | After |
+|---|---|---|
+| 400,000 hosts on 200 machines, of which 20 lose power: longest wait | 34.9, 34.9, 39.6 s | 23.2, 20.3, 20.7 s |
+| Cost of its fleet-wide changes, relative to the reference fleet | 13.0, 18.6 (no fault) | 23, 12.4, 24 |
+| 128 cores: p99 in bursts with a fault; saturated changes a second | 3.2 s; 48 | 2.5 s; 44 |
+
+These are different clusters and seeds, and the table overstates the first gain. In the only comparison on one cluster and seed, the old build took 28.0 s and the
+new one 17.7 s, after an upload that was 1 s longer. The worker fault on 128 cores was a freeze before, which is harder, and a power loss after.
+
+No machine time remained for 1,000 machines, so there are two substitutes, at a36f56c:
+
+| Substitute | Result |
+|---|---|
+| The mesh's virtual-time test with 1,000 machines, in which one machine needs 8 s to send every chunk | 8.6 s, or up to 11.7 s with a tenth of them slow, failed or corrupt. The servers send at most four copies. |
+| 1,000 real workers with distinct loopback addresses, on 22 cores of a busy machine, and a fleet of 4,000 hosts | 200 changes in 19 s, at whose start only 963 workers had a session. Then 20 changes in at most 4.7 s each, with 100 workers killed. No election; 40 recomputed verdicts were equal. |
+
 ## Machine time
 
-All runs on separate machines together took 1,224 core-hours. Of those, 698 were for 1,000 machines: 421 for the first run, and 277 for the second attempt with
-the runs on its last 180 machines. About 100 were charged for three clusters that did not start.
+All runs on separate machines together took 1,389 core-hours. Of those, 698 were for 1,000 machines: 421 for the first run, and 277 for the second attempt with
+the runs on its last 180 machines. About 100 were charged for three clusters that did not start. The work on the mesh took 105, the last
+measurements on 200 machines 39 and on 128 cores 16, and the last audit 5.

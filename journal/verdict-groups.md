@@ -36,3 +36,19 @@ The first also set `warmup_cpu_cost` to between 1.1 and 1.2, or a shorter `warmu
 the autoscaler add a second host to a one-host service, which saves it when repair then reimages the first. Without that, 17 services had an outage
 in one scenario, in two replicates. I removed both warm-up edits. A faster start can do the same to one service, by reaching the reimage sooner (seed 5110, six
 of six replicates). That template stays, and such a verdict counts as an error.
+
+## Held-out measurement
+
+Tuning used the six fleets above and six from seed 5202. The rule was then frozen at 1ae8979 and measured once, on seeds from 6001;
+[performance.md](../docs/performance.md#accuracy) has the counts. I ended the series at 400,000 hosts after 30 fleets, for time.
+
+| Broad changes at 400,000 hosts | Model version 3 | Version 4 |
+|---|---|---|
+| Harmful blocked, earlier templates | 38 of 41 | 120 of 120 |
+| Harmless blocked, earlier templates | 12 of 189 | 0 of 240 |
+| New templates: harmful blocked; harmless blocked | | 30 of 30; 4 of 120 |
+
+All four are the faster start, on seeds 6121 and 6128. With 9 s and 10 s, I ran seven replicates on each. Every one has 3 to 13 services over the margin of
+`failed_requests`, and none with control and candidate exchanged. The two victims that I read had membership pushes that timed out. I did not trace why the queue fills.
+
+Up to 40,000 hosts, one broad change was wrong: 15 times the provisioning time passed on a small incident fleet (6009), as it does under version 3.
