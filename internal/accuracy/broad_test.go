@@ -11,29 +11,23 @@ import (
 	"github.com/kobaltline/twin/internal/snapshot"
 	"github.com/kobaltline/twin/internal/snapshot/snapshottest"
 	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/testsupport"
 	"github.com/kobaltline/twin/internal/verdict"
 )
 
 // The tests in this file build, on a small fleet, the conditions that a fleet of 30,000 services has by chance.
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // checkFleetWideVerdict expects a violation in expectedVictim, or a pass if that is empty.
 func checkFleetWideVerdict(t *testing.T, source *snapshot.Snapshot, changeFields, scenarioFields, expectedVictim string) verdict.Verdict {
 	t.Helper()
 	fleet, err := rehearsal.NewFleet(source)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	change, err := spec.ParseChange("change", []byte("{services: all, "+changeFields+"}"))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	scenarios, err := spec.ParseScenarios("scenarios", []byte("scenarios: [{name: test, vary: true, "+scenarioFields+"}]"))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	result, _, err := rehearsal.Evaluate(t.Context(), rehearsal.LocalRunner{}, fleet, &change, &scenarios[0], rehearsal.Options{})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	hasVictim := slices.ContainsFunc(result.Violations, func(v verdict.Violation) bool { return v.Service == expectedVictim })
 	if (expectedVictim != "" && !hasVictim) || (expectedVictim == "" && result.Result != verdict.Pass) {
 		t.Errorf("{%s} in {%s}: violations %+v, expected victim %q", changeFields, scenarioFields, result.Violations, expectedVictim)
@@ -49,11 +43,11 @@ func TestSaturatedPushQueueNeitherBlocksHarmlessChangesNorHidesOneVictim(t *test
 	generated, err := generator.Generate(t.Context(), generator.Options{
 		HostCount: 2000, ServiceCount: 400, CallCount: 4000, Seed: 2, End: time.Date(2026, time.January, 5, 0, 0, 0, 0, time.UTC),
 	})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	generated.Config.Defaults["platform.push_rate"] = "2"
 	generated.Config.Services["user-db"] = spec.Settings{"startup_time": "12m", "repair.startup_grace": "24m"}
 	source, err := snapshot.New(generated.Fleet, nil)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	const restarts = "faults: [{kind: mass_restart, fraction: 0.33, at: 2h}]"
 	for _, scenario := range []string{restarts, "faults: [{kind: traffic_surge, factor: 1.5, at: 2h, duration: 30m}]"} {
 		for _, factor := range []string{"0.99", "1.005", "1.012", "1.02"} {

@@ -102,7 +102,7 @@ func (g *caseGenerator) drawCase(source template) (Case, bool) {
 		drawn, isEligible := Case{Template: source.name, Change: spec.Change{Name: source.name}}, false
 		if source.isListable != nil {
 			drawn.Class, drawn.Change.Services.Names = "list", g.drawNames(source.isListable)
-			drawn.Change.Edit, isEligible = source.drawFleetEdit(g.random), len(drawn.Change.Services.Names) >= minListLength
+			drawn.Change.Edit, isEligible = source.drawFleetEdit(g.random), drawn.Change.IsBroad()
 		} else if source.drawFleetEdit != nil {
 			drawn.Class, drawn.Change.Services.Group = "fleet-wide", spec.GroupAll
 			drawn.Change.Edit = source.drawFleetEdit(g.random)

@@ -78,11 +78,11 @@ func (e *evaluation) computeVerdict(ctx context.Context) (verdict.Verdict, error
 	result := e.judge.BuildVerdict(e.source, first.Control, first.Candidate, confirmed)
 	result.Replicates = e.test.ReplicateCount
 	result.Notes = append(result.Notes, e.describeMissedFaults()...)
-	if len(confirmed) == 0 && e.test.NominatedCount > 0 {
+	if len(confirmed) == 0 && e.test.CountNominated() > 0 {
 		result.Notes = append(result.Notes, verdict.Note{Code: verdict.NoteUnconfirmed,
-			Message: fmt.Sprintf("the first pair of runs had violations (%d), and further replicates confirmed none", e.test.NominatedCount)})
+			Message: fmt.Sprintf("the first pair of runs had violations (%d), and further replicates confirmed none", e.test.CountNominated())})
 	}
-	if count := len(first.BeforePlacebo) - e.test.NominatedCount; count > 0 {
+	if count := len(first.BeforePlacebo) - e.test.CountNominated(); count > 0 {
 		result.Notes = append(result.Notes, verdict.Note{Code: verdict.NoteControlSaturated,
 			Message: fmt.Sprintf("the control run is at a limit, where a negligible change in CPU cost has an effect comparable to the change's; dismissed violations: %d", count)})
 	}

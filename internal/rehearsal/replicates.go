@@ -58,9 +58,7 @@ func (e *evaluation) offerSpeculatively(prefetch func()) {
 // prefetchConfirmation offers the runs that confirm or dismiss most violations of the first pair.
 func (e *evaluation) prefetchConfirmation(ctx context.Context, violations []verdict.Measurement) {
 	e.prefetchPlacebos(ctx, e.candidate)
-	isLasting := func(m verdict.Measurement) bool {
-		return m.Check != verdict.CheckFailedRequests && m.Check != verdict.CheckErrorSpike
-	}
+	isLasting := func(m verdict.Measurement) bool { return !m.MeasuresErrors() }
 	if e.candidate.Change.IsBroad() && !e.options.ExpectsViolation && !slices.ContainsFunc(violations, isLasting) {
 		// Transient errors of a broad change are mostly chance, which the placebos or one more pair dismiss.
 		e.prefetchPair(ctx, e.deriveReplicate(1))

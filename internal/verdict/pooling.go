@@ -8,7 +8,8 @@ import (
 // minPooledOriginScore is above what chance leaves after the allowances. See journal/verdict-groups.md.
 const minPooledOriginScore = 12
 
-func (m *Measurement) measuresErrors() bool {
+// MeasuresErrors reports whether the check is failed_requests or error_spike.
+func (m *Measurement) MeasuresErrors() bool {
 	return m.Check == CheckFailedRequests || m.Check == CheckErrorSpike
 }
 
@@ -25,7 +26,7 @@ func (c *Comparison) markPooled(violations []Measurement) {
 	isWidespread := len(violations)*severeScore >= minPooledOriginScore && c.scoreOrigins(violations) >= minPooledOriginScore
 	for index := range violations {
 		violation := &violations[index]
-		violation.IsPooled = isWidespread && violation.measuresErrors() || violation.Check == CheckFailedRequests && excess > c.controlErrors
+		violation.IsPooled = isWidespread && violation.MeasuresErrors() || violation.Check == CheckFailedRequests && excess > c.controlErrors
 	}
 }
 
@@ -34,12 +35,12 @@ func (c *Comparison) markPooled(violations []Measurement) {
 func (c *Comparison) scoreOrigins(violations []Measurement) (sum int) {
 	scores, exceedsMargin := map[int]int{}, map[int]bool{}
 	for _, violation := range violations {
-		if violation.measuresErrors() {
+		if violation.MeasuresErrors() {
 			scores[violation.Service] = max(scores[violation.Service], violation.getScore())
 		}
 	}
 	for _, measurement := range c.Measurements {
-		if measurement.measuresErrors() && measurement.getRawSeverity() > spec.One {
+		if measurement.MeasuresErrors() && measurement.getRawSeverity() > spec.One {
 			exceedsMargin[measurement.Service] = true
 		}
 	}

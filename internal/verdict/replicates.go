@@ -46,9 +46,8 @@ func (m *Measurement) getScore() int {
 	return violatedScore
 }
 
-// nomination is a violation of replicate 0 with its score so far.
+// nomination is a violated subject with its score.
 type nomination struct {
-	Measurement
 	subject Subject
 	score   int
 }
@@ -56,8 +55,8 @@ type nomination struct {
 // SequentialTest decides which violations of replicate 0 recur in further paired replicates.
 // The zero value is ready to use.
 type SequentialTest struct {
-	// ReplicateCount counts the calls of AddReplicate, and NominatedCount the violations of replicate 0.
-	ReplicateCount, NominatedCount int
+	// ReplicateCount counts the calls of AddReplicate.
+	ReplicateCount int
 
 	open                 []nomination
 	nominated, confirmed []Measurement
@@ -68,9 +67,9 @@ type SequentialTest struct {
 func (t *SequentialTest) AddReplicate(beforePlacebo, violations []Measurement) (isDone bool) {
 	scored := scoreViolations(violations)
 	if t.ReplicateCount == 0 {
-		t.nominated, t.NominatedCount = violations, len(violations)
+		t.nominated = violations
 		for _, current := range scored {
-			t.open = append(t.open, nomination{Measurement: current.Measurement, subject: current.subject})
+			t.open = append(t.open, nomination{subject: current.subject})
 		}
 	}
 	scores, scoresBeforePlacebo := indexScores(scored), indexScores(scoreViolations(beforePlacebo))
@@ -120,20 +119,21 @@ func (t *SequentialTest) collectConfirmed() {
 }
 
 // scoreViolations returns each violated subject with its score in one replicate. The pooled subject
-// comes last, represented by its most severe violation.
+// comes last, with the score of its most severe violation.
 func scoreViolations(violations []Measurement) (scored []nomination) {
-	addScore := func(subject Subject, violation Measurement) {
-		score := violation.getScore()
+	pooledScore := 0
+	for _, violation := range violations {
+		subject, score := violation.GetSubject(), violation.getScore()
+		if violation.IsPooled {
+			pooledScore = max(pooledScore, score)
+		}
 		if violation.IsInLargeGroup && subject.service != NoService {
 			score = violatedScore
 		}
-		scored = append(scored, nomination{violation, subject, score})
+		scored = append(scored, nomination{subject, score})
 	}
-	for _, violation := range violations {
-		addScore(violation.GetSubject(), violation)
-	}
-	if pooled := slices.DeleteFunc(slices.Clone(violations), func(m Measurement) bool { return !m.IsPooled }); len(pooled) > 0 {
-		addScore(pooledSubject, slices.MinFunc(pooled, compareSeverity))
+	if pooledScore > 0 {
+		scored = append(scored, nomination{pooledSubject, pooledScore})
 	}
 	return scored
 }
@@ -145,6 +145,9 @@ func indexScores(scored []nomination) map[Subject]int {
 	}
 	return scores
 }
+
+// CountNominated returns the count of violations of replicate 0.
+func (t *SequentialTest) CountNominated() int { return len(t.nominated) }
 
 // ListConfirmed returns, once the test has ended, the measurements of replicate 0 that block the change.
 func (t *SequentialTest) ListConfirmed() []Measurement { return t.confirmed }
