@@ -33,12 +33,12 @@ type Pair struct {
 // RunPair executes and compares one candidate run and its control, as Evaluate does per replicate.
 func RunPair(ctx context.Context, runner Runner, fleet *Fleet, candidate model.RunSpec, options Options) (*Pair, error) {
 	e := &executor{runner: runner, fleet: fleet, options: options}
-	return e.runReplicate(ctx, candidate, &verdict.SequentialTest{})
+	return e.runReplicate(ctx, verdict.NewJudge(fleet.Prepared, candidate.Change), candidate, &verdict.SequentialTest{})
 }
 
 // runReplicate executes a pair and the placebos that test needs.
-func (e *executor) runReplicate(ctx context.Context, candidate model.RunSpec, test *verdict.SequentialTest) (*Pair, error) {
-	pair, err := e.runPair(ctx, verdict.NewJudge(e.fleet.Prepared, candidate.Change), candidate)
+func (e *executor) runReplicate(ctx context.Context, judge *verdict.Judge, candidate model.RunSpec, test *verdict.SequentialTest) (*Pair, error) {
+	pair, err := e.runPair(ctx, judge, candidate)
 	if err != nil {
 		return nil, err
 	}

@@ -26,7 +26,7 @@ func (e *evaluation) getReplicate(ctx context.Context, index int) (*Pair, error)
 	case firstBatchSize:
 		e.prefetchReplicates(ctx, index, verdict.MaxReplicateCount)
 	}
-	return e.runReplicate(ctx, e.deriveReplicate(index), &e.test)
+	return e.runReplicate(ctx, e.judge, e.deriveReplicate(index), &e.test)
 }
 
 // prefetchFirstPair offers the runs that are likely to be needed before any result is known.

@@ -62,6 +62,10 @@ func IsRelative(scenario *spec.Scenario) bool {
 // scenario is relative, and prepared also if the caller only validates the scenario. A name that the
 // fleet lacks is a *spec.InputError; a rank that it lacks selects nothing.
 func (r *Resolver) ResolveFaults(scenario *spec.Scenario, change *spec.Change, prepared *model.Prepared) ([]model.Fault, error) {
+	var getGroups func() model.EffectGroups
+	if prepared != nil {
+		getGroups = sync.OnceValue(func() model.EffectGroups { return prepared.GroupByEffect(change) })
+	}
 	var faults []model.Fault
 	for index, fault := range scenario.Faults {
 		if err := r.checkNames(&fault); err != nil {
@@ -72,7 +76,7 @@ func (r *Resolver) ResolveFaults(scenario *spec.Scenario, change *spec.Change, p
 		services := intersect(r.selectServices(fault.Services, change), r.selectServicesByRank(fault.ServiceRank), r.selectServicesBySize(fault.MinServiceHosts))
 		faults = append(faults, model.Fault{
 			Kind: fault.Kind, At: fault.At, Duration: fault.Duration,
-			Services: r.sampleServices(services, &fault, change, prepared),
+			Services: r.sampleServices(services, &fault, getGroups),
 			Zones:    intersect(findIndexes(fault.Zones, r.fleet.FindZone), selectRanks(r.zones, fault.ZoneRanks), r.listZones(regions)),
 			Racks:    intersect(listOrNil(fault.Racks), selectRanks(r.racks, fault.RackRanks)),
 			Hosts:    intersect(listOrNil(fault.Hosts)),

@@ -9,15 +9,15 @@ import (
 
 // sampleServices reduces a selection to the fault's MaxServices, if it has that limit. Among changed
 // services, the effect groups share the sample equally, so a small group is included whole.
-// Within a group, the sample is evenly spaced by host count.
-func (r *Resolver) sampleServices(services []int, fault *spec.Fault, change *spec.Change, prepared *model.Prepared) []int {
+// Within a group, the sample is evenly spaced by host count. getGroups may be nil.
+func (r *Resolver) sampleServices(services []int, fault *spec.Fault, getGroups func() model.EffectGroups) []int {
 	if fault.MaxServices == 0 || services != nil && len(services) <= fault.MaxServices {
 		return services
 	}
 	ranked := slices.DeleteFunc(slices.Clone(r.getRankedServices(spec.RankByHosts)), func(service int) bool { return !isSelected(services, service) })
 	groups := [][]int{ranked}
-	if fault.Services.Group == spec.GroupChanged && prepared != nil {
-		groups = splitServices(ranked, prepared.GroupByEffect(change))
+	if fault.Services.Group == spec.GroupChanged && getGroups != nil {
+		groups = splitServices(ranked, getGroups())
 	}
 	sample := []int{}
 	for index, group := range groups {
