@@ -23,13 +23,13 @@ linters:
         - name: receiver-naming
         - name: indent-error-flow
         - name: unreachable-code
-    # Import direction, as drawn in docs/architecture.md. internal/lint holds the determinism rules.
+    # Import direction, as drawn in docs/architecture.md. test/lint holds the determinism rules.
     depguard:
       rules:
         kernel:
           files: ["**/internal/sim/**", "!$test"]
           list-mode: lax
-          allow: [github.com/kobaltline/twin/internal/sim, github.com/kobaltline/twin/internal/prefetch, github.com/kobaltline/twin/internal/wakeup]
+          allow: [github.com/kobaltline/twin/internal/sim, github.com/kobaltline/twin/internal/base/prefetch, github.com/kobaltline/twin/internal/base/wakeup]
           deny:
             - {pkg: github.com/kobaltline/twin, desc: the kernel knows nothing of fleets or of the cluster}
             - {pkg: net, desc: the kernel reaches the network only through its Link interface}
@@ -39,26 +39,26 @@ linters:
             - {pkg: github.com/kobaltline/twin/internal, desc: the public contract imports nothing internal}
         deterministic:
           files:
-            - "**/internal/{model,verdict,scenario,fixed}/*.go"
-            - "**/internal/controllers/{autoscaler,repair,pusher}/*.go"
+            - "**/internal/{model,rehearsal/verdict,rehearsal/scenario,base/fixed}/*.go"
+            - "**/internal/model/controllers/{autoscaler,repair,pusher}/*.go"
             - "!$test"
           deny:
             - {pkg: github.com/kobaltline/twin/internal/sim/, desc: the model knows nothing of engines or partitions}
-            - {pkg: github.com/kobaltline/twin/internal/rehearsal, desc: rehearsal is built on the model}
+            - {pkg: github.com/kobaltline/twin/internal/rehearsal$, desc: rehearsal is built on the model}
         below-the-cluster:
           files:
-            - "**/internal/{spec,telemetry,snapshot,generator,model,controllers,scenario,verdict,rehearsal,explain}/**"
+            - "**/internal/{fleet,model,rehearsal}/**"
             - "!$test"
           deny:
-            - {pkg: github.com/kobaltline/twin/internal/transport, desc: simulation and inputs do not depend on the cluster}
-            - {pkg: github.com/kobaltline/twin/internal/worker, desc: simulation and inputs do not depend on the cluster}
-            - {pkg: github.com/kobaltline/twin/internal/scheduler, desc: simulation and inputs do not depend on the cluster}
-            - {pkg: github.com/kobaltline/twin/internal/ledger, desc: simulation and inputs do not depend on the cluster}
-            - {pkg: github.com/kobaltline/twin/internal/server, desc: simulation and inputs do not depend on the cluster}
+            - {pkg: github.com/kobaltline/twin/internal/rpc/transport, desc: simulation and inputs do not depend on the cluster}
+            - {pkg: github.com/kobaltline/twin/internal/cluster/worker, desc: simulation and inputs do not depend on the cluster}
+            - {pkg: github.com/kobaltline/twin/internal/cluster/scheduler, desc: simulation and inputs do not depend on the cluster}
+            - {pkg: github.com/kobaltline/twin/internal/store/ledger, desc: simulation and inputs do not depend on the cluster}
+            - {pkg: github.com/kobaltline/twin/internal/cluster/server, desc: simulation and inputs do not depend on the cluster}
         below-the-server:
-          files: ["**/internal/{ledger,blobstore,scheduler,transport,worker,rollout,relay,agent}/**", "!$test"]
+          files: ["**/internal/{store,rpc,push,cluster/scheduler,cluster/worker}/**", "!$test"]
           deny:
-            - {pkg: github.com/kobaltline/twin/internal/server, desc: the server is built on this package}
+            - {pkg: github.com/kobaltline/twin/internal/cluster/server, desc: the server is built on this package}
             - {pkg: github.com/kobaltline/twin/internal/cli$, desc: the CLI is built on this package}
   exclusions:
     presets: [std-error-handling]

@@ -93,4 +93,7 @@ require (
 	google.golang.org/genproto/googleapis/rpc v0.0.0-20261221170044-6871568f69e5 // indirect
 )
 
-tool github.com/kobaltline/twin/cmd/twin
+tool (
+	github.com/kobaltline/twin/cmd/twin
+	github.com/kobaltline/twin/test/cmd/fakeworkers
+)

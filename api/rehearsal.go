@@ -3,7 +3,7 @@ package api
 import (
 	"time"
 
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // Priority orders the queue: a lower priority runs only on otherwise idle cores.

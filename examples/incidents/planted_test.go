@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kobaltline/twin/internal/generator"
+	"github.com/kobaltline/twin/internal/fleet/generator"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/rehearsal"
-	"github.com/kobaltline/twin/internal/scenario"
-	"github.com/kobaltline/twin/internal/snapshot"
-	"github.com/kobaltline/twin/internal/verdict"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
 var useReferenceFleet = flag.Bool("reference", false, "plant the incidents in the 40,000-host reference fleet")

@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobaltline/twin/internal/agent"
-	"github.com/kobaltline/twin/internal/agentlink"
-	"github.com/kobaltline/twin/internal/pki"
-	"github.com/kobaltline/twin/internal/rollout"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/agent"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/rpc/agentlink"
+	"github.com/kobaltline/twin/internal/rpc/pki"
 )
 
 const agentHelp = `Run the agent of one host. Under a permit it writes a rollout's keys into

@@ -10,11 +10,11 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"github.com/kobaltline/twin/internal/backup"
-	"github.com/kobaltline/twin/internal/client"
-	"github.com/kobaltline/twin/internal/durable"
-	"github.com/kobaltline/twin/internal/ledger"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/base/durable"
+	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/store/backup"
+	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
 func newBackupCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"github.com/kobaltline/twin/internal/accuracy"
-	"github.com/kobaltline/twin/internal/report"
+	"github.com/kobaltline/twin/internal/bench/accuracy"
+	"github.com/kobaltline/twin/internal/rehearsal/report"
 )
 
 func newBenchAccuracyCommand() *cobra.Command {

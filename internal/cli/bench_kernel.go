@@ -15,11 +15,11 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/time/rate"
 
-	"github.com/kobaltline/twin/internal/kernelbench"
+	"github.com/kobaltline/twin/internal/bench/kernelbench"
+	"github.com/kobaltline/twin/internal/cluster/worker"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/sim/phold"
-	"github.com/kobaltline/twin/internal/spec"
-	"github.com/kobaltline/twin/internal/worker"
 )
 
 const (

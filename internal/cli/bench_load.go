@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobaltline/twin/internal/client"
-	"github.com/kobaltline/twin/internal/loadbench"
+	"github.com/kobaltline/twin/internal/bench/loadbench"
+	"github.com/kobaltline/twin/internal/cluster/client"
 )
 
 const benchLoadHelp = `Submit generated changes to the cluster, measure the waits and check the answers.

@@ -5,11 +5,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobaltline/twin/internal/kernelbench"
+	"github.com/kobaltline/twin/internal/bench/kernelbench"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
-	"github.com/kobaltline/twin/internal/scenario"
-	"github.com/kobaltline/twin/internal/snapshot"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 )
 
 func newBenchScenarioCommand() *cobra.Command {

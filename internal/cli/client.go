@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobaltline/twin/internal/client"
+	"github.com/kobaltline/twin/internal/cluster/client"
 )
 
 type runFunction = func(command *cobra.Command, arguments []string) error

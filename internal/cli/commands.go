@@ -23,7 +23,7 @@ func newRootCommand() *cobra.Command {
 	addSection("Run one process", newServerCommand(), newWorkerCommand(), newRelayCommand(), newAgentCommand())
 	root.AddCommand(newVersionCommand(), newCommandGroup("bench", "Run benchmarks",
 		newBenchPHOLDCommand(), newBenchStormCommand(), newBenchScenarioCommand(), newBenchNodeCommand(),
-		newBenchHaltCommand(), newBenchFirstStageCommand(), newBenchLoadCommand(), newBenchWorkersCommand(), newBenchAccuracyCommand()))
+		newBenchHaltCommand(), newBenchFirstStageCommand(), newBenchLoadCommand(), newBenchAccuracyCommand()))
 	registerCompletions(root)
 	return root
 }

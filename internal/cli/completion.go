@@ -5,7 +5,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/rehearsal"
-	"github.com/kobaltline/twin/internal/scenario"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 )
 
 // flagChoices lists the values of enumerated flags by flag name.

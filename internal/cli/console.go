@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/kobaltline/twin/internal/client"
-	"github.com/kobaltline/twin/internal/localcluster"
+	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
 )
 
 func newConsoleCommand() *cobra.Command {

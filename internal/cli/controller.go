@@ -11,11 +11,11 @@ import (
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/sdk"
 	"github.com/kobaltline/twin/controller/wire"
-	"github.com/kobaltline/twin/internal/controllers/autoscaler"
-	"github.com/kobaltline/twin/internal/controllers/process"
-	"github.com/kobaltline/twin/internal/controllers/pusher"
-	"github.com/kobaltline/twin/internal/controllers/repair"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model/controllers/autoscaler"
+	"github.com/kobaltline/twin/internal/model/controllers/process"
+	"github.com/kobaltline/twin/internal/model/controllers/pusher"
+	"github.com/kobaltline/twin/internal/model/controllers/repair"
 )
 
 const controllerCheckHelp = `Run a controller on generated inputs, validate every decision, and repeat them

@@ -4,9 +4,9 @@ import (
 	"al.essio.dev/pkg/shellescape"
 	"github.com/spf13/cobra"
 
-	"github.com/kobaltline/twin/internal/controllers/process"
-	"github.com/kobaltline/twin/internal/explain"
+	"github.com/kobaltline/twin/internal/model/controllers/process"
 	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/explain"
 )
 
 func (f *subjectFlags) explainSubject(command *cobra.Command, subject *explain.Subject, argument string) (*explain.Explanation, error) {

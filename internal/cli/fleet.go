@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobaltline/twin/internal/snapshot"
-	"github.com/kobaltline/twin/internal/telemetry"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/telemetry"
 )
 
 func newFleetCommand() *cobra.Command {

@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/kobaltline/twin/internal/client"
-	"github.com/kobaltline/twin/internal/promimport"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/fleet/promimport"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 func newFleetImportCommand() *cobra.Command {

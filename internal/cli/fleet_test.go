@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/internal/cli"
-	"github.com/kobaltline/twin/internal/localcluster"
-	"github.com/kobaltline/twin/internal/localcluster/clustertest"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
 )
 
 func runFleetCommand(ctx context.Context, t *testing.T, expectedExitCode int, arguments ...string) (document map[string]any, stderr string) {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobaltline/twin/internal/deployment"
-	"github.com/kobaltline/twin/internal/pki"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/cluster/deployment"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rpc/pki"
 )
 
 func newInitCommand() *cobra.Command {

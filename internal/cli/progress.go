@@ -13,8 +13,8 @@ import (
 	"golang.org/x/term"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/report"
-	"github.com/kobaltline/twin/internal/verdict"
+	"github.com/kobaltline/twin/internal/rehearsal/report"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
 // logProgressInterval separates progress lines when stderr is not a terminal.

@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/client"
-	"github.com/kobaltline/twin/internal/report"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/report"
 )
 
 // reportFiles holds the paths of the optional reports of one rehearsal.

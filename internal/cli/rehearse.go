@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/client"
+	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
-	"github.com/kobaltline/twin/internal/spec"
 )
 
 // cancellationGrace is how long after --timeout the client waits for the server's cancellation.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobaltline/twin/internal/pki"
-	"github.com/kobaltline/twin/internal/relay"
+	"github.com/kobaltline/twin/internal/push/relay"
+	"github.com/kobaltline/twin/internal/rpc/pki"
 )
 
 func newRelayCommand() *cobra.Command {

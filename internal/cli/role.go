@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/kobaltline/twin/internal/pki"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rpc/pki"
 )
 
 const monitoringFlagUsage = "address for /metrics, /healthz and /readyz over plain HTTP (default: none)"

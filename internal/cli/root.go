@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 const rootHelp = `twin rehearses a configuration change on recorded telemetry, with the real

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 )
 
 func runCommandLine(ctx context.Context, arguments ...string) (exitCode int, output string) {

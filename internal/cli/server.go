@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobaltline/twin/internal/pki"
-	"github.com/kobaltline/twin/internal/scheduler"
-	"github.com/kobaltline/twin/internal/server"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/cluster/scheduler"
+	"github.com/kobaltline/twin/internal/cluster/server"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rpc/pki"
 )
 
 func newServerCommand() *cobra.Command {

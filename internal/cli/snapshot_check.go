@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobaltline/twin/internal/client"
+	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/rehearsal"
-	"github.com/kobaltline/twin/internal/snapshot"
-	"github.com/kobaltline/twin/internal/verdict"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
 func newSnapshotCheckCommand() *cobra.Command {

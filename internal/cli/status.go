@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/client"
+	"github.com/kobaltline/twin/internal/cluster/client"
 )
 
 func newStatusCommand() *cobra.Command {

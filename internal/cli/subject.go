@@ -8,12 +8,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/client"
-	"github.com/kobaltline/twin/internal/explain"
+	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
-	"github.com/kobaltline/twin/internal/report"
-	"github.com/kobaltline/twin/internal/snapshot"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/explain"
+	"github.com/kobaltline/twin/internal/rehearsal/report"
 )
 
 // subjectFlags selects one verdict of a stored rehearsal, or of a change file with --local.

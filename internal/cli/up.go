@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobaltline/twin/internal/localcluster"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
 )
 
 func newUpCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobaltline/twin/internal/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 )
 
 // version is set by the release script through the linker.

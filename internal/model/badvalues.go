@@ -5,7 +5,7 @@ import (
 	"maps"
 	"math/bits"
 
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // maxOverlappingBadValues limits the bad_value faults that are active on one service at once,

@@ -1,8 +1,8 @@
 package model
 
 import (
-	"github.com/kobaltline/twin/internal/fixed"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/base/fixed"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // deepCheckFailure is the failure probability of a hard call at which a deep health check fails.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/kobaltline/twin/internal/fixed"
-	"github.com/kobaltline/twin/internal/prefetch"
+	"github.com/kobaltline/twin/internal/base/fixed"
+	"github.com/kobaltline/twin/internal/base/prefetch"
 	"github.com/kobaltline/twin/internal/sim"
 )
 

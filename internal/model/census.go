@@ -5,7 +5,7 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/kobaltline/twin/internal/fixed"
+	"github.com/kobaltline/twin/internal/base/fixed"
 )
 
 // hostClass is a property of a host that the census counts.

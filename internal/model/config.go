@@ -6,9 +6,9 @@ import (
 	"strings"
 
 	"github.com/kobaltline/twin/controller"
-	"github.com/kobaltline/twin/internal/fixed"
-	"github.com/kobaltline/twin/internal/snapshot"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/base/fixed"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // metricWindowTicks is the averaging window of the CPU metric, which dilutes a one-tick spike.

@@ -2,7 +2,7 @@ package model
 
 import (
 	"github.com/kobaltline/twin/controller"
-	"github.com/kobaltline/twin/internal/controllers"
+	"github.com/kobaltline/twin/internal/model/controllers"
 	"github.com/kobaltline/twin/internal/sim"
 )
 

@@ -3,7 +3,7 @@ package model
 import (
 	"slices"
 
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // Derive returns what Prepare would for the snapshot with the same recording and config whose

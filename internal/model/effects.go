@@ -1,6 +1,6 @@
 package model
 
-import "github.com/kobaltline/twin/internal/spec"
+import "github.com/kobaltline/twin/internal/fleet/spec"
 
 // ResolveEdit returns a service's config with the pending changes, before and after edit.
 func (p *Prepared) ResolveEdit(service int, edit spec.Edit) (before, after *spec.Config, err error) {

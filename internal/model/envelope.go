@@ -4,8 +4,8 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/kobaltline/twin/internal/fixed"
-	"github.com/kobaltline/twin/internal/snapshot"
+	"github.com/kobaltline/twin/internal/base/fixed"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 )
 
 // envelope bounds the samples of an interval, so that the model can prove that no host saturates

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/spec"
 )
 
 // injectFaults applies this tick's scenario faults and recorded host failures.

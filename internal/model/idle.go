@@ -1,7 +1,7 @@
 package model
 
 import (
-	"github.com/kobaltline/twin/internal/fixed"
+	"github.com/kobaltline/twin/internal/base/fixed"
 	"github.com/kobaltline/twin/internal/sim"
 )
 

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
-	"github.com/kobaltline/twin/internal/snapshot/snapshottest"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
 // From 839 hosts on, a service's demand can exceed the 31 bits of a packed sample or envelope.

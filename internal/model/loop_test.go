@@ -3,11 +3,11 @@ package model_test
 import (
 	"testing"
 
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/snapshot"
-	"github.com/kobaltline/twin/internal/snapshot/snapshottest"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
 // countLoopRounds counts how often, after a time, repair restarts a starting checkout host, the

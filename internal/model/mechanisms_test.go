@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/snapshot"
-	"github.com/kobaltline/twin/internal/snapshot/snapshottest"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
 // describeChainFleet returns web -> api -> db, where api needs registry to boot. Each service has

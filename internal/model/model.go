@@ -7,9 +7,9 @@
 package model
 
 import (
-	"github.com/kobaltline/twin/internal/controllers"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/model/controllers"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/snapshot"
 )
 
 // Version identifies the behavior of the model, the stock controllers and the verdict rules.

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/controller"
-	"github.com/kobaltline/twin/internal/fixed"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/base/fixed"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // configVersion is a host's position in a staged rollout. In other runs every host has versionOld,

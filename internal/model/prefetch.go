@@ -3,7 +3,7 @@ package model
 import (
 	"unsafe"
 
-	"github.com/kobaltline/twin/internal/prefetch"
+	"github.com/kobaltline/twin/internal/base/prefetch"
 	"github.com/kobaltline/twin/internal/sim"
 )
 

@@ -3,7 +3,7 @@ package model
 import (
 	"cmp"
 
-	"github.com/kobaltline/twin/internal/fixed"
+	"github.com/kobaltline/twin/internal/base/fixed"
 )
 
 // Probes queue behind traffic, and time out above these offered utilizations. Rejecting a request

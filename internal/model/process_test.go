@@ -6,11 +6,11 @@ import (
 
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
-	"github.com/kobaltline/twin/internal/controllers"
-	"github.com/kobaltline/twin/internal/controllers/autoscaler"
-	"github.com/kobaltline/twin/internal/controllers/pusher"
-	"github.com/kobaltline/twin/internal/controllers/repair"
 	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/model/controllers"
+	"github.com/kobaltline/twin/internal/model/controllers/autoscaler"
+	"github.com/kobaltline/twin/internal/model/controllers/pusher"
+	"github.com/kobaltline/twin/internal/model/controllers/repair"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/sequential"
 )

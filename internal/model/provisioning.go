@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/kobaltline/twin/internal/fixed"
+	"github.com/kobaltline/twin/internal/base/fixed"
 	"github.com/kobaltline/twin/internal/sim"
 )
 

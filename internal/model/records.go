@@ -3,8 +3,8 @@ package model
 import (
 	"fmt"
 
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/spec"
 )
 
 // RecordKind is the type of a record that a model LP emits.

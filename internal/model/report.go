@@ -3,8 +3,8 @@ package model
 import (
 	"slices"
 
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/spec"
 )
 
 // SpanMetrics describes one service during one span of SpanLength.

@@ -1,6 +1,6 @@
 package model
 
-import "github.com/kobaltline/twin/internal/fixed"
+import "github.com/kobaltline/twin/internal/base/fixed"
 
 // health is a service's published error rate and latency beyond the recording, as fixed.Value.
 type health struct {

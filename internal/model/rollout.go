@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/spec"
 )
 
 // rollout is the distributor's state of the staged push.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
-	"github.com/kobaltline/twin/internal/spec"
 )
 
 func stageChange(t *testing.T, mode spec.ChangeMode, defaults, change string, faults ...model.Fault) testRun {

@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/controller"
-	"github.com/kobaltline/twin/internal/controllers"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model/controllers"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/spec"
 )
 
 // run is a RunSpec compiled against a snapshot. It is immutable, and the run's LPs share it.

@@ -1,6 +1,6 @@
 package model
 
-import "github.com/kobaltline/twin/internal/spec"
+import "github.com/kobaltline/twin/internal/fleet/spec"
 
 // RunSpec holds every input of one run other than the snapshot. It is JSON-serializable.
 type RunSpec struct {

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kobaltline/twin/internal/generator"
+	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/rehearsal"
-	"github.com/kobaltline/twin/internal/scenario"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/sim/differential"
 )
 

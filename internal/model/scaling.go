@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/controller"
-	"github.com/kobaltline/twin/internal/fixed"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/base/fixed"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // A service may have requestQuotaFactor times its recorded slots, plus requestQuotaBase, in requests

@@ -5,10 +5,10 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/controller"
-	"github.com/kobaltline/twin/internal/fixed"
+	"github.com/kobaltline/twin/internal/base/fixed"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/snapshot"
-	"github.com/kobaltline/twin/internal/spec"
 )
 
 // compiledFault is a validated Fault with its times in ticks and its lists sorted.

@@ -3,9 +3,9 @@ package model
 import (
 	"slices"
 
-	"github.com/kobaltline/twin/internal/fixed"
+	"github.com/kobaltline/twin/internal/base/fixed"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/snapshot"
 )
 
 // service is the LP of one service. Its methods are spread over one file per mechanism.

@@ -1,6 +1,6 @@
 package model
 
-import "github.com/kobaltline/twin/internal/fixed"
+import "github.com/kobaltline/twin/internal/base/fixed"
 
 // maxSlotCount bounds the hosts of a decoded state. It exceeds the largest autoscaler.max_hosts.
 const maxSlotCount = 1 << 24

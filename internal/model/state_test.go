@@ -5,10 +5,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kobaltline/twin/internal/controllers"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/model/controllers"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/spec"
 )
 
 func FuzzRestoreState(f *testing.F) {

@@ -2,7 +2,7 @@ package model
 
 import (
 	"github.com/kobaltline/twin/controller"
-	"github.com/kobaltline/twin/internal/prefetch"
+	"github.com/kobaltline/twin/internal/base/prefetch"
 	"github.com/kobaltline/twin/internal/sim"
 )
 

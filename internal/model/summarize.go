@@ -3,8 +3,8 @@ package model
 import (
 	"math"
 
-	"github.com/kobaltline/twin/internal/snapshot"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // summarizer derives one service's recording after another from the per-host telemetry.

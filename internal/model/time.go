@@ -1,8 +1,8 @@
 package model
 
 import (
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/spec"
 )
 
 // Virtual time is in milliseconds from the start of the recording.

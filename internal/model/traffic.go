@@ -1,9 +1,9 @@
 package model
 
 import (
-	"github.com/kobaltline/twin/internal/fixed"
+	"github.com/kobaltline/twin/internal/base/fixed"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/snapshot"
 )
 
 // Latencies are in seconds.

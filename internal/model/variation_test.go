@@ -3,9 +3,9 @@ package model_test
 import (
 	"testing"
 
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
-	"github.com/kobaltline/twin/internal/snapshot/snapshottest"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
 func TestExtraCPUScalesEveryConfigOfARun(t *testing.T) {

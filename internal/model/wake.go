@@ -2,9 +2,9 @@ package model
 
 import (
 	"github.com/kobaltline/twin/controller"
-	"github.com/kobaltline/twin/internal/fixed"
+	"github.com/kobaltline/twin/internal/base/fixed"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/spec"
 )
 
 // horizonTicks bounds the search for the next effect of the demand, which every step repeats. The

@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kobaltline/twin/internal/cpumeter"
-	"github.com/kobaltline/twin/internal/generator"
-	"github.com/kobaltline/twin/internal/scenario"
-	"github.com/kobaltline/twin/internal/spec"
-	"github.com/kobaltline/twin/internal/testsupport"
+	"github.com/kobaltline/twin/internal/base/cpumeter"
+	"github.com/kobaltline/twin/internal/fleet/generator"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
 // BenchmarkReuse rehearses sample changes on the reference fleet, with each level of reuse.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/differential"
-	"github.com/kobaltline/twin/internal/verdict"
 )
 
 // storedRun is what the cache keeps of a run that does not depend on the change's edit.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/kobaltline/twin/internal/verdict"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
 func newTestRun(context.Context) (*storedRun, error) {

@@ -12,12 +12,12 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/kobaltline/twin/internal/scenario"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/differential"
 	"github.com/kobaltline/twin/internal/sim/wire"
-	"github.com/kobaltline/twin/internal/testsupport"
-	"github.com/kobaltline/twin/internal/verdict"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
 type delegateFunc func(context.Context, *Offer) ([]byte, error)

@@ -3,8 +3,8 @@ package rehearsal
 import (
 	"slices"
 
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
-	"github.com/kobaltline/twin/internal/spec"
 )
 
 // Derive returns the fleet of the snapshot whose pending changes are pendingChanges. It shares

@@ -4,9 +4,9 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/kobaltline/twin/internal/scenario"
-	"github.com/kobaltline/twin/internal/spec"
-	"github.com/kobaltline/twin/internal/testsupport"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
 func TestDerivedFleetGivesTheVerdictsOfFullRunsWithLessWork(t *testing.T) {

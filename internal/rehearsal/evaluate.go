@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
-	"github.com/kobaltline/twin/internal/scenario"
-	"github.com/kobaltline/twin/internal/spec"
-	"github.com/kobaltline/twin/internal/verdict"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
 // evaluation computes the verdict of one scenario.

@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/snapshot"
-	"github.com/kobaltline/twin/internal/snapshot/snapshottest"
-	"github.com/kobaltline/twin/internal/spec"
-	"github.com/kobaltline/twin/internal/testsupport"
-	"github.com/kobaltline/twin/internal/verdict"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
 // newTestFleet returns a fleet in which web calls api, batch is saturated for an hour, and cron

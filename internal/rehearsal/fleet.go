@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/kobaltline/twin/internal/controllers"
-	"github.com/kobaltline/twin/internal/controllers/process"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
-	"github.com/kobaltline/twin/internal/scenario"
+	"github.com/kobaltline/twin/internal/model/controllers"
+	"github.com/kobaltline/twin/internal/model/controllers/process"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/snapshot"
-	"github.com/kobaltline/twin/internal/spec"
 )
 
 // Fleet is a snapshot with the derived data that all of its runs share. It is safe for concurrent use.

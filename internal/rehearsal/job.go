@@ -7,9 +7,9 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/wire"
-	"github.com/kobaltline/twin/internal/verdict"
 )
 
 const jobResultVersion = 1

@@ -11,12 +11,12 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/kobaltline/twin/internal/generator"
-	"github.com/kobaltline/twin/internal/scenario"
-	"github.com/kobaltline/twin/internal/snapshot"
-	"github.com/kobaltline/twin/internal/spec"
-	"github.com/kobaltline/twin/internal/testsupport"
-	"github.com/kobaltline/twin/internal/verdict"
+	"github.com/kobaltline/twin/internal/fleet/generator"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
 func generateFleet(t testsupport.Failer, serviceCount int, seed uint64) (*Fleet, map[string]string) {

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kobaltline/twin/internal/wakeup"
+	"github.com/kobaltline/twin/internal/base/wakeup"
 )
 
 // Delegator executes the jobs of one evaluation on other cores, in this process or another.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kobaltline/twin/internal/snapshot/snapshottest"
-	"github.com/kobaltline/twin/internal/testsupport"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
 func TestPacedRunLastsForTheWholeWindow(t *testing.T) {

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/spec"
-	"github.com/kobaltline/twin/internal/verdict"
 )
 
 // smallestStages is the plan of the inert push whose harm no change can avoid.

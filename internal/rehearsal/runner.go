@@ -7,11 +7,11 @@ import (
 	"context"
 	"encoding/json"
 
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/differential"
-	"github.com/kobaltline/twin/internal/spec"
-	"github.com/kobaltline/twin/internal/verdict"
 )
 
 // The values of Options.Engine.

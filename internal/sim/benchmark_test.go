@@ -8,8 +8,8 @@ import (
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/phold"
 	"github.com/kobaltline/twin/internal/sim/sequential"
-	"github.com/kobaltline/twin/internal/sim/simtest"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
+	"github.com/kobaltline/twin/test/testsupport/simtest"
 )
 
 // newEmptyStepModel returns 3,000 LPs that do nothing but tick 2,160 times and publish to 20

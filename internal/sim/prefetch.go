@@ -1,6 +1,6 @@
 package sim
 
-import "github.com/kobaltline/twin/internal/prefetch"
+import "github.com/kobaltline/twin/internal/base/prefetch"
 
 const (
 	// PrefetchDepth is the number of calls of Prefetcher.Prefetch before a step.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/sequential"
-	"github.com/kobaltline/twin/internal/sim/simtest"
+	"github.com/kobaltline/twin/test/testsupport/simtest"
 )
 
 func runModel(t *testing.T, model sim.Model) *sim.Result {

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/localcluster"
-	"github.com/kobaltline/twin/internal/localcluster/clustertest"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
 )
 
 // testFleet is a generated fleet directory.

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kobaltline/twin/internal/localcluster/clustertest"
 	"github.com/kobaltline/twin/test/faults/history"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
 )
 
 func TestPromisesHoldUnderSeededFaults(t *testing.T) {

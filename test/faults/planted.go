@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/kobaltline/twin/internal/ledger/plantedbug"
 	"github.com/kobaltline/twin/test/faults/checker"
 	"github.com/kobaltline/twin/test/faults/history"
+	"github.com/kobaltline/twin/test/faults/plantedbug"
 )
 
 // plantedProgressTimeout is short, because a broken cluster may never recover.
@@ -42,21 +42,21 @@ var PlantedBugs = []PlantedBug{
 	{plantedbug.SingleReply, history.CheckLinearizability, "server/stale-majority", 3, nil},
 	{plantedbug.SkipReadIndex, history.CheckLinearizability, "server/.*/cut(-peers)?$", 1, nil},
 	{"chunks-not-replicated", history.CheckChunks, "server/.*/empty-disk", 8,
-		replaceText("ledger/snapshot.go", "replicator.Replicate(ctx, chunks, input.Epoch)", "error(nil)")},
+		replaceText("store/ledger/snapshot.go", "replicator.Replicate(ctx, chunks, input.Epoch)", "error(nil)")},
 	{"partial-rehearsal-passes", history.CheckFalsePass, "worker/.*/pause", 2,
-		replaceText("ledger/rehearsal.go", "= StatusIncomplete, completion.IncompleteReason", "= StatusPass, completion.IncompleteReason")},
+		replaceText("store/ledger/rehearsal.go", "= StatusIncomplete, completion.IncompleteReason", "= StatusPass, completion.IncompleteReason")},
 	{"start-ignores-rehearsal", history.CheckGate, "worker/.*/pause", 10,
-		replaceText("ledger/rollout_gate.go", "\tif rehearsal.Status != StatusPass {", "\tif found {\nreturn nil\n} else if rehearsal.Status != StatusPass {")},
+		replaceText("store/ledger/rollout_gate.go", "\tif rehearsal.Status != StatusPass {", "\tif found {\nreturn nil\n} else if rehearsal.Status != StatusPass {")},
 	{"stage-ignores-policy", history.CheckGate, "worker/.*/delay", 20,
-		replaceText("ledger/rollout_gate.go", "return v.checkVerdicts(r.ChangeDigest, r.Snapshot, required)", "return v.checkVerdicts(r.ChangeDigest, r.Snapshot, required[:0])")},
+		replaceText("store/ledger/rollout_gate.go", "return v.checkVerdicts(r.ChangeDigest, r.Snapshot, required)", "return v.checkVerdicts(r.ChangeDigest, r.Snapshot, required[:0])")},
 	{"budget-off-by-one", history.CheckBudget, "agent/one/kill", 2,
-		replaceText("rollout/budget.go", "stage.Budget.CountHosts(b.TargetHostCount)", "stage.Budget.CountHosts(b.TargetHostCount) + 1")},
+		replaceText("push/rollout/budget.go", "stage.Budget.CountHosts(b.TargetHostCount)", "stage.Budget.CountHosts(b.TargetHostCount) + 1")},
 	{"budgets-not-shared", history.CheckBudget, "relay/one/delay", 15,
-		replaceText("rollout/budget.go", "if open[index].ID != r.ID {", "if false {")},
+		replaceText("push/rollout/budget.go", "if open[index].ID != r.ID {", "if false {")},
 	{"agent-drops-halts", history.CheckHaltLatency, "relay/one/kill", 6,
-		replaceText("agent/host.go", "notice != nil && h.machine.ReceiveNotice(notice)", "notice.GetCleared() && h.machine.ReceiveNotice(notice)")},
+		replaceText("push/agent/host.go", "notice != nil && h.machine.ReceiveNotice(notice)", "notice.GetCleared() && h.machine.ReceiveNotice(notice)")},
 	{"permits-expire-late", history.CheckHalt, "agent/stale-permits", 15,
-		replaceText("rollout/host.go", "PermitLifetime = 3 * time.Second", "PermitLifetime = 8 * time.Second")},
+		replaceText("push/rollout/host.go", "PermitLifetime = 3 * time.Second", "PermitLifetime = 8 * time.Second")},
 }
 
 // Run builds twin from moduleDirectory with the bug, and runs the fault plans that expose it.

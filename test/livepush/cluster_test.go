@@ -11,13 +11,13 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/agent"
-	"github.com/kobaltline/twin/internal/localcluster"
-	"github.com/kobaltline/twin/internal/localcluster/clustertest"
-	"github.com/kobaltline/twin/internal/pki"
-	"github.com/kobaltline/twin/internal/snapshot/snapshottest"
-	"github.com/kobaltline/twin/internal/spec"
-	"github.com/kobaltline/twin/internal/testsupport"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/agent"
+	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
 const (

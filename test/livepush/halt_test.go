@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/client"
-	"github.com/kobaltline/twin/internal/localcluster/clustertest"
-	"github.com/kobaltline/twin/internal/pki"
-	"github.com/kobaltline/twin/internal/testsupport"
-	"github.com/kobaltline/twin/internal/transport/transporttest"
+	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
+	"github.com/kobaltline/twin/test/testsupport/transporttest"
 )
 
 const slowChange = "services: all\nset: {flag0: a}\nrollout: [{budget: 1, bake: 500ms}]"

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kobaltline/twin/internal/localcluster"
-	"github.com/kobaltline/twin/internal/localcluster/clustertest"
-	"github.com/kobaltline/twin/internal/testsupport"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
 )
 
 const repositoryRoot = "../.."

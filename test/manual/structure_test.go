@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kobaltline/twin/internal/testsupport"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
 var (
@@ -60,7 +60,7 @@ func TestArchitecturePageMatchesTheImports(t *testing.T) {
 	for line := range strings.Lines(string(testsupport.RequireValue(list.Output()))) {
 		packages := internalPackage.FindAllStringSubmatch(line, -1)
 		name := packages[0][1]
-		if layers[name] == 0 && name != "lint" && name != "testsupport" {
+		if layers[name] == 0 {
 			t.Errorf("the table in docs/architecture.md does not list %s", name)
 		}
 		for _, imported := range packages[1:] {

@@ -9,7 +9,7 @@ import (
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/differential"
 	"github.com/kobaltline/twin/internal/sim/sequential"
-	"github.com/kobaltline/twin/internal/sim/simtest"
+	"github.com/kobaltline/twin/test/testsupport/simtest"
 )
 
 var (

@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/kobaltline/twin/internal/prefetch"
+	"github.com/kobaltline/twin/internal/base/prefetch"
 	"github.com/kobaltline/twin/internal/sim"
 )
 

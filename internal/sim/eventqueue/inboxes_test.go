@@ -7,7 +7,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/eventqueue"
-	"github.com/kobaltline/twin/internal/sim/simtest"
+	"github.com/kobaltline/twin/test/testsupport/simtest"
 )
 
 // All engines share Inboxes, so comparing their results cannot find a defect in it.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/eventqueue"
-	"github.com/kobaltline/twin/internal/sim/simtest"
+	"github.com/kobaltline/twin/test/testsupport/simtest"
 )
 
 // Each popped item returns with a delay of random magnitude, and one in ten as a straggler.

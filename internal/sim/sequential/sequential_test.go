@@ -6,7 +6,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/sequential"
-	"github.com/kobaltline/twin/internal/sim/simtest"
+	"github.com/kobaltline/twin/test/testsupport/simtest"
 )
 
 // runNaively executes one step at a time by linear search, without the shared queue, fan-out or batching.

@@ -6,9 +6,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/sim/simtest"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
 	"github.com/kobaltline/twin/internal/sim/wire"
+	"github.com/kobaltline/twin/test/testsupport/simtest"
 )
 
 // resumeFromSlices finishes a run on three partitions, each from its own slice.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/phold"
-	"github.com/kobaltline/twin/internal/testsupport"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
 func TestCutFollowsTheExecutedStepsWithinReachOfGVT(t *testing.T) {

@@ -5,10 +5,10 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/sim/simtest"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
 	"github.com/kobaltline/twin/internal/sim/wire"
-	"github.com/kobaltline/twin/internal/testsupport"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/simtest"
 )
 
 // sealBytes is the length of the version and the checksum. Fuzzers reseal their input to get past it.

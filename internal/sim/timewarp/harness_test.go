@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/sim/simtest"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
-	"github.com/kobaltline/twin/internal/testsupport"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/simtest"
 )
 
 // harness runs each LP on its own partition, without a window, and moves frames only on request.

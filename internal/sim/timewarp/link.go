@@ -3,7 +3,7 @@ package timewarp
 import (
 	"sync"
 
-	"github.com/kobaltline/twin/internal/wakeup"
+	"github.com/kobaltline/twin/internal/base/wakeup"
 )
 
 // Link connects one partition to the others of its run. If a frame is lost, the owner of the link

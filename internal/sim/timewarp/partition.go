@@ -3,7 +3,7 @@ package timewarp
 import (
 	"slices"
 
-	"github.com/kobaltline/twin/internal/prefetch"
+	"github.com/kobaltline/twin/internal/base/prefetch"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/eventqueue"
 )

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/sim/simtest"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
+	"github.com/kobaltline/twin/test/testsupport/simtest"
 )
 
 // newStragglerModel returns a model in which LP 0 sends 7 to the subject, LP 1, for time 5, and LP 2 records.

@@ -7,9 +7,9 @@ import (
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/phold"
 	"github.com/kobaltline/twin/internal/sim/sequential"
-	"github.com/kobaltline/twin/internal/sim/simtest"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
-	"github.com/kobaltline/twin/internal/testsupport"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/simtest"
 )
 
 var (

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/sim/simtest"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
-	"github.com/kobaltline/twin/internal/testsupport"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/simtest"
 )
 
 // Partition 0 is stalled, so GVT stays at 0 and only the limit under test can stop partition 1.

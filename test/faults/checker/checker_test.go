@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/test/faults/history"
 )
 

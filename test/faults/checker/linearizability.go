@@ -13,7 +13,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/test/faults/history"
 )
 

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/spec"
-	"github.com/kobaltline/twin/internal/verdict"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/faults/history"
 )
 

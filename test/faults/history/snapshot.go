@@ -3,9 +3,9 @@ package history
 import (
 	"context"
 
-	"github.com/kobaltline/twin/internal/generator"
-	"github.com/kobaltline/twin/internal/snapshot"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/fleet/generator"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // controllerScript serves a stock controller from the binary of the worker that starts it.

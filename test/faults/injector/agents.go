@@ -3,8 +3,8 @@ package injector
 import (
 	"time"
 
-	"github.com/kobaltline/twin/internal/agent"
-	"github.com/kobaltline/twin/internal/pki"
+	"github.com/kobaltline/twin/internal/push/agent"
+	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/faults/history"
 )
 

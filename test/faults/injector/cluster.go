@@ -12,9 +12,9 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/kobaltline/twin/internal/generator"
-	"github.com/kobaltline/twin/internal/localcluster"
-	"github.com/kobaltline/twin/internal/pki"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/fleet/generator"
+	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/faults/history"
 	"github.com/kobaltline/twin/test/faults/proxy"
 	"github.com/kobaltline/twin/test/faults/workload"
@@ -45,6 +45,8 @@ type Options struct {
 	UseTmpfs bool
 	// StandInMachineCount, if positive, replaces each worker by a process that imitates so many machines.
 	StandInMachineCount int
+	// StandInExecutable is a build of test/cmd/fakeworkers.
+	StandInExecutable string
 }
 
 // Cluster is a local cluster whose connections all pass through proxies.

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/kobaltline/twin/internal/pki"
+	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/faults/history"
 )
 

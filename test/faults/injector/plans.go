@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kobaltline/twin/internal/pki"
+	"github.com/kobaltline/twin/internal/rpc/pki"
 )
 
 // plan is a sequence of faults on the processes of one role. It heals them before it returns.

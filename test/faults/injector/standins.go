@@ -5,8 +5,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/kobaltline/twin/internal/localcluster"
-	"github.com/kobaltline/twin/internal/pki"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/rpc/pki"
 )
 
 // StandInsPerMachine counts the active worker and the standby worker of an imitated machine.
@@ -19,7 +19,7 @@ func (c *Cluster) replaceWorkersByStandIns() {
 	}
 	for _, worker := range c.listNodes(pki.RoleWorker) {
 		worker.Argv = []string{
-			c.options.Executable, "bench", "workers", "--credentials", c.Directory.CredentialsPath(pki.RoleWorker),
+			c.options.StandInExecutable, "--credentials", c.Directory.CredentialsPath(pki.RoleWorker),
 			"--servers", strings.Join(c.Client.ListServers(), ","),
 			"--machines", strconv.Itoa(c.options.StandInMachineCount), "--workers-per-machine", strconv.Itoa(StandInsPerMachine),
 		}

@@ -17,15 +17,15 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/client"
-	"github.com/kobaltline/twin/internal/localcluster/clustertest"
-	"github.com/kobaltline/twin/internal/pki"
-	"github.com/kobaltline/twin/internal/scenario"
-	"github.com/kobaltline/twin/internal/snapshot/snapshottest"
-	"github.com/kobaltline/twin/internal/testsupport"
+	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/faults"
 	"github.com/kobaltline/twin/test/faults/history"
 	"github.com/kobaltline/twin/test/faults/injector"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
 const (
@@ -51,6 +51,7 @@ func injectFaultsUnderLoad(t *testing.T, dataDirectory string, plans *regexp.Reg
 	cluster, err := injector.StartCluster(t.Context(), injector.Options{
 		Executable: clustertest.BuildExecutable(t), DataDirectory: dataDirectory,
 		ServerCount: 3, WorkerCount: standInProcessCount, StandInMachineCount: machinesPerProcess,
+		StandInExecutable: clustertest.BuildFakeWorkers(t),
 	}, recorder)
 	if err != nil {
 		return err

@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/generator"
-	"github.com/kobaltline/twin/internal/scenario"
-	"github.com/kobaltline/twin/internal/spec"
+	"github.com/kobaltline/twin/internal/fleet/generator"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/test/faults/history"
 )
 

@@ -1,0 +1,32 @@
+package loadbench
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/fleet/generator"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
+)
+
+func TestEveryModeGetsRightAnswersFromRealProcesses(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 2, CoresPerWorker: 1})
+	policy := spec.NewDefaultPolicy()
+	policy.Scenarios = scenario.ListBuiltIn()[:4]
+	if _, err := cluster.Client.ApplyPolicy(t.Context(), policy); err != nil {
+		t.Fatal(err)
+	}
+	for seed, mode := range []Mode{ModeSerial, ModeBurst, ModeOpenLoop} {
+		report, err := Run(t.Context(), cluster.Client, Options{
+			Mode: mode, Seed: uint64(seed), Fleet: generator.Options{HostCount: 60, ServiceCount: 10, CallCount: 20},
+			Mix: Mix{FleetWide: 0.2, Harmful: 0.2, Duplicate: 0.2}, SubmitterCount: 2,
+			ChangeCount: 5, BurstCount: 1, Rate: 5, Duration: time.Second, SlideInterval: time.Second / 2,
+			Timeout: time.Minute, VerifyCount: 2, Logf: t.Logf,
+		})
+		if err != nil || report.Answered != 5 || report.VerifiedVerdicts != 2 || len(report.WrongAnswers) > 0 {
+			t.Errorf("%s: report %+v, error %v", mode, report, err)
+		}
+	}
+}

@@ -1,0 +1,291 @@
+// Package loadbench submits generated changes to a running cluster, measures the
+// waits as a client sees them, and checks the answers.
+package loadbench
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/fleet/generator"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// Mode is an arrival pattern.
+type Mode string
+
+// Arrival patterns.
+const (
+	// ModeSerial submits each change when the previous one has ended, with the control runs stored.
+	ModeSerial Mode = "serial"
+	// ModeBurst stores a fresh snapshot, submits changes within a short window, and waits for them.
+	ModeBurst Mode = "burst"
+	// ModeOpenLoop submits at a mean rate whatever the cluster's backlog, on sliding snapshots.
+	ModeOpenLoop Mode = "open-loop"
+)
+
+const (
+	// slideStep is the recorded time between two successive snapshots.
+	slideStep        = 15 * time.Minute
+	idlePollInterval = 100 * time.Millisecond
+	// heartbeatDelay lets the workers' last heartbeats report their CPU time.
+	heartbeatDelay = 500 * time.Millisecond
+)
+
+// Options configures a benchmark.
+type Options struct {
+	Mode Mode
+	// Seed determines the changes and their arrival times.
+	Seed uint64
+	// Fleet describes the snapshots to generate, unless SnapshotID names a stored one to use throughout.
+	Fleet      generator.Options
+	SnapshotID string
+	Mix        Mix
+	// SubmitterCount tokens are created for the run and revoked after it.
+	SubmitterCount int
+
+	// ChangeCount is the number of changes in ModeSerial, and per burst in ModeBurst.
+	ChangeCount int
+	BurstCount  int
+	BurstWindow time.Duration
+	// Rate is the mean number of submissions per second in ModeOpenLoop.
+	Rate                    float64
+	Duration, SlideInterval time.Duration
+
+	// Timeout cancels a rehearsal, which then counts as a miss.
+	Timeout time.Duration
+	// VerifyCount verdicts are computed again in this process with the sequential engine.
+	VerifyCount int
+	// Logf receives progress messages.
+	Logf func(format string, arguments ...any)
+}
+
+type benchmark struct {
+	Options
+	operator   *client.Client
+	submitters []*client.Client
+	workload   *workload
+	// snapshotID is the snapshot on which changes are submitted now.
+	snapshotID atomic.Pointer[string]
+	report     Report
+	outcomes   []outcome
+}
+
+// outcome is what the client saw of one submission.
+type outcome struct {
+	submission
+	// wait counts from the scheduled arrival, so a late submission adds to it.
+	wait   time.Duration
+	result api.Rehearsal
+	err    error
+}
+
+// Run executes the benchmark. operator needs the operator role.
+func Run(ctx context.Context, operator *client.Client, options Options) (Report, error) {
+	b := &benchmark{Options: options, operator: operator, report: Report{Mode: options.Mode, Seed: options.Seed, Mix: options.Mix}}
+	run, err := b.selectMode()
+	if err != nil {
+		return b.report, err
+	}
+	for index := range b.SubmitterCount {
+		token, err := operator.CreateToken(ctx, fmt.Sprintf("load-%d", index), api.RoleProposer)
+		if err != nil {
+			return b.report, err
+		}
+		defer func() { _, _ = operator.RevokeTokens(context.WithoutCancel(ctx), token.ID) }()
+		b.submitters = append(b.submitters, operator.WithToken(token.Token))
+	}
+	if err := run(ctx); err != nil {
+		return b.report, err
+	}
+	b.report.summarizeOutcomes(b.outcomes)
+	b.report.WrongAnswers = checkOutcomes(b.outcomes)
+	err = b.verifySample(ctx)
+	return b.report, err
+}
+
+// selectMode validates the options, and returns the function that generates the load.
+func (b *benchmark) selectMode() (run func(context.Context) error, err error) {
+	if min(b.ChangeCount, b.BurstCount, b.SubmitterCount) < 1 || min(b.Duration, b.SlideInterval, b.Timeout) <= 0 || !(b.Rate > 0) {
+		return nil, spec.Errorf("", 0, "the counts of changes, bursts and submitters, the rate and the durations must be positive")
+	}
+	if !(min(b.Mix.FleetWide, b.Mix.Harmful, b.Mix.Duplicate) >= 0 && b.Mix.FleetWide+b.Mix.Harmful+b.Mix.Duplicate <= 1) {
+		return nil, spec.Errorf("", 0, "the shares %+v must not be negative, and must sum to at most 1", b.Mix)
+	}
+	snapshotCount := 1
+	switch b.Mode {
+	case ModeSerial:
+		run = b.runSerial
+	case ModeBurst:
+		run, snapshotCount = b.runBursts, b.BurstCount
+	case ModeOpenLoop:
+		run, snapshotCount = b.runOpenLoop, 1+int(b.Duration/b.SlideInterval)
+	default:
+		return nil, spec.Errorf("", 0, "mode %q must be %s, %s or %s", b.Mode, ModeSerial, ModeBurst, ModeOpenLoop)
+	}
+	// The recorded times depend only on the seed, so that a seed reproduces its snapshots.
+	const epochUnixSeconds, secondsPerDay, dayCount = 1_700_000_000, 24 * 60 * 60, 5000
+	b.Fleet.End = time.Unix(epochUnixSeconds-int64(b.Seed%dayCount)*secondsPerDay, 0).Add(-time.Duration(snapshotCount) * slideStep)
+	return run, nil
+}
+
+// advanceSnapshot stores the next window of the generated recording, and submits on it from now on.
+func (b *benchmark) advanceSnapshot(ctx context.Context) error {
+	source, err := b.obtainSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	if b.workload == nil {
+		b.workload = newWorkload(b.Seed, b.Mix, source.ServiceNames(), b.SubmitterCount)
+	}
+	b.snapshotID.Store(new(source.ID))
+	return nil
+}
+
+func (b *benchmark) obtainSnapshot(ctx context.Context) (*snapshot.Snapshot, error) {
+	if b.SnapshotID != "" {
+		stored, err := b.operator.GetSnapshot(ctx, b.SnapshotID)
+		if err != nil {
+			return nil, err
+		}
+		return snapshot.OpenTopology(ctx, stored.ID, b.operator.FetchChunk)
+	}
+	b.Fleet.End = b.Fleet.End.Add(slideStep)
+	source, err := generator.GenerateSnapshot(ctx, b.Fleet)
+	if err == nil {
+		b.Logf("uploading snapshot %s", source.ID)
+		_, err = b.operator.UploadSnapshot(ctx, source)
+	}
+	return source, err
+}
+
+func (b *benchmark) runSerial(ctx context.Context) error {
+	if err := b.advanceSnapshot(ctx); err != nil {
+		return err
+	}
+	if err := b.waitForControlRuns(ctx); err != nil {
+		return err
+	}
+	return b.measurePeriod(ctx, func() error {
+		for _, next := range b.workload.drawSubmissions(b.ChangeCount) {
+			b.outcomes = append(b.outcomes, b.rehearse(ctx, next, time.Now()))
+		}
+		return nil
+	})
+}
+
+// waitForControlRuns returns once the cluster is idle, and records how long the
+// snapshot took to reach every worker.
+func (b *benchmark) waitForControlRuns(ctx context.Context) error {
+	for start := time.Now(); time.Since(start) < b.Timeout; {
+		sleepUntil(ctx, time.Now().Add(idlePollInterval))
+		status, err := b.operator.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		isDistributed := b.SnapshotID != "" || b.report.DistributionSeconds > 0
+		lacksSnapshot := func(worker api.Worker) bool {
+			return !worker.Standby && !slices.Contains(worker.Snapshots, *b.snapshotID.Load())
+		}
+		if !isDistributed && !slices.ContainsFunc(status.Workers, lacksSnapshot) {
+			b.report.DistributionSeconds = time.Since(start).Seconds()
+		}
+		if isDistributed && status.Leader != "" && status.QueuedTasks+status.RunningTasks == 0 {
+			b.Logf("control runs stored after %.1f s", time.Since(start).Seconds())
+			return nil
+		}
+	}
+	return api.Errorf(api.CodeTimeout, "the cluster did not load the snapshot and become idle within %v", b.Timeout)
+}
+
+func (b *benchmark) runBursts(ctx context.Context) error {
+	for burst := 1; burst <= b.BurstCount; burst++ {
+		if err := b.advanceSnapshot(ctx); err != nil {
+			return err
+		}
+		err := b.measurePeriod(ctx, func() error {
+			b.Logf("burst %d of %d started", burst, b.BurstCount)
+			start := time.Now()
+			b.rehearseConcurrently(ctx, b.workload.drawBurstOffsets(b.ChangeCount, b.BurstWindow))
+			b.report.BurstSeconds = append(b.report.BurstSeconds, time.Since(start).Seconds())
+			b.Logf("burst %d of %d ended after %.1f s", burst, b.BurstCount, time.Since(start).Seconds())
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *benchmark) runOpenLoop(ctx context.Context) error {
+	if err := b.advanceSnapshot(ctx); err != nil {
+		return err
+	}
+	return b.measurePeriod(ctx, func() error {
+		start := time.Now()
+		var slider errgroup.Group
+		slider.Go(func() (err error) {
+			for offset := b.SlideInterval; offset < b.Duration && err == nil; offset += b.SlideInterval {
+				sleepUntil(ctx, start.Add(offset))
+				err = b.advanceSnapshot(ctx)
+			}
+			return err
+		})
+		b.rehearseConcurrently(ctx, b.workload.drawBurstyOffsets(int(math.Ceil(b.Rate*b.Duration.Seconds())), b.Duration))
+		return slider.Wait()
+	})
+}
+
+// measurePeriod adds the duration of generateLoad, and the cluster's CPU time during it, to the report.
+func (b *benchmark) measurePeriod(ctx context.Context, generateLoad func() error) error {
+	before, _ := b.operator.GetStatus(ctx)
+	start := time.Now()
+	if err := generateLoad(); err != nil {
+		return err
+	}
+	b.report.ElapsedSeconds += time.Since(start).Seconds()
+	sleepUntil(ctx, time.Now().Add(heartbeatDelay))
+	after, _ := b.operator.GetStatus(ctx)
+	b.report.addClusterUsage(before, after)
+	return ctx.Err()
+}
+
+// rehearseConcurrently submits one change at each offset from now, and waits for all of them.
+func (b *benchmark) rehearseConcurrently(ctx context.Context, offsets []time.Duration) {
+	start, outcomes := time.Now(), make([]outcome, len(offsets))
+	var running sync.WaitGroup
+	for index, next := range b.workload.drawSubmissions(len(offsets)) {
+		arrival := start.Add(offsets[index])
+		sleepUntil(ctx, arrival)
+		running.Go(func() { outcomes[index] = b.rehearse(ctx, next, arrival) })
+	}
+	running.Wait()
+	b.outcomes = append(b.outcomes, outcomes...)
+}
+
+func (b *benchmark) rehearse(ctx context.Context, next submission, arrival time.Time) outcome {
+	submitter := b.submitters[next.submitterIndex]
+	request := api.RehearsalRequest{Change: &next.change, Snapshot: *b.snapshotID.Load(), TimeoutSeconds: b.Timeout.Seconds()}
+	result, err := submitter.SubmitRehearsal(ctx, request)
+	if err == nil {
+		result, err = submitter.WaitForRehearsal(ctx, result.ID, nil)
+	}
+	return outcome{submission: next, wait: time.Since(arrival), result: result, err: err}
+}
+
+func sleepUntil(ctx context.Context, deadline time.Time) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Until(deadline)):
+	}
+}

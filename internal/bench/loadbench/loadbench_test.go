@@ -1,0 +1,75 @@
+package loadbench
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+)
+
+func TestBurstsHaveDistinctChangesInExactShares(t *testing.T) {
+	w, digests := newWorkload(1, Mix{FleetWide: 0.1, Harmful: 0.05}, []string{"a", "b"}, 3), map[string]bool{}
+	for range 50 {
+		counts := map[Kind]int{}
+		for _, next := range w.drawSubmissions(20) {
+			counts[next.kind]++
+			digests[next.change.Digest()] = true
+		}
+		if counts[KindFleetWide] != 2 || counts[KindHarmful] != 1 {
+			t.Fatalf("kinds in a burst: %v", counts)
+		}
+	}
+	if len(digests) != 1000 {
+		t.Fatalf("%d distinct changes among 1000", len(digests))
+	}
+}
+
+func TestArrivalGapsVaryThreeTimesAsMuchAsPoisson(t *testing.T) {
+	const count = 100000
+	offsets := newWorkload(1, Mix{}, []string{"a"}, 1).drawBurstyOffsets(count, count*time.Second)
+	variance := 0.0
+	for index := 1; index < count; index++ {
+		deviation := (offsets[index] - offsets[index-1]).Seconds() - 1
+		variance += deviation * deviation / count
+	}
+	if variation := math.Sqrt(variance); math.Abs(variation-gapVariation) > 0.2 || !slices.IsSorted(offsets) {
+		t.Fatalf("coefficient of variation %v", variation)
+	}
+}
+
+func newPassingOutcome() outcome {
+	o := outcome{wait: time.Second}
+	o.result.RehearsalSummary = api.RehearsalSummary{Change: o.change.Digest(), Status: api.StatusPass, ScenarioCount: 1}
+	o.result.Verdicts = []api.Verdict{{Verdict: verdict.Verdict{Result: "pass"}, Saved: true}}
+	return o
+}
+
+func TestRefusalsCountAsMisses(t *testing.T) {
+	refused := outcome{err: api.Errorf(api.CodeOverloaded, "full")}
+	report := Report{ElapsedSeconds: 1}
+	report.summarizeOutcomes(append(slices.Repeat([]outcome{newPassingOutcome()}, 98), refused, refused))
+	if *report.WaitSeconds.P90 != 1 || report.WaitSeconds.P99 != nil || report.Misses[api.CodeOverloaded] != 2 {
+		t.Fatalf("report: %+v", report)
+	}
+}
+
+func TestWrongAnswersAreFound(t *testing.T) {
+	for expected, corrupt := range map[string]func(*outcome){
+		"another change":    func(o *outcome) { o.result.Change = "other" },
+		"1 of 2 verdicts":   func(o *outcome) { o.result.ScenarioCount = 2 },
+		"not saved":         func(o *outcome) { o.result.Verdicts[0].Saved = false },
+		"contradicts":       func(o *outcome) { o.result.Verdicts[0].Result = "fail" },
+		"crashes":           func(o *outcome) { o.kind = KindHarmful },
+		"identical request": func(o *outcome) { o.result.Verdicts[0].TraceDigest = "other" },
+	} {
+		corrupted := newPassingOutcome()
+		corrupt(&corrupted)
+		if found := checkOutcomes([]outcome{newPassingOutcome(), corrupted}); len(found) != 1 || !strings.Contains(found[0], expected) {
+			t.Errorf("found %q; expected %q", found, expected)
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package loadbench
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+const (
+	// zipfExponent makes the busiest tenth of 20 submitters send about half of the changes.
+	zipfExponent = 1.2
+	// gapVariation is the coefficient of variation of the gaps between arrivals; that of a Poisson process is 1.
+	gapVariation = 3.0
+	// maxCPUCostDeviation bounds how far a harmless change moves cpu_cost.
+	maxCPUCostDeviation = spec.One / 50
+	// duplicateWindow is the number of latest changes from which a duplicate is drawn.
+	duplicateWindow = 10
+)
+
+// Kind classifies a submission by how its change was constructed.
+type Kind string
+
+// Kinds of submissions.
+const (
+	KindSingleService Kind = "single_service"
+	KindFleetWide     Kind = "fleet_wide"
+	KindHarmful       Kind = "harmful"
+	KindDuplicate     Kind = "duplicate"
+)
+
+// Mix gives the share of each kind of submission. The rest are harmless single-service changes.
+type Mix struct {
+	FleetWide float64 `json:"fleet_wide"`
+	Harmful   float64 `json:"harmful"`
+	Duplicate float64 `json:"duplicate"`
+}
+
+type submission struct {
+	kind           Kind
+	submitterIndex int
+	change         spec.Change
+}
+
+// workload generates submissions and arrival times from a seed.
+type workload struct {
+	random                       *rand.Rand
+	mix                          Mix
+	services                     []string
+	serviceRanks, submitterRanks *rand.Zipf
+	// deviations is a permutation, which makes successive changes distinct.
+	deviations []int
+	credits    map[Kind]float64
+	generated  []spec.Change
+}
+
+func newWorkload(seed uint64, mix Mix, services []string, submitterCount int) *workload {
+	random := rand.New(rand.NewPCG(seed, 0))
+	services = slices.Clone(services)
+	random.Shuffle(len(services), func(a, b int) { services[a], services[b] = services[b], services[a] })
+	return &workload{
+		random: random, mix: mix, services: services,
+		serviceRanks:   rand.NewZipf(random, zipfExponent, 4, uint64(len(services)-1)),
+		submitterRanks: rand.NewZipf(random, zipfExponent, 1, uint64(submitterCount-1)),
+		deviations:     random.Perm(int(maxCPUCostDeviation)),
+		credits:        map[Kind]float64{},
+	}
+}
+
+// drawKinds returns count kinds in random order. Their shares follow the mix
+// exactly, with fractions carried over to the next call.
+func (w *workload) drawKinds(count int) []Kind {
+	var kinds []Kind
+	addKind := func(kind Kind, share float64) {
+		for w.credits[kind] += share * float64(count); w.credits[kind] > 0.5 && len(kinds) < count; w.credits[kind]-- {
+			kinds = append(kinds, kind)
+		}
+	}
+	addKind(KindFleetWide, w.mix.FleetWide)
+	addKind(KindHarmful, w.mix.Harmful)
+	addKind(KindDuplicate, w.mix.Duplicate)
+	kinds = append(kinds, slices.Repeat([]Kind{KindSingleService}, count-len(kinds))...)
+	w.random.Shuffle(count, func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
+	return kinds
+}
+
+func (w *workload) drawSubmissions(count int) (submissions []submission) {
+	for _, kind := range w.drawKinds(count) {
+		if kind == KindDuplicate && len(w.generated) == 0 {
+			kind = KindSingleService
+		}
+		submissions = append(submissions, submission{kind, int(w.submitterRanks.Uint64()), w.drawChange(kind)})
+	}
+	return submissions
+}
+
+func (w *workload) drawChange(kind Kind) spec.Change {
+	index := len(w.generated)
+	if kind == KindDuplicate {
+		return w.generated[index-1-w.random.IntN(min(index, duplicateWindow))]
+	}
+	deviation := spec.Ratio((1 + w.deviations[index%len(w.deviations)]) * (2*w.random.IntN(2) - 1))
+	change := spec.Change{
+		Name:     fmt.Sprintf("load-%d", index),
+		Services: spec.ServiceSet{Names: []string{w.services[w.serviceRanks.Uint64()]}},
+		Edit:     spec.Edit{Multiply: map[string]spec.Ratio{"cpu_cost": spec.One + deviation}},
+	}
+	switch kind {
+	case KindFleetWide:
+		change.Services = spec.ServiceSet{Group: spec.GroupAll}
+	case KindHarmful:
+		change.Set = spec.Settings{"crash": "always"}
+	}
+	w.generated = append(w.generated, change)
+	return change
+}
+
+// drawBurstOffsets returns count sorted arrival times, uniform over window.
+func (w *workload) drawBurstOffsets(count int, window time.Duration) (offsets []time.Duration) {
+	for range count {
+		offsets = append(offsets, time.Duration(w.random.Float64()*float64(window)))
+	}
+	slices.Sort(offsets)
+	return offsets
+}
+
+// drawBurstyOffsets returns count sorted arrival times within duration, whose
+// gaps follow a hyperexponential distribution with gapVariation.
+func (w *workload) drawBurstyOffsets(count int, duration time.Duration) []time.Duration {
+	shortShare := (1 + math.Sqrt((gapVariation*gapVariation-1)/(gapVariation*gapVariation+1))) / 2
+	times := make([]float64, count+1)
+	for index := range count {
+		share := shortShare
+		if w.random.Float64() >= shortShare {
+			share = 1 - shortShare
+		}
+		times[index+1] = times[index] + w.random.ExpFloat64()/share
+	}
+	offsets := make([]time.Duration, count)
+	for index := range offsets {
+		offsets[index] = time.Duration(float64(duration) * times[index] / times[count])
+	}
+	return offsets
+}

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+// startServers serves each handler on a loopback port, and returns a configuration that lists them.
+func startServers(t *testing.T, handlers ...http.HandlerFunc) Config {
+	authority, credentialsDirectory := testsupport.RequireValue(pki.CreateAuthority(filepath.Join(t.TempDir(), "authority"))), t.TempDir()
+	if err := authority.Issue(credentialsDirectory, pki.Request{Role: pki.RoleServer, Name: "server"}); err != nil {
+		t.Fatal(err)
+	}
+	config := Config{Token: "file-token", CACertificate: string(authority.EncodeCertificate())}
+	for _, handler := range handlers {
+		listener := testsupport.RequireValue(tls.Listen("tcp", "127.0.0.1:0", testsupport.RequireValue(pki.Load(credentialsDirectory)).ServerTLS()))
+		server := &http.Server{Handler: handler}
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(func() { _ = server.Close() })
+		config.Servers = append(config.Servers, listener.Addr().String())
+	}
+	return config
+}
+
+// respondWithError records each request ID, and answers with code.
+func respondWithError(code api.ErrorCode, requestIDs chan<- string) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		requestIDs <- r.Header.Get(api.RequestIDHeader)
+		w.WriteHeader(code.HTTPStatus())
+		_ = json.NewEncoder(w).Encode(api.ErrorDocument{Error: api.Errorf(code, "scripted %s", code)})
+	}
+}
+
+func TestFailoverKeepsTheRequestIDAndStopsAtARefusal(t *testing.T) {
+	unavailable, overloaded := make(chan string, 1000), make(chan string, 1000)
+	c := testsupport.RequireValue(New(startServers(t, respondWithError(api.CodeUnavailable, unavailable), respondWithError(api.CodeOverloaded, overloaded))))
+	_, err := c.SubmitRehearsal(t.Context(), api.RehearsalRequest{})
+	if !api.HasCode(err, api.CodeOverloaded) || len(unavailable) == 0 || len(overloaded) != 1 {
+		t.Fatalf("error %v after %d and %d requests", err, len(unavailable), len(overloaded))
+	}
+	if first, second := <-unavailable, <-overloaded; first == "" || first != second {
+		t.Fatalf("request IDs %q and %q", first, second)
+	}
+}
+
+func TestFailoverTimeoutReportsTheServersExplanation(t *testing.T) {
+	c := testsupport.RequireValue(New(startServers(t, respondWithError(api.CodeUnavailable, make(chan string, 1000)))))
+	c.FailoverTimeout = 4 * retryDelay
+	if _, err := c.GetPolicy(t.Context()); !api.HasCode(err, api.CodeUnavailable) || !strings.Contains(err.Error(), "scripted unavailable") {
+		t.Fatalf("error %v", err)
+	}
+}
+
+func TestEnvironmentSelectsConfigAndToken(t *testing.T) {
+	config := startServers(t, func(w http.ResponseWriter, r *http.Request) {
+		_ = json.NewEncoder(w).Encode(api.Snapshot{ID: r.Header.Get("Authorization")})
+	})
+	directory := t.TempDir()
+	if err := os.WriteFile(filepath.Join(directory, "ca.pem"), []byte(config.CACertificate), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	config.CACertificate, config.CAFile = "", "ca.pem"
+	t.Setenv(ConfigVariable, filepath.Join(directory, "client.yaml"))
+	if _, err := NewFromEnvironment(); !api.HasCode(err, api.CodeInvalidInput) {
+		t.Fatalf("error for a missing file: %v", err)
+	}
+	if err := config.Save(os.Getenv(ConfigVariable)); err != nil {
+		t.Fatal(err)
+	}
+	for override, expected := range map[string]string{"": "Bearer file-token", "other\n": "Bearer other"} {
+		t.Setenv(TokenVariable, override)
+		if echoed := testsupport.RequireValue(testsupport.RequireValue(NewFromEnvironment()).GetSnapshot(t.Context(), "latest")).ID; echoed != expected {
+			t.Errorf("%s=%q: Authorization %q; expected %q", TokenVariable, override, echoed, expected)
+		}
+	}
+}

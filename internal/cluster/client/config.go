@@ -1,0 +1,76 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/kobaltline/twin/internal/base/durable"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// Environment variables that clients read.
+const (
+	ConfigVariable = "TWIN_CONFIG"
+	TokenVariable  = "TWIN_TOKEN"
+)
+
+// Config is the content of client.yaml.
+type Config struct {
+	// Servers are "host:port" addresses.
+	Servers []string `yaml:"servers"`
+	Token   string   `yaml:"token,omitempty"`
+	// CACertificate is the cluster authority's certificate in PEM.
+	CACertificate string `yaml:"ca_certificate,omitempty"`
+	// CAFile is read if CACertificate is empty. It is relative to the config file.
+	CAFile string `yaml:"ca_file,omitempty"`
+}
+
+// LoadConfig reads a client.yaml.
+func LoadConfig(path string) (Config, error) {
+	var config Config
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = yaml.Unmarshal(data, &config)
+	}
+	if err != nil {
+		return config, spec.Errorf(path, 0, "cannot read the client configuration: %v", err)
+	}
+	if config.CACertificate == "" && config.CAFile != "" {
+		if !filepath.IsAbs(config.CAFile) {
+			config.CAFile = filepath.Join(filepath.Dir(path), config.CAFile)
+		}
+		certificate, err := os.ReadFile(config.CAFile)
+		if err != nil {
+			return config, spec.Errorf(path, 0, "ca_file: %v", err)
+		}
+		config.CACertificate = string(certificate)
+	}
+	return config, nil
+}
+
+// Save atomically writes the configuration to path, readable only by its owner.
+func (c Config) Save(path string) error {
+	data, err := yaml.Marshal(c)
+	if err != nil {
+		return fmt.Errorf("encode the client configuration: %w", err)
+	}
+	return durable.WriteFile(path, data, 0o600)
+}
+
+// NewFromEnvironment returns the client that TWIN_CONFIG and TWIN_TOKEN describe.
+func NewFromEnvironment() (*Client, error) {
+	path := os.Getenv(ConfigVariable)
+	if path == "" {
+		return nil, spec.Errorf("", 0, "%s is not set; set it to the client.yaml that `twin up` or `twin init` wrote", ConfigVariable)
+	}
+	config, err := LoadConfig(path)
+	if err != nil {
+		return nil, err
+	}
+	config.Token = cmp.Or(os.Getenv(TokenVariable), config.Token)
+	return New(config)
+}

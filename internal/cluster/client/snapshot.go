@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+)
+
+const (
+	uploadConcurrency = 32
+	maxUploadAttempts = 4
+	announceTimeout   = 2 * time.Second
+)
+
+// UploadSnapshot sends the chunks of source that the cluster lacks, and returns
+// once a majority of servers hold all of them.
+func (c *Client) UploadSnapshot(ctx context.Context, source *snapshot.Snapshot) (api.SnapshotUpload, error) {
+	for attempt := 1; ; attempt++ {
+		// A server that takes over during the upload lacks the chunks that were sent before.
+		if upload, err := c.uploadChunks(ctx, source); attempt == maxUploadAttempts || !api.HasCode(err, api.CodeNotFound) {
+			return upload, err
+		}
+	}
+}
+
+func (c *Client) uploadChunks(ctx context.Context, source *snapshot.Snapshot) (api.SnapshotUpload, error) {
+	chunks := source.Chunks()
+	upload := api.SnapshotUpload{TotalChunks: len(chunks)}
+	for _, chunk := range chunks {
+		upload.TotalBytes += int64(len(chunk))
+	}
+	// Workers download during the upload, first the manifest and then by digest. A failed
+	// announcement only delays that until the snapshot is stored.
+	announceContext, cancel := context.WithTimeout(ctx, announceTimeout)
+	_, _ = Call[struct{}](announceContext, c, http.MethodPost, "/v1/snapshots/announce", api.SnapshotRequest{ID: source.ID})
+	cancel()
+	offered := api.ChunkList{Digests: slices.Sorted(maps.Keys(chunks))}
+	if index := slices.Index(offered.Digests, source.ID); index >= 0 {
+		offered.Digests = slices.Insert(slices.Delete(offered.Digests, index, index+1), 0, source.ID)
+	}
+	missing, err := Call[api.ChunkList](ctx, c, http.MethodPost, "/v1/chunks/missing", offered)
+	if err != nil {
+		return upload, err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(uploadConcurrency)
+	for _, digest := range missing.Digests {
+		upload.UploadedChunks++
+		upload.UploadedBytes += int64(len(chunks[digest]))
+		group.Go(func() error {
+			_, err := c.sendWithFailover(groupContext, request{
+				method: http.MethodPut, path: formatChunkPath(digest), contentType: "application/octet-stream", body: chunks[digest],
+			})
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return upload, err
+	}
+	upload.Snapshot, err = Call[api.Snapshot](ctx, c, http.MethodPost, "/v1/snapshots", api.SnapshotRequest{ID: source.ID})
+	return upload, err
+}
+
+func formatChunkPath(digest string) string { return "/v1/chunks/" + url.PathEscape(digest) }
+
+func formatSnapshotPath(id string) string { return "/v1/snapshots/" + url.PathEscape(id) }
+
+// FetchChunk downloads one chunk. It is a snapshot.FetchChunk, so
+// snapshot.Open(ctx, id, c.FetchChunk) downloads and verifies a snapshot.
+func (c *Client) FetchChunk(ctx context.Context, digest string) ([]byte, error) {
+	return c.sendWithFailover(ctx, request{method: http.MethodGet, path: formatChunkPath(digest)})
+}
+
+// GetSnapshot describes the snapshot with the given ID or unique ID prefix.
+// The ID "latest" selects the latest recording.
+func (c *Client) GetSnapshot(ctx context.Context, id string) (api.Snapshot, error) {
+	return Call[api.Snapshot](ctx, c, http.MethodGet, formatSnapshotPath(id), nil)
+}
+
+// ListSnapshots returns every stored snapshot.
+func (c *Client) ListSnapshots(ctx context.Context) (api.SnapshotList, error) {
+	return Call[api.SnapshotList](ctx, c, http.MethodGet, "/v1/snapshots", nil)
+}
+
+// DeleteSnapshot deletes a snapshot and returns its description. Its verdicts stay saved.
+func (c *Client) DeleteSnapshot(ctx context.Context, id string) (api.Snapshot, error) {
+	return Call[api.Snapshot](ctx, c, http.MethodDelete, formatSnapshotPath(id), nil)
+}

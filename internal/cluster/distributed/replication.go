@@ -1,0 +1,201 @@
+package distributed
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/store/swarm"
+)
+
+const (
+	// checkpointCopyCount covers the failure of a coordinator together with one holder.
+	checkpointCopyCount = 2
+	// checkpointRetention is how long a holder keeps a copy that is not replaced.
+	checkpointRetention = 2 * time.Minute
+)
+
+// Replication says where the checkpoints of a run are copied, so that another
+// worker can resume the run if its coordinator fails. The zero value copies nothing.
+type Replication struct {
+	// Key identifies the run on all workers. Runs with equal keys must have equal models.
+	Key string
+	// Candidates lists the peers that may hold copies, most preferred first.
+	Candidates []string
+	// PreviousHolders lists the workers that may hold a previous coordinator's copies.
+	PreviousHolders []string
+	// OnStored is called after a peer has stored a copy. It must not block.
+	OnStored func(holderAddress string)
+}
+
+// replicator copies a run's checkpoints in the background, skipping those that are
+// superseded before their turn.
+type replicator struct {
+	node        *Node
+	replication Replication
+	latest      chan *twinv1.RunCheckpoint
+	// runSucceeded is written before latest is closed.
+	runSucceeded bool
+}
+
+func (n *Node) startReplicator(replication Replication) *replicator {
+	r := &replicator{node: n, replication: replication, latest: make(chan *twinv1.RunCheckpoint, 1)}
+	go r.replicateCheckpoints()
+	return r
+}
+
+// offerCheckpoint never blocks. Calls must not be concurrent.
+func (r *replicator) offerCheckpoint(checkpoint *twinv1.RunCheckpoint) {
+	r.discardPending()
+	r.latest <- checkpoint
+}
+
+func (r *replicator) discardPending() {
+	select {
+	case <-r.latest:
+	default:
+	}
+}
+
+// stop deletes the copies, in the background, if the run has succeeded.
+func (r *replicator) stop(runSucceeded bool) {
+	r.discardPending()
+	r.runSucceeded = runSucceeded
+	close(r.latest)
+}
+
+func (r *replicator) replicateCheckpoints() {
+	// The transport's failure detector bounds every call.
+	ctx := context.Background()
+	holders := map[string]bool{}
+	for checkpoint := range r.latest {
+		request := &twinv1.PeerRequest{Message: &twinv1.PeerRequest_StoreCheckpoint{StoreCheckpoint: checkpoint}}
+		copyCount := 0
+		for _, address := range orderByMachine(r.node.config.Address, r.replication.Candidates) {
+			if copyCount == checkpointCopyCount || r.node.IsSuspected(address) {
+				continue
+			}
+			if _, err := r.node.callPeer(ctx, address, request); err != nil {
+				r.node.config.Logger.Warn("checkpoint was not copied", "error", err)
+				continue
+			}
+			copyCount++
+			holders[address] = true
+			r.replication.OnStored(address)
+			r.node.counters.ReplicatedCheckpoints.Add(1)
+		}
+	}
+	if !r.runSucceeded {
+		return
+	}
+	for address := range holders {
+		// A copy that is not deleted expires.
+		_, _ = r.node.callPeer(ctx, address, &twinv1.PeerRequest{Message: &twinv1.PeerRequest_DeleteCheckpointKey{DeleteCheckpointKey: r.replication.Key}})
+	}
+}
+
+// orderByMachine moves to the front one candidate of each machine other than ownAddress's.
+func orderByMachine(ownAddress string, candidates []string) []string {
+	distinct, others := []string{ownAddress}, []string(nil)
+	for _, candidate := range candidates {
+		if slices.ContainsFunc(distinct, func(address string) bool { return swarm.IsSameMachine(address, candidate) }) {
+			others = append(others, candidate)
+		} else {
+			distinct = append(distinct, candidate)
+		}
+	}
+	return append(distinct[1:], others...)
+}
+
+// findCheckpoint returns the latest copy that a previous holder has, or nil. Once it
+// has a copy it does not wait long for other holders, which may have failed.
+func (n *Node) findCheckpoint(ctx context.Context, replication Replication) *twinv1.RunCheckpoint {
+	const laterCopyTimeout = 100 * time.Millisecond
+	if len(replication.PreviousHolders) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	request := &twinv1.PeerRequest{Message: &twinv1.PeerRequest_LoadCheckpointKey{LoadCheckpointKey: replication.Key}}
+	copies := make([]*twinv1.RunCheckpoint, len(replication.PreviousHolders))
+	var group sync.WaitGroup
+	for index, address := range replication.PreviousHolders {
+		group.Go(func() {
+			if address == n.config.Address {
+				copies[index] = n.checkpoints.loadCheckpoint(replication.Key)
+			} else if response, err := n.callPeer(ctx, address, request); err == nil {
+				copies[index] = response.GetCheckpoint()
+			}
+			if len(copies[index].GetParts()) > 0 {
+				time.AfterFunc(laterCopyTimeout, cancel)
+			}
+		})
+	}
+	group.Wait()
+	latest := slices.MaxFunc(copies, func(left, right *twinv1.RunCheckpoint) int { return cmp.Compare(left.GetCutTime(), right.GetCutTime()) })
+	if len(latest.GetParts()) == 0 {
+		return nil
+	}
+	return latest
+}
+
+// checkpointStore holds, in memory, the copies that other workers have sent.
+type checkpointStore struct {
+	mutex          sync.Mutex
+	availableBytes int64
+	entries        map[string]checkpointEntry
+}
+
+type checkpointEntry struct {
+	checkpoint *twinv1.RunCheckpoint
+	sizeBytes  int64
+	expiry     *time.Timer
+}
+
+func newCheckpointStore(limitBytes int64) *checkpointStore {
+	return &checkpointStore{availableBytes: limitBytes, entries: map[string]checkpointEntry{}}
+}
+
+// storeCheckpoint keeps the later of checkpoint and the stored copy, so that a
+// stale coordinator cannot set a run back.
+func (s *checkpointStore) storeCheckpoint(checkpoint *twinv1.RunCheckpoint) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	key, sizeBytes := checkpoint.GetKey(), int64(proto.Size(checkpoint))
+	previous, exists := s.entries[key]
+	if exists && previous.checkpoint.GetCutTime() > checkpoint.GetCutTime() {
+		return nil
+	}
+	if sizeBytes > s.availableBytes+previous.sizeBytes {
+		return fmt.Errorf("checkpoint has %d bytes, but the store has %d available", sizeBytes, s.availableBytes)
+	}
+	if exists {
+		previous.expiry.Stop()
+	}
+	s.availableBytes += previous.sizeBytes - sizeBytes
+	s.entries[key] = checkpointEntry{checkpoint, sizeBytes, time.AfterFunc(checkpointRetention, func() { s.deleteCheckpoint(key) })}
+	return nil
+}
+
+// loadCheckpoint returns nil for an unknown key.
+func (s *checkpointStore) loadCheckpoint(key string) *twinv1.RunCheckpoint {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.entries[key].checkpoint
+}
+
+func (s *checkpointStore) deleteCheckpoint(key string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if entry, exists := s.entries[key]; exists {
+		entry.expiry.Stop()
+		s.availableBytes += entry.sizeBytes
+		delete(s.entries, key)
+	}
+}

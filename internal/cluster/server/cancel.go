@@ -1,0 +1,74 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+func (c *coordinator) cancelRehearsal(r *http.Request) (rehearsalDocument, error) {
+	document, err := c.describeRehearsal(r.Context(), r.PathValue("id"))
+	if err == nil {
+		err = checkMayCancel(getCaller(r), document.Submitter)
+	}
+	if err != nil || document.Status.IsFinal() {
+		return document, err
+	}
+	if err := c.recordCancellation(r, document.ID); err != nil {
+		return document, err
+	}
+	return c.describeRehearsal(r.Context(), document.ID)
+}
+
+func (c *coordinator) cancelRehearsals(r *http.Request) (list api.RehearsalList, err error) {
+	request, err := decodeBody[api.CancelRequest](r)
+	if err != nil {
+		return list, err
+	}
+	if request.Submitter == "" {
+		return list, api.Errorf(api.CodeInvalidInput, "submitter must not be empty")
+	}
+	if err := checkMayCancel(getCaller(r), request.Submitter); err != nil {
+		return list, err
+	}
+	var records []ledger.Rehearsal
+	err = c.readLedger(r.Context(), func(view *ledger.View) error {
+		records = slices.DeleteFunc(view.ListUnfinishedRehearsals(), func(record ledger.Rehearsal) bool { return record.Submitter != request.Submitter })
+		return nil
+	})
+	if err != nil {
+		return list, err
+	}
+	var group errgroup.Group
+	for _, record := range records {
+		group.Go(func() error { return c.recordCancellation(r, record.ID) })
+	}
+	if err := group.Wait(); err != nil {
+		return list, err
+	}
+	return c.summarizeRehearsals(r.Context(), func(view *ledger.View) (canceled []ledger.Rehearsal) {
+		for _, record := range slices.Backward(records) {
+			record, _ = view.GetRehearsal(record.ID)
+			canceled = append(canceled, record)
+		}
+		return canceled
+	})
+}
+
+func checkMayCancel(caller ledger.Token, submitter string) error {
+	if caller.Name == submitter || api.Role(caller.Role).Includes(api.RoleOperator) {
+		return nil
+	}
+	return api.Errorf(api.CodeForbidden, "%q may not cancel the rehearsals of %.200q: that needs the role operator", caller.Name, submitter)
+}
+
+// recordCancellation returns once the rehearsal's queue capacity is free again.
+func (c *coordinator) recordCancellation(r *http.Request, id string) error {
+	cause := api.Errorf(api.CodeCanceled, "the rehearsal was canceled by %q", getCaller(r).Name)
+	return c.callLedger(r.Context(), func(ctx context.Context) error { return c.abortRehearsal(ctx, id, cause) })
+}

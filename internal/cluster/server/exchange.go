@@ -1,0 +1,175 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/store/blobstore"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+const (
+	maxJSONBytes    = 8 << 20
+	maxJSONDepth    = 32
+	bodyReadTimeout = 2 * time.Minute
+	// ledgerTimeout bounds one ledger read or command. It outlasts an election.
+	ledgerTimeout = 3 * time.Second
+)
+
+// errorCodes classifies the errors of the stores.
+var errorCodes = []struct {
+	cause error
+	code  api.ErrorCode
+}{
+	{ledger.ErrInvalid, api.CodeInvalidInput},
+	{ledger.ErrNotFound, api.CodeNotFound},
+	{ledger.ErrConflict, api.CodeConflict},
+	{ledger.ErrGateRefused, api.CodeGateRefused},
+	{blobstore.ErrInvalidChunk, api.CodeInvalidInput},
+	{blobstore.ErrDiskFull, api.CodeStorageFull},
+	{blobstore.ErrNotFound, api.CodeNotFound},
+}
+
+// serveJSON adapts a function that returns a response document or an error.
+func serveJSON[Response any](handle func(*http.Request) (Response, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		response, err := handle(r)
+		writeResult(w, response, err)
+	})
+}
+
+func writeResult(w http.ResponseWriter, document any, err error) {
+	if err != nil {
+		writeError(w, err)
+		return
+	}
+	writeJSON(w, http.StatusOK, document)
+}
+
+// jsonWriter is a document with its own encoder. encoding/json would parse a json.Marshaler's output again.
+type jsonWriter interface{ writeJSON(io.Writer) error }
+
+func writeJSON(w http.ResponseWriter, status int, document any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(status)
+	// An error means that the client has gone.
+	if custom, hasEncoder := document.(jsonWriter); hasEncoder {
+		_ = custom.writeJSON(w)
+	} else {
+		_ = json.NewEncoder(w).Encode(document)
+	}
+}
+
+func writeError(w http.ResponseWriter, err error) {
+	converted := api.ConvertError(err)
+	for _, entry := range errorCodes {
+		if errors.Is(err, entry.cause) {
+			converted.Code = entry.code
+			break
+		}
+	}
+	if converted.Code == api.CodeUnavailable {
+		converted.RetryAfterSeconds = max(1, converted.RetryAfterSeconds)
+	}
+	if converted.RetryAfterSeconds > 0 {
+		w.Header().Set("Retry-After", fmt.Sprint(math.Ceil(converted.RetryAfterSeconds)))
+	}
+	if converted.Code == api.CodeUnauthenticated {
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	writeJSON(w, converted.Code.HTTPStatus(), api.ErrorDocument{Error: converted})
+}
+
+func readBody(r *http.Request, maxBytes int64) ([]byte, error) {
+	tooLarge := api.Errorf(api.CodeTooLarge, "the request body exceeds %d bytes", maxBytes)
+	if r.ContentLength > maxBytes {
+		return nil, tooLarge
+	}
+	data, err := io.ReadAll(io.LimitReader(r.Body, maxBytes+1))
+	if int64(len(data)) > maxBytes {
+		return nil, tooLarge
+	}
+	return data, err
+}
+
+// decodeBody decodes the JSON body of a request.
+func decodeBody[Document any](r *http.Request) (document Document, err error) {
+	data, err := readBody(r, maxJSONBytes)
+	if err != nil {
+		return document, err
+	}
+	err = decodeStrictJSON(data, &document)
+	return document, err
+}
+
+// decodeStrictJSON rejects unknown fields, trailing data and deep nesting.
+func decodeStrictJSON(data []byte, document any) error {
+	if !json.Valid(data) {
+		return api.Errorf(api.CodeInvalidInput, "the request body is not JSON: %v", json.Unmarshal(data, new(json.RawMessage)))
+	}
+	if exceedsMaxDepth(data) {
+		return api.Errorf(api.CodeInvalidInput, "the request body nests deeper than %d levels", maxJSONDepth)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(document); err != nil {
+		return api.Errorf(api.CodeInvalidInput, "invalid request body: %v", err)
+	}
+	return nil
+}
+
+func exceedsMaxDepth(validJSON []byte) bool {
+	decoder := json.NewDecoder(bytes.NewReader(validJSON))
+	decoder.UseNumber()
+	for depth := 0; depth <= maxJSONDepth; {
+		switch token, err := decoder.Token(); {
+		case err != nil:
+			return false
+		case token == json.Delim('[') || token == json.Delim('{'):
+			depth++
+		case token == json.Delim(']') || token == json.Delim('}'):
+			depth--
+		}
+	}
+	return true
+}
+
+// getRequestID returns a hexadecimal ID that is equal for the retries of one
+// caller's request, and otherwise unique.
+func getRequestID(r *http.Request) string {
+	key := r.Header.Get(api.RequestIDHeader)
+	if key == "" {
+		key = rand.Text()
+	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q", getCaller(r).Name, key))
+	return hex.EncodeToString(digest[:16])
+}
+
+// readLedger makes a linearizable read within ledgerTimeout.
+func (s *Server) readLedger(ctx context.Context, read func(*ledger.View) error) error {
+	return s.callLedger(ctx, func(ctx context.Context) error { return s.ledger.Read(ctx, read) })
+}
+
+// callLedger bounds call by ledgerTimeout. It fails at once while this replica
+// is recovering, so that the client tries another server.
+func (s *Server) callLedger(ctx context.Context, call func(context.Context) error) error {
+	if status := s.ledger.GetStatus(); status.WaitingFor != "" && status.Leader == "" {
+		return api.Errorf(api.CodeUnavailable, "the ledger replica of %s is %s; it waits for %s", s.config.Address, status.State, status.WaitingFor)
+	}
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	return call(ctx)
+}

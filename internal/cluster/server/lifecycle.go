@@ -1,0 +1,240 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/scheduler"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+// unfinishedRehearsal is a rehearsal that the scheduler knows.
+type unfinishedRehearsal struct {
+	// ended is closed once the ledger holds the rehearsal's final status.
+	ended         chan struct{}
+	scenarioCount int
+	// cancelTimeout is nil if the rehearsal has no timeout.
+	cancelTimeout context.CancelFunc
+}
+
+// restoreHolders rebuilds the scheduler's affinity from the reporters of recent verdicts.
+func (c *coordinator) restoreHolders(view *ledger.View) error {
+	const recentRehearsalCount = 24
+	for _, stored := range view.ListRehearsals("", recentRehearsalCount) {
+		record, err := decodeRehearsal(stored)
+		if err != nil {
+			continue
+		}
+		for _, reference := range record.Scenarios {
+			saved, found := view.GetVerdict(record.GetVerdictKey(reference.Digest))
+			if held, err := record.getScenario(reference); found && err == nil {
+				c.updateScheduler(func(now time.Time) { c.scheduler.RestoreHolder(now, record.getSchedulerInput(), held, saved.Reporter) })
+			}
+		}
+	}
+	return nil
+}
+
+// syncRehearsals makes the scheduler's rehearsals equal to the ledger's unfinished ones. It serves
+// a new leader, and finds the commands that committed after their proposer had stopped waiting.
+func (c *coordinator) syncRehearsals() error {
+	// The clone precedes the read, so a rehearsal that is only in the clone has ended.
+	c.unfinishedMutex.Lock()
+	ended := maps.Clone(c.unfinished)
+	c.unfinishedMutex.Unlock()
+	var ids []string
+	err := c.ledger.ReadLocal(func(view *ledger.View) error {
+		ids = view.ListUnfinishedIDs()
+		return nil
+	})
+	var loads errgroup.Group
+	loads.SetLimit(runtime.GOMAXPROCS(0))
+	for _, id := range ids {
+		if ended[id] == nil {
+			loads.Go(func() error { return c.loadRehearsal(id) })
+		}
+		delete(ended, id)
+	}
+	if err := cmp.Or(err, loads.Wait()); err != nil {
+		return err
+	}
+	for id := range ended {
+		c.unloadRehearsal(id)
+	}
+	return nil
+}
+
+// followRehearsals calls syncRehearsals after changes of the ledger, until the term ends.
+func (c *coordinator) followRehearsals() {
+	// A call takes time in proportion to the queue, and the pause bounds its share of a core.
+	const pauseFactor = 50
+	c.watchTable(ledger.TableRehearsals, func() error {
+		start := time.Now()
+		err := c.syncRehearsals()
+		select {
+		case <-time.After(min(time.Second, pauseFactor*time.Since(start))):
+		case <-c.term.Done():
+		}
+		return err
+	})
+}
+
+// loadRehearsal gives the scheduler an accepted rehearsal, unless it has it or the rehearsal has
+// ended. It is the only path into the scheduler, for a submission as for a new leader.
+func (c *coordinator) loadRehearsal(id string) error {
+	if c.findUnfinished(id) != nil {
+		return nil
+	}
+	var plan plannedRehearsal
+	err := c.ledger.ReadLocal(func(view *ledger.View) error {
+		plan = planRehearsal(view, id)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	c.unfinishedMutex.Lock()
+	defer c.unfinishedMutex.Unlock()
+	// Under the mutex, the unloadRehearsal of an unfinished rehearsal is still to come.
+	return c.ledger.ReadLocal(func(view *ledger.View) error {
+		if c.unfinished[id] == nil && view.IsUnfinished(plan.sequence) {
+			c.startRehearsal(plan)
+		}
+		return nil
+	})
+}
+
+// unloadRehearsal removes a rehearsal that has ended in the ledger, and wakes its waiting clients.
+func (c *coordinator) unloadRehearsal(id string) {
+	c.unfinishedMutex.Lock()
+	defer c.unfinishedMutex.Unlock()
+	if entry := c.unfinished[id]; entry != nil {
+		c.updateScheduler(func(time.Time) { c.scheduler.RemoveRehearsal(id) })
+		delete(c.unfinished, id)
+		close(entry.ended)
+		if entry.cancelTimeout != nil {
+			entry.cancelTimeout()
+		}
+	}
+}
+
+func (c *coordinator) findUnfinished(id string) *unfinishedRehearsal {
+	c.unfinishedMutex.Lock()
+	defer c.unfinishedMutex.Unlock()
+	return c.unfinished[id]
+}
+
+// plannedRehearsal is the remaining work of an unfinished rehearsal.
+type plannedRehearsal struct {
+	scheduler.Rehearsal
+	sequence uint64
+	timeout  time.Duration
+	// scenarioCount includes the scenarios that have a verdict.
+	scenarioCount int
+	// err says why this server cannot execute the rehearsal.
+	err error
+}
+
+func planRehearsal(view *ledger.View, id string) (plan plannedRehearsal) {
+	stored, _ := view.GetRehearsal(id)
+	plan.ID, plan.sequence = id, stored.Sequence
+	var record *rehearsalRecord
+	if record, plan.err = decodeRehearsal(stored); plan.err != nil {
+		return plan
+	}
+	plan.Input, plan.Submitter, plan.Priority, plan.AcceptedAt = record.getSchedulerInput(), record.Submitter, record.request.Priority, record.AcceptedAt
+	plan.scenarioCount = len(record.Scenarios)
+	plan.timeout = time.Duration(record.request.TimeoutSeconds * float64(time.Second))
+	if reason := view.FindNondeterminism(&record.Rehearsal); reason != "" {
+		plan.err = api.Errorf(api.CodeIncomplete, "%s", reason)
+		return plan
+	}
+	verdicts := record.readVerdicts(view)
+	for _, reference := range record.Scenarios {
+		if saved, found := verdicts[reference.Digest]; found {
+			if record.request.Options.NoReuse || saved.SavedAt.After(record.AcceptedAt) {
+				plan.CPUSeconds += decodeStats(saved.Stats).CPUSeconds
+			}
+			continue
+		}
+		var remaining scheduler.Scenario
+		if remaining, plan.err = record.getScenario(reference); plan.err != nil {
+			return plan
+		}
+		plan.Scenarios = append(plan.Scenarios, remaining)
+	}
+	return plan
+}
+
+// startRehearsal needs c.unfinishedMutex.
+func (c *coordinator) startRehearsal(plan plannedRehearsal) {
+	entry := &unfinishedRehearsal{ended: make(chan struct{}), scenarioCount: plan.scenarioCount}
+	c.unfinished[plan.ID] = entry
+	id, timeout := plan.ID, plan.timeout // The closures must not retain plan.Scenarios.
+	abort := func(cause *api.Error) {
+		_ = c.retryLedger(func(ctx context.Context) error { return c.abortRehearsal(ctx, id, cause) })
+	}
+	if plan.err != nil {
+		go abort(api.Errorf(api.CodeIncomplete, "%v", plan.err))
+		return
+	}
+	c.updateScheduler(func(now time.Time) { c.scheduler.AddRehearsal(now, plan.Rehearsal) })
+	if timeout == 0 {
+		return
+	}
+	var deadline context.Context
+	deadline, entry.cancelTimeout = context.WithDeadline(c.term, plan.AcceptedAt.Add(timeout))
+	context.AfterFunc(deadline, func() {
+		if errors.Is(deadline.Err(), context.DeadlineExceeded) {
+			abort(api.Errorf(api.CodeTimeout, "the rehearsal exceeded its timeout of %v", timeout))
+		}
+	})
+}
+
+// completeRehearsal records the end of a rehearsal that the scheduler has no more work for.
+func (c *coordinator) completeRehearsal(completion scheduler.Completion) {
+	finish := func(ctx context.Context) error {
+		return c.finishRehearsal(ctx, completion.RehearsalID, completion.IncompleteReason, storedSummary{CPUSeconds: completion.CPUSeconds})
+	}
+	if err := c.retryLedger(finish); err != nil && c.term.Err() == nil {
+		completion.IncompleteReason = err.Error()
+		_ = c.retryLedger(finish)
+	}
+}
+
+// abortRehearsal ends a rehearsal as incomplete, unless it has already ended.
+func (c *coordinator) abortRehearsal(ctx context.Context, id string, cause *api.Error) error {
+	return c.finishRehearsal(ctx, id, cause.Message, storedSummary{CPUSeconds: c.getProgress(id).CPUSeconds, ErrorCode: cause.Code})
+}
+
+// finishRehearsal ends a rehearsal in the ledger, which derives pass or fail from
+// the saved verdicts if incompleteReason is empty.
+func (c *coordinator) finishRehearsal(ctx context.Context, id, incompleteReason string, summary storedSummary) error {
+	encoded, err := json.Marshal(summary)
+	if err != nil {
+		return fmt.Errorf("encode the summary of rehearsal %s: %w", id, err)
+	}
+	record, err := c.ledger.FinishRehearsal(ctx, ledger.Completion{ID: id, IncompleteReason: incompleteReason, Summary: encoded})
+	if err != nil {
+		return err
+	}
+	c.unloadRehearsal(id)
+	elapsedSeconds := record.FinishedAt.Sub(record.AcceptedAt).Seconds()
+	c.metrics.rehearsalSeconds.WithLabelValues(record.Status).Observe(elapsedSeconds)
+	c.logger.Info("rehearsal ended", "rehearsal", id, "status", record.Status, "reason", record.Reason,
+		"elapsed_seconds", elapsedSeconds, "cpu_seconds", summary.CPUSeconds)
+	return nil
+}
+
+func (c *coordinator) getProgress(id string) scheduler.Progress {
+	return readScheduler(c, func(s *scheduler.Scheduler) scheduler.Progress { return s.GetProgress(id) })
+}

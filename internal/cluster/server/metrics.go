@@ -1,0 +1,135 @@
+package server
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/cluster/scheduler"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+// metrics holds one server's Prometheus registry.
+type metrics struct {
+	registry         *prometheus.Registry
+	requestSeconds   *prometheus.HistogramVec
+	rehearsalSeconds *prometheus.HistogramVec
+	batchSizes       prometheus.Histogram
+	results          *prometheus.CounterVec
+	events           *prometheus.CounterVec
+}
+
+func newMetrics(s *Server) *metrics {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), stateCollector{s})
+	factory := promauto.With(registry)
+	return &metrics{
+		registry: registry,
+		requestSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "twin_http_request_duration_seconds", Help: "Duration of client requests, long polls included.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 4, 9),
+		}, []string{"route", "code"}),
+		rehearsalSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "twin_rehearsal_duration_seconds", Help: "Time from the acceptance of a rehearsal to its final status.",
+			Buckets: []float64{0.5, 1, 2, 5, 10, 20, 30, 60, 120, 360, 1800},
+		}, []string{"status"}),
+		batchSizes: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "twin_verdict_batch_size", Help: "Verdicts in one proposed ledger command.", Buckets: prometheus.ExponentialBuckets(1, 4, 5),
+		}),
+		results: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "twin_verdict_results_total", Help: "Reported verdicts, by how they relate to the saved one.",
+		}, []string{"source", "outcome"}),
+		events: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "twin_simulation_events_total", Help: "Simulation events of reported verdicts.",
+		}, []string{"state"}),
+	}
+}
+
+func (m *metrics) newHandler() http.Handler {
+	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})
+}
+
+func (m *metrics) instrumentRoute(pattern string, next http.Handler) http.Handler {
+	return promhttp.InstrumentHandlerDuration(m.requestSeconds.MustCurryWith(prometheus.Labels{"route": pattern}), next)
+}
+
+func (m *metrics) recordResult(kind twinv1.TaskKind, outcome ledger.SaveOutcome, stats verdict.Stats) {
+	source := "rehearsal"
+	if kind == twinv1.TaskKind_TASK_KIND_AUDIT {
+		source = "audit"
+	}
+	m.results.WithLabelValues(source, string(outcome)).Inc()
+	m.events.WithLabelValues("committed").Add(max(0, float64(stats.EventsCommitted)))
+	m.events.WithLabelValues("executed").Add(max(0, float64(stats.EventsExecuted)))
+}
+
+// stateCollector reads the ledger and the scheduler at scrape time.
+type stateCollector struct{ server *Server }
+
+// Describe sends nothing, because the set of metrics depends on leadership.
+func (stateCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c stateCollector) Collect(output chan<- prometheus.Metric) {
+	sink, replica := metricSink(output), c.server.ledger.GetStatus()
+	sink.addFlag("twin_ledger_is_leader", "Whether this replica leads.", replica.IsLeader())
+	sink.addFlag("twin_ledger_has_leader", "Whether this replica knows a leader.", replica.Leader != "")
+	sink.addGauge("twin_ledger_term", "Raft term of this replica.", float64(replica.Term))
+	sink.addGauge("twin_ledger_applied_index", "Last log index that this replica applied.", float64(replica.AppliedIndex))
+	sink.addGauge("twin_certificate_expiry_timestamp_seconds", "End of the validity of this server's certificate.",
+		float64(c.server.config.Identity.GetSubject().NotAfter.Unix()))
+	if alarms, quarantines, err := c.server.listNondeterminism(); err == nil {
+		sink.addGauge("twin_determinism_alarms", "Results that differed from a saved verdict.", float64(len(alarms)))
+		sink.addGauge("twin_quarantined_controllers", "Controller executables that were found nondeterministic.", float64(len(quarantines)))
+	}
+	sink.addPushMetrics(c.server)
+	if leading := c.server.coordinator.Load(); leading != nil {
+		sink.addSchedulerMetrics(leading)
+	}
+}
+
+type metricSink chan<- prometheus.Metric
+
+func (sink metricSink) addSchedulerMetrics(c *coordinator) {
+	status, counters := readScheduler(c, (*scheduler.Scheduler).GetStatus), readScheduler(c, (*scheduler.Scheduler).GetCounters)
+	coreCount := 0
+	for _, worker := range status.Workers {
+		coreCount += worker.Cores
+	}
+	sink.addGauge("twin_queue_depth", "Unfinished rehearsals.", float64(status.QueueDepth))
+	sink.addGauge("twin_queued_tasks", "Tasks that wait for a worker.", float64(status.QueuedTasks))
+	sink.addGauge("twin_running_tasks", "Tasks that run or are being saved.", float64(status.RunningTasks))
+	sink.addGauge("twin_workers", "Connected workers.", float64(len(status.Workers)))
+	sink.addGauge("twin_cluster_cores", "Cores of the connected workers.", float64(coreCount))
+	sink.addCounter("twin_cluster_cpu_seconds_total", "CPU time of all workers.", status.CPUSeconds)
+	sink.addCounter("twin_refused_rehearsals_total", "Submissions refused because the queue was full.", float64(counters.Refusals))
+	sink.addCounter("twin_shared_tasks_total", "Requested tasks that joined an identical one.", float64(counters.SharedTasks))
+	sink.addCounter("twin_assignments_total", "Task attempts started.", float64(counters.Assignments))
+	sink.addCounter("twin_cold_assignments_total", "Attempts started on a worker without the control run.", float64(counters.ColdAssignments))
+	sink.addCounter("twin_duplicate_attempts_total", "Second attempts started for stragglers.", float64(counters.DuplicateAttempts))
+	sink.addCounter("twin_adopted_attempts_total", "Attempts found running on a worker that connected.", float64(counters.AdoptedAttempts))
+	sink.addCounter("twin_skipped_heartbeats_total", "Heartbeats that a busy leader told standby workers to skip.", float64(counters.SkippedHeartbeats))
+	sink.addCounter("twin_lost_attempts_total", "Attempts lost with their worker.", float64(counters.LostAttempts))
+	sink.addCounter("twin_failed_attempts_total", "Attempts that reported a failure.", float64(counters.FailedAttempts))
+}
+
+func (sink metricSink) addGauge(name, help string, value float64) {
+	sink <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), prometheus.GaugeValue, value)
+}
+
+func (sink metricSink) addCounter(name, help string, value float64) {
+	sink <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), prometheus.CounterValue, value)
+}
+
+func (sink metricSink) addFlag(name, help string, isSet bool) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	sink.addGauge(name, help, value)
+}

@@ -1,0 +1,212 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	fastjson "github.com/segmentio/encoding/json"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/scheduler"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+const (
+	maxWaitDuration = 10 * time.Minute
+	// progressInterval is the least time between two progress responses to one waiting client.
+	progressInterval = 250 * time.Millisecond
+	defaultListLimit = 1000
+	maxListLimit     = 10000
+)
+
+// rehearsalDocument encodes as an api.Rehearsal, but leaves the verdicts as the ledger stores them.
+type rehearsalDocument struct {
+	api.RehearsalSummary
+	MissingRequired []string              `json:"missing_required"`
+	Verdicts        []json.RawMessage     `json:"verdicts"`
+	Pending         []api.PendingScenario `json:"pending,omitempty"`
+}
+
+var _ jsonWriter = rehearsalDocument{}
+
+// writeJSON copies the verdicts without parsing them.
+func (d rehearsalDocument) writeJSON(output io.Writer) error {
+	encoder := fastjson.NewEncoder(output)
+	encoder.SetTrustRawMessage(true)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(d)
+}
+
+// parseQuery returns the value of a query parameter, or fallback if it is absent.
+func parseQuery[Value int | time.Duration](r *http.Request, name string, parse func(string) (Value, error), fallback, limit Value) (Value, error) {
+	text := r.URL.Query().Get(name)
+	if text == "" {
+		return fallback, nil
+	}
+	value, err := parse(text)
+	if err != nil || value < 0 || value > limit {
+		return 0, api.Errorf(api.CodeInvalidInput, "query parameter %s=%.80q must be between 0 and %v", name, text, limit)
+	}
+	return value, nil
+}
+
+func (c *coordinator) getRehearsal(r *http.Request) (rehearsalDocument, error) {
+	wait, waitError := parseQuery(r, "wait", time.ParseDuration, 0, maxWaitDuration)
+	knownVerdictCount, countError := parseQuery(r, "verdict_count", strconv.Atoi, maxScenarioCount, maxScenarioCount)
+	if err := cmp.Or(waitError, countError); err != nil {
+		return rehearsalDocument{}, err
+	}
+	waitContext, cancel := context.WithTimeout(r.Context(), wait)
+	defer cancel()
+	c.waitForRehearsal(waitContext, r.PathValue("id"), knownVerdictCount)
+	if c.term.Err() != nil {
+		return rehearsalDocument{}, api.Errorf(api.CodeUnavailable, "server %s no longer leads", c.config.Address)
+	}
+	return c.describeRehearsal(r.Context(), r.PathValue("id"))
+}
+
+// waitForRehearsal returns once the rehearsal has ended or has more than
+// knownVerdictCount verdicts, or once ctx or the term ends.
+func (c *coordinator) waitForRehearsal(ctx context.Context, id string, knownVerdictCount int) {
+	entry := c.findUnfinished(id)
+	if entry == nil {
+		return
+	}
+	ticker := time.NewTicker(progressInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			if knownVerdictCount >= entry.scenarioCount || entry.scenarioCount-c.getProgress(id).PendingCount <= knownVerdictCount {
+				continue
+			}
+		case <-entry.ended:
+		case <-ctx.Done():
+		case <-c.term.Done():
+		}
+		return
+	}
+}
+
+// describeRehearsal builds a rehearsal's document. Its final status and its
+// verdicts come from a linearizable read of the ledger, never from the scheduler.
+func (c *coordinator) describeRehearsal(ctx context.Context, id string) (document rehearsalDocument, err error) {
+	progress := c.getProgress(id)
+	err = c.readLedger(ctx, func(view *ledger.View) error {
+		record, err := readRehearsal(view, id)
+		if err != nil {
+			return err
+		}
+		policy, err := c.readPolicy(view)
+		if err != nil {
+			return err
+		}
+		document = record.buildDocument(view, policy.required, progress)
+		return nil
+	})
+	return document, err
+}
+
+func (r *rehearsalRecord) buildDocument(view *ledger.View, required scenarioSet, progress scheduler.Progress) rehearsalDocument {
+	document := rehearsalDocument{RehearsalSummary: r.buildSummary(progress), MissingRequired: []string{}, Verdicts: []json.RawMessage{}}
+	verdicts, hasVerdict := r.readVerdicts(view), map[string]bool{}
+	for _, reference := range r.Scenarios {
+		saved, found := verdicts[reference.Digest]
+		if !found {
+			document.Pending = append(document.Pending, cmp.Or(progress.Running[reference.Digest], api.PendingScenario{Scenario: reference.Name}))
+			continue
+		}
+		document.Verdicts = append(document.Verdicts, encodeSavedVerdict(saved))
+		hasVerdict[reference.Digest] = true
+	}
+	for index := range required {
+		if !hasVerdict[required[index].Digest] {
+			document.MissingRequired = append(document.MissingRequired, required[index].Name)
+		}
+	}
+	return document
+}
+
+// encodeSavedVerdict returns the JSON of an api.Verdict. It extends the canonical encoding,
+// which convertResult has checked to be an object with at least one field, by the statistics from buildReport.
+func encodeSavedVerdict(saved ledger.Verdict) json.RawMessage {
+	openObject := bytes.TrimSuffix(bytes.TrimSpace(saved.Canonical), []byte("}"))
+	return slices.Concat(openObject, []byte(`,"saved":true,"stats":`), saved.Stats, []byte("}"))
+}
+
+func (r *rehearsalRecord) buildSummary(progress scheduler.Progress) api.RehearsalSummary {
+	summary := api.RehearsalSummary{
+		ID: r.ID, Change: r.Change, ChangeName: r.request.ChangeName, Snapshot: r.Snapshot, Status: api.RehearsalStatus(r.Status),
+		Submitter: r.Submitter, Priority: r.request.Priority, SubmittedAt: r.AcceptedAt, ScenarioCount: len(r.Scenarios),
+		ElapsedSeconds: max(0, r.FinishedAt.Sub(r.AcceptedAt).Seconds()), CPUSeconds: r.summary.CPUSeconds,
+	}
+	switch r.Status {
+	case ledger.StatusAccepted:
+		summary.Status, summary.ElapsedSeconds, summary.CPUSeconds = api.StatusQueued, max(0, time.Since(r.AcceptedAt).Seconds()), progress.CPUSeconds
+		summary.PendingCount = progress.PendingCount
+		if progress.HasStarted {
+			summary.Status = api.StatusRunning
+		}
+	case ledger.StatusIncomplete:
+		summary.Error = &api.Error{Code: cmp.Or(r.summary.ErrorCode, api.CodeIncomplete), Message: r.Reason}
+	}
+	return summary
+}
+
+func (c *coordinator) listRehearsals(r *http.Request) (api.RehearsalList, error) {
+	limit, err := parseQuery(r, "limit", strconv.Atoi, 0, maxListLimit)
+	if err != nil {
+		return api.RehearsalList{}, err
+	}
+	return c.summarizeRehearsals(r.Context(), func(view *ledger.View) []ledger.Rehearsal {
+		return view.ListRehearsals(r.URL.Query().Get("submitter"), cmp.Or(limit, defaultListLimit))
+	})
+}
+
+// summarizeRehearsals describes the records that selectRecords finds in a linearizable read.
+func (c *coordinator) summarizeRehearsals(ctx context.Context, selectRecords func(*ledger.View) []ledger.Rehearsal) (api.RehearsalList, error) {
+	list := api.RehearsalList{Rehearsals: []api.RehearsalSummary{}}
+	err := c.readLedger(ctx, func(view *ledger.View) error {
+		for _, stored := range selectRecords(view) {
+			record, err := decodeRehearsal(stored)
+			if err != nil {
+				return err
+			}
+			list.Rehearsals = append(list.Rehearsals, record.buildSummary(c.getProgress(record.ID)))
+		}
+		return nil
+	})
+	return list, err
+}
+
+func (s *Server) getRehearsalInput(r *http.Request) (input api.RehearsalInput, err error) {
+	var record *rehearsalRecord
+	err = s.readLedger(r.Context(), func(view *ledger.View) (err error) {
+		record, err = readRehearsal(view, r.PathValue("id"))
+		return err
+	})
+	if err != nil {
+		return input, err
+	}
+	input = api.RehearsalInput{Snapshot: record.Snapshot, Scenarios: make([]spec.Scenario, len(record.Scenarios))}
+	decodeError := json.Unmarshal(record.request.Change, &input.Change)
+	for index, reference := range record.Scenarios {
+		encoded, err := record.getScenario(reference)
+		if err != nil {
+			return input, err
+		}
+		decodeError = cmp.Or(decodeError, json.Unmarshal(encoded.JSON, &input.Scenarios[index]))
+	}
+	if decodeError != nil {
+		return input, api.Errorf(api.CodeInternal, "decode the input of rehearsal %s: %v", record.ID, decodeError)
+	}
+	return input, nil
+}

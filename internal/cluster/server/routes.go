@@ -1,0 +1,128 @@
+package server
+
+import (
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/web"
+	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/internal/rpc/workerlink"
+	"github.com/kobaltline/twin/internal/store/blobstore"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+// route is one entry of the route table.
+type route struct {
+	// pattern has the syntax of http.ServeMux.
+	pattern string
+	access  access
+	handler http.Handler
+}
+
+// access says who may use a route. The zero value admits nobody.
+type access struct {
+	isPublic bool
+	// tokenRole is the least role that the request's bearer token must have.
+	tokenRole api.Role
+	// allowsStaleToken checks the token against the local replica, so the route works
+	// without a majority. A cut-off server may then accept a token that was revoked since.
+	allowsStaleToken bool
+	// certificateRole is the role that the client certificate must have.
+	certificateRole pki.Role
+}
+
+var (
+	publicAccess   = access{isPublic: true}
+	viewerAccess   = access{tokenRole: api.RoleViewer}
+	proposerAccess = access{tokenRole: api.RoleProposer}
+	operatorAccess = access{tokenRole: api.RoleOperator}
+	monitorAccess  = access{tokenRole: api.RoleViewer, allowsStaleToken: true}
+	haltAccess     = access{tokenRole: api.RoleProposer, allowsStaleToken: true}
+	relayAccess    = access{certificateRole: pki.RoleRelay}
+	serverAccess   = access{certificateRole: pki.RoleServer}
+	workerAccess   = access{certificateRole: pki.RoleWorker}
+)
+
+// listRoutes returns everything that the server's port serves.
+func (s *Server) listRoutes() []route {
+	workerPath, workerHandler := s.newWorkerHandler()
+	relayPath, relayHandler := s.hub.NewHandler()
+	return []route{
+		{"GET /healthz", publicAccess, serveJSON(s.checkLiveness)},
+		{"GET /readyz", publicAccess, serveJSON(s.checkReadiness)},
+		{"GET /metrics", monitorAccess, s.metrics.newHandler()},
+		{"GET /debug/pprof/profile", operatorAccess, http.HandlerFunc(pprof.Profile)},
+		{"GET /debug/pprof/{name}", operatorAccess, http.HandlerFunc(pprof.Index)},
+		{"GET /v1/status", monitorAccess, http.HandlerFunc(s.serveStatus)},
+
+		{"POST /v1/rehearsals", proposerAccess, serveOnLeader(s, (*coordinator).submitRehearsal)},
+		{"GET /v1/rehearsals", viewerAccess, serveOnLeader(s, (*coordinator).listRehearsals)},
+		{"POST /v1/rehearsals/cancel", proposerAccess, serveOnLeader(s, (*coordinator).cancelRehearsals)},
+		{"GET /v1/rehearsals/{id}", viewerAccess, serveOnLeader(s, (*coordinator).getRehearsal)},
+		{"GET /v1/rehearsals/{id}/input", viewerAccess, serveJSON(s.getRehearsalInput)},
+		{"POST /v1/rehearsals/{id}/cancel", proposerAccess, serveOnLeader(s, (*coordinator).cancelRehearsal)},
+
+		{"POST /v1/rollouts", proposerAccess, serveOnLeader(s, (*coordinator).startRollout)},
+		{"GET /v1/rollouts", viewerAccess, serveJSON(s.listRollouts)},
+		{"POST /v1/rollouts/resume", operatorAccess, serveJSON(s.resumeAllRollouts)},
+		{"GET /v1/rollouts/{id}", viewerAccess, serveJSON(s.getRollout)},
+		{"POST /v1/rollouts/{id}/resume", operatorAccess, s.serveIntervention(s.ledger.ResumeRollouts)},
+		{"POST /v1/rollouts/{id}/abort", operatorAccess, s.serveIntervention(s.ledger.AbortRollout)},
+		{"POST /v1/rollouts/{id}/revert", operatorAccess, s.serveIntervention(s.ledger.RevertRollout)},
+		{"POST /v1/halts", haltAccess, serveJSON(s.createHalt)},
+		{"GET /v1/halts", monitorAccess, serveJSON(s.listHalts)},
+		{"GET /v1/halts/{id}", monitorAccess, serveJSON(s.getHalt)},
+
+		{"POST /v1/chunks/missing", operatorAccess, serveJSON(s.findMissingChunks)},
+		{"PUT /v1/chunks/{digest}", operatorAccess, serveJSON(s.putChunk)},
+		{"GET /v1/chunks/{digest}", viewerAccess, http.HandlerFunc(s.serveChunk)},
+		{"POST /v1/snapshots", operatorAccess, serveJSON(s.createSnapshot)},
+		{"POST /v1/snapshots/announce", operatorAccess, serveOnLeader(s, (*coordinator).announceSnapshot)},
+		{"GET /v1/snapshots", viewerAccess, serveJSON(s.listSnapshots)},
+		{"GET /v1/snapshots/{id}", viewerAccess, serveJSON(s.getSnapshot)},
+		{"DELETE /v1/snapshots/{id}", operatorAccess, serveJSON(s.deleteSnapshot)},
+
+		{"GET /v1/policy", viewerAccess, serveJSON(s.getPolicy)},
+		{"PUT /v1/policy", operatorAccess, serveJSON(s.applyPolicy)},
+
+		{"POST /v1/tokens", operatorAccess, serveJSON(s.createToken)},
+		{"GET /v1/tokens", operatorAccess, serveJSON(s.listTokens)},
+		{"DELETE /v1/tokens/{id}", operatorAccess, serveJSON(s.revokeTokens)},
+
+		{"GET /v1/backup", operatorAccess, http.HandlerFunc(s.serveBackup)},
+
+		{"GET /{$}", publicAccess, web.NewHandler()},
+		{"GET /assets/{name}", publicAccess, web.NewHandler()},
+		{"POST /v1/sign-in-codes", monitorAccess, serveJSON(s.createSignInCode)},
+		{"POST /v1/sign-in", publicAccess, http.HandlerFunc(s.serveSignIn)},
+		{"GET /v1/identity", monitorAccess, serveJSON(getIdentity)},
+		{"GET /v1/activity", viewerAccess, serveOnLeader(s, (*coordinator).getActivity)},
+		{"GET /v1/rehearsals/{id}/playback", viewerAccess, serveOnLeader(s, (*coordinator).getPlayback)},
+		{"GET /v1/rehearsals/{id}/ablation", viewerAccess, serveOnLeader(s, (*coordinator).getAblation)},
+
+		{"/v1/", viewerAccess, serveJSON(rejectUnknownEndpoint)},
+
+		{"GET " + workerlink.Path, workerAccess, http.HandlerFunc(s.serveWorker)},
+		{workerPath, workerAccess, workerHandler},
+		{relayPath, relayAccess, relayHandler},
+		{ledger.PeerPathPrefix, serverAccess, s.ledger.PeerHandler()},
+		{blobstore.PeerPathPrefix, serverAccess, s.blobs.PeerHandler()},
+	}
+}
+
+func (s *Server) newRouter() http.Handler {
+	router := http.NewServeMux()
+	for _, entry := range s.listRoutes() {
+		handler := s.enforceAccess(entry.access, entry.handler)
+		if entry.access.certificateRole == "" {
+			handler = s.metrics.instrumentRoute(entry.pattern, handler)
+		}
+		router.Handle(entry.pattern, handler)
+	}
+	return router
+}
+
+func rejectUnknownEndpoint(r *http.Request) (struct{}, error) {
+	return struct{}{}, api.Errorf(api.CodeNotFound, "there is no endpoint %s %.200q", r.Method, r.URL.Path)
+}

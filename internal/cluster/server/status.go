@@ -1,0 +1,72 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/base/cpumeter"
+	"github.com/kobaltline/twin/internal/cluster/scheduler"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+const readinessTimeout = time.Second
+
+// health is the body of a successful health check.
+type health struct {
+	Status string `json:"status"`
+}
+
+func (s *Server) checkLiveness(*http.Request) (health, error) { return health{"ok"}, s.ledger.Err() }
+
+// checkReadiness succeeds if this server can answer clients now.
+func (s *Server) checkReadiness(r *http.Request) (health, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), readinessTimeout)
+	defer cancel()
+	return health{"ok"}, s.readLedger(ctx, func(*ledger.View) error { return s.checkNotDraining() })
+}
+
+// serveStatus answers also without a leader, with the state of the replicas.
+func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
+	status := api.Status{Workers: []api.Worker{}}
+	if c, leader := s.findLeader(r.Context()); c != nil {
+		status = readScheduler(c, (*scheduler.Scheduler).GetStatus)
+		status.Leader, status.LeaderCPUSeconds = s.config.Address, cpumeter.ReadProcessTime().Seconds()
+	} else if err := s.forwardRequest(w, r, leader); err != nil {
+		status.Error = api.ConvertError(err)
+	} else {
+		return
+	}
+	for _, replica := range s.ledger.ListReplicas(r.Context()) {
+		status.Replicas = append(status.Replicas, api.Replica{
+			Address: replica.Address, State: replica.State, Term: replica.Term, AppliedIndex: replica.AppliedIndex, WaitingFor: replica.WaitingFor,
+		})
+	}
+	status.Relays, status.AgentCount = s.hub.Presence.ListRelays(), s.hub.Presence.GetConnected().CountMembers()
+	status.Halts = s.addConfirmations(s.listHeldHalts())
+	var err error
+	if status.Alarms, status.Quarantines, err = s.listNondeterminism(); err != nil && status.Error == nil {
+		status.Error = api.ConvertError(err)
+	}
+	writeJSON(w, http.StatusOK, status)
+}
+
+// listNondeterminism returns the alarms and quarantines in the local replica.
+func (s *Server) listNondeterminism() ([]api.Alarm, []api.Quarantine, error) {
+	alarms, quarantines := []api.Alarm{}, []api.Quarantine{}
+	err := s.ledger.ReadLocal(func(view *ledger.View) error {
+		for _, alarm := range view.ListAlarms("") {
+			alarms = append(alarms, api.Alarm{
+				Change: alarm.Key.Change, Snapshot: alarm.Key.Snapshot, ScenarioDigest: alarm.Key.Scenario, RaisedAt: alarm.RaisedAt,
+				Message: fmt.Sprintf("worker %s reported a result that differs from the saved verdict", alarm.Conflicting.Reporter),
+			})
+		}
+		for _, quarantine := range view.ListQuarantines() {
+			quarantines = append(quarantines, api.Quarantine{ControllerDigest: quarantine.Controller, Message: quarantine.Reason})
+		}
+		return nil
+	})
+	return alarms, quarantines, err
+}

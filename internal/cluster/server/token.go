@@ -1,0 +1,69 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+const maxTokenNameBytes = 128
+
+func describeToken(token ledger.Token) api.Token {
+	return api.Token{ID: token.ID, Name: token.Name, Role: api.Role(token.Role), CreatedAt: token.CreatedAt}
+}
+
+func describeTokens(tokens []ledger.Token) api.TokenList {
+	list := api.TokenList{Tokens: []api.Token{}}
+	for _, token := range tokens {
+		list.Tokens = append(list.Tokens, describeToken(token))
+	}
+	return list
+}
+
+func (s *Server) createToken(r *http.Request) (document api.Token, err error) {
+	request, err := decodeBody[api.TokenRequest](r)
+	if err != nil {
+		return document, err
+	}
+	if request.Name == "" || len(request.Name) > maxTokenNameBytes || strings.ContainsFunc(request.Name, unicode.IsControl) {
+		return document, api.Errorf(api.CodeInvalidInput, "token name %.200q must have 1 to %d bytes and no control character", request.Name, maxTokenNameBytes)
+	}
+	if !request.Role.IsValid() {
+		return document, api.Errorf(api.CodeInvalidInput, "role %.80q must be viewer, proposer or operator", request.Role)
+	}
+	err = s.callLedger(r.Context(), func(ctx context.Context) error {
+		token, secret, err := s.ledger.CreateToken(ctx, getRequestID(r), request.Name, string(request.Role))
+		document = describeToken(token)
+		document.Token = secret
+		return err
+	})
+	if err == nil {
+		s.logger.Info("token created", "id", document.ID, "name", document.Name, "token_role", document.Role, "caller", getCaller(r).Name)
+	}
+	return document, err
+}
+
+func (s *Server) listTokens(r *http.Request) (list api.TokenList, err error) {
+	err = s.readLedger(r.Context(), func(view *ledger.View) error {
+		list = describeTokens(slices.DeleteFunc(view.ListTokens(), func(token ledger.Token) bool { return token.Revoked }))
+		return nil
+	})
+	return list, err
+}
+
+func (s *Server) revokeTokens(r *http.Request) (list api.TokenList, err error) {
+	err = s.callLedger(r.Context(), func(ctx context.Context) error {
+		revoked, err := s.ledger.RevokeTokens(ctx, getRequestID(r), r.PathValue("id"))
+		list = describeTokens(revoked)
+		return err
+	})
+	for _, token := range list.Tokens {
+		s.logger.Info("token revoked", "id", token.ID, "name", token.Name, "caller", getCaller(r).Name)
+	}
+	return list, err
+}

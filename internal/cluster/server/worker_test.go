@@ -1,0 +1,161 @@
+package server
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"sync"
+	"time"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/internal/rpc/workerlink"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+// evaluateFunc returns a task's result, or nil while the task is to keep running.
+type evaluateFunc func(*twinv1.Assignment) *twinv1.TaskResult
+
+// fakeWorker speaks the session protocol over the network, but runs no
+// simulation, fetches no chunk and listens on no port.
+type fakeWorker struct {
+	stop                func()
+	mutex               sync.Mutex
+	address             string
+	assignmentsReceived uint64
+	evaluate            evaluateFunc
+	tasks               map[string]*twinv1.Assignment
+	// startedCount counts the assignments that started a task other than a prewarm.
+	announcedSnapshotID string
+	startedCount        int
+}
+
+func (c *testCluster) startWorker(evaluate evaluateFunc) *fakeWorker {
+	ctx, cancel := context.WithCancel(c.Context())
+	var running sync.WaitGroup
+	w := &fakeWorker{address: rand.Text() + ".invalid:1", evaluate: evaluate, tasks: map[string]*twinv1.Assignment{}}
+	identity := c.issueIdentity(c.TempDir(), pki.Request{Role: pki.RoleWorker, Name: "worker"})
+	running.Go(func() {
+		for index := 0; ctx.Err() == nil; index = (index + 1) % len(c.servers) {
+			if stream, err := workerlink.Dial(ctx, c.clientConfig.Servers[index], "", identity.ClientTLS(pki.RoleServer)); err == nil {
+				w.runSession(ctx, stream)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+	w.stop = func() {
+		cancel()
+		running.Wait()
+	}
+	c.Cleanup(w.stop)
+	return w
+}
+
+func (w *fakeWorker) runSession(ctx context.Context, stream *workerlink.WorkerStream) {
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	w.assignmentsReceived = 0
+	sending.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+			_ = stream.Send(w.listRequests()...)
+		}
+		stream.Close()
+	})
+	for response, err := stream.Receive(); err == nil; response, err = stream.Receive() {
+		w.handleResponse(response)
+	}
+}
+
+func (w *fakeWorker) listRequests() []*twinv1.SessionRequest {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	heartbeat := &twinv1.Heartbeat{Address: w.address, Cores: 8, ModelVersion: snapshot.ModelVersion, AssignmentsReceived: w.assignmentsReceived}
+	requests := []*twinv1.SessionRequest{{Message: &twinv1.SessionRequest_Heartbeat{Heartbeat: heartbeat}}}
+	for _, assignment := range w.tasks {
+		result := &twinv1.TaskResult{Task: assignment.GetTask()}
+		if assignment.GetTask().GetKind() != twinv1.TaskKind_TASK_KIND_PREWARM {
+			result = w.evaluate(assignment)
+		}
+		heartbeat.Tasks = append(heartbeat.Tasks, &twinv1.TaskProgress{Task: assignment.GetTask(), Finished: result != nil})
+		if result != nil {
+			requests = append(requests, &twinv1.SessionRequest{Message: &twinv1.SessionRequest_Result{Result: result}})
+		}
+	}
+	return requests
+}
+
+func (w *fakeWorker) handleResponse(response *twinv1.SessionResponse) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	delete(w.tasks, response.GetCancellation().GetTaskId()+response.GetResultAck().GetTaskId())
+	if task := response.GetAssignment().GetTask(); task != nil {
+		if w.tasks[task.GetId()] == nil && task.GetKind() != twinv1.TaskKind_TASK_KIND_PREWARM {
+			w.startedCount++
+		}
+		if response.GetAssignment().GetDownloadOnly() {
+			w.announcedSnapshotID = task.GetSnapshotId()
+		}
+		w.assignmentsReceived++
+		w.tasks[task.GetId()] = response.GetAssignment()
+	}
+}
+
+func (w *fakeWorker) setEvaluate(evaluate evaluateFunc) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.evaluate = evaluate
+}
+
+func (w *fakeWorker) countStartedTasks() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.startedCount
+}
+
+func (w *fakeWorker) isIdle() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.tasks) == 0
+}
+
+func getScenarioName(assignment *twinv1.Assignment) string {
+	var scenario spec.Scenario
+	_ = json.Unmarshal(assignment.GetScenarioJson(), &scenario)
+	return scenario.Name
+}
+
+func reportNothing(*twinv1.Assignment) *twinv1.TaskResult { return nil }
+
+// reportVerdicts returns an evaluateFunc under which every scenario but failingScenario passes.
+func reportVerdicts(traceDigest, failingScenario string) evaluateFunc {
+	return func(assignment *twinv1.Assignment) *twinv1.TaskResult {
+		reported := verdict.Verdict{
+			Scenario: getScenarioName(assignment), ScenarioDigest: assignment.GetTask().GetScenarioDigest(), Result: "pass", TraceDigest: traceDigest,
+		}
+		if reported.Scenario == failingScenario {
+			reported.Result = "fail"
+		}
+		stats := verdict.Stats{Engine: assignment.GetEngine(), Partitions: int(assignment.GetPartitions()), Attempts: 1, CPUSeconds: 2}
+		return &twinv1.TaskResult{
+			Task: assignment.GetTask(), Passed: reported.Result == "pass", CpuSeconds: stats.CPUSeconds,
+			VerdictJson: testsupport.RequireValue(json.Marshal(reported)), StatsJson: testsupport.RequireValue(json.Marshal(stats)),
+		}
+	}
+}
+
+var reportPass = reportVerdicts("digest", "")
+
+// reportPassExcept returns an evaluateFunc under which stalledScenario keeps running.
+func reportPassExcept(stalledScenario string) evaluateFunc {
+	return func(assignment *twinv1.Assignment) *twinv1.TaskResult {
+		if getScenarioName(assignment) == stalledScenario {
+			return nil
+		}
+		return reportPass(assignment)
+	}
+}

@@ -1,0 +1,76 @@
+package worker
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/fleet/generator"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/transporttest"
+)
+
+func TestNextWindowFetchesOnlyItsNewChunks(t *testing.T) {
+	t.Parallel()
+	leader := startLeader(t)
+	first := leader.input.snapshot
+	next := testsupport.RequireValue(generator.GenerateSnapshot(t.Context(), generator.Options{
+		HostCount: 400, ServiceCount: first.Manifest.ServiceCount, CallCount: first.Manifest.CallCount, Seed: 1, End: first.EndTime().Add(15 * time.Minute),
+	}))
+	// The leader serves the chunks of its input.
+	maps.Copy(first.Chunks(), next.Chunks())
+	worker := leader.startWorker()
+	worker.fleets.limitBytes = 0 // The first window is evicted before the next is downloaded.
+	for _, id := range []string{first.ID, next.ID} {
+		testsupport.RequireValue(worker.fleets.getFleet(t.Context(), id, nil))
+	}
+	testsupport.AssertEqual(t, "loaded snapshots", worker.fleets.listSnapshotIDs(), []string{next.ID})
+	if count := int(leader.fetchCount.Load()); count != len(first.Chunks()) || count > len(next.Chunks())*11/10 {
+		t.Errorf("%d chunks were fetched for two windows of %d; expected each of %d once", count, len(next.Chunks()), len(first.Chunks()))
+	}
+}
+
+func TestChunksComeFromLivePeersFirst(t *testing.T) {
+	t.Parallel()
+	leader := startLeader(t)
+	snapshotID := leader.input.snapshot.ID
+	holder, idle, stopped := leader.startSibling().startWorker(), leader.startSibling().startWorker(), leader.startSibling().startWorker()
+	testsupport.RequireValue(holder.fleets.getFleet(t.Context(), snapshotID, nil))
+	_ = stopped.Close()
+	silent := transporttest.Listen(t) // Its kernel accepts connections, and nothing answers.
+	defer silent.Close()
+	leader.startWorker()
+	leader.assignTask("a", &twinv1.Assignment{ChunkSources: &twinv1.ChunkSources{
+		Addresses: []string{silent.Addr().String(), stopped.config.Address, idle.config.Address, holder.config.Address},
+	}})
+	leader.waitForResult("a", noFailure)
+	testsupport.AssertEqual(t, "chunks from the server, the manifest included", leader.fetchCount.Load(), 1)
+}
+
+func TestChunksComeFromTheServersIfNoPeerLoadsTheSnapshot(t *testing.T) {
+	t.Parallel()
+	leader := startLeader(t)
+	sources := &twinv1.ChunkSources{Addresses: []string{leader.startSibling().startWorker().config.Address}}
+	testsupport.RequireValue(leader.startWorker().fleets.getFleet(t.Context(), leader.input.snapshot.ID, sources))
+	testsupport.AssertEqual(t, "chunks from the server", int(leader.fetchCount.Load()), len(leader.input.snapshot.Chunks()))
+}
+
+func TestDownloadOnlyTaskFetchesWhatTheLoadNeeds(t *testing.T) {
+	t.Parallel()
+	leader := startLeader(t)
+	worker, chunkCount := leader.startWorker(), int64(len(leader.input.snapshot.Chunks()))
+	leader.assignTask("download", &twinv1.Assignment{DownloadOnly: true})
+	leader.waitForResult("download", noFailure)
+	testsupport.AssertEqual(t, "loaded snapshots", len(worker.fleets.listSnapshotIDs()), 0)
+	testsupport.AssertEqual(t, "fetches", leader.fetchCount.Load(), chunkCount)
+	testsupport.RequireValue(worker.fleets.getFleet(t.Context(), leader.input.snapshot.ID, nil))
+	testsupport.AssertEqual(t, "fetches after the load", leader.fetchCount.Load(), chunkCount)
+}
+
+func TestMissingChunkIsARetryableFailure(t *testing.T) {
+	t.Parallel()
+	_, err := startLeader(t).startWorker().fleets.getFleet(t.Context(), snapshot.ComputeDigest([]byte("absent")), nil)
+	testsupport.AssertEqual(t, "failure kind", classifyError(err).GetKind(), twinv1.FailureKind_FAILURE_KIND_RETRYABLE)
+}

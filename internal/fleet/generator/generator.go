@@ -1,0 +1,127 @@
+// Package generator creates synthetic fleets with the skew, hubs and cycles of real ones. Topology
+// depends on the sizes and the seed, and telemetry also on absolute time, so two fleets that differ
+// only in their end time are two windows of one recording. See journal/fleet-generator.md.
+package generator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// maxHostCount keeps hosts and spares within the snapshot limits at the shortest interval.
+const maxHostCount = 800_000
+
+// Options sets the size of a generated fleet.
+type Options struct {
+	HostCount    int // hosts of services; spares are added to these
+	ServiceCount int
+	CallCount    int
+	Seed         uint64
+	Interval     time.Duration // default: 30 s
+	End          time.Time     // the last sample is at or just before it; default: now
+}
+
+// Fleet is a generated fleet with the YAML files of its fleet directory.
+type Fleet struct {
+	snapshot.Fleet
+	// Files holds fleet.yaml and the sample changes by relative path, such as "changes/safe.yaml".
+	Files map[string]string
+}
+
+// Generate creates a fleet in memory. Invalid options yield a *spec.InputError.
+func Generate(ctx context.Context, options Options) (*Fleet, error) {
+	options.Interval = cmp.Or(options.Interval, 30*time.Second)
+	if options.End.IsZero() {
+		options.End = time.Now()
+	}
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	window, err := snapshot.NewWindow(options.End, options.Interval)
+	if err != nil {
+		return nil, err
+	}
+	random := rand.New(rand.NewPCG(options.Seed, 0))
+	profiles := createProfiles(random, options)
+	inventory, err := placeHosts(random, profiles, options.HostCount)
+	if err != nil {
+		return nil, fmt.Errorf("place generated hosts: %w", err)
+	}
+	fleet := &Fleet{Fleet: *inventory.BuildFleet()}
+	fleet.Window = window
+	for _, service := range profiles {
+		service.index, _ = fleet.FindService(service.name)
+	}
+	fleet.Calls = createCalls(random, profiles, options.CallCount)
+	fleet.Files = formatSampleChanges(profiles)
+	fleet.Files[snapshot.ConfigFileName] = formatConfig(random, profiles)
+	fleet.Config, err = spec.ParseFleetConfig(snapshot.ConfigFileName, []byte(fleet.Files[snapshot.ConfigFileName]))
+	if err != nil {
+		return nil, fmt.Errorf("parse generated config: %w", err)
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, service := range profiles {
+		group.Go(func() error {
+			if ctx.Err() == nil {
+				recordService(service, &fleet.Services[service.index], window)
+			}
+			return ctx.Err()
+		})
+	}
+	return fleet, group.Wait()
+}
+
+// GenerateSnapshot returns the snapshot that snapshot.Build would read from the generated directory.
+func GenerateSnapshot(ctx context.Context, options Options) (*snapshot.Snapshot, error) {
+	fleet, err := Generate(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.New(fleet.Fleet, nil)
+}
+
+func (o *Options) validate() error {
+	limits := []struct {
+		name                    string
+		value, minimum, maximum int
+	}{
+		{"hosts", o.HostCount, 1, maxHostCount},
+		{"services", o.ServiceCount, 1, min(o.HostCount, snapshot.MaxServiceCount)},
+		{"calls", o.CallCount, 0, min(o.ServiceCount*o.ServiceCount, snapshot.MaxCallCount)},
+	}
+	for _, limit := range limits {
+		if limit.value < limit.minimum || limit.value > limit.maximum {
+			return spec.Errorf("", 0, "the number of %s is %d; expected %d to %d", limit.name, limit.value, limit.minimum, limit.maximum)
+		}
+	}
+	return nil
+}
+
+// WriteDirectory writes the fleet directory. telemetryFileName is one of snapshot.TelemetryFileNames.
+func (f *Fleet) WriteDirectory(ctx context.Context, outputDirectory, telemetryFileName string) error {
+	if err := f.WriteRecording(ctx, outputDirectory, telemetryFileName); err != nil {
+		return err
+	}
+	for path, content := range f.Files {
+		err := snapshot.WriteFile(filepath.Join(outputDirectory, path), func(output io.Writer) error {
+			_, err := io.WriteString(output, content)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package promimport
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sort"
+
+	promv1 "github.com/prometheus/client_golang/api/prometheus/v1"
+	"github.com/prometheus/common/model"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// serviceRate is a positive request rate whose labels name services of the fleet.
+type serviceRate struct {
+	services []int // one for each requested label
+	labels   model.Metric
+	rate     float64
+}
+
+// fetchCalls converts request rates between services to shares and caller fractions.
+func fetchCalls(ctx context.Context, server *server, fleet *snapshot.Fleet) ([]snapshot.Call, error) {
+	options := server.options
+	edges, err := server.fetchRates(ctx, "--calls-query", options.CallsQuery, fleet, options.CallerLabel, options.CalleeLabel)
+	if err != nil {
+		return nil, err
+	}
+	ratesByEdge := map[snapshot.Call]float64{}
+	inboundRates, totalRates := make([]float64, len(fleet.Services)), make([]float64, len(fleet.Services))
+	for _, edge := range edges {
+		kind, err := snapshot.ParseCallKind(cmp.Or(string(edge.labels[model.LabelName(options.KindLabel)]), snapshot.CallHard.String()))
+		if err != nil {
+			return nil, spec.Errorf("", 0, "--calls-query: series %.300s: %v (see --kind-label)", edge.labels.String(), err)
+		}
+		ratesByEdge[snapshot.Call{Caller: edge.services[0], Callee: edge.services[1], Kind: kind}] += edge.rate
+		inboundRates[edge.services[1]] += edge.rate
+	}
+	if options.RequestsQuery != "" {
+		totals, err := server.fetchRates(ctx, "--requests-query", options.RequestsQuery, fleet, options.CalleeLabel)
+		if err != nil {
+			return nil, err
+		}
+		for _, total := range totals {
+			totalRates[total.services[0]] += total.rate
+		}
+	}
+	var calls []snapshot.Call
+	for _, call := range slices.SortedFunc(maps.Keys(ratesByEdge), snapshot.CompareCalls) {
+		if call.Caller == externalService {
+			continue
+		}
+		rate := ratesByEdge[call]
+		// Truncation keeps a callee's shares from summing to more than 1.
+		call.Share = spec.Ratio(rate / max(totalRates[call.Callee], inboundRates[call.Callee]) * float64(spec.One))
+		call.CallerFraction = snapshot.RoundToRatio(rate / max(rate, totalRates[call.Caller], inboundRates[call.Caller]))
+		calls = append(calls, call)
+	}
+	return calls, nil
+}
+
+// externalService is the index of a caller that is not a service of the fleet.
+const externalService = -1
+
+// fetchRates evaluates expression at the end of the window. The last of serviceLabels names the
+// callee: a series whose callee is not a service of the fleet is dropped.
+func (s *server) fetchRates(ctx context.Context, flag, expression string, fleet *snapshot.Fleet, serviceLabels ...string) ([]serviceRate, error) {
+	var value model.Value
+	err := s.sendRequest(ctx, flag, func(ctx context.Context) (warnings promv1.Warnings, err error) {
+		value, warnings, _, err = s.api.Query(ctx, expression, s.window.EndTime(), promv1.WithTimeout(s.options.QueryTimeout))
+		return warnings, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	vector, isVector := value.(model.Vector)
+	if !isVector || slices.Contains(vector, nil) {
+		return nil, spec.Errorf("", 0, "%s did not return an instant vector", flag)
+	}
+	sort.Sort(vector) // floating-point sums depend on order
+	var rates []serviceRate
+	var unknownNames []string
+	for _, sample := range vector {
+		converted := serviceRate{labels: sample.Metric, rate: float64(sample.Value)}
+		for _, label := range serviceLabels {
+			name := string(sample.Metric[model.LabelName(label)])
+			index, found := fleet.FindService(name)
+			if !found {
+				index, unknownNames = externalService, append(unknownNames, cmp.Or(name, "no "+label+" label"))
+			}
+			converted.services = append(converted.services, index)
+		}
+		if converted.rate > 0 && !math.IsInf(converted.rate, 0) && converted.services[len(serviceLabels)-1] != externalService {
+			rates = append(rates, converted)
+		}
+	}
+	if !slices.ContainsFunc(rates, func(rate serviceRate) bool { return rate.services[0] != externalService }) {
+		return nil, spec.Errorf("", 0, "none of the %d series of %s has a positive rate and names services of the fleet in labels %q",
+			len(vector), flag, serviceLabels)
+	}
+	s.warnAboutNames("names in "+flag+" that are not services of the fleet, treated as external", unknownNames)
+	return rates, nil
+}

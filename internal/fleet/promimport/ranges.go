@@ -1,0 +1,128 @@
+package promimport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	promv1 "github.com/prometheus/client_golang/api/prometheus/v1"
+	"github.com/prometheus/common/model"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// samplesPerFleetWideQuery is the initial length of a query that cannot be split by host.
+const samplesPerFleetWideQuery = 60
+
+// rangeQuery is a PromQL expression to evaluate at every sample time of the window.
+type rangeQuery struct {
+	flag       string
+	expression string
+	// addSeries receives each series of each part. Calls are serialized.
+	addSeries func(*model.SampleStream) error
+	mutex     sync.Mutex
+}
+
+// queryPart selects some hosts (nil: all) and a half-open range of samples.
+type queryPart struct {
+	hosts      model.LabelValues
+	start, end int
+}
+
+// splitInHalf divides the hosts, or else the time range. It returns nil if neither can be divided.
+func (p queryPart) splitInHalf() []queryPart {
+	if middle := len(p.hosts) / 2; middle > 0 {
+		return []queryPart{{p.hosts[:middle], p.start, p.end}, {p.hosts[middle:], p.start, p.end}}
+	}
+	if middle := (p.start + p.end) / 2; middle > p.start {
+		return []queryPart{{p.hosts, p.start, middle}, {p.hosts, middle, p.end}}
+	}
+	return nil
+}
+
+// fetchHostLabelValues reads the index for every value of the host label in the window.
+func (s *server) fetchHostLabelValues(ctx context.Context) (values model.LabelValues, err error) {
+	var matches []string
+	if s.options.Selector != "" {
+		matches = []string{fmt.Sprintf(`{%s,%s!=""}`, s.options.Selector, s.options.HostLabel)}
+	}
+	err = s.sendRequest(ctx, "listing hosts", func(ctx context.Context) (warnings promv1.Warnings, err error) {
+		values, warnings, _, err = s.api.LabelValues(ctx, s.options.HostLabel, matches, s.window.SampleTime(0), s.window.EndTime())
+		return warnings, err
+	})
+	return values, err
+}
+
+// fetchRange evaluates query in parts: by batches of hosts if it has the selector placeholder and
+// hosts is not empty, otherwise by time.
+func (s *server) fetchRange(ctx context.Context, query *rangeQuery, hosts model.LabelValues) error {
+	var parts []queryPart
+	if len(hosts) > 0 && strings.Contains(query.expression, selectorPlaceholder) {
+		for batch := range slices.Chunk(hosts, s.options.HostsPerQuery) {
+			parts = append(parts, queryPart{batch, 0, s.window.SampleCount})
+		}
+	} else {
+		for start := 0; start < s.window.SampleCount; start += samplesPerFleetWideQuery {
+			parts = append(parts, queryPart{nil, start, min(start+samplesPerFleetWideQuery, s.window.SampleCount)})
+		}
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(s.options.Concurrency)
+	for _, part := range parts {
+		group.Go(func() error { return s.fetchPart(groupContext, query, part) })
+	}
+	return group.Wait()
+}
+
+// fetchPart evaluates one part, halving it for as long as it exceeds a limit of the server.
+func (s *server) fetchPart(ctx context.Context, query *rangeQuery, part queryPart) error {
+	expression := strings.ReplaceAll(query.expression, selectorPlaceholder, s.formatSelector(part.hosts))
+	times := promv1.Range{Start: s.window.SampleTime(part.start), End: s.window.SampleTime(part.end - 1), Step: s.window.Interval.Standard()}
+	var value model.Value
+	err := s.sendRequest(ctx, query.flag, func(ctx context.Context) (warnings promv1.Warnings, err error) {
+		value, warnings, _, err = s.api.QueryRange(ctx, expression, times, promv1.WithTimeout(s.options.QueryTimeout))
+		return warnings, err
+	})
+	if halves := part.splitInHalf(); errors.Is(err, errQueryTooLarge) && halves != nil {
+		if err := s.fetchPart(ctx, query, halves[0]); err != nil {
+			return err
+		}
+		return s.fetchPart(ctx, query, halves[1])
+	} else if err != nil {
+		return err
+	}
+	matrix, isMatrix := value.(model.Matrix)
+	if !isMatrix {
+		return spec.Errorf("", 0, "%s returned %T; expected a matrix", query.flag, value)
+	}
+	query.mutex.Lock()
+	defer query.mutex.Unlock()
+	for _, series := range matrix {
+		if series == nil {
+			return spec.Errorf("", 0, "%s returned a null series", query.flag)
+		}
+		if err := query.addSeries(series); err != nil {
+			return spec.Errorf("", 0, "%s: series %.300s: %v", query.flag, series.Metric.String(), err)
+		}
+	}
+	return nil
+}
+
+// formatSelector returns the matchers that replace the selector placeholder for a batch of hosts.
+// Prometheus looks up an alternation of literals in its index instead of scanning label values.
+func (s *server) formatSelector(hosts model.LabelValues) string {
+	if len(hosts) == 0 {
+		return s.options.Selector
+	}
+	alternatives := make([]string, len(hosts))
+	for i, host := range hosts {
+		alternatives[i] = regexp.QuoteMeta(string(host))
+	}
+	matcher := fmt.Sprintf("%s=~%q", s.options.HostLabel, strings.Join(alternatives, "|"))
+	return strings.TrimPrefix(s.options.Selector+","+matcher, ",")
+}

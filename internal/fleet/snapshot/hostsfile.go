@@ -1,0 +1,177 @@
+package snapshot
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/kobaltline/twin/internal/fleet/csvtable"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/fleet/telemetry"
+)
+
+// HostRow is one row of hosts.csv. An empty Service marks a spare.
+type HostRow struct {
+	Host, Service, Zone, Rack, Region string
+	Capacity                          spec.Ratio
+}
+
+// Inventory collects host rows in any order and checks that they are consistent.
+type Inventory struct {
+	rowsByHost    map[string]HostRow
+	regionsByZone map[string]string
+}
+
+// NewInventory returns an empty inventory.
+func NewInventory() *Inventory {
+	return &Inventory{rowsByHost: map[string]HostRow{}, regionsByZone: map[string]string{}}
+}
+
+// AddHost adds a row. A zone's region needs to be named in only one of its rows.
+func (v *Inventory) AddHost(row HostRow) error {
+	_, isDuplicate := v.rowsByHost[row.Host]
+	region := v.regionsByZone[row.Zone]
+	switch {
+	case row.Host == "":
+		return errors.New("host is empty")
+	case row.Zone == "":
+		return fmt.Errorf("zone of host %q is empty", row.Host)
+	case isDuplicate:
+		return fmt.Errorf("duplicate host %q", row.Host)
+	case region != "" && row.Region != "" && region != row.Region:
+		return fmt.Errorf("zone %q is in both region %q and region %q; zone names must be unique across regions",
+			row.Zone, region, row.Region)
+	case len(v.rowsByHost) == MaxHostCount:
+		return fmt.Errorf("the fleet has more than %d hosts", MaxHostCount)
+	}
+	v.rowsByHost[row.Host], v.regionsByZone[row.Zone] = row, cmp.Or(region, row.Region)
+	return nil
+}
+
+// BuildFleet returns the sorted zones, spares and services of the inventory, without telemetry.
+func (v *Inventory) BuildFleet() *Fleet {
+	fleet := &Fleet{}
+	for _, name := range slices.Sorted(maps.Keys(v.regionsByZone)) {
+		fleet.Zones = append(fleet.Zones, Zone{name, v.regionsByZone[name]})
+	}
+	slotsByService := map[string][]Slot{}
+	for _, name := range slices.Sorted(maps.Keys(v.rowsByHost)) {
+		row := v.rowsByHost[name]
+		zone, _ := fleet.FindZone(row.Zone)
+		host := Host{Name: name, Zone: zone, Rack: row.Rack, Capacity: row.Capacity}
+		if row.Service == "" {
+			fleet.Spares = append(fleet.Spares, host)
+		} else {
+			slotsByService[row.Service] = append(slotsByService[row.Service], Slot{Host: host})
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(slotsByService)) {
+		fleet.Services = append(fleet.Services, Service{Name: name, Slots: slotsByService[name]})
+	}
+	return fleet
+}
+
+// findCaseCollisions lists the pairs of services, and of zones, whose names differ only in letter case.
+func (f *Fleet) findCaseCollisions() (collisions []string) {
+	var zoneNames []string
+	for _, zone := range f.Zones {
+		zoneNames = append(zoneNames, zone.Name)
+	}
+	for _, names := range [][]string{f.ServiceNames(), zoneNames} {
+		namesByFolded := map[string]string{}
+		for _, name := range names {
+			folded := strings.ToLower(name)
+			if other, found := namesByFolded[folded]; found {
+				collisions = append(collisions, other+" and "+name)
+			}
+			namesByFolded[folded] = name
+		}
+	}
+	return collisions
+}
+
+type hostColumns struct{ host, service, zone, rack, region, capacity int }
+
+func readHostsFile(path string) (*Fleet, error) {
+	reader, err := csvtable.Open(path, telemetry.HostColumnNames...)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	var columns hostColumns
+	err = reader.Header.BindColumns(
+		csvtable.Column{Index: &columns.host, Names: telemetry.HostColumnNames, Required: true},
+		csvtable.Column{Index: &columns.service, Names: []string{"service"}, Required: true},
+		csvtable.Column{Index: &columns.zone, Names: []string{"zone", "availability_zone"}, Required: true},
+		csvtable.Column{Index: &columns.rack, Names: []string{"rack"}},
+		csvtable.Column{Index: &columns.region, Names: []string{"region"}},
+		csvtable.Column{Index: &columns.capacity, Names: []string{"capacity"}},
+	)
+	if err != nil {
+		return nil, err
+	}
+	inventory := NewInventory()
+	err = reader.VisitRecords(func(_ int, record csvtable.Record) error {
+		row, err := columns.parseRow(record)
+		if err != nil {
+			return err
+		}
+		return inventory.AddHost(row)
+	})
+	if err != nil {
+		return nil, err
+	}
+	fleet := inventory.BuildFleet()
+	if len(fleet.Services) == 0 {
+		return nil, reader.Header.Errorf("no row below the header has a host with a service")
+	}
+	if len(fleet.Services) > MaxServiceCount {
+		return nil, spec.Errorf(path, 0, "the fleet has %d services; the limit is %d", len(fleet.Services), MaxServiceCount)
+	}
+	return fleet, nil
+}
+
+func (c *hostColumns) parseRow(record csvtable.Record) (row HostRow, err error) {
+	names := [...]struct {
+		column string
+		index  int
+		value  *string
+	}{
+		{"host", c.host, &row.Host}, {"service", c.service, &row.Service}, {"zone", c.zone, &row.Zone},
+		{"rack", c.rack, &row.Rack}, {"region", c.region, &row.Region},
+	}
+	for _, name := range names {
+		if *name.value, err = csvtable.ParseName(name.column, record.GetField(name.index)); err != nil {
+			return row, err
+		}
+	}
+	row.Capacity = spec.One
+	if field := record.GetField(c.capacity); len(field) > 0 {
+		if row.Capacity, err = parseRatio("capacity", field, MaxCapacity); err == nil && row.Capacity == 0 {
+			err = fmt.Errorf("capacity of host %q is 0; expected a positive number", row.Host)
+		}
+	}
+	return row, err
+}
+
+// parseRatio reads a number or a percentage from 0 to maximum.
+func parseRatio(column string, field []byte, maximum spec.Ratio) (spec.Ratio, error) {
+	value, isPercent, err := csvtable.ParseNumber(column, field, maximum.Float64())
+	if err != nil {
+		return 0, err
+	}
+	if isPercent {
+		value /= 100
+	}
+	if value < 0 || value > maximum.Float64() {
+		return 0, fmt.Errorf("%s %.40q is outside the range 0 to %v", column, field, maximum)
+	}
+	return RoundToRatio(value), nil
+}
+
+// RoundToRatio returns the nearest fixed-point number.
+func RoundToRatio(value float64) spec.Ratio { return spec.Ratio(math.Round(value * float64(spec.One))) }

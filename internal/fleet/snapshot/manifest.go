@@ -1,0 +1,127 @@
+package snapshot
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// FormatVersion is the version of the manifest and of every chunk encoding in new snapshots.
+const FormatVersion = 2
+
+// maxClockSkew is how far the recording machine's clock may be ahead of the validating machine's.
+const maxClockSkew = time.Minute
+
+// Manifest lists the chunks of a snapshot. It is stored as an uncompressed JSON chunk, whose digest
+// is the snapshot ID.
+type Manifest struct {
+	FormatVersion int `json:"format_version"`
+	ModelVersion  int `json:"model_version"`
+	Recording
+	// RecordingDigest is Snapshot.RecordingDigest. It is empty in format version 1.
+	RecordingDigest string `json:"recording_digest,omitempty"`
+	ConfigChunk     string `json:"config_chunk"`
+	// ControllerDigests maps the name of each process controller to the chunk that holds its executable.
+	ControllerDigests map[spec.ControllerName]string `json:"controller_chunks,omitempty"`
+	// BaseID is the ID of the same snapshot without pending changes; empty if there are none.
+	BaseID         string        `json:"base_id,omitempty"`
+	PendingChanges []spec.Change `json:"pending_changes,omitempty"`
+}
+
+// Recording is the part of a manifest that describes topology and telemetry.
+type Recording struct {
+	Window
+	HostCount       int              `json:"host_count"`
+	ServiceCount    int              `json:"service_count"`
+	CallCount       int              `json:"call_count"`
+	HostsChunk      string           `json:"hosts_chunk"`
+	CallsChunk      string           `json:"calls_chunk"`
+	MembershipChunk string           `json:"membership_chunk"`
+	Telemetry       []TelemetryRange `json:"telemetry"`
+}
+
+func (r *Recording) computeDigest() (string, error) {
+	encoded, err := json.Marshal(r)
+	if err != nil {
+		return "", fmt.Errorf("encode recording: %w", err)
+	}
+	return ComputeDigest(encoded), nil
+}
+
+// TelemetryRange holds the CPU samples of consecutive services, one chunk per time block.
+type TelemetryRange struct {
+	ServiceCount int      `json:"service_count"`
+	BlockChunks  []string `json:"block_chunks"`
+}
+
+// DecodeManifest parses and validates a stored manifest.
+func DecodeManifest(chunk []byte) (*Manifest, error) {
+	manifest := &Manifest{}
+	if err := json.Unmarshal(chunk, manifest); err != nil {
+		return nil, fmt.Errorf("decode snapshot manifest: %w", err)
+	}
+	if err := manifest.validate(); err != nil {
+		return nil, fmt.Errorf("invalid snapshot manifest: %w", err)
+	}
+	return manifest, nil
+}
+
+func (m *Manifest) validate() error {
+	if m.FormatVersion < deltaFormatVersion || m.FormatVersion > FormatVersion {
+		return fmt.Errorf("format_version is %d; this binary reads versions %d to %d", m.FormatVersion, deltaFormatVersion, FormatVersion)
+	}
+	if m.FormatVersion != deltaFormatVersion && !isDigest(m.RecordingDigest) {
+		return fmt.Errorf("recording_digest %.80q is not a hexadecimal SHA-256", m.RecordingDigest)
+	}
+	if err := validateSize(m.Window, m.HostCount, m.ServiceCount, m.CallCount); err != nil {
+		return err
+	}
+	blockCount := len(m.splitIntoBlocks())
+	remainingServices := m.ServiceCount
+	for i, serviceRange := range m.Telemetry {
+		if serviceRange.ServiceCount < 1 || serviceRange.ServiceCount > remainingServices {
+			return fmt.Errorf("telemetry range %d has service_count %d; expected 1 to %d",
+				i, serviceRange.ServiceCount, remainingServices)
+		}
+		if len(serviceRange.BlockChunks) != blockCount {
+			return fmt.Errorf("telemetry range %d has %d chunks; expected %d", i, len(serviceRange.BlockChunks), blockCount)
+		}
+		remainingServices -= serviceRange.ServiceCount
+	}
+	if remainingServices != 0 {
+		return fmt.Errorf("%d services have no telemetry range", remainingServices)
+	}
+	for _, digest := range m.ChunkDigests() {
+		if !isDigest(digest) {
+			return fmt.Errorf("chunk digest %q is not a hexadecimal SHA-256", digest)
+		}
+	}
+	return nil
+}
+
+// ChunkDigests returns the digest of every chunk that the manifest references, sorted and without
+// duplicates. The manifest's own digest is not among them.
+func (m *Manifest) ChunkDigests() []string {
+	digests := []string{m.HostsChunk, m.CallsChunk, m.MembershipChunk, m.ConfigChunk}
+	digests = slices.AppendSeq(digests, maps.Values(m.ControllerDigests))
+	for _, serviceRange := range m.Telemetry {
+		digests = append(digests, serviceRange.BlockChunks...)
+	}
+	slices.Sort(digests)
+	return slices.Compact(digests)
+}
+
+// CheckNotInFuture returns an error if the recording ends after now. It allows for clock skew and
+// for the rounding of timestamps to the sampling grid.
+func (w Window) CheckNotInFuture(now time.Time) error {
+	tolerance := maxClockSkew + time.Duration(w.Interval/2)*time.Millisecond
+	if w.EndTime().After(now.Add(tolerance)) {
+		return fmt.Errorf("the recording ends at %s, which is in the future (the time is %s); check the timestamps' time zone",
+			w.EndTime().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+package snapshot
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// Snapshot is a fleet with its identity. It is immutable and safe for concurrent use.
+type Snapshot struct {
+	Fleet
+	// ID is the digest of the manifest.
+	ID string
+	// RecordingDigest covers topology and telemetry only, so it is the same for snapshots that
+	// differ in config or pending changes. It seeds the model's random numbers.
+	RecordingDigest string
+	Manifest        Manifest
+
+	newChunks map[string][]byte
+	fetch     FetchChunk
+}
+
+// New validates and encodes a fleet, which it retains. executables maps the name of each process
+// controller to its executable, and may be nil.
+func New(fleet Fleet, executables map[spec.ControllerName][]byte) (*Snapshot, error) {
+	if err := fleet.validate(); err != nil {
+		return nil, err
+	}
+	chunks := &chunkSet{chunks: map[string][]byte{}}
+	manifest, err := encodeRecording(&fleet, chunks)
+	if err != nil {
+		return nil, err
+	}
+	config, err := json.Marshal(&fleet.Config)
+	if err != nil {
+		return nil, fmt.Errorf("encode fleet config: %w", err)
+	}
+	if manifest.ConfigChunk, err = chunks.addContent(config); err != nil {
+		return nil, fmt.Errorf("encode fleet config: %w", err)
+	}
+	if len(executables) > 0 {
+		manifest.ControllerDigests = map[spec.ControllerName]string{}
+	}
+	for name, executable := range executables {
+		if manifest.ControllerDigests[name], err = chunks.addContent(executable); err != nil {
+			return nil, fmt.Errorf("encode executable of controller %q: %w", name, err)
+		}
+	}
+	base := &Snapshot{Fleet: fleet, newChunks: chunks.chunks}
+	if err := base.storeManifest(manifest); err != nil || len(fleet.PendingChanges) == 0 {
+		return base, err
+	}
+	manifest.BaseID, manifest.PendingChanges = base.ID, fleet.PendingChanges
+	return base, base.storeManifest(manifest)
+}
+
+// encodeRecording sets fleet.PackedCPU, and returns a manifest that lists the fleet's topology and telemetry.
+func encodeRecording(fleet *Fleet, chunks *chunkSet) (manifest Manifest, err error) {
+	manifest = Manifest{FormatVersion: FormatVersion, ModelVersion: ModelVersion, Recording: Recording{
+		Window: fleet.Window, HostCount: fleet.HostCount(), ServiceCount: len(fleet.Services), CallCount: len(fleet.Calls),
+	}}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	addChunk := func(target *chunkSet, digest *string, encode func() []byte) {
+		group.Go(func() (err error) {
+			*digest, err = target.addContent(encode())
+			return err
+		})
+	}
+	addChunk(chunks, &manifest.HostsChunk, fleet.encodeHosts)
+	addChunk(chunks, &manifest.CallsChunk, fleet.encodeCalls)
+	addChunk(chunks, &manifest.MembershipChunk, fleet.encodeMembership)
+	var deltaRanges []TelemetryRange
+	blocks, discarded := fleet.splitIntoBlocks(), &chunkSet{}
+	for _, services := range deltaRangeLimits.splitIntoRanges(fleet.Services) {
+		digests := make([]string, len(blocks))
+		deltaRanges = append(deltaRanges, TelemetryRange{len(services), digests})
+		for i, block := range blocks {
+			addChunk(discarded, &digests[i], func() []byte { return encodeDeltas(services, block) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return manifest, err
+	}
+	manifest.Telemetry = deltaRanges
+	if manifest.RecordingDigest, err = manifest.computeDigest(); err != nil {
+		return manifest, err
+	}
+	manifest.Telemetry, err = fleet.packTelemetry(chunks)
+	return manifest, err
+}
+
+// storeManifest encodes manifest as a new chunk and makes it the snapshot's manifest.
+func (s *Snapshot) storeManifest(manifest Manifest) error {
+	chunk, err := json.Marshal(manifest)
+	if err != nil {
+		return fmt.Errorf("encode snapshot manifest: %w", err)
+	}
+	id := ComputeDigest(chunk)
+	s.newChunks[id] = chunk
+	return s.setManifest(id, manifest)
+}
+
+func (s *Snapshot) setManifest(id string, manifest Manifest) (err error) {
+	s.ID, s.RecordingDigest, s.Manifest = id, manifest.RecordingDigest, manifest
+	s.PendingChanges, s.ControllerDigests = manifest.PendingChanges, manifest.ControllerDigests
+	if manifest.FormatVersion == deltaFormatVersion {
+		s.RecordingDigest, err = manifest.computeDigest()
+	}
+	return err
+}
+
+// Derive returns the snapshot with the same recording and config whose pending changes are exactly
+// pendingChanges. It shares the receiver's memory, and its only new chunk is its manifest.
+func (s *Snapshot) Derive(pendingChanges []spec.Change) (*Snapshot, error) {
+	manifest := s.Manifest
+	manifest.PendingChanges = slices.Clone(pendingChanges)
+	if len(pendingChanges) == 0 {
+		manifest.BaseID = ""
+	} else if manifest.BaseID == "" {
+		manifest.BaseID = s.ID
+	}
+	derived := &Snapshot{Fleet: s.Fleet, newChunks: map[string][]byte{}, fetch: s.FetchChunk}
+	return derived, derived.storeManifest(manifest)
+}
+
+// Chunks returns, by digest, the chunks that New, Build or Derive created for this snapshot. The
+// manifest is the entry for ID. It is empty for an opened snapshot. Callers must not modify it.
+func (s *Snapshot) Chunks() map[string][]byte { return s.newChunks }
+
+// FetchChunk returns any chunk of the snapshot, from memory or from the source that it was opened from.
+func (s *Snapshot) FetchChunk(ctx context.Context, digest string) ([]byte, error) {
+	if chunk, found := s.newChunks[digest]; found {
+		return chunk, nil
+	}
+	if s.fetch == nil {
+		return nil, fmt.Errorf("snapshot %s has no chunk %s: %w", s.ID, digest, fs.ErrNotExist)
+	}
+	return s.fetch(ctx, digest)
+}
+
+// ReadExecutable returns the pinned executable of a process controller.
+func (s *Snapshot) ReadExecutable(ctx context.Context, controllerName spec.ControllerName) ([]byte, error) {
+	digest, found := s.ControllerDigests[controllerName]
+	if !found {
+		return nil, fmt.Errorf("snapshot %s has no executable for controller %q", s.ID, controllerName)
+	}
+	var executable []byte
+	err := decodeChunk(ctx, FetchChunk(s.FetchChunk).fetchVerified, digest, func(content []byte) error {
+		executable = content
+		return nil
+	})
+	return executable, err
+}

@@ -1,0 +1,177 @@
+package telemetry
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math/big"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/kobaltline/twin/internal/fleet/csvtable"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+const (
+	// parquetBatchValueCount is the number of values, over all columns, that one read decodes.
+	parquetBatchValueCount = 1 << 14
+	// pandasIndexPrefix starts the name of a column in which pandas stores an unnamed index.
+	pandasIndexPrefix = "__index_level_"
+)
+
+// readParquet formats Parquet values as text and parses them as CSV fields, so that both formats
+// accept the same columns and values. An error's line is the row number.
+func readParquet(ctx context.Context, path string, samples *collector) (err error) {
+	defer recoverParquetPanic(path, &err)
+	file, err := os.Open(path)
+	if err != nil {
+		return csvtable.WrapFileError(path, err)
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return csvtable.WrapFileError(path, err)
+	}
+	table, err := parquet.OpenFile(file, info.Size(), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+	if err != nil {
+		return csvtable.WrapFileError(path, err)
+	}
+	header := &csvtable.Header{Path: path}
+	shared := &parquetFile{path: path, rowGroups: table.RowGroups(), nextRow: 1}
+	for _, column := range table.Root().Columns() {
+		if column.Leaf() && !column.Repeated() && !strings.HasPrefix(column.Name(), pandasIndexPrefix) {
+			header.Columns = append(header.Columns, strings.TrimSpace(column.Name()))
+			shared.columns = append(shared.columns, column)
+		}
+	}
+	return parseRecords(ctx, header, samples, func() recordSource { return &parquetSource{file: shared} })
+}
+
+// recoverParquetPanic reports the panics of the Parquet library on corrupt files as input errors.
+func recoverParquetPanic(path string, err *error) {
+	if cause := recover(); cause != nil {
+		*err = spec.Errorf(path, 0, "the Parquet file is corrupt: %v", cause)
+	}
+}
+
+type parquetFile struct {
+	path      string
+	columns   []*parquet.Column
+	rowGroups []parquet.RowGroup // not yet claimed
+	nextRow   int
+}
+
+type parquetSource struct {
+	file     *parquetFile
+	rowGroup parquet.RowGroup
+	firstRow int
+}
+
+func (s *parquetSource) claimPart() error {
+	if len(s.file.rowGroups) == 0 {
+		return io.EOF
+	}
+	s.rowGroup, s.firstRow = s.file.rowGroups[0], s.file.nextRow
+	s.file.rowGroups = s.file.rowGroups[1:]
+	s.file.nextRow += int(s.rowGroup.NumRows())
+	return nil
+}
+
+func (s *parquetSource) visitPart(visit csvtable.RecordVisitor) (err error) {
+	defer recoverParquetPanic(s.file.path, &err)
+	batchRowCount := max(1, parquetBatchValueCount/len(s.file.columns))
+	columns := make([]parquetColumnReader, len(s.file.columns))
+	for i, column := range s.file.columns {
+		columns[i] = newParquetColumnReader(s.rowGroup.ColumnChunks()[column.Index()], batchRowCount)
+		defer columns[i].reader.Close()
+	}
+	record := make(csvtable.Record, len(columns))
+	for start, rowCount := 0, int(s.rowGroup.NumRows()); start < rowCount; start += batchRowCount {
+		count := min(batchRowCount, rowCount-start)
+		for i := range columns {
+			if err := columns[i].readFields(count); err != nil {
+				return spec.Errorf(s.file.path, s.firstRow+start, "cannot read column %q: %v", s.file.columns[i].Name(), err)
+			}
+		}
+		for row := range count {
+			for i := range columns {
+				record[i] = columns[i].fields[row]
+			}
+			if err := visit(s.firstRow+start+row, record); err != nil {
+				return spec.Errorf(s.file.path, s.firstRow+start+row, "%v", err)
+			}
+		}
+	}
+	return nil
+}
+
+type parquetColumnReader struct {
+	reader parquet.ColumnChunkValueReader
+	// decimalExponent is the suffix, such as "e-4", of the values of a DECIMAL column.
+	decimalExponent string
+	values          []parquet.Value
+	text            []byte
+	fields          [][]byte
+}
+
+func newParquetColumnReader(chunk parquet.ColumnChunk, batchRowCount int) parquetColumnReader {
+	column := parquetColumnReader{reader: parquet.NewColumnChunkValueReader(chunk), values: make([]parquet.Value, batchRowCount)}
+	if logical := chunk.Type().LogicalType(); logical != nil {
+		if decimal, isDecimal := logical.Value.(*format.DecimalType); isDecimal {
+			column.decimalExponent = fmt.Sprintf("e%d", -decimal.Scale)
+		}
+	}
+	return column
+}
+
+// readFields replaces fields with the text of the next count values.
+func (c *parquetColumnReader) readFields(count int) error {
+	c.text, c.fields = c.text[:0], c.fields[:0]
+	for len(c.fields) < count {
+		readCount, err := c.reader.ReadValues(c.values[:count-len(c.fields)])
+		for _, value := range c.values[:readCount] {
+			start := len(c.text)
+			if !value.IsNull() {
+				c.text = append(c.appendValue(c.text, value), c.decimalExponent...)
+			}
+			c.fields = append(c.fields, bytes.TrimSpace(c.text[start:]))
+		}
+		if err != nil && len(c.fields) < count {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *parquetColumnReader) appendValue(text []byte, value parquet.Value) []byte {
+	switch value.Kind() {
+	case parquet.Boolean, parquet.Int64:
+		return strconv.AppendInt(text, value.Int64(), 10)
+	case parquet.Int32:
+		return strconv.AppendInt(text, int64(value.Int32()), 10)
+	case parquet.Float:
+		return strconv.AppendFloat(text, float64(value.Float()), 'f', -1, 32)
+	case parquet.Double:
+		return strconv.AppendFloat(text, value.Double(), 'f', -1, 64)
+	case parquet.Int96: // the legacy timestamp of Spark and Hive: nanoseconds of the day, then the Julian day
+		const unixEpochJulianDay = 2440588
+		words := value.Int96()
+		nanoseconds := int64(words[1])<<32 | int64(words[0])
+		return strconv.AppendInt(text, (int64(words[2])-unixEpochJulianDay)*int64(24*spec.Hour)+nanoseconds/1e6, 10)
+	default:
+		data := value.ByteArray()
+		if c.decimalExponent == "" || len(data) == 0 {
+			return append(text, data...)
+		}
+		unscaled := new(big.Int).SetBytes(data) // big-endian two's complement
+		if data[0]&0x80 != 0 {
+			unscaled.Sub(unscaled, new(big.Int).Lsh(big.NewInt(1), uint(8*len(data))))
+		}
+		return unscaled.Append(text, 10)
+	}
+}

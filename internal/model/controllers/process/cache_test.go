@@ -1,0 +1,62 @@
+package process
+
+import (
+	"bytes"
+	"errors"
+	"strconv"
+	"testing"
+
+	"github.com/kobaltline/twin/test/testsupport/controllertest"
+)
+
+func TestVerifiedDecisionsNeedNoProcess(t *testing.T) {
+	t.Parallel()
+	host := new(Host)
+	for run := range 2 {
+		session := openBehaviorSession(t.Context(), t, host, controllertest.Stock)
+		calls, expected := generateCalls(t, 1, 20)
+		if err := errors.Join(session.CallBatch(calls), session.Verify()); err != nil {
+			t.Fatal(err)
+		}
+		for index, call := range calls {
+			if !bytes.Equal(call.Reply, expected[index]) {
+				t.Fatalf("run %d: reply %d is %s, expected %s", run, index, formatReply(call.Reply), formatReply(expected[index]))
+			}
+		}
+		if usedProcess := session.CPUTime() > 0; usedProcess != (run == 0) {
+			t.Errorf("run %d used %v of process CPU time", run, session.CPUTime())
+		}
+	}
+}
+
+func TestCachedDecisionOfAbandonedRunIsVerified(t *testing.T) {
+	t.Parallel()
+	host := new(Host)
+	abandoned := openBehaviorSession(t.Context(), t, host, controllertest.ReadsClock)
+	session := openBehaviorSession(t.Context(), t, host, controllertest.ReadsClock)
+	calls, _ := generateCalls(t, 1, 1)
+	if err := errors.Join(abandoned.CallBatch(calls), session.CallBatch(calls)); err != nil {
+		t.Fatal(err)
+	}
+	if fault, _ := errors.AsType[*Fault](session.Verify()); fault == nil || fault.Kind != FaultNondeterministic {
+		t.Errorf("fault is %v, expected nondeterminism", fault)
+	}
+	if openBehaviorSession(t.Context(), t, host, controllertest.ReadsClock).Verify() == nil {
+		t.Error("a later session passed verification after a mismatch")
+	}
+}
+
+func TestCacheEvictsOnlyUnusedDecisions(t *testing.T) {
+	t.Parallel()
+	var cache decisionCache
+	decision := &cachedDecision{reply: make([]byte, generationBytes/4)}
+	for index := range 20 {
+		cache.addDecision([]byte(strconv.Itoa(index)), decision)
+		if cache.getDecision([]byte("0")) == nil {
+			t.Fatalf("insertion %d evicted a decision in use", index)
+		}
+	}
+	if cache.getDecision([]byte("1")) != nil {
+		t.Error("an unused decision outlived two generations")
+	}
+}

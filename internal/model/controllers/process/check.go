@@ -1,0 +1,212 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/controller/wire"
+	"github.com/kobaltline/twin/internal/model/controllers/workload"
+	"github.com/kobaltline/twin/internal/sim"
+)
+
+const (
+	checkInstanceCount = 128
+	checkStepCount     = 32
+	// diagnosisProcessCount is how many new processes repeat a mismatched input.
+	diagnosisProcessCount = 24
+)
+
+// CheckOptions describes the command that Check tests.
+type CheckOptions struct {
+	Command []string
+	// Roles and Codecs list what to try; neither is empty.
+	// Each role is checked with the first codec in which the command answers it.
+	Roles  []controller.Role
+	Codecs []wire.Codec
+	// Timeout limits the wait for one batch.
+	Timeout time.Duration
+}
+
+// CheckStatus is the outcome for one role.
+type CheckStatus string
+
+// The outcomes of Check.
+const (
+	CheckPassed CheckStatus = "pass"
+	CheckFailed CheckStatus = "fail"
+	// CheckSkipped means that the command exits or returns only errors for this
+	// role, and implements another one.
+	CheckSkipped CheckStatus = "skip"
+)
+
+// CheckResult is the result for one role.
+type CheckResult struct {
+	Role   controller.Role `json:"role"`
+	Status CheckStatus     `json:"status"`
+	Codec  string          `json:"codec"`
+	// DecisionCount counts the decisions that were made, validated and repeated.
+	DecisionCount int `json:"decisions"`
+	// Fault is nil if the role passed.
+	Fault *Fault `json:"fault,omitempty"`
+}
+
+// Check runs a controller on generated inputs, under the validation and
+// verification of a rehearsal. It returns one result per role.
+func Check(ctx context.Context, options CheckOptions) ([]CheckResult, error) {
+	results := make([]CheckResult, len(options.Roles))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, role := range options.Roles {
+		group.Go(func() (err error) {
+			results[index], err = checkRole(ctx, options, role)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	// A wrong codec can cause any fault, and a wrong role a crash or an error.
+	// So a fault counts if it is in the codec that another role works with.
+	implemented := slices.IndexFunc(results, func(result CheckResult) bool { return result.Status != CheckSkipped })
+	for index, result := range results {
+		if result.Status == CheckSkipped && (implemented < 0 ||
+			result.Codec == results[implemented].Codec && (result.Fault.Kind == FaultHang || result.Fault.Kind == FaultProtocol)) {
+			results[index].Status = CheckFailed
+		}
+	}
+	return results, nil
+}
+
+// checkRole checks role with the first codec in which the command answers it. If
+// there is none, the result is CheckSkipped with the most specific fault.
+func checkRole(ctx context.Context, options CheckOptions, role controller.Role) (CheckResult, error) {
+	var skipped []CheckResult
+	for _, codec := range options.Codecs {
+		program := &program{role: role, name: strings.Join(options.Command, " "), command: options.Command, codec: codec, timeout: options.Timeout}
+		result := CheckResult{Role: role, Status: CheckSkipped, Codec: codec.Name()}
+		err := program.probeSupport(ctx)
+		if errors.As(err, &result.Fault) {
+			skipped = append(skipped, result)
+			continue
+		}
+		if err == nil {
+			result.Status = CheckPassed
+			result.DecisionCount, err = program.runWorkload(ctx)
+		}
+		if errors.As(err, &result.Fault) {
+			result.Status, err = CheckFailed, nil
+		}
+		return result, err
+	}
+	return slices.MinFunc(skipped, compareSpecificity), nil
+}
+
+// compareSpecificity orders first the faults that a wrong role or codec is least
+// likely to cause.
+func compareSpecificity(a, b CheckResult) int {
+	order := []FaultKind{FaultHang, FaultProtocol, FaultCrash, FaultDecision}
+	return slices.Index(order, a.Fault.Kind) - slices.Index(order, b.Fault.Kind)
+}
+
+// probeSupport returns nil if the program answers any input without an error.
+func (p *program) probeSupport(ctx context.Context) error {
+	requests := generateRequests(p.role, 0, make([]controller.Decision, checkInstanceCount))
+	replies, err := p.runOnce(ctx, requests)
+	if err != nil {
+		return err
+	}
+	for index, reply := range replies {
+		if err = p.parseReply(requests[index], reply, new(controller.Decision)); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// runWorkload steps many instances, each with its own state, and then verifies
+// all of their decisions. It returns their count.
+func (p *program) runWorkload(ctx context.Context) (int, error) {
+	session := &Session{ctx: ctx}
+	session.endpoints[p.role].backend = newBackend(p)
+	defer session.endpoints[p.role].backend.close()
+
+	decisions := make([]controller.Decision, checkInstanceCount)
+	for step := range checkStepCount {
+		var calls []sim.Call
+		for _, request := range generateRequests(p.role, step, decisions) {
+			calls = append(calls, sim.Call{Endpoint: sim.Endpoint(p.role), Request: request})
+		}
+		if err := session.CallBatch(calls); err != nil {
+			return 0, p.diagnoseMismatch(ctx, err)
+		}
+		for index, call := range calls {
+			if err := p.parseReply(call.Request, call.Reply, &decisions[index]); err != nil {
+				return 0, err
+			}
+		}
+	}
+	if err := session.Verify(); err != nil {
+		return 0, p.diagnoseMismatch(ctx, err)
+	}
+	return checkStepCount * checkInstanceCount, nil
+}
+
+// generateRequests returns one input per instance, given its previous decision.
+func generateRequests(role controller.Role, step int, previous []controller.Decision) [][]byte {
+	const startTime, stepDuration = 3_600_000, 30_000
+	random := rand.New(rand.NewPCG(uint64(role), uint64(step)))
+	requests := make([][]byte, len(previous))
+	for index := range requests {
+		generator := workload.Generator{Random: random, Now: startTime + int64(step)*stepDuration, Seed: uint32(index), State: previous[index].State}
+		requests[index] = generator.NewRequest(role)
+	}
+	return requests
+}
+
+func (p *program) parseReply(request, reply []byte, decision *controller.Decision) error {
+	if errorMessage, err := wire.ParseDecision(reply, decision); err != nil || errorMessage != "" {
+		return p.newFault(FaultDecision, "%s for the input %s", formatReply(reply), formatRequest(p.role, request))
+	}
+	return nil
+}
+
+// runOnce exchanges one batch with a new process.
+func (p *program) runOnce(ctx context.Context, requests [][]byte) ([][]byte, error) {
+	process, err := p.startChild()
+	if err != nil {
+		return nil, err
+	}
+	defer process.stop()
+	return process.exchangeFinalBatch(ctx, requests)
+}
+
+// diagnoseMismatch returns err. If err reports nondeterminism, it first adds the
+// likely cause, found by sending that input alone to new processes over time.
+func (p *program) diagnoseMismatch(ctx context.Context, err error) error {
+	fault, isFault := errors.AsType[*Fault](err)
+	if !isFault || fault.Kind != FaultNondeterministic {
+		return err
+	}
+	cause := "it probably keeps state between calls outside of the decision's state"
+	var firstReply []byte
+	for attempt := range diagnosisProcessCount {
+		replies, runError := p.runOnce(ctx, [][]byte{fault.request})
+		if runError != nil || sleep(ctx, 2*clockProbeDelay/diagnosisProcessCount) != nil {
+			return err
+		}
+		if attempt == 0 {
+			firstReply = replies[0]
+		} else if !areRepliesEqual(firstReply, replies[0]) {
+			cause = "it probably reads a clock or a random source, or depends on map order"
+			break
+		}
+	}
+	fault.Detail = cause + ": " + fault.Detail
+	return err
+}

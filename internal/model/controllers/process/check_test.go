@@ -1,0 +1,90 @@
+package process
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/controller/wire"
+	"github.com/kobaltline/twin/test/testsupport/controllertest"
+)
+
+var expectedFaults = map[controllertest.Behavior]struct {
+	kind   FaultKind
+	detail string
+}{
+	controllertest.ReadsClock:    {FaultNondeterministic, "reads a clock"},
+	controllertest.UsesMapOrder:  {FaultNondeterministic, "map order"},
+	controllertest.HiddenState:   {FaultNondeterministic, "keeps state"},
+	controllertest.Crashes:       {FaultCrash, `exit status 7; stderr: "fatal: injected crash"`},
+	controllertest.Hangs:         {FaultHang, "response within 1s"},
+	controllertest.PrintsGarbage: {FaultProtocol, "debug: deciding"},
+	controllertest.Panics:        {FaultDecision, "panic: injected panic"},
+	controllertest.InvalidAction: {FaultDecision, "invalid action scale_up"},
+}
+
+var (
+	allRoles  = []controller.Role{controller.RoleAutoscaler, controller.RoleRepair, controller.RolePusher}
+	allCodecs = []wire.Codec{wire.JSON{}, wire.Protobuf{}}
+)
+
+func getTimeout(behavior controllertest.Behavior) time.Duration {
+	if behavior == controllertest.Hangs {
+		return time.Second
+	}
+	return DefaultTimeout
+}
+
+func TestCheckNamesEachFault(t *testing.T) {
+	t.Parallel()
+	for behavior, expected := range expectedFaults {
+		t.Run(string(behavior), func(t *testing.T) {
+			t.Parallel()
+			results, err := Check(t.Context(), CheckOptions{controllertest.GetCommand(t, behavior), allRoles[:1], allCodecs, getTimeout(behavior)})
+			if err != nil || len(results) != 1 {
+				t.Fatalf("Check returned %+v, %v", results, err)
+			}
+			if fault := results[0].Fault; fault == nil || fault.Kind != expected.kind || !strings.Contains(fault.Detail, expected.detail) {
+				t.Errorf("fault is %v, expected %+v", fault, expected)
+			}
+		})
+	}
+}
+
+// A role that hangs or writes invalid output must not be mistaken for an
+// unimplemented one when the command's other roles pass.
+func TestCheckReportsFaultyRoleBesidePassingRoles(t *testing.T) {
+	t.Parallel()
+	results, err := Check(t.Context(), CheckOptions{controllertest.GetCommand(t, controllertest.PrintsGarbage), allRoles, allCodecs, DefaultTimeout})
+	if err != nil || len(results) != 3 || results[0].Status != CheckFailed || results[1].Status != CheckPassed {
+		t.Errorf("Check returned %+v, %v", results, err)
+	}
+}
+
+func TestCheckPassesStockControllers(t *testing.T) {
+	t.Parallel()
+	results, err := Check(t.Context(), CheckOptions{controllertest.GetCommand(t, controllertest.Stock), allRoles, allCodecs, DefaultTimeout})
+	if err != nil || len(results) != len(allRoles) {
+		t.Fatalf("Check returned %+v, %v", results, err)
+	}
+	for _, result := range results {
+		if result.Status != CheckPassed || result.DecisionCount == 0 {
+			t.Errorf("%s: %d decisions, fault %v", result.Role, result.DecisionCount, result.Fault)
+		}
+	}
+}
+
+func TestCheckDetectsRoleAndCodecOfPythonExample(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip("python3 is not installed")
+	}
+	command := []string{"../../../../examples/controllers/step_autoscaler.py"}
+	results, err := Check(t.Context(), CheckOptions{command, allRoles, []wire.Codec{wire.Protobuf{}, wire.JSON{}}, DefaultTimeout})
+	if err != nil || len(results) != 3 || results[0].Status != CheckPassed || results[0].Codec != "json" ||
+		results[1].Status != CheckSkipped || results[2].Status != CheckSkipped {
+		t.Errorf("Check returned %+v, %v", results, err)
+	}
+}

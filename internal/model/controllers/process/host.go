@@ -1,0 +1,208 @@
+// Package process runs controllers as child processes. It batches their
+// decisions, validates them, and repeats each one in a second process to detect
+// nondeterminism.
+package process
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/controller/wire"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// DefaultTimeout is how long a process may take to start and answer one batch.
+const DefaultTimeout = 10 * time.Second
+
+// idleTimeout is how long a controller's processes and executable outlive its
+// last session.
+const idleTimeout = 15 * time.Minute
+
+// Host owns the controller processes of a worker or of a local rehearsal, and
+// shares them between runs. The zero value is ready to use.
+type Host struct {
+	// Directory receives the pinned executables; empty means os.TempDir().
+	Directory string
+	// Timeout limits the wait for one batch; zero means DefaultTimeout.
+	Timeout time.Duration
+
+	mutex         sync.Mutex
+	installations map[string]*installation
+	isClosed      bool
+}
+
+// installation is one pinned controller on this machine.
+type installation struct {
+	// Host.mutex guards sessionCount and idleTimer.
+	sessionCount int
+	idleTimer    *time.Timer
+
+	mutex sync.Mutex
+	// backend is nil until the executable is on disk.
+	backend   *backend
+	isRemoved bool
+}
+
+// ListRoles returns the roles that a snapshot runs as processes.
+func ListRoles(fleet *snapshot.Snapshot) []controller.Role {
+	var roles []controller.Role
+	for role := range controller.Role(controller.RoleCount) {
+		if _, isProcess := fleet.Config.Controllers[spec.ControllerName(role.String())]; isProcess {
+			roles = append(roles, role)
+		}
+	}
+	return roles
+}
+
+// OpenSession returns the caller for one run on a snapshot, fetching its
+// executables if necessary. ctx must last as long as the run. If the snapshot
+// has no process controller, the session is valid and does nothing.
+func (h *Host) OpenSession(ctx context.Context, fleet *snapshot.Snapshot) (*Session, error) {
+	session := &Session{ctx: ctx}
+	for _, role := range ListRoles(fleet) {
+		name := spec.ControllerName(role.String())
+		key := fmt.Sprintf("%s %s %q", role, fleet.ControllerDigests[name], fleet.Config.Controllers[name])
+		installation, err := h.retainInstallation(key)
+		if err == nil {
+			session.releases = append(session.releases, func() { h.releaseInstallation(key, installation) })
+			session.endpoints[role].backend, err = installation.getBackend(func() (*program, error) {
+				return h.installProgram(ctx, fleet, role)
+			})
+		}
+		if err != nil {
+			session.Close()
+			return nil, fmt.Errorf("install the %s controller: %w", role, err)
+		}
+	}
+	return session, nil
+}
+
+// Close stops all processes and deletes the executables.
+func (h *Host) Close() error {
+	h.mutex.Lock()
+	installations := h.installations
+	h.installations, h.isClosed = nil, true
+	h.mutex.Unlock()
+	var err error
+	for _, installation := range installations {
+		err = errors.Join(err, installation.remove())
+	}
+	return err
+}
+
+func (h *Host) retainInstallation(key string) (*installation, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.isClosed {
+		return nil, errHostClosed
+	}
+	if h.installations == nil {
+		h.installations = map[string]*installation{}
+	}
+	if h.installations[key] == nil {
+		h.installations[key] = new(installation)
+	}
+	h.installations[key].sessionCount++
+	return h.installations[key], nil
+}
+
+func (h *Host) releaseInstallation(key string, installation *installation) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	installation.sessionCount--
+	if installation.idleTimer != nil {
+		installation.idleTimer.Reset(idleTimeout)
+		return
+	}
+	installation.idleTimer = time.AfterFunc(idleTimeout, func() {
+		h.mutex.Lock()
+		isIdle := installation.sessionCount == 0 && h.installations[key] == installation
+		if isIdle {
+			delete(h.installations, key)
+		}
+		h.mutex.Unlock()
+		if isIdle {
+			_ = installation.remove() // A leftover file only wastes space.
+		}
+	})
+}
+
+// installProgram writes a role's executable, which the snapshot verifies against
+// its digest, into a private directory that also is its working directory.
+func (h *Host) installProgram(ctx context.Context, fleet *snapshot.Snapshot, role controller.Role) (*program, error) {
+	name := spec.ControllerName(role.String())
+	config := fleet.Config.Controllers[name]
+	codec, err := wire.ParseCodec(config.Codec)
+	if err != nil {
+		return nil, err
+	}
+	executable, err := fleet.ReadExecutable(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := h.createDirectory()
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(directory, role.String())
+	// A concurrent fork would inherit the open file and make exec fail with ETXTBSY.
+	syscall.ForkLock.RLock()
+	err = os.WriteFile(path, executable, 0o500)
+	syscall.ForkLock.RUnlock()
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(directory))
+	}
+	return &program{
+		role: role, name: config.Executable, digest: fleet.ControllerDigests[name], directory: directory,
+		command: append([]string{path}, config.Args...), codec: codec, timeout: cmp.Or(h.Timeout, DefaultTimeout),
+	}, nil
+}
+
+// createDirectory returns the absolute path of a new private directory.
+func (h *Host) createDirectory() (string, error) {
+	parent, err := filepath.Abs(cmp.Or(h.Directory, os.TempDir()))
+	if err != nil {
+		return "", err
+	}
+	if err := os.MkdirAll(parent, 0o700); err != nil {
+		return "", err
+	}
+	return os.MkdirTemp(parent, "twin-controller-")
+}
+
+// getBackend returns the backend, calling install on first use or after a failure.
+func (i *installation) getBackend(install func() (*program, error)) (*backend, error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.isRemoved {
+		return nil, errHostClosed
+	}
+	if i.backend == nil {
+		program, err := install()
+		if err != nil {
+			return nil, err
+		}
+		i.backend = newBackend(program)
+	}
+	return i.backend, nil
+}
+
+func (i *installation) remove() error {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.isRemoved = true
+	if i.backend == nil {
+		return nil
+	}
+	i.backend.close()
+	return os.RemoveAll(i.backend.deciders.program.directory)
+}

@@ -1,0 +1,194 @@
+// Package agent implements `twin agent`: it applies permitted config updates to one real
+// host or to many stand-in hosts, records what each does, and obeys halts.
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kobaltline/twin/internal/base/wakeup"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/rpc/pki"
+)
+
+const (
+	// stepInterval is the longest time between two steps, and minStepInterval the shortest.
+	stepInterval    = 250 * time.Millisecond
+	minStepInterval = 5 * time.Millisecond
+)
+
+// Config configures an agent process. It has either File or StandIn.
+type Config struct {
+	DataDirectory string
+	Relays        []string
+	Identity      *pki.Identity
+	Logger        *slog.Logger
+	Hosts         []rollout.Member
+	// HostsPerConnection is how many hosts' streams share one TLS connection to a relay.
+	HostsPerConnection int
+	HealthInterval     time.Duration
+	// ClockOffset is added to every reading of the wall clock, to imitate a wrong clock.
+	ClockOffset time.Duration
+
+	File    *FileOptions
+	StandIn *StandInOptions
+}
+
+// Agent runs the hosts of one process.
+type Agent struct {
+	config  Config
+	store   *store
+	events  *eventLog
+	metrics *metrics
+	hosts   []*host
+	groups  []*hostGroup
+	// rules is nil unless the hosts are stand-ins.
+	rules *healthRules
+
+	// stepRequests holds a value while a host has work that no step has seen.
+	stepRequests chan struct{}
+	// nextCommit is closed once a step that starts later has stored every host's state.
+	nextCommit      atomic.Pointer[chan struct{}]
+	isDraining      atomic.Bool
+	connectionCount atomic.Int64
+	warnings        rate.Sometimes
+}
+
+// Open loads the hosts' states from the data directory. The caller must call Close.
+func Open(config Config) (a *Agent, err error) {
+	a = &Agent{config: config, stepRequests: make(chan struct{}, 1), warnings: rate.Sometimes{Interval: 5 * time.Second}}
+	a.nextCommit.Store(new(make(chan struct{})))
+	if a.store, err = openStore(config.DataDirectory); err != nil {
+		return nil, err
+	}
+	if a.events, err = openEventLog(config.DataDirectory); err != nil {
+		return nil, errors.Join(err, a.store.close())
+	}
+	if err := a.loadHosts(); err != nil {
+		return nil, errors.Join(err, a.Close())
+	}
+	a.metrics = newMetrics(a)
+	return a, nil
+}
+
+func (a *Agent) loadHosts() error {
+	if a.config.StandIn != nil {
+		a.rules = newHealthRules(a.config.DataDirectory, a.config.StandIn.UnhealthyRules)
+	}
+	for _, member := range a.config.Hosts {
+		state, err := a.store.loadHost(member.Name)
+		if err != nil {
+			return err
+		}
+		h := &host{agent: a, Member: member, machine: rollout.NewHost(state, rand.Uint64())}
+		if a.rules != nil {
+			h.target = &standInTarget{member: member, rules: a.rules}
+		} else if h.target, err = newFileTarget(a.config, a.store); err != nil {
+			return err
+		}
+		if err := h.restoreConfig(); err != nil {
+			return err
+		}
+		a.hosts = append(a.hosts, h)
+	}
+	for hosts := range slices.Chunk(a.hosts, a.config.HostsPerConnection) {
+		a.groups = append(a.groups, newHostGroup(a, hosts))
+	}
+	return nil
+}
+
+// Close releases the data directory.
+func (a *Agent) Close() error { return errors.Join(a.events.close(), a.store.close()) }
+
+// Run serves the hosts until ctx ends or the disk fails. After ctx ends it starts no apply,
+// and returns once those under way have finished and are reported.
+func (a *Agent) Run(ctx context.Context) error {
+	linkContext, closeLinks := context.WithCancel(context.WithoutCancel(ctx))
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer closeLinks()
+	defer a.isDraining.Store(true)
+	for _, h := range a.hosts {
+		if h.needsActivation {
+			go h.activateConfig()
+		}
+	}
+	for _, group := range a.groups {
+		for index, relays := range splitRelays(a.config.Relays) {
+			background.Go(func() { group.maintainLink(linkContext, index, relays) })
+		}
+		background.Go(func() { group.sendHeartbeats(linkContext) })
+	}
+	background.Go(func() { a.monitorHealth(linkContext) })
+	a.config.Logger.Info("agent started", "hosts", len(a.hosts), "relays", a.config.Relays)
+	for stop := ctx.Done(); ; time.Sleep(minStepInterval) {
+		select {
+		case <-stop:
+			stop = nil
+			a.isDraining.Store(true)
+		case <-a.stepRequests:
+		case <-time.After(stepInterval):
+		}
+		if isApplying, err := a.stepHosts(); err != nil || stop == nil && !isApplying {
+			return err
+		}
+	}
+}
+
+func (a *Agent) requestStep() { wakeup.Send(a.stepRequests) }
+
+// stepHosts writes the events, then the changed states with one fsync, and only then sends
+// the messages that confirm them. It reports whether an apply is under way.
+func (a *Agent) stepHosts() (isApplying bool, err error) {
+	committed := a.nextCommit.Swap(new(make(chan struct{})))
+	output := stepOutput{now: readBootClock(), states: map[string][]byte{}}
+	messages := make([][]hostMessage, len(a.groups))
+	for index, group := range a.groups {
+		for stream, h := range group.hosts {
+			if message := h.collectOutput(&output); message != nil {
+				message.Stream = uint32(stream)
+				messages[index] = append(messages[index], message)
+			}
+		}
+	}
+	if err := errors.Join(output.err, a.events.flush()); err != nil {
+		return false, err
+	}
+	if err := a.store.saveHosts(output.states); err != nil {
+		return false, err
+	}
+	close(*committed)
+	for index, group := range a.groups {
+		if len(messages[index]) > 0 {
+			group.sendMessages(messages[index])
+		}
+	}
+	return output.isApplying, nil
+}
+
+func (a *Agent) monitorHealth(ctx context.Context) {
+	for {
+		if a.rules != nil {
+			a.rules.reloadFile()
+		}
+		for _, h := range a.hosts {
+			h.checkHealth(ctx)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(a.config.HealthInterval):
+		}
+	}
+}
+
+// readWallClock is for event records and certificate checks. No permit depends on it.
+func (a *Agent) readWallClock() time.Time { return time.Now().Add(a.config.ClockOffset).UTC() }

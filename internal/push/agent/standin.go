@@ -1,0 +1,99 @@
+package agent
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/push/rollout"
+)
+
+// UnhealthyRulesFile is a file in a stand-in agent's data directory with one rule on each line.
+const UnhealthyRulesFile = "unhealthy"
+
+// StandInOptions configures hosts that have a state and streams, but no config file or service.
+type StandInOptions struct {
+	// UnhealthyRules are added to those in UnhealthyRulesFile. A host fails its health check if
+	// a rule is "*", its name, its service, or KEY=VALUE for a setting that it has applied.
+	UnhealthyRules []string
+}
+
+// ReadStandInHosts returns every shardCount-th host of a fleet directory, from shardIndex on.
+func ReadStandInHosts(fleetDirectory string, shardIndex, shardCount int) (shard []rollout.Member, err error) {
+	fleet, err := snapshot.ReadHosts(fleetDirectory)
+	if err != nil {
+		return nil, err
+	}
+	var hosts []rollout.Member
+	for _, service := range fleet.Services {
+		for _, slot := range service.Slots {
+			hosts = append(hosts, rollout.Member{Name: slot.Name, Service: service.Name})
+		}
+	}
+	for _, spare := range fleet.Spares {
+		hosts = append(hosts, rollout.Member{Name: spare.Name})
+	}
+	for index := shardIndex; index < len(hosts); index += shardCount {
+		shard = append(shard, hosts[index])
+	}
+	return shard, nil
+}
+
+// healthRules is the set of rules that all stand-in hosts of a process share.
+type healthRules struct {
+	path    string
+	fixed   []string
+	current atomic.Pointer[map[string]bool]
+}
+
+func newHealthRules(dataDirectory string, fixed []string) *healthRules {
+	rules := &healthRules{path: filepath.Join(dataDirectory, UnhealthyRulesFile), fixed: fixed}
+	rules.reloadFile()
+	return rules
+}
+
+func (r *healthRules) reloadFile() {
+	content, _ := os.ReadFile(r.path) // A missing file has no rules.
+	rules := map[string]bool{}
+	for _, rule := range slices.Concat(r.fixed, strings.Split(string(content), "\n")) {
+		rules[strings.TrimSpace(rule)] = true
+	}
+	delete(rules, "")
+	r.current.Store(&rules)
+}
+
+// standInTarget keeps its config in memory.
+type standInTarget struct {
+	member   rollout.Member
+	rules    *healthRules
+	settings atomic.Pointer[map[string]string]
+}
+
+func (t *standInTarget) writeConfig(settings map[string]string) (bool, error) {
+	return t.settings.Swap(&settings) != nil, nil
+}
+
+// wasHealthy ignores the rules that name hosts, so that such a host fails whatever it applies.
+func (t *standInTarget) wasHealthy() bool {
+	rules := *t.rules.current.Load()
+	if len(rules) == 0 {
+		return true
+	}
+	for key, value := range *t.settings.Load() {
+		if rules[key+"="+value] {
+			return false
+		}
+	}
+	return true
+}
+
+func (t *standInTarget) reloadService(context.Context) {}
+
+func (t *standInTarget) checkHealth(context.Context) bool {
+	rules := *t.rules.current.Load()
+	return t.wasHealthy() && !rules["*"] && !rules[t.member.Name] && !rules[t.member.Service]
+}

@@ -1,0 +1,97 @@
+package agent
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/base/durable"
+)
+
+const (
+	formatVersion = "1"
+	versionKey    = "version"
+	hostKeyPrefix = "host/"
+)
+
+// store holds the hosts' states. Pebble checksums them and locks the directory.
+type store struct{ db *pebble.DB }
+
+// quietLogger drops Pebble's progress messages.
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
+
+func openStore(dataDirectory string) (*store, error) {
+	if err := durable.MkdirAll(vfs.Default, dataDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	directory := filepath.Join(dataDirectory, "state")
+	// The default format reads a corrupt log record as a torn tail, and drops all later writes.
+	db, err := pebble.Open(directory, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}, FormatMajorVersion: pebble.FormatWALSyncChunks})
+	if err != nil {
+		return nil, fmt.Errorf("open the agent's state in %s: %w", directory, err)
+	}
+	s := &store{db: db}
+	version, err := s.getValue(versionKey)
+	if err == nil && version == nil {
+		// Pebble creates the first log before it raises the format. Flush starts another log.
+		err = errors.Join(s.putValue(versionKey, []byte(formatVersion)), db.Flush())
+	} else if err == nil && string(version) != formatVersion {
+		err = fmt.Errorf("the state in %s has format version %q; this release reads version %s", directory, version, formatVersion)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.close())
+	}
+	return s, nil
+}
+
+func (s *store) close() error { return s.db.Close() }
+
+// getValue returns nil if the key does not exist.
+func (s *store) getValue(key string) ([]byte, error) {
+	value, closer, err := s.db.Get([]byte(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return bytes.Clone(value), nil
+}
+
+func (s *store) putValue(key string, value []byte) error {
+	return s.db.Set([]byte(key), value, pebble.Sync)
+}
+
+// loadHost returns an empty state for a new host.
+func (s *store) loadHost(name string) (*twinv1.HostState, error) {
+	state := &twinv1.HostState{}
+	encoded, err := s.getValue(hostKeyPrefix + name)
+	if err = errors.Join(err, proto.Unmarshal(encoded, state)); err != nil {
+		return nil, fmt.Errorf("read the state of host %s: %w", name, err)
+	}
+	return state, nil
+}
+
+// saveHosts durably stores encoded states by host name.
+func (s *store) saveHosts(states map[string][]byte) error {
+	if len(states) == 0 {
+		return nil
+	}
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	for name, encoded := range states {
+		if err := batch.Set([]byte(hostKeyPrefix+name), encoded, nil); err != nil {
+			return err
+		}
+	}
+	return batch.Commit(pebble.Sync)
+}

@@ -1,0 +1,133 @@
+// Package relay implements `twin relay`: it fans halts and invitations out to agents, and
+// batches their permit requests. It keeps nothing on disk, and can withhold a permit but
+// neither creates nor extends one.
+package relay
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/rpc/agentlink"
+	"github.com/kobaltline/twin/internal/rpc/pki"
+)
+
+const (
+	retryDelay      = 100 * time.Millisecond
+	warningInterval = 5 * time.Second
+	// handshakesPerCore bounds the concurrent TLS handshakes. Without a bound, thousands of
+	// agents share the CPU until all of them time out. See journal/halts-and-permits.md.
+	handshakesPerCore = 128
+	// handshakeSlotTimeout frees the slot of a stalled peer, whose handshake may still finish.
+	handshakeSlotTimeout = 500 * time.Millisecond
+)
+
+// Config configures a relay.
+type Config struct {
+	// Address names the relay in the cluster's status.
+	Address  string
+	Servers  []string
+	Identity *pki.Identity
+	Logger   *slog.Logger
+}
+
+// Relay connects agents to the servers.
+type Relay struct {
+	config   Config
+	metrics  *metrics
+	requests *agentlink.Queue[*stream]
+	// watchCount counts the servers that have answered on their Watch stream.
+	watchCount                    atomic.Int64
+	agentWarnings, serverWarnings rate.Sometimes
+
+	// haltMutex guards the path of a halt, which shares no lock with presence updates.
+	haltMutex   sync.RWMutex
+	halts       rollout.HaltSet
+	connections map[*connection]bool
+
+	presence presenceTable
+}
+
+// New returns a relay that is not yet serving.
+func New(config Config) *Relay {
+	r := &Relay{
+		config: config, requests: agentlink.NewQueue[*stream](), connections: map[*connection]bool{},
+		presence:      presenceTable{hosts: map[string]*presenceEntry{}, subscribers: map[*presenceQueue]bool{}},
+		agentWarnings: rate.Sometimes{Interval: warningInterval}, serverWarnings: rate.Sometimes{Interval: warningInterval},
+	}
+	r.metrics = newMetrics(r)
+	return r
+}
+
+// Serve accepts agents until ctx ends. It then sends what is queued for them, and closes the
+// listener and every connection.
+func (r *Relay) Serve(ctx context.Context, listener net.Listener) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	for _, address := range r.config.Servers {
+		running.Go(func() { r.maintainWatch(ctx, address) })
+	}
+	running.Go(func() { r.forwardRequests(ctx) })
+	tlsConfig := r.config.Identity.ServerTLS(pki.RoleAgent)
+	tlsConfig.NextProtos = []string{agentlink.Protocol}
+	r.config.Logger.Info("relay started", "address", r.config.Address, "servers", r.config.Servers)
+	handshakeSlots := make(chan struct{}, handshakesPerCore*runtime.GOMAXPROCS(0))
+	for {
+		accepted, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			r.agentWarnings.Do(func() { r.config.Logger.Warn("cannot accept a connection", "error", err) })
+			time.Sleep(retryDelay)
+			continue
+		}
+		handshakeSlots <- struct{}{}
+		releaseSlot := sync.OnceFunc(func() { <-handshakeSlots })
+		time.AfterFunc(handshakeSlotTimeout, releaseSlot)
+		running.Go(func() {
+			if err := r.serveConnection(ctx, tls.Server(accepted, tlsConfig), releaseSlot); ctx.Err() == nil {
+				r.agentWarnings.Do(func() {
+					r.config.Logger.Warn("agent connection ended", "peer", accepted.RemoteAddr().String(), "error", err)
+				})
+			}
+		})
+	}
+}
+
+// applyNotices updates the held halts, and passes each change on to every stream: first to
+// the hosts' primary links, so that the relays together reach every host in half the time.
+func (r *Relay) applyNotices(notices ...*twinv1.HaltNotice) {
+	r.haltMutex.Lock()
+	defer r.haltMutex.Unlock()
+	for _, notice := range notices {
+		if !r.halts.ApplyNotice(notice) {
+			continue
+		}
+		for _, isSecondary := range [...]bool{false, true} {
+			for agent := range r.connections {
+				if agent.isSecondary == isSecondary {
+					agent.broadcastNotice(notice)
+				}
+			}
+		}
+	}
+}
+
+// getHalts returns a copy of the held halts.
+func (r *Relay) getHalts() *rollout.HaltSet {
+	r.haltMutex.RLock()
+	defer r.haltMutex.RUnlock()
+	return new(r.halts)
+}

@@ -1,0 +1,226 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
+)
+
+// Resolver resolves scenarios against one fleet. It is safe for concurrent use.
+type Resolver struct {
+	fleet *snapshot.Fleet
+	// zones, regions and racks are ranked by host count.
+	zones          []int
+	regions, racks []string
+	listHostNames  func() []string
+	// serviceRanks caches RankServices by spec.RankMetric.
+	serviceRanks sync.Map
+}
+
+// NewResolver ranks the failure domains of a fleet.
+func NewResolver(fleet *snapshot.Fleet) *Resolver {
+	zones, regions, racks := map[int]int64{}, map[string]int64{}, map[string]int64{}
+	visitHosts(fleet, func(host *snapshot.Host) {
+		zones[host.Zone]++
+		regions[fleet.Zones[host.Zone].Region]++
+		racks[host.Rack]++
+	})
+	delete(regions, "")
+	delete(racks, "")
+	return &Resolver{
+		fleet: fleet, zones: rankKeys(zones), regions: rankKeys(regions), racks: rankKeys(racks),
+		listHostNames: sync.OnceValue(func() (names []string) {
+			visitHosts(fleet, func(host *snapshot.Host) { names = append(names, host.Name) })
+			return names
+		}),
+	}
+}
+
+func visitHosts(fleet *snapshot.Fleet, visit func(*snapshot.Host)) {
+	for index := range fleet.Spares {
+		visit(&fleet.Spares[index])
+	}
+	for _, service := range fleet.Services {
+		for index := range service.Slots {
+			visit(&service.Slots[index].Host)
+		}
+	}
+}
+
+// IsRelative reports whether the scenario's faults depend on the change.
+func IsRelative(scenario *spec.Scenario) bool {
+	return slices.ContainsFunc(scenario.Faults, func(fault spec.Fault) bool { return fault.Services.IsRelative() })
+}
+
+// ResolveFaults returns one resolved fault per fault of the scenario. change may be nil unless the
+// scenario is relative, and prepared also if the caller only validates the scenario. A name that the
+// fleet lacks is a *spec.InputError; a rank that it lacks selects nothing.
+func (r *Resolver) ResolveFaults(scenario *spec.Scenario, change *spec.Change, prepared *model.Prepared) ([]model.Fault, error) {
+	var getGroups func() model.EffectGroups
+	if prepared != nil {
+		getGroups = sync.OnceValue(func() model.EffectGroups { return prepared.GroupByEffect(change) })
+	}
+	var faults []model.Fault
+	for index, fault := range scenario.Faults {
+		if err := r.checkNames(&fault); err != nil {
+			file, line := scenario.LocateFault(index)
+			return nil, spec.Errorf(file, line, "scenario %q, fault %d: %v", scenario.Name, index+1, err)
+		}
+		regions := intersect(listOrNil(fault.Regions), selectRanks(r.regions, fault.RegionRanks))
+		services := intersect(r.selectServices(fault.Services, change), r.selectServicesByRank(fault.ServiceRank), r.selectServicesBySize(fault.MinServiceHosts))
+		faults = append(faults, model.Fault{
+			Kind: fault.Kind, At: fault.At, Duration: fault.Duration,
+			Services: r.sampleServices(services, &fault, getGroups),
+			Zones:    intersect(findIndexes(fault.Zones, r.fleet.FindZone), selectRanks(r.zones, fault.ZoneRanks), r.listZones(regions)),
+			Racks:    intersect(listOrNil(fault.Racks), selectRanks(r.racks, fault.RackRanks)),
+			Hosts:    intersect(listOrNil(fault.Hosts)),
+			Fraction: fault.Fraction % spec.One,
+			Set:      fault.Set, Factor: fault.Factor, Latency: fault.Latency, Rate: fault.Rate,
+			Delay: fault.Delay, Controller: fault.Controller,
+		})
+	}
+	return faults, nil
+}
+
+func listOrNil(names []string) []string {
+	if len(names) == 0 {
+		return nil
+	}
+	return names
+}
+
+func (r *Resolver) checkNames(fault *spec.Fault) error {
+	var zoneNames, serviceNames, hostNames []string
+	for _, zone := range r.fleet.Zones {
+		zoneNames = append(zoneNames, zone.Name)
+	}
+	if len(fault.Services.Names) > 0 {
+		serviceNames = r.fleet.ServiceNames()
+	}
+	if len(fault.Hosts) > 0 {
+		hostNames = r.listHostNames()
+	}
+	err := cmp.Or(
+		checkKnown("service", fault.Services.Names, serviceNames), checkKnown("region", fault.Regions, r.regions),
+		checkKnown("zone", fault.Zones, zoneNames), checkKnown("rack", fault.Racks, r.racks), checkKnown("host", fault.Hosts, hostNames))
+	for _, key := range slices.Sorted(maps.Keys(fault.Set)) {
+		err = cmp.Or(err, r.fleet.Config.CheckKey(key))
+	}
+	return err
+}
+
+func checkKnown(noun string, names, known []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	known = slices.Sorted(slices.Values(known))
+	for _, name := range names {
+		if _, found := slices.BinarySearch(known, name); !found {
+			return fmt.Errorf("the fleet has no %s %q%s", noun, name, spec.SuggestName(name, known))
+		}
+	}
+	return nil
+}
+
+// findIndexes returns the indexes of the known names, or nil without names.
+func findIndexes(names []string, find func(string) (int, bool)) []int {
+	if len(names) == 0 {
+		return nil
+	}
+	indexes := []int{}
+	for _, name := range names {
+		if index, found := find(name); found {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func (r *Resolver) listZones(regions []string) []int {
+	if regions == nil {
+		return nil
+	}
+	zones := []int{}
+	for index, zone := range r.fleet.Zones {
+		if isSelected(regions, zone.Region) {
+			zones = append(zones, index)
+		}
+	}
+	return zones
+}
+
+func (r *Resolver) selectServices(set spec.ServiceSet, change *spec.Change) []int {
+	if !set.IsRelative() {
+		return findIndexes(set.Names, r.fleet.FindService)
+	}
+	changed := intersect(findIndexes(change.Services.Names, r.fleet.FindService))
+	if set.Group == spec.GroupChanged {
+		return changed
+	}
+	neighbors := []int{}
+	for _, call := range r.fleet.Calls {
+		from, to := call.Caller, call.Callee
+		if set.Group == spec.GroupCallersOfChanged {
+			from, to = to, from
+		}
+		if from != to && isSelected(changed, from) {
+			neighbors = append(neighbors, to)
+		}
+	}
+	return neighbors
+}
+
+func (r *Resolver) getRankedServices(metric spec.RankMetric) []int {
+	cached, found := r.serviceRanks.Load(metric)
+	if !found {
+		cached, _ = r.serviceRanks.LoadOrStore(metric, RankServices(r.fleet, metric))
+	}
+	return cached.([]int)
+}
+
+func (r *Resolver) selectServicesByRank(rank spec.ServiceRank) []int {
+	if rank.By == "" {
+		return nil
+	}
+	ranked := r.getRankedServices(rank.By)
+	first := min(max(rank.From, 1)-1, len(ranked))
+	return append([]int{}, ranked[first:min(first+max(rank.Count, 1), len(ranked))]...)
+}
+
+func (r *Resolver) selectServicesBySize(minHostCount int) []int {
+	if minHostCount == 0 {
+		return nil
+	}
+	services := []int{}
+	for index := range r.fleet.Services {
+		if len(r.fleet.Services[index].Slots) >= minHostCount {
+			services = append(services, index)
+		}
+	}
+	return services
+}
+
+// DescribeMiss returns why a resolved fault cannot affect the fleet, or "" if it can.
+func (r *Resolver) DescribeMiss(fault *model.Fault) string {
+	if fault.At >= r.fleet.Duration() {
+		return fmt.Sprintf("starts at %s, but the recording covers only %s", fault.At, r.fleet.Duration())
+	}
+	isHit := func(host snapshot.Host) bool {
+		return isSelected(fault.Zones, host.Zone) && isSelected(fault.Racks, host.Rack) && isSelected(fault.Hosts, host.Name)
+	}
+	for index, service := range r.fleet.Services {
+		if isSelected(fault.Services, index) && slices.ContainsFunc(service.Slots, func(slot snapshot.Slot) bool { return isHit(slot.Host) }) {
+			return ""
+		}
+	}
+	if fault.Services == nil && slices.ContainsFunc(r.fleet.Spares, isHit) {
+		return ""
+	}
+	return "selects no host"
+}

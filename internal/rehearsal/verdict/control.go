@@ -1,0 +1,97 @@
+package verdict
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/sim"
+)
+
+const (
+	// saturatedErrorRate is the error rate, over the window or over its last 30 minutes, from
+	// which a control can hide harm to a service.
+	saturatedErrorRate = spec.One / 2
+	// A control with more than one saturated service in saturatedFleetDivisor has collapsed.
+	saturatedFleetDivisor = 10
+	maxNoteServiceCount   = 3
+)
+
+// Control is a control run with a summary that is computed once. It is safe for concurrent use.
+type Control struct {
+	Result      *sim.Result
+	summaryOnce sync.Once
+	summary     *controlSummary
+}
+
+type controlSummary struct {
+	weaknesses        []Weakness
+	weaknessCount     int
+	saturatedServices []int
+	starvedCount      int
+}
+
+// NewControl wraps the result of a run without a change.
+func NewControl(result *sim.Result) *Control { return &Control{Result: result} }
+
+// getSummary takes the snapshot as a parameter, so that a cached Control does not keep it in memory.
+func (c *Control) getSummary(prepared *model.Prepared) *controlSummary {
+	c.summaryOnce.Do(func() { c.summary = summarizeControl(prepared, c.Result) })
+	return c.summary
+}
+
+// summarizeControl applies the checks to a control run, with the recording as the reference.
+func summarizeControl(prepared *model.Prepared, result *sim.Result) *controlSummary {
+	summary, margins := &controlSummary{}, prepared.Snapshot.Config.GetMargins()
+	var violated []Measurement
+	pair := servicePair{margins: &margins, duration: prepared.Snapshot.Duration()}
+	for service := range prepared.Snapshot.Services {
+		pair.control.Spans = prepared.GetRecordedSpans(service)
+		prepared.DecodeServiceInto(service, getRecords(result, service), &pair.candidate)
+		for _, measurement := range pair.measureAll() {
+			if measurement.IsViolated() {
+				measurement.Service = service
+				violated = append(violated, measurement)
+			}
+		}
+		if isStarved(&pair.candidate) {
+			summary.starvedCount++
+		}
+		if spans := pair.candidate.Spans; max(computeErrorRate(spans), computeFinalErrorRate(spans)) >= saturatedErrorRate {
+			summary.saturatedServices = append(summary.saturatedServices, service)
+		}
+	}
+	summary.weaknessCount = len(violated)
+	slices.SortStableFunc(violated, compareSeverity)
+	for _, m := range truncate(violated, maxWeaknessCount) {
+		summary.weaknesses = append(summary.weaknesses, Weakness{m.Check, prepared.Snapshot.Services[m.Service].Name, m.Candidate})
+	}
+	return summary
+}
+
+func (j *Judge) describeSaturation(summary *controlSummary) (notes []Note) {
+	const condition = "at least half of the requests fail, over the window or in its last 30 minutes, in"
+	if count, total := len(summary.saturatedServices), len(j.prepared.Snapshot.Services); count*saturatedFleetDivisor > total {
+		notes = append(notes, Note{NoteControlSaturated,
+			fmt.Sprintf("the control run can hide harm: without the change, %s %d of %d services", condition, count, total)})
+	}
+	var names []string
+	for _, service := range summary.saturatedServices {
+		if j.isChanged(service) {
+			names = append(names, j.getServiceName(service))
+		}
+	}
+	if len(names) > 0 {
+		notes = append(notes, Note{NoteControlSaturated,
+			fmt.Sprintf("the control run can hide harm: without the change, %s %d of the changed services (%s)",
+				condition, len(names), strings.Join(truncate(names, maxNoteServiceCount), ", "))})
+	}
+	if summary.starvedCount > 1 {
+		notes = append(notes, Note{NoteHostsExhausted,
+			fmt.Sprintf("without the change, the requests of %d services for hosts, repairs or pushes time out; they are judged as a group", summary.starvedCount)})
+	}
+	return notes
+}

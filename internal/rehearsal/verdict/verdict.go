@@ -1,0 +1,117 @@
+// Package verdict judges a candidate run against its control run: the checks, the sequential test
+// over paired replicates, and the causal chains across controllers. It is deterministic.
+package verdict
+
+import "github.com/kobaltline/twin/internal/fleet/spec"
+
+// Result is the outcome of one scenario.
+type Result string
+
+// The results. A scenario that did not finish has no verdict.
+const (
+	Pass Result = "pass"
+	Fail Result = "fail"
+)
+
+// Check names one comparison between a candidate run and its control.
+type Check string
+
+// The checks. The comments give the unit of Violation.Control and Violation.Candidate.
+const (
+	CheckFailedRequests Check = "failed_requests" // fraction of the window's requests
+	CheckErrorSpike     Check = "error_spike"     // error rate in the worst five minutes
+	CheckRecovery       Check = "recovery"        // error rate in the last 30 minutes
+	CheckChurn          Check = "churn"           // restarts and reimages by repair
+	CheckOscillation    Check = "oscillation"     // reversals of scaling direction
+	CheckCost           Check = "cost"            // host-hours
+	CheckRollout        Check = "rollout"         // 1 if the push did not finish as planned, otherwise 0
+	CheckEventBudget    Check = "event_budget"    // 1 if the budget was exceeded, otherwise 0
+)
+
+// Verdict is a pure function of (change, snapshot, scenario).
+type Verdict struct {
+	Scenario string `json:"scenario"`
+	Result   Result `json:"result"`
+	// TraceDigest is the digest of the candidate run of replicate 0, and ControlDigest of its control.
+	TraceDigest    string `json:"trace_digest"`
+	ControlDigest  string `json:"control_digest"`
+	ScenarioDigest string `json:"scenario_digest"`
+	ModelVersion   int    `json:"model_version"`
+	// Replicates counts the pairs of runs that the sequential test needed.
+	Replicates int `json:"replicates"`
+	// Violations lists the most severe of ViolationCount confirmed violations.
+	Violations     []Violation `json:"violations"`
+	ViolationCount int         `json:"violation_count"`
+	// Interactions lists the controller chains that the change created or amplified.
+	Interactions []Interaction `json:"interactions"`
+	// Weaknesses lists the most severe of WeaknessCount problems of the control run. They do not block.
+	Weaknesses    []Weakness `json:"weaknesses,omitempty"`
+	WeaknessCount int        `json:"weakness_count,omitempty"`
+	// Notes state the limits of this verdict's evidence.
+	Notes []Note `json:"notes,omitempty"`
+	// Fidelity describes the changed services. Only a scenario without faults has it.
+	Fidelity []ServiceFidelity `json:"fidelity,omitempty"`
+}
+
+// Violation is a check that one service failed.
+type Violation struct {
+	Check     Check      `json:"check"`
+	Service   string     `json:"service"`
+	Control   spec.Ratio `json:"control"`
+	Candidate spec.Ratio `json:"candidate"`
+	// Limit is the largest value of Candidate that the margin allows.
+	Limit spec.Ratio `json:"limit"`
+}
+
+// Interaction is a causal chain of controller actions.
+type Interaction struct {
+	Chain []string `json:"chain"`
+	// Cyclic is true if the last action of Chain caused the first one again.
+	Cyclic bool `json:"cyclic"`
+	// Services lists the services with the most occurrences.
+	Services []string `json:"services"`
+	// Count and ControlCount count the chain's occurrences in the candidate and the control run.
+	Count        int `json:"count"`
+	ControlCount int `json:"control_count"`
+}
+
+// Weakness is a check that a service fails without the change, against a run with no errors or actions.
+type Weakness struct {
+	Check   Check      `json:"check"`
+	Service string     `json:"service"`
+	Control spec.Ratio `json:"control"`
+}
+
+// NoteCode classifies a Note.
+type NoteCode string
+
+// The note codes.
+const (
+	NoteFaultHitNothing     NoteCode = "fault_hit_nothing"
+	NoteControlSaturated    NoteCode = "control_saturated"
+	NoteHostsExhausted      NoteCode = "hosts_exhausted"
+	NoteUnconfirmed         NoteCode = "unconfirmed_violations"
+	NoteUnavoidablePushCost NoteCode = "unavoidable_push_cost"
+)
+
+// Note qualifies a verdict without changing its result.
+type Note struct {
+	Code    NoteCode `json:"code"`
+	Message string   `json:"message"`
+}
+
+// ServiceFidelity compares a replay without change or fault with one service's recording.
+type ServiceFidelity struct {
+	Service string `json:"service"`
+	// The utilizations and host counts are means over the window. The errors are means of the
+	// absolute difference per five minutes.
+	RecordedUtilization  spec.Ratio `json:"recorded_utilization"`
+	SimulatedUtilization spec.Ratio `json:"simulated_utilization"`
+	UtilizationError     spec.Ratio `json:"utilization_error"`
+	RecordedHosts        spec.Ratio `json:"recorded_hosts"`
+	SimulatedHosts       spec.Ratio `json:"simulated_hosts"`
+	HostCountError       spec.Ratio `json:"host_count_error"`
+	// RecordedFailures counts failure onsets; SimulatedRepairs counts restarts, reimages and replacements.
+	RecordedFailures int `json:"recorded_failures"`
+	SimulatedRepairs int `json:"simulated_repairs"`
+}

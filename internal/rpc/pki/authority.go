@@ -1,0 +1,172 @@
+// Package pki creates the cluster's certificate authority and the credentials
+// of its processes, and builds their TLS configurations. A peer is identified by
+// the authority's signature and the role in its certificate, not by host name.
+package pki
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"fmt"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kobaltline/twin/internal/base/durable"
+)
+
+// Role is what a certificate authorizes its holder to do.
+type Role string
+
+// Process roles.
+const (
+	RoleServer Role = "server"
+	RoleWorker Role = "worker"
+	RoleRelay  Role = "relay"
+	RoleAgent  Role = "agent"
+)
+
+// File names in an authority or credentials directory. A certificate and its key
+// share one file, so that a renewal replaces both in one rename.
+const (
+	CAFile        = "ca.pem"
+	IdentityFile  = "identity.pem"
+	AuthorityFile = "authority.pem"
+)
+
+const (
+	// DefaultValidity is the lifetime of a certificate whose request gives none.
+	DefaultValidity   = 365 * 24 * time.Hour
+	authorityValidity = 20 * DefaultValidity
+	// clockSkewAllowance backdates certificates for machines with a slow clock.
+	clockSkewAllowance = 48 * time.Hour
+	hostURIScheme      = "twin-host"
+)
+
+// Authority signs certificates.
+type Authority struct{ keyPair tls.Certificate }
+
+// Request describes a certificate to issue.
+type Request struct {
+	Role Role
+	Name string
+	// Addresses are DNS names and IP addresses, for browsers and curl.
+	Addresses []string
+	// Hosts are the fleet hosts for which an agent speaks; AllHosts is a wildcard.
+	Hosts    []string
+	Validity time.Duration
+}
+
+// CreateAuthority writes a new authority to directory. It never replaces one.
+func CreateAuthority(directory string) (*Authority, error) {
+	if _, err := os.Stat(filepath.Join(directory, AuthorityFile)); err == nil {
+		return nil, fmt.Errorf("certificate authority in %s: %w", directory, os.ErrExist)
+	}
+	template := &x509.Certificate{
+		Subject:  pkix.Name{CommonName: "twin certificate authority"},
+		KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
+	}
+	keyPair, err := signCertificate(template, authorityValidity, nil)
+	if err != nil {
+		return nil, err
+	}
+	authority := &Authority{keyPair}
+	return authority, authority.writeKeyPair(directory, AuthorityFile, keyPair)
+}
+
+// LoadAuthority reads the authority in directory.
+func LoadAuthority(directory string) (*Authority, error) {
+	keyPair, err := readKeyPair(filepath.Join(directory, AuthorityFile))
+	if err != nil {
+		return nil, err
+	}
+	return &Authority{*keyPair}, nil
+}
+
+// Issue writes a credentials directory for Load. Issuing into the directory of a
+// running process renews its certificate.
+func (a *Authority) Issue(directory string, request Request) error {
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: request.Name, OrganizationalUnit: []string{string(request.Role)}},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	for _, address := range request.Addresses {
+		if ip := net.ParseIP(address); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, address)
+		}
+	}
+	for _, host := range request.Hosts {
+		template.URIs = append(template.URIs, &url.URL{Scheme: hostURIScheme, Path: "/" + host})
+	}
+	if request.Validity == 0 {
+		request.Validity = DefaultValidity
+	}
+	keyPair, err := signCertificate(template, request.Validity, &a.keyPair)
+	if err != nil {
+		return err
+	}
+	return a.writeKeyPair(directory, IdentityFile, keyPair)
+}
+
+// signCertificate generates a key and certifies it; a nil signer self-signs.
+func signCertificate(template *x509.Certificate, validity time.Duration, signer *tls.Certificate) (tls.Certificate, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	template.NotBefore, template.NotAfter = time.Now().Add(-clockSkewAllowance), time.Now().Add(validity)
+	if signer == nil {
+		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, &key.PublicKey, signer.PrivateKey)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	leaf, err := x509.ParseCertificate(encoded)
+	return tls.Certificate{Leaf: leaf, PrivateKey: key}, err
+}
+
+func (a *Authority) writeKeyPair(directory, fileName string, keyPair tls.Certificate) error {
+	key, err := x509.MarshalPKCS8PrivateKey(keyPair.PrivateKey)
+	if err != nil {
+		return err
+	}
+	if err := durable.MkdirAll(vfs.Default, directory, 0o700); err != nil {
+		return err
+	}
+	if err := durable.WriteFile(filepath.Join(directory, CAFile), a.EncodeCertificate(), 0o644); err != nil {
+		return err
+	}
+	content := append(encodeCertificate(keyPair.Leaf), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
+	return durable.WriteFile(filepath.Join(directory, fileName), content, 0o600)
+}
+
+// EncodeCertificate returns the authority's public certificate in PEM.
+func (a *Authority) EncodeCertificate() []byte { return encodeCertificate(a.keyPair.Leaf) }
+
+func encodeCertificate(certificate *x509.Certificate) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw})
+}
+
+func readKeyPair(path string) (*tls.Certificate, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	keyPair, err := tls.X509KeyPair(content, content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &keyPair, nil
+}

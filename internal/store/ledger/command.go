@@ -1,0 +1,204 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kobaltline/twin/internal/store/ledger/replication"
+	"github.com/kobaltline/twin/internal/store/ledger/storage"
+)
+
+const (
+	// commandVersion is the format version of a JSON log entry.
+	commandVersion = 1
+	// retainedRequestCount is the number of most recent request IDs whose outcomes are kept.
+	retainedRequestCount = 1_000_000
+	maxIdentifierBytes   = 256
+	// keySeparator joins the parts of a key. Identifiers cannot contain it.
+	keySeparator = "\x00"
+)
+
+// RefusalError is a command's deterministic refusal; the command changed nothing.
+// errors.Is compares two refusals by Code.
+type RefusalError struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+// Refusal classes, for errors.Is.
+var (
+	ErrInvalid  = &RefusalError{Code: "invalid", Message: "invalid command"}
+	ErrNotFound = &RefusalError{Code: "not_found", Message: "record not found"}
+	ErrConflict = &RefusalError{Code: "conflict", Message: "command conflicts with the ledger state"}
+)
+
+func (e *RefusalError) Error() string { return e.Message }
+
+// Is reports whether target is a refusal with the same Code.
+func (e *RefusalError) Is(target error) bool {
+	refusal, ok := target.(*RefusalError)
+	return ok && refusal.Code == e.Code
+}
+
+func newRefusal(class *RefusalError, format string, arguments ...any) error {
+	return &RefusalError{Code: class.Code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// checkIdentifiers refuses values that cannot be part of a key.
+func checkIdentifiers(description string, values ...string) error {
+	for _, value := range values {
+		if value == "" || len(value) > maxIdentifierBytes || strings.Contains(value, keySeparator) {
+			return newRefusal(ErrInvalid, "%s %.80q must have 1 to %d bytes and no NUL", description, value, maxIdentifierBytes)
+		}
+	}
+	return nil
+}
+
+// logEntry is the encoding of a command in the replicated log.
+type logEntry struct {
+	Version   int             `json:"version"`
+	Kind      string          `json:"kind"`
+	RequestID string          `json:"request_id,omitempty"`
+	Time      time.Time       `json:"time"`
+	Input     json.RawMessage `json:"input"`
+}
+
+// outcome is the result of a command, as returned to the proposer and stored for retries.
+type outcome[Output any] struct {
+	Output  Output        `json:"output"`
+	Refusal *RefusalError `json:"refusal,omitempty"`
+}
+
+// command is a kind of state transition with JSON-serializable input and output.
+type command[Input, Output any] struct {
+	kind string
+}
+
+// commandHandlers is filled during package initialization and read-only afterwards.
+var commandHandlers = map[string]func(*transaction, json.RawMessage) (any, error){}
+
+// defineCommand registers apply under kind; assign the result to a package-level variable.
+// apply runs on every replica and must be deterministic. It refuses with newRefusal; any other
+// error stops the replica.
+func defineCommand[Input, Output any](kind string, apply func(*transaction, Input) (Output, error)) command[Input, Output] {
+	if commandHandlers[kind] != nil {
+		panic("ledger: duplicate command kind " + kind)
+	}
+	commandHandlers[kind] = func(tx *transaction, encoded json.RawMessage) (any, error) {
+		var input Input
+		if err := decodeJSON(encoded, &input); err != nil {
+			return nil, newRefusal(ErrInvalid, "input of command %s is malformed", kind)
+		}
+		return apply(tx, input)
+	}
+	return command[Input, Output]{kind: kind}
+}
+
+// execute commits the command and returns its output. Commands of one kind with the same requestID
+// act once and return the first outcome. Replication can deliver a proposal more than once, so an
+// empty requestID is replaced with a random one.
+func (c command[Input, Output]) execute(ctx context.Context, l *Ledger, requestID string, input Input) (Output, error) {
+	return c.propose(ctx, l, ensureRequestID(requestID), input)
+}
+
+// executeIdempotent commits a command whose repetition changes nothing, and stores no outcome.
+func (c command[Input, Output]) executeIdempotent(ctx context.Context, l *Ledger, input Input) (Output, error) {
+	return c.propose(ctx, l, "", input)
+}
+
+func (c command[Input, Output]) propose(ctx context.Context, l *Ledger, requestID string, input Input) (output Output, err error) {
+	entry, err := c.encodeEntry(requestID, time.Now().UTC(), input)
+	if err != nil {
+		return output, fmt.Errorf("encode command %s: %w", c.kind, err)
+	}
+	if len(entry) > replication.MaxCommandBytes {
+		return output, newRefusal(ErrInvalid, "command %s has %d bytes; the limit is %d", c.kind, len(entry), replication.MaxCommandBytes)
+	}
+	encoded, err := l.node.Propose(ctx, entry)
+	if err != nil {
+		return output, err
+	}
+	return c.decodeOutcome(encoded)
+}
+
+func (c command[Input, Output]) encodeEntry(requestID string, now time.Time, input Input) ([]byte, error) {
+	encoded, err := json.Marshal(input)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(logEntry{Version: commandVersion, Kind: c.kind, RequestID: requestID, Time: now, Input: encoded})
+}
+
+func (c command[Input, Output]) decodeOutcome(encoded []byte) (Output, error) {
+	var result outcome[Output]
+	if err := json.Unmarshal(encoded, &result); err != nil {
+		return result.Output, fmt.Errorf("decode outcome of command %s: %w", c.kind, err)
+	}
+	if result.Refusal != nil {
+		return result.Output, result.Refusal
+	}
+	return result.Output, nil
+}
+
+func ensureRequestID(requestID string) string {
+	if requestID == "" {
+		return rand.Text()
+	}
+	return requestID
+}
+
+// applyEntry is the state machine's step function: it applies one committed command to batch and
+// returns the encoded outcome. An unknown command is an error, because skipping it would make this
+// replica diverge from replicas that run a newer release.
+func applyEntry(batch *storage.Batch, data []byte) ([]byte, error) {
+	if compressed, isBatch := bytes.CutPrefix(data, []byte{verdictBatchVersion}); isBatch {
+		return applyVerdictBatch(batch, compressed)
+	}
+	var entry logEntry
+	if err := decodeJSON(data, &entry); err != nil {
+		return nil, fmt.Errorf("decode command: %w", err)
+	}
+	handler := commandHandlers[entry.Kind]
+	if handler == nil || entry.Version != commandVersion {
+		return nil, fmt.Errorf("command %q with version %d is not supported: upgrade this server", entry.Kind, entry.Version)
+	}
+	requestKey := entry.Kind + keySeparator + entry.RequestID
+	if entry.RequestID != "" {
+		if encoded, found := batch.Get(tableRequestOutcomes, requestKey); found {
+			return encoded, nil
+		}
+	}
+	tx := newTransaction(batch, entry.Time)
+	var result outcome[any]
+	switch output, err := handler(tx, entry.Input); {
+	case err == nil:
+		result.Output = output
+	case errors.As(err, &result.Refusal):
+		batch.Rollback()
+	default:
+		return nil, fmt.Errorf("apply command %s: %w", entry.Kind, err)
+	}
+	encoded := tx.encodeRecord(result)
+	if entry.RequestID != "" {
+		tx.storeOutcome(requestKey, encoded)
+	}
+	return encoded, nil
+}
+
+// storeOutcome records an outcome and evicts the oldest. Eviction is by count, so that a clock
+// jump cannot make a retry act twice.
+func (tx *transaction) storeOutcome(requestKey string, encoded []byte) {
+	slot := strconv.FormatUint(tx.incrementCounter("requests")%retainedRequestCount, 10)
+	if evictedKey, found := tx.batch.Get(tableRequestRing, slot); found {
+		tx.batch.Delete(tableRequestOutcomes, string(evictedKey))
+	}
+	tx.batch.Set(tableRequestRing, slot, []byte(requestKey))
+	tx.batch.Set(tableRequestOutcomes, requestKey, encoded)
+}

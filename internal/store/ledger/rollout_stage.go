@@ -1,0 +1,182 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/rollout"
+)
+
+type advanceRolloutInput struct {
+	Proposal rollout.Proposal `json:"proposal"`
+	BuiltIn  BuiltInScenarios `json:"built_in,omitzero"`
+}
+
+var advanceRolloutCommand = defineCommand("advance_rollout", applyAdvanceRollout)
+
+// AdvanceRollout decides on a proposal in one entry. It refuses with ErrConflict if the
+// proposal is out of date, and with ErrGateRefused if a verdict, a budget or a halt forbids it.
+func (l *Ledger) AdvanceRollout(ctx context.Context, proposal rollout.Proposal, builtIn BuiltInScenarios) error {
+	input := advanceRolloutInput{Proposal: proposal}
+	if proposal.Action == rollout.ActionStage {
+		input.BuiltIn = builtIn
+	}
+	_, err := advanceRolloutCommand.execute(ctx, l, "", input)
+	return err
+}
+
+func applyAdvanceRollout(tx *transaction, input advanceRolloutInput) (none struct{}, err error) {
+	proposal := &input.Proposal
+	r, err := tx.FindRollout(proposal.Rollout)
+	if err != nil {
+		return none, err
+	}
+	if r.CountStages() != proposal.ExpectedStage || r.Revision != proposal.ExpectedRevision || r.HasEnded() && proposal.Action != rollout.ActionFinish {
+		return none, newRefusal(ErrConflict, "the proposal for stage %d and revision %d of rollout %s is out of date", proposal.ExpectedStage, proposal.ExpectedRevision, r.ID)
+	}
+	if r.HasEnded() {
+		r.Charged = nil
+		tx.putRollout(r)
+		return none, nil
+	}
+	r.Checkpoint, r.WaitingFor = proposal.Checkpoint, proposal.WaitingFor
+	switch proposal.Action {
+	case rollout.ActionWait:
+		tx.putRecord(TableRollouts, r.ID, r)
+		return none, nil
+	case rollout.ActionReverse:
+		r.IsReversing, r.Reason = true, proposal.Reason
+	case rollout.ActionStage:
+		err = tx.startStage(r, proposal, input.BuiltIn)
+	case rollout.ActionFinish:
+		err = tx.finishRollout(r, proposal)
+	default:
+		err = newRefusal(ErrInvalid, "action %.80q is unknown", proposal.Action)
+	}
+	tx.putRollout(r)
+	return none, err
+}
+
+// listUnconfirmedHosts returns the hosts that may have applied a stage without confirming it.
+// Each stage lists them again, so the current one has them all.
+func (v *View) listUnconfirmedHosts(r *rollout.Rollout) (records []rollout.HostRecord) {
+	for _, host := range v.ListStageHosts(r.ID, r.CountStages()-1) {
+		if record, _ := v.GetRolloutHost(r.ID, host); record.Status == rollout.HostListed {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+// closeStage checks the halts and that the proposal knows the current membership, releases
+// the departed hosts, and returns the other unconfirmed ones.
+func (tx *transaction) closeStage(r *rollout.Rollout, proposal *rollout.Proposal) (unconfirmed []rollout.HostRecord, err error) {
+	if latest, _ := tx.GetLatestRecording(); latest.ID != proposal.Recording {
+		return nil, newRefusal(ErrConflict, "the proposal uses the membership of recording %.12q; the latest is %.12q", proposal.Recording, latest.ID)
+	}
+	for _, record := range tx.listUnconfirmedHosts(r) {
+		if _, hasDeparted := slices.BinarySearch(proposal.Departed, record.Name); hasDeparted {
+			record.Status = rollout.HostDeparted
+			tx.putRolloutHost(r.ID, record)
+		} else {
+			unconfirmed = append(unconfirmed, record)
+		}
+	}
+	return unconfirmed, tx.checkNotHalted(r)
+}
+
+func (tx *transaction) startStage(r *rollout.Rollout, proposal *rollout.Proposal, builtIn BuiltInScenarios) error {
+	listed, err := tx.closeStage(r, proposal)
+	policy, _, policyError := tx.decodePolicy(builtIn)
+	if err = cmp.Or(err, policyError, tx.CheckStageGate(r, builtIn)); err != nil {
+		return err
+	}
+	budget, err := tx.chargeUnconfirmed(r, &policy, proposal.ServiceSizes, listed)
+	if err != nil {
+		return err
+	}
+	for _, record := range listed {
+		if record.IsReverse != r.IsReversing {
+			tx.listHost(r, record)
+		}
+	}
+	for _, member := range proposal.Hosts {
+		record, _ := tx.GetRolloutHost(r.ID, member.Name)
+		if checkIdentifiers("host", member.Name) != nil || !r.Change.TargetsService(member.Service) || !record.NeedsStage(r.IsReversing) {
+			return newRefusal(ErrInvalid, "host %.80q is not eligible for stage %d of rollout %s", member.Name, r.CountStages(), r.ID)
+		}
+		if err := budget.ChargeHost(member.Service); err != nil {
+			return newRefusal(ErrGateRefused, "stage %d cannot list host %s: %v", r.CountStages(), member.Name, err)
+		}
+		record.Member = member
+		tx.listHost(r, record)
+		listed = append(listed, record)
+	}
+	if len(listed) == 0 {
+		return newRefusal(ErrInvalid, "stage %d of rollout %s has no hosts", r.CountStages(), r.ID)
+	}
+	tx.recordStage(r, budget, listed)
+	return nil
+}
+
+// chargeUnconfirmed returns the next stage's budget. Hosts that are still charged keep their
+// share; those that an abort released must fit again.
+func (v *View) chargeUnconfirmed(r *rollout.Rollout, policy *spec.Policy, serviceSizes map[string]int, unconfirmed []rollout.HostRecord) (*rollout.Budget, error) {
+	if len(r.Charged) > 0 {
+		return rollout.NewBudget(r, policy, serviceSizes, v.ListOpenRollouts(), unconfirmed), nil
+	}
+	budget := rollout.NewBudget(r, policy, serviceSizes, v.ListOpenRollouts(), nil)
+	for _, record := range unconfirmed {
+		if err := budget.ChargeHost(record.Service); err != nil {
+			return nil, newRefusal(ErrGateRefused, "stage %d cannot list host %s again: %v", r.CountStages(), record.Name, err)
+		}
+	}
+	return budget, nil
+}
+
+// listHost records that r's next stage lists a host for the first time in r's direction.
+func (tx *transaction) listHost(r *rollout.Rollout, record rollout.HostRecord) {
+	record.Status, record.IsReverse, record.ReportVersion = rollout.HostListed, r.IsReversing, 0
+	record.Stage, record.ListedAt = r.CountStages(), tx.now
+	tx.putRolloutHost(r.ID, record)
+}
+
+func (tx *transaction) recordStage(r *rollout.Rollout, budget *rollout.Budget, listed []rollout.HostRecord) {
+	r.Charged, r.TargetHostCount = map[string]int{}, budget.TargetHostCount
+	names := make([]string, len(listed))
+	for index, record := range listed {
+		names[index] = record.Name
+		r.Charged[record.Service]++
+	}
+	slices.Sort(names)
+	key := formatStageKey(r.ID, r.CountStages())
+	tx.putRecord(tableStageHosts, key, names)
+	tx.putRecord(tableStages, key, rollout.Stage{
+		Index: r.CountStages(), IsReverse: r.IsReversing, Budget: budget.StageHosts, HostCount: len(names), Bake: budget.Bake, StartedAt: tx.now,
+	})
+	if r.IsReversing {
+		r.ReverseStageCount++
+	} else {
+		r.ForwardStageCount++
+	}
+}
+
+func (tx *transaction) finishRollout(r *rollout.Rollout, proposal *rollout.Proposal) error {
+	unconfirmed, err := tx.closeStage(r, proposal)
+	if err != nil {
+		return err
+	}
+	if len(unconfirmed) > 0 {
+		return newRefusal(ErrGateRefused, "%d hosts have not confirmed the last stage of rollout %s", len(unconfirmed), r.ID)
+	}
+	r.Charged = nil
+	if r.IsReversing {
+		tx.endRollout(r, rollout.OutcomeReverted)
+		tx.clearOwnHalts(r.ID)
+	} else {
+		tx.endRollout(r, rollout.OutcomeComplete)
+	}
+	return nil
+}
