@@ -35,6 +35,7 @@ var errorCodes = []struct {
 	{ledger.ErrInvalid, api.CodeInvalidInput},
 	{ledger.ErrNotFound, api.CodeNotFound},
 	{ledger.ErrConflict, api.CodeConflict},
+	{ledger.ErrUpgradePending, api.CodeConflict},
 	{ledger.ErrGateRefused, api.CodeGateRefused},
 	{blobstore.ErrInvalidChunk, api.CodeInvalidInput},
 	{blobstore.ErrDiskFull, api.CodeStorageFull},

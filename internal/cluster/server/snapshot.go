@@ -8,7 +8,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kobaltline/twin/api"
@@ -148,9 +147,10 @@ func findSnapshot(view *ledger.View, reference string) (api.Snapshot, error) {
 	if record, found := view.GetSnapshot(reference); found {
 		return describeSnapshot(record)
 	}
-	matches := slices.DeleteFunc(view.ListSnapshots(), func(record ledger.Snapshot) bool {
-		return len(reference) < minSnapshotPrefixLength || !strings.HasPrefix(record.ID, reference)
-	})
+	var matches []ledger.Snapshot
+	if len(reference) >= minSnapshotPrefixLength {
+		matches = view.ListSnapshotsByPrefix(reference)
+	}
 	switch len(matches) {
 	case 0:
 		return api.Snapshot{}, api.Errorf(api.CodeNotFound, "snapshot %.80q does not exist", reference)

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// commandVersion is the format version of a JSON log entry.
-	commandVersion = 1
 	// retainedRequestCount is the number of most recent request IDs whose outcomes are kept.
 	retainedRequestCount = 1_000_000
 	maxIdentifierBytes   = 256
@@ -38,6 +36,8 @@ var (
 	ErrNotFound = &RefusalError{Code: "not_found", Message: "record not found"}
 	ErrConflict = &RefusalError{Code: "conflict", Message: "command conflicts with the ledger state"}
 )
+
+var errUndecodableInput = errors.New("this release cannot decode the input: upgrade this server")
 
 func (e *RefusalError) Error() string { return e.Message }
 
@@ -79,6 +79,8 @@ type outcome[Output any] struct {
 // command is a kind of state transition with JSON-serializable input and output.
 type command[Input, Output any] struct {
 	kind string
+	// version is the oldest ledger version that has this input and these rules.
+	version int
 }
 
 // commandHandlers is filled during package initialization and read-only afterwards.
@@ -87,18 +89,26 @@ var commandHandlers = map[string]func(*transaction, json.RawMessage) (any, error
 // defineCommand registers apply under kind; assign the result to a package-level variable.
 // apply runs on every replica and must be deterministic. It refuses with newRefusal; any other
 // error stops the replica.
-func defineCommand[Input, Output any](kind string, apply func(*transaction, Input) (Output, error)) command[Input, Output] {
+func defineCommand[Input, Output any](kind string, version int, apply func(*transaction, Input) (Output, error)) command[Input, Output] {
 	if commandHandlers[kind] != nil {
 		panic("ledger: duplicate command kind " + kind)
 	}
 	commandHandlers[kind] = func(tx *transaction, encoded json.RawMessage) (any, error) {
-		var input Input
-		if err := decodeJSON(encoded, &input); err != nil {
-			return nil, newRefusal(ErrInvalid, "input of command %s is malformed", kind)
+		input, err := decodeInput[Input](encoded)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errUndecodableInput, err)
 		}
 		return apply(tx, input)
 	}
-	return command[Input, Output]{kind: kind}
+	return command[Input, Output]{kind: kind, version: version}
+}
+
+// decodeInput rejects unknown fields, because a replica that dropped one would diverge.
+func decodeInput[Input any](encoded []byte) (input Input, err error) {
+	decoder := json.NewDecoder(bytes.NewReader(encoded))
+	decoder.DisallowUnknownFields()
+	err = decoder.Decode(&input)
+	return input, err
 }
 
 // execute commits the command and returns its output. Commands of one kind with the same requestID
@@ -114,9 +124,17 @@ func (c command[Input, Output]) executeIdempotent(ctx context.Context, l *Ledger
 }
 
 func (c command[Input, Output]) propose(ctx context.Context, l *Ledger, requestID string, input Input) (output Output, err error) {
-	entry, err := c.encodeEntry(requestID, time.Now().UTC(), input)
+	version, err := l.selectEntryVersion(ctx, c.version)
 	if err != nil {
-		return output, fmt.Errorf("encode command %s: %w", c.kind, err)
+		return output, err
+	}
+	return c.proposeEntry(ctx, l, version, requestID, input)
+}
+
+func (c command[Input, Output]) proposeEntry(ctx context.Context, l *Ledger, version int, requestID string, input Input) (output Output, err error) {
+	entry, err := c.encodeEntry(version, requestID, time.Now().UTC(), input)
+	if err != nil {
+		return output, newRefusal(ErrInvalid, "encode command %s: %v", c.kind, err)
 	}
 	if len(entry) > replication.MaxCommandBytes {
 		return output, newRefusal(ErrInvalid, "command %s has %d bytes; the limit is %d", c.kind, len(entry), replication.MaxCommandBytes)
@@ -128,12 +146,16 @@ func (c command[Input, Output]) propose(ctx context.Context, l *Ledger, requestI
 	return c.decodeOutcome(encoded)
 }
 
-func (c command[Input, Output]) encodeEntry(requestID string, now time.Time, input Input) ([]byte, error) {
+func (c command[Input, Output]) encodeEntry(version int, requestID string, now time.Time, input Input) ([]byte, error) {
 	encoded, err := json.Marshal(input)
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(logEntry{Version: commandVersion, Kind: c.kind, RequestID: requestID, Time: now, Input: encoded})
+	// A committed input that does not decode would stop every replica.
+	if _, err := decodeInput[Input](encoded); err != nil {
+		return nil, err
+	}
+	return json.Marshal(logEntry{Version: version, Kind: c.kind, RequestID: requestID, Time: now, Input: encoded})
 }
 
 func (c command[Input, Output]) decodeOutcome(encoded []byte) (Output, error) {
@@ -162,11 +184,11 @@ func applyEntry(batch *storage.Batch, data []byte) ([]byte, error) {
 		return applyVerdictBatch(batch, compressed)
 	}
 	var entry logEntry
-	if err := decodeJSON(data, &entry); err != nil {
+	if err := json.Unmarshal(data, &entry); err != nil {
 		return nil, fmt.Errorf("decode command: %w", err)
 	}
 	handler := commandHandlers[entry.Kind]
-	if handler == nil || entry.Version != commandVersion {
+	if handler == nil || entry.Version < version1 || entry.Version > supportedVersion {
 		return nil, fmt.Errorf("command %q with version %d is not supported: upgrade this server", entry.Kind, entry.Version)
 	}
 	requestKey := entry.Kind + keySeparator + entry.RequestID

@@ -11,7 +11,7 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger/storage"
 )
 
-// FuzzApplyEntry checks that no input of a known command is fatal: it would stop every replica.
+// FuzzApplyEntry checks that no decodable input of a known command is fatal: it would stop every replica.
 func FuzzApplyEntry(f *testing.F) {
 	store, err := storage.Open(storage.Options{Directory: "/ledger", FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
@@ -25,7 +25,7 @@ func FuzzApplyEntry(f *testing.F) {
 	}
 	errDiscard := errors.New("discard the batch")
 	f.Fuzz(func(t *testing.T, kind, input string) {
-		entry, err := json.Marshal(logEntry{Version: commandVersion, Kind: kind, RequestID: "request", Input: json.RawMessage(input)})
+		entry, err := json.Marshal(logEntry{Version: supportedVersion, Kind: kind, RequestID: "request", Input: json.RawMessage(input)})
 		if err != nil {
 			return
 		}
@@ -35,7 +35,7 @@ func FuzzApplyEntry(f *testing.F) {
 			}
 			return errDiscard
 		})
-		if applied := errors.Is(err, errDiscard); applied != (commandHandlers[kind] != nil) {
+		if applied := errors.Is(err, errDiscard) || errors.Is(err, errUndecodableInput); applied != (commandHandlers[kind] != nil) {
 			t.Errorf("command %q with input %s: %v", kind, input, err)
 		}
 	})

@@ -8,8 +8,8 @@ import (
 )
 
 var (
-	haltCommand   = defineCommand("halt", applyHalt)
-	resumeCommand = defineCommand("resume", applyResume)
+	haltCommand   = defineCommand("halt", version1, applyHalt)
+	resumeCommand = defineCommand("resume", version2, applyResume)
 )
 
 // SaveHalt records a halt and returns its current record. It is idempotent by halt.ID, also

@@ -1,5 +1,5 @@
 // Package ledger is the replicated state machine that records rehearsals, verdicts, alarms,
-// quarantines, snapshots, the policy and tokens.
+// quarantines, snapshots, rollouts, halts, the policy and tokens.
 //
 // Every replica accepts commands and linearizable reads. A call blocks through elections and
 // recovery until its context ends, and then returns an error that wraps ErrUnavailable; the
@@ -10,6 +10,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -53,7 +54,8 @@ type Config struct {
 
 // Ledger is one running replica. It is safe for concurrent use.
 type Ledger struct {
-	node *replication.Node
+	node   *replication.Node
+	logger *slog.Logger
 }
 
 func getStorageOptions(dataDirectory string) storage.Options {
@@ -68,9 +70,17 @@ func Bootstrap(dataDirectory, operatorName, operatorSecret string) error {
 	}
 	seed := sha256.Sum256([]byte("cluster:" + operatorSecret))
 	input := createTokenInput{ID: "bootstrap", Name: operatorName, Role: RoleOperator, Hash: hashSecret(operatorSecret)}
+	rules, err := computePolicyRules(nil)
+	if err != nil {
+		return err
+	}
 	return storage.Create(getStorageOptions(dataDirectory), storage.ClusterID(seed[:]), func(batch *storage.Batch) error {
 		// The zero time keeps the initial state identical on all replicas.
-		_, err := applyCreateToken(newTransaction(batch, time.Time{}), input)
+		tx := newTransaction(batch, time.Time{})
+		if _, err := applyUpgrade(tx, upgradeInput{PolicyRules: rules}); err != nil {
+			return err
+		}
+		_, err := applyCreateToken(tx, input)
 		return err
 	})
 }
@@ -86,18 +96,21 @@ func Open(config Config) (*Ledger, error) {
 		return nil, fmt.Errorf("open ledger: peers %q contains a duplicate address", config.Peers)
 	}
 	node, err := replication.Start(replication.Config{
-		Storage: getStorageOptions(config.DataDirectory),
-		Index:   index,
-		Peers:   config.Peers,
-		Client:  config.Client,
-		Logger:  config.Logger,
-		Apply:   applyEntry,
+		Storage:          getStorageOptions(config.DataDirectory),
+		Index:            index,
+		Peers:            config.Peers,
+		Client:           config.Client,
+		Logger:           config.Logger,
+		Apply:            applyEntry,
+		SupportedVersion: supportedVersion,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open ledger: %w", err)
 	}
 	node.SetPendingRecovery("a check of its snapshot chunks")
-	return &Ledger{node: node}, nil
+	l := &Ledger{node: node, logger: cmp.Or(config.Logger, slog.Default())}
+	go l.upgradeWhenSupported()
+	return l, nil
 }
 
 // Close stops the replica.

@@ -3,8 +3,14 @@ package ledger
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"time"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
+
+// policyRulesKey is the key of the PolicyRules in TablePolicy.
+const policyRulesKey = "rules"
 
 // Policy is the stored policy: required scenarios and blast-radius limits.
 type Policy struct {
@@ -16,20 +22,84 @@ type Policy struct {
 	AppliedAt time.Time `json:"applied_at"`
 }
 
-var setPolicyCommand = defineCommand("set_policy", applySetPolicy)
-
-// SetPolicy replaces the policy with document, which the caller has validated.
-func (l *Ledger) SetPolicy(ctx context.Context, requestID string, document json.RawMessage, appliedBy string) (Policy, error) {
-	return setPolicyCommand.execute(ctx, l, requestID, Policy{Document: document, AppliedBy: appliedBy})
+// PolicyRules is what commands enforce of the policy. The proposer computes it, because the
+// validation, the defaults and the digests of a policy document differ between releases.
+type PolicyRules struct {
+	MaxStageHosts     int           `json:"max_stage_hosts"`
+	MaxServicePercent spec.Ratio    `json:"max_service_percent"`
+	MaxActiveHosts    int           `json:"max_active_hosts"`
+	MaxSnapshotAge    spec.Duration `json:"max_snapshot_age"`
+	// Scenarios is empty if the built-in scenarios are required.
+	Scenarios []ScenarioReference `json:"scenarios,omitempty"`
 }
 
-func applySetPolicy(tx *transaction, policy Policy) (Policy, error) {
+type setPolicyInput struct {
+	Policy
+	// Rules is nil in an entry of version1.
+	Rules *PolicyRules `json:"rules,omitempty"`
+}
+
+var setPolicyCommand = defineCommand("set_policy", version2, applySetPolicy)
+
+// SetPolicy replaces the policy with document. It refuses an invalid one with ErrInvalid.
+func (l *Ledger) SetPolicy(ctx context.Context, requestID string, document json.RawMessage, appliedBy string) (Policy, error) {
+	input, err := newSetPolicyInput(document, appliedBy)
+	if err != nil {
+		return Policy{}, newRefusal(ErrInvalid, "the policy is invalid: %v", err)
+	}
+	return setPolicyCommand.execute(ctx, l, requestID, input)
+}
+
+func newSetPolicyInput(document json.RawMessage, appliedBy string) (setPolicyInput, error) {
+	rules, err := computePolicyRules(document)
+	return setPolicyInput{Policy{Document: document, AppliedBy: appliedBy}, &rules}, err
+}
+
+// computePolicyRules returns the default rules for a nil document.
+func computePolicyRules(document json.RawMessage) (PolicyRules, error) {
+	policy := spec.NewDefaultPolicy()
+	if document != nil {
+		if err := json.Unmarshal(document, &policy); err != nil {
+			return PolicyRules{}, err
+		}
+	}
+	rules := PolicyRules{
+		MaxStageHosts:     policy.MaxStageHosts,
+		MaxServicePercent: policy.MaxServicePercent,
+		MaxActiveHosts:    policy.MaxActiveHosts,
+		MaxSnapshotAge:    policy.MaxSnapshotAge,
+	}
+	for _, scenario := range policy.Scenarios {
+		rules.Scenarios = append(rules.Scenarios, ScenarioReference{Name: scenario.Name, Digest: scenario.Digest()})
+	}
+	return rules, nil
+}
+
+func applySetPolicy(tx *transaction, input setPolicyInput) (Policy, error) {
+	policy := input.Policy
 	policy.Revision, policy.AppliedAt = tx.incrementCounter("policies"), tx.now
 	tx.putRecord(TablePolicy, "", policy)
+	if input.Rules != nil {
+		tx.putRecord(TablePolicy, policyRulesKey, input.Rules)
+	}
 	return policy, nil
 }
 
 // GetPolicy returns the current policy, or false if none was ever applied.
 func (v *View) GetPolicy() (Policy, bool) {
 	return getRecord[Policy](v, TablePolicy, "")
+}
+
+// getPolicyRules returns the rules of the current policy. A state of version1 has only the document. A replica
+// that cannot decode it stops, because a refusal would differ from the outcome on the other replicas.
+func (v *View) getPolicyRules() PolicyRules {
+	if rules, found := getRecord[PolicyRules](v, TablePolicy, policyRulesKey); found {
+		return rules
+	}
+	stored, _ := v.GetPolicy()
+	rules, err := computePolicyRules(stored.Document)
+	if err != nil {
+		v.reader.Fail(fmt.Errorf("decode revision %d of the policy: %w", stored.Revision, err))
+	}
+	return rules
 }

@@ -15,7 +15,7 @@ type Quarantine struct {
 	CreatedAt  time.Time `json:"created_at"`
 }
 
-var quarantineCommand = defineCommand("quarantine_controller", applyQuarantine)
+var quarantineCommand = defineCommand("quarantine_controller", version1, applyQuarantine)
 
 // QuarantineController quarantines the executable with digest controller. The first reason is kept.
 func (l *Ledger) QuarantineController(ctx context.Context, controller, reason string) error {

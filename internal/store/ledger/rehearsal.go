@@ -64,8 +64,8 @@ type Completion struct {
 
 // Both commands return only the rehearsal ID, which keeps stored outcomes small.
 var (
-	acceptRehearsalCommand = defineCommand("accept_rehearsal", applyAcceptRehearsal)
-	finishRehearsalCommand = defineCommand("finish_rehearsal", applyFinishRehearsal)
+	acceptRehearsalCommand = defineCommand("accept_rehearsal", version1, applyAcceptRehearsal)
+	finishRehearsalCommand = defineCommand("finish_rehearsal", version1, applyFinishRehearsal)
 )
 
 // AcceptRehearsal records rehearsal as unfinished. A retry with the same requestID returns the

@@ -30,10 +30,10 @@ type Intervention struct {
 }
 
 var (
-	startRolloutCommand  = defineCommand("start_rollout", applyStartRollout)
-	abortRolloutCommand  = defineCommand("abort_rollout", applyAbortRollout)
-	revertRolloutCommand = defineCommand("revert_rollout", applyRevertRollout)
-	reportHostsCommand   = defineCommand("report_hosts", applyReportHosts)
+	startRolloutCommand  = defineCommand("start_rollout", version2, applyStartRollout)
+	abortRolloutCommand  = defineCommand("abort_rollout", version2, applyAbortRollout)
+	revertRolloutCommand = defineCommand("revert_rollout", version2, applyRevertRollout)
+	reportHostsCommand   = defineCommand("report_hosts", version2, applyReportHosts)
 )
 
 // StartRollout records a rollout if View.CheckStart admits it. It is idempotent by the

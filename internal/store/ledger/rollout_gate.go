@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -26,13 +25,12 @@ type BuiltInScenarios struct {
 
 // decodePolicy returns the current limits and required scenarios.
 func (v *View) decodePolicy(builtIn BuiltInScenarios) (policy spec.Policy, required []ScenarioReference, err error) {
-	policy = spec.NewDefaultPolicy()
-	if stored, found := v.GetPolicy(); found && json.Unmarshal(stored.Document, &policy) != nil {
-		return policy, nil, newRefusal(ErrGateRefused, "revision %d of the policy is invalid; apply it again", stored.Revision)
+	rules := v.getPolicyRules()
+	policy = spec.Policy{
+		MaxStageHosts: rules.MaxStageHosts, MaxServicePercent: rules.MaxServicePercent,
+		MaxActiveHosts: rules.MaxActiveHosts, MaxSnapshotAge: rules.MaxSnapshotAge,
 	}
-	for index := range policy.Scenarios {
-		required = append(required, ScenarioReference{Name: policy.Scenarios[index].Name, Digest: policy.Scenarios[index].Digest()})
-	}
+	required = rules.Scenarios
 	if len(required) == 0 {
 		required = slices.Clone(builtIn.Required)
 	}

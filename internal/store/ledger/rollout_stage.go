@@ -14,7 +14,7 @@ type advanceRolloutInput struct {
 	BuiltIn  BuiltInScenarios `json:"built_in,omitzero"`
 }
 
-var advanceRolloutCommand = defineCommand("advance_rollout", applyAdvanceRollout)
+var advanceRolloutCommand = defineCommand("advance_rollout", version2, applyAdvanceRollout)
 
 // AdvanceRollout decides on a proposal in one entry. It refuses with ErrConflict if the
 // proposal is out of date, and with ErrGateRefused if a verdict, a budget or a halt forbids it.

@@ -39,13 +39,20 @@ func newStateMachine(t *testing.T, policy string) *stateMachine {
 	}
 	t.Cleanup(func() { _ = store.Close() })
 	m := &stateMachine{T: t, store: store, wallTime: time.Unix(1_800_000_000, 0)}
-	m.requireError(commitCommand(m, setPolicyCommand, Policy{Document: json.RawMessage(policy)}), nil)
+	m.requireError(commitCommand(m, upgradeCommand, upgradeInput{}), nil)
+	m.setPolicy(policy)
 	m.requireError(commitCommand(m, addSnapshotCommand, addSnapshotInput{Snapshot: Snapshot{ID: "recording", RecordingEnd: m.wallTime}}), nil)
 	return m
 }
 
+func (m *stateMachine) setPolicy(document string) {
+	input, err := newSetPolicyInput(json.RawMessage(document), "operator")
+	m.requireError(err, nil)
+	m.requireError(commitCommand(m, setPolicyCommand, input), nil)
+}
+
 func commitCommand[Input, Output any](m *stateMachine, c command[Input, Output], input Input) error {
-	entry, err := c.encodeEntry("", m.wallTime, input)
+	entry, err := c.encodeEntry(supportedVersion, "", m.wallTime, input)
 	m.requireError(err, nil)
 	encoded, err := m.applyEncodedEntry(entry)
 	m.requireError(err, nil)
@@ -150,7 +157,7 @@ func TestLedgerRefusesProposalsThatExceedABudget(t *testing.T) {
 		t.Errorf("stage 1 lists %v; expected api-0 again", hosts)
 	}
 	m.requireStage("b", ErrGateRefused, "api-7")
-	m.requireError(commitCommand(m, setPolicyCommand, Policy{Document: json.RawMessage(`{"max_service_percent": 50, "max_active_hosts": 5}`)}), nil)
+	m.setPolicy(`{"max_service_percent": 50, "max_active_hosts": 5}`)
 	m.requireStage("b", ErrGateRefused, "web-0", "web-1")
 	m.requireError(m.commitProposal(m.buildProposal("a", rollout.ActionFinish)), ErrGateRefused)
 

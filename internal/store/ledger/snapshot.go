@@ -48,8 +48,8 @@ type addSnapshotInput struct {
 }
 
 var (
-	addSnapshotCommand    = defineCommand("add_snapshot", applyAddSnapshot)
-	deleteSnapshotCommand = defineCommand("delete_snapshot", applyDeleteSnapshot)
+	addSnapshotCommand    = defineCommand("add_snapshot", version1, applyAddSnapshot)
+	deleteSnapshotCommand = defineCommand("delete_snapshot", version1, applyDeleteSnapshot)
 )
 
 // AddSnapshot replicates chunks to a majority of servers and then records the snapshot. chunks
@@ -82,13 +82,16 @@ func applyAddSnapshot(tx *transaction, input addSnapshotInput) (Snapshot, error)
 		return Snapshot{}, errStaleEpoch
 	}
 	snapshot, found := tx.GetSnapshot(input.Snapshot.ID)
-	if !found {
+	if found {
+		tx.unindexSnapshot(snapshot)
+	} else {
 		snapshot = input.Snapshot
 		snapshot.CreatedAt = tx.now
 		tx.putRecord(tableSnapshotChunks, snapshot.ID, input.Chunks)
 	}
 	snapshot.Sequence = tx.incrementCounter("snapshots")
 	tx.putRecord(TableSnapshots, snapshot.ID, snapshot)
+	tx.indexSnapshot(snapshot)
 	return snapshot, nil
 }
 
@@ -105,12 +108,11 @@ func applyDeleteSnapshot(tx *transaction, id string) (Snapshot, error) {
 		return Snapshot{}, newRefusal(ErrNotFound, "snapshot %q does not exist", id)
 	}
 	isDeleted := map[string]bool{}
-	for _, snapshot := range tx.ListSnapshots() {
-		if snapshot.ID == id || snapshot.Parent == id {
-			isDeleted[snapshot.ID] = true
-			tx.batch.Delete(TableSnapshots, snapshot.ID)
-			tx.batch.Delete(tableSnapshotChunks, snapshot.ID)
-		}
+	for _, snapshot := range append(slices.Collect(tx.ScanSnapshots(id)), deleted) {
+		isDeleted[snapshot.ID] = true
+		tx.batch.Delete(TableSnapshots, snapshot.ID)
+		tx.batch.Delete(tableSnapshotChunks, snapshot.ID)
+		tx.unindexSnapshot(snapshot)
 	}
 	for _, rehearsal := range tx.ListUnfinishedRehearsals() {
 		if isDeleted[rehearsal.Snapshot] {
@@ -136,16 +138,6 @@ func (v *View) ListSnapshots() []Snapshot {
 	return slices.SortedFunc(scanRecords[Snapshot](v, TableSnapshots, ""), func(a, b Snapshot) int {
 		return cmp.Or(b.RecordingEnd.Compare(a.RecordingEnd), cmp.Compare(b.Sequence, a.Sequence))
 	})
-}
-
-// GetLatestRecording returns the first snapshot of ListSnapshots that has no Parent.
-func (v *View) GetLatestRecording() (Snapshot, bool) {
-	for _, snapshot := range v.ListSnapshots() {
-		if snapshot.Parent == "" {
-			return snapshot, true
-		}
-	}
-	return Snapshot{}, false
 }
 
 // ListChunks returns the sorted digests of the chunks that any snapshot references.

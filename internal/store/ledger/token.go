@@ -36,8 +36,8 @@ type createTokenInput struct {
 }
 
 var (
-	createTokenCommand  = defineCommand("create_token", applyCreateToken)
-	revokeTokensCommand = defineCommand("revoke_tokens", applyRevokeTokens)
+	createTokenCommand  = defineCommand("create_token", version1, applyCreateToken)
+	revokeTokensCommand = defineCommand("revoke_tokens", version1, applyRevokeTokens)
 )
 
 // NewTokenSecret returns a secret with at least 128 random bits.

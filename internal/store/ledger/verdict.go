@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	fastjson "github.com/segmentio/encoding/json"
 )
 
 // Results of a verdict.
@@ -74,8 +72,8 @@ type Alarm struct {
 
 // Earlier releases saved each verdict with one of these commands, which their logs still contain.
 var (
-	_ = defineCommand("save_verdict", applySaveVerdict)
-	_ = defineCommand("save_execution", applyVerdictReport)
+	_ = defineCommand("save_verdict", version1, applySaveVerdict)
+	_ = defineCommand("save_execution", version1, applyVerdictReport)
 )
 
 func applySaveVerdict(tx *transaction, verdict Verdict) (SaveOutcome, error) {
@@ -89,8 +87,8 @@ func applySaveVerdict(tx *transaction, verdict Verdict) (SaveOutcome, error) {
 	if len(verdict.Canonical) == 0 {
 		return "", newRefusal(ErrInvalid, "verdict has no canonical encoding")
 	}
-	header, err := fastjson.Marshal(&verdictHeader{Result: verdict.Result, Stats: verdict.Stats, Reporter: verdict.Reporter, SavedAt: tx.now})
-	if err != nil || bytes.ContainsRune(header, '\n') || len(verdict.Stats) > 0 && !fastjson.Valid(verdict.Stats) {
+	header, err := json.Marshal(&verdictHeader{Result: verdict.Result, Stats: verdict.Stats, Reporter: verdict.Reporter, SavedAt: tx.now})
+	if err != nil || bytes.ContainsRune(header, '\n') {
 		return "", newRefusal(ErrInvalid, "verdict statistics must be one line of JSON")
 	}
 	saved, found := tx.GetVerdict(key)

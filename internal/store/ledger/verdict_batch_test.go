@@ -4,11 +4,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"reflect"
 	"testing"
 	"time"
-
-	"pgregory.net/rapid"
 
 	"github.com/kobaltline/twin/internal/store/ledger/storage"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -88,29 +85,6 @@ func TestLogAndVerdictsOfEarlierReleasesStayReadable(t *testing.T) {
 		testsupport.AssertEqual(t, "verdict", m.getVerdicts()[scenario], expected)
 		testsupport.AssertEqual(t, "execution", m.hasExecution(scenario), scenario == "executed")
 	}
-}
-
-func compareDecoders[Record any](t *rapid.T, record Record) {
-	var expected Record
-	encoded := testsupport.RequireValue(json.Marshal(record))
-	testsupport.RequireNoError(t, json.Unmarshal(encoded, &expected))
-	if actual := decodeRecord[Record](&View{reader: &storage.Reader{}}, encoded); !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("%s decodes as %+v, expected %+v", encoded, actual, expected)
-	}
-}
-
-func TestRecordsDecodeAsWithTheStandardLibrary(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		text, instant := rapid.String().Draw(t, "text"), time.Unix(0, rapid.Int64().Draw(t, "nanoseconds")).UTC()
-		document := testsupport.RequireValue(json.Marshal(rapid.Make[map[string][]string]().Draw(t, "document")))
-		compareDecoders(t, verdictHeader{Result: text, Stats: document, Reporter: text, SavedAt: instant})
-		compareDecoders(t, logEntry{Version: commandVersion, Kind: text, RequestID: text, Time: instant, Input: document})
-		compareDecoders(t, Rehearsal{
-			ID: text, Submitter: text, Change: text, Snapshot: text, Status: text, Reason: text, Request: document, Summary: document,
-			Scenarios: rapid.Make[[]ScenarioReference]().Draw(t, "scenarios"), Sequence: rapid.Uint64().Draw(t, "sequence"),
-			AcceptedAt: instant, FinishedAt: instant,
-		})
-	})
 }
 
 // FuzzVerdictBatch checks that no report stops a replica or leaves an unreadable verdict, and that no entry causes a panic.

@@ -6,8 +6,6 @@ import (
 	"iter"
 	"time"
 
-	fastjson "github.com/segmentio/encoding/json"
-
 	"github.com/kobaltline/twin/internal/store/ledger/storage"
 )
 
@@ -53,17 +51,8 @@ func newTransaction(batch *storage.Batch, now time.Time) *transaction {
 	return &transaction{View: &View{reader: &batch.Reader}, batch: batch, now: now}
 }
 
-// decodeJSON uses a faster decoder for the most frequent types, for which a test compares the two.
-func decodeJSON(data []byte, target any) error {
-	switch target.(type) {
-	case *logEntry, *Rehearsal, *verdictHeader:
-		return fastjson.Unmarshal(data, target)
-	}
-	return json.Unmarshal(data, target)
-}
-
 func decodeRecord[Record any](view *View, data []byte) (record Record) {
-	if err := decodeJSON(data, &record); err != nil {
+	if err := json.Unmarshal(data, &record); err != nil {
 		view.reader.Fail(fmt.Errorf("decode stored %T: %w", record, err))
 	}
 	return record

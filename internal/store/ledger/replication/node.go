@@ -49,6 +49,8 @@ type Config struct {
 	Client *http.Client
 	Logger *slog.Logger
 	Apply  ApplyFunc
+	// SupportedVersion tells the peers which commands Apply supports.
+	SupportedVersion int
 }
 
 // Node is a running replica. It is safe for concurrent use.
@@ -112,6 +114,7 @@ func (n *Node) startWorkers() (err error) {
 	n.status.Store(new(loop.replica.getStatus()))
 	n.workers.Go(func() { n.stop(loop.run()) })
 	n.workers.Go(n.scrubPeriodically)
+	n.workers.Go(func() { n.compareHashesPeriodically(&loop.replica.stateHashes) })
 	for peer := range n.config.Peers {
 		if peer != n.config.Index {
 			n.workers.Go(func() { n.sendMessages(peer) })
@@ -148,6 +151,7 @@ func (n *Node) Err() error { return context.Cause(n.lifetime) }
 // GetStatus returns the state of this replica without blocking.
 func (n *Node) GetStatus() Status {
 	status := *n.status.Load()
+	status.SupportedVersion = n.config.SupportedVersion
 	if err := n.Err(); err != nil {
 		status.State, status.Leader, status.WaitingFor = StateStopped, "", "a restart: "+err.Error()
 	}

@@ -52,6 +52,7 @@ type replica struct {
 	foreignPeers []bool
 	// changedTables accumulates the written tables until the driver resets it.
 	changedTables storage.TableSet
+	stateHashes   hashHistory
 }
 
 const noPeer = -1

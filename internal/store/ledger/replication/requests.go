@@ -170,6 +170,7 @@ func (r *replica) applyEntries(entries []*raftpb.Entry) error {
 		if err != nil {
 			return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 		}
+		r.stateHashes.addHash(entry.GetIndex(), r.store.GetStateHash())
 		if sequence := r.requests.decodeTag(data); r.requests.proposals[sequence] != nil {
 			delete(r.requests.proposals, sequence)
 			r.environment.completeProposal(sequence, result)

@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/kobaltline/twin/internal/store/ledger/storage"
 )
 
 // States of a replica.
@@ -30,6 +32,11 @@ type Status struct {
 	Term         uint64 `json:"term"`
 	LastIndex    uint64 `json:"last_index"`
 	AppliedIndex uint64 `json:"applied_index"`
+	// StateHash is storage.Store.GetStateHash at AppliedIndex. It is comparable within one ClusterID.
+	StateHash uint64            `json:"state_hash,omitempty"`
+	ClusterID storage.ClusterID `json:"cluster_id,omitzero"`
+	// SupportedVersion is Config.SupportedVersion, or 0 for a release that reports none.
+	SupportedVersion int `json:"supported_version,omitempty"`
 	// WaitingFor describes what keeps the replica from answering, or is empty.
 	WaitingFor string `json:"waiting_for,omitempty"`
 }
@@ -42,6 +49,7 @@ func (r *replica) getStatus() Status {
 	status := Status{
 		Address: r.peers[r.index], State: StateRecovering, Term: r.store.GetMetadata().Term,
 		LastIndex: r.store.GetLast().Index, AppliedIndex: r.store.GetApplied().Index,
+		StateHash: r.store.GetStateHash(), ClusterID: r.store.GetMetadata().ClusterID,
 	}
 	if r.gate != nil {
 		status.WaitingFor = r.describeGate()

@@ -100,6 +100,9 @@ type Batch struct {
 	Reader
 	writes  *pebble.Batch
 	changed *TableSet
+	// writeHashSum is the contribution of this batch to the state hash.
+	writeHashSum    uint64
+	startsStateHash bool
 }
 
 // Set stores value under key.
@@ -107,14 +110,20 @@ func (b *Batch) Set(table Table, key string, value []byte) {
 	b.changed[table] = true
 	encodedKey := encodeStateKey(table, key)
 	b.absentKeys.removeKey(encodedKey)
+	b.hashWrite(encodedKey, value)
 	b.Fail(b.writes.Set(encodedKey, value, nil))
 }
 
 // Delete removes key.
 func (b *Batch) Delete(table Table, key string) {
 	b.changed[table] = true
-	b.Fail(b.writes.Delete(encodeStateKey(table, key), nil))
+	encodedKey := encodeStateKey(table, key)
+	b.hashWrite(nil, encodedKey) // No Set has an empty key.
+	b.Fail(b.writes.Delete(encodedKey, nil))
 }
 
 // Rollback discards the writes made so far. The batch stays usable.
-func (b *Batch) Rollback() { b.writes.Reset() }
+func (b *Batch) Rollback() {
+	b.writes.Reset()
+	b.writeHashSum, b.startsStateHash = 0, false
+}

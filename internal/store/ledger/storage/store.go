@@ -88,8 +88,9 @@ type Store struct {
 	db            *pebble.DB
 	lock          io.Closer
 
-	metadata Metadata
-	applied  Position
+	metadata  Metadata
+	applied   Position
+	stateHash uint64
 	// compacted is the position of the entry that precedes log[0].
 	compacted Position
 	log       []entrySummary
@@ -107,6 +108,7 @@ type Store struct {
 func (s *Store) load() error {
 	reader := &Reader{source: s.db}
 	record, applied := reader.getMetadata()
+	s.stateHash = reader.readStateHash()
 	if reader.err != nil {
 		return reader.err
 	}
@@ -161,11 +163,12 @@ func (s *Store) Apply(position Position, changed *TableSet, update func(*Batch) 
 	defer writes.Close()
 	batch := &Batch{Reader: Reader{source: writes, absentKeys: s.absentKeys}, writes: writes, changed: changed}
 	batch.Fail(update(batch))
+	stateHash := batch.storeStateHash(s.stateHash)
 	batch.Fail(writes.Set(appliedKey, encodePosition(position), nil))
 	if batch.err != nil {
 		return batch.err
 	}
-	s.applied = position
+	s.applied, s.stateHash = position, stateHash
 	return s.commitBatch(writes, pebble.NoSync)
 }
 

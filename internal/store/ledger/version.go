@@ -1,0 +1,127 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kobaltline/twin/internal/store/ledger/replication"
+)
+
+// A ledger version names the commands, their inputs, and the rules that apply them. A release that changes
+// any of those needs a new version. Every JSON entry carries one, and a replica stops at one that it lacks.
+const (
+	version1 = 1
+	// version2 stores the policy's rules, an index of snapshots and a state hash.
+	version2         = 2
+	supportedVersion = version2
+)
+
+const (
+	versionCounter       = "version"
+	upgradeRetryInterval = 250 * time.Millisecond
+	upgradeTimeout       = time.Minute
+)
+
+// ErrUpgradePending refuses a command whose version is not yet supported by every replica.
+var ErrUpgradePending = &RefusalError{Code: "upgrade_pending", Message: "not every server is upgraded"}
+
+// upgradeInput holds what the migration to version2 cannot compute with rules that never change.
+type upgradeInput struct {
+	PolicyRevision uint64      `json:"policy_revision"`
+	PolicyRules    PolicyRules `json:"policy_rules"`
+}
+
+var upgradeCommand = defineCommand("upgrade", version2, applyUpgrade)
+
+func (v *View) getVersion() int { return max(version1, int(v.getCounter(versionCounter))) }
+
+func applyUpgrade(tx *transaction, input upgradeInput) (none struct{}, err error) {
+	if tx.getVersion() >= version2 {
+		return none, nil
+	}
+	if policy, _ := tx.GetPolicy(); policy.Revision != input.PolicyRevision {
+		return none, newRefusal(ErrConflict, "the upgrade is for policy revision %d; the current one is %d",
+			input.PolicyRevision, policy.Revision)
+	}
+	tx.putRecord(tableCounters, versionCounter, version2)
+	tx.putRecord(TablePolicy, policyRulesKey, input.PolicyRules)
+	tx.buildSnapshotIndex()
+	// These tables are small, and replicas of version1 can differ in them without an error.
+	tx.batch.StartStateHash(TablePolicy, TableRollouts, TableHalts, TableSnapshots, TableTokens)
+	return none, nil
+}
+
+// selectEntryVersion returns the version for a new entry whose command needs requiredVersion. It is never below
+// the state's version, so that an older release stops instead of applying its rules to an upgraded state.
+func (l *Ledger) selectEntryVersion(ctx context.Context, requiredVersion int) (version int, err error) {
+	err = l.ReadUnrecovered(func(view *View) error {
+		version = view.getVersion()
+		return nil
+	})
+	if err != nil || version >= requiredVersion {
+		return version, err
+	}
+	return supportedVersion, l.upgradeState(ctx)
+}
+
+// upgradeState migrates the state to supportedVersion, unless that has happened.
+func (l *Ledger) upgradeState(ctx context.Context) error {
+	var policy Policy
+	var version int
+	err := l.Read(ctx, func(view *View) error {
+		version = view.getVersion()
+		policy, _ = view.GetPolicy()
+		return nil
+	})
+	if err != nil || version >= supportedVersion {
+		return err
+	}
+	if err := checkVersionSupport(l.ListReplicas(ctx)); err != nil {
+		return err
+	}
+	rules, err := computePolicyRules(policy.Document)
+	if err != nil {
+		return fmt.Errorf("revision %d of the policy: %w", policy.Revision, err)
+	}
+	_, err = upgradeCommand.proposeEntry(ctx, l, supportedVersion, "", upgradeInput{policy.Revision, rules})
+	return err
+}
+
+func checkVersionSupport(replicas []ReplicaStatus) error {
+	for _, replica := range replicas {
+		if replica.SupportedVersion >= supportedVersion {
+			continue
+		}
+		cause := "runs an older release"
+		if replica.State == replication.StateUnreachable {
+			cause = "is unreachable"
+		}
+		return newRefusal(ErrUpgradePending, "this needs ledger version %d on every server, and server %s %s: upgrade and start it",
+			supportedVersion, replica.Address, cause)
+	}
+	return nil
+}
+
+// upgradeWhenSupported returns once the state has supportedVersion, or the replica stops.
+func (l *Ledger) upgradeWhenSupported() {
+	loggedError := ""
+	for {
+		ctx, cancel := context.WithTimeout(context.Background(), upgradeTimeout)
+		err := l.upgradeState(ctx)
+		cancel()
+		if err == nil {
+			return
+		}
+		if !errors.Is(err, ErrUnavailable) && err.Error() != loggedError {
+			loggedError = err.Error()
+			l.logger.Warn("ledger upgrade is pending", "error", loggedError)
+		}
+		select {
+		case <-l.Done():
+			return
+		case <-time.After(upgradeRetryInterval):
+		}
+	}
+}
