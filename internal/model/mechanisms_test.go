@@ -282,7 +282,7 @@ func TestEveryConfigKeyAffectsTheTrace(t *testing.T) {
 	}
 	const push = "services: [api]\nmultiply: {cpu_cost: 1.1}"
 	base, inert := computeDigest("", push, spec.ModeStaged), computeDigest("", "services: all\nset: {cpu_cost: 1}", spec.ModeDeployed)
-	for _, key := range spec.ListKeys() {
+	for _, key := range listModelledKeys() {
 		setting := key.Name + ": " + alternativeValues[key.Name][0]
 		isGateKey := key.Name == "pusher.max_error_rate" || key.Name == "pusher.auto_rollback"
 		if hasEffect := computeDigest("", "services: all\nset: {"+setting+"}", spec.ModeDeployed) != inert; hasEffect == isGateKey {

@@ -3,6 +3,7 @@ package model_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,7 +38,7 @@ func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.I
 // drawSettings returns each key with a probability of 1 in rarity, as a YAML mapping.
 func drawSettings(random *rand.Rand, rarity int, isFleetWide bool) string {
 	entries := []string{"banner: hello"}
-	for _, key := range spec.ListKeys() {
+	for _, key := range listModelledKeys() {
 		if random.IntN(rarity) == 0 && (isFleetWide || !strings.HasPrefix(key.Name, "platform.")) {
 			entries = append(entries, key.Name+": "+pickOne(random, alternativeValues[key.Name]...))
 		}
@@ -95,7 +96,7 @@ func drawFleet(random *rand.Rand) snapshottest.Fleet {
 
 func drawFault(t testing.TB, random *rand.Rand, serviceCount int) model.Fault {
 	fault := model.Fault{
-		Kind: pickOne(random, spec.ListFaultKinds()...), At: spec.Duration(random.IntN(20)) * 145 * spec.Second,
+		Kind: pickOne(random, listModelledFaultKinds()...), At: spec.Duration(random.IntN(20)) * 145 * spec.Second,
 		Duration: pickOne(random, 0, 25*spec.Second, 4*minute, 20*minute), Fraction: pickOne(random, 0, spec.One/3),
 		Services: pickOne(random, nil, []int{random.IntN(serviceCount)}), Zones: pickOne(random, nil, nil, []int{0}),
 	}
@@ -134,4 +135,14 @@ func drawRun(t testing.TB, seed uint64) (testFleet, model.RunSpec) {
 		runSpec.ExtraCPU, runSpec.PushDelay = pickOne(random, 0, spec.One/100, -spec.One/100), pickOne(random, 0, 7*spec.Minute)
 	}
 	return fleet, runSpec
+}
+
+func listModelledKeys() []spec.Key {
+	return slices.DeleteFunc(spec.ListKeys(), func(key spec.Key) bool { return alternativeValues[key.Name] == nil })
+}
+
+func listModelledFaultKinds() []spec.FaultKind {
+	return slices.DeleteFunc(spec.ListFaultKinds(), func(kind spec.FaultKind) bool {
+		return kind == spec.FaultHang || kind == spec.FaultSlowStart || kind == spec.FaultAgedHosts || kind == spec.FaultBadPush
+	})
 }

@@ -1,5 +1,7 @@
 package spec
 
+import "strconv"
+
 // HealthCheck is the value of the health_check key.
 type HealthCheck string
 
@@ -12,48 +14,94 @@ type ReloadMode string
 // Algorithm is the value of the autoscaler.algorithm key.
 type Algorithm string
 
+// ScalingMetric is the value of the autoscaler.metric key.
+type ScalingMetric string
+
 // Values of the enumerated keys.
 const (
-	HealthCheckShallow      HealthCheck = "shallow"
-	HealthCheckDeep         HealthCheck = "deep"
-	CrashNever              CrashMode   = "never"
-	CrashAlways             CrashMode   = "always"
-	CrashOnBoot             CrashMode   = "on_boot"
-	ReloadHot               ReloadMode  = "hot"
-	ReloadRestart           ReloadMode  = "restart"
-	AlgorithmHPA            Algorithm   = "hpa"
-	AlgorithmTargetTracking Algorithm   = "target_tracking"
+	HealthCheckShallow      HealthCheck   = "shallow"
+	HealthCheckDeep         HealthCheck   = "deep"
+	CrashNever              CrashMode     = "never"
+	CrashAlways             CrashMode     = "always"
+	CrashOnBoot             CrashMode     = "on_boot"
+	ReloadHot               ReloadMode    = "hot"
+	ReloadRestart           ReloadMode    = "restart"
+	AlgorithmHPA            Algorithm     = "hpa"
+	AlgorithmTargetTracking Algorithm     = "target_tracking"
+	MetricCPU               ScalingMetric = "cpu"
+	MetricRequests          ScalingMetric = "requests"
+	MetricConcurrency       ScalingMetric = "concurrency"
+	MetricMemory            ScalingMetric = "memory"
 )
+
+// QueueLimit is the value of the queue_limit key: a count of requests, or QueueLimitAuto.
+type QueueLimit int
+
+// QueueLimitAuto derives the limit from concurrency and load_shedding.
+const QueueLimitAuto QueueLimit = -1
+
+// String returns the limit as it is spelled in a config file.
+func (l QueueLimit) String() string {
+	if l == QueueLimitAuto {
+		return "auto"
+	}
+	return strconv.Itoa(int(l))
+}
 
 // Config holds the resolved value of every built-in key for one service. It is
 // comparable with ==. The key table in keys.go describes each field.
 type Config struct {
-	CPUCost        Ratio
-	StartupTime    Duration
-	WarmupTime     Duration
-	WarmupCPUCost  Ratio
-	ColdCallFactor Ratio
-	RequestTimeout Duration
-	MaxRetries     int
-	RetryBudget    Ratio
-	LoadShedding   bool
-	HealthCheck    HealthCheck
-	Crash          CrashMode
-	CrashAfter     Duration
-	Reload         ReloadMode
-	ReloadCPUCost  Ratio
-	MembershipPush bool
-	MaxBackends    int
-	Autoscaler     AutoscalerConfig
-	Repair         RepairConfig
-	Pusher         PusherConfig
-	Platform       PlatformConfig
+	CPUCost              Ratio
+	StartupTime          Duration
+	WarmupTime           Duration
+	WarmupCPUCost        Ratio
+	ColdCallFactor       Ratio
+	RequestTimeout       Duration
+	MaxRetries           int
+	RetryBudget          Ratio
+	CallFactor           Ratio
+	Concurrency          int
+	LoadShedding         bool
+	QueueLimit           QueueLimit
+	DropExpired          bool
+	MemoryCost           Ratio
+	MemoryLimit          Ratio
+	HealthCheck          HealthCheck
+	Crash                CrashMode
+	CrashAfter           Duration
+	Reload               ReloadMode
+	ReloadCPUCost        Ratio
+	RestartOnExit        bool
+	RestartWaitsForReady bool
+	RestartOverlaps      bool
+	MembershipPush       bool
+	DrainTime            Duration
+	Replicas             int
+	MaxBackends          int
+	Autoscaler           AutoscalerConfig
+	Repair               RepairConfig
+	Pusher               PusherConfig
+	Platform             PlatformConfig
+}
+
+// ResolveQueueLimit returns the count of requests that may wait on one host.
+func (c *Config) ResolveQueueLimit() int {
+	const sheddingFactor, queueingFactor = 2, 64
+	switch {
+	case c.QueueLimit != QueueLimitAuto:
+		return int(c.QueueLimit)
+	case c.LoadShedding:
+		return sheddingFactor * c.Concurrency
+	default:
+		return queueingFactor * c.Concurrency
+	}
 }
 
 // AutoscalerConfig holds the autoscaler.* keys.
 type AutoscalerConfig struct {
 	Enabled         bool
 	Algorithm       Algorithm
+	Metric          ScalingMetric
 	Period          Duration
 	TargetCPU       Ratio
 	Tolerance       Ratio
@@ -66,6 +114,7 @@ type AutoscalerConfig struct {
 type RepairConfig struct {
 	Enabled               bool
 	ProbePeriod           Duration
+	ProbeTimeout          Duration
 	FailureThreshold      int
 	StartupGrace          Duration
 	Backoff               Duration
@@ -96,6 +145,7 @@ type Inferred struct {
 	TargetCPU Ratio
 	MinHosts  int
 	MaxHosts  int
+	Replicas  int
 }
 
 var defaultConfig = func() (config Config) {
@@ -116,6 +166,7 @@ func NewDefaultConfig(inferred Inferred) Config {
 	config.Autoscaler.TargetCPU = inferred.TargetCPU
 	config.Autoscaler.MinHosts = inferred.MinHosts
 	config.Autoscaler.MaxHosts = inferred.MaxHosts
+	config.Replicas = inferred.Replicas
 	return config
 }
 

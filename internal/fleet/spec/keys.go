@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	maxDuration  = 720 * Hour
-	maxHostCount = 10_000_000
+	maxDuration    = 720 * Hour
+	maxHostCount   = 10_000_000
+	maxConcurrency = 100_000
+	maxQueueLimit  = 10_000_000
 )
 
 // Key describes one built-in configuration key.
@@ -48,8 +50,20 @@ var builtInKeys = []Key{
 		func(c *Config) *int { return &c.MaxRetries }, 0, 100),
 	newRatioKey(Key{Name: "retry_budget", Default: "0.2", Description: "Limit on retries, as a fraction of first attempts."},
 		func(c *Config) *Ratio { return &c.RetryBudget }, 0, 100*One),
-	newBooleanKey(Key{Name: "load_shedding", Default: "true", Description: "If false, goodput falls as overload grows."},
+	newRatioKey(Key{Name: "call_factor", Default: "1", Description: "Outgoing calls per request. The snapshot's value corresponds to the recording."},
+		func(c *Config) *Ratio { return &c.CallFactor }, One/1000, 1000*One),
+	newIntegerKey(Key{Name: "concurrency", Default: "8", Description: "Requests that one host processes at once."},
+		func(c *Config) *int { return &c.Concurrency }, 1, maxConcurrency),
+	newBooleanKey(Key{Name: "load_shedding", Default: "true", Description: "Whether a host keeps its queue short and rejects the excess."},
 		func(c *Config) *bool { return &c.LoadShedding }),
+	newQueueLimitKey(Key{Name: "queue_limit", Default: "auto",
+		Description: "Requests that may wait on one host. auto is concurrency times 2 with load_shedding, and times 64 without."}),
+	newBooleanKey(Key{Name: "drop_expired", Default: "false", Description: "Whether a queued request is dropped once its caller has timed out."},
+		func(c *Config) *bool { return &c.DropExpired }),
+	newRatioKey(Key{Name: "memory_cost", Default: "1", Description: "Memory of a process. The snapshot's value corresponds to the recording."},
+		func(c *Config) *Ratio { return &c.MemoryCost }, One/1000, 1000*One),
+	newRatioKey(Key{Name: "memory_limit", Default: "1", Description: "Memory above which a process is killed. The snapshot's value corresponds to the recording."},
+		func(c *Config) *Ratio { return &c.MemoryLimit }, One/1000, 1000*One),
 	newChoiceKey(Key{Name: "health_check", Default: "shallow", Description: "A deep check also fails when a hard callee fails."},
 		func(c *Config) *HealthCheck { return &c.HealthCheck }, HealthCheckShallow, HealthCheckDeep),
 	newChoiceKey(Key{Name: "crash", Default: "never", Description: "Whether this configuration crashes the process."},
@@ -60,14 +74,26 @@ var builtInKeys = []Key{
 		func(c *Config) *ReloadMode { return &c.Reload }, ReloadHot, ReloadRestart),
 	newRatioKey(Key{Name: "reload_cpu_cost", Default: "1.1", Description: "CPU factor during the tick of a hot reload."},
 		func(c *Config) *Ratio { return &c.ReloadCPUCost }, One, 100*One),
+	newBooleanKey(Key{Name: "restart_on_exit", Default: "true", Description: "Whether a local supervisor restarts an exited process, whatever repair does."},
+		func(c *Config) *bool { return &c.RestartOnExit }),
+	newBooleanKey(Key{Name: "restart_waits_for_ready", Default: "false", Description: "Whether a rolling restart takes the next host only when the previous one is ready."},
+		func(c *Config) *bool { return &c.RestartWaitsForReady }),
+	newBooleanKey(Key{Name: "restart_overlaps", Default: "false", Description: "Whether the old process serves until the new one is ready."},
+		func(c *Config) *bool { return &c.RestartOverlaps }),
 	newBooleanKey(Key{Name: "membership_push", Default: "true", Description: "Whether this service's membership changes are pushed to its callers."},
 		func(c *Config) *bool { return &c.MembershipPush }),
 	newIntegerKey(Key{Name: "max_backends", Default: "0", Description: "Number of this service's hosts that callers can list; 0 is no limit."},
 		func(c *Config) *int { return &c.MaxBackends }, 0, maxHostCount),
+	newDurationKey(Key{Name: "drain_time", Default: "3m", Description: "Time for which a removed host keeps answering."},
+		func(c *Config) *Duration { return &c.DrainTime }, 0),
+	newIntegerKey(Key{Name: "replicas", Description: "Host count of a service without an autoscaler. The default is the recorded count at the start."},
+		func(c *Config) *int { return &c.Replicas }, 0, maxHostCount),
 	newBooleanKey(Key{Name: "autoscaler.enabled", Default: "true", Description: "Whether the service is autoscaled."},
 		func(c *Config) *bool { return &c.Autoscaler.Enabled }),
 	newChoiceKey(Key{Name: "autoscaler.algorithm", Default: "hpa", Description: "Scaling algorithm."},
 		func(c *Config) *Algorithm { return &c.Autoscaler.Algorithm }, AlgorithmHPA, AlgorithmTargetTracking),
+	newChoiceKey(Key{Name: "autoscaler.metric", Default: "cpu", Description: "The utilization that is compared with autoscaler.target_cpu."},
+		func(c *Config) *ScalingMetric { return &c.Autoscaler.Metric }, MetricCPU, MetricRequests, MetricConcurrency, MetricMemory),
 	newDurationKey(Key{Name: "autoscaler.period", Default: "15s", Description: "Time between scaling decisions."},
 		func(c *Config) *Duration { return &c.Autoscaler.Period }, Second),
 	newRatioKey(Key{Name: "autoscaler.target_cpu", Description: "Target utilization. The default keeps a replay from scaling by itself."},
@@ -84,6 +110,8 @@ var builtInKeys = []Key{
 		func(c *Config) *bool { return &c.Repair.Enabled }),
 	newDurationKey(Key{Name: "repair.probe_period", Default: "10s", Description: "Time between health probes."},
 		func(c *Config) *Duration { return &c.Repair.ProbePeriod }, Second),
+	newDurationKey(Key{Name: "repair.probe_timeout", Default: "2s", Description: "Queueing delay at which a health probe fails."},
+		func(c *Config) *Duration { return &c.Repair.ProbeTimeout }, Millisecond),
 	newIntegerKey(Key{Name: "repair.failure_threshold", Default: "3", Description: "Consecutive failed probes before repair acts."},
 		func(c *Config) *int { return &c.Repair.FailureThreshold }, 1, 10_000),
 	newDurationKey(Key{Name: "repair.startup_grace", Default: "2m", Description: "Time after a start during which failed probes do not count."},
@@ -125,6 +153,13 @@ var keysByName = func() map[string]*Key {
 }()
 
 func isPlatformKey(name string) bool { return strings.HasPrefix(name, "platform.") }
+
+// IsControllerKey reports whether a key configures the automation rather than the service's process. Pushing such a
+// key reloads no host.
+func IsControllerKey(name string) bool {
+	prefix, _, hasPrefix := strings.Cut(name, ".")
+	return name == "replicas" || hasPrefix && slices.Contains([]string{"autoscaler", "repair", "pusher", "platform"}, prefix)
+}
 
 // normalizeValue validates text and returns its canonical spelling.
 func (k *Key) normalizeValue(text string) (Value, error) {
@@ -185,6 +220,24 @@ func newDurationKey(key Key, field func(*Config) *Duration, minimum Duration) Ke
 
 func newIntegerKey(key Key, field func(*Config) *int, minimum, maximum int) Key {
 	return bindNumericKey(key, "integer", field, newRangeParser(parseInteger, minimum, maximum))
+}
+
+// newQueueLimitKey returns an integer key that also accepts auto. Multiplying auto starts from the limit that it implies.
+func newQueueLimitKey(key Key) Key {
+	parseCount := newRangeParser(parseInteger, 0, maxQueueLimit)
+	key = bindNumericKey(key, "integer", func(c *Config) *QueueLimit { return &c.QueueLimit }, func(text string) (QueueLimit, error) {
+		if strings.EqualFold(text, QueueLimitAuto.String()) {
+			return QueueLimitAuto, nil
+		}
+		count, err := parseCount(text)
+		return QueueLimit(count), err
+	})
+	multiplyCount := key.multiply
+	key.multiply = func(config *Config, factor Ratio) error {
+		config.QueueLimit = QueueLimit(config.ResolveQueueLimit())
+		return multiplyCount(config, factor)
+	}
+	return key
 }
 
 func newBooleanKey(key Key, field func(*Config) *bool) Key {

@@ -52,6 +52,10 @@ const (
 	FaultControllerStall      FaultKind = "controller_stall"
 	FaultMassRestart          FaultKind = "mass_restart"
 	FaultRestartLoop          FaultKind = "restart_loop"
+	FaultHang                 FaultKind = "hang"
+	FaultSlowStart            FaultKind = "slow_start"
+	FaultAgedHosts            FaultKind = "aged_hosts"
+	FaultBadPush              FaultKind = "bad_push"
 )
 
 // faultParameters maps each fault kind to the name of its parameter, if any.
@@ -59,6 +63,7 @@ var faultParameters = map[FaultKind]string{
 	FaultHostLoss: "", FaultBadValue: "set", FaultTrafficSurge: "factor", FaultSlowdown: "latency",
 	FaultErrors: "rate", FaultFalseHealth: "", FaultTelemetryDelay: "delay", FaultProvisioningSlowdown: "factor",
 	FaultControllerStall: "controller", FaultMassRestart: "", FaultRestartLoop: "factor",
+	FaultHang: "", FaultSlowStart: "factor", FaultAgedHosts: "", FaultBadPush: "set",
 }
 
 // ListFaultKinds returns every fault kind, sorted.
