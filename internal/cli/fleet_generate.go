@@ -74,7 +74,9 @@ func newFleetGenerateCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	flags := command.Flags()
-	flags.IntVar(&options.HostCount, "hosts", 400, "hosts of services; a tenth as many spares are added")
+	flags.StringVar((*string)(&options.Profile), "profile", string(generator.ProfileCalm),
+		"calm, busy (near its limits) or incident (overloaded, with a default --interval of 10s)")
+	flags.IntVar(&options.HostCount, "hosts", 400, "hosts of services; spares are added")
 	flags.IntVar(&options.ServiceCount, "services", 0, "services (default: 3 for every 40 hosts)")
 	flags.IntVar(&options.CallCount, "calls", 0, "call edges (default: up to 20 for each service)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "random seed")
@@ -84,7 +86,10 @@ func newFleetGenerateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		options.End, options.Interval = end, recording.interval
+		options.End = end
+		if flags.Changed("interval") {
+			options.Interval = recording.interval
+		}
 		if !flags.Changed("services") {
 			options.ServiceCount = max(options.HostCount*3/40, min(options.HostCount, 6))
 		}

@@ -3,10 +3,10 @@ package generator
 import "fmt"
 
 // formatSampleChanges returns the files of the changes directory by relative path.
-func formatSampleChanges(profiles []*profile) map[string]string {
-	hub := "[" + profiles[0].name + "]"
+func formatSampleChanges(services []*serviceTraits) map[string]string {
+	hub := "[" + services[0].name + "]"
 	targets := map[role]string{roleSafe: hub}
-	for _, service := range profiles {
+	for _, service := range services {
 		targets[service.role] = "[" + service.name + "]"
 	}
 	changes := []struct{ name, comment, services, edit string }{

@@ -24,7 +24,7 @@ const maxRestartCalleeCount = 3
 var optionalSettings = []struct {
 	probability float64
 	choices     []string
-	isEligible  func(service *profile) bool
+	isEligible  func(service *serviceTraits) bool
 }{
 	{0.30, []string{"startup_time: 10s", "startup_time: 30s", "startup_time: 45s", "startup_time: 60s",
 		"startup_time: 150s, repair.startup_grace: 6m"}, nil},
@@ -33,7 +33,7 @@ var optionalSettings = []struct {
 	{0.15, []string{"max_retries: 0", "max_retries: 1, retry_budget: 0.1", "max_retries: 3"}, nil},
 	{0.03, []string{"load_shedding: false"}, isSmall},
 	{0.05, []string{"health_check: deep"}, isSmall},
-	{0.10, []string{"reload: restart"}, func(service *profile) bool {
+	{0.10, []string{"reload: restart"}, func(service *serviceTraits) bool {
 		return isSmall(service) && service.calleeCount <= maxRestartCalleeCount
 	}},
 	{0.25, []string{"membership_push: false"}, nil},
@@ -48,13 +48,13 @@ var featuredSettings = map[role]string{
 	roleSafe:      "startup_time: 30s",
 }
 
-func isSmall(service *profile) bool { return service.hostCount < minElasticHostCount }
+func isSmall(service *serviceTraits) bool { return service.hostCount < minElasticHostCount }
 
-func isAutoscaled(service *profile) bool { return service.isAutoscaled }
+func isAutoscaled(service *serviceTraits) bool { return service.isAutoscaled }
 
-func formatConfig(random *rand.Rand, profiles []*profile) string {
+func formatConfig(random *rand.Rand, services []*serviceTraits) string {
 	var lines []string
-	for _, service := range profiles {
+	for _, service := range services {
 		if settings := cmp.Or(featuredSettings[service.role], drawSettings(random, service)); settings != "" {
 			lines = append(lines, fmt.Sprintf("  %s: {%s}\n", service.name, settings))
 		}
@@ -63,13 +63,16 @@ func formatConfig(random *rand.Rand, profiles []*profile) string {
 	return configPreamble + strings.Join(lines, "")
 }
 
-func drawSettings(random *rand.Rand, service *profile) string {
+func drawSettings(random *rand.Rand, service *serviceTraits) string {
 	var settings []string
 	if !service.isAutoscaled {
 		settings = append(settings, "autoscaler.enabled: false")
 	}
-	if service.isElastic {
+	if service.isElastic || service.isAutoscaled && service.busy != nil {
 		settings = append(settings, fmt.Sprintf("autoscaler.target_cpu: %.2f", service.utilization))
+	}
+	if service.isAutoscaled && service.busy != nil && service.busy.isOverloaded {
+		settings = append(settings, fmt.Sprintf("autoscaler.max_hosts: %d", service.hostCount))
 	}
 	for _, setting := range optionalSettings {
 		if random.Float64() < setting.probability && (setting.isEligible == nil || setting.isEligible(service)) {

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,13 +23,14 @@ import (
 // maxHostCount keeps hosts and spares within the snapshot limits at the shortest interval.
 const maxHostCount = 800_000
 
-// Options sets the size of a generated fleet.
+// Options sets the profile and size of a generated fleet.
 type Options struct {
-	HostCount    int // hosts of services; spares are added to these
+	Profile      Profile // default: ProfileCalm
+	HostCount    int     // hosts of services; spares are added to these
 	ServiceCount int
 	CallCount    int
 	Seed         uint64
-	Interval     time.Duration // default: 30 s
+	Interval     time.Duration // default: 30 s, or 10 s for ProfileIncident
 	End          time.Time     // the last sample is at or just before it; default: now
 }
 
@@ -41,7 +43,8 @@ type Fleet struct {
 
 // Generate creates a fleet in memory. Invalid options yield a *spec.InputError.
 func Generate(ctx context.Context, options Options) (*Fleet, error) {
-	options.Interval = cmp.Or(options.Interval, 30*time.Second)
+	options.Profile = cmp.Or(options.Profile, ProfileCalm)
+	options.Interval = cmp.Or(options.Interval, options.Profile.getDefaultInterval())
 	if options.End.IsZero() {
 		options.End = time.Now()
 	}
@@ -53,26 +56,29 @@ func Generate(ctx context.Context, options Options) (*Fleet, error) {
 		return nil, err
 	}
 	random := rand.New(rand.NewPCG(options.Seed, 0))
-	profiles := createProfiles(random, options)
-	inventory, err := placeHosts(random, profiles, options.HostCount)
+	services := drawServices(random, options)
+	inventory, err := placeHosts(random, services, options)
 	if err != nil {
 		return nil, fmt.Errorf("place generated hosts: %w", err)
 	}
 	fleet := &Fleet{Fleet: *inventory.BuildFleet()}
 	fleet.Window = window
-	for _, service := range profiles {
+	for _, service := range services {
 		service.index, _ = fleet.FindService(service.name)
 	}
-	fleet.Calls = createCalls(random, profiles, options.CallCount)
-	fleet.Files = formatSampleChanges(profiles)
-	fleet.Files[snapshot.ConfigFileName] = formatConfig(random, profiles)
+	fleet.Calls = createCalls(random, services, options)
+	if options.Profile != ProfileCalm {
+		drawBusyDemand(random, services, options.Profile)
+	}
+	fleet.Files = formatSampleChanges(services)
+	fleet.Files[snapshot.ConfigFileName] = formatConfig(random, services)
 	fleet.Config, err = spec.ParseFleetConfig(snapshot.ConfigFileName, []byte(fleet.Files[snapshot.ConfigFileName]))
 	if err != nil {
 		return nil, fmt.Errorf("parse generated config: %w", err)
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, service := range profiles {
+	for _, service := range services {
 		group.Go(func() error {
 			if ctx.Err() == nil {
 				recordService(service, &fleet.Services[service.index], window)
@@ -93,6 +99,9 @@ func GenerateSnapshot(ctx context.Context, options Options) (*snapshot.Snapshot,
 }
 
 func (o *Options) validate() error {
+	if !slices.Contains(Profiles, o.Profile) {
+		return spec.Errorf("", 0, "the profile is %q; expected calm, busy or incident", o.Profile)
+	}
 	limits := []struct {
 		name                    string
 		value, minimum, maximum int

@@ -19,6 +19,7 @@ var testEnd = time.Date(2026, time.January, 5, 6, 0, 0, 0, time.UTC)
 func TestAnySizeGivesAValidFleetOfThatSize(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		options := Options{
+			Profile:   rapid.SampledFrom(Profiles).Draw(t, "profile"),
 			HostCount: rapid.IntRange(1, 300).Draw(t, "hosts"), Seed: rapid.Uint64().Draw(t, "seed"),
 			Interval: time.Duration(rapid.IntRange(10, 300).Draw(t, "interval")) * time.Second,
 			End:      testEnd.Add(time.Duration(rapid.IntRange(0, 86400).Draw(t, "end")) * time.Second),
@@ -116,10 +117,11 @@ func TestReferenceFleetHasSkewHubsAndCycles(t *testing.T) {
 
 func TestInvalidOptionsAreInputErrors(t *testing.T) {
 	for expected, options := range map[string]Options{
-		"hosts is 0":     {ServiceCount: 1},
-		"services is 11": {HostCount: 10, ServiceCount: 11},
-		"calls is 5":     {HostCount: 10, ServiceCount: 2, CallCount: 5},
-		"interval is 1s": {HostCount: 10, ServiceCount: 2, Interval: time.Second},
+		`profile is "idle"`: {Profile: "idle"},
+		"hosts is 0":        {ServiceCount: 1},
+		"services is 11":    {HostCount: 10, ServiceCount: 11},
+		"calls is 5":        {HostCount: 10, ServiceCount: 2, CallCount: 5},
+		"interval is 1s":    {HostCount: 10, ServiceCount: 2, Interval: time.Second},
 	} {
 		_, err := Generate(t.Context(), options)
 		if _, isInput := errors.AsType[*spec.InputError](err); !isInput || !strings.Contains(err.Error(), expected) {

@@ -9,11 +9,9 @@ import (
 )
 
 const (
-	zonesPerRegion  = 3
-	hostsPerRack    = 40
-	minRacksPerZone = 4
-	// hostsPerSpare makes the spare pool a tenth of the hosts of services.
-	hostsPerSpare    = 10
+	zonesPerRegion   = 3
+	hostsPerRack     = 40
+	minRacksPerZone  = 4
 	minSparesPerZone = 4
 	// minMultiRegionHostCount is the fleet size from which there is a second region.
 	minMultiRegionHostCount = 2000
@@ -22,7 +20,8 @@ const (
 )
 
 // placeHosts spreads each service and the spares over the zones round-robin, and over racks at random.
-func placeHosts(random *rand.Rand, profiles []*profile, hostCount int) (*snapshot.Inventory, error) {
+func placeHosts(random *rand.Rand, services []*serviceTraits, options Options) (*snapshot.Inventory, error) {
+	hostCount := options.HostCount
 	regions := []string{"east"}
 	if hostCount >= minMultiRegionHostCount {
 		regions = append(regions, "west")
@@ -40,8 +39,9 @@ func placeHosts(random *rand.Rand, profiles []*profile, hostCount int) (*snapsho
 			Rack: fmt.Sprintf("%s-r%d", zone, random.IntN(rackCount)+1),
 		})
 	}
-	for _, service := range profiles {
-		hasMixedHardware := service.role == roleOrdinary && !service.isElastic && service.hostCount >= 8 && random.IntN(5) == 0
+	for _, service := range services {
+		hasMixedHardware := options.Profile == ProfileCalm && service.role == roleOrdinary && !service.isElastic &&
+			service.hostCount >= 8 && random.IntN(5) == 0
 		for i := range service.hostCount {
 			capacity := spec.One
 			if hasMixedHardware && random.IntN(4) == 0 {
@@ -52,7 +52,7 @@ func placeHosts(random *rand.Rand, profiles []*profile, hostCount int) (*snapsho
 			}
 		}
 	}
-	for i := range max(minSparesPerZone*zoneCount, hostCount/hostsPerSpare) {
+	for i := range max(minSparesPerZone*zoneCount, hostCount/options.Profile.getHostsPerSpare()) {
 		if err := addHost(fmt.Sprintf("spare-%05d", i+1), "", spec.One); err != nil {
 			return nil, err
 		}

@@ -41,8 +41,8 @@ var (
 	nameComponents = []string{"store", "cache", "api", "index", "queue", "ranker", "worker", "gateway", "sync", "db"}
 )
 
-// profile holds the generated properties of one service. Profiles are ordered by size, largest first.
-type profile struct {
+// serviceTraits holds the generated properties of one service. Services are ordered by size, largest first.
+type serviceTraits struct {
 	name      string
 	role      role
 	index     int // in Fleet.Services
@@ -53,17 +53,20 @@ type profile struct {
 	dailyAmplitude float64 // relative to utilization
 	peakHour       float64 // UTC
 	isAutoscaled   bool
-	isElastic      bool // the recorded membership follows the daily demand
+	isElastic      bool // the recorded membership follows the demand
+	// busy replaces the daily demand, and utilization is then the autoscaler's target. It is nil in a calm fleet.
+	busy *busyDemand
 
-	calleeCount int
+	calleeCount     int
+	hardCallerCount int
 }
 
-func createProfiles(random *rand.Rand, options Options) []*profile {
-	sizes := drawServiceSizes(random, options.HostCount, options.ServiceCount)
-	profiles := make([]*profile, len(sizes))
+func drawServices(random *rand.Rand, options Options) []*serviceTraits {
+	sizes := drawServiceSizes(random, options.Profile, options.HostCount, options.ServiceCount)
+	services := make([]*serviceTraits, len(sizes))
 	firstFeatured := 1
 	for rank, hostCount := range sizes {
-		service := &profile{
+		service := &serviceTraits{
 			name: formatServiceName(rank), hostCount: hostCount, seed: random.Uint64(),
 			utilization:    float64(30+random.IntN(21)) / 100,
 			dailyAmplitude: drawUniform(random, 0.02, 0.06),
@@ -83,16 +86,16 @@ func createProfiles(random *rand.Rand, options Options) []*profile {
 		if hostCount > maxFeaturedHostCount {
 			firstFeatured = rank + 1
 		}
-		profiles[rank] = service
+		services[rank] = service
 	}
-	firstFeatured = max(0, min(firstFeatured, len(profiles)-len(featuredServices)))
-	for i, featured := range featuredServices[:min(len(featuredServices), len(profiles))] {
-		service := profiles[firstFeatured+i]
+	firstFeatured = max(0, min(firstFeatured, len(services)-len(featuredServices)))
+	for i, featured := range featuredServices[:min(len(featuredServices), len(services))] {
+		service := services[firstFeatured+i]
 		service.name, service.role = featured.name, featured.role
 		service.utilization, service.dailyAmplitude = featuredUtilization, 0.03
 		service.isAutoscaled, service.isElastic = true, false
 	}
-	return profiles
+	return services
 }
 
 func drawUniform(random *rand.Rand, minimum, maximum float64) float64 {
@@ -109,21 +112,24 @@ func formatServiceName(rank int) string {
 }
 
 // drawServiceSizes returns host counts that sum to hostCount, largest first. Every service gets one
-// to four hosts, and the rest follow a Zipf-Mandelbrot law under which the largest 1% of 3,000
-// services hold two thirds of 40,000 hosts.
-func drawServiceSizes(random *rand.Rand, hostCount, serviceCount int) []int {
+// to four hosts, and the profile divides the rest.
+func drawServiceSizes(random *rand.Rand, profile Profile, hostCount, serviceCount int) []int {
+	if profile == ProfileIncident && serviceCount > 1 {
+		largest := min((hostCount+2)/3, hostCount-serviceCount+1)
+		sizes := append(drawServiceSizes(random, ProfileBusy, hostCount-largest, serviceCount-1), largest)
+		slices.Sort(sizes)
+		slices.Reverse(sizes)
+		return sizes
+	}
 	baseSizes := []int{1, 2, 2, 3, 3, 3, 3, 4}
 	sizes := make([]int, serviceCount)
 	remaining := hostCount - serviceCount
 	baseBudget := remaining / 2
-	weights := make([]float64, serviceCount)
-	rankOffset := max(8, 0.007*float64(serviceCount))
 	for rank := range sizes {
 		extra := min(baseBudget, baseSizes[random.IntN(len(baseSizes))]-1)
 		sizes[rank], baseBudget, remaining = 1+extra, baseBudget-extra, remaining-extra
-		weights[rank] = math.Pow(float64(rank)+rankOffset, -3)
 	}
-	cumulative := accumulateWeights(weights)
+	cumulative := accumulateWeights(profile.drawSizeWeights(random, serviceCount))
 	assigned := 0
 	for rank := range sizes {
 		total := int(math.Round(float64(remaining) * cumulative[rank] / cumulative[serviceCount-1]))

@@ -63,59 +63,81 @@ func computeDrift(seed uint64, unixMilli, periodMillis int64) float64 {
 }
 
 // recordService sets the membership, failures and CPU samples of a service.
-func recordService(source *profile, service *snapshot.Service, window snapshot.Window) {
+func recordService(source *serviceTraits, service *snapshot.Service, window snapshot.Window) {
 	for slot := range service.Slots {
 		service.Slots[slot].LastSample = window.SampleCount - 1
 	}
-	demands := slices.Repeat([]float64{float64(len(service.Slots))}, window.SampleCount) // in hosts at mean utilization
+	planDemand := planCalmDemand
+	if source.busy != nil {
+		planDemand = planBusyDemand
+	}
+	demands := planDemand(source, service, window)
+	service.Failures = drawFailures(source, service, window)
+	service.CPU = make([]uint16, window.SampleCount*len(service.Slots))
+	isServing, weights := make([]bool, len(service.Slots)), make([]float64, len(service.Slots))
+	for sample, demand := range demands {
+		unixMilli := window.SampleTime(sample).UnixMilli()
+		demand *= 1 + serviceDrift*computeDrift(source.seed, unixMilli, serviceDriftPeriodMillis)
+		markServingSlots(service, sample, isServing)
+		var weightSum, servingCount float64
+		for slot := range weights {
+			if isServing[slot] {
+				weights[slot] = computeHostWeight(mixSeed(source.seed, int64(slot)), unixMilli)
+				weightSum += weights[slot]
+				servingCount++
+			}
+		}
+		utilization := source.utilization * demand / servingCount
+		if source.busy != nil { // the noise of a few hosts must not take their mean across a scaling threshold
+			utilization *= servingCount / weightSum
+		}
+		row := service.CPURow(sample)
+		for slot := range row {
+			if isServing[slot] {
+				row[slot] = uint16(min(1, utilization*weights[slot]) * snapshot.CPUScale)
+			}
+		}
+	}
+}
+
+// computeHostWeight returns a host's share of its service's demand, relative to an average host.
+func computeHostWeight(seed uint64, unixMilli int64) float64 {
+	return 1 + hostBias*hashToSigned(seed, purposeBias) + hostJitter*hashToSigned(seed, unixMilli) +
+		hostDrift*computeDrift(seed, unixMilli, hostDriftPeriodMillis)
+}
+
+// planCalmDemand returns the demand at each sample, in hosts at source.utilization, and sets the
+// membership of an elastic service.
+func planCalmDemand(source *serviceTraits, service *snapshot.Service, window snapshot.Window) []float64 {
+	demands := slices.Repeat([]float64{float64(len(service.Slots))}, window.SampleCount)
 	if source.isElastic {
 		for group := range elasticGroupCount {
 			releaseGroup(source, service, window, group, demands)
 		}
 	}
-	service.Failures = drawFailures(source, service, window)
-	service.CPU = make([]uint16, window.SampleCount*len(service.Slots))
-	isServing := make([]bool, len(service.Slots))
-	for sample, demand := range demands {
-		unixMilli := window.SampleTime(sample).UnixMilli()
-		hoursFromPeak := float64(unixMilli%dayMillis)/float64(hourMillis) - source.peakHour
-		demand *= 1 + source.dailyAmplitude*math.Cos(2*math.Pi*hoursFromPeak/24)
-		demand *= 1 + serviceDrift*computeDrift(source.seed, unixMilli, serviceDriftPeriodMillis)
-		utilization := source.utilization * demand / float64(max(1, markServingSlots(service, sample, isServing)))
-		row := service.CPURow(sample)
-		for slot := range row {
-			if !isServing[slot] {
-				continue
-			}
-			seed := mixSeed(source.seed, int64(slot))
-			noise := hostBias*hashToSigned(seed, purposeBias) + hostJitter*hashToSigned(seed, unixMilli) +
-				hostDrift*computeDrift(seed, unixMilli, hostDriftPeriodMillis)
-			row[slot] = uint16(min(1, utilization*(1+noise)) * snapshot.CPUScale)
-		}
+	for sample := range demands {
+		hoursFromPeak := float64(window.SampleTime(sample).UnixMilli()%dayMillis)/float64(hourMillis) - source.peakHour
+		demands[sample] *= 1 + source.dailyAmplitude*math.Cos(2*math.Pi*hoursFromPeak/24)
 	}
+	return demands
 }
 
-// markServingSlots marks the members that are up, and returns their number.
-func markServingSlots(service *snapshot.Service, sample int, isServing []bool) int {
-	servingCount := 0
+// markServingSlots marks the members that are up.
+func markServingSlots(service *snapshot.Service, sample int, isServing []bool) {
 	for slot := range service.Slots {
-		if isServing[slot] = service.Slots[slot].IsMember(sample); isServing[slot] {
-			servingCount++
-		}
+		isServing[slot] = service.Slots[slot].IsMember(sample)
 	}
 	for _, failure := range service.Failures {
 		if failure.FirstSample <= sample && sample <= failure.LastSample {
 			isServing[failure.Slot] = false
-			servingCount--
 		}
 	}
-	return servingCount
 }
 
 // releaseGroup removes one group of hosts around the daily trough, and its part of the demand. The
 // absence is one sample shorter than the window, so in every window each host is a member for
 // exactly one run of samples.
-func releaseGroup(source *profile, service *snapshot.Service, window snapshot.Window, group int, demands []float64) {
+func releaseGroup(source *serviceTraits, service *snapshot.Service, window snapshot.Window, group int, demands []float64) {
 	groupSize := len(service.Slots) / elasticGroupDivisor
 	absenceMillis := int64(window.Duration() - window.Interval)
 	releaseMillis := int64((source.peakHour+8)*60)*minuteMillis + int64(group)*elasticRampMillis
@@ -135,7 +157,7 @@ func releaseGroup(source *profile, service *snapshot.Service, window snapshot.Wi
 }
 
 // drawFailures gives each host, in each hour, a chance of being down for 3 to 20 minutes.
-func drawFailures(source *profile, service *snapshot.Service, window snapshot.Window) []snapshot.Failure {
+func drawFailures(source *serviceTraits, service *snapshot.Service, window snapshot.Window) []snapshot.Failure {
 	var failures []snapshot.Failure
 	findSample := func(unixMilli int64) int {
 		return int(unixMilli/int64(window.Interval) - window.StartUnixMilli/int64(window.Interval))
