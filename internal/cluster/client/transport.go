@@ -8,6 +8,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/kobaltline/twin/internal/rpc/tcp"
 )
 
 const (
@@ -57,7 +59,7 @@ func (d *dialer) dialServer(ctx context.Context, network, address string) (net.C
 }
 
 func (d *dialer) connectTLS(ctx context.Context, network, address string) (net.Conn, error) {
-	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+	socket, err := (&tcp.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
