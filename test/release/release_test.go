@@ -27,12 +27,14 @@ func TestPackagedBinaryRunsTheDemoOutsideTheCheckout(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	debianPackage, archive := "twin_9.9.9_"+runtime.GOARCH+".deb", "twin_9.9.9_linux_"+runtime.GOARCH
-	assertOutput(debianPackage, script, "v9.9.9", directory, runtime.GOARCH)
+	debianPackage, archive := "twin_9.9.9-rc1_"+runtime.GOARCH+".deb", "twin_9.9.9-rc1_linux_"+runtime.GOARCH
+	assertOutput(debianPackage, script, "v9.9.9-rc1", directory, runtime.GOARCH)
 	assertOutput(debianPackage, "sha256sum", "--check", "SHA256SUMS")
 	assertOutput("schemas/change.json", "tar", "-xvf", archive+".tar.gz")
-	assertOutput("9.9.9", archive+"/twin", "--version")
+	assertOutput("9.9.9-rc1", archive+"/twin", "--version")
 	assertOutput("lib/systemd/system/twin-agent.service", "dpkg-deb", "--vextract", debianPackage, "root")
+	assertOutput("9.9.9~rc1", "dpkg-deb", "--field", debianPackage, "Version")
+	assertOutput("controller.proto", "ls", "root/usr/share/doc/twin/controller/wire")
 	assertOutput("FAIL slow-start", "env", "GOMAXPROCS=2", "root/usr/bin/twin", "demo")
 
 	binary, err := elf.Open(filepath.Join(directory, "root/usr/bin/twin"))
