@@ -24,14 +24,23 @@ type Status struct {
 	AgentCount int `json:"agent_count"`
 	// Halts are the halts that the answering server holds.
 	Halts []HaltProgress `json:"halts"`
+	// ExpiringCertificates holds those of the leader and of its connected nodes that expire within 30 days.
+	ExpiringCertificates []Certificate `json:"expiring_certificates,omitempty"`
 	// Error is set if the cluster has no leader.
 	Error *Error `json:"error,omitempty"`
+}
+
+// Certificate describes the certificate of one or more processes.
+type Certificate struct {
+	Role      string    `json:"role"`
+	Name      string    `json:"name"`
+	ExpiresAt time.Time `json:"expires_at"`
 }
 
 // Replica is the state of one server's ledger replica.
 type Replica struct {
 	Address string `json:"address"`
-	// State is "leader", "follower", "candidate", "recovering", "disk_full", "stopped" or "unreachable".
+	// State is "leader", "follower", "candidate", "recovering", "disk_full", "stalled", "stopped" or "unreachable".
 	State        string `json:"state"`
 	Term         uint64 `json:"term"`
 	AppliedIndex uint64 `json:"applied_index"`

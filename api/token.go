@@ -3,6 +3,8 @@ package api
 import (
 	"slices"
 	"time"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // Role is what a token authorizes.
@@ -30,6 +32,8 @@ type TokenRequest struct {
 	// Name is the submitter identity.
 	Name string `json:"name"`
 	Role Role   `json:"role"`
+	// Validity is the token's lifetime. Without one, the token is valid until it is revoked.
+	Validity spec.Duration `json:"validity,omitempty"`
 }
 
 // Token describes a bearer token.
@@ -40,6 +44,7 @@ type Token struct {
 	Name      string    `json:"name"`
 	Role      Role      `json:"role"`
 	CreatedAt time.Time `json:"created_at"`
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
 }
 
 // TokenList holds tokens without their secrets.

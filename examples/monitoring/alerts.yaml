@@ -40,6 +40,6 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The p99 wait is {{ $value | humanizeDuration }}. Add workers."}
       - alert: TwinCertificateExpiring
-        expr: twin_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        expr: twin_expiring_certificates > 0
         labels: {severity: warning}
-        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days."}
+        annotations: {summary: "{{ $value }} certificates of {{ $labels.instance }} and its clients expire within 30 days."}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
@@ -18,12 +19,8 @@ import (
 )
 
 func newBackupCommand() *cobra.Command {
-	create := &cobra.Command{
-		Use: "create FILE", Short: "Save the ledger and all snapshots of the running cluster", Args: cobra.ExactArgs(1),
-		RunE: callAndPrint(createBackup, writeBackupSummary),
-	}
 	verify := &cobra.Command{
-		Use: "verify FILE", Short: "Check the version and checksums of a backup", Args: cobra.ExactArgs(1),
+		Use: "verify FILE", Short: "Check that a backup is intact and complete", Args: cobra.ExactArgs(1),
 		RunE: withBackupFile(backup.Verify),
 	}
 	var dataDirectory string
@@ -37,18 +34,41 @@ func newBackupCommand() *cobra.Command {
 	}
 	restore.Flags().StringVar(&dataDirectory, "data-dir", "", "the server's data directory; it must contain no ledger")
 	cobra.CheckErr(restore.MarkFlagRequired("data-dir"))
-	return newCommandGroup("backup", "Back up and restore the ledger and snapshots", create, verify, restore)
+	return newCommandGroup("backup", "Back up and restore the ledger and snapshots", newBackupCreateCommand(), verify, restore)
+}
+
+func newBackupCreateCommand() *cobra.Command {
+	var dataDirectory string
+	backUpCluster := callAndPrint(func(ctx context.Context, cluster *client.Client, arguments []string) (backup.Summary, error) {
+		return createBackup(arguments[0], func(file *os.File) error { return cluster.DownloadBackup(ctx, file) })
+	}, writeBackupSummary)
+	create := &cobra.Command{
+		Use: "create FILE", Short: "Save the ledger and all snapshots of the running cluster", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if dataDirectory == "" {
+				return backUpCluster(command, arguments)
+			}
+			summary, err := createBackup(arguments[0], func(file *os.File) error {
+				return backup.WriteStopped(command.Context(), file, dataDirectory)
+			})
+			if err != nil {
+				return spec.Errorf("", 0, "--data-dir: %v", err)
+			}
+			return printResult(command, summary, func(output io.Writer) { writeBackupSummary(output, summary) })
+		},
+	}
+	create.Flags().StringVar(&dataDirectory, "data-dir", "", "read the data directory of a stopped server instead, when no majority is left")
+	return create
 }
 
 // createBackup replaces the file only with a verified archive.
-func createBackup(ctx context.Context, cluster *client.Client, arguments []string) (summary backup.Summary, err error) {
-	path := arguments[0]
+func createBackup(path string, writeArchive func(*os.File) error) (summary backup.Summary, err error) {
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
 	if err != nil {
 		return summary, spec.Errorf(path, 0, "cannot create the file: %v", err)
 	}
 	defer func() { err = errors.Join(err, file.Cleanup()) }()
-	if err := cluster.DownloadBackup(ctx, file.File); err != nil {
+	if err := writeArchive(file.File); err != nil {
 		return summary, err
 	}
 	if summary, err = backup.Verify(file.Name()); err != nil {
@@ -73,4 +93,8 @@ func withBackupFile(read func(path string) (backup.Summary, error)) runFunction 
 func writeBackupSummary(output io.Writer, summary backup.Summary) {
 	fmt.Fprintf(output, "Done: %.1f MiB of ledger state and %d snapshot chunks (%.1f MiB); all checksums match.\n",
 		float64(summary.LedgerBytes)/(1<<20), summary.ChunkCount, float64(summary.ChunkBytes)/(1<<20))
+	if len(summary.LostChunks) > 0 {
+		fmt.Fprintf(output, "%d chunks were lost before the backup, so their snapshots cannot be rehearsed. --json lists them.\n",
+			len(summary.LostChunks))
+	}
 }

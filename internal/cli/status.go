@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -35,6 +36,11 @@ func writeStatus(output io.Writer, status api.Status) {
 	}
 	for _, halt := range status.Halts {
 		fmt.Fprintf(output, "\nHALTED: %d of %d agents have confirmed %s\n", halt.ConfirmedCount, halt.AgentCount, formatHalt(halt.Halt))
+	}
+	if count := len(status.ExpiringCertificates); count > 0 {
+		first := status.ExpiringCertificates[0]
+		fmt.Fprintf(output, "\nRENEW: %d certificates expire within 30 days, first that of %s %q at %s\n",
+			count, first.Role, first.Name, first.ExpiresAt.Format(time.RFC3339))
 	}
 	if status.Error != nil {
 		fmt.Fprintf(output, "\n%s\n", status.Error.Message)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"strings"
 	"time"
 
@@ -12,18 +13,23 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 func newTokenCommand() *cobra.Command {
 	var name, role string
+	var validity time.Duration
 	create := &cobra.Command{
 		Use: "create --name NAME --role ROLE", Short: "Create a token and print its secret, once", Args: cobra.NoArgs,
 		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, _ []string) (api.Token, error) {
-			return cluster.CreateToken(ctx, name, api.Role(strings.ToLower(role)))
+			return client.Call[api.Token](ctx, cluster, http.MethodPost, "/v1/tokens", api.TokenRequest{
+				Name: name, Role: api.Role(strings.ToLower(role)), Validity: spec.Duration(validity.Milliseconds()) * spec.Millisecond,
+			})
 		}, func(output io.Writer, token api.Token) { fmt.Fprintln(output, token.Token) }),
 	}
 	create.Flags().StringVar(&name, "name", "", "submitter identity")
 	create.Flags().StringVar(&role, "role", "", "viewer, proposer or operator")
+	create.Flags().DurationVar(&validity, "validity", 0, "lifetime of the token, such as 720h (default: until it is revoked)")
 	cobra.CheckErr(cmp.Or(create.MarkFlagRequired("name"), create.MarkFlagRequired("role")))
 	list := &cobra.Command{
 		Use: "list", Short: "List the valid tokens", Args: cobra.NoArgs,
@@ -44,8 +50,12 @@ func newTokenCommand() *cobra.Command {
 }
 
 func writeTokens(output io.Writer, list api.TokenList) {
-	fmt.Fprintln(output, "ID\tNAME\tROLE\tCREATED")
+	fmt.Fprintln(output, "ID\tNAME\tROLE\tCREATED\tEXPIRES")
 	for _, token := range list.Tokens {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", token.ID, token.Name, token.Role, token.CreatedAt.Format(time.RFC3339))
+		expiry := "never"
+		if !token.ExpiresAt.IsZero() {
+			expiry = token.ExpiresAt.Format(time.RFC3339)
+		}
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", token.ID, token.Name, token.Role, token.CreatedAt.Format(time.RFC3339), expiry)
 	}
 }

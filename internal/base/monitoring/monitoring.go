@@ -16,10 +16,11 @@ type Registry struct {
 	gatherer prometheus.Gatherer
 }
 
-// NewRegistry returns a registry with the Go runtime's and the process's metrics.
-func NewRegistry(prefix string) *Registry {
+// NewRegistry returns a registry with the Go runtime's and the process's metrics, and with unprefixed.
+func NewRegistry(prefix string, unprefixed ...prometheus.Collector) *Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(unprefixed...)
 	return &Registry{Factory: promauto.With(prometheus.WrapRegistererWithPrefix(prefix, registry)), gatherer: registry}
 }
 

@@ -49,7 +49,7 @@ func (s *Server) enforceAccess(required access, next http.Handler) http.Handler 
 			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyReadTimeout))
 		}
 		w.Header().Set(api.LeaderHeader, s.ledger.GetStatus().Leader)
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, token)))
+		next.ServeHTTP(deadlineWriter{w, writeTimeout}, r.WithContext(context.WithValue(r.Context(), callerKey{}, token)))
 	})
 }
 
@@ -74,8 +74,12 @@ func (s *Server) authorizeToken(r *http.Request, required access) (ledger.Token,
 	var token ledger.Token
 	authenticate := func(view *ledger.View) error {
 		var isValid bool
-		if token, isValid = view.AuthenticateToken(secret); !isValid {
+		token, isValid = view.AuthenticateToken(secret)
+		if !isValid {
 			return api.Errorf(api.CodeUnauthenticated, "the token is unknown or revoked")
+		}
+		if token.IsExpired(time.Now()) {
+			return api.Errorf(api.CodeUnauthenticated, "the token expired at %s", token.ExpiresAt.Format(time.RFC3339))
 		}
 		return nil
 	}

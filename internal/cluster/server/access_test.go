@@ -14,6 +14,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/testsupport"
 )
@@ -130,6 +131,22 @@ func TestRevocationTakesEffectOnEveryServerAtOnce(t *testing.T) {
 	if tokens := testsupport.RequireValue(c.operator.ListTokens(t.Context())).Tokens; len(tokens) != 1 || tokens[0].Token != "" {
 		t.Fatalf("tokens: %+v", tokens)
 	}
+}
+
+func TestTokenIsRefusedAfterItsValidity(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	createClient := func(validity spec.Duration) *client.Client {
+		request := api.TokenRequest{Name: "temporary", Role: api.RoleOperator, Validity: validity}
+		token := testsupport.RequireValue(client.Call[api.Token](t.Context(), c.operator, http.MethodPost, "/v1/tokens", request))
+		return c.operator.WithToken(token.Token)
+	}
+	valid, expired := createClient(spec.Hour), createClient(spec.Millisecond)
+	time.Sleep(2 * time.Millisecond)
+	_, err := expired.GetPolicy(t.Context())
+	c.requireCode(err, api.CodeUnauthenticated)
+	testsupport.AssertEqual(t, "valid token count", len(testsupport.RequireValue(valid.ListTokens(t.Context())).Tokens), 2)
+	_, err = valid.RevokeTokens(t.Context(), "bootstrap")
+	c.requireCode(err, api.CodeConflict)
 }
 
 func TestCertificateRenewalNeedsNoRestart(t *testing.T) {

@@ -27,6 +27,7 @@ type metrics struct {
 func newMetrics(s *Server) *metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), stateCollector{s})
+	registry.MustRegister(s.config.Identity.NewCollectors()...)
 	factory := promauto.With(registry)
 	return &metrics{
 		registry: registry,
@@ -81,8 +82,6 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	sink.addFlag("twin_ledger_has_leader", "Whether this replica knows a leader.", replica.Leader != "")
 	sink.addGauge("twin_ledger_term", "Raft term of this replica.", float64(replica.Term))
 	sink.addGauge("twin_ledger_applied_index", "Last log index that this replica applied.", float64(replica.AppliedIndex))
-	sink.addGauge("twin_certificate_expiry_timestamp_seconds", "End of the validity of this server's certificate.",
-		float64(c.server.config.Identity.GetSubject().NotAfter.Unix()))
 	if alarms, quarantines, err := c.server.listNondeterminism(); err == nil {
 		sink.addGauge("twin_determinism_alarms", "Results that differed from a saved verdict.", float64(len(alarms)))
 		sink.addGauge("twin_quarantined_controllers", "Controller executables that were found nondeterministic.", float64(len(quarantines)))

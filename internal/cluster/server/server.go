@@ -154,9 +154,11 @@ func (s *Server) close() error {
 }
 
 func (s *Server) newHTTPServer() *http.Server {
+	tlsConfig := s.config.Identity.ServerTLS()
+	tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 	return &http.Server{
 		Handler:           s.newRouter(),
-		TLSConfig:         s.config.Identity.ServerTLS(),
+		TLSConfig:         tlsConfig,
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -41,14 +42,15 @@ func (s *Server) putChunk(r *http.Request) (struct{}, error) {
 }
 
 func (s *Server) serveChunk(w http.ResponseWriter, r *http.Request) {
-	data, err := s.blobs.Get(r.Context(), r.PathValue("digest"))
+	chunk, err := s.blobs.OpenChunk(r.Context(), r.PathValue("digest"))
 	if err != nil {
 		writeError(w, err)
 		return
 	}
+	defer chunk.Close()
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	_, _ = w.Write(data)
+	_, _ = io.Copy(w, chunk) // The client detects truncation by the digest.
 }
 
 // announceSnapshot makes the workers download a snapshot's chunks as they are uploaded.

@@ -9,6 +9,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/base/cpumeter"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
+	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -46,6 +47,10 @@ func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
 	}
 	status.Relays, status.AgentCount = s.hub.Presence.ListRelays(), s.hub.Presence.GetConnected().CountMembers()
 	status.Halts = s.addConfirmations(s.listHeldHalts())
+	for _, peer := range s.config.Identity.ListExpiring(time.Now().Add(pki.RenewalPeriod)) {
+		status.ExpiringCertificates = append(status.ExpiringCertificates,
+			api.Certificate{Role: string(peer.Role), Name: peer.Name, ExpiresAt: peer.NotAfter})
+	}
 	var err error
 	if status.Alarms, status.Quarantines, err = s.listNondeterminism(); err != nil && status.Error == nil {
 		status.Error = api.ConvertError(err)

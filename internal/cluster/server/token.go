@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/kobaltline/twin/api"
@@ -14,7 +15,7 @@ import (
 const maxTokenNameBytes = 128
 
 func describeToken(token ledger.Token) api.Token {
-	return api.Token{ID: token.ID, Name: token.Name, Role: api.Role(token.Role), CreatedAt: token.CreatedAt}
+	return api.Token{ID: token.ID, Name: token.Name, Role: api.Role(token.Role), CreatedAt: token.CreatedAt, ExpiresAt: token.ExpiresAt}
 }
 
 func describeTokens(tokens []ledger.Token) api.TokenList {
@@ -33,11 +34,14 @@ func (s *Server) createToken(r *http.Request) (document api.Token, err error) {
 	if request.Name == "" || len(request.Name) > maxTokenNameBytes || strings.ContainsFunc(request.Name, unicode.IsControl) {
 		return document, api.Errorf(api.CodeInvalidInput, "token name %.200q must have 1 to %d bytes and no control character", request.Name, maxTokenNameBytes)
 	}
+	if request.Validity < 0 {
+		return document, api.Errorf(api.CodeInvalidInput, "validity %v must not be negative", request.Validity)
+	}
 	if !request.Role.IsValid() {
 		return document, api.Errorf(api.CodeInvalidInput, "role %.80q must be viewer, proposer or operator", request.Role)
 	}
 	err = s.callLedger(r.Context(), func(ctx context.Context) error {
-		token, secret, err := s.ledger.CreateToken(ctx, getRequestID(r), request.Name, string(request.Role))
+		token, secret, err := s.ledger.CreateToken(ctx, getRequestID(r), request.Name, string(request.Role), request.Validity.Standard())
 		document = describeToken(token)
 		document.Token = secret
 		return err
@@ -50,7 +54,9 @@ func (s *Server) createToken(r *http.Request) (document api.Token, err error) {
 
 func (s *Server) listTokens(r *http.Request) (list api.TokenList, err error) {
 	err = s.readLedger(r.Context(), func(view *ledger.View) error {
-		list = describeTokens(slices.DeleteFunc(view.ListTokens(), func(token ledger.Token) bool { return token.Revoked }))
+		list = describeTokens(slices.DeleteFunc(view.ListTokens(), func(token ledger.Token) bool {
+			return token.Revoked || token.IsExpired(time.Now())
+		}))
 		return nil
 	})
 	return list, err

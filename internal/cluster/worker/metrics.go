@@ -23,7 +23,7 @@ type metrics struct {
 }
 
 func newMetrics(w *Worker) *metrics {
-	registry := monitoring.NewRegistry("twin_worker_")
+	registry := monitoring.NewRegistry("twin_worker_", w.config.Identity.NewCollectors()...)
 	addCounter := func(name, help string, read func() int64) {
 		registry.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
 	}

@@ -16,7 +16,7 @@ type metrics struct {
 }
 
 func newMetrics(a *Agent) *metrics {
-	m := &metrics{registry: monitoring.NewRegistry("twin_agent_"), events: map[api.AgentEventKind]prometheus.Counter{}}
+	m := &metrics{registry: monitoring.NewRegistry("twin_agent_", a.config.Identity.NewCollectors()...), events: map[api.AgentEventKind]prometheus.Counter{}}
 	m.registry.AddGauge("hosts", "Hosts of this process.", func() int { return len(a.hosts) })
 	m.registry.AddGauge("halted_hosts", "Hosts that hold a halt.", a.countHaltedHosts)
 	m.registry.AddGauge("relay_connections", "Open connections to relays.", func() int { return int(a.connectionCount.Load()) })

@@ -15,7 +15,7 @@ type metrics struct {
 }
 
 func newMetrics(r *Relay) *metrics {
-	registry := monitoring.NewRegistry("twin_relay_")
+	registry := monitoring.NewRegistry("twin_relay_", r.config.Identity.NewCollectors()...)
 	registry.AddGauge("hosts", "Hosts with a stream to this relay.", r.presence.countHosts)
 	registry.AddGauge("servers", "Servers from which this relay receives halts.", func() int { return int(r.watchCount.Load()) })
 	registry.AddGauge("halts", "Halts that this relay holds.", func() int { return len(r.getHalts().ListHalts()) })

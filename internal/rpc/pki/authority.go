@@ -44,7 +44,9 @@ const (
 
 const (
 	// DefaultValidity is the lifetime of a certificate whose request gives none.
-	DefaultValidity   = 365 * 24 * time.Hour
+	DefaultValidity = 365 * 24 * time.Hour
+	// RenewalPeriod is how long before its expiry a certificate is reported.
+	RenewalPeriod     = 30 * 24 * time.Hour
 	authorityValidity = 20 * DefaultValidity
 	// clockSkewAllowance backdates certificates for machines with a slow clock.
 	clockSkewAllowance = 48 * time.Hour

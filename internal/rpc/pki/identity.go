@@ -1,16 +1,14 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
-	"log/slog"
-	"os"
+	"net"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 )
 
@@ -20,12 +18,9 @@ const AllHosts = "*"
 // Identity holds one process's credentials. Each TLS handshake uses the current
 // content of the credentials directory, so a renewal needs no restart.
 type Identity struct {
-	path  string
-	roots *x509.CertPool
-
-	mutex    sync.Mutex
-	keyPair  *tls.Certificate
-	fileInfo os.FileInfo
+	keyPair     watchedFile[*tls.Certificate]
+	authorities watchedFile[*authoritySet]
+	accepted    connectionTable
 }
 
 // Peer is the subject of a verified certificate.
@@ -38,55 +33,51 @@ type Peer struct {
 
 // Load reads a credentials directory that Authority.Issue wrote.
 func Load(directory string) (*Identity, error) {
-	authorityPEM, err := os.ReadFile(filepath.Join(directory, CAFile))
-	if err != nil {
-		return nil, err
+	identity := &Identity{
+		keyPair:     watchedFile[*tls.Certificate]{path: filepath.Join(directory, IdentityFile), read: readKeyPair},
+		authorities: watchedFile[*authoritySet]{path: filepath.Join(directory, CAFile), read: readAuthorities},
 	}
-	identity := &Identity{path: filepath.Join(directory, IdentityFile)}
-	if identity.roots, err = parseRoots(authorityPEM); err != nil {
-		return nil, err
-	}
-	return identity, identity.reloadKeyPair()
-}
-
-func (i *Identity) reloadKeyPair() error {
-	fileInfo, err := os.Stat(i.path)
-	if err != nil {
-		return err
-	}
-	if i.fileInfo != nil && os.SameFile(fileInfo, i.fileInfo) && fileInfo.ModTime().Equal(i.fileInfo.ModTime()) {
-		return nil
-	}
-	keyPair, err := readKeyPair(i.path)
-	if err == nil {
-		i.keyPair, i.fileInfo = keyPair, fileInfo
-	}
-	return err
-}
-
-func (i *Identity) getKeyPair() *tls.Certificate {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if err := i.reloadKeyPair(); err != nil {
-		slog.Warn("certificate reload failed; the previous certificate stays in use", "error", err)
-	}
-	return i.keyPair
+	return identity, cmp.Or(identity.authorities.reloadValue(), identity.keyPair.reloadValue())
 }
 
 // GetSubject returns the subject of the identity's own certificate.
-func (i *Identity) GetSubject() Peer { return parseSubject(i.getKeyPair().Leaf) }
+func (i *Identity) GetSubject() Peer { return parseSubject(i.keyPair.getValue().Leaf) }
 
 // ServerTLS returns a listener configuration. With no clientRoles a client
 // certificate is optional, and handlers authorize with PeerIdentity; otherwise
 // the handshake requires a certificate with one of the roles.
+// A connection is closed when one of its certificates expires or its authority is replaced.
 func (i *Identity) ServerTLS(clientRoles ...Role) *tls.Config {
-	config := &tls.Config{
-		MinVersion: tls.VersionTLS13, ClientCAs: i.roots, ClientAuth: tls.VerifyClientCertIfGiven,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return i.getKeyPair(), nil },
-	}
+	// A resumed session would not present the current certificates.
+	config := &tls.Config{MinVersion: tls.VersionTLS13, ClientAuth: tls.VerifyClientCertIfGiven, SessionTicketsDisabled: true}
 	if len(clientRoles) > 0 {
 		config.ClientAuth = tls.RequireAndVerifyClientCert
-		config.VerifyConnection = func(state tls.ConnectionState) error { return checkRole(state.PeerCertificates[0], clientRoles) }
+	}
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return i.newHandshakeConfig(config, hello.Conn, clientRoles), nil
+	}
+	return config
+}
+
+func (i *Identity) newHandshakeConfig(base *tls.Config, socket net.Conn, clientRoles []Role) *tls.Config {
+	keyPair := i.keyPair.getValue()
+	config := base.Clone()
+	config.Certificates = []tls.Certificate{*keyPair}
+	config.ClientCAs = i.authorities.getValue().pool
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		connection := acceptedConnection{socket: socket, notAfter: keyPair.Leaf.NotAfter}
+		if len(state.VerifiedChains) > 0 {
+			chain := state.VerifiedChains[0]
+			if err := checkRole(chain[0], clientRoles); err != nil && len(clientRoles) > 0 {
+				return err
+			}
+			connection.peer, connection.authority = parseSubject(chain[0]), chain[len(chain)-1]
+			if chain[0].NotAfter.Before(connection.notAfter) {
+				connection.notAfter = chain[0].NotAfter
+			}
+		}
+		i.trackConnection(connection)
+		return nil
 	}
 	return config
 }
@@ -94,27 +85,27 @@ func (i *Identity) ServerTLS(clientRoles ...Role) *tls.Config {
 // ClientTLS returns a dialer configuration that presents the identity and accepts
 // only a peer with one of expectedRoles.
 func (i *Identity) ClientTLS(expectedRoles ...Role) *tls.Config {
-	config := newDialerConfig(i.roots, expectedRoles)
-	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return i.getKeyPair(), nil }
+	config := newDialerConfig(i.authorities.getValue, expectedRoles)
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return i.keyPair.getValue(), nil }
 	return config
 }
 
 // NewTokenClientTLS returns the dialer configuration of a client that has no
 // certificate. It accepts only servers of the authority in authorityPEM.
 func NewTokenClientTLS(authorityPEM []byte) (*tls.Config, error) {
-	roots, err := parseRoots(authorityPEM)
+	authorities, err := parseAuthorities(authorityPEM)
 	if err != nil {
 		return nil, err
 	}
-	return newDialerConfig(roots, []Role{RoleServer}), nil
+	return newDialerConfig(func() *authoritySet { return authorities }, []Role{RoleServer}), nil
 }
 
-func newDialerConfig(roots *x509.CertPool, expectedRoles []Role) *tls.Config {
+func newDialerConfig(getAuthorities func() *authoritySet, expectedRoles []Role) *tls.Config {
 	// VerifyConnection verifies the chain, and the role instead of the host name.
 	config := &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true, Time: time.Now}
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		leaf := state.PeerCertificates[0]
-		if _, err := leaf.Verify(x509.VerifyOptions{Roots: roots, CurrentTime: config.Time()}); err != nil {
+		if _, err := leaf.Verify(x509.VerifyOptions{Roots: getAuthorities().pool, CurrentTime: config.Time()}); err != nil {
 			return err
 		}
 		return checkRole(leaf, expectedRoles)
@@ -157,12 +148,4 @@ func checkRole(certificate *x509.Certificate, expectedRoles []Role) error {
 		return fmt.Errorf("certificate %q has role %q; expected one of %q", peer.Name, peer.Role, expectedRoles)
 	}
 	return nil
-}
-
-func parseRoots(authorityPEM []byte) (*x509.CertPool, error) {
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(authorityPEM) {
-		return nil, errors.New("the CA file holds no PEM certificate")
-	}
-	return roots, nil
 }

@@ -40,7 +40,7 @@ func TestHandshakeChecksAuthorityRoleAndExpiry(t *testing.T) {
 	worker := issueIdentity(t, authority, t.TempDir(), Request{Role: RoleWorker})
 	expired := issueIdentity(t, authority, t.TempDir(), Request{Role: RoleServer, Validity: -time.Hour})
 	foreign := issueIdentity(t, foreignAuthority, t.TempDir(), Request{Role: RoleServer})
-	foreign.roots = server.roots
+	foreign.authorities.path = server.authorities.path
 	tokenClient := testsupport.RequireValue(NewTokenClientTLS(authority.EncodeCertificate()))
 	for name, test := range map[string]struct {
 		server, client *tls.Config

@@ -1,12 +1,12 @@
 // Package backup writes and restores archives of the ledger and of the chunks of its snapshots.
 //
 // An archive is a ZIP file. The entry "ledger" is the ledger's state stream, which has its own
-// version and checksum, and each entry "chunks/DIGEST" is one chunk.
+// version and checksum, and each entry "chunks/DIGEST" is one chunk. An empty entry "lost/DIGEST"
+// names a referenced chunk that no server had.
 package backup
 
 import (
 	"archive/zip"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -21,6 +21,7 @@ const (
 	formatComment = "twin backup 1"
 	ledgerEntry   = "ledger"
 	chunkPrefix   = "chunks/"
+	lostPrefix    = "lost/"
 )
 
 // ErrInvalidArchive means that a file is not a complete, intact backup.
@@ -31,48 +32,31 @@ type Summary struct {
 	LedgerBytes uint64 `json:"ledger_bytes"`
 	ChunkCount  int    `json:"chunk_count"`
 	ChunkBytes  uint64 `json:"chunk_bytes"`
+	// LostChunks holds the digests of the referenced chunks that no server had.
+	LostChunks []string `json:"lost_chunks,omitempty"`
 }
 
-// Write streams an archive with every command that was acknowledged before the call. Commands
-// continue meanwhile. After an error the output lacks the ZIP directory, so Verify rejects it.
-func Write(ctx context.Context, output io.Writer, source *ledger.Ledger, blobs *blobstore.Store) error {
-	archive := zip.NewWriter(output)
-	createEntry := func(name string) (io.Writer, error) {
-		return archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store}) // All entries are already compressed.
-	}
-	var chunks []string
-	err := source.Read(ctx, func(view *ledger.View) error {
-		chunks = view.ListChunks()
-		entry, err := createEntry(ledgerEntry)
-		if err != nil {
-			return err
-		}
-		return view.WriteState(entry)
+// Verify checks the version and all checksums of the archive at path, and that it has every referenced chunk.
+func Verify(path string) (Summary, error) {
+	var referenced []string
+	isListed := map[string]bool{}
+	summary, err := readArchive(path, func(digest string, data []byte) error {
+		isListed[digest] = true
+		return blobstore.VerifyChunk(digest, data)
+	}, func(state io.Reader) (err error) {
+		referenced, err = ledger.VerifyState(state)
+		return err
 	})
 	if err != nil {
-		return fmt.Errorf("back up the ledger: %w", err)
-	}
-	for _, digest := range chunks {
-		data, err := blobs.Get(ctx, digest)
-		if err != nil {
-			return fmt.Errorf("back up snapshots: %w", err)
-		}
-		entry, err := createEntry(chunkPrefix + digest)
-		if err != nil {
-			return err
-		}
-		if _, err := entry.Write(data); err != nil {
-			return err
-		}
-	}
-	return errors.Join(archive.SetComment(formatComment), archive.Close())
-}
-
-// Verify checks the version and all checksums of the archive at path.
-func Verify(path string) (Summary, error) {
-	summary, err := readArchive(path, blobstore.VerifyChunk, ledger.VerifyState)
-	if err != nil {
 		return Summary{}, fmt.Errorf("%w: %w", ErrInvalidArchive, err)
+	}
+	for _, digest := range summary.LostChunks {
+		isListed[digest] = true
+	}
+	for _, digest := range referenced {
+		if !isListed[digest] {
+			return Summary{}, fmt.Errorf("%w: it lacks snapshot chunk %s", ErrInvalidArchive, digest)
+		}
 	}
 	return summary, nil
 }
@@ -109,6 +93,10 @@ func readArchive(path string, visitChunk func(digest string, data []byte) error,
 		return summary, fmt.Errorf("archive has format %.40q, expected %q with a first entry %q", archive.Comment, formatComment, ledgerEntry)
 	}
 	for _, file := range archive.File[1:] {
+		if digest, isLost := strings.CutPrefix(file.Name, lostPrefix); isLost {
+			summary.LostChunks = append(summary.LostChunks, digest)
+			continue
+		}
 		err := readEntry(file, func(entry io.Reader) error {
 			data, err := io.ReadAll(io.LimitReader(entry, blobstore.MaxChunkBytes+1))
 			if err != nil {

@@ -13,7 +13,10 @@ import (
 )
 
 const (
-	maintenanceInterval = 5 * time.Second
+	// A pass takes time in proportion to the referenced chunks, and so does the interval after it.
+	// The share of a core that maintenance uses therefore does not grow with history.
+	minMaintenanceInterval      = 5 * time.Second
+	maintenanceIntervalPerChunk = 4 * time.Millisecond
 	// scrubInterval is the period at which the checksums of all referenced chunks are verified.
 	scrubInterval = 24 * time.Hour
 	// uploadGracePeriod keeps the unreferenced chunks of an upload in progress. Safety does not
@@ -73,9 +76,13 @@ func (s *Store) Maintain(ctx context.Context, catalog Catalog) {
 		if scrub && (err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrDiskFull)) {
 			lastScrub = time.Now()
 		}
+		interval := minMaintenanceInterval
+		if err == nil || errors.Is(err, ErrLost) {
+			interval = max(interval, time.Duration(s.referencedCount.Load())*maintenanceIntervalPerChunk)
+		}
 		select {
 		case <-ctx.Done():
-		case <-time.After(maintenanceInterval):
+		case <-time.After(interval):
 		}
 	}
 }
@@ -87,6 +94,7 @@ func (s *Store) Reconcile(ctx context.Context, catalog Catalog, scrub bool) erro
 	if err != nil {
 		return err
 	}
+	s.referencedCount.Store(int64(len(referenced)))
 	missing, unreferenced, err := s.compareWithDisk(referenced)
 	if err != nil {
 		return err
@@ -124,6 +132,17 @@ func (s *Store) compareWithDisk(referenced []string) (missing []string, unrefere
 	return missing, unreferenced, nil
 }
 
+// SuspendCollection keeps every chunk on this server until resume is called.
+func (s *Store) SuspendCollection() (resume func()) {
+	addSuspensions := func(count int) {
+		s.collectionMutex.Lock()
+		defer s.collectionMutex.Unlock()
+		s.suspensionCount += count
+	}
+	addSuspensions(1)
+	return func() { addSuspensions(-1) }
+}
+
 // collectChunks removes the candidates, which were unreferenced at epoch, unless they are pinned or
 // within the grace period.
 func (s *Store) collectChunks(candidates map[string]bool, epoch uint64) error {
@@ -132,6 +151,9 @@ func (s *Store) collectChunks(candidates map[string]bool, epoch uint64) error {
 	}
 	s.collectionMutex.Lock()
 	defer s.collectionMutex.Unlock()
+	if s.suspensionCount > 0 {
+		return nil
+	}
 	if err := s.excludePinned(candidates, epoch); err != nil {
 		return err
 	}

@@ -21,10 +21,13 @@ const (
 	maxPinBytes = 32 << 20
 )
 
+var errAbsentOnPeer = errors.New("a chunk is absent")
+
 // PeerHandler serves the other servers under PeerPathPrefix. The caller authenticates them.
 func (s *Store) PeerHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+chunkPath+"{digest}", s.serveChunk)
+	mux.HandleFunc("PUT "+chunkPath+"{digest}", s.serveUpload)
 	mux.HandleFunc("GET "+awaitPath+"{digest}", s.serveArrival)
 	mux.HandleFunc("POST "+pinPath, s.servePin)
 	return mux
@@ -38,6 +41,35 @@ func (s *Store) serveChunk(writer http.ResponseWriter, request *http.Request) {
 func (s *Store) serveArrival(writer http.ResponseWriter, request *http.Request) {
 	data, err := s.awaitLocal(request.Context(), request.PathValue("digest"))
 	writeChunk(writer, data, err)
+}
+
+func (s *Store) serveUpload(writer http.ResponseWriter, request *http.Request) {
+	data, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, MaxChunkBytes))
+	if err == nil {
+		err = s.putLocal(request.PathValue("digest"), data)
+	}
+	if err != nil {
+		writeError(writer, err)
+	}
+}
+
+// putOnPeers sends a chunk to all peers, and reports whether one stored it. It does not wait for the others.
+func (s *Store) putOnPeers(digest string, data []byte) bool {
+	results := make(chan error, len(s.otherPeers))
+	for _, peer := range s.otherPeers {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), downloadTimeout)
+			defer cancel()
+			_, err := s.callPeer(ctx, http.MethodPut, peer, chunkPath+digest, data)
+			results <- err
+		}()
+	}
+	for range s.otherPeers {
+		if <-results == nil {
+			return true
+		}
+	}
+	return false
 }
 
 func writeChunk(writer http.ResponseWriter, data []byte, err error) {
@@ -99,6 +131,9 @@ func (s *Store) callPeer(ctx context.Context, method, peer, path string, body []
 	}
 	defer response.Body.Close()
 	data, err := io.ReadAll(io.LimitReader(response.Body, MaxChunkBytes))
+	if response.StatusCode == http.StatusNotFound {
+		return nil, fmt.Errorf("peer %s: %w: %.300s", peer, errAbsentOnPeer, bytes.TrimSpace(data))
+	}
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("peer %s: %s: %.300s", peer, response.Status, bytes.TrimSpace(data))
 	}

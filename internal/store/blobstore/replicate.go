@@ -1,9 +1,14 @@
 package blobstore
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"slices"
 	"time"
 
@@ -30,13 +35,30 @@ func (s *Store) Get(ctx context.Context, digest string) ([]byte, error) {
 	return s.copyChunk(ctx, chunkPath, digest)
 }
 
+// OpenChunk is Get for a slow consumer: a chunk on this server's disk is not held in memory.
+func (s *Store) OpenChunk(ctx context.Context, digest string) (io.ReadCloser, error) {
+	if err := CheckDigests(digest); err != nil {
+		return nil, err
+	}
+	if file, err := os.Open(s.getChunkPath(digest)); err == nil {
+		hash := sha256.New()
+		_, err := io.Copy(hash, io.NewSectionReader(file, 0, MaxChunkBytes+1))
+		if err == nil && hex.EncodeToString(hash.Sum(nil)) == digest {
+			return file, nil
+		}
+		_ = file.Close() // Get replaces the file.
+	}
+	data, err := s.Get(ctx, digest)
+	return io.NopCloser(bytes.NewReader(data)), err
+}
+
 // copyChunk downloads a chunk and stores it.
 func (s *Store) copyChunk(ctx context.Context, pathPrefix, digest string) ([]byte, error) {
 	data, err := s.downloadChunk(ctx, pathPrefix, digest)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.Put(digest, data); err != nil {
+	if err := s.putLocal(digest, data); err != nil {
 		s.logger.Warn("cannot store fetched chunk", "digest", digest, "error", err)
 	}
 	return data, nil
@@ -75,6 +97,9 @@ func (s *Store) downloadChunk(ctx context.Context, pathPrefix, digest string) ([
 	if err := ctx.Err(); err != nil {
 		return nil, fmt.Errorf("download chunk %s: %w", digest, err)
 	}
+	if !slices.ContainsFunc(failures, func(err error) bool { return !errors.Is(err, errAbsentOnPeer) }) {
+		return nil, fmt.Errorf("%w: %s", ErrLost, digest)
+	}
 	return nil, errors.Join(fmt.Errorf("%w: %s", ErrNotFound, digest), errors.Join(failures...))
 }
 
@@ -91,11 +116,14 @@ func (s *Store) ensureChunks(ctx context.Context, digests []string) error {
 			if _, err := s.GetLocal(digest); !errors.Is(err, ErrNotFound) {
 				return err
 			}
+			if err := s.checkFreeSpace(0); err != nil {
+				return err
+			}
 			data, err := s.downloadChunk(ctx, chunkPath, digest)
 			if err != nil {
 				return err
 			}
-			return s.Put(digest, data)
+			return s.putLocal(digest, data)
 		})
 	}
 	return errors.Join(group.Wait(), s.Sync())

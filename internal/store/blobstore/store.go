@@ -40,6 +40,8 @@ const (
 var (
 	// ErrNotFound means that no reachable server has the chunk.
 	ErrNotFound = errors.New("chunk not found")
+	// ErrLost is ErrNotFound after every server has answered.
+	ErrLost = fmt.Errorf("%w on any server", ErrNotFound)
 	// ErrInvalidChunk means a malformed digest, or content that is too large or has another digest.
 	ErrInvalidChunk = errors.New("invalid chunk")
 	// ErrDiskFull means that the write would use the disk space that is reserved for the ledger.
@@ -73,10 +75,14 @@ type Store struct {
 	client             *http.Client
 	reservedBytes      uint64
 	logger             *slog.Logger
+	// referencedCount is the number of referenced chunks in the last Reconcile.
+	referencedCount atomic.Int64
 	// pendingBytes is the total size of the writes in progress.
 	pendingBytes atomic.Int64
 	// collectionMutex is held exclusively while chunks are collected, and shared while a pin is written.
 	collectionMutex sync.RWMutex
+	// suspensionCount counts the calls of SuspendCollection that have not resumed. collectionMutex guards it.
+	suspensionCount int
 	// preferredPeer is the index in otherPeers of the peer that served the last download.
 	preferredPeer atomic.Int64
 	arrivals      arrivalTable
@@ -139,20 +145,37 @@ func VerifyChunk(digest string, data []byte) error {
 // Sync makes the chunks that Put has stored durable on this server.
 func (s *Store) Sync() error { return syncPath(s.chunkDirectory) }
 
-// Put verifies data against digest and stores it on this server. The chunk is durable only after
-// Replicate or Sync. The caller must not modify data afterwards.
+// Put verifies data against digest and stores it on this server or, if its disk is full, on a peer.
+// The chunk is durable only after Replicate or Sync. The caller must not modify data afterwards.
 func (s *Store) Put(digest string, data []byte) error {
+	err := s.putLocal(digest, data)
+	if errors.Is(err, ErrDiskFull) && s.putOnPeers(digest, data) {
+		s.arrivals.publish(digest, data)
+		return nil
+	}
+	return err
+}
+
+// checkFreeSpace returns ErrDiskFull unless byteCount more bytes leave the reserved space free.
+func (s *Store) checkFreeSpace(byteCount int64) error {
+	usage, err := vfs.Default.GetDiskUsage(s.chunkDirectory)
+	if err != nil {
+		return fmt.Errorf("get free space of %s: %w", s.chunkDirectory, err)
+	}
+	if usage.AvailBytes < s.reservedBytes+uint64(byteCount) {
+		return fmt.Errorf("%w: %d bytes are free and %d are reserved for the ledger", ErrDiskFull, usage.AvailBytes, s.reservedBytes)
+	}
+	return nil
+}
+
+func (s *Store) putLocal(digest string, data []byte) error {
 	if err := VerifyChunk(digest, data); err != nil {
 		return err
 	}
 	pendingBytes := s.pendingBytes.Add(int64(len(data)))
 	defer s.pendingBytes.Add(-int64(len(data)))
-	usage, err := vfs.Default.GetDiskUsage(s.chunkDirectory)
-	if err != nil {
-		return fmt.Errorf("get free space of %s: %w", s.chunkDirectory, err)
-	}
-	if usage.AvailBytes < s.reservedBytes+uint64(pendingBytes) {
-		return fmt.Errorf("%w: %d bytes are free and %d are reserved for the ledger", ErrDiskFull, usage.AvailBytes, s.reservedBytes)
+	if err := s.checkFreeSpace(pendingBytes); err != nil {
+		return err
 	}
 	if err := s.writeFile(s.getChunkPath(digest), data); err != nil {
 		return err

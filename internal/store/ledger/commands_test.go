@@ -206,7 +206,7 @@ func TestTokenLifecycle(t *testing.T) {
 		})
 	}
 	createToken := func() string {
-		_, secret, err := f.CreateToken(ctx, "request", "ci", ledger.RoleProposer)
+		_, secret, err := f.CreateToken(ctx, "request", "ci", ledger.RoleProposer, 0)
 		testsupport.RequireNoError(t, err)
 		return secret
 	}

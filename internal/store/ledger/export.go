@@ -1,16 +1,39 @@
 package ledger
 
 import (
+	"encoding/json"
 	"io"
+	"maps"
+	"slices"
 
+	"github.com/kobaltline/twin/internal/store/ledger/replication"
 	"github.com/kobaltline/twin/internal/store/ledger/storage"
 )
 
 // WriteState streams everything in the view to output, with a version and a checksum.
 func (v *View) WriteState(output io.Writer) error { return v.reader.WriteState(output) }
 
-// VerifyState checks a stream from View.WriteState without storing it.
-func VerifyState(input io.Reader) error { return storage.VerifyState(input) }
+// VerifyState checks a stream from View.WriteState without storing it, and returns its View.ListChunks.
+func VerifyState(input io.Reader) ([]string, error) {
+	referenced := map[string]bool{}
+	err := storage.VerifyState(input, tableSnapshotChunks, func(value []byte) error {
+		var chunks []string
+		err := json.Unmarshal(value, &chunks)
+		for _, digest := range chunks {
+			referenced[digest] = true
+		}
+		return err
+	})
+	return slices.Sorted(maps.Keys(referenced)), err
+}
+
+// ReadStopped calls read with the state in the data directory of a stopped server, which it does not change.
+// The state includes the whole log: an entry that the server has not applied may have been acknowledged.
+func ReadStopped(dataDirectory string, read func(*View) error) error {
+	return replication.ReadStopped(getStorageOptions(dataDirectory), applyEntry, func(reader *storage.Reader) error {
+		return read(&View{reader: reader})
+	})
+}
 
 // Restore is Bootstrap with the content of a stream from View.WriteState. Replicas restored from
 // the same stream form a new cluster, which ignores the replicas of the original one.

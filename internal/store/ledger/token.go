@@ -26,13 +26,19 @@ type Token struct {
 	Role      string    `json:"role"`
 	CreatedAt time.Time `json:"created_at,omitzero"`
 	Revoked   bool      `json:"revoked"`
+	// ExpiresAt is zero for a token that is valid until it is revoked.
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
 }
 
+// IsExpired reports whether the token's validity has ended at now.
+func (t Token) IsExpired(now time.Time) bool { return !t.ExpiresAt.IsZero() && now.After(t.ExpiresAt) }
+
 type createTokenInput struct {
-	ID   string `json:"id"`
-	Name string `json:"name"`
-	Role string `json:"role"`
-	Hash string `json:"hash"`
+	ID       string        `json:"id"`
+	Name     string        `json:"name"`
+	Role     string        `json:"role"`
+	Hash     string        `json:"hash"`
+	Validity time.Duration `json:"validity,omitempty"`
 }
 
 var (
@@ -50,10 +56,16 @@ func hashSecret(secret string) string {
 
 // CreateToken creates a token and returns its secret. The secret of a lost reply cannot be read
 // back, so a retry with the same requestID returns another secret for the same token.
-func (l *Ledger) CreateToken(ctx context.Context, requestID, name, role string) (token Token, secret string, err error) {
+// With a validity of zero, the token does not expire.
+func (l *Ledger) CreateToken(ctx context.Context, requestID, name, role string, validity time.Duration) (token Token, secret string, err error) {
 	secret = NewTokenSecret()
 	id := hashSecret(ensureRequestID(requestID) + keySeparator + name + keySeparator + role)[:tokenIDLength]
-	token, err = createTokenCommand.executeIdempotent(ctx, l, createTokenInput{ID: id, Name: name, Role: role, Hash: hashSecret(secret)})
+	create := createTokenCommand
+	if validity != 0 {
+		create.version = version2
+	}
+	input := createTokenInput{ID: id, Name: name, Role: role, Hash: hashSecret(secret), Validity: validity}
+	token, err = create.executeIdempotent(ctx, l, input)
 	if err != nil {
 		return Token{}, "", err
 	}
@@ -70,6 +82,9 @@ func applyCreateToken(tx *transaction, input createTokenInput) (Token, error) {
 	token, found := getRecord[Token](tx.View, TableTokens, input.ID)
 	if !found {
 		token = Token{ID: input.ID, Name: input.Name, Role: input.Role, CreatedAt: tx.now}
+		if input.Validity != 0 {
+			token.ExpiresAt = tx.now.Add(input.Validity)
+		}
 		tx.putRecord(TableTokens, token.ID, token)
 	}
 	tx.putRecord(tableTokenHashes, input.Hash, token.ID)
@@ -77,7 +92,7 @@ func applyCreateToken(tx *transaction, input createTokenInput) (Token, error) {
 }
 
 // RevokeTokens revokes and returns every token whose ID or name is idOrName. It refuses with
-// ErrNotFound if there is none, and with ErrConflict if no operator token would remain.
+// ErrNotFound if there is none, and with ErrConflict if no operator token without an expiry would remain.
 func (l *Ledger) RevokeTokens(ctx context.Context, requestID, idOrName string) ([]Token, error) {
 	return revokeTokensCommand.execute(ctx, l, requestID, idOrName)
 }
@@ -91,13 +106,13 @@ func applyRevokeTokens(tx *transaction, idOrName string) ([]Token, error) {
 			tx.putRecord(TableTokens, token.ID, token)
 			revoked = append(revoked, token)
 		}
-		operatorRemains = operatorRemains || (token.Role == RoleOperator && !token.Revoked)
+		operatorRemains = operatorRemains || (token.Role == RoleOperator && !token.Revoked && token.ExpiresAt.IsZero())
 	}
 	if len(revoked) == 0 {
 		return nil, newRefusal(ErrNotFound, "no token has the ID or name %q", idOrName)
 	}
 	if !operatorRemains {
-		return nil, newRefusal(ErrConflict, "revoking %q would leave no operator token: create another one first", idOrName)
+		return nil, newRefusal(ErrConflict, "revoking %q would leave no operator token without an expiry: create another one first", idOrName)
 	}
 	return revoked, nil
 }

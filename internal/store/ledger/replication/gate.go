@@ -11,7 +11,9 @@ import (
 
 const (
 	probeIntervalTicks = 2
-	fetchTimeoutTicks  = 20
+	// The fetch timeout doubles each time that it expires. On a slow link, a repeated page would delay the next.
+	minFetchTimeoutTicks = 20
+	maxFetchTimeoutTicks = 160
 )
 
 // gate is the state of the recovery gate, which every start passes before Raft runs. Raft assumes
@@ -61,7 +63,8 @@ func (r *replica) sendProbes() error {
 }
 
 func (r *replica) tickGate() error {
-	if r.gate.donor != nil && r.tickCount-r.gate.fetchTick > fetchTimeoutTicks {
+	if r.gate.donor != nil && r.tickCount-r.gate.fetchTick > r.fetchTimeoutTicks {
+		r.fetchTimeoutTicks = min(2*r.fetchTimeoutTicks, maxFetchTimeoutTicks)
 		return r.resetGate()
 	}
 	if r.tickCount%probeIntervalTicks == 0 {

@@ -114,6 +114,7 @@ func (n *Node) startWorkers() (err error) {
 	n.status.Store(new(loop.replica.getStatus()))
 	n.workers.Go(func() { n.stop(loop.run()) })
 	n.workers.Go(n.scrubPeriodically)
+	n.workers.Go(n.detectStalls)
 	n.workers.Go(func() { n.compareHashesPeriodically(&loop.replica.stateHashes) })
 	for peer := range n.config.Peers {
 		if peer != n.config.Index {
@@ -185,7 +186,8 @@ func (n *Node) WaitForReadIndex(ctx context.Context) error {
 // runs on the event loop.
 func (n *Node) waitForRequest(ctx context.Context, start func(*eventLoop, chan<- []byte), cancel func(*eventLoop)) ([]byte, error) {
 	done := make(chan []byte, 1)
-	if ctx.Err() == nil && n.enqueueEvent(ctx, func(loop *eventLoop) error { start(loop, done); return nil }) {
+	isStalled := n.status.Load().State == StateStalled
+	if ctx.Err() == nil && !isStalled && n.enqueueEvent(ctx, func(loop *eventLoop) error { start(loop, done); return nil }) {
 		select {
 		case result := <-done:
 			return result, nil
@@ -218,7 +220,8 @@ func (n *Node) newUnavailableError() error {
 
 // ReadLocal calls read with this replica's applied state, unless the replica is recovering or stopped.
 func (n *Node) ReadLocal(read func(*storage.Reader) error) error {
-	if state := n.GetStatus().State; state == StateRecovering || state == StateDiskFull || state == StateStopped {
+	switch n.GetStatus().State {
+	case StateRecovering, StateDiskFull, StateStalled, StateStopped:
 		return n.newUnavailableError()
 	}
 	return n.ReadUnrecovered(read)

@@ -22,18 +22,22 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobaltline/twin/internal/store/ledger/storage"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
-// faultyDisk is an in-memory disk that can report low free space, or fail writes to the WAL.
+// faultyDisk is an in-memory disk that can report low free space, or fail or stall writes to the WAL.
 type faultyDisk struct {
 	vfs.FS
-	memory             *vfs.MemFS
-	lowSpace, failsWAL atomic.Bool
+	memory                        *vfs.MemFS
+	lowSpace, failsWAL, stallsWAL atomic.Bool
 }
 
 func newFaultyDisk(memory *vfs.MemFS) *faultyDisk {
 	disk := &faultyDisk{memory: memory}
 	disk.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		for disk.stallsWAL.Load() && strings.HasSuffix(operation.Path, ".log") {
+			time.Sleep(tickInterval)
+		}
 		if disk.failsWAL.Load() && strings.HasSuffix(operation.Path, ".log") {
 			return syscall.ENOSPC
 		}
@@ -184,4 +188,22 @@ func FuzzDecodeBatch(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestLeaderWithAStalledDiskStopsReportingItselfAsLeader(t *testing.T) {
+	c := startNodeCluster(t)
+	leader := 0
+	testsupport.WaitUntil(t, "a leader exists", func() bool {
+		leader = (leader + 1) % len(c.nodes)
+		return c.nodes[leader].Load().GetStatus().IsLeader()
+	})
+	c.disks[leader].stallsWAL.Store(true)
+	defer c.disks[leader].stallsWAL.Store(false)
+	c.commitCommands((leader+1)%len(c.nodes), 2, 2)
+	stalled := c.nodes[leader].Load()
+	testsupport.WaitUntil(t, "the stall is published", func() bool { return stalled.GetStatus().State == StateStalled })
+	testsupport.RequireError(t, stalled.WaitForReadIndex(c.ctx), ErrUnavailable)
+	c.disks[leader].stallsWAL.Store(false)
+	testsupport.WaitUntil(t, "the stall ends", func() bool { return stalled.GetStatus().State != StateStalled })
+	c.commitCommands(leader, 3, 3)
 }

@@ -71,7 +71,7 @@ func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 }
 
 // restartRaft discards Raft's volatile state, as a crash would. A replica that was leading or
-// campaigning campaigns at once, so the restart of a peer costs one election and no timeout.
+// campaigning campaigns at once.
 func (r *replica) restartRaft() (err error) {
 	campaign := r.raft != nil && r.raft.BasicStatus().RaftState != raft.StateFollower
 	voters := &raftpb.ConfState{AutoLeave: new(false)}
@@ -100,6 +100,24 @@ func (r *replica) restartRaft() (err error) {
 	r.requests.leadership = leadership{}
 	if campaign || len(r.peers) == 1 {
 		return r.raft.Campaign()
+	}
+	return nil
+}
+
+// forgetPeer discards the votes and acknowledgements of a peer that has restarted. A leader keeps its
+// term, so a peer that restarts again and again causes no election.
+func (r *replica) forgetPeer(peer int) error {
+	// Requests in flight carry the old boot IDs and are dropped, so they are submitted again.
+	r.requests.leadership = leadership{}
+	switch r.raft.BasicStatus().RaftState {
+	case raft.StateLeader:
+		// Removing and adding a voter is the only way to reset its match index. In between there are
+		// 2f voters, whose majority is also f+1, so nothing commits with fewer copies.
+		for _, change := range []raftpb.ConfChangeType{raftpb.ConfChangeRemoveNode, raftpb.ConfChangeAddNode} {
+			r.raft.ApplyConfChange(&raftpb.ConfChange{Type: &change, NodeId: new(getRaftID(peer))})
+		}
+	case raft.StateCandidate, raft.StatePreCandidate:
+		return r.restartRaft()
 	}
 	return nil
 }

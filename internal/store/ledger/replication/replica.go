@@ -42,10 +42,11 @@ type replica struct {
 	gate *gate
 	raft *raft.RawNode
 
-	tickCount     uint64
-	logPinEndTick uint64
-	election      electionTimer
-	requests      requests
+	tickCount         uint64
+	logPinEndTick     uint64
+	fetchTimeoutTicks uint64
+	election          electionTimer
+	requests          requests
 	// transferDonor is the peer of the state transfer in progress, or noPeer.
 	transferDonor int
 	// foreignPeers marks the peers whose last message had another cluster ID.
@@ -70,10 +71,11 @@ func newReplica(config Config, store *storage.Store, environment environment, ra
 	r := &replica{
 		index: config.Index, peers: config.Peers, apply: config.Apply, logger: config.Logger,
 		store: store, environment: environment, random: random,
-		requests:      requests{processID: random.Uint64(), proposals: map[uint64]*proposal{}},
-		transferDonor: noPeer,
-		maxBatchBytes: defaultBatchBytes,
-		foreignPeers:  make([]bool, len(config.Peers)),
+		requests:          requests{processID: random.Uint64(), proposals: map[uint64]*proposal{}},
+		transferDonor:     noPeer,
+		fetchTimeoutTicks: minFetchTimeoutTicks,
+		maxBatchBytes:     defaultBatchBytes,
+		foreignPeers:      make([]bool, len(config.Peers)),
 	}
 	return r, r.enterGate(bootIDs)
 }
@@ -134,10 +136,9 @@ func (r *replica) step(m message) error {
 }
 
 // mergeBootIDs stores the greater boot ID of each replica. A new ID means that a replica restarted
-// and may have lost writes, so every vote, acknowledgement and probe reply collected so far is void.
+// and may have lost writes, so its votes and acknowledgements, and all probe replies, are void.
 func (r *replica) mergeBootIDs(received []storage.BootID) error {
-	metadata := r.store.GetMetadata()
-	known := metadata.BootIDs
+	known := r.store.GetMetadata().BootIDs
 	merged := slices.Clone(known)
 	for i, id := range received {
 		if id.Counter > known[i].Counter || (id.Counter == known[i].Counter && id.Nonce > known[i].Nonce) {
@@ -151,6 +152,13 @@ func (r *replica) mergeBootIDs(received []storage.BootID) error {
 		// The disk had lost the ID of an earlier start, so the current ID would not supersede it.
 		return r.enterGate(merged)
 	}
+	// Messages that Raft has already produced rely on the void acknowledgements, so they get the old IDs.
+	for r.raft != nil && r.raft.HasReady() {
+		if err := r.processReady(r.raft.Ready()); err != nil {
+			return err
+		}
+	}
+	metadata := r.store.GetMetadata()
 	metadata.BootIDs = merged
 	if err := r.store.Save(metadata, nil); err != nil {
 		return err
@@ -158,7 +166,15 @@ func (r *replica) mergeBootIDs(received []storage.BootID) error {
 	if r.gate != nil {
 		return r.resetGate()
 	}
-	return r.restartRaft()
+	for peer := range merged {
+		if merged[peer] == known[peer] {
+			continue
+		}
+		if err := r.forgetPeer(peer); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *replica) startTransfer(donor int) {

@@ -156,15 +156,20 @@ func (r *replica) releaseReads() {
 	}
 }
 
+func applyCommand(apply ApplyFunc, batch *storage.Batch, entry *raftpb.Entry) ([]byte, error) {
+	if len(entry.GetData()) < tagBytes { // A new leader appends an empty entry.
+		return nil, nil
+	}
+	return apply(batch, entry.GetData()[tagBytes:])
+}
+
 // applyEntries applies committed entries and completes this process's proposals among them.
 func (r *replica) applyEntries(entries []*raftpb.Entry) error {
 	for _, entry := range entries {
 		var result []byte
 		data := entry.GetData()
 		err := r.store.Apply(getPosition(entry), &r.changedTables, func(batch *storage.Batch) (err error) {
-			if len(data) >= tagBytes { // A new leader appends an empty entry.
-				result, err = r.apply(batch, data[tagBytes:])
-			}
+			result, err = applyCommand(r.apply, batch, entry)
 			return err
 		})
 		if err != nil {

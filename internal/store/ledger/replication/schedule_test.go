@@ -245,3 +245,21 @@ func TestScheduleIsReproducible(t *testing.T) {
 		t.Errorf("two runs of one seed differ: %v and %v", first.counts, second.counts)
 	}
 }
+
+func TestRestartingFollowerCausesNoElection(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		s := newSimulation(t, replicaCount, 1)
+		machines := s.electLeader()
+		term := machines[0].replica.getStatus().Term
+		for range 10 {
+			machines[1].crash()
+			machines[1].start()
+			s.requireProgress(machines)
+			machines[1].recoverFromDisk(vfs.NewCrashableMem())
+			s.requireProgress(machines)
+		}
+		if status := machines[0].replica.getStatus(); !status.IsLeader() || status.Term != term {
+			t.Errorf("%d replicas: status = %+v; expected the leader of term %d", replicaCount, status, term)
+		}
+	}
+}

@@ -18,7 +18,9 @@ const (
 	StateRecovering = "recovering"
 	// StateDiskFull means that the replica is suspended until its disk has free space.
 	StateDiskFull = "disk_full"
-	StateStopped  = "stopped"
+	// StateStalled means that a write to the replica's disk does not return.
+	StateStalled = "stalled"
+	StateStopped = "stopped"
 	// StateUnreachable is reported for a peer that did not answer.
 	StateUnreachable = "unreachable"
 )

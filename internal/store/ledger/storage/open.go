@@ -134,7 +134,7 @@ func openDatabase(options Options) (*Store, error) {
 		}
 		return nil, err
 	}
-	if err := errors.Join(durable.SyncDirectory(options.FS, options.FS.PathDir(options.Directory)), store.load()); err != nil {
+	if err := errors.Join(durable.SyncDirectory(options.FS, options.FS.PathDir(options.Directory)), store.load(), store.verifyChecksums()); err != nil {
 		return nil, errors.Join(err, store.db.Close())
 	}
 	store.opened.Store(true)

@@ -100,6 +100,8 @@ type Batch struct {
 	Reader
 	writes  *pebble.Batch
 	changed *TableSet
+	// retained is the encoding of the writes before the rollback point, or nil.
+	retained []byte
 	// writeHashSum is the contribution of this batch to the state hash.
 	writeHashSum    uint64
 	startsStateHash bool
@@ -122,8 +124,16 @@ func (b *Batch) Delete(table Table, key string) {
 	b.Fail(b.writes.Delete(encodedKey, nil))
 }
 
-// Rollback discards the writes made so far. The batch stays usable.
+// SetRollbackPoint makes Rollback keep the writes made so far.
+func (b *Batch) SetRollbackPoint() { b.retained = bytes.Clone(b.writes.Repr()) }
+
+// Rollback discards the writes since the rollback point, or else all. The batch stays usable.
 func (b *Batch) Rollback() {
 	b.writes.Reset()
+	if b.retained != nil {
+		var retained pebble.Batch
+		b.Fail(retained.SetRepr(b.retained))
+		b.Fail(b.writes.Apply(&retained, nil))
+	}
 	b.writeHashSum, b.startsStateHash = 0, false
 }

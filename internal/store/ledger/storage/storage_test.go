@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -153,11 +154,11 @@ func TestCompactLogRespectsThresholdAndUnappliedEntries(t *testing.T) {
 
 func TestDamagedStreamIsRejected(t *testing.T) {
 	stream := getStream(t, newStore(t, vfs.NewMem(), 1, 50, 50))
-	testsupport.RequireNoError(t, VerifyState(bytes.NewReader(stream)))
+	testsupport.RequireNoError(t, verifyStream(bytes.NewReader(stream)))
 	for offset := range stream {
 		flipped := bytes.Clone(stream)
 		flipped[offset] ^= 0xff
-		if VerifyState(bytes.NewReader(stream[:offset])) == nil || VerifyState(bytes.NewReader(flipped)) == nil {
+		if verifyStream(bytes.NewReader(stream[:offset])) == nil || verifyStream(bytes.NewReader(flipped)) == nil {
 			t.Errorf("damage at offset %d was not detected", offset)
 		}
 	}
@@ -202,7 +203,11 @@ func FuzzStageState(f *testing.F) {
 		_, err := compressor.Write(data)
 		testsupport.RequireNoError(t, errors.Join(err, compressor.Close()))
 		if _, err := store.StageState(bytes.NewReader(stream.Bytes())); err == nil {
-			testsupport.RequireNoError(t, VerifyState(&stream))
+			testsupport.RequireNoError(t, verifyStream(&stream))
 		}
 	})
+}
+
+func verifyStream(input io.Reader) error {
+	return VerifyState(input, 0, func([]byte) error { return nil })
 }

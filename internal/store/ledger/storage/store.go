@@ -172,6 +172,15 @@ func (s *Store) Apply(position Position, changed *TableSet, update func(*Batch) 
 	return s.commitBatch(writes, pebble.NoSync)
 }
 
+// ApplyTemporarily calls update with a batch whose writes are then discarded.
+func (s *Store) ApplyTemporarily(update func(*Batch) error) error {
+	writes := s.db.NewIndexedBatch()
+	defer writes.Close()
+	batch := &Batch{Reader: Reader{source: writes, absentKeys: absenceCache{}}, writes: writes, changed: &TableSet{}}
+	batch.Fail(update(batch))
+	return batch.err
+}
+
 // Read calls read with a point-in-time view of the state.
 func (s *Store) Read(read func(*Reader) error) error {
 	s.readerMutex.Lock()

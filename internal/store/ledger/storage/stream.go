@@ -138,8 +138,14 @@ func readRecords(reader io.Reader, visit func(key, value []byte) error) error {
 	}
 }
 
-// VerifyState checks the version, framing and checksum of a state stream.
-func VerifyState(input io.Reader) error {
-	_, err := readStream(input, func(_, _ []byte) error { return nil })
+// VerifyState checks the version, framing and checksum of a state stream, and calls visit with each value of table.
+func VerifyState(input io.Reader, table Table, visit func(value []byte) error) error {
+	prefix := encodeStateKey(table, "")
+	_, err := readStream(input, func(key, value []byte) error {
+		if !bytes.HasPrefix(key, prefix) {
+			return nil
+		}
+		return visit(value)
+	})
 	return err
 }
