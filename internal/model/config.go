@@ -129,7 +129,7 @@ func newConfigSource(fleet *snapshot.Fleet, name string, inferred spec.Inferred)
 	}
 	for index := range fleet.PendingChanges {
 		if change := &fleet.PendingChanges[index]; change.TargetsService(name) {
-			source.pendingEdits = append(source.pendingEdits, change.Edit)
+			source.pendingEdits = append(source.pendingEdits, change.GetEdit(name, ""))
 		}
 	}
 	if len(source.pendingEdits) > 0 {

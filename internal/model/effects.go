@@ -27,7 +27,7 @@ func (p *Prepared) GroupByEffect(change *spec.Change) EffectGroups {
 	for service := range p.services {
 		var class string
 		if change.TargetsService(p.services[service].name) {
-			if before, after, err := p.ResolveEdit(service, change.Edit); err == nil {
+			if before, after, err := p.ResolveEdit(service, change.GetEdit(p.services[service].name, "")); err == nil {
 				class = spec.ClassifyEffect(before, after)
 			}
 		}

@@ -84,13 +84,17 @@ func (r *run) buildPlan(source *configSource, faults []*serviceFault) (*plan, er
 	}
 	var edits [versionCount]spec.Edit
 	if isTarget {
-		changed, err := source.resolveConfig(r.change.Edit)
+		if r.change.HasZones() {
+			return nil, spec.Errorf("", 0, "this model version cannot rehearse an edit with zones")
+		}
+		edit := r.change.GetEdit(source.name, "")
+		changed, err := source.resolveConfig(edit)
 		if err != nil {
 			return nil, err
 		}
-		configs, edits[versionNew] = []*hostConfig{configs[versionOld], changed}, r.change.Edit
+		configs, edits[versionNew] = []*hostConfig{configs[versionOld], changed}, edit
 		if !r.isStaged {
-			configs[versionOld], edits[versionOld] = changed, r.change.Edit
+			configs[versionOld], edits[versionOld] = changed, edit
 		}
 		built.parameters = append(built.parameters, r.changeParameters...)
 	}

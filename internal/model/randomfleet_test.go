@@ -102,7 +102,7 @@ func drawFault(t testing.TB, random *rand.Rand, serviceCount int) model.Fault {
 	}
 	switch fault.Kind {
 	case spec.FaultBadValue:
-		fault.Set = parseChange(t, "services: all\nset: "+drawSettings(random, 8, fault.Services == nil)).Set
+		fault.Set = parseChange(t, "services: all\nset: "+drawSettings(random, 8, fault.Services == nil)).Edits[0].Set
 	case spec.FaultSlowdown:
 		fault.Latency = pickOne[spec.Duration](random, 300, 2000)
 	case spec.FaultErrors:

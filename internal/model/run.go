@@ -55,7 +55,7 @@ func newRun(prepared *Prepared, runSpec RunSpec, set *controllers.Set) (*run, er
 		if !r.isStaged && runSpec.Mode != "" && runSpec.Mode != spec.ModeDeployed {
 			return nil, fmt.Errorf("unknown change mode %q", runSpec.Mode)
 		}
-		r.changeParameters = hashParameters("change", r.change.Edit, r.isStaged)
+		r.changeParameters = hashParameters("change", r.change.Edits, r.change.Envelope, r.isStaged)
 	}
 	faults, err := prepared.compileFaults(runSpec.Faults)
 	if err != nil {

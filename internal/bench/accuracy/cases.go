@@ -99,18 +99,18 @@ func (g *caseGenerator) drawCases(templates []template, count int, isHarmful boo
 
 func (g *caseGenerator) drawCase(source template) (Case, bool) {
 	for range maxDrawCount {
-		drawn, isEligible := Case{Template: source.name, Change: spec.Change{Name: source.name}}, false
+		drawn, isEligible := Case{Template: source.name, Change: spec.Change{Name: source.name, Edits: make([]spec.ScopedEdit, 1)}}, false
 		if source.isListable != nil {
 			drawn.Class, drawn.Change.Services.Names = "list", g.drawNames(source.isListable)
-			drawn.Change.Edit, isEligible = source.drawFleetEdit(g.random), drawn.Change.IsBroad()
+			drawn.Change.Edits[0].Edit, isEligible = source.drawFleetEdit(g.random), drawn.Change.IsBroad()
 		} else if source.drawFleetEdit != nil {
 			drawn.Class, drawn.Change.Services.Group = "fleet-wide", spec.GroupAll
-			drawn.Change.Edit = source.drawFleetEdit(g.random)
+			drawn.Change.Edits[0].Edit = source.drawFleetEdit(g.random)
 			drawn.Victim, isEligible = g.findVictim(source)
 		} else if class := g.classes[g.random.IntN(len(g.classes))]; len(class.targets) > 0 {
 			service := class.targets[g.random.IntN(len(class.targets))]
 			drawn.Class, drawn.Change.Services.Names = class.name, []string{service.name}
-			drawn.Change.Edit, isEligible = source.drawEdit(g.random, service)
+			drawn.Change.Edits[0].Edit, isEligible = source.drawEdit(g.random, service)
 		}
 		if isEligible && !g.isUsed[drawn.Change.Digest()] {
 			g.isUsed[drawn.Change.Digest()] = true

@@ -106,13 +106,13 @@ func (w *workload) drawChange(kind Kind) spec.Change {
 	change := spec.Change{
 		Name:     fmt.Sprintf("load-%d", index),
 		Services: spec.ServiceSet{Names: []string{w.services[w.serviceRanks.Uint64()]}},
-		Edit:     spec.Edit{Multiply: map[string]spec.Ratio{"cpu_cost": spec.One + deviation}},
+		Edits:    []spec.ScopedEdit{{Edit: spec.Edit{Multiply: map[string]spec.Ratio{"cpu_cost": spec.One + deviation}}}},
 	}
 	switch kind {
 	case KindFleetWide:
 		change.Services = spec.ServiceSet{Group: spec.GroupAll}
 	case KindHarmful:
-		change.Set = spec.Settings{"crash": "always"}
+		change.Edits[0].Set = spec.Settings{"crash": "always"}
 	}
 	w.generated = append(w.generated, change)
 	return change

@@ -15,7 +15,7 @@ import (
 func TestDemandedRunsMoveFromASilentWorkerToTheNextGrant(t *testing.T) {
 	t.Parallel()
 	leader := startLeader(t)
-	leader.input.change.Set = spec.Settings{"crash": "always"}
+	leader.input.change.Edits[0].Set = spec.Settings{"crash": "always"}
 	owner := leader.startWorker()
 	peer, silentAddress := leader.startSibling().startWorker(), transporttest.Listen(t).Addr().String()
 	leader.assignTask("harmful", &twinv1.Assignment{ControlHolder: silentAddress, ExpectsViolation: true})
@@ -57,7 +57,7 @@ func TestBusyWorkerServesOnlyLeasedAndStoredRuns(t *testing.T) {
 func TestTasksThatShareAPlaceboFinishOnOneCore(t *testing.T) {
 	t.Parallel()
 	leader := startLeader(t)
-	leader.input.change.Services, leader.input.change.Set = spec.ServiceSet{Group: spec.GroupAll}, spec.Settings{"crash": "always"}
+	leader.input.change.Services, leader.input.change.Edits[0].Set = spec.ServiceSet{Group: spec.GroupAll}, spec.Settings{"crash": "always"}
 	leader.startWorker()
 	taskIDs := []string{"a", "b"}
 	for _, id := range taskIDs {

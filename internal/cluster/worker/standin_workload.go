@@ -40,7 +40,9 @@ func drawSkewFactor(key string) float64 {
 }
 
 // isHarmful recognizes the load benchmark's harmful changes: its others only multiply a value.
-func isHarmful(change *spec.Change) bool { return len(change.Set) > 0 }
+func isHarmful(change *spec.Change) bool {
+	return len(change.Edits) > 0 && len(change.Edits[0].Set) > 0
+}
 
 // drawControlSeconds returns the extra cost of a worker's first task of a scenario.
 func drawControlSeconds(assignment *twinv1.Assignment) float64 {

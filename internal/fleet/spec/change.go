@@ -1,93 +1,41 @@
 package spec
 
 import (
+	"encoding/json"
+	"maps"
 	"slices"
-	"strconv"
-	"strings"
-
-	"go.yaml.in/yaml/v3"
 )
 
-const (
-	maxStageCount = 100
-	// maxNarrowServiceCount is the largest count of services that a narrow change names.
-	maxNarrowServiceCount = 10
-)
+// maxNarrowServiceCount is the largest count of services that a narrow change names.
+const maxNarrowServiceCount = 10
 
 // Change is a configuration change and its rollout plan.
 type Change struct {
-	Name     string     `json:"name,omitempty"`
-	Services ServiceSet `json:"services"` // names, or GroupAll
-	Edit
-	Rollout []Stage `json:"rollout,omitempty"` // empty means the default; read it with GetStages
+	Name string
+	// Services holds the targets of all edits: names, or GroupAll.
+	Services ServiceSet
+	// Edits is read with GetEdit. Where two have a key for one host, the narrower one holds. A change
+	// without edits is an inert push to Services.
+	Edits []ScopedEdit
+	// Controllers replaces controllers of the whole fleet.
+	Controllers map[ControllerName]ControllerProcess
+	// Envelope is the assumed effect of the change's opaque keys. FleetConfig.PinEnvelope completes it.
+	Envelope Envelope
+	Accept   []Acceptance
+	Rollout  []Stage // empty means the default; read it with GetStages
 
 	source *changeSource
+	// redaction is set in a change whose secret values were removed.
+	redaction *redaction
 }
 
-// changeSource locates a parsed change's keys and services for error messages.
-type changeSource struct {
-	file                   string
-	keyLines, serviceLines map[string]int
-}
+// redaction maps the digest of a change's redacted content to that of the original. A modified copy of
+// the change has other content, and so does not inherit the original's digest.
+type redaction struct{ contentDigest, originalDigest string }
 
-// Stage is one step of a rollout. The last stage repeats until the push is done.
-type Stage struct {
-	Budget Budget   `json:"budget"`
-	Bake   Duration `json:"bake"`
-}
-
-// Budget is the most hosts that a stage may newly touch. One field is non-zero.
-type Budget struct {
-	Hosts    int
-	Fraction Ratio // of the change's target hosts
-}
-
-// CountHosts returns the budget in hosts, at least one.
-func (b Budget) CountHosts(targetHostCount int) int {
-	return max(1, b.Hosts, int(Ratio(targetHostCount)*b.Fraction/One))
-}
-
-func (b Budget) String() string {
-	if b.Fraction > 0 {
-		return (b.Fraction * 100).String() + "%"
-	}
-	return strconv.Itoa(b.Hosts)
-}
-
-// MarshalText encodes the budget as a host count or a percentage.
-func (b Budget) MarshalText() ([]byte, error) { return []byte(b.String()), nil }
-
-// UnmarshalText decodes a host count or a percentage.
-func (b *Budget) UnmarshalText(data []byte) (err error) {
-	*b, err = parseBudget(string(data))
-	return err
-}
-
-func parseBudget(text string) (budget Budget, err error) {
-	if strings.Contains(text, "%") {
-		budget.Fraction, err = newRangeParser(ParseRatio, 1, One)(text)
-	} else {
-		budget.Hosts, err = parseHostCount(text)
-	}
-	if err != nil {
-		err = Errorf("", 0, "%q is not a positive host count or a percentage above 0%% and up to 100%%", text)
-	}
-	return budget, err
-}
-
-var parseHostCount = newRangeParser(parseInteger, 1, maxHostCount)
-
-// GetStages returns the change's rollout plan, or the default plan.
-func (c *Change) GetStages() []Stage {
-	if len(c.Rollout) > 0 {
-		return c.Rollout
-	}
-	return []Stage{
-		{Budget{Hosts: 1}, 10 * Minute},
-		{Budget{Fraction: One / 100}, 10 * Minute},
-		{Budget{Fraction: One / 10}, 10 * Minute},
-		{Budget{Fraction: One / 4}, 10 * Minute},
-	}
+// NewChange returns a change that applies one edit to all hosts of services.
+func NewChange(services ServiceSet, edit Edit) *Change {
+	return &Change{Services: services, Edits: []ScopedEdit{{Edit: edit}}}
 }
 
 // IsBroad reports whether the change targets so many services that some of them are at a threshold by chance.
@@ -95,98 +43,125 @@ func (c *Change) IsBroad() bool {
 	return c.Services.IsAll() || len(c.Services.Names) > maxNarrowServiceCount
 }
 
-// TargetsService reports whether the change applies to the service.
-func (c *Change) TargetsService(service string) bool {
-	return c.Services.IsAll() || slices.Contains(c.Services.Names, service)
+// TargetsService reports whether the change applies to the service, in any zone.
+func (c *Change) TargetsService(service string) bool { return c.Services.Contains(service) }
+
+// TargetsHost reports whether the change applies to the service's hosts in zone.
+func (c *Change) TargetsHost(service, zone string) bool {
+	isTarget := func(edit ScopedEdit) bool { return edit.targetsHost(service, zone) }
+	return c.TargetsService(service) && (len(c.Edits) == 0 || slices.ContainsFunc(c.Edits, isTarget))
 }
 
-// ListKeys returns the sorted keys that the edit sets or multiplies.
-func (e Edit) ListKeys() []string {
-	return e.appendKeys(nil)
+// HasZones reports whether some edit is limited to zones.
+func (c *Change) HasZones() bool {
+	return slices.ContainsFunc(c.Edits, func(edit ScopedEdit) bool { return len(edit.Zones) > 0 })
 }
 
-// appendKeys is ListKeys with an empty buffer for the result.
-func (e Edit) appendKeys(keys []string) []string {
-	for key := range e.Set {
-		keys = append(keys, key)
+// ListZones returns the sorted zones that the edits of a service name. In all other zones, the
+// service has the edit of the empty zone name.
+func (c *Change) ListZones(service string) []string {
+	var zones []string
+	for index := range c.Edits {
+		if edit := &c.Edits[index]; len(edit.Zones) > 0 && edit.Services.Contains(service) && c.TargetsService(service) {
+			zones = append(zones, edit.Zones...)
+		}
 	}
-	for key := range e.Multiply {
-		keys = append(keys, key)
+	return sortUnique(zones)
+}
+
+// GetEdit returns what the change does to the service's hosts in zone. The empty service name is the
+// platform. The caller must not modify the result's maps.
+func (c *Change) GetEdit(service, zone string) Edit {
+	if !c.TargetsService(service) {
+		return Edit{}
 	}
-	slices.Sort(keys)
-	return slices.Compact(keys)
+	matches := make([]ScopedEdit, 0, 2)
+	for index := range c.Edits {
+		if c.Edits[index].targetsHost(service, zone) {
+			matches = append(matches, c.Edits[index])
+		}
+	}
+	if len(matches) == 0 {
+		return Edit{}
+	}
+	slices.SortStableFunc(matches, compareScopes)
+	edit := matches[0].Edit
+	for _, narrower := range matches[1:] {
+		edit = edit.Override(narrower.Edit)
+	}
+	edit.Envelope = c.Envelope
+	return edit
+}
+
+// ListKeys returns the sorted keys of all edits.
+func (c *Change) ListKeys() []string {
+	var keys []string
+	for index := range c.Edits {
+		keys = append(keys, c.Edits[index].ListKeys()...)
+	}
+	return sortUnique(keys)
+}
+
+// MapEdits returns a copy of the change with the same target hosts, in which convert replaced each edit.
+func (c *Change) MapEdits(convert func(Edit) Edit) *Change {
+	mapped := *c
+	mapped.Edits = slices.Clone(c.Edits)
+	for index := range mapped.Edits {
+		mapped.Edits[index].Edit = convert(mapped.Edits[index].Edit)
+	}
+	return &mapped
 }
 
 // Digest returns the SHA-256 of every field but Name, in canonical form.
 func (c *Change) Digest() string {
+	digest := c.computeContentDigest()
+	if c.redaction != nil && c.redaction.contentDigest == digest {
+		return c.redaction.originalDigest
+	}
+	return digest
+}
+
+// WithDigest returns a copy of a redacted change that has the digest of the original, which JSON does not carry.
+func (c *Change) WithDigest(originalDigest string) *Change {
+	identified := *c
+	identified.redaction = &redaction{c.computeContentDigest(), originalDigest}
+	return &identified
+}
+
+func (c *Change) computeContentDigest() string {
+	controllers := maps.Clone(c.Controllers)
+	for name, process := range controllers {
+		if process.Digest != "" {
+			process.Executable = "" // The content counts, not the path.
+			controllers[name] = process
+		}
+	}
 	return computeDigest("twin change 1", Change{
-		Services: c.Services.normalize(),
-		Edit:     Edit{Set: c.Set.normalize(), Multiply: c.Multiply},
-		Rollout:  c.GetStages(),
+		Services: c.Services.normalize(), Edits: c.listCanonicalEdits(), Controllers: controllers,
+		Envelope: c.Envelope, Accept: normalizeAcceptances(c.Accept), Rollout: c.GetStages(),
 	})
 }
 
-// LoadChange reads a change file.
-func LoadChange(path string) (Change, error) { return loadDocument(path, ParseChange) }
-
-// ParseChange parses a change in YAML or JSON. Errors name file.
-func ParseChange(file string, data []byte) (Change, error) {
-	return parseDocument(file, data, (*decoder).readChange)
-}
-
-// UnmarshalJSON decodes and validates a change as ParseChange does.
-func (c *Change) UnmarshalJSON(data []byte) (err error) {
-	*c, err = parseJSONDocument(data, (*decoder).readChange)
-	c.source = nil
-	return err
-}
-
-func (d *decoder) readChange(node *yaml.Node) Change {
-	source := &changeSource{file: d.file, keyLines: map[string]int{}, serviceLines: map[string]int{}}
-	change := Change{source: source}
-	recordKey := func(keyName string, value *yaml.Node) {
-		if source.keyLines[keyName] != 0 {
-			d.failf(value, "%s is in both set and multiply", keyName)
-		}
-		source.keyLines[keyName] = value.Line
+// MarshalJSON encodes the change as a change file, in the short form if it has one edit of all target hosts.
+// The digest depends on the order of these fields.
+func (c Change) MarshalJSON() ([]byte, error) {
+	document := struct {
+		Name     string      `json:"name,omitempty"`
+		Services *ServiceSet `json:"services,omitempty"`
+		Edit
+		Edits       []ScopedEdit                         `json:"edits,omitempty"`
+		Controllers map[ControllerName]ControllerProcess `json:"controllers,omitempty"`
+		Envelope    Envelope                             `json:"envelope,omitzero"`
+		Accept      []Acceptance                         `json:"accept,omitempty"`
+		Rollout     []Stage                              `json:"rollout,omitempty"`
+	}{Name: c.Name, Controllers: c.Controllers, Envelope: c.Envelope, Accept: c.Accept, Rollout: c.Rollout}
+	switch edits := c.listExplicitEdits(); {
+	case len(edits) == 0:
+		document.Services = &c.Services
+	case len(edits) == 1 && len(edits[0].Zones) == 0 && edits[0].Services.IsAll() == c.Services.IsAll():
+		document.Services, document.Edit = &edits[0].Services, edits[0].Edit
+	default:
+		document.Edits = edits
 	}
-	d.readFields("the change", node, fields{
-		"name": bindScalar(d, &change.Name, parseName),
-		"services": func(name string, node *yaml.Node) {
-			change.Services = d.readServiceSet(name, node, GroupAll)
-			for _, item := range listItems(node) {
-				source.serviceLines[item.Value] = item.Line
-			}
-		},
-		"set":      func(name string, node *yaml.Node) { change.Set = d.readSettings(name, node, recordKey) },
-		"multiply": func(name string, node *yaml.Node) { change.Multiply = d.readFactors(name, node, recordKey) },
-		"rollout": func(name string, node *yaml.Node) {
-			change.Rollout = readList(d, name, node, maxStageCount, d.readStage)
-		},
-	}, "services")
-	if len(source.keyLines) == 0 {
-		d.failf(node, "the change needs at least one key in set or multiply")
-	}
-	return change
-}
-
-func (d *decoder) readFactors(name string, node *yaml.Node, inspect func(string, *yaml.Node)) map[string]Ratio {
-	factors := map[string]Ratio{}
-	d.visitKeys(name, node, func(keyName string, value *yaml.Node) {
-		if key := keysByName[keyName]; key != nil && key.multiply == nil {
-			d.failf(value, "%s is a %s and cannot be multiplied", keyName, key.Type)
-		}
-		factors[keyName] = readScalar(d, keyName, value, newRangeParser(ParseRatio, 0, 1000*One))
-		inspect(keyName, value)
-	})
-	return factors
-}
-
-func (d *decoder) readStage(node *yaml.Node) Stage {
-	stage := Stage{Bake: 10 * Minute}
-	d.readFields("a rollout stage", node, fields{
-		"budget": bindScalar(d, &stage.Budget, parseBudget),
-		"bake":   bindScalar(d, &stage.Bake, newRangeParser(ParseDuration, 0, maxDuration)),
-	}, "budget")
-	return stage
+	return json.Marshal(document)
 }

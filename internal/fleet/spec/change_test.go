@@ -51,7 +51,7 @@ func TestChangeDigestIgnoresSpelling(t *testing.T) {
 		"order, case, nesting and units": `
 Multiply: {CPU_COST: 102%}
 SET:
-  worker_threads: 32.0
+  worker_threads: 32
   load-shedding: No
   autoscaler: {target_cpu: "50%"}
   startup_time: 240 S

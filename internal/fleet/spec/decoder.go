@@ -17,6 +17,7 @@ import (
 	"go.yaml.in/yaml/v3"
 	textencoding "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
 )
 
 // Limits on one document. The value count includes values reached through aliases.
@@ -263,6 +264,17 @@ func parseName(text string) (string, error) {
 		return "", fmt.Errorf("a name needs 1 to %d bytes and no control characters", maxNameBytes)
 	}
 	return text, nil
+}
+
+// parseFleetName reads the name of a service, zone, region, rack or host, in the Unicode normalization form of hosts.csv.
+func parseFleetName(text string) (string, error) { return parseName(norm.NFC.String(text)) }
+
+func parseDigest(text string) (string, error) {
+	decoded, err := hex.DecodeString(text)
+	if err != nil || len(decoded) != sha256.Size {
+		return "", fmt.Errorf("%.80q is not a hexadecimal SHA-256", text)
+	}
+	return hex.EncodeToString(decoded), nil
 }
 
 // computeDigest hashes the JSON encoding of a document in canonical form.

@@ -11,22 +11,26 @@ import (
 type FleetConfig struct {
 	Defaults    Settings                             `json:"defaults,omitempty"`
 	Services    map[string]Settings                  `json:"services,omitempty"`
+	Imported    map[string]Settings                  `json:"imported,omitempty"` // by service; overrides Defaults, and Services overrides it
 	Keys        map[string]ApplicationKey            `json:"keys,omitempty"`
 	Controllers map[ControllerName]ControllerProcess `json:"controllers,omitempty"` // absent: the stock controller
 	Checks      *Margins                             `json:"checks,omitempty"`      // read it with GetMargins
 }
 
-// ApplicationKey declares what a key that is not built in does.
+// ApplicationKey declares what a key that is not built in does. Without Effects or Inert, the key is opaque.
 type ApplicationKey struct {
 	Effects map[string]string `json:"effects,omitempty"` // built-in key to CEL expression over `value`
 	Inert   bool              `json:"inert,omitempty"`
+	Secret  *bool             `json:"secret,omitempty"` // read it with FleetConfig.IsSecret
 }
 
 // ControllerProcess describes a controller that runs as a child process.
 type ControllerProcess struct {
-	Executable string   `json:"executable"` // relative to the fleet directory
+	Executable string   `json:"executable"` // relative to the file that names it
 	Args       []string `json:"args,omitempty"`
 	Codec      string   `json:"codec,omitempty"` // protobuf or json
+	// Digest is the chunk that holds the executable. Only a change's controllers have one.
+	Digest string `json:"digest,omitempty"`
 }
 
 // GetMargins returns the fleet's verdict margins.
@@ -35,15 +39,6 @@ func (f *FleetConfig) GetMargins() Margins {
 		return NewDefaultMargins()
 	}
 	return *f.Checks
-}
-
-// CheckKey returns an *InputError unless the key is built in or declared.
-func (f *FleetConfig) CheckKey(name string) error {
-	if _, isDeclared := f.Keys[name]; isDeclared || keysByName[name] != nil {
-		return nil
-	}
-	known := sortUnique(slices.AppendSeq(slices.Collect(maps.Keys(keysByName)), maps.Keys(f.Keys)))
-	return Errorf("", 0, "key %q is neither built in nor declared under `keys` in fleet.yaml%s", name, SuggestName(name, known))
 }
 
 // LoadFleetConfig reads fleet.yaml and checks it against the fleet's services.
@@ -88,38 +83,56 @@ func (d *decoder) readFleetConfig(node *yaml.Node) FleetConfig {
 // readFleetSections also returns the node of each configured service's name.
 func (d *decoder) readFleetSections(node *yaml.Node) (fleet FleetConfig, serviceNodes map[string]*yaml.Node) {
 	// Settings are read last, because `keys` may follow them in the file.
-	var defaultsNode, servicesNode *yaml.Node
+	var defaultsNode, servicesNode, importedNode *yaml.Node
 	d.readFields("the fleet configuration", node, fields{
 		"defaults":    func(_ string, node *yaml.Node) { defaultsNode = node },
 		"services":    func(_ string, node *yaml.Node) { servicesNode = node },
+		"imported":    func(_ string, node *yaml.Node) { importedNode = node },
 		"keys":        func(name string, node *yaml.Node) { fleet.Keys = d.readApplicationKeys(name, node) },
 		"controllers": func(name string, node *yaml.Node) { fleet.Controllers = d.readControllers(name, node) },
 		"checks":      func(name string, node *yaml.Node) { fleet.Checks = d.readMargins(name, node) },
 	})
-	checkKey := func(keyName string, value *yaml.Node) {
+	if defaultsNode != nil {
+		fleet.Defaults = d.readSettings("defaults", defaultsNode, d.newKeyChecker(&fleet))
+	}
+	serviceNodes = map[string]*yaml.Node{}
+	if importedNode != nil {
+		fleet.Imported = d.readServiceSettings("imported", importedNode, &fleet, serviceNodes)
+	}
+	if servicesNode != nil {
+		fleet.Services = d.readServiceSettings("services", servicesNode, &fleet, serviceNodes)
+	}
+	return fleet, serviceNodes
+}
+
+// newKeyChecker returns a function that applies fleet.CheckKey once to each name.
+func (d *decoder) newKeyChecker(fleet *FleetConfig) func(keyName string, value *yaml.Node) {
+	isChecked := map[string]bool{}
+	return func(keyName string, value *yaml.Node) {
+		if isChecked[keyName] {
+			return
+		}
+		isChecked[keyName] = true
 		if err := fleet.CheckKey(keyName); err != nil {
 			d.failf(value, "%v", err)
 		}
 	}
-	if defaultsNode != nil {
-		fleet.Defaults = d.readSettings("defaults", defaultsNode, checkKey)
-	}
-	serviceNodes = map[string]*yaml.Node{}
-	if servicesNode == nil {
-		return fleet, serviceNodes
-	}
-	fleet.Services = map[string]Settings{}
-	d.visitMapping("services", servicesNode, func(key, value *yaml.Node) {
-		service := readScalar(d, "services", key, parseName)
+}
+
+// readServiceSettings reads settings by service, and adds the node of each service's name to serviceNodes.
+func (d *decoder) readServiceSettings(name string, node *yaml.Node, fleet *FleetConfig, serviceNodes map[string]*yaml.Node) map[string]Settings {
+	services, checkKey := map[string]Settings{}, d.newKeyChecker(fleet)
+	d.visitMapping(name, node, func(key, value *yaml.Node) {
+		service := readScalar(d, name, key, parseFleetName)
 		serviceNodes[service] = key
-		fleet.Services[service] = d.readSettings(service, value, func(keyName string, value *yaml.Node) {
+		services[service] = d.readSettings(service, value, func(keyName string, value *yaml.Node) {
 			checkKey(keyName, value)
 			if isPlatformKey(keyName) {
 				d.failf(value, "%s is fleet-wide; set it under `defaults`", keyName)
 			}
 		})
 	})
-	return fleet, serviceNodes
+	return services
 }
 
 func (d *decoder) readApplicationKeys(name string, node *yaml.Node) map[string]ApplicationKey {
@@ -132,10 +145,15 @@ func (d *decoder) readApplicationKeys(name string, node *yaml.Node) map[string]A
 		var declaration ApplicationKey
 		d.readFields(keyName, value, fields{
 			"inert":   bindScalar(d, &declaration.Inert, parseBoolean),
+			"secret":  func(name string, node *yaml.Node) { declaration.Secret = new(readScalar(d, name, node, parseBoolean)) },
 			"effects": func(name string, node *yaml.Node) { declaration.Effects = d.readEffects(name, node) },
 		})
-		if declaration.Inert == (len(declaration.Effects) > 0) {
-			d.failf(key, "%s needs either `effects` or `inert: true`", keyName)
+		switch {
+		case len(declaration.Effects) == 0:
+		case declaration.Inert:
+			d.failf(key, "%s has both `effects` and `inert: true`", keyName)
+		case declaration.Secret != nil && *declaration.Secret:
+			d.failf(key, "%s has both `effects` and `secret: true`; a rehearsal would reveal its value", keyName)
 		}
 		keys[keyName] = declaration
 	})
@@ -165,6 +183,7 @@ func (d *decoder) readControllers(name string, node *yaml.Node) map[ControllerNa
 		controllerName := readScalar(d, name, key, ParseControllerName)
 		d.readFields(key.Value, value, fields{
 			"executable": bindScalar(d, &process.Executable, parseName),
+			"digest":     bindScalar(d, &process.Digest, parseDigest),
 			"codec":      bindScalar(d, &process.Codec, newChoiceParser("protobuf", "json")),
 			"args": func(name string, node *yaml.Node) {
 				process.Args = readList(d, name, node, maxArgumentCount, func(item *yaml.Node) string {

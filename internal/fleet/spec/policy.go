@@ -1,6 +1,8 @@
 package spec
 
 import (
+	"fmt"
+	"net/url"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -12,12 +14,27 @@ type Policy struct {
 	MaxServicePercent Ratio      `json:"max_service_percent"` // 25*One is 25%
 	MaxActiveHosts    int        `json:"max_active_hosts"`
 	MaxSnapshotAge    Duration   `json:"max_snapshot_age"`
+	MinBake           Duration   `json:"min_bake"` // the live push raises any shorter forward bake to this
+	Envelope          Envelope   `json:"envelope"`
+	Signals           *Signals   `json:"signals,omitempty"`
 	Scenarios         []Scenario `json:"scenarios,omitempty"` // empty: the built-in scenarios
+}
+
+// Signals names the PromQL queries that live stages read. Each query returns one series per host.
+type Signals struct {
+	Prometheus        string `json:"prometheus"` // base URL
+	ErrorRate         string `json:"error_rate,omitempty"`
+	RequestsPerSecond string `json:"requests_per_second,omitempty"`
+	// HostLabel is the label that holds the host's name. If it is empty, the reader looks for one.
+	HostLabel string `json:"host_label,omitempty"`
 }
 
 // NewDefaultPolicy returns the policy of a cluster on which none was applied.
 func NewDefaultPolicy() Policy {
-	return Policy{MaxStageHosts: 4000, MaxServicePercent: 25 * One, MaxActiveHosts: 8000, MaxSnapshotAge: Hour}
+	return Policy{
+		MaxStageHosts: 4000, MaxServicePercent: 25 * One, MaxActiveHosts: 8000, MaxSnapshotAge: Hour,
+		MinBake: 2 * Minute, Envelope: Envelope{CPUCost: One * 6 / 5, StartupTime: One * 5 / 4},
+	}
 }
 
 // CountServiceBudget returns how many of a service's hosts one stage may touch.
@@ -43,9 +60,37 @@ func (d *decoder) readPolicy(node *yaml.Node) Policy {
 		"max_service_percent": bindScalar(d, &policy.MaxServicePercent, parsePercent),
 		"max_active_hosts":    bindScalar(d, &policy.MaxActiveHosts, parseHostCount),
 		"max_snapshot_age":    bindScalar(d, &policy.MaxSnapshotAge, newRangeParser(ParseDuration, Millisecond, 2_000_000*Hour)),
+		"min_bake":            bindScalar(d, &policy.MinBake, newRangeParser(ParseDuration, 0, maxDuration)),
+		"envelope":            d.bindEnvelope(&policy.Envelope),
+		"signals":             func(name string, node *yaml.Node) { policy.Signals = d.readSignals(name, node) },
 		"scenarios":           d.bindScenarios(&policy.Scenarios),
 	})
 	return policy
+}
+
+func (d *decoder) readSignals(name string, node *yaml.Node) *Signals {
+	if node.Kind == yaml.MappingNode && len(node.Content) == 0 || isNull(node) {
+		return nil
+	}
+	signals := &Signals{}
+	d.readFields(name, node, fields{
+		"prometheus":          bindScalar(d, &signals.Prometheus, parseHTTPURL),
+		"error_rate":          bindScalar(d, &signals.ErrorRate, parseText),
+		"requests_per_second": bindScalar(d, &signals.RequestsPerSecond, parseText),
+		"host_label":          bindScalar(d, &signals.HostLabel, parseName),
+	}, "prometheus")
+	if signals.ErrorRate == "" && signals.RequestsPerSecond == "" {
+		d.failf(node, "%s needs a query in error_rate or requests_per_second", name)
+	}
+	return signals
+}
+
+func parseHTTPURL(text string) (string, error) {
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return "", fmt.Errorf("%q is not a URL such as http://prometheus:9090", text)
+	}
+	return text, nil
 }
 
 // UnmarshalJSON decodes and validates a policy as ParsePolicy does.

@@ -9,14 +9,40 @@ import (
 )
 
 const (
-	cpuCostKey  = "cpu_cost"
-	minHostsKey = "autoscaler.min_hosts"
-	maxHostsKey = "autoscaler.max_hosts"
+	cpuCostKey     = "cpu_cost"
+	startupTimeKey = "startup_time"
+	minHostsKey    = "autoscaler.min_hosts"
+	maxHostsKey    = "autoscaler.max_hosts"
 )
 
-// resolver applies layers of settings to one service's configuration.
+// Origin says where the value of a key comes from. An effect has the origin of its application key.
+type Origin string
+
+// Origins of a value.
+const (
+	OriginDefault  Origin = "default"  // twin's own default
+	OriginInferred Origin = "inferred" // fitted to the recording
+	OriginImported Origin = "imported" // by `twin fleet import`
+	OriginGiven    Origin = "given"    // in fleet.yaml
+	OriginPushed   Origin = "pushed"   // by a change
+)
+
+// Setting is the resolved value of a key.
+type Setting struct {
+	Value  Value  `json:"value"`
+	Origin Origin `json:"origin"`
+}
+
+// layer is one of the edits from which a configuration results.
+type layer struct {
+	Edit
+	origin Origin
+}
+
+// resolver applies layers to one service's configuration.
 type resolver struct {
 	fleet  *FleetConfig
+	layers []layer
 	config Config
 	// previous is the configuration before the current layer, and names holds that layer's keys.
 	previous Config
@@ -25,14 +51,15 @@ type resolver struct {
 	// listsBuiltInKeys is set, it omits the built-in keys other than the host limits.
 	explicit         Settings
 	listsBuiltInKeys bool
+	// origins holds the origin of each key that a layer or an effect sets, if listsBuiltInKeys is set.
+	origins map[string]Origin
 	// cpuFactors holds each application key's current effect on cpu_cost.
 	cpuFactors map[string]Ratio
 }
 
-// Resolve returns a service's configuration: the built-in defaults, the fleet's
-// defaults, the service's settings, then each edit. An application key's effect
-// on cpu_cost is a factor; an effect on any other key sets that key in the layer
-// that names the application key. Errors are of type *InputError.
+// Resolve returns a service's configuration: the built-in defaults, the fleet's defaults, the service's
+// imported and given settings, then each edit. An application key's effect on cpu_cost is a factor; an effect
+// on any other key sets that key in the layer that names the application key. Errors are of type *InputError.
 func (f *FleetConfig) Resolve(service string, inferred Inferred, edits ...Edit) (Config, error) {
 	r := f.newResolver(inferred)
 	defer r.release()
@@ -50,88 +77,173 @@ func (f *FleetConfig) ResolveSettings(service string, inferred Inferred, edits .
 	return maps.Clone(r.explicit), err
 }
 
+// ResolveValues returns every built-in key of a service and every application key that has a value. Unlike
+// Resolve, it leaves out what no host is told: the envelope, and application keys' factors on cpu_cost.
+func (f *FleetConfig) ResolveValues(service string, inferred Inferred, edits ...Edit) (map[string]Setting, error) {
+	r := f.newResolver(inferred)
+	defer r.release()
+	r.listsBuiltInKeys = true
+	initial := r.config
+	if err := r.applyLayers(service, edits); err != nil {
+		return nil, err
+	}
+	values := make(map[string]Setting, len(builtInKeys))
+	for name, value := range r.explicit {
+		values[name] = Setting{value, r.origins[name]}
+	}
+	for index := range builtInKeys {
+		key := &builtInKeys[index]
+		setting := Setting{Value(key.get(&r.config)), cmp.Or(r.origins[key.Name], OriginDefault)}
+		if written, isNamed := r.explicit[key.Name]; isNamed && EqualValues(key.Name, written, setting.Value) {
+			setting.Value = written
+		}
+		if setting.Origin == OriginDefault && key.get(&initial) != uninferredValues[index] {
+			setting.Origin = OriginInferred
+		}
+		values[key.Name] = setting
+	}
+	return values, nil
+}
+
+// uninferredValues holds the value of each built-in key for a service about which the recording says nothing.
+var uninferredValues = func() (values []string) {
+	config := NewDefaultConfig(Inferred{})
+	for _, key := range builtInKeys {
+		values = append(values, key.get(&config))
+	}
+	return values
+}()
+
 // resolverPool saves allocations: loading a snapshot, and every fleet-wide run, resolves all services.
-var resolverPool = sync.Pool{New: func() any { return &resolver{explicit: Settings{}, cpuFactors: map[string]Ratio{}} }}
+var resolverPool = sync.Pool{New: func() any {
+	return &resolver{explicit: Settings{}, origins: map[string]Origin{}, cpuFactors: map[string]Ratio{}}
+}}
 
 func (f *FleetConfig) newResolver(inferred Inferred) *resolver {
 	r := resolverPool.Get().(*resolver)
 	r.fleet, r.config, r.listsBuiltInKeys = f, NewDefaultConfig(inferred), false
 	clear(r.explicit)
+	clear(r.origins)
 	clear(r.cpuFactors)
 	return r
 }
 
 func (r *resolver) release() {
-	r.fleet = nil // It may point into a snapshot, which the pool must not keep in memory.
+	// These may point into a snapshot, which the pool must not keep in memory.
+	r.fleet = nil
+	clear(r.layers)
 	resolverPool.Put(r)
 }
 
 func (r *resolver) applyLayers(service string, edits []Edit) (err error) {
-	layers := append([]Edit{{Set: r.fleet.Defaults}, {Set: r.fleet.Services[service]}}, edits...)
-	for index := 0; index < len(layers) && err == nil; index++ {
-		err = r.applyEdit(layers[index])
+	r.layers = append(r.layers[:0],
+		layer{Edit{Set: r.fleet.Defaults}, OriginGiven},
+		layer{Edit{Set: r.fleet.Imported[service]}, OriginImported},
+		layer{Edit{Set: r.fleet.Services[service]}, OriginGiven})
+	for _, edit := range edits {
+		r.removeKeys(edit.Unset)
+		r.layers = append(r.layers, layer{edit, OriginPushed})
 	}
-	if err = cmp.Or(err, r.applyCPUFactors(), r.reconcileHostLimits()); err == nil {
+	for index := 0; index < len(r.layers) && err == nil; index++ {
+		err = r.applyLayer(&r.layers[index])
+	}
+	err = cmp.Or(err, r.applyCPUFactors(), r.reconcileHostLimits())
+	switch {
+	case err == nil:
 		return nil
-	}
-	if service == "" {
+	case service == "":
 		return Errorf("", 0, "defaults: %v", err)
 	}
 	return Errorf("", 0, "service %q: %v", service, err)
 }
 
-// applyEdit applies application keys first, so that a built-in key in the same
-// layer overrides their effects.
-func (r *resolver) applyEdit(edit Edit) error {
-	r.names, r.previous = edit.appendKeys(r.names[:0]), r.config
+// removeKeys removes keys and their members from the layers so far, and thereby their effects.
+func (r *resolver) removeKeys(keys []string) {
+	if len(keys) == 0 {
+		return
+	}
+	isRemoved := make(map[string]bool, len(keys))
+	for _, key := range keys {
+		isRemoved[key] = true
+	}
+	for index := range r.layers {
+		r.layers[index].Edit = r.layers[index].FilterKeys(func(key string) bool {
+			return !slices.ContainsFunc(listKeyAndParents(key), func(name string) bool { return isRemoved[name] })
+		})
+	}
+}
+
+// applyLayer applies application keys first, so that a built-in key in the same
+// layer of fleet.yaml overrides their effects.
+func (r *resolver) applyLayer(current *layer) error {
+	if current.IsEmpty() {
+		return nil
+	}
+	r.names, r.previous = Edit{Set: current.Set, Multiply: current.Multiply}.appendKeys(r.names[:0]), r.config
+	r.names = slices.Compact(r.names)
 	for _, name := range r.names {
 		if keysByName[name] == nil {
-			if err := r.applyApplicationKey(name, edit); err != nil {
+			if err := r.applyApplicationKey(name, current); err != nil {
 				return err
 			}
 		}
 	}
 	for _, name := range r.names {
 		if key := keysByName[name]; key != nil {
-			if err := r.applyBuiltInKey(key, edit); err != nil {
+			if err := r.applyBuiltInKey(key, current); err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}
 		}
+		r.recordOrigin(name, current.origin)
 	}
-	return nil
+	if current.origin != OriginPushed {
+		return nil
+	}
+	return cmp.Or(r.checkEffectsHold(), r.applyEnvelope(current))
 }
 
-func (r *resolver) applyBuiltInKey(key *Key, edit Edit) (err error) {
-	if value, isSet := edit.Set[key.Name]; isSet {
+func (r *resolver) recordOrigin(name string, origin Origin) {
+	if r.listsBuiltInKeys {
+		r.origins[name] = origin
+	}
+}
+
+func (r *resolver) applyBuiltInKey(key *Key, current *layer) (err error) {
+	value, isSet := current.Set[key.Name]
+	if isSet {
 		err = key.set(&r.config, string(value))
 	}
-	if factor, isMultiplied := edit.Multiply[key.Name]; isMultiplied && err == nil {
+	if factor, isMultiplied := current.Multiply[key.Name]; isMultiplied && err == nil {
 		if key.multiply == nil {
 			return fmt.Errorf("a %s cannot be multiplied", key.Type)
 		}
-		err = key.multiply(&r.config, factor)
+		isSet, err = false, key.multiply(&r.config, factor)
 	}
 	if r.listsBuiltInKeys || key.Name == minHostsKey || key.Name == maxHostsKey {
-		r.explicit[key.Name] = Value(key.get(&r.config))
+		if !isSet {
+			value = Value(key.get(&r.config))
+		}
+		r.explicit[key.Name] = value
 	}
 	return err
 }
 
-func (r *resolver) applyApplicationKey(name string, edit Edit) (err error) {
-	if err := r.fleet.CheckKey(name); err != nil {
-		return err
-	}
-	if value, isSet := edit.Set[name]; isSet {
+func (r *resolver) applyApplicationKey(name string, current *layer) (err error) {
+	if value, isSet := current.Set[name]; isSet {
 		r.explicit[name] = value
 	}
-	if factor, isMultiplied := edit.Multiply[name]; isMultiplied {
-		if r.explicit[name], err = multiplyValue(r.explicit[name], factor); err != nil {
+	if factor, isMultiplied := current.Multiply[name]; isMultiplied {
+		r.explicit[name], err = multiplyValue(r.explicit[name], factor)
+		if err != nil {
 			return fmt.Errorf("multiply %s: %w", name, err)
 		}
 	}
 	for _, target := range slices.Sorted(maps.Keys(r.fleet.Keys[name].Effects)) {
 		if err := r.applyEffect(name, keysByName[target]); err != nil {
 			return fmt.Errorf("effect of %s = %s on %s: %w", name, r.explicit[name], target, err)
+		}
+		if target != cpuCostKey {
+			r.recordOrigin(target, current.origin)
 		}
 	}
 	return nil
@@ -156,7 +268,49 @@ func (r *resolver) applyEffect(name string, target *Key) error {
 	return target.set(&r.config, string(result))
 }
 
+// checkEffectsHold refuses an edit that contradicts the declared effect of one of its own keys. The operator
+// declares effects, so the author of a change cannot rehearse it without them.
+func (r *resolver) checkEffectsHold() error {
+	for _, name := range r.names {
+		effects := r.fleet.Keys[name].Effects
+		if len(effects) == 0 {
+			continue
+		}
+		for _, target := range r.names {
+			if effects[target] == "" || target == cpuCostKey {
+				continue
+			}
+			result, err := evaluateEffect(effects[target], r.explicit[name], keysByName[target])
+			if err != nil {
+				return err
+			}
+			if stated := keysByName[target].get(&r.config); stated != string(result) {
+				return fmt.Errorf("the change makes %s %s, but fleet.yaml declares that %s = %s makes it %s; remove %[1]s from the change",
+					target, stated, name, r.explicit[name], result)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *resolver) applyEnvelope(current *layer) error {
+	if current.Envelope == (Envelope{}) || r.listsBuiltInKeys ||
+		!slices.ContainsFunc(r.names, r.fleet.IsOpaque) && !slices.ContainsFunc(current.Unset, r.fleet.IsOpaque) {
+		return nil
+	}
+	err := cmp.Or(
+		keysByName[cpuCostKey].multiply(&r.config, cmp.Or(current.Envelope.CPUCost, One)),
+		keysByName[startupTimeKey].multiply(&r.config, cmp.Or(current.Envelope.StartupTime, One)))
+	if err != nil {
+		return fmt.Errorf("envelope: %w", err)
+	}
+	return nil
+}
+
 func (r *resolver) applyCPUFactors() error {
+	if r.listsBuiltInKeys {
+		return nil
+	}
 	for _, name := range (Edit{Multiply: r.cpuFactors}).appendKeys(r.names[:0]) {
 		if err := keysByName[cpuCostKey].multiply(&r.config, r.cpuFactors[name]); err != nil {
 			return fmt.Errorf("effect of %s on %s: %w", name, cpuCostKey, err)

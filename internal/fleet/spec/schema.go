@@ -24,14 +24,14 @@ func BuildSchemas() map[string]Schema {
 		"change": newEnumSchema(ModeDeployed, ModeStaged, ModeReverted), "faults": newListSchema(newFaultSchema()),
 	}, "name"))
 	schemas := map[string]Schema{
-		"change": newObjectSchema(Schema{
-			"name": nameSchema, "services": newServiceSetSchema(GroupAll), "set": settingsReference, "multiply": newMapSchema(ratioSchema),
-			"rollout": newListSchema(newObjectSchema(Schema{"budget": ratioSchema, "bake": durationSchema}, "budget")),
-		}, "services"),
+		"change":    newChangeSchema(),
 		"scenarios": newObjectSchema(Schema{"scenarios": scenarios}, "scenarios"),
 		"policy": newObjectSchema(Schema{
 			"max_stage_hosts": countSchema, "max_service_percent": ratioSchema, "max_active_hosts": countSchema,
-			"max_snapshot_age": durationSchema, "scenarios": scenarios,
+			"max_snapshot_age": durationSchema, "scenarios": scenarios, "min_bake": durationSchema, "envelope": envelopeSchema,
+			"signals": newObjectSchema(Schema{
+				"prometheus": nameSchema, "error_rate": nameSchema, "requests_per_second": nameSchema, "host_label": nameSchema,
+			}, "prometheus"),
 		}),
 		"fleet": newFleetSchema(),
 	}
@@ -42,7 +42,37 @@ func BuildSchemas() map[string]Schema {
 	return schemas
 }
 
-var settingsReference = Schema{"$ref": "#/definitions/settings"}
+var (
+	settingsReference = Schema{"$ref": "#/definitions/settings"}
+	envelopeSchema    = newObjectSchema(Schema{cpuCostKey: ratioSchema, startupTimeKey: ratioSchema})
+)
+
+func newChangeSchema() Schema {
+	names := newListSchema(nameSchema)
+	edit := Schema{
+		"services": newServiceSetSchema(GroupAll), "zones": names,
+		"set": settingsReference, "multiply": newMapSchema(ratioSchema), "unset": names,
+	}
+	properties := Schema{
+		"name": nameSchema, "edits": newListSchema(newObjectSchema(edit, "services")),
+		"controllers": newControllersSchema(), "envelope": envelopeSchema,
+		"accept": newListSchema(newObjectSchema(Schema{
+			"service": nameSchema, "check": newEnumSchema(acceptableChecks...), "up_to": ratioSchema, "scenarios": names,
+		}, "check", "up_to")),
+		"rollout": newListSchema(newObjectSchema(Schema{"budget": ratioSchema, "bake": durationSchema}, "budget")),
+	}
+	maps.Copy(properties, edit)
+	schema := newObjectSchema(properties)
+	schema["anyOf"] = []Schema{{"required": []string{"services"}}, {"required": []string{"edits"}}}
+	return schema
+}
+
+func newControllersSchema() Schema {
+	process := newObjectSchema(Schema{
+		"executable": nameSchema, "args": Schema{"type": "array"}, "codec": newEnumSchema("protobuf", "json"), "digest": nameSchema,
+	}, "executable")
+	return newObjectSchema(Schema{string(Autoscaler): process, string(Repair): process, string(Pusher): process})
+}
 
 func newSettingsSchema() Schema {
 	schemasByType := map[string]Schema{"number": ratioSchema, "integer": countSchema, "duration": durationSchema, "boolean": booleanSchema}
@@ -50,6 +80,9 @@ func newSettingsSchema() Schema {
 	for _, key := range builtInKeys {
 		schema := Schema{"description": key.Description}
 		maps.Copy(schema, schemasByType[key.Type])
+		if key.Default == "auto" {
+			schema["type"], schema["pattern"] = []string{key.Type, "string"}, "^auto$"
+		}
 		if key.Choices != nil {
 			schema["enum"] = key.Choices
 		}
@@ -58,7 +91,7 @@ func newSettingsSchema() Schema {
 		}
 		properties[key.Name] = schema
 	}
-	settings := newMapSchema(Schema{"type": []string{"string", "number", "boolean"}})
+	settings := newMapSchema(Schema{"type": []string{"string", "number", "boolean", "array", "object"}})
 	settings["properties"] = properties
 	return settings
 }
@@ -78,12 +111,13 @@ func newFaultSchema() Schema {
 }
 
 func newFleetSchema() Schema {
-	process := newObjectSchema(Schema{"executable": nameSchema, "args": Schema{"type": "array"}, "codec": newEnumSchema("protobuf", "json")}, "executable")
 	rate := newObjectSchema(Schema{"rate": ratioSchema})
 	return newObjectSchema(Schema{
 		"defaults": settingsReference, "services": newMapSchema(settingsReference),
-		"keys":        newMapSchema(newObjectSchema(Schema{"inert": booleanSchema, "effects": newMapSchema(Schema{"type": "string"})})),
-		"controllers": newObjectSchema(Schema{string(Autoscaler): process, string(Repair): process, string(Pusher): process}),
+		"keys": newMapSchema(newObjectSchema(Schema{
+			"inert": booleanSchema, "secret": booleanSchema, "effects": newMapSchema(Schema{"type": "string"}),
+		})),
+		"controllers": newControllersSchema(), "imported": newMapSchema(settingsReference),
 		"checks": newObjectSchema(Schema{
 			"failed_requests": newObjectSchema(Schema{"factor": ratioSchema, "fraction": ratioSchema}),
 			"error_spike":     rate, "recovery": rate,

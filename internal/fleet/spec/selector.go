@@ -29,6 +29,11 @@ type ServiceSet struct {
 // IsAll reports whether the set is every service.
 func (s ServiceSet) IsAll() bool { return len(s.Names) == 0 && !s.IsRelative() }
 
+// Contains reports whether a set that is not relative includes the service.
+func (s ServiceSet) Contains(service string) bool {
+	return s.IsAll() || slices.Contains(s.Names, service)
+}
+
 // IsRelative reports whether the set depends on the rehearsed change.
 func (s ServiceSet) IsRelative() bool { return s.Group != "" && s.Group != GroupAll }
 
@@ -127,7 +132,7 @@ func (d *decoder) readServiceSet(name string, node *yaml.Node, groups ...Service
 	if group := ServiceGroup(normalizeName(node.Value)); slices.Contains(groups, group) {
 		return ServiceSet{Group: group}
 	}
-	bindList(d, &set.Names, parseName)(name, node)
+	bindList(d, &set.Names, parseFleetName)(name, node)
 	return set.normalize()
 }
 
@@ -146,10 +151,10 @@ func (d *decoder) bindSelector(selector *Selector) fields {
 		},
 		"max_services":      bindScalar(d, &selector.MaxServices, parseHostCount),
 		"min_service_hosts": bindScalar(d, &selector.MinServiceHosts, parseHostCount),
-		"regions":           bindList(d, &selector.Regions, parseName),
-		"zones":             bindList(d, &selector.Zones, parseName),
-		"racks":             bindList(d, &selector.Racks, parseName),
-		"hosts":             bindList(d, &selector.Hosts, parseName),
+		"regions":           bindList(d, &selector.Regions, parseFleetName),
+		"zones":             bindList(d, &selector.Zones, parseFleetName),
+		"racks":             bindList(d, &selector.Racks, parseFleetName),
+		"hosts":             bindList(d, &selector.Hosts, parseFleetName),
 		"region_ranks":      bindList(d, &selector.RegionRanks, parseHostCount),
 		"zone_ranks":        bindList(d, &selector.ZoneRanks, parseHostCount),
 		"rack_ranks":        bindList(d, &selector.RackRanks, parseHostCount),

@@ -3,6 +3,7 @@ package spec
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 )
 
@@ -20,7 +21,7 @@ func NewChangeValidator(fleet *FleetConfig, serviceNames []string) *ChangeValida
 	return &ChangeValidator{fleet: fleet, services: newServiceIndex(serviceNames), listRepresentatives: sync.OnceValue(func() (representatives []string) {
 		isRepresented := map[string]bool{}
 		for _, service := range serviceNames {
-			if key := fmt.Sprintf("%q", fleet.Services[service]); !isRepresented[key] {
+			if key := fmt.Sprintf("%q %q", fleet.Imported[service], fleet.Services[service]); !isRepresented[key] {
 				isRepresented[key], representatives = true, append(representatives, service)
 			}
 		}
@@ -37,25 +38,44 @@ func (c *Change) Validate(fleet *FleetConfig, serviceNames []string) error {
 // ValidateChange is Change.Validate for the validator's fleet.
 func (v *ChangeValidator) ValidateChange(c *Change) error {
 	source := cmp.Or(c.source, &changeSource{})
-	if service, cause := v.services.findUnknownService(c.Services.Names); cause != "" {
+	if err := c.checkEdits(); err != nil {
+		return err
+	}
+	if service, cause := v.services.findUnknownService(c.listNamedServices()); cause != "" {
 		return &InputError{source.file, source.serviceLines[service], cause}
 	}
 	for _, keyName := range c.ListKeys() {
 		if err := v.fleet.CheckKey(keyName); err != nil {
 			return Errorf(source.file, source.keyLines[keyName], "%v", err)
 		}
-		if isPlatformKey(keyName) && !c.Services.IsAll() {
-			return Errorf(source.file, source.keyLines[keyName], "%s is fleet-wide, so the change needs `services: all`", keyName)
-		}
 	}
 	services := c.Services.Names
 	if c.Services.IsAll() {
 		services = v.listRepresentatives()
+		if slices.ContainsFunc(c.Edits, func(edit ScopedEdit) bool { return !edit.Services.IsAll() }) {
+			services = v.services.names
+		}
 	}
 	for _, service := range services {
-		if _, err := v.fleet.Resolve(service, Inferred{}, c.Edit); err != nil {
-			return Errorf(source.file, 0, "%v", err)
+		for _, zone := range append(c.ListZones(service), "") {
+			if _, err := v.fleet.Resolve(service, Inferred{}, c.GetEdit(service, zone)); err != nil {
+				return Errorf(source.file, 0, "%v", err)
+			}
 		}
 	}
 	return nil
+}
+
+// listNamedServices returns every service name in the change.
+func (c *Change) listNamedServices() []string {
+	names := slices.Clone(c.Services.Names)
+	for _, edit := range c.Edits {
+		names = append(names, edit.Services.Names...)
+	}
+	for _, acceptance := range c.Accept {
+		if acceptance.Service != "" {
+			names = append(names, acceptance.Service)
+		}
+	}
+	return names
 }

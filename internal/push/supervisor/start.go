@@ -33,7 +33,7 @@ func ResolveStart(ctx context.Context, definition rollout.Definition, topology *
 		var edits []spec.Edit
 		for _, pending := range topology.PendingChanges {
 			if pending.TargetsService(service.Name) {
-				edits = append(edits, pending.Edit)
+				edits = append(edits, pending.GetEdit(service.Name, ""))
 			}
 		}
 		previous, err := topology.Config.Resolve(service.Name, getInferred(index), edits...)
@@ -43,15 +43,16 @@ func ResolveStart(ctx context.Context, definition rollout.Definition, topology *
 		pusher.MaxErrorRate = min(pusher.MaxErrorRate, int64(previous.Pusher.MaxErrorRate))
 		pusher.AutoRollback = pusher.AutoRollback || previous.Pusher.AutoRollback
 		start.TargetHostCount += countMembers(&service, topology.SampleCount-1)
-		if len(change.Multiply) == 0 {
+		edit := change.GetEdit(service.Name, "")
+		if len(edit.Multiply) == 0 {
 			continue
 		}
-		settings, err := topology.Config.ResolveSettings(service.Name, getInferred(index), append(edits, change.Edit)...)
+		settings, err := topology.Config.ResolveSettings(service.Name, getInferred(index), append(edits, edit)...)
 		if err != nil {
 			return start, err
 		}
 		start.MultipliedValues[service.Name] = spec.Settings{}
-		for key := range change.Multiply {
+		for key := range edit.Multiply {
 			start.MultipliedValues[service.Name][key] = settings[key]
 		}
 	}
@@ -69,7 +70,7 @@ func countMembers(service *snapshot.Service, sample int) (count int) {
 
 // loadInferredDefaults reads the telemetry only if the change multiplies a value that may come from it.
 func loadInferredDefaults(ctx context.Context, change *spec.Change, topology *snapshot.Snapshot) (func(service int) spec.Inferred, error) {
-	multipliedKeys := spec.Edit{Multiply: change.Multiply}.ListKeys()
+	multipliedKeys := change.MapEdits(func(edit spec.Edit) spec.Edit { return spec.Edit{Multiply: edit.Multiply} }).ListKeys()
 	if !slices.ContainsFunc(multipliedKeys, func(key string) bool { return slices.Contains(inferredKeys, key) }) {
 		return func(int) spec.Inferred { return spec.Inferred{} }, nil
 	}

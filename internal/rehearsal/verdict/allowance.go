@@ -25,7 +25,7 @@ func ListPlacebos(change *spec.Change, replicate int) (placebos []*spec.Change) 
 	for _, percentage := range percentages {
 		placebos = append(placebos, &spec.Change{
 			Services: spec.ServiceSet{Group: spec.GroupAll},
-			Edit:     spec.Edit{Multiply: map[string]spec.Ratio{"cpu_cost": percentage * spec.One / 100}},
+			Edits:    []spec.ScopedEdit{{Edit: spec.Edit{Multiply: map[string]spec.Ratio{"cpu_cost": percentage * spec.One / 100}}}},
 		})
 	}
 	return placebos

@@ -58,7 +58,7 @@ func (j *Judge) findRaisedMinHosts(service int) int {
 	if !j.isChanged(service) {
 		return 0
 	}
-	before, after, err := j.prepared.ResolveEdit(service, j.change.Edit)
+	before, after, err := j.prepared.ResolveEdit(service, j.change.GetEdit(j.prepared.Snapshot.Services[service].Name, ""))
 	if err != nil || after.Autoscaler.MinHosts <= before.Autoscaler.MinHosts {
 		return 0
 	}

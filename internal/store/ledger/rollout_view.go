@@ -157,7 +157,7 @@ func (v *View) ListUnconfirmedRollouts(host string) []string {
 func (v *View) GetRolloutSettings(r *rollout.Rollout, service string) map[string]string {
 	multiplied, _ := getRecord[spec.Settings](v, tableMultipliedValues, r.ID+keySeparator+service)
 	settings := map[string]string{}
-	for _, values := range []spec.Settings{r.Change.Set, multiplied} {
+	for _, values := range []spec.Settings{r.Change.GetEdit(service, "").Set, multiplied} {
 		for key, value := range values {
 			settings[key] = string(value)
 		}

@@ -28,14 +28,14 @@ func (s *session) drawHarmfulRequest() api.RehearsalRequest {
 	change := s.newHarmlessChange(spec.ServiceSet{Group: spec.GroupAll})
 	switch s.random.IntN(4) {
 	case 0:
-		change.Multiply["cpu_cost"] = spec.One + spec.Ratio(1+s.random.Int64N(int64(spec.One)))
+		change.Edits[0].Multiply["cpu_cost"] = spec.One + spec.Ratio(1+s.random.Int64N(int64(spec.One)))
 	case 1:
 		change.Services = spec.ServiceSet{Names: []string{"checkout"}}
-		change.Set["startup_time"] = spec.Value(fmt.Sprintf("%ds", 180+s.random.IntN(120)))
+		change.Edits[0].Set["startup_time"] = spec.Value(fmt.Sprintf("%ds", 180+s.random.IntN(120)))
 	default: // Only the replicates of a change with local harm are delegated as differential runs.
 		services := s.largeSnapshot.Services
 		change.Services = spec.ServiceSet{Names: []string{services[s.random.IntN(len(services))].Name}}
-		change.Set["autoscaler.target_cpu"] = "0.15"
+		change.Edits[0].Set["autoscaler.target_cpu"] = "0.15"
 	}
 	builtIn := scenario.ListBuiltIn()
 	selected := builtIn[s.random.IntN(len(builtIn))]

@@ -23,18 +23,18 @@ const (
 
 // newHarmlessChange returns a change that no other call returns.
 func (s *session) newHarmlessChange(services spec.ServiceSet) *spec.Change {
-	return &spec.Change{Name: s.newName(), Services: services, Edit: spec.Edit{
+	return &spec.Change{Name: s.newName(), Services: services, Edits: []spec.ScopedEdit{{Edit: spec.Edit{
 		Set:      spec.Settings{"banner_text": spec.Value(s.newName())},
 		Multiply: map[string]spec.Ratio{"cpu_cost": spec.One - spec.Ratio(1+s.random.Int64N(int64(spec.One/50)))},
-	}}
+	}}}}
 }
 
 // newHarmfulChange returns one of two changes that fail some scenarios and pass others. Clients
 // thus share executions, and read each other's verdicts.
 func (s *session) newHarmfulChange() *spec.Change {
-	return &spec.Change{Name: s.newName(), Services: spec.ServiceSet{Names: []string{"checkout"}}, Edit: spec.Edit{
+	return &spec.Change{Name: s.newName(), Services: spec.ServiceSet{Names: []string{"checkout"}}, Edits: []spec.ScopedEdit{{Edit: spec.Edit{
 		Set: spec.Settings{"startup_time": spec.Value(fmt.Sprintf("%ds", 240+10*s.random.IntN(2)))},
-	}}
+	}}}}
 }
 
 // drawRequest returns a request for scenarioCount of the required scenarios.

@@ -51,7 +51,7 @@ func (s *session) startRollout(ctx context.Context, rehearsalID string) (id stri
 func (s *session) pushChange(ctx context.Context) error {
 	request := s.drawRolloutRequest(rolloutServices[s.index]...)
 	if s.random.IntN(6) == 0 {
-		request.Change.Set[unhealthyKey] = unhealthyValue
+		request.Change.Edits[0].Set[unhealthyKey] = unhealthyValue
 	}
 	rehearsed, err := s.runRehearsal(ctx, request)
 	if err != nil {

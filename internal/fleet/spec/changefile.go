@@ -1,0 +1,139 @@
+package spec
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+const maxEditCount = 10_000
+
+// changeSource locates a parsed change's keys and services for error messages.
+type changeSource struct {
+	file                   string
+	line                   int
+	keyLines, serviceLines map[string]int
+}
+
+// LoadChange reads a change file.
+func LoadChange(path string) (Change, error) { return loadDocument(path, ParseChange) }
+
+// ParseChange parses a change in YAML or JSON. Errors name file.
+func ParseChange(file string, data []byte) (Change, error) {
+	change, err := parseDocument(file, data, (*decoder).readChange)
+	if err != nil {
+		return change, err
+	}
+	return change, change.checkEdits()
+}
+
+// UnmarshalJSON decodes a change as ParseChange does, but also one that twin derives, such as an inert
+// push. Validate refuses those.
+func (c *Change) UnmarshalJSON(data []byte) (err error) {
+	*c, err = parseJSONDocument(data, (*decoder).readChange)
+	c.source = nil
+	return err
+}
+
+func (d *decoder) readChange(node *yaml.Node) Change {
+	source := &changeSource{file: d.file, line: node.Line, keyLines: map[string]int{}, serviceLines: map[string]int{}}
+	change := Change{source: source}
+	var shortForm ScopedEdit
+	editFields := d.bindEdit(&shortForm, source)
+	readers := fields{
+		"name": bindScalar(d, &change.Name, parseName),
+		"edits": func(name string, node *yaml.Node) {
+			change.Edits = readList(d, name, node, maxEditCount, func(item *yaml.Node) (edit ScopedEdit) {
+				d.readFields("an edit", item, d.bindEdit(&edit, source), "services")
+				return edit
+			})
+		},
+		"controllers": func(name string, node *yaml.Node) { change.Controllers = d.readControllers(name, node) },
+		"envelope":    d.bindEnvelope(&change.Envelope),
+		"accept": func(name string, node *yaml.Node) {
+			change.Accept = readList(d, name, node, maxAcceptanceCount, d.readAcceptance)
+		},
+		"rollout": func(name string, node *yaml.Node) {
+			change.Rollout = readList(d, name, node, maxStageCount, d.readStage)
+		},
+	}
+	maps.Copy(readers, editFields)
+	present := d.readFields("the change", node, readers)
+	if len(change.Edits) == 0 {
+		if !present["services"] {
+			d.failf(node, "the change needs the field \"services\" or \"edits\"")
+		}
+		change.Services = shortForm.Services
+		if !shortForm.IsEmpty() || len(shortForm.Zones) > 0 {
+			change.Edits = []ScopedEdit{{Zones: shortForm.Zones, Edit: shortForm.Edit}}
+		}
+		return change
+	}
+	isUpgrade := len(change.Controllers) > 0
+	if !shortForm.IsEmpty() || present["zones"] || present["services"] && (!isUpgrade || !shortForm.Services.IsAll()) {
+		d.failf(node, "a change with `edits` has services, zones, set, multiply and unset only inside them")
+	}
+	change.Services = ServiceSet{Group: GroupAll}
+	if !isUpgrade {
+		change.Services = uniteServices(change.Edits)
+	}
+	return change
+}
+
+func uniteServices(edits []ScopedEdit) (union ServiceSet) {
+	for _, edit := range edits {
+		if edit.Services.IsAll() {
+			return edit.Services
+		}
+		union.Names = append(union.Names, edit.Services.Names...)
+	}
+	return union.normalize()
+}
+
+func (d *decoder) bindEdit(edit *ScopedEdit, source *changeSource) fields {
+	recordKey := func(keyName string, value *yaml.Node) { source.keyLines[keyName] = value.Line }
+	return fields{
+		"services": func(name string, node *yaml.Node) {
+			edit.Services = d.readServiceSet(name, node, GroupAll)
+			for _, item := range listItems(node) {
+				source.serviceLines[item.Value] = item.Line
+			}
+		},
+		"zones": func(name string, node *yaml.Node) {
+			bindList(d, &edit.Zones, parseFleetName)(name, node)
+			edit.Zones = sortUnique(edit.Zones)
+		},
+		"set":      func(name string, node *yaml.Node) { edit.Set = d.readSettings(name, node, recordKey) },
+		"multiply": func(name string, node *yaml.Node) { edit.Multiply = d.readFactors(name, node, recordKey) },
+		"unset": func(name string, node *yaml.Node) {
+			edit.Unset = sortUnique(readList(d, name, node, maxValueCount, func(item *yaml.Node) string {
+				keyName := normalizeKeyName(readScalar(d, name, item, parseName))
+				recordKey(keyName, item)
+				return keyName
+			}))
+		},
+	}
+}
+
+func (d *decoder) readFactors(name string, node *yaml.Node, inspect func(string, *yaml.Node)) map[string]Ratio {
+	factors := map[string]Ratio{}
+	d.visitKeys(name, node, func(keyName string, value *yaml.Node) {
+		if key := keysByName[keyName]; key != nil && key.multiply == nil {
+			d.failf(value, "%s is a %s and cannot be multiplied", keyName, key.Type)
+		}
+		factors[keyName] = readScalar(d, keyName, value, newRangeParser(parseFactor, 0, 1000*One))
+		inspect(keyName, value)
+	})
+	return factors
+}
+
+// parseFactor refuses a sign, with which 80% could mean a factor of 0.8 or of 1.8.
+func parseFactor(text string) (Ratio, error) {
+	factor, err := ParseRatio(text)
+	if err == nil && strings.ContainsAny(strings.TrimSpace(text)[:1], "+-") {
+		return 0, fmt.Errorf("%s has a sign; write the factor itself, such as 1.2 for 20%% more or 0.8 for 20%% less", text)
+	}
+	return factor, err
+}

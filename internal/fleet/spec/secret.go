@@ -1,0 +1,64 @@
+package spec
+
+import (
+	"maps"
+	"slices"
+	"strings"
+)
+
+// RedactedValue replaces the value of a secret key everywhere but in the ledger and on the key's hosts.
+const RedactedValue Value = "(secret)"
+
+var secretWords = []string{"password", "secret", "token", "credential"}
+
+// IsSecret reports whether only a key's hosts may see its value. The declaration of the key or of its nearest
+// parent decides, and otherwise the name. A key whose value the model reads is never secret.
+func (f *FleetConfig) IsSecret(key string) bool {
+	if keysByName[key] != nil || len(f.Keys[key].Effects) > 0 {
+		return false
+	}
+	for _, name := range listKeyAndParents(key) {
+		if isSecret := f.Keys[name].Secret; isSecret != nil {
+			return *isSecret
+		}
+	}
+	key = strings.ToLower(key)
+	return slices.ContainsFunc(secretWords, func(word string) bool { return strings.Contains(key, word) })
+}
+
+// RedactValue returns the value to show for a key. A list is secret if an object in it has a secret member.
+func (f *FleetConfig) RedactValue(key string, value Value) Value {
+	if f.IsSecret(key) || strings.Contains(string(value), "{") && f.hasSecretMember(key, value.Decode()) {
+		return RedactedValue
+	}
+	return value
+}
+
+func (f *FleetConfig) hasSecretMember(key string, decoded any) bool {
+	switch decoded := decoded.(type) {
+	case []any:
+		return slices.ContainsFunc(decoded, func(item any) bool { return f.hasSecretMember(key, item) })
+	case map[string]any:
+		for name, member := range decoded {
+			if f.IsSecret(key+"."+name) || f.hasSecretMember(key+"."+name, member) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// RedactEdit returns a copy of the edit without secret values.
+func (f *FleetConfig) RedactEdit(edit Edit) Edit {
+	edit.Set = maps.Clone(edit.Set)
+	for key, value := range edit.Set {
+		edit.Set[key] = f.RedactValue(key, value)
+	}
+	return edit
+}
+
+// RedactChange returns a copy of the change without secret values. It has the same digest and the same
+// effect on the model. After a round trip through JSON, WithDigest restores the digest.
+func (f *FleetConfig) RedactChange(change *Change) *Change {
+	return change.MapEdits(f.RedactEdit).WithDigest(change.Digest())
+}

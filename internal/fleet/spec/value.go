@@ -1,0 +1,166 @@
+package spec
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/big"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+)
+
+const maxValueBytes = 64 << 10
+
+// Value is the text of a key's value: compact JSON such as 16, 1.10, true, "16" or ["a","b"], or, if it
+// is not valid JSON, a bare string such as 240s. A number keeps the digits with which it was written.
+type Value string
+
+// MarshalJSON encodes the value.
+func (v Value) MarshalJSON() ([]byte, error) {
+	if json.Valid([]byte(v)) {
+		return []byte(v), nil
+	}
+	return json.Marshal(string(v))
+}
+
+// UnmarshalJSON decodes any JSON value. It sorts the members of objects, so that equal values have equal text.
+func (v *Value) UnmarshalJSON(data []byte) error {
+	decoded, err := decodeWithNumbers(string(data))
+	*v = encodeValue(decoded)
+	return err
+}
+
+func decodeWithNumbers(text string) (decoded any, err error) {
+	stream := json.NewDecoder(strings.NewReader(text))
+	stream.UseNumber()
+	err = stream.Decode(&decoded)
+	return decoded, err
+}
+
+// encodeValue converts a result of decodeWithNumbers.
+func encodeValue(decoded any) Value {
+	if text, isString := decoded.(string); isString && !json.Valid([]byte(text)) {
+		return Value(text)
+	}
+	encoded, _ := json.Marshal(decoded) // Decoded JSON always encodes.
+	return Value(encoded)
+}
+
+// NewStringValue returns the value of a string, also of one that resembles a number.
+func NewStringValue(text string) Value { return encodeValue(text) }
+
+// Decode returns the value as an int64, float64, bool, string, []any or map[string]any.
+func (v Value) Decode() any {
+	if integer, err := strconv.ParseInt(string(v), 10, 64); err == nil && json.Valid([]byte(v)) {
+		return integer
+	}
+	var decoded any
+	if json.Unmarshal([]byte(v), &decoded) != nil {
+		return string(v)
+	}
+	return decoded
+}
+
+// EqualValues reports whether two values of a key mean the same, as 240s and 4m do for a built-in key.
+func EqualValues(key string, a, b Value) bool {
+	return a == b || normalizeValue(key, a) == normalizeValue(key, b)
+}
+
+// normalizeValue returns the canonical spelling of a built-in key's value, and any other value unchanged.
+func normalizeValue(name string, value Value) Value {
+	if key := keysByName[name]; key != nil {
+		if canonical, err := key.normalizeValue(string(value)); err == nil {
+			return canonical
+		}
+	}
+	return value
+}
+
+var jsonNumberPattern = regexp.MustCompile(`^-?(0|[1-9]\d*)(\.\d+)?([eE][+-]?\d+)?$`)
+
+// parseValue validates text and returns what hosts receive: a number or a duration as it is written. Spellings
+// that only twin reads, such as 50%, yes or "5 M", become canonical.
+func (k *Key) parseValue(text string) (Value, error) {
+	canonical, err := k.normalizeValue(text)
+	if err != nil || string(canonical) == text {
+		return canonical, err
+	}
+	if _, err := time.ParseDuration(text); err == nil || jsonNumberPattern.MatchString(text) {
+		return Value(text), nil
+	}
+	return canonical, nil
+}
+
+// multiplyValue scales an application key's value in decimal arithmetic. An integer stays an integer, and a
+// float stays a float.
+func multiplyValue(value Value, factor Ratio) (Value, error) {
+	switch number := value.Decode().(type) {
+	case int64:
+		return Value(multiplyRounded(number, factor).String()), nil
+	case float64:
+		product, _ := new(big.Rat).SetString(strconv.FormatFloat(number, 'f', -1, 64)) // The number is finite.
+		product.Mul(product, big.NewRat(int64(factor), int64(One)))
+		decimalCount, _ := product.FloatPrec()
+		return Value(product.FloatString(max(decimalCount, 1))), nil
+	}
+	return "", fmt.Errorf("the current value %q is not a number", value)
+}
+
+// readApplicationValue reads a scalar, a list or an empty mapping.
+func (d *decoder) readApplicationValue(name string, node *yaml.Node) Value {
+	if isNull(node) {
+		d.failf(node, "%s has no value; write \"\" for an empty string, or remove the key with `unset`", name)
+	}
+	remainingBytes := maxValueBytes
+	return encodeValue(d.readTree(name, node, 0, &remainingBytes))
+}
+
+// readTree returns a node in the form of decodeWithNumbers, and subtracts its size from remainingBytes.
+func (d *decoder) readTree(name string, node *yaml.Node, depth int, remainingBytes *int) any {
+	*remainingBytes -= max(len(node.Value), 1)
+	if *remainingBytes < 0 || depth > maxKeyDepth {
+		d.failf(node, "%s: the value exceeds the limit of %d bytes or %d levels", name, maxValueBytes, maxKeyDepth)
+		return nil
+	}
+	switch node.Kind {
+	case yaml.SequenceNode:
+		readItem := func(item *yaml.Node) any { return d.readTree(name, item, depth+1, remainingBytes) }
+		return append([]any{}, readList(d, name, node, maxValueBytes, readItem)...)
+	case yaml.MappingNode:
+		members := map[string]any{}
+		d.visitMapping(name, node, func(key, value *yaml.Node) {
+			*remainingBytes -= len(key.Value)
+			members[readScalar(d, name, key, parseText)] = d.readTree(name, value, depth+1, remainingBytes)
+		})
+		return members
+	default:
+		scalar, err := convertScalar(node)
+		if err != nil {
+			d.failf(node, "%s: %v", name, err)
+		}
+		return scalar
+	}
+}
+
+// convertScalar refuses the numbers that readers disagree on: 010 is 8, 10 or an identifier.
+func convertScalar(node *yaml.Node) (any, error) {
+	switch node.ShortTag() {
+	case "!!null":
+		return json.RawMessage("null"), nil
+	case "!!bool":
+		return parseBoolean(node.Value)
+	case "!!int", "!!float":
+		text := node.Value
+		if strings.HasPrefix(strings.TrimPrefix(text, "-"), ".") {
+			text = strings.Replace(text, ".", "0.", 1)
+		}
+		if !jsonNumberPattern.MatchString(text) {
+			return nil, fmt.Errorf("%s is not a finite number in plain decimal form; write it as one, or as the string %[1]q", node.Value)
+		}
+		return json.Number(text), nil
+	}
+	return node.Value, nil
+}
