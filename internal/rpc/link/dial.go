@@ -6,11 +6,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+
+	"github.com/kobaltline/twin/internal/rpc/tcp"
 )
 
 // Dial opens a link to a listener that calls Accept. ctx bounds only the call.
@@ -43,32 +44,19 @@ func completeHandshake(ctx context.Context, socket *tls.Conn, config Config) (*C
 	return newConn(socket, socket, config), nil
 }
 
-// dialSocket connects to address, without a handshake. config.Timeout applies to each IP address, and not to the
-// name lookup, which needs several seconds to pass over a silent name server.
+// dialSocket connects to address, without a handshake.
 func dialSocket(ctx context.Context, address string, tlsConfig *tls.Config, alpnName string, config Config) (*tls.Conn, error) {
-	host, port, err := net.SplitHostPort(address)
+	// The liveness check detects a dead peer, so TCP keep-alive would only add packets.
+	socket, err := (&tcp.Dialer{Timeout: config.Timeout, KeepAlive: -1}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	ipAddresses, err := net.DefaultResolver.LookupHost(ctx, cmp.Or(host, "localhost"))
-	if err != nil {
-		return nil, err
-	}
+	shortenRetransmissionTimeouts(socket)
+	host, _, _ := net.SplitHostPort(address) // The dial has parsed address.
 	tlsConfig = tlsConfig.Clone()
 	tlsConfig.ServerName = cmp.Or(tlsConfig.ServerName, host)
 	tlsConfig.NextProtos = []string{alpnName}
-	// The liveness check detects a dead peer, so TCP keep-alive would only add packets.
-	dialer := net.Dialer{Timeout: config.Timeout, KeepAlive: -1}
-	var errs []error
-	for _, ipAddress := range ipAddresses {
-		socket, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(ipAddress, port))
-		if err == nil {
-			shortenRetransmissionTimeouts(socket)
-			return tls.Client(&coalescingSocket{Conn: socket}, tlsConfig), nil
-		}
-		errs = append(errs, err)
-	}
-	return nil, errors.Join(errs...)
+	return tls.Client(&coalescingSocket{Conn: socket}, tlsConfig), nil
 }
 
 // DialHTTP opens a link to the handler of path on an HTTPS server, which calls AcceptHTTP. path may have a

@@ -2,9 +2,11 @@ package link
 
 import (
 	"encoding/binary"
+	"errors"
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -148,6 +150,14 @@ type coalescingSocket struct {
 	mutex sync.Mutex
 	// records is nil unless writes are being collected.
 	records *[]byte
+}
+
+// SyscallConn lets package pki find out whether the socket is still open when its certificate expires.
+func (s *coalescingSocket) SyscallConn() (syscall.RawConn, error) {
+	if socket, hasDescriptor := s.Conn.(syscall.Conn); hasDescriptor {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }
 
 func (s *coalescingSocket) Write(record []byte) (int, error) {
