@@ -44,7 +44,8 @@ func prepareLocalRehearsal(ctx context.Context, fleetDirectory string, request a
 	if local.fleet, err = rehearsal.NewFleet(built); err != nil {
 		return nil, err
 	}
-	return local, local.fleet.ValidateInput(request.Change, local.scenarios)
+	local.request.Change = built.Config.PinEnvelope(request.Change, spec.NewDefaultPolicy().Envelope)
+	return local, local.fleet.ValidateInput(local.request.Change, local.scenarios)
 }
 
 // run returns the document that a cluster would, with unsaved verdicts.

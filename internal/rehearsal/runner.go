@@ -5,9 +5,7 @@ package rehearsal
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/sim"
@@ -55,31 +53,6 @@ type RunRequest struct {
 // ToControl returns the control run of a candidate run.
 func (r RunRequest) ToControl() RunRequest {
 	return RunRequest{r.SnapshotID, model.RunSpec{Faults: r.Faults, Replicate: r.Replicate, ExtraCPU: r.ExtraCPU}}
-}
-
-// UnmarshalJSON decodes a request. Unlike a change file, it accepts the empty edit of an inert push.
-func (r *RunRequest) UnmarshalJSON(data []byte) error {
-	type plainRequest RunRequest
-	type plainChange spec.Change
-	var decoded struct {
-		plainRequest
-		Change *struct {
-			plainChange
-			Services json.RawMessage `json:"services"`
-		} `json:"change"`
-	}
-	if err := json.Unmarshal(data, &decoded); err != nil {
-		return err
-	}
-	*r = RunRequest(decoded.plainRequest)
-	if decoded.Change == nil {
-		return nil
-	}
-	r.Change = (*spec.Change)(&decoded.Change.plainChange)
-	if json.Unmarshal(decoded.Change.Services, &r.Change.Services.Group) == nil {
-		return nil
-	}
-	return json.Unmarshal(decoded.Change.Services, &r.Change.Services.Names)
 }
 
 // Runner executes runs. It must be safe for concurrent use.
