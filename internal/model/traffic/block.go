@@ -1,0 +1,232 @@
+// Package traffic computes one tick's requests for a block of 16 services: the load of each host, its queue, errors,
+// latency, timeouts and retries. Each service is a lane of the block's columns. Times are in seconds. Load is relative
+// to the recording, and errors and latency are what a run has beyond it. docs/model.md gives the formulas.
+//
+// The files named kernel_*.go hold those formulas, written against the scalar back end of package vec. go generate
+// copies them for AVX2. A kernel evaluates whole vectors, so it may evaluate more lanes than it was given. That has no
+// effect on a lane whose inputs are unchanged, and a service's results do not depend on its neighbors.
+package traffic
+
+import "github.com/kobaltline/twin/internal/model/vec"
+
+const (
+	// TickSeconds is the duration of one call of Serve.
+	TickSeconds = 10
+	// WindowTicks is the time over which the autoscaler's metric is averaged.
+	WindowTicks = 6
+	// LoadUnit is the value of Outputs.OutgoingLoad in the recording.
+	LoadUnit = 256
+	// maxRetryIterations bounds one tick's search for the load at which retries and errors agree. The next tick continues it.
+	maxRetryIterations = 12
+)
+
+// Profile holds the constants of one service.
+type Profile struct {
+	// ServiceTime is the time for which a request occupies one of a host's Concurrency workers.
+	ServiceTime, Concurrency vec.Float
+	// LatencyP50 and LatencyP99 are what callers see. LatencyP99 must be the larger.
+	LatencyP50, LatencyP99 vec.Float
+}
+
+// Sample is the recording of a block's services at one time.
+type Sample struct {
+	// Demand sums weight times capacity over the serving hosts. A host's weight is its recorded CPU.
+	Demand vec.Column
+	// MeanWeight applies to a host without a recorded weight. IsServing is 0 while every recorded host is down.
+	MeanWeight, IsServing vec.ShortColumn
+	// delay and loss are what the queue formulas give for the recording itself. loss is in units of 1/lossUnit.
+	delay vec.Column
+	loss  vec.ShortColumn
+}
+
+// Inputs describes the services apart from their single hosts. Call MarkChanged after a change.
+type Inputs struct {
+	// FirstLoad is the offered load without retries. BootDemand is the demand of booting callers.
+	FirstLoad, BootDemand vec.Column
+	// LiveCount counts the backends with a running process, and the capacities sum those of HostRow.
+	LiveCount, ReadyCapacity, SampledCapacity vec.Column
+	// UsesRecordedShares is 1, or 0 if all backends have the same weight.
+	UsesRecordedShares vec.Column
+	// ReloadFactor multiplies every host's cost, and CallFactor the outgoing calls.
+	ReloadFactor, CallFactor vec.Column
+	// CallerTimeout is the age at which a queued request has expired.
+	CallerTimeout                   vec.Column
+	InjectedErrors, InjectedLatency vec.Column
+	InheritedErrors, InheritedWait  vec.Column
+	// WarmupProgress is the share of a tick by which cold hosts become warm.
+	WarmupProgress vec.Column
+	// The autoscaler's metric is the sum of the three utilizations with these weights, plus MetricOffset.
+	CPUWeight, RequestsWeight, ConcurrencyWeight, MetricOffset vec.Column
+}
+
+// Outputs holds the results of the latest tick.
+type Outputs struct {
+	// RetryLoad is the load of the callers' retries, and Load its sum with FirstLoad.
+	RetryLoad, Load vec.Column
+	// LocalErrors is the part of ErrorRate that fails before the request makes its calls.
+	LocalErrors, ErrorRate, Latency vec.Column
+	// CPU is the mean utilization of the ready hosts, and Metric what the autoscaler measures.
+	CPU, Metric vec.Column
+	// The published values are quantized, so that small differences do not leave a service.
+	PublishedErrors, PublishedLatency, OutgoingLoad vec.Column
+}
+
+// Metrics accumulates over ticks.
+type Metrics struct {
+	// Signal is the mean of Metric over WindowTicks, in whole millionths.
+	Signal vec.Column
+	// A lane is due if its Signal is less than WakeBelow or exceeds WakeAbove, or if the tick exceeds WakeAfter.
+	WakeBelow, WakeAbove, WakeAfter vec.Column
+	// The caller reads and clears Sums.
+	Sums   Sums
+	window [WindowTicks]vec.Column
+}
+
+// Sums holds sums over ticks.
+type Sums struct {
+	// FailedDemand weights the recorded demand by ErrorRate, and ServedDemand by the part of FirstLoad that succeeds.
+	FailedDemand, ServedDemand, CPU vec.Column
+}
+
+// State is the plain data of a Block, apart from its Hosts.
+type State struct {
+	Inputs
+	Outputs
+	Metrics
+	hostInputs hostInputs
+	hostSums   hostSums
+	// The hosts of staleLanes must be weighed again, and changedLanes evaluated again.
+	staleLanes, changedLanes vec.LaneSet
+	// WarmingLanes may have a cold host, and retriedLanes have callers that retry.
+	WarmingLanes, retriedLanes vec.LaneSet
+	_                          [56]byte // keeps the following columns on cache lines
+}
+
+// Block holds the traffic of up to 16 services.
+type Block struct {
+	State
+	serviceTime, latencyP50, latencyStep, serviceVariation vec.Column
+	// Hosts has one element, whose lanes are the services. In a wide block it has one for each service.
+	Hosts []Hosts
+	// Crossings lists the hosts whose IsOverloaded changed in the latest tick.
+	Crossings []HostID
+
+	calls       [vec.LaneCount]*CallTable
+	activeLanes vec.LaneSet
+	// wide is nil unless the block is wide.
+	wide *wideBuffers
+}
+
+// Changes lists the lanes that need the caller's attention after a tick.
+type Changes struct {
+	// Health is set if PublishedErrors or PublishedLatency may have changed, and Load if OutgoingLoad did.
+	Health, Load vec.LaneSet
+	// Due is set if a wake condition of Metrics holds.
+	Due vec.LaneSet
+}
+
+// Initialize prepares an empty block. A wide block suits services with many hosts.
+func (b *Block) Initialize(isWide bool) {
+	// The divisors of unused lanes must not be 0.
+	b.latencyP50, b.latencyStep = one, one
+	if isWide {
+		b.Hosts, b.wide = make([]Hosts, vec.LaneCount), new(wideBuffers)
+	} else {
+		b.Hosts = make([]Hosts, 1)
+	}
+}
+
+// AddService puts a service without hosts in a lane. calls describes its callers.
+func (b *Block) AddService(lane int, profile Profile, calls *CallTable) {
+	b.activeLanes |= 1 << lane
+	b.calls[lane] = calls
+	b.retriedLanes.Assign(1<<lane, calls.hasRetries)
+	b.serviceTime[lane], b.latencyP50[lane] = profile.ServiceTime, profile.LatencyP50
+	b.latencyStep[lane] = profile.LatencyP50.Div(8).Min(1.0 / 64)
+	b.serviceVariation[lane] = profile.computeVariation()
+	b.hostInputs.departureInterval[lane] = profile.ServiceTime.Div(profile.Concurrency)
+	for _, factor := range []*vec.Column{&b.FirstLoad, &b.UsesRecordedShares, &b.ReloadFactor, &b.CallFactor, &b.WarmupProgress} {
+		factor[lane] = 1
+	}
+	b.OutgoingLoad[lane] = LoadUnit
+	b.MarkHostsChanged(1 << lane)
+}
+
+// MarkChanged must follow a change to the Inputs of lanes.
+func (b *Block) MarkChanged(lanes vec.LaneSet) { b.changedLanes |= lanes }
+
+// MarkHostsChanged must follow a change to LiveCount or UsesRecordedShares, and precede a new sample.
+func (b *Block) MarkHostsChanged(lanes vec.LaneSet) { b.staleLanes |= lanes }
+
+// Serve computes tick now. The Weights of b.Hosts must belong to sample.
+func (b *Block) Serve(now int, sample *Sample) (changes Changes) {
+	b.Crossings = b.Crossings[:0]
+	if b.WarmingLanes != 0 {
+		b.staleLanes |= b.WarmingLanes
+		b.warmHosts()
+	}
+	if b.staleLanes != 0 {
+		kernels.prepareWeights(b, sample, b.staleLanes)
+		b.weighHosts(b.staleLanes)
+	}
+	lanes := b.staleLanes | b.changedLanes | b.updateRetryLoads(b.retriedLanes)
+	b.staleLanes, b.changedLanes = 0, 0
+	if lanes != 0 {
+		changes.Health = b.settleRetries(sample, lanes)
+		changes.Load = kernels.deriveOutputs(b, sample, lanes)
+		b.commitBacklogs(lanes)
+	}
+	changes.Due = kernels.accumulateMetrics(b, sample, now) & b.activeLanes
+	changes.Load &= b.activeLanes
+	return changes
+}
+
+// settleRetries alternates between the health that a load causes and the retries that this health causes, until they
+// agree. It returns the lanes whose health changed.
+func (b *Block) settleRetries(sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet) {
+	for iteration := 1; lanes != 0; iteration++ {
+		kernels.scaleLoad(b, sample, lanes)
+		b.loadHosts(lanes)
+		lanes &= kernels.deriveHealth(b, sample, lanes)
+		changed |= lanes
+		for lane := range lanes.All() {
+			b.calls[lane].Evaluate(Health{b.PublishedErrors[lane], b.PublishedLatency[lane]})
+		}
+		b.retriedLanes |= lanes
+		if iteration == maxRetryIterations {
+			break
+		}
+		lanes = b.updateRetryLoads(lanes)
+	}
+	return changed
+}
+
+// updateRetryLoads returns the lanes whose RetryLoad changed.
+func (b *Block) updateRetryLoads(lanes vec.LaneSet) (changed vec.LaneSet) {
+	for lane := range lanes.All() {
+		load := b.calls[lane].sumRetries()
+		if load != b.RetryLoad[lane] {
+			b.RetryLoad[lane] = load
+			changed |= 1 << lane
+		}
+		b.retriedLanes.Assign(1<<lane, b.calls[lane].hasRetries)
+	}
+	return changed
+}
+
+// MeasureRecording completes a sample whose MeanWeight is still 0, so that a replay of it has no deviation. Every
+// recorded slot must have a live host, and LiveCount must count those that have a weight.
+func (b *Block) MeasureRecording(sample *Sample) {
+	kernels.prepareWeights(b, sample, b.activeLanes)
+	b.weighHosts(b.activeLanes)
+	sample.Demand = b.hostSums.backendWeight
+	kernels.scaleLoad(b, sample, b.activeLanes)
+	b.loadHosts(b.activeLanes)
+	for lane := range b.activeLanes.All() {
+		weight := sample.Demand[lane].Max(1)
+		sample.delay[lane] = b.hostSums.delay[lane].Div(weight)
+		if lost := b.hostSums.lost[lane]; lost > 0 {
+			sample.loss[lane] = uint16(lost.Div(weight).Mul(lossUnit)) + 1
+		}
+	}
+}

@@ -1,0 +1,42 @@
+package traffic
+
+import (
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/model/vec"
+)
+
+const (
+	// unreachable bounds loads, utilizations and times, so that no product is infinite. At that load, the share of
+	// requests that succeed is below the precision of a vec.Float.
+	unreachable = 1 << 30
+	lossUnit    = 1 << 15
+)
+
+// The constants of the kernels. Loading a vector from memory is cheaper than building it.
+var (
+	zero, half, one, two = vec.Repeat(0), vec.Repeat(0.5), vec.Repeat(1), vec.Repeat(2)
+	// negligible is the smallest probability, divisor or coldness. It keeps products from becoming denormal.
+	negligible, upperBound = vec.Repeat(1.0 / (1 << 20)), vec.Repeat(unreachable)
+
+	tickSeconds, probePhaseSeconds = vec.Repeat(TickSeconds), vec.Repeat(TickSeconds / 65536.0)
+	saturatedWeight                = vec.Repeat(snapshot.CPUScale)
+	inverseLossUnit                = vec.Repeat(1.0 / lossUnit)
+	// signalUnit converts the sum of a window to the mean in millionths.
+	signalUnit, maxMetric = vec.Repeat(1e6 / WindowTicks), vec.Repeat(1000)
+
+	// Published errors are multiples of errorStep. A load deviation counts if it exceeds loadDeadband/LoadUnit.
+	errorStep, loadUnit, loadDeadband = vec.Repeat(1.0 / 512), vec.Repeat(LoadUnit), vec.Repeat(LoadUnit / 32)
+
+	// The Taylor series of (exp(x)-1)/x, from x on. Its inverse is negligible from maxExponent on.
+	exponentialSeries = [...]vec.Column{
+		half, vec.Repeat(1.0 / 6), vec.Repeat(1.0 / 24), vec.Repeat(1.0 / 120), vec.Repeat(1.0 / 720),
+	}
+	maxExponent = vec.Repeat(64)
+	// Formula 26.2.18 of Abramowitz and Stegun approximates the normal distribution to within 0.00025.
+	normalSeries = [...]vec.Column{vec.Repeat(0.196854), vec.Repeat(0.115194), vec.Repeat(0.000344), vec.Repeat(0.019527)}
+	maxScore     = vec.Repeat(16)
+	// A float32 has 23 bits of mantissa below an exponent with a bias of 127.
+	inverseMantissaUnit, exponentBias, logCurvature = vec.Repeat(1.0 / (1 << 23)), vec.Repeat(127), vec.Repeat(0.3466)
+	// Fewer timeouts than minTimeouts are within the error of normalSeries.
+	minTimeouts = vec.Repeat(1.0 / 2048)
+)

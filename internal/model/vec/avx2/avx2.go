@@ -1,0 +1,65 @@
+//go:build goexperiment.simd && amd64
+
+package avx2
+
+import (
+	"simd/archsimd"
+	"unsafe"
+
+	"github.com/kobaltline/twin/internal/model/vec"
+)
+
+// Width is the count of lanes in a Vector.
+const Width = 8
+
+// Vector holds Width consecutive lanes of a column.
+type Vector = archsimd.Float32x8
+
+// IsSupported reports whether this processor can execute the other functions.
+func IsSupported() bool { return archsimd.X86.AVX2() }
+
+// Load is scalar.Load.
+func Load(column *vec.Column, offset int) Vector {
+	return archsimd.LoadFloat32x8((*[Width]float32)(unsafe.Pointer(&column[offset&Width])))
+}
+
+// LoadShort is scalar.LoadShort.
+func LoadShort(column *vec.ShortColumn, offset int) Vector {
+	shorts := archsimd.LoadUint16x8((*[Width]uint16)(unsafe.Pointer(&column[offset&Width])))
+	return shorts.ExtendToUint32().AsInt32x8().ConvertToFloat32()
+}
+
+// Constant is scalar.Constant.
+func Constant(column *vec.Column) Vector {
+	return archsimd.LoadFloat32x8((*[Width]float32)(unsafe.Pointer(column)))
+}
+
+// Broadcast is scalar.Broadcast. It loads an integer, because the compiler loads a float32 with an SSE instruction,
+// which is slow between AVX instructions on some processors.
+func Broadcast(value *vec.Float) Vector {
+	return archsimd.BroadcastUint32x8(*(*uint32)(unsafe.Pointer(value))).AsFloat32x8()
+}
+
+// Store is scalar.Store.
+func Store(column *vec.Column, offset int, value Vector) {
+	value.Store((*[Width]float32)(unsafe.Pointer(&column[offset&Width])))
+}
+
+// FindLanes is scalar.FindLanes.
+func FindLanes(condition archsimd.Mask32x8, offset int) vec.LaneSet {
+	return vec.LaneSet(condition.ToBits()) << (offset & Width)
+}
+
+// HoldsAnywhere is scalar.HoldsAnywhere.
+func HoldsAnywhere(condition archsimd.Mask32x8) bool { return condition.ToBits() != 0 }
+
+// TruncateMantissa is scalar.TruncateMantissa.
+func TruncateMantissa(value Vector) Vector {
+	return value.AsUint32x8().ShiftAllRight(19).ShiftAllLeft(19).AsFloat32x8()
+}
+
+// ConvertBits is scalar.ConvertBits.
+func ConvertBits(value Vector) Vector { return value.AsInt32x8().ConvertToFloat32() }
+
+// EndKernel is scalar.EndKernel.
+func EndKernel() { archsimd.ClearAVXUpperBits() }
