@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/faults/history"
 	"github.com/kobaltline/twin/test/faults/proxy"
 )
@@ -37,7 +38,12 @@ const (
 	faultFullDisk    faultKind = "full-disk"
 	faultWriteError  faultKind = "write-error"
 
-	faultKillControllers faultKind = "kill-controllers" // a worker's child processes
+	faultKillControllers    faultKind = "kill-controllers" // a worker's child processes
+	faultDamagedControllers faultKind = "damaged-controllers"
+	faultStalledDisk        faultKind = "stalled-disk"
+	faultLowDisk            faultKind = "low-disk" // within the chunk store's reserve
+	faultCutRelays          faultKind = "cut-relays"
+	faultExpiredCertificate faultKind = "expired-certificate"
 )
 
 const linkDelay = 150 * time.Millisecond
@@ -70,7 +76,7 @@ func (s *scheduler) applyFault(kind faultKind, target *node) (undo func()) {
 	case faultPause:
 		target.Signal(syscall.SIGSTOP)
 		return func() { target.Signal(syscall.SIGCONT) }
-	case faultCut, faultCutInbound, faultCutOutbound, faultCutPeers, faultCutLink, faultDelay:
+	case faultCut, faultCutInbound, faultCutOutbound, faultCutPeers, faultCutLink, faultCutRelays, faultDelay:
 		return s.network.AddRule(s.buildRule(kind, target))
 	case faultSilentKill:
 		reconnect := s.applyFault(faultCut, target)
@@ -83,6 +89,16 @@ func (s *scheduler) applyFault(kind faultKind, target *node) (undo func()) {
 	case faultKillControllers:
 		s.recorder.Append(history.History{Counts: map[string]int{"controller processes killed": target.killChildren()}})
 		return func() {}
+	case faultDamagedControllers:
+		s.damageControllers(target)
+		return s.applyFault(faultKillControllers, target)
+	case faultExpiredCertificate:
+		return func() {} // All processes of a role share one certificate, which the plan replaces.
+	case faultStalledDisk:
+		return s.stallDisk(target)
+	case faultLowDisk:
+		s.abortOnError(target.limitFreeSpace(512 << 20))
+		return func() { s.abortOnError(target.resizeDisk(tmpfsBytes)) }
 	case faultFullDisk:
 		target.hasDiskFault = true
 		// The sizes reach the chunk store's reserve, the ledger's reserve, and ENOSPC.
@@ -141,6 +157,9 @@ func (s *scheduler) buildRule(kind faultKind, target *node) proxy.Rule {
 	switch kind {
 	case faultCutPeers:
 		isAffected = func(name string) bool { return strings.HasPrefix(name, string(target.Role)) }
+	case faultCutRelays:
+		isInbound = true
+		isAffected = func(name string) bool { return strings.HasPrefix(name, string(pki.RoleRelay)) }
 	case faultCutLink:
 		peer := drawElement(s, slices.DeleteFunc(slices.Clone(s.members), func(member *node) bool { return member == target })...)
 		isAffected = func(name string) bool { return name == peer.name }

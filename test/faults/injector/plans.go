@@ -59,7 +59,7 @@ func (c *Cluster) listPlans(role pki.Role) (plans []plan) {
 	case pki.RoleWorker:
 		addPlans(selectCoordinator, allFaults...)
 		addPlans(selectOne, allFaults...)
-		addPlans(selectCoordinator, faultKillControllers)
+		addPlans(selectCoordinator, faultKillControllers, faultDamagedControllers)
 		addPlans(selectAll, faultKill, faultEmptyDisk, faultCutPeers, faultKillControllers)
 		plans = append(plans, plan{"worker/successor", failCoordinatorAndSuccessor}, plan{"worker/lasting-outage", requireProgressDuringOutage},
 			plan{"worker/delegated-runs", interruptDelegatedRuns})
@@ -71,7 +71,7 @@ func (c *Cluster) listPlans(role pki.Role) (plans []plan) {
 		addPlans(selectAll, faultKill, faultPause, faultCutOutbound)
 		plans = append(plans, plan{string(role) + "/stale-permits", holdPermits})
 	}
-	return plans
+	return append(plans, c.listOperationPlans(role)...)
 }
 
 // loseUnreplicatedWrites kills a leader whose latest entries are still in transit. It exposes an
