@@ -70,3 +70,12 @@ func parsePlainDecimal(field []byte) (float64, bool) {
 	}
 	return float64(digits) / math.Pow10(decimalCount), true
 }
+
+// IsMissingValue reports whether a field is empty, or spells "no value" as some exporter does.
+func IsMissingValue(field []byte) bool {
+	switch strings.ToLower(string(field)) {
+	case "", "nan", "null", "none", "undefined", "na", "n/a", "#n/a", "-":
+		return true
+	}
+	return false
+}

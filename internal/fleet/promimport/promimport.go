@@ -153,7 +153,8 @@ func (o *Options) validate() (snapshot.Window, error) {
 }
 
 func writeFiles(ctx context.Context, options *Options, fleet *snapshot.Fleet, hosts *hostTable) error {
-	err := snapshot.WriteTelemetry(ctx, options.OutputDirectory, options.TelemetryFileName, hosts.server.window.SampleCount, hosts.appendRows)
+	table := telemetry.Table{SampleCount: hosts.server.window.SampleCount, AppendRows: hosts.appendRows}
+	err := snapshot.WriteTelemetry(ctx, options.OutputDirectory, options.TelemetryFileName, table)
 	if err == nil && !options.KeepHosts {
 		err = fleet.WriteHosts(options.OutputDirectory)
 	}

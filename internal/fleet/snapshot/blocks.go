@@ -4,10 +4,13 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// A telemetry chunk holds the samples of one service range in one time block. Block boundaries are
+// A telemetry chunk holds the samples of one service range in a few time blocks. Their boundaries are
 // absolute times and range boundaries depend on service names, so a later window of the same fleet
 // reproduces most chunks byte for byte. See journal/snapshot-format.md.
-const blockMillis = 5 * 60 * 1000
+const (
+	blockMillis = 5 * 60 * 1000
+	chunkMillis = 3 * blockMillis
+)
 
 // rangeLimits determines the boundaries of service ranges.
 type rangeLimits struct {
@@ -22,11 +25,14 @@ type sampleBlock struct{ start, end int }
 
 func (b sampleBlock) contains(sample int) bool { return b.start <= sample && sample < b.end }
 
-func (w Window) splitIntoBlocks() []sampleBlock {
+func (w Window) splitIntoBlocks() []sampleBlock { return w.splitAtMultiples(blockMillis) }
+
+// splitAtMultiples splits the window at the Unix times that are multiples of periodMillis.
+func (w Window) splitAtMultiples(periodMillis int64) []sampleBlock {
 	var blocks []sampleBlock
 	previousBlockNumber := int64(-1)
 	for sample := range w.SampleCount {
-		if blockNumber := w.SampleTime(sample).UnixMilli() / blockMillis; blockNumber != previousBlockNumber {
+		if blockNumber := w.SampleTime(sample).UnixMilli() / periodMillis; blockNumber != previousBlockNumber {
 			blocks = append(blocks, sampleBlock{start: sample})
 			previousBlockNumber = blockNumber
 		}

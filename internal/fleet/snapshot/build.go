@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,30 +15,17 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/telemetry"
 )
 
-// Names of the files in a fleet directory.
-const (
-	HostsFileName  = "hosts.csv"
-	CallsFileName  = "calls.csv"
-	ConfigFileName = "fleet.yaml"
-)
-
-// TelemetryFileNames lists the names that the one telemetry file of a fleet directory may have.
-var TelemetryFileNames = []string{"telemetry.csv", "telemetry.csv.gz", "telemetry.parquet"}
-
-// fleetFiles holds the paths of a fleet directory's files; an absent optional file has an empty path.
-type fleetFiles struct{ hosts, calls, telemetry, config string }
-
 // Build reads a fleet directory. Invalid input yields a *spec.InputError.
 func Build(ctx context.Context, fleetDirectory string) (*Snapshot, telemetry.Coverage, error) {
 	files, err := findFleetFiles(fleetDirectory)
 	if err != nil {
 		return nil, telemetry.Coverage{}, err
 	}
-	fleet, err := readTopology(files)
+	fleet, absentServices, err := readTopology(files)
 	if err != nil {
 		return nil, telemetry.Coverage{}, err
 	}
-	executables, err := readExecutables(files.config, &fleet.Config)
+	executables, err := ReadExecutables(files.config, fleet.Config.Controllers)
 	if err != nil {
 		return nil, telemetry.Coverage{}, err
 	}
@@ -47,6 +33,14 @@ func Build(ctx context.Context, fleetDirectory string) (*Snapshot, telemetry.Cov
 	if err != nil {
 		return nil, telemetry.Coverage{}, err
 	}
+	if files.metrics != "" {
+		err = fleet.readMetricsFile(files.metrics, &coverage)
+	}
+	if err != nil {
+		return nil, telemetry.Coverage{}, err
+	}
+	coverage.AddWarning("services whose calls or settings are ignored because hosts.csv has no host of theirs", absentServices)
+	coverage.AddWarning("files that are not read, although their names resemble those of fleet files", files.ignored)
 	coverage.AddWarning("services or zones that are treated as distinct but differ only in letter case", fleet.findCaseCollisions())
 	built, err := New(*fleet, executables)
 	return built, coverage, err
@@ -55,64 +49,36 @@ func Build(ctx context.Context, fleetDirectory string) (*Snapshot, telemetry.Cov
 // ReadHosts reads only the hosts.csv of a fleet directory: the result has zones, spares, and
 // services whose slots have no membership.
 func ReadHosts(fleetDirectory string) (*Fleet, error) {
-	path, err := findFile(fleetDirectory, true, HostsFileName)
+	listing, err := listDirectory(fleetDirectory)
 	if err != nil {
 		return nil, err
+	}
+	path := listing.takeFile(true, listTableNames(HostsFileName))
+	if listing.err != nil {
+		return nil, listing.err
 	}
 	return readHostsFile(path)
 }
 
-func findFleetFiles(directory string) (files fleetFiles, err error) {
-	if files.hosts, err = findFile(directory, true, HostsFileName); err != nil {
-		return files, err
-	}
-	if files.calls, err = findFile(directory, false, CallsFileName); err != nil {
-		return files, err
-	}
-	if files.config, err = findFile(directory, false, ConfigFileName, "fleet.yml"); err != nil {
-		return files, err
-	}
-	files.telemetry, err = findFile(directory, true, TelemetryFileNames...)
-	return files, err
-}
-
-// findFile returns the path of the one file in directory that has one of names, in any letter case.
-func findFile(directory string, isRequired bool, names ...string) (string, error) {
-	entries, err := os.ReadDir(directory)
-	if err != nil {
-		return "", spec.Errorf("", 0, "cannot read the fleet directory: %v", err)
-	}
-	var matches []string
-	for _, entry := range entries {
-		if slices.Contains(names, strings.ToLower(entry.Name())) {
-			matches = append(matches, entry.Name())
-		}
-	}
-	switch {
-	case len(matches) == 1:
-		return filepath.Join(directory, matches[0]), nil
-	case len(matches) > 1:
-		return "", spec.Errorf(directory, 0, "the fleet directory has %s; keep one", strings.Join(matches, " and "))
-	case isRequired:
-		return "", spec.Errorf(directory, 0, "the fleet directory has no %s", strings.Join(names, " or "))
-	}
-	return "", nil
-}
-
-func readTopology(files fleetFiles) (*Fleet, error) {
-	fleet, err := readHostsFile(files.hosts)
+// readTopology also returns the services that other files name and hosts.csv does not, such as retired ones.
+func readTopology(files fleetFiles) (fleet *Fleet, absentServices []string, err error) {
+	fleet, err = readHostsFile(files.hosts)
 	if err == nil && files.calls != "" {
-		fleet.Calls, err = readCallsFile(files.calls, fleet)
+		fleet.Calls, absentServices, err = readCallsFile(files.calls, fleet)
 	}
-	if err == nil && files.config != "" {
-		fleet.Config, err = spec.LoadFleetConfig(files.config, fleet.ServiceNames())
+	if err != nil {
+		return nil, nil, err
 	}
-	return fleet, err
+	config, absentConfigured, err := spec.LoadFleetFiles(files.config, files.imported, fleet.ServiceNames())
+	fleet.Config, absentServices = config, append(absentServices, absentConfigured...)
+	slices.Sort(absentServices)
+	return fleet, slices.Compact(absentServices), err
 }
 
-func readExecutables(configPath string, config *spec.FleetConfig) (map[spec.ControllerName][]byte, error) {
+// ReadExecutables reads the executables of the controllers that the file at configPath names.
+func ReadExecutables(configPath string, controllers map[spec.ControllerName]spec.ControllerProcess) (map[spec.ControllerName][]byte, error) {
 	executables := map[spec.ControllerName][]byte{}
-	for name, process := range config.Controllers {
+	for name, process := range controllers {
 		path := process.Executable
 		if !filepath.IsAbs(path) {
 			path = filepath.Join(filepath.Dir(configPath), path)
@@ -173,7 +139,7 @@ func (s *Service) SetSeries(series []telemetry.Series, sampleCount int) {
 		for _, outage := range host.Outages {
 			s.Failures = append(s.Failures, Failure{len(members), outage.FirstSample, outage.LastSample})
 		}
-		members = append(members, Slot{s.Slots[i].Host, host.FirstSample, host.FirstSample + len(host.CPU) - 1})
+		members = append(members, Slot{s.Slots[i].Host, host.FirstSample, host.FirstSample + len(host.CPU) - 1, host.PeakMemory})
 		columns = append(columns, host.CPU)
 	}
 	slices.SortFunc(s.Failures, CompareFailures)

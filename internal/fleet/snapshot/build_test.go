@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	validHosts = "host,service,zone,rack,region,capacity\nweb-2,web,b\nweb-1,web,a,r1,east,2\n007,db,a,,,\nspare-1,,b,,west,\nold-1,cache,a\n"
-	validCalls = "caller,callee,share,kind,caller_fraction\nweb,db,50%,Hard,0.25\ndb,db,0.1,soft,\nweb,cache,1,hard,\n"
+	validHosts    = "host,service,zone,rack,region,capacity\nweb-2,web,b\nweb-1,web,a,r1,east,2\n007,db,a,,,\nspare-1,,b,,west,\nold-1,cache,a\n"
+	metricsHeader = "service,requests_per_second,latency_p50_ms,latency_p99_ms,error_rate,timestamp\n"
+	validCalls    = "caller,callee,share,kind,caller_fraction\nweb,db,50%,Hard,0.25\ndb,db,0.1,soft,\nweb,cache,1,hard,\n"
 )
 
 // writeFleetDirectory writes a valid fleet directory with some files replaced; "-" omits a file.
@@ -94,7 +95,11 @@ func TestBuildErrorsNameFileLineAndCause(t *testing.T) {
 		{"calls.csv", validCalls + "web,db,0.1,hard\n", "calls.csv:5: duplicate hard call"},
 		{"calls.csv", validCalls + "cache,db,0.5,hard\n", `calls.csv:5: the shares of calls to "db" sum to 1.1`},
 		{"calls.csv", validCalls + "db,web,30,hard\n", `calls.csv:5: share "30" is outside the range 0 to 1`},
-		{"calls.csv", validCalls + "db,web,0.1,async\n", `calls.csv:5: kind "async" is not one of hard, soft, boot`},
+		{"calls.csv", validCalls + "db,web,0.1,queued\n", `calls.csv:5: kind "queued" is not one of hard, soft, boot`},
+		{"service_metrics.csv", metricsHeader + "web,10,80,20\n", "service_metrics.csv:2: latency_p99_ms (20) is below latency_p50_ms (80)"},
+		{"service_metrics.csv", metricsHeader + "web,10,1,2\nweb,11,1,2\n", `:3: service "web" has other values for the same time on line 2`},
+		{"service_metrics.csv", metricsHeader + "web,-1,1,2\n", `requests_per_second "-1" is outside the range`},
+		{"service_metrics.csv", metricsHeader + "Web,1,1,2\n", `did you mean "web"?`},
 		{"fleet.yaml", "services:\n  wbe: {cpu_cost: 2}\n", "fleet.yaml:2: "},
 		{"fleet.yaml", "controllers: {repair: {executable: ./absent}}\n", "fleet.yaml: controllers.repair.executable: "},
 	} {
@@ -102,6 +107,56 @@ func TestBuildErrorsNameFileLineAndCause(t *testing.T) {
 		if _, isInput := errors.AsType[*spec.InputError](err); !isInput || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("got error %v; expected an input error with %q", err, test.expected)
 		}
+	}
+}
+
+func TestMetricsAndMemorySurviveStorageAndFiles(t *testing.T) {
+	const start = 1767592800
+	telemetry := fmt.Sprintf("timestamp,host,cpu,memory\n%d,007,0.3,0.99\n", start-300) // before the window
+	for sample := range 72 {
+		telemetry += fmt.Sprintf("%[1]d,web-1,0.1,\n%[1]d,web-2,0.2,\n%[1]d,007,0.3,%d%%\n", start+300*sample, sample%50)
+	}
+	built, _, err := snapshot.Build(t.Context(), writeFleetDirectory(t, map[string]string{
+		"telemetry.csv": telemetry, "calls.csv": validCalls + "db,web,0.1,Async\n",
+		"service_metrics.csv": metricsHeader + fmt.Sprintf("db,5,0.25,NaN\nweb,7,1,2,0,%d\nweb,100,10,50,0,%d\nweb,300,30,90,4%%,%d\n",
+			start+3000, start+300, start+330),
+	}))
+	testsupport.RequireNoError(t, err)
+	const one = spec.One
+	testsupport.AssertEqual(t, "peak memory", built.Services[0].Slots[0].PeakMemory, 4900)
+	testsupport.AssertEqual(t, "constant metrics", built.Services[0].GetMetrics(71), snapshot.MetricsPoint{RequestsPerSecond: 5 * one, LatencyP50Millis: one / 4})
+	testsupport.AssertEqual(t, "timed metrics", built.Services[1].Metrics, []snapshot.MetricsPoint{
+		{RequestsPerSecond: 200 * one, LatencyP50Millis: 25 * one, LatencyP99Millis: 80 * one, ErrorRate: 3 * one / 100},
+		{FirstSample: 10, RequestsPerSecond: 7 * one, LatencyP50Millis: one, LatencyP99Millis: 2 * one},
+	})
+	opened := testsupport.RequireValue(snapshot.Open(t.Context(), built.ID, built.FetchChunk))
+	testsupport.AssertEqual(t, "stored services", opened.Services, built.Services)
+	for _, fileName := range snapshot.TelemetryFileNames {
+		directory := t.TempDir()
+		testsupport.RequireNoError(t, opened.WriteRecording(t.Context(), directory, fileName))
+		rebuilt, _, err := snapshot.Build(t.Context(), directory)
+		testsupport.RequireNoError(t, err)
+		testsupport.AssertEqual(t, "ID after writing "+fileName, rebuilt.ID, built.ID)
+	}
+}
+
+func TestRetiredServiceIsAWarning(t *testing.T) {
+	built, coverage, err := snapshot.Build(t.Context(), writeFleetDirectory(t, map[string]string{
+		"fleet.yaml": "services: {web2: {cpu_cost: 2}, web: {cpu_cost: 3}}", "calls.csv": validCalls + "legacy,db,0.1,hard\n",
+	}))
+	testsupport.RequireNoError(t, err)
+	testsupport.AssertEqual(t, "settings", built.Config.Services, map[string]spec.Settings{"web": {"cpu_cost": "3"}})
+	if report := coverage.String(); !strings.Contains(report, "no host of theirs: 2 (legacy, web2)") {
+		t.Errorf("got report %q", report)
+	}
+}
+
+func TestOptionalFileIsReadOrNamed(t *testing.T) {
+	for name, isRead := range map[string]bool{"Calls.CSV": true, "calls.csv.txt": true, "calls.tsv": true, "calls (1).csv": false, "call.csv": false, "calls.xlsx": false} {
+		built, coverage, err := snapshot.Build(t.Context(), writeFleetDirectory(t, map[string]string{"calls.csv": "-", name: validCalls}))
+		testsupport.RequireNoError(t, err)
+		testsupport.AssertEqual(t, name+" is read", len(built.Calls) > 0, isRead)
+		testsupport.AssertEqual(t, name+" is named", strings.Contains(coverage.String(), name), !isRead)
 	}
 }
 

@@ -17,18 +17,21 @@ type callParser struct {
 	caller, callee, share, kind, callerFraction int // column indexes
 
 	fleet       *Fleet
+	services    *serviceColumn
 	calls       []Call
 	linesByEdge map[Call]int // keyed by caller, callee and kind
 	shareSums   []spec.Ratio // by callee
 }
 
-func readCallsFile(path string, fleet *Fleet) ([]Call, error) {
+func readCallsFile(path string, fleet *Fleet) (calls []Call, absentServices []string, err error) {
 	reader, err := csvtable.Open(path, "caller", "callee")
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer reader.Close()
-	parser := &callParser{fleet: fleet, linesByEdge: map[Call]int{}, shareSums: make([]spec.Ratio, len(fleet.Services))}
+	parser := &callParser{
+		fleet: fleet, services: newServiceColumn(fleet), linesByEdge: map[Call]int{}, shareSums: make([]spec.Ratio, len(fleet.Services)),
+	}
 	err = reader.Header.BindColumns(
 		csvtable.Column{Index: &parser.caller, Names: []string{"caller"}, Required: true},
 		csvtable.Column{Index: &parser.callee, Names: []string{"callee"}, Required: true},
@@ -37,10 +40,10 @@ func readCallsFile(path string, fleet *Fleet) ([]Call, error) {
 		csvtable.Column{Index: &parser.callerFraction, Names: []string{"caller_fraction"}},
 	)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := reader.VisitRecords(parser.addRow); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for i, call := range parser.calls {
 		if sum := parser.shareSums[call.Callee]; sum > spec.One && call.Kind != CallBoot {
@@ -48,12 +51,12 @@ func readCallsFile(path string, fleet *Fleet) ([]Call, error) {
 		}
 	}
 	slices.SortFunc(parser.calls, CompareCalls)
-	return parser.calls, nil
+	return parser.calls, parser.services.listAbsent(), nil
 }
 
 func (p *callParser) addRow(line int, record csvtable.Record) error {
 	call, err := p.parseRow(record)
-	if err != nil {
+	if err != nil || call.Caller == absentService || call.Callee == absentService {
 		return err
 	}
 	callerName, calleeName := p.fleet.Services[call.Caller].Name, p.fleet.Services[call.Callee].Name
@@ -74,10 +77,10 @@ func (p *callParser) addRow(line int, record csvtable.Record) error {
 }
 
 func (p *callParser) parseRow(record csvtable.Record) (call Call, err error) {
-	if call.Caller, err = p.parseService("caller", record.GetField(p.caller)); err != nil {
+	if call.Caller, err = p.services.parseService("caller", record.GetField(p.caller)); err != nil {
 		return call, err
 	}
-	if call.Callee, err = p.parseService("callee", record.GetField(p.callee)); err != nil {
+	if call.Callee, err = p.services.parseService("callee", record.GetField(p.callee)); err != nil {
 		return call, err
 	}
 	if call.Share, err = parseRatio("share", record.GetField(p.share), spec.One); err != nil {
@@ -93,22 +96,7 @@ func (p *callParser) parseRow(record csvtable.Record) (call Call, err error) {
 	return call, err
 }
 
-func (p *callParser) parseService(column string, field []byte) (int, error) {
-	name, err := csvtable.ParseName(column, field)
-	if err != nil {
-		return 0, err
-	}
-	if name == "" {
-		return 0, fmt.Errorf("%s is empty", column)
-	}
-	index, found := p.fleet.FindService(name)
-	if !found {
-		return 0, fmt.Errorf("%s %q is not a service in %s%s", column, name, HostsFileName, spec.SuggestName(name, p.fleet.ServiceNames()))
-	}
-	return index, nil
-}
-
-// ParseCallKind reads hard, soft or boot in any letter case.
+// ParseCallKind reads hard, soft, boot or async in any letter case.
 func ParseCallKind(text string) (CallKind, error) {
 	index := slices.Index(callKindNames, strings.ToLower(text))
 	if index < 0 {

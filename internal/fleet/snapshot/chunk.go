@@ -81,21 +81,34 @@ func (fetch FetchChunk) fetchVerified(ctx context.Context, digest string) ([]byt
 	return chunk, nil
 }
 
-// decodeChunk fetches and decompresses a chunk, and passes its content to decode.
-func decodeChunk(ctx context.Context, fetch FetchChunk, digest string, decode func([]byte) error) error {
+// fetchContent fetches and decompresses a chunk.
+func fetchContent(ctx context.Context, fetch FetchChunk, digest string) ([]byte, error) {
 	chunk, err := fetch(ctx, digest)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	decoder, err := getDecoder()
 	if err != nil {
-		return fmt.Errorf("create zstd decoder: %w", err)
+		return nil, fmt.Errorf("create zstd decoder: %w", err)
 	}
 	content, err := decoder.DecodeAll(chunk, nil)
 	if err != nil {
-		return fmt.Errorf("decompress chunk %s: %w", digest, err)
+		return nil, fmt.Errorf("decompress chunk %s: %w", digest, err)
 	}
-	if err := decode(content); err != nil {
+	return content, nil
+}
+
+// decodeChunk passes the result of fetchContent to decode.
+func decodeChunk(ctx context.Context, fetch FetchChunk, digest string, decode func([]byte) error) error {
+	content, err := fetchContent(ctx, fetch, digest)
+	if err != nil {
+		return err
+	}
+	return wrapDecodeError(digest, decode(content))
+}
+
+func wrapDecodeError(digest string, err error) error {
+	if err != nil {
 		return fmt.Errorf("decode chunk %s: %w", digest, err)
 	}
 	return nil

@@ -7,13 +7,15 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
 func createOneHostSnapshot(t testing.TB) *Snapshot {
 	built, err := New(Fleet{
 		Window: Window{Interval: spec.Minute, SampleCount: 2}, Zones: []Zone{{Name: "a"}}, Calls: []Call{{Share: 1}},
 		Services: []Service{{
-			Name: "web", Slots: []Slot{{Host{Name: "web-1", Capacity: spec.One}, 0, 1}}, Failures: []Failure{{0, 1, 1}}, CPU: []uint16{5000, 0},
+			Name: "web", Slots: []Slot{{Host{Name: "web-1", Capacity: spec.One}, 0, 1, 4000}}, Metrics: []MetricsPoint{{RequestsPerSecond: 5}},
+			Failures: []Failure{{0, 1, 1}}, CPU: []uint16{5000, 0},
 		}},
 	}, nil)
 	if err != nil {
@@ -24,8 +26,8 @@ func createOneHostSnapshot(t testing.TB) *Snapshot {
 
 func TestDecodeManifestRejectsOtherFormatVersions(t *testing.T) {
 	built := createOneHostSnapshot(t)
-	_, err := DecodeManifest(bytes.Replace(built.Chunks()[built.ID], []byte(`"format_version":2`), []byte(`"format_version":3`), 1))
-	if err == nil || !strings.Contains(err.Error(), "format_version is 3") {
+	_, err := DecodeManifest(bytes.Replace(built.Chunks()[built.ID], []byte(`"format_version":3`), []byte(`"format_version":4`), 1))
+	if err == nil || !strings.Contains(err.Error(), "format_version is 4") {
 		t.Errorf("got error %v", err)
 	}
 }
@@ -45,17 +47,22 @@ func TestOpenRejectsCountsThatDifferFromTheManifest(t *testing.T) {
 // FuzzOpen gives Open arbitrary content with correct digests. What it accepts must be a valid fleet.
 func FuzzOpen(f *testing.F) {
 	seed := createOneHostSnapshot(f)
-	f.Add(seed.Chunks()[seed.ID], seed.encodeHosts(), seed.encodeCalls(), seed.encodeMembership(), seed.Chunks()[seed.Manifest.Telemetry[0].BlockChunks[0]])
-	f.Add(bytes.Replace(seed.Chunks()[seed.ID], []byte(`"format_version":2`), []byte(`"format_version":1`), 1),
-		seed.encodeHosts(), seed.encodeCalls(), seed.encodeMembership(), encodeDeltas(seed.Services, sampleBlock{0, 2}))
-	f.Fuzz(func(t *testing.T, manifestChunk, hosts, calls, membership, telemetry []byte) {
+	hosts, calls, membership := encodeHosts(seed.Services), encodeCalls(seed.Calls), encodeMembership(seed.Services)
+	f.Add(seed.Chunks()[seed.ID], seed.encodeIndex(false), hosts, calls, membership, seed.Chunks()[seed.Manifest.Telemetry[0].BlockChunks[0]])
+	first := seed.Manifest
+	first.FormatVersion, first.TopologyChunks = deltaFormatVersion, first.Telemetry[0].TopologyChunks
+	f.Add(testsupport.RequireValue(json.Marshal(first)), seed.encodeIndex(true), seed.encodeIndex(true), calls, membership,
+		encodeDeltas(seed.Services, sampleBlock{0, 2}))
+	f.Fuzz(func(t *testing.T, manifestChunk, index, hosts, calls, membership, telemetry []byte) {
 		manifest, err := DecodeManifest(manifestChunk)
 		if err != nil {
 			return
 		}
 		chunks := &chunkSet{chunks: map[string][]byte{}}
+		firstRange := &manifest.Telemetry[0]
 		for digest, content := range map[*string][]byte{
 			&manifest.HostsChunk: hosts, &manifest.CallsChunk: calls, &manifest.MembershipChunk: membership,
+			&manifest.IndexChunk: index, &firstRange.HostsChunk: hosts, &firstRange.CallsChunk: calls, &firstRange.MembershipChunk: membership,
 			&manifest.ConfigChunk: json.RawMessage("{}"), &manifest.Telemetry[0].BlockChunks[0]: telemetry,
 		} {
 			if *digest, err = chunks.addContent(content); err != nil {

@@ -1,5 +1,11 @@
 package snapshot
 
+import (
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+)
+
 // Format version 1 stores telemetry as compressed differences, which must be decoded as a whole.
 // That encoding also defines Snapshot.RecordingDigest in every later version, so that a recording
 // keeps its random numbers and trace digests.
@@ -64,4 +70,32 @@ func decodeDeltas(content []byte, services []Service, block sampleBlock) error {
 		}
 	}
 	return nil
+}
+
+// computeRecordingDigest returns the digest of the recording that format version 1 would store for the fleet.
+func (f *Fleet) computeRecordingDigest() (string, error) {
+	recording := f.summarizeRecording()
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	setDigest := func(digest *string, encode func() []byte) {
+		group.Go(func() (err error) {
+			*digest, err = new(chunkSet).addContent(encode())
+			return err
+		})
+	}
+	setDigest(&recording.HostsChunk, func() []byte { return f.encodeIndex(true) })
+	setDigest(&recording.CallsChunk, func() []byte { return encodeCalls(f.Calls) })
+	setDigest(&recording.MembershipChunk, func() []byte { return encodeMembership(f.Services) })
+	blocks := f.splitIntoBlocks()
+	for _, services := range deltaRangeLimits.splitIntoRanges(f.Services) {
+		digests := make([]string, len(blocks))
+		recording.Telemetry = append(recording.Telemetry, ServiceRange{ServiceCount: len(services), BlockChunks: digests})
+		for i, block := range blocks {
+			setDigest(&digests[i], func() []byte { return encodeDeltas(services, block) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return "", err
+	}
+	return recording.computeDigest()
 }

@@ -60,11 +60,16 @@ type Fleet struct {
 	Config   spec.FleetConfig
 	// PendingChanges are rollouts that the recording does not reflect yet, in the order of application.
 	PendingChanges []spec.Change
+	// Mix holds the values that were pushed on top of Config. Read it with ListCurrentEdits. DeriveMix sets it.
+	Mix Mix
 	// ControllerDigests maps the name of each process controller to the chunk that holds its executable.
 	ControllerDigests map[spec.ControllerName]string
 	// PackedCPU holds the samples of every Service.CPU in the form that runs read. New sets it. It is
 	// nil in a snapshot from OpenTopology.
 	PackedCPU *PackedCPU
+
+	// pushIndex and stageIndex index Mix.Pushes and Mix.Stage.
+	pushIndex, stageIndex pushIndex
 }
 
 // Zone is a failure domain with its own spare pool. Region is empty if the fleet names none.
@@ -87,6 +92,8 @@ type Slot struct {
 	// The host is a member from FirstSample to LastSample, both inclusive.
 	FirstSample int
 	LastSample  int
+	// PeakMemory is the host's highest recorded memory use, where CPUScale is its limit. It is 0 if unknown.
+	PeakMemory uint16
 }
 
 // IsMember reports whether the slot's host belonged to the service at the given sample.
@@ -108,6 +115,8 @@ type Service struct {
 	// CPU holds utilization from 0 to CPUScale at index sample*len(Slots)+slot. It is 0 outside
 	// a slot's membership, and nil in a snapshot from OpenTopology or OpenPacked.
 	CPU []uint16
+	// Metrics is sorted by FirstSample, which is 0 in the first point. It is nil if none were recorded.
+	Metrics []MetricsPoint
 }
 
 // CPURow returns the utilization of every slot at one sample.
@@ -133,12 +142,13 @@ type CallKind uint8
 
 // The call kinds of calls.csv.
 const (
-	CallHard CallKind = iota // callee errors fail the request
-	CallSoft                 // load only
-	CallBoot                 // needed to start a host
+	CallHard  CallKind = iota // callee errors fail the request
+	CallSoft                  // a request waits for the call until its timeout, and survives its failure
+	CallBoot                  // needed to start a host
+	CallAsync                 // load only: no request waits for it
 )
 
-var callKindNames = []string{"hard", "soft", "boot"}
+var callKindNames = []string{"hard", "soft", "boot", "async"}
 
 // String returns the kind as calls.csv spells it.
 func (k CallKind) String() string { return callKindNames[k] }

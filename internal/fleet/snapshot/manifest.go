@@ -11,7 +11,7 @@ import (
 )
 
 // FormatVersion is the version of the manifest and of every chunk encoding in new snapshots.
-const FormatVersion = 2
+const FormatVersion = 3
 
 // maxClockSkew is how far the recording machine's clock may be ahead of the validating machine's.
 const maxClockSkew = time.Minute
@@ -27,21 +27,23 @@ type Manifest struct {
 	ConfigChunk     string `json:"config_chunk"`
 	// ControllerDigests maps the name of each process controller to the chunk that holds its executable.
 	ControllerDigests map[spec.ControllerName]string `json:"controller_chunks,omitempty"`
-	// BaseID is the ID of the same snapshot without pending changes; empty if there are none.
+	// BaseID is the ID of the same snapshot without its mix; empty if it has none.
 	BaseID         string        `json:"base_id,omitempty"`
 	PendingChanges []spec.Change `json:"pending_changes,omitempty"`
+	Mix            StoredMix     `json:"mix,omitzero"`
 }
 
 // Recording is the part of a manifest that describes topology and telemetry.
 type Recording struct {
 	Window
-	HostCount       int              `json:"host_count"`
-	ServiceCount    int              `json:"service_count"`
-	CallCount       int              `json:"call_count"`
-	HostsChunk      string           `json:"hosts_chunk"`
-	CallsChunk      string           `json:"calls_chunk"`
-	MembershipChunk string           `json:"membership_chunk"`
-	Telemetry       []TelemetryRange `json:"telemetry"`
+	HostCount    int `json:"host_count"`
+	ServiceCount int `json:"service_count"`
+	CallCount    int `json:"call_count"`
+	// IndexChunk holds the zones, the spares and the names of the services.
+	IndexChunk string `json:"index_chunk,omitempty"`
+	// Before format version 3, these chunks describe the whole fleet, and the ranges have only telemetry.
+	TopologyChunks
+	Telemetry []ServiceRange `json:"telemetry"`
 }
 
 func (r *Recording) computeDigest() (string, error) {
@@ -52,10 +54,34 @@ func (r *Recording) computeDigest() (string, error) {
 	return ComputeDigest(encoded), nil
 }
 
-// TelemetryRange holds the CPU samples of consecutive services, one chunk per time block.
-type TelemetryRange struct {
-	ServiceCount int      `json:"service_count"`
-	BlockChunks  []string `json:"block_chunks"`
+// TopologyChunks names the chunks that describe some services, without their CPU samples.
+type TopologyChunks struct {
+	HostsChunk string `json:"hosts_chunk,omitempty"`
+	// CallsChunk holds the calls that the services make.
+	CallsChunk string `json:"calls_chunk,omitempty"`
+	// MembershipChunk holds what changes with every slide of the window.
+	MembershipChunk string `json:"membership_chunk,omitempty"`
+}
+
+// ServiceRange holds everything about consecutive services.
+type ServiceRange struct {
+	ServiceCount int `json:"service_count"`
+	TopologyChunks
+	// CallersChunk repeats the calls that the services receive from other ranges, for OpenPart.
+	CallersChunk string `json:"callers_chunk,omitempty"`
+	// BlockChunks holds the CPU samples, in the order of time.
+	BlockChunks []string `json:"block_chunks"`
+}
+
+// hasRangeTopology reports whether the topology is split by service range, as it is from format version 3 on.
+func (m *Manifest) hasRangeTopology() bool { return m.FormatVersion >= 3 }
+
+// splitIntoChunks returns the samples of each of a range's BlockChunks.
+func (m *Manifest) splitIntoChunks() []sampleBlock {
+	if m.hasRangeTopology() {
+		return m.splitAtMultiples(chunkMillis)
+	}
+	return m.splitIntoBlocks()
 }
 
 // DecodeManifest parses and validates a stored manifest.
@@ -80,7 +106,7 @@ func (m *Manifest) validate() error {
 	if err := validateSize(m.Window, m.HostCount, m.ServiceCount, m.CallCount); err != nil {
 		return err
 	}
-	blockCount := len(m.splitIntoBlocks())
+	blockCount := len(m.splitIntoChunks())
 	remainingServices := m.ServiceCount
 	for i, serviceRange := range m.Telemetry {
 		if serviceRange.ServiceCount < 1 || serviceRange.ServiceCount > remainingServices {
@@ -106,10 +132,20 @@ func (m *Manifest) validate() error {
 // ChunkDigests returns the digest of every chunk that the manifest references, sorted and without
 // duplicates. The manifest's own digest is not among them.
 func (m *Manifest) ChunkDigests() []string {
-	digests := []string{m.HostsChunk, m.CallsChunk, m.MembershipChunk, m.ConfigChunk}
+	digests := []string{m.ConfigChunk, m.IndexChunk}
+	if !m.hasRangeTopology() {
+		digests = []string{m.ConfigChunk, m.HostsChunk, m.CallsChunk, m.MembershipChunk}
+	}
+	digests = slices.Concat(digests, m.Mix.PushChunks, m.Mix.StageChunks)
+	for _, process := range m.Mix.Controllers {
+		digests = append(digests, process.Digest)
+	}
 	digests = slices.AppendSeq(digests, maps.Values(m.ControllerDigests))
 	for _, serviceRange := range m.Telemetry {
 		digests = append(digests, serviceRange.BlockChunks...)
+		if m.hasRangeTopology() {
+			digests = append(digests, serviceRange.HostsChunk, serviceRange.CallsChunk, serviceRange.MembershipChunk, serviceRange.CallersChunk)
+		}
 	}
 	slices.Sort(digests)
 	return slices.Compact(digests)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -26,33 +27,7 @@ func OpenTopology(ctx context.Context, id string, fetch FetchChunk) (*Snapshot, 
 	if err != nil {
 		return nil, err
 	}
-	return decodeTopology(ctx, id, manifest, fetch.fetchVerified)
-}
-
-func decodeTopology(ctx context.Context, id string, manifest *Manifest, fetch FetchChunk) (*Snapshot, error) {
-	opened := &Snapshot{Fleet: Fleet{Window: manifest.Window}, fetch: fetch}
-	parts := []struct {
-		digest string
-		decode func([]byte) error
-	}{
-		{manifest.HostsChunk, opened.decodeHosts},
-		{manifest.CallsChunk, opened.decodeCalls},
-		{manifest.MembershipChunk, opened.decodeMembership},
-		{manifest.ConfigChunk, opened.Config.UnmarshalJSON},
-	}
-	for _, part := range parts {
-		if err := decodeChunk(ctx, fetch, part.digest, part.decode); err != nil {
-			return nil, fmt.Errorf("open snapshot %s: %w", id, err)
-		}
-	}
-	if err := opened.validateTopology(); err != nil {
-		return nil, fmt.Errorf("open snapshot %s: %w", id, err)
-	}
-	if opened.HostCount() != manifest.HostCount || len(opened.Services) != manifest.ServiceCount || len(opened.Calls) != manifest.CallCount {
-		return nil, fmt.Errorf("open snapshot %s: the manifest lists %d hosts, %d services and %d calls; the chunks hold %d, %d and %d",
-			id, manifest.HostCount, manifest.ServiceCount, manifest.CallCount, opened.HostCount(), len(opened.Services), len(opened.Calls))
-	}
-	return opened, opened.setManifest(id, *manifest)
+	return decodeTopology(ctx, id, manifest, manifest.listRanges(), fetch.fetchVerified)
 }
 
 // Open decodes a stored snapshot, verifying every chunk against its digest. Controller executables
@@ -76,7 +51,17 @@ func Open(ctx context.Context, id string, fetch FetchChunk) (*Snapshot, error) {
 // OpenManifest for id. fetchVerified must check each chunk against its digest, and the snapshot
 // retains the telemetry chunks that it returns.
 func OpenPacked(ctx context.Context, id string, manifest *Manifest, fetchVerified FetchChunk) (*Snapshot, error) {
-	opened, err := decodeTopology(ctx, id, manifest, fetchVerified)
+	return OpenPart(ctx, id, manifest, fetchVerified, 0, manifest.ServiceCount)
+}
+
+// OpenPart is OpenPacked for the services from firstService to just before endService. It fetches only the
+// service ranges that hold them. Services of other ranges have a name and nothing else, and Calls omits the
+// calls among those. A snapshot of format version 1 or 2 is opened whole.
+func OpenPart(ctx context.Context, id string, manifest *Manifest, fetchVerified FetchChunk, firstService, endService int) (*Snapshot, error) {
+	ranges := slices.DeleteFunc(manifest.listRanges(), func(located locatedRange) bool {
+		return manifest.hasRangeTopology() && (located.endService <= firstService || located.firstService >= endService)
+	})
+	opened, err := decodeTopology(ctx, id, manifest, ranges, fetchVerified)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +69,7 @@ func OpenPacked(ctx context.Context, id string, manifest *Manifest, fetchVerifie
 		err = opened.convertDeltaTelemetry(ctx)
 	} else {
 		opened.PackedCPU = newPackedCPU(&opened.Fleet, manifest.Telemetry)
-		err = opened.fetchTelemetry(ctx, opened.PackedCPU.setChunk)
+		err = opened.fetchTelemetry(ctx, ranges, opened.PackedCPU.setChunk)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open snapshot %s: %w", id, err)
@@ -92,23 +77,26 @@ func OpenPacked(ctx context.Context, id string, manifest *Manifest, fetchVerifie
 	return opened, nil
 }
 
-// fetchTelemetry passes every telemetry chunk to decode, which it calls concurrently.
-func (s *Snapshot) fetchTelemetry(ctx context.Context, decode func(rangeIndex, blockIndex int, content []byte) error) error {
-	blockCount := len(s.splitIntoBlocks())
-	return runInParallel(len(s.Manifest.Telemetry)*blockCount, fetchConcurrency, func(index int) error {
-		rangeIndex, blockIndex := index/blockCount, index%blockCount
-		digest := s.Manifest.Telemetry[rangeIndex].BlockChunks[blockIndex]
+// telemetryDecoder handles the chunk that holds some samples of a service range.
+type telemetryDecoder func(rangeIndex int, samples sampleBlock, content []byte) error
+
+// fetchTelemetry passes every telemetry chunk of ranges to decode, which it calls concurrently.
+func (s *Snapshot) fetchTelemetry(ctx context.Context, ranges []locatedRange, decode telemetryDecoder) error {
+	spans := s.Manifest.splitIntoChunks()
+	return runInParallel(len(ranges)*len(spans), fetchConcurrency, func(index int) error {
+		located, chunkIndex := ranges[index/len(spans)], index%len(spans)
+		digest := located.BlockChunks[chunkIndex]
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		if s.Manifest.FormatVersion == deltaFormatVersion {
-			return decodeChunk(ctx, s.fetch, digest, func(content []byte) error { return decode(rangeIndex, blockIndex, content) })
+			return decodeChunk(ctx, s.fetch, digest, func(content []byte) error { return decode(located.index, spans[chunkIndex], content) })
 		}
 		chunk, err := s.fetch(ctx, digest)
 		if err != nil {
 			return err
 		}
-		if err := decode(rangeIndex, blockIndex, chunk); err != nil {
+		if err := decode(located.index, spans[chunkIndex], chunk); err != nil {
 			return fmt.Errorf("decode chunk %s: %w", digest, err)
 		}
 		return nil
@@ -120,13 +108,9 @@ func (s *Snapshot) convertDeltaTelemetry(ctx context.Context) error {
 	for i := range s.Services {
 		s.Services[i].CPU = make([]uint16, s.SampleCount*len(s.Services[i].Slots))
 	}
-	var ranges [][]Service
-	remaining, blocks := s.Services, s.splitIntoBlocks()
-	for _, serviceRange := range s.Manifest.Telemetry {
-		ranges, remaining = append(ranges, remaining[:serviceRange.ServiceCount]), remaining[serviceRange.ServiceCount:]
-	}
-	err := s.fetchTelemetry(ctx, func(rangeIndex, blockIndex int, content []byte) error {
-		return decodeDeltas(content, ranges[rangeIndex], blocks[blockIndex])
+	ranges := s.Manifest.listRanges()
+	err := s.fetchTelemetry(ctx, ranges, func(rangeIndex int, samples sampleBlock, content []byte) error {
+		return decodeDeltas(content, ranges[rangeIndex].selectServices(&s.Fleet), samples)
 	})
 	if err == nil {
 		_, err = s.packTelemetry(&chunkSet{})

@@ -1,13 +1,15 @@
 package snapshot
 
 import (
+	"bytes"
+	"math"
 	"runtime"
 	"slices"
 )
 
-// Chunks of about 500 KB make the cost of a request negligible, and are still forwarded without a
-// noticeable delay at each hop between workers.
-var packedRangeLimits = rangeLimits{meanServiceCount: 4096, maxSlotCount: 250_000}
+// A range is the smallest part of a fleet that a worker can load. These limits give chunks of about 200 KB,
+// for which the cost of a request is small. See journal/snapshot-ranges.md.
+var packedRangeLimits = rangeLimits{meanServiceCount: 512, maxSlotCount: 16_000}
 
 // PackedCPU gives random access to CPU samples in their stored form. A run reads about a twentieth
 // of the samples, so they are never held decoded. It is immutable and safe for concurrent use.
@@ -26,11 +28,10 @@ type packedService struct {
 // packedRange holds the services from firstService to just before endService.
 type packedRange struct {
 	firstService, endService int
-	// chunks has one element per time block.
-	chunks []packedChunk
+	blocks                   []packedBlock
 }
 
-type packedChunk struct {
+type packedBlock struct {
 	data []byte
 	// offsets holds the start of each service's record in data, or of the padding if it has none.
 	offsets []uint32
@@ -58,8 +59,8 @@ func (b *CPUBlock) reset(samples sampleBlock, slotCount int) {
 	clear(b.values)
 }
 
-// newPackedCPU returns a PackedCPU that needs a call of setChunk for every range and time block.
-func newPackedCPU(fleet *Fleet, ranges []TelemetryRange) *PackedCPU {
+// newPackedCPU returns a PackedCPU that needs a call of setChunk for every chunk of the ranges that are read.
+func newPackedCPU(fleet *Fleet, ranges []ServiceRange) *PackedCPU {
 	p := &PackedCPU{blocks: fleet.splitIntoBlocks(), services: make([]packedService, 0, len(fleet.Services))}
 	for index, block := range p.blocks {
 		p.blockOfSample = append(p.blockOfSample, slices.Repeat([]int32{int32(index)}, block.end-block.start)...)
@@ -67,7 +68,7 @@ func newPackedCPU(fleet *Fleet, ranges []TelemetryRange) *PackedCPU {
 	members := make([]membership, 0, fleet.HostCount())
 	for rangeIndex, serviceRange := range ranges {
 		first, end := len(p.services), len(p.services)+serviceRange.ServiceCount
-		p.ranges = append(p.ranges, packedRange{first, end, make([]packedChunk, len(p.blocks))})
+		p.ranges = append(p.ranges, packedRange{first, end, make([]packedBlock, len(p.blocks))})
 		for _, service := range fleet.Services[first:end] {
 			for slot := range service.Slots {
 				members = append(members, service.Slots[slot].getMembership())
@@ -80,32 +81,54 @@ func newPackedCPU(fleet *Fleet, ranges []TelemetryRange) *PackedCPU {
 
 // setChunk checks the structure of a telemetry chunk, indexes it and retains it. Calls for different
 // chunks may be concurrent.
-func (p *PackedCPU) setChunk(rangeIndex, blockIndex int, data []byte) error {
+func (p *PackedCPU) setChunk(rangeIndex int, samples sampleBlock, data []byte) (err error) {
+	first, end := p.findBlocks(samples)
+	for blockIndex := first; blockIndex < end && err == nil; blockIndex++ {
+		data, err = p.setBlock(rangeIndex, blockIndex, data)
+	}
+	if len(data) > 0 {
+		return errMalformedChunk
+	}
+	return err
+}
+
+// findBlocks returns the half-open range of the time blocks that make up samples.
+func (p *PackedCPU) findBlocks(samples sampleBlock) (first, end int) {
+	return int(p.blockOfSample[samples.start]), int(p.blockOfSample[samples.end-1]) + 1
+}
+
+// setBlock indexes the records and the padding at the start of data, and returns the bytes after them.
+func (p *PackedCPU) setBlock(rangeIndex, blockIndex int, data []byte) (remaining []byte, err error) {
+	const noRecord = math.MaxUint32
 	target := &p.ranges[rangeIndex]
 	services := p.services[target.firstService:target.endService]
 	offsets, offset := make([]uint32, len(services)), 0
 	for index := range services {
 		size, isComplete := measureRecord(data[offset:], services[index].members, p.blocks[blockIndex])
 		if !isComplete {
-			return errMalformedChunk
+			return nil, errMalformedChunk
 		}
 		offsets[index], offset = uint32(offset), offset+size
 		if size == 0 {
-			offsets[index] = uint32(len(data) - paddingBytes)
+			offsets[index] = noRecord
 		}
 	}
-	if !slices.Equal(data[offset:], make([]byte, paddingBytes)) {
-		return errMalformedChunk
+	remaining, isPadded := bytes.CutPrefix(data[offset:], make([]byte, paddingBytes))
+	if !isPadded {
+		return nil, errMalformedChunk
 	}
-	target.chunks[blockIndex] = packedChunk{data, offsets}
-	return nil
+	for index := range offsets {
+		offsets[index] = min(offsets[index], uint32(offset))
+	}
+	target.blocks[blockIndex] = packedBlock{data[:offset+paddingBytes], offsets}
+	return remaining, nil
 }
 
-// getRecord returns a chunk from the start of a service's record on.
+// getRecord returns a time block from the start of a service's record on.
 func (p *PackedCPU) getRecord(service, blockIndex int) []byte {
 	serviceRange := &p.ranges[p.services[service].rangeIndex]
-	chunk := &serviceRange.chunks[blockIndex]
-	return chunk.data[chunk.offsets[service-serviceRange.firstService]:]
+	block := &serviceRange.blocks[blockIndex]
+	return block.data[block.offsets[service-serviceRange.firstService]:]
 }
 
 // unpackBlock overwrites output with the time block of a service that contains sample. The samples
@@ -128,22 +151,26 @@ func (p *PackedCPU) unpackService(service int) []uint16 {
 }
 
 // packTelemetry sets PackedCPU from the services' CPU, and adds the telemetry chunks to chunks.
-func (f *Fleet) packTelemetry(chunks *chunkSet) ([]TelemetryRange, error) {
-	var ranges []TelemetryRange
-	blockCount := len(f.splitIntoBlocks())
+func (f *Fleet) packTelemetry(chunks *chunkSet) ([]ServiceRange, error) {
+	var ranges []ServiceRange
+	spans := f.splitAtMultiples(chunkMillis)
 	for _, services := range packedRangeLimits.splitIntoRanges(f.Services) {
-		ranges = append(ranges, TelemetryRange{len(services), make([]string, blockCount)})
+		ranges = append(ranges, ServiceRange{ServiceCount: len(services), BlockChunks: make([]string, len(spans))})
 	}
 	packed := newPackedCPU(f, ranges)
 	f.PackedCPU = packed
-	return ranges, runInParallel(len(ranges)*blockCount, runtime.GOMAXPROCS(0), func(index int) error {
-		rangeIndex, blockIndex := index/blockCount, index%blockCount
+	return ranges, runInParallel(len(ranges)*len(spans), runtime.GOMAXPROCS(0), func(index int) error {
+		rangeIndex, chunkIndex := index/len(spans), index%len(spans)
+		first, end := packed.findBlocks(spans[chunkIndex])
 		var writer recordWriter
-		for service := packed.ranges[rangeIndex].firstService; service < packed.ranges[rangeIndex].endService; service++ {
-			writer.writeRecord(&f.Services[service], packed.services[service].members, packed.blocks[blockIndex])
+		for _, block := range packed.blocks[first:end] {
+			for service := packed.ranges[rangeIndex].firstService; service < packed.ranges[rangeIndex].endService; service++ {
+				writer.writeRecord(&f.Services[service], packed.services[service].members, block)
+			}
+			writer.data = append(writer.data, make([]byte, paddingBytes)...)
 		}
-		data := slices.Concat(writer.data, make([]byte, paddingBytes))
-		ranges[rangeIndex].BlockChunks[blockIndex] = chunks.addChunk(data)
-		return packed.setChunk(rangeIndex, blockIndex, data)
+		data := slices.Clone(writer.data) // without the writer's spare capacity
+		ranges[rangeIndex].BlockChunks[chunkIndex] = chunks.addChunk(data)
+		return packed.setChunk(rangeIndex, spans[chunkIndex], data)
 	})
 }

@@ -21,7 +21,7 @@ func drawService(t *rapid.T, name string, slotCount, sampleCount int) Service {
 	for slot := range service.Slots {
 		first := rapid.IntRange(0, sampleCount-1).Draw(t, "first sample")
 		last := sampleCount - 1 - rapid.IntRange(0, sampleCount-1-first).Draw(t, "samples after the last")
-		service.Slots[slot] = Slot{Host{Name: fmt.Sprintf("%s%03d", name, slot), Capacity: spec.One}, first, last}
+		service.Slots[slot] = Slot{Host{Name: fmt.Sprintf("%s%03d", name, slot), Capacity: spec.One}, first, last, 0}
 		lowest := rapid.Uint16Range(0, CPUScale/scale).Draw(t, "lowest value")
 		for sample := first; sample <= last; sample++ {
 			service.CPURow(sample)[slot] = scale * rapid.Uint16Range(lowest, CPUScale/scale).Draw(t, "value")
@@ -108,13 +108,13 @@ func FuzzPackedChunk(f *testing.F) {
 	service := &fleet.Services[0]
 	service.Slots, service.CPU = nil, nil
 	for slot := range slotCount {
-		service.Slots = append(service.Slots, Slot{Host{Name: fmt.Sprintf("%03d", slot), Capacity: spec.One}, 0, sampleCount - 1})
+		service.Slots = append(service.Slots, Slot{Host{Name: fmt.Sprintf("%03d", slot), Capacity: spec.One}, 0, sampleCount - 1, 0})
 		service.CPU = append(service.CPU, uint16(slot), uint16(slot%3))
 	}
 	built := testsupport.RequireValue(New(fleet, nil))
 	f.Add(built.PackedCPU.getRecord(0, 0))
 	f.Fuzz(func(t *testing.T, chunk []byte) {
-		if built.PackedCPU.setChunk(0, 0, chunk) != nil {
+		if built.PackedCPU.setChunk(0, sampleBlock{0, sampleCount}, chunk) != nil {
 			return
 		}
 		summaries := make([]SampleSummary, sampleCount)
@@ -126,17 +126,28 @@ func FuzzPackedChunk(f *testing.F) {
 	})
 }
 
-// testdata/format1.json holds the chunks that the last release with format version 1 stored.
-func TestFormatVersion1OpensWithItsIdentity(t *testing.T) {
-	const id = "76bc123dac8915e8825d8fa877a7014b73b8575e9bebe18ef633fc1213d5752c"
+// The files in testdata hold the chunks that the last release of each format stored for one recording.
+func TestEarlierFormatsOpenWithTheirIdentity(t *testing.T) {
 	const recordingDigest = "c7febcc147d78ab5e82fe8cefa2c3a8868155f4d1e99f4770ca3425c4dcc6aad"
-	var chunks map[string][]byte
-	testsupport.RequireNoError(t, json.Unmarshal(testsupport.RequireValue(os.ReadFile("testdata/format1.json")), &chunks))
-	opened, err := Open(t.Context(), id, func(_ context.Context, digest string) ([]byte, error) { return chunks[digest], nil })
-	testsupport.RequireNoError(t, err)
-	testsupport.AssertEqual(t, "CPU", opened.Services[0].CPU, []uint16{5000, 0, 4321, 17, 10000, 0, 1, 0})
-	testsupport.AssertEqual(t, "recording digest", opened.RecordingDigest, recordingDigest)
-	testsupport.AssertEqual(t, "ID of the manifest encoded again", testsupport.RequireValue(opened.Derive(nil)).ID, id)
-	converted := testsupport.RequireValue(New(opened.Fleet, nil))
-	testsupport.AssertEqual(t, "recording digest in the current format", converted.RecordingDigest, recordingDigest)
+	for path, id := range map[string]string{
+		"testdata/format1.json": "76bc123dac8915e8825d8fa877a7014b73b8575e9bebe18ef633fc1213d5752c",
+		"testdata/format2.json": "439acf2d7fbe49a9b56cea658be637a585c32049098d4ca6347aeb8998e81112", // declares keys that are now built in
+	} {
+		var chunks map[string][]byte
+		testsupport.RequireNoError(t, json.Unmarshal(testsupport.RequireValue(os.ReadFile(path)), &chunks))
+		opened, err := Open(t.Context(), id, func(_ context.Context, digest string) ([]byte, error) { return chunks[digest], nil })
+		testsupport.RequireNoError(t, err)
+		testsupport.RequireNoError(t, opened.VerifyTelemetry(t.Context()))
+		testsupport.AssertEqual(t, "ID of the manifest encoded again", ComputeDigest(testsupport.RequireValue(json.Marshal(opened.Manifest))), id)
+		upgraded := testsupport.RequireValue(opened.DeriveMix(Mix{}))
+		reopened := testsupport.RequireValue(Open(t.Context(), upgraded.ID, upgraded.FetchChunk))
+		testsupport.AssertEqual(t, "model version", reopened.Manifest.ModelVersion, ModelVersion)
+		testsupport.AssertEqual(t, "has a new ID", reopened.ID != id, opened.Manifest.ModelVersion != ModelVersion)
+		for _, actual := range []*Snapshot{opened, reopened, testsupport.RequireValue(New(opened.Fleet, nil))} {
+			testsupport.AssertEqual(t, "CPU", actual.Services[0].CPU, []uint16{5000, 0, 4321, 17, 10000, 0, 1, 0})
+			testsupport.AssertEqual(t, "recording digest", actual.RecordingDigest, recordingDigest)
+			_, err := actual.Config.Resolve(actual.Services[0].Name, spec.Inferred{})
+			testsupport.RequireNoError(t, err)
+		}
+	}
 }

@@ -5,8 +5,8 @@ import (
 	"math/bits"
 )
 
-// A telemetry chunk of format version 2 is not compressed further. It has one record for each service
-// with a member in the time block, and then paddingBytes zero bytes. A record is a little-endian bit
+// A telemetry chunk is not compressed further. For each of its time blocks, it has one record for each service
+// with a member in the block, and then paddingBytes zero bytes. A record is a little-endian bit
 // string, padded to whole bytes:
 //
 //	hasScale (1 bit), and if it is set, scale; otherwise the scale is 1

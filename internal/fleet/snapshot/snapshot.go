@@ -5,10 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
-	"runtime"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
@@ -19,12 +16,14 @@ type Snapshot struct {
 	// ID is the digest of the manifest.
 	ID string
 	// RecordingDigest covers topology and telemetry only, so it is the same for snapshots that
-	// differ in config or pending changes. It seeds the model's random numbers.
+	// differ in config or mix. It seeds the model's random numbers.
 	RecordingDigest string
 	Manifest        Manifest
 
-	newChunks map[string][]byte
-	fetch     FetchChunk
+	// givenControllers is Config.Controllers without the upgrades of the mix.
+	givenControllers map[spec.ControllerName]spec.ControllerProcess
+	newChunks        map[string][]byte
+	fetch            FetchChunk
 }
 
 // New validates and encodes a fleet, which it retains. executables maps the name of each process
@@ -38,6 +37,7 @@ func New(fleet Fleet, executables map[spec.ControllerName][]byte) (*Snapshot, er
 	if err != nil {
 		return nil, err
 	}
+	fleet.Config = fleet.Config.RedactSettings()
 	config, err := json.Marshal(&fleet.Config)
 	if err != nil {
 		return nil, fmt.Errorf("encode fleet config: %w", err)
@@ -53,48 +53,12 @@ func New(fleet Fleet, executables map[spec.ControllerName][]byte) (*Snapshot, er
 			return nil, fmt.Errorf("encode executable of controller %q: %w", name, err)
 		}
 	}
-	base := &Snapshot{Fleet: fleet, newChunks: chunks.chunks}
+	base := &Snapshot{Fleet: fleet, givenControllers: fleet.Config.Controllers, newChunks: chunks.chunks}
 	if err := base.storeManifest(manifest); err != nil || len(fleet.PendingChanges) == 0 {
 		return base, err
 	}
 	manifest.BaseID, manifest.PendingChanges = base.ID, fleet.PendingChanges
 	return base, base.storeManifest(manifest)
-}
-
-// encodeRecording sets fleet.PackedCPU, and returns a manifest that lists the fleet's topology and telemetry.
-func encodeRecording(fleet *Fleet, chunks *chunkSet) (manifest Manifest, err error) {
-	manifest = Manifest{FormatVersion: FormatVersion, ModelVersion: ModelVersion, Recording: Recording{
-		Window: fleet.Window, HostCount: fleet.HostCount(), ServiceCount: len(fleet.Services), CallCount: len(fleet.Calls),
-	}}
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	addChunk := func(target *chunkSet, digest *string, encode func() []byte) {
-		group.Go(func() (err error) {
-			*digest, err = target.addContent(encode())
-			return err
-		})
-	}
-	addChunk(chunks, &manifest.HostsChunk, fleet.encodeHosts)
-	addChunk(chunks, &manifest.CallsChunk, fleet.encodeCalls)
-	addChunk(chunks, &manifest.MembershipChunk, fleet.encodeMembership)
-	var deltaRanges []TelemetryRange
-	blocks, discarded := fleet.splitIntoBlocks(), &chunkSet{}
-	for _, services := range deltaRangeLimits.splitIntoRanges(fleet.Services) {
-		digests := make([]string, len(blocks))
-		deltaRanges = append(deltaRanges, TelemetryRange{len(services), digests})
-		for i, block := range blocks {
-			addChunk(discarded, &digests[i], func() []byte { return encodeDeltas(services, block) })
-		}
-	}
-	if err := group.Wait(); err != nil {
-		return manifest, err
-	}
-	manifest.Telemetry = deltaRanges
-	if manifest.RecordingDigest, err = manifest.computeDigest(); err != nil {
-		return manifest, err
-	}
-	manifest.Telemetry, err = fleet.packTelemetry(chunks)
-	return manifest, err
 }
 
 // storeManifest encodes manifest as a new chunk and makes it the snapshot's manifest.
@@ -110,7 +74,8 @@ func (s *Snapshot) storeManifest(manifest Manifest) error {
 
 func (s *Snapshot) setManifest(id string, manifest Manifest) (err error) {
 	s.ID, s.RecordingDigest, s.Manifest = id, manifest.RecordingDigest, manifest
-	s.PendingChanges, s.ControllerDigests = manifest.PendingChanges, manifest.ControllerDigests
+	s.PendingChanges = manifest.PendingChanges
+	s.applyUpgrades()
 	if manifest.FormatVersion == deltaFormatVersion {
 		s.RecordingDigest, err = manifest.computeDigest()
 	}
@@ -127,7 +92,7 @@ func (s *Snapshot) Derive(pendingChanges []spec.Change) (*Snapshot, error) {
 	} else if manifest.BaseID == "" {
 		manifest.BaseID = s.ID
 	}
-	derived := &Snapshot{Fleet: s.Fleet, newChunks: map[string][]byte{}, fetch: s.FetchChunk}
+	derived := &Snapshot{Fleet: s.Fleet, givenControllers: s.givenControllers, newChunks: map[string][]byte{}, fetch: s.FetchChunk}
 	return derived, derived.storeManifest(manifest)
 }
 
@@ -152,10 +117,5 @@ func (s *Snapshot) ReadExecutable(ctx context.Context, controllerName spec.Contr
 	if !found {
 		return nil, fmt.Errorf("snapshot %s has no executable for controller %q", s.ID, controllerName)
 	}
-	var executable []byte
-	err := decodeChunk(ctx, FetchChunk(s.FetchChunk).fetchVerified, digest, func(content []byte) error {
-		executable = content
-		return nil
-	})
-	return executable, err
+	return fetchContent(ctx, FetchChunk(s.FetchChunk).fetchVerified, digest)
 }

@@ -166,3 +166,21 @@ func BenchmarkOpen(b *testing.B) {
 		})
 	}
 }
+
+func TestOpenPartFetchesOnlyItsRanges(t *testing.T) {
+	fleet := generateFleet(t, 2000, testEnd).Fleet
+	fleet.Services[0].Name = "a-1397" // Its hash ends a service range.
+	built := testsupport.RequireValue(snapshot.New(fleet, nil))
+	part, err := snapshot.OpenPart(t.Context(), built.ID, &built.Manifest, func(ctx context.Context, digest string) ([]byte, error) {
+		if other := built.Manifest.Telemetry[1]; digest == other.HostsChunk || slices.Contains(other.BlockChunks, digest) {
+			t.Errorf("fetched chunk %s of another range", digest)
+		}
+		return built.FetchChunk(ctx, digest)
+	}, 0, 1)
+	testsupport.RequireNoError(t, err)
+	expectedCalls := slices.DeleteFunc(slices.Clone(built.Calls), func(call snapshot.Call) bool { return call.Caller != 0 && call.Callee != 0 })
+	testsupport.AssertEqual(t, "calls", part.Calls, expectedCalls)
+	testsupport.AssertEqual(t, "service names", part.ServiceNames(), built.ServiceNames())
+	testsupport.AssertEqual(t, "slots", part.Services[0].Slots, built.Services[0].Slots)
+	testsupport.AssertEqual(t, "CPU", part.ReadCPURow(0, 333), built.Services[0].CPURow(333))
+}

@@ -4,11 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"sync/atomic"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
-// The hosts, calls and membership chunks are sequences of unsigned varints and length-prefixed
+// The index, hosts, calls and membership chunks are sequences of unsigned varints and length-prefixed
 // strings. Membership is separate because it alone changes with every slide of the window.
 
 var errMalformedChunk = errors.New("the chunk is truncated, has trailing bytes or holds a value out of range")
@@ -35,6 +36,13 @@ func appendHost(buffer []byte, host Host) []byte {
 type chunkReader struct {
 	remaining   []byte
 	isMalformed bool
+	// text is the whole chunk. Decoded strings are parts of it, which saves an allocation for each.
+	text string
+}
+
+// newTextChunkReader returns a reader that supports readString.
+func newTextChunkReader(content []byte) *chunkReader {
+	return &chunkReader{remaining: content, text: string(content)}
 }
 
 func (r *chunkReader) readBounded(maximum int) int {
@@ -55,7 +63,7 @@ func (r *chunkReader) readString() string {
 		r.remaining, r.isMalformed = nil, true
 		return ""
 	}
-	value := string(r.remaining[:length])
+	value := r.text[len(r.text)-len(r.remaining):][:length]
 	r.remaining = r.remaining[length:]
 	return value
 }
@@ -86,16 +94,30 @@ func readList[T any](r *chunkReader, budget *int, readElement func() T) []T {
 	return list
 }
 
-func (f *Fleet) encodeHosts() []byte {
+func appendHosts(buffer []byte, slots []Slot) []byte {
+	buffer = appendIntegers(buffer, len(slots))
+	for index := range slots {
+		buffer = appendHost(buffer, slots[index].Host)
+	}
+	return buffer
+}
+
+func (r *chunkReader) readSlots(hostBudget *int) []Slot {
+	return readList(r, hostBudget, func() Slot { return Slot{Host: r.readHost()} })
+}
+
+// encodeIndex encodes the zones, the names of the services and the spares. With includesHosts, the result is
+// the hosts chunk of format versions 1 and 2.
+func (f *Fleet) encodeIndex(includesHosts bool) []byte {
 	buffer := appendIntegers(nil, len(f.Zones))
 	for _, zone := range f.Zones {
 		buffer = appendStrings(buffer, zone.Name, zone.Region)
 	}
 	buffer = appendIntegers(buffer, len(f.Services))
 	for _, service := range f.Services {
-		buffer = appendIntegers(appendStrings(buffer, service.Name), len(service.Slots))
-		for _, slot := range service.Slots {
-			buffer = appendHost(buffer, slot.Host)
+		buffer = appendStrings(buffer, service.Name)
+		if includesHosts {
+			buffer = appendHosts(buffer, service.Slots)
 		}
 	}
 	buffer = appendIntegers(buffer, len(f.Spares))
@@ -105,40 +127,64 @@ func (f *Fleet) encodeHosts() []byte {
 	return buffer
 }
 
-func (f *Fleet) decodeHosts(content []byte) error {
-	r := &chunkReader{remaining: content}
+func (f *Fleet) decodeIndex(content []byte, includesHosts bool) error {
+	r := newTextChunkReader(content)
 	zoneBudget, serviceBudget, hostBudget := MaxHostCount, MaxServiceCount, MaxHostCount
 	f.Zones = readList(r, &zoneBudget, func() Zone { return Zone{Name: r.readString(), Region: r.readString()} })
 	f.Services = readList(r, &serviceBudget, func() Service {
-		return Service{Name: r.readString(), Slots: readList(r, &hostBudget, func() Slot { return Slot{Host: r.readHost()} })}
+		service := Service{Name: r.readString()}
+		if includesHosts {
+			service.Slots = r.readSlots(&hostBudget)
+		}
+		return service
 	})
 	f.Spares = readList(r, &hostBudget, r.readHost)
 	return r.checkEnd()
 }
 
-func (f *Fleet) encodeCalls() []byte {
-	buffer := appendIntegers(nil, len(f.Calls))
-	for _, call := range f.Calls {
+func encodeHosts(services []Service) (buffer []byte) {
+	for index := range services {
+		buffer = appendHosts(buffer, services[index].Slots)
+	}
+	return buffer
+}
+
+// decodeHosts subtracts the count of hosts from sharedBudget, which bounds what all chunks together can allocate.
+func decodeHosts(content []byte, services []Service, sharedBudget *atomic.Int64) error {
+	r := newTextChunkReader(content)
+	for index := range services {
+		hostBudget := int(sharedBudget.Load())
+		services[index].Slots = r.readSlots(&hostBudget)
+		sharedBudget.Add(-int64(len(services[index].Slots)))
+	}
+	return r.checkEnd()
+}
+
+func encodeCalls(calls []Call) []byte {
+	buffer := appendIntegers(nil, len(calls))
+	for _, call := range calls {
 		buffer = appendIntegers(buffer, call.Caller, call.Callee, int(call.Kind), int(call.Share), int(call.CallerFraction))
 	}
 	return buffer
 }
 
-func (f *Fleet) decodeCalls(content []byte) error {
+// decodeCalls uses sharedBudget as decodeHosts does.
+func decodeCalls(content []byte, sharedBudget *atomic.Int64) ([]Call, error) {
 	r := &chunkReader{remaining: content}
-	budget := MaxCallCount
-	f.Calls = readList(r, &budget, func() Call {
+	budget := int(sharedBudget.Load())
+	calls := readList(r, &budget, func() Call {
 		return Call{
-			Caller: r.readInteger(), Callee: r.readInteger(), Kind: CallKind(r.readBounded(int(CallBoot))),
+			Caller: r.readInteger(), Callee: r.readInteger(), Kind: CallKind(r.readBounded(int(CallAsync))),
 			Share: spec.Ratio(r.readInteger()), CallerFraction: spec.Ratio(r.readInteger()),
 		}
 	})
-	return r.checkEnd()
+	sharedBudget.Add(-int64(len(calls)))
+	return calls, r.checkEnd()
 }
 
-func (f *Fleet) encodeMembership() []byte {
-	var buffer []byte
-	for _, service := range f.Services {
+// encodeMembership encodes membership and failures. If any service has memory or metrics, those of all follow.
+func encodeMembership(services []Service) (buffer []byte) {
+	for _, service := range services {
 		for _, slot := range service.Slots {
 			buffer = appendIntegers(buffer, slot.FirstSample, slot.LastSample)
 		}
@@ -147,21 +193,47 @@ func (f *Fleet) encodeMembership() []byte {
 			buffer = appendIntegers(buffer, failure.Slot, failure.FirstSample, failure.LastSample)
 		}
 	}
+	if !hasMemory(services) && !hasMetrics(services) {
+		return buffer
+	}
+	for _, service := range services {
+		for _, slot := range service.Slots {
+			buffer = appendIntegers(buffer, int(slot.PeakMemory))
+		}
+		buffer = appendIntegers(buffer, len(service.Metrics))
+		for _, point := range service.Metrics {
+			buffer = appendIntegers(buffer, point.FirstSample,
+				int(point.RequestsPerSecond), int(point.LatencyP50Millis), int(point.LatencyP99Millis), int(point.ErrorRate))
+		}
+	}
 	return buffer
 }
 
-// decodeMembership requires the services from decodeHosts.
-func (f *Fleet) decodeMembership(content []byte) error {
+// decodeMembership requires the slots of the services.
+func decodeMembership(content []byte, services []Service) error {
 	r := &chunkReader{remaining: content}
-	budget := len(content) / 3 // a failure takes at least three bytes
-	for i := range f.Services {
-		service := &f.Services[i]
+	budget := len(content) / 3 // an element of a list takes at least three bytes
+	for i := range services {
+		service := &services[i]
 		for slot := range service.Slots {
 			service.Slots[slot].FirstSample = r.readInteger()
 			service.Slots[slot].LastSample = r.readInteger()
 		}
 		service.Failures = readList(r, &budget, func() Failure {
 			return Failure{Slot: r.readInteger(), FirstSample: r.readInteger(), LastSample: r.readInteger()}
+		})
+	}
+	if len(r.remaining) == 0 {
+		return r.checkEnd()
+	}
+	readMetric := func() spec.Ratio { return spec.Ratio(r.readBounded(int(maxMetric))) }
+	for i := range services {
+		service := &services[i]
+		for slot := range service.Slots {
+			service.Slots[slot].PeakMemory = uint16(r.readBounded(CPUScale))
+		}
+		service.Metrics = readList(r, &budget, func() MetricsPoint {
+			return MetricsPoint{r.readInteger(), readMetric(), readMetric(), readMetric(), readMetric()}
 		})
 	}
 	return r.checkEnd()

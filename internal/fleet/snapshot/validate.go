@@ -47,7 +47,7 @@ func validateSize(window Window, hostCount, serviceCount, callCount int) error {
 
 // validate checks every invariant that the documentation of Fleet states.
 func (f *Fleet) validate() error {
-	if err := f.validateTopology(); err != nil {
+	if err := cmp.Or(validateSize(f.Window, f.HostCount(), len(f.Services), len(f.Calls)), f.validateTopology(f.Services)); err != nil {
 		return err
 	}
 	for i := range f.Services {
@@ -73,20 +73,20 @@ func (f *Fleet) validate() error {
 	return nil
 }
 
-func (f *Fleet) validateTopology() error {
-	if err := validateSize(f.Window, f.HostCount(), len(f.Services), len(f.Calls)); err != nil {
-		return err
-	}
+// validateTopology checks everything but CPU samples. loadedServices is the part of f.Services that has slots.
+func (f *Fleet) validateTopology(loadedServices []Service) error {
 	for i := 1; i < len(f.Zones); i++ {
 		if f.Zones[i-1].Name >= f.Zones[i].Name {
 			return fmt.Errorf("zone %q is duplicated or not sorted by name", f.Zones[i].Name)
 		}
 	}
-	for i := range f.Services {
-		service := &f.Services[i]
-		if i > 0 && f.Services[i-1].Name >= service.Name {
-			return fmt.Errorf("service %q is duplicated or not sorted by name", service.Name)
+	for i := 1; i < len(f.Services); i++ {
+		if f.Services[i-1].Name >= f.Services[i].Name {
+			return fmt.Errorf("service %q is duplicated or not sorted by name", f.Services[i].Name)
 		}
+	}
+	for i := range loadedServices {
+		service := &loadedServices[i]
 		if err := f.validateService(service); err != nil {
 			return fmt.Errorf("service %q: %w", service.Name, err)
 		}
@@ -126,6 +126,9 @@ func (f *Fleet) validateService(service *Service) error {
 			return fmt.Errorf("host %q is a member from sample %d to %d; the window has %d samples",
 				slot.Name, slot.FirstSample, slot.LastSample, f.SampleCount)
 		}
+		if slot.PeakMemory > CPUScale {
+			return fmt.Errorf("host %q has peak memory %d; the maximum is %d", slot.Name, slot.PeakMemory, CPUScale)
+		}
 		previousName = slot.Name
 	}
 	for i, failure := range service.Failures {
@@ -138,13 +141,13 @@ func (f *Fleet) validateService(service *Service) error {
 			return fmt.Errorf("failure %+v is outside the membership of its slot", failure)
 		}
 	}
-	return nil
+	return f.validateMetrics(service.Metrics)
 }
 
 func (f *Fleet) validateCalls() error {
 	shareSums := make([]spec.Ratio, len(f.Services))
 	for i, call := range f.Calls {
-		if min(call.Caller, call.Callee) < 0 || max(call.Caller, call.Callee) >= len(f.Services) || call.Kind > CallBoot ||
+		if min(call.Caller, call.Callee) < 0 || max(call.Caller, call.Callee) >= len(f.Services) || call.Kind > CallAsync ||
 			min(call.Share, call.CallerFraction) < 0 || max(call.Share, call.CallerFraction) > spec.One {
 			return fmt.Errorf("call %d has a service index, kind, share or caller fraction out of range", i)
 		}

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,30 +11,50 @@ import (
 // ErrInvalidTelemetry marks the errors of VerifyTelemetry that are not failures to fetch a chunk.
 var ErrInvalidTelemetry = errors.New("invalid telemetry")
 
-// VerifyTelemetry checks that every telemetry chunk of an opened snapshot decodes, and that its
-// stored summaries are those of its samples. Runs trust the summaries, so a wrong one could hide a
-// saturated host. Format version 1 has none, and is not checked.
+// VerifyTelemetry checks that every telemetry chunk of an opened snapshot decodes, and that what is stored
+// twice agrees. Runs trust the summaries of samples, so a wrong one could hide a saturated host.
+// Format version 1 has none, and is not checked.
 func (s *Snapshot) VerifyTelemetry(ctx context.Context) error {
 	if s.Manifest.FormatVersion == deltaFormatVersion {
 		return nil
 	}
+	if err := s.verifyCallers(ctx); err != nil {
+		return err
+	}
 	fleet := s.Fleet
 	fleet.PackedCPU = newPackedCPU(&fleet, s.Manifest.Telemetry)
-	return s.fetchTelemetry(ctx, func(rangeIndex, blockIndex int, chunk []byte) error {
-		if err := fleet.verifyChunk(rangeIndex, blockIndex, chunk); err != nil {
+	return s.fetchTelemetry(ctx, s.Manifest.listRanges(), func(rangeIndex int, samples sampleBlock, chunk []byte) error {
+		err := fleet.PackedCPU.setChunk(rangeIndex, samples, chunk)
+		for blockIndex, end := fleet.PackedCPU.findBlocks(samples); blockIndex < end && err == nil; blockIndex++ {
+			err = fleet.verifyBlock(rangeIndex, blockIndex)
+		}
+		if err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalidTelemetry, err)
 		}
 		return nil
 	})
 }
 
-// verifyChunk does not retain chunk.
-func (f *Fleet) verifyChunk(rangeIndex, blockIndex int, chunk []byte) error {
-	if err := f.PackedCPU.setChunk(rangeIndex, blockIndex, chunk); err != nil {
-		return err
+// verifyCallers checks that a part of the fleet has the same calls as the whole.
+func (s *Snapshot) verifyCallers(ctx context.Context) error {
+	if !s.Manifest.hasRangeTopology() {
+		return nil
 	}
+	ranges := s.Manifest.listRanges()
+	return runInParallel(len(ranges), fetchConcurrency, func(index int) error {
+		return decodeChunk(ctx, s.fetch, ranges[index].CallersChunk, func(content []byte) error {
+			if _, received := ranges[index].selectCalls(s.Calls); !bytes.Equal(content, encodeCalls(received)) {
+				return fmt.Errorf("%w: the callers of service range %d differ from the fleet's calls", ErrInvalidTelemetry, index)
+			}
+			return nil
+		})
+	})
+}
+
+// verifyBlock checks the summaries of a time block, and then releases it.
+func (f *Fleet) verifyBlock(rangeIndex, blockIndex int) error {
 	serviceRange, block := &f.PackedCPU.ranges[rangeIndex], f.PackedCPU.blocks[blockIndex]
-	defer func() { serviceRange.chunks[blockIndex] = packedChunk{} }()
+	defer func() { serviceRange.blocks[blockIndex] = packedBlock{} }()
 	stored, computed := make([]SampleSummary, block.end-block.start), make([]SampleSummary, block.end-block.start)
 	var samples CPUBlock
 	for service := serviceRange.firstService; service < serviceRange.endService; service++ {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -26,18 +25,19 @@ func GetTelemetryFileName(format string) (string, error) {
 	return "", spec.Errorf("", 0, "format %q is not one of csv, csv.gz, parquet", format)
 }
 
-// WriteRecording writes the telemetry file, hosts.csv and calls.csv into directory.
+// WriteRecording writes the telemetry file, hosts.csv, calls.csv and service_metrics.csv into directory.
 func (f *Fleet) WriteRecording(ctx context.Context, directory, telemetryFileName string) error {
-	if err := WriteTelemetry(ctx, directory, telemetryFileName, f.SampleCount, f.appendTelemetryRows); err != nil {
+	table := telemetry.Table{SampleCount: f.SampleCount, HasMemory: hasMemory(f.Services), AppendRows: f.appendTelemetryRows}
+	if err := WriteTelemetry(ctx, directory, telemetryFileName, table); err != nil {
 		return err
 	}
-	return errors.Join(f.WriteHosts(directory), f.WriteCalls(directory))
+	return errors.Join(f.WriteHosts(directory), f.WriteCalls(directory), f.WriteServiceMetrics(directory))
 }
 
 // WriteTelemetry writes the telemetry file into directory, and removes those of the other formats.
-func WriteTelemetry(ctx context.Context, directory, telemetryFileName string, sampleCount int, appendRows telemetry.AppendRows) error {
+func WriteTelemetry(ctx context.Context, directory, telemetryFileName string, table telemetry.Table) error {
 	err := WriteFile(filepath.Join(directory, telemetryFileName), func(output io.Writer) error {
-		return telemetry.WriteRows(ctx, output, telemetryFileName, sampleCount, appendRows)
+		return telemetry.WriteRows(ctx, output, telemetryFileName, table)
 	})
 	if err != nil {
 		return err
@@ -46,7 +46,7 @@ func WriteTelemetry(ctx context.Context, directory, telemetryFileName string, sa
 		if name == telemetryFileName {
 			continue
 		}
-		if err := os.Remove(filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := RemoveFile(filepath.Join(directory, name)); err != nil {
 			return err
 		}
 	}
@@ -96,7 +96,7 @@ func (f *Fleet) appendTelemetryRows(rows []telemetry.Row, sample int) []telemetr
 		}
 		for index, cpu := range service.CPURow(sample) {
 			if slot := &service.Slots[index]; slot.IsMember(sample) {
-				rows = append(rows, telemetry.Row{UnixMilli: unixMilli, Host: slot.Name, CPU: cpu, IsDown: isDown[index]})
+				rows = append(rows, telemetry.Row{UnixMilli: unixMilli, Host: slot.Name, CPU: cpu, Memory: slot.PeakMemory, IsDown: isDown[index]})
 			}
 		}
 	}

@@ -57,3 +57,29 @@ func SuggestName(name string, candidates []string) string {
 	}
 	return fmt.Sprintf("; did you mean %q?", best)
 }
+
+// FindIntendedName returns the candidate of which name is probably a typing error: they differ in letter
+// case or separators, in one missing or extra letter, or in two swapped letters. A replaced letter or another
+// number does not count, because that is how the names of sibling services differ.
+func FindIntendedName(name string, candidates []string) (intended string, found bool) {
+	folded := foldSpelling(name)
+	for _, candidate := range candidates {
+		a, b := trimCommonEnds(folded, foldSpelling(candidate))
+		isSwap := len(a) == 2 && len(b) == 2 && a[0] == b[1] && a[1] == b[0]
+		if (len(a)+len(b) <= 1 || isSwap) && !strings.ContainsAny(a+b, "0123456789") {
+			return candidate, true
+		}
+	}
+	return "", false
+}
+
+// trimCommonEnds removes the common prefix and suffix of two strings.
+func trimCommonEnds(a, b string) (string, string) {
+	for a != "" && b != "" && a[0] == b[0] {
+		a, b = a[1:], b[1:]
+	}
+	for a != "" && b != "" && a[len(a)-1] == b[len(b)-1] {
+		a, b = a[:len(a)-1], b[:len(b)-1]
+	}
+	return a, b
+}

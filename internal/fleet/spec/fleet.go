@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"encoding/json"
 	"maps"
 	"slices"
 
@@ -41,27 +42,62 @@ func (f *FleetConfig) GetMargins() Margins {
 	return *f.Checks
 }
 
-// LoadFleetConfig reads fleet.yaml and checks it against the fleet's services.
-func LoadFleetConfig(path string, serviceNames []string) (FleetConfig, error) {
-	return loadDocument(path, func(file string, data []byte) (FleetConfig, error) {
-		return parseDocument(file, data, func(d *decoder, node *yaml.Node) FleetConfig {
-			fleet, serviceNodes := d.readFleetSections(node)
-			configured := slices.Sorted(maps.Keys(serviceNodes))
-			if service, cause := newServiceIndex(serviceNames).findUnknownService(configured); cause != "" {
-				d.failf(serviceNodes[service], "%s", cause)
-			}
-			serviceNodes[""] = node // A service without settings resolves the defaults alone.
-			for _, service := range append(configured, "") {
-				if d.err != nil {
-					break
-				}
-				if _, err := fleet.Resolve(service, Inferred{}); err != nil {
-					d.failf(serviceNodes[service], "%v", err)
-				}
-			}
-			return fleet
+// LoadFleetFiles reads fleet.yaml and imported.yaml, whose paths may be empty, for a fleet with the given
+// services. It leaves out the settings of other services, such as retired ones, and returns their names.
+func LoadFleetFiles(configPath, importedPath string, serviceNames []string) (fleet FleetConfig, absentServices []string, err error) {
+	services := newServiceIndex(serviceNames)
+	loadFile := func(path string, read func(*decoder, *yaml.Node) map[string]*yaml.Node) error {
+		if path == "" {
+			return nil
+		}
+		absent, err := loadDocument(path, func(file string, data []byte) ([]string, error) {
+			return parseDocument(file, data, func(d *decoder, node *yaml.Node) []string {
+				return d.checkServices(&fleet, node, read(d, node), services)
+			})
 		})
+		absentServices = append(absentServices, absent...)
+		return err
+	}
+	err = loadFile(configPath, func(d *decoder, node *yaml.Node) (serviceNodes map[string]*yaml.Node) {
+		fleet, serviceNodes = d.readFleetSections(node)
+		return serviceNodes
 	})
+	if err == nil {
+		err = loadFile(importedPath, func(d *decoder, node *yaml.Node) map[string]*yaml.Node {
+			serviceNodes := map[string]*yaml.Node{}
+			d.readFields("the imported settings", node, fields{"services": func(name string, node *yaml.Node) {
+				fleet.Imported = d.readServiceSettings(name, node, &fleet, serviceNodes)
+			}})
+			return serviceNodes
+		})
+	}
+	return fleet, absentServices, err
+}
+
+// checkServices resolves the services of serviceNodes. It removes and returns those that are not in services.
+func (d *decoder) checkServices(fleet *FleetConfig, root *yaml.Node, serviceNodes map[string]*yaml.Node, services serviceIndex) (absent []string) {
+	checkResolves := func(service string, node *yaml.Node) {
+		if d.err != nil {
+			return
+		}
+		if _, err := fleet.Resolve(service, Inferred{}); err != nil {
+			d.failf(node, "%v", err)
+		}
+	}
+	for _, service := range slices.Sorted(maps.Keys(serviceNodes)) {
+		if services.isKnown[service] {
+			checkResolves(service, serviceNodes[service])
+			continue
+		}
+		if intended, found := FindIntendedName(service, services.names); found && serviceNodes[intended] == nil {
+			d.failf(serviceNodes[service], "the fleet has no service %q; did you mean %q?", service, intended)
+		}
+		absent = append(absent, service)
+		delete(fleet.Services, service)
+		delete(fleet.Imported, service)
+	}
+	checkResolves("", root) // A service without settings resolves the defaults alone.
+	return absent
 }
 
 // ParseFleetConfig parses a fleet configuration in YAML or JSON.
@@ -72,6 +108,41 @@ func ParseFleetConfig(file string, data []byte) (FleetConfig, error) {
 // UnmarshalJSON decodes and validates a configuration as ParseFleetConfig does.
 func (f *FleetConfig) UnmarshalJSON(data []byte) (err error) {
 	*f, err = parseJSONDocument(data, (*decoder).readFleetConfig)
+	return err
+}
+
+// UnmarshalStored decodes the configuration of a snapshot. Its settings skip the checks of a user's file, which
+// a later release may tighten and which every worker would repeat. Resolve still refuses an invalid value.
+func (f *FleetConfig) UnmarshalStored(data []byte) error {
+	type declarations struct {
+		Keys        map[string]json.RawMessage `json:"keys,omitempty"`
+		Controllers json.RawMessage            `json:"controllers,omitempty"`
+		Checks      json.RawMessage            `json:"checks,omitempty"`
+	}
+	var stored struct {
+		Defaults           Settings
+		Services, Imported map[string]Settings
+		declarations
+	}
+	if err := json.Unmarshal(data, &stored); err != nil {
+		return err
+	}
+	// An earlier release may have declared a key that is now built in. Its values count if they suit that key.
+	for name := range stored.Keys {
+		if key := keysByName[name]; key != nil {
+			delete(stored.Keys, name)
+			for _, settings := range append(slices.Collect(maps.Values(stored.Services)), stored.Defaults) {
+				if _, err := key.normalizeValue(string(settings[name])); err != nil {
+					delete(settings, name)
+				}
+			}
+		}
+	}
+	encoded, err := json.Marshal(stored.declarations)
+	if err == nil {
+		err = f.UnmarshalJSON(encoded)
+	}
+	f.Defaults, f.Services, f.Imported = stored.Defaults, stored.Services, stored.Imported
 	return err
 }
 

@@ -83,7 +83,7 @@ func TestInvalidFleetConfigNamesLineAndCause(t *testing.T) {
 		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		_, err := LoadFleetConfig(path, []string{"web"})
+		_, _, err := LoadFleetFiles(path, "", []string{"web"})
 		assertInputError(t, err, expected)
 	}
 }

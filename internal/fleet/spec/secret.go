@@ -2,12 +2,16 @@ package spec
 
 import (
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 )
 
 // RedactedValue replaces the value of a secret key everywhere but in the ledger and on the key's hosts.
 const RedactedValue Value = "(secret)"
+
+// referencePattern matches the random reference with which a server replaces a secret value at submission.
+var referencePattern = regexp.MustCompile(`^secret:[0-9a-f]{16,}$`)
 
 var secretWords = []string{"password", "secret", "token", "credential"}
 
@@ -28,6 +32,9 @@ func (f *FleetConfig) IsSecret(key string) bool {
 
 // RedactValue returns the value to show for a key. A list is secret if an object in it has a secret member.
 func (f *FleetConfig) RedactValue(key string, value Value) Value {
+	if referencePattern.MatchString(string(value)) {
+		return value
+	}
 	if f.IsSecret(key) || strings.Contains(string(value), "{") && f.hasSecretMember(key, value.Decode()) {
 		return RedactedValue
 	}
@@ -61,4 +68,19 @@ func (f *FleetConfig) RedactEdit(edit Edit) Edit {
 // effect on the model. After a round trip through JSON, WithDigest restores the digest.
 func (f *FleetConfig) RedactChange(change *Change) *Change {
 	return change.MapEdits(f.RedactEdit).WithDigest(change.Digest())
+}
+
+// RedactSettings returns a copy of the configuration without secret values.
+func (f *FleetConfig) RedactSettings() FleetConfig {
+	redactServices := func(services map[string]Settings) map[string]Settings {
+		services = maps.Clone(services)
+		for name, settings := range services {
+			services[name] = f.RedactEdit(Edit{Set: settings}).Set
+		}
+		return services
+	}
+	redacted := *f
+	redacted.Defaults = f.RedactEdit(Edit{Set: f.Defaults}).Set
+	redacted.Services, redacted.Imported = redactServices(f.Services), redactServices(f.Imported)
+	return redacted
 }

@@ -28,7 +28,15 @@ func (v Value) MarshalJSON() ([]byte, error) {
 
 // UnmarshalJSON decodes any JSON value. It sorts the members of objects, so that equal values have equal text.
 func (v *Value) UnmarshalJSON(data []byte) error {
-	decoded, err := decodeWithNumbers(string(data))
+	text := string(data)
+	if !strings.ContainsAny(text, `\[{`) { // a scalar without escapes, as nearly all values of a fleet are
+		*v = Value(text)
+		if unquoted, isString := strings.CutPrefix(text, `"`); isString {
+			*v = NewStringValue(strings.TrimSuffix(unquoted, `"`))
+		}
+		return nil
+	}
+	decoded, err := decodeWithNumbers(text)
 	*v = encodeValue(decoded)
 	return err
 }

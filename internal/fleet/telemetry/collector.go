@@ -27,6 +27,7 @@ type sample struct {
 	unixMilli int64
 	host      int32
 	reading   reading
+	memory    uint16 // 0 if the row has none
 }
 
 // packedSample holds a host index (24 bits), an age in milliseconds relative to the batch (25 bits)
@@ -36,6 +37,7 @@ type packedSample uint64
 type batch struct {
 	newestUnixMilli int64
 	samples         []packedSample
+	memory          []uint16 // of each sample; nil if none has any
 }
 
 func (b *batch) pack(s sample) packedSample {
@@ -43,7 +45,9 @@ func (b *batch) pack(s sample) packedSample {
 }
 
 func (b *batch) unpack(packed packedSample) sample {
-	return sample{b.newestUnixMilli - int64(packed>>15&(1<<25-1)), int32(packed >> 40), reading(packed & (1<<15 - 1))}
+	return sample{
+		unixMilli: b.newestUnixMilli - int64(packed>>15&(1<<25-1)), host: int32(packed >> 40), reading: reading(packed & (1<<15 - 1)),
+	}
 }
 
 // timeSpan holds the earliest and latest of a set of timestamps.
@@ -96,7 +100,8 @@ func (s *sampleSink) addSample(added sample) {
 		return // a spare
 	}
 	s.hostSpans[added.host].merge(timeSpan{added.unixMilli, added.unixMilli})
-	if s.buffer = append(s.buffer, added); len(s.buffer) == batchSampleCount {
+	s.buffer = append(s.buffer, added)
+	if len(s.buffer) == batchSampleCount {
 		s.flushBuffer()
 	}
 }
@@ -115,6 +120,12 @@ func (s *sampleSink) flushBuffer() {
 	packed.samples = make([]packedSample, len(retained))
 	for i, buffered := range retained {
 		packed.samples[i] = packed.pack(buffered)
+	}
+	if slices.ContainsFunc(retained, func(buffered sample) bool { return buffered.memory != 0 }) {
+		packed.memory = make([]uint16, len(retained))
+		for i, buffered := range retained {
+			packed.memory[i] = buffered.memory
+		}
 	}
 	s.collector.addBatch(packed)
 }

@@ -16,7 +16,7 @@ func (s *csvSource) claimPart() error { return s.reader.ReadBlock(&s.block) }
 func (s *csvSource) visitPart(visit csvtable.RecordVisitor) error { return s.block.VisitRecords(visit) }
 
 func readCSV(ctx context.Context, path string, samples *collector) error {
-	reader, err := csvtable.Open(path, timestampColumnNames...)
+	reader, err := csvtable.Open(path, TimestampColumnNames...)
 	if err != nil {
 		return err
 	}

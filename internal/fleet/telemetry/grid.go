@@ -1,6 +1,7 @@
 package telemetry
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"runtime"
@@ -11,8 +12,8 @@ import (
 )
 
 // A cell holds the sample chosen for one host and grid time, or 0. The greatest cell wins: a down
-// sample, then the sample nearest to the grid time, then the highest CPU. A maximum does not depend
-// on the order of rows.
+// sample, then the sample nearest to the grid time, then the later one, then the highest CPU. A maximum
+// does not depend on the order of rows.
 const (
 	cellDownFlag       = 1 << 31
 	cellProximityShift = 14
@@ -31,6 +32,9 @@ type grid struct {
 	hostCount      int
 	recorded       timeSpan
 	cells          []atomic.Uint32
+	peakMemory     []atomic.Uint32 // by host
+	// hasCollision is set if two samples fell into one cell.
+	hasCollision atomic.Bool
 }
 
 // resample turns the collected samples into a recording and checks its coverage.
@@ -47,10 +51,9 @@ func (c *collector) resample() (*Recording, error) {
 	if err != nil {
 		return nil, err
 	}
-	runInParallel(len(c.batches), func(index int) {
-		cells.storeBatch(&c.batches[index])
-		c.batches[index].samples = nil
-	})
+	runInParallel(len(c.batches), func(index int) { cells.storeBatch(&c.batches[index]) })
+	conflicts := cells.countConflicts(c.batches)
+	c.batches = nil
 	recording := &Recording{
 		StartUnixMilli: cells.startUnixMilli, Interval: interval, SampleCount: cells.sampleCount,
 		Series: make([]Series, cells.hostCount),
@@ -58,9 +61,10 @@ func (c *collector) resample() (*Recording, error) {
 	filledCounts := make([]int, cells.hostCount)
 	runInParallel(cells.hostCount, func(host int) {
 		recording.Series[host], filledCounts[host] = cells.extractSeries(host, totals.hostSpans[host])
+		recording.Series[host].PeakMemory = uint16(cells.peakMemory[host].Load())
 	})
 	recording.Coverage = measureCoverage(recording, totals, filledCounts)
-	return recording, recording.Coverage.checkSufficient()
+	return recording, cmp.Or(recording.checkConflicts(conflicts, c.options.Hosts), recording.Coverage.checkSufficient())
 }
 
 // runInParallel calls work for every index below count, giving each core a contiguous range.
@@ -89,7 +93,7 @@ func newGrid(hostSpans []timeSpan, interval spec.Duration) (*grid, error) {
 		return nil, fmt.Errorf("%d hosts with %d samples each exceed the limit of %d samples; use a longer interval",
 			g.hostCount, g.sampleCount, MaxTotalSampleCount)
 	}
-	g.cells = make([]atomic.Uint32, g.sampleCount*g.hostCount)
+	g.cells, g.peakMemory = make([]atomic.Uint32, g.sampleCount*g.hostCount), make([]atomic.Uint32, g.hostCount)
 	return g, nil
 }
 
@@ -102,23 +106,49 @@ func (g *grid) findNearestSample(unixMilli int64) int {
 	return int(offset / g.intervalMillis)
 }
 
+// locateSample returns the cell of a sample, or nil if it precedes the window, and the sample as a cell value.
+func (g *grid) locateSample(s sample) (cell *atomic.Uint32, value uint32) {
+	index := g.findNearestSample(s.unixMilli)
+	if index < 0 {
+		return nil, 0
+	}
+	// The proximity identifies the timestamp to 4 ms, and is above 0 for any interval up to MaxInterval.
+	distance := s.unixMilli - g.startUnixMilli - int64(index)*g.intervalMillis
+	proximity := cellMaxProximity - max(distance, -distance)/4*2
+	if distance < 0 {
+		proximity--
+	}
+	value = uint32(proximity)<<cellProximityShift | uint32(s.reading&^downFlag)
+	if s.reading&downFlag != 0 {
+		value |= cellDownFlag
+	}
+	return &g.cells[index*g.hostCount+int(s.host)], value
+}
+
 func (g *grid) storeBatch(retained *batch) {
-	for _, packed := range retained.samples {
+	hasCollision := false
+	for index, packed := range retained.samples {
 		s := retained.unpack(packed)
-		index := g.findNearestSample(s.unixMilli)
-		if index < 0 {
+		cell, value := g.locateSample(s)
+		if cell == nil {
 			continue
 		}
-		distance := s.unixMilli - g.startUnixMilli - int64(index)*g.intervalMillis
-		proximity := cellMaxProximity - max(distance, -distance)/2 // above 0 for any interval up to MaxInterval
-		value := uint32(proximity)<<cellProximityShift | uint32(s.reading&^downFlag)
-		if s.reading&downFlag != 0 {
-			value |= cellDownFlag
+		if !cell.CompareAndSwap(0, value) {
+			hasCollision = true
+			storeMaximum(cell, value)
 		}
-		cell := &g.cells[index*g.hostCount+int(s.host)]
-		for current := uint32(0); value > current && !cell.CompareAndSwap(current, value); {
-			current = cell.Load()
+		if retained.memory != nil {
+			storeMaximum(&g.peakMemory[s.host], uint32(retained.memory[index]))
 		}
+	}
+	if hasCollision {
+		g.hasCollision.Store(true)
+	}
+}
+
+func storeMaximum(target *atomic.Uint32, value uint32) {
+	for current := target.Load(); value > current && !target.CompareAndSwap(current, value); {
+		current = target.Load()
 	}
 }
 

@@ -12,7 +12,8 @@ import (
 )
 
 var (
-	timestampColumnNames = []string{"timestamp", "time", "datetime"}
+	// TimestampColumnNames lists the accepted names of a column of times, in order of preference.
+	TimestampColumnNames = []string{"timestamp", "time", "datetime"}
 	// HostColumnNames lists the accepted names of a column of host names, in order of preference.
 	HostColumnNames = []string{"host", "hostname", "instance"}
 
@@ -28,6 +29,9 @@ type layout struct {
 	cpuName       string
 	isPercent     bool
 
+	memory          int
+	isMemoryPercent bool
+
 	hostColumns []hostColumn
 	// minFieldCount is the number of fields below which a row counts as truncated.
 	minFieldCount int
@@ -42,13 +46,15 @@ type hostColumn struct {
 
 func bindLayout(header *csvtable.Header, samples *collector) (*layout, error) {
 	columns := &layout{cpuName: "cpu"}
-	var cpuPercent int
+	var cpuPercent, memoryPercent int
 	err := header.BindColumns(
-		csvtable.Column{Index: &columns.timestamp, Names: timestampColumnNames, Required: true},
+		csvtable.Column{Index: &columns.timestamp, Names: TimestampColumnNames, Required: true},
 		csvtable.Column{Index: &columns.host, Names: HostColumnNames},
 		csvtable.Column{Index: &columns.cpu, Names: []string{"cpu"}},
 		csvtable.Column{Index: &cpuPercent, Names: []string{"cpu_percent"}},
 		csvtable.Column{Index: &columns.up, Names: []string{"up"}},
+		csvtable.Column{Index: &columns.memory, Names: []string{"memory"}},
+		csvtable.Column{Index: &memoryPercent, Names: []string{"memory_percent"}},
 	)
 	if err != nil {
 		return nil, err
@@ -65,6 +71,9 @@ func bindLayout(header *csvtable.Header, samples *collector) (*layout, error) {
 		return nil, header.Errorf(`the header has both "cpu" and "cpu_percent"; keep one`)
 	case cpuPercent >= 0:
 		columns.cpu, columns.cpuName, columns.isPercent = cpuPercent, "cpu_percent", true
+	}
+	if columns.memory < 0 {
+		columns.memory, columns.isMemoryPercent = memoryPercent, true
 	}
 	columns.minFieldCount = max(columns.timestamp, columns.host, columns.cpu) + 1
 	return columns, nil

@@ -41,7 +41,7 @@ func (p *recordParser) parseRecord(_ int, record csvtable.Record) error {
 	if err != nil {
 		return err
 	}
-	value, isPresent, err := p.parseCPU(columns.cpuName, record[columns.cpu], columns.isPercent)
+	value, isPresent, err := p.parseUtilization(columns.cpuName, record[columns.cpu], columns.isPercent)
 	if err != nil {
 		return err
 	}
@@ -49,23 +49,27 @@ func (p *recordParser) parseRecord(_ int, record csvtable.Record) error {
 	if err != nil {
 		return err
 	}
+	memory, _, err := p.parseUtilization("memory", record.GetField(columns.memory), columns.isMemoryPercent)
+	if err != nil {
+		return err
+	}
 	if !isUp {
 		value |= downFlag
 	}
 	if isPresent || !isUp {
-		p.sink.addSample(sample{unixMilli, host, value})
+		p.sink.addSample(sample{unixMilli, host, value, uint16(memory)})
 	}
 	return nil
 }
 
 func (p *recordParser) parseHostColumns(unixMilli int64, record csvtable.Record) error {
 	for _, column := range p.layout.hostColumns {
-		value, isPresent, err := p.parseCPU(column.name, record.GetField(column.index), column.isPercent)
+		value, isPresent, err := p.parseUtilization(column.name, record.GetField(column.index), column.isPercent)
 		if err != nil {
 			return err
 		}
 		if isPresent {
-			p.sink.addSample(sample{unixMilli, column.host, value})
+			p.sink.addSample(sample{unixMilli, column.host, value, 0})
 		}
 	}
 	return nil
@@ -88,16 +92,8 @@ func (p *recordParser) parseTime(field []byte) (int64, error) {
 	return unixMilli, nil
 }
 
-func isMissingValue(field []byte) bool {
-	switch strings.ToLower(string(field)) {
-	case "", "nan", "null", "none", "undefined", "na", "n/a", "#n/a", "-":
-		return true
-	}
-	return false
-}
-
-func (p *recordParser) parseCPU(column string, field []byte, isPercentColumn bool) (value reading, isPresent bool, err error) {
-	if len(field) == 0 || (field[0] < '0' || field[0] > '9') && isMissingValue(field) {
+func (p *recordParser) parseUtilization(column string, field []byte, isPercentColumn bool) (value reading, isPresent bool, err error) {
+	if len(field) == 0 || (field[0] < '0' || field[0] > '9') && csvtable.IsMissingValue(field) {
 		return 0, false, nil
 	}
 	fraction, isPercent, err := csvtable.ParseNumber(column, field, 100)
@@ -127,7 +123,7 @@ func (p *recordParser) describeRangeError(column string, field []byte, isPercent
 	if isPercent {
 		return fmt.Errorf("%s %.40q is outside the range 0 to 100 percent", column, field)
 	}
-	fix := `rename the column to "cpu_percent"`
+	fix := fmt.Sprintf(`rename the column to "%s_percent"`, column)
 	if p.layout.host < 0 {
 		fix = `end each value with "%" or each column name with "(%)"`
 	}
@@ -135,7 +131,7 @@ func (p *recordParser) describeRangeError(column string, field []byte, isPercent
 }
 
 func parseUp(field []byte) (bool, error) {
-	if len(field) == 0 || string(field) == "1" || isMissingValue(field) {
+	if len(field) == 0 || string(field) == "1" || csvtable.IsMissingValue(field) {
 		return true, nil
 	}
 	switch strings.ToLower(string(field)) {

@@ -46,6 +46,7 @@ type Series struct {
 	FirstSample int
 	CPU         []uint16 // empty if the host has no sample in the window
 	Outages     []Outage
+	PeakMemory  uint16 // in the window, where CPUScale is the limit; 0 if unknown
 }
 
 // Outage is a run of samples in which a host was down, both ends inclusive.

@@ -115,7 +115,7 @@ func TestCSVFormsGiveTheSameRecording(t *testing.T) {
 
 func encodeTestRecording(t testing.TB, fileName string) string {
 	var output bytes.Buffer
-	if err := WriteRows(t.Context(), &output, fileName, testSampleCount, appendTestRows); err != nil {
+	if err := WriteRows(t.Context(), &output, fileName, Table{SampleCount: testSampleCount, AppendRows: appendTestRows}); err != nil {
 		t.Fatal(err)
 	}
 	return output.String()
@@ -187,14 +187,15 @@ func TestMembershipGapsDuplicatesAndOutages(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	expected := []Series{{10, []uint16{1000, 1000, 1000, 3000, 0, 0, 10000}, []Outage{{14, 15}}}, {}, {}}
+	expected := []Series{{10, []uint16{1000, 1000, 1000, 3000, 0, 0, 10000}, []Outage{{14, 15}}, 0}, {}, {}}
 	if !reflect.DeepEqual(recording.Series[2:], expected) {
 		t.Errorf("got series %v; expected %v", recording.Series[2:], expected)
 	}
 	const expectedReport = `coverage 66.4% from 2026-01-05T06:00:00Z to 2026-01-05T11:55:00Z every 5m: 3 hosts, 148 samples recorded, 3 filled, 1 host failures
 warning: hosts left out because they have no samples: 1 (db-3)
 warning: hosts left out because their last sample precedes the window: 1 (db-2)
-warning: CPU values slightly out of range and clamped: 1`
+warning: CPU values slightly out of range and clamped: 1
+warning: hosts with different CPU values for one timestamp, of which the highest is used: 1 (db-1)`
 	if report := recording.Coverage.String(); report != expectedReport {
 		t.Errorf("got report\n%s\nexpected\n%s", report, expectedReport)
 	}
@@ -209,8 +210,9 @@ func createManyRows(random *rand.Rand) (hosts, rows []string) {
 			if second+30 >= 20*3600 {
 				copyCount = 1 // a gap at the end would end the host's membership
 			}
+			cpu := 0.9 * random.Float64() // Copies differ as two replicas' measurements do.
 			for range copyCount {
-				rows = append(rows, fmt.Sprintf("%d,host-%d,%.4f,%d\n", testStart.Unix()+int64(second), host, random.Float64(), min(1, random.IntN(50))))
+				rows = append(rows, fmt.Sprintf("%d,host-%d,%.4f,%d\n", testStart.Unix()+int64(second), host, cpu+0.04*random.Float64(), min(1, random.IntN(50))))
 			}
 		}
 	}
@@ -278,3 +280,12 @@ func fuzzReadFile(f *testing.F, fileName string) {
 func FuzzReadCSV(f *testing.F) { fuzzReadFile(f, "telemetry.csv") }
 
 func FuzzReadParquet(f *testing.F) { fuzzReadFile(f, "telemetry.parquet") }
+
+func TestSeveralSeriesOfOneHostAreRefused(t *testing.T) {
+	content := cleanContent
+	for sample := range testSampleCount {
+		content += fmt.Sprintf("%[1]d,db-1,0.08,1\n%[1]d,db-1,0.9,1\n", getTestTime(sample).Unix())
+	}
+	_, err := readContent(t, "telemetry.csv", content, "db-1")
+	assertInputError(t, err, `host "db-1" has 72 rows whose CPU conflicts`)
+}

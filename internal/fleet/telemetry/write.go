@@ -21,23 +21,29 @@ type Row struct {
 	UnixMilli int64
 	Host      string
 	CPU       uint16 // from 0 to CPUScale
+	Memory    uint16 // from 0 to CPUScale, which is the limit
 	IsDown    bool
 }
 
-// AppendRows appends the rows of one sample time to rows. It is called concurrently.
-type AppendRows func(rows []Row, sample int) []Row
+// Table is the content of a telemetry file.
+type Table struct {
+	SampleCount int
+	HasMemory   bool
+	// AppendRows appends the rows of one sample time to rows. It is called concurrently.
+	AppendRows func(rows []Row, sample int) []Row
+}
 
-// WriteRows writes sampleCount sample times in the format that the extension of fileName selects.
-func WriteRows(ctx context.Context, output io.Writer, fileName string, sampleCount int, appendRows AppendRows) error {
+// WriteRows writes table in the format that the extension of fileName selects.
+func WriteRows(ctx context.Context, output io.Writer, fileName string, table Table) error {
 	if filepath.Ext(fileName) == ".parquet" {
-		return writeParquet(ctx, output, sampleCount, appendRows)
+		return writeParquet(ctx, output, table)
 	}
 	encoders := make([]csvEncoder, countParsers())
-	for start := 0; start < sampleCount; start += len(encoders) {
-		active := encoders[:min(len(encoders), sampleCount-start)]
+	for start := 0; start < table.SampleCount; start += len(encoders) {
+		active := encoders[:min(len(encoders), table.SampleCount-start)]
 		var group errgroup.Group
 		for i := range active {
-			group.Go(func() error { return active[i].encodeSample(start+i, appendRows, filepath.Ext(fileName) == ".gz") })
+			group.Go(func() error { return active[i].encodeSample(start+i, table, filepath.Ext(fileName) == ".gz") })
 		}
 		if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
 			return err
@@ -61,10 +67,14 @@ type csvEncoder struct {
 }
 
 // encodeSample sets encoded. Compressed output is one gzip member; a gzip file may hold any number.
-func (e *csvEncoder) encodeSample(sample int, appendRows AppendRows, isCompressed bool) error {
-	e.rows, e.text = appendRows(e.rows[:0], sample), e.text[:0]
+func (e *csvEncoder) encodeSample(sample int, table Table, isCompressed bool) error {
+	e.rows, e.text = table.AppendRows(e.rows[:0], sample), e.text[:0]
 	if sample == 0 {
-		e.text = append(e.text, "timestamp,host,cpu,up\n"...)
+		e.text = append(e.text, "timestamp,host,cpu,up"...)
+		if table.HasMemory {
+			e.text = append(e.text, ",memory"...)
+		}
+		e.text = append(e.text, '\n')
 	}
 	var timestamp []byte
 	for i, row := range e.rows {
@@ -72,8 +82,13 @@ func (e *csvEncoder) encodeSample(sample int, appendRows AppendRows, isCompresse
 			timestamp = strconv.AppendFloat(timestamp[:0], float64(row.UnixMilli)/1000, 'f', -1, 64)
 		}
 		e.text = appendCSVFields(append(e.text, timestamp...), row)
+		if table.HasMemory {
+			e.text = appendUtilization(e.text, row.Memory)
+		}
+		e.text = append(e.text, '\n')
 	}
-	if e.encoded = e.text; !isCompressed {
+	e.encoded = e.text
+	if !isCompressed {
 		return nil
 	}
 	if e.compressor == nil {
@@ -87,7 +102,7 @@ func (e *csvEncoder) encodeSample(sample int, appendRows AppendRows, isCompresse
 	return err
 }
 
-// appendCSVFields appends the fields that follow the timestamp, and the line end.
+// appendCSVFields appends the fields host, cpu and up.
 func appendCSVFields(text []byte, row Row) []byte {
 	host := row.Host
 	if strings.IndexByte(host, ',') >= 0 || strings.IndexByte(host, '"') >= 0 {
@@ -97,9 +112,14 @@ func appendCSVFields(text []byte, row Row) []byte {
 	if row.IsDown {
 		up = '0'
 	}
-	getDigit := func(divisor uint16) byte { return '0' + byte(row.CPU/divisor%10) }
 	text = append(append(text, ','), host...)
-	return append(text, ',', getDigit(10000), '.', getDigit(1000), getDigit(100), getDigit(10), getDigit(1), ',', up, '\n')
+	return append(appendUtilization(text, row.CPU), ',', up)
+}
+
+// appendUtilization appends a comma and value as a fraction of CPUScale.
+func appendUtilization(text []byte, value uint16) []byte {
+	getDigit := func(divisor uint16) byte { return '0' + byte(value/divisor%10) }
+	return append(text, ',', getDigit(10000), '.', getDigit(1000), getDigit(100), getDigit(10), getDigit(1))
 }
 
 type parquetRow struct {
@@ -109,15 +129,31 @@ type parquetRow struct {
 	Up        bool    `parquet:"up"`
 }
 
-func writeParquet(ctx context.Context, output io.Writer, sampleCount int, appendRows AppendRows) error {
-	writer := parquet.NewGenericWriter[parquetRow](output,
-		parquet.Compression(&parquet.Snappy), parquet.MaxRowsPerRowGroup(parquetRowGroupSize))
+type parquetMemoryRow struct {
+	parquetRow
+	Memory float32 `parquet:"memory"`
+}
+
+func writeParquet(ctx context.Context, output io.Writer, table Table) error {
+	convert := func(row Row) parquetRow {
+		return parquetRow{row.UnixMilli, row.Host, float32(row.CPU) / CPUScale, !row.IsDown}
+	}
+	if !table.HasMemory {
+		return writeParquetRows(ctx, output, table, convert)
+	}
+	return writeParquetRows(ctx, output, table, func(row Row) parquetMemoryRow {
+		return parquetMemoryRow{convert(row), float32(row.Memory) / CPUScale}
+	})
+}
+
+func writeParquetRows[T any](ctx context.Context, output io.Writer, table Table, convert func(Row) T) error {
+	writer := parquet.NewGenericWriter[T](output, parquet.Compression(&parquet.Snappy), parquet.MaxRowsPerRowGroup(parquetRowGroupSize))
 	var rows []Row
-	var converted []parquetRow
-	for sample := range sampleCount {
-		rows, converted = appendRows(rows[:0], sample), converted[:0]
+	var converted []T
+	for sample := range table.SampleCount {
+		rows, converted = table.AppendRows(rows[:0], sample), converted[:0]
 		for _, row := range rows {
-			converted = append(converted, parquetRow{row.UnixMilli, row.Host, float32(row.CPU) / CPUScale, !row.IsDown})
+			converted = append(converted, convert(row))
 		}
 		if _, err := writer.Write(converted); err != nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())

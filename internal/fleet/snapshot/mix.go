@@ -1,0 +1,154 @@
+package snapshot
+
+import (
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// Mix is the config of every host, as the values that were pushed on top of fleet.yaml.
+type Mix struct {
+	// Pushes holds the control run's values, oldest first. A later push overrides an earlier one.
+	Pushes []Push `json:"pushes,omitempty"`
+	// Stage, if it is not empty, limits the rehearsed change to these hosts, and fixes the results of its `multiply`.
+	Stage []Push `json:"stage,omitempty"`
+	// Controllers replaces those of fleet.yaml. Each has a Digest.
+	Controllers map[spec.ControllerName]spec.ControllerProcess `json:"controllers,omitempty"`
+}
+
+// Push is an edit that some hosts hold.
+type Push struct {
+	Service string `json:"service,omitempty"` // empty for all services and the platform
+	// Zones and Hosts each limit the push, unless they are empty. Without Hosts, it covers future hosts too.
+	Zones []string `json:"zones,omitempty"`
+	Hosts []string `json:"hosts,omitempty"`
+	spec.Edit
+	// Previous restores the values from before the push, which fleet.yaml may no longer state.
+	Previous spec.Edit `json:"previous,omitzero"`
+	// AppliedUnixMilli is the time from which a recording reflects the push. 0 means that none does.
+	AppliedUnixMilli int64 `json:"applied_unix_ms,omitempty"`
+}
+
+// coversHost takes nil for a host whose name and zone are unknown.
+func (p *Push) coversHost(host *Host) bool {
+	if host == nil {
+		return len(p.Zones)+len(p.Hosts) == 0
+	}
+	_, isListed := slices.BinarySearch(p.Hosts, host.Name)
+	return isListed || len(p.Hosts) == 0
+}
+
+// pushIndex maps a service to its pushes, in order. The empty name has the pushes of all other services.
+type pushIndex map[string][]*Push
+
+func newPushIndex(pushes []Push) pushIndex {
+	if len(pushes) == 0 {
+		return nil
+	}
+	index := pushIndex{"": nil}
+	for position := range pushes {
+		push := &pushes[position]
+		if push.Service == "" {
+			for service := range index {
+				index[service] = append(index[service], push)
+			}
+		} else {
+			index[push.Service] = append(slices.Clip(index.listPushes(push.Service)), push)
+		}
+	}
+	return index
+}
+
+func (i pushIndex) listPushes(service string) []*Push {
+	if pushes, found := i[service]; found {
+		return pushes
+	}
+	return i[""]
+}
+
+// listHostPushes returns the pushes of index that cover a host of a service.
+func (f *Fleet) listHostPushes(index pushIndex, service string, host *Host) (pushes []*Push) {
+	for _, push := range index.listPushes(service) {
+		if push.coversHost(host) && (len(push.Zones) == 0 || slices.Contains(push.Zones, f.Zones[host.Zone].Name)) {
+			pushes = append(pushes, push)
+		}
+	}
+	return pushes
+}
+
+// ListCurrentEdits returns the edits with which Config resolves to a host's config in a control run. The empty
+// service is the platform. A host that the recording lacks is nil, or has a zone and no name.
+func (f *Fleet) ListCurrentEdits(service string, host *Host) (edits []spec.Edit) {
+	for _, push := range f.listHostPushes(f.pushIndex, service, host) {
+		edits = append(edits, push.Edit)
+	}
+	return edits
+}
+
+// ListRecordedEdits is ListCurrentEdits for the config that the host had at a sample of the recording.
+func (f *Fleet) ListRecordedEdits(service string, host *Host, sample int) []spec.Edit {
+	var undone, applied []spec.Edit
+	for _, push := range f.listHostPushes(f.pushIndex, service, host) {
+		if f.findAppliedSample(push) <= sample {
+			applied = append(applied, push.Edit)
+		} else if !push.Previous.IsEmpty() {
+			undone = append(undone, push.Previous)
+		}
+	}
+	slices.Reverse(undone)
+	return append(undone, applied...)
+}
+
+// findAppliedSample returns the first sample that reflects a push, or SampleCount if none does.
+func (w Window) findAppliedSample(push *Push) int {
+	if push.AppliedUnixMilli == 0 {
+		return w.SampleCount
+	}
+	offset := min(max(spec.Duration(push.AppliedUnixMilli-w.StartUnixMilli), 0), w.Duration())
+	return int((offset + w.Interval - 1) / w.Interval)
+}
+
+// ListPushSamples returns the sorted samples, after the first, at which ListRecordedEdits changes for some
+// host of a service.
+func (f *Fleet) ListPushSamples(service string) (samples []int) {
+	for _, push := range f.pushIndex.listPushes(service) {
+		if sample := f.findAppliedSample(push); sample > 0 && sample < f.SampleCount {
+			samples = append(samples, sample)
+		}
+	}
+	slices.Sort(samples)
+	return slices.Compact(samples)
+}
+
+// GetChangeEdit returns the edit that follows ListCurrentEdits in the candidate run of a change.
+func (f *Fleet) GetChangeEdit(change *spec.Change, service string, host *Host) (edit spec.Edit, isTarget bool) {
+	zone := ""
+	if host != nil {
+		zone = f.Zones[host.Zone].Name
+	}
+	if change == nil || !change.TargetsHost(service, zone) {
+		return spec.Edit{}, false
+	}
+	stagePushes := f.listHostPushes(f.stageIndex, service, host)
+	if len(stagePushes) == 0 && len(f.Mix.Stage) > 0 {
+		return spec.Edit{}, false
+	}
+	edit = change.GetEdit(service, zone)
+	for _, push := range stagePushes {
+		edit = edit.Override(push.FilterKeys(func(key string) bool {
+			_, isMultiplied := edit.Multiply[key]
+			return isMultiplied
+		}))
+	}
+	return edit, true
+}
+
+// HasUniformConfig reports whether every host of a service has the edits of a nil host. change may be nil.
+func (f *Fleet) HasUniformConfig(service string, change *spec.Change) bool {
+	isPartial := func(push *Push) bool { return !push.coversHost(nil) }
+	if slices.ContainsFunc(f.pushIndex.listPushes(service), isPartial) {
+		return false
+	}
+	return change == nil || !change.TargetsService(service) ||
+		len(change.ListZones(service)) == 0 && !slices.ContainsFunc(f.stageIndex.listPushes(service), isPartial)
+}

@@ -1,0 +1,207 @@
+package snapshot
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// locatedRange is an element of Manifest.Telemetry, which holds the services from firstService to just before endService.
+type locatedRange struct {
+	*ServiceRange
+	index, firstService, endService int
+}
+
+func (r *Recording) listRanges() []locatedRange {
+	ranges, firstService := make([]locatedRange, len(r.Telemetry)), 0
+	for index := range ranges {
+		ranges[index] = locatedRange{&r.Telemetry[index], index, firstService, firstService + r.Telemetry[index].ServiceCount}
+		firstService = ranges[index].endService
+	}
+	return ranges
+}
+
+func (r locatedRange) contains(service int) bool {
+	return r.firstService <= service && service < r.endService
+}
+
+func (r locatedRange) selectServices(fleet *Fleet) []Service {
+	return fleet.Services[r.firstService:r.endService]
+}
+
+// selectCalls returns the calls that the range's services make, and those that they receive from other ranges.
+func (r locatedRange) selectCalls(calls []Call) (made, received []Call) {
+	for _, call := range calls {
+		if r.contains(call.Caller) {
+			made = append(made, call)
+		} else if r.contains(call.Callee) {
+			received = append(received, call)
+		}
+	}
+	return made, received
+}
+
+func (f *Fleet) summarizeRecording() Recording {
+	return Recording{Window: f.Window, HostCount: f.HostCount(), ServiceCount: len(f.Services), CallCount: len(f.Calls)}
+}
+
+// encodeRecording sets fleet.PackedCPU, and returns a manifest that lists the fleet's topology and telemetry.
+func encodeRecording(fleet *Fleet, chunks *chunkSet) (manifest Manifest, err error) {
+	manifest = Manifest{FormatVersion: FormatVersion, ModelVersion: ModelVersion, Recording: fleet.summarizeRecording()}
+	manifest.RecordingDigest, err = fleet.computeRecordingDigest()
+	if err == nil {
+		manifest.IndexChunk, err = chunks.addContent(fleet.encodeIndex(false))
+	}
+	if err == nil {
+		manifest.Telemetry, err = fleet.packTelemetry(chunks)
+	}
+	if err != nil {
+		return manifest, err
+	}
+	ranges := manifest.listRanges()
+	return manifest, runInParallel(len(ranges), runtime.GOMAXPROCS(0), func(index int) error {
+		return ranges[index].encodeTopology(fleet, chunks)
+	})
+}
+
+func (r locatedRange) encodeTopology(fleet *Fleet, chunks *chunkSet) (err error) {
+	services := r.selectServices(fleet)
+	made, received := r.selectCalls(fleet.Calls)
+	for digest, content := range map[*string][]byte{
+		&r.HostsChunk: encodeHosts(services), &r.MembershipChunk: encodeMembership(services),
+		&r.CallsChunk: encodeCalls(made), &r.CallersChunk: encodeCalls(received),
+	} {
+		*digest, err = chunks.addContent(content)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// decodeTopology opens the config and the consecutive ranges of a snapshot, without CPU samples.
+func decodeTopology(ctx context.Context, id string, manifest *Manifest, ranges []locatedRange, fetch FetchChunk) (*Snapshot, error) {
+	if len(ranges) == 0 {
+		return nil, fmt.Errorf("open snapshot %s: the part has none of the %d services", id, manifest.ServiceCount)
+	}
+	opened := &Snapshot{Fleet: Fleet{Window: manifest.Window}, fetch: fetch}
+	decoder := &topologyDecoder{
+		ctx: ctx, fetch: fetch, manifest: manifest, fleet: &opened.Fleet, isWhole: len(ranges) == len(manifest.Telemetry),
+		part: locatedRange{firstService: ranges[0].firstService, endService: ranges[len(ranges)-1].endService},
+	}
+	var group errgroup.Group
+	group.Go(func() error { return decodeChunk(ctx, fetch, manifest.ConfigChunk, opened.Config.UnmarshalStored) })
+	group.Go(func() error { return opened.loadMix(ctx, manifest.Mix, fetch) })
+	group.Go(func() error { return decoder.decodeFleet(ranges) })
+	if err := group.Wait(); err != nil {
+		return nil, fmt.Errorf("open snapshot %s: %w", id, err)
+	}
+	opened.givenControllers = opened.Config.Controllers
+	return opened, opened.setManifest(id, *manifest)
+}
+
+// topologyDecoder decodes the services of part into fleet.
+type topologyDecoder struct {
+	ctx      context.Context
+	fetch    FetchChunk
+	manifest *Manifest
+	fleet    *Fleet
+	part     locatedRange
+	isWhole  bool
+	// The budgets are the counts of hosts and calls that the manifest promises and no chunk has held yet.
+	hostBudget, callBudget atomic.Int64
+}
+
+// chunkDecoding is a chunk with the function that decodes its content.
+type chunkDecoding struct {
+	digest string
+	decode func(content []byte) error
+}
+
+// decodeInOrder fetches the chunks concurrently, and decodes them one after the other.
+func (d *topologyDecoder) decodeInOrder(decodings ...chunkDecoding) error {
+	contents := make([][]byte, len(decodings))
+	err := runInParallel(len(decodings), len(decodings), func(index int) (err error) {
+		contents[index], err = fetchContent(d.ctx, d.fetch, decodings[index].digest)
+		return err
+	})
+	for index := 0; index < len(decodings) && err == nil; index++ {
+		err = wrapDecodeError(decodings[index].digest, decodings[index].decode(contents[index]))
+	}
+	return err
+}
+
+func (d *topologyDecoder) decodeFleet(ranges []locatedRange) (err error) {
+	fleet, manifest := d.fleet, d.manifest
+	d.hostBudget.Store(int64(manifest.HostCount))
+	d.callBudget.Store(2 * int64(manifest.CallCount))
+	if manifest.hasRangeTopology() {
+		err = d.decodeRanges(ranges)
+	} else {
+		err = d.decodeInOrder(
+			chunkDecoding{manifest.HostsChunk, func(content []byte) error { return fleet.decodeIndex(content, true) }},
+			chunkDecoding{manifest.MembershipChunk, func(content []byte) error { return decodeMembership(content, fleet.Services) }},
+			d.newCallsDecoding(manifest.CallsChunk, &fleet.Calls))
+	}
+	if err != nil {
+		return err
+	}
+	if d.isWhole && (fleet.HostCount() != manifest.HostCount || len(fleet.Services) != manifest.ServiceCount || len(fleet.Calls) != manifest.CallCount) {
+		return fmt.Errorf("the manifest lists %d hosts, %d services and %d calls; the chunks hold %d, %d and %d",
+			manifest.HostCount, manifest.ServiceCount, manifest.CallCount, fleet.HostCount(), len(fleet.Services), len(fleet.Calls))
+	}
+	return fleet.validateTopology(d.part.selectServices(fleet))
+}
+
+func (d *topologyDecoder) newCallsDecoding(digest string, calls *[]Call) chunkDecoding {
+	return chunkDecoding{digest, func(content []byte) (err error) {
+		*calls, err = decodeCalls(content, &d.callBudget)
+		return err
+	}}
+}
+
+func (d *topologyDecoder) decodeRanges(ranges []locatedRange) error {
+	err := decodeChunk(d.ctx, d.fetch, d.manifest.IndexChunk, func(content []byte) error { return d.fleet.decodeIndex(content, false) })
+	if err != nil {
+		return err
+	}
+	if len(d.fleet.Services) != d.manifest.ServiceCount {
+		return fmt.Errorf("the manifest lists %d services; the index holds %d", d.manifest.ServiceCount, len(d.fleet.Services))
+	}
+	calls := make([][]Call, len(ranges))
+	err = runInParallel(len(ranges), fetchConcurrency, func(index int) (err error) {
+		calls[index], err = d.decodeRange(ranges[index])
+		return err
+	})
+	d.fleet.Calls = slices.Concat(calls...)
+	if !d.isWhole {
+		slices.SortFunc(d.fleet.Calls, CompareCalls)
+	}
+	return err
+}
+
+// decodeRange decodes the services of a range. It returns the calls that they make, and those that they
+// receive from outside the part.
+func (d *topologyDecoder) decodeRange(located locatedRange) ([]Call, error) {
+	services := located.selectServices(d.fleet)
+	var made, received []Call
+	decodings := []chunkDecoding{
+		{located.HostsChunk, func(content []byte) error { return decodeHosts(content, services, &d.hostBudget) }},
+		{located.MembershipChunk, func(content []byte) error { return decodeMembership(content, services) }},
+		d.newCallsDecoding(located.CallsChunk, &made),
+	}
+	if !d.isWhole {
+		decodings = append(decodings, d.newCallsDecoding(located.CallersChunk, &received))
+	}
+	if err := d.decodeInOrder(decodings...); err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(made, func(call Call) bool { return !located.contains(call.Caller) }) {
+		return nil, wrapDecodeError(located.CallsChunk, errMalformedChunk)
+	}
+	return append(made, slices.DeleteFunc(received, func(call Call) bool { return d.part.contains(call.Caller) })...), nil
+}
