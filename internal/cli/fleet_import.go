@@ -61,10 +61,16 @@ func registerImportFlags(flags *pflag.FlagSet, options *promimport.Options) {
 	addString(&options.UpQuery, "up-query", "PromQL for each host's state, 0 or 1; empty to record no failures")
 	addString(&options.CallsQuery, "calls-query", "PromQL for the request rate by caller and callee; writes calls.csv")
 	addString(&options.RequestsQuery, "requests-query", "PromQL for each service's total request rate, by the callee label")
+	addString(&options.MemoryQuery, "memory-query", "PromQL for each host's memory use, as a fraction of its limit")
+	addString(&options.ServiceQueries.Rate, "service-rate-query", "PromQL for each service's requests per second; writes service_metrics.csv")
+	addString(&options.ServiceQueries.LatencyP50, "latency-p50-query", "PromQL for each service's median latency, in seconds")
+	addString(&options.ServiceQueries.LatencyP99, "latency-p99-query", "PromQL for each service's 99th percentile of latency, in seconds")
+	addString(&options.ServiceQueries.ErrorRate, "error-rate-query", "PromQL for the fraction of each service's requests that fail")
+	flags.StringArrayVar(&options.SettingQueries, "setting", nil, "KEY=PROMQL: each service's value of a config key, with durations in seconds; repeatable")
 	addString(&options.HostLabel, "host-label", "label that names the host")
 	addString(&options.CallerLabel, "caller-label", "label that names the calling service")
 	addString(&options.CalleeLabel, "callee-label", "label that names the called service")
-	addString(&options.KindLabel, "kind-label", "label that holds hard, soft or boot; a call without it is hard")
+	addString(&options.KindLabel, "kind-label", "label that holds hard, soft, boot or async; a call without it is hard")
 	for column, labels := range map[string]*[]string{
 		"service": &options.ServiceLabels, "zone": &options.ZoneLabels, "rack": &options.RackLabels, "region": &options.RegionLabels,
 	} {

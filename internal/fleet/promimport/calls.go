@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sort"
 
-	promv1 "github.com/prometheus/client_golang/api/prometheus/v1"
 	"github.com/prometheus/common/model"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -68,17 +67,9 @@ const externalService = -1
 // fetchRates evaluates expression at the end of the window. The last of serviceLabels names the
 // callee: a series whose callee is not a service of the fleet is dropped.
 func (s *server) fetchRates(ctx context.Context, flag, expression string, fleet *snapshot.Fleet, serviceLabels ...string) ([]serviceRate, error) {
-	var value model.Value
-	err := s.sendRequest(ctx, flag, func(ctx context.Context) (warnings promv1.Warnings, err error) {
-		value, warnings, _, err = s.api.Query(ctx, expression, s.window.EndTime(), promv1.WithTimeout(s.options.QueryTimeout))
-		return warnings, err
-	})
+	vector, err := s.fetchVector(ctx, flag, expression)
 	if err != nil {
 		return nil, err
-	}
-	vector, isVector := value.(model.Vector)
-	if !isVector || slices.Contains(vector, nil) {
-		return nil, spec.Errorf("", 0, "%s did not return an instant vector", flag)
 	}
 	sort.Sort(vector) // floating-point sums depend on order
 	var rates []serviceRate
@@ -86,7 +77,7 @@ func (s *server) fetchRates(ctx context.Context, flag, expression string, fleet 
 	for _, sample := range vector {
 		converted := serviceRate{labels: sample.Metric, rate: float64(sample.Value)}
 		for _, label := range serviceLabels {
-			name := string(sample.Metric[model.LabelName(label)])
+			name := s.getServiceName(sample.Metric, label)
 			index, found := fleet.FindService(name)
 			if !found {
 				index, unknownNames = externalService, append(unknownNames, cmp.Or(name, "no "+label+" label"))

@@ -27,8 +27,10 @@ type cpuSeries struct {
 
 // host holds everything fetched for one value of the host label.
 type host struct {
-	series map[model.Fingerprint]*cpuSeries
-	up     []int8 // 0 or 1; nil if the up query has no series for the host
+	series     map[model.Fingerprint]*cpuSeries
+	up         []int8 // 0 or 1; nil if the up query has no series for the host
+	peakMemory uint16
+	capacity   spec.Ratio // 0 stands for 1
 
 	name string  // set by resolveTopology
 	cpu  []int16 // set by resolveTopology
@@ -42,13 +44,17 @@ type hostTable struct {
 	included []*host                   // set by resolveTopology
 }
 
+func newHostTable(server *server) *hostTable {
+	return &hostTable{server: server, byLabel: map[model.LabelValue]*host{}, jobs: map[model.LabelValue]bool{}}
+}
+
 func fetchHosts(ctx context.Context, server *server) (*hostTable, error) {
 	options := server.options
 	labelValues, err := server.fetchHostLabelValues(ctx)
 	if err != nil {
 		return nil, err
 	}
-	table := &hostTable{server: server, byLabel: map[model.LabelValue]*host{}, jobs: map[model.LabelValue]bool{}}
+	table := newHostTable(server)
 	err = server.fetchRange(ctx, &rangeQuery{flag: "--cpu-query", expression: options.CPUQuery, addSeries: table.addCPUSeries}, labelValues)
 	if err != nil {
 		return nil, err
@@ -60,13 +66,17 @@ func fetchHosts(ctx context.Context, server *server) (*hostTable, error) {
 	if options.UpQuery != "" {
 		err = server.fetchRange(ctx, &rangeQuery{flag: "--up-query", expression: options.UpQuery, addSeries: table.addUpSeries}, labelValues)
 	}
+	if options.MemoryQuery != "" && err == nil {
+		query := &rangeQuery{flag: "--memory-query", expression: options.MemoryQuery, isCoarse: true, addSeries: table.addMemorySeries}
+		err = server.fetchRange(ctx, query, labelValues)
+	}
 	server.warnAboutNames("targets left out because they have no CPU samples", table.upOnly)
 	return table, err
 }
 
 // listFiniteValues yields the sample index and value of each finite point inside the window.
-func (t *hostTable) listFiniteValues(stream *model.SampleStream) iter.Seq2[int, float64] {
-	window := t.server.window
+func (s *server) listFiniteValues(stream *model.SampleStream) iter.Seq2[int, float64] {
+	window := s.window
 	return func(yield func(int, float64) bool) {
 		for _, point := range stream.Values {
 			sample := int(math.Round(float64(int64(point.Timestamp)-window.StartUnixMilli) / float64(window.Interval)))
@@ -92,9 +102,9 @@ func (t *hostTable) addCPUSeries(stream *model.SampleStream) error {
 		return err
 	}
 	var series *cpuSeries
-	for sample, fraction := range t.listFiniteValues(stream) {
-		if fraction > 1+telemetry.CPUTolerance {
-			return fmt.Errorf("value %v is outside the range 0 to 1; if the values are percentages, divide the query by 100", fraction)
+	for sample, fraction := range t.server.listFiniteValues(stream) {
+		if err := checkFraction(fraction); err != nil {
+			return err
 		}
 		if series == nil {
 			series = t.findOrAddSeries(hostLabel, stream.Metric)
@@ -133,7 +143,7 @@ func (t *hostTable) addUpSeries(stream *model.SampleStream) error {
 		t.upOnly = append(t.upOnly, string(hostLabel))
 		return nil
 	}
-	for sample, value := range t.listFiniteValues(stream) {
+	for sample, value := range t.server.listFiniteValues(stream) {
 		if value != 0 && value != 1 {
 			return fmt.Errorf("value %v is not 0 or 1", value)
 		}
@@ -145,7 +155,29 @@ func (t *hostTable) addUpSeries(stream *model.SampleStream) error {
 	return nil
 }
 
-// appendRows implements telemetry.AppendRows. A range function repeats its last result for minutes
+func (t *hostTable) addMemorySeries(stream *model.SampleStream) error {
+	hostLabel, err := t.getHostLabel(stream.Metric)
+	target := t.byLabel[hostLabel]
+	if target == nil {
+		return err
+	}
+	for _, fraction := range t.server.listFiniteValues(stream) {
+		if err := checkFraction(fraction); err != nil {
+			return err
+		}
+		target.peakMemory = max(target.peakMemory, telemetry.QuantizeCPU(fraction))
+	}
+	return nil
+}
+
+func checkFraction(fraction float64) error {
+	if fraction > 1+telemetry.CPUTolerance {
+		return fmt.Errorf("value %v is outside the range 0 to 1; if the values are percentages, divide the query by 100", fraction)
+	}
+	return nil
+}
+
+// appendRows is a telemetry.Table's AppendRows. A range function repeats its last result for minutes
 // after a target fails or is removed, whereas `up` changes at once, so `up` decides which CPU values count.
 func (t *hostTable) appendRows(rows []telemetry.Row, sample int) []telemetry.Row {
 	unixMilli := t.server.window.SampleTime(sample).UnixMilli()
@@ -155,7 +187,7 @@ func (t *hostTable) appendRows(rows []telemetry.Row, sample int) []telemetry.Row
 			up = source.up[sample]
 		}
 		if cpu := source.cpu[sample]; up == 1 && cpu != missingValue {
-			rows = append(rows, telemetry.Row{UnixMilli: unixMilli, Host: source.name, CPU: uint16(cpu)})
+			rows = append(rows, telemetry.Row{UnixMilli: unixMilli, Host: source.name, CPU: uint16(cpu), Memory: source.peakMemory})
 		} else if up == 0 {
 			rows = append(rows, telemetry.Row{UnixMilli: unixMilli, Host: source.name, IsDown: true})
 		}

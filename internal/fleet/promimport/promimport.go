@@ -35,6 +35,11 @@ type Options struct {
 	UpQuery       string // empty: no host failures are recorded
 	CallsQuery    string // empty: calls.csv is left as it is
 	RequestsQuery string
+	MemoryQuery   string // empty: no memory is recorded
+	// ServiceQueries write service_metrics.csv, which is left as it is if they are empty.
+	ServiceQueries ServiceQueries
+	// SettingQueries holds entries of the form KEY=PROMQL, and writes imported.yaml.
+	SettingQueries []string
 
 	HostLabel string
 	// Of each list, the first label that any host has is used.
@@ -89,20 +94,14 @@ func Import(ctx context.Context, options Options) (Result, error) {
 		return Result{}, err
 	}
 	defer server.httpClient.CloseIdleConnections()
-	hosts, err := fetchHosts(ctx, server)
+	fetched, err := fetchRecording(ctx, server)
+	if err == nil {
+		err = fetched.checkHostsRemain()
+	}
+	if err == nil {
+		err = fetched.writeFiles(ctx)
+	}
 	if err != nil {
-		return Result{}, err
-	}
-	fleet, err := hosts.resolveTopology()
-	if err != nil {
-		return Result{}, err
-	}
-	if options.CallsQuery != "" {
-		if fleet.Calls, err = fetchCalls(ctx, server, fleet); err != nil {
-			return Result{}, err
-		}
-	}
-	if err := writeFiles(ctx, &options, fleet, hosts); err != nil {
 		return Result{}, err
 	}
 	built, coverage, err := snapshot.Build(ctx, options.OutputDirectory)
@@ -132,8 +131,11 @@ func (o *Options) validate() (snapshot.Window, error) {
 	if o.SparePercent < 0 || o.SparePercent > maxSparePercent {
 		return snapshot.Window{}, spec.Errorf("", 0, "--spare-percent (%d) must be between 0 and %d", o.SparePercent, maxSparePercent)
 	}
-	if !model.LegacyValidation.IsValidLabelName(o.HostLabel) {
-		return snapshot.Window{}, spec.Errorf("", 0, "--host-label %q is not a label name of letters, digits and underscores", o.HostLabel)
+	if !model.UTF8Validation.IsValidLabelName(o.HostLabel) {
+		return snapshot.Window{}, spec.Errorf("", 0, "--host-label %q is not a label name", o.HostLabel)
+	}
+	if o.ServiceQueries != (ServiceQueries{}) && o.ServiceQueries.Rate == "" {
+		return snapshot.Window{}, spec.Errorf("", 0, "the queries for latency and error rate require --service-rate-query")
 	}
 	if o.RequestsQuery != "" && o.CallsQuery == "" {
 		return snapshot.Window{}, spec.Errorf("", 0, "--requests-query requires --calls-query")
@@ -150,16 +152,4 @@ func (o *Options) validate() (snapshot.Window, error) {
 		return window, spec.Errorf("", 0, "--end: %v", err)
 	}
 	return window, nil
-}
-
-func writeFiles(ctx context.Context, options *Options, fleet *snapshot.Fleet, hosts *hostTable) error {
-	table := telemetry.Table{SampleCount: hosts.server.window.SampleCount, AppendRows: hosts.appendRows}
-	err := snapshot.WriteTelemetry(ctx, options.OutputDirectory, options.TelemetryFileName, table)
-	if err == nil && !options.KeepHosts {
-		err = fleet.WriteHosts(options.OutputDirectory)
-	}
-	if err == nil && options.CallsQuery != "" {
-		err = fleet.WriteCalls(options.OutputDirectory)
-	}
-	return err
 }

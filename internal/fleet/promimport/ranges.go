@@ -6,14 +6,17 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	promv1 "github.com/prometheus/client_golang/api/prometheus/v1"
 	"github.com/prometheus/common/model"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/fleet/telemetry"
 )
 
 // samplesPerFleetWideQuery is the initial length of a query that cannot be split by host.
@@ -23,6 +26,8 @@ const samplesPerFleetWideQuery = 60
 type rangeQuery struct {
 	flag       string
 	expression string
+	// isCoarse evaluates the expression only about every five minutes.
+	isCoarse bool
 	// addSeries receives each series of each part. Calls are serialized.
 	addSeries func(*model.SampleStream) error
 	mutex     sync.Mutex
@@ -49,7 +54,7 @@ func (p queryPart) splitInHalf() []queryPart {
 func (s *server) fetchHostLabelValues(ctx context.Context) (values model.LabelValues, err error) {
 	var matches []string
 	if s.options.Selector != "" {
-		matches = []string{fmt.Sprintf(`{%s,%s!=""}`, s.options.Selector, s.options.HostLabel)}
+		matches = []string{fmt.Sprintf(`{%s,%s!=""}`, s.options.Selector, formatLabelName(s.options.HostLabel))}
 	}
 	err = s.sendRequest(ctx, "listing hosts", func(ctx context.Context) (warnings promv1.Warnings, err error) {
 		values, warnings, _, err = s.api.LabelValues(ctx, s.options.HostLabel, matches, s.window.SampleTime(0), s.window.EndTime())
@@ -81,8 +86,11 @@ func (s *server) fetchRange(ctx context.Context, query *rangeQuery, hosts model.
 
 // fetchPart evaluates one part, halving it for as long as it exceeds a limit of the server.
 func (s *server) fetchPart(ctx context.Context, query *rangeQuery, part queryPart) error {
-	expression := strings.ReplaceAll(query.expression, selectorPlaceholder, s.formatSelector(part.hosts))
+	expression := s.expandSelector(query.expression, part.hosts)
 	times := promv1.Range{Start: s.window.SampleTime(part.start), End: s.window.SampleTime(part.end - 1), Step: s.window.Interval.Standard()}
+	if query.isCoarse {
+		times.Step *= time.Duration(telemetry.MaxInterval / s.window.Interval)
+	}
 	var value model.Value
 	err := s.sendRequest(ctx, query.flag, func(ctx context.Context) (warnings promv1.Warnings, err error) {
 		value, warnings, _, err = s.api.QueryRange(ctx, expression, times, promv1.WithTimeout(s.options.QueryTimeout))
@@ -113,6 +121,42 @@ func (s *server) fetchPart(ctx context.Context, query *rangeQuery, part queryPar
 	return nil
 }
 
+// emptySelectorPattern matches the placeholder with the comma after it, which PromQL does not allow alone.
+var emptySelectorPattern = regexp.MustCompile(regexp.QuoteMeta(selectorPlaceholder) + `\s*,?`)
+
+// expandSelector replaces the selector placeholder of expression for a batch of hosts, or for all if hosts is nil.
+func (s *server) expandSelector(expression string, hosts model.LabelValues) string {
+	if selector := s.formatSelector(hosts); selector != "" {
+		return strings.ReplaceAll(expression, selectorPlaceholder, selector)
+	}
+	return emptySelectorPattern.ReplaceAllString(expression, "")
+}
+
+// formatLabelName quotes a name such as host.name, which needs Prometheus 3.
+func formatLabelName(name string) string {
+	if model.LegacyValidation.IsValidLabelName(name) {
+		return name
+	}
+	return strconv.Quote(name)
+}
+
+// fetchVector evaluates expression at the end of the window.
+func (s *server) fetchVector(ctx context.Context, flag, expression string) (model.Vector, error) {
+	var value model.Value
+	err := s.sendRequest(ctx, flag, func(ctx context.Context) (warnings promv1.Warnings, err error) {
+		value, warnings, _, err = s.api.Query(ctx, s.expandSelector(expression, nil), s.window.EndTime(), promv1.WithTimeout(s.options.QueryTimeout))
+		return warnings, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	vector, isVector := value.(model.Vector)
+	if !isVector || slices.Contains(vector, nil) {
+		return nil, spec.Errorf("", 0, "%s did not return an instant vector", flag)
+	}
+	return vector, nil
+}
+
 // formatSelector returns the matchers that replace the selector placeholder for a batch of hosts.
 // Prometheus looks up an alternation of literals in its index instead of scanning label values.
 func (s *server) formatSelector(hosts model.LabelValues) string {
@@ -123,6 +167,6 @@ func (s *server) formatSelector(hosts model.LabelValues) string {
 	for i, host := range hosts {
 		alternatives[i] = regexp.QuoteMeta(string(host))
 	}
-	matcher := fmt.Sprintf("%s=~%q", s.options.HostLabel, strings.Join(alternatives, "|"))
+	matcher := fmt.Sprintf("%s=~%q", formatLabelName(s.options.HostLabel), strings.Join(alternatives, "|"))
 	return strings.TrimPrefix(s.options.Selector+","+matcher, ",")
 }

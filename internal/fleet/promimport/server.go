@@ -19,6 +19,7 @@ import (
 	promapi "github.com/prometheus/client_golang/api"
 	promv1 "github.com/prometheus/client_golang/api/prometheus/v1"
 	"github.com/prometheus/common/config"
+	"github.com/prometheus/common/model"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -37,6 +38,8 @@ const (
 // errQueryTooLarge marks a query that exceeded a server limit and may succeed in smaller parts.
 var errQueryTooLarge = errors.New("the query exceeds a limit of the server")
 
+var errPartialResult = errors.New("the result may be partial")
+
 // limitMessagePattern matches the ways in which Prometheus and compatible servers word a limit.
 var limitMessagePattern = regexp.MustCompile(`(?i)too many|exceed|limit|timed out|timeout`)
 
@@ -48,6 +51,8 @@ type server struct {
 	api        promv1.API
 	displayURL string // without credentials
 	queryCount atomic.Int64
+	// getServiceName returns the name of the service that a label of a series refers to.
+	getServiceName func(labels model.Metric, label string) string
 
 	mutex    sync.Mutex
 	warnings map[string]bool
@@ -70,10 +75,28 @@ func newServer(options *Options, window snapshot.Window) (*server, error) {
 	if err != nil {
 		return nil, spec.Errorf("", 0, "--prometheus: %v", err)
 	}
-	return &server{
-		options: options, window: window, httpClient: httpClient, api: promv1.NewAPI(client),
-		displayURL: address.String(), warnings: map[string]bool{},
-	}, nil
+	created := &server{
+		options: options, window: window, httpClient: httpClient, displayURL: address.String(), warnings: map[string]bool{},
+		getServiceName: func(labels model.Metric, label string) string { return string(labels[model.LabelName(label)]) },
+	}
+	created.api = promv1.NewAPI(partialResultClient{client, created})
+	return created, nil
+}
+
+// partialResultClient treats VictoriaMetrics's mark of a partial result, which the client library ignores, as a warning.
+type partialResultClient struct {
+	promapi.Client
+	server *server
+}
+
+var partialMarkPattern = regexp.MustCompile(`"isPartial"\s*:\s*true`)
+
+func (c partialResultClient) Do(ctx context.Context, request *http.Request) (*http.Response, []byte, error) {
+	response, body, err := c.Client.Do(ctx, request)
+	if err == nil && partialMarkPattern.Match(body) {
+		err = c.server.checkWarnings("a query", promv1.Warnings{"the response has isPartial: true"})
+	}
+	return response, body, err
 }
 
 func newHTTPClient(options *Options, user *url.Userinfo) (*http.Client, error) {
@@ -134,6 +157,9 @@ func (s *server) sendRequest(ctx context.Context, subject string, request func(c
 }
 
 func classifyError(subject string, err error) (isTransient bool, classified error) {
+	if errors.Is(err, errPartialResult) {
+		return true, err
+	}
 	if redirect, isRedirect := errors.AsType[*spec.InputError](err); isRedirect {
 		return false, redirect
 	}
@@ -151,7 +177,8 @@ func classifyError(subject string, err error) (isTransient bool, classified erro
 	case hasStatus(http.StatusUnauthorized) || hasStatus(http.StatusForbidden):
 		return false, spec.Errorf("", 0, "%s: authentication failed (%s); give credentials with --bearer-token-file or --http-config",
 			subject, message)
-	case hasStatus(http.StatusTooManyRequests):
+	case hasStatus(http.StatusTooManyRequests) || hasStatus(http.StatusBadGateway) ||
+		hasStatus(http.StatusServiceUnavailable) && !strings.Contains(message, `"errorType"`): // a proxy's, whatever its text
 		return true, fmt.Errorf("%s: %s", subject, message)
 	case hasStatus(http.StatusNotFound) || response.Type == promv1.ErrBadResponse:
 		return false, spec.Errorf("", 0, "%s: the reply is not from a Prometheus API (%s); the URL must end before /api/v1", subject, message)
@@ -168,7 +195,7 @@ func (s *server) checkWarnings(subject string, warnings promv1.Warnings) error {
 	for _, warning := range warnings {
 		// Some Prometheus versions send informational notes as warnings.
 		if !s.options.AllowPartial && !strings.HasPrefix(warning, "PromQL info:") {
-			return fmt.Errorf("%s on %s: the result may be partial: %.500s; pass --allow-partial to accept it", subject, s.displayURL, warning)
+			return fmt.Errorf("%s on %s: %w: %.500s; pass --allow-partial to accept it", subject, s.displayURL, errPartialResult, warning)
 		}
 		s.addWarning(fmt.Sprintf("%s: %.500s", subject, warning))
 	}

@@ -41,7 +41,8 @@ func (t *hostTable) resolveTopology() (*snapshot.Fleet, error) {
 		if err != nil {
 			return nil, spec.Errorf("", 0, "--cpu-query: series %.300s: %v", current.String(), err)
 		}
-		if source.name = row.Host; hasMoved {
+		source.name, row.Capacity = row.Host, cmp.Or(source.capacity, spec.One)
+		if hasMoved {
 			movedHosts = append(movedHosts, row.Host)
 		}
 		if source.up == nil && options.UpQuery != "" {
@@ -109,7 +110,7 @@ func (l topologyLabels) createRow(hostLabel model.LabelValue, labels model.Metri
 	row := snapshot.HostRow{
 		Host:    strings.TrimSuffix(parseName("host", hostLabel), nodeExporterPortSuffix),
 		Service: parseName("service", labels[l.service]), Zone: parseName("zone", labels[l.zone]),
-		Rack: parseName("rack", labels[l.rack]), Region: parseName("region", labels[l.region]), Capacity: spec.One,
+		Rack: parseName("rack", labels[l.rack]), Region: parseName("region", labels[l.region]),
 	}
 	return row, joined
 }
@@ -117,7 +118,6 @@ func (l topologyLabels) createRow(hostLabel model.LabelValue, labels model.Metri
 func (t *hostTable) buildFleet(rows []snapshot.HostRow, labels topologyLabels) (*snapshot.Fleet, error) {
 	inventory := snapshot.NewInventory()
 	var spares, zonelessHosts []string
-	hostCountsByZone := map[string]int{}
 	for _, row := range rows {
 		if row.Service == "" {
 			spares = append(spares, row.Host)
@@ -125,29 +125,34 @@ func (t *hostTable) buildFleet(rows []snapshot.HostRow, labels topologyLabels) (
 		if row.Zone == "" {
 			row.Zone, zonelessHosts = cmp.Or(row.Region, defaultZone), append(zonelessHosts, row.Host)
 		}
-		hostCountsByZone[row.Zone]++
 		if err := inventory.AddHost(row); err != nil {
 			return nil, spec.Errorf("", 0, "the labels of --cpu-query are inconsistent: %v", err)
 		}
 	}
 	t.server.warnAboutNames(fmt.Sprintf("hosts imported as spares because they have no %q label", labels.service), spares)
 	t.server.warnAboutNames("hosts without a zone label (see --zone-label), assigned to one zone per region", zonelessHosts)
-	if err := addSpares(inventory, hostCountsByZone, t.server.options.SparePercent); err != nil {
-		return nil, spec.Errorf("", 0, "--spare-percent: %v", err)
-	}
-	return inventory.BuildFleet(), nil
+	fleet := inventory.BuildFleet()
+	addSpares(fleet, t.server.options.SparePercent)
+	return fleet, nil
 }
 
 // addSpares gives each zone percent of its host count as spares, rounded up.
-func addSpares(inventory *snapshot.Inventory, hostCountsByZone map[string]int, percent int) error {
-	for zone, hostCount := range hostCountsByZone {
-		for index := range (hostCount*percent + 99) / 100 {
-			if err := inventory.AddHost(snapshot.HostRow{Host: fmt.Sprintf("assumed-spare-%d.%s", index, zone), Zone: zone, Capacity: spec.One}); err != nil {
-				return err
-			}
+func addSpares(fleet *snapshot.Fleet, percent int) {
+	hostCounts := make([]int, len(fleet.Zones))
+	for _, service := range fleet.Services {
+		for _, slot := range service.Slots {
+			hostCounts[slot.Zone]++
 		}
 	}
-	return nil
+	for _, spare := range fleet.Spares {
+		hostCounts[spare.Zone]++
+	}
+	for zone, hostCount := range hostCounts {
+		for index := range (hostCount*percent + 99) / 100 {
+			name := fmt.Sprintf("assumed-spare-%d.%s", index, fleet.Zones[zone].Name)
+			fleet.Spares = append(fleet.Spares, snapshot.Host{Name: name, Zone: zone, Capacity: spec.One})
+		}
+	}
 }
 
 // readExistingHosts reads hosts.csv and excludes the hosts that it does not list.

@@ -206,3 +206,28 @@ func (f *Fleet) ListHostNames() (hosts, spares []string) {
 	}
 	return hosts, spares
 }
+
+// NewChangeValidator returns a validator of changes to the fleet's services and zones. It retains the fleet.
+func (f *Fleet) NewChangeValidator() *spec.ChangeValidator {
+	validator := spec.NewChangeValidator(&f.Config, f.ServiceNames())
+	validator.ListZones = f.listZones
+	return validator
+}
+
+// listZones returns the sorted names of the zones in which some of services have hosts.
+func (f *Fleet) listZones(services spec.ServiceSet) (names []string) {
+	hasHost := make([]bool, len(f.Zones))
+	for index := range f.Services {
+		if service := &f.Services[index]; services.Contains(service.Name) {
+			for _, slot := range service.Slots {
+				hasHost[slot.Zone] = true
+			}
+		}
+	}
+	for index, zone := range f.Zones {
+		if hasHost[index] {
+			names = append(names, zone.Name)
+		}
+	}
+	return names
+}

@@ -22,19 +22,24 @@ type HostRow struct {
 
 // Inventory collects host rows in any order and checks that they are consistent.
 type Inventory struct {
-	rowsByHost    map[string]HostRow
-	regionsByZone map[string]string
+	rowsByHost map[string]HostRow
+	// regionsByZone holds the sorted regions of the rows with a zone name, the empty one included.
+	regionsByZone map[string][]string
 }
 
 // NewInventory returns an empty inventory.
 func NewInventory() *Inventory {
-	return &Inventory{rowsByHost: map[string]HostRow{}, regionsByZone: map[string]string{}}
+	return &Inventory{rowsByHost: map[string]HostRow{}, regionsByZone: map[string][]string{}}
 }
 
-// AddHost adds a row. A zone's region needs to be named in only one of its rows.
+// AddHost adds a row. A zone's region needs to be named in only one of its rows, unless
+// several regions have a zone of that name.
 func (v *Inventory) AddHost(row HostRow) error {
 	_, isDuplicate := v.rowsByHost[row.Host]
-	region := v.regionsByZone[row.Zone]
+	regions := v.regionsByZone[row.Zone]
+	if index, found := slices.BinarySearch(regions, row.Region); !found {
+		regions = slices.Insert(slices.Clone(regions), index, row.Region)
+	}
 	switch {
 	case row.Host == "":
 		return errors.New("host is empty")
@@ -42,26 +47,38 @@ func (v *Inventory) AddHost(row HostRow) error {
 		return fmt.Errorf("zone of host %q is empty", row.Host)
 	case isDuplicate:
 		return fmt.Errorf("duplicate host %q", row.Host)
-	case region != "" && row.Region != "" && region != row.Region:
-		return fmt.Errorf("zone %q is in both region %q and region %q; zone names must be unique across regions",
-			row.Zone, region, row.Region)
+	case len(regions) > 2 && regions[0] == "":
+		return fmt.Errorf("zone %q is in both region %q and region %q, so each of its rows needs a region", row.Zone, regions[1], regions[2])
 	case len(v.rowsByHost) == MaxHostCount:
 		return fmt.Errorf("the fleet has more than %d hosts", MaxHostCount)
 	}
-	v.rowsByHost[row.Host], v.regionsByZone[row.Zone] = row, cmp.Or(region, row.Region)
+	v.rowsByHost[row.Host], v.regionsByZone[row.Zone] = row, regions
 	return nil
+}
+
+// getZone returns the zone of a row. If several regions have a zone of that name, it is called region/zone.
+func (v *Inventory) getZone(name, region string) Zone {
+	regions := v.regionsByZone[name]
+	if len(regions) > 1 && regions[0] != "" {
+		return Zone{region + "/" + name, region}
+	}
+	return Zone{name, regions[len(regions)-1]}
 }
 
 // BuildFleet returns the sorted zones, spares and services of the inventory, without telemetry.
 func (v *Inventory) BuildFleet() *Fleet {
 	fleet := &Fleet{}
-	for _, name := range slices.Sorted(maps.Keys(v.regionsByZone)) {
-		fleet.Zones = append(fleet.Zones, Zone{name, v.regionsByZone[name]})
+	for name, regions := range v.regionsByZone {
+		for _, region := range regions {
+			fleet.Zones = append(fleet.Zones, v.getZone(name, region))
+		}
 	}
+	slices.SortFunc(fleet.Zones, func(a, b Zone) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(b.Region, a.Region)) })
+	fleet.Zones = slices.CompactFunc(fleet.Zones, func(a, b Zone) bool { return a.Name == b.Name })
 	slotsByService := map[string][]Slot{}
 	for _, name := range slices.Sorted(maps.Keys(v.rowsByHost)) {
 		row := v.rowsByHost[name]
-		zone, _ := fleet.FindZone(row.Zone)
+		zone, _ := fleet.FindZone(v.getZone(row.Zone, row.Region).Name)
 		host := Host{Name: name, Zone: zone, Rack: row.Rack, Capacity: row.Capacity}
 		if row.Service == "" {
 			fleet.Spares = append(fleet.Spares, host)

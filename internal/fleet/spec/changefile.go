@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"strings"
@@ -8,7 +9,14 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-const maxEditCount = 10_000
+// Limits on one change.
+const (
+	maxEditCount = 10_000
+	maxKeyCount  = 1000
+	maxZoneCount = 100
+	// maxExpandedBytes bounds the edits written out for each named service and zone, and so the work of Digest.
+	maxExpandedBytes = 64 << 20
+)
 
 // changeSource locates a parsed change's keys and services for error messages.
 type changeSource struct {
@@ -38,6 +46,29 @@ func (c *Change) UnmarshalJSON(data []byte) (err error) {
 }
 
 func (d *decoder) readChange(node *yaml.Node) Change {
+	change := d.readChangeFields(node)
+	var zones []string
+	expandedBytes, namedServiceCount := 0, len(sortUnique(change.listNamedServices()))
+	for _, edit := range change.Edits {
+		const bytesPerKey = 32
+		size := bytesPerKey * (len(edit.ListKeys()) + 1)
+		for _, value := range edit.Set {
+			size += len(value)
+		}
+		zones = append(zones, edit.Zones...)
+		expandedBytes += size * cmp.Or(len(edit.Services.Names), namedServiceCount+1)
+	}
+	keyCount, zoneCount := len(change.ListKeys()), len(sortUnique(zones))
+	if keyCount > maxKeyCount || zoneCount > maxZoneCount {
+		d.failf(node, "the change has %d keys and %d zones; the limits are %d and %d", keyCount, zoneCount, maxKeyCount, maxZoneCount)
+	}
+	if len(change.Edits) > 1 && expandedBytes*(zoneCount+1) > maxExpandedBytes {
+		d.failf(node, "written out for each service and zone, the change exceeds the limit of %d MiB", maxExpandedBytes>>20)
+	}
+	return change
+}
+
+func (d *decoder) readChangeFields(node *yaml.Node) Change {
 	source := &changeSource{file: d.file, line: node.Line, keyLines: map[string]int{}, serviceLines: map[string]int{}}
 	change := Change{source: source}
 	var shortForm ScopedEdit

@@ -1,148 +1,36 @@
 package spec
 
 import (
-	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"unicode"
 
 	"go.yaml.in/yaml/v3"
-	textencoding "golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 	"golang.org/x/text/unicode/norm"
 )
 
-// Limits on one document. The value count includes values reached through aliases.
-const (
-	maxDocumentBytes = 32 << 20
-	maxValueCount    = 4_000_000
-	maxNameBytes     = 512
-)
+const maxNameBytes = 512
 
 // decoder walks a YAML tree and keeps the first error, so that callers need no
 // error check after each field.
 type decoder struct {
-	file       string
-	valueCount int
-	err        error
+	file string
+	// valueCount and byteCount measure what was read, which aliases can make far more than the text holds.
+	valueCount, byteCount int
+	valueLimit            int
+	// keepsUnportable makes readTree return an Unportable where it would otherwise fail.
+	keepsUnportable bool
+	err             error
 }
 
 // fields maps each field name of a mapping to the function that reads its value.
 type fields map[string]func(name string, node *yaml.Node)
-
-// ReadDocument returns the text of a YAML file in UTF-8.
-func ReadDocument(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, Errorf("", 0, "%v", err)
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(transform.NewReader(file, textencoding.BOMOverride(transform.Nop)), maxDocumentBytes+1))
-	if err != nil {
-		return nil, Errorf("", 0, "%v", err)
-	}
-	return data, nil
-}
-
-// loadDocument reads the file at path and passes it to parse.
-func loadDocument[T any](path string, parse func(file string, data []byte) (T, error)) (document T, err error) {
-	data, err := ReadDocument(path)
-	if err != nil {
-		return document, err
-	}
-	return parse(path, data)
-}
-
-// parseDocument parses data, which holds at most one non-empty YAML document.
-func parseDocument[T any](file string, data []byte, read func(*decoder, *yaml.Node) T) (document T, err error) {
-	if len(data) > maxDocumentBytes {
-		return document, Errorf(file, 0, "the document exceeds the limit of %d MiB", maxDocumentBytes>>20)
-	}
-	root, err := parseTree(file, data)
-	if err != nil {
-		return document, err
-	}
-	d := &decoder{file: file}
-	document = read(d, root)
-	return document, d.err
-}
-
-func parseTree(file string, data []byte) (*yaml.Node, error) {
-	root := &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!null", Line: 1}
-	for stream := yaml.NewDecoder(bytes.NewReader(data)); ; {
-		var next yaml.Node
-		if err := stream.Decode(&next); errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return nil, convertSyntaxError(file, data, err)
-		}
-		if isNull(next.Content[0]) {
-			continue
-		}
-		if !isNull(root) {
-			return nil, Errorf(file, next.Line, "the file holds more than one YAML document")
-		}
-		root = next.Content[0]
-	}
-	return root, nil
-}
-
-// parseJSONDocument is parseDocument for UnmarshalJSON methods. JSON is not an
-// exact subset of YAML: it also allows surrogate pairs and raw control characters.
-func parseJSONDocument[T any](data []byte, read func(*decoder, *yaml.Node) T) (document T, err error) {
-	var value any
-	stream := json.NewDecoder(bytes.NewReader(data))
-	stream.UseNumber()
-	if err := stream.Decode(&value); err != nil {
-		return document, Errorf("", 0, "invalid JSON: %v", err)
-	}
-	d := &decoder{}
-	document = read(d, convertJSONValue(value))
-	return document, d.err
-}
-
-func convertJSONValue(value any) *yaml.Node {
-	node := &yaml.Node{Kind: yaml.ScalarNode}
-	switch value := value.(type) {
-	case map[string]any:
-		node.Kind = yaml.MappingNode
-		for _, key := range slices.Sorted(maps.Keys(value)) {
-			node.Content = append(node.Content, convertJSONValue(key), convertJSONValue(value[key]))
-		}
-	case []any:
-		node.Kind = yaml.SequenceNode
-		for _, item := range value {
-			node.Content = append(node.Content, convertJSONValue(item))
-		}
-	case string:
-		node.Tag, node.Value = "!!str", value
-	case json.Number, bool:
-		node.Value = fmt.Sprint(value)
-	}
-	return node
-}
-
-// convertSyntaxError also names what pasting from a web page leaves behind, which the parser's messages do not.
-func convertSyntaxError(file string, data []byte, err error) error {
-	for _, artifact := range [][2]string{{"```", "remove the Markdown code fence"}, {"\u00a0", "replace the non-breaking space (U+00A0) with a space"}} {
-		if prefix, _, found := bytes.Cut(data, []byte(artifact[0])); found {
-			err = fmt.Errorf("%w; %s in line %d", err, artifact[1], bytes.Count(prefix, []byte("\n"))+1)
-		}
-	}
-	line, cause := 0, strings.TrimPrefix(err.Error(), "yaml: ")
-	if _, scanErr := fmt.Sscanf(cause, "line %d:", &line); scanErr == nil {
-		_, cause, _ = strings.Cut(cause, ": ")
-	}
-	return Errorf(file, line, "invalid YAML: %s", cause)
-}
 
 func isNull(node *yaml.Node) bool { return node.ShortTag() == "!!null" }
 
@@ -152,15 +40,24 @@ func (d *decoder) failf(node *yaml.Node, format string, arguments ...any) {
 	}
 }
 
-// resolveAlias follows an alias and enforces maxValueCount.
+// resolveAlias follows an alias. It enforces the limits on a document, and refuses a tag whose meaning would be lost.
 func (d *decoder) resolveAlias(node *yaml.Node) *yaml.Node {
-	if d.valueCount++; d.valueCount > maxValueCount {
-		d.failf(node, "the document exceeds the limit of %d values", maxValueCount)
+	resolved := cmp.Or(node.Alias, node)
+	d.valueCount++
+	d.byteCount += len(resolved.Value)
+	if d.valueCount > d.valueLimit || d.byteCount > maxDocumentBytes {
+		d.failf(node, "the document exceeds the limit of %d values or %d MiB", d.valueLimit, maxDocumentBytes>>20)
 	}
-	if node.Kind == yaml.AliasNode {
-		return node.Alias
+	if hasCustomTag(resolved) && !d.keepsUnportable {
+		d.failf(node, "the YAML tag %s is not supported; write the value itself, or put the whole text in quotes", resolved.Tag)
 	}
-	return node
+	return resolved
+}
+
+var standardTags = []string{"!!str", "!!int", "!!float", "!!bool", "!!null", "!!map", "!!seq", "!!merge"}
+
+func hasCustomTag(node *yaml.Node) bool {
+	return node.Style&yaml.TaggedStyle != 0 && !slices.Contains(standardTags, node.ShortTag())
 }
 
 // visitMapping calls visit for each entry, including those merged with "<<".

@@ -1,11 +1,13 @@
 package spec
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"cel.dev/cel-go/cel"
+	"cel.dev/cel-go/common/ast"
 	lru "github.com/hashicorp/golang-lru/v2"
 )
 
@@ -39,12 +41,29 @@ func compileEffect(expression string) (cel.Program, error) {
 	if issues.Err() != nil {
 		return nil, fmt.Errorf("invalid CEL expression: %w", issues.Err())
 	}
+	if err := checkIteratesInOrder(tree.NativeRep()); err != nil {
+		return nil, err
+	}
 	program, err := environment.Program(tree, cel.CostLimit(maxExpressionCost))
 	if err != nil {
 		return nil, err
 	}
 	compiledEffects.Add(expression, program)
 	return program, nil
+}
+
+// checkIteratesInOrder refuses a macro such as filter or map over anything that may be a map. CEL visits a
+// map's keys in random order, so the effect could differ from one run to the next.
+func checkIteratesInOrder(tree *ast.AST) error {
+	for _, loop := range ast.MatchDescendants(ast.NavigateAST(tree), ast.KindMatcher(ast.ComprehensionKind)) {
+		source := loop.AsComprehension().IterRange()
+		// The value of a key is never a map with members, because those are keys of their own.
+		isKeyValue := source.Kind() == ast.IdentKind && source.AsIdent() == "value"
+		if loop.AsComprehension().IterVar() == "value" || !isKeyValue && tree.GetType(source.ID()).Kind() != cel.ListKind {
+			return errors.New("an effect may iterate only over a list or over the key's value, because the order of a map is random")
+		}
+	}
+	return nil
 }
 
 type effectInput struct {

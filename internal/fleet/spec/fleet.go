@@ -51,7 +51,7 @@ func LoadFleetFiles(configPath, importedPath string, serviceNames []string) (fle
 			return nil
 		}
 		absent, err := loadDocument(path, func(file string, data []byte) ([]string, error) {
-			return parseDocument(file, data, func(d *decoder, node *yaml.Node) []string {
+			return parseWithLimit(file, data, maxValueCount, func(d *decoder, node *yaml.Node) []string {
 				return d.checkServices(&fleet, node, read(d, node), services)
 			})
 		})
@@ -102,12 +102,12 @@ func (d *decoder) checkServices(fleet *FleetConfig, root *yaml.Node, serviceNode
 
 // ParseFleetConfig parses a fleet configuration in YAML or JSON.
 func ParseFleetConfig(file string, data []byte) (FleetConfig, error) {
-	return parseDocument(file, data, (*decoder).readFleetConfig)
+	return parseWithLimit(file, data, maxValueCount, (*decoder).readFleetConfig)
 }
 
 // UnmarshalJSON decodes and validates a configuration as ParseFleetConfig does.
 func (f *FleetConfig) UnmarshalJSON(data []byte) (err error) {
-	*f, err = parseJSONDocument(data, (*decoder).readFleetConfig)
+	*f, err = ParseFleetConfig("", data)
 	return err
 }
 

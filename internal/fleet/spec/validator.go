@@ -2,14 +2,19 @@ package spec
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 )
 
 // ChangeValidator validates any number of changes against one fleet, and indexes the fleet's
 // services only once. It is safe for concurrent use.
 type ChangeValidator struct {
+	// ListZones returns the zones in which services have hosts. If it is nil, zones are not checked.
+	ListZones func(services ServiceSet) []string
+
 	fleet    *FleetConfig
 	services serviceIndex
 	// listRepresentatives returns the first service of each distinct combination of settings.
@@ -49,6 +54,9 @@ func (v *ChangeValidator) ValidateChange(c *Change) error {
 			return Errorf(source.file, source.keyLines[keyName], "%v", err)
 		}
 	}
+	if err := cmp.Or(v.checkZones(c), c.checkEncodedSize()); err != nil {
+		return Errorf(source.file, 0, "%v", err)
+	}
 	services := c.Services.Names
 	if c.Services.IsAll() {
 		services = v.listRepresentatives()
@@ -64,6 +72,35 @@ func (v *ChangeValidator) ValidateChange(c *Change) error {
 		}
 	}
 	return nil
+}
+
+// checkZones refuses a zone in which an edit has no host, because nothing would be rehearsed there.
+func (v *ChangeValidator) checkZones(c *Change) error {
+	if v.ListZones == nil || !c.HasZones() {
+		return nil
+	}
+	for _, edit := range c.listExplicitEdits() {
+		if len(edit.Zones) == 0 {
+			continue
+		}
+		known := v.ListZones(edit.Services)
+		for _, zone := range edit.Zones {
+			if !slices.Contains(known, zone) {
+				return fmt.Errorf("the edit's services have no host in zone %q (their zones: %.300s)", zone, strings.Join(known, ", "))
+			}
+		}
+	}
+	return nil
+}
+
+// checkEncodedSize ensures that the stored change can be read again: aliases make a file smaller than its encoding.
+func (c *Change) checkEncodedSize() error {
+	const maxBytes, maxCount = maxDocumentBytes / 8, maxRequestValueCount / 2
+	encoded, err := json.Marshal(c)
+	if err == nil && (len(encoded) > maxBytes || estimateValueCount(encoded) > maxCount) {
+		return fmt.Errorf("as JSON, the change exceeds the limit of %d MiB or %d values", maxBytes>>20, maxCount)
+	}
+	return err
 }
 
 // listNamedServices returns every service name in the change.

@@ -12,7 +12,10 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-const maxValueBytes = 64 << 10
+const (
+	maxValueBytes = 64 << 10
+	maxValueDepth = 32
+)
 
 // Value is the text of a key's value: compact JSON such as 16, 1.10, true, "16" or ["a","b"], or, if it
 // is not valid JSON, a bare string such as 240s. A number keeps the digits with which it was written.
@@ -32,12 +35,12 @@ func (v *Value) UnmarshalJSON(data []byte) error {
 	if !strings.ContainsAny(text, `\[{`) { // a scalar without escapes, as nearly all values of a fleet are
 		*v = Value(text)
 		if unquoted, isString := strings.CutPrefix(text, `"`); isString {
-			*v = NewStringValue(strings.TrimSuffix(unquoted, `"`))
+			*v = EncodeValue(strings.TrimSuffix(unquoted, `"`))
 		}
 		return nil
 	}
 	decoded, err := decodeWithNumbers(text)
-	*v = encodeValue(decoded)
+	*v = EncodeValue(decoded)
 	return err
 }
 
@@ -48,8 +51,8 @@ func decodeWithNumbers(text string) (decoded any, err error) {
 	return decoded, err
 }
 
-// encodeValue converts a result of decodeWithNumbers.
-func encodeValue(decoded any) Value {
+// EncodeValue returns the value of a string, a bool, a json.Number, or a list or map of those.
+func EncodeValue(decoded any) Value {
 	if text, isString := decoded.(string); isString && !json.Valid([]byte(text)) {
 		return Value(text)
 	}
@@ -58,7 +61,7 @@ func encodeValue(decoded any) Value {
 }
 
 // NewStringValue returns the value of a string, also of one that resembles a number.
-func NewStringValue(text string) Value { return encodeValue(text) }
+func NewStringValue(text string) Value { return EncodeValue(text) }
 
 // Decode returns the value as an int64, float64, bool, string, []any or map[string]any.
 func (v Value) Decode() any {
@@ -122,42 +125,58 @@ func (d *decoder) readApplicationValue(name string, node *yaml.Node) Value {
 	if isNull(node) {
 		d.failf(node, "%s has no value; write \"\" for an empty string, or remove the key with `unset`", name)
 	}
-	remainingBytes := maxValueBytes
-	return encodeValue(d.readTree(name, node, 0, &remainingBytes))
+	reader := treeReader{decoder: d, name: name, maxBytes: maxValueBytes}
+	return EncodeValue(reader.readTree(node, 0))
 }
 
-// readTree returns a node in the form of decodeWithNumbers, and subtracts its size from remainingBytes.
-func (d *decoder) readTree(name string, node *yaml.Node, depth int, remainingBytes *int) any {
-	*remainingBytes -= max(len(node.Value), 1)
-	if *remainingBytes < 0 || depth > maxKeyDepth {
-		d.failf(node, "%s: the value exceeds the limit of %d bytes or %d levels", name, maxValueBytes, maxKeyDepth)
+// Unportable is the text of a YAML value that JSON cannot hold without a change of meaning.
+type Unportable string
+
+// treeReader converts nodes to the form of decodeWithNumbers.
+type treeReader struct {
+	*decoder
+	name                string // for error messages
+	readBytes, maxBytes int
+}
+
+func (r *treeReader) readTree(node *yaml.Node, depth int) any {
+	r.readBytes += max(len(node.Value), 1)
+	if r.readBytes > r.maxBytes || depth > maxValueDepth {
+		r.failf(node, "%s: the value exceeds the limit of %d bytes or %d levels", r.name, r.maxBytes, maxValueDepth)
 		return nil
 	}
+	var tree any
 	switch node.Kind {
 	case yaml.SequenceNode:
-		readItem := func(item *yaml.Node) any { return d.readTree(name, item, depth+1, remainingBytes) }
-		return append([]any{}, readList(d, name, node, maxValueBytes, readItem)...)
+		readItem := func(item *yaml.Node) any { return r.readTree(item, depth+1) }
+		tree = append([]any{}, readList(r.decoder, r.name, node, r.maxBytes, readItem)...)
 	case yaml.MappingNode:
 		members := map[string]any{}
-		d.visitMapping(name, node, func(key, value *yaml.Node) {
-			*remainingBytes -= len(key.Value)
-			members[readScalar(d, name, key, parseText)] = d.readTree(name, value, depth+1, remainingBytes)
+		r.visitMapping(r.name, node, func(key, value *yaml.Node) {
+			r.readBytes += len(key.Value)
+			members[readScalar(r.decoder, r.name, key, parseText)] = r.readTree(value, depth+1)
 		})
-		return members
+		tree = members
 	default:
-		scalar, err := convertScalar(node)
-		if err != nil {
-			d.failf(node, "%s: %v", name, err)
+		var err error
+		tree, err = convertScalar(node)
+		if err != nil && r.keepsUnportable {
+			tree = Unportable(node.Value)
+		} else if err != nil {
+			r.failf(node, "%s: %v", r.name, err)
 		}
-		return scalar
 	}
+	if hasCustomTag(node) {
+		return Unportable(fmt.Sprint(node.Tag, " ", tree))
+	}
+	return tree
 }
 
 // convertScalar refuses the numbers that readers disagree on: 010 is 8, 10 or an identifier.
 func convertScalar(node *yaml.Node) (any, error) {
 	switch node.ShortTag() {
 	case "!!null":
-		return json.RawMessage("null"), nil
+		return nil, nil
 	case "!!bool":
 		return parseBoolean(node.Value)
 	case "!!int", "!!float":
@@ -171,4 +190,22 @@ func convertScalar(node *yaml.Node) (any, error) {
 		return json.Number(text), nil
 	}
 	return node.Value, nil
+}
+
+// ConvertMeasurement returns the value of a key for a number: seconds for a duration, 0 or 1 for a boolean.
+func ConvertMeasurement(keyName string, number float64) (Value, error) {
+	text := strconv.FormatFloat(number, 'f', -1, 64)
+	key := keysByName[normalizeKeyName(keyName)]
+	if key == nil {
+		return Value(text), nil
+	}
+	switch key.Type {
+	case "duration":
+		text = strconv.FormatFloat(number, 'f', 3, 64) + "s"
+	case "integer":
+		text = strconv.FormatFloat(number, 'f', 0, 64)
+	case "boolean":
+		text = strconv.FormatBool(number != 0)
+	}
+	return key.normalizeValue(text)
 }

@@ -1,0 +1,61 @@
+package promimport
+
+import (
+	"context"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/telemetry"
+)
+
+// recording holds everything that an import fetched.
+type recording struct {
+	server *server
+	hosts  *hostTable
+	// fleet has no CPU samples; hosts holds them.
+	fleet    *snapshot.Fleet
+	settings settingsByService
+}
+
+func fetchRecording(ctx context.Context, server *server) (r *recording, err error) {
+	options := server.options
+	r = &recording{server: server, settings: settingsByService{}}
+	r.hosts, err = fetchHosts(ctx, server)
+	if err == nil {
+		r.fleet, err = r.hosts.resolveTopology()
+	}
+	if err == nil && options.CallsQuery != "" {
+		r.fleet.Calls, err = fetchCalls(ctx, server, r.fleet)
+	}
+	if err == nil && options.ServiceQueries.Rate != "" {
+		err = r.fetchServiceMetrics(ctx)
+	}
+	for index := 0; index < len(options.SettingQueries) && err == nil; index++ {
+		err = r.fetchSetting(ctx, options.SettingQueries[index])
+	}
+	return r, err
+}
+
+// writeFiles writes the files for which the import has data, and leaves the others as they are.
+func (r *recording) writeFiles(ctx context.Context) error {
+	options := r.server.options
+	err := snapshot.WriteTelemetry(ctx, options.OutputDirectory, options.TelemetryFileName, telemetry.Table{
+		SampleCount: r.server.window.SampleCount, AppendRows: r.hosts.appendRows,
+		HasMemory: slices.ContainsFunc(r.hosts.included, func(source *host) bool { return source.peakMemory > 0 }),
+	})
+	for _, file := range []struct {
+		isWritten bool
+		write     func(directory string) error
+	}{
+		{!options.KeepHosts, r.fleet.WriteHosts},
+		{options.CallsQuery != "", r.fleet.WriteCalls},
+		{options.ServiceQueries.Rate != "", r.fleet.WriteServiceMetrics},
+		{true, r.settings.writeFile},
+		{true, r.writeState},
+	} {
+		if err == nil && file.isWritten {
+			err = file.write(options.OutputDirectory)
+		}
+	}
+	return err
+}

@@ -1,0 +1,76 @@
+package promimport
+
+import (
+	"context"
+	"io"
+	"maps"
+	"math"
+	"path/filepath"
+	"strings"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// settingsByService is the content of imported.yaml.
+type settingsByService map[string]spec.Settings
+
+// addSettings overrides the values that a service has for the same keys.
+func (s settingsByService) addSettings(service string, settings spec.Settings) {
+	if s[service] == nil {
+		s[service] = spec.Settings{}
+	}
+	maps.Copy(s[service], settings)
+}
+
+// writeFile writes imported.yaml, or removes it if there are no settings: only imports own that file.
+func (s settingsByService) writeFile(directory string) error {
+	path := filepath.Join(directory, snapshot.ImportedFileName)
+	if len(s) == 0 {
+		return snapshot.RemoveFile(path)
+	}
+	return snapshot.WriteFile(path, func(output io.Writer) error {
+		if _, err := io.WriteString(output, "# Every `twin fleet import` replaces this file. Override its values under `services` in fleet.yaml.\n"); err != nil {
+			return err
+		}
+		return spec.WriteYAML(output, map[string]settingsByService{"services": s})
+	})
+}
+
+// fetchSetting evaluates an entry of the form KEY=PROMQL at the end of the window.
+func (r *recording) fetchSetting(ctx context.Context, entry string) error {
+	key, expression, _ := strings.Cut(entry, "=")
+	key = strings.TrimSpace(key)
+	if key == "" || expression == "" || strings.ContainsAny(key, "{(") {
+		return spec.Errorf("", 0, "--setting %.80q is not of the form KEY=PROMQL", entry)
+	}
+	if err := new(spec.FleetConfig).CheckKey(key); err != nil {
+		return spec.Errorf("", 0, "--setting: %v", err)
+	}
+	flag := "--setting " + key
+	vector, err := r.server.fetchVector(ctx, flag, expression)
+	if err != nil {
+		return err
+	}
+	values := map[string]spec.Value{}
+	for _, sample := range vector {
+		index, found := r.findService(sample.Metric)
+		if !found || math.IsNaN(float64(sample.Value)) || math.IsInf(float64(sample.Value), 0) {
+			continue
+		}
+		service := r.fleet.Services[index].Name
+		value, err := spec.ConvertMeasurement(key, float64(sample.Value))
+		if err != nil {
+			return spec.Errorf("", 0, "%s: service %q: %v", flag, service, err)
+		}
+		if other, isDuplicate := values[service]; isDuplicate && other != value {
+			return spec.Errorf("", 0, "%s: service %q has several values; aggregate them by the service label", flag, service)
+		}
+		values[service] = value
+		r.settings.addSettings(service, spec.Settings{key: value})
+	}
+	if len(values) == 0 {
+		return r.describeMissingServices(flag)
+	}
+	return nil
+}

@@ -1,0 +1,38 @@
+package spec
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// WriteYAML writes the JSON encoding of document as YAML, with the same order of fields and spelling of numbers.
+func WriteYAML(output io.Writer, document any) error {
+	encoded, err := json.Marshal(document)
+	if err != nil {
+		return err
+	}
+	root, err := parseJSONTree("", encoded)
+	if err != nil {
+		return err
+	}
+	setStyles(root)
+	encoder := yaml.NewEncoder(output)
+	encoder.SetIndent(2)
+	return errors.Join(encoder.Encode(root), encoder.Close())
+}
+
+// setStyles puts each list of scalars on one line, and quotes the key "<<", which would otherwise merge.
+func setStyles(node *yaml.Node) {
+	if node.Kind == yaml.SequenceNode && len(node.Content) > 0 && node.Content[0].Kind == yaml.ScalarNode {
+		node.Style = yaml.FlowStyle
+	}
+	if node.Value == "<<" {
+		node.Style = yaml.DoubleQuotedStyle
+	}
+	for _, child := range node.Content {
+		setStyles(child)
+	}
+}
