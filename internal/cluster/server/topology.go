@@ -65,7 +65,7 @@ func (c *topologyCache) loadTopology(id string) (topologyEntry, error) {
 	})
 	switch {
 	case err == nil:
-		loaded := topologyEntry{opened, spec.NewChangeValidator(&opened.Config, opened.ServiceNames())}
+		loaded := topologyEntry{opened, opened.NewChangeValidator()}
 		c.entries.Add(id, loaded)
 		return loaded, nil
 	case !hasFetchFailed.Load():
