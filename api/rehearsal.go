@@ -95,6 +95,8 @@ type Rehearsal struct {
 	Verdicts []Verdict `json:"verdicts"`
 	// Pending lists the requested scenarios that have no verdict.
 	Pending []PendingScenario `json:"pending,omitempty"`
+	// FirstFailureSeconds is the time from the submission until a failing verdict was saved, if one was.
+	FirstFailureSeconds *float64 `json:"first_failure_seconds,omitempty"`
 }
 
 // PendingScenario is the progress of a scenario without a verdict.

@@ -54,14 +54,12 @@ type Worker struct {
 	Cores             int    `json:"cores"`
 	RunningTasks      int    `json:"running_tasks"`
 	RunningPartitions int    `json:"running_partitions"`
-	// Load is RunningPartitions per core.
+	// Load is the share of the cores that execute a run.
 	Load         float64 `json:"load"`
 	CPUSeconds   float64 `json:"cpu_seconds"`
 	MemoryBytes  uint64  `json:"memory_bytes"`
 	ModelVersion int     `json:"model_version"`
 	Draining     bool    `json:"draining,omitempty"`
-	// Standby reports that the worker only hosts partitions, because other workers fill its machine.
-	Standby bool `json:"standby,omitempty"`
 	// Snapshots are the IDs of the snapshots in memory.
 	Snapshots []string `json:"snapshots,omitempty"`
 	// Slowdown is the wall-clock time per CPU second of recent tasks, relative to the other workers.

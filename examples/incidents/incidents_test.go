@@ -2,7 +2,6 @@
 package incidents_test
 
 import (
-	"context"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
-	"github.com/kobaltline/twin/internal/sim"
 )
 
 type controllerNames = []spec.ControllerName
@@ -66,27 +64,15 @@ func (i *incident) loadChange(t *testing.T, file string) *spec.Change {
 	return &change
 }
 
-// freezingRunner freezes controllers in every run, controls included.
-type freezingRunner struct {
-	rehearsal.LocalRunner
-	frozen controllerNames
-}
-
-func (r freezingRunner) Run(ctx context.Context, fleet *rehearsal.Fleet, request rehearsal.RunRequest, options rehearsal.Options) (*sim.Result, verdict.Stats, error) {
-	request.Frozen = r.frozen
-	return r.LocalRunner.Run(ctx, fleet, request, options)
-}
-
 func (i *incident) evaluateChange(t *testing.T, file string, frozen ...spec.ControllerName) verdict.Verdict {
 	t.Helper()
 	fleet, err := rehearsal.NewFleet(i.buildSnapshot(t))
 	checkError(t, err)
 	scenarios, err := spec.LoadScenarios(filepath.Join(i.directory, "scenario.yaml"))
 	checkError(t, err)
-	options := rehearsal.Options{Engine: rehearsal.EngineSequential, NoReuse: true}
-	result, _, err := rehearsal.Evaluate(t.Context(), freezingRunner{frozen: frozen}, fleet, i.loadChange(t, file), &scenarios[0], options)
+	outcome, err := rehearsal.ReferenceExecutor.Evaluate(t.Context(), fleet, i.loadChange(t, file), &scenarios[0], frozen...)
 	checkError(t, err)
-	return result
+	return outcome.Verdict
 }
 
 func forEachIncident(t *testing.T, check func(t *testing.T, current *incident)) {

@@ -63,10 +63,10 @@ func buildPlantedFleet(t *testing.T) *rehearsal.Fleet {
 
 func TestBuiltInScenariosCatchPlantedChanges(t *testing.T) {
 	fleet := buildPlantedFleet(t)
-	options := rehearsal.Options{Engine: rehearsal.EngineSequential, Cache: rehearsal.NewControlCache(2 << 30)}
+	executor := rehearsal.Executor{Options: rehearsal.ReferenceExecutor.Options, Cache: rehearsal.NewControlCache(2 << 30)}
 	forEachIncident(t, func(t *testing.T, current *incident) {
 		rehearse := func(file string) (failedScenarios []string, hasIncident bool) {
-			outcomes, err := rehearsal.RehearseLocally(t.Context(), fleet, current.loadChange(t, file), scenario.ListBuiltIn(), options, func(rehearsal.Outcome) {})
+			outcomes, err := executor.Rehearse(t.Context(), fleet, current.loadChange(t, file), scenario.ListBuiltIn(), func(rehearsal.Outcome) {})
 			checkError(t, err)
 			for _, outcome := range outcomes {
 				if outcome.Verdict.Result != verdict.Pass {

@@ -18,7 +18,7 @@ import (
 	"github.com/kobaltline/twin/internal/bench/kernelbench"
 	"github.com/kobaltline/twin/internal/cluster/worker"
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/sim/phold"
 )
 
@@ -40,7 +40,7 @@ type kernelBenchFlags struct {
 func (f *kernelBenchFlags) register(command *cobra.Command, defaultPartitionCount int) {
 	flags := command.Flags()
 	flags.IntVar(&f.benchmark.PartitionCount, "partitions", defaultPartitionCount, "number of partitions")
-	flags.StringVar(&f.benchmark.Engine, "engine", rehearsal.EngineOptimistic, "optimistic, conservative or sequential")
+	flags.StringVar(&f.benchmark.Engine, "engine", engine.Optimistic, "optimistic, conservative or sequential")
 	flags.BoolVar(&f.useTCP, "tcp", f.useTCP, "run each partition in its own process, connected by TLS over loopback TCP")
 	flags.StringSliceVar(&f.cluster.RemoteAddresses, "nodes", nil, "addresses of running 'twin bench node' processes that host the partitions with this one")
 	flags.StringSliceVar(&f.disabledControls, "disable", nil, "controls of optimism to switch off: window, credits, memory-limit, held-output, rebalancing, or all")
@@ -63,7 +63,7 @@ func (f *kernelBenchFlags) runBenchmark(command *cobra.Command) (err error) {
 	if benchmark.PartitionCount < 1 || benchmark.PartitionCount > maxBenchPartitions {
 		return spec.Errorf("", 0, "--partitions is %d, expected 1 to %d", benchmark.PartitionCount, maxBenchPartitions)
 	}
-	if !slices.Contains([]string{rehearsal.EngineOptimistic, rehearsal.EngineConservative, rehearsal.EngineSequential}, benchmark.Engine) {
+	if !slices.Contains([]string{engine.Optimistic, engine.Conservative, engine.Sequential}, benchmark.Engine) {
 		return spec.Errorf("", 0, "--engine is %q, expected optimistic, conservative or sequential", benchmark.Engine)
 	}
 	if _, err := benchmark.Workload.BuildModel(); err != nil {
@@ -76,7 +76,7 @@ func (f *kernelBenchFlags) runBenchmark(command *cobra.Command) (err error) {
 	benchmark.OnProgress = func(fraction float64) {
 		progressLog.Do(func() { printProgress(command, "GVT at %.1f%% of the end time", 100*fraction) })
 	}
-	if (f.useTCP || len(f.cluster.RemoteAddresses) > 0) && benchmark.Engine != rehearsal.EngineSequential {
+	if (f.useTCP || len(f.cluster.RemoteAddresses) > 0) && benchmark.Engine != engine.Sequential {
 		if benchmark.Cluster, err = f.startCluster(command); err != nil {
 			return err
 		}

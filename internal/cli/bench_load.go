@@ -12,6 +12,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/bench/loadbench"
 	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/fleet/generator"
 )
 
 const benchLoadHelp = `Submit generated changes to the cluster, measure the waits and check the answers.
@@ -19,7 +20,7 @@ It needs an operator token and stores synthetic snapshots, so use a test cluster
 
 Modes:
   open-loop  bursty arrivals at a mean --rate for --duration, on sliding snapshots
-  burst      --bursts times: a fresh snapshot, then --changes within --window
+  burst      --bursts times: a fresh snapshot, and --delay later --changes within --window
   serial     --changes one after another, once the control runs are stored
 
 A refused, timed-out or incomplete rehearsal counts as an infinite wait. The exit
@@ -53,15 +54,20 @@ func newBenchLoadCommand() *cobra.Command {
 	flags.IntVar(&options.Fleet.HostCount, "hosts", 40000, "hosts of the generated fleet")
 	flags.IntVar(&options.Fleet.ServiceCount, "services", 3000, "services of the generated fleet")
 	flags.IntVar(&options.Fleet.CallCount, "calls", 60000, "call edges of the generated fleet")
+	flags.StringVar((*string)(&options.Fleet.Profile), "profile", string(generator.ProfileCalm), "profile of the generated fleet: calm, busy or incident")
 	flags.Uint64Var(&options.Fleet.Seed, "fleet-seed", 1, "seed of the generated fleet")
 	flags.StringVar(&options.SnapshotID, "snapshot", "", "use this stored snapshot (or latest) throughout, and generate none")
 	flags.Float64Var(&options.Mix.FleetWide, "fleet-wide-share", 0.1, "share of fleet-wide changes")
-	flags.Float64Var(&options.Mix.Harmful, "harmful-share", 0.05, "share of changes that must fail")
+	flags.Float64Var(&options.Mix.Hub, "hub-share", 0.15, "share of changes to the most called and the largest services")
+	flags.Float64Var(&options.Mix.Harmful, "harmful-share", 0.15, "share of changes that crash one service, and must fail")
+	flags.Float64Var(&options.Mix.WideHarmful, "wide-harmful-share", 0.05, "share of changes that triple the CPU cost of 120 services, and must fail")
 	flags.Float64Var(&options.Mix.Duplicate, "duplicate-share", 0, "share of repeated changes (default 0.1 in open-loop mode)")
 	flags.IntVar(&options.SubmitterCount, "submitters", 20, "number of submitters")
 	flags.IntVar(&options.ChangeCount, "changes", 20, "changes per burst, or in serial mode")
 	flags.IntVar(&options.BurstCount, "bursts", 3, "number of bursts")
 	flags.DurationVar(&options.BurstWindow, "window", 5*time.Second, "time within which a burst arrives")
+	flags.DurationVar(&options.BurstDelay, "delay", 2*time.Second, "time from storing a burst's snapshot to the start of its window")
+	flags.DurationVar(&options.BurstPeriod, "period", 0, "upload each burst's snapshot when the Unix time is a multiple of this, so that faults can be timed")
 	flags.Float64Var(&options.Rate, "rate", 0.5, "mean submissions per second")
 	flags.DurationVar(&options.Duration, "duration", 2*time.Minute, "time during which changes arrive")
 	flags.DurationVar(&options.SlideInterval, "slide-every", time.Minute, "time between two snapshots")
@@ -77,19 +83,25 @@ func writeLoadReport(output io.Writer, report loadbench.Report) {
 		fmt.Fprintf(output, "misses: %v, such as: %s\n", report.Misses, report.MissExample)
 	}
 	if len(report.BurstSeconds) > 0 {
-		fmt.Fprintf(output, "bursts ended after %.1f s\n", report.BurstSeconds)
+		fmt.Fprintf(output, "bursts ended after %.1f s, and took %.0f core-seconds each\n",
+			report.BurstSeconds, report.WorkerCPUSeconds/float64(len(report.BurstSeconds)))
 	}
 	if report.DistributionSeconds > 0 {
 		fmt.Fprintf(output, "the snapshot reached every worker in %.1f s\n", report.DistributionSeconds)
 	}
-	fmt.Fprintf(output, "CPU seconds: workers %.1f, leader %.1f; runs on several workers committed %.0f%% of events\n\n",
-		report.WorkerCPUSeconds, report.LeaderCPUSeconds, 100*report.MultiWorkerEventShare)
+	fmt.Fprintf(output, "CPU seconds: workers %.1f, leader %.1f\n", report.WorkerCPUSeconds, report.LeaderCPUSeconds)
+	fmt.Fprintf(output, "work in runs on several shards: %.0f%%; on several workers: %.0f%%\n\n",
+		100*report.PartitionedEventShare, 100*report.MultiWorkerEventShare)
 	fmt.Fprintln(output, "KIND\tCOUNT\tWAIT P50\tP90\tP99\tMAX\tCPU P50\tP90\tP99\tMAX")
 	for _, kind := range slices.Sorted(maps.Keys(report.ByKind)) {
 		row := report.ByKind[kind]
 		fmt.Fprintf(output, "%s\t%d\t%s%s\n", kind, row.Count, formatQuantiles(row.WaitSeconds), formatQuantiles(row.CPUSeconds))
 	}
-	fmt.Fprintf(output, "all\t%d\t%s\n\n", report.Submitted, formatQuantiles(report.WaitSeconds))
+	fmt.Fprintf(output, "all\t%d\t%s\n", report.Submitted, formatQuantiles(report.WaitSeconds))
+	if harmfulCount := report.ByKind[loadbench.KindHarmful].Count + report.ByKind[loadbench.KindWideHarmful].Count; harmfulCount > 0 {
+		fmt.Fprintf(output, "first failing verdict\t%d\t%s\n", harmfulCount, formatQuantiles(report.FirstFailureSeconds))
+	}
+	fmt.Fprintln(output)
 	fmt.Fprintf(output, "%d wrong answers, %d verdicts verified, %d harmless changes blocked\n", len(report.WrongAnswers), report.VerifiedVerdicts, report.HarmlessBlocked)
 	for _, description := range report.WrongAnswers {
 		fmt.Fprintln(output, description)

@@ -4,13 +4,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 )
 
 // flagChoices lists the values of enumerated flags by flag name.
 var flagChoices = map[string][]string{
-	"engine":   {rehearsal.EngineOptimistic, rehearsal.EngineConservative, rehearsal.EngineSequential},
+	"engine":   {engine.Optimistic, engine.Conservative, engine.Sequential},
 	"priority": {string(api.PriorityUrgent), string(api.PriorityNormal), string(api.PriorityBatch)},
 }
 

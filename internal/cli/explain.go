@@ -6,13 +6,14 @@ import (
 
 	"github.com/kobaltline/twin/internal/model/controllers/process"
 	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/explain"
 )
 
 func (f *subjectFlags) explainSubject(command *cobra.Command, subject *explain.Subject, argument string) (*explain.Explanation, error) {
-	runner := rehearsal.LocalRunner{Controllers: &process.Host{}}
+	runner := &engine.Engine{Controllers: &process.Host{}}
 	defer runner.Controllers.Close()
-	explanation, _, err := subject.Explain(command.Context(), runner)
+	explanation, _, err := subject.Explain(command.Context(), rehearsal.Executor{Engine: runner})
 	if err != nil {
 		return nil, err
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 )
 
 // cancellationGrace is how long after --timeout the client waits for the server's cancellation.
@@ -47,7 +47,7 @@ func newRehearseCommand() *cobra.Command {
 	flags.DurationVar(&options.timeout, "timeout", 0, "cancel the rehearsal after this time")
 	flags.BoolVar(&options.detach, "detach", false, "print the rehearsal's ID and do not wait")
 	flags.IntVar(&request.Partitions, "partitions", 0, "partitions of each run (default: chosen by cost)")
-	flags.StringVar(&request.Engine, "engine", rehearsal.EngineOptimistic, "optimistic, conservative or sequential")
+	flags.StringVar(&request.Engine, "engine", engine.Optimistic, "optimistic, conservative or sequential")
 	flags.BoolVar(&request.NoReuse, "no-reuse", false, "execute every event again and compare with any saved verdict")
 	flags.Float64Var(&request.Speed, "speed", 0, "virtual seconds per second, such as 60 (default: unpaced)")
 	flags.StringVar(&options.fleetDirectory, "local", "", "run in this process on a fleet `directory`; nothing is saved")

@@ -12,6 +12,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
@@ -54,8 +55,9 @@ func (l *localRehearsal) run(command *cobra.Command) api.Rehearsal {
 	var verdictsByDigest sync.Map
 	progress := newVerdictProgress(command)
 	defer progress.close()
-	options := rehearsal.Options{Engine: request.Engine, Partitions: request.Partitions, NoReuse: request.NoReuse, Speed: request.Speed}
-	_, err := rehearsal.RehearseLocally(ctx, l.fleet, request.Change, l.scenarios, options, func(outcome rehearsal.Outcome) {
+	executor := rehearsal.Executor{NoReuse: request.NoReuse}
+	executor.Options.Settings = engine.Settings{Engine: request.Engine, Partitions: request.Partitions, Speed: request.Speed}
+	_, err := executor.Rehearse(ctx, l.fleet, request.Change, l.scenarios, func(outcome rehearsal.Outcome) {
 		judged := api.Verdict{Verdict: outcome.Verdict, Stats: outcome.Stats}
 		verdictsByDigest.Store(judged.ScenarioDigest, judged)
 		progress.addVerdicts(len(l.scenarios), judged)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobaltline/twin/internal/cluster/scheduler"
 	"github.com/kobaltline/twin/internal/cluster/server"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rpc/pki"
@@ -52,7 +51,6 @@ rehearsals continue under the next leader.`,
 	flags.StringSliceVar(&config.Peers, "peers", nil, "advertised addresses of all servers, in the same order on each")
 	flags.IntVar(&config.QueueCapacity, "queue-capacity", server.DefaultQueueCapacity, "most unfinished rehearsals; one submitter gets up to a quarter")
 	flags.DurationVar(&config.AuditInterval, "audit-interval", server.DefaultAuditInterval, "idle time before each audit of a saved verdict; 0 disables audits")
-	flags.Float64Var(&config.BusySavesPerSecond, "busy-verdict-rate", scheduler.DefaultBusySavesPerSecond, "saved verdicts per second above which standby workers skip heartbeats")
 	_ = command.MarkFlagRequired("data-dir")
 	_ = command.MarkFlagRequired("credentials")
 	return command

@@ -32,7 +32,7 @@ fleet.yaml are not those that were running.`,
 		if err != nil {
 			return err
 		}
-		fidelity, err := rehearsal.CheckFidelity(command.Context(), rehearsal.LocalRunner{}, fleet, rehearsal.Options{})
+		fidelity, err := rehearsal.Executor{}.CheckFidelity(command.Context(), fleet)
 		if err != nil {
 			return err
 		}

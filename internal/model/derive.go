@@ -3,16 +3,14 @@ package model
 import (
 	"slices"
 
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
-// Derive returns what Prepare would for the snapshot with the same recording and config whose
-// pending changes are pendingChanges. It shares the recording's data with the receiver.
-func (p *Prepared) Derive(pendingChanges []spec.Change) (derived *Prepared, err error) {
+// Derive prepares another snapshot of the same recording. The result shares the receiver's memory.
+func (p *Prepared) Derive(source *snapshot.Snapshot) (derived *Prepared, err error) {
 	derived = new(*p)
-	if derived.Snapshot, err = p.Snapshot.Derive(pendingChanges); err != nil {
-		return nil, err
-	}
+	derived.Snapshot = source
 	fleet := &derived.Snapshot.Fleet
 	derived.services = slices.Clone(p.services)
 	for index := range derived.services {

@@ -58,8 +58,8 @@ func listVerdictDigests(t *testing.T) (lines []string) {
 		for _, file := range []string{"change.yaml", "fix.yaml"} {
 			change, err := spec.LoadChange(filepath.Join(directory, file))
 			checkError(t, err)
-			options := rehearsal.Options{Engine: rehearsal.EngineSequential}
-			outcomes, err := rehearsal.RehearseLocally(t.Context(), fleet, &change, scenarios, options, nil)
+			executor := rehearsal.Executor{Options: rehearsal.ReferenceExecutor.Options}
+			outcomes, err := executor.Rehearse(t.Context(), fleet, &change, scenarios, nil)
 			checkError(t, err)
 			var verdicts []verdict.Verdict
 			for _, outcome := range outcomes {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/sim/differential"
 )
@@ -38,24 +39,24 @@ func BenchmarkRunCost(b *testing.B) {
 	}
 }
 
-func timeScenarioRuns(b *testing.B, fleet *rehearsal.Fleet, single, fleetWide rehearsal.RunRequest) {
+func timeScenarioRuns(b *testing.B, fleet *rehearsal.Fleet, single, fleetWide engine.Request) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	b.ReportAllocs()
 	control := single
 	control.Change = nil
-	var runner rehearsal.LocalRunner
+	var runner engine.Engine
 	var log *differential.Log
 	var controlTime, singleTime time.Duration
-	var err error
 	for b.Loop() {
 		start := time.Now()
-		_, log, _, err = runner.RunDifferential(b.Context(), fleet, control, nil, true)
+		outcome, err := runner.Execute(b.Context(), fleet.Prepared, control.RunSpec, engine.Options{KeepLog: true})
+		log = outcome.Log
 		checkError(b, err)
 		controlEnd := time.Now()
-		_, _, _, err = runner.RunDifferential(b.Context(), fleet, single, log, false)
+		_, err = runner.Execute(b.Context(), fleet.Prepared, single.RunSpec, engine.Options{Base: log})
 		checkError(b, err)
 		controlTime, singleTime = controlTime+controlEnd.Sub(start), singleTime+time.Since(controlEnd)
-		_, _, err = runner.Run(b.Context(), fleet, fleetWide, rehearsal.Options{})
+		_, err = runner.Execute(b.Context(), fleet.Prepared, fleetWide.RunSpec, engine.Options{})
 		checkError(b, err)
 	}
 	b.ReportMetric(controlTime.Seconds()/float64(b.N), "control-s")

@@ -16,8 +16,8 @@ func BenchmarkReuse(b *testing.B) {
 	fleet, files := prepareFleet(b, generator.Options{HostCount: 40_000, ServiceCount: 3000, CallCount: 60_000, Seed: 1})
 	for _, level := range []struct {
 		name    string
-		options Options
-	}{{"none", Options{NoReuse: true}}, {"controls", Options{Partitions: 1}}, {"differential", Options{}}} {
+		options Executor
+	}{{"none", Executor{NoReuse: true}}, {"controls", Executor{Options: withPartitions(1)}}, {"differential", Executor{}}} {
 		b.Run(level.name, func(b *testing.B) {
 			options := level.options
 			options.Cache = NewControlCache(8 << 30)
@@ -25,7 +25,7 @@ func BenchmarkReuse(b *testing.B) {
 				change, err := spec.ParseChange(name, []byte(files["changes/"+name+".yaml"]))
 				testsupport.RequireNoError(b, err)
 				start := cpumeter.ReadProcessTime()
-				_, err = RehearseLocally(b.Context(), fleet, &change, scenario.ListBuiltIn(), options, nil)
+				_, err = options.Rehearse(b.Context(), fleet, &change, scenario.ListBuiltIn(), nil)
 				testsupport.RequireNoError(b, err)
 				return cpumeter.ReadProcessTime() - start
 			}

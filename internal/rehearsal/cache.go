@@ -3,75 +3,50 @@ package rehearsal
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"math"
 	"sync"
-	"unsafe"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/kobaltline/twin/internal/base/runqueue"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
-	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/sim/differential"
 )
 
-// storedRun is what the cache keeps of a run that does not depend on the change's edit.
-type storedRun struct {
-	// Exactly one of control, reference and fidelity is set.
-	control   *verdict.Control
-	reference *reference
-	fidelity  *verdict.Fidelity
-	// log is nil unless the run was differential.
-	log *differential.Log
-	// base is the run with which log shares memory, or nil.
-	base *storedRun
+// RunID identifies a run on one recording. The snapshots that derive from the recording share it.
+type RunID [sha256.Size]byte
+
+// storedControl is a finished control run.
+type storedControl struct {
+	*verdict.Control
+	// log is nil if only the result was needed.
+	log *engine.Log
+	// base is the control with whose log this one shares memory, or nil.
+	base *storedControl
+	// cpuSeconds is what the run costs on a worker that has no other control.
+	cpuSeconds float64
 
 	// The cache sets key and sizeBytes.
-	key       runKey
+	key       controlKey
 	sizeBytes int64
 }
 
-func newStoredRun(result *sim.Result) *storedRun {
-	return &storedRun{control: verdict.NewControl(result)}
-}
-
-// measureSize estimates the memory of the run, without what it shares with its base if isBaseStored.
-func (r *storedRun) measureSize(isBaseStored bool) int64 {
-	if r.fidelity != nil {
-		return int64(cap(r.fidelity.Services)) * int64(unsafe.Sizeof(verdict.ServiceFidelity{}))
-	}
-	if r.reference != nil {
-		return int64(unsafe.Sizeof(*r)) + int64(cap(r.reference.measurements))*int64(unsafe.Sizeof(verdict.Measurement{}))
-	}
-	resultBytes := int64(len(r.control.Result.LPs)) * int64(unsafe.Sizeof(sim.LPResult{}))
+// measureSize estimates the memory of the control, without what it shares with its base.
+func (c *storedControl) measureSize() int64 {
 	switch {
-	case r.log == nil:
-		return r.control.Result.SizeBytes()
-	case isBaseStored:
-		return resultBytes + r.log.OwnSizeBytes()
+	case c.log == nil:
+		return c.Result.SizeBytes()
+	case c.base != nil:
+		return c.Result.SizeBytes() + c.log.OwnSizeBytes()
+	default:
+		return c.Result.SizeBytes() + c.log.SizeBytes()
 	}
-	return resultBytes + r.log.SizeBytes()
 }
 
-// storedKind says what a storedRun has of its run.
-type storedKind int
-
-const (
-	storedResult storedKind = iota
-	// storedLog has the result and the log.
-	storedLog
-	// storedSummary has only a reference or a fidelity.
-	storedSummary
-)
-
-type runKey struct {
-	request [sha256.Size]byte
-	kind    storedKind
-}
-
-func computeRunKey(request RunRequest, kind storedKind) runKey {
-	encoded, _ := json.Marshal(request) // A RunRequest always encodes.
-	return runKey{sha256.Sum256(encoded), kind}
+type controlKey struct {
+	run        RunID
+	snapshotID string
+	hasLog     bool
 }
 
 // ControlCache stores control runs of any number of snapshots within a memory limit, and evicts
@@ -79,131 +54,162 @@ func computeRunKey(request RunRequest, kind storedKind) runKey {
 type ControlCache struct {
 	mutex               sync.Mutex
 	maxBytes, sizeBytes int64
-	runs                *simplelru.LRU[runKey, *storedRun]
-	running             map[runKey]*execution
+	controls            *simplelru.LRU[controlKey, *storedControl]
+	// latestLogs holds, for each run, the control with a log that was stored last.
+	latestLogs map[RunID]*storedControl
+	running    map[controlKey]*sharedRun
 }
 
-// execution is a run in progress. It is canceled once all of its callers are.
-type execution struct {
+// sharedRun is a control run in progress. It is canceled once all of its callers are, and has the priority of the
+// most urgent one.
+type sharedRun struct {
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
+	ticket      *runqueue.Ticket
 	callerCount int
-	// finished is closed when the run ends, after run is set unless it failed.
+	// finished is closed when the run ends, after control is set unless it failed.
 	finished chan struct{}
-	run      *storedRun
+	control  *storedControl
 }
 
 // NewControlCache returns a cache that holds at most maxBytes.
 func NewControlCache(maxBytes int64) *ControlCache {
-	cache := &ControlCache{maxBytes: maxBytes, running: map[runKey]*execution{}}
-	// NewLRU fails only for a non-positive size.
-	cache.runs, _ = simplelru.NewLRU(math.MaxInt, func(_ runKey, run *storedRun) { cache.sizeBytes -= run.sizeBytes })
+	cache := &ControlCache{maxBytes: maxBytes, latestLogs: map[RunID]*storedControl{}, running: map[controlKey]*sharedRun{}}
+	// NewLRU fails only for a size below 1.
+	cache.controls, _ = simplelru.NewLRU(math.MaxInt, func(key controlKey, evicted *storedControl) {
+		cache.sizeBytes -= evicted.sizeBytes
+		if cache.latestLogs[key.run] == evicted {
+			delete(cache.latestLogs, key.run)
+			if base := evicted.base; base != nil && base.key.run == key.run && cache.controls.Contains(base.key) {
+				cache.latestLogs[key.run] = base
+			}
+		}
+	})
 	return cache
 }
 
-// GetSizeBytes returns the estimated memory of the stored runs.
-func (c *ControlCache) GetSizeBytes() int64 {
+// SizeBytes returns the estimated memory of the stored controls.
+func (c *ControlCache) SizeBytes() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.sizeBytes
 }
 
-// containsRun reports whether a run is stored or in progress.
-func (c *ControlCache) containsRun(key runKey) bool {
+// HasLog reports whether the cache has the log of a run, for any snapshot of its recording.
+func (c *ControlCache) HasLog(run RunID) bool { return c.findLatestLog(run) != nil }
+
+func (c *ControlCache) findLatestLog(run RunID) *storedControl {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.runs.Contains(key) || c.running[key] != nil
+	return c.latestLogs[run]
 }
 
-// getOrRun returns the stored run for key, calling execute if there is none. Concurrent callers share
+// contains reports whether a control is stored or in progress.
+func (c *ControlCache) contains(key controlKey) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.controls.Contains(key) || c.running[key] != nil
+}
+
+// getOrRun returns the stored control for key, calling execute if there is none. Concurrent callers share
 // one execution, which a canceled caller continues while others wait. If it fails, a waiting caller executes.
-func (c *ControlCache) getOrRun(ctx context.Context, key runKey, execute func(context.Context) (*storedRun, error)) (run *storedRun, err error) {
+func (c *ControlCache) getOrRun(
+	ctx context.Context, ticket *runqueue.Ticket, key controlKey, execute func(context.Context, *runqueue.Ticket) (*storedControl, error),
+) (control *storedControl, err error) {
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	stored, current, isFirst := c.joinExecution(ctx, key)
+	stored, shared, isFirst := c.joinRun(ctx, ticket, key)
 	if stored != nil {
 		return stored, nil
 	}
-	defer context.AfterFunc(ctx, func() { c.leaveExecution(current, context.Cause(ctx)) })()
+	defer context.AfterFunc(ctx, func() { c.leaveRun(shared, context.Cause(ctx)) })()
 	if isFirst {
-		defer func() { c.finishExecution(key, run) }()
-		return execute(current.ctx)
+		defer func() { c.finishRun(key, control) }()
+		return execute(shared.ctx, shared.ticket)
 	}
 	select {
-	case <-current.finished:
-		if current.run != nil {
-			return current.run, nil
+	case <-shared.finished:
+		if shared.control != nil {
+			return shared.control, nil
 		}
 	case <-ctx.Done():
 	}
-	return c.getOrRun(ctx, key, execute)
+	return c.getOrRun(ctx, ticket, key, execute)
 }
 
-// joinExecution returns the stored run or its execution. With isFirst, the caller must call finishExecution.
-func (c *ControlCache) joinExecution(ctx context.Context, key runKey) (_ *storedRun, _ *execution, isFirst bool) {
+// joinRun returns the stored control or its run. With isFirst, the caller must call finishRun.
+func (c *ControlCache) joinRun(ctx context.Context, ticket *runqueue.Ticket, key controlKey) (_ *storedControl, _ *sharedRun, isFirst bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if run, isStored := c.runs.Get(key); isStored {
-		c.touchBase(run)
-		return run, nil, false
+	if stored, isStored := c.controls.Get(key); isStored {
+		c.touchBase(stored)
+		return stored, nil, false
 	}
-	current := c.running[key]
-	if isFirst = current == nil; isFirst {
-		current = &execution{finished: make(chan struct{})}
-		current.ctx, current.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
-		c.running[key] = current
+	if shared := c.running[key]; shared != nil {
+		shared.callerCount++
+		shared.ticket.AddWaiter(ticket)
+		return nil, shared, false
 	}
-	current.callerCount++
-	return nil, current, isFirst
+	shared := &sharedRun{ticket: ticket.NewSharedTicket(), callerCount: 1, finished: make(chan struct{})}
+	shared.ctx, shared.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
+	c.running[key] = shared
+	return nil, shared, true
 }
 
-func (c *ControlCache) leaveExecution(current *execution, cause error) {
+func (c *ControlCache) leaveRun(shared *sharedRun, cause error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if current.callerCount--; current.callerCount == 0 {
-		current.cancel(cause)
+	shared.callerCount--
+	if shared.callerCount == 0 {
+		shared.cancel(cause)
 	}
 }
 
-func (c *ControlCache) finishExecution(key runKey, run *storedRun) {
+func (c *ControlCache) finishRun(key controlKey, control *storedControl) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	current := c.running[key]
-	current.run = run
-	current.cancel(nil)
-	close(current.finished)
+	shared := c.running[key]
+	shared.control = control
+	shared.cancel(nil)
+	close(shared.finished)
 	delete(c.running, key)
-	if run == nil {
+	if control == nil {
 		return
 	}
-	c.runs.Add(key, run)
-	if !c.touchBase(run) {
-		run.base = nil
+	c.controls.Add(key, control)
+	if !c.touchBase(control) {
+		control.base = nil
 	}
-	run.key, run.sizeBytes = key, run.measureSize(run.base != nil)
-	c.sizeBytes += run.sizeBytes
+	if control.log != nil {
+		c.latestLogs[key.run] = control
+	}
+	control.key, control.sizeBytes = key, control.measureSize()
+	c.sizeBytes += control.sizeBytes
 	c.evictExcess()
 }
 
-// touchBase makes the base of a run the most recently used, so that the memory which they share is
+// touchBase makes the base of a control the most recently used, so that the memory which they share is
 // counted until both are evicted. It reports whether the cache holds the base.
-func (c *ControlCache) touchBase(run *storedRun) bool {
-	if run == nil || run.base == nil {
+func (c *ControlCache) touchBase(control *storedControl) bool {
+	if control == nil || control.base == nil {
 		return false
 	}
-	stored, _ := c.runs.Get(run.base.key)
+	stored, _ := c.controls.Get(control.base.key)
+	if stored != control.base {
+		return false
+	}
 	c.touchBase(stored)
-	return stored == run.base
+	return true
 }
 
 func (c *ControlCache) evictExcess() {
 	for c.sizeBytes > max(c.maxBytes, 0) {
-		c.runs.RemoveOldest()
+		c.controls.RemoveOldest()
 	}
 }
 
-// Resize changes the memory limit, and evicts the runs that exceed it.
+// Resize changes the memory limit, and evicts the controls that exceed it.
 func (c *ControlCache) Resize(maxBytes int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

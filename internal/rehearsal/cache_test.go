@@ -7,31 +7,35 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/kobaltline/twin/internal/base/runqueue"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/internal/sim"
 )
 
-func newTestRun(context.Context) (*storedRun, error) {
-	return &storedRun{fidelity: &verdict.Fidelity{Services: make([]verdict.ServiceFidelity, 1)}}, nil
+var testTicket = runqueue.New(1).NewTicket(0)
+
+func newTestRun(context.Context, *runqueue.Ticket) (*storedControl, error) {
+	return &storedControl{Control: verdict.NewControl(&sim.Result{LPs: make([]sim.LPResult, 1)})}, nil
 }
 
-func newTestKey(index byte) runKey { return runKey{request: [32]byte{index}} }
+func newTestKey(index byte) controlKey { return controlKey{run: RunID{index}} }
 
 func TestCacheEvictsABaseAfterTheRunsThatShareItsMemory(t *testing.T) {
-	sample, _ := newTestRun(t.Context())
-	runBytes := sample.measureSize(false)
+	sample, _ := newTestRun(t.Context(), testTicket)
+	runBytes := sample.measureSize()
 	cache := NewControlCache(3 * runBytes)
-	base, _ := cache.getOrRun(t.Context(), newTestKey(0), newTestRun)
+	base, _ := cache.getOrRun(t.Context(), testTicket, newTestKey(0), newTestRun)
 	for index := range byte(5) {
-		if _, err := cache.getOrRun(t.Context(), newTestKey(index+1), func(context.Context) (*storedRun, error) {
-			run, err := newTestRun(t.Context())
+		if _, err := cache.getOrRun(t.Context(), testTicket, newTestKey(index+1), func(context.Context, *runqueue.Ticket) (*storedControl, error) {
+			run, err := newTestRun(t.Context(), testTicket)
 			run.base = base
 			return run, err
 		}); err != nil || cache.sizeBytes > 3*runBytes {
 			t.Fatalf("cache holds %d bytes with a limit of %d; error %v", cache.sizeBytes, 3*runBytes, err)
 		}
 	}
-	if cache.Resize(runBytes); cache.runs.Len() != 1 || !cache.runs.Contains(newTestKey(0)) {
-		t.Errorf("cache holds %v, expected only the base", cache.runs.Keys())
+	if cache.Resize(runBytes); cache.controls.Len() != 1 || !cache.controls.Contains(newTestKey(0)) {
+		t.Errorf("cache holds %v, expected only the base", cache.controls.Keys())
 	}
 	if cache.Resize(0); cache.sizeBytes != 0 {
 		t.Errorf("empty cache counts %d bytes", cache.sizeBytes)
@@ -43,7 +47,7 @@ func TestWaitingCallersShareOneExecutionAfterTheFirstFails(t *testing.T) {
 		cache := NewControlCache(1 << 20)
 		ctx, cancel := context.WithCancel(t.Context())
 		go func() {
-			_, err := cache.getOrRun(ctx, newTestKey(0), func(context.Context) (*storedRun, error) {
+			_, err := cache.getOrRun(ctx, testTicket, newTestKey(0), func(context.Context, *runqueue.Ticket) (*storedControl, error) {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			})
@@ -55,9 +59,9 @@ func TestWaitingCallersShareOneExecutionAfterTheFirstFails(t *testing.T) {
 		var executionCount, resultCount atomic.Int32
 		for range 4 {
 			go func() {
-				if run, _ := cache.getOrRun(t.Context(), newTestKey(0), func(context.Context) (*storedRun, error) {
+				if run, _ := cache.getOrRun(t.Context(), testTicket, newTestKey(0), func(context.Context, *runqueue.Ticket) (*storedControl, error) {
 					executionCount.Add(1)
-					return newTestRun(t.Context())
+					return newTestRun(t.Context(), testTicket)
 				}); run != nil {
 					resultCount.Add(1)
 				}
@@ -82,7 +86,7 @@ func TestExecutionEndsOnlyWithItsLastCaller(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			cancelFunctions = append(cancelFunctions, cancel)
 			go func() {
-				_, _ = cache.getOrRun(ctx, newTestKey(0), func(ctx context.Context) (*storedRun, error) {
+				_, _ = cache.getOrRun(ctx, testTicket, newTestKey(0), func(ctx context.Context, _ *runqueue.Ticket) (*storedControl, error) {
 					executionCount.Add(1)
 					<-ctx.Done()
 					return nil, ctx.Err()
@@ -92,8 +96,8 @@ func TestExecutionEndsOnlyWithItsLastCaller(t *testing.T) {
 		}
 		for index, cancel := range cancelFunctions {
 			cancel()
-			if synctest.Wait(); cache.containsRun(newTestKey(0)) != (index == 0) || executionCount.Load() != 1 {
-				t.Errorf("after %d cancellations: %d executions, in progress: %v", index+1, executionCount.Load(), cache.containsRun(newTestKey(0)))
+			if synctest.Wait(); cache.contains(newTestKey(0)) != (index == 0) || executionCount.Load() != 1 {
+				t.Errorf("after %d cancellations: %d executions, in progress: %v", index+1, executionCount.Load(), cache.contains(newTestKey(0)))
 			}
 		}
 	})

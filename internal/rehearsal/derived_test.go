@@ -14,22 +14,22 @@ func TestDerivedFleetGivesTheVerdictsOfFullRunsWithLessWork(t *testing.T) {
 	change, _ := parseInput(t, harmlessChange, "")
 	for _, pendingFields := range []string{"services: [web], set: {max_retries: 5, startup_time: 90s}", "services: [api], multiply: {cpu_cost: 1.4}"} {
 		pending, _ := parseInput(t, pendingFields, "")
-		derived, err := parent.Derive([]spec.Change{*pending})
+		derived, err := parent.Derive(testsupport.RequireValue(parent.Snapshot.Derive([]spec.Change{*pending})))
 		testsupport.RequireNoError(t, err)
 		independent, err := NewFleet(derived.Snapshot)
 		testsupport.RequireNoError(t, err)
 		var savedEventCount int64
 		for _, source := range scenario.ListBuiltIn() {
-			_, err := Prewarm(t.Context(), LocalRunner{}, parent, &source, Options{Cache: cache})
+			_, _, err := Executor{Cache: cache}.StoreControl(t.Context(), parent, testsupport.RequireValue(parent.PlanSharedControl(&source)))
 			testsupport.RequireNoError(t, err)
-			actual, stats, err := Evaluate(t.Context(), LocalRunner{}, derived, change, &source, Options{Cache: cache})
+			actual, stats, err := evaluateScenario(t.Context(), derived, change, &source, Executor{Cache: cache})
 			testsupport.RequireNoError(t, err)
-			expected, _, err := Evaluate(t.Context(), LocalRunner{}, independent, change, &source, Options{Engine: EngineSequential})
+			expected, _, err := evaluateScenario(t.Context(), independent, change, &source, ReferenceExecutor)
 			testsupport.RequireNoError(t, err)
 			if !reflect.DeepEqual(actual, expected) {
 				t.Errorf("pending {%s}, scenario %s: verdict %+v; expected %+v", pendingFields, source.Name, actual, expected)
 			}
-			_, coldStats, err := Evaluate(t.Context(), LocalRunner{}, independent, change, &source, Options{})
+			_, coldStats, err := evaluateScenario(t.Context(), independent, change, &source, Executor{})
 			testsupport.RequireNoError(t, err)
 			savedEventCount += coldStats.EventsExecuted - stats.EventsExecuted
 		}

@@ -12,7 +12,7 @@ import (
 
 // evaluation computes the verdict of one scenario.
 type evaluation struct {
-	executor
+	*execution
 	judge *verdict.Judge
 	test  verdict.SequentialTest
 	// candidate describes the candidate run of replicate 0.
@@ -20,35 +20,35 @@ type evaluation struct {
 	source    *spec.Scenario
 }
 
-// Evaluate returns the verdict of one scenario. The statistics describe the work done, also when
-// there is an error. An error that wraps *spec.InputError or *sim.Failure is permanent.
-func Evaluate(
-	ctx context.Context, runner Runner, fleet *Fleet, change *spec.Change, source *spec.Scenario, options Options,
-) (verdict.Verdict, verdict.Stats, error) {
+// Outcome is a verdict with the statistics of its runs.
+type Outcome struct {
+	Verdict verdict.Verdict
+	Stats   verdict.Stats
+}
+
+// Evaluate returns the verdict of one scenario, with the frozen controllers making no decision in any run.
+// An error that wraps *spec.InputError or *sim.Failure is permanent.
+func (e Executor) Evaluate(ctx context.Context, fleet *Fleet, change *spec.Change, source *spec.Scenario, frozen ...spec.ControllerName) (Outcome, error) {
 	request, err := fleet.PlanCandidate(change, source)
 	if err != nil {
-		return verdict.Verdict{}, verdict.Stats{}, err
+		return Outcome{}, err
 	}
-	e := &evaluation{
-		executor: executor{runner: runner, fleet: fleet, options: options},
-		judge:    verdict.NewJudge(fleet.Prepared, change), candidate: request.RunSpec, source: source,
-	}
-	e.isDivergent = options.ExpectsViolation
-	ctx, cancelOffers := context.WithCancel(ctx)
-	defer cancelOffers()
-	e.prefetchFirstPair(ctx)
-	result, err := e.computeVerdict(ctx)
-	e.addDelegatedStats()
+	request.Frozen = frozen
+	current := &evaluation{execution: e.newExecution(fleet), judge: verdict.NewJudge(fleet.Prepared, change), candidate: request.RunSpec, source: source}
+	result, err := current.computeVerdict(ctx)
 	if err != nil {
-		return verdict.Verdict{}, e.stats, fmt.Errorf("scenario %s: %w", source.Name, err)
+		return Outcome{}, fmt.Errorf("scenario %s: %w", source.Name, err)
 	}
-	return result, e.stats, nil
+	return Outcome{result, current.getStats()}, nil
+}
+
+func (e *evaluation) getReplicate(ctx context.Context, index int) (*Pair, error) {
+	return e.runReplicate(ctx, e.judge, scenario.DeriveReplicate(e.candidate, index, e.source.Vary, e.fleet.Snapshot.Duration()), &e.test)
 }
 
 // confirmViolations passes replicates to e.test, starting with first, and returns the violations that block the change.
 func (e *evaluation) confirmViolations(ctx context.Context, first *Pair) ([]verdict.Measurement, error) {
 	if len(first.Violations) > 0 {
-		e.prefetchConfirmation(ctx, first.Violations)
 		if err := e.measurePlacebo(ctx, e.candidate, first, &e.test); err != nil {
 			return nil, err
 		}
@@ -117,19 +117,23 @@ func (e *evaluation) describeMissedFaults() (notes []verdict.Note) {
 	return notes
 }
 
-// Prewarm stores the first control run of a scenario in options.Cache, unless it depends on the change.
-func Prewarm(ctx context.Context, runner Runner, fleet *Fleet, source *spec.Scenario, options Options) (verdict.Stats, error) {
-	if scenario.IsRelative(source) {
-		return verdict.Stats{}, nil
+// CheckFidelity replays a snapshot without change or fault, and compares the replay with the recording.
+func (e Executor) CheckFidelity(ctx context.Context, fleet *Fleet) (*verdict.Fidelity, error) {
+	return e.newExecution(fleet).getFidelity(ctx)
+}
+
+func (x *execution) getFidelity(ctx context.Context) (*verdict.Fidelity, error) {
+	if stored := x.fleet.fidelity.Load(); stored != nil && !x.NoReuse {
+		return stored, nil
 	}
-	faults, err := fleet.resolver.ResolveFaults(source, nil, nil)
+	outcome, err := x.executeRun(ctx, x.Ticket, model.RunSpec{MeasureUtilization: true}, runPlan{})
 	if err != nil {
-		return verdict.Stats{}, err
+		return nil, err
 	}
-	e := &executor{runner: runner, fleet: fleet, options: options}
-	_, err = e.getControl(ctx, model.RunSpec{Faults: faults})
-	if err == nil && len(faults) == 0 && source.Mode == spec.ModeStaged {
-		_, err = e.getFidelity(ctx)
+	if outcome.Result.Failure != nil {
+		return nil, outcome.Result.Failure
 	}
-	return e.stats, err
+	fidelity := verdict.MeasureFidelity(x.fleet.Prepared, outcome.Result)
+	x.fleet.fidelity.Store(fidelity)
+	return fidelity, nil
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
-	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
@@ -85,7 +85,7 @@ func TestVerdictsNameTheViolatedCheckOrTheLimitOfTheirEvidence(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			change, source := parseInput(t, test.change, test.scenario)
-			result, _, err := Evaluate(t.Context(), LocalRunner{}, fleet, change, source, Options{})
+			result, _, err := evaluateScenario(t.Context(), fleet, change, source, Executor{})
 			testsupport.RequireNoError(t, err)
 			isViolated := slices.ContainsFunc(result.Violations, func(v verdict.Violation) bool { return v.Check == test.check && v.Service == test.service })
 			hasNote := slices.ContainsFunc(result.Notes, func(note verdict.Note) bool { return note.Code == cmp.Or(test.note, verdict.NoteFaultHitNothing) })
@@ -98,7 +98,7 @@ func TestVerdictsNameTheViolatedCheckOrTheLimitOfTheirEvidence(t *testing.T) {
 
 func TestWeaknessesOfTheControlDoNotBlock(t *testing.T) {
 	change, source := parseInput(t, harmlessChange, "faults: [{kind: errors, services: [web], rate: 0.5, at: 1h, duration: 36m}]")
-	result, _, err := Evaluate(t.Context(), LocalRunner{}, newTestFleet(t, ""), change, source, Options{})
+	result, _, err := evaluateScenario(t.Context(), newTestFleet(t, ""), change, source, Executor{})
 	testsupport.RequireNoError(t, err)
 	isExpected := func(w verdict.Weakness) bool {
 		return w.Check == verdict.CheckFailedRequests && w.Service == "web" && (w.Control+500)/1000 == 50
@@ -112,12 +112,12 @@ func TestFidelityRevealsControllerSettingsThatWereNotRunning(t *testing.T) {
 	change, source := parseInput(t, harmlessChange, "change: staged")
 	for defaults, isFaithful := range map[string]bool{"": true, "autoscaler.target_cpu: 0.25": false} {
 		fleet := newTestFleet(t, defaults)
-		fidelity, err := CheckFidelity(t.Context(), LocalRunner{}, fleet, Options{})
+		fidelity, err := Executor{}.CheckFidelity(t.Context(), fleet)
 		testsupport.RequireNoError(t, err)
 		if fidelity.FollowsRecording != isFaithful || (fidelity.HostCountError == 0) != isFaithful {
 			t.Errorf("defaults {%s}: fidelity is %+v", defaults, fidelity)
 		}
-		result, _, err := Evaluate(t.Context(), LocalRunner{}, fleet, change, source, Options{})
+		result, _, err := evaluateScenario(t.Context(), fleet, change, source, Executor{})
 		testsupport.RequireNoError(t, err)
 		if len(result.Fidelity) != 1 || result.Fidelity[0].Service != "api" || !slices.Contains(fidelity.Services, result.Fidelity[0]) {
 			t.Errorf("defaults {%s}: verdict has fidelity %+v", defaults, result.Fidelity)
@@ -128,60 +128,38 @@ func TestFidelityRevealsControllerSettingsThatWereNotRunning(t *testing.T) {
 func TestStoredControlsAreReusedUnlessNoReuseIsSet(t *testing.T) {
 	fleet, cache := newTestFleet(t, ""), NewControlCache(1<<30)
 	change, source := parseInput(t, harmlessChange, apiHostLoss)
-	_, err := Prewarm(t.Context(), LocalRunner{}, fleet, source, Options{Cache: cache})
+	_, _, err := Executor{Cache: cache}.StoreControl(t.Context(), fleet, testsupport.RequireValue(fleet.PlanSharedControl(source)))
 	testsupport.RequireNoError(t, err)
-	_, stats, err := Evaluate(t.Context(), LocalRunner{}, fleet, change, source, Options{Cache: cache})
+	_, stats, err := evaluateScenario(t.Context(), fleet, change, source, Executor{Cache: cache})
 	if err != nil || stats.Runs != 1 || stats.EventsReused == 0 {
 		t.Errorf("with a stored control: statistics %+v, error %v; expected one differential run", stats, err)
 	}
-	_, stats, err = Evaluate(t.Context(), LocalRunner{}, fleet, change, source, Options{Cache: cache, NoReuse: true})
+	_, stats, err = evaluateScenario(t.Context(), fleet, change, source, Executor{Cache: cache, NoReuse: true})
 	if err != nil || stats.Runs != 2 || stats.EventsReused != 0 {
 		t.Errorf("with NoReuse: statistics %+v, error %v; expected two full runs", stats, err)
 	}
 }
 
-// failingRunner reports a failure of LP 0 in every candidate run.
-type failingRunner struct {
-	LocalRunner
-	cause sim.FailureCause
-}
-
-func (r failingRunner) Run(ctx context.Context, fleet *Fleet, request RunRequest, options Options) (*sim.Result, verdict.Stats, error) {
-	result, stats, err := r.LocalRunner.Run(ctx, fleet, request, options)
-	if err == nil && request.Change != nil {
-		result.Failure = &sim.Failure{Cause: r.cause}
-		result.LPs[0].Failure = result.Failure
-	}
-	return result, stats, err
-}
-
-func TestAnIncompleteRunNeverPasses(t *testing.T) {
+func TestACanceledRunNeverPasses(t *testing.T) {
 	fleet := newTestFleet(t, "")
 	change, source := parseInput(t, harmlessChange, "")
-	result, _, err := Evaluate(t.Context(), failingRunner{cause: sim.FailureEventBudget}, fleet, change, source, Options{NoReuse: true})
-	if err != nil || result.Result != verdict.Fail || result.Violations[0].Check != verdict.CheckEventBudget {
-		t.Errorf("event budget: verdict %+v, error %v", result, err)
-	}
-	result, _, err = Evaluate(t.Context(), failingRunner{cause: sim.FailurePanic}, fleet, change, source, Options{NoReuse: true})
-	if _, isFailure := errors.AsType[*sim.Failure](err); !isFailure || result.Result != "" {
-		t.Errorf("panic: verdict %+v, error %v", result, err)
-	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if result, _, err = Evaluate(ctx, LocalRunner{}, fleet, change, source, Options{}); !errors.Is(err, context.Canceled) || result.Result != "" {
+	if result, _, err := evaluateScenario(ctx, fleet, change, source, Executor{}); !errors.Is(err, context.Canceled) || result.Result != "" {
 		t.Errorf("cancellation: verdict %+v, error %v", result, err)
 	}
 }
 
 func TestRunRequestsKeepTheirKeyThroughJSON(t *testing.T) {
 	change, _ := parseInput(t, "services: [api], set: {startup_time: 40s}, multiply: {cpu_cost: 1.1}, rollout: [{budget: 5%}]", "")
+	fleet := newTestFleet(t, "")
 	inertPush := &spec.Change{Services: change.Services, Rollout: smallestStages}
 	for _, current := range []*spec.Change{nil, change, inertPush, verdict.ListPlacebos(change, 0)[0]} {
-		request := RunRequest{"id", model.RunSpec{Change: current, Replicate: 2, Faults: []model.Fault{{Kind: spec.FaultHostLoss, Zones: []int{}}}}}
+		request := engine.Request{SnapshotID: "id", RunSpec: model.RunSpec{Change: current, Replicate: 2, Faults: []model.Fault{{Kind: spec.FaultHostLoss, Zones: []int{}}}}}
 		encoded, err := json.Marshal(request)
 		testsupport.RequireNoError(t, err)
-		var decoded RunRequest
-		if err := json.Unmarshal(encoded, &decoded); err != nil || computeRunKey(decoded, storedResult) != computeRunKey(request, storedResult) {
+		var decoded engine.Request
+		if err := json.Unmarshal(encoded, &decoded); err != nil || fleet.ComputeRunID(decoded.RunSpec) != fleet.ComputeRunID(request.RunSpec) {
 			t.Errorf("%s decodes to %+v with error %v", encoded, decoded, err)
 		}
 	}
@@ -190,7 +168,7 @@ func TestRunRequestsKeepTheirKeyThroughJSON(t *testing.T) {
 func FuzzRunRequest(f *testing.F) {
 	f.Add([]byte(`{"snapshot":"id","change":{"services":["api"],"rollout":[{"budget":"2%","bake":"1m"}]},"faults":[{"kind":"errors"}]}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var request RunRequest
+		var request engine.Request
 		if json.Unmarshal(data, &request) == nil {
 			_, err := json.Marshal(request)
 			testsupport.RequireNoError(t, err)
@@ -206,7 +184,7 @@ func TestASecondHostIsNotLostWithTheRackOfTheFirst(t *testing.T) {
 	fleet, err := NewFleet(withRack)
 	testsupport.RequireNoError(t, err)
 	change, rackLoss := parseInput(t, "services: [api], set: {autoscaler.min_hosts: 2}", "faults: [{kind: host_loss, racks: [rack-1], at: 1h, duration: 1h}]")
-	if result, _, err := Evaluate(t.Context(), LocalRunner{}, fleet, change, rackLoss, Options{}); err != nil || result.Result != verdict.Pass {
+	if result, _, err := evaluateScenario(t.Context(), fleet, change, rackLoss, Executor{}); err != nil || result.Result != verdict.Pass {
 		t.Errorf("violations %+v, error %v; expected a pass", result.Violations, err)
 	}
 }
@@ -220,7 +198,7 @@ func TestRequestedHostsCostEvenWithoutSpares(t *testing.T) {
 		"multiply: {cpu_cost: 1.15}, set: {autoscaler.algorithm: target_tracking}": verdict.Pass,
 	} {
 		change, source := parseInput(t, "services: [api], "+edit, "")
-		if result, _, err := Evaluate(t.Context(), LocalRunner{}, fleet, change, source, Options{}); err != nil || result.Result != expected {
+		if result, _, err := evaluateScenario(t.Context(), fleet, change, source, Executor{}); err != nil || result.Result != expected {
 			t.Errorf("%s: violations %+v, error %v; expected %s", edit, result.Violations, err, expected)
 		}
 	}

@@ -1,146 +1,123 @@
+// Package rehearsal turns (snapshot, change, scenario) into a verdict. It executes the runs that package verdict
+// asks for, through package engine, and shares control runs between verdicts.
 package rehearsal
 
 import (
+	"cmp"
 	"context"
-	"slices"
+	"runtime"
 	"sync"
-	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/base/cpumeter"
+	"github.com/kobaltline/twin/internal/base/runqueue"
 	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
-	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/sim/differential"
 )
 
-// executor executes or delegates the runs of one task, and sums their statistics. It is not safe for concurrent use.
-type executor struct {
-	runner  Runner
-	fleet   *Fleet
-	options Options
-	stats   verdict.Stats
-	// offers holds the prefetched runs, and urgency applies to the next ones.
-	offers          map[runKey]*Offer
-	urgency         Urgency
-	speculationTime time.Time
-	// isDivergent reports that the change reaches too much of the fleet for delegated runs to be differential.
-	isDivergent bool
-	// inertPushes holds the inert pushes that replicate 0 needed.
-	inertPushes []*spec.Change
+// Executor says where and how runs execute. Every field is optional, and none affects a verdict.
+type Executor struct {
+	Engine *engine.Engine
+	// Options applies to each run, except that Speed paces only the candidate run of replicate 0.
+	Options engine.Options
+	// NoReuse makes every run a full one, and stores no control.
+	NoReuse bool
+	// Cache stores control runs between calls.
+	Cache *ControlCache
+	// Ticket is the position of the runs in their process's run queue.
+	Ticket *runqueue.Ticket
+	// OnRun is called after each run, possibly concurrently.
+	OnRun func(model.RunSpec, verdict.Stats, error)
 }
 
-// fidelityRun is the replay that is compared with the recording.
-var fidelityRun = model.RunSpec{MeasureUtilization: true}
+// ReferenceExecutor executes every run in full on the sequential engine. Other executions are checked against it.
+var ReferenceExecutor = Executor{Options: engine.Options{Settings: engine.Settings{Engine: engine.Sequential}}, NoReuse: true}
 
-func (e *executor) newRequest(run model.RunSpec) RunRequest {
-	return RunRequest{SnapshotID: e.fleet.Snapshot.ID, RunSpec: run}
+// These serve the executors that have no Ticket or no Options.Account.
+var (
+	defaultQueue = runqueue.New(runtime.GOMAXPROCS(0))
+	defaultMeter = cpumeter.New(cpumeter.ReadProcessTime)
+)
+
+// execution is one call of an Executor's method. It is safe for concurrent use.
+type execution struct {
+	Executor
+	fleet *Fleet
+
+	statsMutex sync.Mutex
+	stats      verdict.Stats
 }
 
-// executeRun executes every event of a run. Only a run with isPaced follows Options.Speed.
-func (e *executor) executeRun(ctx context.Context, run model.RunSpec, isPaced bool) (*sim.Result, error) {
-	options := e.options
-	if !isPaced {
-		options.Speed = 0
+func (e Executor) newExecution(fleet *Fleet) *execution {
+	e.Engine = cmp.Or(e.Engine, &engine.Engine{})
+	if e.Cache == nil || e.NoReuse {
+		e.Cache = NewControlCache(0)
 	}
-	waitForVirtualTime := NewPacer(ctx, options.Speed)
-	result, stats, err := e.runner.Run(ctx, e.fleet, e.newRequest(run), options)
-	AddStats(&e.stats, stats)
-	// An engine returns after the last event, which on a quiet fleet is long before the window ends.
-	// A run that resumed from a checkpoint, or had further attempts, did not start at virtual time 0.
-	if err == nil && waitForVirtualTime != nil && stats.Attempts <= 1 {
-		err = waitForVirtualTime(sim.Time(e.fleet.Snapshot.Duration()))
+	if e.Ticket == nil {
+		e.Ticket = defaultQueue.NewTicket(0)
 	}
-	return result, err
-}
-
-// canStartFromLog reports whether run can be a difference from control, which may be nil. A fleet-wide
-// change reaches every LP, so its run is a full one, which the Runner can partition.
-func canStartFromLog(run model.RunSpec, control *storedRun) bool {
-	return control != nil && control.log != nil && !run.Change.Services.IsAll()
-}
-
-// executeCandidate executes a run, from the log of control if it can.
-func (e *executor) executeCandidate(ctx context.Context, run model.RunSpec, control *storedRun, isPaced bool) (*sim.Result, error) {
-	if !canStartFromLog(run, control) {
-		return e.executeRun(ctx, run, isPaced)
+	if e.Options.Account == nil {
+		e.Options.Account = defaultMeter.NewAccount()
 	}
-	result, _, stats, err := e.runner.RunDifferential(ctx, e.fleet, e.newRequest(run), control.log, false)
-	AddStats(&e.stats, stats)
-	return result, err
+	return &execution{Executor: e, fleet: fleet}
 }
 
-// getStoredRun returns a run from the cache if the options allow that, and otherwise from execute.
-func (e *executor) getStoredRun(ctx context.Context, run model.RunSpec, kind storedKind, execute func(context.Context) (*storedRun, error)) (*storedRun, error) {
-	if e.options.NoReuse || e.options.Cache == nil {
-		return execute(ctx)
+func (x *execution) usesLogs() bool { return !x.NoReuse && x.Options.AllowsLogs() }
+
+// isDifferential reports whether run starts from the log of its control.
+func (x *execution) isDifferential(run model.RunSpec) bool {
+	return x.usesLogs() && (run.Change == nil || IsNarrow(&x.fleet.Snapshot.Fleet, run.Change))
+}
+
+func (x *execution) addStats(stats verdict.Stats) {
+	x.statsMutex.Lock()
+	defer x.statsMutex.Unlock()
+	engine.AddStats(&x.stats, stats)
+}
+
+func (x *execution) getStats() verdict.Stats {
+	x.statsMutex.Lock()
+	defer x.statsMutex.Unlock()
+	return x.stats
+}
+
+// runPlan says how to execute one run.
+type runPlan struct {
+	// base is the control from whose log the run starts, or nil.
+	base             *storedControl
+	keepLog, isPaced bool
+}
+
+// executeRun executes run once ticket gives it a core. A paced run mostly sleeps, and takes none.
+func (x *execution) executeRun(ctx context.Context, ticket *runqueue.Ticket, run model.RunSpec, plan runPlan) (engine.Outcome, error) {
+	options := x.Options
+	options.KeepLog, options.Account = plan.keepLog, options.Account.NewSubaccount()
+	if plan.base != nil {
+		options.Base = plan.base.log
 	}
-	stopWaiting := func() {}
-	if kind == storedSummary && e.options.Delegator != nil {
-		// The evaluation that computes the summary may itself wait for the core of this one.
-		stopWaiting = sync.OnceFunc(e.options.Delegator.StartWaiting())
-		defer stopWaiting()
-	}
-	return e.options.Cache.getOrRun(ctx, computeRunKey(e.newRequest(run), kind), func(ctx context.Context) (*storedRun, error) {
-		stopWaiting()
-		return execute(ctx)
-	})
-}
-
-// isStored reports whether getStoredRun would start no execution.
-func (e *executor) isStored(run model.RunSpec, kind storedKind) bool {
-	return !e.options.NoReuse && e.options.Cache != nil && e.options.Cache.containsRun(computeRunKey(e.newRequest(run), kind))
-}
-
-// getControl returns the control of run.
-func (e *executor) getControl(ctx context.Context, run model.RunSpec) (*storedRun, error) {
-	run = e.newRequest(run).ToControl().RunSpec
-	if !e.options.isDifferential() {
-		return e.getSharedRun(ctx, run)
-	}
-	return e.getStoredRun(ctx, run, storedLog, func(ctx context.Context) (*storedRun, error) { return e.recordControl(ctx, run) })
-}
-
-// recordControl executes a control run and keeps its log. The run is a difference from the parent
-// snapshot's or, unless a fault reaches every service, from the control without faults.
-func (e *executor) recordControl(ctx context.Context, run model.RunSpec) (stored *storedRun, err error) {
-	reachesEveryService := func(fault model.Fault) bool { return fault.Services == nil && fault.Racks == nil && fault.Hosts == nil }
-	stored = &storedRun{base: e.findParentControl(run)}
-	var baseLog *differential.Log
-	if stored.base != nil {
-		baseLog = stored.base.log
-	} else if len(run.Faults) > 0 && e.options.Cache != nil && !slices.ContainsFunc(run.Faults, reachesEveryService) {
-		if stored.base, err = e.getControl(ctx, model.RunSpec{Replicate: run.Replicate, ExtraCPU: run.ExtraCPU}); err != nil {
-			return nil, err
+	stopActivity := options.Account.StartActivities(1)
+	defer func() { stopActivity() }()
+	if !plan.isPaced || options.Speed == 0 {
+		queued := ticket.Enqueue(options.Base != nil)
+		defer queued.Finish()
+		options.Speed, options.ClaimCores = 0, queued.CountUsableCores
+		options.Yield = func() error {
+			if queued.HasCore() {
+				return nil
+			}
+			stopActivity()
+			defer func() { stopActivity = options.Account.StartActivities(1) }()
+			return queued.Wait(ctx)
 		}
-		baseLog = stored.base.log
-	}
-	result, log, stats, err := e.runner.RunDifferential(ctx, e.fleet, e.newRequest(run), baseLog, true)
-	AddStats(&e.stats, stats)
-	if err != nil {
-		return nil, err
-	}
-	stored.control, stored.log = verdict.NewControl(result), log
-	return stored, nil
-}
-
-// CheckFidelity replays a snapshot without change or fault, and compares the replay with the recording.
-func CheckFidelity(ctx context.Context, runner Runner, fleet *Fleet, options Options) (*verdict.Fidelity, error) {
-	return (&executor{runner: runner, fleet: fleet, options: options}).getFidelity(ctx)
-}
-
-func (e *executor) getFidelity(ctx context.Context) (*verdict.Fidelity, error) {
-	stored, err := e.getStoredRun(ctx, fidelityRun, storedSummary, func(ctx context.Context) (*storedRun, error) {
-		result, err := e.getReferenceRun(ctx, fidelityRun, nil)
-		if err != nil {
-			return nil, err
+		if err := options.Yield(); err != nil {
+			return engine.Outcome{}, err
 		}
-		if result.Failure != nil {
-			return nil, result.Failure
-		}
-		return &storedRun{fidelity: verdict.MeasureFidelity(e.fleet.Prepared, result)}, nil
-	})
-	if err != nil {
-		return nil, err
 	}
-	return stored.fidelity, nil
+	outcome, err := x.Engine.Execute(ctx, x.fleet.Prepared, run, options)
+	outcome.Stats.CPUSeconds = options.Account.ReadTotal().Seconds()
+	x.addStats(outcome.Stats)
+	if x.OnRun != nil {
+		x.OnRun(run, outcome.Stats, err)
+	}
+	return outcome, err
 }

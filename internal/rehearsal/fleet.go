@@ -2,14 +2,18 @@ package rehearsal
 
 import (
 	"cmp"
-	"fmt"
+	"crypto/sha256"
+	"encoding/json"
+	"sync/atomic"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/model/controllers"
 	"github.com/kobaltline/twin/internal/model/controllers/process"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/sim"
 )
 
@@ -18,8 +22,7 @@ type Fleet struct {
 	Snapshot *snapshot.Snapshot
 	Prepared *model.Prepared
 	resolver *scenario.Resolver
-	// parent is nil unless the fleet comes from Derive.
-	parent *Fleet
+	fidelity atomic.Pointer[verdict.Fidelity]
 }
 
 // NewFleet prepares a snapshot for runs. Callers keep the result as long as they use the snapshot.
@@ -31,17 +34,37 @@ func NewFleet(source *snapshot.Snapshot) (*Fleet, error) {
 	return &Fleet{Snapshot: source, Prepared: prepared, resolver: scenario.NewResolver(&source.Fleet)}, nil
 }
 
-// BuildModel returns the model of a run. Every worker that hosts a partition of the run calls it.
-func (f *Fleet) BuildModel(request RunRequest) (*sim.Model, error) {
-	if request.SnapshotID != f.Snapshot.ID {
-		return nil, fmt.Errorf("run request names snapshot %s: expected %s", request.SnapshotID, f.Snapshot.ID)
+// Derive returns the fleet of another snapshot of the same recording. It shares the receiver's memory.
+func (f *Fleet) Derive(source *snapshot.Snapshot) (*Fleet, error) {
+	prepared, err := f.Prepared.Derive(source)
+	if err != nil {
+		return nil, err
 	}
+	return &Fleet{Snapshot: prepared.Snapshot, Prepared: prepared, resolver: f.resolver}, nil
+}
+
+// GetRecordingID returns the ID of the snapshot from which the fleet's is derived, or else its own.
+func (f *Fleet) GetRecordingID() string { return cmp.Or(f.Snapshot.Manifest.BaseID, f.Snapshot.ID) }
+
+// ComputeRunID returns the ID of run on the fleet's recording.
+func (f *Fleet) ComputeRunID(run model.RunSpec) RunID {
+	encoded, _ := json.Marshal(engine.Request{SnapshotID: f.GetRecordingID(), RunSpec: run}) // A Request always encodes.
+	return sha256.Sum256(encoded)
+}
+
+// IsNarrow reports whether the runs of change start from the logs of their controls.
+func IsNarrow(fleet *snapshot.Fleet, change *spec.Change) bool {
+	return !change.Services.IsAll() && engine.IsNarrow(len(change.Services.Names), len(fleet.Services))
+}
+
+// BuildModel returns the model of a run, for callers that drive a kernel themselves.
+func (f *Fleet) BuildModel(request engine.Request) (*sim.Model, error) {
 	return model.New(f.Prepared, request.RunSpec, controllers.NewSet(process.ListRoles(f.Snapshot)...))
 }
 
 // ValidateInput returns a *spec.InputError if the change or a scenario names something that the fleet lacks.
 func (f *Fleet) ValidateInput(change *spec.Change, scenarios []spec.Scenario) error {
-	err := change.Validate(&f.Snapshot.Config, f.Snapshot.ServiceNames())
+	err := f.Snapshot.NewChangeValidator().ValidateChange(change)
 	for index := 0; index < len(scenarios) && err == nil; index++ {
 		_, err = f.PlanCandidate(change, &scenarios[index])
 	}
@@ -50,8 +73,8 @@ func (f *Fleet) ValidateInput(change *spec.Change, scenarios []spec.Scenario) er
 
 // PlanCandidate returns the candidate run of replicate 0, whose digest is the verdict's trace digest.
 // With Change set to nil it is the control run.
-func (f *Fleet) PlanCandidate(change *spec.Change, source *spec.Scenario) (RunRequest, error) {
+func (f *Fleet) PlanCandidate(change *spec.Change, source *spec.Scenario) (engine.Request, error) {
 	faults, err := f.resolver.ResolveFaults(source, change, f.Prepared)
 	run := model.RunSpec{Change: change, Mode: cmp.Or(source.Mode, spec.ModeDeployed), Faults: faults}
-	return RunRequest{SnapshotID: f.Snapshot.ID, RunSpec: run}, err
+	return engine.Request{SnapshotID: f.Snapshot.ID, RunSpec: run}, err
 }

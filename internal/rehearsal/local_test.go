@@ -14,10 +14,20 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
 )
+
+func withPartitions(count int) engine.Options {
+	return engine.Options{Settings: engine.Settings{Partitions: count}}
+}
+
+func evaluateScenario(ctx context.Context, fleet *Fleet, change *spec.Change, source *spec.Scenario, executor Executor) (verdict.Verdict, verdict.Stats, error) {
+	outcome, err := executor.Evaluate(ctx, fleet, change, source)
+	return outcome.Verdict, outcome.Stats, err
+}
 
 func generateFleet(t testsupport.Failer, serviceCount int, seed uint64) (*Fleet, map[string]string) {
 	t.Helper()
@@ -42,7 +52,7 @@ func TestSampleChangesGetTheirVerdictsUnderTheBuiltInScenarios(t *testing.T) {
 		change, err := spec.ParseChange(name, []byte(files["changes/"+name+".yaml"]))
 		testsupport.RequireNoError(t, err)
 		reportedCount := 0
-		outcomes, err := RehearseLocally(t.Context(), fleet, &change, scenario.ListBuiltIn(), Options{}, func(Outcome) { reportedCount++ })
+		outcomes, err := Executor{}.Rehearse(t.Context(), fleet, &change, scenario.ListBuiltIn(), func(Outcome) { reportedCount++ })
 		testsupport.RequireNoError(t, err)
 		isBlocked := slices.ContainsFunc(outcomes, func(outcome Outcome) bool { return outcome.Verdict.Result != verdict.Pass })
 		if isBlocked != isHarmful || reportedCount != 50 {
@@ -57,7 +67,7 @@ func TestSlowStartShowsTheCycleThroughAllControllers(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	scenarios, err := spec.SelectScenarios(scenario.ListBuiltIn(), []string{"changed-restart"})
 	testsupport.RequireNoError(t, err)
-	result, _, err := Evaluate(t.Context(), LocalRunner{}, fleet, &change, &scenarios[0], Options{})
+	result, _, err := evaluateScenario(t.Context(), fleet, &change, &scenarios[0], Executor{})
 	testsupport.RequireNoError(t, err)
 	expected := []string{"repair.restart", "autoscaler.scale_up", "pusher.push"}
 	if len(result.Interactions) == 0 || !slices.Equal(result.Interactions[0].Chain, expected) || !result.Interactions[0].Cyclic {
@@ -66,7 +76,7 @@ func TestSlowStartShowsTheCycleThroughAllControllers(t *testing.T) {
 
 	request, err := fleet.PlanCandidate(&change, &scenarios[0])
 	testsupport.RequireNoError(t, err)
-	run, _, err := LocalRunner{}.Run(t.Context(), fleet, request, Options{})
+	run, err := Executor{}.ExecuteRun(t.Context(), fleet, request.RunSpec)
 	testsupport.RequireNoError(t, err)
 	steps := verdict.TraceChain(fleet.Prepared, run, &result.Interactions[0], 6)
 	if run.Digest.String() != result.TraceDigest || len(steps) != 6 {
@@ -103,7 +113,7 @@ func TestVerdictsDoNotDependOnReuseOrEngine(t *testing.T) {
 		cache := NewControlCache(rapid.SampledFrom([]int64{1 << 30, 1 << 17, 0}).Draw(t, "cacheBytes"))
 		source := rapid.SampledFrom(scenario.ListBuiltIn()).Draw(t, "scenario")
 		source.Mode = rapid.SampledFrom([]spec.ChangeMode{source.Mode, spec.ModeStaged, spec.ModeReverted}).Draw(t, "mode")
-		for _, options := range []Options{{Cache: cache}, {Cache: cache}, {Cache: cache, Partitions: rapid.IntRange(1, 3).Draw(t, "partitions")}} {
+		for _, options := range []Executor{{Cache: cache}, {Cache: cache}, {Cache: cache, Options: withPartitions(rapid.IntRange(1, 3).Draw(t, "partitions"))}} {
 			assertVerdictEqualsFullRuns(t, fleet, drawChange(t, fleet), &source, options)
 		}
 	})
@@ -116,14 +126,14 @@ func TestIdleZoneDoesNotRejoinAChangedControl(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	scenarios, err := spec.SelectScenarios(scenario.ListBuiltIn(), []string{"bad-value-1"})
 	testsupport.RequireNoError(t, err)
-	assertVerdictEqualsFullRuns(t, fleet, &change, &scenarios[0], Options{Cache: NewControlCache(0)})
+	assertVerdictEqualsFullRuns(t, fleet, &change, &scenarios[0], Executor{Cache: NewControlCache(0)})
 }
 
-func assertVerdictEqualsFullRuns(t rapid.TB, fleet *Fleet, change *spec.Change, source *spec.Scenario, options Options) {
+func assertVerdictEqualsFullRuns(t rapid.TB, fleet *Fleet, change *spec.Change, source *spec.Scenario, options Executor) {
 	t.Helper()
-	expected, _, err := Evaluate(context.Background(), LocalRunner{}, fleet, change, source, Options{Engine: EngineSequential, NoReuse: true})
+	expected, _, err := evaluateScenario(context.Background(), fleet, change, source, ReferenceExecutor)
 	testsupport.RequireNoError(t, err)
-	actual, _, err := Evaluate(context.Background(), LocalRunner{}, fleet, change, source, options)
+	actual, _, err := evaluateScenario(context.Background(), fleet, change, source, options)
 	testsupport.RequireNoError(t, err)
 	if !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("verdict with %+v is\n%+v, expected\n%+v", options, actual, expected)

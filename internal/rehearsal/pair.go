@@ -23,7 +23,7 @@ type Pair struct {
 	BeforePlacebo, Violations []verdict.Measurement
 
 	comparison    *verdict.Comparison
-	storedControl *storedRun
+	storedControl *storedControl
 	// budgetViolations fail the scenario without confirmation: the candidate run is incomplete.
 	budgetViolations []verdict.Measurement
 	// hasPushExemption is true if a violation was dismissed because an inert push has it too.
@@ -31,26 +31,30 @@ type Pair struct {
 }
 
 // RunPair executes and compares one candidate run and its control, as Evaluate does per replicate.
-func RunPair(ctx context.Context, runner Runner, fleet *Fleet, candidate model.RunSpec, options Options) (*Pair, error) {
-	e := &executor{runner: runner, fleet: fleet, options: options}
-	return e.runReplicate(ctx, verdict.NewJudge(fleet.Prepared, candidate.Change), candidate, &verdict.SequentialTest{})
+func (e Executor) RunPair(ctx context.Context, fleet *Fleet, candidate model.RunSpec) (*Pair, error) {
+	x := e.newExecution(fleet)
+	return x.runReplicate(ctx, verdict.NewJudge(fleet.Prepared, candidate.Change), candidate, &verdict.SequentialTest{})
 }
 
 // runReplicate executes a pair and the placebos that test needs.
-func (e *executor) runReplicate(ctx context.Context, judge *verdict.Judge, candidate model.RunSpec, test *verdict.SequentialTest) (*Pair, error) {
-	pair, err := e.runPair(ctx, judge, candidate)
+func (x *execution) runReplicate(ctx context.Context, judge *verdict.Judge, candidate model.RunSpec, test *verdict.SequentialTest) (*Pair, error) {
+	pair, err := x.runPair(ctx, judge, candidate)
 	if err != nil {
 		return nil, err
 	}
-	return pair, e.measurePlacebo(ctx, candidate, pair, test)
+	return pair, x.measurePlacebo(ctx, candidate, pair, test)
 }
 
-func (e *executor) runPair(ctx context.Context, judge *verdict.Judge, run model.RunSpec) (*Pair, error) {
-	control, candidate, err := e.getPair(ctx, run)
+func (x *execution) runPair(ctx context.Context, judge *verdict.Judge, run model.RunSpec) (*Pair, error) {
+	control, err := x.getControl(ctx, x.Ticket, planControl(run), x.isDifferential(run) || run.Replicate == 0)
 	if err != nil {
 		return nil, err
 	}
-	pair := &Pair{Control: control.control, Candidate: candidate, storedControl: control}
+	candidate, err := x.executeCandidate(ctx, run, control, run.Replicate == 0)
+	if err != nil {
+		return nil, err
+	}
+	pair := &Pair{Control: control.Control, Candidate: candidate, storedControl: control}
 	if _, err := judge.CheckFailures(pair.Control.Result); err != nil {
 		return nil, fmt.Errorf("control run: %w", err)
 	}
@@ -61,10 +65,7 @@ func (e *executor) runPair(ctx context.Context, judge *verdict.Judge, run model.
 	if run.Mode != spec.ModeDeployed {
 		err = pair.comparePush(judge, run, func(stages []spec.Stage) (*reference, error) {
 			push := &spec.Change{Services: run.Change.Services, Rollout: stages}
-			if run.Replicate == 0 {
-				e.inertPushes = append(e.inertPushes, push)
-			}
-			return e.getReference(ctx, run, control, push, run.Mode)
+			return x.getReference(ctx, run, control, push, run.Mode)
 		})
 	}
 	pair.BeforePlacebo = pair.comparison.ListViolations()
@@ -74,12 +75,12 @@ func (e *executor) runPair(ctx context.Context, judge *verdict.Judge, run model.
 
 // measurePlacebo removes from pair.Violations what the placebos explain. It runs a placebo only while
 // a violation remains that affects test.
-func (e *executor) measurePlacebo(ctx context.Context, run model.RunSpec, pair *Pair, test *verdict.SequentialTest) error {
+func (x *execution) measurePlacebo(ctx context.Context, run model.RunSpec, pair *Pair, test *verdict.SequentialTest) error {
 	for _, placebo := range listPlaceboRuns(run) {
 		if !test.IsAffectedBy(pair.Violations) {
 			break
 		}
-		effect, err := e.getPlaceboEffect(ctx, placebo, pair.storedControl)
+		effect, err := x.getPlaceboEffect(ctx, placebo, pair.storedControl)
 		if err != nil {
 			return err
 		}
@@ -106,15 +107,15 @@ func listPlaceboRuns(candidate model.RunSpec) (runs []model.RunSpec) {
 
 // getPlaceboEffect returns what a placebo does to control. What an inert push with the same stages
 // does is not its effect, or a plan with too large stages would excuse itself.
-func (e *executor) getPlaceboEffect(ctx context.Context, placebo model.RunSpec, control *storedRun) (effect []verdict.Measurement, err error) {
+func (x *execution) getPlaceboEffect(ctx context.Context, placebo model.RunSpec, control *storedControl) (effect []verdict.Measurement, err error) {
 	inert := &reference{}
 	if placebo.Mode != spec.ModeDeployed {
 		push := &spec.Change{Services: placebo.Change.Services, Rollout: placebo.Change.Rollout}
-		if inert, err = e.getReference(ctx, placebo, control, push, placebo.Mode); err != nil {
+		if inert, err = x.getReference(ctx, placebo, control, push, placebo.Mode); err != nil {
 			return nil, err
 		}
 	}
-	result, err := e.getReference(ctx, placebo, control, placebo.Change, placebo.Mode)
+	result, err := x.getReference(ctx, placebo, control, placebo.Change, placebo.Mode)
 	if err != nil {
 		return nil, err
 	}
@@ -127,27 +128,30 @@ type reference struct {
 }
 
 // getReference compares control with the variant of run that has the given change and mode.
-func (e *executor) getReference(ctx context.Context, run model.RunSpec, control *storedRun, change *spec.Change, mode spec.ChangeMode) (*reference, error) {
+func (x *execution) getReference(ctx context.Context, run model.RunSpec, control *storedControl, change *spec.Change, mode spec.ChangeMode) (*reference, error) {
 	run.Change, run.Mode = change, mode
-	stored, err := e.getStoredRun(ctx, run, storedSummary, func(ctx context.Context) (*storedRun, error) {
-		result, err := e.getReferenceRun(ctx, run, control)
-		if err != nil {
-			return nil, err
-		}
-		judge := verdict.NewJudge(e.fleet.Prepared, change)
-		if _, err := judge.CheckFailures(result); err != nil {
-			return nil, err
-		}
-		measurements := judge.CompareRuns(control.control.Result, result).Measurements
-		if measurement, isViolated := judge.CheckRollout(result, mode); isViolated && mode != spec.ModeDeployed {
-			measurements = append(measurements, measurement)
-		}
-		return &storedRun{reference: &reference{measurements}}, nil
-	})
+	result, err := x.executeCandidate(ctx, run, control, false)
 	if err != nil {
 		return nil, err
 	}
-	return stored.reference, nil
+	judge := verdict.NewJudge(x.fleet.Prepared, change)
+	if _, err := judge.CheckFailures(result); err != nil {
+		return nil, err
+	}
+	measurements := judge.CompareRuns(control.Result, result).Measurements
+	if measurement, isViolated := judge.CheckRollout(result, mode); isViolated && mode != spec.ModeDeployed {
+		measurements = append(measurements, measurement)
+	}
+	return &reference{measurements}, nil
+}
+
+func (x *execution) executeCandidate(ctx context.Context, run model.RunSpec, control *storedControl, isPaced bool) (*sim.Result, error) {
+	plan := runPlan{isPaced: isPaced}
+	if x.isDifferential(run) {
+		plan.base = control
+	}
+	outcome, err := x.executeRun(ctx, x.Ticket, run, plan)
+	return outcome.Result, err
 }
 
 // comparePush separates what the change does to a staged push from what any push would do.

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/test/testsupport"
 )
@@ -17,7 +18,7 @@ import (
 func TestVariedReplicatesDoNotDependOnReuseOrEngine(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		base, _ := generateFleet(t, rapid.IntRange(10, 24).Draw(t, "serviceCount"), rapid.Uint64().Draw(t, "seed"))
-		derived, err := base.Derive([]spec.Change{*drawChange(t, base)})
+		derived, err := base.Derive(testsupport.RequireValue(base.Snapshot.Derive([]spec.Change{*drawChange(t, base)})))
 		testsupport.RequireNoError(t, err)
 		change := drawChange(t, base)
 		change.Services = spec.ServiceSet{Group: spec.GroupAll}
@@ -30,17 +31,17 @@ func TestVariedReplicatesDoNotDependOnReuseOrEngine(t *testing.T) {
 		source := rapid.SampledFrom(scenario.ListBuiltIn()).Draw(t, "scenario")
 		source.Mode = rapid.SampledFrom([]spec.ChangeMode{source.Mode, spec.ModeStaged, spec.ModeReverted}).Draw(t, "mode")
 		replicate := rapid.IntRange(1, 8).Draw(t, "replicate")
-		options := Options{Cache: NewControlCache(1 << 30), Partitions: rapid.SampledFrom([]int{0, 0, 0, 2}).Draw(t, "partitions")}
+		options := Executor{Cache: NewControlCache(1 << 30), Options: withPartitions(rapid.SampledFrom([]int{0, 0, 0, 2}).Draw(t, "partitions"))}
 		for _, fleet := range []*Fleet{base, derived} {
 			for _, current := range []*spec.Change{drawChange(t, base), change} {
 				request, err := fleet.PlanCandidate(current, &source)
 				testsupport.RequireNoError(t, err)
 				request.RunSpec = scenario.DeriveReplicate(request.RunSpec, replicate, true, fleet.Snapshot.Duration())
-				var decoded RunRequest
+				var decoded engine.Request
 				testsupport.RequireNoError(t, json.Unmarshal(testsupport.RequireValue(json.Marshal(request)), &decoded))
-				expected, err := RunPair(context.Background(), LocalRunner{}, fleet, request.RunSpec, Options{Engine: EngineSequential, NoReuse: true})
+				expected, err := ReferenceExecutor.RunPair(context.Background(), fleet, request.RunSpec)
 				testsupport.RequireNoError(t, err)
-				actual, err := RunPair(context.Background(), LocalRunner{}, fleet, decoded.RunSpec, options)
+				actual, err := options.RunPair(context.Background(), fleet, decoded.RunSpec)
 				testsupport.RequireNoError(t, err)
 				if actual.Candidate.Digest != expected.Candidate.Digest || actual.Control.Result.Digest != expected.Control.Result.Digest || !reflect.DeepEqual(actual.Violations, expected.Violations) {
 					t.Fatalf("replicate %+v with %+v differs from its sequential runs", request, options)

@@ -35,8 +35,6 @@ func replaceText(file, original, replacement string) []plantedbug.Replacement {
 var PlantedBugs = []PlantedBug{
 	{"checkpoint-drops-events", history.CheckDeterminism, "worker/.*/kill", 4,
 		replaceText("sim/timewarp/checkpoint.go", "range p.listCrossingEvents(cutTime)", "range p.listCrossingEvents(cutTime)[:0]")},
-	{"delegated-run-drops-records", history.CheckDeterminism, "worker/delegated-runs", 12,
-		replaceText("rehearsal/job.go", "!bytes.Equal(lp.Records, baseRecords)", "base == nil && !bytes.Equal(lp.Records, baseRecords)")},
 	{plantedbug.AcknowledgeEarly, history.CheckLinearizability, "server/unreplicated-writes", 4, nil},
 	{plantedbug.SkipGate, history.CheckLinearizability, "server/stale-majority", 3, nil},
 	{plantedbug.SingleReply, history.CheckLinearizability, "server/stale-majority", 3, nil},

@@ -7,11 +7,12 @@
 package twinv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -28,11 +29,14 @@ const (
 	TaskKind_TASK_KIND_UNSPECIFIED TaskKind = 0
 	// Compute the verdict of one (snapshot, change, scenario).
 	TaskKind_TASK_KIND_EVALUATE TaskKind = 1
-	// Load the snapshot and store the scenario's control run. There is no change
-	// and no verdict. Without a scenario, only load the snapshot.
-	TaskKind_TASK_KIND_PREWARM TaskKind = 2
+	// Store a control log: that of Assignment.run or, without one, the scenario's first.
+	TaskKind_TASK_KIND_CONTROL TaskKind = 2
 	// Compute a saved verdict again without reuse, for comparison.
 	TaskKind_TASK_KIND_AUDIT TaskKind = 3
+	// Execute Assignment.run, and compare it with its control.
+	TaskKind_TASK_KIND_PAIR TaskKind = 4
+	// Compute Assignment.analysis.
+	TaskKind_TASK_KIND_ANALYSIS TaskKind = 5
 )
 
 // Enum value maps for TaskKind.
@@ -40,14 +44,18 @@ var (
 	TaskKind_name = map[int32]string{
 		0: "TASK_KIND_UNSPECIFIED",
 		1: "TASK_KIND_EVALUATE",
-		2: "TASK_KIND_PREWARM",
+		2: "TASK_KIND_CONTROL",
 		3: "TASK_KIND_AUDIT",
+		4: "TASK_KIND_PAIR",
+		5: "TASK_KIND_ANALYSIS",
 	}
 	TaskKind_value = map[string]int32{
 		"TASK_KIND_UNSPECIFIED": 0,
 		"TASK_KIND_EVALUATE":    1,
-		"TASK_KIND_PREWARM":     2,
+		"TASK_KIND_CONTROL":     2,
 		"TASK_KIND_AUDIT":       3,
+		"TASK_KIND_PAIR":        4,
+		"TASK_KIND_ANALYSIS":    5,
 	}
 )
 
@@ -76,59 +84,6 @@ func (x TaskKind) Number() protoreflect.EnumNumber {
 // Deprecated: Use TaskKind.Descriptor instead.
 func (TaskKind) EnumDescriptor() ([]byte, []int) {
 	return file_twin_v1_worker_proto_rawDescGZIP(), []int{0}
-}
-
-// DemandState says who executes a demanded run.
-type DemandState int32
-
-const (
-	// The demand waits for a grant.
-	DemandState_DEMAND_STATE_UNSPECIFIED DemandState = 0
-	// The demand has a grant, or needs none.
-	DemandState_DEMAND_STATE_SETTLED DemandState = 1
-	// The task executes the run on its own core.
-	DemandState_DEMAND_STATE_LOCAL DemandState = 2
-)
-
-// Enum value maps for DemandState.
-var (
-	DemandState_name = map[int32]string{
-		0: "DEMAND_STATE_UNSPECIFIED",
-		1: "DEMAND_STATE_SETTLED",
-		2: "DEMAND_STATE_LOCAL",
-	}
-	DemandState_value = map[string]int32{
-		"DEMAND_STATE_UNSPECIFIED": 0,
-		"DEMAND_STATE_SETTLED":     1,
-		"DEMAND_STATE_LOCAL":       2,
-	}
-)
-
-func (x DemandState) Enum() *DemandState {
-	p := new(DemandState)
-	*p = x
-	return p
-}
-
-func (x DemandState) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (DemandState) Descriptor() protoreflect.EnumDescriptor {
-	return file_twin_v1_worker_proto_enumTypes[1].Descriptor()
-}
-
-func (DemandState) Type() protoreflect.EnumType {
-	return &file_twin_v1_worker_proto_enumTypes[1]
-}
-
-func (x DemandState) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use DemandState.Descriptor instead.
-func (DemandState) EnumDescriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{1}
 }
 
 // FailureKind tells the leader what to do with a failed task.
@@ -179,11 +134,11 @@ func (x FailureKind) String() string {
 }
 
 func (FailureKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_twin_v1_worker_proto_enumTypes[2].Descriptor()
+	return file_twin_v1_worker_proto_enumTypes[1].Descriptor()
 }
 
 func (FailureKind) Type() protoreflect.EnumType {
-	return &file_twin_v1_worker_proto_enumTypes[2]
+	return &file_twin_v1_worker_proto_enumTypes[1]
 }
 
 func (x FailureKind) Number() protoreflect.EnumNumber {
@@ -192,20 +147,19 @@ func (x FailureKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FailureKind.Descriptor instead.
 func (FailureKind) EnumDescriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{2}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{1}
 }
 
-// SessionRequest is a message from a worker to the leader. A session is an upgraded
-// HTTP connection that carries size-delimited messages (package workerlink). Its first
-// request is a heartbeat. A server that does not lead sends a Redirect, and one that
-// stops leading ends the session. Tasks keep running while the worker has no session.
+// SessionRequest is a message from a worker to the leader (package workerlink). The first one of a
+// session is a heartbeat, and an empty one only shows that the worker is alive. A server that does not
+// lead sends a Redirect, and one that stops leading ends the session. Tasks keep running without a session.
 type SessionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Message:
 	//
 	//	*SessionRequest_Heartbeat
 	//	*SessionRequest_Result
-	//	*SessionRequest_AnalysisResponse
+	//	*SessionRequest_RunRequests
 	Message       isSessionRequest_Message `protobuf_oneof:"message"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -266,10 +220,10 @@ func (x *SessionRequest) GetResult() *TaskResult {
 	return nil
 }
 
-func (x *SessionRequest) GetAnalysisResponse() *AnalysisResponse {
+func (x *SessionRequest) GetRunRequests() *RunRequests {
 	if x != nil {
-		if x, ok := x.Message.(*SessionRequest_AnalysisResponse); ok {
-			return x.AnalysisResponse
+		if x, ok := x.Message.(*SessionRequest_RunRequests); ok {
+			return x.RunRequests
 		}
 	}
 	return nil
@@ -287,15 +241,15 @@ type SessionRequest_Result struct {
 	Result *TaskResult `protobuf:"bytes,2,opt,name=result,proto3,oneof"`
 }
 
-type SessionRequest_AnalysisResponse struct {
-	AnalysisResponse *AnalysisResponse `protobuf:"bytes,20,opt,name=analysis_response,json=analysisResponse,proto3,oneof"`
+type SessionRequest_RunRequests struct {
+	RunRequests *RunRequests `protobuf:"bytes,3,opt,name=run_requests,json=runRequests,proto3,oneof"`
 }
 
 func (*SessionRequest_Heartbeat) isSessionRequest_Message() {}
 
 func (*SessionRequest_Result) isSessionRequest_Message() {}
 
-func (*SessionRequest_AnalysisResponse) isSessionRequest_Message() {}
+func (*SessionRequest_RunRequests) isSessionRequest_Message() {}
 
 // SessionResponse is a message from the leader to a worker.
 type SessionResponse struct {
@@ -307,9 +261,8 @@ type SessionResponse struct {
 	//	*SessionResponse_Assignment
 	//	*SessionResponse_Cancellation
 	//	*SessionResponse_ResultAck
-	//	*SessionResponse_Probe
-	//	*SessionResponse_AnalysisRequest
-	//	*SessionResponse_RunGrants
+	//	*SessionResponse_RunResult
+	//	*SessionResponse_Preload
 	Message       isSessionResponse_Message `protobuf_oneof:"message"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -397,28 +350,19 @@ func (x *SessionResponse) GetResultAck() *ResultAck {
 	return nil
 }
 
-func (x *SessionResponse) GetProbe() *Probe {
+func (x *SessionResponse) GetRunResult() *RunResult {
 	if x != nil {
-		if x, ok := x.Message.(*SessionResponse_Probe); ok {
-			return x.Probe
+		if x, ok := x.Message.(*SessionResponse_RunResult); ok {
+			return x.RunResult
 		}
 	}
 	return nil
 }
 
-func (x *SessionResponse) GetAnalysisRequest() *AnalysisRequest {
+func (x *SessionResponse) GetPreload() *Preload {
 	if x != nil {
-		if x, ok := x.Message.(*SessionResponse_AnalysisRequest); ok {
-			return x.AnalysisRequest
-		}
-	}
-	return nil
-}
-
-func (x *SessionResponse) GetRunGrants() *RunGrants {
-	if x != nil {
-		if x, ok := x.Message.(*SessionResponse_RunGrants); ok {
-			return x.RunGrants
+		if x, ok := x.Message.(*SessionResponse_Preload); ok {
+			return x.Preload
 		}
 	}
 	return nil
@@ -448,16 +392,12 @@ type SessionResponse_ResultAck struct {
 	ResultAck *ResultAck `protobuf:"bytes,5,opt,name=result_ack,json=resultAck,proto3,oneof"`
 }
 
-type SessionResponse_Probe struct {
-	Probe *Probe `protobuf:"bytes,6,opt,name=probe,proto3,oneof"`
+type SessionResponse_RunResult struct {
+	RunResult *RunResult `protobuf:"bytes,6,opt,name=run_result,json=runResult,proto3,oneof"`
 }
 
-type SessionResponse_AnalysisRequest struct {
-	AnalysisRequest *AnalysisRequest `protobuf:"bytes,20,opt,name=analysis_request,json=analysisRequest,proto3,oneof"`
-}
-
-type SessionResponse_RunGrants struct {
-	RunGrants *RunGrants `protobuf:"bytes,30,opt,name=run_grants,json=runGrants,proto3,oneof"`
+type SessionResponse_Preload struct {
+	Preload *Preload `protobuf:"bytes,7,opt,name=preload,proto3,oneof"`
 }
 
 func (*SessionResponse_HeartbeatAck) isSessionResponse_Message() {}
@@ -470,14 +410,11 @@ func (*SessionResponse_Cancellation) isSessionResponse_Message() {}
 
 func (*SessionResponse_ResultAck) isSessionResponse_Message() {}
 
-func (*SessionResponse_Probe) isSessionResponse_Message() {}
+func (*SessionResponse_RunResult) isSessionResponse_Message() {}
 
-func (*SessionResponse_AnalysisRequest) isSessionResponse_Message() {}
+func (*SessionResponse_Preload) isSessionResponse_Message() {}
 
-func (*SessionResponse_RunGrants) isSessionResponse_Message() {}
-
-// Heartbeat is the complete state of a worker, sent every 400 ms, so a new
-// leader rebuilds its view from the first one.
+// Heartbeat is the complete state of a worker, so a new leader rebuilds its view from the first one.
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The advertised peer address. It identifies the worker across restarts.
@@ -486,29 +423,31 @@ type Heartbeat struct {
 	BootId       uint64 `protobuf:"varint,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	ModelVersion uint32 `protobuf:"varint,3,opt,name=model_version,json=modelVersion,proto3" json:"model_version,omitempty"`
 	Cores        uint32 `protobuf:"varint,4,opt,name=cores,proto3" json:"cores,omitempty"`
-	// Partitions that execute now, for this worker's tasks and for its peers'.
+	// Shards of multi-worker runs that execute now, for this worker's tasks and for its peers'.
 	RunningPartitions uint32 `protobuf:"varint,5,opt,name=running_partitions,json=runningPartitions,proto3" json:"running_partitions,omitempty"`
 	// Cumulative for this boot_id, controller processes included.
-	CpuSeconds       float64 `protobuf:"fixed64,6,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
-	MemoryBytes      uint64  `protobuf:"varint,7,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	MemoryLimitBytes uint64  `protobuf:"varint,8,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
-	// A draining worker finishes its tasks. It must get no assignment and must
-	// not be named as a peer.
+	CpuSeconds  float64 `protobuf:"fixed64,6,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
+	MemoryBytes uint64  `protobuf:"varint,7,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	// Cores that execute a run now.
+	BusyCores uint32 `protobuf:"varint,8,opt,name=busy_cores,json=busyCores,proto3" json:"busy_cores,omitempty"`
+	// A draining worker finishes its tasks. It must get no assignment and must not be named as a peer.
 	Draining bool `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
-	// Every task that runs or whose result is unacknowledged. A new leader adopts
-	// these, and cancels those that it does not need.
+	// Every task that runs or whose result is unacknowledged. A new leader adopts these, and cancels
+	// those that it does not need.
 	Tasks []*TaskProgress `protobuf:"bytes,10,rep,name=tasks,proto3" json:"tasks,omitempty"`
-	// Assignments received on this stream. An assignment within this count that
-	// is absent from tasks, and has no result, is lost.
+	// Assignments received in this session. An assignment within this count that is absent from tasks,
+	// and has no result, is lost.
 	AssignmentsReceived uint64 `protobuf:"varint,11,opt,name=assignments_received,json=assignmentsReceived,proto3" json:"assignments_received,omitempty"`
 	// Snapshots that are loaded in memory.
 	SnapshotIds []string `protobuf:"bytes,12,rep,name=snapshot_ids,json=snapshotIds,proto3" json:"snapshot_ids,omitempty"`
-	// Online CPUs of the worker's machine, which other workers may share. 0 if unknown.
-	MachineCores uint32 `protobuf:"varint,13,opt,name=machine_cores,json=machineCores,proto3" json:"machine_cores,omitempty"`
-	// Memory of the worker's machine. 0 if unknown.
-	MachineMemoryBytes uint64 `protobuf:"varint,14,opt,name=machine_memory_bytes,json=machineMemoryBytes,proto3" json:"machine_memory_bytes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The Assignment.control_key of each control log that the worker holds.
+	ControlKeys []uint64 `protobuf:"fixed64,13,rep,packed,name=control_keys,json=controlKeys,proto3" json:"control_keys,omitempty"`
+	// The integral of busy_cores over wall-clock time. It grows faster than cpu_seconds on a slow worker.
+	BusyCoreSeconds float64 `protobuf:"fixed64,14,opt,name=busy_core_seconds,json=busyCoreSeconds,proto3" json:"busy_core_seconds,omitempty"`
+	// The snapshot of the latest Preload that has succeeded or failed.
+	PreloadedSnapshotId string `protobuf:"bytes,15,opt,name=preloaded_snapshot_id,json=preloadedSnapshotId,proto3" json:"preloaded_snapshot_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -590,9 +529,9 @@ func (x *Heartbeat) GetMemoryBytes() uint64 {
 	return 0
 }
 
-func (x *Heartbeat) GetMemoryLimitBytes() uint64 {
+func (x *Heartbeat) GetBusyCores() uint32 {
 	if x != nil {
-		return x.MemoryLimitBytes
+		return x.BusyCores
 	}
 	return 0
 }
@@ -625,27 +564,30 @@ func (x *Heartbeat) GetSnapshotIds() []string {
 	return nil
 }
 
-func (x *Heartbeat) GetMachineCores() uint32 {
+func (x *Heartbeat) GetControlKeys() []uint64 {
 	if x != nil {
-		return x.MachineCores
+		return x.ControlKeys
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetBusyCoreSeconds() float64 {
+	if x != nil {
+		return x.BusyCoreSeconds
 	}
 	return 0
 }
 
-func (x *Heartbeat) GetMachineMemoryBytes() uint64 {
+func (x *Heartbeat) GetPreloadedSnapshotId() string {
 	if x != nil {
-		return x.MachineMemoryBytes
+		return x.PreloadedSnapshotId
 	}
-	return 0
+	return ""
 }
 
-// HeartbeatAck answers every Heartbeat. A worker that receives nothing for
-// 1.5 s connects to another server.
+// HeartbeatAck answers every Heartbeat.
 type HeartbeatAck struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Until another message arrives, the worker omits this many periodic heartbeats.
-	// Both ends extend their timeouts by that time.
-	SkipCount     uint32 `protobuf:"varint,1,opt,name=skip_count,json=skipCount,proto3" json:"skip_count,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -680,50 +622,6 @@ func (*HeartbeatAck) Descriptor() ([]byte, []int) {
 	return file_twin_v1_worker_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *HeartbeatAck) GetSkipCount() uint32 {
-	if x != nil {
-		return x.SkipCount
-	}
-	return 0
-}
-
-// Probe asks for a Heartbeat at once.
-type Probe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Probe) Reset() {
-	*x = Probe{}
-	mi := &file_twin_v1_worker_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Probe) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Probe) ProtoMessage() {}
-
-func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
-func (*Probe) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{4}
-}
-
 // Redirect tells a worker that this server does not lead.
 type Redirect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -735,7 +633,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_twin_v1_worker_proto_msgTypes[5]
+	mi := &file_twin_v1_worker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +645,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[5]
+	mi := &file_twin_v1_worker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +658,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{5}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Redirect) GetLeaderAddress() string {
@@ -770,11 +668,72 @@ func (x *Redirect) GetLeaderAddress() string {
 	return ""
 }
 
-// TaskIdentity is chosen by the leader. The worker interprets only id and kind,
-// and repeats those in heartbeats, and all of it in the result.
+// Preload makes a worker load a snapshot before a task needs it.
+type Preload struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotId   string                 `protobuf:"bytes,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	ChunkSources *ChunkSources          `protobuf:"bytes,2,opt,name=chunk_sources,json=chunkSources,proto3" json:"chunk_sources,omitempty"`
+	// Only fetch the chunks, whose upload may be under way.
+	DownloadOnly  bool `protobuf:"varint,3,opt,name=download_only,json=downloadOnly,proto3" json:"download_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Preload) Reset() {
+	*x = Preload{}
+	mi := &file_twin_v1_worker_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Preload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Preload) ProtoMessage() {}
+
+func (x *Preload) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_worker_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Preload.ProtoReflect.Descriptor instead.
+func (*Preload) Descriptor() ([]byte, []int) {
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Preload) GetSnapshotId() string {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return ""
+}
+
+func (x *Preload) GetChunkSources() *ChunkSources {
+	if x != nil {
+		return x.ChunkSources
+	}
+	return nil
+}
+
+func (x *Preload) GetDownloadOnly() bool {
+	if x != nil {
+		return x.DownloadOnly
+	}
+	return false
+}
+
+// TaskIdentity is chosen by the leader. The worker repeats it in the result.
 type TaskIdentity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An assignment with the id of a task that the worker holds is ignored.
+	// A digest of what the task computes.
 	Id             string   `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Kind           TaskKind `protobuf:"varint,2,opt,name=kind,proto3,enum=twin.v1.TaskKind" json:"kind,omitempty"`
 	SnapshotId     string   `protobuf:"bytes,3,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
@@ -857,61 +816,7 @@ func (x *TaskIdentity) GetRehearsalId() string {
 	return ""
 }
 
-// Peer is a worker that may host partitions of a task's runs.
-type Peer struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	// Idle cores of this peer that the task may use.
-	FreeCores     uint32 `protobuf:"varint,2,opt,name=free_cores,json=freeCores,proto3" json:"free_cores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Peer) Reset() {
-	*x = Peer{}
-	mi := &file_twin_v1_worker_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Peer) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Peer) ProtoMessage() {}
-
-func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Peer.ProtoReflect.Descriptor instead.
-func (*Peer) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Peer) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-func (x *Peer) GetFreeCores() uint32 {
-	if x != nil {
-		return x.FreeCores
-	}
-	return 0
-}
-
-// Assignment starts a task at once: the queue is on the leader.
+// Assignment adds a task to a worker's run queue. If the worker has the task, it only raises its priority.
 type Assignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Task  *TaskIdentity          `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -925,30 +830,28 @@ type Assignment struct {
 	NoReuse    bool   `protobuf:"varint,6,opt,name=no_reuse,json=noReuse,proto3" json:"no_reuse,omitempty"`
 	// Virtual seconds per wall-clock second. 0 is unpaced.
 	Speed float64 `protobuf:"fixed64,7,opt,name=speed,proto3" json:"speed,omitempty"`
-	// Other workers, most preferred first. The worker uses a prefix; the rest
-	// replace peers that fail. List about max(partitions, 16) + 4.
-	Peers []*Peer `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`
+	// Other workers that may host shards and checkpoints, most preferred first.
+	Peers []string `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`
 	// Absent if the worker has reported the snapshot as loaded.
-	ChunkSources *ChunkSources `protobuf:"bytes,22,opt,name=chunk_sources,json=chunkSources,proto3" json:"chunk_sources,omitempty"`
-	// The task only fetches the chunks of its snapshot, whose upload may be under way.
-	DownloadOnly bool `protobuf:"varint,21,opt,name=download_only,json=downloadOnly,proto3" json:"download_only,omitempty"`
-	// Idle cores of the assigned worker, besides the task's own, that it may use.
-	FreeCores uint32 `protobuf:"varint,10,opt,name=free_cores,json=freeCores,proto3" json:"free_cores,omitempty"`
-	// When a task is assigned again, the last TaskProgress.checkpoint_holders of
-	// its previous worker. Runs resume from the checkpoints that they hold.
+	ChunkSources *ChunkSources `protobuf:"bytes,9,opt,name=chunk_sources,json=chunkSources,proto3" json:"chunk_sources,omitempty"`
+	// A task pauses while tasks with lower values occupy the worker's cores.
+	Priority uint32 `protobuf:"varint,10,opt,name=priority,proto3" json:"priority,omitempty"`
+	// When a task is assigned again, the last TaskProgress.checkpoint_holders of its previous worker.
 	CheckpointHolders []string `protobuf:"bytes,11,rep,name=checkpoint_holders,json=checkpointHolders,proto3" json:"checkpoint_holders,omitempty"`
-	// A worker that has, or is computing, the scenario's control run, for a task
-	// that needs only its result.
-	ControlHolder string `protobuf:"bytes,30,opt,name=control_holder,json=controlHolder,proto3" json:"control_holder,omitempty"`
-	// The task probably has a violation, so it demands its replicates at once.
-	ExpectsViolation bool `protobuf:"varint,31,opt,name=expects_violation,json=expectsViolation,proto3" json:"expects_violation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Names the control log that the task shares with others. 0 if there is none.
+	ControlKey uint64 `protobuf:"fixed64,12,opt,name=control_key,json=controlKey,proto3" json:"control_key,omitempty"`
+	// A worker from which to fetch the control's result. If it is empty, this worker holds the control.
+	ControlHolder string `protobuf:"bytes,13,opt,name=control_holder,json=controlHolder,proto3" json:"control_holder,omitempty"`
+	// The RunRequest.run of a requested run.
+	Run           []byte    `protobuf:"bytes,14,opt,name=run,proto3" json:"run,omitempty"`
+	Analysis      *Analysis `protobuf:"bytes,15,opt,name=analysis,proto3" json:"analysis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_twin_v1_worker_proto_msgTypes[8]
+	mi := &file_twin_v1_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +863,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[8]
+	mi := &file_twin_v1_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +876,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{8}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Assignment) GetTask() *TaskIdentity {
@@ -1025,7 +928,7 @@ func (x *Assignment) GetSpeed() float64 {
 	return 0
 }
 
-func (x *Assignment) GetPeers() []*Peer {
+func (x *Assignment) GetPeers() []string {
 	if x != nil {
 		return x.Peers
 	}
@@ -1039,16 +942,9 @@ func (x *Assignment) GetChunkSources() *ChunkSources {
 	return nil
 }
 
-func (x *Assignment) GetDownloadOnly() bool {
+func (x *Assignment) GetPriority() uint32 {
 	if x != nil {
-		return x.DownloadOnly
-	}
-	return false
-}
-
-func (x *Assignment) GetFreeCores() uint32 {
-	if x != nil {
-		return x.FreeCores
+		return x.Priority
 	}
 	return 0
 }
@@ -1060,6 +956,13 @@ func (x *Assignment) GetCheckpointHolders() []string {
 	return nil
 }
 
+func (x *Assignment) GetControlKey() uint64 {
+	if x != nil {
+		return x.ControlKey
+	}
+	return 0
+}
+
 func (x *Assignment) GetControlHolder() string {
 	if x != nil {
 		return x.ControlHolder
@@ -1067,11 +970,18 @@ func (x *Assignment) GetControlHolder() string {
 	return ""
 }
 
-func (x *Assignment) GetExpectsViolation() bool {
+func (x *Assignment) GetRun() []byte {
 	if x != nil {
-		return x.ExpectsViolation
+		return x.Run
 	}
-	return false
+	return nil
+}
+
+func (x *Assignment) GetAnalysis() *Analysis {
+	if x != nil {
+		return x.Analysis
+	}
+	return nil
 }
 
 // ChunkSources is a worker's position in the mesh that distributes snapshots.
@@ -1089,7 +999,7 @@ type ChunkSources struct {
 
 func (x *ChunkSources) Reset() {
 	*x = ChunkSources{}
-	mi := &file_twin_v1_worker_proto_msgTypes[9]
+	mi := &file_twin_v1_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1011,7 @@ func (x *ChunkSources) String() string {
 func (*ChunkSources) ProtoMessage() {}
 
 func (x *ChunkSources) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[9]
+	mi := &file_twin_v1_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1024,7 @@ func (x *ChunkSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkSources.ProtoReflect.Descriptor instead.
 func (*ChunkSources) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{9}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChunkSources) GetAddresses() []string {
@@ -1138,8 +1048,7 @@ func (x *ChunkSources) GetMachineCount() uint32 {
 	return 0
 }
 
-// Cancellation stops a task. The worker answers with a TaskResult, which carries
-// the CPU time used. An unknown task_id is ignored.
+// Cancellation stops a task. The worker answers with a TaskResult. An unknown task_id is ignored.
 type Cancellation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TaskId        string                 `protobuf:"bytes,1,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
@@ -1149,7 +1058,7 @@ type Cancellation struct {
 
 func (x *Cancellation) Reset() {
 	*x = Cancellation{}
-	mi := &file_twin_v1_worker_proto_msgTypes[10]
+	mi := &file_twin_v1_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1070,7 @@ func (x *Cancellation) String() string {
 func (*Cancellation) ProtoMessage() {}
 
 func (x *Cancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[10]
+	mi := &file_twin_v1_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1083,7 @@ func (x *Cancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
 func (*Cancellation) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{10}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cancellation) GetTaskId() string {
@@ -1187,34 +1096,29 @@ func (x *Cancellation) GetTaskId() string {
 // TaskProgress describes one task that a worker holds.
 type TaskProgress struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	Task           *TaskIdentity          `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
+	TaskId         string                 `protobuf:"bytes,1,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
 	ElapsedSeconds float64                `protobuf:"fixed64,2,opt,name=elapsed_seconds,json=elapsedSeconds,proto3" json:"elapsed_seconds,omitempty"`
-	// Simulation runs finished so far. A verdict needs two or more.
+	// Simulation runs finished so far.
 	RunsCompleted uint32 `protobuf:"varint,3,opt,name=runs_completed,json=runsCompleted,proto3" json:"runs_completed,omitempty"`
-	// Global virtual time and end time of the least advanced active run.
+	// Global virtual time and end time of the run that reported last.
 	Gvt     int64 `protobuf:"varint,4,opt,name=gvt,proto3" json:"gvt,omitempty"`
 	EndTime int64 `protobuf:"varint,5,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
 	// The task has ended and its result awaits a ResultAck.
-	Finished bool `protobuf:"varint,6,opt,name=finished,proto3" json:"finished,omitempty"`
-	// Totals of the completed runs.
-	EventsCommitted uint64 `protobuf:"varint,7,opt,name=events_committed,json=eventsCommitted,proto3" json:"events_committed,omitempty"`
-	EventsExecuted  uint64 `protobuf:"varint,8,opt,name=events_executed,json=eventsExecuted,proto3" json:"events_executed,omitempty"`
-	Rollbacks       uint64 `protobuf:"varint,9,opt,name=rollbacks,proto3" json:"rollbacks,omitempty"`
-	// Peers that host partitions of the active runs.
-	PeerAddresses []string `protobuf:"bytes,10,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
+	Finished   bool    `protobuf:"varint,6,opt,name=finished,proto3" json:"finished,omitempty"`
+	CpuSeconds float64 `protobuf:"fixed64,7,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
+	// The total of the completed runs.
+	Rollbacks uint64 `protobuf:"varint,8,opt,name=rollbacks,proto3" json:"rollbacks,omitempty"`
+	// Peers that host shards of the run that reported last.
+	PeerAddresses []string `protobuf:"bytes,9,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
 	// Peers that hold copies of the task's checkpoints.
-	CheckpointHolders []string `protobuf:"bytes,11,rep,name=checkpoint_holders,json=checkpointHolders,proto3" json:"checkpoint_holders,omitempty"`
-	// The runs for which the task seeks or uses another core, most urgent first.
-	RunDemands []*RunDemand `protobuf:"bytes,30,rep,name=run_demands,json=runDemands,proto3" json:"run_demands,omitempty"`
-	// The task waits for other workers' runs, and uses no core.
-	Waiting       bool `protobuf:"varint,31,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CheckpointHolders []string `protobuf:"bytes,10,rep,name=checkpoint_holders,json=checkpointHolders,proto3" json:"checkpoint_holders,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TaskProgress) Reset() {
 	*x = TaskProgress{}
-	mi := &file_twin_v1_worker_proto_msgTypes[11]
+	mi := &file_twin_v1_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1130,7 @@ func (x *TaskProgress) String() string {
 func (*TaskProgress) ProtoMessage() {}
 
 func (x *TaskProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[11]
+	mi := &file_twin_v1_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,14 +1143,14 @@ func (x *TaskProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskProgress.ProtoReflect.Descriptor instead.
 func (*TaskProgress) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{11}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *TaskProgress) GetTask() *TaskIdentity {
+func (x *TaskProgress) GetTaskId() string {
 	if x != nil {
-		return x.Task
+		return x.TaskId
 	}
-	return nil
+	return ""
 }
 
 func (x *TaskProgress) GetElapsedSeconds() float64 {
@@ -1284,16 +1188,9 @@ func (x *TaskProgress) GetFinished() bool {
 	return false
 }
 
-func (x *TaskProgress) GetEventsCommitted() uint64 {
+func (x *TaskProgress) GetCpuSeconds() float64 {
 	if x != nil {
-		return x.EventsCommitted
-	}
-	return 0
-}
-
-func (x *TaskProgress) GetEventsExecuted() uint64 {
-	if x != nil {
-		return x.EventsExecuted
+		return x.CpuSeconds
 	}
 	return 0
 }
@@ -1319,60 +1216,32 @@ func (x *TaskProgress) GetCheckpointHolders() []string {
 	return nil
 }
 
-func (x *TaskProgress) GetRunDemands() []*RunDemand {
-	if x != nil {
-		return x.RunDemands
-	}
-	return nil
-}
-
-func (x *TaskProgress) GetWaiting() bool {
-	if x != nil {
-		return x.Waiting
-	}
-	return false
-}
-
-// RunDemand asks the leader for a worker that has a full run, or that has an idle
-// core for it. A granted core is reserved until the demand is no longer listed.
-type RunDemand struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unique within the task's execution on this worker.
-	Id uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// SHA-256 of the run's request.
-	Key   []byte      `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	State DemandState `protobuf:"varint,3,opt,name=state,proto3,enum=twin.v1.DemandState" json:"state,omitempty"`
-	// Other tasks may need the same run, and the worker that executes it stores it.
-	Shared bool `protobuf:"varint,4,opt,name=shared,proto3" json:"shared,omitempty"`
-	// The worker must have the run's log, not only its result.
-	NeedsLog bool `protobuf:"varint,5,opt,name=needs_log,json=needsLog,proto3" json:"needs_log,omitempty"`
-	// The run is the control of replicate 0.
-	FirstControl bool `protobuf:"varint,6,opt,name=first_control,json=firstControl,proto3" json:"first_control,omitempty"`
-	// The worker that failed or declined the previous demand for this run.
-	FailedAddress string `protobuf:"bytes,7,opt,name=failed_address,json=failedAddress,proto3" json:"failed_address,omitempty"`
-	// The task waits for this run.
-	Blocking bool `protobuf:"varint,8,opt,name=blocking,proto3" json:"blocking,omitempty"`
-	// The task probably never needs this run.
-	Speculative   bool `protobuf:"varint,9,opt,name=speculative,proto3" json:"speculative,omitempty"`
+// RunRequests lists the runs for which a task waits. It replaces the task's previous list, and is
+// repeated in each new session.
+type RunRequests struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	TaskId string                 `protobuf:"bytes,1,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
+	// The most urgent run is first.
+	Requests      []*RunRequest `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RunDemand) Reset() {
-	*x = RunDemand{}
-	mi := &file_twin_v1_worker_proto_msgTypes[12]
+func (x *RunRequests) Reset() {
+	*x = RunRequests{}
+	mi := &file_twin_v1_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RunDemand) String() string {
+func (x *RunRequests) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RunDemand) ProtoMessage() {}
+func (*RunRequests) ProtoMessage() {}
 
-func (x *RunDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[12]
+func (x *RunRequests) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,153 +1252,199 @@ func (x *RunDemand) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RunDemand.ProtoReflect.Descriptor instead.
-func (*RunDemand) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{12}
+// Deprecated: Use RunRequests.ProtoReflect.Descriptor instead.
+func (*RunRequests) Descriptor() ([]byte, []int) {
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *RunDemand) GetId() uint32 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *RunDemand) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *RunDemand) GetState() DemandState {
-	if x != nil {
-		return x.State
-	}
-	return DemandState_DEMAND_STATE_UNSPECIFIED
-}
-
-func (x *RunDemand) GetShared() bool {
-	if x != nil {
-		return x.Shared
-	}
-	return false
-}
-
-func (x *RunDemand) GetNeedsLog() bool {
-	if x != nil {
-		return x.NeedsLog
-	}
-	return false
-}
-
-func (x *RunDemand) GetFirstControl() bool {
-	if x != nil {
-		return x.FirstControl
-	}
-	return false
-}
-
-func (x *RunDemand) GetFailedAddress() string {
-	if x != nil {
-		return x.FailedAddress
-	}
-	return ""
-}
-
-func (x *RunDemand) GetBlocking() bool {
-	if x != nil {
-		return x.Blocking
-	}
-	return false
-}
-
-func (x *RunDemand) GetSpeculative() bool {
-	if x != nil {
-		return x.Speculative
-	}
-	return false
-}
-
-// RunGrants answers demands of one task.
-type RunGrants struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TaskId        string                 `protobuf:"bytes,1,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
-	Grants        []*RunGrant            `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RunGrants) Reset() {
-	*x = RunGrants{}
-	mi := &file_twin_v1_worker_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RunGrants) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RunGrants) ProtoMessage() {}
-
-func (x *RunGrants) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RunGrants.ProtoReflect.Descriptor instead.
-func (*RunGrants) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *RunGrants) GetTaskId() string {
+func (x *RunRequests) GetTaskId() string {
 	if x != nil {
 		return x.TaskId
 	}
 	return ""
 }
 
-func (x *RunGrants) GetGrants() []*RunGrant {
+func (x *RunRequests) GetRequests() []*RunRequest {
 	if x != nil {
-		return x.Grants
+		return x.Requests
 	}
 	return nil
 }
 
-// RunGrant names the worker for a demanded run.
-type RunGrant struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	DemandId uint32                 `protobuf:"varint,1,opt,name=demand_id,json=demandId,proto3" json:"demand_id,omitempty"`
-	// Empty if no core is idle. Another grant follows once one is.
-	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	// A core of that worker is reserved for the run.
-	HasCore       bool `protobuf:"varint,3,opt,name=has_core,json=hasCore,proto3" json:"has_core,omitempty"`
+// RunRequest adds a task to the leader's queue, on the snapshot and with the options of the requesting task.
+type RunRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A digest of what the run computes. Equal requests share one task.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// TASK_KIND_PAIR or TASK_KIND_CONTROL.
+	Kind TaskKind `protobuf:"varint,2,opt,name=kind,proto3,enum=twin.v1.TaskKind" json:"kind,omitempty"`
+	// Describes the run to workers. The leader does not decode it.
+	Run        []byte `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
+	ControlKey uint64 `protobuf:"fixed64,4,opt,name=control_key,json=controlKey,proto3" json:"control_key,omitempty"`
+	// The run executes where the control's log is. Otherwise it needs only the control's result.
+	Differential bool `protobuf:"varint,5,opt,name=differential,proto3" json:"differential,omitempty"`
+	// The task does not know yet whether it needs the run, which therefore gets only an idle core.
+	Speculative    bool      `protobuf:"varint,6,opt,name=speculative,proto3" json:"speculative,omitempty"`
+	PredictedCosts *RunCosts `protobuf:"bytes,7,opt,name=predicted_costs,json=predictedCosts,proto3" json:"predicted_costs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RunRequest) Reset() {
+	*x = RunRequest{}
+	mi := &file_twin_v1_worker_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunRequest) ProtoMessage() {}
+
+func (x *RunRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_worker_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunRequest.ProtoReflect.Descriptor instead.
+func (*RunRequest) Descriptor() ([]byte, []int) {
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RunRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *RunRequest) GetKind() TaskKind {
+	if x != nil {
+		return x.Kind
+	}
+	return TaskKind_TASK_KIND_UNSPECIFIED
+}
+
+func (x *RunRequest) GetRun() []byte {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *RunRequest) GetControlKey() uint64 {
+	if x != nil {
+		return x.ControlKey
+	}
+	return 0
+}
+
+func (x *RunRequest) GetDifferential() bool {
+	if x != nil {
+		return x.Differential
+	}
+	return false
+}
+
+func (x *RunRequest) GetSpeculative() bool {
+	if x != nil {
+		return x.Speculative
+	}
+	return false
+}
+
+func (x *RunRequest) GetPredictedCosts() *RunCosts {
+	if x != nil {
+		return x.PredictedCosts
+	}
+	return nil
+}
+
+// RunCosts holds the core-seconds of the two runs of a pair. An unknown one is 0.
+type RunCosts struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	ControlSeconds   float64                `protobuf:"fixed64,1,opt,name=control_seconds,json=controlSeconds,proto3" json:"control_seconds,omitempty"`
+	CandidateSeconds float64                `protobuf:"fixed64,2,opt,name=candidate_seconds,json=candidateSeconds,proto3" json:"candidate_seconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RunCosts) Reset() {
+	*x = RunCosts{}
+	mi := &file_twin_v1_worker_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunCosts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunCosts) ProtoMessage() {}
+
+func (x *RunCosts) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_worker_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunCosts.ProtoReflect.Descriptor instead.
+func (*RunCosts) Descriptor() ([]byte, []int) {
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RunCosts) GetControlSeconds() float64 {
+	if x != nil {
+		return x.ControlSeconds
+	}
+	return 0
+}
+
+func (x *RunCosts) GetCandidateSeconds() float64 {
+	if x != nil {
+		return x.CandidateSeconds
+	}
+	return 0
+}
+
+// RunResult answers a RunRequest of the task with task_id.
+type RunResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TaskId        string                 `protobuf:"bytes,1,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
+	Result        *TaskResult            `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RunGrant) Reset() {
-	*x = RunGrant{}
+func (x *RunResult) Reset() {
+	*x = RunResult{}
 	mi := &file_twin_v1_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RunGrant) String() string {
+func (x *RunResult) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RunGrant) ProtoMessage() {}
+func (*RunResult) ProtoMessage() {}
 
-func (x *RunGrant) ProtoReflect() protoreflect.Message {
+func (x *RunResult) ProtoReflect() protoreflect.Message {
 	mi := &file_twin_v1_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1541,49 +1456,44 @@ func (x *RunGrant) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RunGrant.ProtoReflect.Descriptor instead.
-func (*RunGrant) Descriptor() ([]byte, []int) {
+// Deprecated: Use RunResult.ProtoReflect.Descriptor instead.
+func (*RunResult) Descriptor() ([]byte, []int) {
 	return file_twin_v1_worker_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *RunGrant) GetDemandId() uint32 {
+func (x *RunResult) GetTaskId() string {
 	if x != nil {
-		return x.DemandId
-	}
-	return 0
-}
-
-func (x *RunGrant) GetAddress() string {
-	if x != nil {
-		return x.Address
+		return x.TaskId
 	}
 	return ""
 }
 
-func (x *RunGrant) GetHasCore() bool {
+func (x *RunResult) GetResult() *TaskResult {
 	if x != nil {
-		return x.HasCore
+		return x.Result
 	}
-	return false
+	return nil
 }
 
-// TaskResult ends a task. It is sent again, on every new session and every few
-// seconds, until a ResultAck arrives, so the leader must accept duplicates.
+// TaskResult ends a task. It is sent again, on every new session and every few seconds, until a
+// ResultAck arrives, so the leader must accept duplicates.
 type TaskResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Task  *TaskIdentity          `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
-	// If set, there is no verdict.
+	// If set, there is no output.
 	Failure *TaskFailure `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
-	// Canonical JSON of the verdict's pure fields. Empty for a prewarm task.
-	VerdictJson []byte `protobuf:"bytes,3,opt,name=verdict_json,json=verdictJson,proto3" json:"verdict_json,omitempty"`
-	Passed      bool   `protobuf:"varint,4,opt,name=passed,proto3" json:"passed,omitempty"`
-	// JSON of the verdict's "stats" object.
+	// The canonical JSON of a verdict, an encoded comparison, or the JSON document of an analysis.
+	Output []byte `protobuf:"bytes,3,opt,name=output,proto3" json:"output,omitempty"`
+	Passed bool   `protobuf:"varint,4,opt,name=passed,proto3" json:"passed,omitempty"`
+	// JSON of verdict.Stats. Those of a verdict include its requested runs.
 	StatsJson []byte `protobuf:"bytes,5,opt,name=stats_json,json=statsJson,proto3" json:"stats_json,omitempty"`
-	// All CPU time of the task: peers, failed attempts and controller processes too.
+	// The CPU time of this task with its shards and controller processes, without its requested runs.
 	CpuSeconds     float64 `protobuf:"fixed64,6,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	ElapsedSeconds float64 `protobuf:"fixed64,7,opt,name=elapsed_seconds,json=elapsedSeconds,proto3" json:"elapsed_seconds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The costs of the task's first pair.
+	Costs         *RunCosts `protobuf:"bytes,8,opt,name=costs,proto3" json:"costs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskResult) Reset() {
@@ -1630,9 +1540,9 @@ func (x *TaskResult) GetFailure() *TaskFailure {
 	return nil
 }
 
-func (x *TaskResult) GetVerdictJson() []byte {
+func (x *TaskResult) GetOutput() []byte {
 	if x != nil {
-		return x.VerdictJson
+		return x.Output
 	}
 	return nil
 }
@@ -1663,6 +1573,13 @@ func (x *TaskResult) GetElapsedSeconds() float64 {
 		return x.ElapsedSeconds
 	}
 	return 0
+}
+
+func (x *TaskResult) GetCosts() *RunCosts {
+	if x != nil {
+		return x.Costs
+	}
+	return nil
 }
 
 // ResultAck says that a result is saved or is not needed.
@@ -1710,7 +1627,7 @@ func (x *ResultAck) GetTaskId() string {
 	return ""
 }
 
-// TaskFailure says why a task has no verdict.
+// TaskFailure says why a task has no output.
 type TaskFailure struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Kind    FailureKind            `protobuf:"varint,1,opt,name=kind,proto3,enum=twin.v1.FailureKind" json:"kind,omitempty"`
@@ -1718,8 +1635,10 @@ type TaskFailure struct {
 	// Set for the two controller kinds.
 	ControllerName   string `protobuf:"bytes,3,opt,name=controller_name,json=controllerName,proto3" json:"controller_name,omitempty"`
 	ControllerDigest string `protobuf:"bytes,4,opt,name=controller_digest,json=controllerDigest,proto3" json:"controller_digest,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The HTTP API's error code for a permanent failure.
+	ErrorCode     string `protobuf:"bytes,5,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskFailure) Reset() {
@@ -1780,80 +1699,27 @@ func (x *TaskFailure) GetControllerDigest() string {
 	return ""
 }
 
-// AnalysisRequest asks a worker to execute the runs of a saved verdict again, for
-// a client that waits. Unlike a task, an analysis ends with its session.
-type AnalysisRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unique within the session.
-	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// If absent, the analysis with this id is canceled.
-	Analysis      *Analysis `protobuf:"bytes,2,opt,name=analysis,proto3" json:"analysis,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AnalysisRequest) Reset() {
-	*x = AnalysisRequest{}
-	mi := &file_twin_v1_worker_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AnalysisRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AnalysisRequest) ProtoMessage() {}
-
-func (x *AnalysisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[18]
+func (x *TaskFailure) GetErrorCode() string {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.ErrorCode
 	}
-	return mi.MessageOf(x)
+	return ""
 }
 
-// Deprecated: Use AnalysisRequest.ProtoReflect.Descriptor instead.
-func (*AnalysisRequest) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *AnalysisRequest) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *AnalysisRequest) GetAnalysis() *Analysis {
-	if x != nil {
-		return x.Analysis
-	}
-	return nil
-}
-
-// Analysis describes a playback or, if it has frozen controllers, an ablation.
+// Analysis describes a playback of a saved verdict or, if it has frozen controllers, an ablation.
 type Analysis struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	SnapshotId string                 `protobuf:"bytes,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
-	// JSON encodings of spec.Change, spec.Scenario and verdict.Verdict.
-	ChangeJson   []byte `protobuf:"bytes,2,opt,name=change_json,json=changeJson,proto3" json:"change_json,omitempty"`
-	ScenarioJson []byte `protobuf:"bytes,3,opt,name=scenario_json,json=scenarioJson,proto3" json:"scenario_json,omitempty"`
-	VerdictJson  []byte `protobuf:"bytes,4,opt,name=verdict_json,json=verdictJson,proto3" json:"verdict_json,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	VerdictJson []byte                 `protobuf:"bytes,1,opt,name=verdict_json,json=verdictJson,proto3" json:"verdict_json,omitempty"`
 	// The service of a playback. Empty selects the most affected one.
-	Service           string   `protobuf:"bytes,5,opt,name=service,proto3" json:"service,omitempty"`
-	FrozenControllers []string `protobuf:"bytes,6,rep,name=frozen_controllers,json=frozenControllers,proto3" json:"frozen_controllers,omitempty"`
+	Service           string   `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	FrozenControllers []string `protobuf:"bytes,3,rep,name=frozen_controllers,json=frozenControllers,proto3" json:"frozen_controllers,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Analysis) Reset() {
 	*x = Analysis{}
-	mi := &file_twin_v1_worker_proto_msgTypes[19]
+	mi := &file_twin_v1_worker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1731,7 @@ func (x *Analysis) String() string {
 func (*Analysis) ProtoMessage() {}
 
 func (x *Analysis) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[19]
+	mi := &file_twin_v1_worker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,28 +1744,7 @@ func (x *Analysis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Analysis.ProtoReflect.Descriptor instead.
 func (*Analysis) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *Analysis) GetSnapshotId() string {
-	if x != nil {
-		return x.SnapshotId
-	}
-	return ""
-}
-
-func (x *Analysis) GetChangeJson() []byte {
-	if x != nil {
-		return x.ChangeJson
-	}
-	return nil
-}
-
-func (x *Analysis) GetScenarioJson() []byte {
-	if x != nil {
-		return x.ScenarioJson
-	}
-	return nil
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Analysis) GetVerdictJson() []byte {
@@ -1923,176 +1768,16 @@ func (x *Analysis) GetFrozenControllers() []string {
 	return nil
 }
 
-// AnalysisResponse answers the AnalysisRequest with the same id.
-type AnalysisResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// JSON of explain.Playback or explain.Ablation; empty if there is an error.
-	DocumentJson []byte `protobuf:"bytes,2,opt,name=document_json,json=documentJson,proto3" json:"document_json,omitempty"`
-	// An error code of the HTTP API.
-	ErrorCode     string `protobuf:"bytes,3,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
-	ErrorMessage  string `protobuf:"bytes,4,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AnalysisResponse) Reset() {
-	*x = AnalysisResponse{}
-	mi := &file_twin_v1_worker_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AnalysisResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AnalysisResponse) ProtoMessage() {}
-
-func (x *AnalysisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AnalysisResponse.ProtoReflect.Descriptor instead.
-func (*AnalysisResponse) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *AnalysisResponse) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *AnalysisResponse) GetDocumentJson() []byte {
-	if x != nil {
-		return x.DocumentJson
-	}
-	return nil
-}
-
-func (x *AnalysisResponse) GetErrorCode() string {
-	if x != nil {
-		return x.ErrorCode
-	}
-	return ""
-}
-
-func (x *AnalysisResponse) GetErrorMessage() string {
-	if x != nil {
-		return x.ErrorMessage
-	}
-	return ""
-}
-
-type FetchChunkRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// SHA-256 of the blob, in hexadecimal.
-	Digest        string `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FetchChunkRequest) Reset() {
-	*x = FetchChunkRequest{}
-	mi := &file_twin_v1_worker_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FetchChunkRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FetchChunkRequest) ProtoMessage() {}
-
-func (x *FetchChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FetchChunkRequest.ProtoReflect.Descriptor instead.
-func (*FetchChunkRequest) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *FetchChunkRequest) GetDigest() string {
-	if x != nil {
-		return x.Digest
-	}
-	return ""
-}
-
-type FetchChunkResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FetchChunkResponse) Reset() {
-	*x = FetchChunkResponse{}
-	mi := &file_twin_v1_worker_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FetchChunkResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FetchChunkResponse) ProtoMessage() {}
-
-func (x *FetchChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FetchChunkResponse.ProtoReflect.Descriptor instead.
-func (*FetchChunkResponse) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *FetchChunkResponse) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
 var File_twin_v1_worker_proto protoreflect.FileDescriptor
 
 const file_twin_v1_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x14twin/v1/worker.proto\x12\atwin.v1\"\xc8\x01\n" +
+	"\x14twin/v1/worker.proto\x12\atwin.v1\"\xb9\x01\n" +
 	"\x0eSessionRequest\x122\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x12.twin.v1.HeartbeatH\x00R\theartbeat\x12-\n" +
-	"\x06result\x18\x02 \x01(\v2\x13.twin.v1.TaskResultH\x00R\x06result\x12H\n" +
-	"\x11analysis_response\x18\x14 \x01(\v2\x19.twin.v1.AnalysisResponseH\x00R\x10analysisResponseB\t\n" +
-	"\amessage\"\xd8\x03\n" +
+	"\x06result\x18\x02 \x01(\v2\x13.twin.v1.TaskResultH\x00R\x06result\x129\n" +
+	"\frun_requests\x18\x03 \x01(\v2\x14.twin.v1.RunRequestsH\x00R\vrunRequestsB\t\n" +
+	"\amessage\"\x97\x03\n" +
 	"\x0fSessionResponse\x12<\n" +
 	"\rheartbeat_ack\x18\x01 \x01(\v2\x15.twin.v1.HeartbeatAckH\x00R\fheartbeatAck\x12/\n" +
 	"\bredirect\x18\x02 \x01(\v2\x11.twin.v1.RedirectH\x00R\bredirect\x125\n" +
@@ -2101,12 +1786,11 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"assignment\x12;\n" +
 	"\fcancellation\x18\x04 \x01(\v2\x15.twin.v1.CancellationH\x00R\fcancellation\x123\n" +
 	"\n" +
-	"result_ack\x18\x05 \x01(\v2\x12.twin.v1.ResultAckH\x00R\tresultAck\x12&\n" +
-	"\x05probe\x18\x06 \x01(\v2\x0e.twin.v1.ProbeH\x00R\x05probe\x12E\n" +
-	"\x10analysis_request\x18\x14 \x01(\v2\x18.twin.v1.AnalysisRequestH\x00R\x0fanalysisRequest\x123\n" +
+	"result_ack\x18\x05 \x01(\v2\x12.twin.v1.ResultAckH\x00R\tresultAck\x123\n" +
 	"\n" +
-	"run_grants\x18\x1e \x01(\v2\x12.twin.v1.RunGrantsH\x00R\trunGrantsB\t\n" +
-	"\amessage\"\x90\x04\n" +
+	"run_result\x18\x06 \x01(\v2\x12.twin.v1.RunResultH\x00R\trunResult\x12,\n" +
+	"\apreload\x18\a \x01(\v2\x10.twin.v1.PreloadH\x00R\apreloadB\t\n" +
+	"\amessage\"\xad\x04\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12#\n" +
@@ -2115,21 +1799,25 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x12running_partitions\x18\x05 \x01(\rR\x11runningPartitions\x12\x1f\n" +
 	"\vcpu_seconds\x18\x06 \x01(\x01R\n" +
 	"cpuSeconds\x12!\n" +
-	"\fmemory_bytes\x18\a \x01(\x04R\vmemoryBytes\x12,\n" +
-	"\x12memory_limit_bytes\x18\b \x01(\x04R\x10memoryLimitBytes\x12\x1a\n" +
+	"\fmemory_bytes\x18\a \x01(\x04R\vmemoryBytes\x12\x1d\n" +
+	"\n" +
+	"busy_cores\x18\b \x01(\rR\tbusyCores\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12+\n" +
 	"\x05tasks\x18\n" +
 	" \x03(\v2\x15.twin.v1.TaskProgressR\x05tasks\x121\n" +
 	"\x14assignments_received\x18\v \x01(\x04R\x13assignmentsReceived\x12!\n" +
-	"\fsnapshot_ids\x18\f \x03(\tR\vsnapshotIds\x12#\n" +
-	"\rmachine_cores\x18\r \x01(\rR\fmachineCores\x120\n" +
-	"\x14machine_memory_bytes\x18\x0e \x01(\x04R\x12machineMemoryBytes\"-\n" +
-	"\fHeartbeatAck\x12\x1d\n" +
-	"\n" +
-	"skip_count\x18\x01 \x01(\rR\tskipCount\"\a\n" +
-	"\x05Probe\"1\n" +
+	"\fsnapshot_ids\x18\f \x03(\tR\vsnapshotIds\x12!\n" +
+	"\fcontrol_keys\x18\r \x03(\x06R\vcontrolKeys\x12*\n" +
+	"\x11busy_core_seconds\x18\x0e \x01(\x01R\x0fbusyCoreSeconds\x122\n" +
+	"\x15preloaded_snapshot_id\x18\x0f \x01(\tR\x13preloadedSnapshotId\"\x0e\n" +
+	"\fHeartbeatAck\"1\n" +
 	"\bRedirect\x12%\n" +
-	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\"\xdd\x01\n" +
+	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\"\x8b\x01\n" +
+	"\aPreload\x12\x1f\n" +
+	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
+	"snapshotId\x12:\n" +
+	"\rchunk_sources\x18\x02 \x01(\v2\x15.twin.v1.ChunkSourcesR\fchunkSources\x12#\n" +
+	"\rdownload_only\x18\x03 \x01(\bR\fdownloadOnly\"\xd7\x01\n" +
 	"\fTaskIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x11.twin.v1.TaskKindR\x04kind\x12\x1f\n" +
@@ -2137,11 +1825,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"snapshotId\x12#\n" +
 	"\rchange_digest\x18\x04 \x01(\tR\fchangeDigest\x12'\n" +
 	"\x0fscenario_digest\x18\x05 \x01(\tR\x0escenarioDigest\x12!\n" +
-	"\frehearsal_id\x18\x06 \x01(\tR\vrehearsalIdJ\x04\b\a\x10\b\"?\n" +
-	"\x04Peer\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
-	"\n" +
-	"free_cores\x18\x02 \x01(\rR\tfreeCores\"\x9a\x04\n" +
+	"\frehearsal_id\x18\x06 \x01(\tR\vrehearsalId\"\x8c\x04\n" +
 	"\n" +
 	"Assignment\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.twin.v1.TaskIdentityR\x04task\x12\x1f\n" +
@@ -2153,115 +1837,94 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"partitions\x18\x05 \x01(\rR\n" +
 	"partitions\x12\x19\n" +
 	"\bno_reuse\x18\x06 \x01(\bR\anoReuse\x12\x14\n" +
-	"\x05speed\x18\a \x01(\x01R\x05speed\x12#\n" +
-	"\x05peers\x18\b \x03(\v2\r.twin.v1.PeerR\x05peers\x12:\n" +
-	"\rchunk_sources\x18\x16 \x01(\v2\x15.twin.v1.ChunkSourcesR\fchunkSources\x12#\n" +
-	"\rdownload_only\x18\x15 \x01(\bR\fdownloadOnly\x12\x1d\n" +
-	"\n" +
-	"free_cores\x18\n" +
-	" \x01(\rR\tfreeCores\x12-\n" +
-	"\x12checkpoint_holders\x18\v \x03(\tR\x11checkpointHolders\x12%\n" +
-	"\x0econtrol_holder\x18\x1e \x01(\tR\rcontrolHolder\x12+\n" +
-	"\x11expects_violation\x18\x1f \x01(\bR\x10expectsViolationJ\x04\b\t\x10\n" +
-	"J\x04\b\x14\x10\x15\"v\n" +
+	"\x05speed\x18\a \x01(\x01R\x05speed\x12\x14\n" +
+	"\x05peers\x18\b \x03(\tR\x05peers\x12:\n" +
+	"\rchunk_sources\x18\t \x01(\v2\x15.twin.v1.ChunkSourcesR\fchunkSources\x12\x1a\n" +
+	"\bpriority\x18\n" +
+	" \x01(\rR\bpriority\x12-\n" +
+	"\x12checkpoint_holders\x18\v \x03(\tR\x11checkpointHolders\x12\x1f\n" +
+	"\vcontrol_key\x18\f \x01(\x06R\n" +
+	"controlKey\x12%\n" +
+	"\x0econtrol_holder\x18\r \x01(\tR\rcontrolHolder\x12\x10\n" +
+	"\x03run\x18\x0e \x01(\fR\x03run\x12-\n" +
+	"\banalysis\x18\x0f \x01(\v2\x11.twin.v1.AnalysisR\banalysis\"v\n" +
 	"\fChunkSources\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12#\n" +
 	"\rmachine_index\x18\x02 \x01(\rR\fmachineIndex\x12#\n" +
 	"\rmachine_count\x18\x03 \x01(\rR\fmachineCount\"'\n" +
 	"\fCancellation\x12\x17\n" +
-	"\atask_id\x18\x01 \x01(\tR\x06taskId\"\xe9\x03\n" +
-	"\fTaskProgress\x12)\n" +
-	"\x04task\x18\x01 \x01(\v2\x15.twin.v1.TaskIdentityR\x04task\x12'\n" +
+	"\atask_id\x18\x01 \x01(\tR\x06taskId\"\xd5\x02\n" +
+	"\fTaskProgress\x12\x17\n" +
+	"\atask_id\x18\x01 \x01(\tR\x06taskId\x12'\n" +
 	"\x0felapsed_seconds\x18\x02 \x01(\x01R\x0eelapsedSeconds\x12%\n" +
 	"\x0eruns_completed\x18\x03 \x01(\rR\rrunsCompleted\x12\x10\n" +
 	"\x03gvt\x18\x04 \x01(\x03R\x03gvt\x12\x19\n" +
 	"\bend_time\x18\x05 \x01(\x03R\aendTime\x12\x1a\n" +
-	"\bfinished\x18\x06 \x01(\bR\bfinished\x12)\n" +
-	"\x10events_committed\x18\a \x01(\x04R\x0feventsCommitted\x12'\n" +
-	"\x0fevents_executed\x18\b \x01(\x04R\x0eeventsExecuted\x12\x1c\n" +
-	"\trollbacks\x18\t \x01(\x04R\trollbacks\x12%\n" +
-	"\x0epeer_addresses\x18\n" +
-	" \x03(\tR\rpeerAddresses\x12-\n" +
-	"\x12checkpoint_holders\x18\v \x03(\tR\x11checkpointHolders\x123\n" +
-	"\vrun_demands\x18\x1e \x03(\v2\x12.twin.v1.RunDemandR\n" +
-	"runDemands\x12\x18\n" +
-	"\awaiting\x18\x1f \x01(\bR\awaiting\"\x98\x02\n" +
-	"\tRunDemand\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\x12*\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x14.twin.v1.DemandStateR\x05state\x12\x16\n" +
-	"\x06shared\x18\x04 \x01(\bR\x06shared\x12\x1b\n" +
-	"\tneeds_log\x18\x05 \x01(\bR\bneedsLog\x12#\n" +
-	"\rfirst_control\x18\x06 \x01(\bR\ffirstControl\x12%\n" +
-	"\x0efailed_address\x18\a \x01(\tR\rfailedAddress\x12\x1a\n" +
-	"\bblocking\x18\b \x01(\bR\bblocking\x12 \n" +
-	"\vspeculative\x18\t \x01(\bR\vspeculative\"O\n" +
-	"\tRunGrants\x12\x17\n" +
-	"\atask_id\x18\x01 \x01(\tR\x06taskId\x12)\n" +
-	"\x06grants\x18\x02 \x03(\v2\x11.twin.v1.RunGrantR\x06grants\"\\\n" +
-	"\bRunGrant\x12\x1b\n" +
-	"\tdemand_id\x18\x01 \x01(\rR\bdemandId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x19\n" +
-	"\bhas_core\x18\x03 \x01(\bR\ahasCore\"\x8b\x02\n" +
+	"\bfinished\x18\x06 \x01(\bR\bfinished\x12\x1f\n" +
+	"\vcpu_seconds\x18\a \x01(\x01R\n" +
+	"cpuSeconds\x12\x1c\n" +
+	"\trollbacks\x18\b \x01(\x04R\trollbacks\x12%\n" +
+	"\x0epeer_addresses\x18\t \x03(\tR\rpeerAddresses\x12-\n" +
+	"\x12checkpoint_holders\x18\n" +
+	" \x03(\tR\x11checkpointHolders\"W\n" +
+	"\vRunRequests\x12\x17\n" +
+	"\atask_id\x18\x01 \x01(\tR\x06taskId\x12/\n" +
+	"\brequests\x18\x02 \x03(\v2\x13.twin.v1.RunRequestR\brequests\"\xf8\x01\n" +
+	"\n" +
+	"RunRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x11.twin.v1.TaskKindR\x04kind\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\fR\x03run\x12\x1f\n" +
+	"\vcontrol_key\x18\x04 \x01(\x06R\n" +
+	"controlKey\x12\"\n" +
+	"\fdifferential\x18\x05 \x01(\bR\fdifferential\x12 \n" +
+	"\vspeculative\x18\x06 \x01(\bR\vspeculative\x12:\n" +
+	"\x0fpredicted_costs\x18\a \x01(\v2\x11.twin.v1.RunCostsR\x0epredictedCosts\"`\n" +
+	"\bRunCosts\x12'\n" +
+	"\x0fcontrol_seconds\x18\x01 \x01(\x01R\x0econtrolSeconds\x12+\n" +
+	"\x11candidate_seconds\x18\x02 \x01(\x01R\x10candidateSeconds\"Q\n" +
+	"\tRunResult\x12\x17\n" +
+	"\atask_id\x18\x01 \x01(\tR\x06taskId\x12+\n" +
+	"\x06result\x18\x02 \x01(\v2\x13.twin.v1.TaskResultR\x06result\"\xa9\x02\n" +
 	"\n" +
 	"TaskResult\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.twin.v1.TaskIdentityR\x04task\x12.\n" +
-	"\afailure\x18\x02 \x01(\v2\x14.twin.v1.TaskFailureR\afailure\x12!\n" +
-	"\fverdict_json\x18\x03 \x01(\fR\vverdictJson\x12\x16\n" +
+	"\afailure\x18\x02 \x01(\v2\x14.twin.v1.TaskFailureR\afailure\x12\x16\n" +
+	"\x06output\x18\x03 \x01(\fR\x06output\x12\x16\n" +
 	"\x06passed\x18\x04 \x01(\bR\x06passed\x12\x1d\n" +
 	"\n" +
 	"stats_json\x18\x05 \x01(\fR\tstatsJson\x12\x1f\n" +
 	"\vcpu_seconds\x18\x06 \x01(\x01R\n" +
 	"cpuSeconds\x12'\n" +
-	"\x0felapsed_seconds\x18\a \x01(\x01R\x0eelapsedSeconds\"$\n" +
+	"\x0felapsed_seconds\x18\a \x01(\x01R\x0eelapsedSeconds\x12'\n" +
+	"\x05costs\x18\b \x01(\v2\x11.twin.v1.RunCostsR\x05costs\"$\n" +
 	"\tResultAck\x12\x17\n" +
-	"\atask_id\x18\x01 \x01(\tR\x06taskId\"\xa7\x01\n" +
+	"\atask_id\x18\x01 \x01(\tR\x06taskId\"\xc6\x01\n" +
 	"\vTaskFailure\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.twin.v1.FailureKindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12'\n" +
 	"\x0fcontroller_name\x18\x03 \x01(\tR\x0econtrollerName\x12+\n" +
-	"\x11controller_digest\x18\x04 \x01(\tR\x10controllerDigest\"P\n" +
-	"\x0fAnalysisRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
-	"\banalysis\x18\x02 \x01(\v2\x11.twin.v1.AnalysisR\banalysis\"\xdd\x01\n" +
-	"\bAnalysis\x12\x1f\n" +
-	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
-	"snapshotId\x12\x1f\n" +
-	"\vchange_json\x18\x02 \x01(\fR\n" +
-	"changeJson\x12#\n" +
-	"\rscenario_json\x18\x03 \x01(\fR\fscenarioJson\x12!\n" +
-	"\fverdict_json\x18\x04 \x01(\fR\vverdictJson\x12\x18\n" +
-	"\aservice\x18\x05 \x01(\tR\aservice\x12-\n" +
-	"\x12frozen_controllers\x18\x06 \x03(\tR\x11frozenControllers\"\x8b\x01\n" +
-	"\x10AnalysisResponse\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
-	"\rdocument_json\x18\x02 \x01(\fR\fdocumentJson\x12\x1d\n" +
+	"\x11controller_digest\x18\x04 \x01(\tR\x10controllerDigest\x12\x1d\n" +
 	"\n" +
-	"error_code\x18\x03 \x01(\tR\terrorCode\x12#\n" +
-	"\rerror_message\x18\x04 \x01(\tR\ferrorMessage\"+\n" +
-	"\x11FetchChunkRequest\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\tR\x06digest\"(\n" +
-	"\x12FetchChunkResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data*i\n" +
+	"error_code\x18\x05 \x01(\tR\terrorCode\"v\n" +
+	"\bAnalysis\x12!\n" +
+	"\fverdict_json\x18\x01 \x01(\fR\vverdictJson\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\x12-\n" +
+	"\x12frozen_controllers\x18\x03 \x03(\tR\x11frozenControllers*\x95\x01\n" +
 	"\bTaskKind\x12\x19\n" +
 	"\x15TASK_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12TASK_KIND_EVALUATE\x10\x01\x12\x15\n" +
-	"\x11TASK_KIND_PREWARM\x10\x02\x12\x13\n" +
-	"\x0fTASK_KIND_AUDIT\x10\x03*]\n" +
-	"\vDemandState\x12\x1c\n" +
-	"\x18DEMAND_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
-	"\x14DEMAND_STATE_SETTLED\x10\x01\x12\x16\n" +
-	"\x12DEMAND_STATE_LOCAL\x10\x02*\xcf\x01\n" +
+	"\x11TASK_KIND_CONTROL\x10\x02\x12\x13\n" +
+	"\x0fTASK_KIND_AUDIT\x10\x03\x12\x12\n" +
+	"\x0eTASK_KIND_PAIR\x10\x04\x12\x16\n" +
+	"\x12TASK_KIND_ANALYSIS\x10\x05*\xcf\x01\n" +
 	"\vFailureKind\x12\x1c\n" +
 	"\x18FAILURE_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FAILURE_KIND_RETRYABLE\x10\x01\x12\x1a\n" +
 	"\x16FAILURE_KIND_PERMANENT\x10\x02\x12!\n" +
 	"\x1dFAILURE_KIND_CONTROLLER_FAULT\x10\x03\x12,\n" +
 	"(FAILURE_KIND_NONDETERMINISTIC_CONTROLLER\x10\x04\x12\x19\n" +
-	"\x15FAILURE_KIND_CANCELED\x10\x052V\n" +
-	"\rWorkerService\x12E\n" +
-	"\n" +
-	"FetchChunk\x12\x1a.twin.v1.FetchChunkRequest\x1a\x1b.twin.v1.FetchChunkResponseB/Z-github.com/kobaltline/twin/api/twin/v1;twinv1b\x06proto3"
+	"\x15FAILURE_KIND_CANCELED\x10\x05B/Z-github.com/kobaltline/twin/api/twin/v1;twinv1b\x06proto3"
 
 var (
 	file_twin_v1_worker_proto_rawDescOnce sync.Once
@@ -2275,65 +1938,58 @@ func file_twin_v1_worker_proto_rawDescGZIP() []byte {
 	return file_twin_v1_worker_proto_rawDescData
 }
 
-var file_twin_v1_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_twin_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_twin_v1_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_twin_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_twin_v1_worker_proto_goTypes = []any{
-	(TaskKind)(0),              // 0: twin.v1.TaskKind
-	(DemandState)(0),           // 1: twin.v1.DemandState
-	(FailureKind)(0),           // 2: twin.v1.FailureKind
-	(*SessionRequest)(nil),     // 3: twin.v1.SessionRequest
-	(*SessionResponse)(nil),    // 4: twin.v1.SessionResponse
-	(*Heartbeat)(nil),          // 5: twin.v1.Heartbeat
-	(*HeartbeatAck)(nil),       // 6: twin.v1.HeartbeatAck
-	(*Probe)(nil),              // 7: twin.v1.Probe
-	(*Redirect)(nil),           // 8: twin.v1.Redirect
-	(*TaskIdentity)(nil),       // 9: twin.v1.TaskIdentity
-	(*Peer)(nil),               // 10: twin.v1.Peer
-	(*Assignment)(nil),         // 11: twin.v1.Assignment
-	(*ChunkSources)(nil),       // 12: twin.v1.ChunkSources
-	(*Cancellation)(nil),       // 13: twin.v1.Cancellation
-	(*TaskProgress)(nil),       // 14: twin.v1.TaskProgress
-	(*RunDemand)(nil),          // 15: twin.v1.RunDemand
-	(*RunGrants)(nil),          // 16: twin.v1.RunGrants
-	(*RunGrant)(nil),           // 17: twin.v1.RunGrant
-	(*TaskResult)(nil),         // 18: twin.v1.TaskResult
-	(*ResultAck)(nil),          // 19: twin.v1.ResultAck
-	(*TaskFailure)(nil),        // 20: twin.v1.TaskFailure
-	(*AnalysisRequest)(nil),    // 21: twin.v1.AnalysisRequest
-	(*Analysis)(nil),           // 22: twin.v1.Analysis
-	(*AnalysisResponse)(nil),   // 23: twin.v1.AnalysisResponse
-	(*FetchChunkRequest)(nil),  // 24: twin.v1.FetchChunkRequest
-	(*FetchChunkResponse)(nil), // 25: twin.v1.FetchChunkResponse
+	(TaskKind)(0),           // 0: twin.v1.TaskKind
+	(FailureKind)(0),        // 1: twin.v1.FailureKind
+	(*SessionRequest)(nil),  // 2: twin.v1.SessionRequest
+	(*SessionResponse)(nil), // 3: twin.v1.SessionResponse
+	(*Heartbeat)(nil),       // 4: twin.v1.Heartbeat
+	(*HeartbeatAck)(nil),    // 5: twin.v1.HeartbeatAck
+	(*Redirect)(nil),        // 6: twin.v1.Redirect
+	(*Preload)(nil),         // 7: twin.v1.Preload
+	(*TaskIdentity)(nil),    // 8: twin.v1.TaskIdentity
+	(*Assignment)(nil),      // 9: twin.v1.Assignment
+	(*ChunkSources)(nil),    // 10: twin.v1.ChunkSources
+	(*Cancellation)(nil),    // 11: twin.v1.Cancellation
+	(*TaskProgress)(nil),    // 12: twin.v1.TaskProgress
+	(*RunRequests)(nil),     // 13: twin.v1.RunRequests
+	(*RunRequest)(nil),      // 14: twin.v1.RunRequest
+	(*RunCosts)(nil),        // 15: twin.v1.RunCosts
+	(*RunResult)(nil),       // 16: twin.v1.RunResult
+	(*TaskResult)(nil),      // 17: twin.v1.TaskResult
+	(*ResultAck)(nil),       // 18: twin.v1.ResultAck
+	(*TaskFailure)(nil),     // 19: twin.v1.TaskFailure
+	(*Analysis)(nil),        // 20: twin.v1.Analysis
 }
 var file_twin_v1_worker_proto_depIdxs = []int32{
-	5,  // 0: twin.v1.SessionRequest.heartbeat:type_name -> twin.v1.Heartbeat
-	18, // 1: twin.v1.SessionRequest.result:type_name -> twin.v1.TaskResult
-	23, // 2: twin.v1.SessionRequest.analysis_response:type_name -> twin.v1.AnalysisResponse
-	6,  // 3: twin.v1.SessionResponse.heartbeat_ack:type_name -> twin.v1.HeartbeatAck
-	8,  // 4: twin.v1.SessionResponse.redirect:type_name -> twin.v1.Redirect
-	11, // 5: twin.v1.SessionResponse.assignment:type_name -> twin.v1.Assignment
-	13, // 6: twin.v1.SessionResponse.cancellation:type_name -> twin.v1.Cancellation
-	19, // 7: twin.v1.SessionResponse.result_ack:type_name -> twin.v1.ResultAck
-	7,  // 8: twin.v1.SessionResponse.probe:type_name -> twin.v1.Probe
-	21, // 9: twin.v1.SessionResponse.analysis_request:type_name -> twin.v1.AnalysisRequest
-	16, // 10: twin.v1.SessionResponse.run_grants:type_name -> twin.v1.RunGrants
-	14, // 11: twin.v1.Heartbeat.tasks:type_name -> twin.v1.TaskProgress
+	4,  // 0: twin.v1.SessionRequest.heartbeat:type_name -> twin.v1.Heartbeat
+	17, // 1: twin.v1.SessionRequest.result:type_name -> twin.v1.TaskResult
+	13, // 2: twin.v1.SessionRequest.run_requests:type_name -> twin.v1.RunRequests
+	5,  // 3: twin.v1.SessionResponse.heartbeat_ack:type_name -> twin.v1.HeartbeatAck
+	6,  // 4: twin.v1.SessionResponse.redirect:type_name -> twin.v1.Redirect
+	9,  // 5: twin.v1.SessionResponse.assignment:type_name -> twin.v1.Assignment
+	11, // 6: twin.v1.SessionResponse.cancellation:type_name -> twin.v1.Cancellation
+	18, // 7: twin.v1.SessionResponse.result_ack:type_name -> twin.v1.ResultAck
+	16, // 8: twin.v1.SessionResponse.run_result:type_name -> twin.v1.RunResult
+	7,  // 9: twin.v1.SessionResponse.preload:type_name -> twin.v1.Preload
+	12, // 10: twin.v1.Heartbeat.tasks:type_name -> twin.v1.TaskProgress
+	10, // 11: twin.v1.Preload.chunk_sources:type_name -> twin.v1.ChunkSources
 	0,  // 12: twin.v1.TaskIdentity.kind:type_name -> twin.v1.TaskKind
-	9,  // 13: twin.v1.Assignment.task:type_name -> twin.v1.TaskIdentity
-	10, // 14: twin.v1.Assignment.peers:type_name -> twin.v1.Peer
-	12, // 15: twin.v1.Assignment.chunk_sources:type_name -> twin.v1.ChunkSources
-	9,  // 16: twin.v1.TaskProgress.task:type_name -> twin.v1.TaskIdentity
-	15, // 17: twin.v1.TaskProgress.run_demands:type_name -> twin.v1.RunDemand
-	1,  // 18: twin.v1.RunDemand.state:type_name -> twin.v1.DemandState
-	17, // 19: twin.v1.RunGrants.grants:type_name -> twin.v1.RunGrant
-	9,  // 20: twin.v1.TaskResult.task:type_name -> twin.v1.TaskIdentity
-	20, // 21: twin.v1.TaskResult.failure:type_name -> twin.v1.TaskFailure
-	2,  // 22: twin.v1.TaskFailure.kind:type_name -> twin.v1.FailureKind
-	22, // 23: twin.v1.AnalysisRequest.analysis:type_name -> twin.v1.Analysis
-	24, // 24: twin.v1.WorkerService.FetchChunk:input_type -> twin.v1.FetchChunkRequest
-	25, // 25: twin.v1.WorkerService.FetchChunk:output_type -> twin.v1.FetchChunkResponse
-	25, // [25:26] is the sub-list for method output_type
-	24, // [24:25] is the sub-list for method input_type
+	8,  // 13: twin.v1.Assignment.task:type_name -> twin.v1.TaskIdentity
+	10, // 14: twin.v1.Assignment.chunk_sources:type_name -> twin.v1.ChunkSources
+	20, // 15: twin.v1.Assignment.analysis:type_name -> twin.v1.Analysis
+	14, // 16: twin.v1.RunRequests.requests:type_name -> twin.v1.RunRequest
+	0,  // 17: twin.v1.RunRequest.kind:type_name -> twin.v1.TaskKind
+	15, // 18: twin.v1.RunRequest.predicted_costs:type_name -> twin.v1.RunCosts
+	17, // 19: twin.v1.RunResult.result:type_name -> twin.v1.TaskResult
+	8,  // 20: twin.v1.TaskResult.task:type_name -> twin.v1.TaskIdentity
+	19, // 21: twin.v1.TaskResult.failure:type_name -> twin.v1.TaskFailure
+	15, // 22: twin.v1.TaskResult.costs:type_name -> twin.v1.RunCosts
+	1,  // 23: twin.v1.TaskFailure.kind:type_name -> twin.v1.FailureKind
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -2347,7 +2003,7 @@ func file_twin_v1_worker_proto_init() {
 	file_twin_v1_worker_proto_msgTypes[0].OneofWrappers = []any{
 		(*SessionRequest_Heartbeat)(nil),
 		(*SessionRequest_Result)(nil),
-		(*SessionRequest_AnalysisResponse)(nil),
+		(*SessionRequest_RunRequests)(nil),
 	}
 	file_twin_v1_worker_proto_msgTypes[1].OneofWrappers = []any{
 		(*SessionResponse_HeartbeatAck)(nil),
@@ -2355,19 +2011,18 @@ func file_twin_v1_worker_proto_init() {
 		(*SessionResponse_Assignment)(nil),
 		(*SessionResponse_Cancellation)(nil),
 		(*SessionResponse_ResultAck)(nil),
-		(*SessionResponse_Probe)(nil),
-		(*SessionResponse_AnalysisRequest)(nil),
-		(*SessionResponse_RunGrants)(nil),
+		(*SessionResponse_RunResult)(nil),
+		(*SessionResponse_Preload)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twin_v1_worker_proto_rawDesc), len(file_twin_v1_worker_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   23,
+			NumEnums:      2,
+			NumMessages:   19,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_twin_v1_worker_proto_goTypes,
 		DependencyIndexes: file_twin_v1_worker_proto_depIdxs,

@@ -39,6 +39,7 @@ func New(readClock func() time.Duration) *Meter {
 // Account accumulates the CPU time of any number of activities.
 type Account struct {
 	meter         *Meter
+	parent        *Account
 	activityCount int
 	settledShare  time.Duration
 	total         time.Duration
@@ -46,6 +47,9 @@ type Account struct {
 
 // NewAccount returns an empty account.
 func (m *Meter) NewAccount() *Account { return &Account{meter: m} }
+
+// NewSubaccount returns an empty account whose charges a gets too.
+func (a *Account) NewSubaccount() *Account { return &Account{meter: a.meter, parent: a} }
 
 // StartActivities charges the account for count single-threaded activities until
 // the returned function is called.
@@ -69,9 +73,11 @@ func (a *Account) update(activityDelta int, externalTime time.Duration) time.Dur
 		meter.share += (reading - meter.lastReading) / time.Duration(meter.activityCount)
 	}
 	meter.lastReading = reading
-	a.total += (meter.share-a.settledShare)*time.Duration(a.activityCount) + externalTime
-	a.settledShare = meter.share
-	a.activityCount += activityDelta
+	for charged := a; charged != nil; charged = charged.parent {
+		charged.total += (meter.share-charged.settledShare)*time.Duration(charged.activityCount) + externalTime
+		charged.settledShare = meter.share
+		charged.activityCount += activityDelta
+	}
 	meter.activityCount += activityDelta
 	return a.total
 }

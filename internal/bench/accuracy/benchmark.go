@@ -102,17 +102,16 @@ func generateFleet(ctx context.Context, options generator.Options, duringInciden
 
 // benchmark rehearses changes on one fleet, with shared controls.
 type benchmark struct {
-	fleet  *rehearsal.Fleet
-	runner rehearsal.LocalRunner
-	cache  *rehearsal.ControlCache
+	fleet *rehearsal.Fleet
+	cache *rehearsal.ControlCache
 }
 
-// getOptions keeps no logs for a fleet-wide change, which cannot use them.
-func (b *benchmark) getOptions(change *spec.Change) rehearsal.Options {
+// getExecutor keeps no logs for a fleet-wide change, which cannot use them.
+func (b *benchmark) getExecutor(change *spec.Change) rehearsal.Executor {
 	if change.Services.IsAll() {
-		return rehearsal.Options{Cache: b.cache, Engine: rehearsal.EngineSequential}
+		return rehearsal.Executor{Cache: b.cache, Options: rehearsal.ReferenceExecutor.Options}
 	}
-	return rehearsal.Options{Cache: b.cache}
+	return rehearsal.Executor{Cache: b.cache}
 }
 
 // altersRecords is stricter than a comparison of digests, which also cover the final states.
@@ -121,7 +120,7 @@ func (b *benchmark) altersRecords(ctx context.Context, change *spec.Change, sour
 	if err != nil {
 		return false, err
 	}
-	pair, err := rehearsal.RunPair(ctx, b.runner, b.fleet, request.RunSpec, b.getOptions(change))
+	pair, err := b.getExecutor(change).RunPair(ctx, b.fleet, request.RunSpec)
 	if err != nil {
 		return false, err
 	}

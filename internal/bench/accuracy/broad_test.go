@@ -26,7 +26,8 @@ func checkFleetWideVerdict(t *testing.T, source *snapshot.Snapshot, changeFields
 	testsupport.RequireNoError(t, err)
 	scenarios, err := spec.ParseScenarios("scenarios", []byte("scenarios: [{name: test, vary: true, "+scenarioFields+"}]"))
 	testsupport.RequireNoError(t, err)
-	result, _, err := rehearsal.Evaluate(t.Context(), rehearsal.LocalRunner{}, fleet, &change, &scenarios[0], rehearsal.Options{})
+	evaluated, err := rehearsal.Executor{}.Evaluate(t.Context(), fleet, &change, &scenarios[0])
+	result := evaluated.Verdict
 	testsupport.RequireNoError(t, err)
 	hasVictim := slices.ContainsFunc(result.Violations, func(v verdict.Violation) bool { return v.Service == expectedVictim })
 	if (expectedVictim != "" && !hasVictim) || (expectedVictim == "" && result.Result != verdict.Pass) {

@@ -32,7 +32,7 @@ func (b *benchmark) recordEvidence(ctx context.Context, change *spec.Change) (al
 		if err != nil {
 			return nil, err
 		}
-		first, err := rehearsal.RunPair(ctx, b.runner, b.fleet, request.RunSpec, b.getOptions(change))
+		first, err := b.getExecutor(change).RunPair(ctx, b.fleet, request.RunSpec)
 		if err != nil {
 			return nil, err
 		}
@@ -67,7 +67,7 @@ func (b *benchmark) recordSeries(
 	beforePlacebo, beyondPlacebo = Series{first.BeforePlacebo}, Series{first.Violations}
 	for replicate := 1; replicate < verdict.MaxReplicateCount; replicate++ {
 		derived := scenario.DeriveReplicate(run, replicate, isVaried, b.fleet.Snapshot.Duration())
-		pair, err := rehearsal.RunPair(ctx, b.runner, b.fleet, derived, b.getOptions(run.Change))
+		pair, err := b.getExecutor(run.Change).RunPair(ctx, b.fleet, derived)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
@@ -77,7 +76,8 @@ func (b *benchmark) evaluateScenario(ctx context.Context, progress *caseProgress
 		return err
 	}
 	change, victim := &progress.outcome.Change, progress.outcome.Victim
-	result, _, err := rehearsal.Evaluate(ctx, b.runner, b.fleet, change, source, b.getOptions(change))
+	evaluated, err := b.getExecutor(change).Evaluate(ctx, b.fleet, change, source)
+	result := evaluated.Verdict
 	if err != nil {
 		return err
 	}

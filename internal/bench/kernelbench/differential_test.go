@@ -8,6 +8,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/differential"
@@ -49,12 +50,12 @@ func generateReferenceInputs(b *testing.B) (*rehearsal.Fleet, []spec.Change) {
 // control logs, alternately, and requires equal results.
 func BenchmarkDifferential(b *testing.B) {
 	fleet, changes := generateReferenceInputs(b)
-	buildModel := func(request rehearsal.RunRequest) sim.Model {
+	buildModel := func(request engine.Request) sim.Model {
 		model, err := fleet.BuildModel(request)
 		testsupport.RequireNoError(b, err)
 		return *model
 	}
-	_, noFaultLog, err := differential.Record(b.Context(), buildModel(rehearsal.RunRequest{SnapshotID: fleet.Snapshot.ID}), nil)
+	_, noFaultLog, err := differential.Record(b.Context(), buildModel(engine.Request{SnapshotID: fleet.Snapshot.ID}), nil)
 	testsupport.RequireNoError(b, err)
 	for _, change := range changes {
 		b.Run(change.Name, func(b *testing.B) {

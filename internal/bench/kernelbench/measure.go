@@ -12,7 +12,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/base/cpumeter"
 	"github.com/kobaltline/twin/internal/cluster/distributed"
-	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/partitioning"
 	"github.com/kobaltline/twin/internal/sim/sequential"
@@ -22,7 +22,7 @@ import (
 // Benchmark describes one measured run.
 type Benchmark struct {
 	Workload Workload
-	// Engine is one of the values of rehearsal.Options.Engine.
+	// Engine is one of the values of engine.Settings.Engine.
 	Engine         string
 	PartitionCount int
 	Settings       distributed.EngineSettings
@@ -61,7 +61,7 @@ type Measurement struct {
 
 // Measure executes the benchmark.
 func (b Benchmark) Measure(ctx context.Context) (Measurement, error) {
-	b.Settings.Throttle.Conservative = b.Engine == rehearsal.EngineConservative
+	b.Settings.Throttle.Conservative = b.Engine == engine.Conservative
 	meter := cpumeter.New(cpumeter.ReadProcessTime)
 	model, err := b.Workload.BuildModel()
 	if err == nil && b.Cluster != nil {
@@ -102,7 +102,7 @@ func (b Benchmark) Measure(ctx context.Context) (Measurement, error) {
 func (b Benchmark) executeRun(ctx context.Context, model sim.Model, account *cpumeter.Account) (_ *distributed.Outcome, err error) {
 	outcome := &distributed.Outcome{PartitionCount: 1, WorkerCount: 1, AttemptCount: 1}
 	switch {
-	case b.Engine == rehearsal.EngineSequential:
+	case b.Engine == engine.Sequential:
 		outcome.Result, err = sequential.Run(ctx, model, sequential.Options{})
 	case b.Cluster != nil:
 		return b.executeOnCluster(ctx, model, account)

@@ -11,6 +11,7 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/distributed"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/phold"
 )
@@ -20,7 +21,7 @@ import (
 type Workload struct {
 	PHOLD   *phold.Parameters      `json:"phold,omitempty"`
 	Storm   *phold.StormParameters `json:"storm,omitempty"`
-	Request *rehearsal.RunRequest  `json:"request,omitempty"`
+	Request *engine.Request        `json:"request,omitempty"`
 	// Fleet is not sent to other nodes: they fetch its chunks from the coordinator.
 	Fleet *rehearsal.Fleet `json:"-"`
 }

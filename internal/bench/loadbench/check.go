@@ -45,8 +45,8 @@ func findDefect(o outcome, expectedVerdicts []api.Verdict) string {
 		return "a verdict is not saved"
 	case hasFailure != (result.Status == api.StatusFail):
 		return fmt.Sprintf("the status %s contradicts the verdicts", result.Status)
-	case o.kind == KindHarmful && !hasFailure:
-		return "a change that crashes every host of a service passed"
+	case o.kind.isHarmful() && !hasFailure:
+		return "a change that crashes or overloads its services passed"
 	case !slices.EqualFunc(result.Verdicts, expectedVerdicts, func(a, b api.Verdict) bool { return areVerdictsEqual(a.Verdict, b.Verdict) }):
 		return "the verdicts differ from those of an identical request"
 	}
@@ -90,7 +90,6 @@ func (b *benchmark) evaluateSequentially(ctx context.Context, rehearsalID string
 	if err != nil {
 		return result, err
 	}
-	options := rehearsal.Options{Engine: rehearsal.EngineSequential, NoReuse: true}
-	result, _, err = rehearsal.Evaluate(ctx, rehearsal.LocalRunner{}, fleet, &input.Change, &input.Scenarios[scenarioIndex], options)
-	return result, err
+	outcome, err := rehearsal.ReferenceExecutor.Evaluate(ctx, fleet, &input.Change, &input.Scenarios[scenarioIndex])
+	return outcome.Verdict, err
 }

@@ -56,7 +56,10 @@ type Options struct {
 	// ChangeCount is the number of changes in ModeSerial, and per burst in ModeBurst.
 	ChangeCount int
 	BurstCount  int
-	BurstWindow time.Duration
+	// A burst arrives within BurstWindow, from BurstDelay after its snapshot is stored.
+	BurstWindow, BurstDelay time.Duration
+	// BurstPeriod, unless it is zero, delays each burst's snapshot until the Unix time is a multiple of it.
+	BurstPeriod time.Duration
 	// Rate is the mean number of submissions per second in ModeOpenLoop.
 	Rate                    float64
 	Duration, SlideInterval time.Duration
@@ -91,7 +94,7 @@ type outcome struct {
 
 // Run executes the benchmark. operator needs the operator role.
 func Run(ctx context.Context, operator *client.Client, options Options) (Report, error) {
-	b := &benchmark{Options: options, operator: operator, report: Report{Mode: options.Mode, Seed: options.Seed, Mix: options.Mix}}
+	b := &benchmark{Options: options, operator: operator, report: Report{Mode: options.Mode, Seed: options.Seed, Profile: options.Fleet.Profile, Mix: options.Mix}}
 	run, err := b.selectMode()
 	if err != nil {
 		return b.report, err
@@ -118,7 +121,7 @@ func (b *benchmark) selectMode() (run func(context.Context) error, err error) {
 	if min(b.ChangeCount, b.BurstCount, b.SubmitterCount) < 1 || min(b.Duration, b.SlideInterval, b.Timeout) <= 0 || !(b.Rate > 0) {
 		return nil, spec.Errorf("", 0, "the counts of changes, bursts and submitters, the rate and the durations must be positive")
 	}
-	if !(min(b.Mix.FleetWide, b.Mix.Harmful, b.Mix.Duplicate) >= 0 && b.Mix.FleetWide+b.Mix.Harmful+b.Mix.Duplicate <= 1) {
+	if !b.Mix.isValid() {
 		return nil, spec.Errorf("", 0, "the shares %+v must not be negative, and must sum to at most 1", b.Mix)
 	}
 	snapshotCount := 1
@@ -145,7 +148,7 @@ func (b *benchmark) advanceSnapshot(ctx context.Context) error {
 		return err
 	}
 	if b.workload == nil {
-		b.workload = newWorkload(b.Seed, b.Mix, source.ServiceNames(), b.SubmitterCount)
+		b.workload = newWorkload(b.Seed, b.Mix, &source.Fleet, b.SubmitterCount)
 	}
 	b.snapshotID.Store(new(source.ID))
 	return nil
@@ -162,6 +165,9 @@ func (b *benchmark) obtainSnapshot(ctx context.Context) (*snapshot.Snapshot, err
 	b.Fleet.End = b.Fleet.End.Add(slideStep)
 	source, err := generator.GenerateSnapshot(ctx, b.Fleet)
 	if err == nil {
+		if b.Mode == ModeBurst && b.BurstPeriod > 0 {
+			sleepUntil(ctx, time.Now().Add(b.BurstPeriod-time.Duration(time.Now().UnixNano())%b.BurstPeriod))
+		}
 		b.Logf("uploading snapshot %s", source.ID)
 		_, err = b.operator.UploadSnapshot(ctx, source)
 	}
@@ -175,9 +181,11 @@ func (b *benchmark) runSerial(ctx context.Context) error {
 	if err := b.waitForControlRuns(ctx); err != nil {
 		return err
 	}
-	return b.measurePeriod(ctx, func() error {
+	return b.measureClusterUsage(ctx, func() error {
 		for _, next := range b.workload.drawSubmissions(b.ChangeCount) {
-			b.outcomes = append(b.outcomes, b.rehearse(ctx, next, time.Now()))
+			answered := b.rehearse(ctx, next, time.Now())
+			b.outcomes = append(b.outcomes, answered)
+			b.report.ElapsedSeconds += answered.wait.Seconds()
 		}
 		return nil
 	})
@@ -194,7 +202,7 @@ func (b *benchmark) waitForControlRuns(ctx context.Context) error {
 		}
 		isDistributed := b.SnapshotID != "" || b.report.DistributionSeconds > 0
 		lacksSnapshot := func(worker api.Worker) bool {
-			return !worker.Standby && !slices.Contains(worker.Snapshots, *b.snapshotID.Load())
+			return !slices.Contains(worker.Snapshots, *b.snapshotID.Load())
 		}
 		if !isDistributed && !slices.ContainsFunc(status.Workers, lacksSnapshot) {
 			b.report.DistributionSeconds = time.Since(start).Seconds()
@@ -209,15 +217,15 @@ func (b *benchmark) waitForControlRuns(ctx context.Context) error {
 
 func (b *benchmark) runBursts(ctx context.Context) error {
 	for burst := 1; burst <= b.BurstCount; burst++ {
-		if err := b.advanceSnapshot(ctx); err != nil {
-			return err
-		}
-		err := b.measurePeriod(ctx, func() error {
+		err := b.measureClusterUsage(ctx, func() error {
+			if err := b.advanceSnapshot(ctx); err != nil {
+				return err
+			}
+			sleepUntil(ctx, time.Now().Add(b.BurstDelay))
 			b.Logf("burst %d of %d started", burst, b.BurstCount)
-			start := time.Now()
-			b.rehearseConcurrently(ctx, b.workload.drawBurstOffsets(b.ChangeCount, b.BurstWindow))
-			b.report.BurstSeconds = append(b.report.BurstSeconds, time.Since(start).Seconds())
-			b.Logf("burst %d of %d ended after %.1f s", burst, b.BurstCount, time.Since(start).Seconds())
+			elapsed := b.rehearseConcurrently(ctx, b.workload.drawBurstOffsets(b.ChangeCount, b.BurstWindow))
+			b.report.BurstSeconds = append(b.report.BurstSeconds, elapsed.Seconds())
+			b.Logf("burst %d of %d ended after %.1f s", burst, b.BurstCount, elapsed.Seconds())
 			return nil
 		})
 		if err != nil {
@@ -231,7 +239,7 @@ func (b *benchmark) runOpenLoop(ctx context.Context) error {
 	if err := b.advanceSnapshot(ctx); err != nil {
 		return err
 	}
-	return b.measurePeriod(ctx, func() error {
+	return b.measureClusterUsage(ctx, func() error {
 		start := time.Now()
 		var slider errgroup.Group
 		slider.Go(func() (err error) {
@@ -246,14 +254,12 @@ func (b *benchmark) runOpenLoop(ctx context.Context) error {
 	})
 }
 
-// measurePeriod adds the duration of generateLoad, and the cluster's CPU time during it, to the report.
-func (b *benchmark) measurePeriod(ctx context.Context, generateLoad func() error) error {
+// measureClusterUsage adds the cluster's CPU time during generateLoad to the report.
+func (b *benchmark) measureClusterUsage(ctx context.Context, generateLoad func() error) error {
 	before, _ := b.operator.GetStatus(ctx)
-	start := time.Now()
 	if err := generateLoad(); err != nil {
 		return err
 	}
-	b.report.ElapsedSeconds += time.Since(start).Seconds()
 	sleepUntil(ctx, time.Now().Add(heartbeatDelay))
 	after, _ := b.operator.GetStatus(ctx)
 	b.report.addClusterUsage(before, after)
@@ -261,7 +267,7 @@ func (b *benchmark) measurePeriod(ctx context.Context, generateLoad func() error
 }
 
 // rehearseConcurrently submits one change at each offset from now, and waits for all of them.
-func (b *benchmark) rehearseConcurrently(ctx context.Context, offsets []time.Duration) {
+func (b *benchmark) rehearseConcurrently(ctx context.Context, offsets []time.Duration) (elapsed time.Duration) {
 	start, outcomes := time.Now(), make([]outcome, len(offsets))
 	var running sync.WaitGroup
 	for index, next := range b.workload.drawSubmissions(len(offsets)) {
@@ -271,6 +277,9 @@ func (b *benchmark) rehearseConcurrently(ctx context.Context, offsets []time.Dur
 	}
 	running.Wait()
 	b.outcomes = append(b.outcomes, outcomes...)
+	elapsed = time.Since(start)
+	b.report.ElapsedSeconds += elapsed.Seconds()
+	return elapsed
 }
 
 func (b *benchmark) rehearse(ctx context.Context, next submission, arrival time.Time) outcome {

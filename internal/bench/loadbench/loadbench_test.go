@@ -8,18 +8,21 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
+var testFleet = &snapshot.Fleet{Services: []snapshot.Service{{Name: "a"}, {Name: "b"}}}
+
 func TestBurstsHaveDistinctChangesInExactShares(t *testing.T) {
-	w, digests := newWorkload(1, Mix{FleetWide: 0.1, Harmful: 0.05}, []string{"a", "b"}, 3), map[string]bool{}
+	w, digests := newWorkload(1, Mix{FleetWide: 0.1, Hub: 0.15, Harmful: 0.15, WideHarmful: 0.05}, testFleet, 3), map[string]bool{}
 	for range 50 {
 		counts := map[Kind]int{}
 		for _, next := range w.drawSubmissions(20) {
 			counts[next.kind]++
 			digests[next.change.Digest()] = true
 		}
-		if counts[KindFleetWide] != 2 || counts[KindHarmful] != 1 {
+		if counts[KindFleetWide] != 2 || counts[KindHub] != 3 || counts[KindHarmful] != 3 || counts[KindWideHarmful] != 1 {
 			t.Fatalf("kinds in a burst: %v", counts)
 		}
 	}
@@ -30,7 +33,7 @@ func TestBurstsHaveDistinctChangesInExactShares(t *testing.T) {
 
 func TestArrivalGapsVaryThreeTimesAsMuchAsPoisson(t *testing.T) {
 	const count = 100000
-	offsets := newWorkload(1, Mix{}, []string{"a"}, 1).drawBurstyOffsets(count, count*time.Second)
+	offsets := newWorkload(1, Mix{}, testFleet, 1).drawBurstyOffsets(count, count*time.Second)
 	variance := 0.0
 	for index := 1; index < count; index++ {
 		deviation := (offsets[index] - offsets[index-1]).Seconds() - 1

@@ -6,7 +6,8 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/fleet/generator"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
@@ -14,11 +15,12 @@ const maxSlowestCount = 20
 
 // Report is the result of a benchmark.
 type Report struct {
-	Mode        Mode   `json:"mode"`
-	Seed        uint64 `json:"seed"`
-	Mix         Mix    `json:"mix"`
-	WorkerCount int    `json:"workers"`
-	CoreCount   int    `json:"cores"`
+	Mode        Mode              `json:"mode"`
+	Seed        uint64            `json:"seed"`
+	Profile     generator.Profile `json:"profile,omitempty"`
+	Mix         Mix               `json:"mix"`
+	WorkerCount int               `json:"workers"`
+	CoreCount   int               `json:"cores"`
 
 	Submitted int `json:"submitted"`
 	// Answered rehearsals ended as pass or fail.
@@ -33,6 +35,8 @@ type Report struct {
 	ChangesPerDay float64             `json:"changes_per_day"`
 	WaitSeconds   Quantiles           `json:"wait_seconds"`
 	ByKind        map[Kind]KindReport `json:"by_kind"`
+	// FirstFailureSeconds is the wait of the harmful changes until their first failing verdict was saved.
+	FirstFailureSeconds Quantiles `json:"first_failure_seconds"`
 	// Slowest lists the answered submissions with the longest waits, longest first.
 	Slowest []SlowRehearsal `json:"slowest"`
 	// BurstSeconds holds the time from the start of each burst to its last answer.
@@ -40,11 +44,13 @@ type Report struct {
 	// DistributionSeconds is the time from storing the snapshot until every worker had loaded it, in ModeSerial.
 	DistributionSeconds float64 `json:"distribution_seconds,omitempty"`
 
-	// WorkerCPUSeconds includes the control runs. It and LeaderCPUSeconds are lower bounds if LeaderChanged.
+	// WorkerCPUSeconds includes the control runs, and in ModeBurst the loading of the snapshots.
+	// It and LeaderCPUSeconds are lower bounds if LeaderChanged.
 	WorkerCPUSeconds float64 `json:"worker_cpu_seconds"`
 	LeaderCPUSeconds float64 `json:"leader_cpu_seconds"`
 	LeaderChanged    bool    `json:"leader_changed"`
-	// MultiWorkerEventShare is the share of committed events that runs on several workers committed.
+	// These are the shares of the executed work that runs on several shards, and on several workers, did.
+	PartitionedEventShare float64 `json:"partitioned_event_share"`
 	MultiWorkerEventShare float64 `json:"multi_worker_event_share"`
 
 	// HarmlessBlocked counts failed rehearsals of changes that are harmless by construction.
@@ -116,20 +122,26 @@ func (r *Report) summarizeOutcomes(outcomes []outcome) {
 			continue
 		}
 		r.Slowest = append(r.Slowest, SlowRehearsal{o.result.ID, o.kind, o.wait.Seconds()})
-		if r.Answered++; o.kind == KindDuplicate {
+		r.Answered++
+		if o.kind == KindDuplicate {
 			continue
 		}
 		r.ChangesPerDay += secondsPerDay / r.ElapsedSeconds
-		if o.kind != KindHarmful && o.result.Status == api.StatusFail {
+		if !o.kind.isHarmful() && o.result.Status == api.StatusFail {
 			r.HarmlessBlocked++
 		}
 		for _, saved := range o.result.Verdicts {
-			rehearsal.AddStats(&total, saved.Stats)
+			engine.AddStats(&total, saved.Stats)
 		}
 	}
 	slices.SortFunc(r.Slowest, func(a, b SlowRehearsal) int { return cmp.Compare(b.WaitSeconds, a.WaitSeconds) })
 	r.Slowest = r.Slowest[:min(len(r.Slowest), maxSlowestCount)]
-	r.MultiWorkerEventShare = float64(total.MultiWorkerEvents) / float64(max(1, total.EventsCommitted))
+	r.FirstFailureSeconds = computeQuantiles(slices.Concat(outcomesByKind[KindHarmful], outcomesByKind[KindWideHarmful]),
+		func(o outcome) float64 {
+			return o.wait.Seconds() - (o.result.ElapsedSeconds - *cmp.Or(o.result.FirstFailureSeconds, &o.result.ElapsedSeconds))
+		})
+	executedCount := float64(max(1, total.EventsCommitted-total.EventsReused))
+	r.MultiWorkerEventShare = float64(total.MultiWorkerEvents) / executedCount
 	for kind, members := range outcomesByKind {
 		r.ByKind[kind] = KindReport{
 			Count: len(members), WaitSeconds: computeQuantiles(members, getWait),

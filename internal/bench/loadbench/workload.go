@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
@@ -19,6 +20,11 @@ const (
 	maxCPUCostDeviation = spec.One / 50
 	// duplicateWindow is the number of latest changes from which a duplicate is drawn.
 	duplicateWindow = 10
+	// hubCount services with the most callers, and as many with the most hosts, are the targets of KindHub.
+	hubCount = 10
+	// A change of KindWideHarmful multiplies the cpu_cost of wideServiceCount services by wideCPUCostFactor.
+	wideServiceCount  = 120
+	wideCPUCostFactor = 3
 )
 
 // Kind classifies a submission by how its change was constructed.
@@ -28,15 +34,25 @@ type Kind string
 const (
 	KindSingleService Kind = "single_service"
 	KindFleetWide     Kind = "fleet_wide"
+	KindHub           Kind = "hub"
 	KindHarmful       Kind = "harmful"
+	KindWideHarmful   Kind = "wide_harmful"
 	KindDuplicate     Kind = "duplicate"
 )
 
+func (k Kind) isHarmful() bool { return k == KindHarmful || k == KindWideHarmful }
+
 // Mix gives the share of each kind of submission. The rest are harmless single-service changes.
 type Mix struct {
-	FleetWide float64 `json:"fleet_wide"`
-	Harmful   float64 `json:"harmful"`
-	Duplicate float64 `json:"duplicate"`
+	FleetWide   float64 `json:"fleet_wide"`
+	Hub         float64 `json:"hub"`
+	Harmful     float64 `json:"harmful"`
+	WideHarmful float64 `json:"wide_harmful"`
+	Duplicate   float64 `json:"duplicate"`
+}
+
+func (m Mix) isValid() bool {
+	return min(m.FleetWide, m.Hub, m.Harmful, m.WideHarmful, m.Duplicate) >= 0 && m.FleetWide+m.Hub+m.Harmful+m.WideHarmful+m.Duplicate <= 1
 }
 
 type submission struct {
@@ -49,7 +65,7 @@ type submission struct {
 type workload struct {
 	random                       *rand.Rand
 	mix                          Mix
-	services                     []string
+	services, hubs               []string
 	serviceRanks, submitterRanks *rand.Zipf
 	// deviations is a permutation, which makes successive changes distinct.
 	deviations []int
@@ -57,12 +73,12 @@ type workload struct {
 	generated  []spec.Change
 }
 
-func newWorkload(seed uint64, mix Mix, services []string, submitterCount int) *workload {
+func newWorkload(seed uint64, mix Mix, fleet *snapshot.Fleet, submitterCount int) *workload {
 	random := rand.New(rand.NewPCG(seed, 0))
-	services = slices.Clone(services)
+	services := slices.Clone(fleet.ServiceNames())
 	random.Shuffle(len(services), func(a, b int) { services[a], services[b] = services[b], services[a] })
 	return &workload{
-		random: random, mix: mix, services: services,
+		random: random, mix: mix, services: services, hubs: listHubs(fleet),
 		serviceRanks:   rand.NewZipf(random, zipfExponent, 4, uint64(len(services)-1)),
 		submitterRanks: rand.NewZipf(random, zipfExponent, 1, uint64(submitterCount-1)),
 		deviations:     random.Perm(int(maxCPUCostDeviation)),
@@ -70,17 +86,36 @@ func newWorkload(seed uint64, mix Mix, services []string, submitterCount int) *w
 	}
 }
 
+// listHubs returns the services with the most callers, and those with the most hosts.
+func listHubs(fleet *snapshot.Fleet) (hubs []string) {
+	callerCounts, hostCounts := map[string]int{}, map[string]int{}
+	for _, call := range fleet.Calls {
+		callerCounts[fleet.Services[call.Callee].Name]++
+	}
+	for _, service := range fleet.Services {
+		hostCounts[service.Name] = len(service.Slots)
+	}
+	for _, counts := range []map[string]int{callerCounts, hostCounts} {
+		ranked := slices.SortedStableFunc(slices.Values(fleet.ServiceNames()), func(a, b string) int { return counts[b] - counts[a] })
+		hubs = append(hubs, ranked[:min(hubCount, len(ranked))]...)
+	}
+	return hubs
+}
+
 // drawKinds returns count kinds in random order. Their shares follow the mix
 // exactly, with fractions carried over to the next call.
 func (w *workload) drawKinds(count int) []Kind {
 	var kinds []Kind
 	addKind := func(kind Kind, share float64) {
-		for w.credits[kind] += share * float64(count); w.credits[kind] > 0.5 && len(kinds) < count; w.credits[kind]-- {
+		w.credits[kind] += share * float64(count)
+		for ; w.credits[kind] > 0.5 && len(kinds) < count; w.credits[kind]-- {
 			kinds = append(kinds, kind)
 		}
 	}
 	addKind(KindFleetWide, w.mix.FleetWide)
+	addKind(KindHub, w.mix.Hub)
 	addKind(KindHarmful, w.mix.Harmful)
+	addKind(KindWideHarmful, w.mix.WideHarmful)
 	addKind(KindDuplicate, w.mix.Duplicate)
 	kinds = append(kinds, slices.Repeat([]Kind{KindSingleService}, count-len(kinds))...)
 	w.random.Shuffle(count, func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
@@ -103,17 +138,25 @@ func (w *workload) drawChange(kind Kind) spec.Change {
 		return w.generated[index-1-w.random.IntN(min(index, duplicateWindow))]
 	}
 	deviation := spec.Ratio((1 + w.deviations[index%len(w.deviations)]) * (2*w.random.IntN(2) - 1))
-	change := spec.Change{
-		Name:     fmt.Sprintf("load-%d", index),
-		Services: spec.ServiceSet{Names: []string{w.services[w.serviceRanks.Uint64()]}},
-		Edits:    []spec.ScopedEdit{{Edit: spec.Edit{Multiply: map[string]spec.Ratio{"cpu_cost": spec.One + deviation}}}},
-	}
+	targets := spec.ServiceSet{Names: []string{w.services[w.serviceRanks.Uint64()]}}
+	edit := spec.Edit{Multiply: map[string]spec.Ratio{"cpu_cost": spec.One + deviation}}
 	switch kind {
 	case KindFleetWide:
-		change.Services = spec.ServiceSet{Group: spec.GroupAll}
+		targets = spec.ServiceSet{Group: spec.GroupAll}
+	case KindHub:
+		targets.Names[0] = w.hubs[w.random.IntN(len(w.hubs))]
 	case KindHarmful:
-		change.Edits[0].Set = spec.Settings{"crash": "always"}
+		edit.Set = spec.Settings{"crash": "always"}
+	case KindWideHarmful:
+		edit.Multiply["cpu_cost"] *= wideCPUCostFactor
+		targets.Names = nil
+		for _, serviceIndex := range w.random.Perm(len(w.services))[:min(wideServiceCount, len(w.services))] {
+			targets.Names = append(targets.Names, w.services[serviceIndex])
+		}
+		slices.Sort(targets.Names)
 	}
+	change := *spec.NewChange(targets, edit)
+	change.Name = fmt.Sprintf("load-%d", index)
 	w.generated = append(w.generated, change)
 	return change
 }

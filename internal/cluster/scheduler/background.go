@@ -1,56 +1,88 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/store/swarm"
 )
 
-// Prewarm makes the workers load a new snapshot, and queues its control runs at
-// the lowest priority. It supersedes the queued control runs of earlier snapshots.
-func (s *Scheduler) Prewarm(now time.Time, snapshotID string, hostCount int, scenarios []Scenario) {
-	background := s.getFlow("", priorityBackground)
-	for len(background.queue) > 0 {
-		s.removeTask(background.queue[0])
-	}
-	input := &Input{SnapshotID: snapshotID, HostCount: hostCount}
-	s.loadTask = newTask(twinv1.TaskKind_TASK_KIND_PREWARM, input, Scenario{}, "")
-	s.startLoads()
-	s.prewarmTasks = nil
-	for _, scenario := range scenarios {
-		t := newTask(twinv1.TaskKind_TASK_KIND_PREWARM, input, scenario, "")
-		if !t.hasAffinity() {
-			continue
+// StartDownloads makes the workers fetch the chunks of a snapshot that is being uploaded.
+func (s *Scheduler) StartDownloads(snapshotID string) {
+	for _, w := range s.workers {
+		if w.isEligible {
+			s.sendPreload(w, snapshotID, true)
 		}
-		if s.tasks[t.identity.Id] == nil {
-			s.addTask(now, t, background, now)
-		}
-		t = s.tasks[t.identity.Id]
-		s.prewarmTasks, t.group.prewarm = append(s.prewarmTasks, t), t
 	}
 }
 
-// GetIdleDuration returns how long there has been no rehearsal and no task.
+// Prewarm makes every worker load the recording of input, and gives idle cores the first control run of each
+// scenario. It cancels those of the previous call.
+func (s *Scheduler) Prewarm(now time.Time, input Input, scenarios []Scenario) {
+	s.detachTasks(s.prewarming)
+	s.latestSnapshotID = input.getRecordingID()
+	s.sendPreloads()
+	var tasks []*task
+	for _, scenario := range scenarios {
+		tasks = append(tasks, s.newTask(twinv1.TaskKind_TASK_KIND_CONTROL, &input, scenario, ""))
+	}
+	s.addPendingTasks(now, s.prewarming, tasks...)
+}
+
+// sendPreloads names the latest snapshot to the workers that do not know it.
+func (s *Scheduler) sendPreloads() {
+	for _, w := range s.workers {
+		if w.isEligible && w.preloadID != s.latestSnapshotID {
+			w.preloadID = s.latestSnapshotID
+			s.sendPreload(w, w.preloadID, false)
+		}
+	}
+}
+
+func (s *Scheduler) sendPreload(w *worker, snapshotID string, isDownloadOnly bool) {
+	preload := &twinv1.Preload{SnapshotId: snapshotID, ChunkSources: s.getChunkSources(w, snapshotID), DownloadOnly: isDownloadOnly}
+	s.sendMessage(w, &twinv1.SessionResponse{Message: &twinv1.SessionResponse_Preload{Preload: preload}})
+}
+
+func (w *worker) hasSnapshot(snapshotID string) bool {
+	return slices.Contains(w.heartbeat.GetSnapshotIds(), snapshotID)
+}
+
+func (w *worker) isPreloading(snapshotID string) bool {
+	return w.preloadID == snapshotID && w.heartbeat.GetPreloadedSnapshotId() != snapshotID && !w.hasSnapshot(snapshotID)
+}
+
+// getChunkSources returns nil if w has loaded the snapshot.
+func (s *Scheduler) getChunkSources(w *worker, snapshotID string) *twinv1.ChunkSources {
+	if w.hasSnapshot(snapshotID) {
+		return nil
+	}
+	if s.mesh == nil {
+		var addresses []string
+		for _, member := range s.workers {
+			if member.isEligible {
+				addresses = append(addresses, member.address)
+			}
+		}
+		s.mesh = swarm.NewMesh(addresses)
+	}
+	return s.mesh.GetSources(w.address)
+}
+
+// GetIdleDuration returns how long there has been no job and no task.
 func (s *Scheduler) GetIdleDuration(now time.Time) time.Duration {
-	if len(s.rehearsals)+len(s.tasks) > 0 {
+	if len(s.jobs)+len(s.tasks) > 0 {
 		return 0
 	}
 	return now.Sub(s.lastBusy)
 }
 
-// AddAudit executes a saved verdict again without reuse, unless the cluster has
-// other work. The next rehearsal cancels it.
+// AddAudit executes a saved verdict again without reuse, unless the cluster has other work. The next rehearsal
+// cancels it.
 func (s *Scheduler) AddAudit(now time.Time, input Input, scenario Scenario) {
 	if s.GetIdleDuration(now) > 0 {
 		input.Options.NoReuse = true
-		s.addTask(now, newTask(twinv1.TaskKind_TASK_KIND_AUDIT, &input, scenario, ""), s.getFlow("", priorityBackground), now)
-	}
-}
-
-func (s *Scheduler) cancelAudits() {
-	for _, t := range s.tasks {
-		if t.identity.Kind == twinv1.TaskKind_TASK_KIND_AUDIT && t.savingResult == nil {
-			s.removeTask(t)
-		}
+		s.addPendingTasks(now, s.auditing, s.newTask(twinv1.TaskKind_TASK_KIND_AUDIT, &input, scenario, ""))
 	}
 }

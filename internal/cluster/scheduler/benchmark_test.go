@@ -14,130 +14,122 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 )
 
-// The benchmarks report waits in virtual time, and so compare scheduling policies.
+// The benchmarks report waits in virtual time. They compare scheduling policies, and do not measure the product.
 
-// drawSkewFactor returns a log-normal factor with mean 1 that depends only on key.
-func drawSkewFactor(key string, sigma float64) float64 {
-	return math.Exp(sigma*rand.New(rand.NewPCG(xxhash.Sum64String(key), 0)).NormFloat64() - sigma*sigma/2)
+func newKeyedRandom(parts ...any) *rand.Rand {
+	return rand.New(rand.NewPCG(xxhash.Sum64String(fmt.Sprintln(parts...)), 0))
 }
 
-func newSkewedSimulation(b *testing.B, seed, workerCount, coreCount int) *simulation {
+// drawSkewFactor returns a log-normal factor with mean 1.
+func drawSkewFactor(random *rand.Rand, sigma float64) float64 {
+	return math.Exp(sigma*random.NormFloat64() - sigma*sigma/2)
+}
+
+// newBusySimulation has about the costs of the busy profile, and stores a snapshot.
+func newBusySimulation(b *testing.B, seed, workerCount, coreCount int) *simulation {
 	s := newSimulation(b, workerCount, coreCount)
-	s.getCosts = func(identity *twinv1.TaskIdentity) (control, candidate float64) {
-		control = 2 * drawSkewFactor(fmt.Sprint(seed, identity.GetScenarioDigest()), 0.4)
-		if strings.HasPrefix(identity.GetChangeDigest(), "fleet-wide") {
-			return control, control
-		}
-		return control, control * min(1, 0.2*drawSkewFactor(fmt.Sprint(seed, identity.GetId()), 0.7))
+	s.scheduler.config.QueueCapacity = math.MaxInt32
+	s.isHarmful = func(identity *twinv1.TaskIdentity) bool {
+		return strings.Contains(identity.GetChangeDigest(), "harmful")
 	}
-	s.scheduler.Prewarm(s.now, testSnapshotID, testHostCount, listScenarios(50))
+	s.getPlan = func(identity *twinv1.TaskIdentity) taskPlan {
+		random := newKeyedRandom(seed, identity.GetId())
+		plan := taskPlan{control: 0.25 * drawSkewFactor(newKeyedRandom(seed, identity.GetScenarioDigest()), 0.35)}
+		plan.candidate = plan.control * min(1, 0.12*drawSkewFactor(random, 1))
+		nominationChance := 0.08
+		if strings.Contains(identity.GetChangeDigest(), "wide") {
+			plan.candidate, nominationChance = plan.control, 0.4
+		}
+		if s.isHarmful(identity) {
+			plan.batches = []int{3}
+		} else if random.Float64() < nominationChance {
+			plan.batches = []int{1, 2, 4, 8, 8}[:min(5, 1+int(random.ExpFloat64()))]
+		}
+		return plan
+	}
+	for _, w := range s.workers {
+		w.loadDuration = time.Duration(drawSkewFactor(newKeyedRandom(seed, w.address), 0.3) * float64(time.Second))
+	}
+	s.prewarm(50)
 	return s
 }
 
-// submitChanges submits count changes at a fixed interval, a tenth of them fleet-wide, and drains the queue.
-func (s *simulation) submitChanges(count int, interval time.Duration) {
-	for index := range count {
-		s.mustSubmit(fmt.Sprint(index), "alice", 50, func(r *Rehearsal) {
-			if r.IsFleetWide = index%10 == 5; r.IsFleetWide {
-				r.ChangeDigest = "fleet-wide-" + r.ID
-			}
+// submitMix submits count changes within window, of which a tenth are fleet-wide and a fifth harmful. It calls
+// injectFault after a quarter of them.
+func (s *simulation) submitMix(seed, count int, window time.Duration, injectFault func(*simulation)) {
+	random := newKeyedRandom(seed)
+	kinds := append([]string{"wide", "wide", "wide harmful", "harmful", "harmful", "harmful"}, make([]string, 14)...)
+	start := s.now
+	for index, number := range random.Perm(count) {
+		s.advance(start.Add(window * time.Duration(index) / time.Duration(count)).Sub(s.now))
+		if index == count/4 {
+			injectFault(s)
+		}
+		s.mustSubmit(fmt.Sprint(kinds[number%len(kinds)], index), fmt.Sprint(random.IntN(1+random.IntN(20))), 50, func(r *Rehearsal) {
+			r.IsWide = strings.Contains(r.ID, "wide")
 		})
-		s.advance(interval)
 	}
 	s.drainQueue()
 }
 
-// reportWaits reports the means over several seeds of what run's simulation measured.
-func reportWaits(b *testing.B, seedCount int, run func(seed int) *simulation) {
-	var p99, median, controls, duplicates movingAverage
-	for seed := range seedCount * b.N {
-		s := run(seed)
-		var waits []float64
-		for _, result := range s.completed {
-			waits = append(waits, result.wait.Seconds())
+var simulatedFaults = []struct {
+	name   string
+	inject func(*simulation)
+}{
+	{"none", func(*simulation) {}},
+	{"frozen", func(s *simulation) {
+		for _, w := range s.workers[:len(s.workers)/10] {
+			w.isFrozen = true
 		}
-		slices.Sort(waits)
-		median.addSample(waits[len(waits)/2], 0)
-		p99.addSample(waits[(len(waits)*99+99)/100-1], 0)
-		controls.addSample(float64(s.controlCount), 0)
-		duplicates.addSample(float64(s.scheduler.GetCounters().DuplicateAttempts), 0)
-	}
-	b.ReportMetric(median.value, "p50-seconds")
-	b.ReportMetric(p99.value, "p99-seconds")
-	b.ReportMetric(controls.value, "control-runs")
-	b.ReportMetric(duplicates.value, "duplicates")
-}
-
-func benchmarkShape(b *testing.B, workerCount, coreCount, seedCount, changeCount int, interval time.Duration) {
-	b.Run(fmt.Sprintf("%dx%d", workerCount, coreCount), func(b *testing.B) {
-		reportWaits(b, seedCount, func(seed int) *simulation {
-			s := newSkewedSimulation(b, seed, workerCount, coreCount)
-			s.submitChanges(changeCount, interval)
-			return s
-		})
-	})
+	}},
+	{"slow", func(s *simulation) {
+		for _, w := range s.workers[:(len(s.workers)+5)/10] {
+			w.speed = 0.2
+		}
+	}},
 }
 
 func BenchmarkBurst(b *testing.B) {
-	for _, shape := range [][2]int{{8, 4}, {16, 8}, {32, 4}, {128, 1}} {
-		benchmarkShape(b, shape[0], shape[1], 5, 20, 250*time.Millisecond)
+	for _, load := range []struct {
+		workerCount, coreCount, changeCount int
+		window                              time.Duration
+	}{{16, 8, 20, 5 * time.Second}, {1000, 1, 20, 5 * time.Second}, {1000, 1, 200, 0}} {
+		for _, fault := range simulatedFaults {
+			b.Run(fmt.Sprintf("%dx%d/changes=%d/fault=%s", load.workerCount, load.coreCount, load.changeCount, fault.name), func(b *testing.B) {
+				var waits []float64
+				var cpuSeconds, controlCount movingAverage
+				for seed := range b.N * 600 / load.changeCount {
+					s := newBusySimulation(b, seed, load.workerCount, load.coreCount)
+					s.advance(2 * time.Second)
+					s.submitMix(seed, load.changeCount, load.window, fault.inject)
+					for _, result := range s.completed {
+						waits = append(waits, result.wait.Seconds())
+					}
+					s.advance(time.Second)
+					cpuSeconds.addSample(s.scheduler.GetStatus().CPUSeconds, 0)
+					controlCount.addSample(float64(s.controlCount), 0)
+				}
+				slices.Sort(waits)
+				b.ReportMetric(waits[len(waits)/2], "p50-seconds")
+				b.ReportMetric(waits[len(waits)*99/100-1], "p99-seconds")
+				b.ReportMetric(cpuSeconds.value, "core-seconds")
+				b.ReportMetric(controlCount.value, "control-runs")
+			})
+		}
 	}
 }
 
-// BenchmarkBurstOnLargeFleet has the costs of 400,000 hosts: a fifth of the scenarios are long, and in
-// those a tenth of the differential runs diverge.
-func BenchmarkBurstOnLargeFleet(b *testing.B) {
-	for _, workerCount := range []int{60, 180, 900} {
-		b.Run(fmt.Sprint(workerCount), func(b *testing.B) {
-			reportWaits(b, 10, func(seed int) *simulation { return simulateBurstOnLargeFleet(b, seed, workerCount) })
-		})
-	}
-}
-
-func simulateBurstOnLargeFleet(b *testing.B, seed, workerCount int) *simulation {
-	s := newSimulation(b, workerCount, 1)
-	for index, w := range s.workers {
-		w.loadSeconds = 7 * drawSkewFactor(fmt.Sprint(seed, index), 0.2)
-	}
-	s.getCosts = func(identity *twinv1.TaskIdentity) (control, candidate float64) {
-		isLong := xxhash.Sum64String(identity.GetScenarioDigest())%5 == 0
-		if control = 2 * drawSkewFactor(fmt.Sprint(seed, identity.GetScenarioDigest()), 0.2); isLong {
-			control *= 4
-		}
-		if strings.HasPrefix(identity.GetChangeDigest(), "fleet-wide") || isLong && xxhash.Sum64String(fmt.Sprint(seed, identity.GetId()))%10 == 0 {
-			return control, control * 0.8
-		}
-		return control, control * 0.05
-	}
-	s.scheduler.Prewarm(s.now, testSnapshotID, 10*testHostCount, listScenarios(50))
-	for index := range 20 {
-		s.mustSubmit(fmt.Sprint(index), "alice", 50, func(r *Rehearsal) {
-			// Further fleet-wide changes stand for the replicates, which the simulation lacks.
-			if r.HostCount, r.IsFleetWide = 10*testHostCount, index%3 == 0; r.IsFleetWide {
-				r.ChangeDigest = "fleet-wide-" + r.ID
+// BenchmarkSaturation compares cluster shapes, with a leader and a ledger that take no time.
+func BenchmarkSaturation(b *testing.B) {
+	for _, shape := range []struct{ workerCount, coreCount int }{{16, 8}, {1000, 1}} {
+		b.Run(fmt.Sprintf("%dx%d", shape.workerCount, shape.coreCount), func(b *testing.B) {
+			for b.Loop() {
+				s, coreCount := newBusySimulation(b, 0, shape.workerCount, shape.coreCount), shape.workerCount*shape.coreCount
+				start := s.now
+				s.submitMix(0, 2*coreCount, 10*time.Second, func(*simulation) {})
+				b.ReportMetric(s.now.Sub(start).Seconds()/2, "core-seconds/change")
+				b.ReportMetric(float64(s.controlCount), "control-runs")
 			}
 		})
-		s.advance(250 * time.Millisecond)
-	}
-	s.drainQueue()
-	return s
-}
-
-func BenchmarkBurstAfterLeaderChange(b *testing.B) {
-	reportWaits(b, 5, func(seed int) *simulation {
-		s := newSkewedSimulation(b, seed, 32, 4)
-		s.submitBacklog("earlier", 4, 50)
-		s.drainQueue()
-		clear(s.completed)
-		s.workers[0].isFrozen = true
-		s.changeLeader()
-		s.submitChanges(20, 250*time.Millisecond)
-		return s
-	})
-}
-
-func BenchmarkDrain(b *testing.B) {
-	for _, shape := range [][2]int{{8, 4}, {4000, 1}} {
-		benchmarkShape(b, shape[0], shape[1], 1, 200, 0)
 	}
 }

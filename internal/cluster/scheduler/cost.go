@@ -1,15 +1,19 @@
 package scheduler
 
-import "math/bits"
+import (
+	"math/bits"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+)
 
 const (
-	// Until a scenario has been measured, a run is predicted to take
-	// initialRunSecondsPerHost, and a differential run initialDifferentialShare of that.
-	initialRunSecondsPerHost = 1.0 / 40000
-	initialDifferentialShare = 0.05
-	minPredictedSeconds      = 0.01
+	// Until a scenario has been measured, a full run is predicted to take initialRunSecondsPerHost, and a
+	// differential run initialDifferentialShare of that.
+	initialRunSecondsPerHost = 0.25 / 40000
+	initialDifferentialShare = 0.1
+	minPredictedSeconds      = 0.005
 	costSmoothing            = 0.2
-	// maxCostEntries bounds the model's memory, since clients can define scenarios.
+	// maxCostEntries bounds the memory of the predictions, since clients can define scenarios.
 	maxCostEntries = 10000
 )
 
@@ -24,20 +28,11 @@ func (m *movingAverage) addSample(sample, smoothing float64) {
 	m.value += max(smoothing, 1/float64(m.sampleCount)) * (sample - m.value)
 }
 
-func (m *movingAverage) getValueOr(fallback float64) float64 {
-	if m.sampleCount == 0 {
-		return fallback
-	}
-	return m.value
-}
+// runCosts holds the core-seconds of a control run, and of a differential run from its log.
+type runCosts struct{ control, differential movingAverage }
 
-// scenarioCost holds the core-seconds of one scenario's tasks on fleets of one size class.
-type scenarioCost struct {
-	// control is the extra cost of a task on a worker that lacks the control run.
-	control movingAverage
-	// differential and fleetWide are the costs of tasks on a worker that has it.
-	differential, fleetWide movingAverage
-	noReuse                 movingAverage
+func newRunCosts(controlSeconds, differentialSeconds float64) *runCosts {
+	return &runCosts{movingAverage{value: controlSeconds}, movingAverage{value: differentialSeconds}}
 }
 
 type costKey struct {
@@ -45,63 +40,34 @@ type costKey struct {
 	sizeClass      int
 }
 
-type costModel map[costKey]*scenarioCost
-
-func (m costModel) getScenarioCost(scenarioDigest string, hostCount int) *scenarioCost {
+// getCosts returns the costs of one scenario on fleets of about hostCount hosts.
+func (s *Scheduler) getCosts(scenarioDigest string, hostCount int) *runCosts {
 	key := costKey{scenarioDigest, bits.Len(uint(hostCount))}
-	if m[key] == nil {
-		if len(m) >= maxCostEntries {
-			clear(m)
-		}
-		m[key] = &scenarioCost{}
+	costs, isKnown := s.costs.Get(key)
+	if !isKnown {
+		runSeconds := initialRunSecondsPerHost * float64(hostCount)
+		costs = newRunCosts(runSeconds, initialDifferentialShare*runSeconds)
+		s.costs.Add(key, costs)
 	}
-	return m[key]
+	return costs
 }
 
-// predictControlSeconds returns what t costs extra on a worker that lacks its control run.
 func (t *task) predictControlSeconds() float64 {
-	if t.input.Options.NoReuse || t.scenario.IsRelative {
-		return 0
+	return max(minPredictedSeconds, t.costs.control.value)
+}
+
+func (t *task) predictCandidateSeconds() float64 {
+	if t.isDifferential {
+		return max(minPredictedSeconds, t.costs.differential.value)
 	}
-	return t.predictRunSeconds()
+	return t.predictControlSeconds()
 }
 
-func (t *task) predictRunSeconds() float64 {
-	return max(minPredictedSeconds, t.cost.control.getValueOr(initialRunSecondsPerHost*float64(t.input.HostCount)))
-}
-
-// selectCostClass returns the average that predicts t, and its initial value in full runs.
-func (t *task) selectCostClass() (average *movingAverage, runCount float64) {
-	switch {
-	case t.input.Options.NoReuse:
-		return &t.cost.noReuse, 2
-	case t.input.IsFleetWide || t.expectsViolation:
-		return &t.cost.fleetWide, 1
-	default:
-		return &t.cost.differential, initialDifferentialShare
+func (t *task) recordCosts(measured *twinv1.RunCosts) {
+	if measured.GetControlSeconds() > 0 && t.control != nil {
+		t.costs.control.addSample(measured.GetControlSeconds(), costSmoothing)
 	}
-}
-
-// predictSeconds returns the core-seconds of t on a worker with or without its control run.
-func (t *task) predictSeconds(isWarm bool) float64 {
-	average, runCount := t.selectCostClass()
-	seconds := max(minPredictedSeconds, average.getValueOr(runCount*t.predictRunSeconds()))
-	if !isWarm {
-		seconds += t.predictControlSeconds()
-	}
-	return seconds
-}
-
-// recordCost learns from an attempt that succeeded after cpuSeconds.
-func (a *attempt) recordCost(cpuSeconds float64) {
-	switch t := a.task; {
-	case t.isPrewarm():
-		t.cost.control.addSample(cpuSeconds, costSmoothing)
-	case a.hasViolation || t.expectsViolation: // Replicates say nothing about the next change.
-	case a.computesControl:
-		t.cost.control.addSample(cpuSeconds*t.predictControlSeconds()/t.predictSeconds(false), costSmoothing)
-	default:
-		average, _ := t.selectCostClass()
-		average.addSample(cpuSeconds, costSmoothing)
+	if measured.GetCandidateSeconds() > 0 && t.isDifferential {
+		t.costs.differential.addSample(measured.GetCandidateSeconds(), costSmoothing)
 	}
 }

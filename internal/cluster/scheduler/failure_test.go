@@ -11,7 +11,7 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 )
 
-func TestSilentWorkerIsNoticedWithinTwoSeconds(t *testing.T) {
+func TestTaskOfASilentWorkerResumesFromItsCheckpointsAndIsSavedOnce(t *testing.T) {
 	s := newSimulation(t, 2, 2)
 	s.mustSubmit("change", "alice", 2)
 	s.advance(time.Second)
@@ -31,10 +31,11 @@ func TestSilentWorkerIsNoticedWithinTwoSeconds(t *testing.T) {
 	}
 }
 
-func TestPausedLeaderDoesNotExpireWorkers(t *testing.T) {
+func TestPausedLeaderDoesNotSuspectWorkers(t *testing.T) {
 	s := newSimulation(t, 2, 1)
-	if output := s.scheduler.Step(s.now.Add(time.Minute)); len(output.ExpiredSessions) > 0 {
-		t.Fatalf("expired sessions: %v", output.ExpiredSessions)
+	s.scheduler.Step(s.now.Add(time.Minute))
+	if s.scheduler.workers[0].isStraggler {
+		t.Fatal("the worker counts as silent")
 	}
 }
 
@@ -90,6 +91,10 @@ func TestRandomFaults(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		s := newSimulation(t, 1+random.IntN(6), 1+random.IntN(3))
+		s.getPlan = func(identity *twinv1.TaskIdentity) taskPlan {
+			keyed := newKeyedRandom(seed, identity.GetId())
+			return taskPlan{control: 2, candidate: 0.5 + keyed.Float64(), batches: []int{1, 2}[:keyed.IntN(3)]}
+		}
 		for index := range 100 {
 			s.injectRandomEvent(random, index)
 			s.advance(time.Duration(random.IntN(60)) * simulationStep)
@@ -102,12 +107,15 @@ func TestRandomFaults(t *testing.T) {
 		for id := range s.completed {
 			s.requireWaitBelow(id, time.Hour)
 		}
-		leakCount := len(s.scheduler.tasks) + len(s.scheduler.rehearsals)
+		leakCount := len(s.scheduler.tasks) + len(s.scheduler.jobs) + s.scheduler.GetStatus().QueuedTasks
 		for _, f := range s.scheduler.flows {
-			leakCount |= f.rehearsalCount | f.taskCount | f.runningCount | len(f.queue)
+			leakCount |= f.reservationCount | f.runningCount
+		}
+		for _, c := range s.scheduler.controls {
+			leakCount |= c.taskCount | int(1000*c.queuedSeconds)
 		}
 		for index, w := range s.scheduler.workers {
-			leakCount |= slices.Max(w.usedSlots[:]) | len(w.attempts) | len(s.workers[index].tasks)
+			leakCount |= slices.Max(w.attemptCounts[batchPriority][:]) | len(w.attempts) | len(s.workers[index].tasks)
 		}
 		if leakCount != 0 {
 			t.Fatalf("seed %d: the idle scheduler retains tasks or counts: %+v", seed, s.scheduler.GetStatus())
@@ -122,7 +130,7 @@ func (s *simulation) injectRandomEvent(random *rand.Rand, index int) {
 	case 1:
 		w.isFrozen = !w.isFrozen
 	case 2:
-		s.scheduler.CloseSession(s.now, w.session)
+		s.scheduler.CloseSession(w.session)
 		w.session = 0
 	case 3:
 		w.session = 0
@@ -133,9 +141,9 @@ func (s *simulation) injectRandomEvent(random *rand.Rand, index int) {
 	case 6:
 		s.removeRehearsal(fmt.Sprint(index - random.IntN(6)))
 	case 7:
-		s.scheduler.Prewarm(s.now, testSnapshotID, testHostCount, listScenarios(6))
+		s.prewarm(6)
 	default:
 		s.mustSubmit(fmt.Sprint(index), fmt.Sprint(random.IntN(3)), 1+random.IntN(6),
-			withChange(fmt.Sprint("change-", index/8)), withPriority(priorityOrder[random.IntN(3)]))
+			withChange(fmt.Sprint("change-", index/8)), withPriority(priorityNames[random.IntN(3)]))
 	}
 }

@@ -11,104 +11,121 @@ import (
 )
 
 const (
-	// priorityBackground is the priority of prewarm and audit tasks.
-	priorityBackground api.Priority = "background"
-	// A flow may hold up to 1/freeShareDivisor of the free queue capacity. A lone
-	// submitter thus gets a quarter of the queue, and a new one finds room however
-	// hard the others push.
+	// A flow may hold up to 1/freeShareDivisor of the free capacity. A lone submitter thus gets a quarter of
+	// the queue, and a new one finds room however many jobs the others submit.
 	freeShareDivisor     = 3
 	maxRetryAfterSeconds = 60
 )
 
-var priorityOrder = []api.Priority{api.PriorityUrgent, api.PriorityNormal, api.PriorityBatch, priorityBackground}
+// A priority is an index into priorityNames.
+const (
+	_ = iota
+	normalPriority
+	batchPriority
+	priorityCount
+)
 
-// flow is the unit of fairness: one submitter's work at one priority.
+var priorityNames = []api.Priority{api.PriorityUrgent, api.PriorityNormal, api.PriorityBatch}
+
+// jobKind separates the capacities of the queue.
+type jobKind int
+
+const (
+	rehearsalJob jobKind = iota
+	playbackJob
+	ablationJob
+	backgroundJob
+)
+
+type flowKey struct {
+	kind      jobKind
+	submitter string
+	priority  int
+}
+
+func newRehearsalFlowKey(submitter string, priority api.Priority) flowKey {
+	return flowKey{rehearsalJob, submitter, slices.Index(priorityNames, priority)}
+}
+
+// flow is the unit of fairness: one submitter's jobs of one kind and priority.
 type flow struct {
-	submitter    string
-	priorityRank int
-	// rehearsalCount includes reservations.
-	rehearsalCount int
-	// taskCount counts the flow's tasks in any state.
-	taskCount int
-	// queue is sorted by task.startBy.
-	queue        []*task
+	flowKey
+	// jobs is sorted by job.acceptedAt.
+	jobs             []*job
+	reservationCount int
+	// runningCount counts the attempts that use a core.
 	runningCount int
 	lastStart    time.Time
 }
 
-// compareFlows orders flows by their claim to the next free core.
+// compareFlows orders flows of one priority by their claim to the next free core.
 func compareFlows(a, b *flow) int {
-	return cmp.Or(cmp.Compare(a.priorityRank, b.priorityRank), cmp.Compare(a.runningCount, b.runningCount), a.lastStart.Compare(b.lastStart))
+	return cmp.Or(cmp.Compare(a.runningCount, b.runningCount), a.lastStart.Compare(b.lastStart))
 }
 
-func (f *flow) enqueueTask(t *task) {
-	index := sort.Search(len(f.queue), func(index int) bool { return f.queue[index].startBy.After(t.startBy) })
-	f.queue = slices.Insert(f.queue, index, t)
-	t.isQueued = true
-	t.group.queuedCount++
+func (f *flow) countAdmitted() int { return len(f.jobs) + f.reservationCount }
+
+func (f *flow) addJob(id string, acceptedAt time.Time) *job {
+	added := &job{id: id, flow: f, acceptedAt: acceptedAt}
+	index := sort.Search(len(f.jobs), func(index int) bool { return f.jobs[index].acceptedAt.After(acceptedAt) })
+	f.jobs = slices.Insert(f.jobs, index, added)
+	return added
 }
 
-// dequeueTask shifts the tasks before t, because tasks leave near the head of a long queue.
-func (f *flow) dequeueTask(t *task) {
-	if t.isQueued {
-		copy(f.queue[1:], f.queue[:slices.Index(f.queue, t)])
-		f.queue[0] = nil
-		f.queue, t.isQueued = f.queue[1:], false
-		t.group.queuedCount--
-	}
-}
-
-// getFlow returns the flow of a submitter and a priority, and creates it if necessary.
-func (s *Scheduler) getFlow(submitter string, priority api.Priority) *flow {
-	rank := slices.Index(priorityOrder, priority)
+// getFlow returns the flow with the given key, and creates it if necessary.
+func (s *Scheduler) getFlow(key flowKey) *flow {
 	for _, candidate := range s.flows {
-		if candidate.submitter == submitter && candidate.priorityRank == rank {
+		if candidate.flowKey == key {
 			return candidate
 		}
 	}
-	s.flows = slices.DeleteFunc(s.flows, func(f *flow) bool { return f.rehearsalCount+f.taskCount == 0 })
-	created := &flow{submitter: submitter, priorityRank: rank}
+	s.flows = slices.DeleteFunc(s.flows, func(f *flow) bool { return f.countAdmitted() == 0 })
+	created := &flow{flowKey: key}
 	s.flows = append(s.flows, created)
 	return created
 }
 
-// Reserve claims queue capacity for one rehearsal, or returns an error with
-// api.CodeOverloaded. The caller calls Release after AddRehearsal, or after the
-// submission has failed.
-func (s *Scheduler) Reserve(submitter string, priority api.Priority) error {
-	own, totalCount := s.getFlow(submitter, priority), 0
+// checkAdmission returns an error with api.CodeOverloaded if own has used its share of capacity.
+func (s *Scheduler) checkAdmission(own *flow, capacity int, jobsName string) error {
+	totalCount := 0
 	for _, f := range s.flows {
-		totalCount += f.rehearsalCount
+		if f.kind == own.kind {
+			totalCount += f.countAdmitted()
+		}
 	}
-	if own.rehearsalCount*freeShareDivisor < s.config.QueueCapacity-totalCount {
-		own.rehearsalCount++
+	if own.countAdmitted()*freeShareDivisor < capacity-totalCount {
 		return nil
 	}
-	s.counters.Refusals++
-	refusal := api.Errorf(api.CodeOverloaded, "the queue is full for submitter %q at priority %s: it has %d of the %d unfinished rehearsals",
-		submitter, priority, own.rehearsalCount, totalCount)
-	refusal.RetryAfterSeconds = s.estimateRetrySeconds(own)
+	refusal := api.Errorf(api.CodeOverloaded, "the queue is full for submitter %q at priority %s: it has %d of the %d unfinished %s",
+		own.submitter, priorityNames[own.priority], own.countAdmitted(), totalCount, jobsName)
+	refusal.RetryAfterSeconds = own.estimateRetrySeconds()
 	return refusal
+}
+
+// Reserve claims queue capacity for one rehearsal, or returns an error with api.CodeOverloaded. The caller calls
+// Release after AddRehearsal, or after the submission has failed.
+func (s *Scheduler) Reserve(submitter string, priority api.Priority) error {
+	own := s.getFlow(newRehearsalFlowKey(submitter, priority))
+	if err := s.checkAdmission(own, s.config.QueueCapacity, "rehearsals"); err != nil {
+		s.counters.Refusals++
+		return err
+	}
+	own.reservationCount++
+	return nil
 }
 
 // Release undoes one successful Reserve.
 func (s *Scheduler) Release(submitter string, priority api.Priority) {
-	s.getFlow(submitter, priority).rehearsalCount--
+	s.getFlow(newRehearsalFlowKey(submitter, priority)).reservationCount--
 }
 
-// estimateRetrySeconds predicts the time in which f finishes one rehearsal.
-func (s *Scheduler) estimateRetrySeconds(f *flow) float64 {
+// estimateRetrySeconds predicts the time in which f finishes one job.
+func (f *flow) estimateRetrySeconds() float64 {
 	coreSeconds := 0.0
-	for _, t := range f.queue[:len(f.queue)/max(1, f.rehearsalCount)] {
-		coreSeconds += t.predictSeconds(true)
+	if len(f.jobs) > 0 {
+		for _, t := range f.jobs[len(f.jobs)-1].pending {
+			coreSeconds += t.predictCandidateSeconds()
+		}
 	}
 	return min(maxRetryAfterSeconds, max(1, math.Ceil(coreSeconds/float64(max(1, f.runningCount)))))
-}
-
-// removeElement removes the first occurrence of element, if any, and keeps the order.
-func removeElement[T comparable](elements []T, element T) []T {
-	if index := slices.Index(elements, element); index >= 0 {
-		return slices.Delete(elements, index, index+1)
-	}
-	return elements
 }

@@ -4,181 +4,235 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 )
 
 const (
-	// maxDeferredTasks, plus one per free worker, bounds how far one step looks
-	// past the tasks that wait for a holder.
-	maxDeferredTasks = 2000
-	// An affinity group that has started no task for stallFactor times a cold
-	// task's duration, and at least minStallSeconds, takes the next free core.
-	stallFactor     = 3
-	minStallSeconds = 2
-	// So does a group whose holders have a backlog of maxBacklogFactor control runs per core.
-	maxBacklogFactor = 4
+	// maxSkippedTasks bounds how far one step looks past the tasks of a flow that find no worker.
+	maxSkippedTasks = 256
+	// maxComparedWorkers workers are compared for a task that may run anywhere.
+	maxComparedWorkers = 32
+	// The tasks of a rehearsal with a failing verdict go last for maxBlockedDelay, so that overload cannot starve them.
+	maxBlockedDelay = 30 * time.Second
 )
 
-// placement is the state of one step's assignment of tasks to free cores.
+// placement is the state of one step's assignment of the tasks of one priority.
 type placement struct {
-	scheduler *Scheduler
-	now       time.Time
-	// free holds the workers that have a free slot.
-	free     []*worker
-	started  []*attempt
-	deferred []deferredTask
-	// violated holds the deferred tasks that wait for a control run and probably need replicates.
-	violated []*task
-	// backlogs has an entry for each group whose holders are all busy.
-	backlogs map[*affinityGroup]*backlog
-	// rankings is indexed by snapshot ID.
-	rankings map[string]*ranking
+	*Scheduler
+	now      time.Time
+	priority int
+	// available holds, by recording, the workers that may have room for a full run.
+	available map[string][]*worker
 }
 
-// deferredTask waits for a busy worker that holds its control run.
-type deferredTask struct {
-	task *task
-	// gainSeconds is how much earlier the task is predicted to end on a worker without the control run.
-	gainSeconds float64
+// cursor iterates over one queue of each of a flow's jobs.
+type cursor struct {
+	flow                              *flow
+	jobIndex, taskIndex, skippedCount int
 }
 
-// backlog is the deferred work of an affinity group, and the cores that serve it.
-type backlog struct{ coreSeconds, cores float64 }
+// placeQueuedTasks assigns tasks in order of priority. Within a priority, the needed tasks go first, then those of
+// blocked rehearsals, and then speculative ones.
+func (s *Scheduler) placeQueuedTasks(now time.Time) {
+	isBlocked := func(j *job) bool { return now.Sub(j.blockedAt) < maxBlockedDelay }
+	for priority := range priorityCount {
+		p := &placement{Scheduler: s, now: now, priority: priority, available: map[string][]*worker{}}
+		p.placeQueues(neededQueue, func(j *job) bool { return !isBlocked(j) })
+		p.placeQueues(neededQueue, isBlocked)
+		p.placeQueues(speculativeQueue, func(*job) bool { return true })
+	}
+}
 
-// newPlacement returns a placement on the workers for which isFree is true.
-func (s *Scheduler) newPlacement(now time.Time, isFree func(*worker) bool) *placement {
-	p := &placement{scheduler: s, now: now, backlogs: map[*affinityGroup]*backlog{}, rankings: map[string]*ranking{}}
-	for _, w := range s.workers {
-		if isFree(w) {
-			p.free = append(p.free, w)
+// placeQueues assigns the tasks in one queue of the selected jobs. The flow with the fewest running tasks goes next.
+func (p *placement) placeQueues(queueIndex int, isSelected func(*job) bool) {
+	var cursors []*cursor
+	for _, f := range p.flows {
+		if f.priority == p.priority {
+			cursors = append(cursors, &cursor{flow: f})
 		}
 	}
-	return p
-}
-
-// placeQueuedTasks offers the free cores to the queued tasks in fair order.
-// Cores that are still free then steal deferred tasks.
-func (p *placement) placeQueuedTasks() {
-	flows := slices.DeleteFunc(slices.Clone(p.scheduler.flows), func(f *flow) bool { return len(f.queue) == 0 })
-	// cursors holds the index of each flow's first task that was not offered a core.
-	cursors := make(map[*flow]int, len(flows))
-	for len(flows) > 0 && len(p.free) > 0 {
-		f := slices.MinFunc(flows, compareFlows)
-		index, isPlaced := cursors[f], false
-		for !isPlaced && index < min(len(f.queue), maxDeferredTasks+len(p.free)) {
-			if isPlaced = p.offerCore(f.queue[index]); !isPlaced {
-				index++
+	var waitingForHolder []*task
+	for len(cursors) > 0 {
+		c := slices.MinFunc(cursors, func(a, b *cursor) int { return compareFlows(a.flow, b.flow) })
+		t := c.findTask(queueIndex, isSelected)
+		for t != nil && !p.placeTask(t, queueIndex == speculativeQueue) {
+			if t.isDifferential && t.control.fullIn == p && t.lastFailedWorker == nil {
+				waitingForHolder = append(waitingForHolder, t)
 			}
+			c.taskIndex++
+			c.skippedCount++
+			t = c.findTask(queueIndex, isSelected)
 		}
-		if cursors[f] = index; !isPlaced {
-			flows = removeElement(flows, f)
+		if t == nil {
+			cursors = removeElement(cursors, c)
 		}
 	}
-	p.stealDeferredTasks()
+	p.addHolders(waitingForHolder)
 }
 
-// offerCore starts or defers t, and reports whether it left the queue.
-func (p *placement) offerCore(t *task) bool {
-	if t.isPrewarm() && t.group.countResponsiveHolders() > 0 {
-		p.scheduler.removeTask(t)
-		return true
+// findTask returns the task at the cursor, or nil at the end. A task that is placed leaves its queue.
+func (c *cursor) findTask(queueIndex int, isSelected func(*job) bool) *task {
+	for c.jobIndex < len(c.flow.jobs) && c.skippedCount < maxSkippedTasks {
+		j := c.flow.jobs[c.jobIndex]
+		if c.taskIndex < len(j.queues[queueIndex]) && isSelected(j) {
+			return j.queues[queueIndex][c.taskIndex]
+		}
+		c.jobIndex++
+		c.taskIndex = 0
 	}
+	return nil
+}
+
+// placeTask reports whether t has left its queue.
+func (p *placement) placeTask(t *task, needsIdleCore bool) bool {
 	if t.readyAt.After(p.now) {
 		return false
 	}
-	if t.lastFailedWorker != nil {
-		// A worker that fails at once is always free, and would use up every attempt.
-		target := p.selectWorker(t)
-		hasAlternative := slices.ContainsFunc(p.scheduler.workers, func(w *worker) bool { return w.takesTasks() && w != t.lastFailedWorker })
-		return (target != t.lastFailedWorker || !hasAlternative) && p.startTask(t, target)
+	if t.isControl() && t.control != nil && len(t.attempts) == 0 && t.control.findHolder() != nil {
+		p.stopTask(t, &twinv1.TaskResult{Task: t.identity})
+		p.finishTask(t, "")
+		return true
 	}
-	// As a task of its own, the control run is ready for the group whatever t's candidate run costs.
-	if prewarm := t.group.prewarm; prewarm != nil && prewarm != t && prewarm.isQueued && t.canDelegate() && !t.input.Options.NoReuse {
-		p.offerCore(prewarm)
-	}
-	if !t.hasAffinity() {
-		return p.startTask(t, p.selectWorker(t))
-	}
-	queued := p.backlogs[t.group]
-	if queued == nil {
-		holder, cores := t.findFreeHolder()
-		if holder != nil {
-			return p.startTask(t, holder)
+	if t.isDifferential {
+		if holder := p.selectHolder(t, needsIdleCore); holder != nil {
+			return p.assignTask(t, holder)
 		}
-		queued = &backlog{cores: cores}
-		p.backlogs[t.group] = queued
-	}
-	stallSeconds := min(p.now.Sub(t.readyAt), p.now.Sub(t.group.lastStart)).Seconds()
-	isStalled := stallSeconds > max(minStallSeconds, stallFactor*t.predictSeconds(false))
-	if isStalled || queued.coreSeconds >= maxBacklogFactor*t.predictControlSeconds()*queued.cores {
-		return p.startTask(t, p.selectWorker(t))
-	}
-	if slices.ContainsFunc(t.group.holdings, t.group.isComputing) {
-		stallSeconds = 0 // The longer a control run has taken, the less a second one gains.
-		if t.isLikelyViolated() {
-			p.violated = append(p.violated, t)
+		// After a failure, the only holder may be the worker to avoid.
+		if t.control.holderCoreCount > 0 && t.lastFailedWorker == nil && len(t.attempts) == 0 {
+			return false
 		}
 	}
-	p.deferred = append(p.deferred, deferredTask{t, stallSeconds + queued.coreSeconds/queued.cores - t.predictControlSeconds()})
-	queued.coreSeconds += t.predictSeconds(true)
-	return false
+	// A full run executes beside its control, on another core.
+	if t.control != nil && !t.isControl() && !t.isDifferential && t.control.awaitsItsTask(p.priority) {
+		p.placeTask(t.control.task, needsIdleCore)
+	}
+	return p.assignTask(t, p.selectWorker(t, needsIdleCore))
 }
 
-// stealDeferredTasks gives idle workers of normal speed the tasks whose predicted
-// wait exceeds the cost of computing their control run again, the longest wait first.
-func (p *placement) stealDeferredTasks() {
-	if len(p.free) == 0 {
-		return
+// selectHolder returns the least loaded holder of t's control that has room for t, or nil.
+func (p *placement) selectHolder(t *task, needsIdleCore bool) (best *worker) {
+	c := t.control
+	if c.fullIn == p {
+		return nil
 	}
-	// Harm spreads, so such a task's differential run would take nearly as long as the control before it.
-	for _, t := range p.violated {
-		if target := p.selectIdleCore(t, ""); target != nil {
-			t.expectsViolation = true
-			p.startTask(t, target)
-		}
-	}
-	candidates := slices.DeleteFunc(slices.Clone(p.deferred), func(d deferredTask) bool { return d.gainSeconds <= 0 || !d.task.isQueued })
-	slices.SortStableFunc(candidates, func(a, b deferredTask) int {
-		return cmp.Or(cmp.Compare(a.task.flow.priorityRank, b.task.flow.priorityRank), cmp.Compare(b.gainSeconds, a.gainSeconds))
-	})
-	for _, candidate := range candidates {
-		if target := p.selectWorker(candidate.task); target != nil && !target.speed.isSlow {
-			candidate.task.expectsViolation = candidate.task.isLikelyViolated()
-			p.startTask(candidate.task, target)
-		}
-	}
-}
-
-// findFreeHolder returns the least loaded worker of normal speed that holds t's
-// control run and has a free slot, or nil. It skips one that still computes the
-// run, where t would occupy a core only to wait. cores is the group's share of
-// the cores of all holders of normal speed.
-func (t *task) findFreeHolder() (holder *worker, cores float64) {
-	for _, held := range t.group.holdings {
-		w := held.worker
-		if !w.isResponsive() {
+	c.fullIn, c.holderCoreCount = p, 0
+	for _, w := range c.holders {
+		if !w.takesTasks() {
 			continue
 		}
-		cores += float64(w.countCores()) * held.taskSeconds / t.group.snapshot.heldSeconds[w]
-		if t.canStartOn(w) && !t.group.isComputing(held) && (holder == nil || w.computeUtilization() < holder.computeUtilization()) {
-			holder = w
+		c.holderCoreCount += w.countCores()
+		load := w.computeLoad(p.priority)
+		if !w.hasRoom(p.priority, shortUsage) || needsIdleCore && load >= 1 {
+			continue
+		}
+		c.fullIn = nil
+		if p.mayExecute(t, w) && (best == nil || load < best.computeLoad(p.priority)) {
+			best = w
 		}
 	}
-	return holder, cores
+	return best
 }
 
-// startTask starts an attempt of t on w, unless w is nil.
-func (p *placement) startTask(t *task, w *worker) bool {
+// addHolders starts tasks on idle cores of further workers, while the holders of their control need longer for
+// the queued tasks than another worker needs to compute the control.
+func (p *placement) addHolders(waiting []*task) {
+	for _, t := range waiting {
+		c := t.control
+		// The holders' tasks may be far longer than predicted.
+		stalledSeconds := min(p.now.Sub(t.readyAt), p.now.Sub(c.lastStart)).Seconds()
+		if stalledSeconds+c.queuedSeconds/float64(max(1, c.holderCoreCount)) <= t.predictControlSeconds() {
+			continue
+		}
+		if !p.assignTask(t, p.selectWorker(t, true)) {
+			return
+		}
+	}
+}
+
+// mayExecute excludes a worker that has an attempt of t. It also excludes the one on which t failed last, unless
+// there is no other: a worker that fails at once is always free, and would use up every attempt.
+func (p *placement) mayExecute(t *task, w *worker) bool {
+	isAlternative := func(other *worker) bool { return other != w && other.takesTasks() }
+	return t.findAttempt(w) == nil && (w != t.lastFailedWorker || !slices.ContainsFunc(p.workers, isAlternative))
+}
+
+// listAvailableWorkers omits the workers that are loading the recording, so its tasks go to those that finish first.
+func (p *placement) listAvailableWorkers(recordingID string) []*worker {
+	workers, isListed := p.available[recordingID]
+	if isListed {
+		return workers
+	}
+	for _, w := range p.workers {
+		if w.takesTasks() && w.hasRoom(p.priority, longUsage) && !w.isPreloading(recordingID) {
+			workers = append(workers, w)
+		}
+	}
+	p.available[recordingID] = workers
+	return workers
+}
+
+// selectWorker returns the best of a sample of the workers that have room for a full run of t, or nil.
+func (p *placement) selectWorker(t *task, needsIdleCore bool) (best *worker) {
+	recordingID := t.input.getRecordingID()
+	workers := p.listAvailableWorkers(recordingID)
+	comparedCount, hasAnyRoom := 0, false
+	for range workers {
+		p.sampleOffset++
+		w := workers[p.sampleOffset%len(workers)]
+		if !w.hasRoom(p.priority, longUsage) || needsIdleCore && w.computeLoad(p.priority) >= 1 {
+			continue
+		}
+		hasAnyRoom = true
+		if !p.mayExecute(t, w) || t.isPaced() && !w.hasRoom(batchPriority, pacedUsage) {
+			continue
+		}
+		if best == nil || p.compareWorkers(t, w, best) < 0 {
+			best = w
+		}
+		comparedCount++
+		if comparedCount == maxComparedWorkers {
+			break
+		}
+	}
+	// Once a task has found no idle core, the later and less urgent ones get no shared core either.
+	if !hasAnyRoom {
+		p.available[recordingID] = nil
+	}
+	return best
+}
+
+// compareWorkers prefers a worker that has t's snapshot, then the lower load, and then fewer control logs per
+// core, which spreads the controls and keeps full runs off their holders.
+func (p *placement) compareWorkers(t *task, a, b *worker) int {
+	if hasSnapshot := a.hasSnapshot(t.input.getRecordingID()); hasSnapshot != b.hasSnapshot(t.input.getRecordingID()) {
+		if hasSnapshot {
+			return -1
+		}
+		return 1
+	}
+	return cmp.Or(
+		cmp.Compare(a.computeLoad(p.priority), b.computeLoad(p.priority)),
+		cmp.Compare(a.computeLoad(batchPriority), b.computeLoad(batchPriority)),
+		cmp.Compare(len(a.controls)*b.countCores(), len(b.controls)*a.countCores()),
+		cmp.Compare(len(a.attempts), len(b.attempts)),
+	)
+}
+
+// assignTask starts an attempt of t on w, unless w is nil.
+func (p *placement) assignTask(t *task, w *worker) bool {
 	if w == nil {
 		return false
 	}
-	p.started = append(p.started, t.startAttempt(p.now, w))
-	delete(p.backlogs, t.group)
-	p.removeIfFull(w)
-	return true
-}
-
-func (p *placement) removeIfFull(w *worker) {
-	if !w.hasFreeSlot() {
-		p.free = removeElement(p.free, w)
+	p.counters.Assignments++
+	if len(t.attempts) > 0 {
+		p.counters.DuplicateAttempts++
 	}
+	wasHolder := w.controls[t.control]
+	a := p.startAttempt(p.now, t, w)
+	if a.holdsControl && !wasHolder {
+		p.counters.ColdAssignments++
+	}
+	p.sendAssignment(a)
+	return true
 }

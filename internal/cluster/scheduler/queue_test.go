@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 )
 
 func withPriority(priority api.Priority) func(*Rehearsal) {
@@ -125,12 +126,46 @@ func TestRemovedRehearsalStopsItsTasks(t *testing.T) {
 	}
 }
 
-func TestFleetWideChangeStartsFirst(t *testing.T) {
-	s := newSimulation(t, 1, 1)
-	s.mustSubmit("small", "alice", 1)
-	s.mustSubmit("fleet-wide", "alice", 1, makeFleetWide)
+func TestUrgentChangePausesRunningBatchTasks(t *testing.T) {
+	s := newSimulation(t, 2, 2)
+	s.getPlan = func(identity *twinv1.TaskIdentity) taskPlan {
+		return taskPlan{candidate: map[string]float64{"heavy": 60, "urgent": 1}[identity.GetChangeDigest()]}
+	}
+	s.mustSubmit("heavy", "alice", 8, makeWide, withPriority(api.PriorityBatch))
+	s.advance(time.Second)
+	s.mustSubmit("urgent", "bob", 8, makeWide, withPriority(api.PriorityUrgent))
 	s.drainQueue()
-	s.requireWaitBelow("fleet-wide", s.completed["small"].wait)
+	s.requireWaitBelow("urgent", 2100*time.Millisecond)
+	s.requireWaitBelow("heavy", 123*time.Second)
+}
+
+func TestRestOfABlockedRehearsalGoesLast(t *testing.T) {
+	s := newSimulation(t, 1, 1)
+	s.setPlan(taskPlan{candidate: 1})
+	s.isHarmful = func(identity *twinv1.TaskIdentity) bool { return identity.GetChangeDigest() == "harmful" }
+	s.mustSubmit("harmful", "alice", 5, makeWide)
+	s.submitBacklog("alice", 20, 5, makeWide)
+	s.drainQueue()
+	s.requireWaitBelow("alice-0", 6500*time.Millisecond)
+	s.requireWaitBelow("harmful", maxBlockedDelay+7*time.Second)
+}
+
+func TestOneCallerCannotFillTheCapacityForAnalyses(t *testing.T) {
+	s := newSimulation(t, 1, 1)
+	addAnalysis := func(id, caller string) error {
+		return s.scheduler.AddAnalysis(s.now, Analysis{ID: id, Caller: caller, Request: &twinv1.Analysis{Service: id}})
+	}
+	var lastError error
+	for index := range analysisCapacity {
+		lastError = addAnalysis(fmt.Sprint(index), "viewer")
+	}
+	if err := addAnalysis("other", "operator"); err != nil || !api.HasCode(lastError, api.CodeOverloaded) {
+		t.Fatalf("the flooding caller got error %v, and the other one %v", lastError, err)
+	}
+	s.advance(3100 * time.Millisecond)
+	if len(s.scheduler.jobs["other"].pending) > 0 {
+		t.Error("the other caller's analysis was not among the first two")
+	}
 }
 
 func TestAuditYieldsToRehearsals(t *testing.T) {
@@ -154,15 +189,15 @@ func TestAuditYieldsToRehearsals(t *testing.T) {
 }
 
 func TestTasksWaitForAStalledLedger(t *testing.T) {
-	const changeCount, scenarioCount, slotCount = 10, 50, 4 * (8 + 1)
+	const changeCount, scenarioCount, slotCount = 10, 50, 4 * 8 * 3
 	s := newSimulation(t, 4, 8)
 	s.isLedgerStalled = true
 	for index := range changeCount {
 		s.mustSubmit(fmt.Sprint("change-", index), "alice", scenarioCount)
 	}
 	s.advance(2 * time.Minute)
-	if count := len(s.saves); count < minSaveWindow || count > minSaveWindow+2*slotCount {
-		t.Fatalf("%d results await the ledger, expected %d and at most two more per slot", count, minSaveWindow)
+	if count := len(s.saves); count < minSaveWindow || count > minSaveWindow+slotCount {
+		t.Fatalf("%d results await the ledger, expected %d and at most one more per slot", count, minSaveWindow)
 	}
 	s.isLedgerStalled = false
 	for _, save := range s.saves {

@@ -10,115 +10,131 @@ import (
 const (
 	initialRetryBackoff = 25 * time.Millisecond
 	maxRetryBackoff     = 2 * time.Second
+	// maxLostAttemptCount ends a task whose workers keep restarting, because it may be what crashes them.
+	maxLostAttemptCount = 50
 )
 
-// maxFailureCounts gives the number of failed attempts that ends a task. It is
-// one for the other kinds. Attempts that are lost with their worker do not count.
+// maxFailureCounts gives the number of failed attempts that ends a task. It is one for the other kinds.
 var maxFailureCounts = map[twinv1.FailureKind]int{
 	twinv1.FailureKind_FAILURE_KIND_RETRYABLE:        12,
 	twinv1.FailureKind_FAILURE_KIND_CONTROLLER_FAULT: 3,
 }
 
-// ReceiveResult handles a result, which may be a duplicate or belong to a task
-// that is no longer needed.
+// ReceiveResult handles a result, which may be a duplicate or belong to a task that is no longer needed.
 func (s *Scheduler) ReceiveResult(now time.Time, session SessionID, result *twinv1.TaskResult) {
-	w := s.sessions[session]
+	w := s.recordActivity(now, session)
 	if w == nil {
 		return
 	}
-	save, taskID := Save{Result: result, Reporter: w.address}, result.GetTask().GetId()
-	t := s.tasks[taskID]
-	if t == nil {
-		w.finishLoad(result)
-		if isEvidence(result) {
-			s.output.Saves = append(s.output.Saves, save)
-		} else {
-			s.sendResultAck(w, taskID)
-		}
+	taskID := result.GetTask().GetId()
+	t, save := s.tasks[taskID], Save{Result: result, Reporter: w.address}
+	// A worker keeps a result that needs saving until the ledger holds one.
+	if !needsSave(result) || t == nil && !isEvidence(result) {
+		s.sendResultAck(w, taskID)
+	}
+	if result.GetTask().GetKind() == twinv1.TaskKind_TASK_KIND_PAIR && result.GetFailure() == nil {
+		s.pairResults.addResult(result)
+	}
+	if t == nil && isEvidence(result) {
+		s.output.Saves = append(s.output.Saves, save)
+	}
+	if t == nil || t.result != nil {
 		return
 	}
-	if t.savingResult != nil {
-		// A worker keeps a result that needs saving until the ledger holds one.
-		if !needsSave(result) {
-			t.chargeRehearsal(result.GetCpuSeconds())
-			s.sendResultAck(w, taskID)
-		}
-		return
-	}
-	t.chargeRehearsal(result.GetCpuSeconds())
+	t.owner.cpuSeconds += result.GetCpuSeconds()
+	// There is no attempt if a previous leader assigned the task.
 	a := t.findAttempt(w)
+	if a != nil {
+		s.endAttempt(a)
+	}
+	t.recordCosts(result.GetCosts())
 	switch {
 	case needsSave(result):
-		a.finish(now, result)
-		s.stopTask(t)
-		t.savingResult, save.InterruptedAttempts = result, t.interruptionCount
+		save.InterruptedAttempts = max(0, t.startCount-1)
 		s.output.Saves = append(s.output.Saves, save)
-		return
-	case t.isPrewarm():
-		a.finish(now, result)
-		s.removeTask(t)
+		s.stopTask(t, result)
+		t.markBlockedJobs(now)
+	case result.GetFailure() == nil:
+		s.stopTask(t, result)
+		s.finishTask(t, "")
 	case a != nil:
-		s.failAttempt(now, a, result.GetFailure())
+		s.retryTask(now, t, w, result.GetFailure())
 	}
-	s.sendResultAck(w, taskID)
 }
 
 func isNondeterministic(result *twinv1.TaskResult) bool {
 	return result.GetFailure().GetKind() == twinv1.FailureKind_FAILURE_KIND_NONDETERMINISTIC_CONTROLLER
 }
 
-// needsSave reports whether result carries a verdict or a quarantine.
-func needsSave(result *twinv1.TaskResult) bool {
-	return isNondeterministic(result) || result.GetFailure() == nil && result.GetTask().GetKind() != twinv1.TaskKind_TASK_KIND_PREWARM
-}
-
 // isEvidence reports whether result can close the gate, and so matters even if nothing waits for it.
 func isEvidence(result *twinv1.TaskResult) bool {
-	return isNondeterministic(result) || needsSave(result) && result.GetTask().GetKind() == twinv1.TaskKind_TASK_KIND_AUDIT
+	return isNondeterministic(result) || result.GetFailure() == nil && result.GetTask().GetKind() == twinv1.TaskKind_TASK_KIND_AUDIT
 }
 
-// chargeRehearsal attributes CPU time to the first rehearsal that requested t,
-// so that shared work is counted once.
-func (t *task) chargeRehearsal(cpuSeconds float64) {
-	if len(t.rehearsals) > 0 {
-		t.rehearsals[0].cpuSeconds += cpuSeconds
+// needsSave reports whether result carries a verdict or a quarantine.
+func needsSave(result *twinv1.TaskResult) bool {
+	return isEvidence(result) || result.GetFailure() == nil && result.GetTask().GetKind() == twinv1.TaskKind_TASK_KIND_EVALUATE
+}
+
+func (t *task) markBlockedJobs(now time.Time) {
+	for _, j := range t.jobs {
+		if !t.result.GetPassed() && j.blockedAt.IsZero() {
+			j.blockedAt = now
+		}
 	}
 }
 
-// finish ends an attempt that is not repeated. a is nil if a previous leader assigned it.
-func (a *attempt) finish(now time.Time, result *twinv1.TaskResult) {
-	if a == nil {
-		return
+// retryTask queues t again after its attempt on w has failed, or ends it after too many failures.
+func (s *Scheduler) retryTask(now time.Time, t *task, w *worker, failure *twinv1.TaskFailure) {
+	// A canceled result belongs to an earlier task with the same ID, which the worker had not yet forgotten.
+	if failure.GetKind() != twinv1.FailureKind_FAILURE_KIND_CANCELED {
+		s.counters.FailedAttempts++
+		t.failureCount++
+		t.lastFailedWorker = w
+		t.readyAt = now.Add(min(maxRetryBackoff, initialRetryBackoff<<t.failureCount))
+		if t.failureCount >= maxFailureCounts[failure.GetKind()] {
+			s.failTask(t, failure, fmt.Sprintf("attempt %d on worker %s failed: %s", t.failureCount, w.address, failure.GetMessage()))
+			return
+		}
 	}
-	a.detach()
-	if result.GetFailure() != nil {
-		return
-	}
-	if held := a.worker.holdings[a.task.group]; held != nil {
-		held.isReady = true
-	}
-	a.recordCost(result.GetCpuSeconds())
-	a.recordSpeed(now, result)
+	s.updateTask(t)
 }
 
-func (s *Scheduler) failAttempt(now time.Time, a *attempt, failure *twinv1.TaskFailure) {
+// loseAttempt queues the task of an attempt that has ended without a result.
+func (s *Scheduler) loseAttempt(a *attempt) {
+	s.counters.LostAttempts++
+	s.endAttempt(a)
 	t := a.task
-	if failure.GetKind() == twinv1.FailureKind_FAILURE_KIND_CANCELED {
-		a.interrupt(now.Add(initialRetryBackoff))
+	if t.startCount-t.failureCount < maxLostAttemptCount {
+		s.updateTask(t)
 		return
 	}
-	s.counters.FailedAttempts++
-	t.failureCount++
-	t.lastFailedWorker = a.worker
-	a.interrupt(now.Add(min(maxRetryBackoff, initialRetryBackoff<<t.failureCount)))
-	if t.failureCount >= maxFailureCounts[failure.GetKind()] {
-		s.finishTask(t, fmt.Sprintf("scenario %q has no verdict: attempt %d on worker %s failed: %s",
-			t.scenario.Name, t.failureCount, a.worker.address, failure.GetMessage()))
+	message := fmt.Sprintf("%d attempts were lost with their workers, the last on %s", maxLostAttemptCount, a.worker.address)
+	s.failTask(t, &twinv1.TaskFailure{Kind: twinv1.FailureKind_FAILURE_KIND_PERMANENT, Message: message}, message)
+}
+
+func (s *Scheduler) failTask(t *task, failure *twinv1.TaskFailure, cause string) {
+	s.stopTask(t, &twinv1.TaskResult{Task: t.identity, Failure: failure})
+	s.finishTask(t, fmt.Sprintf("scenario %q has no verdict: %s", t.scenario.Name, cause))
+}
+
+// finishTask passes the result of a stopped task to all that wait for it. Unless incompleteReason is empty, it
+// ends the task's rehearsals.
+func (s *Scheduler) finishTask(t *task, incompleteReason string) {
+	s.removeTask(t)
+	s.deliverRunResult(t)
+	for _, j := range t.jobs {
+		j.pending = removeElement(j.pending, t)
+		if t.analysis != nil {
+			s.output.Analyses = append(s.output.Analyses, AnalysisResult{ID: j.id, Result: t.result})
+		}
+		if j.flow.kind == rehearsalJob && (len(j.pending) == 0 || incompleteReason != "") {
+			s.completeRehearsal(j, incompleteReason)
+		}
 	}
 }
 
-// ConfirmSave reports that the ledger has committed a Save, or with a non-nil
-// refusal that it never will.
+// ConfirmSave reports that the ledger has committed a Save, or with a non-nil refusal that it never will.
 func (s *Scheduler) ConfirmSave(save Save, refusal error) {
 	s.saves.recordConfirmation()
 	taskID := save.Result.GetTask().GetId()
@@ -126,7 +142,7 @@ func (s *Scheduler) ConfirmSave(save Save, refusal error) {
 		s.sendResultAck(s.workers[index], taskID)
 	}
 	switch t := s.tasks[taskID]; {
-	case t == nil || t.savingResult != save.Result:
+	case t == nil || t.result != save.Result:
 	case save.Result.GetFailure() != nil:
 		s.finishTask(t, fmt.Sprintf("scenario %q has no verdict: %s", t.scenario.Name, save.Result.GetFailure().GetMessage()))
 	case refusal != nil:

@@ -23,9 +23,6 @@ type saveWindow struct {
 
 func (w *saveWindow) isFull() bool { return w.pendingCount >= max(minSaveWindow, int(w.recentCount)) }
 
-// computeRate returns the recent confirmations per second.
-func (w *saveWindow) computeRate() float64 { return w.recentCount / maxSaveDelay.Seconds() }
-
 // recordStep records a step that emitted saveCount Saves, elapsed after the previous one.
 func (w *saveWindow) recordStep(elapsed time.Duration, saveCount int) {
 	w.pendingCount += saveCount

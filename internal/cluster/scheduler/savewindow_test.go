@@ -3,8 +3,6 @@ package scheduler
 import (
 	"testing"
 	"time"
-
-	"github.com/kobaltline/twin/test/testsupport"
 )
 
 func TestSaveWindowFollowsTheRateOfTheLedger(t *testing.T) {
@@ -25,29 +23,4 @@ func TestSaveWindowFollowsTheRateOfTheLedger(t *testing.T) {
 	if window.recordStep(maxSaveDelay, 0); !window.isFull() {
 		t.Errorf("the window is open after the ledger has stalled for %v", maxSaveDelay)
 	}
-}
-
-func TestOnlyStandbyWorkersOfABusyLeaderSkipHeartbeats(t *testing.T) {
-	s := newSimulation(t, 2, 1)
-	for _, w := range s.workers {
-		w.machineCoreCount = 1
-	}
-	s.advance(time.Second)
-	listSkipCounts := func() (counts []uint32) {
-		for _, w := range s.scheduler.workers {
-			s.scheduler.ReceiveHeartbeat(s.now, w.session, w.heartbeat)
-		}
-		for _, message := range s.scheduler.Step(s.now).Messages {
-			counts = append(counts, message.Response.GetHeartbeatAck().GetSkipCount())
-		}
-		return counts
-	}
-	testsupport.AssertEqual(t, "skip counts of an idle leader", listSkipCounts(), []uint32{0, 0})
-	s.scheduler.saves.recentCount = DefaultBusySavesPerSecond
-	testsupport.AssertEqual(t, "skip counts of a busy leader", listSkipCounts(), []uint32{0, standbySkipCount})
-	s.workers[0].isFrozen, s.workers[1].isFrozen = true, true
-	s.advance(standbySkipDuration + heartbeatInterval)
-	testsupport.AssertEqual(t, "sessions when the standby worker's heartbeat is due", len(s.scheduler.sessions), 1)
-	s.advance(HeartbeatTimeout)
-	testsupport.AssertEqual(t, "sessions after its timeout", len(s.scheduler.sessions), 0)
 }

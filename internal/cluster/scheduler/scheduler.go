@@ -1,13 +1,13 @@
-// Package scheduler decides which worker evaluates which scenario, and when.
+// Package scheduler decides which worker executes which task, and when. A task is a verdict, a run that a
+// verdict requests, a prewarmed control, an audit or an analysis. All of them share one queue.
 //
-// A Scheduler is a step function: its methods record inputs, and Step returns
-// the messages to send and the ledger writes to make. It has no I/O, clock or
-// goroutines, and is not safe for concurrent use. All of its state is soft: a
-// new leader rebuilds it from the ledger and from the workers' heartbeats.
+// A Scheduler is a step function: its methods record inputs, and Step returns the messages to send and the
+// ledger writes to make. It has no I/O, clock or goroutines, and is not safe for concurrent use. All of its
+// state is soft: a new leader rebuilds it from the ledger and from the workers' heartbeats.
 package scheduler
 
 import (
-	"cmp"
+	"slices"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -19,8 +19,8 @@ import (
 const (
 	// TickInterval is the longest that the caller may wait between two calls of Step.
 	TickInterval = 50 * time.Millisecond
-	// adoptionPeriod delays a new leader's first assignments, so that workers can
-	// report the tasks that they already run.
+	// adoptionPeriod delays a new leader's first assignments, so that workers can report the tasks that they
+	// already run and the control logs that they hold.
 	adoptionPeriod = 300 * time.Millisecond
 )
 
@@ -30,32 +30,28 @@ type Config struct {
 	QueueCapacity int
 	// ModelVersion is the version that a worker needs to get tasks.
 	ModelVersion uint32
-	// BusySavesPerSecond is the ledger's rate above which standby workers skip heartbeats; zero selects the default.
-	BusySavesPerSecond float64
 }
 
-// SessionID identifies one stream from a worker. Later streams have greater IDs; zero is none.
+// SessionID identifies one session of a worker. Later sessions have greater IDs; zero is none.
 type SessionID uint64
 
-// Message is a message to send on a worker's session. If it cannot be sent, the
-// caller closes the session.
+// Message is a message to send on a worker's session.
 type Message struct {
 	Session  SessionID
 	Response *twinv1.SessionResponse
 }
 
-// Save asks the caller to write a result to the ledger, as a verdict or as a
-// controller quarantine, and then to call ConfirmSave.
+// Save asks the caller to write a result to the ledger, as a verdict or as a controller quarantine, and then to
+// call ConfirmSave.
 type Save struct {
 	Result *twinv1.TaskResult
 	// Reporter is the address of the worker.
 	Reporter string
-	// InterruptedAttempts counts the earlier assignments that failed or were lost.
+	// InterruptedAttempts counts the task's other assignments, which failed, were lost or were too slow.
 	InterruptedAttempts int
 }
 
-// Completion asks the caller to finish a rehearsal in the ledger, and then to
-// call RemoveRehearsal.
+// Completion asks the caller to finish a rehearsal in the ledger, and then to call RemoveJob.
 type Completion struct {
 	RehearsalID string
 	// IncompleteReason is empty if every scenario has a saved verdict.
@@ -63,104 +59,84 @@ type Completion struct {
 	CPUSeconds       float64
 }
 
+// AnalysisResult ends the analysis with the given ID. The caller then calls RemoveJob.
+type AnalysisResult struct {
+	ID     string
+	Result *twinv1.TaskResult
+}
+
 // Output is the work that one Step asks of the caller.
 type Output struct {
 	Messages    []Message
 	Saves       []Save
 	Completions []Completion
-	// ExpiredSessions missed their heartbeats. The caller closes them.
-	ExpiredSessions []SessionID
+	Analyses    []AnalysisResult
+	// SupersededSessions belong to workers that have opened a later session. The caller closes them.
+	SupersededSessions []SessionID
 }
 
 // Scheduler is the leader's view of the queue and of the workers.
 type Scheduler struct {
 	config                        Config
 	startedAt, lastStep, lastTick time.Time
-	output                        Output
-	counters                      Counters
-	saves                         saveWindow
+	// isAdopting is true during the adoptionPeriod.
+	isAdopting bool
+	output     Output
+	counters   Counters
+	saves      saveWindow
 
-	rehearsals map[string]*rehearsal
-	tasks      map[string]*task
-	flows      []*flow
-	costs      costModel
-	snapshots  map[string]*snapshotAffinity
-	// prewarmTasks holds the tasks, finished ones too, for the control runs of the latest snapshot.
-	prewarmTasks []*task
-	// loadTask loads the latest snapshot. It is nil until there is one.
-	loadTask *task
-	// demanding holds the attempts that may have open demands, and runHolders is indexed by RunDemand.Key.
-	demanding  []*attempt
-	runHolders *simplelru.LRU[string, runHolder]
-	// lastBusy is the last time at which a rehearsal or a task existed.
+	// jobs holds the rehearsals and the analyses. prewarming and auditing own the tasks that no client waits for.
+	jobs                 map[string]*job
+	prewarming, auditing *job
+	flows                []*flow
+	tasks                map[string]*task
+	costs                *simplelru.LRU[costKey, *runCosts]
+	pairResults          *resultCache
+	// lastBusy is the last time at which a job or a task existed.
 	lastBusy time.Time
 
 	// workers includes recently disconnected ones, and is sorted by address.
 	workers  []*worker
 	sessions map[SessionID]*worker
-	// activeWorkerCount is the number of workers that took tasks at the last tick.
-	activeWorkerCount int
+	controls map[uint64]*control
+	// latestSnapshotID is the snapshot that every worker preloads.
+	latestSnapshotID string
 	// mesh is nil after a membership change, until it is needed.
 	mesh *swarm.Mesh
+	// sampleOffset rotates the workers that placement compares.
+	sampleOffset int
 	// retiredCPUSeconds is the CPU time of worker processes that are not in workers.
 	retiredCPUSeconds float64
-	// meanDilation is the wall-clock time per CPU second of a typical task, at least 1.
-	meanDilation float64
-	// probeSeconds is the time in which workers answer a probe.
-	probeSeconds movingAverage
 }
 
 // New returns the empty Scheduler of a server that became leader at now.
 func New(now time.Time, config Config) *Scheduler {
-	config.BusySavesPerSecond = cmp.Or(config.BusySavesPerSecond, DefaultBusySavesPerSecond)
-	runHolders, _ := simplelru.NewLRU[string, runHolder](maxRunHolderEntries, nil) // Fails only for a size below 1.
-	return &Scheduler{
-		config: config, startedAt: now, lastStep: now, lastBusy: now, runHolders: runHolders,
-		rehearsals: map[string]*rehearsal{},
-		tasks:      map[string]*task{},
-		costs:      costModel{},
-		snapshots:  map[string]*snapshotAffinity{},
-		sessions:   map[SessionID]*worker{},
+	s := &Scheduler{
+		config: config, startedAt: now, lastStep: now, lastBusy: now, isAdopting: true,
+		jobs: map[string]*job{}, tasks: map[string]*task{}, pairResults: newResultCache(),
+		sessions: map[SessionID]*worker{}, controls: map[uint64]*control{},
 	}
+	s.costs, _ = simplelru.NewLRU[costKey, *runCosts](maxCostEntries, nil) // Fails only for a size below 1.
+	s.prewarming = s.getFlow(flowKey{kind: backgroundJob, priority: normalPriority}).addJob("", now)
+	s.auditing = s.getFlow(flowKey{kind: backgroundJob, priority: batchPriority}).addJob("", now)
+	return s
 }
 
-// Step applies timeouts, assigns queued tasks, and returns everything that the
-// inputs since the previous Step caused.
+// Step applies timeouts, assigns queued tasks, and returns everything that the inputs since the previous Step caused.
 func (s *Scheduler) Step(now time.Time) Output {
-	isTick := now.Sub(s.lastTick) >= TickInterval
-	if isTick {
+	if s.isAdopting && now.Sub(s.startedAt) >= adoptionPeriod {
+		s.finishAdoption(now)
+	}
+	if now.Sub(s.lastTick) >= TickInterval {
 		s.lastTick = now
-		s.expireWorkers(now)
-		s.expireSnapshots(now)
-		s.probeWorkers(now)
-		s.classifyWorkers(now)
-		s.selectStandbyWorkers()
-		s.startLoads()
+		s.forgetDisconnectedWorkers(now)
+		s.duplicateStragglers(now)
+		s.sendPreloads()
 	}
-	if now.Sub(s.startedAt) >= adoptionPeriod && !s.saves.isFull() && len(s.tasks) > 0 {
-		s.promoteSpareAttempts(now)
-		pass := s.newPlacement(now, s.isWorthAssigning)
-		pass.duplicateStragglers(func(w *worker) bool { return w.probe.isOverdue })
-		pass.unblockAttempts()
-		// Long control runs are on the critical path, so their share of the workers precedes the queued tasks.
-		pass.replicateLongControlRuns(s.activeWorkerCount / max(1, len(s.prewarmTasks)))
-		pass.placeQueuedTasks()
-		pass.fillSpareSlots()
-		if isTick {
-			pass.duplicateStragglers((*worker).isConnected)
-		}
-		pass.grantDemands()
-		if isTick {
-			pass.replicateLongControlRuns(maxHolderCount)
-		}
-		s.sendAssignments(pass.started)
-	} else if len(s.demanding) > 0 {
-		s.newPlacement(now, func(*worker) bool { return false }).grantDemands()
+	if !s.isAdopting && !s.saves.isFull() && len(s.tasks) > 0 {
+		s.placeQueuedTasks(now)
 	}
-	if isTick && s.GetIdleDuration(now) > 0 {
-		s.replicateControlRuns(now)
-	}
-	if len(s.rehearsals)+len(s.tasks) > 0 {
+	if len(s.jobs)+len(s.tasks) > 0 {
 		s.lastBusy = now
 	}
 	s.saves.recordStep(now.Sub(s.lastStep), len(s.output.Saves))
@@ -177,9 +153,19 @@ func (s *Scheduler) sendMessage(target *worker, response *twinv1.SessionResponse
 }
 
 func (s *Scheduler) sendCancellation(target *worker, taskID string) {
-	s.sendMessage(target, &twinv1.SessionResponse{Message: &twinv1.SessionResponse_Cancellation{Cancellation: &twinv1.Cancellation{TaskId: taskID}}})
+	cancellation := &twinv1.Cancellation{TaskId: taskID}
+	s.sendMessage(target, &twinv1.SessionResponse{Message: &twinv1.SessionResponse_Cancellation{Cancellation: cancellation}})
 }
 
 func (s *Scheduler) sendResultAck(target *worker, taskID string) {
-	s.sendMessage(target, &twinv1.SessionResponse{Message: &twinv1.SessionResponse_ResultAck{ResultAck: &twinv1.ResultAck{TaskId: taskID}}})
+	acknowledgment := &twinv1.ResultAck{TaskId: taskID}
+	s.sendMessage(target, &twinv1.SessionResponse{Message: &twinv1.SessionResponse_ResultAck{ResultAck: acknowledgment}})
+}
+
+// removeElement removes the first occurrence of element, if any, and keeps the order.
+func removeElement[T comparable](elements []T, element T) []T {
+	if index := slices.Index(elements, element); index >= 0 {
+		return slices.Delete(elements, index, index+1)
+	}
+	return elements
 }

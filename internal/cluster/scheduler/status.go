@@ -1,6 +1,11 @@
 package scheduler
 
-import "github.com/kobaltline/twin/api"
+import (
+	"slices"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+)
 
 // Counters are cumulative event counts of one Scheduler.
 type Counters struct {
@@ -14,11 +19,9 @@ type Counters struct {
 	// LostAttempts ended with their worker or its session.
 	LostAttempts   uint64
 	FailedAttempts uint64
-	// SharedTasks were requested while an identical task existed.
+	// SharedTasks were requested by a job while an identical task existed.
 	SharedTasks uint64
 	Refusals    uint64
-	// SkippedHeartbeats counts the heartbeats that standby workers were told to skip.
-	SkippedHeartbeats uint64
 }
 
 // GetCounters returns the event counts.
@@ -26,23 +29,29 @@ func (s *Scheduler) GetCounters() Counters { return s.counters }
 
 // GetStatus returns the queue and worker fields of the cluster's status.
 func (s *Scheduler) GetStatus() api.Status {
-	status := api.Status{QueueDepth: len(s.rehearsals), CPUSeconds: s.retiredCPUSeconds, Workers: make([]api.Worker, 0, len(s.sessions))}
+	status := api.Status{CPUSeconds: s.retiredCPUSeconds, Workers: make([]api.Worker, 0, len(s.sessions))}
 	for _, f := range s.flows {
-		status.QueuedTasks += len(f.queue)
-		status.RunningTasks += f.taskCount - len(f.queue)
+		if f.kind == rehearsalJob {
+			status.QueueDepth += len(f.jobs)
+		}
+		for _, j := range f.jobs {
+			status.QueuedTasks += len(j.queues[neededQueue]) + len(j.queues[speculativeQueue])
+		}
 	}
+	status.RunningTasks = len(s.tasks) - status.QueuedTasks
 	for _, w := range s.workers {
-		status.CPUSeconds += w.heartbeat.GetCpuSeconds()
+		heartbeat := w.heartbeat
+		status.CPUSeconds += heartbeat.GetCpuSeconds()
 		if !w.isConnected() {
 			continue
 		}
-		partitionCount := int(w.heartbeat.GetRunningPartitions())
+		busyCoreCount := max(heartbeat.GetBusyCores(), heartbeat.GetRunningPartitions())
 		status.Workers = append(status.Workers, api.Worker{
 			Address: w.address, Cores: w.countCores(), RunningTasks: len(w.attempts),
-			RunningPartitions: partitionCount, Load: float64(partitionCount) / float64(w.countCores()),
-			CPUSeconds: w.heartbeat.GetCpuSeconds(), MemoryBytes: w.heartbeat.GetMemoryBytes(),
-			ModelVersion: int(w.heartbeat.GetModelVersion()), Draining: w.heartbeat.GetDraining(), Standby: w.isStandby,
-			Slowdown: max(1, w.speed.slowdown), Snapshots: w.heartbeat.GetSnapshotIds(),
+			RunningPartitions: int(heartbeat.GetRunningPartitions()), Load: float64(busyCoreCount) / float64(w.countCores()),
+			CPUSeconds: heartbeat.GetCpuSeconds(), MemoryBytes: heartbeat.GetMemoryBytes(),
+			ModelVersion: int(heartbeat.GetModelVersion()), Draining: heartbeat.GetDraining(),
+			Slowdown: max(1, w.speed.slowdown), Snapshots: heartbeat.GetSnapshotIds(),
 		})
 	}
 	return status
@@ -60,15 +69,43 @@ type Progress struct {
 
 // GetProgress returns the progress of a rehearsal, which is zero if it is unknown.
 func (s *Scheduler) GetProgress(rehearsalID string) Progress {
-	r := s.rehearsals[rehearsalID]
-	if r == nil {
+	j := s.jobs[rehearsalID]
+	if j == nil {
 		return Progress{}
 	}
-	progress := Progress{HasStarted: r.hasStarted, CPUSeconds: r.cpuSeconds, PendingCount: len(r.pending), Running: map[string]api.PendingScenario{}}
-	for _, t := range r.pending {
+	progress := Progress{HasStarted: j.hasStarted, CPUSeconds: j.cpuSeconds, PendingCount: len(j.pending)}
+	progress.Running = map[string]api.PendingScenario{}
+	for _, t := range j.pending {
 		for _, a := range t.attempts {
 			progress.Running[t.scenario.Digest] = a.describeProgress()
 		}
 	}
 	return progress
+}
+
+// ListRunningTasks describes the limit attempts that started first.
+func (s *Scheduler) ListRunningTasks(now time.Time, limit int) []api.RunningTask {
+	var attempts []*attempt
+	for _, w := range s.workers {
+		attempts = append(attempts, w.attempts...)
+	}
+	slices.SortFunc(attempts, func(a, b *attempt) int { return a.startedAt.Compare(b.startedAt) })
+	tasks := make([]api.RunningTask, min(limit, len(attempts)))
+	for index, a := range attempts[:len(tasks)] {
+		tasks[index] = api.RunningTask{
+			PendingScenario: a.describeProgress(), ElapsedSeconds: now.Sub(a.startedAt).Seconds(),
+			PeerCount: len(a.progress.GetPeerAddresses()), Rollbacks: a.progress.GetRollbacks(),
+		}
+		if owner := a.task.owner; owner.flow.kind == rehearsalJob {
+			tasks[index].Rehearsal = owner.id
+		}
+	}
+	return tasks
+}
+
+func (a *attempt) describeProgress() api.PendingScenario {
+	return api.PendingScenario{
+		Scenario: a.task.scenario.Name, Worker: a.worker.address, RunsCompleted: int(a.progress.GetRunsCompleted()),
+		GVTFraction: min(1, float64(max(0, a.progress.GetGvt()))/float64(max(1, a.progress.GetEndTime()))),
+	}
 }

@@ -5,118 +5,108 @@ import (
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/rpc/workerlink"
 )
 
 const (
-	// A worker is slow if its tasks take slowWorkerFactor times the cluster's
-	// mean wall-clock time per CPU second.
+	// A worker is silent once its next message is overdue by silenceMargin.
+	silenceMargin = 250 * time.Millisecond
+	// maxStepGap is the gap between two steps that indicates a pause of the leader itself.
+	maxStepGap = 4 * TickInterval
+	// A worker is slow if it needs slowWorkerFactor times the cluster's mean wall-clock time per CPU second.
 	slowWorkerFactor = 2.5
-	// Tasks count by their duration, over about speedWindowSeconds. A short one often fits in one time slice.
-	speedWindowSeconds = 0.3
-	minSpeedSamples    = 2
+	// The speed is a mean over about speedWindowSeconds of work per core, and counts from minSpeedSampleSeconds.
+	speedWindowSeconds    = 1
+	minSpeedSampleSeconds = 0.3
 	// speedRetention is how long a worker that gets no task stays classified as slow.
 	speedRetention = 30 * time.Second
-	// suspicionTimeout is the silence after which a worker is treated as slow.
-	suspicionTimeout = HeartbeatTimeout * 5 / 8
-	// An attempt lags once it has taken lagFactor times the predicted duration of
-	// its progress, plus lagMarginSeconds.
-	lagFactor        = 4
-	lagMarginSeconds = 1
 	// With overloadTasksPerCore unfinished tasks, a task ends sooner on a slow core than after its wait for another.
 	overloadTasksPerCore = 64
 )
 
-// workerSpeed measures how much of a core a worker's tasks get.
+// workerSpeed holds decaying sums of the time for which runs occupied a worker's cores, and of the CPU time that they got.
 type workerSpeed struct {
-	// logDilation averages the logarithm of wall-clock time per CPU second.
-	logDilation movingAverage
-	measuredAt  time.Time
-	// baseSnapshotID is a snapshot whose fault-free control run the worker has.
-	baseSnapshotID string
-	// slowdown is the dilation relative to the cluster's mean.
+	busySeconds, cpuSeconds float64
+	measuredAt              time.Time
+	// slowdown is the ratio of the sums, relative to the cluster's mean.
 	slowdown float64
-	isSlow   bool
 }
 
-func (a *attempt) recordSpeed(now time.Time, result *twinv1.TaskResult) {
-	// An attempt that waited for a snapshot, another run or its pace says nothing about its worker.
-	t, speed := a.task, &a.worker.speed
-	if t.scenario.IsRelative && t.isDifferential() {
-		speed.baseSnapshotID = t.input.SnapshotID
-	}
-	if didNotWait := a.isWarm || a.hadBase || t.input.Options.NoReuse; !didNotWait || t.isPaced() || a.hasDelegated {
+func (speed *workerSpeed) addInterval(now time.Time, previous, current *twinv1.Heartbeat) {
+	busySeconds := current.GetBusyCoreSeconds() - previous.GetBusyCoreSeconds()
+	if busySeconds <= 0 {
 		return
 	}
-	dilation := max(1, result.GetElapsedSeconds()/max(result.GetCpuSeconds(), minPredictedSeconds))
-	speed.logDilation.addSample(math.Log(dilation), 1-math.Exp(-result.GetElapsedSeconds()/speedWindowSeconds))
+	decay := math.Exp(-busySeconds / speedWindowSeconds / float64(max(1, current.GetCores())))
+	speed.busySeconds = speed.busySeconds*decay + busySeconds
+	speed.cpuSeconds = speed.cpuSeconds*decay + current.GetCpuSeconds() - previous.GetCpuSeconds()
 	speed.measuredAt = now
 }
 
-func (s *Scheduler) classifyWorkers(now time.Time) {
-	var mean movingAverage
+// computeRatio returns the wall-clock time per CPU second, or 0 if it is unknown.
+func (speed *workerSpeed) computeRatio() float64 {
+	if speed.busySeconds < minSpeedSampleSeconds {
+		return 0
+	}
+	return max(1, speed.busySeconds/max(speed.cpuSeconds, minPredictedSeconds))
+}
+
+// measureSlowdowns returns the cluster's mean wall-clock time per CPU second.
+func (s *Scheduler) measureSlowdowns(now time.Time) (meanRatio float64) {
+	var meanLogarithm movingAverage
 	for _, w := range s.workers {
 		if now.Sub(w.speed.measuredAt) > speedRetention {
-			w.speed.logDilation = movingAverage{}
+			w.speed = workerSpeed{}
 		}
-		if w.isEligible && w.speed.logDilation.sampleCount > 0 {
-			mean.addSample(w.speed.logDilation.value, 0)
+		if ratio := w.speed.computeRatio(); ratio > 0 && w.isEligible {
+			meanLogarithm.addSample(math.Log(ratio), 0)
 		}
 	}
-	s.meanDilation = math.Exp(mean.value)
+	meanRatio = math.Exp(meanLogarithm.value)
 	for _, w := range s.workers {
-		w.speed.slowdown = 1
-		if w.speed.logDilation.sampleCount >= minSpeedSamples {
-			w.speed.slowdown = math.Exp(w.speed.logDilation.value - mean.value)
-		}
-		w.speed.isSlow = w.speed.slowdown >= slowWorkerFactor || w.probe.isOverdue || now.Sub(w.lastHeard) > suspicionTimeout
+		w.speed.slowdown = w.speed.computeRatio() / meanRatio
 	}
+	return meanRatio
 }
 
-// isWorthAssigning reports whether w has a free core, and is of normal speed or in an overloaded cluster.
-func (s *Scheduler) isWorthAssigning(w *worker) bool {
-	return w.hasFreeSlot() && (!w.speed.isSlow || len(s.tasks) > overloadTasksPerCore*len(s.sessions)*w.countCores())
-}
-
-// duplicateStragglers starts a second attempt of the selected workers' late tasks
-// on free cores. Both attempts compute the same verdict, so the first wins.
-func (p *placement) duplicateStragglers(isSelected func(*worker) bool) {
-	for _, w := range p.scheduler.workers {
-		if !isSelected(w) {
-			continue
+// duplicateStragglers queues the tasks of silent and slow workers again, and late tasks for an idle core. All
+// attempts of a task compute the same result, so the first one wins.
+func (s *Scheduler) duplicateStragglers(now time.Time) {
+	meanRatio := s.measureSlowdowns(now)
+	for _, w := range s.workers {
+		// After a pause of the leader, the missing messages wait in its socket buffers.
+		if now.Sub(s.lastStep) > maxStepGap && w.isConnected() {
+			w.lastHeard = now
 		}
+		isOverloaded := len(s.tasks) > overloadTasksPerCore*len(s.sessions)*w.countCores()
+		wasStraggler := w.isStraggler
+		w.isStraggler = w.isSilent(now) || w.speed.slowdown >= slowWorkerFactor && !isOverloaded
 		for _, a := range w.attempts {
-			t := a.task
-			if len(p.free) == 0 {
-				return
-			}
-			if len(t.attempts) > 1 || len(t.rehearsals) == 0 || t.isPaced() || !p.isWorthDuplicating(a, true) {
-				continue
-			}
-			target := p.selectWorker(t)
-			if target != nil && !target.speed.isSlow && p.isWorthDuplicating(a, target.holdings[t.group] != nil) {
-				p.startTask(t, target)
-				p.scheduler.counters.DuplicateAttempts++
+			wasLate := a.isLate
+			a.isLate = a.hasLostMoreThanItsCost(meanRatio)
+			if a.isLate != wasLate || w.isStraggler != wasStraggler {
+				s.updateTask(a.task)
 			}
 		}
 	}
 }
 
-// isWorthDuplicating reports whether a new attempt is predicted to end before a does.
-func (p *placement) isWorthDuplicating(a *attempt, isTargetWarm bool) bool {
-	elapsedSeconds := p.now.Sub(a.startedAt).Seconds() / p.scheduler.meanDilation
-	predictedSeconds, duplicateSeconds := a.task.predictSeconds(a.isWarm), a.task.predictSeconds(isTargetWarm)
-	if a.worker.speed.isSlow {
-		return max(elapsedSeconds, predictedSeconds*a.worker.speed.slowdown-elapsedSeconds) > duplicateSeconds
+func (w *worker) isSilent(now time.Time) bool {
+	silence := now.Sub(w.lastHeard)
+	if len(w.attempts) > 0 && min(silence, now.Sub(w.attempts[0].startedAt)) > workerlink.KeepAliveInterval+silenceMargin {
+		return true
 	}
-	if len(a.demands) > 0 || a.slot == waitingSlot {
-		return false // A second attempt would wait for the same workers.
-	}
-	// Replicates make a task long without making it late: each run that GVT has
-	// covered is credited with the cost of a full run.
-	progressSeconds := (float64(a.progress.GetRunsCompleted()) + a.computeGVTFraction()) * a.task.predictRunSeconds()
-	return elapsedSeconds > lagFactor*max(predictedSeconds, progressSeconds)+duplicateSeconds+lagMarginSeconds
+	return w.isConnected() && silence > workerlink.HeartbeatInterval+silenceMargin
 }
 
-func (a *attempt) computeGVTFraction() float64 {
-	return min(1, float64(max(0, a.progress.GetGvt()))/float64(max(1, a.progress.GetEndTime())))
+// hasLostMoreThanItsCost reports whether a has been paused or blocked for longer than a new attempt needs to get as far.
+func (a *attempt) hasLostMoreThanItsCost(meanRatio float64) bool {
+	t := a.task
+	// The CPU time of a partitioned run's peers is unknown until it ends.
+	if a.usage == noUsage || t.isPaced() || t.input.Options.Partitions > 0 {
+		return false
+	}
+	cpuSeconds := a.progress.GetCpuSeconds()
+	lostSeconds := a.progress.GetElapsedSeconds()/meanRatio - cpuSeconds
+	return lostSeconds > cpuSeconds+t.predictControlSeconds()+t.predictCandidateSeconds()+silenceMargin.Seconds()
 }

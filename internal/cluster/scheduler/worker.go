@@ -5,141 +5,128 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/internal/store/swarm"
 )
 
-const (
-	// HeartbeatTimeout is the silence after which a worker's tasks are assigned elsewhere.
-	HeartbeatTimeout = 1600 * time.Millisecond
-	// DefaultBusySavesPerSecond is the default of Config.BusySavesPerSecond.
-	DefaultBusySavesPerSecond = 5000
-	// Standby workers of a busy leader omit standbySkipCount heartbeats, which take standbySkipDuration, after each one.
-	standbySkipCount    = 4
-	standbySkipDuration = standbySkipCount * 400 * time.Millisecond
-	// workerRetention is how long a disconnected worker's control runs and CPU time are attributed to it.
-	workerRetention = 10 * time.Minute
-	// maxOversubscription bounds the cores that a machine's active workers offer, per core that it has.
-	// A machine with one core has one active worker: a second would double the time to load a snapshot.
-	maxOversubscription = 2
-	// maxStepGap is the gap between two steps that indicates a pause of the leader itself.
-	maxStepGap = 10 * TickInterval
-)
+// workerRetention is how long a disconnected worker's CPU time is attributed to it.
+const workerRetention = 10 * time.Minute
 
-var heartbeatAck, skippingHeartbeatAck = newHeartbeatAck(0), newHeartbeatAck(standbySkipCount)
-
-func newHeartbeatAck(skipCount uint32) *twinv1.SessionResponse {
-	return &twinv1.SessionResponse{Message: &twinv1.SessionResponse_HeartbeatAck{HeartbeatAck: &twinv1.HeartbeatAck{SkipCount: skipCount}}}
-}
+var heartbeatAck = &twinv1.SessionResponse{Message: &twinv1.SessionResponse_HeartbeatAck{HeartbeatAck: &twinv1.HeartbeatAck{}}}
 
 type worker struct {
-	address string
-	hash    uint64
-
+	address         string
 	session         SessionID
 	assignmentsSent uint64
 	heartbeat       *twinv1.Heartbeat
-	// lastHeard is the time of the last heartbeat, or of the last one that the worker may skip.
+	// lastHeard is the time of the worker's last message.
 	lastHeard time.Time
-	probe     probeState
-	// isEligible reports that the worker may get tasks and partitions.
+	// isEligible reports that the worker is connected, has the right model version and is not draining.
 	isEligible bool
-	// isStandby reports that the worker gets no tasks, because others fill its machine.
-	isStandby bool
+	// isStraggler reports that the worker is silent or slow. Its tasks are then also assigned to others.
+	isStraggler bool
+	speed       workerSpeed
+	// preloadID is the snapshot of the last Preload of this session.
+	preloadID string
 
-	attempts  []*attempt
-	usedSlots [slotKindCount]int
-	holdings  map[*affinityGroup]*holding
-	speed     workerSpeed
-	load      snapshotLoad
-	// leaseCount counts the used core slots that other workers' runs occupy.
-	leaseCount int
-	// idleCores is valid during sendAssignments.
-	idleCores int
+	// attempts is in order of assignment.
+	attempts []*attempt
+	// attemptCounts counts the attempts of each priority or a more urgent one. The others pause for them.
+	attemptCounts [priorityCount][usageCount]int
+	controls      map[*control]bool
 }
 
 func (w *worker) isConnected() bool { return w.session != 0 }
 
 func (w *worker) countCores() int { return max(1, int(w.heartbeat.GetCores())) }
 
-func (w *worker) takesTasks() bool { return w.isEligible && !w.isStandby }
+func (w *worker) takesTasks() bool { return w.isEligible && !w.isStraggler }
 
-func (w *worker) hasFreeSlot() bool {
-	return w.takesTasks() && w.usedSlots[coreSlot] < w.countCores()
+// hasRoom reports whether w may get another attempt of the given priority and usage.
+func (w *worker) hasRoom(priority int, usage usage) bool {
+	return w.attemptCounts[priority][usage] < maxAttemptsPerCore[usage]*w.countCores()
+}
+
+// computeLoad returns the attempts per core with which one of the given priority would compete.
+func (w *worker) computeLoad(priority int) float64 {
+	counts := &w.attemptCounts[priority]
+	return float64(counts[longUsage]+counts[shortUsage]) / float64(w.countCores())
 }
 
 func (s *Scheduler) findWorkerIndex(address string) (int, bool) {
 	return slices.BinarySearchFunc(s.workers, address, func(w *worker, address string) int { return cmp.Compare(w.address, address) })
 }
 
-// getWorker returns the worker with the given address, and creates it if necessary.
-func (s *Scheduler) getWorker(now time.Time, address string) *worker {
-	index, isKnown := s.findWorkerIndex(address)
-	if !isKnown {
-		created := &worker{address: address, hash: xxhash.Sum64String(address), lastHeard: now, holdings: map[*affinityGroup]*holding{}}
-		s.workers = slices.Insert(s.workers, index, created)
-	}
-	return s.workers[index]
-}
-
-// ReceiveHeartbeat updates the state of a worker. The first heartbeat of a
-// session registers the worker, and supersedes its earlier sessions.
-func (s *Scheduler) ReceiveHeartbeat(now time.Time, session SessionID, heartbeat *twinv1.Heartbeat) {
+// recordActivity returns the worker of a session that has sent a message, or nil if the session has none.
+func (s *Scheduler) recordActivity(now time.Time, session SessionID) *worker {
 	w := s.sessions[session]
-	if w == nil {
-		if w = s.openSession(now, session, heartbeat); w == nil {
-			s.output.ExpiredSessions = append(s.output.ExpiredSessions, session)
-			return
-		}
+	if w != nil {
+		w.lastHeard = now
 	}
-	w.heartbeat, w.lastHeard = heartbeat, now
-	s.finishProbe(now, w)
-	s.setEligibility(w, !heartbeat.GetDraining() && heartbeat.GetModelVersion() == s.config.ModelVersion)
-	if w.isStandby && len(heartbeat.GetTasks()) == 0 && s.saves.computeRate() > s.config.BusySavesPerSecond {
-		s.counters.SkippedHeartbeats += standbySkipCount
-		w.lastHeard = now.Add(standbySkipDuration)
-		s.sendMessage(w, skippingHeartbeatAck)
-	} else {
-		s.sendMessage(w, heartbeatAck)
-	}
-	s.reconcileAttempts(now, w)
-}
-
-// openSession binds a session to its worker. It returns nil if the worker has a later session.
-func (s *Scheduler) openSession(now time.Time, session SessionID, heartbeat *twinv1.Heartbeat) *worker {
-	w := s.getWorker(now, heartbeat.GetAddress())
-	if w.session > session {
-		return nil
-	}
-	if w.isConnected() {
-		s.output.ExpiredSessions = append(s.output.ExpiredSessions, w.session)
-		delete(s.sessions, w.session)
-	}
-	if w.heartbeat != nil && w.heartbeat.GetBootId() != heartbeat.GetBootId() {
-		s.retireProcess(w)
-	}
-	w.session, w.assignmentsSent = session, 0
-	for _, a := range w.attempts {
-		a.sequence = 0
-		a.dropDemands() // Their grants may have been lost.
-	}
-	s.sessions[session] = w
 	return w
 }
 
-func (s *Scheduler) retireProcess(w *worker) {
-	s.retiredCPUSeconds += w.heartbeat.GetCpuSeconds()
-	w.dropHoldings()
-	w.speed = workerSpeed{}
+// ReceiveKeepAlive records an empty message.
+func (s *Scheduler) ReceiveKeepAlive(now time.Time, session SessionID) {
+	s.recordActivity(now, session)
+}
+
+// ReceiveHeartbeat updates the state of a worker. The first heartbeat of a session registers the worker, and
+// supersedes its earlier sessions.
+func (s *Scheduler) ReceiveHeartbeat(now time.Time, session SessionID, heartbeat *twinv1.Heartbeat) {
+	if s.sessions[session] == nil {
+		s.openSession(session, heartbeat)
+	}
+	w := s.recordActivity(now, session)
+	if w == nil {
+		return
+	}
+	w.speed.addInterval(now, w.heartbeat, heartbeat)
+	w.heartbeat = heartbeat
+	s.setEligibility(w, !heartbeat.GetDraining() && heartbeat.GetModelVersion() == s.config.ModelVersion)
+	s.sendMessage(w, heartbeatAck)
+	s.reconcileAttempts(now, w)
+	s.setHeldControls(w, heartbeat.GetControlKeys())
+}
+
+// openSession binds a session to its worker, unless the worker has a later session.
+func (s *Scheduler) openSession(session SessionID, heartbeat *twinv1.Heartbeat) {
+	index, isKnown := s.findWorkerIndex(heartbeat.GetAddress())
+	if !isKnown {
+		s.workers = slices.Insert(s.workers, index, &worker{address: heartbeat.GetAddress(), controls: map[*control]bool{}})
+	}
+	w := s.workers[index]
+	if w.isConnected() {
+		s.output.SupersededSessions = append(s.output.SupersededSessions, min(w.session, session))
+	}
+	if w.session > session {
+		return
+	}
+	delete(s.sessions, w.session)
+	if w.heartbeat.GetBootId() != heartbeat.GetBootId() {
+		s.retiredCPUSeconds += w.heartbeat.GetCpuSeconds()
+	}
+	w.session, w.heartbeat = session, heartbeat
+	w.assignmentsSent, w.preloadID, w.speed = 0, "", workerSpeed{}
+	for _, a := range w.attempts {
+		a.sequence = 0
+	}
+	s.sessions[session] = w
 }
 
 func (s *Scheduler) setEligibility(w *worker, isEligible bool) {
 	if w.isEligible != isEligible {
-		// Resetting lastTick makes the next step select the standby workers before it assigns.
-		w.isEligible, s.mesh, s.lastTick = isEligible, nil, time.Time{}
+		w.isEligible, s.mesh = isEligible, nil
 	}
+}
+
+// finishAdoption adopts the runs whose worker connected before the worker that requests them.
+func (s *Scheduler) finishAdoption(now time.Time) {
+	for _, w := range s.workers {
+		if w.isConnected() {
+			s.reconcileAttempts(now, w)
+		}
+	}
+	s.isAdopting = false
 }
 
 // reconcileAttempts makes w's attempts agree with the tasks in its heartbeat.
@@ -150,21 +137,21 @@ func (s *Scheduler) reconcileAttempts(now time.Time, w *worker) {
 	for _, progress := range w.heartbeat.GetTasks() {
 		s.recordProgress(now, w, progress)
 	}
-	for _, a := range slices.Backward(w.attempts) {
-		if a.progress == nil && a.sequence <= w.heartbeat.GetAssignmentsReceived() {
-			a.interrupt(now)
-			s.counters.LostAttempts++
-		}
+	s.loseAttempts(w, func(a *attempt) bool { return a.progress == nil && a.sequence <= w.heartbeat.GetAssignmentsReceived() })
+}
+
+func (s *Scheduler) loseAttempts(w *worker, isLost func(*attempt) bool) {
+	// The loss of one attempt can end others, those of its requested runs.
+	for index := slices.IndexFunc(w.attempts, isLost); index >= 0; index = slices.IndexFunc(w.attempts, isLost) {
+		s.loseAttempt(w.attempts[index])
 	}
 }
 
 func (s *Scheduler) recordProgress(now time.Time, w *worker, progress *twinv1.TaskProgress) {
-	identity := progress.GetTask()
-	t := s.tasks[identity.GetId()]
-	if t == nil || t.savingResult != nil {
-		// A prewarm task is useful even if this leader did not assign it.
-		if !progress.GetFinished() && identity.GetKind() != twinv1.TaskKind_TASK_KIND_PREWARM {
-			s.sendCancellation(w, identity.GetId())
+	t := s.tasks[progress.GetTaskId()]
+	if t == nil || t.result != nil {
+		if !progress.GetFinished() && !s.isAdopting {
+			s.sendCancellation(w, progress.GetTaskId())
 		}
 		return
 	}
@@ -173,20 +160,19 @@ func (s *Scheduler) recordProgress(now time.Time, w *worker, progress *twinv1.Ta
 		if progress.GetFinished() {
 			return
 		}
-		a = t.startAttempt(now, w)
+		a = s.startAttempt(now, t, w)
 		a.startedAt = now.Add(-time.Duration(progress.GetElapsedSeconds() * float64(time.Second)))
 		s.counters.AdoptedAttempts++
 	}
 	a.progress = progress
-	s.recordDemands(a)
 	if holders := progress.GetCheckpointHolders(); len(holders) > 0 {
 		t.checkpointHolders = holders
 	}
 }
 
-// CloseSession queues the tasks of the session's worker again. If the worker
-// reconnects, the tasks that it still runs are adopted.
-func (s *Scheduler) CloseSession(now time.Time, session SessionID) {
+// CloseSession queues the tasks of the session's worker again. If the worker reconnects, the tasks that it still
+// runs are adopted.
+func (s *Scheduler) CloseSession(session SessionID) {
 	w := s.sessions[session]
 	if w == nil {
 		return
@@ -194,53 +180,16 @@ func (s *Scheduler) CloseSession(now time.Time, session SessionID) {
 	delete(s.sessions, session)
 	w.session = 0
 	s.setEligibility(w, false)
-	for len(w.attempts) > 0 {
-		w.attempts[0].interrupt(now)
-		s.counters.LostAttempts++
-	}
+	s.loseAttempts(w, func(*attempt) bool { return true })
+	s.setHeldControls(w, nil)
 }
 
-// selectStandbyWorkers keeps the workers of one machine from starving each other, and
-// any server there, of CPU. Once the active workers cover the machine's cores, a further
-// one must also fit in its memory, because each decodes the snapshots for itself.
-func (s *Scheduler) selectStandbyWorkers() {
-	// The totals cover the machine's active workers so far. A slow one keeps its memory, but not its cores.
-	var coreCount, responsiveCoreCount int
-	var memoryBytes uint64
-	s.activeWorkerCount = 0
-	for index, w := range s.workers {
-		if index > 0 && !swarm.IsSameMachine(w.address, s.workers[index-1].address) {
-			coreCount, responsiveCoreCount, memoryBytes = 0, 0, 0
-		}
-		machineCores := int(w.heartbeat.GetMachineCores())
-		lacksMemory := coreCount >= machineCores && memoryBytes+w.heartbeat.GetMemoryLimitBytes() > w.heartbeat.GetMachineMemoryBytes()
-		w.isStandby = machineCores > 0 && (lacksMemory || responsiveCoreCount >= min(maxOversubscription, machineCores)*machineCores)
-		if !w.takesTasks() {
-			continue
-		}
-		s.activeWorkerCount++
-		coreCount, memoryBytes = coreCount+w.countCores(), memoryBytes+w.heartbeat.GetMemoryLimitBytes()
-		// An overloaded machine delays probes, and must not get more active workers for that.
-		if !w.speed.isSlow || w.probe.isOverdue {
-			responsiveCoreCount += w.countCores()
-		}
-	}
-}
-
-func (s *Scheduler) expireWorkers(now time.Time) {
-	// After a pause of the leader, the missing heartbeats wait in its socket buffers.
-	wasPaused := now.Sub(s.lastStep) > maxStepGap
+func (s *Scheduler) forgetDisconnectedWorkers(now time.Time) {
 	s.workers = slices.DeleteFunc(s.workers, func(w *worker) bool {
-		switch silence := now.Sub(w.lastHeard); {
-		case w.isConnected() && wasPaused && silence > 0:
-			w.lastHeard = now
-		case w.isConnected() && silence > HeartbeatTimeout:
-			s.output.ExpiredSessions = append(s.output.ExpiredSessions, w.session)
-			s.CloseSession(now, w.session)
-		case silence > workerRetention:
-			s.retireProcess(w)
-			return true
+		isExpired := !w.isConnected() && now.Sub(w.lastHeard) > workerRetention
+		if isExpired {
+			s.retiredCPUSeconds += w.heartbeat.GetCpuSeconds()
 		}
-		return false
+		return isExpired
 	})
 }

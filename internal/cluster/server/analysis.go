@@ -1,16 +1,21 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/kobaltline/twin/api"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/base/wakeup"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
@@ -18,12 +23,20 @@ import (
 const (
 	analysisTimeout     = 10 * time.Minute
 	maxServiceNameBytes = 1024
+	// The cache of results holds at most 64 MiB.
+	cachedAnalysisCount    = 256
+	maxCachedAnalysisBytes = 256 << 10
 )
 
 // analysisKey identifies the result of an analysis, which never changes.
 type analysisKey struct {
 	verdict                    ledger.VerdictKey
 	service, frozenControllers string
+}
+
+func newAnalysisCache() *lru.Cache[analysisKey, json.RawMessage] {
+	cache, _ := lru.New[analysisKey, json.RawMessage](cachedAnalysisCount) // Fails only for a size below 1.
+	return cache
 }
 
 func (c *coordinator) getPlayback(r *http.Request) (json.RawMessage, error) {
@@ -44,37 +57,34 @@ func (c *coordinator) getAblation(r *http.Request) (json.RawMessage, error) {
 	return c.analyzeVerdict(r, &twinv1.Analysis{FrozenControllers: names})
 }
 
-// analyzeVerdict completes analysis with the verdict that r names, and returns its result from
-// the cache or from a worker. Servers execute no simulation.
-func (c *coordinator) analyzeVerdict(r *http.Request, analysis *twinv1.Analysis) (json.RawMessage, error) {
-	var record *rehearsalRecord
+// analyzeVerdict applies request to the verdict that r names, and returns its result from the cache or from a
+// worker. Servers execute no simulation.
+func (c *coordinator) analyzeVerdict(r *http.Request, request *twinv1.Analysis) (json.RawMessage, error) {
+	analysis := scheduler.Analysis{ID: fmt.Sprint("analysis-", c.lastAnalysisID.Add(1)), Caller: getCaller(r).Name, Request: request}
 	var saved ledger.Verdict
-	err := c.readLedger(r.Context(), func(view *ledger.View) (err error) {
-		if record, err = readRehearsal(view, r.PathValue("id")); err == nil {
-			saved, err = readAnalysisInput(view, record, r.URL.Query().Get("scenario"), analysis)
+	err := c.readLedger(r.Context(), func(view *ledger.View) error {
+		record, err := readRehearsal(view, r.PathValue("id"))
+		if err == nil {
+			saved, err = readAnalysisInput(view, record, r.URL.Query().Get("scenario"), &analysis)
 		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	key := analysisKey{saved.Key, analysis.GetService(), strings.Join(analysis.GetFrozenControllers(), ",")}
-	if document, found := c.analyses.results.Get(key); found {
+	key := analysisKey{saved.Key, request.GetService(), strings.Join(request.GetFrozenControllers(), ",")}
+	if document, found := c.analysisResults.Get(key); found {
 		return document, nil
 	}
-	target := scheduler.AnalysisTarget{Input: record.getSchedulerInput()}
-	if key.frozenControllers == "" { // An ablation has other control runs.
-		target.ScenarioDigest, target.Reporter = saved.Key.Scenario, saved.Reporter
-	}
-	document, err := c.requestAnalysis(r.Context(), analysis, target)
+	document, err := c.requestAnalysis(r.Context(), analysis)
 	if err == nil && len(document) <= maxCachedAnalysisBytes {
-		c.analyses.results.Add(key, document)
+		c.analysisResults.Add(key, document)
 	}
 	return document, err
 }
 
 // readAnalysisInput fills in the documents of analysis, and returns the saved verdict.
-func readAnalysisInput(view *ledger.View, record *rehearsalRecord, scenarioName string, analysis *twinv1.Analysis) (ledger.Verdict, error) {
+func readAnalysisInput(view *ledger.View, record *rehearsalRecord, scenarioName string, analysis *scheduler.Analysis) (saved ledger.Verdict, err error) {
 	index := slices.IndexFunc(record.Scenarios, func(reference ledger.ScenarioReference) bool { return reference.Name == scenarioName })
 	if index < 0 {
 		return ledger.Verdict{}, api.Errorf(api.CodeNotFound, "rehearsal %s has no scenario %.80q", record.ID, scenarioName)
@@ -86,46 +96,37 @@ func readAnalysisInput(view *ledger.View, record *rehearsalRecord, scenarioName 
 	if _, found := view.GetSnapshot(record.Snapshot); !found {
 		return saved, api.Errorf(api.CodeNotFound, "snapshot %.12s has been deleted, so the runs cannot be executed again", record.Snapshot)
 	}
-	scenario, err := record.getScenario(record.Scenarios[index])
-	analysis.SnapshotId, analysis.ChangeJson, analysis.ScenarioJson, analysis.VerdictJson = record.Snapshot, record.request.Change, scenario.JSON, saved.Canonical
+	analysis.Input, analysis.Request.VerdictJson = record.getSchedulerInput(), saved.Canonical
+	analysis.Scenario, err = record.getScenario(record.Scenarios[index])
 	return saved, err
 }
 
-// requestAnalysis sends analysis to one worker and waits for the result. It cancels the analysis when ctx ends.
-func (c *coordinator) requestAnalysis(ctx context.Context, analysis *twinv1.Analysis, target scheduler.AnalysisTarget) (json.RawMessage, error) {
-	var session *workerSession
-	pending, err := c.analyses.addPending(func(analysisCounts map[scheduler.SessionID]int) scheduler.SessionID {
-		return readScheduler(c, func(s *scheduler.Scheduler) scheduler.SessionID {
-			id := s.SelectAnalysisSession(target, analysisCounts)
-			session = c.sessions[id]
-			return id
-		})
+// requestAnalysis queues analysis and waits for its result. It cancels the analysis when ctx ends.
+func (c *coordinator) requestAnalysis(ctx context.Context, analysis scheduler.Analysis) (json.RawMessage, error) {
+	results := make(chan *twinv1.TaskResult, 1)
+	defer c.updateScheduler(func(time.Time) {
+		delete(c.analysisWaiters, analysis.ID)
+		c.scheduler.RemoveJob(analysis.ID)
+	})
+	err := readScheduler(c, func(s *scheduler.Scheduler) error {
+		c.analysisWaiters[analysis.ID] = results
+		return s.AddAnalysis(time.Now(), analysis)
 	})
 	if err != nil {
 		return nil, err
 	}
-	defer c.analyses.removePending(pending.id)
-	if session == nil {
-		return nil, api.Errorf(api.CodeUnavailable, "no worker is available to execute the runs")
-	}
-	sendRequest := func(analysis *twinv1.Analysis) {
-		request := &twinv1.AnalysisRequest{Id: pending.id, Analysis: analysis}
-		session.enqueueResponse(&twinv1.SessionResponse{Message: &twinv1.SessionResponse_AnalysisRequest{AnalysisRequest: request}})
-		session.requestFlush()
-	}
-	sendRequest(analysis)
+	wakeup.Send(c.stepRequests)
 	ctx, cancel := context.WithTimeout(ctx, analysisTimeout)
 	defer cancel()
 	select {
-	case response := <-pending.response:
-		if code := api.ErrorCode(response.GetErrorCode()); code != "" {
-			return nil, api.Errorf(code, "%s", response.GetErrorMessage())
+	case result := <-results:
+		if failure := result.GetFailure(); failure != nil {
+			return nil, api.Errorf(cmp.Or(api.ErrorCode(failure.GetErrorCode()), api.CodeUnavailable), "%s", failure.GetMessage())
 		}
-		return response.GetDocumentJson(), nil
-	case <-session.closed:
-		return nil, api.Errorf(api.CodeUnavailable, "the worker disconnected before it finished the runs")
+		return result.GetOutput(), nil
+	case <-c.term.Done():
+		return nil, api.Errorf(api.CodeUnavailable, "the leader changed before the runs finished")
 	case <-ctx.Done():
-		sendRequest(nil)
 		return nil, api.Errorf(api.CodeTimeout, "the runs did not finish within %v", analysisTimeout)
 	}
 }

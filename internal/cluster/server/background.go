@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/kobaltline/twin/api"
@@ -11,25 +10,17 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-const (
-	// maxPrewarmAge keeps a new leader from prewarming what its predecessor already did.
-	maxPrewarmAge = 5 * time.Second
-	// auditSampleSize is the number of most recent rehearsals from which an audit draws.
-	auditSampleSize = 200
-)
+// auditSampleSize is the number of most recent rehearsals from which an audit draws.
+const auditSampleSize = 200
 
-// runPrewarmer starts the control runs of each recording that is stored.
+// runPrewarmer starts the control runs of the latest recording, and of each later one.
 func (c *coordinator) runPrewarmer() {
 	var prewarmedSequence uint64
 	c.watchTable(ledger.TableSnapshots, func() error {
 		return c.ledger.ReadLocal(func(view *ledger.View) error {
 			// The control runs of a derived snapshot are cheap differences from those of its recording.
-			records := slices.DeleteFunc(view.ListSnapshots(), func(record ledger.Snapshot) bool { return record.Parent != "" })
-			if len(records) == 0 {
-				return nil
-			}
-			newest := slices.MaxFunc(records, func(a, b ledger.Snapshot) int { return cmp.Compare(a.Sequence, b.Sequence) })
-			if newest.Sequence <= prewarmedSequence || time.Since(newest.CreatedAt) > maxPrewarmAge {
+			newest, found := view.GetLatestRecording()
+			if !found || newest.Sequence == prewarmedSequence {
 				return nil
 			}
 			prewarmedSequence = newest.Sequence
@@ -41,14 +32,15 @@ func (c *coordinator) runPrewarmer() {
 func (c *coordinator) prewarmSnapshot(view *ledger.View, record ledger.Snapshot) error {
 	target, snapshotError := describeSnapshot(record)
 	policy, policyError := c.readPolicy(view)
-	if err := cmp.Or(snapshotError, policyError); err != nil {
+	if err := cmp.Or(snapshotError, policyError); err != nil || checkModelVersion(target) != nil {
 		return err
 	}
 	var scenarios []scheduler.Scenario
 	for _, required := range policy.required {
 		scenarios = append(scenarios, required.Scenario)
 	}
-	c.updateScheduler(func(now time.Time) { c.scheduler.Prewarm(now, target.ID, target.HostCount, scenarios) })
+	input := scheduler.Input{SnapshotID: target.ID, HostCount: target.HostCount}
+	c.updateScheduler(func(now time.Time) { c.scheduler.Prewarm(now, input, scenarios) })
 	return nil
 }
 

@@ -2,11 +2,15 @@ package server
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/wakeup"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -24,12 +28,12 @@ type coordinator struct {
 	// background holds the goroutines that end with term.
 	background sync.WaitGroup
 	// stepRequests holds a value while the scheduler has inputs that no step has seen.
-	stepRequests chan struct{}
-	starts       startQueue
-	analyses     *analysisTable
-	eventTotals  eventTotals
+	stepRequests    chan struct{}
+	starts          startQueue
+	analysisResults *lru.Cache[analysisKey, json.RawMessage]
+	eventTotals     eventTotals
 
-	lastSessionID atomic.Uint64
+	lastSessionID, lastAnalysisID atomic.Uint64
 
 	// unfinished holds the rehearsals that the scheduler knows, by ID.
 	unfinishedMutex sync.Mutex
@@ -43,17 +47,18 @@ type coordinator struct {
 	mutex     sync.Mutex
 	scheduler *scheduler.Scheduler
 	sessions  map[scheduler.SessionID]*workerSession
+	// analysisWaiters holds the channel for the result of each unfinished analysis, by ID.
+	analysisWaiters map[string]chan<- *twinv1.TaskResult
 }
 
 func newCoordinator(term context.Context, s *Server) *coordinator {
 	return &coordinator{
-		Server: s, term: term, analyses: newAnalysisTable(),
-		stepRequests: make(chan struct{}, 1),
-		scheduler: scheduler.New(time.Now(), scheduler.Config{
-			QueueCapacity: s.config.QueueCapacity, ModelVersion: snapshot.ModelVersion, BusySavesPerSecond: s.config.BusySavesPerSecond,
-		}),
-		sessions:   map[scheduler.SessionID]*workerSession{},
-		unfinished: map[string]*unfinishedRehearsal{},
+		Server: s, term: term, analysisResults: newAnalysisCache(),
+		analysisWaiters: map[string]chan<- *twinv1.TaskResult{},
+		stepRequests:    make(chan struct{}, 1),
+		scheduler:       scheduler.New(time.Now(), scheduler.Config{QueueCapacity: s.config.QueueCapacity, ModelVersion: snapshot.ModelVersion}),
+		sessions:        map[scheduler.SessionID]*workerSession{},
+		unfinished:      map[string]*unfinishedRehearsal{},
 	}
 }
 
@@ -64,7 +69,8 @@ func (c *coordinator) run() {
 	// Workers connect only once every unfinished rehearsal is loaded, since the
 	// scheduler cancels the running tasks that it does not know.
 	err := c.retryLedger(func(ctx context.Context) error {
-		if err := c.ledger.Read(ctx, c.restoreHolders); err != nil {
+		// The read waits until this replica has applied its predecessors' entries.
+		if err := c.ledger.Read(ctx, func(*ledger.View) error { return nil }); err != nil {
 			return err
 		}
 		return c.syncRehearsals()
@@ -165,9 +171,14 @@ func (c *coordinator) stepScheduler() time.Duration {
 	defer c.mutex.Unlock()
 	output := c.scheduler.Step(start)
 	c.sendMessages(start, output.Messages)
-	for _, id := range output.ExpiredSessions {
+	for _, id := range output.SupersededSessions {
 		if session := c.sessions[id]; session != nil {
-			session.close(errSessionExpired)
+			session.conn.Fail(errSessionSuperseded)
+		}
+	}
+	for _, analysis := range output.Analyses {
+		if waiter := c.analysisWaiters[analysis.ID]; waiter != nil {
+			waiter <- analysis.Result
 		}
 	}
 	c.startSaves(output.Saves)

@@ -26,24 +26,6 @@ type unfinishedRehearsal struct {
 	cancelTimeout context.CancelFunc
 }
 
-// restoreHolders rebuilds the scheduler's affinity from the reporters of recent verdicts.
-func (c *coordinator) restoreHolders(view *ledger.View) error {
-	const recentRehearsalCount = 24
-	for _, stored := range view.ListRehearsals("", recentRehearsalCount) {
-		record, err := decodeRehearsal(stored)
-		if err != nil {
-			continue
-		}
-		for _, reference := range record.Scenarios {
-			saved, found := view.GetVerdict(record.GetVerdictKey(reference.Digest))
-			if held, err := record.getScenario(reference); found && err == nil {
-				c.updateScheduler(func(now time.Time) { c.scheduler.RestoreHolder(now, record.getSchedulerInput(), held, saved.Reporter) })
-			}
-		}
-	}
-	return nil
-}
-
 // syncRehearsals makes the scheduler's rehearsals equal to the ledger's unfinished ones. It serves
 // a new leader, and finds the commands that committed after their proposer had stopped waiting.
 func (c *coordinator) syncRehearsals() error {
@@ -118,7 +100,7 @@ func (c *coordinator) unloadRehearsal(id string) {
 	c.unfinishedMutex.Lock()
 	defer c.unfinishedMutex.Unlock()
 	if entry := c.unfinished[id]; entry != nil {
-		c.updateScheduler(func(time.Time) { c.scheduler.RemoveRehearsal(id) })
+		c.updateScheduler(func(time.Time) { c.scheduler.RemoveJob(id) })
 		delete(c.unfinished, id)
 		close(entry.ended)
 		if entry.cancelTimeout != nil {

@@ -112,7 +112,6 @@ func (sink metricSink) addSchedulerMetrics(c *coordinator) {
 	sink.addCounter("twin_cold_assignments_total", "Attempts started on a worker without the control run.", float64(counters.ColdAssignments))
 	sink.addCounter("twin_duplicate_attempts_total", "Second attempts started for stragglers.", float64(counters.DuplicateAttempts))
 	sink.addCounter("twin_adopted_attempts_total", "Attempts found running on a worker that connected.", float64(counters.AdoptedAttempts))
-	sink.addCounter("twin_skipped_heartbeats_total", "Heartbeats that a busy leader told standby workers to skip.", float64(counters.SkippedHeartbeats))
 	sink.addCounter("twin_lost_attempts_total", "Attempts lost with their worker.", float64(counters.LostAttempts))
 	sink.addCounter("twin_failed_attempts_total", "Attempts that reported a failure.", float64(counters.FailedAttempts))
 }

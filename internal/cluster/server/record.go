@@ -17,12 +17,12 @@ const storedRequestVersion = 1
 type storedRequest struct {
 	Version int `json:"version"`
 	// Digest distinguishes a retry from another request with the same idempotency key.
-	Digest      string          `json:"digest"`
-	Change      json.RawMessage `json:"change"`
-	ChangeName  string          `json:"change_name,omitempty"`
-	IsFleetWide bool            `json:"fleet_wide,omitempty"`
-	HostCount   int             `json:"host_count"`
-	BaseID      string          `json:"base_id,omitempty"`
+	Digest     string          `json:"digest"`
+	Change     json.RawMessage `json:"change"`
+	ChangeName string          `json:"change_name,omitempty"`
+	IsWide     bool            `json:"fleet_wide,omitempty"`
+	HostCount  int             `json:"host_count"`
+	BaseID     string          `json:"base_id,omitempty"`
 	// CustomScenarios holds, by digest, the requested scenarios that are not built in.
 	CustomScenarios map[string]storedScenario `json:"custom_scenarios,omitempty"`
 	Priority        api.Priority              `json:"priority"`
@@ -111,7 +111,7 @@ func (r *rehearsalRecord) getScenario(reference ledger.ScenarioReference) (sched
 func (r *rehearsalRecord) getSchedulerInput() scheduler.Input {
 	return scheduler.Input{
 		SnapshotID: r.Snapshot, BaseID: r.request.BaseID, HostCount: r.request.HostCount,
-		ChangeDigest: r.Change, ChangeJSON: r.request.Change, IsFleetWide: r.request.IsFleetWide,
+		ChangeDigest: r.Change, ChangeJSON: r.request.Change, IsWide: r.request.IsWide,
 		Options: r.request.Options,
 	}
 }

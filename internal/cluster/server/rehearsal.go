@@ -30,9 +30,10 @@ const (
 // rehearsalDocument encodes as an api.Rehearsal, but leaves the verdicts as the ledger stores them.
 type rehearsalDocument struct {
 	api.RehearsalSummary
-	MissingRequired []string              `json:"missing_required"`
-	Verdicts        []json.RawMessage     `json:"verdicts"`
-	Pending         []api.PendingScenario `json:"pending,omitempty"`
+	MissingRequired     []string              `json:"missing_required"`
+	Verdicts            []json.RawMessage     `json:"verdicts"`
+	Pending             []api.PendingScenario `json:"pending,omitempty"`
+	FirstFailureSeconds *float64              `json:"first_failure_seconds,omitempty"`
 }
 
 var _ jsonWriter = rehearsalDocument{}
@@ -126,6 +127,10 @@ func (r *rehearsalRecord) buildDocument(view *ledger.View, required scenarioSet,
 		}
 		document.Verdicts = append(document.Verdicts, encodeSavedVerdict(saved))
 		hasVerdict[reference.Digest] = true
+		seconds := max(0, saved.SavedAt.Sub(r.AcceptedAt).Seconds())
+		if saved.Result == ledger.ResultFail && (document.FirstFailureSeconds == nil || seconds < *document.FirstFailureSeconds) {
+			document.FirstFailureSeconds = &seconds
+		}
 	}
 	for index := range required {
 		if !hasVerdict[required[index].Digest] {

@@ -12,7 +12,7 @@ import (
 
 func TestDeeplyNestedVerdictIsRejected(t *testing.T) {
 	nested := []byte(`{"x":` + strings.Repeat("[", 4_000_000))
-	if _, err := convertResult(&twinv1.TaskResult{VerdictJson: nested}); err == nil {
+	if _, err := convertResult(&twinv1.TaskResult{Output: nested}); err == nil {
 		t.Error("convertResult accepted the verdict; expected an error")
 	}
 }
@@ -21,7 +21,7 @@ func TestVerdictBatchesAreBoundedInBytes(t *testing.T) {
 	const third = maxSaveBatchBytes/3 - 100
 	saves := []scheduler.Save{{Result: &twinv1.TaskResult{Failure: &twinv1.TaskFailure{}}}}
 	for _, size := range []int{third, third, third, third, 2 * maxSaveBatchBytes, 1, 1} {
-		saves = append(saves, scheduler.Save{Result: &twinv1.TaskResult{VerdictJson: make([]byte, size)}})
+		saves = append(saves, scheduler.Save{Result: &twinv1.TaskResult{Output: make([]byte, size)}})
 	}
 	quarantines, batches := groupSaves(saves)
 	if expected := [][]scheduler.Save{saves[1:4], saves[4:5], saves[5:6], saves[6:]}; !slices.EqualFunc(batches, expected, slices.Equal) {

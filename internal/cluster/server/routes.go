@@ -46,7 +46,6 @@ var (
 
 // listRoutes returns everything that the server's port serves.
 func (s *Server) listRoutes() []route {
-	workerPath, workerHandler := s.newWorkerHandler()
 	relayPath, relayHandler := s.hub.NewHandler()
 	return []route{
 		{"GET /healthz", publicAccess, serveJSON(s.checkLiveness)},
@@ -103,8 +102,8 @@ func (s *Server) listRoutes() []route {
 
 		{"/v1/", viewerAccess, serveJSON(rejectUnknownEndpoint)},
 
-		{"GET " + workerlink.Path, workerAccess, http.HandlerFunc(s.serveWorker)},
-		{workerPath, workerAccess, workerHandler},
+		{"GET " + workerlink.SessionPath, workerAccess, http.HandlerFunc(s.serveWorker)},
+		{"GET " + workerlink.ChunkPath, workerAccess, http.HandlerFunc(s.serveWorkerChunks)},
 		{relayPath, relayAccess, relayHandler},
 		{ledger.PeerPathPrefix, serverAccess, s.ledger.PeerHandler()},
 		{blobstore.PeerPathPrefix, serverAccess, s.blobs.PeerHandler()},

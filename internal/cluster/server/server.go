@@ -51,8 +51,6 @@ type Config struct {
 	QueueCapacity int
 	// AuditInterval is the idle time before each audit of a saved verdict; zero disables audits.
 	AuditInterval time.Duration
-	// BusySavesPerSecond is scheduler.Config.BusySavesPerSecond.
-	BusySavesPerSecond float64
 }
 
 // Server holds what the request handlers share.

@@ -5,140 +5,109 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"sync"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/kobaltline/twin/api"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/api/twin/v1/twinv1connect"
-	"github.com/kobaltline/twin/internal/base/wakeup"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
+	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/rpc/workerlink"
-	"github.com/kobaltline/twin/internal/store/blobstore"
 )
 
-const (
-	maxChunkRequestBytes = 1 << 20
-	// sessionQueueLength exceeds the messages that the largest worker can have outstanding.
-	sessionQueueLength = 8192
-	// A write shows the worker that the leader is alive, so within recentWriteAge of one a HeartbeatAck can wait.
-	recentWriteAge = 200 * time.Millisecond
-)
+// A write shows the worker that the leader is alive, so within recentWriteAge of one a HeartbeatAck can wait.
+const recentWriteAge = 100 * time.Millisecond
 
-var (
-	errSessionExpired   = errors.New("the worker missed its heartbeats or opened another session")
-	errSessionCongested = errors.New("the worker does not read its messages")
-)
+var errSessionSuperseded = errors.New("the worker opened another session")
 
-// workerService implements twinv1connect.WorkerServiceHandler.
-type workerService struct{ server *Server }
-
-// workerSession is the leader's end of one worker's stream.
+// workerSession is the leader's side of one worker's session. The coordinator's mutex guards it.
 type workerSession struct {
-	close  context.CancelCauseFunc
-	closed <-chan struct{}
-	// flushRequests holds a value while responses are due to be written.
-	flushRequests chan struct{}
-	// flushedAt is the time of the last step that caused a write. The coordinator's mutex guards it.
+	conn *link.Conn
+	// flushedAt is the time of the last step that caused a write.
 	flushedAt time.Time
-
-	mutex     sync.Mutex
-	responses []*twinv1.SessionResponse
 }
 
-func (s *Server) newWorkerHandler() (path string, handler http.Handler) {
-	// Chunks are already compressed.
-	withoutCompression := connect.WithCompression("gzip", nil, nil)
-	return twinv1connect.NewWorkerServiceHandler(workerService{s}, connect.WithReadMaxBytes(maxChunkRequestBytes), withoutCompression)
-}
-
-// FetchChunk returns one chunk.
-func (w workerService) FetchChunk(ctx context.Context, request *connect.Request[twinv1.FetchChunkRequest]) (*connect.Response[twinv1.FetchChunkResponse], error) {
-	data, err := w.server.blobs.Await(ctx, request.Msg.GetDigest())
-	switch {
-	case errors.Is(err, blobstore.ErrNotFound):
-		return nil, connect.NewError(connect.CodeNotFound, err)
-	case err != nil:
-		return nil, connect.NewError(connect.CodeUnavailable, err)
-	}
-	return connect.NewResponse(&twinv1.FetchChunkResponse{Data: data}), nil
-}
-
-// serveWorker serves a worker's session if this server leads, and otherwise redirects the worker.
-func (s *Server) serveWorker(w http.ResponseWriter, r *http.Request) {
-	stream, err := workerlink.Accept(w, r)
+// serveWorkerChunks answers a worker's calls for chunks.
+func (s *Server) serveWorkerChunks(w http.ResponseWriter, r *http.Request) {
+	conn, err := link.AcceptHTTP(w, r, workerlink.ChunkConfig)
 	if err != nil {
 		writeError(w, api.Errorf(api.CodeInvalidInput, "%v", err))
 		return
 	}
-	c, leader := s.findLeaderExcept(r.Context(), r.Header.Get(workerlink.UnreachableHeader))
-	if c != nil {
-		go c.serveSession(stream) // Returning frees the request and the write buffers of net/http.
+	go func() {
+		select {
+		case <-s.draining:
+			conn.Close()
+		case <-conn.Context().Done():
+		}
+	}()
+	link.ServeCalls(conn.Context(), conn, func(ctx context.Context, digest []byte) ([]byte, error) {
+		return s.blobs.Await(ctx, string(digest))
+	})
+}
+
+// serveWorker serves a worker's session if this server leads, and otherwise redirects the worker.
+func (s *Server) serveWorker(w http.ResponseWriter, r *http.Request) {
+	// The wait for an election precedes the upgrade, after which the worker's timeout is shorter.
+	c, leader := s.findLeaderExcept(r.Context(), r.URL.Query().Get(workerlink.UnreachableParameter))
+	conn, err := link.AcceptHTTP(w, r, workerlink.LeaderSessionConfig)
+	if err != nil {
+		writeError(w, api.Errorf(api.CodeInvalidInput, "%v", err))
 		return
 	}
-	defer stream.Close()
-	leader = cmp.Or(leader, s.ledger.GetStatus().Leader)
+	if c != nil {
+		go c.serveSession(conn) // Returning frees the request and the write buffers of net/http.
+		return
+	}
 	// The worker treats a lost Redirect as one without an address.
-	_ = stream.Send(&twinv1.SessionResponse{Message: &twinv1.SessionResponse_Redirect{Redirect: &twinv1.Redirect{LeaderAddress: leader}}})
+	redirect := &twinv1.Redirect{LeaderAddress: cmp.Or(leader, s.ledger.GetStatus().Leader)}
+	conn.SendMessage(&twinv1.SessionResponse{Message: &twinv1.SessionResponse_Redirect{Redirect: redirect}})
 	// Closing a socket with unread data would reset the connection, and could discard the Redirect.
-	defer time.AfterFunc(scheduler.HeartbeatTimeout, stream.Close).Stop()
+	defer time.AfterFunc(workerlink.LeaderSessionConfig.Timeout, conn.Close).Stop()
 	for err == nil {
-		_, err = stream.Receive()
+		_, err = conn.Receive()
 	}
 }
 
-// serveSession closes stream and returns when the session or the term has ended.
-func (c *coordinator) serveSession(stream *workerlink.ServerStream) {
-	ctx, closeSession := context.WithCancelCause(c.term)
-	defer closeSession(nil)
-	session := &workerSession{flushRequests: make(chan struct{}, 1), close: closeSession, closed: ctx.Done()}
+// serveSession returns when the session or the term has ended.
+func (c *coordinator) serveSession(conn *link.Conn) {
+	defer conn.Close()
+	defer context.AfterFunc(c.term, conn.Close)()
 	id := scheduler.SessionID(c.lastSessionID.Add(1))
-	c.enqueueInput(func(time.Time) { c.sessions[id] = session })
-	context.AfterFunc(ctx, func() {
-		c.updateScheduler(func(now time.Time) {
-			delete(c.sessions, id)
-			c.scheduler.CloseSession(now, id)
-		})
-		stream.Close()
+	c.enqueueInput(func(time.Time) { c.sessions[id] = &workerSession{conn: conn} })
+	address, err := c.receiveRequests(id, conn)
+	c.updateScheduler(func(time.Time) {
+		delete(c.sessions, id)
+		c.scheduler.CloseSession(id)
 	})
-	go func() { closeSession(session.sendResponses(stream)) }()
-	address, err := c.receiveRequests(id, stream)
-	closeSession(err)
-	c.logger.Info("worker disconnected", "worker", address, "cause", context.Cause(ctx))
+	c.logger.Info("worker disconnected", "worker", address, "cause", err)
 }
 
-// receiveRequests feeds the scheduler until the stream fails, and returns the worker's address.
-func (c *coordinator) receiveRequests(id scheduler.SessionID, stream *workerlink.ServerStream) (address string, err error) {
+// receiveRequests feeds the scheduler until the link fails, and returns the worker's address.
+func (c *coordinator) receiveRequests(id scheduler.SessionID, conn *link.Conn) (address string, err error) {
 	for {
-		request, err := stream.Receive()
-		if err != nil {
+		request := &twinv1.SessionRequest{}
+		if err := conn.ReceiveMessage(request); err != nil {
 			return address, err
 		}
 		if address == "" {
-			if address = request.GetHeartbeat().GetAddress(); address == "" {
+			address = request.GetHeartbeat().GetAddress()
+			if address == "" {
 				return "", errors.New("the first message of a session must be a heartbeat with an address")
 			}
 			c.logger.Info("worker connected", "worker", address, "cores", request.GetHeartbeat().GetCores())
 		}
-		if heartbeat := request.GetHeartbeat(); heartbeat != nil {
-			c.receiveHeartbeat(id, heartbeat)
-		} else if result := request.GetResult(); result != nil {
-			c.updateScheduler(func(now time.Time) { c.scheduler.ReceiveResult(now, id, result) })
-		} else if response := request.GetAnalysisResponse(); response != nil {
-			c.analyses.deliverResponse(response)
+		switch message := request.GetMessage().(type) {
+		case *twinv1.SessionRequest_Heartbeat:
+			// This requests no step, so the acknowledgments of a whole tick are sent together.
+			c.enqueueInput(func(now time.Time) { c.scheduler.ReceiveHeartbeat(now, id, message.Heartbeat) })
+		case *twinv1.SessionRequest_Result:
+			c.updateScheduler(func(now time.Time) { c.scheduler.ReceiveResult(now, id, message.Result) })
+		case *twinv1.SessionRequest_RunRequests:
+			c.updateScheduler(func(now time.Time) { c.scheduler.ReceiveRunRequests(now, id, message.RunRequests) })
+		default:
+			c.enqueueInput(func(now time.Time) { c.scheduler.ReceiveKeepAlive(now, id) })
 		}
 	}
-}
-
-// receiveHeartbeat requests no step, so the acknowledgments of a whole tick are sent together.
-func (c *coordinator) receiveHeartbeat(id scheduler.SessionID, heartbeat *twinv1.Heartbeat) {
-	c.enqueueInput(func(now time.Time) {
-		if c.sessions[id] != nil {
-			c.scheduler.ReceiveHeartbeat(now, id, heartbeat)
-		}
-	})
 }
 
 // canDelay reports whether response may wait for the next write. A ResultAck only frees memory.
@@ -150,41 +119,17 @@ func (s *workerSession) canDelay(now time.Time, response *twinv1.SessionResponse
 func (c *coordinator) sendMessages(now time.Time, messages []scheduler.Message) {
 	var dueSessions []*workerSession
 	for _, message := range messages {
-		if session := c.sessions[message.Session]; session != nil {
-			if session.enqueueResponse(message.Response); !session.canDelay(now, message.Response) {
-				dueSessions, session.flushedAt = append(dueSessions, session), now
-			}
+		session := c.sessions[message.Session]
+		if session == nil {
+			continue
+		}
+		session.conn.QueueMessage(message.Response)
+		if !session.canDelay(now, message.Response) {
+			session.flushedAt = now
+			dueSessions = append(dueSessions, session)
 		}
 	}
 	for _, session := range dueSessions {
-		session.requestFlush()
+		session.conn.Flush()
 	}
-}
-
-// enqueueResponse holds response until the next requestFlush.
-func (s *workerSession) enqueueResponse(response *twinv1.SessionResponse) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.responses = append(s.responses, response); len(s.responses) > sessionQueueLength {
-		s.close(errSessionCongested)
-	}
-}
-
-func (s *workerSession) requestFlush() { wakeup.Send(s.flushRequests) }
-
-// sendResponses returns when the session has ended or a write has failed.
-func (s *workerSession) sendResponses(stream *workerlink.ServerStream) (err error) {
-	for err == nil {
-		select {
-		case <-s.closed:
-			return nil
-		case <-s.flushRequests:
-		}
-		s.mutex.Lock()
-		responses := s.responses
-		s.responses = nil
-		s.mutex.Unlock()
-		err = stream.Send(responses...)
-	}
-	return err
 }

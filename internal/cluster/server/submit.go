@@ -15,6 +15,7 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
@@ -28,7 +29,7 @@ const (
 )
 
 var (
-	engineNames = []string{rehearsal.EngineOptimistic, rehearsal.EngineConservative, rehearsal.EngineSequential}
+	engineNames = []string{engine.Optimistic, engine.Conservative, engine.Sequential}
 	priorities  = []api.Priority{api.PriorityUrgent, api.PriorityNormal, api.PriorityBatch}
 )
 
@@ -112,7 +113,7 @@ func checkSameRequest(accepted ledger.Rehearsal, request api.RehearsalRequest) e
 // normalizeRequest checks the options, fills in defaults and parses ChangeFile into Change.
 func normalizeRequest(request *api.RehearsalRequest) error {
 	request.Priority = cmp.Or(request.Priority, api.PriorityNormal)
-	request.Engine = cmp.Or(request.Engine, rehearsal.EngineOptimistic)
+	request.Engine = cmp.Or(request.Engine, engine.Optimistic)
 	switch {
 	case (request.Change == nil) == (request.ChangeFile == nil):
 		return api.Errorf(api.CodeInvalidInput, "the request needs exactly one of change and change_file")
@@ -151,9 +152,11 @@ func (s *Server) buildRehearsal(ctx context.Context, request api.RehearsalReques
 	if err := cached.validator.ValidateChange(request.Change); err != nil {
 		return record, err
 	}
+	requestDigest := computeRequestDigest(request)
+	request.Change = cached.topology.Config.PinEnvelope(request.Change, policy.Envelope)
 	stored := storedRequest{
-		Version: storedRequestVersion, Digest: computeRequestDigest(request),
-		ChangeName: request.Change.Name, IsFleetWide: request.Change.Services.IsAll(),
+		Version: storedRequestVersion, Digest: requestDigest,
+		ChangeName: request.Change.Name, IsWide: !rehearsal.IsNarrow(&cached.topology.Fleet, request.Change),
 		HostCount: target.HostCount, BaseID: target.BaseID, CustomScenarios: map[string]storedScenario{},
 		Priority: request.Priority, TimeoutSeconds: request.TimeoutSeconds, Options: request.RunOptions,
 	}

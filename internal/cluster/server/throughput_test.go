@@ -13,11 +13,11 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/cluster/worker"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/fakeworker"
 )
 
 func TestDocumentEncodesAsTheAPIType(t *testing.T) {
@@ -29,7 +29,7 @@ func TestDocumentEncodesAsTheAPIType(t *testing.T) {
 			MissingRequired:  []string{text}, Verdicts: []api.Verdict{entry}, Pending: []api.PendingScenario{{Scenario: text}},
 		}
 		saved := ledger.Verdict{Canonical: testsupport.RequireValue(json.Marshal(entry.Verdict)), Stats: testsupport.RequireValue(json.Marshal(entry.Stats))}
-		document := rehearsalDocument{expected.RehearsalSummary, expected.MissingRequired, []json.RawMessage{encodeSavedVerdict(saved)}, expected.Pending}
+		document := rehearsalDocument{expected.RehearsalSummary, expected.MissingRequired, []json.RawMessage{encodeSavedVerdict(saved)}, expected.Pending, nil}
 		var actual bytes.Buffer
 		testsupport.RequireNoError(t, document.writeJSON(&actual))
 		if encoded := testsupport.RequireValue(json.Marshal(expected)); !bytes.Equal(bytes.TrimSpace(actual.Bytes()), encoded) {
@@ -47,9 +47,9 @@ func TestManyWorkersDrainABacklogAcrossALeaderChange(t *testing.T) {
 	defer running.Wait()
 	defer cancel()
 	running.Go(func() {
-		worker.RunStandIns(ctx, worker.StandInConfig{
+		fakeworker.Run(ctx, fakeworker.Config{
 			Servers: c.clientConfig.Servers, Identity: identity, Logger: slog.New(slog.DiscardHandler),
-			MachineCount: machineCount, WorkersPerMachine: 2, Speed: 5,
+			MachineCount: machineCount, Speed: 5,
 		})
 	})
 	var ids []string
@@ -65,6 +65,6 @@ func TestManyWorkersDrainABacklogAcrossALeaderChange(t *testing.T) {
 	}
 	c.waitUntil("all workers are connected and the queue is empty", func() bool {
 		status := c.getStatus()
-		return len(status.Workers) == 2*machineCount && status.QueueDepth == 0
+		return len(status.Workers) == machineCount && status.QueueDepth == 0
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/rpc/workerlink"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -22,15 +23,15 @@ type evaluateFunc func(*twinv1.Assignment) *twinv1.TaskResult
 // fakeWorker speaks the session protocol over the network, but runs no
 // simulation, fetches no chunk and listens on no port.
 type fakeWorker struct {
-	stop                func()
-	mutex               sync.Mutex
-	address             string
-	assignmentsReceived uint64
-	evaluate            evaluateFunc
-	tasks               map[string]*twinv1.Assignment
-	// startedCount counts the assignments that started a task other than a prewarm.
-	announcedSnapshotID string
-	startedCount        int
+	stop                                     func()
+	mutex                                    sync.Mutex
+	address                                  string
+	assignmentsReceived                      uint64
+	evaluate                                 evaluateFunc
+	tasks                                    map[string]*twinv1.Assignment
+	announcedSnapshotID, preloadedSnapshotID string
+	// startedCount counts the assignments that started a task other than a control.
+	startedCount int
 }
 
 func (c *testCluster) startWorker(evaluate evaluateFunc) *fakeWorker {
@@ -40,8 +41,8 @@ func (c *testCluster) startWorker(evaluate evaluateFunc) *fakeWorker {
 	identity := c.issueIdentity(c.TempDir(), pki.Request{Role: pki.RoleWorker, Name: "worker"})
 	running.Go(func() {
 		for index := 0; ctx.Err() == nil; index = (index + 1) % len(c.servers) {
-			if stream, err := workerlink.Dial(ctx, c.clientConfig.Servers[index], "", identity.ClientTLS(pki.RoleServer)); err == nil {
-				w.runSession(ctx, stream)
+			if conn, err := link.DialHTTP(ctx, c.clientConfig.Servers[index], workerlink.SessionPath, identity.ClientTLS(pki.RoleServer), workerlink.LeaderSessionConfig); err == nil {
+				w.runSession(ctx, conn)
 			}
 			time.Sleep(10 * time.Millisecond)
 		}
@@ -54,7 +55,7 @@ func (c *testCluster) startWorker(evaluate evaluateFunc) *fakeWorker {
 	return w
 }
 
-func (w *fakeWorker) runSession(ctx context.Context, stream *workerlink.WorkerStream) {
+func (w *fakeWorker) runSession(ctx context.Context, conn *link.Conn) {
 	var sending sync.WaitGroup
 	defer sending.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -62,11 +63,14 @@ func (w *fakeWorker) runSession(ctx context.Context, stream *workerlink.WorkerSt
 	w.assignmentsReceived = 0
 	sending.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-			_ = stream.Send(w.listRequests()...)
+			for _, request := range w.listRequests() {
+				conn.QueueMessage(request)
+			}
+			conn.Flush()
 		}
-		stream.Close()
+		conn.Close()
 	})
-	for response, err := stream.Receive(); err == nil; response, err = stream.Receive() {
+	for response := new(twinv1.SessionResponse); conn.ReceiveMessage(response) == nil; {
 		w.handleResponse(response)
 	}
 }
@@ -75,13 +79,14 @@ func (w *fakeWorker) listRequests() []*twinv1.SessionRequest {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	heartbeat := &twinv1.Heartbeat{Address: w.address, Cores: 8, ModelVersion: snapshot.ModelVersion, AssignmentsReceived: w.assignmentsReceived}
+	heartbeat.PreloadedSnapshotId = w.preloadedSnapshotID
 	requests := []*twinv1.SessionRequest{{Message: &twinv1.SessionRequest_Heartbeat{Heartbeat: heartbeat}}}
 	for _, assignment := range w.tasks {
 		result := &twinv1.TaskResult{Task: assignment.GetTask()}
-		if assignment.GetTask().GetKind() != twinv1.TaskKind_TASK_KIND_PREWARM {
+		if assignment.GetTask().GetKind() != twinv1.TaskKind_TASK_KIND_CONTROL {
 			result = w.evaluate(assignment)
 		}
-		heartbeat.Tasks = append(heartbeat.Tasks, &twinv1.TaskProgress{Task: assignment.GetTask(), Finished: result != nil})
+		heartbeat.Tasks = append(heartbeat.Tasks, &twinv1.TaskProgress{TaskId: assignment.GetTask().GetId(), Finished: result != nil})
 		if result != nil {
 			requests = append(requests, &twinv1.SessionRequest{Message: &twinv1.SessionRequest_Result{Result: result}})
 		}
@@ -93,12 +98,14 @@ func (w *fakeWorker) handleResponse(response *twinv1.SessionResponse) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	delete(w.tasks, response.GetCancellation().GetTaskId()+response.GetResultAck().GetTaskId())
+	if preload := response.GetPreload(); preload.GetDownloadOnly() {
+		w.announcedSnapshotID = preload.GetSnapshotId()
+	} else if preload != nil {
+		w.preloadedSnapshotID = preload.GetSnapshotId()
+	}
 	if task := response.GetAssignment().GetTask(); task != nil {
-		if w.tasks[task.GetId()] == nil && task.GetKind() != twinv1.TaskKind_TASK_KIND_PREWARM {
+		if w.tasks[task.GetId()] == nil && task.GetKind() != twinv1.TaskKind_TASK_KIND_CONTROL {
 			w.startedCount++
-		}
-		if response.GetAssignment().GetDownloadOnly() {
-			w.announcedSnapshotID = task.GetSnapshotId()
 		}
 		w.assignmentsReceived++
 		w.tasks[task.GetId()] = response.GetAssignment()
@@ -143,7 +150,7 @@ func reportVerdicts(traceDigest, failingScenario string) evaluateFunc {
 		stats := verdict.Stats{Engine: assignment.GetEngine(), Partitions: int(assignment.GetPartitions()), Attempts: 1, CPUSeconds: 2}
 		return &twinv1.TaskResult{
 			Task: assignment.GetTask(), Passed: reported.Result == "pass", CpuSeconds: stats.CPUSeconds,
-			VerdictJson: testsupport.RequireValue(json.Marshal(reported)), StatsJson: testsupport.RequireValue(json.Marshal(stats)),
+			Output: testsupport.RequireValue(json.Marshal(reported)), StatsJson: testsupport.RequireValue(json.Marshal(stats)),
 		}
 	}
 }

@@ -5,16 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"sync/atomic"
 
-	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/cluster/distributed"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/rpc/link"
+	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/internal/rpc/workerlink"
 	"github.com/kobaltline/twin/internal/store/chunkcache"
 	"github.com/kobaltline/twin/internal/store/swarm"
 )
@@ -22,11 +23,12 @@ import (
 // chunkFetcher obtains blobs from the cache, peers and the servers.
 type chunkFetcher struct {
 	// ctx bounds downloads, which outlive a canceled caller because they are shared.
-	ctx       context.Context
-	cache     *chunkcache.Cache
-	node      *distributed.Node
-	servers   []string
-	transport *http.Transport
+	ctx   context.Context
+	cache *chunkcache.Cache
+	node  *distributed.Node
+	// callers has one element for each of servers.
+	servers []string
+	callers []*link.Caller
 	// firstServer is the index of the server that answered last.
 	firstServer atomic.Int64
 	downloads   singleflight.Group
@@ -37,8 +39,13 @@ type chunkFetcher struct {
 }
 
 // newChunkFetcher returns a fetcher whose node the caller must set.
-func newChunkFetcher(ctx context.Context, cache *chunkcache.Cache, servers []string, transport *http.Transport) *chunkFetcher {
-	fetcher := &chunkFetcher{ctx: ctx, cache: cache, servers: servers, transport: transport}
+func newChunkFetcher(ctx context.Context, cache *chunkcache.Cache, servers []string, identity *pki.Identity) *chunkFetcher {
+	fetcher := &chunkFetcher{ctx: ctx, cache: cache, servers: servers}
+	for _, address := range servers {
+		fetcher.callers = append(fetcher.callers, link.NewCaller(ctx, func(ctx context.Context) (*link.Conn, error) {
+			return link.DialHTTP(ctx, address, workerlink.ChunkPath, identity.ClientTLS(pki.RoleServer), workerlink.ChunkConfig)
+		}))
+	}
 	fetcher.inventories, _ = lru.New[string, *twinv1.ChunkInventory](maxFleetCount) // Fails only for a size below 1.
 	fetcher.firstServer.Store(rand.Int64N(int64(len(servers))))
 	return fetcher
@@ -119,15 +126,14 @@ func (f *chunkFetcher) fetchFromServers(ctx context.Context, digest string) ([]b
 	first := int(f.firstServer.Load())
 	for offset := range f.servers {
 		index := (first + offset) % len(f.servers)
-		client := newServerClient(f.transport, f.servers[index])
-		response, err := client.FetchChunk(ctx, connect.NewRequest(&twinv1.FetchChunkRequest{Digest: digest}))
+		data, err := f.callers[index].Call(ctx, []byte(digest))
 		if err == nil {
-			err = chunkcache.VerifyDigest(digest, response.Msg.GetData())
+			err = chunkcache.VerifyDigest(digest, data)
 		}
 		if err == nil {
 			f.firstServer.Store(int64(index))
-			f.serverBytes.Add(int64(len(response.Msg.GetData())))
-			return response.Msg.GetData(), nil
+			f.serverBytes.Add(int64(len(data)))
+			return data, nil
 		}
 		errs = append(errs, fmt.Errorf("server %s: %w", f.servers[index], err))
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/singleflight"
 
@@ -15,9 +16,10 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal"
 )
 
+// maxFleetCount bounds the recordings in memory, and the derived snapshots of each.
 const maxFleetCount = 32
 
-// fleetCache holds decoded snapshots. It always keeps the most recently used one.
+// fleetCache holds decoded snapshots, by the ID of their recording. It always keeps the most recently used one.
 type fleetCache struct {
 	// ctx bounds loads, which outlive a canceled caller because they are shared.
 	ctx        context.Context
@@ -33,8 +35,11 @@ type fleetCache struct {
 	totalBytes int64
 }
 
+// cachedFleet is the first snapshot of a recording that was loaded.
 type cachedFleet struct {
 	*rehearsal.Fleet
+	// derived holds other snapshots of the recording, by ID. They share the memory of Fleet.
+	derived *lru.Cache[string, *rehearsal.Fleet]
 	// unpinChunks releases the fleet's chunks, which it shares with peers and with the next window.
 	unpinChunks func()
 }
@@ -49,29 +54,17 @@ func newFleetCache(ctx context.Context, chunks *chunkFetcher, limitBytes int64, 
 	return cache
 }
 
+// estimateFleetBytes returns the memory of a loaded snapshot with its chunks.
 func estimateFleetBytes(manifest *snapshot.Manifest) int64 {
-	const bitsPerHostSample = 10
-	return int64(manifest.HostCount*(bitsPerHostSample*manifest.SampleCount/8)) + estimateDecodedBytes(manifest)
-}
-
-// estimateDecodedBytes returns the memory of a loaded snapshot without its chunks.
-func estimateDecodedBytes(manifest *snapshot.Manifest) int64 {
-	const bytesPerHost, bytesPerService, bytesPerServiceSample, bytesPerCall = 128, 6500, 4, 100
-	return int64(manifest.HostCount*bytesPerHost +
+	const bytesPerHost, bitsPerHostSample, bytesPerService, bytesPerServiceSample, bytesPerCall = 128, 10, 6500, 4, 100
+	return int64(manifest.HostCount*(bytesPerHost+bitsPerHostSample*manifest.SampleCount/8) +
 		manifest.ServiceCount*(bytesPerService+bytesPerServiceSample*manifest.SampleCount) + manifest.CallCount*bytesPerCall)
 }
 
-// estimateMaxDecodedBytes is not a sum, because derived snapshots share the memory of their base.
-func (c *fleetCache) estimateMaxDecodedBytes() (maxBytes int64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, fleet := range c.fleets.Values() {
-		maxBytes = max(maxBytes, estimateDecodedBytes(&fleet.Snapshot.Manifest))
-	}
-	return maxBytes
-}
-
 func (c *fleetCache) getFleet(ctx context.Context, snapshotID string, sources *twinv1.ChunkSources) (*rehearsal.Fleet, error) {
+	if fleet := c.findFleet(snapshotID); fleet != nil {
+		return fleet, nil
+	}
 	select {
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
@@ -85,11 +78,21 @@ func (c *fleetCache) getFleet(ctx context.Context, snapshotID string, sources *t
 func (c *fleetCache) findFleet(snapshotID string) *rehearsal.Fleet {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	fleet, _ := c.fleets.Get(snapshotID)
-	return fleet.Fleet
+	for _, cached := range c.fleets.Values() {
+		fleet, _ := cached.derived.Get(snapshotID)
+		if cached.Snapshot.ID == snapshotID {
+			fleet = cached.Fleet
+		}
+		if fleet != nil {
+			c.fleets.Get(fleet.GetRecordingID())
+			return fleet
+		}
+	}
+	return nil
 }
 
-func (c *fleetCache) loadFleet(snapshotID string, sources *twinv1.ChunkSources) (*rehearsal.Fleet, error) {
+func (c *fleetCache) loadFleet(snapshotID string, sources *twinv1.ChunkSources) (_ *rehearsal.Fleet, err error) {
+	defer recoverPanic(c.logger, &err)
 	if fleet := c.findFleet(snapshotID); fleet != nil {
 		return fleet, nil
 	}
@@ -100,28 +103,51 @@ func (c *fleetCache) loadFleet(snapshotID string, sources *twinv1.ChunkSources) 
 	if err := snapshot.CheckModelVersion(snapshotID, manifest.ModelVersion, "this worker"); err != nil {
 		return nil, err
 	}
+	if derived := c.deriveFleet(snapshotID, manifest, sources); derived != nil {
+		return derived, nil
+	}
 	unpinChunks := c.chunks.cache.Pin(manifest.ChunkDigests()...)
-	fleet, err := c.buildFleet(snapshotID, manifest, sources)
+	fleet, err := c.decodeFleet(snapshotID, manifest, sources)
 	if err != nil {
 		unpinChunks()
 		return nil, err
 	}
+	derived, _ := lru.New[string, *rehearsal.Fleet](maxFleetCount) // Fails only for a size below 1.
 	c.mutex.Lock()
-	c.fleets.Add(snapshotID, cachedFleet{fleet, unpinChunks})
+	c.fleets.Remove(fleet.GetRecordingID())
+	c.fleets.Add(fleet.GetRecordingID(), cachedFleet{fleet, derived, unpinChunks})
 	c.totalBytes += estimateFleetBytes(&fleet.Snapshot.Manifest)
 	c.mutex.Unlock()
 	c.evictDownTo(c.limitBytes, 1)
 	return fleet, nil
 }
 
-// buildFleet derives a snapshot from its base if that is loaded, and otherwise decodes it. The
-// derived ID proves that the manifest differs from its base only in the pending changes.
-func (c *fleetCache) buildFleet(snapshotID string, manifest *snapshot.Manifest, sources *twinv1.ChunkSources) (*rehearsal.Fleet, error) {
-	if base := c.findFleet(manifest.BaseID); base != nil {
-		if derived, err := base.Derive(manifest.PendingChanges); err == nil && derived.Snapshot.ID == snapshotID {
-			return derived, nil
-		}
+// deriveFleet returns a derived snapshot that shares the memory of its recording, or nil if it must be decoded.
+func (c *fleetCache) deriveFleet(snapshotID string, manifest *snapshot.Manifest, sources *twinv1.ChunkSources) *rehearsal.Fleet {
+	if manifest.BaseID == "" {
+		return nil
 	}
+	// This fails for a recording of an older model version, whose first derived snapshot then takes its place.
+	_, _ = c.getFleet(c.ctx, manifest.BaseID, sources)
+	c.mutex.Lock()
+	cached, isCached := c.fleets.Get(manifest.BaseID)
+	c.mutex.Unlock()
+	if !isCached {
+		return nil
+	}
+	source, err := cached.Snapshot.OpenDerived(c.ctx, snapshotID, manifest, c.chunks.getChunk)
+	if err != nil {
+		return nil
+	}
+	derived, err := cached.Derive(source)
+	if err != nil {
+		return nil
+	}
+	cached.derived.Add(snapshotID, derived)
+	return derived
+}
+
+func (c *fleetCache) decodeFleet(snapshotID string, manifest *snapshot.Manifest, sources *twinv1.ChunkSources) (*rehearsal.Fleet, error) {
 	// Evicting first lets a worker replace a snapshot that does not fit in its memory twice.
 	c.evictDownTo(c.limitBytes-estimateFleetBytes(manifest), 0)
 	startTime := time.Now()

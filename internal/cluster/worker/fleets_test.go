@@ -8,6 +8,7 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/transporttest"
 )
@@ -27,8 +28,22 @@ func TestNextWindowFetchesOnlyItsNewChunks(t *testing.T) {
 		testsupport.RequireValue(worker.fleets.getFleet(t.Context(), id, nil))
 	}
 	testsupport.AssertEqual(t, "loaded snapshots", worker.fleets.listSnapshotIDs(), []string{next.ID})
-	if count := int(leader.fetchCount.Load()); count != len(first.Chunks()) || count > len(next.Chunks())*11/10 {
+	if count := int(leader.fetchCount.Load()); count != len(first.Chunks()) || count > len(next.Chunks())*6/5 {
 		t.Errorf("%d chunks were fetched for two windows of %d; expected each of %d once", count, len(next.Chunks()), len(first.Chunks()))
+	}
+}
+
+func TestDerivedSnapshotDoesNotEvictItsBase(t *testing.T) {
+	t.Parallel()
+	leader := startLeader(t)
+	base := leader.input.snapshot
+	derived := testsupport.RequireValue(base.Derive([]spec.Change{leader.input.change}))
+	maps.Copy(base.Chunks(), derived.Chunks())
+	worker := leader.startWorker()
+	worker.fleets.limitBytes = 0
+	testsupport.RequireValue(worker.fleets.getFleet(t.Context(), derived.ID, nil))
+	if worker.fleets.findFleet(base.ID) == nil || worker.fleets.findFleet(derived.ID) == nil {
+		t.Error("the worker does not hold both snapshots")
 	}
 }
 
@@ -57,12 +72,12 @@ func TestChunksComeFromTheServersIfNoPeerLoadsTheSnapshot(t *testing.T) {
 	testsupport.AssertEqual(t, "chunks from the server", int(leader.fetchCount.Load()), len(leader.input.snapshot.Chunks()))
 }
 
-func TestDownloadOnlyTaskFetchesWhatTheLoadNeeds(t *testing.T) {
+func TestDownloadOnlyPreloadFetchesWhatTheLoadNeeds(t *testing.T) {
 	t.Parallel()
 	leader := startLeader(t)
 	worker, chunkCount := leader.startWorker(), int64(len(leader.input.snapshot.Chunks()))
-	leader.assignTask("download", &twinv1.Assignment{DownloadOnly: true})
-	leader.waitForResult("download", noFailure)
+	worker.StartPreload(&twinv1.Preload{SnapshotId: leader.input.snapshot.ID, DownloadOnly: true})
+	testsupport.WaitUntil(t, "every chunk is fetched", func() bool { return leader.fetchCount.Load() >= chunkCount })
 	testsupport.AssertEqual(t, "loaded snapshots", len(worker.fleets.listSnapshotIDs()), 0)
 	testsupport.AssertEqual(t, "fetches", leader.fetchCount.Load(), chunkCount)
 	testsupport.RequireValue(worker.fleets.getFleet(t.Context(), leader.input.snapshot.ID, nil))

@@ -11,14 +11,12 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
-
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/api/twin/v1/twinv1connect"
 	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/rpc/workerlink"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -61,9 +59,8 @@ func (input testInput) checkVerdict(t *testing.T, actual []byte) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	options := rehearsal.Options{Engine: rehearsal.EngineSequential, NoReuse: true}
-	outcome, _, err := rehearsal.Evaluate(t.Context(), rehearsal.LocalRunner{}, fleet, &input.change, &input.scenario, options)
-	if expected, _ := json.Marshal(outcome); err != nil || string(actual) != string(expected) {
+	outcome, err := rehearsal.ReferenceExecutor.Evaluate(t.Context(), fleet, &input.change, &input.scenario)
+	if expected, _ := json.Marshal(outcome.Verdict); err != nil || string(actual) != string(expected) {
 		t.Errorf("verdict is %.300s\nexpected   %.300s (error %v)", actual, expected, err)
 	}
 }
@@ -82,7 +79,6 @@ type fakeLeader struct {
 	redirectTo atomic.Pointer[string]
 	isSilent   atomic.Bool
 	fetchCount atomic.Int64
-	skipCount  atomic.Uint32
 }
 
 func startLeader(t *testing.T) *fakeLeader {
@@ -98,8 +94,8 @@ func (l *fakeLeader) startSibling() *fakeLeader {
 		responses: make(chan *twinv1.SessionResponse, 100), results: make(chan *twinv1.TaskResult, 100),
 	}
 	handler := http.NewServeMux()
-	handler.Handle(twinv1connect.NewWorkerServiceHandler(sibling))
-	handler.HandleFunc(workerlink.Path, sibling.serveSession)
+	handler.HandleFunc(workerlink.ChunkPath, sibling.serveChunks)
+	handler.HandleFunc(workerlink.SessionPath, sibling.serveSession)
 	config := transporttest.LoadIdentity(l.t, l.credentials[pki.RoleServer]).ServerTLS(pki.RoleWorker)
 	server := &http.Server{Handler: handler, TLSConfig: config, ReadHeaderTimeout: time.Minute}
 	go func() { _ = server.ServeTLS(listener, "", "") }()
@@ -108,41 +104,41 @@ func (l *fakeLeader) startSibling() *fakeLeader {
 }
 
 func (l *fakeLeader) serveSession(w http.ResponseWriter, r *http.Request) {
-	stream, err := workerlink.Accept(w, r)
+	conn, err := link.AcceptHTTP(w, r, workerlink.LeaderSessionConfig)
 	if err != nil {
 		return
 	}
-	defer stream.Close()
+	defer conn.Close()
 	address := l.redirectTo.Load()
 	for {
-		request, err := stream.Receive()
-		switch {
+		request := &twinv1.SessionRequest{}
+		switch err := conn.ReceiveMessage(request); {
 		case err != nil:
 			return
 		case address != nil:
-			_ = stream.Send(&twinv1.SessionResponse{Message: &twinv1.SessionResponse_Redirect{Redirect: &twinv1.Redirect{LeaderAddress: *address}}})
+			conn.SendMessage(&twinv1.SessionResponse{Message: &twinv1.SessionResponse_Redirect{Redirect: &twinv1.Redirect{LeaderAddress: *address}}})
 			continue
 		case l.isSilent.Load():
 			continue
 		case request.GetResult() != nil:
 			l.results <- request.GetResult()
-		default:
+		case request.GetHeartbeat() != nil:
 			l.heartbeat.Store(request.GetHeartbeat())
-			l.responses <- &twinv1.SessionResponse{Message: &twinv1.SessionResponse_HeartbeatAck{HeartbeatAck: &twinv1.HeartbeatAck{SkipCount: l.skipCount.Load()}}}
+			l.responses <- &twinv1.SessionResponse{Message: &twinv1.SessionResponse_HeartbeatAck{HeartbeatAck: &twinv1.HeartbeatAck{}}}
 		}
 		for len(l.responses) > 0 {
-			_ = stream.Send(<-l.responses)
+			conn.SendMessage(<-l.responses)
 		}
 	}
 }
 
-func (l *fakeLeader) FetchChunk(ctx context.Context, request *connect.Request[twinv1.FetchChunkRequest]) (*connect.Response[twinv1.FetchChunkResponse], error) {
-	l.fetchCount.Add(1)
-	data, err := l.input.snapshot.FetchChunk(ctx, request.Msg.GetDigest())
-	if err != nil {
-		return nil, connect.NewError(connect.CodeNotFound, err)
+func (l *fakeLeader) serveChunks(w http.ResponseWriter, r *http.Request) {
+	if conn, err := link.AcceptHTTP(w, r, workerlink.ChunkConfig); err == nil {
+		link.ServeCalls(l.t.Context(), conn, func(ctx context.Context, digest []byte) ([]byte, error) {
+			l.fetchCount.Add(1)
+			return l.input.snapshot.FetchChunk(ctx, string(digest))
+		})
 	}
-	return connect.NewResponse(&twinv1.FetchChunkResponse{Data: data}), nil
 }
 
 func (l *fakeLeader) startWorker(editConfig ...func(*Config)) *Worker {

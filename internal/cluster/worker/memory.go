@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"runtime"
 	runtimemetrics "runtime/metrics"
-	"slices"
 	"time"
 )
 
@@ -62,10 +61,9 @@ func (w *Worker) enforceMemoryLimit() {
 		usage := readMemoryUsage()
 		if usage.collectionCount != handledCollection {
 			handledCollection = usage.collectionCount
-			setCollectorHeadroom(usage.liveBytes, w.chunks.cache.PinnedBytes(), w.fleets.estimateMaxDecodedBytes())
 			w.resizeCaches(w.config.ComputeMemoryShare(evictionPercent) - usage.liveBytes)
 		}
-		isExhausted := usage.liveBytes > w.config.ComputeMemoryShare(abortPercent) && w.countBusyCores() > 0
+		isExhausted := usage.liveBytes > w.config.ComputeMemoryShare(abortPercent) && len(w.client.ListExecutions())+w.node.PartitionCount() > 0
 		if isExhausted {
 			runtime.GC() // The evictions, or the work that was shed last, may have been enough.
 			usage = readMemoryUsage()
@@ -83,20 +81,23 @@ func (w *Worker) resizeCaches(headroomBytes int64) {
 	if headroomBytes < 0 {
 		w.fleets.evictDownTo(0, 1)
 	}
-	w.controls.Resize(max(0, min(w.controls.GetSizeBytes()+headroomBytes, w.config.ComputeMemoryShare(controlCachePercent))))
+	w.controls.Resize(max(0, min(w.controls.SizeBytes()+headroomBytes, w.config.ComputeMemoryShare(controlCachePercent))))
 }
 
-// shedWork aborts the delegated jobs, or else the partitions of other workers, whose
-// runs resume elsewhere, or else the newest task, which the leader assigns again.
+// shedWork aborts the shards of other workers, whose runs resume elsewhere, or else the newest task of the lowest
+// priority, which the leader assigns again.
 func (w *Worker) shedWork() {
-	if w.abortJobs(w.newMemoryError()) || w.node.AbortPeerAttempts(w.newMemoryError()) {
+	if w.node.AbortPeerAttempts(w.newMemoryError()) {
 		return
 	}
-	for _, newest := range slices.Backward(w.tasks.listTasks()) {
-		if !newest.isFinished() {
-			newest.cancel(w.newMemoryError())
-			return
+	var selected *task
+	for _, execution := range w.client.ListExecutions() {
+		if t := execution.(*task); selected == nil || t.Assignment.GetPriority() >= selected.Assignment.GetPriority() {
+			selected = t
 		}
+	}
+	if selected != nil {
+		selected.cancel(w.newMemoryError())
 	}
 }
 

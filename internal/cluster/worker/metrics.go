@@ -42,7 +42,7 @@ func newMetrics(w *Worker) *metrics {
 	addCounter("peer_sent_bytes_total", "Bytes sent to peers.", w.node.Transport().SentBytes)
 	registry.AddGauge("peer_connections", "Open connections to peers.", w.node.Transport().ConnectionCount)
 	registry.AddGauge("partitions", "Partitions hosted now.", w.node.PartitionCount)
-	registry.AddGauge("tasks", "Tasks that run or await acknowledgment.", func() int { return len(w.tasks.listTasks()) })
+	registry.AddGauge("tasks", "Tasks that run or await acknowledgment.", w.client.CountTasks)
 	registry.AddGauge("cores", "Configured cores.", func() int { return w.config.Cores })
 	registry.AddGauge("memory_limit_bytes", "Configured memory limit.", func() int { return int(w.config.MemoryLimitBytes) })
 	registry.NewCounterFunc(prometheus.CounterOpts{Name: "cpu_seconds_total", Help: "CPU time, controller processes included."}, w.readCPUSeconds)
@@ -53,16 +53,16 @@ func newMetrics(w *Worker) *metrics {
 		}, []string{"outcome"}),
 		events:    registry.NewCounterVec(prometheus.CounterOpts{Name: "events_total", Help: "Events of this worker's tasks."}, []string{"kind"}),
 		rollbacks: registry.NewCounter(prometheus.CounterOpts{Name: "rollbacks_total", Help: "Rollbacks in this worker's tasks."}),
-		gvtStalls: registry.NewHistogram(prometheus.HistogramOpts{Name: "max_gvt_stall_seconds", Help: "Longest GVT stall of each task."}),
+		gvtStalls: registry.NewHistogram(prometheus.HistogramOpts{Name: "max_gvt_stall_seconds", Help: "Longest GVT stall of each run."}),
 	}
 }
 
-func (m *metrics) recordTask(result *twinv1.TaskResult) {
+func (m *metrics) recordTask(result *twinv1.TaskResult, elapsed time.Duration) {
 	outcome := "completed"
 	if failure := result.GetFailure(); failure != nil {
 		outcome = strings.ToLower(strings.TrimPrefix(failure.GetKind().String(), "FAILURE_KIND_"))
 	}
-	m.taskSeconds.WithLabelValues(outcome).Observe(result.GetElapsedSeconds())
+	m.taskSeconds.WithLabelValues(outcome).Observe(elapsed.Seconds())
 }
 
 func (m *metrics) recordStats(stats verdict.Stats) {
@@ -78,7 +78,7 @@ func (m *metrics) recordStats(stats verdict.Stats) {
 // is connected to the leader and takes work).
 func (w *Worker) NewMonitoringHandler() http.Handler {
 	return w.metrics.registry.NewHandler(func() error {
-		if err := w.checkAdmission(); err != nil || w.link.hasSession.Load() {
+		if err := w.checkAdmission(); err != nil || w.client.HasSession() {
 			return err
 		}
 		return errors.New("no session with the leader")

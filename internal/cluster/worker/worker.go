@@ -4,10 +4,8 @@
 package worker
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -21,11 +19,15 @@ import (
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/cpumeter"
+	"github.com/kobaltline/twin/internal/base/runqueue"
 	"github.com/kobaltline/twin/internal/cluster/distributed"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/model/controllers/process"
 	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/internal/rpc/workerlink"
 	"github.com/kobaltline/twin/internal/store/chunkcache"
 )
 
@@ -60,21 +62,19 @@ type Worker struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	node        *distributed.Node
-	meter       *cpumeter.Meter
-	tasks       *taskTable
-	link        *leaderLink
-	chunks      *chunkFetcher
-	fleets      *fleetCache
-	controls    *rehearsal.ControlCache
-	controllers *process.Host
-	metrics     *metrics
-	// runCosts holds the measured LP costs of recent runs, by computeCostKey.
-	runCosts *lru.Cache[string, []int64]
-	// jobCount counts the delegated jobs on this worker.
-	jobCount atomic.Int64
-	// jobCancelFunctions holds the context.CancelCauseFunc of each job that is not aborted, by *jobRequest.
-	jobCancelFunctions sync.Map
+	node     *distributed.Node
+	meter    *cpumeter.Meter
+	client   *workerlink.Client
+	queue    *runqueue.Queue
+	engine   *engine.Engine
+	chunks   *chunkFetcher
+	fleets   *fleetCache
+	controls *rehearsal.ControlCache
+	metrics  *metrics
+	// controlIDs maps the leader's key of a control to its ID in controls.
+	controlIDs *lru.Cache[uint64, rehearsal.RunID]
+	// preloadedID is the snapshot of the latest Preload that has ended.
+	preloadedID atomic.Pointer[string]
 
 	// controllerNanoseconds is the CPU time of controller processes so far.
 	controllerNanoseconds atomic.Int64
@@ -100,26 +100,30 @@ func Start(config Config) (*Worker, error) {
 	}
 	w := &Worker{
 		config: config, bootID: rand.Uint64(),
-		meter:       cpumeter.New(cpumeter.ReadProcessTime),
-		tasks:       newTaskTable(),
-		controls:    rehearsal.NewControlCache(config.ComputeMemoryShare(controlCachePercent)),
-		controllers: &process.Host{Directory: controllerDirectory},
+		meter:    cpumeter.New(cpumeter.ReadProcessTime),
+		queue:    runqueue.New(config.Cores),
+		controls: rehearsal.NewControlCache(config.ComputeMemoryShare(controlCachePercent)),
+	}
+	w.preloadedID.Store(new(""))
+	w.engine = &engine.Engine{
+		Controllers: &process.Host{Directory: controllerDirectory}, CheckpointInterval: config.CheckpointInterval, LoadFleet: w.loadPeerFleet,
+		OnControllerTime: func(duration time.Duration) { w.controllerNanoseconds.Add(int64(duration)) },
 	}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
-	w.chunks = newChunkFetcher(w.ctx, cache, config.Servers, newServerTransport(config.Identity.ClientTLS(pki.RoleServer)))
+	w.chunks = newChunkFetcher(w.ctx, cache, config.Servers, config.Identity)
 	w.fleets = newFleetCache(w.ctx, w.chunks, config.ComputeMemoryShare(fleetCachePercent), config.Logger)
 	w.node = distributed.New(distributed.Config{
 		Listener: config.Listener, Address: config.Address, Identity: config.Identity, Meter: w.meter, Logger: config.Logger,
-		LoadModel: w.loadPeerModel, ServeDelegation: w.serveJob, ClassifyError: classifyError,
+		LoadModel: w.engine.LoadPeerModel, ClassifyError: classifyError,
 		ServeChunk: w.chunks.getChunk, GetInventory: w.chunks.getInventory,
-		CheckpointStoreBytes: config.ComputeMemoryShare(checkpointStorePercent), CountIdleCores: w.countIdleCores,
+		CheckpointStoreBytes: config.ComputeMemoryShare(checkpointStorePercent),
 	})
-	w.chunks.node = w.node
-	w.runCosts, _ = lru.New[string, []int64](maxCostEntries) // Fails only for a size below 1.
-	w.link = newLeaderLink(w, w.tasks, config.Servers, config.Identity, config.Logger)
+	w.chunks.node, w.engine.Node = w.node, w.node
+	w.controlIDs, _ = lru.New[uint64, rehearsal.RunID](maxReportedControls) // Fails only for a size below 1.
+	w.client = workerlink.NewClient(w, config.Servers, config.Identity, config.Logger)
 	w.metrics = newMetrics(w)
 	w.node.Start()
-	w.goroutines.Go(func() { w.link.maintainSession(w.ctx) })
+	w.goroutines.Go(func() { w.client.Run(w.ctx) })
 	w.goroutines.Go(w.enforceMemoryLimit)
 	return w, nil
 }
@@ -128,15 +132,11 @@ func Start(config Config) (*Worker, error) {
 // and no peer's partition is left, or when ctx ends.
 func (w *Worker) Drain(ctx context.Context) {
 	w.isDraining.Store(true)
-	w.config.Logger.Info("draining", "tasks", len(w.tasks.listTasks()), "partitions", w.node.PartitionCount())
-	for ctx.Err() == nil && !w.isDrained() {
+	w.client.SendHeartbeat()
+	w.config.Logger.Info("draining", "tasks", w.client.CountTasks(), "partitions", w.node.PartitionCount())
+	for ctx.Err() == nil && w.client.CountTasks()+w.node.PartitionCount() > 0 {
 		time.Sleep(20 * time.Millisecond)
 	}
-}
-
-// isDrained does not wait for tasks whose results no leader is there to take.
-func (w *Worker) isDrained() bool {
-	return !w.link.hasSession.Load() || len(w.tasks.listTasks()) == 0 && w.node.PartitionCount() == 0
 }
 
 // Close abandons all work and stops the worker.
@@ -145,8 +145,7 @@ func (w *Worker) Close() error {
 	w.node.Close()
 	w.goroutines.Wait()
 	w.chunks.cache.Close()
-	w.chunks.transport.CloseIdleConnections()
-	return w.controllers.Close()
+	return w.engine.Controllers.Close()
 }
 
 // checkAdmission returns an error if the worker takes no new task or partition.
@@ -164,37 +163,38 @@ func (w *Worker) readCPUSeconds() float64 {
 	return (cpumeter.ReadProcessTime() + time.Duration(w.controllerNanoseconds.Load())).Seconds()
 }
 
-// countMachineCores ignores the process's affinity mask, unlike runtime.NumCPU.
-var countMachineCores = sync.OnceValue(func() uint32 {
-	statistics, _ := os.ReadFile("/proc/stat")
-	return uint32(bytes.Count(statistics, []byte("\ncpu")))
-})
-
-var readMachineMemoryBytes = sync.OnceValue(func() uint64 {
-	var kibibytes uint64
-	information, _ := os.ReadFile("/proc/meminfo")
-	_, _ = fmt.Sscanf(string(information), "MemTotal: %d kB", &kibibytes)
-	return kibibytes << 10
-})
-
-func (w *Worker) buildHeartbeat() *twinv1.Heartbeat {
+// BuildHeartbeat implements workerlink.Worker.
+func (w *Worker) BuildHeartbeat() *twinv1.Heartbeat {
+	busyCoreCount, busyTime := w.queue.ReadUsage()
 	return &twinv1.Heartbeat{
-		Address: w.config.Address, BootId: w.bootID, ModelVersion: snapshot.ModelVersion,
-		Cores: uint32(w.config.Cores), RunningPartitions: uint32(w.node.PartitionCount()), CpuSeconds: w.readCPUSeconds(),
-		MemoryBytes: uint64(readMemoryUsage().residentBytes), MemoryLimitBytes: uint64(w.config.MemoryLimitBytes),
-		MachineCores: countMachineCores(), MachineMemoryBytes: readMachineMemoryBytes(),
-		Draining: w.isDraining.Load(), SnapshotIds: w.fleets.listSnapshotIDs(),
+		Address: w.config.Address, BootId: w.bootID, ModelVersion: snapshot.ModelVersion, Draining: w.isDraining.Load(),
+		Cores: uint32(w.config.Cores), BusyCores: uint32(busyCoreCount), RunningPartitions: uint32(w.node.PartitionCount()),
+		CpuSeconds: w.readCPUSeconds(), BusyCoreSeconds: busyTime.Seconds(), MemoryBytes: uint64(readMemoryUsage().residentBytes),
+		SnapshotIds: w.fleets.listSnapshotIDs(), PreloadedSnapshotId: *w.preloadedID.Load(), ControlKeys: w.listControlKeys(),
 	}
 }
 
-func (w *Worker) newResponseHandler(ctx context.Context, replies chan<- *twinv1.SessionRequest) func(*twinv1.SessionResponse) {
-	analyzer := newAnalyzer(ctx, w, replies)
-	return func(response *twinv1.SessionResponse) {
-		if request := response.GetAnalysisRequest(); request != nil {
-			analyzer.receiveRequest(request)
+// StartPreload implements workerlink.Worker. A failure is not reported, because the first task loads again.
+func (w *Worker) StartPreload(preload *twinv1.Preload) {
+	w.goroutines.Go(func() {
+		if preload.GetDownloadOnly() {
+			_ = w.chunks.downloadSnapshot(w.ctx, preload.GetSnapshotId(), preload.GetChunkSources())
+			return
 		}
-		if grants := response.GetRunGrants(); grants != nil {
-			w.tasks.receiveGrants(grants)
-		}
+		_, _ = w.fleets.getFleet(w.ctx, preload.GetSnapshotId(), preload.GetChunkSources())
+		w.preloadedID.Store(&preload.SnapshotId)
+		w.client.SendHeartbeat()
+	})
+}
+
+// loadPeerFleet is the worker's engine.Engine.LoadFleet.
+func (w *Worker) loadPeerFleet(ctx context.Context, snapshotID, coordinatorAddress string) (*model.Prepared, error) {
+	if err := w.checkAdmission(); err != nil {
+		return nil, err
 	}
+	fleet, err := w.fleets.getFleet(ctx, snapshotID, &twinv1.ChunkSources{Addresses: []string{coordinatorAddress}})
+	if err != nil {
+		return nil, retryableError{err} // The coordinator could load the snapshot.
+	}
+	return fleet.Prepared, nil
 }

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -24,7 +23,7 @@ func TestResultIsRepeatedUntilAcknowledged(t *testing.T) {
 	leader.assignTask("a", &twinv1.Assignment{})
 	leader.assignTask("a", &twinv1.Assignment{})
 	result := leader.waitForResult("a", noFailure)
-	leader.input.checkVerdict(t, result.GetVerdictJson())
+	leader.input.checkVerdict(t, result.GetOutput())
 	if repeated := leader.waitForResult("a", noFailure); result.GetCpuSeconds() <= 0 || repeated.GetElapsedSeconds() != result.GetElapsedSeconds() {
 		t.Errorf("result has %g core-seconds, or the duplicate assignment was executed", result.GetCpuSeconds())
 	}
@@ -48,7 +47,7 @@ func TestNewLeaderAdoptsAndCancelsRunningTask(t *testing.T) {
 	oldLeader.isSilent.Store(true)
 	newLeader.waitForProgress()
 	newLeader.responses <- &twinv1.SessionResponse{Message: &twinv1.SessionResponse_Cancellation{Cancellation: &twinv1.Cancellation{TaskId: "a"}}}
-	if result := newLeader.waitForResult("a", twinv1.FailureKind_FAILURE_KIND_CANCELED); result.GetPassed() || len(result.GetVerdictJson()) > 0 {
+	if result := newLeader.waitForResult("a", twinv1.FailureKind_FAILURE_KIND_CANCELED); result.GetPassed() || len(result.GetOutput()) > 0 {
 		t.Errorf("canceled task has a verdict: %v", result)
 	}
 	if count := worker.node.PartitionCount(); count != 0 {
@@ -123,17 +122,7 @@ func TestTaskOverTheMemoryLimitFailsAsRetryable(t *testing.T) {
 	worker := leader.startWorker(func(config *Config) { config.MemoryLimitBytes = 1 << 20 })
 	leader.assignTask("a", &twinv1.Assignment{Speed: 100})
 	failure := leader.waitForResult("a", twinv1.FailureKind_FAILURE_KIND_RETRYABLE).GetFailure()
-	if !strings.Contains(failure.GetMessage(), "memory limit of 1 MiB") || worker.controls.GetSizeBytes() != 0 {
-		t.Errorf("failure is %v, and the control cache holds %d bytes", failure, worker.controls.GetSizeBytes())
+	if !strings.Contains(failure.GetMessage(), "memory limit of 1 MiB") || worker.controls.SizeBytes() != 0 {
+		t.Errorf("failure is %v, and the control cache holds %d bytes", failure, worker.controls.SizeBytes())
 	}
-}
-
-func TestPeersReportTheirIdleCores(t *testing.T) {
-	t.Parallel()
-	leader := startLeader(t)
-	busy, idle := leader.startWorker(func(config *Config) { config.Cores = 8 }), leader.startSibling().startWorker()
-	leader.assignTask("a", &twinv1.Assignment{Speed: 100, Partitions: 3})
-	testsupport.WaitUntil(t, "the workers report 1 and 5 idle cores", func() bool {
-		return slices.Equal(idle.node.ListIdleCores(t.Context(), []string{idle.config.Address, busy.config.Address}), []int{1, 5})
-	})
 }

@@ -9,9 +9,9 @@ import (
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/sim/differential"
 )
 
 // Subject is a verdict with the inputs of which it is a function.
@@ -20,8 +20,6 @@ type Subject struct {
 	Change   *spec.Change
 	Scenario *spec.Scenario
 	Verdict  verdict.Verdict
-	// Controls, unless it is nil, supplies the control log from which the runs start.
-	Controls *rehearsal.ControlCache
 }
 
 // Runs holds the control and the candidate run of replicate 0.
@@ -29,7 +27,7 @@ type Runs struct{ Control, Candidate *sim.Result }
 
 // executeRuns repeats the subject's first pair of runs and verifies their digests. The runs
 // record the utilization of measuredServices.
-func (s *Subject) executeRuns(ctx context.Context, runner rehearsal.Runner, measuredServices ...int) (runs Runs, err error) {
+func (s *Subject) executeRuns(ctx context.Context, executor rehearsal.Executor, measuredServices ...int) (runs Runs, err error) {
 	candidate, err := s.Fleet.PlanCandidate(s.Change, s.Scenario)
 	if err != nil {
 		return runs, err
@@ -38,9 +36,9 @@ func (s *Subject) executeRuns(ctx context.Context, runner rehearsal.Runner, meas
 	control := candidate
 	control.Change = nil
 	group, ctx := errgroup.WithContext(ctx)
-	startRun := func(request rehearsal.RunRequest, expectedDigest string, result **sim.Result) {
+	startRun := func(request engine.Request, expectedDigest string, result **sim.Result) {
 		group.Go(func() (err error) {
-			if *result, err = rehearsal.RepeatRun(ctx, runner, s.Fleet, request.RunSpec, s.Controls); err != nil {
+			if *result, err = executor.ExecuteRun(ctx, s.Fleet, request.RunSpec); err != nil {
 				return err
 			}
 			return checkDigest(*result, expectedDigest)
@@ -60,7 +58,7 @@ func checkDigest(result *sim.Result, expected string) error {
 }
 
 // Explain returns the explanation of the subject's verdict and the runs that it is based on.
-func (s *Subject) Explain(ctx context.Context, runner rehearsal.Runner) (*Explanation, Runs, error) {
+func (s *Subject) Explain(ctx context.Context, executor rehearsal.Executor) (*Explanation, Runs, error) {
 	explanation := &Explanation{
 		Verdict: s.Verdict, Definition: *s.Scenario, Ablations: []Ablation{}, NecessaryControllers: []spec.ControllerName{},
 	}
@@ -71,11 +69,11 @@ func (s *Subject) Explain(ctx context.Context, runner rehearsal.Runner) (*Explan
 	var runs Runs
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		runs, err = s.executeRuns(ctx, runner)
+		runs, err = s.executeRuns(ctx, executor)
 		return err
 	})
 	for index := range explanation.Ablations {
-		group.Go(func() error { return s.EvaluateAblation(ctx, runner, &explanation.Ablations[index]) })
+		group.Go(func() error { return s.EvaluateAblation(ctx, executor, &explanation.Ablations[index]) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, runs, err
@@ -90,8 +88,9 @@ func (s *Subject) Explain(ctx context.Context, runner rehearsal.Runner) (*Explan
 }
 
 // EvaluateAblation judges the scenario with the controllers in ablation.Frozen frozen, and fills in the other fields.
-func (s *Subject) EvaluateAblation(ctx context.Context, runner rehearsal.Runner, ablation *Ablation) error {
-	judged, _, err := rehearsal.Evaluate(ctx, freezingRunner{runner, ablation.Frozen}, s.Fleet, s.Change, s.Scenario, rehearsal.Options{})
+func (s *Subject) EvaluateAblation(ctx context.Context, executor rehearsal.Executor, ablation *Ablation) error {
+	outcome, err := executor.Evaluate(ctx, s.Fleet, s.Change, s.Scenario, ablation.Frozen...)
+	judged := outcome.Verdict
 	ablation.Result, ablation.Violations = judged.Result, judged.Violations
 	ablation.RemovesFailure = !slices.ContainsFunc(judged.Violations, func(current verdict.Violation) bool {
 		return slices.ContainsFunc(s.Verdict.Violations, func(original verdict.Violation) bool {
@@ -99,24 +98,4 @@ func (s *Subject) EvaluateAblation(ctx context.Context, runner rehearsal.Runner,
 		})
 	}) && judged.ViolationCount == len(judged.Violations)
 	return err
-}
-
-// freezingRunner executes every run with some controllers frozen. Its results must not be cached.
-type freezingRunner struct {
-	rehearsal.Runner
-	frozen []spec.ControllerName
-}
-
-func (r freezingRunner) Run(
-	ctx context.Context, fleet *rehearsal.Fleet, request rehearsal.RunRequest, options rehearsal.Options,
-) (*sim.Result, verdict.Stats, error) {
-	request.Frozen = r.frozen
-	return r.Runner.Run(ctx, fleet, request, options)
-}
-
-func (r freezingRunner) RunDifferential(
-	ctx context.Context, fleet *rehearsal.Fleet, request rehearsal.RunRequest, base *differential.Log, keepLog bool,
-) (*sim.Result, *differential.Log, verdict.Stats, error) {
-	request.Frozen = r.frozen
-	return r.Runner.RunDifferential(ctx, fleet, request, base, keepLog)
 }

@@ -24,7 +24,8 @@ func newSubject(t *testing.T, changeText string) *Subject {
 		Change:   new(testsupport.RequireValue(spec.ParseChange("change.yaml", []byte(changeText)))),
 		Scenario: &testsupport.RequireValue(spec.LoadScenarios(directory + "/scenario.yaml"))[0],
 	}
-	subject.Verdict, _, err = rehearsal.Evaluate(t.Context(), rehearsal.LocalRunner{}, subject.Fleet, subject.Change, subject.Scenario, rehearsal.Options{})
+	outcome, err := rehearsal.Executor{}.Evaluate(t.Context(), subject.Fleet, subject.Change, subject.Scenario)
+	subject.Verdict = outcome.Verdict
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -32,7 +33,7 @@ func newSubject(t *testing.T, changeText string) *Subject {
 }
 
 func explainSubject(t *testing.T, subject *Subject) *Explanation {
-	explanation, _, err := subject.Explain(t.Context(), rehearsal.LocalRunner{})
+	explanation, _, err := subject.Explain(t.Context(), rehearsal.Executor{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -100,7 +101,7 @@ func TestWrongDigestIsDetected(t *testing.T) {
 	if testsupport.RequireValue(subject.Replay(t.Context(), ReplayOptions{})).Verified {
 		t.Error("Replay verified a wrong digest")
 	}
-	if _, _, err := subject.Explain(t.Context(), rehearsal.LocalRunner{}); err == nil {
+	if _, _, err := subject.Explain(t.Context(), rehearsal.Executor{}); err == nil {
 		t.Error("Explain accepted a wrong digest")
 	}
 }

@@ -37,13 +37,13 @@ type AffectedService struct {
 
 // BuildPlayback executes the subject's runs again and verifies their digests. An empty
 // serviceName selects the service of the first violation, or else a changed one.
-func (s *Subject) BuildPlayback(ctx context.Context, runner rehearsal.Runner, serviceName string) (*Playback, error) {
+func (s *Subject) BuildPlayback(ctx context.Context, executor rehearsal.Executor, serviceName string) (*Playback, error) {
 	serviceName = cmp.Or(serviceName, s.selectDefaultService())
 	service, err := s.findService(serviceName)
 	if err != nil {
 		return nil, err
 	}
-	runs, err := s.executeRuns(ctx, runner, service)
+	runs, err := s.executeRuns(ctx, executor, service)
 	if err != nil {
 		return nil, err
 	}

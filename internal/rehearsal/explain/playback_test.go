@@ -13,7 +13,7 @@ import (
 )
 
 func TestPlaybackShowsTheHarm(t *testing.T) {
-	playback := testsupport.RequireValue(newSubject(t, slowStart).BuildPlayback(t.Context(), rehearsal.LocalRunner{}, ""))
+	playback := testsupport.RequireValue(newSubject(t, slowStart).BuildPlayback(t.Context(), rehearsal.Executor{}, ""))
 	control, candidate := playback.Control, playback.Candidate
 	if playback.Service != "orders" || len(candidate.Hosts) != int(playback.Duration/playback.SpanLength) {
 		t.Fatalf("service %q has %d spans in %v", playback.Service, len(candidate.Hosts), playback.Duration)
@@ -32,11 +32,10 @@ func TestPlaybackShowsTheHarm(t *testing.T) {
 func TestPlaybackFromAControlLogEqualsFullRuns(t *testing.T) {
 	for _, change := range []string{slowStart, "{services: all, multiply: {cpu_cost: 1.01}}"} {
 		full := newSubject(t, change)
-		differential := *full
-		differential.Controls = rehearsal.NewControlCache(1 << 30)
+		differential := rehearsal.Executor{Cache: rehearsal.NewControlCache(1 << 30)}
 		for _, service := range append(full.Fleet.Snapshot.ServiceNames(), "") {
-			expected := testsupport.RequireValue(full.BuildPlayback(t.Context(), rehearsal.LocalRunner{}, service))
-			if actual := testsupport.RequireValue(differential.BuildPlayback(t.Context(), rehearsal.LocalRunner{}, service)); !reflect.DeepEqual(actual, expected) {
+			expected := testsupport.RequireValue(full.BuildPlayback(t.Context(), rehearsal.Executor{}, service))
+			if actual := testsupport.RequireValue(full.BuildPlayback(t.Context(), differential, service)); !reflect.DeepEqual(actual, expected) {
 				t.Errorf("change %s, service %q: %+v; expected %+v", change, service, actual, expected)
 			}
 		}
@@ -44,7 +43,7 @@ func TestPlaybackFromAControlLogEqualsFullRuns(t *testing.T) {
 }
 
 func TestPlaybackSuggestsAServiceName(t *testing.T) {
-	_, err := newSubject(t, slowStart).BuildPlayback(t.Context(), rehearsal.LocalRunner{}, "ordrs")
+	_, err := newSubject(t, slowStart).BuildPlayback(t.Context(), rehearsal.Executor{}, "ordrs")
 	if err == nil || !strings.Contains(err.Error(), "orders") {
 		t.Errorf("error = %v", err)
 	}

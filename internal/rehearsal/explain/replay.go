@@ -7,10 +7,11 @@ import (
 	"encoding/json"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
-	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/model/controllers/process"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/sequential"
 )
@@ -45,15 +46,36 @@ func (s *Subject) Replay(ctx context.Context, options ReplayOptions) (ReplayResu
 	if options.Control {
 		request.Change, replay.ExpectedDigest = nil, s.Verdict.ControlDigest
 	}
-	writer, err := s.newTraceWriter(request, options)
+	simulation, err := s.Fleet.BuildModel(request)
 	if err != nil {
 		return replay, err
 	}
-	observers := sequential.Options{BeforeTime: rehearsal.NewPacer(ctx, options.Speed)}
+	writer, err := s.newTraceWriter(simulation, options)
+	if err != nil {
+		return replay, err
+	}
+	start := time.Now()
+	observers := sequential.Options{BeforeTime: func(now sim.Time) error {
+		if options.Speed > 0 {
+			select {
+			case <-time.After(time.Duration(float64(now)*float64(time.Millisecond)/options.Speed) - time.Since(start)):
+			case <-ctx.Done():
+			}
+		}
+		return context.Cause(ctx)
+	}}
 	if options.Trace != nil {
 		observers.OnEvent, observers.OnRecord = writer.writeMessage, writer.writeRecord
 	}
-	result, _, err := rehearsal.LocalRunner{}.RunObserved(ctx, s.Fleet, request, observers)
+	host := &process.Host{}
+	defer host.Close()
+	session, err := host.OpenSession(ctx, s.Fleet.Snapshot)
+	if err != nil {
+		return replay, err
+	}
+	defer session.Close()
+	simulation.Caller = session
+	result, err := sequential.Run(ctx, *simulation, observers)
 	if err = cmp.Or(err, writer.buffer.Flush()); err != nil {
 		return replay, err
 	}
@@ -90,11 +112,7 @@ type activityLine struct {
 	Event
 }
 
-func (s *Subject) newTraceWriter(request rehearsal.RunRequest, options ReplayOptions) (*traceWriter, error) {
-	simulation, err := s.Fleet.BuildModel(request)
-	if err != nil {
-		return nil, err
-	}
+func (s *Subject) newTraceWriter(simulation *sim.Model, options ReplayOptions) (*traceWriter, error) {
 	writer := &traceWriter{subject: s, options: options, subscribers: simulation.Subscribers, selectedLPs: map[sim.LPID]bool{}}
 	writer.buffer = bufio.NewWriterSize(options.Trace, 1<<16)
 	writer.encoder = json.NewEncoder(writer.buffer)

@@ -25,7 +25,7 @@ func TestSampleIncludesAServiceThatChangesUnlikeTheOthers(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	double, err := spec.ParseChange("double", []byte("{services: all, multiply: {cpu_cost: 2}}"))
 	testsupport.RequireNoError(t, err)
-	unified, err := recorded.Derive([]spec.Change{unify})
+	unified, err := recorded.Derive(testsupport.RequireValue(recorded.Snapshot.Derive([]spec.Change{unify})))
 	testsupport.RequireNoError(t, err)
 
 	resolver := NewResolver(&recorded.Snapshot.Fleet)

@@ -14,8 +14,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/kobaltline/twin/internal/cluster/worker"
 	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/test/testsupport/fakeworker"
 )
 
 func main() {
@@ -26,23 +26,21 @@ func main() {
 }
 
 func runFakeWorkers() error {
-	config := worker.StandInConfig{Logger: slog.New(slog.NewJSONHandler(os.Stderr, nil))}
-	pflag.StringSliceVar(&config.Servers, "servers", nil, "addresses of all servers")
+	servers := pflag.StringSlice("servers", nil, "addresses of all servers")
 	credentialsDirectory := pflag.String("credentials", "", "directory of a worker's credentials")
-	pflag.IntVar(&config.MachineCount, "machines", 1000, "one-core machines to imitate")
-	pflag.IntVar(&config.WorkersPerMachine, "workers-per-machine", 3, "workers on each machine; all but one are on standby")
-	pflag.Float64Var(&config.Speed, "speed", 1, "speed of a core; at 1, a change of the default mix takes 4.5 core-seconds")
+	machineCount := pflag.Int("machines", 1000, "one-core machines to imitate")
+	speed := pflag.Float64("speed", 1, "speed of a core; at 1, a full run takes 0.25 s")
 	pflag.Parse()
-	if min(len(config.Servers), config.MachineCount, config.WorkersPerMachine) < 1 || !(config.Speed > 0) {
-		return errors.New("--servers must not be empty, and --machines, --workers-per-machine and --speed must be positive")
+	if min(len(*servers), *machineCount) < 1 || !(*speed > 0) {
+		return errors.New("--servers must not be empty, and --machines and --speed must be positive")
 	}
 	identity, err := pki.Load(*credentialsDirectory)
 	if err != nil {
 		return err
 	}
-	config.Identity = identity
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	worker.RunStandIns(ctx, config)
+	logger := slog.New(slog.NewJSONHandler(os.Stderr, nil))
+	fakeworker.Run(ctx, fakeworker.Config{Servers: *servers, Identity: identity, Logger: logger, MachineCount: *machineCount, Speed: *speed})
 	return nil
 }

@@ -46,7 +46,8 @@ func newFixture(t *testing.T) *fixture {
 
 	change, err := spec.ParseChange("change", []byte("{name: change, services: all, multiply: {cpu_cost: 0.99}}"))
 	testsupport.RequireNoError(f.t, err)
-	judged, _, err := rehearsal.Evaluate(t.Context(), rehearsal.LocalRunner{}, fleet, &change, &f.policy.Scenarios[0], rehearsal.Options{})
+	outcome, err := rehearsal.Executor{}.Evaluate(t.Context(), fleet, &change, &f.policy.Scenarios[0])
+	judged := outcome.Verdict
 	testsupport.RequireNoError(f.t, err)
 	f.request = api.RehearsalRequest{Change: &change, Snapshot: source.ID, ScenarioNames: []string{"no-fault"}}
 	f.result = api.Rehearsal{Verdicts: []api.Verdict{{Verdict: judged, Saved: true}}, RehearsalSummary: api.RehearsalSummary{

@@ -74,12 +74,11 @@ func evaluateSequentially(ctx context.Context, fleet *rehearsal.Fleet, change *s
 	if err != nil || change == nil {
 		return nil, errors.New("no client submitted this change and scenario")
 	}
-	options := rehearsal.Options{Engine: rehearsal.EngineSequential, NoReuse: true}
-	result, _, err := rehearsal.Evaluate(ctx, rehearsal.LocalRunner{}, fleet, change, &scenarios[0], options)
+	outcome, err := rehearsal.ReferenceExecutor.Evaluate(ctx, fleet, change, &scenarios[0])
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(result)
+	return json.Marshal(outcome.Verdict)
 }
 
 // regenerateFleets builds the fleet of each rehearsed snapshot, always with linked controllers.

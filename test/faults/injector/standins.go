@@ -9,19 +9,16 @@ import (
 	"github.com/kobaltline/twin/internal/rpc/pki"
 )
 
-// StandInsPerMachine counts the active worker and the standby worker of an imitated machine.
-const StandInsPerMachine = 2
-
-// replaceWorkersByStandIns changes the arguments of the stopped nodes. Any load then makes standby workers skip heartbeats.
+// replaceWorkersByStandIns changes the arguments of the stopped nodes.
 func (c *Cluster) replaceWorkersByStandIns() {
 	for _, server := range c.listNodes(pki.RoleServer) {
-		server.Argv = append(server.Argv, "--busy-verdict-rate=1", "--queue-capacity=1024")
+		server.Argv = append(server.Argv, "--queue-capacity=1024")
 	}
 	for _, worker := range c.listNodes(pki.RoleWorker) {
 		worker.Argv = []string{
 			c.options.StandInExecutable, "--credentials", c.Directory.CredentialsPath(pki.RoleWorker),
 			"--servers", strings.Join(c.Client.ListServers(), ","),
-			"--machines", strconv.Itoa(c.options.StandInMachineCount), "--workers-per-machine", strconv.Itoa(StandInsPerMachine),
+			"--machines", strconv.Itoa(c.options.StandInMachineCount),
 		}
 	}
 	// WaitUntilReady would wait for the addresses of the replaced workers.

@@ -1,5 +1,5 @@
 // Package saturation injects faults into a leader that stand-in workers saturate. The fault harness's
-// real workers are too few and too slow to cause large verdict batches and skipped heartbeats.
+// real workers are too few and too slow to cause large verdict batches.
 package saturation
 
 import (
@@ -77,7 +77,6 @@ type saturatingLoad struct {
 	goroutines    sync.WaitGroup
 	changeCount   atomic.Int64
 	hasLargeBatch atomic.Bool
-	hasSkipped    atomic.Bool
 
 	mutex   sync.Mutex
 	replies []api.Rehearsal
@@ -136,7 +135,6 @@ func (l *saturatingLoad) watchMetrics(ctx context.Context, config client.Config,
 		text, err := io.ReadAll(response.Body)
 		if response.Body.Close(); err == nil {
 			l.hasLargeBatch.CompareAndSwap(false, parseCounter(text, "twin_verdict_batch_size_count") > parseCounter(text, `twin_verdict_batch_size_bucket{le="64"}`))
-			l.hasSkipped.CompareAndSwap(false, parseCounter(text, "twin_skipped_heartbeats_total") > 0)
 		}
 	}
 }
@@ -155,11 +153,10 @@ func (l *saturatingLoad) stopAndVerify() {
 	l.goroutines.Wait()
 	t.Logf("%d rehearsals", len(l.replies))
 	testsupport.AssertEqual(t, "a batch had over 64 verdicts", l.hasLargeBatch.Load(), true)
-	testsupport.AssertEqual(t, "standby workers skipped heartbeats", l.hasSkipped.Load(), true)
 	for _, reply := range l.replies {
 		testsupport.AssertEqual(t, "verdicts of "+reply.ID, testsupport.RequireValue(l.client.GetRehearsal(t.Context(), reply.ID)).Verdicts, reply.Verdicts)
 	}
-	const workerCount = standInProcessCount * machinesPerProcess * injector.StandInsPerMachine
+	const workerCount = standInProcessCount * machinesPerProcess
 	var status api.Status
 	testsupport.WaitUntil(t, "all stand-ins are connected and the queue is empty", func() bool {
 		status = testsupport.RequireValue(l.client.GetStatus(t.Context()))

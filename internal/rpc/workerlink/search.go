@@ -1,4 +1,4 @@
-package worker
+package workerlink
 
 import (
 	"errors"
@@ -51,7 +51,8 @@ func (s *leaderSearch) selectNextServer(wasAccepted bool, cause error) time.Dura
 	}
 	s.unreachableAddress = ""
 	// Two servers can name each other during an election, so only one redirect is followed.
-	if s.isRedirected = isRedirect && redirect.leaderAddress != "" && !s.isRedirected; s.isRedirected {
+	s.isRedirected = isRedirect && redirect.leaderAddress != "" && !s.isRedirected
+	if s.isRedirected {
 		s.address = redirect.leaderAddress
 		return 0
 	}
@@ -60,7 +61,8 @@ func (s *leaderSearch) selectNextServer(wasAccepted bool, cause error) time.Dura
 		if !isRedirect {
 			s.unreachableAddress = s.address
 		}
-		if s.serverIndex++; s.servers[s.serverIndex%len(s.servers)] == s.unreachableAddress {
+		s.serverIndex++
+		if s.servers[s.serverIndex%len(s.servers)] == s.unreachableAddress {
 			s.serverIndex++
 		}
 		s.address = s.servers[s.serverIndex%len(s.servers)]

@@ -1,0 +1,168 @@
+// Package runqueue divides the cores of one process among simulation runs.
+//
+// Runs get cores in order of priority and then of their tickets' age, and a run that loses its core pauses at its
+// next call of Wait. Short and long runs of one priority do not wait for each other: each kind may use every core,
+// and the Go scheduler then shares the cores between them. So a short run starts at once, and no long run starves.
+package runqueue
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobaltline/twin/internal/base/wakeup"
+)
+
+// Queue is safe for concurrent use.
+type Queue struct {
+	coreCount int
+
+	// mutex also guards the fields of the queue's tickets and runs.
+	mutex        sync.Mutex
+	runs         []*Run
+	lastSequence uint64
+	runningCount int
+	// busyTime is the integral of the busy cores over time, up to updatedAt.
+	busyTime  time.Duration
+	updatedAt time.Time
+}
+
+// New returns a queue for coreCount cores.
+func New(coreCount int) *Queue { return &Queue{coreCount: max(1, coreCount), updatedAt: time.Now()} }
+
+// ReadUsage returns the number of cores that execute a run, and the integral of that number over time.
+// A run counts as one core, whatever it has claimed.
+func (q *Queue) ReadUsage() (busyCoreCount int, busyTime time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.updateBusyTime()
+	return min(q.runningCount, q.coreCount), q.busyTime
+}
+
+func (q *Queue) updateBusyTime() {
+	now := time.Now()
+	q.busyTime += time.Duration(min(q.runningCount, q.coreCount)) * now.Sub(q.updatedAt)
+	q.updatedAt = now
+}
+
+// update applies change, and decides again which runs have a core.
+func (q *Queue) update(change func()) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	change()
+	q.updateBusyTime()
+	slices.SortStableFunc(q.runs, func(a, b *Run) int {
+		return cmp.Or(cmp.Compare(a.ticket.getPriority(), b.ticket.getPriority()), cmp.Compare(a.ticket.sequence, b.ticket.sequence))
+	})
+	q.runningCount = 0
+	var freeForShort, freeForLong int
+	for index, run := range q.runs {
+		if index == 0 || run.ticket.getPriority() != q.runs[index-1].ticket.getPriority() {
+			freeForShort = q.coreCount - q.runningCount
+			freeForLong = freeForShort
+		}
+		freeCount := &freeForLong
+		if run.isShort {
+			freeCount = &freeForShort
+		}
+		hasCore := *freeCount > 0
+		if hasCore {
+			*freeCount--
+			q.runningCount++
+		}
+		if hadCore := run.hasCore.Swap(hasCore); hasCore && !hadCore {
+			wakeup.Send(run.resumed)
+		}
+	}
+}
+
+// Ticket is the position in the queue that the runs of one task share.
+type Ticket struct {
+	queue    *Queue
+	priority int
+	sequence uint64
+	// waiters are the tickets whose tasks wait for this ticket's runs.
+	waiters []*Ticket
+}
+
+// NewTicket returns a ticket behind all others of the same or a lower priority value.
+func (q *Queue) NewTicket(priority int) *Ticket {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.lastSequence++
+	return &Ticket{queue: q, priority: priority, sequence: q.lastSequence}
+}
+
+func (t *Ticket) getPriority() int {
+	priority := t.priority
+	for _, waiter := range t.waiters {
+		priority = min(priority, waiter.getPriority())
+	}
+	return priority
+}
+
+// RaisePriority lowers the ticket's priority value to at most priority.
+func (t *Ticket) RaisePriority(priority int) {
+	t.queue.update(func() { t.priority = min(t.priority, priority) })
+}
+
+// NewSharedTicket returns a ticket, at the position of t, for a run that other tasks may come to wait for.
+func (t *Ticket) NewSharedTicket() *Ticket {
+	t.queue.mutex.Lock()
+	defer t.queue.mutex.Unlock()
+	return &Ticket{queue: t.queue, priority: t.priority, sequence: t.sequence, waiters: []*Ticket{t}}
+}
+
+// AddWaiter makes t inherit the priority of waiter, unless that belongs to another queue.
+func (t *Ticket) AddWaiter(waiter *Ticket) {
+	if waiter.queue == t.queue {
+		t.queue.update(func() { t.waiters = append(t.waiters, waiter) })
+	}
+}
+
+// Run is one entry of the queue. Its methods must not be called concurrently.
+type Run struct {
+	ticket  *Ticket
+	isShort bool
+	hasCore atomic.Bool
+	resumed chan struct{}
+}
+
+// Enqueue adds a run to the queue. The caller calls Wait before it computes, and Finish in any case.
+func (t *Ticket) Enqueue(isShort bool) *Run {
+	run := &Run{ticket: t, isShort: isShort, resumed: make(chan struct{}, 1)}
+	t.queue.update(func() { t.queue.runs = append(t.queue.runs, run) })
+	return run
+}
+
+// HasCore reports whether Wait would return at once.
+func (r *Run) HasCore() bool { return r.hasCore.Load() }
+
+// Wait blocks until the run has a core or ctx ends.
+func (r *Run) Wait(ctx context.Context) error {
+	for !r.HasCore() {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-r.resumed:
+		}
+	}
+	return nil
+}
+
+// CountUsableCores returns the run's equal share of the cores, at least 1 and at most maxCount.
+func (r *Run) CountUsableCores(maxCount int) int {
+	q := r.ticket.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return max(1, min(maxCount, q.coreCount/len(q.runs)))
+}
+
+// Finish removes the run from the queue.
+func (r *Run) Finish() {
+	q := r.ticket.queue
+	q.update(func() { q.runs = slices.DeleteFunc(q.runs, func(other *Run) bool { return other == r }) })
+}

@@ -1,0 +1,71 @@
+package runqueue
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+func assertCores(t *testing.T, description, expected string, runs ...*Run) {
+	t.Helper()
+	actual := ""
+	for _, run := range runs {
+		actual += map[bool]string{true: "1", false: "0"}[run.HasCore()]
+	}
+	testsupport.AssertEqual(t, description, actual, expected)
+}
+
+func TestUrgentRunPausesTheNewestLessUrgentOne(t *testing.T) {
+	queue := New(2)
+	first, second, third := queue.NewTicket(1).Enqueue(false), queue.NewTicket(1).Enqueue(false), queue.NewTicket(1).Enqueue(false)
+	assertCores(t, "equal priorities", "110", first, second, third)
+	urgent := queue.NewTicket(0).Enqueue(true)
+	assertCores(t, "with an urgent run", "1001", first, second, third, urgent)
+	urgent.Finish()
+	first.Finish()
+	assertCores(t, "after two have finished", "11", second, third)
+}
+
+func TestShortRunSharesTheCoreOfALongOneOfItsPriority(t *testing.T) {
+	queue := New(1)
+	long, short, nextShort := queue.NewTicket(1).Enqueue(false), queue.NewTicket(1).Enqueue(true), queue.NewTicket(1).Enqueue(true)
+	assertCores(t, "cores", "1100", long, short, nextShort, queue.NewTicket(2).Enqueue(true))
+}
+
+func TestSharedRunInheritsThePriorityOfItsWaiters(t *testing.T) {
+	queue := New(1)
+	shared, waiter := queue.NewTicket(2).NewSharedTicket(), queue.NewTicket(2)
+	control, other := shared.Enqueue(false), queue.NewTicket(1).Enqueue(false)
+	shared.AddWaiter(waiter)
+	assertCores(t, "before", "01", control, other)
+	waiter.RaisePriority(0)
+	assertCores(t, "after", "10", control, other)
+}
+
+func TestRunsShareIdleCoresEqually(t *testing.T) {
+	ticket := New(8).NewTicket(0)
+	run := ticket.Enqueue(false)
+	testsupport.AssertEqual(t, "alone", run.CountUsableCores(6), 6)
+	ticket.Enqueue(true)
+	testsupport.AssertEqual(t, "beside another run", run.CountUsableCores(6), 4)
+}
+
+func TestWaitEndsWithACoreOrItsContext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := New(1)
+		first, second := queue.NewTicket(0).Enqueue(false), queue.NewTicket(0).Enqueue(false)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		testsupport.RequireError(t, second.Wait(ctx), context.DeadlineExceeded)
+		time.AfterFunc(time.Second, first.Finish)
+		testsupport.RequireNoError(t, second.Wait(t.Context()))
+		second.Finish()
+		time.Sleep(time.Second)
+		busyCoreCount, busyTime := queue.ReadUsage()
+		testsupport.AssertEqual(t, "busy cores", busyCoreCount, 0)
+		testsupport.AssertEqual(t, "busy time", busyTime, 2*time.Second)
+	})
+}

@@ -1,0 +1,163 @@
+package scheduler
+
+import (
+	"time"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+)
+
+const (
+	minPeerCount = 16
+	// sparePeerCount peers replace those that fail during a task.
+	sparePeerCount = 4
+)
+
+// usage says how an attempt uses its worker's cores.
+type usage int
+
+const (
+	// longUsage is that of a full run.
+	longUsage usage = iota
+	// shortUsage is that of a differential run. It shares a core with a full run rather than wait for its end.
+	shortUsage
+	// pacedUsage is that of a run that mostly sleeps.
+	pacedUsage
+	// noUsage is that of a task that waits for its requested runs.
+	noUsage
+	usageCount
+)
+
+// maxAttemptsPerCore bounds a worker's attempts by usage. The second short attempt waits on the worker, which
+// would otherwise idle for a round trip after each.
+var maxAttemptsPerCore = [usageCount]int{longUsage: 1, shortUsage: 2, pacedUsage: 8}
+
+// attempt is a task's execution on one worker.
+type attempt struct {
+	task   *task
+	worker *worker
+	// The attempt is counted in flow.runningCount, and in worker.attemptCounts under flow.priority and usage.
+	flow      *flow
+	usage     usage
+	startedAt time.Time
+	// sequence is the assignment's number in the worker's session; zero if the attempt is older.
+	sequence uint64
+	// holdsControl reports that the attempt uses the control's log on its worker, and computes it if necessary.
+	holdsControl bool
+	progress     *twinv1.TaskProgress
+	// isLate reports that a second attempt would probably end sooner.
+	isLate bool
+	// requestedRuns holds the tasks for which the attempt waits.
+	requestedRuns []*task
+}
+
+func (t *task) findAttempt(w *worker) *attempt {
+	for _, a := range t.attempts {
+		if a.worker == w {
+			return a
+		}
+	}
+	return nil
+}
+
+// selectUsage returns the usage of a new attempt of t on w.
+func (t *task) selectUsage(w *worker) usage {
+	switch {
+	case t.isPaced():
+		return pacedUsage
+	case t.isDifferential && w.controls[t.control]:
+		return shortUsage
+	default:
+		return longUsage
+	}
+}
+
+// startAttempt records that w executes t.
+func (s *Scheduler) startAttempt(now time.Time, t *task, w *worker) *attempt {
+	a := &attempt{task: t, worker: w, flow: t.owner.flow, usage: t.selectUsage(w), startedAt: now}
+	a.addToCounts(1)
+	if t.control != nil {
+		a.holdsControl = t.isDifferential || t.isControl() || w.controls[t.control] || t.control.findHolder() == nil
+	}
+	if a.holdsControl {
+		t.control.addHolder(w)
+		t.control.lastStart = now
+	}
+	t.startCount++
+	t.attempts = append(t.attempts, a)
+	w.attempts = append(w.attempts, a)
+	a.flow.lastStart = now
+	for _, j := range t.jobs {
+		j.hasStarted = true
+	}
+	s.updateTask(t)
+	return a
+}
+
+func (a *attempt) addToCounts(delta int) {
+	for priority := a.flow.priority; priority < priorityCount; priority++ {
+		a.worker.attemptCounts[priority][a.usage] += delta
+	}
+	if a.usage != noUsage {
+		a.flow.runningCount += delta
+	}
+}
+
+func (a *attempt) reclassify(f *flow, usage usage) {
+	a.addToCounts(-1)
+	a.flow, a.usage = f, usage
+	a.addToCounts(1)
+}
+
+// updatePriority tells the worker of a if a more urgent job has come to own its task.
+func (s *Scheduler) updatePriority(a *attempt) {
+	if owning := a.task.owner.flow; owning.priority < a.flow.priority {
+		a.reclassify(owning, a.usage)
+		s.sendAssignment(a)
+	}
+}
+
+// endAttempt forgets a and withdraws its requests. The caller updates or stops its task.
+func (s *Scheduler) endAttempt(a *attempt) {
+	a.addToCounts(-1)
+	a.task.attempts = removeElement(a.task.attempts, a)
+	a.worker.attempts = removeElement(a.worker.attempts, a)
+	for _, requested := range a.requestedRuns {
+		requested.removeRequester(a)
+		s.updateTask(requested)
+	}
+}
+
+func (s *Scheduler) sendAssignment(a *attempt) {
+	t, w, options := a.task, a.worker, a.task.input.Options
+	assignment := &twinv1.Assignment{
+		Task: t.identity, Run: t.run, Analysis: t.analysis, Priority: uint32(a.flow.priority), ControlKey: t.controlKey,
+		Engine: options.Engine, Partitions: uint32(options.Partitions), NoReuse: options.NoReuse,
+		ChunkSources: s.getChunkSources(w, t.input.getRecordingID()), CheckpointHolders: t.checkpointHolders,
+	}
+	if t.run == nil {
+		assignment.ChangeJson, assignment.ScenarioJson, assignment.Speed = t.input.ChangeJSON, t.scenario.JSON, options.Speed
+	}
+	if a.usage != shortUsage {
+		assignment.Peers = s.listPeers(w, max(options.Partitions, minPeerCount)+sparePeerCount)
+	}
+	if t.control != nil && !a.holdsControl {
+		if holder := t.control.findHolder(); holder != nil {
+			assignment.ControlHolder = holder.address
+		}
+	}
+	s.sendMessage(w, &twinv1.SessionResponse{Message: &twinv1.SessionResponse_Assignment{Assignment: assignment}})
+	w.assignmentsSent++
+	a.sequence = w.assignmentsSent
+}
+
+// listPeers returns up to count workers that follow owner in address order. Neighbors tend to share a machine,
+// and they bound each worker's connections in a cluster of any size.
+func (s *Scheduler) listPeers(owner *worker, count int) (addresses []string) {
+	ownerIndex, _ := s.findWorkerIndex(owner.address)
+	for offset := 1; offset < len(s.workers) && len(addresses) < count; offset++ {
+		if w := s.workers[(ownerIndex+offset)%len(s.workers)]; w.takesTasks() {
+			addresses = append(addresses, w.address)
+		}
+	}
+	return addresses
+}

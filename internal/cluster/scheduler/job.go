@@ -1,0 +1,165 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+)
+
+// analysisCapacity bounds the unfinished playbacks, and separately the ablations, of all callers together.
+const analysisCapacity = 64
+
+// Scenario is one scenario to evaluate.
+type Scenario struct {
+	Name, Digest string
+	JSON         []byte
+	// IsRelative reports that the faults, and so the control run, depend on the change.
+	IsRelative bool
+}
+
+// Input is what the tasks of one job have in common.
+type Input struct {
+	SnapshotID string
+	// BaseID is set for a derived snapshot, whose tasks run where its base's control logs are.
+	BaseID string
+	// HostCount is the size of the snapshot's fleet. It scales cost predictions.
+	HostCount    int
+	ChangeDigest string
+	ChangeJSON   []byte
+	// IsWide reports that the change targets too many services for differential runs.
+	IsWide  bool
+	Options api.RunOptions
+}
+
+func (input *Input) getRecordingID() string { return cmp.Or(input.BaseID, input.SnapshotID) }
+
+// Rehearsal is a rehearsal that the ledger has accepted.
+type Rehearsal struct {
+	Input
+	ID         string
+	Submitter  string
+	Priority   api.Priority
+	AcceptedAt time.Time
+	// Scenarios are those that still need an execution.
+	Scenarios []Scenario
+	// CPUSeconds is the work done under previous leaders.
+	CPUSeconds float64
+}
+
+// Analysis executes the runs of a saved verdict again, for a client that waits.
+type Analysis struct {
+	Input
+	// ID differs from that of every other unfinished job.
+	ID       string
+	Caller   string
+	Scenario Scenario
+	Request  *twinv1.Analysis
+}
+
+// job is a set of tasks that ends together: a rehearsal or an analysis.
+type job struct {
+	id         string
+	flow       *flow
+	acceptedAt time.Time
+	// pending holds the tasks for which the job waits, without their requested runs.
+	pending []*task
+	// queues holds the queued tasks that the job owns.
+	queues     [queueCount][]*task
+	cpuSeconds float64
+	hasStarted bool
+	// blockedAt is the time of the rehearsal's first failing verdict, or zero.
+	blockedAt time.Time
+	// isCompleting reports that the rehearsal's Completion was emitted.
+	isCompleting bool
+}
+
+// AddRehearsal queues a rehearsal's scenarios. A scenario that another rehearsal already requested with the same
+// input shares that execution.
+func (s *Scheduler) AddRehearsal(now time.Time, accepted Rehearsal) {
+	if s.jobs[accepted.ID] != nil {
+		return
+	}
+	s.detachTasks(s.auditing)
+	j := s.getFlow(newRehearsalFlowKey(accepted.Submitter, accepted.Priority)).addJob(accepted.ID, accepted.AcceptedAt)
+	j.cpuSeconds, j.hasStarted = accepted.CPUSeconds, accepted.CPUSeconds > 0
+	s.jobs[j.id] = j
+	// Only a rehearsal that forbids reuse has tasks of its own.
+	rehearsalID := ""
+	if accepted.Options.NoReuse {
+		rehearsalID = j.id
+	}
+	input := accepted.Input // A pointer into accepted would retain its Scenarios.
+	tasks := make([]*task, len(accepted.Scenarios))
+	for index, scenario := range accepted.Scenarios {
+		tasks[index] = s.newTask(twinv1.TaskKind_TASK_KIND_EVALUATE, &input, scenario, rehearsalID)
+	}
+	s.addPendingTasks(now, j, tasks...)
+	if len(j.pending) == 0 {
+		s.completeRehearsal(j, "")
+	}
+}
+
+// AddAnalysis queues an analysis. It returns an *api.Error if there is no worker, or if the caller has too many.
+func (s *Scheduler) AddAnalysis(now time.Time, analysis Analysis) error {
+	if !s.isAdopting && !slices.ContainsFunc(s.workers, func(w *worker) bool { return w.isEligible }) {
+		return api.Errorf(api.CodeUnavailable, "no worker is available to execute the runs")
+	}
+	kind, jobsName := playbackJob, "playbacks"
+	if len(analysis.Request.GetFrozenControllers()) > 0 {
+		kind, jobsName = ablationJob, "ablations"
+	}
+	own := s.getFlow(flowKey{kind, analysis.Caller, normalPriority})
+	if err := s.checkAdmission(own, analysisCapacity, jobsName); err != nil {
+		return err
+	}
+	s.jobs[analysis.ID] = own.addJob(analysis.ID, now)
+	// An ablation has other control runs than the verdict.
+	analysis.Options = api.RunOptions{NoReuse: kind == ablationJob}
+	t := s.newTask(twinv1.TaskKind_TASK_KIND_ANALYSIS, &analysis.Input, analysis.Scenario, "")
+	t.identity.Id = computeTaskID(t.identity.Id, analysis.Request.GetFrozenControllers(), analysis.Request.GetService())
+	t.analysis = analysis.Request
+	s.addPendingTasks(now, s.jobs[analysis.ID], t)
+	return nil
+}
+
+// addPendingTasks makes j wait for tasks, or for the existing ones with their IDs. The longest task starts first.
+func (s *Scheduler) addPendingTasks(now time.Time, j *job, tasks ...*task) {
+	slices.SortStableFunc(tasks, func(a, b *task) int { return cmp.Compare(b.predictCandidateSeconds(), a.predictCandidateSeconds()) })
+	for _, requested := range tasks {
+		t := s.findOrAddTask(now, requested)
+		j.hasStarted = j.hasStarted || t.startCount > 0
+		j.pending = append(j.pending, t)
+		t.jobs = append(t.jobs, j)
+		s.updateTask(t)
+	}
+}
+
+// RemoveJob forgets a rehearsal or an analysis, and cancels the tasks that no other job needs.
+func (s *Scheduler) RemoveJob(id string) {
+	if j := s.jobs[id]; j != nil {
+		s.detachTasks(j)
+		j.flow.jobs = removeElement(j.flow.jobs, j)
+		delete(s.jobs, id)
+	}
+}
+
+func (s *Scheduler) detachTasks(j *job) {
+	for _, t := range j.pending {
+		t.jobs = removeElement(t.jobs, j)
+		s.updateTask(t)
+	}
+	j.pending = nil
+}
+
+func (s *Scheduler) completeRehearsal(j *job, incompleteReason string) {
+	if j.isCompleting {
+		return
+	}
+	j.isCompleting = true
+	s.detachTasks(j)
+	completion := Completion{RehearsalID: j.id, IncompleteReason: incompleteReason, CPUSeconds: j.cpuSeconds}
+	s.output.Completions = append(s.output.Completions, completion)
+}

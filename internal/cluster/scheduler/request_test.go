@@ -1,0 +1,70 @@
+package scheduler
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+func newReplicateSimulation(t *testing.T) *simulation {
+	s := newSimulation(t, 20, 1)
+	s.setPlan(taskPlan{control: 1, candidate: 1, batches: []int{4, 4}})
+	s.prewarm(1)
+	s.advance(2 * time.Second)
+	s.mustSubmit("change", "alice", 1, makeWide)
+	return s
+}
+
+func (s *simulation) countAssignments(kind twinv1.TaskKind) (count int) {
+	for _, assignment := range s.assignments {
+		if assignment.GetTask().GetKind() == kind {
+			count++
+		}
+	}
+	return count
+}
+
+func TestEachBatchOfPairsTakesTheTimeOfOneRun(t *testing.T) {
+	s := newReplicateSimulation(t)
+	s.mustSubmit("second", "bob", 1, makeWide)
+	s.drainQueue()
+	s.requireWaitBelow("change", 3200*time.Millisecond)
+	s.requireWaitBelow("second", 3200*time.Millisecond)
+	testsupport.AssertEqual(t, "control runs", s.controlCount, 9)
+}
+
+func TestSecondAttemptOfAVerdictRepeatsNoRequestedPair(t *testing.T) {
+	s := newReplicateSimulation(t)
+	s.advance(2700 * time.Millisecond)
+	s.sessions[s.scheduler.jobs["change"].pending[0].attempts[0].worker.session].isFrozen = true
+	s.drainQueue()
+	testsupport.AssertEqual(t, "verdict attempts", s.countAssignments(twinv1.TaskKind_TASK_KIND_EVALUATE), 2)
+	testsupport.AssertEqual(t, "pair attempts", s.countAssignments(twinv1.TaskKind_TASK_KIND_PAIR), 8)
+}
+
+func TestNewLeaderAdoptsRequestedRuns(t *testing.T) {
+	s := newReplicateSimulation(t)
+	s.advance(1200 * time.Millisecond)
+	s.changeLeader()
+	s.drainQueue()
+	s.requireWaitBelow("change", 3200*time.Millisecond)
+	testsupport.AssertEqual(t, "pair attempts", s.countAssignments(twinv1.TaskKind_TASK_KIND_PAIR), 8)
+}
+
+func TestFailureOfAPairReachesItsVerdictAfterRetries(t *testing.T) {
+	s := newReplicateSimulation(t)
+	s.getFailure = func(_ *simulatedWorker, identity *twinv1.TaskIdentity) *twinv1.TaskFailure {
+		if strings.HasSuffix(identity.GetId(), "/1") {
+			return &twinv1.TaskFailure{Kind: twinv1.FailureKind_FAILURE_KIND_CONTROLLER_FAULT, Message: "injected failure"}
+		}
+		return nil
+	}
+	s.drainQueue()
+	testsupport.AssertEqual(t, "pair attempts", s.countAssignments(twinv1.TaskKind_TASK_KIND_PAIR), 4+2)
+	if reason := s.completed["change"].IncompleteReason; !strings.Contains(reason, "injected failure") {
+		t.Errorf("the rehearsal ended with reason %q", reason)
+	}
+}

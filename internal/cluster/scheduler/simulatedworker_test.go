@@ -1,0 +1,255 @@
+package scheduler
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/rpc/workerlink"
+)
+
+// taskPlan describes what a simulated verdict costs, in core-seconds.
+type taskPlan struct {
+	control, candidate float64
+	// batches holds the number of further pairs that the verdict needs after each of its steps.
+	batches []int
+}
+
+// simulatedWorker follows the protocol of package workerlink and the order of package runqueue. It never evicts a control.
+type simulatedWorker struct {
+	address   string
+	bootID    uint64
+	coreCount int
+	// speed is the share of a core that each run gets. A frozen worker also sends nothing.
+	speed                float64
+	isFrozen, isDraining bool
+	loadDuration         time.Duration
+
+	session                 SessionID
+	assignmentsReceived     uint64
+	nextHeartbeat, loadedAt time.Time
+	preloadID               string
+	tasks                   []*simulatedTask
+	// controlSeconds holds the remaining work of each control run that was started.
+	controlSeconds          map[uint64]float64
+	cpuSeconds, busySeconds float64
+}
+
+type simulatedTask struct {
+	*twinv1.Assignment
+	plan taskPlan
+	// controlHolder is the worker from which the task gets its control.
+	controlHolder                                *simulatedWorker
+	remainingSeconds, cpuSeconds, elapsedSeconds float64
+	// pairCount counts the requested pairs, and requests holds the unanswered ones.
+	pairCount int
+	requests  []*twinv1.RunRequest
+	result    *twinv1.TaskResult
+}
+
+func (w *simulatedWorker) restart() {
+	w.bootID++
+	w.session, w.tasks, w.controlSeconds = 0, nil, map[uint64]float64{}
+}
+
+func (s *simulation) reportState(w *simulatedWorker) {
+	if w.session == 0 {
+		w.session, w.assignmentsReceived, w.nextHeartbeat = SessionID(len(s.sessions)+1), 0, s.now
+		s.sessions[w.session] = w
+	}
+	if len(w.tasks) > 0 && s.now.Sub(w.nextHeartbeat)%workerlink.KeepAliveInterval == 0 {
+		s.scheduler.ReceiveKeepAlive(s.now, w.session)
+	}
+	if s.now.Before(w.nextHeartbeat) && !s.now.Equal(w.loadedAt) {
+		return
+	}
+	w.nextHeartbeat = s.now.Add(workerlink.HeartbeatInterval)
+	heartbeat := &twinv1.Heartbeat{
+		Address: w.address, BootId: w.bootID, Cores: uint32(w.coreCount), Draining: w.isDraining, AssignmentsReceived: w.assignmentsReceived,
+		CpuSeconds: w.cpuSeconds, BusyCoreSeconds: w.busySeconds, ControlKeys: slices.Collect(maps.Keys(w.controlSeconds)),
+	}
+	if !s.now.Before(w.loadedAt) {
+		heartbeat.SnapshotIds = []string{w.preloadID}
+	}
+	for _, t := range w.tasks {
+		heartbeat.Tasks = append(heartbeat.Tasks, &twinv1.TaskProgress{
+			TaskId: t.Task.Id, ElapsedSeconds: t.elapsedSeconds, CpuSeconds: t.cpuSeconds, Finished: t.result != nil,
+			CheckpointHolders: []string{"peer-of-" + w.address},
+		})
+	}
+	s.scheduler.ReceiveHeartbeat(s.now, w.session, heartbeat)
+	for _, t := range w.tasks {
+		s.sendTaskMessage(w, t)
+	}
+}
+
+func (s *simulation) sendTaskMessage(w *simulatedWorker, t *simulatedTask) {
+	if t.result != nil {
+		s.scheduler.ReceiveResult(s.now, w.session, t.result)
+	} else if len(t.requests) > 0 {
+		s.scheduler.ReceiveRunRequests(s.now, w.session, &twinv1.RunRequests{TaskId: t.Task.Id, Requests: t.requests})
+	}
+}
+
+// listRunningTasks returns the tasks that have a core. One task computes a missing control run, and the others wait for it.
+func (w *simulatedWorker) listRunningTasks() (running []*simulatedTask) {
+	slices.SortStableFunc(w.tasks, func(a, b *simulatedTask) int { return cmp.Compare(a.Priority, b.Priority) })
+	var activeControls []uint64
+	var freeForShort, freeForLong int
+	for index, t := range w.tasks {
+		if index == 0 || t.Priority != w.tasks[index-1].Priority {
+			freeForShort, freeForLong = w.coreCount-len(running), w.coreCount-len(running)
+		}
+		computesControl := w.computesControl(t)
+		if t.result != nil || t.Speed > 0 || slices.Contains(activeControls, t.ControlKey) || !computesControl && t.remainingSeconds <= 0 {
+			continue
+		}
+		if computesControl {
+			activeControls = append(activeControls, t.ControlKey)
+		}
+		freeCount := &freeForLong
+		if !computesControl && t.plan.candidate < t.plan.control {
+			freeCount = &freeForShort
+		}
+		if *freeCount > 0 {
+			*freeCount--
+			running = append(running, t)
+		}
+	}
+	return running
+}
+
+func (w *simulatedWorker) computesControl(t *simulatedTask) bool {
+	return t.controlHolder == w && w.controlSeconds[t.ControlKey] > 0
+}
+
+// executeTasks advances w's tasks by one step.
+func (s *simulation) executeTasks(w *simulatedWorker) {
+	running := w.listRunningTasks()
+	busySeconds := simulationStep.Seconds() * float64(min(len(running), w.coreCount))
+	w.busySeconds += busySeconds
+	w.cpuSeconds += w.speed * busySeconds
+	for _, t := range running {
+		work := w.speed * busySeconds / float64(len(running))
+		t.cpuSeconds += work
+		if w.computesControl(t) {
+			w.controlSeconds[t.ControlKey] -= work
+		} else {
+			t.remainingSeconds -= work
+		}
+	}
+	for _, t := range w.tasks {
+		t.elapsedSeconds += simulationStep.Seconds()
+		if t.Speed > 0 {
+			t.remainingSeconds -= simulationStep.Seconds()
+		}
+		if t.result != nil || t.remainingSeconds > 0 || len(t.requests) > 0 {
+			continue
+		}
+		if remaining, isHeld := t.controlHolder.controlSeconds[t.ControlKey]; isHeld && remaining <= 0 && !t.controlHolder.isFrozen {
+			s.requestBatchOrFinish(w, t)
+		} else if t.elapsedSeconds > t.plan.candidate+t.plan.control {
+			s.startControl(w, t)
+		}
+	}
+}
+
+func (s *simulation) startControl(w *simulatedWorker, t *simulatedTask) {
+	t.controlHolder = w
+	if _, isStarted := w.controlSeconds[t.ControlKey]; !isStarted {
+		w.controlSeconds[t.ControlKey] = t.plan.control
+		s.controlCount++
+	}
+}
+
+func (s *simulation) requestBatchOrFinish(w *simulatedWorker, t *simulatedTask) {
+	if len(t.plan.batches) == 0 {
+		s.finishTask(w, t, s.getFailure(w, t.Task))
+		return
+	}
+	for range t.plan.batches[0] {
+		t.pairCount++
+		pair := &twinv1.RunRequest{
+			Id: fmt.Sprint(t.Task.Id, "/", t.pairCount), Kind: twinv1.TaskKind_TASK_KIND_PAIR, Run: []byte(t.Task.Id),
+			ControlKey: xxhash.Sum64String(fmt.Sprint(t.Task.ScenarioDigest, "/", t.pairCount)), Differential: t.plan.candidate < t.plan.control/2,
+			PredictedCosts: &twinv1.RunCosts{ControlSeconds: t.plan.control, CandidateSeconds: t.plan.candidate},
+		}
+		if !pair.Differential {
+			t.requests = append(t.requests, &twinv1.RunRequest{
+				Id: fmt.Sprint(pair.ControlKey), Kind: twinv1.TaskKind_TASK_KIND_CONTROL, Run: pair.Run, ControlKey: pair.ControlKey,
+				PredictedCosts: pair.PredictedCosts,
+			})
+		}
+		t.requests = append(t.requests, pair)
+	}
+	s.pairPlans[t.Task.Id] = taskPlan{control: t.plan.control, candidate: t.plan.candidate}
+	t.plan.batches = t.plan.batches[1:]
+	s.sendTaskMessage(w, t)
+}
+
+func (s *simulation) finishTask(w *simulatedWorker, t *simulatedTask, failure *twinv1.TaskFailure) {
+	t.result = &twinv1.TaskResult{
+		Task: t.Task, Failure: failure, Passed: !s.isHarmful(t.Task), CpuSeconds: t.cpuSeconds,
+		Costs: &twinv1.RunCosts{ControlSeconds: t.plan.control, CandidateSeconds: t.plan.candidate},
+	}
+	s.sendTaskMessage(w, t)
+}
+
+func (s *simulation) deliverMessage(w *simulatedWorker, response *twinv1.SessionResponse) {
+	taskID := cmp.Or(response.GetAssignment().GetTask().GetId(), response.GetCancellation().GetTaskId(),
+		response.GetResultAck().GetTaskId(), response.GetRunResult().GetTaskId())
+	index := slices.IndexFunc(w.tasks, func(t *simulatedTask) bool { return t.Task.Id == taskID })
+	switch {
+	case response.GetPreload() != nil && w.preloadID != response.GetPreload().GetSnapshotId():
+		w.preloadID, w.loadedAt = response.GetPreload().GetSnapshotId(), s.now.Add(simulationStep+w.loadDuration.Truncate(simulationStep))
+	case response.GetAssignment() != nil:
+		w.assignmentsReceived++
+		s.assignments = append(s.assignments, response.GetAssignment())
+		if index < 0 {
+			s.startTask(w, response.GetAssignment())
+		} else {
+			w.tasks[index].Priority = min(w.tasks[index].Priority, response.GetAssignment().GetPriority())
+		}
+	case index < 0:
+	case w.tasks[index].result != nil:
+		if response.GetResultAck() != nil {
+			w.tasks = slices.Delete(w.tasks, index, index+1)
+		}
+	case response.GetCancellation() != nil:
+		s.finishTask(w, w.tasks[index], &twinv1.TaskFailure{Kind: twinv1.FailureKind_FAILURE_KIND_CANCELED})
+	case response.GetRunResult() != nil:
+		s.receiveRunResult(w, w.tasks[index], response.GetRunResult().GetResult())
+	}
+}
+
+func (s *simulation) receiveRunResult(w *simulatedWorker, t *simulatedTask, result *twinv1.TaskResult) {
+	if result.GetFailure() != nil {
+		s.finishTask(w, t, &twinv1.TaskFailure{Kind: twinv1.FailureKind_FAILURE_KIND_PERMANENT, Message: result.GetFailure().GetMessage()})
+	}
+	if index := slices.IndexFunc(t.requests, func(request *twinv1.RunRequest) bool { return request.Id == result.Task.Id }); index >= 0 {
+		controlKey := t.requests[index].ControlKey
+		t.requests = slices.DeleteFunc(t.requests, func(request *twinv1.RunRequest) bool { return request.ControlKey == controlKey })
+	}
+}
+
+func (s *simulation) startTask(w *simulatedWorker, assignment *twinv1.Assignment) {
+	t := &simulatedTask{Assignment: assignment, plan: s.pairPlans[string(assignment.GetRun())]}
+	if assignment.GetRun() == nil {
+		t.plan = s.getPlan(assignment.GetTask())
+	}
+	if t.Task.Kind == twinv1.TaskKind_TASK_KIND_CONTROL {
+		t.plan = taskPlan{control: t.plan.control}
+	}
+	t.remainingSeconds, t.ControlKey = t.plan.candidate, cmp.Or(t.ControlKey, xxhash.Sum64String(t.Task.Id))
+	if index, hasHolder := s.scheduler.findWorkerIndex(assignment.GetControlHolder()); hasHolder {
+		t.controlHolder = s.sessions[s.scheduler.workers[index].session]
+	} else {
+		s.startControl(w, t)
+	}
+	w.tasks = append(w.tasks, t)
+}

@@ -1,0 +1,170 @@
+package worker
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/internal/rpc/workerlink"
+)
+
+// task is the workerlink.Execution of one assignment.
+type task struct {
+	*workerlink.Task
+	worker   *Worker
+	executor rehearsal.Executor
+	cancel   context.CancelCauseFunc
+	// These are set once the task executes. change and scenario are nil if the assignment has none.
+	fleet    *rehearsal.Fleet
+	change   *spec.Change
+	scenario *spec.Scenario
+
+	mutex sync.Mutex
+	// stats sums the task's finished runs on this worker.
+	stats verdict.Stats
+	// gvt and peerAddresses describe the run that reported last.
+	gvt                              spec.Duration
+	endTime                          spec.Duration
+	peerAddresses, checkpointHolders []string
+}
+
+// StartTask implements workerlink.Worker.
+func (w *Worker) StartTask(assigned *workerlink.Task) workerlink.Execution {
+	assignment := assigned.Assignment
+	ctx, cancel := context.WithCancelCause(w.ctx)
+	t := &task{Task: assigned, worker: w, cancel: cancel, checkpointHolders: slices.Clone(assignment.GetCheckpointHolders())}
+	t.executor = rehearsal.Executor{
+		Engine: w.engine, Cache: w.controls, NoReuse: assignment.GetNoReuse(), OnRun: t.recordRun,
+		Ticket: w.queue.NewTicket(int(assignment.GetPriority())),
+		Options: engine.Options{
+			Settings: engine.Settings{Engine: assignment.GetEngine(), Partitions: int(assignment.GetPartitions()), Speed: assignment.GetSpeed()},
+			Peers:    assignment.GetPeers(), CheckpointHolders: assignment.GetCheckpointHolders(),
+			OnCheckpointStored: t.addCheckpointHolder, OnProgress: t.recordProgress, Account: w.meter.NewAccount(),
+		},
+	}
+	w.goroutines.Go(func() {
+		defer cancel(nil)
+		t.Finish(t.buildResult(ctx))
+	})
+	return t
+}
+
+// buildResult executes the task.
+func (t *task) buildResult(ctx context.Context) *twinv1.TaskResult {
+	logger, startTime := t.worker.config.Logger, time.Now()
+	result, err := t.execute(ctx)
+	if err != nil {
+		result = &twinv1.TaskResult{Failure: classifyTaskError(ctx, err)}
+		if kind := result.GetFailure().GetKind(); kind != twinv1.FailureKind_FAILURE_KIND_CANCELED {
+			logger.Warn("task failed", "task", t.Assignment.GetTask().GetId(), "kind", kind.String(), "error", err)
+		}
+	}
+	result.CpuSeconds = t.executor.Options.Account.ReadTotal().Seconds()
+	t.worker.metrics.recordTask(result, time.Since(startTime))
+	logger.Debug("task ended", "task", t.Assignment.GetTask(), "seconds", time.Since(startTime).Seconds(),
+		"cpu_seconds", result.GetCpuSeconds(), "error", err)
+	return result
+}
+
+func (t *task) execute(ctx context.Context) (_ *twinv1.TaskResult, err error) {
+	defer recoverPanic(t.worker.config.Logger, &err)
+	assignment := t.Assignment
+	err = errors.Join(t.worker.checkAdmission(), decodeDocument(assignment.GetChangeJson(), &t.change), decodeDocument(assignment.GetScenarioJson(), &t.scenario))
+	if err != nil {
+		return nil, err
+	}
+	if t.fleet, err = t.worker.fleets.getFleet(ctx, assignment.GetTask().GetSnapshotId(), assignment.GetChunkSources()); err != nil {
+		return nil, err
+	}
+	switch kind := assignment.GetTask().GetKind(); kind {
+	case twinv1.TaskKind_TASK_KIND_EVALUATE, twinv1.TaskKind_TASK_KIND_AUDIT:
+		return t.evaluateScenario(ctx)
+	case twinv1.TaskKind_TASK_KIND_CONTROL:
+		return t.storeControl(ctx)
+	case twinv1.TaskKind_TASK_KIND_ANALYSIS:
+		return t.analyzeVerdict(ctx)
+	default:
+		return nil, fmt.Errorf("unknown task kind %v", kind)
+	}
+}
+
+// decodeDocument leaves target unchanged if encoded is empty.
+func decodeDocument(encoded []byte, target any) error {
+	if len(encoded) == 0 {
+		return nil
+	}
+	if err := json.Unmarshal(encoded, target); err != nil {
+		return fmt.Errorf("decode %T of the assignment: %w", target, err)
+	}
+	return nil
+}
+
+func (t *task) evaluateScenario(ctx context.Context) (*twinv1.TaskResult, error) {
+	if _, err := t.planSharedControl(); err != nil {
+		return nil, err
+	}
+	outcome, err := t.executor.Evaluate(ctx, t.fleet, t.change, t.scenario)
+	if err != nil {
+		return nil, err
+	}
+	verdictJSON, verdictErr := json.Marshal(outcome.Verdict)
+	statsJSON, statsErr := json.Marshal(outcome.Stats)
+	return &twinv1.TaskResult{
+		Output: verdictJSON, Passed: outcome.Verdict.Result == verdict.Pass, StatsJson: statsJSON,
+	}, errors.Join(verdictErr, statsErr)
+}
+
+// DescribeProgress implements workerlink.Execution.
+func (t *task) DescribeProgress() *twinv1.TaskProgress {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return &twinv1.TaskProgress{
+		CpuSeconds: t.executor.Options.Account.ReadTotal().Seconds(), RunsCompleted: uint32(t.stats.Runs), Rollbacks: uint64(t.stats.Rollbacks),
+		Gvt: int64(t.gvt), EndTime: int64(t.endTime), PeerAddresses: t.peerAddresses, CheckpointHolders: slices.Clone(t.checkpointHolders),
+	}
+}
+
+// RaisePriority implements workerlink.Execution.
+func (t *task) RaisePriority(priority int) { t.executor.Ticket.RaisePriority(priority) }
+
+// ReceiveRunResult implements workerlink.Execution. No task requests runs.
+func (t *task) ReceiveRunResult(*twinv1.TaskResult) {}
+
+// Cancel implements workerlink.Execution.
+func (t *task) Cancel() { t.cancel(errCanceled) }
+
+func (t *task) recordProgress(gvt spec.Duration, addresses []string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.gvt, t.endTime = gvt, t.fleet.Snapshot.Duration()
+	t.peerAddresses = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addresses))),
+		func(address string) bool { return address == t.worker.config.Address })
+}
+
+func (t *task) recordRun(run model.RunSpec, stats verdict.Stats, err error) {
+	t.worker.metrics.recordStats(stats)
+	t.worker.config.Logger.Debug("run ended", "task", t.Assignment.GetTask().GetId(), "is_control", run.Change == nil,
+		"replicate", run.Replicate, "fault_count", len(run.Faults), "stats", &stats, "error", err)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	engine.AddStats(&t.stats, stats)
+	t.gvt, t.peerAddresses = 0, nil
+}
+
+func (t *task) addCheckpointHolder(address string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !slices.Contains(t.checkpointHolders, address) {
+		t.checkpointHolders = append(t.checkpointHolders, address)
+	}
+}

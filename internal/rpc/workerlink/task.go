@@ -1,0 +1,133 @@
+package workerlink
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/base/wakeup"
+)
+
+// resendInterval is the time after which an unacknowledged result or an unanswered request for runs is sent again.
+const resendInterval = 3 * time.Second
+
+// Execution is a worker's computation of one task. No method may block or call the Task.
+type Execution interface {
+	// DescribeProgress returns the fields that only the execution knows.
+	DescribeProgress() *twinv1.TaskProgress
+	RaisePriority(priority int)
+	// ReceiveRunResult passes the result of a run from Task.RequestRuns, possibly more than once.
+	ReceiveRunResult(*twinv1.TaskResult)
+	Cancel()
+}
+
+// Task is an assignment from its receipt until its result is acknowledged.
+type Task struct {
+	Assignment *twinv1.Assignment
+
+	client    *Client
+	execution Execution
+	startTime time.Time
+	// message is the task's result, else its requests for runs, else nil. sendTime is zero until it is sent.
+	message  *twinv1.SessionRequest
+	sendTime time.Time
+}
+
+// RequestRuns replaces the runs for which the task waits.
+func (t *Task) RequestRuns(requests []*twinv1.RunRequest) {
+	message := &twinv1.RunRequests{TaskId: t.Assignment.GetTask().GetId(), Requests: requests}
+	t.setMessage(&twinv1.SessionRequest{Message: &twinv1.SessionRequest_RunRequests{RunRequests: message}})
+}
+
+// Finish completes result with the task's identity and duration, and reports it. It is the task's last call.
+func (t *Task) Finish(result *twinv1.TaskResult) {
+	result.Task, result.ElapsedSeconds = t.Assignment.GetTask(), time.Since(t.startTime).Seconds()
+	t.setMessage(&twinv1.SessionRequest{Message: &twinv1.SessionRequest_Result{Result: result}})
+}
+
+func (t *Task) setMessage(message *twinv1.SessionRequest) {
+	t.client.mutex.Lock()
+	t.message, t.sendTime = message, time.Time{}
+	t.client.mutex.Unlock()
+	wakeup.Send(t.client.sendRequests)
+}
+
+func (t *Task) isFinished() bool { return t.message.GetResult() != nil }
+
+func (c *Client) addTask(assignment *twinv1.Assignment) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if existing := c.tasks[assignment.GetTask().GetId()]; existing != nil {
+		existing.execution.RaisePriority(int(assignment.GetPriority()))
+		existing.sendTime = time.Time{} // The leader may have dropped the message.
+		return
+	}
+	added := &Task{Assignment: assignment, client: c, startTime: time.Now()}
+	added.execution = c.worker.StartTask(added)
+	c.tasks[assignment.GetTask().GetId()] = added
+}
+
+func (c *Client) findExecution(taskID string) Execution {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if found := c.tasks[taskID]; found != nil {
+		return found.execution
+	}
+	return nil
+}
+
+// removeFinishedTask ignores a running task, whose acknowledgment refers to an earlier task with the same ID.
+func (c *Client) removeFinishedTask(taskID string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if found := c.tasks[taskID]; found != nil && found.isFinished() {
+		delete(c.tasks, taskID)
+	}
+}
+
+// CountTasks returns the number of tasks that run or await acknowledgment.
+func (c *Client) CountTasks() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.tasks)
+}
+
+// ListExecutions returns the executions of the unfinished tasks, oldest first.
+func (c *Client) ListExecutions() (executions []Execution) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, t := range slices.SortedFunc(maps.Values(c.tasks), func(a, b *Task) int { return a.startTime.Compare(b.startTime) }) {
+		if !t.isFinished() {
+			executions = append(executions, t.execution)
+		}
+	}
+	return executions
+}
+
+func (c *Client) describeTasks() (descriptions []*twinv1.TaskProgress) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for id, t := range c.tasks {
+		progress := t.execution.DescribeProgress()
+		progress.TaskId, progress.ElapsedSeconds, progress.Finished = id, time.Since(t.startTime).Seconds(), t.isFinished()
+		descriptions = append(descriptions, progress)
+	}
+	return descriptions
+}
+
+// takeDueMessages returns the messages that the session which began at sessionStart has not sent, or has not sent
+// recently, and whether any task is unfinished.
+func (c *Client) takeDueMessages(sessionStart time.Time) (messages []*twinv1.SessionRequest, isBusy bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	for _, t := range c.tasks {
+		isBusy = isBusy || !t.isFinished()
+		if t.message != nil && (t.sendTime.Before(sessionStart) || now.Sub(t.sendTime) > resendInterval) {
+			t.sendTime = now
+			messages = append(messages, t.message)
+		}
+	}
+	return messages, isBusy
+}
