@@ -1,0 +1,148 @@
+// Package health judges one stage of a rollout from evidence about hosts. The simulated and the
+// live push both call JudgeStage. It is pure and uses only integer arithmetic.
+package health
+
+import "github.com/kobaltline/twin/internal/fleet/spec"
+
+// Cohort says whether, and since when, a host has the rollout's value.
+type Cohort uint8
+
+// Cohorts.
+const (
+	// CohortOther holds the hosts that no stage has listed. They are the comparison group.
+	CohortOther Cohort = iota
+	// CohortEarlier holds the hosts of earlier stages, and all hosts of a caller.
+	CohortEarlier
+	// CohortStage holds the hosts of the current stage.
+	CohortStage
+	cohortCount
+)
+
+// State is a host's condition now.
+type State uint8
+
+// States.
+const (
+	// StateUnknown is evidence of nothing: the host is still applying or starting, or it is
+	// unhealthy and was so before its stage, or its health check has never passed.
+	StateUnknown State = iota
+	StateHealthy
+	// StateFailing is a host that was healthy before and is not now.
+	StateFailing
+	// StateReloadFailed is a host that could not activate the value.
+	StateReloadFailed
+	// StateLost is a host that vanished or was reimaged. The cause may be a scale-down.
+	StateLost
+)
+
+// Reading is one signal of a host, as a mean since the stage reached it and a mean before. For
+// CohortOther and for callers the boundary is the start of the stage. The zero value is no data.
+type Reading struct {
+	IsKnown       bool
+	Before, After int64
+}
+
+// Host is the evidence about one host.
+type Host struct {
+	Cohort Cohort
+	State  State
+	// FailingFor is the time that the host has spent in StateFailing.
+	FailingFor spec.Duration
+	// RestartCount counts the changes from healthy to unhealthy since the stage started,
+	// without the restart that activated the value.
+	RestartCount int
+	// CPU and StartupTime may have any unit. ErrorRate is in millionths of the requests.
+	CPU, StartupTime, ErrorRate Reading
+}
+
+// Limits is the effect that a rollout may have on one service.
+type Limits struct {
+	// MaxErrorRate limits the excess share of failed hosts, and that of failed requests.
+	MaxErrorRate spec.Ratio
+	// Envelope limits the factors on CPU and startup time. A zero factor is not enforced.
+	Envelope spec.Envelope
+}
+
+// Sample holds the sums from which a mean and a variance follow.
+type Sample struct{ Count, Sum, SumOfSquares int64 }
+
+// Totals sums the evidence of one cohort.
+type Totals struct {
+	HostCount, HealthyCount, LostCount int64
+	// FailedCount counts the hosts that fail or have restarted. ConfirmedCount counts those among
+	// them whose failure lasted or recurred.
+	FailedCount, ConfirmedCount int64
+	// CPU and StartupTime sum logarithms of factors, and ErrorRate sums differences.
+	CPU, StartupTime, ErrorRate Sample
+}
+
+// Evidence sums the hosts of one service. It is comparable plain data of a fixed size, and
+// does not depend on the order of the hosts.
+type Evidence struct {
+	Limits Limits
+	// IsCaller marks a service that is not changed, and has a hard call to a changed one.
+	IsCaller bool
+	Cohorts  [cohortCount]Totals
+}
+
+// maxConfirmationDelay is how long a host must fail before its failure counts as confirmed.
+const maxConfirmationDelay = 30 * spec.Second
+
+// AddHost adds one host. bake is the current stage's; a short one confirms failures sooner.
+func (e *Evidence) AddHost(host Host, bake spec.Duration) {
+	totals := &e.Cohorts[host.Cohort]
+	totals.HostCount++
+	hasLasted := host.State == StateFailing && host.FailingFor >= min(maxConfirmationDelay, bake/2)
+	switch {
+	case host.State == StateLost:
+		totals.LostCount++
+	case host.State == StateReloadFailed || hasLasted || host.RestartCount > 1:
+		totals.FailedCount++
+		totals.ConfirmedCount++
+	case host.State == StateFailing || host.RestartCount == 1:
+		totals.FailedCount++
+	}
+	if host.State != StateHealthy {
+		return
+	}
+	if host.RestartCount <= 1 {
+		totals.HealthyCount++
+	}
+	totals.CPU.addFactor(host.CPU)
+	totals.StartupTime.addFactor(host.StartupTime)
+	if host.ErrorRate.IsKnown {
+		totals.ErrorRate.addValue(host.ErrorRate.After - host.ErrorRate.Before)
+	}
+}
+
+// addFactor limits a factor to [1/4, 4], so that one outlier cannot decide a mean.
+func (s *Sample) addFactor(reading Reading) {
+	if reading.IsKnown && reading.Before > 0 && reading.After > 0 {
+		logarithm := computeLog2(reading.After) - computeLog2(reading.Before)
+		s.addValue(max(-2*bit, min(logarithm, 2*bit)))
+	}
+}
+
+func (s *Sample) addValue(value int64) { s.addSample(Sample{1, value, value * value}) }
+
+func (s *Sample) addSample(other Sample) {
+	s.Count += other.Count
+	s.Sum += other.Sum
+	s.SumOfSquares += other.SumOfSquares
+}
+
+func (s *Sample) getMean() int64 { return s.Sum / max(s.Count, 1) }
+
+// sumSquaredDeviations returns the sum of the squared distances from the mean.
+func (s *Sample) sumSquaredDeviations() int64 { return max(0, s.SumOfSquares-s.getMean()*s.Sum) }
+
+func (t *Totals) addTotals(other *Totals) {
+	t.HostCount += other.HostCount
+	t.HealthyCount += other.HealthyCount
+	t.LostCount += other.LostCount
+	t.FailedCount += other.FailedCount
+	t.ConfirmedCount += other.ConfirmedCount
+	t.CPU.addSample(other.CPU)
+	t.StartupTime.addSample(other.StartupTime)
+	t.ErrorRate.addSample(other.ErrorRate)
+}

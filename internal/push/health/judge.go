@@ -1,0 +1,180 @@
+package health
+
+import "github.com/kobaltline/twin/internal/fleet/spec"
+
+// Stage is the progress of the stage that is judged.
+type Stage struct {
+	// Elapsed is the time since the stage's hosts applied the value.
+	Elapsed, Bake spec.Duration
+	// IsRepeat is true if the previous stage ended with DecisionRepeat.
+	IsRepeat bool
+	// NeedsErrorRate is true if a host without an error rate is no evidence.
+	NeedsErrorRate bool
+}
+
+// Decision is what a rollout does next.
+type Decision uint8
+
+// Decisions.
+const (
+	// DecisionBake waits for the end of the bake.
+	DecisionBake Decision = iota
+	// DecisionPass allows the next stage.
+	DecisionPass
+	// DecisionRepeat follows a bake without evidence. It allows one more stage of the same size.
+	DecisionRepeat
+	// DecisionPause waits until an excess is confirmed or has ended.
+	DecisionPause
+	// DecisionReverse follows a confirmed excess, or a second stage without evidence.
+	DecisionReverse
+)
+
+// String returns the decision's name in the API.
+func (d Decision) String() string {
+	return [...]string{"bake", "pass", "repeat", "pause", "reverse"}[d]
+}
+
+// Check is one quantity that a stage is judged by.
+type Check uint8
+
+// Checks.
+const (
+	// CheckEvidence is the share of the stage's hosts that gave no evidence.
+	CheckEvidence Check = iota
+	// CheckFailedHosts, CheckLostHosts and CheckErrorRate are shares in excess of the comparison group's.
+	CheckFailedHosts
+	CheckLostHosts
+	CheckErrorRate
+	// CheckCPU and CheckStartupTime are factors.
+	CheckCPU
+	CheckStartupTime
+	CheckCount
+)
+
+// String returns the check's name in the API.
+func (c Check) String() string {
+	return [...]string{"hosts_without_evidence", "failed_hosts", "lost_hosts", "error_rate", "cpu_cost", "startup_time"}[c]
+}
+
+// AllServices is the Service of a measurement over the hosts of all changed services.
+const AllServices = -1
+
+// Measurement is the result of one check on one group of hosts.
+type Measurement struct {
+	IsMeasured bool
+	// Service is an index into the argument of JudgeStage, or AllServices.
+	Service           int
+	Measured, Allowed spec.Ratio
+	// Decision is DecisionBake unless the check objects to the stage.
+	Decision Decision
+}
+
+// Judgment is the result of JudgeStage.
+type Judgment struct {
+	Decision Decision
+	// Cause is the check behind DecisionRepeat, DecisionPause or DecisionReverse.
+	Cause Check
+	// Measurements holds the worst result of each check.
+	Measurements [CheckCount]Measurement
+}
+
+// HoldsStage reports whether the pusher must see the stage as still in flight.
+func (j *Judgment) HoldsStage() bool { return j.Decision == DecisionPause }
+
+// GetErrorIncrease returns the pusher's signal, which exceeds maxErrorRate exactly on DecisionReverse.
+func (j *Judgment) GetErrorIncrease(maxErrorRate int64) int64 {
+	if j.Decision != DecisionReverse {
+		return 0
+	}
+	return max(maxErrorRate+1, min(one, int64(j.Measurements[j.Cause].Measured)))
+}
+
+// JudgeStage judges the current stage from the changed services and their hard callers. Its
+// cost is linear in the number of services. A service without a listed host may be left out.
+func JudgeStage(stage Stage, services []Evidence) Judgment {
+	j := newJudge(stage, services)
+	j.checkService(AllServices, &j.all)
+	for index := range services {
+		j.checkService(index, &services[index])
+	}
+	j.checkEvidence()
+	for check, measurement := range j.Measurements {
+		// A later check wins a tie, because it names the cause better than CheckEvidence.
+		if measurement.Decision != DecisionBake && measurement.Decision >= j.Decision {
+			j.Decision, j.Cause = measurement.Decision, Check(check)
+		}
+	}
+	if j.Decision == DecisionBake && stage.Elapsed >= stage.Bake {
+		j.Decision = DecisionPass
+	}
+	return j.Judgment
+}
+
+// judge holds what the checks of one call of JudgeStage share.
+type judge struct {
+	Judgment
+	stage Stage
+	// all sums the changed services, and has the widest of their limits.
+	all Evidence
+	// watchedHostCount and watchedServiceCount cover the updated hosts and the callers. Every
+	// group is one more chance of a false alarm, so thresholds rise with them.
+	watchedHostCount, watchedServiceCount int64
+}
+
+func newJudge(stage Stage, services []Evidence) judge {
+	j := judge{stage: stage}
+	for index := range services {
+		service := &services[index]
+		if count := service.countWatchedHosts(); count > 0 {
+			j.watchedHostCount += count
+			j.watchedServiceCount++
+		}
+		if service.IsCaller {
+			continue
+		}
+		for cohort := range service.Cohorts {
+			j.all.Cohorts[cohort].addTotals(&service.Cohorts[cohort])
+		}
+		limits := &j.all.Limits
+		limits.MaxErrorRate = max(limits.MaxErrorRate, service.Limits.MaxErrorRate)
+		limits.Envelope.CPUCost = max(limits.Envelope.CPUCost, service.Limits.Envelope.CPUCost)
+		limits.Envelope.StartupTime = max(limits.Envelope.StartupTime, service.Limits.Envelope.StartupTime)
+	}
+	return j
+}
+
+func (e *Evidence) countWatchedHosts() int64 {
+	return e.Cohorts[CohortEarlier].HostCount + e.Cohorts[CohortStage].HostCount
+}
+
+// checkEvidence requires that at least half of the stage's hosts are healthy with the value.
+func (j *judge) checkEvidence() {
+	staged := &j.all.Cohorts[CohortStage]
+	if staged.HostCount == 0 {
+		return
+	}
+	evidenceCount := staged.HealthyCount
+	if j.stage.NeedsErrorRate {
+		evidenceCount = min(evidenceCount, staged.ErrorRate.Count)
+	}
+	missingShare := spec.Ratio((staged.HostCount - evidenceCount) * one / staged.HostCount)
+	result := Measurement{Service: AllServices, Measured: missingShare, Allowed: spec.One / 2}
+	if result.Measured > result.Allowed && j.stage.Elapsed >= j.stage.Bake {
+		result.Decision = DecisionRepeat
+		if j.stage.IsRepeat {
+			result.Decision = DecisionReverse
+		}
+	}
+	j.recordMeasurement(CheckEvidence, result)
+}
+
+// recordMeasurement keeps the first of the most severe results of a check. An objection that names a
+// service replaces one that does not.
+func (j *judge) recordMeasurement(check Check, result Measurement) {
+	worst := &j.Measurements[check]
+	isMoreSpecific := result.Decision == worst.Decision && result.Decision != DecisionBake && worst.Service == AllServices
+	if !worst.IsMeasured || result.Decision > worst.Decision || isMoreSpecific {
+		result.IsMeasured = true
+		*worst = result
+	}
+}
