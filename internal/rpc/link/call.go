@@ -17,6 +17,8 @@ const (
 	statusOK        = 0
 	// statusError marks a response whose body is an error message.
 	statusError = 1
+	// statusCanceled marks a request that cancels the call with its ID.
+	statusCanceled = 2
 
 	// callerIdleTimeout closes a Caller's link after its last call.
 	callerIdleTimeout = 10 * time.Second
@@ -57,15 +59,29 @@ func ServeCalls(ctx context.Context, conn *Conn, handle func(ctx context.Context
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
 	slots := make(chan struct{}, maxConcurrentCalls)
+	// cancelFunctions holds the context.CancelFunc of each running handler, by call ID.
+	var cancelFunctions sync.Map
+	cancelCall := func(id uint64) {
+		if cancel, isRunning := cancelFunctions.LoadAndDelete(id); isRunning {
+			cancel.(context.CancelFunc)()
+		}
+	}
 	for {
-		id, _, request, err := receiveCallFrame(conn)
+		id, status, request, err := receiveCallFrame(conn)
 		if err != nil {
 			return
 		}
+		if status == statusCanceled {
+			cancelCall(id)
+			continue
+		}
 		slots <- struct{}{}
+		callContext, cancel := context.WithCancel(conn.ctx)
+		cancelFunctions.Store(id, cancel)
 		handlers.Go(func() {
 			defer func() { <-slots }()
-			if response, err := handle(conn.ctx, request); err != nil {
+			defer cancelCall(id)
+			if response, err := handle(callContext, request); err != nil {
 				sendCallFrame(conn, id, statusError, []byte(err.Error()))
 			} else {
 				sendCallFrame(conn, id, statusOK, response)
@@ -115,6 +131,9 @@ func (c *Caller) Call(ctx context.Context, request []byte) ([]byte, error) {
 	for connected := session.connected; ; connected = nil {
 		select {
 		case <-ctx.Done():
+			if connected == nil {
+				sendCallFrame(session.conn, id, statusCanceled, nil)
+			}
 			return nil, context.Cause(ctx)
 		case <-session.ctx.Done():
 			return nil, context.Cause(session.ctx)

@@ -168,3 +168,20 @@ func TestCallerMatchesResponsesAndReconnects(t *testing.T) {
 	}
 	calls.Wait()
 }
+
+func TestCanceledCallCancelsItsHandler(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	handlerEnded := make(chan error)
+	caller := link.NewCaller(t.Context(), serveHTTP(t, func(w http.ResponseWriter, r *http.Request) {
+		conn := testsupport.RequireValue(link.AcceptHTTP(w, r, defaultConfig))
+		link.ServeCalls(t.Context(), conn, func(handlerContext context.Context, _ []byte) ([]byte, error) {
+			cancel()
+			<-handlerContext.Done()
+			handlerEnded <- conn.Context().Err()
+			return nil, handlerContext.Err()
+		})
+	}))
+	_, err := caller.Call(ctx, nil)
+	testsupport.RequireError(t, err, context.Canceled)
+	testsupport.RequireNoError(t, <-handlerEnded)
+}
