@@ -48,9 +48,7 @@ type Inputs struct {
 	// UsesRecordedShares is 1, or 0 if all backends have the same weight.
 	UsesRecordedShares vec.Column
 	// ReloadFactor multiplies every host's cost, and CallFactor the outgoing calls.
-	ReloadFactor, CallFactor vec.Column
-	// CallerTimeout is the age at which a queued request has expired.
-	CallerTimeout                   vec.Column
+	ReloadFactor, CallFactor        vec.Column
 	InjectedErrors, InjectedLatency vec.Column
 	InheritedErrors, InheritedWait  vec.Column
 	// WarmupProgress is the share of a tick by which cold hosts become warm.
@@ -63,10 +61,11 @@ type Inputs struct {
 type Outputs struct {
 	// RetryLoad is the load of the callers' retries, and Load its sum with FirstLoad.
 	RetryLoad, Load vec.Column
-	// LocalErrors is the part of ErrorRate that fails before the request makes its calls.
-	LocalErrors, ErrorRate, Latency vec.Column
-	// CPU is the mean utilization of the ready hosts, and Metric what the autoscaler measures.
-	CPU, Metric vec.Column
+	// LocalErrors is the part of ErrorRate that fails before the request makes its calls, and Loss that which the queues reject.
+	Loss, LocalErrors, ErrorRate, Latency vec.Column
+	// CPU is the mean utilization of the ready hosts, OfferedCPU the same without its limit of 1, and Metric what the
+	// autoscaler measures.
+	CPU, OfferedCPU, Metric vec.Column
 	// The published values are quantized, so that small differences do not leave a service.
 	PublishedErrors, PublishedLatency, OutgoingLoad vec.Column
 }
@@ -84,8 +83,8 @@ type Metrics struct {
 
 // Sums holds sums over ticks.
 type Sums struct {
-	// FailedDemand weights the recorded demand by ErrorRate, and ServedDemand by the part of FirstLoad that succeeds.
-	FailedDemand, ServedDemand, CPU vec.Column
+	// FailedDemand weights the recorded demand by ErrorRate, and OfferedDemand by FirstLoad.
+	Demand, FailedDemand, OfferedDemand, CPU vec.Column
 }
 
 // State is the plain data of a Block, apart from its Hosts.
@@ -137,7 +136,7 @@ func (b *Block) Initialize(isWide bool) {
 }
 
 // AddService puts a service without hosts in a lane. calls describes its callers.
-func (b *Block) AddService(lane int, profile Profile, calls *CallTable) {
+func (b *Block) AddService(lane int, profile Profile, settings *Settings, calls *CallTable) {
 	b.activeLanes |= 1 << lane
 	b.calls[lane] = calls
 	b.retriedLanes.Assign(1<<lane, calls.hasRetries)
@@ -149,7 +148,15 @@ func (b *Block) AddService(lane int, profile Profile, calls *CallTable) {
 		factor[lane] = 1
 	}
 	b.OutgoingLoad[lane] = LoadUnit
-	b.MarkHostsChanged(1 << lane)
+	hosts, _, _ := b.locateHost(lane, 0)
+	if hosts.settings == nil {
+		hosts.settings = new(SettingsRow)
+	}
+	rowLanes := vec.LaneSet(1) << lane
+	if b.wide != nil {
+		rowLanes = vec.AllLanes
+	}
+	b.storeSettings(lane, hosts.settings, rowLanes, settings)
 }
 
 // MarkChanged must follow a change to the Inputs of lanes.
@@ -214,10 +221,20 @@ func (b *Block) updateRetryLoads(lanes vec.LaneSet) (changed vec.LaneSet) {
 	return changed
 }
 
-// MeasureRecording completes a sample whose MeanWeight is still 0, so that a replay of it has no deviation. Every
+// UpdateCallerTimeout sets the age at which a queued request has expired to the mean timeout of the current callers,
+// or to fallback without any.
+func (b *Block) UpdateCallerTimeout(lane int, fallback vec.Float) {
+	if timeout := b.calls[lane].computeMeanTimeout(fallback); timeout != b.hostInputs.callerTimeout[lane] {
+		b.hostInputs.callerTimeout[lane] = timeout
+		b.MarkChanged(1 << lane)
+	}
+}
+
+// MeasureRecording completes a sample, so that a replay of it has no deviation. Every
 // recorded slot must have a live host, and LiveCount must count those that have a weight.
 func (b *Block) MeasureRecording(sample *Sample) {
 	kernels.prepareWeights(b, sample, b.activeLanes)
+	b.hostInputs.meanWeight = zero
 	b.weighHosts(b.activeLanes)
 	sample.Demand = b.hostSums.backendWeight
 	kernels.scaleLoad(b, sample, b.activeLanes)

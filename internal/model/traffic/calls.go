@@ -99,3 +99,12 @@ func (t *CallTable) sumRetries() (load vec.Float) {
 	}
 	return load.Mul(1.0 / (ShareUnit * LoadUnit))
 }
+
+func (t *CallTable) computeMeanTimeout(fallback vec.Float) vec.Float {
+	var weightedSum, total vec.Float
+	for group, attempts := range t.FirstAttempts {
+		weightedSum = weightedSum.Add(vec.Float(attempts).Mul(t.rows[group/vec.LaneCount].timeout[group%vec.LaneCount]))
+		total = total.Add(vec.Float(attempts))
+	}
+	return weightedSum.Div(total.Max(1)).Merge(fallback, total > 0)
+}

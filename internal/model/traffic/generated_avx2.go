@@ -273,7 +273,6 @@ func scaleLoadAVX2(b *Block, sample *Sample, lanes vec.LaneSet) {
 		simd.Store(&b.Load, offset, load)
 		simd.Store(&b.hostInputs.scale, offset, scale.Div(simd.Constant(&saturatedWeight)))
 		simd.Store(&b.hostInputs.reloadFactor, offset, simd.Load(&b.ReloadFactor, offset))
-		simd.Store(&b.hostInputs.callerTimeout, offset, simd.Load(&b.CallerTimeout, offset))
 	}
 	simd.EndKernel()
 }
@@ -301,6 +300,7 @@ func deriveHealthAVX2(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.
 		waiting := simd.Load(&b.InjectedLatency, offset).Add(simd.Load(&b.InheritedWait, offset))
 		latency := queueing.Add(processing).Max(zero).Add(waiting).Min(simd.Constant(&upperBound)).Masked(isLive).Masked(isServing)
 
+		simd.Store(&b.Loss, offset, loss)
 		simd.Store(&b.LocalErrors, offset, localErrors)
 		simd.Store(&b.ErrorRate, offset, errorRate)
 		simd.Store(&b.Latency, offset, latency)
@@ -336,6 +336,7 @@ func deriveOutputsAVX2(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec
 		metric := sampledCPU.Mul(simd.Load(&b.CPUWeight, offset)).Add(requests.Mul(simd.Load(&b.RequestsWeight, offset)))
 		metric = metric.Add(concurrency.Mul(simd.Load(&b.ConcurrencyWeight, offset))).Add(simd.Load(&b.MetricOffset, offset))
 		simd.Store(&b.CPU, offset, cpu)
+		simd.Store(&b.OfferedCPU, offset, simd.Load(&b.hostInputs.scale, offset).Mul(simd.Load(&sums.cost, offset)).Div(readyCapacity))
 		simd.Store(&b.Metric, offset, metric.Min(simd.Constant(&maxMetric)))
 	}
 	simd.EndKernel()
@@ -360,9 +361,10 @@ func accumulateMetricsAVX2(b *Block, sample *Sample, now int) (due vec.LaneSet) 
 
 		demand := simd.Load(&sample.Demand, offset)
 		failed := demand.Mul(simd.Load(&b.ErrorRate, offset))
-		served := demand.Sub(failed).Mul(simd.Load(&b.FirstLoad, offset))
+		offered := demand.Mul(simd.Load(&b.FirstLoad, offset))
+		simd.Store(&sums.Demand, offset, simd.Load(&sums.Demand, offset).Add(demand))
 		simd.Store(&sums.FailedDemand, offset, simd.Load(&sums.FailedDemand, offset).Add(failed))
-		simd.Store(&sums.ServedDemand, offset, simd.Load(&sums.ServedDemand, offset).Add(served))
+		simd.Store(&sums.OfferedDemand, offset, simd.Load(&sums.OfferedDemand, offset).Add(offered))
 		simd.Store(&sums.CPU, offset, simd.Load(&sums.CPU, offset).Add(simd.Load(&b.CPU, offset)))
 	}
 	simd.EndKernel()

@@ -65,10 +65,9 @@ type Hosts struct {
 	HostsState
 	Rows   []HostRow
 	Probes []ProbeResults
-	// Settings has one element for all rows, unless HasMixedSettings.
-	Settings []SettingsRow
-	// HasMixedSettings must be set at the start if two hosts of a service can differ in their Settings.
-	HasMixedSettings bool
+	// MixedSettings is parallel to Rows if two hosts of a service can differ in their Settings, and otherwise empty.
+	MixedSettings []SettingsRow
+	settings      *SettingsRow
 	// Weights holds the recorded CPU of the first rows at the current sample, or 0 for a slot that did not serve.
 	Weights []vec.ShortColumn
 }
@@ -99,18 +98,22 @@ type wideBuffers struct {
 }
 
 func (h *Hosts) getSettings(row int) *SettingsRow {
-	if h.HasMixedSettings {
-		return &h.Settings[row]
+	if row < len(h.MixedSettings) {
+		return &h.MixedSettings[row]
 	}
-	return &h.Settings[0]
+	return h.settings
 }
 
-// GetHosts returns the element of Hosts that has the service in lane.
-func (b *Block) GetHosts(lane int) *Hosts {
-	if b.wide != nil {
-		return &b.Hosts[lane]
-	}
-	return &b.Hosts[0]
+// AllowMixedSettings must follow the last AddService if a host of the service in lane needs SetHostSettings.
+func (b *Block) AllowMixedSettings(lane int) {
+	hosts, _, _ := b.locateHost(lane, 0)
+	hosts.MixedSettings = slices.Repeat([]SettingsRow{*hosts.settings}, len(hosts.Rows))
+}
+
+// GetRecordedWeight returns the CPU of a recorded slot at the current sample, or 0 if it did not serve.
+func (b *Block) GetRecordedWeight(lane, slot int) uint16 {
+	hosts, row, rowLane := b.locateHost(lane, slot)
+	return hosts.Weights[row][rowLane]
 }
 
 func (b *Block) locateHost(lane, slot int) (hosts *Hosts, row int, rowLane uint) {
@@ -128,9 +131,8 @@ func (b *Block) ResizeSlots(lane, slotCount int) {
 		hosts.rowCounts[other] = int32(lastRow + 1)
 	}
 	hosts.Rows, hosts.Probes = extendSlice(hosts.Rows, lastRow+1), extendSlice(hosts.Probes, lastRow+1)
-	hosts.Settings = extendSlice(hosts.Settings, 1)
-	if hosts.HasMixedSettings {
-		hosts.Settings = extendSlice(hosts.Settings, lastRow+1)
+	for len(hosts.MixedSettings) > 0 && len(hosts.MixedSettings) < len(hosts.Rows) {
+		hosts.MixedSettings = append(hosts.MixedSettings, *hosts.settings)
 	}
 }
 
@@ -148,14 +150,14 @@ func (b *Block) SetHost(lane, slot int, host Host) {
 	b.staleLanes |= 1 << lane
 }
 
-// SetSettings configures the host in a slot, or all hosts of the service unless HasMixedSettings.
-func (b *Block) SetSettings(lane, slot int, settings *Settings) {
-	hosts, index, rowLane := b.locateHost(lane, slot)
-	rowLanes := vec.LaneSet(1) << rowLane
-	if b.wide != nil && !hosts.HasMixedSettings {
-		rowLanes = vec.AllLanes
-	}
-	row, workers := hosts.getSettings(index), settings.Concurrency
+// SetHostSettings replaces the settings that AddService gave the host in a slot.
+func (b *Block) SetHostSettings(lane, slot int, settings *Settings) {
+	hosts, row, rowLane := b.locateHost(lane, slot)
+	b.storeSettings(lane, &hosts.MixedSettings[row], 1<<rowLane, settings)
+}
+
+func (b *Block) storeSettings(lane int, row *SettingsRow, rowLanes vec.LaneSet, settings *Settings) {
+	workers := settings.Concurrency
 	recordedWorkers := b.serviceTime[lane].Div(b.hostInputs.departureInterval[lane]).Add(0.5).Floor()
 	// With this slack, the loss of a saturated host without a queue is near that of Erlang's formula.
 	slack := workers.Sqrt().Mul(1.25)
@@ -177,7 +179,7 @@ func (b *Block) SetSettings(lane, slot int, settings *Settings) {
 // StartWarmup makes the process in a slot cold.
 func (b *Block) StartWarmup(lane, slot int) {
 	hosts, row, rowLane := b.locateHost(lane, slot)
-	hosts.Rows[row].coldness[rowLane] = hosts.getSettings(row).warmupRate[rowLane].Add(1) // This tick subtracts the rate.
+	hosts.Rows[row].coldness[rowLane] = 2 // warmRows lowers it to 1.
 	b.WarmingLanes |= 1 << lane
 }
 
