@@ -1,0 +1,8 @@
+//go:build !linux
+
+package configfile
+
+import "os"
+
+// excludeReaders does nothing, because only Linux has file leases.
+func excludeReaders(*os.File) {}
