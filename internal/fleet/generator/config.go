@@ -6,15 +6,23 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
-const configPreamble = `# Current config of a generated fleet. Services that are not listed use the defaults.
-defaults: {worker_threads: 16, banner_text: welcome}
+const configPreamble = `# Current config of a generated fleet.
+defaults: {worker_threads: 16, banner_text: welcome%s}
 keys:
   worker_threads: {effects: {cpu_cost: "1.0 + 0.01 * (double(value) - 16.0)"}}
   banner_text: {inert: true}
 services:
 `
+
+const (
+	minCalmTarget = 0.3
+	// slowStartTarget lets the slow-start loop settle after a harmless push.
+	slowStartTarget = 0.6
+)
 
 // maxRestartCalleeCount limits reload: restart to services that receive few membership pushes.
 const maxRestartCalleeCount = 3
@@ -43,7 +51,7 @@ var optionalSettings = []struct {
 }
 
 var featuredSettings = map[role]string{
-	roleSlowStart: "startup_time: 20s, warmup_cpu_cost: 1.2, autoscaler.target_cpu: 0.6, autoscaler.algorithm: target_tracking, reload: restart",
+	roleSlowStart: "startup_time: 20s, warmup_cpu_cost: 1.2, autoscaler.algorithm: target_tracking, reload: restart",
 	roleReloading: "autoscaler.algorithm: target_tracking, reload: restart",
 	roleSafe:      "startup_time: 30s",
 }
@@ -52,27 +60,47 @@ func isSmall(service *serviceTraits) bool { return service.hostCount < minElasti
 
 func isAutoscaled(service *serviceTraits) bool { return service.isAutoscaled }
 
+// formatConfig states every key, so that no verdict on a generated fleet rests on a default.
 func formatConfig(random *rand.Rand, services []*serviceTraits) string {
 	var lines []string
 	for _, service := range services {
-		if settings := cmp.Or(featuredSettings[service.role], drawSettings(random, service)); settings != "" {
-			lines = append(lines, fmt.Sprintf("  %s: {%s}\n", service.name, settings))
-		}
+		settings := cmp.Or(featuredSettings[service.role], drawSettings(random, service))
+		lines = append(lines, fmt.Sprintf("  %s: {%s}\n", service.name, strings.TrimPrefix(settings+", "+formatSize(service), ", ")))
 	}
 	slices.Sort(lines)
-	return configPreamble + strings.Join(lines, "")
+	var defaults strings.Builder
+	for _, key := range spec.ListKeys() {
+		if key.Default != "" {
+			fmt.Fprintf(&defaults, ",\n  %s: %s", key.Name, key.Default)
+		}
+	}
+	return fmt.Sprintf(configPreamble, defaults.String()) + strings.Join(lines, "")
+}
+
+// formatSize returns the settings that twin would otherwise infer from the recording.
+func formatSize(service *serviceTraits) string {
+	target, minHostCount, maxHostCount := service.utilization, service.hostCount, 2*service.hostCount
+	switch {
+	case service.role == roleSlowStart:
+		target = slowStartTarget
+	case service.busy == nil && service.isElastic:
+		minHostCount -= elasticGroupCount * (service.hostCount / elasticGroupDivisor)
+	case service.busy == nil:
+		target = max(minCalmTarget, service.utilization*(1+service.dailyAmplitude+hostDrift+hostJitter))
+	case service.isElastic:
+		groupCount, groupSize := getScalingGroups(service.hostCount)
+		minHostCount -= groupCount * groupSize
+	case service.busy.isOverloaded:
+		maxHostCount = service.hostCount
+	}
+	return fmt.Sprintf("replicas: %d, autoscaler.target_cpu: %.2f, autoscaler.min_hosts: %d, autoscaler.max_hosts: %d",
+		service.hostCount, target, minHostCount, maxHostCount)
 }
 
 func drawSettings(random *rand.Rand, service *serviceTraits) string {
 	var settings []string
 	if !service.isAutoscaled {
 		settings = append(settings, "autoscaler.enabled: false")
-	}
-	if service.isElastic || service.isAutoscaled && service.busy != nil {
-		settings = append(settings, fmt.Sprintf("autoscaler.target_cpu: %.2f", service.utilization))
-	}
-	if service.isAutoscaled && service.busy != nil && service.busy.isOverloaded {
-		settings = append(settings, fmt.Sprintf("autoscaler.max_hosts: %d", service.hostCount))
 	}
 	for _, setting := range optionalSettings {
 		if random.Float64() < setting.probability && (setting.isEligible == nil || setting.isEligible(service)) {

@@ -86,7 +86,11 @@ func Generate(ctx context.Context, options Options) (*Fleet, error) {
 			return ctx.Err()
 		})
 	}
-	return fleet, group.Wait()
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	recordMetrics(&fleet.Fleet, services)
+	return fleet, nil
 }
 
 // GenerateSnapshot returns the snapshot that snapshot.Build would read from the generated directory.

@@ -37,6 +37,7 @@ const (
 	purposeDrift = -1 - iota
 	purposeBias
 	purposeFailure
+	purposeWork
 )
 
 // mixSeed derives a seed from a seed and a value with the splitmix64 finalizer.
