@@ -48,7 +48,9 @@ type host struct {
 	agent    *process
 	repairs  repairHistory
 
-	exitBackoff Duration
+	exitBackoff   Duration
+	version       string // of the latest server on this machine
+	hasRunVersion map[string]bool
 	serverState
 }
 
@@ -106,7 +108,7 @@ func (h *host) installMachine(isWarm bool) error {
 func (h *host) shutDownMachine(state hostState, duration Duration) {
 	h.server.stop(syscall.SIGKILL)
 	h.agent.stop(syscall.SIGKILL)
-	h.serverState, h.agent, h.isLost = serverState{}, nil, false
+	h.serverState, h.agent, h.isLost, h.version = serverState{}, nil, false, ""
 	h.state, h.stateEnd = state, h.service.system.now+Duration(float64(duration)*(0.9+0.2*rand.Float64()))
 }
 
@@ -125,9 +127,11 @@ func (h *host) restartServer(isWarm bool) error {
 		startedAt: system.now, nextProbeAt: system.now + rand.N(h.service.config.ProbePeriod),
 		isReady: isWarm, hasPassedProbe: isWarm,
 	})
-	if err != nil {
+	var config appserver.Config
+	if err := errors.Join(err, appserver.ReadJSON(filepath.Join(h.directory, appserver.ConfigFileName), &config)); err != nil {
 		return err
 	}
+	h.version, h.hasRunVersion[config.Version] = config.Version, true
 	command := exec.Command(system.ServerExecutable, fmt.Sprintf("--warm=%t", isWarm), h.directory)
 	command.Env = []string{"GOMAXPROCS=1"}
 	h.server, err = startProcess(command, h.directory+".log")
@@ -139,7 +143,7 @@ func (h *host) advance(now Duration) error {
 	switch {
 	case h.state == hostActive:
 		h.probeServer(now)
-		return errors.Join(h.sampleCPU(now), h.superviseServer(now))
+		return errors.Join(h.sampleCPU(now), h.superviseAgent(now), h.superviseServer(now))
 	case h.state == hostUnused || now < h.stateEnd:
 		return nil
 	case h.state == hostDraining:

@@ -74,7 +74,7 @@ func appendRepeatedSamples(output *bytes.Buffer, name string, matrix model.Matri
 	step := time.Duration(sampleInterval)
 	start := end.Truncate(step).Add(-recordingDuration)
 	for _, series := range matrix {
-		labels := series.Metric.String()
+		labels := strings.ReplaceAll(series.Metric.String(), ", ", ",")
 		for index := range int(recordingDuration/step) + 1 {
 			value := series.Values[index%len(series.Values)].Value
 			fmt.Fprintf(output, "%s%s %.4f %d\n", name, labels, value, start.Add(time.Duration(index)*step).Unix())

@@ -60,7 +60,7 @@ func newService(system *System, definition *Service, requestRate float64) (*serv
 	}
 	s.surgeFactor.Store(new(1.0))
 	for index := range 3 * max(s.HostCount, s.config.MaxHosts) { // draining hosts do not count toward max_hosts
-		added := &host{service: s, index: index, name: fmt.Sprintf("%s-%d", s.Name, index)}
+		added := &host{service: s, index: index, name: fmt.Sprintf("%s-%d", s.Name, index), hasRunVersion: map[string]bool{}}
 		added.directory = filepath.Join(system.Directory, added.name)
 		added.client = appserver.NewClient(added.getSocketPath())
 		s.hosts = append(s.hosts, added)

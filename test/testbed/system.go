@@ -26,16 +26,15 @@ type Options struct {
 	Faults    []Fault
 }
 
-// System is a running fleet.
+// System is a running fleet. It is not safe for concurrent use.
 type System struct {
 	Options
-	// mutex guards now and the services, which the control loop changes.
-	mutex       sync.Mutex
 	now         Duration
 	services    []*service
 	balancer    *process
 	controllers [controller.RoleCount]controllerProcess
 
+	cluster      *cluster
 	monitoring   *prometheus
 	metricsProxy *httptest.Server
 
@@ -86,6 +85,9 @@ func (s *System) startProcesses(ctx context.Context) error {
 // Close ends every process of the fleet. Run must have returned.
 func (s *System) Close() {
 	defer s.stopMonitoring()
+	if s.cluster != nil {
+		s.cluster.stop(syscall.SIGTERM)
+	}
 	s.balancer.stop(syscall.SIGKILL)
 	for _, child := range s.controllers {
 		child.stop(syscall.SIGKILL)
@@ -125,8 +127,6 @@ func (s *System) Run(ctx context.Context, duration Duration) (Outcome, error) {
 }
 
 func (s *System) advance(now Duration) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	previousTime := s.now
 	s.now = now
 	for range now/minute - previousTime/minute {

@@ -1,0 +1,40 @@
+package testbed
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/kobaltline/twin/test/testbed/appserver"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+func TestRolloutThroughRealAgents(t *testing.T) {
+	t.Parallel()
+	for version, expectedStatus := range map[string]string{"v2": "complete", appserver.VersionCrash: "reverted"} {
+		t.Run(version, func(t *testing.T) {
+			t.Parallel()
+			system := startTestSystem(t, nil)
+			fleetDirectory := filepath.Join(system.Directory, "fleet")
+			testsupport.RequireValue(system.Record(t.Context(), minute, fleetDirectory))
+			policy := map[string]any{
+				"min_bake": "5s", "signals": system.GetSignals(),
+				"scenarios": []any{map[string]any{"name": "no-fault", "change": "staged"}},
+			}
+			testsupport.RequireNoError(t, system.StartCluster(t.Context(), fleetDirectory, policy))
+			change := map[string]any{
+				"services": []string{"api"}, "set": Settings{"version": version},
+				"rollout": []any{map[string]any{"budget": 1, "bake": "8s"}},
+			}
+			rollout, err := system.PushChange(t.Context(), change, 60*minute)
+			testsupport.RequireNoError(t, err)
+			everCount, currentCount := system.CountVersionHosts(version)
+			isAsExpected := currentCount >= 6
+			if expectedStatus == "reverted" {
+				isAsExpected = everCount >= 1 && everCount <= 2 && currentCount == 0
+			}
+			if rollout.Status != expectedStatus || !isAsExpected {
+				t.Errorf("the rollout is %+v; %d hosts ran the version and %d still do; expected %s", rollout, everCount, currentCount, expectedStatus)
+			}
+		})
+	}
+}
