@@ -3,13 +3,31 @@ package testbed
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/kobaltline/twin/test/testbed/appserver"
 )
 
-// maxArrivalLag is the real time by which a request may be sent late without counting as late.
-const maxArrivalLag = 20 * time.Millisecond
+// lateLag is the real time after its scheduled arrival from which a request counts as late.
+const lateLag = 20 * time.Millisecond
+
+// lagMeter measures how far the load generators fall behind their schedules.
+type lagMeter struct {
+	mutex                   sync.Mutex
+	requestCount, lateCount int
+	maxLag                  time.Duration
+}
+
+func (m *lagMeter) addLag(lag time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.requestCount++
+	m.maxLag = max(m.maxLag, lag)
+	if lag > lateLag {
+		m.lateCount++
+	}
+}
 
 // generateLoad sends Poisson arrivals until ctx ends. It is open-loop: it never waits for a response, and never retries.
 func (s *service) generateLoad(ctx context.Context) {
@@ -20,10 +38,7 @@ func (s *service) generateLoad(ctx context.Context) {
 		rate := s.ExternalRate * *s.surgeFactor.Load()
 		arrival = arrival.Add(s.system.Speed.ToReal(Duration(rand.ExpFloat64() / rate * float64(second))))
 		time.Sleep(time.Until(arrival))
-		s.system.arrivalCount.Add(1)
-		if time.Since(arrival) > maxArrivalLag {
-			s.system.lateArrivalCount.Add(1)
-		}
+		s.system.lags.addLag(time.Since(arrival))
 		go client.SendRequest("/", s.system.Speed.ToReal(2*gatewayTimeout))
 	}
 }

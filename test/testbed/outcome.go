@@ -2,8 +2,11 @@ package testbed
 
 import "github.com/kobaltline/twin/controller"
 
-// maxLateShare is the share of late requests above which the machine was too busy for a run to count.
-const maxLateShare = 0.005
+// Above either limit, the machine was too busy for a run to count. The requests of a stall arrive at once, and overflow queues.
+const (
+	maxLateShare   = 0.005
+	maxStallMillis = 250
+)
 
 // Series holds one value for each minute of a service's run.
 type Series struct {
@@ -20,11 +23,14 @@ type Series struct {
 type Outcome struct {
 	Services map[string]Series `json:"services"`
 	// LateShare is the share of external requests that the load generator sent late.
-	LateShare float64 `json:"late_share"`
+	LateShare    float64 `json:"late_share"`
+	MaxLagMillis int64   `json:"max_lag_ms"`
 }
 
 // IsDistorted reports whether the machine was too busy to keep the run's schedule.
-func (o *Outcome) IsDistorted() bool { return o.LateShare > maxLateShare }
+func (o *Outcome) IsDistorted() bool {
+	return o.LateShare > maxLateShare || o.MaxLagMillis > maxStallMillis
+}
 
 type actionCounts struct{ repairCount, pushCount int }
 
@@ -49,8 +55,9 @@ func (s *System) sampleSeries() error {
 
 func (s *System) collectOutcome() Outcome {
 	outcome := Outcome{
-		Services:  map[string]Series{},
-		LateShare: float64(s.lateArrivalCount.Load()) / float64(max(1, s.arrivalCount.Load())),
+		Services:     map[string]Series{},
+		LateShare:    float64(s.lags.lateCount) / float64(max(1, s.lags.requestCount)),
+		MaxLagMillis: s.lags.maxLag.Milliseconds(),
 	}
 	for _, service := range s.services {
 		outcome.Services[service.Name] = service.series

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http/httptest"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -38,7 +37,7 @@ type System struct {
 	monitoring   *prometheus
 	metricsProxy *httptest.Server
 
-	arrivalCount, lateArrivalCount atomic.Int64
+	lags lagMeter
 }
 
 // Start starts the processes of a fleet, with warm servers. The caller must call Close.

@@ -60,7 +60,8 @@ func isSmall(service *serviceTraits) bool { return service.hostCount < minElasti
 
 func isAutoscaled(service *serviceTraits) bool { return service.isAutoscaled }
 
-// formatConfig states every key, so that no verdict on a generated fleet rests on a default.
+// formatConfig states every key, so that no verdict on a generated fleet rests on a default. Only the host
+// limits are left to be inferred, which gives their true values, so that a change may move one past the other.
 func formatConfig(random *rand.Rand, services []*serviceTraits) string {
 	var lines []string
 	for _, service := range services {
@@ -77,24 +78,15 @@ func formatConfig(random *rand.Rand, services []*serviceTraits) string {
 	return fmt.Sprintf(configPreamble, defaults.String()) + strings.Join(lines, "")
 }
 
-// formatSize returns the settings that twin would otherwise infer from the recording.
 func formatSize(service *serviceTraits) string {
-	target, minHostCount, maxHostCount := service.utilization, service.hostCount, 2*service.hostCount
+	target := service.utilization
 	switch {
 	case service.role == roleSlowStart:
 		target = slowStartTarget
-	case service.busy == nil && service.isElastic:
-		minHostCount -= elasticGroupCount * (service.hostCount / elasticGroupDivisor)
-	case service.busy == nil:
+	case service.busy == nil && !service.isElastic:
 		target = max(minCalmTarget, service.utilization*(1+service.dailyAmplitude+hostDrift+hostJitter))
-	case service.isElastic:
-		groupCount, groupSize := getScalingGroups(service.hostCount)
-		minHostCount -= groupCount * groupSize
-	case service.busy.isOverloaded:
-		maxHostCount = service.hostCount
 	}
-	return fmt.Sprintf("replicas: %d, autoscaler.target_cpu: %.2f, autoscaler.min_hosts: %d, autoscaler.max_hosts: %d",
-		service.hostCount, target, minHostCount, maxHostCount)
+	return fmt.Sprintf("replicas: %d, autoscaler.target_cpu: %.2f", service.hostCount, target)
 }
 
 func drawSettings(random *rand.Rand, service *serviceTraits) string {

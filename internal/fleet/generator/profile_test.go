@@ -26,13 +26,13 @@ func measureService(service *snapshot.Service, sample int) (hostCount int, utili
 	return hostCount, utilization / float64(hostCount)
 }
 
-func TestEverySettingIsGiven(t *testing.T) {
+func TestNoSettingIsADefault(t *testing.T) {
 	for _, profile := range Profiles {
 		fleet := generateProfile(t, profile)
 		for _, name := range fleet.ServiceNames() {
-			for key, setting := range testsupport.RequireValue(fleet.Config.ResolveValues(name, spec.Inferred{})) {
-				if setting.Origin != spec.OriginGiven {
-					t.Fatalf("%s: %s of %s has the origin %s; expected given", profile, key, name, setting.Origin)
+			for key, setting := range testsupport.RequireValue(fleet.Config.ResolveValues(name, spec.Inferred{MinHosts: 2, MaxHosts: 4})) {
+				if setting.Origin == spec.OriginDefault {
+					t.Fatalf("%s: %s of %s has the origin %s; expected given or inferred", profile, key, name, setting.Origin)
 				}
 			}
 		}
@@ -59,18 +59,23 @@ func TestRecordedHostCountsFollowTheAutoscalerSettings(t *testing.T) {
 		fleet := generateProfile(t, profile)
 		scalingCount := 0
 		for _, service := range fleet.Services {
-			settings := testsupport.RequireValue(fleet.Config.Resolve(service.Name, spec.Inferred{})).Autoscaler
+			settings := testsupport.RequireValue(fleet.Config.Resolve(service.Name, spec.Inferred{MaxHosts: 2 * len(service.Slots)})).Autoscaler
 			if !settings.Enabled || len(service.Failures) > 0 {
 				continue
 			}
 			_, groupSize := getScalingGroups(len(service.Slots)) // the recording may take a step early or late
-			if settings.MinHosts < len(service.Slots) {
+			minHostCount := len(service.Slots)
+			for sample := range fleet.SampleCount {
+				hostCount, _ := measureService(&service, sample)
+				minHostCount = min(minHostCount, hostCount)
+			}
+			if minHostCount < len(service.Slots) {
 				scalingCount++
 			}
 			for sample := range fleet.SampleCount {
 				hostCount, utilization := measureService(&service, sample)
 				ratio := utilization / settings.TargetCPU.Float64()
-				expected := min(max(math.Ceil(float64(hostCount)*ratio), float64(settings.MinHosts)), float64(settings.MaxHosts))
+				expected := min(max(math.Ceil(float64(hostCount)*ratio), float64(minHostCount)), float64(settings.MaxHosts))
 				if math.Abs(ratio-1) > autoscalerTolerance+2*serviceDrift && math.Abs(expected-float64(hostCount)) > float64(groupSize) {
 					t.Fatalf("%s: %s has %d hosts at sample %d; its autoscaler requests %.1f", profile, service.Name, hostCount, sample, expected)
 				}

@@ -83,7 +83,8 @@ func (r *Runner) executeRun(ctx context.Context, setup Setup, repeat int) error 
 		run.Outcome, err = system.Run(ctx, RunDuration)
 		return err
 	})
-	slog.Info("run ended", "fleet", setup.Fleet, "setup", run.SetupDigest, "late_share", run.LateShare, "distorted", run.IsDistorted(), "error", err)
+	slog.Info("run ended", "fleet", setup.Fleet, "setup", run.SetupDigest,
+		"late_share", run.LateShare, "max_lag_ms", run.MaxLagMillis, "distorted", run.IsDistorted(), "error", err)
 	if err != nil {
 		return err
 	}
