@@ -23,6 +23,8 @@ type AutoscalerSettings struct {
 	ScaleDownWindow Millis     `json:"scale_down_window"`
 	MinHosts        int        `json:"min_hosts"`
 	MaxHosts        int        `json:"max_hosts"`
+	// Custom holds the settings that the controller declares.
+	Custom CustomSettings `json:"custom,omitempty"`
 }
 
 // AutoscalerObservation is the aggregate view of one service. Each host is in
@@ -37,8 +39,27 @@ type AutoscalerObservation struct {
 	Missing int `json:"missing"`
 	// Pending counts hosts that are requested and not yet provisioned.
 	Pending int `json:"pending"`
-	// CPU is the mean measured utilization of the ready hosts.
+	// CPU is the mean measured utilization of the ready hosts, in the metric that autoscaler.metric selects.
 	CPU Millionths `json:"cpu"`
+	// Metrics is nil unless the controller declares one of its fields as an input.
+	Metrics *ServiceMetrics `json:"metrics,omitempty"`
+}
+
+// MaxReadyAge is how long ServiceMetrics.ReadyAges lists a host.
+const MaxReadyAge Millis = 10 * 60 * 1000
+
+// ServiceMetrics holds the optional inputs of an Autoscaler. Those that it does not declare are zero.
+type ServiceMetrics struct {
+	// Requests is the mean rate of requests per second to a ready host.
+	Requests Millionths `json:"requests"`
+	// Concurrency is the mean count of the requests that a ready host processes or queues.
+	Concurrency Millionths `json:"concurrency"`
+	// Memory is a ready host's memory use, as a share of its limit.
+	Memory Millionths `json:"memory"`
+	// Latency is the median response time that callers see.
+	Latency Millis `json:"latency"`
+	// ReadyAges holds, in ascending order, the time since each host became ready, if that is under MaxReadyAge.
+	ReadyAges []Millis `json:"ready_ages,omitempty"`
 }
 
 // Total returns the service's current desired host count.

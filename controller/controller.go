@@ -14,6 +14,9 @@ type Millis = int64
 // MaxTime is the latest valid time. Every JSON implementation represents it exactly.
 const MaxTime Millis = 1 << 53
 
+// MinPeriod is the shortest interval between two calls of one instance, and the period of a polling Repair.
+const MinPeriod Millis = 10_000
+
 // Millionths is a ratio in millionths.
 type Millionths = int64
 
@@ -43,11 +46,13 @@ type Controller[S, O any] interface {
 
 // Input is everything that a decision may depend on.
 type Input[S, O any] struct {
-	// Now is the current time.
+	// Now is the current time. For a polling controller, time 0 is the previous poll.
 	Now Millis `json:"now"`
 	// Seed is a random value that is constant for one controller instance in
-	// one run. Hash it with other inputs to derive jitter.
+	// one run. Hash it with other inputs to derive jitter. It is 0 for a polling controller.
 	Seed uint32 `json:"seed"`
+	// Service is the name of the instance's service, if the controller declares the input `service`.
+	Service string `json:"service,omitempty"`
 	// State is the State of this instance's previous Decision; initially empty.
 	State       []byte `json:"state,omitempty"`
 	Settings    S      `json:"settings"`
@@ -109,7 +114,8 @@ const (
 	ScaleUp ActionKind = iota + 1
 	// ScaleDown (autoscaler) removes Count hosts, pending ones first.
 	ScaleDown
-	// Restart (repair) restarts the process on host Target.
+	// Restart (repair) restarts the process on host Target. The process stays
+	// down for Count milliseconds before it starts, as in the kubelet's backoff.
 	Restart
 	// Reimage (repair) reinstalls host Target.
 	Reimage

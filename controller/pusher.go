@@ -14,6 +14,8 @@ type PusherSettings struct {
 	MaxErrorRate       Millionths `json:"max_error_rate"`
 	AutoRollback       bool       `json:"auto_rollback"`
 	MembershipDebounce Millis     `json:"membership_debounce"`
+	// Custom holds the settings that the controller declares.
+	Custom CustomSettings `json:"custom,omitempty"`
 }
 
 // PusherObservation is the pusher's pending work. The change condition is that

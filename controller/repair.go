@@ -22,6 +22,8 @@ type RepairSettings struct {
 	MaxBackoff            Millis     `json:"max_backoff"`
 	RestartsBeforeReimage int        `json:"restarts_before_reimage"`
 	MaxUnhealthy          Millionths `json:"max_unhealthy"`
+	// Custom holds the settings that the controller declares.
+	Custom CustomSettings `json:"custom,omitempty"`
 }
 
 // RepairObservation lists the hosts of one service that fail probes. The
@@ -49,7 +51,8 @@ type FailingHost struct {
 	// Starting is true if the process has passed no probe since StartedAt and
 	// has not exited. The startup grace applies only then.
 	Starting bool `json:"starting"`
-	// StartedAt is the start time of the process, if Starting is true.
+	// StartedAt is the start time of the process, if Starting is true. It is in
+	// the future while a Restart with a Count delays the start.
 	StartedAt Millis `json:"started_at"`
 	// Unreachable is true if the machine is down, so that neither a restart
 	// nor a reimage can reach it.

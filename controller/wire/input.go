@@ -11,8 +11,12 @@ const (
 	inputStateField       = 3
 	inputSettingsField    = 4
 	inputObservationField = 5
+	inputServiceField     = 6
+	settingsCustomField   = 9
 
 	autoscalerAlgorithmField = 8
+	autoscalerMetricsField   = 6
+	metricsReadyAgesField    = 5
 	repairFailingField       = 3
 	pusherRolloutField       = 1
 	pusherMembershipField    = 2
@@ -47,7 +51,8 @@ var (
 func (s Schema[S, O]) AppendInput(buffer []byte, input *controller.Input[S, O]) []byte {
 	buffer = appendScalars(buffer, input.Now, int64(input.Seed))
 	buffer = appendBytes(buffer, inputStateField, input.State)
-	return s.appendBody(buffer, &input.Settings, &input.Observation)
+	buffer = s.appendBody(buffer, &input.Settings, &input.Observation)
+	return appendBytes(buffer, inputServiceField, input.Service)
 }
 
 // ParseInput overwrites input with the message in data. input.State aliases data.
@@ -57,6 +62,8 @@ func (s Schema[S, O]) ParseInput(data []byte, input *controller.Input[S, O]) err
 		switch field {
 		case inputStateField:
 			input.State = value[:len(value):len(value)]
+		case inputServiceField:
+			input.Service = string(value)
 		case inputSettingsField:
 			return s.parseSettings(value, &input.Settings)
 		case inputObservationField:
@@ -68,41 +75,26 @@ func (s Schema[S, O]) ParseInput(data []byte, input *controller.Input[S, O]) err
 	return err
 }
 
-func appendAutoscalerBody(buffer []byte, s *controller.AutoscalerSettings, o *controller.AutoscalerObservation) []byte {
+// appendSettings appends a settings message whose other fields are varints.
+func appendSettings(buffer []byte, custom controller.CustomSettings, values ...int64) []byte {
 	buffer, start := beginMessage(buffer, inputSettingsField)
-	buffer = appendScalars(buffer, encodeBool(s.Enabled), s.Period, s.TargetCPU, s.Tolerance,
-		s.ScaleDownWindow, int64(s.MinHosts), int64(s.MaxHosts))
-	buffer = endMessage(appendBytes(buffer, autoscalerAlgorithmField, s.Algorithm), start)
-	return appendScalarMessage(buffer, inputObservationField,
-		int64(o.Ready), int64(o.Unready), int64(o.Missing), int64(o.Pending), o.CPU)
+	buffer = appendScalars(buffer, values...)
+	return endMessage(appendBytes(buffer, settingsCustomField, string(custom)), start)
 }
 
-func parseAutoscalerSettings(data []byte, settings *controller.AutoscalerSettings) error {
-	var algorithm string
-	v, err := parseMessage(data, func(field protowire.Number, value []byte) error {
-		if field == autoscalerAlgorithmField {
-			algorithm = string(value)
+func parseSettings(data []byte) (values scalars, custom controller.CustomSettings, err error) {
+	values, err = parseMessage(data, func(field protowire.Number, value []byte) error {
+		if field == settingsCustomField {
+			custom = controller.CustomSettings(value)
 		}
 		return nil
 	})
-	*settings = controller.AutoscalerSettings{
-		Enabled: v[1] != 0, Period: v[2], TargetCPU: v[3], Tolerance: v[4], ScaleDownWindow: v[5],
-		MinHosts: int(v[6]), MaxHosts: int(v[7]), Algorithm: algorithm,
-	}
-	return err
-}
-
-func parseAutoscalerObservation(data []byte, observation *controller.AutoscalerObservation) error {
-	v, err := parseMessage(data, nil)
-	*observation = controller.AutoscalerObservation{
-		Ready: int(v[1]), Unready: int(v[2]), Missing: int(v[3]), Pending: int(v[4]), CPU: v[5],
-	}
-	return err
+	return values, custom, err
 }
 
 func appendRepairBody(buffer []byte, settings *[]controller.RepairSettings, o *controller.RepairObservation) []byte {
 	for _, s := range *settings {
-		buffer = appendScalarMessage(buffer, inputSettingsField, encodeBool(s.Enabled), s.ProbePeriod,
+		buffer = appendSettings(buffer, s.Custom, encodeBool(s.Enabled), s.ProbePeriod,
 			int64(s.FailureThreshold), s.StartupGrace, s.Backoff, s.MaxBackoff, int64(s.RestartsBeforeReimage), s.MaxUnhealthy)
 	}
 	buffer, start := beginMessage(buffer, inputObservationField)
@@ -115,10 +107,10 @@ func appendRepairBody(buffer []byte, settings *[]controller.RepairSettings, o *c
 }
 
 func parseRepairSettings(data []byte, settings *[]controller.RepairSettings) error {
-	v, err := parseMessage(data, nil)
+	v, custom, err := parseSettings(data)
 	*settings = append(*settings, controller.RepairSettings{
 		Enabled: v[1] != 0, ProbePeriod: v[2], FailureThreshold: int(v[3]), StartupGrace: v[4],
-		Backoff: v[5], MaxBackoff: v[6], RestartsBeforeReimage: int(v[7]), MaxUnhealthy: v[8],
+		Backoff: v[5], MaxBackoff: v[6], RestartsBeforeReimage: int(v[7]), MaxUnhealthy: v[8], Custom: custom,
 	})
 	return err
 }
@@ -140,7 +132,7 @@ func parseRepairObservation(data []byte, observation *controller.RepairObservati
 }
 
 func appendPusherBody(buffer []byte, s *controller.PusherSettings, o *controller.PusherObservation) []byte {
-	buffer = appendScalarMessage(buffer, inputSettingsField, s.MaxErrorRate, encodeBool(s.AutoRollback), s.MembershipDebounce)
+	buffer = appendSettings(buffer, s.Custom, s.MaxErrorRate, encodeBool(s.AutoRollback), s.MembershipDebounce)
 	buffer, start := beginMessage(buffer, inputObservationField)
 	if o.Rollout != nil {
 		buffer = appendRollout(buffer, o.Rollout)
@@ -166,8 +158,8 @@ func appendRollout(buffer []byte, r *controller.Rollout) []byte {
 }
 
 func parsePusherSettings(data []byte, settings *controller.PusherSettings) error {
-	v, err := parseMessage(data, nil)
-	*settings = controller.PusherSettings{MaxErrorRate: v[1], AutoRollback: v[2] != 0, MembershipDebounce: v[3]}
+	v, custom, err := parseSettings(data)
+	*settings = controller.PusherSettings{MaxErrorRate: v[1], AutoRollback: v[2] != 0, MembershipDebounce: v[3], Custom: custom}
 	return err
 }
 

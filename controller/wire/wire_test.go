@@ -9,6 +9,7 @@ import (
 	"math/rand"
 	"reflect"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/quick"
@@ -27,8 +28,27 @@ var codecs = []Codec{Protobuf{}, JSON{}}
 // generateValue fills every field of a T, so the tests cover fields added later.
 func generateValue[T any](random *rand.Rand) *T {
 	value, _ := quick.Value(reflect.TypeFor[T](), random)
+	setCustomSettings(value)
 	result, _ := reflect.TypeAssert[T](value)
 	return &result
+}
+
+const customSettings = `{"max_step":"4"}`
+
+// setCustomSettings replaces random text with a JSON object.
+func setCustomSettings(value reflect.Value) {
+	switch {
+	case value.Type() == reflect.TypeFor[controller.CustomSettings]():
+		value.SetString(customSettings)
+	case value.Kind() == reflect.Struct:
+		for _, field := range value.Fields() {
+			setCustomSettings(field)
+		}
+	case value.Kind() == reflect.Slice:
+		for _, element := range value.Seq2() {
+			setCustomSettings(element)
+		}
+	}
 }
 
 // checkAgainstSchema asserts that the protobuf library, given controller.proto,
@@ -44,6 +64,7 @@ func checkAgainstSchema(t *testing.T, name protoreflect.Name, frame []byte, docu
 	text = regexp.MustCompile(`"kind":"\w+`).ReplaceAllFunc(text, func(match []byte) []byte {
 		return append([]byte(`"kind":"ACTION_KIND_`), bytes.ToUpper(match[len(`"kind":"`):])...)
 	})
+	text = bytes.ReplaceAll(text, []byte(customSettings), []byte(strconv.Quote(customSettings)))
 	actual, expected := dynamicpb.NewMessage(descriptor), dynamicpb.NewMessage(descriptor)
 	if err := errors.Join(err, proto.Unmarshal(frame[lengthPrefixBytes:], actual), protojson.Unmarshal(text, expected)); err != nil {
 		t.Fatal(err)

@@ -60,6 +60,7 @@ func newControllerCheckCommand() *cobra.Command {
 	roleNames := command.Flags().StringSlice("role", []string{"autoscaler", "repair", "pusher"}, "roles to try")
 	codecNames := command.Flags().StringSlice("codec", []string{"json", "protobuf"}, "codecs to try")
 	timeout := command.Flags().Duration("timeout", process.DefaultTimeout, "time limit for one batch")
+	configPath := command.Flags().String("config", "", "fleet.yaml that declares the controller's polling, inputs, resolution and settings")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		options, err := parseControllerCheckOptions(arguments, *roleNames, *codecNames)
 		if err != nil {
@@ -67,6 +68,11 @@ func newControllerCheckCommand() *cobra.Command {
 		}
 		if options.Timeout = *timeout; *timeout <= 0 || len(options.Roles) == 0 || len(options.Codecs) == 0 {
 			return spec.Errorf("", 0, "--timeout must be positive, and --role and --codec must not be empty")
+		}
+		if *configPath != "" {
+			if options.Declarations, err = spec.LoadControllers(*configPath); err != nil {
+				return err
+			}
 		}
 		results, err := process.Check(command.Context(), options)
 		if err != nil {
@@ -112,6 +118,10 @@ func printControllerCheck(command *cobra.Command, results []process.CheckResult)
 				fmt.Fprintf(output, "SKIP  %s controller, taken as not implemented: %.100s\n", result.Role, result.Fault.Detail)
 			case process.CheckPassed:
 				fmt.Fprintf(output, "PASS  %s controller, %s codec: %d valid and repeatable decisions\n", result.Role, result.Codec, result.DecisionCount)
+				fmt.Fprintf(output, "      %d have the same actions as the stock controller's\n", result.StockMatchCount)
+				if result.StockDifference != "" {
+					fmt.Fprintf(output, "      first difference: %s\n", result.StockDifference)
+				}
 			}
 		}
 	})

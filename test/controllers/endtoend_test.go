@@ -73,9 +73,9 @@ func TestVerdictsAreEqualLinkedOrAsProcesses(t *testing.T) {
 	t.Parallel()
 	flags := []string{"--partitions", "4", "--scenario", "no-fault", "--scenario", "rollback", "--scenario", "zone-loss-1"}
 	expected := rehearseChange(t, nil, createFleet(t, nil, ""), "crash", exitFailed, flags...)
-	fleet := createFleet(t, fmt.Appendf(nil, "#!/bin/sh\nexec '%s' controller serve \"$1\"\n", clustertest.BuildExecutable(t)),
-		"autoscaler: {executable: ./custom, args: [autoscaler]}, repair: {executable: ./custom, args: [repair], codec: json}, "+
-			"pusher: {executable: ./custom, args: [pusher]}")
+	fleet := createFleet(t, readFile(t, clustertest.BuildExecutable(t)),
+		"autoscaler: {executable: ./custom, args: [controller, serve, autoscaler]}, repair: {executable: ./custom, args: [controller, serve, repair], codec: json}, "+
+			"pusher: {executable: ./custom, args: [controller, serve, pusher]}")
 	for _, cluster := range []*localcluster.Cluster{nil, clustertest.Start(t, localcluster.Options{})} {
 		actual := rehearseChange(t, cluster, fleet, "crash", exitFailed, flags...)
 		if len(actual.Verdicts) != 3 || !slices.EqualFunc(actual.Verdicts, expected.Verdicts, func(a, b api.Verdict) bool { return reflect.DeepEqual(a.Verdict, b.Verdict) }) {

@@ -72,15 +72,13 @@ func TestPercentagesFollowAShrinkingService(t *testing.T) {
 
 func TestSnapshotsPusherProcessProposesTheStages(t *testing.T) {
 	c := startCluster(t, 1, 1)
-	startsPath, fleet := filepath.Join(t.TempDir(), "starts"), describeFleet(apiHostCount)
-	fleet.ConfigYAML += "controllers: {pusher: {executable: ./pusher}}\n"
-	script := fmt.Sprintf("#!/bin/sh\necho \"$0\" >>%q\nexec %q controller serve pusher\n", startsPath, clustertest.BuildExecutable(t))
-	fleet.Executables = map[spec.ControllerName][]byte{spec.Pusher: []byte(script)}
+	fleet := describeFleet(apiHostCount)
+	fleet.ConfigYAML += "controllers: {pusher: {executable: ./pusher, args: [controller, serve, pusher]}}\n"
+	fleet.Executables = map[spec.ControllerName][]byte{spec.Pusher: testsupport.RequireValue(os.ReadFile(clustertest.BuildExecutable(t)))}
 	testsupport.RequireValue(c.Client.UploadSnapshot(t.Context(), snapshottest.New(t, fleet)))
 	c.waitForStatus(c.pushChange("services: [web]\nset: {flag0: a}\n"+fastPlan), api.RolloutComplete)
-	if starts := string(testsupport.RequireValue(os.ReadFile(startsPath))); !strings.Contains(starts, c.listServers()[0].DataDirectory) {
-		t.Errorf("the server started no pusher process: %q", starts)
-	}
+	pattern := filepath.Join(c.listServers()[0].DataDirectory, "controllers", "*", "pusher")
+	testsupport.AssertEqual(t, "installed pushers", len(testsupport.RequireValue(filepath.Glob(pattern))), 1)
 }
 
 func (c *testCluster) waitForConfig(path string, expected map[string]any) {

@@ -60,7 +60,7 @@ func TestBuildReadsEveryFile(t *testing.T) {
 
 	opened, err := snapshot.Open(t.Context(), built.ID, built.FetchChunk)
 	testsupport.RequireNoError(t, err)
-	executable, err := opened.ReadExecutable(t.Context(), spec.Repair)
+	executable, err := opened.ReadExecutable(t.Context(), opened.ControllerDigests[spec.Repair])
 	testsupport.RequireNoError(t, err)
 	testsupport.AssertEqual(t, "executable", string(executable), "script")
 }

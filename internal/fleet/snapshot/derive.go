@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 

@@ -111,11 +111,7 @@ func (s *Snapshot) FetchChunk(ctx context.Context, digest string) ([]byte, error
 	return s.fetch(ctx, digest)
 }
 
-// ReadExecutable returns the pinned executable of a process controller.
-func (s *Snapshot) ReadExecutable(ctx context.Context, controllerName spec.ControllerName) ([]byte, error) {
-	digest, found := s.ControllerDigests[controllerName]
-	if !found {
-		return nil, fmt.Errorf("snapshot %s has no executable for controller %q", s.ID, controllerName)
-	}
+// ReadExecutable returns the controller executable in a chunk.
+func (s *Snapshot) ReadExecutable(ctx context.Context, digest string) ([]byte, error) {
 	return fetchContent(ctx, FetchChunk(s.FetchChunk).fetchVerified, digest)
 }

@@ -108,6 +108,7 @@ type AutoscalerConfig struct {
 	ScaleDownWindow Duration
 	MinHosts        int
 	MaxHosts        int
+	Custom          string // see ControllerProcess.EncodeCustomSettings
 }
 
 // RepairConfig holds the repair.* keys.
@@ -121,6 +122,7 @@ type RepairConfig struct {
 	MaxBackoff            Duration
 	RestartsBeforeReimage int
 	MaxUnhealthy          Ratio
+	Custom                string // see ControllerProcess.EncodeCustomSettings
 }
 
 // PusherConfig holds the pusher.* keys.
@@ -128,6 +130,7 @@ type PusherConfig struct {
 	MaxErrorRate       Ratio
 	AutoRollback       bool
 	MembershipDebounce Duration
+	Custom             string // see ControllerProcess.EncodeCustomSettings
 }
 
 // PlatformConfig holds the platform.* keys, which are equal for all services.

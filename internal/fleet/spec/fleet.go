@@ -25,15 +25,6 @@ type ApplicationKey struct {
 	Secret  *bool             `json:"secret,omitempty"` // read it with FleetConfig.IsSecret
 }
 
-// ControllerProcess describes a controller that runs as a child process.
-type ControllerProcess struct {
-	Executable string   `json:"executable"` // relative to the file that names it
-	Args       []string `json:"args,omitempty"`
-	Codec      string   `json:"codec,omitempty"` // protobuf or json
-	// Digest is the chunk that holds the executable. Only a change's controllers have one.
-	Digest string `json:"digest,omitempty"`
-}
-
 // GetMargins returns the fleet's verdict margins.
 func (f *FleetConfig) GetMargins() Margins {
 	if f.Checks == nil {
@@ -244,25 +235,4 @@ func (d *decoder) readEffects(name string, node *yaml.Node) map[string]string {
 		})
 	})
 	return effects
-}
-
-func (d *decoder) readControllers(name string, node *yaml.Node) map[ControllerName]ControllerProcess {
-	const maxArgumentCount = 256
-	controllers := map[ControllerName]ControllerProcess{}
-	d.visitMapping(name, node, func(key, value *yaml.Node) {
-		process := ControllerProcess{Codec: "protobuf"}
-		controllerName := readScalar(d, name, key, ParseControllerName)
-		d.readFields(key.Value, value, fields{
-			"executable": bindScalar(d, &process.Executable, parseName),
-			"digest":     bindScalar(d, &process.Digest, parseDigest),
-			"codec":      bindScalar(d, &process.Codec, newChoiceParser("protobuf", "json")),
-			"args": func(name string, node *yaml.Node) {
-				process.Args = readList(d, name, node, maxArgumentCount, func(item *yaml.Node) string {
-					return readScalar(d, name, item, parseText)
-				})
-			},
-		}, "executable")
-		controllers[controllerName] = process
-	})
-	return controllers
 }

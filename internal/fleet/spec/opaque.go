@@ -31,7 +31,7 @@ func (d *decoder) bindEnvelope(envelope *Envelope) func(string, *yaml.Node) {
 
 // IsOpaque reports whether nobody stated the effect of a key: it is not built in or inert, and has no effects.
 func (f *FleetConfig) IsOpaque(key string) bool {
-	if keysByName[key] != nil || len(f.Keys[key].Effects) > 0 {
+	if keysByName[key] != nil || len(f.Keys[key].Effects) > 0 || f.IsControllerSetting(key) {
 		return false
 	}
 	for _, name := range listKeyAndParents(key) {
@@ -79,7 +79,7 @@ func isBuiltInSection(name string) bool {
 // CheckKey returns an *InputError if the key is neither built in nor declared, but resembles one that is.
 // Rehearsed as opaque, such a key would pass without the effect that its author means.
 func (f *FleetConfig) CheckKey(name string) error {
-	if _, isDeclared := f.Keys[name]; isDeclared || keysByName[name] != nil {
+	if _, isDeclared := f.Keys[name]; isDeclared || keysByName[name] != nil || f.IsControllerSetting(name) {
 		return nil
 	}
 	const message = "key %q is neither built in nor declared under `keys` in fleet.yaml%s"

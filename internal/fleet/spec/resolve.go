@@ -125,6 +125,11 @@ func (f *FleetConfig) newResolver(inferred Inferred) *resolver {
 	clear(r.explicit)
 	clear(r.origins)
 	clear(r.cpuFactors)
+	for _, process := range f.Controllers {
+		for key, value := range process.Settings {
+			r.explicit[key], r.origins[key] = value, OriginDefault
+		}
+	}
 	return r
 }
 
@@ -147,6 +152,7 @@ func (r *resolver) applyLayers(service string, edits []Edit) (err error) {
 	for index := 0; index < len(r.layers) && err == nil; index++ {
 		err = r.applyLayer(&r.layers[index])
 	}
+	r.applyCustomSettings()
 	err = cmp.Or(err, r.applyCPUFactors(), r.reconcileHostLimits())
 	switch {
 	case err == nil:

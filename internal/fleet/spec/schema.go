@@ -70,6 +70,8 @@ func newChangeSchema() Schema {
 func newControllersSchema() Schema {
 	process := newObjectSchema(Schema{
 		"executable": nameSchema, "args": Schema{"type": "array"}, "codec": newEnumSchema("protobuf", "json"), "digest": nameSchema,
+		"polling": Schema{"type": "boolean"}, "inputs": newListSchema(newEnumSchema(controllerInputs...)),
+		"resolution": newMapSchema(Schema{"type": []string{"number", "string"}}), "settings": Schema{"type": "object"},
 	}, "executable")
 	return newObjectSchema(Schema{string(Autoscaler): process, string(Repair): process, string(Pusher): process})
 }

@@ -6,61 +6,113 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/controllers/autoscaler"
 	"github.com/kobaltline/twin/internal/model/controllers/pusher"
 	"github.com/kobaltline/twin/internal/model/controllers/repair"
 )
 
-// requestCapacity is enough for an autoscaler input, or a small repair input.
-const requestCapacity = 128
-
-// Set holds one invoker per role. It is immutable and safe for concurrent use.
+// Set holds one invoker per role. It is safe for concurrent use.
 type Set struct {
 	Autoscaler Invoker[controller.AutoscalerSettings, controller.AutoscalerObservation]
 	Repair     Invoker[[]controller.RepairSettings, controller.RepairObservation]
 	Pusher     Invoker[controller.PusherSettings, controller.PusherObservation]
 }
 
-// NewSet returns a set in which processRoles are child processes, and the other
+// Process describes a role that a child process implements.
+type Process struct {
+	spec.ControllerProcess
+	// FindReply returns the reply to request, if the transition table has it. It may be nil.
+	FindReply func(request []byte) ([]byte, bool)
+}
+
+// NewSet returns a set in which processRoles are child processes that declare nothing, and the other
 // roles are the linked stock controllers.
 func NewSet(processRoles ...controller.Role) *Set {
+	var processes [controller.RoleCount]*Process
+	for _, role := range processRoles {
+		processes[role] = &Process{}
+	}
+	return NewProcessSet(processes)
+}
+
+// NewProcessSet returns a set in which the roles with a nil process are the linked stock controllers.
+func NewProcessSet(processes [controller.RoleCount]*Process) *Set {
 	return &Set{
-		Autoscaler: newInvoker(wire.Autoscaler, autoscaler.Controller{}, processRoles),
-		Repair:     newInvoker(wire.Repair, repair.Controller{}, processRoles),
-		Pusher:     newInvoker(wire.Pusher, pusher.Controller{}, processRoles),
+		Autoscaler: newInvoker(wire.Autoscaler, autoscaler.Controller{}, normalizeAutoscalerInput, processes),
+		Repair:     newInvoker(wire.Repair, repair.Controller{}, normalizeRepairInput, processes),
+		Pusher:     newInvoker(wire.Pusher, pusher.Controller{}, nil, processes),
 	}
 }
 
 // Invoker obtains the decisions of one role.
 type Invoker[S, O any] struct {
-	schema wire.Schema[S, O]
-	// linked is nil if the role is a child process.
-	linked controller.Controller[S, O]
+	schema    wire.Schema[S, O]
+	stock     controller.Controller[S, O]
+	normalize normalizer[S, O]
+	// process is nil if the role is the stock controller.
+	process *Process
+	// encoders holds *requestEncoder[S, O] values, so that a decision from the table allocates nothing.
+	encoders *sync.Pool
 }
 
-func newInvoker[S, O any](schema wire.Schema[S, O], stock controller.Controller[S, O], processRoles []controller.Role) Invoker[S, O] {
-	if slices.Contains(processRoles, schema.Role) {
-		return Invoker[S, O]{schema: schema}
-	}
-	return Invoker[S, O]{schema: schema, linked: stock}
+type requestEncoder[S, O any] struct {
+	input   controller.Input[S, O]
+	scratch O
+	request []byte
 }
 
-// Invoke starts a decision. For a linked controller it overwrites decision and
-// returns a nil request. Otherwise the logical process must send request to the
-// endpoint whose number is the role, and pass the reply to Finish.
+func newInvoker[S, O any](
+	schema wire.Schema[S, O], stock controller.Controller[S, O], normalize normalizer[S, O], processes [controller.RoleCount]*Process,
+) Invoker[S, O] {
+	encoders := &sync.Pool{New: func() any { return new(requestEncoder[S, O]) }}
+	return Invoker[S, O]{schema: schema, stock: stock, normalize: normalize, process: processes[schema.Role], encoders: encoders}
+}
+
+// Role returns the role whose decisions the invoker obtains.
+func (i *Invoker[S, O]) Role() controller.Role { return i.schema.Role }
+
+// ReadsInput reports whether the controller has declared an optional input. The caller leaves the others zero.
+func (i *Invoker[S, O]) ReadsInput(input spec.ControllerInput) bool {
+	return i.process != nil && slices.Contains(i.process.Inputs, input)
+}
+
+// Invoke starts a decision. If the stock controller or the transition table answers, it overwrites decision
+// and returns a nil request. Otherwise the caller must send request to the endpoint whose number is the role,
+// and pass the reply to Finish. The caller's result must not depend on which of the two happens.
 func (i *Invoker[S, O]) Invoke(input *controller.Input[S, O], decision *controller.Decision) (request []byte, err error) {
-	if i.linked == nil {
-		return i.schema.AppendInput(make([]byte, 0, requestCapacity), input), nil
+	if i.process == nil {
+		decision.Reset()
+		return nil, i.wrapError(i.stock.Decide(input, decision))
 	}
-	decision.Reset()
-	return nil, i.wrapError(i.linked.Decide(input, decision))
+	encoder := i.encoders.Get().(*requestEncoder[S, O])
+	defer i.encoders.Put(encoder)
+	encoder.input = *input
+	if i.process.Polling {
+		encoder.input.Seed = 0
+		i.normalize(&encoder.input, &encoder.scratch, &i.process.Resolution)
+	}
+	encoder.request = i.schema.AppendInput(encoder.request[:0], &encoder.input)
+	if i.process.FindReply != nil {
+		if reply, isFound := i.process.FindReply(encoder.request); isFound {
+			return nil, i.Finish(reply, decision)
+		}
+	}
+	return slices.Clone(encoder.request), nil
 }
 
-// Finish overwrites decision with the reply to a request from Invoke. The
-// process host has already validated the reply against the input.
+// EncodeExactRequest returns a polling controller's request with the seed and without rounding.
+func (i *Invoker[S, O]) EncodeExactRequest(input controller.Input[S, O]) []byte {
+	i.normalize(&input, new(O), &spec.InputResolution{})
+	return i.schema.AppendInput(nil, &input)
+}
+
+// Finish overwrites decision with the reply to a request from Invoke. The process host has already validated
+// the reply against the input. A polling controller's Wake.At is NextPoll, which is not later than now.
 func (i *Invoker[S, O]) Finish(reply []byte, decision *controller.Decision) error {
 	errorMessage, err := wire.ParseDecision(reply, decision)
 	if errorMessage != "" {
@@ -68,6 +120,9 @@ func (i *Invoker[S, O]) Finish(reply []byte, decision *controller.Decision) erro
 	}
 	return i.wrapError(err)
 }
+
+// NextPoll is a Wake.At that has passed at every later test of the wake conditions.
+const NextPoll controller.Millis = 1
 
 func (i *Invoker[S, O]) wrapError(err error) error {
 	if err == nil {

@@ -8,7 +8,7 @@ import (
 )
 
 // MaxStateBytes limits the state of one controller instance, which is copied
-// into every saved state of its logical process.
+// into every saved state of its shard.
 const MaxStateBytes = 1 << 20
 
 // Validator checks a process controller's decisions against their inputs, so
@@ -31,6 +31,11 @@ func (v *Validator) ParseInput(role controller.Role, request []byte) (any, error
 	default:
 		return &v.pusher, wire.Pusher.ParseInput(request, &v.pusher)
 	}
+}
+
+// GetState returns the state in the role's input that was parsed last.
+func (v *Validator) GetState(role controller.Role) []byte {
+	return [controller.RoleCount][]byte{v.autoscaler.State, v.repair.State, v.pusher.State}[role]
 }
 
 // CheckDecision returns an error if decision violates the contract for request.
@@ -87,6 +92,9 @@ func checkRepairActions(input *controller.RepairInput, actions []controller.Acti
 	for _, action := range actions {
 		if action.Kind < controller.Restart || action.Kind > controller.Replace {
 			return rejectAction(action, "not a repair action")
+		}
+		if action.Count < 0 || int64(action.Count) > controller.MaxTime {
+			return rejectAction(action, "count is not a valid delay")
 		}
 		if !isAvailable[action.Target] {
 			return rejectAction(action, "target is repeated or is not a failing host")

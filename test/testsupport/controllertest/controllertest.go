@@ -4,6 +4,7 @@ package controllertest
 
 import (
 	"fmt"
+	"hash/crc32"
 	"os"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/kobaltline/twin/internal/model/controllers/autoscaler"
 	"github.com/kobaltline/twin/internal/model/controllers/pusher"
 	"github.com/kobaltline/twin/internal/model/controllers/repair"
+	"github.com/kobaltline/twin/internal/model/controllers/sandbox"
 )
 
 const childArgument = "serve-test-controller"
@@ -32,12 +34,18 @@ const (
 	PrintsGarbage Behavior = "prints-garbage"
 	Panics        Behavior = "panics"
 	InvalidAction Behavior = "invalid-action"
+	// Polls is DecideByHash.
+	Polls Behavior = "polls"
 )
 
 // ServeIfChild serves the protocol and exits if this process was started by
 // GetCommand or GetExecutable. TestMain must call it first.
 func ServeIfChild() {
 	if len(os.Args) != 3 || os.Args[1] != childArgument {
+		// The script of GetExecutable runs the test binary, which is outside the sandbox's default paths.
+		if path, err := os.Executable(); err != nil || os.Setenv(sandbox.PathsVariable, path) != nil {
+			panic("the path of the test binary is unknown")
+		}
 		return
 	}
 	faulty := &faultyAutoscaler{behavior: Behavior(os.Args[2]), previousCPU: map[uint32]int64{}}
@@ -65,12 +73,35 @@ func GetExecutable(t testing.TB, behavior Behavior) []byte {
 	return fmt.Appendf(nil, "#!/bin/sh\nexec '%s' %s %s\n", command[0], command[1], command[2])
 }
 
+// DecideByHash is a polling autoscaler without any monotonicity. It reads CPU in steps of 1%, or of
+// 0.1% while a host is unready. Its state counts down the polls of a cooldown.
+func DecideByHash(input *controller.AutoscalerInput, decision *controller.Decision) error {
+	signal := input.Observation.CPU / 10_000
+	if input.Observation.Unready > 0 {
+		signal = input.Observation.CPU / 1000
+	}
+	hash := crc32.ChecksumIEEE(fmt.Append(nil, signal, input.Observation.Unready, input.State))
+	switch {
+	case hash%11 == 0 && input.Observation.Total() < input.Settings.MaxHosts:
+		decision.Actions = append(decision.Actions, controller.Action{Kind: controller.ScaleUp, Count: 1})
+		decision.State = append(decision.State, make([]byte, hash%3)...)
+	case hash%2 == 0 && len(input.State) > 0:
+		decision.State = append(decision.State, input.State[1:]...)
+	default:
+		decision.State = append(decision.State, input.State...)
+	}
+	return nil
+}
+
 type faultyAutoscaler struct {
 	behavior    Behavior
 	previousCPU map[uint32]controller.Millionths
 }
 
 func (a *faultyAutoscaler) Decide(input *controller.AutoscalerInput, decision *controller.Decision) error {
+	if a.behavior == Polls {
+		return DecideByHash(input, decision)
+	}
 	modified := *input
 	if previous, isKnown := a.previousCPU[input.Seed]; isKnown && a.behavior == HiddenState {
 		modified.Observation.CPU = (previous + input.Observation.CPU) / 2

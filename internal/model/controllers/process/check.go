@@ -12,8 +12,8 @@ import (
 
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/controllers/workload"
-	"github.com/kobaltline/twin/internal/sim"
 )
 
 const (
@@ -30,6 +30,8 @@ type CheckOptions struct {
 	// Each role is checked with the first codec in which the command answers it.
 	Roles  []controller.Role
 	Codecs []wire.Codec
+	// Declarations holds what fleet.yaml declares for each role. Its executables are not used.
+	Declarations map[spec.ControllerName]spec.ControllerProcess
 	// Timeout limits the wait for one batch.
 	Timeout time.Duration
 }
@@ -53,6 +55,10 @@ type CheckResult struct {
 	Codec  string          `json:"codec"`
 	// DecisionCount counts the decisions that were made, validated and repeated.
 	DecisionCount int `json:"decisions"`
+	// StockMatchCount counts the decisions with the same actions as the stock controller's.
+	StockMatchCount int `json:"stock_matches"`
+	// StockDifference describes the first other decision.
+	StockDifference string `json:"stock_difference,omitempty"`
 	// Fault is nil if the role passed.
 	Fault *Fault `json:"fault,omitempty"`
 }
@@ -88,7 +94,11 @@ func Check(ctx context.Context, options CheckOptions) ([]CheckResult, error) {
 func checkRole(ctx context.Context, options CheckOptions, role controller.Role) (CheckResult, error) {
 	var skipped []CheckResult
 	for _, codec := range options.Codecs {
-		program := &program{role: role, name: strings.Join(options.Command, " "), command: options.Command, codec: codec, timeout: options.Timeout}
+		program := &program{
+			role: role, name: strings.Join(options.Command, " "), command: options.Command, codec: codec, timeout: options.Timeout,
+			declaration:   options.Declarations[spec.ControllerName(role.String())],
+			readablePaths: options.Command[1:], // An interpreter reads the script that its arguments name.
+		}
 		result := CheckResult{Role: role, Status: CheckSkipped, Codec: codec.Name()}
 		err := program.probeSupport(ctx)
 		if errors.As(err, &result.Fault) {
@@ -97,7 +107,7 @@ func checkRole(ctx context.Context, options CheckOptions, role controller.Role) 
 		}
 		if err == nil {
 			result.Status = CheckPassed
-			result.DecisionCount, err = program.runWorkload(ctx)
+			err = program.runWorkload(ctx, &result)
 		}
 		if errors.As(err, &result.Fault) {
 			result.Status, err = CheckFailed, nil
@@ -116,7 +126,12 @@ func compareSpecificity(a, b CheckResult) int {
 
 // probeSupport returns nil if the program answers any input without an error.
 func (p *program) probeSupport(ctx context.Context) error {
-	requests := generateRequests(p.role, 0, make([]controller.Decision, checkInstanceCount))
+	generator := workload.Generator{Random: rand.New(rand.NewPCG(uint64(p.role), 0)), Now: checkStartTime, Declaration: p.declaration}
+	requests := make([][]byte, checkInstanceCount)
+	for index := range requests {
+		generator.Seed = uint32(index)
+		requests[index] = generator.NewRequest(p.role)
+	}
 	replies, err := p.runOnce(ctx, requests)
 	if err != nil {
 		return err
@@ -127,46 +142,6 @@ func (p *program) probeSupport(ctx context.Context) error {
 		}
 	}
 	return err
-}
-
-// runWorkload steps many instances, each with its own state, and then verifies
-// all of their decisions. It returns their count.
-func (p *program) runWorkload(ctx context.Context) (int, error) {
-	session := &Session{ctx: ctx}
-	session.endpoints[p.role].backend = newBackend(p)
-	defer session.endpoints[p.role].backend.close()
-
-	decisions := make([]controller.Decision, checkInstanceCount)
-	for step := range checkStepCount {
-		var calls []sim.Call
-		for _, request := range generateRequests(p.role, step, decisions) {
-			calls = append(calls, sim.Call{Endpoint: sim.Endpoint(p.role), Request: request})
-		}
-		if err := session.CallBatch(calls); err != nil {
-			return 0, p.diagnoseMismatch(ctx, err)
-		}
-		for index, call := range calls {
-			if err := p.parseReply(call.Request, call.Reply, &decisions[index]); err != nil {
-				return 0, err
-			}
-		}
-	}
-	if err := session.Verify(); err != nil {
-		return 0, p.diagnoseMismatch(ctx, err)
-	}
-	return checkStepCount * checkInstanceCount, nil
-}
-
-// generateRequests returns one input per instance, given its previous decision.
-func generateRequests(role controller.Role, step int, previous []controller.Decision) [][]byte {
-	const startTime, stepDuration = 3_600_000, 30_000
-	random := rand.New(rand.NewPCG(uint64(role), uint64(step)))
-	requests := make([][]byte, len(previous))
-	for index := range requests {
-		generator := workload.Generator{Random: random, Now: startTime + int64(step)*stepDuration, Seed: uint32(index), State: previous[index].State}
-		requests[index] = generator.NewRequest(role)
-	}
-	return requests
 }
 
 func (p *program) parseReply(request, reply []byte, decision *controller.Decision) error {

@@ -8,11 +8,14 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model/controllers/sandbox"
 )
 
 const (
@@ -36,9 +39,16 @@ type program struct {
 	name, digest string
 	command      []string
 	// directory is the working directory; empty inherits it.
-	directory string
-	codec     wire.Codec
-	timeout   time.Duration
+	directory   string
+	codec       wire.Codec
+	timeout     time.Duration
+	declaration spec.ControllerProcess
+	// readablePaths holds what the sandbox lets the program read, beyond its runtime.
+	readablePaths []string
+	// fileHash is the SHA-256 of a pinned executable.
+	fileHash string
+	// isDamaged is set once the installed file has had another hash.
+	isDamaged atomic.Bool
 }
 
 // child is one controller process. It handles one batch at a time.
@@ -56,8 +66,11 @@ type child struct {
 	accountedCPU time.Duration
 }
 
-// startChild starts a process in its own process group.
+// startChild starts a sandboxed process in its own process group.
 func (p *program) startChild() (*child, error) {
+	if err := p.verifyExecutable(); err != nil {
+		return nil, err
+	}
 	childStdin, stdin, err := os.Pipe()
 	if err != nil {
 		return nil, fmt.Errorf("create stdin of the %s controller: %w", p.role, err)
@@ -71,7 +84,7 @@ func (p *program) startChild() (*child, error) {
 	defer closeFiles(childStdout)
 
 	c := &child{
-		program: p, process: exec.Command(p.command[0], p.command[1:]...), stdin: stdin, stdout: stdout,
+		program: p, process: sandbox.NewCommand(p.command, p.readablePaths), stdin: stdin, stdout: stdout,
 		reader: bufio.NewReaderSize(stdout, readBufferBytes), exited: make(chan struct{}),
 	}
 	c.process.Dir, c.process.Env, c.process.SysProcAttr = p.directory, buildEnvironment(), newProcessAttributes()

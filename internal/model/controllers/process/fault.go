@@ -26,6 +26,9 @@ const (
 	// FaultDecision means that a decision was an error or violated the contract.
 	// Only Check reports it; a session passes it to the model in the reply.
 	FaultDecision FaultKind = "invalid_decision"
+	// FaultDeclaration means that a polling controller reads the seed, or an input more finely than it declares.
+	// Only Check reports it.
+	FaultDeclaration FaultKind = "wrong_declaration"
 )
 
 var faultDescriptions = map[FaultKind]string{
@@ -34,6 +37,7 @@ var faultDescriptions = map[FaultKind]string{
 	FaultProtocol:         "wrote invalid output",
 	FaultNondeterministic: "is nondeterministic",
 	FaultDecision:         "could not decide",
+	FaultDeclaration:      "contradicts its declaration",
 }
 
 // Fault is an error that a controller process is responsible for.
@@ -46,7 +50,7 @@ type Fault struct {
 	Digest string `json:"digest,omitempty"`
 	Detail string `json:"detail"`
 	// IsKilled marks a FaultCrash by a SIGKILL that twin did not send, as the OOM killer's or an
-	// operator's. Another attempt is then likely to succeed.
+	// operator's, or by a damaged copy of the executable. Another attempt is then likely to succeed.
 	IsKilled bool `json:"-"`
 
 	// request is the input whose decisions differed, for FaultNondeterministic.

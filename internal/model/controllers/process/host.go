@@ -6,6 +6,7 @@ package process
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -23,9 +24,9 @@ import (
 // DefaultTimeout is how long a process may take to start and answer one batch.
 const DefaultTimeout = 10 * time.Second
 
-// idleTimeout is how long a controller's processes and executable outlive its
+// idleTimeout is how long a controller's processes, executable and transition table outlive its
 // last session.
-const idleTimeout = 15 * time.Minute
+const idleTimeout = 2 * time.Hour
 
 // Host owns the controller processes of a worker or of a local rehearsal, and
 // shares them between runs. The zero value is ready to use.
@@ -67,15 +68,28 @@ func ListRoles(fleet *snapshot.Snapshot) []controller.Role {
 // executables if necessary. ctx must last as long as the run. If the snapshot
 // has no process controller, the session is valid and does nothing.
 func (h *Host) OpenSession(ctx context.Context, fleet *snapshot.Snapshot) (*Session, error) {
+	return h.OpenUpgradedSession(ctx, fleet, nil)
+}
+
+// OpenUpgradedSession is OpenSession with the controllers that change replaces. change may be nil.
+func (h *Host) OpenUpgradedSession(ctx context.Context, fleet *snapshot.Snapshot, change *spec.Change) (*Session, error) {
 	session := &Session{ctx: ctx}
-	for _, role := range ListRoles(fleet) {
+	processes := fleet.Config.UpgradeControllers(change).Controllers
+	for role := range controller.Role(controller.RoleCount) {
 		name := spec.ControllerName(role.String())
-		key := fmt.Sprintf("%s %s %q", role, fleet.ControllerDigests[name], fleet.Config.Controllers[name])
+		config, isProcess := processes[name]
+		if !isProcess {
+			continue
+		}
+		if change == nil || change.Controllers[name].Executable == "" {
+			config.Digest = fleet.ControllerDigests[name]
+		}
+		key := formatProgramKey(role, config)
 		installation, err := h.retainInstallation(key)
 		if err == nil {
 			session.releases = append(session.releases, func() { h.releaseInstallation(key, installation) })
-			session.endpoints[role].backend, err = installation.getBackend(func() (*program, error) {
-				return h.installProgram(ctx, fleet, role)
+			session.backends[role], err = installation.getBackend(func() (*program, error) {
+				return h.installProgram(ctx, fleet, role, config)
 			})
 		}
 		if err != nil {
@@ -84,6 +98,11 @@ func (h *Host) OpenSession(ctx context.Context, fleet *snapshot.Snapshot) (*Sess
 		}
 	}
 	return session, nil
+}
+
+// formatProgramKey identifies everything that a transition depends on, apart from its input.
+func formatProgramKey(role controller.Role, config spec.ControllerProcess) string {
+	return fmt.Sprintf("%s %s %q %s %t %v %v", role, config.Digest, config.Args, config.Codec, config.Polling, config.Resolution, config.Inputs)
 }
 
 // Close stops all processes and deletes the executables.
@@ -136,16 +155,13 @@ func (h *Host) releaseInstallation(key string, installation *installation) {
 	})
 }
 
-// installProgram writes a role's executable, which the snapshot verifies against
-// its digest, into a private directory that also is its working directory.
-func (h *Host) installProgram(ctx context.Context, fleet *snapshot.Snapshot, role controller.Role) (*program, error) {
-	name := spec.ControllerName(role.String())
-	config := fleet.Config.Controllers[name]
+// installProgram writes a role's executable into a private directory that also is its working directory.
+func (h *Host) installProgram(ctx context.Context, fleet *snapshot.Snapshot, role controller.Role, config spec.ControllerProcess) (*program, error) {
 	codec, err := wire.ParseCodec(config.Codec)
 	if err != nil {
 		return nil, err
 	}
-	executable, err := fleet.ReadExecutable(ctx, name)
+	executable, err := fleet.ReadExecutable(ctx, config.Digest)
 	if err != nil {
 		return nil, err
 	}
@@ -162,7 +178,8 @@ func (h *Host) installProgram(ctx context.Context, fleet *snapshot.Snapshot, rol
 		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
 	return &program{
-		role: role, name: config.Executable, digest: fleet.ControllerDigests[name], directory: directory,
+		role: role, name: config.Executable, digest: config.Digest, directory: directory,
+		fileHash: fmt.Sprintf("%x", sha256.Sum256(executable)), declaration: config, readablePaths: []string{directory},
 		command: append([]string{path}, config.Args...), codec: codec, timeout: cmp.Or(h.Timeout, DefaultTimeout),
 	}, nil
 }
@@ -186,6 +203,9 @@ func (i *installation) getBackend(install func() (*program, error)) (*backend, e
 	if i.isRemoved {
 		return nil, errHostClosed
 	}
+	if i.backend != nil && i.backend.isDamaged.Load() {
+		_ = i.removeBackend() // A leftover file only wastes space.
+	}
 	if i.backend == nil {
 		program, err := install()
 		if err != nil {
@@ -200,9 +220,15 @@ func (i *installation) remove() error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.isRemoved = true
+	return i.removeBackend()
+}
+
+func (i *installation) removeBackend() error {
 	if i.backend == nil {
 		return nil
 	}
-	i.backend.close()
-	return os.RemoveAll(i.backend.deciders.program.directory)
+	removed := i.backend
+	i.backend = nil
+	removed.close()
+	return os.RemoveAll(removed.directory)
 }

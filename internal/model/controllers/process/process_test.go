@@ -190,7 +190,7 @@ func TestHostSharesReplacesAndStopsProcesses(t *testing.T) {
 		if err := session.CallBatch(calls); err != nil {
 			t.Fatal(err)
 		}
-		return session.endpoints[controller.RoleRepair].backend.deciders.idle[0]
+		return session.backends[controller.RoleRepair].deciders.idle[0]
 	}
 	first := runSession(1)
 	if runSession(2) != first {
@@ -211,7 +211,7 @@ func TestHostSharesReplacesAndStopsProcesses(t *testing.T) {
 func BenchmarkSession(b *testing.B) {
 	for _, codec := range []string{"protobuf", "json"} {
 		session := openSession(b.Context(), b, new(Host), newSnapshot(b, controllertest.GetExecutable(b, controllertest.Stock), codec))
-		time.Sleep(session.endpoints[controller.RoleAutoscaler].backend.verifier.getRemainingDelay())
+		session.backends[controller.RoleAutoscaler].verifier.readyAt = time.Now()
 		generator := workload.Generator{Random: rand.New(rand.NewPCG(1, 1))}
 		for _, batchSize := range []int{1, 16, 256} {
 			b.Run(fmt.Sprintf("%s/batch=%d", codec, batchSize), func(b *testing.B) {

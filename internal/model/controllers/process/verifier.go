@@ -21,12 +21,13 @@ const (
 	sampleCapacity = 32
 	// maxSampleBytes keeps large rollout inputs out of the sample.
 	maxSampleBytes = 4096
+	// maxBacklogBytes bounds the queued decisions, once clockProbeDelay has elapsed.
+	maxBacklogBytes = 256 << 10
 )
 
 // decisionRecord is a request with the reply that a process gave.
 type decisionRecord struct {
-	request []byte
-	*cachedDecision
+	request, reply []byte
 }
 
 // verifier repeats the decisions of one program in processes that never make an
@@ -34,10 +35,16 @@ type decisionRecord struct {
 type verifier struct {
 	pool *pool
 	// mismatch is the first nondeterminism found. It fails every later
-	// verification, since the cache may hold replies that agreed by chance.
+	// verification, since the table may hold replies that agreed by chance.
 	mismatch atomic.Pointer[Fault]
 
+	// inFlight is held for reading from the time that records leave the queue until they are verified or back in it.
+	inFlight sync.RWMutex
+
 	mutex sync.Mutex
+	// queue holds the unverified decisions of all sessions.
+	queue      []decisionRecord
+	queueBytes int
 	// readyAt is clockProbeDelay after the program's first decision.
 	readyAt time.Time
 	// sample holds decisions of earlier verifications. Repeating them exposes
@@ -45,39 +52,96 @@ type verifier struct {
 	sample []decisionRecord
 }
 
-// getRemainingDelay returns how long verification must still wait. The first
-// call, which follows the program's first decision, starts the delay.
-func (v *verifier) getRemainingDelay() time.Duration {
+// enqueueDecisions queues decisions for verification. The program's first one starts clockProbeDelay.
+func (v *verifier) enqueueDecisions(requests, replies [][]byte) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.readyAt.IsZero() {
 		v.readyAt = time.Now().Add(clockProbeDelay)
 	}
-	return time.Until(v.readyAt)
+	for index, request := range requests {
+		v.queue = append(v.queue, decisionRecord{request, replies[index]})
+		v.queueBytes += len(request) + len(replies[index])
+	}
 }
 
-// verifyRecords repeats the unverified records in reverse order. It
-// returns a Fault of kind FaultNondeterministic if a decision differs.
-func (v *verifier) verifyRecords(ctx context.Context, records []decisionRecord, cpuTime *atomic.Int64) error {
-	if len(records) > 0 {
-		if err := sleep(ctx, v.getRemainingDelay()); err != nil {
+// readBacklog returns the size of the queue, and how long its verification must still wait.
+func (v *verifier) readBacklog() (byteCount int, delay time.Duration) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.queueBytes, time.Until(v.readyAt)
+}
+
+// verifyBacklog verifies the queue if it is large.
+func (v *verifier) verifyBacklog(session *Session) error {
+	if byteCount, delay := v.readBacklog(); byteCount < maxBacklogBytes || delay > 0 || !v.inFlight.TryRLock() {
+		return nil
+	}
+	defer v.inFlight.RUnlock()
+	return v.verifyQueue(session)
+}
+
+// verifyAll returns nil once every decision that was queued before the call is verified.
+func (v *verifier) verifyAll(session *Session) error {
+	_, delay := v.readBacklog()
+	if err := sleep(session.ctx, delay); err != nil {
+		return err
+	}
+	v.inFlight.RLock()
+	err := v.verifyQueue(session)
+	v.inFlight.RUnlock()
+	if err != nil {
+		return err
+	}
+	// Other sessions may hold earlier records, and return them to the queue if they are canceled.
+	v.inFlight.Lock()
+	defer v.inFlight.Unlock()
+	return v.verifyQueue(session)
+}
+
+// verifyQueue verifies the records that are queued at the call, in batches, so that concurrent callers share them.
+func (v *verifier) verifyQueue(session *Session) error {
+	records, remainingCount := v.takeRecords(maxBatchRequests)
+	for len(records) > 0 && v.mismatch.Load() == nil {
+		if err := v.verifyRecords(session, records); err != nil {
+			for _, record := range records {
+				v.enqueueDecisions([][]byte{record.request}, [][]byte{record.reply})
+			}
 			return err
 		}
+		records, _ = v.takeRecords(min(remainingCount, maxBatchRequests))
+		remainingCount -= len(records)
 	}
 	if fault := v.mismatch.Load(); fault != nil {
 		return fault
 	}
-	records = slices.DeleteFunc(records, func(record decisionRecord) bool { return record.isVerified.Load() })
-	if len(records) == 0 {
-		return nil
+	return nil
+}
+
+// takeRecords removes up to maxCount records from the front of the queue.
+func (v *verifier) takeRecords(maxCount int) (records []decisionRecord, remainingCount int) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	count := min(maxCount, len(v.queue))
+	records, v.queue = v.queue[:count:count], v.queue[count:]
+	for _, record := range records {
+		v.queueBytes -= len(record.request) + len(record.reply)
 	}
+	if len(v.queue) == 0 {
+		v.queue = nil // frees the array
+	}
+	return records, len(v.queue)
+}
+
+// verifyRecords repeats records in reverse order. It returns a Fault of kind FaultNondeterministic if a decision differs.
+func (v *verifier) verifyRecords(session *Session, records []decisionRecord) error {
 	records = v.mixWithSample(records)
 	slices.Reverse(records)
 	requests := make([][]byte, len(records))
 	for index, record := range records {
 		requests[index] = record.request
 	}
-	replies, err := v.pool.exchange(ctx, requests, cpuTime)
+	replies, err := v.pool.exchange(session.ctx, requests, &session.cpuTime)
 	if err != nil {
 		return err
 	}
@@ -90,9 +154,6 @@ func (v *verifier) verifyRecords(ctx context.Context, records []decisionRecord, 
 			v.mismatch.CompareAndSwap(nil, fault)
 			return fault
 		}
-	}
-	for _, record := range records {
-		record.isVerified.Store(true)
 	}
 	return nil
 }

@@ -2,10 +2,13 @@
 package workload
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 const (
@@ -21,6 +24,45 @@ type Generator struct {
 	Now    controller.Millis
 	Seed   uint32
 	State  []byte
+	// Declaration selects the optional inputs and the custom settings.
+	Declaration spec.ControllerProcess
+}
+
+// AutoscalerPeriod is the period in the generated settings.
+const AutoscalerPeriod = 15 * second
+
+func (g Generator) getCustomSettings() controller.CustomSettings {
+	return controller.CustomSettings(g.Declaration.EncodeCustomSettings(nil))
+}
+
+func (g Generator) getServiceName() string {
+	if !slices.Contains(g.Declaration.Inputs, spec.InputService) {
+		return ""
+	}
+	return fmt.Sprint("service-", g.Seed)
+}
+
+func (g Generator) newMetrics() *controller.ServiceMetrics {
+	var metrics controller.ServiceMetrics
+	var result *controller.ServiceMetrics
+	for _, input := range g.Declaration.Inputs {
+		switch input {
+		case spec.InputService:
+			continue
+		case spec.InputRequests:
+			metrics.Requests = g.Random.Int64N(1000 * controller.One)
+		case spec.InputConcurrency:
+			metrics.Concurrency = g.Random.Int64N(16 * controller.One)
+		case spec.InputMemory:
+			metrics.Memory = g.Random.Int64N(controller.One)
+		case spec.InputLatency:
+			metrics.Latency = g.Random.Int64N(second)
+		case spec.InputReadyAges:
+			metrics.ReadyAges = slices.Repeat([]int64{g.Random.Int64N(controller.MaxReadyAge)}, g.drawSparseCount(3))
+		}
+		result = &metrics
+	}
+	return result
 }
 
 // NewRequest returns an encoded input for role.
@@ -39,27 +81,27 @@ func (g Generator) NewRequest(role controller.Role) []byte {
 func (g Generator) NewAutoscalerInput() *controller.AutoscalerInput {
 	algorithms := []string{controller.AlgorithmHPA, controller.AlgorithmTargetTracking}
 	return &controller.AutoscalerInput{
-		Now: g.Now, Seed: g.Seed, State: g.State,
+		Now: g.Now, Seed: g.Seed, State: g.State, Service: g.getServiceName(),
 		Settings: controller.AutoscalerSettings{
-			Enabled: g.Seed%17 != 16, Algorithm: algorithms[g.Seed%2], Period: 15 * second,
+			Enabled: g.Seed%17 != 16, Algorithm: algorithms[g.Seed%2], Period: AutoscalerPeriod, Custom: g.getCustomSettings(),
 			TargetCPU: int64(30+g.Seed%41) * percent, Tolerance: 10 * percent,
 			ScaleDownWindow: int64(g.Seed%7) * minute, MinHosts: int(1 + g.Seed%3), MaxHosts: int(20 + g.Seed%101),
 		},
 		Observation: controller.AutoscalerObservation{
 			Ready: g.Random.IntN(40), Unready: g.drawSparseCount(10), Missing: g.drawSparseCount(5),
-			Pending: g.drawSparseCount(10), CPU: g.Random.Int64N(controller.One + 1),
+			Pending: g.drawSparseCount(10), CPU: g.Random.Int64N(controller.One + 1), Metrics: g.newMetrics(),
 		},
 	}
 }
 
 // NewRepairInput returns a random repair input with two config versions.
 func (g Generator) NewRepairInput() *controller.RepairInput {
-	input := &controller.RepairInput{Now: g.Now, Seed: g.Seed, State: g.State}
+	input := &controller.RepairInput{Now: g.Now, Seed: g.Seed, State: g.State, Service: g.getServiceName()}
 	for version := range uint32(2) {
 		input.Settings = append(input.Settings, controller.RepairSettings{
 			Enabled: (g.Seed+version)%17 != 16, ProbePeriod: 10 * second, FailureThreshold: int(1 + (g.Seed+version)%4),
 			StartupGrace: int64(2+version) * minute, Backoff: 10 * second, MaxBackoff: 5 * minute,
-			RestartsBeforeReimage: 3, MaxUnhealthy: int64(40+g.Seed%61) * percent,
+			RestartsBeforeReimage: 3, MaxUnhealthy: int64(40+g.Seed%61) * percent, Custom: g.getCustomSettings(),
 		})
 	}
 	observation := &input.Observation
@@ -91,7 +133,9 @@ func (g Generator) newFailingHost(index int) controller.FailingHost {
 func (g Generator) NewPusherInput() *controller.PusherInput {
 	input := &controller.PusherInput{
 		Now: g.Now, Seed: g.Seed, State: g.State,
-		Settings: controller.PusherSettings{MaxErrorRate: 2 * percent, AutoRollback: g.Seed%5 != 4, MembershipDebounce: 30 * second},
+		Settings: controller.PusherSettings{
+			MaxErrorRate: 2 * percent, AutoRollback: g.Seed%5 != 4, MembershipDebounce: 30 * second, Custom: g.getCustomSettings(),
+		},
 	}
 	for service := range g.Random.IntN(6) {
 		input.Observation.Membership = append(input.Observation.Membership,

@@ -3,7 +3,6 @@ package process
 import (
 	"bytes"
 	"errors"
-	"strconv"
 	"testing"
 
 	"github.com/kobaltline/twin/test/testsupport/controllertest"
@@ -43,20 +42,5 @@ func TestCachedDecisionOfAbandonedRunIsVerified(t *testing.T) {
 	}
 	if openBehaviorSession(t.Context(), t, host, controllertest.ReadsClock).Verify() == nil {
 		t.Error("a later session passed verification after a mismatch")
-	}
-}
-
-func TestCacheEvictsOnlyUnusedDecisions(t *testing.T) {
-	t.Parallel()
-	var cache decisionCache
-	decision := &cachedDecision{reply: make([]byte, generationBytes/4)}
-	for index := range 20 {
-		cache.addDecision([]byte(strconv.Itoa(index)), decision)
-		if cache.getDecision([]byte("0")) == nil {
-			t.Fatalf("insertion %d evicted a decision in use", index)
-		}
-	}
-	if cache.getDecision([]byte("1")) != nil {
-		t.Error("an unused decision outlived two generations")
 	}
 }
