@@ -29,9 +29,8 @@ of 3 is recorded during an incident.`,
 	flags.IntVar(&options.HarmfulCount, "harmful", 40, "harmful changes per fleet")
 	flags.StringSliceVar(&options.Classes, "class", nil, "keep only the changes of these classes: hub, large, busy, one-host, any, list or fleet-wide")
 	fleetCount := flags.Uint("fleets", 3, "number of fleets")
-	evidencePath := flags.String("evidence", "", "record every replicate in this JSON file, and compare verdict rules on them")
+	evidencePath := flags.String("evidence", "", "write the outcome of every change to this JSON file")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		options.RecordEvidence = *evidencePath != ""
 		var outcomes []accuracy.Outcome
 		for index := range *fleetCount {
 			printProgress(command, "Fleet %d of %d, seed %d", index+1, *fleetCount, options.Fleet.Seed)
@@ -42,12 +41,12 @@ of 3 is recorded during an incident.`,
 			outcomes = append(outcomes, fleetOutcomes...)
 			options.Fleet.Seed++
 		}
-		if options.RecordEvidence {
+		if *evidencePath != "" {
 			if err := saveOutcomes(*evidencePath, outcomes); err != nil {
 				return err
 			}
 		}
-		summary := accuracy.BuildReport(outcomes, options.RecordEvidence)
+		summary := accuracy.BuildReport(outcomes)
 		return printResult(command, summary, func(output io.Writer) { writeAccuracy(output, summary) })
 	}
 	return command

@@ -91,7 +91,7 @@ func (f testFleet) injectFaults(faults ...model.Fault) testRun {
 
 func (r testRun) getReport(service string) model.ServiceReport {
 	index := r.findServices(service)[0]
-	return r.DecodeService(index, r.LPs[index].Records)
+	return r.DecodeService(index, model.ServiceRecords(r.LPs[index].Records))
 }
 
 func (r testRun) getRollout() model.RolloutOutcome {

@@ -12,6 +12,8 @@ type SpanMetrics struct {
 	// Requests is the recorded demand, summed over the ticks; it is equal in all runs of a snapshot.
 	// FailedRequests weights each tick's demand by its error rate beyond the recording's.
 	Requests, FailedRequests int64
+	// OfferedRequests counts the first attempts that arrived, in the unit of Requests.
+	OfferedRequests int64
 	// HostTicks sums the provisioned hosts over the ticks.
 	HostTicks int64
 	// Utilization is the mean CPU utilization of the serving hosts, if RunSpec.MeasureUtilization is set.
@@ -29,13 +31,13 @@ type ServiceReport struct {
 func GetServiceLP(service int) sim.LPID { return sim.LPID(service) }
 
 // DecodeService decodes the records of one service LP.
-func (p *Prepared) DecodeService(service int, records sim.RecordLog) (report ServiceReport) {
+func (p *Prepared) DecodeService(service int, records ServiceRecords) (report ServiceReport) {
 	p.DecodeServiceInto(service, records, &report)
 	return report
 }
 
 // DecodeServiceInto is DecodeService for a loop over many services: it reuses the memory of report.
-func (p *Prepared) DecodeServiceInto(service int, records sim.RecordLog, report *ServiceReport) {
+func (p *Prepared) DecodeServiceInto(service int, records ServiceRecords, report *ServiceReport) {
 	recording := &p.services[service]
 	report.Spans, report.Activities = slices.Grow(report.Spans[:0], len(recording.spans)), report.Activities[:0]
 	for span := range recording.spans {
@@ -49,7 +51,7 @@ func (p *Prepared) DecodeServiceInto(service int, records sim.RecordLog, report 
 			countedUntil = end
 		}
 	}
-	for record := range records.All() {
+	for record := range sim.RecordLog(records).All() {
 		switch RecordKind(record.Kind) {
 		case RecordErrors:
 			report.Spans[record.Time/SpanLength].FailedRequests = record.Values[0]

@@ -13,6 +13,8 @@ type RunSpec struct {
 	PushDelay spec.Duration `json:"push_delay,omitempty"`
 	// Replicate selects the random numbers.
 	Replicate int `json:"replicate,omitempty"`
+	// LoadJitter multiplies each service's CPU per request by a factor near 1 that depends on Replicate.
+	LoadJitter bool `json:"load_jitter,omitempty"`
 	// ExtraCPU is a small fraction, of either sign, that is added to the CPU per request of every host.
 	ExtraCPU spec.Ratio `json:"extra_cpu,omitempty"`
 	// Frozen lists controllers that make no decision. A frozen pusher pushes no membership change;

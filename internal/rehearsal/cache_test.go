@@ -8,14 +8,14 @@ import (
 	"testing/synctest"
 
 	"github.com/kobaltline/twin/internal/base/runqueue"
+	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
-	"github.com/kobaltline/twin/internal/sim"
 )
 
 var testTicket = runqueue.New(1).NewTicket(0)
 
 func newTestRun(context.Context, *runqueue.Ticket) (*storedControl, error) {
-	return &storedControl{Control: verdict.NewControl(&sim.Result{LPs: make([]sim.LPResult, 1)})}, nil
+	return &storedControl{Control: verdict.NewControl(model.NewResult(make([]model.ServiceRecords, 1)))}, nil
 }
 
 func newTestKey(index byte) controlKey { return controlKey{run: RunID{index}} }

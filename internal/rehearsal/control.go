@@ -9,12 +9,7 @@ import (
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
-	"github.com/kobaltline/twin/internal/sim"
 )
-
-func planControl(run model.RunSpec) model.RunSpec {
-	return model.RunSpec{Faults: run.Faults, Replicate: run.Replicate, ExtraCPU: run.ExtraCPU, Frozen: run.Frozen}
-}
 
 func removeFaults(run model.RunSpec) model.RunSpec {
 	run.Faults = nil
@@ -77,7 +72,7 @@ func (f *Fleet) PlanSharedControl(source *spec.Scenario) (control model.RunSpec,
 }
 
 // StoreControl executes a control run with its log, unless e.Cache has it, and returns its cost in core-seconds.
-func (e Executor) StoreControl(ctx context.Context, fleet *Fleet, control model.RunSpec) (_ *sim.Result, cpuSeconds float64, _ error) {
+func (e Executor) StoreControl(ctx context.Context, fleet *Fleet, control model.RunSpec) (_ *model.Result, cpuSeconds float64, _ error) {
 	x := e.newExecution(fleet)
 	stored, err := x.getControl(ctx, x.Ticket, control, true)
 	if err != nil {
@@ -87,10 +82,10 @@ func (e Executor) StoreControl(ctx context.Context, fleet *Fleet, control model.
 }
 
 // ExecuteRun executes any run. If e has a Cache, a narrow run starts from the log of its control.
-func (e Executor) ExecuteRun(ctx context.Context, fleet *Fleet, run model.RunSpec) (_ *sim.Result, err error) {
+func (e Executor) ExecuteRun(ctx context.Context, fleet *Fleet, run model.RunSpec) (_ *model.Result, err error) {
 	x, plan := e.newExecution(fleet), runPlan{isPaced: true}
 	if e.Cache != nil && x.isDifferential(run) {
-		if plan.base, err = x.getControl(ctx, x.Ticket, planControl(run), true); err != nil {
+		if plan.base, err = x.getControl(ctx, x.Ticket, verdict.ControlOf(run), true); err != nil {
 			return nil, err
 		}
 	}

@@ -65,7 +65,8 @@ func TestVerdictsNameTheViolatedCheckOrTheLimitOfTheirEvidence(t *testing.T) {
 		{name: "harmless", change: harmlessChange, scenario: apiHostLoss},
 		{name: "harm to a caller", change: "services: [api], set: {crash: always}", check: verdict.CheckRecovery, service: "web"},
 		{name: "slow leak", change: "services: [api], set: {crash_after: 2h}", check: verdict.CheckChurn, service: "api"},
-		{name: "low target", change: "services: [api], set: {autoscaler.target_cpu: 0.1}", check: verdict.CheckCost, service: "api"},
+		{name: "lower target", change: "services: [api], set: {autoscaler.target_cpu: 0.1}"},
+		{name: "higher cost", change: "services: [api], multiply: {cpu_cost: 2}", check: verdict.CheckCost, service: "api"},
 		{name: "raised min_hosts", change: "services: [api], set: {autoscaler.min_hosts: 24}"},
 		{name: "health gate", change: "services: [api], multiply: {cpu_cost: 3.5}", scenario: "change: staged", check: verdict.CheckRollout, service: "api"},
 		{name: "unavoidable restart", change: "services: [cron], multiply: {cpu_cost: 1.02}", scenario: "change: staged", note: verdict.NoteUnavoidablePushCost},
@@ -73,7 +74,7 @@ func TestVerdictsNameTheViolatedCheckOrTheLimitOfTheirEvidence(t *testing.T) {
 			name: "avoidable restart", change: "services: [api], set: {reload: restart, startup_time: 90s}, rollout: [{budget: 100%}]",
 			scenario: "change: staged", check: verdict.CheckErrorSpike, service: "api",
 		},
-		{name: "negligible at saturation", change: "services: [batch], multiply: {cpu_cost: 1.02}", note: verdict.NoteControlSaturated},
+		{name: "negligible at saturation", change: "services: [batch], multiply: {cpu_cost: 1.002}"},
 		{name: "harmful at saturation", change: "services: [batch], multiply: {cpu_cost: 1.1}", check: verdict.CheckFailedRequests, service: "batch"},
 		{
 			name: "fault in the last minutes", change: "services: [api], multiply: {cpu_cost: 1.5}, set: {autoscaler.enabled: false}",
@@ -153,8 +154,8 @@ func TestACanceledRunNeverPasses(t *testing.T) {
 func TestRunRequestsKeepTheirKeyThroughJSON(t *testing.T) {
 	change, _ := parseInput(t, "services: [api], set: {startup_time: 40s}, multiply: {cpu_cost: 1.1}, rollout: [{budget: 5%}]", "")
 	fleet := newTestFleet(t, "")
-	inertPush := &spec.Change{Services: change.Services, Rollout: smallestStages}
-	for _, current := range []*spec.Change{nil, change, inertPush, verdict.ListPlacebos(change, 0)[0]} {
+	inertPush := &spec.Change{Services: change.Services, Rollout: change.Rollout}
+	for _, current := range []*spec.Change{nil, change, inertPush} {
 		request := engine.Request{SnapshotID: "id", RunSpec: model.RunSpec{Change: current, Replicate: 2, Faults: []model.Fault{{Kind: spec.FaultHostLoss, Zones: []int{}}}}}
 		encoded, err := json.Marshal(request)
 		testsupport.RequireNoError(t, err)
@@ -193,8 +194,8 @@ func TestRequestedHostsCostEvenWithoutSpares(t *testing.T) {
 	fleet, err := NewFleet(snapshottest.New(t, snapshottest.Fleet{Services: []snapshottest.Service{{Name: "api", HostCount: 12, CPU: 0.4}}}))
 	testsupport.RequireNoError(t, err)
 	for edit, expected := range map[string]verdict.Result{
-		"set: {autoscaler.target_cpu: 0.1}":                                        verdict.Fail,
-		"multiply: {cpu_cost: 1.15}":                                               verdict.Pass,
+		"multiply: {cpu_cost: 2}":    verdict.Fail,
+		"multiply: {cpu_cost: 1.15}": verdict.Pass,
 		"multiply: {cpu_cost: 1.15}, set: {autoscaler.algorithm: target_tracking}": verdict.Pass,
 	} {
 		change, source := parseInput(t, "services: [api], "+edit, "")

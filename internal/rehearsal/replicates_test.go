@@ -11,6 +11,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
@@ -39,11 +40,15 @@ func TestVariedReplicatesDoNotDependOnReuseOrEngine(t *testing.T) {
 				request.RunSpec = scenario.DeriveReplicate(request.RunSpec, replicate, true, fleet.Snapshot.Duration())
 				var decoded engine.Request
 				testsupport.RequireNoError(t, json.Unmarshal(testsupport.RequireValue(json.Marshal(request)), &decoded))
-				expected, err := ReferenceExecutor.RunPair(context.Background(), fleet, request.RunSpec)
+				pair := verdict.PairRequest{Key: verdict.PairKey{Replicate: replicate}, Run: request.RunSpec}
+				expected, err := ReferenceExecutor.newExecution(fleet).executePair(context.Background(), pair)
 				testsupport.RequireNoError(t, err)
-				actual, err := options.RunPair(context.Background(), fleet, decoded.RunSpec)
+				pair.Run = decoded.RunSpec
+				actual, err := options.newExecution(fleet).executePair(context.Background(), pair)
 				testsupport.RequireNoError(t, err)
-				if actual.Candidate.Digest != expected.Candidate.Digest || actual.Control.Result.Digest != expected.Control.Result.Digest || !reflect.DeepEqual(actual.Violations, expected.Violations) {
+				expectedRun := testsupport.RequireValue(ReferenceExecutor.ExecuteRun(context.Background(), fleet, request.RunSpec))
+				actualRun := testsupport.RequireValue(options.ExecuteRun(context.Background(), fleet, decoded.RunSpec))
+				if actualRun.Digest != expectedRun.Digest || !reflect.DeepEqual(actual.Measurements, expected.Measurements) {
 					t.Fatalf("replicate %+v with %+v differs from its sequential runs", request, options)
 				}
 			}

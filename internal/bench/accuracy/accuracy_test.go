@@ -30,15 +30,15 @@ func TestCasesAreValidReproducibleAndCoverEveryTemplate(t *testing.T) {
 
 func TestVerdictsMatchLabelsAndTheRecordedEvidence(t *testing.T) {
 	outcomes, err := RunFleet(t.Context(), Options{
-		Fleet:         generator.Options{HostCount: 200, ServiceCount: 20, CallCount: 60, Seed: 1},
-		HarmlessCount: len(harmlessTemplates), HarmfulCount: len(harmfulTemplates), RecordEvidence: true,
+		Fleet:        generator.Options{HostCount: 200, ServiceCount: 20, CallCount: 60, Seed: 1},
+		HarmfulCount: len(harmfulTemplates),
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	report := BuildReport(outcomes, true)
-	expected := Tally{Harmless: len(harmlessTemplates), Harmful: len(harmfulTemplates), HarmfulBlocked: len(harmfulTemplates)}
-	for _, tally := range []Tally{report.Groups[0], report.Rules[len(report.Rules)-1]} {
+	report := BuildReport(outcomes)
+	expected := Tally{Harmful: len(harmfulTemplates), HarmfulBlocked: len(harmfulTemplates)}
+	for _, tally := range []Tally{report.Groups[0]} {
 		if expected.Name = tally.Name; tally != expected {
 			t.Errorf("tally is %+v, expected %+v; mistakes: %+v", tally, expected, report.Mistakes)
 		}

@@ -1,20 +1,15 @@
 package accuracy
 
 import (
-	"bytes"
 	"context"
-	"runtime"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
-	"github.com/kobaltline/twin/internal/sim"
 )
 
 const (
@@ -30,8 +25,6 @@ type Options struct {
 	HarmlessCount, HarmfulCount int
 	// Classes, unless it is empty, keeps only the generated cases of those classes.
 	Classes []string
-	// RecordEvidence fills Outcome.Evidence, at several times the cost.
-	RecordEvidence bool
 }
 
 // Outcome is what the built-in scenarios make of one case.
@@ -43,10 +36,9 @@ type Outcome struct {
 	BlockedBy string             `json:"blocked_by,omitempty"`
 	Violation *verdict.Violation `json:"violation,omitempty"`
 	// IsPerturbing is true if the edit itself, without its push, altered a metric or an action.
-	IsPerturbing  bool       `json:"perturbing"`
-	ScenarioCount int        `json:"scenarios"`
-	PairCount     int        `json:"pairs"`
-	Evidence      []Evidence `json:"evidence,omitempty"`
+	IsPerturbing  bool `json:"perturbing"`
+	ScenarioCount int  `json:"scenarios"`
+	PairCount     int  `json:"pairs"`
 }
 
 // RunFleet generates one fleet and its cases, and rehearses each case until a scenario fails.
@@ -69,18 +61,7 @@ func RunFleet(ctx context.Context, options Options) ([]Outcome, error) {
 	for index := range cases {
 		outcomes[index] = Outcome{Case: cases[index], Seed: seed, DuringIncident: duringIncident}
 	}
-	if err := b.rehearseCases(ctx, outcomes); err != nil || !options.RecordEvidence {
-		return outcomes, err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index := range outcomes {
-		group.Go(func() (err error) {
-			outcomes[index].Evidence, err = b.recordEvidence(ctx, &outcomes[index].Change)
-			return err
-		})
-	}
-	return outcomes, group.Wait()
+	return outcomes, b.rehearseCases(ctx, outcomes)
 }
 
 func generateFleet(ctx context.Context, options generator.Options, duringIncident bool) (*rehearsal.Fleet, error) {
@@ -112,18 +93,4 @@ func (b *benchmark) getExecutor(change *spec.Change) rehearsal.Executor {
 		return rehearsal.Executor{Cache: b.cache, Options: rehearsal.ReferenceExecutor.Options}
 	}
 	return rehearsal.Executor{Cache: b.cache}
-}
-
-// altersRecords is stricter than a comparison of digests, which also cover the final states.
-func (b *benchmark) altersRecords(ctx context.Context, change *spec.Change, source *spec.Scenario) (bool, error) {
-	request, err := b.fleet.PlanCandidate(change, source)
-	if err != nil {
-		return false, err
-	}
-	pair, err := b.getExecutor(change).RunPair(ctx, b.fleet, request.RunSpec)
-	if err != nil {
-		return false, err
-	}
-	hasEqualRecords := func(a, b sim.LPResult) bool { return bytes.Equal(a.Records, b.Records) }
-	return !slices.EqualFunc(pair.Control.Result.LPs, pair.Candidate.LPs, hasEqualRecords), nil
 }

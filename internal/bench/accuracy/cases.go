@@ -102,7 +102,7 @@ func (g *caseGenerator) drawCase(source template) (Case, bool) {
 		drawn, isEligible := Case{Template: source.name, Change: spec.Change{Name: source.name, Edits: make([]spec.ScopedEdit, 1)}}, false
 		if source.isListable != nil {
 			drawn.Class, drawn.Change.Services.Names = "list", g.drawNames(source.isListable)
-			drawn.Change.Edits[0].Edit, isEligible = source.drawFleetEdit(g.random), drawn.Change.IsBroad()
+			drawn.Change.Edits[0].Edit, isEligible = source.drawFleetEdit(g.random), len(drawn.Change.Services.Names) >= minListLength
 		} else if source.drawFleetEdit != nil {
 			drawn.Class, drawn.Change.Services.Group = "fleet-wide", spec.GroupAll
 			drawn.Change.Edits[0].Edit = source.drawFleetEdit(g.random)

@@ -90,9 +90,8 @@ func (b *benchmark) evaluateScenario(ctx context.Context, progress *caseProgress
 	if progress.isPerturbing.Load() || source.Mode != spec.ModeDeployed || result.TraceDigest == result.ControlDigest {
 		return nil
 	}
-	isPerturbing, err := b.altersRecords(ctx, change, source)
-	progress.isPerturbing.CompareAndSwap(false, isPerturbing)
-	return err
+	progress.isPerturbing.Store(true)
+	return nil
 }
 
 // completeOutcome ignores the scenarios after the first that blocked, so that timing has no effect on the outcome.

@@ -46,7 +46,7 @@ func addToTally(tallies []Tally, name string, isHarmful, isBlocked bool) []Tally
 }
 
 // BuildReport summarizes outcomes. With hasEvidence it also applies every verdict rule to their evidence.
-func BuildReport(outcomes []Outcome, hasEvidence bool) Report {
+func BuildReport(outcomes []Outcome) Report {
 	report := Report{Mistakes: []Outcome{}}
 	var pairCount, scenarioCount int
 	for _, outcome := range outcomes {
@@ -57,10 +57,6 @@ func BuildReport(outcomes []Outcome, hasEvidence bool) Report {
 		}
 		report.Groups = addToTally(report.Groups, outcome.Class, outcome.IsHarmful, isBlocked)
 		report.Templates = addToTally(report.Templates, outcome.Template, outcome.IsHarmful, isBlocked)
-		for index := 0; index < len(rules) && hasEvidence; index++ {
-			blocks := slices.ContainsFunc(outcome.Evidence, func(evidence Evidence) bool { return rules[index].blocks(&evidence) })
-			report.Rules = addToTally(report.Rules, rules[index].name, outcome.IsHarmful, blocks)
-		}
 		if !outcome.IsHarmful {
 			pairCount, scenarioCount = pairCount+outcome.PairCount, scenarioCount+outcome.ScenarioCount
 			if outcome.IsPerturbing {
@@ -68,7 +64,6 @@ func BuildReport(outcomes []Outcome, hasEvidence bool) Report {
 			}
 		}
 		if isBlocked != outcome.IsHarmful {
-			outcome.Evidence = nil
 			report.Mistakes = append(report.Mistakes, outcome)
 		}
 	}

@@ -6,9 +6,6 @@ import (
 	"slices"
 )
 
-// maxNarrowServiceCount is the largest count of services that a narrow change names.
-const maxNarrowServiceCount = 10
-
 // Change is a configuration change and its rollout plan.
 type Change struct {
 	Name string
@@ -36,11 +33,6 @@ type redaction struct{ contentDigest, originalDigest string }
 // NewChange returns a change that applies one edit to all hosts of services.
 func NewChange(services ServiceSet, edit Edit) *Change {
 	return &Change{Services: services, Edits: []ScopedEdit{{Edit: edit}}}
-}
-
-// IsBroad reports whether the change targets so many services that some of them are at a threshold by chance.
-func (c *Change) IsBroad() bool {
-	return c.Services.IsAll() || len(c.Services.Names) > maxNarrowServiceCount
 }
 
 // TargetsService reports whether the change applies to the service, in any zone.

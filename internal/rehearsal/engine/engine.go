@@ -13,7 +13,6 @@ import (
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/model/controllers/process"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
-	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/differential"
 )
 
@@ -39,7 +38,7 @@ type Log = differential.Log
 
 // Outcome is the product of one run.
 type Outcome struct {
-	Result *sim.Result
+	Result *model.Result
 	// Log is nil unless Options.KeepLog applied.
 	Log *Log
 	// Stats describes the work done, also when there is an error.

@@ -75,7 +75,7 @@ func (r *run) execute(ctx context.Context) (outcome Outcome, err error) {
 	if isDifferential {
 		engine = Differential
 	}
-	outcome.Result, outcome.Stats = result, newRunStats(engine, partitionCount, result.Stats)
+	outcome.Result, outcome.Stats = r.fleet.ConvertResult(result), newRunStats(engine, partitionCount, result.Stats)
 	return outcome, r.waitUntil(ctx, simulation.EndTime)
 }
 
@@ -164,5 +164,5 @@ func (r *run) executeOnWorkers(ctx context.Context, simulation sim.Model) (Outco
 	if stats.Attempts == 1 {
 		err = r.waitUntil(ctx, simulation.EndTime)
 	}
-	return Outcome{Result: outcome.Result, Stats: stats}, err
+	return Outcome{Result: r.fleet.ConvertResult(outcome.Result), Stats: stats}, err
 }

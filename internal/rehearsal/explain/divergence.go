@@ -1,7 +1,6 @@
 package explain
 
 import (
-	"bytes"
 	"fmt"
 	"iter"
 
@@ -26,8 +25,8 @@ func (s *Subject) newEvent(service string, activity model.Activity) Event {
 	return event
 }
 
-func (s *Subject) decodeService(run *sim.Result, service int) model.ServiceReport {
-	return s.Fleet.Prepared.DecodeService(service, run.LPs[model.GetServiceLP(service)].Records)
+func (s *Subject) decodeService(run *model.Result, service int) model.ServiceReport {
+	return s.Fleet.Prepared.DecodeService(service, run.GetRecords(service))
 }
 
 // serviceDifference is a service whose records differ between the two runs.
@@ -39,10 +38,7 @@ type serviceDifference struct {
 // listDifferences decodes one service at a time, because a collapse affects all of them.
 func (s *Subject) listDifferences(runs Runs) iter.Seq[serviceDifference] {
 	return func(yield func(serviceDifference) bool) {
-		for service := range s.Fleet.Snapshot.Services {
-			if lp := model.GetServiceLP(service); bytes.Equal(runs.Control.LPs[lp].Records, runs.Candidate.LPs[lp].Records) {
-				continue
-			}
+		for _, service := range runs.Candidate.ListDifferences(runs.Control) {
 			name := s.Fleet.Snapshot.Services[service].Name
 			if !yield(serviceDifference{name, s.decodeService(runs.Control, service), s.decodeService(runs.Candidate, service)}) {
 				return

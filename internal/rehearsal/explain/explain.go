@@ -8,10 +8,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
-	"github.com/kobaltline/twin/internal/sim"
 )
 
 // Subject is a verdict with the inputs of which it is a function.
@@ -23,7 +23,7 @@ type Subject struct {
 }
 
 // Runs holds the control and the candidate run of replicate 0.
-type Runs struct{ Control, Candidate *sim.Result }
+type Runs struct{ Control, Candidate *model.Result }
 
 // executeRuns repeats the subject's first pair of runs and verifies their digests. The runs
 // record the utilization of measuredServices.
@@ -36,7 +36,7 @@ func (s *Subject) executeRuns(ctx context.Context, executor rehearsal.Executor, 
 	control := candidate
 	control.Change = nil
 	group, ctx := errgroup.WithContext(ctx)
-	startRun := func(request engine.Request, expectedDigest string, result **sim.Result) {
+	startRun := func(request engine.Request, expectedDigest string, result **model.Result) {
 		group.Go(func() (err error) {
 			if *result, err = executor.ExecuteRun(ctx, s.Fleet, request.RunSpec); err != nil {
 				return err
@@ -50,7 +50,7 @@ func (s *Subject) executeRuns(ctx context.Context, executor rehearsal.Executor, 
 	return runs, err
 }
 
-func checkDigest(result *sim.Result, expected string) error {
+func checkDigest(result *model.Result, expected string) error {
 	if actual := result.Digest.String(); actual != expected {
 		return fmt.Errorf("the run's digest %s differs from the verdict's digest %s", actual, expected)
 	}

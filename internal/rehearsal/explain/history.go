@@ -30,7 +30,7 @@ type Action struct {
 
 func newAction(event Event) Action { return Action{event, describeObservation(event)} }
 
-func (s *Subject) buildHistory(run *sim.Result, service int) ServiceHistory {
+func (s *Subject) buildHistory(run *model.Result, service int) ServiceHistory {
 	report := s.decodeService(run, service)
 	history := ServiceHistory{Actions: s.mergeActions(s.Fleet.Snapshot.Services[service].Name, report.Activities)}
 	for index, span := range report.Spans {

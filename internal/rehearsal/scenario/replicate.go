@@ -13,46 +13,53 @@ type variation struct {
 	shift spec.Duration
 	// intensityPercent scales each fault's deviation from normal operation.
 	intensityPercent int64
-	// extraCPU applies to both runs of a broad change. It moves the thresholds of the recording
-	// itself, which no varied fault does.
-	extraCPU spec.Ratio
-}
-
-// variations alternate between later and earlier faults, and the first two already test both sides
-// of a threshold in intensity. See journal/verdict-rule.md.
-var variations = []variation{
-	{47 * spec.Minute, 90, spec.One / 100}, {-38 * spec.Minute, 110, -spec.One / 200},
-	{21 * spec.Minute, 105, -spec.One / 100}, {-56 * spec.Minute, 95, spec.One / 200},
-	{59 * spec.Minute, 92, spec.One / 125}, {-17 * spec.Minute, 108, -spec.One / 125},
-	{33 * spec.Minute, 102, -spec.One / 400}, {-44 * spec.Minute, 98, spec.One / 400},
 }
 
 const (
-	// stagedShiftDivisor shortens the shift of faults relative to a push, which they must still meet.
-	stagedShiftDivisor = 6
+	maxShift                  = spec.Hour
+	maxIntensityChangePercent = 10
+	// shortShiftDivisor shortens the shift of faults that must still meet a push, or whose scenario does not vary.
+	shortShiftDivisor = 6
 	// A recording shorter than fullShiftWindow has proportionally shorter shifts.
 	fullShiftWindow = 6 * spec.Hour
 )
 
-// DeriveReplicate returns a replicate of a run on a recording of length window. Replicate 0 is the run
-// as written. The others have different random numbers. With isVaried, their push and faults also move
-// by up to an hour, the faults are up to a tenth weaker or stronger, and a broad change meets a fleet
-// with up to 1% more or less CPU per request.
+// newVariation returns a point of a low-discrepancy sequence: each replicate adds an irrational fraction of
+// the range to each coordinate, so the first n replicates cover times and intensities evenly for every n.
+func newVariation(replicate int) variation {
+	const scale, shiftStep, intensityStep = 1_000_000, 414_214, 732_051 // the fractional parts of the roots of 2 and 3
+	getOffset := func(step, halfWidth int64) int64 {
+		position := (scale/2 + int64(replicate)*step) % scale
+		return (2*position - scale) * halfWidth / scale
+	}
+	return variation{
+		shift:            spec.Duration(getOffset(shiftStep, int64(maxShift/spec.Minute))) * spec.Minute,
+		intensityPercent: 100 + getOffset(intensityStep, maxIntensityChangePercent+1),
+	}
+}
+
+// DeriveReplicate returns a replicate of a run on a recording of length window. Replicate 0 is the run as written.
+// The others have different random numbers, a slightly different load on each service, and faults that move by up to
+// ten minutes. With isVaried, the push and the faults move by up to an hour, and the faults are up to a tenth
+// weaker or stronger. None of that depends on the change, so changes share their controls.
 func DeriveReplicate(run model.RunSpec, replicate int, isVaried bool, window spec.Duration) model.RunSpec {
-	run.Replicate = replicate
-	if replicate == 0 || !isVaried {
+	run.Replicate, run.LoadJitter = replicate, replicate > 0
+	if replicate == 0 {
 		return run
 	}
-	current := variations[(replicate-1)%len(variations)]
-	if run.Change != nil && run.Change.IsBroad() {
-		run.ExtraCPU = current.extraCPU
+	current := newVariation(replicate)
+	if !isVaried {
+		current = variation{shift: current.shift / shortShiftDivisor, intensityPercent: 100}
 	}
 	current.shift = current.shift * min(window, fullShiftWindow) / fullShiftWindow
-	if run.Mode == spec.ModeStaged || run.Mode == spec.ModeReverted {
+	if isVaried && (run.Mode == spec.ModeStaged || run.Mode == spec.ModeReverted) {
 		run.PushDelay = max(current.shift, -current.shift)
-		current.shift /= stagedShiftDivisor
+		current.shift /= shortShiftDivisor
 	}
-	if slices.ContainsFunc(run.Faults, func(fault model.Fault) bool { return fault.At+current.shift < 0 }) {
+	leavesWindow := func(fault model.Fault) bool {
+		return fault.At+current.shift < 0 || fault.At < window && fault.At+current.shift >= window
+	}
+	if slices.ContainsFunc(run.Faults, leavesWindow) {
 		current.shift = -current.shift
 	}
 	current.shift += run.PushDelay

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
@@ -21,6 +23,8 @@ type Resolver struct {
 	listHostNames  func() []string
 	// serviceRanks caches RankServices by spec.RankMetric.
 	serviceRanks sync.Map
+	// effects caches GetEffects by snapshot and change.
+	effects *lru.Cache[string, func() *Effects]
 }
 
 // NewResolver ranks the failure domains of a fleet.
@@ -33,8 +37,9 @@ func NewResolver(fleet *snapshot.Fleet) *Resolver {
 	})
 	delete(regions, "")
 	delete(racks, "")
+	effects, _ := lru.New[string, func() *Effects](effectsCacheSize) // It fails only on a size below 1.
 	return &Resolver{
-		fleet: fleet, zones: rankKeys(zones), regions: rankKeys(regions), racks: rankKeys(racks),
+		fleet: fleet, effects: effects, zones: rankKeys(zones), regions: rankKeys(regions), racks: rankKeys(racks),
 		listHostNames: sync.OnceValue(func() (names []string) {
 			visitHosts(fleet, func(host *snapshot.Host) { names = append(names, host.Name) })
 			return names
@@ -62,9 +67,9 @@ func IsRelative(scenario *spec.Scenario) bool {
 // scenario is relative, and prepared also if the caller only validates the scenario. A name that the
 // fleet lacks is a *spec.InputError; a rank that it lacks selects nothing.
 func (r *Resolver) ResolveFaults(scenario *spec.Scenario, change *spec.Change, prepared *model.Prepared) ([]model.Fault, error) {
-	var getGroups func() model.EffectGroups
-	if prepared != nil {
-		getGroups = sync.OnceValue(func() model.EffectGroups { return prepared.GroupByEffect(change) })
+	var effects *Effects
+	if prepared != nil && IsRelative(scenario) {
+		effects = r.GetEffects(prepared, change)
 	}
 	var faults []model.Fault
 	for index, fault := range scenario.Faults {
@@ -73,10 +78,10 @@ func (r *Resolver) ResolveFaults(scenario *spec.Scenario, change *spec.Change, p
 			return nil, spec.Errorf(file, line, "scenario %q, fault %d: %v", scenario.Name, index+1, err)
 		}
 		regions := intersect(listOrNil(fault.Regions), selectRanks(r.regions, fault.RegionRanks))
-		services := intersect(r.selectServices(fault.Services, change), r.selectServicesByRank(fault.ServiceRank), r.selectServicesBySize(fault.MinServiceHosts))
+		services := intersect(r.selectServices(fault.Services, change, effects), r.selectServicesByRank(fault.ServiceRank), r.selectServicesBySize(fault.MinServiceHosts))
 		faults = append(faults, model.Fault{
 			Kind: fault.Kind, At: fault.At, Duration: fault.Duration,
-			Services: r.sampleServices(services, &fault, getGroups),
+			Services: r.sampleServices(services, &fault, effects),
 			Zones:    intersect(findIndexes(fault.Zones, r.fleet.FindZone), selectRanks(r.zones, fault.ZoneRanks), r.listZones(regions)),
 			Racks:    intersect(listOrNil(fault.Racks), selectRanks(r.racks, fault.RackRanks)),
 			Hosts:    intersect(listOrNil(fault.Hosts)),
@@ -155,11 +160,14 @@ func (r *Resolver) listZones(regions []string) []int {
 	return zones
 }
 
-func (r *Resolver) selectServices(set spec.ServiceSet, change *spec.Change) []int {
+func (r *Resolver) selectServices(set spec.ServiceSet, change *spec.Change, effects *Effects) []int {
 	if !set.IsRelative() {
 		return findIndexes(set.Names, r.fleet.FindService)
 	}
 	changed := intersect(findIndexes(change.Services.Names, r.fleet.FindService))
+	if effects != nil {
+		changed = effects.listChanged()
+	}
 	if set.Group == spec.GroupChanged {
 		return changed
 	}

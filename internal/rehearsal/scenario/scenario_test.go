@@ -111,7 +111,7 @@ func TestReplicatesVaryFaultsWithinLimits(t *testing.T) {
 		{Kind: spec.FaultErrors, At: 90 * spec.Minute, Rate: spec.One},
 	}
 	run := model.RunSpec{Faults: slices.Clone(original)}
-	for replicate := 1; replicate <= 2*len(variations); replicate++ {
+	for replicate := 1; replicate <= 24; replicate++ {
 		faults := DeriveReplicate(run, replicate, true, 6*spec.Hour).Faults
 		surge, outage := faults[0], faults[1]
 		if surge.At == original[0].At || surge.At < 0 || outage.At-surge.At != spec.Hour {
@@ -121,10 +121,12 @@ func TestReplicatesVaryFaultsWithinLimits(t *testing.T) {
 			t.Errorf("replicate %d has faults %+v", replicate, faults)
 		}
 	}
-	for _, exact := range []model.RunSpec{DeriveReplicate(run, 0, true, 6*spec.Hour), DeriveReplicate(run, 1, false, 6*spec.Hour)} {
-		if !reflect.DeepEqual(exact.Faults, original) {
-			t.Errorf("replicate %d has faults %+v, expected %+v", exact.Replicate, exact.Faults, original)
-		}
+	if first := DeriveReplicate(run, 0, true, 6*spec.Hour); !reflect.DeepEqual(first, run) {
+		t.Errorf("replicate 0 is %+v, expected %+v", first, run)
+	}
+	unvaried := DeriveReplicate(run, 1, false, 6*spec.Hour).Faults[0]
+	if shift := unvaried.At - original[0].At; shift <= 0 || shift > 10*spec.Minute || unvaried.Factor != original[0].Factor {
+		t.Errorf("without vary, replicate 1 has the fault %+v; expected only a shift of up to 10m", unvaried)
 	}
 }
 
@@ -132,10 +134,10 @@ func TestReplicatesMoveFaultsWithThePushAndWithinTheRecording(t *testing.T) {
 	for _, services := range []spec.ServiceSet{{Group: spec.GroupAll}, {Names: []string{"api"}}} {
 		run := model.RunSpec{Change: &spec.Change{Services: services}, Mode: spec.ModeStaged, Faults: []model.Fault{{At: 20 * spec.Minute}}}
 		for _, window := range []spec.Duration{spec.Hour, 6 * spec.Hour} {
-			for replicate := 1; replicate <= len(variations); replicate++ {
+			for replicate := 1; replicate <= 24; replicate++ {
 				derived := DeriveReplicate(run, replicate, true, window)
 				offset := derived.Faults[0].At - derived.PushDelay - run.Faults[0].At
-				if derived.PushDelay <= 0 || derived.PushDelay > window/6 || max(offset, -offset) > window/36 || (derived.ExtraCPU != 0) != services.IsAll() {
+				if derived.PushDelay <= 0 || derived.PushDelay > window/6 || max(offset, -offset) > window/36 || !derived.LoadJitter {
 					t.Errorf("services %v, window %s: replicate is %+v", services, window, derived)
 				}
 			}

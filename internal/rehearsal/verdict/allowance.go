@@ -1,84 +1,84 @@
 package verdict
 
-import "github.com/kobaltline/twin/internal/fleet/spec"
-
-// See journal/verdict-background.md for the choice of these values.
-const (
-	// referenceFactor is how far an effect may exceed that of a harmless reference. It covers an
-	// outage that the reference run splits over two spans.
-	referenceFactor = 2
-	// extrapolationFactor extends the effect of 1% more CPU to 3%.
-	extrapolationFactor = 3
+import (
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 )
 
-// ListPlacebos returns changes that are too small to be harmful, to be compared with the same
-// control as change. A narrow change has 1% more CPU in every service, in replicate 0. A broad one has
-// 3% more and 3% less, because no extrapolation finds the services that have a threshold in between.
-// It has them in every replicate, because each has other services at a threshold.
-func ListPlacebos(change *spec.Change, replicate int) (placebos []*spec.Change) {
-	var percentages []spec.Ratio
-	if change.IsBroad() {
-		percentages = []spec.Ratio{103, 97}
-	} else if replicate == 0 {
-		percentages = []spec.Ratio{101}
-	}
-	for _, percentage := range percentages {
-		placebos = append(placebos, &spec.Change{
-			Services: spec.ServiceSet{Group: spec.GroupAll},
-			Edits:    []spec.ScopedEdit{{Edit: spec.Edit{Multiply: map[string]spec.Ratio{"cpu_cost": percentage * spec.One / 100}}}},
-		})
-	}
-	return placebos
-}
+const (
+	// inertPushFactor is how far a push may exceed the inert one, which restarts hosts at other times.
+	inertPushFactor = 2
+	// maxRestartOutage is the most that restarts may cost a service and still count as brief, as the
+	// duration of a complete outage that fails as many requests.
+	maxRestartOutage = 10 * spec.Minute
+)
 
-// AllowPushCost raises the limits by what an inert push costs, given its measurements. Which services
-// a broad push restarts at a bad time depends on its plan, so any service can stand for another.
-func (c *Comparison) AllowPushCost(inertPush []Measurement) {
-	c.allowSameSubject(indexExcesses(inertPush), referenceFactor)
-	if c.isBroad {
-		c.allowBackground(inertPush, anyDistance, func(*Measurement) bool { return true })
-	}
-}
+// absoluteLimits holds the value above which a changed service gets only the fixed part of a margin, in units of
+// that part. With the default margins they are 2% of all requests, about 3 repairs per host, and 18 reversals.
+var absoluteLimits = map[Check]spec.Ratio{CheckFailedRequests: 20 * spec.One, CheckChurn: 6 * spec.One, CheckOscillation: 3 * spec.One}
 
-// AllowSensitivity raises the limits by the effect of one placebo, given its measurements. A check
-// that is 0 in both the control and the placebo run gets no allowance, unless its service is contended.
-func (c *Comparison) AllowSensitivity(placebo []Measurement) {
-	excesses := indexExcesses(placebo)
-	if !c.isBroad {
-		c.allowSameSubject(excesses, extrapolationFactor)
-		return
-	}
-	c.allowSameSubject(excesses, referenceFactor)
-	c.allowBackground(placebo, maxPlaceboSpanDistance, func(m *Measurement) bool {
-		return m.Control > 0 || excesses[m.GetSubject()] > 0 || c.isContended[m.Service]
-	})
-}
+// smallestStages is the plan of the inert push whose cost no change can avoid.
+var smallestStages = []spec.Stage{{Budget: spec.Budget{Fraction: spec.One / 50}, Bake: 10 * spec.Minute}}
 
-// SubtractEffect returns what remains of measurements if the excesses of baseline, which has the
-// same control, are added to that control.
-func SubtractEffect(measurements, baseline []Measurement) (remaining []Measurement) {
-	excesses := indexExcesses(baseline)
-	for _, measurement := range measurements {
-		excess := excesses[measurement.GetSubject()]
-		measurement.Control, measurement.Limit = measurement.Control+excess, measurement.Limit+excess
-		if measurement.Candidate > measurement.Control {
-			remaining = append(remaining, measurement)
+// applyChangeTerms adjusts a measurement by what the change itself states: its targets, their scaling settings, and `accept`.
+func (e *Evaluation) applyChangeTerms(m Measurement) Measurement {
+	if effect := e.effects.Find(m.Service); effect != nil {
+		// A margin that grows with the control would let small steps add up to any harm.
+		if limit := absoluteLimits[m.Check]; limit > 0 && min(m.Control, m.Candidate) > multiply(limit, m.FixedMargin) {
+			m.Margin = m.FixedMargin
+		}
+		if m.Check == CheckCost {
+			m.allow(computeRequestedCost(effect, &m, e.prepared.Snapshot.Duration()) - m.Control)
 		}
 	}
-	return remaining
+	if limit, isAccepted := e.acceptedLimits[m.Subject]; isAccepted && m.Candidate <= limit {
+		m.allow(m.Candidate)
+	} else if isAccepted {
+		m.allow(limit - m.getLimit())
+	}
+	return m
 }
 
-func indexExcesses(measurements []Measurement) map[Subject]spec.Ratio {
-	excesses := make(map[Subject]spec.Ratio, len(measurements))
-	for _, measurement := range measurements {
-		excesses[measurement.GetSubject()] = measurement.Candidate - measurement.Control
+// computeRequestedCost returns the host-hours that a service's new scaling settings request. If other settings
+// change too, that is only what follows from its smallest size and its target utilization.
+func computeRequestedCost(effect *scenario.Effect, cost *Measurement, window spec.Duration) spec.Ratio {
+	before, after := effect.Before, effect.After
+	rescaled := *before
+	rescaled.Autoscaler, rescaled.Replicas = after.Autoscaler, after.Replicas
+	switch {
+	case rescaled == *after:
+		return cost.Candidate
+	case !after.Autoscaler.Enabled:
+		return convertToHostHours(after.Replicas, window)
 	}
-	return excesses
+	targetFactor := divide(int64(before.Autoscaler.TargetCPU), int64(after.Autoscaler.TargetCPU))
+	return max(convertToHostHours(after.Autoscaler.MinHosts, window), multiply(cost.Control, targetFactor))
 }
 
-func (c *Comparison) allowSameSubject(excesses map[Subject]spec.Ratio, factor spec.Ratio) {
-	for index := range c.Measurements {
-		measurement := &c.Measurements[index]
-		measurement.raiseLimit(factor * excesses[measurement.GetSubject()])
+// selectInertPush returns the inert push that can excuse an excess. Errors that smaller stages would avoid count
+// against the change. But the end of a push, and one scaling step per stage, are properties of its plan.
+// Nothing excuses repairs, cost or a failure to recover.
+func (e *Evaluation) selectInertPush(m *Measurement) (kind PairKind, exists bool) {
+	if e.run.Mode == spec.ModeDeployed || m.ComputeScore() <= nominationScore {
+		return 0, false
 	}
+	switch m.Check {
+	case CheckRollout:
+		return PairPlannedPush, true
+	case CheckOscillation:
+		return PairPlannedPush, e.reloadsHosts
+	case CheckFailedRequests, CheckErrorSpike:
+		return PairSmallestPush, e.reloadsHosts
+	}
+	return 0, false
+}
+
+// allowInertPush excuses what the restarts of an inert push cost the same subject, unless their effect lasts.
+func (e *Evaluation) allowInertPush(m *Measurement, inert *PairResult) {
+	failed := findMeasurement(inert.Measurements, Subject{m.Service, CheckFailedRequests})
+	if failed.Candidate-failed.Control > divide(int64(maxRestartOutage), int64(e.prepared.Snapshot.Duration())) {
+		return
+	}
+	reference := findMeasurement(inert.Measurements, m.Subject)
+	m.allow(inertPushFactor * (reference.Candidate - reference.Control - reference.Allowance))
 }

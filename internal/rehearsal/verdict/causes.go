@@ -83,11 +83,11 @@ type action struct {
 // causeGraph derives the causes of one run's actions from its records, one service at a time.
 type causeGraph struct {
 	prepared *model.Prepared
-	result   *sim.Result
+	result   *model.Result
 	actions  map[int][]action
 }
 
-func newCauseGraph(prepared *model.Prepared, result *sim.Result) *causeGraph {
+func newCauseGraph(prepared *model.Prepared, result *model.Result) *causeGraph {
 	return &causeGraph{prepared: prepared, result: result, actions: map[int][]action{}}
 }
 
@@ -95,7 +95,7 @@ func newCauseGraph(prepared *model.Prepared, result *sim.Result) *causeGraph {
 func (g *causeGraph) listActions(service int) []action {
 	actions, found := g.actions[service]
 	if !found {
-		actions = linkActions(service, g.prepared.DecodeService(service, getRecords(g.result, service)).Activities)
+		actions = linkActions(service, g.prepared.DecodeService(service, g.result.GetRecords(service)).Activities)
 		g.actions[service] = actions
 	}
 	return actions

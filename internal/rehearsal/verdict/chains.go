@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/internal/model"
 )
 
 // A chain is amplified in a service if it occurs more than amplificationFactor times as often as
@@ -106,10 +106,10 @@ func (a *amplifiedChain) covers(other *amplifiedChain) bool {
 // listFocusServices returns the services whose chains are attributed to the change: the changed
 // and the violating services, and the callers of the changed ones. Elsewhere, a difference between
 // one pair of runs is mostly noise.
-func (j *Judge) listFocusServices(confirmed []Measurement) (services []int) {
-	isChanged := make([]bool, len(j.prepared.Snapshot.Services))
+func (e *Evaluation) listFocusServices(confirmed []finding) (services []int) {
+	isChanged := make([]bool, len(e.prepared.Snapshot.Services))
 	for service := range isChanged {
-		isChanged[service] = j.isNamed(service)
+		isChanged[service] = len(e.effects.Targets) <= maxInteractionServiceCount && e.isChanged(service)
 	}
 	isFocus := slices.Clone(isChanged)
 	for _, measurement := range confirmed {
@@ -117,8 +117,8 @@ func (j *Judge) listFocusServices(confirmed []Measurement) (services []int) {
 			isFocus[measurement.Service] = true
 		}
 	}
-	for index := 0; index < len(j.prepared.Snapshot.Calls) && len(confirmed) > 0; index++ {
-		if call := &j.prepared.Snapshot.Calls[index]; isChanged[call.Callee] {
+	for index := 0; index < len(e.prepared.Snapshot.Calls) && len(confirmed) > 0; index++ {
+		if call := &e.prepared.Snapshot.Calls[index]; isChanged[call.Callee] {
 			isFocus[call.Caller] = true
 		}
 	}
@@ -130,11 +130,11 @@ func (j *Judge) listFocusServices(confirmed []Measurement) (services []int) {
 	return services
 }
 
-func (j *Judge) listAmplifiedChains(control, candidate *sim.Result, services []int) (chains []*amplifiedChain) {
-	controlGraph, candidateGraph := newCauseGraph(j.prepared, control), newCauseGraph(j.prepared, candidate)
+func (e *Evaluation) listAmplifiedChains(control, candidate *model.Result, services []int) (chains []*amplifiedChain) {
+	controlGraph, candidateGraph := newCauseGraph(e.prepared, control), newCauseGraph(e.prepared, candidate)
 	byChain := map[chain]*amplifiedChain{}
 	for _, service := range services {
-		if bytes.Equal(getRecords(control, service), getRecords(candidate, service)) {
+		if bytes.Equal(control.GetRecords(service), candidate.GetRecords(service)) {
 			continue
 		}
 		controlCounts, candidateCounts := controlGraph.countChains(service), candidateGraph.countChains(service)
@@ -158,8 +158,8 @@ func (j *Judge) listAmplifiedChains(control, candidate *sim.Result, services []i
 
 // findInteractions returns the chains that the change created or amplified: first those that
 // span the most controllers. Of the rotations of a cycle, the one that starts with repair sorts first.
-func (j *Judge) findInteractions(control, candidate *sim.Result, confirmed []Measurement) []Interaction {
-	chains := j.listAmplifiedChains(control, candidate, j.listFocusServices(confirmed))
+func (e *Evaluation) findInteractions(control, candidate *model.Result, confirmed []finding) []Interaction {
+	chains := e.listAmplifiedChains(control, candidate, e.listFocusServices(confirmed))
 	slices.SortStableFunc(chains, func(a, b *amplifiedChain) int {
 		return cmp.Or(cmp.Compare(b.countControllers(), a.countControllers()), cmp.Compare(len(b.chain), len(a.chain)),
 			cmp.Compare(a.chain[0], b.chain[0]), cmp.Compare(b.candidate.total, a.candidate.total))
@@ -177,23 +177,23 @@ func (j *Judge) findInteractions(control, candidate *sim.Result, confirmed []Mea
 	}
 	interactions := []Interaction{}
 	for _, current := range truncate(listed, maxInteractionCount) {
-		interactions = append(interactions, j.describeChain(current))
+		interactions = append(interactions, e.describeChain(current))
 	}
 	return interactions
 }
 
-func (j *Judge) describeChain(source *amplifiedChain) Interaction {
+func (e *Evaluation) describeChain(source *amplifiedChain) Interaction {
 	interaction := Interaction{Cyclic: source.isCyclic(), Count: source.candidate.total, ControlCount: source.control.total}
 	for _, kind := range []byte(source.chain) {
 		interaction.Chain = append(interaction.Chain, actionKind(kind).String())
 	}
 	services := slices.Sorted(maps.Keys(source.countByService))
 	slices.SortStableFunc(services, func(a, b int) int {
-		return cmp.Or(cmp.Compare(j.getListRank(&Measurement{Service: a}), j.getListRank(&Measurement{Service: b})),
+		return cmp.Or(cmp.Compare(e.getListRank(a), e.getListRank(b)),
 			cmp.Compare(source.countByService[b], source.countByService[a]))
 	})
 	for _, service := range truncate(services, maxInteractionServiceCount) {
-		interaction.Services = append(interaction.Services, j.getServiceName(service))
+		interaction.Services = append(interaction.Services, e.getServiceName(service))
 	}
 	return interaction
 }

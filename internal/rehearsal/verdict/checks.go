@@ -1,7 +1,8 @@
 package verdict
 
 import (
-	"github.com/kobaltline/twin/internal/base/fixed"
+	"slices"
+
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 )
@@ -10,114 +11,112 @@ const (
 	// recoverySpanCount covers the last 30 minutes of a run.
 	recoverySpanCount = int(int64(30*spec.Minute) / int64(model.SpanLength))
 	ticksPerHour      = int64(spec.Hour) / int64(model.TickLength)
+	// clearRelief is the fall in the share of failed requests that always outweighs restarts and cost.
+	clearRelief = spec.One / 100
 )
 
-// NoService is the Measurement.Service of a check that applies to the whole run.
-const NoService = -1
-
-// Measurement is one check of one service in one pair of runs.
-type Measurement struct {
-	Check   Check `json:"check"`
-	Service int   `json:"service"`
-	// Control, Candidate and Limit are as in Violation.
-	Control   spec.Ratio `json:"control"`
-	Candidate spec.Ratio `json:"candidate"`
-	Limit     spec.Ratio `json:"limit"`
-	// Allowance is the part of Limit beyond the check's margin.
-	Allowance spec.Ratio `json:"allowance,omitempty"`
-	// Span is, for failed_requests and error_spike, the span with the service's largest excess of errors.
-	Span int `json:"span,omitempty"`
-	// IsPooled marks a violation that one of any other service, also pooled, can confirm.
-	IsPooled bool `json:"pooled,omitempty"`
-	// IsInLargeGroup marks a violation of one among so many equally changed services that chance
-	// makes some of them severe several times in a row.
-	IsInLargeGroup bool `json:"large_group,omitempty"`
-}
-
-// IsViolated reports whether the candidate exceeds the margin.
-func (m *Measurement) IsViolated() bool { return m.Candidate > m.Limit }
-
-// GetSeverity returns the candidate's excess over the control in units of the margin, or 0 without an excess.
-func (m *Measurement) GetSeverity() spec.Ratio {
-	return divide(int64(m.Candidate-m.Control), int64(m.Limit-m.Control))
-}
-
-// getRawSeverity is GetSeverity without the allowance.
-func (m *Measurement) getRawSeverity() spec.Ratio {
-	return divide(int64(m.Candidate-m.Control), int64(m.Limit-m.Allowance-m.Control))
-}
-
-func (m *Measurement) raiseLimit(allowance spec.Ratio) {
-	m.Limit += allowance
-	m.Allowance += allowance
-}
-
-// divide returns numerator/denominator. It treats a negative numerator as 0 and a denominator below 1 as 1.
-func divide(numerator, denominator int64) spec.Ratio {
-	return spec.Ratio(fixed.Value(max(numerator, 0)).MulDiv(int64(spec.One), max(denominator, 1)))
-}
-
-func multiply(value, factor spec.Ratio) spec.Ratio {
-	return spec.Ratio(fixed.Value(value).MulDiv(int64(factor), int64(spec.One)))
-}
-
-func convertCount(count int) spec.Ratio { return spec.Ratio(count) * spec.One }
-
-// servicePair is the input of the checks of one service.
+// servicePair is the input of the checks of one service. Exchanging the runs negates every score,
+// so noise alone has a mean score of zero.
 type servicePair struct {
 	control, candidate model.ServiceReport
 	margins            *spec.Margins
 	duration           spec.Duration
-	// raisedMinHosts is autoscaler.min_hosts if the change raises it, and otherwise 0.
-	raisedMinHosts int
+	// controlRates and candidateRates are buffers of measureErrorSpike.
+	controlRates, candidateRates []spec.Ratio
 }
 
-func (p *servicePair) measureAll() [6]Measurement {
-	failed, spike := p.measureFailedRequests(), p.measureErrorSpike()
-	failed.Span = spike.Span
-	return [...]Measurement{failed, spike, p.measureRecovery(), p.measureChurn(), p.measureOscillation(), p.measureCost()}
-}
-
-// appendExcesses appends the measurements in which the candidate is worse than the control.
-func (p *servicePair) appendExcesses(measurements []Measurement, service int) []Measurement {
-	for _, measurement := range p.measureAll() {
-		if measurement.Candidate > measurement.Control {
-			measurement.Service = service
-			measurements = append(measurements, measurement)
+// measureAll returns the measurements in the order of serviceChecks.
+func (p *servicePair) measureAll(service int) [len(serviceChecks)]Measurement {
+	failed := p.measureFailedRequests()
+	all := [...]Measurement{failed, p.measureErrorSpike(), p.measureRecovery(), p.measureChurn(), p.measureOscillation(), p.measureCost()}
+	relief, threshold := failed.Control-failed.Candidate, min(failed.Margin, clearRelief)
+	for index := range all {
+		current := &all[index]
+		current.Subject = Subject{service, serviceChecks[index]}
+		// The restarts, scaling and hosts that come with fewer failed requests are not harm.
+		excess := current.Candidate - current.Control
+		if !current.Check.measuresErrors() && (relief > threshold && excess > 0 || relief < -threshold && excess < 0) {
+			current.Allowance = excess
 		}
 	}
-	return measurements
+	return all
+}
+
+// countRestoredTraffic counts the requests that arrive in only one run as failed in the other run, but
+// only as far as that evens out their errors. Otherwise a caller's outage would be to its callee's credit.
+// It reports whether it raised the control's errors.
+func (p *servicePair) countRestoredTraffic() (isRestored bool) {
+	addMissingRequests := func(quiet, busy *model.SpanMetrics) bool {
+		if busy.OfferedRequests <= quiet.OfferedRequests || busy.FailedRequests <= quiet.FailedRequests {
+			return false
+		}
+		missingShare := divide(busy.OfferedRequests-quiet.OfferedRequests, busy.OfferedRequests)
+		missing := int64(multiply(spec.Ratio(quiet.Requests-quiet.FailedRequests), missingShare))
+		quiet.FailedRequests = min(quiet.FailedRequests+missing, busy.FailedRequests)
+		return true
+	}
+	for index := range p.control.Spans {
+		control, candidate := &p.control.Spans[index], &p.candidate.Spans[index]
+		isRestored = addMissingRequests(control, candidate) || isRestored
+		addMissingRequests(candidate, control)
+	}
+	return isRestored
+}
+
+// newMeasurement returns a measurement whose margin is fixedMargin plus (factor - 1) times the smaller value.
+func newMeasurement(control, candidate, factor, fixedMargin spec.Ratio) Measurement {
+	return Measurement{
+		Control: control, Candidate: candidate, FixedMargin: fixedMargin,
+		Margin: fixedMargin + multiply(min(control, candidate), factor-spec.One),
+	}
 }
 
 func computeErrorRate(spans []model.SpanMetrics) spec.Ratio {
 	var failed, requests int64
-	for _, span := range spans {
-		failed += span.FailedRequests
-		requests += span.Requests
+	for index := range spans {
+		failed += spans[index].FailedRequests
+		requests += spans[index].Requests
 	}
 	return divide(failed, requests)
 }
 
 func (p *servicePair) measureFailedRequests() Measurement {
-	control, margin := computeErrorRate(p.control.Spans), p.margins.FailedRequests
-	return Measurement{
-		Check: CheckFailedRequests, Control: control, Candidate: computeErrorRate(p.candidate.Spans),
-		Limit: multiply(control, margin.Factor) + margin.Fraction,
-	}
+	margin := p.margins.FailedRequests
+	return newMeasurement(computeErrorRate(p.control.Spans), computeErrorRate(p.candidate.Spans), margin.Factor, margin.Fraction)
 }
 
-func (p *servicePair) measureErrorSpike() Measurement {
-	worst := Measurement{Check: CheckErrorSpike}
-	for index, span := range p.candidate.Spans {
-		if span.FailedRequests <= p.control.Spans[index].FailedRequests {
-			continue
-		}
-		control, candidate := computeErrorRate(p.control.Spans[index:index+1]), divide(span.FailedRequests, span.Requests)
-		if candidate-control > worst.Candidate-worst.Control {
-			worst.Control, worst.Candidate, worst.Span = control, candidate, index
+// listErrorRates fills buffer with the error rates of the spans that have errors, the highest first.
+func listErrorRates(buffer []spec.Ratio, spans []model.SpanMetrics) []spec.Ratio {
+	buffer = buffer[:0]
+	for index := range spans {
+		if span := &spans[index]; span.FailedRequests > 0 {
+			buffer = append(buffer, divide(span.FailedRequests, span.Requests))
 		}
 	}
-	worst.Limit = worst.Control + p.margins.ErrorSpike.Rate
+	slices.Sort(buffer)
+	slices.Reverse(buffer)
+	return buffer
+}
+
+// measureErrorSpike compares the spans of equal rank, so that a spike that only moves in time is no
+// excess. It subtracts the largest deficit, because the largest of many random differences is positive.
+func (p *servicePair) measureErrorSpike() Measurement {
+	p.controlRates = listErrorRates(p.controlRates, p.control.Spans)
+	p.candidateRates = listErrorRates(p.candidateRates, p.candidate.Spans)
+	getRate := func(rates []spec.Ratio, rank int) spec.Ratio {
+		if rank < len(rates) {
+			return rates[rank]
+		}
+		return 0
+	}
+	worst := newMeasurement(0, 0, spec.One, p.margins.ErrorSpike.Rate)
+	for rank := range max(len(p.controlRates), len(p.candidateRates)) {
+		control, candidate := getRate(p.controlRates, rank), getRate(p.candidateRates, rank)
+		if candidate-control > worst.Candidate-worst.Control {
+			worst.Control, worst.Candidate = control, candidate
+		}
+		worst.Allowance = max(worst.Allowance, control-candidate)
+	}
 	return worst
 }
 
@@ -126,32 +125,29 @@ func computeFinalErrorRate(spans []model.SpanMetrics) spec.Ratio {
 }
 
 func (p *servicePair) measureRecovery() Measurement {
-	control := computeFinalErrorRate(p.control.Spans)
-	return Measurement{
-		Check: CheckRecovery, Control: control, Candidate: computeFinalErrorRate(p.candidate.Spans),
-		Limit: control + p.margins.Recovery.Rate,
-	}
+	return newMeasurement(computeFinalErrorRate(p.control.Spans), computeFinalErrorRate(p.candidate.Spans), spec.One, p.margins.Recovery.Rate)
 }
 
-// countHosts sums the host counts of the activities whose kind is from first to last.
-func countHosts(activities []model.Activity, first, last model.RecordKind) (count int) {
+// countHosts sums the host counts of the activities of the given kinds.
+func countHosts(activities []model.Activity, kinds ...model.RecordKind) (count int) {
 	for index := range activities {
-		if activity := &activities[index]; activity.Kind >= first && activity.Kind <= last {
+		if activity := &activities[index]; slices.Contains(kinds, activity.Kind) {
 			count += activity.HostCount
 		}
 	}
 	return count
 }
 
+// measureChurn scales the repairs of the run with fewer hosts to the host count of the other.
 func (p *servicePair) measureChurn() Measurement {
-	margin := p.margins.Churn
-	control := convertCount(countHosts(p.control.Activities, model.RecordRestart, model.RecordReimage))
-	hostCount := divide(sumHostTicks(p.control.Spans), countTicks(p.duration))
-	return Measurement{
-		Check: CheckChurn, Control: control,
-		Candidate: convertCount(countHosts(p.candidate.Activities, model.RecordRestart, model.RecordReimage)),
-		Limit:     multiply(control, margin.Factor) + multiply(hostCount, margin.PerHost) + convertCount(margin.Count),
+	hostTicks := max(sumHostTicks(p.control.Spans), sumHostTicks(p.candidate.Spans))
+	countRepairs := func(report *model.ServiceReport) spec.Ratio {
+		count := convertCount(countHosts(report.Activities, model.RecordRestart, model.RecordReimage))
+		return multiply(count, divide(hostTicks, max(sumHostTicks(report.Spans), countTicks(p.duration))))
 	}
+	margin := p.margins.Churn
+	fixedMargin := multiply(divide(hostTicks, countTicks(p.duration)), margin.PerHost) + convertCount(margin.Count)
+	return newMeasurement(countRepairs(&p.control), countRepairs(&p.candidate), margin.Factor, fixedMargin)
 }
 
 // getSizeChange returns the hosts that an activity adds to the size that the autoscaler asks for.
@@ -183,16 +179,14 @@ func countReversals(activities []model.Activity) (count int) {
 }
 
 func (p *servicePair) measureOscillation() Measurement {
-	control, margin := convertCount(countReversals(p.control.Activities)), p.margins.Oscillation
-	return Measurement{
-		Check: CheckOscillation, Control: control, Candidate: convertCount(countReversals(p.candidate.Activities)),
-		Limit: multiply(control, margin.Factor) + convertCount(margin.Count),
-	}
+	control, candidate := countReversals(p.control.Activities), countReversals(p.candidate.Activities)
+	margin := p.margins.Oscillation
+	return newMeasurement(convertCount(control), convertCount(candidate), margin.Factor, convertCount(margin.Count))
 }
 
 func sumHostTicks(spans []model.SpanMetrics) (sum int64) {
-	for _, span := range spans {
-		sum += span.HostTicks
+	for index := range spans {
+		sum += spans[index].HostTicks
 	}
 	return sum
 }
@@ -224,14 +218,12 @@ func computeHostHours(report *model.ServiceReport, duration spec.Duration) spec.
 	return divide(max(requestedTicks, sumHostTicks(report.Spans)), ticksPerHour)
 }
 
+// convertToHostHours returns the cost of hostCount hosts for duration.
+func convertToHostHours(hostCount int, duration spec.Duration) spec.Ratio {
+	return divide(int64(hostCount)*countTicks(duration), ticksPerHour)
+}
+
 func (p *servicePair) measureCost() Measurement {
-	var exemptTicks int64
-	for index, span := range p.control.Spans {
-		exemptTicks += max(0, int64(p.raisedMinHosts)*countSpanTicks(index, p.duration)-span.HostTicks)
-	}
-	control, margin := computeHostHours(&p.control, p.duration), p.margins.Cost
-	return Measurement{
-		Check: CheckCost, Control: control, Candidate: computeHostHours(&p.candidate, p.duration),
-		Limit: multiply(control, margin.Factor) + divide(exemptTicks+int64(margin.Hosts)*countTicks(p.duration), ticksPerHour),
-	}
+	control, candidate := computeHostHours(&p.control, p.duration), computeHostHours(&p.candidate, p.duration)
+	return newMeasurement(control, candidate, p.margins.Cost.Factor, convertToHostHours(p.margins.Cost.Hosts, p.duration))
 }

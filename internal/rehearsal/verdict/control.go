@@ -8,7 +8,6 @@ import (
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
-	"github.com/kobaltline/twin/internal/sim"
 )
 
 const (
@@ -22,7 +21,7 @@ const (
 
 // Control is a control run with a summary that is computed once. It is safe for concurrent use.
 type Control struct {
-	Result      *sim.Result
+	Result      *model.Result
 	summaryOnce sync.Once
 	summary     *controlSummary
 }
@@ -35,7 +34,7 @@ type controlSummary struct {
 }
 
 // NewControl wraps the result of a run without a change.
-func NewControl(result *sim.Result) *Control { return &Control{Result: result} }
+func NewControl(result *model.Result) *Control { return &Control{Result: result} }
 
 // getSummary takes the snapshot as a parameter, so that a cached Control does not keep it in memory.
 func (c *Control) getSummary(prepared *model.Prepared) *controlSummary {
@@ -44,20 +43,19 @@ func (c *Control) getSummary(prepared *model.Prepared) *controlSummary {
 }
 
 // summarizeControl applies the checks to a control run, with the recording as the reference.
-func summarizeControl(prepared *model.Prepared, result *sim.Result) *controlSummary {
+func summarizeControl(prepared *model.Prepared, result *model.Result) *controlSummary {
 	summary, margins := &controlSummary{}, prepared.Snapshot.Config.GetMargins()
 	var violated []Measurement
 	pair := servicePair{margins: &margins, duration: prepared.Snapshot.Duration()}
 	for service := range prepared.Snapshot.Services {
 		pair.control.Spans = prepared.GetRecordedSpans(service)
-		prepared.DecodeServiceInto(service, getRecords(result, service), &pair.candidate)
-		for _, measurement := range pair.measureAll() {
-			if measurement.IsViolated() {
-				measurement.Service = service
+		prepared.DecodeServiceInto(service, result.GetRecords(service), &pair.candidate)
+		for _, measurement := range pair.measureAll(service) {
+			if measurement.ComputeScore() > spec.One {
 				violated = append(violated, measurement)
 			}
 		}
-		if isStarved(&pair.candidate) {
+		if countHosts(pair.candidate.Activities, model.RecordRequestFailed) > 0 {
 			summary.starvedCount++
 		}
 		if spans := pair.candidate.Spans; max(computeErrorRate(spans), computeFinalErrorRate(spans)) >= saturatedErrorRate {
@@ -65,23 +63,23 @@ func summarizeControl(prepared *model.Prepared, result *sim.Result) *controlSumm
 		}
 	}
 	summary.weaknessCount = len(violated)
-	slices.SortStableFunc(violated, compareSeverity)
+	slices.SortStableFunc(violated, compareByScore)
 	for _, m := range truncate(violated, maxWeaknessCount) {
 		summary.weaknesses = append(summary.weaknesses, Weakness{m.Check, prepared.Snapshot.Services[m.Service].Name, m.Candidate})
 	}
 	return summary
 }
 
-func (j *Judge) describeSaturation(summary *controlSummary) (notes []Note) {
+func (e *Evaluation) describeSaturation(summary *controlSummary) (notes []Note) {
 	const condition = "at least half of the requests fail, over the window or in its last 30 minutes, in"
-	if count, total := len(summary.saturatedServices), len(j.prepared.Snapshot.Services); count*saturatedFleetDivisor > total {
+	if count, total := len(summary.saturatedServices), len(e.prepared.Snapshot.Services); count*saturatedFleetDivisor > total {
 		notes = append(notes, Note{NoteControlSaturated,
 			fmt.Sprintf("the control run can hide harm: without the change, %s %d of %d services", condition, count, total)})
 	}
 	var names []string
 	for _, service := range summary.saturatedServices {
-		if j.isChanged(service) {
-			names = append(names, j.getServiceName(service))
+		if e.isChanged(service) {
+			names = append(names, e.getServiceName(service))
 		}
 	}
 	if len(names) > 0 {
@@ -91,7 +89,7 @@ func (j *Judge) describeSaturation(summary *controlSummary) (notes []Note) {
 	}
 	if summary.starvedCount > 1 {
 		notes = append(notes, Note{NoteHostsExhausted,
-			fmt.Sprintf("without the change, the requests of %d services for hosts, repairs or pushes time out; they are judged as a group", summary.starvedCount)})
+			fmt.Sprintf("without the change, the requests of %d services for hosts, repairs or pushes time out", summary.starvedCount)})
 	}
 	return notes
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
-	"github.com/kobaltline/twin/internal/sim"
 )
 
 // UtilizationTolerance is the mean utilization error up to which a replay follows its recording.
@@ -29,11 +28,11 @@ type Fidelity struct {
 }
 
 // MeasureFidelity compares the recording with a run that had RunSpec.MeasureUtilization set.
-func MeasureFidelity(prepared *model.Prepared, replay *sim.Result) *Fidelity {
+func MeasureFidelity(prepared *model.Prepared, replay *model.Result) *Fidelity {
 	fidelity := &Fidelity{Snapshot: prepared.Snapshot.ID}
 	var utilizationError, hostCountError, recordedHosts spec.Ratio
 	for index := range prepared.Snapshot.Services {
-		service := measureServiceFidelity(prepared, index, prepared.DecodeService(index, getRecords(replay, index)))
+		service := measureServiceFidelity(prepared, index, prepared.DecodeService(index, replay.GetRecords(index)))
 		utilizationError += service.UtilizationError
 		hostCountError += service.HostCountError
 		recordedHosts += service.RecordedHosts
@@ -72,7 +71,7 @@ func measureServiceFidelity(prepared *model.Prepared, index int, report model.Se
 		SimulatedHosts:       divide(sumHostTicks(report.Spans), tickCount),
 		HostCountError:       divide(hostTickError, tickCount),
 		RecordedFailures:     len(source.Failures),
-		SimulatedRepairs:     countHosts(report.Activities, model.RecordRestart, model.RecordReplace),
+		SimulatedRepairs:     countHosts(report.Activities, model.RecordRestart, model.RecordReimage, model.RecordReplace),
 	}
 }
 

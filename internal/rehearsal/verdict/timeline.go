@@ -4,18 +4,17 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/internal/model"
-	"github.com/kobaltline/twin/internal/sim"
 )
 
-// Step is one controller action of a timeline.
-type Step struct {
+// TimelineStep is one controller action of a timeline.
+type TimelineStep struct {
 	Service string
 	model.Activity
 }
 
 // TraceChain returns one occurrence of an interaction in the run that it was found in. Each step
 // caused the next. For a cycle it returns the earliest of the longest paths, up to maxStepCount steps.
-func TraceChain(prepared *model.Prepared, run *sim.Result, interaction *Interaction, maxStepCount int) []Step {
+func TraceChain(prepared *model.Prepared, run *model.Result, interaction *Interaction, maxStepCount int) []TimelineStep {
 	var kinds []actionKind
 	for _, name := range interaction.Chain {
 		for kind := range actionKindCount {
@@ -29,7 +28,7 @@ func TraceChain(prepared *model.Prepared, run *sim.Result, interaction *Interact
 	}
 	slices.Reverse(kinds)
 	graph := newCauseGraph(prepared, run)
-	var longest []Step
+	var longest []TimelineStep
 	for _, name := range interaction.Services {
 		service, found := prepared.Snapshot.FindService(name)
 		if !found || len(kinds) == 0 {
@@ -49,9 +48,9 @@ func TraceChain(prepared *model.Prepared, run *sim.Result, interaction *Interact
 }
 
 // followCauses walks from an action back through its causes, whose kinds repeat the sequence kinds.
-func (g *causeGraph) followCauses(current *action, kinds []actionKind, maxStepCount int) (path []Step) {
+func (g *causeGraph) followCauses(current *action, kinds []actionKind, maxStepCount int) (path []TimelineStep) {
 	for current != nil && len(path) < maxStepCount {
-		path = append(path, Step{g.prepared.Snapshot.Services[current.service].Name, *current.activity})
+		path = append(path, TimelineStep{g.prepared.Snapshot.Services[current.service].Name, *current.activity})
 		current = g.findCause(current, kinds[len(path)%len(kinds)])
 	}
 	return path

@@ -18,14 +18,15 @@ type Check string
 
 // The checks. The comments give the unit of Violation.Control and Violation.Candidate.
 const (
-	CheckFailedRequests Check = "failed_requests" // fraction of the window's requests
-	CheckErrorSpike     Check = "error_spike"     // error rate in the worst five minutes
-	CheckRecovery       Check = "recovery"        // error rate in the last 30 minutes
-	CheckChurn          Check = "churn"           // restarts and reimages by repair
-	CheckOscillation    Check = "oscillation"     // reversals of scaling direction
-	CheckCost           Check = "cost"            // host-hours
-	CheckRollout        Check = "rollout"         // 1 if the push did not finish as planned, otherwise 0
-	CheckEventBudget    Check = "event_budget"    // 1 if the budget was exceeded, otherwise 0
+	CheckFailedRequests   Check = "failed_requests"   // fraction of the window's requests
+	CheckErrorSpike       Check = "error_spike"       // error rate in the worst five minutes
+	CheckRecovery         Check = "recovery"          // error rate in the last 30 minutes
+	CheckChurn            Check = "churn"             // restarts and reimages by repair
+	CheckOscillation      Check = "oscillation"       // reversals of scaling direction
+	CheckCost             Check = "cost"              // host-hours
+	CheckRollout          Check = "rollout"           // 1 if the push did not finish as planned, otherwise 0
+	CheckCrashContainment Check = "crash_containment" // hosts that a crashing value of an opaque key would reach
+	CheckEventBudget      Check = "event_budget"      // 1 if the budget was exceeded; only verdicts before model version 5 have it
 )
 
 // Verdict is a pure function of (change, snapshot, scenario).
@@ -51,6 +52,12 @@ type Verdict struct {
 	Notes []Note `json:"notes,omitempty"`
 	// Fidelity describes the changed services. Only a scenario without faults has it.
 	Fidelity []ServiceFidelity `json:"fidelity,omitempty"`
+
+	// The remaining fields are this scenario's part of the rehearsal's Assessment.
+	Unverified        []UnverifiedKey   `json:"unverified,omitempty"`
+	Envelope          spec.Envelope     `json:"envelope,omitzero"`
+	SuggestedAccept   []spec.Acceptance `json:"suggested_accept,omitempty"`
+	SuggestedEnvelope spec.Envelope     `json:"suggested_envelope,omitzero"`
 }
 
 // Violation is a check that one service failed.
@@ -61,6 +68,8 @@ type Violation struct {
 	Candidate spec.Ratio `json:"candidate"`
 	// Limit is the largest value of Candidate that the margin allows.
 	Limit spec.Ratio `json:"limit"`
+	// Replicate is the first pair of runs with the violation. The values are those of that pair.
+	Replicate int `json:"replicate,omitempty"`
 }
 
 // Interaction is a causal chain of controller actions.
@@ -92,6 +101,7 @@ const (
 	NoteHostsExhausted      NoteCode = "hosts_exhausted"
 	NoteUnconfirmed         NoteCode = "unconfirmed_violations"
 	NoteUnavoidablePushCost NoteCode = "unavoidable_push_cost"
+	NoteRestoredTraffic     NoteCode = "restored_traffic"
 )
 
 // Note qualifies a verdict without changing its result.

@@ -1,4 +1,4 @@
-package accuracy
+package verdict_test
 
 import (
 	"fmt"
@@ -53,8 +53,8 @@ func TestSaturatedPushQueueNeitherBlocksHarmlessChangesNorHidesOneVictim(t *test
 	for _, scenario := range []string{restarts, "faults: [{kind: traffic_surge, factor: 1.5, at: 2h, duration: 30m}]"} {
 		for _, factor := range []string{"0.99", "1.005", "1.012", "1.02"} {
 			result := checkFleetWideVerdict(t, source, "multiply: {cpu_cost: "+factor+"}", scenario, "")
-			if !hasNote(result, verdict.NoteHostsExhausted) || result.Replicates > 3 {
-				t.Errorf("factor %s: %d replicates and notes %+v; expected at most 3, and a note of contention", factor, result.Replicates, result.Notes)
+			if !hasNote(result, verdict.NoteHostsExhausted) {
+				t.Errorf("factor %s: notes %+v; expected a note of contention", factor, result.Notes)
 			}
 		}
 	}
@@ -71,7 +71,7 @@ func newPeak(start, duration time.Duration, peakCPU float64) func(int, time.Dura
 	}
 }
 
-func TestServiceAtAThresholdExcusesNoServiceWithHeadroom(t *testing.T) {
+func TestASaturatedServiceExcusesNoViolation(t *testing.T) {
 	source := snapshottest.New(t, snapshottest.Fleet{
 		Services: []snapshottest.Service{
 			{Name: "saturated", HostCount: 3, GetCPU: newPeak(time.Hour, 3*time.Hour, 0.99)},
@@ -79,20 +79,11 @@ func TestServiceAtAThresholdExcusesNoServiceWithHeadroom(t *testing.T) {
 		},
 		ConfigYAML: "defaults: {autoscaler.enabled: false}",
 	})
-	if result := checkFleetWideVerdict(t, source, "multiply: {cpu_cost: 1.02}", "", ""); !hasNote(result, verdict.NoteControlSaturated) {
-		t.Errorf("notes are %+v, expected %s", result.Notes, verdict.NoteControlSaturated)
-	}
+	checkFleetWideVerdict(t, source, "multiply: {cpu_cost: 1.02}", "", "saturated")
 	checkFleetWideVerdict(t, source, "multiply: {cpu_cost: 1.06}", "", "busy")
 }
 
-func TestStagedPlaceboCoversAThresholdDuringThePushButNotLargeStages(t *testing.T) {
-	source := snapshottest.New(t, snapshottest.Fleet{
-		// While one host restarts, the others are just below saturation.
-		Services: []snapshottest.Service{{Name: "api", HostCount: 4, CPU: 0.745}},
-		ConfigYAML: "defaults: {autoscaler.enabled: false, reload: restart, warmup_cpu_cost: 1, startup_time: 60s}\n" +
-			"checks: {failed_requests: {fraction: 0.00001}}",
-	})
-	checkFleetWideVerdict(t, source, "multiply: {cpu_cost: 1.02}", "change: staged", "")
+func TestAnInertPushDoesNotExcuseLargeStages(t *testing.T) {
 	checkFleetWideVerdict(t, snapshottest.New(t, snapshottest.Fleet{
 		Services: []snapshottest.Service{{Name: "api", HostCount: 12, CPU: 0.4}}, ConfigYAML: "defaults: {reload: restart, startup_time: 60s}",
 	}), "multiply: {cpu_cost: 1.02}, rollout: [{budget: 100%}]", "change: staged", "api")

@@ -1,0 +1,173 @@
+package verdict
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
+)
+
+// Limits on the lists in a verdict, which keep a ledger entry small.
+const (
+	maxViolationCount          = 20
+	maxAcceptanceCount         = 300
+	maxWeaknessCount           = 5
+	maxInteractionCount        = 6
+	maxInteractionServiceCount = 8
+	maxFidelityCount           = 10
+)
+
+// finding is a violated subject, measured in the first replicate in which it exceeds its margin.
+type finding struct {
+	Measurement
+	replicate int
+}
+
+func (e *Evaluation) buildVerdict() *Verdict {
+	first, main := e.results[PairKey{}], e.trials[0]
+	summary, findings := first.control.getSummary(e.prepared), main.listFindings()
+	crashViolations := e.checkCrash()
+	result := &Verdict{
+		Scenario: e.source.Name, Result: Pass, ScenarioDigest: e.source.Digest(), ModelVersion: model.Version,
+		TraceDigest: first.candidate.Digest.String(), ControlDigest: first.control.Result.Digest.String(),
+		Replicates: main.test.ReplicateCount,
+		Violations: append([]Violation{}, crashViolations...), ViolationCount: len(crashViolations) + len(findings),
+		Interactions: e.findInteractions(first.control.Result, first.candidate, findings),
+		Weaknesses:   summary.weaknesses, WeaknessCount: summary.weaknessCount,
+		Notes: slices.Concat(e.describeSaturation(summary), e.describeMissedFaults(), main.describeAllowances()),
+	}
+	for _, current := range truncate(findings, maxViolationCount-len(crashViolations)) {
+		result.Violations = append(result.Violations, main.describeFinding(current))
+	}
+	if result.ViolationCount > 0 {
+		result.Result = Fail
+	}
+	if len(findings) > 0 && len(crashViolations) == 0 {
+		result.SuggestedAccept, result.SuggestedEnvelope = main.suggestAcceptances(), e.suggestEnvelope()
+	}
+	if len(e.envelopes) > 0 {
+		result.Envelope = e.envelopes[0]
+	}
+	if e.fidelity != nil {
+		result.Fidelity = e.fidelity.ListChanged(e.run.Change)
+	}
+	return result
+}
+
+// listFindings returns the violated subjects: that of the whole run, those of changed services, then the others.
+func (t *trial) listFindings() (findings []finding) {
+	for _, subject := range t.test.ListViolated() {
+		for replicate := range t.test.ReplicateCount {
+			if measurement := t.measureSubject(subject, replicate); measurement.ComputeScore() > spec.One {
+				findings = append(findings, finding{measurement, replicate})
+				break
+			}
+		}
+	}
+	slices.SortStableFunc(findings, func(a, b finding) int {
+		return cmp.Or(cmp.Compare(t.getListRank(a.Service), t.getListRank(b.Service)), compareByScore(a.Measurement, b.Measurement))
+	})
+	return findings
+}
+
+func (e *Evaluation) getListRank(service int) int {
+	switch {
+	case service == NoService:
+		return 0
+	case e.isChanged(service):
+		return 1
+	}
+	return 2
+}
+
+func (t *trial) describeFinding(source finding) Violation {
+	violation := Violation{
+		Check: source.Check, Service: t.getServiceName(source.Service), Replicate: source.replicate,
+		Control: source.Control, Candidate: source.Candidate, Limit: source.getLimit(),
+	}
+	if source.Check == CheckRollout {
+		violation.Service, violation.Limit = t.getRolloutService(t.results[t.getKey(PairChange, source.replicate)].rollout), 0
+	}
+	return violation
+}
+
+// getRolloutService returns the service that stopped a push, or else the first that the change names.
+func (e *Evaluation) getRolloutService(push rolloutSummary) string {
+	if names := e.run.Change.Services.Names; push.gateService == NoService && len(names) > 0 {
+		return slices.Min(names)
+	}
+	return e.getServiceName(push.gateService)
+}
+
+// suggestAcceptances returns an `accept` with which the failed trial passes, or nil if none can. It covers every subject that
+// came near its margin in a replicate, at twice its worst value, because the next recording will differ.
+func (t *trial) suggestAcceptances() (acceptances []spec.Acceptance) {
+	if slices.Contains(t.test.ListViolated(), Subject{NoService, CheckRollout}) {
+		return nil
+	}
+	for _, nominated := range t.test.nominations {
+		if nominated.Service == NoService || nominated.isDropped && nominated.sum < spec.One {
+			continue
+		}
+		var worst spec.Ratio
+		for replicate := range t.test.ReplicateCount {
+			worst = max(worst, findMeasurement(t.results[t.getKey(PairChange, replicate)].Measurements, nominated.Subject).Candidate)
+		}
+		limit := roundUp(2 * worst)
+		if nominated.Check.measuresErrors() {
+			limit = min(limit, spec.One)
+		}
+		acceptances = append(acceptances, spec.Acceptance{Service: t.getServiceName(nominated.Service), Check: string(nominated.Check), UpTo: limit})
+	}
+	if len(acceptances) > maxAcceptanceCount {
+		return nil
+	}
+	return acceptances
+}
+
+// roundUp rounds value up to two significant digits.
+func roundUp(value spec.Ratio) spec.Ratio {
+	unit := spec.Ratio(1)
+	for value > 100*unit {
+		unit *= 10
+	}
+	return (value + unit - 1) / unit * unit
+}
+
+func (t *trial) describeAllowances() (notes []Note) {
+	violatedCount := 0
+	for _, nominated := range t.test.nominations {
+		if first := t.measureSubject(nominated.Subject, 0); first.ComputeScore() > spec.One {
+			violatedCount++
+		}
+	}
+	if t.test.Result == Pass && violatedCount > 0 {
+		notes = append(notes, Note{NoteUnconfirmed,
+			fmt.Sprintf("the first pair of runs had violations (%d), and further replicates confirmed none", violatedCount)})
+	}
+	if t.hasPushAllowance {
+		notes = append(notes, Note{NoteUnavoidablePushCost,
+			"an inert push to the same services has some of the same violations; they are not held against the change"})
+	}
+	if count := t.results[PairKey{}].restoredCount; count > 0 {
+		notes = append(notes, Note{NoteRestoredTraffic,
+			fmt.Sprintf("some services (%d) fail more requests, but only of traffic that does not reach them without the change", count)})
+	}
+	return notes
+}
+
+func (e *Evaluation) describeMissedFaults() (notes []Note) {
+	faults := e.run.Faults
+	for index, fault := range faults {
+		// A series of faults over zone ranks may be longer than the fleet's list of zones.
+		if index > 0 && faults[index-1].Kind == fault.Kind && fault.Zones != nil && len(fault.Zones) == 0 {
+			continue
+		}
+		if cause := e.resolver.DescribeMiss(&fault); cause != "" {
+			notes = append(notes, Note{NoteFaultHitNothing, fmt.Sprintf("fault %d (%s) %s", index+1, fault.Kind, cause)})
+		}
+	}
+	return notes
+}

@@ -1,0 +1,151 @@
+package verdict
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+)
+
+// Step is either the pairs that an Evaluation waits for, or its verdict.
+type Step struct {
+	// Needed lists the missing pairs of the next decision.
+	Needed []PairRequest
+	// Probable lists pairs that later decisions may need, the most likely first.
+	Probable []PairRequest
+	Verdict  *Verdict
+}
+
+// Evaluation is the verdict rule for one change in one scenario, as a step function without I/O. The verdict does
+// not depend on the order in which results arrive, or on results that it did not need. It is not safe for concurrent use.
+type Evaluation struct {
+	prepared *model.Prepared
+	resolver *scenario.Resolver
+	source   *spec.Scenario
+	// run is the candidate run of the first pair.
+	run            model.RunSpec
+	effects        *scenario.Effects
+	acceptedLimits map[Subject]spec.Ratio
+	// reloadsHosts is false for a change of controller settings only.
+	reloadsHosts bool
+	// envelopes is indexed by PairKey.EnvelopeStep. It is empty unless the change has opaque keys.
+	envelopes []spec.Envelope
+
+	results map[PairKey]*PairResult
+	// trials holds the test of the change, followed by those of narrower envelopes while they fail.
+	trials   []*trial
+	fidelity *Fidelity
+}
+
+// NewEvaluation starts the evaluation of a change that is valid for the snapshot. The frozen controllers make no decision in any run.
+func NewEvaluation(
+	prepared *model.Prepared, resolver *scenario.Resolver, change *spec.Change, source *spec.Scenario, frozen ...spec.ControllerName,
+) (*Evaluation, error) {
+	faults, err := resolver.ResolveFaults(source, change, prepared)
+	if err != nil {
+		return nil, err
+	}
+	e := &Evaluation{
+		prepared: prepared, resolver: resolver, source: source,
+		run:            model.RunSpec{Change: change, Mode: cmp.Or(source.Mode, spec.ModeDeployed), Faults: faults, Frozen: frozen},
+		effects:        resolver.GetEffects(prepared, change),
+		acceptedLimits: map[Subject]spec.Ratio{}, results: map[PairKey]*PairResult{},
+	}
+	keys := change.ListKeys()
+	e.reloadsHosts = len(keys)+len(change.Controllers) == 0 || slices.ContainsFunc(keys, func(key string) bool { return !spec.IsControllerKey(key) })
+	for _, acceptance := range change.Accept {
+		service, found := prepared.Snapshot.FindService(acceptance.Service)
+		if found && (len(acceptance.Scenarios) == 0 || slices.Contains(acceptance.Scenarios, source.Name)) {
+			subject := Subject{service, Check(acceptance.Check)}
+			e.acceptedLimits[subject] = max(e.acceptedLimits[subject], acceptance.UpTo)
+		}
+	}
+	e.envelopes, e.trials = e.listEnvelopes(), []*trial{{Evaluation: e}}
+	return e, nil
+}
+
+// Add stores the result of a pair that Next listed.
+func (e *Evaluation) Add(request PairRequest, result *PairResult) { e.results[request.Key] = result }
+
+// isFaultFreePush reports whether the scenario is the staged push without faults, whose verdict also has
+// the findings that do not depend on a scenario.
+func (e *Evaluation) isFaultFreePush() bool {
+	return e.run.Mode == spec.ModeStaged && len(e.source.Faults) == 0
+}
+
+// NeedsFidelity reports whether SetFidelity must be called before Next.
+func (e *Evaluation) NeedsFidelity() bool { return e.isFaultFreePush() }
+
+// SetFidelity supplies the snapshot's fidelity.
+func (e *Evaluation) SetFidelity(fidelity *Fidelity) { e.fidelity = fidelity }
+
+// Next returns the verdict if the results so far decide it, and otherwise the pairs that are missing.
+func (e *Evaluation) Next() (step Step) {
+	needed, probable := e.advanceTrials()
+	if crashKey := (PairKey{Kind: PairCrash}); e.testsCrash() && e.results[crashKey] == nil {
+		needed = append(needed, crashKey)
+	}
+	if len(needed) == 0 {
+		return Step{Verdict: e.buildVerdict()}
+	}
+	for _, key := range needed {
+		step.Needed = append(step.Needed, e.NewRequest(key))
+	}
+	for _, key := range probable {
+		step.Probable = append(step.Probable, e.NewRequest(key))
+	}
+	return step
+}
+
+func (e *Evaluation) advanceTrials() (needed, probable []PairKey) {
+	for {
+		latest := e.trials[len(e.trials)-1]
+		needed, probable = latest.advance()
+		if latest.test.Result != Fail || len(e.trials) >= len(e.envelopes) {
+			return needed, probable
+		}
+		e.trials = append(e.trials, &trial{Evaluation: e, envelopeStep: len(e.trials)})
+	}
+}
+
+// NewRequest returns the request for the pair with the given key.
+func (e *Evaluation) NewRequest(key PairKey) PairRequest {
+	run := scenario.DeriveReplicate(e.run, key.Replicate, e.source.Vary, e.prepared.Snapshot.Duration())
+	switch {
+	case key.Kind == PairSmallestPush:
+		run.Change = newInertPush(run.Change, smallestStages)
+	case key.Kind == PairPlannedPush:
+		run.Change = newInertPush(run.Change, run.Change.Rollout)
+	case key.Kind == PairCrash:
+		run.Change = newCrashingChange(&e.prepared.Snapshot.Config, run.Change)
+	case key.EnvelopeStep > 0:
+		narrowed := *run.Change
+		narrowed.Envelope = e.envelopes[key.EnvelopeStep]
+		run.Change = &narrowed
+	}
+	return PairRequest{key, run}
+}
+
+// newInertPush returns a push to the hosts of change that alters no setting.
+func newInertPush(change *spec.Change, stages []spec.Stage) *spec.Change {
+	push := &spec.Change{Services: change.Services, Rollout: stages}
+	if change.HasZones() {
+		push.Edits = change.MapEdits(func(spec.Edit) spec.Edit { return spec.Edit{} }).Edits
+	}
+	return push
+}
+
+// isChanged reports whether the change acts on a service directly: it alters its settings, or is pushed to it in this scenario.
+func (e *Evaluation) isChanged(service int) bool {
+	return service == NoService || e.effects.Find(service) != nil ||
+		e.run.Mode != spec.ModeDeployed && e.run.Change.TargetsService(e.getServiceName(service))
+}
+
+func (e *Evaluation) getServiceName(service int) string {
+	if service == NoService {
+		return ""
+	}
+	return e.prepared.Snapshot.Services[service].Name
+}

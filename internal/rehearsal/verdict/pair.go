@@ -1,0 +1,161 @@
+package verdict
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/sim/wire"
+)
+
+// minStoredScore is the magnitude below which a score counts as 0. It keeps a PairResult small.
+const minStoredScore = spec.One / 8
+
+// PairKind says which change the candidate run of a pair has.
+type PairKind uint8
+
+// The kinds of pair.
+const (
+	PairChange       PairKind = iota // the change itself
+	PairSmallestPush                 // an inert push to the same hosts, in the smallest stages
+	PairPlannedPush                  // an inert push to the same hosts, in the change's stages
+	PairCrash                        // the change, with opaque keys that crash every process
+)
+
+// PairKey identifies a pair within one Evaluation.
+type PairKey struct {
+	Kind      PairKind `json:"kind,omitempty"`
+	Replicate int      `json:"replicate,omitempty"`
+	// EnvelopeStep is 0 for the change as submitted, and otherwise selects a narrower envelope.
+	EnvelopeStep int `json:"envelope_step,omitempty"`
+}
+
+// IsFirst reports whether the pair has the verdict's digests. Its PairResult must not be serialized.
+func (k PairKey) IsFirst() bool { return k == PairKey{} }
+
+// PairRequest asks for ComparePair of Run and ControlOf(Run). The result depends only on Run.
+type PairRequest struct {
+	Key PairKey       `json:"key"`
+	Run model.RunSpec `json:"run"`
+}
+
+// ControlOf returns the control of a run. Runs of different changes have equal controls unless their faults differ.
+func ControlOf(run model.RunSpec) model.RunSpec {
+	run.Change, run.Mode, run.PushDelay = nil, "", 0
+	return run
+}
+
+// PairResult is the difference between a candidate run and its control. It is immutable.
+type PairResult struct {
+	// Measurements is sorted by service. It omits the scores that are near 0.
+	Measurements []Measurement
+	rollout      rolloutSummary
+
+	// The remaining fields are not serialized.
+	control       *Control
+	candidate     *model.Result
+	restoredCount int
+}
+
+// rolloutSummary describes the simulated push of a candidate run.
+type rolloutSummary struct {
+	status model.RolloutStatus
+	// gateService is the service whose health stopped the push, or NoService.
+	gateService                 int
+	stageCount, pushedHostCount int
+}
+
+// ComparePair applies the checks to the services that differ between the result of run and its control.
+// A failure of either run is an error, because the pair is then no evidence for or against the change.
+func ComparePair(prepared *model.Prepared, run model.RunSpec, control *Control, candidate *model.Result) (*PairResult, error) {
+	if failure := control.Result.Failure; failure != nil {
+		return nil, fmt.Errorf("control run: %w", failure)
+	}
+	if failure := candidate.Failure; failure != nil {
+		return nil, failure
+	}
+	result := &PairResult{control: control, candidate: candidate}
+	result.summarizeRollout(run, candidate.Rollout)
+	margins := prepared.Snapshot.Config.GetMargins()
+	pair := servicePair{margins: &margins, duration: prepared.Snapshot.Duration()}
+	addsCalls := canAddCalls(&prepared.Snapshot.Config, run.Change)
+	for _, service := range candidate.ListDifferences(control.Result) {
+		prepared.DecodeServiceInto(service, control.Result.GetRecords(service), &pair.control)
+		prepared.DecodeServiceInto(service, candidate.GetRecords(service), &pair.candidate)
+		result.rollout.pushedHostCount += countHosts(pair.candidate.Activities, model.RecordConfigPush)
+		unadjusted := pair.measureFailedRequests()
+		isRestored := !addsCalls && pair.countRestoredTraffic()
+		measurements := pair.measureAll(service)
+		if isRestored && unadjusted.ComputeScore() > spec.One && measurements[0].ComputeScore() <= spec.One {
+			result.restoredCount++
+		}
+		for _, current := range measurements {
+			excess := current.Candidate - current.Control - current.Allowance
+			if excess != 0 && max(excess, -excess) >= multiply(current.FixedMargin, minStoredScore) {
+				result.Measurements = append(result.Measurements, current)
+			}
+		}
+	}
+	return result, nil
+}
+
+// canAddCalls reports whether a change sets the number of calls per request. Its extra traffic is then not restored traffic.
+func canAddCalls(config *spec.FleetConfig, change *spec.Change) bool {
+	return slices.ContainsFunc(change.ListKeys(), func(key string) bool {
+		return slices.ContainsFunc([]string{"call_factor", "cold_call_factor"}, func(factor string) bool {
+			_, hasEffect := config.Keys[key].Effects[factor]
+			return key == factor || hasEffect
+		})
+	})
+}
+
+func (r *PairResult) summarizeRollout(run model.RunSpec, outcome model.RolloutOutcome) {
+	// An unfinished push has a score of 5, so one that ends that way in a third of the replicates fails.
+	const margin = spec.One / 5
+	r.rollout = rolloutSummary{status: outcome.Status, gateService: NoService, stageCount: outcome.StagesStarted}
+	if outcome.GateFailed {
+		r.rollout.gateService = outcome.Service
+	}
+	if run.Mode == spec.ModeStaged && len(run.Faults) == 0 && outcome.Status != model.RolloutCompleted {
+		r.Measurements = append(r.Measurements, Measurement{
+			Subject: Subject{NoService, CheckRollout}, Candidate: spec.One, Margin: margin, FixedMargin: margin,
+		})
+	}
+}
+
+// encodedChecks numbers the checks that a PairResult can hold.
+var encodedChecks = append(serviceChecks[:], CheckRollout)
+
+// MarshalBinary encodes what an Evaluation reads of any pair but the first.
+func (r *PairResult) MarshalBinary() (data []byte, err error) {
+	appendValues := func(values ...int64) {
+		for _, value := range values {
+			data = binary.AppendVarint(data, value)
+		}
+	}
+	appendValues(int64(r.rollout.status), int64(r.rollout.gateService), int64(r.rollout.stageCount), int64(r.rollout.pushedHostCount))
+	for _, m := range r.Measurements {
+		appendValues(int64(m.Service), int64(slices.Index(encodedChecks, m.Check)),
+			int64(m.Control), int64(m.Candidate), int64(m.Margin), int64(m.FixedMargin), int64(m.Allowance))
+	}
+	return data, nil
+}
+
+// UnmarshalBinary decodes the output of MarshalBinary.
+func (r *PairResult) UnmarshalBinary(data []byte) error {
+	reader := wire.NewReader(data)
+	readInt := func() int { return int(reader.ReadInt()) }
+	readRatio := func() spec.Ratio { return spec.Ratio(reader.ReadInt()) }
+	*r = PairResult{rollout: rolloutSummary{model.RolloutStatus(readInt()), readInt(), readInt(), readInt()}}
+	for reader.Len() > 0 && reader.Err() == nil {
+		service, check := readInt(), readInt()
+		if check < 0 || check >= len(encodedChecks) {
+			return fmt.Errorf("pair result has check %d: expected 0 to %d", check, len(encodedChecks)-1)
+		}
+		r.Measurements = append(r.Measurements,
+			Measurement{Subject{service, encodedChecks[check]}, readRatio(), readRatio(), readRatio(), readRatio(), readRatio()})
+	}
+	return reader.Err()
+}
