@@ -162,7 +162,6 @@ func decodeHealth(m *message) traffic.Health {
 func (s *service) publishHealth() {
 	errorRate, latency := s.block.PublishedErrors[s.lane], s.block.PublishedLatency[s.lane]
 	s.send(s.wired.callerShards, messageHealth, 0, encodeFloat(errorRate), encodeFloat(latency))
-	s.recordOverload()
 }
 
 func (s *shard) receiveHealth(peerIndex int32, health traffic.Health) {

@@ -284,13 +284,17 @@ func TestEveryConfigKeyAffectsTheTrace(t *testing.T) {
 		"drop_expired": "load_shedding: false", "repair.probe_timeout": "load_shedding: false", "replicas": "autoscaler.enabled: false",
 		"restart_waits_for_ready": "reload: restart, startup_time: 90s", "restart_overlaps": "reload: restart",
 	}
-	const push, inertChange = "services: [api]\nmultiply: {cpu_cost: 1.1}", "services: all\nset: {cpu_cost: 1}"
+	const inertChange = "services: all\nset: {cpu_cost: 1}"
 	for _, key := range spec.ListKeys() {
 		if strings.HasPrefix(key.Name, "memory_") {
 			continue
 		}
 		context, setting := cmp.Or(contexts[key.Name], "banner: hello"), key.Name+": "+alternativeValues[key.Name][0]
 		isGateKey := key.Name == "pusher.max_error_rate" || key.Name == "pusher.auto_rollback"
+		push := "services: [api]\nmultiply: {cpu_cost: 1.1}"
+		if isGateKey {
+			push = "services: [api]\nset: {crash: always}"
+		}
 		deployed := computeDigest(context, "services: all\nset: {"+setting+"}", spec.ModeDeployed)
 		if hasEffect := deployed != computeDigest(context, inertChange, spec.ModeDeployed); hasEffect == isGateKey {
 			t.Errorf("%s: deploying it changed the trace: %t", key.Name, hasEffect)

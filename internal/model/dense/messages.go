@@ -23,20 +23,21 @@ const (
 	messageRequest     // zone; slot; requestKind, plus requestHasChange
 	messageRelease     // zone; the tick at which the machine becomes a spare
 	messagePushRequest // none; the count of the callers' hosts
-	messageStageHealth // rollout; see staging.go
+	messageStageHealth // index into evidenceCounts; that count; layer
 
 	// From the platform to message.service, or to its callers.
 	messageGrant       // zone; slot; the tick of completion
 	messageDenial      // 1 if another zone may grant the request; slot; the tick of the timeout
 	messageMembership  // none; the tick of the push request
 	messagePushTimeout // none
+	messageStageStart  // none; the bake in ticks; layer
 	messageStage       // zone; the host count, negated in a reverse stage; layer
 	messageRolloutEnd  // 1 if the rollout completed; none; layer
 )
 
 var messageKindNames = [...]string{
 	"load", "health", "boots", "backend_reset", "request", "release", "push_request", "stage_health",
-	"grant", "denial", "membership", "push_timeout", "stage", "rollout_end",
+	"grant", "denial", "membership", "push_timeout", "stage_start", "stage", "rollout_end",
 }
 
 // message is four words of a sim.Batch. Its meaning depends neither on the shard count nor on other services' configs.

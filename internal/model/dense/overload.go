@@ -14,6 +14,7 @@ const (
 func (s *service) recordOverload() {
 	if reason := s.findOverloadReason(); reason != s.overloadReason {
 		s.overloadReason = reason
+		s.block.overloadedLanes.Assign(s.bit, reason != ReasonNone)
 		activity := s.recordActivity(noSlot, RecordOverload, reason)
 		activity.hostCount, activity.ready, activity.total = s.counts[classLive], s.counts[classReady], s.countProvisioned()
 	}

@@ -18,9 +18,10 @@ import (
 // layer identifies an edit of a run. Layers apply in ascending order.
 type layer uint8
 
+const changeLayer layer = 0
+
 const (
-	changeLayer   layer = 0
-	maxLayerCount       = 128
+	maxLayerCount = 128
 	// maxOptionalLayers limits the layers that only some hosts of a service may have at one time, because the service
 	// has a config for every subset of them.
 	maxOptionalLayers = 7

@@ -178,7 +178,11 @@ func (s *shard) recordSpans() {
 
 func (s *shard) recordRollout(now tick, r *rolloutState) {
 	header := recordHeader{service: NoService, at: now, kind: recordRollout}
-	writeRecord(s, &rolloutRecord{header, int32(r.status), encodeBool(r.gateFailed), r.failedService, r.failedIncrease, int64(r.stagesStarted)})
+	record := rolloutRecord{recordHeader: header, status: int32(r.status), stagesStarted: int64(r.stagesStarted)}
+	if r.gateFailed {
+		record.gateFailed, record.failedService, record.failedIncrease = 1, r.worstService, int32(r.errorIncrease)
+	}
+	writeRecord(s, &record)
 }
 
 func (s *shard) recordFailure(service int32, err error) {

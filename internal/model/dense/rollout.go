@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/health"
 	"github.com/kobaltline/twin/internal/sim"
 )
 
@@ -12,9 +14,9 @@ type rollout struct {
 	plan *rolloutPlan
 	rolloutState
 	groups []controller.HostGroup
-	// errorIncreases holds the latest report of each of plan.targets, in millionths.
-	errorIncreases []int32
-	pusherState    []byte
+	// evidence is parallel to plan.targets.
+	evidence    []health.Evidence
+	pusherState []byte
 }
 
 // rolloutState is the part of a rollout that has a fixed size. The exported counterparts of most fields are in controller.Rollout.
@@ -23,33 +25,39 @@ type rolloutState struct {
 	// deliveryAt is when the latest stage has reached all of its hosts.
 	deliveryAt, appliedAt                         tick
 	stagesStarted, reverseStagesStarted, inFlight int
-	// errorIncrease is the largest element of errorIncreases.
-	errorIncrease int32
-	// If the health gate started the rollback, these describe the service with the largest increase.
-	gateFailed                    bool
-	failedService, failedIncrease int32
-	pusher                        controllerInstance
+	// stageSize counts the hosts of the latest stage. isRepeat is true if its predecessor ended without evidence, and
+	// needsRepeat if it does so itself.
+	stageSize             int
+	isRepeat, needsRepeat bool
+	// The latest judgment gives the pusher's signal, the service behind it, and whether the stage must wait.
+	errorIncrease          spec.Ratio
+	worstService           int32
+	isHeld, hasNewEvidence bool
+	// gateFailed is true if that signal started the rollback.
+	gateFailed bool
+	pusher     controllerInstance
 }
 
 func newRollout(plan *rolloutPlan) rollout {
-	return rollout{plan: plan, groups: slices.Clone(plan.groups), errorIncreases: make([]int32, len(plan.targets))}
+	r := rollout{plan: plan, groups: slices.Clone(plan.groups), evidence: make([]health.Evidence, len(plan.targets))}
+	for index, maxErrorRate := range plan.maxErrorRates {
+		r.evidence[index].Limits.MaxErrorRate = maxErrorRate
+	}
+	return r
 }
 
 func (r *rollout) isActive() bool { return r.status == RolloutRunning || r.status == RolloutReversing }
 
-func (p *platform) receiveStageHealth(report message) {
-	r := &p.rolloutStates[slices.IndexFunc(p.rollouts, func(plan *rolloutPlan) bool { return plan.layer == layer(report.index) })]
-	if r.status != RolloutRunning {
-		return
+func (r *rollout) describeProgress() controller.Rollout {
+	progress := controller.Rollout{
+		Stages: r.plan.stages, Groups: r.groups, ReverseBake: r.plan.reverseBake, Reversing: r.status == RolloutReversing,
+		StagesStarted: r.stagesStarted, ReverseStagesStarted: r.reverseStagesStarted, InFlight: r.inFlight, AppliedAt: r.appliedAt.toMillis(),
 	}
-	target, _ := slices.BinarySearch(r.plan.targets, report.service)
-	wasLargest := r.errorIncreases[target] == r.errorIncrease
-	r.errorIncreases[target] = report.first
-	if report.first >= r.errorIncrease {
-		r.errorIncrease = report.first
-	} else if wasLargest {
-		r.errorIncrease = slices.Max(r.errorIncreases)
+	if !progress.Reversing {
+		progress.ErrorIncrease, progress.InFlight = int64(r.errorIncrease), max(r.inFlight, int(encodeBool(r.isHeld)))
+		progress.MaxStageHosts = r.stageSize * int(encodeBool(r.needsRepeat))
 	}
+	return progress
 }
 
 func (p *platform) setRolloutStatus(r *rollout, status RolloutStatus) {
@@ -69,18 +77,20 @@ func (p *platform) advanceRollout(r *rollout) error {
 	if r.inFlight > 0 && now >= r.deliveryAt {
 		r.inFlight, r.appliedAt, r.pusher.hasChange = 0, now, true
 	}
+	if !r.isActive() || now >= r.plan.end {
+		return nil
+	}
+	if r.status == RolloutRunning && r.stagesStarted > 0 && r.inFlight == 0 {
+		r.judgeStage(now)
+	}
 	isStalled := slices.ContainsFunc(r.plan.stalls, func(stall *compiledFault) bool { return stall.isActive(now) })
-	if !r.isActive() || now >= r.plan.end || isStalled || !r.pusher.isDue(now, int64(r.errorIncrease)) {
+	if isStalled || !r.pusher.isDue(now, r.describeProgress().ErrorIncrease) {
 		return nil
 	}
 	input := controller.PusherInput{
 		Now: now.toMillis(), Seed: uint32(p.shard.seed) + uint32(controller.RolePusher), State: r.pusherState, Settings: r.plan.settings,
 	}
-	input.Observation.Rollout = &controller.Rollout{
-		Stages: r.plan.stages, Groups: r.groups, ReverseBake: r.plan.reverseBake, Reversing: r.status == RolloutReversing,
-		StagesStarted: r.stagesStarted, ReverseStagesStarted: r.reverseStagesStarted,
-		InFlight: r.inFlight, AppliedAt: r.appliedAt.toMillis(), ErrorIncrease: int64(r.errorIncrease),
-	}
+	input.Observation.Rollout = new(r.describeProgress())
 	var decision controller.Decision
 	invoker := &p.shard.decider.controllers.Pusher
 	request, decisionErr := invoker.Invoke(&input, &decision)
@@ -107,8 +117,7 @@ func (p *platform) applyRolloutActions(r *rollout, actions []controller.Action) 
 	for _, action := range actions {
 		switch {
 		case action.Kind == controller.Rollback && r.status == RolloutRunning:
-			r.gateFailed, r.failedIncrease = true, r.errorIncrease
-			r.failedService = r.plan.targets[slices.Index(r.errorIncreases, r.errorIncrease)]
+			r.gateFailed = true
 			p.startReversing(r)
 		case action.Kind != controller.Complete || !r.isActive():
 		case r.status == RolloutReversing:
@@ -123,7 +132,7 @@ func (p *platform) applyRolloutActions(r *rollout, actions []controller.Action) 
 }
 
 func (p *platform) startReversing(r *rollout) {
-	r.errorIncrease, r.pusher.hasChange = 0, true
+	r.pusher.hasChange = true
 	p.setRolloutStatus(r, RolloutReversing)
 }
 
@@ -133,24 +142,39 @@ func (p *platform) startStage(r *rollout, actions []controller.Action) {
 	if r.status == RolloutReversing {
 		kind, direction, stageCount = controller.Revert, -1, &r.reverseStagesStarted
 	}
-	hostCount := 0
+	actions = slices.DeleteFunc(slices.Clone(actions), func(action controller.Action) bool { return action.Kind != kind })
+	if len(actions) == 0 {
+		return
+	}
 	for _, action := range actions {
-		if action.Kind != kind {
-			continue
-		}
-		group := &r.groups[action.Target]
-		group.Updated += direction * action.Count
-		hostCount += action.Count
+		r.groups[action.Target].Updated += direction * action.Count
+		r.inFlight += action.Count
+	}
+	if kind == controller.Push {
+		p.announceStage(r)
+	}
+	for _, action := range actions {
 		p.addPushWork(action.Count)
 		// Quantized delays are not monotonic in time, and a stage must not overtake its predecessor.
 		r.deliveryAt = max(r.deliveryAt, p.now+1+p.pushQueue.getDelay(p.now))
+		group := &r.groups[action.Target]
 		stage := message{int32(group.Service), messageStage, uint16(group.Zone), int32(direction * action.Count), int32(r.plan.layer)}
 		p.deliveries = append(p.deliveries, delivery{stage, r.deliveryAt})
 	}
-	if hostCount > 0 {
-		r.inFlight += hostCount
-		*stageCount++
-		p.setRolloutStatus(r, r.status)
+	r.stageSize, r.isRepeat, r.needsRepeat = r.inFlight, r.needsRepeat, false
+	*stageCount++
+	p.setRolloutStatus(r, r.status)
+}
+
+// announceStage makes every service that has or gets an updated host collect evidence for a new forward stage.
+func (p *platform) announceStage(r *rollout) {
+	previous, bake := NoService, r.plan.getBake(r.stagesStarted).judged
+	for _, group := range r.groups {
+		if group.Updated > 0 && group.Service != previous {
+			previous = group.Service
+			start := message{int32(group.Service), messageStageStart, 0, int32(bake), int32(r.plan.layer)}
+			p.deliveries = append(p.deliveries, delivery{start, p.now + 1})
+		}
 	}
 }
 

@@ -43,8 +43,8 @@ func TestStagedPushKeepsBudgetsAndFinishesByMidWindow(t *testing.T) {
 }
 
 func TestHealthGateUsesOldPusherSettings(t *testing.T) {
-	const change = "services: [web]\nset: {cpu_cost: 5, pusher.max_error_rate: 1}"
-	run := stageChange(t, spec.ModeStaged, noControllers+", repair.probe_period: 1h", change)
+	const change = "services: [web]\nset: {crash: always, pusher.max_error_rate: 1}"
+	run := stageChange(t, spec.ModeStaged, noControllers, change)
 	if outcome := run.Rollout; outcome.Status != model.RolloutReverted || !outcome.GateFailed || outcome.Service != onWeb[0] {
 		t.Errorf("the rollout ended as %+v", outcome)
 	}

@@ -11,7 +11,9 @@ const (
 	// The bakes are shortened so that the push ends by rolloutDeadline, or by the middle of a
 	// shorter recording.
 	rolloutDeadline = 3 * spec.Hour
-	maxReverseBake  = 2 * spec.Minute
+	// A shortened bake can still extend to minJudgedBake while hosts start.
+	minJudgedBake  = 10 * spec.Minute
+	maxReverseBake = 2 * spec.Minute
 	// stageOverhead covers a stage's delivery and the rounding of its bake to ticks.
 	stageOverhead = 2 * spec.Duration(TickLength)
 )
@@ -20,11 +22,13 @@ const (
 type rolloutPlan struct {
 	layer layer
 	// The pusher abandons the rollout at end.
-	start, end tick
-	targets    []int32
+	start, end    tick
+	targets       []int32
+	maxErrorRates []spec.Ratio // parallel to targets
 	// groups counts the targets' initial hosts.
 	groups      []controller.HostGroup
 	stages      []controller.Stage
+	bakes       []stageBake // parallel to stages
 	reverseBake controller.Millis
 	// settings holds the strictest pusher.* values of any target before the rollout.
 	settings controller.PusherSettings
@@ -32,6 +36,11 @@ type rolloutPlan struct {
 	isReverted bool
 	stalls     []*compiledFault
 }
+
+// stageBake holds the bake that the pusher waits for, and the one by which the stage is judged.
+type stageBake struct{ shortened, judged tick }
+
+func (p *rolloutPlan) getBake(stage int) stageBake { return p.bakes[min(stage, len(p.bakes)-1)] }
 
 func (p *plan) addChangeRollout(runSpec RunSpec) {
 	rollout := &rolloutPlan{
@@ -68,6 +77,10 @@ func (p *plan) addRollout(rollout *rolloutPlan, stages []spec.Stage) {
 	}
 	pushTime := spec.Duration(hostCount/p.platform.config.configs[0].Platform.PushRate) * spec.Second
 	rollout.fitBakes(hostCount, min(rolloutDeadline, p.Snapshot.Duration()/2)-rolloutStart-pushTime)
+	for index, stage := range rollout.stages {
+		shortened := ceilTicks(stage.Bake)
+		rollout.bakes = append(rollout.bakes, stageBake{shortened, max(shortened, ceilTicks(min(stages[index].Bake, minJudgedBake)))})
+	}
 	p.platform.rollouts = append(p.platform.rollouts, rollout)
 }
 
@@ -78,7 +91,7 @@ func (p *rolloutPlan) addTarget(service *parameters, zoneCount int, isTarget fun
 	}
 	p.settings.MaxErrorRate = min(p.settings.MaxErrorRate, settings.MaxErrorRate)
 	p.settings.AutoRollback = p.settings.AutoRollback || settings.AutoRollback
-	p.targets = append(p.targets, service.index)
+	p.targets, p.maxErrorRates = append(p.targets, service.index), append(p.maxErrorRates, spec.Ratio(settings.MaxErrorRate))
 	hostsByZone := make([]int, zoneCount)
 	for index, slot := range service.slots {
 		hostsByZone[slot.zone] += int(encodeBool(slot.isInitial && isTarget(index)))

@@ -108,6 +108,8 @@ func (s *service) receiveReply(m *message) {
 	case messagePushTimeout:
 		s.recordActivity(noSlot, RecordRequestFailed, ReasonNone)
 		s.markMembershipChanged()
+	case messageStageStart:
+		s.beginStage(layer(m.second), tick(m.first))
 	case messageStage:
 		s.applyStage(layer(m.second), m.index, int(m.first))
 	case messageRolloutEnd:
@@ -138,7 +140,7 @@ func (s *service) finishTick() {
 		s.send(s.wired.calleeShards, messageBoots, 0, s.bootCount, 0)
 	}
 	s.bootCount = 0
-	s.reportStageHealth()
+	hasUnconfirmedFailure := s.reportStageHealth()
 	s.flushActivities()
 
 	next := min(s.hostTimer, s.faultTimer)
@@ -148,6 +150,6 @@ func (s *service) finishTick() {
 		}
 	}
 	b.nextTimers[s.lane], b.earliestTimer = next, min(b.earliestTimer, next)
-	b.watchedLanes.Assign(s.bit, len(s.watches) > 0 || s.recordsSignals)
+	b.watchedLanes.Assign(s.bit, hasUnconfirmedFailure || s.recordsSignals)
 	b.touchedLanes &^= s.bit
 }

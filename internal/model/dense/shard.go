@@ -156,6 +156,8 @@ type blockState struct {
 	calleeLanes, censusLanes, probeLanes, touchedLanes vec.LaneSet
 	// routeLanes must publish the load of each route, and watchedLanes are touched in every tick.
 	routeLanes, watchedLanes vec.LaneSet
+	// overloadedLanes have an overloadReason.
+	overloadedLanes vec.LaneSet
 	// reloadLanes reload in this tick, and bootLanes have booting callers. transientLanes had either in the previous one.
 	reloadLanes, bootLanes, transientLanes vec.LaneSet
 	// nextTimers holds when each lane needs fireTimers. earliestTimer is not later than any of them.
@@ -220,6 +222,9 @@ func (b *block) serveTraffic() {
 	}
 	for lane := range b.changes.Health.All() {
 		b.services[lane].publishHealth()
+	}
+	for lane := range (b.changes.Health | b.overloadedLanes).All() {
+		b.services[lane].recordOverload()
 	}
 	b.routeLanes = 0
 	b.touchedLanes |= b.changes.Due

@@ -55,9 +55,7 @@ func (s *service) applyStage(pushed layer, zone uint16, count int) {
 	if s.isWithdrawn(pushed) {
 		return
 	}
-	if count > 0 {
-		s.watchStage(pushed)
-	} else {
+	if count < 0 {
 		s.stopWatching(pushed)
 	}
 	if pushed == changeLayer {
@@ -65,8 +63,12 @@ func (s *service) applyStage(pushed layer, zone uint16, count int) {
 	}
 	remaining := max(count, -count)
 	for slot := 0; slot < len(s.hosts) && remaining > 0; slot++ {
-		if s.hosts[slot].homeZone == zone && s.pushLayer(slot, pushed, count > 0, pushImmediate) {
-			remaining--
+		if s.hosts[slot].homeZone != zone || !s.pushLayer(slot, pushed, count > 0, pushImmediate) {
+			continue
+		}
+		remaining--
+		if count > 0 {
+			s.findWatch(pushed).addToStage(slot)
 		}
 	}
 	s.forceDecisions()

@@ -56,6 +56,11 @@ func copyElements[T any](c *stateCopier, values []T) {
 func copyValue[T any](c *stateCopier, value *T) { copyElements(c, unsafe.Slice(value, 1)) }
 
 func copySlice[S ~[]T, T any](c *stateCopier, values *S) {
+	copyLength(c, values)
+	copyElements(c, *values)
+}
+
+func copyLength[S ~[]T, T any](c *stateCopier, values *S) {
 	length := uint32(len(*values))
 	copyValue(c, &length)
 	if c.isRestoring && int(length) > len(c.buffer) {
@@ -65,7 +70,6 @@ func copySlice[S ~[]T, T any](c *stateCopier, values *S) {
 	if int(length) != len(*values) {
 		*values = slices.Grow((*values)[:0], int(length))[:length]
 	}
-	copyElements(c, *values)
 }
 
 func (s *shard) copyState(c *stateCopier) {
@@ -94,7 +98,11 @@ func (s *service) copyState(c *stateCopier) {
 	copyValue(c, &s.serviceState)
 	copySlice(c, &s.hosts)
 	copySlice(c, &s.summaries)
-	copySlice(c, &s.watches)
+	copyLength(c, &s.watches)
+	for index := range s.watches {
+		copyValue(c, &s.watches[index].stageWatchState)
+		copySlice(c, &s.watches[index].hosts)
+	}
 	copyElements(c, s.liveByConfig)
 	copyElements(c, s.routeShares)
 	copyElements(c, s.signalHistory)
@@ -116,7 +124,7 @@ func (p *platform) copyState(c *stateCopier) {
 		r := &p.rolloutStates[index]
 		copyValue(c, &r.rolloutState)
 		copyElements(c, r.groups)
-		copyElements(c, r.errorIncreases)
+		copyElements(c, r.evidence)
 		copySlice(c, &r.pusherState)
 	}
 }

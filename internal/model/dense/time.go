@@ -26,6 +26,8 @@ func (t tick) toTime() sim.Time { return sim.Time(t) * TickLength }
 
 func (t tick) toMillis() int64 { return int64(t.toTime()) }
 
+func (t tick) toDuration() spec.Duration { return spec.Duration(t.toTime()) }
+
 // isDue reports whether a timer, which is 0 unless it is set, has expired.
 func (t tick) isDue(now tick) bool { return t-1 < now }
 
