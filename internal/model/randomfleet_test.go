@@ -143,6 +143,6 @@ func listModelledKeys() []spec.Key {
 
 func listModelledFaultKinds() []spec.FaultKind {
 	return slices.DeleteFunc(spec.ListFaultKinds(), func(kind spec.FaultKind) bool {
-		return kind == spec.FaultHang || kind == spec.FaultSlowStart || kind == spec.FaultAgedHosts || kind == spec.FaultBadPush
+		return kind == spec.FaultHang || kind == spec.FaultSlowStart || kind == spec.FaultAgedHosts || kind == spec.FaultBadPush || kind == spec.FaultLoadRamp
 	})
 }

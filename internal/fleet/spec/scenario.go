@@ -56,6 +56,7 @@ const (
 	FaultSlowStart            FaultKind = "slow_start"
 	FaultAgedHosts            FaultKind = "aged_hosts"
 	FaultBadPush              FaultKind = "bad_push"
+	FaultLoadRamp             FaultKind = "load_ramp"
 )
 
 // faultParameters maps each fault kind to the name of its parameter, if any.
@@ -63,7 +64,7 @@ var faultParameters = map[FaultKind]string{
 	FaultHostLoss: "", FaultBadValue: "set", FaultTrafficSurge: "factor", FaultSlowdown: "latency",
 	FaultErrors: "rate", FaultFalseHealth: "", FaultTelemetryDelay: "delay", FaultProvisioningSlowdown: "factor",
 	FaultControllerStall: "controller", FaultMassRestart: "", FaultRestartLoop: "factor",
-	FaultHang: "", FaultSlowStart: "factor", FaultAgedHosts: "", FaultBadPush: "set",
+	FaultHang: "", FaultSlowStart: "factor", FaultAgedHosts: "", FaultBadPush: "set", FaultLoadRamp: "rate",
 }
 
 // ListFaultKinds returns every fault kind, sorted.

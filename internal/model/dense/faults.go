@@ -36,8 +36,10 @@ var faultKinds = map[spec.FaultKind]*faultKind{
 	spec.FaultBadValue:  {hasLayer: true},
 	spec.FaultBadPush:   {hasLayer: true, onPlatform: (*plan).addBadPush},
 	spec.FaultTrafficSurge: {onEpoch: func(c *conditions, fault *serviceFault) {
-		const maxSurge = 1 << 30 // keeps a product of many surges finite
-		c.surge = c.surge.Mul(fault.scaleByShare(convertRatio(fault.Factor - spec.One)).Add(1)).Min(maxSurge).Max(1.0 / maxSurge)
+		c.surge = fault.applyFactor(c.surge)
+	}},
+	spec.FaultLoadRamp: {onEpoch: func(c *conditions, fault *serviceFault) {
+		c.costFactor = fault.applyFactor(c.costFactor)
 	}},
 	spec.FaultSlowdown: {onEpoch: func(c *conditions, fault *serviceFault) {
 		c.injectedLatency = c.injectedLatency.Add(fault.scaleByShare(convertToSeconds(fault.Latency)))
@@ -61,6 +63,8 @@ var faultKinds = map[spec.FaultKind]*faultKind{
 // conditions is the effect of the active faults on a service as a whole.
 type conditions struct {
 	surge, injectedLatency, injectedErrors vec.Float
+	// costFactor multiplies the CPU per request. It includes the load jitter.
+	costFactor vec.Float
 	// telemetryDelay is the age of the metrics that controllers see; neverTick if they see none.
 	telemetryDelay                               tick
 	isStalled                                    [controller.RoleCount]bool
@@ -81,6 +85,11 @@ type faultState struct {
 // scaleByShare returns the magnitude for a whole service of a fault that selects only some of its hosts.
 func (f *serviceFault) scaleByShare(magnitude vec.Float) vec.Float {
 	return magnitude.Mul(vec.Divide(f.share, fixed.One)).Masked(f.share > 0)
+}
+
+func (f *serviceFault) applyFactor(value vec.Float) vec.Float {
+	const maxProduct = 1 << 20 // keeps the product of many faults a normal number
+	return value.Mul(f.scaleByShare(convertRatio(f.Factor - spec.One)).Add(1)).Min(maxProduct).Max(1.0 / maxProduct)
 }
 
 // injectFaults applies this tick's scenario faults and recorded host failures.
@@ -115,7 +124,7 @@ func (s *service) injectFaults() {
 
 func (s *service) enterEpoch() {
 	b, now, previous := s.block, s.shard.now, s.conditions
-	s.conditions, s.epochStart, s.epochEnd = conditions{surge: 1}, now, neverTick
+	s.conditions, s.epochStart, s.epochEnd = conditions{surge: 1, costFactor: s.drawLoadJitter()}, now, neverTick
 	for _, fault := range s.faults {
 		for _, boundary := range [...]tick{fault.getHistoryStart(), fault.start, fault.end} {
 			if boundary > now {
@@ -126,6 +135,9 @@ func (s *service) enterEpoch() {
 		if fault.isActive(now) && fault.kind.onEpoch != nil {
 			fault.kind.onEpoch(&s.conditions, fault)
 		}
+	}
+	for slot := 0; s.costFactor != previous.costFactor && slot < len(s.hosts); slot++ {
+		s.updateColumns(slot, &s.summaries[slot], s.getConfig(slot))
 	}
 	s.pushFaultLayers()
 	for _, fault := range s.faults {

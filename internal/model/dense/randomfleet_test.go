@@ -114,7 +114,7 @@ func drawFault(t testing.TB, random *rand.Rand, serviceCount int) model.Fault {
 		fault.Delay = pickOne(random, 0, 70*spec.Second, 5*minute)
 	case spec.FaultControllerStall:
 		fault.Controller = pickOne(random, spec.Autoscaler, spec.Repair, spec.Pusher)
-	case spec.FaultTrafficSurge, spec.FaultProvisioningSlowdown, spec.FaultRestartLoop, spec.FaultSlowStart:
+	case spec.FaultTrafficSurge, spec.FaultProvisioningSlowdown, spec.FaultRestartLoop, spec.FaultSlowStart, spec.FaultLoadRamp:
 		fault.Factor = pickOne(random, spec.One/2, 3*spec.One)
 	}
 	return fault

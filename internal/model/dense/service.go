@@ -17,8 +17,6 @@ type service struct {
 	bit    vec.LaneSet
 	random randomSource
 	*parameters
-	// costFactor is the replicate's load jitter.
-	costFactor vec.Float
 
 	serviceState
 	// hosts and summaries are indexed by slot.
@@ -62,7 +60,7 @@ type serviceState struct {
 func (s *service) initialize(b *block, lane int, p *parameters) {
 	s.shard, s.block, s.wired, s.parameters = b.shard, b, &b.shard.owned[b.firstPosition+lane], p
 	s.id, s.lane, s.bit = p.index, uint8(lane), 1<<lane
-	s.random, s.costFactor = s.shard.getRandomSource(p.index), s.drawCostFactor()
+	s.random = s.shard.getRandomSource(p.index)
 	s.staging.imageLayers, s.hostTimer = p.initialLayers, neverTick
 	b.AddService(lane, p.profile, &p.configs[0].settings, &s.shard.tables[s.shard.peerIndexes[p.index]])
 	for _, config := range p.configs {
@@ -81,9 +79,9 @@ func (s *service) initialize(b *block, lane int, p *parameters) {
 	s.resizeSlots(len(p.slots))
 }
 
-// drawCostFactor returns the factor on CPU per request of RunSpec.LoadJitter. It is further from 1 for a service with
+// drawLoadJitter returns the factor on CPU per request of RunSpec.LoadJitter. It is further from 1 for a service with
 // more headroom. Steps of the golden ratio spread any count of consecutive replicates evenly over its range.
-func (s *service) drawCostFactor() vec.Float {
+func (s *service) drawLoadJitter() vec.Float {
 	const goldenRatio, minAmplitude, maxAmplitude = 618_034, spec.One / 50, spec.One / 10
 	if !s.shard.hasLoadJitter {
 		return 1
