@@ -25,7 +25,7 @@ func describeChainFleet(configYAML string) snapshottest.Fleet {
 		},
 	}
 	for _, name := range []string{"web", "api", "db", "registry"} {
-		fleet.Services = append(fleet.Services, snapshottest.Service{Name: name, HostCount: 12, CPU: 0.4})
+		fleet.Services = append(fleet.Services, snapshottest.Service{Name: name, HostCount: 12, CPU: 0.4, PeakMemory: 0.6})
 	}
 	return fleet
 }
@@ -286,9 +286,6 @@ func TestEveryConfigKeyAffectsTheTrace(t *testing.T) {
 	}
 	const inertChange = "services: all\nset: {cpu_cost: 1}"
 	for _, key := range spec.ListKeys() {
-		if strings.HasPrefix(key.Name, "memory_") {
-			continue
-		}
 		context, setting := cmp.Or(contexts[key.Name], "banner: hello"), key.Name+": "+alternativeValues[key.Name][0]
 		isGateKey := key.Name == "pusher.max_error_rate" || key.Name == "pusher.auto_rollback"
 		push := "services: [api]\nmultiply: {cpu_cost: 1.1}"

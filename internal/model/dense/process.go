@@ -34,10 +34,10 @@ func (s *service) startInitialHosts() {
 		switch config := s.getConfig(slot); {
 		case config.Crash == spec.CrashAlways:
 			s.exitProcess(slot, ReasonCrashed)
-		case config.CrashAfter > 0 && s.recorded.CrashAfter > 0:
+		case config.CrashAfter > 0 && s.recorded.CrashAfter > 0 && !s.exceedsMemoryLimit(slot, config):
 			h.deadline = scaleDuration(config.CrashAfter, s.random.drawFraction(slot, purposeLeak, 0))
 		default:
-			s.scheduleLeak(slot)
+			s.scheduleExit(slot)
 		}
 		s.updateHost(slot)
 	}
@@ -54,7 +54,11 @@ func (s *service) endPhase(slot int) {
 	case phaseStarting:
 		s.finishBoot(slot)
 	case phaseRunning:
-		s.exitProcess(slot, ReasonCrashed)
+		reason := ReasonCrashed
+		if s.exceedsMemoryLimit(slot, s.getConfig(slot)) {
+			reason = ReasonOutOfMemory
+		}
+		s.exitProcess(slot, reason)
 	}
 }
 
@@ -126,15 +130,18 @@ func (s *service) resetUptime(slot int) {
 		s.block.StartWarmup(int(s.lane), slot)
 	}
 	s.hosts[slot].sampledAt = s.getFirstSampleTick()
-	s.scheduleLeak(slot)
+	s.scheduleExit(slot)
 }
 
-// scheduleLeak sets when a running process exits, counting its uptime on its config from now.
-func (s *service) scheduleLeak(slot int) {
-	h, now := &s.hosts[slot], s.shard.now
-	h.deadline = 0
-	if lifetime := s.getConfig(slot).CrashAfter; lifetime > 0 {
-		h.deadline = now + s.random.drawDuration(slot, purposeLeak, now, lifetime, leakSpread)
+// scheduleExit sets when a running process exits, counting its uptime on its config from now.
+func (s *service) scheduleExit(slot int) {
+	switch h, config, now := &s.hosts[slot], s.getConfig(slot), s.shard.now; {
+	case s.exceedsMemoryLimit(slot, config):
+		h.deadline = now + s.random.drawDuration(slot, purposeLeak, now, config.WarmupTime, durationSpread)
+	case config.CrashAfter > 0:
+		h.deadline = now + s.random.drawDuration(slot, purposeLeak, now, config.CrashAfter, leakSpread)
+	default:
+		h.deadline = 0
 	}
 }
 

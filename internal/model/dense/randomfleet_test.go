@@ -54,7 +54,7 @@ func drawService(random *rand.Rand, name string, sampleCount int) snapshottest.S
 	noise, base, slope := sim.Seed(random.Uint64()), 10+random.Int64N(70), random.Int64N(50)-25
 	amplitude, hasChurn := pickOne[int64](random, 1, 8, 30), random.IntN(3) == 0
 	service := snapshottest.Service{
-		Name: name, HostCount: pickOne(random, 1, 2, 3, 7, 18, 70),
+		Name: name, HostCount: pickOne(random, 1, 2, 3, 7, 18, 70), PeakMemory: pickOne(random, 0, 0.3, 0.6),
 		GetCPU: func(slot int, at time.Duration) float64 {
 			percent := base + slope*int64(at/time.Minute)/60 + noise.DrawBelow(uint64(slot), 0, sim.Time(at), amplitude)
 			return float64(max(min(percent, 100), 0)) / 100

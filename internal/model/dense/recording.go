@@ -32,8 +32,8 @@ type recording struct {
 
 // slot is a position for a host. Indexes past the recorded slots repeat their capacities.
 type slot struct {
-	capacity, zone uint16
-	isInitial      bool
+	capacity, zone, peakMemory uint16
+	isInitial                  bool
 }
 
 // failureOnset is the start of a recorded host failure.
@@ -60,7 +60,9 @@ func (r *recording) addSlots(slots []snapshot.Slot, zones []snapshot.Zone) {
 	for index := range slots {
 		source := &slots[index]
 		capacity := fixed.Value(r.hostCapacity*int64(len(slots))).MulDiv(int64(source.Capacity), max(totalCapacity, 1))
-		r.slots[index] = slot{uint16(clamp(capacity, 1, math.MaxUint16)), uint16(source.Zone), source.FirstSample == firstSample}
+		r.slots[index] = slot{
+			uint16(clamp(capacity, 1, math.MaxUint16)), uint16(source.Zone), source.PeakMemory, source.FirstSample == firstSample,
+		}
 		r.initialHostCount += encodeBool(r.slots[index].isInitial)
 	}
 	for index, zone := range zones {

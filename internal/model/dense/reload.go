@@ -40,8 +40,8 @@ func (s *service) pushConfig(slot int, layers layerSet, mode pushMode) {
 		s.exitProcess(slot, ReasonCrashed)
 	default:
 		h.reloadEnd = s.shard.now + 1
-		if config.CrashAfter != previous.CrashAfter {
-			s.scheduleLeak(slot)
+		if config.CrashAfter != previous.CrashAfter || s.exceedsMemoryLimit(slot, config) != s.exceedsMemoryLimit(slot, previous) {
+			s.scheduleExit(slot)
 		}
 	}
 	s.updateHost(slot)

@@ -38,6 +38,10 @@ func (s *service) selectMetric(config *hostConfig) {
 	b.CPUWeight[s.lane] = vec.Float(encodeBool(metric == spec.MetricCPU))
 	b.RequestsWeight[s.lane] = vec.Float(encodeBool(metric == spec.MetricRequests))
 	b.ConcurrencyWeight[s.lane] = vec.Float(encodeBool(metric == spec.MetricConcurrency))
+	b.MetricOffset[s.lane] = 0
+	if metric == spec.MetricMemory {
+		b.MetricOffset[s.lane] = s.getMeanMemoryUse(config)
+	}
 	b.MarkChanged(s.bit)
 }
 

@@ -36,6 +36,9 @@ type Service struct {
 	// CPU is the utilization of every host, from 0 to 1, unless GetCPU is set.
 	CPU    float64
 	GetCPU func(slot int, at time.Duration) float64
+	// PeakMemory is that of every host, as a fraction of its limit.
+	PeakMemory float64
+	Metrics    []snapshot.MetricsPoint
 	// GetMembership returns a slot's first and last sample. By default it spans the window.
 	GetMembership func(slot int) (firstSample, lastSample int)
 	Failures      []snapshot.Failure
@@ -118,11 +121,13 @@ func buildHost(fleet *snapshot.Fleet, prefix string, index int) snapshot.Host {
 func buildService(fleet *snapshot.Fleet, description Service) snapshot.Service {
 	service := snapshot.Service{
 		Name:     description.Name,
+		Metrics:  description.Metrics,
 		Failures: slices.SortedFunc(slices.Values(description.Failures), snapshot.CompareFailures),
 		CPU:      make([]uint16, fleet.SampleCount*description.HostCount),
 	}
 	for index := range description.HostCount {
 		slot := snapshot.Slot{Host: buildHost(fleet, description.Name, index), LastSample: fleet.SampleCount - 1}
+		slot.PeakMemory = uint16(math.Round(description.PeakMemory * snapshot.CPUScale))
 		if description.GetMembership != nil {
 			slot.FirstSample, slot.LastSample = description.GetMembership(index)
 		}
