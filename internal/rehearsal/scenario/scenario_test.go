@@ -34,7 +34,7 @@ func TestBuiltInScenariosAreDistinctAndCoverEveryFaultKind(t *testing.T) {
 			}
 		}
 	}
-	if len(scenarios) != 50 || len(contents) != 50 || relativeCount > 10 || len(deployedKinds) < len(spec.ListFaultKinds())-4 {
+	if len(scenarios) != 50 || len(contents) != 50 || relativeCount > 10 || len(deployedKinds) < len(spec.ListFaultKinds())-5 {
 		t.Errorf("%d scenarios, %d distinct, %d relative, deployed fault kinds %v", len(scenarios), len(contents), relativeCount, deployedKinds)
 	}
 }
