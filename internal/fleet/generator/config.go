@@ -94,6 +94,9 @@ func drawSettings(random *rand.Rand, service *serviceTraits) string {
 	if !service.isAutoscaled {
 		settings = append(settings, "autoscaler.enabled: false")
 	}
+	if service.isAutoscaled && service.busy != nil && service.busy.isOverloaded {
+		settings = append(settings, fmt.Sprintf("autoscaler.max_hosts: %d", service.hostCount))
+	}
 	for _, setting := range optionalSettings {
 		if random.Float64() < setting.probability && (setting.isEligible == nil || setting.isEligible(service)) {
 			settings = append(settings, setting.choices[random.IntN(len(setting.choices))])
