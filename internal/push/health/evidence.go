@@ -23,8 +23,7 @@ type State uint8
 
 // States.
 const (
-	// StateUnknown is evidence of nothing: the host is still applying or starting, or it is
-	// unhealthy and was so before its stage, or its health check has never passed.
+	// StateUnknown is evidence of nothing: the host is still applying or starting, or data is missing.
 	StateUnknown State = iota
 	StateHealthy
 	// StateFailing is a host that was healthy before and is not now.
@@ -33,6 +32,8 @@ const (
 	StateReloadFailed
 	// StateLost is a host that vanished or was reimaged. The cause may be a scale-down.
 	StateLost
+	// StateDown is a host that was unhealthy before its stage, and has been since.
+	StateDown
 )
 
 // Reading is one signal of a host, as a mean since the stage reached it and a mean before. For
@@ -68,7 +69,7 @@ type Sample struct{ Count, Sum, SumOfSquares int64 }
 
 // Totals sums the evidence of one cohort.
 type Totals struct {
-	HostCount, HealthyCount, LostCount int64
+	HostCount, HealthyCount, LostCount, DownCount int64
 	// FailedCount counts the hosts that fail or have restarted. ConfirmedCount counts those among
 	// them whose failure lasted or recurred.
 	FailedCount, ConfirmedCount int64
@@ -86,7 +87,7 @@ type Evidence struct {
 }
 
 // maxConfirmationDelay is how long a host must fail before its failure counts as confirmed.
-const maxConfirmationDelay = 30 * spec.Second
+const maxConfirmationDelay = 10 * spec.Second
 
 // AddHost adds one host. bake is the current stage's; a short one confirms failures sooner.
 func (e *Evidence) AddHost(host Host, bake spec.Duration) {
@@ -96,6 +97,8 @@ func (e *Evidence) AddHost(host Host, bake spec.Duration) {
 	switch {
 	case host.State == StateLost:
 		totals.LostCount++
+	case host.State == StateDown:
+		totals.DownCount++
 	case host.State == StateReloadFailed || hasLasted || host.RestartCount > 1:
 		totals.FailedCount++
 		totals.ConfirmedCount++
@@ -140,6 +143,7 @@ func (t *Totals) addTotals(other *Totals) {
 	t.HostCount += other.HostCount
 	t.HealthyCount += other.HealthyCount
 	t.LostCount += other.LostCount
+	t.DownCount += other.DownCount
 	t.FailedCount += other.FailedCount
 	t.ConfirmedCount += other.ConfirmedCount
 	t.CPU.addSample(other.CPU)

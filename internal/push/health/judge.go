@@ -8,8 +8,6 @@ type Stage struct {
 	Elapsed, Bake spec.Duration
 	// IsRepeat is true if the previous stage ended with DecisionRepeat.
 	IsRepeat bool
-	// NeedsErrorRate is true if a host without an error rate is no evidence.
-	NeedsErrorRate bool
 }
 
 // Decision is what a rollout does next.
@@ -116,22 +114,29 @@ type judge struct {
 	stage Stage
 	// all sums the changed services, and has the widest of their limits.
 	all Evidence
-	// watchedHostCount and watchedServiceCount cover the updated hosts and the callers. Every
-	// group is one more chance of a false alarm, so thresholds rise with them.
-	watchedHostCount, watchedServiceCount int64
+	// Every group is one more chance of a false alarm, so thresholds rise with these sizes. Callers
+	// are counted apart, or a widely called service would need more evidence against its canary.
+	changed, callers familySize
+}
+
+// familySize counts the hosts and services that share one probability of a false alarm.
+type familySize struct{ hostCount, serviceCount int64 }
+
+func (f *familySize) addService(service *Evidence) {
+	hostCount := service.Cohorts[CohortEarlier].HostCount + service.Cohorts[CohortStage].HostCount
+	f.hostCount += hostCount
+	f.serviceCount += min(1, hostCount)
 }
 
 func newJudge(stage Stage, services []Evidence) judge {
 	j := judge{stage: stage}
 	for index := range services {
 		service := &services[index]
-		if count := service.countWatchedHosts(); count > 0 {
-			j.watchedHostCount += count
-			j.watchedServiceCount++
-		}
 		if service.IsCaller {
+			j.callers.addService(service)
 			continue
 		}
+		j.changed.addService(service)
 		for cohort := range service.Cohorts {
 			j.all.Cohorts[cohort].addTotals(&service.Cohorts[cohort])
 		}
@@ -143,25 +148,23 @@ func newJudge(stage Stage, services []Evidence) judge {
 	return j
 }
 
-func (e *Evidence) countWatchedHosts() int64 {
-	return e.Cohorts[CohortEarlier].HostCount + e.Cohorts[CohortStage].HostCount
-}
-
-// checkEvidence requires that at least half of the stage's hosts are healthy with the value.
+// checkEvidence requires that at least half of the stage's hosts are healthy with the value. Once other
+// hosts have proven it, those that were already down are not expected to.
 func (j *judge) checkEvidence() {
-	staged := &j.all.Cohorts[CohortStage]
-	if staged.HostCount == 0 {
+	staged, others := &j.all.Cohorts[CohortStage], &j.all.Cohorts[CohortOther]
+	expectedCount := staged.HostCount
+	if j.all.Cohorts[CohortEarlier].HealthyCount+staged.HealthyCount > 0 {
+		expectedCount -= staged.DownCount
+	}
+	if expectedCount == 0 {
 		return
 	}
-	evidenceCount := staged.HealthyCount
-	if j.stage.NeedsErrorRate {
-		evidenceCount = min(evidenceCount, staged.ErrorRate.Count)
-	}
-	missingShare := spec.Ratio((staged.HostCount - evidenceCount) * one / staged.HostCount)
+	missingShare := spec.Ratio((expectedCount - staged.HealthyCount) * one / expectedCount)
 	result := Measurement{Service: AllServices, Measured: missingShare, Allowed: spec.One / 2}
 	if result.Measured > result.Allowed && j.stage.Elapsed >= j.stage.Bake {
 		result.Decision = DecisionRepeat
-		if j.stage.IsRepeat {
+		// If most other hosts vanished too, the cause is not the value.
+		if j.stage.IsRepeat && 2*others.LostCount <= others.HostCount {
 			result.Decision = DecisionReverse
 		}
 	}
