@@ -16,7 +16,7 @@ func newRootCommand() *cobra.Command {
 	snapshots := newCommandGroup("snapshot", "Store and inspect fleet snapshots", append(newSnapshotStoreCommands(), newSnapshotCheckCommand())...)
 	addSection("Get started", newDemoCommand(), newUpCommand(), newConsoleCommand())
 	addSection("Describe a fleet", newFleetCommand(), snapshots, newControllerCommand(), newSchemaCommand())
-	addSection("Rehearse and push", newRehearseCommand(), newRehearsalCommand(), newExplainCommand(), newReplayCommand(),
+	addSection("Rehearse and push", newChangeCommand(), newRehearseCommand(), newRehearsalCommand(), newExplainCommand(), newReplayCommand(),
 		newRolloutCommand(), newHaltCommand())
 	addSection("Operate a cluster", newInitCommand(), newStatusCommand(), newPolicyCommand(), newTokenCommand(),
 		newCertificateCommand(), newBackupCommand())

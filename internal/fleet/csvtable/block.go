@@ -2,6 +2,7 @@ package csvtable
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"io"
@@ -63,8 +64,20 @@ func newQuotedReader(data []byte, delimiter byte) *csv.Reader {
 	return reader
 }
 
+// visitQuoted stops at a malformed field itself, because with lazy quotes it would swallow the rows after it.
 func (b *Block) visitQuoted(visit RecordVisitor) error {
-	reader := newQuotedReader(b.data, b.header.delimiter)
+	offset, isMalformed := b.header.findMalformedField(b.data)
+	if !isMalformed {
+		return b.visitWellQuoted(b.data, visit)
+	}
+	valid := b.data[:b.header.findLastRecordEnd(b.data[:offset])]
+	line := b.firstLine + bytes.Count(valid, []byte{'\n'})
+	return cmp.Or(b.visitWellQuoted(valid, visit), spec.Errorf(b.header.Path, line, "%v", csv.ErrQuote))
+}
+
+func (b *Block) visitWellQuoted(data []byte, visit RecordVisitor) error {
+	reader := newQuotedReader(data, b.header.delimiter)
+	reader.LazyQuotes = true // for a quote inside an unquoted field
 	var record Record
 	var buffer []byte
 	for {
@@ -93,7 +106,7 @@ func (b *Block) visitRecord(line int, record Record, visit RecordVisitor) error 
 	for valueCount > 0 && len(record[valueCount-1]) == 0 {
 		valueCount--
 	}
-	if valueCount == 0 {
+	if valueCount == 0 || b.header.isRepeatedIn(record) {
 		return nil
 	}
 	if valueCount > len(b.header.Columns) {

@@ -42,6 +42,8 @@ func TestReaderAcceptsExportedForms(t *testing.T) {
 		"CR line ends":        {"host,zone\ra,z\rb,y\r", plain},
 		"semicolons":          {"Zone ;HOST;\n z; a;\ny;b;\n;;\n", plain},
 		"quotes and spaces":   {"\"host\", \"zone\"\n\"a\", \"z\"\n\"b\", \"y\"\n", plain},
+		"inch mark":           {"host,zone,note\na,z,19\" rack\nb,y,\"a, b\"\n", plain},
+		"repeated header":     {"host,zone\na,z\n\ufeffhost,zone\nb,y\n", "2:a/z 4:b/y"},
 		"rows above header":   {"sep=;\nHost;;\n\nhost;zone\na;z\n  \nb;y\n", "5:a/z 7:b/y"},
 		"line break in quote": {"host,zone,note\na,z,\"one,\n\"\"two\"\"\"\nb,y\n", "2:a/z 4:b/y"},
 	} {
@@ -95,6 +97,7 @@ func TestParseName(t *testing.T) {
 
 func FuzzBlockSizeDoesNotChangeRecords(f *testing.F) {
 	f.Add("a,z\r\n\"b\n\",y\rc,x", uint8(3))
+	f.Add("a\"b\n\"", uint8(0))
 	f.Fuzz(func(t *testing.T, body string, blockBytes uint8) {
 		expected, expectedError := readRows("host,zone\n"+body, 1<<12+len(body))
 		actual, err := readRows("host,zone\n"+body, 1+int(blockBytes))

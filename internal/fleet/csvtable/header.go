@@ -142,3 +142,10 @@ func isMisspelling(actual, name string) bool {
 func (h *Header) Errorf(format string, arguments ...any) error {
 	return spec.Errorf(h.Path, h.Line, format, arguments...)
 }
+
+// isRepeatedIn reports whether record is the header again, as in concatenated exports.
+func (h *Header) isRepeatedIn(record Record) bool {
+	return slices.EqualFunc(record, h.Columns, func(field []byte, column string) bool {
+		return string(bytes.TrimPrefix(field, []byte("\ufeff"))) == column
+	})
+}

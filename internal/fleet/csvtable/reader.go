@@ -84,7 +84,7 @@ func (r *Reader) Close() error { return r.closer.Close() }
 // the last record.
 func (r *Reader) ReadBlock(block *Block) error {
 	data := append(block.data[:0], r.pending...)
-	end := findLastRecordEnd(data)
+	end := r.Header.findLastRecordEnd(data)
 	for end == 0 && !r.isAtEnd {
 		if len(data) > maxRecordBytes {
 			return spec.Errorf(r.Header.Path, r.nextLine, "the row is longer than %d bytes, or a quote is not closed", maxRecordBytes)
@@ -93,7 +93,7 @@ func (r *Reader) ReadBlock(block *Block) error {
 		if data, err = r.appendFromSource(data); err != nil {
 			return WrapFileError(r.Header.Path, err)
 		}
-		end = findLastRecordEnd(data)
+		end = r.Header.findLastRecordEnd(data)
 	}
 	if r.isAtEnd {
 		end = len(data)
@@ -133,21 +133,6 @@ func replaceLoneCarriageReturns(data []byte) {
 			data[index] = '\n'
 		}
 		data = data[index+1:]
-	}
-}
-
-// findLastRecordEnd returns the offset after the last line end that is outside quotes, or 0.
-func findLastRecordEnd(data []byte) int {
-	quoteCount := bytes.Count(data, []byte{'"'})
-	for {
-		index := bytes.LastIndexByte(data, '\n')
-		if index < 0 {
-			return 0
-		}
-		if quoteCount -= bytes.Count(data[index:], []byte{'"'}); quoteCount%2 == 0 {
-			return index + 1
-		}
-		data = data[:index]
 	}
 }
 

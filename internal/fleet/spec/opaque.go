@@ -100,6 +100,9 @@ func isNearMiss(name, known string) bool {
 	if _, member, hasSection := strings.Cut(known, "."); hasSection && strings.Contains(member, "_") && normalizeName(name) == member {
 		return true
 	}
+	if strings.HasSuffix(name, "."+known) || strings.HasSuffix(name, "_"+known) {
+		return false
+	}
 	name, known = foldSpelling(name), foldSpelling(known)
 	maxDistance := min(len(known)/5, 2)
 	if max(len(name)-len(known), len(known)-len(name)) > maxDistance {

@@ -64,16 +64,20 @@ func (s *timeSpan) merge(other timeSpan) {
 type collector struct {
 	options         Options
 	hostIndex       HostIndex
-	ignoredColumns  []string     // of a file with one column per host
-	newestUnixMilli atomic.Int64 // written under mutex
+	ignoredColumns  []string      // of a file with one column per host
+	newestUnixMilli atomic.Int64  // written under mutex
+	sinks           []*sampleSink // one for each parser
 
 	mutex   sync.Mutex
 	batches []batch
-	sinks   []*sampleSink
 }
 
 func newCollector(options Options) *collector {
-	return &collector{options: options, hostIndex: NewHostIndex(options.Hosts, options.Spares)}
+	created := &collector{options: options, hostIndex: NewHostIndex(options.Hosts, options.Spares)}
+	for range countParsers() {
+		created.sinks = append(created.sinks, created.newSink())
+	}
+	return created
 }
 
 // sampleSink buffers the samples of one goroutine.
@@ -88,11 +92,7 @@ type sampleSink struct {
 }
 
 func (c *collector) newSink() *sampleSink {
-	sink := &sampleSink{collector: c, hostSpans: slices.Repeat([]timeSpan{emptySpan}, len(c.options.Hosts))}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.sinks = append(c.sinks, sink)
-	return sink
+	return &sampleSink{collector: c, hostSpans: slices.Repeat([]timeSpan{emptySpan}, len(c.options.Hosts))}
 }
 
 func (s *sampleSink) addSample(added sample) {
@@ -144,9 +144,8 @@ func (c *collector) addBatch(added batch) {
 
 // mergeSinks flushes every sink and returns their totals. The parsers must have finished.
 func (c *collector) mergeSinks() *sampleSink {
-	sinks := c.sinks
 	total := c.newSink()
-	for _, sink := range sinks {
+	for _, sink := range c.sinks {
 		sink.flushBuffer()
 		for host, span := range sink.hostSpans {
 			total.hostSpans[host].merge(span)

@@ -57,9 +57,9 @@ func parseRecords(ctx context.Context, header *csvtable.Header, samples *collect
 	}
 	var queue partQueue
 	var group sync.WaitGroup
-	for range countParsers() {
+	for _, sink := range samples.sinks {
 		group.Go(func() {
-			source, parser := newSource(), &recordParser{layout: columns, sink: samples.newSink()}
+			source, parser := newSource(), &recordParser{layout: columns, sink: sink}
 			for {
 				part, isClaimed := queue.claimNext(ctx, source)
 				if !isClaimed {

@@ -3,15 +3,21 @@ package telemetry
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/big"
+	"net/url"
 	"os"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
+	"github.com/x448/float16"
 
 	"github.com/kobaltline/twin/internal/fleet/csvtable"
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -24,9 +30,31 @@ const (
 	pandasIndexPrefix = "__index_level_"
 )
 
-// readParquet formats Parquet values as text and parses them as CSV fields, so that both formats
-// accept the same columns and values. An error's line is the row number.
-func readParquet(ctx context.Context, path string, samples *collector) (err error) {
+// readParquet reads one file, or the files of a dataset directory at any depth.
+func readParquet(ctx context.Context, path string, samples *collector) error {
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		return readParquetFile(ctx, path, nil, samples)
+	}
+	return fs.WalkDir(os.DirFS(path), ".", func(relativePath string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return csvtable.WrapFileError(filepath.Join(path, relativePath), err)
+		}
+		// Writers mark checksums, metadata and unfinished output in this way.
+		isData := relativePath == "." || !strings.ContainsAny(entry.Name()[:1], "._")
+		switch {
+		case entry.IsDir() && !isData:
+			return fs.SkipDir
+		case entry.IsDir() || !isData:
+			return nil
+		}
+		return readParquetFile(ctx, filepath.Join(path, relativePath), strings.Split(filepath.Dir(relativePath), "/"), samples)
+	})
+}
+
+// readParquetFile formats Parquet values as text and parses them as CSV fields, so that both formats
+// accept the same columns and values. An error's line is the row number. Each of directories that has the
+// form name=value adds a column with one value.
+func readParquetFile(ctx context.Context, path string, directories []string, samples *collector) (err error) {
 	defer recoverParquetPanic(path, &err)
 	file, err := os.Open(path)
 	if err != nil {
@@ -49,6 +77,12 @@ func readParquet(ctx context.Context, path string, samples *collector) (err erro
 			shared.columns = append(shared.columns, column)
 		}
 	}
+	for _, directory := range directories {
+		name, escaped, isPartition := strings.Cut(directory, "=")
+		if value, err := url.PathUnescape(escaped); isPartition && err == nil && !slices.Contains(header.Columns, name) {
+			header.Columns, shared.partitionValues = append(header.Columns, name), append(shared.partitionValues, []byte(value))
+		}
+	}
 	return parseRecords(ctx, header, samples, func() recordSource { return &parquetSource{file: shared} })
 }
 
@@ -64,6 +98,8 @@ type parquetFile struct {
 	columns   []*parquet.Column
 	rowGroups []parquet.RowGroup // not yet claimed
 	nextRow   int
+	// partitionValues holds the fields that follow those of columns in every record.
+	partitionValues csvtable.Record
 }
 
 type parquetSource struct {
@@ -90,7 +126,7 @@ func (s *parquetSource) visitPart(visit csvtable.RecordVisitor) (err error) {
 		columns[i] = newParquetColumnReader(s.rowGroup.ColumnChunks()[column.Index()], batchRowCount)
 		defer columns[i].reader.Close()
 	}
-	record := make(csvtable.Record, len(columns))
+	record := append(make(csvtable.Record, len(columns)), s.file.partitionValues...)
 	for start, rowCount := 0, int(s.rowGroup.NumRows()); start < rowCount; start += batchRowCount {
 		count := min(batchRowCount, rowCount-start)
 		for i := range columns {
@@ -114,6 +150,7 @@ type parquetColumnReader struct {
 	reader parquet.ColumnChunkValueReader
 	// decimalExponent is the suffix, such as "e-4", of the values of a DECIMAL column.
 	decimalExponent string
+	isFloat16       bool
 	values          []parquet.Value
 	text            []byte
 	fields          [][]byte
@@ -122,6 +159,7 @@ type parquetColumnReader struct {
 func newParquetColumnReader(chunk parquet.ColumnChunk, batchRowCount int) parquetColumnReader {
 	column := parquetColumnReader{reader: parquet.NewColumnChunkValueReader(chunk), values: make([]parquet.Value, batchRowCount)}
 	if logical := chunk.Type().LogicalType(); logical != nil {
+		_, column.isFloat16 = logical.Value.(*format.Float16Type)
 		if decimal, isDecimal := logical.Value.(*format.DecimalType); isDecimal {
 			column.decimalExponent = fmt.Sprintf("e%d", -decimal.Scale)
 		}
@@ -165,6 +203,9 @@ func (c *parquetColumnReader) appendValue(text []byte, value parquet.Value) []by
 		return strconv.AppendInt(text, (int64(words[2])-unixEpochJulianDay)*int64(24*spec.Hour)+nanoseconds/1e6, 10)
 	default:
 		data := value.ByteArray()
+		if c.isFloat16 {
+			return strconv.AppendFloat(text, float64(float16.Frombits(binary.LittleEndian.Uint16(data)).Float32()), 'f', -1, 32)
+		}
 		if c.decimalExponent == "" || len(data) == 0 {
 			return append(text, data...)
 		}

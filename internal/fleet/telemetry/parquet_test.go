@@ -3,9 +3,12 @@ package telemetry
 import (
 	"bytes"
 	"math"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/deprecated"
 )
@@ -58,4 +61,26 @@ func TestParquetErrorNamesTheRow(t *testing.T) {
 		return parquetRow{at.UnixMilli(), host, float32(cpu), true}
 	}))
 	assertInputError(t, err, `telemetry.parquet:61: cpu "55" is outside the range 0 to 1`)
+}
+
+func TestParquetDatasetDirectory(t *testing.T) {
+	type row struct {
+		Timestamp int64   `parquet:"timestamp"`
+		CPU       float64 `parquet:"cpu"`
+	}
+	dataset := filepath.Join(t.TempDir(), "telemetry.parquet")
+	for host, name := range testHosts {
+		var rows []row
+		for sample := range testSampleCount {
+			rows = append(rows, row{getTestTime(sample).Unix(), getTestCPU(host, sample)})
+		}
+		directory := filepath.Join(dataset, "day=5", "host="+name)
+		testsupport.RequireNoError(t, os.MkdirAll(directory, 0o700))
+		testsupport.RequireNoError(t, parquet.WriteFile(filepath.Join(directory, "part-0.parquet"), rows[:30]))
+		testsupport.RequireNoError(t, parquet.WriteFile(filepath.Join(directory, "part-1.parquet"), rows[30:]))
+	}
+	testsupport.RequireNoError(t, os.WriteFile(filepath.Join(dataset, "_SUCCESS"), nil, 0o600))
+	actual, err := ReadFile(t.Context(), dataset, Options{Hosts: testHosts, LatestTime: getTestTime(testSampleCount)})
+	testsupport.RequireNoError(t, err)
+	testsupport.AssertEqual(t, "series", actual.Series, testsupport.RequireValue(readContent(t, "telemetry.csv", cleanContent)).Series)
 }

@@ -100,6 +100,8 @@ func TestCSVFormsGiveTheSameRecording(t *testing.T) {
 		"PostgreSQL":        formatWithTimes(func(at time.Time) any { return at.Format("2006-01-02 15:04:05.000-07") }),
 		"BigQuery":          formatWithTimes(func(at time.Time) any { return at.Format("2006-01-02 15:04:05 MST") }),
 		"slashes":           formatWithTimes(func(at time.Time) any { return at.Format("2006/01/02 15:04") }),
+		"unpadded":          formatWithTimes(func(at time.Time) any { return fmt.Sprint(at.Format("2006/1/2 "), at.Hour(), at.Format(":04")) }),
+		"twelve-hour clock": formatWithTimes(func(at time.Time) any { return at.In(india).Format("2006-01-02 3:04:05 pm -07:00") }),
 		"spare and old row": cleanContent + "1767592800,spare-1,0.01,1\n1767000000,web-1,0.9,0\n",
 		"percent column": formatLongForm("CPU (%);Instance;Time", func(at time.Time, host string, cpu float64) string {
 			return strings.Replace(fmt.Sprintf("%.2f;%s:9100;%d", 100*cpu, host, at.Unix()), ".", ",", 1)

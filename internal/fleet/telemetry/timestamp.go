@@ -10,12 +10,13 @@ import (
 )
 
 // zonelessLayoutCount is the number of leading timeLayouts that have no offset.
-const zonelessLayoutCount = 2
+const zonelessLayoutCount = 4
 
 var timeLayouts = []string{
-	"2006-01-02T15:04:05", "2006-01-02T15:04",
-	time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07", "2006-01-02T15:04Z07:00",
-	"2006-01-02T15:04:05UTC", "2006-01-02T15:04:05GMT", "2006-01-02T15:04:05+0000UTC",
+	"2006-1-2T15:04:05", "2006-1-2T15:04", "2006-1-2T3:04:05PM", "2006-1-2T3:04PM",
+	"2006-1-2T15:04:05Z07:00", "2006-1-2T15:04:05Z0700", "2006-1-2T15:04:05Z07", "2006-1-2T15:04Z07:00",
+	"2006-1-2T15:04:05UTC", "2006-1-2T15:04:05GMT", "2006-1-2T15:04:05+0000UTC",
+	"2006-1-2T3:04:05PMZ07:00", "2006-1-2T3:04:05PMUTC",
 }
 
 // ParseTime reads a time in any form that a telemetry file may use.
@@ -45,9 +46,13 @@ func parseCalendarTime(field []byte) (unixMilli int64, hasZone, isValid bool) {
 	if field[dateLength] == 'T' && len(field) > len(time.DateTime) && parsed.UnmarshalText(field) == nil {
 		return parsed.UnixMilli(), true, true
 	}
-	date := strings.ReplaceAll(string(field[:dateLength]), "/", "-")
-	clock := strings.ToUpper(strings.ReplaceAll(string(field[dateLength:]), " ", ""))
-	text := date + "T" + strings.TrimPrefix(clock, "T")
+	upper := strings.ToUpper(string(field))
+	dateEnd := strings.IndexAny(upper, "T ")
+	if dateEnd < 0 {
+		return 0, false, false
+	}
+	clock := strings.Join(strings.Fields(upper[dateEnd:]), "")
+	text := strings.ReplaceAll(upper[:dateEnd], "/", "-") + "T" + strings.TrimPrefix(clock, "T")
 	for index, layout := range timeLayouts {
 		if parsed, err := time.Parse(layout, text); err == nil {
 			return parsed.UnixMilli(), index >= zonelessLayoutCount, true

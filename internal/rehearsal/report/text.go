@@ -35,8 +35,11 @@ func formatIdentity(rehearsal api.Rehearsal) string {
 	return fmt.Sprintf("Rehearsal %s, change %.12s, snapshot %.12s", rehearsal.ID, rehearsal.Change, rehearsal.Snapshot)
 }
 
-var markdownSyntax = regexp.MustCompile("[\\\\`*_~\\[\\]<>&#|!@$]|^[-+]")
+// markdownSyntax matches text that ends with a character to escape: inline markup, a list marker or an autolink.
+var markdownSyntax = regexp.MustCompile("[\\\\`*_~\\[\\]<>&#|!@$]" + `|^[-+]|^\d+[.)]|(?i:www)\.|:/`)
 
 func escapeMarkdown(text string) string {
-	return markdownSyntax.ReplaceAllString(strings.Join(strings.Fields(text), " "), `\$0`)
+	return markdownSyntax.ReplaceAllStringFunc(strings.Join(strings.Fields(text), " "), func(match string) string {
+		return match[:len(match)-1] + `\` + match[len(match)-1:]
+	})
 }

@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobaltline/twin/internal/fleet/manifest"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+func newChangeCommand() *cobra.Command {
+	return newCommandGroup("change", "Write change files", newChangeDiffCommand())
+}
+
+func newChangeDiffCommand() *cobra.Command {
+	var service string
+	command := &cobra.Command{
+		Use:   "diff OLD_FILE NEW_FILE",
+		Short: "Print the change between two versions of a Kubernetes manifest or an application's file",
+		Long: "Print the change between two versions of a Kubernetes manifest, or of an application's YAML or JSON file.\n" +
+			"If nothing that runs differs, the output is empty, or {} with --json, and the exit code is still 0.",
+		Example: `  twin change diff <(git show main:cart.yaml) cart.yaml > change.yaml
+  twin change diff old/settings.json settings.json --service cart`,
+		Args: cobra.ExactArgs(2),
+	}
+	command.Flags().StringVar(&service, "service", "", "service that the file configures; the default is each workload's name")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		change, err := manifest.DiffFiles(arguments[0], arguments[1], service)
+		switch {
+		case err != nil:
+			return err
+		case change == nil:
+			printProgress(command, "No setting differs.")
+			return printResult(command, struct{}{}, func(io.Writer) {})
+		case isJSON(command):
+			return writeJSON(command.OutOrStdout(), change)
+		}
+		return spec.WriteYAML(command.OutOrStdout(), change)
+	}
+	return command
+}

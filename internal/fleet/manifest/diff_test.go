@@ -1,0 +1,107 @@
+package manifest
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+const (
+	testDeployment = `
+apiVersion: apps/v1
+kind: Deployment
+metadata: {name: cart, namespace: shop, resourceVersion: "7"}
+spec:
+  replicas: 4
+  template:
+    spec:
+      containers:
+      - {name: proxy, image: envoy:1, resources: {limits: {cpu: 500m}}}
+      - name: cart
+        image: cart:1.9
+        env: [{name: POOL, value: "10"}, {name: MODE, value: fast}]
+        resources: {requests: {cpu: 500m}, limits: {cpu: 1500m, memory: 1Gi}}
+        livenessProbe: {httpGet: {path: /live}, initialDelaySeconds: 30}
+      volumes: [{name: data, configMap: {name: cart, defaultMode: 0644}}]
+`
+	testAutoscaler = `
+---
+apiVersion: autoscaling/v2
+kind: HorizontalPodAutoscaler
+metadata: {name: cart-hpa, namespace: shop}
+spec:
+  scaleTargetRef: {kind: Deployment, name: cart}
+  maxReplicas: 10
+  metrics: [{type: Resource, resource: {name: cpu, target: {type: Utilization, averageUtilization: 50}}}]
+`
+	testConfigMap   = "---\n{apiVersion: v1, kind: ConfigMap, metadata: {name: flags}, data: {search: 'off'}}"
+	testApplication = `{"db": {"pool": 10, "ratio": 1.0}, "origins": ["a"], "legacy": true, "request_timeout": "2s"}`
+)
+
+// diffTexts returns the JSON of the change, or the error's message.
+func diffTexts(t *testing.T, oldText, newText, service string) string {
+	oldPath, newPath := filepath.Join(t.TempDir(), "old"), filepath.Join(t.TempDir(), "new")
+	testsupport.RequireNoError(t, os.WriteFile(oldPath, []byte(oldText), 0o600))
+	testsupport.RequireNoError(t, os.WriteFile(newPath, []byte(newText), 0o600))
+	change, err := DiffFiles(oldPath, newPath, service)
+	if err != nil {
+		return err.Error()
+	}
+	return strings.Replace(string(testsupport.RequireValue(json.Marshal(change))), `"services":["cart"],`, "", 1)
+}
+
+func TestDiffTranslatesEachDifference(t *testing.T) {
+	const both = testDeployment + testAutoscaler
+	for _, test := range []struct{ text, from, to, expected string }{
+		{both, `"7"`, `"8"`, `null`},
+		{both, "cpu: 1500m, memory: 1Gi", "cpu: 1.5, memory: 1024Mi", `null`},
+		{both, "Seconds: 30", "Seconds: 30, periodSeconds: 10", `null`},
+		{both, "cart:1.9", "cart:1.10", `{"set":{"image":"cart:1.10"}}`},
+		{both, "envoy:1", "envoy:2", `{"set":{"pod.containers.proxy.image":"envoy:2"}}`},
+		{both, `"10"}, {name: MODE, value: fast}`, `"20"}`, `{"set":{"env.POOL":"20"},"unset":["env.MODE"]}`},
+		{both, "Seconds: 30", "Seconds: 5, timeoutSeconds: 3", `{"set":{"repair.probe_timeout":"3s","repair.startup_grace":"5s"}}`},
+		{both, "livenessProbe:", "startupProbe: {failureThreshold: 30}\n        livenessProbe:", `{"set":{"repair.startup_grace":"4m30s"}}`},
+		{both, "1Gi", "512Mi", `{"multiply":{"memory_limit":0.5}}`},
+		{both, "1500m", "500m", `{"set":{"autoscaler.target_cpu":0.5},"multiply":{"cpu_cost":2}}`},
+		{both, "Utilization: 50", "Utilization: 70", `{"set":{"autoscaler.target_cpu":0.35}}`},
+		{both, testAutoscaler, "", `{"set":{"autoscaler.enabled":false}}`},
+		{both + testConfigMap, "'off'", "'on'", `{"set":{"configmap.flags.search":"on"}}`},
+		{testDeployment, "replicas: 4", "replicas: 0", `{"set":{"replicas":0}}`},
+		{testDeployment, "1500m", "500m", `{"multiply":{"cpu_cost":2}}`},
+		{testDeployment, testDeployment, "", `{"set":{"autoscaler.enabled":false,"replicas":0}}`},
+		{testAutoscaler, "Utilization: 50", "Utilization: 70", `{"multiply":{"autoscaler.target_cpu":1.4}}`},
+		{testAutoscaler, "maxReplicas: 10", "maxReplicas: 20\n  minReplicas: 2", `{"set":{"autoscaler.max_hosts":20,"autoscaler.min_hosts":2}}`},
+	} {
+		testsupport.AssertEqual(t, test.to, diffTexts(t, test.text, strings.Replace(test.text, test.from, test.to, 1), ""), test.expected)
+	}
+}
+
+func TestDiffOfApplicationFilesKeepsValuesAsWritten(t *testing.T) {
+	actual := diffTexts(t, testApplication, "db: {pool: 10, ratio: 1.10, replica: {}}\norigins: [a, b]\nrequest_timeout: 1500ms", "cart")
+	testsupport.AssertEqual(t, "change", actual,
+		`{"set":{"db.ratio":1.10,"db.replica":{},"origins":["a","b"],"request_timeout":"1500ms"},"unset":["legacy"]}`)
+}
+
+func TestDiffNamesWhatAChangeCannotHold(t *testing.T) {
+	twoWorkloads := testDeployment + "---" + strings.ReplaceAll(testDeployment, "cart", "web")
+	for _, test := range []struct{ oldText, newText, service, expected string }{
+		{testApplication, "a: 1", "", "pass --service"},
+		{"a: 1", "a: !Ref b", "cart", "the new value of a is null, has a YAML tag"},
+		{"a: 1", "a: [010]", "cart", "not in plain decimal form"},
+		{"a: 1", "request_timeout: 30", "cart", "not a duration with a unit"},
+		{"a: 1", "max-retries: 3", "cart", "another spelling"},
+		{"a: 1", "{a.b: 1, a: {b: 2}}", "cart", "a.b appears twice"},
+		{"a: 1", "a=2", "cart", "one YAML or JSON document"},
+		{"", testDeployment, "", `workload "cart": it is new`},
+		{testDeployment, strings.Replace(testDeployment, "1Gi", "1GB", 1), "", `limits.memory is "1GB"`},
+		{twoWorkloads, strings.ReplaceAll(twoWorkloads, "1.9", "2"), "cart", `the workloads ["cart" "web"] differ`},
+	} {
+		if actual := diffTexts(t, test.oldText, test.newText, test.service); !strings.Contains(actual, test.expected) {
+			t.Errorf("got %q; expected an error with %q", actual, test.expected)
+		}
+	}
+}
