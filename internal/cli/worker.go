@@ -42,6 +42,7 @@ func newWorkerCommand() *cobra.Command {
 	flags.Int64Var(&options.memoryMiB, "memory-mib", 0, "memory limit (default: 2048 per core)")
 	flags.Int64Var(&options.chunkCacheMiB, "chunk-cache-mib", worker.DefaultChunkCacheBytes>>20, "disk limit of the snapshot chunk cache")
 	flags.DurationVar(&options.config.CheckpointInterval, "checkpoint-interval", worker.DefaultCheckpointInterval, "time between the checkpoints of a run")
+	flags.DurationVar(&options.config.MaxInlineCost, "max-inline-cost", worker.DefaultMaxInlineCost, "CPU time up to which a replicate executes on the worker of its verdict")
 	flags.DurationVar(&options.drainTimeout, "drain-timeout", 30*time.Second, "how long to wait for running tasks after SIGTERM")
 	flags.StringVar(&options.monitoringAddress, "metrics-listen", "", monitoringFlagUsage)
 	for _, name := range []string{"data-dir", "servers", "credentials"} {

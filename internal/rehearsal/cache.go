@@ -47,6 +47,8 @@ type controlKey struct {
 	run        RunID
 	snapshotID string
 	hasLog     bool
+	// isFetched marks a result from another worker, for which no local execution waits.
+	isFetched bool
 }
 
 // ControlCache stores control runs of any number of snapshots within a memory limit, and evicts

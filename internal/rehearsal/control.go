@@ -23,7 +23,7 @@ func hasOnlyNarrowFaults(run model.RunSpec) bool {
 }
 
 func (x *execution) computeKey(control model.RunSpec, hasLog bool) controlKey {
-	return controlKey{x.fleet.ComputeRunID(control), x.fleet.Snapshot.ID, hasLog}
+	return controlKey{run: x.fleet.ComputeRunID(control), snapshotID: x.fleet.Snapshot.ID, hasLog: hasLog}
 }
 
 // getControl returns a control run from the cache, or executes it. It may have a log although needsLog is false.

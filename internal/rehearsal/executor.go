@@ -7,6 +7,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/kobaltline/twin/internal/base/cpumeter"
 	"github.com/kobaltline/twin/internal/base/runqueue"
@@ -28,6 +29,13 @@ type Executor struct {
 	Ticket *runqueue.Ticket
 	// OnRun is called after each run, possibly concurrently.
 	OnRun func(model.RunSpec, verdict.Stats, error)
+
+	// RequestPairs replaces the pairs that other workers are to execute for Evaluate. It must not retain the slice.
+	// Only pairs that cost more than MaxInlineCost are requested.
+	RequestPairs  func([]*RemotePair)
+	MaxInlineCost time.Duration
+	// FetchControl returns the result of the first pair's control from a worker that holds it.
+	FetchControl func(context.Context, model.RunSpec) (*model.Result, error)
 }
 
 // ReferenceExecutor executes every run in full on the sequential engine. Other executions are checked against it.
@@ -73,6 +81,16 @@ func (x *execution) addStats(stats verdict.Stats) {
 	x.statsMutex.Lock()
 	defer x.statsMutex.Unlock()
 	engine.AddStats(&x.stats, stats)
+}
+
+// startMeter charges the execution for the work outside runs that the calling goroutine does until stop is called.
+func (x *execution) startMeter() (stop func()) {
+	account := x.Options.Account.NewSubaccount()
+	stopActivity := account.StartActivities(1)
+	return func() {
+		stopActivity()
+		x.addStats(verdict.Stats{CPUSeconds: account.ReadTotal().Seconds()})
+	}
 }
 
 func (x *execution) getStats() verdict.Stats {

@@ -41,10 +41,10 @@ func TestVariedReplicatesDoNotDependOnReuseOrEngine(t *testing.T) {
 				var decoded engine.Request
 				testsupport.RequireNoError(t, json.Unmarshal(testsupport.RequireValue(json.Marshal(request)), &decoded))
 				pair := verdict.PairRequest{Key: verdict.PairKey{Replicate: replicate}, Run: request.RunSpec}
-				expected, err := ReferenceExecutor.newExecution(fleet).executePair(context.Background(), pair)
+				expected, _, err := ReferenceExecutor.ExecutePair(context.Background(), fleet, pair.Run)
 				testsupport.RequireNoError(t, err)
 				pair.Run = decoded.RunSpec
-				actual, err := options.newExecution(fleet).executePair(context.Background(), pair)
+				actual, _, err := options.ExecutePair(context.Background(), fleet, pair.Run)
 				testsupport.RequireNoError(t, err)
 				expectedRun := testsupport.RequireValue(ReferenceExecutor.ExecuteRun(context.Background(), fleet, request.RunSpec))
 				actualRun := testsupport.RequireValue(options.ExecuteRun(context.Background(), fleet, decoded.RunSpec))

@@ -35,6 +35,10 @@ func replaceText(file, original, replacement string) []plantedbug.Replacement {
 var PlantedBugs = []PlantedBug{
 	{"checkpoint-drops-events", history.CheckDeterminism, "worker/.*/kill", 4,
 		replaceText("sim/timewarp/checkpoint.go", "range p.listCrossingEvents(cutTime)", "range p.listCrossingEvents(cutTime)[:0]")},
+	{"requested-pair-drops-measurements", history.CheckDeterminism, "worker/delegated-runs", 12,
+		replaceText("cluster/worker/pair.go", "\toutput, outputErr :=", "\tcompared.Measurements = nil\noutput, outputErr :=")},
+	{"fetched-control-has-no-digest", history.CheckDeterminism, "worker/delegated-runs", 12,
+		replaceText("model/result_codec.go", "r.Digest[:])", "make([]byte, len(r.Digest)))")},
 	{plantedbug.AcknowledgeEarly, history.CheckLinearizability, "server/unreplicated-writes", 4, nil},
 	{plantedbug.SkipGate, history.CheckLinearizability, "server/stale-majority", 3, nil},
 	{plantedbug.SingleReply, history.CheckLinearizability, "server/stale-majority", 3, nil},

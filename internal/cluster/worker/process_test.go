@@ -33,7 +33,7 @@ func startProcessTest(t *testing.T) *processTest {
 	t.Helper()
 	t.Parallel()
 	p := &processTest{t: t, input: newTestInput(t), cluster: clustertest.Start(t, localcluster.Options{
-		ServerCount: 1, WorkerCount: 5, ExtraArguments: map[pki.Role][]string{pki.RoleWorker: {"--checkpoint-interval", "100ms"}},
+		ServerCount: 1, WorkerCount: 5, ExtraArguments: map[pki.Role][]string{pki.RoleWorker: {"--checkpoint-interval", "100ms", "--max-inline-cost", "0"}},
 	})}
 	if _, err := p.cluster.Client.UploadSnapshot(t.Context(), p.input.snapshot); err != nil {
 		t.Fatal(err)

@@ -28,8 +28,12 @@ type task struct {
 	fleet    *rehearsal.Fleet
 	change   *spec.Change
 	scenario *spec.Scenario
+	// sharedControl is the run that the assignment's control key names.
+	sharedControl rehearsal.RunID
 
 	mutex sync.Mutex
+	// requestedPairs holds the pairs of the latest request to the leader, by ID.
+	requestedPairs map[string][]*rehearsal.RemotePair
 	// stats sums the task's finished runs on this worker.
 	stats verdict.Stats
 	// gvt and peerAddresses describe the run that reported last.
@@ -45,12 +49,15 @@ func (w *Worker) StartTask(assigned *workerlink.Task) workerlink.Execution {
 	t := &task{Task: assigned, worker: w, cancel: cancel, checkpointHolders: slices.Clone(assignment.GetCheckpointHolders())}
 	t.executor = rehearsal.Executor{
 		Engine: w.engine, Cache: w.controls, NoReuse: assignment.GetNoReuse(), OnRun: t.recordRun,
-		Ticket: w.queue.NewTicket(int(assignment.GetPriority())),
+		Ticket: w.queue.NewTicket(int(assignment.GetPriority())), RequestPairs: t.requestPairs, MaxInlineCost: w.config.MaxInlineCost,
 		Options: engine.Options{
 			Settings: engine.Settings{Engine: assignment.GetEngine(), Partitions: int(assignment.GetPartitions()), Speed: assignment.GetSpeed()},
 			Peers:    assignment.GetPeers(), CheckpointHolders: assignment.GetCheckpointHolders(),
 			OnCheckpointStored: t.addCheckpointHolder, OnProgress: t.recordProgress, Account: w.meter.NewAccount(),
 		},
+	}
+	if assignment.GetControlHolder() != "" {
+		t.executor.FetchControl = t.fetchControl
 	}
 	w.goroutines.Go(func() {
 		defer cancel(nil)
@@ -89,6 +96,8 @@ func (t *task) execute(ctx context.Context) (_ *twinv1.TaskResult, err error) {
 	switch kind := assignment.GetTask().GetKind(); kind {
 	case twinv1.TaskKind_TASK_KIND_EVALUATE, twinv1.TaskKind_TASK_KIND_AUDIT:
 		return t.evaluateScenario(ctx)
+	case twinv1.TaskKind_TASK_KIND_PAIR:
+		return t.executePair(ctx)
 	case twinv1.TaskKind_TASK_KIND_CONTROL:
 		return t.storeControl(ctx)
 	case twinv1.TaskKind_TASK_KIND_ANALYSIS:
@@ -120,7 +129,7 @@ func (t *task) evaluateScenario(ctx context.Context) (*twinv1.TaskResult, error)
 	verdictJSON, verdictErr := json.Marshal(outcome.Verdict)
 	statsJSON, statsErr := json.Marshal(outcome.Stats)
 	return &twinv1.TaskResult{
-		Output: verdictJSON, Passed: outcome.Verdict.Result == verdict.Pass, StatsJson: statsJSON,
+		Output: verdictJSON, Passed: outcome.Verdict.Result == verdict.Pass, StatsJson: statsJSON, Costs: convertCosts(outcome.Costs),
 	}, errors.Join(verdictErr, statsErr)
 }
 
@@ -136,9 +145,6 @@ func (t *task) DescribeProgress() *twinv1.TaskProgress {
 
 // RaisePriority implements workerlink.Execution.
 func (t *task) RaisePriority(priority int) { t.executor.Ticket.RaisePriority(priority) }
-
-// ReceiveRunResult implements workerlink.Execution. No task requests runs.
-func (t *task) ReceiveRunResult(*twinv1.TaskResult) {}
 
 // Cancel implements workerlink.Execution.
 func (t *task) Cancel() { t.cancel(errCanceled) }

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,7 @@ import (
 const (
 	DefaultMemoryBytesPerCore = 2 << 30
 	DefaultChunkCacheBytes    = 4 << 30
+	DefaultMaxInlineCost      = 20 * time.Millisecond
 	DefaultCheckpointInterval = 2 * time.Second
 )
 
@@ -52,6 +54,8 @@ type Config struct {
 	MemoryLimitBytes   int64
 	ChunkCacheBytes    int64
 	CheckpointInterval time.Duration
+	// MaxInlineCost is the CPU time up to which a pair executes on the worker of its verdict.
+	MaxInlineCost time.Duration
 }
 
 // Worker is a running worker.
@@ -87,6 +91,9 @@ func Start(config Config) (*Worker, error) {
 	if len(config.Servers) == 0 {
 		return nil, errors.New("worker has no server address")
 	}
+	if config.Cores > runtime.NumCPU() {
+		config.Logger.Warn("the worker offers more cores than it may use", "cores", config.Cores, "usable_cores", runtime.NumCPU())
+	}
 	cache, err := chunkcache.Open(chunkcache.Config{
 		Directory: filepath.Join(config.DataDirectory, "chunks"), DiskLimitBytes: config.ChunkCacheBytes,
 		UnwrittenLimitBytes: config.ComputeMemoryShare(unwrittenChunkPercent),
@@ -114,7 +121,7 @@ func Start(config Config) (*Worker, error) {
 	w.fleets = newFleetCache(w.ctx, w.chunks, config.ComputeMemoryShare(fleetCachePercent), config.Logger)
 	w.node = distributed.New(distributed.Config{
 		Listener: config.Listener, Address: config.Address, Identity: config.Identity, Meter: w.meter, Logger: config.Logger,
-		LoadModel: w.engine.LoadPeerModel, ClassifyError: classifyError,
+		LoadModel: w.engine.LoadPeerModel, ServeDelegation: w.serveControl, ClassifyError: classifyError,
 		ServeChunk: w.chunks.getChunk, GetInventory: w.chunks.getInventory,
 		CheckpointStoreBytes: config.ComputeMemoryShare(checkpointStorePercent),
 	})

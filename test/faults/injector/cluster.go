@@ -30,7 +30,7 @@ const (
 // extraArguments make a small load reach admission control, audits, checkpoints and rollbacks.
 var extraArguments = map[pki.Role][]string{
 	pki.RoleServer: {"--queue-capacity=32", "--audit-interval=500ms"},
-	pki.RoleWorker: {"--checkpoint-interval=250ms", "--drain-timeout=1s"},
+	pki.RoleWorker: {"--checkpoint-interval=250ms", "--drain-timeout=1s", "--max-inline-cost=0"},
 	pki.RoleAgent:  {"--hosts-per-connection=20", "--unhealthy=" + workload.UnhealthyRule},
 }
 

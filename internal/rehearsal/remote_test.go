@@ -1,0 +1,116 @@
+package rehearsal
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+const (
+	harmfulChange     = "services: [api], set: {crash_after: 2h}"
+	wideHarmfulChange = "services: all, set: {crash_after: 2h}"
+)
+
+var errInjected = errors.New("injected failure")
+
+// fakeCluster executes requested pairs in this process after a random delay, through their encoding, and reports each twice.
+type fakeCluster struct {
+	// shouldFail selects the pairs that end with errInjected.
+	shouldFail func(*RemotePair) bool
+	goroutines sync.WaitGroup
+	started    map[*RemotePair]bool
+	// largestBatch is the largest number of pairs in one request.
+	largestBatch int
+}
+
+func (c *fakeCluster) newExecutor(t *testing.T, fleet *Fleet) Executor {
+	t.Cleanup(c.goroutines.Wait)
+	c.started = map[*RemotePair]bool{}
+	return Executor{RequestPairs: func(pairs []*RemotePair) {
+		c.largestBatch = max(c.largestBatch, len(pairs))
+		for _, pair := range pairs {
+			if c.started[pair] {
+				continue
+			}
+			c.started[pair] = true
+			if c.shouldFail != nil && c.shouldFail(pair) {
+				pair.Finish(nil, verdict.Stats{}, errInjected)
+				continue
+			}
+			c.goroutines.Go(func() {
+				time.Sleep(rand.N(5 * time.Millisecond))
+				result, stats, err := Executor{}.ExecutePair(context.Background(), fleet, pair.Run)
+				decoded := &verdict.PairResult{}
+				err = errors.Join(err, decoded.UnmarshalBinary(testsupport.RequireValue(result.MarshalBinary())))
+				pair.Finish(decoded, stats, err)
+				pair.Finish(decoded, stats, err)
+			})
+		}
+	}}
+}
+
+func TestRemotePairsGiveTheSerialVerdictInBatches(t *testing.T) {
+	fleet := newTestFleet(t, "")
+	for _, changeFields := range []string{harmfulChange, wideHarmfulChange} {
+		for _, scenarioFields := range []string{apiHostLoss, "change: staged"} {
+			change, source := parseInput(t, changeFields, scenarioFields)
+			cluster := &fakeCluster{}
+			assertVerdictEqualsFullRuns(t, fleet, change, source, cluster.newExecutor(t, fleet))
+			if cluster.largestBatch < 2 {
+				t.Errorf("{%s} in {%s}: the largest request had %d pairs", changeFields, scenarioFields, cluster.largestBatch)
+			}
+		}
+	}
+}
+
+func TestStatisticsCountEachRemotePairOnce(t *testing.T) {
+	fleet, cluster := newTestFleet(t, ""), &fakeCluster{}
+	change, source := parseInput(t, wideHarmfulChange, "")
+	outcome := testsupport.RequireValue(cluster.newExecutor(t, fleet).Evaluate(t.Context(), fleet, change, source))
+	if runCount := outcome.Stats.Runs; runCount < 2*outcome.Verdict.Replicates || runCount > 2*(1+len(cluster.started)) {
+		t.Errorf("%d runs for %d replicates and %d requested pairs", runCount, outcome.Verdict.Replicates, len(cluster.started))
+	}
+}
+
+func TestOnlyTheErrorOfANeededPairFailsAnEvaluation(t *testing.T) {
+	fleet := newTestFleet(t, "")
+	change, source := parseInput(t, harmfulChange, "")
+	replicateCount := testsupport.RequireValue(ReferenceExecutor.Evaluate(t.Context(), fleet, change, source)).Verdict.Replicates
+	cluster := &fakeCluster{shouldFail: func(pair *RemotePair) bool { return pair.Run.Replicate >= replicateCount }}
+	assertVerdictEqualsFullRuns(t, fleet, change, source, cluster.newExecutor(t, fleet))
+	cluster = &fakeCluster{shouldFail: func(pair *RemotePair) bool { return pair.Run.Replicate == replicateCount-1 }}
+	_, err := cluster.newExecutor(t, fleet).Evaluate(t.Context(), fleet, change, source)
+	testsupport.RequireError(t, err, errInjected)
+}
+
+func TestControlExecutesLocallyIfItsHolderFailsOrFreezes(t *testing.T) {
+	fleet := newTestFleet(t, "")
+	change, source := parseInput(t, wideHarmfulChange, apiHostLoss)
+	control, _, err := Executor{}.StoreControl(t.Context(), fleet, testsupport.RequireValue(fleet.PlanSharedControl(source)))
+	testsupport.RequireNoError(t, err)
+	for _, fetch := range []func(context.Context) (*model.Result, error){
+		func(context.Context) (*model.Result, error) {
+			return fleet.Prepared.DecodeResult(testsupport.RequireValue(control.MarshalBinary()))
+		},
+		func(context.Context) (*model.Result, error) { return nil, errInjected },
+		func(ctx context.Context) (*model.Result, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		},
+	} {
+		var fetchCount atomic.Int64
+		assertVerdictEqualsFullRuns(t, fleet, change, source, Executor{FetchControl: func(ctx context.Context, _ model.RunSpec) (*model.Result, error) {
+			fetchCount.Add(1)
+			return fetch(ctx)
+		}})
+		testsupport.AssertEqual(t, "fetches", fetchCount.Load(), 1)
+	}
+}
