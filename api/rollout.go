@@ -11,6 +11,8 @@ type RolloutRequest struct {
 	Change string `json:"change,omitempty"`
 	// DryRun asks the gate and starts nothing. The response then has no ID and no status.
 	DryRun bool `json:"dry_run,omitempty"`
+	// Supersede aborts the unfinished rollouts of the same keys.
+	Supersede bool `json:"supersede,omitempty"`
 }
 
 // RolloutStatus is the state of a rollout.
@@ -76,6 +78,9 @@ type RolloutSummary struct {
 type Rollout struct {
 	RolloutSummary
 	Stages []RolloutStage `json:"stages"`
+	Edits  []KeyEdit      `json:"edits,omitempty"`
+	// Approval is the one that the start consumed.
+	Approval *Approval `json:"approval,omitempty"`
 }
 
 // RolloutStage is one started stage. The last one is the current stage.
@@ -90,6 +95,10 @@ type RolloutStage struct {
 	ConfirmedCount int       `json:"confirmed_count"`
 	BakeSeconds    float64   `json:"bake_seconds"`
 	StartedAt      time.Time `json:"started_at"`
+	// Snapshot pins the mixes on which a forward stage passed.
+	Snapshot string `json:"snapshot,omitempty"`
+	// CatchUp marks a stage after the rollout's end, for hosts that missed it.
+	CatchUp bool `json:"catch_up,omitempty"`
 	// Hosts is filled in for GET /v1/rollouts/{id}?hosts=true.
 	Hosts []string `json:"hosts,omitempty"`
 }

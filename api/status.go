@@ -26,6 +26,7 @@ type Status struct {
 	Halts []HaltProgress `json:"halts"`
 	// ExpiringCertificates holds those of the leader and of its connected nodes that expire within 30 days.
 	ExpiringCertificates []Certificate `json:"expiring_certificates,omitempty"`
+	HostDifferences
 	// Error is set if the cluster has no leader.
 	Error *Error `json:"error,omitempty"`
 }

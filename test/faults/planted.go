@@ -50,7 +50,7 @@ var PlantedBugs = []PlantedBug{
 	{"start-ignores-rehearsal", history.CheckGate, "worker/.*/pause", 10,
 		replaceText("store/ledger/rollout_gate.go", "\tif rehearsal.Status != StatusPass {", "\tif found {\nreturn nil\n} else if rehearsal.Status != StatusPass {")},
 	{"stage-ignores-policy", history.CheckGate, "worker/.*/delay", 20,
-		replaceText("store/ledger/rollout_gate.go", "return v.checkVerdicts(r.ChangeDigest, r.Snapshot, required)", "return v.checkVerdicts(r.ChangeDigest, r.Snapshot, required[:0])")},
+		replaceText("store/ledger/rollout_gate.go", "v.checkVerdicts(change, snapshotID, required)", "v.checkVerdicts(change, snapshotID, required[:0])")},
 	{"budget-off-by-one", history.CheckBudget, "agent/one/kill", 2,
 		replaceText("push/rollout/budget.go", "stage.Budget.CountHosts(b.TargetHostCount)", "stage.Budget.CountHosts(b.TargetHostCount) + 1")},
 	{"budgets-not-shared", history.CheckBudget, "relay/one/delay", 15,

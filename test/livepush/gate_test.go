@@ -10,6 +10,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
 )
 
 func TestGateNamesWhatIsMissing(t *testing.T) {
@@ -47,26 +48,28 @@ func TestGateNamesWhatIsMissing(t *testing.T) {
 	c.runRolloutCommand("start", rival)
 }
 
-func TestNextStageWaitsForAScenarioThatThePolicyGained(t *testing.T) {
+func TestNextStageIsRehearsedWithAScenarioThatThePolicyGained(t *testing.T) {
 	c := startCluster(t, 1, 1)
 	const change = "services: [api]\nset: {flag0: a}\nrollout: [{budget: 1, bake: 300ms}]"
 	id := c.pushChange(change)
 	c.waitForUpdatedHosts(id, 1)
 	c.applyPolicy("scenarios: [{name: steady-state}, {name: surge, faults: [{kind: traffic_surge, factor: 1.2, at: 1h, duration: 10m}]}]")
 	stageCount := c.getRollout(id).StageCount
-	if waiting := c.waitUntilBlocked(id, "no verdict for: surge"); waiting.StageCount != stageCount {
-		t.Errorf("stage count = %d; expected %d", waiting.StageCount, stageCount)
-	}
-	c.rehearseChange(change, api.RehearsalRequest{}, api.StatusPass)
 	c.waitForUpdatedHosts(id, stageCount+1)
+	stage := c.getRollout(id).Stages[stageCount]
+	for _, listed := range clustertest.RunJSON[api.RehearsalList](t, c.Cluster, 0, "rehearsal", "list").Rehearsals {
+		result := testsupport.RequireValue(c.Client.WaitForRehearsal(t.Context(), listed.ID, nil))
+		if result.Snapshot == stage.Snapshot && result.Status == api.StatusPass && len(result.MissingRequired) == 0 {
+			return
+		}
+	}
+	t.Errorf("stage %+v has no passed rehearsal of the new policy's scenarios", stage)
 }
 
 func TestSecondOfTwoChangesThatFailTogetherNeverStarts(t *testing.T) {
 	c := startCluster(t, 1, 1)
 	second := c.rehearseChange("services: [api]\nset: {work_factor: 1.8}", api.RehearsalRequest{}, api.StatusPass)
 	first := c.pushChange("name: first\nservices: [api]\nmultiply: {cpu_cost: 1.8}\n" + fastPlan)
-	c.assertRefusal("together with the pending changes (first", "start", second)
-	// The recording does not reflect the first change after it is complete either.
 	c.waitForStatus(first, api.RolloutComplete)
 	c.assertRefusal("the change fails", "start", second)
 	c.runRolloutCommand("revert", first)

@@ -628,11 +628,21 @@ type PermitRequest struct {
 	Host    string `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
 	Service string `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
 	// The host's config generation.
-	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	// The host has the final version of every rollout up to this end_sequence.
-	EndSequence   uint64        `protobuf:"varint,5,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
-	Halts         []*Halt       `protobuf:"bytes,6,rep,name=halts,proto3" json:"halts,omitempty"`
-	Reports       []*HostReport `protobuf:"bytes,7,rep,name=reports,proto3" json:"reports,omitempty"`
+	Generation uint64  `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Halts      []*Halt `protobuf:"bytes,6,rep,name=halts,proto3" json:"halts,omitempty"`
+	// Random for each agent process. The request IDs of one instance rise.
+	Instance string `protobuf:"bytes,8,opt,name=instance,proto3" json:"instance,omitempty"`
+	// The keys of the last reply, and every key that the agent has written. A host
+	// makes no request during an apply, so holding a value confirms it.
+	Held map[string]*HeldValue `protobuf:"bytes,9,rep,name=held,proto3" json:"held,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Why the agent cannot read or write its config file.
+	Error string `protobuf:"bytes,10,opt,name=error,proto3" json:"error,omitempty"`
+	// The host was healthy before its last apply and is unhealthy now.
+	Unhealthy bool `protobuf:"varint,11,opt,name=unhealthy,proto3" json:"unhealthy,omitempty"`
+	// The agent configures the service's live controllers and not one of its hosts.
+	Controller bool `protobuf:"varint,12,opt,name=controller,proto3" json:"controller,omitempty"`
+	// The last PermitReply.challenge.
+	Challenge     uint64 `protobuf:"varint,13,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,13 +705,6 @@ func (x *PermitRequest) GetGeneration() uint64 {
 	return 0
 }
 
-func (x *PermitRequest) GetEndSequence() uint64 {
-	if x != nil {
-		return x.EndSequence
-	}
-	return 0
-}
-
 func (x *PermitRequest) GetHalts() []*Halt {
 	if x != nil {
 		return x.Halts
@@ -709,40 +712,75 @@ func (x *PermitRequest) GetHalts() []*Halt {
 	return nil
 }
 
-func (x *PermitRequest) GetReports() []*HostReport {
+func (x *PermitRequest) GetInstance() string {
 	if x != nil {
-		return x.Reports
+		return x.Instance
+	}
+	return ""
+}
+
+func (x *PermitRequest) GetHeld() map[string]*HeldValue {
+	if x != nil {
+		return x.Held
 	}
 	return nil
 }
 
-// HostReport is a host's state in one rollout.
-type HostReport struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Rollout string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
-	Reverse bool                   `protobuf:"varint,2,opt,name=reverse,proto3" json:"reverse,omitempty"`
-	// The host was healthy before the apply and is unhealthy now.
-	Unhealthy bool `protobuf:"varint,3,opt,name=unhealthy,proto3" json:"unhealthy,omitempty"`
-	// Rises with each change, so that a delayed report cannot replace a later one.
-	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+func (x *PermitRequest) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *PermitRequest) GetUnhealthy() bool {
+	if x != nil {
+		return x.Unhealthy
+	}
+	return false
+}
+
+func (x *PermitRequest) GetController() bool {
+	if x != nil {
+		return x.Controller
+	}
+	return false
+}
+
+func (x *PermitRequest) GetChallenge() uint64 {
+	if x != nil {
+		return x.Challenge
+	}
+	return 0
+}
+
+// HeldValue is the state of one key on a host. A value is JSON text, or empty if
+// the key is absent.
+type HeldValue struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Value string                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	// What the agent wrote last.
+	Written *string `protobuf:"bytes,2,opt,name=written,proto3,oneof" json:"written,omitempty"`
+	// The value before the agent's first write.
+	Original      string `protobuf:"bytes,3,opt,name=original,proto3" json:"original,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *HostReport) Reset() {
-	*x = HostReport{}
+func (x *HeldValue) Reset() {
+	*x = HeldValue{}
 	mi := &file_twin_v1_push_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *HostReport) String() string {
+func (x *HeldValue) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*HostReport) ProtoMessage() {}
+func (*HeldValue) ProtoMessage() {}
 
-func (x *HostReport) ProtoReflect() protoreflect.Message {
+func (x *HeldValue) ProtoReflect() protoreflect.Message {
 	mi := &file_twin_v1_push_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -754,37 +792,30 @@ func (x *HostReport) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use HostReport.ProtoReflect.Descriptor instead.
-func (*HostReport) Descriptor() ([]byte, []int) {
+// Deprecated: Use HeldValue.ProtoReflect.Descriptor instead.
+func (*HeldValue) Descriptor() ([]byte, []int) {
 	return file_twin_v1_push_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *HostReport) GetRollout() string {
+func (x *HeldValue) GetValue() string {
 	if x != nil {
-		return x.Rollout
+		return x.Value
 	}
 	return ""
 }
 
-func (x *HostReport) GetReverse() bool {
-	if x != nil {
-		return x.Reverse
+func (x *HeldValue) GetWritten() string {
+	if x != nil && x.Written != nil {
+		return *x.Written
 	}
-	return false
+	return ""
 }
 
-func (x *HostReport) GetUnhealthy() bool {
+func (x *HeldValue) GetOriginal() string {
 	if x != nil {
-		return x.Unhealthy
+		return x.Original
 	}
-	return false
-}
-
-func (x *HostReport) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
+	return ""
 }
 
 // PermitReply answers one PermitRequest. It carries no time: the host counts
@@ -793,12 +824,15 @@ type PermitReply struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	RequestId  uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	// The permit. It is empty if the host may apply nothing.
-	Updates []*ConfigUpdate `protobuf:"bytes,3,rep,name=updates,proto3" json:"updates,omitempty"`
 	// The IDs of the host's halts that a resume has cleared.
 	ClearedHalts []string `protobuf:"bytes,4,rep,name=cleared_halts,json=clearedHalts,proto3" json:"cleared_halts,omitempty"`
-	// The reported rollouts that have ended and need no more reports.
-	EndedRollouts []string `protobuf:"bytes,5,rep,name=ended_rollouts,json=endedRollouts,proto3" json:"ended_rollouts,omitempty"`
+	// The keys that a request must report to get a permit.
+	Keys []string `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Absent if the host may apply nothing.
+	Permit *Permit `protobuf:"bytes,7,opt,name=permit,proto3" json:"permit,omitempty"`
+	// Not zero if the ledger knows another instance of the host. The host asks again
+	// with it, which proves that its request is not a delayed one of an earlier process.
+	Challenge     uint64 `protobuf:"varint,8,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -847,13 +881,6 @@ func (x *PermitReply) GetGeneration() uint64 {
 	return 0
 }
 
-func (x *PermitReply) GetUpdates() []*ConfigUpdate {
-	if x != nil {
-		return x.Updates
-	}
-	return nil
-}
-
 func (x *PermitReply) GetClearedHalts() []string {
 	if x != nil {
 		return x.ClearedHalts
@@ -861,45 +888,51 @@ func (x *PermitReply) GetClearedHalts() []string {
 	return nil
 }
 
-func (x *PermitReply) GetEndedRollouts() []string {
+func (x *PermitReply) GetKeys() []string {
 	if x != nil {
-		return x.EndedRollouts
+		return x.Keys
 	}
 	return nil
 }
 
-// ConfigUpdate adds or removes the settings of one rollout.
-type ConfigUpdate struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Rollout string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
-	// The settings of a rollout with a higher sequence take precedence.
-	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Stage    uint32 `protobuf:"varint,3,opt,name=stage,proto3" json:"stage,omitempty"`
-	Reverse  bool   `protobuf:"varint,4,opt,name=reverse,proto3" json:"reverse,omitempty"`
-	// Keys and the text of their values.
-	Settings map[string]string `protobuf:"bytes,5,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The IDs of the halts that do not stop this update.
-	ClearedHalts []string `protobuf:"bytes,6,rep,name=cleared_halts,json=clearedHalts,proto3" json:"cleared_halts,omitempty"`
-	// Not zero if the update is the final version of an ended rollout.
-	EndSequence   uint64 `protobuf:"varint,7,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
+func (x *PermitReply) GetPermit() *Permit {
+	if x != nil {
+		return x.Permit
+	}
+	return nil
+}
+
+func (x *PermitReply) GetChallenge() uint64 {
+	if x != nil {
+		return x.Challenge
+	}
+	return 0
+}
+
+// Permit lets a host write values of its desired config.
+type Permit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Keys and their JSON text. An empty value removes the key.
+	Values        map[string]string `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Stages        []*PermitStage    `protobuf:"bytes,2,rep,name=stages,proto3" json:"stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ConfigUpdate) Reset() {
-	*x = ConfigUpdate{}
+func (x *Permit) Reset() {
+	*x = Permit{}
 	mi := &file_twin_v1_push_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ConfigUpdate) String() string {
+func (x *Permit) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ConfigUpdate) ProtoMessage() {}
+func (*Permit) ProtoMessage() {}
 
-func (x *ConfigUpdate) ProtoReflect() protoreflect.Message {
+func (x *Permit) ProtoReflect() protoreflect.Message {
 	mi := &file_twin_v1_push_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -911,77 +944,125 @@ func (x *ConfigUpdate) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ConfigUpdate.ProtoReflect.Descriptor instead.
-func (*ConfigUpdate) Descriptor() ([]byte, []int) {
+// Deprecated: Use Permit.ProtoReflect.Descriptor instead.
+func (*Permit) Descriptor() ([]byte, []int) {
 	return file_twin_v1_push_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *ConfigUpdate) GetRollout() string {
+func (x *Permit) GetValues() map[string]string {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *Permit) GetStages() []*PermitStage {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+// PermitStage names a rollout from which a permit has values.
+type PermitStage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for adopted values, and for those that a host leaves behind with its service.
+	Rollout string `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Stage   uint32 `protobuf:"varint,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	Reverse bool   `protobuf:"varint,3,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// The rollout has ended.
+	CatchUp bool `protobuf:"varint,4,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
+	// The IDs of the halts that do not stop the rollout.
+	ClearedHalts  []string `protobuf:"bytes,5,rep,name=cleared_halts,json=clearedHalts,proto3" json:"cleared_halts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PermitStage) Reset() {
+	*x = PermitStage{}
+	mi := &file_twin_v1_push_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PermitStage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PermitStage) ProtoMessage() {}
+
+func (x *PermitStage) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_push_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PermitStage.ProtoReflect.Descriptor instead.
+func (*PermitStage) Descriptor() ([]byte, []int) {
+	return file_twin_v1_push_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PermitStage) GetRollout() string {
 	if x != nil {
 		return x.Rollout
 	}
 	return ""
 }
 
-func (x *ConfigUpdate) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *ConfigUpdate) GetStage() uint32 {
+func (x *PermitStage) GetStage() uint32 {
 	if x != nil {
 		return x.Stage
 	}
 	return 0
 }
 
-func (x *ConfigUpdate) GetReverse() bool {
+func (x *PermitStage) GetReverse() bool {
 	if x != nil {
 		return x.Reverse
 	}
 	return false
 }
 
-func (x *ConfigUpdate) GetSettings() map[string]string {
+func (x *PermitStage) GetCatchUp() bool {
 	if x != nil {
-		return x.Settings
+		return x.CatchUp
 	}
-	return nil
+	return false
 }
 
-func (x *ConfigUpdate) GetClearedHalts() []string {
+func (x *PermitStage) GetClearedHalts() []string {
 	if x != nil {
 		return x.ClearedHalts
 	}
 	return nil
 }
 
-func (x *ConfigUpdate) GetEndSequence() uint64 {
-	if x != nil {
-		return x.EndSequence
-	}
-	return 0
-}
-
 // HostState is what an agent keeps on disk for one host.
 type HostState struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Generation  uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	EndSequence uint64                 `protobuf:"varint,2,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
-	// Sorted by update.sequence.
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Only in the state of an older release. It is converted to values.
 	Layers []*ConfigLayer `protobuf:"bytes,3,rep,name=layers,proto3" json:"layers,omitempty"`
 	Halts  []*Halt        `protobuf:"bytes,4,rep,name=halts,proto3" json:"halts,omitempty"`
-	// The config is written, and its reload and health check have not finished.
-	Activating    bool `protobuf:"varint,5,opt,name=activating,proto3" json:"activating,omitempty"`
+	// The config may be written, and its reload and health check have not finished.
+	Activating bool                  `protobuf:"varint,5,opt,name=activating,proto3" json:"activating,omitempty"`
+	Values     map[string]*HeldValue `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The host's health before its last apply, and PermitRequest.unhealthy.
+	WasHealthy    bool `protobuf:"varint,7,opt,name=was_healthy,json=wasHealthy,proto3" json:"was_healthy,omitempty"`
+	Unhealthy     bool `protobuf:"varint,8,opt,name=unhealthy,proto3" json:"unhealthy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostState) Reset() {
 	*x = HostState{}
-	mi := &file_twin_v1_push_proto_msgTypes[14]
+	mi := &file_twin_v1_push_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1074,7 @@ func (x *HostState) String() string {
 func (*HostState) ProtoMessage() {}
 
 func (x *HostState) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_push_proto_msgTypes[14]
+	mi := &file_twin_v1_push_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,19 +1087,12 @@ func (x *HostState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostState.ProtoReflect.Descriptor instead.
 func (*HostState) Descriptor() ([]byte, []int) {
-	return file_twin_v1_push_proto_rawDescGZIP(), []int{14}
+	return file_twin_v1_push_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HostState) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
-	}
-	return 0
-}
-
-func (x *HostState) GetEndSequence() uint64 {
-	if x != nil {
-		return x.EndSequence
 	}
 	return 0
 }
@@ -1044,20 +1118,38 @@ func (x *HostState) GetActivating() bool {
 	return false
 }
 
-// ConfigLayer is the latest update that a host applied for one rollout.
+func (x *HostState) GetValues() map[string]*HeldValue {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *HostState) GetWasHealthy() bool {
+	if x != nil {
+		return x.WasHealthy
+	}
+	return false
+}
+
+func (x *HostState) GetUnhealthy() bool {
+	if x != nil {
+		return x.Unhealthy
+	}
+	return false
+}
+
+// ConfigLayer holds one rollout's settings in the state of an older release.
 type ConfigLayer struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Update     *ConfigUpdate          `protobuf:"bytes,1,opt,name=update,proto3" json:"update,omitempty"`
-	WasHealthy bool                   `protobuf:"varint,2,opt,name=was_healthy,json=wasHealthy,proto3" json:"was_healthy,omitempty"`
-	// Absent once the rollout has ended.
-	Report        *HostReport `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Update        *ConfigLayer_Update    `protobuf:"bytes,1,opt,name=update,proto3" json:"update,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfigLayer) Reset() {
 	*x = ConfigLayer{}
-	mi := &file_twin_v1_push_proto_msgTypes[15]
+	mi := &file_twin_v1_push_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1161,7 @@ func (x *ConfigLayer) String() string {
 func (*ConfigLayer) ProtoMessage() {}
 
 func (x *ConfigLayer) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_push_proto_msgTypes[15]
+	mi := &file_twin_v1_push_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,26 +1174,56 @@ func (x *ConfigLayer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigLayer.ProtoReflect.Descriptor instead.
 func (*ConfigLayer) Descriptor() ([]byte, []int) {
-	return file_twin_v1_push_proto_rawDescGZIP(), []int{15}
+	return file_twin_v1_push_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *ConfigLayer) GetUpdate() *ConfigUpdate {
+func (x *ConfigLayer) GetUpdate() *ConfigLayer_Update {
 	if x != nil {
 		return x.Update
 	}
 	return nil
 }
 
-func (x *ConfigLayer) GetWasHealthy() bool {
-	if x != nil {
-		return x.WasHealthy
-	}
-	return false
+type ConfigLayer_Update struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Settings      map[string]string      `protobuf:"bytes,5,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ConfigLayer) GetReport() *HostReport {
+func (x *ConfigLayer_Update) Reset() {
+	*x = ConfigLayer_Update{}
+	mi := &file_twin_v1_push_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigLayer_Update) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigLayer_Update) ProtoMessage() {}
+
+func (x *ConfigLayer_Update) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_push_proto_msgTypes[20]
 	if x != nil {
-		return x.Report
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigLayer_Update.ProtoReflect.Descriptor instead.
+func (*ConfigLayer_Update) Descriptor() ([]byte, []int) {
+	return file_twin_v1_push_proto_rawDescGZIP(), []int{16, 0}
+}
+
+func (x *ConfigLayer_Update) GetSettings() map[string]string {
+	if x != nil {
+		return x.Settings
 	}
 	return nil
 }
@@ -1151,58 +1273,78 @@ const file_twin_v1_push_proto_rawDesc = "" +
 	"Invitation\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\rR\x05stage\x12\x14\n" +
-	"\x05hosts\x18\x03 \x03(\tR\x05hosts\"\xe4\x01\n" +
+	"\x05hosts\x18\x03 \x03(\tR\x05hosts\"\xaf\x03\n" +
 	"\rPermitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
 	"\aservice\x18\x03 \x01(\tR\aservice\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\x12!\n" +
-	"\fend_sequence\x18\x05 \x01(\x04R\vendSequence\x12#\n" +
-	"\x05halts\x18\x06 \x03(\v2\r.twin.v1.HaltR\x05halts\x12-\n" +
-	"\areports\x18\a \x03(\v2\x13.twin.v1.HostReportR\areports\"x\n" +
+	"generation\x12#\n" +
+	"\x05halts\x18\x06 \x03(\v2\r.twin.v1.HaltR\x05halts\x12\x1a\n" +
+	"\binstance\x18\b \x01(\tR\binstance\x124\n" +
+	"\x04held\x18\t \x03(\v2 .twin.v1.PermitRequest.HeldEntryR\x04held\x12\x14\n" +
+	"\x05error\x18\n" +
+	" \x01(\tR\x05error\x12\x1c\n" +
+	"\tunhealthy\x18\v \x01(\bR\tunhealthy\x12\x1e\n" +
 	"\n" +
-	"HostReport\x12\x18\n" +
-	"\arollout\x18\x01 \x01(\tR\arollout\x12\x18\n" +
-	"\areverse\x18\x02 \x01(\bR\areverse\x12\x1c\n" +
-	"\tunhealthy\x18\x03 \x01(\bR\tunhealthy\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"\xc9\x01\n" +
+	"controller\x18\f \x01(\bR\n" +
+	"controller\x12\x1c\n" +
+	"\tchallenge\x18\r \x01(\x04R\tchallenge\x1aK\n" +
+	"\tHeldEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.twin.v1.HeldValueR\x05value:\x028\x01J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"h\n" +
+	"\tHeldValue\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\tR\x05value\x12\x1d\n" +
+	"\awritten\x18\x02 \x01(\tH\x00R\awritten\x88\x01\x01\x12\x1a\n" +
+	"\boriginal\x18\x03 \x01(\tR\boriginalB\n" +
+	"\n" +
+	"\b_written\"\xd8\x01\n" +
 	"\vPermitReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\x12/\n" +
-	"\aupdates\x18\x03 \x03(\v2\x15.twin.v1.ConfigUpdateR\aupdates\x12#\n" +
-	"\rcleared_halts\x18\x04 \x03(\tR\fclearedHalts\x12%\n" +
-	"\x0eended_rollouts\x18\x05 \x03(\tR\rendedRollouts\"\xba\x02\n" +
-	"\fConfigUpdate\x12\x18\n" +
-	"\arollout\x18\x01 \x01(\tR\arollout\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05stage\x18\x03 \x01(\rR\x05stage\x12\x18\n" +
-	"\areverse\x18\x04 \x01(\bR\areverse\x12?\n" +
-	"\bsettings\x18\x05 \x03(\v2#.twin.v1.ConfigUpdate.SettingsEntryR\bsettings\x12#\n" +
-	"\rcleared_halts\x18\x06 \x03(\tR\fclearedHalts\x12!\n" +
-	"\fend_sequence\x18\a \x01(\x04R\vendSequence\x1a;\n" +
-	"\rSettingsEntry\x12\x10\n" +
+	"generation\x12#\n" +
+	"\rcleared_halts\x18\x04 \x03(\tR\fclearedHalts\x12\x12\n" +
+	"\x04keys\x18\x06 \x03(\tR\x04keys\x12'\n" +
+	"\x06permit\x18\a \x01(\v2\x0f.twin.v1.PermitR\x06permit\x12\x1c\n" +
+	"\tchallenge\x18\b \x01(\x04R\tchallengeJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xa6\x01\n" +
+	"\x06Permit\x123\n" +
+	"\x06values\x18\x01 \x03(\v2\x1b.twin.v1.Permit.ValuesEntryR\x06values\x12,\n" +
+	"\x06stages\x18\x02 \x03(\v2\x14.twin.v1.PermitStageR\x06stages\x1a9\n" +
+	"\vValuesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc1\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x97\x01\n" +
+	"\vPermitStage\x12\x18\n" +
+	"\arollout\x18\x01 \x01(\tR\arollout\x12\x14\n" +
+	"\x05stage\x18\x02 \x01(\rR\x05stage\x12\x18\n" +
+	"\areverse\x18\x03 \x01(\bR\areverse\x12\x19\n" +
+	"\bcatch_up\x18\x04 \x01(\bR\acatchUp\x12#\n" +
+	"\rcleared_halts\x18\x05 \x03(\tR\fclearedHalts\"\xea\x02\n" +
 	"\tHostState\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\x12!\n" +
-	"\fend_sequence\x18\x02 \x01(\x04R\vendSequence\x12,\n" +
+	"generation\x12,\n" +
 	"\x06layers\x18\x03 \x03(\v2\x14.twin.v1.ConfigLayerR\x06layers\x12#\n" +
 	"\x05halts\x18\x04 \x03(\v2\r.twin.v1.HaltR\x05halts\x12\x1e\n" +
 	"\n" +
 	"activating\x18\x05 \x01(\bR\n" +
-	"activating\"\x8a\x01\n" +
-	"\vConfigLayer\x12-\n" +
-	"\x06update\x18\x01 \x01(\v2\x15.twin.v1.ConfigUpdateR\x06update\x12\x1f\n" +
-	"\vwas_healthy\x18\x02 \x01(\bR\n" +
-	"wasHealthy\x12+\n" +
-	"\x06report\x18\x03 \x01(\v2\x13.twin.v1.HostReportR\x06report2\x97\x01\n" +
+	"activating\x126\n" +
+	"\x06values\x18\x06 \x03(\v2\x1e.twin.v1.HostState.ValuesEntryR\x06values\x12\x1f\n" +
+	"\vwas_healthy\x18\a \x01(\bR\n" +
+	"wasHealthy\x12\x1c\n" +
+	"\tunhealthy\x18\b \x01(\bR\tunhealthy\x1aM\n" +
+	"\vValuesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.twin.v1.HeldValueR\x05value:\x028\x01J\x04\b\x02\x10\x03\"\xd1\x01\n" +
+	"\vConfigLayer\x123\n" +
+	"\x06update\x18\x01 \x01(\v2\x1b.twin.v1.ConfigLayer.UpdateR\x06update\x1a\x8c\x01\n" +
+	"\x06Update\x12E\n" +
+	"\bsettings\x18\x05 \x03(\v2).twin.v1.ConfigLayer.Update.SettingsEntryR\bsettings\x1a;\n" +
+	"\rSettingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\x97\x01\n" +
 	"\fRelayService\x12:\n" +
 	"\x05Watch\x12\x15.twin.v1.WatchRequest\x1a\x16.twin.v1.WatchResponse(\x010\x01\x12K\n" +
 	"\fGrantPermits\x12\x1c.twin.v1.GrantPermitsRequest\x1a\x1d.twin.v1.GrantPermitsResponseB/Z-github.com/kobaltline/twin/api/twin/v1;twinv1b\x06proto3"
@@ -1219,7 +1361,7 @@ func file_twin_v1_push_proto_rawDescGZIP() []byte {
 	return file_twin_v1_push_proto_rawDescData
 }
 
-var file_twin_v1_push_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_twin_v1_push_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_twin_v1_push_proto_goTypes = []any{
 	(*WatchRequest)(nil),         // 0: twin.v1.WatchRequest
 	(*WatchResponse)(nil),        // 1: twin.v1.WatchResponse
@@ -1232,12 +1374,17 @@ var file_twin_v1_push_proto_goTypes = []any{
 	(*HostPresence)(nil),         // 8: twin.v1.HostPresence
 	(*Invitation)(nil),           // 9: twin.v1.Invitation
 	(*PermitRequest)(nil),        // 10: twin.v1.PermitRequest
-	(*HostReport)(nil),           // 11: twin.v1.HostReport
+	(*HeldValue)(nil),            // 11: twin.v1.HeldValue
 	(*PermitReply)(nil),          // 12: twin.v1.PermitReply
-	(*ConfigUpdate)(nil),         // 13: twin.v1.ConfigUpdate
-	(*HostState)(nil),            // 14: twin.v1.HostState
-	(*ConfigLayer)(nil),          // 15: twin.v1.ConfigLayer
-	nil,                          // 16: twin.v1.ConfigUpdate.SettingsEntry
+	(*Permit)(nil),               // 13: twin.v1.Permit
+	(*PermitStage)(nil),          // 14: twin.v1.PermitStage
+	(*HostState)(nil),            // 15: twin.v1.HostState
+	(*ConfigLayer)(nil),          // 16: twin.v1.ConfigLayer
+	nil,                          // 17: twin.v1.PermitRequest.HeldEntry
+	nil,                          // 18: twin.v1.Permit.ValuesEntry
+	nil,                          // 19: twin.v1.HostState.ValuesEntry
+	(*ConfigLayer_Update)(nil),   // 20: twin.v1.ConfigLayer.Update
+	nil,                          // 21: twin.v1.ConfigLayer.Update.SettingsEntry
 }
 var file_twin_v1_push_proto_depIdxs = []int32{
 	8,  // 0: twin.v1.WatchRequest.hosts:type_name -> twin.v1.HostPresence
@@ -1253,22 +1400,26 @@ var file_twin_v1_push_proto_depIdxs = []int32{
 	12, // 10: twin.v1.RelayMessage.reply:type_name -> twin.v1.PermitReply
 	6,  // 11: twin.v1.HaltNotice.halt:type_name -> twin.v1.Halt
 	6,  // 12: twin.v1.PermitRequest.halts:type_name -> twin.v1.Halt
-	11, // 13: twin.v1.PermitRequest.reports:type_name -> twin.v1.HostReport
-	13, // 14: twin.v1.PermitReply.updates:type_name -> twin.v1.ConfigUpdate
-	16, // 15: twin.v1.ConfigUpdate.settings:type_name -> twin.v1.ConfigUpdate.SettingsEntry
-	15, // 16: twin.v1.HostState.layers:type_name -> twin.v1.ConfigLayer
-	6,  // 17: twin.v1.HostState.halts:type_name -> twin.v1.Halt
-	13, // 18: twin.v1.ConfigLayer.update:type_name -> twin.v1.ConfigUpdate
-	11, // 19: twin.v1.ConfigLayer.report:type_name -> twin.v1.HostReport
-	0,  // 20: twin.v1.RelayService.Watch:input_type -> twin.v1.WatchRequest
-	2,  // 21: twin.v1.RelayService.GrantPermits:input_type -> twin.v1.GrantPermitsRequest
-	1,  // 22: twin.v1.RelayService.Watch:output_type -> twin.v1.WatchResponse
-	3,  // 23: twin.v1.RelayService.GrantPermits:output_type -> twin.v1.GrantPermitsResponse
-	22, // [22:24] is the sub-list for method output_type
-	20, // [20:22] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	17, // 13: twin.v1.PermitRequest.held:type_name -> twin.v1.PermitRequest.HeldEntry
+	13, // 14: twin.v1.PermitReply.permit:type_name -> twin.v1.Permit
+	18, // 15: twin.v1.Permit.values:type_name -> twin.v1.Permit.ValuesEntry
+	14, // 16: twin.v1.Permit.stages:type_name -> twin.v1.PermitStage
+	16, // 17: twin.v1.HostState.layers:type_name -> twin.v1.ConfigLayer
+	6,  // 18: twin.v1.HostState.halts:type_name -> twin.v1.Halt
+	19, // 19: twin.v1.HostState.values:type_name -> twin.v1.HostState.ValuesEntry
+	20, // 20: twin.v1.ConfigLayer.update:type_name -> twin.v1.ConfigLayer.Update
+	11, // 21: twin.v1.PermitRequest.HeldEntry.value:type_name -> twin.v1.HeldValue
+	11, // 22: twin.v1.HostState.ValuesEntry.value:type_name -> twin.v1.HeldValue
+	21, // 23: twin.v1.ConfigLayer.Update.settings:type_name -> twin.v1.ConfigLayer.Update.SettingsEntry
+	0,  // 24: twin.v1.RelayService.Watch:input_type -> twin.v1.WatchRequest
+	2,  // 25: twin.v1.RelayService.GrantPermits:input_type -> twin.v1.GrantPermitsRequest
+	1,  // 26: twin.v1.RelayService.Watch:output_type -> twin.v1.WatchResponse
+	3,  // 27: twin.v1.RelayService.GrantPermits:output_type -> twin.v1.GrantPermitsResponse
+	26, // [26:28] is the sub-list for method output_type
+	24, // [24:26] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_twin_v1_push_proto_init() }
@@ -1276,13 +1427,14 @@ func file_twin_v1_push_proto_init() {
 	if File_twin_v1_push_proto != nil {
 		return
 	}
+	file_twin_v1_push_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twin_v1_push_proto_rawDesc), len(file_twin_v1_push_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -61,6 +61,7 @@ var expectedCallers = []struct{ expression, callers string }{
 	{`^GET /v1/backup$`, "operator"},
 	{`^\w+ /v1/tokens`, "operator"},
 	{`^GET /(v1/|metrics$)|^/v1/$`, "viewer proposer operator"},
+	{`^POST /v1/(rehearsals/.*/approve|config/adopt)$`, "operator"},
 	{`^POST /v1/rehearsals`, "proposer operator"},
 	{`^(POST|PUT|DELETE) /v1/(chunks|snapshots|policy)`, "operator"},
 	{`^POST /v1/(rollouts|halts)$`, "proposer operator"},

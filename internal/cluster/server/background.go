@@ -1,45 +1,45 @@
 package server
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"time"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
 // auditSampleSize is the number of most recent rehearsals from which an audit draws.
 const auditSampleSize = 200
 
-// runPrewarmer starts the control runs of the latest recording, and of each later one.
+// runPrewarmer starts the control runs of the latest recording with the committed config, and again when either changes.
 func (c *coordinator) runPrewarmer() {
-	var prewarmedSequence uint64
-	c.watchTable(ledger.TableSnapshots, func() error {
-		return c.ledger.ReadLocal(func(view *ledger.View) error {
-			// The control runs of a derived snapshot are cheap differences from those of its recording.
-			newest, found := view.GetLatestRecording()
-			if !found || newest.Sequence == prewarmedSequence {
-				return nil
-			}
-			prewarmedSequence = newest.Sequence
-			return c.prewarmSnapshot(view, newest)
-		})
-	})
+	changed, unsubscribe := c.ledger.Subscribe(ledger.TableSnapshots, ledger.TableCommitted)
+	defer unsubscribe()
+	for prewarmedID := ""; c.term.Err() == nil; {
+		// A submission reports the error, and starts the runs itself.
+		if pinned, err := c.pinCommitted(c.term); err == nil && pinned.ID != prewarmedID {
+			prewarmedID = pinned.ID
+			_ = c.ledger.ReadLocal(func(view *ledger.View) error { return c.prewarmSnapshot(view, pinned.Snapshot) })
+		}
+		select {
+		case <-changed:
+		case <-c.term.Done():
+		}
+	}
 }
 
-func (c *coordinator) prewarmSnapshot(view *ledger.View, record ledger.Snapshot) error {
-	target, snapshotError := describeSnapshot(record)
-	policy, policyError := c.readPolicy(view)
-	if err := cmp.Or(snapshotError, policyError); err != nil || checkModelVersion(target) != nil {
+func (c *coordinator) prewarmSnapshot(view *ledger.View, target *snapshot.Snapshot) error {
+	policy, err := c.readPolicy(view)
+	if err != nil {
 		return err
 	}
 	var scenarios []scheduler.Scenario
 	for _, required := range policy.required {
 		scenarios = append(scenarios, required.Scenario)
 	}
-	input := scheduler.Input{SnapshotID: target.ID, HostCount: target.HostCount}
+	input := scheduler.Input{SnapshotID: target.ID, BaseID: target.Manifest.BaseID, HostCount: target.Manifest.HostCount}
 	c.updateScheduler(func(now time.Time) { c.scheduler.Prewarm(now, input, scenarios) })
 	return nil
 }

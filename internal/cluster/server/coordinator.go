@@ -29,7 +29,7 @@ type coordinator struct {
 	background sync.WaitGroup
 	// stepRequests holds a value while the scheduler has inputs that no step has seen.
 	stepRequests    chan struct{}
-	starts          startQueue
+	stages          *stageGate
 	analysisResults *lru.Cache[analysisKey, json.RawMessage]
 	eventTotals     eventTotals
 
@@ -52,7 +52,7 @@ type coordinator struct {
 }
 
 func newCoordinator(term context.Context, s *Server) *coordinator {
-	return &coordinator{
+	c := &coordinator{
 		Server: s, term: term, analysisResults: newAnalysisCache(),
 		analysisWaiters: map[string]chan<- *twinv1.TaskResult{},
 		stepRequests:    make(chan struct{}, 1),
@@ -60,6 +60,8 @@ func newCoordinator(term context.Context, s *Server) *coordinator {
 		sessions:        map[scheduler.SessionID]*workerSession{},
 		unfinished:      map[string]*unfinishedRehearsal{},
 	}
+	c.stages = newStageGate(c)
+	return c
 }
 
 // run returns when the term has ended.

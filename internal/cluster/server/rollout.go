@@ -10,6 +10,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/controllers/process"
+	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/push/supervisor"
 	"github.com/kobaltline/twin/internal/store/ledger"
@@ -24,19 +25,21 @@ func (c *coordinator) superviseRollouts() {
 	_ = os.RemoveAll(controllers.Directory) // Files that a crash left only waste space.
 	defer controllers.Close()
 	supervisor := supervisor.Supervisor{
-		Hub: c.hub, BuiltIn: getBuiltInReferences(), GetTopology: c.topologies.getTopology, Controllers: controllers,
+		Hub: c.hub, Gate: c.stages, BuiltIn: getBuiltInReferences(), GetTopology: c.topologies.getTopology, Controllers: controllers,
 		ReadPolicy: func(view *ledger.View) (*spec.Policy, error) {
 			policy, err := c.readPolicy(view)
 			return &policy.Policy, err
 		},
 	}
+	c.background.Go(c.stages.run)
+	c.background.Go(c.stages.recheckRollouts)
 	supervisor.Run(c.term)
 }
 
 func summarizeRollout(view *ledger.View, r *rollout.Rollout) api.RolloutSummary {
 	summary := api.RolloutSummary{
 		ID: r.ID, Status: api.RolloutRunning, Direction: api.GetDirection(r.IsReversing), Reason: r.Reason, WaitingFor: r.WaitingFor,
-		Rehearsal: r.Rehearsal, Change: r.ChangeDigest, ChangeName: r.Change.Name, Snapshot: r.Snapshot,
+		Rehearsal: r.Rehearsal, Change: r.ChangeDigest, ChangeName: r.ChangeName, Snapshot: r.Snapshot,
 		StartedBy: r.StartedBy, StartedAt: r.StartedAt, EndedAt: r.EndedAt, StageCount: r.CountStages(),
 		TargetHostCount: max(r.TargetHostCount, r.UpdatedHostCount), UpdatedHostCount: r.UpdatedHostCount, UnhealthyHostCount: r.UnhealthyHostCount,
 		Halts: []api.Halt{},
@@ -58,10 +61,12 @@ func (s *Server) describeRollout(ctx context.Context, id string, includeHosts bo
 			return err
 		}
 		document.RolloutSummary = summarizeRollout(view, r)
+		document.Approval, document.Edits = (*api.Approval)(r.Approval), s.describeRolloutEdits(view, id)
 		for _, stage := range view.ListStages(id) {
 			entry := api.RolloutStage{
 				Index: stage.Index, Direction: api.GetDirection(stage.IsReverse), Budget: stage.Budget, HostCount: stage.HostCount,
 				ConfirmedCount: stage.ConfirmedCount, BakeSeconds: stage.Bake.Standard().Seconds(), StartedAt: stage.StartedAt,
+				Snapshot: stage.Snapshot, CatchUp: stage.IsCatchUp,
 			}
 			if includeHosts {
 				entry.Hosts = view.ListStageHosts(id, stage.Index)
@@ -71,6 +76,16 @@ func (s *Server) describeRollout(ctx context.Context, id string, includeHosts bo
 		return nil
 	})
 	return document, err
+}
+
+func (s *Server) describeRolloutEdits(view *ledger.View, id string) []api.KeyEdit {
+	var edits mix.Edits
+	for _, edit := range view.ListRolloutEdits(id) {
+		for _, setting := range edit.Settings {
+			edits = append(edits, mix.KeyEdit{Service: edit.Service, Setting: setting})
+		}
+	}
+	return edits.Describe(&s.getRecording().Config)
 }
 
 func (s *Server) getRollout(r *http.Request) (api.Rollout, error) {
@@ -102,17 +117,21 @@ func (s *Server) serveIntervention(command interventionCommand) http.Handler {
 	})
 }
 
-// applyIntervention takes an empty body for one that names no halts.
-func (s *Server) applyIntervention(r *http.Request, command interventionCommand) error {
+// decodeIntervention takes an empty body for one that names no halts.
+func decodeIntervention(r *http.Request) (ledger.Intervention, error) {
 	var request api.ResumeRequest
 	data, err := readBody(r, maxJSONBytes)
 	if err == nil && len(data) > 0 {
 		err = decodeStrictJSON(data, &request)
 	}
+	return ledger.Intervention{Rollout: r.PathValue("id"), Operator: getCaller(r).Name, Halts: request.Halts}, err
+}
+
+func (s *Server) applyIntervention(r *http.Request, command interventionCommand) error {
+	intervention, err := decodeIntervention(r)
 	if err != nil {
 		return err
 	}
-	intervention := ledger.Intervention{Rollout: r.PathValue("id"), Operator: getCaller(r).Name, Halts: request.Halts}
 	if err := s.callLedger(r.Context(), func(ctx context.Context) error { return command(ctx, getRequestID(r), intervention) }); err != nil {
 		return err
 	}

@@ -1,49 +1,40 @@
 package server
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/push/supervisor"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-const rollbackScenarioName = "rollback"
+const (
+	approvalLifetime = 24 * time.Hour
+	maxReasonBytes   = 2000
+)
 
-var getRollbackScenario = sync.OnceValue(func() encodedScenario {
-	builtIn := getBuiltInScenarios()
-	return builtIn[slices.IndexFunc(builtIn, func(candidate encodedScenario) bool { return candidate.Name == rollbackScenarioName })]
-})
-
-var getBuiltInReferences = sync.OnceValue(func() (references ledger.BuiltInScenarios) {
-	references.Rollback = ledger.ScenarioReference{Name: rollbackScenarioName, Digest: getRollbackScenario().Digest}
-	for _, builtIn := range getBuiltInScenarios() {
-		references.Required = append(references.Required, ledger.ScenarioReference{Name: builtIn.Name, Digest: builtIn.Digest})
-	}
-	return references
-})
-
-// startAttempt gathers the verdicts that one request to start a rollout needs. Only the
-// ledger decides whether they suffice.
+// startAttempt gathers what one request to start a rollout needs. Only the ledger decides whether that suffices.
 type startAttempt struct {
 	*coordinator
-	request    api.RolloutRequest
-	definition rollout.Definition
-	// topology is the snapshot that definition names.
-	topology *snapshot.Snapshot
-	// rehearsals are the IDs of the rehearsals that the attempt ran on topology.
-	rehearsals []string
+	request api.RolloutRequest
+	change  *spec.Change
+	// rehearsedEdits are those that the rehearsal's result shows.
+	rehearsedEdits mix.Edits
+	start          ledger.RolloutStart
 }
 
 func (c *coordinator) startRollout(r *http.Request) (api.Rollout, error) {
@@ -51,225 +42,237 @@ func (c *coordinator) startRollout(r *http.Request) (api.Rollout, error) {
 	if err != nil {
 		return api.Rollout{}, err
 	}
-	ctx, cancel := context.WithCancel(r.Context())
-	defer cancel()
-	defer context.AfterFunc(c.term, cancel)()
-	a := &startAttempt{coordinator: c, request: request}
-	a.definition = rollout.Definition{ID: getRequestID(r)[:rehearsalIDLength], Rehearsal: request.Rehearsal, StartedBy: getCaller(r).Name}
-	isRetry, err := a.admitRequest(ctx)
-	if err == nil && !isRetry {
+	ctx, id := r.Context(), getRequestID(r)[:rehearsalIDLength]
+	previous, err := c.describeRollout(ctx, id, false)
+	if err == nil && (previous.Rehearsal != request.Rehearsal || request.DryRun) {
+		return api.Rollout{}, api.Errorf(api.CodeConflict, "the %s was already used for rollout %s", api.RequestIDHeader, id)
+	}
+	if !errors.Is(err, ledger.ErrNotFound) {
+		return previous, err
+	}
+	a, err := c.newStartAttempt(ctx, request)
+	if err != nil {
+		return api.Rollout{}, err
+	}
+	a.start.Definition.ID, a.start.Definition.StartedBy = id, getCaller(r).Name
+	// A conflict means that the recording or the committed config changed during the rehearsal.
+	err = a.passGate(ctx)
+	for errors.Is(err, ledger.ErrConflict) {
 		err = a.passGate(ctx)
 	}
 	if err != nil {
 		return api.Rollout{}, err
 	}
+	definition := &a.start.Definition
 	if !request.DryRun {
-		return c.describeRollout(ctx, a.definition.ID, false)
+		c.logger.Info("rollout started", "rollout", id, "rehearsal", definition.Rehearsal, "snapshot", definition.Snapshot, "caller", definition.StartedBy)
+		return c.describeRollout(ctx, id, false)
 	}
 	return api.Rollout{Stages: []api.RolloutStage{}, RolloutSummary: api.RolloutSummary{
-		Direction: api.DirectionForward, Rehearsal: request.Rehearsal, Change: a.definition.Change.Digest(), ChangeName: a.definition.Change.Name,
-		Snapshot: a.definition.Snapshot, Halts: []api.Halt{},
+		Direction: api.DirectionForward, Rehearsal: request.Rehearsal, Change: definition.ChangeDigest, ChangeName: definition.ChangeName,
+		Snapshot: definition.Snapshot, Halts: []api.Halt{},
 	}}, nil
 }
 
-// admitRequest reads the rehearsal's change and snapshot, and refuses at once what no further
-// rehearsal can admit.
-func (a *startAttempt) admitRequest(ctx context.Context) (isRetry bool, err error) {
-	err = a.readLedger(ctx, func(view *ledger.View) error {
-		if previous, found := view.GetRollout(a.definition.ID); found {
-			if isRetry = true; previous.Rehearsal != a.request.Rehearsal || a.request.DryRun {
-				return api.Errorf(api.CodeConflict, "the %s was already used for rollout %s", api.RequestIDHeader, previous.ID)
-			}
-			return nil
+// newStartAttempt reads a passed rehearsal, and refuses any other.
+func (c *coordinator) newStartAttempt(ctx context.Context, request api.RolloutRequest) (*startAttempt, error) {
+	a := &startAttempt{coordinator: c, request: request}
+	var record *rehearsalRecord
+	err := c.readLedger(ctx, func(view *ledger.View) (err error) {
+		record, err = readRehearsal(view, request.Rehearsal)
+		if err == nil {
+			a.change, err = record.decodeChange()
 		}
-		record, err := readRehearsal(view, a.request.Rehearsal)
 		if err != nil {
 			return err
 		}
-		if a.request.Change != "" && a.request.Change != record.Change {
-			return api.Errorf(api.CodeGateRefused, "change %.12s has no verdicts in rehearsal %s, which is of change %.12s: it was edited since; rehearse it again",
-				a.request.Change, record.ID, record.Change)
-		}
-		if err := a.definition.Change.UnmarshalJSON(record.request.Change); err != nil {
-			return api.Errorf(api.CodeInternal, "decode the change of rehearsal %s: %v", record.ID, err)
-		}
-		a.definition.Snapshot = record.Snapshot
-		return view.CheckAdmission(&a.definition, getBuiltInReferences(), time.Now())
-	})
-	if err != nil || isRetry {
-		return isRetry, err
-	}
-	if a.topology, err = a.topologies.getTopology(ctx, a.definition.Snapshot); err != nil {
-		return false, err
-	}
-	// The ledger cannot check this, because every release must apply an entry in the same way.
-	if err := snapshot.CheckModelVersion(a.definition.Snapshot, a.topology.Manifest.ModelVersion, "the cluster"); err != nil {
-		return false, api.Errorf(api.CodeGateRefused, "the change of rehearsal %s must be rehearsed again: %v", a.request.Rehearsal, err)
-	}
-	return false, nil
-}
-
-// passGate rehearses the change with the pending ones until the ledger accepts or refuses the start.
-func (a *startAttempt) passGate(ctx context.Context) error {
-	if !a.request.DryRun {
-		ahead, remove := a.starts.addStart(a.definition.Change)
-		defer remove()
-		if err := a.waitForTurn(ctx, ahead); err != nil {
-			return err
-		}
-	}
-	for {
-		err := a.rehearseWithPending(ctx, nil)
-		if err == nil {
-			err = a.submitStart(ctx)
-		}
-		_, isInvalidTogether := errors.AsType[*spec.InputError](err)
-		if isInvalidTogether || errors.Is(err, ledger.ErrGateRefused) {
-			return api.Errorf(api.CodeGateRefused, "%s%v", a.describeContext(), err)
-		}
-		if !errors.Is(err, ledger.ErrConflict) {
-			return err
-		}
-	}
-}
-
-// waitForTurn rehearses on the assumption that the starts ahead succeed. If they do, the
-// verdicts are saved by the time that they are needed.
-func (a *startAttempt) waitForTurn(ctx context.Context, ahead []*queuedStart) error {
-	if len(ahead) > 0 {
-		if err := a.rehearseWithPending(ctx, ahead); err != nil {
-			a.logger.Info("speculative rehearsal failed", "rollout", a.definition.ID, "error", err)
-		}
-	}
-	for _, entry := range ahead {
-		select {
-		case <-entry.done:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
-}
-
-// describeContext returns the start of a refusal: what the change was rehearsed with, and where.
-func (a *startAttempt) describeContext() (description string) {
-	var names []string
-	for _, pending := range a.topology.PendingChanges {
-		names = append(names, strings.TrimSpace(fmt.Sprintf("%s %.12s", pending.Name, pending.Digest())))
-	}
-	if len(a.rehearsals) > 0 {
-		description = fmt.Sprintf("rehearsal %s: ", strings.Join(a.rehearsals, " and "))
-	}
-	if len(names) > 0 {
-		description += fmt.Sprintf("together with the pending changes (%s), ", strings.Join(names, ", "))
-	}
-	return description
-}
-
-// rehearseWithPending derives the snapshot whose pending changes are the unreflected rollouts
-// and the starts ahead, and waits for the verdicts that it lacks.
-func (a *startAttempt) rehearseWithPending(ctx context.Context, ahead []*queuedStart) error {
-	var changes []spec.Change
-	err := a.readLedger(ctx, func(view *ledger.View) error {
-		pending, err := view.ListPendingRollouts(a.definition.Snapshot, a.definition.Change.Digest())
-		for _, other := range pending {
-			changes = append(changes, other.Change)
-		}
-		for _, entry := range ahead {
-			digest := entry.change.Digest()
-			if !slices.ContainsFunc(pending, func(other rollout.Rollout) bool { return other.ChangeDigest == digest }) {
-				changes = append(changes, entry.change)
-			}
+		err = cmp.Or(a.checkIntendedChange(view, record), view.CheckRehearsal(record.ID, record.Change, getBuiltInReferences()))
+		if _, isStored := view.GetSnapshot(record.Snapshot); err == nil && !isStored {
+			return api.Errorf(api.CodeGateRefused, "snapshot %.12s was deleted; rehearse again", record.Snapshot)
 		}
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	if err := a.deriveSnapshot(ctx, changes); err != nil {
-		return err
-	}
-	return a.rehearseMissing(ctx)
-}
-
-func (a *startAttempt) deriveSnapshot(ctx context.Context, pending []spec.Change) error {
-	if slices.EqualFunc(pending, a.topology.PendingChanges, func(x, y spec.Change) bool { return x.Digest() == y.Digest() }) {
-		return nil
-	}
-	derived, err := a.topology.Derive(pending)
-	if err != nil {
-		return err
-	}
-	if err := a.blobs.Put(derived.ID, derived.Chunks()[derived.ID]); err != nil {
-		return err
-	}
-	if _, err := a.storeSnapshot(ctx, derived.ID, a.definition.StartedBy); err != nil {
-		return err
-	}
-	a.topology, a.definition.Snapshot, a.rehearsals = derived, derived.ID, nil
-	return nil
-}
-
-// listMissing returns the scenarios without a verdict. The rollback scenario is a group of
-// its own if the policy omits it, because the policy may use its name for another one.
-func (a *startAttempt) listMissing(view *ledger.View) (groups []scenarioSet, err error) {
-	policy, err := a.readPolicy(view)
 	if err != nil {
 		return nil, err
 	}
-	groups = []scenarioSet{slices.Clone(policy.required)}
-	if _, isRequired := policy.required.findDigest(getRollbackScenario().Digest); !isRequired {
-		groups = append(groups, scenarioSet{getRollbackScenario()})
+	rehearsed, err := c.topologies.getTopology(ctx, record.Snapshot)
+	if err != nil {
+		return nil, err
 	}
-	change := a.definition.Change.Digest()
-	for index, group := range groups {
-		groups[index] = slices.DeleteFunc(group, func(required encodedScenario) bool {
-			_, isSaved := view.GetVerdict(ledger.VerdictKey{Change: change, Snapshot: a.definition.Snapshot, Scenario: required.Digest})
-			return isSaved
-		})
+	// The ledger cannot check this, because every release must apply an entry in the same way.
+	if err := snapshot.CheckModelVersion(rehearsed.ID, rehearsed.Manifest.ModelVersion, "the cluster"); err != nil {
+		return nil, api.Errorf(api.CodeGateRefused, "rehearsal %s has verdicts of model version %d; rehearse its change again",
+			record.ID, rehearsed.Manifest.ModelVersion)
 	}
-	return slices.DeleteFunc(groups, func(group scenarioSet) bool { return len(group) == 0 }), nil
+	a.rehearsedEdits, err = c.resolveEdits(ctx, rehearsed, a.change)
+	a.start = ledger.RolloutStart{
+		Definition: rollout.Definition{Rehearsal: record.ID, ChangeDigest: record.Change},
+		BuiltIn:    getBuiltInReferences(), Supersede: request.Supersede,
+	}
+	a.start.ApprovalKey = a.rehearsedEdits.ComputeApprovalKey(record.Change)
+	return a, err
 }
 
-func (a *startAttempt) rehearseMissing(ctx context.Context) error {
-	var groups []scenarioSet
-	err := a.readLedger(ctx, func(view *ledger.View) (err error) {
-		groups, err = a.listMissing(view)
+// checkIntendedChange refuses unless the caller's digest is that of the rehearsed change, or of its file.
+// The file has secret values where the change has references, and may leave its envelope to the policy.
+func (a *startAttempt) checkIntendedChange(view *ledger.View, record *rehearsalRecord) error {
+	policy, err := a.readPolicy(view)
+	if err != nil || a.request.Change == "" || a.request.Change == record.Change {
 		return err
+	}
+	file := mapValues(a.change, func(key string, value spec.Value) spec.Value {
+		unsealed, _ := unsealValue(view, key, value) // The start refuses an unknown reference.
+		return unsealed
+	})
+	pinned := a.change.Envelope
+	for _, stated := range []spec.Envelope{pinned, {CPUCost: pinned.CPUCost}, {StartupTime: pinned.StartupTime}, {}} {
+		file.Envelope = stated
+		completed := spec.Envelope{
+			CPUCost: cmp.Or(stated.CPUCost, policy.Envelope.CPUCost), StartupTime: cmp.Or(stated.StartupTime, policy.Envelope.StartupTime),
+		}
+		if (stated == pinned || completed == pinned) && file.Digest() == a.request.Change {
+			return nil
+		}
+	}
+	return api.Errorf(api.CodeGateRefused, "change %.12s has no verdicts in rehearsal %s, which is of change %.12s: it was edited since; rehearse it again",
+		a.request.Change, record.ID, record.Change)
+}
+
+// passGate rehearses the change on the committed config and the newest recording, and asks the ledger.
+func (a *startAttempt) passGate(ctx context.Context) error {
+	recording, err := a.resolveStart(ctx)
+	if err != nil {
+		return err
+	}
+	err = a.readLedger(ctx, func(view *ledger.View) error {
+		return cmp.Or(a.listApprovalReasons(view, recording), view.CheckAdmission(&a.start, time.Now()))
 	})
 	if err != nil {
 		return err
 	}
-	for _, group := range groups {
-		request := api.RehearsalRequest{Change: &a.definition.Change, Snapshot: a.definition.Snapshot, Priority: api.PriorityUrgent}
-		// A retry of the request under a new leader finds the same rehearsal.
-		key := a.definition.ID + a.definition.Change.Digest() + a.definition.Snapshot
-		for _, missing := range group {
-			request.Scenarios, key = append(request.Scenarios, missing.definition), key+missing.Digest
-		}
-		id := fmt.Sprintf("%x", sha256.Sum256([]byte(key)))[:rehearsalIDLength]
-		if err := a.acceptRehearsal(ctx, id, a.definition.StartedBy, request); err != nil {
-			return err
-		}
-		a.rehearsals = append(a.rehearsals, id)
+	definition := &a.start.Definition
+	rehearsals, err := a.runGateRehearsal(ctx, gateRehearsal{
+		change: a.change, snapshotID: definition.Snapshot, submitter: definition.StartedBy, attempt: definition.ID, needsRollback: true,
+	})
+	if err == nil {
+		err = a.readLedger(ctx, func(view *ledger.View) error {
+			return cmp.Or(a.listApprovalReasons(view, recording), view.CheckStart(&a.start, time.Now()))
+		})
 	}
-	for _, id := range a.rehearsals {
-		a.waitForRehearsal(ctx, id, maxScenarioCount)
+	if _, isInvalid := errors.AsType[*spec.InputError](err); isInvalid {
+		return api.Errorf(api.CodeGateRefused, "with the current config and the newest recording, %v", err)
 	}
-	return ctx.Err()
+	if errors.Is(err, ledger.ErrGateRefused) && len(rehearsals) > 0 {
+		return api.Errorf(api.CodeGateRefused, "rehearsal %s, with the current config and the newest recording: %v", strings.Join(rehearsals, " and "), err)
+	}
+	if err != nil || a.request.DryRun {
+		return err
+	}
+	return a.callLedger(ctx, func(ctx context.Context) error { return a.ledger.StartRollout(ctx, a.start) })
 }
 
-func (a *startAttempt) submitStart(ctx context.Context) error {
-	start, err := supervisor.ResolveStart(ctx, a.definition, a.topology)
+// resolveStart fixes what the rollout pushes, which must be what the rehearsal showed.
+func (a *startAttempt) resolveStart(ctx context.Context) (*rollout.Recording, error) {
+	pinned, recording, err := a.readCurrentFleet(ctx)
 	if err != nil {
+		return nil, err
+	}
+	edits, err := a.resolveEdits(ctx, pinned.Snapshot, a.change)
+	if _, isInvalid := errors.AsType[*spec.InputError](err); err != nil && !isInvalid {
+		return nil, err
+	}
+	if err = cmp.Or(err, a.rehearsedEdits.CheckUnchanged(&pinned.Config, edits)); err != nil {
+		return nil, api.Errorf(api.CodeGateRefused, "the config has changed since rehearsal %s: %v; rehearse the change again", a.request.Rehearsal, err)
+	}
+	a.start.CommittedRevision = pinned.revision
+	err = a.readLedger(ctx, func(view *ledger.View) error {
+		for index := range edits {
+			if err := unsealEdit(view, &edits[index].Setting); err != nil {
+				return err
+			}
+		}
+		a.start.Edits = edits.GroupServices()
+		policy, err := a.readPolicy(view)
+		if err != nil {
+			return err
+		}
+		return supervisor.DefineRollout(&a.start, a.change, pinned.Snapshot, &policy.Policy)
+	})
+	return recording, err
+}
+
+// unsealEdit gives a secret setting its real new value. Its old value is only a placeholder, which no host may get.
+func unsealEdit(view *ledger.View, setting *rollout.Setting) error {
+	if !setting.IsSecret {
+		return nil
+	}
+	setting.Old = ""
+	if setting.Value == "" {
+		return nil
+	}
+	value, err := unsealValue(view, setting.Key, setting.Value.Decode())
+	setting.Value = rollout.NewValue(value)
+	return err
+}
+
+// listApprovalReasons fills in what the start needs approved. Unverified keys are known once all its verdicts pass.
+func (a *startAttempt) listApprovalReasons(view *ledger.View, recording *rollout.Recording) error {
+	a.start.ApprovalReasons, a.start.Drift = nil, map[string]string{}
+	if len(a.change.Accept) > 0 {
+		first := a.change.Accept[0]
+		a.start.ApprovalReasons = []string{fmt.Sprintf("the change has an `accept`, for %s of %s", first.Check, first.Service)}
+	}
+	for _, service := range a.start.Definition.Services {
+		var differences api.HostDifferences
+		a.compareHosts(view, recording, service, &differences)
+		if differences.DriftCount > 0 {
+			a.start.Drift[service] = differences.Drift[0].String()
+		}
+	}
+	policy, err := a.readPolicy(view)
+	var verdicts []verdict.Verdict
+	saved := view.GetVerdicts(a.start.Definition.ChangeDigest, a.start.Definition.Snapshot)
+	for _, required := range policy.required {
+		var decoded verdict.Verdict
+		if saved[required.Digest].Result != ledger.ResultPass {
+			return err
+		}
+		err = cmp.Or(err, json.Unmarshal(saved[required.Digest].Canonical, &decoded))
+		verdicts = append(verdicts, decoded)
+	}
+	if unverified := verdict.Assess(verdicts).Unverified; len(unverified) > 0 {
+		first := unverified[0]
+		a.start.ApprovalReasons = append(a.start.ApprovalReasons, fmt.Sprintf("key %s of %s is unverified: %s", first.Key, first.Service, first.Reason))
+	}
+	return err
+}
+
+func (c *coordinator) approveRehearsal(r *http.Request) (api.Approval, error) {
+	request, err := decodeBody[api.ApprovalRequest](r)
+	if err != nil {
+		return api.Approval{}, err
+	}
+	if strings.TrimSpace(request.Reason) == "" || len(request.Reason) > maxReasonBytes {
+		return api.Approval{}, api.Errorf(api.CodeInvalidInput, "reason must have 1 to %d bytes", maxReasonBytes)
+	}
+	a, err := c.newStartAttempt(r.Context(), api.RolloutRequest{Rehearsal: r.PathValue("id")})
+	if err != nil {
+		return api.Approval{}, err
+	}
+	recording, err := a.resolveStart(r.Context())
+	if err == nil {
+		err = c.readLedger(r.Context(), func(view *ledger.View) error { return a.listApprovalReasons(view, recording) })
+	}
+	if err != nil {
+		return api.Approval{}, err
+	}
+	approval := rollout.Approval{
+		Rehearsal: a.request.Rehearsal, Reason: request.Reason, ApprovedBy: getCaller(r).Name,
+		ExpiresAt: time.Now().Add(approvalLifetime).UTC(), DriftedServices: slices.Sorted(maps.Keys(a.start.Drift)),
+	}
+	err = c.callLedger(r.Context(), func(ctx context.Context) (err error) {
+		approval, err = c.ledger.ApproveChange(ctx, getRequestID(r), a.start.ApprovalKey, approval)
 		return err
-	}
-	if start.BuiltIn = getBuiltInReferences(); a.request.DryRun {
-		return a.readLedger(ctx, func(view *ledger.View) error { return view.CheckStart(&a.definition, start.BuiltIn, time.Now()) })
-	}
-	if err := a.callLedger(ctx, func(ctx context.Context) error { return a.ledger.StartRollout(ctx, start) }); err != nil {
-		return err
-	}
-	a.logger.Info("rollout started", "rollout", a.definition.ID, "rehearsal", a.definition.Rehearsal, "snapshot", a.definition.Snapshot, "caller", a.definition.StartedBy)
-	return nil
+	})
+	return api.Approval(approval), err
 }

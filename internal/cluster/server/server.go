@@ -67,6 +67,8 @@ type Server struct {
 	metrics          *metrics
 	peerClient       *http.Client
 	forwardTransport *http.Transport
+	current          currentConfig
+	differences      differenceCache
 	// policy caches the revision that was decoded last.
 	policy atomic.Pointer[decodedPolicy]
 	// coordinator is nil unless this server leads.
@@ -95,6 +97,7 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 	background.Go(func() { serveErrors <- httpServer.ServeTLS(listener, "", "") })
 	background.Go(func() { s.blobs.Maintain(ctx, s.ledger) })
 	background.Go(func() { s.hub.Run(ctx) })
+	background.Go(func() { s.followRecordings(ctx) })
 	background.Go(func() { s.followLeadership(ctx) })
 	s.logger.Info("server started", "address", config.Address, "peers", config.Peers)
 
@@ -128,8 +131,10 @@ func openServer(config Config, draining <-chan struct{}) (s *Server, err error) 
 		config: config, logger: config.Logger, draining: draining,
 		peerClient: newPeerClient(config.Identity), forwardTransport: client.NewTransport(config.Identity.ClientTLS(pki.RoleServer)),
 	}
+	var topologies atomic.Pointer[topologyCache]
 	s.ledger, err = ledger.Open(ledger.Config{
 		DataDirectory: config.DataDirectory, Address: config.Address, Peers: config.Peers, Client: s.peerClient, Logger: s.logger,
+		ListServices: func(ctx context.Context, id string) ([]string, error) { return topologies.Load().listServices(ctx, id) },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the ledger: %w", err)
@@ -142,6 +147,8 @@ func openServer(config Config, draining <-chan struct{}) (s *Server, err error) 
 	}
 	s.hub = supervisor.NewHub(s.ledger, s.logger)
 	s.topologies, s.metrics = newTopologyCache(s.blobs.Get), newMetrics(s)
+	s.hub.GetRecording = s.getRecording
+	topologies.Store(s.topologies)
 	return s, nil
 }
 

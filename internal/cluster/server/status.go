@@ -46,6 +46,7 @@ func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
 		})
 	}
 	status.Relays, status.AgentCount = s.hub.Presence.ListRelays(), s.hub.Presence.GetConnected().CountMembers()
+	status.HostDifferences = s.compareAllHosts()
 	status.Halts = s.addConfirmations(s.listHeldHalts())
 	for _, peer := range s.config.Identity.ListExpiring(time.Now().Add(pki.RenewalPeriod)) {
 		status.ExpiringCertificates = append(status.ExpiringCertificates,

@@ -77,6 +77,10 @@ func (c *coordinator) acceptRehearsal(ctx context.Context, id, submitter string,
 		return err
 	}
 	defer c.updateScheduler(func(time.Time) { c.scheduler.Release(submitter, request.Priority) })
+	target, err = c.selectRehearsedSnapshot(ctx, request.Snapshot, target)
+	if err != nil {
+		return err
+	}
 	record, err := c.buildRehearsal(ctx, request, target, policy)
 	if err != nil {
 		return err
@@ -154,6 +158,10 @@ func (s *Server) buildRehearsal(ctx context.Context, request api.RehearsalReques
 	}
 	requestDigest := computeRequestDigest(request)
 	request.Change = cached.topology.Config.PinEnvelope(request.Change, policy.Envelope)
+	request.Change, err = s.sealSecrets(ctx, &cached.topology.Config, request.Change)
+	if err != nil {
+		return record, err
+	}
 	stored := storedRequest{
 		Version: storedRequestVersion, Digest: requestDigest,
 		ChangeName: request.Change.Name, IsWide: !rehearsal.IsNarrow(&cached.topology.Fleet, request.Change),

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -10,9 +11,15 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/mix"
+	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-const cachedTopologyCount = 3
+const (
+	cachedTopologyCount = 3
+	// A derived snapshot shares the memory of its base.
+	cachedDerivedCount = 16
+)
 
 // topologyEntry is a snapshot without its telemetry, and the validator of its changes.
 type topologyEntry struct {
@@ -24,13 +31,18 @@ type topologyEntry struct {
 type topologyCache struct {
 	fetch   snapshot.FetchChunk
 	entries *lru.Cache[string, topologyEntry]
-	loads   singleflight.Group
+	derived *lru.Cache[string, topologyEntry]
+	// inferred is keyed by the ID of a recording.
+	inferred *lru.Cache[string, mix.Inferred]
+	loads    singleflight.Group
 }
 
 func newTopologyCache(fetch snapshot.FetchChunk) *topologyCache {
 	// The only error is a size below one.
 	entries, _ := lru.New[string, topologyEntry](cachedTopologyCount)
-	return &topologyCache{fetch: fetch, entries: entries}
+	derived, _ := lru.New[string, topologyEntry](cachedDerivedCount)
+	inferred, _ := lru.New[string, mix.Inferred](cachedDerivedCount)
+	return &topologyCache{fetch: fetch, entries: entries, derived: derived, inferred: inferred}
 }
 
 // getTopology returns a snapshot as snapshot.OpenTopology does. Content that
@@ -42,6 +54,9 @@ func (c *topologyCache) getTopology(ctx context.Context, id string) (*snapshot.S
 
 func (c *topologyCache) getEntry(ctx context.Context, id string) (topologyEntry, error) {
 	if cached, found := c.entries.Get(id); found {
+		return cached, nil
+	}
+	if cached, found := c.derived.Get(id); found {
 		return cached, nil
 	}
 	select {
@@ -58,7 +73,7 @@ func (c *topologyCache) loadTopology(id string) (topologyEntry, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), replicationTimeout)
 	defer cancel()
 	var hasFetchFailed atomic.Bool
-	opened, err := snapshot.OpenTopology(ctx, id, func(ctx context.Context, digest string) ([]byte, error) {
+	opened, err := c.openTopology(ctx, id, func(ctx context.Context, digest string) ([]byte, error) {
 		data, err := c.fetch(ctx, digest)
 		hasFetchFailed.CompareAndSwap(false, err != nil)
 		return data, err
@@ -66,10 +81,57 @@ func (c *topologyCache) loadTopology(id string) (topologyEntry, error) {
 	switch {
 	case err == nil:
 		loaded := topologyEntry{opened, opened.NewChangeValidator()}
-		c.entries.Add(id, loaded)
+		if opened.Manifest.BaseID == "" {
+			c.entries.Add(id, loaded)
+		} else {
+			c.derived.Add(id, loaded)
+		}
 		return loaded, nil
 	case !hasFetchFailed.Load():
 		err = api.Errorf(api.CodeInvalidInput, "snapshot %s is invalid: %v", id, err)
 	}
 	return topologyEntry{}, err
+}
+
+// openTopology shares the memory of a cached base.
+func (c *topologyCache) openTopology(ctx context.Context, id string, fetch snapshot.FetchChunk) (*snapshot.Snapshot, error) {
+	manifest, err := snapshot.OpenManifest(ctx, id, fetch)
+	if err != nil {
+		return nil, err
+	}
+	if base, isCached := c.entries.Get(manifest.BaseID); isCached {
+		return base.topology.OpenDerived(ctx, id, manifest, fetch)
+	}
+	return snapshot.OpenTopology(ctx, id, fetch)
+}
+
+// getInferred returns the defaults that a snapshot's telemetry gives. It reads each recording's telemetry once.
+func (c *topologyCache) getInferred(ctx context.Context, topology *snapshot.Snapshot) (mix.Inferred, error) {
+	recordingID := cmp.Or(topology.Manifest.BaseID, topology.ID)
+	result, err, _ := c.loads.Do("inferred "+recordingID, func() (any, error) {
+		if cached, found := c.inferred.Get(recordingID); found {
+			return cached, nil
+		}
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), replicationTimeout)
+		defer cancel()
+		inferred, err := mix.LoadInferred(ctx, topology)
+		if err == nil {
+			c.inferred.Add(recordingID, inferred)
+		}
+		return inferred, err
+	})
+	inferred, _ := result.(mix.Inferred)
+	return inferred, err
+}
+
+// listServices returns the services of a snapshot. c is nil while the server starts.
+func (c *topologyCache) listServices(ctx context.Context, id string) ([]string, error) {
+	if c == nil {
+		return nil, ledger.ErrUnavailable
+	}
+	topology, err := c.getTopology(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return topology.ServiceNames(), nil
 }

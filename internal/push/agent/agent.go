@@ -4,9 +4,9 @@ package agent
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -88,13 +88,13 @@ func (a *Agent) loadHosts() error {
 		if err != nil {
 			return err
 		}
-		h := &host{agent: a, Member: member, machine: rollout.NewHost(state, rand.Uint64())}
-		if a.rules != nil {
-			h.target = &standInTarget{member: member, rules: a.rules}
-		} else if h.target, err = newFileTarget(a.config, a.store); err != nil {
+		if err := migrateState(state, a.store); err != nil {
 			return err
 		}
-		if err := h.restoreConfig(); err != nil {
+		h := &host{agent: a, Member: member, machine: rollout.NewHost(state, rand.Text()), needsActivation: state.GetActivating()}
+		if a.rules != nil {
+			h.target = newStandInTarget(member, a.rules, h.machine.GetValues())
+		} else if h.target, err = newFileTarget(a.config, a.store); err != nil {
 			return err
 		}
 		a.hosts = append(a.hosts, h)

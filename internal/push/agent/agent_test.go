@@ -61,14 +61,14 @@ func TestDelayedPermitIsRecordedAsExpiredAndNotApplied(t *testing.T) {
 	config := newConfig(t)
 	outbox, requests := connectAgent(t, config)
 	sendPermit := func(request *twinv1.PermitRequest, stage uint32) {
-		update := &twinv1.ConfigUpdate{Rollout: "a", Stage: stage, Settings: map[string]string{"key": "1"}}
-		outbox.Push(&twinv1.RelayMessage{Reply: &twinv1.PermitReply{RequestId: request.GetId(), Updates: []*twinv1.ConfigUpdate{update}}})
+		permit := &twinv1.Permit{Stages: []*twinv1.PermitStage{{Rollout: "a", Stage: stage}}, Values: map[string]string{"key": "1"}}
+		outbox.Push(&twinv1.RelayMessage{Reply: &twinv1.PermitReply{RequestId: request.GetId(), Permit: permit}})
 	}
 	outbox.Push(&twinv1.RelayMessage{Invitation: &twinv1.Invitation{Rollout: "a", Stage: 1}})
 	expired, current := <-requests, <-requests
 	sendPermit(expired, 1)
 	sendPermit(current, 2)
-	for current = <-requests; len(current.GetReports()) == 0; current = <-requests {
+	for current = <-requests; len(current.GetHeld()) == 0; current = <-requests {
 		sendPermit(current, 2)
 	}
 	events, err := ReadEvents(config.DataDirectory)
@@ -77,12 +77,10 @@ func TestDelayedPermitIsRecordedAsExpiredAndNotApplied(t *testing.T) {
 	}
 }
 
-func TestRestartUndoesAWriteThatWasNotStoredAndDropsAPartialEvent(t *testing.T) {
+func TestRestartWritesNothingAndDropsAPartialEvent(t *testing.T) {
 	config := newConfig(t)
 	testsupport.RequireNoError(t, os.WriteFile(config.File.ConfigPath, []byte(`{"key": "old"}`), 0o640))
 	crashed, err := Open(config)
-	testsupport.RequireNoError(t, err)
-	_, err = crashed.hosts[0].target.writeConfig(map[string]string{"key": "new"})
 	testsupport.RequireNoError(t, err)
 	_, err = crashed.events.file.WriteString("{}\n{\"time\":")
 	testsupport.RequireNoError(t, err)
@@ -93,23 +91,21 @@ func TestRestartUndoesAWriteThatWasNotStoredAndDropsAPartialEvent(t *testing.T) 
 	defer restarted.Close()
 	content, _ := os.ReadFile(config.File.ConfigPath)
 	log, _ := os.ReadFile(restarted.events.file.Name())
-	if info, _ := os.Stat(config.File.ConfigPath); string(content) != "{\n  \"key\": \"old\"\n}\n" || info.Mode() != 0o640 || string(log) != "{}\n" {
+	if info, _ := os.Stat(config.File.ConfigPath); string(content) != `{"key": "old"}` || info.Mode() != 0o640 || string(log) != "{}\n" {
 		t.Errorf("config %q with mode %v, event log %q", content, info.Mode(), log)
 	}
 }
 
 func FuzzRevertRestoresTheConfigFile(f *testing.F) {
-	f.Add([]byte(`{"key": {"nested": [1, null]}, "large": 12345678901234567890, "text": "<a>"}`), "240s")
+	f.Add([]byte(`{"key": {"nested": [1, null]}, "large": 12345678901234567890, "text": "<a>"}`), `"240s"`)
 	f.Add([]byte(`{"key": null}`), `"1.10"`)
 	f.Add([]byte(`[]`), "true")
-	states, err := openStore(f.TempDir())
-	testsupport.RequireNoError(f, err)
-	f.Cleanup(func() { _ = states.close() })
 	f.Fuzz(func(t *testing.T, original []byte, value string) {
-		file := &configFile{path: filepath.Join(t.TempDir(), "config.json"), store: states, originals: map[string]string{}}
+		file := &configFile{path: filepath.Join(t.TempDir(), "config.json")}
 		testsupport.RequireNoError(t, os.WriteFile(file.path, original, 0o600))
-		_, _ = file.writeConfig(map[string]string{"key": value, "added": value})
-		_, _ = file.writeConfig(nil)
+		originals, _ := file.readValues([]string{"key", "added"})
+		_ = file.writeValues(map[string]string{"key": value, "added": value})
+		_ = file.writeValues(originals)
 		restored, _ := os.ReadFile(file.path)
 		var expected, actual any
 		if json.Unmarshal(original, &expected) == nil && (json.Unmarshal(restored, &actual) != nil || !reflect.DeepEqual(actual, expected)) {

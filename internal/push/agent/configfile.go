@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 
@@ -13,26 +12,14 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
-const originalsKey = "originals"
-
 // configFile is a JSON object in which rollouts own some keys. The others are left as they are.
-type configFile struct {
-	path  string
-	store *store
-	// originals holds the JSON text that each owned key had before; "" if the key was absent.
-	originals map[string]string
-}
+type configFile struct{ path string }
 
-func openConfigFile(path string, states *store) (*configFile, error) {
+func openConfigFile(path string) (*configFile, error) {
 	if _, err := os.Stat(filepath.Dir(path)); err != nil {
 		return nil, spec.Errorf(path, 0, "the config file's directory is not accessible: %v", err)
 	}
-	file := &configFile{path: path, store: states, originals: map[string]string{}}
-	encoded, err := states.getValue(originalsKey)
-	if encoded != nil {
-		err = json.Unmarshal(encoded, &file.originals)
-	}
-	return file, err
+	return &configFile{path: path}, nil
 }
 
 func (f *configFile) readContent() (map[string]json.RawMessage, error) {
@@ -50,61 +37,29 @@ func (f *configFile) readContent() (map[string]json.RawMessage, error) {
 	return content, nil
 }
 
-// writeConfig sets the keys of settings, and restores the keys that no rollout owns any more.
-// An original value is stored before it is overwritten, and forgotten after it is restored.
-func (f *configFile) writeConfig(settings map[string]string) (isChanged bool, err error) {
+func (f *configFile) readValues(keys []string) (map[string]string, error) {
+	content, err := f.readContent()
+	values := map[string]string{}
+	for _, key := range keys {
+		values[key] = string(content[key])
+	}
+	return values, err
+}
+
+func (f *configFile) writeValues(values map[string]string) error {
 	content, err := f.readContent()
 	if err != nil {
-		return false, err
+		return err
 	}
-	previous, originals := maps.Clone(content), maps.Clone(f.originals)
-	for key, original := range originals {
-		if content[key] = json.RawMessage(original); original == "" {
+	for key, value := range values {
+		content[key] = json.RawMessage(value)
+		if value == "" {
 			delete(content, key)
 		}
 	}
-	for key, value := range settings {
-		originals[key] = string(content[key])
-		if content[key], err = json.Marshal(spec.Value(value)); err != nil {
-			return false, err
-		}
-	}
-	if err := f.saveOriginals(originals); err != nil {
-		return false, err
-	}
-	isChanged = !maps.EqualFunc(content, previous, func(a, b json.RawMessage) bool { return bytes.Equal(a, b) })
-	if isChanged {
-		if err := f.replaceContent(content); err != nil {
-			return false, err
-		}
-	}
-	owned := map[string]string{}
-	for key := range settings {
-		owned[key] = originals[key]
-	}
-	return isChanged, f.saveOriginals(owned)
-}
-
-// replaceContent is durable, because the caller then forgets the original values that it restored.
-func (f *configFile) replaceContent(content map[string]json.RawMessage) error {
 	data, err := json.MarshalIndent(content, "", "  ")
 	if err != nil {
 		return err
 	}
 	return durable.WriteFile(f.path, append(data, '\n'), 0o644)
-}
-
-func (f *configFile) saveOriginals(originals map[string]string) error {
-	if maps.Equal(originals, f.originals) {
-		return nil
-	}
-	encoded, err := json.Marshal(originals)
-	if err != nil {
-		return err
-	}
-	if err := f.store.putValue(originalsKey, encoded); err != nil {
-		return err
-	}
-	f.originals = originals
-	return nil
 }

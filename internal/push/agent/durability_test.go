@@ -23,7 +23,7 @@ func TestWriteConfigKeepsSymbolicLinkAndOwner(t *testing.T) {
 	a, err := Open(config)
 	testsupport.RequireNoError(t, err)
 	defer a.Close()
-	_, err = a.hosts[0].target.writeConfig(map[string]string{"key": "new"})
+	err = a.hosts[0].target.writeValues(map[string]string{"key": `"new"`})
 	testsupport.RequireNoError(t, err)
 	content, _ := os.ReadFile(targetPath)
 	info, err := os.Stat(config.File.ConfigPath)

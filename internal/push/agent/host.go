@@ -18,12 +18,17 @@ import (
 // meanPollInterval is the time between the requests that no invitation prompts.
 const meanPollInterval = time.Minute
 
+// readInterval is the time between two reads of a config file, which find edits by others.
+const readInterval = time.Second
+
 type hostMessage = *twinv1.AgentMessage
 
 // target is the machine that a host configures.
 type target interface {
-	// writeConfig atomically makes settings the rollouts' part of the config.
-	writeConfig(settings map[string]string) (isChanged bool, err error)
+	// readValues returns the JSON text of those of keys that the config has.
+	readValues(keys []string) (map[string]string, error)
+	// writeValues atomically gives keys their JSON text, and removes those whose text is empty.
+	writeValues(values map[string]string) error
 	// wasHealthy returns the health against which the next config is judged, without blocking.
 	wasHealthy() bool
 	// reloadService makes the service use the written config.
@@ -44,6 +49,7 @@ type host struct {
 	// confirmedHalts are the halts of the latest presence.
 	confirmedHalts []*twinv1.Halt
 	nextPollAt     time.Duration
+	nextReadAt     time.Duration
 }
 
 // stepOutput collects the results of one step over all hosts.
@@ -55,15 +61,23 @@ type stepOutput struct {
 	err        error
 }
 
-// restoreConfig makes the config match the stored state. A write that a crash kept from being
-// stored is undone rather than finished, because its permit has expired.
-func (h *host) restoreConfig() error {
-	isChanged, err := h.target.writeConfig(h.machine.GetSettings())
-	if isChanged {
-		h.machine.RestartActivation()
+// readConfig reads the reported keys if that is due. It holds no lock meanwhile, so a slow disk delays no halt.
+func (h *host) readConfig(now time.Duration) {
+	h.mutex.Lock()
+	generation, isApplying := h.machine.GetGeneration()
+	isDue := !isApplying && (h.machine.HasUnreadKeys() || h.agent.rules == nil && now >= h.nextReadAt)
+	var keys []string
+	if isDue {
+		keys, h.nextReadAt = h.machine.ListKeys(), now+readInterval
 	}
-	_, h.needsActivation = h.machine.GetGeneration()
-	return err
+	h.mutex.Unlock()
+	if !isDue {
+		return
+	}
+	values, err := h.target.readValues(keys)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.machine.ObserveValues(generation, keys, values, err)
 }
 
 // buildPresence needs h.mutex.
@@ -79,6 +93,7 @@ func (h *host) buildPresence() *twinv1.HostPresence {
 // collectOutput adds the host's changed state to output, and returns the message to send once
 // that state is stored, or nil.
 func (h *host) collectOutput(output *stepOutput) hostMessage {
+	h.readConfig(output.now)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	var presence *twinv1.HostPresence
@@ -144,34 +159,39 @@ func (h *host) handleMessage(message *twinv1.RelayMessage) {
 	}
 	if message.GetReply() != nil && !h.agent.isDraining.Load() {
 		startedAt := h.agent.readWallClock()
-		if apply := h.machine.ReceiveReply(readBootClock(), message.GetReply()); apply != nil {
+		permit := h.machine.ReceiveReply(readBootClock(), message.GetReply())
+		if permit != nil {
 			// The connection's reader must stay free for halts.
-			go h.applyConfig(apply, startedAt)
+			go h.applyConfig(permit, startedAt)
 		}
 	}
 }
 
-func (h *host) applyConfig(apply *rollout.Apply, startedAt time.Time) {
+// applyConfig stores the state before it writes, so that a crash cannot leave a written config without its reload.
+func (h *host) applyConfig(permit *twinv1.Permit, startedAt time.Time) {
 	wasHealthy := h.target.wasHealthy()
-	_, err := h.target.writeConfig(apply.Settings)
 	h.mutex.Lock()
-	if err != nil {
-		h.machine.CancelApply()
-		h.mutex.Unlock()
-		h.agent.config.Logger.Error("cannot write the config", "host", h.Name, "error", err)
-		return
-	}
-	h.machine.CommitApply(apply, wasHealthy)
-	for _, update := range apply.Updates {
-		h.recordEvent(api.AgentEvent{
-			Time: startedAt, Event: api.EventApplied, Rollout: update.GetRollout(), Stage: int(update.GetStage()),
-			Direction: api.GetDirection(update.GetReverse()), CatchUp: update.GetEndSequence() != 0,
-		})
-	}
+	h.machine.CommitApply(permit, wasHealthy)
 	h.mutex.Unlock()
 	committed := h.agent.nextCommit.Load()
 	h.agent.requestStep()
 	<-*committed
+	err := h.target.writeValues(permit.GetValues())
+	h.mutex.Lock()
+	if err != nil {
+		h.machine.CancelApply(err)
+		h.nextReadAt = readBootClock() + readInterval
+		h.mutex.Unlock()
+		h.agent.config.Logger.Error("cannot write the config", "host", h.Name, "error", err)
+		return
+	}
+	for _, stage := range permit.GetStages() {
+		h.recordEvent(api.AgentEvent{
+			Time: startedAt, Event: api.EventApplied, Rollout: stage.GetRollout(), Stage: int(stage.GetStage()),
+			Direction: api.GetDirection(stage.GetReverse()), CatchUp: stage.GetCatchUp(),
+		})
+	}
+	h.mutex.Unlock()
 	h.activateConfig()
 }
 

@@ -26,6 +26,7 @@ type FileOptions struct {
 // fileTarget is a real host: a config file and the commands that control its service.
 type fileTarget struct {
 	*configFile
+	store       *store
 	options     FileOptions
 	environment []string
 	retryDelay  time.Duration
@@ -35,12 +36,12 @@ type fileTarget struct {
 }
 
 func newFileTarget(config Config, states *store) (*fileTarget, error) {
-	file, err := openConfigFile(config.File.ConfigPath, states)
+	file, err := openConfigFile(config.File.ConfigPath)
 	if err != nil {
 		return nil, err
 	}
 	t := &fileTarget{
-		configFile: file, options: *config.File, retryDelay: config.HealthInterval, logger: config.Logger,
+		configFile: file, store: states, options: *config.File, retryDelay: config.HealthInterval, logger: config.Logger,
 		environment: append(os.Environ(), "TWIN_HOST="+config.Hosts[0].Name, "TWIN_HOST_CONFIG="+config.File.ConfigPath),
 	}
 	hasReloadFailed, err := states.getValue(reloadFailedKey)

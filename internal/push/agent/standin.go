@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -73,8 +74,21 @@ type standInTarget struct {
 	settings atomic.Pointer[map[string]string]
 }
 
-func (t *standInTarget) writeConfig(settings map[string]string) (bool, error) {
-	return t.settings.Swap(&settings) != nil, nil
+func newStandInTarget(member rollout.Member, rules *healthRules, values map[string]string) *standInTarget {
+	t := &standInTarget{member: member, rules: rules}
+	t.settings.Store(&values)
+	return t
+}
+
+func (t *standInTarget) readValues([]string) (map[string]string, error) {
+	return *t.settings.Load(), nil
+}
+
+func (t *standInTarget) writeValues(values map[string]string) error {
+	settings := maps.Clone(*t.settings.Load())
+	maps.Copy(settings, values)
+	t.settings.Store(&settings)
+	return nil
 }
 
 // wasHealthy ignores the rules that name hosts, so that such a host fails whatever it applies.
@@ -84,7 +98,7 @@ func (t *standInTarget) wasHealthy() bool {
 		return true
 	}
 	for key, value := range *t.settings.Load() {
-		if rules[key+"="+value] {
+		if value != "" && rules[key+"="+string(rollout.Value(value).Decode())] {
 			return false
 		}
 	}

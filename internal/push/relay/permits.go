@@ -87,10 +87,10 @@ func (r *Relay) forwardBatch(ctx context.Context, server twinv1connect.RelayServ
 	}
 	halts := r.getHalts()
 	for index, reply := range replies {
-		if halts.BlocksPermit(reply.GetUpdates()) {
-			reply.Updates = nil
+		if halts.BlocksPermit(reply.GetPermit()) {
+			reply.Permit = nil
 		}
-		r.metrics.permits.Add(float64(len(reply.GetUpdates())))
+		r.metrics.permits.Add(float64(len(reply.GetPermit().GetStages())))
 		s := pending[index].stream
 		s.outbox.Push(&twinv1.RelayMessage{Stream: s.index, Reply: reply})
 	}

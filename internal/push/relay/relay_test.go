@@ -59,7 +59,7 @@ type permissiveServer struct {
 
 func (s permissiveServer) GrantPermits(context.Context, *connect.Request[twinv1.GrantPermitsRequest]) (*connect.Response[twinv1.GrantPermitsResponse], error) {
 	s.onBatch()
-	return connect.NewResponse(&twinv1.GrantPermitsResponse{Replies: []*twinv1.PermitReply{{Updates: []*twinv1.ConfigUpdate{{Rollout: "a"}}}}}), nil
+	return connect.NewResponse(&twinv1.GrantPermitsResponse{Replies: []*twinv1.PermitReply{{Permit: &twinv1.Permit{Stages: []*twinv1.PermitStage{{Rollout: "a"}}}}}}), nil
 }
 
 func TestRelayWithholdsAPermitThatAHaltOvertook(t *testing.T) {
@@ -72,7 +72,7 @@ func TestRelayWithholdsAPermitThatAHaltOvertook(t *testing.T) {
 	if _, err := r.forwardBatch(t.Context(), server, []*pendingRequest{c.streams[0].queued.Load()}); err != nil {
 		t.Fatal(err)
 	}
-	if sent := c.outbox.PopAll(); len(sent) != 2 || sent[0].GetNotice() == nil || len(sent[1].GetReply().GetUpdates()) > 0 {
+	if sent := c.outbox.PopAll(); len(sent) != 2 || sent[0].GetNotice() == nil || sent[1].GetReply().GetPermit() != nil {
 		t.Errorf("messages = %v; expected the halt, then an empty reply", sent)
 	}
 }

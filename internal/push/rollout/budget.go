@@ -39,7 +39,7 @@ func NewBudget(r *Rollout, policy *spec.Policy, serviceSizes map[string]int, ope
 		StagesStarted: r.ForwardStageCount, ReverseStagesStarted: r.ReverseStageCount, Reversing: r.IsReversing,
 		ReverseBake: int64(maxReverseBake), MaxStageHosts: policy.MaxStageHosts, MaxServiceShare: int64(policy.MaxServicePercent / 100),
 	}
-	stages := r.Change.GetStages()
+	stages := r.Stages
 	for _, stage := range stages {
 		b.plan.Stages = append(b.plan.Stages, controller.Stage{Budget: stage.Budget.CountHosts(b.TargetHostCount), Bake: int64(stage.Bake)})
 		b.plan.ReverseBake = min(b.plan.ReverseBake, int64(stage.Bake))

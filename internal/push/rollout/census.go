@@ -87,8 +87,8 @@ func takeCensus(observation *Observation) *census {
 			c.addHost(HostRecord{Member: member})
 		}
 	}
-	c.Recording.visitTargets(&c.Rollout.Change, addUnlisted)
-	c.Connected.visitTargets(&c.Rollout.Change, func(member Member) {
+	c.Recording.visitTargets(c.Rollout, addUnlisted)
+	c.Connected.visitTargets(c.Rollout, func(member Member) {
 		if c.Recording.byName[member.Name].Service != member.Service {
 			addUnlisted(member)
 		}

@@ -72,11 +72,11 @@ func NewClearedNotice(id string) *twinv1.HaltNotice {
 	return &twinv1.HaltNotice{Halt: &twinv1.Halt{Id: id}, Cleared: true}
 }
 
-// BlocksPermit reports whether one of updates does not clear a held halt that covers it.
-func (s *HaltSet) BlocksPermit(updates []*twinv1.ConfigUpdate) bool {
-	for _, update := range updates {
+// BlocksPermit reports whether one of its stages does not clear a held halt that covers it.
+func (s *HaltSet) BlocksPermit(permit *twinv1.Permit) bool {
+	for _, stage := range permit.GetStages() {
 		for _, halt := range s.held {
-			if CoversRollout(halt, update.GetRollout()) && !slices.Contains(update.GetClearedHalts(), halt.GetId()) {
+			if CoversRollout(halt, stage.GetRollout()) && !slices.Contains(stage.GetClearedHalts(), halt.GetId()) {
 				return true
 			}
 		}

@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cespare/xxhash/v2"
+
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 )
 
@@ -22,6 +24,12 @@ type Host struct {
 	// isDirty is true if state changed since the last call of TakeDirtyState.
 	isDirty bool
 
+	instance  string
+	challenge uint64
+	// unreadKeys holds the keys that requests must report and that the caller has not read yet.
+	unreadKeys            []string
+	readError, writeError string
+
 	needsRequest bool
 	// requestID names the outstanding request if isWaiting is true.
 	requestID   uint64
@@ -30,27 +38,72 @@ type Host struct {
 	// invitation prompted the outstanding or the next request; it may be nil.
 	invitation *twinv1.Invitation
 	isApplying bool
+	// stages holds the stage of each rollout in the last permit.
+	stages map[string]int
 }
 
-// Apply is a permit that a host has started to apply. The caller writes Settings and then
-// calls CommitApply, or CancelApply if that failed.
-type Apply struct {
-	// Updates are the permitted updates that change the host's config.
-	Updates []*twinv1.ConfigUpdate
-	// Settings merges the settings of all rollouts that the host has afterwards.
-	Settings map[string]string
-	next     *twinv1.HostState
+// NewHost continues from a stored state, which it retains. instance must differ between restarts. If
+// state.Activating is set, the caller finishes the interrupted activation and calls FinishApply.
+func NewHost(state *twinv1.HostState, instance string) *Host {
+	if state.Values == nil {
+		state.Values = map[string]*twinv1.HeldValue{}
+	}
+	// A delayed reply to a previous process must not match a request of this one.
+	firstRequestID := xxhash.Sum64String(instance) >> 1
+	return &Host{
+		state: state, halts: HaltSet{held: state.GetHalts()}, instance: instance, stages: map[string]int{},
+		requestID: firstRequestID, needsRequest: true, isApplying: state.GetActivating(),
+	}
 }
 
-// NewHost continues from a stored state, which it retains. Request IDs start after
-// firstRequestID, which must differ between restarts. If state.Activating is set, the
-// caller finishes the interrupted activation and calls FinishApply.
-func NewHost(state *twinv1.HostState, firstRequestID uint64) *Host {
-	return &Host{state: state, halts: HaltSet{held: state.GetHalts()}, requestID: firstRequestID, needsRequest: true, isApplying: state.GetActivating()}
+// ListKeys returns the keys for ObserveValues.
+func (h *Host) ListKeys() []string {
+	return slices.AppendSeq(slices.Clone(h.unreadKeys), maps.Keys(h.state.GetValues()))
 }
 
-// GetSettings returns the merged settings of the rollouts that the host has.
-func (h *Host) GetSettings() map[string]string { return mergeSettings(h.state) }
+// HasUnreadKeys reports whether the host gets no permit until the next call of ObserveValues.
+func (h *Host) HasUnreadKeys() bool { return len(h.unreadKeys) > 0 }
+
+// GetValues returns the JSON text of the keys that the host's config had when it was last read or written.
+func (h *Host) GetValues() map[string]string {
+	values := map[string]string{}
+	for key, held := range h.state.GetValues() {
+		values[key] = held.GetValue()
+	}
+	return values
+}
+
+// ObserveValues records a read of keys that began on the given generation with no apply under way.
+func (h *Host) ObserveValues(generation uint64, keys []string, values map[string]string, err error) {
+	if h.isApplying || generation != h.state.GetGeneration() {
+		return
+	}
+	h.needsRequest, h.readError = h.needsRequest || describeError(err) != h.readError, describeError(err)
+	if err != nil {
+		return
+	}
+	for _, key := range keys {
+		held, isKnown := h.state.GetValues()[key]
+		if isKnown && held.GetValue() == values[key] {
+			continue
+		}
+		held = cmp.Or(held, &twinv1.HeldValue{})
+		held.Value = values[key]
+		h.state.Values[key], h.needsRequest, h.isDirty = held, true, true
+	}
+	h.selectUnreadKeys(h.unreadKeys)
+}
+
+func (h *Host) selectUnreadKeys(keys []string) {
+	h.unreadKeys = slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return h.state.GetValues()[key] != nil })
+}
+
+func describeError(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}
 
 // GetGeneration returns the number of config changes, and whether an apply is under way.
 func (h *Host) GetGeneration() (generation uint64, isApplying bool) {
@@ -59,7 +112,7 @@ func (h *Host) GetGeneration() (generation uint64, isApplying bool) {
 
 // GetStage returns the stage of a rollout that the host applied last, or 0.
 func (h *Host) GetStage(rolloutID string) int {
-	return int(findLayer(h.state, rolloutID).GetUpdate().GetStage())
+	return h.stages[rolloutID]
 }
 
 // ListHalts returns the halts that the host holds. Callers must not modify the slice.
@@ -79,6 +132,8 @@ func (h *Host) TakeDirtyState() *twinv1.HostState {
 func (h *Host) ReceiveNotice(notice *twinv1.HaltNotice) bool {
 	isChanged := h.halts.ApplyNotice(notice)
 	h.isDirty = h.isDirty || isChanged
+	// A halt withholds the config from a host that has never applied one.
+	h.needsRequest = h.needsRequest || isChanged && notice.GetCleared() && h.state.GetGeneration() == 0
 	return isChanged && !notice.GetCleared()
 }
 
@@ -102,19 +157,22 @@ func (h *Host) PollRequest(now time.Duration) (request *twinv1.PermitRequest, ex
 	}
 	h.requestID++
 	h.needsRequest, h.isWaiting, h.requestedAt = false, true, now
-	request = &twinv1.PermitRequest{Id: h.requestID, Generation: h.state.GetGeneration(), EndSequence: h.state.GetEndSequence(), Halts: h.ListHalts()}
-	for _, layer := range h.state.GetLayers() {
-		if layer.GetReport() != nil {
-			request.Reports = append(request.Reports, proto.CloneOf(layer.GetReport()))
+	request = &twinv1.PermitRequest{
+		Id: h.requestID, Instance: h.instance, Challenge: h.challenge, Generation: h.state.GetGeneration(), Halts: h.ListHalts(),
+		Held: map[string]*twinv1.HeldValue{}, Error: cmp.Or(h.readError, h.writeError), Unhealthy: h.state.GetUnhealthy(),
+	}
+	for key, held := range h.state.GetValues() {
+		if h.readError == "" {
+			request.Held[key] = proto.CloneOf(held)
 		}
 	}
 	return request, expired
 }
 
-// ReceiveReply returns the apply to start at once, or nil. It accepts only the first reply
+// ReceiveReply returns the permit to apply at once, or nil. The caller then calls CommitApply. It accepts only the first reply
 // to the outstanding request, within PermitLifetime, for the current config generation, and
 // only if the permit clears every halt that the host holds.
-func (h *Host) ReceiveReply(now time.Duration, reply *twinv1.PermitReply) *Apply {
+func (h *Host) ReceiveReply(now time.Duration, reply *twinv1.PermitReply) *twinv1.Permit {
 	for _, id := range reply.GetClearedHalts() {
 		h.ReceiveNotice(NewClearedNotice(id))
 	}
@@ -122,73 +180,42 @@ func (h *Host) ReceiveReply(now time.Duration, reply *twinv1.PermitReply) *Apply
 		return nil
 	}
 	h.isWaiting, h.invitation = false, nil
-	for _, id := range reply.GetEndedRollouts() {
-		if layer := findLayer(h.state, id); layer != nil {
-			layer.Report, h.isDirty = nil, true
-		}
+	h.selectUnreadKeys(reply.GetKeys())
+	if reply.GetChallenge() != 0 {
+		h.challenge, h.needsRequest = reply.GetChallenge(), true
 	}
-	h.state.Layers = slices.DeleteFunc(h.state.Layers, func(layer *twinv1.ConfigLayer) bool {
-		return layer.GetUpdate().GetReverse() && layer.GetReport() == nil
-	})
-	if len(reply.GetUpdates()) == 0 || h.halts.BlocksPermit(reply.GetUpdates()) {
+	if len(reply.GetPermit().GetStages()) == 0 || h.halts.BlocksPermit(reply.GetPermit()) {
 		return nil
 	}
-	apply := &Apply{next: proto.CloneOf(h.state)}
-	for _, update := range reply.GetUpdates() {
-		h.needsRequest = apply.addUpdate(update) || h.needsRequest
-	}
-	if len(apply.Updates) == 0 {
-		h.state, h.isDirty = apply.next, true
-		return nil
-	}
-	apply.Settings, h.isApplying = mergeSettings(apply.next), true
-	return apply
+	h.isApplying = true
+	return reply.GetPermit()
 }
 
-// addUpdate reports whether the host has something new to confirm.
-func (a *Apply) addUpdate(update *twinv1.ConfigUpdate) bool {
-	a.next.EndSequence = max(a.next.GetEndSequence(), update.GetEndSequence())
-	layer := findLayer(a.next, update.GetRollout())
-	// A rollout never turns forward again, so a reverse layer is final.
-	if layer != nil && (layer.GetUpdate().GetReverse() || !update.GetReverse()) {
-		// A ledger that was restored from a backup may list a host that has stopped reporting.
-		needsReport := layer.GetReport() == nil && update.GetEndSequence() == 0
-		if needsReport {
-			layer.Report = &twinv1.HostReport{Rollout: update.GetRollout(), Version: 1}
-		}
-		return needsReport
-	}
-	if layer != nil || !update.GetReverse() {
-		a.Updates = append(a.Updates, update)
-	}
-	if layer == nil {
-		layer = &twinv1.ConfigLayer{}
-		a.next.Layers = append(a.next.Layers, layer)
-	}
-	layer.Update = update
-	layer.Report = &twinv1.HostReport{Rollout: update.GetRollout(), Reverse: update.GetReverse(), Version: 1}
-	slices.SortStableFunc(a.next.Layers, func(a, b *twinv1.ConfigLayer) int {
-		return cmp.Compare(a.GetUpdate().GetSequence(), b.GetUpdate().GetSequence())
-	})
-	return true
-}
-
-// CommitApply records that apply.Settings is written. wasHealthy is the host's health before it.
-func (h *Host) CommitApply(apply *Apply, wasHealthy bool) {
-	h.state, h.isDirty = apply.next, true
+// CommitApply records that the host writes the values of permit. The caller stores the state, writes and
+// activates the config, and calls FinishApply, or CancelApply. wasHealthy is the host's health before that.
+func (h *Host) CommitApply(permit *twinv1.Permit, wasHealthy bool) {
 	h.state.Generation++
-	h.state.Activating = true
-	for _, update := range apply.Updates {
-		findLayer(h.state, update.GetRollout()).WasHealthy = wasHealthy
+	h.state.Activating, h.state.WasHealthy = true, wasHealthy || h.state.GetUnhealthy()
+	h.isDirty, h.writeError = true, ""
+	for key, value := range permit.GetValues() {
+		held := cmp.Or(h.state.GetValues()[key], &twinv1.HeldValue{})
+		if held.Written == nil {
+			held.Original = held.GetValue()
+		}
+		held.Value, held.Written = value, &value
+		h.state.Values[key] = held
+	}
+	clear(h.stages)
+	for _, stage := range permit.GetStages() {
+		h.stages[stage.GetRollout()] = int(stage.GetStage())
 	}
 }
 
-// RestartActivation records that the config was rewritten from the stored state. The caller
-// reloads the service and calls FinishApply.
-func (h *Host) RestartActivation() { h.isApplying, h.state.Activating, h.isDirty = true, true, true }
-
-// CancelApply ends an apply that wrote nothing. The host stays unconfirmed.
-func (h *Host) CancelApply() { h.isApplying = false }
+// CancelApply ends an apply that could not write. The host reports no value until it has read its config again.
+func (h *Host) CancelApply(err error) {
+	h.isApplying, h.state.Activating, h.isDirty = false, false, true
+	h.readError, h.writeError = err.Error(), err.Error()
+}
 
 // FinishApply records the result of the reload and the health check, and confirms the apply.
 func (h *Host) FinishApply(isHealthy bool) {
@@ -198,31 +225,8 @@ func (h *Host) FinishApply(isHealthy bool) {
 
 // SetHealth records a health check that began on the given generation with no apply under way.
 func (h *Host) SetHealth(generation uint64, isHealthy bool) {
-	if h.isApplying || generation != h.state.GetGeneration() {
-		return
+	isUnhealthy := h.state.GetWasHealthy() && !isHealthy
+	if !h.isApplying && generation == h.state.GetGeneration() && isUnhealthy != h.state.GetUnhealthy() {
+		h.state.Unhealthy, h.isDirty, h.needsRequest = isUnhealthy, true, true
 	}
-	for _, layer := range h.state.GetLayers() {
-		if report := layer.GetReport(); report != nil && report.GetUnhealthy() != (layer.GetWasHealthy() && !isHealthy) {
-			report.Unhealthy = !report.GetUnhealthy()
-			report.Version++
-			h.isDirty, h.needsRequest = true, true
-		}
-	}
-}
-
-func findLayer(state *twinv1.HostState, rolloutID string) *twinv1.ConfigLayer {
-	for _, layer := range state.GetLayers() {
-		if layer.GetUpdate().GetRollout() == rolloutID {
-			return layer
-		}
-	}
-	return nil
-}
-
-func mergeSettings(state *twinv1.HostState) map[string]string {
-	settings := map[string]string{}
-	for _, layer := range state.GetLayers() {
-		maps.Copy(settings, layer.GetUpdate().GetSettings())
-	}
-	return settings
 }

@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -11,18 +10,18 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 )
 
-// requestPermit makes a request at time 0 and returns a reply with updates.
-func requestPermit(h *Host, updates ...*twinv1.ConfigUpdate) *twinv1.PermitReply {
+// requestPermit makes a request at time 0 and returns a reply with a permit for stages.
+func requestPermit(h *Host, stages ...*twinv1.PermitStage) *twinv1.PermitReply {
 	h.ScheduleRequest(nil)
 	request, _ := h.PollRequest(0)
-	return &twinv1.PermitReply{RequestId: request.GetId(), Generation: request.GetGeneration(), Updates: updates}
+	return &twinv1.PermitReply{RequestId: request.GetId(), Generation: request.GetGeneration(), Permit: &twinv1.Permit{Stages: stages}}
 }
 
 func TestHostAppliesOnlyUnderAValidPermit(t *testing.T) {
 	holdHalt := func(rolloutID string, cleared ...string) func(*Host, *twinv1.PermitReply) {
 		return func(h *Host, reply *twinv1.PermitReply) {
 			h.ReceiveNotice(&twinv1.HaltNotice{Halt: &twinv1.Halt{Id: "second", Rollout: rolloutID}})
-			reply.Updates[0].ClearedHalts = cleared
+			reply.Permit.Stages[0].ClearedHalts = cleared
 		}
 	}
 	for name, test := range map[string]struct {
@@ -40,8 +39,8 @@ func TestHostAppliesOnlyUnderAValidPermit(t *testing.T) {
 		"clears the halt":          {prepare: holdHalt("a", "second"), isApplied: true},
 		"halt of another rollout":  {prepare: holdHalt("b"), isApplied: true},
 	} {
-		h := NewHost(&twinv1.HostState{}, 0)
-		reply := requestPermit(h, &twinv1.ConfigUpdate{Rollout: "a"})
+		h := NewHost(&twinv1.HostState{}, "instance")
+		reply := requestPermit(h, &twinv1.PermitStage{Rollout: "a"})
 		if test.prepare != nil {
 			test.prepare(h, reply)
 		}
@@ -51,44 +50,27 @@ func TestHostAppliesOnlyUnderAValidPermit(t *testing.T) {
 	}
 }
 
-func TestRevertRestoresTheValueOfTheEarlierRollout(t *testing.T) {
-	h := NewHost(&twinv1.HostState{}, 0)
-	for _, step := range []struct {
-		update   *twinv1.ConfigUpdate
-		expected map[string]string
-	}{
-		{&twinv1.ConfigUpdate{Rollout: "b", Sequence: 2, Settings: map[string]string{"key": "b"}}, map[string]string{"key": "b"}},
-		{&twinv1.ConfigUpdate{Rollout: "a", Sequence: 1, Settings: map[string]string{"key": "a"}, EndSequence: 1}, map[string]string{"key": "b"}},
-		{&twinv1.ConfigUpdate{Rollout: "b", Sequence: 2, Reverse: true}, map[string]string{"key": "a"}},
-	} {
-		h.CommitApply(h.ReceiveReply(0, requestPermit(h, step.update)), true)
-		if h.FinishApply(true); !maps.Equal(h.GetSettings(), step.expected) {
-			t.Errorf("settings after %v = %v; expected %v", step.update, h.GetSettings(), step.expected)
-		}
-	}
-}
-
 func TestHostThatWasUnhealthyDoesNotFailTheRollout(t *testing.T) {
 	for _, wasHealthy := range []bool{false, true} {
-		h := NewHost(&twinv1.HostState{}, 0)
-		h.CommitApply(h.ReceiveReply(0, requestPermit(h, &twinv1.ConfigUpdate{Rollout: "a"})), wasHealthy)
+		h := NewHost(&twinv1.HostState{}, "instance")
+		h.CommitApply(h.ReceiveReply(0, requestPermit(h, &twinv1.PermitStage{Rollout: "a"})), wasHealthy)
 		h.FinishApply(false)
-		if request, _ := h.PollRequest(0); request.GetReports()[0].GetUnhealthy() != wasHealthy {
-			t.Errorf("healthy before = %t: reports = %v", wasHealthy, request.GetReports())
+		if request, _ := h.PollRequest(0); request.GetUnhealthy() != wasHealthy {
+			t.Errorf("healthy before = %t: request = %v", wasHealthy, request)
 		}
 	}
 }
 
 func FuzzHaltedHostAppliesOnlyWhatClearsItsHalt(f *testing.F) {
-	seed, _ := proto.Marshal(&twinv1.PermitReply{RequestId: 1, Updates: []*twinv1.ConfigUpdate{{Rollout: "a", ClearedHalts: []string{"h"}}}})
+	seed, _ := proto.Marshal(&twinv1.PermitReply{RequestId: requestPermit(NewHost(&twinv1.HostState{}, "instance")).GetRequestId(), Permit: &twinv1.Permit{Stages: []*twinv1.PermitStage{{Rollout: "a", ClearedHalts: []string{"h"}}}}})
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		reply, h := &twinv1.PermitReply{}, NewHost(&twinv1.HostState{Halts: []*twinv1.Halt{{Id: "h"}}}, 0)
+		reply, h := &twinv1.PermitReply{}, NewHost(&twinv1.HostState{Halts: []*twinv1.Halt{{Id: "h"}}}, "instance")
 		if h.PollRequest(0); proto.Unmarshal(data, reply) != nil {
 			return
 		}
 		if apply := h.ReceiveReply(0, reply); apply != nil {
-			if h.CommitApply(apply, true); !slices.Contains(append(reply.GetClearedHalts(), apply.Updates[0].GetClearedHalts()...), "h") {
+			if h.CommitApply(apply, true); !slices.Contains(append(reply.GetClearedHalts(), apply.GetStages()[0].GetClearedHalts()...), "h") {
 				t.Errorf("applied %v", reply)
 			}
 		}

@@ -2,7 +2,6 @@ package rollout
 
 import (
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -34,6 +33,8 @@ type Recording struct {
 	End time.Time
 	// IsDown holds the members that were recorded as down at End.
 	IsDown map[string]bool
+	// Config is the fleet.yaml of the recording.
+	Config spec.FleetConfig
 }
 
 // AddMember adds a host unless its name is known.
@@ -56,28 +57,28 @@ func (m *Membership) HasMember(name string) bool {
 // CountMembers returns the number of hosts.
 func (m *Membership) CountMembers() int { return len(m.byName) }
 
-// CountTargets returns the size of each service that change targets.
-func (m *Membership) CountTargets(change *spec.Change) map[string]int {
+// CountTargets returns the size of each service that r targets.
+func (m *Membership) CountTargets(r *Rollout) map[string]int {
 	sizes := map[string]int{}
-	for service := range m.listServices(change) {
+	for _, service := range r.Services {
 		sizes[service] = len(m.byService[service])
 	}
-	delete(sizes, "")
 	return sizes
 }
 
-func (m *Membership) listServices(change *spec.Change) iter.Seq[string] {
-	if change.Services.IsAll() {
-		return maps.Keys(m.byService)
-	}
-	return slices.Values(change.Services.Names)
-}
+// ListMembers returns the hosts of service. Callers must not modify the slice.
+func (m *Membership) ListMembers(service string) []Member { return m.byService[service] }
 
-// visitTargets calls visit for the hosts that change targets. A spare is never a target.
-func (m *Membership) visitTargets(change *spec.Change, visit func(Member)) {
-	for service := range m.CountTargets(change) {
+// ListServices returns the sorted names of the services that have a host.
+func (m *Membership) ListServices() []string { return slices.Sorted(maps.Keys(m.byService)) }
+
+// visitTargets calls visit for the hosts that r targets. A spare is never a target.
+func (m *Membership) visitTargets(r *Rollout, visit func(Member)) {
+	for _, service := range r.Services {
 		for _, member := range m.byService[service] {
-			visit(member)
+			if r.TargetsHost(member) {
+				visit(member)
+			}
 		}
 	}
 }
@@ -91,8 +92,12 @@ func ValidateMember(member Member) error {
 	return nil
 }
 
-// ListTargets returns the names of the hosts that change targets, in any order.
-func (m *Membership) ListTargets(change *spec.Change) (names []string) {
-	m.visitTargets(change, func(member Member) { names = append(names, member.Name) })
+// ListTargets returns the names of the hosts of r's services, in any order.
+func (m *Membership) ListTargets(r *Rollout) (names []string) {
+	for _, service := range r.Services {
+		for _, member := range m.byService[service] {
+			names = append(names, member.Name)
+		}
+	}
 	return names
 }

@@ -81,6 +81,10 @@ func (p *Planner) PlanStep(elapsed controller.Millis, observation *Observation) 
 	proposal := Proposal{
 		Rollout: r.ID, Action: ActionWait, ExpectedStage: r.CountStages(), ExpectedRevision: r.Revision, Checkpoint: p.checkpoint,
 	}
+	if r.HasEnded() {
+		p.planCatchUp(hosts, &proposal)
+		return proposal
+	}
 	if _, errorIncrease := hosts.findWorstService(); p.wake == nil || p.wake.IsDue(p.checkpoint.Now, isChanged, errorIncrease) {
 		p.callPusher(hosts, &proposal)
 		p.waitingFor = proposal.WaitingFor
@@ -121,7 +125,7 @@ func (p *Planner) advanceClock(elapsed controller.Millis, hosts *census) bool {
 
 // callPusher fills in proposal. A decision with actions is repeated until the ledger accepts it.
 func (p *Planner) callPusher(hosts *census, proposal *Proposal) {
-	r, sizes := hosts.Rollout, hosts.Recording.CountTargets(&hosts.Rollout.Change)
+	r, sizes := hosts.Rollout, hosts.Recording.CountTargets(hosts.Rollout)
 	budget := NewBudget(r, hosts.Policy, sizes, hosts.Open, hosts.unconfirmed)
 	for service, contact := range hosts.serviceContact {
 		budget.serviceCounts[service] += contact.silent
@@ -227,5 +231,30 @@ func (c *census) proposeStage(proposal *Proposal, actions []controller.Action, g
 		proposal.Action = ActionStage
 	} else {
 		proposal.WaitingFor = fmt.Sprintf("budget: %v", refusal)
+	}
+}
+
+// planCatchUp lists the connected hosts that lack an ended rollout's final values, with its last budget and bake.
+func (p *Planner) planCatchUp(hosts *census, proposal *Proposal) {
+	r, sizes := hosts.Rollout, hosts.Recording.CountTargets(hosts.Rollout)
+	budget := NewBudget(r, hosts.Policy, sizes, hosts.Open, hosts.unconfirmed)
+	if len(r.Charged) > 0 && (hosts.inFlightCount > 0 || p.checkpoint.Now < p.checkpoint.AppliedAt+int64(budget.Bake)) {
+		return
+	}
+	proposal.Action = ActionFinish
+	for _, name := range slices.Sorted(maps.Keys(hosts.Records)) {
+		record := hosts.Records[name]
+		if record.Status != HostBehind || !hosts.Connected.HasMember(name) {
+			continue
+		}
+		if err := budget.ChargeHost(record.Service); err == nil {
+			proposal.Hosts = append(proposal.Hosts, record.Member)
+		} else {
+			proposal.Action, proposal.WaitingFor = ActionWait, fmt.Sprintf("budget: %v", err)
+		}
+	}
+	if len(proposal.Hosts) > 0 {
+		proposal.Action, proposal.WaitingFor = ActionStage, ""
+		proposal.Departed, proposal.Recording, proposal.ServiceSizes = hosts.departed, hosts.Recording.ID, sizes
 	}
 }

@@ -19,7 +19,7 @@ const testBake = 60_000
 func newObservation(budget int, absent ...string) *Observation {
 	o := &Observation{
 		Rollout: &Rollout{Definition: Definition{
-			ID: "r", Change: spec.Change{Rollout: []spec.Stage{{Budget: spec.Budget{Hosts: budget}, Bake: testBake}}},
+			ID: "r", Services: []string{"api", "web"}, Stages: []spec.Stage{{Budget: spec.Budget{Hosts: budget}, Bake: testBake}},
 			Pusher: controller.PusherSettings{AutoRollback: true},
 		}},
 		Records: map[string]HostRecord{}, Policy: new(spec.NewDefaultPolicy()), Recording: &Recording{}, Connected: &Membership{},
@@ -88,19 +88,6 @@ func TestUnhealthyCanaryReversesOrPausesTheRollout(t *testing.T) {
 	}
 }
 
-func TestAbortedRolloutStaysPendingUnlessItsChangeIsPushedAgain(t *testing.T) {
-	unreflected := []Rollout{
-		{Sequence: 5, ChangeDigest: "repeated"},
-		{Sequence: 1, ChangeDigest: "repeated", Outcome: OutcomeAborted, ForwardStageCount: 1},
-		{Sequence: 2, ChangeDigest: "partial", Outcome: OutcomeAborted, ForwardStageCount: 1},
-		{Sequence: 3, ChangeDigest: "candidate", Outcome: OutcomeAborted, ForwardStageCount: 1},
-		{Sequence: 4, ChangeDigest: "reverted", Outcome: OutcomeReverted, ForwardStageCount: 1},
-	}
-	if pending := SelectPending(unreflected, "candidate"); len(pending) != 2 || pending[0].Sequence != 2 || pending[1].Sequence != 5 {
-		t.Errorf("pending = %+v; expected the sequences 2 and 5", pending)
-	}
-}
-
 // countProposedHosts records a baked stage in which the updated hosts confirmed, leaves only the
 // hosts that isConnected accepts connected, and counts the next proposal's hosts by service.
 func countProposedHosts(o *Observation, updated []Member, isConnected func(Member) bool) (Proposal, map[string]int) {
@@ -108,7 +95,7 @@ func countProposedHosts(o *Observation, updated []Member, isConnected func(Membe
 	for _, member := range updated {
 		o.Records[member.Name] = HostRecord{Member: member, Status: HostConfirmed, IsUpdated: true}
 	}
-	o.Recording.visitTargets(&o.Rollout.Change, func(member Member) {
+	o.Recording.visitTargets(o.Rollout, func(member Member) {
 		if isConnected(member) {
 			o.Connected.AddMember(member)
 		}
@@ -149,7 +136,7 @@ func TestRolloutCompletesWithoutDownHostsOnlyIfTheyFitOneStage(t *testing.T) {
 func TestHostBelongsToTheServiceThatItsAgentNames(t *testing.T) {
 	for service, expectedCount := range map[string]int{"api": 0, "web": 1} {
 		o := newObservation(24)
-		o.Rollout.Change.Services.Names, o.Connected = []string{service}, &Membership{}
+		o.Rollout.Services, o.Connected = []string{service}, &Membership{}
 		o.Connected.AddMember(Member{Name: "api0", Service: "web"})
 		if proposal := NewPlanner(pusher.Controller{}, o.Rollout).PlanStep(1, o); len(proposal.Hosts) != expectedCount {
 			t.Errorf("rollout to %s: %+v", service, proposal)

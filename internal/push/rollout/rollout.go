@@ -4,7 +4,6 @@
 package rollout
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -24,11 +23,19 @@ const (
 
 // Definition is the part of a rollout that is fixed at its start.
 type Definition struct {
-	ID        string      `json:"id"`
-	Rehearsal string      `json:"rehearsal"`
-	StartedBy string      `json:"started_by"`
-	Change    spec.Change `json:"change"`
-	// Snapshot is the one snapshot whose verdicts open the gate for every stage.
+	ID        string `json:"id"`
+	Rehearsal string `json:"rehearsal"`
+	StartedBy string `json:"started_by"`
+	// ChangeDigest identifies the change of Rehearsal. The ledger never decodes a change.
+	ChangeDigest string `json:"change_digest"`
+	ChangeName   string `json:"change_name,omitempty"`
+	// Services and Keys are sorted.
+	Services []string `json:"services"`
+	Keys     []string `json:"keys"`
+	// Zones holds the target zones of each service that the change does not target in all zones.
+	Zones  map[string][]string `json:"zones,omitempty"`
+	Stages []spec.Stage        `json:"stages"`
+	// Snapshot is the one whose verdicts opened the gate at the start.
 	Snapshot string `json:"snapshot"`
 	// Pusher holds the strictest pusher.* values of any target service before the change.
 	Pusher controller.PusherSettings `json:"pusher"`
@@ -37,9 +44,10 @@ type Definition struct {
 // Rollout is the ledger's record of one staged push.
 type Rollout struct {
 	Definition
-	ChangeDigest string    `json:"change_digest"`
-	Sequence     uint64    `json:"sequence"`
-	StartedAt    time.Time `json:"started_at"`
+	// Approval is the one that the start consumed, if it needed one.
+	Approval  *Approval `json:"approval,omitempty"`
+	Sequence  uint64    `json:"sequence"`
+	StartedAt time.Time `json:"started_at"`
 	// Revision rises with every change other than to Checkpoint and WaitingFor.
 	Revision    uint64 `json:"revision"`
 	IsReversing bool   `json:"reversing,omitempty"`
@@ -54,6 +62,10 @@ type Rollout struct {
 	UpdatedHostCount   int            `json:"updated_host_count"`
 	UnhealthyHostCount int            `json:"unhealthy_host_count"`
 	Checkpoint         Checkpoint     `json:"checkpoint"`
+	// StageFailure is set from a failed rehearsal of the next stage until that stage starts or the rollout halts.
+	StageFailure *StageFailure `json:"stage_failure,omitempty"`
+	// RecheckRevision is the mix's revision after a revert, until this rollout has been rehearsed on it or a later one.
+	RecheckRevision uint64 `json:"recheck_revision,omitempty"`
 
 	Outcome Outcome   `json:"outcome,omitempty"`
 	EndedAt time.Time `json:"ended_at,omitzero"`
@@ -61,52 +73,32 @@ type Rollout struct {
 	EndSequence uint64 `json:"end_sequence,omitempty"`
 	// CompletedAt stays set when a complete rollout is reverted.
 	CompletedAt time.Time `json:"completed_at,omitzero"`
+	// IsCatchingUp is true while hosts of an ended rollout are HostBehind, or bake after catching up.
+	IsCatchingUp bool `json:"catching_up,omitempty"`
 }
 
-// Stage is the ledger's record of one started stage.
-type Stage struct {
-	Index          int           `json:"index"`
-	IsReverse      bool          `json:"reverse,omitempty"`
-	Budget         int           `json:"budget"`
-	HostCount      int           `json:"host_count"`
-	ConfirmedCount int           `json:"confirmed_count"`
-	Bake           spec.Duration `json:"bake"`
-	StartedAt      time.Time     `json:"started_at"`
+// Approval is an operator's consent to one change from given old values.
+type Approval struct {
+	Rehearsal  string    `json:"rehearsal"`
+	Reason     string    `json:"reason"`
+	ApprovedBy string    `json:"approved_by"`
+	ExpiresAt  time.Time `json:"expires_at"`
+	// DriftedServices holds the services whose drift the operator knew of, sorted.
+	DriftedServices []string `json:"drifted_services,omitempty"`
 }
 
-// HostStatus is a host's progress in its record's direction.
-type HostStatus string
-
-// Host statuses.
-const (
-	// HostListed is in the current stage and may have applied it without confirming.
-	HostListed    HostStatus = "listed"
-	HostConfirmed HostStatus = "confirmed"
-	// HostDeparted left the fleet while it was listed.
-	HostDeparted HostStatus = "departed"
-)
-
-// HostRecord is the ledger's record of one host that a rollout has listed.
-type HostRecord struct {
-	Member
-	Status    HostStatus `json:"status"`
-	IsReverse bool       `json:"reverse,omitempty"`
-	// Stage and ListedAt belong to the first stage that listed the host in this direction.
-	Stage    int       `json:"stage"`
-	ListedAt time.Time `json:"listed_at"`
-	// IsUpdated is true from the confirmation of the new config to that of its removal.
-	IsUpdated     bool   `json:"updated,omitempty"`
-	IsUnhealthy   bool   `json:"unhealthy,omitempty"`
-	ReportVersion uint64 `json:"report_version,omitempty"`
+// StageFailure records that the next stage failed its rehearsal.
+type StageFailure struct {
+	Message string `json:"message"`
+	// Recordings holds the recording on which it failed, and then the one on which it has passed since, if any.
+	Recordings []string `json:"recordings"`
 }
 
-// NeedsStage reports whether a stage of the given direction may newly list the host. The
-// zero record is that of a host that no stage has listed.
-func (h *HostRecord) NeedsStage(isReverse bool) bool {
-	if isReverse {
-		return h.Status == HostDeparted || h.Status == HostConfirmed && !h.IsReverse
-	}
-	return h.Status == HostDeparted || h.Status == ""
+// TargetsHost reports whether the rollout changes the config of member.
+func (d *Definition) TargetsHost(member Member) bool {
+	_, isTarget := slices.BinarySearch(d.Services, member.Service)
+	zones := d.Zones[member.Service]
+	return isTarget && (len(zones) == 0 || slices.Contains(zones, member.Zone))
 }
 
 // CountStages returns the number of started stages, which is the index of the next one.
@@ -118,38 +110,14 @@ func (r *Rollout) HasEnded() bool { return r.Outcome != "" }
 // IsPermitted reports whether the current stage, unless it is halted, lets a host apply. The
 // stage of an aborted rollout that was released permits nothing, also after a revert.
 func (r *Rollout) IsPermitted(record *HostRecord) bool {
-	return !r.HasEnded() && record.Status == HostListed && record.IsReverse == r.IsReversing && len(r.Charged) > 0
+	isActive := !r.HasEnded() || r.IsCatchingUp
+	return isActive && record.Status == HostListed && record.IsReverse == r.IsReversing && len(r.Charged) > 0
 }
 
-// FindSharedKey returns a service and a key that both changes edit.
-func FindSharedKey(a, b *spec.Change) (service, key string, found bool) {
-	keys := b.ListKeys()
-	keys = slices.DeleteFunc(a.ListKeys(), func(key string) bool { return !slices.Contains(keys, key) })
-	if len(keys) == 0 {
-		return "", "", false
-	}
-	for _, service := range slices.Concat(a.Services.Names, b.Services.Names) {
-		if a.TargetsService(service) && b.TargetsService(service) {
-			return service, keys[0], true
-		}
-	}
-	return "all", keys[0], a.Services.IsAll() && b.Services.IsAll()
-}
+// CanCatchUp reports whether hosts that missed the rollout's end get its final values.
+func (r *Rollout) CanCatchUp() bool { return r.HasEnded() && r.Outcome != OutcomeAborted }
 
-// SelectPending returns the rollouts that a new rollout of changeDigest must be rehearsed
-// with, oldest first. unreflected holds the rollouts that had not ended when the recording
-// did. An aborted rollout counts, because hosts keep it, unless its change is pushed again.
-func SelectPending(unreflected []Rollout, changeDigest string) []Rollout {
-	sorted := slices.SortedFunc(slices.Values(unreflected), func(a, b Rollout) int { return cmp.Compare(a.Sequence, b.Sequence) })
-	isPushedLater := map[string]bool{changeDigest: true}
-	var pending []Rollout
-	for _, candidate := range slices.Backward(sorted) {
-		isSuperseded := candidate.Outcome == OutcomeAborted && (candidate.CountStages() == 0 || isPushedLater[candidate.ChangeDigest])
-		if candidate.Outcome != OutcomeReverted && !isSuperseded {
-			pending = append(pending, candidate)
-			isPushedLater[candidate.ChangeDigest] = true
-		}
-	}
-	slices.Reverse(pending)
-	return pending
+// NeedsVerdicts reports whether proposal is a forward stage that changes the mix, and so must be rehearsed.
+func (r *Rollout) NeedsVerdicts(proposal *Proposal) bool {
+	return proposal.Action == ActionStage && !r.IsReversing && !r.HasEnded()
 }

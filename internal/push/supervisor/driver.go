@@ -75,7 +75,7 @@ func (d *driver) run(ctx context.Context) {
 func (d *driver) stepRollout(ctx context.Context, current *observation) error {
 	r, elapsed := current.Rollout, time.Since(d.steppedAt).Truncate(time.Millisecond)
 	d.steppedAt = d.steppedAt.Add(elapsed)
-	if r.HasEnded() {
+	if r.HasEnded() && !r.IsCatchingUp {
 		return d.releaseBudget(ctx, r)
 	}
 	if d.abortedAt = (time.Time{}); current.isHalted {
@@ -84,11 +84,14 @@ func (d *driver) stepRollout(ctx context.Context, current *observation) error {
 	d.inviteUnconfirmed(current)
 	proposal := d.planner.PlanStep(elapsed.Milliseconds(), &current.Observation)
 	if proposal.Action != rollout.ActionWait {
-		err := d.submitProposal(ctx, r, proposal)
-		if !errors.Is(err, ledger.ErrGateRefused) {
+		waitingFor, err := d.submitAction(ctx, r, proposal)
+		if errors.Is(err, ledger.ErrGateRefused) {
+			waitingFor = "the gate: " + err.Error()
+		}
+		if waitingFor == "" {
 			return err
 		}
-		proposal = d.planner.ConvertToWait(proposal, "the gate: "+err.Error())
+		proposal = d.planner.ConvertToWait(proposal, waitingFor)
 	}
 	if proposal.WaitingFor == r.WaitingFor && time.Since(d.savedAt) < checkpointInterval {
 		return nil
@@ -96,15 +99,16 @@ func (d *driver) stepRollout(ctx context.Context, current *observation) error {
 	return d.submitProposal(ctx, r, proposal)
 }
 
-func (d *driver) submitProposal(ctx context.Context, r *rollout.Rollout, proposal rollout.Proposal) error {
-	hub, builtIn := d.supervisor.Hub, d.supervisor.BuiltIn
-	if proposal.Action == rollout.ActionStage && r.WaitingFor != "" {
-		// A gate can stay closed for hours, and each refusal would be a log entry.
-		if err := hub.ledger.ReadLocal(func(view *ledger.View) error { return view.CheckStageGate(r, builtIn) }); err != nil {
-			return err
-		}
+func (d *driver) submitAction(ctx context.Context, r *rollout.Rollout, proposal rollout.Proposal) (waitingFor string, err error) {
+	if r.NeedsVerdicts(&proposal) {
+		return d.supervisor.Gate.SubmitStage(ctx, r, proposal)
 	}
-	if err := hub.ledger.AdvanceRollout(ctx, proposal, builtIn); err != nil {
+	return "", d.submitProposal(ctx, r, proposal)
+}
+
+func (d *driver) submitProposal(ctx context.Context, r *rollout.Rollout, proposal rollout.Proposal) error {
+	hub := d.supervisor.Hub
+	if err := hub.ledger.AdvanceRollout(ctx, proposal, ledger.RehearsedMix{}, d.supervisor.BuiltIn); err != nil {
 		return err
 	}
 	if d.savedAt = time.Now(); proposal.Action != rollout.ActionWait {

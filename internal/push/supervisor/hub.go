@@ -34,6 +34,8 @@ type watchStream = connect.BidiStream[twinv1.WatchRequest, twinv1.WatchResponse]
 type Hub struct {
 	// Presence is what the relays report about their hosts.
 	Presence *Presence
+	// GetRecording returns, without waiting, the newest recording that the server has loaded.
+	GetRecording func() *rollout.Recording
 
 	ledger *ledger.Ledger
 	logger *slog.Logger
@@ -123,7 +125,7 @@ func (h *Hub) GrantPermits(ctx context.Context, request *connect.Request[twinv1.
 	}
 	var grant rollout.Grant
 	err := h.ledger.Read(ctx, func(view *ledger.View) error {
-		grant = rollout.GrantPermits(view, h.ListHalts(), request.Msg)
+		grant = rollout.GrantPermits(view, h.GetRecording(), h.ListHalts(), request.Msg)
 		return nil
 	})
 	if err != nil {
@@ -134,10 +136,12 @@ func (h *Hub) GrantPermits(ctx context.Context, request *connect.Request[twinv1.
 			h.HoldHalt(rollout.HaltRecord{ID: halt.GetId(), Rollout: halt.GetRollout(), CreatedBy: "a relay or an agent that held it"})
 		}
 	}
-	if len(grant.Reports) > 0 {
-		if err := h.ledger.ReportHosts(ctx, grant.Reports); err != nil {
+	if len(grant.Updates) > 0 {
+		refusedHosts, err := h.ledger.UpdateHosts(ctx, grant.Updates)
+		if err != nil {
 			return nil, connect.NewError(connect.CodeUnavailable, err)
 		}
+		grant.VoidReplies(refusedHosts)
 	}
 	return connect.NewResponse(grant.Response), nil
 }

@@ -22,10 +22,18 @@ const (
 	observationPauseFactor = 4
 )
 
+// StageGate rehearses forward stages.
+type StageGate interface {
+	// SubmitStage commits a proposal once the mix that it creates has passing verdicts. It does not block:
+	// until then it returns what the stage waits for, and the caller repeats it.
+	SubmitStage(ctx context.Context, r *rollout.Rollout, proposal rollout.Proposal) (waitingFor string, err error)
+}
+
 // Supervisor drives the open rollouts during one term of leadership. All that it needs after
 // a failover is in the ledger.
 type Supervisor struct {
 	Hub     *Hub
+	Gate    StageGate
 	BuiltIn ledger.BuiltInScenarios
 	// GetTopology returns a stored snapshot without its telemetry.
 	GetTopology func(ctx context.Context, snapshotID string) (*snapshot.Snapshot, error)
@@ -90,14 +98,14 @@ func (s *Supervisor) observeRollouts(ctx context.Context) error {
 		delete(s.drivers, id)
 		close(stopped.observations)
 		// The hosts learn that the rollout has ended, and those that missed it catch up.
-		s.Hub.Presence.inviteHosts("", 0, s.Hub.Presence.GetConnected().ListTargets(&stopped.submitted.Rollout.Change))
+		s.Hub.Presence.inviteHosts("", 0, s.Hub.Presence.GetConnected().ListTargets(stopped.submitted.Rollout))
 	}
 	return nil
 }
 
 func (s *Supervisor) readObservations(view *ledger.View) ([]*observation, error) {
 	policy, err := s.ReadPolicy(view)
-	if err != nil {
+	if err != nil || !view.HasCurrentConfig() {
 		return nil, err
 	}
 	open := view.ListOpenRollouts()
@@ -125,13 +133,14 @@ func (s *Supervisor) loadRecording(ctx context.Context, snapshotID string) error
 	}
 	topology, err := s.GetTopology(ctx, snapshotID)
 	if err == nil {
-		s.recording = readMembership(topology)
+		s.recording = ReadRecording(topology)
 	}
 	return err
 }
 
-func readMembership(topology *snapshot.Snapshot) *rollout.Recording {
-	recording := &rollout.Recording{ID: topology.ID, End: topology.EndTime(), IsDown: map[string]bool{}}
+// ReadRecording returns the membership at the end of a recording, and its fleet.yaml.
+func ReadRecording(topology *snapshot.Snapshot) *rollout.Recording {
+	recording := &rollout.Recording{ID: topology.ID, End: topology.EndTime(), IsDown: map[string]bool{}, Config: topology.Config}
 	lastSample := topology.SampleCount - 1
 	for _, service := range topology.Services {
 		for _, slot := range service.Slots {

@@ -84,7 +84,7 @@ type command[Input, Output any] struct {
 }
 
 // commandHandlers is filled during package initialization and read-only afterwards.
-var commandHandlers = map[string]func(*transaction, json.RawMessage) (any, error){}
+var commandHandlers = map[string]commandHandler{}
 
 // defineCommand registers apply under kind; assign the result to a package-level variable.
 // apply runs on every replica and must be deterministic. It refuses with newRefusal; any other
@@ -93,14 +93,21 @@ func defineCommand[Input, Output any](kind string, version int, apply func(*tran
 	if commandHandlers[kind] != nil {
 		panic("ledger: duplicate command kind " + kind)
 	}
-	commandHandlers[kind] = func(tx *transaction, encoded json.RawMessage) (any, error) {
+	commandHandlers[kind] = newHandler(apply)
+	return command[Input, Output]{kind: kind, version: version}
+}
+
+// commandHandler applies an entry's encoded input.
+type commandHandler = func(*transaction, json.RawMessage) (any, error)
+
+func newHandler[Input, Output any](apply func(*transaction, Input) (Output, error)) commandHandler {
+	return func(tx *transaction, encoded json.RawMessage) (any, error) {
 		input, err := decodeInput[Input](encoded)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errUndecodableInput, err)
 		}
 		return apply(tx, input)
 	}
-	return command[Input, Output]{kind: kind, version: version}
 }
 
 // decodeInput rejects unknown fields, because a replica that dropped one would diverge.
@@ -188,6 +195,9 @@ func applyEntry(batch *storage.Batch, data []byte) ([]byte, error) {
 		return nil, fmt.Errorf("decode command: %w", err)
 	}
 	handler := commandHandlers[entry.Kind]
+	if entry.Version == version1 && version1Handlers[entry.Kind] != nil {
+		handler = version1Handlers[entry.Kind]
+	}
 	if handler == nil || entry.Version < version1 || entry.Version > supportedVersion {
 		return nil, fmt.Errorf("command %q with version %d is not supported: upgrade this server", entry.Kind, entry.Version)
 	}

@@ -31,6 +31,9 @@ func applyHalt(tx *transaction, input rollout.HaltRecord) (rollout.HaltRecord, e
 		halt.IsCleared = !found || r.Outcome == rollout.OutcomeReverted || r.Outcome == rollout.OutcomeAborted
 	}
 	tx.putHalt(halt)
+	if !halt.IsCleared {
+		tx.recordEvent(Event{Kind: EventHalted, Actor: halt.CreatedBy, Rollout: halt.Rollout, Halt: halt.ID})
+	}
 	return halt, nil
 }
 
@@ -49,6 +52,9 @@ func applyResume(tx *transaction, intervention Intervention) (none struct{}, err
 			return none, newRefusal(ErrNotFound, "halt %.80q is not committed", id)
 		}
 		if halt.Rollout == intervention.Rollout {
+			if !halt.IsCleared {
+				tx.recordEvent(Event{Kind: EventResumed, Actor: intervention.Operator, Rollout: halt.Rollout, Halt: halt.ID})
+			}
 			halt.IsCleared = true
 			tx.putHalt(halt)
 			clearedCount++

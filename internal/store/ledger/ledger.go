@@ -1,5 +1,6 @@
 // Package ledger is the replicated state machine that records rehearsals, verdicts, alarms,
-// quarantines, snapshots, rollouts, halts, the policy and tokens.
+// quarantines, snapshots, rollouts, halts, the hosts' desired config, approvals, the history,
+// the policy and tokens.
 //
 // Every replica accepts commands and linearizable reads. A call blocks through elections and
 // recovery until its context ends, and then returns an error that wraps ErrUnavailable; the
@@ -50,12 +51,15 @@ type Config struct {
 	Client *http.Client
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+	// ListServices returns the services of a stored snapshot. The migration of fleet-wide rollouts needs them.
+	ListServices func(ctx context.Context, snapshotID string) ([]string, error)
 }
 
 // Ledger is one running replica. It is safe for concurrent use.
 type Ledger struct {
-	node   *replication.Node
-	logger *slog.Logger
+	node         *replication.Node
+	logger       *slog.Logger
+	listServices func(ctx context.Context, snapshotID string) ([]string, error)
 }
 
 func getStorageOptions(dataDirectory string) storage.Options {
@@ -108,7 +112,7 @@ func Open(config Config) (*Ledger, error) {
 		return nil, fmt.Errorf("open ledger: %w", err)
 	}
 	node.SetPendingRecovery("a check of its snapshot chunks")
-	l := &Ledger{node: node, logger: cmp.Or(config.Logger, slog.Default())}
+	l := &Ledger{node: node, logger: cmp.Or(config.Logger, slog.Default()), listServices: config.ListServices}
 	go l.upgradeWhenSupported()
 	return l, nil
 }

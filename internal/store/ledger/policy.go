@@ -82,6 +82,7 @@ func applySetPolicy(tx *transaction, input setPolicyInput) (Policy, error) {
 	if input.Rules != nil {
 		tx.putRecord(TablePolicy, policyRulesKey, input.Rules)
 	}
+	tx.recordEvent(Event{Kind: EventPolicyChanged, Actor: policy.AppliedBy, Detail: fmt.Sprint("revision ", policy.Revision)})
 	return policy, nil
 }
 

@@ -66,7 +66,7 @@ func (o *pushOracle) isStopping(halt *twinv1.Halt, rolloutID string, isReverse b
 	return !isCleared && (halt.GetRollout() == "" || halt.GetRollout() == rolloutID)
 }
 
-func (o *pushOracle) checkApply(h *simulatedHost, requestID uint64, update *twinv1.ConfigUpdate) {
+func (o *pushOracle) checkApply(h *simulatedHost, requestID uint64, update *twinv1.PermitStage) {
 	s, id := o.s, update.GetRollout()
 	const permitLifetime = 3 * time.Second
 	forbid := func(isViolated bool, format string, arguments ...any) {
@@ -215,7 +215,7 @@ func (s *pushSimulation) describeDivergence() string {
 	for _, id := range simulatedRollouts {
 		r := s.getRollout(id)
 		for _, h := range s.hosts {
-			isUpdated := h.machine.GetSettings()[id] == "new"
+			isUpdated := h.machine.GetValues()[id] != ""
 			if !r.HasEnded() || r.Outcome != rollout.OutcomeAborted && isUpdated != (r.Outcome == rollout.OutcomeComplete) || len(h.machine.ListHalts()) > 0 {
 				return fmt.Sprintf("rollout %+v; host %s: %v", r, h.Name, h.durable)
 			}

@@ -149,10 +149,10 @@ func (s *pushSimulation) stepLeader() {
 	open := readState(s.stateMachine, (*View).ListOpenRollouts)
 	for _, r := range open {
 		proposal := s.buildProposal(r.ID, rollout.ActionFinish)
-		if r.HasEnded() && s.now-s.oracle.abortedAt[r.ID] < rollout.PermitLifetime {
+		if r.Outcome == rollout.OutcomeAborted && s.now-s.oracle.abortedAt[r.ID] < rollout.PermitLifetime {
 			continue
 		}
-		if !r.HasEnded() {
+		if !r.HasEnded() || r.IsCatchingUp {
 			if s.planners[r.ID] == nil {
 				s.planners[r.ID] = rollout.NewPlanner(pusher.Controller{}, &r)
 			}
@@ -221,13 +221,15 @@ func (s *pushSimulation) relayNotice(relay *rollout.HaltSet, notice *twinv1.Halt
 }
 
 func (s *pushSimulation) restartHost(h *simulatedHost) {
-	h.machine, h.clockOffset = rollout.NewHost(proto.CloneOf(h.durable), s.random.Uint64()), time.Duration(s.random.Int64N(int64(time.Hour)))
+	h.machine, h.clockOffset = rollout.NewHost(proto.CloneOf(h.durable), fmt.Sprint(s.random.Uint64())), time.Duration(s.random.Int64N(int64(time.Hour)))
 	if h.durable.GetActivating() {
 		h.machine.FinishApply(!h.isUnhealthy)
 	}
 }
 
 func (s *pushSimulation) stepHost(h *simulatedHost) {
+	generation, _ := h.machine.GetGeneration()
+	h.machine.ObserveValues(generation, h.machine.ListKeys(), h.machine.GetValues(), nil)
 	if state := h.machine.TakeDirtyState(); state != nil {
 		h.durable = proto.CloneOf(state)
 	}
@@ -249,21 +251,23 @@ func (s *pushSimulation) forwardRequest(relay *rollout.HaltSet, h *simulatedHost
 	batch := &twinv1.GrantPermitsRequest{Requests: []*twinv1.PermitRequest{request}, Halts: relay.ListHalts()}
 	s.sendMessage(func() {
 		server := &s.servers[s.random.IntN(len(s.servers))]
-		grant := readState(s.stateMachine, func(view *View) rollout.Grant { return rollout.GrantPermits(view, server.ListHalts(), batch) })
+		grant := readState(s.stateMachine, func(view *View) rollout.Grant {
+			return rollout.GrantPermits(view, &rollout.Recording{}, server.ListHalts(), batch)
+		})
 		for _, halt := range grant.UnknownHalts {
 			s.broadcastNotice(server, &twinv1.HaltNotice{Halt: halt})
 		}
-		if len(grant.Reports) > 0 {
-			s.requireError(commitCommand(s.stateMachine, reportHostsCommand, grant.Reports), nil)
-			s.sendMessage(func() { s.requireError(commitCommand(s.stateMachine, reportHostsCommand, grant.Reports), nil) })
+		if len(grant.Updates) > 0 {
+			s.commitUpdates(&grant)
+			s.sendMessage(func() { s.requireError(commitCommand(s.stateMachine, updateHostsCommand, grant.Updates), nil) })
 		}
 		s.sendMessage(func() {
 			for _, id := range grant.Response.GetClearedHalts() {
 				s.relayNotice(relay, rollout.NewClearedNotice(id))
 			}
 			reply := proto.CloneOf(grant.Response.GetReplies()[0])
-			if relay.BlocksPermit(reply.GetUpdates()) {
-				reply.Updates = nil
+			if relay.BlocksPermit(reply.GetPermit()) {
+				reply.Permit = nil
 			}
 			s.sendToHost(h, func() { s.receiveReply(h, reply) })
 		})
@@ -276,7 +280,7 @@ func (s *pushSimulation) receiveReply(h *simulatedHost, reply *twinv1.PermitRepl
 	if apply == nil {
 		return
 	}
-	for _, update := range apply.Updates {
+	for _, update := range apply.GetStages() {
 		s.oracle.checkApply(h, reply.GetRequestId(), update)
 	}
 	machine.CommitApply(apply, true)

@@ -2,22 +2,29 @@ package ledger
 
 import (
 	"context"
-	"fmt"
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/rollout"
 )
 
 // RolloutStart is the input of StartRollout.
 type RolloutStart struct {
 	Definition rollout.Definition `json:"definition"`
-	// MultipliedValues holds, by service, the rehearsed results of the change's multiply section.
-	MultipliedValues map[string]spec.Settings `json:"multiplied_values,omitempty"`
-	TargetHostCount  int                      `json:"target_host_count"`
-	BuiltIn          BuiltInScenarios         `json:"built_in"`
+	// Edits holds the old and the new values, which are those of the committed config with CommittedRevision.
+	Edits             []ServiceEdit    `json:"edits"`
+	CommittedRevision uint64           `json:"committed_revision"`
+	TargetHostCount   int              `json:"target_host_count"`
+	BuiltIn           BuiltInScenarios `json:"built_in"`
+	// Supersede aborts the unfinished rollouts of the same keys.
+	Supersede bool `json:"supersede,omitempty"`
+	ApprovalRequirement
+}
+
+// ServiceEdit holds the settings that a rollout gives to each of some services. The empty name is the platform.
+type ServiceEdit struct {
+	Services []string          `json:"services"`
+	Settings []rollout.Setting `json:"settings"`
 }
 
 // Intervention is an operator's command for one rollout.
@@ -27,17 +34,28 @@ type Intervention struct {
 	Operator string `json:"operator"`
 	// Halts names the halts that a resume or a revert clears.
 	Halts []string `json:"halts,omitempty"`
+	// Rehearsed is needed by the reverts for which View.CheckRevert says so.
+	Rehearsed *RehearsedRevert `json:"rehearsed,omitempty"`
 }
+
+// RehearsedRevert names the verdicts of the change that undoes a completed rollout.
+type RehearsedRevert struct {
+	RehearsedMix
+	Change  string           `json:"change"`
+	BuiltIn BuiltInScenarios `json:"built_in"`
+}
+
+// ErrRevertNeedsVerdicts refuses a revert without a current Intervention.Rehearsed.
+var ErrRevertNeedsVerdicts = &RefusalError{Code: "revert_needs_verdicts", Message: "the revert must be rehearsed first"}
 
 var (
 	startRolloutCommand  = defineCommand("start_rollout", version2, applyStartRollout)
 	abortRolloutCommand  = defineCommand("abort_rollout", version2, applyAbortRollout)
 	revertRolloutCommand = defineCommand("revert_rollout", version2, applyRevertRollout)
-	reportHostsCommand   = defineCommand("report_hosts", version2, applyReportHosts)
 )
 
 // StartRollout records a rollout if View.CheckStart admits it. It is idempotent by the
-// rollout's ID. ErrConflict means that the snapshot's pending changes are out of date.
+// rollout's ID. ErrConflict means that the recording or the committed config has changed.
 func (l *Ledger) StartRollout(ctx context.Context, start RolloutStart) error {
 	_, err := startRolloutCommand.execute(ctx, l, "", start)
 	return err
@@ -51,18 +69,26 @@ func applyStartRollout(tx *transaction, start RolloutStart) (none struct{}, err 
 	if _, isRetry := tx.GetRollout(definition.ID); isRetry {
 		return none, nil
 	}
-	if err := tx.CheckStart(&definition, start.BuiltIn, tx.now); err != nil {
+	if err := tx.CheckStart(&start, tx.now); err != nil {
 		return none, err
 	}
+	for _, lock := range tx.listLocks(start.Edits) {
+		if superseded, _ := tx.GetRollout(lock.Rollout); !superseded.HasEnded() {
+			tx.abortRollout(&superseded, definition.StartedBy, "superseded by rollout "+definition.ID)
+		}
+	}
 	r := &rollout.Rollout{
-		Definition: definition, ChangeDigest: definition.Change.Digest(), TargetHostCount: start.TargetHostCount,
-		Sequence: tx.advanceSequence("rollouts"), StartedAt: tx.now,
+		Definition: definition, Approval: tx.consumeApproval(start.ApprovalKey), TargetHostCount: start.TargetHostCount,
+		Sequence: tx.advanceSequence(rolloutSequenceCounter), StartedAt: tx.now,
 	}
-	for _, service := range slices.Sorted(maps.Keys(start.MultipliedValues)) {
-		tx.putRecord(tableMultipliedValues, r.ID+keySeparator+service, start.MultipliedValues[service])
+	for _, edit := range start.Edits {
+		for _, service := range edit.Services {
+			tx.addRolloutLayer(r, service, edit.Settings)
+		}
 	}
-	tx.putRecord(tableRolloutIndex, fmt.Sprintf("%016x", ^r.Sequence), r.ID)
+	tx.putRecord(tableRolloutIndex, formatIndexKey(r.Sequence), r.ID)
 	tx.putRollout(r)
+	tx.recordEvent(Event{Kind: EventStarted, Actor: r.StartedBy, Rollout: r.ID, Rehearsal: r.Rehearsal, Detail: r.ChangeName})
 	return none, nil
 }
 
@@ -81,14 +107,33 @@ func applyAbortRollout(tx *transaction, intervention Intervention) (none struct{
 	if r.HasEnded() {
 		return none, newRefusal(ErrConflict, "rollout %s is already %s", r.ID, r.Outcome)
 	}
+	tx.abortRollout(r, intervention.Operator, "aborted by "+intervention.Operator)
+	return none, nil
+}
+
+func (tx *transaction) abortRollout(r *rollout.Rollout, actor, reason string) {
 	if len(tx.listUnconfirmedHosts(r)) == 0 {
 		r.Charged = nil
 	}
-	r.Reason = "aborted by " + intervention.Operator
-	tx.endRollout(r, rollout.OutcomeAborted)
-	tx.clearOwnHalts(r.ID)
+	r.Reason = reason
+	tx.endRollout(r, rollout.OutcomeAborted, actor)
 	tx.putRollout(r)
-	return none, nil
+}
+
+// endRollout sets r's outcome, and makes its values final in the desired config. The caller stores r.
+func (tx *transaction) endRollout(r *rollout.Rollout, outcome rollout.Outcome, actor string) {
+	r.Outcome, r.EndedAt, r.EndSequence = outcome, tx.now, tx.advanceSequence("rollout_ends")
+	r.WaitingFor, r.StageFailure, r.RecheckRevision = "", nil, 0
+	if outcome == rollout.OutcomeComplete {
+		r.CompletedAt = r.EndedAt
+	} else {
+		tx.clearOwnHalts(r.ID)
+	}
+	tx.closeRolloutLayers(r)
+	if outcome == rollout.OutcomeReverted {
+		tx.requestRechecks(r.ID)
+	}
+	tx.recordEvent(Event{Kind: endEventKinds[outcome], Actor: actor, Rollout: r.ID, Detail: r.Reason})
 }
 
 // RevertRollout reverses a rollout, also a complete or an aborted one, and exempts its
@@ -104,7 +149,7 @@ func applyRevertRollout(tx *transaction, intervention Intervention) (none struct
 		return none, err
 	}
 	if r.HasEnded() {
-		if err := tx.reopenRollout(r); err != nil {
+		if err := tx.reopenRollout(r, intervention.Rehearsed); err != nil {
 			return none, err
 		}
 	}
@@ -118,73 +163,47 @@ func applyRevertRollout(tx *transaction, intervention Intervention) (none struct
 		}
 	}
 	tx.putRollout(r)
+	tx.recordEvent(Event{Kind: EventReversed, Actor: intervention.Operator, Rollout: r.ID})
 	return none, nil
 }
 
-// reopenRollout refuses if a later rollout has taken over one of r's keys.
-func (tx *transaction) reopenRollout(r *rollout.Rollout) error {
-	for _, other := range tx.listRolloutsActiveAfter(r.EndedAt) {
-		service, key, found := rollout.FindSharedKey(&r.Change, &other.Change)
-		if found && (!other.HasEnded() || other.Sequence > r.Sequence && other.Outcome != rollout.OutcomeReverted) {
-			return newRefusal(ErrGateRefused, "rollout %s has since changed key %s of service %s; revert it first", other.ID, key, service)
+func (tx *transaction) reopenRollout(r *rollout.Rollout, rehearsed *RehearsedRevert) error {
+	needsVerdicts, err := tx.CheckRevert(r)
+	if err != nil {
+		return err
+	}
+	if needsVerdicts {
+		if rehearsed == nil || tx.checkMixIsCurrent(rehearsed.RehearsedMix) != nil {
+			return ErrRevertNeedsVerdicts
+		}
+		if err := tx.CheckRequiredVerdicts(rehearsed.Change, rehearsed.Snapshot, rehearsed.BuiltIn); err != nil {
+			return err
 		}
 	}
-	for _, key := range listEndKeys(r) {
-		tx.batch.Delete(tableEndIndex, key)
-	}
-	r.Outcome, r.EndedAt, r.EndSequence = "", time.Time{}, 0
+	tx.reopenRolloutLayers(r)
+	r.Outcome, r.EndedAt, r.EndSequence, r.IsCatchingUp = "", time.Time{}, 0, false
 	return nil
 }
 
-// ReportHosts records confirmations and health changes. A repeated or outdated report changes nothing.
-func (l *Ledger) ReportHosts(ctx context.Context, reports []rollout.Report) error {
-	_, err := reportHostsCommand.executeIdempotent(ctx, l, reports)
-	return err
-}
-
-func applyReportHosts(tx *transaction, reports []rollout.Report) (none struct{}, err error) {
-	byRollout := map[string][]rollout.Report{}
-	for _, report := range reports {
-		if checkIdentifiers("host", report.Host.Name) == nil {
-			byRollout[report.Rollout] = append(byRollout[report.Rollout], report)
+// CheckRevert refuses the revert of an ended rollout whose keys another has taken over. needsVerdicts is
+// true for a completed rollout on whose values later changes of its services may depend.
+func (v *View) CheckRevert(r *rollout.Rollout) (needsVerdicts bool, err error) {
+	for _, edit := range v.ListRolloutEdits(r.ID) {
+		config := v.GetServiceConfig(edit.Service)
+		conflicts := config.ListLocks(edit.Settings)
+		if r.Outcome == rollout.OutcomeComplete {
+			later, overlapping := config.ListLaterSettings(edit.Settings)
+			conflicts, needsVerdicts = append(conflicts, overlapping...), needsVerdicts || len(later) > 0
 		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(byRollout)) {
-		if r, found := tx.GetRollout(id); found {
-			tx.recordReports(&r, byRollout[id])
-		}
-	}
-	return none, nil
-}
-
-func (tx *transaction) recordReports(r *rollout.Rollout, reports []rollout.Report) {
-	stageKey := formatStageKey(r.ID, r.CountStages()-1)
-	stage, _ := getRecord[rollout.Stage](tx.View, tableStages, stageKey)
-	adjustCounts := func(record rollout.HostRecord, delta int) {
-		if record.IsUpdated {
-			r.UpdatedHostCount += delta
-		}
-		if record.IsUnhealthy {
-			r.UnhealthyHostCount += delta
-		}
-	}
-	hasChanges := false
-	for _, report := range reports {
-		previous, _ := tx.GetRolloutHost(r.ID, report.Host.Name)
-		record, isChanged := rollout.ApplyReport(r, previous, report)
-		if !isChanged {
+		if len(conflicts) == 0 {
 			continue
 		}
-		if previous.Status == rollout.HostListed {
-			stage.ConfirmedCount++
+		if other, _ := v.GetRollout(conflicts[0].Rollout); other.Sequence != conflicts[0].Sequence {
+			return false, newRefusal(ErrGateRefused, "a value of key %s of service %s was adopted since; push the old value with a change",
+				conflicts[0].Key, edit.Service)
 		}
-		adjustCounts(previous, -1)
-		adjustCounts(record, 1)
-		tx.putRolloutHost(r.ID, record)
-		hasChanges = true
+		return false, newRefusal(ErrGateRefused, "rollout %s has since changed key %s of service %s; revert it first",
+			conflicts[0].Rollout, conflicts[0].Key, edit.Service)
 	}
-	if hasChanges {
-		tx.putRecord(tableStages, stageKey, stage)
-		tx.putRollout(r)
-	}
+	return needsVerdicts, nil
 }

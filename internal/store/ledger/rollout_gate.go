@@ -76,19 +76,18 @@ func (v *View) checkVerdicts(change, snapshotID string, scenarios []ScenarioRefe
 	return nil
 }
 
-// CheckStageGate refuses unless r has passing verdicts for the current required scenarios.
-// The reverse direction needs only the rollback verdict, which the start has checked: a
-// scenario that the change fails must not keep it on the hosts.
-func (v *View) CheckStageGate(r *rollout.Rollout, builtIn BuiltInScenarios) error {
+// CheckRequiredVerdicts refuses unless a change has passing verdicts for the current required scenarios.
+func (v *View) CheckRequiredVerdicts(change, snapshotID string, builtIn BuiltInScenarios) error {
 	_, required, err := v.decodePolicy(builtIn)
-	if err != nil || r.IsReversing {
-		return err
-	}
-	return v.checkVerdicts(r.ChangeDigest, r.Snapshot, required)
+	return cmp.Or(err, v.checkVerdicts(change, snapshotID, required))
 }
 
-// checkRehearsal requires a finished, passed rehearsal of change with every required scenario.
-func (v *View) checkRehearsal(id, change string, required []ScenarioReference) error {
+// CheckRehearsal requires a finished, passed rehearsal of change with every required scenario.
+func (v *View) CheckRehearsal(id, change string, builtIn BuiltInScenarios) error {
+	_, required, err := v.decodePolicy(builtIn)
+	if err != nil {
+		return err
+	}
 	rehearsal, found := v.GetRehearsal(id)
 	if !found {
 		return newRefusal(ErrNotFound, "rehearsal %.80q does not exist", id)
@@ -120,70 +119,60 @@ func (v *View) checkRehearsal(id, change string, required []ScenarioReference) e
 	return v.checkVerdicts(change, rehearsal.Snapshot, nil)
 }
 
-// CheckAdmission makes the checks of a start that no further rehearsal can satisfy.
-func (v *View) CheckAdmission(definition *rollout.Definition, builtIn BuiltInScenarios, now time.Time) error {
-	policy, required, err := v.decodePolicy(builtIn)
-	if err = cmp.Or(err, v.checkRehearsal(definition.Rehearsal, definition.Change.Digest(), required)); err != nil {
-		return err
-	}
-	snapshot, found := v.GetSnapshot(definition.Snapshot)
-	if !found {
-		return newRefusal(ErrGateRefused, "snapshot %.12s was deleted; rehearse again", definition.Snapshot)
-	}
-	if age := now.Sub(snapshot.RecordingEnd); age > policy.MaxSnapshotAge.Standard() {
-		return newRefusal(ErrGateRefused, "the recording of snapshot %.12s is stale: it ended %v ago, and max_snapshot_age is %v; store a new snapshot and rehearse again",
-			snapshot.ID, age.Round(time.Second), policy.MaxSnapshotAge)
-	}
-	if err := v.checkNotHalted(&rollout.Rollout{Definition: *definition}); err != nil {
-		return err
-	}
-	for _, other := range v.ListOpenRollouts() {
-		if service, key, found := rollout.FindSharedKey(&definition.Change, &other.Change); found && !other.HasEnded() {
-			return newRefusal(ErrGateRefused, "rollout %s owns key %s of service %s until it ends", other.ID, key, service)
-		}
-	}
-	return nil
+// keyLock is a setting of an unfinished rollout on one service.
+type keyLock struct {
+	rollout.Setting
+	service string
 }
 
-// ListPendingRollouts returns the rollouts that the recording of a snapshot does not
-// reflect, in the order in which a rollout of the change with digest change needs them.
-func (v *View) ListPendingRollouts(snapshotID, change string) ([]rollout.Rollout, error) {
-	recording, _ := v.GetSnapshot(snapshotID)
-	if parent, found := v.GetSnapshot(recording.Parent); found {
-		recording = parent
-	}
-	// A recorder's clock may be ahead, but no recording reflects what followed its upload.
-	cutoff := recording.RecordingEnd
-	if recording.CreatedAt.Before(cutoff) {
-		cutoff = recording.CreatedAt
-	}
-	unreflected := v.listRolloutsActiveAfter(cutoff)
-	for _, other := range unreflected {
-		if other.IsReversing && !other.CompletedAt.IsZero() && other.CompletedAt.Before(cutoff) {
-			return nil, newRefusal(ErrGateRefused, "snapshot %.12s records the config of rollout %s, which was reverted since; store a snapshot from after the revert and rehearse again", snapshotID, other.ID)
+func (v *View) listLocks(edits []ServiceEdit) (locks []keyLock) {
+	for _, edit := range edits {
+		for _, service := range edit.Services {
+			config := v.GetServiceConfig(service)
+			for _, setting := range config.ListLocks(edit.Settings) {
+				locks = append(locks, keyLock{setting, cmp.Or(service, "all")})
+			}
 		}
 	}
-	return rollout.SelectPending(unreflected, change), nil
+	return locks
+}
+
+// CheckAdmission makes the checks of a start that no further rehearsal can satisfy.
+func (v *View) CheckAdmission(start *RolloutStart, now time.Time) error {
+	definition := &start.Definition
+	err := v.CheckRehearsal(definition.Rehearsal, definition.ChangeDigest, start.BuiltIn)
+	if err = cmp.Or(err, v.checkNotHalted(&rollout.Rollout{Definition: *definition})); err != nil {
+		return err
+	}
+	if locks := v.listLocks(start.Edits); len(locks) > 0 && !start.Supersede {
+		return newRefusal(ErrGateRefused, "rollout %s owns key %s of service %s until it ends; --supersede aborts it",
+			locks[0].Rollout, locks[0].Key, locks[0].service)
+	}
+	recording, _ := v.GetLatestRecording()
+	age, maxAge := now.Sub(recording.RecordingEnd), v.getPolicyRules().MaxSnapshotAge
+	if age <= maxAge.Standard() {
+		return v.checkApproval(start, now)
+	}
+	return v.checkApproval(start, now, fmt.Sprintf(
+		"the recording of snapshot %.12s is stale: it ended %v ago, and max_snapshot_age is %v, so store a new snapshot if you can",
+		recording.ID, age.Round(time.Second), maxAge))
 }
 
 // CheckStart is the whole gate for the start of a rollout.
-func (v *View) CheckStart(definition *rollout.Definition, builtIn BuiltInScenarios, now time.Time) error {
-	if err := v.CheckAdmission(definition, builtIn, now); err != nil {
+func (v *View) CheckStart(start *RolloutStart, now time.Time) error {
+	definition := &start.Definition
+	if err := cmp.Or(v.CheckAdmission(start, now), v.checkDerivesFromLatest(definition.Snapshot)); err != nil {
 		return err
 	}
-	change := definition.Change.Digest()
-	pending, err := v.ListPendingRollouts(definition.Snapshot, change)
-	if err != nil {
-		return err
+	if revision := v.GetCommittedRevision(); start.CommittedRevision != revision {
+		return newRefusal(ErrConflict, "revision %d of the committed config was rehearsed; the current one is %d", start.CommittedRevision, revision)
 	}
-	snapshot, _ := v.GetSnapshot(definition.Snapshot)
-	if !slices.EqualFunc(pending, snapshot.PendingChanges, func(r rollout.Rollout, digest string) bool { return r.ChangeDigest == digest }) {
-		return newRefusal(ErrConflict, "the %d pending changes of snapshot %.12s are not the %d rollouts that its recording does not reflect",
-			len(snapshot.PendingChanges), snapshot.ID, len(pending))
+	if len(definition.Stages) == 0 {
+		return newRefusal(ErrInvalid, "rollout %s has no stages", definition.ID)
 	}
-	_, required, err := v.decodePolicy(builtIn)
-	if !slices.Contains(required, builtIn.Rollback) {
-		required = append(required, builtIn.Rollback)
+	_, required, err := v.decodePolicy(start.BuiltIn)
+	if !slices.Contains(required, start.BuiltIn.Rollback) {
+		required = append(required, start.BuiltIn.Rollback)
 	}
-	return cmp.Or(err, v.checkVerdicts(change, snapshot.ID, required))
+	return cmp.Or(err, v.checkVerdicts(definition.ChangeDigest, definition.Snapshot, required))
 }

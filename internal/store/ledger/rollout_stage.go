@@ -12,14 +12,17 @@ import (
 type advanceRolloutInput struct {
 	Proposal rollout.Proposal `json:"proposal"`
 	BuiltIn  BuiltInScenarios `json:"built_in,omitzero"`
+	// Mix has the verdicts of a forward stage.
+	Mix RehearsedMix `json:"mix,omitzero"`
 }
 
 var advanceRolloutCommand = defineCommand("advance_rollout", version2, applyAdvanceRollout)
 
 // AdvanceRollout decides on a proposal in one entry. It refuses with ErrConflict if the
 // proposal is out of date, and with ErrGateRefused if a verdict, a budget or a halt forbids it.
-func (l *Ledger) AdvanceRollout(ctx context.Context, proposal rollout.Proposal, builtIn BuiltInScenarios) error {
-	input := advanceRolloutInput{Proposal: proposal}
+// Only a proposal for which Rollout.NeedsVerdicts is true needs mix.
+func (l *Ledger) AdvanceRollout(ctx context.Context, proposal rollout.Proposal, mix RehearsedMix, builtIn BuiltInScenarios) error {
+	input := advanceRolloutInput{Proposal: proposal, Mix: mix}
 	if proposal.Action == rollout.ActionStage {
 		input.BuiltIn = builtIn
 	}
@@ -33,12 +36,12 @@ func applyAdvanceRollout(tx *transaction, input advanceRolloutInput) (none struc
 	if err != nil {
 		return none, err
 	}
-	if r.CountStages() != proposal.ExpectedStage || r.Revision != proposal.ExpectedRevision || r.HasEnded() && proposal.Action != rollout.ActionFinish {
+	isAllowed := !r.HasEnded() || proposal.Action == rollout.ActionFinish || r.IsCatchingUp && proposal.Action != rollout.ActionReverse
+	if r.CountStages() != proposal.ExpectedStage || r.Revision != proposal.ExpectedRevision || !isAllowed {
 		return none, newRefusal(ErrConflict, "the proposal for stage %d and revision %d of rollout %s is out of date", proposal.ExpectedStage, proposal.ExpectedRevision, r.ID)
 	}
-	if r.HasEnded() {
-		r.Charged = nil
-		tx.putRollout(r)
+	if r.HasEnded() && proposal.Action == rollout.ActionFinish {
+		tx.releaseStage(r)
 		return none, nil
 	}
 	r.Checkpoint, r.WaitingFor = proposal.Checkpoint, proposal.WaitingFor
@@ -48,8 +51,9 @@ func applyAdvanceRollout(tx *transaction, input advanceRolloutInput) (none struc
 		return none, nil
 	case rollout.ActionReverse:
 		r.IsReversing, r.Reason = true, proposal.Reason
+		tx.recordEvent(Event{Kind: EventReversed, Rollout: r.ID, Detail: r.Reason})
 	case rollout.ActionStage:
-		err = tx.startStage(r, proposal, input.BuiltIn)
+		err = tx.startStage(r, &input)
 	case rollout.ActionFinish:
 		err = tx.finishRollout(r, proposal)
 	default:
@@ -57,6 +61,19 @@ func applyAdvanceRollout(tx *transaction, input advanceRolloutInput) (none struc
 	}
 	tx.putRollout(r)
 	return none, err
+}
+
+// releaseStage frees the budgets that an ended rollout holds. A host that has not confirmed a catch-up
+// stage needs another one.
+func (tx *transaction) releaseStage(r *rollout.Rollout) {
+	if r.IsCatchingUp {
+		for _, record := range tx.listUnconfirmedHosts(r) {
+			record.Status = rollout.HostBehind
+			tx.putRolloutHost(r.ID, record)
+		}
+	}
+	r.Charged, r.IsCatchingUp, r.WaitingFor = nil, false, ""
+	tx.putRollout(r)
 }
 
 // listUnconfirmedHosts returns the hosts that may have applied a stage without confirming it.
@@ -87,11 +104,17 @@ func (tx *transaction) closeStage(r *rollout.Rollout, proposal *rollout.Proposal
 	return unconfirmed, tx.checkNotHalted(r)
 }
 
-func (tx *transaction) startStage(r *rollout.Rollout, proposal *rollout.Proposal, builtIn BuiltInScenarios) error {
+func (tx *transaction) startStage(r *rollout.Rollout, input *advanceRolloutInput) error {
+	proposal := &input.Proposal
 	listed, err := tx.closeStage(r, proposal)
-	policy, _, policyError := tx.decodePolicy(builtIn)
-	if err = cmp.Or(err, policyError, tx.CheckStageGate(r, builtIn)); err != nil {
+	policy, _, policyError := tx.decodePolicy(input.BuiltIn)
+	if err = cmp.Or(err, policyError); err != nil {
 		return err
+	}
+	if r.NeedsVerdicts(proposal) {
+		if err := tx.admitForwardStage(r, input.Mix, input.BuiltIn); err != nil {
+			return err
+		}
 	}
 	budget, err := tx.chargeUnconfirmed(r, &policy, proposal.ServiceSizes, listed)
 	if err != nil {
@@ -104,7 +127,7 @@ func (tx *transaction) startStage(r *rollout.Rollout, proposal *rollout.Proposal
 	}
 	for _, member := range proposal.Hosts {
 		record, _ := tx.GetRolloutHost(r.ID, member.Name)
-		if checkIdentifiers("host", member.Name) != nil || !r.Change.TargetsService(member.Service) || !record.NeedsStage(r.IsReversing) {
+		if checkIdentifiers("host", member.Name) != nil || record.Status == "" && (r.HasEnded() || !r.TargetsHost(member)) || !record.NeedsStage(r.IsReversing) {
 			return newRefusal(ErrInvalid, "host %.80q is not eligible for stage %d of rollout %s", member.Name, r.CountStages(), r.ID)
 		}
 		if err := budget.ChargeHost(member.Service); err != nil {
@@ -117,7 +140,8 @@ func (tx *transaction) startStage(r *rollout.Rollout, proposal *rollout.Proposal
 	if len(listed) == 0 {
 		return newRefusal(ErrInvalid, "stage %d of rollout %s has no hosts", r.CountStages(), r.ID)
 	}
-	tx.recordStage(r, budget, listed)
+	tx.updateLayerHosts(r.ID, listed, !r.IsReversing)
+	tx.recordStage(r, budget, listed, input.Mix.Snapshot)
 	return nil
 }
 
@@ -138,12 +162,12 @@ func (v *View) chargeUnconfirmed(r *rollout.Rollout, policy *spec.Policy, servic
 
 // listHost records that r's next stage lists a host for the first time in r's direction.
 func (tx *transaction) listHost(r *rollout.Rollout, record rollout.HostRecord) {
-	record.Status, record.IsReverse, record.ReportVersion = rollout.HostListed, r.IsReversing, 0
+	record.Status, record.IsReverse = rollout.HostListed, r.IsReversing
 	record.Stage, record.ListedAt = r.CountStages(), tx.now
 	tx.putRolloutHost(r.ID, record)
 }
 
-func (tx *transaction) recordStage(r *rollout.Rollout, budget *rollout.Budget, listed []rollout.HostRecord) {
+func (tx *transaction) recordStage(r *rollout.Rollout, budget *rollout.Budget, listed []rollout.HostRecord, snapshotID string) {
 	r.Charged, r.TargetHostCount = map[string]int{}, budget.TargetHostCount
 	names := make([]string, len(listed))
 	for index, record := range listed {
@@ -155,6 +179,7 @@ func (tx *transaction) recordStage(r *rollout.Rollout, budget *rollout.Budget, l
 	tx.putRecord(tableStageHosts, key, names)
 	tx.putRecord(tableStages, key, rollout.Stage{
 		Index: r.CountStages(), IsReverse: r.IsReversing, Budget: budget.StageHosts, HostCount: len(names), Bake: budget.Bake, StartedAt: tx.now,
+		IsCatchUp: r.HasEnded(), Snapshot: snapshotID,
 	})
 	if r.IsReversing {
 		r.ReverseStageCount++
@@ -173,10 +198,9 @@ func (tx *transaction) finishRollout(r *rollout.Rollout, proposal *rollout.Propo
 	}
 	r.Charged = nil
 	if r.IsReversing {
-		tx.endRollout(r, rollout.OutcomeReverted)
-		tx.clearOwnHalts(r.ID)
+		tx.endRollout(r, rollout.OutcomeReverted, "")
 	} else {
-		tx.endRollout(r, rollout.OutcomeComplete)
+		tx.endRollout(r, rollout.OutcomeComplete, "")
 	}
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger/storage"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
 var (
@@ -83,24 +84,29 @@ func (m *stateMachine) getRollout(id string) *rollout.Rollout {
 }
 
 func (m *stateMachine) saveVerdict(start *RolloutStart, scenario ScenarioReference, canonical string) {
-	key := VerdictKey{Change: start.Definition.Change.Digest(), Snapshot: start.Definition.Snapshot, Scenario: scenario.Digest}
+	key := VerdictKey{Change: start.Definition.ChangeDigest, Snapshot: start.Definition.Snapshot, Scenario: scenario.Digest}
 	if result := m.saveVerdicts(VerdictReport{Verdict: Verdict{Key: key, Result: ResultPass, Canonical: []byte(canonical)}})[0]; result.Refusal != nil {
 		m.Fatal(result.Refusal)
 	}
 }
 
-// prepareStart records a passed rehearsal of a fleet-wide change of the key id, on a snapshot
-// with the current pending changes. The rollback verdict is left to the caller.
+// prepareStart records a passed rehearsal of a fleet-wide change. It sets the key that is the part of id
+// before any hyphen to the string id. The rollback verdict is left to the caller.
 func (m *stateMachine) prepareStart(id, plan string) RolloutStart {
-	change, err := spec.ParseChange("", fmt.Appendf(nil, "{services: all, set: {%s: new}, rollout: %s}", id, plan))
+	key, _, _ := strings.Cut(id, "-")
+	change, err := spec.ParseChange("", fmt.Appendf(nil, "{services: all, set: {%s: %s}, rollout: %s}", key, id, plan))
 	m.requireError(err, nil)
-	derived := Snapshot{ID: "derived-" + id, Parent: "recording", RecordingEnd: m.wallTime}
-	for _, pending := range rollout.SelectPending(readState(m, func(view *View) []rollout.Rollout { return view.ListRollouts(100) }), "") {
-		derived.PendingChanges = append(derived.PendingChanges, pending.ChangeDigest)
+	services := []string{"api", "web"}
+	start := RolloutStart{
+		BuiltIn: testBuiltIn, CommittedRevision: readState(m, (*View).GetCommittedRevision),
+		Edits:               []ServiceEdit{{services, []rollout.Setting{{Key: key, Value: rollout.NewValue(spec.Value(id))}}}},
+		ApprovalRequirement: ApprovalRequirement{ApprovalKey: id},
+		Definition: rollout.Definition{
+			ID: id, Rehearsal: id, ChangeDigest: change.Digest(), Services: services, Stages: change.GetStages(), Snapshot: "derived-" + id,
+			Pusher: controller.PusherSettings{AutoRollback: true},
+		},
 	}
-	start := RolloutStart{BuiltIn: testBuiltIn, Definition: rollout.Definition{
-		ID: id, Rehearsal: id, Change: change, Snapshot: derived.ID, Pusher: controller.PusherSettings{AutoRollback: true},
-	}}
+	derived := Snapshot{ID: start.Definition.Snapshot, Parent: "recording", RecordingEnd: m.wallTime}
 	m.requireError(commitCommand(m, addSnapshotCommand, addSnapshotInput{Snapshot: derived}), nil)
 	m.requireError(commitCommand(m, acceptRehearsalCommand, Rehearsal{ID: id, Submitter: "ci", Change: change.Digest(), Snapshot: derived.ID, Scenarios: testBuiltIn.Required}), nil)
 	m.saveVerdict(&start, testBuiltIn.Required[0], "verdict")
@@ -129,7 +135,8 @@ func (m *stateMachine) buildProposal(id string, action rollout.Action, hosts ...
 }
 
 func (m *stateMachine) commitProposal(proposal rollout.Proposal) error {
-	return commitCommand(m, advanceRolloutCommand, advanceRolloutInput{Proposal: proposal, BuiltIn: testBuiltIn})
+	mix := RehearsedMix{Snapshot: m.getRollout(proposal.Rollout).Snapshot, MixRevision: readState(m, (*View).GetMixRevision)}
+	return commitCommand(m, advanceRolloutCommand, advanceRolloutInput{Proposal: proposal, Mix: mix, BuiltIn: testBuiltIn})
 }
 
 func (m *stateMachine) requireStage(id string, expected error, hosts ...string) {
@@ -138,7 +145,20 @@ func (m *stateMachine) requireStage(id string, expected error, hosts ...string) 
 }
 
 func (m *stateMachine) confirmHost(id, host string) {
-	m.requireError(commitCommand(m, reportHostsCommand, []rollout.Report{{Rollout: id, Host: rollout.Member{Name: host}, Version: 1}}), nil)
+	config := readState(m, func(view *View) rollout.HostConfig {
+		config, _ := view.GetHostConfig(host)
+		return config
+	})
+	config.Name, config.Revision = host, config.Revision+1
+	update := rollout.HostUpdate{Config: config, Reports: []rollout.Report{{Rollout: id, IsApplied: true}}}
+	m.requireError(commitCommand(m, updateHostsCommand, []rollout.HostUpdate{update}), nil)
+}
+
+// commitUpdates does what a server does before it sends the response of grant.
+func (m *stateMachine) commitUpdates(grant *rollout.Grant) {
+	entry := testsupport.RequireValue(updateHostsCommand.encodeEntry(supportedVersion, "", m.wallTime, grant.Updates))
+	encoded := testsupport.RequireValue(m.applyEncodedEntry(entry))
+	grant.VoidReplies(testsupport.RequireValue(updateHostsCommand.decodeOutcome(encoded)))
 }
 
 func TestLedgerRefusesProposalsThatExceedABudget(t *testing.T) {
@@ -181,15 +201,17 @@ func TestLedgerRefusesOutdatedProposals(t *testing.T) {
 	m.requireStage("a", ErrConflict, "api-1")
 }
 
-func TestStartNeedsTheRollbackVerdictAndTheCurrentPendingChanges(t *testing.T) {
+func TestStartNeedsTheRollbackVerdictAndTheCommittedConfig(t *testing.T) {
 	m := newStateMachine(t, `{}`)
 	overtaken := m.prepareStart("a", "[{budget: 1}]")
 	m.requireError(commitCommand(m, startRolloutCommand, overtaken), ErrGateRefused)
 	m.saveVerdict(&overtaken, testBuiltIn.Rollback, "verdict")
 	edited, withoutScenarios := overtaken, overtaken
-	edited.Definition.Change.Rollout, withoutScenarios.BuiltIn.Required = nil, nil
+	edited.Definition.ChangeDigest, withoutScenarios.BuiltIn.Required = "edited", nil
 	m.requireError(commitCommand(m, startRolloutCommand, edited), ErrGateRefused)
 	m.requireError(commitCommand(m, startRolloutCommand, withoutScenarios), ErrGateRefused)
+	m.startRollout("c", "[{budget: 1}]")
+	m.requireError(m.commitProposal(m.buildProposal("c", rollout.ActionFinish)), nil)
 	started := m.startRollout("b", "[{budget: 1}]")
 	m.requireError(commitCommand(m, startRolloutCommand, overtaken), ErrConflict)
 	// An alarm closes the gate between two stages too.
@@ -208,28 +230,6 @@ func TestDeletingARecordingTakesItsDerivedSnapshotsOnceUnused(t *testing.T) {
 	}
 }
 
-func TestARecordingReflectsOnlyRolloutsThatEndedBeforeIt(t *testing.T) {
-	m := newStateMachine(t, `{}`)
-	m.startRollout("a", "[{budget: 1}]")
-	m.requireError(m.commitProposal(m.buildProposal("a", rollout.ActionFinish)), nil)
-	m.wallTime = m.wallTime.Add(time.Minute)
-	m.requireError(commitCommand(m, addSnapshotCommand, addSnapshotInput{Snapshot: Snapshot{ID: "newer", RecordingEnd: m.wallTime}}), nil)
-	assertPending := func(snapshotID string, expectedCount int, expectedError error) {
-		t.Helper()
-		m.requireError(readState(m, func(view *View) error {
-			pending, err := view.ListPendingRollouts(snapshotID, "")
-			if len(pending) != expectedCount {
-				t.Errorf("%s has %d pending rollouts; expected %d", snapshotID, len(pending), expectedCount)
-			}
-			return err
-		}), expectedError)
-	}
-	assertPending("recording", 1, nil)
-	assertPending("newer", 0, nil)
-	m.requireError(commitCommand(m, revertRolloutCommand, Intervention{Rollout: "a"}), nil)
-	assertPending("newer", 0, ErrGateRefused)
-}
-
 func TestRevertAfterAnAbortChargesTheUnconfirmedHostsAgain(t *testing.T) {
 	m := newStateMachine(t, `{}`)
 	m.startRollout("a", "[{budget: 2}]")
@@ -242,9 +242,12 @@ func TestRevertAfterAnAbortChargesTheUnconfirmedHostsAgain(t *testing.T) {
 	m.requireStage("b", nil, "api-7")
 	m.requireError(commitCommand(m, revertRolloutCommand, Intervention{Rollout: "a"}), nil)
 	m.requireStage("a", ErrGateRefused)
-	batch := &twinv1.GrantPermitsRequest{Requests: []*twinv1.PermitRequest{{Host: "api-0", Service: "api"}, {Host: "api-7", Service: "web"}}}
-	for index, reply := range readState(m, func(view *View) rollout.Grant { return rollout.GrantPermits(view, nil, batch) }).Response.GetReplies() {
-		if len(reply.GetUpdates()) > 0 {
+	held := map[string]*twinv1.HeldValue{"a": {Value: `"a"`, Written: new(`"a"`)}, "b": {}}
+	batch := &twinv1.GrantPermitsRequest{Requests: []*twinv1.PermitRequest{
+		{Host: "api-0", Service: "api", Instance: "first", Held: held}, {Host: "api-7", Service: "web", Instance: "second", Held: held},
+	}}
+	for index, reply := range readState(m, func(view *View) rollout.Grant { return rollout.GrantPermits(view, &rollout.Recording{}, nil, batch) }).Response.GetReplies() {
+		if reply.GetPermit() != nil {
 			t.Errorf("an uncharged host, or one that changed its service, has a permit: %v for %v", reply, batch.GetRequests()[index])
 		}
 	}

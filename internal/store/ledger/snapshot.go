@@ -24,7 +24,7 @@ type Snapshot struct {
 	RecordingEnd time.Time `json:"recording_end"`
 	// Controllers holds the digests of the pinned controller executables.
 	Controllers []string `json:"controllers,omitempty"`
-	// PendingChanges holds the digests of the pinned pending changes.
+	// PendingChanges is set only in the derived snapshots of version1.
 	PendingChanges []string `json:"pending_changes,omitempty"`
 	// Summary is opaque to the ledger.
 	Summary   json.RawMessage `json:"summary,omitempty"`

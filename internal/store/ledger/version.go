@@ -13,7 +13,7 @@ import (
 // any of those needs a new version. Every JSON entry carries one, and a replica stops at one that it lacks.
 const (
 	version1 = 1
-	// version2 stores the policy's rules, an index of snapshots and a state hash.
+	// version2 stores the policy's rules, the desired config, the history, an index of snapshots and a state hash.
 	version2         = 2
 	supportedVersion = version2
 )
@@ -31,6 +31,8 @@ var ErrUpgradePending = &RefusalError{Code: "upgrade_pending", Message: "not eve
 type upgradeInput struct {
 	PolicyRevision uint64      `json:"policy_revision"`
 	PolicyRules    PolicyRules `json:"policy_rules"`
+	// Services are those of the newest recording, and so the targets of the fleet-wide rollouts.
+	Services []string `json:"services,omitempty"`
 }
 
 var upgradeCommand = defineCommand("upgrade", version2, applyUpgrade)
@@ -48,6 +50,7 @@ func applyUpgrade(tx *transaction, input upgradeInput) (none struct{}, err error
 	tx.putRecord(tableCounters, versionCounter, version2)
 	tx.putRecord(TablePolicy, policyRulesKey, input.PolicyRules)
 	tx.buildSnapshotIndex()
+	tx.migrateRollouts(input.Services)
 	// These tables are small, and replicas of version1 can differ in them without an error.
 	tx.batch.StartStateHash(TablePolicy, TableRollouts, TableHalts, TableSnapshots, TableTokens)
 	return none, nil
@@ -69,10 +72,14 @@ func (l *Ledger) selectEntryVersion(ctx context.Context, requiredVersion int) (v
 // upgradeState migrates the state to supportedVersion, unless that has happened.
 func (l *Ledger) upgradeState(ctx context.Context) error {
 	var policy Policy
+	var recording Snapshot
 	var version int
 	err := l.Read(ctx, func(view *View) error {
 		version = view.getVersion()
 		policy, _ = view.GetPolicy()
+		if len(view.ListRollouts(1)) > 0 {
+			recording, _ = view.GetLatestRecording()
+		}
 		return nil
 	})
 	if err != nil || version >= supportedVersion {
@@ -85,7 +92,14 @@ func (l *Ledger) upgradeState(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("revision %d of the policy: %w", policy.Revision, err)
 	}
-	_, err = upgradeCommand.proposeEntry(ctx, l, supportedVersion, "", upgradeInput{policy.Revision, rules})
+	input := upgradeInput{PolicyRevision: policy.Revision, PolicyRules: rules}
+	if recording.ID != "" && l.listServices != nil {
+		input.Services, err = l.listServices(ctx, recording.ID)
+		if err != nil {
+			return fmt.Errorf("read the services of snapshot %.12s: %w", recording.ID, err)
+		}
+	}
+	_, err = upgradeCommand.proposeEntry(ctx, l, supportedVersion, "", input)
 	return err
 }
 

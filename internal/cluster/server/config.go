@@ -1,0 +1,192 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/mix"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+const (
+	maxNamedHostCount = 100
+	// differenceReuseFactor is how many times its own duration a comparison of all hosts stays valid.
+	differenceReuseFactor = 20
+)
+
+// differenceCache bounds the share of a core that status requests spend on comparing hosts.
+type differenceCache struct {
+	mutex       sync.Mutex
+	differences api.HostDifferences
+	expiresAt   time.Time
+}
+
+func (c *coordinator) getConfig(r *http.Request) (api.Config, error) {
+	ctx := r.Context()
+	pinned, recording, err := c.readCurrentFleet(ctx)
+	if err != nil {
+		return api.Config{}, err
+	}
+	inferred, err := c.topologies.getInferred(ctx, pinned.Snapshot)
+	if err != nil {
+		return api.Config{}, err
+	}
+	document, err := mix.DescribeConfig(&pinned.Fleet, inferred, r.URL.Query().Get("service"))
+	if err != nil {
+		return document, err
+	}
+	err = c.readLedger(ctx, func(view *ledger.View) error {
+		for _, service := range slices.Sorted(maps.Keys(document.Services)) {
+			document.Overrides = append(document.Overrides, mix.ListOverrides(&pinned.Config, service, view.GetServiceConfig(service))...)
+			c.compareHosts(view, recording, service, &document.HostDifferences)
+		}
+		return nil
+	})
+	return document, err
+}
+
+func (c *coordinator) exportConfig(r *http.Request) (spec.FleetConfig, error) {
+	pinned, _, err := c.readCurrentFleet(r.Context())
+	if err != nil {
+		return spec.FleetConfig{}, err
+	}
+	return mix.ExportConfig(&pinned.Fleet), nil
+}
+
+// readCurrentFleet returns the result of pinCommitted after a linearizable read, and its recording.
+func (s *Server) readCurrentFleet(ctx context.Context) (pinnedConfig, *rollout.Recording, error) {
+	if err := s.readLedger(ctx, func(*ledger.View) error { return nil }); err != nil {
+		return pinnedConfig{}, nil, err
+	}
+	pinned, err := s.pinCommitted(ctx)
+	if err != nil {
+		return pinned, nil, err
+	}
+	recording, err := s.loadRecording(ctx, pinned.recordingID)
+	return pinned, recording, err
+}
+
+func (c *coordinator) adoptConfig(r *http.Request) (api.Adoption, error) {
+	request, decodeError := decodeBody[api.AdoptionRequest](r)
+	pinned, recording, err := c.readCurrentFleet(r.Context())
+	if err = cmp.Or(decodeError, err); err != nil {
+		return api.Adoption{}, err
+	}
+	if services := pinned.ServiceNames(); !slices.Contains(services, request.Service) {
+		return api.Adoption{}, spec.Errorf("", 0, "service %.80q does not exist%s", request.Service, spec.SuggestName(request.Service, services))
+	}
+	for {
+		var adoption rollout.Adoption
+		var mixRevision uint64
+		err := c.readLedger(r.Context(), func(view *ledger.View) error {
+			config := view.GetServiceConfig(request.Service)
+			adoption = rollout.PlanAdoption(recording, request.Service, &config, c.listServiceHosts(view, recording, request.Service))
+			mixRevision = view.GetMixRevision()
+			return checkAdoption(pinned, adoption)
+		})
+		if err == nil && len(adoption.Keys) > 0 {
+			err = c.callLedger(r.Context(), func(ctx context.Context) error {
+				return c.ledger.AdoptConfig(ctx, adoption, mixRevision, getCaller(r).Name)
+			})
+		}
+		if !errors.Is(err, ledger.ErrConflict) {
+			return api.Adoption{Service: request.Service, Keys: append([]string{}, adoption.Keys...)}, err
+		}
+	}
+}
+
+// checkAdoption refuses a value that the model rejects, because every later rehearsal would fail on it.
+func checkAdoption(pinned pinnedConfig, adoption rollout.Adoption) error {
+	for _, layer := range append(slices.Clip(adoption.Layers), rollout.Layer{}) {
+		edit := spec.Edit{Set: spec.Settings{}}
+		for _, setting := range slices.Concat(adoption.Committed, layer.Settings) {
+			if setting.Value != "" {
+				edit.Set[setting.Key] = setting.Value.Decode()
+			}
+		}
+		if _, err := mix.ResolveValues(&pinned.Fleet, nil, adoption.Service, "", edit); err != nil {
+			return api.Errorf(api.CodeGateRefused, "a host holds an invalid value: %v", err)
+		}
+	}
+	return nil
+}
+
+// listServiceHosts returns the records of a service's hosts that are connected or in the recording, sorted by name.
+func (s *Server) listServiceHosts(view *ledger.View, recording *rollout.Recording, service string) (hosts []rollout.HostConfig) {
+	members := map[string]rollout.Member{}
+	for _, member := range slices.Concat(s.hub.Presence.GetConnected().ListMembers(service), recording.ListMembers(service)) {
+		members[member.Name] = member
+	}
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		if host, isKnown := view.GetHostConfig(name); isKnown && host.Service == service {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+// compareHosts adds the hosts of service that do not hold their desired config to differences.
+func (s *Server) compareHosts(view *ledger.View, recording *rollout.Recording, service string, differences *api.HostDifferences) {
+	hosts := s.listServiceHosts(view, recording, service)
+	if len(hosts) == 0 {
+		return
+	}
+	resolver := rollout.NewHostResolver(&recording.Config, service, view.GetServiceConfig(service))
+	for _, host := range hosts {
+		desired := resolver.ResolveHost(host.Member)
+		describeKeys := func(keys []string, hasDrifted bool) api.HostDifference {
+			difference := api.HostDifference{Host: host.Name, Service: service, Error: host.Error}
+			for _, key := range keys {
+				setting := desired.GetSetting(key, host.Keys[key])
+				entry := api.KeyDifference{Key: key, Desired: mix.DescribeValue(&recording.Config, setting, setting.Value)}
+				if hasDrifted {
+					entry.Held = mix.DescribeValue(&recording.Config, setting, host.Keys[key].DriftValue)
+				}
+				difference.Keys = append(difference.Keys, entry)
+			}
+			return difference
+		}
+		drifted, behind := desired.CompareHost(&host)
+		if len(drifted) > 0 {
+			differences.DriftCount++
+			differences.Drift = append(differences.Drift, describeKeys(drifted, true))[:min(differences.DriftCount, maxNamedHostCount)]
+		}
+		if len(behind) > 0 || host.Error != "" {
+			differences.BehindCount++
+			differences.Behind = append(differences.Behind, describeKeys(behind, false))[:min(differences.BehindCount, maxNamedHostCount)]
+		}
+	}
+}
+
+// compareAllHosts returns the differences in the local replica, or none while that is recovering.
+func (s *Server) compareAllHosts() api.HostDifferences {
+	cache := &s.differences
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	start := time.Now()
+	if start.Before(cache.expiresAt) {
+		return cache.differences
+	}
+	recording := s.getRecording()
+	services := slices.Sorted(slices.Values(append(recording.ListServices(), s.hub.Presence.GetConnected().ListServices()...)))
+	cache.differences = api.HostDifferences{}
+	_ = s.ledger.ReadLocal(func(view *ledger.View) error {
+		for _, service := range slices.Compact(services) {
+			if service != "" {
+				s.compareHosts(view, recording, service, &cache.differences)
+			}
+		}
+		return nil
+	})
+	cache.expiresAt = start.Add(differenceReuseFactor * time.Since(start))
+	return cache.differences
+}

@@ -1,0 +1,228 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/mix"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/push/supervisor"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+// recordingRetryInterval is the time between two attempts to load the newest recording.
+const recordingRetryInterval = time.Second
+
+// currentConfig caches what the server derives from the newest recording and the committed config.
+type currentConfig struct {
+	recording atomic.Pointer[rollout.Recording]
+	committed atomic.Pointer[committedConfigs]
+
+	// mutex guards pinned, and makes concurrent submissions derive it once.
+	mutex  sync.Mutex
+	pinned pinnedConfig
+}
+
+type committedConfigs struct {
+	revision uint64
+	configs  mix.Configs
+}
+
+// pinnedConfig is a stored snapshot, with the recording and the revision of the config from which it derives.
+type pinnedConfig struct {
+	*snapshot.Snapshot
+	recordingID string
+	revision    uint64
+}
+
+// getRecording returns the newest recording that followRecordings has loaded, or an empty one.
+func (s *Server) getRecording() *rollout.Recording {
+	return cmp.Or(s.current.recording.Load(), &rollout.Recording{})
+}
+
+// followRecordings loads each new recording until ctx ends. Permits never wait for that.
+func (s *Server) followRecordings(ctx context.Context) {
+	changed, unsubscribe := s.ledger.Subscribe(ledger.TableSnapshots)
+	defer unsubscribe()
+	for ctx.Err() == nil {
+		var latest ledger.Snapshot
+		err := s.ledger.ReadLocal(func(view *ledger.View) error {
+			latest, _ = view.GetLatestRecording()
+			return nil
+		})
+		if err == nil && latest.ID != "" {
+			_, err = s.loadRecording(ctx, latest.ID)
+		}
+		var retry <-chan time.Time
+		if err != nil {
+			retry = time.After(recordingRetryInterval)
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-retry:
+		}
+	}
+}
+
+func (s *Server) loadRecording(ctx context.Context, id string) (*rollout.Recording, error) {
+	loaded := s.getRecording()
+	if loaded.ID == id {
+		return loaded, nil
+	}
+	topology, err := s.topologies.getTopology(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	recording := supervisor.ReadRecording(topology)
+	return recording, s.ledger.ReadLocal(func(view *ledger.View) error {
+		if latest, _ := view.GetLatestRecording(); latest.ID == id {
+			s.current.recording.Store(recording)
+		}
+		return nil
+	})
+}
+
+// readCommitted returns the committed config of view. Callers must not modify it.
+func (s *Server) readCommitted(view *ledger.View) *committedConfigs {
+	revision := view.GetCommittedRevision()
+	if cached := s.current.committed.Load(); cached != nil && cached.revision == revision {
+		return cached
+	}
+	committed := &committedConfigs{revision, mix.Configs{}}
+	for service, settings := range view.ScanCommitted() {
+		committed.configs[service] = rollout.ServiceConfig{Committed: settings}
+	}
+	s.current.committed.Store(committed)
+	return committed
+}
+
+// pinCommitted returns the snapshot of the newest recording with the committed config.
+func (s *Server) pinCommitted(ctx context.Context) (pinnedConfig, error) {
+	s.current.mutex.Lock()
+	defer s.current.mutex.Unlock()
+	cached := s.current.pinned
+	var latest api.Snapshot
+	var committed *committedConfigs
+	isCurrent := false
+	err := s.ledger.ReadLocal(func(view *ledger.View) (err error) {
+		committed = s.readCommitted(view)
+		latest, err = findSnapshot(view, "")
+		if err == nil && cached.recordingID == latest.ID && cached.revision == committed.revision {
+			_, isCurrent = view.GetSnapshot(cached.ID)
+		}
+		return err
+	})
+	if err != nil || isCurrent {
+		return cached, err
+	}
+	pinned, err := s.pinConfigs(ctx, latest.ID, committed.configs, mix.Stage{})
+	if err == nil {
+		pinned.revision = committed.revision
+		s.current.pinned = pinned
+	}
+	return pinned, err
+}
+
+// pinMix returns the snapshot of the newest recording with every host's desired config, and the mix's revision.
+func (s *Server) pinMix(ctx context.Context, stage mix.Stage) (pinnedConfig, error) {
+	var latest api.Snapshot
+	var configs mix.Configs
+	var revision uint64
+	err := s.readLedger(ctx, func(view *ledger.View) (err error) {
+		configs, revision = maps.Clone(s.readCommitted(view).configs), view.GetMixRevision()
+		for service, layers := range view.ScanLayers() {
+			configs[service] = rollout.ServiceConfig{Committed: configs[service].Committed, Layers: layers}
+		}
+		latest, err = findSnapshot(view, "")
+		return err
+	})
+	if err != nil {
+		return pinnedConfig{}, err
+	}
+	pinned, err := s.pinConfigs(ctx, latest.ID, configs, stage)
+	pinned.revision = revision
+	return pinned, err
+}
+
+func (s *Server) pinConfigs(ctx context.Context, latestID string, configs mix.Configs, stage mix.Stage) (pinned pinnedConfig, err error) {
+	recording, err := s.topologies.getTopology(ctx, latestID)
+	if err == nil && recording.Manifest.ModelVersion < snapshot.ModelVersion {
+		// The copy has the same end and is stored later, so it becomes the newest recording.
+		recording, err = s.deriveSnapshot(ctx, recording, snapshot.Mix{})
+	}
+	if err != nil {
+		return pinned, err
+	}
+	built, err := mix.Build(&recording.Config, configs, stage)
+	if err = cmp.Or(err, snapshot.CheckModelVersion(recording.ID, recording.Manifest.ModelVersion, "the cluster")); err != nil {
+		return pinned, err
+	}
+	pinned.recordingID = recording.ID
+	pinned.Snapshot, err = s.deriveSnapshot(ctx, recording, built)
+	return pinned, err
+}
+
+// deriveSnapshot returns base with another mix, and stores it unless the ledger has it.
+func (s *Server) deriveSnapshot(ctx context.Context, base *snapshot.Snapshot, pinned snapshot.Mix) (*snapshot.Snapshot, error) {
+	derived, err := base.DeriveMix(pinned)
+	if err != nil {
+		return nil, err
+	}
+	isStored := false
+	err = s.ledger.ReadLocal(func(view *ledger.View) error {
+		_, isStored = view.GetSnapshot(derived.ID)
+		return nil
+	})
+	if err != nil || isStored {
+		return derived, err
+	}
+	for digest, chunk := range derived.Chunks() {
+		if err := s.blobs.Put(digest, chunk); err != nil {
+			return nil, err
+		}
+	}
+	_, err = s.storeSnapshot(ctx, derived.ID, gateSubmitter)
+	return derived, err
+}
+
+// selectRehearsedSnapshot returns the snapshot to rehearse on, given the one that reference names: by default
+// the newest recording gains the committed config, and a snapshot of an older model version gets a new ID.
+func (s *Server) selectRehearsedSnapshot(ctx context.Context, reference string, named api.Snapshot) (api.Snapshot, error) {
+	isDefault := reference == "" || reference == latestSnapshotAlias
+	if !isDefault && named.ModelVersion >= snapshot.ModelVersion {
+		return named, nil
+	}
+	pinned, err := s.pinCommitted(ctx)
+	selected := pinned.Snapshot
+	if err == nil && !isDefault {
+		selected, err = s.topologies.getTopology(ctx, named.ID)
+		if err == nil {
+			selected, err = s.deriveSnapshot(ctx, selected, selected.Mix)
+		}
+	}
+	if err != nil {
+		return named, err
+	}
+	named.ID, named.BaseID, named.ModelVersion = selected.ID, selected.Manifest.BaseID, selected.Manifest.ModelVersion
+	return named, nil
+}
+
+// resolveEdits returns the old and new values of change on a snapshot.
+func (s *Server) resolveEdits(ctx context.Context, pinned *snapshot.Snapshot, change *spec.Change) (edits mix.Edits, err error) {
+	var inferred mix.Inferred
+	if mix.NeedsInferred(change) {
+		inferred, err = s.topologies.getInferred(ctx, pinned)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return mix.ResolveEdits(&pinned.Fleet, inferred, change)
+}

@@ -1,0 +1,46 @@
+package server
+
+import (
+	"cmp"
+	"math"
+	"net/http"
+	"strconv"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+// automaticActor is the actor of the events that no token caused.
+const automaticActor = "twin"
+
+func convertEvent(event ledger.Event) api.HistoryEvent {
+	return api.HistoryEvent{
+		Sequence: event.Sequence, Time: event.Time, Action: string(event.Kind), Actor: cmp.Or(event.Actor, automaticActor),
+		Rollout: event.Rollout, Rehearsal: event.Rehearsal, Halt: event.Halt, Detail: event.Detail,
+	}
+}
+
+func (s *Server) getHistory(r *http.Request) (api.History, error) {
+	history := api.History{Events: []api.HistoryEvent{}}
+	limit, limitError := parseQuery(r, "limit", strconv.Atoi, defaultListLimit, maxListLimit)
+	before, beforeError := parseQuery(r, "before", strconv.Atoi, math.MaxInt, math.MaxInt)
+	if err := cmp.Or(limitError, beforeError); err != nil {
+		return history, err
+	}
+	rolloutID := r.URL.Query().Get("rollout")
+	err := s.readLedger(r.Context(), func(view *ledger.View) error {
+		if _, err := view.FindRollout(rolloutID); err != nil && rolloutID != "" {
+			return err
+		}
+		for event := range view.ScanHistory(rolloutID) {
+			if len(history.Events) >= limit {
+				break
+			}
+			if event.Sequence < uint64(before) {
+				history.Events = append(history.Events, convertEvent(event))
+			}
+		}
+		return nil
+	})
+	return history, err
+}

@@ -1,0 +1,101 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+const (
+	rollbackScenarioName = "rollback"
+	// gateSubmitter submits the rehearsals of stages, and creates derived snapshots.
+	gateSubmitter = "the gate"
+)
+
+var getRollbackScenario = sync.OnceValue(func() encodedScenario {
+	builtIn := getBuiltInScenarios()
+	return builtIn[slices.IndexFunc(builtIn, func(candidate encodedScenario) bool { return candidate.Name == rollbackScenarioName })]
+})
+
+var getBuiltInReferences = sync.OnceValue(func() (references ledger.BuiltInScenarios) {
+	references.Rollback = ledger.ScenarioReference{Name: rollbackScenarioName, Digest: getRollbackScenario().Digest}
+	for _, builtIn := range getBuiltInScenarios() {
+		references.Required = append(references.Required, ledger.ScenarioReference{Name: builtIn.Name, Digest: builtIn.Digest})
+	}
+	return references
+})
+
+// gateRehearsal describes the verdicts that a start, a stage or a revert needs.
+type gateRehearsal struct {
+	change     *spec.Change
+	snapshotID string
+	submitter  string
+	// attempt is part of the rehearsals' IDs. A retry with the same one, also under a new leader, finds the same rehearsals.
+	attempt       string
+	needsRollback bool
+}
+
+// submitGateRehearsal starts rehearsals of the scenarios that have no verdict yet, and returns their IDs.
+func (c *coordinator) submitGateRehearsal(ctx context.Context, needed gateRehearsal) (ids []string, err error) {
+	digest := needed.change.Digest()
+	var groups []scenarioSet
+	err = c.readLedger(ctx, func(view *ledger.View) error {
+		policy, err := c.readPolicy(view)
+		if err != nil {
+			return err
+		}
+		// The rollback scenario is a group of its own if the policy omits it, because the policy may use its name.
+		groups = []scenarioSet{policy.required}
+		if _, isRequired := policy.required.findDigest(getRollbackScenario().Digest); needed.needsRollback && !isRequired {
+			groups = append(groups, scenarioSet{getRollbackScenario()})
+		}
+		saved := view.GetVerdicts(digest, needed.snapshotID)
+		groups = slices.DeleteFunc(groups, func(group scenarioSet) bool {
+			return !slices.ContainsFunc(group, func(required encodedScenario) bool { return saved[required.Digest].Result == "" })
+		})
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, group := range groups {
+		request := api.RehearsalRequest{Change: needed.change, Snapshot: needed.snapshotID, Priority: api.PriorityUrgent}
+		key := needed.attempt + digest + needed.snapshotID
+		for _, required := range group {
+			request.Scenarios, key = append(request.Scenarios, required.definition), key+required.Digest
+		}
+		id := fmt.Sprintf("%x", sha256.Sum256([]byte(key)))[:rehearsalIDLength]
+		if err := c.acceptRehearsal(ctx, id, needed.submitter, request); err != nil {
+			return nil, err
+		}
+		ids = append(ids, id)
+	}
+	return ids, nil
+}
+
+// runGateRehearsal is submitGateRehearsal that also waits for the rehearsals to end.
+func (c *coordinator) runGateRehearsal(ctx context.Context, needed gateRehearsal) (ids []string, err error) {
+	ids, err = c.submitGateRehearsal(ctx, needed)
+	for _, id := range ids {
+		c.waitForRehearsal(ctx, id, maxScenarioCount)
+	}
+	if c.term.Err() != nil {
+		return ids, api.Errorf(api.CodeUnavailable, "server %s no longer leads", c.config.Address)
+	}
+	return ids, cmp.Or(err, ctx.Err())
+}
+
+func (r *rehearsalRecord) decodeChange() (*spec.Change, error) {
+	change := &spec.Change{}
+	if err := change.UnmarshalJSON(r.request.Change); err != nil {
+		return nil, api.Errorf(api.CodeInternal, "decode the change of rehearsal %s: %v", r.ID, err)
+	}
+	return change, nil
+}

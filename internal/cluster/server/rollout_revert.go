@@ -1,0 +1,110 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/mix"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+// serveRevert involves the leader only if the revert must be rehearsed. Any other needs nothing but a ledger majority.
+func (s *Server) serveRevert(w http.ResponseWriter, r *http.Request) {
+	needsVerdicts := false
+	err := s.readLedger(r.Context(), func(view *ledger.View) error {
+		reverted, err := view.FindRollout(r.PathValue("id"))
+		if err == nil && reverted.Outcome == rollout.OutcomeComplete {
+			needsVerdicts, err = view.CheckRevert(reverted)
+		}
+		return err
+	})
+	switch {
+	case err != nil:
+		writeError(w, err)
+	case needsVerdicts:
+		serveOnLeader(s, (*coordinator).revertWithRehearsal).ServeHTTP(w, r)
+	default:
+		s.serveIntervention(s.ledger.RevertRollout).ServeHTTP(w, r)
+	}
+}
+
+func (c *coordinator) revertWithRehearsal(r *http.Request) (api.Rollout, error) {
+	intervention, err := decodeIntervention(r)
+	if err != nil {
+		return api.Rollout{}, err
+	}
+	requestID := getRequestID(r)
+	// The ledger asks again if the mix has changed during the rehearsal.
+	err = c.attemptRevert(r.Context(), requestID, intervention)
+	for errors.Is(err, ledger.ErrRevertNeedsVerdicts) {
+		err = c.attemptRevert(r.Context(), requestID, intervention)
+	}
+	if err != nil {
+		return api.Rollout{}, err
+	}
+	return c.getRollout(r)
+}
+
+// attemptRevert takes the next turn of the stages, so that they cannot keep invalidating its rehearsal.
+func (c *coordinator) attemptRevert(ctx context.Context, requestID string, intervention ledger.Intervention) error {
+	if err := c.stages.turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.stages.turn.Release(1)
+	pinned, err := c.pinMix(ctx, mix.Stage{})
+	if err != nil {
+		return err
+	}
+	inverse, err := c.invertRollout(ctx, pinned.recordingID, intervention.Rollout)
+	if err != nil {
+		return err
+	}
+	rehearsals, err := c.runGateRehearsal(ctx, gateRehearsal{
+		change: inverse, snapshotID: pinned.ID, submitter: intervention.Operator, attempt: requestID,
+	})
+	if err != nil {
+		return err
+	}
+	intervention.Rehearsed = &ledger.RehearsedRevert{
+		RehearsedMix: ledger.RehearsedMix{Snapshot: pinned.ID, MixRevision: pinned.revision},
+		Change:       inverse.Digest(), BuiltIn: getBuiltInReferences(),
+	}
+	err = c.callLedger(ctx, func(ctx context.Context) error {
+		return c.ledger.RevertRollout(ctx, fmt.Sprint(requestID, intervention.Rehearsed.RehearsedMix), intervention)
+	})
+	if errors.Is(err, ledger.ErrGateRefused) {
+		for _, id := range rehearsals {
+			err = fmt.Errorf("%w (rehearsal %s)", err, id)
+		}
+		return api.Errorf(api.CodeGateRefused, "later changes may depend on rollout %s, so its revert was rehearsed: %v", intervention.Rollout, err)
+	}
+	return err
+}
+
+func (c *coordinator) invertRollout(ctx context.Context, recordingID, rolloutID string) (inverse *spec.Change, err error) {
+	recording, err := c.topologies.getTopology(ctx, recordingID)
+	if err != nil {
+		return nil, err
+	}
+	err = c.readLedger(ctx, func(view *ledger.View) error {
+		policy, policyError := c.readPolicy(view)
+		reverted, err := view.FindRollout(rolloutID)
+		if err = cmp.Or(err, policyError); err == nil {
+			inverse, err = mix.InvertRollout(&recording.Fleet, reverted, view.ListRolloutEdits(rolloutID))
+		}
+		if err == nil {
+			inverse = recording.Config.PinEnvelope(inverse, policy.Envelope)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.sealSecrets(ctx, &recording.Config, inverse)
+}

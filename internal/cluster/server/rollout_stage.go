@@ -1,0 +1,279 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kobaltline/twin/internal/base/wakeup"
+	"github.com/kobaltline/twin/internal/push/mix"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+const (
+	// stageRequestTimeout ends the request of a stage that its driver has stopped repeating.
+	stageRequestTimeout = 3 * time.Second
+	// stageRetryDelay follows a rehearsal that ended without the verdicts, and doubles up to maxStageRetryDelay.
+	stageRetryDelay    = time.Second
+	maxStageRetryDelay = 5 * time.Minute
+)
+
+var errStageWithdrawn = errors.New("the stage is no longer proposed")
+
+// stageGate rehearses forward stages one at a time, in the order of their requests. Each stage changes the
+// mix on which the others must pass, so without turns a slow rehearsal could be overtaken forever.
+// It implements supervisor.StageGate.
+type stageGate struct {
+	*coordinator
+	// turn is held from pinning a mix until the command that its verdicts admit has been decided.
+	turn     *semaphore.Weighted
+	requests chan struct{}
+
+	queueMutex sync.Mutex
+	queue      []*stageRequest
+}
+
+// stageRequest is a rollout's next stage. stageGate.queueMutex guards it.
+type stageRequest struct {
+	rolloutID  string
+	hosts      []rollout.Member
+	repeatedAt time.Time
+	// passed is set while the request holds the turn with verdicts for passedHosts.
+	passed      *ledger.RehearsedMix
+	passedHosts []rollout.Member
+	// obstacle says why the last attempt had no result. The next one is due at retryAt.
+	obstacle   string
+	retryAt    time.Time
+	retryDelay time.Duration
+}
+
+func newStageGate(c *coordinator) *stageGate {
+	return &stageGate{coordinator: c, turn: semaphore.NewWeighted(1), requests: make(chan struct{}, 1)}
+}
+
+// SubmitStage implements supervisor.StageGate.
+func (g *stageGate) SubmitStage(ctx context.Context, r *rollout.Rollout, proposal rollout.Proposal) (waitingFor string, err error) {
+	isRehearsalDue := false
+	err = g.ledger.ReadLocal(func(view *ledger.View) (err error) {
+		isRehearsalDue, err = view.CheckStageFailure(r)
+		return err
+	})
+	if !isRehearsalDue {
+		return "", err
+	}
+	request, passed, waitingFor := g.repeatRequest(r, proposal.Hosts)
+	if passed == nil {
+		return waitingFor, nil
+	}
+	err = g.ledger.AdvanceRollout(ctx, proposal, *passed, getBuiltInReferences())
+	g.updateQueue(func() {
+		request.passed = nil
+		// After a conflict the request stays first in line.
+		if !errors.Is(err, ledger.ErrConflict) {
+			request.repeatedAt = time.Time{}
+		}
+	})
+	if err == nil {
+		g.logger.Info("stage started", "rollout", r.ID, "stage", proposal.ExpectedStage, "new_hosts", len(proposal.Hosts), "snapshot", passed.Snapshot)
+	}
+	return "", err
+}
+
+func (g *stageGate) updateQueue(update func()) {
+	g.queueMutex.Lock()
+	defer g.queueMutex.Unlock()
+	update()
+	g.queue = slices.DeleteFunc(g.queue, (*stageRequest).isWithdrawn)
+	wakeup.Send(g.requests)
+}
+
+func (r *stageRequest) isWithdrawn() bool { return time.Since(r.repeatedAt) > stageRequestTimeout }
+
+// repeatRequest queues or renews the request of r. passed is not nil if hosts may start now.
+func (g *stageGate) repeatRequest(r *rollout.Rollout, hosts []rollout.Member) (request *stageRequest, passed *ledger.RehearsedMix, waitingFor string) {
+	hosts = slices.SortedFunc(slices.Values(hosts), func(a, b rollout.Member) int { return cmp.Compare(a.Name, b.Name) })
+	g.updateQueue(func() {
+		index := slices.IndexFunc(g.queue, func(other *stageRequest) bool { return other.rolloutID == r.ID })
+		if index < 0 {
+			index, g.queue = len(g.queue), append(g.queue, &stageRequest{rolloutID: r.ID})
+		}
+		request = g.queue[index]
+		request.hosts, request.repeatedAt = hosts, time.Now()
+		if !slices.Equal(hosts, request.passedHosts) {
+			request.passed = nil
+		}
+		passed, waitingFor = request.passed, fmt.Sprintf("the rehearsal of stage %d%s", r.CountStages(), request.obstacle)
+	})
+	return request, passed, waitingFor
+}
+
+// readRequest returns a copy of the first request that isSelected accepts, and the request itself or nil.
+func (g *stageGate) readRequest(isSelected func(*stageRequest) bool) (stageRequest, *stageRequest) {
+	g.queueMutex.Lock()
+	defer g.queueMutex.Unlock()
+	for _, request := range g.queue {
+		if !request.isWithdrawn() && isSelected(request) {
+			return *request, request
+		}
+	}
+	return stageRequest{}, nil
+}
+
+// run serves the requests until the term ends.
+func (g *stageGate) run() {
+	for g.turn.Acquire(g.term, 1) == nil {
+		copied, request := g.readRequest(func(request *stageRequest) bool { return time.Now().After(request.retryAt) })
+		if request != nil {
+			g.serveRequest(request, mix.Stage{Rollout: copied.rolloutID, NewHosts: copied.hosts})
+		}
+		g.turn.Release(1)
+		if request == nil {
+			g.waitForRequests()
+		}
+	}
+}
+
+func (g *stageGate) waitForRequests() {
+	select {
+	case <-g.term.Done():
+	case <-g.requests:
+	case <-time.After(stageRequestTimeout):
+	}
+}
+
+// serveRequest rehearses a stage. If it passes, serveRequest returns once its driver has submitted or withdrawn it.
+func (g *stageGate) serveRequest(request *stageRequest, stage mix.Stage) {
+	readCurrent := func() (stageRequest, bool) {
+		current, found := g.readRequest(func(other *stageRequest) bool { return other == request })
+		return current, found != nil && g.term.Err() == nil
+	}
+	passed, err := g.rehearseMix(stage, false, func() bool {
+		_, isRequested := readCurrent()
+		return isRequested
+	})
+	g.updateQueue(func() {
+		request.passed, request.passedHosts, request.obstacle = passed, stage.NewHosts, ""
+		switch {
+		case err != nil && !errors.Is(err, ledger.ErrConflict):
+			request.retryDelay = min(max(2*request.retryDelay, stageRetryDelay), maxStageRetryDelay)
+			request.obstacle, request.retryAt = ": "+err.Error(), time.Now().Add(request.retryDelay)
+		case err == nil && passed == nil:
+			request.repeatedAt = time.Time{}
+		}
+	})
+	for current, isRequested := readCurrent(); isRequested && current.passed != nil; current, isRequested = readCurrent() {
+		g.waitForRequests()
+	}
+}
+
+// rehearseMix gets the verdicts of a rollout's change on a mix. It returns the mix if a stage may start on it,
+// and otherwise records the result in the ledger. It gives up once isNeeded returns false.
+func (g *stageGate) rehearseMix(stage mix.Stage, isRecheck bool, isNeeded func() bool) (*ledger.RehearsedMix, error) {
+	r, needed, err := g.describeStageRehearsal(stage.Rollout)
+	if err != nil {
+		return nil, err
+	}
+	pinned, err := g.pinMix(g.term, stage)
+	if err != nil {
+		return nil, err
+	}
+	needed.snapshotID = pinned.ID
+	rehearsals, err := g.submitGateRehearsal(g.term, needed)
+	if err != nil {
+		return nil, err
+	}
+	verdict := ledger.MixVerdict{
+		RehearsedMix: ledger.RehearsedMix{Snapshot: pinned.ID, MixRevision: pinned.revision},
+		Rollout:      r.ID, Rehearsal: strings.Join(rehearsals, ""), BuiltIn: getBuiltInReferences(), IsRecheck: isRecheck,
+	}
+	mayStart, err := g.waitForVerdicts(r, verdict, isNeeded)
+	if err != nil {
+		return nil, err
+	}
+	if mayStart && !isRecheck {
+		return &verdict.RehearsedMix, nil
+	}
+	return nil, g.callLedger(g.term, func(ctx context.Context) error { return g.ledger.RecordMixVerdict(ctx, verdict) })
+}
+
+func (g *stageGate) describeStageRehearsal(rolloutID string) (r *rollout.Rollout, needed gateRehearsal, err error) {
+	needed = gateRehearsal{submitter: gateSubmitter, attempt: rand.Text()}
+	err = g.ledger.ReadLocal(func(view *ledger.View) (err error) {
+		r, err = view.FindRollout(rolloutID)
+		if err != nil {
+			return err
+		}
+		record, err := readRehearsal(view, r.Rehearsal)
+		if err == nil {
+			needed.change, err = record.decodeChange()
+		}
+		return err
+	})
+	return r, needed, err
+}
+
+// waitForVerdicts returns once all required verdicts pass or one fails. It returns an error if the rehearsal ends otherwise.
+func (g *stageGate) waitForVerdicts(r *rollout.Rollout, verdict ledger.MixVerdict, isNeeded func() bool) (mayStart bool, err error) {
+	for isNeeded() {
+		ctx, cancel := context.WithTimeout(g.term, time.Second)
+		g.waitForRehearsal(ctx, verdict.Rehearsal, maxScenarioCount)
+		hasEnded, hasFailed := ctx.Err() == nil, false
+		cancel()
+		err := g.readLedger(g.term, func(view *ledger.View) error {
+			policy, err := g.readPolicy(view)
+			saved := view.GetVerdicts(r.ChangeDigest, verdict.Snapshot)
+			hasFailed = slices.ContainsFunc(policy.required, func(required encodedScenario) bool {
+				return saved[required.Digest].Result == ledger.ResultFail
+			})
+			if err != nil || hasFailed || !hasEnded {
+				return err
+			}
+			_, earlierFailure := view.CheckStageFailure(r)
+			mayStart = earlierFailure == nil
+			return view.CheckRequiredVerdicts(r.ChangeDigest, verdict.Snapshot, verdict.BuiltIn)
+		})
+		if err != nil || hasFailed || hasEnded {
+			return mayStart, err
+		}
+	}
+	return false, errStageWithdrawn
+}
+
+// recheckRollouts rehearses, after a revert, the current mix for each rollout that passed on the earlier one.
+// It takes no turn, because it changes no host.
+func (g *stageGate) recheckRollouts() {
+	for delay := stageRetryDelay; ; {
+		select {
+		case <-g.term.Done():
+			return
+		case <-time.After(delay):
+		}
+		var due []rollout.Rollout
+		err := g.ledger.ReadLocal(func(view *ledger.View) error {
+			due = slices.DeleteFunc(view.ListOpenRollouts(), func(r rollout.Rollout) bool {
+				return r.RecheckRevision == 0 || r.IsReversing || len(view.ListStoppingHalts(&r)) > 0
+			})
+			return nil
+		})
+		for _, r := range due {
+			_, recheckError := g.rehearseMix(mix.Stage{Rollout: r.ID}, true, func() bool { return g.term.Err() == nil })
+			if recheckError != nil && g.term.Err() == nil && !errors.Is(recheckError, ledger.ErrConflict) {
+				g.logger.Warn("cannot rehearse the mix after a revert", "rollout", r.ID, "error", recheckError)
+				err = recheckError
+			}
+		}
+		delay = min(2*delay, maxStageRetryDelay)
+		if err == nil {
+			delay = stageRetryDelay
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package server
+
+import (
+	"context"
+	"maps"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/mix"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+// mapValues returns a copy of change in which convert has replaced each value of `set`.
+func mapValues(change *spec.Change, convert func(key string, value spec.Value) spec.Value) *spec.Change {
+	return change.MapEdits(func(edit spec.Edit) spec.Edit {
+		edit.Set = maps.Clone(edit.Set)
+		for key, value := range edit.Set {
+			edit.Set[key] = convert(key, value)
+		}
+		return edit
+	})
+}
+
+// sealSecrets saves the secret values of change in the ledger, and returns the change with their references.
+func (s *Server) sealSecrets(ctx context.Context, fleet *spec.FleetConfig, change *spec.Change) (*spec.Change, error) {
+	var secrets []ledger.Secret
+	indexes := map[ledger.Secret]int{}
+	mapValues(change, func(key string, value spec.Value) spec.Value {
+		if fleet.RedactValue(key, value) == spec.RedactedValue {
+			secret := ledger.Secret{Key: key, Value: rollout.NewValue(value)}
+			indexes[secret], secrets = len(secrets), append(secrets, secret)
+		}
+		return value
+	})
+	if len(secrets) == 0 {
+		return change, nil
+	}
+	var references []string
+	err := s.callLedger(ctx, func(ctx context.Context) (err error) {
+		references, err = s.ledger.SaveSecrets(ctx, secrets)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return mapValues(change, func(key string, value spec.Value) spec.Value {
+		if index, isSecret := indexes[ledger.Secret{Key: key, Value: rollout.NewValue(value)}]; isSecret {
+			return spec.Value(references[index])
+		}
+		return value
+	}), nil
+}
+
+// unsealValue returns the value for which a reference stands, and any other value unchanged.
+func unsealValue(view *ledger.View, key string, value spec.Value) (spec.Value, error) {
+	if !mix.IsSecretReference(value) {
+		return value, nil
+	}
+	secret, found := view.GetSecret(string(value))
+	if !found || secret.Key != key {
+		return value, api.Errorf(api.CodeGateRefused, "%s is not a reference to a value of %s in this cluster; rehearse the change with the value itself", value, key)
+	}
+	return secret.Value.Decode(), nil
+}

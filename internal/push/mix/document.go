@@ -1,0 +1,131 @@
+package mix
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/push/rollout"
+)
+
+// inferredKeys are the keys whose defaults come from telemetry.
+var inferredKeys = []string{"autoscaler.target_cpu", "autoscaler.min_hosts", "autoscaler.max_hosts", "replicas"}
+
+// Inferred holds the defaults that come from telemetry, by service. It may be nil unless NeedsInferred is true.
+type Inferred map[string]spec.Inferred
+
+// NeedsInferred reports whether an old or a new value of change may come from telemetry.
+func NeedsInferred(change *spec.Change) bool {
+	return slices.ContainsFunc(change.ListKeys(), func(key string) bool { return slices.Contains(inferredKeys, key) })
+}
+
+// LoadInferred reads the telemetry of a snapshot that was opened without it.
+func LoadInferred(ctx context.Context, topology *snapshot.Snapshot) (Inferred, error) {
+	full, err := snapshot.Open(ctx, topology.ID, topology.FetchChunk)
+	if err == nil {
+		// Inference does not depend on the mix, and must work on a snapshot of an older model version.
+		full, err = full.DeriveMix(snapshot.Mix{})
+	}
+	if err != nil {
+		return nil, err
+	}
+	prepared, err := model.Prepare(full)
+	if err != nil {
+		return nil, err
+	}
+	return CollectInferred(&full.Fleet, prepared), nil
+}
+
+// CollectInferred returns the inferred defaults of a prepared fleet.
+func CollectInferred(fleet *snapshot.Fleet, prepared *model.Prepared) Inferred {
+	inferred := Inferred{}
+	for index := range fleet.Services {
+		inferred[fleet.Services[index].Name] = prepared.GetInferred(index)
+	}
+	return inferred
+}
+
+// DescribeConfig returns the config that fleet pins for one service, or for all if service is empty.
+func DescribeConfig(fleet *snapshot.Fleet, inferred Inferred, service string) (api.Config, error) {
+	document := api.Config{Services: map[string]map[string]api.ConfigValue{}}
+	services := fleet.ServiceNames()
+	if service != "" {
+		if !slices.Contains(services, service) {
+			return document, spec.Errorf("", 0, "service %.80q does not exist%s", service, spec.SuggestName(service, services))
+		}
+		services = []string{service}
+	}
+	for _, name := range services {
+		values, err := ResolveValues(fleet, inferred, name, "")
+		if err != nil {
+			return document, err
+		}
+		document.Services[name] = map[string]api.ConfigValue{}
+		for key, setting := range values {
+			value := DescribeValue(&fleet.Config, rollout.Setting{Key: key}, rollout.NewValue(setting.Value))
+			document.Services[name][key] = api.ConfigValue{Value: *value, Origin: setting.Origin}
+		}
+	}
+	return document, nil
+}
+
+// ListOverrides returns the values of a service that only one zone or only some hosts have.
+func ListOverrides(fleet *spec.FleetConfig, service string, config rollout.ServiceConfig) (overrides []api.ConfigOverride) {
+	addOverride := func(setting rollout.Setting, hosts []string) {
+		overrides = append(overrides, api.ConfigOverride{
+			Service: service, Key: setting.Key, Value: DescribeValue(fleet, setting, setting.Value),
+			Zone: setting.Zone, Hosts: hosts, Rollout: setting.Rollout,
+		})
+	}
+	config = config.SelectEffective(fleet, service)
+	for _, setting := range config.Committed {
+		if setting.Zone != "" {
+			addOverride(setting, nil)
+		}
+	}
+	for _, layer := range config.Layers {
+		for _, setting := range layer.Settings {
+			setting.Rollout = layer.Rollout
+			if len(layer.Hosts) > 0 {
+				addOverride(setting, slices.Sorted(maps.Keys(layer.Hosts)))
+			}
+		}
+	}
+	return overrides
+}
+
+// ExportConfig returns the fleet.yaml that states the config which fleet pins. That format has no values of
+// single zones or hosts, and cannot remove a default from one service. Secret values are left out.
+func ExportConfig(fleet *snapshot.Fleet) spec.FleetConfig {
+	exported := fleet.Config
+	copySettings := func(service string, settings spec.Settings, isTopLayer bool) spec.Settings {
+		copied := spec.Settings{}
+		maps.Copy(copied, settings)
+		for _, edit := range fleet.ListCurrentEdits(service, nil) {
+			edit = edit.FilterKeys(func(key string) bool { return spec.IsPlatformKey(key) == (service == "") })
+			for _, parent := range edit.ListKeys() {
+				maps.DeleteFunc(copied, func(key string, _ spec.Value) bool { return rollout.ContainsKey(parent, key) })
+			}
+			if isTopLayer {
+				maps.Copy(copied, edit.Set)
+			}
+		}
+		maps.DeleteFunc(copied, func(key string, value spec.Value) bool { return isSecret(&fleet.Config, key, value) })
+		return copied
+	}
+	exported.Defaults = copySettings("", fleet.Config.Defaults, true)
+	exported.Imported, exported.Services = map[string]spec.Settings{}, map[string]spec.Settings{}
+	for _, service := range fleet.ServiceNames() {
+		if imported := copySettings(service, fleet.Config.Imported[service], false); len(imported) > 0 {
+			exported.Imported[service] = imported
+		}
+		if given := copySettings(service, fleet.Config.Services[service], true); len(given) > 0 {
+			exported.Services[service] = given
+		}
+	}
+	return exported
+}

@@ -1,0 +1,260 @@
+package mix
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+// KeyEdit is what a change does to one key of a service, or of the platform if Service is empty.
+// The Value of a secret key is its reference.
+type KeyEdit struct {
+	Service string
+	rollout.Setting
+	// IsOldInferred is true if Old comes from telemetry, and so may differ in each recording.
+	IsOldInferred bool
+}
+
+// Edits holds all edits of one change, grouped by service.
+type Edits []KeyEdit
+
+// ResolveValues returns the config of a service's hosts in zone, without the values that only some of them have.
+func ResolveValues(fleet *snapshot.Fleet, inferred Inferred, service, zone string, edits ...spec.Edit) (map[string]spec.Setting, error) {
+	var host *snapshot.Host
+	if index := slices.IndexFunc(fleet.Zones, func(other snapshot.Zone) bool { return other.Name == zone }); zone != "" && index >= 0 {
+		host = &snapshot.Host{Zone: index}
+	}
+	return fleet.Config.ResolveValues(service, inferred[service], append(fleet.ListCurrentEdits(service, host), edits...)...)
+}
+
+// ResolveEdits fixes the old and the new value of every key of change on the config that fleet pins.
+func ResolveEdits(fleet *snapshot.Fleet, inferred Inferred, change *spec.Change) (edits Edits, err error) {
+	for _, name := range slices.Sorted(maps.Keys(change.Controllers)) {
+		setting := rollout.Setting{Key: controllerKeyPrefix + string(name), Value: encodeValue(change.Controllers[name])}
+		if previous, isProcess := fleet.Config.Controllers[name]; isProcess {
+			previous.Digest = fleet.ControllerDigests[name]
+			setting.Old = encodeValue(previous)
+		}
+		edits = append(edits, KeyEdit{Setting: setting})
+	}
+	for _, service := range append([]string{""}, fleet.ServiceNames()...) {
+		if !change.TargetsService(service) {
+			continue
+		}
+		for _, zone := range append([]string{""}, listDistinctZones(fleet, change, service)...) {
+			edits, err = edits.appendZone(fleet, inferred, change, service, zone)
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return edits, nil
+}
+
+func encodeValue(process spec.ControllerProcess) rollout.Value {
+	encoded, _ := json.Marshal(process) // Plain data always encodes.
+	return rollout.Value(encoded)
+}
+
+// listDistinctZones returns the zones in which the change or the current config of a service may differ from the rest.
+func listDistinctZones(fleet *snapshot.Fleet, change *spec.Change, service string) []string {
+	zones := change.ListZones(service)
+	sharedCount := len(fleet.ListCurrentEdits(service, nil))
+	for index, zone := range fleet.Zones {
+		if len(fleet.ListCurrentEdits(service, &snapshot.Host{Zone: index})) > sharedCount {
+			zones = append(zones, zone.Name)
+		}
+	}
+	slices.Sort(zones)
+	return slices.Compact(zones)
+}
+
+// appendZone omits the edits of a single zone that equal those of all zones, which e already has.
+func (e Edits) appendZone(fleet *snapshot.Fleet, inferred Inferred, change *spec.Change, service, zone string) (Edits, error) {
+	edit := change.GetEdit(service, zone)
+	if service == "" {
+		edit = edit.FilterKeys(spec.IsPlatformKey)
+	}
+	if edit.IsEmpty() {
+		return e, nil
+	}
+	// The envelope is an assumed effect, and no value that hosts get.
+	edit.Envelope = spec.Envelope{}
+	before, beforeError := ResolveValues(fleet, inferred, service, zone)
+	after, afterError := ResolveValues(fleet, inferred, service, zone, edit)
+	for _, key := range edit.ListKeys() {
+		resolved := KeyEdit{Service: service, Setting: rollout.Setting{Key: key}}
+		if old, exists := before[key]; exists {
+			resolved.Old = rollout.NewValue(fleet.Config.RedactValue(key, old.Value))
+			resolved.IsOldInferred, resolved.IsSecret = old.Origin == spec.OriginInferred, isSecret(&fleet.Config, key, old.Value)
+		}
+		if value, isSet := edit.Set[key]; isSet {
+			resolved.Value, resolved.IsSecret = rollout.NewValue(value), resolved.IsSecret || isSecret(&fleet.Config, key, value)
+		} else if _, isMultiplied := edit.Multiply[key]; isMultiplied {
+			resolved.Value = rollout.NewValue(after[key].Value)
+		}
+		if zone == "" || !e.endsWithEdit(resolved) {
+			resolved.Zone = zone
+			e = append(e, resolved)
+		}
+	}
+	return e, cmp.Or(beforeError, afterError)
+}
+
+// endsWithEdit reports whether edit is among those of the last service.
+func (e Edits) endsWithEdit(edit KeyEdit) bool {
+	for _, other := range slices.Backward(e) {
+		if other == edit || other.Service != edit.Service {
+			return other == edit
+		}
+	}
+	return false
+}
+
+func isSecret(fleet *spec.FleetConfig, key string, value spec.Value) bool {
+	return IsSecretReference(value) || fleet.RedactValue(key, value) == spec.RedactedValue
+}
+
+// IsSecretReference reports whether value stands for a secret value in the ledger.
+func IsSecretReference(value spec.Value) bool {
+	digits, hasPrefix := strings.CutPrefix(string(value), ledger.SecretPrefix)
+	return hasPrefix && len(digits) >= 16 && strings.Trim(digits, "0123456789abcdef") == ""
+}
+
+// DescribeValue returns a value as the API shows it: nil if the key is absent, and never a secret.
+func DescribeValue(fleet *spec.FleetConfig, setting rollout.Setting, value rollout.Value) *spec.Value {
+	switch {
+	case value == "":
+		return nil
+	case setting.IsSecret || isSecret(fleet, setting.Key, value.Decode()):
+		return new(spec.RedactedValue)
+	}
+	return new(value.Decode())
+}
+
+// Describe returns the edits as the API shows them.
+func (e Edits) Describe(fleet *spec.FleetConfig) []api.KeyEdit {
+	described := make([]api.KeyEdit, len(e))
+	for index, edit := range e {
+		described[index] = api.KeyEdit{
+			Service: edit.Service, Zone: edit.Zone, Key: edit.Key,
+			Old: DescribeValue(fleet, edit.Setting, edit.Old), New: DescribeValue(fleet, edit.Setting, edit.Value),
+		}
+	}
+	return described
+}
+
+// removeInferred returns the edit without an old value that a newer recording may change.
+func (e KeyEdit) removeInferred() KeyEdit {
+	if e.IsOldInferred {
+		e.Old = ""
+	}
+	return e
+}
+
+// CheckUnchanged returns an error that names the first edit in which current differs from the rehearsed e.
+func (e Edits) CheckUnchanged(fleet *spec.FleetConfig, current Edits) error {
+	type target struct{ service, zone, key string }
+	rehearsed := map[target]KeyEdit{}
+	for _, edit := range e {
+		rehearsed[target{edit.Service, edit.Zone, edit.Key}] = edit
+	}
+	for _, edit := range current {
+		previous, found := rehearsed[target{edit.Service, edit.Zone, edit.Key}]
+		if !found {
+			previous, found = rehearsed[target{edit.Service, "", edit.Key}]
+			previous.Zone = edit.Zone
+		}
+		// A service that has joined the fleet since is rehearsed at the start.
+		if found && previous.removeInferred() != edit.removeInferred() {
+			described := Edits{previous, edit}.Describe(fleet)
+			return fmt.Errorf("it was rehearsed as %v, and would now be %v", described[0], described[1])
+		}
+	}
+	return nil
+}
+
+// ComputeApprovalKey returns the digest that an approval binds: that of the change and of the old values.
+func (e Edits) ComputeApprovalKey(changeDigest string) string {
+	hash := sha256.New()
+	fmt.Fprintln(hash, changeDigest)
+	for _, edit := range e {
+		fmt.Fprintf(hash, "%q %q %q %q\n", edit.Service, edit.Zone, edit.Key, edit.removeInferred().Old)
+	}
+	return fmt.Sprintf("%x", hash.Sum(nil))
+}
+
+// GroupServices returns the edits with each distinct list of settings once.
+func (e Edits) GroupServices() (groups []ledger.ServiceEdit) {
+	byService := map[string][]rollout.Setting{}
+	for _, edit := range e {
+		byService[edit.Service] = append(byService[edit.Service], edit.Setting)
+	}
+	groupIndexes := map[string]int{}
+	for _, service := range slices.Sorted(maps.Keys(byService)) {
+		content, _ := json.Marshal(byService[service]) // Plain data always encodes.
+		index, found := groupIndexes[string(content)]
+		if !found {
+			index, groupIndexes[string(content)] = len(groups), len(groups)
+			groups = append(groups, ledger.ServiceEdit{Settings: byService[service]})
+		}
+		groups[index].Services = append(groups[index].Services, service)
+	}
+	return groups
+}
+
+// InvertRollout returns the change that undoes a completed rollout. recording pins no pushes.
+func InvertRollout(recording *snapshot.Fleet, r *rollout.Rollout, rolloutEdits []ledger.RolloutEdit) (*spec.Change, error) {
+	inverse := &spec.Change{Name: "revert of rollout " + r.ID, Rollout: r.Stages}
+	services := recording.ServiceNames()
+	var edits Edits
+	for _, edit := range rolloutEdits {
+		restored := listRestoredSettings(&recording.Config, edit)
+		if edit.Service == "" {
+			platform, controllers, err := splitControllers(slices.DeleteFunc(restored, func(s rollout.Setting) bool { return s.Value == "" }))
+			if err != nil {
+				return nil, err
+			}
+			inverse.Controllers, inverse.Services.Group = controllers, spec.GroupAll
+			for _, push := range groupSettings("", platform) {
+				inverse.Edits = append(inverse.Edits, spec.ScopedEdit{Edit: push.Edit})
+			}
+		} else if slices.Contains(services, edit.Service) {
+			for _, setting := range slices.DeleteFunc(restored, func(s rollout.Setting) bool { return spec.IsPlatformKey(s.Key) }) {
+				edits = append(edits, KeyEdit{Service: edit.Service, Setting: setting})
+			}
+		}
+	}
+	for _, group := range edits.GroupServices() {
+		if inverse.Services.Group == "" {
+			inverse.Services.Names = append(inverse.Services.Names, group.Services...)
+		}
+		for _, push := range groupSettings("", group.Settings) {
+			inverse.Edits = append(inverse.Edits, spec.ScopedEdit{Services: spec.ServiceSet{Names: group.Services}, Zones: push.Zones, Edit: push.Edit})
+		}
+	}
+	slices.Sort(inverse.Services.Names)
+	return inverse, nil
+}
+
+// listRestoredSettings returns the values that a service has once edit is reverted.
+func listRestoredSettings(fleet *spec.FleetConfig, edit ledger.RolloutEdit) (restored []rollout.Setting) {
+	replaced := rollout.ServiceConfig{Committed: edit.Replaced}
+	for _, setting := range edit.Settings {
+		// A migrated rollout has no old values.
+		setting.Value = cmp.Or(setting.Old, replaced.ResolveHost("", setting.Zone)[setting.Key].Value, rollout.GetGivenValue(fleet, edit.Service, setting.Key))
+		setting.Old = ""
+		restored = append(restored, setting)
+	}
+	return restored
+}

@@ -1,0 +1,161 @@
+// Package mix converts between the ledger's desired config and what rehearsals take: it pins the
+// hosts' values in a snapshot, and resolves a change to the old and new values that a rollout pushes.
+package mix
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+// controllerKeyPrefix starts the platform's keys whose values are controller processes.
+const controllerKeyPrefix = "controllers."
+
+// Configs holds the desired config by service. The empty name is the platform.
+type Configs map[string]rollout.ServiceConfig
+
+// Stage selects the candidate of a stage's rehearsal: one rollout on the hosts that it has, and on NewHosts.
+type Stage struct {
+	Rollout  string
+	NewHosts []rollout.Member
+}
+
+// sequencedPush is a push with the Sequence of its settings.
+type sequencedPush struct {
+	snapshot.Push
+	sequence uint64
+}
+
+// Build returns the mix of configs on top of fleet.yaml. The rollout of stage, if it names one, is not in the control.
+func Build(fleet *spec.FleetConfig, configs Configs, stage Stage) (mix snapshot.Mix, err error) {
+	newHosts := map[string][]string{}
+	for _, member := range stage.NewHosts {
+		newHosts[member.Service] = append(newHosts[member.Service], member.Name)
+	}
+	for _, service := range slices.Sorted(maps.Keys(configs)) {
+		config := configs[service]
+		config = config.SelectEffective(fleet, service)
+		if service == "" {
+			config.Committed, mix.Controllers, err = splitControllers(config.Committed)
+		}
+		pushes := listCommittedPushes(service, config.Committed)
+		for _, layer := range config.Layers {
+			if layer.Rollout == "" || layer.Rollout != stage.Rollout {
+				pushes = append(pushes, listLayerPushes(service, layer)...)
+				continue
+			}
+			hosts := slices.AppendSeq(newHosts[service], maps.Keys(layer.Hosts))
+			for _, push := range groupSettings(service, layer.Settings) {
+				push.Hosts = hosts
+				if len(hosts) > 0 {
+					mix.Stage = append(mix.Stage, push.Push)
+				}
+			}
+		}
+		slices.SortStableFunc(pushes, func(a, b sequencedPush) int { return cmp.Compare(a.sequence, b.sequence) })
+		for _, push := range pushes {
+			mix.Pushes = append(mix.Pushes, push.Push)
+		}
+	}
+	return mix, err
+}
+
+func splitControllers(settings []rollout.Setting) (others []rollout.Setting, controllers map[spec.ControllerName]spec.ControllerProcess, err error) {
+	controllers = map[spec.ControllerName]spec.ControllerProcess{}
+	for _, setting := range settings {
+		name, isController := strings.CutPrefix(setting.Key, controllerKeyPrefix)
+		if !isController {
+			others = append(others, setting)
+			continue
+		}
+		var process spec.ControllerProcess
+		if err := json.Unmarshal([]byte(setting.Value), &process); err != nil {
+			return nil, nil, fmt.Errorf("decode controller %s of rollout %s: %w", name, setting.Rollout, err)
+		}
+		controllers[spec.ControllerName(name)] = process
+	}
+	return others, controllers, nil
+}
+
+func listCommittedPushes(service string, settings []rollout.Setting) []sequencedPush {
+	// A recording reflects a correction throughout, because the hosts held its value all along.
+	appliedAt := map[uint64]int64{}
+	for _, setting := range settings {
+		if setting.Corrects == nil {
+			appliedAt[setting.Sequence] = setting.CommittedAt.UnixMilli()
+		}
+	}
+	pushes := groupSettings(service, settings)
+	for index := range pushes {
+		pushes[index].AppliedUnixMilli = max(1, appliedAt[pushes[index].sequence])
+	}
+	return pushes
+}
+
+// listLayerPushes returns the layer's pushes once for each time at which hosts were listed.
+func listLayerPushes(service string, layer rollout.Layer) (pushes []sequencedPush) {
+	hostsByTime := map[int64][]string{}
+	for host, listedAt := range layer.Hosts {
+		hostsByTime[listedAt] = append(hostsByTime[listedAt], host)
+	}
+	for _, push := range groupSettings(service, layer.Settings) {
+		for _, listedAt := range slices.Sorted(maps.Keys(hostsByTime)) {
+			push.Hosts, push.AppliedUnixMilli = hostsByTime[listedAt], max(1, listedAt)
+			pushes = append(pushes, push)
+		}
+	}
+	return pushes
+}
+
+// groupSettings returns one push for each rollout and zone. Those of single zones follow that of all zones.
+func groupSettings(service string, settings []rollout.Setting) (pushes []sequencedPush) {
+	compareGroups := func(a, b rollout.Setting) int {
+		return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.Zone, b.Zone))
+	}
+	settings = slices.SortedStableFunc(slices.Values(settings), compareGroups)
+	for index, setting := range settings {
+		if index == 0 || compareGroups(settings[index-1], setting) != 0 {
+			pushes = append(pushes, sequencedPush{snapshot.Push{Service: service, Zones: listZones(setting)}, setting.Sequence})
+		}
+		push := &pushes[len(pushes)-1]
+		addValue(&push.Edit, setting.Key, maskSecret(setting, setting.Value))
+		if setting.Old != "" {
+			addValue(&push.Previous, setting.Key, maskSecret(setting, setting.Old))
+		}
+	}
+	return pushes
+}
+
+func listZones(setting rollout.Setting) []string {
+	if setting.Zone == "" {
+		return nil
+	}
+	return []string{setting.Zone}
+}
+
+// maskSecret replaces a secret value with a text that differs for each push, so that a start notices a newer one.
+func maskSecret(setting rollout.Setting, value rollout.Value) rollout.Value {
+	if !setting.IsSecret || value == "" {
+		return value
+	}
+	return rollout.NewValue(spec.Value(fmt.Sprintf("%s%016x", ledger.SecretPrefix, setting.Sequence)))
+}
+
+func addValue(edit *spec.Edit, key string, value rollout.Value) {
+	if value == "" {
+		edit.Unset = append(edit.Unset, key)
+		return
+	}
+	if edit.Set == nil {
+		edit.Set = spec.Settings{}
+	}
+	edit.Set[key] = value.Decode()
+}

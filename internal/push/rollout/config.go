@@ -1,0 +1,196 @@
+package rollout
+
+import (
+	"slices"
+	"strings"
+	"time"
+)
+
+// Setting is one key's value for a service, or for its hosts in one zone.
+type Setting struct {
+	Key  string `json:"key"`
+	Zone string `json:"zone,omitempty"`
+	// Value is the new value, and Old the committed one before it.
+	Value    Value `json:"value,omitempty"`
+	Old      Value `json:"old,omitempty"`
+	IsSecret bool  `json:"secret,omitempty"`
+
+	// Rollout pushed the value, or, if the value was adopted, the one that it replaced.
+	Rollout string `json:"rollout,omitempty"`
+	// Sequence orders the settings of a key: the highest one that applies to a host holds.
+	Sequence uint64 `json:"sequence,omitempty"`
+	// CommitRevision is the revision of the committed config that added the setting; it is zero in a layer.
+	CommitRevision uint64    `json:"commit_revision,omitempty"`
+	CommittedAt    time.Time `json:"committed_at,omitzero"`
+	// Corrects is nil if agents write the setting. Otherwise the setting only states what the hosts hold by
+	// themselves, for as long as fleet.yaml gives the key this outdated value.
+	Corrects *Value `json:"corrects,omitempty"`
+}
+
+// Layer holds settings that only some hosts have: those of an unfinished or aborted rollout, or adopted ones.
+type Layer struct {
+	// Rollout is empty for adopted values.
+	Rollout  string    `json:"rollout,omitempty"`
+	Settings []Setting `json:"settings"`
+	// Hosts maps each host to the Unix time in milliseconds at which it was listed.
+	Hosts map[string]int64 `json:"hosts"`
+	// IsLocked is true while Rollout is unfinished. No other rollout may then edit its keys.
+	IsLocked bool `json:"locked,omitempty"`
+}
+
+// ServiceConfig is what rollouts and adoptions have added to one service's settings in fleet.yaml.
+// The ledger applies entries with its methods, so their rules are part of the ledger's version.
+type ServiceConfig struct {
+	Committed []Setting `json:"committed,omitempty"`
+	Layers    []Layer   `json:"layers,omitempty"`
+}
+
+// ContainsKey reports whether key is parent or a member of it, as db.pool.max is of db.
+func ContainsKey(parent, key string) bool {
+	rest, hasPrefix := strings.CutPrefix(key, parent)
+	return hasPrefix && (rest == "" || rest[0] == '.')
+}
+
+func (s *Setting) overlapsKey(key string) bool {
+	return ContainsKey(s.Key, key) || ContainsKey(key, s.Key)
+}
+
+func (s *Setting) appliesToZone(zone string) bool { return s.Zone == "" || s.Zone == zone }
+
+// overridesSetting reports whether s takes precedence over other on a host that has both.
+func (s *Setting) overridesSetting(other *Setting) bool {
+	return s.Sequence > other.Sequence || s.Sequence == other.Sequence && s.Key == other.Key && s.Zone != ""
+}
+
+// ResolveHost returns the settings of one host by key: its desired config. For the empty host name it
+// returns the committed settings of zone.
+func (c *ServiceConfig) ResolveHost(name, zone string) map[string]Setting {
+	resolved := map[string]Setting{}
+	addSettings := func(settings []Setting) {
+		for _, setting := range settings {
+			previous, hasPrevious := resolved[setting.Key]
+			if setting.appliesToZone(zone) && (!hasPrevious || setting.overridesSetting(&previous)) {
+				resolved[setting.Key] = setting
+			}
+		}
+	}
+	addSettings(c.Committed)
+	for _, layer := range c.Layers {
+		if layer.HasHost(name) {
+			addSettings(layer.Settings)
+		}
+	}
+	for key, setting := range resolved {
+		if parent, found := findParent(resolved, key); found && parent.overridesSetting(&setting) {
+			delete(resolved, key)
+		}
+	}
+	return resolved
+}
+
+// findParent returns the newest setting that agents write and of whose value key is a member.
+func findParent(settings map[string]Setting, key string) (newest Setting, found bool) {
+	for index := range len(key) {
+		if key[index] != '.' {
+			continue
+		}
+		parent, exists := settings[key[:index]]
+		if exists && parent.Corrects == nil && parent.Sequence >= newest.Sequence {
+			newest, found = parent, true
+		}
+	}
+	return newest, found
+}
+
+// HasHost reports whether the layer lists the host.
+func (l *Layer) HasHost(name string) bool {
+	_, found := l.Hosts[name]
+	return found
+}
+
+// FindLayer returns the layer of a rollout, or nil.
+func (c *ServiceConfig) FindLayer(rolloutID string) *Layer {
+	for index := range c.Layers {
+		if c.Layers[index].Rollout == rolloutID {
+			return &c.Layers[index]
+		}
+	}
+	return nil
+}
+
+// ListLocks returns the settings of unfinished rollouts that overlap one of settings.
+func (c *ServiceConfig) ListLocks(settings []Setting) (locks []Setting) {
+	for _, layer := range c.Layers {
+		if layer.IsLocked {
+			locks = append(locks, selectOverlapping(layer.Settings, settings)...)
+		}
+	}
+	return locks
+}
+
+func selectOverlapping(candidates, settings []Setting) []Setting {
+	return slices.DeleteFunc(slices.Clone(candidates), func(candidate Setting) bool {
+		return !slices.ContainsFunc(settings, func(setting Setting) bool {
+			return candidate.overlapsKey(setting.Key) && (setting.Zone == "" || candidate.appliesToZone(setting.Zone))
+		})
+	})
+}
+
+// ListLaterSettings returns what other rollouts and adoptions have given to hosts after the commit of settings,
+// which belong to one rollout, and those of them that overlap settings.
+func (c *ServiceConfig) ListLaterSettings(settings []Setting) (later, overlapping []Setting) {
+	if len(settings) == 0 {
+		return nil, nil
+	}
+	for _, committed := range c.Committed {
+		if committed.CommitRevision > settings[0].CommitRevision {
+			later = append(later, committed)
+		}
+	}
+	for _, layer := range c.Layers {
+		if len(layer.Hosts) > 0 && len(layer.Settings) > 0 && layer.Settings[0].Sequence > settings[0].Sequence {
+			later = append(later, layer.Settings...)
+		}
+	}
+	return later, selectOverlapping(later, settings)
+}
+
+// CommitSettings gives settings to all hosts, and returns the committed settings that they replace.
+func (c *ServiceConfig) CommitSettings(settings []Setting) (replaced []Setting) {
+	isCovered := func(old Setting) bool {
+		return slices.ContainsFunc(settings, func(setting Setting) bool {
+			return ContainsKey(setting.Key, old.Key) && setting.appliesToZone(old.Zone) && old.Sequence <= setting.Sequence
+		})
+	}
+	for _, old := range c.Committed {
+		if isCovered(old) && old.Sequence > 0 {
+			replaced = append(replaced, old)
+		}
+	}
+	c.Committed = append(slices.DeleteFunc(c.Committed, isCovered), settings...)
+	for index := range c.Layers {
+		c.Layers[index].Settings = slices.DeleteFunc(c.Layers[index].Settings, isCovered)
+	}
+	return replaced
+}
+
+// UncommitSettings undoes CommitSettings. A fleet.yaml that was exported in between still has the
+// values, so each leaves a correction.
+func (c *ServiceConfig) UncommitSettings(settings, replaced []Setting) {
+	for _, setting := range settings {
+		c.Committed = slices.DeleteFunc(c.Committed, func(other Setting) bool { return other.Sequence == setting.Sequence })
+	}
+	c.Committed = append(c.Committed, replaced...)
+	for _, setting := range settings {
+		c.Committed = append(c.Committed, Setting{
+			Key: setting.Key, Zone: setting.Zone, Value: setting.Old, IsSecret: setting.IsSecret, Corrects: &setting.Value,
+		})
+	}
+}
+
+// RemoveEmptyLayers removes the layers that neither lock a key nor give a host a value.
+func (c *ServiceConfig) RemoveEmptyLayers() {
+	c.Layers = slices.DeleteFunc(c.Layers, func(layer Layer) bool {
+		return !layer.IsLocked && (len(layer.Settings) == 0 || len(layer.Hosts) == 0)
+	})
+}

@@ -1,0 +1,269 @@
+package ledger
+
+import (
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/kobaltline/twin/internal/push/rollout"
+)
+
+// Tables of the desired config. The first two are keyed by service, and the empty name is the platform.
+const (
+	TableCommitted    Table = 'C'
+	tableLayers       Table = 'Y'
+	tableRolloutEdits Table = 'D'
+)
+
+const (
+	rolloutSequenceCounter   = "rollouts"
+	committedRevisionCounter = "committed_revision"
+	mixRevisionCounter       = "mix_revision"
+)
+
+// RolloutEdit is what one rollout does to one service.
+type RolloutEdit struct {
+	Service  string            `json:"service"`
+	Settings []rollout.Setting `json:"settings"`
+	// Replaced holds the committed settings that the rollout's completion replaced, and that a revert restores.
+	Replaced []rollout.Setting `json:"replaced,omitempty"`
+}
+
+// HasCurrentConfig implements rollout.View.
+func (v *View) HasCurrentConfig() bool { return v.getVersion() >= version2 }
+
+// GetCommittedRevision returns a number that rises with each change of the committed config.
+func (v *View) GetCommittedRevision() uint64 { return v.getCounter(committedRevisionCounter) }
+
+// GetMixRevision returns a number that rises with each change of any host's desired config.
+func (v *View) GetMixRevision() uint64 { return v.getCounter(mixRevisionCounter) }
+
+// GetServiceConfig returns a service's committed settings and layers.
+func (v *View) GetServiceConfig(service string) (config rollout.ServiceConfig) {
+	config.Committed, _ = getRecord[[]rollout.Setting](v, TableCommitted, service)
+	config.Layers, _ = getRecord[[]rollout.Layer](v, tableLayers, service)
+	return config
+}
+
+// ScanCommitted yields the committed settings of each service that has some.
+func (v *View) ScanCommitted() iter.Seq2[string, []rollout.Setting] {
+	return scanKeyedRecords[[]rollout.Setting](v, TableCommitted)
+}
+
+// ScanLayers yields the layers of each service that has some.
+func (v *View) ScanLayers() iter.Seq2[string, []rollout.Layer] {
+	return scanKeyedRecords[[]rollout.Layer](v, tableLayers)
+}
+
+func scanKeyedRecords[Record any](view *View, table Table) iter.Seq2[string, Record] {
+	return func(yield func(string, Record) bool) {
+		for key, data := range view.reader.Scan(table, "") {
+			if !yield(key, decodeRecord[Record](view, data)) {
+				return
+			}
+		}
+	}
+}
+
+// ListRolloutEdits returns a rollout's edits, sorted by service.
+func (v *View) ListRolloutEdits(rolloutID string) []RolloutEdit {
+	return slices.Collect(scanRecords[RolloutEdit](v, tableRolloutEdits, rolloutID+keySeparator))
+}
+
+func (tx *transaction) putRolloutEdit(rolloutID string, edit RolloutEdit) {
+	tx.putRecord(tableRolloutEdits, rolloutID+keySeparator+edit.Service, edit)
+}
+
+// putList stores no record for an empty list, so that scans visit only the services that have content.
+func putList[Element any](tx *transaction, table Table, key string, list []Element) {
+	if len(list) == 0 {
+		tx.batch.Delete(table, key)
+	} else {
+		tx.putRecord(table, key, list)
+	}
+}
+
+func (tx *transaction) putServiceConfig(service string, config rollout.ServiceConfig) {
+	config.RemoveEmptyLayers()
+	putList(tx, TableCommitted, service, config.Committed)
+	putList(tx, tableLayers, service, config.Layers)
+}
+
+// advanceCommittedRevision returns the new revision.
+func (tx *transaction) advanceCommittedRevision() uint64 {
+	tx.incrementCounter(mixRevisionCounter)
+	return tx.incrementCounter(committedRevisionCounter)
+}
+
+// addRolloutLayer locks the keys of settings for r. The layer has no host yet.
+func (tx *transaction) addRolloutLayer(r *rollout.Rollout, service string, settings []rollout.Setting) {
+	settings = slices.Clone(settings)
+	for index := range settings {
+		settings[index].Rollout, settings[index].Sequence = r.ID, r.Sequence
+	}
+	tx.putRolloutEdit(r.ID, RolloutEdit{Service: service, Settings: settings})
+	layers, _ := getRecord[[]rollout.Layer](tx.View, tableLayers, service)
+	layer := rollout.Layer{Rollout: r.ID, Settings: settings, Hosts: map[string]int64{}, IsLocked: true}
+	putList(tx, tableLayers, service, append(layers, layer))
+}
+
+// updateLayerHosts adds the hosts of records to a rollout's layers, or removes them.
+func (tx *transaction) updateLayerHosts(rolloutID string, records []rollout.HostRecord, isAdded bool) {
+	byService := map[string][]rollout.HostRecord{}
+	for _, record := range records {
+		byService[record.Service] = append(byService[record.Service], record)
+	}
+	hasChanges := false
+	for _, service := range slices.Sorted(maps.Keys(byService)) {
+		var config rollout.ServiceConfig
+		config.Layers, _ = getRecord[[]rollout.Layer](tx.View, tableLayers, service)
+		layer := config.FindLayer(rolloutID)
+		if layer == nil {
+			continue
+		}
+		previousCount := len(layer.Hosts)
+		for _, record := range byService[service] {
+			if !isAdded {
+				delete(layer.Hosts, record.Name)
+			} else if !layer.HasHost(record.Name) {
+				layer.Hosts[record.Name] = record.ListedAt.UnixMilli()
+			}
+		}
+		hasChanges = hasChanges || len(layer.Hosts) != previousCount
+		config.RemoveEmptyLayers()
+		putList(tx, tableLayers, service, config.Layers)
+	}
+	if hasChanges {
+		tx.incrementCounter(mixRevisionCounter)
+	}
+}
+
+// closeRolloutLayers unlocks the keys of an ended rollout. A complete rollout's values become the
+// committed ones, and an aborted one's stay on its hosts.
+func (tx *transaction) closeRolloutLayers(r *rollout.Rollout) {
+	var revision uint64
+	if r.Outcome == rollout.OutcomeComplete {
+		revision = tx.advanceCommittedRevision()
+	}
+	if r.Outcome == rollout.OutcomeReverted {
+		tx.incrementCounter(mixRevisionCounter)
+	}
+	for _, edit := range tx.ListRolloutEdits(r.ID) {
+		config := tx.GetServiceConfig(edit.Service)
+		if layer := config.FindLayer(r.ID); layer != nil {
+			layer.IsLocked = false
+			if r.Outcome != rollout.OutcomeAborted {
+				layer.Hosts = nil
+			}
+		}
+		if r.Outcome == rollout.OutcomeComplete {
+			for index := range edit.Settings {
+				edit.Settings[index].CommitRevision, edit.Settings[index].CommittedAt = revision, r.CompletedAt
+			}
+			edit.Replaced = config.CommitSettings(edit.Settings)
+			tx.putRolloutEdit(r.ID, edit)
+		}
+		tx.putServiceConfig(edit.Service, config)
+	}
+}
+
+// reopenRolloutLayers prepares the revert of an ended rollout. A complete rollout's values leave the
+// committed config for a layer of all hosts that may hold them, from which reverse stages then remove hosts.
+func (tx *transaction) reopenRolloutLayers(r *rollout.Rollout) {
+	isComplete := r.Outcome == rollout.OutcomeComplete
+	for _, edit := range tx.ListRolloutEdits(r.ID) {
+		config := tx.GetServiceConfig(edit.Service)
+		if config.FindLayer(r.ID) == nil {
+			config.Layers = append(config.Layers, rollout.Layer{Rollout: r.ID, Hosts: map[string]int64{}})
+		}
+		if isComplete {
+			config.UncommitSettings(edit.Settings, edit.Replaced)
+		}
+		layer := config.FindLayer(r.ID)
+		layer.Settings, layer.IsLocked = edit.Settings, true
+		tx.putServiceConfig(edit.Service, config)
+	}
+	if isComplete {
+		tx.advanceCommittedRevision()
+		tx.updateLayerHosts(r.ID, tx.recordHolders(r), true)
+	}
+}
+
+// recordHolders returns the hosts that may hold the values of a complete rollout, and gives a record to
+// those that got them outside its stages.
+func (tx *transaction) recordHolders(r *rollout.Rollout) (holders []rollout.HostRecord) {
+	records := tx.ListRolloutHosts(r.ID)
+	for _, service := range r.Services {
+		for host := range tx.scanServiceHosts(service) {
+			status := records[host.Name].Status
+			if (status == "" || status == rollout.HostBehind) && !host.IsController && host.HasValueOf(r.ID) {
+				record := rollout.HostRecord{
+					Member: host.Member, Status: rollout.HostConfirmed, Stage: -1, ListedAt: r.CompletedAt, IsUpdated: true,
+				}
+				tx.putRolloutHost(r.ID, record)
+				records[host.Name] = record
+				r.UpdatedHostCount++
+			}
+		}
+	}
+	for _, record := range records {
+		if record.Status == rollout.HostBehind {
+			tx.deleteRolloutHost(r, record)
+		} else {
+			holders = append(holders, record)
+		}
+	}
+	return holders
+}
+
+type adoptInput struct {
+	Adoption rollout.Adoption `json:"adoption"`
+	Operator string           `json:"operator"`
+	// MixRevision is that of the view from which Adoption was planned.
+	MixRevision uint64 `json:"mix_revision"`
+}
+
+var adoptCommand = defineCommand("adopt_config", version2, applyAdopt)
+
+// AdoptConfig applies an adoption. It refuses with ErrConflict if the mix no longer has mixRevision, and
+// with ErrGateRefused if an unfinished rollout locks one of the keys.
+func (l *Ledger) AdoptConfig(ctx context.Context, adoption rollout.Adoption, mixRevision uint64, operator string) error {
+	_, err := adoptCommand.execute(ctx, l, "", adoptInput{adoption, operator, mixRevision})
+	return err
+}
+
+func applyAdopt(tx *transaction, input adoptInput) (none struct{}, err error) {
+	adoption := input.Adoption
+	if input.MixRevision != tx.GetMixRevision() {
+		return none, newRefusal(ErrConflict, "the desired config has changed during the adoption")
+	}
+	config := tx.GetServiceConfig(adoption.Service)
+	for _, key := range adoption.Keys {
+		for _, lock := range config.ListLocks([]rollout.Setting{{Key: key}}) {
+			return none, newRefusal(ErrGateRefused, "rollout %s owns key %s of service %s until it ends; abort or revert it first",
+				lock.Rollout, key, adoption.Service)
+		}
+	}
+	revision, sequence := tx.advanceCommittedRevision(), tx.advanceSequence(rolloutSequenceCounter)
+	for index := range adoption.Committed {
+		setting := &adoption.Committed[index]
+		setting.Sequence, setting.CommitRevision, setting.CommittedAt = sequence, revision, tx.now
+	}
+	config.CommitSettings(adoption.Committed)
+	// The values of the other hosts are exceptions from the committed one, so they follow it.
+	sequence = tx.advanceSequence(rolloutSequenceCounter)
+	for _, layer := range adoption.Layers {
+		for index := range layer.Settings {
+			layer.Settings[index].Sequence = sequence
+		}
+		for host := range layer.Hosts {
+			layer.Hosts[host] = tx.now.UnixMilli()
+		}
+		config.Layers = append(config.Layers, layer)
+	}
+	tx.putServiceConfig(adoption.Service, config)
+	tx.recordEvent(Event{Kind: EventAdopted, Actor: input.Operator, Detail: adoption.Service + ": " + strings.Join(adoption.Keys, ", ")})
+	return none, nil
+}

@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"iter"
+	"time"
+
+	"github.com/kobaltline/twin/internal/push/rollout"
+)
+
+// Tables of the history. Both sort newer events first, the index within each rollout.
+const (
+	TableHistory      Table = 'I'
+	tableHistoryIndex Table = 'G'
+)
+
+const eventCounter = "events"
+
+// EventKind is the type of an Event. The values are part of the API.
+type EventKind string
+
+// Event kinds.
+const (
+	EventApproved  EventKind = "approved"
+	EventStarted   EventKind = "started"
+	EventHalted    EventKind = "halted"
+	EventResumed   EventKind = "resumed"
+	EventReversed  EventKind = "reverted"
+	EventAborted   EventKind = "aborted"
+	EventCompleted EventKind = "completed"
+	// EventRevertFinished follows EventReversed once the last reverse stage has ended.
+	EventRevertFinished EventKind = "revert_finished"
+	EventPolicyChanged  EventKind = "policy_changed"
+	EventAdopted        EventKind = "adopted"
+)
+
+var endEventKinds = map[rollout.Outcome]EventKind{
+	rollout.OutcomeComplete: EventCompleted, rollout.OutcomeReverted: EventRevertFinished, rollout.OutcomeAborted: EventAborted,
+}
+
+// Event is one entry of the history.
+type Event struct {
+	// Sequence counts from 1.
+	Sequence uint64    `json:"sequence"`
+	Time     time.Time `json:"time"`
+	Kind     EventKind `json:"kind"`
+	// Actor is empty if twin acted by itself.
+	Actor     string `json:"actor,omitempty"`
+	Rollout   string `json:"rollout,omitempty"`
+	Rehearsal string `json:"rehearsal,omitempty"`
+	Halt      string `json:"halt,omitempty"`
+	Detail    string `json:"detail,omitempty"`
+}
+
+// recordEvent does nothing before the upgrade to version2, because older replicas keep no history.
+func (tx *transaction) recordEvent(event Event) {
+	if tx.getVersion() < version2 {
+		return
+	}
+	event.Sequence = tx.incrementCounter(eventCounter)
+	if event.Time.IsZero() {
+		event.Time = tx.now
+	}
+	key := formatIndexKey(event.Sequence)
+	tx.putRecord(TableHistory, key, event)
+	if event.Rollout != "" {
+		tx.putRecord(tableHistoryIndex, event.Rollout+keySeparator+key, event)
+	} else if event.Kind == EventHalted || event.Kind == EventResumed {
+		for id := range scanRecords[string](tx.View, tableOpenRolloutIndex, "") {
+			tx.putRecord(tableHistoryIndex, id+keySeparator+key, event)
+		}
+	}
+}
+
+// ScanHistory yields the events that concern one rollout, or all events if rolloutID is empty, newest first.
+func (v *View) ScanHistory(rolloutID string) iter.Seq[Event] {
+	if rolloutID == "" {
+		return scanRecords[Event](v, TableHistory, "")
+	}
+	return scanRecords[Event](v, tableHistoryIndex, rolloutID+keySeparator)
+}

@@ -1,0 +1,160 @@
+package ledger
+
+import (
+	"context"
+	"encoding/json"
+	"iter"
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger/replication"
+)
+
+// Tables of what the hosts hold.
+const (
+	TableHostConfigs  Table = 'K'
+	tableServiceHosts Table = 'J'
+)
+
+var updateHostsCommand = defineCommand("update_hosts", version2, applyUpdateHosts)
+
+// GetHostConfig returns the record of a host whose agent has ever asked for a permit.
+func (v *View) GetHostConfig(host string) (rollout.HostConfig, bool) {
+	return getRecord[rollout.HostConfig](v, TableHostConfigs, host)
+}
+
+// scanServiceHosts yields the records of a service's hosts, including those that have left the fleet.
+func (v *View) scanServiceHosts(service string) iter.Seq[rollout.HostConfig] {
+	return func(yield func(rollout.HostConfig) bool) {
+		for name := range scanRecords[string](v, tableServiceHosts, service+keySeparator) {
+			if host, _ := v.GetHostConfig(name); !yield(host) {
+				return
+			}
+		}
+	}
+}
+
+// UpdateHosts records what hosts hold, with their confirmations and health. It returns the hosts whose
+// records have changed since their updates were computed. A repeated update changes nothing.
+func (l *Ledger) UpdateHosts(ctx context.Context, updates []rollout.HostUpdate) (refusedHosts []string, err error) {
+	encoded, err := json.Marshal(updates)
+	if err != nil {
+		return nil, err
+	}
+	if len(encoded) < replication.MaxCommandBytes/2 || len(updates) == 1 {
+		return updateHostsCommand.executeIdempotent(ctx, l, updates)
+	}
+	for half := range slices.Chunk(updates, (len(updates)+1)/2) {
+		refused, err := l.UpdateHosts(ctx, half)
+		if err != nil {
+			return nil, err
+		}
+		refusedHosts = append(refusedHosts, refused...)
+	}
+	return refusedHosts, nil
+}
+
+// hostReport is a report with its sender.
+type hostReport struct {
+	rollout.Report
+	host rollout.Member
+}
+
+func applyUpdateHosts(tx *transaction, updates []rollout.HostUpdate) (refusedHosts []string, err error) {
+	byRollout := map[string][]hostReport{}
+	for _, update := range updates {
+		host := update.Config
+		previous, isKnown := tx.GetHostConfig(host.Name)
+		// A request travels through two relays, so two servers may compute the same update.
+		if reflect.DeepEqual(previous, host) {
+			continue
+		}
+		if checkIdentifiers("host", host.Name) != nil || host.Revision != previous.Revision+1 {
+			refusedHosts = append(refusedHosts, host.Name)
+			continue
+		}
+		if isKnown && previous.Service != host.Service {
+			tx.removeFromService(previous.Member)
+		}
+		if !isKnown || previous.Service != host.Service {
+			tx.putRecord(tableServiceHosts, host.Service+keySeparator+host.Name, host.Name)
+		}
+		tx.putRecord(TableHostConfigs, host.Name, host)
+		for _, report := range update.Reports {
+			byRollout[report.Rollout] = append(byRollout[report.Rollout], hostReport{report, host.Member})
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(byRollout)) {
+		if r, found := tx.GetRollout(id); found {
+			tx.recordReports(&r, byRollout[id])
+		}
+	}
+	return refusedHosts, nil
+}
+
+// removeFromService takes a host that now runs another service out of the rollouts of its previous one.
+func (tx *transaction) removeFromService(host rollout.Member) {
+	tx.batch.Delete(tableServiceHosts, host.Service+keySeparator+host.Name)
+	for _, layer := range tx.GetServiceConfig(host.Service).Layers {
+		if record, found := tx.GetRolloutHost(layer.Rollout, host.Name); found {
+			r, _ := tx.GetRollout(layer.Rollout)
+			tx.updateLayerHosts(r.ID, []rollout.HostRecord{record}, false)
+			tx.deleteRolloutHost(&r, record)
+			tx.putRollout(&r)
+		}
+	}
+}
+
+// deleteRolloutHost adjusts the counts of r, which the caller stores.
+func (tx *transaction) deleteRolloutHost(r *rollout.Rollout, record rollout.HostRecord) {
+	adjustHostCounts(r, record, -1)
+	tx.batch.Delete(tableRolloutHosts, r.ID+keySeparator+record.Name)
+}
+
+func adjustHostCounts(r *rollout.Rollout, record rollout.HostRecord, delta int) {
+	if record.IsUpdated {
+		r.UpdatedHostCount += delta
+	}
+	if record.IsUnhealthy {
+		r.UnhealthyHostCount += delta
+	}
+}
+
+func (tx *transaction) recordReports(r *rollout.Rollout, reports []hostReport) {
+	stageKey := formatStageKey(r.ID, r.CountStages()-1)
+	stage, hasStage := getRecord[rollout.Stage](tx.View, tableStages, stageKey)
+	var lacking []rollout.HostRecord
+	hasChanges := false
+	for _, report := range reports {
+		previous, found := tx.GetRolloutHost(r.ID, report.host.Name)
+		if !found {
+			previous.Member = report.host
+		}
+		record, isChanged := rollout.ApplyReport(r, previous, report.Report)
+		if !isChanged {
+			continue
+		}
+		if previous.Status == rollout.HostListed && record.Status == rollout.HostConfirmed {
+			stage.ConfirmedCount++
+		}
+		if record.Status == rollout.HostDeparted {
+			lacking = append(lacking, record)
+		}
+		r.IsCatchingUp = r.IsCatchingUp || r.CanCatchUp() && !report.IsApplied
+		adjustHostCounts(r, previous, -1)
+		adjustHostCounts(r, record, 1)
+		tx.putRolloutHost(r.ID, record)
+		hasChanges = true
+	}
+	if !hasChanges {
+		return
+	}
+	// A host that lacks the values gets them again only from a stage, which is rehearsed.
+	tx.updateLayerHosts(r.ID, lacking, false)
+	if hasStage {
+		tx.putRecord(tableStages, stageKey, stage)
+	}
+	tx.putRollout(r)
+}

@@ -1,0 +1,133 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/push/rollout"
+)
+
+// gateActor is the author of the halts that follow failed rehearsals.
+const gateActor = "the gate"
+
+// RehearsedMix names a snapshot that was derived from the newest recording and the mix with MixRevision.
+type RehearsedMix struct {
+	Snapshot    string `json:"snapshot"`
+	MixRevision uint64 `json:"mix_revision"`
+}
+
+// MixVerdict reports that a rollout's change has all required verdicts on a mix, without starting a stage.
+type MixVerdict struct {
+	RehearsedMix
+	Rollout   string           `json:"rollout"`
+	Rehearsal string           `json:"rehearsal"`
+	BuiltIn   BuiltInScenarios `json:"built_in"`
+	// IsRecheck is true if the candidate was the current mix, and false if it was that after the next stage.
+	IsRecheck bool `json:"recheck,omitempty"`
+}
+
+var recordMixVerdictCommand = defineCommand("record_mix_verdict", version2, applyRecordMixVerdict)
+
+// RecordMixVerdict acts on the saved verdicts that verdict names. A first failure of a stage makes the
+// rollout wait for two more recordings. A second one, or a failed recheck, halts it.
+func (l *Ledger) RecordMixVerdict(ctx context.Context, verdict MixVerdict) error {
+	_, err := recordMixVerdictCommand.execute(ctx, l, "", verdict)
+	return err
+}
+
+func applyRecordMixVerdict(tx *transaction, verdict MixVerdict) (none struct{}, err error) {
+	r, err := tx.FindRollout(verdict.Rollout)
+	if err != nil || r.HasEnded() || r.IsReversing {
+		return none, err
+	}
+	// Stages of other rollouts do not void a recheck: each has passed on top of this rollout.
+	if verdict.IsRecheck && (r.RecheckRevision == 0 || verdict.MixRevision < r.RecheckRevision) {
+		return none, nil
+	}
+	if err := tx.checkMixIsCurrent(verdict.RehearsedMix); err != nil && !verdict.IsRecheck {
+		return none, err
+	}
+	recording, _ := tx.GetLatestRecording()
+	failure := tx.CheckRequiredVerdicts(r.ChangeDigest, verdict.Snapshot, verdict.BuiltIn)
+	message := fmt.Sprint(failure)
+	if verdict.Rehearsal != "" {
+		message += " (rehearsal " + verdict.Rehearsal + ")"
+	}
+	switch {
+	case verdict.IsRecheck:
+		r.RecheckRevision = 0
+		if failure != nil {
+			tx.haltForFailure(r, "since the revert of another rollout, "+message)
+		}
+	case r.StageFailure == nil:
+		if failure != nil {
+			r.StageFailure = &rollout.StageFailure{Message: message, Recordings: []string{recording.ID}}
+		}
+	case slices.Contains(r.StageFailure.Recordings, recording.ID):
+	case failure != nil:
+		tx.haltForFailure(r, fmt.Sprintf("stage %d has failed on a second recording: %s", r.CountStages(), message))
+	default:
+		r.StageFailure.Recordings = append(r.StageFailure.Recordings, recording.ID)
+	}
+	tx.putRollout(r)
+	return none, nil
+}
+
+func (tx *transaction) haltForFailure(r *rollout.Rollout, cause string) {
+	halt := rollout.HaltRecord{ID: fmt.Sprintf("gate-%.32s-%d", r.ID, r.Revision), Rollout: r.ID, CreatedBy: gateActor, CreatedAt: tx.now}
+	tx.putHalt(halt)
+	tx.recordEvent(Event{Kind: EventHalted, Rollout: r.ID, Halt: halt.ID, Detail: cause})
+	r.StageFailure, r.WaitingFor = nil, "an operator: "+cause
+}
+
+// requestRechecks marks the rollouts that passed on a mix with the values of a rollout that is now reverted.
+func (tx *transaction) requestRechecks(revertedID string) {
+	for _, r := range tx.ListOpenRollouts() {
+		if r.ID != revertedID && !r.HasEnded() && !r.IsReversing && r.ForwardStageCount > 0 {
+			r.RecheckRevision = tx.GetMixRevision()
+			tx.putRollout(&r)
+		}
+	}
+}
+
+// checkDerivesFromLatest refuses with ErrConflict unless a snapshot has the newest recording.
+func (v *View) checkDerivesFromLatest(snapshotID string) error {
+	snapshot, found := v.GetSnapshot(snapshotID)
+	if latest, _ := v.GetLatestRecording(); !found || cmp.Or(snapshot.Parent, snapshot.ID) != latest.ID {
+		return newRefusal(ErrConflict, "snapshot %.12q does not have the newest recording, %.12q", snapshotID, latest.ID)
+	}
+	return nil
+}
+
+func (v *View) checkMixIsCurrent(mix RehearsedMix) error {
+	if revision := v.GetMixRevision(); mix.MixRevision != revision {
+		return newRefusal(ErrConflict, "revision %d of the mix was rehearsed; the current one is %d", mix.MixRevision, revision)
+	}
+	return v.checkDerivesFromLatest(mix.Snapshot)
+}
+
+// CheckStageFailure refuses while a stage that failed must still pass on a recording other than the newest.
+// isRehearsalDue is true if the stage has no verdict on the newest recording that counts.
+func (v *View) CheckStageFailure(r *rollout.Rollout) (isRehearsalDue bool, err error) {
+	if r.StageFailure == nil {
+		return true, nil
+	}
+	const requiredPassCount = 2
+	recording, _ := v.GetLatestRecording()
+	isRehearsalDue = !slices.Contains(r.StageFailure.Recordings, recording.ID)
+	passCount := len(r.StageFailure.Recordings) - 1
+	if isRehearsalDue && passCount+1 >= requiredPassCount {
+		return true, nil
+	}
+	return isRehearsalDue, newRefusal(ErrGateRefused, "on the mix that stage %d creates, %s; it must pass on the next %d recordings, and has passed on %d",
+		r.CountStages(), r.StageFailure.Message, requiredPassCount, passCount)
+}
+
+// admitForwardStage requires passing verdicts on the mix that the stage creates, and clears what they settle in r.
+func (v *View) admitForwardStage(r *rollout.Rollout, mix RehearsedMix, builtIn BuiltInScenarios) error {
+	_, failureError := v.CheckStageFailure(r)
+	r.StageFailure, r.RecheckRevision = nil, 0
+	return cmp.Or(v.checkMixIsCurrent(mix), v.CheckRequiredVerdicts(r.ChangeDigest, mix.Snapshot, builtIn), failureError)
+}
