@@ -22,6 +22,7 @@ func newFleetImportCommand() *cobra.Command {
 		Use:   "import --prometheus URL --out FLEET_DIR",
 		Short: "Record the last six hours from Prometheus into a fleet directory",
 		Example: `  twin fleet import --prometheus http://prometheus:9090 --selector 'env="prod"' --out fleet
+  twin fleet import --prometheus http://prometheus:9090 --preset kubernetes --manifests deploy --out fleet
   twin fleet import --prometheus http://prometheus:9090 --out fleet --every 15m`,
 		Args: cobra.NoArgs,
 	}
@@ -54,6 +55,9 @@ func newFleetImportCommand() *cobra.Command {
 func registerImportFlags(flags *pflag.FlagSet, options *promimport.Options) {
 	addString := func(value *string, name, usage string) { flags.StringVar(value, name, *value, usage) }
 	addString(&options.URL, "prometheus", "base URL of Prometheus or a compatible server")
+	addString(&options.Preset, "preset", "node-exporter or kubernetes: also import memory, calls, service metrics and, for Kubernetes, settings")
+	addString(&options.ManifestPath, "manifests", "file or directory of Kubernetes manifests, for probe and restart settings")
+	flags.BoolVar(&options.QualifiesNames, "qualify-names", false, "call every Kubernetes service NAME.NAMESPACE")
 	addString(&options.HTTPConfigFile, "http-config", "file in Prometheus's http_config format: basic_auth, oauth2, tls_config, http_headers")
 	addString(&options.BearerTokenFile, "bearer-token-file", "file that holds a bearer token")
 	addString(&options.Selector, "selector", `label matchers that replace $selector in the queries, such as env="prod"`)

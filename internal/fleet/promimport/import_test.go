@@ -150,6 +150,9 @@ func testInvalidInput(t *testing.T, url string) {
 		"set --service-label":             func(o *Options) { o.ServiceLabels = []string{"team"} },
 		"too little coverage":             func(o *Options) { o.End = testEnd.Add(-3 * time.Hour) },
 		"--spare-percent (-1)":            func(o *Options) { o.SparePercent = -1 },
+		"needs kube-state-metrics":        func(o *Options) { o.Preset = PresetKubernetes },
+		"not of the form KEY=PROMQL":      func(o *Options) { o.SettingQueries = []string{`up{job="node"}`} },
+		"has several series":              func(o *Options) { o.ServiceQueries.Rate = "rate(requests_total[5m])" },
 		"in the future":                   func(o *Options) { o.End = time.Now().Add(time.Hour) },
 		"names services of the fleet":     func(o *Options) { o.CallsQuery, o.CallerLabel = "rate(requests_total[1h])", "source" },
 	} {

@@ -90,20 +90,12 @@ func scrapeTarget(target testTarget, minute int) map[string]float64 {
 
 // encodeRemoteWrite returns all scrapes as one remote write request. Like the scraper, it ends a
 // series with a staleness marker.
-func encodeRemoteWrite(targets []testTarget) []byte {
+func encodeRemoteWrite(scrape func(minute int) map[string]float64) []byte {
 	var request []byte
 	var previous map[string]float64
 	for minute := -10; minute < 360; minute++ {
-		seconds, scrapeTime := 60*float64(minute+10), testStart.Add(time.Duration(minute)*time.Minute)
-		current := map[string]float64{
-			`__name__="up",job="postgres",instance="db-1:9100"`:             1,
-			`__name__="requests_total",caller="internet",callee="web"`:      100 * seconds,
-			`__name__="requests_total",caller="web",callee="db"`:            25 * seconds,
-			`__name__="requests_total",caller="db",callee="db",kind="soft"`: 25 * seconds,
-		}
-		for _, target := range targets {
-			maps.Copy(current, scrapeTarget(target, minute))
-		}
+		scrapeTime := testStart.Add(time.Duration(minute) * time.Minute)
+		current := scrape(minute)
 		for series, value := range current {
 			delete(previous, series)
 			request = appendSample(request, series, math.Float64bits(value), scrapeTime)
@@ -139,8 +131,25 @@ func writeTestFile(t *testing.T, directory, name, content string) string {
 
 // startPrometheus starts a real Prometheus that has scraped targets, and returns its URL.
 func startPrometheus(t *testing.T, targets []testTarget) string {
+	return startPrometheusWith(t, func(minute int) map[string]float64 {
+		seconds := 60 * float64(minute+10)
+		current := map[string]float64{
+			`__name__="up",job="postgres",instance="db-1:9100"`:             1,
+			`__name__="requests_total",caller="internet",callee="web"`:      100 * seconds,
+			`__name__="requests_total",caller="web",callee="db"`:            25 * seconds,
+			`__name__="requests_total",caller="db",callee="db",kind="soft"`: 25 * seconds,
+		}
+		for _, target := range targets {
+			maps.Copy(current, scrapeTarget(target, minute))
+		}
+		return current
+	})
+}
+
+// startPrometheusWith is startPrometheus for the series that scrape returns for each minute.
+func startPrometheusWith(t *testing.T, scrape func(minute int) map[string]float64) string {
 	url := "http://twin:secret@" + startEmptyPrometheus(t)
-	response, err := http.Post(url+"/api/v1/write", "application/x-protobuf", bytes.NewReader(encodeRemoteWrite(targets)))
+	response, err := http.Post(url+"/api/v1/write", "application/x-protobuf", bytes.NewReader(encodeRemoteWrite(scrape)))
 	testsupport.RequireNoError(t, err)
 	testsupport.RequireNoError(t, response.Body.Close())
 	if response.StatusCode != http.StatusNoContent {

@@ -19,6 +19,13 @@ const selectorPlaceholder = "$selector"
 
 // Options configures one import. Start from NewDefaultOptions.
 type Options struct {
+	// Preset is empty, PresetNodeExporter or PresetKubernetes.
+	Preset string
+	// ManifestPath is a file or directory of Kubernetes manifests, for the settings that no metric shows.
+	ManifestPath string
+	// QualifiesNames calls every Kubernetes service name.namespace, not only those whose name is ambiguous.
+	QualifiesNames bool
+
 	URL             string
 	HTTPConfigFile  string // Prometheus's http_config format: authentication, TLS, headers, proxy
 	BearerTokenFile string
@@ -124,6 +131,9 @@ func warnAboutOmissions(server *server, fleet *snapshot.Fleet) {
 
 // validate checks the options, removes braces around the selector and returns the window to record.
 func (o *Options) validate() (snapshot.Window, error) {
+	if err := o.applyPreset(); err != nil {
+		return snapshot.Window{}, err
+	}
 	if o.Concurrency < 1 || o.HostsPerQuery < 1 || o.QueryTimeout <= 0 {
 		return snapshot.Window{}, spec.Errorf("", 0, "--concurrency (%d), --hosts-per-query (%d) and --query-timeout (%v) must be positive",
 			o.Concurrency, o.HostsPerQuery, o.QueryTimeout)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/fleet/telemetry"
 )
 
@@ -15,14 +16,19 @@ type recording struct {
 	// fleet has no CPU samples; hosts holds them.
 	fleet    *snapshot.Fleet
 	settings settingsByService
+	defaults spec.Settings
 }
 
 func fetchRecording(ctx context.Context, server *server) (r *recording, err error) {
 	options := server.options
 	r = &recording{server: server, settings: settingsByService{}}
-	r.hosts, err = fetchHosts(ctx, server)
-	if err == nil {
-		r.fleet, err = r.hosts.resolveTopology()
+	if options.Preset == PresetKubernetes {
+		err = r.fetchKubernetes(ctx)
+	} else {
+		err = r.fetchMachines(ctx)
+	}
+	if err == nil && options.Preset != "" {
+		err = r.detectRequestMetrics(ctx)
 	}
 	if err == nil && options.CallsQuery != "" {
 		r.fleet.Calls, err = fetchCalls(ctx, server, r.fleet)
@@ -34,6 +40,14 @@ func fetchRecording(ctx context.Context, server *server) (r *recording, err erro
 		err = r.fetchSetting(ctx, options.SettingQueries[index])
 	}
 	return r, err
+}
+
+func (r *recording) fetchMachines(ctx context.Context) (err error) {
+	r.hosts, err = fetchHosts(ctx, r.server)
+	if err == nil {
+		r.fleet, err = r.hosts.resolveTopology()
+	}
+	return err
 }
 
 // writeFiles writes the files for which the import has data, and leaves the others as they are.
@@ -50,7 +64,7 @@ func (r *recording) writeFiles(ctx context.Context) error {
 		{!options.KeepHosts, r.fleet.WriteHosts},
 		{options.CallsQuery != "", r.fleet.WriteCalls},
 		{options.ServiceQueries.Rate != "", r.fleet.WriteServiceMetrics},
-		{true, r.settings.writeFile},
+		{true, r.writeSettings},
 		{true, r.writeState},
 	} {
 		if err == nil && file.isWritten {

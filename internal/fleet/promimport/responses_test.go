@@ -2,6 +2,8 @@ package promimport
 
 import (
 	"encoding/json"
+	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -9,12 +11,16 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/prometheus/common/model"
+
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
 // stubServer gives responses that one Prometheus does not: warnings, replicas and overload.
 type stubServer struct {
 	warnings     []string
+	isPartial    bool
+	omitsHost    atomic.Bool
 	failureCodes []int // the status codes of the first requests
 	requestCount atomic.Int64
 }
@@ -22,6 +28,7 @@ type stubServer struct {
 func (s *stubServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if index := int(s.requestCount.Add(1)) - 1; index < len(s.failureCodes) {
 		writer.WriteHeader(s.failureCodes[index])
+		_, _ = io.WriteString(writer, "the proxy's connection timed out")
 		return
 	}
 	if request.Header.Get("Authorization") != "Bearer token" {
@@ -31,10 +38,12 @@ func (s *stubServer) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	var data any = []string{"kept", "removed"}
 	if query := request.FormValue("query"); strings.HasPrefix(query, "up") {
 		data = formatMatrix(formatSeries("kept", "1", 360, "1", "0"), formatSeries("kept", "2", 360, "1"), formatSeries("removed", "1", 100, "1"))
+	} else if query != "" && s.omitsHost.Load() {
+		data = formatMatrix(formatSeries("kept", "1", 360, "0.5"))
 	} else if query != "" {
 		data = formatMatrix(formatSeries("kept", "1", 360, "0.5", "NaN", "+Inf", "-0.2"), formatSeries("removed", "1", 104, "0.25"))
 	}
-	_ = json.NewEncoder(writer).Encode(map[string]any{"status": "success", "data": data, "warnings": s.warnings})
+	_ = json.NewEncoder(writer).Encode(map[string]any{"status": "success", "data": data, "warnings": s.warnings, "isPartial": s.isPartial})
 }
 
 func formatMatrix(series ...any) any { return map[string]any{"resultType": "matrix", "result": series} }
@@ -87,6 +96,39 @@ func TestPartialResultsNeedAllowPartial(t *testing.T) {
 	result, _, err := importFromStub(t, &stubServer{warnings: warnings}, true)
 	testsupport.RequireNoError(t, err)
 	testsupport.AssertEqual(t, "first warning", result.Coverage.Warnings[0], "--cpu-query: store 2 is unavailable")
+}
+
+func TestPartialMarkNeedsAllowPartial(t *testing.T) {
+	t.Parallel()
+	if _, _, err := importFromStub(t, &stubServer{isPartial: true}, false); !errors.Is(err, errPartialResult) {
+		t.Errorf("got error %v", err)
+	}
+	_, _, err := importFromStub(t, &stubServer{isPartial: true}, true)
+	testsupport.RequireNoError(t, err)
+}
+
+func TestHostThatVanishesFromThePastIsAPartialResult(t *testing.T) {
+	stub, directory := &stubServer{}, t.TempDir()
+	server := httptest.NewServer(stub)
+	defer server.Close()
+	importWithSelector := func(selector string) error {
+		_, err := runImport(t, server.URL, func(o *Options) {
+			o.BearerTokenFile, o.OutputDirectory, o.Selector = writeTestFile(t, t.TempDir(), "token", "token"), directory, selector
+		})
+		return err
+	}
+	testsupport.RequireNoError(t, importWithSelector(""))
+	stub.omitsHost.Store(true)
+	if err := importWithSelector(""); !errors.Is(err, errPartialResult) || !strings.Contains(err.Error(), "1 (removed)") {
+		t.Errorf("got error %v", err)
+	}
+	testsupport.RequireNoError(t, importWithSelector(`instance="kept"`))
+}
+
+func TestSelectorExpandsToValidMatchers(t *testing.T) {
+	dotted := &server{options: &Options{HostLabel: "host.name"}}
+	testsupport.AssertEqual(t, "without hosts", dotted.expandSelector(`up{$selector, job="a"}`, nil), `up{ job="a"}`)
+	testsupport.AssertEqual(t, "with hosts", dotted.expandSelector(`up{$selector}`, model.LabelValues{"a", "b"}), `up{"host.name"=~"a|b"}`)
 }
 
 func TestCredentialsAreNotRedirectedToAnotherOrigin(t *testing.T) {

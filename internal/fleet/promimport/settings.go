@@ -12,7 +12,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
-// settingsByService is the content of imported.yaml.
+// settingsByService holds the imported settings of each service.
 type settingsByService map[string]spec.Settings
 
 // addSettings overrides the values that a service has for the same keys.
@@ -23,17 +23,17 @@ func (s settingsByService) addSettings(service string, settings spec.Settings) {
 	maps.Copy(s[service], settings)
 }
 
-// writeFile writes imported.yaml, or removes it if there are no settings: only imports own that file.
-func (s settingsByService) writeFile(directory string) error {
+// writeSettings writes imported.yaml, or removes it if there are no settings: only imports own that file.
+func (r *recording) writeSettings(directory string) error {
 	path := filepath.Join(directory, snapshot.ImportedFileName)
-	if len(s) == 0 {
+	if len(r.settings) == 0 {
 		return snapshot.RemoveFile(path)
 	}
 	return snapshot.WriteFile(path, func(output io.Writer) error {
-		if _, err := io.WriteString(output, "# Every `twin fleet import` replaces this file. Override its values under `services` in fleet.yaml.\n"); err != nil {
+		if _, err := io.WriteString(output, "# Every `twin fleet import` replaces this file. Override its values in fleet.yaml.\n"); err != nil {
 			return err
 		}
-		return spec.WriteYAML(output, map[string]settingsByService{"services": s})
+		return spec.WriteYAML(output, spec.FleetConfig{Defaults: r.defaults, Services: r.settings})
 	})
 }
 

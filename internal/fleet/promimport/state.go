@@ -29,7 +29,7 @@ type importState struct {
 
 func (r *recording) buildState() importState {
 	options := r.server.options
-	source := fmt.Sprintf("%q", []string{r.server.displayURL, options.Selector, options.CPUQuery, options.HostLabel})
+	source := fmt.Sprintf("%q", []string{r.server.displayURL, options.Preset, fmt.Sprint(options.QualifiesNames), options.Selector, options.CPUQuery, options.HostLabel})
 	state := importState{snapshot.ComputeDigest([]byte(source)), map[string]int64{}}
 	for hostLabel, source := range r.hosts.byLabel {
 		lastSample := 0

@@ -148,10 +148,14 @@ func addSpares(fleet *snapshot.Fleet, percent int) {
 		hostCounts[spare.Zone]++
 	}
 	for zone, hostCount := range hostCounts {
-		for index := range (hostCount*percent + 99) / 100 {
-			name := fmt.Sprintf("assumed-spare-%d.%s", index, fleet.Zones[zone].Name)
-			fleet.Spares = append(fleet.Spares, snapshot.Host{Name: name, Zone: zone, Capacity: spec.One})
-		}
+		addZoneSpares(fleet, zone, (hostCount*percent+99)/100, "assumed-spare")
+	}
+}
+
+func addZoneSpares(fleet *snapshot.Fleet, zone, count int, namePrefix string) {
+	for index := range count {
+		name := fmt.Sprintf("%s-%d.%s", namePrefix, index, fleet.Zones[zone].Name)
+		fleet.Spares = append(fleet.Spares, snapshot.Host{Name: name, Zone: zone, Capacity: spec.One})
 	}
 }
 

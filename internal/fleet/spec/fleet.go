@@ -10,12 +10,13 @@ import (
 
 // FleetConfig is the content of fleet.yaml. The zero value is a fleet on defaults.
 type FleetConfig struct {
-	Defaults    Settings                             `json:"defaults,omitempty"`
-	Services    map[string]Settings                  `json:"services,omitempty"`
-	Imported    map[string]Settings                  `json:"imported,omitempty"` // by service; overrides Defaults, and Services overrides it
-	Keys        map[string]ApplicationKey            `json:"keys,omitempty"`
-	Controllers map[ControllerName]ControllerProcess `json:"controllers,omitempty"` // absent: the stock controller
-	Checks      *Margins                             `json:"checks,omitempty"`      // read it with GetMargins
+	Defaults         Settings                             `json:"defaults,omitempty"`
+	Services         map[string]Settings                  `json:"services,omitempty"`
+	ImportedDefaults Settings                             `json:"imported_defaults,omitempty"` // Defaults overrides it
+	Imported         map[string]Settings                  `json:"imported,omitempty"`          // by service; overrides Defaults, and Services overrides it
+	Keys             map[string]ApplicationKey            `json:"keys,omitempty"`
+	Controllers      map[ControllerName]ControllerProcess `json:"controllers,omitempty"` // absent: the stock controller
+	Checks           *Margins                             `json:"checks,omitempty"`      // read it with GetMargins
 }
 
 // ApplicationKey declares what a key that is not built in does. Without Effects or Inert, the key is opaque.
@@ -56,9 +57,12 @@ func LoadFleetFiles(configPath, importedPath string, serviceNames []string) (fle
 	if err == nil {
 		err = loadFile(importedPath, func(d *decoder, node *yaml.Node) map[string]*yaml.Node {
 			serviceNodes := map[string]*yaml.Node{}
-			d.readFields("the imported settings", node, fields{"services": func(name string, node *yaml.Node) {
-				fleet.Imported = d.readServiceSettings(name, node, &fleet, serviceNodes)
-			}})
+			d.readFields("the imported settings", node, fields{
+				"defaults": d.bindImportedDefaults(&fleet),
+				"services": func(name string, node *yaml.Node) {
+					fleet.Imported = d.readServiceSettings(name, node, &fleet, serviceNodes)
+				},
+			})
 			return serviceNodes
 		})
 	}
@@ -112,6 +116,7 @@ func (f *FleetConfig) UnmarshalStored(data []byte) error {
 	}
 	var stored struct {
 		Defaults           Settings
+		ImportedDefaults   Settings `json:"imported_defaults"`
 		Services, Imported map[string]Settings
 		declarations
 	}
@@ -133,7 +138,8 @@ func (f *FleetConfig) UnmarshalStored(data []byte) error {
 	if err == nil {
 		err = f.UnmarshalJSON(encoded)
 	}
-	f.Defaults, f.Services, f.Imported = stored.Defaults, stored.Services, stored.Imported
+	f.Defaults, f.Services = stored.Defaults, stored.Services
+	f.ImportedDefaults, f.Imported = stored.ImportedDefaults, stored.Imported
 	return err
 }
 
@@ -147,12 +153,13 @@ func (d *decoder) readFleetSections(node *yaml.Node) (fleet FleetConfig, service
 	// Settings are read last, because `keys` may follow them in the file.
 	var defaultsNode, servicesNode, importedNode *yaml.Node
 	d.readFields("the fleet configuration", node, fields{
-		"defaults":    func(_ string, node *yaml.Node) { defaultsNode = node },
-		"services":    func(_ string, node *yaml.Node) { servicesNode = node },
-		"imported":    func(_ string, node *yaml.Node) { importedNode = node },
-		"keys":        func(name string, node *yaml.Node) { fleet.Keys = d.readApplicationKeys(name, node) },
-		"controllers": func(name string, node *yaml.Node) { fleet.Controllers = d.readControllers(name, node) },
-		"checks":      func(name string, node *yaml.Node) { fleet.Checks = d.readMargins(name, node) },
+		"defaults":          func(_ string, node *yaml.Node) { defaultsNode = node },
+		"services":          func(_ string, node *yaml.Node) { servicesNode = node },
+		"imported_defaults": d.bindImportedDefaults(&fleet),
+		"imported":          func(_ string, node *yaml.Node) { importedNode = node },
+		"keys":              func(name string, node *yaml.Node) { fleet.Keys = d.readApplicationKeys(name, node) },
+		"controllers":       func(name string, node *yaml.Node) { fleet.Controllers = d.readControllers(name, node) },
+		"checks":            func(name string, node *yaml.Node) { fleet.Checks = d.readMargins(name, node) },
 	})
 	if defaultsNode != nil {
 		fleet.Defaults = d.readSettings("defaults", defaultsNode, d.newKeyChecker(&fleet))
@@ -165,6 +172,12 @@ func (d *decoder) readFleetSections(node *yaml.Node) (fleet FleetConfig, service
 		fleet.Services = d.readServiceSettings("services", servicesNode, &fleet, serviceNodes)
 	}
 	return fleet, serviceNodes
+}
+
+func (d *decoder) bindImportedDefaults(fleet *FleetConfig) func(string, *yaml.Node) {
+	return func(name string, node *yaml.Node) {
+		fleet.ImportedDefaults = d.readSettings(name, node, d.newKeyChecker(fleet))
+	}
 }
 
 // newKeyChecker returns a function that applies fleet.CheckKey once to each name.

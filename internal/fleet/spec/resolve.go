@@ -57,8 +57,8 @@ type resolver struct {
 	cpuFactors map[string]Ratio
 }
 
-// Resolve returns a service's configuration: the built-in defaults, the fleet's defaults, the service's
-// imported and given settings, then each edit. An application key's effect on cpu_cost is a factor; an effect
+// Resolve returns a service's configuration: the built-in defaults, the imported and given defaults, the
+// service's imported and given settings, then each edit. An application key's effect on cpu_cost is a factor; an effect
 // on any other key sets that key in the layer that names the application key. Errors are of type *InputError.
 func (f *FleetConfig) Resolve(service string, inferred Inferred, edits ...Edit) (Config, error) {
 	r := f.newResolver(inferred)
@@ -142,6 +142,7 @@ func (r *resolver) release() {
 
 func (r *resolver) applyLayers(service string, edits []Edit) (err error) {
 	r.layers = append(r.layers[:0],
+		layer{Edit{Set: r.fleet.ImportedDefaults}, OriginImported},
 		layer{Edit{Set: r.fleet.Defaults}, OriginGiven},
 		layer{Edit{Set: r.fleet.Imported[service]}, OriginImported},
 		layer{Edit{Set: r.fleet.Services[service]}, OriginGiven})

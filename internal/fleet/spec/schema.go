@@ -119,7 +119,7 @@ func newFleetSchema() Schema {
 		"keys": newMapSchema(newObjectSchema(Schema{
 			"inert": booleanSchema, "secret": booleanSchema, "effects": newMapSchema(Schema{"type": "string"}),
 		})),
-		"controllers": newControllersSchema(), "imported": newMapSchema(settingsReference),
+		"controllers": newControllersSchema(), "imported": newMapSchema(settingsReference), "imported_defaults": settingsReference,
 		"checks": newObjectSchema(Schema{
 			"failed_requests": newObjectSchema(Schema{"factor": ratioSchema, "fraction": ratioSchema}),
 			"error_spike":     rate, "recovery": rate,

@@ -81,6 +81,7 @@ func (f *FleetConfig) RedactSettings() FleetConfig {
 	}
 	redacted := *f
 	redacted.Defaults = f.RedactEdit(Edit{Set: f.Defaults}).Set
+	redacted.ImportedDefaults = f.RedactEdit(Edit{Set: f.ImportedDefaults}).Set
 	redacted.Services, redacted.Imported = redactServices(f.Services), redactServices(f.Imported)
 	return redacted
 }

@@ -1,0 +1,177 @@
+package promimport
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/fleet/telemetry"
+)
+
+const (
+	containerMatchers = `{container!="",container!="POD",$selector}`
+	// cAdvisor has a series for each start of a container, and a range function prolongs the ended ones.
+	podCPUQuery = `sum by (namespace, pod) (max by (namespace, pod, container) (irate(container_cpu_usage_seconds_total` + containerMatchers + `[5m])))`
+	// A terminating pod is not ready, but has not failed.
+	podReadyQuery = `max by (namespace, pod) (kube_pod_status_ready{condition="true",$selector})` +
+		` unless on (namespace, pod) kube_pod_deletion_timestamp{$selector}`
+	podMemoryQuery = `max by (namespace, pod) (` +
+		`max by (namespace, pod, container) (max_over_time(container_memory_working_set_bytes` + containerMatchers + `[5m]))` +
+		` / max by (namespace, pod, container) (kube_pod_container_resource_limits{resource="memory",$selector}))`
+
+	// unlimitedHeadroom is the assumed capacity of a pod without a CPU limit, relative to its workload's highest use.
+	unlimitedHeadroom = 2
+)
+
+// fetchSamples fills the pods' usedCores, isReady and peakMemory.
+func (c *cluster) fetchSamples(ctx context.Context) error {
+	var names model.LabelValues
+	for id, source := range c.pods {
+		names = append(names, model.LabelValue(id.Name))
+		source.usedCores = slices.Repeat([]float32{missingValue}, c.server.window.SampleCount)
+		source.isReady = slices.Clone(source.usedCores)
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	newQuery := func(metric, expression string, store func(p *pod, sample int, value float64)) *rangeQuery {
+		return &rangeQuery{flag: metric, expression: expression, isCoarse: expression == podMemoryQuery, addSeries: func(stream *model.SampleStream) error {
+			if target := c.pods[getObjectID(stream.Metric, "pod")]; target != nil {
+				for sample, value := range c.server.listFiniteValues(stream) {
+					store(target, sample, value)
+				}
+			}
+			return nil
+		}}
+	}
+	for _, query := range []*rangeQuery{
+		newQuery("container_cpu_usage_seconds_total", podCPUQuery, func(p *pod, sample int, cores float64) { p.usedCores[sample] = float32(cores) }),
+		newQuery("kube_pod_status_ready", podReadyQuery, func(p *pod, sample int, value float64) { p.isReady[sample] = float32(value) }),
+		newQuery("container_memory_working_set_bytes", podMemoryQuery, func(p *pod, _ int, value float64) { p.peakMemory = max(p.peakMemory, value) }),
+	} {
+		if err := c.server.fetchRange(ctx, query, names); err != nil {
+			return err
+		}
+	}
+	// The CPU of a pod that starts or stops is not demand.
+	for _, source := range c.pods {
+		for sample, isReady := range source.isReady {
+			if isReady != 1 {
+				source.usedCores[sample] = missingValue
+			}
+		}
+	}
+	return nil
+}
+
+// getCPULimit returns 0 unless every container has a limit.
+func (p *pod) getCPULimit() (cores float64) {
+	for _, limit := range slices.Sorted(maps.Values(p.cpuLimits)) {
+		if limit == 0 {
+			return 0
+		}
+		cores += limit
+	}
+	return cores
+}
+
+// podSize is the CPU of a workload's pods, in cores.
+type podSize struct {
+	// request and capacity are those of the newest pod. Capacity is the CPU at which a host is fully utilized.
+	request, capacity float64
+	// unlimitedCapacity is the capacity of a pod without a limit.
+	unlimitedCapacity float64
+}
+
+func (w *workload) measurePodSize() podSize {
+	newest := slices.MaxFunc(w.pods, func(a, b *pod) int {
+		return cmp.Or(cmp.Compare(a.createdAt, b.createdAt), cmp.Compare(a.cpuRequest, b.cpuRequest), cmp.Compare(a.getCPULimit(), b.getCPULimit()))
+	})
+	const minCores = 0.001
+	size := podSize{request: newest.cpuRequest, unlimitedCapacity: max(newest.cpuRequest, minCores)}
+	for _, member := range w.pods {
+		size.unlimitedCapacity = max(size.unlimitedCapacity, unlimitedHeadroom*float64(slices.Max(member.usedCores)))
+	}
+	size.capacity = cmp.Or(newest.getCPULimit(), size.unlimitedCapacity)
+	return size
+}
+
+// fetchHosts returns the pods as the series that a machine's exporter would have.
+func (c *cluster) fetchHosts(ctx context.Context) (*hostTable, error) {
+	if err := c.fetchSamples(ctx); err != nil {
+		return nil, err
+	}
+	for _, source := range c.workloads {
+		source.size = source.measurePodSize()
+	}
+	table := newHostTable(c.server)
+	var unlimitedServices []string
+	for id, source := range c.pods {
+		name, size := model.LabelValue(id.Name), source.workload.size
+		if strings.HasSuffix(source.workload.service, "."+id.Namespace) {
+			name += model.LabelValue("." + id.Namespace)
+		}
+		labels := model.Metric{"pod": name, "workload": model.LabelValue(source.workload.service), "node": source.node}
+		maps.Copy(labels, c.nodeLabels[source.node])
+		capacity := cmp.Or(source.getCPULimit(), size.unlimitedCapacity)
+		if err := cmp.Or(table.addCPUSeries(c.buildStream(labels, source.usedCores, capacity)), table.addUpSeries(c.buildStream(labels, source.isReady, 1))); err != nil {
+			return nil, spec.Errorf("", 0, "pod %s: %v", name, err)
+		}
+		source.usedCores, source.isReady = nil, nil
+		c.nodesByHost[string(name)] = source.node
+		if added := table.byLabel[name]; added != nil {
+			added.peakMemory, added.capacity = telemetry.QuantizeCPU(source.peakMemory), min(snapshot.RoundToRatio(capacity/size.capacity), snapshot.MaxCapacity)
+		}
+		if source.getCPULimit() == 0 {
+			unlimitedServices = append(unlimitedServices, source.workload.service)
+		}
+	}
+	if len(table.byLabel) == 0 {
+		return nil, spec.Errorf("", 0, "none of the %d pods has container_cpu_usage_seconds_total (from cAdvisor) while kube_pod_status_ready is 1", len(c.pods))
+	}
+	c.server.warnAboutNames("services without a CPU limit, assumed to saturate at their request or at twice their highest use", unlimitedServices)
+	return table, nil
+}
+
+// buildStream returns a series with the present values as fractions of unit, at most 1.
+func (c *cluster) buildStream(labels model.Metric, values []float32, unit float64) *model.SampleStream {
+	stream := &model.SampleStream{Metric: labels, Values: make([]model.SamplePair, 0, len(values))}
+	for sample, value := range values {
+		if value != missingValue {
+			timestamp := model.Time(c.server.window.SampleTime(sample).UnixMilli())
+			stream.Values = append(stream.Values, model.SamplePair{Timestamp: timestamp, Value: model.SampleValue(min(float64(value)/unit, 1))})
+		}
+	}
+	return stream
+}
+
+// addFreeCapacity adds a spare for each further pod of the mean CPU request that the workloads' nodes could hold.
+func (c *cluster) addFreeCapacity(fleet *snapshot.Fleet) {
+	const millicoresPerCore = 1000
+	requestedMillicores := 0 // an integer, so that the order of the sum does not matter
+	for _, source := range c.pods {
+		requestedMillicores += int(math.Round(source.cpuRequest * millicoresPerCore))
+	}
+	if requestedMillicores == 0 {
+		return
+	}
+	meanRequest := float64(requestedMillicores) / millicoresPerCore / float64(len(c.pods))
+	spareCounts, isCounted := make([]int, len(fleet.Zones)), map[model.LabelValue]bool{}
+	for _, service := range fleet.Services {
+		for _, slot := range service.Slots {
+			if node := c.nodesByHost[slot.Name]; !isCounted[node] {
+				isCounted[node] = true
+				spareCounts[slot.Zone] += int(max(c.freeCores[node], 0) / meanRequest)
+			}
+		}
+	}
+	for zone, count := range spareCounts {
+		addZoneSpares(fleet, zone, min(count, len(c.pods)*maxSparePercent/100/len(spareCounts)), "free-capacity")
+	}
+}

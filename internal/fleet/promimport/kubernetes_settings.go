@@ -1,0 +1,88 @@
+package promimport
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/manifest"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// maxMeasuredDelaySeconds excludes the pods whose timestamps describe a restart or a later loss of readiness.
+const maxMeasuredDelaySeconds = 30 * 60
+
+// kubernetesDefaults states how the kubelet and the controller manager behave with their default flags. The
+// kubelet restarts containers however many are unhealthy, and never replaces a pod for failed probes.
+var kubernetesDefaults = spec.Settings{
+	"reload": "restart", "restart_on_exit": "true", "restart_waits_for_ready": "true", "membership_push": "false",
+	"autoscaler.algorithm": "hpa", "autoscaler.period": "15s", "autoscaler.tolerance": "0.1",
+	"repair.backoff": "10s", "repair.max_backoff": "5m", "repair.max_unhealthy": "1", "repair.restarts_before_reimage": "1000000",
+	"platform.max_repairing": "1",
+}
+
+// addClusterSettings imports what the metrics and the manifests say about each service. The metrics show what runs,
+// so they override the manifests.
+func (r *recording) addClusterSettings(c *cluster, manifests manifest.Workloads) error {
+	r.defaults = maps.Clone(kubernetesDefaults)
+	allPods := slices.Collect(maps.Values(c.pods))
+	err := setMedianDelay(r.defaults, "platform.provision_time", allPods, func(p *pod) (float64, float64) { return p.createdAt, p.startedAt })
+	var withoutManifest, withoutCPUTarget []string
+	for id, source := range c.workloads {
+		if _, isRecorded := r.fleet.FindService(source.service); !isRecorded {
+			continue
+		}
+		settings := spec.Settings{"restart_overlaps": spec.EncodeValue(source.kind == "Deployment")}
+		if stated := cmp.Or(manifests[id], manifests[objectID{Name: id.Name}]); stated != nil {
+			maps.Copy(settings, stated.Settings)
+			delete(settings, "replicas") // The recording shows the count.
+		}
+		if settings["repair.enabled"] == "" {
+			withoutManifest = append(withoutManifest, source.service)
+		}
+		if source.maxReplicas > 0 && source.targetPercent*source.size.request == 0 {
+			withoutCPUTarget = append(withoutCPUTarget, source.service)
+		}
+		err = cmp.Or(err, source.addMeasuredSettings(settings))
+		r.settings.addSettings(source.service, settings)
+	}
+	r.server.warnAboutNames("services whose probe settings are unknown (see --manifests)", withoutManifest)
+	r.server.warnAboutNames("services whose autoscaler has no target for CPU utilization, so one is inferred", withoutCPUTarget)
+	return err
+}
+
+func (w *workload) addMeasuredSettings(settings spec.Settings) error {
+	err := setMedianDelay(settings, "startup_time", w.pods, func(p *pod) (float64, float64) { return p.startedAt, p.readyAt })
+	settings["autoscaler.enabled"] = spec.EncodeValue(w.maxReplicas > 0)
+	if w.maxReplicas == 0 {
+		return err
+	}
+	if targetCores := w.targetPercent / 100 * w.size.request; targetCores > 0 {
+		settings["autoscaler.target_cpu"] = manifest.FormatTargetCPU(targetCores / w.size.capacity)
+	}
+	return cmp.Or(err, setMeasurement(settings, "autoscaler.min_hosts", w.minReplicas), setMeasurement(settings, "autoscaler.max_hosts", w.maxReplicas))
+}
+
+// setMedianDelay sets key to the median time between two events of pods, unless no pod has both.
+func setMedianDelay(settings spec.Settings, key string, pods []*pod, getTimes func(*pod) (start, end float64)) error {
+	var delays []float64
+	for _, source := range pods {
+		if start, end := getTimes(source); start > 0 && end >= start && end-start <= maxMeasuredDelaySeconds {
+			delays = append(delays, end-start)
+		}
+	}
+	if len(delays) == 0 {
+		return nil
+	}
+	slices.Sort(delays)
+	return setMeasurement(settings, key, delays[(len(delays)-1)/2])
+}
+
+func setMeasurement(settings spec.Settings, key string, number float64) error {
+	value, err := spec.ConvertMeasurement(key, number)
+	if err != nil {
+		return spec.Errorf("", 0, "the metrics give an invalid %s: %v", key, err)
+	}
+	settings[key] = value
+	return nil
+}

@@ -1,0 +1,125 @@
+package promimport
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// Values of Options.Preset.
+const (
+	PresetNodeExporter = "node-exporter"
+	PresetKubernetes   = "kubernetes"
+)
+
+// applyPreset sets the options that the preset implies.
+func (o *Options) applyPreset() error {
+	if o.Preset != PresetKubernetes && (o.ManifestPath != "" || o.QualifiesNames) {
+		return spec.Errorf("", 0, "--manifests and --qualify-names require --preset %s", PresetKubernetes)
+	}
+	switch o.Preset {
+	case "":
+	case PresetNodeExporter:
+		o.MemoryQuery = cmp.Or(o.MemoryQuery, `1 - min_over_time(node_memory_MemAvailable_bytes{$selector}[5m]) / node_memory_MemTotal_bytes{$selector}`)
+	case PresetKubernetes:
+		defaults := NewDefaultOptions()
+		if o.CPUQuery != defaults.CPUQuery || o.UpQuery != defaults.UpQuery || o.MemoryQuery != "" || o.KeepHosts ||
+			o.HostLabel != defaults.HostLabel || !slices.Equal(o.ServiceLabels, defaults.ServiceLabels) {
+			return spec.Errorf("", 0, "--preset %s finds hosts by itself; omit --cpu-query, --up-query, --memory-query, "+
+				"--host-label, --service-label and --keep-hosts", o.Preset)
+		}
+		o.HostLabel, o.ServiceLabels = "pod", append([]string{"workload", "deployment", "statefulset", "daemonset"}, o.ServiceLabels...)
+		o.ZoneLabels = append(slices.Clone(o.ZoneLabels), "label_topology_kubernetes_io_zone")
+		o.RegionLabels = append(slices.Clone(o.RegionLabels), "label_topology_kubernetes_io_region")
+		o.RackLabels = append(slices.Clone(o.RackLabels), "node")
+	default:
+		return spec.Errorf("", 0, "--preset %q is not one of %s, %s", o.Preset, PresetNodeExporter, PresetKubernetes)
+	}
+	return nil
+}
+
+// requestMetrics describes how one system reports the requests between services. Each series is a metric's name
+// with its opening brace and any matchers, to which the selector and the closing brace are appended.
+type requestMetrics struct {
+	callerLabel, calleeLabel string
+	// callGroup and serviceGroup list the labels that identify a call and its callee.
+	callGroup, serviceGroup string
+	requests, durations     string
+	failures                []string
+	secondsPerUnit          float64
+	// callsFormat converts the rates of calls to a query for Options.CallsQuery.
+	callsFormat string
+}
+
+var knownRequestMetrics = []requestMetrics{
+	{ // Istio
+		callerLabel: "source_workload", calleeLabel: "destination_workload",
+		callGroup: "source_workload, source_workload_namespace", serviceGroup: "destination_workload, destination_workload_namespace",
+		requests: `istio_requests_total{reporter="destination",`, durations: `istio_request_duration_milliseconds_bucket{reporter="destination",`,
+		failures: []string{
+			`istio_requests_total{reporter="destination",response_code=~"0|5..",`,
+			// The gRPC codes that map to HTTP 5xx.
+			`istio_requests_total{reporter="destination",grpc_response_status=~"2|4|12|13|14|15",`,
+		},
+		secondsPerUnit: 0.001, callsFormat: "%s",
+	},
+	{ // OpenTelemetry's service graph connector, and Tempo
+		callerLabel: "client", calleeLabel: "server", callGroup: "client, connection_type", serviceGroup: "server",
+		requests: "traces_service_graph_request_total{", durations: "traces_service_graph_request_server_seconds_bucket{",
+		failures:       []string{"traces_service_graph_request_failed_total{"},
+		secondsPerUnit: 1, callsFormat: `label_replace(%s, "kind", "async", "connection_type", "messaging_system")`,
+	},
+}
+
+// detectRequestMetrics sets the queries for calls and service metrics that the user left empty, from the first
+// known system whose series name a service of the fleet.
+func (r *recording) detectRequestMetrics(ctx context.Context) error {
+	options := r.server.options
+	for _, metrics := range knownRequestMetrics {
+		group := metrics.callGroup + ", " + metrics.serviceGroup
+		calls, err := r.server.fetchVector(ctx, "--preset", fmt.Sprintf("count by (%s) (%s$selector})", group, metrics.requests))
+		if err != nil {
+			return err
+		}
+		newServiceTest := func(label string) func(*model.Sample) bool {
+			return func(call *model.Sample) bool {
+				_, found := r.fleet.FindService(r.server.getServiceName(call.Metric, label))
+				return found
+			}
+		}
+		hasCallee := newServiceTest(metrics.calleeLabel)
+		calls = slices.DeleteFunc(calls, func(call *model.Sample) bool { return !hasCallee(call) })
+		if len(calls) == 0 {
+			continue
+		}
+		if options.CallsQuery == "" && slices.ContainsFunc(calls, newServiceTest(metrics.callerLabel)) {
+			options.CallsQuery = fmt.Sprintf(metrics.callsFormat, fmt.Sprintf("sum by (%s) (rate(%s$selector}[6h]))", group, metrics.requests))
+			options.CallerLabel, options.CalleeLabel, options.KindLabel = metrics.callerLabel, metrics.calleeLabel, "kind"
+		}
+		if options.ServiceQueries.Rate == "" {
+			options.ServiceQueries, options.ServiceLabels = metrics.buildServiceQueries(), append([]string{metrics.calleeLabel}, options.ServiceLabels...)
+		}
+		return nil
+	}
+	if options.ServiceQueries.Rate == "" {
+		r.server.addWarning("no series of Istio or OpenTelemetry matches --selector and names a service, so latency is unknown; see --service-rate-query")
+	}
+	return nil
+}
+
+func (m *requestMetrics) buildServiceQueries() ServiceQueries {
+	sumRates := func(group string, series ...string) string {
+		return fmt.Sprintf("sum by (%s) (rate(%s$selector}[5m]))", group, strings.Join(series, "$selector}[5m]) or rate("))
+	}
+	buildQuantile := func(quantile float64) string {
+		return fmt.Sprintf("%v * histogram_quantile(%v, %s)", m.secondsPerUnit, quantile, sumRates("le, "+m.serviceGroup, m.durations))
+	}
+	rate := sumRates(m.serviceGroup, m.requests)
+	return ServiceQueries{rate, buildQuantile(0.5), buildQuantile(0.99), sumRates(m.serviceGroup, m.failures...) + " / " + rate}
+}
