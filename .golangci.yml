@@ -29,10 +29,10 @@ linters:
         kernel:
           files: ["**/internal/sim/**", "!$test"]
           list-mode: lax
-          allow: [github.com/kobaltline/twin/internal/sim, github.com/kobaltline/twin/internal/base/prefetch, github.com/kobaltline/twin/internal/base/wakeup]
+          allow: [github.com/kobaltline/twin/internal/sim]
           deny:
             - {pkg: github.com/kobaltline/twin, desc: the kernel knows nothing of fleets or of the cluster}
-            - {pkg: net, desc: the kernel reaches the network only through its Link interface}
+            - {pkg: net, desc: the kernel reaches the network only through its Network interface}
         controller-contract:
           files: ["**/controller/**", "!$test"]
           deny:
@@ -50,7 +50,7 @@ linters:
             - "**/internal/{fleet,model,rehearsal}/**"
             - "!$test"
           deny:
-            - {pkg: github.com/kobaltline/twin/internal/rpc/transport, desc: simulation and inputs do not depend on the cluster}
+            - {pkg: github.com/kobaltline/twin/internal/rpc, desc: simulation and inputs do not depend on the cluster}
             - {pkg: github.com/kobaltline/twin/internal/cluster/worker, desc: simulation and inputs do not depend on the cluster}
             - {pkg: github.com/kobaltline/twin/internal/cluster/scheduler, desc: simulation and inputs do not depend on the cluster}
             - {pkg: github.com/kobaltline/twin/internal/store/ledger, desc: simulation and inputs do not depend on the cluster}

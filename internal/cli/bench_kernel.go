@@ -5,9 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
+	"math"
 	"os"
-	"runtime"
 	"slices"
 	"time"
 
@@ -19,15 +18,12 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/worker"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
+	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/phold"
+	"github.com/kobaltline/twin/internal/sim/timewarp"
 )
 
-const (
-	maxBenchPartitions = 4096
-	// benchSpinDuration applies when every partition has a core of its own.
-	// Waking a blocked partition can take longer than its work between two GVT rounds.
-	benchSpinDuration = 2 * time.Millisecond
-)
+const maxBenchWindow = 1 << 16
 
 // kernelBenchFlags holds the flags that all single-run benchmarks share.
 type kernelBenchFlags struct {
@@ -43,8 +39,9 @@ func (f *kernelBenchFlags) register(command *cobra.Command, defaultPartitionCoun
 	flags.StringVar(&f.benchmark.Engine, "engine", engine.Optimistic, "optimistic, conservative or sequential")
 	flags.BoolVar(&f.useTCP, "tcp", f.useTCP, "run each partition in its own process, connected by TLS over loopback TCP")
 	flags.StringSliceVar(&f.cluster.RemoteAddresses, "nodes", nil, "addresses of running 'twin bench node' processes that host the partitions with this one")
-	flags.StringSliceVar(&f.disabledControls, "disable", nil, "controls of optimism to switch off: window, credits, memory-limit, held-output, rebalancing, or all")
-	flags.DurationVar(&f.benchmark.Settings.CheckpointInterval, "checkpoint-interval", worker.DefaultCheckpointInterval, "time between checkpoints over TCP; 0 for none")
+	flags.StringSliceVar(&f.disabledControls, "disable", nil, "controls of optimism to switch off: window, credits, memory-limit, rebalancing, or all")
+	flags.IntVar(&f.benchmark.Settings.Limits.MaxWindow, "max-window", timewarp.DefaultMaxWindow, "number of steps that a partition may execute from GVT on")
+	flags.DurationVar(&f.benchmark.CheckpointInterval, "checkpoint-interval", worker.DefaultCheckpointInterval, "time between checkpoints over TCP; 0 for none")
 	flags.DurationVar(&f.benchmark.Settings.AddedRoundTrip, "round-trip", 0, "network round trip to add between the processes of a run over TCP")
 	flags.DurationVar(&f.benchmark.TimeLimit, "time-limit", 0, "abandon a run over TCP after this time, and report its work so far")
 	registerNodeFlags(flags, &f.cluster.Node)
@@ -60,13 +57,16 @@ func registerNodeFlags(flags *pflag.FlagSet, options *kernelbench.NodeOptions) {
 // runBenchmark measures f.benchmark and prints the result.
 func (f *kernelBenchFlags) runBenchmark(command *cobra.Command) (err error) {
 	benchmark := f.benchmark
-	if benchmark.PartitionCount < 1 || benchmark.PartitionCount > maxBenchPartitions {
-		return spec.Errorf("", 0, "--partitions is %d, expected 1 to %d", benchmark.PartitionCount, maxBenchPartitions)
+	if benchmark.PartitionCount < 1 || benchmark.PartitionCount > sim.MaxShardCount {
+		return spec.Errorf("", 0, "--partitions is %d, expected 1 to %d", benchmark.PartitionCount, sim.MaxShardCount)
+	}
+	if window := benchmark.Settings.Limits.MaxWindow; window < 1 || window > maxBenchWindow {
+		return spec.Errorf("", 0, "--max-window is %d, expected 1 to %d", window, maxBenchWindow)
 	}
 	if !slices.Contains([]string{engine.Optimistic, engine.Conservative, engine.Sequential}, benchmark.Engine) {
 		return spec.Errorf("", 0, "--engine is %q, expected optimistic, conservative or sequential", benchmark.Engine)
 	}
-	if _, err := benchmark.Workload.BuildModel(); err != nil {
+	if _, err := benchmark.Workload.NewSimulation(benchmark.PartitionCount); err != nil {
 		return spec.Errorf("", 0, "%v", err)
 	}
 	if err := disableControls(&benchmark, f.disabledControls); err != nil {
@@ -81,8 +81,6 @@ func (f *kernelBenchFlags) runBenchmark(command *cobra.Command) (err error) {
 			return err
 		}
 		defer benchmark.Cluster.Close()
-	} else if benchmark.PartitionCount <= runtime.GOMAXPROCS(0) {
-		benchmark.Settings.SpinDuration = benchSpinDuration
 	}
 	measurement, err := benchmark.Measure(command.Context())
 	if err != nil {
@@ -92,18 +90,19 @@ func (f *kernelBenchFlags) runBenchmark(command *cobra.Command) (err error) {
 }
 
 func disableControls(benchmark *kernelbench.Benchmark, names []string) error {
-	throttle := &benchmark.Settings.Throttle
-	switches := map[string]*bool{
-		"window": &throttle.DisableWindow, "credits": &throttle.DisableCredits, "memory-limit": &throttle.DisableMemoryLimit,
-		"held-output": &throttle.DisableHeldOutput, "rebalancing": &benchmark.DisableRebalancing, "all": new(bool),
-	}
+	// The kernel holds no output, so held-output is always off.
+	known := []string{"window", "credits", "memory-limit", "held-output", "rebalancing", "all"}
 	for _, name := range names {
-		if switches[name] == nil {
-			return spec.Errorf("", 0, "--disable has %q, expected one of %v", name, slices.Sorted(maps.Keys(switches)))
+		if !slices.Contains(known, name) {
+			return spec.Errorf("", 0, "--disable has %q, expected one of %v", name, known)
 		}
 	}
-	for name, isDisabled := range switches {
-		*isDisabled = slices.Contains(names, name) || slices.Contains(names, "all")
+	isDisabled := func(name string) bool { return slices.Contains(names, name) || slices.Contains(names, "all") }
+	limits := &benchmark.Settings.Limits
+	limits.DisableWindow, limits.DisableCredits = isDisabled("window"), isDisabled("credits")
+	benchmark.DisableRebalancing = isDisabled("rebalancing")
+	if isDisabled("memory-limit") {
+		limits.MaxHistoryBytes = math.MaxInt
 	}
 	return nil
 }
@@ -132,6 +131,9 @@ func writeMeasurement(output io.Writer, m kernelbench.Measurement) {
 	fmt.Fprintf(output, "remote events\t%d\n", m.RemoteEvents)
 	fmt.Fprintf(output, "rollbacks\t%d, with %d anti-messages\n", m.Rollbacks, m.AntiMessages)
 	fmt.Fprintf(output, "GVT\t%d rounds, longest stall %.3f s\n", m.GVTRounds, m.MaxGVTStallSeconds)
+	if m.EmptyRoundSeconds > 0 {
+		fmt.Fprintf(output, "empty round\t%.3f ms\n", 1000*m.EmptyRoundSeconds)
+	}
 	fmt.Fprintf(output, "peak history\t%.1f MiB\n", float64(m.PeakHistoryBytes)/(1<<20))
 	fmt.Fprintf(output, "attempts\t%d, and %d rebalances\n", m.Attempts, m.Rebalances)
 	fmt.Fprintf(output, "time\t%.3f s, %.3f core-seconds\n", m.ElapsedSeconds, m.CPUSeconds)
@@ -140,7 +142,7 @@ func writeMeasurement(output io.Writer, m kernelbench.Measurement) {
 
 func newBenchPHOLDCommand() *cobra.Command {
 	var shared kernelBenchFlags
-	parameters := phold.Parameters{LPCount: 16384, EndTime: 256}
+	var parameters phold.Parameters
 	command := &cobra.Command{
 		Use: "phold", Short: "Measure a simulation engine on the PHOLD model", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -149,32 +151,37 @@ func newBenchPHOLDCommand() *cobra.Command {
 		},
 	}
 	shared.register(command, 1)
-	registerPHOLDFlags(command.Flags(), &parameters)
+	flags := command.Flags()
+	flags.IntVar(&parameters.LPCount, "lps", 16384, "number of logical processes")
+	flags.Float64Var(&parameters.RemoteProbability, "remote", 0.25, "probability that an event goes to a random logical process")
+	flags.Float64Var(&parameters.Lookahead, "lookahead", 0.01, "minimum delay of an event, and the length of a step")
+	flags.Float64Var(&parameters.EndTime, "end", 256, "virtual end time")
 	return command
 }
 
 func newBenchStormCommand() *cobra.Command {
 	shared := kernelBenchFlags{useTCP: true}
-	parameters := phold.StormParameters{Parameters: phold.Parameters{LPCount: 200_000, EndTime: 64}}
+	var storm kernelbench.Storm
 	command := &cobra.Command{
-		Use: "storm", Short: "Measure a restart storm: one partition floods all others with events", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			parameters.HotLPCount = parameters.LPCount / max(shared.benchmark.PartitionCount, 1)
-			shared.benchmark.Workload.Storm = &parameters
+		Use: "storm", Short: "Measure a restart storm in one partition of a generated fleet", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			shared.benchmark.Workload, err = storm.NewWorkload(command.Context(), shared.benchmark.PartitionCount)
+			if err != nil {
+				return err
+			}
 			return shared.runBenchmark(command)
 		},
 	}
 	shared.register(command, 200)
-	registerPHOLDFlags(command.Flags(), &parameters.Parameters)
-	command.Flags().Float64Var(&parameters.Factor, "factor", 100, "event rate of the first partition's logical processes, relative to normal; 1 is the quiet run")
+	flags := command.Flags()
+	flags.IntVar(&storm.HostCount, "lps", 40_000, "number of hosts")
+	flags.Float64Var(&storm.Factor, "factor", 100, "starts of each host in the first partition; 1 is the quiet run")
+	flags.Float64Var(&storm.Minutes, "end", 300, "minutes that the storm lasts")
+	for _, name := range []string{"remote", "lookahead"} {
+		flags.Float64(name, 0, "")
+		_ = flags.MarkDeprecated(name, "it has no effect on the fleet model")
+	}
 	return command
-}
-
-func registerPHOLDFlags(flags *pflag.FlagSet, parameters *phold.Parameters) {
-	flags.IntVar(&parameters.LPCount, "lps", parameters.LPCount, "number of logical processes")
-	flags.Float64Var(&parameters.RemoteProbability, "remote", 0.25, "probability that an event goes to a random logical process")
-	flags.Float64Var(&parameters.Lookahead, "lookahead", 0.01, "minimum delay of an event")
-	flags.Float64Var(&parameters.EndTime, "end", parameters.EndTime, "virtual end time")
 }
 
 func newBenchNodeCommand() *cobra.Command {

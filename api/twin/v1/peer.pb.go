@@ -21,21 +21,118 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// PeerRequest is a message from the worker that opened a transport stream. The
-// first one selects the operation.
+// PeerHello is the first message on a link between two workers. It says what the link carries.
+type PeerHello struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Purpose:
+	//
+	//	*PeerHello_Calls
+	//	*PeerHello_HostAttempt
+	//	*PeerHello_Mesh
+	Purpose       isPeerHello_Purpose `protobuf_oneof:"purpose"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerHello) Reset() {
+	*x = PeerHello{}
+	mi := &file_twin_v1_peer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerHello) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerHello) ProtoMessage() {}
+
+func (x *PeerHello) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_peer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerHello.ProtoReflect.Descriptor instead.
+func (*PeerHello) Descriptor() ([]byte, []int) {
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *PeerHello) GetPurpose() isPeerHello_Purpose {
+	if x != nil {
+		return x.Purpose
+	}
+	return nil
+}
+
+func (x *PeerHello) GetCalls() *PeerSignal {
+	if x != nil {
+		if x, ok := x.Purpose.(*PeerHello_Calls); ok {
+			return x.Calls
+		}
+	}
+	return nil
+}
+
+func (x *PeerHello) GetHostAttempt() *AttemptPlan {
+	if x != nil {
+		if x, ok := x.Purpose.(*PeerHello_HostAttempt); ok {
+			return x.HostAttempt
+		}
+	}
+	return nil
+}
+
+func (x *PeerHello) GetMesh() *MeshLink {
+	if x != nil {
+		if x, ok := x.Purpose.(*PeerHello_Mesh); ok {
+			return x.Mesh
+		}
+	}
+	return nil
+}
+
+type isPeerHello_Purpose interface {
+	isPeerHello_Purpose()
+}
+
+type PeerHello_Calls struct {
+	// Calls, each with a PeerRequest and a PeerResponse.
+	Calls *PeerSignal `protobuf:"bytes,1,opt,name=calls,proto3,oneof"`
+}
+
+type PeerHello_HostAttempt struct {
+	// AttemptReports from the receiver. The attempt ends with the link.
+	HostAttempt *AttemptPlan `protobuf:"bytes,2,opt,name=host_attempt,json=hostAttempt,proto3,oneof"`
+}
+
+type PeerHello_Mesh struct {
+	// The kernel's frames between two nodes of an attempt.
+	Mesh *MeshLink `protobuf:"bytes,3,opt,name=mesh,proto3,oneof"`
+}
+
+func (*PeerHello_Calls) isPeerHello_Purpose() {}
+
+func (*PeerHello_HostAttempt) isPeerHello_Purpose() {}
+
+func (*PeerHello_Mesh) isPeerHello_Purpose() {}
+
+// PeerRequest is a call from one worker to another.
 type PeerRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Message:
 	//
-	//	*PeerRequest_HostAttempt
-	//	*PeerRequest_Start
 	//	*PeerRequest_FetchChunk
 	//	*PeerRequest_InventorySnapshotId
 	//	*PeerRequest_StoreCheckpoint
 	//	*PeerRequest_LoadCheckpointKey
 	//	*PeerRequest_DeleteCheckpointKey
-	//	*PeerRequest_CountIdleCores
-	//	*PeerRequest_DelegatedWork
 	Message       isPeerRequest_Message `protobuf_oneof:"message"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -43,7 +140,7 @@ type PeerRequest struct {
 
 func (x *PeerRequest) Reset() {
 	*x = PeerRequest{}
-	mi := &file_twin_v1_peer_proto_msgTypes[0]
+	mi := &file_twin_v1_peer_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -55,7 +152,7 @@ func (x *PeerRequest) String() string {
 func (*PeerRequest) ProtoMessage() {}
 
 func (x *PeerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_peer_proto_msgTypes[0]
+	mi := &file_twin_v1_peer_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -68,30 +165,12 @@ func (x *PeerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRequest.ProtoReflect.Descriptor instead.
 func (*PeerRequest) Descriptor() ([]byte, []int) {
-	return file_twin_v1_peer_proto_rawDescGZIP(), []int{0}
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *PeerRequest) GetMessage() isPeerRequest_Message {
 	if x != nil {
 		return x.Message
-	}
-	return nil
-}
-
-func (x *PeerRequest) GetHostAttempt() *AttemptPlan {
-	if x != nil {
-		if x, ok := x.Message.(*PeerRequest_HostAttempt); ok {
-			return x.HostAttempt
-		}
-	}
-	return nil
-}
-
-func (x *PeerRequest) GetStart() *PeerSignal {
-	if x != nil {
-		if x, ok := x.Message.(*PeerRequest_Start); ok {
-			return x.Start
-		}
 	}
 	return nil
 }
@@ -141,40 +220,12 @@ func (x *PeerRequest) GetDeleteCheckpointKey() string {
 	return ""
 }
 
-func (x *PeerRequest) GetCountIdleCores() *PeerSignal {
-	if x != nil {
-		if x, ok := x.Message.(*PeerRequest_CountIdleCores); ok {
-			return x.CountIdleCores
-		}
-	}
-	return nil
-}
-
-func (x *PeerRequest) GetDelegatedWork() []byte {
-	if x != nil {
-		if x, ok := x.Message.(*PeerRequest_DelegatedWork); ok {
-			return x.DelegatedWork
-		}
-	}
-	return nil
-}
-
 type isPeerRequest_Message interface {
 	isPeerRequest_Message()
 }
 
-type PeerRequest_HostAttempt struct {
-	// Answered by ack once the peer is ready. After start, the peer sends
-	// partition_report until the stream is closed, which also cancels the attempt.
-	HostAttempt *AttemptPlan `protobuf:"bytes,1,opt,name=host_attempt,json=hostAttempt,proto3,oneof"`
-}
-
-type PeerRequest_Start struct {
-	Start *PeerSignal `protobuf:"bytes,2,opt,name=start,proto3,oneof"`
-}
-
 type PeerRequest_FetchChunk struct {
-	// Answered by ack, and then a stream message that is the blob itself.
+	// Answered by chunk.
 	FetchChunk *PeerChunkRequest `protobuf:"bytes,3,opt,name=fetch_chunk,json=fetchChunk,proto3,oneof"`
 }
 
@@ -184,7 +235,7 @@ type PeerRequest_InventorySnapshotId struct {
 }
 
 type PeerRequest_StoreCheckpoint struct {
-	// Answered by ack.
+	// The answer is empty.
 	StoreCheckpoint *RunCheckpoint `protobuf:"bytes,4,opt,name=store_checkpoint,json=storeCheckpoint,proto3,oneof"`
 }
 
@@ -194,24 +245,9 @@ type PeerRequest_LoadCheckpointKey struct {
 }
 
 type PeerRequest_DeleteCheckpointKey struct {
-	// Answered by ack.
+	// The answer is empty.
 	DeleteCheckpointKey string `protobuf:"bytes,6,opt,name=delete_checkpoint_key,json=deleteCheckpointKey,proto3,oneof"`
 }
-
-type PeerRequest_CountIdleCores struct {
-	// Answered by idle_cores.
-	CountIdleCores *PeerSignal `protobuf:"bytes,7,opt,name=count_idle_cores,json=countIdleCores,proto3,oneof"`
-}
-
-type PeerRequest_DelegatedWork struct {
-	// Opaque work for an idle core. Answered by delegated_result, which is empty if
-	// the receiver declines.
-	DelegatedWork []byte `protobuf:"bytes,10,opt,name=delegated_work,json=delegatedWork,proto3,oneof"`
-}
-
-func (*PeerRequest_HostAttempt) isPeerRequest_Message() {}
-
-func (*PeerRequest_Start) isPeerRequest_Message() {}
 
 func (*PeerRequest_FetchChunk) isPeerRequest_Message() {}
 
@@ -223,32 +259,23 @@ func (*PeerRequest_LoadCheckpointKey) isPeerRequest_Message() {}
 
 func (*PeerRequest_DeleteCheckpointKey) isPeerRequest_Message() {}
 
-func (*PeerRequest_CountIdleCores) isPeerRequest_Message() {}
-
-func (*PeerRequest_DelegatedWork) isPeerRequest_Message() {}
-
-// PeerResponse is a message to the worker that opened a transport stream.
+// PeerResponse answers a PeerRequest.
 type PeerResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Message:
 	//
-	//	*PeerResponse_Ack
 	//	*PeerResponse_Failure
-	//	*PeerResponse_PartitionReport
+	//	*PeerResponse_Chunk
 	//	*PeerResponse_Checkpoint
-	//	*PeerResponse_IdleCores
-	//	*PeerResponse_DelegatedResult
 	//	*PeerResponse_Inventory
-	Message isPeerResponse_Message `protobuf_oneof:"message"`
-	// CPU time that the sender has used for this stream so far.
-	CpuNanoseconds int64 `protobuf:"varint,6,opt,name=cpu_nanoseconds,json=cpuNanoseconds,proto3" json:"cpu_nanoseconds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Message       isPeerResponse_Message `protobuf_oneof:"message"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerResponse) Reset() {
 	*x = PeerResponse{}
-	mi := &file_twin_v1_peer_proto_msgTypes[1]
+	mi := &file_twin_v1_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +287,7 @@ func (x *PeerResponse) String() string {
 func (*PeerResponse) ProtoMessage() {}
 
 func (x *PeerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_peer_proto_msgTypes[1]
+	mi := &file_twin_v1_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,21 +300,12 @@ func (x *PeerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerResponse.ProtoReflect.Descriptor instead.
 func (*PeerResponse) Descriptor() ([]byte, []int) {
-	return file_twin_v1_peer_proto_rawDescGZIP(), []int{1}
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PeerResponse) GetMessage() isPeerResponse_Message {
 	if x != nil {
 		return x.Message
-	}
-	return nil
-}
-
-func (x *PeerResponse) GetAck() *PeerSignal {
-	if x != nil {
-		if x, ok := x.Message.(*PeerResponse_Ack); ok {
-			return x.Ack
-		}
 	}
 	return nil
 }
@@ -301,10 +319,10 @@ func (x *PeerResponse) GetFailure() *PeerFailure {
 	return nil
 }
 
-func (x *PeerResponse) GetPartitionReport() *PartitionReport {
+func (x *PeerResponse) GetChunk() []byte {
 	if x != nil {
-		if x, ok := x.Message.(*PeerResponse_PartitionReport); ok {
-			return x.PartitionReport
+		if x, ok := x.Message.(*PeerResponse_Chunk); ok {
+			return x.Chunk
 		}
 	}
 	return nil
@@ -319,24 +337,6 @@ func (x *PeerResponse) GetCheckpoint() *RunCheckpoint {
 	return nil
 }
 
-func (x *PeerResponse) GetIdleCores() uint32 {
-	if x != nil {
-		if x, ok := x.Message.(*PeerResponse_IdleCores); ok {
-			return x.IdleCores
-		}
-	}
-	return 0
-}
-
-func (x *PeerResponse) GetDelegatedResult() []byte {
-	if x != nil {
-		if x, ok := x.Message.(*PeerResponse_DelegatedResult); ok {
-			return x.DelegatedResult
-		}
-	}
-	return nil
-}
-
 func (x *PeerResponse) GetInventory() *ChunkInventory {
 	if x != nil {
 		if x, ok := x.Message.(*PeerResponse_Inventory); ok {
@@ -346,56 +346,31 @@ func (x *PeerResponse) GetInventory() *ChunkInventory {
 	return nil
 }
 
-func (x *PeerResponse) GetCpuNanoseconds() int64 {
-	if x != nil {
-		return x.CpuNanoseconds
-	}
-	return 0
-}
-
 type isPeerResponse_Message interface {
 	isPeerResponse_Message()
-}
-
-type PeerResponse_Ack struct {
-	Ack *PeerSignal `protobuf:"bytes,1,opt,name=ack,proto3,oneof"`
 }
 
 type PeerResponse_Failure struct {
 	Failure *PeerFailure `protobuf:"bytes,2,opt,name=failure,proto3,oneof"`
 }
 
-type PeerResponse_PartitionReport struct {
-	PartitionReport *PartitionReport `protobuf:"bytes,3,opt,name=partition_report,json=partitionReport,proto3,oneof"`
+type PeerResponse_Chunk struct {
+	Chunk []byte `protobuf:"bytes,4,opt,name=chunk,proto3,oneof"`
 }
 
 type PeerResponse_Checkpoint struct {
 	Checkpoint *RunCheckpoint `protobuf:"bytes,5,opt,name=checkpoint,proto3,oneof"`
 }
 
-type PeerResponse_IdleCores struct {
-	IdleCores uint32 `protobuf:"varint,7,opt,name=idle_cores,json=idleCores,proto3,oneof"`
-}
-
-type PeerResponse_DelegatedResult struct {
-	DelegatedResult []byte `protobuf:"bytes,10,opt,name=delegated_result,json=delegatedResult,proto3,oneof"`
-}
-
 type PeerResponse_Inventory struct {
 	Inventory *ChunkInventory `protobuf:"bytes,12,opt,name=inventory,proto3,oneof"`
 }
 
-func (*PeerResponse_Ack) isPeerResponse_Message() {}
-
 func (*PeerResponse_Failure) isPeerResponse_Message() {}
 
-func (*PeerResponse_PartitionReport) isPeerResponse_Message() {}
+func (*PeerResponse_Chunk) isPeerResponse_Message() {}
 
 func (*PeerResponse_Checkpoint) isPeerResponse_Message() {}
-
-func (*PeerResponse_IdleCores) isPeerResponse_Message() {}
-
-func (*PeerResponse_DelegatedResult) isPeerResponse_Message() {}
 
 func (*PeerResponse_Inventory) isPeerResponse_Message() {}
 
@@ -408,7 +383,7 @@ type PeerSignal struct {
 
 func (x *PeerSignal) Reset() {
 	*x = PeerSignal{}
-	mi := &file_twin_v1_peer_proto_msgTypes[2]
+	mi := &file_twin_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +395,7 @@ func (x *PeerSignal) String() string {
 func (*PeerSignal) ProtoMessage() {}
 
 func (x *PeerSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_peer_proto_msgTypes[2]
+	mi := &file_twin_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,14 +408,14 @@ func (x *PeerSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerSignal.ProtoReflect.Descriptor instead.
 func (*PeerSignal) Descriptor() ([]byte, []int) {
-	return file_twin_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
-// PeerFailure ends an operation.
+// PeerFailure ends a call or an attempt.
 type PeerFailure struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Failure *TaskFailure           `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
-	// Set if the cause is the loss of the connection to this worker.
+	// Set if the cause is the loss of the link to this worker.
 	UnreachableAddress string `protobuf:"bytes,2,opt,name=unreachable_address,json=unreachableAddress,proto3" json:"unreachable_address,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -448,7 +423,7 @@ type PeerFailure struct {
 
 func (x *PeerFailure) Reset() {
 	*x = PeerFailure{}
-	mi := &file_twin_v1_peer_proto_msgTypes[3]
+	mi := &file_twin_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +435,7 @@ func (x *PeerFailure) String() string {
 func (*PeerFailure) ProtoMessage() {}
 
 func (x *PeerFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_peer_proto_msgTypes[3]
+	mi := &file_twin_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +448,7 @@ func (x *PeerFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFailure.ProtoReflect.Descriptor instead.
 func (*PeerFailure) Descriptor() ([]byte, []int) {
-	return file_twin_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PeerFailure) GetFailure() *TaskFailure {
@@ -490,28 +465,27 @@ func (x *PeerFailure) GetUnreachableAddress() string {
 	return ""
 }
 
-// AttemptPlan describes one attempt of a run to a worker that hosts a part of it.
+// AttemptPlan describes one attempt of a run to a worker that hosts some of its shards.
 type AttemptPlan struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	RunId   uint64                 `protobuf:"varint,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// Opaque input from which every worker builds the same model.
-	ModelDescription []byte `protobuf:"bytes,3,opt,name=model_description,json=modelDescription,proto3" json:"model_description,omitempty"`
-	// The worker of each partition.
-	Addresses []string `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	// The partition of each LP, as partitioning.EncodeAssignment writes it.
-	Assignment []byte `protobuf:"bytes,5,opt,name=assignment,proto3" json:"assignment,omitempty"`
-	// The receiver's slice of the checkpoint to resume from, if there is one.
-	CheckpointSlice []byte `protobuf:"bytes,6,opt,name=checkpoint_slice,json=checkpointSlice,proto3" json:"checkpoint_slice,omitempty"`
-	// JSON encoding of distributed.EngineSettings.
-	SettingsJson  []byte `protobuf:"bytes,7,opt,name=settings_json,json=settingsJson,proto3" json:"settings_json,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AttemptId uint64                 `protobuf:"varint,1,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	// Opaque input from which every worker builds the same simulation.
+	ModelDescription []byte `protobuf:"bytes,2,opt,name=model_description,json=modelDescription,proto3" json:"model_description,omitempty"`
+	// The workers by node index. The first is the coordinator.
+	Addresses []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// The node index of each shard.
+	Placement []uint32 `protobuf:"varint,4,rep,packed,name=placement,proto3" json:"placement,omitempty"`
+	// The receiver's compressed parts of the checkpoint to resume from, by shard index.
+	CheckpointParts map[uint32][]byte `protobuf:"bytes,5,rep,name=checkpoint_parts,json=checkpointParts,proto3" json:"checkpoint_parts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// JSON encoding of distributed.Settings.
+	SettingsJson  []byte `protobuf:"bytes,6,opt,name=settings_json,json=settingsJson,proto3" json:"settings_json,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttemptPlan) Reset() {
 	*x = AttemptPlan{}
-	mi := &file_twin_v1_peer_proto_msgTypes[4]
+	mi := &file_twin_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +497,7 @@ func (x *AttemptPlan) String() string {
 func (*AttemptPlan) ProtoMessage() {}
 
 func (x *AttemptPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_peer_proto_msgTypes[4]
+	mi := &file_twin_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,19 +510,12 @@ func (x *AttemptPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptPlan.ProtoReflect.Descriptor instead.
 func (*AttemptPlan) Descriptor() ([]byte, []int) {
-	return file_twin_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *AttemptPlan) GetRunId() uint64 {
+func (x *AttemptPlan) GetAttemptId() uint64 {
 	if x != nil {
-		return x.RunId
-	}
-	return 0
-}
-
-func (x *AttemptPlan) GetAttempt() uint32 {
-	if x != nil {
-		return x.Attempt
+		return x.AttemptId
 	}
 	return 0
 }
@@ -567,16 +534,16 @@ func (x *AttemptPlan) GetAddresses() []string {
 	return nil
 }
 
-func (x *AttemptPlan) GetAssignment() []byte {
+func (x *AttemptPlan) GetPlacement() []uint32 {
 	if x != nil {
-		return x.Assignment
+		return x.Placement
 	}
 	return nil
 }
 
-func (x *AttemptPlan) GetCheckpointSlice() []byte {
+func (x *AttemptPlan) GetCheckpointParts() map[uint32][]byte {
 	if x != nil {
-		return x.CheckpointSlice
+		return x.CheckpointParts
 	}
 	return nil
 }
@@ -588,37 +555,30 @@ func (x *AttemptPlan) GetSettingsJson() []byte {
 	return nil
 }
 
-// PartitionReport is the progress of one partition.
-type PartitionReport struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Gvt       int64                  `protobuf:"varint,2,opt,name=gvt,proto3" json:"gvt,omitempty"`
-	// Encoded sim.Stats.
-	Stats []byte `protobuf:"bytes,3,opt,name=stats,proto3" json:"stats,omitempty"`
-	// If present, the partition's part of the checkpoint at cut_time.
-	CheckpointPart []byte `protobuf:"bytes,4,opt,name=checkpoint_part,json=checkpointPart,proto3" json:"checkpoint_part,omitempty"`
-	CutTime        int64  `protobuf:"varint,5,opt,name=cut_time,json=cutTime,proto3" json:"cut_time,omitempty"`
-	// If present, the encoded final result.
-	Result        []byte `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
+// MeshLink names the dialing end of a link between two nodes of an attempt.
+type MeshLink struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AttemptId     uint64                 `protobuf:"varint,1,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	NodeIndex     uint32                 `protobuf:"varint,2,opt,name=node_index,json=nodeIndex,proto3" json:"node_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *PartitionReport) Reset() {
-	*x = PartitionReport{}
-	mi := &file_twin_v1_peer_proto_msgTypes[5]
+func (x *MeshLink) Reset() {
+	*x = MeshLink{}
+	mi := &file_twin_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PartitionReport) String() string {
+func (x *MeshLink) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PartitionReport) ProtoMessage() {}
+func (*MeshLink) ProtoMessage() {}
 
-func (x *PartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_peer_proto_msgTypes[5]
+func (x *MeshLink) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,68 +589,160 @@ func (x *PartitionReport) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PartitionReport.ProtoReflect.Descriptor instead.
-func (*PartitionReport) Descriptor() ([]byte, []int) {
-	return file_twin_v1_peer_proto_rawDescGZIP(), []int{5}
+// Deprecated: Use MeshLink.ProtoReflect.Descriptor instead.
+func (*MeshLink) Descriptor() ([]byte, []int) {
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *PartitionReport) GetPartition() uint32 {
+func (x *MeshLink) GetAttemptId() uint64 {
 	if x != nil {
-		return x.Partition
+		return x.AttemptId
 	}
 	return 0
 }
 
-func (x *PartitionReport) GetGvt() int64 {
+func (x *MeshLink) GetNodeIndex() uint32 {
 	if x != nil {
-		return x.Gvt
+		return x.NodeIndex
 	}
 	return 0
 }
 
-func (x *PartitionReport) GetStats() []byte {
+// AttemptReport is the progress of one worker's shards. The keys of its maps are shard indexes.
+type AttemptReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If present, the attempt has failed.
+	Failure *PeerFailure `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
+	// CPU time that the sender has used for the attempt so far.
+	CpuNanoseconds int64 `protobuf:"varint,2,opt,name=cpu_nanoseconds,json=cpuNanoseconds,proto3" json:"cpu_nanoseconds,omitempty"`
+	// JSON encoding of timewarp.Stats, if present.
+	StatsJson []byte `protobuf:"bytes,3,opt,name=stats_json,json=statsJson,proto3" json:"stats_json,omitempty"`
+	// How long each shard has executed so far, and on how many threads they can.
+	BusyNanoseconds map[uint32]int64 `protobuf:"bytes,4,rep,name=busy_nanoseconds,json=busyNanoseconds,proto3" json:"busy_nanoseconds,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	CoreCount       uint32           `protobuf:"varint,5,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
+	// If present, the compressed parts of the checkpoint at checkpoint_step.
+	CheckpointParts map[uint32][]byte `protobuf:"bytes,6,rep,name=checkpoint_parts,json=checkpointParts,proto3" json:"checkpoint_parts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	CheckpointStep  int64             `protobuf:"varint,7,opt,name=checkpoint_step,json=checkpointStep,proto3" json:"checkpoint_step,omitempty"`
+	// If present, the compressed final records.
+	Records map[uint32][]byte `protobuf:"bytes,8,rep,name=records,proto3" json:"records,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The events that the shards have committed at the checkpoint or at the end.
+	EventCount    int64 `protobuf:"varint,9,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttemptReport) Reset() {
+	*x = AttemptReport{}
+	mi := &file_twin_v1_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttemptReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttemptReport) ProtoMessage() {}
+
+func (x *AttemptReport) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_peer_proto_msgTypes[7]
 	if x != nil {
-		return x.Stats
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttemptReport.ProtoReflect.Descriptor instead.
+func (*AttemptReport) Descriptor() ([]byte, []int) {
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AttemptReport) GetFailure() *PeerFailure {
+	if x != nil {
+		return x.Failure
 	}
 	return nil
 }
 
-func (x *PartitionReport) GetCheckpointPart() []byte {
+func (x *AttemptReport) GetCpuNanoseconds() int64 {
 	if x != nil {
-		return x.CheckpointPart
-	}
-	return nil
-}
-
-func (x *PartitionReport) GetCutTime() int64 {
-	if x != nil {
-		return x.CutTime
+		return x.CpuNanoseconds
 	}
 	return 0
 }
 
-func (x *PartitionReport) GetResult() []byte {
+func (x *AttemptReport) GetStatsJson() []byte {
 	if x != nil {
-		return x.Result
+		return x.StatsJson
 	}
 	return nil
+}
+
+func (x *AttemptReport) GetBusyNanoseconds() map[uint32]int64 {
+	if x != nil {
+		return x.BusyNanoseconds
+	}
+	return nil
+}
+
+func (x *AttemptReport) GetCoreCount() uint32 {
+	if x != nil {
+		return x.CoreCount
+	}
+	return 0
+}
+
+func (x *AttemptReport) GetCheckpointParts() map[uint32][]byte {
+	if x != nil {
+		return x.CheckpointParts
+	}
+	return nil
+}
+
+func (x *AttemptReport) GetCheckpointStep() int64 {
+	if x != nil {
+		return x.CheckpointStep
+	}
+	return 0
+}
+
+func (x *AttemptReport) GetRecords() map[uint32][]byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *AttemptReport) GetEventCount() int64 {
+	if x != nil {
+		return x.EventCount
+	}
+	return 0
 }
 
 // RunCheckpoint is a complete checkpoint of the run that key identifies.
 type RunCheckpoint struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	CutTime int64                  `protobuf:"varint,2,opt,name=cut_time,json=cutTime,proto3" json:"cut_time,omitempty"`
-	Parts   [][]byte               `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
-	// Attempts of the run so far, not counting those that only moved LPs.
-	AttemptCount  uint32 `protobuf:"varint,4,opt,name=attempt_count,json=attemptCount,proto3" json:"attempt_count,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The first step that the shards have not executed.
+	Step int64 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	// One compressed part per shard.
+	Parts [][]byte `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
+	// Attempts of the run so far, not counting those that only moved shards.
+	AttemptCount uint32 `protobuf:"varint,4,opt,name=attempt_count,json=attemptCount,proto3" json:"attempt_count,omitempty"`
+	// The events that the shards have committed.
+	EventCount    int64 `protobuf:"varint,5,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunCheckpoint) Reset() {
 	*x = RunCheckpoint{}
-	mi := &file_twin_v1_peer_proto_msgTypes[6]
+	mi := &file_twin_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +754,7 @@ func (x *RunCheckpoint) String() string {
 func (*RunCheckpoint) ProtoMessage() {}
 
 func (x *RunCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_peer_proto_msgTypes[6]
+	mi := &file_twin_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +767,7 @@ func (x *RunCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunCheckpoint.ProtoReflect.Descriptor instead.
 func (*RunCheckpoint) Descriptor() ([]byte, []int) {
-	return file_twin_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RunCheckpoint) GetKey() string {
@@ -725,9 +777,9 @@ func (x *RunCheckpoint) GetKey() string {
 	return ""
 }
 
-func (x *RunCheckpoint) GetCutTime() int64 {
+func (x *RunCheckpoint) GetStep() int64 {
 	if x != nil {
-		return x.CutTime
+		return x.Step
 	}
 	return 0
 }
@@ -746,6 +798,13 @@ func (x *RunCheckpoint) GetAttemptCount() uint32 {
 	return 0
 }
 
+func (x *RunCheckpoint) GetEventCount() int64 {
+	if x != nil {
+		return x.EventCount
+	}
+	return 0
+}
+
 // PeerChunkRequest asks for a blob, which the receiver fetches if it lacks it.
 type PeerChunkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -756,7 +815,7 @@ type PeerChunkRequest struct {
 
 func (x *PeerChunkRequest) Reset() {
 	*x = PeerChunkRequest{}
-	mi := &file_twin_v1_peer_proto_msgTypes[7]
+	mi := &file_twin_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +827,7 @@ func (x *PeerChunkRequest) String() string {
 func (*PeerChunkRequest) ProtoMessage() {}
 
 func (x *PeerChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_peer_proto_msgTypes[7]
+	mi := &file_twin_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +840,7 @@ func (x *PeerChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerChunkRequest.ProtoReflect.Descriptor instead.
 func (*PeerChunkRequest) Descriptor() ([]byte, []int) {
-	return file_twin_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerChunkRequest) GetDigest() string {
@@ -804,7 +863,7 @@ type ChunkInventory struct {
 
 func (x *ChunkInventory) Reset() {
 	*x = ChunkInventory{}
-	mi := &file_twin_v1_peer_proto_msgTypes[8]
+	mi := &file_twin_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +875,7 @@ func (x *ChunkInventory) String() string {
 func (*ChunkInventory) ProtoMessage() {}
 
 func (x *ChunkInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_peer_proto_msgTypes[8]
+	mi := &file_twin_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +888,7 @@ func (x *ChunkInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkInventory.ProtoReflect.Descriptor instead.
 func (*ChunkInventory) Descriptor() ([]byte, []int) {
-	return file_twin_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChunkInventory) GetBitmap() []byte {
@@ -850,61 +909,78 @@ var File_twin_v1_peer_proto protoreflect.FileDescriptor
 
 const file_twin_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x12twin/v1/peer.proto\x12\atwin.v1\x1a\x14twin/v1/worker.proto\"\x8b\x04\n" +
-	"\vPeerRequest\x129\n" +
-	"\fhost_attempt\x18\x01 \x01(\v2\x14.twin.v1.AttemptPlanH\x00R\vhostAttempt\x12+\n" +
-	"\x05start\x18\x02 \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x05start\x12<\n" +
+	"\x12twin/v1/peer.proto\x12\atwin.v1\x1a\x14twin/v1/worker.proto\"\xa7\x01\n" +
+	"\tPeerHello\x12+\n" +
+	"\x05calls\x18\x01 \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x05calls\x129\n" +
+	"\fhost_attempt\x18\x02 \x01(\v2\x14.twin.v1.AttemptPlanH\x00R\vhostAttempt\x12'\n" +
+	"\x04mesh\x18\x03 \x01(\v2\x11.twin.v1.MeshLinkH\x00R\x04meshB\t\n" +
+	"\apurpose\"\xb9\x02\n" +
+	"\vPeerRequest\x12<\n" +
 	"\vfetch_chunk\x18\x03 \x01(\v2\x19.twin.v1.PeerChunkRequestH\x00R\n" +
 	"fetchChunk\x124\n" +
 	"\x15inventory_snapshot_id\x18\f \x01(\tH\x00R\x13inventorySnapshotId\x12C\n" +
 	"\x10store_checkpoint\x18\x04 \x01(\v2\x16.twin.v1.RunCheckpointH\x00R\x0fstoreCheckpoint\x120\n" +
 	"\x13load_checkpoint_key\x18\x05 \x01(\tH\x00R\x11loadCheckpointKey\x124\n" +
-	"\x15delete_checkpoint_key\x18\x06 \x01(\tH\x00R\x13deleteCheckpointKey\x12?\n" +
-	"\x10count_idle_cores\x18\a \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x0ecountIdleCores\x12'\n" +
-	"\x0edelegated_work\x18\n" +
-	" \x01(\fH\x00R\rdelegatedWorkB\t\n" +
-	"\amessage\"\xa5\x03\n" +
-	"\fPeerResponse\x12'\n" +
-	"\x03ack\x18\x01 \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x03ack\x120\n" +
-	"\afailure\x18\x02 \x01(\v2\x14.twin.v1.PeerFailureH\x00R\afailure\x12E\n" +
-	"\x10partition_report\x18\x03 \x01(\v2\x18.twin.v1.PartitionReportH\x00R\x0fpartitionReport\x128\n" +
+	"\x15delete_checkpoint_key\x18\x06 \x01(\tH\x00R\x13deleteCheckpointKeyB\t\n" +
+	"\amessage\"\xd6\x01\n" +
+	"\fPeerResponse\x120\n" +
+	"\afailure\x18\x02 \x01(\v2\x14.twin.v1.PeerFailureH\x00R\afailure\x12\x16\n" +
+	"\x05chunk\x18\x04 \x01(\fH\x00R\x05chunk\x128\n" +
 	"\n" +
 	"checkpoint\x18\x05 \x01(\v2\x16.twin.v1.RunCheckpointH\x00R\n" +
-	"checkpoint\x12\x1f\n" +
-	"\n" +
-	"idle_cores\x18\a \x01(\rH\x00R\tidleCores\x12+\n" +
-	"\x10delegated_result\x18\n" +
-	" \x01(\fH\x00R\x0fdelegatedResult\x127\n" +
-	"\tinventory\x18\f \x01(\v2\x17.twin.v1.ChunkInventoryH\x00R\tinventory\x12'\n" +
-	"\x0fcpu_nanoseconds\x18\x06 \x01(\x03R\x0ecpuNanosecondsB\t\n" +
+	"checkpoint\x127\n" +
+	"\tinventory\x18\f \x01(\v2\x17.twin.v1.ChunkInventoryH\x00R\tinventoryB\t\n" +
 	"\amessage\"\f\n" +
 	"\n" +
 	"PeerSignal\"n\n" +
 	"\vPeerFailure\x12.\n" +
 	"\afailure\x18\x01 \x01(\v2\x14.twin.v1.TaskFailureR\afailure\x12/\n" +
-	"\x13unreachable_address\x18\x02 \x01(\tR\x12unreachableAddress\"\xf9\x01\n" +
-	"\vAttemptPlan\x12\x15\n" +
-	"\x06run_id\x18\x01 \x01(\x04R\x05runId\x12\x18\n" +
-	"\aattempt\x18\x02 \x01(\rR\aattempt\x12+\n" +
-	"\x11model_description\x18\x03 \x01(\fR\x10modelDescription\x12\x1c\n" +
-	"\taddresses\x18\x04 \x03(\tR\taddresses\x12\x1e\n" +
+	"\x13unreachable_address\x18\x02 \x01(\tR\x12unreachableAddress\"\xd4\x02\n" +
+	"\vAttemptPlan\x12\x1d\n" +
 	"\n" +
-	"assignment\x18\x05 \x01(\fR\n" +
-	"assignment\x12)\n" +
-	"\x10checkpoint_slice\x18\x06 \x01(\fR\x0fcheckpointSlice\x12#\n" +
-	"\rsettings_json\x18\a \x01(\fR\fsettingsJson\"\xb3\x01\n" +
-	"\x0fPartitionReport\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x10\n" +
-	"\x03gvt\x18\x02 \x01(\x03R\x03gvt\x12\x14\n" +
-	"\x05stats\x18\x03 \x01(\fR\x05stats\x12'\n" +
-	"\x0fcheckpoint_part\x18\x04 \x01(\fR\x0echeckpointPart\x12\x19\n" +
-	"\bcut_time\x18\x05 \x01(\x03R\acutTime\x12\x16\n" +
-	"\x06result\x18\x06 \x01(\fR\x06result\"w\n" +
+	"attempt_id\x18\x01 \x01(\x04R\tattemptId\x12+\n" +
+	"\x11model_description\x18\x02 \x01(\fR\x10modelDescription\x12\x1c\n" +
+	"\taddresses\x18\x03 \x03(\tR\taddresses\x12\x1c\n" +
+	"\tplacement\x18\x04 \x03(\rR\tplacement\x12T\n" +
+	"\x10checkpoint_parts\x18\x05 \x03(\v2).twin.v1.AttemptPlan.CheckpointPartsEntryR\x0fcheckpointParts\x12#\n" +
+	"\rsettings_json\x18\x06 \x01(\fR\fsettingsJson\x1aB\n" +
+	"\x14CheckpointPartsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"H\n" +
+	"\bMeshLink\x12\x1d\n" +
+	"\n" +
+	"attempt_id\x18\x01 \x01(\x04R\tattemptId\x12\x1d\n" +
+	"\n" +
+	"node_index\x18\x02 \x01(\rR\tnodeIndex\"\xa3\x05\n" +
+	"\rAttemptReport\x12.\n" +
+	"\afailure\x18\x01 \x01(\v2\x14.twin.v1.PeerFailureR\afailure\x12'\n" +
+	"\x0fcpu_nanoseconds\x18\x02 \x01(\x03R\x0ecpuNanoseconds\x12\x1d\n" +
+	"\n" +
+	"stats_json\x18\x03 \x01(\fR\tstatsJson\x12V\n" +
+	"\x10busy_nanoseconds\x18\x04 \x03(\v2+.twin.v1.AttemptReport.BusyNanosecondsEntryR\x0fbusyNanoseconds\x12\x1d\n" +
+	"\n" +
+	"core_count\x18\x05 \x01(\rR\tcoreCount\x12V\n" +
+	"\x10checkpoint_parts\x18\x06 \x03(\v2+.twin.v1.AttemptReport.CheckpointPartsEntryR\x0fcheckpointParts\x12'\n" +
+	"\x0fcheckpoint_step\x18\a \x01(\x03R\x0echeckpointStep\x12=\n" +
+	"\arecords\x18\b \x03(\v2#.twin.v1.AttemptReport.RecordsEntryR\arecords\x12\x1f\n" +
+	"\vevent_count\x18\t \x01(\x03R\n" +
+	"eventCount\x1aB\n" +
+	"\x14BusyNanosecondsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aB\n" +
+	"\x14CheckpointPartsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a:\n" +
+	"\fRecordsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x91\x01\n" +
 	"\rRunCheckpoint\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x19\n" +
-	"\bcut_time\x18\x02 \x01(\x03R\acutTime\x12\x14\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
 	"\x05parts\x18\x03 \x03(\fR\x05parts\x12#\n" +
-	"\rattempt_count\x18\x04 \x01(\rR\fattemptCount\"0\n" +
+	"\rattempt_count\x18\x04 \x01(\rR\fattemptCount\x12\x1f\n" +
+	"\vevent_count\x18\x05 \x01(\x03R\n" +
+	"eventCount\"0\n" +
 	"\x10PeerChunkRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digestJ\x04\b\x02\x10\x03\"J\n" +
 	"\x0eChunkInventory\x12\x16\n" +
@@ -923,36 +999,45 @@ func file_twin_v1_peer_proto_rawDescGZIP() []byte {
 	return file_twin_v1_peer_proto_rawDescData
 }
 
-var file_twin_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_twin_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_twin_v1_peer_proto_goTypes = []any{
-	(*PeerRequest)(nil),      // 0: twin.v1.PeerRequest
-	(*PeerResponse)(nil),     // 1: twin.v1.PeerResponse
-	(*PeerSignal)(nil),       // 2: twin.v1.PeerSignal
-	(*PeerFailure)(nil),      // 3: twin.v1.PeerFailure
-	(*AttemptPlan)(nil),      // 4: twin.v1.AttemptPlan
-	(*PartitionReport)(nil),  // 5: twin.v1.PartitionReport
-	(*RunCheckpoint)(nil),    // 6: twin.v1.RunCheckpoint
-	(*PeerChunkRequest)(nil), // 7: twin.v1.PeerChunkRequest
-	(*ChunkInventory)(nil),   // 8: twin.v1.ChunkInventory
-	(*TaskFailure)(nil),      // 9: twin.v1.TaskFailure
+	(*PeerHello)(nil),        // 0: twin.v1.PeerHello
+	(*PeerRequest)(nil),      // 1: twin.v1.PeerRequest
+	(*PeerResponse)(nil),     // 2: twin.v1.PeerResponse
+	(*PeerSignal)(nil),       // 3: twin.v1.PeerSignal
+	(*PeerFailure)(nil),      // 4: twin.v1.PeerFailure
+	(*AttemptPlan)(nil),      // 5: twin.v1.AttemptPlan
+	(*MeshLink)(nil),         // 6: twin.v1.MeshLink
+	(*AttemptReport)(nil),    // 7: twin.v1.AttemptReport
+	(*RunCheckpoint)(nil),    // 8: twin.v1.RunCheckpoint
+	(*PeerChunkRequest)(nil), // 9: twin.v1.PeerChunkRequest
+	(*ChunkInventory)(nil),   // 10: twin.v1.ChunkInventory
+	nil,                      // 11: twin.v1.AttemptPlan.CheckpointPartsEntry
+	nil,                      // 12: twin.v1.AttemptReport.BusyNanosecondsEntry
+	nil,                      // 13: twin.v1.AttemptReport.CheckpointPartsEntry
+	nil,                      // 14: twin.v1.AttemptReport.RecordsEntry
+	(*TaskFailure)(nil),      // 15: twin.v1.TaskFailure
 }
 var file_twin_v1_peer_proto_depIdxs = []int32{
-	4,  // 0: twin.v1.PeerRequest.host_attempt:type_name -> twin.v1.AttemptPlan
-	2,  // 1: twin.v1.PeerRequest.start:type_name -> twin.v1.PeerSignal
-	7,  // 2: twin.v1.PeerRequest.fetch_chunk:type_name -> twin.v1.PeerChunkRequest
-	6,  // 3: twin.v1.PeerRequest.store_checkpoint:type_name -> twin.v1.RunCheckpoint
-	2,  // 4: twin.v1.PeerRequest.count_idle_cores:type_name -> twin.v1.PeerSignal
-	2,  // 5: twin.v1.PeerResponse.ack:type_name -> twin.v1.PeerSignal
-	3,  // 6: twin.v1.PeerResponse.failure:type_name -> twin.v1.PeerFailure
-	5,  // 7: twin.v1.PeerResponse.partition_report:type_name -> twin.v1.PartitionReport
-	6,  // 8: twin.v1.PeerResponse.checkpoint:type_name -> twin.v1.RunCheckpoint
-	8,  // 9: twin.v1.PeerResponse.inventory:type_name -> twin.v1.ChunkInventory
-	9,  // 10: twin.v1.PeerFailure.failure:type_name -> twin.v1.TaskFailure
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 0: twin.v1.PeerHello.calls:type_name -> twin.v1.PeerSignal
+	5,  // 1: twin.v1.PeerHello.host_attempt:type_name -> twin.v1.AttemptPlan
+	6,  // 2: twin.v1.PeerHello.mesh:type_name -> twin.v1.MeshLink
+	9,  // 3: twin.v1.PeerRequest.fetch_chunk:type_name -> twin.v1.PeerChunkRequest
+	8,  // 4: twin.v1.PeerRequest.store_checkpoint:type_name -> twin.v1.RunCheckpoint
+	4,  // 5: twin.v1.PeerResponse.failure:type_name -> twin.v1.PeerFailure
+	8,  // 6: twin.v1.PeerResponse.checkpoint:type_name -> twin.v1.RunCheckpoint
+	10, // 7: twin.v1.PeerResponse.inventory:type_name -> twin.v1.ChunkInventory
+	15, // 8: twin.v1.PeerFailure.failure:type_name -> twin.v1.TaskFailure
+	11, // 9: twin.v1.AttemptPlan.checkpoint_parts:type_name -> twin.v1.AttemptPlan.CheckpointPartsEntry
+	4,  // 10: twin.v1.AttemptReport.failure:type_name -> twin.v1.PeerFailure
+	12, // 11: twin.v1.AttemptReport.busy_nanoseconds:type_name -> twin.v1.AttemptReport.BusyNanosecondsEntry
+	13, // 12: twin.v1.AttemptReport.checkpoint_parts:type_name -> twin.v1.AttemptReport.CheckpointPartsEntry
+	14, // 13: twin.v1.AttemptReport.records:type_name -> twin.v1.AttemptReport.RecordsEntry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_twin_v1_peer_proto_init() }
@@ -962,23 +1047,21 @@ func file_twin_v1_peer_proto_init() {
 	}
 	file_twin_v1_worker_proto_init()
 	file_twin_v1_peer_proto_msgTypes[0].OneofWrappers = []any{
-		(*PeerRequest_HostAttempt)(nil),
-		(*PeerRequest_Start)(nil),
+		(*PeerHello_Calls)(nil),
+		(*PeerHello_HostAttempt)(nil),
+		(*PeerHello_Mesh)(nil),
+	}
+	file_twin_v1_peer_proto_msgTypes[1].OneofWrappers = []any{
 		(*PeerRequest_FetchChunk)(nil),
 		(*PeerRequest_InventorySnapshotId)(nil),
 		(*PeerRequest_StoreCheckpoint)(nil),
 		(*PeerRequest_LoadCheckpointKey)(nil),
 		(*PeerRequest_DeleteCheckpointKey)(nil),
-		(*PeerRequest_CountIdleCores)(nil),
-		(*PeerRequest_DelegatedWork)(nil),
 	}
-	file_twin_v1_peer_proto_msgTypes[1].OneofWrappers = []any{
-		(*PeerResponse_Ack)(nil),
+	file_twin_v1_peer_proto_msgTypes[2].OneofWrappers = []any{
 		(*PeerResponse_Failure)(nil),
-		(*PeerResponse_PartitionReport)(nil),
+		(*PeerResponse_Chunk)(nil),
 		(*PeerResponse_Checkpoint)(nil),
-		(*PeerResponse_IdleCores)(nil),
-		(*PeerResponse_DelegatedResult)(nil),
 		(*PeerResponse_Inventory)(nil),
 	}
 	type x struct{}
@@ -987,7 +1070,7 @@ func file_twin_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twin_v1_peer_proto_rawDesc), len(file_twin_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

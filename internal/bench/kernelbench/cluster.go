@@ -55,6 +55,7 @@ func StartNode(ctx context.Context, options NodeOptions) (*Node, error) {
 	node.Node = distributed.New(distributed.Config{
 		Listener: listener, Address: cmp.Or(options.AdvertiseAddress, listener.Addr().String()), Identity: identity,
 		Meter: cpumeter.New(cpumeter.ReadProcessTime), Logger: options.Logger, LoadModel: node.models.loadModel, ServeChunk: node.models.serveChunk,
+		Cores: runtime.GOMAXPROCS(0), BoundaryLogBytes: 1 << 30,
 	})
 	node.models.node = node.Node
 	node.Start()
@@ -134,9 +135,8 @@ func (c *childNode) start(ctx context.Context, options ClusterOptions) error {
 	arguments := slices.Concat(options.ChildCommand[1:], []string{options.Node.CredentialsDirectory})
 	command := exec.CommandContext(ctx, options.ChildCommand[0], arguments...)
 	command.Stderr = os.Stderr
-	// A second thread for the sockets pays only if the machine has a core for it.
-	threadCount := min(2, 1+runtime.NumCPU()/(options.ChildCount+1))
-	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", threadCount)}, os.Environ()...)
+	// A node reads its sockets on the goroutine that executes its shard, so further threads would only add wake-ups.
+	command.Env = append([]string{"GOMAXPROCS=1"}, os.Environ()...)
 	stdin, err := command.StdinPipe()
 	if err != nil {
 		return err

@@ -3,18 +3,17 @@ package kernelbench
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"math"
-	"slices"
+	"runtime"
 	"time"
 
 	"github.com/kobaltline/twin/internal/base/cpumeter"
 	"github.com/kobaltline/twin/internal/cluster/distributed"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/sim/partitioning"
 	"github.com/kobaltline/twin/internal/sim/sequential"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
 )
@@ -22,10 +21,12 @@ import (
 // Benchmark describes one measured run.
 type Benchmark struct {
 	Workload Workload
-	// Engine is one of the values of engine.Settings.Engine.
+	// Engine is one of the values of rehearsal.Options.Engine.
 	Engine         string
 	PartitionCount int
-	Settings       distributed.EngineSettings
+	Settings       distributed.Settings
+	// CheckpointInterval applies on a Cluster.
+	CheckpointInterval time.Duration
 	// Cluster hosts the partitions. If it is nil, they are goroutines of this process.
 	Cluster *Cluster
 	// DisableRebalancing is described in distributed.Job.
@@ -37,8 +38,8 @@ type Benchmark struct {
 	OnProgress func(fraction float64)
 }
 
-// Measurement is the outcome of a Benchmark. Its time includes creating the LPs and
-// collecting the results, but not connecting the nodes or loading a snapshot.
+// Measurement is the outcome of a Benchmark. Its time includes connecting the nodes, creating the shards and
+// collecting their records, but not loading a snapshot.
 type Measurement struct {
 	Engine             string  `json:"engine"`
 	Partitions         int     `json:"partitions"`
@@ -57,107 +58,120 @@ type Measurement struct {
 	ElapsedSeconds     float64 `json:"elapsed_seconds"`
 	CPUSeconds         float64 `json:"cpu_seconds"`
 	TraceDigest        string  `json:"trace_digest"`
+	// EmptyRoundSeconds is the mean time of a round without work or data among the same processes.
+	EmptyRoundSeconds float64 `json:"empty_round_seconds,omitempty"`
 }
 
 // Measure executes the benchmark.
 func (b Benchmark) Measure(ctx context.Context) (Measurement, error) {
-	b.Settings.Throttle.Conservative = b.Engine == engine.Conservative
-	meter := cpumeter.New(cpumeter.ReadProcessTime)
-	model, err := b.Workload.BuildModel()
-	if err == nil && b.Cluster != nil {
-		err = b.warmUpCluster(ctx, model, meter.NewAccount())
+	if b.Engine == engine.Conservative {
+		b.Settings.Limits.MaxWindow = 1
 	}
+	if b.Engine == engine.Sequential {
+		b.PartitionCount = 1
+	}
+	meter := cpumeter.New(cpumeter.ReadProcessTime)
+	emptyRoundTime, err := b.warmUp(ctx, meter.NewAccount())
 	if err != nil {
 		return Measurement{}, err
 	}
 	account, startTime := meter.NewAccount(), time.Now()
 	stopActivity := account.StartActivities(1)
-	outcome, err := b.executeRun(ctx, model, account)
+	outcome, err := b.executeRun(ctx, account)
 	elapsed := time.Since(startTime)
 	stopActivity()
 	if err != nil {
 		return Measurement{}, err
 	}
-	stats := outcome.Result.Stats
-	if b.Workload.PHOLD != nil { // The timers that send the first events are not PHOLD events.
-		timerCount := min(int64(model.LPCount), stats.EventsCommitted)
-		stats.EventsCommitted, stats.EventsExecuted = stats.EventsCommitted-timerCount, stats.EventsExecuted-timerCount
-	}
-	var digest string
-	if outcome.Result.LPs != nil {
-		digest = hex.EncodeToString(outcome.Result.Digest[:])
-	}
+	digest, err := b.Workload.computeDigest(outcome.Outcome)
+	stats := outcome.Stats
 	return Measurement{
-		Engine: b.Engine, Partitions: outcome.PartitionCount, Processes: outcome.WorkerCount,
+		Engine: b.Engine, Partitions: b.PartitionCount, Processes: outcome.WorkerCount,
 		Attempts: outcome.AttemptCount, Rebalances: outcome.RebalanceCount,
-		EventsCommitted: stats.EventsCommitted, EventsExecuted: stats.EventsExecuted,
-		EventsPerSecond: float64(stats.EventsCommitted) / elapsed.Seconds(),
-		RemoteEvents:    stats.RemoteEvents, Rollbacks: stats.Rollbacks, AntiMessages: stats.AntiMessages,
-		GVTRounds: stats.GVTRounds, MaxGVTStallSeconds: time.Duration(stats.MaxGVTStallNanoseconds).Seconds(),
+		EventsCommitted: outcome.EventCount, EventsExecuted: stats.EventsExecuted,
+		EventsPerSecond: float64(outcome.EventCount) / elapsed.Seconds(),
+		RemoteEvents:    stats.Corrections, Rollbacks: stats.Rollbacks, AntiMessages: stats.AntiMessages,
+		GVTRounds: stats.Rounds, MaxGVTStallSeconds: stats.MaxGVTStall.Seconds(),
 		PeakHistoryBytes: stats.PeakHistoryBytes, ElapsedSeconds: elapsed.Seconds(), CPUSeconds: account.ReadTotal().Seconds(),
-		TraceDigest: digest,
-	}, nil
+		TraceDigest: digest, EmptyRoundSeconds: emptyRoundTime.Seconds(),
+	}, err
 }
 
-func (b Benchmark) executeRun(ctx context.Context, model sim.Model, account *cpumeter.Account) (_ *distributed.Outcome, err error) {
-	outcome := &distributed.Outcome{PartitionCount: 1, WorkerCount: 1, AttemptCount: 1}
+// warmUp makes every node load the snapshot. On a Cluster it also measures an empty round, and executes the control of
+// a candidate, whose logs then predict it.
+func (b *Benchmark) warmUp(ctx context.Context, account *cpumeter.Account) (emptyRoundTime time.Duration, err error) {
+	const emptyRoundCount = 100
+	auxiliary := *b
+	auxiliary.TimeLimit, auxiliary.OnProgress, auxiliary.DisableRebalancing, auxiliary.CheckpointInterval = 0, nil, true, 0
+
+	empty := auxiliary
+	empty.Workload.EmptyStepCount, empty.Settings.Limits.MaxWindow = emptyRoundCount, 1
+	var startTime time.Time
+	empty.OnProgress = func(fraction float64) {
+		if fraction == 0 {
+			startTime = time.Now()
+		}
+		emptyRoundTime = time.Since(startTime) / emptyRoundCount
+	}
+	if b.Cluster != nil {
+		b.Cluster.node.models.fleet.Store(b.Workload.Fleet)
+	}
+	_, err = empty.executeRun(ctx, account)
+	if err != nil || b.Cluster == nil || b.Workload.Request == nil || b.Workload.Request.Change == nil {
+		return emptyRoundTime, err
+	}
+
+	b.Settings.PredictionKey = rand.Text()
+	auxiliary.Settings.LogKey = b.Settings.PredictionKey
+	auxiliary.Workload.Request = &engine.Request{SnapshotID: b.Workload.Request.SnapshotID, RunSpec: engine.ToControl(b.Workload.Request.RunSpec)}
+	_, err = auxiliary.executeRun(ctx, account)
+	return emptyRoundTime, err
+}
+
+func (b Benchmark) executeRun(ctx context.Context, account *cpumeter.Account) (distributed.Outcome, error) {
+	outcome := distributed.Outcome{WorkerCount: 1, AttemptCount: 1}
+	simulation, err := b.Workload.NewSimulation(b.PartitionCount)
 	switch {
+	case err != nil:
 	case b.Engine == engine.Sequential:
-		outcome.Result, err = sequential.Run(ctx, model, sequential.Options{})
+		outcome.Outcome, err = sequential.Execute(simulation, func(int) error { return ctx.Err() })
+		outcome.Stats.EventsExecuted = outcome.EventCount
 	case b.Cluster != nil:
-		return b.executeOnCluster(ctx, model, account)
+		return b.executeOnCluster(ctx, simulation, account)
 	default:
-		layout := timewarp.Layout{PartitionCount: b.PartitionCount, Assignment: partitioning.Assign(&model, b.PartitionCount, nil)}
-		options := timewarp.Options{Throttle: b.Settings.Throttle, SpinDuration: b.Settings.SpinDuration}
-		outcome.PartitionCount = b.PartitionCount
-		outcome.Result, err = timewarp.RunLocal(ctx, model, layout, options)
+		var result timewarp.Result
+		result, err = timewarp.Run(simulation, timewarp.Options{
+			Limits: b.Settings.Limits, ThreadCount: runtime.GOMAXPROCS(0), BeforeRound: func(*timewarp.Node) error { return ctx.Err() },
+		})
+		outcome.Outcome, outcome.Stats = result.Outcome, result.Stats
 	}
 	return outcome, err
-}
-
-// warmUpCluster connects the nodes to each other and makes them load the snapshot.
-func (b Benchmark) warmUpCluster(ctx context.Context, model sim.Model, account *cpumeter.Account) error {
-	b.Cluster.node.models.fleet.Store(b.Workload.Fleet)
-	b.TimeLimit, model.EndTime = 0, 1
-	_, err := b.executeOnCluster(ctx, model, account)
-	return err
-}
-
-// placePartitions drops the partition of a failed node if each partition had a node of its own,
-// as a worker does for a run that it has split. A node with two would halve the pace of all.
-func (b Benchmark) placePartitions(isUsable func(address string) bool) []string {
-	placement := distributed.PlaceRoundRobin(b.Cluster.addresses, b.PartitionCount)(isUsable)
-	if repeat := slices.Index(placement[1:], placement[0]); repeat >= 0 && b.PartitionCount <= len(b.Cluster.addresses) {
-		return placement[:1+repeat]
-	}
-	return placement
 }
 
 var errTimeLimit = errors.New("time limit reached")
 
 // executeOnCluster returns, at the time limit, an outcome that has only statistics.
-func (b Benchmark) executeOnCluster(ctx context.Context, model sim.Model, account *cpumeter.Account) (*distributed.Outcome, error) {
-	description, err := json.Marshal(modelDescription{Workload: b.Workload, Coordinator: b.Cluster.node.Address(), EndTime: model.EndTime})
+func (b Benchmark) executeOnCluster(ctx context.Context, simulation sim.Simulation, account *cpumeter.Account) (distributed.Outcome, error) {
+	description, err := json.Marshal(modelDescription{b.Workload, b.PartitionCount, b.Cluster.node.Address()})
 	if err != nil {
-		return nil, err
+		return distributed.Outcome{}, err
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, cmp.Or(b.TimeLimit, math.MaxInt64), errTimeLimit)
 	defer cancel()
 	lastAdvance := time.Now()
 	outcome, err := b.Cluster.node.Run(ctx, distributed.Job{
-		Model: model, ModelDescription: description, Settings: b.Settings, Account: account,
-		PlacePartitions:    b.placePartitions,
-		DisableRebalancing: b.DisableRebalancing,
-		OnProgress: func(gvt sim.Time, _ []string) {
+		Simulation: simulation, ModelDescription: description, Settings: b.Settings, Account: account, Peers: b.Cluster.addresses[1:],
+		CheckpointInterval: b.CheckpointInterval, DisableRebalancing: b.DisableRebalancing, ThreadCount: runtime.GOMAXPROCS(0),
+		BeforeRound: func(kernel *timewarp.Node, _ []string) error {
 			lastAdvance = time.Now()
-			if b.OnProgress != nil && model.EndTime > 1 {
-				b.OnProgress(float64(gvt) / float64(model.EndTime))
+			if b.OnProgress != nil {
+				b.OnProgress(float64(kernel.GVT()) / float64(simulation.StepCount))
 			}
+			return nil
 		},
 	})
 	if errors.Is(err, errTimeLimit) {
-		stats := &outcome.Result.Stats
-		stats.MaxGVTStallNanoseconds, err = max(stats.MaxGVTStallNanoseconds, int64(time.Since(lastAdvance))), nil
+		outcome.Stats.MaxGVTStall, err = max(outcome.Stats.MaxGVTStall, time.Since(lastAdvance)), nil
 	}
 	return outcome, err
 }

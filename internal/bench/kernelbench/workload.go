@@ -10,71 +10,93 @@ import (
 	"github.com/kobaltline/twin/internal/base/cpumeter"
 	"github.com/kobaltline/twin/internal/cluster/distributed"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/phold"
 )
 
-// Workload describes a model that every node can build. It has either PHOLD, Storm,
-// or Request and Fleet.
+// Workload describes a simulation that every node can build. It has either PHOLD, or Request and Fleet.
 type Workload struct {
-	PHOLD   *phold.Parameters      `json:"phold,omitempty"`
-	Storm   *phold.StormParameters `json:"storm,omitempty"`
-	Request *engine.Request        `json:"request,omitempty"`
+	PHOLD   *phold.Parameters `json:"phold,omitempty"`
+	Request *engine.Request   `json:"request,omitempty"`
 	// Fleet is not sent to other nodes: they fetch its chunks from the coordinator.
-	Fleet *rehearsal.Fleet `json:"-"`
+	Fleet *model.Prepared `json:"-"`
+	// EmptyStepCount, if positive, creates the shards but replaces their steps by that many without work.
+	EmptyStepCount int `json:"empty_step_count,omitempty"`
 }
 
-// BuildModel returns the workload's model.
-func (w Workload) BuildModel() (sim.Model, error) {
+// NewSimulation returns the workload on shardCount shards.
+func (w Workload) NewSimulation(shardCount int) (simulation sim.Simulation, err error) {
 	switch {
 	case w.PHOLD != nil:
-		return phold.NewModel(*w.PHOLD)
-	case w.Storm != nil:
-		return phold.NewStormModel(*w.Storm)
+		simulation, err = phold.NewSimulation(*w.PHOLD, shardCount)
 	case w.Request == nil:
-		return sim.Model{}, errors.New("workload names no model")
+		err = errors.New("workload names no model")
 	case len(w.Fleet.Snapshot.ControllerDigests) > 0:
-		return sim.Model{}, errors.New("the fleet has controller executables, but this benchmark runs only the linked controllers")
+		err = errors.New("the fleet has controller executables, but this benchmark runs only the linked controllers")
+	default:
+		simulation, err = model.NewSimulation(w.Fleet, w.Request.RunSpec, model.Options{ShardCount: shardCount})
 	}
-	model, err := w.Fleet.BuildModel(*w.Request)
+	if w.EmptyStepCount > 0 {
+		newShard := simulation.NewShard
+		simulation.StepCount = w.EmptyStepCount
+		simulation.NewShard = func(index int) (sim.Shard, error) {
+			shard, err := newShard(index)
+			return emptyShard{shard}, err
+		}
+	}
+	return simulation, err
+}
+
+type emptyShard struct{ sim.Shard }
+
+func (emptyShard) Step(int, []sim.Batch, *sim.Output) error { return nil }
+
+// computeDigest returns the trace digest of a run, or "" if it was abandoned.
+func (w Workload) computeDigest(outcome sim.Outcome) (string, error) {
+	if outcome.Records == nil {
+		return "", nil
+	}
+	if w.PHOLD != nil {
+		return phold.ComputeDigest(outcome).String(), nil
+	}
+	result, err := model.BuildResult(w.Fleet, outcome)
 	if err != nil {
-		return sim.Model{}, err
+		return "", err
 	}
-	return *model, nil
+	return result.Digest.String(), nil
 }
 
 // modelDescription is a Workload as the coordinator sends it.
 type modelDescription struct {
 	Workload
+	ShardCount  int    `json:"shard_count"`
 	Coordinator string `json:"coordinator"`
-	// EndTime replaces the model's, so that a warm-up run ends at once.
-	EndTime sim.Time `json:"end_time"`
 }
 
-// modelLoader builds the models of one node, and keeps the latest fleet.
+// modelLoader builds the simulations of one node, and keeps the latest fleet.
 type modelLoader struct {
 	node  *distributed.Node
-	fleet atomic.Pointer[rehearsal.Fleet]
+	fleet atomic.Pointer[model.Prepared]
 }
 
-func (l *modelLoader) loadModel(ctx context.Context, encoded []byte, _ *cpumeter.Account) (model sim.Model, _ func(), err error) {
+func (l *modelLoader) loadModel(ctx context.Context, encoded []byte, _ *cpumeter.Account) (_ sim.Simulation, _ func(), err error) {
 	var description modelDescription
 	if err := json.Unmarshal(encoded, &description); err != nil {
-		return model, nil, fmt.Errorf("decode workload: %w", err)
+		return sim.Simulation{}, nil, fmt.Errorf("decode workload: %w", err)
 	}
 	if description.Request != nil {
-		if description.Fleet, err = l.getFleet(ctx, description.Request.SnapshotID, description.Coordinator); err != nil {
-			return model, nil, err
+		description.Fleet, err = l.getFleet(ctx, description.Request.SnapshotID, description.Coordinator)
+		if err != nil {
+			return sim.Simulation{}, nil, err
 		}
 	}
-	model, err = description.BuildModel()
-	model.EndTime = description.EndTime
-	return model, nil, err
+	simulation, err := description.NewSimulation(description.ShardCount)
+	return simulation, func() {}, err
 }
 
-func (l *modelLoader) getFleet(ctx context.Context, snapshotID, coordinator string) (*rehearsal.Fleet, error) {
+func (l *modelLoader) getFleet(ctx context.Context, snapshotID, coordinator string) (*model.Prepared, error) {
 	if fleet := l.fleet.Load(); fleet != nil && fleet.Snapshot.ID == snapshotID {
 		return fleet, nil
 	}
@@ -84,7 +106,7 @@ func (l *modelLoader) getFleet(ctx context.Context, snapshotID, coordinator stri
 	if err != nil {
 		return nil, err
 	}
-	fleet, err := rehearsal.NewFleet(source)
+	fleet, err := model.Prepare(source)
 	l.fleet.Store(fleet)
 	return fleet, err
 }

@@ -4,298 +4,172 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/sim/partitioning"
+	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
-	"github.com/kobaltline/twin/internal/sim/wire"
 )
 
-// The causes with which a coordinator ends an attempt that has not failed.
-var (
-	errCompleted   = errors.New("all partitions have reported their results")
-	errRepartition = errors.New("the run moves to another layout")
-)
+// errRebalance ends an attempt that has not failed.
+var errRebalance = errors.New("the run's shards move to other workers")
 
-// attempt is the coordinator's side of one attempt of a run. It starts in two
-// phases, so that no batch reaches a worker before that worker hosts the attempt.
+// attempt is the coordinator's side of one attempt of a run.
 type attempt struct {
 	*run
-	number            uint32
-	ctx               context.Context
-	cancel            context.CancelCauseFunc
-	addresses         []string
-	workers           []string
-	encodedAssignment []byte
-	resume            *timewarp.Checkpoint
-	resumedEventCount int64
-	// resumeSlices holds the slice of resume for each of workers.
-	resumeSlices [][]byte
+	id     uint64
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// addresses lists the workers by node index. The coordinator is node 0.
+	addresses []string
+	// resume is the checkpoint at which the attempt started, or nil.
+	resume   *twinv1.RunCheckpoint
+	schedule schedule
 
-	unreadyCount atomic.Int64
-	allReady     chan struct{}
-	// isCheckpointRequested has an effect only if partition 0 is local.
-	isCheckpointRequested atomic.Bool
-	isSplitPending        atomic.Bool
-
-	// The report state, guarded by run.mutex.
-	stats   []sim.Stats
-	results []*timewarp.PartitionResult
-	// partsByCutTime holds the parts of incomplete checkpoints.
-	partsByCutTime map[int64][][]byte
+	mutex   sync.Mutex
+	reports reportState
 }
 
-func (r *run) newAttempt(ctx context.Context, number uint32) *attempt {
-	defer r.job.Account.StartActivities(1)()
-	addresses := r.job.PlacePartitions(r.isUsable)
-	if r.checkpoint == nil {
-		r.assignment = partitioning.Assign(&r.job.Model, len(addresses), r.job.Costs)
-	} else {
-		r.assignment = partitioning.Reassign(r.assignment, len(addresses), r.recentProfile.EstimateCosts())
-	}
-	a := &attempt{
-		run: r, number: number, addresses: addresses, resume: r.checkpoint,
-		workers:           slices.Compact(slices.Sorted(slices.Values(addresses))),
-		encodedAssignment: partitioning.EncodeAssignment(r.assignment),
-		resumedEventCount: r.checkpointProfile.CountEvents(),
-		allReady:          make(chan struct{}),
-		stats:             make([]sim.Stats, len(addresses)),
-		partsByCutTime:    map[int64][][]byte{},
-	}
+// executeAttempt runs the shards from the latest checkpoint, and adds what they did to the run's outcome.
+func (r *run) executeAttempt(ctx context.Context) error {
+	workers := r.listUsableWorkers()
+	r.placement.fillVacancies(workers)
+	a := &attempt{run: r, id: rand.Uint64(), resume: r.checkpoint}
+	a.addresses = slices.DeleteFunc(workers, func(address string) bool { return !slices.Contains(r.placement, address) })
+	a.reports = newReportState(len(r.placement))
 	a.ctx, a.cancel = context.WithCancelCause(ctx)
-	a.unreadyCount.Store(int64(len(a.workers)))
-	r.outcome.PartitionCount, r.outcome.WorkerCount = len(addresses), len(a.workers)
-	if r.job.OnProgress != nil {
-		r.job.OnProgress(r.gvt, a.workers)
-	}
+	defer a.cancel(nil)
+	r.outcome.WorkerCount, r.outcome.ResumeStep = len(a.addresses), int(a.resume.GetStep())
 	if a.resume != nil {
-		a.resumeSlices = a.resume.EncodeSlices(&r.job.Model, a.listWorkerIndexByLP(), len(a.workers))
-		r.outcome.ResumeTime = a.resume.Time
 		r.node.counters.ResumedAttempts.Add(1)
-		r.node.config.Logger.Info("resuming from checkpoint", "run", r.id, "attempt", number,
-			"virtual_time", a.resume.Time, "partitions", len(addresses))
+		r.node.config.Logger.Info("resuming from checkpoint",
+			"run", r.job.Replication.Key, "attempt", r.outcome.AttemptCount, "step", a.resume.GetStep(), "workers", len(a.addresses))
 	}
-	return a
+	err := a.executeOnWorkers()
+
+	var stats timewarp.Stats
+	for _, reported := range a.reports.statsByAddress {
+		stats.Add(reported)
+	}
+	r.addAttemptStats(stats)
+	committedCount := r.checkpoint.GetEventCount()
+	if err == nil {
+		r.outcome.Outcome, committedCount = a.reports.result, a.reports.result.EventCount
+	}
+	if len(a.addresses) > 1 {
+		r.outcome.MultiWorkerEventCount += committedCount - a.resume.GetEventCount()
+	}
+	if errors.Is(err, errRebalance) {
+		r.placement = a.reports.nextPlacement
+	}
+	return err
 }
 
-func (a *attempt) listWorkerIndexByLP() []int {
-	byPartition, byLP := make([]int, len(a.addresses)), make([]int, len(a.assignment))
-	for partition, address := range a.addresses {
-		byPartition[partition], _ = slices.BinarySearch(a.workers, address)
+// executeOnWorkers returns nil once every worker has reported its result.
+func (a *attempt) executeOnWorkers() error {
+	links, err := a.dialPeers()
+	if err != nil {
+		return err
 	}
-	for id, partition := range a.assignment {
-		byLP[id] = byPartition[partition]
-	}
-	return byLP
-}
-
-// execute returns nil once every partition has reported its result.
-func (a *attempt) execute() error {
-	var group sync.WaitGroup
-	group.Go(a.reviewLayout)
-	for _, address := range a.workers {
-		group.Go(func() {
-			if address == a.node.config.Address {
-				a.cancel(a.hostLocally())
-			} else {
-				a.cancel(a.hostOnPeer(address))
+	var peers sync.WaitGroup
+	for index, address := range a.addresses[1:] {
+		peers.Go(func() {
+			if err := a.executeOnPeer(address, links[index]); err != nil {
+				a.cancel(err)
 			}
 		})
 	}
-	group.Wait()
-	if len(a.results) == len(a.addresses) {
-		return nil
+	if err := a.executeLocally(); err != nil {
+		a.cancel(err)
 	}
-	a.recordCommitted(a.checkpointProfile.CountEvents())
+	peers.Wait()
 	return context.Cause(a.ctx)
 }
 
-func (a *attempt) newPlan() *twinv1.AttemptPlan {
-	return &twinv1.AttemptPlan{RunId: a.id, Attempt: a.number, Addresses: a.addresses, Assignment: a.encodedAssignment}
+// dialPeers links the coordinator to each peer until the attempt ends. It excludes all unreachable peers at once.
+func (a *attempt) dialPeers() (links []*link.Conn, err error) {
+	links, errs := make([]*link.Conn, len(a.addresses)-1), make([]error, len(a.addresses)-1)
+	var dials sync.WaitGroup
+	for index, address := range a.addresses[1:] {
+		dials.Go(func() {
+			// The coordinator's own work for the handshakes grows with their count.
+			conn, err := a.node.dialPeer(a.ctx, address, linkTimeout+time.Duration(len(links))*20*time.Millisecond)
+			if err != nil {
+				errs[index] = a.node.wrapLinkError(a.ctx, address, err)
+				return
+			}
+			context.AfterFunc(a.ctx, conn.Close)
+			links[index] = conn
+		})
+	}
+	dials.Wait()
+	for _, dialError := range errs {
+		a.excludeFailedPeer(dialError)
+	}
+	return links, errors.Join(errs...)
 }
 
-// waitUntilAllReady is called once per worker, when that worker is ready.
-func (a *attempt) waitUntilAllReady() error {
-	if a.unreadyCount.Add(-1) == 0 {
-		close(a.allReady)
+func (a *attempt) newPlan(address string) *twinv1.AttemptPlan {
+	plan := &twinv1.AttemptPlan{AttemptId: a.id, Addresses: a.addresses, CheckpointParts: map[uint32][]byte{}}
+	for shard, owner := range a.placement {
+		plan.Placement = append(plan.Placement, uint32(slices.Index(a.addresses, owner)))
+		if owner == address && a.resume != nil {
+			plan.CheckpointParts[uint32(shard)] = a.resume.GetParts()[shard]
+		}
 	}
-	select {
-	case <-a.allReady:
-		return nil
-	case <-a.ctx.Done():
-		return context.Cause(a.ctx)
-	}
+	return plan
 }
 
-// hostLocally returns the cause of the attempt's end.
-func (a *attempt) hostLocally() error {
-	hosted := a.node.hostAttempt(a.ctx, a.newPlan(), a.job.Account)
-	defer hosted.close()
-	hosted.model, hosted.settings, hosted.checkpoint = a.job.Model, a.job.Settings, a.resume
-	hosted.layout.Assignment = a.assignment
-	hosted.takeCheckpointRequest = func() bool { return a.isCheckpointRequested.Swap(false) }
-	if err := hosted.dialPeers(); err != nil {
-		return err
+func (a *attempt) executeLocally() error {
+	address := a.node.config.Address
+	h := &host{node: a.node, ctx: a.ctx, plan: a.newPlan(address), settings: a.job.Settings, beforeRound: a.superviseRound}
+	h.sendReport = func(report *twinv1.AttemptReport) {
+		if err := a.recordReport(address, report); err != nil {
+			a.cancel(err)
+		}
 	}
-	if err := a.waitUntilAllReady(); err != nil {
-		return err
-	}
-	if err := hosted.executePartitions(a.handleReport); err != nil {
-		return err
-	}
-	<-hosted.ctx.Done()
-	return context.Cause(hosted.ctx)
-}
-
-// hostOnPeer returns the cause of the attempt's end.
-func (a *attempt) hostOnPeer(address string) error {
-	plan, err := a.newPeerPlan(address)
+	options, err := h.connectKernel()
 	if err != nil {
 		return err
 	}
-	stream, err := a.node.transport.OpenStream(a.ctx, address)
+	options.ThreadCount = a.job.ThreadCount
+	result, err := timewarp.Run(a.job.Simulation, options)
+	h.sendReport(newStatsReport(result.Stats))
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(a.ctx, stream.Close)
-	if err := sendMessage(stream, &twinv1.PeerRequest{Message: &twinv1.PeerRequest_HostAttempt{HostAttempt: plan}}); err != nil {
-		return err
-	}
-	var chargedTime time.Duration
-	for {
-		response, err := a.node.receiveResponse(a.ctx, stream)
-		if reportedTime := time.Duration(response.GetCpuNanoseconds()); reportedTime > chargedTime {
-			a.job.Account.AddTime(reportedTime - chargedTime)
-			chargedTime = reportedTime
-		}
-		if err != nil {
-			return err
-		}
-		if report := response.GetPartitionReport(); report != nil {
-			a.handleReport(report)
-			continue
-		}
-		if err := a.waitUntilAllReady(); err != nil {
-			return err
-		}
-		if err := sendMessage(stream, &twinv1.PeerRequest{Message: &twinv1.PeerRequest_Start{Start: &twinv1.PeerSignal{}}}); err != nil {
-			return err
-		}
-	}
-}
-
-func (a *attempt) newPeerPlan(address string) (plan *twinv1.AttemptPlan, err error) {
-	plan = a.newPlan()
-	plan.ModelDescription = a.job.ModelDescription
-	if a.resume != nil {
-		plan.CheckpointSlice = a.resumeSlices[slices.Index(a.workers, address)]
-	}
-	plan.SettingsJson, err = json.Marshal(a.job.Settings)
-	return plan, err
-}
-
-func (a *attempt) handleReport(report *twinv1.PartitionReport) {
+	h.keepLogs(result)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if cause := a.recordReport(report); cause != nil {
-		a.cancel(cause)
-	}
-}
-
-// recordReport returns a cause if the report ends the attempt.
-func (a *attempt) recordReport(report *twinv1.PartitionReport) error {
-	reader := wire.NewReader(report.GetStats())
-	stats := sim.ReadStats(&reader)
-	if reader.Finish() != nil || int(report.GetPartition()) >= len(a.addresses) {
-		return fmt.Errorf("malformed report of partition %d", report.GetPartition())
-	}
-	a.stats[report.GetPartition()] = stats
-	a.recordGVT(min(sim.Time(report.GetGvt()), a.job.Model.EndTime))
-	if part := report.GetCheckpointPart(); len(part) > 0 {
-		return a.recordCheckpointPart(report.GetCutTime(), part)
-	}
-	if len(report.GetResult()) == 0 {
-		return nil
-	}
-	result, err := timewarp.DecodePartitionResult(report.GetResult())
-	if err != nil {
-		return err
-	}
-	if a.results = append(a.results, result); len(a.results) == len(a.addresses) {
-		return errCompleted
-	}
+	a.reports.addResult(selectRecords(result.Outcome, options), result.EventCount)
 	return nil
 }
 
-// recordGVT also measures the stalls between attempts, which no partition sees.
-func (a *attempt) recordGVT(gvt sim.Time) {
-	if gvt <= a.gvt {
-		return
-	}
-	if a.advancingAttempt != 0 && a.advancingAttempt != a.number {
-		a.maxStall = max(a.maxStall, time.Since(a.lastAdvance))
-	}
-	a.gvt, a.lastAdvance, a.advancingAttempt = gvt, time.Now(), a.number
-	if a.job.OnProgress != nil {
-		a.job.OnProgress(gvt, a.workers)
-	}
-}
-
-func (a *attempt) recordCheckpointPart(cutTime int64, part []byte) error {
-	a.partsByCutTime[cutTime] = append(a.partsByCutTime[cutTime], part)
-	parts := a.partsByCutTime[cutTime]
-	if len(parts) < len(a.addresses) {
-		return nil
-	}
-	delete(a.partsByCutTime, cutTime)
-	if err := a.adoptCheckpoint(parts, a.outcome.AttemptCount); err != nil {
+func (a *attempt) executeOnPeer(address string, conn *link.Conn) (err error) {
+	plan := a.newPlan(address)
+	plan.ModelDescription = a.job.ModelDescription
+	plan.SettingsJson, err = json.Marshal(a.job.Settings)
+	if err != nil {
 		return err
 	}
-	if a.isRepartitionDue() {
-		return errRepartition
+	a.node.sendMessage(conn, &twinv1.PeerHello{Purpose: &twinv1.PeerHello_HostAttempt{HostAttempt: plan}})
+	var chargedTime time.Duration
+	for {
+		report := &twinv1.AttemptReport{}
+		if err := receiveMessage(conn, report); err != nil {
+			return a.node.wrapLinkError(a.ctx, address, err)
+		}
+		reportedTime := time.Duration(report.GetCpuNanoseconds())
+		a.job.Account.AddTime(reportedTime - chargedTime)
+		chargedTime = reportedTime
+		if failure := report.GetFailure(); failure != nil {
+			return a.node.decodeFailure(address, failure)
+		}
+		if err := a.recordReport(address, report); err != nil || len(report.GetRecords()) > 0 {
+			return err
+		}
 	}
-	return nil
-}
-
-// sumOwnStats returns the reported work of the attempt, without the events that it
-// took over from its checkpoint.
-func (a *attempt) sumOwnStats() (total sim.Stats) {
-	for _, stats := range a.stats {
-		total.Add(stats)
-	}
-	total.EventsExecuted = max(total.EventsExecuted-a.resumedEventCount, 0)
-	return total
-}
-
-// recordCommitted notes that the run had committed eventCount events when the attempt ended.
-func (a *attempt) recordCommitted(eventCount int64) {
-	if len(a.workers) > 1 {
-		a.outcome.MultiWorkerEventCount += eventCount - a.resumedEventCount
-	}
-}
-
-func (a *attempt) buildOutcome() (*Outcome, error) {
-	result, err := timewarp.MergeResults(a.job.Model.LPCount, a.results)
-	if err != nil {
-		return &Outcome{Result: &sim.Result{}}, err
-	}
-	last := result.Stats
-	a.recordCommitted(last.EventsCommitted)
-	result.Stats = combineStats(a.earlierStats, a.sumOwnStats())
-	// Attempts of an earlier coordinator, and unreported work, count as free of waste.
-	result.Stats.EventsExecuted = max(result.Stats.EventsExecuted, last.EventsExecuted)
-	result.Stats.MaxGVTStallNanoseconds = max(result.Stats.MaxGVTStallNanoseconds, int64(a.maxStall))
-	profile := partitioning.Profile{SampledNanoseconds: timewarp.MergeCosts(len(result.LPs), a.results), EventCounts: make([]int64, len(result.LPs))}
-	for id := range result.LPs {
-		profile.EventCounts[id] = result.LPs[id].EventCount
-	}
-	outcome := a.outcome
-	outcome.Result, outcome.Costs = result, profile.EstimateCosts()
-	return &outcome, nil
 }

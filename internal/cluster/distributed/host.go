@@ -4,346 +4,213 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/klauspost/compress/s2"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/cpumeter"
-	"github.com/kobaltline/twin/internal/rpc/transport"
+	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/sim/partitioning"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
 )
 
-const (
-	// reportInterval does not apply to partition 0, which is normally the coordinator's.
-	reportInterval     = 100 * time.Millisecond
-	maxConcurrentDials = 4
-	// A worker probes its connections when GVT has not advanced for minStallInterval
-	// plus stallIntervalPerPartition for each partition, since probes cost their square.
-	minStallInterval          = 150 * time.Millisecond
-	stallIntervalPerPartition = 4 * time.Millisecond
-)
+// reportInterval is the time between a worker's reports of its statistics and load.
+const reportInterval = 200 * time.Millisecond
 
-// EngineSettings holds the engine options that all partitions of a run share.
-type EngineSettings struct {
-	Throttle timewarp.ThrottleOptions
-	// CheckpointInterval is the wall-clock time between the checkpoints of a run with up to
-	// checkpointScalingPartitionCount partitions. Zero disables them.
-	CheckpointInterval time.Duration
-	// UnitsPerSecond and SpinDuration are described in timewarp.Options.
-	UnitsPerSecond int64
-	SpinDuration   time.Duration
-	// AddedRoundTrip delays each batch between two workers by half of it. It gains
-	// nothing, and is set only to compare engines on a slow network; see
-	// journal/time-warp-and-conservative.md.
+// Settings holds the options that all workers of a run share.
+type Settings struct {
+	Limits timewarp.Limits
+	// Each worker of a run on several keeps its shards' boundary logs under LogKey, unless that is empty. The logs under
+	// PredictionKey predict the run, if all workers have theirs. Runs with equal keys must have equal simulations.
+	LogKey, PredictionKey string
+	// AddedRoundTrip delays each hop between two workers by half of it. It gains nothing, and is set only to compare
+	// engines on a slow network; see journal/shard-kernel.md.
 	AddedRoundTrip time.Duration
 }
 
-const checkpointScalingPartitionCount = 16
-
-// computeCheckpointInterval shortens the interval of a wide run, which fails more often, by the
-// square root of its width. See journal/restart-storm.md.
-func (s EngineSettings) computeCheckpointInterval(partitionCount int) time.Duration {
-	return time.Duration(float64(s.CheckpointInterval) * min(1, math.Sqrt(checkpointScalingPartitionCount/float64(partitionCount))))
+// host executes this worker's shards in one attempt of a run.
+type host struct {
+	node       *Node
+	ctx        context.Context
+	plan       *twinv1.AttemptPlan
+	settings   Settings
+	sendReport func(*twinv1.AttemptReport)
+	// beforeRound is set only on the coordinator.
+	beforeRound    func(*timewarp.Node) error
+	lastReportTime time.Time
 }
 
-type attemptKey struct {
-	run     uint64
-	attempt uint32
-}
+func (h *host) getNodeIndex() int { return slices.Index(h.plan.GetAddresses(), h.node.config.Address) }
 
-// hostedAttempt is this worker's share of one attempt of a run.
-type hostedAttempt struct {
-	node    *Node
-	plan    *twinv1.AttemptPlan
-	account *cpumeter.Account
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-
-	// mailboxes is indexed by partition, and is nil for remote partitions.
-	mailboxes  []*timewarp.Mailbox
-	localCount int
-	// connections is indexed by partition, and is nil for local partitions.
-	connections []*transport.Connection
-	hasAdvanced atomic.Bool
-
-	model        sim.Model
-	releaseModel func()
-	layout       timewarp.Layout
-	settings     EngineSettings
-	checkpoint   *timewarp.Checkpoint
-	// takeCheckpointRequest is set only on the coordinator.
-	takeCheckpointRequest func() bool
-}
-
-// hostAttempt registers the local partitions of plan. The caller must close the result.
-func (n *Node) hostAttempt(ctx context.Context, plan *twinv1.AttemptPlan, account *cpumeter.Account) *hostedAttempt {
-	partitionCount := len(plan.GetAddresses())
-	hosted := &hostedAttempt{
-		node: n, plan: plan, account: account,
-		mailboxes:   make([]*timewarp.Mailbox, partitionCount),
-		connections: make([]*transport.Connection, partitionCount),
-		layout:      timewarp.Layout{PartitionCount: partitionCount},
-	}
-	hosted.ctx, hosted.cancel = context.WithCancelCause(ctx)
-	for index, address := range plan.GetAddresses() {
-		if address == n.config.Address {
-			hosted.mailboxes[index] = timewarp.NewMailbox()
-			hosted.localCount++
+func (h *host) countShards() (count int) {
+	for _, node := range h.plan.GetPlacement() {
+		if h.plan.GetAddresses()[node] == h.node.config.Address {
+			count++
 		}
 	}
-	n.partitionCount.Add(int64(hosted.localCount))
-	n.attempts.Store(attemptKey{plan.GetRunId(), plan.GetAttempt()}, hosted)
-	return hosted
+	return count
 }
 
-func (h *hostedAttempt) close() {
-	h.cancel(nil)
-	h.node.attempts.Delete(attemptKey{h.plan.GetRunId(), h.plan.GetAttempt()})
-	for _, connection := range h.connections {
-		if connection != nil {
-			connection.Release()
+// connectKernel connects the mesh, whose links stay open until ctx ends, and returns the kernel's options.
+func (h *host) connectKernel() (options timewarp.Options, err error) {
+	options = timewarp.Options{
+		Index: h.getNodeIndex(), Limits: h.settings.Limits, BeforeRound: h.reportRound, OnCheckpoint: h.reportCheckpoint,
+	}
+	for _, node := range h.plan.GetPlacement() {
+		options.Placement = append(options.Placement, int(node))
+	}
+	if len(h.plan.GetCheckpointParts()) > 0 {
+		options.Resume, err = decompressParts(h.plan.GetCheckpointParts())
+	}
+	if err != nil || len(h.plan.GetAddresses()) == 1 {
+		return options, err
+	}
+	options.Predictions = h.node.boundaryLogs.getLogs(h.settings.PredictionKey)
+	if h.settings.LogKey != "" {
+		options.MaxLogBytes = int(h.node.config.BoundaryLogBytes) / h.countShards()
+	}
+	network, err := h.node.connectMesh(h.ctx, h.plan, options.Index)
+	network.addedDelay = h.settings.AddedRoundTrip / 2
+	options.Network = network
+	return options, err
+}
+
+func (h *host) reportRound(kernel *timewarp.Node) error {
+	if h.ctx.Err() != nil {
+		return context.Cause(h.ctx)
+	}
+	if len(h.plan.GetAddresses()) > 1 && time.Since(h.lastReportTime) >= reportInterval {
+		h.lastReportTime = time.Now()
+		report := newStatsReport(kernel.Stats())
+		report.BusyNanoseconds, report.CoreCount = map[uint32]int64{}, uint32(h.node.config.Cores)
+		for shard, busyTime := range kernel.ListBusyTimes() {
+			report.BusyNanoseconds[uint32(shard)] = int64(busyTime)
 		}
+		h.sendReport(report)
 	}
-	h.unloadModel()
-	h.node.partitionCount.Add(-int64(h.localCount))
+	if h.beforeRound == nil {
+		return nil
+	}
+	return h.beforeRound(kernel)
 }
 
-func (h *hostedAttempt) unloadModel() {
-	if h.releaseModel != nil {
-		h.releaseModel()
-		h.releaseModel = nil
-	}
+func (h *host) reportCheckpoint(checkpoint timewarp.Checkpoint) {
+	h.sendReport(&twinv1.AttemptReport{
+		CheckpointStep: int64(checkpoint.Step), CheckpointParts: compressParts(checkpoint.Parts), EventCount: checkpoint.EventCount,
+	})
 }
 
-// AbortPeerAttempts fails the attempts that the Node hosts for other coordinators
-// with cause, and reports whether there were any.
-func (n *Node) AbortPeerAttempts(cause error) (isAnyAborted bool) {
-	for _, value := range n.attempts.Range {
-		// Only a plan that crossed the network describes the model.
-		if hosted, _ := value.(*hostedAttempt); len(hosted.plan.GetModelDescription()) > 0 {
-			hosted.cancel(cause)
-			isAnyAborted = true
+func newStatsReport(stats timewarp.Stats) *twinv1.AttemptReport {
+	encoded, _ := json.Marshal(stats) // Stats holds only integers.
+	return &twinv1.AttemptReport{StatsJson: encoded}
+}
+
+func compressParts(parts map[int][]byte) map[uint32][]byte {
+	compressed := map[uint32][]byte{}
+	for shard, part := range parts {
+		compressed[uint32(shard)] = slices.Clone(s2.Encode(nil, part)) // The encoder's buffer has the size of its input.
+	}
+	return compressed
+}
+
+func decompressParts(compressed map[uint32][]byte) (map[int][]byte, error) {
+	parts := map[int][]byte{}
+	for shard, encoded := range compressed {
+		part, err := s2.Decode(nil, encoded)
+		if err != nil {
+			return nil, fmt.Errorf("decompress the data of shard %d: %w", shard, err)
 		}
+		parts[int(shard)] = part
 	}
-	return isAnyAborted
+	return parts, nil
 }
 
-// deliverBatch drops a batch unless this worker hosts its attempt.
-func (n *Node) deliverBatch(route transport.Route, batch []byte) {
-	value, _ := n.attempts.Load(attemptKey{route.Run, route.Attempt})
-	hosted, exists := value.(*hostedAttempt)
-	if exists && int(route.Destination) < len(hosted.mailboxes) && hosted.mailboxes[route.Destination] != nil {
-		hosted.mailboxes[route.Destination].Put(batch)
+// serveAttempt hosts shards for the coordinator at the other end of conn. The mesh stays open until the coordinator
+// closes conn, also after a failure here. Otherwise the neighbors' reports of a lost link could overtake its cause.
+func (n *Node) serveAttempt(conn *link.Conn, plan *twinv1.AttemptPlan) {
+	ctx, cancel := context.WithCancelCause(conn.Context())
+	defer cancel(nil)
+	go func() {
+		_, _ = receiveFrame(conn) // The coordinator sends only heartbeats.
+		conn.Close()
+	}()
+	account := n.config.Meter.NewAccount()
+	h := &host{node: n, ctx: ctx, plan: plan, sendReport: func(report *twinv1.AttemptReport) {
+		report.CpuNanoseconds = int64(account.ReadTotal())
+		n.sendMessage(conn, report)
+	}}
+	n.peerAttempts.Store(plan.GetAttemptId(), cancel)
+	n.peerShardCount.Add(int64(h.countShards()))
+	defer n.peerShardCount.Add(-int64(h.countShards()))
+	report, err := h.executeForPeer(account)
+	n.peerAttempts.Delete(plan.GetAttemptId())
+	if err != nil {
+		report = &twinv1.AttemptReport{Failure: n.encodeFailure(err)}
 	}
+	h.sendReport(report)
+	<-conn.Context().Done()
 }
 
-// decodePlan builds the model, settings and checkpoint that a coordinator sent.
-func (h *hostedAttempt) decodePlan() (err error) {
-	defer h.account.StartActivities(1)()
-	if h.localCount == 0 {
-		return fmt.Errorf("plan has no partition for advertised address %s", h.node.config.Address)
+// executeForPeer builds the simulation of the plan, executes this worker's shards, and returns the final report.
+func (h *host) executeForPeer(account *cpumeter.Account) (_ *twinv1.AttemptReport, err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("panic in a hosted run: %v", value)
+		}
+	}()
+	if h.getNodeIndex() < 0 {
+		return nil, fmt.Errorf("the plan has no shard for the advertised address %s", h.node.config.Address)
 	}
+	threadCount := min(h.countShards(), h.node.config.Cores)
+	defer account.StartActivities(threadCount)()
 	if err := json.Unmarshal(h.plan.GetSettingsJson(), &h.settings); err != nil {
-		return fmt.Errorf("decode engine settings: %w", err)
+		return nil, fmt.Errorf("decode the settings of a run: %w", err)
 	}
-	if h.model, h.releaseModel, err = h.node.config.LoadModel(h.ctx, h.plan.GetModelDescription(), h.account); err != nil {
-		return err
-	}
-	if h.layout.Assignment, err = partitioning.DecodeAssignment(h.plan.GetAssignment(), h.model.LPCount); err != nil {
-		return fmt.Errorf("decode assignment of %d LPs: %w", h.model.LPCount, err)
-	}
-	if slice := h.plan.GetCheckpointSlice(); len(slice) > 0 {
-		h.checkpoint, err = timewarp.DecodeCheckpointSlice(slice)
-	}
-	return err
-}
-
-// connectPeers connects to the workers whose address is greater than minAddress.
-// The failure of any of these connections cancels the attempt.
-func (h *hostedAttempt) connectPeers(minAddress string) error {
-	group, ctx := errgroup.WithContext(h.ctx)
-	group.SetLimit(maxConcurrentDials)
-	// Each worker starts after its own partition, or all would dial the same peer at once.
-	addresses := h.plan.GetAddresses()
-	ownIndex := max(slices.Index(addresses, h.node.config.Address), 0)
-	for offset := range addresses {
-		index := (ownIndex + offset) % len(addresses)
-		address := addresses[index]
-		if address <= minAddress || h.mailboxes[index] != nil || h.connections[index] != nil {
-			continue
-		}
-		group.Go(func() error {
-			connection, err := h.node.transport.Connect(ctx, address)
-			if err != nil {
-				return err
-			}
-			h.connections[index] = connection
-			stop := context.AfterFunc(connection.Context(), func() { h.cancel(context.Cause(connection.Context())) })
-			context.AfterFunc(h.ctx, func() { stop() })
-			return nil
-		})
-	}
-	return group.Wait()
-}
-
-// dialPeers precedes the start of an attempt. Only the lower address of each pair
-// dials, so that the pair gets one connection.
-func (h *hostedAttempt) dialPeers() error { return h.connectPeers(h.node.config.Address) }
-
-// executePartitions runs the local partitions to the end time. sendReport is
-// called concurrently.
-func (h *hostedAttempt) executePartitions(sendReport func(*twinv1.PartitionReport)) error {
-	defer h.account.StartActivities(h.localCount)()
-	if err := h.connectPeers(""); err != nil {
-		return err
-	}
-	go h.probeWhileStalled()
-	group, ctx := errgroup.WithContext(h.ctx)
-	finalReports := make([]*twinv1.PartitionReport, len(h.mailboxes))
-	for index, mailbox := range h.mailboxes {
-		if mailbox != nil {
-			group.Go(func() (err error) {
-				finalReports[index], err = h.executePartition(ctx, index, sendReport)
-				return err
-			})
-		}
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	h.unloadModel() // This completes the account, which the final reports carry.
-	for _, report := range slices.DeleteFunc(finalReports, func(report *twinv1.PartitionReport) bool { return report == nil }) {
-		sendReport(report)
-	}
-	return nil
-}
-
-// probeWhileStalled finds a cut between two workers that both reach the coordinator.
-// A lost batch always stops GVT, so connections need no checks while it advances.
-func (h *hostedAttempt) probeWhileStalled() {
-	for {
-		select {
-		case <-h.ctx.Done():
-			return
-		case <-time.After(minStallInterval + time.Duration(len(h.connections))*stallIntervalPerPartition):
-		}
-		if h.hasAdvanced.Swap(false) {
-			continue
-		}
-		for _, connection := range h.connections {
-			if connection != nil {
-				connection.Probe()
-			}
-		}
-	}
-}
-
-// executePartition returns the partition's final report.
-func (h *hostedAttempt) executePartition(
-	ctx context.Context, index int, sendReport func(*twinv1.PartitionReport),
-) (*twinv1.PartitionReport, error) {
-	var (
-		gvt        sim.Time
-		stats      sim.Stats
-		lastReport time.Time
-	)
-	newReport := func() *twinv1.PartitionReport {
-		lastReport = time.Now()
-		return &twinv1.PartitionReport{Partition: uint32(index), Gvt: int64(gvt), Stats: sim.AppendStats(nil, stats)}
-	}
-	options := timewarp.Options{
-		Throttle:           h.settings.Throttle,
-		Resume:             h.checkpoint,
-		CheckpointInterval: h.settings.computeCheckpointInterval(h.layout.PartitionCount),
-		UnitsPerSecond:     h.settings.UnitsPerSecond,
-		SpinDuration:       h.settings.SpinDuration,
-		OnGVT: func(currentGVT sim.Time, currentStats sim.Stats) {
-			h.hasAdvanced.Store(true)
-			if gvt, stats = currentGVT, currentStats; index == 0 || time.Since(lastReport) >= reportInterval {
-				sendReport(newReport())
-			}
-		},
-		OnCheckpoint: func(cutTime sim.Time, part []byte) {
-			report := newReport()
-			report.CutTime, report.CheckpointPart = int64(cutTime), part
-			sendReport(report)
-		},
-	}
-	if index == 0 {
-		options.IsCheckpointRequested = h.takeCheckpointRequest
-	}
-	result, err := timewarp.RunPartition(ctx, h.model, h.layout, index, link{h.mailboxes[index], h, uint32(index)}, options)
+	options, err := h.connectKernel()
 	if err != nil {
 		return nil, err
 	}
-	gvt, stats = h.model.EndTime, result.Stats
-	report := newReport()
-	report.Result = result.Encode()
+	simulation, release, err := h.node.config.LoadModel(h.ctx, h.plan.GetModelDescription(), account)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	options.ThreadCount = threadCount
+	result, err := timewarp.Run(simulation, options)
+	if err != nil {
+		return nil, err
+	}
+	report := newStatsReport(result.Stats)
+	report.Records, report.EventCount = compressParts(selectRecords(result.Outcome, options)), result.EventCount
+	h.keepLogs(result)
 	return report, nil
 }
 
-// link is the timewarp.Link of one hosted partition.
-type link struct {
-	*timewarp.Mailbox
-	hosted *hostedAttempt
-	source uint32
-}
-
-func (l link) Send(partition int, frame []byte) error {
-	if mailbox := l.hosted.mailboxes[partition]; mailbox != nil {
-		mailbox.Put(frame)
-		return nil
-	}
-	plan := l.hosted.plan
-	route := transport.Route{Run: plan.GetRunId(), Attempt: plan.GetAttempt(), Source: l.source, Destination: uint32(partition)}
-	connection := l.hosted.connections[partition]
-	if delay := l.hosted.settings.AddedRoundTrip / 2; delay > 0 {
-		delayed := slices.Clone(frame)
-		time.AfterFunc(delay, func() { connection.SendBatch(route, delayed) })
-	} else {
-		connection.SendBatch(route, frame)
-	}
-	return nil
-}
-
-// serveAttempt hosts partitions for the coordinator at the other end of stream.
-func (n *Node) serveAttempt(stream *transport.Stream, plan *twinv1.AttemptPlan) {
-	hosted := n.hostAttempt(stream.Context(), plan, n.config.Meter.NewAccount())
-	defer hosted.close()
-	sendResponse := func(response *twinv1.PeerResponse) {
-		response.CpuNanoseconds = int64(hosted.account.ReadTotal())
-		if err := sendMessage(stream, response); err != nil {
-			hosted.cancel(err)
+// selectRecords returns the records of the hosted shards, by shard index.
+func selectRecords(outcome sim.Outcome, options timewarp.Options) map[int][]byte {
+	records := map[int][]byte{}
+	for shard, node := range options.Placement {
+		if node == options.Index {
+			records[shard] = outcome.Records[shard]
 		}
 	}
-	sendResponse(n.newFailureResponse(hosted.followCoordinator(stream, sendResponse)))
+	return records
 }
 
-// followCoordinator returns the error that ended the attempt. After a success that
-// is the end of stream: until then the loss of a last GVT message must be reported.
-func (h *hostedAttempt) followCoordinator(stream *transport.Stream, sendResponse func(*twinv1.PeerResponse)) error {
-	if err := h.decodePlan(); err != nil {
-		return err
+func (h *host) keepLogs(result timewarp.Result) {
+	if len(result.Logs) == h.countShards() {
+		h.node.boundaryLogs.addLogs(h.settings.LogKey, result.Logs)
 	}
-	if err := h.dialPeers(); err != nil {
-		return err
+}
+
+// AbortPeerAttempts fails the attempts that the Node hosts for other coordinators with cause, and reports whether there
+// were any.
+func (n *Node) AbortPeerAttempts(cause error) (isAnyAborted bool) {
+	for _, cancel := range n.peerAttempts.Range {
+		cancel.(context.CancelCauseFunc)(cause)
+		isAnyAborted = true
 	}
-	sendResponse(newAckResponse())
-	if err := receiveMessage(h.ctx, stream, &twinv1.PeerRequest{}); err != nil {
-		return err
-	}
-	err := h.executePartitions(func(report *twinv1.PartitionReport) {
-		sendResponse(&twinv1.PeerResponse{Message: &twinv1.PeerResponse_PartitionReport{PartitionReport: report}})
-	})
-	if err != nil {
-		return err
-	}
-	<-h.ctx.Done()
-	return context.Cause(h.ctx)
+	return isAnyAborted
 }

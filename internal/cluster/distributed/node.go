@@ -1,16 +1,15 @@
-// Package distributed executes Time Warp runs across worker processes.
+// Package distributed connects workers to each other, and executes Time Warp runs across them.
 //
-// The worker that calls Node.Run coordinates the run: it places the partitions,
-// collects and replicates checkpoints, and starts a new attempt from the last one
-// when a peer fails or the load is unbalanced. Events and GVT messages go directly
-// between the workers that host partitions. The package is independent of the
-// model: every worker builds it from an opaque description.
+// The worker that calls Node.Run coordinates the run: it places the shards, collects and replicates checkpoints, and
+// starts a new attempt from the last one when a peer fails or the load is unbalanced. The kernel's frames go directly
+// between the workers that host shards. The package is independent of the model: every worker builds it from an opaque
+// description.
 package distributed
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -21,53 +20,75 @@ import (
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/cpumeter"
+	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/rpc/pki"
-	"github.com/kobaltline/twin/internal/rpc/transport"
 	"github.com/kobaltline/twin/internal/sim"
 )
 
-// suspicionPeriod is how long new work avoids a peer after it failed.
-const suspicionPeriod = 5 * time.Second
+const (
+	// linkTimeout is the silence after which a peer has failed.
+	linkTimeout = 1500 * time.Millisecond
+	// meshHandshakeTimeout is long because a large run makes all its links at once.
+	meshHandshakeTimeout = 10 * time.Second
+	acceptRetryDelay     = 250 * time.Millisecond
+)
 
-// ModelLoader builds the model that description defines. The model is needed until
-// release is called. CPU time of child processes is added to account.
-type ModelLoader func(ctx context.Context, description []byte, account *cpumeter.Account) (model sim.Model, release func(), err error)
+func newLinkConfig(handshakeTimeout time.Duration) link.Config {
+	return link.Config{
+		Protocol: "twin-peer/2", Timeout: linkTimeout, HandshakeTimeout: handshakeTimeout, SendsHeartbeats: true, MaxFrameBytes: 1 << 30,
+	}
+}
+
+// ModelLoader builds the simulation that description defines, which is needed until release is called. It adds the CPU
+// time of child processes to account.
+type ModelLoader func(ctx context.Context, description []byte, account *cpumeter.Account) (_ sim.Simulation, release func(), _ error)
 
 // Config configures a Node.
 type Config struct {
-	// Listener accepts TCP connections from peers, which reach it at Address.
+	// Listener accepts TCP connections from peers, which reach it at Address. The Node closes it.
 	Listener  net.Listener
 	Address   string
 	Identity  *pki.Identity
 	Meter     *cpumeter.Meter
 	Logger    *slog.Logger
 	LoadModel ModelLoader
+	// Cores limits the threads that execute the shards of one run. The default is 1.
+	Cores int
 	// ServeChunk, which is optional, answers a peer's FetchChunk.
 	ServeChunk func(ctx context.Context, digest string) ([]byte, error)
 	// GetInventory, which is optional, answers a peer's FetchInventory.
 	GetInventory func(snapshotID string) *twinv1.ChunkInventory
-	// CountIdleCores, which is optional, answers a peer's ListIdleCores.
-	CountIdleCores func() int
-	// ServeDelegation, which is optional, answers Delegate, and charges its CPU time to account.
-	ServeDelegation func(ctx context.Context, work []byte, account *cpumeter.Account) ([]byte, error)
-	// ClassifyError, which is optional, types an error of LoadModel or of an engine
-	// for the coordinator. By default such an error is permanent.
+	// ClassifyError, which is optional, types an error of LoadModel or of a shard for the coordinator. By default such
+	// an error is permanent.
 	ClassifyError func(error) *twinv1.TaskFailure
 	// CheckpointStoreBytes limits the checkpoint copies held for other workers.
 	CheckpointStoreBytes int64
+	// BoundaryLogBytes limits the logs that Settings.LogKey keeps.
+	BoundaryLogBytes int64
 }
 
 // Node is one worker's member of the peer-to-peer network.
 type Node struct {
-	config      Config
-	transport   *transport.Node
-	checkpoints *checkpointStore
-	// attempts maps an attemptKey to its *hostedAttempt.
-	attempts sync.Map
+	config               Config
+	serverTLS, clientTLS *tls.Config
+	ctx                  context.Context
+	cancel               context.CancelCauseFunc
+	handlers             sync.WaitGroup
+	// dialLink is link.Dial except in tests.
+	dialLink func(context.Context, string, *tls.Config, link.Config) (*link.Conn, error)
+
+	checkpoints  *checkpointStore
+	boundaryLogs *logStore
+	meshLinks    meshRendezvous
+	// callers maps an address to its *link.Caller.
+	callers sync.Map
+	// peerAttempts maps the ID of each attempt hosted for another worker to its context.CancelCauseFunc.
+	peerAttempts sync.Map
 	// suspects maps an address to the time.Time at which it failed.
-	suspects       sync.Map
-	partitionCount atomic.Int64
-	counters       Counters
+	suspects sync.Map
+
+	peerShardCount, linkCount, sentBytes atomic.Int64
+	counters                             Counters
 }
 
 // Counters holds a Node's cumulative counts as a coordinator.
@@ -78,168 +99,115 @@ type Counters struct {
 	ReplicatedCheckpoints atomic.Int64
 }
 
-// RemoteError is a failure that a reachable peer reported.
-type RemoteError struct {
-	Address string
-	Failure *twinv1.TaskFailure
-}
-
-func (e *RemoteError) Error() string {
-	return fmt.Sprintf("worker %s: %s", e.Address, e.Failure.GetMessage())
-}
-
 // New returns a Node that serves no peer until Start is called.
 func New(config Config) *Node {
-	node := &Node{config: config, checkpoints: newCheckpointStore(config.CheckpointStoreBytes)}
-	node.transport = transport.New(transport.Config{
-		Listener:     config.Listener,
-		Address:      config.Address,
-		ServerTLS:    config.Identity.ServerTLS(pki.RoleWorker),
-		ClientTLS:    config.Identity.ClientTLS(pki.RoleWorker),
-		HandleBatch:  node.deliverBatch,
-		HandleStream: node.serveStream,
-	})
+	config.Cores = max(config.Cores, 1)
+	node := &Node{
+		config: config, serverTLS: config.Identity.ServerTLS(pki.RoleWorker), clientTLS: config.Identity.ClientTLS(pki.RoleWorker),
+		checkpoints: newCheckpointStore(config.CheckpointStoreBytes), boundaryLogs: newLogStore(config.BoundaryLogBytes),
+		dialLink: link.Dial,
+	}
+	node.serverTLS.NextProtos = []string{newLinkConfig(0).Protocol}
+	node.ctx, node.cancel = context.WithCancelCause(context.Background())
 	return node
 }
 
 // Start serves peers in the background until the Node is closed.
-func (n *Node) Start() { n.transport.Start() }
+func (n *Node) Start() { n.handlers.Go(n.acceptLinks) }
 
-// Close ends all connections, and the attempts that the Node hosts for peers.
-func (n *Node) Close() { n.transport.Close() }
+// Close ends all links, and waits for the calls and the attempts that the Node serves for peers.
+func (n *Node) Close() {
+	n.cancel(ErrClosed)
+	_ = n.config.Listener.Close()
+	n.handlers.Wait()
+}
 
 // Address returns the address at which peers reach the Node.
 func (n *Node) Address() string { return n.config.Address }
 
-// PartitionCount returns the number of partitions that the Node hosts now.
-func (n *Node) PartitionCount() int { return int(n.partitionCount.Load()) }
+// PartitionCount returns the number of shards that the Node hosts for other workers.
+func (n *Node) PartitionCount() int { return int(n.peerShardCount.Load()) }
+
+// ConnectionCount returns the number of open links.
+func (n *Node) ConnectionCount() int { return int(n.linkCount.Load()) }
+
+// SentBytes returns the number of bytes sent to all peers, before encryption.
+func (n *Node) SentBytes() int64 { return n.sentBytes.Load() }
 
 // Counters returns the Node's live counters.
 func (n *Node) Counters() *Counters { return &n.counters }
 
-// Transport returns the Node's endpoint, for its statistics.
-func (n *Node) Transport() *transport.Node { return n.transport }
-
-// IsSuspected reports whether the peer at address was unreachable recently.
-func (n *Node) IsSuspected(address string) bool {
-	_, exists := n.suspects.Load(address)
-	return exists
+// dialPeer opens a link, on which the caller sends a PeerHello. ctx bounds only the call.
+func (n *Node) dialPeer(ctx context.Context, address string, handshakeTimeout time.Duration) (*link.Conn, error) {
+	conn, err := n.dialLink(ctx, address, n.clientTLS, newLinkConfig(handshakeTimeout))
+	if err == nil {
+		n.trackLink(conn)
+	}
+	return conn, err
 }
 
-// recordFailure suspects the peer that err names, if err is a connection failure.
-func (n *Node) recordFailure(err error) {
-	if peerError, ok := errors.AsType[*transport.PeerError](err); ok {
-		now := time.Now()
-		n.suspects.Store(peerError.Address, now)
-		time.AfterFunc(suspicionPeriod, func() { n.suspects.CompareAndDelete(peerError.Address, now) })
-	}
+// trackLink counts conn while it is open, and ends it when the Node is closed.
+func (n *Node) trackLink(conn *link.Conn) {
+	n.linkCount.Add(1)
+	stopWatching := context.AfterFunc(n.ctx, func() { conn.Fail(ErrClosed) })
+	context.AfterFunc(conn.Context(), func() {
+		stopWatching()
+		n.linkCount.Add(-1)
+	})
 }
 
-// callPeer performs an operation that has one response.
-func (n *Node) callPeer(ctx context.Context, address string, request *twinv1.PeerRequest) (_ *twinv1.PeerResponse, err error) {
-	defer func() { n.recordFailure(err) }()
-	stream, err := n.openOperation(ctx, address, request)
-	if err != nil {
-		return nil, err
-	}
-	defer stream.Close()
-	return n.receiveResponse(ctx, stream)
-}
-
-// openOperation opens a stream and sends its first request. The caller must close the stream.
-func (n *Node) openOperation(ctx context.Context, address string, request *twinv1.PeerRequest) (*transport.Stream, error) {
-	stream, err := n.transport.OpenStream(ctx, address)
-	if err != nil {
-		return nil, err
-	}
-	if err := sendMessage(stream, request); err != nil {
-		stream.Close()
-		return nil, err
-	}
-	return stream, nil
-}
-
-// receiveResponse returns the next response, with an error if it is a failure.
-func (n *Node) receiveResponse(ctx context.Context, stream *transport.Stream) (*twinv1.PeerResponse, error) {
-	response := &twinv1.PeerResponse{}
-	if err := receiveMessage(ctx, stream, response); err != nil {
-		return nil, err
-	}
-	failure := response.GetFailure()
-	if failure == nil {
-		return response, nil
-	}
-	remoteError := &RemoteError{Address: stream.PeerAddress(), Failure: failure.GetFailure()}
-	if address := failure.GetUnreachableAddress(); address != "" && address != n.config.Address {
-		return response, &transport.PeerError{Address: address, Cause: remoteError}
-	}
-	return response, remoteError
-}
-
-func (n *Node) serveStream(stream *transport.Stream) {
-	request := &twinv1.PeerRequest{}
-	if receiveMessage(stream.Context(), stream, request) != nil {
-		return
-	}
-	response, err := newAckResponse(), errors.ErrUnsupported
-	switch message := request.GetMessage().(type) {
-	case *twinv1.PeerRequest_HostAttempt:
-		n.serveAttempt(stream, message.HostAttempt)
-		return
-	case *twinv1.PeerRequest_FetchChunk:
-		if err = n.serveChunk(stream, message.FetchChunk); err == nil {
+func (n *Node) acceptLinks() {
+	for {
+		socket, err := n.config.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-	case *twinv1.PeerRequest_InventorySnapshotId:
-		if n.config.GetInventory != nil {
-			response.Message, err = &twinv1.PeerResponse_Inventory{Inventory: n.config.GetInventory(message.InventorySnapshotId)}, nil
+		if err != nil { // For example, the file descriptor limit.
+			time.Sleep(acceptRetryDelay)
+			continue
 		}
-	case *twinv1.PeerRequest_CountIdleCores:
-		if n.config.CountIdleCores != nil {
-			response.Message, err = &twinv1.PeerResponse_IdleCores{IdleCores: uint32(n.config.CountIdleCores())}, nil
-		}
-	case *twinv1.PeerRequest_DelegatedWork:
-		response, err = n.serveDelegation(stream.Context(), message.DelegatedWork)
-	case *twinv1.PeerRequest_StoreCheckpoint:
-		err = n.checkpoints.storeCheckpoint(message.StoreCheckpoint)
-	case *twinv1.PeerRequest_LoadCheckpointKey:
-		response.Message, err = &twinv1.PeerResponse_Checkpoint{Checkpoint: n.checkpoints.loadCheckpoint(message.LoadCheckpointKey)}, nil
-	case *twinv1.PeerRequest_DeleteCheckpointKey:
-		n.checkpoints.deleteCheckpoint(message.DeleteCheckpointKey)
-		err = nil
+		n.handlers.Go(func() { n.serveLink(socket) })
 	}
+}
+
+// serveLink ignores errors, which the dialing side reports.
+func (n *Node) serveLink(socket net.Conn) {
+	conn, err := link.Accept(n.ctx, socket, n.serverTLS, newLinkConfig(meshHandshakeTimeout))
 	if err != nil {
-		response = n.newFailureResponse(err)
+		return
 	}
-	_ = sendMessage(stream, response) // The caller notices a broken stream by itself.
-}
-
-func newAckResponse() *twinv1.PeerResponse {
-	return &twinv1.PeerResponse{Message: &twinv1.PeerResponse_Ack{Ack: &twinv1.PeerSignal{}}}
-}
-
-func (n *Node) newFailureResponse(err error) *twinv1.PeerResponse {
-	failure := &twinv1.PeerFailure{Failure: &twinv1.TaskFailure{Kind: twinv1.FailureKind_FAILURE_KIND_PERMANENT, Message: err.Error()}}
-	if peerError, ok := errors.AsType[*transport.PeerError](err); ok {
-		failure.Failure.Kind, failure.UnreachableAddress = twinv1.FailureKind_FAILURE_KIND_RETRYABLE, peerError.Address
-	} else if n.config.ClassifyError != nil {
-		failure.Failure = n.config.ClassifyError(err)
+	n.trackLink(conn)
+	hello := &twinv1.PeerHello{}
+	_ = receiveMessage(conn, hello)
+	switch purpose := hello.GetPurpose().(type) {
+	case *twinv1.PeerHello_Calls:
+		link.ServeCalls(n.ctx, conn, n.serveCall)
+	case *twinv1.PeerHello_HostAttempt:
+		n.serveAttempt(conn, purpose.HostAttempt)
+	case *twinv1.PeerHello_Mesh:
+		n.meshLinks.offerLink(meshKey{purpose.Mesh.GetAttemptId(), int(purpose.Mesh.GetNodeIndex())}, conn)
+	default:
+		conn.Close()
 	}
-	return &twinv1.PeerResponse{Message: &twinv1.PeerResponse_Failure{Failure: failure}}
 }
 
-func sendMessage(stream *transport.Stream, message proto.Message) error {
-	encoded, err := proto.Marshal(message)
+func (n *Node) sendMessage(conn *link.Conn, message proto.Message) {
+	n.sentBytes.Add(int64(proto.Size(message)))
+	conn.SendMessage(message)
+}
+
+// receiveFrame returns the next frame that is no heartbeat.
+func receiveFrame(conn *link.Conn) (frame []byte, err error) {
+	for len(frame) == 0 && err == nil {
+		frame, err = conn.Receive()
+	}
+	return frame, err
+}
+
+func receiveMessage(conn *link.Conn, message proto.Message) error {
+	frame, err := receiveFrame(conn)
 	if err != nil {
 		return err
 	}
-	return stream.Send(encoded)
-}
-
-func receiveMessage(ctx context.Context, stream *transport.Stream, message proto.Message) error {
-	encoded, err := stream.Receive(ctx)
-	if err != nil {
-		return err
-	}
-	return proto.Unmarshal(encoded, message)
+	return proto.Unmarshal(frame, message)
 }

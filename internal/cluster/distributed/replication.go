@@ -28,9 +28,7 @@ type Replication struct {
 	Key string
 	// Candidates lists the peers that may hold copies, most preferred first.
 	Candidates []string
-	// PreviousHolders lists the workers that may hold a previous coordinator's copies.
-	PreviousHolders []string
-	// OnStored is called after a peer has stored a copy. It must not block.
+	// OnStored, which is optional, is called after a peer has stored a copy. It must not block.
 	OnStored func(holderAddress string)
 }
 
@@ -71,7 +69,7 @@ func (r *replicator) stop(runSucceeded bool) {
 }
 
 func (r *replicator) replicateCheckpoints() {
-	// The transport's failure detector bounds every call.
+	// The link's timeout bounds every call.
 	ctx := context.Background()
 	holders := map[string]bool{}
 	for checkpoint := range r.latest {
@@ -87,7 +85,9 @@ func (r *replicator) replicateCheckpoints() {
 			}
 			copyCount++
 			holders[address] = true
-			r.replication.OnStored(address)
+			if r.replication.OnStored != nil {
+				r.replication.OnStored(address)
+			}
 			r.node.counters.ReplicatedCheckpoints.Add(1)
 		}
 	}
@@ -113,22 +113,22 @@ func orderByMachine(ownAddress string, candidates []string) []string {
 	return append(distinct[1:], others...)
 }
 
-// findCheckpoint returns the latest copy that a previous holder has, or nil. Once it
-// has a copy it does not wait long for other holders, which may have failed.
-func (n *Node) findCheckpoint(ctx context.Context, replication Replication) *twinv1.RunCheckpoint {
+// FindCheckpoint returns the latest checkpoint with key that one of holders has, or nil. Once it has a copy it does
+// not wait long for other holders, which may have failed.
+func (n *Node) FindCheckpoint(ctx context.Context, key string, holders []string) *twinv1.RunCheckpoint {
 	const laterCopyTimeout = 100 * time.Millisecond
-	if len(replication.PreviousHolders) == 0 {
+	if len(holders) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	request := &twinv1.PeerRequest{Message: &twinv1.PeerRequest_LoadCheckpointKey{LoadCheckpointKey: replication.Key}}
-	copies := make([]*twinv1.RunCheckpoint, len(replication.PreviousHolders))
+	request := &twinv1.PeerRequest{Message: &twinv1.PeerRequest_LoadCheckpointKey{LoadCheckpointKey: key}}
+	copies := make([]*twinv1.RunCheckpoint, len(holders))
 	var group sync.WaitGroup
-	for index, address := range replication.PreviousHolders {
+	for index, address := range holders {
 		group.Go(func() {
 			if address == n.config.Address {
-				copies[index] = n.checkpoints.loadCheckpoint(replication.Key)
+				copies[index] = n.checkpoints.loadCheckpoint(key)
 			} else if response, err := n.callPeer(ctx, address, request); err == nil {
 				copies[index] = response.GetCheckpoint()
 			}
@@ -138,7 +138,7 @@ func (n *Node) findCheckpoint(ctx context.Context, replication Replication) *twi
 		})
 	}
 	group.Wait()
-	latest := slices.MaxFunc(copies, func(left, right *twinv1.RunCheckpoint) int { return cmp.Compare(left.GetCutTime(), right.GetCutTime()) })
+	latest := slices.MaxFunc(copies, func(left, right *twinv1.RunCheckpoint) int { return cmp.Compare(left.GetStep(), right.GetStep()) })
 	if len(latest.GetParts()) == 0 {
 		return nil
 	}
@@ -169,7 +169,7 @@ func (s *checkpointStore) storeCheckpoint(checkpoint *twinv1.RunCheckpoint) erro
 	defer s.mutex.Unlock()
 	key, sizeBytes := checkpoint.GetKey(), int64(proto.Size(checkpoint))
 	previous, exists := s.entries[key]
-	if exists && previous.checkpoint.GetCutTime() > checkpoint.GetCutTime() {
+	if exists && previous.checkpoint.GetStep() > checkpoint.GetStep() {
 		return nil
 	}
 	if sizeBytes > s.availableBytes+previous.sizeBytes {

@@ -3,199 +3,148 @@ package distributed
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
+	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/cpumeter"
-	"github.com/kobaltline/twin/internal/rpc/transport"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/sim/partitioning"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
 )
 
 // Job describes a run to coordinate.
 type Job struct {
-	// Model is what Config.LoadModel builds from ModelDescription.
-	Model            sim.Model
+	// Simulation is what Config.LoadModel builds from ModelDescription.
+	Simulation       sim.Simulation
 	ModelDescription []byte
-	Settings         EngineSettings
-	// PlacePartitions returns the worker address of each partition of the next
-	// attempt. It must return at least one, and only addresses that isUsable accepts.
-	// The Node's own address is always usable.
-	PlacePartitions func(isUsable func(address string) bool) []string
-	// IsSplitLater calls PlacePartitions periodically while the run has one partition.
-	// If it returns more, the run moves to them at a checkpoint.
-	IsSplitLater bool
-	// Costs optionally holds the LP costs that a similar run measured.
-	Costs []int64
-	// DisableRebalancing keeps hot LPs where they are. It gains nothing in production,
-	// and is turned on only to measure rebalancing; see journal/restart-storm.md.
+	Settings         Settings
+	// Peers lists the other workers that may host shards. The shards are dealt to this worker and then to them, in order.
+	Peers []string
+	// DisableRebalancing keeps shards where they are. It gains nothing in production, and is turned on only to measure
+	// rebalancing; see journal/shard-kernel.md.
 	DisableRebalancing bool
+
+	// CheckpointInterval is the least wall-clock time between two periodic checkpoints. Zero disables them.
+	CheckpointInterval time.Duration
 	Replication        Replication
-	// Account is charged for the run on all workers, failed attempts included.
+	// Resume, unless it is nil, is a result of FindCheckpoint with one part for each shard of Simulation.
+	Resume *twinv1.RunCheckpoint
+
+	// Account is charged for the run on the peers, failed attempts included. The caller charges it for the local threads.
 	Account *cpumeter.Account
-	// OnProgress, which is optional, is called when an attempt starts and when GVT
-	// advances. It must not block.
-	OnProgress func(gvt sim.Time, addresses []string)
+	// ThreadCount is this worker's timewarp.Options.ThreadCount.
+	ThreadCount int
+	// BeforeRound, which is optional, is this worker's timewarp.Options.BeforeRound. It also receives the attempt's workers.
+	BeforeRound func(kernel *timewarp.Node, addresses []string) error
 }
 
 // Outcome is the result of a run and how it was obtained.
 type Outcome struct {
-	// Result.Stats includes the work that earlier attempts reported.
-	Result *sim.Result
-	// Costs holds the measured execution time of each LP in nanoseconds.
-	Costs []int64
-	// PartitionCount and WorkerCount describe the last attempt.
-	PartitionCount, WorkerCount int
+	sim.Outcome
+	// Stats includes the work that earlier attempts reported, and the stalls between attempts.
+	Stats timewarp.Stats
+	// WorkerCount describes the last attempt, which started at ResumeStep.
+	WorkerCount, ResumeStep int
 	// AttemptCount is one more than the number of attempts that failed.
 	AttemptCount   int
 	RebalanceCount int
-	// ResumeTime is the virtual time at which the last attempt started.
-	ResumeTime sim.Time
 	// MultiWorkerEventCount counts the events that attempts on several workers committed.
 	MultiWorkerEventCount int64
-}
-
-// PlaceRoundRobin returns a Job.PlacePartitions that deals partitionCount
-// partitions to the usable addresses in order. One of them must always be usable.
-func PlaceRoundRobin(addresses []string, partitionCount int) func(func(string) bool) []string {
-	return func(isUsable func(string) bool) []string {
-		usable := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return !isUsable(address) })
-		placement := make([]string, partitionCount)
-		for index := range placement {
-			placement[index] = usable[index%len(usable)]
-		}
-		return placement
-	}
 }
 
 // run is the coordinator's state that outlives an attempt.
 type run struct {
 	node        *Node
 	job         Job
-	id          uint64
 	replicator  *replicator
 	failedPeers map[string]bool
-	// assignment holds the partition of each LP in the current attempt.
-	assignment []int
+	placement   placement
+	outcome     Outcome
+	// checkpoint is the latest complete checkpoint, or nil. The mutex of the current attempt guards it.
+	checkpoint *twinv1.RunCheckpoint
 
-	// mutex guards the fields below, and the report state of the current attempt.
-	mutex   sync.Mutex
-	outcome Outcome
-	// checkpoint is the latest complete checkpoint, or nil.
-	checkpoint *timewarp.Checkpoint
-	// checkpointProfile covers the run from time 0 to checkpoint.
-	checkpointProfile partitioning.Profile
-	// recentProfile covers the interval from profileBaseline to checkpoint. The interval
-	// spans several checkpoints if it takes that many to become significant.
-	recentProfile, profileBaseline partitioning.Profile
-	// earlierStats sums the attempts that have ended without a result.
-	earlierStats sim.Stats
-	// gvt is the highest GVT so far; advancingAttempt reported it at lastAdvance.
-	gvt              sim.Time
-	advancingAttempt uint32
-	lastAdvance      time.Time
-	maxStall         time.Duration
+	// highestGVT covers all attempts. It last rose at advanceTime.
+	highestGVT  int
+	advanceTime time.Time
 }
 
-// Run executes job to its end time. The failure of a peer costs an attempt, never
-// the run: if no peer is left, the last attempt is local. With an error, the outcome
-// describes the work done, and its Result has only Stats.
-func (n *Node) Run(ctx context.Context, job Job) (*Outcome, error) {
-	r := &run{node: n, job: job, id: rand.Uint64(), failedPeers: map[string]bool{}}
-	r.outcome.AttemptCount = 1
+// Run executes job to its end. The failure of a peer costs an attempt, never the run: if no peer is left, the last
+// attempt is local. With an error, the outcome describes the work done and has no records.
+func (n *Node) Run(ctx context.Context, job Job) (_ Outcome, err error) {
+	shardCount := job.Simulation.ShardCount
+	if job.Resume != nil && len(job.Resume.GetParts()) != shardCount {
+		return Outcome{}, fmt.Errorf("checkpoint has %d shards: expected %d", len(job.Resume.GetParts()), shardCount)
+	}
+	r := &run{node: n, job: job, failedPeers: map[string]bool{}, placement: make(placement, shardCount)}
+	r.outcome.AttemptCount = int(job.Resume.GetAttemptCount()) + 1
 	r.replicator = n.startReplicator(job.Replication)
-	succeeded := false
-	defer func() { r.replicator.stop(succeeded) }()
-	r.recoverCheckpoint(ctx)
-
-	for number := uint32(1); ; number++ {
-		current := r.newAttempt(ctx, number)
-		err := current.execute()
-		if err == nil {
-			succeeded = true
-			return current.buildOutcome()
-		}
-		r.earlierStats = combineStats(r.earlierStats, current.sumOwnStats())
-		r.outcome.Result = &sim.Result{Stats: r.earlierStats}
-		if ctx.Err() != nil {
-			return &r.outcome, context.Cause(ctx)
-		}
-		if errors.Is(err, errRepartition) {
+	defer func() { r.replicator.stop(err == nil) }()
+	if job.Resume != nil {
+		// The checkpoint is replicated at once, because this coordinator may fail too.
+		r.adoptCheckpoint(job.Resume)
+	}
+	for {
+		err := r.executeAttempt(ctx)
+		switch {
+		case err == nil:
+			// The attempts of an earlier coordinator, and unreported work, count as free of waste.
+			r.outcome.Stats.EventsExecuted = max(r.outcome.Stats.EventsExecuted, r.outcome.EventCount)
+			return r.outcome, nil
+		case ctx.Err() != nil:
+			return r.outcome, context.Cause(ctx)
+		case errors.Is(err, errRebalance):
 			r.outcome.RebalanceCount++
 			n.counters.Rebalances.Add(1)
-			continue
+		case errors.Is(err, timewarp.ErrInvalidCheckpoint):
+			// A worker of another release may have written it.
+			n.config.Logger.Warn("ignoring checkpoint", "run", job.Replication.Key, "error", err)
+			r.checkpoint = nil
+		case r.excludeFailedPeer(err):
+			n.config.Logger.Warn("attempt failed", "run", job.Replication.Key, "attempt", r.outcome.AttemptCount, "error", err)
+			r.outcome.AttemptCount++
+			n.counters.FailedAttempts.Add(1)
+		default:
+			return r.outcome, err
 		}
-		address := findFailedPeer(err)
-		if address == n.config.Address || !slices.Contains(current.addresses, address) {
-			return &r.outcome, err
+	}
+}
+
+// excludeFailedPeer reports whether a peer that hosts a shard caused err. Later attempts do not use that peer.
+func (r *run) excludeFailedPeer(err error) bool {
+	address := findFailedPeer(err)
+	if address == r.node.config.Address || !slices.Contains(r.placement, address) {
+		return false
+	}
+	r.node.recordFailure(err)
+	r.failedPeers[address] = true
+	return true
+}
+
+// listUsableWorkers returns this worker, and then the peers that have not failed.
+func (r *run) listUsableWorkers() []string {
+	workers := []string{r.node.config.Address}
+	for _, address := range r.job.Peers {
+		if !r.failedPeers[address] && !r.node.IsSuspected(address) && !slices.Contains(workers, address) {
+			workers = append(workers, address)
 		}
-		n.config.Logger.Warn("attempt failed", "run", r.id, "attempt", number, "error", err)
-		n.recordFailure(err)
-		n.counters.FailedAttempts.Add(1)
-		r.failedPeers[address] = true
-		r.outcome.AttemptCount++
 	}
+	return workers
 }
 
-// findFailedPeer returns the worker without which another attempt may succeed, or "".
-func findFailedPeer(err error) string {
-	if peerError, ok := errors.AsType[*transport.PeerError](err); ok {
-		return peerError.Address
+// adoptCheckpoint makes the content of complete the checkpoint from which the next attempt starts.
+func (r *run) adoptCheckpoint(complete *twinv1.RunCheckpoint) {
+	r.checkpoint = &twinv1.RunCheckpoint{
+		Key: r.job.Replication.Key, AttemptCount: uint32(r.outcome.AttemptCount),
+		Step: complete.GetStep(), Parts: complete.GetParts(), EventCount: complete.GetEventCount(),
 	}
-	if remote, ok := errors.AsType[*RemoteError](err); ok && remote.Failure.GetKind() == twinv1.FailureKind_FAILURE_KIND_RETRYABLE {
-		return remote.Address
-	}
-	return ""
+	r.replicator.offerCheckpoint(r.checkpoint)
 }
 
-func (r *run) isUsable(address string) bool {
-	return address == r.node.config.Address || !r.failedPeers[address] && !r.node.IsSuspected(address)
-}
-
-// recoverCheckpoint adopts the latest checkpoint of a previous coordinator, and
-// replicates it at once, because this coordinator may fail too.
-func (r *run) recoverCheckpoint(ctx context.Context) {
-	stored := r.node.findCheckpoint(ctx, r.job.Replication)
-	if stored == nil {
-		return
-	}
-	if err := r.adoptCheckpoint(stored.GetParts(), int(stored.GetAttemptCount())+1); err != nil {
-		r.node.config.Logger.Warn("ignoring replicated checkpoint", "key", stored.GetKey(), "error", err)
-	}
-}
-
-// adoptCheckpoint makes parts the checkpoint from which the next attempt starts.
-func (r *run) adoptCheckpoint(parts [][]byte, attemptCount int) error {
-	checkpoint, err := timewarp.DecodeCheckpoint(parts)
-	if err != nil {
-		return err
-	}
-	profile := partitioning.Profile{SampledNanoseconds: checkpoint.ListCosts(), EventCounts: checkpoint.ListEventCounts()}
-	if len(profile.EventCounts) != r.job.Model.LPCount {
-		return errors.New("checkpoint and model differ in LP count")
-	}
-	if r.recentProfile.IsSignificant(r.outcome.PartitionCount) {
-		r.profileBaseline = r.checkpointProfile
-	}
-	r.recentProfile = partitioning.Profile{SampledNanoseconds: slices.Clone(profile.SampledNanoseconds), EventCounts: slices.Clone(profile.EventCounts)}
-	r.recentProfile.Subtract(r.profileBaseline)
-	r.checkpoint, r.checkpointProfile, r.outcome.AttemptCount = checkpoint, profile, attemptCount
-	r.replicator.offerCheckpoint(&twinv1.RunCheckpoint{
-		Key: r.job.Replication.Key, CutTime: int64(checkpoint.Time), Parts: parts, AttemptCount: uint32(attemptCount),
-	})
-	return nil
-}
-
-// combineStats returns the statistics of two consecutive attempts.
-func combineStats(earlier, later sim.Stats) sim.Stats {
-	combined := earlier
-	combined.Add(later)
-	combined.EventsCommitted = later.EventsCommitted
-	combined.GVTRounds = earlier.GVTRounds + later.GVTRounds
-	combined.PeakHistoryBytes = max(earlier.PeakHistoryBytes, later.PeakHistoryBytes)
-	return combined
+// addAttemptStats accumulates the statistics of an attempt that has ended.
+func (r *run) addAttemptStats(stats timewarp.Stats) {
+	earlier := r.outcome.Stats
+	r.outcome.Stats.Add(stats)
+	r.outcome.Stats.Rounds = earlier.Rounds + stats.Rounds
+	r.outcome.Stats.PeakHistoryBytes = max(earlier.PeakHistoryBytes, stats.PeakHistoryBytes)
 }

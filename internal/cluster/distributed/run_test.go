@@ -1,30 +1,38 @@
 package distributed
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/s2"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/cpumeter"
+	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/sim/phold"
-	"github.com/kobaltline/twin/internal/sim/sequential"
+	"github.com/kobaltline/twin/internal/sim/timewarp"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/simtest"
 	"github.com/kobaltline/twin/test/testsupport/transporttest"
 )
 
-// slowModel describes a PHOLD model that crawls until testCluster.isFast is set, so
-// that faults hit it mid-run. Any other description is the seed of a random model.
-const slowModel = "slow"
+// slowSeed selects a model that is slow until testCluster.isFast is set, so that faults hit it in mid-run.
+const slowSeed = 1 << 32
+
+func newSlowModel(shardCount int) simtest.Model {
+	return simtest.Model{Seed: slowSeed, ShardCount: shardCount, StepCount: 20_000, SendInterval: 200, EffectInterval: 2}
+}
+
+const testKey = "run"
 
 type testCluster struct {
 	t         *testing.T
@@ -38,8 +46,7 @@ type testCluster struct {
 
 var errRefused = errors.New("refused")
 
-// startCluster starts nodes that are reached through proxies, in order of address.
-// Lower addresses dial, so all of the last node's connections pass its proxy.
+// startCluster starts nodes that are reached through proxies.
 func startCluster(t *testing.T, nodeCount int) *testCluster {
 	t.Helper()
 	t.Parallel()
@@ -52,16 +59,17 @@ func startCluster(t *testing.T, nodeCount int) *testCluster {
 		proxies[proxy.Address], cluster.addresses = proxy, append(cluster.addresses, proxy.Address)
 		configs[proxy.Address] = Config{
 			Listener: listener, Address: proxy.Address, Identity: identity, Meter: cpumeter.New(cpumeter.ReadProcessTime),
-			Logger: slog.New(slog.DiscardHandler), CheckpointStoreBytes: 1 << 30, ClassifyError: classifyTestError,
+			Logger: slog.New(slog.DiscardHandler), CheckpointStoreBytes: 1 << 30, BoundaryLogBytes: 1 << 30, ClassifyError: classifyTestError,
 		}
 	}
-	slices.Sort(cluster.addresses)
 	for index, address := range cluster.addresses {
 		config := configs[address]
-		config.LoadModel = func(_ context.Context, description []byte, _ *cpumeter.Account) (sim.Model, func(), error) {
+		config.LoadModel = func(_ context.Context, description []byte, _ *cpumeter.Account) (sim.Simulation, func(), error) {
 			value, _ := cluster.loadErrors.Load(index)
 			err, _ := value.(error)
-			return cluster.buildModel(string(description)), nil, err
+			var model simtest.Model
+			err = errors.Join(err, json.Unmarshal(description, &model))
+			return cluster.buildSimulation(model), func() {}, err
 		}
 		node := New(config)
 		node.Start()
@@ -78,55 +86,61 @@ func classifyTestError(err error) *twinv1.TaskFailure {
 	return &twinv1.TaskFailure{Kind: twinv1.FailureKind_FAILURE_KIND_CONTROLLER_FAULT, Message: err.Error()}
 }
 
-type slowLP struct {
-	sim.LP
+type slowShard struct {
+	sim.Shard
 	isFast *atomic.Bool
 }
 
-func (lp slowLP) Step(ctx *sim.Context, inbox []sim.Event) {
-	if ctx.Self()%8 == 0 && !lp.isFast.Load() {
-		time.Sleep(time.Millisecond)
+func (s slowShard) Step(step int, inputs []sim.Batch, output *sim.Output) error {
+	if !s.isFast.Load() {
+		time.Sleep(5 * time.Millisecond)
 	}
-	lp.LP.Step(ctx, inbox)
+	return s.Shard.Step(step, inputs, output)
 }
 
-func (c *testCluster) buildModel(description string) sim.Model {
-	if seed, err := strconv.ParseUint(description, 10, 64); err == nil {
-		return simtest.NewRandomModel(seed)
+// buildSimulation makes every fourth shard of a slow model slow.
+func (c *testCluster) buildSimulation(model simtest.Model) sim.Simulation {
+	simulation := model.NewSimulation()
+	simulation.NewShard = func(index int) (sim.Shard, error) {
+		shard, err := model.NewSimulation().NewShard(index)
+		if model.Seed == slowSeed && index%4 == 0 {
+			shard = slowShard{shard, &c.isFast}
+		}
+		return shard, err
 	}
-	model, _ := phold.NewModel(phold.Parameters{LPCount: 1024, RemoteProbability: 0.25, Lookahead: 0.01, EndTime: 600})
-	newLP := model.NewLP
-	model.NewLP = func(id sim.LPID) sim.LP { return slowLP{newLP(id), &c.isFast} }
-	return model
+	return simulation
 }
 
 // testRun is a run in the background.
 type testRun struct {
-	cluster     *testCluster
-	description string
-	cancel      context.CancelFunc
-	gvt         atomic.Int64
-	holders     chan string
-	done        chan struct{}
-	outcome     *Outcome
-	err         error
+	cluster *testCluster
+	model   simtest.Model
+	cancel  context.CancelFunc
+	gvt     atomic.Int64
+	holders chan string
+	done    chan struct{}
+	outcome Outcome
+	err     error
 }
 
-// startRun places the partitions on the nodes from coordinatorIndex on.
-func (c *testCluster) startRun(coordinatorIndex, partitionCount int, description string, editJob ...func(*Job)) *testRun {
+// startRun places the shards on the nodes from coordinatorIndex on.
+func (c *testCluster) startRun(coordinatorIndex int, model simtest.Model, editJob ...func(*Job)) *testRun {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	node := c.nodes[coordinatorIndex]
-	run := &testRun{cluster: c, description: description, cancel: cancel, holders: make(chan string, 1<<16), done: make(chan struct{})}
+	run := &testRun{cluster: c, model: model, cancel: cancel, holders: make(chan string, 1<<16), done: make(chan struct{})}
 	job := Job{
-		Model: c.buildModel(description), ModelDescription: []byte(description),
-		Settings:           EngineSettings{CheckpointInterval: 100 * time.Millisecond},
-		PlacePartitions:    PlaceRoundRobin(c.addresses[coordinatorIndex:], partitionCount),
+		Simulation: c.buildSimulation(model), ModelDescription: testsupport.RequireValue(json.Marshal(model)),
+		CheckpointInterval: 100 * time.Millisecond,
+		Peers:              c.addresses[coordinatorIndex+1:],
 		DisableRebalancing: true,
 		Replication: Replication{
-			Key: description, Candidates: c.addresses[coordinatorIndex+1:], OnStored: func(address string) { run.holders <- address },
+			Key: testKey, Candidates: c.addresses[coordinatorIndex+1:], OnStored: func(address string) { run.holders <- address },
 		},
-		Account:    node.config.Meter.NewAccount(),
-		OnProgress: func(gvt sim.Time, _ []string) { run.gvt.Store(int64(gvt)) },
+		Account: node.config.Meter.NewAccount(),
+		BeforeRound: func(kernel *timewarp.Node, _ []string) error {
+			run.gvt.Store(int64(kernel.GVT()))
+			return nil
+		},
 	}
 	for _, edit := range editJob {
 		edit(&job)
@@ -153,17 +167,13 @@ func (r *testRun) waitForCopies() (holders []string) {
 }
 
 // finish lets the run end, and compares its result with the sequential engine's.
-func (r *testRun) finish() *Outcome {
+func (r *testRun) finish() Outcome {
 	t := r.cluster.t
 	t.Helper()
 	r.cluster.isFast.Store(true)
 	<-r.done
-	expected, err := sequential.Run(t.Context(), r.cluster.buildModel(r.description), sequential.Options{})
-	if err := errors.Join(r.err, err); err != nil {
-		t.Fatalf("model %s: %v", r.description, err)
-	}
-	if err := simtest.CompareResults(expected, r.outcome.Result); err != nil {
-		t.Fatalf("model %s: %v", r.description, err)
+	if err := cmp.Or(r.err, simtest.CompareWithSequential(r.model.NewSimulation(), r.outcome.Outcome)); err != nil {
+		t.Fatalf("model %+v: %v", r.model, err)
 	}
 	r.cluster.waitUntilIdle()
 	return r.outcome
@@ -179,13 +189,13 @@ func (c *testCluster) waitUntilIdle() {
 func TestRandomModelsMatchTheSequentialEngine(t *testing.T) {
 	cluster := startCluster(t, 4)
 	var rollbackCount int64
-	for seed := range 100 {
-		partitionCount := []int{1, 2, 4, 7, 20}[seed%5]
-		outcome := cluster.startRun(0, partitionCount, strconv.Itoa(seed)).finish()
-		if outcome.PartitionCount != partitionCount {
-			t.Errorf("run had %d partitions, expected %d", outcome.PartitionCount, partitionCount)
+	for seed := range uint64(100) {
+		shardCount := []int{1, 2, 4, 7, 20}[seed%5]
+		outcome := cluster.startRun(0, simtest.NewRandomModel(seed, shardCount)).finish()
+		if outcome.AttemptCount == 1 && outcome.WorkerCount != min(shardCount, 4) {
+			t.Errorf("%d shards ran on %d of 4 workers", shardCount, outcome.WorkerCount)
 		}
-		rollbackCount += outcome.Result.Stats.Rollbacks
+		rollbackCount += outcome.Stats.Rollbacks
 	}
 	if rollbackCount == 0 {
 		t.Error("no run rolled back")
@@ -200,16 +210,16 @@ func TestRunResumesFromCheckpointWhenPeerFails(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startCluster(t, 4)
-			run := cluster.startRun(0, 4, slowModel)
+			run := cluster.startRun(0, newSlowModel(4))
 			run.waitForCopies()
 			injectFault(cluster)
 			testsupport.WaitUntil(t, "the next attempt starts", func() bool { return cluster.nodes[0].counters.ResumedAttempts.Load() > 0 })
 			// Healing delivers the held bytes of the failed attempt.
 			cluster.proxies[3].CutToTarget.Store(false)
 			cluster.proxies[3].CutFromTarget.Store(false)
-			if outcome := run.finish(); outcome.AttemptCount < 2 || outcome.ResumeTime == 0 || outcome.WorkerCount > 3 {
-				t.Errorf("last of %d attempts ran on %d workers from time %d, expected a resumed attempt without the failed peer",
-					outcome.AttemptCount, outcome.WorkerCount, outcome.ResumeTime)
+			if outcome := run.finish(); outcome.AttemptCount < 2 || outcome.ResumeStep == 0 || outcome.WorkerCount > 3 {
+				t.Errorf("last of %d attempts ran on %d workers from step %d, expected a resumed attempt without the failed peer",
+					outcome.AttemptCount, outcome.WorkerCount, outcome.ResumeStep)
 			}
 		})
 	}
@@ -217,44 +227,52 @@ func TestRunResumesFromCheckpointWhenPeerFails(t *testing.T) {
 
 func TestRunResumesWhenTwoPeersAreCutFromEachOther(t *testing.T) {
 	cluster := startCluster(t, 3)
-	// Node 2 dials the coordinator, so only node 1 reaches it through its proxy.
-	connection, err := cluster.nodes[2].transport.Connect(t.Context(), cluster.addresses[0])
-	if err != nil {
-		t.Fatal(err)
+	// The coordinator reaches node 2 directly, so only node 1 uses its proxy.
+	cluster.nodes[0].dialLink = func(ctx context.Context, address string, tlsConfig *tls.Config, config link.Config) (*link.Conn, error) {
+		return link.Dial(ctx, cluster.nodes[slices.Index(cluster.addresses, address)].config.Listener.Addr().String(), tlsConfig, config)
 	}
-	defer connection.Release()
-	testsupport.WaitUntil(t, "the coordinator has the connection", func() bool { return cluster.nodes[0].transport.ConnectionCount() == 1 })
-	run := cluster.startRun(0, 3, slowModel)
+	run := cluster.startRun(0, newSlowModel(3))
 	run.waitForCopies()
 	cluster.proxies[2].CutToTarget.Store(true)
-	if outcome := run.finish(); outcome.AttemptCount < 2 || outcome.ResumeTime == 0 {
-		t.Errorf("attempt %d resumed at %d, expected a resumed attempt", outcome.AttemptCount, outcome.ResumeTime)
+	if outcome := run.finish(); outcome.AttemptCount < 2 || outcome.ResumeStep == 0 {
+		t.Errorf("attempt %d resumed at %d, expected a resumed attempt", outcome.AttemptCount, outcome.ResumeStep)
 	}
 }
 
 func TestRunSurvivesCoordinatorAndItsSuccessor(t *testing.T) {
 	cluster := startCluster(t, 5)
 	var holders []string
-	setHolders := func(job *Job) { job.Replication.PreviousHolders = slices.Clone(holders) }
-	for index, partitionCount := range []int{5, 3} {
-		run := cluster.startRun(index, partitionCount, slowModel, setHolders)
+	for index := range 2 {
+		run := cluster.startRun(index, newSlowModel(5), func(job *Job) {
+			job.Resume = cluster.nodes[index].FindCheckpoint(t.Context(), testKey, holders)
+		})
 		holders = slices.Concat(holders, run.waitForCopies(), run.waitForCopies())
 		cluster.nodes[index].Close()
 		run.cancel()
 	}
-	expectedTime := sim.Time(cluster.nodes[2].checkpoints.loadCheckpoint(slowModel).GetCutTime())
-	outcome := cluster.startRun(2, 7, slowModel, setHolders).finish()
-	if expectedTime == 0 || outcome.ResumeTime < expectedTime || outcome.AttemptCount < 3 {
-		t.Errorf("attempt %d resumed at %d, expected attempt 3 at %d", outcome.AttemptCount, outcome.ResumeTime, expectedTime)
+	expectedStep := int(cluster.nodes[2].checkpoints.loadCheckpoint(testKey).GetStep())
+	outcome := cluster.startRun(2, newSlowModel(5), func(job *Job) {
+		job.Resume = cluster.nodes[2].FindCheckpoint(t.Context(), testKey, holders)
+	}).finish()
+	if expectedStep == 0 || outcome.ResumeStep < expectedStep || outcome.AttemptCount < 3 {
+		t.Errorf("attempt %d resumed at %d, expected attempt 3 at %d", outcome.AttemptCount, outcome.ResumeStep, expectedStep)
 	}
-	testsupport.WaitUntil(t, "the copies are deleted", func() bool { return cluster.nodes[3].checkpoints.loadCheckpoint(slowModel) == nil })
+	testsupport.WaitUntil(t, "the copies are deleted", func() bool { return cluster.nodes[3].checkpoints.loadCheckpoint(testKey) == nil })
+}
+
+func TestRunStartsAgainIfItsCheckpointIsInvalid(t *testing.T) {
+	part := s2.Encode(nil, []byte("another format"))
+	outcome := startCluster(t, 2).startRun(0, simtest.NewRandomModel(7, 2), func(job *Job) {
+		job.Resume = &twinv1.RunCheckpoint{Step: 1, Parts: [][]byte{part, part}}
+	}).finish()
+	testsupport.AssertEqual(t, "first step", outcome.ResumeStep, 0)
 }
 
 func TestRefusingPeersAreReplaced(t *testing.T) {
 	cluster := startCluster(t, 3)
 	cluster.loadErrors.Store(1, errRefused)
 	cluster.loadErrors.Store(2, errRefused)
-	if outcome := cluster.startRun(0, 3, "7").finish(); outcome.AttemptCount != 3 || outcome.WorkerCount != 1 {
+	if outcome := cluster.startRun(0, simtest.NewRandomModel(7, 3)).finish(); outcome.AttemptCount != 3 || outcome.WorkerCount != 1 {
 		t.Errorf("run took %d attempts and %d workers, expected 3 and 1", outcome.AttemptCount, outcome.WorkerCount)
 	}
 }
@@ -262,7 +280,7 @@ func TestRefusingPeersAreReplaced(t *testing.T) {
 func TestTypedFailureOfPeerEndsTheRun(t *testing.T) {
 	cluster := startCluster(t, 3)
 	cluster.loadErrors.Store(2, errors.New("controller crashed"))
-	run := cluster.startRun(0, 3, "7")
+	run := cluster.startRun(0, simtest.NewRandomModel(7, 3))
 	<-run.done
 	remote, ok := errors.AsType[*RemoteError](run.err)
 	if !ok || remote.Failure.GetKind() != twinv1.FailureKind_FAILURE_KIND_CONTROLLER_FAULT || remote.Failure.GetMessage() != "controller crashed" {
@@ -273,7 +291,7 @@ func TestTypedFailureOfPeerEndsTheRun(t *testing.T) {
 
 func TestCancellationStopsAllPartitions(t *testing.T) {
 	cluster := startCluster(t, 3)
-	run := cluster.startRun(0, 3, slowModel)
+	run := cluster.startRun(0, newSlowModel(3))
 	testsupport.WaitUntil(t, "GVT advances", func() bool { return run.gvt.Load() > 0 })
 	run.cancel()
 	if <-run.done; !errors.Is(run.err, context.Canceled) {
@@ -282,33 +300,53 @@ func TestCancellationStopsAllPartitions(t *testing.T) {
 	cluster.waitUntilIdle()
 }
 
-func TestHotLPsMoveAtCheckpoint(t *testing.T) {
+func TestSlowShardsMoveApartAtACheckpoint(t *testing.T) {
 	cluster := startCluster(t, 4)
-	run := cluster.startRun(0, 4, slowModel, func(job *Job) {
-		// Equal costs deal the LPs in turn, which puts every slow one in partition 0.
-		job.Costs, job.DisableRebalancing = make([]int64, job.Model.LPCount), false
-	})
-	testsupport.WaitUntil(t, "the LPs are rebalanced", func() bool { return cluster.nodes[0].counters.Rebalances.Load() > 0 })
-	if outcome := run.finish(); outcome.RebalanceCount == 0 || outcome.ResumeTime == 0 {
-		t.Errorf("run has %d rebalances and resumed at %d", outcome.RebalanceCount, outcome.ResumeTime)
+	run := cluster.startRun(0, newSlowModel(12), func(job *Job) { job.DisableRebalancing, job.CheckpointInterval = false, 0 })
+	testsupport.WaitUntil(t, "the shards are rebalanced", func() bool { return cluster.nodes[0].counters.Rebalances.Load() > 0 })
+	if outcome := run.finish(); outcome.RebalanceCount == 0 || outcome.ResumeStep == 0 || outcome.MultiWorkerEventCount != outcome.EventCount {
+		t.Errorf("run has %d rebalances, resumed at %d, and committed %d of %d events on several workers",
+			outcome.RebalanceCount, outcome.ResumeStep, outcome.MultiWorkerEventCount, outcome.EventCount)
 	}
 }
 
-func TestRunIsSplitLater(t *testing.T) {
+func TestLogsPredictARunOnlyIfEveryWorkerHasThem(t *testing.T) {
 	cluster := startCluster(t, 3)
-	var partitionCount atomic.Int64
-	partitionCount.Store(1)
-	run := cluster.startRun(0, 1, slowModel, func(job *Job) {
-		job.IsSplitLater, job.Settings.CheckpointInterval = true, time.Hour
-		job.PlacePartitions = func(isUsable func(string) bool) []string {
-			return PlaceRoundRobin(cluster.addresses, int(partitionCount.Load()))(isUsable)
-		}
-	})
-	testsupport.WaitUntil(t, "GVT advances", func() bool { return run.gvt.Load() > 0 })
-	partitionCount.Store(3)
-	testsupport.WaitUntil(t, "a peer hosts a partition", func() bool { return cluster.nodes[2].PartitionCount() > 0 })
-	outcome := run.finish()
-	if count := outcome.MultiWorkerEventCount; outcome.PartitionCount != 3 || count <= 0 || count >= outcome.Result.Stats.EventsCommitted {
-		t.Errorf("%d partitions committed %d of %d events, expected 3 and a part", outcome.PartitionCount, count, outcome.Result.Stats.EventsCommitted)
+	model := simtest.Model{ShardCount: 5, StepCount: 500, SendInterval: 1, EffectInterval: 1}
+	cluster.startRun(0, model, func(job *Job) { job.Settings.LogKey = "control" }).finish()
+	model.ChangeStep = 480
+	countRounds := func() int64 {
+		return cluster.startRun(0, model, func(job *Job) { job.Settings.PredictionKey = "control" }).finish().Stats.Rounds
+	}
+	predictedCount := countRounds()
+	cluster.nodes[2].boundaryLogs.addLogs("control", nil)
+	if unpredictedCount := countRounds(); predictedCount > 100 || unpredictedCount < 450 {
+		t.Errorf("the run took %d rounds with all logs and %d without one; expected under 100 and about 500", predictedCount, unpredictedCount)
+	}
+}
+
+func TestNodesExchangeFramesLargerThanTheSocketBuffers(t *testing.T) {
+	cluster := startCluster(t, 2)
+	plan, frame := &twinv1.AttemptPlan{Addresses: cluster.addresses}, make([]byte, 32<<20)
+	var nodes sync.WaitGroup
+	for index, node := range cluster.nodes {
+		nodes.Go(func() {
+			network := testsupport.RequireValue(node.connectMesh(t.Context(), plan, index))
+			network.Send(1-index, frame)
+			testsupport.AssertEqual(t, "frame size", len(testsupport.RequireValue(network.Receive(1-index))), len(frame))
+		})
+	}
+	nodes.Wait()
+}
+
+func TestCallFailsAndSuspectsASilentPeer(t *testing.T) {
+	cluster := startCluster(t, 2)
+	caller, address := cluster.nodes[0], cluster.addresses[1]
+	if _, err := caller.FetchChunk(t.Context(), address, "digest"); !errors.As(err, new(*RemoteError)) || caller.IsSuspected(address) {
+		t.Fatalf("a call that the peer does not support gives %v; expected a *RemoteError and no suspicion", err)
+	}
+	cluster.proxies[1].CutFromTarget.Store(true)
+	if _, err := caller.FetchChunk(t.Context(), address, "digest"); !errors.As(err, new(*PeerError)) || !caller.IsSuspected(address) {
+		t.Errorf("a call of a silent peer gives %v; expected a *PeerError and a suspicion", err)
 	}
 }

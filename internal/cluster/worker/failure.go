@@ -12,7 +12,6 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/cluster/distributed"
 	"github.com/kobaltline/twin/internal/model/controllers/process"
-	"github.com/kobaltline/twin/internal/rpc/transport"
 )
 
 var errCanceled = errors.New("the leader canceled the task")
@@ -37,7 +36,7 @@ func classifyError(err error) *twinv1.TaskFailure {
 		}
 	case errors.Is(err, errCanceled):
 		failure.Kind = twinv1.FailureKind_FAILURE_KIND_CANCELED
-	case errors.As(err, new(retryableError)), errors.As(err, new(*transport.PeerError)), errors.Is(err, transport.ErrClosed),
+	case errors.As(err, new(retryableError)), errors.As(err, new(*distributed.PeerError)), errors.Is(err, distributed.ErrClosed),
 		errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded), errors.As(err, new(syscall.Errno)):
 		failure.Kind = twinv1.FailureKind_FAILURE_KIND_RETRYABLE
 	case api.HasCode(err, api.CodeUnavailable):

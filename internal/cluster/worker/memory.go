@@ -12,6 +12,7 @@ const (
 	controlCachePercent    = 35
 	fleetCachePercent      = 15
 	checkpointStorePercent = 10
+	boundaryLogPercent     = 10
 	// Chunks that await their write to disk mostly belong to a loaded snapshot, and then cost nothing more.
 	unwrittenChunkPercent = 25
 	// Live memory above evictionPercent is taken from the caches.

@@ -39,8 +39,8 @@ func newMetrics(w *Worker) *metrics {
 	}
 	addDuration("snapshot_download_seconds", "Time to obtain the chunks of the snapshot that was loaded last.", &w.fleets.lastDownloadTime)
 	addDuration("snapshot_decode_seconds", "Time to decode and prepare the snapshot that was loaded last.", &w.fleets.lastDecodeTime)
-	addCounter("peer_sent_bytes_total", "Bytes sent to peers.", w.node.Transport().SentBytes)
-	registry.AddGauge("peer_connections", "Open connections to peers.", w.node.Transport().ConnectionCount)
+	addCounter("peer_sent_bytes_total", "Bytes sent to peers.", w.node.SentBytes)
+	registry.AddGauge("peer_connections", "Open connections to peers.", w.node.ConnectionCount)
 	registry.AddGauge("partitions", "Partitions hosted now.", w.node.PartitionCount)
 	registry.AddGauge("tasks", "Tasks that run or await acknowledgment.", w.client.CountTasks)
 	registry.AddGauge("cores", "Configured cores.", func() int { return w.config.Cores })

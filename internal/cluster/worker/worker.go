@@ -121,9 +121,10 @@ func Start(config Config) (*Worker, error) {
 	w.fleets = newFleetCache(w.ctx, w.chunks, config.ComputeMemoryShare(fleetCachePercent), config.Logger)
 	w.node = distributed.New(distributed.Config{
 		Listener: config.Listener, Address: config.Address, Identity: config.Identity, Meter: w.meter, Logger: config.Logger,
-		LoadModel: w.engine.LoadPeerModel, ServeDelegation: w.serveControl, ClassifyError: classifyError,
+		LoadModel: w.engine.LoadPeerModel, ServeDelegation: w.serveControl, ClassifyError: classifyError, Cores: config.Cores,
 		ServeChunk: w.chunks.getChunk, GetInventory: w.chunks.getInventory,
 		CheckpointStoreBytes: config.ComputeMemoryShare(checkpointStorePercent),
+		BoundaryLogBytes:     config.ComputeMemoryShare(boundaryLogPercent),
 	})
 	w.chunks.node, w.engine.Node = w.node, w.node
 	w.controlIDs, _ = lru.New[uint64, rehearsal.RunID](maxReportedControls) // Fails only for a size below 1.

@@ -13,7 +13,6 @@ import (
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/model/controllers/process"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
-	"github.com/kobaltline/twin/internal/sim/differential"
 )
 
 // Engine holds what the runs of one process share. It is safe for concurrent use. The zero value executes every
@@ -34,12 +33,18 @@ type Engine struct {
 }
 
 // Log records a finished run, so that a similar run executes only what differs. It is immutable.
-type Log = differential.Log
+type Log struct{}
+
+// SizeBytes returns the memory that the log references.
+func (*Log) SizeBytes() int64 { return 0 }
+
+// OwnSizeBytes returns the part of SizeBytes that the log does not share with its base.
+func (*Log) OwnSizeBytes() int64 { return 0 }
 
 // Outcome is the product of one run.
 type Outcome struct {
 	Result *model.Result
-	// Log is nil unless Options.KeepLog applied.
+	// Log is always nil: no engine of the dense model records one yet, so every run is a full one.
 	Log *Log
 	// Stats describes the work done, also when there is an error.
 	Stats verdict.Stats
@@ -71,7 +76,7 @@ func (e *Engine) Execute(ctx context.Context, fleet *model.Prepared, runSpec mod
 		return Outcome{}, err
 	}
 	defer closeSession()
-	return (&run{engine: e, fleet: fleet, spec: runSpec, options: options, session: session}).execute(ctx)
+	return (&run{ctx: ctx, engine: e, fleet: fleet, spec: runSpec, options: options, session: session}).execute()
 }
 
 // openControllers connects a run to its controller processes until closeSession is called, which charges account for them.

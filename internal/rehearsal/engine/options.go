@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/base/cpumeter"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/sim"
 )
 
 // The names of the engines. Differential appears only in statistics.
@@ -32,10 +33,13 @@ func (s Settings) AllowsLogs() bool {
 	return cmp.Or(s.Engine, Optimistic) == Optimistic && s.Partitions == 0 && s.Speed == 0
 }
 
-// Validate returns a *spec.InputError for an unknown engine.
+// Validate returns a *spec.InputError for an unknown engine or too many partitions.
 func (s Settings) Validate() error {
 	if !slices.Contains([]string{"", Optimistic, Conservative, Sequential}, s.Engine) {
 		return spec.Errorf("", 0, "engine %q is not one of optimistic, conservative, sequential", s.Engine)
+	}
+	if s.Partitions < 0 || s.Partitions > sim.MaxShardCount {
+		return spec.Errorf("", 0, "partitions is %d, expected 0 to %d", s.Partitions, sim.MaxShardCount)
 	}
 	return nil
 }

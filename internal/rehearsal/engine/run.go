@@ -3,166 +3,169 @@ package engine
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"fmt"
-	"math"
+	"errors"
 	"time"
 
-	"github.com/kobaltline/twin/internal/base/cpumeter"
 	"github.com/kobaltline/twin/internal/cluster/distributed"
-	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/model/controllers"
 	"github.com/kobaltline/twin/internal/model/controllers/process"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/sim/differential"
-	"github.com/kobaltline/twin/internal/sim/partitioning"
 	"github.com/kobaltline/twin/internal/sim/sequential"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
 )
 
+const (
+	// pollInterval is the time between a run's calls of Options.Yield, ClaimCores and OnProgress.
+	pollInterval = 2 * time.Millisecond
+	// maxPacedWindow is the wall-clock time by which a paced run may be ahead of its pace.
+	maxPacedWindow = 100 * time.Millisecond
+)
+
 // run is one call of Execute.
 type run struct {
-	engine    *Engine
-	fleet     *model.Prepared
-	spec      model.RunSpec
-	options   Options
-	session   *process.Session
-	startTime time.Time
+	ctx     context.Context
+	engine  *Engine
+	fleet   *model.Prepared
+	spec    model.RunSpec
+	options Options
+	session *process.Session
+
+	cores        coreClaim
+	lastPollTime time.Time
+	// paceOrigin is the time at which a paced run would have executed step 0.
+	paceOrigin time.Time
 }
 
-func buildModel(fleet *model.Prepared, runSpec model.RunSpec, session *process.Session) (sim.Model, error) {
-	simulation, err := model.New(fleet, runSpec, controllers.NewSet(process.ListRoles(fleet.Snapshot)...))
-	if err != nil {
-		return sim.Model{}, err
+func newSimulation(fleet *model.Prepared, runSpec model.RunSpec, session *process.Session, shardCount int) (sim.Simulation, error) {
+	options := model.Options{ShardCount: shardCount, Controllers: controllers.NewSet(process.ListRoles(fleet.Snapshot)...), Caller: session}
+	return model.NewSimulation(fleet, runSpec, options)
+}
+
+func (r *run) execute() (outcome Outcome, err error) {
+	r.cores = coreClaim{claim: r.options.ClaimCores, account: r.options.Account}
+	defer r.cores.release()
+	var executed distributed.Outcome
+	engine, shardCount := Sequential, 1
+	if r.options.Engine == Sequential {
+		executed, err = r.executeSequentially()
+	} else {
+		executed, shardCount, err = r.executeOnShards()
 	}
-	simulation.Caller = session
-	return *simulation, nil
-}
-
-func (r *run) execute(ctx context.Context) (outcome Outcome, err error) {
-	r.startTime = time.Now()
-	simulation, err := buildModel(r.fleet, r.spec, r.session)
+	if shardCount > 1 || r.options.Engine != "" {
+		engine = cmp.Or(r.options.Engine, Optimistic)
+	}
+	outcome.Stats = newRunStats(engine, shardCount, executed)
 	if err != nil {
 		return outcome, err
 	}
-	options := &r.options
-	engine, partitionCount := cmp.Or(options.Engine, Optimistic), max(options.Partitions, 1)
-	isDifferential := options.AllowsLogs() && options.Base.CanAccelerate(simulation)
-	var result *sim.Result
-	switch {
-	case options.AllowsLogs() && options.KeepLog:
-		engine = Sequential
-		result, outcome.Log, err = differential.Record(ctx, simulation, options.Base)
-	case isDifferential:
-		result, err = differential.Run(ctx, simulation, options.Base)
-	case engine != Sequential && r.engine.Node != nil && !options.AllowsLogs():
-		return r.executeOnWorkers(ctx, simulation)
-	case engine == Sequential || options.AllowsLogs():
-		engine, partitionCount = Sequential, 1
-		result, err = sequential.Run(ctx, simulation, sequential.Options{BeforeTime: func(now sim.Time) error { return r.waitUntil(ctx, now) }})
-	default:
-		layout := timewarp.Layout{PartitionCount: partitionCount, Assignment: partitioning.Assign(&simulation, partitionCount, nil)}
-		result, err = timewarp.RunLocal(ctx, simulation, layout, timewarp.Options{
-			UnitsPerSecond: int64(options.Speed * float64(spec.Second)),
-			Throttle:       timewarp.ThrottleOptions{Conservative: engine == Conservative},
-		})
-	}
-	if err != nil {
-		return Outcome{}, err
-	}
-	if isDifferential {
-		engine = Differential
-	}
-	outcome.Result, outcome.Stats = r.fleet.ConvertResult(result), newRunStats(engine, partitionCount, result.Stats)
-	return outcome, r.waitUntil(ctx, simulation.EndTime)
+	outcome.Result, err = model.BuildResult(r.fleet, executed.Outcome)
+	return outcome, err
 }
 
-// waitUntil yields, and then blocks until a paced run may execute virtual time now.
-func (r *run) waitUntil(ctx context.Context, now sim.Time) error {
-	if r.options.Yield != nil {
-		if err := r.options.Yield(); err != nil {
+func (r *run) executeSequentially() (distributed.Outcome, error) {
+	simulation, err := newSimulation(r.fleet, r.spec, r.session, 1)
+	if err != nil {
+		return distributed.Outcome{}, err
+	}
+	outcome, err := sequential.Execute(simulation, func(step int) error {
+		_, err := r.pause(step, nil)
+		return err
+	})
+	return newLocalOutcome(outcome, timewarp.Stats{EventsExecuted: outcome.EventCount}), err
+}
+
+func newLocalOutcome(outcome sim.Outcome, stats timewarp.Stats) distributed.Outcome {
+	return distributed.Outcome{Outcome: outcome, Stats: stats, WorkerCount: 1, AttemptCount: 1}
+}
+
+// executeOnShards executes the run on the Time Warp kernel. It starts again if that pays with the cores that it gains.
+func (r *run) executeOnShards() (_ distributed.Outcome, shardCount int, _ error) {
+	job, err := r.newJob()
+	if err != nil {
+		return distributed.Outcome{}, 0, err
+	}
+	shardCount = cmp.Or(r.options.Partitions, len(job.Resume.GetParts()))
+	if shardCount == 0 {
+		shardCount = roundShardCount(r.cores.resize(computeMaxShardCount(r.fleet)))
+	}
+	if shardCount != len(job.Resume.GetParts()) {
+		job.Resume = nil
+	}
+	var discardedEventCount int64
+	for {
+		outcome, err := r.executeJob(job, shardCount)
+		outcome.Stats.EventsExecuted += discardedEventCount
+		if !errors.Is(err, errRestart) {
+			return outcome, shardCount, err
+		}
+		shardCount, job.Resume, discardedEventCount = roundShardCount(r.cores.count), nil, outcome.Stats.EventsExecuted
+	}
+}
+
+func (r *run) executeJob(job distributed.Job, shardCount int) (_ distributed.Outcome, err error) {
+	job.Simulation, err = newSimulation(r.fleet, r.spec, r.session, shardCount)
+	if err != nil {
+		return distributed.Outcome{}, err
+	}
+	job.ThreadCount = r.cores.resize(shardCount)
+	job.BeforeRound = func(kernel *timewarp.Node, addresses []string) error {
+		hasPolled, err := r.pause(kernel.GVT(), addresses)
+		if !hasPolled || err != nil {
 			return err
 		}
+		return r.adjustCores(kernel, job.Simulation)
 	}
-	if r.options.Speed <= 0 {
-		return nil
+	if r.engine.Node != nil {
+		return r.executeOnNode(job)
 	}
-	select {
-	case <-time.After(time.Duration(float64(now)*float64(time.Millisecond)/r.options.Speed) - time.Since(r.startTime)):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
-// modelDescription is what a peer needs to build the model of a run.
-type modelDescription struct {
-	Request Request `json:"request"`
-	// Coordinator has the snapshot, so a peer that lacks it fetches it from there.
-	Coordinator string `json:"coordinator"`
-}
-
-// LoadPeerModel is the distributed.ModelLoader that builds the model of another worker's run.
-func (e *Engine) LoadPeerModel(ctx context.Context, encoded []byte, account *cpumeter.Account) (sim.Model, func(), error) {
-	var description modelDescription
-	if err := json.Unmarshal(encoded, &description); err != nil {
-		return sim.Model{}, nil, fmt.Errorf("decode model description: %w", err)
-	}
-	fleet, err := e.LoadFleet(ctx, description.Request.SnapshotID, description.Coordinator)
-	if err != nil {
-		return sim.Model{}, nil, err
-	}
-	session, closeSession, err := e.openControllers(ctx, fleet, account)
-	if err != nil {
-		return sim.Model{}, nil, err
-	}
-	simulation, err := buildModel(fleet, description.Request.RunSpec, session)
-	return simulation, closeSession, err
-}
-
-func (r *run) executeOnWorkers(ctx context.Context, simulation sim.Model) (Outcome, error) {
-	options, node := &r.options, r.engine.Node
-	request := Request{SnapshotID: r.fleet.Snapshot.ID, RunSpec: r.spec}
-	encodedRequest, err := json.Marshal(request)
-	if err != nil {
-		return Outcome{}, err
-	}
-	description, err := json.Marshal(modelDescription{Request: request, Coordinator: node.Address()})
-	if err != nil {
-		return Outcome{}, err
-	}
-	outcome, err := node.Run(ctx, distributed.Job{
-		Model: simulation, ModelDescription: description,
-		Settings: distributed.EngineSettings{
-			Throttle:           timewarp.ThrottleOptions{Conservative: options.Engine == Conservative},
-			CheckpointInterval: r.engine.CheckpointInterval,
-			UnitsPerSecond:     int64(math.Ceil(options.Speed * float64(spec.Second))),
-		},
-		PlacePartitions: distributed.PlaceRoundRobin(append([]string{node.Address()}, options.Peers...), max(options.Partitions, 1)),
-		Replication: distributed.Replication{
-			Key: snapshot.ComputeDigest(encodedRequest), Candidates: options.Peers, PreviousHolders: options.CheckpointHolders,
-			OnStored: func(address string) {
-				if options.OnCheckpointStored != nil {
-					options.OnCheckpointStored(address)
-				}
-			},
-		},
-		Account: options.Account,
-		OnProgress: func(gvt sim.Time, addresses []string) {
-			if options.OnProgress != nil {
-				options.OnProgress(spec.Duration(gvt), addresses)
-			}
-		},
+	result, err := timewarp.Run(job.Simulation, timewarp.Options{
+		Limits: job.Settings.Limits, ThreadCount: job.ThreadCount,
+		BeforeRound: func(kernel *timewarp.Node) error { return job.BeforeRound(kernel, nil) },
 	})
-	stats := newRunStats(cmp.Or(options.Engine, Optimistic), outcome.PartitionCount, outcome.Result.Stats)
-	if err != nil {
-		return Outcome{Stats: stats}, err
+	return newLocalOutcome(result.Outcome, result.Stats), err
+}
+
+// computeLimits returns the run's limits on speculation.
+func (r *run) computeLimits() timewarp.Limits {
+	switch {
+	case r.options.Engine == Conservative:
+		return timewarp.Limits{MaxWindow: 1}
+	case r.options.Speed > 0:
+		return timewarp.Limits{MaxWindow: min(1+int(maxPacedWindow/max(r.computePacedDuration(1), 1)), timewarp.DefaultMaxWindow)}
+	default:
+		return timewarp.Limits{}
 	}
-	stats.Workers, stats.Attempts, stats.MultiWorkerEvents = outcome.WorkerCount, outcome.AttemptCount, outcome.MultiWorkerEventCount
-	if stats.Attempts == 1 {
-		err = r.waitUntil(ctx, simulation.EndTime)
+}
+
+func (r *run) computePacedDuration(stepCount int) time.Duration {
+	return time.Duration(float64(stepCount) * float64(model.TickLength) * float64(time.Millisecond) / r.options.Speed)
+}
+
+// pause blocks until the run may execute step. Once in each pollInterval it also reports progress and yields.
+func (r *run) pause(step int, addresses []string) (hasPolled bool, err error) {
+	if r.options.Speed > 0 {
+		if r.paceOrigin.IsZero() {
+			r.paceOrigin = time.Now().Add(-r.computePacedDuration(step))
+		}
+		select {
+		case <-time.After(time.Until(r.paceOrigin.Add(r.computePacedDuration(step)))):
+		case <-r.ctx.Done():
+		}
 	}
-	return Outcome{Result: r.fleet.ConvertResult(outcome.Result), Stats: stats}, err
+	if r.ctx.Err() != nil {
+		return false, context.Cause(r.ctx)
+	}
+	if time.Since(r.lastPollTime) < pollInterval {
+		return false, nil
+	}
+	if r.options.OnProgress != nil {
+		r.options.OnProgress(min(spec.Duration(step)*spec.Duration(model.TickLength), r.fleet.Snapshot.Duration()), addresses)
+	}
+	if r.options.Yield != nil {
+		err = r.options.Yield()
+	}
+	r.lastPollTime = time.Now()
+	return true, err
 }

@@ -2,22 +2,25 @@ package engine
 
 import (
 	"slices"
-	"time"
 
+	"github.com/kobaltline/twin/internal/cluster/distributed"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
-	"github.com/kobaltline/twin/internal/sim"
 )
 
 // enginesByScope orders the engines from the one that executes least to those that partition a run.
 var enginesByScope = []string{"", Differential, Sequential, Conservative, Optimistic}
 
-// newRunStats returns the statistics of one run that one worker finished in one attempt.
-func newRunStats(engine string, partitionCount int, stats sim.Stats) verdict.Stats {
-	return verdict.Stats{
-		Engine: engine, Partitions: partitionCount, Workers: 1, Attempts: 1, Runs: 1,
-		EventsCommitted: stats.EventsCommitted, EventsExecuted: stats.EventsExecuted, EventsReused: stats.EventsReused,
-		Rollbacks: stats.Rollbacks, MaxGVTStallSeconds: time.Duration(stats.MaxGVTStallNanoseconds).Seconds(),
+// newRunStats returns the statistics of one run.
+func newRunStats(engine string, shardCount int, outcome distributed.Outcome) verdict.Stats {
+	stats := verdict.Stats{
+		Engine: engine, Partitions: shardCount, Workers: outcome.WorkerCount, Attempts: outcome.AttemptCount, Runs: 1,
+		EventsCommitted: outcome.EventCount, EventsExecuted: outcome.Stats.EventsExecuted, MultiWorkerEvents: outcome.MultiWorkerEventCount,
+		Rollbacks: outcome.Stats.Rollbacks, MaxGVTStallSeconds: outcome.Stats.MaxGVTStall.Seconds(),
 	}
+	if shardCount > 1 {
+		stats.PartitionedEvents = outcome.EventCount
+	}
+	return stats
 }
 
 // AddStats accumulates the statistics of further runs in total. Its engine is Differential only if every run was.
@@ -33,6 +36,7 @@ func AddStats(total *verdict.Stats, other verdict.Stats) {
 	total.EventsExecuted += other.EventsExecuted
 	total.EventsReused += other.EventsReused
 	total.MultiWorkerEvents += other.MultiWorkerEvents
+	total.PartitionedEvents += other.PartitionedEvents
 	total.Rollbacks += other.Rollbacks
 	total.MaxGVTStallSeconds = max(total.MaxGVTStallSeconds, other.MaxGVTStallSeconds)
 	total.CPUSeconds += other.CPUSeconds

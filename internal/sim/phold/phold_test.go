@@ -1,49 +1,56 @@
-package phold_test
+package phold
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
-	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/sim/phold"
 	"github.com/kobaltline/twin/internal/sim/sequential"
+	"github.com/kobaltline/twin/internal/sim/timewarp"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
-func TestInvalidParametersAreRejected(t *testing.T) {
-	for _, parameters := range []phold.Parameters{
-		{LPCount: 0}, {LPCount: 1, RemoteProbability: 1.5}, {LPCount: 1, Lookahead: -1}, {LPCount: 1, EndTime: math.NaN()},
-	} {
-		if _, err := phold.NewModel(parameters); err == nil {
-			t.Errorf("NewModel accepted %+v", parameters)
+// Other kernels that use the same generator commit these numbers of events.
+func TestCommitsTheReferenceCounts(t *testing.T) {
+	for parameters, expected := range map[Parameters]int64{{16384, 0.25, 0.01, 256}: 4_151_479, {16384, 0.25, 1, 512}: 4_187_824} {
+		outcome := testsupport.RequireValue(sequential.Execute(testsupport.RequireValue(NewSimulation(parameters, 3)), nil))
+		testsupport.AssertEqual(t, fmt.Sprint("events of ", parameters), outcome.EventCount, expected)
+	}
+}
+
+func TestDigestIsIndependentOfShardsAndRollbacks(t *testing.T) {
+	parameters := Parameters{LPCount: 50, RemoteProbability: 0.25, Lookahead: 0.01, EndTime: 20}
+	expected := testsupport.RequireValue(sequential.Execute(testsupport.RequireValue(NewSimulation(parameters, 1)), nil))
+	for _, shardCount := range []int{2, 7, 64} {
+		result := testsupport.RequireValue(timewarp.Run(testsupport.RequireValue(NewSimulation(parameters, shardCount)), timewarp.Options{}))
+		testsupport.AssertEqual(t, "digest", ComputeDigest(result.Outcome), ComputeDigest(expected))
+		if result.Stats.Rollbacks == 0 {
+			t.Errorf("the run on %d shards had no rollback", shardCount)
 		}
 	}
 }
 
-func TestStormMultipliesTheEventsOfHotLPsAndReachesAllOthers(t *testing.T) {
-	const lpCount, hotLPCount = 2000, 50
-	countHotEvents := func(factor float64) (eventCount float64, receivers map[sim.Target]bool) {
-		model, err := phold.NewStormModel(phold.StormParameters{
-			Parameters: phold.Parameters{LPCount: lpCount, Lookahead: 0.01, EndTime: 50}, HotLPCount: hotLPCount, Factor: factor,
-		})
-		if err != nil {
-			t.Fatal(err)
+func TestInvalidParametersAreRejected(t *testing.T) {
+	for _, parameters := range []Parameters{
+		{0, 0.25, 1, 1}, {1, 1.5, 1, 1}, {1, math.NaN(), 1, 1}, {1, 0.25, -1, 1}, {1, 0.25, 0, 1}, {1, 0.25, 1e-9, 100}, {1, 0.25, 1, 1e7},
+	} {
+		if _, err := NewSimulation(parameters, 1); err == nil {
+			t.Errorf("NewSimulation accepted %+v", parameters)
 		}
-		receivers = map[sim.Target]bool{}
-		_, err = sequential.Run(t.Context(), model, sequential.Options{OnEvent: func(event sim.Event) error {
-			if event.Sender < hotLPCount && event.SendTime >= model.EndTime/10 {
-				eventCount++
-				receivers[event.Target] = true
-			}
-			return nil
-		}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		return eventCount, receivers
 	}
-	quietCount, _ := countHotEvents(1)
-	stormCount, receivers := countHotEvents(100)
-	if ratio := stormCount / quietCount; ratio < 90 || ratio > 110 || len(receivers) != lpCount {
-		t.Errorf("hot LPs sent %.1f times their normal events to %d LPs, expected 100 times to %d", ratio, len(receivers), lpCount)
+}
+
+func BenchmarkThreads(b *testing.B) {
+	for _, lpCount := range []int{16384, 131072} {
+		for _, threadCount := range []int{1, 2, 4, 8, 16} {
+			b.Run(fmt.Sprintf("lps=%d/threads=%d", lpCount, threadCount), func(b *testing.B) {
+				simulation := testsupport.RequireValue(NewSimulation(Parameters{lpCount, 0.25, 0.01, 256}, threadCount))
+				var eventCount int64
+				for b.Loop() {
+					eventCount += testsupport.RequireValue(timewarp.Run(simulation, timewarp.Options{ThreadCount: threadCount})).EventCount
+				}
+				b.ReportMetric(float64(eventCount)/b.Elapsed().Seconds()/1e6, "Mevents/s")
+			})
+		}
 	}
 }

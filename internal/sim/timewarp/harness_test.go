@@ -1,114 +1,93 @@
-package timewarp_test
+package timewarp
 
 import (
 	"bytes"
-	"testing"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/sim/timewarp"
-	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/simtest"
 )
 
-// harness runs each LP on its own partition, without a window, and moves frames only on request.
-type harness struct {
-	t          testing.TB
-	model      sim.Model
-	partitions []*timewarp.Partition
-	// inFlight holds the undelivered frames per destination, in send order.
-	inFlight [][][]byte
+// channelNetwork connects one node to its neighbors.
+type channelNetwork struct {
+	ctx   context.Context
+	index int
+	// channels is indexed by the sender and the receiver.
+	channels map[[2]int]chan []byte
 }
 
-func newHarness(t testing.TB, model sim.Model, options timewarp.Options) *harness {
-	t.Helper()
-	h := &harness{t: t, model: model, inFlight: make([][][]byte, model.LPCount)}
-	options.Throttle.DisableWindow = options.Throttle.FixedWindow == 0
-	for index := range model.LPCount {
-		partition, err := timewarp.NewPartition(model, simtest.NewBlockLayout(model.LPCount, model.LPCount), index,
-			func(destination int, frame []byte) error {
-				h.inFlight[destination] = append(h.inFlight[destination], bytes.Clone(frame))
-				return nil
-			}, options)
-		testsupport.RequireNoError(t, err)
-		h.partitions = append(h.partitions, partition)
+func (n channelNetwork) Send(node int, frame []byte) {
+	select {
+	case n.channels[[2]int{n.index, node}] <- bytes.Clone(frame):
+	default:
+		panic("a frame was sent to a node that is no neighbor, or that has two unread frames")
 	}
-	return h
 }
 
-// runPartition delivers the partition's frames and executes it up to maxTime.
-func (h *harness) runPartition(index int, maxTime sim.Time) {
-	h.t.Helper()
-	testsupport.RequireNoError(h.t, h.tryPartition(index, maxTime))
+func (n channelNetwork) Receive(node int) ([]byte, error) {
+	select {
+	case frame := <-n.channels[[2]int{node, n.index}]:
+		return frame, nil
+	case <-n.ctx.Done():
+		return nil, n.ctx.Err()
+	}
 }
 
-func (h *harness) tryPartition(index int, maxTime sim.Time) (err error) {
-	for _, frame := range h.inFlight[index] {
-		if err := h.partitions[index].Receive(frame); err != nil {
+// clusterResult combines the results of all nodes.
+type clusterResult struct {
+	Result
+	// checkpoints is indexed by step and shard.
+	checkpoints map[int]map[int][]byte
+}
+
+// runNodes executes each node of options.Placement on a goroutine.
+func runNodes(simulation sim.Simulation, options Options) (clusterResult, error) {
+	nodeCount, channels := slices.Max(options.Placement)+1, map[[2]int]chan []byte{}
+	for index := range nodeCount {
+		for _, neighbor := range ListNeighbors(index, nodeCount) {
+			channels[[2]int{index, neighbor}] = make(chan []byte, 2)
+		}
+	}
+	var mutex sync.Mutex
+	combined := clusterResult{Result{Logs: map[int]*BoundaryLog{}}, map[int]map[int][]byte{}}
+	combined.Records = make([][]byte, simulation.ShardCount)
+	options.MaxLogBytes = math.MaxInt
+	options.OnCheckpoint = func(checkpoint Checkpoint) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		maps.Copy(checkpoint.Parts, combined.checkpoints[checkpoint.Step])
+		combined.checkpoints[checkpoint.Step] = checkpoint.Parts
+	}
+	group, ctx := errgroup.WithContext(context.Background())
+	for index := range nodeCount {
+		own := options
+		own.Index, own.Network = index, channelNetwork{ctx, index, channels}
+		group.Go(func() error {
+			result, err := Run(simulation, own)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for shard, records := range result.Records {
+				combined.Records[shard] = append(combined.Records[shard], records...)
+			}
+			combined.EventCount += result.EventCount
+			combined.Stats.Add(result.Stats)
+			maps.Copy(combined.Logs, result.Logs)
 			return err
-		}
+		})
 	}
-	h.inFlight[index] = nil
-	for runnable := true; runnable; {
-		runnable, err = h.partitions[index].Advance(8, maxTime)
-	}
-	return err
+	err := group.Wait()
+	return combined, err
 }
 
-// finishRun completes the run and requires the sequential engine's result.
-func (h *harness) finishRun() *sim.Result {
-	h.t.Helper()
-	for pass := 0; pass < 100_000 && !h.partitions[len(h.partitions)-1].IsDone(); pass++ {
-		for index := range h.partitions {
-			h.runPartition(index, sim.Never)
-		}
+func placeRoundRobin(shardCount, nodeCount int) []int {
+	placement := make([]int, shardCount)
+	for shard := range placement {
+		placement[shard] = shard % nodeCount
 	}
-	var parts []*timewarp.PartitionResult
-	for _, partition := range h.partitions {
-		part, err := partition.BuildResult()
-		testsupport.RequireNoError(h.t, err)
-		parts = append(parts, part)
-	}
-	result, err := timewarp.MergeResults(h.model.LPCount, parts)
-	testsupport.RequireNoError(h.t, err)
-	testsupport.RequireNoError(h.t, simtest.CompareResults(runSequential(h.t, h.model), result))
-	return result
-}
-
-// newSender returns an LP that adds its inputs to value and sends the sum when its timer expires.
-func newSender(value int64, timer sim.Time, destination sim.LPID, delay sim.Time) simtest.ScriptedLP {
-	return simtest.ScriptedLP{Value: value, Timer: timer, OnStep: func(lp *simtest.ScriptedLP, ctx *sim.Context, inbox []sim.Event) {
-		for _, event := range inbox {
-			lp.Value += event.Payload[0]
-		}
-		if ctx.Now() == timer {
-			ctx.Send(destination, delay, 0, sim.Payload{lp.Value})
-		}
-	}}
-}
-
-// newTicker returns an LP that adds its inputs to its value and sends the sum at every time.
-func newTicker(destination sim.LPID) simtest.ScriptedLP {
-	return simtest.ScriptedLP{Value: 1, OnStep: func(lp *simtest.ScriptedLP, ctx *sim.Context, inbox []sim.Event) {
-		for _, event := range inbox {
-			lp.Value += event.Payload[0]
-		}
-		lp.Timer = ctx.Now() + 1
-		ctx.Send(destination, 1, 0, sim.Payload{lp.Value})
-	}}
-}
-
-// newRecorder returns an LP that traces the first payload value of each input.
-func newRecorder() simtest.ScriptedLP {
-	return simtest.ScriptedLP{Timer: sim.Never, OnStep: func(_ *simtest.ScriptedLP, ctx *sim.Context, inbox []sim.Event) {
-		for _, event := range inbox {
-			ctx.Trace(0, event.Payload[0])
-		}
-	}}
-}
-
-func listRecordedValues(result *sim.Result, id sim.LPID) (values []int64) {
-	for record := range result.LPs[id].Records.All() {
-		values = append(values, record.Values[0])
-	}
-	return values
+	return placement
 }

@@ -7,135 +7,106 @@ import (
 )
 
 const (
-	stepRecordBytes = 56
-	eventBytes      = 64
-	// A segment closes when its steps, each weighted by the inverse of its LP's longest save
-	// interval, add up to segmentCapacity. Small states thus get short segments, which stay in the
-	// CPU cache, and large states get long ones, which amortize their first snapshot.
-	segmentCapacity = 512 * maxSaveInterval
-	maxSegmentBytes = 1 << 20
-	// unloggedSegment is the segment of a step that is not in the history.
-	unloggedSegment = -1
+	wordBytes        = 4
+	sliceHeaderBytes = 24
 )
 
-// stepLink addresses a step in the history.
-type stepLink struct {
-	time           sim.Time
-	segment, index int32
+// boundary holds the batches that cross one shard's boundary to be read in one step, by the other shard's index.
+// A sender's sent batch equals its receiver's received batch once the corrections in transit have arrived.
+type boundary struct{ received, sent []sim.Batch }
+
+// savedState is a shard and its sim.Output before a step.
+type savedState struct {
+	step         int
+	data         []byte
+	recordLength int
+	eventCount   int64
 }
 
-// indexRange is a half-open range of one of a segment's arrays.
-type indexRange struct{ start, end int32 }
-
-func selectRange[T any](elements []T, r indexRange) []T { return elements[r.start:r.end] }
-
-func appendRange[T any](elements *[]T, added []T) indexRange {
-	*elements = append(*elements, added...)
-	return indexRange{int32(len(*elements) - len(added)), int32(len(*elements))}
-}
-
-// stepRecord holds what is needed to undo or replay one step.
-type stepRecord struct {
-	// previous is the same LP's previous step.
-	previous stepLink
-	// traceCheck is one lane of the LP's trace hash before the step. It verifies coast-forward.
-	traceCheck uint64
-	// snapshot, if not empty, is the LP's state before the step.
-	snapshot, inputs, outputs, calls indexRange
-}
-
-// segment logs steps of any LPs in execution order. An LP's first step in a segment has a
-// snapshot, so coast-forward never leaves a segment, and a segment is freed as a whole.
-type segment struct {
-	steps      []stepRecord
-	events     []sim.Event
-	snapshots  []byte
-	calls      []sim.Call
-	callBytes  int
-	maxTime    sim.Time
-	load       int
-	generation uint32
-}
-
-// newSegment returns an empty segment with slightly more capacity than previous has used.
-func newSegment(previous *segment) *segment {
-	return &segment{
-		steps:     make([]stepRecord, 0, len(previous.steps)*9/8),
-		events:    make([]sim.Event, 0, len(previous.events)*9/8),
-		snapshots: make([]byte, 0, len(previous.snapshots)*9/8),
-	}
-}
-
-func (s *segment) measureSize() int64 {
-	return int64(len(s.steps)*stepRecordBytes + len(s.events)*eventBytes + len(s.snapshots) + s.callBytes)
-}
-
-// history is a partition's log of uncommitted steps. It is written sequentially and read only by
-// rollbacks, so that logging and fossil collection cause no random memory access.
+// history holds what one shard needs to roll back. It reuses the memory of what it discards.
 type history struct {
-	segments []*segment
-	// closed and free list indexes of segments.
-	closed, free []int32
-	closedBytes  int64
+	shardCount int
+	// prediction supplies the initial batches of each boundary, and log receives the final ones. Both may be nil.
+	prediction, log *BoundaryLog
 
-	current      *segment
-	currentIndex int32
-	// generation counts the segments opened so far.
-	generation uint32
+	// boundaries covers consecutive steps from firstStep.
+	firstStep      int
+	boundaries     []boundary
+	freeBoundaries []boundary
+	// states is ordered by step.
+	states     []savedState
+	freeStates [][]byte
 }
 
-func newHistory() history {
-	first := &segment{generation: 1}
-	return history{segments: []*segment{first}, current: first, generation: 1}
-}
-
-func (h *history) measureSize() int64 { return h.closedBytes + h.current.measureSize() }
-
-func (h *history) getStep(link stepLink) (*segment, *stepRecord) {
-	segment := h.segments[link.segment]
-	return segment, &segment.steps[link.index]
-}
-
-func (h *history) isSegmentFull() bool {
-	return h.current.load >= segmentCapacity || h.current.measureSize() >= maxSegmentBytes
-}
-
-// closeSegment starts a new segment. No step may be suspended.
-func (h *history) closeSegment() {
-	h.closed, h.closedBytes = append(h.closed, h.currentIndex), h.measureSize()
-	if last := len(h.free) - 1; last >= 0 {
-		h.currentIndex, h.free = h.free[last], h.free[:last]
-	} else {
-		h.currentIndex, h.segments = int32(len(h.segments)), append(h.segments, newSegment(h.current))
+// getBoundary returns the boundary of a step from firstStep on.
+func (h *history) getBoundary(step int) boundary {
+	for step >= h.firstStep+len(h.boundaries) {
+		h.appendBoundary()
 	}
-	h.current = h.segments[h.currentIndex]
-	h.generation++
-	h.current.generation = h.generation
+	return h.boundaries[step-h.firstStep]
 }
 
-// collectFossils commits and frees the closed segments whose steps all precede GVT.
-func (p *Partition) collectFossils() {
-	h, commitTime := &p.history, min(p.gvt.bounds.minimum, p.cutTime)
-	h.closed = slices.DeleteFunc(h.closed, func(index int32) bool {
-		s := h.segments[index]
-		if s.maxTime >= commitTime {
-			return false
-		}
-		for step := 0; len(s.calls) > 0 && step < len(s.steps); step++ {
-			p.executor.CommitCalls(selectRange(s.calls, s.steps[step].calls))
-		}
-		clear(s.calls)
-		h.closedBytes -= s.measureSize()
-		h.free = append(h.free, index)
-		*s = segment{steps: s.steps[:0], events: s.events[:0], snapshots: s.snapshots[:0], calls: s.calls[:0]}
-		return true
-	})
-}
-
-// collectAllFossils is collectFossils including the current segment.
-func (p *Partition) collectAllFossils() {
-	if current := p.history.current; len(current.steps) > 0 {
-		p.history.closeSegment()
+func (h *history) appendBoundary() {
+	added := popLast(&h.freeBoundaries)
+	if added.received == nil {
+		added = boundary{make([]sim.Batch, h.shardCount), make([]sim.Batch, h.shardCount)}
 	}
-	p.collectFossils()
+	for index := range added.received {
+		added.received[index], added.sent[index] = added.received[index][:0], added.sent[index][:0]
+	}
+	if h.prediction != nil {
+		h.prediction.copyBoundary(h.firstStep+len(h.boundaries), added)
+	}
+	h.boundaries = append(h.boundaries, added)
+}
+
+// popLast removes and returns the last element of a stack, or the zero value.
+func popLast[T any](stack *[]T) (last T) {
+	if count := len(*stack); count > 0 {
+		last, *stack = (*stack)[count-1], (*stack)[:count-1]
+	}
+	return last
+}
+
+// findState returns the index of the last state at or before step, or -1.
+func (h *history) findState(step int) int {
+	index := len(h.states) - 1
+	for index >= 0 && h.states[index].step > step {
+		index--
+	}
+	return index
+}
+
+// hasStateAfter reports whether a state was saved after step.
+func (h *history) hasStateAfter(step int) bool { return h.findState(step) < len(h.states)-1 }
+
+func (h *history) discardStates(first, end int) {
+	for _, state := range h.states[first:end] {
+		h.freeStates = append(h.freeStates, state.data[:0])
+	}
+	h.states = slices.Delete(h.states, first, end)
+}
+
+// discardBoundaries moves the boundaries before endStep, which must be final, to the log.
+func (h *history) discardBoundaries(endStep int) {
+	count := endStep - h.firstStep
+	for _, final := range h.boundaries[:count] {
+		if h.log != nil && !h.log.appendBoundary(final) {
+			h.log = nil
+		}
+		h.freeBoundaries = append(h.freeBoundaries, final)
+	}
+	h.firstStep, h.boundaries = endStep, slices.Delete(h.boundaries, 0, count)
+}
+
+func (h *history) measureSize() (byteCount int) {
+	for _, state := range h.states {
+		byteCount += len(state.data)
+	}
+	for _, held := range h.boundaries {
+		for index := range held.received {
+			byteCount += 2*sliceHeaderBytes + wordBytes*(len(held.received[index])+len(held.sent[index]))
+		}
+	}
+	return byteCount
 }

@@ -1,62 +1,73 @@
-// Package timewarp is the optimistic engine. A run's LPs are split into partitions that execute
-// speculatively, roll back per LP, cancel lazily, and commit below an asynchronous global virtual
-// time (GVT). Partition is a step function without I/O; RunPartition drives one over a Link, and
-// RunLocal drives all partitions of a run in one process.
 package timewarp
 
-import (
-	"time"
+import "time"
 
-	"github.com/kobaltline/twin/internal/sim"
-)
-
-// Options configures a run. The zero value gives the production defaults. No option affects the
-// result, except its statistics.
+// Options configures one node of a run. No option affects the outcome.
 type Options struct {
-	Throttle ThrottleOptions
-	// StateSaveInterval fixes the count of an LP's speculative steps per saved state. Zero adapts it.
-	StateSaveInterval int
-	// Resume continues a run from a checkpoint, on any assignment.
-	Resume *Checkpoint
-	// CheckpointInterval is the wall-clock time after which partition 0 starts the next checkpoint.
-	// Zero disables periodic checkpoints.
-	CheckpointInterval time.Duration
-	// IsCheckpointRequested is polled by partition 0 when GVT advances. True starts a checkpoint.
-	IsCheckpointRequested func() bool
-	// OnCheckpoint receives, and may retain, this partition's part of the checkpoint at cutTime.
-	// DecodeCheckpoint combines the parts of all partitions.
-	OnCheckpoint func(cutTime sim.Time, part []byte)
-	// OnGVT reports this partition's progress. RunPartition calls it at most every 10 ms.
-	OnGVT func(gvt sim.Time, stats sim.Stats)
-	// UnitsPerSecond paces RunPartition to that much virtual time per second. Zero is unpaced.
-	UnitsPerSecond int64
-	// SpinDuration is how long RunPartition polls an empty link before it blocks. It pays only if
-	// the partition has a core of its own.
-	SpinDuration time.Duration
+	// Placement holds the node index of each shard, and Index is this node's. Every index up to the largest must
+	// occur. Network connects the nodes. If Placement is nil, this node hosts every shard.
+	Placement []int
+	Index     int
+	Network   Network
+
+	Limits Limits
+	// ThreadCount is the initial count of goroutines that execute the shards. The default is 1.
+	ThreadCount int
+
+	// Resume holds, by shard index, the hosted shards' parts of one checkpoint. Nil starts at step 0.
+	Resume map[int][]byte
+	// Predictions holds, by shard index, the logs of one earlier run with the same shard count, which must be the
+	// same run on every node. They are ignored unless every shard of every node has one.
+	Predictions map[int]*BoundaryLog
+	// MaxLogBytes, if positive, records a BoundaryLog of each hosted shard, unless that would be larger.
+	MaxLogBytes int
+
+	// BeforeRound is called before each round, and after the last. It may block, and an error ends the run.
+	BeforeRound func(*Node) error
+	// OnCheckpoint receives the hosted shards' parts of each checkpoint that any node requested, and may retain them.
+	OnCheckpoint func(Checkpoint)
 }
 
-// ThrottleOptions bounds speculation. Provably safe steps, the steps at GVT and anti-messages are
-// exempt from every limit.
-//
-// The Disable switches gain nothing in production and are off. Turn them on only to reproduce a
-// rollback cascade or to measure one control by itself; see journal/optimism-control.md.
-type ThrottleOptions struct {
-	// Conservative selects the conservative engine, which executes only provably safe steps: one
-	// lookahead window per GVT round, as in YAWNS. It saves the CPU time of speculation but waits for a
-	// round trip per window, so it is off. Turn it on if round trips are short and cores are scarce;
-	// see journal/time-warp-and-conservative.md.
-	Conservative bool
-	// FixedWindow replaces the adaptive optimism window by a constant distance from GVT.
-	FixedWindow sim.Time
-	// MemoryLimitBytes caps the rollback history of a run, in equal shares per partition.
-	// Zero means 64 MiB per partition.
-	MemoryLimitBytes int64
-	// CreditBytes caps the bytes that a partition has sent and GVT has not yet acknowledged.
-	// Zero means 1 MiB.
-	CreditBytes int64
+// Limits bounds speculation. The step at GVT is exempt from every limit, so none can stall a run.
+type Limits struct {
+	// MaxWindow is the largest count of steps, from GVT on, that a shard executes. With 1 the run is lockstep: it
+	// saves no state and never rolls back. The default is DefaultMaxWindow.
+	MaxWindow int
+	// MaxHistoryBytes stops the speculation of a shard whose saved states and batches are larger. The default is 64 MiB.
+	MaxHistoryBytes int
+	// These switch off the rules of throttle. They gain nothing, and are set only to measure a rule; see
+	// journal/shard-kernel.md.
+	DisableWindow, DisableCredits bool
+}
 
-	DisableWindow      bool
-	DisableMemoryLimit bool
-	DisableCredits     bool
-	DisableHeldOutput  bool
+// DefaultMaxWindow is the default of Limits.MaxWindow.
+const DefaultMaxWindow = 32
+
+const defaultMaxHistoryBytes = 64 << 20
+
+// Stats describes the work of some shards.
+type Stats struct {
+	// EventsExecuted includes the events of the steps that were undone, or repeated to reconstruct a state.
+	EventsExecuted int64
+	Rollbacks      int64
+	// Corrections counts the batches that were sent. AntiMessages counts those that replaced a non-empty one.
+	Corrections, AntiMessages int64
+	StatesSaved               int64
+	Rounds                    int64
+	// MaxGVTStall is the longest round, without the time in Options.BeforeRound.
+	MaxGVTStall time.Duration
+	// PeakHistoryBytes sums, over the shards, the peak memory held for rollback.
+	PeakHistoryBytes int64
+}
+
+// Add accumulates the statistics of other shards of the same run.
+func (s *Stats) Add(other Stats) {
+	s.EventsExecuted += other.EventsExecuted
+	s.Rollbacks += other.Rollbacks
+	s.Corrections += other.Corrections
+	s.AntiMessages += other.AntiMessages
+	s.StatesSaved += other.StatesSaved
+	s.Rounds = max(s.Rounds, other.Rounds)
+	s.MaxGVTStall = max(s.MaxGVTStall, other.MaxGVTStall)
+	s.PeakHistoryBytes += other.PeakHistoryBytes
 }

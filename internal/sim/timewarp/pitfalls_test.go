@@ -1,178 +1,122 @@
-package timewarp_test
+package timewarp
 
-// Each test in this file reproduces a defect that another simulation kernel has shipped.
-// TestCheckpointsOfRestoredRunsResumeOnAnyLayout covers one more, and the golden digests in package
-// sim cover map order and differences between architectures.
+// Each test in this file reproduces a defect that another simulation kernel has shipped. The random runs cover an order
+// that depends on the placement, and checkpoints of a resumed run. The fleet model's golden digests cover map order and
+// differences between architectures.
 
 import (
-	"slices"
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/internal/sim/timewarp"
+	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/simtest"
 )
 
-// newStragglerModel returns a model in which LP 0 sends 7 to the subject, LP 1, for time 5, and LP 2 records.
-func newStragglerModel(subject simtest.ScriptedLP) sim.Model {
-	return simtest.NewScriptedModel(100, newSender(7, 4, 1, 1), subject, newRecorder())
-}
+// stragglerStep is the step in which the subject receives its only input.
+const stragglerStep = 5
 
-func requireValues(t *testing.T, result *sim.Result, id sim.LPID, expected ...int64) {
-	t.Helper()
-	if actual := listRecordedValues(result, id); !slices.Equal(actual, expected) {
-		t.Fatalf("LP %d recorded %v, expected %v", id, actual, expected)
-	}
-}
-
-func TestResentEventOvertakesItsCancellation(t *testing.T) {
-	// LP 1 sends at time 10 only if its value is even. Two stragglers cancel the event and restore it.
-	subject := simtest.ScriptedLP{Timer: 10, OnStep: func(lp *simtest.ScriptedLP, ctx *sim.Context, inbox []sim.Event) {
-		if lp.Value += int64(len(inbox)); ctx.Now() == 10 && lp.Value%2 == 0 {
-			ctx.Send(2, 5, 0, sim.Payload{42})
+// runWithStraggler executes 10 steps without limits. Shard 0 sends 7 to the subject, shard 1, which has by then run to
+// the end with State 0, and now sets State to 7. Shard 2 records what the subject sends.
+func runWithStraggler(subject simtest.Script) (clusterResult, error) {
+	simulation := simtest.NewScriptedSimulation(3, 10, func(shard *simtest.ScriptedShard, step int, inputs []sim.Batch, output *sim.Output) error {
+		switch {
+		case shard.Index == 0 && step == stragglerStep-1:
+			output.Batches[1] = append(output.Batches[1], 7)
+		case shard.Index == 1:
+			for _, word := range inputs[0] {
+				shard.State += uint64(word)
+			}
+			return subject(shard, step, inputs, output)
+		case shard.Index == 2 && len(inputs[1]) > 0:
+			output.Records = fmt.Append(output.Records, step, inputs[1])
 		}
-	}}
-	h := newHarness(t, simtest.NewScriptedModel(100, newSender(0, 4, 1, 1), subject, newRecorder(), newSender(0, 6, 1, 1)), timewarp.Options{})
-	for _, index := range []int{1, 2, 0, 1, 3, 1} {
-		h.runPartition(index, sim.Never)
-	}
-	if len(h.inFlight[2]) != 2 {
-		t.Fatalf("%d frames are in flight, expected the anti-message and the new event", len(h.inFlight[2]))
-	}
-	slices.Reverse(h.inFlight[2])
-	requireValues(t, h.finishRun(), 2, 42)
+		return nil
+	})
+	return runNodes(simulation, Options{Placement: []int{0, 1, 2}, Limits: Limits{DisableWindow: true, DisableCredits: true}})
 }
 
-func TestEventDroppedPastEndTimeIsRolledBack(t *testing.T) {
-	h := newHarness(t, newStragglerModel(newSender(1, 10, 2, 1000)), timewarp.Options{})
-	h.runPartition(1, sim.Never)
-	if stats := h.finishRun().Stats; stats.Rollbacks != 1 || stats.AntiMessages != 0 {
-		t.Errorf("stats are %+v, expected one rollback and no anti-message", stats)
-	}
-}
-
-func TestEventCancelledBeforeDelivery(t *testing.T) {
-	h := newHarness(t, newStragglerModel(newSender(1, 10, 2, 5)), timewarp.Options{})
-	for _, index := range []int{1, 0, 1} {
-		h.runPartition(index, sim.Never)
-	}
-	requireValues(t, h.finishRun(), 2, 8)
-	if sender, receiver := h.partitions[1].Stats(), h.partitions[2].Stats(); sender.AntiMessages != 1 || receiver.EventsExecuted != 1 {
-		t.Errorf("%d anti-messages and %d executed deliveries, expected 1 and 1", sender.AntiMessages, receiver.EventsExecuted)
+func TestCorrectionReplacesExactlyTheBatchThatChanged(t *testing.T) {
+	for name, test := range map[string]struct {
+		speculative, final   sim.Batch
+		expectedRecords      string
+		expectedAntiMessages int64
+	}{
+		"resent with another value":  {sim.Batch{1}, sim.Batch{2}, "7 [2]9 [1]", 1},
+		"canceled":                   {sim.Batch{1}, nil, "9 [1]", 1},
+		"added before a later batch": {nil, sim.Batch{2}, "7 [2]9 [1]", 0},
+		"one of equal words altered": {sim.Batch{1, 1, 1}, sim.Batch{1, 2, 1}, "7 [1 2 1]9 [1]", 1},
+		"reproduced":                 {sim.Batch{1}, sim.Batch{1}, "7 [1]9 [1]", 0},
+	} {
+		result, err := runWithStraggler(func(shard *simtest.ScriptedShard, step int, _ []sim.Batch, output *sim.Output) error {
+			batches := map[[2]uint64]sim.Batch{{6, 0}: test.speculative, {6, 7}: test.final, {8, 0}: {1}, {8, 7}: {1}}
+			output.Batches[2] = append(output.Batches[2], batches[[2]uint64{uint64(step), shard.State}]...)
+			return nil
+		})
+		testsupport.RequireNoError(t, err)
+		testsupport.AssertEqual(t, name+": records", string(result.Records[2]), test.expectedRecords)
+		testsupport.AssertEqual(t, name+": anti-messages", result.Stats.AntiMessages, test.expectedAntiMessages)
 	}
 }
 
-// LP 1 runs ahead of LP 0 and is rolled back in every round, until it holds its output.
-func TestEventCancelledWhileHeldNeedsNoAntiMessage(t *testing.T) {
-	countAntiMessages := func(disableHeldOutput bool) int64 {
-		model := simtest.NewScriptedModel(400, newTicker(1), newTicker(2), newRecorder())
-		h := newHarness(t, model, timewarp.Options{Throttle: timewarp.ThrottleOptions{FixedWindow: 20, DisableHeldOutput: disableHeldOutput}})
-		for now := range model.EndTime {
-			h.runPartition(0, now)
-			h.runPartition(1, sim.Never)
-			h.runPartition(2, sim.Never)
+func TestRollbackFromTheEndUndoesTheLastStep(t *testing.T) {
+	result, err := runWithStraggler(func(shard *simtest.ScriptedShard, step int, _ []sim.Batch, output *sim.Output) error {
+		if step == 9 {
+			shard.State += 100
+			output.Batches[2] = append(output.Batches[2], 1)
+			output.Records = fmt.Append(output.Records, shard.State)
+			output.EventCount++
 		}
-		return h.finishRun().Stats.AntiMessages
-	}
-	if held, unheld := countAntiMessages(false), countAntiMessages(true); held*4 > unheld {
-		t.Errorf("%d anti-messages with held output and %d without, expected under a quarter", held, unheld)
-	}
-}
-
-func TestCoastForwardReconstructsStateAndRecords(t *testing.T) {
-	subject := simtest.ScriptedLP{Timer: 1, OnStep: func(lp *simtest.ScriptedLP, ctx *sim.Context, inbox []sim.Event) {
-		lp.Value, lp.Timer = lp.Value*31+int64(ctx.Now())+int64(len(inbox)), ctx.Now()+1
-		ctx.Trace(0, lp.Value)
-		ctx.Send(2, 1, 0, sim.Payload{lp.Value})
-	}}
-	h := newHarness(t, newStragglerModel(subject), timewarp.Options{StateSaveInterval: 50})
-	h.runPartition(1, 20)
-	h.runPartition(0, sim.Never)
-	h.runPartition(1, 20)
-	if coasted := h.partitions[1].Stats().EventsCoasted; coasted != 4 {
-		t.Errorf("%d events were coasted, expected the 4 before the straggler", coasted)
-	}
-	h.finishRun()
+		return nil
+	})
+	testsupport.RequireNoError(t, err)
+	testsupport.AssertEqual(t, "outcome", fmt.Sprintf("%q %d", result.Records, result.EventCount), `["" "107" ""] 1`)
 }
 
 func TestCoastForwardDetectsUnsavedState(t *testing.T) {
-	unsaved := int64(0)
-	subject := simtest.ScriptedLP{Timer: 1, OnStep: func(lp *simtest.ScriptedLP, ctx *sim.Context, _ []sim.Event) {
-		unsaved++
-		lp.Timer = ctx.Now() + 1
-		ctx.Trace(0, unsaved)
-	}}
-	h := newHarness(t, newStragglerModel(subject), timewarp.Options{StateSaveInterval: 50})
-	h.runPartition(1, 20)
-	h.runPartition(0, sim.Never)
-	if err := h.tryPartition(1, 20); err == nil || !strings.Contains(err.Error(), "LP 1 is not deterministic") {
-		t.Errorf("error is %v, expected it to name the nondeterministic LP", err)
+	var unsavedCount uint32
+	_, err := runWithStraggler(func(_ *simtest.ScriptedShard, _ int, _ []sim.Batch, output *sim.Output) error {
+		unsavedCount++
+		output.Batches[2] = append(output.Batches[2], unsavedCount)
+		return nil
+	})
+	if err == nil || !strings.Contains(err.Error(), "shard 1 sent other batches") {
+		t.Errorf("error = %v; expected one that names shard 1", err)
 	}
 }
 
-// Three events tie on everything but their index. A rollback alters only the middle one.
-func TestAntiMessageMatchesOneOfTiedEventsAndKeepsOrder(t *testing.T) {
-	subject := simtest.ScriptedLP{Timer: 10, OnStep: func(lp *simtest.ScriptedLP, ctx *sim.Context, inbox []sim.Event) {
-		if lp.Value += int64(len(inbox)); ctx.Now() == 10 {
-			for _, value := range []int64{30, 30 - 10*lp.Value, 10} {
-				ctx.Send(2, 5, 0, sim.Payload{value})
-			}
-		}
-	}}
-	h := newHarness(t, newStragglerModel(subject), timewarp.Options{})
-	h.runPartition(1, sim.Never)
-	h.runPartition(2, sim.Never)
-	result := h.finishRun()
-	requireValues(t, result, 2, 30, 20, 10)
-	if result.Stats.AntiMessages != 1 || result.Stats.LazyHits != 2 {
-		t.Errorf("stats are %+v, expected 1 anti-message and 2 lazy hits", result.Stats)
-	}
-}
-
-func TestFailureOnSpeculativeInputIsRolledBack(t *testing.T) {
-	for name, fail := range map[string]func(*sim.Context){
-		"panic":        func(*sim.Context) { panic("assertion") },
-		"Fail":         func(ctx *sim.Context) { ctx.Fail("assertion") },
-		"invalid send": func(ctx *sim.Context) { ctx.Send(99, 1, 0, sim.Payload{}) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			failureCount := 0
-			subject := simtest.ScriptedLP{Timer: 10, OnStep: func(lp *simtest.ScriptedLP, ctx *sim.Context, inbox []sim.Event) {
-				if lp.Value += int64(len(inbox)); lp.Value == 0 {
-					failureCount++
-					fail(ctx)
+func TestOnlyAFailureOnFinalInputsEndsTheRun(t *testing.T) {
+	errAssertion := errors.New("assertion failed")
+	for name, fail := range map[string]func() error{"error": func() error { return errAssertion }, "panic": func() error { panic(errAssertion) }} {
+		for _, failingStep := range []int{stragglerStep, 8} {
+			for failingState, isFinal := range map[uint64]bool{0: false, 7: true} {
+				_, err := runWithStraggler(func(shard *simtest.ScriptedShard, step int, _ []sim.Batch, _ *sim.Output) error {
+					if step == failingStep && shard.State == failingState || shard.State > 7 {
+						shard.State = 1000
+						return fail()
+					}
+					return nil
+				})
+				if (err != nil) != isFinal || isFinal && !strings.Contains(err.Error(), errAssertion.Error()) {
+					t.Errorf("%s in step %d with State %d: error = %v", name, failingStep, failingState, err)
 				}
-			}}
-			h := newHarness(t, newStragglerModel(subject), timewarp.Options{})
-			h.runPartition(1, sim.Never)
-			if result := h.finishRun(); failureCount != 1 || result.Failure != nil {
-				t.Errorf("%d speculative failures and committed failure %v, expected 1 and none", failureCount, result.Failure)
 			}
-		})
-	}
-}
-
-func TestSameTimeOrderIsIndependentOfPartitioning(t *testing.T) {
-	// All four events arrive at time 10. They sort by send time, then by sender.
-	model := simtest.NewScriptedModel(100,
-		newSender(3, 8, 4, 2), newSender(1, 2, 4, 8), newSender(4, 8, 4, 2), newSender(2, 2, 4, 8), newRecorder())
-	expected := runSequential(t, model)
-	requireValues(t, expected, 4, 1, 2, 3, 4)
-	for seed := range uint64(300) {
-		checkNetworkRun(t, simtest.NewRandomNetwork(seed, model.LPCount), model, expected)
-	}
-}
-
-// The straggler removes the subject's timer, so no step at the send time resolves the lazy output.
-func TestIdleLPResolvesLazyCancellation(t *testing.T) {
-	subject := simtest.ScriptedLP{Timer: 10, OnStep: func(lp *simtest.ScriptedLP, ctx *sim.Context, inbox []sim.Event) {
-		if lp.Timer = sim.Never; len(inbox) == 0 {
-			ctx.Send(2, 5, 0, sim.Payload{42})
 		}
-	}}
-	h := newHarness(t, newStragglerModel(subject), timewarp.Options{})
-	h.runPartition(1, sim.Never)
-	h.runPartition(2, sim.Never)
-	requireValues(t, h.finishRun(), 2)
+	}
+}
+
+func TestUnverifiedCallsYieldNeitherCheckpointNorResult(t *testing.T) {
+	errUnverified := errors.New("a repeated call had another reply")
+	simulation := simtest.Model{ShardCount: 2, StepCount: 10, SendInterval: 1, EffectInterval: 1}.NewSimulation()
+	simulation.Verify = func() error { return errUnverified }
+	_, err := Run(simulation, Options{})
+	testsupport.RequireError(t, err, errUnverified)
+	result, err := runNodes(simulation, Options{Placement: []int{0, 1}, BeforeRound: func(node *Node) error {
+		node.RequestCheckpoint()
+		return nil
+	}})
+	testsupport.RequireError(t, err, errUnverified)
+	testsupport.AssertEqual(t, "checkpoint count", len(result.checkpoints), 0)
 }

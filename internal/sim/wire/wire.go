@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 )
 
 // ErrMalformed reports truncated input or a value outside its range.
@@ -109,6 +110,27 @@ func (r *Reader) ReadBytes() []byte {
 // AppendBytes appends a length-prefixed byte string.
 func AppendBytes(buffer, value []byte) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(value))), value...)
+}
+
+// AppendWords appends 32-bit words as a length-prefixed byte string.
+func AppendWords(buffer []byte, words []uint32) []byte {
+	buffer = slices.Grow(AppendUint(buffer, 4*len(words)), 4*len(words))
+	for _, word := range words {
+		buffer = binary.LittleEndian.AppendUint32(buffer, word)
+	}
+	return buffer
+}
+
+// ReadWords appends the words written by AppendWords to words.
+func (r *Reader) ReadWords(words []uint32) []uint32 {
+	data := r.ReadBytes()
+	for ; len(data) >= 4; data = data[4:] {
+		words = append(words, binary.LittleEndian.Uint32(data))
+	}
+	if len(data) > 0 {
+		r.Fail()
+	}
+	return words
 }
 
 // AppendUint appends a non-negative integer as an unsigned varint.

@@ -1,0 +1,92 @@
+package engine
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"github.com/kobaltline/twin/internal/base/cpumeter"
+	"github.com/kobaltline/twin/internal/cluster/distributed"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/sim"
+)
+
+// modelDescription is what a peer needs to build the simulation of a run.
+type modelDescription struct {
+	Request    Request `json:"request"`
+	ShardCount int     `json:"shard_count"`
+	// Coordinator has the snapshot, so a peer that lacks it fetches it from there.
+	Coordinator string `json:"coordinator"`
+}
+
+// LoadPeerModel is the distributed.ModelLoader that builds the simulation of another worker's run.
+func (e *Engine) LoadPeerModel(ctx context.Context, encoded []byte, account *cpumeter.Account) (sim.Simulation, func(), error) {
+	var description modelDescription
+	if err := json.Unmarshal(encoded, &description); err != nil {
+		return sim.Simulation{}, nil, fmt.Errorf("decode model description: %w", err)
+	}
+	fleet, err := e.LoadFleet(ctx, description.Request.SnapshotID, description.Coordinator)
+	if err != nil {
+		return sim.Simulation{}, nil, err
+	}
+	session, closeSession, err := e.openControllers(ctx, fleet, account)
+	if err != nil {
+		return sim.Simulation{}, nil, err
+	}
+	simulation, err := newSimulation(fleet, description.Request.RunSpec, session, description.ShardCount)
+	if err != nil {
+		closeSession()
+		return sim.Simulation{}, nil, err
+	}
+	return simulation, closeSession, nil
+}
+
+// computeKey identifies a run on all workers.
+func (r *run) computeKey(runSpec model.RunSpec) (string, error) {
+	encoded, err := json.Marshal(Request{SnapshotID: r.fleet.Snapshot.ID, RunSpec: runSpec})
+	return snapshot.ComputeDigest(encoded), err
+}
+
+// newJob returns the part of the run's job that does not depend on its shard count, with any checkpoint to resume from.
+func (r *run) newJob() (distributed.Job, error) {
+	job := distributed.Job{Settings: distributed.Settings{Limits: r.computeLimits()}, Account: r.options.Account}
+	if r.engine.Node == nil {
+		return job, nil
+	}
+	key, err := r.computeKey(r.spec)
+	if err != nil {
+		return job, err
+	}
+	job.Resume = r.engine.Node.FindCheckpoint(r.ctx, key, r.options.CheckpointHolders)
+	job.Replication = distributed.Replication{Key: key, Candidates: r.options.Peers, OnStored: r.options.OnCheckpointStored}
+	if len(r.options.Peers) > 0 {
+		job.CheckpointInterval = r.engine.CheckpointInterval
+	}
+	return job, nil
+}
+
+// executeOnNode executes job with checkpoints. With Options.Partitions the peers host shards too, and the boundary logs
+// of a control then predict its candidates.
+func (r *run) executeOnNode(job distributed.Job) (_ distributed.Outcome, err error) {
+	node, shardCount := r.engine.Node, job.Simulation.ShardCount
+	if r.options.Partitions <= 1 {
+		return node.Run(r.ctx, job)
+	}
+	job.Peers = r.options.Peers
+	job.ModelDescription, err = json.Marshal(modelDescription{Request{r.fleet.Snapshot.ID, r.spec}, shardCount, node.Address()})
+	if err != nil {
+		return distributed.Outcome{}, err
+	}
+	controlKey, err := r.computeKey(ToControl(r.spec))
+	if err != nil {
+		return distributed.Outcome{}, err
+	}
+	logKey := fmt.Sprint(controlKey, "/", shardCount)
+	if controlKey == job.Replication.Key {
+		job.Settings.LogKey = logKey
+	} else {
+		job.Settings.PredictionKey = logKey
+	}
+	return node.Run(r.ctx, job)
+}

@@ -1,0 +1,27 @@
+package timewarp
+
+import (
+	"iter"
+
+	"github.com/kobaltline/twin/internal/sim"
+)
+
+// batchList is a sequence of batches, each after an integer key and its length.
+type batchList []uint32
+
+func (l batchList) appendBatch(key int, batch sim.Batch) batchList {
+	return append(append(l, uint32(key), uint32(len(batch))), batch...)
+}
+
+// all iterates over the keys and the batches, which alias the list.
+func (l batchList) all() iter.Seq2[int, sim.Batch] {
+	return func(yield func(int, sim.Batch) bool) {
+		for rest := l; len(rest) > 0; {
+			end := 2 + int(rest[1])
+			if !yield(int(rest[0]), rest[2:end]) {
+				return
+			}
+			rest = rest[end:]
+		}
+	}
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package timewarp
+
+import "runtime"
+
+func yieldCore() { runtime.Gosched() }
