@@ -31,8 +31,8 @@ func listTraceDigests(t *testing.T) (lines []string) {
 			fleet, runSpec := drawRun(t, seed)
 			run := fleet.executeRun(runSpec)
 			hasher.Write(run.Digest[:])
-			for _, lp := range run.LPs {
-				hasher.Write(lp.Records)
+			for service := range fleet.Snapshot.Services {
+				hasher.Write(run.GetRecords(service))
 			}
 		}
 		lines = append(lines, fmt.Sprintf("%x random runs from seed %d", hasher.Sum(nil), first))

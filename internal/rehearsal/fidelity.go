@@ -16,7 +16,7 @@ func (x *execution) getFidelity(ctx context.Context) (*verdict.Fidelity, error) 
 	if stored := x.fleet.fidelity.Load(); stored != nil && !x.NoReuse {
 		return stored, nil
 	}
-	replay, err := x.getControl(ctx, x.Ticket, model.RunSpec{MeasureUtilization: true}, true)
+	replay, err := x.getControl(ctx, x.Ticket, model.RunSpec{}, true)
 	if err != nil {
 		return nil, err
 	}

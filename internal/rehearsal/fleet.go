@@ -9,12 +9,9 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
-	"github.com/kobaltline/twin/internal/model/controllers"
-	"github.com/kobaltline/twin/internal/model/controllers/process"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
-	"github.com/kobaltline/twin/internal/sim"
 )
 
 // Fleet is a snapshot with the derived data that all of its runs share. It is safe for concurrent use.
@@ -55,11 +52,6 @@ func (f *Fleet) ComputeRunID(run model.RunSpec) RunID {
 // IsNarrow reports whether the runs of change start from the logs of their controls.
 func IsNarrow(fleet *snapshot.Fleet, change *spec.Change) bool {
 	return !change.Services.IsAll() && engine.IsNarrow(len(change.Services.Names), len(fleet.Services))
-}
-
-// BuildModel returns the model of a run, for callers that drive a kernel themselves.
-func (f *Fleet) BuildModel(request engine.Request) (*sim.Model, error) {
-	return model.New(f.Prepared, request.RunSpec, controllers.NewSet(process.ListRoles(f.Snapshot)...))
 }
 
 // ValidateInput returns a *spec.InputError if the change or a scenario names something that the fleet lacks.

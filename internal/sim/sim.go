@@ -5,10 +5,14 @@ package sim
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"math"
 )
 
 // Time is integer virtual time. The model chooses the unit.
 type Time int64
+
+// Never is later than every event.
+const Never Time = math.MaxInt64
 
 // Digest is a SHA-256 digest of the trace of a run.
 type Digest [sha256.Size]byte

@@ -3,10 +3,12 @@ package distributed
 import (
 	"context"
 	"errors"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/base/cpumeter"
 	"github.com/kobaltline/twin/internal/rpc/link"
 )
 
@@ -22,6 +24,17 @@ func (n *Node) FetchInventory(ctx context.Context, address, snapshotID string) (
 	message := &twinv1.PeerRequest_InventorySnapshotId{InventorySnapshotId: snapshotID}
 	response, err := n.callPeer(ctx, address, &twinv1.PeerRequest{Message: message})
 	return response.GetInventory(), err
+}
+
+// Delegate passes opaque work to Config.ServeDelegation of the worker at address, which may be this one, and adds the
+// CPU time of an answered request to account.
+func (n *Node) Delegate(ctx context.Context, address string, work []byte, account *cpumeter.Account) ([]byte, error) {
+	if address == n.config.Address {
+		return n.config.ServeDelegation(ctx, work, account)
+	}
+	response, err := n.callPeer(ctx, address, &twinv1.PeerRequest{Message: &twinv1.PeerRequest_DelegatedWork{DelegatedWork: work}})
+	account.AddTime(time.Duration(response.GetCpuNanoseconds()))
+	return response.GetDelegatedResult(), err
 }
 
 // callPeer returns the peer's response, with an error if it is a failure.
@@ -73,6 +86,14 @@ func (n *Node) answerRequest(ctx context.Context, request *twinv1.PeerRequest, r
 		if n.config.GetInventory != nil {
 			response.Message = &twinv1.PeerResponse_Inventory{Inventory: n.config.GetInventory(message.InventorySnapshotId)}
 			return nil
+		}
+	case *twinv1.PeerRequest_DelegatedWork:
+		if n.config.ServeDelegation != nil {
+			account := n.config.Meter.NewAccount()
+			result, err := n.config.ServeDelegation(ctx, message.DelegatedWork, account)
+			response.Message = &twinv1.PeerResponse_DelegatedResult{DelegatedResult: result}
+			response.CpuNanoseconds = int64(account.ReadTotal())
+			return err
 		}
 	case *twinv1.PeerRequest_StoreCheckpoint:
 		return n.checkpoints.storeCheckpoint(message.StoreCheckpoint)

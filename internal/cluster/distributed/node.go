@@ -58,6 +58,8 @@ type Config struct {
 	ServeChunk func(ctx context.Context, digest string) ([]byte, error)
 	// GetInventory, which is optional, answers a peer's FetchInventory.
 	GetInventory func(snapshotID string) *twinv1.ChunkInventory
+	// ServeDelegation, which is optional, answers Delegate, and charges its CPU time to account.
+	ServeDelegation func(ctx context.Context, work []byte, account *cpumeter.Account) ([]byte, error)
 	// ClassifyError, which is optional, types an error of LoadModel or of a shard for the coordinator. By default such
 	// an error is permanent.
 	ClassifyError func(error) *twinv1.TaskFailure

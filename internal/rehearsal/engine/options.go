@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/base/cpumeter"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
 )
 
@@ -68,6 +69,8 @@ type Options struct {
 	OnCheckpointStored func(address string)
 	// OnProgress receives the committed virtual time, and the workers that host the run. It must not block.
 	OnProgress func(committed spec.Duration, addresses []string)
+	// OnMessage receives every message of a run on the Sequential engine, in time order.
+	OnMessage func(model.Message)
 
 	// Account is charged for the run's further threads, peers and controller processes. The caller charges it for
 	// the goroutine that calls Execute. If it is nil, Stats.CPUSeconds has the whole CPU time.

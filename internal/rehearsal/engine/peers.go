@@ -34,7 +34,7 @@ func (e *Engine) LoadPeerModel(ctx context.Context, encoded []byte, account *cpu
 	if err != nil {
 		return sim.Simulation{}, nil, err
 	}
-	simulation, err := newSimulation(fleet, description.Request.RunSpec, session, description.ShardCount)
+	simulation, err := model.NewSimulation(fleet, description.Request.RunSpec, newModelOptions(session, description.ShardCount))
 	if err != nil {
 		closeSession()
 		return sim.Simulation{}, nil, err

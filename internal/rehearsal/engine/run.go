@@ -9,7 +9,6 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/distributed"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
-	"github.com/kobaltline/twin/internal/model/controllers"
 	"github.com/kobaltline/twin/internal/model/controllers/process"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/sequential"
@@ -38,9 +37,8 @@ type run struct {
 	paceOrigin time.Time
 }
 
-func newSimulation(fleet *model.Prepared, runSpec model.RunSpec, session *process.Session, shardCount int) (sim.Simulation, error) {
-	options := model.Options{ShardCount: shardCount, Controllers: controllers.NewSet(process.ListRoles(fleet.Snapshot)...), Caller: session}
-	return model.NewSimulation(fleet, runSpec, options)
+func newModelOptions(session *process.Session, shardCount int) model.Options {
+	return model.Options{ShardCount: shardCount, Controllers: session.NewControllerSet(), Caller: session}
 }
 
 func (r *run) execute() (outcome Outcome, err error) {
@@ -65,7 +63,9 @@ func (r *run) execute() (outcome Outcome, err error) {
 }
 
 func (r *run) executeSequentially() (distributed.Outcome, error) {
-	simulation, err := newSimulation(r.fleet, r.spec, r.session, 1)
+	options := newModelOptions(r.session, 1)
+	options.OnMessage = r.options.OnMessage
+	simulation, err := model.NewSimulation(r.fleet, r.spec, options)
 	if err != nil {
 		return distributed.Outcome{}, err
 	}
@@ -105,7 +105,7 @@ func (r *run) executeOnShards() (_ distributed.Outcome, shardCount int, _ error)
 }
 
 func (r *run) executeJob(job distributed.Job, shardCount int) (_ distributed.Outcome, err error) {
-	job.Simulation, err = newSimulation(r.fleet, r.spec, r.session, shardCount)
+	job.Simulation, err = model.NewSimulation(r.fleet, r.spec, newModelOptions(r.session, shardCount))
 	if err != nil {
 		return distributed.Outcome{}, err
 	}

@@ -3,6 +3,7 @@ package explain
 import (
 	"fmt"
 	"iter"
+	"reflect"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -68,7 +69,7 @@ func selectEarlier(a, b *Divergence) *Divergence {
 }
 
 func (s *Subject) compareActivities(service string, control, candidate []model.Activity) *Divergence {
-	for len(control) > 0 && len(candidate) > 0 && control[0] == candidate[0] {
+	for len(control) > 0 && len(candidate) > 0 && reflect.DeepEqual(control[0], candidate[0]) {
 		control, candidate = control[1:], candidate[1:]
 	}
 	getFirstTime := func(activities []model.Activity) sim.Time {
@@ -122,12 +123,12 @@ func (s *Subject) buildTimeline(runs Runs) []Event {
 
 // listAddedActions returns the first controller actions on a service that only the candidate run has.
 func (s *Subject) listAddedActions(runs Runs, service int) (events []Event) {
-	isInControl := map[model.Activity]bool{}
+	isInControl := map[string]bool{}
 	for _, activity := range s.decodeService(runs.Control, service).Activities {
-		isInControl[activity] = true
+		isInControl[fmt.Sprint(activity)] = true
 	}
 	for _, activity := range s.decodeService(runs.Candidate, service).Activities {
-		if activity.Kind.IsControllerAction() && !isInControl[activity] && len(events) < maxTimelineLength {
+		if activity.Kind.IsControllerAction() && !isInControl[fmt.Sprint(activity)] && len(events) < maxTimelineLength {
 			events = append(events, s.newEvent(s.Fleet.Snapshot.Services[service].Name, activity))
 		}
 	}

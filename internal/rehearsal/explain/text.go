@@ -14,17 +14,20 @@ import (
 const maxListLength = 4
 
 var reasonPhrases = map[string]string{
-	model.ReasonStarting.String():     "probes failed during startup",
-	model.ReasonOverloaded.String():   "probes queued behind traffic",
-	model.ReasonCrashed.String():      "the process had exited",
-	model.ReasonDependency.String():   "deep health checks failed with a callee",
-	model.ReasonFalseHealth.String():  "probes failed on healthy hosts",
-	model.ReasonLost.String():         "the machine was unreachable",
-	model.ReasonDemand.String():       "following demand",
-	model.ReasonUnreadyHosts.String(): "survivors carried the unready hosts' load",
-	model.ReasonWarmup.String():       "fresh processes used extra CPU",
-	model.ReasonCallerLoad.String():   "load from callers had changed",
-	model.ReasonWaiting.String():      "waiting for slow callees lowered CPU",
+	model.ReasonStarting.String():       "probes failed during startup",
+	model.ReasonOverloaded.String():     "probes queued behind traffic",
+	model.ReasonCrashed.String():        "the process had exited",
+	model.ReasonDependency.String():     "deep health checks failed with a callee",
+	model.ReasonFalseHealth.String():    "probes failed on healthy hosts",
+	model.ReasonLost.String():           "the machine was unreachable",
+	model.ReasonDemand.String():         "following demand",
+	model.ReasonUnreadyHosts.String():   "survivors carried the unready hosts' load",
+	model.ReasonWarmup.String():         "fresh processes used extra CPU",
+	model.ReasonCallerLoad.String():     "load from callers had changed",
+	model.ReasonRetries.String():        "callers retried failed calls",
+	model.ReasonBootDependency.String(): "a boot call failed",
+	model.ReasonHung.String():           "the process had stopped answering",
+	model.ReasonOutOfMemory.String():    "the process exceeded its memory limit",
 }
 
 // WriteText writes the explanation for a terminal. Table cells are separated by tabs.

@@ -11,6 +11,7 @@ type Stats struct {
 	EventsCommitted    int64   `json:"events_committed"`
 	EventsExecuted     int64   `json:"events_executed"`
 	EventsReused       int64   `json:"events_reused"`
+	PartitionedEvents  int64   `json:"partitioned_events"`  // committed by runs on several shards
 	MultiWorkerEvents  int64   `json:"multi_worker_events"` // committed by runs that spanned several workers
 	Rollbacks          int64   `json:"rollbacks"`
 	MaxGVTStallSeconds float64 `json:"max_gvt_stall_seconds"`

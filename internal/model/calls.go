@@ -1,0 +1,227 @@
+package model
+
+import (
+	"math"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model/traffic"
+	"github.com/kobaltline/twin/internal/model/vec"
+)
+
+// Load flows from callers to callees, and health flows back. Whatever is combined over calls is an integer, so it does
+// not depend on the order of messages.
+
+const (
+	weightUnit      = 1 << 15
+	probabilityUnit = 1 << 15
+	// waitUnit is a second. The largest wait, of 18 hours, exceeds every timeout that a run can reach.
+	waitUnit, maxWaitSeconds = 1 << 16, 1<<16 - 1
+	// cycleDamping scales errors and waits on a call inside a cycle, so that they cannot circulate forever.
+	cycleDamping = spec.One * 9 / 10
+	// routeShareUnit is the share of a route that has all of a service's live hosts.
+	routeShareUnit = 64
+)
+
+// callState holds what a shard knows of its peers.
+type callState struct {
+	// routeLoads holds the latest load of each route. firstAttempts sums it by cell, and deviations sums its
+	// difference from the recording by position.
+	routeLoads, firstAttempts, deviations []int64
+	// effects holds each cell's outcome at the health that its peer last published.
+	effects []callEffect
+	// tables is parallel to wiring.peers. It is a cache, and not part of the saved state.
+	tables []traffic.CallTable
+}
+
+// callEffect is the outcome of a call, in units of 1/probabilityUnit and 1/waitUnit.
+type callEffect struct {
+	attemptFailure, callFailure uint16
+	wait                        uint32
+}
+
+func newCallState(w *wiring) callState {
+	c := callState{
+		routeLoads: make([]int64, len(w.loadEdges)), firstAttempts: slices.Clone(w.initialAttempts),
+		deviations: make([]int64, len(w.owned)), effects: make([]callEffect, len(w.initialAttempts)),
+		tables: make([]traffic.CallTable, len(w.peers)),
+	}
+	rowCount := 0
+	for index := range w.peers {
+		rowCount += w.peers[index].groups.RowCount()
+	}
+	outcomes := make([]traffic.OutcomeRow, rowCount)
+	for index := range w.peers {
+		peer, table := &w.peers[index], &c.tables[index]
+		c.routeLoads[peer.firstRoute] = traffic.LoadUnit
+		table.CallGroups, table.FirstAttempts = peer.groups, c.firstAttempts[peer.firstCell:][:peer.groups.Count()]
+		table.Outcomes, outcomes = outcomes[:table.RowCount()], outcomes[table.RowCount():]
+		table.Evaluate(traffic.Health{})
+		convertOutcomes(table, c.effects[peer.firstCell:])
+	}
+	return c
+}
+
+// convertOutcomes overwrites the first effects, and reports whether one changed.
+func convertOutcomes(table *traffic.CallTable, effects []callEffect) (hasChanged bool) {
+	for group := range uint(table.Count()) {
+		row, lane := &table.Outcomes[group/vec.LaneCount], group%vec.LaneCount
+		effect := callEffect{
+			attemptFailure: uint16(row.AttemptFailure[lane].Round(probabilityUnit)),
+			callFailure:    uint16(row.CallFailure[lane].Round(probabilityUnit)),
+			wait:           uint32(row.Wait[lane].Min(maxWaitSeconds).Round(waitUnit)),
+		}
+		hasChanged = hasChanged || effect != effects[group]
+		effects[group] = effect
+	}
+	return hasChanged
+}
+
+func (r *routeCalls) addCall(edge call, cell int32) {
+	fraction := edge.callerFraction
+	if edge.isInCycle {
+		fraction = fraction * cycleDamping / spec.One
+	}
+	weight := uint16((fraction*weightUnit + spec.One/2) / spec.One)
+	switch {
+	case edge.kind == snapshot.CallBoot:
+		r.bootCells = append(r.bootCells, cell)
+	case edge.kind == snapshot.CallSoft:
+		r.correlated = append(r.correlated, effectEdge{cell, 0, weight})
+	case edge.isInCycle:
+		r.correlated = append(r.correlated, effectEdge{cell, weight, weight})
+	default:
+		r.independent = append(r.independent, effectEdge{cell, weight, weight})
+	}
+}
+
+// combineEffects returns the shares of a route's requests that have a failed attempt and a failed call, and their wait.
+// Calls are parallel, so a request waits for the slowest one. In a cycle, a product of success rates would count one
+// failure once per round, so those calls count as the worst one.
+func (r *routeCalls) combineEffects(effects []callEffect) (attemptFailure, failure, wait uint64) {
+	const certain = weightUnit * probabilityUnit
+	success := uint64(certain)
+	for _, edge := range r.independent {
+		effect, weight := effects[edge.cell], uint64(edge.failureWeight)
+		success = success * (certain - uint64(effect.callFailure)*weight) / certain
+		attemptFailure, wait = max(attemptFailure, uint64(effect.attemptFailure)*weight), max(wait, uint64(effect.wait)*weight)
+	}
+	failure = certain - success
+	for _, edge := range r.correlated {
+		effect, weight := effects[edge.cell], uint64(edge.failureWeight)
+		attemptFailure, failure = max(attemptFailure, uint64(effect.attemptFailure)*weight), max(failure, uint64(effect.callFailure)*weight)
+		wait = max(wait, uint64(effect.wait)*uint64(edge.waitWeight))
+	}
+	return attemptFailure / weightUnit, failure / weightUnit, wait / weightUnit
+}
+
+// inheritEffects derives errors, waits and the pace of the warm-up from the callees, for the lanes in calleeLanes.
+func (b *block) inheritEffects() {
+	for lane := range b.calleeLanes.All() {
+		var attemptFailure, failure, wait uint64
+		routes := b.shard.owned[b.firstPosition+lane].routes
+		for index := range routes {
+			share := uint64(routeShareUnit)
+			if len(routes) > 1 {
+				share = uint64(b.services[lane].routeShares[index])
+			}
+			routeAttemptFailure, routeFailure, routeWait := routes[index].combineEffects(b.shard.effects)
+			attemptFailure, failure, wait = attemptFailure+share*routeAttemptFailure, failure+share*routeFailure, wait+share*routeWait
+		}
+		errorRate := vec.Float(int64(failure)).Mul(1.0 / (routeShareUnit * probabilityUnit))
+		waitSeconds := vec.Float(int64(wait)).Mul(1.0 / (routeShareUnit * waitUnit))
+		if errorRate != b.InheritedErrors[lane] || waitSeconds != b.InheritedWait[lane] {
+			b.InheritedErrors[lane], b.InheritedWait[lane] = errorRate, waitSeconds
+			b.probeLanes |= b.deepProbeLanes & (1 << lane)
+			b.MarkChanged(1 << lane)
+		}
+		// A cache does not fill from a callee that does not answer.
+		b.WarmupProgress[lane] = vec.Float(1).Sub(vec.Float(int64(attemptFailure)).Mul(1.0 / (routeShareUnit * probabilityUnit)))
+	}
+	b.calleeLanes = 0
+}
+
+// getBootFailure returns the largest failure probability of a host's boot calls.
+func (s *service) getBootFailure(slot int) vec.Float {
+	var failure uint16
+	for _, cell := range s.wired.routes[s.getConfig(slot).route].bootCells {
+		failure = max(failure, s.shard.effects[cell].callFailure)
+	}
+	return vec.Float(failure).Mul(1.0 / probabilityUnit)
+}
+
+func encodeFloat(value vec.Float) int32 { return int32(math.Float32bits(float32(value))) }
+
+func decodeFloat(bits int32) vec.Float { return vec.Float(math.Float32frombits(uint32(bits))) }
+
+func decodeHealth(m *message) traffic.Health {
+	return traffic.Health{ErrorRate: decodeFloat(m.first), Latency: decodeFloat(m.second)}
+}
+
+func (s *service) publishHealth() {
+	errorRate, latency := s.block.PublishedErrors[s.lane], s.block.PublishedLatency[s.lane]
+	s.send(s.wired.callerShards, messageHealth, 0, encodeFloat(errorRate), encodeFloat(latency))
+}
+
+func (s *shard) receiveHealth(peerIndex int32, health traffic.Health) {
+	peer, table := &s.peers[peerIndex], &s.tables[peerIndex]
+	table.Evaluate(health)
+	if convertOutcomes(table, s.effects[peer.firstCell:]) {
+		for _, readers := range peer.readers {
+			s.blocks[readers.block].calleeLanes |= readers.lanes
+		}
+	}
+}
+
+// publishLoad divides the outgoing load among the routes.
+func (s *service) publishLoad() {
+	total := int64(s.block.OutgoingLoad[s.lane])
+	remaining := total
+	for route := len(s.routeShares) - 1; route >= 0; route-- {
+		load := remaining
+		if route > 0 {
+			load = total * int64(s.routeShares[route]) / routeShareUnit
+		}
+		remaining -= load
+		s.send(s.wired.calleeShards, messageLoad, uint16(route), int32(load), int32(load>>32))
+	}
+}
+
+func decodeLoad(m *message) int64 { return int64(uint32(m.first)) | int64(m.second)<<32 }
+
+// receiveLoad adds the change of a route's load to the sums of its callees.
+func (s *shard) receiveLoad(m *message) {
+	route := s.peers[s.peerIndexes[m.service]].firstRoute + int32(m.index)
+	change := decodeLoad(m) - s.routeLoads[route]
+	s.routeLoads[route] += change
+	firstAttempts, deviations := s.firstAttempts, s.deviations
+	for _, edge := range s.loadEdges[route] {
+		firstAttempts[edge.cell] += int64(edge.share) * change
+		deviations[edge.position] += int64(edge.share) * change
+	}
+}
+
+// updateLoads derives the traffic's inputs from the callers' loads.
+func (b *block) updateLoads() {
+	var changed vec.LaneSet
+	for lane, deviation := range (*[vec.LaneCount]int64)(b.shard.deviations[b.firstPosition:]) {
+		load := b.externalLoads[lane].Add(vec.Float(deviation).Mul(1.0 / (traffic.ShareUnit * traffic.LoadUnit))).Max(0)
+		changed |= vec.LaneSet(encodeBool(load != b.FirstLoad[lane])) << lane
+		b.FirstLoad[lane] = load
+	}
+	for lane := range b.expiringLanes.All() {
+		b.UpdateCallerTimeout(lane, b.services[lane].policies[0].RecordedTimeout)
+	}
+	b.MarkChanged(changed)
+	b.hasNewLoads = false
+}
+
+// receiveBoots charges a service's boot callees for its starting processes.
+func (s *shard) receiveBoots(m *message) {
+	for _, edge := range s.peers[s.peerIndexes[m.service]].bootEdges {
+		b, lane := s.blocks[edge.position/vec.LaneCount], edge.position%vec.LaneCount
+		b.bootDemands[lane] += int64(m.first) * edge.demand
+		b.bootLanes |= 1 << lane
+	}
+}

@@ -1,0 +1,64 @@
+package model
+
+const (
+	// An overload starts at a loss of overloadStartLoss, and ends below overloadEndLoss.
+	overloadStartLoss, overloadEndLoss = 1.0 / 128, 1.0 / 512
+	// Hosts above saturatedUtilization are never idle, and those below safeUtilization lose no requests.
+	saturatedUtilization, safeUtilization = 0.995, 0.95
+	// minCallerLoad is the smallest deviation of the callers' load that counts as a reason.
+	minCallerLoad = 1.0 / 32
+)
+
+// recordOverload records that the service starts or stops failing requests for lack of capacity, or does so for
+// another reason.
+func (s *service) recordOverload() {
+	if reason := s.findOverloadReason(); reason != s.overloadReason {
+		s.overloadReason = reason
+		s.block.overloadedLanes.Assign(s.bit, reason != ReasonNone)
+		activity := s.recordActivity(noSlot, RecordOverload, reason)
+		activity.hostCount, activity.ready, activity.total = s.counts[classLive], s.counts[classReady], s.countProvisioned()
+	}
+}
+
+func (s *service) findOverloadReason() Reason {
+	b, lane := s.block, s.lane
+	isLosing := b.Loss[lane] > overloadStartLoss || b.Loss[lane] > overloadEndLoss && s.overloadReason != ReasonNone
+	isQueueing := b.CPU[lane] > saturatedUtilization && b.Latency[lane] > b.InheritedWait[lane].Add(b.InjectedLatency[lane])
+	switch {
+	case !isLosing && !isQueueing:
+		return ReasonNone
+	case b.RetryLoad[lane] > minCallerLoad && b.OfferedCPU[lane].Mul(b.FirstLoad[lane]) < b.Load[lane].Mul(safeUtilization):
+		return ReasonRetries
+	default:
+		return s.findLoadReason()
+	}
+}
+
+// findLoadReason returns why the service's hosts are busier than usual.
+func (s *service) findLoadReason() Reason {
+	switch b := s.block; {
+	case s.counts[classReady] < s.countProvisioned():
+		return ReasonUnreadyHosts
+	case b.WarmingLanes&s.bit != 0:
+		return ReasonWarmup
+	case b.Load[s.lane].Sub(b.externalLoads[s.lane]) > minCallerLoad || b.BootDemand[s.lane] > 0:
+		return ReasonCallerLoad
+	default:
+		return ReasonDemand
+	}
+}
+
+func (s *service) findScalingReason(delta int) Reason {
+	b := s.block
+	callerLoad := b.FirstLoad[s.lane].Sub(b.externalLoads[s.lane])
+	switch reason := s.findLoadReason(); {
+	case delta < 0 && callerLoad < -minCallerLoad:
+		return ReasonCallerLoad
+	case delta < 0:
+		return ReasonDemand
+	case reason == ReasonCallerLoad && b.RetryLoad[s.lane] > callerLoad:
+		return ReasonRetries
+	default:
+		return reason
+	}
+}

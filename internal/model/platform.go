@@ -1,0 +1,134 @@
+package model
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/base/fixed"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// platformParameters is everything that the zones and the distributor read. It is immutable.
+type platformParameters struct {
+	// config resolves the platform.* keys.
+	config      *parameters
+	zones       []preparedZone
+	spareLosses []spareLoss
+	slowdowns   []provisioningSlowdown
+	rollouts    []*rolloutPlan
+}
+
+// platform holds the zones, and the distributor that delivers membership pushes and rollout stages. Every shard has a
+// replica, which receives all requests and answers those of its own services. So a request and its answer take one
+// exchange between shards. The order of the messages of different services has no effect.
+type platform struct {
+	*platformParameters
+	shard *shard
+	// isReporting is true for the one replica that writes records.
+	isReporting bool
+
+	zoneStates    []zone
+	pushQueue     workQueue
+	deliveries    []delivery
+	rolloutStates []rollout
+
+	// The remaining fields are valid during one step.
+	now      tick
+	inbox    []message
+	requests []zoneRequest
+}
+
+// delivery is a message that the push queue delays.
+type delivery struct {
+	message
+	at tick
+}
+
+func (p *plan) planPlatform(runSpec RunSpec, isStaged bool, faults []compiledFault) (err error) {
+	p.platform.zones = p.zones
+	p.platform.config, err = newPlatformParameters(&p.Snapshot.Fleet, runSpec.Change, isStaged, faults)
+	if err != nil {
+		return err
+	}
+	if isStaged {
+		edit := p.platform.config.variants[0].changeEdit
+		p.common.stagesPlatformChange = !selectPlatformKeys(&p.Snapshot.Config, edit).IsEmpty()
+		p.addChangeRollout(runSpec)
+	}
+	for index := range faults {
+		if fault := &faults[index]; fault.kind.onPlatform != nil {
+			fault.kind.onPlatform(p, fault)
+		}
+	}
+	return nil
+}
+
+func newPlatform(owner *shard, parameters *platformParameters, isReporting bool) *platform {
+	p := &platform{platformParameters: parameters, shard: owner, isReporting: isReporting}
+	for _, prepared := range p.zones {
+		p.zoneStates = append(p.zoneStates, zone{zoneCounts: zoneCounts{spareCount: prepared.spareCount}})
+	}
+	for _, plan := range p.rollouts {
+		p.rolloutStates = append(p.rolloutStates, newRollout(plan))
+	}
+	return p
+}
+
+// getConfig returns the platform.* keys in this tick, with or without a staged change.
+func (p *platform) getConfig(hasChange bool) *spec.PlatformConfig {
+	layers := p.config.initialLayers
+	if hasChange && p.shard.stagesPlatformChange {
+		layers = layers.assign(changeLayer, true)
+	}
+	return &p.config.configs[p.config.findServiceConfig(layers, p.now)].Platform
+}
+
+// step handles the messages of tick now, and delivers what arrives in the following tick.
+func (p *platform) step(now tick) error {
+	p.now = now
+	p.answerRequests()
+	p.inbox = slices.DeleteFunc(p.inbox, func(m message) bool { return m.kind == messageRequest || m.kind == messageRelease })
+	slices.SortStableFunc(p.inbox, func(a, b message) int { return cmp.Compare(a.service, b.service) })
+	// The pushes of one tick share a delay, so that none depends on the others of its tick.
+	delay := p.pushQueue.getDelay(now)
+	for _, m := range p.inbox {
+		if m.kind == messagePushRequest {
+			p.pushMembership(m, delay)
+		} else {
+			p.receiveStageHealth(m)
+		}
+	}
+	for index := range p.rolloutStates {
+		if err := p.advanceRollout(&p.rolloutStates[index]); err != nil {
+			return err
+		}
+	}
+	p.deliveries = slices.DeleteFunc(p.deliveries, func(pending delivery) bool {
+		if pending.at <= now+1 {
+			p.shard.deliver(pending.message)
+		}
+		return pending.at <= now+1
+	})
+	return nil
+}
+
+// getDistributorConfig returns the keys of the push queue, which follow a staged change once it is complete.
+func (p *platform) getDistributorConfig() *spec.PlatformConfig {
+	return p.getConfig(len(p.rolloutStates) > 0 && p.rolloutStates[0].status == RolloutCompleted)
+}
+
+// addPushWork queues a push to hostCount hosts.
+func (p *platform) addPushWork(hostCount int) {
+	hostsPerTick := p.getDistributorConfig().PushRate * int(TickLength) / int(spec.Second)
+	p.pushQueue.addWork(p.now, fixed.FromFraction(hostCount, hostsPerTick))
+}
+
+func (p *platform) pushMembership(request message, delay tick) {
+	if timeout := ceilTicks(p.getDistributorConfig().RequestTimeout); delay > timeout {
+		p.deliveries = append(p.deliveries, delivery{message{service: request.service, kind: messagePushTimeout}, p.now + timeout})
+		return
+	}
+	p.addPushWork(int(request.first))
+	push := message{service: request.service, kind: messageMembership, first: int32(p.now)}
+	p.deliveries = append(p.deliveries, delivery{push, p.now + 1 + delay})
+}

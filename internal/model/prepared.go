@@ -1,0 +1,122 @@
+package model
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// wiringCacheSize covers every shard of the few shard counts that a worker uses at one time.
+const wiringCacheSize = 256
+
+// Prepared is the data that all runs of one snapshot share. It is safe for concurrent use.
+type Prepared struct {
+	Snapshot *snapshot.Snapshot
+
+	// These fields depend only on the recording.
+	tickCount     tick
+	sampleOfTick  []int32
+	recordingSeed uint64
+	recordings    []recording
+	zones         []preparedZone
+
+	// These also depend on the config. baseParameters describes each service in a run without changes or faults.
+	baseParameters []*parameters
+	blocks         []*blockLayout
+	wirings        *lru.Cache[shardID, *wiring]
+}
+
+// preparedZone counts a zone's machines. Hosts that join a service during the recording start as spares.
+type preparedZone struct{ hostCount, spareCount int32 }
+
+// Prepare derives the shared data of a snapshot, which must include its telemetry.
+func Prepare(source *snapshot.Snapshot) (*Prepared, error) {
+	if source.PackedCPU == nil {
+		return nil, fmt.Errorf("snapshot %s was opened without its CPU samples", source.ID)
+	}
+	if len(source.Zones) > math.MaxUint16 {
+		return nil, spec.Errorf("", 0, "the fleet has %d zones: the limit is %d", len(source.Zones), math.MaxUint16)
+	}
+	digest := sha256.Sum256([]byte(source.RecordingDigest))
+	p := &Prepared{
+		Snapshot:      source,
+		tickCount:     ceilTicks(source.Duration()),
+		recordingSeed: binary.LittleEndian.Uint64(digest[:]),
+		recordings:    make([]recording, len(source.Services)),
+		zones:         make([]preparedZone, len(source.Zones)),
+	}
+	for now := range p.tickCount {
+		p.sampleOfTick = append(p.sampleOfTick, int32(now.toMillis()/int64(source.Interval)))
+	}
+	summarizer := newSummarizer(p)
+	for index := range p.recordings {
+		summarizer.summarizeService(index)
+		for _, slot := range p.recordings[index].slots {
+			p.zones[slot.zone].hostCount++
+			p.zones[slot.zone].spareCount += encodeBool(!slot.isInitial)
+		}
+	}
+	for index := range source.Spares {
+		zone := &p.zones[source.Spares[index].Zone]
+		zone.hostCount++
+		zone.spareCount++
+	}
+	p.linkServices()
+	return p.Derive(source)
+}
+
+// Derive returns what Prepare would for a snapshot with the receiver's recording. They share the recording's data.
+func (p *Prepared) Derive(source *snapshot.Snapshot) (derived *Prepared, err error) {
+	if source.RecordingDigest != p.Snapshot.RecordingDigest {
+		return nil, fmt.Errorf("snapshot %s has another recording than snapshot %s", source.ID, p.Snapshot.ID)
+	}
+	derived = new(*p)
+	derived.Snapshot, derived.baseParameters = source, make([]*parameters, len(p.recordings))
+	for index := range p.recordings {
+		reference, err := newReference(&source.Fleet, &p.recordings[index])
+		if err != nil {
+			return nil, err
+		}
+		derived.baseParameters[index], err = newParameters(&source.Fleet, reference, nil, false, nil)
+		if err != nil {
+			return nil, err
+		}
+	}
+	derived.blocks = derived.layOutBlocks(p.blocks)
+	derived.wirings, err = lru.New[shardID, *wiring](wiringCacheSize)
+	return derived, err
+}
+
+// GetInferred returns the config defaults that were inferred from a service's recording.
+func (p *Prepared) GetInferred(service int) spec.Inferred { return p.recordings[service].inferred }
+
+// GetRecordedSpans returns the metrics of the recording itself. The result is read-only.
+func (p *Prepared) GetRecordedSpans(service int) []SpanMetrics {
+	return slices.Clip(p.recordings[service].spans)
+}
+
+// EstimateSizeBytes returns the memory that the receiver holds beyond its snapshot once it has executed every service.
+func (p *Prepared) EstimateSizeBytes() int64 {
+	const serviceBytes, callBytes = 6000, 200
+	size := int64(serviceBytes*len(p.recordings) + callBytes*len(p.Snapshot.Calls))
+	for _, layout := range p.blocks {
+		size += layout.estimateSizeBytes(p.Snapshot.SampleCount)
+	}
+	return size
+}
+
+func (p *Prepared) countSpans() int { return int((p.tickCount + spanTicks - 1) / spanTicks) }
+
+// ResolveEdit returns the current config of a service as a whole, before and after edit.
+func (p *Prepared) ResolveEdit(service int, edit spec.Edit) (before, after *spec.Config, err error) {
+	base := p.baseParameters[service]
+	edited, err := p.Snapshot.Config.Resolve(base.name, base.inferred, append(slices.Clip(base.variants[0].edits), edit)...)
+	return &base.configs[0].Config, &edited, err
+}

@@ -1,0 +1,188 @@
+package model
+
+import (
+	"math"
+
+	"github.com/kobaltline/twin/internal/base/fixed"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// The functions of this file start and end a host's process. Their callers call updateHost afterwards.
+
+const (
+	// bootCallTicks is the time from a process start until the health of its boot callees reflects its calls: one tick
+	// for the load to arrive and one for the reply.
+	bootCallTicks = 2
+	// bootFailureProbability is the chance that a boot fails without a cause in the model.
+	bootFailureProbability = fixed.One / 200
+	// leakSpread is the per-host variation of crash_after.
+	leakSpread = fixed.One / 20
+)
+
+// startInitialHosts creates the hosts of tick 0. A leak that the recording already had is at a random point of its cycle.
+func (s *service) startInitialHosts() {
+	s.block.CallFactor[s.lane], s.reloadFactor = s.configs[0].callFactor, s.configs[0].reloadFactor
+	for slot, recorded := range s.slots {
+		if !recorded.isInitial {
+			continue
+		}
+		h := &s.hosts[slot]
+		*h = host{phase: phaseRunning, flags: flagAdmitted, zone: recorded.zone, homeZone: recorded.zone}
+		if s.slotVariants != nil {
+			h.config = s.findConfig(s.slotVariants[slot], s.initialLayers)
+		}
+		switch config := s.getConfig(slot); {
+		case config.Crash == spec.CrashAlways:
+			s.exitProcess(slot, ReasonCrashed)
+		case config.CrashAfter > 0 && s.recorded.CrashAfter > 0 && !s.exceedsMemoryLimit(slot, config):
+			h.deadline = scaleDuration(config.CrashAfter, s.random.drawFraction(slot, purposeLeak, 0))
+		default:
+			s.scheduleExit(slot)
+		}
+		s.updateHost(slot)
+	}
+}
+
+func (s *service) endPhase(slot int) {
+	switch s.hosts[slot].phase {
+	case phaseProvisioning:
+		s.finishProvisioning(slot)
+	case phaseReimaging, phaseLost:
+		s.bootMachine(slot)
+	case phaseStopped:
+		s.startProcess(slot)
+	case phaseStarting:
+		s.finishBoot(slot)
+	case phaseRunning:
+		reason := ReasonCrashed
+		if s.exceedsMemoryLimit(slot, s.getConfig(slot)) {
+			reason = ReasonOutOfMemory
+		}
+		s.exitProcess(slot, reason)
+	}
+}
+
+// endProcess moves a host to a phase, and clears everything that belongs to its previous process.
+func (s *service) endProcess(slot int, next phase, deadline tick) {
+	h := &s.hosts[slot]
+	if h.phase == phaseRunning {
+		s.block.EndProcess(int(s.lane), slot)
+	}
+	h.phase, h.deadline = next, deadline
+	h.flags &^= flagUnproven | flagBootCalling
+	h.startedAt, h.sampledAt, h.restartAt = 0, 0, 0
+}
+
+func (s *service) bootMachine(slot int) {
+	s.hosts[slot].cancelRequest()
+	s.recordActivity(slot, RecordHostsStarted, ReasonNone)
+	s.startProcess(slot)
+}
+
+// startProcess drains the host and starts a new process on it.
+func (s *service) startProcess(slot int) {
+	h, now := &s.hosts[slot], s.shard.now
+	startupTime := s.applySlowStarts(slot, s.getConfig(slot).StartupTime)
+	s.endProcess(slot, phaseStarting, now+s.random.drawDuration(slot, purposeBootTime, now, startupTime, durationSpread))
+	h.flags = h.flags&^flagAdmitted | flagUnproven
+	h.startedAt = now
+	s.bootCount++
+	if s.hasBootCallees {
+		h.flags |= flagBootCalling
+		h.deadline = max(h.deadline, now+bootCallTicks)
+	}
+	s.setFailure(slot, ReasonStarting)
+}
+
+// restartProcess drains the host, kills its process and starts another after delay.
+func (s *service) restartProcess(slot int, delay tick) {
+	if delay == 0 {
+		s.startProcess(slot)
+		return
+	}
+	h := &s.hosts[slot]
+	s.endProcess(slot, phaseStopped, s.shard.now+delay)
+	h.flags = h.flags&^flagAdmitted | flagUnproven
+	h.startedAt = h.deadline
+}
+
+func (s *service) finishBootCalls(slot int) {
+	s.hosts[slot].flags &^= flagBootCalling
+	if s.random.drawEvent(slot, purposeBootDependency, s.shard.now, s.getBootFailure(slot)) {
+		s.exitProcess(slot, ReasonBootDependency)
+	}
+}
+
+func (s *service) finishBoot(slot int) {
+	if s.getConfig(slot).Crash != spec.CrashNever || s.random.drawFraction(slot, purposeBootFailure, s.shard.now) < bootFailureProbability {
+		s.exitProcess(slot, ReasonCrashed)
+		return
+	}
+	s.hosts[slot].phase = phaseRunning
+	s.resetUptime(slot)
+	s.recordActivity(slot, RecordHostsReady, ReasonNone)
+	s.setProbeResult(slot, s.probeProcess(slot))
+}
+
+// resetUptime makes a running process cold, and restarts its leak.
+func (s *service) resetUptime(slot int) {
+	if s.getConfig(slot).WarmupTime > 0 {
+		s.block.StartWarmup(int(s.lane), slot)
+	}
+	s.hosts[slot].sampledAt = s.getFirstSampleTick()
+	s.scheduleExit(slot)
+}
+
+// scheduleExit sets when a running process exits, counting its uptime on its config from now.
+func (s *service) scheduleExit(slot int) {
+	switch h, config, now := &s.hosts[slot], s.getConfig(slot), s.shard.now; {
+	case s.exceedsMemoryLimit(slot, config):
+		h.deadline = now + s.random.drawDuration(slot, purposeLeak, now, config.WarmupTime, durationSpread)
+	case config.CrashAfter > 0:
+		h.deadline = now + s.random.drawDuration(slot, purposeLeak, now, config.CrashAfter, leakSpread)
+	default:
+		h.deadline = 0
+	}
+}
+
+// exitProcess ends the process without draining it: the host receives traffic until its ejection or its restart. As the
+// kubelet does, a supervisor restarts it at once the first time, and then after a backoff that doubles.
+func (s *service) exitProcess(slot int, reason Reason) {
+	h, config := &s.hosts[slot], s.getConfig(slot)
+	s.endProcess(slot, phaseStopped, 0)
+	s.recordActivity(slot, RecordHostsFailed, reason)
+	s.setFailure(slot, reason)
+	if !config.RestartOnExit {
+		return
+	}
+	var backoff spec.Duration
+	if h.exits > 0 {
+		const maxDoublings = 30
+		backoff = min(config.Repair.Backoff<<min(h.exits-1, maxDoublings), config.Repair.MaxBackoff)
+	}
+	h.deadline = s.shard.now + max(ceilTicks(backoff), 1)
+	h.exits = min(h.exits, math.MaxUint8-1) + 1
+}
+
+func (s *service) hangProcess(slot int) {
+	if s.hosts[slot].phase >= phaseStarting {
+		s.endProcess(slot, phaseHung, 0)
+		s.recordActivity(slot, RecordHostsFailed, ReasonHung)
+		s.setFailure(slot, ReasonHung)
+	}
+}
+
+// loseHost makes a host's machine unreachable until the given tick.
+func (s *service) loseHost(slot int, until tick) {
+	switch h := &s.hosts[slot]; h.phase {
+	case phaseProvisioning:
+		s.abandonProvisioning(slot, until)
+	case phaseLost:
+		h.deadline = max(h.deadline, until)
+	default:
+		s.endProcess(slot, phaseLost, until)
+		h.cancelRequest()
+		s.recordActivity(slot, RecordHostsFailed, ReasonLost)
+		s.setFailure(slot, ReasonLost)
+	}
+}

@@ -1,0 +1,96 @@
+package model
+
+import (
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model/traffic"
+	"github.com/kobaltline/twin/internal/model/vec"
+)
+
+const (
+	// A service without recorded latency has this median in seconds, and this ratio of the 99th percentile to it.
+	defaultLatencyP50, defaultTailRatio = 0.05, 3
+	minServiceTime                      = 1e-6
+	// A rolling restart lasts rollingRestartFactor times the recorded startup_time, and at least minRollingRestart.
+	rollingRestartFactor = 6
+	minRollingRestart    = 4 * spec.Minute
+)
+
+// reference is a service's recording together with the config that it reflects. All deviations are relative to it.
+type reference struct {
+	*recording
+	// recorded is the config in the middle of the recording, with the lowest CPUCost of any host at any time.
+	recorded spec.Config
+	// costPeriods is nil unless pushes gave hosts different costs during the recording.
+	costPeriods         []costPeriod
+	profile             traffic.Profile
+	rollingRestartTicks tick
+}
+
+// costPeriod holds the cpu_cost of each slot from one sample on.
+type costPeriod struct {
+	firstSample int
+	costs       []spec.Ratio
+}
+
+func newReference(fleet *snapshot.Fleet, source *recording) (r *reference, err error) {
+	r = &reference{recording: source}
+	r.recorded, err = fleet.Config.Resolve(r.name, r.inferred, fleet.ListRecordedEdits(r.name, nil, fleet.SampleCount/2)...)
+	if err != nil {
+		return nil, err
+	}
+	r.rollingRestartTicks = ceilTicks(max(minRollingRestart, rollingRestartFactor*r.recorded.StartupTime))
+	r.profile = r.fitProfile(fleet.Services[r.index].GetMeanMetrics())
+	return r, r.resolveCostPeriods(fleet)
+}
+
+func (r *reference) resolveCostPeriods(fleet *snapshot.Fleet) error {
+	pushSamples := fleet.ListPushSamples(r.name)
+	if len(pushSamples) == 0 && fleet.HasUniformConfig(r.name, nil) {
+		return nil
+	}
+	maxCost := r.recorded.CPUCost
+	for _, sample := range append([]int{0}, pushSamples...) {
+		period := costPeriod{firstSample: sample}
+		for slot := range r.slots {
+			edits := fleet.ListRecordedEdits(r.name, &fleet.Services[r.index].Slots[slot].Host, sample)
+			config, err := fleet.Config.Resolve(r.name, r.inferred, edits...)
+			if err != nil {
+				return err
+			}
+			period.costs = append(period.costs, config.CPUCost)
+		}
+		r.recorded.CPUCost, maxCost = min(r.recorded.CPUCost, slices.Min(period.costs)), max(maxCost, slices.Max(period.costs))
+		r.costPeriods = append(r.costPeriods, period)
+	}
+	if maxCost == r.recorded.CPUCost {
+		r.costPeriods = nil
+	}
+	return nil
+}
+
+// fitProfile derives the service time by Little's law: the busy workers equal the request rate times the service time.
+// The result cannot exceed the mean latency, which is below twice the median unless the tail is extreme.
+func (r *reference) fitProfile(metrics snapshot.MetricsPoint) traffic.Profile {
+	const second = 1000 * spec.One
+	profile := traffic.Profile{
+		Concurrency: vec.Float(r.recorded.Concurrency),
+		LatencyP50:  vec.Divide(metrics.LatencyP50Millis, second),
+		LatencyP99:  vec.Divide(metrics.LatencyP99Millis, second),
+	}
+	if profile.LatencyP50 == 0 {
+		profile.LatencyP50 = profile.LatencyP99.Div(defaultTailRatio)
+	}
+	profile.ServiceTime = profile.LatencyP50.Merge(defaultLatencyP50, profile.LatencyP50 > 0)
+	if metrics.RequestsPerSecond > 0 {
+		profile.ServiceTime = vec.Divide(r.busyHosts, metrics.RequestsPerSecond).Mul(profile.Concurrency)
+	}
+	profile.LatencyP50 = profile.LatencyP50.Merge(profile.ServiceTime, profile.LatencyP50 > 0).Max(minServiceTime)
+	profile.ServiceTime = profile.ServiceTime.Min(profile.LatencyP50.Mul(2)).Max(minServiceTime)
+	if profile.LatencyP99 == 0 {
+		profile.LatencyP99 = profile.LatencyP50.Mul(defaultTailRatio)
+	}
+	return profile
+}

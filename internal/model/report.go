@@ -1,0 +1,231 @@
+package model
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"math/bits"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model/vec"
+	"github.com/kobaltline/twin/internal/sim"
+)
+
+// NoService takes the place of a service's index for the platform.
+const NoService = -1
+
+// ServiceReport is the outcome of one service.
+type ServiceReport struct {
+	Spans []SpanMetrics
+	// Activities is sorted by time.
+	Activities []Activity
+	// Ticks is empty unless RunSpec.MeasureTicks covers the service.
+	Ticks []TickMetrics
+	// slots holds the Slots of all activities.
+	slots []int32
+}
+
+// TickMetrics describes one service during one tick. The requests have the unit of those in SpanMetrics.
+type TickMetrics struct {
+	Requests, FailedRequests int64
+	Hosts, ReadyHosts        int
+	Utilization              spec.Ratio
+	// LatencyMillis is the latency beyond the recording.
+	LatencyMillis int64
+}
+
+// SpanMetrics describes one service during one span of SpanLength.
+type SpanMetrics struct {
+	// Requests is the recorded demand, summed over the ticks; it is equal in all runs of a snapshot. FailedRequests
+	// weights each tick's demand by its error rate beyond the recording's.
+	Requests, FailedRequests int64
+	// OfferedRequests counts the first attempts that arrived. Surges and callers' failures change it.
+	OfferedRequests int64
+	// HostTicks sums the provisioned hosts over the ticks.
+	HostTicks int64
+	// Utilization is the mean CPU utilization of the ready hosts. A tick without any counts as 0.
+	Utilization spec.Ratio
+}
+
+// RolloutStatus is the state of the simulated rollout.
+type RolloutStatus uint8
+
+// The rollout statuses. As planned, spec.ModeStaged ends in RolloutCompleted and spec.ModeReverted
+// in RolloutReverted with GateFailed false.
+const (
+	RolloutNone RolloutStatus = iota // a control run, or spec.ModeDeployed
+	RolloutRunning
+	RolloutCompleted
+	RolloutReversing
+	RolloutReverted
+)
+
+// String returns the status's name.
+func (s RolloutStatus) String() string {
+	return [...]string{"none", "running", "completed", "reversing", "reverted"}[s]
+}
+
+// RolloutOutcome is the last state of the simulated rollout.
+type RolloutOutcome struct {
+	Status RolloutStatus
+	// Time is when the rollout last changed status or stage.
+	Time          sim.Time
+	StagesStarted int
+	// GateFailed is true if the pusher's health gate started the rollback. Service is then the
+	// service with the largest ErrorIncrease.
+	GateFailed    bool
+	Service       int
+	ErrorIncrease spec.Ratio
+}
+
+var errMalformedRecords = errors.New("the records of a run are incomplete or belong to another snapshot")
+
+// BuildResult decodes the outcome of a simulation from NewSimulation. The digest is a SHA-256 over the SHA-256 of each
+// service's records, which end with a checksum of its messages, and over the rollout's history.
+func BuildResult(prepared *Prepared, outcome sim.Outcome) (*Result, error) {
+	result := new(Result)
+	grouped, err := groupRecords(outcome.Records, len(prepared.recordings), result)
+	if err != nil {
+		return nil, err
+	}
+	result.records = make([]ServiceRecords, len(prepared.recordings))
+	hash := sha256.New()
+	for service := range int32(len(result.records)) {
+		hashed, ticks := grouped[getGroup(service, false)], grouped[getGroup(service, true)]
+		if len(hashed) <= prepared.countSpans()*recordSize {
+			return nil, errMalformedRecords
+		}
+		digest := sha256.Sum256(hashed)
+		hash.Write(digest[:])
+		result.records[service] = slices.Clip(hashed[:len(hashed)+len(ticks)])
+	}
+	if rolloutRecords := grouped[getGroup(NoService, false)]; len(rolloutRecords) > 0 {
+		hash.Write(rolloutRecords)
+		last := readRecord[rolloutRecord](rolloutRecords[len(rolloutRecords)-recordSize:])
+		result.Rollout = RolloutOutcome{
+			Status: RolloutStatus(last.status), Time: last.at.toTime(), StagesStarted: int(last.stagesStarted),
+			GateFailed: last.gateFailed != 0, Service: int(last.failedService), ErrorIncrease: spec.Ratio(last.failedIncrease),
+		}
+	}
+	if result.Failure != nil {
+		hash.Write([]byte(result.Failure.Error()))
+	}
+	hash.Sum(result.Digest[:0])
+	return result, nil
+}
+
+// getGroup returns the index of a service's records in the result of groupRecords. Its tick records follow the others.
+func getGroup(service int32, isTick bool) int32 { return 2*(service-NoService) + encodeBool(isTick) }
+
+// groupRecords sorts the records into consecutive parts of one array, and sets result.Failure.
+func groupRecords(shardRecords [][]byte, serviceCount int, result *Result) ([]ServiceRecords, error) {
+	sizes, totalSize := make([]int, getGroup(int32(serviceCount), false)), 0
+	err := visitRecords(shardRecords, serviceCount, result, func(group int32, _ []byte) {
+		sizes[group] += recordSize
+		totalSize += recordSize
+	})
+	if err != nil {
+		return nil, err
+	}
+	grouped, buffer := make([]ServiceRecords, len(sizes)), make([]byte, totalSize)
+	for group, size := range sizes {
+		grouped[group], buffer = buffer[:0], buffer[size:]
+	}
+	return grouped, visitRecords(shardRecords, serviceCount, result, func(group int32, record []byte) {
+		grouped[group] = append(grouped[group], record...)
+	})
+}
+
+func visitRecords(shardRecords [][]byte, serviceCount int, result *Result, visit func(group int32, record []byte)) error {
+	for _, records := range shardRecords {
+		for len(records) >= recordSize {
+			record, rest := readRecord[valueRecord](records), records[recordSize:]
+			switch {
+			case record.service < NoService || int(record.service) >= serviceCount:
+				return errMalformedRecords
+			case record.kind != recordFailure:
+				visit(getGroup(record.service, record.kind == recordTick), records[:recordSize])
+			case record.value > uint64(len(rest)):
+				return errMalformedRecords
+			default:
+				result.addFailure(&sim.Failure{Entity: int(record.service), Time: record.at.toTime(), Message: string(rest[:record.value])})
+				rest = rest[record.value:]
+			}
+			records = rest
+		}
+	}
+	return nil
+}
+
+func (r *Result) addFailure(failure *sim.Failure) {
+	if r.Failure == nil || cmp.Or(cmp.Compare(failure.Time, r.Failure.Time), cmp.Compare(failure.Entity, r.Failure.Entity)) < 0 {
+		r.Failure = failure
+	}
+}
+
+// DecodeService decodes the records of one service.
+func (p *Prepared) DecodeService(service int, records ServiceRecords) (report ServiceReport) {
+	p.DecodeServiceInto(service, records, &report)
+	return report
+}
+
+// DecodeServiceInto is DecodeService for a loop over many services: it reuses the memory of report.
+func (p *Prepared) DecodeServiceInto(service int, records ServiceRecords, report *ServiceReport) {
+	recorded := p.recordings[service].spans
+	report.Spans, report.Activities = append(report.Spans[:0], recorded...), report.Activities[:0]
+	report.Ticks, report.slots = report.Ticks[:0], report.slots[:0]
+	for ; len(records) > 0; records = records[recordSize:] {
+		switch record := readRecord[valueRecord](records); record.kind {
+		case recordChecksum:
+		case recordSpan:
+			report.Spans[record.at/spanTicks].decode(readRecord[spanRecord](records))
+		case recordTick:
+			report.Ticks = append(report.Ticks, decodeTick(readRecord[tickRecord](records)))
+		case recordSlots:
+			report.addSlots(int32(record.firstSlot), record.value)
+		default:
+			activity := readRecord[activityRecord](records)
+			report.Activities = append(report.Activities, decodeActivity(activity))
+			report.addSlots(0, activity.slotBits)
+		}
+	}
+}
+
+// decode requires Requests.
+func (m *SpanMetrics) decode(span spanRecord) {
+	const maxRequests = 1 << 55 // keeps a sum over all spans from overflowing
+	convertDemand := func(demand vec.Float) int64 {
+		return int64(min(float64(demand.Div(span.demand.Max(1)))*float64(m.Requests), maxRequests))
+	}
+	m.FailedRequests, m.OfferedRequests = min(convertDemand(span.failedDemand), m.Requests), convertDemand(span.offeredDemand)
+	m.HostTicks, m.Utilization = span.hostTicks, roundToRatio(span.cpu.Div(vec.Float(span.at%spanTicks+1)))
+}
+
+func decodeTick(record tickRecord) TickMetrics {
+	return TickMetrics{
+		Requests: record.demand.Round(1), FailedRequests: record.demand.Round(record.errorRate),
+		Hosts: int(record.hostCount), ReadyHosts: int(record.readyCount),
+		Utilization: roundToRatio(record.cpu), LatencyMillis: record.latency.Round(1000),
+	}
+}
+
+func decodeActivity(record activityRecord) Activity {
+	activity := Activity{Time: record.at.toTime(), Kind: record.kind, Reason: record.reason, HostCount: int(record.hostCount)}
+	if record.kind == RecordReload {
+		activity.Source, activity.SourceTime = int(record.ready), tick(record.total).toTime()
+	} else {
+		activity.Ready, activity.Total, activity.Utilization = int(record.ready), int(record.total), spec.Ratio(record.utilization)
+	}
+	return activity
+}
+
+// addSlots adds hosts to the last activity.
+func (r *ServiceReport) addSlots(firstSlot int32, slotBits uint64) {
+	activity := &r.Activities[len(r.Activities)-1]
+	start := len(r.slots) - len(activity.Slots)
+	for ; slotBits != 0; slotBits &= slotBits - 1 {
+		r.slots = append(r.slots, firstSlot+int32(bits.TrailingZeros64(slotBits)))
+	}
+	activity.Slots = slices.Clip(r.slots[start:])
+}

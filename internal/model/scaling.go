@@ -1,0 +1,141 @@
+package model
+
+import (
+	"math"
+
+	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model/traffic"
+	"github.com/kobaltline/twin/internal/model/vec"
+)
+
+// scalingState is the runtime's state around the autoscaler.
+type scalingState struct {
+	// counts belongs to this tick's traffic, and observedCounts to the latest call.
+	counts, observedCounts hostCounts
+	// stagedOffset is the net count of hosts that only the staged settings asked to add or remove.
+	stagedOffset int32
+	// signal is the metric of the latest call, in millionths.
+	signal int32
+	// isStagedDeciding is true between the call of the staged autoscaler and the use of its decision.
+	isStagedDeciding bool
+}
+
+type hostCounts struct{ ready, unready, pending int32 }
+
+// getFirstSampleTick returns when the autoscaler begins to use the metric of a process that is ready now, or 0 for at
+// once. Kubernetes ignores the CPU of a fresh pod until it has a whole window of it.
+func (s *service) getFirstSampleTick() tick {
+	if settings := &s.getImageConfig().Autoscaler; settings.Enabled && settings.Algorithm == spec.AlgorithmHPA && settings.Metric == spec.MetricCPU {
+		return s.shard.now + traffic.WindowTicks
+	}
+	return 0
+}
+
+// selectMetric makes the traffic formulas compute autoscaler.metric.
+func (s *service) selectMetric(config *hostConfig) {
+	b, metric := s.block, config.Autoscaler.Metric
+	b.CPUWeight[s.lane] = vec.Float(encodeBool(metric == spec.MetricCPU))
+	b.RequestsWeight[s.lane] = vec.Float(encodeBool(metric == spec.MetricRequests))
+	b.ConcurrencyWeight[s.lane] = vec.Float(encodeBool(metric == spec.MetricConcurrency))
+	b.MetricOffset[s.lane] = 0
+	if metric == spec.MetricMemory {
+		b.MetricOffset[s.lane] = s.getMeanMemoryUse(config)
+	}
+	b.MarkChanged(s.bit)
+}
+
+// observeHostCounts takes the counts to which this tick's metric belongs.
+func (s *service) observeHostCounts() {
+	counts := hostCounts{s.counts[classSampled], s.countProvisioned() - s.counts[classSampled], s.counts[classPending]}
+	if counts != s.scaling.counts {
+		s.scaling.counts = counts
+		s.storeWakeConditions()
+	}
+}
+
+// storeWakeConditions lets the traffic formulas test whether an autoscaler instance is due.
+func (s *service) storeWakeConditions() {
+	below, above, dueTick := int64(0), int64(math.MaxInt32), neverTick
+	for index := instanceAutoscaler; index <= instanceStagedAutoscaler && s.canDecide(controller.RoleAutoscaler); index++ {
+		instance := &s.controllers[index]
+		instance.hasChange = s.scaling.counts != s.scaling.observedCounts
+		below, dueTick = max(below, instance.wake.Below), min(dueTick, instance.getDueTick())
+		if instance.wake.AtLeast != 0 {
+			above = min(above, instance.wake.AtLeast-1)
+		}
+	}
+	b, lane := s.block, s.lane%vec.LaneCount
+	b.WakeBelow[lane], b.WakeAbove[lane], b.WakeAfter[lane] = vec.Float(below), vec.Float(above), vec.Float(int32(dueTick)-1)
+}
+
+// hasStagedScaling reports whether an unfinished rollout has put other autoscaler settings on some hosts.
+func (s *service) hasStagedScaling() bool {
+	return s.counts[classChanged] > 0 && s.getImageConfig().Autoscaler != s.getChangedConfig().Autoscaler
+}
+
+func (s *service) startScalingDecisions() {
+	if s.block.changes.Due&s.bit == 0 && !s.recordsSignals {
+		return
+	}
+	now, signal, config := s.shard.now, s.observeSignal(), s.getImageConfig()
+	primary, staged := &s.controllers[instanceAutoscaler], &s.controllers[instanceStagedAutoscaler]
+	beginsPeriod := now.toMillis()%int64(config.Autoscaler.Period) < int64(TickLength)
+	if !beginsPeriod || !primary.isDue(now, signal) && !staged.isDue(now, signal) {
+		return
+	}
+	d, counts := &s.shard.decider, s.scaling.counts
+	s.scaling.observedCounts, s.scaling.signal, s.scaling.isStagedDeciding = counts, int32(signal), s.hasStagedScaling()
+	input := &d.autoscalerInput
+	input.Settings = config.getAutoscalerSettings()
+	input.Observation = controller.AutoscalerObservation{
+		Ready: int(counts.ready), Unready: int(counts.unready), Pending: int(counts.pending), CPU: signal,
+	}
+	if s.telemetryDelay == neverTick {
+		input.Observation.Ready, input.Observation.Missing = 0, int(counts.ready)
+	}
+	invokeController(s, instanceAutoscaler, &d.controllers.Autoscaler, input)
+	if s.scaling.isStagedDeciding {
+		input.Settings = s.getChangedConfig().getAutoscalerSettings()
+		invokeController(s, instanceStagedAutoscaler, &d.controllers.Autoscaler, input)
+	} else {
+		*staged, s.controllerStates[instanceStagedAutoscaler] = controllerInstance{}, nil
+	}
+}
+
+func sumScalingActions(actions []controller.Action) (delta int) {
+	for _, action := range actions {
+		if action.Kind == controller.ScaleUp {
+			delta += action.Count
+		} else {
+			delta -= action.Count
+		}
+	}
+	return delta
+}
+
+func (s *service) applyScalingDecisions(actions *instanceActions) {
+	s.storeWakeConditions()
+	delta := sumScalingActions(actions[instanceAutoscaler])
+	if s.scaling.isStagedDeciding {
+		delta = s.scaling.limitStagedDelta(delta, sumScalingActions(actions[instanceStagedAutoscaler]), int(s.counts[classChanged]))
+	} else {
+		s.scaling.stagedOffset = 0
+	}
+	if delta != 0 {
+		s.resizeService(delta, s.findScalingReason(delta), s.scaling.signal)
+	}
+}
+
+// limitStagedDelta returns the change in host count that is nearest to newDelta while the new settings add, remove or
+// withhold at most budget hosts relative to the old ones.
+func (s *scalingState) limitStagedDelta(oldDelta, newDelta, budget int) int {
+	agreed, offset := clamp(newDelta, min(oldDelta, 0), max(oldDelta, 0)), int(s.stagedOffset)
+	withheld := oldDelta - agreed
+	if excess := withheld - clamp(withheld, -budget, budget); excess != 0 {
+		return agreed + excess
+	}
+	extra := clamp(newDelta-agreed, min(-budget-offset, 0), max(budget-offset, 0))
+	s.stagedOffset += int32(extra)
+	return agreed + extra
+}

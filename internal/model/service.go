@@ -1,0 +1,153 @@
+package model
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model/vec"
+)
+
+// service is the scalar part of one lane. Its methods are spread over one file per mechanism.
+type service struct {
+	shard  *shard
+	block  *block
+	wired  *ownedService
+	id     int32
+	lane   uint8
+	bit    vec.LaneSet
+	random randomSource
+	*parameters
+
+	serviceState
+	// hosts and summaries are indexed by slot.
+	hosts     []host
+	summaries []hostSummary
+	// liveByConfig splits the count of classLive by config, and routeShares by route. Both are nil if they cannot vary.
+	liveByConfig, routeShares []int32
+	watches                   []stageWatch
+	// signalHistory is a ring of the autoscaler's past signals, if a telemetry_delay fault needs them.
+	signalHistory    []vec.Float
+	controllerStates [instanceCount][]byte
+
+	// activities collects this tick's records.
+	activities []pendingActivity
+}
+
+// serviceState is the part of a service's state that has a fixed size.
+type serviceState struct {
+	// checksum covers every message that the service has sent.
+	checksum uint64
+	census
+	faultState
+	membership  membershipState
+	staging     stagingState
+	scaling     scalingState
+	controllers [instanceCount]controllerInstance
+	// repairSawFailures is true if repair's latest observation listed a failing host.
+	repairSawFailures bool
+	// hasFailed is true after a controller returned an error. No controller of the service decides again.
+	hasFailed bool
+	// overloadReason is that of the latest RecordOverload.
+	overloadReason Reason
+	// bootCount counts this tick's process starts.
+	bootCount int32
+	// hostTicks sums machineCount over the current span's ticks before countedUntil.
+	countedUntil tick
+	machineCount int32
+	hostTicks    int64
+}
+
+func (s *service) initialize(b *block, lane int, p *parameters) {
+	s.shard, s.block, s.wired, s.parameters = b.shard, b, &b.shard.owned[b.firstPosition+lane], p
+	s.id, s.lane, s.bit = p.index, uint8(lane), 1<<lane
+	s.random = s.shard.getRandomSource(p.index)
+	s.staging.imageLayers, s.hostTimer = p.initialLayers, neverTick
+	b.AddService(lane, p.profile, &p.configs[0].settings, &s.shard.tables[s.shard.peerIndexes[p.index]])
+	for _, config := range p.configs {
+		b.mixedLanes |= vec.LaneSet(encodeBool(config.settings != p.configs[0].settings)) << lane
+		b.expiringLanes |= vec.LaneSet(encodeBool(config.DropExpired)) << lane
+		b.deepProbeLanes |= vec.LaneSet(encodeBool(config.HealthCheck == spec.HealthCheckDeep)) << lane
+		b.tracedReloadLanes |= vec.LaneSet(encodeBool(config.hasTracedReload())) << lane
+	}
+	if len(p.configs) > 1 {
+		s.liveByConfig = make([]int32, len(p.configs))
+	}
+	s.routeShares = make([]int32, len(p.policies))
+	s.routeShares[0] = routeShareUnit
+	b.calleeLanes |= s.bit
+	s.allocateSignalHistory()
+	s.resizeSlots(len(p.slots))
+}
+
+// drawLoadJitter returns the factor on CPU per request of RunSpec.LoadJitter. It is further from 1 for a service with
+// more headroom. Steps of the golden ratio spread any count of consecutive replicates evenly over its range.
+func (s *service) drawLoadJitter() vec.Float {
+	const goldenRatio, minAmplitude, maxAmplitude = 618_034, spec.One / 50, spec.One / 10
+	if !s.shard.hasLoadJitter {
+		return 1
+	}
+	amplitude := clamp((spec.One-s.peakUtilization)/4, minAmplitude, maxAmplitude)
+	position := (spec.Ratio(xxhash.Sum64String(s.name)>>32) + goldenRatio*spec.Ratio(s.shard.replicate)) % spec.One
+	return convertRatio(spec.One + amplitude*(2*position-spec.One)/spec.One)
+}
+
+// touch makes the service take part in this tick's decisions.
+func (s *service) touch() { s.block.touchedLanes |= s.bit }
+
+func (s *service) receiveReply(m *message) {
+	s.block.nextTimers[s.lane], s.block.earliestTimer = 0, 0 // A reply can set a timer that is due in this tick.
+	switch m.kind {
+	case messageGrant:
+		s.receiveGrant(int(m.first), m.index, tick(m.second))
+	case messageDenial:
+		s.receiveDenial(int(m.first), tick(m.second), m.index&1 != 0)
+	case messageMembership:
+		s.listHosts()
+	case messagePushTimeout:
+		s.recordActivity(noSlot, RecordRequestFailed, ReasonNone)
+		s.markMembershipChanged()
+	case messageStageStart:
+		s.beginStage(layer(m.second), tick(m.first))
+	case messageStage:
+		s.applyStage(layer(m.second), m.index, int(m.first))
+	case messageRolloutEnd:
+		s.endRollout(layer(m.second), m.index != 0)
+	}
+}
+
+func (s *service) fireTimers() {
+	s.touch()
+	if s.shard.now == 0 {
+		s.startInitialHosts()
+	}
+	s.injectFaults()
+	if s.membership.staleAt == s.shard.now {
+		s.markCensusChanged()
+	}
+	if s.hostTimer <= s.shard.now {
+		s.advanceHosts()
+	}
+}
+
+// finishTick follows the decisions of a touched service.
+func (s *service) finishTick() {
+	b, now := s.block, s.shard.now
+	s.reconcileReplicas()
+	s.sendRequests()
+	if s.bootCount > 0 && s.hasBootCallees {
+		s.send(s.wired.calleeShards, messageBoots, 0, s.bootCount, 0)
+	}
+	s.bootCount = 0
+	hasUnconfirmedFailure := s.reportStageHealth()
+	s.flushActivities()
+
+	next := min(s.hostTimer, s.faultTimer)
+	for _, timer := range [...]tick{s.membership.staleAt, s.findNextDecision()} {
+		if timer > now {
+			next = min(next, timer)
+		}
+	}
+	b.nextTimers[s.lane], b.earliestTimer = next, min(b.earliestTimer, next)
+	b.watchedLanes.Assign(s.bit, hasUnconfirmedFailure || s.recordsSignals)
+	b.touchedLanes &^= s.bit
+}

@@ -1,0 +1,231 @@
+package model
+
+import (
+	"github.com/kobaltline/twin/internal/model/traffic"
+	"github.com/kobaltline/twin/internal/model/vec"
+	"github.com/kobaltline/twin/internal/sim"
+)
+
+// shard implements sim.Shard. It has no reference to the plan, so a service can read only its own parameters.
+type shard struct {
+	commonParameters
+	*wiring
+	sampleOfTick []int32
+	allShards    []uint16
+	serviceCount int
+	onMessage    func(Message)
+
+	blocks           []*block
+	measuredServices []*service
+	platform         *platform
+	callState
+
+	// The remaining fields are valid during one step.
+	now        tick
+	output     *sim.Output
+	decider    decider
+	slotBuffer []int
+}
+
+func newShard(compiled *plan, connections *wiring, index int, options Options) *shard {
+	s := &shard{commonParameters: compiled.common, wiring: connections, sampleOfTick: compiled.sampleOfTick}
+	s.onMessage = options.OnMessage
+	s.decider.controllers, s.decider.caller = options.Controllers, options.Caller
+	s.platform = newPlatform(s, &compiled.platform, index == 0)
+	for receiver := range options.ShardCount {
+		s.allShards = append(s.allShards, uint16(receiver))
+	}
+	s.callState = newCallState(connections)
+	for blockIndex, owned := range connections.blocks {
+		layout := compiled.blocks[owned.block]
+		b := &block{shard: s, telemetry: layout.getTelemetry(), firstPosition: blockIndex * vec.LaneCount, ownedLanes: owned.lanes}
+		b.Initialize(layout.isWide)
+		s.blocks = append(s.blocks, b)
+		for lane := range owned.lanes.All() {
+			b.services[lane].initialize(b, lane, compiled.services[layout.services[lane].index])
+			s.serviceCount++
+			if b.services[lane].measuresTicks {
+				s.measuredServices = append(s.measuredServices, &b.services[lane])
+			}
+		}
+		for lane := range b.mixedLanes.All() {
+			b.AllowMixedSettings(lane)
+		}
+	}
+	return s
+}
+
+// Step implements sim.Shard. A step is a tick.
+func (s *shard) Step(step int, inputs []sim.Batch, output *sim.Output) error {
+	s.now, s.output = tick(step), output
+	s.decider.reset()
+	hasNewLoads := s.receiveBatches(inputs)
+	if step > 0 {
+		if err := s.platform.step(s.now - 1); err != nil {
+			return err
+		}
+	}
+	for _, b := range s.blocks {
+		b.advanceHosts()
+		if hasNewLoads || b.hasNewLoads {
+			b.updateLoads()
+		}
+		b.serveTraffic()
+		for lane := range b.touchedLanes.All() {
+			b.services[lane].startDecisions()
+		}
+	}
+	if err := s.decider.callProcesses(); err != nil {
+		return err
+	}
+	for _, service := range s.measuredServices {
+		service.recordTick()
+	}
+	if end := s.now + 1; end%spanTicks == 0 || end == s.tickCount {
+		s.recordSpans()
+	}
+	output.EventCount += int64(s.serviceCount)
+	return nil
+}
+
+// receiveBatches applies the messages of the previous tick, and collects those for the platform.
+func (s *shard) receiveBatches(inputs []sim.Batch) (hasNewLoads bool) {
+	s.platform.inbox = s.platform.inbox[:0]
+	for _, batch := range inputs {
+		messages := decodeBatch(batch)
+		for index := range messages {
+			switch m := &messages[index]; m.kind {
+			case messageLoad:
+				s.receiveLoad(m)
+				hasNewLoads = true
+			case messageHealth:
+				s.receiveHealth(s.peerIndexes[m.service], decodeHealth(m))
+			case messageBoots:
+				s.receiveBoots(m)
+			case messageBackendReset:
+				s.reloadCallers(m)
+			default:
+				s.platform.inbox = append(s.platform.inbox, *m)
+			}
+		}
+	}
+	return hasNewLoads
+}
+
+// deliver applies a message from the platform to the owned services that it concerns.
+func (s *shard) deliver(m message) {
+	peerIndex := s.peerIndexes[m.service]
+	if peerIndex < 0 {
+		return
+	}
+	if m.kind == messageMembership {
+		s.reloadCallers(&m)
+	}
+	if position := s.peers[peerIndex].position; position >= 0 {
+		if s.onMessage != nil {
+			s.onMessage(m.describe(s.now))
+		}
+		s.getService(position).receiveReply(&m)
+	}
+}
+
+func (s *shard) getService(position int32) *service {
+	return &s.blocks[position/vec.LaneCount].services[uint32(position)%vec.LaneCount]
+}
+
+// block executes the owned services of one blockLayout.
+type block struct {
+	traffic.Block
+	blockState
+	shard         *shard
+	telemetry     *blockTelemetry
+	firstPosition int
+	ownedLanes    vec.LaneSet
+	// These lanes have a config with drop_expired, with a deep probe, or with a reload that the trace shows.
+	expiringLanes, deepProbeLanes, tracedReloadLanes vec.LaneSet
+	// mixedLanes have configs that differ in their traffic.Settings.
+	mixedLanes vec.LaneSet
+	// changes is the result of this tick's traffic.
+	changes  traffic.Changes
+	services [vec.LaneCount]service
+}
+
+// blockState selects the lanes that need scalar work.
+type blockState struct {
+	// calleeLanes need inheritEffects, censusLanes finishCensus, probeLanes probeHosts and touchedLanes startDecisions.
+	calleeLanes, censusLanes, probeLanes, touchedLanes vec.LaneSet
+	// routeLanes must publish the load of each route, and watchedLanes are touched in every tick.
+	routeLanes, watchedLanes vec.LaneSet
+	// overloadedLanes have an overloadReason.
+	overloadedLanes vec.LaneSet
+	// reloadLanes reload in this tick, and bootLanes have booting callers. transientLanes had either in the previous one.
+	reloadLanes, bootLanes, transientLanes vec.LaneSet
+	// nextTimers holds when each lane needs fireTimers. earliestTimer is not later than any of them.
+	earliestTimer tick
+	nextTimers    [vec.LaneCount]tick
+	// externalLoads is the load if every caller follows its recording.
+	externalLoads vec.Column
+	hasNewLoads   bool
+	bootDemands   [vec.LaneCount]int64
+}
+
+// advanceHosts executes what precedes a tick's traffic.
+func (b *block) advanceHosts() {
+	b.touchedLanes |= b.watchedLanes
+	b.inheritEffects()
+	if now := b.shard.now; b.earliestTimer <= now {
+		b.earliestTimer = neverTick
+		for lane := range b.ownedLanes.All() {
+			if b.nextTimers[lane] <= now {
+				b.services[lane].fireTimers()
+			} else {
+				b.earliestTimer = min(b.earliestTimer, b.nextTimers[lane])
+			}
+		}
+	}
+	for lane := range b.censusLanes.All() {
+		b.services[lane].finishCensus()
+	}
+	b.censusLanes = 0
+	b.applyTransients()
+}
+
+// applyTransients sets the inputs that last for one tick.
+func (b *block) applyTransients() {
+	lanes := b.transientLanes | b.reloadLanes | b.bootLanes
+	for lane := range lanes.All() {
+		b.BootDemand[lane], b.bootDemands[lane] = vec.Float(b.bootDemands[lane]), 0
+		b.ReloadFactor[lane] = 1
+		if b.reloadLanes.Contains(lane) {
+			b.ReloadFactor[lane] = b.services[lane].reloadFactor
+		}
+	}
+	b.MarkChanged(lanes)
+	b.transientLanes, b.reloadLanes, b.bootLanes = b.reloadLanes|b.bootLanes, 0, 0
+}
+
+// serveTraffic computes the tick's requests, probes the hosts, and publishes the values that changed.
+func (b *block) serveTraffic() {
+	now, sampleOfTick := int(b.shard.now), b.shard.sampleOfTick
+	if now > 0 && sampleOfTick[now] != sampleOfTick[now-1] {
+		b.MarkHostsChanged(b.ownedLanes)
+	}
+	b.changes = b.Serve(now, b.telemetry.selectSample(int(sampleOfTick[now]), &b.Block))
+	for _, host := range b.Crossings {
+		b.services[host.Lane].probeHost(int(host.Slot))
+	}
+	for lane := range b.probeLanes.All() {
+		b.services[lane].probeHosts()
+	}
+	for lane := range (b.changes.Load | b.routeLanes).All() {
+		b.services[lane].publishLoad()
+	}
+	for lane := range b.changes.Health.All() {
+		b.services[lane].publishHealth()
+	}
+	for lane := range (b.changes.Health | b.overloadedLanes).All() {
+		b.services[lane].recordOverload()
+	}
+	b.routeLanes = 0
+	b.touchedLanes |= b.changes.Due
+}

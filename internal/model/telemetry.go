@@ -1,0 +1,187 @@
+package model
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+	"sync"
+	"unsafe"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/model/traffic"
+	"github.com/kobaltline/twin/internal/model/vec"
+)
+
+// maxNarrowSlotCount is the size above which a service fills whole rows of a wide block.
+const maxNarrowSlotCount = 64
+
+// blockLayout assigns up to 16 services of similar size to the lanes of a block. It is the same for every shard count.
+type blockLayout struct {
+	services []*reference
+	isWide   bool
+	// getTelemetry transposes the samples on its first call, so a process holds only those of the blocks that it executes.
+	getTelemetry func() *blockTelemetry
+}
+
+// blockTelemetry holds a block's recording in columns.
+type blockTelemetry struct {
+	samples []traffic.Sample
+	// weights is parallel to traffic.Block.Hosts. Each element has an equal count of rows for every sample.
+	weights [][]vec.ShortColumn
+}
+
+// layOutBlocks sorts the services by size. It reuses the elements of previous whose telemetry would be equal.
+func (p *Prepared) layOutBlocks(previous []*blockLayout) (blocks []*blockLayout) {
+	var byWidth [2][]*reference
+	for _, service := range p.baseParameters {
+		isNarrow := encodeBool(len(service.slots) <= maxNarrowSlotCount)
+		byWidth[isNarrow] = append(byWidth[isNarrow], service.reference)
+	}
+	fleet := &p.Snapshot.Fleet
+	for isNarrow, references := range byWidth {
+		// Busy services share blocks, so that the others can skip the queue formulas together.
+		slices.SortStableFunc(references, func(a, b *reference) int {
+			return cmp.Or(len(b.slots)-len(a.slots), cmp.Compare(b.peakUtilization, a.peakUtilization))
+		})
+		for services := range slices.Chunk(references, vec.LaneCount) {
+			layout := &blockLayout{services: services, isWide: isNarrow == 0}
+			layout.getTelemetry = sync.OnceValue(func() *blockTelemetry { return layout.transposeTelemetry(fleet) })
+			if previous != nil && slices.EqualFunc(previous[len(blocks)].services, services, haveEqualTelemetry) {
+				layout = previous[len(blocks)]
+			}
+			blocks = append(blocks, layout)
+		}
+	}
+	return blocks
+}
+
+func haveEqualTelemetry(a, b *reference) bool {
+	return a.profile == b.profile && a.recorded.ResolveQueueLimit() == b.recorded.ResolveQueueLimit() &&
+		reflect.DeepEqual(a.costPeriods, b.costPeriods)
+}
+
+// listRowCounts returns the count of recorded rows in each element of traffic.Block.Hosts.
+func (l *blockLayout) listRowCounts() (counts []int) {
+	if !l.isWide {
+		return []int{len(l.services[0].slots)}
+	}
+	for _, service := range l.services {
+		counts = append(counts, (len(service.slots)+vec.LaneCount-1)/vec.LaneCount)
+	}
+	return counts
+}
+
+func (l *blockLayout) estimateSizeBytes(sampleCount int) int64 {
+	sampleBytes := int(unsafe.Sizeof(traffic.Sample{}))
+	for _, rowCount := range l.listRowCounts() {
+		sampleBytes += rowCount * int(unsafe.Sizeof(vec.ShortColumn{}))
+	}
+	return int64(sampleBytes) * int64(sampleCount)
+}
+
+// selectSample sets the Weights of a block's hosts, and returns the sample to which they belong.
+func (t *blockTelemetry) selectSample(index int, block *traffic.Block) *traffic.Sample {
+	for hostsIndex, weights := range t.weights {
+		rowCount := len(weights) / len(t.samples)
+		block.Hosts[hostsIndex].Weights = weights[index*rowCount:][:rowCount]
+	}
+	return &t.samples[index]
+}
+
+// transposer builds the telemetry of one block.
+type transposer struct {
+	*blockLayout
+	blockTelemetry
+	fleet *snapshot.Fleet
+	// servingCounts and hasMembers have an element for each sample.
+	servingCounts []vec.Column
+	hasMembers    []vec.LaneSet
+}
+
+func (l *blockLayout) transposeTelemetry(fleet *snapshot.Fleet) *blockTelemetry {
+	count := fleet.SampleCount
+	t := transposer{blockLayout: l, fleet: fleet, servingCounts: make([]vec.Column, count), hasMembers: make([]vec.LaneSet, count)}
+	t.samples = make([]traffic.Sample, count)
+	for _, rowCount := range l.listRowCounts() {
+		t.weights = append(t.weights, make([]vec.ShortColumn, count*rowCount))
+	}
+	for lane := range l.services {
+		t.transposeService(lane)
+	}
+	t.measureRecording()
+	return new(t.blockTelemetry)
+}
+
+func (t *transposer) transposeService(lane int) {
+	service, memberCounts := t.services[lane], make([]int, len(t.samples))
+	countMembers(&t.fleet.Services[service.index], memberCounts)
+	var unpacked snapshot.CPUBlock
+	for index := range t.samples {
+		if !unpacked.Contains(index) {
+			t.fleet.UnpackServingCPU(int(service.index), index, &unpacked)
+		}
+		weights := unpacked.GetRow(index)
+		service.removeCostChanges(index, weights)
+		t.storeWeights(lane, index, weights)
+		var demand, capacity, servingCount int64
+		for slot, weight := range weights {
+			isServing, slotCapacity := int64(min(weight, 1)), int64(service.slots[slot].capacity)
+			demand, capacity = demand+int64(weight)*slotCapacity, capacity+isServing*slotCapacity
+			servingCount += isServing
+		}
+		t.samples[index].MeanWeight[lane] = uint16(snapshot.ComputeMeanCPU(demand, capacity))
+		t.samples[index].IsServing[lane] = uint16(min(servingCount, 1))
+		t.servingCounts[index][lane] = vec.Float(servingCount)
+		t.hasMembers[index].Assign(1<<lane, memberCounts[index] > 0)
+	}
+}
+
+func (t *transposer) storeWeights(lane, sample int, weights []uint16) {
+	if t.isWide {
+		rows := t.weights[lane][sample*(len(t.weights[lane])/len(t.samples)):]
+		for first := 0; first < len(weights); first += vec.LaneCount {
+			copy(rows[first/vec.LaneCount][:], weights[first:])
+		}
+		return
+	}
+	rows := t.weights[0][sample*len(t.services[0].slots):]
+	for slot, weight := range weights {
+		rows[slot][lane] = weight
+	}
+}
+
+// removeCostChanges converts one sample's CPU to what it would have been at the cost r.recorded.CPUCost.
+func (r *reference) removeCostChanges(sample int, weights []uint16) {
+	for _, period := range slices.Backward(r.costPeriods) {
+		if period.firstSample > sample {
+			continue
+		}
+		for slot, weight := range weights {
+			weights[slot] = max(uint16(int64(weight)*int64(r.recorded.CPUCost)/int64(period.costs[slot])), min(weight, 1))
+		}
+		return
+	}
+}
+
+// measureRecording applies the queue formulas to the recorded hosts. During an outage, demand stays as it was.
+func (t *transposer) measureRecording() {
+	var block traffic.Block
+	block.Initialize(t.isWide)
+	for lane, service := range t.services {
+		block.AddService(lane, service.profile, &service.newHostConfig(service.recorded).settings, &traffic.CallTable{})
+		block.ResizeSlots(lane, len(service.slots))
+		for index, slot := range service.slots {
+			block.SetHost(lane, index, traffic.Host{BackendCapacity: slot.capacity, LiveCapacity: slot.capacity, Cost: 1})
+		}
+	}
+	for index := range t.samples {
+		sample := t.selectSample(index, &block)
+		block.LiveCount = t.servingCounts[index]
+		block.MeasureRecording(sample)
+		for lane := range t.hasMembers[index].All() {
+			if previous := &t.samples[max(index-1, 0)]; sample.IsServing[lane] == 0 {
+				sample.Demand[lane], sample.MeanWeight[lane] = previous.Demand[lane], previous.MeanWeight[lane]
+			}
+		}
+	}
+}

@@ -1,0 +1,260 @@
+package model
+
+import (
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model/traffic"
+	"github.com/kobaltline/twin/internal/model/vec"
+)
+
+// serviceCost is the estimated cost of executing a service apart from its hosts, in hosts.
+const serviceCost = 20
+
+type shardID struct{ index, count int }
+
+// wiring is the part of the call graph that one shard needs, with shard-local indexes. It is immutable.
+//
+// A peer is a service that the shard owns, calls or is called by. A route is a peer's hosts with one retry policy. A
+// cell is the calls to one peer under one policy. A position is 16 times the index of a block in the shard, plus a lane.
+type wiring struct {
+	blocks []blockLanes // indexes into Prepared.blocks
+	// peerIndexes maps a service to its index in peers, or to -1.
+	peerIndexes []int32
+	peers       []peer         // starts with the owned services
+	owned       []ownedService // by position
+	// loadEdges holds each route's calls to owned services, and initialAttempts the recorded load of each cell.
+	loadEdges       [][]loadEdge
+	initialAttempts []int64
+}
+
+// blockLanes names some services of one block.
+type blockLanes struct {
+	block int32
+	lanes vec.LaneSet
+}
+
+type peer struct {
+	// position is -1 unless the shard owns the service.
+	position, firstRoute, routeCount, firstCell int32
+	// readers are the owned services that its health affects, and callers those that list its hosts.
+	readers, callers []blockLanes
+	bootEdges        []bootEdge
+	groups           traffic.CallGroups
+}
+
+type ownedService struct {
+	routes []routeCalls
+	// These list the shards that own a callee, or a caller.
+	calleeShards, callerShards []uint16
+}
+
+// routeCalls holds the calls on which the requests and the boots of a route depend.
+type routeCalls struct {
+	// independent holds the hard calls outside a cycle, and correlated all other awaited calls.
+	independent, correlated []effectEdge
+	bootCells               []int32
+}
+
+type (
+	// loadEdge has a share in units of 1/traffic.ShareUnit.
+	loadEdge struct{ cell, position, share int32 }
+	// effectEdge has the shares of the caller's requests that fail with and wait for a call, in units of 1/weightUnit.
+	effectEdge struct {
+		cell                      int32
+		failureWeight, waitWeight uint16
+	}
+	// bootEdge has the demand that one boot adds for one tick.
+	bootEdge struct {
+		position int32
+		demand   int64
+	}
+)
+
+// getWiring returns the wiring of one shard. All runs that keep the retry policies share it.
+func (p *plan) getWiring(id shardID) *wiring {
+	if cached, isCached := p.wirings.Get(id); isCached && p.hasBasePolicies {
+		return cached
+	}
+	built := p.buildWiring(p.assignOwners(id.count), uint16(id.index))
+	if p.hasBasePolicies {
+		p.wirings.Add(id, built)
+	}
+	return built
+}
+
+// assignOwners returns each service's shard. Each block, largest first, goes to the shard with the least work. The
+// services of a block that is large for one shard are assigned one by one.
+func (p *Prepared) assignOwners(shardCount int) []uint16 {
+	estimateCost := func(services []*reference) (cost int) {
+		for _, service := range services {
+			cost += serviceCost + len(service.slots)
+		}
+		return cost
+	}
+	maxBlockCost := (serviceCost*len(p.recordings) + p.Snapshot.HostCount()) / shardCount / 3
+	owners, shardCosts := make([]uint16, len(p.recordings)), make([]int, shardCount)
+	for _, layout := range p.blocks {
+		unitLength := vec.LaneCount
+		if estimateCost(layout.services) > maxBlockCost {
+			unitLength = 1
+		}
+		for unit := range slices.Chunk(layout.services, unitLength) {
+			owner := slices.Index(shardCosts, slices.Min(shardCosts))
+			shardCosts[owner] += estimateCost(unit)
+			for _, service := range unit {
+				owners[service.index] = uint16(owner)
+			}
+		}
+	}
+	return owners
+}
+
+type wiringBuilder struct {
+	wiring
+	services []*parameters
+	owners   []uint16
+	// peerServices and peerPolicies are parallel to peers. The latter lists the policies of a peer's cells.
+	peerServices []*parameters
+	peerPolicies [][]traffic.RetryPolicy
+}
+
+// buildWiring connects the services whose element of owners is shardIndex. It visits only their calls.
+func (p *plan) buildWiring(owners []uint16, shardIndex uint16) *wiring {
+	b := wiringBuilder{services: p.services, owners: owners}
+	b.peerIndexes = slices.Repeat([]int32{-1}, len(p.services))
+	for index, layout := range p.blocks {
+		for lane, service := range layout.services {
+			if owners[service.index] == shardIndex {
+				b.blocks = appendPosition(b.blocks, int32(index*vec.LaneCount+lane))
+				peer := b.addPeer(service.index)
+				b.peers[peer].position = int32((len(b.blocks)-1)*vec.LaneCount + lane)
+			}
+		}
+	}
+	owned := b.peerServices
+	// Incoming calls come first, so that a service sums its cells in the same order for every shard count.
+	for _, service := range owned {
+		for _, edge := range service.incoming {
+			b.addCells(edge.peer, service.index)
+		}
+	}
+	for _, service := range owned {
+		for _, edge := range service.outgoing {
+			b.addCells(service.index, edge.peer)
+		}
+	}
+	for index := range b.peers {
+		b.peers[index].firstCell = int32(len(b.initialAttempts))
+		b.peers[index].groups = traffic.NewCallGroups(b.peerServices[index].profile, b.peerPolicies[index])
+		b.initialAttempts = append(b.initialAttempts, make([]int64, len(b.peerPolicies[index]))...)
+	}
+	b.owned = make([]ownedService, len(b.blocks)*vec.LaneCount)
+	for index, service := range owned {
+		b.connectCallees(service, b.peers[index].position)
+		b.connectCallers(service, b.peers[index].position)
+	}
+	compactRows(b.loadEdges)
+	return new(b.wiring)
+}
+
+func (b *wiringBuilder) addPeer(service int32) int32 {
+	if b.peerIndexes[service] < 0 {
+		routeCount := len(b.services[service].policies)
+		b.peerIndexes[service] = int32(len(b.peers))
+		b.peers = append(b.peers, peer{position: -1, firstRoute: int32(len(b.loadEdges)), routeCount: int32(routeCount)})
+		b.peerServices, b.peerPolicies = append(b.peerServices, b.services[service]), append(b.peerPolicies, nil)
+		b.loadEdges = append(b.loadEdges, make([][]loadEdge, routeCount)...)
+	}
+	return b.peerIndexes[service]
+}
+
+func (b *wiringBuilder) addCells(caller, callee int32) {
+	b.addPeer(caller)
+	peer := b.addPeer(callee)
+	for _, policy := range b.services[caller].policies {
+		b.peerPolicies[peer] = appendDistinct(b.peerPolicies[peer], policy)
+	}
+}
+
+func (b *wiringBuilder) findCell(callee int32, policy traffic.RetryPolicy) int32 {
+	peer := b.peerIndexes[callee]
+	return b.peers[peer].firstCell + int32(slices.Index(b.peerPolicies[peer], policy))
+}
+
+func (b *wiringBuilder) connectCallees(service *parameters, position int32) {
+	owned := &b.owned[position]
+	owned.routes = make([]routeCalls, len(service.policies))
+	for _, edge := range service.outgoing {
+		owned.calleeShards = appendDistinct(owned.calleeShards, b.owners[edge.peer])
+		if edge.kind == snapshot.CallAsync {
+			continue
+		}
+		callee := &b.peers[b.peerIndexes[edge.peer]]
+		callee.readers = appendPosition(callee.readers, position)
+		for route, policy := range service.policies {
+			owned.routes[route].addCall(edge, b.findCell(edge.peer, policy))
+		}
+	}
+}
+
+func (b *wiringBuilder) connectCallers(service *parameters, position int32) {
+	owned := &b.owned[position]
+	for _, edge := range service.incoming {
+		owned.callerShards = appendDistinct(owned.callerShards, b.owners[edge.peer])
+		caller := &b.peers[b.peerIndexes[edge.peer]]
+		if edge.kind == snapshot.CallBoot {
+			demand := int64(edge.share) * service.hostCapacity * snapshot.CPUScale / int64(spec.One)
+			caller.bootEdges = append(caller.bootEdges, bootEdge{position, demand})
+			continue
+		}
+		share := int32((edge.share*traffic.ShareUnit + spec.One/2) / spec.One)
+		for route, policy := range b.services[edge.peer].policies {
+			cell, edges := b.findCell(service.index, policy), &b.loadEdges[int(caller.firstRoute)+route]
+			*edges = append(*edges, loadEdge{cell, position, share})
+			if route == 0 {
+				b.initialAttempts[cell] += int64(share) * traffic.LoadUnit
+			}
+		}
+	}
+	for _, edge := range service.outgoing {
+		if callee := &b.peers[b.peerIndexes[edge.peer]]; edge.kind != snapshot.CallBoot {
+			callee.callers = appendPosition(callee.callers, position)
+		}
+	}
+}
+
+// appendPosition adds a position that is not below any in the list.
+func appendPosition(list []blockLanes, position int32) []blockLanes {
+	if len(list) == 0 || list[len(list)-1].block != position/vec.LaneCount {
+		list = append(list, blockLanes{block: position / vec.LaneCount})
+	}
+	list[len(list)-1].lanes |= 1 << (position % vec.LaneCount)
+	return list
+}
+
+func appendDistinct[T comparable](values []T, value T) []T {
+	if slices.Contains(values, value) {
+		return values
+	}
+	return append(values, value)
+}
+
+// compactRows moves all rows into one array, in order.
+func compactRows[T any](rows [][]T) {
+	array := slices.Concat(rows...)
+	for index, row := range rows {
+		rows[index], array = array[:len(row):len(row)], array[len(row):]
+	}
+}
+
+// ListShardServices returns the services that one of shardCount shards executes.
+func (p *Prepared) ListShardServices(shardCount, shardIndex int) (services []int) {
+	for service, owner := range p.assignOwners(shardCount) {
+		if int(owner) == shardIndex {
+			services = append(services, service)
+		}
+	}
+	return services
+}

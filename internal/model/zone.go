@@ -1,0 +1,151 @@
+package model
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/base/fixed"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// zone is a spare pool, a provisioner and a repair limit. Spares are interchangeable, and the zone answers every
+// request at once, so its state names no host.
+type zone struct {
+	zoneCounts
+	// returns lists machines that will be spares, and repairEnds the repairs under way.
+	returns, repairEnds schedule
+}
+
+type zoneCounts struct {
+	spareCount, repairingCount int32
+	// lostCount is the part of spareCount that a host_loss fault makes unavailable.
+	lostCount   int64
+	provisioner workQueue
+}
+
+// spareLoss makes some spares of each zone unavailable while a host_loss fault is active.
+type spareLoss struct {
+	*compiledFault
+	countByZone []int64
+}
+
+// provisioningSlowdown holds a provisioning_slowdown fault for each service, or nil for one that it does not select.
+type provisioningSlowdown []*serviceFault
+
+type zoneRequest struct {
+	message
+	// order holds a random priority in the high bits, and the service in the low ones.
+	order uint64
+}
+
+func (p *plan) addSpareLoss(fault *compiledFault) {
+	if fault.Services != nil {
+		return
+	}
+	counts := make([]int64, len(p.zones))
+	for index := range p.Snapshot.Spares {
+		spare := &p.Snapshot.Spares[index]
+		counts[spare.Zone] += int64(encodeBool(fault.matchesMachine(spare)))
+	}
+	for zone := range counts {
+		if fault.hasFraction() {
+			counts[zone] = counts[zone] * int64(fault.Fraction) / int64(spec.One)
+		} else if fault.selectsWholeZones() && matchesSelector(fault.Zones, zone) {
+			counts[zone] = math.MaxInt32
+		}
+	}
+	p.platform.spareLosses = append(p.platform.spareLosses, spareLoss{fault, counts})
+}
+
+func (p *plan) addProvisioningSlowdown(fault *compiledFault) {
+	slowdown := make(provisioningSlowdown, len(p.services))
+	for service := range slowdown {
+		slowdown[service] = p.selectHosts(fault, service)
+	}
+	p.platform.slowdowns = append(p.platform.slowdowns, slowdown)
+}
+
+func (z *zone) lacksSpare(request *message) bool {
+	return requestKind(request.second) != requestReimage && int64(z.spareCount) <= z.lostCount
+}
+
+// answerRequests serves a tick's requests in a random order, so that no service is always last when spares run out.
+func (p *platform) answerRequests() {
+	for _, m := range p.inbox {
+		if m.kind == messageRelease {
+			p.zoneStates[m.index].returns.addItem(tick(m.first))
+		}
+	}
+	for index := range p.zoneStates {
+		z := &p.zoneStates[index]
+		z.spareCount += z.returns.takeDue(p.now)
+		z.repairingCount -= z.repairEnds.takeDue(p.now)
+		z.lostCount = 0
+		for _, loss := range p.spareLosses {
+			z.lostCount += loss.countByZone[index] * int64(encodeBool(loss.isActive(p.now)))
+		}
+	}
+	configs := [...]*spec.PlatformConfig{p.getConfig(false), p.getConfig(true)}
+	p.requests = p.requests[:0]
+	for index := range p.inbox {
+		switch m := &p.inbox[index]; {
+		case m.kind != messageRequest:
+		case p.zoneStates[m.index].lacksSpare(m):
+			p.answerRequest(m, configs[m.second/requestHasChange]) // Most requests in a shortage need no order.
+		default:
+			priority := p.shard.getRandomSource(m.service).drawFraction(int(m.first), purposeQueueOrder, p.now)
+			p.requests = append(p.requests, zoneRequest{*m, uint64(priority)<<32 | uint64(m.service)})
+		}
+	}
+	slices.SortFunc(p.requests, func(a, b zoneRequest) int { return cmp.Or(cmp.Compare(a.order, b.order), int(a.first-b.first)) })
+	for index := range p.requests {
+		m := &p.requests[index].message
+		p.answerRequest(m, configs[m.second/requestHasChange])
+	}
+}
+
+func (p *platform) answerRequest(request *message, config *spec.PlatformConfig) {
+	z, now, kind, timeout := &p.zoneStates[request.index], p.now, requestKind(request.second), ceilTicks(config.RequestTimeout)
+	needsSpare, isRepair := kind != requestReimage, kind != requestScaleUp
+	duration, delay := config.ReimageTime, tick(0)
+	if needsSpare {
+		duration, delay = config.ProvisionTime, z.provisioner.getDelay(now)
+	}
+	if z.lacksSpare(request) || delay > timeout || isRepair && z.repairingCount >= p.getRepairLimit(request.index, config) {
+		p.shard.deliver(message{request.service, messageDenial, request.index<<1 | uint16(encodeBool(z.lacksSpare(request))), request.first, int32(now + timeout)})
+		return
+	}
+	slowdown := p.getSlowdown(request)
+	if needsSpare {
+		z.spareCount--
+		z.provisioner.addWork(now, slowdown.MulDiv(int64(spec.Minute)/int64(TickLength), int64(config.ProvisionRate)))
+	}
+	if isRepair {
+		// A repair is charged for the longest possible duration. The limit then holds exactly, and the time at which
+		// it admits the next repair does not depend on which host got this one.
+		z.repairingCount++
+		z.repairEnds.addItem(now + delay + scaleDuration(duration, slowdown.Mul(fixed.One+durationSpread)))
+	}
+	duration = spec.Duration(slowdown.MulDiv(int64(duration), int64(fixed.One)))
+	random := p.shard.getRandomSource(request.service)
+	completion := now + delay + random.drawDuration(int(request.first), purposePlatformTime, now, duration, durationSpread)
+	p.shard.deliver(message{request.service, messageGrant, request.index, request.first, int32(min(completion, neverTick))})
+}
+
+// getRepairLimit is at least one host unless platform.max_repairing is 0.
+func (p *platform) getRepairLimit(zone uint16, config *spec.PlatformConfig) int32 {
+	limit := int32(spec.Ratio(p.zones[zone].hostCount) * config.MaxRepairing / spec.One)
+	return max(limit, encodeBool(config.MaxRepairing > 0))
+}
+
+func (p *platform) getSlowdown(request *message) fixed.Value {
+	factor := fixed.One
+	for _, slowdown := range p.slowdowns {
+		fault := slowdown[request.service]
+		if fault != nil && fault.isActive(p.now) && fault.selectsHost(int(request.first), int(request.index)) {
+			factor = factor.MulClamped(fixed.FromMillionths(fault.Factor))
+		}
+	}
+	return factor
+}
