@@ -10,6 +10,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/base/cpumeter"
 	"github.com/kobaltline/twin/internal/cluster/distributed"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/model/controllers/process"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
@@ -71,7 +72,7 @@ func (e *Engine) Execute(ctx context.Context, fleet *model.Prepared, runSpec mod
 			outcome.Stats.CPUSeconds = options.Account.ReadTotal().Seconds()
 		}()
 	}
-	session, closeSession, err := e.openControllers(ctx, fleet, options.Account)
+	session, closeSession, err := e.openControllers(ctx, fleet, runSpec.Change, options.Account)
 	if err != nil {
 		return Outcome{}, err
 	}
@@ -81,14 +82,14 @@ func (e *Engine) Execute(ctx context.Context, fleet *model.Prepared, runSpec mod
 
 // openControllers connects a run to its controller processes until closeSession is called, which charges account for them.
 func (e *Engine) openControllers(
-	ctx context.Context, fleet *model.Prepared, account *cpumeter.Account,
+	ctx context.Context, fleet *model.Prepared, change *spec.Change, account *cpumeter.Account,
 ) (session *process.Session, closeSession func(), err error) {
 	host, closeHost := e.Controllers, func() {}
 	if host == nil {
 		host = &process.Host{}
 		closeHost = func() { _ = host.Close() }
 	}
-	session, err = host.OpenSession(ctx, fleet.Snapshot)
+	session, err = host.OpenUpgradedSession(ctx, fleet.Snapshot, change)
 	if err != nil {
 		closeHost()
 		return nil, nil, err

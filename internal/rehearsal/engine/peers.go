@@ -30,7 +30,7 @@ func (e *Engine) LoadPeerModel(ctx context.Context, encoded []byte, account *cpu
 	if err != nil {
 		return sim.Simulation{}, nil, err
 	}
-	session, closeSession, err := e.openControllers(ctx, fleet, account)
+	session, closeSession, err := e.openControllers(ctx, fleet, description.Request.Change, account)
 	if err != nil {
 		return sim.Simulation{}, nil, err
 	}
