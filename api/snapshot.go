@@ -1,6 +1,10 @@
 package api
 
-import "time"
+import (
+	"time"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
 
 // Snapshot describes a stored snapshot.
 type Snapshot struct {
@@ -14,6 +18,8 @@ type Snapshot struct {
 	ModelVersion   int       `json:"model_version"`
 	// BaseID is set on a snapshot that was derived for pending changes.
 	BaseID string `json:"base_id,omitempty"`
+	// ReplacedControllers names the controllers that differ from those of the previous recording.
+	ReplacedControllers []spec.ControllerName `json:"replaced_controllers,omitempty"`
 }
 
 // SnapshotList holds snapshots, the latest recording first.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
 )
@@ -27,6 +28,8 @@ type rehearseOptions struct {
 	fleetDirectory string
 	timeout        time.Duration
 	detach         bool
+	// executables holds the chunks of the change's controllers, by digest.
+	executables map[string][]byte
 }
 
 func newRehearseCommand() *cobra.Command {
@@ -80,6 +83,7 @@ func (o *rehearseOptions) run(command *cobra.Command, arguments []string) error 
 	if err != nil {
 		return err
 	}
+	local.fleet.Snapshot.AddChunks(o.executables)
 	return o.reports.printRehearsal(command, local.run(command))
 }
 
@@ -107,10 +111,20 @@ func (o *rehearseOptions) loadRequest(changePath string) (change spec.Change, er
 	}
 	// The server gets the text, so that its errors cite lines of the file.
 	request.ChangeFile = &api.SourceFile{Name: changePath, Text: string(text)}
-	return spec.ParseChange(changePath, text)
+	change, err = spec.ParseChange(changePath, text)
+	if err == nil && len(change.Controllers) > 0 {
+		o.executables, err = snapshot.PinControllers(changePath, &change)
+		request.Change, request.ChangeFile = &change, nil
+	}
+	return change, err
 }
 
 func (o *rehearseOptions) submitRequest(command *cobra.Command, cluster *client.Client, _ []string) error {
+	for digest, chunk := range o.executables {
+		if err := cluster.PutChunk(command.Context(), digest, chunk); err != nil {
+			return fmt.Errorf("upload a controller: %w", err)
+		}
+	}
 	result, err := cluster.SubmitRehearsal(command.Context(), o.request)
 	if api.HasCode(err, api.CodeUnavailable) {
 		return fmt.Errorf("the cluster has not confirmed the submission (see `twin status`): %w", err)

@@ -63,6 +63,9 @@ func writeCreatedSnapshot(output io.Writer, created createdSnapshot) {
 		created.ID, created.HostCount, created.ServiceCount, created.CallCount,
 		created.RecordingStart.Format(time.RFC3339), created.RecordingEnd.Format(time.RFC3339), created.Coverage)
 	fmt.Fprintf(output, "Uploaded %s of %s\n", humanize.Bytes(uint64(created.UploadedBytes)), humanize.Bytes(uint64(created.TotalBytes)))
+	for _, name := range created.ReplacedControllers {
+		fmt.Fprintf(output, "This snapshot replaces the %s controller without a rehearsal. A change with `controllers` rehearses an upgrade.\n", name)
+	}
 }
 
 func writeSnapshots(output io.Writer, list api.SnapshotList) {

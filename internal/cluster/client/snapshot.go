@@ -31,6 +31,14 @@ func (c *Client) UploadSnapshot(ctx context.Context, source *snapshot.Snapshot) 
 	}
 }
 
+// PutChunk stores one chunk on a server.
+func (c *Client) PutChunk(ctx context.Context, digest string, chunk []byte) error {
+	_, err := c.sendWithFailover(ctx, request{
+		method: http.MethodPut, path: formatChunkPath(digest), contentType: "application/octet-stream", body: chunk,
+	})
+	return err
+}
+
 func (c *Client) uploadChunks(ctx context.Context, source *snapshot.Snapshot) (api.SnapshotUpload, error) {
 	chunks := source.Chunks()
 	upload := api.SnapshotUpload{TotalChunks: len(chunks)}
@@ -55,12 +63,7 @@ func (c *Client) uploadChunks(ctx context.Context, source *snapshot.Snapshot) (a
 	for _, digest := range missing.Digests {
 		upload.UploadedChunks++
 		upload.UploadedBytes += int64(len(chunks[digest]))
-		group.Go(func() error {
-			_, err := c.sendWithFailover(groupContext, request{
-				method: http.MethodPut, path: formatChunkPath(digest), contentType: "application/octet-stream", body: chunks[digest],
-			})
-			return err
-		})
+		group.Go(func() error { return c.PutChunk(groupContext, digest, chunks[digest]) })
 	}
 	if err := group.Wait(); err != nil {
 		return upload, err

@@ -108,6 +108,10 @@ func (s *Server) storeSnapshot(ctx context.Context, id, creator string) (api.Sna
 	if err := checkModelVersion(document); err != nil {
 		return document, err
 	}
+	document.ReplacedControllers, err = s.listReplacedControllers(ctx, topology)
+	if err != nil {
+		return document, err
+	}
 	record := ledger.Snapshot{
 		ID: id, Parent: manifest.BaseID, RecordingEnd: document.RecordingEnd, CreatedBy: creator,
 		Controllers: slices.Sorted(maps.Values(manifest.ControllerDigests)),

@@ -38,19 +38,30 @@ func (c *coordinator) submitRehearsal(r *http.Request) (rehearsalDocument, error
 	if err != nil {
 		return rehearsalDocument{}, err
 	}
+	if err := normalizeRequest(&request); err != nil {
+		return rehearsalDocument{}, err
+	}
+	if err := checkMayUpgradeControllers(getCaller(r), &request); err != nil {
+		return rehearsalDocument{}, err
+	}
 	id := getRequestID(r)[:rehearsalIDLength]
-	if err := c.acceptRehearsal(r.Context(), id, getCaller(r).Name, request); err != nil {
+	if err := c.acceptNormalizedRehearsal(r.Context(), id, getCaller(r).Name, request); err != nil {
 		return rehearsalDocument{}, err
 	}
 	return c.describeRehearsal(r.Context(), id)
 }
 
-// acceptRehearsal validates and admits a request, and records it in the ledger
-// under id. It is idempotent by id.
+// acceptRehearsal is acceptNormalizedRehearsal for a request that the server itself makes.
 func (c *coordinator) acceptRehearsal(ctx context.Context, id, submitter string, request api.RehearsalRequest) error {
 	if err := normalizeRequest(&request); err != nil {
 		return err
 	}
+	return c.acceptNormalizedRehearsal(ctx, id, submitter, request)
+}
+
+// acceptNormalizedRehearsal validates and admits a normalized request, and records it in the ledger
+// under id. It is idempotent by id.
+func (c *coordinator) acceptNormalizedRehearsal(ctx context.Context, id, submitter string, request api.RehearsalRequest) error {
 	var target api.Snapshot
 	var policy *decodedPolicy
 	var previous ledger.Rehearsal
@@ -154,6 +165,9 @@ func (s *Server) buildRehearsal(ctx context.Context, request api.RehearsalReques
 		return record, api.Errorf(api.CodeUnavailable, "read snapshot %s: %v", target.ID, err)
 	}
 	if err := cached.validator.ValidateChange(request.Change); err != nil {
+		return record, err
+	}
+	if err := s.storeUpgradedControllers(ctx, cached.topology, request.Change); err != nil {
 		return record, err
 	}
 	requestDigest := computeRequestDigest(request)
