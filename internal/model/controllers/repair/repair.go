@@ -14,8 +14,8 @@ import (
 // Controller is the stock repair controller.
 type Controller struct{}
 
-// Decide repairs each host that has reached the failure threshold and whose
-// backoff has elapsed, unless too much of the service is unhealthy.
+// Decide repairs each host that has reached the failure threshold, unless too much of the service is unhealthy. As the
+// kubelet does, it kills a process at once, and keeps it down during the backoff.
 func (Controller) Decide(input *controller.RepairInput, decision *controller.Decision) error {
 	decision.Wake.OnChange = true
 	observation := &input.Observation
@@ -31,12 +31,12 @@ func (Controller) Decide(input *controller.RepairInput, decision *controller.Dec
 		if !settings.Enabled || unhealthyCount > limit {
 			continue
 		}
-		dueTime := getDetectionTime(host, settings)
-		if hasHistory(host) {
-			dueTime = max(dueTime, host.LastRepairAt+getBackoff(input.Seed, host, settings))
-		}
-		if dueTime <= input.Now {
-			decision.Actions = append(decision.Actions, controller.Action{Kind: chooseAction(host, settings), Target: host.Host})
+		if dueTime := getDetectionTime(host, settings); dueTime <= input.Now {
+			action := controller.Action{Kind: chooseAction(host, settings), Target: host.Host}
+			if action.Kind == controller.Restart && hasHistory(host) {
+				action.Count = int(getBackoff(input.Seed, host, settings))
+			}
+			decision.Actions = append(decision.Actions, action)
 		} else if decision.Wake.At == 0 || dueTime < decision.Wake.At {
 			decision.Wake.At = dueTime
 		}
@@ -75,7 +75,7 @@ func getDetectionTime(host *controller.FailingHost, settings *controller.RepairS
 	return firstFailure + int64(max(settings.FailureThreshold-1, 0))*settings.ProbePeriod
 }
 
-// getBackoff returns the minimum delay after the host's last repair. It doubles
+// getBackoff returns how long a restarted process stays down. It doubles
 // with each restart up to MaxBackoff, and jitter shortens it by up to half.
 func getBackoff(seed uint32, host *controller.FailingHost, settings *controller.RepairSettings) controller.Millis {
 	backoff := settings.Backoff
