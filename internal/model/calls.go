@@ -78,8 +78,14 @@ func convertOutcomes(table *traffic.CallTable, effects []callEffect) (hasChanged
 	return hasChanged
 }
 
-func (r *routeCalls) addCall(edge call, cell int32) {
-	fraction := edge.callerFraction
+func (r *routeCalls) addCall(edge call, callFactor vec.Float, cell int32) {
+	callCount := edge.callerFraction * roundToRatio(callFactor) / spec.One
+	fraction := min(callCount, spec.One)
+	if extra := callCount - fraction; extra > 0 && edge.kind == snapshot.CallHard && !edge.isInCycle {
+		weight := uint16(extra % spec.One * weightUnit / spec.One)
+		r.independent = append(r.independent, effectEdge{cell, weight, weight})
+		r.repeated = append(r.repeated, repeatedEdge{cell, int32(extra / spec.One)})
+	}
 	if edge.isInCycle {
 		fraction = fraction * cycleDamping / spec.One
 	}
@@ -106,6 +112,14 @@ func (r *routeCalls) combineEffects(effects []callEffect) (attemptFailure, failu
 		effect, weight := effects[edge.cell], uint64(edge.failureWeight)
 		success = success * (certain - uint64(effect.callFailure)*weight) / certain
 		attemptFailure, wait = max(attemptFailure, uint64(effect.attemptFailure)*weight), max(wait, uint64(effect.wait)*weight)
+	}
+	for _, edge := range r.repeated {
+		power := certain - uint64(effects[edge.cell].callFailure)*weightUnit
+		for count := edge.count; count > 0; count, power = count/2, power*power/certain {
+			if count%2 != 0 {
+				success = success * power / certain
+			}
+		}
 	}
 	failure = certain - success
 	for _, edge := range r.correlated {

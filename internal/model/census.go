@@ -18,13 +18,14 @@ const (
 	classProbed
 	classAdmitted
 	classUnlisted
-	classChanged   // its config has the change
+	classChanged // its config has the change
+	classRestartDue
 	classRolling   // it has flagRolling
 	classPending   // the autoscaler requested it, and it has not started
 	classRepairing // it awaits or undergoes a reimage or a replacement
 	classFailing   // repair observes it
 	classReady     // it runs, and the load balancer would use it
-	classSampled   // it is ready, and the autoscaler uses its CPU
+	classSampled   // it runs and passes probes, and the autoscaler uses its CPU
 	classEligible  // it is a backend unless max_backends excludes it
 	classBackend   // it receives traffic
 	classLive      // it is a backend with a running process
@@ -114,12 +115,13 @@ func (s *service) classifyHost(h *host, config *hostConfig) classSet {
 		encodeClass(classAdmitted, h.has(flagAdmitted)) |
 		encodeClass(classUnlisted, h.has(flagUnlisted)) |
 		encodeClass(classChanged, h.hasMachine() && config.key.layers.contains(changeLayer)) |
+		encodeClass(classRestartDue, h.has(flagRestartDue)) |
 		encodeClass(classRolling, h.has(flagRolling)) |
 		encodeClass(classPending, h.request == requestScaleUp) |
 		encodeClass(classRepairing, h.request > requestScaleUp) |
 		encodeClass(classFailing, h.request == requestNone && h.has(flagProbeFailed)) |
 		encodeClass(classReady, isUsable && isRunning) |
-		encodeClass(classSampled, isUsable && isRunning && h.sampledAt == 0) |
+		encodeClass(classSampled, h.has(flagAdmitted) && isRunning && h.sampledAt == 0) |
 		encodeClass(classEligible, isUsable && !h.has(flagUnlisted)) |
 		encodeClass(classBackend, isBackend) |
 		encodeClass(classLive, isBackend && isRunning) |
@@ -138,7 +140,7 @@ func (s *service) updateHost(slot int) {
 		s.counts[class] += 2*classes.count(class) - 1
 	}
 	summary.classes = classes
-	if (previous^classes)&^(1<<classRequestDue) == 0 && summary.config == h.config {
+	if (previous^classes)&^(1<<classRequestDue|1<<classRestartDue) == 0 && summary.config == h.config {
 		return
 	}
 	s.block.censusLanes |= s.bit
@@ -240,7 +242,7 @@ func (s *service) blendConfigs() {
 	b.CallFactor[s.lane], s.reloadFactor = 0, 0
 	for index, count := range s.liveByConfig {
 		share, config := vec.Divide(count, liveCount), s.configs[index]
-		b.CallFactor[s.lane] = b.CallFactor[s.lane].Add(share.Mul(config.callFactor))
+		b.CallFactor[s.lane] = b.CallFactor[s.lane].Add(share.Mul(config.policy.CallFactor))
 		s.reloadFactor = s.reloadFactor.Add(share.Mul(config.reloadFactor))
 	}
 	// Rounding the cumulative shares makes their sum exact.

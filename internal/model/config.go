@@ -10,9 +10,9 @@ import (
 // hostConfig is a resolved config, with the values of the per-tick formulas converted once.
 type hostConfig struct {
 	key configKey
-	// cost and callFactor are relative to the recording. reloadFactor multiplies cost in the tick of a hot reload.
-	cost, callFactor, reloadFactor vec.Float
-	probeTicks                     tick
+	// cost is relative to the recording. reloadFactor multiplies cost in the tick of a hot reload.
+	cost, reloadFactor vec.Float
+	probeTicks         tick
 	// route is the index of policy in parameters.policies.
 	route    uint16
 	policy   traffic.RetryPolicy
@@ -28,12 +28,12 @@ func (r *reference) newHostConfig(config spec.Config) *hostConfig {
 	return &hostConfig{
 		Config:       config,
 		cost:         vec.Divide(config.CPUCost, r.recorded.CPUCost),
-		callFactor:   vec.Divide(config.CallFactor, r.recorded.CallFactor),
 		reloadFactor: convertRatio(reloadCost),
 		probeTicks:   ceilTicks(config.Repair.ProbePeriod),
 		policy: traffic.RetryPolicy{
 			Timeout: convertToSeconds(config.RequestTimeout), RecordedTimeout: convertToSeconds(r.recorded.RequestTimeout),
 			MaxRetries: vec.Float(config.MaxRetries), Budget: convertRatio(config.RetryBudget),
+			CallFactor: vec.Divide(config.CallFactor, r.recorded.CallFactor),
 		},
 		settings: traffic.Settings{
 			WarmupTicks:      convertToSeconds(config.WarmupTime).Div(traffic.TickSeconds).Max(1),

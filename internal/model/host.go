@@ -27,6 +27,7 @@ const (
 	flagUnproven                          // the process has passed no probe since startedAt
 	flagProbeFailed                       // a probe has observed the current failure
 	flagBootCalling                       // the starting process awaits its boot callees
+	flagRestartDue                        // the process awaits its turn in a rolling restart
 	flagRolling                           // a rolling restart took the host, and it is not ready yet
 	flagRequestDue                        // the request is to be sent at the end of this tick
 )
@@ -65,8 +66,8 @@ type host struct {
 	// failingSince is the time of the first probe that observes failure.
 	failingSince                 tick
 	lastRepairAt, historyResetAt tick
-	// restartAt is the host's turn in a rolling restart, and reloadEnd the end of a hot reload.
-	restartAt, reloadEnd tick
+	// createdAt is when the process started, and reloadEnd the end of a hot reload.
+	createdAt, reloadEnd tick
 	// retryAt is the timeout of a request that no zone has granted.
 	retryAt tick
 }
@@ -86,7 +87,7 @@ func (h *host) getEjectionTick(config *hostConfig) tick {
 // getNextTimer returns the earliest tick at which the host changes by itself, or neverTick.
 func (h *host) getNextTimer(config *hostConfig) tick {
 	// Subtracting 1 turns an unset timer into the largest value.
-	next := 1 + min(h.deadline-1, h.sampledAt-1, h.historyResetAt-1, h.restartAt-1, h.reloadEnd-1, h.retryAt-1, neverTick-1)
+	next := 1 + min(h.deadline-1, h.sampledAt-1, h.historyResetAt-1, h.reloadEnd-1, h.retryAt-1, neverTick-1)
 	if h.failure == ReasonNone {
 		return next
 	}
@@ -110,9 +111,6 @@ func (s *service) advanceHost(slot int) {
 	}
 	if h.deadline.isDue(now) {
 		s.endPhase(slot)
-	}
-	if h.restartAt.isDue(now) {
-		s.takeRestartTurn(slot)
 	}
 	if h.sampledAt.isDue(now) {
 		h.sampledAt = 0

@@ -149,7 +149,7 @@ func TestExtremeSettingsStayFinite(t *testing.T) {
 	for recorded, changed := range map[string]string{low: high, high: low} {
 		runSpec := model.RunSpec{Change: parseChange(t, "services: all\nset: {"+changed+common+"}"), Faults: faults}
 		run := newChainFleet(t, "defaults: {"+recorded+common+"}").executeExhaustively(runSpec)
-		expectBetween(t, "errors under the surge", run.getErrorRate("web", 20*minute), 0.99, 1)
+		expectBetween(t, "errors under the surge", run.getErrorRate("web", 20*minute), 0.9, 1)
 	}
 }
 

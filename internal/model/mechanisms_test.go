@@ -143,15 +143,12 @@ func TestBootNeedsItsDependency(t *testing.T) {
 }
 
 func TestDeepHealthCheckFailsWithCallee(t *testing.T) {
-	for defaults, expectsRestarts := range map[string]bool{
-		"health_check: shallow, repair.max_unhealthy: 1": false,
-		"health_check: deep, repair.max_unhealthy: 1":    true,
-		"health_check: deep":                             false,
-	} {
-		if restartCount := runChain(t, defaults, newOutage(onDB, 1)).countHosts("api", model.RecordRestart); restartCount > 0 != expectsRestarts {
-			t.Errorf("%s: api has %d restarts", defaults, restartCount)
-		}
+	countRestarts := func(defaults string) int {
+		return runChain(t, defaults, newOutage(onDB, 1)).countHosts("api", model.RecordRestart)
 	}
+	expectBetween(t, "restarts with shallow probes", countRestarts("health_check: shallow, repair.max_unhealthy: 1"), 0, 0)
+	expectBetween(t, "restarts with deep probes", countRestarts("health_check: deep, repair.max_unhealthy: 1"), 3*12, 1000)
+	expectBetween(t, "restarts before the circuit breaker trips", countRestarts("health_check: deep"), 4, 4)
 }
 
 func TestLoadBalancerFailsOpen(t *testing.T) {

@@ -11,8 +11,7 @@ type membershipState struct {
 	// hasChange is true if the pusher has not yet pushed a change made at changedAt or later.
 	hasChange bool
 	changedAt tick
-	// staleCount counts removed hosts that callers still list. Calls to them fail from staleAt on.
-	staleAt    tick
+	// staleCount counts removed hosts that callers still list, and that no longer answer.
 	staleCount int32
 }
 
@@ -37,10 +36,7 @@ func (s *service) removeMember(slot int) {
 	}
 	s.markMembershipChanged()
 	if h.has(flagAdmitted) {
-		if s.membership.staleCount == 0 {
-			s.membership.staleAt = s.shard.now + 1 + ceilTicks(s.getConfig(slot).DrainTime)
-		}
-		s.membership.staleCount++
+		s.draining.addItem(s.shard.now + 1 + ceilTicks(s.getConfig(slot).DrainTime))
 	}
 }
 
@@ -54,7 +50,7 @@ func (s *service) markMembershipChanged() {
 // computeStaleViewErrors returns the fraction of requests that callers send to removed hosts.
 func (s *service) computeStaleViewErrors() vec.Float {
 	staleCount := s.membership.staleCount
-	if staleCount == 0 || s.shard.now < s.membership.staleAt {
+	if staleCount == 0 {
 		return 0
 	}
 	return vec.Divide(staleCount, staleCount+s.counts[classLive]).Mul(convertRatio(spec.One - s.externalShare))
@@ -62,8 +58,9 @@ func (s *service) computeStaleViewErrors() vec.Float {
 
 // listHosts records that the callers have received the current host list.
 func (s *service) listHosts() {
+	s.draining = s.draining[:0]
 	if s.membership.staleCount > 0 {
-		s.membership.staleCount, s.membership.staleAt = 0, 0
+		s.membership.staleCount = 0
 		s.markCensusChanged()
 	}
 	for _, slot := range s.listSlots(classUnlisted) {

@@ -1,6 +1,9 @@
 package model
 
-import "github.com/kobaltline/twin/internal/fleet/spec"
+import (
+	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
 
 // probeHosts probes every host. A deep probe that fails at random is repeated in every tick.
 func (s *service) probeHosts() {
@@ -89,4 +92,10 @@ func (s *service) advanceFailure(slot int) {
 	if h.has(flagAdmitted) && h.getEjectionTick(s.getConfig(slot)) <= s.shard.now {
 		h.flags &^= flagAdmitted
 	}
+}
+
+// getFirstFailureTime returns the time of a host's first failed probe, which is in the ten seconds before failingSince.
+// Hosts that fail in one tick reach repair's threshold one after another, so the first ones precede its circuit breaker.
+func (s *service) getFirstFailureTime(slot int) controller.Millis {
+	return max(s.hosts[slot].failingSince.toMillis()-int64(^s.summaries[slot].probePhase)*int64(TickLength)>>16, 0)
 }

@@ -15,13 +15,15 @@ const (
 	bootCallTicks = 2
 	// bootFailureProbability is the chance that a boot fails without a cause in the model.
 	bootFailureProbability = fixed.One / 200
+	// startup_time varies between machines, and between the boots of one.
+	machineSpread, bootSpread = fixed.One / 10, fixed.One / 20
 	// leakSpread is the per-host variation of crash_after.
 	leakSpread = fixed.One / 20
 )
 
 // startInitialHosts creates the hosts of tick 0. A leak that the recording already had is at a random point of its cycle.
 func (s *service) startInitialHosts() {
-	s.block.CallFactor[s.lane], s.reloadFactor = s.configs[0].callFactor, s.configs[0].reloadFactor
+	s.block.CallFactor[s.lane], s.reloadFactor = s.configs[0].policy.CallFactor, s.configs[0].reloadFactor
 	for slot, recorded := range s.slots {
 		if !recorded.isInitial {
 			continue
@@ -69,8 +71,8 @@ func (s *service) endProcess(slot int, next phase, deadline tick) {
 		s.block.EndProcess(int(s.lane), slot)
 	}
 	h.phase, h.deadline = next, deadline
-	h.flags &^= flagUnproven | flagBootCalling
-	h.startedAt, h.sampledAt, h.restartAt = 0, 0, 0
+	h.flags &^= flagUnproven | flagBootCalling | flagRestartDue
+	h.startedAt, h.sampledAt = 0, 0
 }
 
 func (s *service) bootMachine(slot int) {
@@ -82,16 +84,22 @@ func (s *service) bootMachine(slot int) {
 // startProcess drains the host and starts a new process on it.
 func (s *service) startProcess(slot int) {
 	h, now := &s.hosts[slot], s.shard.now
-	startupTime := s.applySlowStarts(slot, s.getConfig(slot).StartupTime)
-	s.endProcess(slot, phaseStarting, now+s.random.drawDuration(slot, purposeBootTime, now, startupTime, durationSpread))
+	s.endProcess(slot, phaseStarting, now+s.drawBootTicks(slot))
 	h.flags = h.flags&^flagAdmitted | flagUnproven
-	h.startedAt = now
+	h.startedAt, h.createdAt = now, now
 	s.bootCount++
 	if s.hasBootCallees {
 		h.flags |= flagBootCalling
 		h.deadline = max(h.deadline, now+bootCallTicks)
 	}
 	s.setFailure(slot, ReasonStarting)
+}
+
+// drawBootTicks returns the time until the first tick after a boot. A slow machine is slow in every boot, so restarts
+// rarely help a host whose start outlasts its probes.
+func (s *service) drawBootTicks(slot int) tick {
+	factor := s.random.drawFactor(slot, purposeMachineSpeed, 0, machineSpread).Mul(s.random.drawFactor(slot, purposeBootTime, s.shard.now, bootSpread))
+	return max(ceilTicks(int64(factor.MulDiv(int64(s.applySlowStarts(slot, s.getConfig(slot).StartupTime)), int64(fixed.One)))), 1)
 }
 
 // restartProcess drains the host, kills its process and starts another after delay.

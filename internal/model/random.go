@@ -12,6 +12,7 @@ type purpose uint64
 
 const (
 	purposeBootTime purpose = iota
+	purposeMachineSpeed
 	purposeBootFailure
 	purposeBootDependency
 	purposeLeak
@@ -24,8 +25,7 @@ const (
 	purposeFaultFraction
 )
 
-// durationSpread is the relative half-width of the per-host variation of boot, provisioning and
-// reimage times.
+// durationSpread is the relative half-width of the per-host variation of provisioning and reimage times.
 const durationSpread = fixed.One / 5
 
 // randomSource draws the random numbers of one service. A draw is a hash of its arguments.
@@ -45,9 +45,14 @@ func (r randomSource) drawEvent(slot int, use purpose, now tick, probability vec
 	return int64(r.drawFraction(slot, use, now)) < probability.Round(vec.Float(fixed.One))
 }
 
+// drawFactor returns a uniformly distributed value within spread of 1.
+func (r randomSource) drawFactor(slot int, use purpose, now tick, spread fixed.Value) fixed.Value {
+	return fixed.One - spread + r.drawFraction(slot, use, now).Mul(2*spread)
+}
+
 // drawDuration returns mean times a factor within spread of 1.
 func (r randomSource) drawDuration(slot int, use purpose, now tick, mean spec.Duration, spread fixed.Value) tick {
-	return scaleDuration(mean, fixed.One-spread+r.drawFraction(slot, use, now).Mul(2*spread))
+	return scaleDuration(mean, r.drawFactor(slot, use, now, spread))
 }
 
 // scaleDuration returns duration times factor, rounded to the nearest positive count of ticks.

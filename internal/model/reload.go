@@ -1,6 +1,10 @@
 package model
 
 import (
+	"cmp"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/base/fixed"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
@@ -34,7 +38,7 @@ func (s *service) pushConfig(slot int, layers layerSet, mode pushMode) {
 	case config.Reload == spec.ReloadRestart && mode == pushImmediate:
 		s.reloadByRestart(slot)
 	case config.Reload == spec.ReloadRestart:
-		s.scheduleRestartTurn(slot)
+		h.flags |= flagRestartDue
 	case h.phase != phaseRunning:
 	case config.Crash == spec.CrashAlways:
 		s.exitProcess(slot, ReasonCrashed)
@@ -54,32 +58,38 @@ func (s *service) reloadByRestart(slot int) {
 		s.startProcess(slot)
 		return
 	}
-	h.restartAt = 0
+	h.flags, h.createdAt = h.flags&^flagRestartDue, s.shard.now
 	s.bootCount++
 	s.resetUptime(slot)
 }
 
-// scheduleRestartTurn enters a host in the rolling restart. Turns recur at fixed times, so overlapping reloads restart
-// no more hosts at once than a single one.
-func (s *service) scheduleRestartTurn(slot int) {
-	slotCount, period, now := len(s.slots), int(s.rollingRestartTicks), int(s.shard.now)
-	if h := &s.hosts[slot]; h.restartAt == 0 {
-		turn := slot%slotCount*period/slotCount + slot/slotCount
-		h.restartAt = tick(now + 1 + (turn+period-now%period)%period)
+// getNextRestartTick returns when the rolling restart takes its next host, or neverTick if none awaits it.
+func (s *service) getNextRestartTick() tick {
+	if s.counts[classRestartDue] == 0 {
+		return neverTick
 	}
+	return tick(s.nextRestartAt / fixed.One)
 }
 
-// takeRestartTurn restarts a host. With restart_waits_for_ready, it waits while as many hosts are not ready again as
-// the pace of the restart allows for: one, in a small service.
-func (s *service) takeRestartTurn(slot int) {
-	h := &s.hosts[slot]
-	if s.getConfig(slot).RestartWaitsForReady && s.counts[classRolling] >= max(s.initialHostCount/rollingRestartFactor, 1) {
-		h.restartAt = s.shard.now + 1
-		return
-	}
-	s.reloadByRestart(slot)
-	if h.phase == phaseStarting {
-		h.flags |= flagRolling
+// continueRollingRestart restarts the oldest processes that have flagRestartDue, at a pace at which all hosts take
+// rollingRestartTicks. So overlapping reloads restart no more hosts at once than a single one.
+func (s *service) continueRollingRestart() {
+	now := s.shard.now
+	slots := s.listSlots(classRestartDue)
+	slices.SortStableFunc(slots, func(a, b int) int { return cmp.Compare(s.hosts[a].createdAt, s.hosts[b].createdAt) })
+	s.nextRestartAt = max(s.nextRestartAt, fixed.Value(now)*fixed.One)
+	for _, slot := range slots {
+		// A restart that waits for readiness has as many hosts down as its pace allows for: one, in a small service.
+		isWaiting := s.getConfig(slot).RestartWaitsForReady && s.counts[classRolling] >= max(s.initialHostCount/rollingRestartFactor, 1)
+		if isWaiting || s.getNextRestartTick() > now {
+			return
+		}
+		s.nextRestartAt += fixed.Value(s.rollingRestartTicks) * fixed.One / fixed.Value(s.counts[classProbed])
+		s.reloadByRestart(slot)
+		if h := &s.hosts[slot]; h.phase == phaseStarting {
+			h.flags |= flagRolling
+		}
+		s.updateHost(slot)
 	}
 }
 
@@ -98,6 +108,7 @@ func (s *shard) reloadCallers(m *message) {
 
 // reloadHosts starts a rolling restart on the hosts that reload by restart, and records the reload.
 func (s *service) reloadHosts(callee, pushTick int32) {
+	s.expireTimer()
 	activity := newActivity(RecordReload, ReasonNone)
 	activity.ready, activity.total = callee, pushTick
 	for slot := range s.hosts {
@@ -107,7 +118,7 @@ func (s *service) reloadHosts(callee, pushTick int32) {
 		}
 		s.countHost(slot, &activity)
 		if config.Reload == spec.ReloadRestart {
-			s.scheduleRestartTurn(slot)
+			s.hosts[slot].flags |= flagRestartDue
 			s.updateHost(slot)
 		}
 	}

@@ -24,7 +24,7 @@ func (s *service) startRepairDecision() {
 	for _, slot := range s.listSlots(classFailing) {
 		h := &s.hosts[slot]
 		failing = append(failing, controller.FailingHost{
-			Host: slot, SettingsIndex: int(h.config), FailingSince: h.failingSince.toMillis(),
+			Host: slot, SettingsIndex: int(h.config), FailingSince: s.getFirstFailureTime(slot),
 			Starting: h.has(flagUnproven), StartedAt: h.startedAt.toMillis(), Unreachable: h.phase == phaseLost,
 			Restarts: int(h.restarts), Reimages: int(h.reimages), LastRepairAt: h.lastRepairAt.toMillis(),
 		})

@@ -3,6 +3,7 @@ package model
 import (
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/kobaltline/twin/internal/base/fixed"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/vec"
 )
@@ -25,6 +26,8 @@ type service struct {
 	// liveByConfig splits the count of classLive by config, and routeShares by route. Both are nil if they cannot vary.
 	liveByConfig, routeShares []int32
 	watches                   []stageWatch
+	// draining holds the removed hosts that callers still list, by the tick at which they stop answering.
+	draining schedule
 	// signalHistory is a ring of the autoscaler's past signals, if a telemetry_delay fault needs them.
 	signalHistory    []vec.Float
 	controllerStates [instanceCount][]byte
@@ -47,6 +50,8 @@ type serviceState struct {
 	repairSawFailures bool
 	// hasFailed is true after a controller returned an error. No controller of the service decides again.
 	hasFailed bool
+	// nextRestartAt is the time, in fractional ticks, from which a rolling restart may take another host.
+	nextRestartAt fixed.Value
 	// overloadReason is that of the latest RecordOverload.
 	overloadReason Reason
 	// bootCount counts this tick's process starts.
@@ -94,8 +99,11 @@ func (s *service) drawLoadJitter() vec.Float {
 // touch makes the service take part in this tick's decisions.
 func (s *service) touch() { s.block.touchedLanes |= s.bit }
 
+// expireTimer makes fireTimers follow a message, which can set a timer that is due in this tick.
+func (s *service) expireTimer() { s.block.nextTimers[s.lane], s.block.earliestTimer = 0, 0 }
+
 func (s *service) receiveReply(m *message) {
-	s.block.nextTimers[s.lane], s.block.earliestTimer = 0, 0 // A reply can set a timer that is due in this tick.
+	s.expireTimer()
 	switch m.kind {
 	case messageGrant:
 		s.receiveGrant(int(m.first), m.index, tick(m.second))
@@ -121,17 +129,21 @@ func (s *service) fireTimers() {
 		s.startInitialHosts()
 	}
 	s.injectFaults()
-	if s.membership.staleAt == s.shard.now {
+	if s.draining.getNextTick() <= s.shard.now {
+		s.membership.staleCount += s.draining.takeDue(s.shard.now)
 		s.markCensusChanged()
 	}
 	if s.hostTimer <= s.shard.now {
 		s.advanceHosts()
 	}
+	if s.getNextRestartTick() <= s.shard.now {
+		s.continueRollingRestart()
+	}
 }
 
 // finishTick follows the decisions of a touched service.
 func (s *service) finishTick() {
-	b, now := s.block, s.shard.now
+	b := s.block
 	s.reconcileReplicas()
 	s.sendRequests()
 	if s.bootCount > 0 && s.hasBootCallees {
@@ -141,12 +153,7 @@ func (s *service) finishTick() {
 	hasUnconfirmedFailure := s.reportStageHealth()
 	s.flushActivities()
 
-	next := min(s.hostTimer, s.faultTimer)
-	for _, timer := range [...]tick{s.membership.staleAt, s.findNextDecision()} {
-		if timer > now {
-			next = min(next, timer)
-		}
-	}
+	next := min(s.hostTimer, s.faultTimer, s.draining.getNextTick(), s.getNextRestartTick(), s.findNextDecision())
 	b.nextTimers[s.lane], b.earliestTimer = next, min(b.earliestTimer, next)
 	b.watchedLanes.Assign(s.bit, hasUnconfirmedFailure || s.recordsSignals)
 	b.touchedLanes &^= s.bit

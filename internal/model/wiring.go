@@ -54,7 +54,9 @@ type ownedService struct {
 type routeCalls struct {
 	// independent holds the hard calls outside a cycle, and correlated all other awaited calls.
 	independent, correlated []effectEdge
-	bootCells               []int32
+	// repeated holds further hard calls to a callee that a request calls more than once.
+	repeated  []repeatedEdge
+	bootCells []int32
 }
 
 type (
@@ -65,6 +67,7 @@ type (
 		cell                      int32
 		failureWeight, waitWeight uint16
 	}
+	repeatedEdge struct{ cell, count int32 }
 	// bootEdge has the demand that one boot adds for one tick.
 	bootEdge struct {
 		position int32
@@ -194,7 +197,7 @@ func (b *wiringBuilder) connectCallees(service *parameters, position int32) {
 		callee := &b.peers[b.peerIndexes[edge.peer]]
 		callee.readers = appendPosition(callee.readers, position)
 		for route, policy := range service.policies {
-			owned.routes[route].addCall(edge, b.findCell(edge.peer, policy))
+			owned.routes[route].addCall(edge, policy.CallFactor, b.findCell(edge.peer, policy))
 		}
 	}
 }

@@ -13,6 +13,8 @@ type RetryPolicy struct {
 	// The timeouts that RecordedTimeout causes at the recorded latency are part of the recording.
 	Timeout, RecordedTimeout vec.Float
 	MaxRetries, Budget       vec.Float
+	// CallFactor is the count of calls per request, relative to the recording. It does not affect one call's outcome.
+	CallFactor vec.Float
 }
 
 // CallGroups lists the distinct retry policies with which a service is called. Timeouts and retries are computed once

@@ -132,7 +132,8 @@ func addShortQueue(settings *SettingsRow, inputs *hostInputs, sums *hostSums, of
 func addBacklog(hosts *Hosts, index int, inputs *hostInputs, sums *hostSums, offset int, u, slowdown, share simd.Vector) simd.Vector {
 	row, settings := &hosts.Rows[index], hosts.getSettings(index)
 	zero, one, tick := simd.Constant(&zero), simd.Constant(&one), simd.Constant(&tickSeconds)
-	limit := simd.Load(&settings.backlogLimit, offset).Mul(simd.Load(&inputs.departureInterval, offset)).Mul(slowdown)
+	interval := simd.Load(&inputs.departureInterval, offset).Mul(slowdown)
+	limit := simd.Load(&settings.backlogLimit, offset).Mul(interval)
 	limit = limit.Min(simd.Load(&inputs.callerTimeout, offset).Max(simd.Load(&settings.minExpiry, offset)))
 
 	initial, growth := simd.Load(&row.backlog, offset).Mul(slowdown), u.Sub(one)
@@ -145,6 +146,7 @@ func addBacklog(hosts *Hosts, index int, inputs *hostInputs, sums *hostSums, off
 
 	probeTime := simd.LoadShort(&row.probePhase, offset).Add(one).Mul(simd.Constant(&probePhaseSeconds))
 	probeDelay := initial.Add(growth.Mul(probeTime)).Min(limit)
+	probeDelay = probeDelay.Add(simd.Load(&settings.shortLimit, offset).Mul(interval)).Masked(probeDelay.Greater(zero))
 	overloaded := simd.FindLanes(probeDelay.Greater(simd.Load(&settings.probeTimeout, offset)), offset)
 	hosts.Probes[index].next = hosts.Probes[index].next&^getVectorLanes(offset) | overloaded
 	hosts.nextBacklogLanes |= overloaded | simd.FindLanes(final.Greater(zero), offset)

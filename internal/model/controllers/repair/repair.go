@@ -7,6 +7,7 @@ package repair
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/kobaltline/twin/controller"
 )
@@ -19,19 +20,22 @@ type Controller struct{}
 func (Controller) Decide(input *controller.RepairInput, decision *controller.Decision) error {
 	decision.Wake.OnChange = true
 	observation := &input.Observation
-	unhealthyCount, err := countUnhealthy(input)
+	breaker, err := newCircuitBreaker(input)
 	if err != nil {
 		return err
 	}
 	for i := range observation.Failing {
 		host := &observation.Failing[i]
 		settings := &input.Settings[host.SettingsIndex]
-		// The limit is at least one host, or a small service is never repaired.
-		limit := max(1, int(settings.MaxUnhealthy*int64(observation.Hosts)/controller.One))
-		if !settings.Enabled || unhealthyCount > limit {
+		if !settings.Enabled {
 			continue
 		}
-		if dueTime := getDetectionTime(host, settings); dueTime <= input.Now {
+		dueTime := getDetectionTime(host, settings)
+		// The limit is at least one host, or a small service is never repaired.
+		if breaker.exceedsLimit(max(1, int(settings.MaxUnhealthy*int64(observation.Hosts)/controller.One)), host, dueTime) {
+			continue
+		}
+		if dueTime <= input.Now {
 			action := controller.Action{Kind: chooseAction(host, settings), Target: host.Host}
 			if action.Kind == controller.Restart && hasHistory(host) {
 				action.Count = int(getBackoff(input.Seed, host, settings))
@@ -44,21 +48,42 @@ func (Controller) Decide(input *controller.RepairInput, decision *controller.Dec
 	return nil
 }
 
-// countUnhealthy returns the circuit breaker's input: hosts past the failure
-// threshold, under repair, or not yet recovered from one. A host in its first
-// startup grace is not unhealthy.
-func countUnhealthy(input *controller.RepairInput) (int, error) {
-	count := input.Observation.Repairing
+// circuitBreaker counts the unhealthy hosts: those past the failure threshold, under repair, or not yet recovered from
+// one. A host in its first startup grace is not unhealthy.
+type circuitBreaker struct {
+	unhealthyCount int
+	// recentDetections holds the sorted times at which hosts became unhealthy within their last probe period.
+	recentDetections []controller.Millis
+}
+
+func newCircuitBreaker(input *controller.RepairInput) (breaker circuitBreaker, err error) {
+	breaker.unhealthyCount = input.Observation.Repairing
 	for i := range input.Observation.Failing {
 		host := &input.Observation.Failing[i]
 		if host.SettingsIndex < 0 || host.SettingsIndex >= len(input.Settings) {
-			return 0, fmt.Errorf("host %d has settings_index %d, but there are %d settings", host.Host, host.SettingsIndex, len(input.Settings))
+			return breaker, fmt.Errorf("host %d has settings_index %d, but there are %d settings", host.Host, host.SettingsIndex, len(input.Settings))
 		}
-		if hasHistory(host) || getDetectionTime(host, &input.Settings[host.SettingsIndex]) <= input.Now {
-			count++
+		settings := &input.Settings[host.SettingsIndex]
+		detectionTime := getDetectionTime(host, settings)
+		if !hasHistory(host) && detectionTime > input.Now {
+			continue
+		}
+		breaker.unhealthyCount++
+		if !hasHistory(host) && detectionTime > input.Now-settings.ProbePeriod {
+			breaker.recentDetections = append(breaker.recentDetections, detectionTime)
 		}
 	}
-	return count, nil
+	slices.Sort(breaker.recentDetections)
+	return breaker, nil
+}
+
+// exceedsLimit judges a recently detected host by the count at its dueTime, so that a late call decides as a prompt one would.
+func (b *circuitBreaker) exceedsLimit(limit int, host *controller.FailingHost, dueTime controller.Millis) bool {
+	if b.unhealthyCount <= limit {
+		return false
+	}
+	earlierCount, _ := slices.BinarySearch(b.recentDetections, dueTime+1)
+	return hasHistory(host) || earlierCount == 0 || b.unhealthyCount-len(b.recentDetections)+earlierCount > limit
 }
 
 func hasHistory(host *controller.FailingHost) bool {

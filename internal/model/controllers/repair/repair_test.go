@@ -67,7 +67,7 @@ func TestBackoffDoublesUpToTheLimitWithJitter(t *testing.T) {
 		var delays []controller.Millis
 		for seed := range uint32(100) {
 			input := newInput(host{Restarts: index + 1, LastRepairAt: now})
-			input.Seed = seed
+			input.Seed, input.Settings[0].RestartsBeforeReimage = seed, 100
 			delays = append(delays, int64(getDecision(t, input).Actions[0].Count))
 		}
 		if shortest, longest := slices.Min(delays), slices.Max(delays); shortest < limit/2 || longest > limit || longest-shortest < limit/4 {
@@ -86,6 +86,7 @@ func TestCircuitBreaker(t *testing.T) {
 	}{
 		{"at the limit", 10, 0, make([]host, 4), 4},
 		{"above the limit", 10, 0, make([]host, 5), 0},
+		{"a host that was detected within the limit", 10, 3, []host{{FailingSince: now - 21_000}, {FailingSince: now - 22_000}}, 1},
 		{"hosts under repair count", 10, 4, make([]host, 1), 0},
 		{"new hosts in their grace do not count", 10, 3, []host{{}, starting, starting}, 1},
 		{"a one-host service is repaired", 1, 0, make([]host, 1), 1},
