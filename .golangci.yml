@@ -39,9 +39,11 @@ linters:
             - {pkg: github.com/kobaltline/twin/internal, desc: the public contract imports nothing internal}
         deterministic:
           files:
-            - "**/internal/{model,rehearsal/verdict,rehearsal/scenario,base/fixed}/*.go"
+            - "**/internal/{model,model/traffic,rehearsal/verdict,rehearsal/scenario,base/fixed}/*.go"
             - "**/internal/model/controllers/{autoscaler,repair,pusher}/*.go"
             - "!$test"
+          list-mode: lax
+          allow: [github.com/kobaltline/twin/internal/sim/wire]
           deny:
             - {pkg: github.com/kobaltline/twin/internal/sim/, desc: the model knows nothing of engines or partitions}
             - {pkg: github.com/kobaltline/twin/internal/rehearsal$, desc: rehearsal is built on the model}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/model/traffic"
 )
 
 // version is set by the release script through the linker.
@@ -24,10 +25,11 @@ func getVersion() string {
 
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "version", Short: "Print the release and its model version", Args: cobra.NoArgs,
+		Use: "version", Short: "Print the release, its model version and the kernels that it runs", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return printResult(command, map[string]any{"version": getVersion(), "model_version": snapshot.ModelVersion}, func(output io.Writer) {
-				fmt.Fprintf(output, "twin version %s, model version %d\n", getVersion(), snapshot.ModelVersion)
+			result := map[string]any{"version": getVersion(), "model_version": snapshot.ModelVersion, "kernels": traffic.BackendName()}
+			return printResult(command, result, func(output io.Writer) {
+				fmt.Fprintf(output, "twin version %s, model version %d\nkernels: %s\n", getVersion(), snapshot.ModelVersion, traffic.BackendName())
 			})
 		},
 	}

@@ -59,6 +59,7 @@ func (c *hostConfig) getAutoscalerSettings() controller.AutoscalerSettings {
 		Enabled: settings.Enabled, Algorithm: string(settings.Algorithm), Period: int64(settings.Period),
 		TargetCPU: int64(settings.TargetCPU), Tolerance: int64(settings.Tolerance),
 		ScaleDownWindow: int64(settings.ScaleDownWindow), MinHosts: settings.MinHosts, MaxHosts: settings.MaxHosts,
+		Custom: controller.CustomSettings(settings.Custom),
 	}
 }
 
@@ -68,12 +69,13 @@ func (c *hostConfig) getRepairSettings() controller.RepairSettings {
 		Enabled: settings.Enabled, ProbePeriod: int64(settings.ProbePeriod), FailureThreshold: settings.FailureThreshold,
 		StartupGrace: int64(settings.StartupGrace), Backoff: int64(settings.Backoff), MaxBackoff: int64(settings.MaxBackoff),
 		RestartsBeforeReimage: settings.RestartsBeforeReimage, MaxUnhealthy: int64(settings.MaxUnhealthy),
+		Custom: controller.CustomSettings(settings.Custom),
 	}
 }
 
 func (c *hostConfig) getPusherSettings() controller.PusherSettings {
 	return controller.PusherSettings{
 		MaxErrorRate: int64(c.Pusher.MaxErrorRate), AutoRollback: c.Pusher.AutoRollback,
-		MembershipDebounce: int64(c.Pusher.MembershipDebounce),
+		MembershipDebounce: int64(c.Pusher.MembershipDebounce), Custom: controller.CustomSettings(c.Pusher.Custom),
 	}
 }

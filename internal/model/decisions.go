@@ -2,6 +2,7 @@ package model
 
 import (
 	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/controllers"
 	"github.com/kobaltline/twin/internal/sim"
 )
@@ -44,8 +45,8 @@ type controllerInstance struct {
 	hasChange, isForced bool
 }
 
-func (c *controllerInstance) isDue(now tick, signal controller.Millionths) bool {
-	return c.isForced || c.wake.IsDue(now.toMillis(), c.hasChange, signal)
+func (c *controllerInstance) isDue(now controller.Millis, signal controller.Millionths) bool {
+	return c.isForced || c.wake.IsDue(now, c.hasChange, signal)
 }
 
 // getDueTick returns the tick from which the instance is due whatever its signal is.
@@ -72,6 +73,7 @@ type decider struct {
 	repairInput     controller.RepairInput
 	autoscalerInput controller.AutoscalerInput
 	pusherInput     controller.PusherInput
+	metrics         controller.ServiceMetrics
 	actions         instanceActions
 }
 
@@ -129,7 +131,10 @@ func (s *service) startDecisions() {
 // invokeController completes input and starts a decision. A linked controller decides at once.
 func invokeController[S, O any](s *service, instance int, invoker *controllers.Invoker[S, O], input *controller.Input[S, O]) {
 	d, role := &s.shard.decider, instanceRoles[instance]
-	input.Now, input.Seed, input.State = s.shard.now.toMillis(), uint32(s.random)+uint32(role), s.controllerStates[instance]
+	input.Seed, input.State = uint32(s.random)+uint32(role), s.controllerStates[instance]
+	if invoker.ReadsInput(spec.InputService) {
+		input.Service = s.name
+	}
 	if len(d.pending) == cap(d.pending) {
 		d.pending = append(d.pending, pendingDecision{})
 	} else {

@@ -78,8 +78,7 @@ func listVerdictDigests(t *testing.T) (lines []string) {
 func TestGoldenDigests(t *testing.T) {
 	header := fmt.Sprintf("model version %d\n", model.Version)
 	actual := header + strings.Join(append(listTraceDigests(t), listVerdictDigests(t)...), "\n") + "\n"
-	expected, err := os.ReadFile(goldenPath)
-	checkError(t, err)
+	expected, _ := os.ReadFile(goldenPath) // Deleting the file allows new digests for a version that is not released.
 	switch {
 	case actual == string(expected):
 	case *updateGolden && !strings.HasPrefix(string(expected), header):

@@ -61,8 +61,8 @@ type host struct {
 	// deadline ends the phase. For phaseRunning it is when the process exits by itself.
 	deadline  tick
 	startedAt tick
-	// sampledAt is when the autoscaler begins to use the CPU of a fresh process.
-	sampledAt tick
+	// readyAt is when a fresh process began to serve, and sampledAt when the autoscaler begins to use its CPU.
+	readyAt, sampledAt tick
 	// failingSince is the time of the first probe that observes failure.
 	failingSince                 tick
 	lastRepairAt, historyResetAt tick

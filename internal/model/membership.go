@@ -70,12 +70,12 @@ func (s *service) listHosts() {
 }
 
 func (s *service) startPusherDecision() {
-	if !s.controllers[instancePusher].isDue(s.shard.now, 0) {
+	if !s.controllers[instancePusher].isDue(s.shard.now.toMillis(), 0) {
 		return
 	}
 	d := &s.shard.decider
 	input := &d.pusherInput
-	input.Settings = s.getImageConfig().getPusherSettings()
+	input.Now, input.Settings = s.shard.now.toMillis(), s.getImageConfig().getPusherSettings()
 	input.Observation = controller.PusherObservation{Membership: input.Observation.Membership[:0]}
 	if s.membership.hasChange {
 		change := controller.MembershipChange{Service: int(s.id), Since: s.membership.changedAt.toMillis()}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/sim"
 )
@@ -13,6 +14,8 @@ import (
 // plan is a RunSpec compiled against a snapshot. It is immutable, and the shards of a run share it.
 type plan struct {
 	*Prepared
+	// fleet has the controllers of this run.
+	fleet    *snapshot.Fleet
 	common   commonParameters
 	services []*parameters
 	platform platformParameters
@@ -29,6 +32,8 @@ type commonParameters struct {
 	tickCount            tick
 	zoneCount            int
 	stagesPlatformChange bool
+	// upgradeDigest identifies a change that replaces controllers.
+	upgradeDigest string
 }
 
 func newPlan(prepared *Prepared, runSpec RunSpec) (*plan, error) {
@@ -42,6 +47,11 @@ func newPlan(prepared *Prepared, runSpec RunSpec) (*plan, error) {
 			return nil, err
 		}
 		p.common.isFrozen[role] = true
+	}
+	p.fleet = &prepared.Snapshot.Fleet
+	if upgraded := p.fleet.Config.UpgradeControllers(runSpec.Change); upgraded != &p.fleet.Config {
+		p.fleet = new(*p.fleet)
+		p.fleet.Config, p.common.upgradeDigest = *upgraded, runSpec.Change.Digest()
 	}
 	isStaged := runSpec.Change != nil && (runSpec.Mode == spec.ModeStaged || runSpec.Mode == spec.ModeReverted)
 	if runSpec.Change != nil && !isStaged && runSpec.Mode != "" && runSpec.Mode != spec.ModeDeployed {
@@ -64,10 +74,13 @@ func newPlan(prepared *Prepared, runSpec RunSpec) (*plan, error) {
 }
 
 func (p *plan) planServices(change *spec.Change, isStaged bool, faults []compiledFault) (err error) {
+	if p.common.upgradeDigest != "" && len(change.ListKeys()) == 0 {
+		change = nil // An upgrade of controllers pushes nothing to hosts.
+	}
 	p.services = slices.Clone(p.baseParameters)
 	for index, base := range p.baseParameters {
 		var selected []*serviceFault
-		needsConfigs := change != nil && change.TargetsService(base.name)
+		needsConfigs := change != nil && change.TargetsService(base.name) || p.common.upgradeDigest != ""
 		for faultIndex := range faults {
 			if fault := p.selectHosts(&faults[faultIndex], index); fault != nil {
 				selected = append(selected, fault)
@@ -76,7 +89,7 @@ func (p *plan) planServices(change *spec.Change, isStaged bool, faults []compile
 		}
 		switch {
 		case needsConfigs:
-			p.services[index], err = newParameters(&p.Snapshot.Fleet, base.reference, change, isStaged, selected)
+			p.services[index], err = newParameters(p.fleet, base.reference, change, isStaged, selected)
 			if err != nil {
 				return err
 			}

@@ -46,7 +46,7 @@ type delivery struct {
 
 func (p *plan) planPlatform(runSpec RunSpec, isStaged bool, faults []compiledFault) (err error) {
 	p.platform.zones = p.zones
-	p.platform.config, err = newPlatformParameters(&p.Snapshot.Fleet, runSpec.Change, isStaged, faults)
+	p.platform.config, err = newPlatformParameters(p.fleet, runSpec.Change, isStaged, faults)
 	if err != nil {
 		return err
 	}

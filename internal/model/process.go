@@ -137,7 +137,7 @@ func (s *service) resetUptime(slot int) {
 	if s.getConfig(slot).WarmupTime > 0 {
 		s.block.StartWarmup(int(s.lane), slot)
 	}
-	s.hosts[slot].sampledAt = s.getFirstSampleTick()
+	s.hosts[slot].readyAt, s.hosts[slot].sampledAt = s.shard.now, s.getFirstSampleTick()
 	s.scheduleExit(slot)
 }
 

@@ -1,16 +1,18 @@
 package model_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/model/controllers"
 	"github.com/kobaltline/twin/internal/model/controllers/autoscaler"
 	"github.com/kobaltline/twin/internal/model/controllers/pusher"
 	"github.com/kobaltline/twin/internal/model/controllers/repair"
-	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
 )
 
@@ -68,4 +70,37 @@ func TestControllerErrorFailsTheRun(t *testing.T) {
 	if result.Failure == nil || !strings.Contains(result.Failure.Message, "repair controller could not decide") {
 		t.Errorf("the failure is %v: expected a decision error", result.Failure)
 	}
+}
+
+func TestUpgradedAutoscalerReceivesItsDeclaredInputs(t *testing.T) {
+	change := parseChange(t, `services: all
+controllers:
+  autoscaler: {executable: ./next, inputs: [service, requests, concurrency, memory, latency, ready_ages], settings: {autoscaler.step: 2}}`)
+	inputs := map[controller.Millis]controller.AutoscalerInput{}
+	recordInput := func(call *sim.Call) error {
+		var input controller.AutoscalerInput
+		err := wire.Autoscaler.ParseInput(call.Request, &input)
+		if input.Service == "web" {
+			inputs[input.Now] = input
+		}
+		call.Reply = wire.AppendDecision(nil, &controller.Decision{Wake: controller.Wake{At: input.Now + 15_000}})
+		return err
+	}
+	set := controllers.NewProcessSet([controller.RoleCount]*controllers.Process{{ControllerProcess: change.Controllers[spec.Autoscaler]}})
+	restart := model.Fault{Kind: spec.FaultMassRestart, Hosts: []string{"web-0000"}, At: 10 * minute}
+	fleet := newChainFleet(t, "defaults: {startup_time: 1s}")
+	runSpec := model.RunSpec{Change: change, Mode: spec.ModeStaged, Faults: []model.Fault{restart}}
+	run := fleet.executeSimulation(fleet.newSimulation(runSpec, model.Options{Controllers: set, Caller: callerFunc(recordInput)}))
+
+	expectBetween(t, "hosts that got a push", run.countHosts("web", model.RecordConfigPush), 0, 0)
+	expectBetween(t, "polls in two hours", len(inputs), 480, 480)
+	input := inputs[int64(15*minute)]
+	metrics := input.Observation.Metrics
+	if input.Settings.Custom != `{"step":"2"}` || !slices.Equal(metrics.ReadyAges, []int64{290_000}) || run.Rollout.Status != model.RolloutCompleted {
+		t.Errorf("the settings are %+v, the metrics %+v and the rollout %+v", input.Settings, metrics, run.Rollout)
+	}
+	expectBetween(t, "requests to 8 workers of 50 ms at 40%", metrics.Requests, 63_999_000, 64_001_000)
+	expectBetween(t, "concurrency", metrics.Concurrency, 3_199_000, 3_201_000)
+	expectBetween(t, "memory", metrics.Memory, 599_990, 600_010)
+	expectBetween(t, "latency", metrics.Latency, 50, 50)
 }

@@ -11,12 +11,12 @@ func (s *service) startRepairDecision() {
 	if s.counts[classFailing] == 0 && !s.repairSawFailures {
 		instance.hasChange = false
 	}
-	if !instance.isDue(s.shard.now, 0) {
+	if !instance.isDue(s.shard.now.toMillis(), 0) {
 		return
 	}
 	d := &s.shard.decider
 	input := &d.repairInput
-	input.Settings = input.Settings[:0]
+	input.Now, input.Settings = s.shard.now.toMillis(), input.Settings[:0]
 	for _, config := range s.configs {
 		input.Settings = append(input.Settings, config.getRepairSettings())
 	}

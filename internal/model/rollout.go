@@ -84,7 +84,7 @@ func (p *platform) advanceRollout(r *rollout) error {
 		r.judgeStage(now)
 	}
 	isStalled := slices.ContainsFunc(r.plan.stalls, func(stall *compiledFault) bool { return stall.isActive(now) })
-	if isStalled || !r.pusher.isDue(now, r.describeProgress().ErrorIncrease) {
+	if isStalled || !r.pusher.isDue(now.toMillis(), r.describeProgress().ErrorIncrease) {
 		return nil
 	}
 	input := controller.PusherInput{

@@ -24,9 +24,11 @@ type scalingState struct {
 type hostCounts struct{ ready, unready, pending int32 }
 
 // getFirstSampleTick returns when the autoscaler begins to use the metric of a process that is ready now, or 0 for at
-// once. Kubernetes ignores the CPU of a fresh pod until it has a whole window of it.
+// once. Kubernetes ignores the CPU of a fresh pod until it has a whole window of it. An autoscaler that reads the
+// hosts' ages has its own rule.
 func (s *service) getFirstSampleTick() tick {
-	if settings := &s.getImageConfig().Autoscaler; settings.Enabled && settings.Algorithm == spec.AlgorithmHPA && settings.Metric == spec.MetricCPU {
+	settings, judgesAges := &s.getImageConfig().Autoscaler, s.shard.decider.controllers.Autoscaler.ReadsInput(spec.InputReadyAges)
+	if settings.Enabled && settings.Algorithm == spec.AlgorithmHPA && settings.Metric == spec.MetricCPU && !judgesAges {
 		return s.shard.now + traffic.WindowTicks
 	}
 	return 0
@@ -74,22 +76,28 @@ func (s *service) hasStagedScaling() bool {
 	return s.counts[classChanged] > 0 && s.getImageConfig().Autoscaler != s.getChangedConfig().Autoscaler
 }
 
+// findPollTime returns the start of the period that contains now, and whether now is the first tick in that period.
+func findPollTime(now tick, period spec.Duration) (controller.Millis, bool) {
+	age := now.toMillis() % max(int64(period), controller.MinPeriod)
+	return now.toMillis() - age, age < int64(TickLength)
+}
+
 func (s *service) startScalingDecisions() {
 	if s.block.changes.Due&s.bit == 0 && !s.recordsSignals {
 		return
 	}
-	now, signal, config := s.shard.now, s.observeSignal(), s.getImageConfig()
+	signal, config := s.observeSignal(), s.getImageConfig()
 	primary, staged := &s.controllers[instanceAutoscaler], &s.controllers[instanceStagedAutoscaler]
-	beginsPeriod := now.toMillis()%int64(config.Autoscaler.Period) < int64(TickLength)
+	now, beginsPeriod := findPollTime(s.shard.now, config.Autoscaler.Period)
 	if !beginsPeriod || !primary.isDue(now, signal) && !staged.isDue(now, signal) {
 		return
 	}
 	d, counts := &s.shard.decider, s.scaling.counts
 	s.scaling.observedCounts, s.scaling.signal, s.scaling.isStagedDeciding = counts, int32(signal), s.hasStagedScaling()
 	input := &d.autoscalerInput
-	input.Settings = config.getAutoscalerSettings()
+	input.Now, input.Settings = now, config.getAutoscalerSettings()
 	input.Observation = controller.AutoscalerObservation{
-		Ready: int(counts.ready), Unready: int(counts.unready), Pending: int(counts.pending), CPU: signal,
+		Ready: int(counts.ready), Unready: int(counts.unready), Pending: int(counts.pending), CPU: signal, Metrics: s.observeMetrics(),
 	}
 	if s.telemetryDelay == neverTick {
 		input.Observation.Ready, input.Observation.Missing = 0, int(counts.ready)

@@ -7,6 +7,8 @@ import (
 
 var deterministicPackages = []string{
 	"../../internal/sim",
+	"../../internal/model",
+	"../../internal/model/traffic",
 	"../../internal/rehearsal/scenario",
 	"../../internal/rehearsal/verdict",
 	"../../internal/model/controllers/autoscaler",

@@ -66,6 +66,8 @@ type Outputs struct {
 	// CPU is the mean utilization of the ready hosts, OfferedCPU the same without its limit of 1, and Metric what the
 	// autoscaler measures.
 	CPU, OfferedCPU, Metric vec.Column
+	// Requests is the mean utilization that the ready hosts would have at the recorded cost.
+	Requests vec.Column
 	// The published values are quantized, so that small differences do not leave a service.
 	PublishedErrors, PublishedLatency, OutgoingLoad vec.Column
 }

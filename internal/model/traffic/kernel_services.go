@@ -99,6 +99,7 @@ func deriveOutputs(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.Lan
 		concurrency := requests.Mul(one.Add(simd.Load(&b.Latency, offset).Div(simd.Load(&b.latencyP50, offset))))
 		metric := sampledCPU.Mul(simd.Load(&b.CPUWeight, offset)).Add(requests.Mul(simd.Load(&b.RequestsWeight, offset)))
 		metric = metric.Add(concurrency.Mul(simd.Load(&b.ConcurrencyWeight, offset))).Add(simd.Load(&b.MetricOffset, offset))
+		simd.Store(&b.Requests, offset, requests)
 		simd.Store(&b.CPU, offset, cpu)
 		simd.Store(&b.OfferedCPU, offset, simd.Load(&b.hostInputs.scale, offset).Mul(simd.Load(&sums.cost, offset)).Div(readyCapacity))
 		simd.Store(&b.Metric, offset, metric.Min(simd.Constant(&maxMetric)))
