@@ -21,9 +21,9 @@ const (
 	// timeoutRetention is how long a dial's timeout also fails the dials that were queued behind it.
 	timeoutRetention = 200 * time.Millisecond
 	// A connection that receives nothing for pingInterval is pinged, and is closed
-	// after pingTimeout more, so a silent peer fails its requests within 2 s.
-	pingInterval = 400 * time.Millisecond
-	pingTimeout  = 1400 * time.Millisecond
+	// after pingTimeout more, so a silent peer fails its requests within 1.3 s, just after an election.
+	pingInterval = 200 * time.Millisecond
+	pingTimeout  = 1100 * time.Millisecond
 	idleTimeout  = 30 * time.Second
 )
 
