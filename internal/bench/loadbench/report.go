@@ -141,6 +141,7 @@ func (r *Report) summarizeOutcomes(outcomes []outcome) {
 			return o.wait.Seconds() - (o.result.ElapsedSeconds - *cmp.Or(o.result.FirstFailureSeconds, &o.result.ElapsedSeconds))
 		})
 	executedCount := float64(max(1, total.EventsCommitted-total.EventsReused))
+	r.PartitionedEventShare = float64(total.PartitionedEvents) / executedCount
 	r.MultiWorkerEventShare = float64(total.MultiWorkerEvents) / executedCount
 	for kind, members := range outcomesByKind {
 		r.ByKind[kind] = KindReport{
