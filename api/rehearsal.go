@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
 // Priority orders the queue: a lower priority runs only on otherwise idle cores.
@@ -89,6 +90,8 @@ type RehearsalSummary struct {
 // Rehearsal is the result, or the progress so far, of one submission.
 type Rehearsal struct {
 	RehearsalSummary
+	// Assessment is empty while a requested scenario has no verdict.
+	verdict.Assessment
 	// MissingRequired names the policy's scenarios that have no verdict.
 	MissingRequired []string `json:"missing_required"`
 	// Verdicts are in the order of the requested scenarios.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -15,20 +16,21 @@ import (
 func newBenchAccuracyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "accuracy", Short: "Measure how many harmless and harmful generated changes are blocked", Args: cobra.NoArgs,
-		Long: `Generate fleets and changes that are labelled by construction, and rehearse each
-change locally under the built-in scenarios. A fleet whose seed is a multiple
-of 3 is recorded during an incident.`,
+		Long: `Generate fleets of eight shapes, with random changes and with changes that are
+harmless by common sense. Rehearse each change locally, and compare the result
+with the label from 32 independent pairs of runs per scenario.`,
 	}
 	var options accuracy.Options
 	flags := command.Flags()
-	flags.IntVar(&options.Fleet.HostCount, "hosts", 4000, "hosts per fleet")
-	flags.IntVar(&options.Fleet.ServiceCount, "services", 300, "services per fleet")
-	flags.IntVar(&options.Fleet.CallCount, "calls", 3000, "call edges per fleet")
-	flags.Uint64Var(&options.Fleet.Seed, "seed", 3001, "seed of the first fleet; the others follow it")
-	flags.IntVar(&options.HarmlessCount, "harmless", 120, "harmless changes per fleet")
-	flags.IntVar(&options.HarmfulCount, "harmful", 40, "harmful changes per fleet")
-	flags.StringSliceVar(&options.Classes, "class", nil, "keep only the changes of these classes: hub, large, busy, one-host, any, list or fleet-wide")
-	fleetCount := flags.Uint("fleets", 3, "number of fleets")
+	flags.IntVar(&options.Fleet.HostCount, "hosts", 400, "hosts per fleet")
+	flags.IntVar(&options.Fleet.ServiceCount, "services", 32, "services per fleet")
+	flags.IntVar(&options.Fleet.CallCount, "calls", 120, "call edges per fleet")
+	flags.Uint64Var(&options.Fleet.Seed, "seed", 3000, "seed of the first fleet; the others follow it")
+	flags.IntVar(&options.RandomCount, "random", 40, "random changes per fleet")
+	flags.IntVar(&options.CommonSenseCount, "harmless", 20, "changes per fleet that are harmless by common sense")
+	flags.StringSliceVar(&options.Classes, "class", nil, "draw only changes of these classes: "+strings.Join(accuracy.Classes, ", "))
+	flags.BoolVar(&options.IsThorough, "thorough", false, "also label without load jitter, rehearse on the next snapshot, and ablate failures")
+	fleetCount := flags.Uint("fleets", 8, "number of fleets")
 	evidencePath := flags.String("evidence", "", "write the outcome of every change to this JSON file")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		var outcomes []accuracy.Outcome
@@ -61,25 +63,27 @@ func saveOutcomes(path string, outcomes []accuracy.Outcome) error {
 }
 
 func writeAccuracy(output io.Writer, summary accuracy.Report) {
-	writeTallies := func(heading string, tallies []accuracy.Tally) {
-		fmt.Fprintf(output, "%s\tHARMLESS BLOCKED\tHARMFUL BLOCKED\n", heading)
-		for _, tally := range tallies {
-			fmt.Fprintf(output, "%s\t%d of %d\t%d of %d\n", tally.Name, tally.HarmlessBlocked, tally.Harmless, tally.HarmfulBlocked, tally.Harmful)
-		}
-		fmt.Fprintln(output)
+	fmt.Fprintln(output, "CHANGES\tHARMLESS BLOCKED\tUNCLEAR BLOCKED\tHARMFUL BLOCKED")
+	for _, tally := range summary.Groups {
+		fmt.Fprintf(output, "%s\t%d of %d\t%d of %d\t%d of %d\n", tally.Name,
+			tally.HarmlessBlocked, tally.Harmless, tally.UnclearBlocked, tally.Unclear, tally.HarmfulBlocked, tally.Harmful)
 	}
-	writeTallies("CHANGES", summary.Groups)
-	if len(summary.Rules) > 0 {
-		writeTallies("RULE", summary.Rules)
+	fmt.Fprintf(output, "\nA harmless verdict took %.2f pairs of runs on average.\n", summary.PairsPerHarmlessVerdict)
+	if ablation := summary.Ablation; summary.RepeatedCount > 0 {
+		fmt.Fprintf(output, "%d of %d clear results flipped on the next snapshot.\n", summary.FlipCount, summary.RepeatedCount)
+		fmt.Fprintf(output, "Ablation supports %d of %d loops. %d of %d failures that need two controllers have a chain through both.\n",
+			ablation.SupportedLoopCount, ablation.LoopCount, ablation.ExplainedFailureCount, ablation.JointFailureCount)
 	}
-	fmt.Fprintf(output, "%d harmless changes altered a metric or an action; a harmless verdict took %.2f pairs of runs on average\n",
-		summary.HarmlessPerturbing, summary.PairsPerHarmlessVerdict)
 	for _, mistake := range summary.Mistakes {
 		change, _ := json.Marshal(mistake.Change) // A change always encodes.
-		if mistake.IsHarmful {
-			fmt.Fprintf(output, "Missed (seed %d): %s\n", mistake.Seed, change)
+		if mistake.Violation == nil {
+			fmt.Fprintf(output, "Missed (seed %d, %s): %s\n", mistake.Seed, mistake.Shape, change)
 		} else {
-			fmt.Fprintf(output, "Blocked (seed %d): %s\n  %s: %s\n", mistake.Seed, change, mistake.BlockedBy, report.FormatViolation(*mistake.Violation))
+			fmt.Fprintf(output, "Blocked (seed %d, %s, %s): %s\n  %s: %s\n",
+				mistake.Seed, mistake.Shape, mistake.Template, change, mistake.BlockedBy, report.FormatViolation(*mistake.Violation))
 		}
+		finding := mistake.Oracle
+		fmt.Fprintf(output, "  oracle: %s; %s: %s: %s by %.2f margins, standard error %.2f\n",
+			finding.Label, finding.Scenario, finding.Service, finding.Check, finding.Score, finding.StandardError)
 	}
 }

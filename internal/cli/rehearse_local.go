@@ -76,6 +76,7 @@ func (l *localRehearsal) run(command *cobra.Command) api.Rehearsal {
 func collectLocalVerdicts(scenarios []spec.Scenario, verdictsByDigest *sync.Map) api.Rehearsal {
 	result := api.Rehearsal{MissingRequired: []string{}, Verdicts: []api.Verdict{}}
 	result.ID, result.Status, result.ScenarioCount = localRehearsalID, api.StatusPass, len(scenarios)
+	var verdicts []verdict.Verdict
 	for _, requested := range scenarios {
 		stored, _ := verdictsByDigest.Load(requested.Digest())
 		judged, hasVerdict := stored.(api.Verdict)
@@ -83,11 +84,14 @@ func collectLocalVerdicts(scenarios []spec.Scenario, verdictsByDigest *sync.Map)
 			result.Pending = append(result.Pending, api.PendingScenario{Scenario: requested.Name})
 			continue
 		}
-		result.Verdicts = append(result.Verdicts, judged)
+		result.Verdicts, verdicts = append(result.Verdicts, judged), append(verdicts, judged.Verdict)
 		result.CPUSeconds += judged.Stats.CPUSeconds
 		if judged.Result != verdict.Pass {
 			result.Status = api.StatusFail
 		}
+	}
+	if len(result.Pending) == 0 {
+		result.Assessment = verdict.Assess(verdicts)
 	}
 	// The runs' statistics include controller processes; the process time includes reading the fleet.
 	result.CPUSeconds = max(result.CPUSeconds, cpumeter.ReadProcessTime().Seconds())

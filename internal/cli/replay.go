@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,8 +15,8 @@ import (
 
 type replayFlags struct {
 	subjectFlags
-	options   explain.ReplayOptions
-	tracePath string
+	options               explain.ReplayOptions
+	tracePath, seriesPath string
 }
 
 func newReplayCommand() *cobra.Command {
@@ -27,6 +28,7 @@ func newReplayCommand() *cobra.Command {
 	replay.addFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&replay.tracePath, "trace", "", "write the trace as JSON Lines to this `file`")
+	flags.StringVar(&replay.seriesPath, "series", "", "write the metrics of both runs, per service and tick, as CSV to this `file`")
 	flags.StringArrayVar(&replay.options.Services, "service", nil, "export only what this service did, sent or received; repeatable")
 	flags.TextVar(&replay.options.From, "from", spec.Duration(0), "export from this virtual `time`, such as 20m")
 	flags.TextVar(&replay.options.Until, "until", spec.Duration(0), "export until this virtual `time`; 0s is the end")
@@ -35,12 +37,26 @@ func newReplayCommand() *cobra.Command {
 	return command
 }
 
+func (f *replayFlags) writeSeries(ctx context.Context, subject *explain.Subject) error {
+	if f.seriesPath == "" {
+		return nil
+	}
+	file, err := os.Create(f.seriesPath)
+	if err != nil {
+		return spec.Errorf("", 0, "--series: %v", err)
+	}
+	return errors.Join(subject.WriteSeries(ctx, file, f.options), file.Close())
+}
+
 func (f *replayFlags) run(command *cobra.Command, arguments []string) error {
 	if f.options.Speed < 0 || f.options.Until != 0 && f.options.Until <= f.options.From {
 		return spec.Errorf("", 0, "--speed must not be negative, and --until must be later than --from")
 	}
 	subject, err := f.loadSubject(command, arguments[0])
 	if err != nil {
+		return err
+	}
+	if err := f.writeSeries(command.Context(), subject); err != nil {
 		return err
 	}
 	closeTrace := func() error { return nil }

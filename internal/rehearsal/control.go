@@ -66,7 +66,7 @@ func (x *execution) findBase(ctx context.Context, ticket *runqueue.Ticket, contr
 // scenario that selects relative to the change, that is the fault-free run.
 func (f *Fleet) PlanSharedControl(source *spec.Scenario) (control model.RunSpec, err error) {
 	if !scenario.IsRelative(source) {
-		control.Faults, err = f.resolver.ResolveFaults(source, nil, nil)
+		control.Faults, err = f.resolver.ResolveFaults(source, nil, f.Prepared)
 	}
 	return control, err
 }

@@ -76,14 +76,6 @@ func (e *evaluation) computeVerdict(ctx context.Context) (*verdict.Verdict, erro
 	defer e.goroutines.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if e.rule.NeedsFidelity() {
-		e.startLocalPair(ctx, e.rule.NewRequest(verdict.PairKey{}))
-		fidelity, err := e.getFidelity(ctx)
-		if err != nil {
-			return nil, err
-		}
-		e.rule.SetFidelity(fidelity)
-	}
 	for {
 		stopMeter := e.startMeter()
 		step := e.rule.Next()

@@ -64,11 +64,12 @@ func TestVerdictsNameTheViolatedCheckOrTheLimitOfTheirEvidence(t *testing.T) {
 	}{
 		{name: "harmless", change: harmlessChange, scenario: apiHostLoss},
 		{name: "harm to a caller", change: "services: [api], set: {crash: always}", check: verdict.CheckRecovery, service: "web"},
-		{name: "slow leak", change: "services: [api], set: {crash_after: 2h}", check: verdict.CheckChurn, service: "api"},
+		{name: "slow leak", change: "services: [api], set: {crash_after: 1h}", check: verdict.CheckFailedRequests, service: "api"},
+		{name: "leak without a supervisor", change: "services: [api], set: {crash_after: 2h, restart_on_exit: false}", check: verdict.CheckChurn, service: "api"},
 		{name: "lower target", change: "services: [api], set: {autoscaler.target_cpu: 0.1}"},
 		{name: "higher cost", change: "services: [api], multiply: {cpu_cost: 2}", check: verdict.CheckCost, service: "api"},
 		{name: "raised min_hosts", change: "services: [api], set: {autoscaler.min_hosts: 24}"},
-		{name: "health gate", change: "services: [api], multiply: {cpu_cost: 3.5}", scenario: "change: staged", check: verdict.CheckRollout, service: "api"},
+		{name: "health gate", change: "services: [api], set: {crash: always}", scenario: "change: staged", check: verdict.CheckRollout, service: "api"},
 		{name: "unavoidable restart", change: "services: [cron], multiply: {cpu_cost: 1.02}", scenario: "change: staged", note: verdict.NoteUnavoidablePushCost},
 		{
 			name: "avoidable restart", change: "services: [api], set: {reload: restart, startup_time: 90s}, rollout: [{budget: 100%}]",

@@ -9,21 +9,13 @@ import (
 
 // CheckFidelity replays a snapshot without change or fault, and compares the replay with the recording.
 func (e Executor) CheckFidelity(ctx context.Context, fleet *Fleet) (*verdict.Fidelity, error) {
-	return e.newExecution(fleet).getFidelity(ctx)
-}
-
-func (x *execution) getFidelity(ctx context.Context) (*verdict.Fidelity, error) {
-	if stored := x.fleet.fidelity.Load(); stored != nil && !x.NoReuse {
-		return stored, nil
-	}
-	replay, err := x.getControl(ctx, x.Ticket, model.RunSpec{}, true)
+	x := e.newExecution(fleet)
+	control, err := x.getControl(ctx, x.Ticket, model.RunSpec{}, false)
 	if err != nil {
 		return nil, err
 	}
-	if replay.Result.Failure != nil {
-		return nil, replay.Result.Failure
+	if control.Result.Failure != nil {
+		return nil, control.Result.Failure
 	}
-	fidelity := verdict.MeasureFidelity(x.fleet.Prepared, replay.Result)
-	x.fleet.fidelity.Store(fidelity)
-	return fidelity, nil
+	return control.GetFidelity(fleet.Prepared), nil
 }

@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/json"
-	"sync/atomic"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
-	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
 // Fleet is a snapshot with the derived data that all of its runs share. It is safe for concurrent use.
@@ -19,7 +17,6 @@ type Fleet struct {
 	Snapshot *snapshot.Snapshot
 	Prepared *model.Prepared
 	resolver *scenario.Resolver
-	fidelity atomic.Pointer[verdict.Fidelity]
 }
 
 // NewFleet prepares a snapshot for runs. Callers keep the result as long as they use the snapshot.

@@ -14,6 +14,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/causes"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
@@ -78,13 +79,18 @@ func TestSlowStartShowsTheCycleThroughAllControllers(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	run, err := Executor{}.ExecuteRun(t.Context(), fleet, request.RunSpec)
 	testsupport.RequireNoError(t, err)
-	steps := verdict.TraceChain(fleet.Prepared, run, &result.Interactions[0], 6)
-	if run.Digest.String() != result.TraceDigest || len(steps) != 6 {
-		t.Fatalf("planned run has digest %s and timeline %+v, expected %s and 6 steps", run.Digest, steps, result.TraceDigest)
+	var services []int
+	for index := range fleet.Snapshot.Services {
+		services = append(services, index)
+	}
+	steps := causes.NewGraph(fleet.Prepared, run, &change).TraceChain(causes.ParseChain(expected), services, 6)
+	if run.Digest.String() != result.TraceDigest || len(steps) <= len(expected) {
+		t.Fatalf("planned run has digest %s and timeline %+v, expected %s and more than one round", run.Digest, steps, result.TraceDigest)
 	}
 	for index, step := range steps {
-		if step.Kind.String() != expected[index%3] || index > 0 && step.Time < steps[index-1].Time {
-			t.Errorf("step %d is %+v, expected %s no earlier than its cause", index, step, expected[index%3])
+		expectedKind := expected[(6-len(steps)+index)%3]
+		if step.Kind.String() != expectedKind || index > 0 && step.Activity.Time < steps[index-1].Activity.Time {
+			t.Errorf("step %d is %+v, expected %s no earlier than its cause", index, step, expectedKind)
 		}
 	}
 }

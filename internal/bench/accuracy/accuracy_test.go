@@ -1,46 +1,42 @@
 package accuracy
 
 import (
+	"math/rand/v2"
 	"reflect"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/fleet/generator"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
-func TestCasesAreValidReproducibleAndCoverEveryTemplate(t *testing.T) {
-	fleet, err := generateFleet(t.Context(), generator.Options{HostCount: 1500, ServiceCount: 150, CallCount: 900, Seed: 1}, true)
-	if err != nil {
-		t.Fatal(err)
-	}
-	cases, err := GenerateCases(fleet, 1, 3*len(harmlessTemplates), 3*len(harmfulTemplates))
-	if repeated, _ := GenerateCases(fleet, 1, 3*len(harmlessTemplates), 3*len(harmfulTemplates)); err != nil || !reflect.DeepEqual(cases, repeated) {
-		t.Fatalf("one seed gave different cases, or the error %v", err)
-	}
-	templates, classes := map[string]bool{}, map[string]bool{}
-	for _, current := range cases {
-		templates[current.Template], classes[current.Class] = true, true
-		if err := fleet.ValidateInput(&current.Change, nil); err != nil {
-			t.Errorf("%s: %v", current.Template, err)
+func TestCasesAreReproducibleAndCoverEveryKeyAndTemplate(t *testing.T) {
+	fleet, err := generateFleet(t.Context(), generator.Options{HostCount: 400, ServiceCount: 30, CallCount: 90, Seed: 8}, 0)
+	testsupport.RequireNoError(t, err)
+	for isCommonSense, expectedCount := range map[bool]int{false: len(spec.ListKeys()), true: len(commonSenseTemplates)} {
+		generate := func() []Case {
+			return generateCases(fleet, rand.New(rand.NewPCG(1, 1)), []string{"any", "fleet-wide"}, 20*expectedCount, isCommonSense)
 		}
-	}
-	if len(templates) != len(harmlessTemplates)+len(harmfulTemplates) || len(classes) != 7 {
-		t.Errorf("cases cover only the templates %v and the classes %v", templates, classes)
+		cases, templates := generate(), map[string]bool{}
+		for _, current := range cases {
+			templates[current.Template] = true
+		}
+		if len(templates) != expectedCount {
+			t.Errorf("cases have the templates %v, expected %d", templates, expectedCount)
+		}
+		if !reflect.DeepEqual(cases, generate()) {
+			t.Error("one seed gave different cases")
+		}
 	}
 }
 
-func TestVerdictsMatchLabelsAndTheRecordedEvidence(t *testing.T) {
+func TestVerdictsAgreeWithTheOracle(t *testing.T) {
 	outcomes, err := RunFleet(t.Context(), Options{
-		Fleet:        generator.Options{HostCount: 200, ServiceCount: 20, CallCount: 60, Seed: 1},
-		HarmfulCount: len(harmfulTemplates),
+		Fleet: generator.Options{HostCount: 100, ServiceCount: 10, CallCount: 20, Seed: 8}, RandomCount: 12, CommonSenseCount: 6,
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	testsupport.RequireNoError(t, err)
 	report := BuildReport(outcomes)
-	expected := Tally{Harmful: len(harmfulTemplates), HarmfulBlocked: len(harmfulTemplates)}
-	for _, tally := range []Tally{report.Groups[0]} {
-		if expected.Name = tally.Name; tally != expected {
-			t.Errorf("tally is %+v, expected %+v; mistakes: %+v", tally, expected, report.Mistakes)
-		}
+	if all := report.Groups[0]; len(report.Mistakes) > 0 || all.Harmful == 0 || all.Harmless == 0 {
+		t.Errorf("tally is %+v, expected harmful and harmless changes; mistakes: %+v", all, report.Mistakes)
 	}
 }

@@ -2,95 +2,151 @@ package accuracy
 
 import (
 	"context"
+	"math/rand/v2"
+	"runtime"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobaltline/twin/internal/bench/accuracy/oracle"
 	"github.com/kobaltline/twin/internal/fleet/generator"
-	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
 const (
-	minCacheBytes, cacheBytesPerHost = 4 << 30, 24 << 10
-	// Every fleet whose seed is a multiple of incidentSeedStride is recorded during an incident.
-	incidentSeedStride = 3
+	minCacheBytes, cacheBytesPerHost = 2 << 30, 24 << 10
+	randomScenarioCount              = 6
+	// snapshotInterval is the time between two snapshots of a fleet.
+	snapshotInterval = 15 * time.Minute
 )
 
 // Options describes the benchmark on one generated fleet.
 type Options struct {
-	// Fleet.Seed also chooses the changes and the time of day of the recording.
-	Fleet                       generator.Options
-	HarmlessCount, HarmfulCount int
-	// Classes, unless it is empty, keeps only the generated cases of those classes.
+	// Fleet.Seed also chooses the shape, the changes and the time of day of the recording.
+	Fleet                         generator.Options
+	RandomCount, CommonSenseCount int
+	// Classes is a subset of the variable Classes. If it is empty, all are used.
 	Classes []string
+	// IsThorough also fills the fields of Outcome from WithoutJitter on, at about twice the cost.
+	IsThorough bool
 }
 
-// Outcome is what the built-in scenarios make of one case.
+// Outcome is what the verdict rule and the oracle make of one case.
 type Outcome struct {
 	Case
-	Seed           uint64 `json:"seed"`
-	DuringIncident bool   `json:"during_incident"`
+	Seed  uint64 `json:"seed"`
+	Shape string `json:"shape"`
 	// BlockedBy names the first scenario that failed, and Violation is its first violation.
-	BlockedBy string             `json:"blocked_by,omitempty"`
-	Violation *verdict.Violation `json:"violation,omitempty"`
-	// IsPerturbing is true if the edit itself, without its push, altered a metric or an action.
-	IsPerturbing  bool `json:"perturbing"`
-	ScenarioCount int  `json:"scenarios"`
-	PairCount     int  `json:"pairs"`
-}
+	BlockedBy     string             `json:"blocked_by,omitempty"`
+	Violation     *verdict.Violation `json:"violation,omitempty"`
+	ScenarioCount int                `json:"scenarios"`
+	PairCount     int                `json:"pairs"`
+	// Oracle is empty for a common-sense change that passed.
+	Oracle oracle.Finding `json:"oracle,omitzero"`
 
-// RunFleet generates one fleet and its cases, and rehearses each case until a scenario fails.
-func RunFleet(ctx context.Context, options Options) ([]Outcome, error) {
-	seed := options.Fleet.Seed
-	duringIncident := seed%incidentSeedStride == 0
-	fleet, err := generateFleet(ctx, options.Fleet, duringIncident)
-	if err != nil {
-		return nil, err
-	}
-	cases, err := GenerateCases(fleet, seed, options.HarmlessCount, options.HarmfulCount)
-	if err != nil {
-		return nil, err
-	}
-	cases = slices.DeleteFunc(cases, func(current Case) bool {
-		return len(options.Classes) > 0 && !slices.Contains(options.Classes, current.Class)
-	})
-	b := &benchmark{fleet: fleet, cache: rehearsal.NewControlCache(max(minCacheBytes, cacheBytesPerHost*int64(options.Fleet.HostCount)))}
-	outcomes := make([]Outcome, len(cases))
-	for index := range cases {
-		outcomes[index] = Outcome{Case: cases[index], Seed: seed, DuringIncident: duringIncident}
-	}
-	return outcomes, b.rehearseCases(ctx, outcomes)
-}
-
-func generateFleet(ctx context.Context, options generator.Options, duringIncident bool) (*rehearsal.Fleet, error) {
-	options.End = time.Date(2026, time.January, 5, int(options.Seed*7%24), 0, 0, 0, time.UTC)
-	generated, err := generator.Generate(ctx, options)
-	if err != nil {
-		return nil, err
-	}
-	addOutliers(&generated.Fleet, options.Seed)
-	if duringIncident {
-		addIncident(&generated.Fleet, options.Seed)
-	}
-	source, err := snapshot.New(generated.Fleet, nil)
-	if err != nil {
-		return nil, err
-	}
-	return rehearsal.NewFleet(source)
+	WithoutJitter oracle.Finding `json:"oracle_without_jitter,omitzero"`
+	// IsBlockedLater is the result on the next snapshot.
+	IsBlockedLater *bool    `json:"blocked_later,omitempty"`
+	Ablation       Ablation `json:"ablation,omitzero"`
 }
 
 // benchmark rehearses changes on one fleet, with shared controls.
 type benchmark struct {
-	fleet *rehearsal.Fleet
-	cache *rehearsal.ControlCache
+	// laterFleet is nil unless the benchmark is thorough.
+	fleet, laterFleet *rehearsal.Fleet
+	scenarios         []spec.Scenario
+	executor          rehearsal.Executor
 }
 
-// getExecutor keeps no logs for a fleet-wide change, which cannot use them.
-func (b *benchmark) getExecutor(change *spec.Change) rehearsal.Executor {
-	if change.Services.IsAll() {
-		return rehearsal.Executor{Cache: b.cache, Options: rehearsal.ReferenceExecutor.Options}
+// RunFleet generates one fleet and its cases, and judges each under the built-in scenarios and some random ones.
+func RunFleet(ctx context.Context, options Options) (outcomes []Outcome, err error) {
+	seed := options.Fleet.Seed
+	newRandom := func(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, stream)) }
+	// Full runs store no logs, so the cache holds the controls of all replicates.
+	b := &benchmark{scenarios: append(scenario.ListBuiltIn(), drawScenarios(newRandom(0), randomScenarioCount)...)}
+	b.executor.Options = rehearsal.ReferenceExecutor.Options
+	b.executor.Cache = rehearsal.NewControlCache(max(minCacheBytes, cacheBytesPerHost*int64(options.Fleet.HostCount)))
+	b.fleet, err = generateFleet(ctx, options.Fleet, 0)
+	if err == nil && options.IsThorough {
+		b.laterFleet, err = generateFleet(ctx, options.Fleet, snapshotInterval)
 	}
-	return rehearsal.Executor{Cache: b.cache}
+	if err != nil {
+		return nil, err
+	}
+	if len(options.Classes) == 0 {
+		options.Classes = Classes
+	}
+	for _, current := range slices.Concat(
+		generateCases(b.fleet, newRandom(1), options.Classes, options.RandomCount, false),
+		generateCases(b.fleet, newRandom(2), options.Classes, options.CommonSenseCount, true),
+	) {
+		outcomes = append(outcomes, Outcome{Case: current, Seed: seed, Shape: getShape(seed).name})
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range outcomes {
+		group.Go(func() error { return b.judgeCase(ctx, &outcomes[index]) })
+	}
+	return outcomes, group.Wait()
+}
+
+func (b *benchmark) judgeCase(ctx context.Context, outcome *Outcome) error {
+	fleet, failure, err := b.rehearseCase(ctx, b.fleet, outcome)
+	if err != nil || outcome.IsCommonSense && failure == nil {
+		return err
+	}
+	outcome.Oracle, err = b.labelCase(ctx, &oracle.Oracle{Fleet: fleet, Executor: b.executor}, outcome)
+	if err != nil || b.laterFleet == nil || outcome.IsCommonSense {
+		return err
+	}
+	outcome.WithoutJitter, err = b.labelCase(ctx, &oracle.Oracle{Fleet: fleet, Executor: b.executor, OmitsLoadJitter: true}, outcome)
+	if err != nil {
+		return err
+	}
+	_, laterFailure, err := b.rehearseCase(ctx, b.laterFleet, &Outcome{Case: outcome.Case})
+	outcome.IsBlockedLater = new(laterFailure != nil)
+	if err != nil || failure == nil {
+		return err
+	}
+	outcome.Ablation, err = b.ablateFailure(ctx, fleet, &outcome.Change, &b.scenarios[outcome.ScenarioCount-1], failure)
+	return err
+}
+
+// rehearseCase evaluates scenarios until one fails, and returns that verdict or nil.
+func (b *benchmark) rehearseCase(ctx context.Context, recorded *rehearsal.Fleet, outcome *Outcome) (*rehearsal.Fleet, *verdict.Verdict, error) {
+	fleet, err := outcome.deriveFleet(recorded)
+	if err != nil {
+		return nil, nil, err
+	}
+	for index := range b.scenarios {
+		evaluated, err := b.executor.Evaluate(ctx, fleet, &outcome.Change, &b.scenarios[index])
+		if err != nil {
+			return nil, nil, err
+		}
+		result := &evaluated.Verdict
+		outcome.ScenarioCount++
+		outcome.PairCount += result.Replicates
+		if result.Result == verdict.Fail {
+			outcome.BlockedBy, outcome.Violation = result.Scenario, &result.Violations[0]
+			return fleet, result, nil
+		}
+	}
+	return fleet, nil, nil
+}
+
+// labelCase starts with the scenario that blocked the change, if any, and then needs only one that shows harm.
+func (b *benchmark) labelCase(ctx context.Context, judge *oracle.Oracle, outcome *Outcome) (oracle.Finding, error) {
+	worst := oracle.Finding{Label: oracle.Harmless}
+	for offset := range b.scenarios {
+		finding, err := judge.JudgeScenario(ctx, &outcome.Change, &b.scenarios[(outcome.ScenarioCount-1+offset)%len(b.scenarios)])
+		worst = oracle.SelectWorse(worst, finding)
+		if err != nil || outcome.BlockedBy != "" && worst.Label == oracle.Harmful {
+			return worst, err
+		}
+	}
+	return worst, nil
 }

@@ -1,142 +1,78 @@
-// Package accuracy measures how often verdicts are right, on generated changes that are labelled
-// by construction, and compares verdict rules on recorded replicates.
+// Package accuracy measures how often verdicts are right, on generated fleets: for random changes against the labels
+// of package oracle, and for changes that are harmless by common sense.
 package accuracy
 
 import (
-	"fmt"
 	"math/rand/v2"
-	"slices"
 
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
 )
 
-const (
-	// maxDrawCount limits the attempts to find a service that meets a template's precondition.
-	maxDrawCount = 200
-	// minListLength is the shortest list of services that makes a change broad.
-	minListLength = 11
-)
+// maxDrawsPerCase limits the attempts to find changes that are valid and distinct.
+const maxDrawsPerCase = 100
 
-// Case is a generated change. Its label is fixed before any run.
+// Case is a generated change.
 type Case struct {
-	Change    spec.Change `json:"change"`
-	IsHarmful bool        `json:"harmful"`
-	// Template names the construction, and Class the kind of service that it was applied to.
+	Change spec.Change `json:"change"`
+	// Earlier is an edit that the change's only service received after the recording.
+	Earlier       spec.Edit `json:"earlier,omitzero"`
+	IsCommonSense bool      `json:"common_sense,omitempty"`
+	// Template names the construction or the key, and Class the kind of service that it was applied to.
 	Template string `json:"template"`
 	Class    string `json:"class"`
-	// Victim, unless it is empty, is the only service that the change harms. Only a verdict that lists it counts as blocking.
-	Victim string `json:"victim,omitempty"`
 }
 
-// template constructs edits of one kind. It has either drawEdit or drawFleetEdit.
-type template struct {
-	name string
-	// drawEdit returns false if the service does not meet the precondition of the label.
-	drawEdit      func(random *rand.Rand, service *target) (spec.Edit, bool)
-	drawFleetEdit func(random *rand.Rand) spec.Edit
-	// isVictim, unless it is nil, must hold for some service of the fleet for drawFleetEdit to apply.
-	isVictim func(service *target) bool
-	// isListable, unless it is nil, applies drawFleetEdit to a list of such services instead of all.
-	isListable func(service *target) bool
-}
-
-// setKeys returns the edit that sets alternating keys and values.
-func setKeys(keysAndValues ...any) spec.Edit {
-	settings := spec.Settings{}
-	for index := 0; index < len(keysAndValues); index += 2 {
-		text := fmt.Sprint(keysAndValues[index+1])
-		if number, isFloat := keysAndValues[index+1].(float64); isFloat {
-			text = fmt.Sprintf("%.3f", number)
-		}
-		settings[fmt.Sprint(keysAndValues[index])] = spec.Value(text)
+// deriveFleet returns the fleet on which the case is rehearsed.
+func (c *Case) deriveFleet(recorded *rehearsal.Fleet) (*rehearsal.Fleet, error) {
+	if c.Earlier.IsEmpty() {
+		return recorded, nil
 	}
-	return spec.Edit{Set: settings}
-}
-
-// multiplyKey returns the edit that multiplies key by a uniform factor from minimum to maximum.
-func multiplyKey(random *rand.Rand, key string, minimum, maximum float64) spec.Edit {
-	thousandths := spec.Ratio(1000 * drawUniform(random, minimum, maximum))
-	return spec.Edit{Multiply: map[string]spec.Ratio{key: thousandths * spec.One / 1000}}
-}
-
-func drawDuration(random *rand.Rand, minimum, maximum spec.Duration) spec.Duration {
-	return minimum + spec.Duration(random.Int64N(int64((maximum-minimum)/spec.Second)+1))*spec.Second
-}
-
-// GenerateCases returns distinct changes for a fleet, taking the templates in turn. It returns fewer
-// than requested only if the fleet admits no more.
-func GenerateCases(fleet *rehearsal.Fleet, seed uint64, harmlessCount, harmfulCount int) ([]Case, error) {
-	targets, err := describeTargets(fleet)
+	derived, err := recorded.Snapshot.DeriveMix(snapshot.Mix{Pushes: []snapshot.Push{{Service: c.Change.Services.Names[0], Edit: c.Earlier}}})
 	if err != nil {
 		return nil, err
 	}
-	generator := caseGenerator{
-		random: rand.New(rand.NewPCG(seed, 0)), targets: targets, classes: classifyTargets(&fleet.Snapshot.Fleet, targets), isUsed: map[string]bool{},
-	}
-	return append(generator.drawCases(harmlessTemplates, harmlessCount, false), generator.drawCases(harmfulTemplates, harmfulCount, true)...), nil
+	return recorded.Derive(derived)
 }
 
-type caseGenerator struct {
-	random  *rand.Rand
-	targets []*target
-	classes []targetClass
-	// isUsed holds the digests of the changes drawn so far.
-	isUsed map[string]bool
-}
-
-func (g *caseGenerator) drawCases(templates []template, count int, isHarmful bool) (cases []Case) {
-	failureCount := 0
-	for next := g.random.IntN(len(templates)); len(cases) < count && failureCount < len(templates); next++ {
-		failureCount++
-		if drawn, found := g.drawCase(templates[next%len(templates)]); found {
-			drawn.IsHarmful, failureCount = isHarmful, 0
+// generateCases returns distinct changes, each of which alters a setting. It returns fewer than count only if the fleet admits no more.
+func generateCases(fleet *rehearsal.Fleet, random *rand.Rand, classes []string, count int, isCommonSense bool) (cases []Case) {
+	isUsed := map[string]bool{}
+	for drawCount := 0; len(cases) < count && drawCount < count*maxDrawsPerCase; drawCount++ {
+		drawn, isValid := drawCase(fleet, random, drawElement(random, classes...), isCommonSense)
+		if isValid && !isUsed[drawn.Change.Digest()] {
 			cases = append(cases, drawn)
+			isUsed[drawn.Change.Digest()] = true
 		}
 	}
 	return cases
 }
 
-func (g *caseGenerator) drawCase(source template) (Case, bool) {
-	for range maxDrawCount {
-		drawn, isEligible := Case{Template: source.name, Change: spec.Change{Name: source.name, Edits: make([]spec.ScopedEdit, 1)}}, false
-		if source.isListable != nil {
-			drawn.Class, drawn.Change.Services.Names = "list", g.drawNames(source.isListable)
-			drawn.Change.Edits[0].Edit, isEligible = source.drawFleetEdit(g.random), len(drawn.Change.Services.Names) >= minListLength
-		} else if source.drawFleetEdit != nil {
-			drawn.Class, drawn.Change.Services.Group = "fleet-wide", spec.GroupAll
-			drawn.Change.Edits[0].Edit = source.drawFleetEdit(g.random)
-			drawn.Victim, isEligible = g.findVictim(source)
-		} else if class := g.classes[g.random.IntN(len(g.classes))]; len(class.targets) > 0 {
-			service := class.targets[g.random.IntN(len(class.targets))]
-			drawn.Class, drawn.Change.Services.Names = class.name, []string{service.name}
-			drawn.Change.Edits[0].Edit, isEligible = source.drawEdit(g.random, service)
+func drawCase(fleet *rehearsal.Fleet, random *rand.Rand, class string, isCommonSense bool) (drawn Case, isValid bool) {
+	services, example := drawTargets(random, &fleet.Snapshot.Fleet, class)
+	config, _, err := fleet.Prepared.ResolveEdit(example, spec.Edit{})
+	if err != nil {
+		return Case{}, false
+	}
+	drawn = Case{Class: class, IsCommonSense: isCommonSense}
+	var edit spec.Edit
+	if isCommonSense {
+		source := drawElement(random, commonSenseTemplates...)
+		if !source.isWide && len(services.Names) != 1 {
+			return Case{}, false
 		}
-		if isEligible && !g.isUsed[drawn.Change.Digest()] {
-			g.isUsed[drawn.Change.Digest()] = true
-			return drawn, true
+		service := &target{config: new(*config), hostCount: len(fleet.Snapshot.Services[example].Slots), addableHostCount: len(fleet.Snapshot.Spares) / 5}
+		for _, span := range fleet.Prepared.GetRecordedSpans(example) {
+			service.peakUtilization = max(service.peakUtilization, span.Utilization.Float64())
 		}
+		drawn.Template = source.name
+		edit, drawn.Earlier = source.drawEdits(random, service)
+	} else {
+		drawn.Template, edit = drawRandomEdit(random, config)
 	}
-	return Case{}, false
-}
-
-// drawNames returns up to 11, 22, 44, 88 or 176 random services.
-func (g *caseGenerator) drawNames(isListable func(*target) bool) (names []string) {
-	length := minListLength << g.random.IntN(5)
-	for _, index := range g.random.Perm(len(g.targets)) {
-		if service := g.targets[index]; len(names) < length && isListable(service) {
-			names = append(names, service.name)
-		}
-	}
-	return names
-}
-
-func (g *caseGenerator) findVictim(source template) (name string, isEligible bool) {
-	if source.isVictim == nil {
-		return "", true
-	}
-	if index := slices.IndexFunc(g.targets, source.isVictim); index >= 0 {
-		return g.targets[index].name, true
-	}
-	return "", false
+	drawn.Change = *spec.NewChange(services, edit)
+	_, edited, err := fleet.Prepared.ResolveEdit(example, edit)
+	hasEffect := err == nil && (*edited != *config || !drawn.Earlier.IsEmpty())
+	return drawn, hasEffect && fleet.ValidateInput(&drawn.Change, nil) == nil
 }

@@ -31,10 +31,7 @@ func addIncident(fleet *snapshot.Fleet, seed uint64) {
 			continue
 		}
 		for sample := first; sample <= last; sample++ {
-			row := service.CPURow(sample)
-			for slot, cpu := range row {
-				row[slot] = uint16(min(float64(cpu)*incidentCPUFactor, snapshot.CPUScale))
-			}
+			scaleUtilization(service.CPURow(sample), incidentCPUFactor)
 		}
 		for slot := incidentSlotStride - 1; slot < len(service.Slots); slot += incidentSlotStride {
 			hasFailure := slices.ContainsFunc(service.Failures, func(failure snapshot.Failure) bool { return failure.Slot == slot })

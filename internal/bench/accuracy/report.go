@@ -2,41 +2,60 @@ package accuracy
 
 import (
 	"slices"
+
+	"github.com/kobaltline/twin/internal/bench/accuracy/oracle"
 )
 
-// Tally counts the blocked changes of one group.
+// severeScore is the mean excess, in margins, from which harm is severe.
+const severeScore = 5
+
+// Tally counts the blocked changes of one group, by label.
 type Tally struct {
 	Name            string `json:"name"`
 	Harmless        int    `json:"harmless"`
 	HarmlessBlocked int    `json:"harmless_blocked"`
+	Unclear         int    `json:"unclear"`
+	UnclearBlocked  int    `json:"unclear_blocked"`
 	Harmful         int    `json:"harmful"`
 	HarmfulBlocked  int    `json:"harmful_blocked"`
 }
 
 // Report summarizes outcomes.
 type Report struct {
-	// Groups has the total first, then the recordings made during an incident and the service classes.
+	// Groups starts with "all", the random changes, and "common-sense". The others are subsets of the random changes.
 	Groups    []Tally `json:"groups"`
 	Templates []Tally `json:"templates"`
-	// Rules is empty unless evidence was recorded.
-	Rules []Tally `json:"rules,omitempty"`
-	// HarmlessPerturbing counts the harmless changes that altered a metric or an action.
-	HarmlessPerturbing int `json:"harmless_perturbing"`
 	// PairsPerHarmlessVerdict is the mean count of paired replicates.
 	PairsPerHarmlessVerdict float64 `json:"pairs_per_harmless_verdict"`
+	// FlipCount of RepeatedCount harmful and harmless changes had another result on the next snapshot.
+	RepeatedCount int      `json:"repeated"`
+	FlipCount     int      `json:"flips"`
+	Ablation      Ablation `json:"ablation"`
 	// Mistakes lists the harmless changes that were blocked and the harmful ones that were not.
 	Mistakes []Outcome `json:"mistakes"`
 }
 
+// GetLabel returns the answer that the verdicts should give.
+func (o *Outcome) GetLabel() oracle.Label {
+	if o.IsCommonSense {
+		return oracle.Harmless
+	}
+	return o.Oracle.Label
+}
+
 // addToTally counts an outcome in the tally with the given name, which it appends if necessary.
-func addToTally(tallies []Tally, name string, isHarmful, isBlocked bool) []Tally {
+func addToTally(tallies []Tally, name string, label oracle.Label, isBlocked bool) []Tally {
 	index := slices.IndexFunc(tallies, func(tally Tally) bool { return tally.Name == name })
 	if index < 0 {
 		index, tallies = len(tallies), append(tallies, Tally{Name: name})
 	}
-	total, blocked := &tallies[index].Harmless, &tallies[index].HarmlessBlocked
-	if isHarmful {
-		total, blocked = &tallies[index].Harmful, &tallies[index].HarmfulBlocked
+	tally := &tallies[index]
+	total, blocked := &tally.Unclear, &tally.UnclearBlocked
+	switch label {
+	case oracle.Harmless:
+		total, blocked = &tally.Harmless, &tally.HarmlessBlocked
+	case oracle.Harmful:
+		total, blocked = &tally.Harmful, &tally.HarmfulBlocked
 	}
 	*total++
 	if isBlocked {
@@ -45,28 +64,51 @@ func addToTally(tallies []Tally, name string, isHarmful, isBlocked bool) []Tally
 	return tallies
 }
 
-// BuildReport summarizes outcomes. With hasEvidence it also applies every verdict rule to their evidence.
+func (o *Outcome) listGroups() []string {
+	switch {
+	case o.IsCommonSense:
+		return []string{"common-sense"}
+	case o.Oracle.Label == oracle.Harmful && o.Oracle.Score >= severeScore:
+		return []string{"all", "severe", "shape " + o.Shape, o.Class}
+	}
+	return []string{"all", "shape " + o.Shape, o.Class}
+}
+
+// BuildReport summarizes outcomes.
 func BuildReport(outcomes []Outcome) Report {
-	report := Report{Mistakes: []Outcome{}}
+	report := Report{Groups: []Tally{{Name: "all"}, {Name: "common-sense"}, {Name: "severe"}}, Mistakes: []Outcome{}}
 	var pairCount, scenarioCount int
 	for _, outcome := range outcomes {
-		isBlocked := outcome.BlockedBy != ""
-		report.Groups = addToTally(report.Groups, "all", outcome.IsHarmful, isBlocked)
-		if outcome.DuringIncident {
-			report.Groups = addToTally(report.Groups, "during-incident", outcome.IsHarmful, isBlocked)
+		label, isBlocked := outcome.GetLabel(), outcome.BlockedBy != ""
+		for _, group := range outcome.listGroups() {
+			report.Groups = addToTally(report.Groups, group, label, isBlocked)
 		}
-		report.Groups = addToTally(report.Groups, outcome.Class, outcome.IsHarmful, isBlocked)
-		report.Templates = addToTally(report.Templates, outcome.Template, outcome.IsHarmful, isBlocked)
-		if !outcome.IsHarmful {
+		report.Templates = addToTally(report.Templates, outcome.Template, label, isBlocked)
+		if label == oracle.Harmless {
 			pairCount, scenarioCount = pairCount+outcome.PairCount, scenarioCount+outcome.ScenarioCount
-			if outcome.IsPerturbing {
-				report.HarmlessPerturbing++
-			}
 		}
-		if isBlocked != outcome.IsHarmful {
+		if label != oracle.Unclear && isBlocked != (label == oracle.Harmful) {
 			report.Mistakes = append(report.Mistakes, outcome)
+		}
+		if outcome.IsBlockedLater != nil {
+			report.addThoroughResults(&outcome)
 		}
 	}
 	report.PairsPerHarmlessVerdict = float64(pairCount) / float64(max(1, scenarioCount))
 	return report
+}
+
+func (r *Report) addThoroughResults(outcome *Outcome) {
+	isBlocked := outcome.BlockedBy != ""
+	r.Groups = addToTally(r.Groups, "oracle without jitter", outcome.WithoutJitter.Label, isBlocked)
+	if outcome.GetLabel() != oracle.Unclear {
+		r.RepeatedCount++
+		if *outcome.IsBlockedLater != isBlocked {
+			r.FlipCount++
+		}
+	}
+	r.Ablation.LoopCount += outcome.Ablation.LoopCount
+	r.Ablation.SupportedLoopCount += outcome.Ablation.SupportedLoopCount
+	r.Ablation.JointFailureCount += outcome.Ablation.JointFailureCount
+	r.Ablation.ExplainedFailureCount += outcome.Ablation.ExplainedFailureCount
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -30,6 +31,7 @@ const (
 // rehearsalDocument encodes as an api.Rehearsal, but leaves the verdicts as the ledger stores them.
 type rehearsalDocument struct {
 	api.RehearsalSummary
+	verdict.Assessment
 	MissingRequired     []string              `json:"missing_required"`
 	Verdicts            []json.RawMessage     `json:"verdicts"`
 	Pending             []api.PendingScenario `json:"pending,omitempty"`
@@ -110,14 +112,15 @@ func (c *coordinator) describeRehearsal(ctx context.Context, id string) (documen
 		if err != nil {
 			return err
 		}
-		document = record.buildDocument(view, policy.required, progress)
-		return nil
+		document, err = record.buildDocument(view, policy.required, progress)
+		return err
 	})
 	return document, err
 }
 
-func (r *rehearsalRecord) buildDocument(view *ledger.View, required scenarioSet, progress scheduler.Progress) rehearsalDocument {
-	document := rehearsalDocument{RehearsalSummary: r.buildSummary(progress), MissingRequired: []string{}, Verdicts: []json.RawMessage{}}
+func (r *rehearsalRecord) buildDocument(view *ledger.View, required scenarioSet, progress scheduler.Progress) (document rehearsalDocument, err error) {
+	var encodedVerdicts [][]byte
+	document = rehearsalDocument{RehearsalSummary: r.buildSummary(progress), MissingRequired: []string{}, Verdicts: []json.RawMessage{}}
 	verdicts, hasVerdict := r.readVerdicts(view), map[string]bool{}
 	for _, reference := range r.Scenarios {
 		saved, found := verdicts[reference.Digest]
@@ -126,6 +129,7 @@ func (r *rehearsalRecord) buildDocument(view *ledger.View, required scenarioSet,
 			continue
 		}
 		document.Verdicts = append(document.Verdicts, encodeSavedVerdict(saved))
+		encodedVerdicts = append(encodedVerdicts, saved.Canonical)
 		hasVerdict[reference.Digest] = true
 		seconds := max(0, saved.SavedAt.Sub(r.AcceptedAt).Seconds())
 		if saved.Result == ledger.ResultFail && (document.FirstFailureSeconds == nil || seconds < *document.FirstFailureSeconds) {
@@ -137,7 +141,10 @@ func (r *rehearsalRecord) buildDocument(view *ledger.View, required scenarioSet,
 			document.MissingRequired = append(document.MissingRequired, required[index].Name)
 		}
 	}
-	return document
+	if len(document.Pending) == 0 {
+		document.Assessment, err = verdict.AssessEncoded(encodedVerdicts)
+	}
+	return document, err
 }
 
 // encodeSavedVerdict returns the JSON of an api.Verdict. It extends the canonical encoding,

@@ -172,15 +172,3 @@ func NewDefaultConfig(inferred Inferred) Config {
 	config.Replicas = inferred.Replicas
 	return config
 }
-
-// ClassifyEffect returns a value that is equal for two services if an edit changes the same keys of
-// both, in the same direction and by about the same factor. It is empty if no key changes by a tenth.
-func ClassifyEffect(before, after *Config) string {
-	var class []byte
-	for index := range builtInKeys {
-		if difference := builtInKeys[index].compare(before, after); difference != 0 {
-			class = append(class, byte(index), byte(difference))
-		}
-	}
-	return string(class)
-}

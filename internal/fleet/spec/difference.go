@@ -13,3 +13,15 @@ func MeasureDifference(before, after *Config) (tenths int) {
 	}
 	return tenths
 }
+
+// GetValue returns the canonical value of a built-in key, or false if no built-in key has that name.
+func (c *Config) GetValue(name string) (Value, bool) {
+	key := keysByName[name]
+	if key == nil {
+		return "", false
+	}
+	return Value(key.get(c)), true
+}
+
+// NormalizeValue returns the spelling of a key's value that digests use.
+func NormalizeValue(name string, value Value) Value { return normalizeValue(name, value) }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal/causes"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/sim"
 )
@@ -109,9 +110,7 @@ func compareErrors(service string, control, candidate []model.SpanMetrics) *Dive
 func (s *Subject) buildTimeline(runs Runs) []Event {
 	timeline := []Event{}
 	if len(s.Verdict.Interactions) > 0 {
-		for _, step := range verdict.TraceChain(s.Fleet.Prepared, runs.Candidate, &s.Verdict.Interactions[0], maxTimelineLength) {
-			timeline = append(timeline, s.newEvent(step.Service, step.Activity))
-		}
+		timeline = append(timeline, s.traceInteraction(runs.Candidate, &s.Verdict.Interactions[0])...)
 	}
 	for index := 0; index < len(s.Verdict.Violations) && len(timeline) == 0; index++ {
 		if service, found := s.Fleet.Snapshot.FindService(s.Verdict.Violations[index].Service); found {
@@ -119,6 +118,27 @@ func (s *Subject) buildTimeline(runs Runs) []Event {
 		}
 	}
 	return timeline
+}
+
+// traceInteraction returns one occurrence of an interaction, in which each event caused the next.
+func (s *Subject) traceInteraction(candidate *model.Result, interaction *verdict.Interaction) (events []Event) {
+	var services []int
+	for _, name := range interaction.Services {
+		if service, found := s.Fleet.Snapshot.FindService(name); found {
+			services = append(services, service)
+		}
+	}
+	maxLength := len(interaction.Chain)
+	if interaction.Cyclic {
+		maxLength = maxTimelineLength
+	}
+	graph := causes.NewGraph(s.Fleet.Prepared, candidate, s.Change)
+	for _, node := range graph.TraceChain(causes.ParseChain(interaction.Chain), services, maxLength) {
+		event := s.newEvent(s.Fleet.Snapshot.Services[node.Service].Name, node.Activity)
+		event.Kind = node.Kind.String()
+		events = append(events, event)
+	}
+	return events
 }
 
 // listAddedActions returns the first controller actions on a service that only the candidate run has.

@@ -26,13 +26,13 @@ type Subject struct {
 type Runs struct{ Control, Candidate *model.Result }
 
 // executeRuns repeats the subject's first pair of runs and verifies their digests. The runs
-// record the utilization of measuredServices.
+// record every tick of measuredServices.
 func (s *Subject) executeRuns(ctx context.Context, executor rehearsal.Executor, measuredServices ...int) (runs Runs, err error) {
 	candidate, err := s.Fleet.PlanCandidate(s.Change, s.Scenario)
 	if err != nil {
 		return runs, err
 	}
-	candidate.MeasuredServices = measuredServices
+	candidate.MeasureTicks, candidate.MeasuredServices = len(measuredServices) > 0, measuredServices
 	control := candidate
 	control.Change = nil
 	group, ctx := errgroup.WithContext(ctx)

@@ -43,7 +43,7 @@ func (s *Subject) BuildPlayback(ctx context.Context, executor rehearsal.Executor
 	if err != nil {
 		return nil, err
 	}
-	runs, err := s.executeRuns(ctx, executor, service)
+	runs, err := s.executeRuns(ctx, executor)
 	if err != nil {
 		return nil, err
 	}

@@ -34,6 +34,10 @@ func FormatPercent(value spec.Ratio) string { return fmt.Sprintf("%.2f%%", (valu
 
 // FormatViolation describes a violation in one line.
 func FormatViolation(v verdict.Violation) string {
+	if v.Check == verdict.CheckCrashContainment {
+		return fmt.Sprintf("%s: %s: a value that crashes would reach %s hosts; the first stage must cover only some hosts, and stop it",
+			cmp.Or(v.Service, "fleet"), v.Check, v.Candidate)
+	}
 	reference := "control " + FormatMeasure(v.Check, v.Control)
 	if v.Check != verdict.CheckRollout && v.Check != verdict.CheckEventBudget { // Their values are boolean.
 		reference += ", limit " + FormatMeasure(v.Check, v.Limit)

@@ -30,6 +30,7 @@ func listSections(rehearsal api.Rehearsal) (sections []section) {
 	if rehearsal.Error != nil {
 		addSection("No answer", rehearsal.Error.Message)
 	}
+	addSection("Edits", ListEdits(rehearsal.Assessment)...)
 	var otherFailures, fidelity []string
 	for index, failure := range ListFailures(rehearsal) {
 		if index < maxDetailedFailures {
@@ -39,6 +40,8 @@ func listSections(rehearsal api.Rehearsal) (sections []section) {
 		}
 	}
 	addSection("Also failed", formatNames(otherFailures))
+	sections = append(sections, listRemedies(rehearsal)...)
+	addSection("Evidence: "+string(rehearsal.Evidence), DescribeEvidence(rehearsal.Assessment)...)
 	for _, judged := range rehearsal.Verdicts {
 		if len(fidelity) > 0 {
 			break

@@ -1,5 +1,5 @@
 # The built-in scenarios. They select by rank, so that they fit any fleet. Every fault ends by hour 4,
-# so that recovery can be judged. At most ten select relative to the change, because the control run
+# so that recovery can be judged. Only 14 select relative to the change, because the control run
 # of such a scenario cannot be shared between changes. Where a fault on every target of a very wide change
 # would collapse the fleet, which hides harm, max_services bounds it.
 scenarios:
@@ -67,12 +67,9 @@ scenarios:
     faults:
       - {kind: bad_value, service_rank: {by: hosts, count: 10}, set: {crash: on_boot}, at: 1h, duration: 40m}
       - {kind: mass_restart, service_rank: {by: hosts, count: 10}, fraction: 0.1, at: 1h5m}
-  - name: bad-value-ramp
-    description: Three values make the busiest services ever more expensive; only scaling up avoids errors.
-    faults:
-      - {kind: bad_value, service_rank: {by: utilization, count: 3}, set: {cpu_cost: 1.4}, at: 2h, duration: 15m}
-      - {kind: bad_value, service_rank: {by: utilization, count: 3}, set: {cpu_cost: 1.8}, at: 2h15m, duration: 15m}
-      - {kind: bad_value, service_rank: {by: utilization, count: 3}, set: {cpu_cost: 2.2}, at: 2h30m, duration: 30m}
+  - name: later-bad-push
+    description: A later value that crashes the changed services goes through the staged pusher.
+    faults: [{kind: bad_push, services: changed, max_services: 10, set: {crash: always}, at: 30m, duration: 3h}]
   - name: changed-crashes
     description: A leak ends every process of the changed services once, one zone after another.
     faults:
@@ -106,6 +103,12 @@ scenarios:
     faults:
       - {kind: traffic_surge, services: changed, max_services: 100, factor: 1.5, at: 2h, duration: 20m}
       - {kind: traffic_surge, services: changed, max_services: 100, factor: 2, at: 2h20m, duration: 10m}
+  - name: changed-load-ramp
+    description: The load on the changed services rises until they need their largest size.
+    faults: [{kind: load_ramp, services: changed, max_services: 10, rate: 0.65, at: 1h30m, duration: 100m}]
+  - name: caller-outage
+    description: The callers of the changed services are down for 20 minutes, so those scale in, and then the calls return.
+    faults: [{kind: bad_value, services: callers_of_changed, max_services: 30, set: {crash: always}, at: 2h, duration: 20m}]
 
   # Latency.
   - name: hub-slowdown
@@ -114,9 +117,6 @@ scenarios:
   - name: hub-timeouts
     description: The three most called services answer later than the default timeout.
     faults: [{kind: slowdown, service_rank: {by: fan_in, count: 3}, latency: 2s, at: 3h, duration: 4m}]
-  - name: zone-slowdown
-    description: Every host in the largest zone answers 300 ms late.
-    faults: [{kind: slowdown, zone_ranks: [1], latency: 300ms, at: 2h, duration: 15m}]
   - name: callee-slowdown
     description: The callees of the changed services are slow, first briefly and severely, then mildly.
     faults:
@@ -127,9 +127,6 @@ scenarios:
   - name: hub-errors
     description: The service with the most hard callers fails 30% of its responses.
     faults: [{kind: errors, service_rank: {by: hard_fan_in}, rate: 0.3, at: 2h, duration: 15m}]
-  - name: fleet-errors
-    description: Every service fails 2% of its responses.
-    faults: [{kind: errors, rate: 0.02, at: 30m, duration: 10m}]
   - name: boot-dependency-outage
     description: The main boot dependencies fail while one host in twenty restarts.
     faults:
@@ -159,11 +156,6 @@ scenarios:
     faults:
       - {kind: telemetry_delay, delay: 5m, at: 2h, duration: 45m}
       - {kind: traffic_surge, service_rank: {by: hosts, count: 10}, factor: 1.4, at: 2h10m, duration: 20m}
-  - name: metrics-outage
-    description: The controllers see no metrics while a rack is lost.
-    faults:
-      - {kind: telemetry_delay, at: 3h, duration: 30m}
-      - {kind: host_loss, rack_ranks: [2], at: 3h5m, duration: 20m}
 
   # The provisioner.
   - name: slow-provisioning-surge
@@ -198,12 +190,20 @@ scenarios:
   - name: restart-zone
     description: Every host in the largest zone restarts at once.
     faults: [{kind: mass_restart, zone_ranks: [1], at: 1h30m}]
-  - name: restart-fleet
-    description: A quarter of all hosts restart at once.
-    faults: [{kind: mass_restart, fraction: 0.25, at: 3h}]
-  - name: restart-hubs
-    description: Half of the hosts of the five most called services restart cold.
-    faults: [{kind: mass_restart, service_rank: {by: fan_in, count: 5}, fraction: 0.5, at: 45m}]
+  - name: slow-starts
+    description: A quarter of all hosts restart at once, while starts take twice as long.
+    faults:
+      - {kind: slow_start, factor: 2, at: 3h, duration: 15m}
+      - {kind: mass_restart, fraction: 0.25, at: 3h}
+  - name: aged-hosts
+    description: Every process with a limited lifetime reaches it within five minutes.
+    faults: [{kind: aged_hosts, at: 2h, duration: 5m}]
+  - name: changed-hangs
+    description: The processes of the changed services hang, one zone after another. Only a restart ends a hang.
+    faults:
+      - {kind: hang, services: changed, max_services: 100, zone_ranks: [1], at: 1h}
+      - {kind: hang, services: changed, max_services: 100, zone_ranks: [2], at: 2h}
+      - {kind: hang, services: changed, max_services: 100, zone_ranks: [3], at: 3h}
   - name: changed-restart
     description: A third of the hosts of the changed services restart, early and late in the window.
     faults:

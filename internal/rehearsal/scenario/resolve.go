@@ -63,7 +63,7 @@ func IsRelative(scenario *spec.Scenario) bool {
 	return slices.ContainsFunc(scenario.Faults, func(fault spec.Fault) bool { return fault.Services.IsRelative() })
 }
 
-// ResolveFaults returns one resolved fault per fault of the scenario. change may be nil unless the
+// ResolveFaults returns the resolved faults of the scenario. change may be nil unless the
 // scenario is relative, and prepared also if the caller only validates the scenario. A name that the
 // fleet lacks is a *spec.InputError; a rank that it lacks selects nothing.
 func (r *Resolver) ResolveFaults(scenario *spec.Scenario, change *spec.Change, prepared *model.Prepared) ([]model.Fault, error) {
@@ -79,7 +79,7 @@ func (r *Resolver) ResolveFaults(scenario *spec.Scenario, change *spec.Change, p
 		}
 		regions := intersect(listOrNil(fault.Regions), selectRanks(r.regions, fault.RegionRanks))
 		services := intersect(r.selectServices(fault.Services, change, effects), r.selectServicesByRank(fault.ServiceRank), r.selectServicesBySize(fault.MinServiceHosts))
-		faults = append(faults, model.Fault{
+		resolved := model.Fault{
 			Kind: fault.Kind, At: fault.At, Duration: fault.Duration,
 			Services: r.sampleServices(services, &fault, effects),
 			Zones:    intersect(findIndexes(fault.Zones, r.fleet.FindZone), selectRanks(r.zones, fault.ZoneRanks), r.listZones(regions)),
@@ -88,7 +88,12 @@ func (r *Resolver) ResolveFaults(scenario *spec.Scenario, change *spec.Change, p
 			Fraction: fault.Fraction % spec.One,
 			Set:      fault.Set, Factor: fault.Factor, Latency: fault.Latency, Rate: fault.Rate,
 			Delay: fault.Delay, Controller: fault.Controller,
-		})
+		}
+		if fault.Kind == spec.FaultLoadRamp && prepared != nil {
+			faults = append(faults, expandLoadRamp(prepared, resolved)...)
+		} else {
+			faults = append(faults, resolved)
+		}
 	}
 	return faults, nil
 }

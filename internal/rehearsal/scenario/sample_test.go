@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -25,7 +26,7 @@ func TestSampleIncludesAServiceThatChangesUnlikeTheOthers(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	double, err := spec.ParseChange("double", []byte("{services: all, multiply: {cpu_cost: 2}}"))
 	testsupport.RequireNoError(t, err)
-	unified, err := recorded.Derive(testsupport.RequireValue(recorded.Snapshot.Derive([]spec.Change{unify})))
+	unified, err := recorded.Derive(testsupport.RequireValue(recorded.Snapshot.DeriveMix(snapshot.Mix{Pushes: []snapshot.Push{{Edit: unify.GetEdit("", "")}}})))
 	testsupport.RequireNoError(t, err)
 
 	resolver := NewResolver(&recorded.Snapshot.Fleet)

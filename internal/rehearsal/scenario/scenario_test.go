@@ -29,12 +29,12 @@ func TestBuiltInScenariosAreDistinctAndCoverEveryFaultKind(t *testing.T) {
 			if current.Mode == spec.ModeDeployed {
 				deployedKinds[fault.Kind] = true
 			}
-			if fault.At+fault.Duration > 4*spec.Hour || fault.Duration == 0 && fault.Kind != spec.FaultMassRestart {
+			if fault.At+fault.Duration > 4*spec.Hour || fault.Duration == 0 && fault.Kind != spec.FaultMassRestart && fault.Kind != spec.FaultHang {
 				t.Errorf("%s: a %s fault does not end by hour 4", current.Name, fault.Kind)
 			}
 		}
 	}
-	if len(scenarios) != 50 || len(contents) != 50 || relativeCount > 10 || len(deployedKinds) < len(spec.ListFaultKinds())-5 {
+	if len(scenarios) != 50 || len(contents) != 50 || relativeCount > 14 || len(deployedKinds) != len(spec.ListFaultKinds()) {
 		t.Errorf("%d scenarios, %d distinct, %d relative, deployed fault kinds %v", len(scenarios), len(contents), relativeCount, deployedKinds)
 	}
 }

@@ -1,7 +1,10 @@
 package verdict
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
+	"fmt"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -24,56 +27,125 @@ type UnverifiedKey struct {
 	Reason  string `json:"reason"`
 }
 
+// KeyEdit is one key of one service before and after the change. An empty value is unset, and a secret one is redacted.
+type KeyEdit struct {
+	Service string `json:"service"`
+	// Zone is empty for the zones that have no edits of their own.
+	Zone string     `json:"zone,omitempty"`
+	Key  string     `json:"key"`
+	Old  spec.Value `json:"old,omitempty"`
+	New  spec.Value `json:"new,omitempty"`
+}
+
 // Assessment is what the verdicts of one rehearsal say together.
 type Assessment struct {
-	// Evidence is empty before the first verdict.
+	// Edits lists the first of EditCount edits.
+	Edits     []KeyEdit `json:"edits,omitempty"`
+	EditCount int       `json:"edit_count,omitempty"`
+	// Evidence is empty without a verdict of model version 5 or later.
 	Evidence   Evidence        `json:"evidence,omitempty"`
 	Unverified []UnverifiedKey `json:"unverified"`
 	// Envelope is the effect with which opaque keys were rehearsed.
-	Envelope spec.Envelope `json:"envelope,omitzero"`
+	Envelope *spec.Envelope `json:"envelope,omitempty"`
 	// SuggestedAccept and SuggestedEnvelope are set if they make every failed scenario pass.
 	SuggestedAccept   []spec.Acceptance `json:"suggested_accept,omitempty"`
-	SuggestedEnvelope spec.Envelope     `json:"suggested_envelope,omitzero"`
+	SuggestedEnvelope *spec.Envelope    `json:"suggested_envelope,omitempty"`
+}
+
+// AssessmentPart is what one verdict contributes to the Assessment.
+type AssessmentPart struct {
+	Edits      []KeyEdit       `json:"edits,omitempty"`
+	EditCount  int             `json:"edit_count,omitempty"`
+	Unverified []UnverifiedKey `json:"unverified,omitempty"`
+	// Unexercised lists the keys that are unverified unless another scenario exercises them.
+	Unexercised []UnverifiedKey `json:"unexercised,omitempty"`
+	Envelope    *spec.Envelope  `json:"envelope,omitempty"`
+	// Remedy is nil in a passing verdict.
+	Remedy *Remedy `json:"remedy,omitempty"`
+}
+
+// Remedy holds the two alternatives with which a failed scenario passes. Either may be empty.
+type Remedy struct {
+	Accept   []spec.Acceptance `json:"accept,omitempty"`
+	Envelope *spec.Envelope    `json:"envelope,omitempty"`
 }
 
 // Assess combines the verdicts of one change on one snapshot.
 func Assess(verdicts []Verdict) Assessment {
-	assessment := Assessment{Unverified: mergeUnverified(verdicts)}
-	if len(verdicts) == 0 {
-		return assessment
+	var parts []*AssessmentPart
+	for index := range verdicts {
+		if part := verdicts[index].Assessment; part != nil {
+			parts = append(parts, part)
+		}
 	}
-	assessment.Envelope = verdicts[0].Envelope
+	return combineParts(parts)
+}
+
+// AssessEncoded is Assess for verdicts in their canonical JSON. It decodes only the last field, and equal ones once.
+func AssessEncoded(verdicts [][]byte) (Assessment, error) {
+	var parts []*AssessmentPart
+	isDecoded := map[string]bool{}
+	for _, encoded := range verdicts {
+		// No earlier field holds an object with this member, and a string would have its quotes escaped.
+		_, field, found := bytes.Cut(encoded, []byte(`,"assessment":`))
+		if !found || isDecoded[string(field)] {
+			continue
+		}
+		part := &AssessmentPart{}
+		if err := json.NewDecoder(bytes.NewReader(field)).Decode(part); err != nil {
+			return Assessment{}, fmt.Errorf("decode the assessment of a verdict: %w", err)
+		}
+		parts, isDecoded[string(field)] = append(parts, part), true
+	}
+	return combineParts(parts), nil
+}
+
+func combineParts(parts []*AssessmentPart) Assessment {
+	if len(parts) == 0 {
+		return Assessment{}
+	}
+	assessment := Assessment{EditCount: parts[0].EditCount, Envelope: parts[0].Envelope, Unverified: mergeUnverified(parts)}
 	switch {
 	case len(assessment.Unverified) > 0:
 		assessment.Evidence = EvidenceUnverified
-	case assessment.Envelope != spec.Envelope{}:
+	case assessment.Envelope != nil:
 		assessment.Evidence = EvidenceBounded
 	default:
 		assessment.Evidence = EvidenceModelled
 	}
-	failed := slices.DeleteFunc(slices.Clone(verdicts), func(current Verdict) bool { return current.Result != Fail })
-	assessment.SuggestedAccept, assessment.SuggestedEnvelope = mergeAcceptances(failed), findNarrowestEnvelope(failed)
+	var remedies []*Remedy
+	for _, part := range parts {
+		if len(part.Edits) > len(assessment.Edits) {
+			assessment.Edits = part.Edits
+		}
+		if part.Remedy != nil {
+			remedies = append(remedies, part.Remedy)
+		}
+	}
+	assessment.SuggestedAccept, assessment.SuggestedEnvelope = mergeAcceptances(remedies), findNarrowestEnvelope(remedies)
 	return assessment
 }
 
 // mergeUnverified returns the keys that some verdict lists as unverified, and those that every verdict lists as unexercised.
-func mergeUnverified(verdicts []Verdict) []UnverifiedKey {
-	merged := []UnverifiedKey{}
-	for index := range verdicts {
-		merged = append(merged, verdicts[index].Unverified...)
+func mergeUnverified(parts []*AssessmentPart) []UnverifiedKey {
+	merged, unexercised := []UnverifiedKey{}, slices.Clone(parts[0].Unexercised)
+	for _, part := range parts {
+		merged = append(merged, part.Unverified...)
+		unexercised = slices.DeleteFunc(unexercised, func(key UnverifiedKey) bool { return !slices.Contains(part.Unexercised, key) })
 	}
+	merged = append(merged, unexercised...)
 	slices.SortFunc(merged, func(a, b UnverifiedKey) int {
 		return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Service, b.Service), cmp.Compare(a.Reason, b.Reason))
 	})
 	return slices.Compact(merged)
 }
 
-func mergeAcceptances(failed []Verdict) (merged []spec.Acceptance) {
-	for index := range failed {
-		if len(failed[index].SuggestedAccept) == 0 {
+func mergeAcceptances(remedies []*Remedy) (merged []spec.Acceptance) {
+	for _, remedy := range remedies {
+		if len(remedy.Accept) == 0 {
 			return nil
 		}
-		merged = append(merged, failed[index].SuggestedAccept...)
+		merged = append(merged, remedy.Accept...)
 	}
 	slices.SortFunc(merged, func(a, b spec.Acceptance) int {
 		return cmp.Or(cmp.Compare(a.Service, b.Service), cmp.Compare(a.Check, b.Check), cmp.Compare(b.UpTo, a.UpTo))
@@ -81,13 +153,15 @@ func mergeAcceptances(failed []Verdict) (merged []spec.Acceptance) {
 	return slices.CompactFunc(merged, func(a, b spec.Acceptance) bool { return a.Service == b.Service && a.Check == b.Check })
 }
 
-func findNarrowestEnvelope(failed []Verdict) (narrowest spec.Envelope) {
-	for index := range failed {
-		current := failed[index].SuggestedEnvelope
-		if index == 0 {
+// findNarrowestEnvelope relies on all scenarios trying the same sequence of envelopes.
+func findNarrowestEnvelope(remedies []*Remedy) (narrowest *spec.Envelope) {
+	for _, remedy := range remedies {
+		switch current := remedy.Envelope; {
+		case current == nil:
+			return nil
+		case narrowest == nil || current.CPUCost+current.StartupTime < narrowest.CPUCost+narrowest.StartupTime:
 			narrowest = current
 		}
-		narrowest = spec.Envelope{CPUCost: min(narrowest.CPUCost, current.CPUCost), StartupTime: min(narrowest.StartupTime, current.StartupTime)}
 	}
 	return narrowest
 }

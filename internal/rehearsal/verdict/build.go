@@ -41,17 +41,17 @@ func (e *Evaluation) buildVerdict() *Verdict {
 	for _, current := range truncate(findings, maxViolationCount-len(crashViolations)) {
 		result.Violations = append(result.Violations, main.describeFinding(current))
 	}
+	var fidelity *Fidelity
+	if len(e.source.Faults) == 0 {
+		fidelity = first.control.GetFidelity(e.prepared)
+		result.Fidelity = fidelity.ListChanged(e.run.Change)
+	}
+	result.Assessment = e.buildAssessmentPart(fidelity)
 	if result.ViolationCount > 0 {
-		result.Result = Fail
+		result.Result, result.Assessment.Remedy = Fail, &Remedy{}
 	}
 	if len(findings) > 0 && len(crashViolations) == 0 {
-		result.SuggestedAccept, result.SuggestedEnvelope = main.suggestAcceptances(), e.suggestEnvelope()
-	}
-	if len(e.envelopes) > 0 {
-		result.Envelope = e.envelopes[0]
-	}
-	if e.fidelity != nil {
-		result.Fidelity = e.fidelity.ListChanged(e.run.Change)
+		result.Assessment.Remedy = &Remedy{main.suggestAcceptances(), e.suggestEnvelope()}
 	}
 	return result
 }

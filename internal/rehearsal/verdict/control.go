@@ -21,9 +21,11 @@ const (
 
 // Control is a control run with a summary that is computed once. It is safe for concurrent use.
 type Control struct {
-	Result      *model.Result
-	summaryOnce sync.Once
-	summary     *controlSummary
+	Result       *model.Result
+	summaryOnce  sync.Once
+	summary      *controlSummary
+	fidelityOnce sync.Once
+	fidelity     *Fidelity
 }
 
 type controlSummary struct {
@@ -40,6 +42,12 @@ func NewControl(result *model.Result) *Control { return &Control{Result: result}
 func (c *Control) getSummary(prepared *model.Prepared) *controlSummary {
 	c.summaryOnce.Do(func() { c.summary = summarizeControl(prepared, c.Result) })
 	return c.summary
+}
+
+// GetFidelity compares a control run without faults with the recording.
+func (c *Control) GetFidelity(prepared *model.Prepared) *Fidelity {
+	c.fidelityOnce.Do(func() { c.fidelity = measureFidelity(prepared, c.Result) })
+	return c.fidelity
 }
 
 // summarizeControl applies the checks to a control run, with the recording as the reference.

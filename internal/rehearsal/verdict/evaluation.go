@@ -35,8 +35,7 @@ type Evaluation struct {
 
 	results map[PairKey]*PairResult
 	// trials holds the test of the change, followed by those of narrower envelopes while they fail.
-	trials   []*trial
-	fidelity *Fidelity
+	trials []*trial
 }
 
 // NewEvaluation starts the evaluation of a change that is valid for the snapshot. The frozen controllers make no decision in any run.
@@ -69,17 +68,10 @@ func NewEvaluation(
 // Add stores the result of a pair that Next listed.
 func (e *Evaluation) Add(request PairRequest, result *PairResult) { e.results[request.Key] = result }
 
-// isFaultFreePush reports whether the scenario is the staged push without faults, whose verdict also has
-// the findings that do not depend on a scenario.
+// isFaultFreePush reports whether the scenario is the staged push without faults.
 func (e *Evaluation) isFaultFreePush() bool {
 	return e.run.Mode == spec.ModeStaged && len(e.source.Faults) == 0
 }
-
-// NeedsFidelity reports whether SetFidelity must be called before Next.
-func (e *Evaluation) NeedsFidelity() bool { return e.isFaultFreePush() }
-
-// SetFidelity supplies the snapshot's fidelity.
-func (e *Evaluation) SetFidelity(fidelity *Fidelity) { e.fidelity = fidelity }
 
 // Next returns the verdict if the results so far decide it, and otherwise the pairs that are missing.
 func (e *Evaluation) Next() (step Step) {

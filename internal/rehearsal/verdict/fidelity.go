@@ -2,19 +2,26 @@ package verdict
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 )
 
-// UtilizationTolerance is the mean utilization error up to which a replay follows its recording.
-const UtilizationTolerance = spec.One / 50
+// The errors up to which the replay of a fleet, or of one service, follows its recording.
+const (
+	UtilizationTolerance = spec.One / 50
+	hostCountTolerance   = spec.One / 20
+
+	serviceUtilizationTolerance = spec.One / 10
+	serviceHostCountTolerance   = spec.One / 5
+)
 
 // Fidelity compares a replay without change or fault with the recording.
 type Fidelity struct {
 	Snapshot string `json:"snapshot"`
-	// FollowsRecording is true if MeanUtilizationError is within UtilizationTolerance.
+	// FollowsRecording is true if the fleet's utilization, host count and repairs are all within their tolerances.
 	FollowsRecording bool `json:"follows_recording"`
 	// MeanUtilizationError is the unweighted mean over the services.
 	MeanUtilizationError spec.Ratio `json:"mean_utilization_error"`
@@ -23,12 +30,13 @@ type Fidelity struct {
 	ServicesOverTolerance int        `json:"services_over_tolerance"`
 	RecordedFailures      int        `json:"recorded_failures"`
 	SimulatedRepairs      int        `json:"simulated_repairs"`
-	// Services is sorted by descending utilization error.
+	// DeviatingServiceCount counts the services with a ServiceFidelity.Deviation.
+	DeviatingServiceCount int `json:"deviating_service_count"`
+	// Services has the deviating services first, and is otherwise sorted by descending utilization error.
 	Services []ServiceFidelity `json:"services"`
 }
 
-// MeasureFidelity compares the recording with a run that had RunSpec.MeasureUtilization set.
-func MeasureFidelity(prepared *model.Prepared, replay *model.Result) *Fidelity {
+func measureFidelity(prepared *model.Prepared, replay *model.Result) *Fidelity {
 	fidelity := &Fidelity{Snapshot: prepared.Snapshot.ID}
 	var utilizationError, hostCountError, recordedHosts spec.Ratio
 	for index := range prepared.Snapshot.Services {
@@ -41,13 +49,38 @@ func MeasureFidelity(prepared *model.Prepared, replay *model.Result) *Fidelity {
 		if service.UtilizationError > UtilizationTolerance {
 			fidelity.ServicesOverTolerance++
 		}
+		service.Deviation = service.describeDeviation()
+		if service.Deviation != "" {
+			fidelity.DeviatingServiceCount++
+		}
 		fidelity.Services = append(fidelity.Services, service)
 	}
 	fidelity.MeanUtilizationError = utilizationError / spec.Ratio(max(1, len(fidelity.Services)))
 	fidelity.HostCountError = divide(int64(hostCountError), int64(recordedHosts))
-	fidelity.FollowsRecording = fidelity.MeanUtilizationError <= UtilizationTolerance
-	slices.SortStableFunc(fidelity.Services, func(a, b ServiceFidelity) int { return cmp.Compare(b.UtilizationError, a.UtilizationError) })
+	fidelity.FollowsRecording = fidelity.MeanUtilizationError <= UtilizationTolerance && fidelity.HostCountError <= hostCountTolerance &&
+		!hasExcessRepairs(fidelity.SimulatedRepairs, fidelity.RecordedFailures, recordedHosts/50)
+	slices.SortStableFunc(fidelity.Services, func(a, b ServiceFidelity) int {
+		return cmp.Or(cmp.Compare(min(len(b.Deviation), 1), min(len(a.Deviation), 1)), cmp.Compare(b.UtilizationError, a.UtilizationError))
+	})
 	return fidelity
+}
+
+// hasExcessRepairs allows two repairs for each recorded failure, and extraCount more. Fewer repairs than failures
+// are no deviation, because a supervisor restarts most processes.
+func hasExcessRepairs(repairCount, failureCount int, extraCount spec.Ratio) bool {
+	return convertCount(repairCount) > convertCount(2*failureCount+2)+extraCount
+}
+
+func (f *ServiceFidelity) describeDeviation() string {
+	switch {
+	case f.HostCountError > max(spec.One, multiply(f.RecordedHosts, serviceHostCountTolerance)):
+		return fmt.Sprintf("its host count is off by %s of %s hosts", roundUp(f.HostCountError), roundUp(f.RecordedHosts))
+	case hasExcessRepairs(f.SimulatedRepairs, f.RecordedFailures, f.RecordedHosts/2):
+		return fmt.Sprintf("it has %d repairs for %d recorded failures", f.SimulatedRepairs, f.RecordedFailures)
+	case f.UtilizationError > serviceUtilizationTolerance:
+		return fmt.Sprintf("its utilization is off by %s points", roundUp(100*f.UtilizationError))
+	}
+	return ""
 }
 
 func measureServiceFidelity(prepared *model.Prepared, index int, report model.ServiceReport) ServiceFidelity {

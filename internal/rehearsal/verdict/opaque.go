@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -71,10 +72,26 @@ func (e *Evaluation) checkCrash() (violations []Violation) {
 }
 
 // suggestEnvelope returns, after a failure, the widest envelope that passes this scenario, if any.
-func (e *Evaluation) suggestEnvelope() spec.Envelope {
+func (e *Evaluation) suggestEnvelope() *spec.Envelope {
 	last := e.trials[len(e.trials)-1]
 	if last.envelopeStep == 0 || last.test.Result == Fail {
-		return spec.Envelope{}
+		return nil
 	}
-	return e.envelopes[last.envelopeStep]
+	return &e.envelopes[last.envelopeStep]
+}
+
+// listUnmeasurableKeys returns the opaque keys if the live stages cannot enforce their envelope.
+func (e *Evaluation) listUnmeasurableKeys() (unverified unverifiedList) {
+	envelope, narrowest := e.run.Change.Envelope, health.GetMinEnvelope(e.effects.TargetHostCount)
+	if envelope.CPUCost >= narrowest.CPUCost && envelope.StartupTime >= narrowest.StartupTime {
+		return nil
+	}
+	reason := fmt.Sprintf("the envelope is narrower than the stages can measure on %d hosts: cpu_cost %s, startup_time %s",
+		e.effects.TargetHostCount, narrowest.CPUCost, narrowest.StartupTime)
+	for _, key := range e.prepared.Snapshot.Config.ListOpaqueKeys(e.run.Change) {
+		for _, service := range truncate(e.effects.Targets, maxUnverifiedServiceCount) {
+			unverified = append(unverified, UnverifiedKey{e.getServiceName(service), key, reason})
+		}
+	}
+	return unverified
 }

@@ -2,12 +2,12 @@ package verdict
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
-	"github.com/kobaltline/twin/internal/sim/wire"
 )
 
 // minStoredScore is the magnitude below which a score counts as 0. It keeps a PairResult small.
@@ -145,11 +145,18 @@ func (r *PairResult) MarshalBinary() (data []byte, err error) {
 
 // UnmarshalBinary decodes the output of MarshalBinary.
 func (r *PairResult) UnmarshalBinary(data []byte) error {
-	reader := wire.NewReader(data)
-	readInt := func() int { return int(reader.ReadInt()) }
-	readRatio := func() spec.Ratio { return spec.Ratio(reader.ReadInt()) }
+	var err error
+	readRatio := func() spec.Ratio {
+		value, size := binary.Varint(data)
+		if size <= 0 {
+			err, size = errors.New("pair result has a truncated or overlong integer"), len(data)
+		}
+		data = data[size:]
+		return spec.Ratio(value)
+	}
+	readInt := func() int { return int(readRatio()) }
 	*r = PairResult{rollout: rolloutSummary{model.RolloutStatus(readInt()), readInt(), readInt(), readInt()}}
-	for reader.Len() > 0 && reader.Err() == nil {
+	for len(data) > 0 {
 		service, check := readInt(), readInt()
 		if check < 0 || check >= len(encodedChecks) {
 			return fmt.Errorf("pair result has check %d: expected 0 to %d", check, len(encodedChecks)-1)
@@ -157,5 +164,5 @@ func (r *PairResult) UnmarshalBinary(data []byte) error {
 		r.Measurements = append(r.Measurements,
 			Measurement{Subject{service, encodedChecks[check]}, readRatio(), readRatio(), readRatio(), readRatio(), readRatio()})
 	}
-	return reader.Err()
+	return err
 }

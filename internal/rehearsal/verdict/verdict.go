@@ -52,12 +52,8 @@ type Verdict struct {
 	Notes []Note `json:"notes,omitempty"`
 	// Fidelity describes the changed services. Only a scenario without faults has it.
 	Fidelity []ServiceFidelity `json:"fidelity,omitempty"`
-
-	// The remaining fields are this scenario's part of the rehearsal's Assessment.
-	Unverified        []UnverifiedKey   `json:"unverified,omitempty"`
-	Envelope          spec.Envelope     `json:"envelope,omitzero"`
-	SuggestedAccept   []spec.Acceptance `json:"suggested_accept,omitempty"`
-	SuggestedEnvelope spec.Envelope     `json:"suggested_envelope,omitzero"`
+	// Assessment is this scenario's part of the rehearsal's assessment.
+	Assessment *AssessmentPart `json:"assessment,omitempty"`
 }
 
 // Violation is a check that one service failed.
@@ -124,4 +120,6 @@ type ServiceFidelity struct {
 	// RecordedFailures counts failure onsets; SimulatedRepairs counts restarts, reimages and replacements.
 	RecordedFailures int `json:"recorded_failures"`
 	SimulatedRepairs int `json:"simulated_repairs"`
+	// Deviation says how the replay departs from the recording. It is empty if the replay follows it.
+	Deviation string `json:"deviation,omitempty"`
 }

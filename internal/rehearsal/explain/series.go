@@ -1,0 +1,75 @@
+package explain
+
+import (
+	"context"
+	"encoding/csv"
+	"io"
+	"slices"
+	"strconv"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/sim"
+)
+
+var seriesColumns = []string{
+	"run", "service", "time_ms", "requests", "failed_requests", "hosts", "ready_hosts", "utilization", "added_latency_ms",
+	"restarts", "reimages",
+}
+
+// WriteSeries writes the metrics of both runs of the first pair as CSV, with one row for each run, service and tick.
+// Of options, it uses the services and the time range.
+func (s *Subject) WriteSeries(ctx context.Context, output io.Writer, options ReplayOptions) error {
+	names := options.Services
+	if len(names) == 0 {
+		names = s.Fleet.Snapshot.ServiceNames()
+	}
+	services := make([]int, len(names))
+	for index, name := range names {
+		service, err := s.findService(name)
+		if err != nil {
+			return err
+		}
+		services[index] = service
+	}
+	slices.Sort(services)
+	services = slices.Compact(services)
+	runs, err := s.executeRuns(ctx, rehearsal.ReferenceExecutor, services...)
+	if err != nil {
+		return err
+	}
+	writer := csv.NewWriter(output)
+	_ = writer.Write(seriesColumns) // writer.Error reports a failed write.
+	for _, service := range services {
+		name := s.Fleet.Snapshot.Services[service].Name
+		writeTicks(writer, "control", name, s.decodeService(runs.Control, service), options)
+		writeTicks(writer, "candidate", name, s.decodeService(runs.Candidate, service), options)
+	}
+	writer.Flush()
+	return writer.Error()
+}
+
+func writeTicks(writer *csv.Writer, run, service string, report model.ServiceReport, options ReplayOptions) {
+	restartCounts, reimageCounts := make([]int, len(report.Ticks)), make([]int, len(report.Ticks))
+	for _, activity := range report.Activities {
+		switch activity.Kind {
+		case model.RecordRestart:
+			restartCounts[activity.Time/model.TickLength] += activity.HostCount
+		case model.RecordReimage:
+			reimageCounts[activity.Time/model.TickLength] += activity.HostCount
+		}
+	}
+	formatInteger := func(value int64) string { return strconv.FormatInt(value, 10) }
+	for index, tick := range report.Ticks {
+		now := spec.Duration(sim.Time(index) * model.TickLength)
+		if now < options.From || options.Until != 0 && now >= options.Until {
+			continue
+		}
+		_ = writer.Write([]string{
+			run, service, formatInteger(int64(now)), formatInteger(tick.Requests), formatInteger(tick.FailedRequests),
+			strconv.Itoa(tick.Hosts), strconv.Itoa(tick.ReadyHosts), tick.Utilization.String(), formatInteger(tick.LatencyMillis),
+			strconv.Itoa(restartCounts[index]), strconv.Itoa(reimageCounts[index]),
+		})
+	}
+}

@@ -1,0 +1,91 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+)
+
+const maxAssessmentLines = 8
+
+// groupByService returns one line for each distinct text, with the services that have it.
+func groupByService[T any](items []T, describe func(T) (service, text string)) (lines []string) {
+	var texts []string
+	servicesByText := map[string][]string{}
+	for _, item := range items {
+		service, text := describe(item)
+		if !slices.Contains(texts, text) {
+			texts = append(texts, text)
+		}
+		servicesByText[text] = append(servicesByText[text], service)
+	}
+	for _, text := range texts {
+		lines = append(lines, formatNames(servicesByText[text])+": "+text)
+	}
+	return lines
+}
+
+func limitLines(lines []string) []string {
+	if len(lines) <= maxAssessmentLines {
+		return lines
+	}
+	return append(lines[:maxAssessmentLines], fmt.Sprintf("and %d more; see the JSON result", len(lines)-maxAssessmentLines))
+}
+
+// ListEdits describes the change's keys with their old and new values.
+func ListEdits(assessment verdict.Assessment) []string {
+	lines := limitLines(groupByService(assessment.Edits, func(edit verdict.KeyEdit) (service, text string) {
+		text = fmt.Sprintf("%s %s -> %s", edit.Key, cmp.Or(edit.Old, "(unset)"), cmp.Or(edit.New, "(unset)"))
+		if edit.Zone != "" {
+			text += " in zone " + edit.Zone
+		}
+		return edit.Service, text
+	}))
+	if omittedCount := assessment.EditCount - len(assessment.Edits); omittedCount > 0 {
+		lines = append(lines, fmt.Sprintf("edits that are not listed: %d", omittedCount))
+	}
+	return lines
+}
+
+func formatEnvelope(envelope *spec.Envelope) string {
+	return fmt.Sprintf("{cpu_cost: %s, startup_time: %s}", envelope.CPUCost, envelope.StartupTime)
+}
+
+// DescribeEvidence says what a pass assumes.
+func DescribeEvidence(assessment verdict.Assessment) (lines []string) {
+	if assessment.Evidence == verdict.EvidenceModelled {
+		return []string{"The effect of every key is built in or declared."}
+	}
+	if envelope := assessment.Envelope; envelope != nil {
+		lines = append(lines,
+			fmt.Sprintf("The effect of some keys is unknown. A pass assumes at most %s times the CPU per request and %s times the startup time.",
+				envelope.CPUCost, envelope.StartupTime),
+			"The live stages reverse the rollout if they measure more, or if hosts fail. They cannot see wrong output.")
+	}
+	unverified := groupByService(assessment.Unverified, func(key verdict.UnverifiedKey) (service, text string) {
+		return key.Service, key.Key + ": " + key.Reason
+	})
+	if len(unverified) > 0 {
+		lines = append(append(lines, limitLines(unverified)...), "A rollout needs an operator's approval.")
+	}
+	return lines
+}
+
+// listRemedies returns what to add to the change file, so that a failed change passes.
+func listRemedies(rehearsal api.Rehearsal) (sections []section) {
+	if envelope := rehearsal.SuggestedEnvelope; envelope != nil {
+		sections = append(sections, section{"It passes with a narrower envelope", []string{"envelope: " + formatEnvelope(envelope)}})
+	}
+	var entries []string
+	for _, acceptance := range rehearsal.SuggestedAccept {
+		entries = append(entries, fmt.Sprintf("{service: %q, check: %s, up_to: %s}", acceptance.Service, acceptance.Check, acceptance.UpTo))
+	}
+	if len(entries) > 0 {
+		sections = append(sections, section{"If the harm is deliberate, list it under accept; that needs an approval", limitLines(entries)})
+	}
+	return sections
+}

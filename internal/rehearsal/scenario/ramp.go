@@ -1,0 +1,56 @@
+package scenario
+
+import (
+	"cmp"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
+)
+
+const (
+	// rampStepCount steps lead to the full load, which then lasts as long as two of them.
+	rampStepCount = 4
+	// maxRampGrowth bounds the size that a ramp assumes, because a max_hosts far above it is no plan to use that many.
+	maxRampGrowth = 2
+)
+
+// expandLoadRamp returns the steps of a load_ramp fault for each selected service. They raise its CPU per request until
+// its recorded peak would have a utilization of ramp.Rate at the largest size that its current settings allow.
+func expandLoadRamp(prepared *model.Prepared, ramp model.Fault) (steps []model.Fault) {
+	duration := cmp.Or(ramp.Duration, max(prepared.Snapshot.Duration()-ramp.At, 0))
+	stepDuration := max(duration/(rampStepCount+1), 1)
+	for service := range prepared.Snapshot.Services {
+		if !isSelected(ramp.Services, service) {
+			continue
+		}
+		factor := max(spec.One, ramp.Rate*spec.One/computeUtilizationAtLimit(prepared, service))
+		for index := range spec.Ratio(rampStepCount) {
+			step := ramp
+			step.Services, step.Rate, step.Factor = []int{service}, 0, spec.One+(factor-spec.One)*(index+1)/rampStepCount
+			step.At, step.Duration = ramp.At+spec.Duration(index)*stepDuration, stepDuration
+			steps = append(steps, step)
+		}
+		steps[len(steps)-1].Duration *= 2
+	}
+	return steps
+}
+
+// computeUtilizationAtLimit returns a service's recorded peak utilization if it had its largest size.
+func computeUtilizationAtLimit(prepared *model.Prepared, service int) spec.Ratio {
+	const minUtilization, ticksPerSpan = spec.One / 100, int64(model.SpanLength / model.TickLength)
+	var peakDemand spec.Ratio
+	hostCount := 1
+	for _, span := range prepared.GetRecordedSpans(service) {
+		peakDemand = max(peakDemand, span.Utilization*spec.Ratio(span.HostTicks)/spec.Ratio(ticksPerSpan))
+		hostCount = max(hostCount, int(span.HostTicks/ticksPerSpan))
+	}
+	config, _, err := prepared.ResolveEdit(service, spec.Edit{})
+	switch {
+	case err != nil: // A run reports it.
+	case config.Autoscaler.Enabled:
+		hostCount = min(config.Autoscaler.MaxHosts, maxRampGrowth*hostCount)
+	default:
+		hostCount = config.Replicas
+	}
+	return max(peakDemand/spec.Ratio(max(hostCount, 1)), minUtilization)
+}

@@ -1,0 +1,140 @@
+package verdict
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+)
+
+const (
+	// A verdict without faults lists up to maxEditCount edits, and any other up to maxRepeatedEditCount.
+	maxEditCount, maxRepeatedEditCount = 200, 4
+	// analysisCacheSize covers the changes of one burst.
+	analysisCacheSize = 32
+)
+
+// changeAnalysis is what follows from a change and a snapshot without any run.
+type changeAnalysis struct {
+	edits      []KeyEdit
+	editCount  int
+	unverified unverifiedList
+	// requirements has an entry for each key that has an effect only under certain faults.
+	requirements []faultRequirement
+}
+
+type faultRequirement struct {
+	UnverifiedKey
+	faults []spec.FaultKind
+}
+
+// analyses lets the scenarios of a rehearsal share one analysis. lru.New fails only on a size below 1.
+var analyses, _ = lru.New[*scenario.Effects, func() *changeAnalysis](analysisCacheSize)
+
+func (e *Evaluation) getAnalysis() *changeAnalysis {
+	analyze := sync.OnceValue(e.analyzeChange)
+	if previous, found, _ := analyses.PeekOrAdd(e.effects, analyze); found {
+		return previous()
+	}
+	return analyze()
+}
+
+func (e *Evaluation) analyzeChange() *changeAnalysis {
+	analysis := &changeAnalysis{unverified: e.listUnmeasurableKeys()}
+	for _, service := range e.effects.Targets {
+		analysis.addEdits(e.prepared, e.run.Change, service)
+	}
+	for index := range e.effects.Services {
+		for _, edit := range listModelledEdits(&e.prepared.Snapshot.Config, &e.effects.Services[index]) {
+			analysis.addRequirements(e.getServiceName(edit.Service), edit)
+			if analysis.unverified.isFull(edit.key) {
+				continue
+			}
+			if reason := describeGuesses(e.prepared, edit); reason != "" {
+				analysis.unverified = append(analysis.unverified, UnverifiedKey{e.getServiceName(edit.Service), edit.key, reason})
+			}
+		}
+	}
+	return analysis
+}
+
+// addRequirements names only the first service of each key.
+func (a *changeAnalysis) addRequirements(service string, edit modelledEdit) {
+	for _, row := range listDependencies(edit.builtInKey, edit.Before, edit.After) {
+		isListed := func(other faultRequirement) bool {
+			return other.Key == edit.key && slices.Equal(other.faults, row.faults)
+		}
+		if len(row.faults) > 0 && !slices.ContainsFunc(a.requirements, isListed) {
+			reason := fmt.Sprintf("no scenario exercises the key; that needs a fault of one of the kinds %v", row.faults)
+			a.requirements = append(a.requirements, faultRequirement{UnverifiedKey{service, edit.key, reason}, row.faults})
+		}
+	}
+}
+
+// addEdits adds the keys of one target service, and those that differ in one of its zones.
+func (a *changeAnalysis) addEdits(prepared *model.Prepared, change *spec.Change, service int) {
+	name := prepared.Snapshot.Services[service].Name
+	for _, zone := range append([]string{""}, change.ListZones(name)...) {
+		edit := change.GetEdit(name, zone)
+		keys := edit.ListKeys()
+		a.editCount += len(keys)
+		if len(a.edits) >= maxEditCount || len(keys) == 0 {
+			continue
+		}
+		getOld, getNew := newValueReader(prepared, service, zone), newValueReader(prepared, service, zone, edit)
+		for _, key := range truncate(keys, maxEditCount-len(a.edits)) {
+			a.edits = append(a.edits, KeyEdit{Service: name, Zone: zone, Key: key, Old: getOld(key), New: getNew(key)})
+		}
+	}
+}
+
+// newValueReader returns the values of a service's hosts in a zone after edits, without secrets. They are spelled
+// canonically, because changes that differ only in spelling have the same verdict.
+func newValueReader(prepared *model.Prepared, service int, zone string, edits ...spec.Edit) func(key string) spec.Value {
+	fleet := &prepared.Snapshot.Fleet
+	var host *snapshot.Host
+	if index, found := fleet.FindZone(zone); found {
+		host = &snapshot.Host{Zone: index}
+	}
+	name := fleet.Services[service].Name
+	// After an error, which the runs report, every value is empty.
+	values, _ := fleet.Config.ResolveValues(name, prepared.GetInferred(service), append(fleet.ListCurrentEdits(name, host), edits...)...)
+	return func(key string) spec.Value {
+		const maxValueBytes = 200
+		value := values[key].Value
+		if value == "" {
+			return ""
+		}
+		value = fleet.Config.RedactValue(key, spec.NormalizeValue(key, value))
+		if len(value) > maxValueBytes {
+			return spec.Value(fmt.Sprintf("(%d bytes)", len(value)))
+		}
+		return value
+	}
+}
+
+// buildAssessmentPart takes a nil fidelity in a scenario with faults.
+func (e *Evaluation) buildAssessmentPart(fidelity *Fidelity) *AssessmentPart {
+	analysis := e.getAnalysis()
+	part := &AssessmentPart{Edits: truncate(analysis.edits, maxRepeatedEditCount), EditCount: analysis.editCount, Unverified: analysis.unverified}
+	if fidelity != nil {
+		part.Edits, part.Unverified = analysis.edits, slices.Concat(analysis.unverified, e.listUnfaithful(fidelity))
+	}
+	for _, requirement := range analysis.requirements {
+		if !slices.ContainsFunc(e.run.Faults, func(fault model.Fault) bool {
+			return slices.Contains(requirement.faults, fault.Kind) && e.resolver.DescribeMiss(&fault) == ""
+		}) {
+			part.Unexercised = append(part.Unexercised, requirement.UnverifiedKey)
+		}
+	}
+	if len(e.envelopes) > 0 {
+		part.Envelope = &e.envelopes[0]
+	}
+	return part
+}

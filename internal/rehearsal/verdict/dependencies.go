@@ -1,0 +1,93 @@
+package verdict
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// telemetryKind is recorded data, other than CPU, that the effect of a key is computed from.
+type telemetryKind uint8
+
+const (
+	telemetryCalls telemetryKind = iota + 1
+	telemetryCalleeLatency
+	telemetryOwnLatency
+	telemetryMemory
+)
+
+// keyDependency says what the simulated effect of some built-in keys rests on.
+type keyDependency struct {
+	// keys holds names, and prefixes that end with a dot.
+	keys []string
+	// settings must not be twin's defaults.
+	settings  []string
+	telemetry telemetryKind
+	// faults, unless it is empty, lists the fault kinds without one of which the keys have no effect.
+	faults []spec.FaultKind
+	// isExempt, unless it is nil, reports that an edit does not have this dependency.
+	isExempt func(before, after *spec.Config) bool
+}
+
+var (
+	hostFailures = []spec.FaultKind{
+		spec.FaultHostLoss, spec.FaultFalseHealth, spec.FaultHang, spec.FaultMassRestart, spec.FaultRestartLoop, spec.FaultBadValue,
+	}
+	callFailures = append([]spec.FaultKind{spec.FaultErrors, spec.FaultSlowdown, spec.FaultTrafficSurge}, hostFailures...)
+)
+
+// keyDependencies may have several rows for one key.
+var keyDependencies = []keyDependency{
+	{
+		keys: []string{"cpu_cost"}, settings: []string{"autoscaler.enabled", "load_shedding"},
+		isExempt: func(before, after *spec.Config) bool { return after.CPUCost < before.CPUCost },
+	},
+	{
+		keys: []string{"startup_time"}, settings: []string{"repair.startup_grace", "repair.failure_threshold", "reload"},
+		isExempt: func(before, after *spec.Config) bool { return after.StartupTime < before.StartupTime },
+	},
+	{keys: []string{"warmup_time", "warmup_cpu_cost", "reload_cpu_cost", "max_backends"}, settings: []string{"load_shedding"}},
+	{keys: []string{"warmup_cpu_cost", "cold_call_factor"}, settings: []string{"warmup_time"}},
+	{keys: []string{"warmup_time"}, settings: []string{"warmup_cpu_cost"}},
+	{keys: []string{"reload", "restart_overlaps", "restart_waits_for_ready"}, settings: []string{"startup_time"}},
+	{keys: []string{"call_factor", "cold_call_factor", "request_timeout", "membership_push", "drain_time"}, telemetry: telemetryCalls},
+	{keys: []string{"request_timeout"}, settings: []string{"max_retries"}, telemetry: telemetryCalleeLatency},
+	{
+		keys: []string{"max_retries", "retry_budget"}, settings: []string{"max_retries", "retry_budget", "request_timeout"},
+		telemetry: telemetryCalls, faults: callFailures,
+	},
+	{keys: []string{"health_check"}, settings: []string{"repair.failure_threshold"}, telemetry: telemetryCalls, faults: callFailures},
+	{
+		keys:     []string{"concurrency", "queue_limit", "load_shedding", "drop_expired", "repair.probe_timeout"},
+		settings: []string{"concurrency"}, telemetry: telemetryOwnLatency,
+	},
+	{keys: []string{"memory_cost", "memory_limit"}, telemetry: telemetryMemory},
+	{
+		keys: []string{"autoscaler.metric"}, telemetry: telemetryMemory,
+		isExempt: func(_, after *spec.Config) bool { return after.Autoscaler.Metric != spec.MetricMemory },
+	},
+	{keys: []string{"autoscaler.", "replicas"}, settings: []string{"autoscaler.enabled"}},
+	{keys: []string{"autoscaler.target_cpu", "autoscaler.algorithm"}, settings: []string{"startup_time", "platform.provision_time"}},
+	{keys: []string{"repair.startup_grace", "repair.failure_threshold", "repair.probe_period"}, settings: []string{"startup_time"}},
+	{keys: []string{"repair.", "restart_on_exit", "platform.reimage_time", "platform.max_repairing"}, faults: hostFailures},
+	{
+		keys: []string{"crash_after"}, faults: []spec.FaultKind{spec.FaultAgedHosts},
+		isExempt: func(_, after *spec.Config) bool { return after.CrashAfter == 0 },
+	},
+	{keys: []string{"pusher.max_error_rate", "pusher.auto_rollback"}, faults: []spec.FaultKind{spec.FaultBadPush}},
+}
+
+// listDependencies returns the rows that apply to an edit of a built-in key.
+func listDependencies(key string, before, after *spec.Config) (rows []*keyDependency) {
+	matchesKey := func(pattern string) bool {
+		return pattern == key || strings.HasSuffix(pattern, ".") && strings.HasPrefix(key, pattern)
+	}
+	for index := range keyDependencies {
+		row := &keyDependencies[index]
+		if slices.ContainsFunc(row.keys, matchesKey) && (row.isExempt == nil || !row.isExempt(before, after)) {
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}

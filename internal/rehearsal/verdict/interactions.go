@@ -1,0 +1,142 @@
+package verdict
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal/causes"
+)
+
+const (
+	// A chain is amplified in a service if it occurs more than amplificationFactor times as often as
+	// in the control, plus amplificationCount.
+	amplificationFactor, amplificationCount = 2, 1
+	// maxFocusFindingCount bounds the work after a collapse of the whole fleet.
+	maxFocusFindingCount = 500
+)
+
+// amplifiedChain sums a chain's counts over the services in which it is amplified.
+type amplifiedChain struct {
+	chain              causes.Chain
+	controllers        []string
+	control, candidate causes.ChainCount
+	countByService     map[int]int
+}
+
+func isAmplified(control, candidate int) bool {
+	return candidate > amplificationFactor*control+amplificationCount
+}
+
+// isCyclic requires that at least a quarter of the occurrences close the loop. Fewer do not sustain it.
+func (a *amplifiedChain) isCyclic() bool {
+	return isAmplified(a.control.Cyclic, a.candidate.Cyclic) && 4*a.candidate.Cyclic >= a.candidate.Total
+}
+
+// covers reports whether other adds no loop, and is a part or a rotation of this chain or has the same controllers.
+func (a *amplifiedChain) covers(other *amplifiedChain) bool {
+	if slices.Equal(a.controllers, other.controllers) {
+		return a.isCyclic() || !other.isCyclic()
+	}
+	sequence := a.chain
+	if a.isCyclic() {
+		sequence += a.chain
+	}
+	return !other.isCyclic() && strings.Contains(string(sequence), string(other.chain))
+}
+
+// compareChains orders first the chains through the most controllers, then loops, then the shortest.
+// Of the rotations of a loop, the one that starts with repair comes first.
+func compareChains(a, b *amplifiedChain) int {
+	getLoopRank := func(chain *amplifiedChain) int {
+		if chain.isCyclic() {
+			return 0
+		}
+		return 1
+	}
+	return cmp.Or(cmp.Compare(len(b.controllers), len(a.controllers)), cmp.Compare(getLoopRank(a), getLoopRank(b)),
+		cmp.Compare(len(a.chain), len(b.chain)), cmp.Compare(a.chain[0], b.chain[0]), cmp.Compare(b.candidate.Total, a.candidate.Total))
+}
+
+// listFocusServices returns the services whose chains are attributed to the change: the violating ones, and for a change
+// of few services also those and their callers. Elsewhere, a difference between one pair of runs is mostly noise.
+func (e *Evaluation) listFocusServices(findings []finding) (services []int) {
+	for _, current := range truncate(findings, maxFocusFindingCount) {
+		if current.Service != NoService {
+			services = append(services, current.Service)
+		}
+	}
+	if targets := e.effects.Targets; len(targets) <= maxInteractionServiceCount {
+		services = append(services, targets...)
+		for index := 0; index < len(e.prepared.Snapshot.Calls) && len(findings) > 0; index++ {
+			if call := &e.prepared.Snapshot.Calls[index]; slices.Contains(targets, call.Callee) {
+				services = append(services, call.Caller)
+			}
+		}
+	}
+	slices.Sort(services)
+	return slices.Compact(services)
+}
+
+func (e *Evaluation) listAmplifiedChains(control, candidate *model.Result, services []int) (chains []*amplifiedChain) {
+	controlGraph, candidateGraph := causes.NewGraph(e.prepared, control, nil), causes.NewGraph(e.prepared, candidate, e.run.Change)
+	byChain := map[causes.Chain]*amplifiedChain{}
+	for _, service := range services {
+		if bytes.Equal(control.GetRecords(service), candidate.GetRecords(service)) {
+			continue
+		}
+		controlCounts, candidateCounts := controlGraph.CountChains(service), candidateGraph.CountChains(service)
+		for _, chain := range slices.Sorted(maps.Keys(candidateCounts)) {
+			before, after := controlCounts[chain], candidateCounts[chain]
+			if !isAmplified(before.Total, after.Total) {
+				continue
+			}
+			sum := byChain[chain]
+			if sum == nil {
+				sum = &amplifiedChain{chain: chain, controllers: chain.ListControllers(), countByService: map[int]int{}}
+				byChain[chain], chains = sum, append(chains, sum)
+			}
+			sum.control = causes.ChainCount{Total: sum.control.Total + before.Total, Cyclic: sum.control.Cyclic + before.Cyclic}
+			sum.candidate = causes.ChainCount{Total: sum.candidate.Total + after.Total, Cyclic: sum.candidate.Cyclic + after.Cyclic}
+			sum.countByService[service] = after.Total
+		}
+	}
+	return chains
+}
+
+// findInteractions returns the chains that the change created or amplified.
+func (e *Evaluation) findInteractions(control, candidate *model.Result, findings []finding) []Interaction {
+	chains := e.listAmplifiedChains(control, candidate, e.listFocusServices(findings))
+	slices.SortStableFunc(chains, compareChains)
+	var listed []*amplifiedChain
+	for _, current := range chains {
+		index := slices.IndexFunc(listed, func(other *amplifiedChain) bool { return other.covers(current) })
+		if index < 0 {
+			listed = append(listed, current)
+		} else if len(current.chain) == len(listed[index].chain) {
+			// A rotation or a variant ends in further services of the same interaction.
+			maps.Copy(current.countByService, listed[index].countByService)
+			listed[index].countByService = current.countByService
+		}
+	}
+	interactions := []Interaction{}
+	for _, current := range truncate(listed, maxInteractionCount) {
+		interactions = append(interactions, e.describeChain(current))
+	}
+	return interactions
+}
+
+func (e *Evaluation) describeChain(source *amplifiedChain) Interaction {
+	interaction := Interaction{Chain: source.chain.ListNames(), Cyclic: source.isCyclic(), Count: source.candidate.Total, ControlCount: source.control.Total}
+	services := slices.Sorted(maps.Keys(source.countByService))
+	slices.SortStableFunc(services, func(a, b int) int {
+		return cmp.Or(cmp.Compare(e.getListRank(a), e.getListRank(b)), cmp.Compare(source.countByService[b], source.countByService[a]))
+	})
+	for _, service := range truncate(services, maxInteractionServiceCount) {
+		interaction.Services = append(interaction.Services, e.getServiceName(service))
+	}
+	return interaction
+}
