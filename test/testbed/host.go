@@ -17,6 +17,8 @@ const (
 	// unreadyProbeCount consecutive failed probes take a host out of the load balancer.
 	unreadyProbeCount = 3
 	cpuWindow         = minute
+	// initialCPUWindow suffices for the initial hosts, which stand for hosts that have been running.
+	initialCPUWindow = 25 * second
 
 	// exitBackoffReset is the uptime after which the supervisor restarts at once again, as the kubelet does.
 	exitBackoffReset = 10 * minute
@@ -133,6 +135,9 @@ func (h *host) restartServer(isWarm bool) error {
 	}
 	h.version, h.hasRunVersion[config.Version] = config.Version, true
 	command := exec.Command(system.ServerExecutable, fmt.Sprintf("--warm=%t", isWarm), h.directory)
+	if h.service.BurnsCPU { // at the same priority, the many processes that wake up take half of its core
+		command = exec.Command("nice", append([]string{"-n", "-20"}, command.Args...)...)
+	}
 	command.Env = []string{"GOMAXPROCS=1"}
 	h.server, err = startProcess(command, h.directory+".log")
 	return err
@@ -221,7 +226,7 @@ func (h *host) measureUtilization() (float64, bool) {
 		return 0, false
 	}
 	first, last := h.cpuSamples[0], h.cpuSamples[len(h.cpuSamples)-1]
-	if last.at-first.at < cpuWindow {
+	if span := last.at - first.at; span < cpuWindow && (h.startedAt > 0 || span < initialCPUWindow) {
 		return 0, false
 	}
 	coreCount := appserver.CountCores(h.service.BurnsCPU, h.service.config.Concurrency)

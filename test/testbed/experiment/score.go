@@ -64,7 +64,7 @@ func (s *Score) addMiss(prediction *Prediction, format string, arguments ...any)
 func (p *pair) computeCost() float64 {
 	var cost float64
 	for name, control := range p.control.Services {
-		cost = max(cost, computeFailedShare(p.candidate.Services[name], sumValues)-computeFailedShare(control, sumValues))
+		cost = max(cost, computeMean(listErrorRates(p.candidate.Services[name]))-computeMean(listErrorRates(control)))
 	}
 	return cost
 }

@@ -20,38 +20,67 @@ const (
 	costFactor                      = 1.5
 )
 
-func sumValues(values []int) float64 {
-	sum := 0
+func sumValues[Number int | float64](values []Number) float64 {
+	var sum Number
 	for _, value := range values {
 		sum += value
 	}
 	return float64(sum)
 }
 
-func sumTail(values []int) float64 { return sumValues(values[len(values)-tailMinutes:]) }
-
-// extrapolateSum returns the sum over a rehearsal's window, had the run continued as it ended.
-func extrapolateSum(values []int) float64 {
-	return sumValues(values) + sumTail(values)*float64(windowMinutes-len(values))/tailMinutes
+func computeMean[Number int | float64](values []Number) float64 {
+	return sumValues(values) / float64(len(values))
 }
 
-func computeFailedShare(series testbed.Series, sum func([]int) float64) float64 {
-	return min(1, sum(series.Failed)/max(1, sum(series.Requests)))
+func computeTailMean[Number int | float64](values []Number) float64 {
+	return computeMean(values[len(values)-tailMinutes:])
+}
+
+// extrapolateMean returns the mean over a rehearsal's window, had the run continued as it ended.
+func extrapolateMean[Number int | float64](values []Number) float64 {
+	return (sumValues(values) + computeTailMean(values)*float64(windowMinutes-len(values))) / windowMinutes
+}
+
+// listErrorRates returns the error rate of each minute. Their mean is the failed-request share: twin weights
+// each minute by its recorded demand, which is constant here, so that retries and surges do not count twice.
+func listErrorRates(series testbed.Series) []float64 {
+	var rates []float64
+	for minute, requestCount := range series.Requests {
+		rates = append(rates, min(1, float64(series.Failed[minute])/float64(max(1, requestCount))))
+	}
+	return rates
+}
+
+// measureSpike compares the five-minute intervals of equal rank: the largest excess, less the largest deficit.
+func measureSpike(controlRates, candidateRates []float64) float64 {
+	sortIntervals := func(rates []float64) (means []float64) {
+		for interval := range slices.Chunk(rates, spikeMinutes) {
+			means = append(means, computeMean(interval))
+		}
+		slices.Sort(means)
+		return means
+	}
+	var excess, deficit float64
+	control := sortIntervals(controlRates)
+	for rank, rate := range sortIntervals(candidateRates) {
+		excess, deficit = max(excess, rate-control[rank]), max(deficit, control[rank]-rate)
+	}
+	return excess - deficit
 }
 
 // listViolations applies twin's checks to one service's real runs. A run is too short for the oscillation check.
 func listViolations(control, candidate testbed.Series) []string {
+	controlRates, candidateRates := listErrorRates(control), listErrorRates(candidate)
+	controlShare, candidateShare := extrapolateMean(controlRates), extrapolateMean(candidateRates)
+	controlHostCount, candidateHostCount := extrapolateMean(control.Hosts), extrapolateMean(candidate.Hosts)
+	isRelief := controlShare > failedFactor*candidateShare+failedShareMargin
+	churnLimit := churnFactor*sumValues(control.Repairs) + churnPerHost*max(controlHostCount, candidateHostCount) + 1
 	isViolated := map[string]bool{
-		"failed_requests": computeFailedShare(candidate, extrapolateSum) > failedFactor*computeFailedShare(control, extrapolateSum)+failedShareMargin,
-		"recovery":        computeFailedShare(candidate, sumTail) > computeFailedShare(control, sumTail)+recoveryMargin,
-		"churn":           sumValues(candidate.Repairs) > churnFactor*sumValues(control.Repairs)+churnPerHost*float64(control.Hosts[0])+1,
-		"cost":            extrapolateSum(candidate.Hosts) > costFactor*extrapolateSum(control.Hosts)+windowMinutes,
-	}
-	for start := 0; start+spikeMinutes <= len(control.Requests); start += spikeMinutes {
-		sumInterval := func(values []int) float64 { return sumValues(values[start : start+spikeMinutes]) }
-		if computeFailedShare(candidate, sumInterval) > computeFailedShare(control, sumInterval)+spikeMargin {
-			isViolated["error_spike"] = true
-		}
+		"failed_requests": candidateShare > failedFactor*controlShare+failedShareMargin,
+		"error_spike":     measureSpike(controlRates, candidateRates) > spikeMargin,
+		"recovery":        computeTailMean(candidateRates) > computeTailMean(controlRates)+recoveryMargin,
+		"churn":           !isRelief && sumValues(candidate.Repairs) > churnLimit,
+		"cost":            !isRelief && candidateHostCount > costFactor*controlHostCount+1,
 	}
 	var checks []string
 	for check := range isViolated {
@@ -88,8 +117,8 @@ type Summary struct {
 func summarizeOutcome(outcome testbed.Outcome) Summary {
 	var summary Summary
 	for _, series := range outcome.Services {
-		summary.FailedShare = max(summary.FailedShare, computeFailedShare(series, sumValues))
-		summary.NeverRecovers = summary.NeverRecovers || computeFailedShare(series, sumTail) > recoveryMargin
+		summary.FailedShare = max(summary.FailedShare, computeMean(listErrorRates(series)))
+		summary.NeverRecovers = summary.NeverRecovers || computeTailMean(listErrorRates(series)) > recoveryMargin
 		summary.RepairCount += sumValues(series.Repairs)
 	}
 	return summary
