@@ -75,6 +75,7 @@ func TestReaderNamesLineAndCause(t *testing.T) {
 func TestParseNumber(t *testing.T) {
 	for field, expected := range map[string]string{
 		"0.25": "0.25 false", ".5": "0.5 false", "2.5E-1": "0.25 false", "12,5 %": "12.5 true", "0,125": "0.125 false",
+		"12,345.5": "12345.5 false", "12.345,5": "12345.5 false", "12\u00a0345,5": "12345.5 false", "1,23.5": "not a finite",
 		"1,500": "1.5 false", "1,000": "ambiguous", "NaN": "not a finite", "inf": "not a finite", "1.2.3": "not a finite", "": "not a finite",
 	} {
 		value, isPercent, err := ParseNumber("capacity", []byte(field), 1000)

@@ -32,8 +32,24 @@ func ParseName(column string, field []byte) (string, error) {
 // ambiguousComma matches numbers whose comma may be a decimal or a thousands separator.
 var ambiguousComma = regexp.MustCompile(`^[+-]?[1-9]\d{0,2},\d{3}$`)
 
-// ParseNumber reads a finite decimal number, with a decimal point or comma. isPercent reports a
-// percent sign after it, which the value does not reflect. A number such as 1,000 is rejected as
+// groupedNumbers match the numbers whose thousands separator, the first group, cannot be a decimal one.
+var groupedNumbers = []*regexp.Regexp{
+	regexp.MustCompile(`^[1-9]\d{0,2}(,)\d{3}(?:(?:,\d{3})*\.\d+|(?:,\d{3})+)$`),
+	regexp.MustCompile(`^[1-9]\d{0,2}(\.)\d{3}(?:(?:\.\d{3})*,\d+|(?:\.\d{3})+)$`),
+	regexp.MustCompile(`^[1-9]\d{0,2}(?:([\p{Zs}'])\d{3})+(?:[.,]\d+)?$`),
+}
+
+func removeGrouping(text string) string {
+	for _, pattern := range groupedNumbers {
+		if match := pattern.FindStringSubmatch(text); match != nil {
+			return strings.ReplaceAll(text, match[1], "")
+		}
+	}
+	return text
+}
+
+// ParseNumber reads a finite decimal number, with a decimal point or comma and any thousands separators. isPercent
+// reports a percent sign after it, which the value does not reflect. A number such as 1,000 is rejected as
 // ambiguous if both of its readings are at most maximum.
 func ParseNumber(column string, field []byte, maximum float64) (value float64, isPercent bool, err error) {
 	if value, isPlain := parsePlainDecimal(field); isPlain {
@@ -42,6 +58,9 @@ func ParseNumber(column string, field []byte, maximum float64) (value float64, i
 	text, isPercent := strings.CutSuffix(string(field), "%")
 	text = strings.TrimSpace(text)
 	value, err = strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
+	if err != nil {
+		value, err = strconv.ParseFloat(strings.Replace(removeGrouping(text), ",", ".", 1), 64)
+	}
 	if err != nil || math.IsNaN(value) || math.IsInf(value, 0) {
 		return 0, false, fmt.Errorf("%s %.40q is not a finite number", column, field)
 	}

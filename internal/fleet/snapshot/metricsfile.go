@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -70,7 +71,7 @@ func (f *Fleet) readMetricsFile(path string, coverage *telemetry.Coverage) error
 			outdatedServices = append(outdatedServices, f.Services[index].Name)
 		}
 	}
-	coverage.AddWarning("services whose metrics are ignored because they are outside the recording's window", outdatedServices)
+	coverage.AddWarning("services whose metrics are ignored because they have no request rate in the recording's window", outdatedServices)
 	coverage.AddWarning("services whose metrics are ignored because they have no recorded host", parser.services.listAbsent())
 	return nil
 }
@@ -93,7 +94,7 @@ func (p *metricsParser) addRow(line int, record csvtable.Record) error {
 		}
 		row.unixMilli = parsed.UnixMilli()
 		offset := spec.Duration(row.unixMilli-p.window.StartUnixMilli) + p.window.Interval/2
-		if offset < 0 || offset >= p.window.Duration() {
+		if offset < 0 || offset >= p.window.Duration() || csvtable.IsMissingValue(record.GetField(p.rate)) {
 			return nil
 		}
 		row.FirstSample = int(offset / p.window.Interval)
@@ -104,17 +105,17 @@ func (p *metricsParser) addRow(line int, record csvtable.Record) error {
 
 // parseValues reports whether any field of the row has a value.
 func (p *metricsParser) parseValues(record csvtable.Record) (point MetricsPoint, isMeasured bool, err error) {
-	parseValue := func(column string, index int, maximum spec.Ratio) (value spec.Ratio) {
+	parseValue := func(column, unit string, index int, maximum spec.Ratio) (value spec.Ratio) {
 		if field := record.GetField(index); err == nil && !csvtable.IsMissingValue(field) {
 			isMeasured = true
-			value, err = parseRatio(column, field, maximum)
+			value, err = parseRatio(column, bytes.TrimSuffix(field, []byte(unit)), maximum)
 		}
 		return value
 	}
-	point.RequestsPerSecond = parseValue("requests_per_second", p.rate, maxMetric)
-	point.LatencyP50Millis = parseValue("latency_p50_ms", p.p50, maxMetric)
-	point.LatencyP99Millis = parseValue("latency_p99_ms", p.p99, maxMetric)
-	point.ErrorRate = parseValue("error_rate", p.errorRate, spec.One)
+	point.RequestsPerSecond = parseValue("requests_per_second", "req/s", p.rate, maxMetric)
+	point.LatencyP50Millis = parseValue("latency_p50_ms", "ms", p.p50, maxMetric)
+	point.LatencyP99Millis = parseValue("latency_p99_ms", "ms", p.p99, maxMetric)
+	point.ErrorRate = parseValue("error_rate", "", p.errorRate, spec.One)
 	if err == nil && point.LatencyP99Millis > 0 && point.LatencyP99Millis < point.LatencyP50Millis {
 		err = fmt.Errorf("latency_p99_ms (%v) is below latency_p50_ms (%v)", point.LatencyP99Millis, point.LatencyP50Millis)
 	}

@@ -86,9 +86,10 @@ type sampleSink struct {
 	buffer    []sample
 	hostSpans []timeSpan // includes samples that are older than the window
 
-	rowCount        int64
-	clampedCount    int64
-	hasZonelessTime bool
+	rowCount         int64
+	clampedCount     int64
+	hasZonelessTime  bool
+	hasInvalidMemory bool
 }
 
 func (c *collector) newSink() *sampleSink {
@@ -152,6 +153,7 @@ func (c *collector) mergeSinks() *sampleSink {
 		}
 		total.rowCount += sink.rowCount
 		total.clampedCount += sink.clampedCount
+		total.hasInvalidMemory = total.hasInvalidMemory || sink.hasInvalidMemory
 		total.hasZonelessTime = total.hasZonelessTime || sink.hasZonelessTime
 	}
 	c.sinks = nil

@@ -69,6 +69,9 @@ func measureCoverage(recording *Recording, totals *sampleSink, filledCounts []in
 	if totals.clampedCount > 0 {
 		coverage.Warnings = append(coverage.Warnings, fmt.Sprintf("CPU values slightly out of range and clamped: %d", totals.clampedCount))
 	}
+	if totals.hasInvalidMemory {
+		coverage.Warnings = append(coverage.Warnings, "the memory column is ignored, because some values are not fractions of the limit (0 to 1)")
+	}
 	if totals.hasZonelessTime {
 		coverage.Warnings = append(coverage.Warnings, "timestamps without a time zone offset were read as UTC")
 	}

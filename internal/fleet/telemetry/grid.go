@@ -54,6 +54,9 @@ func (c *collector) resample() (*Recording, error) {
 	runInParallel(len(c.batches), func(index int) { cells.storeBatch(&c.batches[index]) })
 	conflicts := cells.countConflicts(c.batches)
 	c.batches = nil
+	if totals.hasInvalidMemory {
+		clear(cells.peakMemory)
+	}
 	recording := &Recording{
 		StartUnixMilli: cells.startUnixMilli, Interval: interval, SampleCount: cells.sampleCount,
 		Series: make([]Series, cells.hostCount),

@@ -53,7 +53,7 @@ func bindLayout(header *csvtable.Header, samples *collector) (*layout, error) {
 		csvtable.Column{Index: &columns.cpu, Names: []string{"cpu"}},
 		csvtable.Column{Index: &cpuPercent, Names: []string{"cpu_percent"}},
 		csvtable.Column{Index: &columns.up, Names: []string{"up"}},
-		csvtable.Column{Index: &columns.memory, Names: []string{"memory"}},
+		csvtable.Column{Index: &columns.memory, Names: []string{memoryColumnName}},
 		csvtable.Column{Index: &memoryPercent, Names: []string{"memory_percent"}},
 	)
 	if err != nil {

@@ -14,6 +14,8 @@ import (
 // from counters overshoot by this much when scrapes are late.
 const CPUTolerance = 0.05
 
+const memoryColumnName = "memory"
+
 // recordParser converts the records of one goroutine to samples.
 type recordParser struct {
 	layout *layout
@@ -49,17 +51,23 @@ func (p *recordParser) parseRecord(_ int, record csvtable.Record) error {
 	if err != nil {
 		return err
 	}
-	memory, _, err := p.parseUtilization("memory", record.GetField(columns.memory), columns.isMemoryPercent)
-	if err != nil {
-		return err
-	}
 	if !isUp {
 		value |= downFlag
 	}
 	if isPresent || !isUp {
-		p.sink.addSample(sample{unixMilli, host, value, uint16(memory)})
+		p.sink.addSample(sample{unixMilli, host, value, p.parseMemory(record)})
 	}
 	return nil
+}
+
+// parseMemory tolerates any value, because exports often have a column of that name in bytes.
+func (p *recordParser) parseMemory(record csvtable.Record) uint16 {
+	if p.layout.memory < 0 || p.sink.hasInvalidMemory {
+		return 0
+	}
+	memory, _, err := p.parseUtilization(memoryColumnName, record.GetField(p.layout.memory), p.layout.isMemoryPercent)
+	p.sink.hasInvalidMemory = err != nil
+	return uint16(memory)
 }
 
 func (p *recordParser) parseHostColumns(unixMilli int64, record csvtable.Record) error {
@@ -107,7 +115,9 @@ func (p *recordParser) parseUtilization(column string, field []byte, isPercentCo
 		if fraction < -CPUTolerance || fraction > 1+CPUTolerance {
 			return 0, false, p.describeRangeError(column, field, isPercent)
 		}
-		p.sink.clampedCount++
+		if column != memoryColumnName {
+			p.sink.clampedCount++
+		}
 	}
 	return reading(QuantizeCPU(fraction)), true, nil
 }
@@ -123,7 +133,7 @@ func (p *recordParser) describeRangeError(column string, field []byte, isPercent
 	if isPercent {
 		return fmt.Errorf("%s %.40q is outside the range 0 to 100 percent", column, field)
 	}
-	fix := fmt.Sprintf(`rename the column to "%s_percent"`, column)
+	fix := `rename the column to "cpu_percent"`
 	if p.layout.host < 0 {
 		fix = `end each value with "%" or each column name with "(%)"`
 	}

@@ -102,6 +102,9 @@ func TestCSVFormsGiveTheSameRecording(t *testing.T) {
 		"slashes":           formatWithTimes(func(at time.Time) any { return at.Format("2006/01/02 15:04") }),
 		"unpadded":          formatWithTimes(func(at time.Time) any { return fmt.Sprint(at.Format("2006/1/2 "), at.Hour(), at.Format(":04")) }),
 		"twelve-hour clock": formatWithTimes(func(at time.Time) any { return at.In(india).Format("2006-01-02 3:04:05 pm -07:00") }),
+		"dots":              formatWithTimes(func(at time.Time) any { return at.Format("02.01.2006 15:04") }),
+		"month name":        formatWithTimes(func(at time.Time) any { return at.Format("2 Jan 2006 15:04:05") }),
+		"memory in bytes":   strings.Replace(strings.ReplaceAll(cleanContent, ",1\n", ",1,4096\n"), "up", "up,memory", 1) + "1767592800,web-1,0.1,1,1\n",
 		"spare and old row": cleanContent + "1767592800,spare-1,0.01,1\n1767000000,web-1,0.9,0\n",
 		"percent column": formatLongForm("CPU (%);Instance;Time", func(at time.Time, host string, cpu float64) string {
 			return strings.Replace(fmt.Sprintf("%.2f;%s:9100;%d", 100*cpu, host, at.Unix()), ".", ",", 1)
@@ -151,7 +154,7 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		`:146: cpu "high" is not a finite number`:                                   cleanContent + "1767592800,web-1,high,1",
 		`:146: host "wbe-1" is not in hosts.csv; did you mean "web-1"?`:             cleanContent + "1767592800,wbe-1,0.5,1",
 		`:146: up "2" is not 0 or 1`:                                                cleanContent + "1767592800,web-1,0.5,2",
-		`:146: timestamp "01/02/2026 10:00" is neither RFC 3339`:                    cleanContent + "01/02/2026 10:00,web-1,0.5,1",
+		`:146: timestamp "01/02/2026 10:00" may have the day or the month first`:    cleanContent + "01/02/2026 10:00,web-1,0.5,1",
 		`(2026-02-01T00:00:00Z) is in the future`:                                   cleanContent + "2026-02-01 00:00,web-1,0.5,1",
 		`:146: the row starting with "1767592800" has 2 fields`:                     cleanContent + "1767592800,web",
 		`:1: required column "cpu" (0 to 1) or "cpu_percent"`:                       "timestamp,host,load\n",

@@ -3,6 +3,7 @@ package telemetry
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strings"
 	"time"
 
@@ -34,16 +35,48 @@ func parseTimestamp(field []byte) (unixMilli int64, hasZone bool, err error) {
 		unixMilli, isValid = parseUnixTime(field)
 		hasZone = true
 	}
+	if !isValid {
+		reordered, err := moveYearFirst(string(field))
+		if err != nil {
+			return 0, false, err
+		}
+		unixMilli, hasZone, isValid = parseCalendarTime([]byte(reordered))
+	}
 	if !isValid || unixMilli < 0 {
 		return 0, false, fmt.Errorf("timestamp %.40q is neither RFC 3339 (year first, such as 2026-01-31T12:00:00Z) nor Unix time since 1970", field)
 	}
 	return unixMilli, hasZone, nil
 }
 
+var (
+	yearLastPattern = regexp.MustCompile(`^(.*?\b\d{4}),?( .*)$`)
+	yearLastLayouts = []string{"2.1.2006", "2/1/2006", "1/2/2006", "2 Jan 2006", "2-Jan-2006", "Jan 2, 2006"}
+)
+
+// moveYearFirst rewrites a time whose date ends with the year, and returns an empty string for any other text.
+func moveYearFirst(text string) (reordered string, err error) {
+	parts := yearLastPattern.FindStringSubmatch(text)
+	if parts == nil {
+		return "", nil
+	}
+	for _, layout := range yearLastLayouts {
+		date, err := time.Parse(layout, parts[1])
+		if err != nil {
+			continue
+		}
+		reading := date.Format(time.DateOnly) + parts[2]
+		if reordered != "" && reordered != reading {
+			return "", fmt.Errorf("timestamp %.40q may have the day or the month first; write the year first, such as 2026-01-31T12:00:00Z", text)
+		}
+		reordered = reading
+	}
+	return reordered, nil
+}
+
 func parseCalendarTime(field []byte) (unixMilli int64, hasZone, isValid bool) {
 	var parsed time.Time
 	const dateLength = len(time.DateOnly)
-	if field[dateLength] == 'T' && len(field) > len(time.DateTime) && parsed.UnmarshalText(field) == nil {
+	if len(field) > len(time.DateTime) && field[dateLength] == 'T' && parsed.UnmarshalText(field) == nil {
 		return parsed.UnixMilli(), true, true
 	}
 	upper := strings.ToUpper(string(field))
