@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"time"
 
+	"github.com/kobaltline/twin/internal/model/controllers/sandbox"
 	"github.com/kobaltline/twin/test/faults/checker"
 	"github.com/kobaltline/twin/test/faults/history"
 	"github.com/kobaltline/twin/test/faults/injector"
@@ -49,6 +50,11 @@ func RunLocal(ctx context.Context, options Options) (*checker.Report, error) {
 	}
 	if options.ServerCount < 3 || options.WorkerCount < 3 || options.RoundCount < 1 {
 		return nil, errors.New("a run needs at least 3 servers, 3 workers and 1 round")
+	}
+	// The workload's controller scripts execute the twin binary, which the workers' sandbox must allow.
+	options.Executable, err = filepath.Abs(options.Executable)
+	if err := errors.Join(err, os.Setenv(sandbox.PathsVariable, options.Executable)); err != nil {
+		return nil, err
 	}
 	options.HasAgents = true
 	err = options.recordHistory(func(recorder *history.Recorder) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -45,7 +46,11 @@ func (s *session) uploadRecording(ctx context.Context) error {
 func (s *session) uploadProcessSnapshot(ctx context.Context) (err error) {
 	options := FleetOptions
 	options.End = staleEndTime
-	s.processSnapshot, err = s.storeSnapshot(ctx, history.Snapshot{Options: options, HasProcessControllers: true})
+	controllerPath, err := filepath.Abs(s.options.Executable)
+	if err != nil {
+		return err
+	}
+	s.processSnapshot, err = s.storeSnapshot(ctx, history.Snapshot{Options: options, ControllerPath: controllerPath})
 	return err
 }
 
