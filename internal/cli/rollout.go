@@ -18,9 +18,10 @@ import (
 
 const rolloutStartHelp = `Push a rehearsed change to the live hosts, in stages.
 
-The gate needs saved passing verdicts for every required scenario on a recent
-recording, and has no bypass. If other rollouts are not yet in that recording, the
-command first rehearses the change together with them. A refusal exits with 1.`
+The gate needs saved passing verdicts for every required scenario on the newest
+recording with the committed config, and has no bypass. If either has changed since
+the rehearsal, the command first rehearses the change again. Each stage is then
+rehearsed together with the other rollouts. A refusal exits with 1.`
 
 func newRolloutCommand() *cobra.Command {
 	list := &cobra.Command{
@@ -76,6 +77,7 @@ func newRolloutStartCommand() *cobra.Command {
 		}),
 	}
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "only ask the gate")
+	command.Flags().BoolVar(&request.Supersede, "supersede", false, "abort the unfinished rollouts of the same keys")
 	command.Flags().StringVar(&changePath, "change", "", "refuse unless this change file is the rehearsed change")
 	return command
 }
@@ -176,6 +178,16 @@ func writeRolloutList(output io.Writer, list api.RolloutList) {
 func writeRollout(output io.Writer, r api.Rollout) {
 	fmt.Fprintf(output, "Rollout:\t%s\nStatus:\t%s (%s)\nChange:\t%s (rehearsal %s, snapshot %.12s)\nUpdated:\t%d of %d hosts, %d unhealthy\n",
 		r.ID, r.Status, r.Direction, cmp.Or(r.ChangeName, r.Change), r.Rehearsal, r.Snapshot, r.UpdatedHostCount, r.TargetHostCount, r.UnhealthyHostCount)
+	const maxEditCount = 10
+	for _, edit := range r.Edits[:min(len(r.Edits), maxEditCount)] {
+		fmt.Fprintf(output, "Edit:\t%v\n", edit)
+	}
+	if len(r.Edits) > maxEditCount {
+		fmt.Fprintf(output, "\tand %d more, which --json lists\n", len(r.Edits)-maxEditCount)
+	}
+	if r.Approval != nil {
+		fmt.Fprintf(output, "Approved by:\t%s: %q\n", r.Approval.ApprovedBy, r.Approval.Reason)
+	}
 	if r.Reason != "" {
 		fmt.Fprintf(output, "Reason:\t%s\n", r.Reason)
 	}

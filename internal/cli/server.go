@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"net"
+	"net/url"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -30,6 +32,10 @@ rehearsals continue under the next leader.`,
 			if !slices.Contains(config.Peers, config.Address) {
 				return spec.Errorf("", 0, "--peers %q does not contain this server's address %q; set --advertise", config.Peers, config.Address)
 			}
+			config.Webhook.URL, config.Webhook.Secret = cmp.Or(config.Webhook.URL, os.Getenv("TWIN_WEBHOOK")), os.Getenv("TWIN_WEBHOOK_SECRET")
+			if config.Webhook.URL != "" && !isWebURL(config.Webhook.URL) {
+				return spec.Errorf("", 0, "--webhook must be an http:// or https:// URL")
+			}
 			if config.QueueCapacity < 1 {
 				return spec.Errorf("", 0, "--queue-capacity (%d) must be at least 1", config.QueueCapacity)
 			}
@@ -51,7 +57,13 @@ rehearsals continue under the next leader.`,
 	flags.StringSliceVar(&config.Peers, "peers", nil, "advertised addresses of all servers, in the same order on each")
 	flags.IntVar(&config.QueueCapacity, "queue-capacity", server.DefaultQueueCapacity, "most unfinished rehearsals; one submitter gets up to a quarter")
 	flags.DurationVar(&config.AuditInterval, "audit-interval", server.DefaultAuditInterval, "idle time before each audit of a saved verdict; 0 disables audits")
+	flags.StringVar(&config.Webhook.URL, "webhook", "", "`URL` that is notified of finished rehearsals, approvals, rollouts and halts (default: $TWIN_WEBHOOK)")
 	_ = command.MarkFlagRequired("data-dir")
 	_ = command.MarkFlagRequired("credentials")
 	return command
+}
+
+func isWebURL(text string) bool {
+	parsed, err := url.Parse(text)
+	return err == nil && parsed.Host != "" && (parsed.Scheme == "http" || parsed.Scheme == "https")
 }

@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/fleet/telemetry"
 )
 
@@ -27,17 +29,58 @@ func newSnapshotStoreCommands() []*cobra.Command {
 		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, arguments []string) (createdSnapshot, error) {
 			return createSnapshot(ctx, cluster, arguments[0])
 		}, writeCreatedSnapshot),
-	}, {
-		Use: "list", Short: "List the stored snapshots, the latest recording first", Args: cobra.NoArgs,
-		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, _ []string) (api.SnapshotList, error) {
-			return cluster.ListSnapshots(ctx)
-		}, writeSnapshots),
-	}, {
+	}, newSnapshotListCommand(), newSnapshotPruneCommand(), {
 		Use: "delete ID", Short: "Delete a snapshot; its verdicts stay saved", Args: cobra.ExactArgs(1),
 		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, arguments []string) (api.Snapshot, error) {
 			return cluster.DeleteSnapshot(ctx, arguments[0])
 		}, func(output io.Writer, deleted api.Snapshot) { fmt.Fprintln(output, "Deleted snapshot", deleted.ID) }),
 	}}
+}
+
+func newSnapshotListCommand() *cobra.Command {
+	var includeDerived bool
+	command := &cobra.Command{
+		Use: "list", Short: "List the stored snapshots, the latest recording first", Args: cobra.NoArgs,
+		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, _ []string) (api.SnapshotList, error) {
+			if includeDerived {
+				return cluster.ListAllSnapshots(ctx)
+			}
+			return cluster.ListSnapshots(ctx)
+		}, writeSnapshots),
+	}
+	command.Flags().BoolVar(&includeDerived, "derived", false, "also list the snapshots that add pushed values to a recording")
+	return command
+}
+
+const snapshotPruneHelp = `Delete old recordings, and the snapshots derived from them. The latest recording stays,
+and so do those on which a rollout or one of its stages passed. Verdicts stay saved,
+and a revert needs no old snapshot.`
+
+func newSnapshotPruneCommand() *cobra.Command {
+	var request api.PruneRequest
+	var olderThan string
+	command := &cobra.Command{
+		Use: "prune", Short: "Delete old snapshots", Long: snapshotPruneHelp, Args: cobra.NoArgs,
+		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, _ []string) (api.SnapshotList, error) {
+			age, err := spec.ParseDuration(olderThan)
+			if err != nil {
+				return api.SnapshotList{}, spec.Errorf("", 0, "--older-than: %v", err)
+			}
+			request.OlderThanSeconds = float64(age) / float64(spec.Second)
+			return cluster.PruneSnapshots(ctx, request)
+		}, func(output io.Writer, pruned api.SnapshotList) {
+			if request.DryRun {
+				fmt.Fprintf(output, "Would delete %s.\n", english.Plural(len(pruned.Snapshots), "snapshot", ""))
+			} else {
+				fmt.Fprintf(output, "Deleted %s.\n", english.Plural(len(pruned.Snapshots), "snapshot", ""))
+			}
+		}),
+	}
+	command.Flags().StringVar(&olderThan, "older-than", "", "least `age` of a recording's end, such as 30d")
+	command.Flags().BoolVar(&request.EndedRollouts, "ended-rollouts", false, "also delete the snapshots of rollouts that have ended")
+	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "delete nothing")
+	_ = command.MarkFlagRequired("older-than")
+	return command
 }
 
 func createSnapshot(ctx context.Context, cluster *client.Client, fleetDirectory string) (createdSnapshot, error) {

@@ -62,6 +62,7 @@ func writeStatus(output io.Writer, status api.Status) {
 	for _, relay := range status.Relays {
 		fmt.Fprintf(output, "%s\t%d\n", relay.Address, relay.HostCount)
 	}
+	writeHostDifferences(output, status.HostDifferences, maxStatusHostCount)
 	for _, alarm := range status.Alarms {
 		fmt.Fprintf(output, "\nALARM: the gate is closed for change %.12s: %s\n", alarm.Change, alarm.Message)
 	}

@@ -21,7 +21,7 @@ const (
 func formatRolloutPath(id string) string { return "/v1/rollouts/" + url.PathEscape(id) }
 
 // StartRollout asks the gate and starts a rollout. It blocks while the server
-// rehearses the change together with the pending ones.
+// rehearses the change on the committed config.
 func (c *Client) StartRollout(ctx context.Context, request api.RolloutRequest) (api.Rollout, error) {
 	return Call[api.Rollout](ctx, c, http.MethodPost, "/v1/rollouts", request)
 }

@@ -88,7 +88,7 @@ func (c *Client) GetSnapshot(ctx context.Context, id string) (api.Snapshot, erro
 	return Call[api.Snapshot](ctx, c, http.MethodGet, formatSnapshotPath(id), nil)
 }
 
-// ListSnapshots returns every stored snapshot.
+// ListSnapshots returns the stored recordings, the latest first.
 func (c *Client) ListSnapshots(ctx context.Context) (api.SnapshotList, error) {
 	return Call[api.SnapshotList](ctx, c, http.MethodGet, "/v1/snapshots", nil)
 }
@@ -96,4 +96,14 @@ func (c *Client) ListSnapshots(ctx context.Context) (api.SnapshotList, error) {
 // DeleteSnapshot deletes a snapshot and returns its description. Its verdicts stay saved.
 func (c *Client) DeleteSnapshot(ctx context.Context, id string) (api.Snapshot, error) {
 	return Call[api.Snapshot](ctx, c, http.MethodDelete, formatSnapshotPath(id), nil)
+}
+
+// ListAllSnapshots is ListSnapshots with the derived snapshots.
+func (c *Client) ListAllSnapshots(ctx context.Context) (api.SnapshotList, error) {
+	return Call[api.SnapshotList](ctx, c, http.MethodGet, "/v1/snapshots?derived=true", nil)
+}
+
+// PruneSnapshots deletes old recordings and returns them.
+func (c *Client) PruneSnapshots(ctx context.Context, request api.PruneRequest) (api.SnapshotList, error) {
+	return Call[api.SnapshotList](ctx, c, http.MethodPost, "/v1/snapshots/prune", request)
 }

@@ -88,6 +88,7 @@ func (c *coordinator) run() {
 	c.background.Go(c.runPrewarmer)
 	c.background.Go(c.runAuditor)
 	c.background.Go(c.superviseRollouts)
+	c.background.Go(c.runWebhook)
 	<-c.term.Done()
 }
 

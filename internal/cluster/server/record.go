@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -104,6 +105,9 @@ func (r *rehearsalRecord) getScenario(reference ledger.ScenarioReference) (sched
 	}
 	if builtIn, found := getBuiltInScenarios().findDigest(reference.Digest); found {
 		return builtIn, nil
+	}
+	if released, found := scenario.FindReleased(reference.Digest); found {
+		return scheduler.Scenario{Name: reference.Name, Digest: reference.Digest, JSON: released, IsRelative: true}, nil
 	}
 	return scheduler.Scenario{}, api.Errorf(api.CodeConflict, "the built-in scenario %q has changed since rehearsal %s was accepted", reference.Name, r.ID)
 }

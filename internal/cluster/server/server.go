@@ -51,6 +51,7 @@ type Config struct {
 	QueueCapacity int
 	// AuditInterval is the idle time before each audit of a saved verdict; zero disables audits.
 	AuditInterval time.Duration
+	Webhook       Webhook
 }
 
 // Server holds what the request handlers share.

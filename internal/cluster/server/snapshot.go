@@ -116,9 +116,6 @@ func (s *Server) storeSnapshot(ctx context.Context, id, creator string) (api.Sna
 		ID: id, Parent: manifest.BaseID, RecordingEnd: document.RecordingEnd, CreatedBy: creator,
 		Controllers: slices.Sorted(maps.Values(manifest.ControllerDigests)),
 	}
-	for _, change := range manifest.PendingChanges {
-		record.PendingChanges = append(record.PendingChanges, change.Digest())
-	}
 	if record.Summary, err = json.Marshal(document); err != nil {
 		return document, api.Errorf(api.CodeInvalidInput, "snapshot %s: %v", id, err)
 	}
@@ -178,7 +175,11 @@ func (s *Server) getSnapshot(r *http.Request) (document api.Snapshot, err error)
 func (s *Server) listSnapshots(r *http.Request) (api.SnapshotList, error) {
 	list := api.SnapshotList{Snapshots: []api.Snapshot{}}
 	err := s.readLedger(r.Context(), func(view *ledger.View) error {
-		for _, record := range view.ListSnapshots() {
+		records := view.ScanSnapshots("")
+		if r.URL.Query().Get("derived") == "true" {
+			records = slices.Values(view.ListSnapshots())
+		}
+		for record := range records {
 			document, err := describeSnapshot(record)
 			if err != nil {
 				return err

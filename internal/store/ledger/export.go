@@ -2,10 +2,13 @@ package ledger
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger/replication"
 	"github.com/kobaltline/twin/internal/store/ledger/storage"
 )
@@ -36,9 +39,20 @@ func ReadStopped(dataDirectory string, read func(*View) error) error {
 }
 
 // Restore is Bootstrap with the content of a stream from View.WriteState. Replicas restored from
-// the same stream form a new cluster, which ignores the replicas of the original one.
+// the same stream form a new cluster, which ignores the replicas of the original one. It starts
+// with a fleet-wide halt, because the stream lacks the halts and reverts that followed it.
 func Restore(dataDirectory string, input io.Reader) error {
-	return storage.Restore(getStorageOptions(dataDirectory), input)
+	return storage.Restore(getStorageOptions(dataDirectory), input, func(batch *storage.Batch, clusterID storage.ClusterID) error {
+		// Each replica is restored by itself, so the halt takes its ID and its time from the stream.
+		tx := newTransaction(batch, time.Time{})
+		recording, _ := tx.GetLatestRecording()
+		tx.now = recording.CreatedAt
+		if event, found := getRecord[Event](tx.View, TableHistory, formatIndexKey(tx.getCounter(eventCounter))); found && event.Time.After(tx.now) {
+			tx.now = event.Time
+		}
+		_, err := applyHalt(tx, rollout.HaltRecord{ID: fmt.Sprintf("restore-%x", clusterID[:8]), CreatedBy: "the restore of a backup"})
+		return err
+	})
 }
 
 // CheckNotBootstrapped returns ErrAlreadyBootstrapped if dataDirectory contains a ledger.

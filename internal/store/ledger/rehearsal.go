@@ -149,6 +149,7 @@ func applyFinishRehearsal(tx *transaction, completion Completion) (string, error
 	}
 	rehearsal.FinishedAt, rehearsal.Summary = tx.now, completion.Summary
 	tx.putRecord(TableRehearsals, rehearsal.ID, rehearsal)
+	tx.recordFinish(rehearsal.ID)
 	tx.batch.Delete(tableUnfinishedIndex, formatIndexKey(rehearsal.Sequence))
 	return rehearsal.ID, nil
 }

@@ -24,7 +24,8 @@ func Create(options Options, clusterID ClusterID, initialize func(*Batch) error)
 
 // Restore is Create with the state from a stream of WriteState. The cluster ID is derived from the
 // stream: all restores of one backup form one cluster, which ignores the original's replicas.
-func Restore(options Options, input io.Reader) error {
+// amend then changes the state, and must be deterministic.
+func Restore(options Options, input io.Reader, amend func(*Batch, ClusterID) error) error {
 	return createAtomically(options, func(store *Store) error {
 		staged, err := store.StageState(input)
 		if err != nil {
@@ -35,6 +36,10 @@ func Restore(options Options, input io.Reader) error {
 		}
 		header := staged.header
 		seed := sha256.Sum256(slices.Concat(header.ClusterID[:], encodePosition(header.Applied)))
+		err = store.Apply(header.Applied, &TableSet{}, func(batch *Batch) error { return amend(batch, ClusterID(seed[:])) })
+		if err != nil {
+			return err
+		}
 		return store.Save(Metadata{ClusterID: ClusterID(seed[:]), Initialized: true, Term: header.Term}, nil)
 	})
 }

@@ -1,0 +1,36 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// GetConfig returns the current config of one service, or of all if service is empty.
+func (c *Client) GetConfig(ctx context.Context, service string) (api.Config, error) {
+	return Call[api.Config](ctx, c, http.MethodGet, "/v1/config?service="+url.QueryEscape(service), nil)
+}
+
+// ExportConfig returns the committed config as the content of a fleet.yaml.
+func (c *Client) ExportConfig(ctx context.Context) (spec.FleetConfig, error) {
+	return Call[spec.FleetConfig](ctx, c, http.MethodGet, "/v1/config/export", nil)
+}
+
+// AdoptConfig makes the drifted values of a service's hosts their desired config.
+func (c *Client) AdoptConfig(ctx context.Context, service string) (api.Adoption, error) {
+	return Call[api.Adoption](ctx, c, http.MethodPost, "/v1/config/adopt", api.AdoptionRequest{Service: service})
+}
+
+// ApproveRehearsal records an operator's approval of one start of a rehearsed change.
+func (c *Client) ApproveRehearsal(ctx context.Context, id, reason string) (api.Approval, error) {
+	return Call[api.Approval](ctx, c, http.MethodPost, "/v1/rehearsals/"+url.PathEscape(id)+"/approve", api.ApprovalRequest{Reason: reason})
+}
+
+// GetHistory returns at most limit events of one rollout, or of all if rolloutID is empty, newest first.
+func (c *Client) GetHistory(ctx context.Context, rolloutID string, limit int) (api.History, error) {
+	return Call[api.History](ctx, c, http.MethodGet, fmt.Sprintf("/v1/history?rollout=%s&limit=%d", url.QueryEscape(rolloutID), limit), nil)
+}

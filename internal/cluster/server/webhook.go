@@ -1,0 +1,136 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/scheduler"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+const (
+	webhookTimeout       = 10 * time.Second
+	minWebhookRetryDelay = 250 * time.Millisecond
+	maxWebhookRetryDelay = time.Minute
+)
+
+// Webhook is the receiver of the cluster's notifications.
+type Webhook struct {
+	// URL is empty if there is none. It may hold a credential, so it is never logged.
+	URL string
+	// Secret, if it is not empty, signs each message.
+	Secret string
+}
+
+// runWebhook delivers each notification at least once, until the term ends. The ledger keeps the position.
+func (c *coordinator) runWebhook() {
+	if c.config.Webhook.URL == "" {
+		return
+	}
+	changed, unsubscribe := c.ledger.Subscribe(ledger.TableHistory, ledger.TableRehearsals)
+	defer unsubscribe()
+	for retryDelay := minWebhookRetryDelay; c.term.Err() == nil; {
+		isIdle, err := c.deliverNextMessage()
+		wake, retry := changed, (<-chan time.Time)(nil)
+		if err == nil {
+			retryDelay = minWebhookRetryDelay
+		} else if c.term.Err() == nil {
+			c.logger.Warn("cannot deliver a webhook message", "error", err, "retry_delay", retryDelay.String())
+			wake, retry, retryDelay = nil, time.After(retryDelay), min(2*retryDelay, maxWebhookRetryDelay)
+		}
+		if err == nil && !isIdle {
+			continue
+		}
+		select {
+		case <-c.term.Done():
+		case <-wake:
+		case <-retry:
+		}
+	}
+}
+
+func (c *coordinator) deliverNextMessage() (isIdle bool, err error) {
+	var cursor ledger.NotificationCursor
+	var message *api.WebhookMessage
+	err = c.ledger.ReadLocal(func(view *ledger.View) (err error) {
+		saved, isSaved := view.GetNotificationCursor()
+		cursor = saved
+		message, err = takeNextMessage(view, &cursor)
+		// The migration of an older ledger adds past events, which are no news.
+		isIdle = isSaved && cursor == saved || !view.HasCurrentConfig()
+		return err
+	})
+	if err == nil && message != nil {
+		err = c.postMessage(message)
+	}
+	if err != nil || isIdle {
+		return isIdle, err
+	}
+	return false, c.callLedger(c.term, func(ctx context.Context) error { return c.ledger.SaveNotificationCursor(ctx, cursor) })
+}
+
+// takeNextMessage prefers the history, so that a halt does not wait behind a burst of rehearsals.
+// It skips the rehearsals of stages.
+func takeNextMessage(view *ledger.View, cursor *ledger.NotificationCursor) (*api.WebhookMessage, error) {
+	if stored, found := view.TakeNextEvent(cursor); found {
+		event := convertEvent(stored)
+		text := fmt.Sprintf("%s by %s", event.Action, event.Actor)
+		if event.Rollout != "" {
+			text = fmt.Sprintf("rollout %s: %s", event.Rollout, text)
+		} else if event.Rehearsal != "" {
+			text = fmt.Sprintf("rehearsal %s: %s", event.Rehearsal, text)
+		}
+		return &api.WebhookMessage{ID: fmt.Sprint("event-", event.Sequence), Event: event.Action, Time: event.Time, Text: text, History: &event}, nil
+	}
+	stored, found := view.TakeNextFinished(cursor)
+	if !found || stored.Submitter == gateSubmitter {
+		return nil, nil
+	}
+	record, err := decodeRehearsal(stored)
+	if err != nil {
+		return nil, err
+	}
+	return &api.WebhookMessage{
+		ID: "rehearsal-" + record.ID, Event: api.EventRehearsalFinished, Time: record.FinishedAt,
+		Text:      fmt.Sprintf("rehearsal %s by %s: %s", record.ID, record.Submitter, record.Status),
+		Rehearsal: new(record.buildSummary(scheduler.Progress{})),
+	}, nil
+}
+
+// postMessage drops a message that the receiver rejects as such, because it would block all later ones.
+func (c *coordinator) postMessage(message *api.WebhookMessage) error {
+	ctx, cancel := context.WithTimeout(c.term, webhookTimeout)
+	defer cancel()
+	body, encodeError := json.Marshal(message)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.config.Webhook.URL, bytes.NewReader(body))
+	if err = cmp.Or(encodeError, err); err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	if c.config.Webhook.Secret != "" {
+		signature := hmac.New(sha256.New, []byte(c.config.Webhook.Secret))
+		signature.Write(body)
+		request.Header.Set(api.WebhookSignatureHeader, fmt.Sprintf("sha256=%x", signature.Sum(nil)))
+	}
+	// Unlike a client, a transport follows no redirect, and its errors do not contain the URL.
+	response, err := http.DefaultTransport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	switch status := response.StatusCode; {
+	case status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge || status == http.StatusUnprocessableEntity:
+		c.logger.Warn("the webhook's receiver rejected a message", "message", message.ID, "status", status)
+	case status >= http.StatusMultipleChoices:
+		return fmt.Errorf("the receiver answered message %s with status %d", message.ID, status)
+	}
+	return nil
+}
