@@ -26,6 +26,8 @@ type serviceFault struct {
 	*compiledFault
 	// slots marks the recorded slots that match Racks, Hosts and Fraction; nil marks all.
 	slots []bool
+	// slotCount counts the true elements of slots.
+	slotCount int
 	// share is the selected fraction of the service's recorded slots.
 	share fixed.Value
 }
@@ -117,7 +119,7 @@ func (p *Prepared) selectHosts(fault *compiledFault, service int) *serviceFault 
 	if len(matches) == 0 {
 		return nil
 	}
-	selected := &serviceFault{compiledFault: fault, share: share, slots: make([]bool, len(slots))}
+	selected := &serviceFault{compiledFault: fault, share: share, slots: make([]bool, len(slots)), slotCount: len(matches)}
 	for _, index := range matches {
 		selected.slots[index] = true
 	}
@@ -150,9 +152,16 @@ func (p *Prepared) sampleSlots(fault *compiledFault, service int, candidates []i
 
 // selectsHost reports whether the fault applies to the host in a slot, whose machine is in zone.
 func (f *serviceFault) selectsHost(slot, zone int) bool {
-	// An added host is another machine, in no recorded rack.
-	if f.slots != nil && (!f.slots[slot%len(f.slots)] || (slot >= len(f.slots) && f.selectsMachines())) {
+	switch {
+	case !matchesSelector(f.Zones, zone):
 		return false
+	case f.slots == nil:
+		return true
+	case slot < len(f.slots):
+		return f.slots[slot]
 	}
-	return matchesSelector(f.Zones, zone)
+	// An added host is another machine, in no recorded rack. It is selected if the Fraction of the hosts up to it
+	// is one host more than those before it have, so a service that grows never loses a larger share.
+	countSelected := func(hostCount int) int { return max(int(f.Fraction*spec.Ratio(hostCount)/spec.One), f.slotCount) }
+	return !f.selectsMachines() && countSelected(slot+1) > countSelected(slot)
 }

@@ -105,7 +105,7 @@ func newFaultSchema() Schema {
 		"services":     newServiceSetSchema(GroupAll, GroupChanged, GroupCallersOfChanged, GroupCalleesOfChanged),
 		"service_rank": newObjectSchema(Schema{"by": newEnumSchema(rankMetrics...), "from": countSchema, "count": countSchema}, "by"),
 		"regions":      names, "zones": names, "racks": names, "hosts": names,
-		"max_services": countSchema, "min_service_hosts": countSchema,
+		"max_services": countSchema, "min_service_hosts": countSchema, "cohort": countSchema,
 		"region_ranks": ranks, "zone_ranks": ranks, "rack_ranks": ranks, "fraction": ratioSchema,
 		"set": settingsReference, "factor": ratioSchema, "latency": durationSchema, "rate": ratioSchema,
 		"delay": durationSchema, "controller": newEnumSchema(Autoscaler, Repair, Pusher),

@@ -88,14 +88,19 @@ type Selector struct {
 	ZoneRanks       []int    `json:"zone_ranks,omitempty"`
 	RackRanks       []int    `json:"rack_ranks,omitempty"`
 	Fraction        Ratio    `json:"fraction,omitempty"` // of the hosts that the other fields select
+	// Cohort selects one of CohortCount disjoint, equal parts of each service's recorded hosts, from 1.
+	Cohort int `json:"cohort,omitempty"`
 }
+
+// CohortCount is the largest Selector.Cohort.
+const CohortCount = 5
 
 func (s Selector) normalize() Selector {
 	return Selector{
 		Services: s.Services.normalize(), ServiceRank: s.ServiceRank, MaxServices: s.MaxServices, MinServiceHosts: s.MinServiceHosts,
 		Regions: sortUnique(s.Regions), Zones: sortUnique(s.Zones), Racks: sortUnique(s.Racks), Hosts: sortUnique(s.Hosts),
 		RegionRanks: sortUnique(s.RegionRanks), ZoneRanks: sortUnique(s.ZoneRanks), RackRanks: sortUnique(s.RackRanks),
-		Fraction: s.Fraction % One,
+		Fraction: s.Fraction % One, Cohort: s.Cohort,
 	}
 }
 
@@ -151,6 +156,7 @@ func (d *decoder) bindSelector(selector *Selector) fields {
 		},
 		"max_services":      bindScalar(d, &selector.MaxServices, parseHostCount),
 		"min_service_hosts": bindScalar(d, &selector.MinServiceHosts, parseHostCount),
+		"cohort":            bindScalar(d, &selector.Cohort, newRangeParser(parseInteger, 1, CohortCount)),
 		"regions":           bindList(d, &selector.Regions, parseFleetName),
 		"zones":             bindList(d, &selector.Zones, parseFleetName),
 		"racks":             bindList(d, &selector.Racks, parseFleetName),

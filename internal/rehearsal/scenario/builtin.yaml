@@ -69,7 +69,7 @@ scenarios:
       - {kind: mass_restart, service_rank: {by: hosts, count: 10}, fraction: 0.1, at: 1h5m}
   - name: later-bad-push
     description: A later value that crashes the changed services goes through the staged pusher.
-    faults: [{kind: bad_push, services: changed, max_services: 10, set: {crash: always}, at: 30m, duration: 3h}]
+    faults: [{kind: bad_push, services: changed, max_services: 10, min_service_hosts: 3, set: {crash: always}, at: 30m, duration: 3h}]
   - name: changed-crashes
     description: A leak ends every process of the changed services once, one zone after another.
     faults:
@@ -108,7 +108,7 @@ scenarios:
     faults: [{kind: load_ramp, services: changed, max_services: 10, rate: 0.65, at: 1h30m, duration: 100m}]
   - name: caller-outage
     description: The callers of the changed services are down for 20 minutes, so those scale in, and then the calls return.
-    faults: [{kind: bad_value, services: callers_of_changed, max_services: 30, set: {crash: always}, at: 2h, duration: 20m}]
+    faults: [{kind: host_loss, services: callers_of_changed, max_services: 30, at: 2h, duration: 20m}]
 
   # Latency.
   - name: hub-slowdown
@@ -196,18 +196,21 @@ scenarios:
       - {kind: slow_start, factor: 2, at: 3h, duration: 15m}
       - {kind: mass_restart, fraction: 0.25, at: 3h}
   - name: aged-hosts
-    description: Every process with a limited lifetime reaches it within five minutes.
-    faults: [{kind: aged_hosts, at: 2h, duration: 5m}]
+    description: Every process with a limited lifetime reaches it within one minute.
+    faults: [{kind: aged_hosts, at: 2h, duration: 1m}]
   - name: changed-hangs
-    description: The processes of the changed services hang, one zone after another. Only a restart ends a hang.
+    description: The processes of the changed services hang, a fifth at a time. Only a restart ends a hang.
     faults:
-      - {kind: hang, services: changed, max_services: 100, zone_ranks: [1], at: 1h}
-      - {kind: hang, services: changed, max_services: 100, zone_ranks: [2], at: 2h}
-      - {kind: hang, services: changed, max_services: 100, zone_ranks: [3], at: 3h}
+      - {kind: hang, services: changed, max_services: 20, cohort: 1, at: 1h}
+      - {kind: hang, services: changed, max_services: 20, cohort: 2, at: 1h30m}
+      - {kind: hang, services: changed, max_services: 20, cohort: 3, at: 2h}
+      - {kind: hang, services: changed, max_services: 20, cohort: 4, at: 2h30m}
+      - {kind: hang, services: changed, max_services: 20, cohort: 5, at: 3h}
   - name: changed-restart
-    description: A third of the hosts of the changed services restart, early and late in the window.
+    description: A third of the hosts of the changed services restart, and later do so again, very slowly.
     faults:
       - {kind: mass_restart, services: changed, fraction: 0.33, at: 30m}
+      - {kind: slow_start, services: changed, factor: 4, at: 3h30m, duration: 2m}
       - {kind: mass_restart, services: changed, fraction: 0.33, at: 3h30m}
   - name: caller-restart
     description: Half of the hosts of the callers of the changed services restart cold.

@@ -89,6 +89,7 @@ func (r *Resolver) ResolveFaults(scenario *spec.Scenario, change *spec.Change, p
 			Set:      fault.Set, Factor: fault.Factor, Latency: fault.Latency, Rate: fault.Rate,
 			Delay: fault.Delay, Controller: fault.Controller,
 		}
+		resolved.Hosts = intersect(resolved.Hosts, r.listCohortHosts(resolved.Services, fault.Cohort))
 		if fault.Kind == spec.FaultLoadRamp && prepared != nil {
 			faults = append(faults, expandLoadRamp(prepared, resolved)...)
 		} else {
@@ -96,6 +97,20 @@ func (r *Resolver) ResolveFaults(scenario *spec.Scenario, change *spec.Change, p
 		}
 	}
 	return faults, nil
+}
+
+// listCohortHosts returns nil for cohort 0, which selects everything.
+func (r *Resolver) listCohortHosts(services []int, cohort int) []string {
+	if cohort == 0 {
+		return nil
+	}
+	names := []string{}
+	for index, service := range r.fleet.Services {
+		for slot := cohort - 1; slot < len(service.Slots) && isSelected(services, index); slot += spec.CohortCount {
+			names = append(names, service.Slots[slot].Name)
+		}
+	}
+	return names
 }
 
 func listOrNil(names []string) []string {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/sim"
 )
 
 const (
@@ -40,27 +41,6 @@ func (p *servicePair) measureAll(service int) [len(serviceChecks)]Measurement {
 		}
 	}
 	return all
-}
-
-// countRestoredTraffic counts the requests that arrive in only one run as failed in the other run, but
-// only as far as that evens out their errors. Otherwise a caller's outage would be to its callee's credit.
-// It reports whether it raised the control's errors.
-func (p *servicePair) countRestoredTraffic() (isRestored bool) {
-	addMissingRequests := func(quiet, busy *model.SpanMetrics) bool {
-		if busy.OfferedRequests <= quiet.OfferedRequests || busy.FailedRequests <= quiet.FailedRequests {
-			return false
-		}
-		missingShare := divide(busy.OfferedRequests-quiet.OfferedRequests, busy.OfferedRequests)
-		missing := int64(multiply(spec.Ratio(quiet.Requests-quiet.FailedRequests), missingShare))
-		quiet.FailedRequests = min(quiet.FailedRequests+missing, busy.FailedRequests)
-		return true
-	}
-	for index := range p.control.Spans {
-		control, candidate := &p.control.Spans[index], &p.candidate.Spans[index]
-		isRestored = addMissingRequests(control, candidate) || isRestored
-		addMissingRequests(candidate, control)
-	}
-	return isRestored
 }
 
 // newMeasurement returns a measurement whose margin is fixedMargin plus (factor - 1) times the smaller value.
@@ -138,11 +118,28 @@ func countHosts(activities []model.Activity, kinds ...model.RecordKind) (count i
 	return count
 }
 
+// countRepairedHosts counts restarts and reimages. It omits those that a fault injects, which have no observation,
+// and those during an outage that both runs have: how often repair retries a service that is down anyway is no harm.
+func (p *servicePair) countRepairedHosts(activities []model.Activity) (count int) {
+	isOutage := func(spans []model.SpanMetrics, at sim.Time) bool {
+		current := int(at / model.SpanLength)
+		return slices.ContainsFunc(spans[max(current-1, 0):current+1], func(span model.SpanMetrics) bool { return 2*span.FailedRequests > span.Requests })
+	}
+	for index := range activities {
+		activity := &activities[index]
+		isRepair := (activity.Kind == model.RecordRestart || activity.Kind == model.RecordReimage) && activity.Total > 0
+		if isRepair && (!isOutage(p.control.Spans, activity.Time) || !isOutage(p.candidate.Spans, activity.Time)) {
+			count += activity.HostCount
+		}
+	}
+	return count
+}
+
 // measureChurn scales the repairs of the run with fewer hosts to the host count of the other.
 func (p *servicePair) measureChurn() Measurement {
 	hostTicks := max(sumHostTicks(p.control.Spans), sumHostTicks(p.candidate.Spans))
 	countRepairs := func(report *model.ServiceReport) spec.Ratio {
-		count := convertCount(countHosts(report.Activities, model.RecordRestart, model.RecordReimage))
+		count := convertCount(p.countRepairedHosts(report.Activities))
 		return multiply(count, divide(hostTicks, max(sumHostTicks(report.Spans), countTicks(p.duration))))
 	}
 	margin := p.margins.Churn

@@ -80,35 +80,26 @@ func ComparePair(prepared *model.Prepared, run model.RunSpec, control *Control, 
 	result.summarizeRollout(run, candidate.Rollout)
 	margins := prepared.Snapshot.Config.GetMargins()
 	pair := servicePair{margins: &margins, duration: prepared.Snapshot.Duration()}
-	addsCalls := canAddCalls(&prepared.Snapshot.Config, run.Change)
+	addsCalls, restored := canAddCalls(&prepared.Snapshot.Config, run.Change), map[int]restoredErrors{}
 	for _, service := range candidate.ListDifferences(control.Result) {
 		prepared.DecodeServiceInto(service, control.Result.GetRecords(service), &pair.control)
 		prepared.DecodeServiceInto(service, candidate.GetRecords(service), &pair.candidate)
 		result.rollout.pushedHostCount += countHosts(pair.candidate.Activities, model.RecordConfigPush)
-		unadjusted := pair.measureFailedRequests()
-		isRestored := !addsCalls && pair.countRestoredTraffic()
-		measurements := pair.measureAll(service)
-		if isRestored && unadjusted.ComputeScore() > spec.One && measurements[0].ComputeScore() <= spec.One {
-			result.restoredCount++
+		if !addsCalls {
+			if added := pair.countRestoredTraffic(); added.meanRate > margins.FailedRequests.Fraction/2 {
+				restored[service] = added
+			}
 		}
-		for _, current := range measurements {
+		for _, current := range pair.measureAll(service) {
 			excess := current.Candidate - current.Control - current.Allowance
 			if excess != 0 && max(excess, -excess) >= multiply(current.FixedMargin, minStoredScore) {
 				result.Measurements = append(result.Measurements, current)
 			}
 		}
 	}
+	allowInheritedErrors(result.Measurements, prepared.Snapshot.Calls, restored)
+	result.restoredCount = len(restored)
 	return result, nil
-}
-
-// canAddCalls reports whether a change sets the number of calls per request. Its extra traffic is then not restored traffic.
-func canAddCalls(config *spec.FleetConfig, change *spec.Change) bool {
-	return slices.ContainsFunc(change.ListKeys(), func(key string) bool {
-		return slices.ContainsFunc([]string{"call_factor", "cold_call_factor"}, func(factor string) bool {
-			_, hasEffect := config.Keys[key].Effects[factor]
-			return key == factor || hasEffect
-		})
-	})
 }
 
 func (r *PairResult) summarizeRollout(run model.RunSpec, outcome model.RolloutOutcome) {

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"reflect"
 	"slices"
-	"sort"
 	"strings"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -122,9 +121,8 @@ func describeMissingTelemetry(fleet *snapshot.Fleet, service int, kind telemetry
 	case telemetryOwnLatency:
 		return describeMissingLatency(service)
 	case telemetryCalleeLatency:
-		index := sort.Search(len(fleet.Calls), func(index int) bool { return fleet.Calls[index].Caller >= service })
-		for ; index < len(fleet.Calls) && fleet.Calls[index].Caller == service; index++ {
-			if reason := describeMissingLatency(fleet.Calls[index].Callee); reason != "" {
+		for _, call := range listOutgoingCalls(fleet.Calls, service) {
+			if reason := describeMissingLatency(call.Callee); reason != "" {
 				return reason
 			}
 		}

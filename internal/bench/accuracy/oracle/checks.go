@@ -38,7 +38,14 @@ type outcome struct {
 	repairCount, reversalCount, hours, hostCount float64
 }
 
-func summarizeService(report *model.ServiceReport, windowHours float64) (o outcome) {
+// isDown reports whether most requests failed in the span of an activity, or in the span before it.
+func isDown(report *model.ServiceReport, activity *model.Activity) bool {
+	index := activity.Time / model.SpanLength
+	current, previous := report.Spans[index], report.Spans[max(index-1, 0)]
+	return current.FailedRequests > current.Requests/2 || previous.FailedRequests > previous.Requests/2
+}
+
+func summarizeService(report, other *model.ServiceReport, windowHours float64) (o outcome) {
 	for _, span := range report.Spans {
 		o.errorRates = append(o.errorRates, float64(span.FailedRequests)/float64(max(span.Requests, 1)))
 		o.hours += float64(span.HostTicks) / ticksPerHour
@@ -50,7 +57,9 @@ func summarizeService(report *model.ServiceReport, windowHours float64) (o outco
 		step := activity.HostCount
 		switch activity.Kind {
 		case model.RecordRestart, model.RecordReimage:
-			o.repairCount += float64(step)
+			if activity.Total > 0 && (!isDown(report, &activity) || !isDown(other, &activity)) {
+				o.repairCount += float64(step)
+			}
 		case model.RecordScaleDown:
 			step = -step
 			fallthrough
@@ -97,7 +106,7 @@ func computeMeanRate(rates []float64, spans []model.SpanMetrics, first int) floa
 }
 
 func compareService(control, candidate *model.ServiceReport, windowHours float64, countsRestoredTraffic bool) (d difference) {
-	before, after := summarizeService(control, windowHours), summarizeService(candidate, windowHours)
+	before, after := summarizeService(control, candidate, windowHours), summarizeService(candidate, control, windowHours)
 	for index := 0; countsRestoredTraffic && index < len(control.Spans); index++ {
 		oldRate, newRate := before.errorRates[index], after.errorRates[index]
 		oldOffered, newOffered := control.Spans[index].OfferedRequests, candidate.Spans[index].OfferedRequests

@@ -1,0 +1,90 @@
+package verdict
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
+)
+
+// A change that keeps a caller up sends its callees traffic that they do not get in the control run. If a callee sheds
+// some of that restored traffic, more of its requests still succeed. So those errors are not held against the change.
+
+// canAddCalls reports whether a change sets the number of calls per request. Its extra traffic is then not restored traffic.
+func canAddCalls(config *spec.FleetConfig, change *spec.Change) bool {
+	return slices.ContainsFunc(change.ListKeys(), func(key string) bool {
+		return slices.ContainsFunc([]string{"call_factor", "cold_call_factor"}, func(factor string) bool {
+			_, hasEffect := config.Keys[key].Effects[factor]
+			return key == factor || hasEffect
+		})
+	})
+}
+
+// countRestoredTraffic counts the requests that arrive in only one run as failed in the other run, but only as far as
+// that evens out their errors. It returns what it added to the control's error rate.
+func (p *servicePair) countRestoredTraffic() (added restoredErrors) {
+	addMissingRequests := func(quiet, busy *model.SpanMetrics) (count int64) {
+		if busy.OfferedRequests <= quiet.OfferedRequests || busy.FailedRequests <= quiet.FailedRequests {
+			return 0
+		}
+		missingShare := divide(busy.OfferedRequests-quiet.OfferedRequests, busy.OfferedRequests)
+		count = min(int64(multiply(spec.Ratio(quiet.Requests-quiet.FailedRequests), missingShare)), busy.FailedRequests-quiet.FailedRequests)
+		quiet.FailedRequests += count
+		return count
+	}
+	var netCount, requestCount int64
+	for index := range p.control.Spans {
+		control, candidate := &p.control.Spans[index], &p.candidate.Spans[index]
+		count := addMissingRequests(control, candidate) - addMissingRequests(candidate, control)
+		netCount += count
+		requestCount += control.Requests
+		if count > 0 {
+			added.peakRate = max(added.peakRate, divide(count, control.Requests))
+		}
+	}
+	added.meanRate = divide(netCount, requestCount)
+	return added
+}
+
+// restoredErrors is the part of a service's error rate that restored traffic explains, over the window and in one span.
+type restoredErrors struct{ meanRate, peakRate spec.Ratio }
+
+// allowInheritedErrors excuses the same errors in the services that inherit them through hard calls.
+func allowInheritedErrors(measurements []Measurement, calls []snapshot.Call, restored map[int]restoredErrors) {
+	inherited := map[int]restoredErrors{}
+	var sumCallees func(service int) restoredErrors
+	sumCallees = func(service int) restoredErrors {
+		sum, isVisited := inherited[service]
+		if failed := findMeasurement(measurements, Subject{service, CheckFailedRequests}); isVisited || failed.Candidate <= failed.Control {
+			return sum
+		}
+		inherited[service] = sum // This ends the recursion in a cycle of calls.
+		for _, call := range listOutgoingCalls(calls, service) {
+			if call.Kind == snapshot.CallHard && call.Callee != service {
+				own, indirect := restored[call.Callee], sumCallees(call.Callee)
+				sum.meanRate = min(sum.meanRate+multiply(own.meanRate+indirect.meanRate, call.CallerFraction), spec.One)
+				sum.peakRate = min(sum.peakRate+multiply(own.peakRate+indirect.peakRate, call.CallerFraction), spec.One)
+			}
+		}
+		inherited[service] = sum
+		return sum
+	}
+	for index := 0; index < len(measurements) && len(restored) > 0; index++ {
+		switch current := &measurements[index]; current.Check {
+		case CheckFailedRequests:
+			current.allow(sumCallees(current.Service).meanRate)
+		case CheckErrorSpike:
+			current.allow(sumCallees(current.Service).peakRate)
+		}
+	}
+}
+
+// listOutgoingCalls returns the part of a snapshot's calls whose caller is service.
+func listOutgoingCalls(calls []snapshot.Call, service int) []snapshot.Call {
+	findFirst := func(caller int) int {
+		return sort.Search(len(calls), func(index int) bool { return calls[index].Caller >= caller })
+	}
+	return calls[findFirst(service):findFirst(service+1)]
+}
