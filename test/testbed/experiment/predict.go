@@ -72,7 +72,14 @@ func (p Predictor) predictExperiment(ctx context.Context, experiment *Experiment
 	if err := prediction.parseVerdict(output); err != nil {
 		return prediction, pair{}, fmt.Errorf("rehearse %s: %w", prediction.Experiment, cmp.Or(exitError, err))
 	}
-	return prediction, pair{}, nil
+	seriesPath := filepath.Join(directory, "series.csv")
+	_, err = runTwin("replay", "--scenario", scenarioName, "--series", seriesPath, "--until", fmt.Sprintf("%dm", runMinutes))
+	if err != nil {
+		return prediction, pair{}, err
+	}
+	predicted, err := readSeries(seriesPath)
+	prediction.Candidate = new(summarizeOutcome(predicted.candidate))
+	return prediction, predicted, err
 }
 
 func (p *Prediction) parseVerdict(output []byte) error {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/kobaltline/twin/test/testbed"
 )
@@ -41,7 +42,8 @@ func (s *Set) WriteComparison(ctx context.Context, output io.Writer, predictor P
 		}
 	}
 	for _, label := range slices.Sorted(maps.Keys(rows)) {
-		if slices.Max(rows[label]) > 0 {
+		isRecordedDemand := strings.Contains(label, "requests/s") && strings.HasSuffix(label, "twin")
+		if slices.Max(rows[label]) > 0 && !isRecordedDemand {
 			fmt.Fprintf(output, "%s %2d\n", label, rows[label])
 		}
 	}

@@ -48,6 +48,14 @@ loop:
       calls: [{callee: vault, fraction: 1}, {callee: shop, fraction: 0.02, soft: true}]
       settings: {reload: restart}
     - {name: vault, hosts: 4, utilization: 0.5, shape: lognormal}
+mesh: # like the busy profile: each request reaches a hub near saturation four times
+  defaults: {concurrency: 4, queue_limit: 8, request_timeout: 20s}
+  services:
+    - {name: edge, hosts: 3, utilization: 0.2, external_rate: 10, shape: lognormal, calls: [{callee: left, fraction: 1}, {callee: right, fraction: 1}]}
+    - {name: left, hosts: 3, utilization: 0.3, shape: lognormal, calls: [{callee: inner, fraction: 1}, {callee: hub, fraction: 1}]}
+    - {name: right, hosts: 3, utilization: 0.3, shape: lognormal, calls: [{callee: inner, fraction: 1}, {callee: hub, fraction: 1}]}
+    - {name: inner, hosts: 3, utilization: 0.5, shape: lognormal, calls: [{callee: hub, fraction: 1}]}
+    - {name: hub, hosts: 5, utilization: 0.86, shape: lognormal, settings: {autoscaler.enabled: false}}
 burn:
   services:
     - {name: web, hosts: 3, utilization: 0.3, external_rate: 20, shape: narrow, calls: [{callee: render, fraction: 1}], settings: {request_timeout: 2s}}

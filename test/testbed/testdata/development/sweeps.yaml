@@ -149,3 +149,11 @@
   dose: {from: 1.1, to: 1.55}
   change: {services: [render], set: {cpu_cost: DOSE}}
   faults: [{kind: traffic_surge, services: [web], at: 5m, duration: 5m, factor: 1.5}]
+- name: mesh/timeout-zone-loss
+  dose: {from: 1500, to: 6000}
+  change: {services: [left, right, inner], set: {request_timeout: DOSEms}}
+  faults: [{kind: host_loss, services: [edge, left, right, inner, hub], zones: [z2], at: 5m, duration: 10m}]
+- name: mesh/queue-zone-loss
+  dose: {from: 16, to: 256, integer: true}
+  change: {services: [hub], set: {queue_limit: DOSE}}
+  faults: [{kind: host_loss, services: [edge, left, right, inner, hub], zones: [z2], at: 5m, duration: 10m}]
