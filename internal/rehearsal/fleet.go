@@ -10,6 +10,7 @@ import (
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+	"golang.org/x/sync/errgroup"
 )
 
 // Fleet is a snapshot with the derived data that all of its runs share. It is safe for concurrent use.
@@ -35,6 +36,20 @@ func (f *Fleet) Derive(source *snapshot.Snapshot) (*Fleet, error) {
 		return nil, err
 	}
 	return &Fleet{Snapshot: prepared.Snapshot, Prepared: prepared, resolver: f.resolver}, nil
+}
+
+// Preload builds, on coreCount cores, the data that the fleet's first run would build on one.
+func (f *Fleet) Preload(coreCount int) error {
+	var group errgroup.Group
+	group.SetLimit(coreCount)
+	for index := range f.Prepared.CountBlocks() {
+		group.Go(func() (err error) {
+			defer recoverPanic(&err)
+			f.Prepared.LoadBlock(index)
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 // GetRecordingID returns the ID of the snapshot from which the fleet's is derived, or else its own.

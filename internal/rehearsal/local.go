@@ -21,6 +21,9 @@ func (e Executor) Rehearse(ctx context.Context, fleet *Fleet, change *spec.Chang
 	if err := fleet.ValidateInput(change, scenarios); err != nil {
 		return nil, err
 	}
+	if err := fleet.Preload(runtime.GOMAXPROCS(0)); err != nil {
+		return nil, err
+	}
 	if e.Engine == nil {
 		e.Engine = &engine.Engine{Controllers: &process.Host{}}
 		defer e.Engine.Controllers.Close()

@@ -42,23 +42,23 @@ type cachedFleet struct {
 	derived *lru.Cache[string, *rehearsal.Fleet]
 	// unpinChunks releases the fleet's chunks, which it shares with peers and with the next window.
 	unpinChunks func()
+	sizeBytes   int64
 }
 
 func newFleetCache(ctx context.Context, chunks *chunkFetcher, limitBytes int64, logger *slog.Logger) *fleetCache {
 	cache := &fleetCache{ctx: ctx, chunks: chunks, limitBytes: limitBytes, logger: logger}
 	// NewLRU fails only for a size below 1.
 	cache.fleets, _ = simplelru.NewLRU(maxFleetCount, func(_ string, fleet cachedFleet) {
-		cache.totalBytes -= estimateFleetBytes(&fleet.Snapshot.Manifest)
+		cache.totalBytes -= fleet.sizeBytes
 		fleet.unpinChunks()
 	})
 	return cache
 }
 
-// estimateFleetBytes returns the memory of a loaded snapshot with its chunks.
-func estimateFleetBytes(manifest *snapshot.Manifest) int64 {
-	const bytesPerHost, bitsPerHostSample, bytesPerService, bytesPerServiceSample, bytesPerCall = 128, 10, 6500, 4, 100
-	return int64(manifest.HostCount*(bytesPerHost+bitsPerHostSample*manifest.SampleCount/8) +
-		manifest.ServiceCount*(bytesPerService+bytesPerServiceSample*manifest.SampleCount) + manifest.CallCount*bytesPerCall)
+// estimateSnapshotBytes returns the memory of a decoded snapshot with its chunks, before the model prepares it.
+func estimateSnapshotBytes(manifest *snapshot.Manifest) int64 {
+	const bytesPerHost, bitsPerHostSample, bytesPerCall = 128, 10, 40
+	return int64(manifest.HostCount*(bytesPerHost+bitsPerHostSample*manifest.SampleCount/8) + manifest.CallCount*bytesPerCall)
 }
 
 func (c *fleetCache) getFleet(ctx context.Context, snapshotID string, sources *twinv1.ChunkSources) (*rehearsal.Fleet, error) {
@@ -113,10 +113,11 @@ func (c *fleetCache) loadFleet(snapshotID string, sources *twinv1.ChunkSources) 
 		return nil, err
 	}
 	derived, _ := lru.New[string, *rehearsal.Fleet](maxFleetCount) // Fails only for a size below 1.
+	sizeBytes := estimateSnapshotBytes(manifest) + fleet.Prepared.EstimateSizeBytes()
 	c.mutex.Lock()
 	c.fleets.Remove(fleet.GetRecordingID())
-	c.fleets.Add(fleet.GetRecordingID(), cachedFleet{fleet, derived, unpinChunks})
-	c.totalBytes += estimateFleetBytes(&fleet.Snapshot.Manifest)
+	c.fleets.Add(fleet.GetRecordingID(), cachedFleet{fleet, derived, unpinChunks, sizeBytes})
+	c.totalBytes += sizeBytes
 	c.mutex.Unlock()
 	c.evictDownTo(c.limitBytes, 1)
 	return fleet, nil
@@ -149,7 +150,8 @@ func (c *fleetCache) deriveFleet(snapshotID string, manifest *snapshot.Manifest,
 
 func (c *fleetCache) decodeFleet(snapshotID string, manifest *snapshot.Manifest, sources *twinv1.ChunkSources) (*rehearsal.Fleet, error) {
 	// Evicting first lets a worker replace a snapshot that does not fit in its memory twice.
-	c.evictDownTo(c.limitBytes-estimateFleetBytes(manifest), 0)
+	const preparedSizeFactor = 4
+	c.evictDownTo(c.limitBytes-preparedSizeFactor*estimateSnapshotBytes(manifest), 0)
 	startTime := time.Now()
 	if err := c.chunks.downloadSnapshot(c.ctx, snapshotID, sources); err != nil {
 		return nil, err

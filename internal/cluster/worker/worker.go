@@ -189,7 +189,9 @@ func (w *Worker) StartPreload(preload *twinv1.Preload) {
 			_ = w.chunks.downloadSnapshot(w.ctx, preload.GetSnapshotId(), preload.GetChunkSources())
 			return
 		}
-		_, _ = w.fleets.getFleet(w.ctx, preload.GetSnapshotId(), preload.GetChunkSources())
+		if fleet, err := w.fleets.getFleet(w.ctx, preload.GetSnapshotId(), preload.GetChunkSources()); err == nil {
+			_ = fleet.Preload(w.config.Cores)
+		}
 		w.preloadedID.Store(&preload.SnapshotId)
 		w.client.SendHeartbeat()
 	})
