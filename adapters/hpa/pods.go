@@ -17,6 +17,9 @@ import (
 	"github.com/kobaltline/twin/controller"
 )
 
+// Kubernetes reads usage in whole millicores, so a request of one core gives a resolution of 0.1%.
+const requestMillicores = 1000
+
 // A running pod has been ready since long ago. twin reports a host whose sample is too fresh as unready.
 var (
 	runningPods = podCache{phase: corev1.PodRunning}
@@ -34,8 +37,7 @@ func (c *podCache) listPods(count int) []*corev1.Pod {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for len(c.pods) < count {
-		// With this request, a usage in millicores equals a utilization in millionths.
-		requests := corev1.ResourceList{corev1.ResourceCPU: *resource.NewMilliQuantity(controller.One, resource.DecimalSI)}
+		requests := corev1.ResourceList{corev1.ResourceCPU: *resource.NewMilliQuantity(requestMillicores, resource.DecimalSI)}
 		c.pods = append(c.pods, &corev1.Pod{
 			ObjectMeta: metav1.ObjectMeta{Name: string(c.phase) + strconv.Itoa(len(c.pods))},
 			Spec:       corev1.PodSpec{Containers: []corev1.Container{{Resources: corev1.ResourceRequirements{Requests: requests}}}},
@@ -69,7 +71,7 @@ func (s podSource) List(labels.Selector) ([]*corev1.Pod, error) {
 func (s podSource) GetResourceMetric(context.Context, corev1.ResourceName, string, labels.Selector, string) (metrics.PodMetricsInfo, time.Time, error) {
 	samples := make(metrics.PodMetricsInfo, s.observation.Total())
 	for _, pod := range runningPods.listPods(s.observation.Ready) {
-		samples[pod.Name] = metrics.PodMetric{Value: s.observation.CPU}
+		samples[pod.Name] = metrics.PodMetric{Value: s.observation.CPU * requestMillicores / controller.One}
 	}
 	return samples, time.Time{}, nil
 }
