@@ -1,6 +1,8 @@
 package model
 
 import (
+	"slices"
+
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/controllers"
@@ -79,9 +81,10 @@ type decider struct {
 
 type pendingDecision struct {
 	controller.Decision
-	service  *service
-	instance int
-	err      error
+	service   *service
+	instance  int
+	err       error
+	isProcess bool
 	// finish is nil unless the decision awaits the reply of a process.
 	finish func(reply []byte, decision *controller.Decision) error
 }
@@ -115,14 +118,15 @@ func (s *service) findNextDecision() tick {
 // startDecisions calls the controllers that are due, and finishes the service's tick unless it must wait for a process.
 func (s *service) startDecisions() {
 	d := &s.shard.decider
-	firstPending, callCount := len(d.pending), len(d.calls)
+	firstPending := len(d.pending)
 	s.recordSignal()
 	for index := range controllerKinds {
 		if kind := &controllerKinds[index]; s.canDecide(kind.role) {
 			kind.start(s)
 		}
 	}
-	if len(d.calls) == callCount {
+	// A decision from a transition table also waits, or the order of the tick's messages would depend on that table.
+	if !slices.ContainsFunc(d.pending[firstPending:], func(pending pendingDecision) bool { return pending.isProcess }) {
 		s.applyDecisions(d.pending[firstPending:])
 		d.pending = d.pending[:firstPending]
 	}
@@ -143,6 +147,7 @@ func invokeController[S, O any](s *service, instance int, invoker *controllers.I
 	pending := &d.pending[len(d.pending)-1]
 	request, err := invoker.Invoke(input, &pending.Decision)
 	pending.service, pending.instance, pending.err, pending.finish = s, instance, err, nil
+	pending.isProcess = invoker.IsProcess()
 	if request != nil {
 		pending.finish = invoker.Finish
 		d.calls = append(d.calls, sim.Call{Endpoint: sim.Endpoint(role), Request: request})

@@ -14,6 +14,7 @@ import (
 	"github.com/kobaltline/twin/internal/model/controllers/pusher"
 	"github.com/kobaltline/twin/internal/model/controllers/repair"
 	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
 // callerFunc answers the calls to process controllers one at a time.
@@ -103,4 +104,33 @@ controllers:
 	expectBetween(t, "concurrency", metrics.Concurrency, 3_199_000, 3_201_000)
 	expectBetween(t, "memory", metrics.Memory, 599_990, 600_010)
 	expectBetween(t, "latency", metrics.Latency, 50, 50)
+}
+
+// The kernel compares the batches of a repeated step, when the transition table may hold other entries.
+func TestBatchesDoNotDependOnWhichDecisionsTheTableHolds(t *testing.T) {
+	forEachRandomRun(t, func(t *testing.T, fleet testFleet, runSpec model.RunSpec) {
+		collectBatches := func(hitInterval int) (batches []sim.Batch) {
+			lookupCount := 0
+			findReply := func(request []byte) ([]byte, bool) {
+				lookupCount++
+				call := sim.Call{Request: request}
+				err := callStockController(&call)
+				return call.Reply, err == nil && lookupCount%hitInterval == 0
+			}
+			set := controllers.NewProcessSet([controller.RoleCount]*controllers.Process{{FindReply: findReply}})
+			simulation := fleet.newSimulation(runSpec, model.Options{Controllers: set, Caller: callerFunc(callStockController)})
+			shard, inputs := testsupport.RequireValue(simulation.NewShard(0)), make([]sim.Batch, 1)
+			for step := range simulation.StepCount {
+				output := sim.Output{Batches: make([]sim.Batch, 1)}
+				if shard.Step(step, inputs, &output) != nil {
+					break
+				}
+				inputs, batches = output.Batches, append(batches, output.Batches...)
+			}
+			return batches
+		}
+		if !slices.EqualFunc(collectBatches(1), collectBatches(2), slices.Equal) {
+			t.Error("the batches differ when the table lacks every second decision")
+		}
+	})
 }

@@ -76,6 +76,9 @@ func newInvoker[S, O any](
 // Role returns the role whose decisions the invoker obtains.
 func (i *Invoker[S, O]) Role() controller.Role { return i.schema.Role }
 
+// IsProcess reports whether a child process implements the role.
+func (i *Invoker[S, O]) IsProcess() bool { return i.process != nil }
+
 // ReadsInput reports whether the controller has declared an optional input. The caller leaves the others zero.
 func (i *Invoker[S, O]) ReadsInput(input spec.ControllerInput) bool {
 	return i.process != nil && slices.Contains(i.process.Inputs, input)

@@ -31,6 +31,8 @@ const (
 	EventRevertFinished EventKind = "revert_finished"
 	EventPolicyChanged  EventKind = "policy_changed"
 	EventAdopted        EventKind = "adopted"
+	// EventControllersReplaced is a recording whose executables differ from the previous one's.
+	EventControllersReplaced EventKind = "controllers_replaced"
 )
 
 var endEventKinds = map[rollout.Outcome]EventKind{

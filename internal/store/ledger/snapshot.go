@@ -88,11 +88,22 @@ func applyAddSnapshot(tx *transaction, input addSnapshotInput) (Snapshot, error)
 		snapshot = input.Snapshot
 		snapshot.CreatedAt = tx.now
 		tx.putRecord(tableSnapshotChunks, snapshot.ID, input.Chunks)
+		tx.recordReplacedControllers(snapshot)
 	}
 	snapshot.Sequence = tx.incrementCounter("snapshots")
 	tx.putRecord(TableSnapshots, snapshot.ID, snapshot)
 	tx.indexSnapshot(snapshot)
 	return snapshot, nil
+}
+
+func (tx *transaction) recordReplacedControllers(added Snapshot) {
+	if added.Parent != "" {
+		return
+	}
+	if latest, found := tx.GetLatestRecording(); found && !slices.Equal(latest.Controllers, added.Controllers) {
+		detail := fmt.Sprintf("snapshot %.12s has the controller executables %.12s instead of %.12s", added.ID, added.Controllers, latest.Controllers)
+		tx.recordEvent(Event{Kind: EventControllersReplaced, Actor: added.CreatedBy, Detail: detail})
+	}
 }
 
 // DeleteSnapshot removes a snapshot and those derived from it, which would keep its chunks, from
