@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/cpumeter"
@@ -110,7 +110,7 @@ func newStatsReport(stats timewarp.Stats) *twinv1.AttemptReport {
 func compressParts(parts map[int][]byte) map[uint32][]byte {
 	compressed := map[uint32][]byte{}
 	for shard, part := range parts {
-		compressed[uint32(shard)] = slices.Clone(s2.Encode(nil, part)) // The encoder's buffer has the size of its input.
+		compressed[uint32(shard)] = slices.Clone(snappy.Encode(nil, part)) // The encoder's buffer has the size of its input.
 	}
 	return compressed
 }
@@ -118,7 +118,7 @@ func compressParts(parts map[int][]byte) map[uint32][]byte {
 func decompressParts(compressed map[uint32][]byte) (map[int][]byte, error) {
 	parts := map[int][]byte{}
 	for shard, encoded := range compressed {
-		part, err := s2.Decode(nil, encoded)
+		part, err := snappy.Decode(nil, encoded)
 		if err != nil {
 			return nil, fmt.Errorf("decompress the data of shard %d: %w", shard, err)
 		}

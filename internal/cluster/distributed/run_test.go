@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/cpumeter"
 	"github.com/kobaltline/twin/internal/rpc/link"
@@ -261,7 +261,7 @@ func TestRunSurvivesCoordinatorAndItsSuccessor(t *testing.T) {
 }
 
 func TestRunStartsAgainIfItsCheckpointIsInvalid(t *testing.T) {
-	part := s2.Encode(nil, []byte("another format"))
+	part := snappy.Encode(nil, []byte("another format"))
 	outcome := startCluster(t, 2).startRun(0, simtest.NewRandomModel(7, 2), func(job *Job) {
 		job.Resume = &twinv1.RunCheckpoint{Step: 1, Parts: [][]byte{part, part}}
 	}).finish()
