@@ -123,12 +123,14 @@ func (n *Node) newProcess(index int) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
+	hasPrediction := n.agreed.flags&flagNoPrediction == 0
 	p := &process{
-		index: index, stepCount: n.simulation.StepCount, shard: shard, throttle: newThrottle(n.options.Limits, n.options.Network != nil),
-		output:  sim.Output{Batches: make([]sim.Batch, n.simulation.ShardCount)},
-		history: history{shardCount: n.simulation.ShardCount},
+		index: index, stepCount: n.simulation.StepCount, shard: shard,
+		throttle: newThrottle(n.options.Limits, n.options.Network != nil, hasPrediction),
+		output:   sim.Output{Batches: make([]sim.Batch, n.simulation.ShardCount)},
+		history:  history{shardCount: n.simulation.ShardCount},
 	}
-	if n.agreed.flags&flagNoPrediction == 0 {
+	if hasPrediction {
 		p.history.prediction = n.options.Predictions[index]
 	}
 	if n.options.Resume != nil {

@@ -35,8 +35,9 @@ type Limits struct {
 	MaxWindow int
 	// MaxHistoryBytes stops the speculation of a shard whose saved states and batches are larger. The default is 64 MiB.
 	MaxHistoryBytes int
-	// These switch off the rules of throttle. They gain nothing, and are set only to measure a rule; see
-	// journal/shard-kernel.md.
+	// These switch off the rules of throttle. Together they make every shard repeat a full window until its inputs have
+	// converged. That takes a tenth of the rounds and wastes three quarters of the work, so it is off by default. Turn
+	// it on to finish one run sooner if a round takes longer than five steps; see journal/shard-kernel.md.
 	DisableWindow, DisableCredits bool
 }
 

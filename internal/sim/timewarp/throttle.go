@@ -8,38 +8,51 @@ const (
 	maxCreditWindows = 2
 	// minSaveInterval is a little more than the count of steps that cost as much as saving a state.
 	minSaveInterval = 4
+	// The mean gap is an exponential average over about meanGapCount gaps, each of at most maxGapWindows windows.
+	meanGapCount  = 8
+	maxGapWindows = 4
 )
 
 // throttle decides how far one shard runs ahead of GVT. It reads no clock, so a run's rollbacks are reproducible.
+//
+// The window is the expected gap: the count of steps that commit between two rounds in which any shard sends a
+// correction. It is the same on all shards, because a round waits for the slowest, and a shard that speculates alone only
+// delays it. Gaps also show in lockstep, which therefore needs no trial speculation.
 type throttle struct {
 	Limits
-	// window is the same on all shards. A round waits for the slowest, so a shard that speculates alone only delays it.
 	window int
 	// minWindow is the smallest window that saves enough rounds to pay for a saved state.
 	minWindow int
-	credits   int
+	// currentGap has not ended yet. gapSum is meanGapCount times the mean of the earlier ones.
+	currentGap, gapSum int
+	credits            int
 }
 
-// newThrottle returns a throttle that starts in lockstep. A round in shared memory is much cheaper than a saved state,
-// so there only the largest window is used.
-func newThrottle(limits Limits, hasNetwork bool) throttle {
-	if hasNetwork {
-		return throttle{Limits: limits, window: 1}
+// newThrottle returns a throttle that starts in lockstep.
+func newThrottle(limits Limits, hasNetwork, hasPrediction bool) throttle {
+	t := throttle{Limits: limits, window: 1, minWindow: min(minSaveInterval, limits.MaxWindow)}
+	if !hasNetwork {
+		// A round in shared memory is much cheaper than a saved state.
+		t.minWindow = limits.MaxWindow
 	}
-	return throttle{Limits: limits, window: 1, minWindow: limits.MaxWindow}
+	// A candidate differs from its control on few shards, whose lack of credits would hold back all the others.
+	t.DisableCredits = t.DisableCredits || hasPrediction
+	return t
 }
 
-// recordRound adapts to a round that committed committedCount steps. Corrections also occur with a window of 1, so
-// lockstep sees whether predictions hold without relying on them.
+// recordRound adapts to a round that committed committedCount steps.
 func (t *throttle) recordRound(committedCount int, hasCorrections bool) {
 	t.credits = min(t.credits+committedCount, maxCreditWindows*t.MaxWindow*creditsPerWastedStep)
-	switch {
-	case t.DisableWindow:
+	t.currentGap += committedCount
+	if hasCorrections {
+		t.gapSum += min(t.currentGap, maxGapWindows*t.MaxWindow) - t.gapSum/meanGapCount
+		t.currentGap = 0
+	}
+	t.window = min(max(t.gapSum/meanGapCount, t.currentGap), t.MaxWindow)
+	if t.DisableWindow {
 		t.window = t.MaxWindow
-	case hasCorrections:
-		t.window = max(t.window/4, 1)
-	default:
-		t.window = min(2*t.window, t.MaxWindow)
+	} else if t.window < t.minWindow {
+		t.window = 1
 	}
 }
 
@@ -47,14 +60,10 @@ func (t *throttle) recordWaste(stepCount int) { t.credits -= creditsPerWastedSte
 
 // computeLimit returns the first step that the shard must not execute.
 func (t *throttle) computeLimit(gvt int) int {
-	switch {
-	case t.window < t.minWindow:
-		return gvt + 1
-	case t.DisableCredits:
+	if t.DisableCredits {
 		return gvt + t.window
-	default:
-		return gvt + min(t.window, 1+max(t.credits, 0)/creditsPerWastedStep)
 	}
+	return gvt + min(t.window, 1+max(t.credits, 0)/creditsPerWastedStep)
 }
 
 // computeSaveInterval returns the count of steps between two saved states. A large window implies rare rollbacks.
