@@ -30,13 +30,13 @@ type incident struct {
 
 var incidents = []incident{
 	{"slow-start", verdict.CheckChurn, "orders", "repair.restart autoscaler.scale_up pusher.push", allControllers},
-	{"slack-2021", verdict.CheckErrorSpike, "chat-web", "autoscaler.scale_down autoscaler.scale_up", controllerNames{spec.Autoscaler}},
-	{"slack-2022", verdict.CheckRecovery, "vitess", "pusher.stage pusher.rollback", nil},
+	{"slack-2021", verdict.CheckErrorSpike, "chat-web", "autoscaler.scale_up", controllerNames{spec.Autoscaler}},
+	{"slack-2022", verdict.CheckRecovery, "memcached", "", nil},
 	{"dynamodb-2015", verdict.CheckRecovery, "table-metadata", "", nil},
-	{"google-cloud-2025", verdict.CheckRecovery, "policy-store", "repair.restart", controllerNames{spec.Repair}},
+	{"google-cloud-2025", verdict.CheckRecovery, "policy-store", "repair.restart", nil},
 	{"azure-2012", verdict.CheckErrorSpike, "compute-node", "repair.replace pusher.push", controllerNames{spec.Repair, spec.Pusher}},
-	{"buildkite-2016", verdict.CheckRecovery, "ci-site", "repair.restart repair.reimage", controllerNames{spec.Repair}},
-	{"ingress-nginx-5671", verdict.CheckErrorSpike, "ingress", "autoscaler.scale_up pusher.push repair.restart", allControllers},
+	{"buildkite-2016", verdict.CheckRecovery, "ci-site", "repair.restart", controllerNames{spec.Repair}},
+	{"ingress-nginx-5671", verdict.CheckErrorSpike, "ingress", "autoscaler.scale_up pusher.push traffic.overload repair.restart", allControllers},
 }
 
 func (i *incident) isExpectedViolation(violation verdict.Violation) bool {

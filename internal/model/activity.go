@@ -70,12 +70,13 @@ const (
 	ReasonUnreadyHosts // the load of unready hosts moved to the others
 	ReasonWarmup       // fresh processes used extra CPU
 	ReasonCallerLoad   // callers sent more or less than the recorded load
+	ReasonWaiting      // waiting for slow callees lowered utilization
 	ReasonRetries      // callers retried failed calls
 )
 
 var reasonNames = [...]string{
 	"", "starting", "overloaded", "crashed", "dependency", "boot_dependency", "hung", "out_of_memory", "false_health", "lost",
-	"demand", "unready_hosts", "warmup", "caller_load", "retries",
+	"demand", "unready_hosts", "warmup", "caller_load", "waiting", "retries",
 }
 
 // String returns the reason's name, which is empty for ReasonNone.

@@ -195,7 +195,8 @@ func (s *service) finishCensus() {
 	b, lane := s.block, s.lane%vec.LaneCount
 	b.LiveCount[lane] = vec.Float(s.counts[classLive])
 	b.ReadyCapacity[lane], b.SampledCapacity[lane] = vec.Float(s.readyCapacity), vec.Float(s.sampledCapacity)
-	b.InjectedErrors[lane] = s.injectedErrors.Add(s.computeStaleViewErrors().Mul(vec.Float(1).Sub(s.injectedErrors)))
+	staleErrors := s.updateStaleViews()
+	b.InjectedErrors[lane] = s.injectedErrors.Add(staleErrors.Mul(vec.Float(1).Sub(s.injectedErrors)))
 	s.blendConfigs()
 	b.MarkChanged(s.bit)
 	s.countHostTicks(s.shard.now)

@@ -68,6 +68,8 @@ type host struct {
 	lastRepairAt, historyResetAt tick
 	// createdAt is when the process started, and reloadEnd the end of a hot reload.
 	createdAt, reloadEnd tick
+	// joinedAt is when a host with flagUnlisted became a member.
+	joinedAt tick
 	// retryAt is the timeout of a request that no zone has granted.
 	retryAt tick
 }

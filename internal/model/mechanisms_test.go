@@ -107,11 +107,13 @@ func TestRetriesMaskErrorsAndAddLoad(t *testing.T) {
 	}
 }
 
-func TestSlowCalleeCausesTimeouts(t *testing.T) {
+func TestSlowCalleeCausesTimeoutsAndLowersCPU(t *testing.T) {
 	slowdown := model.Fault{Kind: spec.FaultSlowdown, Services: onDB, Latency: 2 * spec.Second, At: 10 * minute, Duration: 20 * minute}
 	expectBetween(t, "errors with a 1 s timeout", runChain(t, noControllers, slowdown).getErrorRate("api", 20*minute), 1, 1)
 	run := runChain(t, "request_timeout: 10s, autoscaler.min_hosts: 6", slowdown)
 	expectBetween(t, "errors with a 10 s timeout", run.getErrorRate("api", 10*minute), 0, 0)
+	expectBetween(t, "utilization while waiting", run.getUtilization("api", 10*minute), 0.14, 0.16)
+	expectBetween(t, "hosts removed while waiting", run.countHosts("api", model.RecordScaleDown), 6, 12)
 }
 
 func TestDeviationsDecayInCallCycles(t *testing.T) {

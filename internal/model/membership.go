@@ -1,19 +1,27 @@
 package model
 
 import (
+	"slices"
+
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/vec"
 )
+
+// minPushTicks is the time that ticks add to even an immediate push: one until the pusher decides, and one for delivery.
+const minPushTicks = 2
 
 // membershipState is the difference between a service's hosts and the list that its callers hold.
 type membershipState struct {
 	// hasChange is true if the pusher has not yet pushed a change made at changedAt or later.
 	hasChange bool
 	changedAt tick
-	// staleCount counts removed hosts that callers still list, and that no longer answer.
-	staleCount int32
+	// nextStaleAt is the next removedHost.staleAt, as of the latest census.
+	nextStaleAt tick
 }
+
+// removedHost is a host that callers still list. From staleAt on, it no longer answers.
+type removedHost struct{ removedAt, staleAt tick }
 
 // needsMembershipPush reports whether callers learn of membership changes only through the pusher. Otherwise, and in an
 // ablation of the pusher, they discover them at once and at no cost.
@@ -24,6 +32,7 @@ func (s *service) needsMembershipPush(slot int) bool {
 func (s *service) addMember(slot int) {
 	if s.needsMembershipPush(slot) {
 		s.hosts[slot].flags |= flagUnlisted
+		s.hosts[slot].joinedAt = s.shard.now
 		s.markMembershipChanged()
 	}
 }
@@ -36,7 +45,8 @@ func (s *service) removeMember(slot int) {
 	}
 	s.markMembershipChanged()
 	if h.has(flagAdmitted) {
-		s.draining.addItem(s.shard.now + 1 + ceilTicks(s.getConfig(slot).DrainTime))
+		removed := removedHost{s.shard.now, s.shard.now + minPushTicks + ceilTicks(s.getConfig(slot).DrainTime)}
+		s.removedHosts = append(s.removedHosts, removed)
 	}
 }
 
@@ -47,25 +57,36 @@ func (s *service) markMembershipChanged() {
 	}
 }
 
-// computeStaleViewErrors returns the fraction of requests that callers send to removed hosts.
-func (s *service) computeStaleViewErrors() vec.Float {
-	staleCount := s.membership.staleCount
+// updateStaleViews returns the fraction of requests that callers send to removed hosts that no longer answer.
+func (s *service) updateStaleViews() vec.Float {
+	var staleCount int32
+	s.membership.nextStaleAt = neverTick
+	for _, removed := range s.removedHosts {
+		if removed.staleAt <= s.shard.now {
+			staleCount++
+		} else {
+			s.membership.nextStaleAt = min(s.membership.nextStaleAt, removed.staleAt)
+			s.touch()
+		}
+	}
 	if staleCount == 0 {
 		return 0
 	}
 	return vec.Divide(staleCount, staleCount+s.counts[classLive]).Mul(convertRatio(spec.One - s.externalShare))
 }
 
-// listHosts records that the callers have received the current host list.
-func (s *service) listHosts() {
-	s.draining = s.draining[:0]
-	if s.membership.staleCount > 0 {
-		s.membership.staleCount = 0
+// listHosts records that the callers have received the host list of tick pushedAt. The pusher took that list after the
+// tick's new hosts had started, and before the autoscaler's removals.
+func (s *service) listHosts(pushedAt tick) {
+	if len(s.removedHosts) > 0 {
+		s.removedHosts = slices.DeleteFunc(s.removedHosts, func(removed removedHost) bool { return removed.removedAt < pushedAt })
 		s.markCensusChanged()
 	}
 	for _, slot := range s.listSlots(classUnlisted) {
-		s.hosts[slot].flags &^= flagUnlisted
-		s.updateHost(slot)
+		if h := &s.hosts[slot]; h.joinedAt <= pushedAt {
+			h.flags &^= flagUnlisted
+			s.updateHost(slot)
+		}
 	}
 }
 
@@ -78,7 +99,8 @@ func (s *service) startPusherDecision() {
 	input.Now, input.Settings = s.shard.now.toMillis(), s.getImageConfig().getPusherSettings()
 	input.Observation = controller.PusherObservation{Membership: input.Observation.Membership[:0]}
 	if s.membership.hasChange {
-		change := controller.MembershipChange{Service: int(s.id), Since: s.membership.changedAt.toMillis()}
+		// A change counts from the middle of its tick, which rounds the debounce to the nearest count of ticks.
+		change := controller.MembershipChange{Service: int(s.id), Since: s.membership.changedAt.toMillis() + int64(TickLength)/2}
 		input.Observation.Membership = append(input.Observation.Membership, change)
 	}
 	invokeController(s, instancePusher, &d.controllers.Pusher, input)

@@ -1,5 +1,7 @@
 package model
 
+import "github.com/kobaltline/twin/internal/model/traffic"
+
 const (
 	// An overload starts at a loss of overloadStartLoss, and ends below overloadEndLoss.
 	overloadStartLoss, overloadEndLoss = 1.0 / 128, 1.0 / 512
@@ -12,7 +14,9 @@ const (
 // recordOverload records that the service starts or stops failing requests for lack of capacity, or does so for
 // another reason.
 func (s *service) recordOverload() {
-	if reason := s.findOverloadReason(); reason != s.overloadReason {
+	reason := s.findOverloadReason()
+	s.block.UpdateLateShare(int(s.lane), reason != ReasonNone)
+	if reason != s.overloadReason {
 		s.overloadReason = reason
 		s.block.overloadedLanes.Assign(s.bit, reason != ReasonNone)
 		activity := s.recordActivity(noSlot, RecordOverload, reason)
@@ -52,6 +56,8 @@ func (s *service) findScalingReason(delta int) Reason {
 	b := s.block
 	callerLoad := b.FirstLoad[s.lane].Sub(b.externalLoads[s.lane])
 	switch reason := s.findLoadReason(); {
+	case delta < 0 && s.profile.BlocksOnCalls && b.InheritedWait[s.lane] > traffic.ToleratedWait:
+		return ReasonWaiting
 	case delta < 0 && callerLoad < -minCallerLoad:
 		return ReasonCallerLoad
 	case delta < 0:

@@ -146,7 +146,7 @@ func (s *service) recordTick() {
 	demand := b.telemetry.samples[s.shard.sampleOfTick[s.shard.now]].Demand[lane].Div(vec.Float(s.hostCapacity))
 	writeRecord(s.shard, &tickRecord{
 		recordHeader{service: s.id, at: s.shard.now, kind: recordTick}, s.countMachines(), s.counts[classReady],
-		demand, b.ErrorRate[lane], b.Latency[lane], b.CPU[lane],
+		demand, b.FailedShare[lane], b.Latency[lane], b.CPU[lane],
 	})
 }
 

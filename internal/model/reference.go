@@ -79,6 +79,8 @@ func (r *reference) fitProfile(metrics snapshot.MetricsPoint) traffic.Profile {
 		Concurrency: vec.Float(r.recorded.Concurrency),
 		LatencyP50:  vec.Divide(metrics.LatencyP50Millis, second),
 		LatencyP99:  vec.Divide(metrics.LatencyP99Millis, second),
+		// The fit assumes that a waiting request holds no worker. Without a rate, nothing supports that assumption.
+		BlocksOnCalls: metrics.RequestsPerSecond == 0,
 	}
 	if profile.LatencyP50 == 0 {
 		profile.LatencyP50 = profile.LatencyP99.Div(defaultTailRatio)

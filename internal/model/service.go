@@ -26,8 +26,7 @@ type service struct {
 	// liveByConfig splits the count of classLive by config, and routeShares by route. Both are nil if they cannot vary.
 	liveByConfig, routeShares []int32
 	watches                   []stageWatch
-	// draining holds the removed hosts that callers still list, by the tick at which they stop answering.
-	draining schedule
+	removedHosts              []removedHost
 	// signalHistory is a ring of the autoscaler's past signals, if a telemetry_delay fault needs them.
 	signalHistory    []vec.Float
 	controllerStates [instanceCount][]byte
@@ -110,7 +109,7 @@ func (s *service) receiveReply(m *message) {
 	case messageDenial:
 		s.receiveDenial(int(m.first), tick(m.second), m.index&1 != 0)
 	case messageMembership:
-		s.listHosts()
+		s.listHosts(tick(m.first))
 	case messagePushTimeout:
 		s.recordActivity(noSlot, RecordRequestFailed, ReasonNone)
 		s.markMembershipChanged()
@@ -129,8 +128,7 @@ func (s *service) fireTimers() {
 		s.startInitialHosts()
 	}
 	s.injectFaults()
-	if s.draining.getNextTick() <= s.shard.now {
-		s.membership.staleCount += s.draining.takeDue(s.shard.now)
+	if s.membership.nextStaleAt <= s.shard.now {
 		s.markCensusChanged()
 	}
 	if s.hostTimer <= s.shard.now {
@@ -153,7 +151,7 @@ func (s *service) finishTick() {
 	hasUnconfirmedFailure := s.reportStageHealth()
 	s.flushActivities()
 
-	next := min(s.hostTimer, s.faultTimer, s.draining.getNextTick(), s.getNextRestartTick(), s.findNextDecision())
+	next := min(s.hostTimer, s.faultTimer, s.membership.nextStaleAt, s.getNextRestartTick(), s.findNextDecision())
 	b.nextTimers[s.lane], b.earliestTimer = next, min(b.earliestTimer, next)
 	b.watchedLanes.Assign(s.bit, hasUnconfirmedFailure || s.recordsSignals)
 	b.touchedLanes &^= s.bit

@@ -98,7 +98,7 @@ func (s *service) copyState(c *stateCopier) {
 	copyValue(c, &s.serviceState)
 	copySlice(c, &s.hosts)
 	copySlice(c, &s.summaries)
-	copySlice(c, &s.draining)
+	copySlice(c, &s.removedHosts)
 	copyLength(c, &s.watches)
 	for index := range s.watches {
 		copyValue(c, &s.watches[index].stageWatchState)

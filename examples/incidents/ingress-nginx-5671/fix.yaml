@@ -1,3 +1,3 @@
 name: tolerant-liveness-probe
 services: [ingress]
-set: {repair.failure_threshold: 8}
+set: {repair.failure_threshold: 12}

@@ -16,6 +16,8 @@ const (
 	WindowTicks = 6
 	// LoadUnit is the value of Outputs.OutgoingLoad in the recording.
 	LoadUnit = 256
+	// ToleratedWait is the wait for callees that blocks no worker. Each further second blocks as many as are running.
+	ToleratedWait = 0.25
 	// maxRetryIterations bounds one tick's search for the load at which retries and errors agree. The next tick continues it.
 	maxRetryIterations = 12
 )
@@ -26,6 +28,8 @@ type Profile struct {
 	ServiceTime, Concurrency vec.Float
 	// LatencyP50 and LatencyP99 are what callers see. LatencyP99 must be the larger.
 	LatencyP50, LatencyP99 vec.Float
+	// BlocksOnCalls is true if long waits for callees leave workers idle, and so lower the CPU.
+	BlocksOnCalls bool
 }
 
 // Sample is the recording of a block's services at one time.
@@ -78,6 +82,9 @@ type Metrics struct {
 	Signal vec.Column
 	// A lane is due if its Signal is less than WakeBelow or exceeds WakeAbove, or if the tick exceeds WakeAfter.
 	WakeBelow, WakeAbove, WakeAfter vec.Column
+	// lateShare is the share of the replies whose callers have timed out, as of the latest UpdateLateShare.
+	// FailedShare combines it with ErrorRate.
+	lateShare, FailedShare vec.Column
 	// The caller reads and clears Sums.
 	Sums   Sums
 	window [WindowTicks]vec.Column
@@ -85,7 +92,7 @@ type Metrics struct {
 
 // Sums holds sums over ticks.
 type Sums struct {
-	// FailedDemand weights the recorded demand by ErrorRate, and OfferedDemand by FirstLoad.
+	// FailedDemand weights the recorded demand by FailedShare, and OfferedDemand by FirstLoad.
 	Demand, FailedDemand, OfferedDemand, CPU vec.Column
 }
 
@@ -106,7 +113,7 @@ type State struct {
 // Block holds the traffic of up to 16 services.
 type Block struct {
 	State
-	serviceTime, latencyP50, latencyStep, serviceVariation vec.Column
+	serviceTime, latencyP50, latencyStep, serviceVariation, blocksOnCalls vec.Column
 	// Hosts has one element, whose lanes are the services. In a wide block it has one for each service.
 	Hosts []Hosts
 	// Crossings lists the hosts whose IsOverloaded changed in the latest tick.
@@ -145,6 +152,7 @@ func (b *Block) AddService(lane int, profile Profile, settings *Settings, calls 
 	b.serviceTime[lane], b.latencyP50[lane] = profile.ServiceTime, profile.LatencyP50
 	b.latencyStep[lane] = profile.LatencyP50.Div(8).Min(1.0 / 64)
 	b.serviceVariation[lane] = profile.computeVariation()
+	b.blocksOnCalls[lane] = vec.Float(1).Masked(vec.Condition(profile.BlocksOnCalls))
 	b.hostInputs.departureInterval[lane] = profile.ServiceTime.Div(profile.Concurrency)
 	for _, factor := range []*vec.Column{&b.FirstLoad, &b.UsesRecordedShares, &b.ReloadFactor, &b.CallFactor, &b.WarmupProgress} {
 		factor[lane] = 1
@@ -229,6 +237,16 @@ func (b *Block) UpdateCallerTimeout(lane int, fallback vec.Float) {
 	if timeout := b.calls[lane].computeMeanTimeout(fallback); timeout != b.hostInputs.callerTimeout[lane] {
 		b.hostInputs.callerTimeout[lane] = timeout
 		b.MarkChanged(1 << lane)
+	}
+}
+
+// UpdateLateShare counts the requests whose callers time out within the service's own delay. Those of a soft or an
+// asynchronous call fail nowhere else. It is 0 unless isOverloaded.
+func (b *Block) UpdateLateShare(lane int, isOverloaded bool) {
+	b.lateShare[lane] = 0
+	if isOverloaded && b.FirstLoad[lane] > 0 {
+		delay := b.Latency[lane].Sub(b.InheritedWait[lane]).Sub(b.InjectedLatency[lane])
+		b.lateShare[lane] = b.calls[lane].sumExpiredLoad(delay).Div(b.FirstLoad[lane]).Min(1)
 	}
 }
 

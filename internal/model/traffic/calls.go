@@ -110,3 +110,14 @@ func (t *CallTable) computeMeanTimeout(fallback vec.Float) vec.Float {
 	}
 	return weightedSum.Div(total.Max(1)).Merge(fallback, total > 0)
 }
+
+// sumExpiredLoad returns the first attempts whose timeout is shorter than delay.
+func (t *CallTable) sumExpiredLoad(delay vec.Float) vec.Float {
+	var load int64
+	for group, attempts := range t.FirstAttempts {
+		if t.rows[group/vec.LaneCount].timeout[group%vec.LaneCount] < delay {
+			load += attempts
+		}
+	}
+	return vec.Float(load).Mul(1.0 / (ShareUnit * LoadUnit))
+}

@@ -21,6 +21,7 @@ var (
 	tickSeconds, probePhaseSeconds = vec.Repeat(TickSeconds), vec.Repeat(TickSeconds / 65536.0)
 	saturatedWeight                = vec.Repeat(snapshot.CPUScale)
 	inverseLossUnit                = vec.Repeat(1.0 / lossUnit)
+	toleratedWait                  = vec.Repeat(ToleratedWait)
 	// signalUnit converts the sum of a window to the mean in millionths.
 	signalUnit, maxMetric = vec.Repeat(1e6 / WindowTicks), vec.Repeat(1000)
 
@@ -37,6 +38,7 @@ var (
 	maxScore     = vec.Repeat(16)
 	// A float32 has 23 bits of mantissa below an exponent with a bias of 127.
 	inverseMantissaUnit, exponentBias, logCurvature = vec.Repeat(1.0 / (1 << 23)), vec.Repeat(127), vec.Repeat(0.3466)
+	timeoutCorrelation                              = vec.Repeat(0.2)
 	// Fewer timeouts than minTimeouts are within the error of normalSeries.
 	minTimeouts = vec.Repeat(1.0 / 2048)
 )

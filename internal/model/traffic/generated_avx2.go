@@ -30,7 +30,9 @@ func evaluateCallsAVX2(table *CallTable) (hasRetries bool) {
 		policy, outcome := &table.rows[offset/vec.LaneCount], &table.Outcomes[offset/vec.LaneCount]
 		timeout := simd.Load(&policy.timeout, offset)
 		timeouts := computeTimeoutsAVX2(timeout.Sub(latency), median, inverseSigma).Sub(simd.Load(&policy.recordedTimeouts, offset))
-		failure := combineProbabilitiesAVX2(errorRate, timeouts.Masked(timeouts.Greater(simd.Constant(&minTimeouts))))
+		timeouts = timeouts.Masked(timeouts.Greater(simd.Constant(&minTimeouts)))
+		failure := combineProbabilitiesAVX2(errorRate, timeouts)
+		retryFailure := combineProbabilitiesAVX2(failure, timeouts.Div(failure.Max(negligible)).Mul(simd.Constant(&timeoutCorrelation)))
 
 		retries, term := zero, failure
 		for remaining := simd.Load(&policy.maxRetries, offset); ; remaining = remaining.Sub(one) {
@@ -39,14 +41,14 @@ func evaluateCallsAVX2(table *CallTable) (hasRetries bool) {
 				break
 			}
 			term = term.Masked(isRetried)
-			retries, term = retries.Add(term), term.Mul(failure)
+			retries, term = retries.Add(term), term.Mul(retryFailure)
 		}
 		retries = retries.Min(simd.Load(&policy.budget, offset))
 		hasRetries = hasRetries || simd.HoldsAnywhere(retries.Greater(zero))
 
 		simd.Store(&outcome.retries, offset, retries)
 		simd.Store(&outcome.AttemptFailure, offset, failure)
-		simd.Store(&outcome.CallFailure, offset, failure.Sub(retries.Mul(one.Sub(failure))).Max(zero))
+		simd.Store(&outcome.CallFailure, offset, failure.Sub(retries.Mul(one.Sub(retryFailure))).Max(zero))
 		simd.Store(&outcome.Wait, offset, latency.Min(timeout.Sub(median).Max(zero)))
 	}
 	simd.EndKernel()
@@ -333,6 +335,8 @@ func deriveOutputsAVX2(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec
 		readyCapacity, sampledCapacity := simd.Load(&b.ReadyCapacity, offset).Max(one), simd.Load(&b.SampledCapacity, offset)
 		cpu := simd.Load(&sums.cpu, offset).Div(readyCapacity)
 		sampledCPU := simd.Load(&sums.sampledCPU, offset).Div(sampledCapacity.Max(one)).Merge(cpu, sampledCapacity.Greater(zero))
+		blocking := simd.Load(&b.InheritedWait, offset).Sub(simd.Constant(&toleratedWait)).Max(zero).Mul(simd.Load(&b.blocksOnCalls, offset))
+		cpu, sampledCPU = cpu.Div(one.Add(blocking)), sampledCPU.Div(one.Add(blocking))
 		requests := simd.Load(&b.hostInputs.scale, offset).Mul(liveWeight).Div(readyCapacity)
 		concurrency := requests.Mul(one.Add(simd.Load(&b.Latency, offset).Div(simd.Load(&b.latencyP50, offset))))
 		metric := sampledCPU.Mul(simd.Load(&b.CPUWeight, offset)).Add(requests.Mul(simd.Load(&b.RequestsWeight, offset)))
@@ -363,7 +367,9 @@ func accumulateMetricsAVX2(b *Block, sample *Sample, now int) (due vec.LaneSet) 
 		due |= simd.FindLanes(excess.Greater(simd.Constant(&zero)), offset)
 
 		demand := simd.Load(&sample.Demand, offset)
-		failed := demand.Mul(simd.Load(&b.ErrorRate, offset))
+		failedShare := combineProbabilitiesAVX2(simd.Load(&b.ErrorRate, offset), simd.Load(&b.lateShare, offset))
+		simd.Store(&b.FailedShare, offset, failedShare)
+		failed := demand.Mul(failedShare)
 		offered := demand.Mul(simd.Load(&b.FirstLoad, offset))
 		simd.Store(&sums.Demand, offset, simd.Load(&sums.Demand, offset).Add(demand))
 		simd.Store(&sums.FailedDemand, offset, simd.Load(&sums.FailedDemand, offset).Add(failed))

@@ -26,9 +26,12 @@ func evaluateCalls(table *CallTable) (hasRetries bool) {
 		policy, outcome := &table.rows[offset/vec.LaneCount], &table.Outcomes[offset/vec.LaneCount]
 		timeout := simd.Load(&policy.timeout, offset)
 		timeouts := computeTimeouts(timeout.Sub(latency), median, inverseSigma).Sub(simd.Load(&policy.recordedTimeouts, offset))
-		failure := combineProbabilities(errorRate, timeouts.Masked(timeouts.Greater(simd.Constant(&minTimeouts))))
+		timeouts = timeouts.Masked(timeouts.Greater(simd.Constant(&minTimeouts)))
+		failure := combineProbabilities(errorRate, timeouts)
+		// A retry after a timeout may meet the same congestion.
+		retryFailure := combineProbabilities(failure, timeouts.Div(failure.Max(negligible)).Mul(simd.Constant(&timeoutCorrelation)))
 
-		// retries = min(failure + failure^2 + ... + failure^maxRetries, budget)
+		// retries = min(failure * (1 + retryFailure + ... + retryFailure^(maxRetries-1)), budget)
 		retries, term := zero, failure
 		for remaining := simd.Load(&policy.maxRetries, offset); ; remaining = remaining.Sub(one) {
 			isRetried := term.Min(remaining).Greater(negligible)
@@ -36,14 +39,14 @@ func evaluateCalls(table *CallTable) (hasRetries bool) {
 				break
 			}
 			term = term.Masked(isRetried)
-			retries, term = retries.Add(term), term.Mul(failure)
+			retries, term = retries.Add(term), term.Mul(retryFailure)
 		}
 		retries = retries.Min(simd.Load(&policy.budget, offset))
 		hasRetries = hasRetries || simd.HoldsAnywhere(retries.Greater(zero))
 
 		simd.Store(&outcome.retries, offset, retries)
 		simd.Store(&outcome.AttemptFailure, offset, failure)
-		simd.Store(&outcome.CallFailure, offset, failure.Sub(retries.Mul(one.Sub(failure))).Max(zero))
+		simd.Store(&outcome.CallFailure, offset, failure.Sub(retries.Mul(one.Sub(retryFailure))).Max(zero))
 		simd.Store(&outcome.Wait, offset, latency.Min(timeout.Sub(median).Max(zero)))
 	}
 	simd.EndKernel()

@@ -94,6 +94,8 @@ func deriveOutputs(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.Lan
 		readyCapacity, sampledCapacity := simd.Load(&b.ReadyCapacity, offset).Max(one), simd.Load(&b.SampledCapacity, offset)
 		cpu := simd.Load(&sums.cpu, offset).Div(readyCapacity)
 		sampledCPU := simd.Load(&sums.sampledCPU, offset).Div(sampledCapacity.Max(one)).Merge(cpu, sampledCapacity.Greater(zero))
+		blocking := simd.Load(&b.InheritedWait, offset).Sub(simd.Constant(&toleratedWait)).Max(zero).Mul(simd.Load(&b.blocksOnCalls, offset))
+		cpu, sampledCPU = cpu.Div(one.Add(blocking)), sampledCPU.Div(one.Add(blocking))
 		requests := simd.Load(&b.hostInputs.scale, offset).Mul(liveWeight).Div(readyCapacity)
 		// By Little's law, the requests in progress grow with their rate and with their latency.
 		concurrency := requests.Mul(one.Add(simd.Load(&b.Latency, offset).Div(simd.Load(&b.latencyP50, offset))))
@@ -126,7 +128,9 @@ func accumulateMetrics(b *Block, sample *Sample, now int) (due vec.LaneSet) {
 		due |= simd.FindLanes(excess.Greater(simd.Constant(&zero)), offset)
 
 		demand := simd.Load(&sample.Demand, offset)
-		failed := demand.Mul(simd.Load(&b.ErrorRate, offset))
+		failedShare := combineProbabilities(simd.Load(&b.ErrorRate, offset), simd.Load(&b.lateShare, offset))
+		simd.Store(&b.FailedShare, offset, failedShare)
+		failed := demand.Mul(failedShare)
 		offered := demand.Mul(simd.Load(&b.FirstLoad, offset))
 		simd.Store(&sums.Demand, offset, simd.Load(&sums.Demand, offset).Add(demand))
 		simd.Store(&sums.FailedDemand, offset, simd.Load(&sums.FailedDemand, offset).Add(failed))

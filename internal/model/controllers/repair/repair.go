@@ -65,11 +65,11 @@ func newCircuitBreaker(input *controller.RepairInput) (breaker circuitBreaker, e
 		}
 		settings := &input.Settings[host.SettingsIndex]
 		detectionTime := getDetectionTime(host, settings)
-		if !hasHistory(host) && detectionTime > input.Now {
+		if !hasHistory(host) && !isLooping(host, settings) && detectionTime > input.Now {
 			continue
 		}
 		breaker.unhealthyCount++
-		if !hasHistory(host) && detectionTime > input.Now-settings.ProbePeriod {
+		if !hasHistory(host) && detectionTime > input.Now-settings.ProbePeriod && detectionTime <= input.Now {
 			breaker.recentDetections = append(breaker.recentDetections, detectionTime)
 		}
 	}
@@ -88,6 +88,11 @@ func (b *circuitBreaker) exceedsLimit(limit int, host *controller.FailingHost, d
 
 func hasHistory(host *controller.FailingHost) bool {
 	return host.Restarts > 0 || host.Reimages > 0
+}
+
+// isLooping reports whether a starting host had reached the failure threshold before a supervisor restarted it.
+func isLooping(host *controller.FailingHost, settings *controller.RepairSettings) bool {
+	return host.Starting && host.FailingSince+int64(settings.FailureThreshold)*settings.ProbePeriod <= host.StartedAt
 }
 
 // getDetectionTime returns when the host reaches the failure threshold. Probes

@@ -77,7 +77,7 @@ func TestBackoffDoublesUpToTheLimitWithJitter(t *testing.T) {
 }
 
 func TestCircuitBreaker(t *testing.T) {
-	starting := host{Starting: true, StartedAt: now}
+	starting := host{FailingSince: now, Starting: true, StartedAt: now}
 	for _, test := range []struct {
 		name                 string
 		hostCount, repairing int
@@ -89,6 +89,7 @@ func TestCircuitBreaker(t *testing.T) {
 		{"a host that was detected within the limit", 10, 3, []host{{FailingSince: now - 21_000}, {FailingSince: now - 22_000}}, 1},
 		{"hosts under repair count", 10, 4, make([]host, 1), 0},
 		{"new hosts in their grace do not count", 10, 3, []host{{}, starting, starting}, 1},
+		{"hosts in a crash loop count", 10, 3, []host{{}, {Starting: true, StartedAt: now}}, 0},
 		{"a one-host service is repaired", 1, 0, make([]host, 1), 1},
 		{"a raised limit applies only to updated hosts", 10, 4, []host{{}, {SettingsIndex: 1}}, 1},
 	} {
