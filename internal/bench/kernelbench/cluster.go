@@ -76,8 +76,9 @@ type ClusterOptions struct {
 
 // Cluster is a set of nodes that the node of this process coordinates.
 type Cluster struct {
-	node               *Node
-	addresses          []string
+	node *Node
+	// addresses starts with this process's node. A node that lacks the snapshot fetches it from one of sources.
+	addresses, sources []string
 	children           []childNode
 	temporaryDirectory string
 }
@@ -113,6 +114,7 @@ func StartCluster(ctx context.Context, options ClusterOptions) (_ *Cluster, err 
 		return nil, fmt.Errorf("start simulation node: %w", err)
 	}
 	cluster.addresses = append([]string{cluster.node.Address()}, options.RemoteAddresses...)
+	cluster.sources = cluster.addresses[:1]
 	for _, child := range cluster.children {
 		cluster.addresses = append(cluster.addresses, child.address)
 	}

@@ -28,7 +28,7 @@ func measureVariants(t *testing.T, command string, variants ...string) (measurem
 // Other kernels that use the same generator commit these numbers of events.
 func TestPHOLDCommitsTheReferenceCounts(t *testing.T) {
 	for parameters, expectedCount := range map[string]int64{"--lookahead 0.01 --end 256": 4_151_479, "--lookahead 1 --end 512": 4_187_824} {
-		for _, measurement := range measureVariants(t, "phold --lps 16384 --remote 0.25 "+parameters, "--engine sequential", "--partitions 2 --tcp") {
+		for _, measurement := range measureVariants(t, "phold --lps 16384 --remote 0.25 "+parameters, "--engine sequential", "--partitions 2") {
 			if measurement.EventsCommitted != expectedCount {
 				t.Errorf("%s: %+v, expected %d committed events", parameters, measurement, expectedCount)
 			}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"math"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/kobaltline/twin/internal/base/cpumeter"
@@ -113,8 +114,10 @@ func (b *Benchmark) warmUp(ctx context.Context, account *cpumeter.Account) (empt
 		}
 		emptyRoundTime = time.Since(startTime) / emptyRoundCount
 	}
-	if b.Cluster != nil {
-		b.Cluster.node.models.fleet.Store(b.Workload.Fleet)
+	if b.Cluster != nil && b.Workload.Fleet != nil {
+		if err := empty.distributeFleet(ctx, account); err != nil {
+			return 0, err
+		}
 	}
 	_, err = empty.executeRun(ctx, account)
 	if err != nil || b.Cluster == nil || b.Workload.Request == nil || b.Workload.Request.Change == nil {
@@ -126,6 +129,26 @@ func (b *Benchmark) warmUp(ctx context.Context, account *cpumeter.Account) (empt
 	auxiliary.Workload.Request = &engine.Request{SnapshotID: b.Workload.Request.SnapshotID, RunSpec: engine.ToControl(b.Workload.Request.RunSpec)}
 	_, err = auxiliary.executeRun(ctx, account)
 	return emptyRoundTime, err
+}
+
+// distributeFleet makes the nodes load the fleet in waves, each of which fetches it from the earlier ones. All at once,
+// they would keep the coordinator from answering in time. b has an empty workload.
+func (b Benchmark) distributeFleet(ctx context.Context, account *cpumeter.Account) error {
+	const growthFactor, maxWaveSize = 3, 32
+	all := b.Cluster.addresses[:min(len(b.Cluster.addresses), b.PartitionCount)]
+	node := b.Cluster.node
+	node.models.fleet.Store(b.Workload.Fleet)
+	b.Workload.EmptyStepCount, b.Workload.OmitsShards = 1, true
+	for loadedCount := 1; loadedCount < len(all); {
+		wave := all[loadedCount:min(growthFactor*loadedCount, loadedCount+maxWaveSize, len(all))]
+		b.Cluster = &Cluster{node: node, addresses: slices.Concat(all[:1], wave), sources: all[:loadedCount]}
+		b.PartitionCount = len(b.Cluster.addresses)
+		if _, err := b.executeRun(ctx, account); err != nil {
+			return err
+		}
+		loadedCount += len(wave)
+	}
+	return nil
 }
 
 func (b Benchmark) executeRun(ctx context.Context, account *cpumeter.Account) (distributed.Outcome, error) {
@@ -152,7 +175,7 @@ var errTimeLimit = errors.New("time limit reached")
 
 // executeOnCluster returns, at the time limit, an outcome that has only statistics.
 func (b Benchmark) executeOnCluster(ctx context.Context, simulation sim.Simulation, account *cpumeter.Account) (distributed.Outcome, error) {
-	description, err := json.Marshal(modelDescription{b.Workload, b.PartitionCount, b.Cluster.node.Address()})
+	description, err := json.Marshal(modelDescription{b.Workload, b.PartitionCount, b.Cluster.sources})
 	if err != nil {
 		return distributed.Outcome{}, err
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 
 	"github.com/kobaltline/twin/internal/base/cpumeter"
@@ -20,10 +21,12 @@ import (
 type Workload struct {
 	PHOLD   *phold.Parameters `json:"phold,omitempty"`
 	Request *engine.Request   `json:"request,omitempty"`
-	// Fleet is not sent to other nodes: they fetch its chunks from the coordinator.
+	// Fleet is not sent to other nodes: they fetch its chunks from those that have them.
 	Fleet *model.Prepared `json:"-"`
-	// EmptyStepCount, if positive, creates the shards but replaces their steps by that many without work.
-	EmptyStepCount int `json:"empty_step_count,omitempty"`
+	// EmptyStepCount, if positive, replaces the steps by that many without work. OmitsShards then also skips creating the
+	// model's shards.
+	EmptyStepCount int  `json:"empty_step_count,omitempty"`
+	OmitsShards    bool `json:"omits_shards,omitempty"`
 }
 
 // NewSimulation returns the workload on shardCount shards.
@@ -42,6 +45,9 @@ func (w Workload) NewSimulation(shardCount int) (simulation sim.Simulation, err 
 		newShard := simulation.NewShard
 		simulation.StepCount = w.EmptyStepCount
 		simulation.NewShard = func(index int) (sim.Shard, error) {
+			if w.OmitsShards {
+				return emptyShard{}, nil
+			}
 			shard, err := newShard(index)
 			return emptyShard{shard}, err
 		}
@@ -71,8 +77,9 @@ func (w Workload) computeDigest(outcome sim.Outcome) (string, error) {
 // modelDescription is a Workload as the coordinator sends it.
 type modelDescription struct {
 	Workload
-	ShardCount  int    `json:"shard_count"`
-	Coordinator string `json:"coordinator"`
+	ShardCount int `json:"shard_count"`
+	// Sources lists nodes that have the snapshot.
+	Sources []string `json:"sources"`
 }
 
 // modelLoader builds the simulations of one node, and keeps the latest fleet.
@@ -87,7 +94,7 @@ func (l *modelLoader) loadModel(ctx context.Context, encoded []byte, _ *cpumeter
 		return sim.Simulation{}, nil, fmt.Errorf("decode workload: %w", err)
 	}
 	if description.Request != nil {
-		description.Fleet, err = l.getFleet(ctx, description.Request.SnapshotID, description.Coordinator)
+		description.Fleet, err = l.getFleet(ctx, description.Request.SnapshotID, description.Sources)
 		if err != nil {
 			return sim.Simulation{}, nil, err
 		}
@@ -96,12 +103,13 @@ func (l *modelLoader) loadModel(ctx context.Context, encoded []byte, _ *cpumeter
 	return simulation, func() {}, err
 }
 
-func (l *modelLoader) getFleet(ctx context.Context, snapshotID, coordinator string) (*model.Prepared, error) {
+func (l *modelLoader) getFleet(ctx context.Context, snapshotID string, sources []string) (*model.Prepared, error) {
 	if fleet := l.fleet.Load(); fleet != nil && fleet.Snapshot.ID == snapshotID {
 		return fleet, nil
 	}
+	address := sources[rand.IntN(len(sources))]
 	source, err := snapshot.Open(ctx, snapshotID, func(ctx context.Context, digest string) ([]byte, error) {
-		return l.node.FetchChunk(ctx, coordinator, digest)
+		return l.node.FetchChunk(ctx, address, digest)
 	})
 	if err != nil {
 		return nil, err
