@@ -14,6 +14,7 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/report"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
 // reportFiles holds the paths of the optional reports of one rehearsal.
@@ -51,6 +52,8 @@ func writeRehearsal(output io.Writer, result api.Rehearsal) {
 		fmt.Fprintln(output, "\nLocal verdicts are not saved and do not open the gate.")
 	case result.Status == api.StatusFail:
 		fmt.Fprintln(output, "\nNext: twin explain", result.ID)
+	case result.Status == api.StatusPass && len(result.MissingRequired) == 0 && result.Evidence == verdict.EvidenceUnverified:
+		fmt.Fprintf(output, "\nNext: twin approve %[1]s --reason TEXT, as an operator, and twin rollout start %[1]s\n", result.ID)
 	case result.Status == api.StatusPass && len(result.MissingRequired) == 0:
 		fmt.Fprintln(output, "\nNext: twin rollout start", result.ID)
 	}

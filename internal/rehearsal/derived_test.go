@@ -4,9 +4,9 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
 func TestDerivedFleetGivesTheVerdictsOfFullRunsWithLessWork(t *testing.T) {
@@ -14,7 +14,7 @@ func TestDerivedFleetGivesTheVerdictsOfFullRunsWithLessWork(t *testing.T) {
 	change, _ := parseInput(t, harmlessChange, "")
 	for _, pendingFields := range []string{"services: [web], set: {max_retries: 5, startup_time: 90s}", "services: [api], multiply: {cpu_cost: 1.4}"} {
 		pending, _ := parseInput(t, pendingFields, "")
-		derived, err := parent.Derive(testsupport.RequireValue(parent.Snapshot.Derive([]spec.Change{*pending})))
+		derived, err := parent.Derive(snapshottest.CommitChange(t, parent.Snapshot, pending))
 		testsupport.RequireNoError(t, err)
 		independent, err := NewFleet(derived.Snapshot)
 		testsupport.RequireNoError(t, err)

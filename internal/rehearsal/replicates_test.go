@@ -13,13 +13,14 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
 // A verdict has only the digest of replicate 0, so equal verdicts say little about the other runs.
 func TestVariedReplicatesDoNotDependOnReuseOrEngine(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		base, _ := generateFleet(t, rapid.IntRange(10, 24).Draw(t, "serviceCount"), rapid.Uint64().Draw(t, "seed"))
-		derived, err := base.Derive(testsupport.RequireValue(base.Snapshot.Derive([]spec.Change{*drawChange(t, base)})))
+		derived, err := base.Derive(snapshottest.CommitChange(t, base.Snapshot, drawChange(t, base)))
 		testsupport.RequireNoError(t, err)
 		change := drawChange(t, base)
 		change.Services = spec.ServiceSet{Group: spec.GroupAll}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -141,6 +142,7 @@ func (s *Server) pinMix(ctx context.Context, stage mix.Stage) (pinnedConfig, err
 		for service, layers := range view.ScanLayers() {
 			configs[service] = rollout.ServiceConfig{Committed: configs[service].Committed, Layers: layers}
 		}
+		s.addDrift(view, configs)
 		latest, err = findSnapshot(view, "")
 		return err
 	})
@@ -150,6 +152,36 @@ func (s *Server) pinMix(ctx context.Context, stage mix.Stage) (pinnedConfig, err
 	pinned, err := s.pinConfigs(ctx, latest.ID, configs, stage)
 	pinned.revision = revision
 	return pinned, err
+}
+
+// addDrift gives hosts the values to which they have drifted, because they run those whatever is desired.
+// It skips a value that the model rejects, which would otherwise stop every rollout.
+func (s *Server) addDrift(view *ledger.View, configs mix.Configs) {
+	recording := s.getRecording()
+	resolvers := map[string]*rollout.HostResolver{}
+	for name := range view.ScanDriftedHosts() {
+		if !recording.HasMember(name) {
+			continue
+		}
+		host, _ := view.GetHostConfig(name)
+		config := configs[host.Service]
+		if resolvers[host.Service] == nil {
+			resolvers[host.Service] = rollout.NewHostResolver(&recording.Config, host.Service, config)
+		}
+		desired := resolvers[host.Service].ResolveHost(host.Member)
+		drifted, _ := desired.CompareHost(&host)
+		// The time of the edit is unknown, so no recording counts as reflecting it.
+		layer := rollout.Layer{Hosts: map[string]int64{name: recording.End.Add(time.Hour).UnixMilli()}}
+		for _, key := range drifted {
+			isSecret := desired.GetSetting(key, host.Keys[key]).IsSecret
+			layer.Settings = append(layer.Settings, rollout.Setting{Key: key, Value: host.Keys[key].DriftValue, IsSecret: isSecret, Sequence: math.MaxUint64})
+		}
+		err := mix.CheckHostValues(&recording.Config, host.Service, append(desired.ListSettings(), layer.Settings...))
+		if len(drifted) > 0 && host.Service != "" && err == nil {
+			config.Layers = append(config.Layers, layer)
+			configs[host.Service] = config
+		}
+	}
 }
 
 func (s *Server) pinConfigs(ctx context.Context, latestID string, configs mix.Configs, stage mix.Stage) (pinned pinnedConfig, err error) {

@@ -220,5 +220,7 @@ func (s *Server) getRehearsalInput(r *http.Request) (input api.RehearsalInput, e
 	if decodeError != nil {
 		return input, api.Errorf(api.CodeInternal, "decode the input of rehearsal %s: %v", record.ID, decodeError)
 	}
+	// An older release stored secret values in the change itself.
+	input.Change = *s.getRecording().Config.RedactChange(&input.Change)
 	return input, nil
 }

@@ -44,9 +44,10 @@ type stageGate struct {
 
 // stageRequest is a rollout's next stage. stageGate.queueMutex guards it.
 type stageRequest struct {
-	rolloutID  string
-	hosts      []rollout.Member
-	repeatedAt time.Time
+	rolloutID string
+	hosts     []rollout.Member
+	// queuedAt is the time of the first request, repeatedAt that of the last, and servedAt that of its last turn.
+	queuedAt, repeatedAt, servedAt time.Time
 	// passed is set while the request holds the turn with verdicts for passedHosts.
 	passed      *ledger.RehearsedMix
 	passedHosts []rollout.Member
@@ -81,10 +82,11 @@ func (g *stageGate) SubmitStage(ctx context.Context, r *rollout.Rollout, proposa
 		if !errors.Is(err, ledger.ErrConflict) {
 			request.repeatedAt = time.Time{}
 		}
+		if err == nil {
+			g.logger.Info("stage started", "rollout", r.ID, "stage", proposal.ExpectedStage, "new_hosts", len(proposal.Hosts), "snapshot", passed.Snapshot,
+				"wait_seconds", time.Since(request.queuedAt).Seconds(), "turn_seconds", time.Since(request.servedAt).Seconds())
+		}
 	})
-	if err == nil {
-		g.logger.Info("stage started", "rollout", r.ID, "stage", proposal.ExpectedStage, "new_hosts", len(proposal.Hosts), "snapshot", passed.Snapshot)
-	}
 	return "", err
 }
 
@@ -104,7 +106,7 @@ func (g *stageGate) repeatRequest(r *rollout.Rollout, hosts []rollout.Member) (r
 	g.updateQueue(func() {
 		index := slices.IndexFunc(g.queue, func(other *stageRequest) bool { return other.rolloutID == r.ID })
 		if index < 0 {
-			index, g.queue = len(g.queue), append(g.queue, &stageRequest{rolloutID: r.ID})
+			index, g.queue = len(g.queue), append(g.queue, &stageRequest{rolloutID: r.ID, queuedAt: time.Now()})
 		}
 		request = g.queue[index]
 		request.hosts, request.repeatedAt = hosts, time.Now()
@@ -156,6 +158,7 @@ func (g *stageGate) serveRequest(request *stageRequest, stage mix.Stage) {
 		current, found := g.readRequest(func(other *stageRequest) bool { return other == request })
 		return current, found != nil && g.term.Err() == nil
 	}
+	g.updateQueue(func() { request.servedAt = time.Now() })
 	passed, err := g.rehearseMix(stage, false, func() bool {
 		_, isRequested := readCurrent()
 		return isRequested

@@ -8,8 +8,8 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 	"github.com/kobaltline/twin/test/testsupport/transporttest"
 )
 
@@ -37,7 +37,7 @@ func TestDerivedSnapshotDoesNotEvictItsBase(t *testing.T) {
 	t.Parallel()
 	leader := startLeader(t)
 	base := leader.input.snapshot
-	derived := testsupport.RequireValue(base.Derive([]spec.Change{leader.input.change}))
+	derived := snapshottest.CommitChange(t, base, &leader.input.change)
 	maps.Copy(base.Chunks(), derived.Chunks())
 	worker := leader.startWorker()
 	worker.fleets.limitBytes = 0

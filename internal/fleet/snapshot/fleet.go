@@ -58,8 +58,6 @@ type Fleet struct {
 	Spares   []Host    // sorted by name
 	Calls    []Call    // sorted by caller, callee and kind
 	Config   spec.FleetConfig
-	// PendingChanges are rollouts that the recording does not reflect yet, in the order of application.
-	PendingChanges []spec.Change
 	// Mix holds the values that were pushed on top of Config. Read it with ListCurrentEdits. DeriveMix sets it.
 	Mix Mix
 	// ControllerDigests maps the name of each process controller to the chunk that holds its executable.

@@ -28,9 +28,10 @@ type Manifest struct {
 	// ControllerDigests maps the name of each process controller to the chunk that holds its executable.
 	ControllerDigests map[spec.ControllerName]string `json:"controller_chunks,omitempty"`
 	// BaseID is the ID of the same snapshot without its mix; empty if it has none.
-	BaseID         string        `json:"base_id,omitempty"`
-	PendingChanges []spec.Change `json:"pending_changes,omitempty"`
-	Mix            StoredMix     `json:"mix,omitzero"`
+	BaseID string `json:"base_id,omitempty"`
+	// PendingChanges is set only in snapshots of model versions below 5.
+	PendingChanges []json.RawMessage `json:"pending_changes,omitempty"`
+	Mix            StoredMix         `json:"mix,omitzero"`
 }
 
 // Recording is the part of a manifest that describes topology and telemetry.

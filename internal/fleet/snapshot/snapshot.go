@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
-	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
@@ -54,10 +53,6 @@ func New(fleet Fleet, executables map[spec.ControllerName][]byte) (*Snapshot, er
 		}
 	}
 	base := &Snapshot{Fleet: fleet, givenControllers: fleet.Config.Controllers, newChunks: chunks.chunks}
-	if err := base.storeManifest(manifest); err != nil || len(fleet.PendingChanges) == 0 {
-		return base, err
-	}
-	manifest.BaseID, manifest.PendingChanges = base.ID, fleet.PendingChanges
 	return base, base.storeManifest(manifest)
 }
 
@@ -74,7 +69,6 @@ func (s *Snapshot) storeManifest(manifest Manifest) error {
 
 func (s *Snapshot) setManifest(id string, manifest Manifest) (err error) {
 	s.ID, s.RecordingDigest, s.Manifest = id, manifest.RecordingDigest, manifest
-	s.PendingChanges = manifest.PendingChanges
 	s.applyUpgrades()
 	if manifest.FormatVersion == deltaFormatVersion {
 		s.RecordingDigest, err = manifest.computeDigest()
@@ -82,21 +76,7 @@ func (s *Snapshot) setManifest(id string, manifest Manifest) (err error) {
 	return err
 }
 
-// Derive returns the snapshot with the same recording and config whose pending changes are exactly
-// pendingChanges. It shares the receiver's memory, and its only new chunk is its manifest.
-func (s *Snapshot) Derive(pendingChanges []spec.Change) (*Snapshot, error) {
-	manifest := s.Manifest
-	manifest.PendingChanges = slices.Clone(pendingChanges)
-	if len(pendingChanges) == 0 {
-		manifest.BaseID = ""
-	} else if manifest.BaseID == "" {
-		manifest.BaseID = s.ID
-	}
-	derived := &Snapshot{Fleet: s.Fleet, givenControllers: s.givenControllers, newChunks: map[string][]byte{}, fetch: s.FetchChunk}
-	return derived, derived.storeManifest(manifest)
-}
-
-// Chunks returns, by digest, the chunks that New, Build or Derive created for this snapshot. The
+// Chunks returns, by digest, the chunks that New, Build or DeriveMix created for this snapshot. The
 // manifest is the entry for ID. It is empty for an opened snapshot. Callers must not modify it.
 func (s *Snapshot) Chunks() map[string][]byte { return s.newChunks }
 

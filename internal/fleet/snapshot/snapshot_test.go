@@ -78,23 +78,6 @@ func createTinySnapshot(t testing.TB) *snapshot.Snapshot {
 	return snapshottest.New(t, snapshottest.Fleet{Services: []snapshottest.Service{{Name: "web", HostCount: 3, CPU: 0.4}}})
 }
 
-func TestDeriveChangesOnlyTheManifest(t *testing.T) {
-	base := createTinySnapshot(t)
-	change, err := spec.ParseChange("change.yaml", []byte("name: slower\nservices: [web]\nset: {startup_time: 1m}\n"))
-	testsupport.RequireNoError(t, err)
-	derived, err := base.Derive([]spec.Change{change})
-	testsupport.RequireNoError(t, err)
-	testsupport.AssertEqual(t, "new chunk count", len(derived.Chunks()), 1)
-	opened, err := snapshot.OpenTopology(t.Context(), derived.ID, derived.FetchChunk)
-	testsupport.RequireNoError(t, err)
-	testsupport.AssertEqual(t, "base ID", opened.Manifest.BaseID, base.ID)
-	testsupport.AssertEqual(t, "recording digest", opened.RecordingDigest, base.RecordingDigest)
-	testsupport.AssertEqual(t, "pending change", opened.PendingChanges[0].Digest(), change.Digest())
-	restored, err := opened.Derive(nil)
-	testsupport.RequireNoError(t, err)
-	testsupport.AssertEqual(t, "ID without pending changes", restored.ID, base.ID)
-}
-
 func TestOpenDetectsCorruptionOfEveryChunk(t *testing.T) {
 	built := createTinySnapshot(t)
 	for corruptDigest := range built.Chunks() {

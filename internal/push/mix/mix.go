@@ -68,6 +68,16 @@ func Build(fleet *spec.FleetConfig, configs Configs, stage Stage) (mix snapshot.
 	return mix, err
 }
 
+// CheckHostValues returns an error unless the model accepts a host of service with settings.
+func CheckHostValues(fleet *spec.FleetConfig, service string, settings []rollout.Setting) error {
+	var edits []spec.Edit
+	for _, push := range groupSettings(service, settings) {
+		edits = append(edits, push.Edit)
+	}
+	_, err := fleet.Resolve(service, spec.Inferred{}, edits...)
+	return err
+}
+
 func splitControllers(settings []rollout.Setting) (others []rollout.Setting, controllers map[spec.ControllerName]spec.ControllerProcess, err error) {
 	controllers = map[spec.ControllerName]spec.ControllerProcess{}
 	for _, setting := range settings {

@@ -53,6 +53,11 @@ func (h *HostConfig) HasValueOf(rolloutID string) bool {
 	return false
 }
 
+// HasDrift reports whether any key had drifted in the host's last report.
+func (h *HostConfig) HasDrift() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(h.Keys)), func(state KeyState) bool { return state.HasDrifted })
+}
+
 // HostUpdate replaces a host's record if that has the previous revision, and then applies Reports.
 type HostUpdate struct {
 	Config  HostConfig `json:"config"`
@@ -93,6 +98,9 @@ func (r *HostResolver) ResolveHost(member Member) DesiredConfig {
 	}
 	return desired
 }
+
+// ListSettings returns the pushed settings, in any order.
+func (d *DesiredConfig) ListSettings() []Setting { return slices.Collect(maps.Values(d.pushed)) }
 
 // GetSetting returns the setting that a key with the given state should have.
 func (d *DesiredConfig) GetSetting(key string, state KeyState) Setting {

@@ -109,7 +109,7 @@ func (h *reconciler) reconcileLayer(layer *Layer) {
 	var lackingKeys []string
 	hasDrifted := false
 	for _, setting := range layer.Settings {
-		if !setting.appliesToZone(h.host.Zone) {
+		if !setting.appliesToZone(h.host.Zone) || h.desired.pushed[setting.Key].Sequence > setting.Sequence {
 			continue
 		}
 		h.isStaged[setting.Key] = true

@@ -50,7 +50,7 @@ func Restore(dataDirectory string, input io.Reader) error {
 		if event, found := getRecord[Event](tx.View, TableHistory, formatIndexKey(tx.getCounter(eventCounter))); found && event.Time.After(tx.now) {
 			tx.now = event.Time
 		}
-		_, err := applyHalt(tx, rollout.HaltRecord{ID: fmt.Sprintf("restore-%x", clusterID[:8]), CreatedBy: "the restore of a backup"})
+		_, err := applyHalt(tx, rollout.HaltRecord{ID: fmt.Sprintf("%s%x", rollout.RestoreHaltPrefix, clusterID[:8]), CreatedBy: "the restore of a backup"})
 		return err
 	})
 }

@@ -16,6 +16,7 @@ import (
 const (
 	TableHostConfigs  Table = 'K'
 	tableServiceHosts Table = 'J'
+	tableDriftIndex   Table = 'W'
 )
 
 var updateHostsCommand = defineCommand("update_hosts", version2, applyUpdateHosts)
@@ -34,6 +35,11 @@ func (v *View) scanServiceHosts(service string) iter.Seq[rollout.HostConfig] {
 			}
 		}
 	}
+}
+
+// ScanDriftedHosts yields the names of the hosts that had drift in their last report.
+func (v *View) ScanDriftedHosts() iter.Seq[string] {
+	return scanRecords[string](v, tableDriftIndex, "")
 }
 
 // UpdateHosts records what hosts hold, with their confirmations and health. It returns the hosts whose
@@ -82,6 +88,11 @@ func applyUpdateHosts(tx *transaction, updates []rollout.HostUpdate) (refusedHos
 			tx.putRecord(tableServiceHosts, host.Service+keySeparator+host.Name, host.Name)
 		}
 		tx.putRecord(TableHostConfigs, host.Name, host)
+		if host.HasDrift() {
+			tx.putRecord(tableDriftIndex, host.Name, host.Name)
+		} else if previous.HasDrift() {
+			tx.batch.Delete(tableDriftIndex, host.Name)
+		}
 		for _, report := range update.Reports {
 			byRollout[report.Rollout] = append(byRollout[report.Rollout], hostReport{report, host.Member})
 		}

@@ -56,7 +56,7 @@ func newFixture(t *testing.T) *fixture {
 	}}
 	f.rollout = api.Rollout{
 		RolloutSummary: api.RolloutSummary{ID: "rollout", Status: api.RolloutAborted, Change: change.Digest(), Snapshot: source.ID},
-		Stages:         []api.RolloutStage{{Direction: api.DirectionForward, StartedAt: convertSeconds(10), Hosts: f.hosts[:1]}},
+		Stages:         []api.RolloutStage{{Direction: api.DirectionForward, StartedAt: convertSeconds(10), Hosts: f.hosts[:1], Snapshot: source.ID}},
 	}
 	f.addEvent(11, api.EventApplied, f.hosts[0])
 	f.addExchange(20, "POST /v1/halts", api.HaltRequest{ID: "halt", Rollout: "rollout"}, api.Halt{Committed: true})

@@ -75,13 +75,18 @@ func (c *checker) checkRollouts() {
 			continue
 		}
 		for _, stage := range pushed.Stages {
+			if stage.CatchUp {
+				continue // It changes no host's desired config.
+			}
 			isSatisfied := func(policy spec.Policy) bool {
 				return !slices.ContainsFunc(policy.Scenarios, func(required spec.Scenario) bool {
-					return !hasPassed[verdictKey{pushed.Change, pushed.Snapshot, required.Name}]
+					return !hasPassed[verdictKey{pushed.Change, stage.Snapshot, required.Name}]
 				})
 			}
 			if stage.Direction == api.DirectionForward && !slices.ContainsFunc(c.listPossiblePolicies(pushed.ID, stage), isSatisfied) {
 				c.addViolation(history.CheckGate, "stage %d of rollout %s started without a passing verdict for every required scenario", stage.Index, pushed.ID)
+			} else if stage.Direction == api.DirectionForward {
+				c.checkRehearsedHosts(pushed, stage)
 			}
 		}
 		targets := c.listTargets(pushed)
@@ -91,7 +96,21 @@ func (c *checker) checkRollouts() {
 	c.checkActiveHosts()
 }
 
-// checkStarts requires that a start names a finished, complete and passing rehearsal of a recent recording.
+// checkRehearsedHosts requires that the candidate of a stage's rehearsal had the change on the stage's hosts.
+func (c *checker) checkRehearsedHosts(pushed api.Rollout, stage api.RolloutStage) {
+	fleet := c.fleets[stage.Snapshot].Snapshot
+	for _, service := range fleet.Services {
+		for _, slot := range service.Slots {
+			_, isRehearsed := fleet.GetChangeEdit(c.changes[pushed.Change], service.Name, &slot.Host)
+			if !isRehearsed && slices.Contains(stage.Hosts, slot.Name) {
+				c.addViolation(history.CheckGate, "stage %d of rollout %s was rehearsed without its host %s", stage.Index, pushed.ID, slot.Name)
+			}
+		}
+	}
+}
+
+// checkStarts requires that a start names a finished, complete and passing rehearsal, and that it
+// passed the gate on a recent recording.
 func (c *checker) checkStarts() {
 	finalDocuments, requiredCount := map[string]api.Rehearsal{}, len(c.listAlwaysRequiredScenarios())
 	for _, read := range c.rehearsals {
@@ -104,7 +123,9 @@ func (c *checker) checkStarts() {
 		elapsed := start.ReturnTime.Add(clockTolerance).Sub(rehearsed.SubmittedAt)
 		if rehearsed.Status != api.StatusPass || len(rehearsed.Verdicts) < requiredCount || elapsed.Seconds() < rehearsed.ElapsedSeconds {
 			c.addViolation(history.CheckGate, "rollout %s started before rehearsal %s had passed every required scenario", start.document.ID, rehearsed.ID)
-		} else if age := start.CallTime.Sub(c.fleets[rehearsed.Snapshot].Snapshot.EndTime()); age > 2*c.getLimits().MaxSnapshotAge.Standard() {
+		} else if c.fleets[start.document.Snapshot] == nil {
+			continue // checkRollouts reports that.
+		} else if age := start.CallTime.Sub(c.fleets[start.document.Snapshot].Snapshot.EndTime()); age > 2*c.getLimits().MaxSnapshotAge.Standard() {
 			c.addViolation(history.CheckGate, "rollout %s started on a recording of age %v", start.document.ID, age)
 		}
 	}

@@ -1,11 +1,13 @@
 package checker
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -84,12 +86,13 @@ func evaluateSequentially(ctx context.Context, fleet *rehearsal.Fleet, change *s
 // regenerateFleets builds the fleet of each rehearsed snapshot, always with linked controllers.
 func (c *checker) regenerateFleets(ctx context.Context) error {
 	c.fleets = map[string]*rehearsal.Fleet{}
+	generated := map[string]*snapshot.Snapshot{}
 	for _, read := range c.rehearsals {
 		id := read.document.Snapshot
 		if c.fleets[id] != nil {
 			continue
 		}
-		source, err := c.regenerateSnapshot(ctx, id)
+		source, err := c.regenerateSnapshot(ctx, id, generated)
 		if err == nil && source.ID != id {
 			err = fmt.Errorf("the result has ID %s; the checker must be built from the cluster's commit", source.ID)
 		}
@@ -105,25 +108,23 @@ func (c *checker) regenerateFleets(ctx context.Context) error {
 }
 
 // regenerateSnapshot builds an uploaded snapshot from its generator options, and a derived one from
-// its downloaded manifest.
-func (c *checker) regenerateSnapshot(ctx context.Context, id string) (*snapshot.Snapshot, error) {
-	for _, uploaded := range c.Snapshots {
-		if uploaded.ID == id {
-			return uploaded.Generate(ctx)
-		}
+// its downloaded mix.
+func (c *checker) regenerateSnapshot(ctx context.Context, id string, generated map[string]*snapshot.Snapshot) (source *snapshot.Snapshot, err error) {
+	index := slices.IndexFunc(c.Snapshots, func(recorded history.Snapshot) bool { return recorded.ID == id })
+	if index < 0 {
+		return nil, fmt.Errorf("the history has neither the options nor the mix of snapshot %q", id)
 	}
-	for _, download := range c.Exchanges {
-		if download.ResponseDigest != id {
-			continue
-		}
-		manifest := decodeDocument[snapshot.Manifest](c, download.Response)
-		base, err := c.regenerateSnapshot(ctx, manifest.BaseID)
-		if err != nil {
-			return nil, err
-		}
-		return base.Derive(manifest.PendingChanges)
+	recorded := c.Snapshots[index]
+	if recorded.BaseID != "" {
+		source, err = c.regenerateSnapshot(ctx, recorded.BaseID, generated)
+	} else if generated[id] == nil {
+		generated[id], err = recorded.Generate(ctx)
 	}
-	return nil, fmt.Errorf("the history has neither the options nor the manifest of snapshot %q", id)
+	if err != nil {
+		return nil, err
+	}
+	// The result is a copy also for an empty mix, so the caller may change it.
+	return cmp.Or(source, generated[id]).DeriveMix(recorded.Mix)
 }
 
 // checkAlarms reports the mismatches that the cluster found itself, in audits and repeated attempts.

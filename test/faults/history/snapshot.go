@@ -15,6 +15,9 @@ import (
 type Snapshot struct {
 	ID      string            `json:"id"`
 	Options generator.Options `json:"options"`
+	// BaseID and Mix describe a snapshot that the cluster derived, in place of the other fields.
+	BaseID string       `json:"base_id,omitempty"`
+	Mix    snapshot.Mix `json:"mix,omitzero"`
 	// ControllerPath is the workers' twin binary, if the three stock controllers run as their child processes.
 	ControllerPath string `json:"controller_path,omitempty"`
 }

@@ -1,11 +1,15 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/test/faults/history"
 )
@@ -169,24 +173,41 @@ func (s *session) probeGate(ctx context.Context) error {
 	return err
 }
 
-// readAllRollouts waits for the end of every rollout, and adds the manifests of the snapshots that
-// the gate has derived to the chunks that readAllServers downloads.
+// readAllRollouts waits for the end of every rollout, and then reads the snapshots that the gate has derived.
 func (s *session) readAllRollouts(ctx context.Context) error {
-	snapshots, err := call[api.SnapshotList](ctx, s, http.MethodGet, "/v1/snapshots", nil)
+	list, err := call[api.RolloutList](ctx, s, http.MethodGet, "/v1/rollouts", nil)
 	if err != nil {
 		return err
 	}
-	for _, stored := range snapshots.Snapshots {
-		if stored.BaseID != "" {
-			s.storedSnapshots.Store(stored.ID, []string{stored.ID})
-		}
-	}
-	list, err := call[api.RolloutList](ctx, s, http.MethodGet, "/v1/rollouts", nil)
 	for _, listed := range list.Rollouts {
 		s.resetWatchdog()
 		if err := s.superviseRollout(ctx, listed.ID); err != nil {
 			return err
 		}
 	}
-	return err
+	return s.readDerivedSnapshots(ctx)
+}
+
+// readDerivedSnapshots records the mix of each derived snapshot, and adds its own chunks to those that
+// readAllServers downloads.
+func (s *session) readDerivedSnapshots(ctx context.Context) error {
+	snapshots, listError := call[api.SnapshotList](ctx, s, http.MethodGet, "/v1/snapshots?derived=true", nil)
+	cluster, err := client.New(s.config)
+	if err = cmp.Or(listError, err); err != nil {
+		return err
+	}
+	defer cluster.Close()
+	for _, stored := range snapshots.Snapshots {
+		if stored.BaseID == "" {
+			continue
+		}
+		s.resetWatchdog()
+		derived, err := snapshot.OpenTopology(ctx, stored.ID, cluster.FetchChunk)
+		if err != nil {
+			return err
+		}
+		s.recorder.Append(history.History{Snapshots: []history.Snapshot{{ID: stored.ID, BaseID: stored.BaseID, Mix: derived.Mix}}})
+		s.storedSnapshots.Store(stored.ID, slices.Concat([]string{stored.ID}, derived.Manifest.Mix.PushChunks, derived.Manifest.Mix.StageChunks))
+	}
+	return nil
 }
