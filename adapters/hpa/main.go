@@ -8,6 +8,7 @@ import (
 	"log"
 	"os"
 	"reflect"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -27,6 +28,9 @@ const (
 )
 
 func main() {
+	// The calculator allocates several maps for each decision.
+	debug.SetGCPercent(400)
+	debug.SetMemoryLimit(256 << 20)
 	if err := sdk.Serve(os.Stdin, os.Stdout, sdk.Controllers{Autoscaler: autoscaler{}}); err != nil {
 		log.Fatal(err)
 	}

@@ -16,6 +16,9 @@ const (
 	signalBlockSteps = 128
 	// minSearchedStep is the finest resolution at which a search costs fewer decisions than it saves.
 	minSearchedStep = controller.One / 200
+	// Larger services are few, their signal is steady, and their decisions cost the most. They sleep only
+	// while the rounded signal stays the same.
+	maxSearchedHostCount = 24
 	// firstProbeCount is the number of signals on each side in a search's first round. Each round doubles it.
 	firstProbeCount = 4
 )
@@ -78,7 +81,7 @@ func (b *backend) newSearch(input controller.AutoscalerInput, result *transition
 	signal, step := input.Observation.CPU, controllers.GetSignalStep(&input.Observation, &b.declaration.Resolution)
 	search := &signalSearch{input: input, step: step, bounds: [2]int64{signal, signal}, result: result}
 	search.limits = search.bounds
-	if step >= minSearchedStep {
+	if step >= minSearchedStep && input.Observation.Total() <= maxSearchedHostCount {
 		blockStart := signal - signal%(signalBlockSteps*step)
 		search.limits = [2]int64{blockStart, blockStart + (signalBlockSteps-1)*step}
 	}
