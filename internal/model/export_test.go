@@ -19,13 +19,13 @@ func InvalidateLanes(target sim.Shard) (blocks []*traffic.Block) {
 
 // ListDifferingServices compares the plans of two runs.
 func ListDifferingServices(prepared *Prepared, candidate, control RunSpec) ([]int32, error) {
-	candidatePlan, err := newPlan(prepared, candidate)
+	candidatePlan, err := newPlan(prepared, candidate, nil)
 	if err != nil {
 		return nil, err
 	}
-	controlPlan, err := newPlan(prepared, control)
+	controlPlan, err := newPlan(prepared, control, nil)
 	if err != nil {
 		return nil, err
 	}
-	return candidatePlan.listDifferingServices(controlPlan), nil
+	return candidatePlan.listDifferingServices(&controlPlan.runParameters), nil
 }

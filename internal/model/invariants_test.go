@@ -14,6 +14,13 @@ import (
 )
 
 func forEachRandomRun(t *testing.T, check func(t *testing.T, fleet testFleet, runSpec model.RunSpec)) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		fleet, runSpec := drawRun(t, seed)
+		check(t, fleet, runSpec)
+	})
+}
+
+func forEachSeed(t *testing.T, check func(t *testing.T, seed uint64)) {
 	runCount := *randomRunCount
 	if testing.Short() {
 		runCount /= 4
@@ -21,8 +28,7 @@ func forEachRandomRun(t *testing.T, check func(t *testing.T, fleet testFleet, ru
 	for seed := range runCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			fleet, runSpec := drawRun(t, seed)
-			check(t, fleet, runSpec)
+			check(t, seed)
 		})
 	}
 }

@@ -58,6 +58,10 @@ func decodeBatch(batch sim.Batch) []message {
 	return unsafe.Slice((*message)(unsafe.Pointer(&batch[0])), len(batch)/messageWords)
 }
 
+func encodeBatch(messages []message) sim.Batch {
+	return unsafe.Slice((*uint32)(unsafe.Pointer(unsafe.SliceData(messages))), len(messages)*messageWords)
+}
+
 // send appends a message to the batches of some shards, and chains it into the service's checksum.
 func (s *service) send(shards []uint16, kind messageKind, index uint16, first, second int32) {
 	header, batches := uint32(kind)|uint32(index)<<16, s.shard.output.Batches
@@ -69,6 +73,9 @@ func (s *service) send(shards []uint16, kind messageKind, index uint16, first, s
 	high, low = bits.Mul64(high^low^(uint64(first)<<32|uint64(uint32(second))), multiplier)
 	s.checksum = high ^ low
 	s.shard.output.EventCount++
+	if s.shard.transcript != nil {
+		s.shard.sent = append(s.shard.sent, message{s.id, kind, index, first, second})
+	}
 	if s.shard.onMessage != nil {
 		s.shard.onMessage(message{s.id, kind, index, first, second}.describe(s.shard.now))
 	}

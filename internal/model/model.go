@@ -29,24 +29,43 @@ type Options struct {
 	// OnMessage, unless it is nil, receives every message. It suits only an engine that neither rolls back nor
 	// executes shards concurrently.
 	OnMessage func(Message)
+	// Recorder, unless it is nil, collects the run's log.
+	Recorder *Recorder
+}
+
+func (o Options) withDefaults() Options {
+	o.ShardCount, o.Controllers = max(o.ShardCount, 1), cmp.Or(o.Controllers, controllers.NewSet())
+	return o
+}
+
+func (o Options) verifyCalls() error {
+	if verifier, isVerifier := o.Caller.(sim.Verifier); isVerifier {
+		return verifier.Verify()
+	}
+	return nil
 }
 
 // NewSimulation compiles one run. BuildResult decodes its outcome.
 func NewSimulation(prepared *Prepared, runSpec RunSpec, options Options) (sim.Simulation, error) {
-	compiled, err := newPlan(prepared, runSpec)
+	compiled, err := newPlan(prepared, runSpec, nil)
 	if err != nil {
 		return sim.Simulation{}, err
 	}
-	options.ShardCount, options.Controllers = max(options.ShardCount, 1), cmp.Or(options.Controllers, controllers.NewSet())
+	options = options.withDefaults()
+	if options.Recorder != nil {
+		options.Recorder.reset(compiled, options.ShardCount)
+	}
 	simulation := sim.Simulation{
 		ShardCount: options.ShardCount,
 		StepCount:  int(prepared.tickCount),
 		NewShard: func(index int) (sim.Shard, error) {
-			return newShard(compiled, compiled.getWiring(shardID{index, options.ShardCount}), index, options), nil
+			created := newShard(compiled, compiled.getWiring(shardID{index, options.ShardCount}), index == 0, options)
+			if options.Recorder != nil {
+				options.Recorder.attachShard(created, index)
+			}
+			return created, nil
 		},
-	}
-	if verifier, isVerifier := options.Caller.(sim.Verifier); isVerifier {
-		simulation.Verify = verifier.Verify
+		Verify: options.verifyCalls,
 	}
 	return simulation, simulation.Validate()
 }

@@ -15,12 +15,20 @@ import (
 type plan struct {
 	*Prepared
 	// fleet has the controllers of this run.
-	fleet    *snapshot.Fleet
-	common   commonParameters
-	services []*parameters
-	platform platformParameters
-	// hasBasePolicies is true if every service has the retry policies of Prepared.baseParameters.
-	hasBasePolicies bool
+	fleet *snapshot.Fleet
+	runParameters
+}
+
+// runParameters is everything that the services and the platform of a run read. It does not keep the snapshot in memory.
+type runParameters struct {
+	recordingDigest string
+	controllers     map[spec.ControllerName]spec.ControllerProcess
+	common          commonParameters
+	services        []*parameters
+	platform        platformParameters
+	// services follows from runSpec and from sources, which is Prepared.baseParameters.
+	runSpec RunSpec
+	sources []*parameters
 }
 
 // commonParameters is what every service reads of a run beside its own parameters.
@@ -36,11 +44,14 @@ type commonParameters struct {
 	upgradeDigest string
 }
 
-func newPlan(prepared *Prepared, runSpec RunSpec) (*plan, error) {
-	p := &plan{Prepared: prepared, hasBasePolicies: true, common: commonParameters{
+// newPlan compiles a run. It reuses what it can of similar, which may be nil.
+func newPlan(prepared *Prepared, runSpec RunSpec, similar *runParameters) (*plan, error) {
+	p := &plan{Prepared: prepared}
+	p.recordingDigest, p.runSpec, p.sources = prepared.Snapshot.RecordingDigest, runSpec, prepared.baseParameters
+	p.common = commonParameters{
 		seed:      sim.NewSeed(prepared.recordingSeed, uint64(runSpec.Replicate)),
 		replicate: runSpec.Replicate, hasLoadJitter: runSpec.LoadJitter, tickCount: prepared.tickCount, zoneCount: len(prepared.zones),
-	}}
+	}
 	for _, name := range runSpec.Frozen {
 		role, err := controller.ParseRole(string(name))
 		if err != nil {
@@ -53,6 +64,7 @@ func newPlan(prepared *Prepared, runSpec RunSpec) (*plan, error) {
 		p.fleet = new(*p.fleet)
 		p.fleet.Config, p.common.upgradeDigest = *upgraded, runSpec.Change.Digest()
 	}
+	p.controllers = p.fleet.Config.Controllers
 	isStaged := runSpec.Change != nil && (runSpec.Mode == spec.ModeStaged || runSpec.Mode == spec.ModeReverted)
 	if runSpec.Change != nil && !isStaged && runSpec.Mode != "" && runSpec.Mode != spec.ModeDeployed {
 		return nil, fmt.Errorf("unknown change mode %q", runSpec.Mode)
@@ -61,7 +73,10 @@ func newPlan(prepared *Prepared, runSpec RunSpec) (*plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := p.planServices(runSpec.Change, isStaged, faults); err != nil {
+	if similar != nil && !similar.isControlOf(runSpec) {
+		similar = nil
+	}
+	if err := p.planServices(runSpec.Change, isStaged, faults, similar); err != nil {
 		return nil, err
 	}
 	for index := 0; runSpec.MeasureTicks && index < len(p.services); index++ {
@@ -73,7 +88,13 @@ func newPlan(prepared *Prepared, runSpec RunSpec) (*plan, error) {
 	return p, p.planPlatform(runSpec, isStaged, faults)
 }
 
-func (p *plan) planServices(change *spec.Change, isStaged bool, faults []compiledFault) (err error) {
+// isControlOf reports whether the receiver has the faults of runSpec, and nothing else that is specific to a service.
+func (p *runParameters) isControlOf(runSpec RunSpec) bool {
+	return p.runSpec.Change == nil && !p.runSpec.MeasureTicks && reflect.DeepEqual(p.runSpec.Faults, runSpec.Faults)
+}
+
+// planServices takes the services that change does not target from control, unless that is nil.
+func (p *plan) planServices(change *spec.Change, isStaged bool, faults []compiledFault, control *runParameters) (err error) {
 	if p.common.upgradeDigest != "" && len(change.ListKeys()) == 0 {
 		change = nil // An upgrade of controllers pushes nothing to hosts.
 	}
@@ -81,6 +102,10 @@ func (p *plan) planServices(change *spec.Change, isStaged bool, faults []compile
 	for index, base := range p.baseParameters {
 		var selected []*serviceFault
 		needsConfigs := change != nil && change.TargetsService(base.name) || p.common.upgradeDigest != ""
+		if !needsConfigs && control != nil && control.sources[index] == base {
+			p.services[index] = control.services[index]
+			continue
+		}
 		for faultIndex := range faults {
 			if fault := p.selectHosts(&faults[faultIndex], index); fault != nil {
 				selected = append(selected, fault)
@@ -93,7 +118,6 @@ func (p *plan) planServices(change *spec.Change, isStaged bool, faults []compile
 			if err != nil {
 				return err
 			}
-			p.hasBasePolicies = p.hasBasePolicies && slices.Equal(p.services[index].policies, base.policies)
 		case len(selected) > 0:
 			p.services[index] = new(*base)
 			p.services[index].faults = selected
@@ -102,13 +126,26 @@ func (p *plan) planServices(change *spec.Change, isStaged bool, faults []compile
 	return nil
 }
 
+// hasBasePolicies reports whether every service has the retry policies of Prepared.baseParameters.
+func (p *plan) hasBasePolicies() bool {
+	return slices.EqualFunc(p.services, p.baseParameters, func(a, b *parameters) bool { return slices.Equal(a.policies, b.policies) })
+}
+
+func (p *runParameters) hasEqualCommonParameters(other *runParameters) bool {
+	return p.common == other.common && reflect.DeepEqual(p.controllers, other.controllers)
+}
+
 // listDifferingServices returns the services that are other state machines in control, which has the same recording.
 // All others behave alike in both runs for as long as they receive the same messages. It compares whole parameter
 // values, so a new parameter cannot be overlooked.
-func (p *plan) listDifferingServices(control *plan) (services []int32) {
+func (p *runParameters) listDifferingServices(control *runParameters) (services []int32) {
+	allDiffer := !p.hasEqualCommonParameters(control)
 	for index, service := range p.services {
 		other := control.services[index]
-		if p.common != control.common || !reflect.DeepEqual(service, other) {
+		if service == other && !allDiffer {
+			continue
+		}
+		if allDiffer || !reflect.DeepEqual(service, other) {
 			services = append(services, service.index)
 		}
 		if !slices.Equal(service.policies, other.policies) {

@@ -26,6 +26,8 @@ type platform struct {
 	shard *shard
 	// isReporting is true for the one replica that writes records.
 	isReporting bool
+	// transcript, unless it is nil, receives the replies.
+	transcript *transcript
 
 	zoneStates    []zone
 	pushQueue     workQueue
@@ -33,9 +35,9 @@ type platform struct {
 	rolloutStates []rollout
 
 	// The remaining fields are valid during one step.
-	now      tick
-	inbox    []message
-	requests []zoneRequest
+	now            tick
+	inbox, replies []message
+	requests       []zoneRequest
 }
 
 // delivery is a message that the push queue delays.
@@ -83,9 +85,9 @@ func (p *platform) getConfig(hasChange bool) *spec.PlatformConfig {
 	return &p.config.configs[p.config.findServiceConfig(layers, p.now)].Platform
 }
 
-// step handles the messages of tick now, and delivers what arrives in the following tick.
-func (p *platform) step(now tick) error {
-	p.now = now
+// step handles the messages of tick now, which it overwrites, and returns those that arrive in the following tick.
+func (p *platform) step(now tick, inbox []message) ([]message, error) {
+	p.now, p.inbox, p.replies = now, inbox, p.replies[:0]
 	p.answerRequests()
 	p.inbox = slices.DeleteFunc(p.inbox, func(m message) bool { return m.kind == messageRequest || m.kind == messageRelease })
 	slices.SortStableFunc(p.inbox, func(a, b message) int { return cmp.Compare(a.service, b.service) })
@@ -100,16 +102,19 @@ func (p *platform) step(now tick) error {
 	}
 	for index := range p.rolloutStates {
 		if err := p.advanceRollout(&p.rolloutStates[index]); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	p.deliveries = slices.DeleteFunc(p.deliveries, func(pending delivery) bool {
 		if pending.at <= now+1 {
-			p.shard.deliver(pending.message)
+			p.replies = append(p.replies, pending.message)
 		}
 		return pending.at <= now+1
 	})
-	return nil
+	if p.transcript != nil {
+		p.transcript.storeTick(now, p.replies)
+	}
+	return p.replies, nil
 }
 
 // getDistributorConfig returns the keys of the push queue, which follow a staged change once it is complete.

@@ -5,12 +5,14 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model/vec"
 )
 
 // wiringCacheSize covers every shard of the few shard counts that a worker uses at one time.
@@ -30,7 +32,9 @@ type Prepared struct {
 	// These also depend on the config. baseParameters describes each service in a run without changes or faults.
 	baseParameters []*parameters
 	blocks         []*blockLayout
-	wirings        *lru.Cache[shardID, *wiring]
+	// positions holds 16 times the index of each service's block, plus its lane.
+	positions []int32
+	wirings   *lru.Cache[shardID, *wiring]
 }
 
 // preparedZone counts a zone's machines. Hosts that join a service during the recording start as spares.
@@ -88,8 +92,18 @@ func (p *Prepared) Derive(source *snapshot.Snapshot) (derived *Prepared, err err
 		if err != nil {
 			return nil, err
 		}
+		// Shared parameters take no memory, and a differential run compares only their addresses.
+		if p.baseParameters != nil && reflect.DeepEqual(derived.baseParameters[index], p.baseParameters[index]) {
+			derived.baseParameters[index] = p.baseParameters[index]
+		}
 	}
 	derived.blocks = derived.layOutBlocks(p.blocks)
+	derived.positions = make([]int32, len(p.recordings))
+	for index, layout := range derived.blocks {
+		for lane, service := range layout.services {
+			derived.positions[service.index] = int32(index*vec.LaneCount + lane)
+		}
+	}
 	derived.wirings, err = lru.New[shardID, *wiring](wiringCacheSize)
 	return derived, err
 }

@@ -72,20 +72,21 @@ func drawService(random *rand.Rand, name string, sampleCount int) snapshottest.S
 	return service
 }
 
-func drawFleet(random *rand.Rand) snapshottest.Fleet {
+// drawFleet returns up to maxServiceCount services. A larger sparsity gives fewer calls.
+func drawFleet(random *rand.Rand, maxServiceCount, sparsity int) snapshottest.Fleet {
 	fleet := snapshottest.Fleet{
 		Duration: 90 * time.Minute, Interval: pickOne(random, 10*time.Second, 15*time.Second, 30*time.Second, 2*time.Minute),
 		SparesPerZone: pickOne(random, 0, 2, 30),
 		ConfigYAML:    "keys: {banner: {inert: true}}\ndefaults: " + drawSettings(random, 12, true) + "\nservices:\n",
 	}
-	serviceCount := 1 + random.IntN(7)
+	serviceCount := 1 + random.IntN(maxServiceCount)
 	for index := range serviceCount {
 		name := fmt.Sprintf("s%d", index)
 		fleet.Services = append(fleet.Services, drawService(random, name, int(fleet.Duration/fleet.Interval)))
 		fleet.ConfigYAML += "  " + name + ": " + drawSettings(random, 8, false) + "\n"
 		for caller := range serviceCount {
 			for _, kind := range []snapshot.CallKind{snapshot.CallHard, snapshot.CallSoft, snapshot.CallBoot, snapshot.CallAsync} {
-				if random.IntN(3+4*int(kind)) == 0 {
+				if random.IntN(sparsity*(3+4*int(kind))) == 0 {
 					fleet.Calls = append(fleet.Calls, snapshottest.Call{
 						Caller: fmt.Sprintf("s%d", caller), Callee: name, Kind: kind,
 						Share: 0.33 / float64(serviceCount), CallerFraction: pickOne(random, 1, 0.25),
@@ -123,7 +124,11 @@ func drawFault(t testing.TB, random *rand.Rand, serviceCount int) model.Fault {
 // drawRun returns a small fleet and a run that mix all keys, fault kinds and change modes.
 func drawRun(t testing.TB, seed uint64) (testFleet, model.RunSpec) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	fleet := newTestFleet(t, drawFleet(random))
+	fleet := newTestFleet(t, drawFleet(random, 7, 1))
+	return fleet, drawRunSpec(t, random, fleet)
+}
+
+func drawRunSpec(t testing.TB, random *rand.Rand, fleet testFleet) model.RunSpec {
 	runSpec := model.RunSpec{Replicate: random.IntN(3), Mode: pickOne(random, spec.ModeDeployed, spec.ModeStaged, spec.ModeReverted)}
 	if targets := pickOne(random, "", "all", "[s0]"); targets != "" {
 		runSpec.Change = parseChange(t, "services: "+targets+"\nset: "+drawSettings(random, 8, targets == "all"))
@@ -137,5 +142,5 @@ func drawRun(t testing.TB, seed uint64) (testFleet, model.RunSpec) {
 	if runSpec.Replicate == 2 {
 		runSpec.LoadJitter, runSpec.PushDelay = true, pickOne(random, 0, 7*spec.Minute)
 	}
-	return fleet, runSpec
+	return runSpec
 }

@@ -143,7 +143,7 @@ func (s *service) flushActivities() {
 
 func (s *service) recordTick() {
 	b, lane := s.block, s.lane
-	demand := b.telemetry.samples[s.shard.sampleOfTick[s.shard.now]].Demand[lane].Div(vec.Float(s.hostCapacity))
+	demand := b.sample.Demand[lane].Div(vec.Float(s.hostCapacity))
 	writeRecord(s.shard, &tickRecord{
 		recordHeader{service: s.id, at: s.shard.now, kind: recordTick}, s.countMachines(), s.counts[classReady],
 		demand, b.FailedShare[lane], b.Latency[lane], b.CPU[lane],

@@ -17,7 +17,7 @@ var allControllers = []spec.ControllerName{spec.Autoscaler, spec.Repair, spec.Pu
 // The random fleets include hosts at 0% and 100% utilization, and call cycles.
 func TestUnchangedReplaySendsNoMessage(t *testing.T) {
 	for seed := range uint64(100) {
-		description := drawFleet(rand.New(rand.NewPCG(seed, 1)))
+		description := drawFleet(rand.New(rand.NewPCG(seed, 1)), 7, 1)
 		description.ConfigYAML = "defaults: {load_shedding: false, cpu_cost: 3, autoscaler.algorithm: target_tracking}"
 		for index := range description.Services {
 			description.Services[index].Failures, description.Services[index].GetMembership = nil, nil

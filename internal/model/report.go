@@ -84,60 +84,93 @@ var errMalformedRecords = errors.New("the records of a run are incomplete or bel
 // BuildResult decodes the outcome of a simulation from NewSimulation. The digest is a SHA-256 over the SHA-256 of each
 // service's records, which end with a checksum of its messages, and over the rollout's history.
 func BuildResult(prepared *Prepared, outcome sim.Outcome) (*Result, error) {
-	result := new(Result)
-	grouped, err := groupRecords(outcome.Records, len(prepared.recordings), result)
+	log, err := buildLogWithoutStreams(prepared, outcome)
 	if err != nil {
 		return nil, err
 	}
-	result.records = make([]ServiceRecords, len(prepared.recordings))
-	hash := sha256.New()
-	for service := range int32(len(result.records)) {
-		hashed, ticks := grouped[getGroup(service, false)], grouped[getGroup(service, true)]
-		if len(hashed) <= prepared.countSpans()*recordSize {
+	return log.result, nil
+}
+
+func buildLogWithoutStreams(prepared *Prepared, outcome sim.Outcome) (*Log, error) {
+	serviceCount := len(prepared.recordings)
+	records, err := groupRecords(outcome.Records, serviceCount)
+	if err != nil {
+		return nil, err
+	}
+	result, services := &Result{Failure: records.failure, records: make([]ServiceRecords, serviceCount)}, make([]serviceLog, serviceCount)
+	log := &Log{result: result, services: make([]*serviceLog, serviceCount), rolloutRecords: records.getAll(NoService)}
+	for service := range int32(serviceCount) {
+		if len(records.getHashed(service)) <= prepared.countSpans()*recordSize {
 			return nil, errMalformedRecords
 		}
-		digest := sha256.Sum256(hashed)
-		hash.Write(digest[:])
-		result.records[service] = slices.Clip(hashed[:len(hashed)+len(ticks)])
+		services[service].digest = records.computeDigest(service)
+		result.records[service], log.services[service] = records.getAll(service), &services[service]
 	}
-	if rolloutRecords := grouped[getGroup(NoService, false)]; len(rolloutRecords) > 0 {
-		hash.Write(rolloutRecords)
-		last := readRecord[rolloutRecord](rolloutRecords[len(rolloutRecords)-recordSize:])
-		result.Rollout = RolloutOutcome{
+	log.completeResult()
+	return log, nil
+}
+
+// completeResult sets the digest and the rollout of l.result.
+func (l *Log) completeResult() {
+	hashed := make([]byte, 0, len(l.services)*len(sim.Digest{})+len(l.rolloutRecords))
+	for _, service := range l.services {
+		hashed = append(hashed, service.digest[:]...)
+	}
+	if len(l.rolloutRecords) > 0 {
+		hashed = append(hashed, l.rolloutRecords...)
+		last := readRecord[rolloutRecord](l.rolloutRecords[len(l.rolloutRecords)-recordSize:])
+		l.result.Rollout = RolloutOutcome{
 			Status: RolloutStatus(last.status), Time: last.at.toTime(), StagesStarted: int(last.stagesStarted),
 			GateFailed: last.gateFailed != 0, Service: int(last.failedService), ErrorIncrease: spec.Ratio(last.failedIncrease),
 		}
 	}
-	if result.Failure != nil {
-		hash.Write([]byte(result.Failure.Error()))
+	if l.result.Failure != nil {
+		hashed = append(hashed, l.result.Failure.Error()...)
 	}
-	hash.Sum(result.Digest[:0])
-	return result, nil
+	l.result.Digest = sha256.Sum256(hashed)
 }
 
-// getGroup returns the index of a service's records in the result of groupRecords. Its tick records follow the others.
+// groupedRecords holds the records of a run by service, or NoService. A service's tick records follow its others.
+type groupedRecords struct {
+	records []byte
+	// starts has an offset in records for each result of getGroup, and then their length.
+	starts []int
+	// failure is the earliest failure, or nil.
+	failure *sim.Failure
+}
+
 func getGroup(service int32, isTick bool) int32 { return 2*(service-NoService) + encodeBool(isTick) }
 
-// groupRecords sorts the records into consecutive parts of one array, and sets result.Failure.
-func groupRecords(shardRecords [][]byte, serviceCount int, result *Result) ([]ServiceRecords, error) {
-	sizes, totalSize := make([]int, getGroup(int32(serviceCount), false)), 0
-	err := visitRecords(shardRecords, serviceCount, result, func(group int32, _ []byte) {
-		sizes[group] += recordSize
-		totalSize += recordSize
-	})
+func (g *groupedRecords) getAll(service int32) ServiceRecords {
+	return slices.Clip(g.records[g.starts[getGroup(service, false)]:g.starts[getGroup(service+1, false)]])
+}
+
+func (g *groupedRecords) getHashed(service int32) []byte {
+	return g.records[g.starts[getGroup(service, false)]:g.starts[getGroup(service, true)]]
+}
+
+func (g *groupedRecords) computeDigest(service int32) sim.Digest {
+	return sha256.Sum256(g.getHashed(service))
+}
+
+func groupRecords(shardRecords [][]byte, serviceCount int) (*groupedRecords, error) {
+	// In this counting sort, element group+1 moves from the start of a group to its end.
+	g := &groupedRecords{starts: make([]int, getGroup(int32(serviceCount), false)+2)}
+	err := g.visitRecords(shardRecords, serviceCount, func(group int32, _ []byte) { g.starts[group+2] += recordSize })
 	if err != nil {
 		return nil, err
 	}
-	grouped, buffer := make([]ServiceRecords, len(sizes)), make([]byte, totalSize)
-	for group, size := range sizes {
-		grouped[group], buffer = buffer[:0], buffer[size:]
+	for index := range g.starts[1:] {
+		g.starts[index+1] += g.starts[index]
 	}
-	return grouped, visitRecords(shardRecords, serviceCount, result, func(group int32, record []byte) {
-		grouped[group] = append(grouped[group], record...)
+	g.records = make([]byte, g.starts[len(g.starts)-1])
+	return g, g.visitRecords(shardRecords, serviceCount, func(group int32, record []byte) {
+		*(*[recordSize]byte)(g.records[g.starts[group+1]:]) = [recordSize]byte(record)
+		g.starts[group+1] += recordSize
 	})
 }
 
-func visitRecords(shardRecords [][]byte, serviceCount int, result *Result, visit func(group int32, record []byte)) error {
+func (g *groupedRecords) visitRecords(shardRecords [][]byte, serviceCount int, visit func(group int32, record []byte)) error {
 	for _, records := range shardRecords {
 		for len(records) >= recordSize {
 			record, rest := readRecord[valueRecord](records), records[recordSize:]
@@ -149,7 +182,7 @@ func visitRecords(shardRecords [][]byte, serviceCount int, result *Result, visit
 			case record.value > uint64(len(rest)):
 				return errMalformedRecords
 			default:
-				result.addFailure(&sim.Failure{Entity: int(record.service), Time: record.at.toTime(), Message: string(rest[:record.value])})
+				g.addFailure(&sim.Failure{Entity: int(record.service), Time: record.at.toTime(), Message: string(rest[:record.value])})
 				rest = rest[record.value:]
 			}
 			records = rest
@@ -158,9 +191,9 @@ func visitRecords(shardRecords [][]byte, serviceCount int, result *Result, visit
 	return nil
 }
 
-func (r *Result) addFailure(failure *sim.Failure) {
-	if r.Failure == nil || cmp.Or(cmp.Compare(failure.Time, r.Failure.Time), cmp.Compare(failure.Entity, r.Failure.Entity)) < 0 {
-		r.Failure = failure
+func (g *groupedRecords) addFailure(failure *sim.Failure) {
+	if g.failure == nil || cmp.Or(cmp.Compare(failure.Time, g.failure.Time), cmp.Compare(failure.Entity, g.failure.Entity)) < 0 {
+		g.failure = failure
 	}
 }
 

@@ -1,6 +1,9 @@
 package model
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/kobaltline/twin/internal/model/traffic"
 	"github.com/kobaltline/twin/internal/model/vec"
 	"github.com/kobaltline/twin/internal/sim"
@@ -14,6 +17,10 @@ type shard struct {
 	allShards    []uint16
 	serviceCount int
 	onMessage    func(Message)
+	// transcript, unless it is nil, receives the messages that the services send.
+	transcript *transcript
+	// answerRequests is platform.step, except in a pass of a differential run.
+	answerRequests func(now tick, requests []message) (replies []message, _ error)
 
 	blocks           []*block
 	measuredServices []*service
@@ -25,20 +32,23 @@ type shard struct {
 	output     *sim.Output
 	decider    decider
 	slotBuffer []int
+	// requests holds the previous tick's messages to the platform, and sent this tick's part of transcript.
+	requests, sent, memberships []message
 }
 
-func newShard(compiled *plan, connections *wiring, index int, options Options) *shard {
+func newShard(compiled *plan, connections *wiring, isReporting bool, options Options) *shard {
 	s := &shard{commonParameters: compiled.common, wiring: connections, sampleOfTick: compiled.sampleOfTick}
 	s.onMessage = options.OnMessage
 	s.decider.controllers, s.decider.caller = options.Controllers, options.Caller
-	s.platform = newPlatform(s, &compiled.platform, index == 0)
+	s.platform = newPlatform(s, &compiled.platform, isReporting)
+	s.answerRequests = s.platform.step
 	for receiver := range options.ShardCount {
 		s.allShards = append(s.allShards, uint16(receiver))
 	}
 	s.callState = newCallState(connections)
 	for blockIndex, owned := range connections.blocks {
-		layout := compiled.blocks[owned.block]
-		b := &block{shard: s, telemetry: layout.getTelemetry(), firstPosition: blockIndex * vec.LaneCount, ownedLanes: owned.lanes}
+		layout := connections.layouts[owned.block]
+		b := &block{shard: s, telemetry: layout.getSampleSource(), sampleIndex: -1, firstPosition: blockIndex * vec.LaneCount, ownedLanes: owned.lanes}
 		b.Initialize(layout.isWide)
 		s.blocks = append(s.blocks, b)
 		for lane := range owned.lanes.All() {
@@ -57,13 +67,15 @@ func newShard(compiled *plan, connections *wiring, index int, options Options) *
 
 // Step implements sim.Shard. A step is a tick.
 func (s *shard) Step(step int, inputs []sim.Batch, output *sim.Output) error {
-	s.now, s.output = tick(step), output
+	s.now, s.output, s.sent = tick(step), output, s.sent[:0]
 	s.decider.reset()
 	hasNewLoads := s.receiveBatches(inputs)
 	if step > 0 {
-		if err := s.platform.step(s.now - 1); err != nil {
+		replies, err := s.answerRequests(s.now-1, s.requests)
+		if err != nil {
 			return err
 		}
+		s.deliverReplies(replies)
 	}
 	for _, b := range s.blocks {
 		b.advanceHosts()
@@ -84,13 +96,16 @@ func (s *shard) Step(step int, inputs []sim.Batch, output *sim.Output) error {
 	if end := s.now + 1; end%spanTicks == 0 || end == s.tickCount {
 		s.recordSpans()
 	}
+	if s.transcript != nil {
+		s.transcript.storeTick(s.now, s.sent)
+	}
 	output.EventCount += int64(s.serviceCount)
 	return nil
 }
 
 // receiveBatches applies the messages of the previous tick, and collects those for the platform.
 func (s *shard) receiveBatches(inputs []sim.Batch) (hasNewLoads bool) {
-	s.platform.inbox = s.platform.inbox[:0]
+	s.requests = s.requests[:0]
 	for _, batch := range inputs {
 		messages := decodeBatch(batch)
 		for index := range messages {
@@ -105,27 +120,36 @@ func (s *shard) receiveBatches(inputs []sim.Batch) (hasNewLoads bool) {
 			case messageBackendReset:
 				s.reloadCallers(m)
 			default:
-				s.platform.inbox = append(s.platform.inbox, *m)
+				s.requests = append(s.requests, *m)
 			}
 		}
 	}
 	return hasNewLoads
 }
 
-// deliver applies a message from the platform to the owned services that it concerns.
-func (s *shard) deliver(m message) {
-	peerIndex := s.peerIndexes[m.service]
-	if peerIndex < 0 {
-		return
-	}
-	if m.kind == messageMembership {
-		s.reloadCallers(&m)
-	}
-	if position := s.peers[peerIndex].position; position >= 0 {
-		if s.onMessage != nil {
-			s.onMessage(m.describe(s.now))
+// deliverReplies applies one tick's messages from the platform to the owned services that they concern. The order of
+// the replies to different services has no effect.
+func (s *shard) deliverReplies(replies []message) {
+	s.memberships = s.memberships[:0]
+	for index := range replies {
+		m := &replies[index]
+		peerIndex := s.peerIndexes[m.service]
+		if peerIndex < 0 {
+			continue
 		}
-		s.getService(position).receiveReply(&m)
+		if m.kind == messageMembership {
+			s.memberships = append(s.memberships, *m)
+		}
+		if position := s.peers[peerIndex].position; position >= 0 {
+			if s.onMessage != nil {
+				s.onMessage(m.describe(s.now))
+			}
+			s.getService(position).receiveReply(m)
+		}
+	}
+	slices.SortFunc(s.memberships, func(a, b message) int { return int(cmp.Or(a.first-b.first, a.service-b.service)) })
+	for index := range s.memberships {
+		s.reloadCallers(&s.memberships[index])
 	}
 }
 
@@ -137,8 +161,11 @@ func (s *shard) getService(position int32) *service {
 type block struct {
 	traffic.Block
 	blockState
-	shard         *shard
-	telemetry     *blockTelemetry
+	shard     *shard
+	telemetry sampleSource
+	// sample is the latest result of telemetry, and sampleIndex its index.
+	sample        *traffic.Sample
+	sampleIndex   int32
 	firstPosition int
 	ownedLanes    vec.LaneSet
 	// These lanes have a config with drop_expired, with a deep probe, or with a reload that the trace shows.
@@ -210,7 +237,10 @@ func (b *block) serveTraffic() {
 	if now > 0 && sampleOfTick[now] != sampleOfTick[now-1] {
 		b.MarkHostsChanged(b.ownedLanes)
 	}
-	b.changes = b.Serve(now, b.telemetry.selectSample(int(sampleOfTick[now]), &b.Block))
+	if index := sampleOfTick[now]; index != b.sampleIndex {
+		b.sample, b.sampleIndex = b.telemetry.selectSample(int(index), &b.Block), index
+	}
+	b.changes = b.Serve(now, b.sample)
 	for _, host := range b.Crossings {
 		b.services[host.Lane].probeHost(int(host.Slot))
 	}

@@ -21,13 +21,29 @@ type blockLayout struct {
 	isWide   bool
 	// getTelemetry transposes the samples on its first call, so a process holds only those of the blocks that it executes.
 	getTelemetry func() *blockTelemetry
+	// gathered replaces getTelemetry in a block from packBlocks, which only one shard may execute.
+	gathered *gatheredTelemetry
+}
+
+// sampleSource provides the recording of a block.
+type sampleSource interface {
+	// selectSample sets the Weights of a block's hosts, and returns the sample to which they belong.
+	selectSample(index int, block *traffic.Block) *traffic.Sample
+}
+
+func (l *blockLayout) getSampleSource() sampleSource {
+	if l.gathered != nil {
+		return l.gathered
+	}
+	return l.getTelemetry()
 }
 
 // blockTelemetry holds a block's recording in columns.
 type blockTelemetry struct {
 	samples []traffic.Sample
-	// weights is parallel to traffic.Block.Hosts. Each element has an equal count of rows for every sample.
-	weights [][]vec.ShortColumn
+	// weights is parallel to traffic.Block.Hosts. An element has the count of rows in rowCounts for every sample.
+	weights   [][]vec.ShortColumn
+	rowCounts []int
 }
 
 // layOutBlocks sorts the services by size. It reuses the elements of previous whose telemetry would be equal.
@@ -79,11 +95,14 @@ func (l *blockLayout) estimateSizeBytes(sampleCount int) int64 {
 	return int64(sampleBytes) * int64(sampleCount)
 }
 
-// selectSample sets the Weights of a block's hosts, and returns the sample to which they belong.
+func (t *blockTelemetry) getWeights(hostsIndex, sample int) []vec.ShortColumn {
+	rowCount := t.rowCounts[hostsIndex]
+	return t.weights[hostsIndex][sample*rowCount:][:rowCount]
+}
+
 func (t *blockTelemetry) selectSample(index int, block *traffic.Block) *traffic.Sample {
-	for hostsIndex, weights := range t.weights {
-		rowCount := len(weights) / len(t.samples)
-		block.Hosts[hostsIndex].Weights = weights[index*rowCount:][:rowCount]
+	for hostsIndex := range t.weights {
+		block.Hosts[hostsIndex].Weights = t.getWeights(hostsIndex, index)
 	}
 	return &t.samples[index]
 }
@@ -101,8 +120,8 @@ type transposer struct {
 func (l *blockLayout) transposeTelemetry(fleet *snapshot.Fleet) *blockTelemetry {
 	count := fleet.SampleCount
 	t := transposer{blockLayout: l, fleet: fleet, servingCounts: make([]vec.Column, count), hasMembers: make([]vec.LaneSet, count)}
-	t.samples = make([]traffic.Sample, count)
-	for _, rowCount := range l.listRowCounts() {
+	t.samples, t.rowCounts = make([]traffic.Sample, count), l.listRowCounts()
+	for _, rowCount := range t.rowCounts {
 		t.weights = append(t.weights, make([]vec.ShortColumn, count*rowCount))
 	}
 	for lane := range l.services {
@@ -138,13 +157,13 @@ func (t *transposer) transposeService(lane int) {
 
 func (t *transposer) storeWeights(lane, sample int, weights []uint16) {
 	if t.isWide {
-		rows := t.weights[lane][sample*(len(t.weights[lane])/len(t.samples)):]
+		rows := t.getWeights(lane, sample)
 		for first := 0; first < len(weights); first += vec.LaneCount {
 			copy(rows[first/vec.LaneCount][:], weights[first:])
 		}
 		return
 	}
-	rows := t.weights[0][sample*len(t.services[0].slots):]
+	rows := t.getWeights(0, sample)
 	for slot, weight := range weights {
 		rows[slot][lane] = weight
 	}

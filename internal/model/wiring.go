@@ -19,7 +19,8 @@ type shardID struct{ index, count int }
 // A peer is a service that the shard owns, calls or is called by. A route is a peer's hosts with one retry policy. A
 // cell is the calls to one peer under one policy. A position is 16 times the index of a block in the shard, plus a lane.
 type wiring struct {
-	blocks []blockLanes // indexes into Prepared.blocks
+	layouts []*blockLayout
+	blocks  []blockLanes // indexes into layouts
 	// peerIndexes maps a service to its index in peers, or to -1.
 	peerIndexes []int32
 	peers       []peer         // starts with the owned services
@@ -77,11 +78,12 @@ type (
 
 // getWiring returns the wiring of one shard. All runs that keep the retry policies share it.
 func (p *plan) getWiring(id shardID) *wiring {
-	if cached, isCached := p.wirings.Get(id); isCached && p.hasBasePolicies {
+	isShared := p.hasBasePolicies()
+	if cached, isCached := p.wirings.Get(id); isCached && isShared {
 		return cached
 	}
-	built := p.buildWiring(p.assignOwners(id.count), uint16(id.index))
-	if p.hasBasePolicies {
+	built := p.buildWiring(p.blocks, p.assignOwners(id.count), uint16(id.index))
+	if isShared {
 		p.wirings.Add(id, built)
 	}
 	return built
@@ -124,10 +126,10 @@ type wiringBuilder struct {
 }
 
 // buildWiring connects the services whose element of owners is shardIndex. It visits only their calls.
-func (p *plan) buildWiring(owners []uint16, shardIndex uint16) *wiring {
+func (p *plan) buildWiring(layouts []*blockLayout, owners []uint16, shardIndex uint16) *wiring {
 	b := wiringBuilder{services: p.services, owners: owners}
-	b.peerIndexes = slices.Repeat([]int32{-1}, len(p.services))
-	for index, layout := range p.blocks {
+	b.layouts, b.peerIndexes = layouts, slices.Repeat([]int32{-1}, len(p.services))
+	for index, layout := range layouts {
 		for lane, service := range layout.services {
 			if owners[service.index] == shardIndex {
 				b.blocks = appendPosition(b.blocks, int32(index*vec.LaneCount+lane))

@@ -113,7 +113,8 @@ func (p *platform) answerRequest(request *message, config *spec.PlatformConfig) 
 		duration, delay = config.ProvisionTime, z.provisioner.getDelay(now)
 	}
 	if z.lacksSpare(request) || delay > timeout || isRepair && z.repairingCount >= p.getRepairLimit(request.index, config) {
-		p.shard.deliver(message{request.service, messageDenial, request.index<<1 | uint16(encodeBool(z.lacksSpare(request))), request.first, int32(now + timeout)})
+		index := request.index<<1 | uint16(encodeBool(z.lacksSpare(request)))
+		p.replies = append(p.replies, message{request.service, messageDenial, index, request.first, int32(now + timeout)})
 		return
 	}
 	slowdown := p.getSlowdown(request)
@@ -130,7 +131,7 @@ func (p *platform) answerRequest(request *message, config *spec.PlatformConfig) 
 	duration = spec.Duration(slowdown.MulDiv(int64(duration), int64(fixed.One)))
 	random := p.shard.getRandomSource(request.service)
 	completion := now + delay + random.drawDuration(int(request.first), purposePlatformTime, now, duration, durationSpread)
-	p.shard.deliver(message{request.service, messageGrant, request.index, request.first, int32(min(completion, neverTick))})
+	p.replies = append(p.replies, message{request.service, messageGrant, request.index, request.first, int32(min(completion, neverTick))})
 }
 
 // getRepairLimit is at least one host unless platform.max_repairing is 0.

@@ -43,6 +43,13 @@ type Sample struct {
 	loss  vec.ShortColumn
 }
 
+// CopyLane overwrites one lane with a lane of source.
+func (s *Sample) CopyLane(lane int, source *Sample, sourceLane int) {
+	to, from := uint(lane)%vec.LaneCount, uint(sourceLane)%vec.LaneCount
+	s.Demand[to], s.MeanWeight[to], s.IsServing[to] = source.Demand[from], source.MeanWeight[from], source.IsServing[from]
+	s.delay[to], s.loss[to] = source.delay[from], source.loss[from]
+}
+
 // Inputs describes the services apart from their single hosts. Call MarkChanged after a change.
 type Inputs struct {
 	// FirstLoad is the offered load without retries. BootDemand is the demand of booting callers.

@@ -34,18 +34,12 @@ type Engine struct {
 }
 
 // Log records a finished run, so that a similar run executes only what differs. It is immutable.
-type Log struct{}
-
-// SizeBytes returns the memory that the log references.
-func (*Log) SizeBytes() int64 { return 0 }
-
-// OwnSizeBytes returns the part of SizeBytes that the log does not share with its base.
-func (*Log) OwnSizeBytes() int64 { return 0 }
+type Log = model.Log
 
 // Outcome is the product of one run.
 type Outcome struct {
 	Result *model.Result
-	// Log is always nil: no engine of the dense model records one yet, so every run is a full one.
+	// Log is nil without Options.KeepLog, and for a run that has a Failure or resumed from a checkpoint.
 	Log *Log
 	// Stats describes the work done, also when there is an error.
 	Stats verdict.Stats

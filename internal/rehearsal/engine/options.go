@@ -86,5 +86,9 @@ const (
 // IsNarrow reports whether a run whose inputs differ from a log's in changedCount of serviceCount services starts
 // as a difference from that log.
 func IsNarrow(changedCount, serviceCount int) bool {
-	return changedCount < serviceCount && changedCount <= max(serviceCount*maxNarrowPercent/100, smallChangeServiceCount)
+	return changedCount < serviceCount && changedCount <= computeNarrowLimit(serviceCount)
+}
+
+func computeNarrowLimit(serviceCount int) int {
+	return max(serviceCount*maxNarrowPercent/100, smallChangeServiceCount)
 }

@@ -31,6 +31,9 @@ type run struct {
 	options Options
 	session *process.Session
 
+	// recorder is nil unless a full run keeps its log.
+	recorder *model.Recorder
+
 	cores        coreClaim
 	lastPollTime time.Time
 	// paceOrigin is the time at which a paced run would have executed step 0.
@@ -41,7 +44,23 @@ func newModelOptions(session *process.Session, shardCount int) model.Options {
 	return model.Options{ShardCount: shardCount, Controllers: session.NewControllerSet(), Caller: session}
 }
 
-func (r *run) execute() (outcome Outcome, err error) {
+func (r *run) execute() (Outcome, error) {
+	if r.options.Base == nil || !r.options.AllowsLogs() {
+		return r.executeFully()
+	}
+	attempt, err := r.executeDifferentially()
+	if !errors.Is(err, model.ErrNeedsFullRun) {
+		return attempt, err
+	}
+	outcome, err := r.executeFully()
+	outcome.Stats.EventsExecuted += attempt.Stats.EventsExecuted
+	return outcome, err
+}
+
+func (r *run) executeFully() (outcome Outcome, err error) {
+	if r.options.KeepLog && r.options.AllowsLogs() {
+		r.recorder = new(model.Recorder)
+	}
 	r.cores = coreClaim{claim: r.options.ClaimCores, account: r.options.Account}
 	defer r.cores.release()
 	var executed distributed.Outcome
@@ -58,7 +77,11 @@ func (r *run) execute() (outcome Outcome, err error) {
 	if err != nil {
 		return outcome, err
 	}
-	outcome.Result, err = model.BuildResult(r.fleet, executed.Outcome)
+	if r.recorder != nil {
+		outcome.Result, outcome.Log, err = r.recorder.BuildResult(executed.Outcome)
+	} else {
+		outcome.Result, err = model.BuildResult(r.fleet, executed.Outcome)
+	}
 	return outcome, err
 }
 
@@ -105,7 +128,9 @@ func (r *run) executeOnShards() (_ distributed.Outcome, shardCount int, _ error)
 }
 
 func (r *run) executeJob(job distributed.Job, shardCount int) (_ distributed.Outcome, err error) {
-	job.Simulation, err = model.NewSimulation(r.fleet, r.spec, newModelOptions(r.session, shardCount))
+	options := newModelOptions(r.session, shardCount)
+	options.Recorder = r.recorder
+	job.Simulation, err = model.NewSimulation(r.fleet, r.spec, options)
 	if err != nil {
 		return distributed.Outcome{}, err
 	}

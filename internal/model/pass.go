@@ -1,0 +1,138 @@
+package model
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/sim"
+)
+
+// pass executes some services of a differential run on one shard. The log stands in for the other services, and for
+// the platform until the requests differ from the logged ones.
+type pass struct {
+	*passBuffers
+	run *differential
+	// services is sorted.
+	services    []int32
+	shard       *shard
+	hasPlatform bool
+}
+
+// passBuffers is the memory that one pass leaves to the next.
+type passBuffers struct {
+	output sim.Output
+	// sent and replies collect the messages of the services and of the platform, and streams sorts them.
+	sent, replies transcript
+	streams       streamTable
+	// These hold the logged messages that the services receive from their neighbors and from the platform.
+	loggedInputs, loggedReplies timeline
+	// These hold the logged requests of the pass's services, and of all others.
+	ownRequests, otherRequests timeline
+	requests                   []message
+}
+
+// The shard of a pass has the index passShard. All other services belong to loggedShard, which never executes.
+const (
+	loggedShard = iota
+	passShard
+	passShardCount
+)
+
+func newPass(run *differential, services []int32) *pass {
+	p := &pass{passBuffers: run.buffers, run: run, services: services}
+	owners := make([]uint16, len(run.services))
+	for _, service := range services {
+		owners[service] = passShard
+	}
+	p.shard = newShard(run.plan, run.buildWiring(run.packBlocks(services), owners, passShard), true, run.options.Options)
+	p.shard.allShards, p.shard.answerRequests = []uint16{passShard}, p.answerRequests
+	p.sent, p.replies = p.sent[:0], p.replies[:0]
+	p.shard.transcript, p.shard.platform.transcript = &p.sent, &p.replies
+	p.output = sim.Output{Batches: make([]sim.Batch, passShardCount), Records: p.output.Records[:0]}
+	p.mergeLoggedStreams()
+	return p
+}
+
+func (p *pass) mergeLoggedStreams() {
+	subscriptions := make([]topicSet, len(p.run.services))
+	for _, service := range p.services {
+		for _, edge := range p.run.services[service].incoming {
+			subscriptions[edge.peer] |= topicsToCallee[edge.kind]
+		}
+		for _, edge := range p.run.services[service].outgoing {
+			subscriptions[edge.peer] |= topicsToCaller[edge.kind]
+		}
+	}
+	var inputs, replies, requests []streamID
+	for _, service := range p.services {
+		subscriptions[service] = 0
+		replies, requests = append(replies, getStreamID(service, topicReplies)), append(requests, getStreamID(service, topicRequests))
+	}
+	for service, topics := range subscriptions {
+		for source := topic(0); topics != 0 && source < topicRequests; source++ {
+			if topics.contains(source) {
+				inputs = append(inputs, getStreamID(int32(service), source))
+			}
+		}
+		if topics.contains(topicMembership) {
+			replies = append(replies, getStreamID(int32(service), topicMembership))
+		}
+	}
+	p.loggedInputs.mergeStreams(p.run.log, inputs)
+	p.loggedReplies.mergeStreams(p.run.log, replies)
+	p.ownRequests.mergeStreams(p.run.log, requests)
+}
+
+func (p *pass) execute() error {
+	inputs := make([]sim.Batch, passShardCount)
+	for now := range p.run.tickCount {
+		if beforeSpan := p.run.options.BeforeSpan; beforeSpan != nil && now%spanTicks == 0 {
+			if err := beforeSpan(int(now)); err != nil {
+				return err
+			}
+		}
+		if err := sim.ExecuteStep(p.shard, int(now), inputs, &p.output); err != nil {
+			return err
+		}
+		inputs[passShard], p.output.Batches[passShard] = p.output.Batches[passShard], inputs[passShard]
+		inputs[loggedShard] = encodeBatch(p.loggedInputs.getMessages(now))
+	}
+	return nil
+}
+
+// answerRequests is the shard's answerRequests.
+func (p *pass) answerRequests(now tick, requests []message) ([]message, error) {
+	if !p.hasPlatform {
+		slices.SortStableFunc(requests, func(a, b message) int { return cmp.Compare(a.service, b.service) })
+		if !p.run.isPlatformStale && slices.Equal(requests, p.ownRequests.getMessages(now)) {
+			return p.loggedReplies.getMessages(now), nil
+		}
+		if err := p.startPlatform(now); err != nil {
+			return nil, err
+		}
+	}
+	return p.stepPlatform(now, requests)
+}
+
+// startPlatform executes the platform's ticks before end.
+func (p *pass) startPlatform(end tick) error {
+	var streams []streamID
+	for service, logged := range p.run.log.services {
+		if !p.run.progress[service].isInPass && len(logged.streams[topicRequests]) > 0 {
+			streams = append(streams, getStreamID(int32(service), topicRequests))
+		}
+	}
+	p.otherRequests.mergeStreams(p.run.log, streams)
+	p.hasPlatform = true
+	for now := range end {
+		if _, err := p.stepPlatform(now, p.ownRequests.getMessages(now)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pass) stepPlatform(now tick, ownRequests []message) ([]message, error) {
+	p.requests = append(append(p.requests[:0], ownRequests...), p.otherRequests.getMessages(now)...)
+	return p.shard.platform.step(now, p.requests)
+}

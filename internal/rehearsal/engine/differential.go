@@ -1,0 +1,38 @@
+package engine
+
+import (
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+)
+
+// journal/differential-passes.md has the measurements behind these constants.
+const (
+	// passOverhead is the cost of a pass without services, in services.
+	passOverhead = 8
+	// All passes of a run together may execute maxPassFactor times as many services as a single one.
+	maxPassFactor = 3
+)
+
+// executeDifferentially returns model.ErrNeedsFullRun once a full run is likely to end sooner.
+func (r *run) executeDifferentially() (outcome Outcome, err error) {
+	limit := computeNarrowLimit(len(r.fleet.Snapshot.Services))
+	log, stats, err := model.ExecuteDifferential(r.fleet, r.spec, r.options.Base, model.DifferentialOptions{
+		Options: newModelOptions(r.session, 1),
+		AllowsPass: func(serviceCount int, previous model.DifferentialStats) bool {
+			return serviceCount <= limit && serviceCount+previous.ServiceCount+previous.PassCount*passOverhead <= maxPassFactor*limit
+		},
+		BeforeSpan: func(step int) error {
+			_, err := r.pause(step, nil)
+			return err
+		},
+	})
+	outcome.Stats = verdict.Stats{Engine: Differential, Partitions: 1, Workers: 1, Attempts: 1, Runs: 1, EventsExecuted: stats.ExecutedEventCount}
+	if err != nil {
+		return outcome, err
+	}
+	outcome.Result, outcome.Stats.EventsCommitted, outcome.Stats.EventsReused = log.GetResult(), log.CountEvents(), stats.ReusedEventCount
+	if r.options.KeepLog {
+		outcome.Log = log
+	}
+	return outcome, nil
+}
