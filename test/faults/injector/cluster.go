@@ -43,10 +43,10 @@ type Options struct {
 	// UseTmpfs mounts a tmpfs on each data directory, which enables the full-disk fault. It is off by
 	// default because it needs a private mount namespace; see journal/fault-harness.md.
 	UseTmpfs bool
-	// StandInMachineCount, if positive, replaces each worker by a process that imitates so many machines.
-	StandInMachineCount int
-	// StandInExecutable is a build of test/cmd/fakeworkers.
-	StandInExecutable string
+	// FakeMachineCount, if positive, replaces each worker by a process that imitates so many machines.
+	FakeMachineCount int
+	// FakeWorkerExecutable is a build of test/cmd/fakeworkers.
+	FakeWorkerExecutable string
 }
 
 // Cluster is a local cluster whose connections all pass through proxies.
@@ -100,8 +100,8 @@ func (c *Cluster) restartBehindProxies(ctx context.Context) error {
 		process.Kill()
 		c.nodes = append(c.nodes, &node{Process: process, name: filepath.Base(process.DataDirectory)})
 	}
-	if c.options.StandInMachineCount > 0 {
-		c.replaceWorkersByStandIns()
+	if c.options.FakeMachineCount > 0 {
+		c.replaceWorkersByFakes()
 	}
 	for _, target := range c.nodes {
 		if offset := clockOffsets[target.name]; offset != 0 {

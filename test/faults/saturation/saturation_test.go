@@ -1,4 +1,4 @@
-// Package saturation injects faults into a leader that stand-in workers saturate. The fault harness's
+// Package saturation injects faults into a leader that fake workers saturate. The fault harness's
 // real workers are too few and too slow to cause large verdict batches.
 package saturation
 
@@ -29,13 +29,13 @@ import (
 )
 
 const (
-	standInProcessCount = 3
-	machinesPerProcess  = 40
-	clientCount         = 24
-	maxRoundCount       = 8
+	fakeProcessCount   = 3
+	machinesPerProcess = 40
+	clientCount        = 24
+	maxRoundCount      = 8
 )
 
-// Stand-ins simulate nothing, so their verdicts are compared with earlier replies and not with local runs.
+// Fake workers simulate nothing, so their verdicts are compared with earlier replies and not with local runs.
 func TestSaturatedLeaderLosesNoVerdictAndNoWorker(t *testing.T) {
 	plans := regexp.MustCompile("^(server/(leader/(pause|cut-inbound)|unreplicated-writes|outage-with-disk-loss)|worker/one/(pause|silent-kill))$")
 	directory := clustertest.CreateOutputDirectory(t)
@@ -50,8 +50,8 @@ func TestSaturatedLeaderLosesNoVerdictAndNoWorker(t *testing.T) {
 func injectFaultsUnderLoad(t *testing.T, dataDirectory string, plans *regexp.Regexp, recorder *history.Recorder) error {
 	cluster, err := injector.StartCluster(t.Context(), injector.Options{
 		Executable: clustertest.BuildExecutable(t), DataDirectory: dataDirectory,
-		ServerCount: 3, WorkerCount: standInProcessCount, StandInMachineCount: machinesPerProcess,
-		StandInExecutable: clustertest.BuildFakeWorkers(t),
+		ServerCount: 3, WorkerCount: fakeProcessCount, FakeMachineCount: machinesPerProcess,
+		FakeWorkerExecutable: clustertest.BuildFakeWorkers(t),
 	}, recorder)
 	if err != nil {
 		return err
@@ -69,7 +69,7 @@ func injectFaultsUnderLoad(t *testing.T, dataDirectory string, plans *regexp.Reg
 	return err
 }
 
-// saturatingLoad keeps every stand-in busy, and remembers the replies.
+// saturatingLoad keeps every fake worker busy, and remembers the replies.
 type saturatingLoad struct {
 	t             *testing.T
 	client        *client.Client
@@ -112,7 +112,7 @@ func (l *saturatingLoad) rehearseChange() {
 		reply, err = l.client.WaitForRehearsal(ctx, reply.ID, nil)
 	}
 	if err != nil || reply.Status != api.StatusFail || len(reply.Verdicts) != len(scenario.ListBuiltIn()) {
-		l.t.Errorf("%s: status %q, %d verdicts, error %v; expected a stand-in's failing verdict for every scenario", text, reply.Status, len(reply.Verdicts), err)
+		l.t.Errorf("%s: status %q, %d verdicts, error %v; expected a fake worker's failing verdict for every scenario", text, reply.Status, len(reply.Verdicts), err)
 		return
 	}
 	l.mutex.Lock()
@@ -156,9 +156,9 @@ func (l *saturatingLoad) stopAndVerify() {
 	for _, reply := range l.replies {
 		testsupport.AssertEqual(t, "verdicts of "+reply.ID, testsupport.RequireValue(l.client.GetRehearsal(t.Context(), reply.ID)).Verdicts, reply.Verdicts)
 	}
-	const workerCount = standInProcessCount * machinesPerProcess
+	const workerCount = fakeProcessCount * machinesPerProcess
 	var status api.Status
-	testsupport.WaitUntil(t, "all stand-ins are connected and the queue is empty", func() bool {
+	testsupport.WaitUntil(t, "all fake workers are connected and the queue is empty", func() bool {
 		status = testsupport.RequireValue(l.client.GetStatus(t.Context()))
 		return len(status.Workers) == workerCount && status.QueueDepth == 0
 	})
