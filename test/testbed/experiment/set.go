@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 
@@ -31,11 +32,11 @@ type runKey struct {
 
 // Set is a list of experiments with the real runs that they have so far.
 type Set struct {
-	Experiments []Experiment
-	outcomes    map[runKey]testbed.Outcome
+	Experiments                 []Experiment
+	outcomes, distortedOutcomes map[runKey]testbed.Outcome
 }
 
-// LoadSet reads the set in directory. It leaves out distorted runs.
+// LoadSet reads the set in directory.
 func LoadSet(directory string) (*Set, error) {
 	experiments, err := ReadLines[Experiment](filepath.Join(directory, ExperimentsFileName))
 	if err != nil {
@@ -45,13 +46,23 @@ func LoadSet(directory string) (*Set, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	set := &Set{Experiments: experiments, outcomes: map[runKey]testbed.Outcome{}}
+	set := &Set{Experiments: experiments, outcomes: map[runKey]testbed.Outcome{}, distortedOutcomes: map[runKey]testbed.Outcome{}}
 	for _, run := range runs {
-		if !run.IsDistorted() {
+		if run.IsDistorted() {
+			set.distortedOutcomes[runKey{run.SetupDigest, run.Repeat}] = run.Outcome
+		} else {
 			set.outcomes[runKey{run.SetupDigest, run.Repeat}] = run.Outcome
 		}
 	}
 	return set, nil
+}
+
+// includeDistortedRuns returns the set with distorted runs in place of the missing ones.
+func (s *Set) includeDistortedRuns() *Set {
+	outcomes := map[runKey]testbed.Outcome{}
+	maps.Copy(outcomes, s.distortedOutcomes)
+	maps.Copy(outcomes, s.outcomes)
+	return &Set{Experiments: s.Experiments, outcomes: outcomes}
 }
 
 func (s *Set) listPairs(experiment *Experiment) []pair {

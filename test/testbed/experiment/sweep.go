@@ -73,6 +73,7 @@ func PlanGrid(sweeps []Sweep) ([]Experiment, error) {
 // PlanNearTippingPoints draws new doses within one step of where a sweep's real verdict first changes in
 // pilot, which is the grid of the same sweeps. No prediction takes part. A sweep with only one verdict is left out.
 func PlanNearTippingPoints(sweeps []Sweep, pilot *Set, seed uint64) ([]Experiment, error) {
+	pilot = pilot.includeDistortedRuns() // they suffice to choose doses, and are never scored
 	failures := map[string][]bool{}
 	for _, experiment := range pilot.Experiments {
 		pairs := pilot.listPairs(&experiment)
