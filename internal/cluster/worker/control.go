@@ -63,11 +63,16 @@ func (t *task) storeControl(ctx context.Context) (*twinv1.TaskResult, error) {
 type controlRequest struct {
 	Control  engine.Request `json:"control"`
 	Priority int            `json:"priority"`
+	// TransitionsKey, if set, asks for a controller's transition table instead.
+	TransitionsKey string `json:"transitions_key,omitempty"`
 }
 
 // fetchControl is the task's rehearsal.Executor.FetchControl.
 func (t *task) fetchControl(ctx context.Context, control model.RunSpec) (*model.Result, error) {
-	request, err := json.Marshal(controlRequest{engine.Request{SnapshotID: t.fleet.Snapshot.ID, RunSpec: control}, int(t.Assignment.GetPriority())})
+	request, err := json.Marshal(controlRequest{
+		Control:  engine.Request{SnapshotID: t.fleet.Snapshot.ID, RunSpec: control},
+		Priority: int(t.Assignment.GetPriority()),
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -84,6 +89,9 @@ func (w *Worker) serveControl(ctx context.Context, encoded []byte, account *cpum
 	var request controlRequest
 	if err := errors.Join(w.checkAdmission(), json.Unmarshal(encoded, &request)); err != nil {
 		return nil, err
+	}
+	if request.TransitionsKey != "" {
+		return w.engine.Controllers.ExportTransitions(ctx, request.TransitionsKey)
 	}
 	fleet, err := w.fleets.getFleet(ctx, request.Control.SnapshotID, nil)
 	if err != nil {

@@ -80,6 +80,8 @@ type Worker struct {
 	// preloadedID is the snapshot of the latest Preload that has ended.
 	preloadedID atomic.Pointer[string]
 
+	recentPeers atomic.Pointer[[]string]
+
 	// controllerNanoseconds is the CPU time of controller processes so far.
 	controllerNanoseconds atomic.Int64
 	isMemoryExhausted     atomic.Bool
@@ -113,7 +115,7 @@ func Start(config Config) (*Worker, error) {
 	}
 	w.preloadedID.Store(new(""))
 	w.engine = &engine.Engine{
-		Controllers: &process.Host{Directory: controllerDirectory}, CheckpointInterval: config.CheckpointInterval, LoadFleet: w.loadPeerFleet,
+		Controllers: &process.Host{Directory: controllerDirectory, FetchTransitions: w.fetchTransitions}, CheckpointInterval: config.CheckpointInterval, LoadFleet: w.loadPeerFleet,
 		OnControllerTime: func(duration time.Duration) { w.controllerNanoseconds.Add(int64(duration)) },
 	}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
@@ -184,6 +186,7 @@ func (w *Worker) BuildHeartbeat() *twinv1.Heartbeat {
 
 // StartPreload implements workerlink.Worker. A failure is not reported, because the first task loads again.
 func (w *Worker) StartPreload(preload *twinv1.Preload) {
+	w.rememberPeers(preload.GetChunkSources().GetAddresses())
 	w.goroutines.Go(func() {
 		if preload.GetDownloadOnly() {
 			_ = w.chunks.downloadSnapshot(w.ctx, preload.GetSnapshotId(), preload.GetChunkSources())

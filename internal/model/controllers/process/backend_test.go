@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/controllertest"
 )
 
@@ -42,5 +43,20 @@ func TestCachedDecisionOfAbandonedRunIsVerified(t *testing.T) {
 	}
 	if openBehaviorSession(t.Context(), t, host, controllertest.ReadsClock).Verify() == nil {
 		t.Error("a later session passed verification after a mismatch")
+	}
+}
+
+func TestNewHostTakesOnlyVerifiedTransitionsFromAPeer(t *testing.T) {
+	t.Parallel()
+	for behavior, isShared := range map[controllertest.Behavior]bool{controllertest.Stock: true, controllertest.ReadsClock: false} {
+		peer := new(Host)
+		first := openBehaviorSession(t.Context(), t, peer, behavior)
+		calls, _ := generateCalls(t, 1, 1)
+		testsupport.RequireNoError(t, first.CallBatch(calls))
+		testsupport.AssertEqual(t, "the peer's verification passes", first.Verify() == nil, isShared)
+
+		second := openBehaviorSession(t.Context(), t, &Host{FetchTransitions: peer.ExportTransitions}, behavior)
+		testsupport.RequireNoError(t, second.CallBatch(calls))
+		testsupport.AssertEqual(t, "no process was needed", second.CPUTime() == 0, isShared)
 	}
 }

@@ -35,6 +35,8 @@ type Host struct {
 	Directory string
 	// Timeout limits the wait for one batch; zero means DefaultTimeout.
 	Timeout time.Duration
+	// FetchTransitions returns another host's ExportTransitions for key. It may be nil.
+	FetchTransitions func(ctx context.Context, key string) ([]byte, error)
 
 	mutex         sync.Mutex
 	installations map[string]*installation
@@ -88,8 +90,14 @@ func (h *Host) OpenUpgradedSession(ctx context.Context, fleet *snapshot.Snapshot
 		installation, err := h.retainInstallation(key)
 		if err == nil {
 			session.releases = append(session.releases, func() { h.releaseInstallation(key, installation) })
-			session.backends[role], err = installation.getBackend(func() (*program, error) {
-				return h.installProgram(ctx, fleet, role, config)
+			session.backends[role], err = installation.getBackend(func() (*backend, error) {
+				program, err := h.installProgram(ctx, fleet, role, config)
+				if err != nil {
+					return nil, err
+				}
+				installed := newBackend(program)
+				h.importTransitions(ctx, key, installed)
+				return installed, nil
 			})
 		}
 		if err != nil {
@@ -197,7 +205,7 @@ func (h *Host) createDirectory() (string, error) {
 }
 
 // getBackend returns the backend, calling install on first use or after a failure.
-func (i *installation) getBackend(install func() (*program, error)) (*backend, error) {
+func (i *installation) getBackend(install func() (*backend, error)) (*backend, error) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if i.isRemoved {
@@ -207,11 +215,11 @@ func (i *installation) getBackend(install func() (*program, error)) (*backend, e
 		_ = i.removeBackend() // A leftover file only wastes space.
 	}
 	if i.backend == nil {
-		program, err := install()
+		installed, err := install()
 		if err != nil {
 			return nil, err
 		}
-		i.backend = newBackend(program)
+		i.backend = installed
 	}
 	return i.backend, nil
 }
