@@ -51,6 +51,8 @@ func buildPlantedFleet(t *testing.T) *rehearsal.Fleet {
 	}
 	generated, err := generator.GenerateSnapshot(t.Context(), options)
 	checkError(t, err)
+	// The default repair limit would contain azure-2012, whose own fleet states this one.
+	generated.Config.Defaults["platform.max_repairing"] = "0.5"
 	for _, current := range incidents {
 		plantServices(&generated.Fleet, &current.buildSnapshot(t).Fleet)
 	}
