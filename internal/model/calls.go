@@ -147,12 +147,12 @@ func (b *block) inheritEffects() {
 		waitSeconds := vec.Float(int64(wait)).Mul(1.0 / (routeShareUnit * waitUnit))
 		if errorRate != b.InheritedErrors[lane] || waitSeconds != b.InheritedWait[lane] {
 			b.InheritedErrors[lane], b.InheritedWait[lane] = errorRate, waitSeconds
-			b.probeLanes |= b.deepProbeLanes & (1 << lane)
 			b.MarkChanged(1 << lane)
 		}
 		// A cache does not fill from a callee that does not answer.
 		b.WarmupProgress[lane] = vec.Float(1).Sub(vec.Float(int64(attemptFailure)).Mul(1.0 / (routeShareUnit * probabilityUnit)))
 	}
+	b.probeLanes |= b.deepProbeLanes & b.calleeLanes
 	b.calleeLanes = 0
 }
 

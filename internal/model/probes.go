@@ -3,37 +3,58 @@ package model
 import (
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model/vec"
 )
 
 // probeHosts probes every host. A deep probe that fails at random is repeated in every tick.
 func (s *service) probeHosts() {
+	failure, route, isRandom := vec.Float(0), -1, false
 	for slot := range s.hosts {
-		s.probeHost(slot)
+		if config := s.getConfig(slot); config.HealthCheck == spec.HealthCheckDeep && int(config.route) != route {
+			failure, route = s.getDeepProbeFailure(slot), int(config.route)
+			isRandom = isRandom || failure > 0 && failure < 1
+		}
+		s.applyProbe(slot, failure)
 	}
-	b := s.block
-	failure := b.InheritedErrors[s.lane]
-	b.probeLanes.Assign(s.bit, b.deepProbeLanes&s.bit != 0 && failure > 0 && failure < 1)
+	s.block.probeLanes.Assign(s.bit, isRandom)
 }
 
-func (s *service) probeHost(slot int) {
+// getDeepProbeFailure returns the probability that a host's probe fails with a callee. A deep probe makes each hard
+// call once, however few requests do.
+func (s *service) getDeepProbeFailure(slot int) vec.Float {
+	if s.getConfig(slot).HealthCheck != spec.HealthCheckDeep {
+		return 0
+	}
+	success, calls := uint32(probabilityUnit), &s.wired.routes[s.getConfig(slot).route]
+	for _, edges := range [...][]effectEdge{calls.independent, calls.correlated} {
+		for _, edge := range edges {
+			if edge.failureWeight > 0 {
+				success = success * (probabilityUnit - uint32(s.shard.effects[edge.cell].callFailure)) / probabilityUnit
+			}
+		}
+	}
+	return vec.Float(probabilityUnit - success).Mul(1.0 / probabilityUnit)
+}
+
+func (s *service) probeHost(slot int) { s.applyProbe(slot, s.getDeepProbeFailure(slot)) }
+
+func (s *service) applyProbe(slot int, deepFailure vec.Float) {
 	if s.hosts[slot].phase != phaseRunning {
 		return
 	}
-	if result := s.probeProcess(slot); result != s.hosts[slot].failure {
+	if result := s.probeProcess(slot, deepFailure); result != s.hosts[slot].failure {
 		s.setProbeResult(slot, result)
 		s.updateHost(slot)
 	}
 }
 
 // probeProcess returns why a running process fails its probe, or ReasonNone.
-func (s *service) probeProcess(slot int) Reason {
+func (s *service) probeProcess(slot int, deepFailure vec.Float) Reason {
 	if s.hasFalseHealth && s.isAffected(slot, spec.FaultFalseHealth) {
 		return ReasonFalseHealth
 	}
-	// A deep probe makes the calls of a request.
-	failure := s.block.InheritedErrors[s.lane]
-	if failure > 0 && s.getConfig(slot).HealthCheck == spec.HealthCheckDeep &&
-		s.random.drawEvent(slot, purposeDeepProbe, s.getNextProbeTick(slot), failure) {
+	if deepFailure > 0 && s.getConfig(slot).HealthCheck == spec.HealthCheckDeep &&
+		s.random.drawEvent(slot, purposeDeepProbe, s.getNextProbeTick(slot), deepFailure) {
 		return ReasonDependency
 	}
 	if s.block.IsOverloaded(int(s.lane), slot) {

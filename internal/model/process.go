@@ -129,7 +129,10 @@ func (s *service) finishBoot(slot int) {
 	s.hosts[slot].phase = phaseRunning
 	s.resetUptime(slot)
 	s.recordActivity(slot, RecordHostsReady, ReasonNone)
-	s.setProbeResult(slot, s.probeProcess(slot))
+	s.setProbeResult(slot, s.probeProcess(slot, s.getDeepProbeFailure(slot)))
+	if len(s.configs) > 1 {
+		s.block.probeLanes |= s.block.deepProbeLanes & s.bit // The host may be the first one with a deep probe.
+	}
 }
 
 // resetUptime makes a running process cold, and restarts its leak.

@@ -157,7 +157,7 @@ func (b *Block) AddService(lane int, profile Profile, settings *Settings, calls 
 	b.calls[lane] = calls
 	b.retriedLanes.Assign(1<<lane, calls.hasRetries)
 	b.serviceTime[lane], b.latencyP50[lane] = profile.ServiceTime, profile.LatencyP50
-	b.latencyStep[lane] = profile.LatencyP50.Div(8).Min(1.0 / 64)
+	b.latencyStep[lane] = calls.chooseLatencyStep(profile)
 	b.serviceVariation[lane] = profile.computeVariation()
 	b.blocksOnCalls[lane] = vec.Float(1).Masked(vec.Condition(profile.BlocksOnCalls))
 	b.hostInputs.departureInterval[lane] = profile.ServiceTime.Div(profile.Concurrency)

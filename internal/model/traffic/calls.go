@@ -121,3 +121,14 @@ func (t *CallTable) sumExpiredLoad(delay vec.Float) vec.Float {
 	}
 	return vec.Float(load).Mul(1.0 / (ShareUnit * LoadUnit))
 }
+
+// chooseLatencyStep returns the resolution of a service's published latency. It is finer than maxStep only if both the
+// service's latency and some caller's timeout are short.
+func (g *CallGroups) chooseLatencyStep(profile Profile) vec.Float {
+	const maxStep = 1.0 / 64
+	step := vec.Float(maxStep)
+	for group := range g.count {
+		step = step.Min(g.rows[group/vec.LaneCount].timeout[group%vec.LaneCount].Div(32))
+	}
+	return step.Max(profile.LatencyP50.Div(8)).Min(maxStep)
+}

@@ -162,11 +162,13 @@ func (b *Block) storeSettings(lane int, row *SettingsRow, rowLanes vec.LaneSet, 
 	// With this slack, the loss of a saturated host without a queue is near that of Erlang's formula.
 	slack := workers.Sqrt().Mul(1.25)
 	minLossExponent := settings.QueueLimit.Mul(2).Div(b.serviceVariation[lane].Add(1)).Add(slack)
+	// With this many idle workers, the wait is a few percent of the service time, or else under a millisecond.
+	idleWorkers := vec.Float(5).Merge(2, b.serviceTime[lane] > 1.0/128)
 	for rowLane := range rowLanes.All() {
 		row.warmupRate[rowLane] = vec.Float(1).Div(settings.WarmupTicks)
 		row.warmupExtraCPU[rowLane], row.warmupExtraCalls[rowLane] = settings.WarmupExtraCPU, settings.WarmupExtraCalls
 		row.workerFactor[rowLane] = recordedWorkers.Div(workers).Max(1)
-		row.threshold[rowLane] = workers.Div(workers.Add(5)).Min(minLossExponent.Div(minLossExponent.Add(8)))
+		row.threshold[rowLane] = workers.Div(workers.Add(idleWorkers)).Min(minLossExponent.Div(minLossExponent.Add(8)))
 		row.waitExponent[rowLane], row.lossSlack[rowLane] = workers.Add(1).Mul(2).Sqrt().Sub(1), slack
 		row.queueLimit[rowLane], row.shortLimit[rowLane] = settings.QueueLimit, settings.QueueLimit.Min(workers.Mul(2))
 		row.backlogLimit[rowLane] = settings.QueueLimit.Sub(row.shortLimit[rowLane])
