@@ -23,11 +23,12 @@ type Prepared struct {
 	Snapshot *snapshot.Snapshot
 
 	// These fields depend only on the recording.
-	tickCount     tick
-	sampleOfTick  []int32
-	recordingSeed uint64
-	recordings    []recording
-	zones         []preparedZone
+	tickCount      tick
+	sampleOfTick   []int32
+	recordingSeed  uint64
+	recordings     []recording
+	zones          []preparedZone
+	telemetryStore *TelemetryStore
 
 	// These also depend on the config. baseParameters describes each service in a run without changes or faults.
 	baseParameters []*parameters
@@ -50,11 +51,12 @@ func Prepare(source *snapshot.Snapshot) (*Prepared, error) {
 	}
 	digest := sha256.Sum256([]byte(source.RecordingDigest))
 	p := &Prepared{
-		Snapshot:      source,
-		tickCount:     ceilTicks(source.Duration()),
-		recordingSeed: binary.LittleEndian.Uint64(digest[:]),
-		recordings:    make([]recording, len(source.Services)),
-		zones:         make([]preparedZone, len(source.Zones)),
+		Snapshot:       source,
+		tickCount:      ceilTicks(source.Duration()),
+		recordingSeed:  binary.LittleEndian.Uint64(digest[:]),
+		recordings:     make([]recording, len(source.Services)),
+		zones:          make([]preparedZone, len(source.Zones)),
+		telemetryStore: new(TelemetryStore),
 	}
 	for now := range p.tickCount {
 		p.sampleOfTick = append(p.sampleOfTick, int32(now.toMillis()/int64(source.Interval)))
@@ -120,6 +122,9 @@ func (p *Prepared) GetRecordedSpans(service int) []SpanMetrics {
 func (p *Prepared) EstimateSizeBytes() int64 {
 	const serviceBytes, callBytes = 6000, 200
 	size := int64(serviceBytes*len(p.recordings) + callBytes*len(p.Snapshot.Calls))
+	if *p.telemetryStore != nil {
+		return size
+	}
 	for _, layout := range p.blocks {
 		size += layout.estimateSizeBytes(p.Snapshot.SampleCount)
 	}

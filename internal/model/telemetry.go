@@ -44,6 +44,8 @@ type blockTelemetry struct {
 	// weights is parallel to traffic.Block.Hosts. An element has the count of rows in rowCounts for every sample.
 	weights   [][]vec.ShortColumn
 	rowCounts []int
+	// owner keeps samples and weights valid if they are in a TelemetryStore.
+	owner any
 }
 
 // layOutBlocks sorts the services by size. It reuses the elements of previous whose telemetry would be equal.
@@ -53,7 +55,7 @@ func (p *Prepared) layOutBlocks(previous []*blockLayout) (blocks []*blockLayout)
 		isNarrow := encodeBool(len(service.slots) <= maxNarrowSlotCount)
 		byWidth[isNarrow] = append(byWidth[isNarrow], service.reference)
 	}
-	fleet := &p.Snapshot.Fleet
+	fleet, store := &p.Snapshot.Fleet, p.telemetryStore
 	for isNarrow, references := range byWidth {
 		// Busy services share blocks, so that the others can skip the queue formulas together.
 		slices.SortStableFunc(references, func(a, b *reference) int {
@@ -61,7 +63,7 @@ func (p *Prepared) layOutBlocks(previous []*blockLayout) (blocks []*blockLayout)
 		})
 		for services := range slices.Chunk(references, vec.LaneCount) {
 			layout := &blockLayout{services: services, isWide: isNarrow == 0}
-			layout.getTelemetry = sync.OnceValue(func() *blockTelemetry { return layout.transposeTelemetry(fleet) })
+			layout.getTelemetry = sync.OnceValue(func() *blockTelemetry { return layout.transposeTelemetry(fleet).moveTo(*store) })
 			if previous != nil && slices.EqualFunc(previous[len(blocks)].services, services, haveEqualTelemetry) {
 				layout = previous[len(blocks)]
 			}

@@ -12,7 +12,9 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/base/filemap"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal"
 )
 
@@ -27,6 +29,9 @@ type fleetCache struct {
 	limitBytes int64
 	logger     *slog.Logger
 	loads      singleflight.Group
+	// A snapshot above maxUnmappedBytes keeps the model's telemetry in files in mappingDirectory.
+	maxUnmappedBytes int64
+	mappingDirectory string
 	// lastDownloadTime and lastDecodeTime hold the time.Duration of the phases of the latest load.
 	lastDownloadTime, lastDecodeTime atomic.Int64
 
@@ -45,8 +50,11 @@ type cachedFleet struct {
 	sizeBytes   int64
 }
 
-func newFleetCache(ctx context.Context, chunks *chunkFetcher, limitBytes int64, logger *slog.Logger) *fleetCache {
-	cache := &fleetCache{ctx: ctx, chunks: chunks, limitBytes: limitBytes, logger: logger}
+func newFleetCache(ctx context.Context, chunks *chunkFetcher, config Config) *fleetCache {
+	cache := &fleetCache{
+		ctx: ctx, chunks: chunks, logger: config.Logger, limitBytes: config.ComputeMemoryShare(fleetCachePercent),
+		maxUnmappedBytes: config.ComputeMemoryShare(mappedFleetPercent), mappingDirectory: config.DataDirectory,
+	}
 	// NewLRU fails only for a size below 1.
 	cache.fleets, _ = simplelru.NewLRU(maxFleetCount, func(_ string, fleet cachedFleet) {
 		cache.totalBytes -= fleet.sizeBytes
@@ -165,12 +173,27 @@ func (c *fleetCache) decodeFleet(snapshotID string, manifest *snapshot.Manifest,
 	if err != nil {
 		return nil, err
 	}
+	if estimateSnapshotBytes(manifest)+fleet.Prepared.EstimateSizeBytes() > c.maxUnmappedBytes {
+		fleet.Prepared.SetTelemetryStore(c.newTelemetryStore())
+	}
 	decodeTime := time.Since(startTime) - downloadTime
 	c.lastDownloadTime.Store(int64(downloadTime))
 	c.lastDecodeTime.Store(int64(decodeTime))
 	c.logger.Info("snapshot loaded", "snapshot", snapshotID, "hosts", manifest.HostCount,
 		"download_seconds", downloadTime.Seconds(), "decode_seconds", decodeTime.Seconds())
 	return fleet, nil
+}
+
+func (c *fleetCache) newTelemetryStore() model.TelemetryStore {
+	var warning sync.Once
+	return func(data []byte) ([]byte, any) {
+		mapping, err := filemap.New(c.mappingDirectory, data)
+		if err != nil {
+			warning.Do(func() { c.logger.Warn("telemetry stays in memory, because it cannot be mapped", "error", err) })
+			return nil, nil
+		}
+		return mapping.Data, mapping
+	}
 }
 
 func (c *fleetCache) evictDownTo(limitBytes int64, minFleetCount int) {

@@ -13,6 +13,8 @@ const (
 	fleetCachePercent      = 15
 	checkpointStorePercent = 10
 	boundaryLogPercent     = 10
+	// A snapshot that would take more than mappedFleetPercent keeps the model's telemetry in file mappings.
+	mappedFleetPercent = 35
 	// Chunks that await their write to disk mostly belong to a loaded snapshot, and then cost nothing more.
 	unwrittenChunkPercent = 25
 	// Live memory above evictionPercent is taken from the caches.

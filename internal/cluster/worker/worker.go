@@ -120,7 +120,7 @@ func Start(config Config) (*Worker, error) {
 	}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
 	w.chunks = newChunkFetcher(w.ctx, cache, config.Servers, config.Identity)
-	w.fleets = newFleetCache(w.ctx, w.chunks, config.ComputeMemoryShare(fleetCachePercent), config.Logger)
+	w.fleets = newFleetCache(w.ctx, w.chunks, config)
 	w.node = distributed.New(distributed.Config{
 		Listener: config.Listener, Address: config.Address, Identity: config.Identity, Meter: w.meter, Logger: config.Logger,
 		LoadModel: w.engine.LoadPeerModel, ServeDelegation: w.serveControl, ClassifyError: classifyError, Cores: config.Cores,
