@@ -53,7 +53,7 @@ func (l unverifiedList) isFull(key string) bool {
 
 // describeGuesses returns why the simulated effect of an edit rests on a guess, or "" if it does not.
 func describeGuesses(prepared *model.Prepared, edit modelledEdit) string {
-	if reason := describeDisabledController(edit); reason != "" {
+	if reason := describeUnmodelledEffect(edit); reason != "" {
 		return reason
 	}
 	var settings, reasons []string
@@ -72,7 +72,7 @@ func describeGuesses(prepared *model.Prepared, edit modelledEdit) string {
 	return strings.Join(reasons, "; ")
 }
 
-func describeDisabledController(edit modelledEdit) string {
+func describeUnmodelledEffect(edit modelledEdit) string {
 	before, after := edit.Before, edit.After
 	switch section, _, _ := strings.Cut(edit.builtInKey, "."); {
 	case section == "autoscaler" && !before.Autoscaler.Enabled && !after.Autoscaler.Enabled:
@@ -81,6 +81,9 @@ func describeDisabledController(edit modelledEdit) string {
 		return "autoscaler.enabled is true, so the model ignores the key"
 	case section == "repair" && !before.Repair.Enabled && !after.Repair.Enabled:
 		return "repair.enabled is false, so no repair uses the key"
+	case edit.builtInKey == "pusher.max_error_rate" && after.Pusher.MaxErrorRate > before.Pusher.MaxErrorRate,
+		edit.builtInKey == "pusher.auto_rollback" && !after.Pusher.AutoRollback:
+		return "it weakens the protection against every later change, and a scenario can push only some bad values"
 	}
 	return ""
 }
