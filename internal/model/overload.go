@@ -1,6 +1,10 @@
 package model
 
-import "github.com/kobaltline/twin/internal/model/traffic"
+import (
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model/traffic"
+	"github.com/kobaltline/twin/internal/model/vec"
+)
 
 const (
 	// An overload starts at a loss of overloadStartLoss, and ends below overloadEndLoss.
@@ -34,16 +38,19 @@ func (s *service) findOverloadReason() Reason {
 	case b.RetryLoad[lane] > minCallerLoad && b.OfferedCPU[lane].Mul(b.FirstLoad[lane]) < b.Load[lane].Mul(safeUtilization):
 		return ReasonRetries
 	default:
-		return s.findLoadReason()
+		return s.findLoadReason(1, s.countProvisioned())
 	}
 }
 
-// findLoadReason returns why the service's hosts are busier than usual.
-func (s *service) findLoadReason() Reason {
-	switch b := s.block; {
-	case s.counts[classReady] < s.countProvisioned():
+// findLoadReason returns why the service's utilization exceeds limit. Unready or cold hosts are the reason only if it
+// would not do so with all of hostCount hosts ready and warm.
+func (s *service) findLoadReason(limit vec.Float, hostCount int32) Reason {
+	b, cost := s.block, vec.Divide(s.getImageConfig().CPUCost, s.recorded.CPUCost).Mul(s.costFactor)
+	hasEnoughHosts := b.Requests[s.lane].Mul(cost).Mul(vec.Divide(s.counts[classReady], max(hostCount, 1))) <= limit
+	switch {
+	case hasEnoughHosts && s.counts[classReady] < s.countProvisioned():
 		return ReasonUnreadyHosts
-	case b.WarmingLanes&s.bit != 0:
+	case hasEnoughHosts && b.WarmingLanes&s.bit != 0:
 		return ReasonWarmup
 	case b.Load[s.lane].Sub(b.externalLoads[s.lane]) > minCallerLoad || b.BootDemand[s.lane] > 0:
 		return ReasonCallerLoad
@@ -55,7 +62,9 @@ func (s *service) findLoadReason() Reason {
 func (s *service) findScalingReason(delta int) Reason {
 	b := s.block
 	callerLoad := b.FirstLoad[s.lane].Sub(b.externalLoads[s.lane])
-	switch reason := s.findLoadReason(); {
+	settings := &s.getImageConfig().Autoscaler
+	limit := convertRatio(settings.TargetCPU).Mul(convertRatio(spec.One + settings.Tolerance))
+	switch reason := s.findLoadReason(limit, s.counts[classPresent]); {
 	case delta < 0 && s.profile.BlocksOnCalls && b.InheritedWait[s.lane] > traffic.ToleratedWait:
 		return ReasonWaiting
 	case delta < 0 && callerLoad < -minCallerLoad:

@@ -173,7 +173,7 @@ func (p *parameters) addConfig(fleet *spec.FleetConfig, key configKey) error {
 	}
 	for _, fault := range p.faults {
 		if fault.layer != changeLayer && key.layers.contains(fault.layer) {
-			edits = append(edits, spec.Edit{Set: fault.Set})
+			edits = append(edits, fault.getEdit())
 		}
 	}
 	for index := 0; p.name == "" && index < len(edits); index++ {
@@ -225,7 +225,7 @@ func selectPlatformKeys(fleet *spec.FleetConfig, edit spec.Edit) spec.Edit {
 func newPlatformParameters(fleet *snapshot.Fleet, change *spec.Change, isStaged bool, faults []compiledFault) (*parameters, error) {
 	var badValues []*serviceFault
 	for _, fault := range faults {
-		if fault.layer != changeLayer && !selectPlatformKeys(&fleet.Config, spec.Edit{Set: fault.Set}).IsEmpty() {
+		if fault.layer != changeLayer && !selectPlatformKeys(&fleet.Config, fault.getEdit()).IsEmpty() {
 			fault.Kind, fault.Zones = spec.FaultBadValue, nil
 			badValues = append(badValues, &serviceFault{compiledFault: &fault, share: fixed.One})
 		}

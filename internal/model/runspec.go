@@ -41,10 +41,13 @@ type Fault struct {
 	// The choice of hosts is the same in every replicate.
 	Fraction spec.Ratio `json:"fraction,omitempty"`
 
-	Set        spec.Settings       `json:"set,omitempty"`
-	Factor     spec.Ratio          `json:"factor,omitempty"`
-	Latency    spec.Duration       `json:"latency,omitempty"`
-	Rate       spec.Ratio          `json:"rate,omitempty"`
-	Delay      spec.Duration       `json:"delay,omitempty"` // 0: controllers see no metrics
-	Controller spec.ControllerName `json:"controller,omitempty"`
+	Set        spec.Settings         `json:"set,omitempty"`
+	Multiply   map[string]spec.Ratio `json:"multiply,omitempty"`
+	Factor     spec.Ratio            `json:"factor,omitempty"`
+	Latency    spec.Duration         `json:"latency,omitempty"`
+	Rate       spec.Ratio            `json:"rate,omitempty"`
+	Delay      spec.Duration         `json:"delay,omitempty"` // 0: controllers see no metrics
+	Controller spec.ControllerName   `json:"controller,omitempty"`
 }
+
+func (f *Fault) getEdit() spec.Edit { return spec.Edit{Set: f.Set, Multiply: f.Multiply} }

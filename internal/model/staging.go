@@ -2,8 +2,6 @@ package model
 
 import (
 	"slices"
-
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // stagingState is a service's part in the rollouts.
@@ -94,7 +92,7 @@ func (s *service) pushLayer(slot int, pushed layer, isAdded bool, mode pushMode)
 	key := s.getConfig(slot).key
 	edit, isTarget := s.variants[key.variant].changeEdit, s.variants[key.variant].isTarget
 	if fault := s.findLayerFault(pushed); fault != nil {
-		edit, isTarget = spec.Edit{Set: fault.Set}, s.isSelected(slot, fault)
+		edit, isTarget = fault.getEdit(), s.isSelected(slot, fault)
 	}
 	if !s.hosts[slot].hasMachine() || !isTarget || key.layers.contains(pushed) == isAdded {
 		return false

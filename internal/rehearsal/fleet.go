@@ -5,12 +5,13 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
-	"golang.org/x/sync/errgroup"
 )
 
 // Fleet is a snapshot with the derived data that all of its runs share. It is safe for concurrent use.

@@ -77,12 +77,13 @@ type Fault struct {
 	At       Duration `json:"at"`                 // from the start of the window
 	Duration Duration `json:"duration,omitempty"` // zero: until the end of the window
 
-	Set        Settings       `json:"set,omitempty"`
-	Factor     Ratio          `json:"factor,omitempty"`
-	Latency    Duration       `json:"latency,omitempty"`
-	Rate       Ratio          `json:"rate,omitempty"`
-	Delay      Duration       `json:"delay,omitempty"` // zero: controllers see no metrics
-	Controller ControllerName `json:"controller,omitempty"`
+	Set        Settings         `json:"set,omitempty"`
+	Multiply   map[string]Ratio `json:"multiply,omitempty"` // beside or instead of Set
+	Factor     Ratio            `json:"factor,omitempty"`
+	Latency    Duration         `json:"latency,omitempty"`
+	Rate       Ratio            `json:"rate,omitempty"`
+	Delay      Duration         `json:"delay,omitempty"` // zero: controllers see no metrics
+	Controller ControllerName   `json:"controller,omitempty"`
 }
 
 // Scenario is a named list of faults.
@@ -186,8 +187,11 @@ func (d *decoder) readFault(node *yaml.Node) (fault Fault) {
 	readers["kind"] = bindScalar(d, &fault.Kind, newChoiceParser(ListFaultKinds()...))
 	readers["at"] = bindScalar(d, &fault.At, newRangeParser(ParseDuration, 0, maxDuration))
 	readers["duration"] = bindScalar(d, &fault.Duration, parsePositiveDuration)
+	readers["multiply"] = func(name string, node *yaml.Node) {
+		fault.Multiply = d.readFactors(name, node, func(string, *yaml.Node) {})
+	}
 	present := d.readFields("a fault", node, readers, "kind")
-	present["set"] = len(fault.Set) > 0
+	present["set"] = len(fault.Set)+len(fault.Multiply) > 0
 	for _, name := range slices.Sorted(maps.Keys(parameters)) {
 		switch isExpected := name == faultParameters[fault.Kind]; {
 		case present[name] && !isExpected:

@@ -107,7 +107,7 @@ func newFaultSchema() Schema {
 		"regions":      names, "zones": names, "racks": names, "hosts": names,
 		"max_services": countSchema, "min_service_hosts": countSchema, "cohort": countSchema,
 		"region_ranks": ranks, "zone_ranks": ranks, "rack_ranks": ranks, "fraction": ratioSchema,
-		"set": settingsReference, "factor": ratioSchema, "latency": durationSchema, "rate": ratioSchema,
+		"set": settingsReference, "multiply": newMapSchema(ratioSchema), "factor": ratioSchema, "latency": durationSchema, "rate": ratioSchema,
 		"delay": durationSchema, "controller": newEnumSchema(Autoscaler, Repair, Pusher),
 	}, "kind")
 }

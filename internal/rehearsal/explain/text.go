@@ -24,6 +24,7 @@ var reasonPhrases = map[string]string{
 	model.ReasonUnreadyHosts.String():   "survivors carried the unready hosts' load",
 	model.ReasonWarmup.String():         "fresh processes used extra CPU",
 	model.ReasonCallerLoad.String():     "load from callers had changed",
+	model.ReasonWaiting.String():        "waiting for slow callees lowered CPU",
 	model.ReasonRetries.String():        "callers retried failed calls",
 	model.ReasonBootDependency.String(): "a boot call failed",
 	model.ReasonHung.String():           "the process had stopped answering",

@@ -58,7 +58,7 @@ scenarios:
   # Bad config values.
   - name: bad-value-1
     description: A value that costs 30% more CPU reaches every host at once.
-    faults: [{kind: bad_value, set: {cpu_cost: 1.3}, at: 1h, duration: 20m}]
+    faults: [{kind: bad_value, multiply: {cpu_cost: 1.3}, at: 1h, duration: 20m}]
   - name: bad-value-2
     description: A value crashes every host of the second most called service.
     faults: [{kind: bad_value, service_rank: {by: fan_in, from: 2}, set: {crash: always}, at: 2h, duration: 10m}]
@@ -93,8 +93,20 @@ scenarios:
     description: External demand doubles for two minutes, less than provisioning takes.
     faults: [{kind: traffic_surge, factor: 2, at: 1h, duration: 2m}]
   - name: demand-drop
-    description: Demand falls by 40%, the fleet scales in, and demand returns at once.
-    faults: [{kind: traffic_surge, factor: 0.6, at: 2h, duration: 20m}]
+    description: Demand falls by 40%, the fleet scales in, and demand returns at once. On the main entry points it keeps swinging.
+    faults:
+      - {kind: traffic_surge, service_rank: {by: fan_out, count: 2}, factor: 0.6, at: 10m, duration: 10m}
+      - {kind: traffic_surge, service_rank: {by: fan_out, count: 2}, factor: 0.6, at: 30m, duration: 10m}
+      - {kind: traffic_surge, service_rank: {by: fan_out, count: 2}, factor: 0.6, at: 50m, duration: 10m}
+      - {kind: traffic_surge, service_rank: {by: fan_out, count: 2}, factor: 0.6, at: 70m, duration: 10m}
+      - {kind: traffic_surge, service_rank: {by: fan_out, count: 2}, factor: 0.6, at: 90m, duration: 10m}
+      - {kind: traffic_surge, service_rank: {by: fan_out, count: 2}, factor: 0.6, at: 110m, duration: 10m}
+      - {kind: traffic_surge, factor: 0.6, at: 130m, duration: 10m}
+      - {kind: traffic_surge, service_rank: {by: fan_out, count: 2}, factor: 0.6, at: 150m, duration: 10m}
+      - {kind: traffic_surge, service_rank: {by: fan_out, count: 2}, factor: 0.6, at: 170m, duration: 10m}
+      - {kind: traffic_surge, service_rank: {by: fan_out, count: 2}, factor: 0.6, at: 190m, duration: 10m}
+      - {kind: traffic_surge, service_rank: {by: fan_out, count: 2}, factor: 0.6, at: 210m, duration: 10m}
+      - {kind: traffic_surge, service_rank: {by: fan_out, count: 2}, factor: 0.6, at: 230m, duration: 10m}
   - name: surge-entry-points
     description: Demand doubles on the services with the most callees.
     faults: [{kind: traffic_surge, service_rank: {by: fan_out, count: 10}, factor: 2, at: 30m, duration: 45m}]
@@ -105,10 +117,10 @@ scenarios:
       - {kind: traffic_surge, services: changed, max_services: 100, factor: 2, at: 2h20m, duration: 10m}
   - name: changed-load-ramp
     description: The load on the changed services rises until they need their largest size.
-    faults: [{kind: load_ramp, services: changed, max_services: 10, rate: 0.65, at: 1h30m, duration: 100m}]
+    faults: [{kind: load_ramp, services: changed, max_services: 5, rate: 0.65, at: 1h30m, duration: 100m}]
   - name: caller-outage
-    description: The callers of the changed services are down for 20 minutes, so those scale in, and then the calls return.
-    faults: [{kind: host_loss, services: callers_of_changed, max_services: 30, at: 2h, duration: 20m}]
+    description: The callers of the changed services crash for ten minutes, so those scale in, and then the calls return.
+    faults: [{kind: bad_value, services: callers_of_changed, max_services: 5, set: {crash: always}, at: 2h, duration: 10m}]
 
   # Latency.
   - name: hub-slowdown
@@ -191,9 +203,9 @@ scenarios:
     description: Every host in the largest zone restarts at once.
     faults: [{kind: mass_restart, zone_ranks: [1], at: 1h30m}]
   - name: slow-starts
-    description: A quarter of all hosts restart at once, while starts take twice as long.
+    description: A quarter of all hosts restart at once, while starts take half as long again.
     faults:
-      - {kind: slow_start, factor: 2, at: 3h, duration: 15m}
+      - {kind: slow_start, factor: 1.5, at: 3h, duration: 15m}
       - {kind: mass_restart, fraction: 0.25, at: 3h}
   - name: aged-hosts
     description: Every process with a limited lifetime reaches it within one minute.

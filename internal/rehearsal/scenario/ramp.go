@@ -9,7 +9,7 @@ import (
 
 const (
 	// rampStepCount steps lead to the full load, which then lasts as long as two of them.
-	rampStepCount = 4
+	rampStepCount = 8
 	// maxRampGrowth bounds the size that a ramp assumes, because a max_hosts far above it is no plan to use that many.
 	maxRampGrowth = 2
 )
@@ -19,11 +19,13 @@ const (
 func expandLoadRamp(prepared *model.Prepared, ramp model.Fault) (steps []model.Fault) {
 	duration := cmp.Or(ramp.Duration, max(prepared.Snapshot.Duration()-ramp.At, 0))
 	stepDuration := max(duration/(rampStepCount+1), 1)
+	// The ramp leaves half of the spares, or it would test which service asks first.
+	spareCount := len(prepared.Snapshot.Spares) / 2 / cmp.Or(len(ramp.Services), len(prepared.Snapshot.Services))
 	for service := range prepared.Snapshot.Services {
 		if !isSelected(ramp.Services, service) {
 			continue
 		}
-		factor := max(spec.One, ramp.Rate*spec.One/computeUtilizationAtLimit(prepared, service))
+		factor := max(spec.One, ramp.Rate*spec.One/computeUtilizationAtLimit(prepared, service, spareCount))
 		for index := range spec.Ratio(rampStepCount) {
 			step := ramp
 			step.Services, step.Rate, step.Factor = []int{service}, 0, spec.One+(factor-spec.One)*(index+1)/rampStepCount
@@ -36,7 +38,7 @@ func expandLoadRamp(prepared *model.Prepared, ramp model.Fault) (steps []model.F
 }
 
 // computeUtilizationAtLimit returns a service's recorded peak utilization if it had its largest size.
-func computeUtilizationAtLimit(prepared *model.Prepared, service int) spec.Ratio {
+func computeUtilizationAtLimit(prepared *model.Prepared, service, spareCount int) spec.Ratio {
 	const minUtilization, ticksPerSpan = spec.One / 100, int64(model.SpanLength / model.TickLength)
 	var peakDemand spec.Ratio
 	hostCount := 1
@@ -48,7 +50,7 @@ func computeUtilizationAtLimit(prepared *model.Prepared, service int) spec.Ratio
 	switch {
 	case err != nil: // A run reports it.
 	case config.Autoscaler.Enabled:
-		hostCount = min(config.Autoscaler.MaxHosts, maxRampGrowth*hostCount)
+		hostCount = min(config.Autoscaler.MaxHosts, maxRampGrowth*hostCount, hostCount+spareCount)
 	default:
 		hostCount = config.Replicas
 	}

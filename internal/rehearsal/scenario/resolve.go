@@ -3,7 +3,6 @@ package scenario
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
@@ -86,7 +85,7 @@ func (r *Resolver) ResolveFaults(scenario *spec.Scenario, change *spec.Change, p
 			Racks:    intersect(listOrNil(fault.Racks), selectRanks(r.racks, fault.RackRanks)),
 			Hosts:    intersect(listOrNil(fault.Hosts)),
 			Fraction: fault.Fraction % spec.One,
-			Set:      fault.Set, Factor: fault.Factor, Latency: fault.Latency, Rate: fault.Rate,
+			Set:      fault.Set, Multiply: fault.Multiply, Factor: fault.Factor, Latency: fault.Latency, Rate: fault.Rate,
 			Delay: fault.Delay, Controller: fault.Controller,
 		}
 		resolved.Hosts = intersect(resolved.Hosts, r.listCohortHosts(resolved.Services, fault.Cohort))
@@ -134,7 +133,7 @@ func (r *Resolver) checkNames(fault *spec.Fault) error {
 	err := cmp.Or(
 		checkKnown("service", fault.Services.Names, serviceNames), checkKnown("region", fault.Regions, r.regions),
 		checkKnown("zone", fault.Zones, zoneNames), checkKnown("rack", fault.Racks, r.racks), checkKnown("host", fault.Hosts, hostNames))
-	for _, key := range slices.Sorted(maps.Keys(fault.Set)) {
+	for _, key := range (spec.Edit{Set: fault.Set, Multiply: fault.Multiply}).ListKeys() {
 		err = cmp.Or(err, r.fleet.Config.CheckKey(key))
 	}
 	return err

@@ -55,30 +55,34 @@ func computeRequestedCost(effect *scenario.Effect, cost *Measurement, window spe
 	return max(convertToHostHours(after.Autoscaler.MinHosts, window), multiply(cost.Control, targetFactor))
 }
 
-// selectInertPush returns the inert push that can excuse an excess. Errors that smaller stages would avoid count
-// against the change. But the end of a push, and one scaling step per stage, are properties of its plan.
-// Nothing excuses repairs, cost or a failure to recover.
+// selectInertPush returns the inert push that can excuse an excess. The staged push without faults judges the plan: errors
+// that smaller stages would avoid count against it. Elsewhere the inert push has the same plan, so that its restarts meet
+// the same faults. Repairs and a failure to recover are compared only in a rollback of new settings.
 func (e *Evaluation) selectInertPush(m *Measurement) (kind PairKind, exists bool) {
-	if e.run.Mode == spec.ModeDeployed || m.ComputeScore() <= nominationScore {
+	switch {
+	case e.run.Mode == spec.ModeDeployed || m.ComputeScore() <= nominationScore:
 		return 0, false
-	}
-	switch m.Check {
-	case CheckRollout:
+	case m.Check == CheckRollout:
 		return PairPlannedPush, true
-	case CheckOscillation:
-		return PairPlannedPush, e.reloadsHosts
-	case CheckFailedRequests, CheckErrorSpike:
+	case m.Check == CheckRecovery || m.Check == CheckChurn || m.Check == CheckCost:
+		return PairPlannedPush, e.reloadsHosts && e.restoresSettings()
+	case m.Check != CheckOscillation && e.isFaultFreePush():
 		return PairSmallestPush, e.reloadsHosts
 	}
-	return 0, false
+	return PairPlannedPush, e.reloadsHosts
 }
 
-// allowInertPush excuses what the restarts of an inert push cost the same subject, unless their effect lasts.
+func (e *Evaluation) restoresSettings() bool {
+	return e.run.Mode == spec.ModeReverted && len(e.effects.Services) > 0
+}
+
+// allowInertPush excuses what the restarts of an inert push cost the same subject, unless their effect lasts. The
+// exception is a rollback: it restores today's settings, and the harm that those do must not block their own fix.
 func (e *Evaluation) allowInertPush(m *Measurement, inert *PairResult) {
 	failed := findMeasurement(inert.Measurements, Subject{m.Service, CheckFailedRequests})
-	if failed.Candidate-failed.Control > divide(int64(maxRestartOutage), int64(e.prepared.Snapshot.Duration())) {
-		return
+	isBrief := failed.Candidate-failed.Control <= divide(int64(maxRestartOutage), int64(e.prepared.Snapshot.Duration()))
+	if isBrief || e.restoresSettings() {
+		reference := findMeasurement(inert.Measurements, m.Subject)
+		m.allow(inertPushFactor * (reference.Candidate - reference.Control - reference.Allowance))
 	}
-	reference := findMeasurement(inert.Measurements, m.Subject)
-	m.allow(inertPushFactor * (reference.Candidate - reference.Control - reference.Allowance))
 }

@@ -118,7 +118,7 @@ func countHosts(activities []model.Activity, kinds ...model.RecordKind) (count i
 	return count
 }
 
-// countRepairedHosts counts restarts and reimages. It omits those that a fault injects, which have no observation,
+// countRepairedHosts counts restarts and reimages. It omits the restarts that a fault injects, which have no observation,
 // and those during an outage that both runs have: how often repair retries a service that is down anyway is no harm.
 func (p *servicePair) countRepairedHosts(activities []model.Activity) (count int) {
 	isOutage := func(spans []model.SpanMetrics, at sim.Time) bool {
@@ -127,8 +127,9 @@ func (p *servicePair) countRepairedHosts(activities []model.Activity) (count int
 	}
 	for index := range activities {
 		activity := &activities[index]
-		isRepair := (activity.Kind == model.RecordRestart || activity.Kind == model.RecordReimage) && activity.Total > 0
-		if isRepair && (!isOutage(p.control.Spans, activity.Time) || !isOutage(p.candidate.Spans, activity.Time)) {
+		isRestart := activity.Kind == model.RecordRestart && activity.Total > 0 &&
+			(!isOutage(p.control.Spans, activity.Time) || !isOutage(p.candidate.Spans, activity.Time))
+		if isRestart || activity.Kind == model.RecordReimage {
 			count += activity.HostCount
 		}
 	}

@@ -80,17 +80,21 @@ func ComparePair(prepared *model.Prepared, run model.RunSpec, control *Control, 
 	result.summarizeRollout(run, candidate.Rollout)
 	margins := prepared.Snapshot.Config.GetMargins()
 	pair := servicePair{margins: &margins, duration: prepared.Snapshot.Duration()}
-	addsCalls, restored := canAddCalls(&prepared.Snapshot.Config, run.Change), map[int]restoredErrors{}
+	addsCalls, maxLoad := canAddCalls(&prepared.Snapshot.Config, run.Change), computeMaxLoad(run.Faults)
+	restored := map[int]restoredErrors{}
 	for _, service := range candidate.ListDifferences(control.Result) {
 		prepared.DecodeServiceInto(service, control.Result.GetRecords(service), &pair.control)
 		prepared.DecodeServiceInto(service, candidate.GetRecords(service), &pair.candidate)
 		result.rollout.pushedHostCount += countHosts(pair.candidate.Activities, model.RecordConfigPush)
+		failedMargin := pair.measureFailedRequests().Margin // Restored traffic does not widen it.
 		if !addsCalls {
-			if added := pair.countRestoredTraffic(); added.meanRate > margins.FailedRequests.Fraction/2 {
+			if added := pair.countRestoredTraffic(maxLoad); added.meanRate > margins.FailedRequests.Fraction/2 {
 				restored[service] = added
 			}
 		}
-		for _, current := range pair.measureAll(service) {
+		measurements := pair.measureAll(service)
+		measurements[0].Margin = failedMargin
+		for _, current := range measurements {
 			excess := current.Candidate - current.Control - current.Allowance
 			if excess != 0 && max(excess, -excess) >= multiply(current.FixedMargin, minStoredScore) {
 				result.Measurements = append(result.Measurements, current)

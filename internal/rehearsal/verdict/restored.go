@@ -22,14 +22,29 @@ func canAddCalls(config *spec.FleetConfig, change *spec.Change) bool {
 	})
 }
 
+// computeMaxLoad returns the most traffic that healthy callers can send, relative to the recording. More comes from cold caches or retries.
+func computeMaxLoad(faults []model.Fault) spec.Ratio {
+	load := spec.One
+	for _, fault := range faults {
+		if fault.Kind == spec.FaultTrafficSurge {
+			load = max(load, fault.Factor)
+		}
+	}
+	return load
+}
+
 // countRestoredTraffic counts the requests that arrive in only one run as failed in the other run, but only as far as
 // that evens out their errors. It returns what it added to the control's error rate.
-func (p *servicePair) countRestoredTraffic() (added restoredErrors) {
+func (p *servicePair) countRestoredTraffic(maxLoad spec.Ratio) (added restoredErrors) {
 	addMissingRequests := func(quiet, busy *model.SpanMetrics) (count int64) {
-		if busy.OfferedRequests <= quiet.OfferedRequests || busy.FailedRequests <= quiet.FailedRequests {
+		if busy.FailedRequests <= quiet.FailedRequests {
 			return 0
 		}
-		missingShare := divide(busy.OfferedRequests-quiet.OfferedRequests, busy.OfferedRequests)
+		offered := min(busy.OfferedRequests, int64(multiply(spec.Ratio(busy.Requests), maxLoad)))
+		if offered <= quiet.OfferedRequests {
+			return 0
+		}
+		missingShare := divide(offered-quiet.OfferedRequests, offered)
 		count = min(int64(multiply(spec.Ratio(quiet.Requests-quiet.FailedRequests), missingShare)), busy.FailedRequests-quiet.FailedRequests)
 		quiet.FailedRequests += count
 		return count

@@ -35,7 +35,7 @@ var decisionCounts = []int{1, 2, 4, 8, 16, MaxReplicateCount}
 type nomination struct {
 	Subject
 	threshold, sum, sumOfSquares spec.Ratio
-	isDropped                    bool
+	isChanged, isDropped         bool
 }
 
 // SequentialTest decides whether the mean score of some subject is above 1. The zero value is ready for Nominate.
@@ -55,7 +55,7 @@ func (t *SequentialTest) Nominate(first []Measurement, isChanged func(service in
 		if first[index].ComputeScore() <= nominationScore {
 			continue
 		}
-		t.nominations = append(t.nominations, nomination{Subject: first[index].Subject})
+		t.nominations = append(t.nominations, nomination{Subject: first[index].Subject, isChanged: isChanged(first[index].Service)})
 		if isChanged(first[index].Service) {
 			changedCount++
 		}
@@ -63,7 +63,7 @@ func (t *SequentialTest) Nominate(first []Measurement, isChanged func(service in
 	for index := range t.nominations {
 		current := &t.nominations[index]
 		base, count := otherThreshold, len(t.nominations)
-		if isChanged(current.Service) {
+		if current.isChanged {
 			base, count = changedThreshold, changedCount
 		}
 		current.threshold = base + multiply(computeLog2(convertCount(count)), thresholdGrowth)
@@ -132,10 +132,16 @@ func (n *nomination) isConfirmed(count int) bool {
 
 // isFutile reports whether further replicates are unlikely to confirm the subject. count is at least 2.
 func (n *nomination) isFutile(count int) bool {
+	minSum := convertCount(count - 1)
+	if n.isChanged {
+		minSum -= spec.One
+	}
+	if n.sum < minSum || count < minFailingCount {
+		return n.sum < minSum
+	}
 	finalSum := n.sum * MaxReplicateCount / spec.Ratio(count)
 	finalDeviations := n.sumSquaredDeviations(count) * MaxReplicateCount / spec.Ratio(count-1)
-	return n.sum < convertCount(count-1) ||
-		square(finalSum) < multiply(square(multiply(n.threshold, futilityShare)), deviationFloor+finalDeviations)
+	return square(finalSum) < multiply(square(multiply(n.threshold, futilityShare)), deviationFloor+finalDeviations)
 }
 
 // compressScore returns sign(score) * min(log2(1 + |score|), maxCompressedScore). It maps 1 to 1.

@@ -33,7 +33,7 @@ func TestSequentialTestDecidesRepeatingScores(t *testing.T) {
 		replicateCount int
 	}{
 		{"no effect", []float64{0}, true, Pass, 1},
-		{"under the margin", []float64{0.7}, true, Pass, 8},
+		{"under the margin", []float64{0.7}, true, Pass, 16},
 		{"one accident", []float64{50, 0, 0, 0, 0, 0, 0, 0}, true, Pass, 8},
 		{"the example of docs/verdicts.md", []float64{3, 7, 0, 3, 15, 1, 3, 7}, true, Fail, 8},
 		{"just over the margin", []float64{1.2}, true, Fail, 16},

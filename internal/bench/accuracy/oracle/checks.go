@@ -57,7 +57,7 @@ func summarizeService(report, other *model.ServiceReport, windowHours float64) (
 		step := activity.HostCount
 		switch activity.Kind {
 		case model.RecordRestart, model.RecordReimage:
-			if activity.Total > 0 && (!isDown(report, &activity) || !isDown(other, &activity)) {
+			if activity.Kind == model.RecordReimage || activity.Total > 0 && (!isDown(report, &activity) || !isDown(other, &activity)) {
 				o.repairCount += float64(step)
 			}
 		case model.RecordScaleDown:
@@ -105,11 +105,13 @@ func computeMeanRate(rates []float64, spans []model.SpanMetrics, first int) floa
 	return failed / max(total, 1)
 }
 
-func compareService(control, candidate *model.ServiceReport, windowHours float64, countsRestoredTraffic bool) (d difference) {
+func compareService(control, candidate *model.ServiceReport, windowHours, maxRestoredLoad float64) (d difference) {
 	before, after := summarizeService(control, candidate, windowHours), summarizeService(candidate, control, windowHours)
-	for index := 0; countsRestoredTraffic && index < len(control.Spans); index++ {
+	controlErrorRate := computeMeanRate(before.errorRates, control.Spans, 0)
+	for index, span := range control.Spans {
 		oldRate, newRate := before.errorRates[index], after.errorRates[index]
-		oldOffered, newOffered := control.Spans[index].OfferedRequests, candidate.Spans[index].OfferedRequests
+		maxOffered := int64(maxRestoredLoad * float64(span.Requests))
+		oldOffered, newOffered := min(span.OfferedRequests, maxOffered), min(candidate.Spans[index].OfferedRequests, maxOffered)
 		before.errorRates[index] = chargeMissingRequests(oldRate, newRate, oldOffered, newOffered)
 		after.errorRates[index] = chargeMissingRequests(newRate, oldRate, newOffered, oldOffered)
 	}
@@ -127,6 +129,7 @@ func compareService(control, candidate *model.ServiceReport, windowHours float64
 	for check, value := range listValues(after) {
 		d.excess[check] = value - d.control[check]
 	}
+	d.control[failedRequests] = controlErrorRate
 	slices.Sort(before.errorRates)
 	slices.Sort(after.errorRates)
 	var highest, lowest float64

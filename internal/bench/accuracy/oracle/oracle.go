@@ -92,8 +92,10 @@ func (o *Oracle) JudgeScenario(ctx context.Context, change *spec.Change, source 
 	}
 	reloadsHosts := slices.ContainsFunc(change.ListKeys(), func(key string) bool { return !spec.IsControllerKey(key) })
 	if run.Mode != spec.ModeDeployed && reloadsHosts {
-		smallestStages := []spec.Stage{{Budget: spec.Budget{Fraction: spec.One / 50}, Bake: 10 * spec.Minute}}
-		run.Change = &spec.Change{Services: change.Services, Rollout: smallestStages}
+		run.Change = &spec.Change{Services: change.Services, Rollout: change.Rollout}
+		if run.Mode == spec.ModeStaged && len(run.Faults) == 0 {
+			run.Change.Rollout = []spec.Stage{{Budget: spec.Budget{Fraction: spec.One / 50}, Bake: 10 * spec.Minute}}
+		}
 		err = o.addReplicates(ctx, inert, run, source, 0, replicateCount)
 	}
 	finding := o.findWorst(change, changed, inert, replicateCount)
@@ -106,7 +108,15 @@ func (o *Oracle) getWindowHours() float64 {
 }
 
 func (o *Oracle) addReplicates(ctx context.Context, sums sample, first model.RunSpec, source *spec.Scenario, start, end int) error {
-	addsCalls := slices.ContainsFunc(first.Change.ListKeys(), func(key string) bool { return key == "call_factor" || key == "cold_call_factor" })
+	maxRestoredLoad := 1.0
+	for _, fault := range first.Faults {
+		if fault.Kind == spec.FaultTrafficSurge {
+			maxRestoredLoad = max(maxRestoredLoad, fault.Factor.Float64())
+		}
+	}
+	if slices.ContainsFunc(first.Change.ListKeys(), func(key string) bool { return key == "call_factor" || key == "cold_call_factor" }) {
+		maxRestoredLoad = 0
+	}
 	var before, after model.ServiceReport
 	for replicate := start; replicate < end; replicate++ {
 		run := scenario.DeriveReplicate(first, firstReplicate+replicate, source.Vary, o.Fleet.Snapshot.Duration())
@@ -122,7 +132,7 @@ func (o *Oracle) addReplicates(ctx context.Context, sums sample, first model.Run
 		for _, service := range candidate.ListDifferences(control) {
 			o.Fleet.Prepared.DecodeServiceInto(service, control.GetRecords(service), &before)
 			o.Fleet.Prepared.DecodeServiceInto(service, candidate.GetRecords(service), &after)
-			sums.addDifference(service, compareService(&before, &after, o.getWindowHours(), !addsCalls))
+			sums.addDifference(service, compareService(&before, &after, o.getWindowHours(), maxRestoredLoad))
 		}
 	}
 	return nil
