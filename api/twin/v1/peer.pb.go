@@ -133,6 +133,7 @@ type PeerRequest struct {
 	//	*PeerRequest_StoreCheckpoint
 	//	*PeerRequest_LoadCheckpointKey
 	//	*PeerRequest_DeleteCheckpointKey
+	//	*PeerRequest_ReserveSnapshotId
 	//	*PeerRequest_DelegatedWork
 	Message       isPeerRequest_Message `protobuf_oneof:"message"`
 	unknownFields protoimpl.UnknownFields
@@ -221,6 +222,15 @@ func (x *PeerRequest) GetDeleteCheckpointKey() string {
 	return ""
 }
 
+func (x *PeerRequest) GetReserveSnapshotId() string {
+	if x != nil {
+		if x, ok := x.Message.(*PeerRequest_ReserveSnapshotId); ok {
+			return x.ReserveSnapshotId
+		}
+	}
+	return ""
+}
+
 func (x *PeerRequest) GetDelegatedWork() []byte {
 	if x != nil {
 		if x, ok := x.Message.(*PeerRequest_DelegatedWork); ok {
@@ -259,6 +269,11 @@ type PeerRequest_DeleteCheckpointKey struct {
 	DeleteCheckpointKey string `protobuf:"bytes,6,opt,name=delete_checkpoint_key,json=deleteCheckpointKey,proto3,oneof"`
 }
 
+type PeerRequest_ReserveSnapshotId struct {
+	// Asks for an idle worker that has loaded the snapshot. Answered by is_reserved.
+	ReserveSnapshotId string `protobuf:"bytes,7,opt,name=reserve_snapshot_id,json=reserveSnapshotId,proto3,oneof"`
+}
+
 type PeerRequest_DelegatedWork struct {
 	// Opaque to the link. Answered by delegated_result.
 	DelegatedWork []byte `protobuf:"bytes,10,opt,name=delegated_work,json=delegatedWork,proto3,oneof"`
@@ -274,6 +289,8 @@ func (*PeerRequest_LoadCheckpointKey) isPeerRequest_Message() {}
 
 func (*PeerRequest_DeleteCheckpointKey) isPeerRequest_Message() {}
 
+func (*PeerRequest_ReserveSnapshotId) isPeerRequest_Message() {}
+
 func (*PeerRequest_DelegatedWork) isPeerRequest_Message() {}
 
 // PeerResponse answers a PeerRequest.
@@ -284,6 +301,7 @@ type PeerResponse struct {
 	//	*PeerResponse_Failure
 	//	*PeerResponse_Chunk
 	//	*PeerResponse_Checkpoint
+	//	*PeerResponse_IsReserved
 	//	*PeerResponse_DelegatedResult
 	//	*PeerResponse_Inventory
 	Message isPeerResponse_Message `protobuf_oneof:"message"`
@@ -357,6 +375,15 @@ func (x *PeerResponse) GetCheckpoint() *RunCheckpoint {
 	return nil
 }
 
+func (x *PeerResponse) GetIsReserved() bool {
+	if x != nil {
+		if x, ok := x.Message.(*PeerResponse_IsReserved); ok {
+			return x.IsReserved
+		}
+	}
+	return false
+}
+
 func (x *PeerResponse) GetDelegatedResult() []byte {
 	if x != nil {
 		if x, ok := x.Message.(*PeerResponse_DelegatedResult); ok {
@@ -398,6 +425,10 @@ type PeerResponse_Checkpoint struct {
 	Checkpoint *RunCheckpoint `protobuf:"bytes,5,opt,name=checkpoint,proto3,oneof"`
 }
 
+type PeerResponse_IsReserved struct {
+	IsReserved bool `protobuf:"varint,7,opt,name=is_reserved,json=isReserved,proto3,oneof"`
+}
+
 type PeerResponse_DelegatedResult struct {
 	DelegatedResult []byte `protobuf:"bytes,10,opt,name=delegated_result,json=delegatedResult,proto3,oneof"`
 }
@@ -411,6 +442,8 @@ func (*PeerResponse_Failure) isPeerResponse_Message() {}
 func (*PeerResponse_Chunk) isPeerResponse_Message() {}
 
 func (*PeerResponse_Checkpoint) isPeerResponse_Message() {}
+
+func (*PeerResponse_IsReserved) isPeerResponse_Message() {}
 
 func (*PeerResponse_DelegatedResult) isPeerResponse_Message() {}
 
@@ -956,23 +989,26 @@ const file_twin_v1_peer_proto_rawDesc = "" +
 	"\x05calls\x18\x01 \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x05calls\x129\n" +
 	"\fhost_attempt\x18\x02 \x01(\v2\x14.twin.v1.AttemptPlanH\x00R\vhostAttempt\x12'\n" +
 	"\x04mesh\x18\x03 \x01(\v2\x11.twin.v1.MeshLinkH\x00R\x04meshB\t\n" +
-	"\apurpose\"\xe2\x02\n" +
+	"\apurpose\"\x94\x03\n" +
 	"\vPeerRequest\x12<\n" +
 	"\vfetch_chunk\x18\x03 \x01(\v2\x19.twin.v1.PeerChunkRequestH\x00R\n" +
 	"fetchChunk\x124\n" +
 	"\x15inventory_snapshot_id\x18\f \x01(\tH\x00R\x13inventorySnapshotId\x12C\n" +
 	"\x10store_checkpoint\x18\x04 \x01(\v2\x16.twin.v1.RunCheckpointH\x00R\x0fstoreCheckpoint\x120\n" +
 	"\x13load_checkpoint_key\x18\x05 \x01(\tH\x00R\x11loadCheckpointKey\x124\n" +
-	"\x15delete_checkpoint_key\x18\x06 \x01(\tH\x00R\x13deleteCheckpointKey\x12'\n" +
+	"\x15delete_checkpoint_key\x18\x06 \x01(\tH\x00R\x13deleteCheckpointKey\x120\n" +
+	"\x13reserve_snapshot_id\x18\a \x01(\tH\x00R\x11reserveSnapshotId\x12'\n" +
 	"\x0edelegated_work\x18\n" +
 	" \x01(\fH\x00R\rdelegatedWorkB\t\n" +
-	"\amessage\"\xac\x02\n" +
+	"\amessage\"\xcf\x02\n" +
 	"\fPeerResponse\x120\n" +
 	"\afailure\x18\x02 \x01(\v2\x14.twin.v1.PeerFailureH\x00R\afailure\x12\x16\n" +
 	"\x05chunk\x18\x04 \x01(\fH\x00R\x05chunk\x128\n" +
 	"\n" +
 	"checkpoint\x18\x05 \x01(\v2\x16.twin.v1.RunCheckpointH\x00R\n" +
-	"checkpoint\x12+\n" +
+	"checkpoint\x12!\n" +
+	"\vis_reserved\x18\a \x01(\bH\x00R\n" +
+	"isReserved\x12+\n" +
 	"\x10delegated_result\x18\n" +
 	" \x01(\fH\x00R\x0fdelegatedResult\x127\n" +
 	"\tinventory\x18\f \x01(\v2\x17.twin.v1.ChunkInventoryH\x00R\tinventory\x12'\n" +
@@ -1104,12 +1140,14 @@ func file_twin_v1_peer_proto_init() {
 		(*PeerRequest_StoreCheckpoint)(nil),
 		(*PeerRequest_LoadCheckpointKey)(nil),
 		(*PeerRequest_DeleteCheckpointKey)(nil),
+		(*PeerRequest_ReserveSnapshotId)(nil),
 		(*PeerRequest_DelegatedWork)(nil),
 	}
 	file_twin_v1_peer_proto_msgTypes[2].OneofWrappers = []any{
 		(*PeerResponse_Failure)(nil),
 		(*PeerResponse_Chunk)(nil),
 		(*PeerResponse_Checkpoint)(nil),
+		(*PeerResponse_IsReserved)(nil),
 		(*PeerResponse_DelegatedResult)(nil),
 		(*PeerResponse_Inventory)(nil),
 	}

@@ -95,6 +95,9 @@ func (n *Node) answerRequest(ctx context.Context, request *twinv1.PeerRequest, r
 			response.CpuNanoseconds = int64(account.ReadTotal())
 			return err
 		}
+	case *twinv1.PeerRequest_ReserveSnapshotId:
+		response.Message = &twinv1.PeerResponse_IsReserved{IsReserved: n.tryReserve(message.ReserveSnapshotId)}
+		return nil
 	case *twinv1.PeerRequest_StoreCheckpoint:
 		return n.checkpoints.storeCheckpoint(message.StoreCheckpoint)
 	case *twinv1.PeerRequest_LoadCheckpointKey:

@@ -9,7 +9,7 @@ import (
 
 const (
 	// checkpointBytesPerSecond bounds the uncompressed checkpoint data of a run, so that a large one takes fewer.
-	checkpointBytesPerSecond = 16 << 20
+	checkpointBytesPerSecond = 8 << 20
 	// reviewInterval is the time between two reviews of the load. It doubles with each rebalance of the run.
 	reviewInterval = time.Second
 	// Shards move if that would have saved minGainPercent of the last review interval.

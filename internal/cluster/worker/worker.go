@@ -124,7 +124,7 @@ func Start(config Config) (*Worker, error) {
 	w.node = distributed.New(distributed.Config{
 		Listener: config.Listener, Address: config.Address, Identity: config.Identity, Meter: w.meter, Logger: config.Logger,
 		LoadModel: w.engine.LoadPeerModel, ServeDelegation: w.serveControl, ClassifyError: classifyError, Cores: config.Cores,
-		ServeChunk: w.chunks.getChunk, GetInventory: w.chunks.getInventory,
+		ServeChunk: w.chunks.getChunk, GetInventory: w.chunks.getInventory, IsIdle: w.isIdle,
 		CheckpointStoreBytes: config.ComputeMemoryShare(checkpointStorePercent),
 		BoundaryLogBytes:     config.ComputeMemoryShare(boundaryLogPercent),
 	})
@@ -198,6 +198,12 @@ func (w *Worker) StartPreload(preload *twinv1.Preload) {
 		w.preloadedID.Store(&preload.SnapshotId)
 		w.client.SendHeartbeat()
 	})
+}
+
+// isIdle is the worker's distributed.Config.IsIdle.
+func (w *Worker) isIdle(snapshotID string) bool {
+	busyCoreCount, _ := w.queue.ReadUsage()
+	return busyCoreCount == 0 && w.checkAdmission() == nil && w.fleets.findFleet(snapshotID) != nil
 }
 
 // loadPeerFleet is the worker's engine.Engine.LoadFleet.

@@ -67,7 +67,7 @@ func isRestartFaster(shardCount, newCount int, remainingShare float64) bool {
 // adjustCores gives the kernel a thread for each core that the run may hold now, or returns errRestart.
 func (r *run) adjustCores(kernel *timewarp.Node, simulation sim.Simulation) error {
 	remainingShare := 1 - float64(kernel.GVT())/float64(simulation.StepCount)
-	if r.options.Partitions == 0 && r.options.ClaimCores != nil {
+	if r.options.Partitions == 0 && r.hostingPeers == nil && r.options.ClaimCores != nil {
 		newCount := roundShardCount(r.options.ClaimCores(computeMaxShardCount(r.fleet)))
 		if isRestartFaster(simulation.ShardCount, newCount, remainingShare) {
 			r.cores.resize(newCount)

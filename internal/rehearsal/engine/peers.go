@@ -66,14 +66,16 @@ func (r *run) newJob() (distributed.Job, error) {
 	return job, nil
 }
 
-// executeOnNode executes job with checkpoints. With Options.Partitions the peers host shards too, and the boundary logs
-// of a control then predict its candidates.
+// executeOnNode executes job with checkpoints. If peers host shards, the boundary logs of a control predict its candidates.
 func (r *run) executeOnNode(job distributed.Job) (_ distributed.Outcome, err error) {
 	node, shardCount := r.engine.Node, job.Simulation.ShardCount
-	if r.options.Partitions <= 1 {
+	job.Peers = r.hostingPeers
+	if r.options.Partitions > 1 {
+		job.Peers = r.options.Peers
+	}
+	if job.Peers == nil {
 		return node.Run(r.ctx, job)
 	}
-	job.Peers = r.options.Peers
 	job.ModelDescription, err = json.Marshal(modelDescription{Request{r.fleet.Snapshot.ID, r.spec}, shardCount, node.Address()})
 	if err != nil {
 		return distributed.Outcome{}, err

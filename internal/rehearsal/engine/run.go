@@ -38,6 +38,12 @@ type run struct {
 	lastPollTime time.Time
 	// paceOrigin is the time at which a paced run would have executed step 0.
 	paceOrigin time.Time
+
+	// executionOrigin is the time at which the current execution would have started if it had not paused.
+	executionOrigin time.Time
+	reviewed        progressSample
+	// hostingPeers is nil unless reviewSpread has chosen peers.
+	hostingPeers []string
 }
 
 func newModelOptions(session *process.Session, shardCount int) model.Options {
@@ -124,6 +130,10 @@ func (r *run) executeOnShards() (_ distributed.Outcome, shardCount int, _ error)
 			return outcome, shardCount, err
 		}
 		shardCount, job.Resume, discardedEventCount = roundShardCount(r.cores.count), nil, outcome.Stats.EventsExecuted
+		r.executionOrigin = time.Time{}
+		if r.hostingPeers != nil {
+			shardCount = spreadWorkerCount
+		}
 	}
 }
 
@@ -140,7 +150,10 @@ func (r *run) executeJob(job distributed.Job, shardCount int) (_ distributed.Out
 		if !hasPolled || err != nil {
 			return err
 		}
-		return r.adjustCores(kernel, job.Simulation)
+		if err := r.adjustCores(kernel, job.Simulation); err != nil {
+			return err
+		}
+		return r.reviewSpread(kernel.GVT(), job.Simulation)
 	}
 	if r.engine.Node != nil {
 		return r.executeOnNode(job)
@@ -188,9 +201,13 @@ func (r *run) pause(step int, addresses []string) (hasPolled bool, err error) {
 	if r.options.OnProgress != nil {
 		r.options.OnProgress(min(spec.Duration(step)*spec.Duration(model.TickLength), r.fleet.Snapshot.Duration()), addresses)
 	}
+	yieldTime := time.Now()
 	if r.options.Yield != nil {
 		err = r.options.Yield()
 	}
 	r.lastPollTime = time.Now()
+	if !r.executionOrigin.IsZero() {
+		r.executionOrigin = r.executionOrigin.Add(r.lastPollTime.Sub(yieldTime))
+	}
 	return true, err
 }

@@ -37,8 +37,10 @@ func (p *process) captureCheckpoint() error {
 	for _, batch := range p.history.getBoundary(p.now).received {
 		part = wire.AppendWords(part, batch)
 	}
-	part = wire.AppendBytes(part, p.output.Records)
-	part = wire.AppendBytes(part, p.shard.Save(nil))
+	const maxFramingBytes = 32
+	state := p.shard.Save(nil)
+	part = slices.Grow(part, len(p.output.Records)+len(state)+maxFramingBytes)
+	part = wire.AppendBytes(wire.AppendBytes(part, p.output.Records), state)
 	p.checkpointPart, p.checkpointEventCount = wire.Seal(part, checkpointVersion), p.output.EventCount
 	return nil
 }
