@@ -17,29 +17,30 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
 )
 
 var (
-	benchmarkHostCount = flag.Int("hosts", 40000, "size of the benchmark's fleet")
-	benchmarkSeed      = flag.Uint64("fleet-seed", 7, "seed of the benchmark's fleet and changes")
-	benchmarkBake      = flag.Duration("bake", 2*time.Minute, "bake of the benchmark's stages; the default is the policy's min_bake")
-	benchmarkDuration  = flag.Duration("duration", 4*time.Minute, "how long the benchmark keeps all rollouts under way")
+	benchmarkSeed     = flag.Uint64("fleet-seed", 7, "seed of the benchmark's fleet and changes")
+	benchmarkBake     = flag.Duration("bake", 2*time.Minute, "bake of the benchmark's stages; the default is the policy's min_bake")
+	benchmarkDuration = flag.Duration("duration", 4*time.Minute, "how long the benchmark keeps all rollouts under way")
+	rolloutCount      = flag.Int("rollouts", 40, "number of the benchmark's rollouts")
 )
 
-const rolloutCount = 40
-
 // BenchmarkStageWait measures how long a due stage waits for its verdicts, with 40 rollouts under way on a busy
-// fleet under the default policy. Three of four change a version, and the others a modelled key.
+// fleet with the built-in scenarios. Three of four change a version, and the others a modelled key.
 func BenchmarkStageWait(b *testing.B) {
-	options := generator.Options{Profile: generator.ProfileBusy, HostCount: *benchmarkHostCount, Seed: *benchmarkSeed, End: time.Now()}
+	options := generator.Options{
+		Profile: generator.ProfileBusy, HostCount: 40_000, ServiceCount: 3000, CallCount: 60_000, Seed: *benchmarkSeed, End: time.Now(),
+	}
 	fleet := testsupport.RequireValue(generator.GenerateSnapshot(b.Context(), options))
 	// With one host in each stage, these services keep their rollouts under way.
 	targets := snapshot.Fleet{Zones: fleet.Zones}
 	for _, index := range rand.New(rand.NewPCG(*benchmarkSeed, 0)).Perm(len(fleet.Services)) {
-		if len(fleet.Services[index].Slots) >= 6 && len(targets.Services) < 2*rolloutCount {
+		if len(fleet.Services[index].Slots) >= 6 && len(targets.Services) < 3**rolloutCount {
 			targets.Services = append(targets.Services, fleet.Services[index])
 		}
 	}
@@ -48,6 +49,9 @@ func BenchmarkStageWait(b *testing.B) {
 	cluster := clustertest.Start(b, localcluster.Options{
 		WorkerCount: 1, CoresPerWorker: runtime.GOMAXPROCS(0), AgentFleetDirectory: directory, AgentCount: 1,
 	})
+	shortBakes := spec.NewDefaultPolicy()
+	shortBakes.MinBake = 0
+	testsupport.RequireValue(cluster.Client.ApplyPolicy(b.Context(), shortBakes))
 	testsupport.RequireValue(cluster.Client.UploadSnapshot(b.Context(), fleet))
 	startRollouts(b, cluster, targets.ServiceNames())
 	startedAt := time.Now()
@@ -64,6 +68,12 @@ func BenchmarkStageWait(b *testing.B) {
 			b.Logf("%s is %s: %s %s", listed.ChangeName, listed.Status, listed.Reason, listed.WaitingFor)
 		}
 	}
+	var cpuSeconds []float64
+	for _, listed := range testsupport.RequireValue(cluster.Client.ListRehearsals(b.Context(), "the gate", 0)).Rehearsals {
+		cpuSeconds = append(cpuSeconds, listed.CPUSeconds)
+	}
+	slices.Sort(cpuSeconds)
+	b.ReportMetric(cpuSeconds[len(cpuSeconds)/2], "median-core-s")
 	b.ReportMetric(float64(len(waits)), "stages")
 	b.ReportMetric(float64(blockedCount), "blocked-rollouts")
 	b.ReportMetric(turns[len(turns)/2], "median-turn-s")
@@ -87,7 +97,7 @@ func startRollouts(b *testing.B, cluster *localcluster.Cluster, services []strin
 		testsupport.RequireValue(cluster.Client.ApproveRehearsal(b.Context(), id, "benchmark"))
 		testsupport.RequireValue(cluster.Client.StartRollout(b.Context(), api.RolloutRequest{Rehearsal: id}))
 		startedCount++
-		if startedCount == rolloutCount {
+		if startedCount == *rolloutCount {
 			b.Logf("%d of %d changes passed and started in %v", startedCount, index+1, time.Since(startTime))
 			return
 		}

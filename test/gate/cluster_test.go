@@ -128,11 +128,11 @@ func (c *testCluster) writeHostConfig(host, content string) {
 	c.writeFile("hosts/"+host+"/config.json", content)
 }
 
-// readValue returns the JSON text of a key in a host's file.
+// readValue returns the JSON text of a key in a host's file, without white space.
 func (c *testCluster) readValue(host, key string) string {
 	var config map[string]json.RawMessage
 	testsupport.RequireNoError(c, json.Unmarshal(testsupport.RequireValue(os.ReadFile(c.getConfigPath(host))), &config))
-	return string(config[key])
+	return strings.Join(strings.Fields(string(config[key])), "")
 }
 
 func (c *testCluster) waitForValue(key, expected string, hosts ...string) {

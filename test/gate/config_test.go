@@ -151,3 +151,20 @@ func TestRestoredLedgerIsHaltedAndFindsLostRolloutsAsDrift(t *testing.T) {
 	c.startAgent("api-new", "api")
 	c.waitForValue("first_load", "1000", "api-new")
 }
+
+func TestEditsOfOneZoneAndOfThePlatform(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, services...)
+	var ids []string
+	for _, fields := range []string{
+		"edits: [{services: [api], zones: [east-2], multiply: {threads: 2}}]", "services: all, multiply: {threads: 0.5}, set: {platform.push_rate: 3000}", "services: all, set: {mode: fast}",
+	} {
+		id := c.rehearseChange(fields, fastPlan).ID
+		c.runCommand("approve", id, "--reason", "test")
+		ids = append(ids, c.waitForStatus(c.startRollout(id), api.RolloutComplete).ID)
+	}
+	c.waitForValue("threads", "16", "api-0001")
+	c.waitForValue("threads", "8", "api-0000", "api-0002", "web-0001")
+	c.revertRollout(ids[1])
+	c.waitForValue("threads", "32", "api-0001")
+	c.waitForValue("threads", "16", "api-0000", "api-0002", "web-0001")
+}

@@ -193,7 +193,7 @@ func (s *Server) pinConfigs(ctx context.Context, latestID string, configs mix.Co
 	if err != nil {
 		return pinned, err
 	}
-	built, err := mix.Build(&recording.Config, configs, stage)
+	built, err := mix.Build(&recording.Fleet, configs, stage)
 	if err = cmp.Or(err, snapshot.CheckModelVersion(recording.ID, recording.Manifest.ModelVersion, "the cluster")); err != nil {
 		return pinned, err
 	}

@@ -35,18 +35,18 @@ type sequencedPush struct {
 }
 
 // Build returns the mix of configs on top of fleet.yaml. The rollout of stage, if it names one, is not in the control.
-func Build(fleet *spec.FleetConfig, configs Configs, stage Stage) (mix snapshot.Mix, err error) {
+func Build(fleet *snapshot.Fleet, configs Configs, stage Stage) (mix snapshot.Mix, err error) {
 	newHosts := map[string][]string{}
 	for _, member := range stage.NewHosts {
 		newHosts[member.Service] = append(newHosts[member.Service], member.Name)
 	}
 	for _, service := range slices.Sorted(maps.Keys(configs)) {
 		config := configs[service]
-		config = config.SelectEffective(fleet, service)
+		config = config.SelectEffective(&fleet.Config, service)
 		if service == "" {
 			config.Committed, mix.Controllers, err = splitControllers(config.Committed)
 		}
-		pushes := listCommittedPushes(service, config.Committed)
+		pushes := listCommittedPushes(service, mergeSettled(fleet, config.Committed))
 		for _, layer := range config.Layers {
 			if layer.Rollout == "" || layer.Rollout != stage.Rollout {
 				pushes = append(pushes, listLayerPushes(service, layer)...)
@@ -93,6 +93,19 @@ func splitControllers(settings []rollout.Setting) (others []rollout.Setting, con
 		controllers[spec.ControllerName(name)] = process
 	}
 	return others, controllers, nil
+}
+
+// mergeSettled puts those of settings into one push whose order and time no run can observe: application keys
+// without effects that all hosts had before the recording began. Most of a year's rollouts are of that kind.
+func mergeSettled(fleet *snapshot.Fleet, settings []rollout.Setting) []rollout.Setting {
+	for index, setting := range settings {
+		hasEffect := spec.IsBuiltInKey(setting.Key) || len(fleet.Config.Keys[setting.Key].Effects) > 0
+		isPlain := setting.Zone == "" && setting.Corrects == nil && !setting.IsSecret
+		if isPlain && !hasEffect && setting.CommittedAt.Before(fleet.SampleTime(0)) {
+			settings[index].Sequence, settings[index].Old = 1, ""
+		}
+	}
+	return settings
 }
 
 func listCommittedPushes(service string, settings []rollout.Setting) []sequencedPush {
