@@ -125,10 +125,14 @@ func (h *host) stopServer(next serverState) error {
 
 func (h *host) restartServer(isWarm bool) error {
 	system := h.service.system
-	err := h.stopServer(serverState{
+	next := serverState{
 		startedAt: system.now, nextProbeAt: system.now + rand.N(h.service.config.ProbePeriod),
 		isReady: isWarm, hasPassedProbe: isWarm,
-	})
+	}
+	if !isWarm {
+		next.failedProbeCount, next.failingSince = 1, system.now
+	}
+	err := h.stopServer(next)
 	var config appserver.Config
 	if err := errors.Join(err, appserver.ReadJSON(filepath.Join(h.directory, appserver.ConfigFileName), &config)); err != nil {
 		return err

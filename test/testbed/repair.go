@@ -26,9 +26,10 @@ func (s *service) observeProbes() controller.RepairObservation {
 			observation.Repairing++
 		}
 		if host.failedProbeCount > 0 {
+			hasExited := host.server != nil && !host.server.isRunning()
 			observation.Failing = append(observation.Failing, controller.FailingHost{
 				Host: host.index, FailingSince: toMillis(host.failingSince), Unreachable: host.isLost,
-				Starting: !host.hasPassedProbe && host.server.isRunning(), StartedAt: toMillis(host.startedAt),
+				Starting: !host.hasPassedProbe && !hasExited, StartedAt: toMillis(host.startedAt),
 				Restarts: host.repairs.restartCount, Reimages: host.repairs.reimageCount, LastRepairAt: toMillis(host.repairs.lastRepairAt),
 			})
 		}
@@ -72,7 +73,7 @@ func (h *host) applyRepair(action controller.Action) error {
 	if action.Count == 0 {
 		return h.restartServer(false)
 	}
-	err := h.stopServer(serverState{restartAt: h.service.system.now + Duration(action.Count)*Duration(time.Millisecond)})
-	h.nextProbeAt = h.restartAt
-	return err
+	now := h.service.system.now
+	start := now + Duration(action.Count)*Duration(time.Millisecond)
+	return h.stopServer(serverState{startedAt: start, restartAt: start, failedProbeCount: 1, failingSince: now})
 }
