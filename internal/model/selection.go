@@ -45,7 +45,8 @@ func compileFaults(faults []Fault) ([]compiledFault, error) {
 		fault.Racks, fault.Hosts = cloneSorted(fault.Racks), cloneSorted(fault.Hosts)
 		current := compiledFault{Fault: fault, start: ceilTicks(fault.At), end: neverTick, kind: faultKinds[fault.Kind]}
 		if fault.Duration > 0 {
-			current.end = min(current.start+ceilTicks(fault.Duration), neverTick)
+			// The end is rounded like a start, so a fault does not overlap one that begins when it ends.
+			current.end = min(max(ceilTicks(fault.At+min(fault.Duration, neverTick.toDuration())), current.start+1), neverTick)
 		}
 		if fault.Kind == spec.FaultControllerStall {
 			var err error
