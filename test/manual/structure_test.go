@@ -60,6 +60,10 @@ func TestArchitecturePageMatchesTheImports(t *testing.T) {
 	for line := range strings.Lines(string(testsupport.RequireValue(list.Output()))) {
 		// The model shares push/health with the live push, so that package is in the layer of fleet.
 		line = strings.ReplaceAll(line, "internal/push/health", "internal/fleet/health")
+		// The engine chooses where a run executes, so it alone may import the package that runs shards on workers.
+		if strings.Contains(line, "internal/rehearsal/engine [") {
+			line = strings.ReplaceAll(line, "internal/cluster/distributed", "")
+		}
 		packages := internalPackage.FindAllStringSubmatch(line, -1)
 		name := packages[0][1]
 		if layers[name] == 0 {
