@@ -60,3 +60,26 @@ into it, not only beside it.
 
 Writing 400,000 hosts and 30,000 services as 11 GB of CSV took 42.1, 11.3 and 11.4 s on 32 quiet
 cores, with a peak of 2,446 MiB. `generator.GenerateSnapshot` skips the files and gives the same ID.
+
+## The busy and incident profiles
+
+On the calm fleet a run was cheap and a verdict quiet, so measurements on it promised too much. The goal was a mean control run of at least 0.8 s
+and a heaviest of 3 s at bc927a7 for `busy`, and 2.5 s and 4 s for `incident`. These are wall times of the 50 controls on a shared machine, at 40,000 hosts:
+
+| Generator | `busy`: mean; heaviest | `incident` |
+|---|---|---|
+| 10 saturated hubs, 50 hard calls per request, targets of 50 to 70% | 0.39; 1.7 s | 0.86; 2.4 s |
+| 30 hubs, 200 calls, targets of 55 to 75%, three times the overloaded services (chosen), `--seed 1 --end 2027-01-01T18:00:00Z` | 0.96; 6.0 s | 2.9; 6.1 s |
+| The same with `--seed 2 --end 2027-01-01T09:00:00Z` | 1.2; 6.2 s | 1.7; 4.8 s |
+
+So `incident` meets its mean only for some seeds, and measurements should name the seed and the end. The changes of the second row were not measured singly.
+
+A hard call that every request makes multiplies the paths to a hub at each tier. The direct and indirect hard calls of one request are therefore limited to 200,
+and the rest become soft. Calls that close a cycle are soft, and made by one request in 40.
+
+The recorded host counts had to follow the autoscaler's settings. Simulating an autoscaler would give another set of host names in every window. Instead the steps are fixed,
+each host joins or leaves once per window, and the demand ramps to the level at which the autoscaler takes each step. At bc927a7 the replay's host counts are within 0.5% of the
+recording's on both profiles. Services of 10 to 14 hosts are worst, with up to 5 points of utilization, because the autoscaler adds two hosts and removes one.
+
+Stating `autoscaler.min_hosts` and `max_hosts` in `fleet.yaml` was tried and undone: a change that raises only the minimum past the maximum became invalid input, which broke
+the accuracy benchmark's changes and would break users' too.
