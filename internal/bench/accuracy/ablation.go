@@ -113,6 +113,9 @@ func (b *benchmark) listNecessaryControllers(
 		}
 		service, _ := fleet.Snapshot.FindService(violation.Service)
 		if !slices.ContainsFunc(pair.Measurements, func(m verdict.Measurement) bool {
+			if run.Change.TargetsService(violation.Service) {
+				m.Margin = m.ChangedMargin
+			}
 			return m.Check == violation.Check && (m.Service == service || m.Service == verdict.NoService) && m.ComputeScore() > spec.One/2
 		}) {
 			necessary = append(necessary, frozen)

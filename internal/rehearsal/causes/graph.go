@@ -27,6 +27,7 @@ const (
 	ConfigRevert
 	Overload // the service lacks capacity
 	Retry    // its callers retry the requests that an overload failed
+	Reload   // a callee's membership push restarts its hosts; this only ends a chain
 	kindCount
 )
 
@@ -35,6 +36,8 @@ func (k Kind) String() string {
 	switch k {
 	case Overload:
 		return model.RecordOverload.String()
+	case Reload:
+		return model.RecordReload.String()
 	case Retry:
 		return "traffic.retry"
 	}

@@ -77,8 +77,8 @@ func newHistory(service int, activities []model.Activity, warmupTime spec.Durati
 			revert := h.addNode(activity)
 			revert.addCause(h.stage)
 			h.reloadHosts(revert, restartsHosts[index])
-		case model.RecordReload: // Graph.linkOtherServices replaces this node with the callee's push.
-			h.reloadHosts(&Node{Kind: MembershipPush, Activity: activity}, restartsHosts[index])
+		case model.RecordReload:
+			h.addReload(activity, restartsHosts[index])
 		case model.RecordOverload:
 			h.addOverload(activity)
 		case model.RecordFault:
@@ -138,6 +138,16 @@ func (h *history) reloadHosts(push *Node, restartsHosts bool) {
 	}
 }
 
+func (h *history) addReload(activity model.Activity, restartsHosts bool) {
+	push := &Node{Kind: MembershipPush, Activity: activity} // Graph.linkOtherServices replaces it with the callee's node.
+	h.reloadHosts(push, restartsHosts)
+	if restartsHosts {
+		reload := h.addNode(activity)
+		reload.Kind = Reload
+		reload.addCause(push)
+	}
+}
+
 func (h *history) addTransition(activity model.Activity) {
 	for _, slot := range activity.Slots {
 		switch host := h.getHost(slot); activity.Kind {
@@ -180,9 +190,10 @@ func (h *history) addResize(resize *Node) {
 	} else {
 		h.membershipChanges = append(h.membershipChanges, resize)
 	}
+	followsLoad := resize.Activity.Reason != model.ReasonUnreadyHosts && resize.Activity.Reason != model.ReasonWarmup
 	for _, slot := range resize.Activity.Slots {
 		host := h.getHost(slot)
-		if resize.Activity.Reason == model.ReasonDemand && host.resizer != nil && host.resizer.Kind != resize.Kind {
+		if followsLoad && host.resizer != nil && host.resizer.Kind != resize.Kind {
 			resize.addCause(host.resizer)
 		}
 		*host = hostState{writer: resize, resizer: resize}

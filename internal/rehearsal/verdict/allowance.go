@@ -13,20 +13,13 @@ const (
 	maxRestartOutage = 10 * spec.Minute
 )
 
-// absoluteLimits holds the value above which a changed service gets only the fixed part of a margin, in units of
-// that part. With the default margins they are 2% of all requests, about 3 repairs per host, and 18 reversals.
-var absoluteLimits = map[Check]spec.Ratio{CheckFailedRequests: 20 * spec.One, CheckChurn: 6 * spec.One, CheckOscillation: 3 * spec.One}
-
 // smallestStages is the plan of the inert push whose cost no change can avoid.
 var smallestStages = []spec.Stage{{Budget: spec.Budget{Fraction: spec.One / 50}, Bake: 10 * spec.Minute}}
 
 // applyChangeTerms adjusts a measurement by what the change itself states: its targets, their scaling settings, and `accept`.
 func (e *Evaluation) applyChangeTerms(m Measurement) Measurement {
 	if effect := e.effects.Find(m.Service); effect != nil {
-		// A margin that grows with the control would let small steps add up to any harm.
-		if limit := absoluteLimits[m.Check]; limit > 0 && min(m.Control, m.Candidate) > multiply(limit, m.FixedMargin) {
-			m.Margin = m.FixedMargin
-		}
+		m.Margin = m.ChangedMargin
 		if m.Check == CheckCost {
 			m.allow(computeRequestedCost(effect, &m, e.prepared.Snapshot.Duration()) - m.Control)
 		}

@@ -16,6 +16,13 @@ const (
 	clearRelief = spec.One / 100
 )
 
+// A margin that grows with the control would let small steps add up to any harm. So a changed service keeps only its fixed
+// part above these limits, in units of that part. By default they are 2% of all requests, about 3 repairs per host, and 18 reversals.
+const (
+	overloadLimit, churnLimit, oscillationLimit = 20, 6, 3
+	saturatedUtilization                        = spec.One * 95 / 100
+)
+
 // servicePair is the input of the checks of one service. Exchanging the runs negates every score,
 // so noise alone has a mean score of zero.
 type servicePair struct {
@@ -45,10 +52,16 @@ func (p *servicePair) measureAll(service int) [len(serviceChecks)]Measurement {
 
 // newMeasurement returns a measurement whose margin is fixedMargin plus (factor - 1) times the smaller value.
 func newMeasurement(control, candidate, factor, fixedMargin spec.Ratio) Measurement {
-	return Measurement{
-		Control: control, Candidate: candidate, FixedMargin: fixedMargin,
-		Margin: fixedMargin + multiply(min(control, candidate), factor-spec.One),
+	margin := fixedMargin + multiply(min(control, candidate), factor-spec.One)
+	return Measurement{Control: control, Candidate: candidate, Margin: margin, ChangedMargin: margin}
+}
+
+// applyAbsoluteLimit leaves a changed service only fixedMargin if value, which both runs reach, exceeds limit such margins.
+func applyAbsoluteLimit(m Measurement, value, limit, fixedMargin spec.Ratio) Measurement {
+	if value > limit*fixedMargin {
+		m.ChangedMargin = fixedMargin
 	}
+	return m
 }
 
 func computeErrorRate(spans []model.SpanMetrics) spec.Ratio {
@@ -62,7 +75,24 @@ func computeErrorRate(spans []model.SpanMetrics) spec.Ratio {
 
 func (p *servicePair) measureFailedRequests() Measurement {
 	margin := p.margins.FailedRequests
-	return newMeasurement(computeErrorRate(p.control.Spans), computeErrorRate(p.candidate.Spans), margin.Factor, margin.Fraction)
+	m := newMeasurement(computeErrorRate(p.control.Spans), computeErrorRate(p.candidate.Spans), margin.Factor, margin.Fraction)
+	if min(m.Control, m.Candidate) <= overloadLimit*margin.Fraction {
+		return m
+	}
+	return applyAbsoluteLimit(m, min(computeOverloadRate(p.control.Spans), computeOverloadRate(p.candidate.Spans)), overloadLimit, margin.Fraction)
+}
+
+// computeOverloadRate returns the share of all requests that fail while the service is saturated. The errors of an
+// injected outage say nothing about how much headroom earlier changes have used.
+func computeOverloadRate(spans []model.SpanMetrics) spec.Ratio {
+	var failed, requests int64
+	for index := range spans {
+		if spans[index].Utilization >= saturatedUtilization {
+			failed += spans[index].FailedRequests
+		}
+		requests += spans[index].Requests
+	}
+	return divide(failed, requests)
 }
 
 // listErrorRates fills buffer with the error rates of the spans that have errors, the highest first.
@@ -145,7 +175,8 @@ func (p *servicePair) measureChurn() Measurement {
 	}
 	margin := p.margins.Churn
 	fixedMargin := multiply(divide(hostTicks, countTicks(p.duration)), margin.PerHost) + convertCount(margin.Count)
-	return newMeasurement(countRepairs(&p.control), countRepairs(&p.candidate), margin.Factor, fixedMargin)
+	m := newMeasurement(countRepairs(&p.control), countRepairs(&p.candidate), margin.Factor, fixedMargin)
+	return applyAbsoluteLimit(m, min(m.Control, m.Candidate), churnLimit, fixedMargin)
 }
 
 // getSizeChange returns the hosts that an activity adds to the size that the autoscaler asks for.
@@ -179,7 +210,8 @@ func countReversals(activities []model.Activity) (count int) {
 func (p *servicePair) measureOscillation() Measurement {
 	control, candidate := countReversals(p.control.Activities), countReversals(p.candidate.Activities)
 	margin := p.margins.Oscillation
-	return newMeasurement(convertCount(control), convertCount(candidate), margin.Factor, convertCount(margin.Count))
+	m := newMeasurement(convertCount(control), convertCount(candidate), margin.Factor, convertCount(margin.Count))
+	return applyAbsoluteLimit(m, min(m.Control, m.Candidate), oscillationLimit, convertCount(margin.Count))
 }
 
 func sumHostTicks(spans []model.SpanMetrics) (sum int64) {

@@ -25,34 +25,40 @@ type amplifiedChain struct {
 	controllers        []string
 	control, candidate causes.ChainCount
 	countByService     map[int]int
+	isCyclic           bool
 }
 
 func isAmplified(control, candidate int) bool {
 	return candidate > amplificationFactor*control+amplificationCount
 }
 
-// isCyclic requires that at least a quarter of the occurrences close the loop. Fewer do not sustain it.
-func (a *amplifiedChain) isCyclic() bool {
-	return isAmplified(a.control.Cyclic, a.candidate.Cyclic) && 4*a.candidate.Cyclic >= a.candidate.Total
+// isSustainedLoop reports whether the chain closes in a quarter of its occurrences, and either goes round twice or is
+// frequent. A loop that closes only now and then is a side effect: freezing one of its controllers changes little.
+func (a *amplifiedChain) isSustainedLoop(graph *causes.Graph) bool {
+	const minRoundCount, frequentCount = 2, 25
+	if !isAmplified(a.control.Cyclic, a.candidate.Cyclic) || 4*a.candidate.Cyclic < a.candidate.Total {
+		return false
+	}
+	length := minRoundCount * len(a.chain)
+	return a.candidate.Total >= frequentCount || len(graph.TraceChain(a.chain, slices.Sorted(maps.Keys(a.countByService)), length)) == length
 }
 
 // covers reports whether other adds no loop, and is a part or a rotation of this chain or has the same controllers.
 func (a *amplifiedChain) covers(other *amplifiedChain) bool {
 	if slices.Equal(a.controllers, other.controllers) {
-		return a.isCyclic() || !other.isCyclic()
+		return a.isCyclic || !other.isCyclic
 	}
 	sequence := a.chain
-	if a.isCyclic() {
+	if a.isCyclic {
 		sequence += a.chain
 	}
-	return !other.isCyclic() && strings.Contains(string(sequence), string(other.chain))
+	return !other.isCyclic && strings.Contains(string(sequence), string(other.chain))
 }
 
 // compareChains orders first the chains through the most controllers, then loops, then the shortest.
-// Of the rotations of a loop, the one that starts with repair comes first.
 func compareChains(a, b *amplifiedChain) int {
 	getLoopRank := func(chain *amplifiedChain) int {
-		if chain.isCyclic() {
+		if chain.isCyclic {
 			return 0
 		}
 		return 1
@@ -69,6 +75,9 @@ func (e *Evaluation) listFocusServices(findings []finding) (services []int) {
 			services = append(services, current.Service)
 		}
 	}
+	if service := e.results[PairKey{}].rollout.gateService; service != NoService {
+		services = append(services, service)
+	}
 	if targets := e.effects.Targets; len(targets) <= maxInteractionServiceCount {
 		services = append(services, targets...)
 		for index := 0; index < len(e.prepared.Snapshot.Calls) && len(findings) > 0; index++ {
@@ -81,17 +90,19 @@ func (e *Evaluation) listFocusServices(findings []finding) (services []int) {
 	return slices.Compact(services)
 }
 
-func (e *Evaluation) listAmplifiedChains(control, candidate *model.Result, services []int) (chains []*amplifiedChain) {
+func (e *Evaluation) listAmplifiedChains(control, candidate *model.Result, findings []finding) (chains []*amplifiedChain) {
 	controlGraph, candidateGraph := causes.NewGraph(e.prepared, control, nil), causes.NewGraph(e.prepared, candidate, e.run.Change)
 	byChain := map[causes.Chain]*amplifiedChain{}
-	for _, service := range services {
+	for _, service := range e.listFocusServices(findings) {
 		if bytes.Equal(control.GetRecords(service), candidate.GetRecords(service)) {
 			continue
 		}
 		controlCounts, candidateCounts := controlGraph.CountChains(service), candidateGraph.CountChains(service)
+		isViolating := slices.ContainsFunc(truncate(findings, maxViolationCount), func(f finding) bool { return f.Service == service })
 		for _, chain := range slices.Sorted(maps.Keys(candidateCounts)) {
 			before, after := controlCounts[chain], candidateCounts[chain]
-			if !isAmplified(before.Total, after.Total) {
+			// One more occurrence can be the whole violation.
+			if !isAmplified(before.Total, after.Total) && (!isViolating || after.Total <= before.Total) {
 				continue
 			}
 			sum := byChain[chain]
@@ -104,12 +115,15 @@ func (e *Evaluation) listAmplifiedChains(control, candidate *model.Result, servi
 			sum.countByService[service] = after.Total
 		}
 	}
+	for _, current := range chains {
+		current.isCyclic = current.isSustainedLoop(candidateGraph)
+	}
 	return chains
 }
 
 // findInteractions returns the chains that the change created or amplified.
 func (e *Evaluation) findInteractions(control, candidate *model.Result, findings []finding) []Interaction {
-	chains := e.listAmplifiedChains(control, candidate, e.listFocusServices(findings))
+	chains := e.listAmplifiedChains(control, candidate, findings)
 	slices.SortStableFunc(chains, compareChains)
 	var listed []*amplifiedChain
 	for _, current := range chains {
@@ -130,7 +144,12 @@ func (e *Evaluation) findInteractions(control, candidate *model.Result, findings
 }
 
 func (e *Evaluation) describeChain(source *amplifiedChain) Interaction {
-	interaction := Interaction{Chain: source.chain.ListNames(), Cyclic: source.isCyclic(), Count: source.candidate.Total, ControlCount: source.control.Total}
+	chain := source.chain
+	if source.isCyclic { // A loop has one spelling, which starts with repair if it has that.
+		start := strings.IndexByte(string(chain), slices.Min([]byte(chain)))
+		chain = chain[start:] + chain[:start]
+	}
+	interaction := Interaction{Chain: chain.ListNames(), Cyclic: source.isCyclic, Count: source.candidate.Total, ControlCount: source.control.Total}
 	services := slices.Sorted(maps.Keys(source.countByService))
 	slices.SortStableFunc(services, func(a, b int) int {
 		return cmp.Or(cmp.Compare(e.getListRank(a), e.getListRank(b)), cmp.Compare(source.countByService[b], source.countByService[a]))

@@ -28,8 +28,8 @@ type Subject struct {
 type Measurement struct {
 	Subject
 	Control, Candidate spec.Ratio
-	// Margin is the tolerated excess. FixedMargin is its part that does not grow with the values.
-	Margin, FixedMargin spec.Ratio
+	// Margin is the tolerated excess. ChangedMargin replaces it if the service's settings change.
+	Margin, ChangedMargin spec.Ratio
 	// Allowance is the part of Candidate - Control that does not count.
 	Allowance spec.Ratio
 }

@@ -86,17 +86,17 @@ func ComparePair(prepared *model.Prepared, run model.RunSpec, control *Control, 
 		prepared.DecodeServiceInto(service, control.Result.GetRecords(service), &pair.control)
 		prepared.DecodeServiceInto(service, candidate.GetRecords(service), &pair.candidate)
 		result.rollout.pushedHostCount += countHosts(pair.candidate.Activities, model.RecordConfigPush)
-		failedMargin := pair.measureFailedRequests().Margin // Restored traffic does not widen it.
+		unadjusted := pair.measureFailedRequests() // Restored traffic does not widen its margins.
 		if !addsCalls {
 			if added := pair.countRestoredTraffic(maxLoad); added.meanRate > margins.FailedRequests.Fraction/2 {
 				restored[service] = added
 			}
 		}
 		measurements := pair.measureAll(service)
-		measurements[0].Margin = failedMargin
+		measurements[0].Margin, measurements[0].ChangedMargin = unadjusted.Margin, unadjusted.ChangedMargin
 		for _, current := range measurements {
 			excess := current.Candidate - current.Control - current.Allowance
-			if excess != 0 && max(excess, -excess) >= multiply(current.FixedMargin, minStoredScore) {
+			if excess != 0 && max(excess, -excess) >= multiply(current.ChangedMargin, minStoredScore) {
 				result.Measurements = append(result.Measurements, current)
 			}
 		}
@@ -115,7 +115,7 @@ func (r *PairResult) summarizeRollout(run model.RunSpec, outcome model.RolloutOu
 	}
 	if run.Mode == spec.ModeStaged && len(run.Faults) == 0 && outcome.Status != model.RolloutCompleted {
 		r.Measurements = append(r.Measurements, Measurement{
-			Subject: Subject{NoService, CheckRollout}, Candidate: spec.One, Margin: margin, FixedMargin: margin,
+			Subject: Subject{NoService, CheckRollout}, Candidate: spec.One, Margin: margin, ChangedMargin: margin,
 		})
 	}
 }
@@ -133,7 +133,7 @@ func (r *PairResult) MarshalBinary() (data []byte, err error) {
 	appendValues(int64(r.rollout.status), int64(r.rollout.gateService), int64(r.rollout.stageCount), int64(r.rollout.pushedHostCount))
 	for _, m := range r.Measurements {
 		appendValues(int64(m.Service), int64(slices.Index(encodedChecks, m.Check)),
-			int64(m.Control), int64(m.Candidate), int64(m.Margin), int64(m.FixedMargin), int64(m.Allowance))
+			int64(m.Control), int64(m.Candidate), int64(m.Margin), int64(m.ChangedMargin), int64(m.Allowance))
 	}
 	return data, nil
 }

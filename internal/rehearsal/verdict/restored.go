@@ -45,7 +45,11 @@ func (p *servicePair) countRestoredTraffic(maxLoad spec.Ratio) (added restoredEr
 			return 0
 		}
 		missingShare := divide(offered-quiet.OfferedRequests, offered)
-		count = min(int64(multiply(spec.Ratio(quiet.Requests-quiet.FailedRequests), missingShare)), busy.FailedRequests-quiet.FailedRequests)
+		missing, excess := int64(multiply(spec.Ratio(quiet.Requests-quiet.FailedRequests), missingShare)), busy.FailedRequests-quiet.FailedRequests
+		if 2*excess > 3*missing { // The service does not shed the traffic, but collapses under it.
+			return 0
+		}
+		count = min(missing, excess)
 		quiet.FailedRequests += count
 		return count
 	}

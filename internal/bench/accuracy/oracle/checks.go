@@ -30,6 +30,8 @@ const (
 type difference struct {
 	control, excess [checkCount]float64
 	hostCount       float64
+	// overloadRate is the share of requests that the control fails while the service is saturated.
+	overloadRate float64
 }
 
 // outcome is one service in one run.
@@ -93,7 +95,11 @@ func chargeMissingRequests(rate, otherRate float64, offered, otherOffered int64)
 	if offered >= otherOffered {
 		return rate
 	}
-	return max(rate, min(otherRate, 1-(1-rate)*float64(offered)/float64(otherOffered)))
+	missing := (1 - rate) * (1 - float64(offered)/float64(otherOffered))
+	if otherRate-rate > 1.5*missing {
+		return rate
+	}
+	return max(rate, min(otherRate, rate+missing))
 }
 
 func computeMeanRate(rates []float64, spans []model.SpanMetrics, first int) float64 {
@@ -108,13 +114,18 @@ func computeMeanRate(rates []float64, spans []model.SpanMetrics, first int) floa
 func compareService(control, candidate *model.ServiceReport, windowHours, maxRestoredLoad float64) (d difference) {
 	before, after := summarizeService(control, candidate, windowHours), summarizeService(candidate, control, windowHours)
 	controlErrorRate := computeMeanRate(before.errorRates, control.Spans, 0)
+	overloadRates := make([]float64, len(control.Spans))
 	for index, span := range control.Spans {
+		if span.Utilization.Float64() >= 0.95 {
+			overloadRates[index] = before.errorRates[index]
+		}
 		oldRate, newRate := before.errorRates[index], after.errorRates[index]
 		maxOffered := int64(maxRestoredLoad * float64(span.Requests))
 		oldOffered, newOffered := min(span.OfferedRequests, maxOffered), min(candidate.Spans[index].OfferedRequests, maxOffered)
 		before.errorRates[index] = chargeMissingRequests(oldRate, newRate, oldOffered, newOffered)
 		after.errorRates[index] = chargeMissingRequests(newRate, oldRate, newOffered, oldOffered)
 	}
+	d.overloadRate = computeMeanRate(overloadRates, control.Spans, 0)
 	d.hostCount = max(before.hostCount, after.hostCount)
 	listValues := func(o outcome) [checkCount]float64 {
 		return [checkCount]float64{
@@ -141,11 +152,15 @@ func compareService(control, candidate *model.ServiceReport, windowHours, maxRes
 }
 
 // computeMargin returns the tolerated excess over a mean control value.
-func computeMargin(check int, control, hostCount float64, isChanged bool) float64 {
+func computeMargin(check int, control, overloadRate, hostCount float64, isChanged bool) float64 {
 	fixed := [checkCount]float64{0.001, 0.1, 0.02, 0.5*hostCount + 1, 6, 6}[check]
 	relative := [checkCount]float64{0.25, 0, 0, 1, 1, 0.5}[check]
 	absoluteLimit := [checkCount]float64{20, 0, 0, 6, 3, math.Inf(1)}[check] * fixed
-	if isChanged && control > absoluteLimit {
+	limited := control
+	if check == failedRequests {
+		limited = overloadRate
+	}
+	if isChanged && limited > absoluteLimit {
 		return fixed
 	}
 	return fixed + relative*control

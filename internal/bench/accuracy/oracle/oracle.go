@@ -67,7 +67,7 @@ type Oracle struct {
 // series sums one service's differences over replicates.
 type series struct {
 	differenceCount          float64
-	hostCount                float64
+	hostCount, overloadRate  float64
 	control, excess, squares [checkCount]float64
 }
 
@@ -145,6 +145,7 @@ func (s sample) addDifference(service int, d difference) {
 	sums := s[service]
 	sums.differenceCount++
 	sums.hostCount += d.hostCount
+	sums.overloadRate += d.overloadRate
 	for check := range checkCount {
 		sums.control[check] += d.control[check]
 		sums.excess[check] += d.excess[check]
@@ -176,7 +177,8 @@ func (o *Oracle) findWorst(change *spec.Change, changed, inert sample, count flo
 		}
 		isChanged, isOnlyRescaled := o.describeSettings(change, service)
 		getMargin := func(check int) float64 {
-			return computeMargin(check, sums.control[check]/sums.differenceCount, sums.hostCount/sums.differenceCount, isChanged)
+			n := sums.differenceCount
+			return computeMargin(check, sums.control[check]/n, sums.overloadRate/n, sums.hostCount/n, isChanged)
 		}
 		isRelieved := -sums.excess[failedRequests]/count > min(getMargin(failedRequests), 0.01)
 		restarts := inert[service]
