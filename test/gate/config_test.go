@@ -112,8 +112,9 @@ func TestNewReimagedAndMovedHostsGetTheirDesiredConfig(t *testing.T) {
 	c.waitUntil("the status names the new host", func() bool { return strings.Contains(c.runCommand("status"), "host api-new of api lacks mode") })
 	testsupport.AssertEqual(t, "threads under a halt", c.readValue("api-new", "threads"), "16")
 	c.runCommand("rollout", "resume", "--all")
-	c.waitForValue("threads", "12", "api-new")
-	testsupport.AssertEqual(t, "reloads of the new host", len(c.readReloads("api-new")), 1)
+	c.waitUntil("the new host reloads", func() bool { return len(c.readReloads("api-new")) > 0 })
+	first := c.readReloads("api-new")[0].Config
+	testsupport.AssertEqual(t, "values of its first reload", fmt.Sprintf("%s %s", first["threads"], first["mode"]), `12 "fast"`)
 
 	const reimaged, moved, withoutState = "api-0000", "api-0001", "api-0002"
 	for _, host := range []string{reimaged, moved, withoutState} {

@@ -209,7 +209,18 @@ func (f *Fleet) ListHostNames() (hosts, spares []string) {
 func (f *Fleet) NewChangeValidator() *spec.ChangeValidator {
 	validator := spec.NewChangeValidator(&f.Config, f.ServiceNames())
 	validator.ListZones = f.listZones
+	if len(f.Mix.Pushes) > 0 {
+		validator.ListPushedEdits = f.ListZoneEdits
+	}
 	return validator
+}
+
+// ListZoneEdits is ListCurrentEdits for a new host in zone, which may be empty.
+func (f *Fleet) ListZoneEdits(service, zone string) []spec.Edit {
+	if index := slices.IndexFunc(f.Zones, func(other Zone) bool { return other.Name == zone }); zone != "" && index >= 0 {
+		return f.ListCurrentEdits(service, &Host{Zone: index})
+	}
+	return f.ListCurrentEdits(service, nil)
 }
 
 // listZones returns the sorted names of the zones in which some of services have hosts.

@@ -14,6 +14,8 @@ import (
 type ChangeValidator struct {
 	// ListZones returns the zones in which services have hosts. If it is nil, zones are not checked.
 	ListZones func(services ServiceSet) []string
+	// ListPushedEdits returns the edits that all hosts of a service in a zone already have. It is nil if none has any.
+	ListPushedEdits func(service, zone string) []Edit
 
 	fleet    *FleetConfig
 	services serviceIndex
@@ -60,13 +62,17 @@ func (v *ChangeValidator) ValidateChange(c *Change) error {
 	services := c.Services.Names
 	if c.Services.IsAll() {
 		services = v.listRepresentatives()
-		if slices.ContainsFunc(c.Edits, func(edit ScopedEdit) bool { return !edit.Services.IsAll() }) {
+		if v.ListPushedEdits != nil || slices.ContainsFunc(c.Edits, func(edit ScopedEdit) bool { return !edit.Services.IsAll() }) {
 			services = v.services.names
 		}
 	}
 	for _, service := range services {
 		for _, zone := range append(c.ListZones(service), "") {
-			if _, err := v.fleet.Resolve(service, Inferred{}, c.GetEdit(service, zone)); err != nil {
+			var pushed []Edit
+			if v.ListPushedEdits != nil {
+				pushed = v.ListPushedEdits(service, zone)
+			}
+			if _, err := v.fleet.Resolve(service, Inferred{}, append(pushed, c.GetEdit(service, zone))...); err != nil {
 				return Errorf(source.file, 0, "%v", err)
 			}
 		}

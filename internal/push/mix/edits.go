@@ -30,11 +30,7 @@ type Edits []KeyEdit
 
 // ResolveValues returns the config of a service's hosts in zone, without the values that only some of them have.
 func ResolveValues(fleet *snapshot.Fleet, inferred Inferred, service, zone string, edits ...spec.Edit) (map[string]spec.Setting, error) {
-	var host *snapshot.Host
-	if index := slices.IndexFunc(fleet.Zones, func(other snapshot.Zone) bool { return other.Name == zone }); zone != "" && index >= 0 {
-		host = &snapshot.Host{Zone: index}
-	}
-	return fleet.Config.ResolveValues(service, inferred[service], append(fleet.ListCurrentEdits(service, host), edits...)...)
+	return fleet.Config.ResolveValues(service, inferred[service], append(fleet.ListZoneEdits(service, zone), edits...)...)
 }
 
 // ResolveEdits fixes the old and the new value of every key of change on the config that fleet pins.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -61,11 +62,36 @@ func Build(fleet *snapshot.Fleet, configs Configs, stage Stage) (mix snapshot.Mi
 			}
 		}
 		slices.SortStableFunc(pushes, func(a, b sequencedPush) int { return cmp.Compare(a.sequence, b.sequence) })
+		if widened := widenHostLimits(&fleet.Config, service, config); !widened.IsEmpty() {
+			mix.Pushes = append(mix.Pushes, snapshot.Push{Service: service, Edit: widened, AppliedUnixMilli: 1})
+		}
 		for _, push := range pushes {
 			mix.Pushes = append(mix.Pushes, push.Push)
 		}
 	}
 	return mix, err
+}
+
+// widenHostLimits moves an autoscaler limit of fleet.yaml that contradicts a pushed one, as a later import may.
+// The model rejects such a pair, which would stop the rehearsals of all services.
+func widenHostLimits(fleet *spec.FleetConfig, service string, config rollout.ServiceConfig) (widened spec.Edit) {
+	const minKey, maxKey = "autoscaler.min_hosts", "autoscaler.max_hosts"
+	settings := slices.Clip(config.Committed)
+	for _, layer := range config.Layers {
+		settings = append(settings, layer.Settings...)
+	}
+	for _, setting := range settings {
+		if setting.Key != minKey && setting.Key != maxKey {
+			continue
+		}
+		otherKey := map[string]string{minKey: maxKey, maxKey: minKey}[setting.Key]
+		pushed, pushedError := strconv.Atoi(string(setting.Value))
+		other, otherError := strconv.Atoi(cmp.Or(string(widened.Set[otherKey]), string(rollout.GetGivenValue(fleet, service, otherKey))))
+		if pushedError == nil && otherError == nil && pushed != other && (pushed > other) == (setting.Key == minKey) {
+			addValue(&widened, otherKey, setting.Value)
+		}
+	}
+	return widened
 }
 
 // CheckHostValues returns an error unless the model accepts a host of service with settings.

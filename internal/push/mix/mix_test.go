@@ -36,11 +36,14 @@ func TestEditsFollowTheCommittedConfigAndInvert(t *testing.T) {
 			"[threads of api from 16 to 8 threads of api in east-1 from 32 to 16]", "[threads of api from 8 to 16 threads of api in east-1 from 16 to 32]",
 		},
 		{"services: [web], set: {db: {pool: {max: 50}}}", "[db.pool.max of web from 10 to 50]", "[db.pool.max of web from 50 to 10]"},
+		{"services: [web], set: {retries: 2}", "[retries of web from (absent) to 2]", "[retries of web from 2 to (absent)]"},
+		{"services: [web], multiply: {retries: 3}", "[retries of web from 2 to 6]", "[retries of web from 6 to 2]"},
 		{"services: [web], unset: [threads]", "[threads of web from 16 to (absent)]", "[threads of web from (absent) to 16]"},
 		{`services: [web], set: {label: ""}`, `[label of web from (absent) to ""]`, `[label of web from "" to (absent)]`},
 		{"services: [web], set: {api_token: abc}", `[api_token of web from (absent) to "(secret)"]`, `[api_token of web from "(secret)" to (absent)]`},
 	} {
 		change := testsupport.RequireValue(spec.ParseChange("", []byte("{"+step.change+"}")))
+		testsupport.RequireNoError(t, pinConfigs(recording, configs).NewChangeValidator().ValidateChange(&change))
 		edits := testsupport.RequireValue(ResolveEdits(&pinConfigs(recording, configs).Fleet, nil, &change))
 		testsupport.AssertEqual(t, step.change, fmt.Sprint(edits.Describe(&recording.Config)), step.edits)
 
@@ -58,6 +61,20 @@ func TestEditsFollowTheCommittedConfigAndInvert(t *testing.T) {
 		testsupport.RequireNoError(t, pinned.NewChangeValidator().ValidateChange(inverse))
 		edits = testsupport.RequireValue(ResolveEdits(&pinned.Fleet, nil, inverse))
 		testsupport.AssertEqual(t, "inverse of "+step.change, fmt.Sprint(edits.Describe(&recording.Config)), step.inverse)
+	}
+}
+
+func TestPushedHostLimitHoldsAgainstAContradictingRecording(t *testing.T) {
+	recording := newRecording(t)
+	recording.Config.Defaults["autoscaler.min_hosts"], recording.Config.Defaults["autoscaler.max_hosts"] = "4", "8"
+	pinned := pinConfigs(recording, Configs{
+		"api": {Committed: []rollout.Setting{{Key: "autoscaler.min_hosts", Value: "10", Sequence: 2}}},
+		"web": {Committed: []rollout.Setting{{Key: "autoscaler.max_hosts", Value: "3", Sequence: 2}}},
+	})
+	for service, expected := range map[string]spec.Value{"api": "10", "web": "3"} {
+		values := testsupport.RequireValue(ResolveValues(&pinned.Fleet, nil, service, ""))
+		limits := []spec.Value{values["autoscaler.min_hosts"].Value, values["autoscaler.max_hosts"].Value}
+		testsupport.AssertEqual(t, "limits of "+service, limits, []spec.Value{expected, expected})
 	}
 }
 

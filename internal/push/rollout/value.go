@@ -62,7 +62,7 @@ func GetGivenValue(fleet *spec.FleetConfig, service, key string) Value {
 
 // listGivenSettings returns the sections of fleet.yaml that apply to a service, in descending precedence.
 func listGivenSettings(fleet *spec.FleetConfig, service string) []spec.Settings {
-	return []spec.Settings{fleet.Services[service], fleet.Imported[service], fleet.Defaults}
+	return []spec.Settings{fleet.Services[service], fleet.Imported[service], fleet.Defaults, fleet.ImportedDefaults}
 }
 
 // listComparedValues returns the given values with which hosts' files are compared. A built-in key describes

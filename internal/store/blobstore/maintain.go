@@ -17,6 +17,9 @@ const (
 	// The share of a core that maintenance uses therefore does not grow with history.
 	minMaintenanceInterval      = 5 * time.Second
 	maintenanceIntervalPerChunk = 4 * time.Millisecond
+	// Snapshots that share their chunks lengthen a pass too, so the interval is also a multiple of its duration.
+	maintenancePauseFactor = 200
+	maxMaintenancePause    = 10 * time.Minute
 	// scrubInterval is the period at which the checksums of all referenced chunks are verified.
 	scrubInterval = 24 * time.Hour
 	// uploadGracePeriod keeps the unreferenced chunks of an upload in progress. Safety does not
@@ -69,6 +72,7 @@ func (s *Store) Maintain(ctx context.Context, catalog Catalog) {
 	var lastScrub time.Time
 	for ctx.Err() == nil {
 		scrub := time.Since(lastScrub) > scrubInterval
+		start := time.Now()
 		err := s.Reconcile(ctx, catalog, scrub)
 		if err != nil && ctx.Err() == nil {
 			s.logger.Warn("chunk maintenance failed", "error", err)
@@ -79,6 +83,9 @@ func (s *Store) Maintain(ctx context.Context, catalog Catalog) {
 		interval := minMaintenanceInterval
 		if err == nil || errors.Is(err, ErrLost) {
 			interval = max(interval, time.Duration(s.referencedCount.Load())*maintenanceIntervalPerChunk)
+		}
+		if err == nil && !scrub {
+			interval = max(interval, min(maintenancePauseFactor*time.Since(start), maxMaintenancePause))
 		}
 		select {
 		case <-ctx.Done():

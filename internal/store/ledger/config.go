@@ -125,10 +125,14 @@ func (tx *transaction) updateLayerHosts(rolloutID string, records []rollout.Host
 		}
 		previousCount := len(layer.Hosts)
 		for _, record := range byService[service] {
-			if !isAdded {
+			switch {
+			case !isAdded:
 				delete(layer.Hosts, record.Name)
-			} else if !layer.HasHost(record.Name) {
+			case layer.HasHost(record.Name):
+			case record.Status == rollout.HostConfirmed:
 				layer.Hosts[record.Name] = record.ListedAt.UnixMilli()
+			default:
+				layer.Hosts[record.Name] = tx.now.UnixMilli()
 			}
 		}
 		hasChanges = hasChanges || len(layer.Hosts) != previousCount
@@ -209,7 +213,8 @@ func (tx *transaction) recordHolders(r *rollout.Rollout) (holders []rollout.Host
 		}
 	}
 	for _, record := range records {
-		if record.Status == rollout.HostBehind {
+		host, isKnown := tx.GetHostConfig(record.Name)
+		if record.Status == rollout.HostBehind || isKnown && host.Service != record.Service {
 			tx.deleteRolloutHost(r, record)
 		} else {
 			holders = append(holders, record)
