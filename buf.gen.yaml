@@ -3,6 +3,3 @@ plugins:
   - local: protoc-gen-go
     out: api
     opt: paths=source_relative
-  - local: protoc-gen-connect-go
-    out: api
-    opt: paths=source_relative

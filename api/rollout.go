@@ -77,6 +77,7 @@ type RolloutSummary struct {
 // Rollout is the progress of one staged live push.
 type Rollout struct {
 	RolloutSummary
+	RolloutProgress
 	Stages []RolloutStage `json:"stages"`
 	Edits  []KeyEdit      `json:"edits,omitempty"`
 	// Approval is the one that the start consumed.
@@ -99,6 +100,8 @@ type RolloutStage struct {
 	Snapshot string `json:"snapshot,omitempty"`
 	// CatchUp marks a stage after the rollout's end, for hosts that missed it.
 	CatchUp bool `json:"catch_up,omitempty"`
+	// ReleasedAt is set if the stage freed its share of the budgets before the next one started.
+	ReleasedAt time.Time `json:"released_at,omitzero"`
 	// Hosts is filled in for GET /v1/rollouts/{id}?hosts=true.
 	Hosts []string `json:"hosts,omitempty"`
 }

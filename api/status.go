@@ -22,6 +22,8 @@ type Status struct {
 	Relays      []Relay      `json:"relays"`
 	// AgentCount counts the hosts that have a stream to at least one relay.
 	AgentCount int `json:"agent_count"`
+	// DuplicateHosts holds the names under which an agent gets no permit, because another one has the name.
+	DuplicateHosts []string `json:"duplicate_hosts,omitempty"`
 	// Halts are the halts that the answering server holds.
 	Halts []HaltProgress `json:"halts"`
 	// ExpiringCertificates holds those of the leader and of its connected nodes that expire within 30 days.

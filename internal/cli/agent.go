@@ -13,13 +13,14 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/agent"
 	"github.com/kobaltline/twin/internal/push/rollout"
-	"github.com/kobaltline/twin/internal/rpc/agentlink"
 	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/internal/rpc/pushlink"
 )
 
 const agentHelp = `Run the agent of one host. Under a permit it writes a rollout's keys into
---config-file atomically, runs --reload-command, and reports the result of
---health-command. On SIGTERM it finishes an apply that is under way.
+--config-file atomically and runs --reload-command. It measures restarts and
+startup time with --health-command, and CPU in --cgroup. On SIGTERM it finishes
+an apply that is under way.
 
 With --stand-in it runs the hosts of a fleet directory instead, each with its own
 state and streams. A stand-in host is unhealthy if --unhealthy, or a line of the file
@@ -46,11 +47,13 @@ func newAgentCommand() *cobra.Command {
 	flags.StringVar(&options.credentialsDirectory, "credentials", "", "directory of the agent's credentials")
 	flags.StringSliceVar(&options.config.Relays, "relays", nil, "addresses of the relays; each host uses two")
 	flags.StringVar(&options.monitoringAddress, "metrics-listen", "", monitoringFlagUsage)
-	flags.StringVar(&options.host.Name, "host", "", "the host's name in hosts.csv (default: the certificate's host, or the machine's name)")
+	flags.StringVar(&options.host.Name, "host", "", "the host's name in hosts.csv; MACHINE/NAME for a machine's further services (default: the certificate's host, or the machine's name)")
 	flags.StringVar(&options.host.Service, "service", "", "the host's service in hosts.csv")
-	flags.StringVar(&options.file.ConfigPath, "config-file", "", "JSON file that receives the pushed keys (default: config.json in --data-dir)")
+	flags.StringVar(&options.file.ConfigPath, "config-file", "", "JSON or YAML (.yaml, .yml) file that receives the pushed keys (default: config.json in --data-dir)")
 	flags.StringVar(&options.file.ReloadCommand, "reload-command", "", "shell command that makes the service use the file")
 	flags.StringVar(&options.file.HealthCommand, "health-command", "", "shell command that exits with 0 if the service is healthy")
+	flags.StringVar(&options.file.CgroupDirectory, "cgroup", "", "cgroup v2 directory in which to measure the service's CPU (default: the whole host)")
+	flags.BoolVar(&options.config.IsController, "controller", false, "configure the service's live controllers: get its committed values, and join no stage")
 	flags.DurationVar(&options.file.CommandTimeout, "command-timeout", time.Minute, "timeout of either command")
 	flags.DurationVar(&options.config.HealthInterval, "health-interval", 0, "time between health checks (default 2s; 250ms for stand-ins)")
 	flags.IntVar(&options.file.HealthAttemptCount, "health-attempts", 3, "consecutive failed checks that make the host unhealthy")
@@ -61,7 +64,7 @@ func newAgentCommand() *cobra.Command {
 	flags.DurationVar(&options.config.ClockOffset, "clock-offset", 0, "error of the stand-in hosts' wall clock")
 	cobra.CheckErr(cmp.Or(command.MarkFlagRequired("data-dir"), command.MarkFlagRequired("credentials"), command.MarkFlagRequired("relays")))
 	command.MarkFlagsOneRequired("service", "stand-in")
-	for _, name := range []string{"host", "service", "config-file", "reload-command", "health-command"} {
+	for _, name := range []string{"host", "service", "config-file", "reload-command", "health-command", "cgroup", "controller"} {
 		command.MarkFlagsMutuallyExclusive("stand-in", name)
 	}
 	for _, name := range []string{"shard", "unhealthy", "clock-offset"} {
@@ -72,8 +75,8 @@ func newAgentCommand() *cobra.Command {
 
 func (f *agentFlags) buildConfig() (config agent.Config, err error) {
 	config = f.config
-	if config.HostsPerConnection < 1 || config.HostsPerConnection > agentlink.MaxStreamCount {
-		return config, spec.Errorf("", 0, "--hosts-per-connection (%d) must be between 1 and %d", config.HostsPerConnection, agentlink.MaxStreamCount)
+	if config.HostsPerConnection < 1 || config.HostsPerConnection > pushlink.MaxStreamCount {
+		return config, spec.Errorf("", 0, "--hosts-per-connection (%d) must be between 1 and %d", config.HostsPerConnection, pushlink.MaxStreamCount)
 	}
 	if config.HealthInterval < 0 || f.file.CommandTimeout <= 0 || f.file.HealthAttemptCount < 1 {
 		return config, spec.Errorf("", 0, "--health-interval, --command-timeout and --health-attempts must be positive")

@@ -12,6 +12,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/internal/fleet/generator"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/explain"
 	"github.com/kobaltline/twin/internal/rehearsal/report"
 )
@@ -150,7 +151,12 @@ func (d *demo) pushChanges() (err error) {
 		return api.Errorf(api.CodeInternal, "the gate did not refuse %s: %v", harmfulChangePath, err)
 	}
 	fmt.Fprintf(d.output, "Refused: %v\n", err)
-	d.printHeading("Pushing %s to the stand-in agents", safeChangePath)
+	d.printHeading("Pushing %s to the stand-in agents, with the policy's min_bake lowered", safeChangePath)
+	policy := spec.NewDefaultPolicy()
+	policy.MinBake = 0
+	if _, err := cluster.ApplyPolicy(ctx, policy); err != nil {
+		return err
+	}
 	if d.Rollout, err = cluster.StartRollout(ctx, api.RolloutRequest{Rehearsal: d.Safe.ID}); err != nil {
 		return err
 	}

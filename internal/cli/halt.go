@@ -14,8 +14,8 @@ import (
 const haltHelp = `Stop pushing one rollout, or all of them.
 
 The halt goes to every server, and each broadcasts it at once. The command exits
-with 0 once the halt is committed. Without a ledger majority it exits with 3, but
-the agents still stop, and the halt commits when a majority is back.`
+with 0 only once the halt is committed and in force. Without a ledger majority it
+exits with 3, but the agents still stop, and the halt commits when a majority is back.`
 
 func newHaltCommand() *cobra.Command {
 	var request api.HaltRequest
@@ -25,13 +25,14 @@ func newHaltCommand() *cobra.Command {
 			if !request.All {
 				request.Rollout = arguments[0]
 			}
-			return cluster.SendHalt(ctx, request)
-		}, func(output io.Writer, halt api.Halt) {
-			if halt.Cleared {
-				fmt.Fprintf(output, "Halt %s is not in force: its rollout has ended, or a resume has already cleared this ID.\n", halt.ID)
-			} else {
-				fmt.Fprintf(output, "Committed %s\n", formatHalt(halt))
+			halt, err := cluster.SendHalt(ctx, request)
+			if err == nil && halt.Cleared {
+				err = api.Errorf(api.CodeConflict,
+					"halt %s is not in force: its rollout has ended, or a resume has cleared this ID; omit --id to halt again", halt.ID)
 			}
+			return halt, err
+		}, func(output io.Writer, halt api.Halt) {
+			fmt.Fprintf(output, "Committed %s\n", formatHalt(halt))
 		}),
 	}
 	command.Flags().BoolVar(&request.All, "all", false, "halt every rollout, and block new ones until twin rollout resume --all")

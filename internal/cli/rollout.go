@@ -197,6 +197,7 @@ func writeRollout(output io.Writer, r api.Rollout) {
 	for _, halt := range r.Halts {
 		fmt.Fprintf(output, "Stopped by:\t%s\n", formatHalt(halt))
 	}
+	writeRolloutProgress(output, r.RolloutProgress)
 	fmt.Fprintln(output, "\nSTAGE\tDIRECTION\tBUDGET\tHOSTS\tCONFIRMED\tBAKE\tSTARTED")
 	for _, stage := range r.Stages {
 		fmt.Fprintf(output, "%d\t%s\t%d\t%d\t%d\t%v\t%s\n", stage.Index, stage.Direction, stage.Budget, stage.HostCount, stage.ConfirmedCount,

@@ -37,6 +37,9 @@ func writeStatus(output io.Writer, status api.Status) {
 	for _, halt := range status.Halts {
 		fmt.Fprintf(output, "\nHALTED: %d of %d agents have confirmed %s\n", halt.ConfirmedCount, halt.AgentCount, formatHalt(halt.Halt))
 	}
+	if count := len(status.DuplicateHosts); count > 0 {
+		fmt.Fprintf(output, "\nDUPLICATE: %d host names, such as %q, have a second agent, which gets no permit\n", count, status.DuplicateHosts[0])
+	}
 	if count := len(status.ExpiringCertificates); count > 0 {
 		first := status.ExpiringCertificates[0]
 		fmt.Fprintf(output, "\nRENEW: %d certificates expire within 30 days, first that of %s %q at %s\n",

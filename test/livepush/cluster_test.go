@@ -42,7 +42,7 @@ type testCluster struct {
 }
 
 func describeFleet(apiHostCount int) snapshottest.Fleet {
-	config := "defaults: {autoscaler.enabled: false, work_factor: 1}\nkeys:\n  work_factor: {effects: {cpu_cost: double(value)}}\n"
+	config := "defaults: {autoscaler.enabled: false, load_shedding: true, work_factor: 1}\nkeys:\n  work_factor: {effects: {cpu_cost: double(value)}}\n"
 	for index := range inertKeyCount {
 		config += fmt.Sprintf("  flag%d: {inert: true}\n", index)
 	}
@@ -93,7 +93,7 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 }
 
 func (c *testCluster) applyPolicy(text string) {
-	testsupport.RequireValue(c.Client.ApplyPolicy(c.Context(), testsupport.RequireValue(spec.ParsePolicy("policy.yaml", []byte(text)))))
+	testsupport.RequireValue(c.Client.ApplyPolicy(c.Context(), testsupport.RequireValue(spec.ParsePolicy("policy.yaml", []byte("min_bake: 0s\n"+text)))))
 }
 
 func (c *testCluster) submitChange(text string, request api.RehearsalRequest) string {

@@ -3,9 +3,9 @@ package livepush
 import (
 	"encoding/json"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -56,18 +56,20 @@ func TestUnhealthyStageRollsBackWithinBudget(t *testing.T) {
 func TestPercentagesFollowAShrinkingService(t *testing.T) {
 	c := startCluster(t, 1, 0)
 	id := c.pushChange("services: [api]\nset: {flag0: a}\nrollout: [{budget: 25%, bake: 0s}]")
-	c.waitUntilBlocked(id, "the agents of 16 hosts")
-	testsupport.RequireValue(c.Client.UploadSnapshot(t.Context(), snapshottest.New(t, describeFleet(apiHostCount/2))))
-	c.startAgent(c.listRelayAddresses(), "--stand-in", c.fleetDirectory)
-	for _, stage := range c.waitForStatus(id, api.RolloutComplete).Stages {
+	c.waitUntilBlocked(id, "no host is connected")
+	c.startAgent(c.listRelayAddresses(), "--stand-in", c.fleetDirectory, "--shard=0/2")
+	completed := c.waitForStatus(id, api.RolloutComplete)
+	for _, stage := range completed.Stages {
 		if stage.HostCount > apiHostCount/2/4 {
-			t.Errorf("stage %+v exceeds a quarter of the smaller service", stage)
+			t.Errorf("stage %+v exceeds a quarter of the hosts that exist", stage)
 		}
 	}
-	// Connected hosts that the recording lacks are staged too.
-	if applyCount := c.assertBudgets(id); applyCount != apiHostCount {
-		t.Errorf("%d applies; expected %d", applyCount, apiHostCount)
+	if completed.HostProblemCount != apiHostCount/2 || completed.HostProblems[0].Problem != api.HostDisconnected {
+		t.Errorf("problems %+v; expected the other half of the hosts", completed.HostProblems)
 	}
+	c.startAgent(c.listRelayAddresses(), "--stand-in", c.fleetDirectory, "--shard=1/2")
+	c.waitUntil("the other hosts have caught up", func() bool { return len(c.listEvents(api.EventApplied, id)) == apiHostCount })
+	c.waitUntil("no host lacks the value", func() bool { return c.getRollout(id).HostProblemCount == 0 })
 }
 
 func TestSnapshotsPusherProcessProposesTheStages(t *testing.T) {
@@ -86,13 +88,16 @@ func (c *testCluster) waitForConfig(path string, expected map[string]any) {
 	c.waitUntil(fmt.Sprintf("the config is %v", expected), func() bool {
 		var actual map[string]any
 		content, _ := os.ReadFile(path)
-		return json.Unmarshal(content, &actual) == nil && maps.Equal(actual, expected)
+		return json.Unmarshal(content, &actual) == nil && reflect.DeepEqual(actual, expected)
 	})
 }
 
 func TestRealAgentAppliesReloadsAndRestores(t *testing.T) {
 	c := startCluster(t, 1, 1)
-	completed := c.pushChange("services: [web]\nset: {flag0: 7}\nmultiply: {cpu_cost: 0.5, autoscaler.max_hosts: 2}\n" + fastPlan)
+	change := "services: [web]\nset: {flag0: 7}\nmultiply: {cpu_cost: 0.5, autoscaler.max_hosts: 2}\n" + fastPlan
+	unverified := c.rehearseChange(change, api.RehearsalRequest{}, api.StatusPass)
+	clustertest.RunJSON[any](t, c.Cluster, 0, "approve", unverified, "--reason=test")
+	completed := c.runRolloutCommand("start", unverified).ID
 	c.waitForStatus(completed, api.RolloutComplete)
 	configPath := c.writeFile(filepath.Join(t.TempDir(), "config.json"), `{"flag1": "original", "local": true}`)
 	// The service loads the file on a reload. It hangs on the value "hang" while a marker exists.
@@ -100,7 +105,7 @@ func TestRealAgentAppliesReloadsAndRestores(t *testing.T) {
 	process := c.startAgent(c.listRelayAddresses(), "--host=web-new", "--service=web", "--config-file", configPath, "--health-interval=50ms",
 		`--reload-command=f=$TWIN_HOST_CONFIG; while grep -q hang $f && [ -e $f.marker ]; do sleep 0.1; hung=1; done; [ "$hung" ] || cp $f $f.loaded`,
 		`--health-command=! grep -qs broken $TWIN_HOST_CONFIG.loaded`)
-	expected := map[string]any{"flag0": 7.0, "cpu_cost": 0.5, "autoscaler.max_hosts": 4.0 * webHostCount, "flag1": "original", "local": true}
+	expected := map[string]any{"flag0": 7.0, "cpu_cost": 0.5, "autoscaler": map[string]any{"max_hosts": 4.0 * webHostCount}, "flag1": "original", "local": true}
 	c.waitForConfig(loadedPath, expected)
 	c.waitForAgentCount(hostCount + 1)
 

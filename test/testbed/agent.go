@@ -45,7 +45,7 @@ func (h *host) newAgentCommand() *exec.Cmd {
 	const healthInterval = 5 * second
 	command := exec.Command(system.TwinExecutable, "agent", "--host", h.name, "--service", h.service.Name,
 		"--relays", strings.Join(system.cluster.relays, ","), "--credentials", filepath.Join(system.cluster.directory, "credentials", "agent"),
-		"--data-dir", "agent", "--config-file", appserver.ConfigFileName,
+		"--data-dir", "agent", "--cgroup", ".", "--config-file", appserver.ConfigFileName,
 		"--reload-command", fmt.Sprintf("touch %s; while [ -e %[1]s ]; do sleep 0.1; done", restartFileName),
 		"--health-command", "curl -fs -m 2 --unix-socket "+appserver.SocketFileName+" http://localhost/health",
 		"--health-interval", system.Speed.ToReal(healthInterval).String(), "--health-attempts", fmt.Sprint(2*int(config.StartupTime/healthInterval)))

@@ -2,6 +2,7 @@ package testbed
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/test/testbed/appserver"
@@ -10,7 +11,10 @@ import (
 
 func TestRolloutThroughRealAgents(t *testing.T) {
 	t.Parallel()
-	for version, expectedStatus := range map[string]string{"v2": "complete", appserver.VersionCrash: "reverted"} {
+	for version, expectedReason := range map[string]string{
+		"v2": "", appserver.VersionCrash: "unhealthy", appserver.VersionCrashLoop: "unhealthy", appserver.VersionHang: "no evidence",
+		appserver.VersionErrors: "error rate", appserver.VersionDoubleCPU: "cpu_cost",
+	} {
 		t.Run(version, func(t *testing.T) {
 			t.Parallel()
 			system := startTestSystem(t, nil)
@@ -28,11 +32,12 @@ func TestRolloutThroughRealAgents(t *testing.T) {
 			rollout, err := system.PushChange(t.Context(), change, 60*minute)
 			testsupport.RequireNoError(t, err)
 			everCount, currentCount := system.CountVersionHosts(version)
-			isAsExpected := currentCount >= 6
-			if expectedStatus == "reverted" {
-				isAsExpected = everCount >= 1 && everCount <= 2 && currentCount == 0
+			expectedStatus, isAsExpected := "complete", currentCount >= 6
+			if expectedReason != "" {
+				expectedStatus, isAsExpected = "reverted", everCount >= 1 && everCount <= 2 && currentCount == 0
 			}
-			if rollout.Status != expectedStatus || !isAsExpected {
+			t.Logf("%s after %d hosts: %s", rollout.Status, everCount, rollout.Reason)
+			if rollout.Status != expectedStatus || !strings.Contains(rollout.Reason, expectedReason) || !isAsExpected {
 				t.Errorf("the rollout is %+v; %d hosts ran the version and %d still do; expected %s", rollout, everCount, currentCount, expectedStatus)
 			}
 		})

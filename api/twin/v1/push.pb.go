@@ -21,7 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// WatchRequest is sent at least once a second.
+// WatchRequest goes up the link that a relay holds to each server. That link
+// needs no ledger majority.
 type WatchRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	RelayAddress string                 `protobuf:"bytes,1,opt,name=relay_address,json=relayAddress,proto3" json:"relay_address,omitempty"`
@@ -75,11 +76,13 @@ func (x *WatchRequest) GetHosts() []*HostPresence {
 	return nil
 }
 
-// WatchResponse is a message from a server to a relay.
+// WatchResponse goes down that link, at least twice a second.
 type WatchResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Notices       []*HaltNotice          `protobuf:"bytes,1,rep,name=notices,proto3" json:"notices,omitempty"`
-	Invitations   []*Invitation          `protobuf:"bytes,2,rep,name=invitations,proto3" json:"invitations,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Notices     []*HaltNotice          `protobuf:"bytes,1,rep,name=notices,proto3" json:"notices,omitempty"`
+	Invitations []*Invitation          `protobuf:"bytes,2,rep,name=invitations,proto3" json:"invitations,omitempty"`
+	// Set in the periodic messages of the ledger's leader.
+	Leader        bool `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,7 +131,15 @@ func (x *WatchResponse) GetInvitations() []*Invitation {
 	return nil
 }
 
-// GrantPermitsRequest is a relay's batch.
+func (x *WatchResponse) GetLeader() bool {
+	if x != nil {
+		return x.Leader
+	}
+	return false
+}
+
+// GrantPermitsRequest is a relay's batch. Any server answers it from one
+// linearizable read, after it has committed what the hosts report.
 type GrantPermitsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*PermitRequest       `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -385,6 +396,7 @@ type Halt struct {
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Empty for a fleet-wide halt.
 	Rollout       string `protobuf:"bytes,2,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	CreatedBy     string `protobuf:"bytes,3,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +441,13 @@ func (x *Halt) GetId() string {
 func (x *Halt) GetRollout() string {
 	if x != nil {
 		return x.Rollout
+	}
+	return ""
+}
+
+func (x *Halt) GetCreatedBy() string {
+	if x != nil {
+		return x.CreatedBy
 	}
 	return ""
 }
@@ -486,15 +505,31 @@ func (x *HaltNotice) GetCleared() bool {
 	return false
 }
 
-// HostPresence opens a stream and confirms halts.
+// HostPresence opens a stream, confirms halts and reports health. Servers keep
+// the latest one in memory.
 type HostPresence struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Host    string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
 	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
 	// The IDs of the halts that the host holds on disk.
 	Halts []string `protobuf:"bytes,3,rep,name=halts,proto3" json:"halts,omitempty"`
-	// Set by the relay when the host's stream has ended.
-	Disconnected  bool `protobuf:"varint,4,opt,name=disconnected,proto3" json:"disconnected,omitempty"`
+	// Set by the relay when the instance's last stream has ended.
+	Disconnected bool `protobuf:"varint,4,opt,name=disconnected,proto3" json:"disconnected,omitempty"`
+	// As in PermitRequest. An agent of an older release has no instance.
+	Instance   string `protobuf:"bytes,5,opt,name=instance,proto3" json:"instance,omitempty"`
+	Controller bool   `protobuf:"varint,6,opt,name=controller,proto3" json:"controller,omitempty"`
+	// Rises with each presence of one instance.
+	Version uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	// Another agent with the same host name gets the permits.
+	Duplicate bool `protobuf:"varint,8,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	// The service is reloading or starting, or fails its health check.
+	Unavailable bool `protobuf:"varint,9,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
+	// The agent has no health command.
+	Unchecked bool `protobuf:"varint,10,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	// Why the agent cannot read or write its config file.
+	Error string `protobuf:"bytes,11,opt,name=error,proto3" json:"error,omitempty"`
+	// The answer to the latest survey of each rollout.
+	Reports       []*HealthReport `protobuf:"bytes,12,rep,name=reports,proto3" json:"reports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -557,7 +592,64 @@ func (x *HostPresence) GetDisconnected() bool {
 	return false
 }
 
-// Invitation prompts hosts to ask for a permit. It authorizes nothing.
+func (x *HostPresence) GetInstance() string {
+	if x != nil {
+		return x.Instance
+	}
+	return ""
+}
+
+func (x *HostPresence) GetController() bool {
+	if x != nil {
+		return x.Controller
+	}
+	return false
+}
+
+func (x *HostPresence) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *HostPresence) GetDuplicate() bool {
+	if x != nil {
+		return x.Duplicate
+	}
+	return false
+}
+
+func (x *HostPresence) GetUnavailable() bool {
+	if x != nil {
+		return x.Unavailable
+	}
+	return false
+}
+
+func (x *HostPresence) GetUnchecked() bool {
+	if x != nil {
+		return x.Unchecked
+	}
+	return false
+}
+
+func (x *HostPresence) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *HostPresence) GetReports() []*HealthReport {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+// Invitation prompts hosts to ask for a permit, or to answer a survey. It
+// authorizes nothing.
 type Invitation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if no stage prompted the invitation.
@@ -565,6 +657,7 @@ type Invitation struct {
 	Stage   uint32 `protobuf:"varint,2,opt,name=stage,proto3" json:"stage,omitempty"`
 	// Empty on a host's own stream.
 	Hosts         []string `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	Survey        *Survey  `protobuf:"bytes,4,opt,name=survey,proto3" json:"survey,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +713,216 @@ func (x *Invitation) GetHosts() []string {
 	return nil
 }
 
+func (x *Invitation) GetSurvey() *Survey {
+	if x != nil {
+		return x.Survey
+	}
+	return nil
+}
+
+// Survey asks hosts for their health since the start of a stage.
+type Survey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The rollout's clock, which the answer repeats.
+	ClockMillis    int64 `protobuf:"varint,1,opt,name=clock_millis,json=clockMillis,proto3" json:"clock_millis,omitempty"`
+	StageAgeMillis int64 `protobuf:"varint,2,opt,name=stage_age_millis,json=stageAgeMillis,proto3" json:"stage_age_millis,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Survey) Reset() {
+	*x = Survey{}
+	mi := &file_twin_v1_push_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Survey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Survey) ProtoMessage() {}
+
+func (x *Survey) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_push_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Survey.ProtoReflect.Descriptor instead.
+func (*Survey) Descriptor() ([]byte, []int) {
+	return file_twin_v1_push_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Survey) GetClockMillis() int64 {
+	if x != nil {
+		return x.ClockMillis
+	}
+	return 0
+}
+
+func (x *Survey) GetStageAgeMillis() int64 {
+	if x != nil {
+		return x.StageAgeMillis
+	}
+	return 0
+}
+
+// HealthReport covers a window that ends at a survey. The window starts with the
+// stage, or when the host became healthy after applying that stage.
+type HealthReport struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Rollout     string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Stage       uint32                 `protobuf:"varint,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	ClockMillis int64                  `protobuf:"varint,3,opt,name=clock_millis,json=clockMillis,proto3" json:"clock_millis,omitempty"`
+	// The last health check passed, or too few have failed in a row.
+	Healthy      bool `protobuf:"varint,4,opt,name=healthy,proto3" json:"healthy,omitempty"`
+	ReloadFailed bool `protobuf:"varint,5,opt,name=reload_failed,json=reloadFailed,proto3" json:"reload_failed,omitempty"`
+	// The host was healthy before its last apply, or at some time since.
+	WasHealthy bool `protobuf:"varint,6,opt,name=was_healthy,json=wasHealthy,proto3" json:"was_healthy,omitempty"`
+	// No health check has passed since the last apply.
+	Starting      bool  `protobuf:"varint,7,opt,name=starting,proto3" json:"starting,omitempty"`
+	FailingMillis int64 `protobuf:"varint,8,opt,name=failing_millis,json=failingMillis,proto3" json:"failing_millis,omitempty"`
+	// Changes from a passed to a failed check, beyond the host's usual number.
+	RestartCount uint32 `protobuf:"varint,9,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
+	// Mean CPU in the window and in one of the same length before it; 0 is unknown.
+	CpuMillicores     int64 `protobuf:"varint,10,opt,name=cpu_millicores,json=cpuMillicores,proto3" json:"cpu_millicores,omitempty"`
+	PastCpuMillicores int64 `protobuf:"varint,11,opt,name=past_cpu_millicores,json=pastCpuMillicores,proto3" json:"past_cpu_millicores,omitempty"`
+	// From the start of a reload to the first passed check, for the stage's apply
+	// and for the one before it; 0 is unknown.
+	StartupMillis     int64 `protobuf:"varint,12,opt,name=startup_millis,json=startupMillis,proto3" json:"startup_millis,omitempty"`
+	PastStartupMillis int64 `protobuf:"varint,13,opt,name=past_startup_millis,json=pastStartupMillis,proto3" json:"past_startup_millis,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *HealthReport) Reset() {
+	*x = HealthReport{}
+	mi := &file_twin_v1_push_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HealthReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HealthReport) ProtoMessage() {}
+
+func (x *HealthReport) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_push_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HealthReport.ProtoReflect.Descriptor instead.
+func (*HealthReport) Descriptor() ([]byte, []int) {
+	return file_twin_v1_push_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *HealthReport) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
+func (x *HealthReport) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *HealthReport) GetClockMillis() int64 {
+	if x != nil {
+		return x.ClockMillis
+	}
+	return 0
+}
+
+func (x *HealthReport) GetHealthy() bool {
+	if x != nil {
+		return x.Healthy
+	}
+	return false
+}
+
+func (x *HealthReport) GetReloadFailed() bool {
+	if x != nil {
+		return x.ReloadFailed
+	}
+	return false
+}
+
+func (x *HealthReport) GetWasHealthy() bool {
+	if x != nil {
+		return x.WasHealthy
+	}
+	return false
+}
+
+func (x *HealthReport) GetStarting() bool {
+	if x != nil {
+		return x.Starting
+	}
+	return false
+}
+
+func (x *HealthReport) GetFailingMillis() int64 {
+	if x != nil {
+		return x.FailingMillis
+	}
+	return 0
+}
+
+func (x *HealthReport) GetRestartCount() uint32 {
+	if x != nil {
+		return x.RestartCount
+	}
+	return 0
+}
+
+func (x *HealthReport) GetCpuMillicores() int64 {
+	if x != nil {
+		return x.CpuMillicores
+	}
+	return 0
+}
+
+func (x *HealthReport) GetPastCpuMillicores() int64 {
+	if x != nil {
+		return x.PastCpuMillicores
+	}
+	return 0
+}
+
+func (x *HealthReport) GetStartupMillis() int64 {
+	if x != nil {
+		return x.StartupMillis
+	}
+	return 0
+}
+
+func (x *HealthReport) GetPastStartupMillis() int64 {
+	if x != nil {
+		return x.PastStartupMillis
+	}
+	return 0
+}
+
 // PermitRequest asks what a host may apply now.
 type PermitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -649,7 +952,7 @@ type PermitRequest struct {
 
 func (x *PermitRequest) Reset() {
 	*x = PermitRequest{}
-	mi := &file_twin_v1_push_proto_msgTypes[10]
+	mi := &file_twin_v1_push_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +964,7 @@ func (x *PermitRequest) String() string {
 func (*PermitRequest) ProtoMessage() {}
 
 func (x *PermitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_push_proto_msgTypes[10]
+	mi := &file_twin_v1_push_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +977,7 @@ func (x *PermitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitRequest.ProtoReflect.Descriptor instead.
 func (*PermitRequest) Descriptor() ([]byte, []int) {
-	return file_twin_v1_push_proto_rawDescGZIP(), []int{10}
+	return file_twin_v1_push_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PermitRequest) GetId() uint64 {
@@ -769,7 +1072,7 @@ type HeldValue struct {
 
 func (x *HeldValue) Reset() {
 	*x = HeldValue{}
-	mi := &file_twin_v1_push_proto_msgTypes[11]
+	mi := &file_twin_v1_push_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +1084,7 @@ func (x *HeldValue) String() string {
 func (*HeldValue) ProtoMessage() {}
 
 func (x *HeldValue) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_push_proto_msgTypes[11]
+	mi := &file_twin_v1_push_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +1097,7 @@ func (x *HeldValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldValue.ProtoReflect.Descriptor instead.
 func (*HeldValue) Descriptor() ([]byte, []int) {
-	return file_twin_v1_push_proto_rawDescGZIP(), []int{11}
+	return file_twin_v1_push_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeldValue) GetValue() string {
@@ -832,14 +1135,16 @@ type PermitReply struct {
 	Permit *Permit `protobuf:"bytes,7,opt,name=permit,proto3" json:"permit,omitempty"`
 	// Not zero if the ledger knows another instance of the host. The host asks again
 	// with it, which proves that its request is not a delayed one of an earlier process.
-	Challenge     uint64 `protobuf:"varint,8,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Challenge uint64 `protobuf:"varint,8,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// Another connected agent has the host's name, so this one gets no permit.
+	Duplicate     bool `protobuf:"varint,9,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PermitReply) Reset() {
 	*x = PermitReply{}
-	mi := &file_twin_v1_push_proto_msgTypes[12]
+	mi := &file_twin_v1_push_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1156,7 @@ func (x *PermitReply) String() string {
 func (*PermitReply) ProtoMessage() {}
 
 func (x *PermitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_push_proto_msgTypes[12]
+	mi := &file_twin_v1_push_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1169,7 @@ func (x *PermitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitReply.ProtoReflect.Descriptor instead.
 func (*PermitReply) Descriptor() ([]byte, []int) {
-	return file_twin_v1_push_proto_rawDescGZIP(), []int{12}
+	return file_twin_v1_push_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PermitReply) GetRequestId() uint64 {
@@ -909,6 +1214,13 @@ func (x *PermitReply) GetChallenge() uint64 {
 	return 0
 }
 
+func (x *PermitReply) GetDuplicate() bool {
+	if x != nil {
+		return x.Duplicate
+	}
+	return false
+}
+
 // Permit lets a host write values of its desired config.
 type Permit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -921,7 +1233,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_twin_v1_push_proto_msgTypes[13]
+	mi := &file_twin_v1_push_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1245,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_push_proto_msgTypes[13]
+	mi := &file_twin_v1_push_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1258,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_twin_v1_push_proto_rawDescGZIP(), []int{13}
+	return file_twin_v1_push_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Permit) GetValues() map[string]string {
@@ -980,7 +1292,7 @@ type PermitStage struct {
 
 func (x *PermitStage) Reset() {
 	*x = PermitStage{}
-	mi := &file_twin_v1_push_proto_msgTypes[14]
+	mi := &file_twin_v1_push_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1304,7 @@ func (x *PermitStage) String() string {
 func (*PermitStage) ProtoMessage() {}
 
 func (x *PermitStage) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_push_proto_msgTypes[14]
+	mi := &file_twin_v1_push_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1317,7 @@ func (x *PermitStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitStage.ProtoReflect.Descriptor instead.
 func (*PermitStage) Descriptor() ([]byte, []int) {
-	return file_twin_v1_push_proto_rawDescGZIP(), []int{14}
+	return file_twin_v1_push_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PermitStage) GetRollout() string {
@@ -1054,15 +1366,17 @@ type HostState struct {
 	Activating bool                  `protobuf:"varint,5,opt,name=activating,proto3" json:"activating,omitempty"`
 	Values     map[string]*HeldValue `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The host's health before its last apply, and PermitRequest.unhealthy.
-	WasHealthy    bool `protobuf:"varint,7,opt,name=was_healthy,json=wasHealthy,proto3" json:"was_healthy,omitempty"`
-	Unhealthy     bool `protobuf:"varint,8,opt,name=unhealthy,proto3" json:"unhealthy,omitempty"`
+	WasHealthy bool `protobuf:"varint,7,opt,name=was_healthy,json=wasHealthy,proto3" json:"was_healthy,omitempty"`
+	Unhealthy  bool `protobuf:"varint,8,opt,name=unhealthy,proto3" json:"unhealthy,omitempty"`
+	// The startup time after the last apply.
+	StartupMillis int64 `protobuf:"varint,9,opt,name=startup_millis,json=startupMillis,proto3" json:"startup_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostState) Reset() {
 	*x = HostState{}
-	mi := &file_twin_v1_push_proto_msgTypes[15]
+	mi := &file_twin_v1_push_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1388,7 @@ func (x *HostState) String() string {
 func (*HostState) ProtoMessage() {}
 
 func (x *HostState) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_push_proto_msgTypes[15]
+	mi := &file_twin_v1_push_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1401,7 @@ func (x *HostState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostState.ProtoReflect.Descriptor instead.
 func (*HostState) Descriptor() ([]byte, []int) {
-	return file_twin_v1_push_proto_rawDescGZIP(), []int{15}
+	return file_twin_v1_push_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HostState) GetGeneration() uint64 {
@@ -1139,6 +1453,13 @@ func (x *HostState) GetUnhealthy() bool {
 	return false
 }
 
+func (x *HostState) GetStartupMillis() int64 {
+	if x != nil {
+		return x.StartupMillis
+	}
+	return 0
+}
+
 // ConfigLayer holds one rollout's settings in the state of an older release.
 type ConfigLayer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1149,7 +1470,7 @@ type ConfigLayer struct {
 
 func (x *ConfigLayer) Reset() {
 	*x = ConfigLayer{}
-	mi := &file_twin_v1_push_proto_msgTypes[16]
+	mi := &file_twin_v1_push_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1482,7 @@ func (x *ConfigLayer) String() string {
 func (*ConfigLayer) ProtoMessage() {}
 
 func (x *ConfigLayer) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_push_proto_msgTypes[16]
+	mi := &file_twin_v1_push_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1495,7 @@ func (x *ConfigLayer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigLayer.ProtoReflect.Descriptor instead.
 func (*ConfigLayer) Descriptor() ([]byte, []int) {
-	return file_twin_v1_push_proto_rawDescGZIP(), []int{16}
+	return file_twin_v1_push_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfigLayer) GetUpdate() *ConfigLayer_Update {
@@ -1193,7 +1514,7 @@ type ConfigLayer_Update struct {
 
 func (x *ConfigLayer_Update) Reset() {
 	*x = ConfigLayer_Update{}
-	mi := &file_twin_v1_push_proto_msgTypes[20]
+	mi := &file_twin_v1_push_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1526,7 @@ func (x *ConfigLayer_Update) String() string {
 func (*ConfigLayer_Update) ProtoMessage() {}
 
 func (x *ConfigLayer_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_push_proto_msgTypes[20]
+	mi := &file_twin_v1_push_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1539,7 @@ func (x *ConfigLayer_Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigLayer_Update.ProtoReflect.Descriptor instead.
 func (*ConfigLayer_Update) Descriptor() ([]byte, []int) {
-	return file_twin_v1_push_proto_rawDescGZIP(), []int{16, 0}
+	return file_twin_v1_push_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *ConfigLayer_Update) GetSettings() map[string]string {
@@ -1235,10 +1556,11 @@ const file_twin_v1_push_proto_rawDesc = "" +
 	"\x12twin/v1/push.proto\x12\atwin.v1\"`\n" +
 	"\fWatchRequest\x12#\n" +
 	"\rrelay_address\x18\x01 \x01(\tR\frelayAddress\x12+\n" +
-	"\x05hosts\x18\x02 \x03(\v2\x15.twin.v1.HostPresenceR\x05hosts\"u\n" +
+	"\x05hosts\x18\x02 \x03(\v2\x15.twin.v1.HostPresenceR\x05hosts\"\x8d\x01\n" +
 	"\rWatchResponse\x12-\n" +
 	"\anotices\x18\x01 \x03(\v2\x13.twin.v1.HaltNoticeR\anotices\x125\n" +
-	"\vinvitations\x18\x02 \x03(\v2\x13.twin.v1.InvitationR\vinvitations\"n\n" +
+	"\vinvitations\x18\x02 \x03(\v2\x13.twin.v1.InvitationR\vinvitations\x12\x16\n" +
+	"\x06leader\x18\x03 \x01(\bR\x06leader\"n\n" +
 	"\x13GrantPermitsRequest\x122\n" +
 	"\brequests\x18\x01 \x03(\v2\x16.twin.v1.PermitRequestR\brequests\x12#\n" +
 	"\x05halts\x18\x02 \x03(\v2\r.twin.v1.HaltR\x05halts\"k\n" +
@@ -1256,24 +1578,57 @@ const file_twin_v1_push_proto_rawDesc = "" +
 	"\n" +
 	"invitation\x18\x03 \x01(\v2\x13.twin.v1.InvitationR\n" +
 	"invitation\x12*\n" +
-	"\x05reply\x18\x04 \x01(\v2\x14.twin.v1.PermitReplyR\x05reply\"0\n" +
+	"\x05reply\x18\x04 \x01(\v2\x14.twin.v1.PermitReplyR\x05reply\"O\n" +
 	"\x04Halt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
-	"\arollout\x18\x02 \x01(\tR\arollout\"I\n" +
+	"\arollout\x18\x02 \x01(\tR\arollout\x12\x1d\n" +
+	"\n" +
+	"created_by\x18\x03 \x01(\tR\tcreatedBy\"I\n" +
 	"\n" +
 	"HaltNotice\x12!\n" +
 	"\x04halt\x18\x01 \x01(\v2\r.twin.v1.HaltR\x04halt\x12\x18\n" +
-	"\acleared\x18\x02 \x01(\bR\acleared\"v\n" +
+	"\acleared\x18\x02 \x01(\bR\acleared\"\xf1\x02\n" +
 	"\fHostPresence\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
 	"\x05halts\x18\x03 \x03(\tR\x05halts\x12\"\n" +
-	"\fdisconnected\x18\x04 \x01(\bR\fdisconnected\"R\n" +
+	"\fdisconnected\x18\x04 \x01(\bR\fdisconnected\x12\x1a\n" +
+	"\binstance\x18\x05 \x01(\tR\binstance\x12\x1e\n" +
+	"\n" +
+	"controller\x18\x06 \x01(\bR\n" +
+	"controller\x12\x18\n" +
+	"\aversion\x18\a \x01(\x04R\aversion\x12\x1c\n" +
+	"\tduplicate\x18\b \x01(\bR\tduplicate\x12 \n" +
+	"\vunavailable\x18\t \x01(\bR\vunavailable\x12\x1c\n" +
+	"\tunchecked\x18\n" +
+	" \x01(\bR\tunchecked\x12\x14\n" +
+	"\x05error\x18\v \x01(\tR\x05error\x12/\n" +
+	"\areports\x18\f \x03(\v2\x15.twin.v1.HealthReportR\areports\"{\n" +
 	"\n" +
 	"Invitation\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\rR\x05stage\x12\x14\n" +
-	"\x05hosts\x18\x03 \x03(\tR\x05hosts\"\xaf\x03\n" +
+	"\x05hosts\x18\x03 \x03(\tR\x05hosts\x12'\n" +
+	"\x06survey\x18\x04 \x01(\v2\x0f.twin.v1.SurveyR\x06survey\"U\n" +
+	"\x06Survey\x12!\n" +
+	"\fclock_millis\x18\x01 \x01(\x03R\vclockMillis\x12(\n" +
+	"\x10stage_age_millis\x18\x02 \x01(\x03R\x0estageAgeMillis\"\xd7\x03\n" +
+	"\fHealthReport\x12\x18\n" +
+	"\arollout\x18\x01 \x01(\tR\arollout\x12\x14\n" +
+	"\x05stage\x18\x02 \x01(\rR\x05stage\x12!\n" +
+	"\fclock_millis\x18\x03 \x01(\x03R\vclockMillis\x12\x18\n" +
+	"\ahealthy\x18\x04 \x01(\bR\ahealthy\x12#\n" +
+	"\rreload_failed\x18\x05 \x01(\bR\freloadFailed\x12\x1f\n" +
+	"\vwas_healthy\x18\x06 \x01(\bR\n" +
+	"wasHealthy\x12\x1a\n" +
+	"\bstarting\x18\a \x01(\bR\bstarting\x12%\n" +
+	"\x0efailing_millis\x18\b \x01(\x03R\rfailingMillis\x12#\n" +
+	"\rrestart_count\x18\t \x01(\rR\frestartCount\x12%\n" +
+	"\x0ecpu_millicores\x18\n" +
+	" \x01(\x03R\rcpuMillicores\x12.\n" +
+	"\x13past_cpu_millicores\x18\v \x01(\x03R\x11pastCpuMillicores\x12%\n" +
+	"\x0estartup_millis\x18\f \x01(\x03R\rstartupMillis\x12.\n" +
+	"\x13past_startup_millis\x18\r \x01(\x03R\x11pastStartupMillis\"\xaf\x03\n" +
 	"\rPermitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
@@ -1299,7 +1654,7 @@ const file_twin_v1_push_proto_rawDesc = "" +
 	"\awritten\x18\x02 \x01(\tH\x00R\awritten\x88\x01\x01\x12\x1a\n" +
 	"\boriginal\x18\x03 \x01(\tR\boriginalB\n" +
 	"\n" +
-	"\b_written\"\xd8\x01\n" +
+	"\b_written\"\xf6\x01\n" +
 	"\vPermitReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1e\n" +
@@ -1309,7 +1664,8 @@ const file_twin_v1_push_proto_rawDesc = "" +
 	"\rcleared_halts\x18\x04 \x03(\tR\fclearedHalts\x12\x12\n" +
 	"\x04keys\x18\x06 \x03(\tR\x04keys\x12'\n" +
 	"\x06permit\x18\a \x01(\v2\x0f.twin.v1.PermitR\x06permit\x12\x1c\n" +
-	"\tchallenge\x18\b \x01(\x04R\tchallengeJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xa6\x01\n" +
+	"\tchallenge\x18\b \x01(\x04R\tchallenge\x12\x1c\n" +
+	"\tduplicate\x18\t \x01(\bR\tduplicateJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xa6\x01\n" +
 	"\x06Permit\x123\n" +
 	"\x06values\x18\x01 \x03(\v2\x1b.twin.v1.Permit.ValuesEntryR\x06values\x12,\n" +
 	"\x06stages\x18\x02 \x03(\v2\x14.twin.v1.PermitStageR\x06stages\x1a9\n" +
@@ -1321,7 +1677,7 @@ const file_twin_v1_push_proto_rawDesc = "" +
 	"\x05stage\x18\x02 \x01(\rR\x05stage\x12\x18\n" +
 	"\areverse\x18\x03 \x01(\bR\areverse\x12\x19\n" +
 	"\bcatch_up\x18\x04 \x01(\bR\acatchUp\x12#\n" +
-	"\rcleared_halts\x18\x05 \x03(\tR\fclearedHalts\"\xea\x02\n" +
+	"\rcleared_halts\x18\x05 \x03(\tR\fclearedHalts\"\x91\x03\n" +
 	"\tHostState\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1334,7 +1690,8 @@ const file_twin_v1_push_proto_rawDesc = "" +
 	"\x06values\x18\x06 \x03(\v2\x1e.twin.v1.HostState.ValuesEntryR\x06values\x12\x1f\n" +
 	"\vwas_healthy\x18\a \x01(\bR\n" +
 	"wasHealthy\x12\x1c\n" +
-	"\tunhealthy\x18\b \x01(\bR\tunhealthy\x1aM\n" +
+	"\tunhealthy\x18\b \x01(\bR\tunhealthy\x12%\n" +
+	"\x0estartup_millis\x18\t \x01(\x03R\rstartupMillis\x1aM\n" +
 	"\vValuesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\v2\x12.twin.v1.HeldValueR\x05value:\x028\x01J\x04\b\x02\x10\x03\"\xd1\x01\n" +
@@ -1344,10 +1701,7 @@ const file_twin_v1_push_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x03(\v2).twin.v1.ConfigLayer.Update.SettingsEntryR\bsettings\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\x97\x01\n" +
-	"\fRelayService\x12:\n" +
-	"\x05Watch\x12\x15.twin.v1.WatchRequest\x1a\x16.twin.v1.WatchResponse(\x010\x01\x12K\n" +
-	"\fGrantPermits\x12\x1c.twin.v1.GrantPermitsRequest\x1a\x1d.twin.v1.GrantPermitsResponseB/Z-github.com/kobaltline/twin/api/twin/v1;twinv1b\x06proto3"
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B/Z-github.com/kobaltline/twin/api/twin/v1;twinv1b\x06proto3"
 
 var (
 	file_twin_v1_push_proto_rawDescOnce sync.Once
@@ -1361,7 +1715,7 @@ func file_twin_v1_push_proto_rawDescGZIP() []byte {
 	return file_twin_v1_push_proto_rawDescData
 }
 
-var file_twin_v1_push_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_twin_v1_push_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_twin_v1_push_proto_goTypes = []any{
 	(*WatchRequest)(nil),         // 0: twin.v1.WatchRequest
 	(*WatchResponse)(nil),        // 1: twin.v1.WatchResponse
@@ -1373,53 +1727,53 @@ var file_twin_v1_push_proto_goTypes = []any{
 	(*HaltNotice)(nil),           // 7: twin.v1.HaltNotice
 	(*HostPresence)(nil),         // 8: twin.v1.HostPresence
 	(*Invitation)(nil),           // 9: twin.v1.Invitation
-	(*PermitRequest)(nil),        // 10: twin.v1.PermitRequest
-	(*HeldValue)(nil),            // 11: twin.v1.HeldValue
-	(*PermitReply)(nil),          // 12: twin.v1.PermitReply
-	(*Permit)(nil),               // 13: twin.v1.Permit
-	(*PermitStage)(nil),          // 14: twin.v1.PermitStage
-	(*HostState)(nil),            // 15: twin.v1.HostState
-	(*ConfigLayer)(nil),          // 16: twin.v1.ConfigLayer
-	nil,                          // 17: twin.v1.PermitRequest.HeldEntry
-	nil,                          // 18: twin.v1.Permit.ValuesEntry
-	nil,                          // 19: twin.v1.HostState.ValuesEntry
-	(*ConfigLayer_Update)(nil),   // 20: twin.v1.ConfigLayer.Update
-	nil,                          // 21: twin.v1.ConfigLayer.Update.SettingsEntry
+	(*Survey)(nil),               // 10: twin.v1.Survey
+	(*HealthReport)(nil),         // 11: twin.v1.HealthReport
+	(*PermitRequest)(nil),        // 12: twin.v1.PermitRequest
+	(*HeldValue)(nil),            // 13: twin.v1.HeldValue
+	(*PermitReply)(nil),          // 14: twin.v1.PermitReply
+	(*Permit)(nil),               // 15: twin.v1.Permit
+	(*PermitStage)(nil),          // 16: twin.v1.PermitStage
+	(*HostState)(nil),            // 17: twin.v1.HostState
+	(*ConfigLayer)(nil),          // 18: twin.v1.ConfigLayer
+	nil,                          // 19: twin.v1.PermitRequest.HeldEntry
+	nil,                          // 20: twin.v1.Permit.ValuesEntry
+	nil,                          // 21: twin.v1.HostState.ValuesEntry
+	(*ConfigLayer_Update)(nil),   // 22: twin.v1.ConfigLayer.Update
+	nil,                          // 23: twin.v1.ConfigLayer.Update.SettingsEntry
 }
 var file_twin_v1_push_proto_depIdxs = []int32{
 	8,  // 0: twin.v1.WatchRequest.hosts:type_name -> twin.v1.HostPresence
 	7,  // 1: twin.v1.WatchResponse.notices:type_name -> twin.v1.HaltNotice
 	9,  // 2: twin.v1.WatchResponse.invitations:type_name -> twin.v1.Invitation
-	10, // 3: twin.v1.GrantPermitsRequest.requests:type_name -> twin.v1.PermitRequest
+	12, // 3: twin.v1.GrantPermitsRequest.requests:type_name -> twin.v1.PermitRequest
 	6,  // 4: twin.v1.GrantPermitsRequest.halts:type_name -> twin.v1.Halt
-	12, // 5: twin.v1.GrantPermitsResponse.replies:type_name -> twin.v1.PermitReply
+	14, // 5: twin.v1.GrantPermitsResponse.replies:type_name -> twin.v1.PermitReply
 	8,  // 6: twin.v1.AgentMessage.presence:type_name -> twin.v1.HostPresence
-	10, // 7: twin.v1.AgentMessage.request:type_name -> twin.v1.PermitRequest
+	12, // 7: twin.v1.AgentMessage.request:type_name -> twin.v1.PermitRequest
 	7,  // 8: twin.v1.RelayMessage.notice:type_name -> twin.v1.HaltNotice
 	9,  // 9: twin.v1.RelayMessage.invitation:type_name -> twin.v1.Invitation
-	12, // 10: twin.v1.RelayMessage.reply:type_name -> twin.v1.PermitReply
+	14, // 10: twin.v1.RelayMessage.reply:type_name -> twin.v1.PermitReply
 	6,  // 11: twin.v1.HaltNotice.halt:type_name -> twin.v1.Halt
-	6,  // 12: twin.v1.PermitRequest.halts:type_name -> twin.v1.Halt
-	17, // 13: twin.v1.PermitRequest.held:type_name -> twin.v1.PermitRequest.HeldEntry
-	13, // 14: twin.v1.PermitReply.permit:type_name -> twin.v1.Permit
-	18, // 15: twin.v1.Permit.values:type_name -> twin.v1.Permit.ValuesEntry
-	14, // 16: twin.v1.Permit.stages:type_name -> twin.v1.PermitStage
-	16, // 17: twin.v1.HostState.layers:type_name -> twin.v1.ConfigLayer
-	6,  // 18: twin.v1.HostState.halts:type_name -> twin.v1.Halt
-	19, // 19: twin.v1.HostState.values:type_name -> twin.v1.HostState.ValuesEntry
-	20, // 20: twin.v1.ConfigLayer.update:type_name -> twin.v1.ConfigLayer.Update
-	11, // 21: twin.v1.PermitRequest.HeldEntry.value:type_name -> twin.v1.HeldValue
-	11, // 22: twin.v1.HostState.ValuesEntry.value:type_name -> twin.v1.HeldValue
-	21, // 23: twin.v1.ConfigLayer.Update.settings:type_name -> twin.v1.ConfigLayer.Update.SettingsEntry
-	0,  // 24: twin.v1.RelayService.Watch:input_type -> twin.v1.WatchRequest
-	2,  // 25: twin.v1.RelayService.GrantPermits:input_type -> twin.v1.GrantPermitsRequest
-	1,  // 26: twin.v1.RelayService.Watch:output_type -> twin.v1.WatchResponse
-	3,  // 27: twin.v1.RelayService.GrantPermits:output_type -> twin.v1.GrantPermitsResponse
-	26, // [26:28] is the sub-list for method output_type
-	24, // [24:26] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	11, // 12: twin.v1.HostPresence.reports:type_name -> twin.v1.HealthReport
+	10, // 13: twin.v1.Invitation.survey:type_name -> twin.v1.Survey
+	6,  // 14: twin.v1.PermitRequest.halts:type_name -> twin.v1.Halt
+	19, // 15: twin.v1.PermitRequest.held:type_name -> twin.v1.PermitRequest.HeldEntry
+	15, // 16: twin.v1.PermitReply.permit:type_name -> twin.v1.Permit
+	20, // 17: twin.v1.Permit.values:type_name -> twin.v1.Permit.ValuesEntry
+	16, // 18: twin.v1.Permit.stages:type_name -> twin.v1.PermitStage
+	18, // 19: twin.v1.HostState.layers:type_name -> twin.v1.ConfigLayer
+	6,  // 20: twin.v1.HostState.halts:type_name -> twin.v1.Halt
+	21, // 21: twin.v1.HostState.values:type_name -> twin.v1.HostState.ValuesEntry
+	22, // 22: twin.v1.ConfigLayer.update:type_name -> twin.v1.ConfigLayer.Update
+	13, // 23: twin.v1.PermitRequest.HeldEntry.value:type_name -> twin.v1.HeldValue
+	13, // 24: twin.v1.HostState.ValuesEntry.value:type_name -> twin.v1.HeldValue
+	23, // 25: twin.v1.ConfigLayer.Update.settings:type_name -> twin.v1.ConfigLayer.Update.SettingsEntry
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_twin_v1_push_proto_init() }
@@ -1427,16 +1781,16 @@ func file_twin_v1_push_proto_init() {
 	if File_twin_v1_push_proto != nil {
 		return
 	}
-	file_twin_v1_push_proto_msgTypes[11].OneofWrappers = []any{}
+	file_twin_v1_push_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twin_v1_push_proto_rawDesc), len(file_twin_v1_push_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_twin_v1_push_proto_goTypes,
 		DependencyIndexes: file_twin_v1_push_proto_depIdxs,

@@ -117,7 +117,7 @@ func (s *Server) listHeldHalts() (halts []api.Halt) {
 func (s *Server) addConfirmations(halts []api.Halt) []api.HaltProgress {
 	progress := make([]api.HaltProgress, len(halts))
 	for index, halt := range halts {
-		progress[index] = s.hub.Presence.DescribeHalt(halt, 0)
+		progress[index] = s.hub.DescribeHalt(halt, 0)
 	}
 	return progress
 }
@@ -133,11 +133,11 @@ func (s *Server) getHalt(r *http.Request) (api.HaltProgress, error) {
 	}
 	id := r.PathValue("id")
 	if halt := s.describeHalt(api.HaltRequest{ID: id}); halt.Committed {
-		return s.hub.Presence.DescribeHalt(halt, nameLimit), nil
+		return s.hub.DescribeHalt(halt, nameLimit), nil
 	}
 	for _, halt := range s.collectHalts(r.Context()) {
 		if halt.ID == id {
-			return s.hub.Presence.DescribeHalt(halt, nameLimit), nil
+			return s.hub.DescribeHalt(halt, nameLimit), nil
 		}
 	}
 	return api.HaltProgress{}, api.Errorf(api.CodeNotFound, "server %s knows no halt %.80q", s.config.Address, id)

@@ -24,8 +24,9 @@ func (c *coordinator) superviseRollouts() {
 	controllers := &process.Host{Directory: filepath.Join(c.config.DataDirectory, "controllers")}
 	_ = os.RemoveAll(controllers.Directory) // Files that a crash left only waste space.
 	defer controllers.Close()
+	pushers := &supervisor.LocalPushers{Ledger: c.ledger, GetTopology: c.topologies.getTopology, Controllers: controllers}
 	supervisor := supervisor.Supervisor{
-		Hub: c.hub, Gate: c.stages, BuiltIn: getBuiltInReferences(), GetTopology: c.topologies.getTopology, Controllers: controllers,
+		Hub: c.hub, Gate: c.stages, BuiltIn: getBuiltInReferences(), LoadRehearsal: c.loadRolloutRehearsal, OpenPusher: pushers.OpenPusher,
 		ReadPolicy: func(view *ledger.View) (*spec.Policy, error) {
 			policy, err := c.readPolicy(view)
 			return &policy.Policy, err
@@ -62,11 +63,16 @@ func (s *Server) describeRollout(ctx context.Context, id string, includeHosts bo
 		}
 		document.RolloutSummary = summarizeRollout(view, r)
 		document.Approval, document.Edits = (*api.Approval)(r.Approval), s.describeRolloutEdits(view, id)
+		policy, err := s.readPolicy(view)
+		if err != nil {
+			return err
+		}
+		document.RolloutProgress = s.hub.DescribeProgress(view, r, &policy.Policy)
 		for _, stage := range view.ListStages(id) {
 			entry := api.RolloutStage{
 				Index: stage.Index, Direction: api.GetDirection(stage.IsReverse), Budget: stage.Budget, HostCount: stage.HostCount,
 				ConfirmedCount: stage.ConfirmedCount, BakeSeconds: stage.Bake.Standard().Seconds(), StartedAt: stage.StartedAt,
-				Snapshot: stage.Snapshot, CatchUp: stage.IsCatchUp,
+				Snapshot: stage.Snapshot, CatchUp: stage.IsCatchUp, ReleasedAt: stage.ReleasedAt,
 			}
 			if includeHosts {
 				entry.Hosts = view.ListStageHosts(id, stage.Index)

@@ -7,6 +7,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/web"
 	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/internal/rpc/pushlink"
 	"github.com/kobaltline/twin/internal/rpc/workerlink"
 	"github.com/kobaltline/twin/internal/store/blobstore"
 	"github.com/kobaltline/twin/internal/store/ledger"
@@ -46,7 +47,6 @@ var (
 
 // listRoutes returns everything that the server's port serves.
 func (s *Server) listRoutes() []route {
-	relayPath, relayHandler := s.hub.NewHandler()
 	return []route{
 		{"GET /healthz", publicAccess, serveJSON(s.checkLiveness)},
 		{"GET /readyz", publicAccess, serveJSON(s.checkReadiness)},
@@ -83,6 +83,7 @@ func (s *Server) listRoutes() []route {
 		{"GET /v1/chunks/{digest}", viewerAccess, http.HandlerFunc(s.serveChunk)},
 		{"POST /v1/snapshots", operatorAccess, serveJSON(s.createSnapshot)},
 		{"POST /v1/snapshots/announce", operatorAccess, serveOnLeader(s, (*coordinator).announceSnapshot)},
+		{"POST /v1/snapshots/prune", operatorAccess, serveJSON(s.pruneSnapshots)},
 		{"GET /v1/snapshots", viewerAccess, serveJSON(s.listSnapshots)},
 		{"GET /v1/snapshots/{id}", viewerAccess, serveJSON(s.getSnapshot)},
 		{"DELETE /v1/snapshots/{id}", operatorAccess, serveJSON(s.deleteSnapshot)},
@@ -109,7 +110,10 @@ func (s *Server) listRoutes() []route {
 
 		{"GET " + workerlink.SessionPath, workerAccess, http.HandlerFunc(s.serveWorker)},
 		{"GET " + workerlink.ChunkPath, workerAccess, http.HandlerFunc(s.serveWorkerChunks)},
-		{relayPath, relayAccess, relayHandler},
+		{"GET " + pushlink.WatchPath, relayAccess, s.serveRelayLink(s.hub.ServeWatch)},
+		{"GET " + pushlink.LeaderWatchPath, relayAccess, s.serveRelayLink(s.forwardWatch)},
+		{"GET " + pushlink.ForwardedWatchPath, serverAccess, s.serveRelayLink(s.hub.ServeWatch)},
+		{"GET " + pushlink.PermitPath, relayAccess, s.serveRelayLink(s.hub.ServePermits)},
 		{ledger.PeerPathPrefix, serverAccess, s.ledger.PeerHandler()},
 		{blobstore.PeerPathPrefix, serverAccess, s.blobs.PeerHandler()},
 	}

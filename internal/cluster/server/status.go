@@ -45,6 +45,7 @@ func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
 			Address: replica.Address, State: replica.State, Term: replica.Term, AppliedIndex: replica.AppliedIndex, WaitingFor: replica.WaitingFor,
 		})
 	}
+	status.DuplicateHosts = s.hub.Presence.ListDuplicateHosts()
 	status.Relays, status.AgentCount = s.hub.Presence.ListRelays(), s.hub.Presence.GetConnected().CountMembers()
 	status.HostDifferences = s.compareAllHosts()
 	status.Halts = s.addConfirmations(s.listHeldHalts())

@@ -16,7 +16,7 @@ import (
 // startRollout pushes a change that stays in the bake of its third stage.
 func (c consoleTest) startRollout() api.Rollout {
 	for path, content := range map[string]string{
-		"policy.yaml": "{max_snapshot_age: 87600h, scenarios: [{name: no-fault, change: staged}]}",
+		"policy.yaml": "{max_snapshot_age: 87600h, min_bake: 1s, scenarios: [{name: no-fault, change: staged}]}",
 		"changes/staged.yaml": fmt.Sprintf("{name: %q, services: [catalog], set: {worker_threads: 18}, ", markupName) +
 			"rollout: [{budget: 1, bake: 1s}, {budget: 1, bake: 1s}, {budget: 25%, bake: 30m}]}",
 	} {

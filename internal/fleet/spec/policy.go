@@ -14,7 +14,8 @@ type Policy struct {
 	MaxServicePercent Ratio      `json:"max_service_percent"` // 25*One is 25%
 	MaxActiveHosts    int        `json:"max_active_hosts"`
 	MaxSnapshotAge    Duration   `json:"max_snapshot_age"`
-	MinBake           Duration   `json:"min_bake"` // the live push raises any shorter forward bake to this
+	MinBake           Duration   `json:"min_bake"`       // the live push raises any shorter forward bake to this
+	MaxErrorRate      Ratio      `json:"max_error_rate"` // the live push lowers any higher pusher.max_error_rate to this
 	Envelope          Envelope   `json:"envelope"`
 	Signals           *Signals   `json:"signals,omitempty"`
 	Scenarios         []Scenario `json:"scenarios,omitempty"` // empty: the built-in scenarios
@@ -33,7 +34,7 @@ type Signals struct {
 func NewDefaultPolicy() Policy {
 	return Policy{
 		MaxStageHosts: 4000, MaxServicePercent: 25 * One, MaxActiveHosts: 8000, MaxSnapshotAge: Hour,
-		MinBake: 2 * Minute, Envelope: Envelope{CPUCost: One * 6 / 5, StartupTime: One * 5 / 4},
+		MinBake: 2 * Minute, MaxErrorRate: One / 10, Envelope: Envelope{CPUCost: One * 6 / 5, StartupTime: One * 5 / 4},
 	}
 }
 
@@ -61,6 +62,7 @@ func (d *decoder) readPolicy(node *yaml.Node) Policy {
 		"max_active_hosts":    bindScalar(d, &policy.MaxActiveHosts, parseHostCount),
 		"max_snapshot_age":    bindScalar(d, &policy.MaxSnapshotAge, newRangeParser(ParseDuration, Millisecond, 2_000_000*Hour)),
 		"min_bake":            bindScalar(d, &policy.MinBake, newRangeParser(ParseDuration, 0, maxDuration)),
+		"max_error_rate":      bindScalar(d, &policy.MaxErrorRate, newRangeParser(ParseRatio, 0, One)),
 		"envelope":            d.bindEnvelope(&policy.Envelope),
 		"signals":             func(name string, node *yaml.Node) { policy.Signals = d.readSignals(name, node) },
 		"scenarios":           d.bindScenarios(&policy.Scenarios),

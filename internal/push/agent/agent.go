@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,7 @@ const (
 	// stepInterval is the longest time between two steps, and minStepInterval the shortest.
 	stepInterval    = 250 * time.Millisecond
 	minStepInterval = 5 * time.Millisecond
+	warningInterval = 5 * time.Second
 )
 
 // Config configures an agent process. It has either File or StandIn.
@@ -38,33 +40,43 @@ type Config struct {
 	// ClockOffset is added to every reading of the wall clock, to imitate a wrong clock.
 	ClockOffset time.Duration
 
+	// IsController makes the one host the agent of its service's live controllers. It gets only committed values.
+	IsController bool
+
 	File    *FileOptions
 	StandIn *StandInOptions
 }
 
 // Agent runs the hosts of one process.
 type Agent struct {
-	config  Config
-	store   *store
-	events  *eventLog
-	metrics *metrics
-	hosts   []*host
-	groups  []*hostGroup
+	config Config
+	// instance tells this process from others with the same hosts.
+	instance string
+	store    *store
+	events   *eventLog
+	metrics  *metrics
+	hosts    []*host
+	groups   []*hostGroup
 	// rules is nil unless the hosts are stand-ins.
 	rules *healthRules
 
 	// stepRequests holds a value while a host has work that no step has seen.
-	stepRequests chan struct{}
+	stepRequests   chan struct{}
+	handshakeSlots chan struct{}
 	// nextCommit is closed once a step that starts later has stored every host's state.
-	nextCommit      atomic.Pointer[chan struct{}]
-	isDraining      atomic.Bool
-	connectionCount atomic.Int64
-	warnings        rate.Sometimes
+	nextCommit                  atomic.Pointer[chan struct{}]
+	isDraining                  atomic.Bool
+	connectionCount             atomic.Int64
+	warnings, duplicateWarnings rate.Sometimes
 }
 
 // Open loads the hosts' states from the data directory. The caller must call Close.
 func Open(config Config) (a *Agent, err error) {
-	a = &Agent{config: config, stepRequests: make(chan struct{}, 1), warnings: rate.Sometimes{Interval: 5 * time.Second}}
+	a = &Agent{
+		config: config, instance: rand.Text(), stepRequests: make(chan struct{}, 1),
+		handshakeSlots: make(chan struct{}, handshakesPerCore*runtime.GOMAXPROCS(0)),
+		warnings:       rate.Sometimes{Interval: warningInterval}, duplicateWarnings: rate.Sometimes{Interval: warningInterval},
+	}
 	a.nextCommit.Store(new(make(chan struct{})))
 	if a.store, err = openStore(config.DataDirectory); err != nil {
 		return nil, err
@@ -91,10 +103,16 @@ func (a *Agent) loadHosts() error {
 		if err := migrateState(state, a.store); err != nil {
 			return err
 		}
-		h := &host{agent: a, Member: member, machine: rollout.NewHost(state, rand.Text()), needsActivation: state.GetActivating()}
+		h := &host{agent: a, Member: member, machine: rollout.NewHost(state, a.instance)}
+		h.history = history{attemptCount: 1, startupTime: time.Duration(state.GetStartupMillis()) * time.Millisecond}
 		if a.rules != nil {
 			h.target = newStandInTarget(member, a.rules, h.machine.GetValues())
-		} else if h.target, err = newFileTarget(a.config, a.store); err != nil {
+			h.checkHealth(context.Background())
+		} else {
+			h.history.attemptCount = max(1, a.config.File.HealthAttemptCount)
+			h.target, err = newFileTarget(a.config, a.store)
+		}
+		if err != nil {
 			return err
 		}
 		a.hosts = append(a.hosts, h)
@@ -116,16 +134,10 @@ func (a *Agent) Run(ctx context.Context) error {
 	defer background.Wait()
 	defer closeLinks()
 	defer a.isDraining.Store(true)
-	for _, h := range a.hosts {
-		if h.needsActivation {
-			go h.activateConfig()
-		}
-	}
+	tlsConfig := a.config.Identity.ClientTLS(pki.RoleRelay)
+	tlsConfig.Time = a.readWallClock
 	for _, group := range a.groups {
-		for index, relays := range splitRelays(a.config.Relays) {
-			background.Go(func() { group.maintainLink(linkContext, index, relays) })
-		}
-		background.Go(func() { group.sendHeartbeats(linkContext) })
+		background.Go(func() { group.maintainLinks(linkContext, tlsConfig) })
 	}
 	background.Go(func() { a.monitorHealth(linkContext) })
 	a.config.Logger.Info("agent started", "hosts", len(a.hosts), "relays", a.config.Relays)
@@ -150,10 +162,11 @@ func (a *Agent) requestStep() { wakeup.Send(a.stepRequests) }
 func (a *Agent) stepHosts() (isApplying bool, err error) {
 	committed := a.nextCommit.Swap(new(make(chan struct{})))
 	output := stepOutput{now: readBootClock(), states: map[string][]byte{}}
-	messages := make([][]hostMessage, len(a.groups))
+	messages, hasUrgent := make([][]hostMessage, len(a.groups)), make([]bool, len(a.groups))
 	for index, group := range a.groups {
 		for stream, h := range group.hosts {
-			if message := h.collectOutput(&output); message != nil {
+			if message, isUrgent := h.collectOutput(&output); message != nil {
+				hasUrgent[index] = hasUrgent[index] || isUrgent
 				message.Stream = uint32(stream)
 				messages[index] = append(messages[index], message)
 			}
@@ -168,26 +181,10 @@ func (a *Agent) stepHosts() (isApplying bool, err error) {
 	close(*committed)
 	for index, group := range a.groups {
 		if len(messages[index]) > 0 {
-			group.sendMessages(messages[index])
+			group.sendMessages(messages[index], hasUrgent[index])
 		}
 	}
 	return output.isApplying, nil
-}
-
-func (a *Agent) monitorHealth(ctx context.Context) {
-	for {
-		if a.rules != nil {
-			a.rules.reloadFile()
-		}
-		for _, h := range a.hosts {
-			h.checkHealth(ctx)
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(a.config.HealthInterval):
-		}
-	}
 }
 
 // readWallClock is for event records and certificate checks. No permit depends on it.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -29,11 +28,16 @@ type target interface {
 	readValues(keys []string) (map[string]string, error)
 	// writeValues atomically gives keys their JSON text, and removes those whose text is empty.
 	writeValues(values map[string]string) error
-	// wasHealthy returns the health against which the next config is judged, without blocking.
-	wasHealthy() bool
+	// wasHealthy returns the health against which the next config is judged, given the measured one.
+	wasHealthy(isHealthy bool) bool
 	// reloadService makes the service use the written config.
 	reloadService(ctx context.Context)
+	hasReloadFailed() bool
+	hasHealthCheck() bool
+	// checkHealth runs one health check.
 	checkHealth(ctx context.Context) bool
+	// readCPU returns the CPU time that the service has used.
+	readCPU() (used time.Duration, isKnown bool)
 }
 
 // host performs the I/O of one rollout.Host.
@@ -41,15 +45,17 @@ type host struct {
 	rollout.Member
 	agent  *Agent
 	target target
-	// needsActivation is true if a crash interrupted an apply.
-	needsActivation bool
 
-	mutex   sync.Mutex
-	machine *rollout.Host
-	// confirmedHalts are the halts of the latest presence.
-	confirmedHalts []*twinv1.Halt
-	nextPollAt     time.Duration
-	nextReadAt     time.Duration
+	mutex                                   sync.Mutex
+	machine                                 *rollout.Host
+	nextPollAt, nextReadAt, writeRetryDelay time.Duration
+	history                                 history
+	reports                                 []timedReport
+	hasNewReport, isDuplicate               bool
+	// These describe the latest presence.
+	presenceVersion uint64
+	confirmedHalts  []*twinv1.Halt
+	sentCondition   hostCondition
 }
 
 // stepOutput collects the results of one step over all hosts.
@@ -80,37 +86,24 @@ func (h *host) readConfig(now time.Duration) {
 	h.machine.ObserveValues(generation, keys, values, err)
 }
 
-// buildPresence needs h.mutex.
-func (h *host) buildPresence() *twinv1.HostPresence {
-	presence := &twinv1.HostPresence{Host: h.Name, Service: h.Service}
-	h.confirmedHalts = h.machine.ListHalts()
-	for _, halt := range h.confirmedHalts {
-		presence.Halts = append(presence.Halts, halt.GetId())
-	}
-	return presence
-}
-
 // collectOutput adds the host's changed state to output, and returns the message to send once
 // that state is stored, or nil.
-func (h *host) collectOutput(output *stepOutput) hostMessage {
+func (h *host) collectOutput(output *stepOutput) (message hostMessage, isUrgent bool) {
 	h.readConfig(output.now)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	var presence *twinv1.HostPresence
 	if state := h.machine.TakeDirtyState(); state != nil {
 		encoded, err := proto.Marshal(state)
 		output.states[h.Name], output.err = encoded, errors.Join(output.err, err)
-		if !slices.Equal(state.GetHalts(), h.confirmedHalts) {
-			presence = h.buildPresence()
-		}
 	}
 	_, isApplying := h.machine.GetGeneration()
 	output.isApplying = output.isApplying || isApplying
+	presence, isUrgent := h.takePresence(output.now)
 	request := h.pollRequest(output.now)
 	if presence == nil && request == nil {
-		return nil
+		return nil, false
 	}
-	return &twinv1.AgentMessage{Presence: presence, Request: request}
+	return &twinv1.AgentMessage{Presence: presence, Request: request}, isUrgent || request != nil
 }
 
 // pollRequest returns nil until the host's first connection, which a request would only miss.
@@ -126,6 +119,7 @@ func (h *host) pollRequest(now time.Duration) *twinv1.PermitRequest {
 		h.recordEvent(api.AgentEvent{Time: h.agent.readWallClock(), Event: api.EventPermitExpired, Rollout: expired.GetRollout(), Stage: int(expired.GetStage())})
 	}
 	if request != nil {
+		request.Controller = h.agent.config.IsController
 		h.nextPollAt = now + meanPollInterval/2 + rand.N(meanPollInterval)
 	}
 	return request
@@ -154,66 +148,33 @@ func (h *host) handleMessage(message *twinv1.RelayMessage) {
 			Time: h.agent.readWallClock(), Event: api.EventHalted, Rollout: halt.GetRollout(), Stage: h.machine.GetStage(halt.GetRollout()), Halt: halt.GetId(),
 		})
 	}
-	if message.GetInvitation() != nil {
-		h.machine.ScheduleRequest(message.GetInvitation())
+	if invitation := message.GetInvitation(); invitation.GetSurvey() != nil {
+		h.answerSurvey(invitation)
+	} else if invitation != nil {
+		h.machine.ScheduleRequest(invitation)
 	}
 	if message.GetReply() != nil && !h.agent.isDraining.Load() {
-		startedAt := h.agent.readWallClock()
-		permit := h.machine.ReceiveReply(readBootClock(), message.GetReply())
-		if permit != nil {
-			// The connection's reader must stay free for halts.
-			go h.applyConfig(permit, startedAt)
-		}
+		h.handleReply(message.GetReply())
 	}
 }
 
-// applyConfig stores the state before it writes, so that a crash cannot leave a written config without its reload.
-func (h *host) applyConfig(permit *twinv1.Permit, startedAt time.Time) {
-	wasHealthy := h.target.wasHealthy()
-	h.mutex.Lock()
-	h.machine.CommitApply(permit, wasHealthy)
-	h.mutex.Unlock()
-	committed := h.agent.nextCommit.Load()
-	h.agent.requestStep()
-	<-*committed
-	err := h.target.writeValues(permit.GetValues())
-	h.mutex.Lock()
-	if err != nil {
-		h.machine.CancelApply(err)
-		h.nextReadAt = readBootClock() + readInterval
-		h.mutex.Unlock()
-		h.agent.config.Logger.Error("cannot write the config", "host", h.Name, "error", err)
-		return
-	}
-	for _, stage := range permit.GetStages() {
-		h.recordEvent(api.AgentEvent{
-			Time: startedAt, Event: api.EventApplied, Rollout: stage.GetRollout(), Stage: int(stage.GetStage()),
-			Direction: api.GetDirection(stage.GetReverse()), CatchUp: stage.GetCatchUp(),
+// handleReply needs h.mutex. The connection's reader must stay free for halts, so an apply gets a goroutine.
+func (h *host) handleReply(reply *twinv1.PermitReply) {
+	if reply.GetDuplicate() && !h.isDuplicate {
+		h.agent.duplicateWarnings.Do(func() {
+			h.agent.config.Logger.Error("another connected agent has this host name, so this one gets no permit: "+
+				"give a cloned machine its own certificate, and a second service --host MACHINE/SERVICE", "host", h.Name)
 		})
 	}
-	h.mutex.Unlock()
-	h.activateConfig()
-}
-
-// activateConfig has no deadline of its own: each command has a timeout, and a shutdown waits for it.
-func (h *host) activateConfig() {
-	h.target.reloadService(context.Background())
-	isHealthy := h.target.checkHealth(context.Background())
-	h.mutex.Lock()
-	h.machine.FinishApply(isHealthy)
-	h.mutex.Unlock()
-	h.agent.requestStep()
-}
-
-func (h *host) checkHealth(ctx context.Context) {
-	h.mutex.Lock()
-	generation, isApplying := h.machine.GetGeneration()
-	h.mutex.Unlock()
-	if isApplying {
-		return
+	h.isDuplicate = reply.GetDuplicate()
+	if h.isDuplicate {
+		// The other agent may be this one's predecessor, whose link has yet to time out.
+		h.nextPollAt = min(h.nextPollAt, readBootClock()+rollout.PermitLifetime)
 	}
-	isHealthy := h.target.checkHealth(ctx)
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.machine.SetHealth(generation, isHealthy)
+	startedAt := h.agent.readWallClock()
+	if permit := h.machine.ReceiveReply(readBootClock(), reply); permit != nil {
+		go h.applyConfig(permit, startedAt)
+	} else if h.machine.ResumeActivation() {
+		go h.activateConfig()
+	}
 }

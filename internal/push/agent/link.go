@@ -6,30 +6,43 @@ import (
 	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/wakeup"
-	"github.com/kobaltline/twin/internal/rpc/agentlink"
-	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/internal/rpc/link"
+	"github.com/kobaltline/twin/internal/rpc/pushlink"
 )
 
 const (
 	// linkCount is the number of relays to which each host holds a stream.
 	linkCount = 2
-	// dialTimeout and maxReconnectDelay together stay well below the 5 s in which a halt must
-	// reach a host that has become reachable.
-	dialTimeout       = 2 * time.Second
+	// A link that has not opened after redialDelay is dialed once more, beside the first attempt: TCP doubles its
+	// timeout for each lost packet of a handshake, from one second. The sum of these delays stays well below
+	// the 5 s in which a halt must reach a host that has become reachable.
+	redialDelay       = 2 * time.Second
 	maxReconnectDelay = time.Second
 	// The second link opens secondLinkDelay after the first answers, which halves the handshakes that
 	// compete when many agents start together. With its jitter that stays below the 5 s, in case the
 	// first relay then pauses. If the first link has not answered after hedgeDelay, it opens sooner.
 	secondLinkDelay = 2 * time.Second
-	hedgeDelay      = time.Second
+	hedgeDelay      = 500 * time.Millisecond
+	// handshakesPerCore bounds the concurrent dials of a process with many hosts, so that they finish one
+	// after another and the delays above measure the network rather than the wait for the CPU.
+	handshakesPerCore = 64
+	// handshakeSlotTimeout frees the slot of a dial that waits for a retransmission or a paused relay.
+	handshakeSlotTimeout = 150 * time.Millisecond
 )
+
+// relayLink is the sending side of a link.Conn.
+type relayLink interface {
+	QueueMessage(message proto.Message)
+	Flush()
+}
 
 // hostGroup is the hosts whose streams share connections. A host's index is its stream number.
 type hostGroup struct {
@@ -41,14 +54,15 @@ type hostGroup struct {
 	mutex sync.Mutex
 	// presences holds the latest presence of each host, with which a new connection starts.
 	presences []*twinv1.HostPresence
-	// outboxes holds nil for a link that is down.
-	outboxes [linkCount]*agentlink.Queue[hostMessage]
+	// links holds nil for a link that is down.
+	links [linkCount]relayLink
 }
 
 func newHostGroup(a *Agent, hosts []*host) *hostGroup {
 	group := &hostGroup{agent: a, hosts: hosts, linkEnded: make(chan struct{}, 1), linkAnswered: make(chan struct{}, 1)}
 	for _, h := range hosts {
-		group.presences = append(group.presences, h.buildPresence())
+		presence, _ := h.takePresence(readBootClock())
+		group.presences = append(group.presences, presence)
 	}
 	return group
 }
@@ -64,8 +78,8 @@ func splitRelays(relays []string) [][]string {
 }
 
 // sendMessages sends on every link. The first reply counts, so a dead or paused relay costs no time.
-// Confirmations of halts wait for the next heartbeat, or they would compete with the broadcast.
-func (g *hostGroup) sendMessages(messages []hostMessage) {
+// Messages that are not urgent wait for the next heartbeat, or the confirmations of a halt would compete with its broadcast.
+func (g *hostGroup) sendMessages(messages []hostMessage, isUrgent bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for _, message := range messages {
@@ -73,14 +87,15 @@ func (g *hostGroup) sendMessages(messages []hostMessage) {
 			g.presences[message.GetStream()] = message.GetPresence()
 		}
 	}
-	hasRequest := slices.ContainsFunc(messages, func(message hostMessage) bool { return message.GetRequest() != nil })
-	for _, outbox := range g.outboxes {
-		switch {
-		case outbox == nil:
-		case hasRequest:
-			outbox.Push(messages...)
-		default:
-			outbox.PushDeferred(messages...)
+	for _, conn := range g.links {
+		if conn == nil {
+			continue
+		}
+		for _, message := range messages {
+			conn.QueueMessage(message)
+		}
+		if isUrgent {
+			conn.Flush()
 		}
 	}
 }
@@ -88,81 +103,140 @@ func (g *hostGroup) sendMessages(messages []hostMessage) {
 // sendHeartbeats alternates between the links that are up, until ctx ends. The random phase
 // spreads the heartbeats of agents that started together.
 func (g *hostGroup) sendHeartbeats(ctx context.Context) {
-	timer := time.NewTimer(rand.N(agentlink.HeartbeatInterval))
+	timer := time.NewTimer(rand.N(pushlink.AgentHeartbeatInterval))
 	for linkIndex := rand.N(linkCount); ; linkIndex = (linkIndex + 1) % linkCount {
 		select {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
 		}
-		timer.Reset(agentlink.HeartbeatInterval)
+		timer.Reset(pushlink.AgentHeartbeatInterval)
 		g.mutex.Lock()
-		if outbox := cmp.Or(g.outboxes[linkIndex], cmp.Or(g.outboxes[:]...)); outbox != nil {
-			outbox.Push(&twinv1.AgentMessage{})
+		if conn := cmp.Or(g.links[linkIndex], cmp.Or(g.links[:]...)); conn != nil {
+			conn.QueueMessage(&twinv1.AgentMessage{})
+			conn.Flush()
 		}
 		g.mutex.Unlock()
 	}
 }
 
-// maintainLink keeps a connection to one of relays until ctx ends.
-func (g *hostGroup) maintainLink(ctx context.Context, linkIndex int, relays []string) {
-	tlsConfig := g.agent.config.Identity.ClientTLS(pki.RoleRelay)
-	tlsConfig.NextProtos, tlsConfig.Time = []string{agentlink.Protocol}, g.agent.readWallClock
-	if linkIndex > 0 {
-		g.delaySecondLink()
+// maintainLinks keeps the group's links open until ctx ends.
+func (g *hostGroup) maintainLinks(ctx context.Context, tlsConfig *tls.Config) {
+	slots := g.agent.handshakeSlots
+	select {
+	case <-ctx.Done():
+		return
+	case slots <- struct{}{}:
 	}
-	for attempt := 0; ; attempt++ {
+	releaseSlot := sync.OnceFunc(func() { <-slots })
+	time.AfterFunc(handshakeSlotTimeout, releaseSlot)
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { g.sendHeartbeats(ctx) })
+	for index, relays := range splitRelays(g.agent.config.Relays) {
+		if index > 0 {
+			g.delaySecondLink()
+		}
+		running.Go(func() { g.maintainLink(ctx, index, relays, tlsConfig, releaseSlot) })
+	}
+}
+
+// maintainLink keeps a connection to one of relays until ctx ends. The first attempts follow each other at
+// once: only agents that lose a relay together need to be spread out.
+func (g *hostGroup) maintainLink(ctx context.Context, linkIndex int, relays []string, tlsConfig *tls.Config, onDialed func()) {
+	for attempt := 0; ctx.Err() == nil; attempt++ {
 		address := relays[attempt%len(relays)]
-		if err := g.runLink(ctx, linkIndex, address, tlsConfig); ctx.Err() == nil {
+		conn, err := dialFirst(ctx, tlsConfig, address, relays[(attempt+1)%len(relays)])
+		onDialed()
+		if err == nil {
+			err = g.runLink(ctx, linkIndex, conn)
+		}
+		if ctx.Err() == nil {
 			g.agent.warnings.Do(func() { g.agent.config.Logger.Warn("no connection to a relay", "relay", address, "error", err) })
 		}
 		wakeup.Send(g.linkEnded)
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(rand.N(maxReconnectDelay)):
+		if conn != nil || attempt+1 >= len(relays) {
+			select {
+			case <-ctx.Done():
+			case <-time.After(rand.N(maxReconnectDelay)):
+			}
 		}
+	}
+}
+
+// dialFirst dials address, and also fallback after redialDelay. It returns the link that opens first.
+func dialFirst(ctx context.Context, tlsConfig *tls.Config, address, fallback string) (*link.Conn, error) {
+	type dialResult struct {
+		conn *link.Conn
+		err  error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan dialResult)
+	dial := func(address string, ignoresError bool) {
+		conn, err := link.Dial(ctx, address, tlsConfig, pushlink.AgentConfig)
+		if err != nil && ignoresError {
+			return
+		}
+		select {
+		case results <- dialResult{conn, err}:
+		case <-ctx.Done():
+			if err == nil {
+				conn.Close()
+			}
+		}
+	}
+	go dial(address, false)
+	defer time.AfterFunc(redialDelay, func() { dial(fallback, true) }).Stop()
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case result := <-results:
+		return result.conn, result.err
 	}
 }
 
 // delaySecondLink returns at once when the first link fails, as it does at shutdown.
 func (g *hostGroup) delaySecondLink() {
-	answered, delay, jitter := g.linkAnswered, hedgeDelay, rand.N(maxReconnectDelay)
+	answered, delay := g.linkAnswered, hedgeDelay
 	for {
 		select {
 		case <-answered:
-			answered, delay = nil, secondLinkDelay
+			answered, delay = nil, secondLinkDelay+rand.N(maxReconnectDelay)
 		case <-g.linkEnded:
 			return
-		case <-time.After(delay + jitter):
+		case <-time.After(delay):
 			return
 		}
 	}
 }
 
-func (g *hostGroup) runLink(ctx context.Context, linkIndex int, address string, tlsConfig *tls.Config) error {
-	dialed, err := (&net.Dialer{Timeout: dialTimeout, KeepAlive: -1}).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return err
-	}
-	defer dialed.Close()
-	connection := tls.Client(dialed, tlsConfig)
-	if err := agentlink.CompleteHandshake(ctx, connection); err != nil {
-		return err
-	}
-	outbox := g.openStreams(linkIndex)
+func (g *hostGroup) runLink(ctx context.Context, linkIndex int, conn *link.Conn) error {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, conn.FlushAndClose)()
+	g.openStreams(linkIndex, conn)
 	defer g.closeStreams(linkIndex)
-	return agentlink.ExchangeMessages(ctx, connection, outbox, g.handleMessage)
+	for {
+		var message twinv1.RelayMessage
+		if err := conn.ReceiveMessage(&message); err != nil {
+			return err
+		}
+		if err := g.handleMessage(&message); err != nil {
+			return err
+		}
+	}
 }
 
-func (g *hostGroup) openStreams(linkIndex int) *agentlink.Queue[hostMessage] {
-	outbox := agentlink.NewQueue[hostMessage]()
+// openStreams ends with a heartbeat, whose answer shows that the relay has sent its halts.
+func (g *hostGroup) openStreams(linkIndex int, conn relayLink) {
 	g.mutex.Lock()
 	for stream, presence := range g.presences {
-		outbox.Push(&twinv1.AgentMessage{Stream: uint32(stream), Presence: presence, Secondary: linkIndex > 0})
+		conn.QueueMessage(&twinv1.AgentMessage{Stream: uint32(stream), Presence: presence, Secondary: linkIndex > 0})
 	}
-	wasCutOff := g.outboxes == [linkCount]*agentlink.Queue[hostMessage]{}
-	g.outboxes[linkIndex] = outbox
+	conn.QueueMessage(&twinv1.AgentMessage{})
+	conn.Flush()
+	wasCutOff := g.links == [linkCount]relayLink{}
+	g.links[linkIndex] = conn
 	g.mutex.Unlock()
 	g.agent.connectionCount.Add(1)
 	if wasCutOff {
@@ -171,14 +245,13 @@ func (g *hostGroup) openStreams(linkIndex int) *agentlink.Queue[hostMessage] {
 		}
 		g.agent.requestStep()
 	}
-	return outbox
 }
 
 func (g *hostGroup) closeStreams(linkIndex int) {
 	g.agent.connectionCount.Add(-1)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.outboxes[linkIndex] = nil
+	g.links[linkIndex] = nil
 }
 
 func (g *hostGroup) handleMessage(message *twinv1.RelayMessage) error {

@@ -1,48 +1,72 @@
 package agent
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/wakeup"
-	"github.com/kobaltline/twin/internal/rpc/agentlink"
+	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/internal/rpc/pushlink"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/transporttest"
 )
 
-func newConnectedGroup() *hostGroup {
-	group := &hostGroup{agent: &Agent{}, presences: make([]*twinv1.HostPresence, 1)}
-	for index := range group.outboxes {
-		group.outboxes[index] = agentlink.NewQueue[hostMessage]()
-	}
-	return group
+// countingLink counts the messages that an agent sends to a relay.
+type countingLink struct{ queuedCount, sentCount atomic.Int64 }
+
+func (l *countingLink) QueueMessage(proto.Message) { l.queuedCount.Add(1) }
+
+func (l *countingLink) Flush() { l.sentCount.Add(l.queuedCount.Swap(0)) }
+
+// newConnectedGroup also returns a function that takes the number of messages sent on each link.
+func newConnectedGroup() (*hostGroup, func() [linkCount]int64) {
+	first, second := &countingLink{}, &countingLink{}
+	group := &hostGroup{agent: &Agent{}, presences: make([]*twinv1.HostPresence, 1), links: [linkCount]relayLink{first, second}}
+	return group, func() [linkCount]int64 { return [linkCount]int64{first.sentCount.Swap(0), second.sentCount.Swap(0)} }
 }
 
 func TestHeartbeatsAlternateBetweenTheLinksThatAreUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		group := newConnectedGroup()
-		outboxes := group.outboxes
+		group, takeCounts := newConnectedGroup()
 		go group.sendHeartbeats(t.Context())
-		countHeartbeats := func() [linkCount]int {
-			time.Sleep(2 * agentlink.HeartbeatInterval)
-			return [linkCount]int{len(outboxes[0].PopAll()), len(outboxes[1].PopAll())}
-		}
-		testsupport.AssertEqual(t, "heartbeats with both links", countHeartbeats(), [linkCount]int{1, 1})
+		time.Sleep(2 * pushlink.AgentHeartbeatInterval)
+		testsupport.AssertEqual(t, "heartbeats with both links", takeCounts(), [linkCount]int64{1, 1})
 		group.closeStreams(0)
-		testsupport.AssertEqual(t, "heartbeats with one link", countHeartbeats(), [linkCount]int{0, 2})
+		time.Sleep(2 * pushlink.AgentHeartbeatInterval)
+		testsupport.AssertEqual(t, "heartbeats with one link", takeCounts(), [linkCount]int64{0, 2})
 	})
 }
 
 func TestConfirmationWaitsButRequestDoesNot(t *testing.T) {
-	group := newConnectedGroup()
-	group.sendMessages([]hostMessage{{Presence: &twinv1.HostPresence{Halts: []string{"h"}}}})
-	testsupport.AssertEqual(t, "signals after a confirmation", len(group.outboxes[0].Ready())+len(group.outboxes[1].Ready()), 0)
-	group.sendMessages([]hostMessage{{Request: &twinv1.PermitRequest{}}})
-	for _, outbox := range group.outboxes {
-		testsupport.AssertEqual(t, "signals after a request", len(outbox.Ready()), 1)
-		testsupport.AssertEqual(t, "queued messages", len(outbox.PopAll()), 2)
+	group, takeCounts := newConnectedGroup()
+	a := testsupport.RequireValue(Open(newConfig(t)))
+	defer a.Close()
+	sendOutput := func() [linkCount]int64 {
+		message, isUrgent := a.hosts[0].collectOutput(&stepOutput{now: readBootClock(), states: map[string][]byte{}})
+		group.sendMessages([]hostMessage{message}, isUrgent)
+		return takeCounts()
 	}
+	a.hosts[0].handleMessage(&twinv1.RelayMessage{Notice: &twinv1.HaltNotice{Halt: &twinv1.Halt{Id: "h"}}})
+	testsupport.AssertEqual(t, "messages after a confirmation", sendOutput(), [linkCount]int64{0, 0})
+	a.hosts[0].schedulePoll()
+	testsupport.AssertEqual(t, "messages after a request", sendOutput(), [linkCount]int64{2, 2})
+}
+
+func TestStalledHandshakeIsOvertakenByASecondDial(t *testing.T) {
+	credentials, stalled, answering := transporttest.IssueCredentials(t), transporttest.Listen(t), transporttest.Listen(t)
+	dialed := make(chan error)
+	tlsConfig := transporttest.LoadIdentity(t, credentials[pki.RoleAgent]).ClientTLS(pki.RoleRelay)
+	go func() {
+		_, err := dialFirst(t.Context(), tlsConfig, stalled.Addr().String(), answering.Addr().String())
+		dialed <- err
+	}()
+	defer acceptAgent(t, answering, transporttest.LoadIdentity(t, credentials[pki.RoleRelay])).Close()
+	testsupport.RequireNoError(t, <-dialed)
 }
 
 func TestSecondLinkOpensSoonerIfTheFirstDoesNotAnswer(t *testing.T) {

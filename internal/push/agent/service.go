@@ -5,10 +5,16 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/configfile"
 )
 
 const reloadFailedKey = "reload_failed"
@@ -21,71 +27,112 @@ type FileOptions struct {
 	CommandTimeout time.Duration
 	// HealthAttemptCount is the number of consecutive failures that make the host unhealthy.
 	HealthAttemptCount int
+	// CgroupDirectory is where the service's CPU is measured. If it is empty, that of the host is.
+	CgroupDirectory string
 }
 
 // fileTarget is a real host: a config file and the commands that control its service.
 type fileTarget struct {
-	*configFile
-	store       *store
 	options     FileOptions
 	environment []string
-	retryDelay  time.Duration
+	store       *store
 	logger      *slog.Logger
-	// hasReloadFailed makes the host unhealthy until the next successful reload.
-	hasReloadFailed, hasCheckFailed atomic.Bool
+	cpu         cpuMeter
+	cpuWarnings rate.Sometimes
+	// isReloadFailed makes the host unhealthy until the next successful reload.
+	isReloadFailed, isCheckFailed atomic.Bool
 }
 
 func newFileTarget(config Config, states *store) (*fileTarget, error) {
-	file, err := openConfigFile(config.File.ConfigPath)
-	if err != nil {
-		return nil, err
+	path := config.File.ConfigPath
+	if _, err := os.Stat(filepath.Dir(path)); err != nil {
+		return nil, spec.Errorf(path, 0, "the config file's directory is not accessible: %v", err)
 	}
 	t := &fileTarget{
-		configFile: file, store: states, options: *config.File, retryDelay: config.HealthInterval, logger: config.Logger,
-		environment: append(os.Environ(), "TWIN_HOST="+config.Hosts[0].Name, "TWIN_HOST_CONFIG="+config.File.ConfigPath),
+		options: *config.File, store: states, logger: config.Logger,
+		environment: append(os.Environ(), "TWIN_HOST="+config.Hosts[0].Name, "TWIN_HOST_CONFIG="+path),
+		cpu:         cpuMeter{cgroupDirectory: config.File.CgroupDirectory}, cpuWarnings: rate.Sometimes{Interval: 10 * time.Minute},
 	}
-	hasReloadFailed, err := states.getValue(reloadFailedKey)
-	t.hasReloadFailed.Store(string(hasReloadFailed) == "true")
+	if !t.hasHealthCheck() && !config.IsController {
+		t.logger.Warn("no --health-command: stages will see only failed reloads and lost heartbeats on this host")
+	}
+	stored, err := states.getValue(reloadFailedKey)
+	t.isReloadFailed.Store(string(stored) == "true")
 	return t, err
 }
 
-func (t *fileTarget) wasHealthy() bool { return !t.hasCheckFailed.Load() }
+func (t *fileTarget) readValues(keys []string) (map[string]string, error) {
+	document, err := configfile.Read(t.options.ConfigPath)
+	values := map[string]string{}
+	for _, key := range keys {
+		if err == nil {
+			values[key], err = document.GetValue(key)
+		}
+	}
+	return values, err
+}
+
+func (t *fileTarget) writeValues(values map[string]string) error {
+	document, err := configfile.Read(t.options.ConfigPath)
+	if err != nil {
+		return err
+	}
+	return document.WriteValues(values)
+}
+
+func (t *fileTarget) wasHealthy(isHealthy bool) bool { return isHealthy }
 
 func (t *fileTarget) reloadService(ctx context.Context) {
-	hasFailed := !t.runCommand(ctx, t.options.ReloadCommand)
-	if t.hasReloadFailed.Swap(hasFailed) == hasFailed {
+	err := t.runCommand(ctx, t.options.ReloadCommand, true)
+	if err != nil {
+		t.logger.Warn("the reload command failed", "command", t.options.ReloadCommand, "error", err)
+	}
+	if t.isReloadFailed.Swap(err != nil) == (err != nil) {
 		return
 	}
-	if err := t.store.putValue(reloadFailedKey, strconv.AppendBool(nil, hasFailed)); err != nil {
+	if err := t.store.putValue(reloadFailedKey, strconv.AppendBool(nil, err != nil)); err != nil {
 		t.logger.Error("cannot store the result of the reload", "error", err)
 	}
 }
 
+func (t *fileTarget) hasReloadFailed() bool { return t.isReloadFailed.Load() }
+
+func (t *fileTarget) hasHealthCheck() bool { return t.options.HealthCommand != "" }
+
+// checkHealth logs only the first of consecutive failures.
 func (t *fileTarget) checkHealth(ctx context.Context) bool {
-	hasPassed := t.runCommand(ctx, t.options.HealthCommand)
-	for attempt := 1; attempt < t.options.HealthAttemptCount && !hasPassed && ctx.Err() == nil; attempt++ {
-		time.Sleep(t.retryDelay)
-		hasPassed = t.runCommand(ctx, t.options.HealthCommand)
+	err := t.runCommand(ctx, t.options.HealthCommand, !t.isCheckFailed.Load())
+	switch wasFailed := t.isCheckFailed.Swap(err != nil); {
+	case err != nil && !wasFailed && ctx.Err() == nil:
+		t.logger.Warn("the health command failed", "command", t.options.HealthCommand, "error", err)
+	case err == nil && wasFailed:
+		t.logger.Info("the health command passes again")
 	}
-	t.hasCheckFailed.Store(!hasPassed)
-	return hasPassed && !t.hasReloadFailed.Load()
+	return err == nil
 }
 
-// runCommand reports whether a command exits with 0 in time. Its output goes to the agent's stderr.
-func (t *fileTarget) runCommand(ctx context.Context, commandLine string) bool {
+func (t *fileTarget) readCPU() (time.Duration, bool) {
+	used, err := t.cpu.readTotal()
+	if err != nil {
+		t.cpuWarnings.Do(func() { t.logger.Warn("cannot measure the service's CPU", "error", err) })
+	}
+	return used, err == nil
+}
+
+// runCommand fails unless the command exits with 0 in time. isLogged sends its output to the agent's stderr.
+func (t *fileTarget) runCommand(ctx context.Context, commandLine string, isLogged bool) error {
 	if commandLine == "" {
-		return true
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, t.options.CommandTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "/bin/sh", "-c", commandLine)
-	command.Env, command.Stdout, command.Stderr = t.environment, os.Stderr, os.Stderr
+	command.Env = t.environment
+	if isLogged {
+		command.Stdout, command.Stderr = os.Stderr, os.Stderr
+	}
 	// A timeout also ends the shell's children.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
-	err := command.Run()
-	if err != nil {
-		t.logger.Warn("command failed", "command", commandLine, "error", err)
-	}
-	return err == nil
+	return command.Run()
 }

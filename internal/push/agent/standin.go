@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/push/rollout"
@@ -92,7 +93,9 @@ func (t *standInTarget) writeValues(values map[string]string) error {
 }
 
 // wasHealthy ignores the rules that name hosts, so that such a host fails whatever it applies.
-func (t *standInTarget) wasHealthy() bool {
+func (t *standInTarget) wasHealthy(bool) bool { return t.hasHealthyValues() }
+
+func (t *standInTarget) hasHealthyValues() bool {
 	rules := *t.rules.current.Load()
 	if len(rules) == 0 {
 		return true
@@ -109,5 +112,11 @@ func (t *standInTarget) reloadService(context.Context) {}
 
 func (t *standInTarget) checkHealth(context.Context) bool {
 	rules := *t.rules.current.Load()
-	return t.wasHealthy() && !rules["*"] && !rules[t.member.Name] && !rules[t.member.Service]
+	return t.hasHealthyValues() && !rules["*"] && !rules[t.member.Name] && !rules[t.member.Service]
 }
+
+func (t *standInTarget) hasReloadFailed() bool { return false }
+
+func (t *standInTarget) hasHealthCheck() bool { return true }
+
+func (t *standInTarget) readCPU() (time.Duration, bool) { return 0, false }

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -18,6 +20,7 @@ const (
 	formatVersion = "1"
 	versionKey    = "version"
 	hostKeyPrefix = "host/"
+	minFreeBytes  = 256 << 10
 )
 
 // store holds the hosts' states. Pebble checksums them and locks the directory.
@@ -28,11 +31,31 @@ type quietLogger struct{ pebble.Logger }
 
 func (quietLogger) Infof(string, ...any) {}
 
+// Errorf also delays Pebble, which repeats a failed flush at once, as it would forever on a full disk.
+func (l quietLogger) Errorf(format string, arguments ...any) {
+	l.Logger.Errorf(format, arguments...)
+	time.Sleep(time.Second)
+}
+
+func checkFreeSpace(directory string) error {
+	var filesystem unix.Statfs_t
+	if err := unix.Statfs(directory, &filesystem); err != nil {
+		return err
+	}
+	if freeBytes := filesystem.Bfree * uint64(filesystem.Bsize); freeBytes < minFreeBytes && filesystem.Blocks > 0 {
+		return fmt.Errorf("the disk of %s has %d bytes free; the agent's state needs %d", directory, freeBytes, minFreeBytes)
+	}
+	return nil
+}
+
 func openStore(dataDirectory string) (*store, error) {
 	if err := durable.MkdirAll(vfs.Default, dataDirectory, 0o700); err != nil {
 		return nil, err
 	}
 	directory := filepath.Join(dataDirectory, "state")
+	if err := checkFreeSpace(dataDirectory); err != nil {
+		return nil, err
+	}
 	// The default format reads a corrupt log record as a torn tail, and drops all later writes.
 	db, err := pebble.Open(directory, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}, FormatMajorVersion: pebble.FormatWALSyncChunks})
 	if err != nil {

@@ -28,7 +28,10 @@ type Document struct {
 // A missing or empty file has no keys.
 func Read(path string) (*Document, error) {
 	data, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	if err != nil {
 		return nil, err
 	}
 	d := &Document{path: path, root: &yaml.Node{Kind: yaml.DocumentNode, Content: []*yaml.Node{newMapping()}}}

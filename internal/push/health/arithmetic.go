@@ -49,8 +49,8 @@ func computeSquareRoot(value int64) int64 {
 	return root
 }
 
-// computeSurprise returns -log2 of the Chernoff bound on the probability that at least count of
-// total hosts have an event whose rate is given in millionths.
+// computeSurprise returns -log2 of the binomial probability, by Stirling's formula, that count of total hosts
+// have an event whose rate is given in millionths. It returns 0 for a count that is not above the mean.
 func computeSurprise(count, total, rate int64) int64 {
 	if count*one <= total*rate {
 		return 0
@@ -58,6 +58,8 @@ func computeSurprise(count, total, rate int64) int64 {
 	surprise := count * (computeLog2(count*one) - computeLog2(total*rate))
 	if rest := total - count; rest > 0 {
 		surprise += rest * (computeLog2(rest*one) - computeLog2(total*(one-rate)))
+		// 44/7 stands for twice pi.
+		surprise += (computeLog2(44*count*rest) - computeLog2(7*total)) / 2
 	}
 	return surprise
 }

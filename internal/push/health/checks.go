@@ -4,12 +4,16 @@ import "github.com/kobaltline/twin/internal/fleet/spec"
 
 // journal/stage-health.md has the measurements behind these constants.
 const (
-	// minSurprise is the significance at which a count of hosts is an excess: a chance of 1 in 256.
-	minSurprise = 8 * bit
+	// minSurprise is the significance at which a count of hosts is an excess: a chance of 1 in 181.
+	minSurprise = 15 * bit / 2
 	// callerWeight divides the callers' probability of a false alarm, because they have no comparison group.
 	callerWeight = 4
 	// minFailureRate is the assumed share of hosts with an ordinary failure, if the comparison group has none.
 	minFailureRate = one / 2000
+	// minLossRate is the same for hosts that vanish within a stage. Small autoscaled services lose that many.
+	minLossRate = one / 10
+	// stageWeight is the number of stages in which a service takes part under the default policy.
+	stageWeight = 4
 	// factorDeviation and errorRateDeviation are the assumed standard deviations of one host's
 	// reading. They weigh as much as priorHostCount hosts against the observed ones.
 	factorDeviation    = bit / 12
@@ -37,8 +41,14 @@ func (j *judge) checkService(index int, service *Evidence) {
 		group.control.addTotals(&cohorts[CohortEarlier])
 		j.checkHosts(&group)
 		j.checkErrorRate(&group)
-		j.checkFactor(CheckCPU, &group, group.updated.CPU, group.control.CPU, service.Limits.Envelope.CPUCost)
-		j.checkFactor(CheckStartupTime, &group, group.updated.StartupTime, Sample{}, service.Limits.Envelope.StartupTime)
+		j.checkEnvelope(&group)
+		if index != AllServices && family.serviceCount > 1 {
+			j.checkSurvival(&group)
+		}
+	} else if len(j.stage.Suspects) > 0 {
+		for check := range CheckCount {
+			j.addSuspect(Suspect{index, check}, j.stage.Suspects[Suspect{index, check}])
+		}
 	}
 	if cohorts[CohortEarlier].HostCount > 0 {
 		group := comparison{index, &service.Limits, family, cohorts[CohortStage], cohorts[CohortOther]}
@@ -50,11 +60,7 @@ func (j *judge) checkService(index int, service *Evidence) {
 
 func (j *judge) checkHosts(group *comparison) {
 	updated, control := &group.updated, &group.control
-	others := &j.all.Cohorts[CohortOther]
-	failureRate := max(minFailureRate, others.FailedCount*one/max(others.HostCount, 1))
-	if control.FailedCount > 0 {
-		failureRate = max(failureRate, group.getPooledRate(updated.FailedCount+control.FailedCount))
-	}
+	failureRate := j.getFailureRate(group)
 	failed := group.measureShare(updated.FailedCount, control.FailedCount)
 	switch {
 	case failed.Measured <= failed.Allowed:
@@ -65,13 +71,47 @@ func (j *judge) checkHosts(group *comparison) {
 	}
 	j.recordMeasurement(CheckFailedHosts, failed)
 
-	// A scale-down can remove any share of a service, so losses have no assumed rate.
+	// A scale-down can remove any share of a service, so losses have no assumed rate. It may also prefer
+	// old hosts, which are updated first, so only the loss of most hosts counts.
 	lost := group.measureShare(updated.LostCount, control.LostCount)
+	lost.Allowed = spec.One / 2
 	lossRate := group.getPooledRate(updated.LostCount + control.LostCount)
 	if lost.Measured > lost.Allowed && group.isSignificant(updated.LostCount, lossRate) {
 		lost.Decision = j.decideExcess()
 	}
 	j.recordMeasurement(CheckLostHosts, lost)
+}
+
+// getFailureRate returns the share of the group's hosts that would fail without the value.
+func (j *judge) getFailureRate(group *comparison) int64 {
+	others := &j.all.Cohorts[CohortOther]
+	rate := max(minFailureRate, (others.FailedCount+others.ReimagedCount)*one/max(others.HostCount, 1))
+	if group.control.FailedCount > 0 {
+		rate = max(rate, group.getPooledRate(group.updated.FailedCount+group.control.FailedCount))
+	}
+	return rate
+}
+
+// checkSurvival sums the surprise over consecutive stages in which no host of a service survived the value.
+// Among many services one such stage means nothing, and repair removes its traces before the next.
+func (j *judge) checkSurvival(group *comparison) {
+	staged, others, suspect := &group.updated, &j.all.Cohorts[CohortOther], Suspect{group.service, CheckEvidence}
+	if staged.HealthyCount > 0 {
+		return
+	}
+	lossRate := max(minLossRate, others.LostCount*one/max(others.HostCount, 1))
+	failedCount, vanishedCount := staged.ConfirmedCount+staged.ReimagedCount, staged.LostCount-staged.ReimagedCount
+	surprise := computeSurprise(failedCount, failedCount, j.getFailureRate(group))
+	if group.control.LostCount == 0 && vanishedCount > 0 {
+		// One scale-down can remove several hosts, so each further loss counts half.
+		surprise += computeSurprise(1, 1, lossRate) * (vanishedCount + 1) / 2
+	}
+	total := surprise + j.stage.Suspects[suspect]
+	j.addSuspect(suspect, total)
+	isFinal := surprise > 0 && (vanishedCount == 0 || j.stage.Elapsed >= j.stage.Bake)
+	if isFinal && total >= group.getServiceThreshold() {
+		j.recordMeasurement(CheckEvidence, Measurement{Service: group.service, Measured: spec.One, Allowed: spec.One / 2, Decision: DecisionReverse})
+	}
 }
 
 // getPooledRate returns the rate of count events if they hit both groups alike.
@@ -110,7 +150,7 @@ func (j *judge) checkErrorRate(group *comparison) {
 	// Hosts that recover must not make the others look worse.
 	excess, allowed := updated.getMean()-max(0, control.getMean()), int64(group.limits.MaxErrorRate)
 	result := Measurement{Service: group.service, Measured: spec.Ratio(max(0, excess)), Allowed: spec.Ratio(allowed)}
-	if excess > allowed && excess > allowed+group.computeMargin(updated, control, errorRateDeviation) {
+	if excess > allowed && excess > allowed+group.computeErrorMargin() {
 		// Failed requests are harm already, so they get no second bake.
 		result.Decision = DecisionPause
 		if j.stage.Elapsed >= j.stage.Bake/2 {
@@ -120,35 +160,26 @@ func (j *judge) checkErrorRate(group *comparison) {
 	j.recordMeasurement(CheckErrorRate, result)
 }
 
-// checkFactor divides the updated hosts' factor by that of the control, which cancels a change of demand.
-func (j *judge) checkFactor(check Check, group *comparison, updated, control Sample, allowed spec.Ratio) {
-	if updated.Count == 0 || allowed <= 0 {
-		return
-	}
-	factor, limit := updated.getMean()-control.getMean(), convertFactorToLog(allowed)
-	result := Measurement{Service: group.service, Allowed: allowed}
-	if factor > limit && factor > limit+group.computeMargin(updated, control, factorDeviation) {
-		result.Decision = j.decideExcess()
-	}
-	if result.Decision != DecisionBake || !j.Measurements[check].IsMeasured {
-		result.Measured = convertLogToFactor(factor)
-		j.recordMeasurement(check, result)
-	}
+// estimateVariance returns the variance of the difference of two means. It is at least 1.
+func estimateVariance(updated, control Sample, priorDeviation int64) int64 {
+	squares := updated.sumSquaredDeviations() + priorHostCount*priorDeviation*priorDeviation
+	degrees := updated.Count - 1 + priorHostCount
+	pooled := (squares + control.sumSquaredDeviations()) / (degrees + max(0, control.Count-1))
+	// Many quiet hosts in the control must not hide that the updated ones disagree.
+	hostVariance := max(pooled, squares/degrees)
+	return max(1, hostVariance/updated.Count+hostVariance/max(1, control.Count))
 }
 
-// computeMargin returns how far the difference of two means can be off by noise alone.
-func (c *comparison) computeMargin(updated, control Sample, priorDeviation int64) int64 {
-	squares := updated.sumSquaredDeviations() + control.sumSquaredDeviations() + priorHostCount*priorDeviation*priorDeviation
-	hostVariance := squares / (updated.Count - 1 + max(0, control.Count-1) + priorHostCount)
-	variance := hostVariance/updated.Count + hostVariance/max(1, control.Count)
-	// One standard error, and half of one more for each doubling of the number of services.
+// getServiceThreshold returns the surprise at which one service's evidence over consecutive stages is an excess.
+func (c *comparison) getServiceThreshold() int64 {
+	if c.service == AllServices {
+		return minSurprise + computeLog2(stageWeight)
+	}
+	return minSurprise + computeLog2(stageWeight*c.family.serviceCount)
+}
+
+// computeErrorMargin returns one standard error, and half of one more for each doubling of the number of services.
+func (c *comparison) computeErrorMargin() int64 {
+	variance := estimateVariance(c.updated.ErrorRate, c.control.ErrorRate, errorRateDeviation)
 	return computeSquareRoot(variance) * (2*bit + computeLog2(c.family.serviceCount)) / (2 * bit)
-}
-
-// GetMinEnvelope returns the narrowest factors that the stages of a rollout to hostCount hosts
-// can tell from noise: two standard errors of a stage with a quarter of those hosts.
-func GetMinEnvelope(hostCount int) spec.Envelope {
-	variance := factorDeviation * factorDeviation * 2 / int64(max(1, hostCount/4))
-	factor := max(convertLogToFactor(2*computeSquareRoot(variance)), spec.One+spec.One/100)
-	return spec.Envelope{CPUCost: factor, StartupTime: factor}
 }

@@ -30,10 +30,12 @@ const (
 	StateFailing
 	// StateReloadFailed is a host that could not activate the value.
 	StateReloadFailed
-	// StateLost is a host that vanished or was reimaged. The cause may be a scale-down.
+	// StateLost is a host that vanished. The cause may be a scale-down.
 	StateLost
 	// StateDown is a host that was unhealthy before its stage, and has been since.
 	StateDown
+	// StateReimaged is a lost host that has returned without the value, which no scale-down explains.
+	StateReimaged
 )
 
 // Reading is one signal of a host, as a mean since the stage reached it and a mean before. For
@@ -70,6 +72,8 @@ type Sample struct{ Count, Sum, SumOfSquares int64 }
 // Totals sums the evidence of one cohort.
 type Totals struct {
 	HostCount, HealthyCount, LostCount, DownCount int64
+	// ReimagedCount is part of LostCount.
+	ReimagedCount int64
 	// FailedCount counts the hosts that fail or have restarted. ConfirmedCount counts those among
 	// them whose failure lasted or recurred.
 	FailedCount, ConfirmedCount int64
@@ -97,6 +101,9 @@ func (e *Evidence) AddHost(host Host, bake spec.Duration) {
 	switch {
 	case host.State == StateLost:
 		totals.LostCount++
+	case host.State == StateReimaged:
+		totals.LostCount++
+		totals.ReimagedCount++
 	case host.State == StateDown:
 		totals.DownCount++
 	case host.State == StateReloadFailed || hasLasted || host.RestartCount > 1:
@@ -143,6 +150,7 @@ func (t *Totals) addTotals(other *Totals) {
 	t.HostCount += other.HostCount
 	t.HealthyCount += other.HealthyCount
 	t.LostCount += other.LostCount
+	t.ReimagedCount += other.ReimagedCount
 	t.DownCount += other.DownCount
 	t.FailedCount += other.FailedCount
 	t.ConfirmedCount += other.ConfirmedCount

@@ -8,6 +8,8 @@ type Stage struct {
 	Elapsed, Bake spec.Duration
 	// IsRepeat is true if the previous stage ended with DecisionRepeat.
 	IsRepeat bool
+	// Suspects is Judgment.Suspects at the end of the previous stage, with the current indexes.
+	Suspects map[Suspect]int64
 }
 
 // Decision is what a rollout does next.
@@ -19,7 +21,7 @@ const (
 	DecisionBake Decision = iota
 	// DecisionPass allows the next stage.
 	DecisionPass
-	// DecisionRepeat follows a bake without evidence. It allows one more stage of the same size.
+	// DecisionRepeat follows a bake without evidence, or with too little for a decision. It allows one more stage of the same size.
 	DecisionRepeat
 	// DecisionPause waits until an excess is confirmed or has ended.
 	DecisionPause
@@ -74,6 +76,8 @@ type Judgment struct {
 	Cause Check
 	// Measurements holds the worst result of each check.
 	Measurements [CheckCount]Measurement
+	// Suspects holds each suspect's surprise, summed over consecutive stages.
+	Suspects map[Suspect]int64
 }
 
 // HoldsStage reports whether the pusher must see the stage as still in flight.

@@ -2,22 +2,33 @@ package relay
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/push/rollout"
-	"github.com/kobaltline/twin/internal/rpc/agentlink"
+	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/internal/rpc/pushlink"
 )
 
-// connection is one TLS connection from an agent process.
+// agentLink is the sending side of a link.Conn.
+type agentLink interface {
+	SendMessage(message proto.Message)
+	QueueMessage(message proto.Message)
+	Flush()
+}
+
+// connection is one link from an agent process.
 type connection struct {
-	relay  *Relay
-	peer   pki.Peer
-	outbox *agentlink.Queue[*twinv1.RelayMessage]
+	relay *Relay
+	peer  pki.Peer
+	conn  agentLink
+	// answeredAt is the time of the last answer to a heartbeat.
+	answeredAt time.Time
 	// Only the connection's reader writes these fields, and holds Relay.haltMutex for reading.
 	streams     []*stream
 	isSecondary bool
@@ -25,22 +36,21 @@ type connection struct {
 
 // stream is one host's share of a connection.
 type stream struct {
-	outbox        *agentlink.Queue[*twinv1.RelayMessage]
-	index         uint32
-	host, service string
+	conn  agentLink
+	index uint32
+	// Cloned machines have the same host and different instances.
+	host, service, instance string
+	// presenceTable.mutex guards presence, the latest one.
+	presence *twinv1.HostPresence
 	// queued is the request that waits for a batch. A newer one replaces it.
 	queued atomic.Pointer[pendingRequest]
 }
 
-func (r *Relay) serveConnection(ctx context.Context, tlsConnection *tls.Conn, onHandshakeEnd func()) error {
-	defer tlsConnection.Close()
-	err := agentlink.CompleteHandshake(ctx, tlsConnection)
-	onHandshakeEnd()
-	if err != nil {
-		return err
-	}
-	c := &connection{relay: r, outbox: agentlink.NewQueue[*twinv1.RelayMessage]()}
-	c.peer, _ = pki.PeerIdentity(tlsConnection.ConnectionState())
+func (r *Relay) serveConnection(ctx context.Context, conn *link.Conn) error {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, conn.FlushAndClose)()
+	c := &connection{relay: r, conn: conn}
+	c.peer, _ = pki.PeerIdentity(conn.ConnectionState())
 	r.haltMutex.Lock()
 	r.connections[c] = true
 	r.haltMutex.Unlock()
@@ -50,18 +60,25 @@ func (r *Relay) serveConnection(ctx context.Context, tlsConnection *tls.Conn, on
 		r.haltMutex.Unlock()
 		r.presence.removeStreams(c.streams)
 	}()
-	return agentlink.ExchangeMessages(ctx, tlsConnection, c.outbox, c.handleMessage)
+	for {
+		var message twinv1.AgentMessage
+		if err := conn.ReceiveMessage(&message); err != nil {
+			return err
+		}
+		if err := c.handleMessage(&message); err != nil {
+			return err
+		}
+	}
 }
 
 func (c *connection) handleMessage(message *twinv1.AgentMessage) error {
 	presence, request, index := message.GetPresence(), message.GetRequest(), int(message.GetStream())
 	if presence == nil && request == nil {
-		// Any message answers a heartbeat, so an agent that does not read cannot grow the queue.
-		c.outbox.PushIfEmpty(&twinv1.RelayMessage{})
+		c.answerHeartbeat()
 		return nil
 	}
 	if presence != nil && index == len(c.streams) {
-		if err := c.openStream(presence.GetHost(), presence.GetService(), message.GetSecondary()); err != nil {
+		if err := c.openStream(presence, message.GetSecondary()); err != nil {
 			return err
 		}
 	}
@@ -70,7 +87,11 @@ func (c *connection) handleMessage(message *twinv1.AgentMessage) error {
 	}
 	s := c.streams[index]
 	if presence != nil {
-		c.relay.presence.updateStream(s, presence.GetHalts())
+		presence.Host, presence.Service, presence.Instance, presence.Disconnected = s.host, s.service, s.instance, false
+		if err := rollout.ValidatePresence(presence); err != nil {
+			return err
+		}
+		c.relay.presence.updateStream(s, presence)
 	}
 	if request == nil {
 		return nil
@@ -78,30 +99,41 @@ func (c *connection) handleMessage(message *twinv1.AgentMessage) error {
 	if err := rollout.ValidateRequest(request); err != nil {
 		return err
 	}
-	request.Host, request.Service = s.host, s.service
+	request.Host, request.Service, request.Instance = s.host, s.service, s.instance
 	if s.queued.Swap(&pendingRequest{stream: s, request: request, receivedAt: time.Now()}) == nil {
-		c.relay.requests.Push(s)
+		c.relay.requests.pushItem(s)
 	}
 	return nil
 }
 
+// answerHeartbeat limits its rate, so that an agent that does not read cannot grow the link's queue.
+func (c *connection) answerHeartbeat() {
+	if time.Since(c.answeredAt) >= pushlink.AgentHeartbeatInterval/2 {
+		c.answeredAt = time.Now()
+		c.conn.SendMessage(&twinv1.RelayMessage{})
+	}
+}
+
 // openStream admits a host that the certificate covers. The held halts are the stream's first messages.
-func (c *connection) openStream(host, service string, isSecondary bool) error {
-	if err := rollout.ValidateMember(rollout.Member{Name: host, Service: service}); err != nil {
+func (c *connection) openStream(presence *twinv1.HostPresence, isSecondary bool) error {
+	if err := rollout.ValidatePresence(presence); err != nil {
 		return err
 	}
-	if !c.peer.CoversHost(host) {
-		return fmt.Errorf("certificate %q does not cover host %q", c.peer.Name, host)
+	if !c.peer.CoversHost(presence.GetHost()) {
+		return fmt.Errorf("certificate %q does not cover host %q", c.peer.Name, presence.GetHost())
 	}
-	if len(c.streams) == agentlink.MaxStreamCount {
-		return fmt.Errorf("a connection has at most %d streams", agentlink.MaxStreamCount)
+	if len(c.streams) == pushlink.MaxStreamCount {
+		return fmt.Errorf("a connection has at most %d streams", pushlink.MaxStreamCount)
 	}
-	s := &stream{outbox: c.outbox, index: uint32(len(c.streams)), host: host, service: service}
+	s := &stream{
+		host: presence.GetHost(), service: presence.GetService(), instance: presence.GetInstance(),
+		conn: c.conn, index: uint32(len(c.streams)),
+	}
 	c.relay.haltMutex.RLock()
 	defer c.relay.haltMutex.RUnlock()
 	c.streams, c.isSecondary = append(c.streams, s), isSecondary
 	for _, notice := range c.relay.halts.ListNotices() {
-		c.outbox.Push(&twinv1.RelayMessage{Stream: s.index, Notice: notice})
+		c.conn.SendMessage(&twinv1.RelayMessage{Stream: s.index, Notice: notice})
 	}
 	return nil
 }
@@ -109,13 +141,12 @@ func (c *connection) openStream(host, service string, isSecondary bool) error {
 // broadcastNotice needs Relay.haltMutex for writing. The notice of a resume waits for the next
 // message: no apply needs it, because a permit names the halts that it clears.
 func (c *connection) broadcastNotice(notice *twinv1.HaltNotice) {
-	messages := make([]*twinv1.RelayMessage, len(c.streams))
-	for index := range messages {
-		messages[index] = &twinv1.RelayMessage{Stream: uint32(index), Notice: notice}
+	message := &twinv1.RelayMessage{Notice: notice}
+	for _, s := range c.streams {
+		message.Stream = s.index
+		c.conn.QueueMessage(message)
 	}
-	if notice.GetCleared() {
-		c.outbox.PushDeferred(messages...)
-	} else {
-		c.outbox.Push(messages...)
+	if !notice.GetCleared() {
+		c.conn.Flush()
 	}
 }

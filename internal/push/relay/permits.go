@@ -7,21 +7,26 @@ import (
 	"slices"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/api/twin/v1/twinv1connect"
 	"github.com/kobaltline/twin/internal/push/rollout"
-	"github.com/kobaltline/twin/internal/rpc/agentlink"
+	"github.com/kobaltline/twin/internal/rpc/link"
+	"github.com/kobaltline/twin/internal/rpc/pushlink"
 )
 
 const (
+	minBatchRequestCount = 16
 	maxBatchRequestCount = 2048
 	// haltReportInterval is how often an idle relay passes its halts upstream. A halt thus
 	// commits even if every server that received it has crashed.
 	haltReportInterval = time.Second
 )
+
+// permitServer is the part of a link.Caller that a batch needs.
+type permitServer interface {
+	CallMessage(ctx context.Context, request, response proto.Message) error
+}
 
 // pendingRequest is a permit request that has no reply yet.
 type pendingRequest struct {
@@ -30,28 +35,35 @@ type pendingRequest struct {
 	receivedAt time.Time
 }
 
-// forwardRequests sends one batch at a time, and moves to the next server after a failure.
+// forwardRequests sends one batch at a time. After a failure it moves to the next server and halves the
+// batch, in case the answer was too large or too slow.
 func (r *Relay) forwardRequests(ctx context.Context) {
-	servers := make([]twinv1connect.RelayServiceClient, len(r.config.Servers))
+	servers := make([]*link.Caller, len(r.config.Servers))
 	for index, address := range r.config.Servers {
-		servers[index] = r.newServerClient(ctx, address)
+		servers[index] = link.NewCaller(ctx, func(ctx context.Context) (*link.Conn, error) {
+			return r.dialServer(ctx, address, pushlink.PermitPath)
+		})
 	}
 	var pending []*pendingRequest
+	batchLimit := maxBatchRequestCount
 	for serverIndex := rand.IntN(len(servers)); ctx.Err() == nil; {
 		if len(pending) == 0 {
 			select {
 			case <-ctx.Done():
-			case <-r.requests.Ready():
+			case <-r.requests.ready:
 			case <-time.After(haltReportInterval):
 			}
 		}
-		for _, s := range r.requests.PopAll() {
+		for _, s := range r.requests.popAll() {
 			pending = append(pending, s.queued.Swap(nil))
 		}
 		expiry := time.Now().Add(-rollout.PermitLifetime)
 		pending = slices.DeleteFunc(pending, func(entry *pendingRequest) bool { return entry.receivedAt.Before(expiry) })
-		answeredCount, err := r.forwardBatch(ctx, servers[serverIndex], pending)
-		if pending = pending[answeredCount:]; err != nil && ctx.Err() == nil {
+		answeredCount, err := r.forwardBatch(ctx, servers[serverIndex], pending[:min(len(pending), batchLimit)])
+		pending = pending[answeredCount:]
+		batchLimit = min(batchLimit+answeredCount, maxBatchRequestCount)
+		if err != nil && ctx.Err() == nil {
+			batchLimit = max(minBatchRequestCount, batchLimit/2)
 			r.metrics.failedBatches.Inc()
 			r.serverWarnings.Do(func() { r.config.Logger.Warn("no permits", "server", r.config.Servers[serverIndex], "error", err) })
 			serverIndex = (serverIndex + 1) % len(servers)
@@ -61,11 +73,11 @@ func (r *Relay) forwardRequests(ctx context.Context) {
 }
 
 // forwardBatch answers a prefix of pending, and returns its length.
-func (r *Relay) forwardBatch(ctx context.Context, server twinv1connect.RelayServiceClient, pending []*pendingRequest) (int, error) {
+func (r *Relay) forwardBatch(ctx context.Context, server permitServer, pending []*pendingRequest) (int, error) {
 	batch, byteCount := &twinv1.GrantPermitsRequest{Halts: r.getHalts().ListHalts()}, 0
-	for _, entry := range pending[:min(len(pending), maxBatchRequestCount)] {
+	for _, entry := range pending {
 		batch.Requests = append(batch.Requests, entry.request)
-		if byteCount += proto.Size(entry.request); byteCount > agentlink.MaxMessageBytes {
+		if byteCount += proto.Size(entry.request); byteCount > pushlink.AgentConfig.MaxFrameBytes {
 			break
 		}
 	}
@@ -74,16 +86,16 @@ func (r *Relay) forwardBatch(ctx context.Context, server twinv1connect.RelayServ
 	}
 	ctx, cancel := context.WithTimeout(ctx, rollout.PermitLifetime)
 	defer cancel()
-	response, err := server.GrantPermits(ctx, connect.NewRequest(batch))
-	if err != nil {
+	var response twinv1.GrantPermitsResponse
+	if err := server.CallMessage(ctx, batch, &response); err != nil {
 		return 0, err
 	}
-	replies := response.Msg.GetReplies()
+	replies := response.GetReplies()
 	if len(replies) != len(batch.GetRequests()) {
 		return 0, fmt.Errorf("the server sent %d replies to %d requests", len(replies), len(batch.GetRequests()))
 	}
-	for _, id := range response.Msg.GetClearedHalts() {
-		r.applyNotices(rollout.NewClearedNotice(id))
+	for _, id := range response.GetClearedHalts() {
+		r.applyNotice(rollout.NewClearedNotice(id))
 	}
 	halts := r.getHalts()
 	for index, reply := range replies {
@@ -92,7 +104,7 @@ func (r *Relay) forwardBatch(ctx context.Context, server twinv1connect.RelayServ
 		}
 		r.metrics.permits.Add(float64(len(reply.GetPermit().GetStages())))
 		s := pending[index].stream
-		s.outbox.Push(&twinv1.RelayMessage{Stream: s.index, Reply: reply})
+		s.conn.SendMessage(&twinv1.RelayMessage{Stream: s.index, Reply: reply})
 	}
 	return len(replies), nil
 }

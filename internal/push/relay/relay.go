@@ -5,7 +5,6 @@ package relay
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -18,8 +17,9 @@ import (
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/push/rollout"
-	"github.com/kobaltline/twin/internal/rpc/agentlink"
+	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/internal/rpc/pushlink"
 )
 
 const (
@@ -45,8 +45,9 @@ type Config struct {
 type Relay struct {
 	config   Config
 	metrics  *metrics
-	requests *agentlink.Queue[*stream]
-	// watchCount counts the servers that have answered on their Watch stream.
+	requests *queue[*stream]
+	leader   leaderContact
+	// watchCount counts the servers to which the relay has a direct link.
 	watchCount                    atomic.Int64
 	agentWarnings, serverWarnings rate.Sometimes
 
@@ -61,11 +62,12 @@ type Relay struct {
 // New returns a relay that is not yet serving.
 func New(config Config) *Relay {
 	r := &Relay{
-		config: config, requests: agentlink.NewQueue[*stream](), connections: map[*connection]bool{},
-		presence:      presenceTable{hosts: map[string]*presenceEntry{}, subscribers: map[*presenceQueue]bool{}},
+		config: config, requests: newQueue[*stream](), connections: map[*connection]bool{},
+		presence:      presenceTable{hosts: map[string][]*stream{}, subscribers: map[*presenceQueue]bool{}},
 		agentWarnings: rate.Sometimes{Interval: warningInterval}, serverWarnings: rate.Sometimes{Interval: warningInterval},
 	}
 	r.metrics = newMetrics(r)
+	r.leader.recordAnnouncement()
 	return r
 }
 
@@ -78,9 +80,10 @@ func (r *Relay) Serve(ctx context.Context, listener net.Listener) {
 	for _, address := range r.config.Servers {
 		running.Go(func() { r.maintainWatch(ctx, address) })
 	}
+	running.Go(func() { r.maintainLeaderWatch(ctx) })
 	running.Go(func() { r.forwardRequests(ctx) })
 	tlsConfig := r.config.Identity.ServerTLS(pki.RoleAgent)
-	tlsConfig.NextProtos = []string{agentlink.Protocol}
+	tlsConfig.NextProtos = []string{pushlink.AgentConfig.Protocol}
 	r.config.Logger.Info("relay started", "address", r.config.Address, "servers", r.config.Servers)
 	handshakeSlots := make(chan struct{}, handshakesPerCore*runtime.GOMAXPROCS(0))
 	for {
@@ -97,7 +100,12 @@ func (r *Relay) Serve(ctx context.Context, listener net.Listener) {
 		releaseSlot := sync.OnceFunc(func() { <-handshakeSlots })
 		time.AfterFunc(handshakeSlotTimeout, releaseSlot)
 		running.Go(func() {
-			if err := r.serveConnection(ctx, tls.Server(accepted, tlsConfig), releaseSlot); ctx.Err() == nil {
+			conn, err := link.Accept(ctx, accepted, tlsConfig, pushlink.AgentConfig)
+			releaseSlot()
+			if err == nil {
+				err = r.serveConnection(ctx, conn)
+			}
+			if ctx.Err() == nil {
 				r.agentWarnings.Do(func() {
 					r.config.Logger.Warn("agent connection ended", "peer", accepted.RemoteAddr().String(), "error", err)
 				})
@@ -106,20 +114,18 @@ func (r *Relay) Serve(ctx context.Context, listener net.Listener) {
 	}
 }
 
-// applyNotices updates the held halts, and passes each change on to every stream: first to
+// applyNotice updates the held halts, and passes a change on to every stream: first to
 // the hosts' primary links, so that the relays together reach every host in half the time.
-func (r *Relay) applyNotices(notices ...*twinv1.HaltNotice) {
+func (r *Relay) applyNotice(notice *twinv1.HaltNotice) {
 	r.haltMutex.Lock()
 	defer r.haltMutex.Unlock()
-	for _, notice := range notices {
-		if !r.halts.ApplyNotice(notice) {
-			continue
-		}
-		for _, isSecondary := range [...]bool{false, true} {
-			for agent := range r.connections {
-				if agent.isSecondary == isSecondary {
-					agent.broadcastNotice(notice)
-				}
+	if !r.halts.ApplyNotice(notice) {
+		return
+	}
+	for _, isSecondary := range [...]bool{false, true} {
+		for agent := range r.connections {
+			if agent.isSecondary == isSecondary {
+				agent.broadcastNotice(notice)
 			}
 		}
 	}

@@ -2,77 +2,94 @@ package relay
 
 import (
 	"context"
+	"strings"
 	"testing"
+	"testing/synctest"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/api/twin/v1/twinv1connect"
 	"github.com/kobaltline/twin/internal/push/rollout"
-	"github.com/kobaltline/twin/internal/rpc/agentlink"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
+// recordingLink keeps the messages that a relay sends to an agent.
+type recordingLink struct{ queued, sent []*twinv1.RelayMessage }
+
+func (l *recordingLink) QueueMessage(message proto.Message) {
+	l.queued = append(l.queued, proto.Clone(message).(*twinv1.RelayMessage))
+}
+
+func (l *recordingLink) Flush() { l.sent, l.queued = append(l.sent, l.queued...), nil }
+
+func (l *recordingLink) SendMessage(message proto.Message) {
+	l.QueueMessage(message)
+	l.Flush()
+}
+
+func takeSent(c *connection) (sent []*twinv1.RelayMessage) {
+	l := c.conn.(*recordingLink)
+	sent, l.sent = l.sent, nil
+	return sent
+}
+
 // addConnection adds a connection whose certificate covers only the host "own".
 func addConnection(r *Relay) *connection {
-	c := &connection{relay: r, peer: pki.Peer{Role: pki.RoleAgent, Hosts: []string{"own"}}, outbox: agentlink.NewQueue[*twinv1.RelayMessage]()}
+	c := &connection{relay: r, peer: pki.Peer{Role: pki.RoleAgent, Hosts: []string{"own"}}, conn: &recordingLink{}}
 	r.connections[c] = true
 	return c
 }
 
 func FuzzAgentSpeaksOnlyForItsHosts(f *testing.F) {
-	for _, host := range []string{"own", "other"} {
+	for _, host := range []string{"own", "own/second", "other", "other/own"} {
 		seed, _ := proto.Marshal(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: host}, Request: &twinv1.PermitRequest{Host: "other"}})
 		f.Add(seed, []byte("\x12\x07\x0a\x05other"))
 	}
+	isOwn := func(host string) bool { return strings.HasPrefix(host+"/", "own/") }
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		r := New(Config{})
 		c := addConnection(r)
+		changes, _ := r.presence.subscribe()
 		for _, data := range [][]byte{first, second} {
 			if message := new(twinv1.AgentMessage); proto.Unmarshal(data, message) != nil || c.handleMessage(message) != nil {
 				break
 			}
 		}
-		for host := range r.presence.hosts {
-			if host != "own" {
-				t.Errorf("host %q is present", host)
+		for _, presence := range changes.popAll() {
+			if !isOwn(presence.GetHost()) {
+				t.Errorf("host %q is present", presence.GetHost())
 			}
 		}
-		for _, s := range r.requests.PopAll() {
-			if request := s.queued.Load().request; request.GetHost() != "own" {
+		for _, s := range r.requests.popAll() {
+			if request := s.queued.Load().request; !isOwn(request.GetHost()) {
 				t.Errorf("request %v is queued", request)
 			}
 		}
-		if r.presence.removeStreams(c.streams); r.presence.countHosts() != 0 {
-			t.Error("a host outlives its connection")
-		}
+		r.presence.removeStreams(c.streams)
+		testsupport.AssertEqual(t, "hosts after the connection's end", r.presence.countHosts(), 0)
 	})
 }
 
 // permissiveServer permits rollout "a" to every host, after it has called onBatch.
-type permissiveServer struct {
-	twinv1connect.RelayServiceClient
-	onBatch func()
-}
+type permissiveServer struct{ onBatch func() }
 
-func (s permissiveServer) GrantPermits(context.Context, *connect.Request[twinv1.GrantPermitsRequest]) (*connect.Response[twinv1.GrantPermitsResponse], error) {
+func (s permissiveServer) CallMessage(_ context.Context, _, response proto.Message) error {
 	s.onBatch()
-	return connect.NewResponse(&twinv1.GrantPermitsResponse{Replies: []*twinv1.PermitReply{{Permit: &twinv1.Permit{Stages: []*twinv1.PermitStage{{Rollout: "a"}}}}}}), nil
+	permit := &twinv1.Permit{Stages: []*twinv1.PermitStage{{Rollout: "a"}}}
+	proto.Merge(response, &twinv1.GrantPermitsResponse{Replies: []*twinv1.PermitReply{{Permit: permit}}})
+	return nil
 }
 
 func TestRelayWithholdsAPermitThatAHaltOvertook(t *testing.T) {
 	r := New(Config{})
 	c := addConnection(r)
-	if err := c.handleMessage(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: "own"}, Request: &twinv1.PermitRequest{}}); err != nil {
-		t.Fatal(err)
-	}
-	server := permissiveServer{onBatch: func() { r.applyNotices(&twinv1.HaltNotice{Halt: &twinv1.Halt{Id: "h", Rollout: "a"}}) }}
+	testsupport.RequireNoError(t, c.handleMessage(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: "own"}, Request: &twinv1.PermitRequest{}}))
+	server := permissiveServer{onBatch: func() { r.applyNotice(&twinv1.HaltNotice{Halt: &twinv1.Halt{Id: "h", Rollout: "a"}}) }}
 	if _, err := r.forwardBatch(t.Context(), server, []*pendingRequest{c.streams[0].queued.Load()}); err != nil {
 		t.Fatal(err)
 	}
-	if sent := c.outbox.PopAll(); len(sent) != 2 || sent[0].GetNotice() == nil || sent[1].GetReply().GetPermit() != nil {
+	if sent := takeSent(c); len(sent) != 2 || sent[0].GetNotice() == nil || sent[1].GetReply().GetPermit() != nil {
 		t.Errorf("messages = %v; expected the halt, then an empty reply", sent)
 	}
 }
@@ -82,32 +99,38 @@ func TestHaltIsSentAtOnceAndItsResumeWithTheNextHeartbeat(t *testing.T) {
 		r := New(Config{})
 		c := addConnection(r)
 		testsupport.RequireNoError(t, c.handleMessage(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: "own"}, Secondary: isSecondary}))
-		popReady := func() []*twinv1.RelayMessage {
-			select {
-			case <-c.outbox.Ready():
-				return c.outbox.PopAll()
-			default:
-				return nil
-			}
-		}
-		r.applyNotices(&twinv1.HaltNotice{Halt: &twinv1.Halt{Id: "h"}})
-		testsupport.AssertEqual(t, "message count after the halt", len(popReady()), 1)
-		r.applyNotices(rollout.NewClearedNotice("h"))
-		testsupport.AssertEqual(t, "message count after the resume", len(popReady()), 0)
+		r.applyNotice(&twinv1.HaltNotice{Halt: &twinv1.Halt{Id: "h"}})
+		testsupport.AssertEqual(t, "message count after the halt", len(takeSent(c)), 1)
+		r.applyNotice(rollout.NewClearedNotice("h"))
+		testsupport.AssertEqual(t, "message count after the resume", len(takeSent(c)), 0)
 		testsupport.RequireNoError(t, c.handleMessage(&twinv1.AgentMessage{}))
-		if sent := popReady(); len(sent) != 1 || !sent[0].GetNotice().GetCleared() {
-			t.Errorf("messages = %v; expected the resume as the answer to the heartbeat", sent)
+		if sent := takeSent(c); len(sent) != 2 || !sent[0].GetNotice().GetCleared() {
+			t.Errorf("messages = %v; expected the resume with the answer to the heartbeat", sent)
 		}
 	}
 }
 
 func TestUnreadHeartbeatAnswersDoNotAccumulate(t *testing.T) {
-	c := addConnection(New(Config{}))
-	for range 1000 {
-		testsupport.RequireNoError(t, c.handleMessage(&twinv1.AgentMessage{}))
-	}
-	testsupport.AssertEqual(t, "pending wakeups of the writer", len(c.outbox.Ready()), 1)
-	if sent := c.outbox.PopAll(); len(sent) != 1 || proto.Size(sent[0]) != 0 {
-		t.Errorf("messages = %v; expected one empty answer", sent)
+	synctest.Test(t, func(t *testing.T) {
+		c := addConnection(New(Config{}))
+		for range 1000 {
+			testsupport.RequireNoError(t, c.handleMessage(&twinv1.AgentMessage{}))
+		}
+		if sent := takeSent(c); len(sent) != 1 || proto.Size(sent[0]) != 0 {
+			t.Errorf("messages = %v; expected one empty answer", sent)
+		}
+	})
+}
+
+func TestCloneDisconnectsWithoutItsOriginal(t *testing.T) {
+	r := New(Config{})
+	original, clone := addConnection(r), addConnection(r)
+	testsupport.RequireNoError(t, original.handleMessage(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: "own", Instance: "a"}}))
+	testsupport.RequireNoError(t, clone.handleMessage(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: "own", Instance: "b"}}))
+	changes, _ := r.presence.subscribe()
+	testsupport.AssertEqual(t, "present agents", len(changes.popAll()), 2)
+	r.presence.removeStreams(clone.streams)
+	if left := changes.popAll(); len(left) != 1 || left[0].GetInstance() != "b" || !left[0].GetDisconnected() {
+		t.Errorf("changes = %v; expected the departure of instance b", left)
 	}
 }

@@ -2,43 +2,34 @@ package relay
 
 import (
 	"context"
-	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
-
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/api/twin/v1/twinv1connect"
-	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/internal/rpc/pushlink"
 )
 
 const (
-	heartbeatInterval = 500 * time.Millisecond
 	// presenceDelay batches the presence changes of many hosts.
 	presenceDelay          = 20 * time.Millisecond
-	maxPresencesPerMessage = 2048
+	maxPresencesPerMessage = 512
+	leaderWatchRetryDelay  = 200 * time.Millisecond
+	// leaderTimeout is how long a relay waits for a server to announce that it leads.
+	leaderTimeout = 3 * pushlink.LeaderAnnouncementInterval
 )
 
-type watchStream = connect.BidiStreamForClient[twinv1.WatchRequest, twinv1.WatchResponse]
-
-// newServerClient returns a client with its own connection, so that no batch of permits delays a halt.
-func (r *Relay) newServerClient(ctx context.Context, address string) twinv1connect.RelayServiceClient {
-	transport := client.NewTransport(r.config.Identity.ClientTLS(pki.RoleServer))
-	context.AfterFunc(ctx, transport.CloseIdleConnections)
-	return twinv1connect.NewRelayServiceClient(&http.Client{Transport: transport}, "https://"+address, connect.WithAcceptCompression("gzip", nil, nil))
+func (r *Relay) dialServer(ctx context.Context, address, path string) (*link.Conn, error) {
+	return link.DialHTTP(ctx, address, path, r.config.Identity.ClientTLS(pki.RoleServer), pushlink.RelayConfig)
 }
 
-// maintainWatch keeps a Watch stream to one server until ctx ends.
+// maintainWatch keeps a link to one server until ctx ends. Permits have another link, so no batch delays a halt.
 func (r *Relay) maintainWatch(ctx context.Context, address string) {
-	for server := r.newServerClient(ctx, address); ; time.Sleep(retryDelay) {
-		group, streamContext := errgroup.WithContext(ctx)
-		watch := server.Watch(streamContext)
-		group.Go(func() error { return r.sendPresences(streamContext, watch) })
-		group.Go(func() error { return r.receiveOrders(watch) })
-		err := group.Wait()
+	for ; ; time.Sleep(retryDelay) {
+		err := r.runWatch(ctx, address, pushlink.WatchPath)
 		if ctx.Err() != nil {
 			return
 		}
@@ -46,42 +37,73 @@ func (r *Relay) maintainWatch(ctx context.Context, address string) {
 	}
 }
 
-func (r *Relay) sendPresences(ctx context.Context, watch *watchStream) error {
-	defer func() { _ = watch.CloseRequest() }()
-	changes, unsubscribe := r.presence.subscribe()
-	defer unsubscribe()
-	for {
-		if err := watch.Send(&twinv1.WatchRequest{RelayAddress: r.config.Address}); err != nil {
-			return err
-		}
-		for hosts := range slices.Chunk(changes.PopAll(), maxPresencesPerMessage) {
-			if err := watch.Send(&twinv1.WatchRequest{RelayAddress: r.config.Address, Hosts: hosts}); err != nil {
-				return err
-			}
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(heartbeatInterval):
-		case <-changes.Ready():
-			time.Sleep(presenceDelay)
+// leaderContact records when the leader last announced itself on a direct link.
+type leaderContact struct{ announcedAt atomic.Pointer[time.Time] }
+
+func (c *leaderContact) recordAnnouncement() { c.announcedAt.Store(new(time.Now())) }
+
+func (c *leaderContact) isCurrent() bool { return time.Since(*c.announcedAt.Load()) < leaderTimeout }
+
+// maintainLeaderWatch reaches the leader through a follower for as long as no direct link does. Only
+// the leader plans stages, and it cannot stage or revert hosts whose presence it lacks.
+func (r *Relay) maintainLeaderWatch(ctx context.Context) {
+	for attempt := 0; ctx.Err() == nil; time.Sleep(retryDelay) {
+		if !r.leader.isCurrent() {
+			// maintainWatch reports unreachable servers, and a server without a leader is no fault of the link.
+			_ = r.runWatch(ctx, r.config.Servers[attempt%len(r.config.Servers)], pushlink.LeaderWatchPath)
+			attempt++
+			time.Sleep(leaderWatchRetryDelay)
 		}
 	}
 }
 
-func (r *Relay) receiveOrders(watch *watchStream) error {
-	defer func() { _ = watch.CloseResponse() }()
-	response, err := watch.Receive()
+// runWatch returns when the link has ended, or is no longer needed.
+func (r *Relay) runWatch(ctx context.Context, address, path string) error {
+	conn, err := r.dialServer(ctx, address, path)
 	if err != nil {
 		return err
 	}
-	r.watchCount.Add(1)
-	defer r.watchCount.Add(-1)
-	for ; err == nil; response, err = watch.Receive() {
-		r.applyNotices(response.GetNotices()...)
+	defer conn.Close()
+	defer context.AfterFunc(ctx, conn.Close)()
+	// A follower without a leader closes the link before it sends anything.
+	startPresences := sync.OnceFunc(func() { go r.sendPresences(conn) })
+	isDirect := path == pushlink.WatchPath
+	if isDirect {
+		r.watchCount.Add(1)
+		defer r.watchCount.Add(-1)
+	}
+	for isDirect || !r.leader.isCurrent() {
+		var response twinv1.WatchResponse
+		if err := conn.ReceiveMessage(&response); err != nil {
+			return err
+		}
+		startPresences()
+		for _, notice := range response.GetNotices() {
+			r.applyNotice(notice)
+		}
 		for _, invitation := range response.GetInvitations() {
 			r.presence.forwardInvitation(invitation)
 		}
+		if isDirect && response.GetLeader() {
+			r.leader.recordAnnouncement()
+		}
 	}
-	return err
+	return nil
+}
+
+func (r *Relay) sendPresences(conn *link.Conn) {
+	changes, unsubscribe := r.presence.subscribe()
+	defer unsubscribe()
+	conn.SendMessage(&twinv1.WatchRequest{RelayAddress: r.config.Address})
+	for {
+		for hosts := range slices.Chunk(changes.popAll(), maxPresencesPerMessage) {
+			conn.SendMessage(&twinv1.WatchRequest{Hosts: hosts})
+		}
+		select {
+		case <-conn.Context().Done():
+			return
+		case <-changes.ready:
+			time.Sleep(presenceDelay)
+		}
+	}
 }

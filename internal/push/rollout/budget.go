@@ -28,25 +28,47 @@ type Budget struct {
 	serviceCounts           map[string]int
 }
 
-// NewBudget returns the budget of r's next stage, with the current stages of the other
-// rollouts in open and r's unconfirmed hosts already charged.
-func NewBudget(r *Rollout, policy *spec.Policy, serviceSizes map[string]int, open []Rollout, unconfirmed []HostRecord) *Budget {
-	b := &Budget{policy: policy, serviceSizes: serviceSizes, serviceCounts: map[string]int{}, stageCount: len(unconfirmed)}
-	for _, size := range serviceSizes {
+// GetPlanStep returns a step of the change's plan, whose last step repeats, with the policy's min_bake applied.
+func (d *Definition) GetPlanStep(index int, policy *spec.Policy) spec.Stage {
+	step := d.Stages[max(0, min(index, len(d.Stages)-1))]
+	step.Bake = max(step.Bake, policy.MinBake)
+	return step
+}
+
+// CountPlanSteps returns the number of steps of the plan that have started. A repeated stage is no new step.
+func (r *Rollout) CountPlanSteps() int { return r.ForwardStageCount - r.Checkpoint.RepeatCount }
+
+// GetCurrentBake returns the bake of the latest stage in the rollout's direction.
+func (r *Rollout) GetCurrentBake(policy *spec.Policy) spec.Duration {
+	if !r.IsReversing {
+		return r.GetPlanStep(r.CountPlanSteps()-1, policy).Bake
+	}
+	bake := maxReverseBake
+	for _, step := range r.Stages {
+		bake = min(bake, step.Bake)
+	}
+	return bake
+}
+
+// NewBudget returns the budget of the stage that proposal starts, with the current stages of the other
+// rollouts in open and r's unconfirmed hosts already charged. It ignores proposal.Hosts.
+func NewBudget(r *Rollout, policy *spec.Policy, proposal *Proposal, open []Rollout, unconfirmed []HostRecord) *Budget {
+	b := &Budget{policy: policy, serviceSizes: proposal.ServiceSizes, serviceCounts: map[string]int{}, stageCount: len(unconfirmed)}
+	for _, size := range b.serviceSizes {
 		b.TargetHostCount += size
 	}
 	b.plan = controller.Rollout{
-		StagesStarted: r.ForwardStageCount, ReverseStagesStarted: r.ReverseStageCount, Reversing: r.IsReversing,
-		ReverseBake: int64(maxReverseBake), MaxStageHosts: policy.MaxStageHosts, MaxServiceShare: int64(policy.MaxServicePercent / 100),
+		StagesStarted: max(0, r.ForwardStageCount-proposal.Checkpoint.RepeatCount), Reversing: r.IsReversing,
+		MaxStageHosts: policy.MaxStageHosts, MaxServiceShare: int64(policy.MaxServicePercent / 100),
 	}
-	stages := r.Stages
-	for _, stage := range stages {
-		b.plan.Stages = append(b.plan.Stages, controller.Stage{Budget: stage.Budget.CountHosts(b.TargetHostCount), Bake: int64(stage.Bake)})
-		b.plan.ReverseBake = min(b.plan.ReverseBake, int64(stage.Bake))
+	for index := range r.Stages {
+		step := r.GetPlanStep(index, policy)
+		b.plan.Stages = append(b.plan.Stages, controller.Stage{Budget: step.Budget.CountHosts(b.TargetHostCount), Bake: int64(step.Bake)})
 	}
-	b.StageHosts, b.Bake = b.plan.GetNextBudget(), stages[min(r.ForwardStageCount, len(stages)-1)].Bake
+	b.StageHosts, b.Bake = b.plan.GetNextBudget(), r.GetPlanStep(b.plan.StagesStarted, policy).Bake
 	if r.IsReversing {
-		b.Bake = spec.Duration(b.plan.ReverseBake)
+		b.StageHosts = max(b.StageHosts, min(len(unconfirmed)+proposal.DownHostCount, policy.MaxStageHosts))
+		b.Bake = r.GetCurrentBake(policy)
 	}
 	for index := range open {
 		if open[index].ID != r.ID {

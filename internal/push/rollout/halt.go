@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
+	"unicode"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 )
@@ -18,6 +20,9 @@ var idPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
 func ValidateHalt(halt *twinv1.Halt) error {
 	if !idPattern.MatchString(halt.GetId()) || halt.GetRollout() != "" && !idPattern.MatchString(halt.GetRollout()) {
 		return fmt.Errorf("halt ID %.80q and rollout ID %.80q must have 1 to 64 letters, digits, '-' or '_'", halt.GetId(), halt.GetRollout())
+	}
+	if strings.ContainsFunc(halt.GetCreatedBy(), unicode.IsControl) {
+		return fmt.Errorf("the author %.80q of halt %s has a control character", halt.GetCreatedBy(), halt.GetId())
 	}
 	return nil
 }

@@ -1,7 +1,10 @@
 package rollout
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -21,7 +24,16 @@ type HaltRecord struct {
 }
 
 // GetHalt returns the record's wire form.
-func (h *HaltRecord) GetHalt() *twinv1.Halt { return &twinv1.Halt{Id: h.ID, Rollout: h.Rollout} }
+func (h *HaltRecord) GetHalt() *twinv1.Halt {
+	return &twinv1.Halt{Id: h.ID, Rollout: h.Rollout, CreatedBy: h.CreatedBy}
+}
+
+// NewRecoveredHalt returns the record of a halt that no server had committed. Its author is not authenticated.
+func NewRecoveredHalt(halt *twinv1.Halt) HaltRecord {
+	const suffix = " (as a relay or an agent reports)"
+	author := fmt.Sprintf("%.80s%s", cmp.Or(strings.TrimSuffix(halt.GetCreatedBy(), suffix), "unknown"), suffix)
+	return HaltRecord{ID: halt.GetId(), Rollout: halt.GetRollout(), CreatedBy: author}
+}
 
 // StopsRollout reports whether the halt stops r in r's current direction.
 func (h *HaltRecord) StopsRollout(r *Rollout) bool {

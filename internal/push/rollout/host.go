@@ -2,8 +2,10 @@ package rollout
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -15,6 +17,9 @@ import (
 
 // PermitLifetime is how long after sending its request a host may start to apply a permit.
 const PermitLifetime = 3 * time.Second
+
+// maxErrorLength bounds the characters of an error that a host reports.
+const maxErrorLength = 500
 
 // Host is the state machine of one host's agent. Its times are readings of one clock that
 // never jumps and keeps counting during a suspend. It is not safe for concurrent use.
@@ -29,6 +34,14 @@ type Host struct {
 	// unreadKeys holds the keys that requests must report and that the caller has not read yet.
 	unreadKeys            []string
 	readError, writeError string
+	// isRetryingWrite is true from a failed write until the host is no longer permitted to repeat it.
+	isRetryingWrite bool
+	// previousValues holds the values before an apply that has not written yet.
+	previousValues map[string]*twinv1.HeldValue
+	// wasActivating is state.Activating before that apply.
+	wasActivating bool
+	// isReplyAccepted is true if the last call of ReceiveReply had the answer to the outstanding request.
+	isReplyAccepted bool
 
 	needsRequest bool
 	// requestID names the outstanding request if isWaiting is true.
@@ -42,8 +55,7 @@ type Host struct {
 	stages map[string]int
 }
 
-// NewHost continues from a stored state, which it retains. instance must differ between restarts. If
-// state.Activating is set, the caller finishes the interrupted activation and calls FinishApply.
+// NewHost continues from a stored state, which it retains. instance must differ between restarts.
 func NewHost(state *twinv1.HostState, instance string) *Host {
 	if state.Values == nil {
 		state.Values = map[string]*twinv1.HeldValue{}
@@ -52,7 +64,7 @@ func NewHost(state *twinv1.HostState, instance string) *Host {
 	firstRequestID := xxhash.Sum64String(instance) >> 1
 	return &Host{
 		state: state, halts: HaltSet{held: state.GetHalts()}, instance: instance, stages: map[string]int{},
-		requestID: firstRequestID, needsRequest: true, isApplying: state.GetActivating(),
+		requestID: firstRequestID, needsRequest: true,
 	}
 }
 
@@ -102,7 +114,7 @@ func describeError(err error) string {
 	if err == nil {
 		return ""
 	}
-	return err.Error()
+	return strings.ToValidUTF8(fmt.Sprintf("%.*s", maxErrorLength, err), "?")
 }
 
 // GetGeneration returns the number of config changes, and whether an apply is under way.
@@ -134,6 +146,8 @@ func (h *Host) ReceiveNotice(notice *twinv1.HaltNotice) bool {
 	h.isDirty = h.isDirty || isChanged
 	// A halt withholds the config from a host that has never applied one.
 	h.needsRequest = h.needsRequest || isChanged && notice.GetCleared() && h.state.GetGeneration() == 0
+	// A restored ledger must learn what the host holds before anyone resumes.
+	h.needsRequest = h.needsRequest || isChanged && IsRestoreHalt(notice.GetHalt())
 	return isChanged && !notice.GetCleared()
 }
 
@@ -176,9 +190,12 @@ func (h *Host) ReceiveReply(now time.Duration, reply *twinv1.PermitReply) *twinv
 	for _, id := range reply.GetClearedHalts() {
 		h.ReceiveNotice(NewClearedNotice(id))
 	}
+	h.isReplyAccepted = false
 	if !h.isWaiting || reply.GetRequestId() != h.requestID || now-h.requestedAt >= PermitLifetime || reply.GetGeneration() != h.state.GetGeneration() {
 		return nil
 	}
+	h.isReplyAccepted = true
+	h.isRetryingWrite = h.isRetryingWrite && (h.readError != "" || reply.GetPermit() != nil)
 	h.isWaiting, h.invitation = false, nil
 	h.selectUnreadKeys(reply.GetKeys())
 	if reply.GetChallenge() != 0 {
@@ -191,14 +208,24 @@ func (h *Host) ReceiveReply(now time.Duration, reply *twinv1.PermitReply) *twinv
 	return reply.GetPermit()
 }
 
-// CommitApply records that the host writes the values of permit. The caller stores the state, writes and
-// activates the config, and calls FinishApply, or CancelApply. wasHealthy is the host's health before that.
+// ResumeActivation follows a ReceiveReply without a permit. It reports whether the caller must now finish a
+// reload that a crash interrupted, and call FinishApply. A relay sends its halts before any reply, so the
+// host knows by then whether it is halted.
+func (h *Host) ResumeActivation() bool {
+	isResumed := h.isReplyAccepted && h.state.GetActivating() && !h.isApplying && len(h.ListHalts()) == 0
+	h.isApplying = h.isApplying || isResumed
+	return isResumed
+}
+
+// CommitApply records that the host writes the values of permit. The caller stores the state, calls StartWrite,
+// writes and activates the config, and calls FinishApply, or FailApply. wasHealthy is the host's health before that.
 func (h *Host) CommitApply(permit *twinv1.Permit, wasHealthy bool) {
+	h.previousValues, h.wasActivating = maps.Clone(h.state.GetValues()), h.state.GetActivating()
 	h.state.Generation++
 	h.state.Activating, h.state.WasHealthy = true, wasHealthy || h.state.GetUnhealthy()
-	h.isDirty, h.writeError = true, ""
+	h.isDirty = true
 	for key, value := range permit.GetValues() {
-		held := cmp.Or(h.state.GetValues()[key], &twinv1.HeldValue{})
+		held := proto.CloneOf(cmp.Or(h.state.GetValues()[key], &twinv1.HeldValue{}))
 		if held.Written == nil {
 			held.Original = held.GetValue()
 		}
@@ -211,14 +238,48 @@ func (h *Host) CommitApply(permit *twinv1.Permit, wasHealthy bool) {
 	}
 }
 
-// CancelApply ends an apply that could not write. The host reports no value until it has read its config again.
-func (h *Host) CancelApply(err error) {
-	h.isApplying, h.state.Activating, h.isDirty = false, false, true
-	h.readError, h.writeError = err.Error(), err.Error()
+// StartWrite reports whether permit still holds after the state was stored, and otherwise ends the apply.
+func (h *Host) StartWrite(now time.Duration, permit *twinv1.Permit) bool {
+	isValid := now-h.requestedAt < PermitLifetime && !h.halts.BlocksPermit(permit)
+	if !isValid {
+		h.cancelApply()
+	}
+	return isValid
+}
+
+// FailApply ends an apply that could not write. The host reports no value until it has read its config again.
+func (h *Host) FailApply(err error) {
+	h.cancelApply()
+	h.readError, h.writeError, h.isRetryingWrite = describeError(err), describeError(err), true
+}
+
+func (h *Host) cancelApply() {
+	h.state.Values, h.state.Activating = h.previousValues, h.wasActivating
+	h.isApplying, h.isDirty, h.needsRequest = false, true, true
+}
+
+// GetConfigError returns why a stage should not wait for the host, or "".
+func (h *Host) GetConfigError() string {
+	if h.isRetryingWrite {
+		return h.writeError
+	}
+	return h.readError
+}
+
+// IsConfigActive reports whether the service was reloaded after the last write.
+func (h *Host) IsConfigActive() bool { return !h.isApplying && !h.state.GetActivating() }
+
+// WasHealthy returns the host's health before its last apply.
+func (h *Host) WasHealthy() bool { return h.state.GetWasHealthy() }
+
+// SetStartupTime stores the time that the service needed after the last apply.
+func (h *Host) SetStartupTime(startupTime time.Duration) {
+	h.state.StartupMillis, h.isDirty = startupTime.Milliseconds(), true
 }
 
 // FinishApply records the result of the reload and the health check, and confirms the apply.
 func (h *Host) FinishApply(isHealthy bool) {
+	h.writeError, h.isRetryingWrite, h.previousValues = "", false, nil
 	h.isApplying, h.state.Activating, h.isDirty, h.needsRequest = false, false, true, true
 	h.SetHealth(h.state.GetGeneration(), isHealthy)
 }

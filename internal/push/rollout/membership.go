@@ -33,6 +33,8 @@ type Recording struct {
 	End time.Time
 	// IsDown holds the members that were recorded as down at End.
 	IsDown map[string]bool
+	// Spares holds the names of the hosts without a service, which are no members.
+	Spares []string
 	// Config is the fleet.yaml of the recording.
 	Config spec.FleetConfig
 }

@@ -1,260 +1,228 @@
 package rollout
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
-	"slices"
+	"time"
 
 	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/push/health"
 )
 
-// stageTimeout is how long a stage waits for connected hosts to confirm it. After that its
-// bake starts without them, and they are listed again in the next stage.
-const stageTimeout controller.Millis = 2 * 60 * 1000
-
-// Checkpoint is the planner's state in the ledger, from which a new leader continues. Its
-// clock is a sum of monotonic intervals, so neither a failover nor a jump of any wall clock
-// shortens a bake.
-type Checkpoint struct {
-	Now controller.Millis `json:"now"`
-	// StageStartedAt and AppliedAt are valid for StageCount stages and ConfirmedCount hosts.
-	StageCount     int               `json:"stage_count"`
-	ConfirmedCount int               `json:"confirmed_count"`
-	StageStartedAt controller.Millis `json:"stage_started_at"`
-	AppliedAt      controller.Millis `json:"applied_at"`
-	PusherState    []byte            `json:"pusher_state,omitempty"`
-}
-
-// Action is what a Proposal asks of the ledger.
-type Action string
-
-// Actions.
 const (
-	// ActionWait stores only the checkpoint and WaitingFor.
-	ActionWait    Action = "wait"
-	ActionStage   Action = "stage"
-	ActionReverse Action = "reverse"
-	ActionFinish  Action = "finish"
+	// stageTimeout is how long a stage waits for connected hosts to confirm it. After that its
+	// bake starts without them, and they are listed again in the next stage.
+	stageTimeout controller.Millis = 2 * 60 * 1000
+	// permitTimeout outlasts every permit.
+	permitTimeout = controller.Millis((PermitLifetime + time.Second) / time.Millisecond)
+	// reconnectTimeout is how long a rollout waits for disconnected hosts before it decides without them.
+	// It covers the restart of an agent and the loss of a relay.
+	reconnectTimeout controller.Millis = 10 * 1000
+	// lostHostTimeout is how long a catch-up remembers a stage whose hosts have vanished.
+	lostHostTimeout controller.Millis = 60 * 60 * 1000
 )
 
-// Proposal is the output of one planning step. The ledger decides whether it takes effect.
-type Proposal struct {
-	Rollout string `json:"rollout"`
-	Action  Action `json:"action"`
-	// ExpectedStage is the index of the next stage. With ExpectedRevision it makes a proposal
-	// void once anything that it was planned from has changed, a health report included.
-	ExpectedStage    int    `json:"expected_stage"`
-	ExpectedRevision uint64 `json:"expected_revision"`
-	// Hosts are newly listed. The ledger adds the unconfirmed hosts other than Departed.
-	Hosts    []Member `json:"hosts,omitempty"`
-	Departed []string `json:"departed,omitempty"`
-	// ServiceSizes are the target services' sizes in the recording with the ID Recording.
-	Recording    string         `json:"recording,omitempty"`
-	ServiceSizes map[string]int `json:"service_sizes,omitempty"`
-	Reason       string         `json:"reason,omitempty"`
-	WaitingFor   string         `json:"waiting_for,omitempty"`
-	Checkpoint   Checkpoint     `json:"checkpoint"`
-}
-
-// Planner turns the pusher's decisions for one rollout into proposals.
+// Planner turns the observations of one rollout into proposals. Stage health decides whether the rollout
+// may go on, and the pusher only when and where.
 type Planner struct {
 	pusher     controller.Pusher
 	checkpoint Checkpoint
-	// wake is nil if the next step must call the pusher.
-	wake                      *controller.Wake
-	wasInFlight, wasReversing bool
-	waitingFor                string
+	tracker    hostTracker
+	surveys    surveyor
+
+	wasReversing, wasEnded bool
+	// permittedAt is the last time at which a host may have obtained a permit.
+	permittedAt controller.Millis
+	// reconnectWait is the time spent on a decision that returning hosts could change, and
+	// isAwaitingHosts is true if the current step added to it.
+	reconnectWait   controller.Millis
+	isAwaitingHosts bool
+	// decided is the pusher's last decision until the ledger accepts it, or nil.
+	decided *pusherDecision
 }
 
 // NewPlanner returns a planner that continues from r's checkpoint. The decisions of pusher
-// must satisfy the controller contract.
+// must satisfy the controller contract. Only forward stages call it.
 func NewPlanner(pusher controller.Pusher, r *Rollout) *Planner {
-	return &Planner{pusher: pusher, checkpoint: r.Checkpoint, wasReversing: r.IsReversing}
+	return &Planner{pusher: pusher, checkpoint: r.Checkpoint, wasReversing: r.IsReversing, wasEnded: r.HasEnded(), permittedAt: r.Checkpoint.Now}
 }
 
 // PlanStep advances the rollout's clock by elapsed, which the caller measures with a
 // monotonic clock after it has made the observation, and returns the next proposal.
 func (p *Planner) PlanStep(elapsed controller.Millis, observation *Observation) Proposal {
-	r, hosts := observation.Rollout, takeCensus(observation)
-	isChanged := p.advanceClock(elapsed, hosts)
+	r, hosts := observation.Rollout, p.observeHosts(elapsed, observation)
+	var result assessment
+	result.Decision = health.DecisionPass
+	isJudged := !r.IsReversing && r.ForwardStageCount > 0 && (!r.HasEnded() || r.IsCatchingUp && p.checkpoint.IsStageOpen)
+	if isJudged && hosts.Limits != nil {
+		result = p.assessStage(hosts)
+	}
 	proposal := Proposal{
 		Rollout: r.ID, Action: ActionWait, ExpectedStage: r.CountStages(), ExpectedRevision: r.Revision, Checkpoint: p.checkpoint,
 	}
-	if r.HasEnded() {
-		p.planCatchUp(hosts, &proposal)
-		return proposal
+	switch {
+	case r.HasEnded() && !r.IsCatchingUp:
+		if p.havePermitsExpired() {
+			proposal.Action = ActionFinish
+		}
+	case hosts.IsHalted:
+	case r.IsReversing:
+		p.planReverse(hosts, &proposal)
+	case hosts.Limits == nil:
+		if hosts.LimitsError != nil {
+			proposal.WaitingFor = fmt.Sprintf("the rehearsed limits: %v", hosts.LimitsError)
+		}
+	default:
+		p.planForward(hosts, &result, &proposal)
 	}
-	if _, errorIncrease := hosts.findWorstService(); p.wake == nil || p.wake.IsDue(p.checkpoint.Now, isChanged, errorIncrease) {
-		p.callPusher(hosts, &proposal)
-		p.waitingFor = proposal.WaitingFor
+	if proposal.Action == ActionWait && p.isStageIdle(hosts) {
+		proposal.Action = ActionRelease
 	}
-	proposal.WaitingFor = p.waitingFor
+	if proposal.Action == ActionStage || proposal.Action == ActionFinish {
+		proposal.Checkpoint.IsStageOpen = proposal.Action == ActionStage
+	}
 	return proposal
 }
 
 // ConvertToWait returns the proposal that records why refused had no effect. It keeps the
 // pusher's state from before the refused decision.
-func (p *Planner) ConvertToWait(refused Proposal, waitingFor string) Proposal {
-	return Proposal{
+func (p *Planner) ConvertToWait(r *Rollout, refused Proposal, waitingFor string) Proposal {
+	wait := Proposal{
 		Rollout: refused.Rollout, Action: ActionWait, ExpectedStage: refused.ExpectedStage, ExpectedRevision: refused.ExpectedRevision,
 		Checkpoint: p.checkpoint, WaitingFor: waitingFor,
 	}
+	// A further stage is proposed only after the bake.
+	if refused.Action == ActionStage && len(r.Charged) > 0 && p.havePermitsExpired() {
+		wait.Action = ActionRelease
+	}
+	return wait
 }
 
-// advanceClock reports whether the pusher's change condition holds.
-func (p *Planner) advanceClock(elapsed controller.Millis, hosts *census) bool {
-	r, checkpoint := hosts.Rollout, &p.checkpoint
-	checkpoint.Now += elapsed
-	if checkpoint.StageCount != r.CountStages() || p.wasReversing != r.IsReversing {
-		checkpoint.StageCount, checkpoint.PusherState = r.CountStages(), r.Checkpoint.PusherState
-		checkpoint.StageStartedAt, checkpoint.AppliedAt = checkpoint.Now, checkpoint.Now
-		p.wake, p.wasReversing = nil, r.IsReversing
+// observeHosts advances the clock, and restarts the bake while hosts apply the stage.
+func (p *Planner) observeHosts(elapsed controller.Millis, observation *Observation) *census {
+	r, now := observation.Rollout, p.checkpoint.Now+elapsed
+	if p.checkpoint.StageCount != r.CountStages() || p.wasReversing != r.IsReversing {
+		p.checkpoint = r.Checkpoint
+		p.checkpoint.StageCount, p.checkpoint.ConfirmedCount = r.CountStages(), 0
+		p.checkpoint.StageStartedAt, p.checkpoint.AppliedAt = now, now
+		p.surveys, p.decided, p.permittedAt = surveyor{lastSentAt: now}, nil, now
 	}
-	if checkpoint.Now-checkpoint.StageStartedAt >= stageTimeout {
+	if p.wasEnded != r.HasEnded() {
+		p.permittedAt = now
+	}
+	checkpoint := &p.checkpoint
+	checkpoint.Now, checkpoint.IsStageOpen = now, r.Checkpoint.IsStageOpen
+	p.wasReversing, p.wasEnded = r.IsReversing, r.HasEnded()
+	p.reconnectWait += elapsed
+	if !p.isAwaitingHosts {
+		p.reconnectWait = 0
+	}
+	p.isAwaitingHosts = false
+
+	hosts := p.tracker.takeCensus(observation, p.havePermitsExpired())
+	if hosts.inFlightCount > 0 {
+		p.permittedAt = now
+	}
+	if now-checkpoint.StageStartedAt >= stageTimeout {
 		hosts.inFlightCount = 0
 	}
-	// A late confirmation restarts the bake, so that every host gets all of it.
-	if hosts.inFlightCount > 0 || hosts.confirmedCount != checkpoint.ConfirmedCount {
-		checkpoint.AppliedAt, checkpoint.ConfirmedCount = checkpoint.Now, hosts.confirmedCount
+	// A late confirmation restarts the bake, so that every host gets all of it. A departure does not.
+	if hosts.inFlightCount > 0 || hosts.confirmedCount > checkpoint.ConfirmedCount || hosts.hasStartingHost(now-checkpoint.StageStartedAt) {
+		checkpoint.AppliedAt, checkpoint.ConfirmedCount = now, max(checkpoint.ConfirmedCount, hosts.confirmedCount)
 	}
-	isChanged := p.wasInFlight && hosts.inFlightCount == 0
-	p.wasInFlight = hosts.inFlightCount > 0
-	return isChanged
+	return hosts
 }
 
-// callPusher fills in proposal. A decision with actions is repeated until the ledger accepts it.
-func (p *Planner) callPusher(hosts *census, proposal *Proposal) {
-	r, sizes := hosts.Rollout, hosts.Recording.CountTargets(hosts.Rollout)
-	budget := NewBudget(r, hosts.Policy, sizes, hosts.Open, hosts.unconfirmed)
-	for service, contact := range hosts.serviceContact {
-		budget.serviceCounts[service] += contact.silent
+func (p *Planner) havePermitsExpired() bool { return p.checkpoint.Now-p.permittedAt >= permitTimeout }
+
+func (p *Planner) isBakeOver(hosts *census) bool {
+	return hosts.inFlightCount == 0 && p.checkpoint.Now-p.checkpoint.AppliedAt >= int64(hosts.Rollout.GetCurrentBake(hosts.Policy))
+}
+
+// isStageIdle reports whether the current stage only keeps other rollouts from the shared budgets.
+func (p *Planner) isStageIdle(hosts *census) bool {
+	idleTime := p.checkpoint.Now - p.checkpoint.AppliedAt - int64(hosts.Rollout.GetCurrentBake(hosts.Policy))
+	return len(hosts.Rollout.Charged) > 0 && idleTime >= surveyTimeout && p.havePermitsExpired()
+}
+
+// awaitHosts reports whether a decision must still wait for hosts to reconnect.
+func (p *Planner) awaitHosts() bool {
+	p.isAwaitingHosts = true
+	return p.reconnectWait < reconnectTimeout
+}
+
+func (p *Planner) planReverse(hosts *census, proposal *Proposal) {
+	hasWork := hosts.requiredCount+hosts.stoppedCount > 0
+	switch {
+	case hosts.inFlightCount > 0:
+	case !hasWork:
+		p.planFinish(hosts, proposal)
+	case hosts.Rollout.ReverseStageCount == 0 || p.isBakeOver(hosts):
+		selectWithoutPusher(hosts, proposal)
 	}
-	observed := budget.plan
-	var groups []*hostGroup
-	groups, observed.Groups = hosts.listGroups(budget)
-	observed.InFlight, observed.AppliedAt = hosts.inFlightCount, p.checkpoint.AppliedAt
-	observed.MaxStageHosts = max(1, budget.countRemainingHosts())
-	worstService, errorIncrease := hosts.findWorstService()
-	if !r.IsReversing {
-		observed.ErrorIncrease = errorIncrease
+}
+
+func (p *Planner) planForward(hosts *census, result *assessment, proposal *Proposal) {
+	r, hasWork := hosts.Rollout, hosts.requiredCount+hosts.stoppedCount > 0
+	// If no host is left for a repeated stage, the same hosts get a second bake instead.
+	isUnproven := result.Decision == health.DecisionRepeat && !hasWork && !result.isProven && !r.HasEnded()
+	if isUnproven && result.stage.Elapsed >= 2*result.stage.Bake {
+		result.Decision = health.DecisionReverse
 	}
-	input := controller.PusherInput{
-		Now: p.checkpoint.Now, Seed: uint32(r.Sequence), State: p.checkpoint.PusherState, Settings: r.Pusher,
-		Observation: controller.PusherObservation{Rollout: &observed},
-	}
-	var decision controller.Decision
-	p.wake = nil
-	failure := fmt.Sprintf("%.1f%% of the updated hosts of service %q turned unhealthy", float64(errorIncrease)/1e4, worstService)
-	switch err := p.pusher.Decide(&input, &decision); {
-	case err != nil:
-		proposal.WaitingFor = fmt.Sprintf("a decision of the pusher: %v", err)
-	case len(decision.Actions) == 0:
-		p.wake, p.checkpoint.PusherState = &decision.Wake, decision.State
-		proposal.Checkpoint = p.checkpoint
-		if observed.ErrorIncrease > r.Pusher.MaxErrorRate {
-			proposal.WaitingFor = "recovery: " + failure
-		} else if !isBaking(input.Now, &observed) {
-			proposal.WaitingFor = "the pusher's next stage; other rollouts or silent hosts may hold the budget"
-		}
-	case decision.Actions[0].Kind == controller.Rollback:
-		proposal.Action, proposal.Reason = ActionReverse, failure
-	case !r.IsReversing && hosts.stageContact.isMostlySilent():
-		proposal.WaitingFor = fmt.Sprintf("health reports: %d of the %d hosts of stage %d are unconfirmed or disconnected",
-			hosts.stageContact.silent, hosts.stageContact.silent+hosts.stageContact.reporting, r.CountStages()-1)
-	case decision.Actions[0].Kind == controller.Complete:
-		hosts.proposeFinish(proposal, NewBudget(r, hosts.Policy, sizes, nil, nil))
+	dependsOnContact := result.Cause == health.CheckEvidence && hosts.stoppedCount == 0 || result.Cause == health.CheckLostHosts
+	switch {
+	case result.Decision == health.DecisionBake:
+	case len(hosts.Agents.ByName) == 0:
+		proposal.WaitingFor = "the agents: no host is connected"
+	case result.Decision == health.DecisionPause:
+		proposal.WaitingFor = "confirmation or recovery: " + result.reason
+	case result.Decision != health.DecisionPass && dependsOnContact && p.awaitHosts():
+		proposal.WaitingFor = "health reports: " + result.reason
+	case result.Decision == health.DecisionReverse && r.Pusher.AutoRollback && !r.HasEnded():
+		proposal.Action, proposal.Reason = ActionReverse, result.reason
+	case result.Decision == health.DecisionReverse && (hasWork || !r.HasEnded()):
+		proposal.WaitingFor = "recovery: " + result.reason
+	case hasWork:
+		proposal.Checkpoint.Suspects = result.suspects
+		p.planForwardStage(hosts, result.Decision == health.DecisionRepeat, proposal)
+	case isUnproven || r.HasEnded() && result.Decision != health.DecisionPass && int64(result.stage.Elapsed) < lostHostTimeout:
+		proposal.WaitingFor = "health reports: " + result.reason
 	default:
-		hosts.proposeStage(proposal, decision.Actions, groups, budget)
-	}
-	// Unconfirmed hosts without permits need a reverse stage, also if it has no other host.
-	if proposal.Action == ActionWait && r.IsReversing && len(hosts.unconfirmed) > 0 && !r.IsPermitted(&hosts.unconfirmed[0]) {
-		proposal.Action, proposal.WaitingFor = ActionStage, ""
-	} else if proposal.Action != ActionWait {
-		proposal.Checkpoint.PusherState = decision.State
-	}
-	if proposal.Action != ActionWait {
-		proposal.Departed, proposal.Recording, proposal.ServiceSizes = hosts.departed, hosts.Recording.ID, sizes
+		p.planFinish(hosts, proposal)
 	}
 }
 
-// isBaking reports whether the current stage is still in flight or within its bake.
-func isBaking(now controller.Millis, observed *controller.Rollout) bool {
-	var bake controller.Millis
-	if observed.Reversing && observed.ReverseStagesStarted > 0 {
-		bake = observed.ReverseBake
-	} else if !observed.Reversing && observed.StagesStarted > 0 {
-		bake = observed.Stages[min(observed.StagesStarted, len(observed.Stages))-1].Bake
+func (p *Planner) planForwardStage(hosts *census, isRepeat bool, proposal *Proposal) {
+	proposal.Checkpoint.IsRepeat = isRepeat
+	if isRepeat {
+		proposal.Checkpoint.RepeatCount++
 	}
-	return observed.InFlight > 0 || now < observed.AppliedAt+bake
+	if hosts.Rollout.HasEnded() || hosts.requiredCount == 0 {
+		selectWithoutPusher(hosts, proposal)
+	} else {
+		p.selectWithPusher(hosts, proposal)
+	}
+	if proposal.Action == ActionWait {
+		proposal.Checkpoint = p.checkpoint
+	}
 }
 
-// proposeFinish leaves out hosts that are down only as far as they fit into the empty budget
-// catchUp, because they may all return at once.
-func (c *census) proposeFinish(proposal *Proposal, catchUp *Budget) {
-	for _, service := range slices.Sorted(maps.Keys(c.serviceContact)) {
-		if c.serviceContact[service].isMostlySilent() {
-			proposal.WaitingFor = fmt.Sprintf("health reports: most updated hosts of service %q are disconnected", service)
-			return
-		}
-	}
-	missing := slices.Clone(c.unreachable)
-	slices.SortFunc(c.down, func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
-	for _, member := range c.down {
-		if catchUp.ChargeHost(member.Service) != nil {
-			missing = append(missing, member.Name)
-		}
-	}
-	for _, record := range c.unconfirmed {
-		missing = append(missing, record.Name)
+// planFinish ends a rollout or a catch-up that has no host left to list. Disconnected hosts catch up when they return.
+func (p *Planner) planFinish(hosts *census, proposal *Proposal) {
+	r := hosts.Rollout
+	hasNoStage := r.CountStages() == 0 && !r.IsReversing
+	for _, record := range hosts.unconfirmed {
+		hosts.missing.addHost(record.Name, "")
 	}
 	switch {
-	case len(missing) > 0:
-		proposal.WaitingFor = fmt.Sprintf("the agents of %d hosts, such as %q", len(missing), slices.Min(missing))
-	case c.confirmedCount == 0 && !c.Rollout.IsReversing:
+	case hosts.outdated.count > 0 && !r.HasEnded():
+		proposal.WaitingFor = fmt.Sprintf("an upgrade of the agent on %v", hosts.outdated)
+	case hasNoStage && hosts.broken.count > 0:
+		proposal.WaitingFor = fmt.Sprintf("a usable config file on %v", hosts.broken)
+	case len(hosts.unconfirmed) > 0 || hosts.missing.count > 0 && !r.HasEnded() && (hasNoStage || len(hosts.Agents.ByName) == 0 || p.awaitHosts()):
+		proposal.WaitingFor = fmt.Sprintf("the agent on %v", hosts.missing)
+	case hasNoStage:
 		proposal.WaitingFor = "a target host: the latest recording has none, and none is connected"
 	default:
-		proposal.Action = ActionFinish
-	}
-}
-
-func (c *census) proposeStage(proposal *Proposal, actions []controller.Action, groups []*hostGroup, budget *Budget) {
-	var refusal error
-	for _, action := range actions {
-		for _, candidate := range groups[action.Target].selectCandidates(action.Count) {
-			if refusal = budget.ChargeHost(candidate.Service); refusal == nil {
-				proposal.Hosts = append(proposal.Hosts, candidate.Member)
-			}
-		}
-	}
-	if len(proposal.Hosts) > 0 {
-		proposal.Action = ActionStage
-	} else {
-		proposal.WaitingFor = fmt.Sprintf("budget: %v", refusal)
-	}
-}
-
-// planCatchUp lists the connected hosts that lack an ended rollout's final values, with its last budget and bake.
-func (p *Planner) planCatchUp(hosts *census, proposal *Proposal) {
-	r, sizes := hosts.Rollout, hosts.Recording.CountTargets(hosts.Rollout)
-	budget := NewBudget(r, hosts.Policy, sizes, hosts.Open, hosts.unconfirmed)
-	if len(r.Charged) > 0 && (hosts.inFlightCount > 0 || p.checkpoint.Now < p.checkpoint.AppliedAt+int64(budget.Bake)) {
-		return
-	}
-	proposal.Action = ActionFinish
-	for _, name := range slices.Sorted(maps.Keys(hosts.Records)) {
-		record := hosts.Records[name]
-		if record.Status != HostBehind || !hosts.Connected.HasMember(name) {
-			continue
-		}
-		if err := budget.ChargeHost(record.Service); err == nil {
-			proposal.Hosts = append(proposal.Hosts, record.Member)
-		} else {
-			proposal.Action, proposal.WaitingFor = ActionWait, fmt.Sprintf("budget: %v", err)
-		}
-	}
-	if len(proposal.Hosts) > 0 {
-		proposal.Action, proposal.WaitingFor = ActionStage, ""
-		proposal.Departed, proposal.Recording, proposal.ServiceSizes = hosts.departed, hosts.Recording.ID, sizes
+		proposal.Action, proposal.Departed, proposal.Recording = ActionFinish, hosts.departed, hosts.Recording.ID
 	}
 }

@@ -1,145 +1,255 @@
 package rollout
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"strings"
 	"testing"
-	"time"
 
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/model/controllers/pusher"
+	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
-const testBake = 60_000
-
-// newObservation returns a fleet-wide rollout over two services with 12 hosts in 3 zones each.
-// The named hosts are left out of the recording and are not connected.
-func newObservation(budget int, absent ...string) *Observation {
-	o := &Observation{
-		Rollout: &Rollout{Definition: Definition{
-			ID: "r", Services: []string{"api", "web"}, Stages: []spec.Stage{{Budget: spec.Budget{Hosts: budget}, Bake: testBake}},
-			Pusher: controller.PusherSettings{AutoRollback: true},
-		}},
-		Records: map[string]HostRecord{}, Policy: new(spec.NewDefaultPolicy()), Recording: &Recording{}, Connected: &Membership{},
+func TestHealthyRolloutIsSpreadAndBakesForMinBake(t *testing.T) {
+	f, groups := newTestFleet(t, 6), map[[2]string]bool{}
+	f.expectRun(1, "0s stage 6", "")
+	for _, record := range f.Records {
+		groups[[2]string{record.Service, record.Zone}] = true
 	}
-	for index := range 24 {
-		service := []string{"api", "web"}[index/12]
-		if member := (Member{Name: fmt.Sprint(service, index%12), Service: service, Zone: fmt.Sprint(index % 3)}); !slices.Contains(absent, member.Name) {
-			o.Recording.AddMember(member)
-			o.Connected.AddMember(member)
-		}
-	}
-	return o
+	testsupport.AssertEqual(t, "pairs of service and zone in the first stage", len(groups), 6)
+	f.expectRun(1000, "122s stage 6, 244s stage 6, 366s stage 6, 488s finish", "")
 }
 
-// addCanary records a first stage of the host api0.
-func addCanary(o *Observation, record HostRecord) *Planner {
-	record.Member, record.IsUpdated = Member{Name: "api0", Service: "api", Zone: "0"}, record.Status == HostConfirmed
-	o.Rollout.ForwardStageCount, o.Records["api0"] = 1, record
-	planner := NewPlanner(pusher.Controller{}, o.Rollout)
-	planner.PlanStep(1, o)
-	return planner
+func TestBakeSurvivesFrequentLeaderChanges(t *testing.T) {
+	f := newTestFleet(t, 1)
+	for range 40 {
+		f.runFor(3)
+		f.planner = nil
+	}
+	testsupport.AssertEqual(t, "stages within the bake", f.Rollout.CountStages(), 1)
+	f.expectRun(3, "122s stage 1", "")
 }
 
-func TestStageIsSpreadOverServicesAndZones(t *testing.T) {
-	o, groups := newObservation(6), map[[2]string]bool{}
-	for _, member := range NewPlanner(pusher.Controller{}, o.Rollout).PlanStep(1, o).Hosts {
-		groups[[2]string{member.Service, member.Zone}] = true
-	}
-	if len(groups) != 6 {
-		t.Errorf("groups = %v; expected one host of each service in each zone", groups)
-	}
-}
-
-func TestNewLeaderContinuesABakeFromTheCheckpoint(t *testing.T) {
-	o := newObservation(1)
-	o.Rollout.Checkpoint = addCanary(o, HostRecord{Status: HostConfirmed}).PlanStep(testBake/2, o).Checkpoint
-	successor := NewPlanner(pusher.Controller{}, o.Rollout)
-	if early, due := successor.PlanStep(testBake/2-1, o), successor.PlanStep(1, o); early.Action != ActionWait || due.Action != ActionStage {
-		t.Errorf("just before the end of the bake: %+v; at its end: %+v", early, due)
+func TestEachExcessOfTheCanaryReversesTheRollout(t *testing.T) {
+	for _, test := range []struct {
+		report          *twinv1.HealthReport
+		expected, cause string
+	}{
+		{&twinv1.HealthReport{WasHealthy: true, FailingMillis: 10_000}, "7s reverse, 8s stage 1, 9s finish", "100.0% of the updated hosts"},
+		{&twinv1.HealthReport{ReloadFailed: true}, "7s reverse, 8s stage 1, 9s finish", "unhealthy"},
+		{&twinv1.HealthReport{Healthy: true, RestartCount: 2}, "7s reverse, 8s stage 1, 9s finish", "unhealthy"},
+		{&twinv1.HealthReport{Healthy: true, CpuMillicores: 900, PastCpuMillicores: 500}, "242s reverse, 243s stage 1, 244s finish", "cpu_cost"},
+		{&twinv1.HealthReport{Healthy: true, StartupMillis: 9000, PastStartupMillis: 5000}, "242s stage 1", ""},
+		{&twinv1.HealthReport{Healthy: true, RestartCount: 1}, "242s stage 6", ""},
+		{&twinv1.HealthReport{Healthy: true, CpuMillicores: 590, PastCpuMillicores: 500}, "122s stage 6, 244s stage 6", ""},
+	} {
+		f := newTestFleet(t, 1, 6)
+		f.onApply = func(host string) { f.reports[host] = test.report }
+		f.expectRun(245, "0s stage 1, "+test.expected, test.cause)
 	}
 }
 
-func TestSilentCanaryStopsTheRolloutUntilALaterRecordingLacksIt(t *testing.T) {
-	for _, status := range []HostStatus{HostListed, HostConfirmed} {
-		o := newObservation(1, "api0")
-		planner := addCanary(o, HostRecord{Status: status, ListedAt: time.Unix(100, 0)})
-		if proposal := planner.PlanStep(testBake, o); proposal.Action != ActionWait || !strings.Contains(proposal.WaitingFor, "health reports") {
-			t.Errorf("%s canary is disconnected: %+v", status, proposal)
-		}
-		o.Recording.End = time.Unix(101, 0)
-		planner.PlanStep(1, o)
-		if proposal := planner.PlanStep(testBake, o); len(proposal.Hosts) != 1 || (len(proposal.Departed) == 1) != (status == HostListed) {
-			t.Errorf("%s canary has left the fleet: %+v", status, proposal)
-		}
+func TestSmallExcessOverTheEnvelopeNeedsASecondHost(t *testing.T) {
+	for cause, report := range map[string]*twinv1.HealthReport{
+		"cpu_cost":     {Healthy: true, CpuMillicores: 700, PastCpuMillicores: 500},
+		"startup_time": {Healthy: true, StartupMillis: 7500, PastStartupMillis: 5000},
+	} {
+		f := newTestFleet(t, 1, 6)
+		f.Rollout.Services = []string{"api"}
+		f.onApply = func(host string) { f.reports = map[string]*twinv1.HealthReport{host: report} }
+		f.expectRun(485, "0s stage 1, 242s stage 1, 484s reverse", cause)
 	}
 }
 
-func TestUnhealthyCanaryReversesOrPausesTheRollout(t *testing.T) {
-	for autoRollback, expected := range map[bool]Action{true: ActionReverse, false: ActionWait} {
-		o := newObservation(1)
-		o.Rollout.Pusher = controller.PusherSettings{AutoRollback: autoRollback, MaxErrorRate: controller.One / 2}
-		proposal := addCanary(o, HostRecord{Status: HostConfirmed, IsUnhealthy: true}).PlanStep(testBake, o)
-		if proposal.Action != expected || !strings.Contains(proposal.Reason+proposal.WaitingFor, "100.0%") {
-			t.Errorf("auto_rollback = %t: %+v", autoRollback, proposal)
+func TestValueThatBreaksOneServiceIsReversedThoughRepairHidesIt(t *testing.T) {
+	f := newTestFleet(t, 2)
+	f.onApply = func(host string) {
+		if f.Records[host].Service == "api" {
+			f.Records[host], _ = ApplyReport(f.Rollout, f.Records[host], Report{})
 		}
+	}
+	f.expectRun(12, "0s stage 2, 11s reverse", `service "api" failed or vanished`)
+}
+
+func TestFailedStageWithoutAutoRollbackWaitsAndFreesItsBudget(t *testing.T) {
+	f := newTestFleet(t, 1)
+	f.Rollout.Pusher.AutoRollback, f.onApply = false, func(host string) { f.failHost(host, true) }
+	f.expectRun(300, "0s stage 1", "recovery: 100.0%")
+	testsupport.AssertEqual(t, "charged services", len(f.Rollout.Charged), 0)
+}
+
+func TestStageWithoutEvidenceIsRepeatedOnceAtItsSize(t *testing.T) {
+	for name, loseHost := range map[string]func(f *testFleet, host string){
+		"vanished":      func(f *testFleet, host string) { delete(f.agents, host) },
+		"never healthy": func(f *testFleet, host string) { f.failHost(host, false) },
+		"frozen":        func(f *testFleet, host string) { f.isFrozen[host] = true },
+		"no signals":    func(f *testFleet, _ string) { f.Signals = &Signals{Err: errors.New("refused")} },
+		"reimaged": func(f *testFleet, host string) {
+			f.Records[host], _ = ApplyReport(f.Rollout, f.Records[host], Report{})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newTestFleet(t, 1, 6)
+			f.onApply = func(host string) { loseHost(f, host) }
+			f.runFor(275)
+			if r := f.Rollout; r.ForwardStageCount != 2 || len(f.Records) != 2 || !r.IsReversing {
+				t.Errorf("%d stages listed %d hosts, reason %q; expected two canaries and a reversal", r.ForwardStageCount, len(f.Records), r.Reason)
+			}
+		})
 	}
 }
 
-// countProposedHosts records a baked stage in which the updated hosts confirmed, leaves only the
-// hosts that isConnected accepts connected, and counts the next proposal's hosts by service.
-func countProposedHosts(o *Observation, updated []Member, isConnected func(Member) bool) (Proposal, map[string]int) {
-	o.Rollout.ForwardStageCount, o.Connected = 1, &Membership{}
-	for _, member := range updated {
-		o.Records[member.Name] = HostRecord{Member: member, Status: HostConfirmed, IsUpdated: true}
+func TestPlanContinuesAfterARepeatedStage(t *testing.T) {
+	f := newTestFleet(t, 1, 2, 4)
+	f.runFor(1)
+	for name := range f.Records {
+		delete(f.agents, name)
 	}
-	o.Recording.visitTargets(o.Rollout, func(member Member) {
-		if isConnected(member) {
-			o.Connected.AddMember(member)
-		}
-	})
-	planner, counts := NewPlanner(pusher.Controller{}, o.Rollout), map[string]int{}
-	planner.PlanStep(1, o)
-	proposal := planner.PlanStep(testBake, o)
-	for _, member := range proposal.Hosts {
-		counts[member.Service]++
-	}
-	return proposal, counts
+	f.expectRun(400, "132s stage 1, 254s stage 2, 376s stage 4", "")
 }
 
-func TestSilentHostsUseUpTheirOwnServicesBudget(t *testing.T) {
-	for updatedCount, expected := range map[int]int{1: 0, 3: 2} {
-		o := newObservation(24)
-		updated := slices.Concat(o.Recording.byService["api"][:updatedCount], o.Recording.byService["web"][:3])
-		if _, counts := countProposedHosts(o, updated, func(member Member) bool { return member.Name != "api0" }); counts["api"] != expected || counts["web"] != 3 {
-			t.Errorf("one of %d updated api hosts is silent: the next stage has %v", updatedCount, counts)
+func TestRequestErrorsOfTheCanaryOrACallerReverseTheRollout(t *testing.T) {
+	for service, cause := range map[string]string{"api": `updated hosts of service "api"`, "web": `caller "web"`} {
+		f := newTestFleet(t, 1)
+		f.Rollout.Services, f.Signals = []string{"api"}, &Signals{ErrorRates: map[string]health.Reading{}}
+		f.Limits.Services["api"] = ServiceLimits{Limits: f.Limits.Services["api"].Limits, Callers: []string{"web"}}
+		f.runFor(1)
+		for name, agent := range f.agents {
+			reading := health.Reading{IsKnown: true}
+			if agent.GetService() == service && (service == "web" || f.Records[name].IsUpdated) {
+				reading.After = int64(spec.One / 10)
+			}
+			f.Signals.ErrorRates[name] = reading
 		}
+		f.expectRun(100, "62s reverse, 63s stage 1, 64s finish", cause)
 	}
 }
 
-func TestRolloutCompletesWithoutDownHostsOnlyIfTheyFitOneStage(t *testing.T) {
-	for downCount, expected := range map[int]Action{3: ActionFinish, 4: ActionWait} {
-		o := newObservation(24)
-		o.Recording.IsDown = map[string]bool{}
-		for _, member := range o.Recording.byService["api"][:downCount] {
-			o.Recording.IsDown[member.Name] = true
+func TestOrdinaryFailureAndScalingNeitherDelayNorReverse(t *testing.T) {
+	f := newTestFleet(t, 6)
+	f.runFor(400)
+	f.failHost("api0", true)
+	delete(f.agents, "web0")
+	for index := range 8 {
+		f.connectHost("web", 100+index)
+		f.expectRun(10, "", "")
+	}
+	f.expectRun(100, "488s finish", "")
+}
+
+func TestUnavailableHostsUseUpTheirServicesBudget(t *testing.T) {
+	// The hosts that are down get the value only if no healthy host can be spared.
+	for downCount, expected := range map[int][2]int{0: {3, 0}, 2: {1, 0}, 3: {0, 3}, 11: {0, 3}} {
+		f := newTestFleet(t, 24)
+		f.Rollout.Services = []string{"api"}
+		for index := range downCount {
+			f.failHost(fmt.Sprint("api", index), false)
 		}
-		updated := slices.Concat(o.Recording.byService["api"][downCount:], o.Recording.byService["web"])
-		if proposal, _ := countProposedHosts(o, updated, func(member Member) bool { return !o.Recording.IsDown[member.Name] }); proposal.Action != expected {
-			t.Errorf("%d hosts are down: %+v", downCount, proposal)
+		f.runFor(1)
+		var counts [2]int
+		for name := range f.Records {
+			if f.agents[name].GetUnavailable() {
+				counts[1]++
+			} else {
+				counts[0]++
+			}
 		}
+		testsupport.AssertEqual(t, fmt.Sprintf("listed healthy and down hosts with %d down", downCount), counts, expected)
 	}
 }
 
-func TestHostBelongsToTheServiceThatItsAgentNames(t *testing.T) {
-	for service, expectedCount := range map[string]int{"api": 0, "web": 1} {
-		o := newObservation(24)
-		o.Rollout.Services, o.Connected = []string{service}, &Membership{}
-		o.Connected.AddMember(Member{Name: "api0", Service: "web"})
-		if proposal := NewPlanner(pusher.Controller{}, o.Rollout).PlanStep(1, o); len(proposal.Hosts) != expectedCount {
-			t.Errorf("rollout to %s: %+v", service, proposal)
+func TestCutOffHostIsUnavailableUntilARecordingShowsThat(t *testing.T) {
+	f := newTestFleet(t, 3)
+	f.Rollout.Services = []string{"api"}
+	f.Policy.MaxServicePercent = 30 * spec.One
+	f.expectRun(1, "0s stage 3", "")
+	host := slices.Min(slices.Collect(maps.Keys(f.Records)))
+	delete(f.agents, host)
+	f.expectRun(200, "122s stage 2", "")
+	f.Recording.IsDown = map[string]bool{host: true}
+	f.expectRun(100, "244s stage 3", "")
+}
+
+func TestPercentagesCountConnectedHostsAndAbsentOnesCatchUpWithinTheBudget(t *testing.T) {
+	f := newTestFleet(t, 0)
+	f.Rollout.Services, f.Rollout.Stages[0].Budget = []string{"api"}, spec.Budget{Fraction: spec.One / 4}
+	for index := 4; index < 12; index++ {
+		delete(f.agents, fmt.Sprint("api", index))
+	}
+	f.expectRun(600, "0s stage 1, 122s stage 1, 244s stage 1, 366s stage 1, 498s finish", "")
+	for index := 4; index < 12; index++ {
+		f.connectHost("api", index)
+		member := Member{Name: fmt.Sprint("api", index), Service: "api"}
+		f.Records[member.Name], _ = ApplyReport(f.Rollout, HostRecord{Member: member}, Report{})
+	}
+	f.Rollout.IsCatchingUp, f.planner = true, nil
+	f.expectRun(100, "499s stage 3", "")
+	f.onApply = func(host string) { f.failHost(host, true) }
+	f.expectRun(600, "621s stage 3", "recovery")
+}
+
+type failingPusher struct{}
+
+func (failingPusher) Decide(*controller.PusherInput, *controller.Decision) error {
+	return errors.New("crashed")
+}
+
+func TestRevertNeedsNoPusherOrRecordingAndRestoresDownHostsFirst(t *testing.T) {
+	f := newTestFleet(t, 1)
+	f.Rollout.Services = []string{"api"}
+	f.runFor(7 * 122)
+	index := 0
+	for name := range f.Records {
+		index++
+		if index > 1 {
+			f.failHost(name, true)
 		}
+	}
+	f.Rollout.IsReversing, f.Rollout.Stages[0].Bake = true, 10*spec.Second
+	f.planner, f.pusher, f.Limits, f.Recording = nil, failingPusher{}, nil, &Recording{}
+	f.expectRun(100, "854s stage 3, 865s stage 3, 876s stage 1, 877s finish", "")
+}
+
+func TestHaltedStageFreesItsBudgetAndIsListedAgain(t *testing.T) {
+	f := newTestFleet(t, 1, 2, 4)
+	f.runFor(122)
+	f.isCutOff = true
+	f.expectRun(1, "122s stage 2", "")
+	f.IsHalted, f.isCutOff = true, false
+	f.expectRun(200, "", "")
+	testsupport.AssertEqual(t, "charged services", len(f.Rollout.Charged), 0)
+	f.IsHalted = false
+	f.expectRun(200, "323s stage 2, 445s stage 4", "")
+}
+
+func TestRolloutNamesTheHostsThatItCannotUse(t *testing.T) {
+	for cause, edit := range map[string]func(*twinv1.HostPresence){
+		`an upgrade of the agent on 24 hosts, such as "api0"`: func(agent *twinv1.HostPresence) { agent.Instance = "" },
+		`such as "api0": disk full`:                           func(agent *twinv1.HostPresence) { agent.Error = "disk full" },
+		`the agent on 24 hosts`:                               func(agent *twinv1.HostPresence) { agent.Service = "moved" },
+	} {
+		f := newTestFleet(t, 1)
+		for _, agent := range f.agents {
+			edit(agent)
+		}
+		f.expectRun(300, "", cause)
+	}
+}
+
+func TestStageKeepsItsHostsWhileItWaitsForVerdicts(t *testing.T) {
+	f := newTestFleet(t, 6)
+	f.IsHalted = true
+	f.runFor(1)
+	f.IsHalted = false
+	first := f.planner.PlanStep(1000, &f.Observation)
+	for index := range 50 {
+		f.Agents.AddAgent(&twinv1.HostPresence{Host: fmt.Sprint("new", index), Service: "api", Instance: "i"})
+	}
+	if second := f.planner.PlanStep(30_000, &f.Observation); len(first.Hosts) != 6 || !slices.Equal(first.Hosts, second.Hosts) {
+		t.Errorf("hosts %v became %v", first.Hosts, second.Hosts)
 	}
 }

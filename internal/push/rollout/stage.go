@@ -15,6 +15,8 @@ type Stage struct {
 	ConfirmedCount int           `json:"confirmed_count"`
 	Bake           spec.Duration `json:"bake"`
 	StartedAt      time.Time     `json:"started_at"`
+	// ReleasedAt is set if the stage freed its budgets before the next one started.
+	ReleasedAt time.Time `json:"released_at,omitzero"`
 	// IsCatchUp marks a stage after the rollout's end.
 	IsCatchUp bool `json:"catch_up,omitempty"`
 	// Snapshot pins the mixes on which a forward stage passed.
@@ -40,7 +42,7 @@ type HostRecord struct {
 	Member
 	Status    HostStatus `json:"status"`
 	IsReverse bool       `json:"reverse,omitempty"`
-	// Stage and ListedAt belong to the first stage that listed the host in this direction.
+	// Stage and ListedAt belong to the last stage that listed the host.
 	Stage    int       `json:"stage"`
 	ListedAt time.Time `json:"listed_at"`
 	// IsUpdated is true from the confirmation of the new config to that of its removal.

@@ -3,86 +3,155 @@ package supervisor
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/base/wakeup"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
 const (
 	invitationInterval = time.Second
-	// checkpointInterval bounds the part of a bake that a failover repeats.
-	checkpointInterval = 5 * time.Second
-	// releaseDelay outlasts every permit that was granted before an abort.
-	releaseDelay = rollout.PermitLifetime + time.Second
+	// A failover repeats the part of a bake since the last checkpoint. The interval starts short and grows
+	// with the term, so a bake ends even if every leader lasts only a second.
+	minCheckpointInterval = 200 * time.Millisecond
+	maxCheckpointInterval = 5 * time.Second
+	// limitsInterval is the time after which the limits follow a new policy.
+	limitsInterval    = time.Minute
+	minSignalInterval = 500 * time.Millisecond
+	maxSignalInterval = 15 * time.Second
 )
 
-type observation struct {
-	rollout.Observation
-	isHalted bool
-}
-
 // driver performs the I/O of one rollout's planner. It has its own goroutine, so that a
-// pusher process that hangs delays no other rollout.
+// pusher that hangs delays no other rollout.
 type driver struct {
 	supervisor *Supervisor
-	// observations holds the newest observation. Only the supervisor uses submitted.
-	observations chan *observation
-	submitted    *observation
+	// observations holds the newest observation, and submitted is the last one that was put there.
+	observations chan *rollout.Observation
+	submitted    atomic.Pointer[rollout.Observation]
+	// Other goroutines load these, so that a revert waits for neither a snapshot nor Prometheus.
+	limits  atomic.Pointer[loadedLimits]
+	signals atomic.Pointer[rollout.Signals]
 
 	planner *rollout.Planner
 	// The times are monotonic readings.
-	steppedAt, savedAt, invitedAt, abortedAt time.Time
+	startedAt, steppedAt, savedAt, invitedAt time.Time
 	invitedStage                             int
 }
 
-func newDriver(supervisor *Supervisor) *driver {
-	return &driver{supervisor: supervisor, observations: make(chan *observation, 1), steppedAt: time.Now(), savedAt: time.Now()}
+type loadedLimits struct {
+	limits *rollout.Limits
+	err    error
+}
+
+func newDriver(supervisor *Supervisor, first *rollout.Observation) *driver {
+	now := time.Now()
+	d := &driver{supervisor: supervisor, observations: make(chan *rollout.Observation, 1), startedAt: now, steppedAt: now, savedAt: now}
+	d.limits.Store(&loadedLimits{})
+	d.signals.Store(&rollout.Signals{Err: errors.New("Prometheus has not answered yet")}) //nolint:staticcheck // A proper noun.
+	d.submitObservation(first)
+	return d
 }
 
 // submitObservation replaces an observation that the driver has not taken yet.
-func (d *driver) submitObservation(current *observation) {
+func (d *driver) submitObservation(current *rollout.Observation) {
 	select {
 	case <-d.observations:
 	default:
 	}
-	d.submitted = current
+	d.submitted.Store(current)
 	d.observations <- current
 }
 
+// run returns when ctx ends.
 func (d *driver) run(ctx context.Context) {
-	pusher := &snapshotPusher{ctx: ctx, supervisor: d.supervisor}
-	defer pusher.close()
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { repeatUntilDone(ctx, d.loadLimits) })
+	background.Go(func() { repeatUntilDone(ctx, d.loadSignals) })
+	r := d.submitted.Load().Rollout
+	d.planner = rollout.NewPlanner(d.supervisor.OpenPusher(ctx, r.Snapshot), r)
+	warnings := rate.Sometimes{Interval: warningInterval}
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case current, isOpen := <-d.observations:
-			if !isOpen {
-				return
-			}
-			if d.planner == nil {
-				pusher.snapshotID, d.planner = current.Rollout.Snapshot, rollout.NewPlanner(pusher, current.Rollout)
-			}
-			if err := d.stepRollout(ctx, current); err != nil && !errors.Is(err, ledger.ErrConflict) && ctx.Err() == nil {
-				d.supervisor.Hub.logger.Warn("cannot advance a rollout", "rollout", current.Rollout.ID, "error", err)
+		case current := <-d.observations:
+			if err := d.stepRollout(ctx, *current); err != nil && !errors.Is(err, ledger.ErrConflict) && ctx.Err() == nil {
+				warnings.Do(func() { d.supervisor.Hub.logger.Warn("cannot advance a rollout", "rollout", r.ID, "error", err) })
 			}
 		}
 	}
 }
 
-// stepRollout plans one step. The rollout's clock stands still while it is halted.
-func (d *driver) stepRollout(ctx context.Context, current *observation) error {
+// repeatUntilDone calls action again after each delay that it returns.
+func repeatUntilDone(ctx context.Context, action func(context.Context) time.Duration) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(action(ctx)):
+		}
+	}
+}
+
+func (d *driver) loadLimits(ctx context.Context) time.Duration {
+	current := d.submitted.Load()
+	if current.Rollout.IsReversing {
+		return limitsInterval
+	}
+	loaded := loadedLimits{limits: d.limits.Load().limits}
+	change, topology, err := d.supervisor.LoadRehearsal(ctx, current.Rollout)
+	if err == nil {
+		loaded.limits, err = computeLimits(current.Rollout, change, topology, current.Policy)
+	}
+	loaded.err = err
+	d.limits.Store(&loaded)
+	wakeup.Send(d.supervisor.observationRequests)
+	if err != nil {
+		return time.Second
+	}
+	return limitsInterval
+}
+
+func (d *driver) loadSignals(ctx context.Context) time.Duration {
+	current := d.submitted.Load()
+	r, now := current.Rollout, time.Now()
+	bake := r.GetCurrentBake(current.Policy).Standard()
+	if current.Policy.Signals != nil && !r.IsReversing {
+		query := signalQuery{
+			Signals: current.Policy.Signals, isHost: func(name string) bool { return current.Agents.ByName[name] != nil },
+			before: r.StartedAt, confirmedAt: now.Add(-bake / 4), now: now,
+		}
+		if r.HasEnded() {
+			query.before = d.startedAt
+		}
+		d.signals.Store(query.readSignals(ctx))
+	}
+	return min(max(bake/10, minSignalInterval), maxSignalInterval)
+}
+
+func (d *driver) stepRollout(ctx context.Context, current rollout.Observation) error {
 	r, elapsed := current.Rollout, time.Since(d.steppedAt).Truncate(time.Millisecond)
 	d.steppedAt = d.steppedAt.Add(elapsed)
-	if r.HasEnded() && !r.IsCatchingUp {
-		return d.releaseBudget(ctx, r)
+	loaded := d.limits.Load()
+	current.Limits, current.LimitsError = loaded.limits, loaded.err
+	if current.Policy.Signals != nil {
+		current.Signals = d.signals.Load()
 	}
-	if d.abortedAt = (time.Time{}); current.isHalted {
-		return nil
+	d.inviteUnconfirmed(&current)
+	proposal := d.planner.PlanStep(elapsed.Milliseconds(), &current)
+	// A step over a whole fleet takes tens of milliseconds. The pause keeps that to a fifth of a core.
+	pause := min(time.Second, observationPauseFactor*time.Since(d.steppedAt))
+	defer time.Sleep(pause)
+	if survey := d.planner.TakeSurvey(); survey != nil {
+		d.supervisor.Hub.Presence.sendInvitation(survey)
 	}
-	d.inviteUnconfirmed(current)
-	proposal := d.planner.PlanStep(elapsed.Milliseconds(), &current.Observation)
 	if proposal.Action != rollout.ActionWait {
 		waitingFor, err := d.submitAction(ctx, r, proposal)
 		if errors.Is(err, ledger.ErrGateRefused) {
@@ -91,9 +160,14 @@ func (d *driver) stepRollout(ctx context.Context, current *observation) error {
 		if waitingFor == "" {
 			return err
 		}
-		proposal = d.planner.ConvertToWait(proposal, waitingFor)
+		proposal = d.planner.ConvertToWait(r, proposal, waitingFor)
 	}
-	if proposal.WaitingFor == r.WaitingFor && time.Since(d.savedAt) < checkpointInterval {
+	interval := min(max(time.Since(d.startedAt)/8, minCheckpointInterval), maxCheckpointInterval)
+	isNews := proposal.Action != rollout.ActionWait || proposal.Checkpoint.StageCount != r.Checkpoint.StageCount
+	if proposal.WaitingFor != r.WaitingFor {
+		interval = minCheckpointInterval
+	}
+	if !isNews && time.Since(d.savedAt) < interval {
 		return nil
 	}
 	return d.submitProposal(ctx, r, proposal)
@@ -111,36 +185,26 @@ func (d *driver) submitProposal(ctx context.Context, r *rollout.Rollout, proposa
 	if err := hub.ledger.AdvanceRollout(ctx, proposal, ledger.RehearsedMix{}, d.supervisor.BuiltIn); err != nil {
 		return err
 	}
-	if d.savedAt = time.Now(); proposal.Action != rollout.ActionWait {
+	d.savedAt = time.Now()
+	if proposal.Action != rollout.ActionWait {
 		hub.logger.Info("rollout advanced", "rollout", r.ID, "action", proposal.Action, "stage", proposal.ExpectedStage,
 			"new_hosts", len(proposal.Hosts), "reversing", r.IsReversing, "reason", proposal.Reason)
 	}
 	return nil
 }
 
-// releaseBudget frees the stage of an aborted rollout once its permits have expired.
-func (d *driver) releaseBudget(ctx context.Context, r *rollout.Rollout) error {
-	if d.abortedAt.IsZero() {
-		d.abortedAt = time.Now()
-	}
-	if time.Since(d.abortedAt) < releaseDelay {
-		return nil
-	}
-	return d.submitProposal(ctx, r, rollout.Proposal{Rollout: r.ID, Action: rollout.ActionFinish, ExpectedStage: r.CountStages(), ExpectedRevision: r.Revision})
-}
-
 // inviteUnconfirmed prompts the current stage's hosts until they confirm it.
-func (d *driver) inviteUnconfirmed(current *observation) {
+func (d *driver) inviteUnconfirmed(current *rollout.Observation) {
 	stage := current.Rollout.CountStages() - 1
-	if stage == d.invitedStage && time.Since(d.invitedAt) < invitationInterval {
+	if current.IsHalted || stage == d.invitedStage && time.Since(d.invitedAt) < invitationInterval {
 		return
 	}
-	var hosts []string
+	invitation := &twinv1.Invitation{Rollout: current.Rollout.ID, Stage: uint32(stage)}
 	for name, record := range current.Records {
 		if current.Rollout.IsPermitted(&record) {
-			hosts = append(hosts, name)
+			invitation.Hosts = append(invitation.Hosts, name)
 		}
 	}
-	d.supervisor.Hub.Presence.inviteHosts(current.Rollout.ID, stage, hosts)
+	d.supervisor.Hub.Presence.sendInvitation(invitation)
 	d.invitedStage, d.invitedAt = stage, time.Now()
 }

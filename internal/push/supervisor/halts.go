@@ -31,7 +31,7 @@ func (h *Hub) broadcastNotice(notice *twinv1.HaltNotice) bool {
 		return false
 	}
 	for session := range h.sessions {
-		session.outbox.Push(&twinv1.WatchResponse{Notices: []*twinv1.HaltNotice{notice}})
+		session.conn.SendMessage(&twinv1.WatchResponse{Notices: []*twinv1.HaltNotice{notice}})
 	}
 	return true
 }
@@ -45,6 +45,7 @@ func (h *Hub) ListHalts() []*twinv1.Halt {
 
 // Run exchanges halts with the ledger until ctx ends.
 func (h *Hub) Run(ctx context.Context) {
+	defer close(h.stopped)
 	changed, unsubscribe := h.ledger.Subscribe(ledger.TableHalts)
 	defer unsubscribe()
 	for {

@@ -5,32 +5,23 @@ package supervisor
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-	"net/http"
+	"slices"
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/api/twin/v1/twinv1connect"
 	"github.com/kobaltline/twin/internal/push/rollout"
-	"github.com/kobaltline/twin/internal/rpc/agentlink"
+	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-const (
-	maxRelayMessageBytes = 64 << 20
-	// relayTimeout ends the stream of a relay that sends nothing.
-	relayTimeout = 3 * time.Second
-	// ledgerTimeout bounds one attempt of a background ledger call.
-	ledgerTimeout = 3 * time.Second
-)
+// ledgerTimeout bounds one attempt of a background ledger call.
+const ledgerTimeout = 3 * time.Second
 
-type watchStream = connect.BidiStream[twinv1.WatchRequest, twinv1.WatchResponse]
-
-// Hub serves the relays. It implements twinv1connect.RelayServiceHandler.
+// Hub serves the relays.
 type Hub struct {
 	// Presence is what the relays report about their hosts.
 	Presence *Presence
@@ -39,8 +30,11 @@ type Hub struct {
 
 	ledger *ledger.Ledger
 	logger *slog.Logger
+	known  knownHosts
 	// haltArrivals holds a value while Run has not seen a new halt.
 	haltArrivals chan struct{}
+	// stopped is closed when Run returns.
+	stopped chan struct{}
 
 	// mutex guards the path of a halt. Nothing waits for a disk or a socket while holding it.
 	mutex sync.Mutex
@@ -50,98 +44,87 @@ type Hub struct {
 	sessions    map[*relaySession]bool
 }
 
-// relaySession is the server's end of one Watch stream.
-type relaySession struct {
-	outbox *agentlink.Queue[*twinv1.WatchResponse]
-	// Presence.mutex guards address and services, which maps connected hosts to their services.
-	address  string
-	services map[string]string
-}
-
 // NewHub returns the hub of the server with the given replica.
 func NewHub(replica *ledger.Ledger, logger *slog.Logger) *Hub {
 	return &Hub{
-		Presence: newPresence(), ledger: replica, logger: logger, haltArrivals: make(chan struct{}, 1),
+		Presence: newPresence(), ledger: replica, logger: logger, haltArrivals: make(chan struct{}, 1), stopped: make(chan struct{}),
 		uncommitted: map[string]rollout.HaltRecord{}, sessions: map[*relaySession]bool{},
 	}
 }
 
-// NewHandler returns the handler of the relays' calls. The caller authenticates them.
-func (h *Hub) NewHandler() (path string, handler http.Handler) {
-	return twinv1connect.NewRelayServiceHandler(h, connect.WithReadMaxBytes(maxRelayMessageBytes), connect.WithCompression("gzip", nil, nil))
-}
-
-// Watch sends the held halts and every later change to a relay, and records its hosts.
-func (h *Hub) Watch(ctx context.Context, stream *watchStream) error {
-	session := &relaySession{outbox: agentlink.NewQueue[*twinv1.WatchResponse](), services: map[string]string{}}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	h.addSession(session)
-	// A Send to a paused relay can block, so the session's removal does not wait for it.
-	context.AfterFunc(ctx, func() { h.removeSession(session) })
+// ServeLink calls serve, and closes conn when that returns or Run does.
+func (h *Hub) ServeLink(conn *link.Conn, serve func(*link.Conn)) {
+	defer conn.Close()
 	go func() {
-		timeout := time.AfterFunc(relayTimeout, func() { cancel(errors.New("the relay missed its heartbeats")) })
-		defer timeout.Stop()
-		request, err := stream.Receive()
-		for ; err == nil; request, err = stream.Receive() {
-			timeout.Reset(relayTimeout)
-			h.Presence.updateSession(session, request)
-		}
-		cancel(err)
-	}()
-	for {
 		select {
-		case <-ctx.Done():
-			return connect.NewError(connect.CodeUnavailable, context.Cause(ctx))
-		case <-session.outbox.Ready():
+		case <-h.stopped:
+			conn.FlushAndClose()
+		case <-conn.Context().Done():
 		}
-		for _, response := range session.outbox.PopAll() {
-			if err := stream.Send(response); err != nil {
-				return err
-			}
+	}()
+	serve(conn)
+}
+
+// ServePermits answers a relay's batches until conn ends.
+func (h *Hub) ServePermits(conn *link.Conn) {
+	link.ServeCalls(conn.Context(), conn, func(ctx context.Context, encoded []byte) ([]byte, error) {
+		var batch twinv1.GrantPermitsRequest
+		if err := proto.Unmarshal(encoded, &batch); err != nil {
+			return nil, err
 		}
-	}
+		ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+		defer cancel()
+		response, err := h.grantPermits(ctx, &batch)
+		if err != nil {
+			return nil, err
+		}
+		return proto.Marshal(response)
+	})
 }
 
-func (h *Hub) addSession(session *relaySession) {
-	h.mutex.Lock()
-	h.sessions[session] = true
-	session.outbox.Push(&twinv1.WatchResponse{Notices: h.halts.ListNotices()})
-	h.mutex.Unlock()
-	h.Presence.addSession(session)
-}
-
-func (h *Hub) removeSession(session *relaySession) {
-	h.mutex.Lock()
-	delete(h.sessions, session)
-	h.mutex.Unlock()
-	h.Presence.removeSession(session)
-}
-
-// GrantPermits answers a relay's batch from a linearizable read, once its reports are committed.
-func (h *Hub) GrantPermits(ctx context.Context, request *connect.Request[twinv1.GrantPermitsRequest]) (*connect.Response[twinv1.GrantPermitsResponse], error) {
+// grantPermits answers a batch from a linearizable read, once its reports are committed.
+func (h *Hub) grantPermits(ctx context.Context, batch *twinv1.GrantPermitsRequest) (*twinv1.GrantPermitsResponse, error) {
 	if status := h.ledger.GetStatus(); status.Leader == "" {
-		return nil, connect.NewError(connect.CodeUnavailable, ledger.ErrUnavailable)
+		return nil, ledger.ErrUnavailable
 	}
 	var grant rollout.Grant
 	err := h.ledger.Read(ctx, func(view *ledger.View) error {
-		grant = rollout.GrantPermits(view, h.GetRecording(), h.ListHalts(), request.Msg)
+		duplicates := h.refuseDuplicates(view, batch)
+		grant = rollout.GrantPermits(view, h.GetRecording(), h.ListHalts(), batch)
+		for _, index := range duplicates {
+			grant.Response.Replies[index].Duplicate = true
+		}
 		return nil
 	})
 	if err != nil {
-		return nil, connect.NewError(connect.CodeUnavailable, err)
+		return nil, err
 	}
 	for _, halt := range grant.UnknownHalts {
 		if rollout.ValidateHalt(halt) == nil {
-			h.HoldHalt(rollout.HaltRecord{ID: halt.GetId(), Rollout: halt.GetRollout(), CreatedBy: "a relay or an agent that held it"})
+			h.HoldHalt(rollout.NewRecoveredHalt(halt))
 		}
 	}
 	if len(grant.Updates) > 0 {
 		refusedHosts, err := h.ledger.UpdateHosts(ctx, grant.Updates)
 		if err != nil {
-			return nil, connect.NewError(connect.CodeUnavailable, err)
+			return nil, err
 		}
 		grant.VoidReplies(refusedHosts)
 	}
-	return connect.NewResponse(grant.Response), nil
+	return grant.Response, nil
+}
+
+// refuseDuplicates returns the indexes of the requests whose host belongs to another agent: the one that the
+// ledger knows, for as long as that is connected. It removes their instances, without which they get no permit.
+func (h *Hub) refuseDuplicates(view *ledger.View, batch *twinv1.GrantPermitsRequest) (indexes []int) {
+	for index, request := range batch.GetRequests() {
+		others := h.Presence.listOtherInstances(request.GetHost(), request.GetInstance())
+		if len(others) == 0 {
+			continue
+		}
+		if known, _ := view.GetHostConfig(request.GetHost()); slices.Contains(others, known.Instance) {
+			request.Instance, indexes = "", append(indexes, index)
+		}
+	}
+	return indexes
 }

@@ -17,17 +17,29 @@ import (
 const (
 	// trackedHaltCount is the number of recent halts whose confirmations are kept.
 	trackedHaltCount = 64
-	// hostRetention is how long a disconnected host is still expected to confirm a halt.
+	// hostRetention is how long a disconnected host that no recording has is still expected to confirm a halt.
 	hostRetention = time.Hour
 )
 
+// agentKey identifies an agent. Cloned machines have the same host and different instances.
+type agentKey struct{ host, instance string }
+
+// connectedAgent is an agent with a stream to at least one relay.
+type connectedAgent struct {
+	presence *twinv1.HostPresence
+	sessions []*relaySession
+}
+
 // Presence is soft state that the relays send to every server: which hosts are connected,
-// and which have confirmed each halt.
+// how healthy they are, and which have confirmed each halt.
 type Presence struct {
 	mutex    sync.Mutex
 	sessions map[*relaySession]bool
-	// connected is nil if it must be rebuilt from sessions.
+	// agents holds the agents of each host, oldest first.
+	agents map[string][]*connectedAgent
+	// connected and selected are nil if they must be rebuilt from agents.
 	connected *rollout.Membership
+	selected  *rollout.Agents
 	lastSeen  map[string]time.Time
 	// confirmations maps a halt's ID to a set of hosts.
 	confirmations *simplelru.LRU[string, map[string]bool]
@@ -36,7 +48,10 @@ type Presence struct {
 func newPresence() *Presence {
 	// The only error is a size below one.
 	confirmations, _ := simplelru.NewLRU[string, map[string]bool](trackedHaltCount, nil)
-	return &Presence{sessions: map[*relaySession]bool{}, lastSeen: map[string]time.Time{}, confirmations: confirmations}
+	return &Presence{
+		sessions: map[*relaySession]bool{}, agents: map[string][]*connectedAgent{},
+		lastSeen: map[string]time.Time{}, confirmations: confirmations,
+	}
 }
 
 func (p *Presence) addSession(session *relaySession) {
@@ -50,37 +65,122 @@ func (p *Presence) removeSession(session *relaySession) {
 	defer p.mutex.Unlock()
 	delete(p.sessions, session)
 	now := time.Now()
-	for host := range session.services {
-		p.lastSeen[host], p.connected = now, nil
+	for key := range session.agents {
+		p.removeAgent(session, key, now)
 	}
 }
 
 func (p *Presence) updateSession(session *relaySession, request *twinv1.WatchRequest) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	session.address = request.GetRelayAddress()
+	session.address = cmp.Or(session.address, request.GetRelayAddress())
 	now := time.Now()
 	for _, presence := range request.GetHosts() {
-		host := presence.GetHost()
-		if service, isKnown := session.services[host]; presence.GetDisconnected() {
-			delete(session.services, host)
-			p.lastSeen[host], p.connected = now, nil
-		} else if !isKnown || service != presence.GetService() {
-			session.services[host] = presence.GetService()
-			p.lastSeen[host], p.connected = now, nil
+		key := agentKey{presence.GetHost(), presence.GetInstance()}
+		if presence.GetDisconnected() {
+			p.removeAgent(session, key, now)
+			continue
 		}
-		for _, id := range presence.GetHalts() {
-			hosts, found := p.confirmations.Get(id)
-			if !found {
-				hosts = map[string]bool{}
-				p.confirmations.Add(id, hosts)
+		if session.agents[key] == nil {
+			session.agents[key] = p.addAgent(session, presence, now)
+		}
+		// Each presence arrives through two relays. Those of an older release have no version.
+		if agent := session.agents[key]; presence.GetVersion() > agent.presence.GetVersion() {
+			if presence.GetDuplicate() != agent.presence.GetDuplicate() {
+				p.connected = nil
 			}
-			hosts[host] = true
+			agent.presence, p.selected = presence, nil
 		}
+		p.recordConfirmations(presence)
 	}
 }
 
-// GetConnected returns the hosts that have a stream to a relay. The result is immutable.
+func (p *Presence) findAgent(key agentKey) *connectedAgent {
+	for _, agent := range p.agents[key.host] {
+		if agent.presence.GetInstance() == key.instance {
+			return agent
+		}
+	}
+	return nil
+}
+
+func (p *Presence) addAgent(session *relaySession, presence *twinv1.HostPresence, now time.Time) *connectedAgent {
+	host := presence.GetHost()
+	agent := p.findAgent(agentKey{host, presence.GetInstance()})
+	if agent == nil {
+		agent = &connectedAgent{presence: presence}
+		p.agents[host] = append(p.agents[host], agent)
+		p.lastSeen[host], p.connected, p.selected = now, nil, nil
+	}
+	agent.sessions = append(agent.sessions, session)
+	return agent
+}
+
+func (p *Presence) removeAgent(session *relaySession, key agentKey, now time.Time) {
+	agent := session.agents[key]
+	if agent == nil {
+		return
+	}
+	delete(session.agents, key)
+	agent.sessions = slices.DeleteFunc(agent.sessions, func(other *relaySession) bool { return other == session })
+	if len(agent.sessions) > 0 {
+		return
+	}
+	p.agents[key.host] = slices.DeleteFunc(p.agents[key.host], func(other *connectedAgent) bool { return other == agent })
+	if len(p.agents[key.host]) == 0 {
+		delete(p.agents, key.host)
+	}
+	p.lastSeen[key.host], p.connected, p.selected = now, nil, nil
+}
+
+func (p *Presence) recordConfirmations(presence *twinv1.HostPresence) {
+	for _, id := range presence.GetHalts() {
+		hosts, found := p.confirmations.Get(id)
+		if !found {
+			hosts = map[string]bool{}
+			p.confirmations.Add(id, hosts)
+		}
+		hosts[presence.GetHost()] = true
+	}
+}
+
+// listOtherInstances returns the connected agents of host other than instance.
+func (p *Presence) listOtherInstances(host, instance string) (instances []string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, agent := range p.agents[host] {
+		if other := agent.presence.GetInstance(); other != instance && other != "" {
+			instances = append(instances, other)
+		}
+	}
+	return instances
+}
+
+// GetAgents returns the presence of each connected host, without the agents of controllers. Of a host's
+// clones it has the one that gets the permits. The result is immutable.
+func (p *Presence) GetAgents() *rollout.Agents {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.selectAgents()
+}
+
+func (p *Presence) selectAgents() *rollout.Agents {
+	if p.selected != nil {
+		return p.selected
+	}
+	p.selected = rollout.NewAgents(len(p.agents))
+	for _, agents := range p.agents {
+		index := slices.IndexFunc(agents, func(agent *connectedAgent) bool {
+			return !agent.presence.GetDuplicate() && agent.presence.GetInstance() != ""
+		})
+		if presence := agents[max(0, index)].presence; !presence.GetController() {
+			p.selected.AddAgent(presence)
+		}
+	}
+	return p.selected
+}
+
+// GetConnected returns the hosts of GetAgents by service. The result is immutable.
 func (p *Presence) GetConnected() *rollout.Membership {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -88,14 +188,36 @@ func (p *Presence) GetConnected() *rollout.Membership {
 		return p.connected
 	}
 	p.connected = &rollout.Membership{}
-	for session := range p.sessions {
-		for host, service := range session.services {
-			p.connected.AddMember(rollout.Member{Name: host, Service: service})
-		}
+	for host, presence := range p.selectAgents().ByName {
+		p.connected.AddMember(rollout.Member{Name: host, Service: presence.GetService()})
 	}
 	expiry := time.Now().Add(-hostRetention)
-	maps.DeleteFunc(p.lastSeen, func(host string, seenAt time.Time) bool { return seenAt.Before(expiry) && !p.connected.HasMember(host) })
+	maps.DeleteFunc(p.lastSeen, func(host string, seenAt time.Time) bool { return seenAt.Before(expiry) && p.agents[host] == nil })
 	return p.connected
+}
+
+// ListDuplicateHosts returns the sorted names under which an agent is refused, because another one has the name.
+func (p *Presence) ListDuplicateHosts() (hosts []string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for host, agents := range p.agents {
+		if len(agents) > 1 && slices.ContainsFunc(agents, func(agent *connectedAgent) bool { return agent.presence.GetDuplicate() }) {
+			hosts = append(hosts, host)
+		}
+	}
+	slices.Sort(hosts)
+	return hosts
+}
+
+func (p *Presence) listControllers() (hosts []string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for host, agents := range p.agents {
+		if agents[0].presence.GetController() {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
 }
 
 // ListRelays returns the connected relays, sorted by address.
@@ -105,50 +227,29 @@ func (p *Presence) ListRelays() []api.Relay {
 	relays := []api.Relay{}
 	for session := range p.sessions {
 		if session.address != "" {
-			relays = append(relays, api.Relay{Address: session.address, HostCount: len(session.services)})
+			relays = append(relays, api.Relay{Address: session.address, HostCount: len(session.agents)})
 		}
 	}
 	slices.SortFunc(relays, func(a, b api.Relay) int { return cmp.Compare(a.Address, b.Address) })
 	return relays
 }
 
-// DescribeHalt adds the confirmations to a halt, with at most nameLimit names in each list.
-func (p *Presence) DescribeHalt(halt api.Halt, nameLimit int) api.HaltProgress {
+// sendInvitation sends each relay an invitation for its share of invitation.Hosts.
+func (p *Presence) sendInvitation(invitation *twinv1.Invitation) {
+	shares := map[*relaySession][]string{}
 	p.mutex.Lock()
-	hasConfirmed, _ := p.confirmations.Peek(halt.ID)
-	progress := api.HaltProgress{Halt: halt, AgentCount: len(hasConfirmed), ConfirmedCount: len(hasConfirmed)}
-	var confirmed, unconfirmed []string
-	for host := range p.lastSeen {
-		if !hasConfirmed[host] {
-			unconfirmed = append(unconfirmed, host)
-		}
-	}
-	if nameLimit > 0 {
-		confirmed = slices.Collect(maps.Keys(hasConfirmed))
-	}
-	p.mutex.Unlock()
-	progress.AgentCount += len(unconfirmed)
-	if nameLimit > 0 {
-		slices.Sort(confirmed)
-		slices.Sort(unconfirmed)
-		progress.ConfirmedHosts, progress.UnconfirmedHosts = confirmed[:min(nameLimit, len(confirmed))], unconfirmed[:min(nameLimit, len(unconfirmed))]
-	}
-	return progress
-}
-
-// inviteHosts sends each relay an invitation for its share of hosts.
-func (p *Presence) inviteHosts(rolloutID string, stage int, hosts []string) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for session := range p.sessions {
-		invitation := &twinv1.Invitation{Rollout: rolloutID, Stage: uint32(stage)}
-		for _, host := range hosts {
-			if _, isConnected := session.services[host]; isConnected {
-				invitation.Hosts = append(invitation.Hosts, host)
+	for _, host := range invitation.GetHosts() {
+		for _, agent := range p.agents[host] {
+			for _, session := range agent.sessions {
+				shares[session] = append(shares[session], host)
 			}
 		}
-		if len(invitation.GetHosts()) > 0 {
-			session.outbox.Push(&twinv1.WatchResponse{Invitations: []*twinv1.Invitation{invitation}})
+	}
+	p.mutex.Unlock()
+	for session, hosts := range shares {
+		share := &twinv1.Invitation{
+			Rollout: invitation.GetRollout(), Stage: invitation.GetStage(), Survey: invitation.GetSurvey(), Hosts: slices.Compact(hosts),
 		}
+		session.conn.SendMessage(&twinv1.WatchResponse{Invitations: []*twinv1.Invitation{share}})
 	}
 }

@@ -8,9 +8,10 @@ import (
 
 	"golang.org/x/time/rate"
 
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/model/controllers/process"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
@@ -20,6 +21,7 @@ const (
 	planningInterval = 200 * time.Millisecond
 	// Pausing for observationPauseFactor times an observation's duration batches confirmations.
 	observationPauseFactor = 4
+	warningInterval        = 10 * time.Second
 )
 
 // StageGate rehearses forward stages.
@@ -32,18 +34,25 @@ type StageGate interface {
 // Supervisor drives the open rollouts during one term of leadership. All that it needs after
 // a failover is in the ledger.
 type Supervisor struct {
-	Hub     *Hub
-	Gate    StageGate
-	BuiltIn ledger.BuiltInScenarios
-	// GetTopology returns a stored snapshot without its telemetry.
-	GetTopology func(ctx context.Context, snapshotID string) (*snapshot.Snapshot, error)
-	ReadPolicy  func(*ledger.View) (*spec.Policy, error)
-	// Controllers runs the pushers that snapshots pin as processes.
-	Controllers *process.Host
+	Hub        *Hub
+	Gate       StageGate
+	BuiltIn    ledger.BuiltInScenarios
+	ReadPolicy func(*ledger.View) (*spec.Policy, error)
+	// LoadRehearsal returns r's change, and the snapshot of its start without telemetry. Both are nil if that is deleted.
+	LoadRehearsal func(ctx context.Context, r *rollout.Rollout) (*spec.Change, *snapshot.Snapshot, error)
+	// OpenPusher returns, without blocking, the pusher that a snapshot pins. It is used until ctx ends, and only
+	// to choose the hosts of forward stages. Its Decide may block for a few seconds, and may fail.
+	OpenPusher func(ctx context.Context, snapshotID string) controller.Pusher
 
-	drivers   map[string]*driver
-	running   sync.WaitGroup
-	recording *rollout.Recording
+	drivers map[string]runningDriver
+	running sync.WaitGroup
+	// observationRequests holds a value while a driver has input that no observation has followed.
+	observationRequests chan struct{}
+}
+
+type runningDriver struct {
+	*driver
+	stop context.CancelFunc
 }
 
 // Run returns once ctx has ended and every driver has stopped.
@@ -51,8 +60,8 @@ func (s *Supervisor) Run(ctx context.Context) {
 	defer s.running.Wait()
 	changed, unsubscribe := s.Hub.ledger.Subscribe(ledger.TableRollouts, ledger.TableHalts)
 	defer unsubscribe()
-	s.drivers, s.recording = map[string]*driver{}, &rollout.Recording{}
-	warnings := rate.Sometimes{Interval: 10 * time.Second}
+	s.drivers, s.observationRequests = map[string]runningDriver{}, make(chan struct{}, 1)
+	warnings := rate.Sometimes{Interval: warningInterval}
 	for ctx.Err() == nil {
 		start := time.Now()
 		if err := s.observeRollouts(ctx); err != nil && ctx.Err() == nil {
@@ -62,6 +71,7 @@ func (s *Supervisor) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-changed:
+		case <-s.observationRequests:
 		case <-time.After(planningInterval):
 		}
 	}
@@ -69,52 +79,57 @@ func (s *Supervisor) Run(ctx context.Context) {
 
 // observeRollouts gives each open rollout's driver an observation from one view of the ledger.
 func (s *Supervisor) observeRollouts(ctx context.Context) error {
-	var observations []*observation
-	var latest ledger.Snapshot
+	var observations []*rollout.Observation
 	err := s.Hub.ledger.ReadLocal(func(view *ledger.View) (err error) {
-		if observations, err = s.readObservations(view); len(observations) > 0 {
-			latest, _ = view.GetLatestRecording()
-		}
+		observations, err = s.readObservations(view)
 		return err
 	})
-	if err == nil && len(observations) > 0 {
-		err = s.loadRecording(ctx, latest.ID)
-	}
 	if err != nil {
 		return err
 	}
 	closed := maps.Clone(s.drivers)
+	var agents *rollout.Agents
+	if len(observations) > 0 {
+		agents = s.Hub.Presence.GetAgents()
+	}
 	for _, current := range observations {
 		id := current.Rollout.ID
-		current.Recording, current.Connected = s.recording, s.Hub.Presence.GetConnected()
-		if delete(closed, id); s.drivers[id] == nil {
-			started := newDriver(s)
-			s.drivers[id] = started
-			s.running.Go(func() { started.run(ctx) })
+		current.Recording, current.Agents = s.Hub.GetRecording(), agents
+		delete(closed, id)
+		if running, found := s.drivers[id]; found {
+			running.submitObservation(current)
+			continue
 		}
-		s.drivers[id].submitObservation(current)
+		driverContext, stop := context.WithCancel(ctx)
+		started := newDriver(s, current)
+		s.drivers[id] = runningDriver{started, stop}
+		s.running.Go(func() { started.run(driverContext) })
+		if current.Rollout.IsReversing {
+			s.Hub.Presence.sendInvitation(&twinv1.Invitation{Hosts: s.Hub.Presence.listControllers()})
+		}
 	}
 	for id, stopped := range closed {
 		delete(s.drivers, id)
-		close(stopped.observations)
+		stopped.stop()
 		// The hosts learn that the rollout has ended, and those that missed it catch up.
-		s.Hub.Presence.inviteHosts("", 0, s.Hub.Presence.GetConnected().ListTargets(stopped.submitted.Rollout))
+		hosts := s.Hub.Presence.GetConnected().ListTargets(stopped.submitted.Load().Rollout)
+		s.Hub.Presence.sendInvitation(&twinv1.Invitation{Hosts: append(hosts, s.Hub.Presence.listControllers()...)})
 	}
 	return nil
 }
 
-func (s *Supervisor) readObservations(view *ledger.View) ([]*observation, error) {
+func (s *Supervisor) readObservations(view *ledger.View) ([]*rollout.Observation, error) {
 	policy, err := s.ReadPolicy(view)
 	if err != nil || !view.HasCurrentConfig() {
 		return nil, err
 	}
 	open := view.ListOpenRollouts()
-	observations := make([]*observation, len(open))
+	observations := make([]*rollout.Observation, len(open))
 	for index := range open {
 		r := &open[index]
-		current := &observation{Observation: rollout.Observation{Rollout: r, Open: open, Policy: policy}, isHalted: len(view.ListStoppingHalts(r)) > 0}
-		if running := s.drivers[r.ID]; running != nil && running.submitted.Rollout.Revision == r.Revision {
-			current.Records = running.submitted.Records
+		current := &rollout.Observation{Rollout: r, Open: open, Policy: policy, IsHalted: len(view.ListStoppingHalts(r)) > 0}
+		if running, found := s.drivers[r.ID]; found && running.submitted.Load().Rollout.Revision == r.Revision {
+			current.Records = running.submitted.Load().Records
 		} else {
 			current.Records = view.ListRolloutHosts(r.ID)
 		}
@@ -123,24 +138,12 @@ func (s *Supervisor) readObservations(view *ledger.View) ([]*observation, error)
 	return observations, nil
 }
 
-// loadRecording sets s.recording to the membership of a snapshot; the ID may be empty.
-func (s *Supervisor) loadRecording(ctx context.Context, snapshotID string) error {
-	if snapshotID == "" {
-		s.recording = &rollout.Recording{}
-	}
-	if snapshotID == s.recording.ID {
-		return nil
-	}
-	topology, err := s.GetTopology(ctx, snapshotID)
-	if err == nil {
-		s.recording = ReadRecording(topology)
-	}
-	return err
-}
-
 // ReadRecording returns the membership at the end of a recording, and its fleet.yaml.
 func ReadRecording(topology *snapshot.Snapshot) *rollout.Recording {
 	recording := &rollout.Recording{ID: topology.ID, End: topology.EndTime(), IsDown: map[string]bool{}, Config: topology.Config}
+	for _, spare := range topology.Spares {
+		recording.Spares = append(recording.Spares, spare.Name)
+	}
 	lastSample := topology.SampleCount - 1
 	for _, service := range topology.Services {
 		for _, slot := range service.Slots {

@@ -125,8 +125,11 @@ func PeerIdentity(state tls.ConnectionState) (Peer, bool) {
 // CoversHost reports whether the peer is an agent that may act for host.
 func (p Peer) CoversHost(host string) bool {
 	_, isListed := slices.BinarySearch(p.Hosts, host)
+	// The further services of a machine are hosts with the names MACHINE/NAME.
+	machine, _, _ := strings.Cut(host, "/")
+	_, isMachineListed := slices.BinarySearch(p.Hosts, machine)
 	_, hasWildcard := slices.BinarySearch(p.Hosts, AllHosts)
-	return p.Role == RoleAgent && (isListed || hasWildcard)
+	return p.Role == RoleAgent && (isListed || isMachineListed || hasWildcard)
 }
 
 func parseSubject(certificate *x509.Certificate) Peer {

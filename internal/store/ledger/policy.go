@@ -29,6 +29,7 @@ type PolicyRules struct {
 	MaxServicePercent spec.Ratio    `json:"max_service_percent"`
 	MaxActiveHosts    int           `json:"max_active_hosts"`
 	MaxSnapshotAge    spec.Duration `json:"max_snapshot_age"`
+	MinBake           spec.Duration `json:"min_bake"`
 	// Scenarios is empty if the built-in scenarios are required.
 	Scenarios []ScenarioReference `json:"scenarios,omitempty"`
 }
@@ -68,6 +69,7 @@ func computePolicyRules(document json.RawMessage) (PolicyRules, error) {
 		MaxServicePercent: policy.MaxServicePercent,
 		MaxActiveHosts:    policy.MaxActiveHosts,
 		MaxSnapshotAge:    policy.MaxSnapshotAge,
+		MinBake:           policy.MinBake,
 	}
 	for _, scenario := range policy.Scenarios {
 		rules.Scenarios = append(rules.Scenarios, ScenarioReference{Name: scenario.Name, Digest: scenario.Digest()})

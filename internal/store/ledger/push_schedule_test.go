@@ -22,8 +22,8 @@ type pushOracle struct {
 	received    map[string][]*twinv1.Halt
 	committedAt map[*twinv1.Halt]time.Duration
 	// isCleared holds halt IDs, and "ID/ROLLOUT" for the reverse direction of one rollout.
-	isCleared             map[string]bool
-	abortedAt, reversedAt map[string]time.Duration
+	isCleared                         map[string]bool
+	abortedAt, reversedAt, releasedAt map[string]time.Duration
 	// appliedAt is the time of the forward apply, by "ROLLOUT/HOST".
 	appliedAt   map[string]time.Duration
 	requestedAt map[uint64]time.Duration
@@ -34,7 +34,7 @@ func newPushOracle(s *pushSimulation) *pushOracle {
 	return &pushOracle{
 		s: s, received: map[string][]*twinv1.Halt{}, committedAt: map[*twinv1.Halt]time.Duration{}, isCleared: map[string]bool{},
 		abortedAt: map[string]time.Duration{}, reversedAt: map[string]time.Duration{}, appliedAt: map[string]time.Duration{},
-		requestedAt: map[uint64]time.Duration{},
+		requestedAt: map[uint64]time.Duration{}, releasedAt: map[string]time.Duration{},
 	}
 }
 
@@ -88,13 +88,20 @@ func (o *pushOracle) checkApply(h *simulatedHost, requestID uint64, update *twin
 	forbid(isReversed && !update.GetReverse() && s.now-reversedAt >= permitLifetime, "after the reversal at %v", reversedAt)
 	listed := readState(s.stateMachine, func(view *View) []string { return view.ListStageHosts(id, int(update.GetStage())) })
 	forbid(!slices.Contains(listed, h.Name), "though the stage lists %v", listed)
+	if r := s.getRollout(id); r.Charged == nil && !r.HasEnded() {
+		forbid(s.now-o.releasedAt[id] >= permitLifetime, "though its budget was released at %v", o.releasedAt[id])
+	}
 	o.appliedAt[id+"/"+h.Name] = s.now
 	o.applyCount++
 }
 
 func (o *pushOracle) checkProposal(proposal rollout.Proposal) {
 	s, r := o.s, o.s.getRollout(proposal.Rollout)
-	if o.followRollout(r.ID); proposal.Action != rollout.ActionStage {
+	o.followRollout(r.ID)
+	if proposal.Action == rollout.ActionRelease {
+		o.releasedAt[r.ID] = s.now
+	}
+	if proposal.Action != rollout.ActionStage {
 		return
 	}
 	for halt := range o.committedAt {
@@ -103,10 +110,25 @@ func (o *pushOracle) checkProposal(proposal rollout.Proposal) {
 		}
 	}
 	o.checkBudgets()
+	if !r.IsReversing {
+		o.checkBake(r, proposal)
+	}
+}
+
+// checkBake requires that every host had its bake, and that no stage follows one whose hosts mostly turned
+// unhealthy, other than the one repetition.
+func (o *pushOracle) checkBake(r *rollout.Rollout, proposal rollout.Proposal) {
+	s, previousCounts := o.s, map[bool]int{}
 	for name, record := range readState(s.stateMachine, func(view *View) map[string]rollout.HostRecord { return view.ListRolloutHosts(r.ID) }) {
-		if appliedAt := o.appliedAt[r.ID+"/"+name]; !r.IsReversing && record.Status == rollout.HostConfirmed && (s.now-appliedAt < time.Second || record.IsUnhealthy) {
-			s.Fatalf("at %v, stage %+v started though %+v applied at %v", s.now, proposal, record, appliedAt)
+		if appliedAt := o.appliedAt[r.ID+"/"+name]; record.Status == rollout.HostConfirmed && s.now-appliedAt < time.Second {
+			s.Fatalf("at %v, a stage started though %+v applied at %v: %+v", s.now, record, appliedAt, proposal)
 		}
+		if record.Stage == proposal.ExpectedStage-1 && record.Status == rollout.HostConfirmed {
+			previousCounts[record.IsUnhealthy]++
+		}
+	}
+	if previousCounts[true] > previousCounts[false] && !proposal.Checkpoint.IsRepeat && !r.HasEnded() {
+		s.Fatalf("at %v, a stage started though %d hosts of the previous one are unhealthy: %+v", s.now, previousCounts[true], proposal)
 	}
 }
 
@@ -115,7 +137,7 @@ func (o *pushOracle) checkBudgets() {
 	s, counts := o.s, map[string]int{}
 	for _, id := range simulatedRollouts {
 		r := s.getRollout(id)
-		if r.Charged == nil && (r.HasEnded() || r.IsReversing) {
+		if r.Charged == nil {
 			continue
 		}
 		listed := readState(s.stateMachine, func(view *View) []string { return view.ListStageHosts(id, r.CountStages()-1) })

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	simulatedPolicy = `{"max_service_percent": 50, "max_active_hosts": 5}`
+	simulatedPolicy = `{"max_service_percent": 50, "max_active_hosts": 5, "min_bake": "1s"}`
 	simulatedPlan   = "[{budget: 2, bake: 1s}, {budget: 25%, bake: 1s}]"
 	tickInterval    = 500 * time.Millisecond
 )
@@ -57,6 +58,8 @@ type simulatedHost struct {
 	// inbox is not empty while the host's process is paused.
 	inbox       []func()
 	isUnhealthy bool
+	// reports holds the answers to surveys that have reached the leader, by rollout.
+	reports map[string]*twinv1.HealthReport
 }
 
 func newPushSimulation(t *testing.T, seed uint64) *pushSimulation {
@@ -66,6 +69,7 @@ func newPushSimulation(t *testing.T, seed uint64) *pushSimulation {
 	for _, service := range []string{"api", "web"} {
 		for index := range testServiceSizes[service] {
 			h := &simulatedHost{Member: rollout.Member{Name: fmt.Sprint(service, "-", index), Service: service}, durable: &twinv1.HostState{}}
+			h.reports = map[string]*twinv1.HealthReport{}
 			s.restartHost(h)
 			s.hosts = append(s.hosts, h)
 		}
@@ -140,10 +144,12 @@ func (s *pushSimulation) runTick() {
 }
 
 func (s *pushSimulation) stepLeader() {
-	recording, connected := &rollout.Recording{ID: "recording"}, &rollout.Membership{}
+	recording, agents := &rollout.Recording{ID: "recording"}, rollout.NewAgents(0)
 	for _, h := range s.hosts {
-		if recording.AddMember(h.Member); !h.isSendCut && !h.isReceiveCut {
-			connected.AddMember(h.Member)
+		recording.AddMember(h.Member)
+		if !h.isSendCut && !h.isReceiveCut {
+			// Hosts are never unavailable here, so that a stage always has the size that the ledger must check.
+			agents.AddAgent(&twinv1.HostPresence{Host: h.Name, Service: h.Service, Instance: "i", Reports: slices.Collect(maps.Values(h.reports))})
 		}
 	}
 	open := readState(s.stateMachine, (*View).ListOpenRollouts)
@@ -159,8 +165,9 @@ func (s *pushSimulation) stepLeader() {
 			records := readState(s.stateMachine, func(view *View) map[string]rollout.HostRecord { return view.ListRolloutHosts(r.ID) })
 			// Unlike the real driver, this one ignores halts: only the ledger may enforce them.
 			proposal = s.planners[r.ID].PlanStep(tickInterval.Milliseconds(), &rollout.Observation{
-				Rollout: &r, Records: records, Open: open, Policy: &s.policy, Recording: recording, Connected: connected,
+				Rollout: &r, Records: records, Open: open, Policy: &s.policy, Recording: recording, Agents: agents, Limits: &rollout.Limits{},
 			})
+			s.sendSurvey(s.planners[r.ID].TakeSurvey())
 			for _, h := range s.hosts {
 				if records[h.Name].Status == rollout.HostListed {
 					s.sendToHost(h, func() { h.machine.ScheduleRequest(nil) })
@@ -170,6 +177,20 @@ func (s *pushSimulation) stepLeader() {
 		s.sendMessage(func() {
 			if s.commitProposal(proposal) == nil && proposal.Action != rollout.ActionWait {
 				s.oracle.checkProposal(proposal)
+			}
+		})
+	}
+}
+
+func (s *pushSimulation) sendSurvey(survey *twinv1.Invitation) {
+	for _, h := range s.hosts {
+		if !slices.Contains(survey.GetHosts(), h.Name) {
+			continue
+		}
+		s.sendMessage(func() {
+			h.reports[survey.GetRollout()] = &twinv1.HealthReport{
+				Rollout: survey.GetRollout(), Stage: survey.GetStage(), ClockMillis: survey.GetSurvey().GetClockMillis(),
+				Healthy: !h.isUnhealthy, ReloadFailed: h.isUnhealthy,
 			}
 		})
 	}

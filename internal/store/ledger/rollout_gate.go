@@ -28,7 +28,7 @@ func (v *View) decodePolicy(builtIn BuiltInScenarios) (policy spec.Policy, requi
 	rules := v.getPolicyRules()
 	policy = spec.Policy{
 		MaxStageHosts: rules.MaxStageHosts, MaxServicePercent: rules.MaxServicePercent,
-		MaxActiveHosts: rules.MaxActiveHosts, MaxSnapshotAge: rules.MaxSnapshotAge,
+		MaxActiveHosts: rules.MaxActiveHosts, MaxSnapshotAge: rules.MaxSnapshotAge, MinBake: rules.MinBake,
 	}
 	required = rules.Scenarios
 	if len(required) == 0 {

@@ -40,15 +40,17 @@ func applyAdvanceRollout(tx *transaction, input advanceRolloutInput) (none struc
 	if r.CountStages() != proposal.ExpectedStage || r.Revision != proposal.ExpectedRevision || !isAllowed {
 		return none, newRefusal(ErrConflict, "the proposal for stage %d and revision %d of rollout %s is out of date", proposal.ExpectedStage, proposal.ExpectedRevision, r.ID)
 	}
+	r.Checkpoint, r.WaitingFor = proposal.Checkpoint, proposal.WaitingFor
 	if r.HasEnded() && proposal.Action == rollout.ActionFinish {
 		tx.releaseStage(r)
 		return none, nil
 	}
-	r.Checkpoint, r.WaitingFor = proposal.Checkpoint, proposal.WaitingFor
 	switch proposal.Action {
 	case rollout.ActionWait:
 		tx.putRecord(TableRollouts, r.ID, r)
 		return none, nil
+	case rollout.ActionRelease:
+		tx.releaseBudgets(r)
 	case rollout.ActionReverse:
 		r.IsReversing, r.Reason = true, proposal.Reason
 		tx.recordEvent(Event{Kind: EventReversed, Rollout: r.ID, Detail: r.Reason})
@@ -72,8 +74,19 @@ func (tx *transaction) releaseStage(r *rollout.Rollout) {
 			tx.putRolloutHost(r.ID, record)
 		}
 	}
-	r.Charged, r.IsCatchingUp, r.WaitingFor = nil, false, ""
+	tx.releaseBudgets(r)
+	r.IsCatchingUp, r.WaitingFor = false, ""
 	tx.putRollout(r)
+}
+
+// releaseBudgets frees the budgets of the current stage, which then permits nothing.
+func (tx *transaction) releaseBudgets(r *rollout.Rollout) {
+	key := formatStageKey(r.ID, r.CountStages()-1)
+	if stage, found := getRecord[rollout.Stage](tx.View, tableStages, key); found && len(r.Charged) > 0 {
+		stage.ReleasedAt = tx.now
+		tx.putRecord(tableStages, key, stage)
+	}
+	r.Charged = nil
 }
 
 // listUnconfirmedHosts returns the hosts that may have applied a stage without confirming it.
@@ -87,10 +100,10 @@ func (v *View) listUnconfirmedHosts(r *rollout.Rollout) (records []rollout.HostR
 	return records
 }
 
-// closeStage checks the halts and that the proposal knows the current membership, releases
+// closeStage checks the halts and that a forward proposal knows the current membership, releases
 // the departed hosts, and returns the other unconfirmed ones.
 func (tx *transaction) closeStage(r *rollout.Rollout, proposal *rollout.Proposal) (unconfirmed []rollout.HostRecord, err error) {
-	if latest, _ := tx.GetLatestRecording(); latest.ID != proposal.Recording {
+	if latest, _ := tx.GetLatestRecording(); latest.ID != proposal.Recording && !r.IsReversing {
 		return nil, newRefusal(ErrConflict, "the proposal uses the membership of recording %.12q; the latest is %.12q", proposal.Recording, latest.ID)
 	}
 	for _, record := range tx.listUnconfirmedHosts(r) {
@@ -116,14 +129,12 @@ func (tx *transaction) startStage(r *rollout.Rollout, input *advanceRolloutInput
 			return err
 		}
 	}
-	budget, err := tx.chargeUnconfirmed(r, &policy, proposal.ServiceSizes, listed)
+	budget, err := tx.chargeUnconfirmed(r, &policy, proposal, listed)
 	if err != nil {
 		return err
 	}
 	for _, record := range listed {
-		if record.IsReverse != r.IsReversing {
-			tx.listHost(r, record)
-		}
+		tx.listHost(r, record)
 	}
 	for _, member := range proposal.Hosts {
 		record, _ := tx.GetRolloutHost(r.ID, member.Name)
@@ -147,11 +158,11 @@ func (tx *transaction) startStage(r *rollout.Rollout, input *advanceRolloutInput
 
 // chargeUnconfirmed returns the next stage's budget. Hosts that are still charged keep their
 // share; those that an abort released must fit again.
-func (v *View) chargeUnconfirmed(r *rollout.Rollout, policy *spec.Policy, serviceSizes map[string]int, unconfirmed []rollout.HostRecord) (*rollout.Budget, error) {
+func (v *View) chargeUnconfirmed(r *rollout.Rollout, policy *spec.Policy, proposal *rollout.Proposal, unconfirmed []rollout.HostRecord) (*rollout.Budget, error) {
 	if len(r.Charged) > 0 {
-		return rollout.NewBudget(r, policy, serviceSizes, v.ListOpenRollouts(), unconfirmed), nil
+		return rollout.NewBudget(r, policy, proposal, v.ListOpenRollouts(), unconfirmed), nil
 	}
-	budget := rollout.NewBudget(r, policy, serviceSizes, v.ListOpenRollouts(), nil)
+	budget := rollout.NewBudget(r, policy, proposal, v.ListOpenRollouts(), nil)
 	for _, record := range unconfirmed {
 		if err := budget.ChargeHost(record.Service); err != nil {
 			return nil, newRefusal(ErrGateRefused, "stage %d cannot list host %s again: %v", r.CountStages(), record.Name, err)
@@ -160,7 +171,7 @@ func (v *View) chargeUnconfirmed(r *rollout.Rollout, policy *spec.Policy, servic
 	return budget, nil
 }
 
-// listHost records that r's next stage lists a host for the first time in r's direction.
+// listHost records that r's next stage lists a host.
 func (tx *transaction) listHost(r *rollout.Rollout, record rollout.HostRecord) {
 	record.Status, record.IsReverse = rollout.HostListed, r.IsReversing
 	record.Stage, record.ListedAt = r.CountStages(), tx.now

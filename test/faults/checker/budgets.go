@@ -23,7 +23,7 @@ func (c *checker) checkStageBudgets(pushed api.Rollout, targets map[string]strin
 		switch {
 		case event.CatchUp && c.hasLostState(event.Host, time.Time{}, event.Time) && mayHaveEnded(pushed, event):
 			c.report.Counts["applies that catch up after a lost disk"]++
-		case event.CatchUp || event.Stage >= len(pushed.Stages) || targets[event.Host] == "" || !slices.Contains(pushed.Stages[event.Stage].Hosts, event.Host):
+		case event.Stage >= len(pushed.Stages) || targets[event.Host] == "" || !slices.Contains(pushed.Stages[event.Stage].Hosts, event.Host):
 			c.addViolation(history.CheckBudget, "no stage lists the host of %+v", event)
 		case event.Time.Add(clockTolerance).Before(pushed.Stages[event.Stage].StartedAt):
 			c.addViolation(history.CheckBudget, "%+v precedes the start of its stage", event)
@@ -83,6 +83,9 @@ func (c *checker) listActiveStages() (stages []activeStage) {
 			active := activeStage{startTime: stage.StartedAt, endTime: stage.StartedAt.Add(time.Nanosecond), hostCount: len(stage.Hosts)}
 			if index+1 < len(pushed.Stages) && pushed.Stages[index+1].Direction == stage.Direction {
 				active.endTime = pushed.Stages[index+1].StartedAt
+			}
+			if !stage.ReleasedAt.IsZero() {
+				active.endTime = stage.ReleasedAt
 			}
 			stages = append(stages, active)
 		}

@@ -1,0 +1,134 @@
+package agent
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+)
+
+const (
+	// maxHistoryLength bounds the CPU samples and the failures that a host remembers.
+	maxHistoryLength = 2048
+	// hungCheckTimeout is the time after which a health check that has not returned counts as failing.
+	hungCheckTimeout = 10 * time.Second
+)
+
+// cpuSample is a reading of the CPU time that the service has used.
+type cpuSample struct{ at, used time.Duration }
+
+// history holds what an agent has measured since it started. Its times are readings of the boot clock.
+type history struct {
+	// attemptCount is the number of consecutive failed checks that make the host unhealthy.
+	attemptCount, failureCount int
+	hasPassed                  bool
+	// checkStartedAt is zero unless a check is under way.
+	checkStartedAt, failingSince time.Duration
+	// failures holds the times at which a failed check followed a passed one.
+	failures []time.Duration
+	// reloadedAt is the start of the last reload. It is zero once a check has passed after it.
+	reloadedAt                   time.Duration
+	startupTime, pastStartupTime time.Duration
+	cpuSamples                   []cpuSample
+}
+
+// recordReload starts the measurement of the startup time. Checks that fail until it ends are no restart.
+func (h *history) recordReload(now time.Duration) {
+	if h.startupTime > 0 {
+		h.pastStartupTime = h.startupTime
+	}
+	h.reloadedAt, h.failingSince, h.checkStartedAt, h.startupTime = now, now, 0, 0
+	h.hasPassed, h.failureCount = false, 1
+}
+
+// recordCheck reports whether the check ended a startup.
+func (h *history) recordCheck(now time.Duration, hasPassed bool) (hasStarted bool) {
+	if h.isCheckHung(now) {
+		h.recordFailure(h.checkStartedAt)
+		h.failureCount = max(h.failureCount, h.attemptCount)
+	}
+	h.checkStartedAt = 0
+	if !hasPassed {
+		h.recordFailure(now)
+		return false
+	}
+	h.hasPassed, h.failureCount = true, 0
+	if h.reloadedAt == 0 {
+		return false
+	}
+	h.startupTime, h.reloadedAt = max(time.Millisecond, now-h.reloadedAt), 0
+	return true
+}
+
+func (h *history) recordFailure(now time.Duration) {
+	h.failureCount++
+	if h.failureCount > 1 {
+		return
+	}
+	h.failingSince = now
+	if h.hasPassed {
+		h.failures = append(h.failures[max(0, len(h.failures)+1-maxHistoryLength):], now)
+	}
+}
+
+func (h *history) isCheckHung(now time.Duration) bool {
+	return h.checkStartedAt > 0 && now-h.checkStartedAt >= hungCheckTimeout
+}
+
+func (h *history) isHealthy(now time.Duration) bool {
+	return h.hasPassed && h.failureCount < h.attemptCount && !h.isCheckHung(now)
+}
+
+// recordCPU keeps every second sample once the history is full, so older ones lie further apart.
+func (h *history) recordCPU(sample cpuSample) {
+	if len(h.cpuSamples) == maxHistoryLength {
+		for index := range maxHistoryLength / 2 {
+			h.cpuSamples[index] = h.cpuSamples[2*index+1]
+		}
+		h.cpuSamples = h.cpuSamples[:maxHistoryLength/2]
+	}
+	h.cpuSamples = append(h.cpuSamples, sample)
+}
+
+// getMeanCPU returns the millicores between the samples from start to end, or 0 if there are too few.
+func (h *history) getMeanCPU(start, end time.Duration) int64 {
+	first := sort.Search(len(h.cpuSamples), func(index int) bool { return h.cpuSamples[index].at >= start })
+	last := sort.Search(len(h.cpuSamples), func(index int) bool { return h.cpuSamples[index].at > end }) - 1
+	if last <= first || h.cpuSamples[last].at == h.cpuSamples[first].at {
+		return 0
+	}
+	used, elapsed := h.cpuSamples[last].used-h.cpuSamples[first].used, h.cpuSamples[last].at-h.cpuSamples[first].at
+	return max(1, int64(1000*used.Seconds()/elapsed.Seconds()))
+}
+
+// countRestarts returns the failures since start, less a multiple of those in the time of the same length
+// before it. A health check that has always been unreliable is thus not taken for a crash loop.
+func (h *history) countRestarts(start, now time.Duration) int {
+	pastIndex, _ := slices.BinarySearch(h.failures, start-(now-start))
+	index, _ := slices.BinarySearch(h.failures, start)
+	count := max(0, len(h.failures)-index-3*(index-pastIndex))
+	// The boot clock counts from zero, so the machine itself has restarted.
+	if start < 0 {
+		count++
+	}
+	return count
+}
+
+// buildReport answers a survey. CPU is the mean over the second half of the stage's age, which leaves
+// out the warm-up and is the same period on all hosts.
+func (h *history) buildReport(now time.Duration, invitation *twinv1.Invitation) *twinv1.HealthReport {
+	age := time.Duration(invitation.GetSurvey().GetStageAgeMillis()) * time.Millisecond
+	report := &twinv1.HealthReport{
+		Rollout: invitation.GetRollout(), Stage: invitation.GetStage(), ClockMillis: invitation.GetSurvey().GetClockMillis(),
+		Healthy: h.isHealthy(now), Starting: h.reloadedAt > 0, RestartCount: uint32(h.countRestarts(now-age, now)),
+		CpuMillicores: h.getMeanCPU(now-age/2, now), PastCpuMillicores: h.getMeanCPU(now-2*age, now-age),
+		StartupMillis: h.startupTime.Milliseconds(), PastStartupMillis: h.pastStartupTime.Milliseconds(),
+	}
+	if h.failureCount > 0 {
+		report.FailingMillis = (now - h.failingSince).Milliseconds()
+	} else if h.isCheckHung(now) {
+		report.FailingMillis = (now - h.checkStartedAt).Milliseconds()
+	}
+	return report
+}

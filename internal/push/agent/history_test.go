@@ -1,0 +1,71 @@
+package agent
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+// replayChecks runs a check each second: '.' passes and 'x' fails. The stage starts at '|', with a reload if that is 'R'.
+func replayChecks(script string) *twinv1.HealthReport {
+	h, now := history{attemptCount: 3, startupTime: time.Minute}, time.Hour
+	for _, step := range script {
+		now += time.Second
+		if step == 'R' {
+			h.recordReload(now)
+		} else if step != '|' {
+			h.recordCheck(now, step == '.')
+		}
+	}
+	ageSeconds := len(script) - strings.IndexAny(script, "|R")
+	return h.buildReport(now, &twinv1.Invitation{Survey: &twinv1.Survey{StageAgeMillis: int64(1000 * ageSeconds)}})
+}
+
+func TestHistoryTellsStartsFromRestartsAndUnreliableChecks(t *testing.T) {
+	type summary struct {
+		isHealthy, isStarting                      bool
+		restartCount, failingMillis, startupMillis int64
+	}
+	for script, expected := range map[string]summary{
+		"....Rxxx..":          {true, false, 0, 0, 4000},
+		"....Rxxxxx":          {false, true, 0, 5000, 0},
+		"....R.xx..x..":       {true, false, 2, 0, 1000},
+		"....|..xxx":          {false, false, 1, 2000, 60_000},
+		"...x.....|.x..x....": {true, false, 0, 0, 60_000},
+		"xxxx|xxxx":           {false, false, 0, 8000, 60_000},
+	} {
+		r := replayChecks(script)
+		actual := summary{r.GetHealthy(), r.GetStarting(), int64(r.GetRestartCount()), r.GetFailingMillis(), r.GetStartupMillis()}
+		testsupport.AssertEqual(t, script, actual, expected)
+	}
+}
+
+func TestHungCheckMakesTheHostUnhealthy(t *testing.T) {
+	h := history{attemptCount: 3, hasPassed: true, checkStartedAt: time.Hour}
+	testsupport.AssertEqual(t, "health during a slow check", h.isHealthy(time.Hour+time.Second), true)
+	testsupport.AssertEqual(t, "health during a hung check", h.isHealthy(time.Hour+hungCheckTimeout), false)
+	h.recordCheck(2*time.Hour, false)
+	testsupport.AssertEqual(t, "health after its timeout", h.isHealthy(2*time.Hour), false)
+}
+
+func TestCPUIsMeasuredAcrossThinningAndANewCgroup(t *testing.T) {
+	meter, h, used := cpuMeter{cgroupDirectory: t.TempDir()}, history{}, time.Duration(0)
+	const stageSecond, endSecond = 2400, 3000
+	for second := 1; second <= endSecond; second++ {
+		used += 250 * time.Millisecond * time.Duration(1+second/stageSecond)
+		if second == endSecond-100 {
+			used = 500 * time.Millisecond
+		}
+		content := fmt.Sprintf("usage_usec %d\nuser_usec 0\n", used.Microseconds())
+		testsupport.RequireNoError(t, os.WriteFile(filepath.Join(meter.cgroupDirectory, "cpu.stat"), []byte(content), 0o600))
+		h.recordCPU(cpuSample{time.Duration(second) * time.Second, testsupport.RequireValue(meter.readTotal())})
+	}
+	report := h.buildReport(endSecond*time.Second, &twinv1.Invitation{Survey: &twinv1.Survey{StageAgeMillis: 1000 * (endSecond - stageSecond + 1)}})
+	testsupport.AssertEqual(t, "millicores before and after", [2]int64{report.GetPastCpuMillicores(), report.GetCpuMillicores()}, [2]int64{250, 500})
+}

@@ -1,0 +1,100 @@
+package health
+
+import (
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// One host's reading gives at most this much surprise, because noise has no upper bound. So one slow start
+// reverses nothing, and among thousands of services neither does the CPU of two hosts.
+const (
+	maxCPUSurprise     = 10 * bit
+	maxStartupSurprise = 6 * bit
+	// minLastSurprise replaces the usual threshold if no further stage can confirm an excess.
+	minLastSurprise = 6 * bit
+	// From minDoubtSurprise on, the next stage is no larger than this one.
+	minDoubtSurprise = 5 * bit
+)
+
+// Suspect is a group that failed a check in the last stage that measured it, with too little evidence to reverse.
+type Suspect struct {
+	// Service is an index into the argument of JudgeStage, or AllServices.
+	Service int
+	Check   Check
+}
+
+// checkEnvelope divides the CPU factor of the stage's hosts by that of the others, which cancels a change of demand.
+func (j *judge) checkEnvelope(group *comparison) {
+	envelope := group.limits.Envelope
+	j.checkFactor(group, factorCheck{CheckCPU, group.updated.CPU, group.control.CPU, envelope.CPUCost, maxCPUSurprise})
+	j.checkFactor(group, factorCheck{CheckStartupTime, group.updated.StartupTime, Sample{}, envelope.StartupTime, maxStartupSurprise})
+}
+
+type factorCheck struct {
+	Check
+	updated, control Sample
+	allowed          spec.Ratio
+	maxHostSurprise  int64
+}
+
+func (j *judge) checkFactor(group *comparison, check factorCheck) {
+	suspect := Suspect{group.service, check.Check}
+	if check.updated.Count == 0 || check.allowed <= 0 {
+		j.addSuspect(suspect, j.stage.Suspects[suspect])
+		return
+	}
+	factor := check.updated.getMean() - check.control.getMean()
+	result := Measurement{Service: group.service, Allowed: check.allowed}
+	if excess := factor - convertFactorToLog(check.allowed); excess > 0 {
+		surprise := j.stage.Suspects[suspect] + check.computeSurprise(excess)
+		j.addSuspect(suspect, surprise)
+		result.Decision = j.decideFactor(group, surprise)
+	}
+	if result.Decision != DecisionBake || !j.Measurements[check.Check].IsMeasured {
+		result.Measured = convertLogToFactor(factor)
+		j.recordMeasurement(check.Check, result)
+	}
+}
+
+func (j *judge) addSuspect(suspect Suspect, surprise int64) {
+	if surprise <= 0 {
+		return
+	}
+	if j.Suspects == nil {
+		j.Suspects = map[Suspect]int64{}
+	}
+	j.Suspects[suspect] = surprise
+}
+
+// computeSurprise estimates -log2 of the probability that noise puts the mean logarithm excess above the limit.
+// One host's noise has a tail that falls like a power, and the mean of many hosts has a normal one.
+func (c *factorCheck) computeSurprise(excess int64) int64 {
+	const baseSurprise = 3 * bit
+	count, variance := c.updated.Count, estimateVariance(c.updated, c.control, factorDeviation)
+	score := min(excess*bit/computeSquareRoot(variance), 1000*bit)
+	hostScore := excess * bit / computeSquareRoot(variance*count)
+	normalTail := 2*score + score*score/bit*3/4
+	powerTail := 3 * count * (computeLog2(bit+hostScore) - computeLog2(bit))
+	return min(baseSurprise+min(normalTail, powerTail), count*c.maxHostSurprise)
+}
+
+// decideFactor takes the sum of the surprise over the consecutive stages that exceeded the limit.
+func (j *judge) decideFactor(group *comparison, surprise int64) Decision {
+	isLastStage := group.control.HostCount == 0 && group.family.serviceCount == 1
+	switch {
+	case surprise >= group.getServiceThreshold() || isLastStage && surprise >= minLastSurprise:
+		return j.decideExcess()
+	case surprise < minDoubtSurprise || group.service != AllServices:
+		return DecisionBake
+	case j.isExtensionOver():
+		return DecisionRepeat
+	}
+	return DecisionPause
+}
+
+// GetMinEnvelope returns the narrowest factors that the stages of a rollout to hostCount hosts
+// can tell from noise: two standard errors of a stage with a quarter of those hosts.
+func GetMinEnvelope(hostCount int) spec.Envelope {
+	variance := factorDeviation * factorDeviation * 2 / int64(max(1, hostCount/4))
+	factor := max(convertLogToFactor(2*computeSquareRoot(variance)), spec.One+spec.One/100)
+	return spec.Envelope{CPUCost: factor, StartupTime: factor}
+}

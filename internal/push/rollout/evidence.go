@@ -1,0 +1,257 @@
+package rollout
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/health"
+)
+
+// Smaller values are raised to these before a factor is taken, because noise dominates them.
+const (
+	minStartupMillis = 2000
+	minCPUMillicores = 20
+)
+
+// Measurement is the worst result of one check of the current stage.
+type Measurement struct {
+	Check string `json:"check"`
+	// Service is empty if the result covers all changed services.
+	Service  string     `json:"service,omitempty"`
+	Measured spec.Ratio `json:"measured"`
+	Allowed  spec.Ratio `json:"allowed"`
+}
+
+// assessment is the judgment of the current stage.
+type assessment struct {
+	health.Judgment
+	stage        health.Stage
+	measurements []Measurement
+	suspects     []Suspect
+	// reason describes the cause of a decision that has one.
+	reason string
+	// isProven is true if at least half of the hosts that got the value are healthy with it.
+	isProven bool
+}
+
+// evidenceBuilder converts the reports of hosts to the input of health.JudgeStage.
+type evidenceBuilder struct {
+	*census
+	stage health.Stage
+	now   controller.Millis
+	// A report of a survey before answeredAt is out of date.
+	answeredAt controller.Millis
+	// entries is a buffer of addService.
+	entries []health.Host
+}
+
+// findReport returns the host's latest answer about the current stage, or nil.
+func (c *census) findReport(host *observedHost) *twinv1.HealthReport {
+	for _, report := range host.agent.GetReports() {
+		if report.GetRollout() == c.Rollout.ID && int(report.GetStage()) == c.Rollout.CountStages()-1 {
+			return report
+		}
+	}
+	return nil
+}
+
+// listWatchedServices returns the services with a listed host, and their hard callers.
+func (c *census) listWatchedServices() (watched []*serviceCensus) {
+	isCaller := map[string]bool{}
+	for _, service := range c.services {
+		if service.hasListedHost {
+			for _, name := range c.Limits.Services[service.name].Callers {
+				isCaller[name] = true
+			}
+		}
+	}
+	for _, service := range c.services {
+		if service.hasListedHost || isCaller[service.name] {
+			watched = append(watched, service)
+		}
+	}
+	return watched
+}
+
+// findOldestAnswer returns the time of the latest survey that all connected hosts of watched have answered.
+func (c *census) findOldestAnswer(watched []*serviceCensus) controller.Millis {
+	oldest := controller.Millis(math.MaxInt64)
+	for _, service := range watched {
+		for index := range service.hosts {
+			if host := &service.hosts[index]; host.agent.GetInstance() != "" {
+				oldest = min(oldest, c.findReport(host).GetClockMillis())
+			}
+		}
+	}
+	return oldest
+}
+
+// assessStage needs the largest number of hosts that have confirmed the stage.
+func (b *evidenceBuilder) assessStage(watched []*serviceCensus, confirmedCount int) assessment {
+	evidence := make([]health.Evidence, len(watched))
+	var stagedCount, updatedCount, healthyCount int64
+	for index, service := range watched {
+		b.addService(&evidence[index], service)
+		if cohorts := &evidence[index].Cohorts; service.hasListedHost {
+			stagedCount += cohorts[health.CohortStage].HostCount
+			for _, totals := range cohorts[health.CohortEarlier:] {
+				updatedCount, healthyCount = updatedCount+totals.HostCount-totals.DownCount, healthyCount+totals.HealthyCount
+			}
+		}
+	}
+	// A host that is reimaged during a catch-up stage loses its record of that stage.
+	first := slices.IndexFunc(watched, func(service *serviceCensus) bool { return service.hasListedHost })
+	for ; first >= 0 && stagedCount < int64(confirmedCount); stagedCount++ {
+		evidence[first].AddHost(health.Host{Cohort: health.CohortStage, State: health.StateLost}, b.stage.Bake)
+	}
+	result := assessment{Judgment: health.JudgeStage(b.stage, evidence), stage: b.stage}
+	result.suspects = encodeSuspects(result.Suspects, watched)
+	result.isProven = healthyCount > 0 && 2*healthyCount >= updatedCount
+	for check, measured := range result.Measurements {
+		entry := Measurement{Check: health.Check(check).String(), Measured: measured.Measured, Allowed: measured.Allowed}
+		if measured.Service != health.AllServices && measured.Service < len(watched) {
+			entry.Service = watched[measured.Service].name
+		}
+		if measured.IsMeasured {
+			result.measurements = append(result.measurements, entry)
+		}
+		if health.Check(check) == result.Cause {
+			result.reason = b.describeCause(result.Cause, entry)
+		}
+	}
+	return result
+}
+
+func (b *evidenceBuilder) addService(evidence *health.Evidence, service *serviceCensus) {
+	limits := b.Limits.Services[service.name]
+	evidence.Limits, evidence.IsCaller = limits.Limits, !service.hasListedHost
+	// A service of which no host has a series does not export the signals.
+	needsErrorRate := b.Signals != nil && (b.Signals.Err != nil || slices.ContainsFunc(service.hosts, func(host observedHost) bool {
+		_, hasSeries := b.Signals.ErrorRates[host.record.Name]
+		return hasSeries
+	}))
+	var pastCPUSum, pastCPUCount int64
+	b.entries = b.entries[:0]
+	for index := range service.hosts {
+		entry := b.describeHost(&service.hosts[index], &limits)
+		if entry.CPU.IsKnown {
+			pastCPUSum, pastCPUCount = pastCPUSum+entry.CPU.Before, pastCPUCount+1
+		}
+		b.entries = append(b.entries, entry)
+	}
+	for index, entry := range b.entries {
+		host := &service.hosts[index]
+		// A new host is compared with the past of the others. A scale-up would otherwise hide the CPU that caused it.
+		if !entry.CPU.IsKnown && entry.CPU.After > 0 && pastCPUCount > 0 {
+			entry.CPU.IsKnown, entry.CPU.Before = true, pastCPUSum/pastCPUCount
+		}
+		if evidence.IsCaller {
+			entry.Cohort = health.CohortEarlier
+		}
+		if entry.Cohort == health.CohortStage && entry.State == health.StateHealthy && needsErrorRate && !entry.ErrorRate.IsKnown {
+			entry.State = health.StateUnknown
+		}
+		// Losses are compared within one stage.
+		isRecentLoss := entry.Cohort == health.CohortStage || host.agent == nil && host.stageCount == b.Rollout.CountStages()
+		if entry.State != health.StateLost && entry.State != health.StateReimaged || isRecentLoss {
+			evidence.AddHost(entry, b.stage.Bake)
+		}
+	}
+}
+
+func (b *evidenceBuilder) describeHost(host *observedHost, limits *ServiceLimits) (entry health.Host) {
+	record, report := &host.record, b.findReport(host)
+	switch {
+	case b.isInCurrentStage(record):
+		entry.Cohort = health.CohortStage
+	case record.Status != "" && record.Status != HostBehind:
+		entry.Cohort = health.CohortEarlier
+	}
+	if record.HasLostValue && record.Status == HostDeparted {
+		entry.State = health.StateReimaged
+		return entry
+	}
+	if host.agent == nil {
+		entry.State = health.StateLost
+		return entry
+	}
+	if report == nil || report.GetClockMillis() < b.answeredAt || entry.Cohort != health.CohortOther && !record.IsUpdated {
+		return entry
+	}
+	entry.FailingFor, entry.RestartCount = spec.Duration(report.GetFailingMillis()), int(report.GetRestartCount())
+	if entry.Cohort != health.CohortOther && report.GetStarting() {
+		// A start that takes twice as long as rehearsed, or a whole bake longer, has failed.
+		entry.FailingFor -= limits.RestartTime + min(limits.RestartTime, b.stage.Bake)
+	}
+	entry.State = b.getHostState(entry, report)
+	if entry.State == health.StateHealthy && record.IsUnhealthy {
+		// The host has failed since it answered.
+		entry.State = health.StateFailing
+	}
+	if report.GetCpuMillicores() > 0 {
+		entry.CPU = newReading(report.GetPastCpuMillicores(), report.GetCpuMillicores(), minCPUMillicores)
+		entry.CPU.IsKnown = report.GetPastCpuMillicores() > 0
+	}
+	if before := max(int64(limits.StartupTime), report.GetPastStartupMillis()); before > 0 && report.GetStartupMillis() > 0 {
+		entry.StartupTime = newReading(before, report.GetStartupMillis(), minStartupMillis)
+	}
+	if b.Signals != nil {
+		entry.ErrorRate = b.Signals.ErrorRates[record.Name]
+	}
+	return entry
+}
+
+func newReading(before, after, floor int64) health.Reading {
+	return health.Reading{IsKnown: true, Before: max(before, floor), After: max(after, floor)}
+}
+
+func (b *evidenceBuilder) getHostState(entry health.Host, report *twinv1.HealthReport) health.State {
+	isUpdated := entry.Cohort != health.CohortOther
+	switch {
+	case report.GetHealthy():
+		return health.StateHealthy
+	case report.GetReloadFailed() && isUpdated:
+		return health.StateReloadFailed
+	case report.GetReloadFailed() || !report.GetWasHealthy() || !isUpdated && report.GetFailingMillis() > b.now:
+		return health.StateDown
+	case entry.FailingFor <= 0:
+		return health.StateUnknown
+	}
+	return health.StateFailing
+}
+
+func (b *evidenceBuilder) describeCause(check health.Check, measurement Measurement) string {
+	hosts := "the updated hosts"
+	if _, isChanged := slices.BinarySearch(b.Rollout.Services, measurement.Service); isChanged {
+		hosts = fmt.Sprintf("the updated hosts of service %q", measurement.Service)
+	} else if measurement.Service != "" {
+		hosts = fmt.Sprintf("the hosts of the caller %q", measurement.Service)
+	}
+	percent := 100 * float64(measurement.Measured) / float64(spec.One)
+	switch check {
+	case health.CheckFailedHosts:
+		return fmt.Sprintf("%.1f%% of %s turned unhealthy", percent, hosts)
+	case health.CheckLostHosts:
+		return fmt.Sprintf("%.1f%% of %s vanished or were reimaged", percent, hosts)
+	case health.CheckErrorRate:
+		return fmt.Sprintf("the error rate of %s rose by %.1f points", hosts, percent)
+	case health.CheckCPU, health.CheckStartupTime:
+		return fmt.Sprintf("the %s of %s rose by a factor of %v; the limit is %v", check, hosts, measurement.Measured, measurement.Allowed)
+	}
+	text := fmt.Sprintf("%.0f%% of the hosts of stage %d gave no evidence that they run the value and are healthy",
+		percent, b.Rollout.CountStages()-1)
+	if measurement.Service != "" {
+		text = fmt.Sprintf("%s failed or vanished, and none of the latest ones stayed healthy", hosts)
+	}
+	if b.broken.count > 0 {
+		text += fmt.Sprintf("; the config file is unusable on %v", b.broken)
+	}
+	if b.Signals != nil && b.Signals.Err != nil {
+		text += fmt.Sprintf("; the policy's signals are missing: %v", b.Signals.Err)
+	}
+	return text
+}

@@ -1,0 +1,87 @@
+package rollout
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/health"
+)
+
+const (
+	// MaxHealthReportCount bounds the reports in a presence, and so the rollouts that watch one host.
+	MaxHealthReportCount = 128
+	maxPresenceBytes     = 64 << 10
+)
+
+// Observation is the input of one planning step. The planner does not modify it.
+type Observation struct {
+	// Rollout, IsHalted, Records, Open and Policy come from one view of the ledger.
+	Rollout  *Rollout
+	IsHalted bool
+	// Records holds the rollout's hosts by name.
+	Records map[string]HostRecord
+	Open    []Rollout
+	Policy  *spec.Policy
+	// Recording may be empty: a revert needs none.
+	Recording *Recording
+	Agents    *Agents
+	// Limits is nil until it is loaded, and LimitsError then says why. Only forward stages need it.
+	Limits      *Limits
+	LimitsError error
+	// Signals is nil unless the policy has signals.
+	Signals *Signals
+}
+
+// Agents holds the presence of each connected host.
+type Agents struct {
+	ByName    map[string]*twinv1.HostPresence
+	ByService map[string][]*twinv1.HostPresence
+}
+
+// NewAgents returns an empty Agents with room for hostCount hosts.
+func NewAgents(hostCount int) *Agents {
+	return &Agents{make(map[string]*twinv1.HostPresence, hostCount), map[string][]*twinv1.HostPresence{}}
+}
+
+// AddAgent adds a host that a does not have yet.
+func (a *Agents) AddAgent(presence *twinv1.HostPresence) {
+	a.ByName[presence.GetHost()] = presence
+	a.ByService[presence.GetService()] = append(a.ByService[presence.GetService()], presence)
+}
+
+// Limits holds the effect with which a change was rehearsed.
+type Limits struct {
+	// Services holds the changed services and their hard callers, by name.
+	Services map[string]ServiceLimits
+}
+
+// ServiceLimits is the part of Limits for one service.
+type ServiceLimits struct {
+	health.Limits
+	// StartupTime is the rehearsed startup time before the change. It is 0 if that was only a default.
+	StartupTime spec.Duration
+	// RestartTime is how long the change was rehearsed to keep a host down. It is 0 for a hot reload.
+	RestartTime spec.Duration
+	// Callers holds the services with a hard call to this one.
+	Callers []string
+}
+
+// Signals holds the results of the policy's queries.
+type Signals struct {
+	// ErrorRates has an entry for each host with a series, before the rollout or now. A host that
+	// serves no request has one that is not known.
+	ErrorRates map[string]health.Reading
+	// Err is set if the queries have no result.
+	Err error
+}
+
+// ValidatePresence checks the names and the size of a presence that comes from an agent.
+func ValidatePresence(presence *twinv1.HostPresence) error {
+	if size := proto.Size(presence); size > maxPresenceBytes {
+		return fmt.Errorf("the presence has %d bytes; the limit is %d", size, maxPresenceBytes)
+	}
+	return ValidateMember(Member{Name: presence.GetHost(), Service: presence.GetService()})
+}

@@ -1,0 +1,62 @@
+package rollout
+
+import (
+	"github.com/kobaltline/twin/controller"
+)
+
+// Checkpoint is the planner's state in the ledger, from which a new leader continues. Its
+// clock is a sum of monotonic intervals, so neither a failover nor a jump of any wall clock
+// shortens a bake.
+type Checkpoint struct {
+	Now controller.Millis `json:"now"`
+	// StageStartedAt and AppliedAt are valid for StageCount stages and ConfirmedCount hosts.
+	StageCount     int               `json:"stage_count"`
+	ConfirmedCount int               `json:"confirmed_count"`
+	StageStartedAt controller.Millis `json:"stage_started_at"`
+	AppliedAt      controller.Millis `json:"applied_at"`
+	PusherState    []byte            `json:"pusher_state,omitempty"`
+	// RepeatCount counts the stages that repeated a step of the plan. IsRepeat is true if the current one does.
+	RepeatCount int  `json:"repeat_count,omitempty"`
+	IsRepeat    bool `json:"repeat,omitempty"`
+	// IsStageOpen is true from the start of a stage to the end of the rollout or of its catch-up.
+	IsStageOpen bool `json:"stage_open,omitempty"`
+	// Suspects holds the excesses of earlier stages that the current one may confirm.
+	Suspects []Suspect `json:"suspects,omitempty"`
+	// Measurements are those of the last forward stage that was judged.
+	Measurements []Measurement `json:"measurements,omitempty"`
+}
+
+// Action is what a Proposal asks of the ledger.
+type Action string
+
+// Actions.
+const (
+	// ActionWait stores only the checkpoint and WaitingFor.
+	ActionWait    Action = "wait"
+	ActionStage   Action = "stage"
+	ActionReverse Action = "reverse"
+	ActionFinish  Action = "finish"
+	// ActionRelease is ActionWait that also frees the budgets of the current stage, which then permits nothing.
+	ActionRelease Action = "release"
+)
+
+// Proposal is the output of one planning step. The ledger decides whether it takes effect.
+type Proposal struct {
+	Rollout string `json:"rollout"`
+	Action  Action `json:"action"`
+	// ExpectedStage is the index of the next stage. With ExpectedRevision it makes a proposal
+	// void once anything that it was planned from has changed, a health report included.
+	ExpectedStage    int    `json:"expected_stage"`
+	ExpectedRevision uint64 `json:"expected_revision"`
+	// Hosts are newly listed. The ledger adds the unconfirmed hosts other than Departed.
+	Hosts    []Member `json:"hosts,omitempty"`
+	Departed []string `json:"departed,omitempty"`
+	// DownHostCount counts the Hosts of a reverse stage that are down. Only the policy limits them.
+	DownHostCount int `json:"down_host_count,omitempty"`
+	// Recording is the ID of the recording that the planner knew. ServiceSizes counts the target hosts that exist now.
+	Recording    string         `json:"recording,omitempty"`
+	ServiceSizes map[string]int `json:"service_sizes,omitempty"`
+	Reason       string         `json:"reason,omitempty"`
+	WaitingFor   string         `json:"waiting_for,omitempty"`
+	Checkpoint   Checkpoint     `json:"checkpoint"`
+}

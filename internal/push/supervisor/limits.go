@@ -1,0 +1,87 @@
+package supervisor
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/internal/push/rollout"
+)
+
+// computeLimits returns the effect that r's stages tolerate. topology is the snapshot of r's start. It and
+// change are nil if they were deleted after r's end, and a catch-up then checks only failures and errors.
+func computeLimits(r *rollout.Rollout, change *spec.Change, topology *snapshot.Snapshot, policy *spec.Policy) (*rollout.Limits, error) {
+	common := rollout.ServiceLimits{Limits: health.Limits{MaxErrorRate: min(spec.Ratio(r.Pusher.MaxErrorRate), policy.MaxErrorRate)}}
+	services := map[string]rollout.ServiceLimits{}
+	for _, name := range r.Services {
+		limits := common
+		if topology != nil {
+			if err := addRehearsedEffect(&limits, name, change, topology, policy); err != nil {
+				return nil, err
+			}
+		}
+		services[name] = limits
+	}
+	if topology == nil {
+		return &rollout.Limits{Services: services}, nil
+	}
+	for _, call := range topology.Calls {
+		caller, callee := topology.Services[call.Caller].Name, topology.Services[call.Callee].Name
+		if _, isChanged := slices.BinarySearch(r.Services, callee); !isChanged || call.Kind != snapshot.CallHard {
+			continue
+		}
+		limits := services[callee]
+		limits.Callers = append(limits.Callers, caller)
+		services[callee] = limits
+		if _, found := services[caller]; !found {
+			services[caller] = common
+		}
+	}
+	return &rollout.Limits{Services: services}, nil
+}
+
+// addRehearsedEffect widens limits to the change's effect in every zone. An edit with an opaque key was
+// rehearsed with its envelope. Any other is held to its modelled effect times the policy's envelope.
+func addRehearsedEffect(limits *rollout.ServiceLimits, service string, change *spec.Change, topology *snapshot.Snapshot, policy *spec.Policy) error {
+	fleet, current := &topology.Config, slices.Clip(topology.ListCurrentEdits(service, nil))
+	before, resolveError := fleet.Resolve(service, spec.Inferred{}, current...)
+	settings, err := fleet.ResolveValues(service, spec.Inferred{}, current...)
+	if err := cmp.Or(resolveError, err); err != nil {
+		return err
+	}
+	if settings["startup_time"].Origin != spec.OriginDefault {
+		limits.StartupTime = before.StartupTime
+	}
+	for _, zone := range append(change.ListZones(service), "") {
+		if !change.TargetsHost(service, zone) {
+			continue
+		}
+		edit, tolerance := change.GetEdit(service, zone), policy.Envelope
+		after, err := fleet.Resolve(service, spec.Inferred{}, append(current, edit)...)
+		if err != nil {
+			return err
+		}
+		if edit.Envelope != (spec.Envelope{}) && slices.ContainsFunc(edit.ListKeys(), fleet.IsOpaque) {
+			tolerance = spec.Envelope{}
+		}
+		envelope := &limits.Envelope
+		envelope.CPUCost = max(envelope.CPUCost, scaleFactor(tolerance.CPUCost, int64(after.CPUCost), int64(before.CPUCost)))
+		envelope.StartupTime = max(envelope.StartupTime, scaleFactor(tolerance.StartupTime, int64(after.StartupTime), int64(before.StartupTime)))
+		if after.Reload == spec.ReloadRestart || before.Reload == spec.ReloadRestart {
+			restartTime := after.StartupTime * spec.Duration(cmp.Or(tolerance.StartupTime, spec.One)) / spec.Duration(spec.One)
+			limits.RestartTime = max(limits.RestartTime, restartTime)
+		}
+	}
+	return nil
+}
+
+// scaleFactor returns tolerance, or 1 if that is zero, times after/before. It returns zero, which is no limit, if before is.
+func scaleFactor(tolerance spec.Ratio, after, before int64) spec.Ratio {
+	if before == 0 {
+		return 0
+	}
+	return spec.Ratio(math.Round(float64(cmp.Or(tolerance, spec.One)) * float64(after) / float64(before)))
+}

@@ -1,0 +1,105 @@
+package supervisor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"time"
+
+	promapi "github.com/prometheus/client_golang/api"
+	promv1 "github.com/prometheus/client_golang/api/prometheus/v1"
+	"github.com/prometheus/common/model"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/internal/push/rollout"
+)
+
+const signalTimeout = 10 * time.Second
+
+// hostLabels are tried in this order if the policy names no host_label.
+var hostLabels = []model.LabelName{"host", "hostname", "pod", "instance", "node"}
+
+// signalQuery is one reading of the policy's signals.
+type signalQuery struct {
+	*spec.Signals
+	isHost func(name string) bool
+	// A host's error rate at before is compared with the lower one of those at confirmedAt and now,
+	// so that a single spike, such as that of a restart, is no excess.
+	before, confirmedAt, now time.Time
+}
+
+func (q *signalQuery) readSignals(ctx context.Context) *rollout.Signals {
+	ctx, cancel := context.WithTimeout(ctx, signalTimeout)
+	defer cancel()
+	current, currentError := q.fetchValues(ctx, q.ErrorRate, q.now)
+	earlier, earlierError := q.fetchValues(ctx, q.ErrorRate, q.confirmedAt)
+	before, beforeError := q.fetchValues(ctx, q.ErrorRate, q.before)
+	requestRates, rateError := q.fetchValues(ctx, q.RequestsPerSecond, q.now)
+	if err := cmp.Or(currentError, earlierError, beforeError, rateError); err != nil {
+		return &rollout.Signals{Err: err}
+	}
+	signals := &rollout.Signals{ErrorRates: map[string]health.Reading{}}
+	for _, values := range []map[string]float64{before, current, requestRates} {
+		for host := range values {
+			rate, hasRate := current[host]
+			if previous, found := earlier[host]; found {
+				rate = min(rate, previous)
+			}
+			isKnown := (hasRate || q.ErrorRate == "") && (requestRates[host] > 0 || q.RequestsPerSecond == "")
+			signals.ErrorRates[host] = health.Reading{IsKnown: isKnown, Before: convertRate(before[host]), After: convertRate(rate)}
+		}
+	}
+	if len(signals.ErrorRates) == 0 {
+		signals.Err = errors.New("no series has a label with the name of a connected host")
+	}
+	return signals
+}
+
+func convertRate(rate float64) int64 { return int64(max(0, min(rate, 1)) * float64(spec.One)) }
+
+// fetchValues returns the largest value of each host's series. An empty expression has none.
+func (q *signalQuery) fetchValues(ctx context.Context, expression string, at time.Time) (map[string]float64, error) {
+	values := map[string]float64{}
+	if expression == "" {
+		return values, nil
+	}
+	client, err := promapi.NewClient(promapi.Config{Address: q.Prometheus})
+	if err != nil {
+		return nil, err
+	}
+	result, _, _, err := promv1.NewAPI(client).Query(ctx, expression, at)
+	if err != nil {
+		return nil, fmt.Errorf("query %.80q: %w", expression, err)
+	}
+	vector, isVector := result.(model.Vector)
+	if !isVector {
+		return nil, fmt.Errorf("query %.80q returned a %s; expected a series per host", expression, result.Type())
+	}
+	for _, sample := range vector {
+		if host := q.findHost(sample.Metric); host != "" && !math.IsNaN(float64(sample.Value)) {
+			values[host] = max(values[host], float64(sample.Value))
+		}
+	}
+	return values, nil
+}
+
+// findHost returns the host that a label names, with or without a port, or "".
+func (q *signalQuery) findHost(labels model.Metric) string {
+	candidates := hostLabels
+	if q.HostLabel != "" {
+		candidates = []model.LabelName{model.LabelName(q.HostLabel)}
+	}
+	for _, label := range candidates {
+		withoutPort, _, _ := net.SplitHostPort(string(labels[label])) // A value without a port gives "".
+		for _, name := range []string{string(labels[label]), withoutPort} {
+			if q.isHost(name) {
+				return name
+			}
+		}
+	}
+	return ""
+}

@@ -1,0 +1,107 @@
+package stagesim
+
+import (
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model/controllers/pusher"
+	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/internal/push/rollout"
+)
+
+const (
+	recordingInterval = 15 * spec.Minute
+	// A rollout has stalled if no stage starts for stallTimeout, or if it lasts for maxRolloutDuration.
+	stallTimeout       = spec.Hour
+	maxRolloutDuration = 6 * spec.Hour
+)
+
+// simulation connects the production planner to a fleet. It keeps the ledger's records in memory, and
+// admits every stage at once.
+type simulation struct {
+	fleet
+	rollout.Observation
+	// effectStageCount counts the stages that listed a host on which the value has an effect.
+	effectStageCount int
+}
+
+// run returns when the rollout has completed, reversed or stalled.
+func (s *simulation) run(step spec.Duration) {
+	r, planner := s.Rollout, rollout.NewPlanner(pusher.Controller{}, s.Rollout)
+	s.Records, s.Signals = map[string]rollout.HostRecord{}, &rollout.Signals{ErrorRates: map[string]health.Reading{}}
+	// The steps that follow a stage or a survey take no time, as agents answer within milliseconds.
+	for stagedAt, elapsed := spec.Duration(0), step; s.now-stagedAt < stallTimeout && s.now < maxRolloutDuration; {
+		if elapsed > 0 {
+			s.observeFleet(elapsed)
+		}
+		proposal := planner.PlanStep(int64(elapsed), &s.Observation)
+		r.Checkpoint, r.WaitingFor, elapsed = proposal.Checkpoint, proposal.WaitingFor, step
+		if survey := planner.TakeSurvey(); survey != nil {
+			for _, name := range survey.GetHosts() {
+				s.answerSurvey(s.hosts[name], survey)
+			}
+			elapsed = 0
+		}
+		switch proposal.Action {
+		case rollout.ActionWait:
+		case rollout.ActionRelease:
+			r.Charged = nil
+		case rollout.ActionStage:
+			s.startStage(&proposal)
+			stagedAt, elapsed = s.now, 0
+		case rollout.ActionReverse:
+			r.IsReversing, r.Reason = true, proposal.Reason
+			return
+		case rollout.ActionFinish:
+			r.Outcome = rollout.OutcomeComplete
+			return
+		}
+	}
+}
+
+func (s *simulation) observeFleet(elapsed spec.Duration) {
+	for _, name := range s.advance(elapsed) {
+		if record, found := s.Records[name]; found {
+			s.Records[name], _ = rollout.ApplyReport(s.Rollout, record, rollout.Report{})
+		}
+	}
+	isRecorded := s.Recording == nil || s.now%recordingInterval < elapsed
+	if isRecorded {
+		s.Recording = &rollout.Recording{IsDown: map[string]bool{}}
+	}
+	s.Agents = rollout.NewAgents(len(s.hosts))
+	for _, service := range s.services {
+		for _, h := range service.hosts {
+			_, h.presence.Unavailable = h.getFailingTime(s.now)
+			if h.isConnected(s.now) {
+				s.Agents.AddAgent(h.presence)
+				s.Signals.ErrorRates[h.Name] = s.readErrorRate(h)
+			}
+			if isRecorded {
+				s.Recording.AddMember(h.Member)
+			}
+			if isRecorded && !h.isConnected(s.now) {
+				s.Recording.IsDown[h.Name] = true
+			}
+		}
+	}
+}
+
+// startStage lets every listed host apply and confirm the stage.
+func (s *simulation) startStage(proposal *rollout.Proposal) {
+	r, budget := s.Rollout, rollout.NewBudget(s.Rollout, s.Policy, proposal, nil, nil)
+	r.Charged = map[string]int{}
+	for _, member := range proposal.Hosts {
+		if err := budget.ChargeHost(member.Service); err != nil {
+			panic(err)
+		}
+		listed := rollout.HostRecord{Member: member, Status: rollout.HostListed, Stage: r.CountStages()}
+		s.Records[member.Name], _ = rollout.ApplyReport(r, listed, rollout.Report{IsApplied: true})
+		s.hosts[member.Name].appliedAt = s.now
+		r.Charged[member.Service]++
+	}
+	if slices.ContainsFunc(proposal.Hosts, func(member rollout.Member) bool { return s.hosts[member.Name].service.effect != effectNone }) {
+		s.effectStageCount++
+	}
+	r.ForwardStageCount++
+}

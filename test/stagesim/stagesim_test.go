@@ -1,0 +1,138 @@
+// Package stagesim measures how often live stages decide wrongly. It runs the production planner, stage-health
+// function and stock pusher on simulated hosts with ordinary failures, autoscaling and CPU noise.
+package stagesim
+
+import (
+	"flag"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/fleet/generator"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+var (
+	tracePath           = flag.String("traces", "", "archive of CPU traces (default: generated ones)")
+	rolloutCount        = flag.Int("rollouts", 100, "rollouts of each kind")
+	firstSeed           = flag.Uint64("first-seed", 0, "seed of the first rollout")
+	fleetHostCount      = flag.Int("hosts", 400, "hosts of the generated fleet, which supplies the services' sizes and calls")
+	measuresPartial     = flag.Bool("partial", false, "also measure fleet-wide values that harm only one service")
+	failuresPerHostHour = flag.Float64("failures", 0.0005, "ordinary failures per host and hour that last for minutes")
+)
+
+// newSimulation returns the rollout of a value that has its effect on one random service, or on all if isEverywhere.
+func newSimulation(topology *snapshot.Fleet, traces [][sampleCount]float64, seed uint64, kind rolloutKind) *simulation {
+	s := &simulation{fleet: fleet{random: rand.New(rand.NewPCG(seed, 1)), traces: traces, hosts: map[string]*host{}}}
+	s.Policy, s.Limits = new(spec.NewDefaultPolicy()), &rollout.Limits{Services: map[string]rollout.ServiceLimits{}}
+	s.Rollout = &rollout.Rollout{Sequence: seed}
+	s.Rollout.Definition = rollout.Definition{ID: "r", Stages: new(spec.Change).GetStages(), Pusher: controller.PusherSettings{AutoRollback: true}}
+	chosen := s.random.IntN(len(topology.Services))
+	var callers []string
+	for _, call := range topology.Calls {
+		if call.Callee == chosen && call.Kind == snapshot.CallHard {
+			callers = append(callers, topology.Services[call.Caller].Name)
+		}
+	}
+	for index, service := range topology.Services {
+		value, isTarget := effectNone, index == chosen || kind.isFleetWide
+		if !isTarget && !slices.Contains(callers, service.Name) {
+			continue
+		}
+		limits := rollout.ServiceLimits{Limits: health.Limits{MaxErrorRate: spec.One / 50}}
+		if isTarget {
+			s.Rollout.Services = append(s.Rollout.Services, service.Name)
+			limits.Envelope, limits.StartupTime, limits.RestartTime = s.Policy.Envelope, startupTime, startupTime*5/4
+		}
+		if index == chosen || kind.isEverywhere {
+			value, limits.Callers = kind.value, callers
+		}
+		s.Limits.Services[service.Name] = limits
+		members := slices.DeleteFunc(slices.Clone(service.Slots), func(slot snapshot.Slot) bool { return !slot.IsMember(topology.SampleCount - 1) })
+		s.addService(service.Name, len(members), value)
+	}
+	return s
+}
+
+type rolloutKind struct {
+	value                     effect
+	isFleetWide, isEverywhere bool
+}
+
+// outcome is the end of one simulated rollout.
+type outcome struct {
+	*rollout.Rollout
+	effectStageCount int
+	duration         spec.Duration
+}
+
+func runRollouts(topology *snapshot.Fleet, traces [][sampleCount]float64, kind rolloutKind) []outcome {
+	step := 30 * spec.Second
+	if kind.isFleetWide {
+		step = 200 * spec.Second
+	}
+	outcomes := make([]outcome, *rolloutCount)
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range outcomes {
+		group.Go(func() error {
+			s := newSimulation(topology, traces, *firstSeed+uint64(index), kind)
+			s.run(step)
+			outcomes[index] = outcome{s.Rollout, s.effectStageCount, s.now}
+			return nil
+		})
+	}
+	_ = group.Wait() // No function returns an error.
+	return outcomes
+}
+
+// checkOutcomes allows 1% of wrong ends. A harmful value must be reversed within maxStageCount stages that have its effect.
+func checkOutcomes(t *testing.T, outcomes []outcome, value effect, maxStageCount int) {
+	var wrongCount int
+	var totalDuration spec.Duration
+	reversalsByStage := map[int]int{}
+	for index, o := range outcomes {
+		totalDuration += o.duration
+		if o.IsReversing {
+			reversalsByStage[o.effectStageCount]++
+		}
+		if value == effectNone && !o.HasEnded() || value != effectNone && (!o.IsReversing || o.effectStageCount > maxStageCount) {
+			wrongCount++
+			t.Logf("seed %d: %d stages in %v: %s%s%s", *firstSeed+uint64(index), o.CountStages(), o.duration, o.Outcome, o.Reason, o.WaitingFor)
+		}
+	}
+	t.Logf("%d of %d wrong; reversals by stage %v; mean duration %v",
+		wrongCount, len(outcomes), reversalsByStage, totalDuration/spec.Duration(len(outcomes))/spec.Minute*spec.Minute)
+	if 100*wrongCount > len(outcomes) {
+		t.Fail()
+	}
+}
+
+func TestStagesPassHarmlessValuesAndStopHarmfulOnes(t *testing.T) {
+	options := generator.Options{HostCount: *fleetHostCount, ServiceCount: *fleetHostCount * 3 / 40, CallCount: *fleetHostCount * 3 / 2, Seed: 1}
+	options.CallCount = min(options.CallCount, options.ServiceCount*options.ServiceCount/10)
+	options.End = time.Date(2027, time.January, 1, 18, 0, 0, 0, time.UTC)
+	topology, traces := &testsupport.RequireValue(generator.Generate(t.Context(), options)).Fleet, loadTraces(*tracePath)
+	for _, value := range []effect{effectNone, effectCrash, effectCrashLoop, effectHang, effectErrors, effectDoubleCPU} {
+		t.Run("one service/"+string(value), func(t *testing.T) {
+			checkOutcomes(t, runRollouts(topology, traces, rolloutKind{value: value}), value, 2)
+		})
+		t.Run("all services/"+string(value), func(t *testing.T) {
+			checkOutcomes(t, runRollouts(topology, traces, rolloutKind{value, true, true}), value, 2)
+		})
+		if *measuresPartial && value != effectNone {
+			t.Run("one of all services/"+string(value), func(t *testing.T) {
+				checkOutcomes(t, runRollouts(topology, traces, rolloutKind{value, true, false}), value, 2)
+			})
+		}
+	}
+}
