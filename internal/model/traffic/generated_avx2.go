@@ -5,6 +5,7 @@
 package traffic
 
 import (
+	_ "simd/archsimd" // The compiler inlines Merge and Masked only if their package is imported directly.
 	"slices"
 
 	"github.com/kobaltline/twin/internal/model/vec"

@@ -20,6 +20,7 @@ const (
 package traffic
 
 import (
+	_ "simd/archsimd" // The compiler inlines Merge and Masked only if their package is imported directly.
 	"slices"
 
 	"github.com/kobaltline/twin/internal/model/vec"
