@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"slices"
+	"unsafe"
 
 	"github.com/kobaltline/twin/internal/model/traffic"
 	"github.com/kobaltline/twin/internal/model/vec"
@@ -46,10 +47,12 @@ func newShard(compiled *plan, connections *wiring, isReporting bool, options Opt
 		s.allShards = append(s.allShards, uint16(receiver))
 	}
 	s.callState = newCallState(connections)
+	blocks, buffers := make([]alignedBlock, len(connections.blocks)), new(traffic.Buffers)
 	for blockIndex, owned := range connections.blocks {
 		layout := connections.layouts[owned.block]
-		b := &block{shard: s, telemetry: layout.getSampleSource(), sampleIndex: -1, firstPosition: blockIndex * vec.LaneCount, ownedLanes: owned.lanes}
-		b.Initialize(layout.isWide)
+		b := &blocks[blockIndex].block
+		*b = block{shard: s, telemetry: layout.getSampleSource(), sampleIndex: -1, firstPosition: blockIndex * vec.LaneCount, ownedLanes: owned.lanes}
+		b.Initialize(layout.isWide, buffers)
 		s.blocks = append(s.blocks, b)
 		for lane := range owned.lanes.All() {
 			b.services[lane].initialize(b, lane, compiled.services[layout.services[lane].index])
@@ -175,6 +178,12 @@ type block struct {
 	// changes is the result of this tick's traffic.
 	changes  traffic.Changes
 	services [vec.LaneCount]service
+}
+
+// alignedBlock keeps each column within one cache line, in an array that is large enough to start on a page.
+type alignedBlock struct {
+	block
+	_ [vec.CacheLineSize - unsafe.Sizeof(block{})%vec.CacheLineSize]byte
 }
 
 // blockState selects the lanes that need scalar work.

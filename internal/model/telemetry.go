@@ -103,9 +103,12 @@ func (t *blockTelemetry) getWeights(hostsIndex, sample int) []vec.ShortColumn {
 }
 
 func (t *blockTelemetry) selectSample(index int, block *traffic.Block) *traffic.Sample {
+	next := min(index+1, len(t.samples)-1)
 	for hostsIndex := range t.weights {
 		block.Hosts[hostsIndex].Weights = t.getWeights(hostsIndex, index)
+		vec.Prefetch(t.getWeights(hostsIndex, next))
 	}
+	vec.Prefetch(t.samples[next : next+1])
 	return &t.samples[index]
 }
 
@@ -187,7 +190,7 @@ func (r *reference) removeCostChanges(sample int, weights []uint16) {
 // measureRecording applies the queue formulas to the recorded hosts. During an outage, demand stays as it was.
 func (t *transposer) measureRecording() {
 	var block traffic.Block
-	block.Initialize(t.isWide)
+	block.Initialize(t.isWide, new(traffic.Buffers))
 	for lane, service := range t.services {
 		block.AddService(lane, service.profile, &service.newHostConfig(service.recorded).settings, &traffic.CallTable{})
 		block.ResizeSlots(lane, len(service.slots))

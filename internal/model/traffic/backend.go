@@ -12,15 +12,27 @@ type kernelSet struct {
 	commitRows        func(hosts *Hosts, lanes vec.LaneSet) vec.LaneSet
 	broadcastInputs   func(target, source *hostInputs, lane int)
 	prepareWeights    func(b *Block, sample *Sample, lanes vec.LaneSet)
-	scaleLoad         func(b *Block, sample *Sample, lanes vec.LaneSet)
+	scaleLoad         func(b *Block, sample *Sample, lanes vec.LaneSet) vec.LaneSet
 	deriveHealth      func(b *Block, sample *Sample, lanes vec.LaneSet) vec.LaneSet
 	deriveOutputs     func(b *Block, sample *Sample, lanes vec.LaneSet) vec.LaneSet
 	accumulateMetrics func(b *Block, sample *Sample, now int) vec.LaneSet
 	evaluateCalls     func(table *CallTable) bool
 }
 
-// The initialization of a build with vector kernels replaces these if the processor supports it.
-var kernels, backendName = newKernelSet(), "scalar"
+// backends holds the kernels that this process can execute, by the name of their back end.
+var backends = map[string]kernelSet{"scalar": newKernelSet()}
 
-// BackendName returns the name of the kernels that this process executes: avx2 or scalar.
+// The initialization of a build with vector kernels selects the widest ones.
+var kernels, backendName = backends["scalar"], "scalar"
+
+// BackendName returns the name of the kernels that this process executes: avx512, avx2 or scalar.
 func BackendName() string { return backendName }
+
+// SelectBackend replaces the kernels, unless this process cannot execute those of name. No block may be executing.
+func SelectBackend(name string) (isSupported bool) {
+	selected, isSupported := backends[name]
+	if isSupported {
+		kernels, backendName = selected, name
+	}
+	return isSupported
+}

@@ -112,9 +112,11 @@ type State struct {
 	hostSums   hostSums
 	// The hosts of staleLanes must be weighed again, and changedLanes evaluated again.
 	staleLanes, changedLanes vec.LaneSet
+	// The queues of queueLanes must be computed again, even at the same load.
+	queueLanes vec.LaneSet
 	// WarmingLanes may have a cold host, and retriedLanes have callers that retry.
 	WarmingLanes, retriedLanes vec.LaneSet
-	_                          [56]byte // keeps the following columns on cache lines
+	_                          [54]byte // keeps the following columns on cache lines
 }
 
 // Block holds the traffic of up to 16 services.
@@ -122,7 +124,8 @@ type Block struct {
 	State
 	serviceTime, latencyP50, latencyStep, serviceVariation, blocksOnCalls vec.Column
 	// Hosts has one element, whose lanes are the services. In a wide block it has one for each service.
-	Hosts []Hosts
+	Hosts       []Hosts
+	narrowHosts [1]Hosts
 	// Crossings lists the hosts whose IsOverloaded changed in the latest tick.
 	Crossings []HostID
 
@@ -141,13 +144,16 @@ type Changes struct {
 }
 
 // Initialize prepares an empty block. A wide block suits services with many hosts.
-func (b *Block) Initialize(isWide bool) {
+func (b *Block) Initialize(isWide bool, buffers *Buffers) {
 	// The divisors of unused lanes must not be 0.
 	b.latencyP50, b.latencyStep = one, one
 	if isWide {
-		b.Hosts, b.wide = make([]Hosts, vec.LaneCount), new(wideBuffers)
+		b.Hosts, b.wide = make([]Hosts, vec.LaneCount), &buffers.wide
 	} else {
-		b.Hosts = make([]Hosts, 1)
+		b.Hosts = b.narrowHosts[:]
+	}
+	for index := range b.Hosts {
+		b.Hosts[index].loads = &buffers.loads
 	}
 }
 
@@ -193,12 +199,14 @@ func (b *Block) Serve(now int, sample *Sample) (changes Changes) {
 		kernels.prepareWeights(b, sample, b.staleLanes)
 		b.weighHosts(b.staleLanes)
 	}
-	lanes := b.staleLanes | b.changedLanes | b.updateRetryLoads(b.retriedLanes)
+	b.queueLanes |= b.staleLanes
+	lanes := b.queueLanes | b.changedLanes | b.updateRetryLoads(b.retriedLanes)
 	b.staleLanes, b.changedLanes = 0, 0
 	if lanes != 0 {
-		changes.Health = b.settleRetries(sample, lanes)
+		var loaded vec.LaneSet
+		changes.Health, loaded = b.settleRetries(sample, lanes)
 		changes.Load = kernels.deriveOutputs(b, sample, lanes)
-		b.commitBacklogs(lanes)
+		b.commitBacklogs(loaded)
 	}
 	changes.Due = kernels.accumulateMetrics(b, sample, now) & b.activeLanes
 	changes.Load &= b.activeLanes
@@ -206,11 +214,13 @@ func (b *Block) Serve(now int, sample *Sample) (changes Changes) {
 }
 
 // settleRetries alternates between the health that a load causes and the retries that this health causes, until they
-// agree. It returns the lanes whose health changed.
-func (b *Block) settleRetries(sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet) {
+// agree. It returns the lanes whose health changed, and those whose queues it computed.
+func (b *Block) settleRetries(sample *Sample, lanes vec.LaneSet) (changed, loaded vec.LaneSet) {
 	for iteration := 1; lanes != 0; iteration++ {
-		kernels.scaleLoad(b, sample, lanes)
-		b.loadHosts(lanes)
+		if pending := kernels.scaleLoad(b, sample, lanes)&lanes | b.queueLanes; pending != 0 {
+			b.loadHosts(pending)
+			loaded, b.queueLanes = loaded|pending, 0
+		}
 		lanes &= kernels.deriveHealth(b, sample, lanes)
 		changed |= lanes
 		for lane := range lanes.All() {
@@ -222,7 +232,7 @@ func (b *Block) settleRetries(sample *Sample, lanes vec.LaneSet) (changed vec.La
 		}
 		lanes = b.updateRetryLoads(lanes)
 	}
-	return changed
+	return changed, loaded
 }
 
 // updateRetryLoads returns the lanes whose RetryLoad changed.
@@ -243,7 +253,7 @@ func (b *Block) updateRetryLoads(lanes vec.LaneSet) (changed vec.LaneSet) {
 func (b *Block) UpdateCallerTimeout(lane int, fallback vec.Float) {
 	if timeout := b.calls[lane].computeMeanTimeout(fallback); timeout != b.hostInputs.callerTimeout[lane] {
 		b.hostInputs.callerTimeout[lane] = timeout
-		b.MarkChanged(1 << lane)
+		b.queueLanes |= 1 << lane
 	}
 }
 

@@ -54,10 +54,11 @@ type ProbeResults struct{ current, next vec.LaneSet }
 
 // HostsState is the part of Hosts that has a fixed size.
 type HostsState struct {
-	// rowCounts holds the count of rows that each lane uses.
-	rowCounts [vec.LaneCount]int32
 	// backlogLanes have a backlog or a failed probe, and nextBacklogLanes will have one after this tick.
 	backlogLanes, nextBacklogLanes vec.LaneSet
+	// rowCounts is a binary tree. Element 16+lane counts the rows that a lane uses, and element i is the larger of
+	// elements 2i and 2i+1.
+	rowCounts [2 * vec.LaneCount]int32
 }
 
 // Hosts holds the hosts of a block, or of one service of a wide block. The elements of its slices are plain data.
@@ -68,6 +69,7 @@ type Hosts struct {
 	// MixedSettings is parallel to Rows if two hosts of a service can differ in their Settings, and otherwise empty.
 	MixedSettings []SettingsRow
 	settings      *SettingsRow
+	loads         *[loadedRowCount]rowLoad
 	// Weights holds the recorded CPU of the first rows at the current sample, or 0 for a slot that did not serve.
 	Weights []vec.ShortColumn
 }
@@ -89,6 +91,28 @@ type hostSums struct {
 	backendWeight, liveWeight, cpu, sampledCPU vec.Column
 	// These are weighted by capacity times weight, which is proportional to the host's requests.
 	extraCalls, cost, lost, delay vec.Column
+}
+
+// loadedRowCount is the count of rows that loadRows computes together. Their loads fit the first-level cache.
+const loadedRowCount = 12
+
+// rowLoad holds the intermediate results of loadRows for one HostRow.
+type rowLoad struct {
+	// share is a host's weight in the sums, and slowdown its time per request relative to the recording.
+	share, cost, slowdown vec.Column
+	// After computeBacklogs, utilization includes the work of the backlog.
+	utilization vec.Column
+	// queuedLanes are above their threshold. The following four columns are undefined if it is empty.
+	queuedLanes                        vec.LaneSet
+	_                                  [vec.CacheLineSize - 2]byte
+	distance, queuedShare, delay, loss vec.Column
+	backlogDelay, backlogLoss          vec.Column
+}
+
+// Buffers is the temporary memory of the blocks that one goroutine executes.
+type Buffers struct {
+	loads [loadedRowCount]rowLoad
+	wide  wideBuffers
 }
 
 // wideBuffers holds one service's inputs in every lane, and its sums before their reduction.
@@ -126,9 +150,12 @@ func (b *Block) locateHost(lane, slot int) (hosts *Hosts, row int, rowLane uint)
 // ResizeSlots sets the slot count of the service in lane. The slots that it removes must be empty.
 func (b *Block) ResizeSlots(lane, slotCount int) {
 	hosts, lastRow, _ := b.locateHost(lane, slotCount-1)
-	hosts.rowCounts[lane] = int32(lastRow + 1)
-	for other := 0; b.wide != nil && other < vec.LaneCount; other++ {
-		hosts.rowCounts[other] = int32(lastRow + 1)
+	hosts.rowCounts[vec.LaneCount+lane] = int32(lastRow + 1)
+	for node := 0; b.wide != nil && node < len(hosts.rowCounts); node++ {
+		hosts.rowCounts[node] = int32(lastRow + 1)
+	}
+	for node := (vec.LaneCount + lane) / 2; node > 0; node /= 2 {
+		hosts.rowCounts[node] = max(hosts.rowCounts[2*node], hosts.rowCounts[2*node+1])
 	}
 	hosts.Rows, hosts.Probes = extendSlice(hosts.Rows, lastRow+1), extendSlice(hosts.Probes, lastRow+1)
 	for len(hosts.MixedSettings) > 0 && len(hosts.MixedSettings) < len(hosts.Rows) {
@@ -196,7 +223,7 @@ func (b *Block) EndProcess(lane, slot int) {
 		hosts.Probes[row].current &^= 1 << rowLane
 		hosts.Probes[row].next &^= 1 << rowLane
 	}
-	b.changedLanes |= 1 << lane
+	b.queueLanes |= 1 << lane
 }
 
 // IsOverloaded reports whether the backlog of the host in a slot made its latest probe time out.
@@ -250,12 +277,12 @@ func (b *Block) loadHosts(lanes vec.LaneSet) {
 }
 
 func (b *Block) commitBacklogs(lanes vec.LaneSet) {
-	if b.wide == nil {
-		b.changedLanes |= b.commitHosts(0)
+	if b.wide == nil && lanes != 0 {
+		b.queueLanes |= b.commitHosts(0)
 		return
 	}
 	for lane := range lanes.All() {
-		b.changedLanes.Assign(1<<lane, b.commitHosts(lane) != 0)
+		b.queueLanes.Assign(1<<lane, b.commitHosts(lane) != 0)
 	}
 }
 
@@ -268,7 +295,7 @@ func (b *Block) commitHosts(index int) vec.LaneSet {
 		return 0
 	}
 	hosts.backlogLanes = hosts.nextBacklogLanes
-	for row := range int(slices.Max(hosts.rowCounts[:])) {
+	for row := range int(hosts.rowCounts[1]) {
 		probes := &hosts.Probes[row]
 		for lane := range (probes.current ^ probes.next).All() {
 			host := HostID{int32(lane), int32(row)}

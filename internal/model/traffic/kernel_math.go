@@ -50,7 +50,7 @@ func computeExponentialSlope(x simd.Vector) simd.Vector {
 // linear approximation of its logarithm, which a parabola corrects.
 func computeLog2(value simd.Vector) simd.Vector {
 	linear := simd.ConvertBits(value).Mul(simd.Constant(&inverseMantissaUnit))
-	fraction := linear.Sub(linear.Floor())
+	fraction := linear.Sub(simd.Floor(linear))
 	correction := fraction.Mul(simd.Constant(&one).Sub(fraction)).Mul(simd.Constant(&logCurvature))
 	return linear.Sub(simd.Constant(&exponentBias)).Add(correction)
 }

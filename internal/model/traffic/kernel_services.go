@@ -19,24 +19,25 @@ func prepareWeights(b *Block, sample *Sample, lanes vec.LaneSet) {
 	simd.EndKernel()
 }
 
-// scaleLoad spreads the demand over the weight of the backends.
-func scaleLoad(b *Block, sample *Sample, lanes vec.LaneSet) {
+// scaleLoad spreads the demand over the weight of the backends, and returns the lanes whose hosts have another load.
+func scaleLoad(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet) {
 	for lanes != 0 {
 		offset, upperBound := takeVector(&lanes), simd.Constant(&upperBound)
 		load := simd.Load(&b.FirstLoad, offset).Add(simd.Load(&b.RetryLoad, offset)).Min(upperBound)
 		demand := load.Mul(simd.Load(&sample.Demand, offset)).Add(simd.Load(&b.BootDemand, offset))
 		scale := demand.Div(simd.Load(&b.hostSums.backendWeight, offset).Max(simd.Constant(&one))).Min(upperBound)
 		simd.Store(&b.Load, offset, load)
-		simd.Store(&b.hostInputs.scale, offset, scale.Div(simd.Constant(&saturatedWeight)))
-		simd.Store(&b.hostInputs.reloadFactor, offset, simd.Load(&b.ReloadFactor, offset))
+		changed |= replaceLanes(&b.hostInputs.scale, offset, scale.Div(simd.Constant(&saturatedWeight)))
+		changed |= replaceLanes(&b.hostInputs.reloadFactor, offset, simd.Load(&b.ReloadFactor, offset))
 	}
 	simd.EndKernel()
+	return changed
 }
 
 // truncateToGrid returns a multiple of step with five significant bits, or 0 below two steps. It never increases a
 // value, so an effect that circulates in a call cycle ends.
 func truncateToGrid(value, step simd.Vector) simd.Vector {
-	stepCount := simd.TruncateMantissa(value.Div(step).Floor())
+	stepCount := simd.TruncateMantissa(simd.Floor(value.Div(step)))
 	return stepCount.Masked(stepCount.Greater(simd.Constant(&one))).Mul(step)
 }
 
@@ -77,7 +78,7 @@ func roundLoad(load simd.Vector) simd.Vector {
 	deviation := load.Sub(one).Max(one.Sub(load)).Mul(unit)
 	// Adding the truncated remainder reaches the next grid point exactly if that is the nearer one.
 	rounded := simd.TruncateMantissa(deviation.Add(deviation.Sub(simd.TruncateMantissa(deviation))))
-	rounded = rounded.Add(simd.Constant(&half)).Floor().Masked(deviation.Greater(simd.Constant(&loadDeadband)))
+	rounded = simd.Floor(rounded.Add(simd.Constant(&half))).Masked(deviation.Greater(simd.Constant(&loadDeadband)))
 	return unit.Add(rounded).Merge(unit.Sub(rounded), load.Greater(one))
 }
 
@@ -121,7 +122,7 @@ func accumulateMetrics(b *Block, sample *Sample, now int) (due vec.LaneSet) {
 			}
 			windowSum = windowSum.Add(simd.Load(&b.window[index], offset))
 		}
-		signal := windowSum.Mul(simd.Constant(&signalUnit)).Add(simd.Constant(&half)).Floor()
+		signal := simd.Floor(windowSum.Mul(simd.Constant(&signalUnit)).Add(simd.Constant(&half)))
 		simd.Store(&b.Signal, offset, signal)
 		excess := simd.Load(&b.WakeBelow, offset).Sub(signal).Max(signal.Sub(simd.Load(&b.WakeAbove, offset)))
 		excess = excess.Max(simd.Broadcast(&tick).Sub(simd.Load(&b.WakeAfter, offset)))

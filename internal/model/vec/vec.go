@@ -15,6 +15,9 @@ import (
 // LaneCount is the length of a column.
 const LaneCount = 16
 
+// CacheLineSize is also the size of a Column.
+const CacheLineSize = 64
+
 // Float is a number with reproducible arithmetic. Use its methods, never the arithmetic operators.
 type Float float32
 

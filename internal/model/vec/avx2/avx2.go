@@ -53,6 +53,9 @@ func FindLanes(condition archsimd.Mask32x8, offset int) vec.LaneSet {
 // HoldsAnywhere is scalar.HoldsAnywhere.
 func HoldsAnywhere(condition archsimd.Mask32x8) bool { return condition.ToBits() != 0 }
 
+// Floor is scalar.Floor.
+func Floor(value Vector) Vector { return value.Floor() }
+
 // TruncateMantissa is scalar.TruncateMantissa.
 func TruncateMantissa(value Vector) Vector {
 	return value.AsUint32x8().ShiftAllRight(19).ShiftAllLeft(19).AsFloat32x8()

@@ -41,6 +41,9 @@ func FindLanes(condition vec.Condition, offset int) vec.LaneSet {
 // HoldsAnywhere reports whether condition holds in some lane.
 func HoldsAnywhere(condition vec.Condition) bool { return bool(condition) }
 
+// Floor returns the largest integer that does not exceed value.
+func Floor(value Vector) Vector { return value.Floor() }
+
 // TruncateMantissa keeps the five most significant bits of value.
 func TruncateMantissa(value Vector) Vector {
 	return Vector(math.Float32frombits(math.Float32bits(float32(value)) >> 19 << 19))

@@ -1,0 +1,67 @@
+//go:build goexperiment.simd && amd64
+
+package avx512
+
+import (
+	"simd/archsimd"
+	"unsafe"
+
+	"github.com/kobaltline/twin/internal/model/vec"
+)
+
+// Width is the count of lanes in a Vector.
+const Width = 16
+
+// Vector holds a whole column.
+type Vector = archsimd.Float32x16
+
+// IsSupported reports whether this processor can execute the other functions.
+func IsSupported() bool { return archsimd.X86.AVX512() }
+
+// Load is scalar.Load.
+func Load(column *vec.Column, _ int) Vector {
+	return archsimd.LoadFloat32x16((*[Width]float32)(unsafe.Pointer(column)))
+}
+
+// LoadShort is scalar.LoadShort.
+func LoadShort(column *vec.ShortColumn, _ int) Vector {
+	shorts := archsimd.LoadUint16x16((*[Width]uint16)(unsafe.Pointer(column)))
+	return shorts.ExtendToUint32().AsInt32x16().ConvertToFloat32()
+}
+
+// Constant is scalar.Constant.
+func Constant(column *vec.Column) Vector {
+	return archsimd.LoadFloat32x16((*[Width]float32)(unsafe.Pointer(column)))
+}
+
+// Broadcast is avx2.Broadcast.
+func Broadcast(value *vec.Float) Vector {
+	return archsimd.BroadcastUint32x16(*(*uint32)(unsafe.Pointer(value))).AsFloat32x16()
+}
+
+// Store is scalar.Store.
+func Store(column *vec.Column, _ int, value Vector) {
+	value.Store((*[Width]float32)(unsafe.Pointer(column)))
+}
+
+// FindLanes is scalar.FindLanes.
+func FindLanes(condition archsimd.Mask32x16, _ int) vec.LaneSet {
+	return vec.LaneSet(condition.ToBits())
+}
+
+// HoldsAnywhere is scalar.HoldsAnywhere.
+func HoldsAnywhere(condition archsimd.Mask32x16) bool { return condition.ToBits() != 0 }
+
+// Floor is scalar.Floor.
+func Floor(value Vector) Vector { return value.FloorScaled(0) }
+
+// TruncateMantissa is scalar.TruncateMantissa.
+func TruncateMantissa(value Vector) Vector {
+	return value.AsUint32x16().ShiftAllRight(19).ShiftAllLeft(19).AsFloat32x16()
+}
+
+// ConvertBits is scalar.ConvertBits.
+func ConvertBits(value Vector) Vector { return value.AsInt32x16().ConvertToFloat32() }
+
+// EndKernel is scalar.EndKernel.
+func EndKernel() { archsimd.ClearAVXUpperBits() }
