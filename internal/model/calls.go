@@ -33,7 +33,12 @@ type callState struct {
 	effects []callEffect
 	// tables is parallel to wiring.peers. It is a cache, and not part of the saved state.
 	tables []traffic.CallTable
+	// receivedLanes is parallel to wiring.blocks, and empty between steps.
+	receivedLanes []receivedLanes
 }
+
+// receivedLanes holds the lanes of a block that a tick's messages concern.
+type receivedLanes struct{ load, health vec.LaneSet }
 
 // callEffect is the outcome of a call, in units of 1/probabilityUnit and 1/waitUnit.
 type callEffect struct {
@@ -45,7 +50,7 @@ func newCallState(w *wiring) callState {
 	c := callState{
 		routeLoads: make([]int64, len(w.loadEdges)), firstAttempts: slices.Clone(w.initialAttempts),
 		deviations: make([]int64, len(w.owned)), effects: make([]callEffect, len(w.initialAttempts)),
-		tables: make([]traffic.CallTable, len(w.peers)),
+		tables: make([]traffic.CallTable, len(w.peers)), receivedLanes: make([]receivedLanes, len(w.blocks)),
 	}
 	rowCount := 0
 	for index := range w.peers {
@@ -183,7 +188,7 @@ func (s *shard) receiveHealth(peerIndex int32, health traffic.Health) {
 	table.Evaluate(health)
 	if convertOutcomes(table, s.effects[peer.firstCell:]) {
 		for _, readers := range peer.readers {
-			s.blocks[readers.block].calleeLanes |= readers.lanes
+			s.receivedLanes[readers.block].health |= readers.lanes
 		}
 	}
 }
@@ -209,10 +214,11 @@ func (s *shard) receiveLoad(m *message) {
 	route := s.peers[s.peerIndexes[m.service]].firstRoute + int32(m.index)
 	change := decodeLoad(m) - s.routeLoads[route]
 	s.routeLoads[route] += change
-	firstAttempts, deviations := s.firstAttempts, s.deviations
+	firstAttempts, deviations, received := s.firstAttempts, s.deviations, s.receivedLanes
 	for _, edge := range s.loadEdges[route] {
 		firstAttempts[edge.cell] += int64(edge.share) * change
 		deviations[edge.position] += int64(edge.share) * change
+		received[uint32(edge.position)/vec.LaneCount].load |= 1 << (uint32(edge.position) % vec.LaneCount)
 	}
 }
 

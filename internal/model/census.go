@@ -59,8 +59,6 @@ type hostSummary struct {
 type census struct {
 	counts                         [classCount]int32
 	readyCapacity, sampledCapacity int64
-	// reloadFactor is the mean of the live hosts' hostConfig.reloadFactor.
-	reloadFactor vec.Float
 	// hostTimer is not later than any host's next timer.
 	hostTimer tick
 	// failsOpen is true if the load balancer also uses the ejected hosts that accept connections.
@@ -240,11 +238,11 @@ func (s *service) blendConfigs() {
 	if s.liveByConfig == nil || liveCount == 0 {
 		return
 	}
-	b.CallFactor[s.lane], s.reloadFactor = 0, 0
+	b.CallFactor[s.lane], b.reloadFactors[s.lane] = 0, 0
 	for index, count := range s.liveByConfig {
 		share, config := vec.Divide(count, liveCount), s.configs[index]
 		b.CallFactor[s.lane] = b.CallFactor[s.lane].Add(share.Mul(config.policy.CallFactor))
-		s.reloadFactor = s.reloadFactor.Add(share.Mul(config.reloadFactor))
+		b.reloadFactors[s.lane] = b.reloadFactors[s.lane].Add(share.Mul(config.reloadFactor))
 	}
 	// Rounding the cumulative shares makes their sum exact.
 	var hostCount, assignedShare int32

@@ -12,7 +12,9 @@ type hostConfig struct {
 	key configKey
 	// cost is relative to the recording. reloadFactor multiplies cost in the tick of a hot reload.
 	cost, reloadFactor vec.Float
-	probeTicks         tick
+	// memoryCost and memoryLimit are relative to the recording.
+	memoryCost, memoryLimit vec.Float
+	probeTicks              tick
 	// route is the index of policy in parameters.policies.
 	route    uint16
 	policy   traffic.RetryPolicy
@@ -29,6 +31,8 @@ func (r *reference) newHostConfig(config spec.Config) *hostConfig {
 		Config:       config,
 		cost:         vec.Divide(config.CPUCost, r.recorded.CPUCost),
 		reloadFactor: convertRatio(reloadCost),
+		memoryCost:   vec.Divide(config.MemoryCost, r.recorded.MemoryCost),
+		memoryLimit:  vec.Divide(config.MemoryLimit, r.recorded.MemoryLimit),
 		probeTicks:   ceilTicks(config.Repair.ProbePeriod),
 		policy: traffic.RetryPolicy{
 			Timeout: convertToSeconds(config.RequestTimeout), RecordedTimeout: convertToSeconds(r.recorded.RequestTimeout),

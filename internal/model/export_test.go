@@ -12,6 +12,7 @@ func InvalidateLanes(target sim.Shard) (blocks []*traffic.Block) {
 		b.hasNewLoads, b.earliestTimer = true, 0
 		clear(b.nextTimers[:])
 		b.MarkHostsChanged(b.ownedLanes)
+		b.MarkAttemptsChanged(b.ownedLanes)
 		blocks = append(blocks, &b.Block)
 	}
 	return blocks

@@ -11,7 +11,7 @@ import (
 // telemetry has no memory.
 func (s *service) getMemoryUse(slot int, config *hostConfig) vec.Float {
 	recorded := vec.Divide(int(s.slots[slot%len(s.slots)].peakMemory), snapshot.CPUScale)
-	return recorded.Mul(vec.Divide(config.MemoryCost, s.recorded.MemoryCost)).Div(vec.Divide(config.MemoryLimit, s.recorded.MemoryLimit))
+	return recorded.Mul(config.memoryCost).Div(config.memoryLimit)
 }
 
 func (s *service) exceedsMemoryLimit(slot int, config *hostConfig) bool {

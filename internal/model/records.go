@@ -1,6 +1,7 @@
 package model
 
 import (
+	"slices"
 	"unsafe"
 
 	"github.com/kobaltline/twin/internal/model/traffic"
@@ -81,7 +82,17 @@ var _ = [...][recordSize]byte{
 }
 
 func writeRecord[T anyRecord](s *shard, record *T) {
-	s.output.Records = append(s.output.Records, viewBytes(unsafe.Slice(record, 1))...)
+	records := slices.Grow(s.output.Records, recordSize)
+	s.output.Records = records[:len(records)+recordSize]
+	*(*[recordSize]byte)(s.output.Records[len(records):]) = *(*[recordSize]byte)(unsafe.Pointer(record))
+}
+
+// reserveRecords grows the output to its likely final size at once. Appending would allocate five times as much.
+func (s *shard) reserveRecords() {
+	if s.now == 0 {
+		spanBytes := s.serviceCount * int(s.tickCount/spanTicks+2) * recordSize
+		s.output.Records = slices.Grow(s.output.Records, spanBytes+spanBytes/3)
+	}
 }
 
 func readRecord[T anyRecord](data []byte) (record T) {

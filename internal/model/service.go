@@ -17,7 +17,6 @@ type service struct {
 	lane   uint8
 	bit    vec.LaneSet
 	random randomSource
-	*parameters
 
 	serviceState
 	// hosts and summaries are indexed by slot.
@@ -33,6 +32,10 @@ type service struct {
 
 	// activities collects this tick's records.
 	activities []pendingActivity
+
+	// parameters is a copy, and onlyConfig the memory of its configs if that has one element. Both save cache misses.
+	parameters
+	onlyConfig [1]*hostConfig
 }
 
 // serviceState is the part of a service's state that has a fixed size.
@@ -62,7 +65,8 @@ type serviceState struct {
 }
 
 func (s *service) initialize(b *block, lane int, p *parameters) {
-	s.shard, s.block, s.wired, s.parameters = b.shard, b, &b.shard.owned[b.firstPosition+lane], p
+	s.shard, s.block, s.wired, s.parameters = b.shard, b, &b.shard.owned[b.firstPosition+lane], *p
+	s.configs = append(s.onlyConfig[:0], p.configs...)
 	s.id, s.lane, s.bit = p.index, uint8(lane), 1<<lane
 	s.random = s.shard.getRandomSource(p.index)
 	s.staging.imageLayers, s.hostTimer = p.initialLayers, neverTick

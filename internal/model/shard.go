@@ -23,10 +23,14 @@ type shard struct {
 	// answerRequests is platform.step, except in a pass of a differential run.
 	answerRequests func(now tick, requests []message) (replies []message, _ error)
 
-	blocks           []*block
+	blocks []*block
+	// blockOrders holds blocks, and their reverse.
+	blockOrders      [2][]*block
 	measuredServices []*service
 	platform         *platform
 	callState
+	// sampleIndex is that of each block's sample.
+	sampleIndex int32
 
 	// The remaining fields are valid during one step.
 	now        tick
@@ -38,7 +42,7 @@ type shard struct {
 }
 
 func newShard(compiled *plan, connections *wiring, isReporting bool, options Options) *shard {
-	s := &shard{commonParameters: compiled.common, wiring: connections, sampleOfTick: compiled.sampleOfTick}
+	s := &shard{commonParameters: compiled.common, wiring: connections, sampleOfTick: compiled.sampleOfTick, sampleIndex: -1}
 	s.onMessage = options.OnMessage
 	s.decider.controllers, s.decider.caller = options.Controllers, options.Caller
 	s.platform = newPlatform(s, &compiled.platform, isReporting)
@@ -51,7 +55,7 @@ func newShard(compiled *plan, connections *wiring, isReporting bool, options Opt
 	for blockIndex, owned := range connections.blocks {
 		layout := connections.layouts[owned.block]
 		b := &blocks[blockIndex].block
-		*b = block{shard: s, telemetry: layout.getSampleSource(), sampleIndex: -1, firstPosition: blockIndex * vec.LaneCount, ownedLanes: owned.lanes}
+		*b = block{shard: s, telemetry: layout.getSampleSource(), firstPosition: blockIndex * vec.LaneCount, ownedLanes: owned.lanes}
 		b.Initialize(layout.isWide, buffers)
 		s.blocks = append(s.blocks, b)
 		for lane := range owned.lanes.All() {
@@ -65,6 +69,8 @@ func newShard(compiled *plan, connections *wiring, isReporting bool, options Opt
 			b.AllowMixedSettings(lane)
 		}
 	}
+	s.blockOrders = [...][]*block{s.blocks, slices.Clone(s.blocks)}
+	slices.Reverse(s.blockOrders[1])
 	return s
 }
 
@@ -72,7 +78,8 @@ func newShard(compiled *plan, connections *wiring, isReporting bool, options Opt
 func (s *shard) Step(step int, inputs []sim.Batch, output *sim.Output) error {
 	s.now, s.output, s.sent = tick(step), output, s.sent[:0]
 	s.decider.reset()
-	hasNewLoads := s.receiveBatches(inputs)
+	s.reserveRecords()
+	s.receiveBatches(inputs)
 	if step > 0 {
 		replies, err := s.answerRequests(s.now-1, s.requests)
 		if err != nil {
@@ -80,9 +87,21 @@ func (s *shard) Step(step int, inputs []sim.Batch, output *sim.Output) error {
 		}
 		s.deliverReplies(replies)
 	}
-	for _, b := range s.blocks {
+	// Each tick starts with the blocks that the previous one left in the processor's cache.
+	blocks := s.blockOrders[step%len(s.blockOrders)]
+	if index := s.sampleOfTick[step]; index != s.sampleIndex {
+		s.sampleIndex = index
+		for _, b := range blocks {
+			b.selectSample()
+		}
+	}
+	for index, b := range blocks {
+		if index+2 < len(blocks) {
+			blocks[index+2].prefetchMasks()
+			blocks[index+1].prefetchTick()
+		}
 		b.advanceHosts()
-		if hasNewLoads || b.hasNewLoads {
+		if b.hasNewLoads {
 			b.updateLoads()
 		}
 		b.serveTraffic()
@@ -107,15 +126,15 @@ func (s *shard) Step(step int, inputs []sim.Batch, output *sim.Output) error {
 }
 
 // receiveBatches applies the messages of the previous tick, and collects those for the platform.
-func (s *shard) receiveBatches(inputs []sim.Batch) (hasNewLoads bool) {
+func (s *shard) receiveBatches(inputs []sim.Batch) {
 	s.requests = s.requests[:0]
 	for _, batch := range inputs {
 		messages := decodeBatch(batch)
 		for index := range messages {
+			s.prefetchMessages(messages[index:])
 			switch m := &messages[index]; m.kind {
 			case messageLoad:
 				s.receiveLoad(m)
-				hasNewLoads = true
 			case messageHealth:
 				s.receiveHealth(s.peerIndexes[m.service], decodeHealth(m))
 			case messageBoots:
@@ -127,7 +146,14 @@ func (s *shard) receiveBatches(inputs []sim.Batch) (hasNewLoads bool) {
 			}
 		}
 	}
-	return hasNewLoads
+	for index, received := range s.receivedLanes {
+		if received != (receivedLanes{}) {
+			s.blocks[index].calleeLanes |= received.health
+			s.blocks[index].hasNewLoads = s.blocks[index].hasNewLoads || received.load != 0
+			s.blocks[index].MarkAttemptsChanged(received.load)
+		}
+	}
+	clear(s.receivedLanes)
 }
 
 // deliverReplies applies one tick's messages from the platform to the owned services that they concern. The order of
@@ -135,6 +161,7 @@ func (s *shard) receiveBatches(inputs []sim.Batch) (hasNewLoads bool) {
 func (s *shard) deliverReplies(replies []message) {
 	s.memberships = s.memberships[:0]
 	for index := range replies {
+		s.prefetchReplies(replies[index:])
 		m := &replies[index]
 		peerIndex := s.peerIndexes[m.service]
 		if peerIndex < 0 {
@@ -163,12 +190,10 @@ func (s *shard) getService(position int32) *service {
 // block executes the owned services of one blockLayout.
 type block struct {
 	traffic.Block
-	blockState
 	shard     *shard
 	telemetry sampleSource
-	// sample is the latest result of telemetry, and sampleIndex its index.
+	// sample is the latest result of telemetry.
 	sample        *traffic.Sample
-	sampleIndex   int32
 	firstPosition int
 	ownedLanes    vec.LaneSet
 	// These lanes have a config with drop_expired, with a deep probe, or with a reload that the trace shows.
@@ -176,7 +201,8 @@ type block struct {
 	// mixedLanes have configs that differ in their traffic.Settings.
 	mixedLanes vec.LaneSet
 	// changes is the result of this tick's traffic.
-	changes  traffic.Changes
+	changes traffic.Changes
+	blockState
 	services [vec.LaneCount]service
 }
 
@@ -196,12 +222,14 @@ type blockState struct {
 	overloadedLanes vec.LaneSet
 	// reloadLanes reload in this tick, and bootLanes have booting callers. transientLanes had either in the previous one.
 	reloadLanes, bootLanes, transientLanes vec.LaneSet
+	hasNewLoads                            bool
 	// nextTimers holds when each lane needs fireTimers. earliestTimer is not later than any of them.
 	earliestTimer tick
 	nextTimers    [vec.LaneCount]tick
 	// externalLoads is the load if every caller follows its recording.
 	externalLoads vec.Column
-	hasNewLoads   bool
+	// reloadFactors holds the mean of the live hosts' hostConfig.reloadFactor.
+	reloadFactors vec.Column
 	bootDemands   [vec.LaneCount]int64
 }
 
@@ -233,23 +261,25 @@ func (b *block) applyTransients() {
 		b.BootDemand[lane], b.bootDemands[lane] = vec.Float(b.bootDemands[lane]), 0
 		b.ReloadFactor[lane] = 1
 		if b.reloadLanes.Contains(lane) {
-			b.ReloadFactor[lane] = b.services[lane].reloadFactor
+			b.ReloadFactor[lane] = b.reloadFactors[lane]
 		}
 	}
 	b.MarkChanged(lanes)
 	b.transientLanes, b.reloadLanes, b.bootLanes = b.reloadLanes|b.bootLanes, 0, 0
 }
 
-// serveTraffic computes the tick's requests, probes the hosts, and publishes the values that changed.
-func (b *block) serveTraffic() {
-	now, sampleOfTick := int(b.shard.now), b.shard.sampleOfTick
+// selectSample makes this tick's sample the current one.
+func (b *block) selectSample() {
+	now, sampleOfTick := b.shard.now, b.shard.sampleOfTick
 	if now > 0 && sampleOfTick[now] != sampleOfTick[now-1] {
 		b.MarkHostsChanged(b.ownedLanes)
 	}
-	if index := sampleOfTick[now]; index != b.sampleIndex {
-		b.sample, b.sampleIndex = b.telemetry.selectSample(int(index), &b.Block), index
-	}
-	b.changes = b.Serve(now, b.sample)
+	b.sample = b.telemetry.selectSample(int(sampleOfTick[now]), &b.Block)
+}
+
+// serveTraffic computes the tick's requests, probes the hosts, and publishes the values that changed.
+func (b *block) serveTraffic() {
+	b.changes = b.Serve(int(b.shard.now), b.sample)
 	for _, host := range b.Crossings {
 		b.services[host.Lane].probeHost(int(host.Slot))
 	}

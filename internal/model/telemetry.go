@@ -103,12 +103,9 @@ func (t *blockTelemetry) getWeights(hostsIndex, sample int) []vec.ShortColumn {
 }
 
 func (t *blockTelemetry) selectSample(index int, block *traffic.Block) *traffic.Sample {
-	next := min(index+1, len(t.samples)-1)
 	for hostsIndex := range t.weights {
 		block.Hosts[hostsIndex].Weights = t.getWeights(hostsIndex, index)
-		vec.Prefetch(t.getWeights(hostsIndex, next))
 	}
-	vec.Prefetch(t.samples[next : next+1])
 	return &t.samples[index]
 }
 

@@ -47,6 +47,8 @@ type peer struct {
 
 type ownedService struct {
 	routes []routeCalls
+	// onlyRoute is the memory of routes if that has one element.
+	onlyRoute [1]routeCalls
 	// These list the shards that own a callee, or a caller.
 	calleeShards, callerShards []uint16
 }
@@ -54,7 +56,8 @@ type ownedService struct {
 // routeCalls holds the calls on which the requests and the boots of a route depend.
 type routeCalls struct {
 	// independent holds the hard calls outside a cycle, and correlated all other awaited calls.
-	independent, correlated []effectEdge
+	// edges is the memory of both.
+	edges, independent, correlated []effectEdge
 	// repeated holds further hard calls to a callee that a request calls more than once.
 	repeated  []repeatedEdge
 	bootCells []int32
@@ -190,7 +193,7 @@ func (b *wiringBuilder) findCell(callee int32, policy traffic.RetryPolicy) int32
 
 func (b *wiringBuilder) connectCallees(service *parameters, position int32) {
 	owned := &b.owned[position]
-	owned.routes = make([]routeCalls, len(service.policies))
+	owned.routes = append(owned.onlyRoute[:], make([]routeCalls, len(service.policies)-1)...)
 	for _, edge := range service.outgoing {
 		owned.calleeShards = appendDistinct(owned.calleeShards, b.owners[edge.peer])
 		if edge.kind == snapshot.CallAsync {
@@ -201,6 +204,11 @@ func (b *wiringBuilder) connectCallees(service *parameters, position int32) {
 		for route, policy := range service.policies {
 			owned.routes[route].addCall(edge, policy.CallFactor, b.findCell(edge.peer, policy))
 		}
+	}
+	for index := range owned.routes {
+		r := &owned.routes[index]
+		r.edges = slices.Concat(r.independent, r.correlated)
+		r.independent, r.correlated = r.edges[:len(r.independent)], r.edges[len(r.independent):]
 	}
 }
 

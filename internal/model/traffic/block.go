@@ -116,13 +116,14 @@ type State struct {
 	queueLanes vec.LaneSet
 	// WarmingLanes may have a cold host, and retriedLanes have callers that retry.
 	WarmingLanes, retriedLanes vec.LaneSet
-	_                          [54]byte // keeps the following columns on cache lines
+	// The RetryLoad of unsettledLanes is out of date.
+	unsettledLanes vec.LaneSet
 }
 
 // Block holds the traffic of up to 16 services.
 type Block struct {
+	profileColumns
 	State
-	serviceTime, latencyP50, latencyStep, serviceVariation, blocksOnCalls vec.Column
 	// Hosts has one element, whose lanes are the services. In a wide block it has one for each service.
 	Hosts       []Hosts
 	narrowHosts [1]Hosts
@@ -133,6 +134,11 @@ type Block struct {
 	activeLanes vec.LaneSet
 	// wide is nil unless the block is wide.
 	wide *wideBuffers
+}
+
+// profileColumns holds what follows from the Profile of each service.
+type profileColumns struct {
+	serviceTime, latencyP50, latencyStep, serviceVariation, blocksOnCalls vec.Column
 }
 
 // Changes lists the lanes that need the caller's attention after a tick.
@@ -162,6 +168,7 @@ func (b *Block) AddService(lane int, profile Profile, settings *Settings, calls 
 	b.activeLanes |= 1 << lane
 	b.calls[lane] = calls
 	b.retriedLanes.Assign(1<<lane, calls.hasRetries)
+	b.unsettledLanes = b.retriedLanes
 	b.serviceTime[lane], b.latencyP50[lane] = profile.ServiceTime, profile.LatencyP50
 	b.latencyStep[lane] = calls.chooseLatencyStep(profile)
 	b.serviceVariation[lane] = profile.computeVariation()
@@ -185,6 +192,9 @@ func (b *Block) AddService(lane int, profile Profile, settings *Settings, calls 
 // MarkChanged must follow a change to the Inputs of lanes.
 func (b *Block) MarkChanged(lanes vec.LaneSet) { b.changedLanes |= lanes }
 
+// MarkAttemptsChanged must follow a change to the CallTable.FirstAttempts of lanes.
+func (b *Block) MarkAttemptsChanged(lanes vec.LaneSet) { b.unsettledLanes |= lanes & b.retriedLanes }
+
 // MarkHostsChanged must follow a change to LiveCount or UsesRecordedShares, and precede a new sample.
 func (b *Block) MarkHostsChanged(lanes vec.LaneSet) { b.staleLanes |= lanes }
 
@@ -200,7 +210,7 @@ func (b *Block) Serve(now int, sample *Sample) (changes Changes) {
 		b.weighHosts(b.staleLanes)
 	}
 	b.queueLanes |= b.staleLanes
-	lanes := b.queueLanes | b.changedLanes | b.updateRetryLoads(b.retriedLanes)
+	lanes := b.queueLanes | b.changedLanes | b.updateRetryLoads(b.unsettledLanes)
 	b.staleLanes, b.changedLanes = 0, 0
 	if lanes != 0 {
 		var loaded vec.LaneSet
@@ -226,7 +236,7 @@ func (b *Block) settleRetries(sample *Sample, lanes vec.LaneSet) (changed, loade
 		for lane := range lanes.All() {
 			b.calls[lane].Evaluate(Health{b.PublishedErrors[lane], b.PublishedLatency[lane]})
 		}
-		b.retriedLanes |= lanes
+		b.unsettledLanes = lanes
 		if iteration == maxRetryIterations {
 			break
 		}
@@ -237,6 +247,7 @@ func (b *Block) settleRetries(sample *Sample, lanes vec.LaneSet) (changed, loade
 
 // updateRetryLoads returns the lanes whose RetryLoad changed.
 func (b *Block) updateRetryLoads(lanes vec.LaneSet) (changed vec.LaneSet) {
+	b.unsettledLanes = 0
 	for lane := range lanes.All() {
 		load := b.calls[lane].sumRetries()
 		if load != b.RetryLoad[lane] {

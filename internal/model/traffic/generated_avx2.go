@@ -404,11 +404,11 @@ func deriveOutputsAVX2(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec
 }
 
 func accumulateMetricsAVX2(b *Block, sample *Sample, now int) (due vec.LaneSet) {
-	tick := vec.Float(now)
+	tick, newest := vec.Float(now), now%WindowTicks
 	for lanes, sums := b.activeLanes, &b.Sums; lanes != 0; {
 		offset, windowSum := takeVectorAVX2(&lanes), simd.Constant(&zero)
 		for index := range b.window {
-			if now == 0 || index == now%WindowTicks {
+			if now == 0 || index == newest {
 				simd.Store(&b.window[index], offset, simd.Load(&b.Metric, offset))
 			}
 			windowSum = windowSum.Add(simd.Load(&b.window[index], offset))

@@ -404,11 +404,11 @@ func deriveOutputsAVX512(b *Block, sample *Sample, lanes vec.LaneSet) (changed v
 }
 
 func accumulateMetricsAVX512(b *Block, sample *Sample, now int) (due vec.LaneSet) {
-	tick := vec.Float(now)
+	tick, newest := vec.Float(now), now%WindowTicks
 	for lanes, sums := b.activeLanes, &b.Sums; lanes != 0; {
 		offset, windowSum := takeVectorAVX512(&lanes), simd.Constant(&zero)
 		for index := range b.window {
-			if now == 0 || index == now%WindowTicks {
+			if now == 0 || index == newest {
 				simd.Store(&b.window[index], offset, simd.Load(&b.Metric, offset))
 			}
 			windowSum = windowSum.Add(simd.Load(&b.window[index], offset))

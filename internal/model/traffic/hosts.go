@@ -30,23 +30,34 @@ type HostID struct{ Lane, Slot int32 }
 
 // HostRow holds 16 hosts: one slot of each service, or 16 consecutive slots of a service in a wide block.
 type HostRow struct {
-	backendCapacity, liveCapacity, sampledCapacity, probePhase vec.ShortColumn
+	loadColumns
 	// coldness falls from 1 to 0 during the warm-up.
-	cost, coldness vec.Column
+	coldness vec.Column
 	// backlog counts the requests beyond the short queue, as the seconds that they would take at the recorded cost.
 	backlog, nextBacklog vec.Column
+}
+
+// loadColumns is the part of a HostRow that every evaluation reads.
+type loadColumns struct {
+	backendCapacity, liveCapacity, sampledCapacity, probePhase vec.ShortColumn
+	cost                                                       vec.Column
 }
 
 // SettingsRow holds the Settings of a HostRow, in the form that the formulas use.
 type SettingsRow struct {
 	warmupRate, warmupExtraCPU, warmupExtraCalls vec.Column
+	queueSettings
+	// minExpiry is 0 if expired requests are dropped, and otherwise longer than any run.
+	backlogLimit, minExpiry, probeTimeout vec.Column
+}
+
+// queueSettings is the part of a SettingsRow that a warm host without a backlog needs.
+type queueSettings struct {
 	// workerFactor is the utilization of the workers relative to that of the CPU.
 	workerFactor vec.Column
 	// Below the utilization threshold, delay and loss are negligible.
-	threshold, waitExponent, lossSlack   vec.Column
-	queueLimit, shortLimit, backlogLimit vec.Column
-	// minExpiry is 0 if expired requests are dropped, and otherwise longer than any run.
-	minExpiry, probeTimeout vec.Column
+	threshold, waitExponent, lossSlack vec.Column
+	queueLimit, shortLimit             vec.Column
 }
 
 // ProbeResults holds the hosts of a HostRow whose probes time out.
