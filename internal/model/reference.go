@@ -67,8 +67,38 @@ func (r *reference) resolveCostPeriods(fleet *snapshot.Fleet) error {
 	}
 	if maxCost == r.recorded.CPUCost {
 		r.costPeriods = nil
+		return nil
 	}
+	r.profile.ServiceTime = r.profile.ServiceTime.Div(r.computeMeanCost(fleet.SampleCount)).Max(minServiceTime)
 	return nil
+}
+
+// computeMeanCost returns the cpu_cost that the recorded rate and latency reflect, relative to r.recorded.CPUCost.
+func (r *reference) computeMeanCost(sampleCount int) (mean vec.Float) {
+	end := sampleCount
+	for _, period := range slices.Backward(r.costPeriods) {
+		share := vec.Divide(end-period.firstSample, sampleCount*len(r.slots))
+		for _, cost := range period.costs {
+			mean = mean.Add(vec.Divide(cost, r.recorded.CPUCost).Mul(share))
+		}
+		end = period.firstSample
+	}
+	return mean
+}
+
+// setRecordedHosts gives the hosts in lane their recorded cost, if a cost period begins at sample.
+func (r *reference) setRecordedHosts(block *traffic.Block, lane, sample int) {
+	period := slices.IndexFunc(r.costPeriods, func(period costPeriod) bool { return period.firstSample == sample })
+	if period < 0 && sample > 0 {
+		return
+	}
+	for index, slot := range r.slots {
+		host := traffic.Host{BackendCapacity: slot.capacity, LiveCapacity: slot.capacity, Cost: 1}
+		if period >= 0 {
+			host.Cost = vec.Divide(r.costPeriods[period].costs[index], r.recorded.CPUCost)
+		}
+		block.SetHost(lane, index, host)
+	}
 }
 
 // fitProfile derives the service time by Little's law: the busy workers equal the request rate times the service time.

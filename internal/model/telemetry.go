@@ -191,12 +191,12 @@ func (t *transposer) measureRecording() {
 	for lane, service := range t.services {
 		block.AddService(lane, service.profile, &service.newHostConfig(service.recorded).settings, &traffic.CallTable{})
 		block.ResizeSlots(lane, len(service.slots))
-		for index, slot := range service.slots {
-			block.SetHost(lane, index, traffic.Host{BackendCapacity: slot.capacity, LiveCapacity: slot.capacity, Cost: 1})
-		}
 	}
 	for index := range t.samples {
 		sample := t.selectSample(index, &block)
+		for lane, service := range t.services {
+			service.setRecordedHosts(&block, lane, index)
+		}
 		block.LiveCount = t.servingCounts[index]
 		block.MeasureRecording(sample)
 		for lane := range t.hasMembers[index].All() {

@@ -289,7 +289,8 @@ func (b *Block) MeasureRecording(sample *Sample) {
 	b.loadHosts(b.activeLanes)
 	for lane := range b.activeLanes.All() {
 		weight := sample.Demand[lane].Max(1)
-		sample.delay[lane] = b.hostSums.delay[lane].Div(weight)
+		processing := b.hostSums.cost[lane].Div(weight).Sub(1).Max(0).Mul(b.serviceTime[lane])
+		sample.delay[lane] = b.hostSums.delay[lane].Div(weight).Add(processing)
 		if lost := b.hostSums.lost[lane]; lost > 0 {
 			sample.loss[lane] = uint16(lost.Div(weight).Mul(lossUnit)) + 1
 		}
