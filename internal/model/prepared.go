@@ -21,6 +21,7 @@ const wiringCacheSize = 256
 // Prepared is the data that all runs of one snapshot share. It is safe for concurrent use.
 type Prepared struct {
 	Snapshot *snapshot.Snapshot
+	runTasks TaskRunner
 
 	// These fields depend only on the recording.
 	tickCount      tick
@@ -43,6 +44,11 @@ type preparedZone struct{ hostCount, spareCount int32 }
 
 // Prepare derives the shared data of a snapshot, which must include its telemetry.
 func Prepare(source *snapshot.Snapshot) (*Prepared, error) {
+	return PrepareInParallel(source, runTasksInOrder)
+}
+
+// PrepareInParallel is Prepare with the parallelism of runTasks, which Derive uses too.
+func PrepareInParallel(source *snapshot.Snapshot, runTasks TaskRunner) (*Prepared, error) {
 	if source.PackedCPU == nil {
 		return nil, fmt.Errorf("snapshot %s was opened without its CPU samples", source.ID)
 	}
@@ -52,6 +58,7 @@ func Prepare(source *snapshot.Snapshot) (*Prepared, error) {
 	digest := sha256.Sum256([]byte(source.RecordingDigest))
 	p := &Prepared{
 		Snapshot:       source,
+		runTasks:       runTasks,
 		tickCount:      ceilTicks(source.Duration()),
 		recordingSeed:  binary.LittleEndian.Uint64(digest[:]),
 		recordings:     make([]recording, len(source.Services)),
@@ -61,9 +68,17 @@ func Prepare(source *snapshot.Snapshot) (*Prepared, error) {
 	for now := range p.tickCount {
 		p.sampleOfTick = append(p.sampleOfTick, int32(now.toMillis()/int64(source.Interval)))
 	}
-	summarizer := newSummarizer(p)
+	err := p.forEachServiceRange(func(first, end int) error {
+		summarizer := newSummarizer(p)
+		for index := first; index < end; index++ {
+			summarizer.summarizeService(index)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	for index := range p.recordings {
-		summarizer.summarizeService(index)
 		for _, slot := range p.recordings[index].slots {
 			p.zones[slot.zone].hostCount++
 			p.zones[slot.zone].spareCount += encodeBool(!slot.isInitial)
@@ -85,19 +100,14 @@ func (p *Prepared) Derive(source *snapshot.Snapshot) (derived *Prepared, err err
 	}
 	derived = new(*p)
 	derived.Snapshot, derived.baseParameters = source, make([]*parameters, len(p.recordings))
-	for index := range p.recordings {
-		reference, err := newReference(&source.Fleet, &p.recordings[index])
-		if err != nil {
-			return nil, err
+	err = p.forEachServiceRange(func(first, end int) (err error) {
+		for index := first; index < end && err == nil; index++ {
+			derived.baseParameters[index], err = p.deriveParameters(&source.Fleet, index)
 		}
-		derived.baseParameters[index], err = newParameters(&source.Fleet, reference, nil, false, nil)
-		if err != nil {
-			return nil, err
-		}
-		// Shared parameters take no memory, and a differential run compares only their addresses.
-		if p.baseParameters != nil && reflect.DeepEqual(derived.baseParameters[index], p.baseParameters[index]) {
-			derived.baseParameters[index] = p.baseParameters[index]
-		}
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	derived.blocks = derived.layOutBlocks(p.blocks)
 	derived.positions = make([]int32, len(p.recordings))
@@ -107,6 +117,20 @@ func (p *Prepared) Derive(source *snapshot.Snapshot) (derived *Prepared, err err
 		}
 	}
 	derived.wirings, err = lru.New[shardID, *wiring](wiringCacheSize)
+	return derived, err
+}
+
+// deriveParameters returns the receiver's own base parameters of a service if fleet gives it equal ones. They then take
+// no memory, and a differential run compares only their addresses.
+func (p *Prepared) deriveParameters(fleet *snapshot.Fleet, service int) (*parameters, error) {
+	reference, err := newReference(fleet, &p.recordings[service])
+	if err != nil {
+		return nil, err
+	}
+	derived, err := newParameters(fleet, reference, nil, false, nil)
+	if p.baseParameters != nil && reflect.DeepEqual(derived, p.baseParameters[service]) {
+		return p.baseParameters[service], nil
+	}
 	return derived, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/json"
+	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,7 +24,7 @@ type Fleet struct {
 
 // NewFleet prepares a snapshot for runs. Callers keep the result as long as they use the snapshot.
 func NewFleet(source *snapshot.Snapshot) (*Fleet, error) {
-	prepared, err := model.Prepare(source)
+	prepared, err := model.PrepareInParallel(source, newTaskRunner(runtime.GOMAXPROCS(0)))
 	if err != nil {
 		return nil, err
 	}
@@ -41,16 +42,23 @@ func (f *Fleet) Derive(source *snapshot.Snapshot) (*Fleet, error) {
 
 // Preload builds, on coreCount cores, the data that the fleet's first run would build on one.
 func (f *Fleet) Preload(coreCount int) error {
-	var group errgroup.Group
-	group.SetLimit(coreCount)
-	for index := range f.Prepared.CountBlocks() {
-		group.Go(func() (err error) {
-			defer recoverPanic(&err)
-			f.Prepared.LoadBlock(index)
-			return nil
-		})
+	return newTaskRunner(coreCount)(f.Prepared.CountBlocks(), f.Prepared.LoadBlock)
+}
+
+// newTaskRunner returns a runner that uses coreCount goroutines, and returns a panic as an error.
+func newTaskRunner(coreCount int) model.TaskRunner {
+	return func(count int, task func(index int)) error {
+		var group errgroup.Group
+		group.SetLimit(coreCount)
+		for index := range count {
+			group.Go(func() (err error) {
+				defer recoverPanic(&err)
+				task(index)
+				return nil
+			})
+		}
+		return group.Wait()
 	}
-	return group.Wait()
 }
 
 // GetRecordingID returns the ID of the snapshot from which the fleet's is derived, or else its own.

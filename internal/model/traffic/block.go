@@ -3,8 +3,8 @@
 // to the recording, and errors and latency are what a run has beyond it. docs/model.md gives the formulas.
 //
 // The files named kernel_*.go hold those formulas, written against the scalar back end of package vec. go generate
-// copies them for AVX2. A kernel evaluates whole vectors, so it may evaluate more lanes than it was given. That has no
-// effect on a lane whose inputs are unchanged, and a service's results do not depend on its neighbors.
+// copies them for AVX2 and AVX-512. A kernel evaluates whole vectors, so it may evaluate more lanes than it was given.
+// That has no effect on a lane whose inputs are unchanged, and a service's results do not depend on its neighbors.
 package traffic
 
 import "github.com/kobaltline/twin/internal/model/vec"

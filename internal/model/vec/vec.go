@@ -1,5 +1,5 @@
-// Package vec holds the numbers and columns of the fleet model. Its subpackages scalar and avx2 implement one set of
-// vector operations on them, with equal results.
+// Package vec holds the numbers and columns of the fleet model. Its subpackages scalar, avx2 and avx512 implement
+// one set of vector operations on them, with equal results.
 //
 // A Float is an IEEE 754 single-precision number whose every operation is rounded explicitly, which forbids the
 // compiler to fuse a multiplication with an addition. Results are then equal on all architectures, provided that
