@@ -114,13 +114,13 @@ func (s rollingBackShard) Step(step int, inputs []sim.Batch, output *sim.Output)
 	return errors.Join(s.Shard.Step(step, make([]sim.Batch, len(inputs)), &discarded), s.Restore(state), s.Shard.Step(step, inputs, output))
 }
 
-func TestLogOmitsStepsThatWereRolledBack(t *testing.T) {
-	fleet := newChainFleet(t, "")
-	runSpec := model.RunSpec{Faults: []model.Fault{{Kind: spec.FaultTrafficSurge, Factor: 3 * spec.One, At: 10 * minute, Duration: 30 * minute}}}
-	control := fleet.recordRun(runSpec, model.Options{ShardCount: 2}, func(shard sim.Shard) sim.Shard { return rollingBackShard{shard} })
-	runSpec.Change = parseChange(t, "services: [api]\nset: {repair.max_backoff: 1h}")
-	_, stats := executeCheckedDifferential(t, fleet, runSpec, control, model.Options{})
-	expectBetween(t, "executed services", stats.ServiceCount, 1, 1)
+func TestRolledBackStepsAffectNeitherResultNorLog(t *testing.T) {
+	forEachRandomRun(t, func(t *testing.T, fleet testFleet, runSpec model.RunSpec) {
+		log := fleet.recordRun(runSpec, model.Options{ShardCount: 2}, func(shard sim.Shard) sim.Shard { return rollingBackShard{shard} })
+		runSpec.MeasureTicks, runSpec.MeasuredServices = true, []int{0}
+		_, stats := executeCheckedDifferential(t, fleet, runSpec, log, model.Options{})
+		expectBetween(t, "executed services", stats.ServiceCount, 1, 1)
+	})
 }
 
 func TestFailedRunsAreNeverDifferential(t *testing.T) {

@@ -29,7 +29,7 @@ type shard struct {
 	measuredServices []*service
 	platform         *platform
 	callState
-	// sampleIndex is that of each block's sample.
+	// sampleIndex is that of each block's sample. Restore changes neither.
 	sampleIndex int32
 
 	// The remaining fields are valid during one step.
@@ -87,14 +87,9 @@ func (s *shard) Step(step int, inputs []sim.Batch, output *sim.Output) error {
 		}
 		s.deliverReplies(replies)
 	}
+	s.selectSample()
 	// Each tick starts with the blocks that the previous one left in the processor's cache.
 	blocks := s.blockOrders[step%len(s.blockOrders)]
-	if index := s.sampleOfTick[step]; index != s.sampleIndex {
-		s.sampleIndex = index
-		for _, b := range blocks {
-			b.selectSample()
-		}
-	}
 	for index, b := range blocks {
 		if index+2 < len(blocks) {
 			blocks[index+2].prefetchMasks()
@@ -269,12 +264,19 @@ func (b *block) applyTransients() {
 }
 
 // selectSample makes this tick's sample the current one.
-func (b *block) selectSample() {
-	now, sampleOfTick := b.shard.now, b.shard.sampleOfTick
-	if now > 0 && sampleOfTick[now] != sampleOfTick[now-1] {
-		b.MarkHostsChanged(b.ownedLanes)
+func (s *shard) selectSample() {
+	index := s.sampleOfTick[s.now]
+	beginsSample := s.now > 0 && index != s.sampleOfTick[s.now-1]
+	if !beginsSample && index == s.sampleIndex {
+		return
 	}
-	b.sample = b.telemetry.selectSample(int(sampleOfTick[now]), &b.Block)
+	s.sampleIndex = index
+	for _, b := range s.blocks {
+		b.sample = b.telemetry.selectSample(int(index), &b.Block)
+		if beginsSample {
+			b.MarkHostsChanged(b.ownedLanes)
+		}
+	}
 }
 
 // serveTraffic computes the tick's requests, probes the hosts, and publishes the values that changed.
