@@ -151,6 +151,9 @@ func (r *rollout) judgeStage(now tick) {
 		return
 	}
 	judgment := health.JudgeStage(health.Stage{Elapsed: elapsed.toDuration(), Bake: bake.judged.toDuration(), IsRepeat: r.isRepeat}, r.evidence)
+	if judgment.Cause == health.CheckEvidence && judgment.Decision > health.DecisionPass && elapsed < maxStartTicks && r.hasStartingHost() {
+		judgment.Decision = health.DecisionPause
+	}
 	// Shortening a bake must not deny hosts the time to start.
 	missing := judgment.Measurements[health.CheckEvidence]
 	isHeld := judgment.HoldsStage() || judgment.Decision == health.DecisionBake && missing.Measured > missing.Allowed && elapsed >= bake.shortened
@@ -158,4 +161,14 @@ func (r *rollout) judgeStage(now tick) {
 	r.isHeld, r.hasNewEvidence, r.needsRepeat = isHeld, false, judgment.Decision == health.DecisionRepeat
 	r.errorIncrease = spec.Ratio(judgment.GetErrorIncrease(r.plan.settings.MaxErrorRate))
 	r.worstService = r.plan.targets[max(judgment.Measurements[judgment.Cause].Service, 0)]
+}
+
+// maxStartTicks bounds the wait for hosts that start more slowly than their stage bakes. A live bake waits for them too.
+const maxStartTicks = tick(5 * spec.Minute / spec.Duration(TickLength))
+
+func (r *rollout) hasStartingHost() bool {
+	return slices.ContainsFunc(r.evidence, func(evidence health.Evidence) bool {
+		staged := &evidence.Cohorts[health.CohortStage]
+		return staged.HostCount > staged.HealthyCount+staged.LostCount+staged.ConfirmedCount
+	})
 }

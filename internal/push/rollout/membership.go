@@ -74,17 +74,6 @@ func (m *Membership) ListMembers(service string) []Member { return m.byService[s
 // ListServices returns the sorted names of the services that have a host.
 func (m *Membership) ListServices() []string { return slices.Sorted(maps.Keys(m.byService)) }
 
-// visitTargets calls visit for the hosts that r targets. A spare is never a target.
-func (m *Membership) visitTargets(r *Rollout, visit func(Member)) {
-	for _, service := range r.Services {
-		for _, member := range m.byService[service] {
-			if r.TargetsHost(member) {
-				visit(member)
-			}
-		}
-	}
-}
-
 // ValidateMember checks the names that an agent gives for its host. The service may be empty.
 func ValidateMember(member Member) error {
 	const maxNameBytes = 253

@@ -11,9 +11,9 @@ import (
 const (
 	// WatchPath is the URL path at which a server accepts a relay's link for halts, invitations and presence.
 	WatchPath = "/relay/v1/watch"
-	// LeaderWatchPath is the URL path at which a follower passes such a link on to the leader, which accepts
-	// it at ForwardedWatchPath.
-	LeaderWatchPath    = "/relay/v1/leader-watch"
+	// LeaderWatchPath is the URL path at which a follower passes such a link on to the leader.
+	LeaderWatchPath = "/relay/v1/leader-watch"
+	// ForwardedWatchPath is the URL path at which the leader accepts it from the follower.
 	ForwardedWatchPath = "/relay/v1/forwarded-watch"
 	// PermitPath is the URL path at which a server accepts calls with batches of permit requests.
 	PermitPath = "/relay/v1/permits"
