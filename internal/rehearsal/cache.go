@@ -6,7 +6,9 @@ import (
 	"math"
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/kobaltline/twin/internal/base/runqueue"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
@@ -60,6 +62,10 @@ type ControlCache struct {
 	// latestLogs holds, for each run, the control with a log that was stored last.
 	latestLogs map[RunID]*storedControl
 	running    map[controlKey]*sharedRun
+
+	// pairs holds recent comparisons, by snapshot and run.
+	pairs        *lru.Cache[string, []byte]
+	runningPairs singleflight.Group
 }
 
 // sharedRun is a control run in progress. It is canceled once all of its callers are, and has the priority of the
@@ -77,7 +83,8 @@ type sharedRun struct {
 // NewControlCache returns a cache that holds at most maxBytes.
 func NewControlCache(maxBytes int64) *ControlCache {
 	cache := &ControlCache{maxBytes: maxBytes, latestLogs: map[RunID]*storedControl{}, running: map[controlKey]*sharedRun{}}
-	// NewLRU fails only for a size below 1.
+	// These fail only for a size below 1.
+	cache.pairs, _ = lru.New[string, []byte](maxSharedPairs)
 	cache.controls, _ = simplelru.NewLRU(math.MaxInt, func(key controlKey, evicted *storedControl) {
 		cache.sizeBytes -= evicted.sizeBytes
 		if cache.latestLogs[key.run] == evicted {

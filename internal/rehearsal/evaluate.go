@@ -177,7 +177,11 @@ func (e *evaluation) startLocalPair(ctx context.Context, request verdict.PairReq
 	pair := &startedPair{request: request}
 	e.pairs[request.Key] = pair
 	e.goroutines.Go(func() {
-		pair.result, pair.costs, pair.err = e.executePair(ctx, request.Run, request.Key.IsFirst())
+		if request.Key.IsFirst() {
+			pair.result, pair.costs, pair.err = e.executePair(ctx, request.Run, true)
+		} else {
+			pair.result, pair.err = e.getSharedPair(ctx, request.Run)
+		}
 		e.reportFinished(ctx, pair)
 	})
 }

@@ -61,14 +61,14 @@ func (x *execution) executePair(ctx context.Context, run model.RunSpec, isFirst 
 	return result, PairCosts{Control: cmp.Or(control.cpuSeconds, candidate.Stats.CPUSeconds), Candidate: candidate.Stats.CPUSeconds}, err
 }
 
-// executeBesideControl executes a full run and its control concurrently. Later tasks need the log of a first control.
+// executeBesideControl executes a full run and its control concurrently.
 func (x *execution) executeBesideControl(ctx context.Context, run model.RunSpec, isFirst bool) (control *storedControl, candidate engine.Outcome, err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	if x.Options.Speed > 0 { // The reported progress is then that of one run at a time.
 		group.SetLimit(1)
 	}
 	group.Go(func() (err error) {
-		control, err = x.getControl(ctx, x.Ticket, verdict.ControlOf(run), isFirst)
+		control, err = x.getControl(ctx, x.Ticket, verdict.ControlOf(run), true)
 		return err
 	})
 	group.Go(func() (err error) {

@@ -114,3 +114,13 @@ func TestControlExecutesLocallyIfItsHolderFailsOrFreezes(t *testing.T) {
 		testsupport.AssertEqual(t, "fetches", fetchCount.Load(), 1)
 	}
 }
+
+func TestLaterPairsAreSharedThroughTheCache(t *testing.T) {
+	fleet, executor := newTestFleet(t, ""), Executor{Cache: NewControlCache(1 << 30)}
+	change, source := parseInput(t, harmfulChange, "")
+	assertVerdictEqualsFullRuns(t, fleet, change, source, executor)
+	repeated := testsupport.RequireValue(executor.Evaluate(t.Context(), fleet, change, source))
+	if repeated.Stats.Runs != 1 || repeated.Verdict.Replicates < 2 {
+		t.Errorf("the second evaluation of %d replicates executed %d runs; expected 1", repeated.Verdict.Replicates, repeated.Stats.Runs)
+	}
+}
