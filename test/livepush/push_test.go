@@ -79,8 +79,10 @@ func TestSnapshotsPusherProcessProposesTheStages(t *testing.T) {
 	fleet.Executables = map[spec.ControllerName][]byte{spec.Pusher: testsupport.RequireValue(os.ReadFile(clustertest.BuildExecutable(t)))}
 	testsupport.RequireValue(c.Client.UploadSnapshot(t.Context(), snapshottest.New(t, fleet)))
 	c.waitForStatus(c.pushChange("services: [web]\nset: {flag0: a}\n"+fastPlan), api.RolloutComplete)
-	pattern := filepath.Join(c.listServers()[0].DataDirectory, "controllers", "*", "pusher")
-	testsupport.AssertEqual(t, "installed pushers", len(testsupport.RequireValue(filepath.Glob(pattern))), 1)
+	paths := testsupport.RequireValue(filepath.Glob(c.Directory.Join("*", "controllers", "*", "pusher")))
+	if len(paths) == 0 || slices.ContainsFunc(paths, func(path string) bool { return !strings.Contains(path, "/worker-") }) {
+		t.Errorf("the pusher is installed at %q; expected workers only", paths)
+	}
 }
 
 func (c *testCluster) waitForConfig(path string, expected map[string]any) {

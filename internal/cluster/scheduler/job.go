@@ -120,6 +120,9 @@ func (s *Scheduler) AddAnalysis(now time.Time, analysis Analysis) error {
 	analysis.Options = api.RunOptions{NoReuse: kind == ablationJob}
 	t := s.newTask(twinv1.TaskKind_TASK_KIND_ANALYSIS, &analysis.Input, analysis.Scenario, "")
 	t.identity.Id = computeTaskID(t.identity.Id, analysis.Request.GetFrozenControllers(), analysis.Request.GetService())
+	if len(analysis.Request.GetPusherInput()) > 0 {
+		t.identity.Id = computeTaskID(t.identity.Id, analysis.Request.GetPusherInput())
+	}
 	t.analysis = analysis.Request
 	s.addPendingTasks(now, s.jobs[analysis.ID], t)
 	return nil

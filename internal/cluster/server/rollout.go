@@ -3,13 +3,10 @@ package server
 import (
 	"context"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strconv"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/model/controllers/process"
 	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/push/supervisor"
@@ -21,12 +18,8 @@ type interventionCommand = func(ctx context.Context, requestID string, intervent
 
 // superviseRollouts proposes the stages of all rollouts until the term ends.
 func (c *coordinator) superviseRollouts() {
-	controllers := &process.Host{Directory: filepath.Join(c.config.DataDirectory, "controllers")}
-	_ = os.RemoveAll(controllers.Directory) // Files that a crash left only waste space.
-	defer controllers.Close()
-	pushers := &supervisor.LocalPushers{Ledger: c.ledger, GetTopology: c.topologies.getTopology, Controllers: controllers}
 	supervisor := supervisor.Supervisor{
-		Hub: c.hub, Gate: c.stages, BuiltIn: getBuiltInReferences(), LoadRehearsal: c.loadRolloutRehearsal, OpenPusher: pushers.OpenPusher,
+		Hub: c.hub, Gate: c.stages, BuiltIn: getBuiltInReferences(), LoadRehearsal: c.loadRolloutRehearsal, OpenPusher: c.openPusher,
 		ReadPolicy: func(view *ledger.View) (*spec.Policy, error) {
 			policy, err := c.readPolicy(view)
 			return &policy.Policy, err

@@ -5,13 +5,18 @@ import (
 	"encoding/json"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/explain"
+	"github.com/kobaltline/twin/internal/sim"
 )
 
 // analyzeVerdict computes a playback or, if the analysis has frozen controllers, an ablation.
 func (t *task) analyzeVerdict(ctx context.Context) (_ *twinv1.TaskResult, err error) {
 	analysis := t.Assignment.GetAnalysis()
+	if len(analysis.GetPusherInput()) > 0 {
+		return t.callPusher(ctx, analysis.GetPusherInput())
+	}
 	subject := &explain.Subject{Fleet: t.fleet, Change: t.change, Scenario: t.scenario}
 	if err := json.Unmarshal(analysis.GetVerdictJson(), &subject.Verdict); err != nil {
 		return nil, err
@@ -31,4 +36,16 @@ func (t *task) analyzeVerdict(ctx context.Context) (_ *twinv1.TaskResult, err er
 	}
 	output, err := json.Marshal(document)
 	return &twinv1.TaskResult{Output: output}, err
+}
+
+// callPusher obtains a decision of the snapshot's pusher executable for a live rollout.
+func (t *task) callPusher(ctx context.Context, request []byte) (*twinv1.TaskResult, error) {
+	session, err := t.worker.engine.Controllers.OpenSession(ctx, t.fleet.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	defer session.Close()
+	calls := []sim.Call{{Endpoint: sim.Endpoint(controller.RolePusher), Request: request}}
+	err = session.CallBatch(calls)
+	return &twinv1.TaskResult{Output: calls[0].Reply}, err
 }

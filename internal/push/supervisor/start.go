@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kobaltline/twin/controller"
@@ -26,6 +27,8 @@ func DefineRollout(start *ledger.RolloutStart, change *spec.Change, topology *sn
 		}
 		definition.Pusher.MaxErrorRate = min(definition.Pusher.MaxErrorRate, int64(previous.Pusher.MaxErrorRate))
 		definition.Pusher.AutoRollback = definition.Pusher.AutoRollback || previous.Pusher.AutoRollback
+		// One pusher stages all targets, so it has the first one's own settings.
+		definition.Pusher.Custom = cmp.Or(definition.Pusher.Custom, controller.CustomSettings(previous.Pusher.Custom))
 		definition.Services = append(definition.Services, service.Name)
 		if !change.TargetsHost(service.Name, "") {
 			definition.Zones[service.Name] = change.ListZones(service.Name)

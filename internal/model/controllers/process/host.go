@@ -55,17 +55,6 @@ type installation struct {
 	isRemoved bool
 }
 
-// ListRoles returns the roles that a snapshot runs as processes.
-func ListRoles(fleet *snapshot.Snapshot) []controller.Role {
-	var roles []controller.Role
-	for role := range controller.Role(controller.RoleCount) {
-		if _, isProcess := fleet.Config.Controllers[spec.ControllerName(role.String())]; isProcess {
-			roles = append(roles, role)
-		}
-	}
-	return roles
-}
-
 // OpenSession returns the caller for one run on a snapshot, fetching its
 // executables if necessary. ctx must last as long as the run. If the snapshot
 // has no process controller, the session is valid and does nothing.
