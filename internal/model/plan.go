@@ -15,7 +15,8 @@ import (
 type plan struct {
 	*Prepared
 	// fleet has the controllers of this run.
-	fleet *snapshot.Fleet
+	fleet  *snapshot.Fleet
+	change *resolvedChange
 	runParameters
 }
 
@@ -73,6 +74,10 @@ func newPlan(prepared *Prepared, runSpec RunSpec, similar *runParameters) (*plan
 	if err != nil {
 		return nil, err
 	}
+	p.change, err = prepared.changes.getOrAdd(runSpec.Change, isStaged, len(prepared.baseParameters))
+	if err != nil {
+		return nil, err
+	}
 	if similar != nil && !similar.isControlOf(runSpec) {
 		similar = nil
 	}
@@ -100,26 +105,30 @@ func (p *plan) planServices(change *spec.Change, isStaged bool, faults []compile
 	}
 	p.services = slices.Clone(p.baseParameters)
 	for index, base := range p.baseParameters {
-		var selected []*serviceFault
-		needsConfigs := change != nil && change.TargetsService(base.name) || p.common.upgradeDigest != ""
-		if !needsConfigs && control != nil && control.sources[index] == base {
+		isChanged := change != nil && change.TargetsService(base.name) || p.common.upgradeDigest != ""
+		if !isChanged && control != nil && control.sources[index] == base {
 			p.services[index] = control.services[index]
 			continue
 		}
+		var selected []*serviceFault
+		hasFaultLayer := false
 		for faultIndex := range faults {
 			if fault := p.selectHosts(&faults[faultIndex], index); fault != nil {
 				selected = append(selected, fault)
-				needsConfigs = needsConfigs || fault.layer != changeLayer
+				hasFaultLayer = hasFaultLayer || fault.layer != changeLayer
 			}
 		}
 		switch {
-		case needsConfigs:
+		case hasFaultLayer:
 			p.services[index], err = newParameters(p.fleet, base.reference, change, isStaged, selected)
-			if err != nil {
-				return err
-			}
-		case len(selected) > 0:
-			p.services[index] = new(*base)
+		case isChanged:
+			p.services[index], err = p.resolveChange(index, change, isStaged)
+		}
+		if err != nil {
+			return err
+		}
+		if len(selected) > 0 && !hasFaultLayer {
+			p.services[index] = new(*p.services[index])
 			p.services[index].faults = selected
 		}
 	}

@@ -36,6 +36,7 @@ type Prepared struct {
 	blocks         []*blockLayout
 	// positions holds 16 times the index of each service's block, plus its lane.
 	positions []int32
+	changes   *changeCache
 	wirings   *lru.Cache[shardID, *wiring]
 }
 
@@ -116,6 +117,7 @@ func (p *Prepared) Derive(source *snapshot.Snapshot) (derived *Prepared, err err
 			derived.positions[service.index] = int32(index*vec.LaneCount + lane)
 		}
 	}
+	derived.changes = newChangeCache()
 	derived.wirings, err = lru.New[shardID, *wiring](wiringCacheSize)
 	return derived, err
 }

@@ -13,14 +13,13 @@ import (
 // judgmentPeriod is the time between two judgments of a stage that is baking.
 const judgmentPeriod tick = 3
 
-// evidenceCounts holds the host counts of a health.Evidence, in the order of locateEvidenceCount.
+// evidenceCounts holds the host counts of a health.Evidence, by cohort and then in the order of locateCounts.
 type evidenceCounts [len(health.Evidence{}.Cohorts) * countsPerCohort]int32
 
 const countsPerCohort = 5
 
-func locateEvidenceCount(evidence *health.Evidence, index int) *int64 {
-	t := &evidence.Cohorts[index/countsPerCohort]
-	return [countsPerCohort]*int64{&t.HostCount, &t.HealthyCount, &t.LostCount, &t.FailedCount, &t.ConfirmedCount}[index%countsPerCohort]
+func locateCounts(t *health.Totals) [countsPerCohort]*int64 {
+	return [countsPerCohort]*int64{&t.HostCount, &t.HealthyCount, &t.LostCount, &t.FailedCount, &t.ConfirmedCount}
 }
 
 // stageWatch follows the hosts of a service while a rollout moves forward on it.
@@ -64,12 +63,12 @@ func (s *service) beginStage(pushed layer, bake tick) {
 		return
 	}
 	watch := s.findWatch(pushed)
-	previous := watch.hosts
-	watch.bake, watch.hosts = bake, make([]watchedHost, len(s.hosts))
+	keptCount := min(len(watch.hosts), len(s.hosts))
+	watch.bake, watch.hosts = bake, append(watch.hosts[:keptCount], make([]watchedHost, len(s.hosts)-keptCount)...)
 	for slot := range s.hosts {
 		h, watched := &s.hosts[slot], &watch.hosts[slot]
-		if slot < len(previous) && previous[slot].state != health.StateLost {
-			*watched = previous[slot]
+		if watched.state == health.StateLost {
+			*watched = watchedHost{}
 		}
 		watched.isPresent, watched.cohort, watched.restartCount = h.isReachable(), health.CohortOther, 0
 		if s.getConfig(slot).key.layers.contains(pushed) {
@@ -124,14 +123,15 @@ func (s *service) reportStageHealth() (hasUnconfirmedFailure bool) {
 				FailingFor: (now - watched.failingSince).toDuration(),
 			}, watch.bake.toDuration())
 		}
-		for index, reported := range watch.reported {
-			if count := int32(*locateEvidenceCount(&evidence, index)); count != reported {
-				watch.reported[index] = count
-				s.sendToPlatform(messageStageHealth, uint16(index), count, int32(watch.layer))
+		for cohort := range evidence.Cohorts {
+			totals := &evidence.Cohorts[cohort]
+			for offset, count := range locateCounts(totals) {
+				if index := cohort*countsPerCohort + offset; int32(*count) != watch.reported[index] {
+					watch.reported[index] = int32(*count)
+					s.sendToPlatform(messageStageHealth, uint16(index), int32(*count), int32(watch.layer))
+				}
 			}
-		}
-		for index := range evidence.Cohorts {
-			hasUnconfirmedFailure = hasUnconfirmedFailure || evidence.Cohorts[index].FailedCount > evidence.Cohorts[index].ConfirmedCount
+			hasUnconfirmedFailure = hasUnconfirmedFailure || totals.FailedCount > totals.ConfirmedCount
 		}
 	}
 	return hasUnconfirmedFailure
@@ -140,7 +140,7 @@ func (s *service) reportStageHealth() (hasUnconfirmedFailure bool) {
 func (p *platform) receiveStageHealth(report message) {
 	r := &p.rolloutStates[slices.IndexFunc(p.rollouts, func(plan *rolloutPlan) bool { return plan.layer == layer(report.second) })]
 	target, _ := slices.BinarySearch(r.plan.targets, report.service)
-	*locateEvidenceCount(&r.evidence[target], int(report.index)) = int64(report.first)
+	*locateCounts(&r.evidence[target].Cohorts[report.index/countsPerCohort])[report.index%countsPerCohort] = int64(report.first)
 	r.hasNewEvidence = true
 }
 

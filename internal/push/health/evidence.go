@@ -125,6 +125,18 @@ func (e *Evidence) AddHost(host Host, bake spec.Duration) {
 	}
 }
 
+// isUneventful reports whether the service can cause no objection and no suspicion. The check of all changed services
+// then measures whatever its own would.
+func (e *Evidence) isUneventful() bool {
+	staged := &e.Cohorts[CohortStage]
+	return !e.IsCaller && (staged.HostCount == 0 || staged.HealthyCount > 0) && !staged.hasEvents() && !e.Cohorts[CohortEarlier].hasEvents()
+}
+
+// hasEvents reports whether a host failed, was lost or has a reading.
+func (t *Totals) hasEvents() bool {
+	return t.FailedCount|t.LostCount|t.CPU.Count|t.StartupTime.Count|t.ErrorRate.Count != 0
+}
+
 // addFactor limits a factor to [1/4, 4], so that one outlier cannot decide a mean.
 func (s *Sample) addFactor(reading Reading) {
 	if reading.IsKnown && reading.Before > 0 && reading.After > 0 {

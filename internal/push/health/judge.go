@@ -97,7 +97,10 @@ func JudgeStage(stage Stage, services []Evidence) Judgment {
 	j := newJudge(stage, services)
 	j.checkService(AllServices, &j.all)
 	for index := range services {
-		j.checkService(index, &services[index])
+		// A fleet-wide simulated push judges thousands of services in most ticks.
+		if len(stage.Suspects) > 0 || !services[index].isUneventful() {
+			j.checkService(index, &services[index])
+		}
 	}
 	j.checkEvidence()
 	for check, measurement := range j.Measurements {
