@@ -88,7 +88,7 @@ func (r *routeCalls) addCall(edge call, callFactor vec.Float, cell int32) {
 	fraction := min(callCount, spec.One)
 	if extra := callCount - fraction; extra > 0 && edge.kind == snapshot.CallHard && !edge.isInCycle {
 		weight := uint16(extra % spec.One * weightUnit / spec.One)
-		r.independent = append(r.independent, effectEdge{cell, weight, weight})
+		r.independent = append(r.independent, effectEdge{cell, weight})
 		r.repeated = append(r.repeated, repeatedEdge{cell, int32(extra / spec.One)})
 	}
 	if edge.isInCycle {
@@ -99,11 +99,11 @@ func (r *routeCalls) addCall(edge call, callFactor vec.Float, cell int32) {
 	case edge.kind == snapshot.CallBoot:
 		r.bootCells = append(r.bootCells, cell)
 	case edge.kind == snapshot.CallSoft:
-		r.correlated = append(r.correlated, effectEdge{cell, 0, weight})
+		r.soft = append(r.soft, effectEdge{cell, weight})
 	case edge.isInCycle:
-		r.correlated = append(r.correlated, effectEdge{cell, weight, weight})
+		r.correlated = append(r.correlated, effectEdge{cell, weight})
 	default:
-		r.independent = append(r.independent, effectEdge{cell, weight, weight})
+		r.independent = append(r.independent, effectEdge{cell, weight})
 	}
 }
 
@@ -114,7 +114,7 @@ func (r *routeCalls) combineEffects(effects []callEffect) (attemptFailure, failu
 	const certain = weightUnit * probabilityUnit
 	success := uint64(certain)
 	for _, edge := range r.independent {
-		effect, weight := effects[edge.cell], uint64(edge.failureWeight)
+		effect, weight := effects[edge.cell], uint64(edge.weight)
 		success = success * (certain - uint64(effect.callFailure)*weight) / certain
 		attemptFailure, wait = max(attemptFailure, uint64(effect.attemptFailure)*weight), max(wait, uint64(effect.wait)*weight)
 	}
@@ -128,9 +128,12 @@ func (r *routeCalls) combineEffects(effects []callEffect) (attemptFailure, failu
 	}
 	failure = certain - success
 	for _, edge := range r.correlated {
-		effect, weight := effects[edge.cell], uint64(edge.failureWeight)
+		effect, weight := effects[edge.cell], uint64(edge.weight)
 		attemptFailure, failure = max(attemptFailure, uint64(effect.attemptFailure)*weight), max(failure, uint64(effect.callFailure)*weight)
-		wait = max(wait, uint64(effect.wait)*uint64(edge.waitWeight))
+		wait = max(wait, uint64(effect.wait)*weight)
+	}
+	for _, edge := range r.soft {
+		wait = max(wait, uint64(effects[edge.cell].wait)*uint64(edge.weight))
 	}
 	return attemptFailure / weightUnit, failure / weightUnit, wait / weightUnit
 }

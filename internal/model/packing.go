@@ -44,12 +44,15 @@ type laneSource struct {
 }
 
 func (t *gatheredTelemetry) selectSample(index int, block *traffic.Block) *traffic.Sample {
+	next := min(index+1, len(t.sources[0].samples)-1)
 	for lane, source := range t.sources {
+		vec.Prefetch(source.samples[next : next+1])
 		t.sample.CopyLane(lane, &source.samples[index], source.lane)
 		if t.weights == nil {
 			block.Hosts[lane].Weights = source.getWeights(source.lane, index)
 			continue
 		}
+		vec.Prefetch(source.getWeights(0, next)[:source.slotCount])
 		rows, targets := source.getWeights(0, index)[:source.slotCount], t.weights[:source.slotCount]
 		for slot := range rows {
 			targets[slot][uint(lane)%vec.LaneCount] = rows[slot][uint(source.lane)%vec.LaneCount]

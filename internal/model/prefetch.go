@@ -13,6 +13,7 @@ import (
 func (b *block) prefetchMasks() {
 	const start = unsafe.Offsetof(b.WarmingLanes)
 	vec.Prefetch(viewBytes(unsafe.Slice(b, 1))[start:unsafe.Offsetof(b.externalLoads)])
+	vec.Prefetch(viewBytes(unsafe.Slice(b, 1))[:1]) // The compiler's nil check reads the first byte.
 }
 
 // prefetchTick starts to load what this tick will read.
@@ -36,13 +37,15 @@ func (s *shard) prefetchMessages(remaining []message) {
 	if len(remaining) <= 2*prefetchDistance {
 		return
 	}
-	if m := &remaining[2*prefetchDistance]; m.kind == messageHealth {
+	if m := &remaining[2*prefetchDistance]; m.kind == messageHealth || m.kind == messageLoad {
 		vec.Prefetch(s.peers[s.peerIndexes[m.service]:][:1])
 		vec.Prefetch(s.tables[s.peerIndexes[m.service]:][:1])
 	}
 	if m := &remaining[prefetchDistance]; m.kind == messageHealth {
 		vec.Prefetch(s.peers[s.peerIndexes[m.service]].readers)
 		vec.Prefetch(s.tables[s.peerIndexes[m.service]].Outcomes)
+	} else if m.kind == messageLoad {
+		vec.Prefetch(s.loadEdges[s.peers[s.peerIndexes[m.service]].firstRoute])
 	}
 }
 

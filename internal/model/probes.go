@@ -28,7 +28,7 @@ func (s *service) getDeepProbeFailure(slot int) vec.Float {
 	success, calls := uint32(probabilityUnit), &s.wired.routes[s.getConfig(slot).route]
 	for _, edges := range [...][]effectEdge{calls.independent, calls.correlated} {
 		for _, edge := range edges {
-			if edge.failureWeight > 0 {
+			if edge.weight > 0 {
 				success = success * (probabilityUnit - uint32(s.shard.effects[edge.cell].callFailure)) / probabilityUnit
 			}
 		}

@@ -55,9 +55,9 @@ type ownedService struct {
 
 // routeCalls holds the calls on which the requests and the boots of a route depend.
 type routeCalls struct {
-	// independent holds the hard calls outside a cycle, and correlated all other awaited calls.
-	// edges is the memory of both.
-	edges, independent, correlated []effectEdge
+	// independent holds the hard calls outside a cycle, correlated those inside one, and soft the soft calls.
+	// edges is the memory of all three.
+	edges, independent, correlated, soft []effectEdge
 	// repeated holds further hard calls to a callee that a request calls more than once.
 	repeated  []repeatedEdge
 	bootCells []int32
@@ -66,10 +66,10 @@ type routeCalls struct {
 type (
 	// loadEdge has a share in units of 1/traffic.ShareUnit.
 	loadEdge struct{ cell, position, share int32 }
-	// effectEdge has the shares of the caller's requests that fail with and wait for a call, in units of 1/weightUnit.
+	// effectEdge has the share of the caller's requests that depend on a call, in units of 1/weightUnit.
 	effectEdge struct {
-		cell                      int32
-		failureWeight, waitWeight uint16
+		cell   int32
+		weight uint16
 	}
 	repeatedEdge struct{ cell, count int32 }
 	// bootEdge has the demand that one boot adds for one tick.
@@ -207,8 +207,9 @@ func (b *wiringBuilder) connectCallees(service *parameters, position int32) {
 	}
 	for index := range owned.routes {
 		r := &owned.routes[index]
-		r.edges = slices.Concat(r.independent, r.correlated)
-		r.independent, r.correlated = r.edges[:len(r.independent)], r.edges[len(r.independent):]
+		r.edges = slices.Concat(r.independent, r.correlated, r.soft)
+		hardCount := len(r.independent) + len(r.correlated)
+		r.independent, r.correlated, r.soft = r.edges[:len(r.independent)], r.edges[len(r.independent):hardCount], r.edges[hardCount:]
 	}
 }
 

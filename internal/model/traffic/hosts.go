@@ -266,6 +266,9 @@ func (b *Block) weighHosts(lanes vec.LaneSet) {
 	for lane := range lanes.All() {
 		partial := &b.wide.sums
 		kernels.broadcastInputs(&b.wide.inputs, &b.hostInputs, lane)
+		if following := lanes &^ (2<<lane - 1); following != 0 {
+			b.Hosts[following.First()].prefetchRows()
+		}
 		kernels.weighRows(&b.Hosts[lane], &b.wide.inputs, partial, vec.AllLanes, b.WarmingLanes.Contains(lane))
 		sums.backendWeight[lane], sums.liveWeight[lane] = partial.backendWeight.Sum(), partial.liveWeight.Sum()
 		sums.extraCalls[lane] = partial.extraCalls.Sum()
