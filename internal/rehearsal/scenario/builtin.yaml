@@ -17,7 +17,7 @@ scenarios:
     change: staged
     faults: [{kind: host_loss, zone_ranks: [2], fraction: 0.5, at: 40m, duration: 20m}]
   - name: push-without-metrics
-    description: The controllers see no metrics during the push.
+    description: The autoscaler sees no metrics during the push.
     change: staged
     faults: [{kind: telemetry_delay, at: 10m, duration: 45m}]
   - name: rollback-during-surge
@@ -164,7 +164,7 @@ scenarios:
 
   # Stale views.
   - name: stale-metrics
-    description: The controllers see five-minute-old metrics while demand on the largest services rises.
+    description: The autoscaler sees five-minute-old metrics while demand on the largest services rises.
     faults:
       - {kind: telemetry_delay, delay: 5m, at: 2h, duration: 45m}
       - {kind: traffic_surge, service_rank: {by: hosts, count: 10}, factor: 1.4, at: 2h10m, duration: 20m}

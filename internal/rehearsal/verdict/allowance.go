@@ -24,6 +24,10 @@ func (e *Evaluation) applyChangeTerms(m Measurement) Measurement {
 			m.allow(computeRequestedCost(effect, &m, e.prepared.Snapshot.Duration()) - m.Control)
 		}
 	}
+	// A stage of controller settings touches no process, so its hosts' health says no more than the other checks do.
+	if m.Check == CheckRollout && !e.reloadsHosts {
+		m.allow(m.Candidate)
+	}
 	if limit, isAccepted := e.acceptedLimits[m.Subject]; isAccepted && m.Candidate <= limit {
 		m.allow(m.Candidate)
 	} else if isAccepted {
@@ -50,7 +54,7 @@ func computeRequestedCost(effect *scenario.Effect, cost *Measurement, window spe
 
 // selectInertPush returns the inert push that can excuse an excess. The staged push without faults judges the plan: errors
 // that smaller stages would avoid count against it. Elsewhere the inert push has the same plan, so that its restarts meet
-// the same faults. Repairs and a failure to recover are compared only in a rollback of new settings.
+// the same faults. Nothing excuses repairs, cost or a failure to recover.
 func (e *Evaluation) selectInertPush(m *Measurement) (kind PairKind, exists bool) {
 	switch {
 	case e.run.Mode == spec.ModeDeployed || m.ComputeScore() <= nominationScore:
@@ -58,23 +62,18 @@ func (e *Evaluation) selectInertPush(m *Measurement) (kind PairKind, exists bool
 	case m.Check == CheckRollout:
 		return PairPlannedPush, true
 	case m.Check == CheckRecovery || m.Check == CheckChurn || m.Check == CheckCost:
-		return PairPlannedPush, e.reloadsHosts && e.restoresSettings()
+		return 0, false
 	case m.Check != CheckOscillation && e.isFaultFreePush():
 		return PairSmallestPush, e.reloadsHosts
 	}
 	return PairPlannedPush, e.reloadsHosts
 }
 
-func (e *Evaluation) restoresSettings() bool {
-	return e.run.Mode == spec.ModeReverted && len(e.effects.Services) > 0
-}
-
-// allowInertPush excuses what the restarts of an inert push cost the same subject, unless their effect lasts. The
-// exception is a rollback: it restores today's settings, and the harm that those do must not block their own fix.
+// allowInertPush excuses what the restarts of an inert push cost the same subject, unless their effect lasts.
 func (e *Evaluation) allowInertPush(m *Measurement, inert *PairResult) {
 	failed := findMeasurement(inert.Measurements, Subject{m.Service, CheckFailedRequests})
 	isBrief := failed.Candidate-failed.Control <= divide(int64(maxRestartOutage), int64(e.prepared.Snapshot.Duration()))
-	if isBrief || e.restoresSettings() {
+	if isBrief {
 		reference := findMeasurement(inert.Measurements, m.Subject)
 		m.allow(inertPushFactor * (reference.Candidate - reference.Control - reference.Allowance))
 	}

@@ -11,7 +11,9 @@ import (
 const (
 	// recoverySpanCount covers the last 30 minutes of a run.
 	recoverySpanCount = int(int64(30*spec.Minute) / int64(model.SpanLength))
-	ticksPerHour      = int64(spec.Hour) / int64(model.TickLength)
+	// spikeSpanCount is the number of worst spans that error_spike compares. How long an outage lasts is for failed_requests.
+	spikeSpanCount = 3
+	ticksPerHour   = int64(spec.Hour) / int64(model.TickLength)
 	// clearRelief is the fall in the share of failed requests that always outweighs restarts and cost.
 	clearRelief = spec.One / 100
 )
@@ -108,7 +110,7 @@ func listErrorRates(buffer []spec.Ratio, spans []model.SpanMetrics) []spec.Ratio
 	return buffer
 }
 
-// measureErrorSpike compares the spans of equal rank, so that a spike that only moves in time is no
+// measureErrorSpike compares the worst spans of equal rank, so that a spike that only moves in time is no
 // excess. It subtracts the largest deficit, because the largest of many random differences is positive.
 func (p *servicePair) measureErrorSpike() Measurement {
 	p.controlRates = listErrorRates(p.controlRates, p.control.Spans)
@@ -120,7 +122,7 @@ func (p *servicePair) measureErrorSpike() Measurement {
 		return 0
 	}
 	worst := newMeasurement(0, 0, spec.One, p.margins.ErrorSpike.Rate)
-	for rank := range max(len(p.controlRates), len(p.candidateRates)) {
+	for rank := range spikeSpanCount {
 		control, candidate := getRate(p.controlRates, rank), getRate(p.candidateRates, rank)
 		if candidate-control > worst.Candidate-worst.Control {
 			worst.Control, worst.Candidate = control, candidate

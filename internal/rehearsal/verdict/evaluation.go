@@ -53,7 +53,7 @@ func NewEvaluation(
 		acceptedLimits: map[Subject]spec.Ratio{}, results: map[PairKey]*PairResult{},
 	}
 	keys := change.ListKeys()
-	e.reloadsHosts = len(keys)+len(change.Controllers) == 0 || slices.ContainsFunc(keys, func(key string) bool { return !spec.IsControllerKey(key) })
+	e.reloadsHosts = len(keys) == 0 || slices.ContainsFunc(keys, func(key string) bool { return !spec.IsControllerKey(key) })
 	for _, acceptance := range change.Accept {
 		service, found := prepared.Snapshot.FindService(acceptance.Service)
 		if found && (len(acceptance.Scenarios) == 0 || slices.Contains(acceptance.Scenarios, source.Name)) {
@@ -116,6 +116,9 @@ func (e *Evaluation) NewRequest(key PairKey) PairRequest {
 		narrowed := *run.Change
 		narrowed.Envelope = e.envelopes[key.EnvelopeStep]
 		run.Change = &narrowed
+	}
+	if key.Kind == PairFaultFree {
+		run.Faults = nil
 	}
 	return PairRequest{key, run}
 }

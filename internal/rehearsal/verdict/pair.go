@@ -22,6 +22,7 @@ const (
 	PairSmallestPush                 // an inert push to the same hosts, in the smallest stages
 	PairPlannedPush                  // an inert push to the same hosts, in the change's stages
 	PairCrash                        // the change, with opaque keys that crash every process
+	PairFaultFree                    // the change, without the scenario's faults
 )
 
 // PairKey identifies a pair within one Evaluation.

@@ -9,8 +9,12 @@ import (
 // trial feeds the pairs of one envelope step to a sequential test, in the order of their replicates.
 type trial struct {
 	*Evaluation
+	// kind is PairChange or PairFaultFree.
+	kind         PairKind
 	envelopeStep int
 	test         SequentialTest
+	// shortcut, unless it is nil, precedes the second replicate.
+	shortcut *trial
 	// inertKinds lists the inert pushes that the latest replicate needed.
 	inertKinds []PairKind
 	// hasPushAllowance is true if an inert push excused a violation in the first pair.
@@ -21,12 +25,21 @@ func (t *trial) getKey(kind PairKind, replicate int) PairKey {
 	if kind != PairChange {
 		return PairKey{Kind: kind, Replicate: replicate} // An inert push has no envelope.
 	}
-	return PairKey{Replicate: replicate, EnvelopeStep: t.envelopeStep}
+	return PairKey{Kind: t.kind, Replicate: replicate, EnvelopeStep: t.envelopeStep}
 }
 
 // advance consumes the replicates whose pairs are complete. It returns the pairs that the next decision
 // lacks, and those of later decisions. Both are empty once the test has ended.
 func (t *trial) advance() (needed, probable []PairKey) {
+	if t.test.ReplicateCount == 0 && t.consumeReplicate() && t.kind == PairChange {
+		t.shortcut = t.startShortcut(t)
+	}
+	if t.shortcut != nil && t.test.ReplicateCount == 1 {
+		needed, probable = t.advanceShortcut()
+		if len(needed) > 0 {
+			return needed, probable
+		}
+	}
 	for t.test.Result == "" && t.consumeReplicate() {
 		continue
 	}

@@ -23,6 +23,7 @@ var checkNames = [checkCount]string{"failed_requests", "error_spike", "recovery"
 
 const (
 	recoverySpanCount = 6
+	spikeSpanCount    = 3
 	ticksPerHour      = 360
 )
 
@@ -144,7 +145,8 @@ func compareService(control, candidate *model.ServiceReport, windowHours, maxRes
 	slices.Sort(before.errorRates)
 	slices.Sort(after.errorRates)
 	var highest, lowest float64
-	for rank, rate := range after.errorRates {
+	for rank := max(0, len(after.errorRates)-spikeSpanCount); rank < len(after.errorRates); rank++ {
+		rate := after.errorRates[rank]
 		highest, lowest = max(highest, rate-before.errorRates[rank]), min(lowest, rate-before.errorRates[rank])
 	}
 	d.excess[errorSpike] = highest + lowest
