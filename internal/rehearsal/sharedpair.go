@@ -15,19 +15,30 @@ const maxSharedPairs = 128
 func (x *execution) getSharedPair(ctx context.Context, run model.RunSpec) (*verdict.PairResult, error) {
 	id := x.fleet.ComputeRunID(run)
 	key := x.fleet.Snapshot.ID + string(id[:])
+	getEncoded := x.joinEncodedPair
+	// A worker's pairs are short, and waiting for one of a less urgent task could take long.
+	if x.RequestPairs != nil {
+		getEncoded = x.getEncodedPair
+	}
+	encoded, err := getEncoded(ctx, key, run)
+	if err != nil {
+		return nil, err
+	}
+	result := &verdict.PairResult{}
+	return result, result.UnmarshalBinary(encoded)
+}
+
+// joinEncodedPair is getEncodedPair that waits for a concurrent call with the same key.
+func (x *execution) joinEncodedPair(ctx context.Context, key string, run model.RunSpec) ([]byte, error) {
 	for {
 		hasExecuted := false
 		encoded, err, _ := x.Cache.runningPairs.Do(key, func() (any, error) {
 			hasExecuted = true
 			return x.getEncodedPair(ctx, key, run)
 		})
-		if err == nil {
-			result := &verdict.PairResult{}
-			return result, result.UnmarshalBinary(encoded.([]byte))
-		}
 		// Another caller's error may be its own cancellation.
-		if hasExecuted {
-			return nil, err
+		if err == nil || hasExecuted {
+			return encoded.([]byte), err
 		}
 	}
 }
