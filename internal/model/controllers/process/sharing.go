@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 )
 
 const (
@@ -36,7 +36,7 @@ func (h *Host) ExportTransitions(ctx context.Context, key string) ([]byte, error
 	if err := source.verifier.verifyAll(&Session{ctx: ctx}); err != nil {
 		return nil, err
 	}
-	return s2.Encode(nil, entries[:min(len(entries), maxSharedBytes)]), nil
+	return snappy.Encode(nil, entries[:min(len(entries), maxSharedBytes)]), nil
 }
 
 // importTransitions fills a new table from a peer. A failure only leaves more decisions to the processes.
@@ -50,7 +50,7 @@ func (h *Host) importTransitions(ctx context.Context, key string, target *backen
 	if err != nil {
 		return
 	}
-	if entries, err := s2.Decode(nil, encoded); err == nil {
+	if entries, err := snappy.Decode(nil, encoded); err == nil {
 		target.transitions.Import(entries)
 	}
 }
