@@ -48,7 +48,7 @@ type host struct {
 	rollout.Member
 	service  *service
 	presence *twinv1.HostPresence
-	// noise is this host's own variation. It is as large as that of a whole job in the traces.
+	// noise is this host's own variation. It starts at the service's mean, and is as large as that of a whole job.
 	noise     trace
 	createdAt spec.Duration
 	// appliedAt is zero unless the host has the value.
@@ -163,9 +163,9 @@ func (h *host) getMeanCPU(start, end spec.Duration) int64 {
 	for at := start; at <= end; at += max(sampleInterval/2, (end-start)/8) {
 		sample := int(math.Floor(float64(at) / float64(sampleInterval)))
 		load := s.demand.getSample(sample) / s.demand.getSample(0) * float64(s.hostCounts[0]) / float64(s.hostCounts[max(0, sample)])
-		sum, count = sum+load*h.noise.getSample(sample), count+1
+		sum, count = sum+load*h.noise.getSample(sample)/h.noise.getSample(int(h.createdAt/sampleInterval)-1), count+1
 	}
-	return int64(50 * sum / count)
+	return int64(1000 * sum / count)
 }
 
 func (f *fleet) answerSurvey(h *host, invitation *twinv1.Invitation) {

@@ -63,6 +63,7 @@ func (s *simulation) observeFleet(elapsed spec.Duration) {
 	for _, name := range s.advance(elapsed) {
 		if record, found := s.Records[name]; found {
 			s.Records[name], _ = rollout.ApplyReport(s.Rollout, record, rollout.Report{})
+			s.Rollout.Revision++
 		}
 	}
 	isRecorded := s.Recording == nil || s.now%recordingInterval < elapsed
@@ -104,4 +105,5 @@ func (s *simulation) startStage(proposal *rollout.Proposal) {
 		s.effectStageCount++
 	}
 	r.ForwardStageCount++
+	r.Revision++
 }

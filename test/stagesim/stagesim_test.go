@@ -78,7 +78,7 @@ type outcome struct {
 func runRollouts(topology *snapshot.Fleet, traces [][sampleCount]float64, kind rolloutKind) []outcome {
 	step := 30 * spec.Second
 	if kind.isFleetWide {
-		step = 200 * spec.Second
+		step = 5 * spec.Minute
 	}
 	outcomes := make([]outcome, *rolloutCount)
 	var group errgroup.Group

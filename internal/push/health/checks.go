@@ -72,11 +72,11 @@ func (j *judge) checkHosts(group *comparison) {
 	j.recordMeasurement(CheckFailedHosts, failed)
 
 	// A scale-down can remove any share of a service, so losses have no assumed rate. It may also prefer
-	// old hosts, which are updated first, so only the loss of most hosts counts.
+	// old hosts, which are updated first, so only the loss of most hosts counts, and only if few others left.
 	lost := group.measureShare(updated.LostCount, control.LostCount)
 	lost.Allowed = spec.One / 2
 	lossRate := group.getPooledRate(updated.LostCount + control.LostCount)
-	if lost.Measured > lost.Allowed && group.isSignificant(updated.LostCount, lossRate) {
+	if lost.Measured > lost.Allowed && 20*control.LostCount <= control.HostCount && group.isSignificant(updated.LostCount, lossRate) {
 		lost.Decision = j.decideExcess()
 	}
 	j.recordMeasurement(CheckLostHosts, lost)

@@ -8,9 +8,9 @@ import (
 // reverses nothing, and among thousands of services neither does the CPU of two hosts.
 const (
 	maxCPUSurprise     = 10 * bit
-	maxStartupSurprise = 6 * bit
+	maxStartupSurprise = 7 * bit
 	// minLastSurprise replaces the usual threshold if no further stage can confirm an excess.
-	minLastSurprise = 6 * bit
+	minLastSurprise = 7 * bit
 	// From minDoubtSurprise on, the next stage is no larger than this one.
 	minDoubtSurprise = 5 * bit
 )
@@ -45,7 +45,13 @@ func (j *judge) checkFactor(group *comparison, check factorCheck) {
 	factor := check.updated.getMean() - check.control.getMean()
 	result := Measurement{Service: group.service, Allowed: check.allowed}
 	if excess := factor - convertFactorToLog(check.allowed); excess > 0 {
-		surprise := j.stage.Suspects[suspect] + check.computeSurprise(excess)
+		// Earlier stages count for at most twice this one, or a noisy service would add up many small excesses.
+		surprise := check.computeSurprise(excess)
+		surprise += min(j.stage.Suspects[suspect], 2*surprise)
+		if check.updated.Count == 1 && j.stage.Suspects[suspect] == 0 && j.all.Cohorts[CohortEarlier].HealthyCount > 0 {
+			// One host does not outweigh the earlier ones, which stayed within the limit.
+			surprise = min(surprise, minLastSurprise)
+		}
 		j.addSuspect(suspect, surprise)
 		result.Decision = j.decideFactor(group, surprise)
 	}

@@ -158,9 +158,9 @@ func newJudge(stage Stage, services []Evidence) judge {
 // checkEvidence requires that at least half of the stage's hosts are healthy with the value. Once other
 // hosts have proven it, those that were already down are not expected to.
 func (j *judge) checkEvidence() {
-	staged, others := &j.all.Cohorts[CohortStage], &j.all.Cohorts[CohortOther]
+	staged, earlier, others := &j.all.Cohorts[CohortStage], &j.all.Cohorts[CohortEarlier], &j.all.Cohorts[CohortOther]
 	expectedCount := staged.HostCount
-	if j.all.Cohorts[CohortEarlier].HealthyCount+staged.HealthyCount > 0 {
+	if earlier.HealthyCount+staged.HealthyCount > 0 {
 		expectedCount -= staged.DownCount
 	}
 	if expectedCount == 0 {
@@ -170,8 +170,9 @@ func (j *judge) checkEvidence() {
 	result := Measurement{Service: AllServices, Measured: missingShare, Allowed: spec.One / 2}
 	if result.Measured > result.Allowed && j.stage.Elapsed >= j.stage.Bake {
 		result.Decision = DecisionRepeat
-		// If most other hosts vanished too, the cause is not the value.
-		if j.stage.IsRepeat && 2*others.LostCount <= others.HostCount {
+		// The cause is not the value if most other hosts vanished too, or if some did and earlier ones run it.
+		isScaleDown := staged.LostCount > 0 && others.LostCount+earlier.LostCount > 0 && earlier.HealthyCount > earlier.LostCount
+		if j.stage.IsRepeat && 2*others.LostCount <= others.HostCount && !isScaleDown {
 			result.Decision = DecisionReverse
 		}
 	}

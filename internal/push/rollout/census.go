@@ -3,40 +3,18 @@ package rollout
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
-	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
-// hostMemory is what a planner remembers of a host. A new leader starts without it, from the hosts of that moment.
-type hostMemory struct {
-	service *serviceCensus
-	// isOriginal is true if the host belonged to the fleet when the planner started.
-	isOriginal bool
-	// The host was last seen connected in this planning step, when this many stages had started.
-	stepIndex, stageCount int
-	lastAgent             *twinv1.HostPresence
-}
-
-// observedHost is a host of a changed service or of a caller.
-type observedHost struct {
-	// record has no Status if no stage has listed the host.
-	record HostRecord
-	// agent is nil if the host is disconnected.
-	agent *twinv1.HostPresence
-	hostMemory
-	// isCounted is true if the host is part of its service's size.
-	isCounted bool
-}
-
 // serviceCensus holds the counts of one changed service or caller.
 type serviceCensus struct {
-	name     string
-	isCaller bool
-	hosts    []observedHost
+	name  string
+	hosts []observedHost
+	// indexes maps the names of hosts to their positions.
+	indexes map[string]int
 	// size counts the target hosts that exist now, and unavailableCount those among them that do not serve.
 	size, unavailableCount int
 	hasListedHost          bool
@@ -89,96 +67,12 @@ type census struct {
 	missing, outdated, broken hostSet
 }
 
-// hostTracker takes the census of each planning step.
-type hostTracker struct {
-	hosts            map[string]*hostMemory
-	services         map[string]*serviceCensus
-	sorted           []*serviceCensus
-	limits           *Limits
-	stepIndex        int
-	hasRecordedHosts bool
-}
-
-// addServices adds the changed services, and the callers once they are known.
-func (t *hostTracker) addServices(observation *Observation) {
-	addService := func(name string, isCaller bool) {
-		if t.services[name] == nil {
-			t.services[name] = &serviceCensus{name: name, isCaller: isCaller}
-			t.sorted = append(t.sorted, t.services[name])
-		}
-	}
-	if t.hosts == nil {
-		t.hosts, t.services = map[string]*hostMemory{}, map[string]*serviceCensus{}
-		for _, name := range observation.Rollout.Services {
-			addService(name, false)
-		}
-	}
-	if t.limits != observation.Limits && observation.Limits != nil {
-		t.limits = observation.Limits
-		for _, name := range slices.Sorted(maps.Keys(t.limits.Services)) {
-			addService(name, true)
-		}
-	}
-}
-
-// addRecordedHosts adds the members of the first recording that the planner sees.
-func (t *hostTracker) addRecordedHosts(observation *Observation) {
-	if t.hasRecordedHosts || observation.Recording.CountMembers() == 0 {
-		return
-	}
-	t.hasRecordedHosts = true
-	for _, name := range observation.Rollout.Services {
-		for _, member := range observation.Recording.ListMembers(name) {
-			memory := cmp.Or(t.hosts[member.Name], &hostMemory{service: t.services[name], stageCount: -1})
-			memory.isOriginal, t.hosts[member.Name] = true, memory
-		}
-	}
-}
-
-// markConnected brings the hosts' memories up to date with the agents and the records.
-func (t *hostTracker) markConnected(observation *Observation) {
-	t.stepIndex++
-	stageCount := observation.Rollout.CountStages()
-	for _, service := range t.sorted {
-		for _, agent := range observation.Agents.ByService[service.name] {
-			memory := t.hosts[agent.GetHost()]
-			if memory == nil {
-				memory = &hostMemory{isOriginal: t.stepIndex == 1 || stageCount == 0}
-				t.hosts[agent.GetHost()] = memory
-			}
-			memory.service, memory.lastAgent, memory.stepIndex, memory.stageCount = service, agent, t.stepIndex, stageCount
-		}
-	}
-	for name, record := range observation.Records {
-		if t.hosts[name] == nil && t.services[record.Service] != nil {
-			t.hosts[name] = &hostMemory{service: t.services[record.Service], stageCount: -1}
-		}
-	}
-}
-
 // takeCensus returns a census that is valid until the next call. Unconfirmed hosts depart only if havePermitsExpired.
 func (t *hostTracker) takeCensus(observation *Observation, havePermitsExpired bool) *census {
-	t.addServices(observation)
-	t.addRecordedHosts(observation)
-	t.markConnected(observation)
+	t.updateHosts(observation)
 	c := &census{Observation: observation, services: t.sorted}
-	for _, service := range c.services {
-		*service = serviceCensus{name: service.name, isCaller: service.isCaller, hosts: service.hosts[:0], candidates: service.candidates[:0]}
-	}
-	for name, memory := range t.hosts {
-		host := observedHost{record: c.Records[name], hostMemory: *memory}
-		if memory.stepIndex == t.stepIndex {
-			host.agent = memory.lastAgent
-		}
-		if host.record.Status == "" {
-			host.record.Member = Member{Name: name, Service: memory.service.name, Zone: c.Recording.byName[name].Zone}
-		} else if host.record.Service != memory.service.name {
-			// The host has moved to another service. Its next request deletes the record.
-			host.agent = nil
-		}
-		memory.service.hosts = append(memory.service.hosts, host)
-	}
 	for _, service := range c.services[:len(c.Rollout.Services)] {
+		*service = serviceCensus{name: service.name, hosts: service.hosts, indexes: service.indexes, candidates: service.candidates[:0]}
 		zones := c.Rollout.Zones[service.name]
 		for index := range service.hosts {
 			host := &service.hosts[index]
@@ -200,12 +94,12 @@ func (c *census) addTargetHost(host *observedHost, havePermitsExpired bool) {
 		c.addUnconfirmedHost(host, havePermitsExpired)
 	case record.Status == HostConfirmed && c.isInCurrentStage(record):
 		c.confirmedCount++
-		if report := c.findReport(host); c.Limits != nil && host.agent.GetUnavailable() && (report == nil || report.GetStarting()) {
+		if report := host.report; c.Limits != nil && host.agent.GetUnavailable() && (report == nil || report.GetStarting()) {
 			c.restartTime = max(c.restartTime, c.Limits.Services[service.name].RestartTime)
 		}
 	}
 	// The value may be what cut a listed host off. Once a recording lacks the host, each stage's rehearsal covers that.
-	isExpected := host.agent == nil && c.Recording.HasMember(record.Name) && !c.Recording.IsDown[record.Name]
+	isExpected := host.agent == nil && host.isRecordedUp
 	isCutOff := isExpected && record.Status != "" && !r.IsReversing && !r.HasEnded()
 	host.isCounted = host.agent != nil || isCutOff
 	if host.isCounted {

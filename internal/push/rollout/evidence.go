@@ -49,16 +49,6 @@ type evidenceBuilder struct {
 	entries []health.Host
 }
 
-// findReport returns the host's latest answer about the current stage, or nil.
-func (c *census) findReport(host *observedHost) *twinv1.HealthReport {
-	for _, report := range host.agent.GetReports() {
-		if report.GetRollout() == c.Rollout.ID && int(report.GetStage()) == c.Rollout.CountStages()-1 {
-			return report
-		}
-	}
-	return nil
-}
-
 // listWatchedServices returns the services with a listed host, and their hard callers.
 func (c *census) listWatchedServices() (watched []*serviceCensus) {
 	isCaller := map[string]bool{}
@@ -83,7 +73,7 @@ func (c *census) findOldestAnswer(watched []*serviceCensus) controller.Millis {
 	for _, service := range watched {
 		for index := range service.hosts {
 			if host := &service.hosts[index]; host.agent.GetInstance() != "" {
-				oldest = min(oldest, c.findReport(host).GetClockMillis())
+				oldest = min(oldest, host.report.GetClockMillis())
 			}
 		}
 	}
@@ -146,7 +136,7 @@ func (b *evidenceBuilder) addService(evidence *health.Evidence, service *service
 	for index, entry := range b.entries {
 		host := &service.hosts[index]
 		// A new host is compared with the past of the others. A scale-up would otherwise hide the CPU that caused it.
-		if !entry.CPU.IsKnown && entry.CPU.After > 0 && pastCPUCount > 0 {
+		if entry.Cohort == health.CohortOther && !entry.CPU.IsKnown && entry.CPU.After > 0 && pastCPUCount > 0 {
 			entry.CPU.IsKnown, entry.CPU.Before = true, pastCPUSum/pastCPUCount
 		}
 		if evidence.IsCaller {
@@ -164,7 +154,7 @@ func (b *evidenceBuilder) addService(evidence *health.Evidence, service *service
 }
 
 func (b *evidenceBuilder) describeHost(host *observedHost, limits *ServiceLimits) (entry health.Host) {
-	record, report := &host.record, b.findReport(host)
+	record, report := &host.record, host.report
 	switch {
 	case b.isInCurrentStage(record):
 		entry.Cohort = health.CohortStage

@@ -72,7 +72,8 @@ func (f *testFleet) runFor(seconds int) string {
 		if f.planner == nil {
 			f.planner = NewPlanner(f.pusher, f.Rollout)
 		}
-		f.Agents = NewAgents(0)
+		f.Rollout.Revision++
+		f.Agents, f.Recording = NewAgents(0), new(*f.Recording)
 		for _, agent := range f.agents {
 			f.Agents.AddAgent(agent)
 		}

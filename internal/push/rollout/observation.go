@@ -16,12 +16,13 @@ const (
 	maxPresenceBytes     = 64 << 10
 )
 
-// Observation is the input of one planning step. The planner does not modify it.
+// Observation is the input of one planning step. The planner does not modify it, and takes
+// Recording, Agents and Limits for unchanged while the pointers are.
 type Observation struct {
 	// Rollout, IsHalted, Records, Open and Policy come from one view of the ledger.
 	Rollout  *Rollout
 	IsHalted bool
-	// Records holds the rollout's hosts by name.
+	// Records holds the rollout's hosts by name. It changes only with Rollout.Revision.
 	Records map[string]HostRecord
 	Open    []Rollout
 	Policy  *spec.Policy

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kobaltline/twin/controller"
@@ -163,6 +164,10 @@ func (p *Planner) planReverse(hosts *census, proposal *Proposal) {
 
 func (p *Planner) planForward(hosts *census, result *assessment, proposal *Proposal) {
 	r, hasWork := hosts.Rollout, hosts.requiredCount+hosts.stoppedCount > 0
+	if result.Decision == health.DecisionRepeat && result.Cause != health.CheckEvidence && !p.checkpoint.IsRepeat {
+		// New hosts can confirm an excess as well.
+		hasWork = hasWork || slices.ContainsFunc(hosts.services, func(service *serviceCensus) bool { return len(service.candidates) > 0 })
+	}
 	// If no host is left for a repeated stage, the same hosts get a second bake instead.
 	isUnproven := result.Decision == health.DecisionRepeat && !hasWork && !result.isProven && !r.HasEnded()
 	if isUnproven && result.stage.Elapsed >= 2*result.stage.Bake {

@@ -246,6 +246,7 @@ func TestStageKeepsItsHostsWhileItWaitsForVerdicts(t *testing.T) {
 	f.runFor(1)
 	f.IsHalted = false
 	first := f.planner.PlanStep(1000, &f.Observation)
+	f.Agents = new(*f.Agents)
 	for index := range 50 {
 		f.Agents.AddAgent(&twinv1.HostPresence{Host: fmt.Sprint("new", index), Service: "api", Instance: "i"})
 	}

@@ -1,0 +1,64 @@
+package supervisor
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
+)
+
+func TestLimitsAreWhatWasRehearsed(t *testing.T) {
+	topology, policy := snapshottest.New(t, snapshottest.Fleet{
+		Services:   []snapshottest.Service{{Name: "api", HostCount: 4, CPU: 0.4}},
+		ConfigYAML: "defaults: {startup_time: 20s, reload: restart}\nkeys: {banner: {inert: true}}",
+	}), new(spec.NewDefaultPolicy())
+	r := &rollout.Rollout{Definition: rollout.Definition{Services: []string{"api"}, Pusher: controller.PusherSettings{MaxErrorRate: controller.One}}}
+	for edit, expected := range map[string]string{
+		"set: {version: v2}":                                "errors 0.1, CPU 1.2, startup 1.25 of 20s, restart 25s",
+		"set: {version: v2}, envelope: {cpu_cost: 1.5}":     "errors 0.1, CPU 1.5, startup 1.25 of 20s, restart 25s",
+		"set: {banner: x}":                                  "errors 0.1, CPU 1.2, startup 1.25 of 20s, restart 25s",
+		"set: {startup_time: 40s}, multiply: {cpu_cost: 2}": "errors 0.1, CPU 2.4, startup 2.5 of 20s, restart 50s",
+	} {
+		change := testsupport.RequireValue(spec.ParseChange("change.yaml", []byte("{services: [api], "+edit+"}")))
+		pinned := topology.Config.PinEnvelope(&change, policy.Envelope)
+		limits := testsupport.RequireValue(computeLimits(r, pinned, topology, policy)).Services["api"]
+		actual := fmt.Sprintf("errors %v, CPU %v, startup %v of %v, restart %v",
+			limits.MaxErrorRate, limits.Envelope.CPUCost, limits.Envelope.StartupTime, limits.StartupTime, limits.RestartTime)
+		testsupport.AssertEqual(t, edit, actual, expected)
+	}
+}
+
+func TestSignalsNeedTrafficAndASecondReading(t *testing.T) {
+	// The values of the hosts a, b, c and d, by query and time.
+	values := map[string]string{"errors@1": "0.01 0 0 0", "errors@2": "0.5 0 0 NaN", "errors@3": "0.25 0.9 0 NaN", "requests@3": "5 5 0 5"}
+	prometheus := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var series []string
+		for index, value := range strings.Fields(values[r.FormValue("query")+"@"+r.FormValue("time")]) {
+			series = append(series, fmt.Sprintf(`{"metric": {"instance": "%c:9100"}, "value": [0, %q]}`, 'a'+index, value))
+		}
+		fmt.Fprintf(w, `{"status": "success", "data": {"resultType": "vector", "result": [%s]}}`, strings.Join(series, ","))
+	}))
+	defer prometheus.Close()
+	query := signalQuery{
+		Signals: &spec.Signals{Prometheus: prometheus.URL, ErrorRate: "errors", RequestsPerSecond: "requests"},
+		isHost:  func(name string) bool { return len(name) == 1 }, before: time.Unix(1, 0), confirmedAt: time.Unix(2, 0), now: time.Unix(3, 0),
+	}
+	expected := map[string]health.Reading{"a": {IsKnown: true, Before: 10_000, After: 250_000}, "b": {IsKnown: true}, "c": {}, "d": {}}
+	if signals := query.readSignals(t.Context()); signals.Err != nil || !maps.Equal(signals.ErrorRates, expected) {
+		t.Errorf("signals %+v; expected %+v", signals, expected)
+	}
+	query.HostLabel = "pod"
+	if signals := query.readSignals(t.Context()); signals.Err == nil {
+		t.Errorf("signals %+v; expected an error, because no series names a host", signals)
+	}
+}
