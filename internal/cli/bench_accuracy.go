@@ -28,6 +28,7 @@ with the label from 32 independent pairs of runs per scenario.`,
 	flags.Uint64Var(&options.Fleet.Seed, "seed", 3000, "seed of the first fleet; the others follow it")
 	flags.IntVar(&options.RandomCount, "random", 40, "random changes per fleet")
 	flags.IntVar(&options.CommonSenseCount, "harmless", 20, "changes per fleet that are harmless by common sense")
+	flags.IntVar(&options.VersionCount, "versions", 0, "services per fleet that get a version change, which has no label")
 	flags.StringSliceVar(&options.Classes, "class", nil, "draw only changes of these classes: "+strings.Join(accuracy.Classes, ", "))
 	flags.BoolVar(&options.IsThorough, "thorough", false, "also label without load jitter, rehearse on the next snapshot, and ablate failures")
 	fleetCount := flags.Uint("fleets", 8, "number of fleets")

@@ -27,8 +27,8 @@ const (
 // Options describes the benchmark on one generated fleet.
 type Options struct {
 	// Fleet.Seed also chooses the shape, the changes and the time of day of the recording.
-	Fleet                         generator.Options
-	RandomCount, CommonSenseCount int
+	Fleet                                       generator.Options
+	RandomCount, CommonSenseCount, VersionCount int
 	// Classes is a subset of the variable Classes. If it is empty, all are used.
 	Classes []string
 	// IsThorough also fills the fields of Outcome from WithoutJitter on, at about twice the cost.
@@ -45,7 +45,7 @@ type Outcome struct {
 	Violation     *verdict.Violation `json:"violation,omitempty"`
 	ScenarioCount int                `json:"scenarios"`
 	PairCount     int                `json:"pairs"`
-	// Oracle is empty for a common-sense change that passed.
+	// Oracle is empty for a version change, and for a common-sense change that passed.
 	Oracle oracle.Finding `json:"oracle,omitzero"`
 
 	WithoutJitter oracle.Finding `json:"oracle_without_jitter,omitzero"`
@@ -77,12 +77,18 @@ func RunFleet(ctx context.Context, options Options) (outcomes []Outcome, err err
 	if err != nil {
 		return nil, err
 	}
+	for _, class := range options.Classes {
+		if !slices.Contains(Classes, class) {
+			return nil, spec.Errorf("", 0, "class %q is not one of %v", class, Classes)
+		}
+	}
 	if len(options.Classes) == 0 {
 		options.Classes = Classes
 	}
 	for _, current := range slices.Concat(
 		generateCases(b.fleet, newRandom(1), options.Classes, options.RandomCount, false),
 		generateCases(b.fleet, newRandom(2), options.Classes, options.CommonSenseCount, true),
+		generateVersionCases(b.fleet, newRandom(3), options.VersionCount),
 	) {
 		outcomes = append(outcomes, Outcome{Case: current, Seed: seed, Shape: getShape(seed).name})
 	}
@@ -96,7 +102,7 @@ func RunFleet(ctx context.Context, options Options) (outcomes []Outcome, err err
 
 func (b *benchmark) judgeCase(ctx context.Context, outcome *Outcome) error {
 	fleet, failure, err := b.rehearseCase(ctx, b.fleet, outcome)
-	if err != nil || outcome.IsCommonSense && failure == nil {
+	if err != nil || outcome.Template == versionTemplate || outcome.IsCommonSense && failure == nil {
 		return err
 	}
 	outcome.Oracle, err = b.labelCase(ctx, &oracle.Oracle{Fleet: fleet, Executor: b.executor}, outcome)
@@ -122,7 +128,11 @@ func (b *benchmark) rehearseCase(ctx context.Context, recorded *rehearsal.Fleet,
 	if err != nil {
 		return nil, nil, err
 	}
-	for index := range b.scenarios {
+	count := len(b.scenarios)
+	if outcome.Template == versionTemplate {
+		count -= randomScenarioCount
+	}
+	for index := range count {
 		evaluated, err := b.executor.Evaluate(ctx, fleet, &outcome.Change, &b.scenarios[index])
 		if err != nil {
 			return nil, nil, err

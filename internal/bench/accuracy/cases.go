@@ -76,3 +76,17 @@ func drawCase(fleet *rehearsal.Fleet, random *rand.Rand, class string, isCommonS
 	hasEffect := err == nil && (*edited != *config || !drawn.Earlier.IsEmpty())
 	return drawn, hasEffect && fleet.ValidateInput(&drawn.Change, nil) == nil
 }
+
+// versionTemplate is the Case.Template of a change of an opaque key.
+const versionTemplate = "version"
+
+// generateVersionCases changes an opaque key of up to count random services, with the default envelope.
+func generateVersionCases(fleet *rehearsal.Fleet, random *rand.Rand, count int) (cases []Case) {
+	services := fleet.Snapshot.Services
+	for _, service := range random.Perm(len(services))[:min(max(count, 0), len(services))] {
+		change := spec.NewChange(spec.ServiceSet{Names: []string{services[service].Name}}, setKeys("version", 2))
+		change.Envelope = spec.NewDefaultPolicy().Envelope
+		cases = append(cases, Case{Change: *change, Template: versionTemplate, Class: "any"})
+	}
+	return cases
+}

@@ -1,6 +1,7 @@
 package accuracy
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/bench/accuracy/oracle"
@@ -40,7 +41,7 @@ func (o *Outcome) GetLabel() oracle.Label {
 	if o.IsCommonSense {
 		return oracle.Harmless
 	}
-	return o.Oracle.Label
+	return cmp.Or(o.Oracle.Label, oracle.Unclear)
 }
 
 // addToTally counts an outcome in the tally with the given name, which it appends if necessary.
@@ -66,6 +67,8 @@ func addToTally(tallies []Tally, name string, label oracle.Label, isBlocked bool
 
 func (o *Outcome) listGroups() []string {
 	switch {
+	case o.Template == versionTemplate:
+		return []string{"versions on " + o.Shape}
 	case o.IsCommonSense:
 		return []string{"common-sense"}
 	case o.Oracle.Label == oracle.Harmful && o.Oracle.Score >= severeScore:

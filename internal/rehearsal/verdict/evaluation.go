@@ -34,7 +34,7 @@ type Evaluation struct {
 	envelopes []spec.Envelope
 
 	results map[PairKey]*PairResult
-	// trials holds the test of the change, followed by those of narrower envelopes while they fail.
+	// trials holds the test of the change, followed by those of narrower envelopes.
 	trials []*trial
 }
 
@@ -61,7 +61,10 @@ func NewEvaluation(
 			e.acceptedLimits[subject] = max(e.acceptedLimits[subject], acceptance.UpTo)
 		}
 	}
-	e.envelopes, e.trials = e.listEnvelopes(), []*trial{{Evaluation: e}}
+	e.envelopes = e.listEnvelopes()
+	for step := range max(len(e.envelopes), 1) {
+		e.trials = append(e.trials, &trial{Evaluation: e, envelopeStep: step})
+	}
 	return e, nil
 }
 
@@ -91,15 +94,19 @@ func (e *Evaluation) Next() (step Step) {
 	return step
 }
 
+// advanceTrials tests the change, and after a failure looks for the widest envelope that passes. The narrowest
+// comes first, because if that fails too, the others need no runs.
 func (e *Evaluation) advanceTrials() (needed, probable []PairKey) {
-	for {
-		latest := e.trials[len(e.trials)-1]
-		needed, probable = latest.advance()
-		if latest.test.Result != Fail || len(e.trials) >= len(e.envelopes) {
-			return needed, probable
-		}
-		e.trials = append(e.trials, &trial{Evaluation: e, envelopeStep: len(e.trials)})
+	submitted, narrowest := e.trials[0], e.trials[len(e.trials)-1]
+	needed, probable = submitted.advance()
+	if submitted.test.Result != Fail {
+		return needed, probable
 	}
+	needed, probable = narrowest.advance()
+	for index := 1; narrowest.test.Result == Pass && e.trials[index-1].test.Result == Fail; index++ {
+		needed, probable = e.trials[index].advance()
+	}
+	return needed, probable
 }
 
 // NewRequest returns the request for the pair with the given key.

@@ -10,7 +10,7 @@ import (
 )
 
 // maxEnvelopeCount bounds the search for an envelope that passes.
-const maxEnvelopeCount = 5
+const maxEnvelopeCount = 6
 
 // listEnvelopes returns the envelope of an opaque change, followed by envelopes that each allow half as much,
 // down to the narrowest that the live stages can measure.
@@ -73,11 +73,11 @@ func (e *Evaluation) checkCrash() (violations []Violation) {
 
 // suggestEnvelope returns, after a failure, the widest envelope that passes this scenario, if any.
 func (e *Evaluation) suggestEnvelope() *spec.Envelope {
-	last := e.trials[len(e.trials)-1]
-	if last.envelopeStep == 0 || last.test.Result == Fail {
+	step := slices.IndexFunc(e.trials, func(current *trial) bool { return current.test.Result == Pass })
+	if step <= 0 {
 		return nil
 	}
-	return &e.envelopes[last.envelopeStep]
+	return &e.envelopes[step]
 }
 
 // listUnmeasurableKeys returns the opaque keys if the live stages cannot enforce their envelope.
