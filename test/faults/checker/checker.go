@@ -5,6 +5,7 @@ package checker
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -68,7 +69,8 @@ func CheckHistory(ctx context.Context, recorded *history.History) (*Report, erro
 		return c.report, err
 	}
 	if err := c.regenerateFleets(ctx); err != nil {
-		return c.report, err
+		// A wrong verdict can be the reason for which a client failed to read a snapshot.
+		return c.report, errors.Join(err, c.checkVerdicts(ctx))
 	}
 	c.checkRollouts()
 	return c.report, c.checkVerdicts(ctx)

@@ -27,6 +27,9 @@ type verdictKey struct{ change, snapshot, scenario string }
 func (c *checker) collectVerdicts() map[verdictKey]map[string]bool {
 	encodings := map[verdictKey]map[string]bool{}
 	for _, read := range c.rehearsals {
+		if c.fleets[read.document.Snapshot] == nil {
+			continue
+		}
 		for _, saved := range read.document.Verdicts {
 			key := verdictKey{read.document.Change, read.document.Snapshot, saved.Scenario}
 			if encodings[key] == nil {
@@ -84,7 +87,7 @@ func evaluateSequentially(ctx context.Context, fleet *rehearsal.Fleet, change *s
 }
 
 // regenerateFleets builds the fleet of each rehearsed snapshot, always with linked controllers.
-func (c *checker) regenerateFleets(ctx context.Context) error {
+func (c *checker) regenerateFleets(ctx context.Context) (firstErr error) {
 	c.fleets = map[string]*rehearsal.Fleet{}
 	generated := map[string]*snapshot.Snapshot{}
 	for _, read := range c.rehearsals {
@@ -101,10 +104,10 @@ func (c *checker) regenerateFleets(ctx context.Context) error {
 			c.fleets[id], err = rehearsal.NewFleet(source)
 		}
 		if err != nil {
-			return fmt.Errorf("regenerate snapshot %s: %w", id, err)
+			firstErr = cmp.Or(firstErr, fmt.Errorf("regenerate snapshot %s: %w", id, err))
 		}
 	}
-	return nil
+	return firstErr
 }
 
 // regenerateSnapshot builds an uploaded snapshot from its generator options, and a derived one from
