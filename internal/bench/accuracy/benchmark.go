@@ -128,12 +128,12 @@ func (b *benchmark) rehearseCase(ctx context.Context, recorded *rehearsal.Fleet,
 	if err != nil {
 		return nil, nil, err
 	}
-	count := len(b.scenarios)
+	count, executor := len(b.scenarios), b.executor
 	if outcome.Template == versionTemplate {
-		count -= randomScenarioCount
+		count, executor = count-randomScenarioCount, rehearsal.Executor{Cache: executor.Cache}
 	}
 	for index := range count {
-		evaluated, err := b.executor.Evaluate(ctx, fleet, &outcome.Change, &b.scenarios[index])
+		evaluated, err := executor.Evaluate(ctx, fleet, &outcome.Change, &b.scenarios[index])
 		if err != nil {
 			return nil, nil, err
 		}

@@ -277,3 +277,29 @@ func TestHarmWithoutAnyFaultNeedsNoReplicatesOfAScenario(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoredTrafficExcusesSheddingButNoCollapse(t *testing.T) {
+	scenarios := testsupport.RequireValue(spec.ParseScenarios("test", []byte(`scenarios: [{name: loss, faults: [
+		{kind: host_loss, hosts: [uploads-0000, images-0000], at: 1h, duration: 1h}]}]`)))
+	for settings, expected := range map[string]verdict.Result{"load_shedding: true": verdict.Pass, "load_shedding: false": verdict.Fail} {
+		fleet := testsupport.RequireValue(rehearsal.NewFleet(snapshottest.New(t, snapshottest.Fleet{
+			Services: []snapshottest.Service{{Name: "uploads", HostCount: 1, CPU: 0.2}, {Name: "images", HostCount: 3, CPU: 0.85}},
+			Calls:    []snapshottest.Call{{Caller: "uploads", Callee: "images", Share: 0.3, Kind: snapshot.CallSoft}}, SparesPerZone: 3,
+			ConfigYAML: "defaults: {autoscaler.enabled: false, repair.enabled: false}\nservices: {images: {" + settings + "}}",
+		})))
+		outcome, err := rehearsal.Executor{}.Evaluate(t.Context(), fleet, parseChange(fleet, "services: [uploads], set: {replicas: 3}"), &scenarios[0])
+		if err != nil || outcome.Verdict.Result != expected {
+			t.Errorf("{%s}: verdict is %+v with error %v, expected %s", settings, outcome.Verdict, err, expected)
+		}
+	}
+}
+
+func TestAddedHostsPassEveryScenario(t *testing.T) {
+	for hostCount := 1; hostCount <= 4; hostCount++ {
+		fleet := newShop(t, hostCount, 0.4, "services: {db: {autoscaler.enabled: false}}")
+		change := parseChange(fleet, fmt.Sprintf("services: [db], set: {replicas: %d}", 2*hostCount))
+		if failed := rehearseChange(t, fleet, change).failed; len(failed) > 0 {
+			t.Errorf("twice %d hosts fail %v", hostCount, failed)
+		}
+	}
+}
