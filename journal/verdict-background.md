@@ -1,5 +1,7 @@
 # The verdict rule at 30,000 services
 
+This describes model versions 1 to 4. [sequential-test.md](sequential-test.md) replaced it.
+
 ## Problem
 
 At 400,000 hosts, [the earlier rule](verdict-rule.md) blocked 5 of 6 fleet-wide changes of at most 2% CPU.

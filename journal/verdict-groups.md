@@ -1,5 +1,7 @@
 # Effect groups, and what replicates vary
 
+This describes model versions 1 to 4. [sequential-test.md](sequential-test.md) replaced it.
+
 ## Problem
 
 At 400,000 hosts, [the background rule](verdict-background.md) passed 3 of 41 harmful fleet-wide changes and blocked 12 of 189 harmless ones.

@@ -1,5 +1,7 @@
 # The verdict rule
 
+This describes model versions 1 to 4. [sequential-test.md](sequential-test.md) replaced it.
+
 ## Problem
 
 A gate must block at least 99% of harmful changes and at most 0.5% of harmless ones, over 50 scenarios and thousands of services.

@@ -7,7 +7,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
-// The parameters of the sequential test. journal/verdict-rule.md has the alternatives that were measured.
+// The parameters of the sequential test. journal/sequential-test.md has the alternatives that were measured.
 const (
 	// MaxReplicateCount is the largest number of paired replicates that a test needs.
 	MaxReplicateCount = 24
