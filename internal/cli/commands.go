@@ -17,7 +17,7 @@ func newRootCommand() *cobra.Command {
 	addSection("Get started", newDemoCommand(), newUpCommand(), newConsoleCommand())
 	addSection("Describe a fleet", newFleetCommand(), snapshots, newControllerCommand(), newSchemaCommand())
 	addSection("Rehearse and push", newChangeCommand(), newRehearseCommand(), newRehearsalCommand(), newExplainCommand(), newReplayCommand(),
-		newApproveCommand(), newRolloutCommand(), newHaltCommand(), newConfigCommand(), newHistoryCommand())
+		newSuggestCommand(), newScanCommand(), newApproveCommand(), newRolloutCommand(), newHaltCommand(), newConfigCommand(), newHistoryCommand())
 	addSection("Operate a cluster", newInitCommand(), newStatusCommand(), newPolicyCommand(), newTokenCommand(),
 		newCertificateCommand(), newBackupCommand())
 	addSection("Run one process", newServerCommand(), newWorkerCommand(), newRelayCommand(), newAgentCommand())

@@ -25,6 +25,8 @@ type localRehearsal struct {
 	scenarios []spec.Scenario
 	fleet     *rehearsal.Fleet
 	startTime time.Time
+	// cache is nil unless later rehearsals share the control runs.
+	cache *rehearsal.ControlCache
 }
 
 // prepareLocalRehearsal reads a fleet directory. request.Change must be set.
@@ -55,7 +57,7 @@ func (l *localRehearsal) run(command *cobra.Command) api.Rehearsal {
 	var verdictsByDigest sync.Map
 	progress := newVerdictProgress(command)
 	defer progress.close()
-	executor := rehearsal.Executor{NoReuse: request.NoReuse}
+	executor := rehearsal.Executor{NoReuse: request.NoReuse, Cache: l.cache}
 	executor.Options.Settings = engine.Settings{Engine: request.Engine, Partitions: request.Partitions, Speed: request.Speed}
 	_, err := executor.Rehearse(ctx, l.fleet, request.Change, l.scenarios, func(outcome rehearsal.Outcome) {
 		judged := api.Verdict{Verdict: outcome.Verdict, Stats: outcome.Stats}

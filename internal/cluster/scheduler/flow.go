@@ -34,6 +34,7 @@ const (
 	rehearsalJob jobKind = iota
 	playbackJob
 	ablationJob
+	searchJob
 	backgroundJob
 )
 

@@ -107,6 +107,10 @@ func (s *Scheduler) AddAnalysis(now time.Time, analysis Analysis) error {
 	if !s.isAdopting && !slices.ContainsFunc(s.workers, func(w *worker) bool { return w.isEligible }) {
 		return api.Errorf(api.CodeUnavailable, "no worker is available to execute the runs")
 	}
+	if len(analysis.Request.GetSearchTaskJson()) > 0 {
+		s.addSearchTask(now, analysis)
+		return nil
+	}
 	kind, jobsName := playbackJob, "playbacks"
 	if len(analysis.Request.GetFrozenControllers()) > 0 {
 		kind, jobsName = ablationJob, "ablations"

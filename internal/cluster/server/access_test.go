@@ -64,7 +64,7 @@ var expectedCallers = []struct{ expression, callers string }{
 	{`^POST /v1/(rehearsals/.*/approve|config/adopt)$`, "operator"},
 	{`^POST /v1/rehearsals`, "proposer operator"},
 	{`^(POST|PUT|DELETE) /v1/(chunks|snapshots|policy)`, "operator"},
-	{`^POST /v1/(rollouts|halts)$`, "proposer operator"},
+	{`^POST /v1/(rollouts|halts|scans)$`, "proposer operator"},
 	{`^POST /v1/rollouts/`, "operator"},
 	{`^GET /relay/v1/(watch|leader-watch|permits)$`, "relay"},
 	{`^GET /relay/v1/forwarded-watch$`, "server"},

@@ -10,6 +10,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/kobaltline/twin/api"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/wakeup"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
@@ -32,6 +33,8 @@ type coordinator struct {
 	stages          *stageGate
 	analysisResults *lru.Cache[analysisKey, json.RawMessage]
 	eventTotals     eventTotals
+	scans           searchStore[api.Scan]
+	suggestions     searchStore[api.Suggestions]
 
 	lastSessionID, lastAnalysisID atomic.Uint64
 

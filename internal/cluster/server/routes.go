@@ -46,7 +46,9 @@ var (
 )
 
 // listRoutes returns everything that the server's port serves.
-func (s *Server) listRoutes() []route {
+func (s *Server) listRoutes() []route { return append(s.listClientRoutes(), s.listNodeRoutes()...) }
+
+func (s *Server) listClientRoutes() []route {
 	return []route{
 		{"GET /healthz", publicAccess, serveJSON(s.checkLiveness)},
 		{"GET /readyz", publicAccess, serveJSON(s.checkReadiness)},
@@ -61,6 +63,10 @@ func (s *Server) listRoutes() []route {
 		{"GET /v1/rehearsals/{id}", viewerAccess, serveOnLeader(s, (*coordinator).getRehearsal)},
 		{"GET /v1/rehearsals/{id}/input", viewerAccess, serveJSON(s.getRehearsalInput)},
 		{"POST /v1/rehearsals/{id}/cancel", proposerAccess, serveOnLeader(s, (*coordinator).cancelRehearsal)},
+		{"POST /v1/rehearsals/{id}/suggestions", proposerAccess, serveOnLeader(s, (*coordinator).startSuggestions)},
+		{"GET /v1/rehearsals/{id}/suggestions", viewerAccess, serveOnLeader(s, (*coordinator).getSuggestions)},
+		{"POST /v1/scans", proposerAccess, serveOnLeader(s, (*coordinator).startScan)},
+		{"GET /v1/scans/{id}", viewerAccess, serveOnLeader(s, (*coordinator).getScan)},
 
 		{"POST /v1/rollouts", proposerAccess, serveOnLeader(s, (*coordinator).startRollout)},
 		{"GET /v1/rollouts", viewerAccess, serveJSON(s.listRollouts)},
@@ -107,7 +113,12 @@ func (s *Server) listRoutes() []route {
 		{"GET /v1/rehearsals/{id}/ablation", viewerAccess, serveOnLeader(s, (*coordinator).getAblation)},
 
 		{"/v1/", viewerAccess, serveJSON(rejectUnknownEndpoint)},
+	}
+}
 
+// listNodeRoutes returns the routes that need a client certificate.
+func (s *Server) listNodeRoutes() []route {
+	return []route{
 		{"GET " + workerlink.SessionPath, workerAccess, http.HandlerFunc(s.serveWorker)},
 		{"GET " + workerlink.ChunkPath, workerAccess, http.HandlerFunc(s.serveWorkerChunks)},
 		{"GET " + pushlink.WatchPath, relayAccess, s.serveRelayLink(s.hub.ServeWatch)},

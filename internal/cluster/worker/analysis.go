@@ -11,11 +11,14 @@ import (
 	"github.com/kobaltline/twin/internal/sim"
 )
 
-// analyzeVerdict computes a playback or, if the analysis has frozen controllers, an ablation.
+// analyzeVerdict computes a step of a search, a playback or, if the analysis has frozen controllers, an ablation.
 func (t *task) analyzeVerdict(ctx context.Context) (_ *twinv1.TaskResult, err error) {
 	analysis := t.Assignment.GetAnalysis()
 	if len(analysis.GetPusherInput()) > 0 {
 		return t.callPusher(ctx, analysis.GetPusherInput())
+	}
+	if len(analysis.GetSearchTaskJson()) > 0 {
+		return t.executeSearchTask(ctx)
 	}
 	subject := &explain.Subject{Fleet: t.fleet, Change: t.change, Scenario: t.scenario}
 	if err := json.Unmarshal(analysis.GetVerdictJson(), &subject.Verdict); err != nil {

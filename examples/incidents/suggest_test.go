@@ -1,0 +1,35 @@
+package incidents_test
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+	"github.com/kobaltline/twin/internal/rehearsal/search"
+)
+
+func TestEachChangeGetsSuggestionsThatPass(t *testing.T) {
+	expectedKinds := map[string]api.SuggestionKind{"slack-2022": api.SuggestStages, "slack-2021": api.SuggestCompanion, "buildkite-2016": api.SuggestSubset}
+	forEachIncident(t, func(t *testing.T, current *incident) {
+		fleet, cache := newFleet(t, current.buildSnapshot(t).Fleet), search.NewLocalCache()
+		options := search.SuggestOptions{Change: current.loadChange(t, "change.yaml"), Scenarios: scenario.ListBuiltIn(), OnProgress: func(api.Suggestions) {}}
+		_, err := rehearsal.Executor{Cache: cache}.Rehearse(t.Context(), fleet, options.Change, options.Scenarios, func(outcome rehearsal.Outcome) {
+			options.Rehearsal.Verdicts = append(options.Rehearsal.Verdicts, api.Verdict{Verdict: outcome.Verdict})
+		})
+		checkError(t, err)
+		runner, closeRunner := search.NewLocalRunner(fleet, cache)
+		defer closeRunner()
+		result, expectedKind := search.Suggest(t.Context(), runner, options), cmp.Or(expectedKinds[current.directory], api.SuggestValue)
+		if !slices.ContainsFunc(result.Suggestions, func(suggestion api.Suggestion) bool { return suggestion.Kind == expectedKind }) {
+			t.Errorf("the result is %+v: expected a suggestion of kind %s", result, expectedKind)
+		}
+		for _, suggestion := range result.Suggestions {
+			if failed := listFailedScenarios(t, fleet, suggestion.Change, options.Scenarios); len(failed) > 0 {
+				t.Errorf("%q fails %v", suggestion.Description, failed)
+			}
+		}
+	})
+}

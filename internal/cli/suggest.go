@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/report"
+	"github.com/kobaltline/twin/internal/rehearsal/search"
+)
+
+type suggestFlags struct {
+	fleetDirectory, scenariosFile, markdownFile string
+	timeLimit                                   time.Duration
+}
+
+func newSuggestCommand() *cobra.Command {
+	var flags suggestFlags
+	command := &cobra.Command{
+		Use: "suggest ID", Short: "Find passing alternatives to a failed change", Args: cobra.ExactArgs(1),
+		Long: "Find changes that are near a failed one and pass all of its scenarios: with a companion setting, smaller stages,\n" +
+			"nearer values or one key fewer. The exit code is 0 with or without suggestions.",
+		Example: "  twin suggest 3f9c2a7b1d4e8f60\n  twin suggest change.yaml --local fleet",
+	}
+	command.Flags().StringVar(&flags.fleetDirectory, "local", "", "take a change file instead of an ID, and rehearse it on this fleet `directory`")
+	command.Flags().StringVar(&flags.scenariosFile, "scenarios", "", "with --local: file with scenarios to use instead of the built-in ones")
+	command.Flags().StringVar(&flags.markdownFile, "markdown", "", "also write the suggestions as Markdown to this `file`")
+	command.Flags().DurationVar(&flags.timeLimit, "time-limit", search.DefaultSuggestTimeLimit, "print the suggestions so far after this time")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := checkTimeLimit(flags.timeLimit); err != nil {
+			return err
+		}
+		findSuggestions, printLine := flags.suggestOnCluster, newThrottledProgress(command)
+		if flags.fleetDirectory != "" {
+			findSuggestions = flags.suggestLocally
+		}
+		document, err := findSuggestions(command, arguments[0], func(document api.Suggestions) {
+			printLine("Rehearsed %d alternatives; suggestions: %d", document.RehearsedCount, len(document.Suggestions))
+		})
+		if err == nil && flags.markdownFile != "" {
+			err = os.WriteFile(flags.markdownFile, report.RenderSuggestionsMarkdown(document), 0o666)
+		}
+		if err != nil {
+			return err
+		}
+		return printSearch(command, document, document.SearchState, report.RenderSuggestions(document))
+	}
+	return command
+}
+
+func (f *suggestFlags) suggestOnCluster(command *cobra.Command, id string, onProgress func(api.Suggestions)) (api.Suggestions, error) {
+	if f.scenariosFile != "" {
+		return api.Suggestions{}, api.Errorf(api.CodeInvalidInput, "--scenarios needs --local; a rehearsal on a cluster has its own scenarios")
+	}
+	cluster, err := client.NewFromEnvironment()
+	if err != nil {
+		return api.Suggestions{}, err
+	}
+	defer cluster.Close()
+	if _, err := cluster.WaitForRehearsal(command.Context(), id, nil); err != nil {
+		return api.Suggestions{}, err
+	}
+	return cluster.FindSuggestions(command.Context(), id, api.SuggestRequest{TimeLimitSeconds: f.timeLimit.Seconds()}, onProgress)
+}
+
+func (f *suggestFlags) suggestLocally(command *cobra.Command, changeFile string, onProgress func(api.Suggestions)) (api.Suggestions, error) {
+	change, err := spec.LoadChange(changeFile)
+	request := api.RehearsalRequest{Change: &change}
+	if err == nil && f.scenariosFile != "" {
+		request.Scenarios, err = spec.LoadScenarios(f.scenariosFile)
+	}
+	if err != nil {
+		return api.Suggestions{}, err
+	}
+	local, err := prepareLocalRehearsal(command.Context(), f.fleetDirectory, request)
+	if err != nil {
+		return api.Suggestions{}, err
+	}
+	local.cache = search.NewLocalCache()
+	result := local.run(command)
+	if result.Error != nil {
+		return api.Suggestions{}, result.Error
+	}
+	runner, closeRunner := search.NewLocalRunner(local.fleet, local.cache)
+	defer closeRunner()
+	return search.Suggest(command.Context(), runner, search.SuggestOptions{
+		Rehearsal: result, Change: local.request.Change, Scenarios: local.scenarios, TimeLimit: f.timeLimit, OnProgress: onProgress,
+	}), nil
+}

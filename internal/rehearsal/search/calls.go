@@ -1,0 +1,49 @@
+package search
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+)
+
+// listCallees returns the sorted callees of service through calls of the given kinds, or of any kind without one.
+func (s *simulator) listCallees(service int, kinds ...snapshot.CallKind) (callees []int) {
+	calls := s.Snapshot.Calls
+	index := sort.Search(len(calls), func(index int) bool { return calls[index].Caller >= service })
+	for ; index < len(calls) && calls[index].Caller == service; index++ {
+		if len(kinds) == 0 || slices.Contains(kinds, calls[index].Kind) {
+			callees = append(callees, calls[index].Callee)
+		}
+	}
+	return slices.Compact(callees)
+}
+
+// listCallers returns the sorted callers of service.
+func (s *simulator) listCallers(service int) (callers []int) {
+	for index := range s.Snapshot.Calls {
+		if call := &s.Snapshot.Calls[index]; call.Callee == service {
+			callers = append(callers, call.Caller)
+		}
+	}
+	return slices.Compact(callers)
+}
+
+// listReachable returns start, followed by the services that edges lead to from it, the nearest first.
+func listReachable(start int, edges map[int][]int) []int {
+	reached, isReached := []int{start}, map[int]bool{start: true}
+	for next := 0; next < len(reached); next++ {
+		for _, service := range edges[reached[next]] {
+			if !isReached[service] {
+				reached, isReached[service] = append(reached, service), true
+			}
+		}
+	}
+	return reached
+}
+
+func sortUnique[T int | string](lists ...[]T) []T {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+}
+
+func truncate[T any](values []T, limit int) []T { return values[:min(len(values), limit)] }
