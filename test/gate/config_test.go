@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -151,6 +152,48 @@ func TestRestoredLedgerIsHaltedAndFindsLostRolloutsAsDrift(t *testing.T) {
 	c.assertRefusal("the change fails", "rollout", "start", second)
 	c.startAgent("api-new", "api")
 	c.waitForValue("first_load", "1000", "api-new")
+}
+
+func TestMappingAndItsMembersAreChangedByDifferentRollouts(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	const original = `{"host":"a","pool":5}`
+	for _, host := range append(listHosts("api"), "api-new") {
+		c.writeHostConfig(host, `{"db": `+original+`}`)
+	}
+	var ids []string
+	steps := []struct{ edit, expected string }{
+		{"", original}, {"set: {db.pool: 10}", `{"host":"a","pool":10}`}, {"unset: [db]", ""}, {"set: {db.user: b}", `{"user":"b"}`},
+	}
+	for _, step := range steps[1:] {
+		ids = append(ids, c.completeChange(step.edit))
+		c.waitForValue("db", step.expected, listHosts("api")...)
+	}
+	c.startAgent("api-new", "api")
+	c.waitForValue("db", `{"user":"b"}`, "api-new")
+	c.waitForAgents()
+	for index, id := range slices.Backward(ids) {
+		c.revertRollout(id)
+		c.waitUntil("the hosts have db = "+steps[index].expected, func() bool {
+			// An empty mapping may remain where the last member was.
+			return !slices.ContainsFunc(append(listHosts("api"), "api-new"), func(host string) bool {
+				return strings.TrimPrefix(c.readValue(host, "db"), "{}") != steps[index].expected
+			})
+		})
+		testsupport.AssertEqual(t, "differences", c.getStatus().HostDifferences, api.HostDifferences{})
+	}
+}
+
+func TestControllerAgentGetsOnlyCommittedValues(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	c.writeHostConfig("api-controllers", `{"autoscaler.max_hosts": 10}`)
+	c.startAgent("api-controllers", "api", "--controller")
+	canary, _ := c.pushCanary("set: {mode: slow}")
+	id := c.completeChange("set: {autoscaler.max_hosts: 20}")
+	c.waitForValue("autoscaler.max_hosts", "20", "api-controllers")
+	testsupport.AssertEqual(t, "value of rollout "+canary, c.readValue("api-controllers", "mode"), "")
+	c.revertRollout(id)
+	c.waitForValue("autoscaler.max_hosts", "10", "api-controllers")
+	c.waitUntil("the hook has run twice", func() bool { return len(c.readReloads("api-controllers")) == 2 })
 }
 
 func TestEditsOfOneZoneAndOfThePlatform(t *testing.T) {

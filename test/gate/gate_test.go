@@ -145,6 +145,28 @@ func TestSecretValueReachesOnlyItsHosts(t *testing.T) {
 	}
 }
 
+func TestPruneKeepsTheLatestSnapshotAndThoseOfRollouts(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	completed := c.getRollout(c.completeChange("set: {mode: fast}"))
+	unused := c.storeRecording(fleetConfig)
+	c.storeRecording(fleetConfig)
+	c.startRollout(c.rehearseChange("services: [web], set: {mode: fast}").ID)
+	c.storeRecording(fleetConfig)
+	for _, step := range []struct {
+		arguments string
+		expected  []string
+	}{
+		{"1d", nil}, {"1m --dry-run", []string{unused}}, {"1m", []string{unused}}, {"1m --ended-rollouts", []string{completed.Snapshot}},
+	} {
+		var pruned []string
+		for _, stored := range clustertest.RunJSON[api.SnapshotList](t, c.Cluster, 0, strings.Fields("snapshot prune --older-than "+step.arguments)...).Snapshots {
+			pruned = append(pruned, stored.ID)
+		}
+		testsupport.AssertEqual(t, "pruned with "+step.arguments, pruned, step.expected)
+	}
+	c.revertRollout(completed.ID)
+}
+
 func TestWebhookRepeatsMessagesUntilTheyAreDelivered(t *testing.T) {
 	const secret = "shared"
 	var mutex sync.Mutex

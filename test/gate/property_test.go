@@ -3,9 +3,30 @@ package gate
 import (
 	"bytes"
 	"encoding/json"
+	"flag"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
 )
+
+var (
+	seedCount      = flag.Int("seeds", 2, "number of random command sequences")
+	operationCount = flag.Int("operations", 60, "number of commands in each sequence")
+)
+
+// pushedKeys are absent from the hosts at first. Each rollout gives one of them a number that no other uses.
+var pushedKeys = []string{"mode", "first_load", "second_load"}
 
 // reload is what a host's reload command saw.
 type reload struct {
@@ -22,4 +43,226 @@ func (c *testCluster) readReloads(host string) (reloads []reload) {
 		}
 		reloads = append(reloads, next)
 	}
+}
+
+// stageRecord is a stage as the API showed it. The test keeps it, because a restore removes stages from the ledger.
+type stageRecord struct {
+	api.RolloutStage
+	key, value                string
+	isUnconfirmedAfterRestore bool
+	// candidate is the rehearsed mix by host and key, or nil if the stage has no passing verdict on one.
+	candidate map[[2]string]string
+}
+
+// randomRun sends random commands to a cluster.
+type randomRun struct {
+	*testCluster
+	random *rand.Rand
+	// stages is keyed by the start time in Unix nanoseconds.
+	stages     map[int64]stageRecord
+	backupPath string
+	counts     map[string]int
+}
+
+func TestEveryForwardStageHasPassingVerdictsForWhatTheHostsHold(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*seedCount) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			r := &randomRun{
+				testCluster: startCluster(t, localcluster.Options{}, services...), random: rand.New(rand.NewPCG(seed, 0)),
+				stages: map[int64]stageRecord{}, counts: map[string]int{},
+			}
+			for index := 0; index < *operationCount || len(r.stages) < *operationCount/6; index++ {
+				r.sendCommand(index)
+				time.Sleep(time.Duration(r.random.IntN(400)) * time.Millisecond)
+				r.recordStages()
+			}
+			r.stopPushing()
+			r.checkAppliedValues()
+			r.checkRehearsedMixes()
+			t.Log(r.counts)
+		})
+	}
+}
+
+func (r *randomRun) sendCommand(index int) {
+	rollouts := testsupport.RequireValue(r.Client.ListRollouts(r.Context())).Rollouts
+	roll := r.random.IntN(20)
+	if roll < 7 || len(rollouts) == 0 {
+		r.startRandomChange(index)
+		return
+	}
+	id := rollouts[r.random.IntN(min(4, len(rollouts)))].ID
+	switch roll {
+	case 7:
+		r.attemptCommand("rollout", "abort", id)
+	case 8:
+		r.attemptCommand("halt", id)
+	case 9, 10:
+		r.attemptCommand("rollout", "resume", id)
+	case 11, 12, 13:
+		r.attemptCommand("rollout", "revert", id)
+	case 14, 15:
+		r.storeRecording(fleetConfig)
+		r.counts["snapshot create"]++
+	case 16, 17:
+		r.attemptCommand("config", "adopt", services[r.random.IntN(len(services))])
+	default:
+		r.backUpOrRestore(index)
+	}
+}
+
+// attemptCommand accepts a refusal, but no lack of an answer.
+func (r *randomRun) attemptCommand(arguments ...string) {
+	output := clustertest.RunCommand(r, r.Cluster, arguments...)
+	if output.ExitCode > 2 {
+		r.Fatalf("twin %q: %+v", arguments, output)
+	}
+	r.counts[fmt.Sprint(arguments[:min(2, len(arguments)-1)], " exit ", output.ExitCode)]++
+}
+
+func (r *randomRun) startRandomChange(index int) {
+	targets := []string{"[api]", "[web]", "all"}[r.random.IntN(3)]
+	edit := fmt.Sprintf("set: {%s: %d}", pushedKeys[r.random.IntN(len(pushedKeys))], index+1000*r.random.IntN(2))
+	plan := fmt.Sprintf("rollout: [{budget: 1, bake: %dms}, {budget: 2, bake: 100ms}]", r.random.IntN(1000))
+	id := r.rehearseChange("services: "+targets, edit, plan).ID
+	r.attemptCommand("approve", "--reason=test", id)
+	r.attemptCommand("rollout", "start", id, fmt.Sprint("--supersede=", r.random.IntN(2) == 0))
+}
+
+func (r *randomRun) backUpOrRestore(index int) {
+	if r.backupPath == "" {
+		r.backupPath = r.Directory.Join(fmt.Sprint("backup-", index))
+		r.runCommand("backup", "create", r.backupPath)
+		return
+	}
+	r.stopPushing()
+	r.restoreBackup(r.backupPath)
+	r.backupPath = ""
+	r.counts["backup restore"]++
+	// An operator resumes once the agents have confirmed the halt, and have had time to report their values.
+	r.waitUntil("the agents confirm the halt", func() bool {
+		halts := r.getStatus().Halts
+		return len(halts) > 0 && !slices.ContainsFunc(halts, func(halt api.HaltProgress) bool { return halt.ConfirmedCount < len(r.agents) })
+	})
+	time.Sleep(rollout.PermitLifetime)
+	for _, listed := range testsupport.RequireValue(r.Client.ListRollouts(r.Context())).Rollouts {
+		for _, stage := range r.getRollout(listed.ID).Stages {
+			record := r.stages[stage.StartedAt.UnixNano()]
+			record.isUnconfirmedAfterRestore = record.isUnconfirmedAfterRestore || stage.ConfirmedCount < stage.HostCount
+			r.stages[stage.StartedAt.UnixNano()] = record
+		}
+	}
+	r.runCommand("rollout", "resume", "--all")
+}
+
+// stopPushing ensures that no stage starts after the last one that the test has recorded.
+func (r *randomRun) stopPushing() {
+	r.runCommand("halt", "--all")
+	r.recordStages()
+}
+
+func (r *randomRun) recordStages() {
+	for _, listed := range testsupport.RequireValue(r.Client.ListRollouts(r.Context())).Rollouts {
+		pushed := r.getRollout(listed.ID)
+		for _, stage := range pushed.Stages {
+			if _, isKnown := r.stages[stage.StartedAt.UnixNano()]; !isKnown {
+				r.stages[stage.StartedAt.UnixNano()] = stageRecord{
+					RolloutStage: stage, key: pushed.Edits[0].Key, value: string(*pushed.Edits[0].New), candidate: r.readCandidate(pushed, stage),
+				}
+			}
+		}
+	}
+}
+
+// readCandidate returns each host's values in the candidate run of a passed rehearsal on the stage's snapshot.
+func (r *randomRun) readCandidate(pushed api.Rollout, stage api.RolloutStage) map[[2]string]string {
+	rehearsals := testsupport.RequireValue(r.Client.ListRehearsals(r.Context(), "", 0)).Rehearsals
+	index := slices.IndexFunc(rehearsals, func(listed api.RehearsalSummary) bool {
+		return listed.Snapshot == stage.Snapshot && listed.Change == pushed.Change && listed.Status == api.StatusPass
+	})
+	if index < 0 || len(testsupport.RequireValue(r.Client.GetRehearsal(r.Context(), rehearsals[index].ID)).MissingRequired) > 0 {
+		return nil
+	}
+	input := testsupport.RequireValue(r.Client.GetRehearsalInput(r.Context(), rehearsals[index].ID))
+	fleet := testsupport.RequireValue(snapshot.OpenTopology(r.Context(), input.Snapshot, r.Client.FetchChunk))
+	candidate := map[[2]string]string{}
+	for _, service := range fleet.Services {
+		for _, slot := range service.Slots {
+			changeEdit, _ := fleet.GetChangeEdit(&input.Change, service.Name, &slot.Host)
+			for _, edit := range append(fleet.ListCurrentEdits(service.Name, &slot.Host), changeEdit) {
+				for _, key := range edit.ListKeys() {
+					candidate[[2]string{slot.Name, key}] = string(edit.Set[key])
+				}
+			}
+		}
+	}
+	return candidate
+}
+
+// checkAppliedValues requires an earlier rehearsed stage for each value that a host has ever loaded.
+func (r *randomRun) checkAppliedValues() {
+	for host := range r.agents {
+		for _, loaded := range r.readReloads(host) {
+			r.counts["reloads"]++
+			for _, key := range pushedKeys {
+				value, isRehearsed := string(loaded.Config[key]), false
+				for startedAt, stage := range r.stages {
+					isRehearsed = isRehearsed || startedAt < loaded.UnixNano && stage.candidate[[2]string{host, key}] == value && slices.Contains(stage.Hosts, host)
+				}
+				if value != "" && !isRehearsed {
+					r.Errorf("host %s loaded %s = %s without a rehearsed stage", host, key, value)
+				}
+			}
+		}
+	}
+}
+
+// checkRehearsedMixes compares the candidate of each forward stage with all hosts' files at its start.
+func (r *randomRun) checkRehearsedMixes() {
+	for _, stage := range r.stages {
+		if stage.Direction != api.DirectionForward || stage.CatchUp {
+			continue
+		}
+		r.counts["forward stages"]++
+		for host := range r.agents {
+			for _, key := range pushedKeys {
+				expected, changedAt := r.findValueAt(host, key, stage.StartedAt)
+				isListed := key == stage.key && slices.Contains(stage.Hosts, host)
+				if isListed {
+					expected = stage.value
+				}
+				switch rehearsed := stage.candidate[[2]string{host, key}]; {
+				case rehearsed == expected:
+					r.counts["values equal to the rehearsed ones"]++
+				case !isListed && r.isAwaitingStage(host, key, rehearsed, changedAt, stage.StartedAt):
+					r.counts["values of hosts that awaited a permit"]++
+				default:
+					r.Errorf("the stage of %v was rehearsed with %s = %q on %s, whose file has %q", stage.StartedAt, key, rehearsed, host, expected)
+				}
+			}
+		}
+	}
+}
+
+// findValueAt returns the value that a host had loaded at a time, and since when.
+func (r *randomRun) findValueAt(host, key string, at time.Time) (value string, changedAt time.Time) {
+	for _, loaded := range r.readReloads(host) {
+		if loaded.UnixNano <= at.UnixNano() && string(loaded.Config[key]) != value {
+			value, changedAt = string(loaded.Config[key]), time.Unix(0, loaded.UnixNano)
+		}
+	}
+	return value, changedAt
+}
+
+// isAwaitingStage reports whether the host had yet to apply an earlier stage that explains the rehearsed value.
+// A restored ledger may await that of a host that has applied and reverted it since the backup.
+func (r *randomRun) isAwaitingStage(host, key, rehearsed string, changedAt, now time.Time) bool {
+	for _, stage := range r.stages {
+		isPending := stage.StartedAt.Before(now) && (stage.StartedAt.After(changedAt) || stage.isUnconfirmedAfterRestore)
+		if isPending && stage.key == key && slices.Contains(stage.Hosts, host) && (stage.value == rehearsed) == (stage.Direction == api.DirectionForward) {
+			return true
+		}
+	}
+	return false
 }

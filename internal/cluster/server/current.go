@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -170,6 +171,7 @@ func (s *Server) addDrift(view *ledger.View, configs mix.Configs) {
 		}
 		desired := resolvers[host.Service].ResolveHost(host.Member)
 		drifted, _ := desired.CompareHost(&host)
+		drifted = reconcileDrift(view, config.Layers, name, drifted)
 		// The time of the edit is unknown, so no recording counts as reflecting it.
 		layer := rollout.Layer{Hosts: map[string]int64{name: recording.End.Add(time.Hour).UnixMilli()}}
 		for _, key := range drifted {
@@ -182,6 +184,22 @@ func (s *Server) addDrift(view *ledger.View, configs mix.Configs) {
 			configs[host.Service] = config
 		}
 	}
+}
+
+// reconcileDrift returns the drifted keys of a host that no stage is about to overwrite. It removes the host
+// from the layers of which it has no value left, so that a candidate run does not give it those.
+func reconcileDrift(view *ledger.View, layers []rollout.Layer, host string, drifted []string) []string {
+	for _, layer := range layers {
+		isKept := func(setting rollout.Setting) bool { return !slices.Contains(drifted, setting.Key) }
+		if record, _ := view.GetRolloutHost(layer.Rollout, host); record.Status == rollout.HostListed && layer.IsLocked {
+			for _, setting := range layer.Settings {
+				drifted = slices.DeleteFunc(drifted, func(key string) bool { return key == setting.Key })
+			}
+		} else if !slices.ContainsFunc(layer.Settings, isKept) {
+			delete(layer.Hosts, host)
+		}
+	}
+	return drifted
 }
 
 func (s *Server) pinConfigs(ctx context.Context, latestID string, configs mix.Configs, stage mix.Stage) (pinned pinnedConfig, err error) {

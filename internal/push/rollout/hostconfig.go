@@ -2,8 +2,10 @@ package rollout
 
 import (
 	"cmp"
+	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -115,6 +117,9 @@ func (d *DesiredConfig) getValue(key string, state KeyState) Value {
 	if setting, isPushed := d.pushed[key]; isPushed {
 		return setting.Value
 	}
+	if d.isOverridden(key) {
+		return ""
+	}
 	return state.Original
 }
 
@@ -163,16 +168,16 @@ type heldValue struct {
 	original Value
 }
 
-// decodeHeldValue converts the report of key. A pushed mapping whose members later rollouts changed
-// counts as holding what the agent wrote, because those members are compared by themselves.
-func (d *DesiredConfig) decodeHeldValue(key string, reports map[string]*twinv1.HeldValue) heldValue {
+// decodeHeldValue converts the report of key. Until it is restored, a pushed mapping whose members other
+// rollouts changed counts as holding what the agent wrote, because those members are compared by themselves.
+func (d *DesiredConfig) decodeHeldValue(key string, previous KeyState, reports map[string]*twinv1.HeldValue) heldValue {
 	report := reports[key]
 	held := heldValue{value: normalizeValue(report.GetValue())}
 	if report == nil || report.Written == nil {
 		return held
 	}
 	written := normalizeValue(report.GetWritten())
-	if _, isPushed := d.pushed[key]; isPushed && written != held.value {
+	if _, isPushed := d.pushed[key]; written != held.value && (isPushed || previous.Held != "" && !d.isHeld(key, previous)) {
 		for member := range reports {
 			if member != key && ContainsKey(key, member) {
 				held.value = written
@@ -232,4 +237,22 @@ func selectOriginal(held heldValue, setting Setting, isPushed bool) Value {
 		return setting.Old
 	}
 	return held.value
+}
+
+// findMemberOriginal returns the original value of key from that of a mapping which a rollout has replaced.
+func findMemberOriginal(states map[string]KeyState, key string) (Value, bool) {
+	for index := range len(key) {
+		parent, found := states[key[:index]]
+		if !found || key[index] != '.' || parent.Held == parent.Original.computeFingerprint() {
+			continue
+		}
+		value := json.RawMessage(parent.Original)
+		for name := range strings.SplitSeq(key[index+1:], ".") {
+			var members map[string]json.RawMessage
+			_ = json.Unmarshal(value, &members) // Any other value has no members.
+			value = members[name]
+		}
+		return Value(value), true
+	}
+	return "", false
 }

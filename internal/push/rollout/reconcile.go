@@ -90,10 +90,14 @@ func (h *reconciler) listWatchedKeys() []string {
 func (h *reconciler) observeKeys() {
 	isNewInstance := h.host.Instance != h.request.GetInstance()
 	h.host.Instance = h.request.GetInstance()
+	previousStates := maps.Clone(h.host.Keys)
 	for key := range h.request.GetHeld() {
 		previous, hasState := h.host.Keys[key]
-		held := h.desired.decodeHeldValue(key, h.request.GetHeld())
+		held := h.desired.decodeHeldValue(key, previous, h.request.GetHeld())
 		state := h.desired.observeKey(key, previous, held, isNewInstance)
+		if original, found := findMemberOriginal(previousStates, key); found && !hasState {
+			state.Original = original
+		}
 		if _, isPushed := h.desired.pushed[key]; isPushed || hasState || state.HasDrifted {
 			h.host.Keys[key] = state
 		}
@@ -113,7 +117,10 @@ func (h *reconciler) reconcileLayer(layer *Layer) {
 			continue
 		}
 		h.isStaged[setting.Key] = true
-		if state, hasState := h.host.Keys[setting.Key]; hasState && !h.desired.isHeld(setting.Key, state) {
+		state, hasState := h.host.Keys[setting.Key]
+		// The revert of a member removes it from a mapping that an earlier rollout had removed or replaced.
+		isLeftOver := record.IsReverse && h.desired.isOverridden(setting.Key) && state.Held != Value("").computeFingerprint()
+		if hasState && (!h.desired.isHeld(setting.Key, state) || isLeftOver) {
 			lackingKeys, hasDrifted = append(lackingKeys, setting.Key), hasDrifted || state.HasDrifted
 		}
 	}
