@@ -15,7 +15,7 @@ import (
 // receivers of a stream that changed are then stale, and the next pass executes them. Once nothing is stale, each
 // service's messages follow from its inputs. Messages take a tick to arrive, so only one log has that property.
 
-// ErrNeedsFullRun reports that a run differs too much from a log, or may have a Failure.
+// ErrNeedsFullRun reports that a run differs too much from a log, or that a pass had a Failure or an error.
 var ErrNeedsFullRun = errors.New("the run cannot be executed as a difference from the log")
 
 // loopChangeCount is the count of passes that must change a service's messages before every later pass executes it.

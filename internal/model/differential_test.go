@@ -134,8 +134,11 @@ func TestFailedRunsAreNeverDifferential(t *testing.T) {
 	}
 	candidate := model.RunSpec{Change: parseChange(t, "services: [api]\nset: {cpu_cost: 2}")}
 	control := fleet.recordRun(model.RunSpec{}, model.Options{}, nil)
-	_, _, err := model.ExecuteDifferential(fleet.Prepared, candidate, control, model.DifferentialOptions{Options: options})
-	if !errors.Is(err, model.ErrNeedsFullRun) {
-		t.Errorf("a differential run with a failure returned %v: expected ErrNeedsFullRun", err)
+	crashingCaller := callerFunc(func(*sim.Call) error { return errors.New("the process exited") })
+	for _, options.Caller = range []sim.Caller{options.Caller, crashingCaller} {
+		_, _, err := model.ExecuteDifferential(fleet.Prepared, candidate, control, model.DifferentialOptions{Options: options})
+		if !errors.Is(err, model.ErrNeedsFullRun) {
+			t.Errorf("a differential run with a failure returned %v: expected ErrNeedsFullRun", err)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/sim"
@@ -92,7 +93,8 @@ func (p *pass) execute() error {
 			}
 		}
 		if err := sim.ExecuteStep(p.shard, int(now), inputs, &p.output); err != nil {
-			return err
+			// The inputs of a pass are not final, so the run itself may not have this error.
+			return fmt.Errorf("%w: %w", ErrNeedsFullRun, err)
 		}
 		inputs[passShard], p.output.Batches[passShard] = p.output.Batches[passShard], inputs[passShard]
 		inputs[loggedShard] = encodeBatch(p.loggedInputs.getMessages(now))
