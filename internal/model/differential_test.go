@@ -40,7 +40,11 @@ func executeCheckedDifferential(
 	t *testing.T, fleet testFleet, runSpec model.RunSpec, base *model.Log, options model.Options,
 ) (*model.Log, model.DifferentialStats) {
 	t.Helper()
-	log, stats, err := model.ExecuteDifferential(fleet.Prepared, runSpec, base, model.DifferentialOptions{Options: options})
+	log, stats, err := model.ExecuteDifferential(fleet.Prepared, runSpec, base, model.DifferentialOptions{
+		Options: options,
+		// Passes that disagree about a service's inputs may never converge.
+		AllowsPass: func(_ int, previous model.DifferentialStats) bool { return previous.PassCount < 100 },
+	})
 	checkError(t, err)
 	expected := fleet.executeSimulation(fleet.newSimulation(runSpec, model.Options{}))
 	expectEqualRuns(t, expected, testRun{testFleet: fleet, Result: log.GetResult(), eventCount: log.CountEvents()})
