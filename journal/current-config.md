@@ -48,3 +48,6 @@ On a loaded machine, with `BenchmarkYearOfHistory` (3.65 million verdicts, 73,00
 
 Idle CPU after a year was 0.81 cores at first: chunk maintenance paused by the count of distinct chunks, but read every snapshot's list.
 It now also pauses for 200 times its duration. Pinning a mix of 15,000 pushed values took 171 ms, and 63 ms once old pushes without effects shared one entry per service.
+
+On `busy`, a stage's rehearsal took a median of 2.9 core-seconds (mean 5.9, maximum 22), over 23 stages with up to 15 rollouts under way.
+`BenchmarkStageWait`, with 40 rollouts, has not yet run to its end on an idle machine.

@@ -107,7 +107,7 @@ func TestRealAgentAppliesReloadsAndRestores(t *testing.T) {
 	process := c.startAgent(c.listRelayAddresses(), "--host=web-new", "--service=web", "--config-file", configPath, "--health-interval=50ms",
 		`--reload-command=f=$TWIN_HOST_CONFIG; while grep -q hang $f && [ -e $f.marker ]; do sleep 0.1; hung=1; done; [ "$hung" ] || cp $f $f.loaded`,
 		`--health-command=! grep -qs broken $TWIN_HOST_CONFIG.loaded`)
-	expected := map[string]any{"flag0": 7.0, "cpu_cost": 0.5, "autoscaler": map[string]any{"max_hosts": 4.0 * webHostCount}, "flag1": "original", "local": true}
+	expected := map[string]any{"flag0": 7.0, "cpu_cost": 0.5, "autoscaler.max_hosts": 4.0 * webHostCount, "flag1": "original", "local": true}
 	c.waitForConfig(loadedPath, expected)
 	c.waitForAgentCount(hostCount + 1)
 

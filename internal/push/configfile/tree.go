@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 const (
@@ -83,6 +85,10 @@ func splitKey(mapping *yaml.Node, key string) (name, rest string) {
 // setMember gives key a value, or removes it if value is nil, together with the mappings that this empties.
 func (d *Document) setMember(mapping *yaml.Node, key string, value *yaml.Node) error {
 	name, rest := splitKey(mapping, key)
+	// A built-in key is one member of the file, unless the file has a mapping for its section.
+	if mapping == d.root.Content[0] && findMember(mapping, name) == nil && spec.IsBuiltInKey(key) {
+		name, rest = key, ""
+	}
 	if rest != "" {
 		child := newMapping()
 		if current := findMember(mapping, name); current != nil && current.ShortTag() != nullTag {
