@@ -30,6 +30,11 @@ func (f *FleetConfig) IsSecret(key string) bool {
 	return slices.ContainsFunc(secretWords, func(word string) bool { return strings.Contains(key, word) })
 }
 
+// IsSecretValue reports whether the value of a key is a secret, or the reference to one.
+func (f *FleetConfig) IsSecretValue(key string, value Value) bool {
+	return referencePattern.MatchString(string(value)) || f.RedactValue(key, value) == RedactedValue
+}
+
 // RedactValue returns the value to show for a key. A list is secret if an object in it has a secret member.
 func (f *FleetConfig) RedactValue(key string, value Value) Value {
 	if referencePattern.MatchString(string(value)) {

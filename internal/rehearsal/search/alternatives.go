@@ -48,8 +48,7 @@ func (s *simulator) planAlternatives(change *spec.Change, violations []verdict.V
 			return result, err
 		}
 		for key, value := range edit.Set {
-			// On a cluster, the change has a reference in place of each secret value.
-			if s.Snapshot.Config.RedactValue(key, value) == spec.RedactedValue || strings.HasPrefix(string(value), "secret:") {
+			if s.Snapshot.Config.IsSecretValue(key, value) {
 				result.SecretKeys = sortUnique(result.SecretKeys, []string{key})
 			} else if !s.Snapshot.Config.IsOpaque(key) && !s.Snapshot.Config.Keys[key].Inert {
 				current[key] = values[key].Value
