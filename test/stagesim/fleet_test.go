@@ -174,7 +174,8 @@ func (f *fleet) answerSurvey(h *host, invitation *twinv1.Invitation) {
 	report := &twinv1.HealthReport{
 		Rollout: invitation.GetRollout(), Stage: invitation.GetStage(), ClockMillis: invitation.GetSurvey().GetClockMillis(),
 		Healthy: !isFailing, WasHealthy: true, FailingMillis: int64(failingTime), Starting: isFailing && failingTime == f.now-h.appliedAt,
-		CpuMillicores: h.getMeanCPU(f.now-age/2, f.now), PastCpuMillicores: h.getMeanCPU(f.now-2*age, f.now-age),
+		CpuMillicores:     h.getMeanCPU(f.now-age+spec.Duration(rollout.GetWarmupTime(age.Standard()).Milliseconds()), f.now),
+		PastCpuMillicores: h.getMeanCPU(f.now-2*age, f.now-age),
 	}
 	if h.createdAt >= f.now-age {
 		report.PastCpuMillicores = 0

@@ -774,8 +774,7 @@ func (x *Survey) GetStageAgeMillis() int64 {
 	return 0
 }
 
-// HealthReport covers a window that ends at a survey. The window starts with the
-// stage, or when the host became healthy after applying that stage.
+// HealthReport covers the time from the start of a stage to a survey.
 type HealthReport struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Rollout     string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
@@ -791,7 +790,7 @@ type HealthReport struct {
 	FailingMillis int64 `protobuf:"varint,8,opt,name=failing_millis,json=failingMillis,proto3" json:"failing_millis,omitempty"`
 	// Changes from a passed to a failed check, beyond the host's usual number.
 	RestartCount uint32 `protobuf:"varint,9,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
-	// Mean CPU in the window and in one of the same length before it; 0 is unknown.
+	// Mean CPU after the warm-up, and for the stage's age before the stage; 0 is unknown.
 	CpuMillicores     int64 `protobuf:"varint,10,opt,name=cpu_millicores,json=cpuMillicores,proto3" json:"cpu_millicores,omitempty"`
 	PastCpuMillicores int64 `protobuf:"varint,11,opt,name=past_cpu_millicores,json=pastCpuMillicores,proto3" json:"past_cpu_millicores,omitempty"`
 	// From the start of a reload to the first passed check, for the stage's apply

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/push/rollout"
 )
 
 const (
@@ -115,14 +116,13 @@ func (h *history) countRestarts(start, now time.Duration) int {
 	return count
 }
 
-// buildReport answers a survey. CPU is the mean over the second half of the stage's age, which leaves
-// out the warm-up and is the same period on all hosts.
+// buildReport answers a survey.
 func (h *history) buildReport(now time.Duration, invitation *twinv1.Invitation) *twinv1.HealthReport {
 	age := time.Duration(invitation.GetSurvey().GetStageAgeMillis()) * time.Millisecond
 	report := &twinv1.HealthReport{
 		Rollout: invitation.GetRollout(), Stage: invitation.GetStage(), ClockMillis: invitation.GetSurvey().GetClockMillis(),
 		Healthy: h.isHealthy(now), Starting: h.reloadedAt > 0, RestartCount: uint32(h.countRestarts(now-age, now)),
-		CpuMillicores: h.getMeanCPU(now-age/2, now), PastCpuMillicores: h.getMeanCPU(now-2*age, now-age),
+		CpuMillicores: h.getMeanCPU(now-age+rollout.GetWarmupTime(age), now), PastCpuMillicores: h.getMeanCPU(now-2*age, now-age),
 		StartupMillis: h.startupTime.Milliseconds(), PastStartupMillis: h.pastStartupTime.Milliseconds(),
 	}
 	if h.failureCount > 0 {

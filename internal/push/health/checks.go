@@ -42,7 +42,7 @@ func (j *judge) checkService(index int, service *Evidence) {
 		j.checkHosts(&group)
 		j.checkErrorRate(&group)
 		j.checkEnvelope(&group)
-		if index != AllServices && family.serviceCount > 1 {
+		if index != AllServices && (family.serviceCount > 1 || cohorts[CohortEarlier].HealthyCount > 0) {
 			j.checkSurvival(&group)
 		}
 	} else if len(j.stage.Suspects) > 0 {

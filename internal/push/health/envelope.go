@@ -10,9 +10,9 @@ const (
 	maxCPUSurprise     = 10 * bit
 	maxStartupSurprise = 7 * bit
 	// minLastSurprise replaces the usual threshold if no further stage can confirm an excess.
-	minLastSurprise = 7 * bit
+	minLastSurprise = 6 * bit
 	// From minDoubtSurprise on, the next stage is no larger than this one.
-	minDoubtSurprise = 5 * bit
+	minDoubtSurprise = 4 * bit
 )
 
 // Suspect is a group that failed a check in the last stage that measured it, with too little evidence to reverse.
@@ -25,15 +25,16 @@ type Suspect struct {
 // checkEnvelope divides the CPU factor of the stage's hosts by that of the others, which cancels a change of demand.
 func (j *judge) checkEnvelope(group *comparison) {
 	envelope := group.limits.Envelope
-	j.checkFactor(group, factorCheck{CheckCPU, group.updated.CPU, group.control.CPU, envelope.CPUCost, maxCPUSurprise})
-	j.checkFactor(group, factorCheck{CheckStartupTime, group.updated.StartupTime, Sample{}, envelope.StartupTime, maxStartupSurprise})
+	j.checkFactor(group, factorCheck{CheckCPU, group.updated.CPU, group.control.CPU, envelope.CPUCost, 3 * bit, maxCPUSurprise})
+	j.checkFactor(group, factorCheck{CheckStartupTime, group.updated.StartupTime, Sample{}, envelope.StartupTime, bit, maxStartupSurprise})
 }
 
 type factorCheck struct {
 	Check
 	updated, control Sample
 	allowed          spec.Ratio
-	maxHostSurprise  int64
+	// baseSurprise is that of any excess, however small.
+	baseSurprise, maxHostSurprise int64
 }
 
 func (j *judge) checkFactor(group *comparison, check factorCheck) {
@@ -74,13 +75,12 @@ func (j *judge) addSuspect(suspect Suspect, surprise int64) {
 // computeSurprise estimates -log2 of the probability that noise puts the mean logarithm excess above the limit.
 // One host's noise has a tail that falls like a power, and the mean of many hosts has a normal one.
 func (c *factorCheck) computeSurprise(excess int64) int64 {
-	const baseSurprise = 3 * bit
 	count, variance := c.updated.Count, estimateVariance(c.updated, c.control, factorDeviation)
 	score := min(excess*bit/computeSquareRoot(variance), 1000*bit)
 	hostScore := excess * bit / computeSquareRoot(variance*count)
 	normalTail := 2*score + score*score/bit*3/4
 	powerTail := 3 * count * (computeLog2(bit+hostScore) - computeLog2(bit))
-	return min(baseSurprise+min(normalTail, powerTail), count*c.maxHostSurprise)
+	return min(c.baseSurprise+min(normalTail, powerTail), count*c.maxHostSurprise)
 }
 
 // decideFactor takes the sum of the surprise over the consecutive stages that exceeded the limit.

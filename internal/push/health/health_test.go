@@ -49,7 +49,7 @@ func TestJudgeStageComparesUpdatedHostsWithTheOthers(t *testing.T) {
 		{"outage of a zone", "F..F..", "F..", "F..F..F..", "bake pass pass"},
 		{"late failure", "......", "FFF", "..........", "reverse reverse reverse"},
 		{"lost canary", "L", "", ".......", "bake repeat repeat"},
-		{"lost stage", "LLLLLL", ".", "..................", "pause pause reverse"},
+		{"lost stage", "LLLLLL", ".", "..................", "pause reverse reverse"},
 		{"scale-down", "L.L.L.", "L.", "L.L.L.L.L.", "bake pass pass"},
 		{"canary that was down", "D", "", ".......", "bake repeat repeat"},
 		{"last host was down", "D", ".......", "", "bake pass pass"},

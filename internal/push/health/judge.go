@@ -170,8 +170,10 @@ func (j *judge) checkEvidence() {
 	result := Measurement{Service: AllServices, Measured: missingShare, Allowed: spec.One / 2}
 	if result.Measured > result.Allowed && j.stage.Elapsed >= j.stage.Bake {
 		result.Decision = DecisionRepeat
-		// The cause is not the value if most other hosts vanished too, or if some did and earlier ones run it.
-		isScaleDown := staged.LostCount > 0 && others.LostCount+earlier.LostCount > 0 && earlier.HealthyCount > earlier.LostCount
+		// The cause is not the value if most other hosts vanished too. If only vanished hosts are missing and
+		// earlier ones run the value without suspicion, checkSurvival decides.
+		isScaleDown := staged.LostCount-staged.ReimagedCount == expectedCount-staged.HealthyCount &&
+			earlier.HealthyCount > earlier.LostCount && j.stage.Suspects[Suspect{AllServices, CheckCPU}] < minDoubtSurprise
 		if j.stage.IsRepeat && 2*others.LostCount <= others.HostCount && !isScaleDown {
 			result.Decision = DecisionReverse
 		}

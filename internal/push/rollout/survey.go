@@ -1,6 +1,8 @@
 package rollout
 
 import (
+	"time"
+
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -16,6 +18,10 @@ const (
 	// surveyTimeout is how long a stage waits for the answer of a connected host.
 	surveyTimeout controller.Millis = 3000
 )
+
+// GetWarmupTime returns the first part of a stage of the given age, which a host leaves out of its mean CPU.
+// It is the same on all hosts, so that they measure the same demand.
+func GetWarmupTime(stageAge time.Duration) time.Duration { return min(stageAge/2, 150*time.Second) }
 
 // surveyor asks the watched hosts for their health. A stage is judged as of the last survey that they have
 // answered, so a machine that hangs while its link still seems open is no evidence.
