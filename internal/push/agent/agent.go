@@ -7,7 +7,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,8 +60,7 @@ type Agent struct {
 	rules *healthRules
 
 	// stepRequests holds a value while a host has work that no step has seen.
-	stepRequests   chan struct{}
-	handshakeSlots chan struct{}
+	stepRequests chan struct{}
 	// nextCommit is closed once a step that starts later has stored every host's state.
 	nextCommit                  atomic.Pointer[chan struct{}]
 	isDraining                  atomic.Bool
@@ -74,8 +72,7 @@ type Agent struct {
 func Open(config Config) (a *Agent, err error) {
 	a = &Agent{
 		config: config, instance: rand.Text(), stepRequests: make(chan struct{}, 1),
-		handshakeSlots: make(chan struct{}, handshakesPerCore*runtime.GOMAXPROCS(0)),
-		warnings:       rate.Sometimes{Interval: warningInterval}, duplicateWarnings: rate.Sometimes{Interval: warningInterval},
+		warnings: rate.Sometimes{Interval: warningInterval}, duplicateWarnings: rate.Sometimes{Interval: warningInterval},
 	}
 	a.nextCommit.Store(new(make(chan struct{})))
 	if a.store, err = openStore(config.DataDirectory); err != nil {
@@ -136,8 +133,9 @@ func (a *Agent) Run(ctx context.Context) error {
 	defer a.isDraining.Store(true)
 	tlsConfig := a.config.Identity.ClientTLS(pki.RoleRelay)
 	tlsConfig.Time = a.readWallClock
+	relays := newDialer(tlsConfig)
 	for _, group := range a.groups {
-		background.Go(func() { group.maintainLinks(linkContext, tlsConfig) })
+		background.Go(func() { group.maintainLinks(linkContext, relays) })
 	}
 	background.Go(func() { a.monitorHealth(linkContext) })
 	a.config.Logger.Info("agent started", "hosts", len(a.hosts), "relays", a.config.Relays)

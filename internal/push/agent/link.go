@@ -3,7 +3,6 @@ package agent
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -20,22 +19,13 @@ import (
 
 const (
 	// linkCount is the number of relays to which each host holds a stream.
-	linkCount = 2
-	// A link that has not opened after redialDelay is dialed once more, beside the first attempt: TCP doubles its
-	// timeout for each lost packet of a handshake, from one second. The sum of these delays stays well below
-	// the 5 s in which a halt must reach a host that has become reachable.
-	redialDelay       = 2 * time.Second
+	linkCount         = 2
 	maxReconnectDelay = time.Second
 	// The second link opens secondLinkDelay after the first answers, which halves the handshakes that
 	// compete when many agents start together. With its jitter that stays below the 5 s, in case the
 	// first relay then pauses. If the first link has not answered after hedgeDelay, it opens sooner.
 	secondLinkDelay = 2 * time.Second
 	hedgeDelay      = 500 * time.Millisecond
-	// handshakesPerCore bounds the concurrent dials of a process with many hosts, so that they finish one
-	// after another and the delays above measure the network rather than the wait for the CPU.
-	handshakesPerCore = 64
-	// handshakeSlotTimeout frees the slot of a dial that waits for a retransmission or a paused relay.
-	handshakeSlotTimeout = 150 * time.Millisecond
 )
 
 // relayLink is the sending side of a link.Conn.
@@ -121,33 +111,27 @@ func (g *hostGroup) sendHeartbeats(ctx context.Context) {
 }
 
 // maintainLinks keeps the group's links open until ctx ends.
-func (g *hostGroup) maintainLinks(ctx context.Context, tlsConfig *tls.Config) {
-	slots := g.agent.handshakeSlots
-	select {
-	case <-ctx.Done():
-		return
-	case slots <- struct{}{}:
-	}
-	releaseSlot := sync.OnceFunc(func() { <-slots })
-	time.AfterFunc(handshakeSlotTimeout, releaseSlot)
+func (g *hostGroup) maintainLinks(ctx context.Context, relays *dialer) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { g.sendHeartbeats(ctx) })
-	for index, relays := range splitRelays(g.agent.config.Relays) {
+	for index, addresses := range splitRelays(g.agent.config.Relays) {
 		if index > 0 {
 			g.delaySecondLink()
 		}
-		running.Go(func() { g.maintainLink(ctx, index, relays, tlsConfig, releaseSlot) })
+		// The delay of the second link counts from the first dial, not from the wait for its slot.
+		releaseSlot := relays.acquireSlot(ctx)
+		running.Go(func() { g.maintainLink(ctx, index, addresses, relays, releaseSlot) })
 	}
 }
 
-// maintainLink keeps a connection to one of relays until ctx ends. The first attempts follow each other at
+// maintainLink keeps a connection to one of addresses until ctx ends. The first attempts follow each other at
 // once: only agents that lose a relay together need to be spread out.
-func (g *hostGroup) maintainLink(ctx context.Context, linkIndex int, relays []string, tlsConfig *tls.Config, onDialed func()) {
+func (g *hostGroup) maintainLink(ctx context.Context, linkIndex int, addresses []string, relays *dialer, releaseSlot func()) {
 	for attempt := 0; ctx.Err() == nil; attempt++ {
-		address := relays[attempt%len(relays)]
-		conn, err := dialFirst(ctx, tlsConfig, address, relays[(attempt+1)%len(relays)])
-		onDialed()
+		address := addresses[attempt%len(addresses)]
+		conn, err := relays.dialFirst(ctx, address, addresses[(attempt+1)%len(addresses)])
+		releaseSlot()
 		if err == nil {
 			err = g.runLink(ctx, linkIndex, conn)
 		}
@@ -155,44 +139,13 @@ func (g *hostGroup) maintainLink(ctx context.Context, linkIndex int, relays []st
 			g.agent.warnings.Do(func() { g.agent.config.Logger.Warn("no connection to a relay", "relay", address, "error", err) })
 		}
 		wakeup.Send(g.linkEnded)
-		if conn != nil || attempt+1 >= len(relays) {
+		if conn != nil || attempt+1 >= len(addresses) {
 			select {
 			case <-ctx.Done():
 			case <-time.After(rand.N(maxReconnectDelay)):
 			}
 		}
-	}
-}
-
-// dialFirst dials address, and also fallback after redialDelay. It returns the link that opens first.
-func dialFirst(ctx context.Context, tlsConfig *tls.Config, address, fallback string) (*link.Conn, error) {
-	type dialResult struct {
-		conn *link.Conn
-		err  error
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	results := make(chan dialResult)
-	dial := func(address string, ignoresError bool) {
-		conn, err := link.Dial(ctx, address, tlsConfig, pushlink.AgentConfig)
-		if err != nil && ignoresError {
-			return
-		}
-		select {
-		case results <- dialResult{conn, err}:
-		case <-ctx.Done():
-			if err == nil {
-				conn.Close()
-			}
-		}
-	}
-	go dial(address, false)
-	defer time.AfterFunc(redialDelay, func() { dial(fallback, true) }).Stop()
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case result := <-results:
-		return result.conn, result.err
+		releaseSlot = relays.acquireSlot(ctx)
 	}
 }
 
@@ -227,13 +180,11 @@ func (g *hostGroup) runLink(ctx context.Context, linkIndex int, conn *link.Conn)
 	}
 }
 
-// openStreams ends with a heartbeat, whose answer shows that the relay has sent its halts.
 func (g *hostGroup) openStreams(linkIndex int, conn relayLink) {
 	g.mutex.Lock()
 	for stream, presence := range g.presences {
 		conn.QueueMessage(&twinv1.AgentMessage{Stream: uint32(stream), Presence: presence, Secondary: linkIndex > 0})
 	}
-	conn.QueueMessage(&twinv1.AgentMessage{})
 	conn.Flush()
 	wasCutOff := g.links == [linkCount]relayLink{}
 	g.links[linkIndex] = conn

@@ -62,7 +62,7 @@ func TestStalledHandshakeIsOvertakenByASecondDial(t *testing.T) {
 	dialed := make(chan error)
 	tlsConfig := transporttest.LoadIdentity(t, credentials[pki.RoleAgent]).ClientTLS(pki.RoleRelay)
 	go func() {
-		_, err := dialFirst(t.Context(), tlsConfig, stalled.Addr().String(), answering.Addr().String())
+		_, err := newDialer(tlsConfig).dialFirst(t.Context(), stalled.Addr().String(), answering.Addr().String())
 		dialed <- err
 	}()
 	defer acceptAgent(t, answering, transporttest.LoadIdentity(t, credentials[pki.RoleRelay])).Close()

@@ -1,0 +1,75 @@
+package agent
+
+import (
+	"context"
+	"crypto/tls"
+	"sync"
+	"time"
+
+	"github.com/kobaltline/twin/internal/rpc/link"
+	"github.com/kobaltline/twin/internal/rpc/pushlink"
+)
+
+const (
+	// A link that has not opened after redialDelay is dialed once more, beside the first attempt: TCP doubles its
+	// timeout for each lost packet of a handshake, from one second.
+	redialDelay = 2 * time.Second
+	// handshakeSlotCount bounds the concurrent dials of a process with many hosts. They then finish one after
+	// another, and second attempts queue behind all first ones instead of competing for the CPU.
+	handshakeSlotCount = 256
+	// handshakeSlotTimeout frees the slot of a dial that waits for a retransmission or a paused relay.
+	handshakeSlotTimeout = 400 * time.Millisecond
+)
+
+// dialer opens the links of one process to the relays.
+type dialer struct {
+	tlsConfig *tls.Config
+	slots     chan struct{}
+}
+
+func newDialer(tlsConfig *tls.Config) *dialer {
+	return &dialer{tlsConfig: tlsConfig, slots: make(chan struct{}, handshakeSlotCount)}
+}
+
+// acquireSlot serves its callers in order. It also returns when ctx ends.
+func (d *dialer) acquireSlot(ctx context.Context) (releaseSlot func()) {
+	select {
+	case <-ctx.Done():
+		return func() {}
+	case d.slots <- struct{}{}:
+	}
+	releaseSlot = sync.OnceFunc(func() { <-d.slots })
+	time.AfterFunc(handshakeSlotTimeout, releaseSlot)
+	return releaseSlot
+}
+
+// dialFirst dials address, and also fallback after redialDelay. It returns the link that opens first.
+func (d *dialer) dialFirst(ctx context.Context, address, fallback string) (*link.Conn, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	opened := make(chan *link.Conn)
+	dial := func(address string) error {
+		conn, err := link.Dial(ctx, address, d.tlsConfig, pushlink.AgentConfig)
+		if err != nil {
+			return err
+		}
+		select {
+		case opened <- conn:
+		case <-ctx.Done():
+			conn.Close()
+		}
+		return nil
+	}
+	go func() { cancel(dial(address)) }()
+	redial := time.AfterFunc(redialDelay, func() {
+		defer d.acquireSlot(ctx)()
+		_ = dial(fallback) // The first attempt decides the error.
+	})
+	defer redial.Stop()
+	select {
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	case conn := <-opened:
+		return conn, nil
+	}
+}
