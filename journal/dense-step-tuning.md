@@ -18,7 +18,7 @@ Time after the change, relative to the time before it, at 40,000 hosts:
 |---|---|---|---|
 | Import `simd/archsimd` directly. Otherwise `Merge` and `Masked` are calls, which spill every vector register. | 0.85 | 0.86 | 0.94 |
 | Blocks in one aligned array. The allocator's header had shifted every column by 8 bytes. | 0.93 | 0.97 | 1.03 |
-| One loop over the rows for each formula, with AVX2 | 1.11 | 1.16 | 1.06 |
+| One loop over the rows for each formula, with AVX2 (removed later) | 1.11 | 1.16 | 1.06 |
 | AVX-512 on those loops | 0.99 | 0.71 | 0.89 |
 | Queues only where the load changed, not for inherited errors | 0.87 | 1.12 | 1.04 |
 | Blocks in reverse order in every second tick | 0.97 | 0.99 | 0.97 |
@@ -39,7 +39,8 @@ The first five rows are the best of three runs on one core, and are noisier than
 
 - Samples pile up on the first access to each cache line, so I expected prefetching to gain a third. A fleet of a tenth of the size, which fits the cache, is only 1.5 to 1.8 times
   as fast per host, and prefetching recovers little of that: the waits move into the prefetch instructions.
-- The queue formulas are one chain of about 100 cycles, so I expected separate loops to overlap them. With AVX2, the stores between the loops cost more than that gains.
+- The queue formulas are one chain of about 100 cycles, so I expected separate loops to overlap them. The stores between the loops cost more than that gains:
+  measured again at the end, 1 to 5% with AVX-512 and 2 to 9% with AVX2. They are removed; commit f5f203a has them.
 - Huge pages: no difference that the noise did not cover.
 
 ## What is left

@@ -51,12 +51,12 @@ func newShard(compiled *plan, connections *wiring, isReporting bool, options Opt
 		s.allShards = append(s.allShards, uint16(receiver))
 	}
 	s.callState = newCallState(connections)
-	blocks, buffers := make([]alignedBlock, len(connections.blocks)), new(traffic.Buffers)
+	blocks := make([]alignedBlock, len(connections.blocks))
 	for blockIndex, owned := range connections.blocks {
 		layout := connections.layouts[owned.block]
 		b := &blocks[blockIndex].block
 		*b = block{shard: s, telemetry: layout.getSampleSource(), firstPosition: blockIndex * vec.LaneCount, ownedLanes: owned.lanes}
-		b.Initialize(layout.isWide, buffers)
+		b.Initialize(layout.isWide)
 		s.blocks = append(s.blocks, b)
 		for lane := range owned.lanes.All() {
 			b.services[lane].initialize(b, lane, compiled.services[layout.services[lane].index])

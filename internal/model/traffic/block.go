@@ -150,16 +150,13 @@ type Changes struct {
 }
 
 // Initialize prepares an empty block. A wide block suits services with many hosts.
-func (b *Block) Initialize(isWide bool, buffers *Buffers) {
+func (b *Block) Initialize(isWide bool) {
 	// The divisors of unused lanes must not be 0.
 	b.latencyP50, b.latencyStep = one, one
 	if isWide {
-		b.Hosts, b.wide = make([]Hosts, vec.LaneCount), &buffers.wide
+		b.Hosts, b.wide = make([]Hosts, vec.LaneCount), new(wideBuffers)
 	} else {
 		b.Hosts = b.narrowHosts[:]
-	}
-	for index := range b.Hosts {
-		b.Hosts[index].loads = &buffers.loads
 	}
 }
 

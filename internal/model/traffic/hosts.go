@@ -80,7 +80,6 @@ type Hosts struct {
 	// MixedSettings is parallel to Rows if two hosts of a service can differ in their Settings, and otherwise empty.
 	MixedSettings []SettingsRow
 	settings      *SettingsRow
-	loads         *[loadedRowCount]rowLoad
 	// Weights holds the recorded CPU of the first rows at the current sample, or 0 for a slot that did not serve.
 	Weights []vec.ShortColumn
 }
@@ -102,28 +101,6 @@ type hostSums struct {
 	backendWeight, liveWeight, cpu, sampledCPU vec.Column
 	// These are weighted by capacity times weight, which is proportional to the host's requests.
 	extraCalls, cost, lost, delay vec.Column
-}
-
-// loadedRowCount is the count of rows that loadRows computes together. Their loads fit the first-level cache.
-const loadedRowCount = 12
-
-// rowLoad holds the intermediate results of loadRows for one HostRow.
-type rowLoad struct {
-	// share is a host's weight in the sums, and slowdown its time per request relative to the recording.
-	share, cost, slowdown vec.Column
-	// After computeBacklogs, utilization includes the work of the backlog.
-	utilization vec.Column
-	// queuedLanes are above their threshold. The following four columns are undefined if it is empty.
-	queuedLanes                        vec.LaneSet
-	_                                  [vec.CacheLineSize - 2]byte
-	distance, queuedShare, delay, loss vec.Column
-	backlogDelay, backlogLoss          vec.Column
-}
-
-// Buffers is the temporary memory of the blocks that one goroutine executes.
-type Buffers struct {
-	loads [loadedRowCount]rowLoad
-	wide  wideBuffers
 }
 
 // wideBuffers holds one service's inputs in every lane, and its sums before their reduction.

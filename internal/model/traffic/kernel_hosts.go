@@ -60,148 +60,95 @@ func weighRows(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneS
 	simd.EndKernel()
 }
 
-// loadRows gives each host its share of the load, and sets the sums that depend on it. Each formula has its own loop
-// over the rows, because the processor overlaps the iterations of only a short chain of dependent operations.
+// loadRows gives each host its share of the load, and sets the sums that depend on it.
 func loadRows(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, hasColdHosts bool) {
 	for lanes != 0 {
-		offset, zero := takeVector(&lanes), simd.Constant(&zero)
+		offset, zero, one := takeVector(&lanes), simd.Constant(&zero), simd.Constant(&one)
 		hasBacklog := (hosts.backlogLanes|hosts.nextBacklogLanes)&getVectorLanes(offset) != 0
 		hosts.nextBacklogLanes &^= getVectorLanes(offset)
-		simd.Store(&sums.cost, offset, zero)
-		simd.Store(&sums.cpu, offset, zero)
-		simd.Store(&sums.sampledCPU, offset, zero)
 		simd.Store(&sums.lost, offset, zero)
 		simd.Store(&sums.delay, offset, zero)
-		for first, rowCount := 0, len(listRows(hosts, offset)); first < rowCount; first += len(hosts.loads) {
-			loads := hosts.loads[:min(rowCount-first, len(hosts.loads))]
-			isQueued, isSaturated := computeUtilizations(hosts, inputs, loads, first, offset, hasColdHosts)
-			if isQueued {
-				computeShortQueues(hosts, inputs, loads, first, offset)
+		costSum, cpuSum, sampledSum := zero, zero, zero
+		rows, weights := listRows(hosts, offset), hosts.Weights
+		for index := range rows {
+			row, settings, weight := &rows[index], hosts.getSettings(index), simd.Load(&inputs.meanWeight, offset)
+			if index < len(weights) {
+				weight = chooseWeight(simd.LoadShort(&weights[index], offset).Mul(simd.Load(&inputs.usesRecordedShares, offset)), weight)
 			}
-			if hasBacklog || isSaturated {
-				computeBacklogs(hosts, inputs, loads, first, offset)
+			cost := simd.Load(&row.cost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+			if hasColdHosts {
+				cost = cost.Mul(one.Add(simd.Load(&settings.warmupExtraCPU, offset).Mul(simd.Load(&row.coldness, offset))))
 			}
-			sumLoads(hosts.Rows[first:], loads, sums, offset, hasBacklog || isSaturated)
+			capacity, workerFactor := simd.LoadShort(&row.liveCapacity, offset), simd.Load(&settings.workerFactor, offset)
+			share := weight.Mul(capacity)
+			utilization := weight.Mul(simd.Load(&inputs.scale, offset)).Mul(cost.Mul(workerFactor)).Masked(capacity.Greater(zero))
+			busyShare := utilization.Min(one)
+			if isQueued := utilization.Greater(simd.Load(&settings.threshold, offset)); hasBacklog || simd.HoldsAnywhere(isQueued) {
+				utilization = utilization.Min(simd.Constant(&upperBound))
+				slowdown := cost.Mul(workerFactor).Max(simd.Constant(&negligible))
+				addShortQueue(settings, inputs, sums, offset, utilization, slowdown, share.Masked(isQueued))
+				if hasBacklog || simd.HoldsAnywhere(utilization.Greater(one)) {
+					busyShare = addBacklog(hosts, index, inputs, sums, offset, utilization, slowdown, share)
+				}
+			}
+			costSum, cpuSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyShare.Mul(capacity))
+			sampledSum = sampledSum.Add(busyShare.Mul(simd.LoadShort(&row.sampledCapacity, offset)))
 		}
+		simd.Store(&sums.cost, offset, costSum)
+		simd.Store(&sums.cpu, offset, cpuSum)
+		simd.Store(&sums.sampledCPU, offset, sampledSum)
 	}
 	simd.EndKernel()
 }
 
-// computeUtilizations starts the loads of the rows from first on. It reports whether any host has a queue, and
-// whether any has more load than it can serve.
-func computeUtilizations(hosts *Hosts, inputs *hostInputs, loads []rowLoad, first, offset int, hasColdHosts bool) (isQueued, isSaturated bool) {
-	zero, one := simd.Constant(&zero), simd.Constant(&one)
-	meanWeight, usesRecorded := simd.Load(&inputs.meanWeight, offset), simd.Load(&inputs.usesRecordedShares, offset)
-	scale, reloadFactor := simd.Load(&inputs.scale, offset), simd.Load(&inputs.reloadFactor, offset)
-	rows, weights := hosts.Rows[first:][:len(loads)], hosts.Weights[min(first, len(hosts.Weights)):]
-	peak, queuedLanes := zero, vec.LaneSet(0)
-	for index := range loads {
-		row, load, settings, weight := &rows[index], &loads[index], hosts.getSettings(first+index), meanWeight
-		if index < len(weights) {
-			weight = chooseWeight(simd.LoadShort(&weights[index], offset).Mul(usesRecorded), meanWeight)
-		}
-		cost := simd.Load(&row.cost, offset).Mul(reloadFactor)
-		if hasColdHosts {
-			cost = cost.Mul(one.Add(simd.Load(&settings.warmupExtraCPU, offset).Mul(simd.Load(&row.coldness, offset))))
-		}
-		capacity, slowdown := simd.LoadShort(&row.liveCapacity, offset), cost.Mul(simd.Load(&settings.workerFactor, offset))
-		utilization := weight.Mul(scale).Mul(slowdown).Masked(capacity.Greater(zero)).Min(simd.Constant(&upperBound))
-		simd.Store(&load.share, offset, weight.Mul(capacity))
-		simd.Store(&load.cost, offset, cost)
-		simd.Store(&load.slowdown, offset, slowdown.Max(simd.Constant(&negligible)))
-		simd.Store(&load.utilization, offset, utilization)
-		load.queuedLanes = simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
-		peak, queuedLanes = peak.Max(utilization), queuedLanes|load.queuedLanes
-	}
-	return queuedLanes != 0, simd.HoldsAnywhere(peak.Greater(one))
+// addShortQueue adds the delay and the loss that random arrivals cause in a G/G/c queue with utilization u.
+// slowdown is the host's time per request relative to the recording, and share its weight in the sums.
+func addShortQueue(settings *SettingsRow, inputs *hostInputs, sums *hostSums, offset int, u, slowdown, share simd.Vector) {
+	one, variation := simd.Constant(&one), simd.Load(&inputs.variation, offset)
+	// distance approximates |ln u|, so that u^n is about exp(-n*distance) below saturation.
+	idleShare := one.Sub(u)
+	distance := idleShare.Max(u.Sub(one)).Mul(simd.Constant(&two)).Div(one.Add(u))
+
+	// Sakasegawa's mean queue length is variation * u^waitExponent / (1-u).
+	exponent := distance.Mul(simd.Load(&settings.waitExponent, offset))
+	inversePower := one.Add(exponent.Mul(computeExponentialSlope(exponent)))
+	length := variation.Div(inversePower.Mul(idleShare).Max(simd.Constant(&negligible)))
+	limit := simd.Load(&settings.shortLimit, offset)
+	delay := length.Min(limit).Merge(limit, one.Greater(u)).Mul(simd.Load(&inputs.departureInterval, offset)).Mul(slowdown)
+
+	// The diffusion approximation of the loss is (1-u) u^n / (1-u^n) with n = queueLimit/variation + lossSlack. This
+	// form has no singularity at u = 1, and omits the excess load, which addBacklog handles.
+	n := simd.Load(&settings.queueLimit, offset).Div(variation).Add(simd.Load(&settings.lossSlack, offset)).Max(one)
+	loss := u.Min(one).Div(n.Mul(computeExponentialSlope(n.Mul(distance))).Mul(u.Max(one)))
+
+	simd.Store(&sums.delay, offset, simd.Load(&sums.delay, offset).Add(delay.Mul(share)))
+	simd.Store(&sums.lost, offset, simd.Load(&sums.lost, offset).Add(loss.Masked(loss.Greater(simd.Constant(&negligible))).Mul(share)))
 }
 
-// computeShortQueues sets the delay and the loss that random arrivals cause in a G/G/c queue with utilization u.
-func computeShortQueues(hosts *Hosts, inputs *hostInputs, loads []rowLoad, first, offset int) {
-	one, negligible, variation := simd.Constant(&one), simd.Constant(&negligible), simd.Load(&inputs.variation, offset)
-	for index := range loads {
-		if load := &loads[index]; load.queuedLanes != 0 {
-			// distance approximates |ln u|, so that u^n is about exp(-n*distance) below saturation.
-			u := simd.Load(&load.utilization, offset)
-			simd.Store(&load.distance, offset, one.Sub(u).Max(u.Sub(one)).Mul(simd.Constant(&two)).Div(one.Add(u)))
-		}
-	}
-	for index := range loads {
-		if load, settings := &loads[index], hosts.getSettings(first+index); load.queuedLanes != 0 {
-			// Sakasegawa's mean queue length is variation * u^waitExponent / (1-u).
-			u, limit := simd.Load(&load.utilization, offset), simd.Load(&settings.shortLimit, offset)
-			exponent := simd.Load(&load.distance, offset).Mul(simd.Load(&settings.waitExponent, offset))
-			inversePower := one.Add(exponent.Mul(computeExponentialSlope(exponent)))
-			length := variation.Div(inversePower.Mul(one.Sub(u)).Max(negligible)).Min(limit).Merge(limit, one.Greater(u))
-			simd.Store(&load.delay, offset, length.Mul(simd.Load(&inputs.departureInterval, offset)).Mul(simd.Load(&load.slowdown, offset)))
-			simd.Store(&load.queuedShare, offset, simd.Load(&load.share, offset).Masked(u.Greater(simd.Load(&settings.threshold, offset))))
-		}
-	}
-	n := one
-	for index := range loads {
-		// The diffusion approximation of the loss is (1-u) u^n / (1-u^n) with n = queueLimit/variation + lossSlack. This
-		// form has no singularity at u = 1, and omits the excess load, which computeBacklogs handles.
-		if settings := hosts.getSettings(first + index); index == 0 || len(hosts.MixedSettings) > 0 {
-			n = simd.Load(&settings.queueLimit, offset).Div(variation).Add(simd.Load(&settings.lossSlack, offset)).Max(one)
-		}
-		if load := &loads[index]; load.queuedLanes != 0 {
-			u, slope := simd.Load(&load.utilization, offset), computeExponentialSlope(n.Mul(simd.Load(&load.distance, offset)))
-			simd.Store(&load.loss, offset, u.Min(one).Div(n.Mul(slope).Mul(u.Max(one))))
-		}
-	}
-}
-
-// computeBacklogs lets the excess load of the hosts accumulate, and rejects what exceeds their queues.
-func computeBacklogs(hosts *Hosts, inputs *hostInputs, loads []rowLoad, first, offset int) {
+// addBacklog lets the excess load of a row's hosts accumulate, and rejects what exceeds their queues. It returns the
+// share of the tick in which each host is busy.
+func addBacklog(hosts *Hosts, index int, inputs *hostInputs, sums *hostSums, offset int, u, slowdown, share simd.Vector) simd.Vector {
+	row, settings := &hosts.Rows[index], hosts.getSettings(index)
 	zero, one, tick := simd.Constant(&zero), simd.Constant(&one), simd.Constant(&tickSeconds)
-	for index := range loads {
-		row, probes, load, settings := &hosts.Rows[first+index], &hosts.Probes[first+index], &loads[index], hosts.getSettings(first+index)
-		u, slowdown := simd.Load(&load.utilization, offset), simd.Load(&load.slowdown, offset)
-		interval := simd.Load(&inputs.departureInterval, offset).Mul(slowdown)
-		limit := simd.Load(&settings.backlogLimit, offset).Mul(interval)
-		limit = limit.Min(simd.Load(&inputs.callerTimeout, offset).Max(simd.Load(&settings.minExpiry, offset)))
+	interval := simd.Load(&inputs.departureInterval, offset).Mul(slowdown)
+	limit := simd.Load(&settings.backlogLimit, offset).Mul(interval)
+	limit = limit.Min(simd.Load(&inputs.callerTimeout, offset).Max(simd.Load(&settings.minExpiry, offset)))
 
-		initial, growth := simd.Load(&row.backlog, offset).Mul(slowdown), u.Sub(one)
-		unlimited := initial.Add(growth.Mul(tick)).Max(zero)
-		final := unlimited.Min(limit)
-		simd.Store(&row.nextBacklog, offset, final.Div(slowdown))
-		simd.Store(&load.backlogDelay, offset, final)
-		simd.Store(&load.backlogLoss, offset, unlimited.Sub(final).Div(u.Mul(tick).Max(simd.Constant(&negligible))).Min(one))
-		simd.Store(&load.utilization, offset, u.Add(initial.Div(tick)))
+	initial, growth := simd.Load(&row.backlog, offset).Mul(slowdown), u.Sub(one)
+	unlimited := initial.Add(growth.Mul(tick)).Max(zero)
+	final := unlimited.Min(limit)
+	loss := unlimited.Sub(final).Div(u.Mul(tick).Max(simd.Constant(&negligible))).Min(one)
+	simd.Store(&row.nextBacklog, offset, final.Div(slowdown))
+	simd.Store(&sums.delay, offset, simd.Load(&sums.delay, offset).Add(final.Mul(share)))
+	simd.Store(&sums.lost, offset, simd.Load(&sums.lost, offset).Add(loss.Mul(share)))
 
-		probeTime := simd.LoadShort(&row.probePhase, offset).Add(one).Mul(simd.Constant(&probePhaseSeconds))
-		probeDelay := initial.Add(growth.Mul(probeTime)).Min(limit)
-		probeDelay = probeDelay.Add(simd.Load(&settings.shortLimit, offset).Mul(interval)).Masked(probeDelay.Greater(zero))
-		overloaded := simd.FindLanes(probeDelay.Greater(simd.Load(&settings.probeTimeout, offset)), offset)
-		probes.next = probes.next&^getVectorLanes(offset) | overloaded
-		hosts.nextBacklogLanes |= overloaded | simd.FindLanes(final.Greater(zero), offset)
-	}
-}
-
-func sumLoads(rows []HostRow, loads []rowLoad, sums *hostSums, offset int, hasBacklogs bool) {
-	cost, cpu, sampledCPU := simd.Load(&sums.cost, offset), simd.Load(&sums.cpu, offset), simd.Load(&sums.sampledCPU, offset)
-	lost, delay := simd.Load(&sums.lost, offset), simd.Load(&sums.delay, offset)
-	for index := range loads {
-		row, load := &rows[index], &loads[index]
-		share, busyShare := simd.Load(&load.share, offset), simd.Load(&load.utilization, offset).Min(simd.Constant(&one))
-		cost = cost.Add(simd.Load(&load.cost, offset).Mul(share))
-		cpu = cpu.Add(busyShare.Mul(simd.LoadShort(&row.liveCapacity, offset)))
-		sampledCPU = sampledCPU.Add(busyShare.Mul(simd.LoadShort(&row.sampledCapacity, offset)))
-		if load.queuedLanes != 0 {
-			queuedShare, loss := simd.Load(&load.queuedShare, offset), simd.Load(&load.loss, offset)
-			delay = delay.Add(simd.Load(&load.delay, offset).Mul(queuedShare))
-			lost = lost.Add(loss.Masked(loss.Greater(simd.Constant(&negligible))).Mul(queuedShare))
-		}
-		if hasBacklogs {
-			delay = delay.Add(simd.Load(&load.backlogDelay, offset).Mul(share))
-			lost = lost.Add(simd.Load(&load.backlogLoss, offset).Mul(share))
-		}
-	}
-	simd.Store(&sums.cost, offset, cost)
-	simd.Store(&sums.cpu, offset, cpu)
-	simd.Store(&sums.sampledCPU, offset, sampledCPU)
-	simd.Store(&sums.lost, offset, lost)
-	simd.Store(&sums.delay, offset, delay)
+	probeTime := simd.LoadShort(&row.probePhase, offset).Add(one).Mul(simd.Constant(&probePhaseSeconds))
+	probeDelay := initial.Add(growth.Mul(probeTime)).Min(limit)
+	probeDelay = probeDelay.Add(simd.Load(&settings.shortLimit, offset).Mul(interval)).Masked(probeDelay.Greater(zero))
+	overloaded := simd.FindLanes(probeDelay.Greater(simd.Load(&settings.probeTimeout, offset)), offset)
+	hosts.Probes[index].next = hosts.Probes[index].next&^getVectorLanes(offset) | overloaded
+	hosts.nextBacklogLanes |= overloaded | simd.FindLanes(final.Greater(zero), offset)
+	return u.Add(initial.Div(tick)).Min(one)
 }
 
 // commitRows makes the next backlogs current, and returns the lanes in which one changed.
