@@ -1,6 +1,11 @@
 package api
 
-import "time"
+import (
+	"time"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+)
 
 // Activity is the simulation work of the cluster.
 type Activity struct {
@@ -24,9 +29,74 @@ type RunningTask struct {
 	Rollbacks uint64 `json:"rollbacks"`
 }
 
-// SignInCode stands for a token in a link to the web console. Only the server that
-// issued it accepts it, and only once.
+// SignInCode stands for a token in a link to the web console. It works once, on any
+// server that reaches the one that issued it.
 type SignInCode struct {
 	Code      string    `json:"code"`
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+}
+
+// Summary is the answer of a rehearsal in words. The CLI's reports and the web console show the same one.
+type Summary struct {
+	// Tally counts the verdicts.
+	Tally    string           `json:"tally"`
+	Sections []SummarySection `json:"sections"`
+	// WorstScenario is the failure that `twin explain` selects, and Cause is its first interaction.
+	WorstScenario string               `json:"worst_scenario,omitempty"`
+	Cause         *verdict.Interaction `json:"cause,omitempty"`
+}
+
+// SummarySection is a titled list of sentences.
+type SummarySection struct {
+	Kind  SectionKind `json:"kind"`
+	Title string      `json:"title"`
+	Lines []string    `json:"lines"`
+}
+
+// SectionKind is the topic of a SummarySection.
+type SectionKind string
+
+// The section kinds, in their order in a Summary.
+const (
+	SectionError    SectionKind = "error"
+	SectionEdits    SectionKind = "edits"
+	SectionHarm     SectionKind = "harm"
+	SectionFailure  SectionKind = "failure"
+	SectionRemedy   SectionKind = "remedy"
+	SectionEvidence SectionKind = "evidence"
+	SectionMissing  SectionKind = "missing"
+)
+
+// RehearsalOverview is the body of GET /v1/rehearsals/{id}/summary: the Summary, and what only a cluster knows.
+type RehearsalOverview struct {
+	Summary
+	// Stages are those of the change. The last one repeats until every target host has the change.
+	Stages []spec.Stage `json:"stages"`
+	// RecordingEnd and Callers are absent if the snapshot was deleted. Callers holds the unchanged
+	// services that call a changed one.
+	RecordingEnd time.Time `json:"recording_end,omitzero"`
+	Callers      []string  `json:"callers,omitempty"`
+	// Admission is set for a rehearsal that has passed.
+	Admission *Admission `json:"admission,omitempty"`
+}
+
+// Admission is what the gate would say to a start now, before it rehearses anything again.
+type Admission struct {
+	// Refusal is empty if only that further rehearsal could prevent the start.
+	Refusal       string `json:"refusal,omitempty"`
+	NeedsApproval bool   `json:"needs_approval,omitempty"`
+	// Approval is one that has neither expired nor been consumed.
+	Approval *Approval `json:"approval,omitempty"`
+	// LockingRollouts holds the IDs of the unfinished rollouts that lock one of the change's keys.
+	LockingRollouts []string `json:"locking_rollouts,omitempty"`
+}
+
+// Disconnections names the nodes that the leader has lost. Each list is sorted.
+type Disconnections struct {
+	// Workers and Relays hold the addresses of those that disconnected within the last hour.
+	Workers []string `json:"workers,omitempty"`
+	Relays  []string `json:"relays,omitempty"`
+	// Hosts holds the first 100 of HostCount hosts that must confirm a halt, but have no connected agent.
+	Hosts     []string `json:"hosts,omitempty"`
+	HostCount int      `json:"host_count,omitempty"`
 }

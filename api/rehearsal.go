@@ -83,6 +83,8 @@ type RehearsalSummary struct {
 	CPUSeconds float64 `json:"cpu_seconds"`
 	// PendingCount counts the scenarios without a verdict, until the rehearsal ends.
 	PendingCount int `json:"pending_count,omitempty"`
+	// Partial is true if the requested scenarios lack one that the current policy requires.
+	Partial bool `json:"partial,omitempty"`
 	// Error says why the status is StatusIncomplete.
 	Error *Error `json:"error,omitempty"`
 }
@@ -122,6 +124,8 @@ type RehearsalInput struct {
 // RehearsalList holds rehearsals, newest first.
 type RehearsalList struct {
 	Rehearsals []RehearsalSummary `json:"rehearsals"`
+	// NextBefore is set if a search has not reached the oldest rehearsal. Pass it as ?before= to continue.
+	NextBefore uint64 `json:"next_before,omitempty"`
 }
 
 // CancelRequest is the body of POST /v1/rehearsals/cancel.

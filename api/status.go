@@ -21,7 +21,8 @@ type Status struct {
 	Quarantines []Quarantine `json:"quarantines"`
 	Relays      []Relay      `json:"relays"`
 	// AgentCount counts the hosts that have a stream to at least one relay.
-	AgentCount int `json:"agent_count"`
+	AgentCount   int            `json:"agent_count"`
+	Disconnected Disconnections `json:"disconnected,omitzero"`
 	// DuplicateHosts holds the names under which an agent gets no permit, because another one has the name.
 	DuplicateHosts []string `json:"duplicate_hosts,omitempty"`
 	// Halts are the halts that the answering server holds.

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/kobaltline/twin/api"
@@ -29,6 +31,18 @@ func newStatusCommand() *cobra.Command {
 	}
 }
 
+func writeDisconnected(output io.Writer, noun string, count int, names []string) {
+	if count == 0 {
+		return
+	}
+	names = names[:min(len(names), maxStatusHostCount)]
+	fmt.Fprintf(output, "\nDISCONNECTED: %s: %s", english.Plural(count, noun, ""), strings.Join(names, ", "))
+	if count > len(names) {
+		fmt.Fprintf(output, " and %d more", count-len(names))
+	}
+	fmt.Fprintln(output)
+}
+
 func writeStatus(output io.Writer, status api.Status) {
 	fmt.Fprintf(output, "Leader: %s\n\nSERVER\tSTATE\tTERM\tAPPLIED\tWAITING FOR\n", cmp.Or(status.Leader, "none"))
 	for _, replica := range status.Replicas {
@@ -37,6 +51,9 @@ func writeStatus(output io.Writer, status api.Status) {
 	for _, halt := range status.Halts {
 		fmt.Fprintf(output, "\nHALTED: %d of %d agents have confirmed %s\n", halt.ConfirmedCount, halt.AgentCount, formatHalt(halt.Halt))
 	}
+	writeDisconnected(output, "worker", len(status.Disconnected.Workers), status.Disconnected.Workers)
+	writeDisconnected(output, "relay", len(status.Disconnected.Relays), status.Disconnected.Relays)
+	writeDisconnected(output, "agent", status.Disconnected.HostCount, status.Disconnected.Hosts)
 	if count := len(status.DuplicateHosts); count > 0 {
 		fmt.Fprintf(output, "\nDUPLICATE: %d host names, such as %q, have a second agent, which gets no permit\n", count, status.DuplicateHosts[0])
 	}

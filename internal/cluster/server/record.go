@@ -3,6 +3,8 @@ package server
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
@@ -97,6 +99,17 @@ func (r *rehearsalRecord) readVerdicts(view *ledger.View) map[string]ledger.Verd
 		}
 	}
 	return verdicts
+}
+
+// wasAbortedBefore reports whether a verdict that was saved at savedAt is that of a later rehearsal of the same change.
+func (r *rehearsalRecord) wasAbortedBefore(savedAt time.Time) bool {
+	return r.Status == ledger.StatusIncomplete && savedAt.After(r.FinishedAt)
+}
+
+func (r *rehearsalRecord) isPartial(required scenarioSet) bool {
+	return slices.ContainsFunc(required, func(entry encodedScenario) bool {
+		return !slices.ContainsFunc(r.Scenarios, func(requested ledger.ScenarioReference) bool { return requested.Digest == entry.Digest })
+	})
 }
 
 func (r *rehearsalRecord) getScenario(reference ledger.ScenarioReference) (scheduler.Scenario, error) {

@@ -120,11 +120,11 @@ func (c *coordinator) describeRehearsal(ctx context.Context, id string) (documen
 
 func (r *rehearsalRecord) buildDocument(view *ledger.View, required scenarioSet, progress scheduler.Progress) (document rehearsalDocument, err error) {
 	var encodedVerdicts [][]byte
-	document = rehearsalDocument{RehearsalSummary: r.buildSummary(progress), MissingRequired: []string{}, Verdicts: []json.RawMessage{}}
+	document = rehearsalDocument{RehearsalSummary: r.buildSummary(progress, required), MissingRequired: []string{}, Verdicts: []json.RawMessage{}}
 	verdicts, hasVerdict := r.readVerdicts(view), map[string]bool{}
 	for _, reference := range r.Scenarios {
 		saved, found := verdicts[reference.Digest]
-		if !found {
+		if !found || r.wasAbortedBefore(saved.SavedAt) {
 			document.Pending = append(document.Pending, cmp.Or(progress.Running[reference.Digest], api.PendingScenario{Scenario: reference.Name}))
 			continue
 		}
@@ -154,11 +154,11 @@ func encodeSavedVerdict(saved ledger.Verdict) json.RawMessage {
 	return slices.Concat(openObject, []byte(`,"saved":true,"stats":`), saved.Stats, []byte("}"))
 }
 
-func (r *rehearsalRecord) buildSummary(progress scheduler.Progress) api.RehearsalSummary {
+func (r *rehearsalRecord) buildSummary(progress scheduler.Progress, required scenarioSet) api.RehearsalSummary {
 	summary := api.RehearsalSummary{
 		ID: r.ID, Change: r.Change, ChangeName: r.request.ChangeName, Snapshot: r.Snapshot, Status: api.RehearsalStatus(r.Status),
 		Submitter: r.Submitter, Priority: r.request.Priority, SubmittedAt: r.AcceptedAt, ScenarioCount: len(r.Scenarios),
-		ElapsedSeconds: max(0, r.FinishedAt.Sub(r.AcceptedAt).Seconds()), CPUSeconds: r.summary.CPUSeconds,
+		ElapsedSeconds: max(0, r.FinishedAt.Sub(r.AcceptedAt).Seconds()), CPUSeconds: r.summary.CPUSeconds, Partial: r.isPartial(required),
 	}
 	switch r.Status {
 	case ledger.StatusAccepted:
@@ -187,16 +187,29 @@ func (c *coordinator) listRehearsals(r *http.Request) (api.RehearsalList, error)
 func (c *coordinator) summarizeRehearsals(ctx context.Context, selectRecords func(*ledger.View) []ledger.Rehearsal) (api.RehearsalList, error) {
 	list := api.RehearsalList{Rehearsals: []api.RehearsalSummary{}}
 	err := c.readLedger(ctx, func(view *ledger.View) error {
+		policy, err := c.readPolicy(view)
+		if err != nil {
+			return err
+		}
 		for _, stored := range selectRecords(view) {
 			record, err := decodeRehearsal(stored)
 			if err != nil {
 				return err
 			}
-			list.Rehearsals = append(list.Rehearsals, record.buildSummary(c.getProgress(record.ID)))
+			list.Rehearsals = append(list.Rehearsals, c.summarizeRecord(record, policy.required))
 		}
 		return nil
 	})
 	return list, err
+}
+
+// summarizeRecord locks the scheduler only for an unfinished rehearsal.
+func (c *coordinator) summarizeRecord(record *rehearsalRecord, required scenarioSet) api.RehearsalSummary {
+	var progress scheduler.Progress
+	if record.Status == ledger.StatusAccepted {
+		progress = c.getProgress(record.ID)
+	}
+	return record.buildSummary(progress, required)
 }
 
 func (s *Server) getRehearsalInput(r *http.Request) (input api.RehearsalInput, err error) {

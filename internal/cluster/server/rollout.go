@@ -55,7 +55,7 @@ func (s *Server) describeRollout(ctx context.Context, id string, includeHosts bo
 			return err
 		}
 		document.RolloutSummary = summarizeRollout(view, r)
-		document.Approval, document.Edits = (*api.Approval)(r.Approval), s.describeRolloutEdits(view, id)
+		document.Approval, document.Edits = (*api.Approval)(r.Approval), s.describeRolloutEdits(view.ListRolloutEdits(id)...)
 		policy, err := s.readPolicy(view)
 		if err != nil {
 			return err
@@ -77,9 +77,9 @@ func (s *Server) describeRollout(ctx context.Context, id string, includeHosts bo
 	return document, err
 }
 
-func (s *Server) describeRolloutEdits(view *ledger.View, id string) []api.KeyEdit {
+func (s *Server) describeRolloutEdits(stored ...ledger.RolloutEdit) []api.KeyEdit {
 	var edits mix.Edits
-	for _, edit := range view.ListRolloutEdits(id) {
+	for _, edit := range stored {
 		for _, setting := range edit.Settings {
 			edits = append(edits, mix.KeyEdit{Service: edit.Service, Setting: setting})
 		}

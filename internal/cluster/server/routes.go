@@ -109,6 +109,10 @@ func (s *Server) listClientRoutes() []route {
 		{"POST /v1/sign-in", publicAccess, http.HandlerFunc(s.serveSignIn)},
 		{"GET /v1/identity", monitorAccess, serveJSON(getIdentity)},
 		{"GET /v1/activity", viewerAccess, serveOnLeader(s, (*coordinator).getActivity)},
+		{"GET /v1/services", viewerAccess, serveOnLeader(s, (*coordinator).listServices)},
+		{"GET /v1/services/{name}", viewerAccess, serveOnLeader(s, (*coordinator).getService)},
+		{"GET /v1/rehearsals/search", viewerAccess, serveOnLeader(s, (*coordinator).searchRehearsals)},
+		{"GET /v1/rehearsals/{id}/summary", viewerAccess, serveOnLeader(s, (*coordinator).getRehearsalOverview)},
 		{"GET /v1/rehearsals/{id}/playback", viewerAccess, serveOnLeader(s, (*coordinator).getPlayback)},
 		{"GET /v1/rehearsals/{id}/ablation", viewerAccess, serveOnLeader(s, (*coordinator).getAblation)},
 

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kobaltline/twin/internal/base/lastseen"
 	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/push/supervisor"
 	"github.com/kobaltline/twin/internal/rpc/pki"
@@ -65,6 +66,7 @@ type Server struct {
 	topologies       *topologyCache
 	rateLimits       rateLimits
 	signInCodes      signInCodes
+	lostWorkers      lastseen.Table
 	metrics          *metrics
 	peerClient       *http.Client
 	forwardTransport *http.Transport

@@ -79,6 +79,9 @@ func (c *coordinator) serveSession(conn *link.Conn) {
 		delete(c.sessions, id)
 		c.scheduler.CloseSession(id)
 	})
+	if c.term.Err() == nil {
+		c.lostWorkers.RecordDisconnection(time.Now(), address)
+	}
 	c.logger.Info("worker disconnected", "worker", address, "cause", err)
 }
 

@@ -1,9 +1,14 @@
 package server
 
 import (
+	"bytes"
 	"crypto/rand"
+	"fmt"
+	"io"
 	"maps"
 	"net/http"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -65,10 +70,24 @@ func (s *Server) createSignInCode(r *http.Request) (api.SignInCode, error) {
 	token := describeToken(getCaller(r))
 	_, token.Token, _ = strings.Cut(r.Header.Get("Authorization"), " ")
 	code, err := s.signInCodes.issueCode(time.Now(), token)
-	if err == nil { // Redeeming removes the secret from memory.
-		time.AfterFunc(signInCodeLifetime, func() { _, _ = s.signInCodes.redeemCode(time.Now(), code.Code) })
+	if err != nil {
+		return code, err
 	}
-	return code, err
+	// Redeeming removes the secret from memory.
+	time.AfterFunc(signInCodeLifetime, func() { _, _ = s.signInCodes.redeemCode(time.Now(), code.Code) })
+	issuerIndex := slices.Index(s.config.Peers, s.config.Address)
+	return api.SignInCode{Code: fmt.Sprintf("%d-%s", issuerIndex, code.Code), ExpiresAt: code.ExpiresAt}, nil
+}
+
+// parseSignInCode splits a public code, which starts with its issuer's index in Config.Peers. A malformed
+// code is attributed to this server, which rejects it.
+func (s *Server) parseSignInCode(publicCode string) (issuerAddress, code string) {
+	prefix, code, _ := strings.Cut(publicCode, "-")
+	index, err := strconv.Atoi(prefix)
+	if err != nil || index < 0 || index >= len(s.config.Peers) {
+		return s.config.Address, ""
+	}
+	return s.config.Peers[index], code
 }
 
 // serveSignIn exchanges a code for its token. The route is public, so it has tighter limits than other bodies.
@@ -78,12 +97,26 @@ func (s *Server) serveSignIn(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(readHeaderTimeout))
-	var token api.Token
-	request, err := decodeBody[api.SignInCode](r)
+	var request api.SignInCode
+	body, err := readBody(r, maxSignInBodyBytes)
 	if err == nil {
-		token, err = s.signInCodes.redeemCode(time.Now(), request.Code)
+		err = decodeStrictJSON(body, &request)
 	}
-	writeResult(w, token, err)
+	if err != nil {
+		writeError(w, err)
+		return
+	}
+	issuerAddress, code := s.parseSignInCode(request.Code)
+	if issuerAddress == s.config.Address {
+		token, err := s.signInCodes.redeemCode(time.Now(), code)
+		writeResult(w, token, err)
+		return
+	}
+	// Behind a load balancer, the browser may reach any server.
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	if s.forwardRequest(w, r, issuerAddress) != nil {
+		writeError(w, api.Errorf(api.CodeUnavailable, "the server that issued the sign-in link does not answer; `twin console` prints another"))
+	}
 }
 
 func getIdentity(r *http.Request) (api.Token, error) { return describeToken(getCaller(r)), nil }

@@ -47,6 +47,9 @@ func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
 	}
 	status.DuplicateHosts = s.hub.Presence.ListDuplicateHosts()
 	status.Relays, status.AgentCount = s.hub.Presence.ListRelays(), s.hub.Presence.GetConnected().CountMembers()
+	if status.Leader != "" {
+		status.Disconnected = s.listDisconnections(&status)
+	}
 	status.HostDifferences = s.compareAllHosts()
 	status.Halts = s.addConfirmations(s.listHeldHalts())
 	for _, peer := range s.config.Identity.ListExpiring(time.Now().Add(pki.RenewalPeriod)) {
@@ -58,6 +61,22 @@ func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
 		status.Error = api.ConvertError(err)
 	}
 	writeJSON(w, http.StatusOK, status)
+}
+
+// listDisconnections names the nodes that are missing from the workers and relays of status, and the hosts without an agent.
+func (s *Server) listDisconnections(status *api.Status) api.Disconnections {
+	isConnected := make(map[string]bool, len(status.Workers))
+	for _, worker := range status.Workers {
+		isConnected[worker.Address] = true
+	}
+	for _, relay := range status.Relays {
+		isConnected[relay.Address] = true
+	}
+	now, hosts := time.Now(), s.hub.ListDisconnectedHosts()
+	return api.Disconnections{
+		Workers: s.lostWorkers.ListDisconnected(now, isConnected), Relays: s.hub.Presence.LostRelays.ListDisconnected(now, isConnected),
+		Hosts: hosts[:min(len(hosts), maxNamedHostCount)], HostCount: len(hosts),
+	}
 }
 
 // listNondeterminism returns the alarms and quarantines in the local replica.

@@ -63,7 +63,7 @@ func (c *coordinator) deliverNextMessage() (isIdle bool, err error) {
 	err = c.ledger.ReadLocal(func(view *ledger.View) (err error) {
 		saved, isSaved := view.GetNotificationCursor()
 		cursor = saved
-		message, err = takeNextMessage(view, &cursor)
+		message, err = c.takeNextMessage(view, &cursor)
 		// The migration of an older ledger adds past events, which are no news.
 		isIdle = isSaved && cursor == saved || !view.HasCurrentConfig()
 		return err
@@ -79,7 +79,7 @@ func (c *coordinator) deliverNextMessage() (isIdle bool, err error) {
 
 // takeNextMessage prefers the history, so that a halt does not wait behind a burst of rehearsals.
 // It skips the rehearsals of stages.
-func takeNextMessage(view *ledger.View, cursor *ledger.NotificationCursor) (*api.WebhookMessage, error) {
+func (c *coordinator) takeNextMessage(view *ledger.View, cursor *ledger.NotificationCursor) (*api.WebhookMessage, error) {
 	if stored, found := view.TakeNextEvent(cursor); found {
 		event := convertEvent(stored)
 		text := fmt.Sprintf("%s by %s", event.Action, event.Actor)
@@ -98,10 +98,14 @@ func takeNextMessage(view *ledger.View, cursor *ledger.NotificationCursor) (*api
 	if err != nil {
 		return nil, err
 	}
+	policy, err := c.readPolicy(view)
+	if err != nil {
+		return nil, err
+	}
 	return &api.WebhookMessage{
 		ID: "rehearsal-" + record.ID, Event: api.EventRehearsalFinished, Time: record.FinishedAt,
 		Text:      fmt.Sprintf("rehearsal %s by %s: %s", record.ID, record.Submitter, record.Status),
-		Rehearsal: new(record.buildSummary(scheduler.Progress{})),
+		Rehearsal: new(record.buildSummary(scheduler.Progress{}, policy.required)),
 	}, nil
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/base/lastseen"
 	"github.com/kobaltline/twin/internal/push/rollout"
 )
 
@@ -33,6 +34,9 @@ type connectedAgent struct {
 // Presence is soft state that the relays send to every server: which hosts are connected,
 // how healthy they are, and which have confirmed each halt.
 type Presence struct {
+	// LostRelays holds the relays whose sessions have ended.
+	LostRelays lastseen.Table
+
 	mutex    sync.Mutex
 	sessions map[*relaySession]bool
 	// agents holds the agents of each host, oldest first.
@@ -65,6 +69,7 @@ func (p *Presence) removeSession(session *relaySession) {
 	defer p.mutex.Unlock()
 	delete(p.sessions, session)
 	now := time.Now()
+	p.LostRelays.RecordDisconnection(now, session.address)
 	for key := range session.agents {
 		p.removeAgent(session, key, now)
 	}

@@ -76,16 +76,19 @@ func DescribeEvidence(assessment verdict.Assessment) (lines []string) {
 }
 
 // listRemedies returns what to add to the change file, so that a failed change passes.
-func listRemedies(rehearsal api.Rehearsal) (sections []section) {
+func listRemedies(rehearsal api.Rehearsal) (sections []api.SummarySection) {
+	addRemedy := func(title string, lines ...string) {
+		sections = append(sections, api.SummarySection{Kind: api.SectionRemedy, Title: title, Lines: lines})
+	}
 	if envelope := rehearsal.SuggestedEnvelope; envelope != nil {
-		sections = append(sections, section{"It passes with a narrower envelope", []string{"envelope: " + formatEnvelope(envelope)}})
+		addRemedy("It passes with a narrower envelope", "envelope: "+formatEnvelope(envelope))
 	}
 	var entries []string
 	for _, acceptance := range rehearsal.SuggestedAccept {
 		entries = append(entries, fmt.Sprintf("{service: %q, check: %s, up_to: %s}", acceptance.Service, acceptance.Check, acceptance.UpTo))
 	}
 	if len(entries) > 0 {
-		sections = append(sections, section{"If the harm is deliberate, list it under accept; that needs an approval", limitLines(entries)})
+		addRemedy("If the harm is deliberate, list it under accept; that needs an approval", limitLines(entries)...)
 	}
 	return sections
 }

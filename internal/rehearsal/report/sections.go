@@ -15,33 +15,42 @@ const (
 	maxFidelityLines    = 5
 )
 
-// section is a titled list in a text or Markdown report.
-type section struct {
-	title string
-	lines []string
+// SummarizeRehearsal returns the content of the text report, the Markdown report and the console's rehearsal page.
+func SummarizeRehearsal(rehearsal api.Rehearsal) api.Summary {
+	failures := ListFailures(rehearsal)
+	summary := api.Summary{Tally: formatTally(rehearsal), Sections: listSections(rehearsal, failures)}
+	if len(failures) > 0 {
+		summary.WorstScenario = failures[0].Scenario
+		if len(failures[0].Interactions) > 0 {
+			summary.Cause = &failures[0].Interactions[0]
+		}
+	}
+	return summary
 }
 
-func listSections(rehearsal api.Rehearsal) (sections []section) {
-	addSection := func(title string, lines ...string) {
+func listSections(rehearsal api.Rehearsal, failures []api.Verdict) []api.SummarySection {
+	sections := []api.SummarySection{}
+	addSection := func(kind api.SectionKind, title string, lines ...string) {
 		if len(lines) > 0 && lines[0] != "" {
-			sections = append(sections, section{title, lines})
+			sections = append(sections, api.SummarySection{Kind: kind, Title: title, Lines: lines})
 		}
 	}
 	if rehearsal.Error != nil {
-		addSection("No answer", rehearsal.Error.Message)
+		addSection(api.SectionError, "No answer", rehearsal.Error.Message)
 	}
-	addSection("Edits", ListEdits(rehearsal.Assessment)...)
+	addSection(api.SectionEdits, "Edits", ListEdits(rehearsal.Assessment)...)
+	addSection(api.SectionHarm, "Who is harmed", describeHarm(failures)...)
 	var otherFailures, fidelity []string
-	for index, failure := range ListFailures(rehearsal) {
+	for index, failure := range failures {
 		if index < maxDetailedFailures {
-			addSection("Failed: "+failure.Scenario, listFindings(failure, maxFindings)...)
+			addSection(api.SectionFailure, "Failed: "+failure.Scenario, listFindings(failure, maxFindings)...)
 		} else {
 			otherFailures = append(otherFailures, failure.Scenario)
 		}
 	}
-	addSection("Also failed", formatNames(otherFailures))
+	addSection(api.SectionFailure, "Also failed", formatNames(otherFailures))
 	sections = append(sections, listRemedies(rehearsal)...)
-	addSection("Evidence: "+string(rehearsal.Evidence), DescribeEvidence(rehearsal.Assessment)...)
+	addSection(api.SectionEvidence, "Evidence: "+string(rehearsal.Evidence), DescribeEvidence(rehearsal.Assessment)...)
 	for _, judged := range rehearsal.Verdicts {
 		if len(fidelity) > 0 {
 			break
@@ -50,9 +59,9 @@ func listSections(rehearsal api.Rehearsal) (sections []section) {
 			fidelity = append(fidelity, formatFidelity(service))
 		}
 	}
-	addSection("Replay without the change, against the recording", fidelity...)
-	addSection("Limits of the evidence", listCaveats(rehearsal)...)
-	addSection("Required scenarios without a verdict; the gate needs all of them", formatNames(rehearsal.MissingRequired))
+	addSection(api.SectionEvidence, "Replay without the change, against the recording", fidelity...)
+	addSection(api.SectionEvidence, "Limits of the evidence", listCaveats(rehearsal)...)
+	addSection(api.SectionMissing, "Required scenarios without a verdict; the gate needs all of them", formatNames(rehearsal.MissingRequired))
 	return sections
 }
 
@@ -62,7 +71,8 @@ func listCaveats(rehearsal api.Rehearsal) (lines []string) {
 		applies func(api.Verdict) bool
 	}{
 		{"a fault hit nothing", newNoteMatcher(verdict.NoteFaultHitNothing)},
-		{"the control was too broken to reveal harm", newNoteMatcher(verdict.NoteControlSaturated)},
+		{"the run without the change was too broken to reveal harm", newNoteMatcher(verdict.NoteControlSaturated)},
+		{"further runs did not confirm a violation", newNoteMatcher(verdict.NoteUnconfirmed)},
 		{"the fleet has weaknesses without the change", func(judged api.Verdict) bool { return judged.WeaknessCount > 0 }},
 	} {
 		var scenarios []string

@@ -10,21 +10,23 @@ import (
 
 // RenderText returns the report that the CLI prints.
 func RenderText(rehearsal api.Rehearsal) []byte {
-	output := fmt.Appendf(nil, "%s %s: %s\n", strings.ToUpper(string(rehearsal.Status)), getChangeLabel(rehearsal), formatTally(rehearsal))
+	summary := SummarizeRehearsal(rehearsal)
+	output := fmt.Appendf(nil, "%s %s: %s\n", strings.ToUpper(string(rehearsal.Status)), getChangeLabel(rehearsal), summary.Tally)
 	output = fmt.Appendln(output, formatIdentity(rehearsal))
-	for _, section := range listSections(rehearsal) {
-		output = fmt.Appendf(output, "\n%s\n  %s\n", section.title, strings.Join(section.lines, "\n  "))
+	for _, section := range summary.Sections {
+		output = fmt.Appendf(output, "\n%s\n  %s\n", section.Title, strings.Join(section.Lines, "\n  "))
 	}
 	return output
 }
 
 // RenderMarkdown returns the same report for a pull request comment or job summary.
 func RenderMarkdown(rehearsal api.Rehearsal) []byte {
+	summary := SummarizeRehearsal(rehearsal)
 	output := fmt.Appendf(nil, "## %s: %s\n\n%s\n\n%s\n", strings.ToUpper(string(rehearsal.Status)),
-		escapeMarkdown(getChangeLabel(rehearsal)), formatTally(rehearsal), escapeMarkdown(formatIdentity(rehearsal)))
-	for _, section := range listSections(rehearsal) {
-		output = fmt.Appendf(output, "\n### %s\n\n", escapeMarkdown(section.title))
-		for _, line := range section.lines {
+		escapeMarkdown(getChangeLabel(rehearsal)), summary.Tally, escapeMarkdown(formatIdentity(rehearsal)))
+	for _, section := range summary.Sections {
+		output = fmt.Appendf(output, "\n### %s\n\n", escapeMarkdown(section.Title))
+		for _, line := range section.Lines {
 			output = fmt.Appendf(output, "- %s\n", escapeMarkdown(line))
 		}
 	}

@@ -1,0 +1,107 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/report"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+func (c *coordinator) getRehearsalOverview(r *http.Request) (overview api.RehearsalOverview, err error) {
+	document, err := c.describeRehearsal(r.Context(), r.PathValue("id"))
+	if err != nil {
+		return overview, err
+	}
+	rehearsal := api.Rehearsal{
+		RehearsalSummary: document.RehearsalSummary, Assessment: document.Assessment, MissingRequired: document.MissingRequired,
+		Verdicts: make([]api.Verdict, len(document.Verdicts)),
+	}
+	for index, encoded := range document.Verdicts {
+		if err := json.Unmarshal(encoded, &rehearsal.Verdicts[index]); err != nil {
+			return overview, api.Errorf(api.CodeInternal, "decode verdict %d of rehearsal %s: %v", index, document.ID, err)
+		}
+	}
+	overview.Summary = report.SummarizeRehearsal(rehearsal)
+	err = c.addChangeContext(r.Context(), document.ID, &overview)
+	if err == nil && document.Status == api.StatusPass {
+		overview.Admission, err = c.describeAdmission(r.Context(), document.ID)
+	}
+	return overview, err
+}
+
+// addChangeContext fills in the stages, the end of the recording and the callers.
+func (c *coordinator) addChangeContext(ctx context.Context, rehearsalID string, overview *api.RehearsalOverview) error {
+	var change *spec.Change
+	var stored ledger.Snapshot
+	err := c.ledger.ReadLocal(func(view *ledger.View) error {
+		record, err := readRehearsal(view, rehearsalID)
+		if err == nil {
+			stored, _ = view.GetSnapshot(record.Snapshot)
+			change, err = record.decodeChange()
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	overview.Stages, overview.RecordingEnd = change.GetStages(), stored.RecordingEnd
+	if stored.ID == "" {
+		return nil
+	}
+	topology, err := c.topologies.getTopology(ctx, stored.ID)
+	if err == nil {
+		overview.Callers = listUnchangedCallers(&topology.Fleet, change.Services)
+	}
+	return err
+}
+
+func listUnchangedCallers(fleet *snapshot.Fleet, changed spec.ServiceSet) (callers []string) {
+	isChanged := make([]bool, len(fleet.Services))
+	for index := range fleet.Services {
+		isChanged[index] = changed.Contains(fleet.Services[index].Name)
+	}
+	for _, call := range fleet.Calls {
+		if isChanged[call.Callee] && !isChanged[call.Caller] {
+			callers = append(callers, fleet.Services[call.Caller].Name)
+		}
+	}
+	slices.Sort(callers)
+	return slices.Compact(callers)
+}
+
+// describeAdmission makes the checks of a start that need no rehearsal. It changes nothing.
+func (c *coordinator) describeAdmission(ctx context.Context, rehearsalID string) (*api.Admission, error) {
+	admission := &api.Admission{}
+	attempt, err := c.newStartAttempt(ctx, api.RolloutRequest{Rehearsal: rehearsalID})
+	if err == nil {
+		err = attempt.checkAdmission(ctx, admission)
+	}
+	if errors.Is(err, ledger.ErrGateRefused) || api.HasCode(err, api.CodeGateRefused) {
+		admission.Refusal, err = err.Error(), nil
+	}
+	return admission, err
+}
+
+func (a *startAttempt) checkAdmission(ctx context.Context, admission *api.Admission) error {
+	recording, err := a.resolveStart(ctx)
+	if err != nil {
+		return err
+	}
+	return a.ledger.ReadLocal(func(view *ledger.View) error {
+		if err := a.listApprovalReasons(view, recording); err != nil {
+			return err
+		}
+		described := view.DescribeAdmission(a.start, time.Now())
+		admission.NeedsApproval, admission.LockingRollouts = described.NeedsApproval, described.LockingRollouts
+		admission.Approval = (*api.Approval)(described.Approval)
+		return view.CheckAdmission(&a.start, time.Now())
+	})
+}
