@@ -1,6 +1,7 @@
 package web
 
 import (
+	_ "embed"
 	"flag"
 	"os"
 	"path/filepath"
@@ -8,11 +9,21 @@ import (
 	"time"
 
 	"github.com/go-rod/rod"
+	"github.com/go-rod/rod/lib/input"
 	"github.com/go-rod/rod/lib/launcher"
 	"github.com/go-rod/rod/lib/proto"
+
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
-const waitTimeout = 2 * time.Minute
+const (
+	waitTimeout = 2 * time.Minute
+
+	desktopWidth, phoneWidth, viewportHeight = 1360, 390, 1038
+)
+
+//go:embed testdata/list-appearance-faults.js
+var listAppearanceFaultsScript string
 
 var screenshotDirectory = flag.String("screenshots", "", "write a screenshot of each page to this directory")
 
@@ -43,7 +54,7 @@ func openBrowser(t testing.TB) browserTab {
 	t.Cleanup(process.Kill)
 	browser := rod.New().ControlURL(controlURL).WithPanic(func(cause any) { t.Fatal(cause) }).MustConnect()
 	// The test cluster's certificate authority is not in the browser's trust store.
-	page := browser.MustIgnoreCertErrors(true).MustPage().MustSetViewport(1360, 1038, 1, false)
+	page := browser.MustIgnoreCertErrors(true).MustPage().MustSetViewport(desktopWidth, viewportHeight, 1, false)
 	page.MustEvalOnNewDocument(recordErrorsScript)
 	t.Cleanup(func() {
 		if recorded := page.MustEval(`() => JSON.stringify(sessionStorage)`).Str(); recorded != "{}" {
@@ -89,9 +100,46 @@ func (b browserTab) loadURL(url string) {
 	waitForNavigation()
 }
 
+// confirmAction clicks a button, and confirms its dialog.
+func (b browserTab) confirmAction(pattern string) {
+	b.clickText(pattern)
+	b.clickText("^Confirm$")
+}
+
+// activateByKeyboard presses Tab until the focused element has text, and then Enter.
+func (b browserTab) activateByKeyboard(text string) {
+	b.t.Helper()
+	const maxKeyCount = 100
+	b.waitForText("a, button:enabled", text)
+	for range maxKeyCount {
+		if b.MustEval(`() => document.activeElement.textContent`).Str() == text {
+			b.Keyboard.MustType(input.Enter)
+			return
+		}
+		b.Keyboard.MustType(input.Tab)
+	}
+	b.t.Fatalf("%d presses of Tab do not reach %q", maxKeyCount, text)
+}
+
+// checkAppearance checks the page on a phone in the dark theme, and on a desktop in the light one.
+func (b browserTab) checkAppearance(name string) {
+	b.t.Helper()
+	for _, device := range []struct {
+		suffix, colorScheme string
+		width               int
+	}{{"-phone", "dark", phoneWidth}, {"", "light", desktopWidth}} {
+		media := proto.EmulationSetEmulatedMedia{Features: []*proto.EmulationMediaFeature{{Name: "prefers-color-scheme", Value: device.colorScheme}}}
+		testsupport.RequireNoError(b.t, media.Call(b))
+		b.MustSetViewport(device.width, viewportHeight, 1, false)
+		if faults := b.MustEval(listAppearanceFaultsScript).Arr(); len(faults) > 0 {
+			b.t.Errorf("page %s at %d px: %v", name, device.width, faults)
+		}
+		b.saveScreenshot(name + device.suffix)
+	}
+}
+
 func (b browserTab) saveScreenshot(name string) {
 	if *screenshotDirectory != "" {
-		b.MustScreenshot(filepath.Join(*screenshotDirectory, name+".png"))
-		b.MustScreenshotFullPage(filepath.Join(*screenshotDirectory, name+"-full.png"))
+		b.MustScreenshotFullPage(filepath.Join(*screenshotDirectory, name+".png"))
 	}
 }

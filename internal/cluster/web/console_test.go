@@ -2,8 +2,14 @@ package web
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -16,6 +22,7 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal/explain"
 	"github.com/kobaltline/twin/internal/rehearsal/report"
 	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
 )
 
@@ -63,13 +70,13 @@ func (c consoleTest) signalProcesses(processes []*localcluster.Process, signal s
 
 func TestSignIn(t *testing.T) {
 	c := startConsole(t, generateSmallFleet(t), localcluster.Options{ServerCount: 1, WorkerCount: 1})
-	if url := c.MustInfo().URL; strings.Contains(url, "sign-in") {
-		t.Errorf("the code stays in the URL %s", url)
+	if address := c.MustInfo().URL; strings.Contains(address, "sign-in") {
+		t.Errorf("the code stays in the URL %s", address)
 	}
 	c.clickText("Sign out")
 	c.loadURL(c.signInURL)
 	c.waitForText("[role=alert]", "has been used")
-	c.saveScreenshot("sign-in")
+	c.checkAppearance("sign-in")
 	c.enterText("input", "twin_wrong").MustType(input.Enter)
 	c.waitForText("[role=alert]", "unknown or revoked")
 
@@ -80,23 +87,60 @@ func TestSignIn(t *testing.T) {
 	c.waitForText("button:disabled", "Halt all rollouts")
 	clustertest.RunJSON[any](t, c.cluster, 0, "token", "revoke", viewer.ID)
 	c.waitForText("h1", "Sign in")
+	c.waitForText("[role=alert]", "unknown or revoked")
+	c.enterText("input", "“"+viewer.Token+"”").MustType(input.Enter)
+	c.waitForText("[role=alert]", `cannot contain the character "“"`)
+}
+
+// startLoadBalancer returns the URL of a proxy that sends each request to the next server.
+func (c consoleTest) startLoadBalancer() string {
+	servers := c.cluster.ListProcesses(pki.RoleServer)
+	authority := testsupport.RequireValue(os.ReadFile(filepath.Join(filepath.Dir(c.cluster.ClientConfigPath), "authority", "ca.pem")))
+	var requestCount atomic.Int64
+	balancer := httptest.NewTLSServer(&httputil.ReverseProxy{
+		Transport: client.NewTransport(testsupport.RequireValue(pki.NewTokenClientTLS(authority))),
+		Rewrite: func(request *httputil.ProxyRequest) {
+			request.SetURL(&url.URL{Scheme: "https", Host: servers[int(requestCount.Add(1))%len(servers)].Address})
+		},
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) },
+	})
+	c.t.Cleanup(balancer.Close)
+	return balancer.URL
+}
+
+func TestSignInLinkWorksOnceOnEveryServer(t *testing.T) {
+	c := startConsole(t, generateSmallFleet(t), localcluster.Options{WorkerCount: 1})
+	origins := []string{c.startLoadBalancer()}
+	for _, server := range c.cluster.ListProcesses(pki.RoleServer) {
+		origins = append(origins, "https://"+server.Address)
+	}
+	for index, origin := range origins {
+		_, fragment, _ := strings.Cut(clustertest.RunJSON[client.SignInLink](t, c.cluster, 0, "console").URL, "#")
+		c.loadURL(origin + "/#" + fragment)
+		c.waitForText("nav", "operator")
+		c.loadURL(origins[(index+1)%len(origins)] + "/#" + fragment)
+		c.waitForText("[role=alert]", "has been used")
+	}
+	rehearsal := c.rehearseSample("safe", 0, "--scenario=no-fault")
+	c.loadURL(origins[0] + "/#/rehearsals/" + rehearsal.ID + "/no-fault")
+	c.waitForCount(".chart canvas", 3)
 }
 
 func TestScenariosFillInLive(t *testing.T) {
 	c := startConsole(t, generateSmallFleet(t), localcluster.Options{ServerCount: 1})
-	c.waitForText("main", "No rehearsal is queued")
+	c.waitForText("main", "No submitted rehearsal is queued")
 	c.rehearseSample("safe", 0, "--detach", "--speed=60", "--partitions=2", "--scenario=no-fault", "--scenario=rollback")
 	c.waitForText("[aria-label=Queue] td", "running")
-	c.saveScreenshot("queue")
+	c.checkAppearance("queue")
 	c.clickText("Cluster")
 	c.waitForText("[aria-label='Longest-running tasks'] td", "rollback")
 	c.waitUntil(`() => document.querySelector("[aria-label='Longest-running tasks'] progress")?.value > 0`)
-	c.saveScreenshot("cluster")
+	c.checkAppearance("cluster")
 	c.clickText("Rehearsals")
 	c.Timeout(waitTimeout).MustElement("[aria-label=Queue] a").MustClick()
 	c.waitForCount("[data-status=running]", 2)
-	c.saveScreenshot("rehearsal-running")
-	c.clickText("Cancel rehearsal")
+	c.checkAppearance("rehearsal-running")
+	c.confirmAction("Cancel rehearsal")
 	c.waitForCount("[data-status='no verdict']", 2)
 
 	// With the workers paused, the page loads before the first verdict.
@@ -105,8 +149,21 @@ func TestScenariosFillInLive(t *testing.T) {
 	c.loadURL(c.cluster.WebURL + "/#/rehearsals/" + c.rehearseSample("safe", 0, "--detach").ID)
 	c.waitForCount("[data-status=queued], [data-status=running]", 50)
 	c.signalProcesses(workers, syscall.SIGCONT)
+	c.clickText("Show all scenarios")
 	c.waitForCount("[data-status=pass]", 50)
 	c.waitForText(".page-header .badge", "pass")
+
+	c.rehearseSample("safe", 0, "--scenario=no-fault")
+	c.clickText("Rehearsals")
+	c.enterText("[type=search]", "Passed partial")
+	c.waitForCount("[aria-label=Matches] tbody tr", 1)
+	c.waitForText(".badge.warning", "partial pass")
+	c.MustElement("[aria-label=Matches] a").MustClick()
+	c.waitForText("[aria-label='What to do']", "A rollout cannot start now")
+	c.MustEval(`() => history.back()`)
+	c.waitForCount("[aria-label=Matches] tbody tr", 1)
+	c.enterText("[type=search]", "failed")
+	c.waitForText("main", "No match")
 }
 
 func TestScenarioPageExplainsAFailure(t *testing.T) {
@@ -114,9 +171,17 @@ func TestScenarioPageExplainsAFailure(t *testing.T) {
 	harmful := c.rehearseSample("slow-start", 1)
 	failures := report.ListFailures(harmful)
 	c.clickText(harmful.ChangeName)
+	c.waitForText("[aria-label='Who is harmed']", failures[0].Violations[0].Service)
+	printed := string(report.RenderText(harmful))
+	for _, line := range c.MustElements(".answer li") {
+		if text := line.MustProperty("textContent").Str(); !strings.Contains(printed, "\n  "+text+"\n") {
+			t.Errorf("the page has the line %q, which the CLI's report lacks:\n%s", text, printed)
+		}
+	}
+	c.checkAppearance("rehearsal")
+	c.clickText("Show all scenarios")
 	c.waitForCount("[data-status=fail]", len(failures))
-	c.saveScreenshot("rehearsal")
-	c.MustElement("a[href*='/" + failures[0].Scenario + "/']").MustClick()
+	c.clickText("Watch it happen in " + failures[0].Scenario)
 	c.waitForText(".service-picker strong", failures[0].Violations[0].Service)
 	c.waitForCount(".chart canvas", 3)
 	c.waitForCount(".causal-graph polyline", len(failures[0].Interactions[0].Chain))
@@ -125,7 +190,7 @@ func TestScenarioPageExplainsAFailure(t *testing.T) {
 	for index, ablation := range clustertest.RunJSON[explain.Explanation](t, c.cluster, 0, "explain", harmful.ID).Ablations {
 		c.waitForText(fmt.Sprintf("[aria-label=Ablation] tr:nth-child(%d) .badge", index+1), string(ablation.Result))
 	}
-	c.saveScreenshot("scenario")
+	c.checkAppearance("scenario")
 
 	start := time.Now()
 	c.clickText("Play")
@@ -137,14 +202,20 @@ func TestScenarioPageExplainsAFailure(t *testing.T) {
 	}
 	c.clickText("Go to first divergence")
 	c.waitForCount(".timeline .future", 1)
-	c.saveScreenshot("playback")
+	c.checkAppearance("playback")
+
+	c.waitUntil(`() => location.hash.endsWith("?t=" + document.querySelector("[type=range]").value)`)
+	playbackTime := c.MustElement("[role=timer]").MustText()
+	c.loadURL(strings.Replace(c.MustEval(`() => location.href`).Str(), "/?t=", "/mistyped?t=", 1))
+	c.waitForText("[role=alert]", "mistyped")
+	c.waitForText("[role=timer]", playbackTime)
 
 	// The remaining worker may have to compute the control log, and one server of three is down.
 	c.signalProcesses(append(c.cluster.ListProcesses(pki.RoleWorker)[1:], c.cluster.ListProcesses(pki.RoleServer)[2]), syscall.SIGKILL)
 	link := c.MustElement("[aria-label='Affected services'] tr:last-child a")
 	service := link.MustText()
 	c.enterText(".service-picker input", service+"x").MustType(input.Enter)
-	c.waitForText("[role=alert]", "the fleet has no service")
+	c.waitForText("[role=alert]", fmt.Sprintf("the fleet has no service %q", service+"x"))
 	link.MustClick()
 	c.waitForText(".service-picker strong", service)
 	c.waitForCount("[role=alert]", 0)
@@ -152,6 +223,8 @@ func TestScenarioPageExplainsAFailure(t *testing.T) {
 	c.clickText("Cluster")
 	c.waitForText("dd", "2 of 3")
 	c.waitForCount("[aria-label=Workers] tbody tr", 1)
+	c.waitForText(".notice", c.cluster.ListProcesses(pki.RoleWorker)[1].Address)
+	c.waitForText(".notice", "1 server cannot vote: "+c.cluster.ListProcesses(pki.RoleServer)[2].Address)
 	c.signalProcesses(c.cluster.ListProcesses(pki.RoleServer)[:1], syscall.SIGKILL)
 	c.waitForText("[role=alert]", "This view is out of date")
 }

@@ -23,7 +23,7 @@ func signInToLargeCluster(tab browserTab) string {
 	status := api.Status{Leader: "server:1", Replicas: []api.Replica{{Address: "server:1", State: "leader"}}, Alarms: []api.Alarm{}, Quarantines: []api.Quarantine{}}
 	for index := range largeWorkerCount {
 		status.Workers = append(status.Workers, api.Worker{
-			Address: fmt.Sprintf("worker-%04d:1", index), Cores: 4, RunningTasks: index * index % 7 % 5, MemoryBytes: uint64(index) << 20,
+			Address: fmt.Sprintf("worker-%04d:1", index), Cores: 4, Load: float64(index*index%7%5) / 4, MemoryBytes: uint64(index) << 20,
 			Slowdown: 1, Snapshots: []string{strings.Repeat("0", 64)},
 		})
 	}
@@ -46,7 +46,7 @@ func TestClusterPageSortsAndFiltersThousandsOfWorkers(t *testing.T) {
 	tab := openBrowser(t)
 	tab.loadURL(signInToLargeCluster(tab) + "/#/cluster")
 	tab.waitForCount(".heat-map i", largeWorkerCount)
-	tab.saveScreenshot("cluster-large")
+	tab.checkAppearance("cluster-large")
 	tab.MustElement("select").MustSelect("Sort by memory")
 	tab.waitForText(rows+":first-child", "worker-3999")
 	tab.clickText("Next")
@@ -79,22 +79,24 @@ func (c consoleTest) logRehearsalLoadTimes(rehearsal api.Rehearsal) {
 	for _, verdict := range rehearsal.Verdicts {
 		scenarioURLs = append(scenarioURLs, rehearsalURL+"/"+verdict.Scenario)
 	}
-	c.logLoadTimes(rehearsal.ChangeName+": rehearsal", "[data-status]", repeatURL(rehearsalURL))
+	c.logLoadTimes(rehearsal.ChangeName+": rehearsal", ".answer", repeatURL(rehearsalURL))
 	c.logLoadTimes(rehearsal.ChangeName+": charts, first view", ".chart canvas", scenarioURLs)
 	c.logLoadTimes(rehearsal.ChangeName+": charts, second view", ".chart canvas", scenarioURLs[:5])
 }
 
-// BenchmarkPageLoad prints page load times on the reference fleet. Run it with -benchtime 1x.
+// BenchmarkPageLoad prints page load times on a busy fleet of 40,000 hosts. Run it with -benchtime 1x.
 func BenchmarkPageLoad(b *testing.B) {
 	const workerCount = 4
-	fleetDirectory := generateFleet(b, "--hosts=40000", "--services=3000", "--calls=60000")
+	fleetDirectory := generateFleet(b, "--profile=busy", "--hosts=40000")
 	c := startConsole(b, fleetDirectory, localcluster.Options{WorkerCount: workerCount, CoresPerWorker: max(2, runtime.GOMAXPROCS(0)/workerCount)})
 	b.Run("safe", func(*testing.B) { c.logRehearsalLoadTimes(c.rehearseSample("safe", 0)) })
 	b.Run("slow-start", func(*testing.B) { c.logRehearsalLoadTimes(c.rehearseSample("slow-start", 1)) })
 	b.Run("fleet-wide", func(*testing.B) { c.logRehearsalLoadTimes(c.rehearseSample("fleet-wide", 0)) })
 	b.Run("overview", func(*testing.B) {
-		c.logLoadTimes("queue", ".statistics", repeatURL(c.cluster.WebURL+"/#/rehearsals"))
+		c.logLoadTimes("queue", "[aria-label=Finished] td", repeatURL(c.cluster.WebURL+"/#/rehearsals"))
 		c.logLoadTimes("rollouts", ".empty:not(.loading)", repeatURL(c.cluster.WebURL+"/#/rollouts"))
+		c.logLoadTimes("services", "td", repeatURL(c.cluster.WebURL+"/#/services"))
+		c.logLoadTimes("service", "[aria-label='Current config'] td", repeatURL(c.cluster.WebURL+"/#/services/checkout"))
 		c.logLoadTimes("cluster", "[aria-label=Workers] td", repeatURL(c.cluster.WebURL+"/#/cluster"))
 		c.logLoadTimes("cluster, 4,000 mock workers", ".heat-map", repeatURL(signInToLargeCluster(c.browserTab)+"/#/cluster"))
 	})

@@ -1,11 +1,11 @@
 import { useLayoutEffect, useState } from "preact/hooks";
-import { sendRequest, storeToken } from "./api/request";
+import { getSignOutCause, sendRequest, storeToken } from "./api/request";
 import { Notice } from "./components/feedback";
 
 /** Signs in with the code of a link from `twin console`, or with a token that the user enters. */
 export function SignInPage({ code }: { code?: string }) {
   const [enteredToken, setEnteredToken] = useState("");
-  const [error, setError] = useState<Error>();
+  const [error, setError] = useState<Error | undefined>(getSignOutCause);
   const completeSignIn = (token: string) => {
     storeToken(token);
     if (code !== undefined) location.replace("#/");
@@ -21,7 +21,10 @@ export function SignInPage({ code }: { code?: string }) {
   const submitToken = (event: Event) => {
     event.preventDefault();
     const token = enteredToken.trim();
-    sendRequest("/v1/identity", { token }).then(() => completeSignIn(token), setError);
+    // A browser refuses to send a header with a curly quote, which would look like a network failure.
+    const [invalidCharacter] = token.match(/[^\w-]/u) ?? [];
+    if (invalidCharacter) setError(new Error(`A token cannot contain the character "${invalidCharacter}". Copy only the token.`));
+    else sendRequest("/v1/identity", { token }).then(() => completeSignIn(token), setError);
   };
   return (
     <form class="sign-in panel" onSubmit={submitToken}>

@@ -1,10 +1,20 @@
-import type { Change, Violation } from "./api/rehearsal";
+import type { Change, Edit, Violation } from "./api/rehearsal";
 
 const UNIT_SECONDS: Record<string, number> = { h: 3600, m: 60, s: 1, ms: 0.001 };
+const LISTED_NAME_COUNT = 6;
 const plainNumber = new Intl.NumberFormat("en", { maximumFractionDigits: 1 });
 const compactNumber = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 });
 const percentage = new Intl.NumberFormat("en", { style: "percent", maximumSignificantDigits: 3 });
-const dateAndTime = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "medium", hourCycle: "h23" });
+const dateAndTime = new Intl.DateTimeFormat(undefined, {
+  year: "numeric",
+  month: "short",
+  day: "numeric",
+  hour: "2-digit",
+  minute: "2-digit",
+  second: "2-digit",
+  hourCycle: "h23",
+  timeZoneName: "short",
+});
 
 export const formatNumber = (value: number) => plainNumber.format(value);
 export const formatCompact = (value: number) => compactNumber.format(value);
@@ -15,6 +25,15 @@ export const formatDigest = (digest: string) => digest.slice(0, 16);
 export const formatCount = (count: number, noun: string) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const formatChangeName = (source: { change: string; change_name: string }) =>
   source.change_name || formatDigest(source.change);
+
+export const formatIdentifier = (identifier: string) => identifier.replaceAll("_", " ");
+export const formatValue = (value: unknown) => (value == null ? "(unset)" : JSON.stringify(value));
+
+/** Lists the first of names, which are themselves the first of totalCount. */
+export function formatNames(names: string[], totalCount = names.length): string {
+  const listed = names.slice(0, LISTED_NAME_COUNT);
+  return listed.join(", ") + (totalCount > listed.length ? ` and ${formatNumber(totalCount - listed.length)} more` : "");
+}
 
 /** Converts a duration in Go syntax to seconds. */
 export function parseDuration(text: string): number {
@@ -55,14 +74,34 @@ export function formatMeasure(check: string, value: number): string {
   }
 }
 
+const CHECK_DESCRIPTIONS: Record<string, string> = {
+  failed_requests: "failed requests",
+  error_spike: "errors in the worst 5 minutes",
+  recovery: "errors in the last 30 minutes",
+  churn: "restarts and reimages by repair",
+  oscillation: "reversals of scaling direction",
+  cost: "host time",
+  rollout: "end of the staged push",
+  crash_containment: "hosts that a crashing value reaches",
+};
+
+export const describeCheck = (check: string) => CHECK_DESCRIPTIONS[check] ?? formatIdentifier(check);
+
 export function formatViolation({ service, check, candidate }: Violation): string {
-  return `${service || "fleet"}: ${check} ${formatMeasure(check, candidate)}`;
+  return `${service || "fleet"}, ${describeCheck(check)}: ${formatMeasure(check, candidate)}`;
 }
 
-export function formatChange({ services, set = {}, multiply = {} }: Change): string {
-  const edits = [
-    ...Object.entries(set).map(([key, value]) => `${key} = ${value}`),
+function formatEdit({ services, zones, set = {}, multiply = {}, unset = [] }: Edit): string {
+  const operations = [
+    ...Object.entries(set).map(([key, value]) => `${key} = ${formatValue(value)}`),
     ...Object.entries(multiply).map(([key, factor]) => `${key} × ${factor}`),
+    ...unset.map((key) => `unset ${key}`),
   ];
-  return `${edits.join(", ")} on ${Array.isArray(services) ? services.join(", ") : "all services"}`;
+  const scope = (Array.isArray(services) ? formatNames(services) : "all services") + (zones ? ` in ${formatNames(zones)}` : "");
+  return `${formatNames(operations) || "no edit"} on ${scope}`;
+}
+
+export function formatChange(change: Change): string {
+  const upgrades = Object.keys(change.controllers ?? {}).map((controller) => `a new ${controller}`);
+  return [...upgrades, ...(change.edits ?? [change]).map(formatEdit)].join("; ");
 }

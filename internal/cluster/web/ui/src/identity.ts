@@ -1,5 +1,14 @@
 import { createContext } from "preact";
-import type { Identity } from "./api/cluster";
+import { useContext } from "preact/hooks";
+import type { Identity, Role } from "./api/cluster";
+
+const ROLES_BY_RANK: Role[] = ["viewer", "proposer", "operator"];
 
 /** The signed-in user, once loaded. It only selects the buttons to enable: the server checks every request. */
 export const IdentityContext = createContext<Identity | undefined>(undefined);
+
+/** Reports whether the user has at least the required role. It is true until the identity has loaded. */
+export function useHasRole(required: Role): boolean {
+  const identity = useContext(IdentityContext);
+  return !identity || ROLES_BY_RANK.indexOf(identity.role) >= ROLES_BY_RANK.indexOf(required);
+}

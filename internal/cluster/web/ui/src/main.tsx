@@ -7,17 +7,23 @@ import { ClusterPage } from "./cluster/ClusterPage";
 import { IdentityContext } from "./identity";
 import { QueuePage } from "./rehearsals/QueuePage";
 import { RehearsalPage } from "./rehearsals/RehearsalPage";
+import { HaltProvider } from "./rollouts/HaltButton";
 import { RolloutListPage } from "./rollouts/RolloutListPage";
 import { RolloutPage } from "./rollouts/RolloutPage";
 import { useRoute, useWindowValue } from "./routing";
+import { ScanPage } from "./scan/ScanPage";
 import { ScenarioPage } from "./scenario/ScenarioPage";
+import { ServiceListPage } from "./services/ServiceListPage";
+import { ServicePage } from "./services/ServicePage";
 import { SignInPage } from "./SignInPage";
 
-const SECTION_TITLES = { rehearsals: "Rehearsals", rollouts: "Rollouts", cluster: "Cluster" };
+const SECTION_TITLES = { rehearsals: "Rehearsals", rollouts: "Rollouts", services: "Services", scan: "Scan", cluster: "Cluster" };
 
 function selectPage([section, id, scenario, service = ""]: string[]) {
   if (section === "cluster") return <ClusterPage />;
   if (section === "rollouts") return id ? <RolloutPage id={id} /> : <RolloutListPage />;
+  if (section === "services") return id ? <ServicePage name={id} /> : <ServiceListPage />;
+  if (section === "scan") return <ScanPage id={id} />;
   if (id && scenario) return <ScenarioPage rehearsalId={id} scenarioName={scenario} service={service} />;
   return id ? <RehearsalPage id={id} /> : <QueuePage />;
 }
@@ -26,6 +32,8 @@ function Layout({ route }: { route: string[] }) {
   const identity = useResource<Identity>("/v1/identity").data;
   const pageKey = route.slice(0, 3).join("/");
   useLayoutEffect(() => {
+    // The next Tab key then reaches the new page's first control.
+    document.querySelector("main")!.focus();
     scrollTo(0, 0);
   }, [pageKey]);
   return (
@@ -35,18 +43,24 @@ function Layout({ route }: { route: string[] }) {
           <img src="/assets/icon.svg" alt="" />
           twin
         </a>
-        {Object.entries(SECTION_TITLES).map(([section, title]) => (
-          <a href={`#/${section}`} aria-current={section === (route[0] || "rehearsals") ? "page" : undefined}>
-            {title}
-          </a>
-        ))}
+        <div class="sections">
+          {Object.entries(SECTION_TITLES).map(([section, title]) => (
+            <a href={`#/${section}`} aria-current={section === (route[0] || "rehearsals") ? "page" : undefined}>
+              {title}
+            </a>
+          ))}
+        </div>
         <span class="identity">
           {identity?.name}
           {identity?.name !== identity?.role && ` (${identity?.role})`}
         </span>
         <button onClick={() => storeToken(null)}>Sign out</button>
       </nav>
-      <main key={pageKey}>{selectPage(route)}</main>
+      <HaltProvider>
+        <main key={pageKey} tabIndex={-1}>
+          {selectPage(route)}
+        </main>
+      </HaltProvider>
     </IdentityContext.Provider>
   );
 }

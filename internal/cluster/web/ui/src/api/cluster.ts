@@ -1,12 +1,16 @@
 // The fields that the console reads of the cluster documents.
 import type { PendingScenario } from "./rehearsal";
+import type { Halt } from "./rollout";
+import type { HostDifferences } from "./service";
+
+export type Role = "viewer" | "proposer" | "operator";
 
 export interface Identity {
   name: string;
-  role: "viewer" | "proposer" | "operator";
+  role: Role;
 }
 
-export interface Status {
+export interface Status extends HostDifferences {
   replicas: { address: string; state: string; term: number; applied_index: number; waiting_for?: string }[];
   queue_depth: number;
   queued_tasks: number;
@@ -16,6 +20,10 @@ export interface Status {
   quarantines: { controller_digest: string; message: string }[];
   relays: unknown[] | null;
   agent_count: number;
+  disconnected?: { workers?: string[]; relays?: string[]; hosts?: string[]; host_count?: number };
+  duplicate_hosts?: string[];
+  halts: Halt[] | null;
+  expiring_certificates?: { role: string; name: string; expires_at: string }[];
   cpu_seconds: number;
   leader: string;
   error?: { message: string };
@@ -26,10 +34,10 @@ export interface Worker {
   cores: number;
   running_tasks: number;
   running_partitions: number;
+  load: number;
   memory_bytes: number;
   slowdown: number;
   draining?: boolean;
-  standby?: boolean;
 }
 
 export interface Activity {

@@ -1,4 +1,5 @@
 // The fields that the console reads of the rehearsal documents. Durations are strings in Go syntax.
+import type { Approval, KeyEdit } from "./rollout";
 
 export interface RehearsalSummary {
   id: string;
@@ -10,13 +11,45 @@ export interface RehearsalSummary {
   priority: string;
   submitted_at: string;
   scenario_count: number;
+  partial?: boolean;
   pending_count?: number;
   elapsed_seconds: number;
   cpu_seconds: number;
   error?: { message: string };
 }
 
+export interface RehearsalList {
+  rehearsals: RehearsalSummary[];
+  next_before?: number;
+}
+
+export interface RehearsalOverview {
+  tally: string;
+  sections: SummarySection[];
+  worst_scenario?: string;
+  cause?: Interaction;
+  stages: { budget: string; bake: string }[];
+  recording_end?: string;
+  callers?: string[];
+  admission?: Admission;
+}
+
+export interface SummarySection {
+  kind: "error" | "edits" | "harm" | "failure" | "remedy" | "evidence" | "missing";
+  title: string;
+  lines: string[];
+}
+
+export interface Admission {
+  refusal?: string;
+  needs_approval?: boolean;
+  approval?: Approval;
+  locking_rollouts?: string[];
+}
+
 export interface Rehearsal extends RehearsalSummary {
+  edits?: KeyEdit[];
+  evidence?: "modelled" | "bounded" | "unverified";
   missing_required: string[];
   verdicts: Verdict[];
   pending?: PendingScenario[];
@@ -34,8 +67,16 @@ export interface RehearsalInput {
   scenarios: Scenario[];
 }
 
-export interface Change {
-  services: string | string[];
+export interface Change extends Edit {
+  edits?: Edit[];
+  controllers?: Record<string, unknown>;
+  accept?: { service?: string; check: string; up_to: number }[];
+}
+
+export interface Edit {
+  services?: string | string[];
+  zones?: string[];
+  unset?: string[];
   set?: Record<string, unknown>;
   multiply?: Record<string, number>;
 }
@@ -56,6 +97,7 @@ export interface Verdict {
   violation_count: number;
   interactions: Interaction[];
   weaknesses?: { check: string; service: string; control: number }[];
+  weakness_count?: number;
   notes?: { message: string }[];
 }
 
@@ -106,6 +148,11 @@ export interface Ablation {
   result: "pass" | "fail";
   removes_failure: boolean;
   violations: Violation[];
+}
+
+/** A pass without all required scenarios allows no rollout, so it must not look like one that does. */
+export function getDisplayStatus({ status, partial }: RehearsalSummary): string {
+  return status === "pass" && partial ? "partial pass" : status;
 }
 
 export function hasEnded(rehearsal: RehearsalSummary): boolean {

@@ -1,3 +1,5 @@
+import { parseDocument } from "./json";
+
 const TOKEN_KEY = "twin-token";
 
 /** The name of the window event that follows a change of the stored token in this tab. */
@@ -17,12 +19,18 @@ export class ApiError extends Error {
   }
 }
 
+let signOutCause: ApiError | undefined;
+
+/** Returns the server's rejection of the stored token, if that is why the user is signed out. */
+export const getSignOutCause = () => signOutCause;
+
 export function loadToken(): string | null {
   return localStorage.getItem(TOKEN_KEY);
 }
 
 /** Stores the token, or signs out if it is null. Unlike a cookie, local storage is private to the server's port. */
-export function storeToken(token: string | null): void {
+export function storeToken(token: string | null, cause?: ApiError): void {
+  signOutCause = cause;
   if (token === null) localStorage.removeItem(TOKEN_KEY);
   else localStorage.setItem(TOKEN_KEY, token);
   dispatchEvent(new Event(TOKEN_EVENT));
@@ -36,6 +44,8 @@ export function encodeUrl(parts: TemplateStringsArray, ...values: (string | numb
 interface RequestOptions {
   /** A body makes the request a POST. */
   body?: object;
+  /** Requests with the same ID act once. */
+  requestId?: string;
   signal?: AbortSignal;
   token?: string | null;
 }
@@ -43,17 +53,22 @@ interface RequestOptions {
 /** Sends one API request. Every failure is an ApiError. If the server rejects the stored token, the user is signed out. */
 export async function sendRequest<Document>(
   path: string,
-  { body, signal, token = loadToken() }: RequestOptions = {},
+  { body, requestId, signal, token = loadToken() }: RequestOptions = {},
 ): Promise<Document> {
   let response, document;
   try {
-    const headers = { "Content-Type": "application/json", ...(token && { Authorization: `Bearer ${token}` }) };
+    const headers = {
+      "Content-Type": "application/json",
+      ...(token && { Authorization: `Bearer ${token}` }),
+      ...(requestId && { "Idempotency-Key": requestId }),
+    };
     response = await fetch(path, { method: body ? "POST" : "GET", headers, body: JSON.stringify(body), signal });
-    document = await response.json();
+    document = parseDocument(await response.text());
   } catch {
     throw new ApiError("unavailable", `server ${location.host} does not answer`);
   }
   if (response.ok) return document;
-  if (response.status === 401 && token !== null && token === loadToken()) storeToken(null);
-  throw new ApiError(document.error?.code ?? "unavailable", document.error?.message ?? `HTTP status ${response.status}`);
+  const error = new ApiError(document.error?.code ?? "unavailable", document.error?.message ?? `HTTP status ${response.status}`);
+  if (response.status === 401 && token !== null && token === loadToken()) storeToken(null, error);
+  throw error;
 }

@@ -3,6 +3,10 @@ import { type ApiError, sendRequest } from "./request";
 
 const RETRY_MILLISECONDS = 1000;
 const POLL_TIMEOUT_MILLISECONDS = 15_000;
+const REFRESH_EVENT = "twin-refresh";
+
+/** Makes every polled resource load at once, as after a request that changed something. */
+export const refreshResources = () => dispatchEvent(new Event(REFRESH_EVENT));
 
 /** The latest document of an API path, and the error of the latest request. Both are unset until the first response. */
 export interface Resource<Document> {
@@ -16,11 +20,14 @@ interface Polling<Document> {
   isFinal?: (document: Document) => boolean;
 }
 
-/** Loads path, retries transient errors, and polls while the tab is visible. Unmounting aborts the request. */
-export function useResource<Document>(path: string, polling?: Polling<Document>): Resource<Document> {
+/** Loads path if it is defined, retries transient errors, and polls while the tab is visible. Unmounting aborts the request. */
+export function useResource<Document>(path: string | undefined, polling?: Polling<Document>): Resource<Document> {
   const [state, setState] = useState<Resource<Document> & { path?: string }>({});
+  const [refreshCount, setRefreshCount] = useState(0);
   useLayoutEffect(() => {
+    if (!path) return;
     const controller = new AbortController();
+    if (polling) addEventListener(REFRESH_EVENT, () => setRefreshCount(refreshCount + 1), { signal: controller.signal });
     let timer: number | undefined;
     const scheduleLoad = (delay: number) => {
       timer = setTimeout(() => (document.hidden ? scheduleLoad(delay) : loadDocument()), delay);
@@ -43,6 +50,6 @@ export function useResource<Document>(path: string, polling?: Polling<Document>)
       controller.abort();
       clearTimeout(timer);
     };
-  }, [path]);
+  }, [path, refreshCount]);
   return state.path === path ? state : {};
 }

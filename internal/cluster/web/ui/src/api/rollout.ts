@@ -15,10 +15,50 @@ export interface RolloutSummary {
   target_host_count: number;
   updated_host_count: number;
   unhealthy_host_count: number;
+  halts: { id: string }[];
 }
 
 export interface Rollout extends RolloutSummary {
   stages: RolloutStage[];
+  edits?: KeyEdit[];
+  approval?: Approval;
+  next_stage_in_seconds?: number;
+  coming_stages?: { stage_count: number; host_count: number; bake_seconds: number }[];
+  health?: HealthCheck[];
+  unmeasured?: string[];
+  unchecked_host_count?: number;
+  host_problems?: { host: string; service: string; problem: string; error?: string }[];
+  host_problem_count?: number;
+}
+
+export interface KeyEdit {
+  service: string;
+  zone?: string;
+  key: string;
+  old?: unknown;
+  new?: unknown;
+}
+
+export interface Approval {
+  reason: string;
+  approved_by: string;
+  expires_at: string;
+}
+
+export interface HealthCheck {
+  check: string;
+  service?: string;
+  measured: number;
+  allowed: number;
+}
+
+export interface HistoryEvent {
+  time: string;
+  action: string;
+  actor: string;
+  rollout?: string;
+  rehearsal?: string;
+  detail?: string;
 }
 
 export interface RolloutStage {
@@ -29,6 +69,8 @@ export interface RolloutStage {
   confirmed_count: number;
   bake_seconds: number;
   started_at: string;
+  catch_up?: boolean;
+  hosts?: string[];
 }
 
 export interface Halt {
@@ -42,4 +84,13 @@ export interface Halt {
   confirmed_count: number;
   confirmed_hosts?: string[];
   unconfirmed_hosts?: string[];
+}
+
+export const isActive = ({ status }: RolloutSummary) => status === "running" || status === "halted";
+
+/** Distinguishes the running rollouts that do not simply advance. */
+export function getDisplayStatus({ status, direction, waiting_for: waitingFor }: RolloutSummary): string {
+  if (status !== "running") return status;
+  if (direction === "reverse") return waitingFor ? "rollback waiting" : "rolling back";
+  return waitingFor ? "waiting" : status;
 }

@@ -1,11 +1,12 @@
 import type { Activity, Status } from "../api/cluster";
 import { useResource } from "../api/resource";
-import { Badge, Loaded, Notice } from "../components/feedback";
+import { Badge, Loaded } from "../components/feedback";
 import { PageHeader, Panel, Statistics } from "../components/layout";
 import { type Column, Table } from "../components/Table";
-import { formatDigest, formatNumber } from "../format";
+import { formatNumber } from "../format";
 import { RateChart } from "./RateChart";
 import { RunningTasks } from "./RunningTasks";
+import { isVoting, Warnings } from "./Warnings";
 import { Workers } from "./Workers";
 
 const REPLICA_COLUMNS: Column<Status["replicas"][number]>[] = [
@@ -23,20 +24,10 @@ const REPLICA_COLUMNS: Column<Status["replicas"][number]>[] = [
 ];
 
 function ClusterSummary({ status, coreCount }: { status: Status; coreCount: number }) {
-  const votingCount = status.replicas.filter(({ state }) => state === "leader" || state === "follower").length;
+  const votingCount = status.replicas.filter(isVoting).length;
   return (
     <>
-      {status.error && <Notice severity="error">{status.error.message}</Notice>}
-      {status.alarms.map((alarm) => (
-        <Notice severity="error">
-          Determinism alarm for change {formatDigest(alarm.change)}: {alarm.message}
-        </Notice>
-      ))}
-      {status.quarantines.map((entry) => (
-        <Notice severity="error">
-          Controller {formatDigest(entry.controller_digest)} is quarantined: {entry.message}
-        </Notice>
-      ))}
+      <Warnings status={status} />
       {status.leader && (
         <Statistics
           values={{
@@ -76,7 +67,12 @@ export function ClusterPage() {
                   counter="events_executed"
                   color="--control"
                 />
-                <RateChart title="Rollbacks per second" document={activity.data} counter="rollbacks" color="--candidate" />
+                <RateChart
+                  title="Simulation rollbacks per second"
+                  document={activity.data}
+                  counter="rollbacks"
+                  color="--candidate"
+                />
               </div>
               <Panel title="Ledger replicas">
                 <Table columns={REPLICA_COLUMNS} rows={status.replicas} emptyText="No replica." />

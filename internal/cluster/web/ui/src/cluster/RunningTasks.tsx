@@ -15,7 +15,7 @@ const COLUMNS: Column<RunningTask>[] = [
   },
   { title: "Worker", renderCell: (row) => row.worker },
   {
-    title: "GVT of the current run",
+    title: "Progress of the current run",
     renderCell: (row) => <ProgressBar value={row.gvt_fraction} max={1} label={formatPercent(row.gvt_fraction)} />,
   },
   { title: "Peers", renderCell: (row) => row.peer_count, isNumeric: true },

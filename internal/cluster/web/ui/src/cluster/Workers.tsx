@@ -1,23 +1,21 @@
-import { useMemo, useState } from "preact/hooks";
+import { useMemo } from "preact/hooks";
 import type { Worker } from "../api/cluster";
 import { Badge, ProgressBar } from "../components/feedback";
 import { FilterInput, Panel } from "../components/layout";
 import { type Column, Table } from "../components/Table";
 import { formatNumber, formatPercent } from "../format";
+import { useUrlParameter } from "../routing";
 
 const PAGE_SIZE = 15;
 
-const getState = (worker: Worker) => (worker.draining ? "draining" : worker.standby ? "standby" : "ready");
-
-/** A task in a differential run occupies a core without hosting a partition. */
-const computeLoad = (worker: Worker) => Math.max(worker.running_tasks, worker.running_partitions) / worker.cores;
+const getState = (worker: Worker) => (worker.draining ? "draining" : "ready");
 
 const COLUMNS: Column<Worker>[] = [
   { title: "Address", renderCell: (row) => row.address },
   { title: "State", renderCell: (row) => <Badge status={getState(row)} /> },
   {
     title: "Load",
-    renderCell: (row) => <ProgressBar value={computeLoad(row)} max={1} label={formatPercent(computeLoad(row))} />,
+    renderCell: (row) => <ProgressBar value={row.load} max={1} label={formatPercent(row.load)} />,
   },
   { title: "Cores", renderCell: (row) => row.cores, isNumeric: true },
   { title: "Tasks", renderCell: (row) => row.running_tasks, isNumeric: true },
@@ -29,7 +27,7 @@ const COLUMNS: Column<Worker>[] = [
 /** Workers are sorted by descending key. The server lists them by address. */
 const SORT_KEYS: Record<string, (worker: Worker) => number> = {
   address: () => 0,
-  load: computeLoad,
+  load: (worker) => worker.load,
   memory: (worker) => worker.memory_bytes,
   slowdown: (worker) => worker.slowdown,
 };
@@ -38,7 +36,7 @@ function renderHeatMap(workers: Worker[], onSelect: (address: string) => void) {
   return (
     <div class="heat-map" onClick={(event) => onSelect((event.target as HTMLElement).title)}>
       {workers.map((worker) => (
-        <i title={worker.address} data-load={Math.ceil(3 * Math.min(1, computeLoad(worker)))} />
+        <i title={worker.address} data-load={Math.ceil(3 * Math.min(1, worker.load))} />
       ))}
     </div>
   );
@@ -46,8 +44,9 @@ function renderHeatMap(workers: Worker[], onSelect: (address: string) => void) {
 
 /** A table of workers and, if that has several pages, a heat map of every worker's load. */
 export function Workers({ workers }: { workers: Worker[] }) {
-  const [filter, setFilter] = useState("");
-  const [order, setOrder] = useState("address");
+  const [filter, setFilter] = useUrlParameter("q");
+  const [requestedOrder, setOrder] = useUrlParameter("sort");
+  const order = Object.hasOwn(SORT_KEYS, requestedOrder) ? requestedOrder : "address";
   const heatMap = useMemo(() => workers.length > PAGE_SIZE && renderHeatMap(workers, setFilter), [workers]);
   const getKey = SORT_KEYS[order]!;
   const rows = workers

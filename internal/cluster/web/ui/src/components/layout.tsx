@@ -1,5 +1,5 @@
 // Components that arrange a page.
-import type { ComponentChildren } from "preact";
+import { type ComponentChildren, createContext } from "preact";
 import { useEffect } from "preact/hooks";
 import { Badge } from "./feedback";
 
@@ -29,10 +29,13 @@ export function PageHeader({ title, status, description, breadcrumbs = [], child
         </div>
         {description && <p class="secondary">{description}</p>}
       </div>
-      {children}
+      <div class="toolbar actions">{children}</div>
     </header>
   );
 }
+
+/** The title of the enclosing Panel. */
+export const PanelContext = createContext("");
 
 export function Panel({ title, detail, children }: { title: string; detail?: ComponentChildren; children: ComponentChildren }) {
   return (
@@ -41,7 +44,7 @@ export function Panel({ title, detail, children }: { title: string; detail?: Com
         <h2>{title}</h2>
         <div class="secondary">{detail}</div>
       </header>
-      {children}
+      <PanelContext.Provider value={title}>{children}</PanelContext.Provider>
     </section>
   );
 }

@@ -1,11 +1,12 @@
-import { useState } from "preact/hooks";
-import { hasEnded, type RehearsalSummary } from "../api/rehearsal";
+import { useLayoutEffect } from "preact/hooks";
+import { getDisplayStatus, hasEnded, type RehearsalList, type RehearsalSummary } from "../api/rehearsal";
+import { encodeUrl } from "../api/request";
 import { useResource } from "../api/resource";
 import { Badge, Loaded, ProgressBar } from "../components/feedback";
-import { FilterInput, PageHeader, Panel, Statistics } from "../components/layout";
+import { FilterInput, PageHeader, Panel } from "../components/layout";
 import { type Column, Table } from "../components/Table";
 import { formatChangeName, formatDigest, formatDuration, formatNumber, formatTimestamp } from "../format";
-import { getRehearsalUrl } from "../routing";
+import { getRehearsalUrl, useUrlParameter } from "../routing";
 
 const LIST_LIMIT = 1024;
 
@@ -17,34 +18,32 @@ function renderScenarioCount(rehearsal: RehearsalSummary) {
 
 const COLUMNS: Column<RehearsalSummary>[] = [
   { title: "Change", renderCell: (row) => <a href={getRehearsalUrl(row.id)}>{formatChangeName(row)}</a> },
-  { title: "Status", renderCell: (row) => <Badge status={row.status} /> },
+  { title: "Status", renderCell: (row) => <Badge status={getDisplayStatus(row)} /> },
   { title: "Scenarios", renderCell: renderScenarioCount },
   { title: "ID", renderCell: (row) => <code>{formatDigest(row.id)}</code> },
   { title: "Submitter", renderCell: (row) => row.submitter },
-  { title: "Priority", renderCell: (row) => row.priority },
+  { title: "Priority", renderCell: (row) => row.priority, isSecondary: true },
   { title: "Submitted", renderCell: (row) => formatTimestamp(row.submitted_at) },
-  { title: "Elapsed", renderCell: (row) => formatDuration(row.elapsed_seconds), isNumeric: true },
-  { title: "Core-seconds", renderCell: (row) => formatNumber(row.cpu_seconds), isNumeric: true },
+  { title: "Elapsed", renderCell: (row) => formatDuration(row.elapsed_seconds), isNumeric: true, isSecondary: true },
+  { title: "Core-seconds", renderCell: (row) => formatNumber(row.cpu_seconds), isNumeric: true, isSecondary: true },
 ];
 
-function RehearsalTables({ rehearsals }: { rehearsals: RehearsalSummary[] }) {
-  const countStatus = (status: string) => formatNumber(rehearsals.filter((rehearsal) => rehearsal.status === status).length);
+/** With isSubset, rehearsals omits some of the newest ones, so an empty table says nothing about the queue. */
+function RehearsalTables({ rehearsals, isSubset }: { rehearsals: RehearsalSummary[]; isSubset: boolean }) {
+  if (isSubset) {
+    return (
+      <Panel title="Matches" detail="newest first">
+        <Table columns={COLUMNS} rows={rehearsals} emptyText="No match." />
+      </Panel>
+    );
+  }
   return (
     <>
-      <Statistics
-        values={{
-          Running: countStatus("running"),
-          Queued: countStatus("queued"),
-          Passed: countStatus("pass"),
-          Failed: countStatus("fail"),
-          Incomplete: countStatus("incomplete"),
-        }}
-      />
       <Panel title="Queue" detail="oldest first">
         <Table
           columns={COLUMNS}
           rows={rehearsals.filter((rehearsal) => !hasEnded(rehearsal)).reverse()}
-          emptyText="No rehearsal is queued or running."
+          emptyText="No submitted rehearsal is queued or running."
         />
       </Panel>
       <Panel title="Finished" detail="newest first">
@@ -59,21 +58,40 @@ function RehearsalTables({ rehearsals }: { rehearsals: RehearsalSummary[] }) {
 }
 
 export function QueuePage() {
-  const list = useResource<{ rehearsals: RehearsalSummary[] }>(`/v1/rehearsals?limit=${LIST_LIMIT}`, {
-    intervalMilliseconds: 1500,
-  });
-  const [filter, setFilter] = useState("");
-  const matchesFilter = ({ id, change_name, submitter, status }: RehearsalSummary) =>
-    `${id} ${change_name} ${submitter} ${status}`.toLowerCase().includes(filter.toLowerCase());
+  const [query, setQuery] = useUrlParameter("q");
+  const [before, setBefore] = useUrlParameter("before");
+  const [gate, setGate] = useUrlParameter("gate");
+  const isSubset = Boolean(query.trim() || before);
+  const list = useResource<RehearsalList>(
+    encodeUrl`/v1/rehearsals/search?q=${query}&before=${before}&gate=${gate}&limit=${LIST_LIMIT}`,
+    { intervalMilliseconds: isSubset ? 5000 : 1500 },
+  );
+  // One request searches a bounded range. A range without a match is skipped.
+  const nextBefore = list.data?.next_before;
+  const isSkipping = Boolean(nextBefore) && list.data?.rehearsals.length === 0;
+  useLayoutEffect(() => {
+    if (isSkipping) setBefore(String(nextBefore));
+  }, [isSkipping, nextBefore]);
+  const changeQuery = (value: string) => {
+    setBefore("");
+    setQuery(value);
+  };
   return (
     <>
-      <PageHeader
-        title="Rehearsals"
-        description={list.data?.rehearsals.length === LIST_LIMIT && `The newest ${formatNumber(LIST_LIMIT)}`}
-      >
-        <FilterInput label="Change, submitter, status or ID" value={filter} onChange={setFilter} />
+      <PageHeader title="Rehearsals">
+        <label class="secondary">
+          <input type="checkbox" checked={gate === "true"} onChange={() => setGate(gate === "true" ? "" : "true")} /> Include
+          those of rollout stages
+        </label>
+        <FilterInput label="Name, service, key, submitter, status" value={query} onChange={changeQuery} />
       </PageHeader>
-      <Loaded resource={list}>{({ rehearsals }) => <RehearsalTables rehearsals={rehearsals.filter(matchesFilter)} />}</Loaded>
+      <Loaded resource={isSkipping ? {} : list}>
+        {({ rehearsals }) => <RehearsalTables rehearsals={rehearsals} isSubset={isSubset} />}
+      </Loaded>
+      <div class="toolbar">
+        {before && <button onClick={() => setBefore("")}>Show the newest</button>}
+        {nextBefore && <button onClick={() => setBefore(String(nextBefore))}>Search older rehearsals</button>}
+      </div>
     </>
   );
 }

@@ -1,65 +1,57 @@
-import { useContext, useState } from "preact/hooks";
-import { hasEnded, type Rehearsal } from "../api/rehearsal";
-import { encodeUrl, sendRequest } from "../api/request";
-import { Loaded, Notice } from "../components/feedback";
-import { PageHeader, Statistics } from "../components/layout";
-import {
-  formatChange,
-  formatChangeName,
-  formatCount,
-  formatDigest,
-  formatDuration,
-  formatNumber,
-  formatTimestamp,
-} from "../format";
+import { useContext } from "preact/hooks";
+import { getDisplayStatus, hasEnded, type Rehearsal, type RehearsalOverview } from "../api/rehearsal";
+import { encodeUrl } from "../api/request";
+import { useResource } from "../api/resource";
+import { ActionButton } from "../components/ActionButton";
+import { Loaded } from "../components/feedback";
+import { PageHeader } from "../components/layout";
+import { formatChangeName, formatDigest, formatTimestamp } from "../format";
 import { IdentityContext } from "../identity";
+import { useUrlParameter } from "../routing";
+import { Answer } from "./Answer";
 import { ScenarioGrid } from "./ScenarioGrid";
 import { type RehearsalDocuments, useRehearsal } from "./useRehearsal";
 
 function CancelButton({ rehearsal }: { rehearsal: Rehearsal }) {
-  const identity = useContext(IdentityContext);
-  const [error, setError] = useState<Error>();
-  const isAllowed = identity?.role === "operator" || (identity?.role === "proposer" && identity.name === rehearsal.submitter);
-  if (!isAllowed || hasEnded(rehearsal)) return null;
+  const isSubmitter = useContext(IdentityContext)?.name === rehearsal.submitter;
   return (
-    <>
-      {error && <Notice severity="error">{error.message}</Notice>}
-      <button onClick={() => sendRequest(encodeUrl`/v1/rehearsals/${rehearsal.id}/cancel`, { body: {} }).catch(setError)}>
-        Cancel rehearsal
-      </button>
-    </>
+    <ActionButton
+      label="Cancel rehearsal"
+      requiredRole={isSubmitter ? "proposer" : "operator"}
+      path={encodeUrl`/v1/rehearsals/${rehearsal.id}/cancel`}
+    >
+      <p>The rehearsal ends without an answer, and {rehearsal.submitter} has to submit the change again.</p>
+    </ActionButton>
   );
 }
 
 function RehearsalDetails({ rehearsal, input }: RehearsalDocuments) {
-  const failedCount = rehearsal.verdicts.filter((verdict) => verdict.result === "fail").length;
-  const missingCount = rehearsal.missing_required.length;
+  // The server ignores the query. It discards the summary of the unfinished rehearsal at the moment that it ends.
+  const overview = useResource<RehearsalOverview>(
+    encodeUrl`/v1/rehearsals/${rehearsal.id}/summary?ended=${String(hasEnded(rehearsal))}`,
+    { intervalMilliseconds: 2000, isFinal: ({ admission }) => hasEnded(rehearsal) && !admission },
+  );
+  const [scenarios, setScenarios] = useUrlParameter("scenarios");
+  const hasAnswer = rehearsal.status === "pass" || rehearsal.status === "fail";
   return (
     <>
       <PageHeader
         title={formatChangeName(rehearsal)}
-        status={rehearsal.status}
+        status={getDisplayStatus(rehearsal)}
         breadcrumbs={[{ title: "Rehearsals", url: "#/" }]}
-        description={<code>{formatChange(input.change)}</code>}
+        description={overview.data?.tally}
       >
-        <CancelButton rehearsal={rehearsal} />
+        {!hasEnded(rehearsal) && <CancelButton rehearsal={rehearsal} />}
       </PageHeader>
-      {rehearsal.error && <Notice severity="warning">{rehearsal.error.message}</Notice>}
-      {rehearsal.status === "pass" && missingCount > 0 && (
-        <Notice severity="warning">
-          This rehearsal does not allow a rollout: it has no verdict for {formatCount(missingCount, "required scenario")}.
-        </Notice>
+      <Loaded resource={overview}>{(loaded) => <Answer rehearsal={rehearsal} input={input} overview={loaded} />}</Loaded>
+      {hasAnswer && (
+        <div class="toolbar">
+          <button aria-expanded={Boolean(scenarios)} onClick={() => setScenarios(scenarios ? "" : "all")}>
+            {scenarios ? "Hide" : "Show"} all scenarios
+          </button>
+        </div>
       )}
-      <Statistics
-        values={{
-          Passed: rehearsal.verdicts.length - failedCount,
-          Failed: failedCount,
-          "Without a verdict": rehearsal.scenario_count - rehearsal.verdicts.length,
-          Elapsed: formatDuration(rehearsal.elapsed_seconds),
-          "Core-seconds": formatNumber(rehearsal.cpu_seconds),
-        }}
-      />
-      <ScenarioGrid rehearsal={rehearsal} input={input} />
+      {(!hasAnswer || scenarios) && <ScenarioGrid rehearsal={rehearsal} input={input} />}
       <p class="secondary">
         Rehearsal <code>{rehearsal.id}</code> on snapshot <code>{formatDigest(rehearsal.snapshot)}</code>, submitted by{" "}
         {rehearsal.submitter} on {formatTimestamp(rehearsal.submitted_at)} with {rehearsal.priority} priority.

@@ -1,49 +1,85 @@
-import { useContext, useState } from "preact/hooks";
+import { type ComponentChildren, createContext } from "preact";
+import { useContext, useRef, useState } from "preact/hooks";
 import { type ApiError, sendRequest } from "../api/request";
+import { refreshResources } from "../api/resource";
 import { Notice } from "../components/feedback";
-import { IdentityContext } from "../identity";
+import { useHasRole } from "../identity";
 
 const RETRY_MILLISECONDS = 500;
 const ATTEMPT_TIMEOUT_MILLISECONDS = 5000;
+/** No attempt starts later, because a halt that arrives after the incident would stop rollouts that someone has resumed. */
+const RETRY_PERIOD_MILLISECONDS = 8000;
+/** A click this soon after the previous one is part of a double click. */
+const DOUBLE_CLICK_MILLISECONDS = 1000;
 
-/** Halts one rollout, or all of them without rolloutId. It asks for no confirmation: a halt is urgent, and a resume undoes it. */
-export function HaltButton({ rolloutId }: { rolloutId?: string }) {
-  const isViewer = useContext(IdentityContext)?.role === "viewer";
-  const [isSending, setIsSending] = useState(false);
-  const [error, setError] = useState<ApiError>();
-  // Retries repeat the halt's ID, so they act once.
-  const sendHalt = async (id: string) => {
-    setIsSending(true);
-    const body = rolloutId ? { id, rollout: rolloutId } : { id, all: true };
-    const failure = await sendRequest("/v1/halts", { body, signal: AbortSignal.timeout(ATTEMPT_TIMEOUT_MILLISECONDS) }).then(
+/** A halt that is not known to be committed. */
+interface UnconfirmedHalt {
+  isSending: boolean;
+  error?: ApiError;
+}
+
+/** The keys of halts, and the argument of sendHalt, are rollout IDs. The empty one stands for all rollouts. */
+const HaltContext = createContext({ halts: {} as Record<string, UnconfirmedHalt | undefined>, sendHalt: (_scope: string) => {} });
+
+/** Returns the last error, or undefined once the halt is committed. Retries repeat the halt's ID, so they act once. */
+async function deliverHalt(scope: string, onRetry: (error: ApiError) => void): Promise<ApiError | undefined> {
+  const body = { id: crypto.randomUUID(), ...(scope ? { rollout: scope } : { all: true }) };
+  const deadline = Date.now() + RETRY_PERIOD_MILLISECONDS;
+  for (;;) {
+    const error = await sendRequest("/v1/halts", { body, signal: AbortSignal.timeout(ATTEMPT_TIMEOUT_MILLISECONDS) }).then(
       () => undefined,
       (cause: ApiError) => cause,
     );
-    setError(failure);
-    if (failure?.isRetryable) setTimeout(() => sendHalt(id), RETRY_MILLISECONDS);
-    else setIsSending(false);
+    if (!error?.isRetryable) return error;
+    onRetry(error);
+    await new Promise((resolve) => setTimeout(resolve, RETRY_MILLISECONDS));
+    if (Date.now() > deadline) return error;
+  }
+}
+
+/** Sends the halts of the HaltButtons inside it, and shows the unconfirmed ones above every page. */
+export function HaltProvider({ children }: { children: ComponentChildren }) {
+  const [halts, setHalts] = useState<Record<string, UnconfirmedHalt | undefined>>({});
+  const clickTimes = useRef(new Map<string, number>());
+  const updateHalt = (scope: string, halt?: UnconfirmedHalt) => setHalts((previous) => ({ ...previous, [scope]: halt }));
+  const sendHalt = async (scope: string) => {
+    if (performance.now() - (clickTimes.current.get(scope) ?? -Infinity) < DOUBLE_CLICK_MILLISECONDS) return;
+    clickTimes.current.set(scope, performance.now());
+    updateHalt(scope, { isSending: true });
+    const error = await deliverHalt(scope, (cause) => updateHalt(scope, { isSending: true, error: cause }));
+    updateHalt(scope, error && { isSending: false, error });
+    refreshResources();
   };
+  const renderNotice = (scope: string, { isSending, error }: UnconfirmedHalt) =>
+    error && (
+      <Notice severity="error">
+        The halt of {scope ? `rollout ${scope}` : "all rollouts"} is not confirmed: {error.message}.{" "}
+        {isSending ? "Retrying." : "This page no longer sends it."} <code>twin halt</code> tries every server.{" "}
+        {!isSending && <button onClick={() => updateHalt(scope)}>Dismiss</button>}
+      </Notice>
+    );
   return (
-    <>
-      {error && (
-        <Notice severity="error">
-          The halt is not committed: {error.message}.
-          {error.isRetryable && (
-            <>
-              {" "}
-              Retrying; <code>twin halt</code> also reaches the other servers.
-            </>
-          )}
-        </Notice>
-      )}
-      <button
-        class="danger"
-        disabled={isViewer || isSending}
-        title={isViewer ? "Halting needs the proposer role" : undefined}
-        onClick={() => sendHalt(crypto.randomUUID())}
-      >
-        {isSending ? "Halting…" : rolloutId ? "Halt rollout" : "Halt all rollouts"}
-      </button>
-    </>
+    <HaltContext.Provider value={{ halts, sendHalt }}>
+      <div class="banner">{Object.entries(halts).map(([scope, halt]) => halt && renderNotice(scope, halt))}</div>
+      {children}
+    </HaltContext.Provider>
+  );
+}
+
+/** Halts one rollout, or all of them without rolloutId. It asks for no confirmation: a halt is urgent, and a resume undoes it. */
+export function HaltButton({ rolloutId = "" }: { rolloutId?: string }) {
+  const hasRole = useHasRole("proposer");
+  const { halts, sendHalt } = useContext(HaltContext);
+  const isSending = halts[rolloutId]?.isSending;
+  const label = rolloutId ? "Halt rollout" : "Halt all rollouts";
+  return (
+    <button
+      class="danger"
+      disabled={!hasRole || isSending}
+      title={hasRole ? undefined : "Halting needs the proposer role"}
+      onClick={() => sendHalt(rolloutId)}
+    >
+      {isSending ? "Halting…" : label}
+    </button>
   );
 }

@@ -1,30 +1,12 @@
 import { useState } from "preact/hooks";
 import { encodeUrl } from "../api/request";
 import { useResource } from "../api/resource";
-import type { Halt } from "../api/rollout";
-import { Badge, Loaded, ProgressBar } from "../components/feedback";
+import type { Halt, RolloutSummary } from "../api/rollout";
+import { ActionButton } from "../components/ActionButton";
+import { Badge, Loaded, Notice, ProgressBar } from "../components/feedback";
 import { Panel } from "../components/layout";
-import { formatDigest, formatNumber, formatTimestamp } from "../format";
-
-const LISTED_HOST_COUNT = 500;
-
-function HostList({ title, hosts = [], totalCount }: { title: string; hosts?: string[]; totalCount: number }) {
-  return (
-    <div>
-      <h3>
-        {title} ({formatNumber(totalCount)})
-      </h3>
-      <ul class="hosts" aria-label={title}>
-        {hosts.map((host) => (
-          <li>
-            <code>{host}</code>
-          </li>
-        ))}
-        {totalCount > hosts.length && <li>and {formatNumber(totalCount - hosts.length)} more</li>}
-      </ul>
-    </div>
-  );
-}
+import { formatChangeName, formatDigest, formatNames, formatNumber, formatTimestamp } from "../format";
+import { HostList, LISTED_HOST_COUNT } from "./HostList";
 
 function Confirmations({ haltId }: { haltId: string }) {
   const progress = useResource<Halt>(encodeUrl`/v1/halts/${haltId}?limit=${LISTED_HOST_COUNT}`, { intervalMilliseconds: 1000 });
@@ -40,13 +22,39 @@ function Confirmations({ haltId }: { haltId: string }) {
   );
 }
 
-function HaltPanel({ halt, isInitiallyOpen }: { halt: Halt; isInitiallyOpen: boolean }) {
+function ResumeButton({ halt }: { halt: Halt }) {
+  return (
+    <ActionButton
+      label={halt.rollout ? "Resume" : "Resume all"}
+      requiredRole="operator"
+      path={halt.rollout ? encodeUrl`/v1/rollouts/${halt.rollout}/resume` : "/v1/rollouts/resume"}
+      body={{ halts: [halt.id] }}
+    >
+      <p>This clears the halt by {halt.created_by}. Hosts change again unless another halt stops them.</p>
+    </ActionButton>
+  );
+}
+
+/** A revert exempts its rollback from the halts that were in force. */
+function isExempt(rollout: RolloutSummary, halt: Halt): boolean {
+  return (
+    (halt.all || halt.rollout === rollout.id) && halt.committed && rollout.status === "running" && rollout.direction === "reverse"
+  );
+}
+
+function HaltPanel({ halt, rollouts, isInitiallyOpen }: { halt: Halt; rollouts: RolloutSummary[]; isInitiallyOpen: boolean }) {
   const [isOpen, setIsOpen] = useState(isInitiallyOpen);
+  const exemptNames = rollouts.filter((rollout) => isExempt(rollout, halt)).map(formatChangeName);
   return (
     <Panel
       title={halt.rollout ? `Halt of rollout ${formatDigest(halt.rollout)}` : "Halt of all rollouts"}
       detail={halt.created_at && `by ${halt.created_by} on ${formatTimestamp(halt.created_at)}`}
     >
+      {exemptNames.length > 0 && (
+        <Notice severity="warning">
+          This halt does not stop the rollback of {formatNames(exemptNames)}: those hosts are changing. A new halt would stop it.
+        </Notice>
+      )}
       <div class="toolbar">
         {halt.committed ? <Badge status="committed" severity="success" /> : <Badge status="not committed" severity="error" />}
         <ProgressBar
@@ -57,17 +65,15 @@ function HaltPanel({ halt, isInitiallyOpen }: { halt: Halt; isInitiallyOpen: boo
         <button aria-expanded={isOpen} onClick={() => setIsOpen(!isOpen)}>
           {isOpen ? "Hide agents" : "Show agents"}
         </button>
-        <span class="secondary">
-          To clear it: <code>twin rollout resume {halt.rollout ?? "--all"}</code>
-        </span>
+        {halt.committed && <ResumeButton halt={halt} />}
       </div>
       {isOpen && <Confirmations haltId={halt.id} />}
     </Panel>
   );
 }
 
-/** The halts that apply to one rollout, or to any without rolloutId. */
-export function Halts({ rolloutId }: { rolloutId?: string }) {
+/** The halts that apply to one rollout, or to any without rolloutId. rollouts holds those that the page has loaded. */
+export function Halts({ rolloutId, rollouts }: { rolloutId?: string; rollouts: RolloutSummary[] }) {
   const list = useResource<{ halts: Halt[] }>("/v1/halts", { intervalMilliseconds: 500 });
   const appliesToRollout = (halt: Halt) => !rolloutId || halt.all || halt.rollout === rolloutId;
   if (!list.data && !list.error) return null;
@@ -76,7 +82,7 @@ export function Halts({ rolloutId }: { rolloutId?: string }) {
       {({ halts }) =>
         halts
           .filter(appliesToRollout)
-          .map((halt) => <HaltPanel key={halt.id} halt={halt} isInitiallyOpen={halt.rollout === rolloutId} />)
+          .map((halt) => <HaltPanel key={halt.id} halt={halt} rollouts={rollouts} isInitiallyOpen={halt.rollout === rolloutId} />)
       }
     </Loaded>
   );

@@ -1,51 +1,54 @@
 import { encodeUrl } from "../api/request";
 import { useResource } from "../api/resource";
-import type { Rollout } from "../api/rollout";
-import { Badge, Loaded, Notice, ProgressBar } from "../components/feedback";
-import { PageHeader, Panel, Statistics } from "../components/layout";
-import { Table } from "../components/Table";
-import { formatChangeName, formatDigest, formatDuration, formatNumber, formatTimestamp } from "../format";
+import { getDisplayStatus, isActive, type Rollout } from "../api/rollout";
+import { Loaded, Notice } from "../components/feedback";
+import { PageHeader, Statistics } from "../components/layout";
+import { formatChangeName, formatCount, formatDigest, formatDuration, formatNumber, formatTimestamp } from "../format";
 import { getRehearsalUrl } from "../routing";
 import { HaltButton } from "./HaltButton";
 import { Halts } from "./Halts";
+import { History } from "./History";
+import { RolloutActions } from "./RolloutActions";
+import { Edits, Health, HostProblems, Stages } from "./tables";
 
-const isActive = (rollout: Rollout) => rollout.status === "running" || rollout.status === "halted";
+function describeNextStep({ status, waiting_for: waitingFor, next_stage_in_seconds: seconds }: Rollout): string {
+  if (status === "halted") return "after a resume";
+  if (status !== "running") return "none";
+  if (seconds) return `in ${formatDuration(Math.ceil(seconds))}`;
+  return waitingFor ? "waiting" : "due";
+}
 
 function RolloutDetails({ rollout }: { rollout: Rollout }) {
-  const currentStage = isActive(rollout) ? rollout.stages.at(-1) : undefined;
+  const { approval, unchecked_host_count: uncheckedCount } = rollout;
   return (
     <>
       {rollout.reason && <Notice severity="warning">{rollout.reason}</Notice>}
-      {rollout.waiting_for && <Notice severity="info">The next stage waits for {rollout.waiting_for}</Notice>}
+      {rollout.waiting_for && <Notice severity="warning">The next stage waits for {rollout.waiting_for}</Notice>}
+      {uncheckedCount && (
+        <Notice severity="warning">
+          No health command on {formatCount(uncheckedCount, "host")}: a successful reload and heartbeats are the only evidence.
+        </Notice>
+      )}
       <Statistics
         values={{
-          "Target hosts": formatNumber(rollout.target_host_count),
-          "Updated hosts": formatNumber(rollout.updated_host_count),
+          "Updated hosts": `${formatNumber(rollout.updated_host_count)} of ${formatNumber(rollout.target_host_count)}`,
           "Unhealthy hosts": formatNumber(rollout.unhealthy_host_count),
           Direction: rollout.direction,
+          [rollout.coming_stages ? "Next stage" : "Next step"]: describeNextStep(rollout),
         }}
       />
-      <Panel title="Stages" detail="newest first">
-        <Table
-          rows={rollout.stages.toReversed()}
-          emptyText="No stage has started."
-          columns={[
-            {
-              title: "Stage",
-              renderCell: (row) => (
-                <>
-                  {row.index} {row === currentStage && <Badge status="current" />}
-                </>
-              ),
-            },
-            { title: "Direction", renderCell: (row) => row.direction },
-            { title: "Budget used (hosts)", renderCell: (row) => <ProgressBar value={row.host_count} max={row.budget} /> },
-            { title: "Applied", renderCell: (row) => <ProgressBar value={row.confirmed_count} max={row.host_count} /> },
-            { title: "Started", renderCell: (row) => formatTimestamp(row.started_at) },
-            { title: "Bake", renderCell: (row) => formatDuration(row.bake_seconds), isNumeric: true },
-          ]}
-        />
-      </Panel>
+      <div class="columns">
+        <Edits rollout={rollout} />
+        <Health rollout={rollout} />
+      </div>
+      <HostProblems rollout={rollout} />
+      <Stages rollout={rollout} />
+      <History rolloutId={rollout.id} />
+      {approval && (
+        <Notice severity="info">
+          The start was approved by {approval.approved_by}: {approval.reason}
+        </Notice>
+      )}
     </>
   );
 }
@@ -65,13 +68,14 @@ export function RolloutPage({ id }: { id: string }) {
     <>
       <PageHeader
         title={rollout ? formatChangeName(rollout) : formatDigest(id)}
-        status={rollout?.status}
+        status={rollout && getDisplayStatus(rollout)}
         description={description}
         breadcrumbs={[{ title: "Rollouts", url: "#/rollouts" }]}
       >
+        {rollout && <RolloutActions rollout={rollout} />}
         {canHalt && <HaltButton rolloutId={id} />}
       </PageHeader>
-      {canHalt && <Halts rolloutId={id} />}
+      {canHalt && <Halts rolloutId={id} rollouts={rollout ? [rollout] : []} />}
       <Loaded resource={resource}>{(loaded) => <RolloutDetails rollout={loaded} />}</Loaded>
     </>
   );

@@ -5,7 +5,7 @@ import { Badge } from "../components/feedback";
 import { Panel } from "../components/layout";
 import { type Column, Table } from "../components/Table";
 import { formatViolation } from "../format";
-import { CONTROLLERS } from "./controllers";
+import { CONTROLLERS } from "../controllers";
 
 const FROZEN_SETS = [...CONTROLLERS.map((controller) => [controller]), CONTROLLERS];
 
@@ -25,10 +25,11 @@ const COLUMNS: Column<Row>[] = [
 function summarizeAblations(rows: Row[]): string {
   if (rows.some(({ data }) => !data)) return "Each row is a new verdict, which a worker computes.";
   const necessary = rows.filter(({ data, frozen }) => data?.removes_failure && frozen.length === 1);
-  if (necessary.length > 0) return `Necessary for the failure: ${necessary.map(({ frozen }) => frozen[0]).join(", ")}.`;
+  if (necessary.length > 0)
+    return `Necessary for the failure in this scenario: ${necessary.map(({ frozen }) => frozen[0]).join(", ")}.`;
   return rows.at(-1)?.data?.removes_failure
-    ? "The controllers cause the failure in more than one way: freezing one is not enough."
-    : "The change does harm even without any controller.";
+    ? "In this scenario, the controllers cause the failure in more than one way: freezing one is not enough."
+    : "In this scenario, the change does harm even without any controller.";
 }
 
 export function AblationTable({ rehearsalId, scenarioName }: { rehearsalId: string; scenarioName: string }) {
@@ -38,7 +39,7 @@ export function AblationTable({ rehearsalId, scenarioName }: { rehearsalId: stri
     ...useResource<Ablation>(encodeUrl`/v1/rehearsals/${rehearsalId}/ablation?scenario=${scenarioName}&frozen=${frozen.join()}`),
   }));
   return (
-    <Panel title="Ablation" detail="the scenario again, with controllers frozen in both runs">
+    <Panel title="Ablation" detail="the scenario again, with some controllers frozen: they take no action">
       <Table columns={COLUMNS} rows={rows} emptyText="" />
       <p class="conclusion">{summarizeAblations(rows)}</p>
     </Panel>

@@ -2,7 +2,7 @@ import { useMemo } from "preact/hooks";
 import type { Action } from "../api/rehearsal";
 import { Panel } from "../components/layout";
 import { formatCount, formatVirtualMinute, formatVirtualTime, parseDuration } from "../format";
-import { CONTROLLERS, splitActionKind } from "./controllers";
+import { CONTROLLERS, splitActionKind } from "../controllers";
 import type { PlaybackViewProps } from "./MetricCharts";
 
 const AXIS_INTERVAL_COUNT = 6;

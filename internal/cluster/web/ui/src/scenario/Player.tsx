@@ -54,6 +54,10 @@ export function Player({
           </button>
         )}
       </div>
+      <p class="secondary">
+        The <b class="candidate">candidate</b> run has the change, and the <b class="control">control</b> run does not. Both have
+        the same faults, which are shaded. Times count from the start of the recording.
+      </p>
       <MetricCharts key={playback.service} playback={playback} faults={faults} time={clock.time} />
       <ControllerTimeline playback={playback} faults={faults} time={clock.time} />
     </>

@@ -1,34 +1,44 @@
 import { useRef } from "preact/hooks";
-import { hasEnded, type Playback, type Scenario, type Verdict } from "../api/rehearsal";
+import { hasEnded, type Change, type Playback, type RehearsalOverview, type Scenario, type Verdict } from "../api/rehearsal";
 import { encodeUrl } from "../api/request";
 import { useResource } from "../api/resource";
 import { Loaded, Notice } from "../components/feedback";
 import { PageHeader } from "../components/layout";
 import { formatChange, formatChangeName, formatCount, formatDigest } from "../format";
 import { useRehearsal } from "../rehearsals/useRehearsal";
-import { getRehearsalUrl, getScenarioUrl } from "../routing";
+import { getRehearsalUrl, getScenarioUrl, splitFragment } from "../routing";
 import { AblationTable } from "./AblationTable";
-import { CausalGraph } from "./CausalGraph";
 import { AffectedServices, CausalChain, Violations, Weaknesses } from "./findings";
+import { Interactions } from "./Interactions";
 import { Player } from "./Player";
 import { ServicePicker } from "./ServicePicker";
 
 interface VerdictDetailsProps {
   rehearsalId: string;
   scenario: Scenario;
+  change: Change;
   verdict: Verdict;
   service: string;
 }
 
-function VerdictDetails({ rehearsalId, scenario, verdict, service }: VerdictDetailsProps) {
-  const requested = useResource<Playback>(
-    encodeUrl`/v1/rehearsals/${rehearsalId}/playback?scenario=${scenario.name}&service=${service}`,
-  );
+function VerdictDetails({ rehearsalId, scenario, change, verdict, service }: VerdictDetailsProps) {
+  const getPath = (name: string) => encodeUrl`/v1/rehearsals/${rehearsalId}/playback?scenario=${scenario.name}&service=${name}`;
+  const requested = useResource<Playback>(getPath(service));
+  // A link with an unknown service shows the default one.
+  const fallback = useResource<Playback>(service && requested.error?.isRetryable === false ? getPath("") : undefined);
   // The previous service stays visible while the next one loads.
   const shown = useRef(requested.data);
-  const playback = (shown.current = requested.data ?? shown.current);
+  shown.current = requested.data ?? shown.current ?? fallback.data;
+  const playback = shown.current;
   const isLoading = !requested.data && !requested.error;
-  const getServiceUrl = (name: string) => getScenarioUrl(rehearsalId, scenario.name, name);
+  const getServiceUrl = (name: string) => getScenarioUrl(rehearsalId, scenario.name, name) + splitFragment().query;
+  const callers = useResource<RehearsalOverview>(encodeUrl`/v1/rehearsals/${rehearsalId}/summary`).data?.callers;
+  const getRelation = (name: string) => {
+    const isChanged = (change.edits ?? [change]).some(({ services }) => !Array.isArray(services) || services.includes(name));
+    if (isChanged) return "changed";
+    return callers?.includes(name) ? "caller" : undefined;
+  };
+  const links = { getServiceUrl, getRelation };
   return (
     <>
       <div class="player" aria-busy={isLoading}>
@@ -43,17 +53,17 @@ function VerdictDetails({ rehearsalId, scenario, verdict, service }: VerdictDeta
           )}
         </Loaded>
       </div>
-      <div class="columns">
-        {verdict.interactions.length > 0 && <CausalGraph interactions={verdict.interactions} />}
-        {verdict.result === "fail" && playback && <AblationTable rehearsalId={rehearsalId} scenarioName={scenario.name} />}
-        {playback && <CausalChain playback={playback} />}
-        <Violations verdict={verdict} getServiceUrl={getServiceUrl} />
-        {playback && <AffectedServices playback={playback} getServiceUrl={getServiceUrl} />}
-        <Weaknesses verdict={verdict} getServiceUrl={getServiceUrl} />
-      </div>
       {verdict.notes?.map((note) => (
         <Notice severity="info">{note.message}</Notice>
       ))}
+      <div class="columns">
+        {verdict.interactions.length > 0 && <Interactions interactions={verdict.interactions} />}
+        {verdict.result === "fail" && playback && <AblationTable rehearsalId={rehearsalId} scenarioName={scenario.name} />}
+        {playback && <CausalChain playback={playback} />}
+        <Violations verdict={verdict} {...links} />
+        {playback && <AffectedServices playback={playback} {...links} />}
+        <Weaknesses verdict={verdict} {...links} />
+      </div>
       <p class="secondary">
         The change is {scenario.change ?? "deployed"} in this scenario. The verdict used {formatCount(verdict.replicates, "pair")}{" "}
         of runs; this page shows the first, with trace digest <code>{formatDigest(verdict.trace_digest)}</code>.
@@ -93,7 +103,13 @@ export function ScenarioPage({
               ]}
             />
             {verdict ? (
-              <VerdictDetails rehearsalId={rehearsalId} scenario={scenario} verdict={verdict} service={service} />
+              <VerdictDetails
+                rehearsalId={rehearsalId}
+                scenario={scenario}
+                change={input.change}
+                verdict={verdict}
+                service={service}
+              />
             ) : (
               <p class="empty">
                 {hasEnded(rehearsal) ? "The rehearsal ended without a verdict for this scenario." : "Waiting for the verdict…"}

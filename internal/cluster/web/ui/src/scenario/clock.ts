@@ -1,13 +1,21 @@
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useState } from "preact/hooks";
+import { useUrlParameter } from "../routing";
 
 const FRAME_MILLISECONDS = 100;
+/** Browsers limit the rate of history updates, so the URL gets the time only once it has not changed for this long. */
+const URL_DELAY_MILLISECONDS = 300;
 
 /** Virtual seconds per wall-clock second. The first is the default. */
 export const SPEEDS = [60, 300, 1200];
 
-/** The virtual time of a playback. It starts paused at the end, where the whole run is visible. */
+/** The virtual time of a playback. It starts paused at the time in the URL, or else at the end, where the whole run is visible. */
 export function usePlaybackClock(durationSeconds: number) {
-  const [time, setTime] = useState(durationSeconds);
+  const [urlTime, setUrlTime] = useUrlParameter("t");
+  const [time, setTime] = useState(/^\d+$/.test(urlTime) ? Math.min(Number(urlTime), durationSeconds) : durationSeconds);
+  useLayoutEffect(() => {
+    const timer = setTimeout(() => setUrlTime(time < durationSeconds ? String(Math.floor(time)) : ""), URL_DELAY_MILLISECONDS);
+    return () => clearTimeout(timer);
+  }, [time, urlTime]);
   const [speed, setSpeed] = useState(SPEEDS[0]!);
   const [isStarted, setIsStarted] = useState(false);
   const isPlaying = isStarted && time < durationSeconds;

@@ -1,29 +1,52 @@
 // The tables of the scenario page.
 import type { Playback, Verdict } from "../api/rehearsal";
+import { Badge } from "../components/feedback";
 import { Panel } from "../components/layout";
 import { type Column, Table } from "../components/Table";
-import { formatCount, formatMeasure, formatNumber, formatPercent, formatVirtualTime, parseDuration } from "../format";
-import { splitActionKind } from "./controllers";
+import {
+  describeCheck,
+  formatCount,
+  formatMeasure,
+  formatNumber,
+  formatPercent,
+  formatVirtualTime,
+  parseDuration,
+} from "../format";
+import { splitActionKind } from "../controllers";
 
 const PAGE_SIZE = 10;
 
 interface ServiceLinks {
   getServiceUrl: (service: string) => string;
+  /** Says whether the change edits a service, or the service calls one that it edits. */
+  getRelation: (service: string) => "changed" | "caller" | undefined;
 }
 
-function buildServiceColumn({ getServiceUrl }: ServiceLinks): Column<{ service: string }> {
+const CHECK_COLUMN: Column<{ check: string }> = {
+  title: "Check",
+  renderCell: ({ check }) => (
+    <>
+      {check}
+      <p class="secondary">{describeCheck(check)}</p>
+    </>
+  ),
+};
+
+function buildServiceColumn({ getServiceUrl, getRelation }: ServiceLinks): Column<{ service: string }> {
   const scrollToCharts = () => scrollTo({ top: 0, behavior: "smooth" });
-  return {
-    title: "Service",
-    renderCell: ({ service }) =>
-      service ? (
+  const renderCell = ({ service }: { service: string }) => {
+    if (!service) return "fleet";
+    const relation = getRelation(service);
+    return (
+      <>
         <a href={getServiceUrl(service)} onClick={scrollToCharts}>
           {service}
-        </a>
-      ) : (
-        "fleet"
-      ),
+        </a>{" "}
+        {relation && <Badge status={relation} />}
+      </>
+    );
   };
+  return { title: "Service", renderCell };
 }
 
 const describeTruncation = (rows: unknown[], totalCount: number) =>
@@ -35,10 +58,14 @@ export function Violations({ verdict, ...links }: ServiceLinks & { verdict: Verd
       <Table
         rows={verdict.violations}
         pageSize={PAGE_SIZE}
-        emptyText="The change violates no check."
+        emptyText={
+          verdict.notes
+            ? "No violation counts against the change. The notes above qualify that."
+            : "No violation counts against the change."
+        }
         columns={[
           buildServiceColumn(links),
-          { title: "Check", renderCell: (row) => row.check },
+          CHECK_COLUMN,
           { title: "Control", renderCell: (row) => formatMeasure(row.check, row.control), isNumeric: true },
           { title: "Limit", renderCell: (row) => formatMeasure(row.check, row.limit), isNumeric: true },
           {
@@ -54,13 +81,17 @@ export function Violations({ verdict, ...links }: ServiceLinks & { verdict: Verd
 
 export function Weaknesses({ verdict, ...links }: ServiceLinks & { verdict: Verdict }) {
   return (
-    <Panel title="Weaknesses without the change" detail="these do not block it">
+    <Panel
+      title="Weaknesses without the change"
+      detail={describeTruncation(verdict.weaknesses ?? [], verdict.weakness_count ?? 0)}
+    >
+      <p class="secondary">The fleet has these problems in this scenario anyway. They do not block the change.</p>
       <Table
         rows={verdict.weaknesses ?? []}
         emptyText="The control run has no weakness."
         columns={[
           buildServiceColumn(links),
-          { title: "Check", renderCell: (row) => row.check },
+          CHECK_COLUMN,
           { title: "Control", renderCell: (row) => formatMeasure(row.check, row.control), isNumeric: true },
         ]}
       />

@@ -1,0 +1,44 @@
+package web
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
+)
+
+func TestFixesAndSuggestionsPassWhenRehearsedFromTheirPages(t *testing.T) {
+	const fleetDirectory = "../../../examples/incidents/slack-2022"
+	c := startConsole(t, fleetDirectory, localcluster.Options{ServerCount: 1})
+	c.clickText("^Scan$")
+	c.waitForText("main", "No scan is available")
+	c.clickText("Scan the fleet")
+	c.waitForText(".page-header .badge", "complete")
+	finding := clustertest.RunJSON[api.Scan](t, c.cluster, 0, "scan").Findings[0]
+	c.waitForText(".finding", finding.Scenario.Description)
+	c.waitForText(".finding", finding.FixDescription)
+	c.waitForCount("[aria-label^='1. '] .node", len(finding.Chain))
+	c.checkAppearance("scan")
+	c.clickText("Rehearse this change")
+	c.waitForText(".page-header .badge.success", "pass")
+
+	failed := clustertest.RunJSON[api.Rehearsal](t, c.cluster, 1, "rehearse", filepath.Join(fleetDirectory, "change.yaml"))
+	c.loadURL(c.cluster.WebURL + "/#/rehearsals/" + failed.ID)
+	c.clickText("Find alternatives")
+	c.waitForText("[aria-label='What to do']", "these pass every scenario")
+	c.checkAppearance("suggestions")
+	c.clickText("Rehearse this change")
+	c.waitForText(".page-header .badge.success", "pass")
+}
+
+func TestNumbersInAChangeKeepTheirDigits(t *testing.T) {
+	c := startConsole(t, generateSmallFleet(t), localcluster.Options{ServerCount: 1, WorkerCount: 1})
+	const change = "{services: [catalog], set: {release: 1.10, tenant: 9007199254740993}}"
+	testsupport.RequireNoError(t, os.WriteFile(filepath.Join(c.fleetDirectory, "changes", "digits.yaml"), []byte(change), 0o600))
+	c.loadURL(c.cluster.WebURL + "/#/rehearsals/" + c.rehearseSample("digits", 0, "--detach", "--scenario=no-fault").ID + "/no-fault")
+	c.waitForText(".page-header", "release = 1.10, tenant = 9007199254740993")
+}

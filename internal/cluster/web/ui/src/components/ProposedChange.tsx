@@ -1,0 +1,31 @@
+import type { Change, Rehearsal } from "../api/rehearsal";
+import { getRehearsalUrl } from "../routing";
+import { ActionButton } from "./ActionButton";
+
+const REDACTED_VALUE = '"(secret)"';
+
+/** A change that twin has found, with a button that submits it. */
+export function ProposedChange({ change }: { change: Change }) {
+  const text = JSON.stringify(change, null, 2);
+  return (
+    <>
+      <details>
+        <summary>Change file</summary>
+        <pre tabIndex={0}>{text}</pre>
+      </details>
+      {text.includes(REDACTED_VALUE) ? (
+        <p class="secondary">Put the secret values back into this file, then rehearse it.</p>
+      ) : (
+        <div class="toolbar">
+          <ActionButton<Rehearsal>
+            label="Rehearse this change"
+            requiredRole="proposer"
+            path="/v1/rehearsals"
+            body={{ change }}
+            getNextUrl={({ id }) => getRehearsalUrl(id)}
+          />
+        </div>
+      )}
+    </>
+  );
+}

@@ -1,0 +1,132 @@
+// The top of a rehearsal's page. Its sentences are the server's summary, which the CLI prints too.
+import type { RehearsalOverview, SummarySection } from "../api/rehearsal";
+import { Notice } from "../components/feedback";
+import { Panel } from "../components/layout";
+import { formatChange, formatCount, formatDuration, formatNames, formatTimestamp, parseDuration } from "../format";
+import { getScenarioUrl, getServiceUrl } from "../routing";
+import { Interactions } from "../scenario/Interactions";
+import { RolloutStart } from "./RolloutStart";
+import { SuggestionList } from "./SuggestionList";
+import type { RehearsalDocuments } from "./useRehearsal";
+
+const LINKED_SERVICE_COUNT = 6;
+
+type AnswerProps = RehearsalDocuments & { overview: RehearsalOverview };
+
+const selectSections = (overview: RehearsalOverview, kind: SummarySection["kind"]) =>
+  overview.sections.filter((section) => section.kind === kind);
+
+function Lines({ lines }: { lines: string[] }) {
+  return (
+    <ul class="lines">
+      {lines.map((line) => (
+        <li>{line}</li>
+      ))}
+    </ul>
+  );
+}
+
+function renderSection({ title, lines }: SummarySection) {
+  return (
+    <div>
+      <h3>{title}</h3>
+      <Lines lines={lines} />
+    </div>
+  );
+}
+
+function formatStage({ budget, bake }: RehearsalOverview["stages"][number]): string {
+  const hosts = budget.endsWith("%") ? budget : formatCount(Number(budget), "host");
+  return `${hosts} (${formatDuration(parseDuration(bake))})`;
+}
+
+function Edits({ rehearsal, input, overview }: AnswerProps) {
+  const [edits] = selectSections(overview, "edits");
+  const services = [...new Set(rehearsal.edits?.map(({ service }) => service))].filter(Boolean);
+  const accepted = input.change.accept?.map(
+    ({ service, check, up_to: limit }) => `${service ?? "fleet"}: ${check} up to ${limit}`,
+  );
+  return (
+    <Panel title="What changes">
+      <Lines lines={edits?.lines ?? [formatChange(input.change)]} />
+      {accepted && <p>It accepts harm: {formatNames(accepted)}.</p>}
+      <p class="secondary">
+        Stages, each with the time for which it is watched: {overview.stages.map(formatStage).join(", ")}. The last one repeats.
+      </p>
+      {services.length > 0 && services.length <= LINKED_SERVICE_COUNT && (
+        <p class="secondary toolbar">
+          Current config:
+          {services.map((service) => (
+            <a href={getServiceUrl(service)}>{service}</a>
+          ))}
+        </p>
+      )}
+    </Panel>
+  );
+}
+
+function Evidence({ rehearsal, overview }: AnswerProps) {
+  const recordingEnd = overview.recording_end;
+  const ageSeconds = recordingEnd ? (Date.now() - Date.parse(recordingEnd)) / 1000 : 0;
+  return (
+    <Panel title="What the answer rests on">
+      {rehearsal.evidence === "unverified" && <Notice severity="warning">The effect of some keys is unverified.</Notice>}
+      {selectSections(overview, "evidence").map(renderSection)}
+      <p class="secondary">
+        {recordingEnd
+          ? `The recording ended ${formatDuration(Math.max(0, Math.round(ageSeconds)))} ago, on ${formatTimestamp(recordingEnd)}.`
+          : "The recording has been deleted."}
+      </p>
+    </Panel>
+  );
+}
+
+export function Answer(props: AnswerProps) {
+  const { rehearsal, overview } = props;
+  const worstScenario = overview.worst_scenario;
+  const scenarioLink = worstScenario && (
+    <a href={getScenarioUrl(rehearsal.id, worstScenario)}>Watch it happen in {worstScenario}</a>
+  );
+  return (
+    <>
+      {selectSections(overview, "error").map(({ title, lines }) => (
+        <Notice severity="warning">
+          {title}: {lines.join(" ")}
+        </Notice>
+      ))}
+      <div class="columns answer">
+        <div class="stack">
+          <Edits {...props} />
+          {selectSections(overview, "harm").map(({ title, lines }) => (
+            <Panel title={title}>
+              <Lines lines={lines} />
+              {!overview.cause && <p>{scenarioLink}</p>}
+            </Panel>
+          ))}
+          {overview.cause && <Interactions interactions={[overview.cause]}>{scenarioLink}</Interactions>}
+          {rehearsal.status === "pass" && <Evidence {...props} />}
+        </div>
+        {overview.admission && (
+          <Panel title="What to do">
+            {selectSections(overview, "missing").map(renderSection)}
+            <RolloutStart rehearsal={rehearsal} admission={overview.admission} />
+          </Panel>
+        )}
+        {rehearsal.status === "fail" && (
+          <div class="stack">
+            <Panel title="What to do">
+              <SuggestionList rehearsalId={rehearsal.id} />
+              {selectSections(overview, "remedy").map(({ title, lines }) => (
+                <details>
+                  <summary>{title}</summary>
+                  <Lines lines={lines} />
+                </details>
+              ))}
+            </Panel>
+            <Evidence {...props} />
+          </div>
+        )}
+      </div>
+    </>
+  );
+}

@@ -1,0 +1,59 @@
+import type { Admission, Rehearsal } from "../api/rehearsal";
+import { encodeUrl } from "../api/request";
+import type { Rollout } from "../api/rollout";
+import { ActionButton } from "../components/ActionButton";
+import { Notice } from "../components/feedback";
+import { formatChangeName, formatTimestamp } from "../format";
+import { getRolloutUrl } from "../routing";
+
+/** What the gate says about a passed rehearsal, with the buttons that approve and start it. */
+export function RolloutStart({ rehearsal, admission }: { rehearsal: Rehearsal; admission: Admission }) {
+  const { refusal, approval, needs_approval: needsApproval, locking_rollouts: lockingRollouts = [] } = admission;
+  const mustSupersede = lockingRollouts.length > 0;
+  return (
+    <>
+      {refusal ? (
+        <Notice severity="warning">A rollout cannot start now: {refusal}</Notice>
+      ) : (
+        <Notice severity="success">
+          A rollout can start. If the recording or the config has changed since, the change is first rehearsed again.
+        </Notice>
+      )}
+      {approval && (
+        <p>
+          Approved by {approval.approved_by} until {formatTimestamp(approval.expires_at)}: {approval.reason}
+        </p>
+      )}
+      <div class="toolbar">
+        {needsApproval && (
+          <ActionButton
+            label="Approve"
+            requiredRole="operator"
+            isPrimary
+            path={encodeUrl`/v1/rehearsals/${rehearsal.id}/approve`}
+          >
+            <p>This allows one start of {formatChangeName(rehearsal)}. The history keeps your name and your reason.</p>
+            <input name="reason" aria-label="Reason" placeholder="Reason" required />
+          </ActionButton>
+        )}
+        {(!refusal || (mustSupersede && !needsApproval)) && (
+          <ActionButton<Rollout>
+            label={mustSupersede ? "Supersede and start" : "Start rollout"}
+            requiredRole="proposer"
+            isPrimary={!mustSupersede}
+            path="/v1/rollouts"
+            body={{ rehearsal: rehearsal.id, supersede: mustSupersede }}
+            getNextUrl={({ id }) => getRolloutUrl(id)}
+          >
+            <p>This pushes {formatChangeName(rehearsal)} to live hosts, stage by stage.</p>
+            {mustSupersede && <p>It aborts rollout {lockingRollouts.join(" and ")}, whose hosts keep their values until then.</p>}
+          </ActionButton>
+        )}
+        {lockingRollouts.map((id) => (
+          <a href={getRolloutUrl(id)}>Open rollout {id}</a>
+        ))}
+        <a href={encodeUrl`#/rollouts?q=${rehearsal.id}`}>Rollouts of this rehearsal</a>
+      </div>
+    </>
+  );
+}

@@ -1,0 +1,64 @@
+import type { Config } from "../api/service";
+import { Badge } from "../components/feedback";
+import { HostDifferenceNotices } from "../components/HostDifferenceNotices";
+import { FilterInput, Panel } from "../components/layout";
+import { Table } from "../components/Table";
+import { matchesFilter } from "../filter";
+import { formatNames, formatValue } from "../format";
+import { getRolloutUrl, useUrlParameter } from "../routing";
+
+/** The origins in display order. */
+const ORIGIN_DESCRIPTIONS: Record<string, string> = {
+  pushed: "by a rollout or an adoption",
+  given: "in fleet.yaml",
+  imported: "by twin fleet import",
+  inferred: "from the recording",
+  default: "nothing states it",
+};
+const ORIGINS = Object.keys(ORIGIN_DESCRIPTIONS);
+
+function renderOrigin({ origin }: { origin: string }) {
+  return (
+    <>
+      <Badge status={origin} /> <span class="secondary">{ORIGIN_DESCRIPTIONS[origin]}</span>
+    </>
+  );
+}
+
+export function CurrentConfig({ config, service }: { config: Config; service: string }) {
+  const [filter, setFilter] = useUrlParameter("q");
+  const rows = Object.entries(config.services[service] ?? {})
+    .map(([key, entry]) => ({ key, ...entry }))
+    .filter(({ key, origin }) => matchesFilter(filter, key, origin))
+    .sort((a, b) => ORIGINS.indexOf(a.origin) - ORIGINS.indexOf(b.origin));
+  return (
+    <>
+      <HostDifferenceNotices differences={config} />
+      {config.overrides && (
+        <Panel title="Values on only some hosts">
+          <Table
+            rows={config.overrides}
+            emptyText=""
+            columns={[
+              { title: "Key", renderCell: (row) => row.key },
+              { title: "Value", renderCell: (row) => <code>{formatValue(row.value)}</code> },
+              { title: "Where", renderCell: (row) => (row.hosts ? formatNames(row.hosts) : row.zone) },
+              { title: "Rollout", renderCell: (row) => row.rollout && <a href={getRolloutUrl(row.rollout)}>{row.rollout}</a> },
+            ]}
+          />
+        </Panel>
+      )}
+      <Panel title="Current config" detail={<FilterInput label="Key or origin" value={filter} onChange={setFilter} />}>
+        <Table
+          rows={rows}
+          emptyText="No match."
+          columns={[
+            { title: "Key", renderCell: (row) => row.key },
+            { title: "Value", renderCell: (row) => <code>{formatValue(row.value)}</code> },
+            { title: "Origin", renderCell: renderOrigin },
+          ]}
+        />
+      </Panel>
+    </>
+  );
+}
