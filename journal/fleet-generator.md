@@ -83,3 +83,15 @@ recording's on both profiles. Services of 10 to 14 hosts are worst, with up to 5
 
 Stating `autoscaler.min_hosts` and `max_hosts` in `fleet.yaml` was tried and undone: a change that raises only the minimum past the maximum became invalid input, which broke
 the accuracy benchmark's changes and would break users' too.
+
+## The example service under the queue model
+
+Two gate cases set themselves up with a change to `catalog` that must pass, and the queue model blocked both at some times of day:
+
+| Change | Why it failed |
+|---|---|
+| `worker_threads: 32`, which cost 16% more CPU | Under a surge at the daily peak, failed requests rose from 0.4% to 1.4 to 2.7% |
+| `repair.startup_grace: 10s`, with a 30 s start | The third counted probe is at 30 s, so repair killed some starts |
+
+Both verdicts are plausible, so the rule was not changed. The example constants were: a thread now costs 0.5% instead of 1%, and `catalog`
+starts in 20 s. Nothing else in the profiles changed.

@@ -10,7 +10,7 @@ func formatSampleChanges(services []*serviceTraits) map[string]string {
 		targets[service.role] = "[" + service.name + "]"
 	}
 	changes := []struct{ name, comment, services, edit string }{
-		{"safe", "Two more worker threads cost 2% more CPU per request.", targets[roleSafe], "set: {worker_threads: 18}"},
+		{"safe", "Two more worker threads cost 1% more CPU per request.", targets[roleSafe], "set: {worker_threads: 18}"},
 		{"slow-start", "Preloading a cache makes a start outlast repair's startup grace.", targets[roleSlowStart], "set: {startup_time: 240s}"},
 		{"memory-leak", "A leak ends the process after 20 minutes of uptime.", targets[roleSafe], "set: {crash_after: 20m}"},
 		{"hub-cheaper", "The service with the most callers gets 2% cheaper.", hub, "multiply: {cpu_cost: 0.98}"},

@@ -13,7 +13,7 @@ import (
 const configPreamble = `# Current config of a generated fleet.
 defaults: {worker_threads: 16, banner_text: welcome%s}
 keys:
-  worker_threads: {effects: {cpu_cost: "1.0 + 0.01 * (double(value) - 16.0)"}}
+  worker_threads: {effects: {cpu_cost: "1.0 + 0.005 * (double(value) - 16.0)"}}
   banner_text: {inert: true}
 services:
 `
@@ -53,7 +53,7 @@ var optionalSettings = []struct {
 var featuredSettings = map[role]string{
 	roleSlowStart: "startup_time: 20s, warmup_cpu_cost: 1.2, autoscaler.algorithm: target_tracking, reload: restart",
 	roleReloading: "autoscaler.algorithm: target_tracking, reload: restart",
-	roleSafe:      "startup_time: 30s",
+	roleSafe:      "startup_time: 20s",
 }
 
 func isSmall(service *serviceTraits) bool { return service.hostCount < minElasticHostCount }
