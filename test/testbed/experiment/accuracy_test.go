@@ -1,0 +1,31 @@
+package experiment
+
+import (
+	"testing"
+
+	"github.com/kobaltline/twin/test/testbed"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+// Near tipping points, any change of the model's random numbers moves a few results.
+const (
+	verdictTolerance     = 3
+	severeTolerance      = 1
+	failedShareTolerance = 0.01
+)
+
+func TestModelScoresAsWellAsItsStoredPredictions(t *testing.T) {
+	const directory = "../testdata/final/"
+	set := testsupport.RequireValue(LoadSet(directory))
+	tools := testsupport.RequireValue(testbed.BuildTools(t.Context(), t.TempDir()))
+	predictor := Predictor{TwinExecutable: tools.TwinExecutable, RecordingDirectory: "../testdata/recordings"}
+	current := testsupport.RequireValue(set.ComputeScore(testsupport.RequireValue(predictor.PredictAll(t.Context(), set.Experiments))))
+	stored := testsupport.RequireValue(set.ComputeScore(testsupport.RequireValue(ReadLines[Prediction](directory + PredictionsFileName))))
+	testsupport.AssertEqual(t, "experiments with real runs", current.ExperimentCount, len(set.Experiments))
+	if current.AgreementCount < stored.AgreementCount-verdictTolerance || current.SeverePassCount > stored.SeverePassCount+severeTolerance ||
+		current.MeanFailedShareError > stored.MeanFailedShareError+failedShareTolerance {
+		current.WriteText(t.Output())
+		stored.Misses = nil
+		t.Errorf("the score above is worse than that of the stored predictions: %+v", stored)
+	}
+}
