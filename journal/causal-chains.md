@@ -38,3 +38,6 @@ I test a loop by freezing each of its controllers: its other actions must fall b
 The rows after the first rerun the small fleets' failures under newer scenarios. The first two overcount joint failures, because my measurement ignored the absolute limits.
 I expected true reasons to fix the loops, and they did not. The unsupported links were real: a push did cause a scale-up, which caused a push. But with a gain
 far below 1, that is a side effect of an overload and not a loop. The share of actions did not separate the two, and hid the loop of `slow-start`.
+
+On new seeds, 27 of 33 loops survived and 50 of 62 joint failures had their chain, so the last row was partly fitted. Confirming each loop by ablation inside the
+verdict would close the first gap. I did not build it, because it adds up to six runs to each failing scenario that has a loop.

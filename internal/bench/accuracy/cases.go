@@ -74,7 +74,20 @@ func drawCase(fleet *rehearsal.Fleet, random *rand.Rand, class string, isCommonS
 	drawn.Change = *spec.NewChange(services, edit)
 	_, edited, err := fleet.Prepared.ResolveEdit(example, edit)
 	hasEffect := err == nil && (*edited != *config || !drawn.Earlier.IsEmpty())
-	return drawn, hasEffect && fleet.ValidateInput(&drawn.Change, nil) == nil
+	return drawn, hasEffect && fleet.ValidateInput(&drawn.Change, nil) == nil && canResolve(fleet, services, edit)
+}
+
+// canResolve reports whether an edit keeps every value in range, also those that are inferred from the recording.
+func canResolve(fleet *rehearsal.Fleet, services spec.ServiceSet, edit spec.Edit) bool {
+	for index, service := range fleet.Snapshot.Services {
+		if !services.Contains(service.Name) {
+			continue
+		}
+		if _, _, err := fleet.Prepared.ResolveEdit(index, edit); err != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // versionTemplate is the Case.Template of a change of an opaque key.
