@@ -95,7 +95,7 @@ func (b *evidenceBuilder) assessStage(watched []*serviceCensus, confirmedCount i
 	}
 	// A host that is reimaged during a catch-up stage loses its record of that stage.
 	first := slices.IndexFunc(watched, func(service *serviceCensus) bool { return service.hasListedHost })
-	for ; first >= 0 && stagedCount < int64(confirmedCount); stagedCount++ {
+	for ; first >= 0 && b.Rollout.HasEnded() && stagedCount < int64(confirmedCount); stagedCount++ {
 		evidence[first].AddHost(health.Host{Cohort: health.CohortStage, State: health.StateLost}, b.stage.Bake)
 	}
 	result := assessment{Judgment: health.JudgeStage(b.stage, evidence), stage: b.stage}
