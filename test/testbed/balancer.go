@@ -85,7 +85,7 @@ func (s *service) updateBalancer() error {
 	return nil
 }
 
-// requestCounts are HAProxy's totals for one service. A request whose caller timed out fails in the caller only.
+// requestCounts are HAProxy's totals for one service. A late reply fails in the caller only.
 type requestCounts struct{ total, failed int }
 
 func (s *System) readRequestCounts() (map[string]requestCounts, error) {

@@ -1,6 +1,6 @@
 // Package testbed runs a small fleet for real: a server process for each host, HAProxy, open-loop load,
 // Prometheus, and live controllers. It shares no code with the model, and uses twin only as an executable.
-// docs/accuracy.md describes it.
+// docs/testbed.md describes it.
 package testbed
 
 import (

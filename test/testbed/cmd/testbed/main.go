@@ -1,5 +1,5 @@
 // Command testbed measures twin's predictions against a running system. Run it in the repository's root.
-// docs/accuracy.md describes the method.
+// docs/testbed.md describes the method.
 package main
 
 import (
@@ -48,7 +48,7 @@ func main() {
 	flags := root.PersistentFlags()
 	flags.StringVar(&shared.dataDirectory, "data", "test/testbed/testdata", "directory of fleets.yaml, the recordings and the sets")
 	flags.StringVar(&shared.toolDirectory, "tools", "", "directory of the twin and appserver executables (default: build them into bin)")
-	flags.IntVar(&shared.jobCount, "jobs", 3*runtime.NumCPU(), "fleets that run at once")
+	flags.IntVar(&shared.jobCount, "jobs", 3*runtime.NumCPU()/2, "fleets that run at once")
 	root.AddCommand(newAllCommand(&shared), newRecordCommand(&shared), newPlanCommand(&shared), newPredictCommand(&shared),
 		newRunCommand(&shared), newScoreCommand(&shared), newShowCommand(&shared))
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
