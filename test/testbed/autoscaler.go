@@ -52,7 +52,8 @@ func (s *service) runAutoscaler(now Duration) error {
 func (s *service) addHosts(count int) error {
 	unused := s.selectHosts(func(h *host) bool { return h.state == hostUnused && !h.isListed })
 	if count > len(unused) {
-		return fmt.Errorf("service %s needs %d more hosts, and the load balancer has %d unused entries", s.Name, count, len(unused))
+		return fmt.Errorf("service %s needs %d more hosts, and the load balancer has %d unused entries", s.Name, count,
+			len(unused))
 	}
 	for _, host := range unused[:count] {
 		host.repairs = repairHistory{}

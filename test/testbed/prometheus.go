@@ -40,7 +40,8 @@ func startPrometheus(ctx context.Context, directory string, config any) (*promet
 		return nil, err
 	}
 	server := &prometheus{url: "http://" + address, client: prometheusv1.NewAPI(client)}
-	command := exec.Command("prometheus", "--config.file", configPath, "--storage.tsdb.path", directory, "--web.listen-address", address)
+	command := exec.Command("prometheus", "--config.file", configPath, "--storage.tsdb.path", directory,
+		"--web.listen-address", address)
 	server.process, err = startProcess(command, directory+".log")
 	if err != nil {
 		return nil, err
@@ -68,11 +69,15 @@ func (s *System) startMonitoring(ctx context.Context) (err error) {
 				Rewrite: func(request *httputil.ProxyRequest) {
 					request.Out.URL.Scheme, request.Out.URL.Host, request.Out.URL.Path = "http", "localhost", "/metrics"
 				},
-				ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) },
+				ErrorHandler: func(writer http.ResponseWriter, _ *http.Request,
+					_ error) {
+					writer.WriteHeader(http.StatusBadGateway)
+				},
 			})
 			targets = append(targets, map[string]any{
 				"targets": []string{s.metricsProxy.Listener.Addr().String()},
-				"labels":  map[string]string{"__metrics_path__": "/" + host.name, "instance": host.name, "service": service.Name, "zone": host.getZone()},
+				"labels": map[string]string{"__metrics_path__": "/" + host.name, "instance": host.name,
+					"service": service.Name, "zone": host.getZone()},
 			})
 		}
 	}

@@ -38,7 +38,8 @@ func (s *System) Record(ctx context.Context, duration Duration, fleetDirectory s
 		return outcome, err
 	}
 	end := time.Now()
-	measured := prometheusv1.Range{Start: end.Add(-s.Speed.ToReal(duration - sampleInterval)), End: end, Step: s.Speed.ToReal(sampleInterval)}
+	measured := prometheusv1.Range{Start: end.Add(-s.Speed.ToReal(duration - sampleInterval)), End: end,
+		Step: s.Speed.ToReal(sampleInterval)}
 	var backfill bytes.Buffer
 	for name, query := range s.listQueries(duration) {
 		result, _, _, err := s.monitoring.client.QueryRange(ctx, query, measured)
@@ -60,7 +61,8 @@ func (s *System) listQueries(duration Duration) map[string]string {
 	requests := "sum by (service) (rate(request_seconds_count" + whole + "))"
 	buckets := "sum by (service, le) (rate(request_seconds_bucket{result='success'}" + whole + "))"
 	return map[string]string{
-		"host_cpu":     fmt.Sprintf("clamp_max(rate(cpu_seconds_per_core_total[%dms]), 1)", s.Speed.ToReal(sampleInterval).Milliseconds()),
+		"host_cpu": fmt.Sprintf("clamp_max(rate(cpu_seconds_per_core_total[%dms]), 1)",
+			s.Speed.ToReal(sampleInterval).Milliseconds()),
 		"call_rate":    fmt.Sprintf("sum by (service, callee, kind) (rate(calls_total%s)) / %g", whole, s.Speed),
 		"request_rate": fmt.Sprintf("%s / %g", requests, s.Speed),
 		"error_rate":   "sum by (service) (rate(request_seconds_count{result='error'}" + whole + ")) / " + requests,
@@ -87,7 +89,8 @@ func (s *System) importBackfill(ctx context.Context, openMetrics []byte, end tim
 	if err := os.WriteFile(directory+".txt", openMetrics, 0o644); err != nil {
 		return err
 	}
-	_, err := RunCommand(exec.CommandContext(ctx, "promtool", "tsdb", "create-blocks-from", "openmetrics", directory+".txt", directory))
+	_, err := RunCommand(exec.CommandContext(ctx, "promtool", "tsdb", "create-blocks-from", "openmetrics",
+		directory+".txt", directory))
 	if err != nil {
 		return err
 	}

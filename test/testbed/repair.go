@@ -30,7 +30,8 @@ func (s *service) observeProbes() controller.RepairObservation {
 			observation.Failing = append(observation.Failing, controller.FailingHost{
 				Host: host.index, FailingSince: toMillis(host.failingSince), Unreachable: host.isLost,
 				Starting: !host.hasPassedProbe && !hasExited, StartedAt: toMillis(host.startedAt),
-				Restarts: host.repairs.restartCount, Reimages: host.repairs.reimageCount, LastRepairAt: toMillis(host.repairs.lastRepairAt),
+				Restarts: host.repairs.restartCount, Reimages: host.repairs.reimageCount,
+				LastRepairAt: toMillis(host.repairs.lastRepairAt),
 			})
 		}
 	}
@@ -44,7 +45,8 @@ func (s *service) runRepair() error {
 	}
 	settings := []controller.RepairSettings{{
 		Enabled: true, ProbePeriod: toMillis(s.config.ProbePeriod), FailureThreshold: s.config.FailureThreshold,
-		StartupGrace: toMillis(s.config.StartupGrace), Backoff: toMillis(s.config.Backoff), MaxBackoff: toMillis(s.config.MaxBackoff),
+		StartupGrace: toMillis(s.config.StartupGrace), Backoff: toMillis(s.config.Backoff),
+		MaxBackoff:            toMillis(s.config.MaxBackoff),
 		RestartsBeforeReimage: s.config.RestartsBeforeReimage, MaxUnhealthy: toMillionths(s.config.MaxUnhealthy),
 	}}
 	actions, err := requestActions(s.system, controller.RoleRepair, &s.repair, settings, observation)

@@ -21,7 +21,8 @@ func FindTools(directory string) (Tools, error) {
 // BuildTools compiles the executables into directory. The working directory must be inside this module.
 func BuildTools(ctx context.Context, directory string) (Tools, error) {
 	const module = "github.com/kobaltline/twin"
-	_, err := RunCommand(exec.CommandContext(ctx, "go", "build", "-o", directory+"/", module+"/cmd/twin", module+"/test/testbed/cmd/appserver"))
+	_, err := RunCommand(exec.CommandContext(ctx, "go", "build", "-o", directory+"/", module+"/cmd/twin",
+		module+"/test/testbed/cmd/appserver"))
 	if err != nil {
 		return Tools{}, err
 	}

@@ -12,7 +12,8 @@ import (
 )
 
 func generateProfile(t *testing.T, profile Profile) *Fleet {
-	options := Options{Profile: profile, HostCount: 4000, ServiceCount: 300, CallCount: 6000, Seed: 1, End: testEnd, Interval: 5 * time.Minute}
+	options := Options{Profile: profile, HostCount: 4000, ServiceCount: 300, CallCount: 6000, Seed: 1, End: testEnd,
+		Interval: 5 * time.Minute}
 	return testsupport.RequireValue(Generate(t.Context(), options))
 }
 
@@ -30,7 +31,8 @@ func TestNoSettingIsADefault(t *testing.T) {
 	for _, profile := range Profiles {
 		fleet := generateProfile(t, profile)
 		for _, name := range fleet.ServiceNames() {
-			for key, setting := range testsupport.RequireValue(fleet.Config.ResolveValues(name, spec.Inferred{MinHosts: 2, MaxHosts: 4})) {
+			for key, setting := range testsupport.RequireValue(fleet.Config.ResolveValues(name,
+				spec.Inferred{MinHosts: 2, MaxHosts: 4})) {
 				if setting.Origin == spec.OriginDefault {
 					t.Fatalf("%s: %s of %s has the origin %s; expected given or inferred", profile, key, name, setting.Origin)
 				}
@@ -48,7 +50,8 @@ func TestLatencyIncludesCalleesAndFitsTimeouts(t *testing.T) {
 			isAlwaysAwaited := call.Kind == snapshot.CallHard && call.CallerFraction == spec.One && call.Caller != call.Callee
 			if callee.LatencyP99Millis.Float64() > float64(timeout)/2 ||
 				isAlwaysAwaited && caller.GetMeanMetrics().LatencyP50Millis <= callee.LatencyP50Millis {
-				t.Fatalf("%s: %s has %+v and the timeout %v, and a callee with %+v", profile, caller.Name, caller.Metrics, timeout, callee)
+				t.Fatalf("%s: %s has %+v and the timeout %v, and a callee with %+v", profile, caller.Name, caller.Metrics,
+					timeout, callee)
 			}
 		}
 	}
@@ -59,7 +62,8 @@ func TestRecordedHostCountsFollowTheAutoscalerSettings(t *testing.T) {
 		fleet := generateProfile(t, profile)
 		scalingCount := 0
 		for _, service := range fleet.Services {
-			settings := testsupport.RequireValue(fleet.Config.Resolve(service.Name, spec.Inferred{MaxHosts: 2 * len(service.Slots)})).Autoscaler
+			settings := testsupport.RequireValue(fleet.Config.Resolve(service.Name,
+				spec.Inferred{MaxHosts: 2 * len(service.Slots)})).Autoscaler
 			if !settings.Enabled || len(service.Failures) > 0 {
 				continue
 			}
@@ -76,8 +80,10 @@ func TestRecordedHostCountsFollowTheAutoscalerSettings(t *testing.T) {
 				hostCount, utilization := measureService(&service, sample)
 				ratio := utilization / settings.TargetCPU.Float64()
 				expected := min(max(math.Ceil(float64(hostCount)*ratio), float64(minHostCount)), float64(settings.MaxHosts))
-				if math.Abs(ratio-1) > autoscalerTolerance+2*serviceDrift && math.Abs(expected-float64(hostCount)) > float64(groupSize) {
-					t.Fatalf("%s: %s has %d hosts at sample %d; its autoscaler requests %.1f", profile, service.Name, hostCount, sample, expected)
+				if math.Abs(ratio-1) > autoscalerTolerance+2*serviceDrift &&
+					math.Abs(expected-float64(hostCount)) > float64(groupSize) {
+					t.Fatalf("%s: %s has %d hosts at sample %d; its autoscaler requests %.1f", profile, service.Name,
+						hostCount, sample, expected)
 				}
 			}
 		}
@@ -97,6 +103,7 @@ func TestIncidentOverloadsAThirdOfTheHostsForHours(t *testing.T) {
 		}
 	}
 	if len(largest.Slots) != 1334 || overloadDuration < 4*spec.Hour {
-		t.Errorf("the largest service has %d hosts, overloaded for %v; expected 1334 and 4h", len(largest.Slots), overloadDuration)
+		t.Errorf("the largest service has %d hosts, overloaded for %v; expected 1334 and 4h", len(largest.Slots),
+			overloadDuration)
 	}
 }

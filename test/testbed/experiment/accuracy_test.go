@@ -19,10 +19,12 @@ func TestModelScoresAsWellAsItsStoredPredictions(t *testing.T) {
 	set := testsupport.RequireValue(LoadSet(directory))
 	tools := testsupport.RequireValue(testbed.BuildTools(t.Context(), t.TempDir()))
 	predictor := Predictor{TwinExecutable: tools.TwinExecutable, RecordingDirectory: "../testdata/recordings"}
-	current := testsupport.RequireValue(set.ComputeScore(testsupport.RequireValue(predictor.PredictAll(t.Context(), set.Experiments))))
+	current := testsupport.RequireValue(set.ComputeScore(testsupport.RequireValue(predictor.PredictAll(t.Context(),
+		set.Experiments))))
 	stored := testsupport.RequireValue(set.ComputeScore(testsupport.RequireValue(ReadLines[Prediction](directory + PredictionsFileName))))
 	testsupport.AssertEqual(t, "experiments with real runs", current.ExperimentCount, len(set.Experiments))
-	if current.AgreementCount < stored.AgreementCount-verdictTolerance || current.SeverePassCount > stored.SeverePassCount+severeTolerance ||
+	if current.AgreementCount < stored.AgreementCount-verdictTolerance ||
+		current.SeverePassCount > stored.SeverePassCount+severeTolerance ||
 		current.MeanFailedShareError > stored.MeanFailedShareError+failedShareTolerance {
 		current.WriteText(t.Output())
 		stored.Misses = nil

@@ -58,11 +58,13 @@ func (p Predictor) predictExperiment(ctx context.Context, experiment *Experiment
 	defer os.RemoveAll(directory)
 	changePath, scenariosPath := filepath.Join(directory, "change.yaml"), filepath.Join(directory, "scenarios.yaml")
 	scenario := map[string]any{"name": scenarioName, "faults": append([]testbed.Fault{}, experiment.Faults...)}
-	err = errors.Join(testbed.WriteJSON(changePath, experiment.Change), testbed.WriteJSON(scenariosPath, map[string]any{"scenarios": []any{scenario}}))
+	err = errors.Join(testbed.WriteJSON(changePath, experiment.Change),
+		testbed.WriteJSON(scenariosPath, map[string]any{"scenarios": []any{scenario}}))
 	if err != nil {
 		return prediction, pair{}, err
 	}
-	subject := []string{changePath, "--local", filepath.Join(p.RecordingDirectory, experiment.Fleet), "--scenarios", scenariosPath}
+	subject := []string{changePath, "--local", filepath.Join(p.RecordingDirectory, experiment.Fleet), "--scenarios",
+		scenariosPath}
 	runTwin := func(arguments ...string) ([]byte, error) {
 		command := exec.CommandContext(ctx, p.TwinExecutable, slices.Concat(arguments, subject)...)
 		command.Env = append(os.Environ(), "GOMAXPROCS=1")

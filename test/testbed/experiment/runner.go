@@ -77,7 +77,8 @@ func (r *Runner) computeWeight(setup Setup) int64 {
 }
 
 func (r *Runner) executeRun(ctx context.Context, setup Setup, repeat int) error {
-	options := testbed.Options{Tools: r.Tools, Fleet: r.Fleets[setup.Fleet], Speed: Speed, Change: setup.Change, Faults: setup.Faults}
+	options := testbed.Options{Tools: r.Tools, Fleet: r.Fleets[setup.Fleet], Speed: Speed, Change: setup.Change,
+		Faults: setup.Faults}
 	run := Run{SetupDigest: setup.computeDigest(), Repeat: repeat}
 	err := UseSystem(ctx, options, func(system *testbed.System) (err error) {
 		run.Outcome, err = system.Run(ctx, RunDuration)

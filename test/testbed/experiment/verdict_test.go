@@ -58,15 +58,18 @@ func TestNewDosesSurroundTheRealTippingPoint(t *testing.T) {
 	limits := []float64{2.82, 4, 5.66, 8, 11.32}
 	testsupport.AssertEqual(t, "experiments", len(experiments), dosesPerSweep)
 	for index, experiment := range experiments {
-		if experiment.Dose < limits[index] || experiment.Dose > limits[index+1] || experiment.Change.Set["cpu_cost"] != experiment.Dose {
-			t.Errorf("experiment %d is %+v; expected a dose from %g to %g", index, experiment.Change, limits[index], limits[index+1])
+		if experiment.Dose < limits[index] || experiment.Dose > limits[index+1] ||
+			experiment.Change.Set["cpu_cost"] != experiment.Dose {
+			t.Errorf("experiment %d is %+v; expected a dose from %g to %g", index, experiment.Change, limits[index],
+				limits[index+1])
 		}
 	}
 }
 
 func TestScoreCountsEachKindOfMiss(t *testing.T) {
 	healthy, collapsed := newOutcome(0, 0, 0), newOutcome(20, 20, 1000)
-	_, set := newSweepSet([...][]testbed.Outcome{{healthy, healthy}, {healthy, collapsed}, {collapsed, collapsed}, {collapsed, collapsed}})
+	_, set := newSweepSet([...][]testbed.Outcome{{healthy, healthy}, {healthy, collapsed}, {collapsed, collapsed},
+		{collapsed, collapsed}})
 	score := testsupport.RequireValue(set.ComputeScore([]Prediction{
 		{Experiment: "chain/cpu@1", IsFailure: true, Candidate: &Summary{}},
 		{Experiment: "chain/cpu@2", Candidate: &Summary{}},

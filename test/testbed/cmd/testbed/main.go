@@ -46,8 +46,10 @@ func main() {
 	var shared workspace
 	root := &cobra.Command{Use: "testbed", SilenceUsage: true, PersistentPreRunE: shared.loadInputs}
 	flags := root.PersistentFlags()
-	flags.StringVar(&shared.dataDirectory, "data", "test/testbed/testdata", "directory of fleets.yaml, the recordings and the sets")
-	flags.StringVar(&shared.toolDirectory, "tools", "", "directory of the twin and appserver executables (default: build them into bin)")
+	flags.StringVar(&shared.dataDirectory, "data", "test/testbed/testdata",
+		"directory of fleets.yaml, the recordings and the sets")
+	flags.StringVar(&shared.toolDirectory, "tools", "",
+		"directory of the twin and appserver executables (default: build them into bin)")
 	flags.IntVar(&shared.jobCount, "jobs", 3*runtime.NumCPU()/2, "fleets that run at once")
 	root.AddCommand(newAllCommand(&shared), newRecordCommand(&shared), newPlanCommand(&shared), newPredictCommand(&shared),
 		newRunCommand(&shared), newScoreCommand(&shared), newShowCommand(&shared))

@@ -48,7 +48,8 @@ func (w *workspace) recordFleet(ctx context.Context, name string) error {
 	return experiment.UseSystem(ctx, options, func(system *testbed.System) error {
 		outcome, err := system.Record(ctx, measuredDuration, w.getPath(recordingDirectoryName, name))
 		if err == nil && outcome.IsDistorted() {
-			return fmt.Errorf("%.1f%% of the requests to fleet %s were late; record it again with fewer --jobs", 100*outcome.LateShare, name)
+			return fmt.Errorf("%.1f%% of the requests to fleet %s were late; record it again with fewer --jobs",
+				100*outcome.LateShare, name)
 		}
 		return err
 	})

@@ -26,7 +26,8 @@ func newRunCommand(shared *workspace) *cobra.Command {
 
 func (w *workspace) runSet(ctx context.Context, setName string, runner experiment.Runner) error {
 	if runner.ShardIndex < 0 || runner.ShardIndex >= runner.ShardCount {
-		return fmt.Errorf("--shard is %d; expected at least 0 and less than --shards, which is %d", runner.ShardIndex, runner.ShardCount)
+		return fmt.Errorf("--shard is %d; expected at least 0 and less than --shards, which is %d", runner.ShardIndex,
+			runner.ShardCount)
 	}
 	set, err := w.loadSet(setName)
 	if err != nil {

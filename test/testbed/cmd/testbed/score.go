@@ -66,7 +66,8 @@ func (w *workspace) scoreSet(ctx context.Context, setName, predictionsFileName s
 }
 
 func newShowCommand(shared *workspace) *cobra.Command {
-	command := &cobra.Command{Use: "show SET EXPERIMENT", Short: "Print the real and predicted runs by minute", Args: cobra.ExactArgs(2)}
+	command := &cobra.Command{Use: "show SET EXPERIMENT", Short: "Print the real and predicted runs by minute",
+		Args: cobra.ExactArgs(2)}
 	isControl := command.Flags().Bool("control", false, "print the runs without the change")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		set, err := shared.loadSet(arguments[0])
