@@ -189,7 +189,9 @@ func TestScanRecall(t *testing.T) {
 	startTime, phaseEnds := cpumeter.ReadProcessTime(), map[string][2]int{}
 	scan := scanFleet(t, after, "", func(scan api.Scan) {
 		phase := "1 probes"
-		if slices.ContainsFunc(scan.Findings, func(finding api.Finding) bool { return finding.Fix != nil }) {
+		if slices.ContainsFunc(scan.Findings, func(finding api.Finding) bool { return finding.Fix != nil && finding.FixStatus != api.StatusIncomplete }) {
+			phase = "4 rehearsals"
+		} else if slices.ContainsFunc(scan.Findings, func(finding api.Finding) bool { return finding.Fix != nil }) {
 			phase = "3 fixes"
 		} else if len(scan.Findings) > 0 {
 			phase = "2 findings"
@@ -199,6 +201,8 @@ func TestScanRecall(t *testing.T) {
 	counts := map[string]int{}
 	for _, finding := range scan.Findings {
 		counts["fix "+cmp.Or(string(finding.FixStatus), "none")]++
+		t.Logf("%g %v: %s: %v %v %+v. %s (%s)", finding.Score, finding.Services, finding.Scenario.Description,
+			finding.Chain, finding.Reasons, finding.Harm, finding.FixDescription, finding.FixStatus)
 	}
 	for _, planted := range loops {
 		rank := slices.IndexFunc(scan.Findings, func(finding api.Finding) bool { return slices.Contains(planted.services, finding.Service) })

@@ -29,6 +29,9 @@ type DifferentialOptions struct {
 	AllowsPass func(serviceCount int, previous DifferentialStats) bool
 	// BeforeSpan, unless it is nil, is called before each span of each pass. An error from it ends the run.
 	BeforeSpan func(step int) error
+	// Scope, unless it is nil, makes the result an approximation: one pass executes these services, and all others keep
+	// their logged messages and records.
+	Scope []int
 }
 
 // DifferentialStats describes the work of a differential run.
@@ -82,6 +85,9 @@ func ExecuteDifferential(prepared *Prepared, runSpec RunSpec, base *Log, options
 	}
 	defer passBufferPool.Put(d.buffers)
 	for _, service := range compiled.listDifferingServices(&base.runParameters) {
+		d.progress[service].isStale = options.Scope == nil
+	}
+	for _, service := range options.Scope {
 		d.progress[service].isStale = true
 	}
 	if err := d.executePasses(); err != nil {
@@ -116,7 +122,7 @@ func (d *differential) executePasses() error {
 		if err == nil {
 			err = d.applyPass(current)
 		}
-		if err != nil {
+		if err != nil || d.options.Scope != nil {
 			return err
 		}
 	}

@@ -9,7 +9,8 @@ import (
 
 // ExecuteProbe executes a run that no verdict shares, as a difference from the fault-free run. It stores only the
 // latter, so that many probes do not evict the controls of rehearsals. A run's Failure is an error.
-func (e Executor) ExecuteProbe(ctx context.Context, fleet *Fleet, run model.RunSpec) (*model.Result, error) {
+// scope is engine.Options.Scope.
+func (e Executor) ExecuteProbe(ctx context.Context, fleet *Fleet, run model.RunSpec, scope []int) (*model.Result, error) {
 	e.Options.Peers = nil
 	x := e.newExecution(fleet)
 	base, err := x.getControl(ctx, x.Ticket, removeFaults(verdict.ControlOf(run)), true)
@@ -18,6 +19,7 @@ func (e Executor) ExecuteProbe(ctx context.Context, fleet *Fleet, run model.RunS
 	}
 	result := base.Result
 	if run.Change != nil || len(run.Faults) > 0 {
+		x.Options.Scope = scope
 		outcome, err := x.executeRun(ctx, x.Ticket, run, runPlan{base: base})
 		if err != nil {
 			return nil, err

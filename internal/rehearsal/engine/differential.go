@@ -17,9 +17,10 @@ const (
 func (r *run) executeDifferentially() (outcome Outcome, err error) {
 	limit := computeNarrowLimit(len(r.fleet.Snapshot.Services))
 	log, stats, err := model.ExecuteDifferential(r.fleet, r.spec, r.options.Base, model.DifferentialOptions{
-		Options: newModelOptions(r.session, 1),
+		Options: newModelOptions(r.session, 1), Scope: r.options.Scope,
 		AllowsPass: func(serviceCount int, previous model.DifferentialStats) bool {
-			return serviceCount <= limit && serviceCount+previous.ServiceCount+previous.PassCount*passOverhead <= maxPassFactor*limit
+			return r.options.Scope != nil ||
+				serviceCount <= limit && serviceCount+previous.ServiceCount+previous.PassCount*passOverhead <= maxPassFactor*limit
 		},
 		BeforeSpan: func(step int) error {
 			_, err := r.pause(step, nil)

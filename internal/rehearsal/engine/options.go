@@ -52,6 +52,9 @@ type Options struct {
 	Base *Log
 	// KeepLog requests Outcome.Log. Base and KeepLog are ignored unless Settings.AllowsLogs.
 	KeepLog bool
+	// Scope, with Base, executes only these services. Unlike every other option it changes the result, to an
+	// approximation that no verdict may use.
+	Scope []int
 
 	// ClaimCores sets the count of local cores that the run holds, and returns it: at least 1 and at most
 	// maxCount. The run calls it at its start and every few milliseconds, so it gains cores that become idle and

@@ -29,6 +29,21 @@ func (s *simulator) listCallers(service int) (callers []int) {
 	return slices.Compact(callers)
 }
 
+// listNeighborhood returns services with their callers, and with the callees that they can overload.
+func (s *simulator) listNeighborhood(services ...int) []int {
+	const minShare = 5 * percent
+	var neighbors []int
+	for index := range s.Snapshot.Calls {
+		switch call := &s.Snapshot.Calls[index]; {
+		case slices.Contains(services, call.Callee):
+			neighbors = append(neighbors, call.Caller)
+		case slices.Contains(services, call.Caller) && (call.Share >= minShare || call.Kind == snapshot.CallBoot):
+			neighbors = append(neighbors, call.Callee)
+		}
+	}
+	return sortUnique(services, neighbors)
+}
+
 // listReachable returns start, followed by the services that edges lead to from it, the nearest first.
 func listReachable(start int, edges map[int][]int) []int {
 	reached, isReached := []int{start}, map[int]bool{start: true}

@@ -13,59 +13,92 @@ func buildFix(finding *api.Finding, patches []patch) *spec.Change {
 	return reparseChange(applyPatches(empty, patches...))
 }
 
-// findFix stores the first remedy that ends a finding's loop and passes every scenario. If there is none, the first
-// that ends the loop and passes its scenario remains.
-func (s *scan) findFix(ctx context.Context, finding api.Finding) error {
-	endsLoop := func(patches []patch) (bool, error) {
-		fix := buildFix(&finding, patches)
-		if fix == nil {
-			return false, nil
-		}
-		result, err := s.RunTask(ctx, Task{Kind: taskTestFix, Finding: &finding, Change: fix})
-		if result.Passed && err == nil {
-			result, err = s.RunTask(ctx, Task{Kind: taskEvaluate, Change: fix, Scenario: &finding.Scenario})
-		}
-		return result.Passed, err
+// fixSearch holds the progress of the search for the fix of one finding.
+type fixSearch struct {
+	*scan
+	// finding has the latest fix that ends its loop, or none.
+	finding api.Finding
+	// untried holds the remedies that findNextFix has not reached.
+	untried []remedy
+}
+
+// endsLoop reports whether patches end the finding's loop and pass its scenario.
+func (f *fixSearch) endsLoop(ctx context.Context, patches []patch) (bool, error) {
+	fix := buildFix(&f.finding, patches)
+	if fix == nil {
+		return false, nil
 	}
-	required, rehearsedCount := &checker{Runner: s.Runner, scenarios: s.Scenarios}, 0
-	for _, current := range s.remedies[finding.Service] {
-		patches, err := findWeakestPatch(current, endsLoop)
-		if err != nil {
-			return err
-		} else if patches == nil {
-			continue
-		}
-		passed, err := s.rehearseFix(ctx, required, finding, patches, rehearsedCount == 0)
-		rehearsedCount++
-		if err != nil || passed || rehearsedCount == maxRehearsedFixCount {
-			return err
-		}
+	result, err := f.RunTask(ctx, Task{Kind: taskTestFix, Finding: &f.finding, Change: fix})
+	if result.Passed && err == nil {
+		result, err = f.RunTask(ctx, Task{Kind: taskEvaluate, Change: fix, Scenario: &f.finding.Scenario})
 	}
-	if rehearsedCount > 0 {
-		return nil
+	return result.Passed, err
+}
+
+// findNextFix gives the finding the next fix that ends its loop. It combines remedies only if no single one ever did.
+func (f *fixSearch) findNextFix(ctx context.Context) (found bool, err error) {
+	isSufficient := func(patches []patch) (bool, error) { return f.endsLoop(ctx, patches) }
+	var patches []patch
+	for ; len(f.untried) > 0 && patches == nil && err == nil; f.untried = f.untried[1:] {
+		patches, err = findWeakestPatch(f.untried[0], isSufficient)
 	}
-	patches, err := combineRemedies(s.remedies[finding.Service], endsLoop)
-	if patches != nil {
-		_, err = s.rehearseFix(ctx, required, finding, patches, true)
+	if patches == nil && err == nil && f.finding.Fix == nil {
+		patches, err = combineRemedies(f.remedies[f.finding.Service], isSufficient)
+	}
+	if patches == nil {
+		return false, err
+	}
+	f.finding.Fix, f.finding.FixDescription = buildFix(&f.finding, patches), "Use "+describePatches(patches)
+	return true, nil
+}
+
+func (f *fixSearch) storeFix(status api.RehearsalStatus) {
+	f.finding.FixStatus = status
+	f.updateDocument(func() { f.storeFinding(f.finding) })
+}
+
+func storeFirstFix(ctx context.Context, f *fixSearch) error {
+	found, err := f.findNextFix(ctx)
+	if found {
+		f.storeFix(api.StatusIncomplete)
 	}
 	return err
 }
 
-// rehearseFix stores a fix if it passes the required scenarios, and the first fix of a finding in any case.
-func (s *scan) rehearseFix(ctx context.Context, required *checker, finding api.Finding, patches []patch, isFirst bool) (passed bool, err error) {
-	finding.Fix, finding.FixDescription = buildFix(&finding, patches), "Use "+describePatches(patches)
-	storeStatus := func(status api.RehearsalStatus) {
-		finding.FixStatus = status
-		s.updateDocument(func() { s.storeFinding(finding) })
+// rehearseFixes stores the first fix that passes the required scenarios. If none does, that of storeFirstFix remains.
+func rehearseFixes(ctx context.Context, f *fixSearch) error {
+	required := &checker{Runner: f.Runner, scenarios: f.Scenarios}
+	for count, hasFix := 1, f.finding.Fix != nil; hasFix; count++ {
+		passed, _, err := required.checkChange(ctx, f.finding.Fix)
+		switch {
+		case err != nil:
+			return err
+		case passed:
+			f.storeFix(api.StatusPass)
+			return nil
+		case count == 1:
+			f.storeFix(api.StatusFail)
+		case count == maxRehearsedFixCount:
+			return nil
+		}
+		hasFix, err = f.findNextFix(ctx)
+		if err != nil {
+			return err
+		}
 	}
-	if isFirst {
-		storeStatus(api.StatusIncomplete)
+	return nil
+}
+
+// findFixes gives every finding a fix before it rehearses any in the required scenarios, which costs far more.
+func (s *scan) findFixes(ctx context.Context) error {
+	// A rehearsal uses many cores, so with few at a time the worst findings finish first.
+	const coresPerRehearsal = 8
+	var searches []*fixSearch
+	for _, finding := range s.document.Findings {
+		searches = append(searches, &fixSearch{s, finding, s.remedies[finding.Service]})
 	}
-	passed, _, err = required.checkChange(ctx, finding.Fix)
-	if passed {
-		storeStatus(api.StatusPass)
-	} else if err == nil && isFirst {
-		storeStatus(api.StatusFail)
+	if err := forEach(ctx, s.CoreCount, searches, storeFirstFix); err != nil {
+		return err
 	}
-	return passed, err
+	return forEach(ctx, 1+s.CoreCount/coresPerRehearsal, searches, rehearseFixes)
 }

@@ -20,7 +20,8 @@ type loop struct {
 	reasons      []model.Reason
 	harm         api.Harm
 	// hostHours is the capacity whose loss does as much harm to the service and its callers.
-	hostHours float64
+	// ownHostHours leaves out the callers.
+	hostHours, ownHostHours float64
 }
 
 // listReasons returns why the hosts of a service failed or its controllers acted in an episode, the most frequent
@@ -113,6 +114,9 @@ func (o *observation) listLoops() (loops []loop) {
 				found.participants = append(found.participants, other)
 				hostSeconds += actionSeconds * max(0, current.repairCount+current.reversalCount)
 			}
+			if other == service {
+				found.ownHostHours = float64(hostSeconds) / secondsPerHour
+			}
 		}
 		found.hostHours = float64(hostSeconds) / secondsPerHour
 		loops = append(loops, found)
@@ -121,8 +125,8 @@ func (o *observation) listLoops() (loops []loop) {
 }
 
 // computeScore halves the harm for each level of the trigger, because a more severe fault is rarer.
-func (l *loop) computeScore(triggerLevel int) float64 {
-	return math.Round(math.Ldexp(l.hostHours, -triggerLevel)*1000) / 1000
+func computeScore(hostHours float64, triggerLevel int) float64 {
+	return math.Round(math.Ldexp(hostHours, -triggerLevel)*1000) / 1000
 }
 
 // findChain returns the chain of causes that the run has most in excess of its baseline: a cyclic one if any is

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
@@ -24,7 +23,7 @@ type candidate struct {
 	Probe probe `json:"probe"`
 	// Services starts with the loop's service.
 	Services []string `json:"services"`
-	// HostHours is loop.hostHours.
+	// HostHours is loop.ownHostHours, which the scope of a run does not limit.
 	HostHours float64 `json:"host_hours"`
 }
 
@@ -44,7 +43,7 @@ func (s *simulator) observeScenario(ctx context.Context, source *spec.Scenario, 
 	}
 	run := scenario.DeriveReplicate(request.RunSpec, replicate, source.Vary, s.Snapshot.Duration())
 	observed := &observation{simulator: s}
-	observed.result, err = s.executor.ExecuteProbe(ctx, s.Fleet, run)
+	observed.result, err = s.executor.ExecuteProbe(ctx, s.Fleet, run, s.scope)
 	if err != nil || len(run.Faults) == 0 {
 		return observed, err
 	}
@@ -53,7 +52,7 @@ func (s *simulator) observeScenario(ctx context.Context, source *spec.Scenario, 
 	for _, bootOutage := range run.Faults {
 		observed.bootOutageEnd = bootOutage.At + bootOutage.Duration + settlingTime
 	}
-	observed.baseline, err = s.executor.ExecuteProbe(ctx, s.Fleet, run)
+	observed.baseline, err = s.executor.ExecuteProbe(ctx, s.Fleet, run, s.scope)
 	return observed, err
 }
 
@@ -67,7 +66,7 @@ func (s *simulator) executeProbe(ctx context.Context, p probe) (candidates []can
 		return nil, err
 	}
 	for _, found := range observed.listLoops() {
-		candidates = append(candidates, candidate{p, s.listNames(s.listParticipants(&found)), found.hostHours})
+		candidates = append(candidates, candidate{p, s.listNames(s.listParticipants(&found)), found.ownHostHours})
 	}
 	return candidates, nil
 }
@@ -123,9 +122,10 @@ func (s *simulator) planScan(ctx context.Context, name string) (Result, error) {
 }
 
 func (s *simulator) probeService(ctx context.Context, service int) (result Result, err error) {
+	scoped := s.limitScope(service)
 	for index := range triggers {
 		for _, level := range triggers[index].listProbedLevels() {
-			candidates, err := s.executeProbe(ctx, probe{service, index, level})
+			candidates, err := scoped.executeProbe(ctx, probe{service, index, level})
 			if err != nil {
 				return result, err
 			}
@@ -133,72 +133,4 @@ func (s *simulator) probeService(ctx context.Context, service int) (result Resul
 		}
 	}
 	return result, nil
-}
-
-// detectLoop reports whether one of services sustains its own harm in one of the replicates from first to last.
-func (s *simulator) detectLoop(ctx context.Context, source *spec.Scenario, change *spec.Change, services []int, first, last int) (bool, error) {
-	for replicate := first; replicate <= last; replicate++ {
-		observed, err := s.observeScenario(ctx, source, change, replicate)
-		if err != nil {
-			return false, err
-		}
-		for _, service := range services {
-			if found, isSustained := observed.findEpisode(service); isSustained && len(observed.listReasons(service, found)) > 0 {
-				return true, nil
-			}
-		}
-	}
-	return false, nil
-}
-
-// minimizeTrigger returns the finding for the mildest level that starts a candidate's loop, also with other random
-// numbers. It returns no finding if the loop was chance. A level with a small part of the harm starts another loop.
-func (s *simulator) minimizeTrigger(ctx context.Context, c candidate) (Result, error) {
-	const minHarmShare = 0.1
-	service := s.getIndex(c.Services[0])
-	for level := min(1, c.Probe.Level); level <= c.Probe.Level; level++ {
-		source, applies := s.buildScenario(probe{c.Probe.Target, c.Probe.Trigger, level})
-		if !applies {
-			continue
-		}
-		observed, err := s.observeScenario(ctx, &source, nil, 0)
-		if err != nil {
-			return Result{}, err
-		}
-		loops := observed.listLoops()
-		index := slices.IndexFunc(loops, func(found loop) bool { return found.service == service && found.hostHours >= minHarmShare*c.HostHours })
-		if index < 0 {
-			continue
-		}
-		isConfirmed, err := s.detectLoop(ctx, &source, nil, []int{service}, 1, confirmingReplicateCount)
-		if err != nil {
-			return Result{}, err
-		} else if isConfirmed {
-			return Result{Finding: observed.buildFinding(&loops[index], source, level), Remedies: s.listLoopRemedies(&loops[index])}, nil
-		}
-	}
-	return Result{}, nil
-}
-
-func (o *observation) buildFinding(found *loop, source spec.Scenario, level int) *api.Finding {
-	finding := &api.Finding{
-		Service: o.getName(found.service), Services: o.listNames(o.listParticipants(found)),
-		Scenario: source, TriggerLevel: level, Harm: found.harm, Score: found.computeScore(level),
-	}
-	finding.Scenario.Name = formatScenarioName(finding.Service, source.Name)
-	finding.Chain, finding.Cyclic = o.findChain(found)
-	for _, reason := range found.reasons {
-		finding.Reasons = append(finding.Reasons, reason.String())
-	}
-	return finding
-}
-
-// testFix reports whether no service of a finding sustains harm in its scenario once fix is deployed.
-func (s *simulator) testFix(ctx context.Context, finding *api.Finding, fix *spec.Change) (Result, error) {
-	var services []int
-	for _, name := range finding.Services {
-		services = append(services, s.getIndex(name))
-	}
-	hasLoop, err := s.detectLoop(ctx, &finding.Scenario, fix, services, 0, confirmingReplicateCount)
-	return Result{Passed: !hasLoop}, err
 }

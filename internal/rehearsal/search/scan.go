@@ -136,8 +136,7 @@ func (s *scan) examineCandidates(ctx context.Context) error {
 	if err := forEach(ctx, s.CoreCount, services, s.confirmLoop); err != nil {
 		return err
 	}
-	// A rehearsal uses many cores, so fewer findings at a time finish the worst ones first.
-	return forEach(ctx, (s.CoreCount+1)/2, s.document.Findings, s.findFix)
+	return s.findFixes(ctx)
 }
 
 // storeFinding adds or replaces the finding of a service. Earlier documents keep their slice.
@@ -149,24 +148,18 @@ func (s *scan) storeFinding(finding api.Finding) {
 	s.document.Findings = slices.Insert(findings, index, finding)
 }
 
-// confirmLoop stores the finding with the highest score among the candidates of a service.
+// confirmLoop stores the finding of a service, if one of its candidates reproduces.
 func (s *scan) confirmLoop(ctx context.Context, service string) error {
-	var best *api.Finding
+	task := Task{Kind: taskMinimize}
 	for _, current := range s.candidates[service] {
-		if best != nil && best.TriggerLevel <= 1 && current.HostHours <= 4*best.Score {
-			continue // No trigger is milder, and this one does little more harm.
-		}
-		result, err := s.RunTask(ctx, Task{Kind: taskMinimize, Candidate: &current.candidate})
-		if err != nil {
-			return err
-		}
-		if result.Finding != nil && (best == nil || result.Finding.Score > best.Score) {
-			best = result.Finding
-			s.updateDocument(func() {
-				s.storeFinding(*best)
-				s.remedies[service] = result.Remedies
-			})
-		}
+		task.Candidates = append(task.Candidates, current.candidate)
 	}
-	return nil
+	result, err := s.RunTask(ctx, task)
+	if result.Finding != nil {
+		s.updateDocument(func() {
+			s.storeFinding(*result.Finding)
+			s.remedies[service] = result.Remedies
+		})
+	}
+	return err
 }

@@ -25,7 +25,7 @@ type taskKind string
 const (
 	taskPlanScan         taskKind = "plan_scan"         // Service -> Services, Candidates
 	taskProbe            taskKind = "probe"             // Service -> Candidates
-	taskMinimize         taskKind = "minimize"          // Candidate -> Finding, Remedies
+	taskMinimize         taskKind = "minimize"          // Candidates -> Finding, Remedies
 	taskTestFix          taskKind = "test_fix"          // Finding, Change -> Passed
 	taskPlanAlternatives taskKind = "plan_alternatives" // Change, Violations -> Remedies, CurrentValues, SecretKeys
 	taskEvaluate         taskKind = "evaluate"          // Change, Scenario -> Passed, Verdict
@@ -35,7 +35,7 @@ const (
 type Task struct {
 	Kind       taskKind            `json:"kind"`
 	Service    string              `json:"service,omitempty"`
-	Candidate  *candidate          `json:"candidate,omitempty"`
+	Candidates []candidate         `json:"candidates,omitempty"`
 	Finding    *api.Finding        `json:"finding,omitempty"`
 	Violations []verdict.Violation `json:"violations,omitempty"`
 	// Change and Scenario travel in the fields that every assignment has. A task with both computes a verdict.
@@ -84,11 +84,19 @@ func NewLocalRunner(fleet *rehearsal.Fleet, cache *rehearsal.ControlCache) (_ Ru
 type simulator struct {
 	executor rehearsal.Executor
 	*rehearsal.Fleet
+	// scope is nil for exact runs. Otherwise only these services execute, which costs a small part of a run in which
+	// the fault reaches most of the fleet. Such a run only selects the exact ones to execute.
+	scope []int
+}
+
+// limitScope returns a simulator whose scope is the neighborhood of services.
+func (s *simulator) limitScope(services ...int) *simulator {
+	return &simulator{s.executor, s.Fleet, s.listNeighborhood(services...)}
 }
 
 // ExecuteTask returns the result of task on fleet.
 func ExecuteTask(ctx context.Context, executor rehearsal.Executor, fleet *rehearsal.Fleet, task Task) (Result, error) {
-	s := &simulator{executor, fleet}
+	s := &simulator{executor: executor, Fleet: fleet}
 	if task.Change != nil {
 		// A derived change can have a value out of range. It then does not pass.
 		err := fleet.Snapshot.NewChangeValidator().ValidateChange(task.Change)
@@ -104,7 +112,7 @@ func ExecuteTask(ctx context.Context, executor rehearsal.Executor, fleet *rehear
 	case taskProbe:
 		return s.probeService(ctx, s.getIndex(task.Service))
 	case taskMinimize:
-		return s.minimizeTrigger(ctx, *task.Candidate)
+		return s.confirmMildestTrigger(ctx, task.Candidates)
 	case taskTestFix:
 		return s.testFix(ctx, task.Finding, task.Change)
 	case taskPlanAlternatives:
