@@ -61,3 +61,36 @@ terminal. So the link holds a single-use code, and `twin up` prints it only on a
 in local storage, not in a cookie: cookies are shared by all ports of a host, and would need protection against
 cross-site requests on every route. The price is that a script injection could read the token, which the
 Content-Security-Policy is there to prevent.
+
+Behind a load balancer the browser may reach any server, but only the issuer has the code.
+
+| Option | Decision |
+|---|---|
+| Store codes in the ledger | Not built. A code stands for a token's secret, which the ledger never holds, and sign-in must work without a majority so that one can halt. |
+| Encrypt the token into the code | Not built. Single use would again need shared state. |
+| The code names its issuer, and other servers forward it | Chosen. The name is an index into the configured peers, so a code cannot make a server connect elsewhere. A link stops working if its issuer stops. |
+
+## One summary
+
+The console once derived its own wording from the verdicts, and showed 50 similar cards where the CLI showed edits, evidence and limits.
+Now `report.SummarizeRehearsal` is the only source. The server calls it for `/summary`, and the CLI calls it on the result that it already
+has. Putting the summary into every rehearsal document was the alternative. That would make the leader decode all verdicts on each poll, which it
+otherwise copies unparsed, and `--local` would still need the function.
+
+What a start needs is not derived in the browser either. The server runs the gate's own admission checks without starting anything. A dry run
+was not used, because it may rehearse, and opening a page must not do that. For the same reason only a button starts a scan or a search for suggestions.
+
+## A halt that gets no answer
+
+The browser retried a halt without end, also after its page was left, so it could arrive after someone else had halted and resumed. Cancelling it on
+navigation would silently drop an urgent request. It is now retried for 8 s, and its state is shown above every page.
+
+## Search
+
+The browser filtered the newest 1,024 rehearsals. A word index in the ledger would need a migration and a write for each submission. Instead a request
+decodes at most 2,000 records and returns a cursor, and the page follows the cursor until it has a match. The cost of a search without a match grows with the ledger.
+
+## Numbers in config values
+
+`JSON.parse` turns the version `1.10` into `1.1` and rounds 64-bit IDs. That became a wrong change, not only a wrong label, once a button submitted
+suggestions. Config values now keep their source text, with `JSON.rawJSON`. A browser without it gets no such button.

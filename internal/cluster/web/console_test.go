@@ -2,6 +2,8 @@ package web
 
 import (
 	"fmt"
+	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -97,13 +99,15 @@ func (c consoleTest) startLoadBalancer() string {
 	servers := c.cluster.ListProcesses(pki.RoleServer)
 	authority := testsupport.RequireValue(os.ReadFile(filepath.Join(filepath.Dir(c.cluster.ClientConfigPath), "authority", "ca.pem")))
 	var requestCount atomic.Int64
-	balancer := httptest.NewTLSServer(&httputil.ReverseProxy{
+	balancer := httptest.NewUnstartedServer(&httputil.ReverseProxy{
 		Transport: client.NewTransport(testsupport.RequireValue(pki.NewTokenClientTLS(authority))),
 		Rewrite: func(request *httputil.ProxyRequest) {
 			request.SetURL(&url.URL{Scheme: "https", Host: servers[int(requestCount.Add(1))%len(servers)].Address})
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) },
 	})
+	balancer.Config.ErrorLog = log.New(io.Discard, "", 0) // The browser first rejects the certificate.
+	balancer.StartTLS()
 	c.t.Cleanup(balancer.Close)
 	return balancer.URL
 }
@@ -178,6 +182,8 @@ func TestScenarioPageExplainsAFailure(t *testing.T) {
 			t.Errorf("the page has the line %q, which the CLI's report lacks:\n%s", text, printed)
 		}
 	}
+	c.clickText("Find alternatives")
+	c.waitForText("[aria-label='What to do']", "these pass every scenario")
 	c.checkAppearance("rehearsal")
 	c.clickText("Show all scenarios")
 	c.waitForCount("[data-status=fail]", len(failures))

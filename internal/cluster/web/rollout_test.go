@@ -64,7 +64,7 @@ func TestHaltButtonShowsWhichAgentsHaveConfirmed(t *testing.T) {
 	relay := c.cluster.ListProcesses(pki.RoleRelay)[0]
 	c.signalProcesses(append(pausedAgents, relay), syscall.SIGKILL)
 	c.clickText("Cluster")
-	c.waitForText(".notice", "All rollouts are halted by operator")
+	c.waitForText(".notice", "Halt of all rollouts by operator")
 	c.waitForText(".notice", "1 relay disconnected in the last hour: "+relay.Address)
 	c.waitForText(".notice", "hosts without a connected agent")
 	c.checkAppearance("cluster-warnings")
@@ -123,7 +123,7 @@ func TestOperatorApprovesStartsResumesAndRevertsByKeyboard(t *testing.T) {
 	c.waitForCount("[aria-label=Stages] tbody tr", 3)
 	c.waitForText("[aria-label=Edits] td:last-child", "18")
 	c.waitForText("[aria-label=Stages]", "Still to come")
-	c.waitForText(".statistics", " min")
+	c.waitForText(".statistics", "\u00a0min")
 	c.activateByKeyboard("Show 1 host")
 	c.waitForCount(".hosts li", 1)
 	c.checkAppearance("rollout-running")

@@ -2,10 +2,13 @@ package web
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -14,9 +17,13 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
 )
 
 const largeWorkerCount = 4000
+
+var benchmarkFleetDirectory = flag.String("fleet", "", "use this generated fleet in BenchmarkPageLoad")
 
 // signInToLargeCluster returns the URL of a mock API whose status lists largeWorkerCount workers.
 func signInToLargeCluster(tab browserTab) string {
@@ -84,17 +91,41 @@ func (c consoleTest) logRehearsalLoadTimes(rehearsal api.Rehearsal) {
 	c.logLoadTimes(rehearsal.ChangeName+": charts, second view", ".chart canvas", scenarioURLs[:5])
 }
 
+// logRolloutLoadTimes measures the pages of a change to every service, under a policy that it passes.
+func (c consoleTest) logRolloutLoadTimes() {
+	directory := c.t.TempDir()
+	policyPath, changePath := filepath.Join(directory, "policy.yaml"), filepath.Join(directory, "change.yaml")
+	testsupport.RequireNoError(c.t, os.WriteFile(policyPath, []byte("{max_snapshot_age: 87600h, scenarios: [{name: steady-state}]}"), 0o600))
+	testsupport.RequireNoError(c.t, os.WriteFile(changePath, []byte("{services: all, set: {banner_text: hello}}"), 0o600))
+	clustertest.RunJSON[any](c.t, c.cluster, 0, "policy", "apply", policyPath)
+	rehearsal := clustertest.RunJSON[api.Rehearsal](c.t, c.cluster, 0, "rehearse", changePath)
+	c.logLoadTimes("all services: rehearsal", ".answer button", repeatURL(c.cluster.WebURL+"/#/rehearsals/"+rehearsal.ID))
+	rollout := clustertest.RunJSON[api.Rollout](c.t, c.cluster, 0, "rollout", "start", rehearsal.ID)
+	c.logLoadTimes("all services: rollout", "[aria-label=Edits] td", repeatURL(c.cluster.WebURL+"/#/rollouts/"+rollout.ID))
+}
+
 // BenchmarkPageLoad prints page load times on a busy fleet of 40,000 hosts. Run it with -benchtime 1x.
 func BenchmarkPageLoad(b *testing.B) {
 	const workerCount = 4
-	fleetDirectory := generateFleet(b, "--profile=busy", "--hosts=40000")
+	fleetDirectory := *benchmarkFleetDirectory
+	if fleetDirectory == "" {
+		fleetDirectory = generateFleet(b, "--profile=busy", "--hosts=40000")
+	}
 	c := startConsole(b, fleetDirectory, localcluster.Options{WorkerCount: workerCount, CoresPerWorker: max(2, runtime.GOMAXPROCS(0)/workerCount)})
-	b.Run("safe", func(*testing.B) { c.logRehearsalLoadTimes(c.rehearseSample("safe", 0)) })
-	b.Run("slow-start", func(*testing.B) { c.logRehearsalLoadTimes(c.rehearseSample("slow-start", 1)) })
-	b.Run("fleet-wide", func(*testing.B) { c.logRehearsalLoadTimes(c.rehearseSample("fleet-wide", 0)) })
+	for _, name := range []string{"safe", "slow-start", "fleet-wide"} {
+		b.Run(name, func(b *testing.B) {
+			id := c.rehearseSample(name, 0, "--detach").ID
+			c.logRehearsalLoadTimes(testsupport.RequireValue(c.cluster.Client.WaitForRehearsal(b.Context(), id, nil)))
+		})
+	}
+	b.Run("rollout", func(*testing.B) { c.logRolloutLoadTimes() })
+	b.Run("scan", func(*testing.B) {
+		clustertest.RunJSON[any](c.t, c.cluster, 0, "scan", "--time-limit=10s")
+		c.logLoadTimes("scan", "main progress", repeatURL(c.cluster.WebURL+"/#/scan"))
+	})
 	b.Run("overview", func(*testing.B) {
 		c.logLoadTimes("queue", "[aria-label=Finished] td", repeatURL(c.cluster.WebURL+"/#/rehearsals"))
-		c.logLoadTimes("rollouts", ".empty:not(.loading)", repeatURL(c.cluster.WebURL+"/#/rollouts"))
+		c.logLoadTimes("rollouts", "[aria-label='Recent rollouts'] td", repeatURL(c.cluster.WebURL+"/#/rollouts"))
 		c.logLoadTimes("services", "td", repeatURL(c.cluster.WebURL+"/#/services"))
 		c.logLoadTimes("service", "[aria-label='Current config'] td", repeatURL(c.cluster.WebURL+"/#/services/checkout"))
 		c.logLoadTimes("cluster", "[aria-label=Workers] td", repeatURL(c.cluster.WebURL+"/#/cluster"))

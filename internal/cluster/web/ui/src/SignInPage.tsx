@@ -1,6 +1,6 @@
 import { useLayoutEffect, useState } from "preact/hooks";
 import { getSignOutCause, sendRequest, storeToken } from "./api/request";
-import { Notice } from "./components/feedback";
+import { Message, Notice } from "./components/feedback";
 
 /** Signs in with the code of a link from `twin console`, or with a token that the user enters. */
 export function SignInPage({ code }: { code?: string }) {
@@ -45,7 +45,11 @@ export function SignInPage({ code }: { code?: string }) {
         onInput={(event) => setEnteredToken(event.currentTarget.value)}
       />
       <button class="primary">Sign in</button>
-      {error && <Notice severity="error">{error.message}</Notice>}
+      {error && (
+        <Notice severity="error">
+          <Message text={error.message} />
+        </Notice>
+      )}
     </form>
   );
 }

@@ -1,6 +1,8 @@
 import type { Change, Edit, Violation } from "./api/rehearsal";
 
 const UNIT_SECONDS: Record<string, number> = { h: 3600, m: 60, s: 1, ms: 0.001 };
+const DISPLAY_UNIT_SECONDS = { days: 86_400, h: 3600, min: 60 };
+const NO_BREAK_SPACE = "\u00a0";
 const LISTED_NAME_COUNT = 6;
 const plainNumber = new Intl.NumberFormat("en", { maximumFractionDigits: 1 });
 const compactNumber = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 });
@@ -43,8 +45,8 @@ export function parseDuration(text: string): number {
 }
 
 export function formatDuration(seconds: number): string {
-  if (seconds < 120) return `${formatNumber(seconds)} s`;
-  return seconds < 7200 ? `${formatNumber(seconds / 60)} min` : `${formatNumber(seconds / 3600)} h`;
+  const [unit, unitSeconds] = Object.entries(DISPLAY_UNIT_SECONDS).find(([, length]) => seconds >= 2 * length) ?? ["s", 1];
+  return `${formatNumber(seconds / unitSeconds)}${NO_BREAK_SPACE}${unit}`;
 }
 
 /** Formats virtual time as H:MM:SS. */

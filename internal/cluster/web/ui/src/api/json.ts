@@ -3,6 +3,9 @@ const CONFIG_FIELDS = new Set(["set", "value", "old", "new", "desired", "held"])
 
 const { rawJSON } = JSON as { rawJSON?: (text: string) => unknown };
 
+/** Whether this browser lets parseDocument keep the digits of numbers. */
+export const KEEPS_DIGITS = rawJSON !== undefined;
+
 /** Copies the config fields of exact, a second parse of the same text, into document. */
 function copyConfigFields(document: Record<string, any>, exact: Record<string, any>): void {
   for (const [key, value] of Object.entries(document)) {

@@ -107,6 +107,8 @@ export interface Violation {
   control: number;
   candidate: number;
   limit: number;
+  /** The index of the pair of runs that has these values. */
+  replicate?: number;
 }
 
 export interface Interaction {

@@ -42,7 +42,7 @@ export function Warnings({ status }: { status: Status }) {
       )}
       {status.halts?.map((halt) => (
         <Notice severity="warning">
-          <a href="#/rollouts">{halt.rollout ? `Rollout ${halt.rollout} is halted` : "All rollouts are halted"}</a>
+          <a href="#/rollouts">{halt.rollout ? `Halt of rollout ${halt.rollout}` : "Halt of all rollouts"}</a>
           {halt.created_by && ` by ${halt.created_by}`}. {formatNumber(halt.confirmed_count)} of {formatNumber(halt.agent_count)}{" "}
           agents confirmed.
         </Notice>

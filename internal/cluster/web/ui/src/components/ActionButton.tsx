@@ -4,7 +4,7 @@ import type { Role } from "../api/cluster";
 import { type ApiError, sendRequest } from "../api/request";
 import { refreshResources } from "../api/resource";
 import { useHasRole } from "../identity";
-import { Notice } from "./feedback";
+import { Message, Notice } from "./feedback";
 
 interface ActionButtonProps<Document> {
   label: string;
@@ -89,7 +89,7 @@ export function ActionButton<Document>(props: ActionButtonProps<Document>) {
       </button>
       {error && (
         <Notice severity="error">
-          {error.message}
+          <Message text={error.message} />
           {error.code === "unavailable" && ". The request may have taken effect; it is safe to repeat."}
         </Notice>
       )}

@@ -1,3 +1,4 @@
+import { KEEPS_DIGITS } from "../api/json";
 import type { Change, Rehearsal } from "../api/rehearsal";
 import { getRehearsalUrl } from "../routing";
 import { ActionButton } from "./ActionButton";
@@ -6,6 +7,7 @@ const REDACTED_VALUE = '"(secret)"';
 
 /** A change that twin has found, with a button that submits it. */
 export function ProposedChange({ change }: { change: Change }) {
+  if (!KEEPS_DIGITS) return <p class="secondary">This browser would round numbers in the change file. Get it from the CLI.</p>;
   const text = JSON.stringify(change, null, 2);
   return (
     <>

@@ -45,6 +45,11 @@ export function ProgressBar({ value, max, label }: { value: number; max: number;
   );
 }
 
+/** Renders a message of the server, in which backticks enclose commands. */
+export function Message({ text }: { text: string }) {
+  return <>{text.split(/`([^`]+)`/).map((part, index) => (index % 2 === 1 ? <code>{part}</code> : part))}</>;
+}
+
 export function Notice({ severity, children }: { severity: Severity; children: ComponentChildren }) {
   return (
     <div class={`notice ${severity}`} role={severity === "error" ? "alert" : "status"}>
@@ -66,7 +71,7 @@ export function Loaded<Document>({ resource: { data, error }, loadingText = "Loa
       {error && (
         <Notice severity="error">
           {data && "This view is out of date: "}
-          {error.message}
+          <Message text={error.message} />
           {error.isRetryable && ". Retrying…"}
         </Notice>
       )}

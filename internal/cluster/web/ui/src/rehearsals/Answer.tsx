@@ -1,6 +1,6 @@
 // The top of a rehearsal's page. Its sentences are the server's summary, which the CLI prints too.
 import type { RehearsalOverview, SummarySection } from "../api/rehearsal";
-import { Notice } from "../components/feedback";
+import { Badge, Notice } from "../components/feedback";
 import { Panel } from "../components/layout";
 import { formatChange, formatCount, formatDuration, formatNames, formatTimestamp, parseDuration } from "../format";
 import { getScenarioUrl, getServiceUrl } from "../routing";
@@ -69,8 +69,10 @@ function Evidence({ rehearsal, overview }: AnswerProps) {
   const recordingEnd = overview.recording_end;
   const ageSeconds = recordingEnd ? (Date.now() - Date.parse(recordingEnd)) / 1000 : 0;
   return (
-    <Panel title="What the answer rests on">
-      {rehearsal.evidence === "unverified" && <Notice severity="warning">The effect of some keys is unverified.</Notice>}
+    <Panel
+      title="What the answer rests on"
+      detail={rehearsal.evidence === "unverified" && <Badge status="unverified" severity="warning" />}
+    >
       {selectSections(overview, "evidence").map(renderSection)}
       <p class="secondary">
         {recordingEnd

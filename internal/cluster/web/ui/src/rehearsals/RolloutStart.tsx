@@ -2,7 +2,7 @@ import type { Admission, Rehearsal } from "../api/rehearsal";
 import { encodeUrl } from "../api/request";
 import type { Rollout } from "../api/rollout";
 import { ActionButton } from "../components/ActionButton";
-import { Notice } from "../components/feedback";
+import { Message, Notice } from "../components/feedback";
 import { formatChangeName, formatTimestamp } from "../format";
 import { getRolloutUrl } from "../routing";
 
@@ -13,7 +13,9 @@ export function RolloutStart({ rehearsal, admission }: { rehearsal: Rehearsal; a
   return (
     <>
       {refusal ? (
-        <Notice severity="warning">A rollout cannot start now: {refusal}</Notice>
+        <Notice severity="warning">
+          A rollout cannot start now: <Message text={refusal} />
+        </Notice>
       ) : (
         <Notice severity="success">
           A rollout can start. If the recording or the config has changed since, the change is first rehearsed again.
@@ -46,7 +48,9 @@ export function RolloutStart({ rehearsal, admission }: { rehearsal: Rehearsal; a
             getNextUrl={({ id }) => getRolloutUrl(id)}
           >
             <p>This pushes {formatChangeName(rehearsal)} to live hosts, stage by stage.</p>
-            {mustSupersede && <p>It aborts rollout {lockingRollouts.join(" and ")}, whose hosts keep their values until then.</p>}
+            {mustSupersede && (
+              <p>It aborts rollout {lockingRollouts.join(" and ")}, whose values stay on its hosts until a stage reaches them.</p>
+            )}
           </ActionButton>
         )}
         {lockingRollouts.map((id) => (

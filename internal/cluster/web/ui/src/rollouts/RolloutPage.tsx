@@ -1,7 +1,7 @@
 import { encodeUrl } from "../api/request";
 import { useResource } from "../api/resource";
 import { getDisplayStatus, isActive, type Rollout } from "../api/rollout";
-import { Loaded, Notice } from "../components/feedback";
+import { Loaded, Message, Notice } from "../components/feedback";
 import { PageHeader, Statistics } from "../components/layout";
 import { formatChangeName, formatCount, formatDigest, formatDuration, formatNumber, formatTimestamp } from "../format";
 import { getRehearsalUrl } from "../routing";
@@ -22,8 +22,16 @@ function RolloutDetails({ rollout }: { rollout: Rollout }) {
   const { approval, unchecked_host_count: uncheckedCount } = rollout;
   return (
     <>
-      {rollout.reason && <Notice severity="warning">{rollout.reason}</Notice>}
-      {rollout.waiting_for && <Notice severity="warning">The next stage waits for {rollout.waiting_for}</Notice>}
+      {rollout.reason && (
+        <Notice severity="warning">
+          <Message text={rollout.reason} />
+        </Notice>
+      )}
+      {rollout.waiting_for && (
+        <Notice severity="warning">
+          The next stage waits for <Message text={rollout.waiting_for} />
+        </Notice>
+      )}
       {uncheckedCount && (
         <Notice severity="warning">
           No health command on {formatCount(uncheckedCount, "host")}: a successful reload and heartbeats are the only evidence.

@@ -105,6 +105,11 @@ function formatHealthValue({ check }: HealthCheck, value: number): string {
   return check === "cpu_cost" || check === "startup_time" ? `${value.toFixed(2)}×` : formatPercent(value);
 }
 
+function renderMeasured(result: HealthCheck) {
+  const text = formatHealthValue(result, result.measured);
+  return result.measured > result.allowed ? <b class="error">{text}</b> : text;
+}
+
 export function Health({ rollout }: { rollout: Rollout }) {
   return (
     <Panel title="Measurements" detail="the updated hosts against the others">
@@ -115,7 +120,7 @@ export function Health({ rollout }: { rollout: Rollout }) {
         columns={[
           { title: "Check", renderCell: (row) => formatIdentifier(row.check) },
           { title: "Service", renderCell: (row) => row.service ?? "all changed" },
-          { title: "Measured", renderCell: (row) => formatHealthValue(row, row.measured), isNumeric: true },
+          { title: "Measured", renderCell: renderMeasured, isNumeric: true },
           { title: "Allowed", renderCell: (row) => formatHealthValue(row, row.allowed), isNumeric: true },
         ]}
       />

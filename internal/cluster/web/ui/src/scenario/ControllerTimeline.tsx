@@ -68,7 +68,7 @@ export function ControllerTimeline({ playback, faults, time }: PlaybackViewProps
   const detail =
     time < duration
       ? latest && describeAction(latest)
-      : "Taller marks affect more hosts. Hover over one for what the controller saw.";
+      : "Taller marks affect more hosts. Hover over one, or move the time slider, for what the controller saw.";
   return (
     <Panel title="Controller actions" detail={detail}>
       <div class="timeline">

@@ -41,6 +41,11 @@ function VerdictDetails({ rehearsalId, scenario, change, verdict, service }: Ver
   const links = { getServiceUrl, getRelation };
   return (
     <>
+      {verdict.violations.length > 0 && verdict.violations.every(({ replicate }) => replicate) && (
+        <Notice severity="warning">
+          The charts show the first pair of runs. The listed violations occur only in later pairs, whose timing and load differ.
+        </Notice>
+      )}
       <div class="player" aria-busy={isLoading}>
         <Loaded
           resource={{ data: playback, error: requested.error }}

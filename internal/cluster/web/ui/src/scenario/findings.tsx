@@ -1,5 +1,5 @@
 // The tables of the scenario page.
-import type { Playback, Verdict } from "../api/rehearsal";
+import type { Playback, Verdict, Violation } from "../api/rehearsal";
 import { Badge } from "../components/feedback";
 import { Panel } from "../components/layout";
 import { type Column, Table } from "../components/Table";
@@ -52,6 +52,15 @@ function buildServiceColumn({ getServiceUrl, getRelation }: ServiceLinks): Colum
 const describeTruncation = (rows: unknown[], totalCount: number) =>
   totalCount > rows.length && `the worst ${rows.length} of ${formatNumber(totalCount)}`;
 
+function renderCandidate({ check, candidate, replicate }: Violation) {
+  return (
+    <>
+      <b class="candidate">{formatMeasure(check, candidate)}</b>
+      {replicate && <p class="secondary">in pair {replicate + 1}</p>}
+    </>
+  );
+}
+
 export function Violations({ verdict, ...links }: ServiceLinks & { verdict: Verdict }) {
   return (
     <Panel title="Violations" detail={describeTruncation(verdict.violations, verdict.violation_count)}>
@@ -70,7 +79,7 @@ export function Violations({ verdict, ...links }: ServiceLinks & { verdict: Verd
           { title: "Limit", renderCell: (row) => formatMeasure(row.check, row.limit), isNumeric: true },
           {
             title: "Candidate",
-            renderCell: (row) => <b class="candidate">{formatMeasure(row.check, row.candidate)}</b>,
+            renderCell: renderCandidate,
             isNumeric: true,
           },
         ]}
@@ -85,7 +94,7 @@ export function Weaknesses({ verdict, ...links }: ServiceLinks & { verdict: Verd
       title="Weaknesses without the change"
       detail={describeTruncation(verdict.weaknesses ?? [], verdict.weakness_count ?? 0)}
     >
-      <p class="secondary">The fleet has these problems in this scenario anyway. They do not block the change.</p>
+      <p class="secondary">A weakness is a problem of the control run. It does not block the change.</p>
       <Table
         rows={verdict.weaknesses ?? []}
         emptyText="The control run has no weakness."
