@@ -43,6 +43,22 @@ The first five rows are the best of three runs on one core, and are noisier than
   measured again at the end, 1 to 5% with AVX-512 and 2 to 9% with AVX2. They are removed; commit f5f203a has them.
 - Huge pages: no difference that the noise did not cover.
 
+## Against bc927a7
+
+Core-seconds of `twin bench scenario FLEET NAME --engine sequential` at commit c7d46ce, on fleets of 40,000 hosts with seed 7, which the tuning had not seen. Each is the median
+and the range of three alternating runs on the loaded machine. bc927a7 reads the fleet without `service_metrics.csv` and the new keys.
+
+| Run | bc927a7 | Now | Speed-up |
+|---|---|---|---|
+| `busy`, `surge-fleet` | 4.72 (4.51 to 5.12) | 1.18 (1.09 to 1.22) | 4.0 |
+| The same, both on bc927a7's input | 4.72 | 1.28 (1.18 to 1.47) | 3.7 |
+| `busy`, `slow-provisioning-surge` | 4.52 (4.32 to 4.55) | 0.98 (0.90 to 0.98) | 4.6 |
+| `incident`, `surge-fleet` | 5.65 (3.98 to 6.50) | 1.71 (0.95 to 1.77) | 3.3 |
+| `busy`, `no-fault` | 0.16 (0.12 to 0.16) | 0.29 (0.23 to 0.37) | 0.54 |
+| `calm`, `no-fault` | 0.033 (0.021 to 0.060) | 0.13 (0.11 to 0.18) | 0.26 |
+
+The target for the heaviest `busy` run, 6 times, is missed. A run in which little happens is slower than before, because no service sleeps.
+
 ## What is left
 
 The profile is flat: the host kernels take 15 to 25%, prefetching 15%, combining the calls' effects 4 to 8%, and nothing else over 4%.
