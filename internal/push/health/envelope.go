@@ -24,8 +24,12 @@ type Suspect struct {
 
 // checkEnvelope divides the CPU factor of the stage's hosts by that of the others, which cancels a change of demand.
 func (j *judge) checkEnvelope(group *comparison) {
-	envelope := group.limits.Envelope
-	j.checkFactor(group, factorCheck{CheckCPU, group.updated.CPU, group.control.CPU, envelope.CPUCost, 3 * bit, maxCPUSurprise})
+	envelope, cpuBaseSurprise := group.limits.Envelope, int64(3*bit)
+	if group.service != AllServices && group.family.serviceCount > 1 {
+		// Among many services are some so noisy that a small excess is the rule.
+		cpuBaseSurprise = 0
+	}
+	j.checkFactor(group, factorCheck{CheckCPU, group.updated.CPU, group.control.CPU, envelope.CPUCost, cpuBaseSurprise, maxCPUSurprise})
 	j.checkFactor(group, factorCheck{CheckStartupTime, group.updated.StartupTime, Sample{}, envelope.StartupTime, bit, maxStartupSurprise})
 }
 
