@@ -7,13 +7,19 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 )
 
+func (s *simulator) listOutgoingCalls(service int) []snapshot.Call {
+	calls := s.Snapshot.Calls
+	findFirst := func(caller int) int {
+		return sort.Search(len(calls), func(index int) bool { return calls[index].Caller >= caller })
+	}
+	return calls[findFirst(service):findFirst(service+1)]
+}
+
 // listCallees returns the sorted callees of service through calls of the given kinds, or of any kind without one.
 func (s *simulator) listCallees(service int, kinds ...snapshot.CallKind) (callees []int) {
-	calls := s.Snapshot.Calls
-	index := sort.Search(len(calls), func(index int) bool { return calls[index].Caller >= service })
-	for ; index < len(calls) && calls[index].Caller == service; index++ {
-		if len(kinds) == 0 || slices.Contains(kinds, calls[index].Kind) {
-			callees = append(callees, calls[index].Callee)
+	for _, call := range s.listOutgoingCalls(service) {
+		if slices.Contains(kinds, call.Kind) || len(kinds) == 0 {
+			callees = append(callees, call.Callee)
 		}
 	}
 	return slices.Compact(callees)
@@ -27,6 +33,16 @@ func (s *simulator) listCallers(service int) (callers []int) {
 		}
 	}
 	return slices.Compact(callers)
+}
+
+func (s *simulator) indexHardCallers() map[int][]int {
+	callers := map[int][]int{}
+	for _, call := range s.Snapshot.Calls {
+		if call.Kind == snapshot.CallHard {
+			callers[call.Callee] = append(callers[call.Callee], call.Caller)
+		}
+	}
+	return callers
 }
 
 // listNeighborhood returns services with their callers, and with the callees that they can overload.

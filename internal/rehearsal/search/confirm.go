@@ -17,7 +17,7 @@ func (s *simulator) detectLoop(ctx context.Context, source *spec.Scenario, chang
 			return false, err
 		}
 		for _, service := range services {
-			if found, isSustained := observed.findEpisode(service); isSustained && len(observed.listReasons(service, found)) > 0 {
+			if found, isSustained := observed.findOwnEpisode(service); isSustained && len(observed.listReasons(service, found)) > 0 {
 				return true, nil
 			}
 		}

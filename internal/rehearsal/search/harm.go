@@ -1,7 +1,6 @@
 package search
 
 import (
-	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 )
@@ -100,63 +99,4 @@ func listEpisodes(spans []spanHarm, firstSpan int) (episodes []episode) {
 		}
 	}
 	return episodes
-}
-
-// observation compares a run with its baseline, which has neither the trigger nor a change.
-type observation struct {
-	*simulator
-	result *model.Result
-	// baseline is nil, and faultEnd is 0, for a run without faults. All of its harm counts.
-	baseline *model.Result
-	faultEnd spec.Duration
-	// bootOutageEnd is 0 unless both runs have an outage of boot dependencies. Until then, the restarted hosts cannot
-	// return, so only the errors beyond maxDirectErrorRate show that the failure spreads.
-	bootOutageEnd spec.Duration
-}
-
-func (o *observation) decodeReport(result *model.Result, service int) (report model.ServiceReport) {
-	if result != nil {
-		report = o.Prepared.DecodeService(service, result.GetRecords(service))
-	}
-	return report
-}
-
-// findEpisode returns the longest sustained episode of a service. After a fault, only an episode that follows it
-// directly counts: a fleet is chaotic, so a later one may have any cause.
-func (o *observation) findEpisode(service int) (longest episode, found bool) {
-	report, baseline := o.decodeReport(o.result, service), o.decodeReport(o.baseline, service)
-	spans := make([]spanHarm, len(report.Spans))
-	addHarm(spans, &report, 1)
-	addHarm(spans, &baseline, -1)
-	for index := range min(countSpans(o.bootOutageEnd), len(spans)) {
-		spans[index] = spanHarm{errorRate: max(0, spans[index].errorRate-maxDirectErrorRate)}
-	}
-	period, lastStartSpan := episode{endSpan: len(spans)}, len(spans)
-	if o.baseline != nil {
-		period.startSpan = countSpans(o.faultEnd + settlingTime)
-		lastStartSpan = max(period.startSpan+countSpans(settlingTime), countSpans(o.bootOutageEnd))
-	}
-	hostCount := len(o.Snapshot.Services[service].Slots)
-	for _, current := range listEpisodes(spans, period.startSpan) {
-		if current.startSpan <= lastStartSpan && current.isSustained(hostCount) && current.endSpan-current.startSpan > longest.endSpan-longest.startSpan {
-			longest, found = current, true
-		}
-	}
-	if !found {
-		longest = period
-	}
-	longest.reversalCount = max(0, countReversals(&report, period)-countReversals(&baseline, period))
-	return longest, longest.isSustained(hostCount)
-}
-
-func (o *observation) describeHarm(e episode, affectedServiceCount int) api.Harm {
-	start, end := o.faultEnd, min(spec.Duration(e.endSpan)*spanLength, o.Snapshot.Duration())
-	if o.baseline == nil {
-		start = spec.Duration(e.startSpan) * spanLength
-	}
-	return api.Harm{
-		DurationSeconds: (end - start).Standard().Seconds(), Recovers: end+maxEpisodeGap <= o.Snapshot.Duration(),
-		OutageSeconds: float64(max(0, int(e.outageSeconds))), RepairCount: max(0, e.repairCount), ReversalCount: e.reversalCount,
-		AffectedServiceCount: affectedServiceCount,
-	}
 }

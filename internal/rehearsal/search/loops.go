@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -56,21 +57,29 @@ func dependsOnCallee(reason model.Reason) bool {
 
 // harmGraph holds the services with a sustained episode, and the calls that pass failures between them.
 type harmGraph struct {
-	episodes         map[int]episode
-	reasons          map[int][]model.Reason
-	callees, callers map[int][]int
+	// ownEpisodes has the services whose harm is sustained even without the errors of their callees.
+	episodes, ownEpisodes map[int]episode
+	reasons               map[int][]model.Reason
+	callees, callers      map[int][]int
 }
 
 func (o *observation) buildHarmGraph() *harmGraph {
-	graph := &harmGraph{map[int]episode{}, map[int][]model.Reason{}, map[int][]int{}, map[int][]int{}}
+	graph := &harmGraph{map[int]episode{}, map[int]episode{}, map[int][]model.Reason{}, map[int][]int{}, map[int][]int{}}
 	services := o.listAllServices()
 	if o.baseline != nil {
 		services = o.result.ListDifferences(o.baseline)
 	}
 	for _, service := range services {
-		if found, isSustained := o.findEpisode(service); isSustained {
-			graph.episodes[service], graph.reasons[service] = found, o.listReasons(service, found)
+		found, isSustained := o.findEpisode(service, slices.Clone(o.getHarm(service).spans))
+		if !isSustained {
+			delete(o.harmByService, service) // Most reports are not read again.
+			continue
 		}
+		graph.episodes[service] = found
+		if own, isOwn := o.findOwnEpisode(service); isOwn {
+			graph.ownEpisodes[service], found = own, own
+		}
+		graph.reasons[service] = o.listReasons(service, found)
 	}
 	for _, caller := range slices.Sorted(maps.Keys(graph.episodes)) {
 		for _, callee := range o.listCallees(caller, snapshot.CallHard, snapshot.CallBoot) {
@@ -85,12 +94,13 @@ func (o *observation) buildHarmGraph() *harmGraph {
 // isOrigin reports whether a service's harm has a cause in that service. Services that fail only because of each
 // other have their origin in the first of them.
 func (g *harmGraph) isOrigin(service int) bool {
-	if !slices.ContainsFunc(g.reasons[service], dependsOnCallee) {
-		return len(g.reasons[service]) > 0
+	hasOwnHarm := func(service int) bool { return g.ownEpisodes[service] != episode{} && len(g.reasons[service]) > 0 }
+	if !hasOwnHarm(service) || !slices.ContainsFunc(g.reasons[service], dependsOnCallee) {
+		return hasOwnHarm(service)
 	}
 	return !slices.ContainsFunc(listReachable(service, g.callees)[1:], func(callee int) bool {
 		reasons := g.reasons[callee]
-		return len(reasons) > 0 &&
+		return hasOwnHarm(callee) &&
 			(callee < service || !slices.ContainsFunc(reasons, dependsOnCallee) || !slices.Contains(listReachable(callee, g.callees), service))
 	})
 }
@@ -104,7 +114,7 @@ func (o *observation) listLoops() (loops []loop) {
 		if !graph.isOrigin(service) {
 			continue
 		}
-		own, affected := graph.episodes[service], listReachable(service, graph.callers)
+		own, affected := graph.ownEpisodes[service], listReachable(service, graph.callers)
 		found := loop{service: service, reasons: graph.reasons[service], harm: o.describeHarm(own, len(affected))}
 		hostSeconds := 0
 		for _, other := range affected {
@@ -129,6 +139,18 @@ func computeScore(hostHours float64, triggerLevel int) float64 {
 	return math.Round(math.Ldexp(hostHours, -triggerLevel)*1000) / 1000
 }
 
+// removeOrdinaryScaling removes the chains and the cycles that an autoscaler has whenever it follows demand.
+func removeOrdinaryScaling(counts map[causes.Chain]causes.ChainCount) {
+	scalingKinds := string([]byte{byte(causes.ScaleUp), byte(causes.ScaleDown), byte(causes.MembershipPush)})
+	for chain, count := range counts {
+		if strings.Trim(string(chain), scalingKinds) == "" {
+			delete(counts, chain)
+		} else if slices.Contains([]byte(chain), byte(causes.ScaleDown)) {
+			counts[chain] = causes.ChainCount{Total: count.Total}
+		}
+	}
+}
+
 // findChain returns the chain of causes that the run has most in excess of its baseline: a cyclic one if any is
 // frequent, and then the longest.
 func (o *observation) findChain(found *loop) (names []string, isCyclic bool) {
@@ -140,6 +162,9 @@ func (o *observation) findChain(found *loop) (names []string, isCyclic bool) {
 		}
 	}
 	var highest causes.ChainCount
+	if found.harm.ReversalCount < minReversalCount {
+		removeOrdinaryScaling(counts)
+	}
 	for _, count := range counts {
 		highest = causes.ChainCount{Total: max(highest.Total, count.Total), Cyclic: max(highest.Cyclic, count.Cyclic)}
 	}

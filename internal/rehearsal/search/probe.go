@@ -42,7 +42,7 @@ func (s *simulator) observeScenario(ctx context.Context, source *spec.Scenario, 
 		return nil, err
 	}
 	run := scenario.DeriveReplicate(request.RunSpec, replicate, source.Vary, s.Snapshot.Duration())
-	observed := &observation{simulator: s}
+	observed := &observation{simulator: s, harmByService: map[int]*serviceHarm{}}
 	observed.result, err = s.executor.ExecuteProbe(ctx, s.Fleet, run, s.scope)
 	if err != nil || len(run.Faults) == 0 {
 		return observed, err

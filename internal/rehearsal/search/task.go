@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -87,16 +88,19 @@ type simulator struct {
 	// scope is nil for exact runs. Otherwise only these services execute, which costs a small part of a run in which
 	// the fault reaches most of the fleet. Such a run only selects the exact ones to execute.
 	scope []int
+	// getHardCallers returns the result of indexHardCallers, which it computes once.
+	getHardCallers func() map[int][]int
 }
 
 // limitScope returns a simulator whose scope is the neighborhood of services.
 func (s *simulator) limitScope(services ...int) *simulator {
-	return &simulator{s.executor, s.Fleet, s.listNeighborhood(services...)}
+	return &simulator{s.executor, s.Fleet, s.listNeighborhood(services...), s.getHardCallers}
 }
 
 // ExecuteTask returns the result of task on fleet.
 func ExecuteTask(ctx context.Context, executor rehearsal.Executor, fleet *rehearsal.Fleet, task Task) (Result, error) {
 	s := &simulator{executor: executor, Fleet: fleet}
+	s.getHardCallers = sync.OnceValue(s.indexHardCallers)
 	if task.Change != nil {
 		// A derived change can have a value out of range. It then does not pass.
 		err := fleet.Snapshot.NewChangeValidator().ValidateChange(task.Change)
