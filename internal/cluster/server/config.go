@@ -142,7 +142,7 @@ func (s *Server) compareHosts(view *ledger.View, recording *rollout.Recording, s
 	}
 	resolver := rollout.NewHostResolver(&recording.Config, service, view.GetServiceConfig(service))
 	for _, host := range hosts {
-		desired := resolver.ResolveHost(host.Member)
+		desired := resolver.ResolveAgent(&host)
 		describeKeys := func(keys []string, hasDrifted bool) api.HostDifference {
 			difference := api.HostDifference{Host: host.Name, Service: service, Error: host.Error}
 			for _, key := range keys {

@@ -33,6 +33,14 @@ var (
 	priorities  = []api.Priority{api.PriorityUrgent, api.PriorityNormal, api.PriorityBatch}
 )
 
+// submission is a normalized request.
+type submission struct {
+	api.RehearsalRequest
+	// isSealed is true for a change of the gate. If a key became secret after the change was stored, sealing
+	// it again would give it a digest other than the one whose verdicts its rollout needs.
+	isSealed bool
+}
+
 func (c *coordinator) submitRehearsal(r *http.Request) (rehearsalDocument, error) {
 	request, err := decodeBody[api.RehearsalRequest](r)
 	if err != nil {
@@ -45,7 +53,7 @@ func (c *coordinator) submitRehearsal(r *http.Request) (rehearsalDocument, error
 		return rehearsalDocument{}, err
 	}
 	id := getRequestID(r)[:rehearsalIDLength]
-	if err := c.acceptNormalizedRehearsal(r.Context(), id, getCaller(r).Name, request); err != nil {
+	if err := c.acceptNormalizedRehearsal(r.Context(), id, getCaller(r).Name, submission{RehearsalRequest: request}); err != nil {
 		return rehearsalDocument{}, err
 	}
 	return c.describeRehearsal(r.Context(), id)
@@ -56,19 +64,19 @@ func (c *coordinator) acceptRehearsal(ctx context.Context, id, submitter string,
 	if err := normalizeRequest(&request); err != nil {
 		return err
 	}
-	return c.acceptNormalizedRehearsal(ctx, id, submitter, request)
+	return c.acceptNormalizedRehearsal(ctx, id, submitter, submission{RehearsalRequest: request, isSealed: true})
 }
 
 // acceptNormalizedRehearsal validates and admits a normalized request, and records it in the ledger
 // under id. It is idempotent by id.
-func (c *coordinator) acceptNormalizedRehearsal(ctx context.Context, id, submitter string, request api.RehearsalRequest) error {
+func (c *coordinator) acceptNormalizedRehearsal(ctx context.Context, id, submitter string, request submission) error {
 	var target api.Snapshot
 	var policy *decodedPolicy
 	var previous ledger.Rehearsal
 	var isRetry bool
 	err := c.readLedger(ctx, func(view *ledger.View) (err error) {
 		if previous, isRetry = view.GetRehearsal(id); isRetry {
-			return checkSameRequest(previous, request)
+			return checkSameRequest(previous, request.RehearsalRequest)
 		}
 		if target, err = findSnapshot(view, request.Snapshot); err != nil {
 			return err
@@ -99,7 +107,7 @@ func (c *coordinator) acceptNormalizedRehearsal(ctx context.Context, id, submitt
 	record.ID, record.Submitter = id, submitter
 	err = c.callLedger(ctx, func(ctx context.Context) error {
 		accepted, err := c.ledger.AcceptRehearsal(ctx, id, record)
-		return cmp.Or(err, checkSameRequest(accepted, request))
+		return cmp.Or(err, checkSameRequest(accepted, request.RehearsalRequest))
 	})
 	if err != nil {
 		return err
@@ -155,8 +163,8 @@ func normalizeRequest(request *api.RehearsalRequest) error {
 }
 
 // buildRehearsal validates a normalized request against its snapshot, and returns its ledger record.
-func (s *Server) buildRehearsal(ctx context.Context, request api.RehearsalRequest, target api.Snapshot, policy *decodedPolicy) (record ledger.Rehearsal, err error) {
-	scenarios, err := selectScenarios(request, policy.required)
+func (s *Server) buildRehearsal(ctx context.Context, request submission, target api.Snapshot, policy *decodedPolicy) (record ledger.Rehearsal, err error) {
+	scenarios, err := selectScenarios(request.RehearsalRequest, policy.required)
 	if err = cmp.Or(err, checkModelVersion(target)); err != nil {
 		return record, err
 	}
@@ -170,11 +178,13 @@ func (s *Server) buildRehearsal(ctx context.Context, request api.RehearsalReques
 	if err := s.storeUpgradedControllers(ctx, cached.topology, request.Change); err != nil {
 		return record, err
 	}
-	requestDigest := computeRequestDigest(request)
+	requestDigest := computeRequestDigest(request.RehearsalRequest)
 	request.Change = cached.topology.Config.PinEnvelope(request.Change, policy.Envelope)
-	request.Change, err = s.sealSecrets(ctx, &cached.topology.Config, request.Change)
-	if err != nil {
-		return record, err
+	if !request.isSealed {
+		request.Change, err = s.sealSecrets(ctx, &cached.topology.Config, request.Change)
+		if err != nil {
+			return record, err
+		}
 	}
 	stored := storedRequest{
 		Version: storedRequestVersion, Digest: requestDigest,

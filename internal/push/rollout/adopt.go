@@ -21,7 +21,7 @@ func PlanAdoption(recording *Recording, service string, config *ServiceConfig, h
 	desired := make([]DesiredConfig, len(hosts))
 	resolver := NewHostResolver(&recording.Config, service, *config)
 	for index := range hosts {
-		desired[index] = resolver.ResolveHost(hosts[index].Member)
+		desired[index] = resolver.ResolveAgent(&hosts[index])
 		drifted, _ := desired[index].CompareHost(&hosts[index])
 		adoption.Keys = append(adoption.Keys, drifted...)
 	}

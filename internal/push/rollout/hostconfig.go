@@ -76,13 +76,14 @@ type DesiredConfig struct {
 
 // HostResolver computes the desired config of one service's hosts.
 type HostResolver struct {
+	fleet    *spec.FleetConfig
 	config   ServiceConfig
 	compared map[string]Value
 }
 
 // NewHostResolver returns the resolver of a service that has config on top of fleet.yaml.
 func NewHostResolver(fleet *spec.FleetConfig, service string, config ServiceConfig) *HostResolver {
-	return &HostResolver{config.SelectEffective(fleet, service), listComparedValues(fleet, service)}
+	return &HostResolver{fleet, config.SelectEffective(fleet, service), listComparedValues(fleet, service)}
 }
 
 // ResolveHost returns the desired config of member.
@@ -97,6 +98,19 @@ func (r *HostResolver) ResolveHost(member Member) DesiredConfig {
 			desired.expected = maps.Clone(desired.expected)
 			desired.expected[key] = setting.Value
 		}
+	}
+	return desired
+}
+
+// ResolveAgent is ResolveHost for a record that may be that of a controller's agent, which gets no secret
+// of the service's hosts.
+func (r *HostResolver) ResolveAgent(host *HostConfig) DesiredConfig {
+	desired := r.ResolveHost(host.Member)
+	if host.IsController {
+		maps.DeleteFunc(desired.pushed, func(key string, setting Setting) bool {
+			isSecret := setting.IsSecret || setting.Value != "" && r.fleet.IsSecretValue(key, setting.Value.Decode())
+			return isSecret && !spec.IsControllerKey(key)
+		})
 	}
 	return desired
 }
@@ -232,8 +246,9 @@ func selectOriginal(held heldValue, setting Setting, isPushed bool) Value {
 	switch {
 	case held.isWritten:
 		return held.original
-	case isPushed && held.value == setting.Value && setting.Old != "":
-		// The host's image already has the pushed value, which a revert must still remove.
+	case isPushed && held.value == setting.Value && setting.Old != "" && setting.Old != NewValue(spec.RedactedValue):
+		// The host's image already has the pushed value, which a revert must still remove. The old value of
+		// an adopted secret is a placeholder, which no host may get.
 		return setting.Old
 	}
 	return held.value

@@ -70,7 +70,7 @@ func (b *grantBuilder) newReconciler(request *twinv1.PermitRequest, previous Hos
 			h.host.Keys[key] = state
 		}
 	}
-	h.desired = b.getResolver(service).ResolveHost(h.host.Member)
+	h.desired = b.getResolver(service).ResolveAgent(&h.host)
 	return h
 }
 

@@ -1,0 +1,30 @@
+package gate
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+func TestControllerAgentGetsNoSecretOfTheHosts(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	c.startAgent("api-controllers", "api", "--controller")
+	c.completeChange("set: {db_password: correct-horse, autoscaler.max_hosts: 20}")
+	c.waitForValue("autoscaler.max_hosts", "20", "api-controllers")
+	testsupport.AssertEqual(t, "db_password", c.readValue("api-controllers", "db_password"), "")
+	c.waitUntil("no host is behind", func() bool { return c.getStatus().BehindCount == 0 })
+}
+
+// A rollout of the last release is in the same state, because its change has the value instead of a reference.
+func TestRolloutContinuesAfterItsKeyBecomesSecret(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	id := c.pushChange("set: {mode: fast}", "rollout: [{budget: 1, bake: 2s}]")
+	c.runCommand("halt", "--all")
+	c.storeRecording(strings.Replace(fleetConfig, "mode: {inert: true}", "mode: {inert: true, secret: true}", 1))
+	c.runCommand("rollout", "resume", "--all")
+	c.waitForStatus(id, api.RolloutComplete)
+	c.waitForValue("mode", `"fast"`, listHosts("api")...)
+}
