@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
@@ -99,11 +98,6 @@ func (r *rehearsalRecord) readVerdicts(view *ledger.View) map[string]ledger.Verd
 		}
 	}
 	return verdicts
-}
-
-// wasAbortedBefore reports whether a verdict that was saved at savedAt is that of a later rehearsal of the same change.
-func (r *rehearsalRecord) wasAbortedBefore(savedAt time.Time) bool {
-	return r.Status == ledger.StatusIncomplete && savedAt.After(r.FinishedAt)
 }
 
 func (r *rehearsalRecord) isPartial(required scenarioSet) bool {

@@ -122,9 +122,9 @@ func (r *rehearsalRecord) buildDocument(view *ledger.View, required scenarioSet,
 	var encodedVerdicts [][]byte
 	document = rehearsalDocument{RehearsalSummary: r.buildSummary(progress, required), MissingRequired: []string{}, Verdicts: []json.RawMessage{}}
 	verdicts, hasVerdict := r.readVerdicts(view), map[string]bool{}
-	for _, reference := range r.Scenarios {
+	for index, reference := range r.Scenarios {
 		saved, found := verdicts[reference.Digest]
-		if !found || r.wasAbortedBefore(saved.SavedAt) {
+		if !found || slices.Contains(r.UnansweredIndexes, index) {
 			document.Pending = append(document.Pending, cmp.Or(progress.Running[reference.Digest], api.PendingScenario{Scenario: reference.Name}))
 			continue
 		}

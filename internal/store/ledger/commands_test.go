@@ -110,6 +110,8 @@ func TestRehearsalPassesOnlyWithAllVerdicts(t *testing.T) {
 	f.requireFinalStatus(ledger.Completion{ID: complete}, ledger.StatusPass)
 	f.requireFinalStatus(ledger.Completion{ID: complete, IncompleteReason: "cancelled"}, ledger.StatusPass)
 	f.requireFinalStatus(ledger.Completion{ID: cancelled}, ledger.StatusIncomplete)
+	ended := testsupport.RequireValue(f.FinishRehearsal(ctx, ledger.Completion{ID: cancelled}))
+	testsupport.AssertEqual(t, "scenarios without a verdict at the cancellation", ended.UnansweredIndexes, []int{1})
 
 	testsupport.RequireNoError(t, f.QuarantineController(ctx, "controller", "reads the clock"))
 	f.requireFinalStatus(ledger.Completion{ID: f.acceptRehearsal("", "r3", "alice")}, ledger.StatusIncomplete)

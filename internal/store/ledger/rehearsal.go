@@ -42,6 +42,9 @@ type Rehearsal struct {
 	// Reason explains StatusIncomplete.
 	Reason  string          `json:"reason,omitempty"`
 	Summary json.RawMessage `json:"summary,omitempty"`
+	// UnansweredIndexes holds the indexes of the Scenarios that had no verdict when the rehearsal ended as
+	// StatusIncomplete. FinishedAt cannot tell that, because the log is not ordered by its proposers' times.
+	UnansweredIndexes []int `json:"unanswered_indexes,omitempty"`
 }
 
 // GetVerdictKey returns the key of the rehearsal's verdict for scenarioDigest.
@@ -147,11 +150,24 @@ func applyFinishRehearsal(tx *transaction, completion Completion) (string, error
 			return "", err
 		}
 	}
+	if rehearsal.Status == StatusIncomplete && tx.getVersion() >= version2 {
+		rehearsal.UnansweredIndexes = tx.listUnansweredIndexes(&rehearsal)
+	}
 	rehearsal.FinishedAt, rehearsal.Summary = tx.now, completion.Summary
 	tx.putRecord(TableRehearsals, rehearsal.ID, rehearsal)
 	tx.recordFinish(rehearsal.ID)
 	tx.batch.Delete(tableUnfinishedIndex, formatIndexKey(rehearsal.Sequence))
 	return rehearsal.ID, nil
+}
+
+func (v *View) listUnansweredIndexes(rehearsal *Rehearsal) (indexes []int) {
+	verdicts := v.GetVerdicts(rehearsal.Change, rehearsal.Snapshot)
+	for index, scenario := range rehearsal.Scenarios {
+		if _, found := verdicts[scenario.Digest]; !found {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 func (v *View) deriveStatus(rehearsal *Rehearsal) (string, error) {
