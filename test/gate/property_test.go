@@ -21,6 +21,7 @@ import (
 )
 
 var (
+	firstSeed      = flag.Uint64("first-seed", 0, "seed of the first command sequence")
 	seedCount      = flag.Int("seeds", 2, "number of random command sequences")
 	operationCount = flag.Int("operations", 60, "number of commands in each sequence")
 )
@@ -66,7 +67,7 @@ type randomRun struct {
 
 func TestEveryForwardStageHasPassingVerdictsForWhatTheHostsHold(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(*seedCount) {
+	for seed := *firstSeed; seed < *firstSeed+uint64(*seedCount); seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			r := &randomRun{
 				testCluster: startCluster(t, localcluster.Options{}, services...), random: rand.New(rand.NewPCG(seed, 0)),

@@ -15,18 +15,20 @@ func countShare(hostCount int, fraction spec.Ratio) int {
 }
 
 // checkStageBudgets compares the hosts that recorded an apply in each stage with the change's and
-// the policy's limits. The fleet's membership is constant, so only a host that has lost its state
-// may catch up with an ended rollout outside a stage.
+// the policy's limits. The fleet's membership is constant, so every apply needs a stage, also after a lost disk.
 func (c *checker) checkStageBudgets(pushed api.Rollout, targets map[string]string) {
 	touchedHosts := make([][]string, len(pushed.Stages))
 	for _, event := range c.applies[pushed.ID] {
+		c.countIf(event.CatchUp, "applies in catch-up stages")
 		switch {
-		case event.CatchUp && c.hasLostState(event.Host, time.Time{}, event.Time) && mayHaveEnded(pushed, event):
-			c.report.Counts["applies that catch up after a lost disk"]++
+		case event.CatchUp && !mayHaveEnded(pushed, event):
+			c.addViolation(history.CheckBudget, "%+v catches up with an unfinished rollout", event)
 		case event.Stage >= len(pushed.Stages) || targets[event.Host] == "" || !slices.Contains(pushed.Stages[event.Stage].Hosts, event.Host):
 			c.addViolation(history.CheckBudget, "no stage lists the host of %+v", event)
 		case event.Time.Add(clockTolerance).Before(pushed.Stages[event.Stage].StartedAt):
 			c.addViolation(history.CheckBudget, "%+v precedes the start of its stage", event)
+		case followsRelease(event, pushed.Stages[event.Stage]):
+			c.addViolation(history.CheckBudget, "%+v follows the release of its stage's budget", event)
 		case !slices.Contains(touchedHosts[event.Stage], event.Host):
 			touchedHosts[event.Stage] = append(touchedHosts[event.Stage], event.Host)
 		}
@@ -57,11 +59,16 @@ func (c *checker) checkStageBudgets(pushed api.Rollout, targets map[string]strin
 	}
 }
 
+// followsRelease reports whether every permit from before the release of a stage had expired at an apply.
+func followsRelease(apply agentEvent, stage api.RolloutStage) bool {
+	return !stage.ReleasedAt.IsZero() && apply.Time.After(stage.ReleasedAt.Add(permitLifetime+clockTolerance))
+}
+
 // mayHaveEnded reports whether a rollout had ended when a host caught up with it. A revert reopens
 // a complete rollout, so reverse stages may follow.
 func mayHaveEnded(pushed api.Rollout, catchUp agentEvent) bool {
 	return !slices.ContainsFunc(pushed.Stages, func(stage api.RolloutStage) bool {
-		return stage.Direction == catchUp.Direction && stage.StartedAt.After(catchUp.Time.Add(clockTolerance))
+		return !stage.CatchUp && stage.Direction == catchUp.Direction && stage.StartedAt.After(catchUp.Time.Add(clockTolerance))
 	})
 }
 
@@ -81,8 +88,10 @@ func (c *checker) listActiveStages() (stages []activeStage) {
 	for _, pushed := range c.rollouts {
 		for index, stage := range pushed.Stages {
 			active := activeStage{startTime: stage.StartedAt, endTime: stage.StartedAt.Add(time.Nanosecond), hostCount: len(stage.Hosts)}
-			if index+1 < len(pushed.Stages) && pushed.Stages[index+1].Direction == stage.Direction {
-				active.endTime = pushed.Stages[index+1].StartedAt
+			// A rollout holds no budget between its end and its first catch-up stage.
+			later := pushed.Stages[index+1:]
+			if len(later) > 0 && later[0].Direction == stage.Direction && later[0].CatchUp == stage.CatchUp {
+				active.endTime = later[0].StartedAt
 			}
 			if !stage.ReleasedAt.IsZero() {
 				active.endTime = stage.ReleasedAt

@@ -31,6 +31,7 @@ var defects = []struct {
 		f.addExchange(50, "GET /v1/rehearsals/rehearsal", nil, f.result)
 		f.result.Verdicts[0].Stats.CPUSeconds++
 	}},
+	{"incomplete rehearsal without an earlier verdict", history.CheckLinearizability, func(f *fixture) { f.addCanceledRehearsal(5) }},
 	{"corrupt chunk", history.CheckChunks, func(f *fixture) { f.addExchange(50, "GET /v1/chunks/abc", nil, nil).ResponseDigest = "def" }},
 	{"pass without every verdict", history.CheckFalsePass, func(f *fixture) { f.result.ScenarioCount++ }},
 	{"pass after the timeout", history.CheckFalsePass, func(f *fixture) { f.request.TimeoutSeconds, f.result.ElapsedSeconds = 1, 5 }},
@@ -46,12 +47,24 @@ var defects = []struct {
 		f.policy.Scenarios = f.selectScenarios("no-fault", "rollback")
 		f.addExchange(5, "PUT /v1/policy", f.policy, nil)
 	}},
+	{"stage on an outdated recording", history.CheckGate, func(f *fixture) {
+		f.addExchange(5, "POST /v1/snapshots", api.SnapshotRequest{ID: "newer"}, api.Snapshot{ID: "newer", RecordingEnd: convertSeconds(60)})
+	}},
 	{"two hosts in a stage of one", history.CheckBudget, func(f *fixture) {
 		f.rollout.Stages[0].Hosts = f.hosts[:2]
 		f.addEvent(11, api.EventApplied, f.hosts[1])
 		f.addEvent(21, api.EventHalted, f.hosts[1])
 	}},
 	{"host outside the stage", history.CheckBudget, func(f *fixture) { f.rollout.Stages[0].Hosts = f.hosts[1:2] }},
+	{"apply after the stage's release", history.CheckBudget, func(f *fixture) {
+		f.rollout.Stages[0].ReleasedAt = convertSeconds(25)
+		f.addEvent(31, api.EventApplied, f.hosts[0])
+	}},
+	{"catch-up outside a stage", history.CheckBudget, func(f *fixture) {
+		f.Faults = []history.Fault{{Target: "agent", LosesData: true, StartTime: convertSeconds(35), EndTime: convertSeconds(36)}}
+		f.addEvent(40, api.EventApplied, f.hosts[0])
+		f.events[2].CatchUp, f.events[2].Stage = true, 1
+	}},
 	{"complete with old hosts", history.CheckFinalConfig, func(f *fixture) { f.rollout.Status = api.RolloutComplete }},
 	{"rollout never ends", history.CheckProgress, func(f *fixture) { f.rollout.Status = api.RolloutRunning }},
 	{"apply after receiving the halt", history.CheckHalt, func(f *fixture) { f.addEvent(22, api.EventApplied, f.hosts[0]) }},
@@ -83,6 +96,8 @@ func TestCorrectHistoryWithUncertainOutcomesPasses(t *testing.T) {
 	f.addExchange(50, "POST /v1/tokens", api.TokenRequest{Name: "token"}, nil).Status = 0
 	f.addExchange(51, "GET /v1/tokens", nil, api.TokenList{})
 	f.addExchange(52, "GET /v1/tokens", nil, api.TokenList{Tokens: []api.Token{{Name: "token"}}})
+	// A rehearsal that ended before the verdict was saved does not show it.
+	f.addCanceledRehearsal(0)
 	// An unreachable host may receive a halt late, and any host may apply after the resume.
 	f.addFault("agent", 19, 27)
 	f.events[1].Time = convertSeconds(28)

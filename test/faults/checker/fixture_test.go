@@ -87,6 +87,16 @@ func (f *fixture) addExchange(second int, endpoint string, request, response any
 	return exchange
 }
 
+// addCanceledRehearsal adds a read at second 50 of another rehearsal of the change, which ended without a verdict.
+func (f *fixture) addCanceledRehearsal(endSecond int) {
+	canceled := api.Rehearsal{
+		RehearsalSummary: f.result.RehearsalSummary, MissingRequired: []string{"no-fault"}, Pending: []api.PendingScenario{{Scenario: "no-fault"}},
+	}
+	canceled.ID, canceled.ChangeName, canceled.SubmittedAt = "canceled", "canceled", convertSeconds(endSecond)
+	canceled.Status, canceled.Error = api.StatusIncomplete, &api.Error{Code: api.CodeCanceled}
+	f.addExchange(50, "GET /v1/rehearsals/canceled", nil, canceled)
+}
+
 func (f *fixture) addEvent(second int, kind api.AgentEventKind, host string) {
 	f.events = append(f.events, api.AgentEvent{
 		Time: convertSeconds(second), Host: host, Rollout: "rollout", Event: kind, Halt: "halt", Direction: api.DirectionForward,

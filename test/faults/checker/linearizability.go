@@ -212,8 +212,8 @@ func (c *checker) addStageOperations(objects ledgerObjects) {
 	}
 }
 
-// addVerdictOperations models each verdict as a write-once object. Its value includes the statistics,
-// because only they distinguish a verdict that was lost and computed again.
+// addVerdictOperations models each verdict, and its listing in each rehearsal, as a write-once object.
+// Its value includes the statistics, because only they distinguish a verdict that was lost and computed again.
 func (c *checker) addVerdictOperations(objects ledgerObjects) {
 	for _, read := range c.rehearsals {
 		document := read.document
@@ -222,11 +222,26 @@ func (c *checker) addVerdictOperations(objects ledgerObjects) {
 			scope = "rehearsal " + document.ID // It shows only its own executions.
 		}
 		for _, saved := range document.Verdicts {
+			objects.addOperation("listing of "+saved.Scenario+" in rehearsal "+document.ID, operationObserve, "listed", read.Exchange)
 			encoded, _ := json.Marshal(saved)
 			objects.addOperation("verdict "+saved.Scenario+" of "+scope, operationObserve, snapshot.ComputeDigest(encoded), read.Exchange)
 		}
 		for _, pending := range document.Pending {
-			objects.addOperation("verdict "+pending.Scenario+" of "+scope, operationObserve, "", read.Exchange)
+			objects.addOperation("listing of "+pending.Scenario+" in rehearsal "+document.ID, operationObserve, "", read.Exchange)
+			objects.addOperation("verdict "+pending.Scenario+" of "+scope, operationObserve, "", extendToEnd(read))
 		}
 	}
+}
+
+// extendToEnd returns the interval in which a reply's pending scenarios had no verdict. An incomplete
+// rehearsal shows the verdicts that existed at its end, which was committed after the time that it states.
+func extendToEnd(read reply[api.Rehearsal]) *history.Exchange {
+	elapsed := time.Duration(read.document.ElapsedSeconds * float64(time.Second))
+	endTime := read.document.SubmittedAt.Add(elapsed - clockTolerance)
+	if read.document.Status != api.StatusIncomplete || endTime.After(read.CallTime) {
+		return read.Exchange
+	}
+	extended := *read.Exchange
+	extended.CallTime = endTime
+	return &extended
 }

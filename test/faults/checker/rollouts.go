@@ -60,6 +60,8 @@ func (c *checker) checkRollouts() {
 		}
 	}
 	c.checkStarts()
+	c.checkApprovals()
+	stages := c.newStageChecker()
 	hasPassed := map[verdictKey]bool{}
 	for _, read := range c.rehearsals {
 		for _, saved := range read.document.Verdicts {
@@ -86,7 +88,7 @@ func (c *checker) checkRollouts() {
 			if stage.Direction == api.DirectionForward && !slices.ContainsFunc(c.listPossiblePolicies(pushed.ID, stage), isSatisfied) {
 				c.addViolation(history.CheckGate, "stage %d of rollout %s started without a passing verdict for every required scenario", stage.Index, pushed.ID)
 			} else if stage.Direction == api.DirectionForward {
-				c.checkRehearsedHosts(pushed, stage)
+				stages.checkRehearsedMix(pushed, stage)
 			}
 		}
 		targets := c.listTargets(pushed)
@@ -94,19 +96,6 @@ func (c *checker) checkRollouts() {
 		c.checkFinalConfig(pushed, targets)
 	}
 	c.checkActiveHosts()
-}
-
-// checkRehearsedHosts requires that the candidate of a stage's rehearsal had the change on the stage's hosts.
-func (c *checker) checkRehearsedHosts(pushed api.Rollout, stage api.RolloutStage) {
-	fleet := c.fleets[stage.Snapshot].Snapshot
-	for _, service := range fleet.Services {
-		for _, slot := range service.Slots {
-			_, isRehearsed := fleet.GetChangeEdit(c.changes[pushed.Change], service.Name, &slot.Host)
-			if !isRehearsed && slices.Contains(stage.Hosts, slot.Name) {
-				c.addViolation(history.CheckGate, "stage %d of rollout %s was rehearsed without its host %s", stage.Index, pushed.ID, slot.Name)
-			}
-		}
-	}
 }
 
 // checkStarts requires that a start names a finished, complete and passing rehearsal, and that it

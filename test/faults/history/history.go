@@ -12,6 +12,9 @@ import (
 	"github.com/kobaltline/twin/api"
 )
 
+// UniqueKey is the config key to which each harmless change gives a value that no other change has.
+const UniqueKey = "banner_text"
+
 // History is everything that the checker knows about a run.
 type History struct {
 	Exchanges  []*Exchange `json:"exchanges,omitempty"`

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/test/faults/history"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 // newHarmlessChange returns a change that no other call returns.
 func (s *session) newHarmlessChange(services spec.ServiceSet) *spec.Change {
 	return &spec.Change{Name: s.newName(), Services: services, Edits: []spec.ScopedEdit{{Edit: spec.Edit{
-		Set:      spec.Settings{"banner_text": spec.Value(s.newName())},
+		Set:      spec.Settings{history.UniqueKey: spec.Value(s.newName())},
 		Multiply: map[string]spec.Ratio{"cpu_cost": spec.One - spec.Ratio(1+s.random.Int64N(int64(spec.One/50)))},
 	}}}}
 }

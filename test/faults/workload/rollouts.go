@@ -43,12 +43,32 @@ func (s *session) drawRolloutRequest(services ...string) api.RehearsalRequest {
 }
 
 // startRollout returns an empty ID if the start is refused.
-func (s *session) startRollout(ctx context.Context, rehearsalID string) (id string, err error) {
-	started, err := call[api.Rollout](ctx, s, http.MethodPost, "/v1/rollouts", api.RolloutRequest{Rehearsal: rehearsalID})
+func (s *session) startRollout(ctx context.Context, request api.RolloutRequest) (id string, err error) {
+	started, err := call[api.Rollout](ctx, s, http.MethodPost, "/v1/rollouts", request)
 	if api.HasCode(err, api.CodeGateRefused) || api.HasCode(err, api.CodeOverloaded) {
 		return "", nil
 	}
 	return started.ID, err
+}
+
+// startWithApproval sends three starts for one approval. Only the second may succeed.
+func (s *session) startWithApproval(ctx context.Context, request api.RolloutRequest) (id string, err error) {
+	id, err = s.startRollout(ctx, request)
+	if id != "" || err != nil {
+		return id, err
+	}
+	_, err = call[any](ctx, s, http.MethodPost, "/v1/rehearsals/"+request.Rehearsal+"/approve", api.ApprovalRequest{Reason: s.newName()})
+	if err != nil && !api.HasCode(err, api.CodeGateRefused) {
+		return "", err
+	}
+	id, err = s.startRollout(ctx, request)
+	if id == "" {
+		return "", err
+	}
+	// With Supersede, the first rollout's lock on its keys is no reason for a refusal.
+	request.Supersede = true
+	repeatedID, err := s.startRollout(ctx, request)
+	return cmp.Or(repeatedID, id), err
 }
 
 // pushChange rehearses and pushes a change, and intervenes at random until the rollout ends.
@@ -57,12 +77,17 @@ func (s *session) pushChange(ctx context.Context) error {
 	if s.random.IntN(6) == 0 {
 		request.Change.Edits[0].Set[unhealthyKey] = unhealthyValue
 	}
+	start := s.startRollout
+	if s.random.IntN(3) == 0 {
+		request.Change.Accept = []spec.Acceptance{{Service: rolloutServices[s.index][0], Check: "failed_requests", UpTo: spec.One / 100}}
+		start = s.startWithApproval
+	}
 	rehearsed, err := s.runRehearsal(ctx, request)
 	if err != nil {
 		return err
 	}
-	id, err := s.startRollout(ctx, rehearsed.ID)
-	if id == "" {
+	id, err := start(ctx, api.RolloutRequest{Rehearsal: rehearsed.ID})
+	if id == "" || err != nil {
 		return err
 	}
 	return s.superviseRollout(ctx, id)
@@ -168,7 +193,7 @@ func (s *session) probeGate(ctx context.Context) error {
 	}
 	rehearsed, err := rehearse(ctx, request)
 	if err == nil {
-		_, err = s.startRollout(ctx, rehearsed.ID)
+		_, err = s.startRollout(ctx, api.RolloutRequest{Rehearsal: rehearsed.ID})
 	}
 	return err
 }

@@ -1,0 +1,113 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/test/faults/history"
+)
+
+// checkApprovals requires that each start of a change with `accept` follows an approval that no other start consumed.
+func (c *checker) checkApprovals() {
+	changesByRehearsal := map[string]string{}
+	for _, read := range c.rehearsals {
+		changesByRehearsal[read.document.ID] = read.document.Change
+	}
+	approvals := c.listRequests("POST /v1/rehearsals/*/approve")
+	for _, pushed := range c.rollouts {
+		if change := c.changes[pushed.Change]; change == nil || len(change.Accept) == 0 {
+			continue
+		}
+		c.report.Counts["rollouts that needed an approval"]++
+		approvalCount, startCount := 0, 0
+		for _, approval := range approvals {
+			mayHaveCommitted := approval.IsSuccess() || !approval.IsDefinite()
+			isEarlier := approval.CallTime.Before(pushed.StartedAt.Add(clockTolerance))
+			if mayHaveCommitted && isEarlier && changesByRehearsal[approval.GetResourceID()] == pushed.Change {
+				approvalCount++
+			}
+		}
+		for _, other := range c.rollouts {
+			if other.Change == pushed.Change && !other.StartedAt.After(pushed.StartedAt) {
+				startCount++
+			}
+		}
+		if startCount > approvalCount {
+			c.addViolation(history.CheckGate, "rollout %s is start %d of a change with %d approvals", pushed.ID, startCount, approvalCount)
+		}
+	}
+}
+
+// stageChecker checks the snapshots on which forward stages passed.
+type stageChecker struct {
+	*checker
+	uploads []reply[api.Snapshot]
+	// listings holds, by host, the stages of the rollouts that were never reversed.
+	listings map[string][]listing
+}
+
+// listing is a forward stage that lists some host.
+type listing struct {
+	rollout   *api.Rollout
+	startedAt time.Time
+}
+
+func (c *checker) newStageChecker() stageChecker {
+	stages := stageChecker{c, listReplies[api.Snapshot](c, "POST /v1/snapshots"), map[string][]listing{}}
+	for _, pushed := range c.rollouts {
+		if pushed.Direction == api.DirectionReverse || c.changes[pushed.Change] == nil {
+			continue
+		}
+		for _, stage := range pushed.Stages {
+			for _, host := range stage.Hosts {
+				stages.listings[host] = append(stages.listings[host], listing{&pushed, stage.StartedAt})
+			}
+		}
+	}
+	return stages
+}
+
+// checkRehearsedMix requires that a stage was rehearsed on the newest recording, with its change on its
+// hosts, and with the values that earlier stages of other rollouts gave to theirs.
+func (c stageChecker) checkRehearsedMix(pushed api.Rollout, stage api.RolloutStage) {
+	fleet := c.fleets[stage.Snapshot].Snapshot
+	isEarlier := func(instant time.Time) bool { return instant.Add(clockTolerance).Before(stage.StartedAt) }
+	isNewer := func(upload reply[api.Snapshot]) bool {
+		return isEarlier(upload.ReturnTime) && upload.document.RecordingEnd.After(fleet.EndTime())
+	}
+	if slices.ContainsFunc(c.uploads, isNewer) {
+		c.addViolation(history.CheckGate, "stage %d of rollout %s was not rehearsed on the newest recording", stage.Index, pushed.ID)
+	}
+	for _, service := range fleet.Services {
+		for _, slot := range service.Slots {
+			_, isRehearsed := fleet.GetChangeEdit(c.changes[pushed.Change], service.Name, &slot.Host)
+			if !isRehearsed && slices.Contains(stage.Hosts, slot.Name) {
+				c.addViolation(history.CheckGate, "stage %d of rollout %s was rehearsed without its host %s", stage.Index, pushed.ID, slot.Name)
+			}
+			edits := fleet.ListCurrentEdits(service.Name, &slot.Host)
+			for _, other := range c.listings[slot.Name] {
+				if other.rollout.ID != pushed.ID && isEarlier(other.startedAt) && !c.hasValuesSince(edits, other.rollout, service.Name) {
+					c.addViolation(history.CheckGate, "stage %d of rollout %s was rehearsed without the value of rollout %s on host %s",
+						stage.Index, pushed.ID, other.rollout.ID, slot.Name)
+				}
+			}
+		}
+	}
+}
+
+// hasValuesSince reports whether edits have the history.UniqueKey of pushed, or that of a later rollout.
+func (c stageChecker) hasValuesSince(edits []spec.Edit, pushed *api.Rollout, service string) bool {
+	for _, later := range c.rollouts {
+		change := c.changes[later.Change]
+		if change == nil || later.StartedAt.Before(pushed.StartedAt) || !change.TargetsService(service) {
+			continue
+		}
+		expected := change.GetEdit(service, "").Set[history.UniqueKey]
+		if slices.ContainsFunc(edits, func(edit spec.Edit) bool { return edit.Set[history.UniqueKey] == expected }) {
+			return true
+		}
+	}
+	return false
+}
