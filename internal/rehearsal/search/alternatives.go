@@ -14,10 +14,12 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
+const valueStepCount = 16
+
 // planAlternatives returns what the search for alternatives to change needs from the fleet. CurrentValues has, for
 // each edit, the values that its first target has for the keys that it sets.
 func (s *simulator) planAlternatives(change *spec.Change, violations []verdict.Violation) (result Result, err error) {
-	const maxCalleeCount = 3
+	const maxCalleeCount = 10
 	targets := slices.DeleteFunc(s.listAllServices(), func(service int) bool { return !change.TargetsService(s.getName(service)) })
 	var callees, violatingTargets, violatingCallees []int
 	for _, service := range targets {
@@ -126,11 +128,11 @@ func interpolateChange(change *spec.Change, currentValues []spec.Settings, share
 	return interpolated, "Use " + strings.Join(truncate(sortUnique(phrases), maxPhraseCount), ", and "), isCurrent
 }
 
-// listNearerValues returns the distinct changes between the current config and change, the nearest to the former first.
-func listNearerValues(change *spec.Change, currentValues []spec.Settings) (alternatives []api.Suggestion) {
-	const stepCount = 16
-	for step := 1; step < stepCount; step++ {
-		nearer, description, isCurrent := interpolateChange(change, currentValues, float64(step)/stepCount)
+// listNearerValues returns the distinct changes within maxShare of the way from the current config to change, the
+// nearest to the former first.
+func listNearerValues(change *spec.Change, currentValues []spec.Settings, maxShare float64) (alternatives []api.Suggestion) {
+	for step := 1; step < valueStepCount; step++ {
+		nearer, description, isCurrent := interpolateChange(change, currentValues, maxShare*float64(step)/valueStepCount)
 		if !isCurrent && (len(alternatives) == 0 || alternatives[len(alternatives)-1].Change.Digest() != nearer.Digest()) {
 			alternatives = append(alternatives, api.Suggestion{Kind: api.SuggestValue, Description: description, Change: nearer})
 		}

@@ -126,7 +126,7 @@ var rules = []rule{
 			growth := s.MemoryCost * spec.One / max(s.before.MemoryCost, 1)
 			return proposeIf(growth > spec.One, "memory_limit", scaleUp(s.MemoryLimit, growth))
 		}},
-	{title: "more hosts", strengths: []spec.Ratio{110 * percent, 125 * percent, 150 * percent, 2 * spec.One, 3 * spec.One},
+	{title: "more hosts", strengths: []spec.Ratio{110 * percent, 125 * percent, 150 * percent, 2 * spec.One, 3 * spec.One, 4 * spec.One},
 		propose: func(s subject, factor spec.Ratio) spec.Settings {
 			if !s.Autoscaler.Enabled {
 				return proposeIf(s.Replicas > 0, "replicas", scaleUp(s.Replicas, factor))

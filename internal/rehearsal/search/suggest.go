@@ -87,7 +87,7 @@ func (s *suggester) searchAlternatives(ctx context.Context) (err error) {
 		sequences = append(sequences, sequence)
 	}
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.bisectValues(groupContext) })
+	group.Go(func() error { return s.bisectValues(groupContext, 1) })
 	group.Go(func() error { return forEach(groupContext, s.checker.CoreCount, sequences, s.storeFirstPassing) })
 	if err := group.Wait(); err != nil || len(s.document.Suggestions) > 0 {
 		return err
@@ -156,9 +156,9 @@ func (s *suggester) storeFirstPassing(ctx context.Context, alternatives []api.Su
 }
 
 // bisectValues stores the passing values that are nearest to the change's, if harm grows with the distance from the
-// current ones.
-func (s *suggester) bisectValues(ctx context.Context) error {
-	remaining := listNearerValues(s.Change, s.plan.CurrentValues)
+// current ones. If no step of the whole distance passes, it searches within the first step.
+func (s *suggester) bisectValues(ctx context.Context, maxShare float64) error {
+	remaining, hasPassed := listNearerValues(s.Change, s.plan.CurrentValues, maxShare), false
 	for len(remaining) > 0 {
 		middle := len(remaining) / 2
 		passed, err := s.rehearseAlternative(ctx, &remaining[middle])
@@ -167,12 +167,15 @@ func (s *suggester) bisectValues(ctx context.Context) error {
 			return err
 		case passed:
 			s.storeSuggestion(remaining[middle])
-			remaining = remaining[middle+1:]
+			remaining, hasPassed = remaining[middle+1:], true
 		default:
 			remaining = remaining[:middle]
 		}
 	}
-	return nil
+	if hasPassed || maxShare < 1 {
+		return nil
+	}
+	return s.bisectValues(ctx, 1.0/valueStepCount)
 }
 
 // combineCompanions stores the smallest passing combination that it reaches, also at the time limit.
