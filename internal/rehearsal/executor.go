@@ -118,7 +118,12 @@ func (x *execution) executeRun(ctx context.Context, ticket *runqueue.Ticket, run
 	if !plan.isPaced || options.Speed == 0 {
 		queued := ticket.Enqueue(options.Base != nil)
 		defer queued.Finish()
-		options.Speed, options.ClaimCores = 0, queued.CountUsableCores
+		options.Speed = 0
+		// Only a full run claims cores, so a differential run that does has spread.
+		options.ClaimCores = func(maxCount int) int {
+			queued.MarkLong()
+			return queued.CountUsableCores(maxCount)
+		}
 		options.Yield = func() error {
 			if queued.HasCore() {
 				return nil

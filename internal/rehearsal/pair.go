@@ -16,7 +16,7 @@ import (
 )
 
 // minFetchDelay is the least time after the end of a candidate run for which its control may still come from its holder.
-const minFetchDelay = 100 * time.Millisecond
+const minFetchDelay = 500 * time.Millisecond
 
 // PairCosts holds the core-seconds of a candidate run, and of its control on a worker that lacks it.
 type PairCosts struct{ Control, Candidate float64 }
@@ -100,7 +100,7 @@ func (x *execution) executeWithRemoteControl(ctx context.Context, run model.RunS
 	}
 	select {
 	case <-fetchEnded:
-	case <-time.After(minFetchDelay + time.Duration(candidate.Stats.CPUSeconds/2*float64(time.Second))):
+	case <-time.After(minFetchDelay + time.Duration(candidate.Stats.CPUSeconds*float64(time.Second))):
 	}
 	control, err := x.getControl(controlContext, x.Ticket, controlRun, false)
 	select {

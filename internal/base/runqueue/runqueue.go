@@ -153,6 +153,13 @@ func (r *Run) Wait(ctx context.Context) error {
 	return nil
 }
 
+// MarkLong moves a short run that has turned out to be long among the long runs. It may lose its core.
+func (r *Run) MarkLong() {
+	if r.isShort {
+		r.ticket.queue.update(func() { r.isShort = false })
+	}
+}
+
 // CountUsableCores returns the run's equal share of the cores, at least 1 and at most maxCount.
 func (r *Run) CountUsableCores(maxCount int) int {
 	q := r.ticket.queue

@@ -33,6 +33,8 @@ func TestShortRunSharesTheCoreOfALongOneOfItsPriority(t *testing.T) {
 	queue := New(1)
 	long, short, nextShort := queue.NewTicket(1).Enqueue(false), queue.NewTicket(1).Enqueue(true), queue.NewTicket(1).Enqueue(true)
 	assertCores(t, "cores", "1100", long, short, nextShort, queue.NewTicket(2).Enqueue(true))
+	short.MarkLong()
+	assertCores(t, "after the short run has become long", "101", long, short, nextShort)
 }
 
 func TestSharedRunInheritsThePriorityOfItsWaiters(t *testing.T) {

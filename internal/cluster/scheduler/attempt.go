@@ -31,6 +31,9 @@ const (
 // would otherwise idle for a round trip after each.
 var maxAttemptsPerCore = [usageCount]int{longUsage: 1, shortUsage: 2, pacedUsage: 8}
 
+// maxSpreadRunsPerCore bounds the differential runs that have become full runs and wait for a core on their worker.
+const maxSpreadRunsPerCore = 3
+
 // attempt is a task's execution on one worker.
 type attempt struct {
 	task   *task

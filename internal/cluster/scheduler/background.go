@@ -53,6 +53,22 @@ func (w *worker) isPreloading(snapshotID string) bool {
 	return w.preloadID == snapshotID && w.heartbeat.GetPreloadedSnapshotId() != snapshotID && !w.hasSnapshot(snapshotID)
 }
 
+// hasEnoughPreloadedWorkers reports whether the prewarmed controls can be spread evenly. Otherwise the first few
+// workers to finish loading would hold all of them.
+func (s *Scheduler) hasEnoughPreloadedWorkers() bool {
+	workerCount, loadedCount := 0, 0
+	for _, w := range s.workers {
+		if !w.takesTasks() {
+			continue
+		}
+		workerCount++
+		if !w.isPreloading(s.latestSnapshotID) {
+			loadedCount++
+		}
+	}
+	return loadedCount >= min(workerCount*7/8, len(s.prewarming.pending))
+}
+
 // getChunkSources returns nil if w has loaded the snapshot.
 func (s *Scheduler) getChunkSources(w *worker, snapshotID string) *twinv1.ChunkSources {
 	if w.hasSnapshot(snapshotID) {

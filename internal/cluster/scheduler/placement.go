@@ -36,11 +36,12 @@ type cursor struct {
 // blocked rehearsals, and then speculative ones.
 func (s *Scheduler) placeQueuedTasks(now time.Time) {
 	isBlocked := func(j *job) bool { return now.Sub(j.blockedAt) < maxBlockedDelay }
+	mayPrewarm := len(s.prewarming.pending) > 0 && s.hasEnoughPreloadedWorkers()
 	for priority := range priorityCount {
 		p := &placement{Scheduler: s, now: now, priority: priority, available: map[string][]*worker{}}
 		p.placeQueues(neededQueue, func(j *job) bool { return !isBlocked(j) })
 		p.placeQueues(neededQueue, isBlocked)
-		p.placeQueues(speculativeQueue, func(*job) bool { return true })
+		p.placeQueues(speculativeQueue, func(j *job) bool { return j != s.prewarming || mayPrewarm })
 	}
 }
 

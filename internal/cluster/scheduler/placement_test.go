@@ -95,3 +95,31 @@ func TestSmallChangeDoesNotWaitForFleetWideTasks(t *testing.T) {
 	s.drainQueue()
 	s.requireWaitBelow("small", time.Second)
 }
+
+func TestPrewarmedControlsAreSpreadOverWorkersThatLoadAtAboutTheSameTime(t *testing.T) {
+	s := newSimulation(t, 16, 8)
+	for index, w := range s.workers {
+		w.loadDuration = time.Second + time.Duration(index)*2*simulationStep
+	}
+	s.prewarm(40)
+	s.advance(5 * time.Second)
+	for _, w := range s.workers {
+		if len(w.controlSeconds) > 3 {
+			t.Errorf("worker %s holds %d of 40 controls", w.address, len(w.controlSeconds))
+		}
+	}
+}
+
+func TestRunsThatSpreadDoNotKeepDifferentialRunsFromTheirHolder(t *testing.T) {
+	s := newSimulation(t, 1, 2)
+	s.getPlan = func(identity *twinv1.TaskIdentity) taskPlan {
+		return taskPlan{control: 1, candidate: map[string]float64{"spreading": 20, "small": 0.05}[identity.GetChangeDigest()]}
+	}
+	s.prewarm(4)
+	s.advance(5 * time.Second)
+	s.mustSubmit("spreading", "alice", 4)
+	s.advance(time.Second)
+	s.mustSubmit("small", "bob", 4)
+	s.drainQueue()
+	s.requireWaitBelow("small", time.Second)
+}

@@ -43,7 +43,8 @@ func (w *worker) takesTasks() bool { return w.isEligible && !w.isStraggler }
 
 // hasRoom reports whether w may get another attempt of the given priority and usage.
 func (w *worker) hasRoom(priority int, usage usage) bool {
-	return w.attemptCounts[priority][usage] < maxAttemptsPerCore[usage]*w.countCores()
+	counts, coreCount := &w.attemptCounts[priority], w.countCores()
+	return counts[usage] < maxAttemptsPerCore[usage]*coreCount && counts[longUsage] < maxSpreadRunsPerCore*coreCount
 }
 
 // computeLoad returns the attempts per core with which one of the given priority would compete.
@@ -165,6 +166,10 @@ func (s *Scheduler) recordProgress(now time.Time, w *worker, progress *twinv1.Ta
 		s.counters.AdoptedAttempts++
 	}
 	a.progress = progress
+	// A differential run that has cost this much has spread, and occupies a core as a full run does.
+	if a.usage == shortUsage && progress.GetCpuSeconds() > t.predictControlSeconds()/4 {
+		a.reclassify(a.flow, longUsage)
+	}
 	if holders := progress.GetCheckpointHolders(); len(holders) > 0 {
 		t.checkpointHolders = holders
 	}
