@@ -1,7 +1,9 @@
 // Package runqueue divides the cores of one process among simulation runs.
 //
-// Runs get cores in order of priority and then of their tickets' age, and a run that loses its core pauses at its
-// next call of Wait. Short and long runs of one priority do not wait for each other: each kind may use every core,
+// Runs get cores in order of priority. Within a priority the groups of tickets take turns, the oldest ticket first.
+// A run that loses its core pauses at its next call of Wait.
+//
+// Short and long runs of one priority do not wait for each other: each kind may use every core,
 // and the Go scheduler then shares the cores between them. So a short run starts at once, and no long run starves.
 package runqueue
 
@@ -54,9 +56,7 @@ func (q *Queue) update(change func()) {
 	defer q.mutex.Unlock()
 	change()
 	q.updateBusyTime()
-	slices.SortStableFunc(q.runs, func(a, b *Run) int {
-		return cmp.Or(cmp.Compare(a.ticket.getPriority(), b.ticket.getPriority()), cmp.Compare(a.ticket.sequence, b.ticket.sequence))
-	})
+	q.sortRuns()
 	q.runningCount = 0
 	var freeForShort, freeForLong int
 	for index, run := range q.runs {
@@ -79,21 +79,42 @@ func (q *Queue) update(change func()) {
 	}
 }
 
+func (q *Queue) sortRuns() {
+	type class struct {
+		group   string
+		isShort bool
+	}
+	slices.SortStableFunc(q.runs, func(a, b *Run) int { return cmp.Compare(a.ticket.sequence, b.ticket.sequence) })
+	runCounts := map[class]int{}
+	for _, run := range q.runs {
+		key := class{run.ticket.group, run.isShort}
+		run.indexInGroup = runCounts[key]
+		runCounts[key]++
+	}
+	slices.SortStableFunc(q.runs, func(a, b *Run) int {
+		return cmp.Or(cmp.Compare(a.ticket.getPriority(), b.ticket.getPriority()), cmp.Compare(a.indexInGroup, b.indexInGroup))
+	})
+}
+
 // Ticket is the position in the queue that the runs of one task share.
 type Ticket struct {
 	queue    *Queue
 	priority int
+	group    string
 	sequence uint64
 	// waiters are the tickets whose tasks wait for this ticket's runs.
 	waiters []*Ticket
 }
 
-// NewTicket returns a ticket behind all others of the same or a lower priority value.
-func (q *Queue) NewTicket(priority int) *Ticket {
+// NewTicket returns a ticket of the default group.
+func (q *Queue) NewTicket(priority int) *Ticket { return q.NewGroupTicket(priority, "") }
+
+// NewGroupTicket returns a ticket behind the others of its group and priority.
+func (q *Queue) NewGroupTicket(priority int, group string) *Ticket {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.lastSequence++
-	return &Ticket{queue: q, priority: priority, sequence: q.lastSequence}
+	return &Ticket{queue: q, priority: priority, group: group, sequence: q.lastSequence}
 }
 
 func (t *Ticket) getPriority() int {
@@ -113,7 +134,7 @@ func (t *Ticket) RaisePriority(priority int) {
 func (t *Ticket) NewSharedTicket() *Ticket {
 	t.queue.mutex.Lock()
 	defer t.queue.mutex.Unlock()
-	return &Ticket{queue: t.queue, priority: t.priority, sequence: t.sequence, waiters: []*Ticket{t}}
+	return &Ticket{queue: t.queue, priority: t.priority, group: t.group, sequence: t.sequence, waiters: []*Ticket{t}}
 }
 
 // AddWaiter makes t inherit the priority of waiter, unless that belongs to another queue.
@@ -127,8 +148,10 @@ func (t *Ticket) AddWaiter(waiter *Ticket) {
 type Run struct {
 	ticket  *Ticket
 	isShort bool
-	hasCore atomic.Bool
-	resumed chan struct{}
+	// indexInGroup counts the older runs of the same group and kind.
+	indexInGroup int
+	hasCore      atomic.Bool
+	resumed      chan struct{}
 }
 
 // Enqueue adds a run to the queue. The caller calls Wait before it computes, and Finish in any case.

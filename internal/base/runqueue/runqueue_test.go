@@ -71,3 +71,9 @@ func TestWaitEndsWithACoreOrItsContext(t *testing.T) {
 		testsupport.AssertEqual(t, "busy time", busyTime, 2*time.Second)
 	})
 }
+
+func TestGroupsTakeTurns(t *testing.T) {
+	queue := New(2)
+	heavy, light := queue.NewGroupTicket(1, "heavy"), queue.NewGroupTicket(1, "light")
+	assertCores(t, "cores", "10010", heavy.Enqueue(false), heavy.Enqueue(false), heavy.Enqueue(false), light.Enqueue(false), light.Enqueue(false))
+}

@@ -60,8 +60,10 @@ func (s *Scheduler) ReceiveRunRequests(now time.Time, session SessionID, request
 func newRunTask(parent *task, request *twinv1.RunRequest) *task {
 	costs := request.GetPredictedCosts()
 	return &task{
-		identity: &twinv1.TaskIdentity{Id: request.GetId(), Kind: request.GetKind(), SnapshotId: parent.input.SnapshotID},
-		input:    parent.input, scenario: parent.scenario, run: request.GetRun(),
+		identity: &twinv1.TaskIdentity{
+			Id: request.GetId(), Kind: request.GetKind(), SnapshotId: parent.input.SnapshotID, ChangeDigest: parent.input.ChangeDigest,
+		},
+		input: parent.input, scenario: parent.scenario, run: request.GetRun(),
 		costs:      newRunCosts(costs.GetControlSeconds(), costs.GetCandidateSeconds()),
 		controlKey: request.GetControlKey(), isDifferential: request.GetDifferential() && request.GetControlKey() != 0,
 	}

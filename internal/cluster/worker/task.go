@@ -49,7 +49,8 @@ func (w *Worker) StartTask(assigned *workerlink.Task) workerlink.Execution {
 	t := &task{Task: assigned, worker: w, cancel: cancel, checkpointHolders: slices.Clone(assignment.GetCheckpointHolders())}
 	t.executor = rehearsal.Executor{
 		Engine: w.engine, Cache: w.controls, NoReuse: assignment.GetNoReuse(), OnRun: t.recordRun,
-		Ticket: w.queue.NewTicket(int(assignment.GetPriority())), RequestPairs: t.requestPairs, MaxInlineCost: w.config.MaxInlineCost,
+		Ticket:       w.queue.NewGroupTicket(int(assignment.GetPriority()), assignment.GetTask().GetChangeDigest()),
+		RequestPairs: t.requestPairs, MaxInlineCost: w.config.MaxInlineCost,
 		Options: engine.Options{
 			Settings: engine.Settings{Engine: assignment.GetEngine(), Partitions: int(assignment.GetPartitions()), Speed: assignment.GetSpeed()},
 			Peers:    assignment.GetPeers(), CheckpointHolders: assignment.GetCheckpointHolders(),
