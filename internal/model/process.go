@@ -95,11 +95,25 @@ func (s *service) startProcess(slot int) {
 	s.setFailure(slot, ReasonStarting)
 }
 
-// drawBootTicks returns the time until the first tick after a boot. A slow machine is slow in every boot, so restarts
+// drawBootTicks returns the time until the first probe after a boot. A slow machine is slow in every boot, so restarts
 // rarely help a host whose start outlasts its probes.
 func (s *service) drawBootTicks(slot int) tick {
-	factor := s.random.drawFactor(slot, purposeMachineSpeed, 0, machineSpread).Mul(s.random.drawFactor(slot, purposeBootTime, s.shard.now, bootSpread))
-	return max(ceilTicks(int64(factor.MulDiv(int64(s.applySlowStarts(slot, s.getConfig(slot).StartupTime)), int64(fixed.One)))), 1)
+	config, now := s.getConfig(slot), s.shard.now
+	factor := s.random.drawFactor(slot, purposeMachineSpeed, 0, machineSpread).Mul(s.random.drawFactor(slot, purposeBootTime, now, bootSpread))
+	bootTime := multiplyDuration(s.applySlowStarts(slot, config.StartupTime), factor)
+	probeWait := multiplyDuration(config.Repair.ProbePeriod, s.random.drawFraction(slot, purposeFirstProbe, now))
+	// Rounding up adds half a tick, which is the mean wait for a probe at the default period. It must not reorder that
+	// probe and repair's deadline, though, and within one tick a boot ends before repair decides.
+	duration := max(ceilTicks(bootTime), 1)
+	if deadline := config.getStartupDeadline(); config.Repair.Enabled && bootTime+probeWait > deadline {
+		return max(duration, ceilTicks(deadline)+1)
+	}
+	return duration
+}
+
+// getStartupDeadline returns the age at which a process that has passed no probe reaches repair.failure_threshold.
+func (c *hostConfig) getStartupDeadline() spec.Duration {
+	return c.Repair.StartupGrace + spec.Duration(max(c.Repair.FailureThreshold-1, 0))*c.Repair.ProbePeriod
 }
 
 // restartProcess drains the host, kills its process and starts another after delay.

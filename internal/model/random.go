@@ -23,6 +23,7 @@ const (
 	purposePlatformTime
 	purposeProvisionFailure
 	purposeFaultFraction
+	purposeFirstProbe
 )
 
 // durationSpread is the relative half-width of the per-host variation of provisioning and reimage times.
@@ -59,4 +60,8 @@ func (r randomSource) drawDuration(slot int, use purpose, now tick, mean spec.Du
 func scaleDuration(duration spec.Duration, factor fixed.Value) tick {
 	ticks := factor.MulDiv(int64(duration), int64(TickLength))
 	return tick(clamp((ticks+fixed.One/2)/fixed.One, 1, fixed.Value(neverTick)))
+}
+
+func multiplyDuration(duration spec.Duration, factor fixed.Value) spec.Duration {
+	return spec.Duration(factor.MulDiv(int64(duration), int64(fixed.One)))
 }
