@@ -83,6 +83,9 @@ func (s *service) setProbeResult(slot int, result Reason) {
 		s.setFailure(slot, result)
 		return
 	}
+	if h.has(flagProbeFailed) && !h.has(flagUnproven) && h.request == requestNone {
+		s.recoveries = append(s.recoveries, recovery{s.describeFailure(slot), h.failure})
+	}
 	h.flags = h.flags&^(flagUnproven|flagProbeFailed|flagRolling) | flagAdmitted
 	h.failure, h.failingSince, h.startedAt = ReasonNone, 0, 0
 	h.cancelRequest()

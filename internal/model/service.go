@@ -30,8 +30,9 @@ type service struct {
 	signalHistory    []vec.Float
 	controllerStates [instanceCount][]byte
 
-	// activities collects this tick's records.
+	// activities collects this tick's records, and recoveries the failures that its probes have ended.
 	activities []pendingActivity
+	recoveries []recovery
 
 	// parameters is a copy, and onlyConfig the memory of its configs if that has one element. Both save cache misses.
 	parameters
@@ -151,7 +152,7 @@ func (s *service) finishTick() {
 	if s.bootCount > 0 && s.hasBootCallees {
 		s.send(s.wired.calleeShards, messageBoots, 0, s.bootCount, 0)
 	}
-	s.bootCount = 0
+	s.bootCount, s.recoveries = 0, s.recoveries[:0]
 	hasUnconfirmedFailure := s.reportStageHealth()
 	s.flushActivities()
 

@@ -26,7 +26,7 @@ func (s *shard) Restore(state []byte) error {
 		owner := s.getService(peer.position)
 		b := owner.block
 		s.tables[index].Evaluate(traffic.Health{ErrorRate: b.PublishedErrors[owner.lane], Latency: b.PublishedLatency[owner.lane]})
-		owner.activities = owner.activities[:0]
+		owner.activities, owner.recoveries = owner.activities[:0], owner.recoveries[:0]
 	}
 	return nil
 }
