@@ -24,6 +24,8 @@ const (
 	purposeProvisionFailure
 	purposeFaultFraction
 	purposeFirstProbe
+	purposeArrivals
+	purposeServiceTimes
 )
 
 // durationSpread is the relative half-width of the per-host variation of provisioning and reimage times.
@@ -39,6 +41,13 @@ func (c *commonParameters) getRandomSource(service int32) randomSource {
 // drawFraction returns a uniformly distributed value in [0, 1).
 func (r randomSource) drawFraction(slot int, use purpose, now tick) fixed.Value {
 	return fixed.Value(sim.Seed(r).DrawBelow(uint64(slot), uint64(use), now.toTime(), int64(fixed.One)))
+}
+
+// drawScore returns a nearly normal value with a mean of 0 and a variance of 1: the sum of three uniform ones in [-1, 1].
+func (r randomSource) drawScore(slot int, use purpose, now tick) vec.Float {
+	const mask = 1<<16 - 1
+	bits := sim.Seed(r).DrawBelow(uint64(slot), uint64(use), now.toTime(), 1<<48)
+	return vec.Float(2*(bits&mask+bits>>16&mask+bits>>32) - 3*mask).Div(mask)
 }
 
 // drawEvent returns true with the given probability.

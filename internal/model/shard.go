@@ -281,6 +281,9 @@ func (s *shard) selectSample() {
 
 // serveTraffic computes the tick's requests, probes the hosts, and publishes the values that changed.
 func (b *block) serveTraffic() {
+	for lane := range b.BurstyLanes.All() {
+		b.services[lane].addBursts()
+	}
 	b.changes = b.Serve(int(b.shard.now), b.sample)
 	for _, host := range b.Crossings {
 		b.services[host.Lane].probeHost(int(host.Slot))

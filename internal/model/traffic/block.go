@@ -129,6 +129,8 @@ type Block struct {
 	narrowHosts [1]Hosts
 	// Crossings lists the hosts whose IsOverloaded changed in the latest tick.
 	Crossings []HostID
+	// BurstyLanes serve so few requests per tick that their work varies noticeably.
+	BurstyLanes vec.LaneSet
 
 	calls       [vec.LaneCount]*CallTable
 	activeLanes vec.LaneSet
@@ -164,6 +166,7 @@ func (b *Block) Initialize(isWide bool) {
 func (b *Block) AddService(lane int, profile Profile, settings *Settings, calls *CallTable) {
 	b.activeLanes |= 1 << lane
 	b.calls[lane] = calls
+	b.BurstyLanes.Assign(1<<lane, profile.hasBursts())
 	b.retriedLanes.Assign(1<<lane, calls.hasRetries)
 	b.unsettledLanes = b.retriedLanes
 	b.serviceTime[lane], b.latencyP50[lane] = profile.ServiceTime, profile.LatencyP50
@@ -270,9 +273,13 @@ func (b *Block) UpdateCallerTimeout(lane int, fallback vec.Float) {
 func (b *Block) UpdateLateShare(lane int, isOverloaded bool) {
 	b.lateShare[lane] = 0
 	if isOverloaded && b.FirstLoad[lane] > 0 {
-		delay := b.Latency[lane].Sub(b.InheritedWait[lane]).Sub(b.InjectedLatency[lane])
-		b.lateShare[lane] = b.calls[lane].sumExpiredLoad(delay).Div(b.FirstLoad[lane]).Min(1)
+		b.lateShare[lane] = b.calls[lane].sumExpiredLoad(b.getOwnDelay(lane)).Div(b.FirstLoad[lane]).Min(1)
 	}
+}
+
+// getOwnDelay returns the added latency that a service's queues and its cost cause.
+func (b *Block) getOwnDelay(lane int) vec.Float {
+	return b.Latency[lane].Sub(b.InheritedWait[lane]).Sub(b.InjectedLatency[lane])
 }
 
 // MeasureRecording completes a sample, so that a replay of it has no deviation. Every
