@@ -43,7 +43,23 @@ type receivedLanes struct{ load, health vec.LaneSet }
 // callEffect is the outcome of a call, in units of 1/probabilityUnit and 1/waitUnit.
 type callEffect struct {
 	attemptFailure, callFailure uint16
-	wait                        uint32
+	// wait is the mean over all calls, and delayedWait that over the delayed ones.
+	wait, delayedWait uint32
+}
+
+// packedWait holds the mean wait of a route's requests in its high word, and that of the delayed ones in its low word.
+// The maximum of two is thus that of the call with the longer mean.
+type packedWait uint64
+
+func (e callEffect) packWait(weight uint64) packedWait {
+	return packedWait(uint64(e.wait)*weight/weightUnit<<32 | uint64(e.delayedWait))
+}
+
+func (w packedWait) unpack() (mean, delayed uint64) {
+	if w>>32 == 0 {
+		return 0, 0
+	}
+	return uint64(w >> 32), uint64(uint32(w))
 }
 
 func newCallState(w *wiring) callState {
@@ -70,12 +86,15 @@ func newCallState(w *wiring) callState {
 
 // convertOutcomes overwrites the first effects, and reports whether one changed.
 func convertOutcomes(table *traffic.CallTable, effects []callEffect) (hasChanged bool) {
+	delayedShare := uint64(traffic.UndelayedUnit - int(table.GetUndelayed()))
 	for group := range uint(table.Count()) {
 		row, lane := &table.Outcomes[group/vec.LaneCount], group%vec.LaneCount
+		wait := uint64(row.Wait[lane].Min(maxWaitSeconds).Round(waitUnit))
 		effect := callEffect{
 			attemptFailure: uint16(row.AttemptFailure[lane].Round(probabilityUnit)),
 			callFailure:    uint16(row.CallFailure[lane].Round(probabilityUnit)),
-			wait:           uint32(row.Wait[lane].Min(maxWaitSeconds).Round(waitUnit)),
+			wait:           uint32(wait * delayedShare / traffic.UndelayedUnit),
+			delayedWait:    uint32(wait),
 		}
 		hasChanged = hasChanged || effect != effects[group]
 		effects[group] = effect
@@ -110,13 +129,13 @@ func (r *routeCalls) addCall(edge call, callFactor vec.Float, cell int32) {
 // combineEffects returns the shares of a route's requests that have a failed attempt and a failed call, and their wait.
 // Calls are parallel, so a request waits for the slowest one. In a cycle, a product of success rates would count one
 // failure once per round, so those calls count as the worst one.
-func (r *routeCalls) combineEffects(effects []callEffect) (attemptFailure, failure, wait uint64) {
+func (r *routeCalls) combineEffects(effects []callEffect) (attemptFailure, failure uint64, wait packedWait) {
 	const certain = weightUnit * probabilityUnit
 	success := uint64(certain)
 	for _, edge := range r.independent {
 		effect, weight := effects[edge.cell], uint64(edge.weight)
 		success = success * (certain - uint64(effect.callFailure)*weight) / certain
-		attemptFailure, wait = max(attemptFailure, uint64(effect.attemptFailure)*weight), max(wait, uint64(effect.wait)*weight)
+		attemptFailure, wait = max(attemptFailure, uint64(effect.attemptFailure)*weight), max(wait, effect.packWait(weight))
 	}
 	for _, edge := range r.repeated {
 		power := certain - uint64(effects[edge.cell].callFailure)*weightUnit
@@ -130,18 +149,18 @@ func (r *routeCalls) combineEffects(effects []callEffect) (attemptFailure, failu
 	for _, edge := range r.correlated {
 		effect, weight := effects[edge.cell], uint64(edge.weight)
 		attemptFailure, failure = max(attemptFailure, uint64(effect.attemptFailure)*weight), max(failure, uint64(effect.callFailure)*weight)
-		wait = max(wait, uint64(effect.wait)*weight)
+		wait = max(wait, effect.packWait(weight))
 	}
 	for _, edge := range r.soft {
-		wait = max(wait, uint64(effects[edge.cell].wait)*uint64(edge.weight))
+		wait = max(wait, effects[edge.cell].packWait(uint64(edge.weight)))
 	}
-	return attemptFailure / weightUnit, failure / weightUnit, wait / weightUnit
+	return attemptFailure / weightUnit, failure / weightUnit, wait
 }
 
 // inheritEffects derives errors, waits and the pace of the warm-up from the callees, for the lanes in calleeLanes.
 func (b *block) inheritEffects() {
 	for lane := range b.calleeLanes.All() {
-		var attemptFailure, failure, wait uint64
+		var attemptFailure, failure, wait, delayedWait uint64
 		routes := b.shard.owned[b.firstPosition+lane].routes
 		for index := range routes {
 			share := uint64(routeShareUnit)
@@ -149,12 +168,15 @@ func (b *block) inheritEffects() {
 				share = uint64(b.services[lane].routeShares[index])
 			}
 			routeAttemptFailure, routeFailure, routeWait := routes[index].combineEffects(b.shard.effects)
-			attemptFailure, failure, wait = attemptFailure+share*routeAttemptFailure, failure+share*routeFailure, wait+share*routeWait
+			attemptFailure, failure = attemptFailure+share*routeAttemptFailure, failure+share*routeFailure
+			mean, delayed := routeWait.unpack()
+			wait, delayedWait = wait+share*mean, delayedWait+share*delayed
 		}
 		errorRate := vec.Float(int64(failure)).Mul(1.0 / (routeShareUnit * probabilityUnit))
 		waitSeconds := vec.Float(int64(wait)).Mul(1.0 / (routeShareUnit * waitUnit))
-		if errorRate != b.InheritedErrors[lane] || waitSeconds != b.InheritedWait[lane] {
-			b.InheritedErrors[lane], b.InheritedWait[lane] = errorRate, waitSeconds
+		excess := vec.Float(int64(delayedWait - wait)).Mul(1.0 / (routeShareUnit * waitUnit))
+		if errorRate != b.InheritedErrors[lane] || waitSeconds != b.InheritedWait[lane] || excess != b.WaitExcess[lane] {
+			b.InheritedErrors[lane], b.InheritedWait[lane], b.WaitExcess[lane] = errorRate, waitSeconds, excess
 			b.MarkChanged(1 << lane)
 		}
 		// A cache does not fill from a callee that does not answer.
@@ -178,12 +200,12 @@ func encodeFloat(value vec.Float) int32 { return int32(math.Float32bits(float32(
 func decodeFloat(bits int32) vec.Float { return vec.Float(math.Float32frombits(uint32(bits))) }
 
 func decodeHealth(m *message) traffic.Health {
-	return traffic.Health{ErrorRate: decodeFloat(m.first), Latency: decodeFloat(m.second)}
+	return traffic.Health{ErrorRate: decodeFloat(m.first), Latency: decodeFloat(m.second), Undelayed: vec.Float(m.index)}
 }
 
 func (s *service) publishHealth() {
-	errorRate, latency := s.block.PublishedErrors[s.lane], s.block.PublishedLatency[s.lane]
-	s.send(s.wired.callerShards, messageHealth, 0, encodeFloat(errorRate), encodeFloat(latency))
+	health := s.block.GetHealth(int(s.lane))
+	s.send(s.wired.callerShards, messageHealth, uint16(health.Undelayed), encodeFloat(health.ErrorRate), encodeFloat(health.Latency))
 }
 
 func (s *shard) receiveHealth(peerIndex int32, health traffic.Health) {

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"unsafe"
-
-	"github.com/kobaltline/twin/internal/model/traffic"
 )
 
 // Save implements sim.Shard.
@@ -24,8 +22,7 @@ func (s *shard) Restore(state []byte) error {
 	}
 	for index, peer := range s.peers[:s.serviceCount] {
 		owner := s.getService(peer.position)
-		b := owner.block
-		s.tables[index].Evaluate(traffic.Health{ErrorRate: b.PublishedErrors[owner.lane], Latency: b.PublishedLatency[owner.lane]})
+		s.tables[index].Evaluate(owner.block.GetHealth(int(owner.lane)))
 		owner.activities, owner.recoveries = owner.activities[:0], owner.recoveries[:0]
 	}
 	return nil

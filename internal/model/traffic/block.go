@@ -62,6 +62,8 @@ type Inputs struct {
 	ReloadFactor, CallFactor        vec.Column
 	InjectedErrors, InjectedLatency vec.Column
 	InheritedErrors, InheritedWait  vec.Column
+	// WaitExcess is how much longer than InheritedWait, their mean, the requests wait that make the slowest call.
+	WaitExcess vec.Column
 	// WarmupProgress is the share of a tick by which cold hosts become warm.
 	WarmupProgress vec.Column
 	// The autoscaler's metric is the sum of the three utilizations with these weights, plus MetricOffset.
@@ -80,7 +82,7 @@ type Outputs struct {
 	// Requests is the mean utilization that the ready hosts would have at the recorded cost.
 	Requests vec.Column
 	// The published values are quantized, so that small differences do not leave a service.
-	PublishedErrors, PublishedLatency, OutgoingLoad vec.Column
+	PublishedErrors, PublishedLatency, publishedUndelayed, OutgoingLoad vec.Column
 }
 
 // Metrics accumulates over ticks.
@@ -145,7 +147,7 @@ type profileColumns struct {
 
 // Changes lists the lanes that need the caller's attention after a tick.
 type Changes struct {
-	// Health is set if PublishedErrors or PublishedLatency may have changed, and Load if OutgoingLoad did.
+	// Health is set if the result of GetHealth may have changed, and Load if OutgoingLoad did.
 	Health, Load vec.LaneSet
 	// Due is set if a wake condition of Metrics holds.
 	Due vec.LaneSet
@@ -234,7 +236,7 @@ func (b *Block) settleRetries(sample *Sample, lanes vec.LaneSet) (changed, loade
 		lanes &= kernels.deriveHealth(b, sample, lanes)
 		changed |= lanes
 		for lane := range lanes.All() {
-			b.calls[lane].Evaluate(Health{b.PublishedErrors[lane], b.PublishedLatency[lane]})
+			b.calls[lane].Evaluate(b.GetHealth(lane))
 		}
 		b.unsettledLanes = lanes
 		if iteration == maxRetryIterations {
@@ -243,6 +245,11 @@ func (b *Block) settleRetries(sample *Sample, lanes vec.LaneSet) (changed, loade
 		lanes = b.updateRetryLoads(lanes)
 	}
 	return changed, loaded
+}
+
+// GetHealth returns what the service in lane publishes.
+func (b *Block) GetHealth(lane int) Health {
+	return Health{b.PublishedErrors[lane], b.PublishedLatency[lane], b.publishedUndelayed[lane]}
 }
 
 // updateRetryLoads returns the lanes whose RetryLoad changed.

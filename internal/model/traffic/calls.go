@@ -5,8 +5,16 @@ import "github.com/kobaltline/twin/internal/model/vec"
 // ShareUnit is the share of a caller that sends all of a service's recorded load.
 const ShareUnit = 1 << 20
 
+// UndelayedUnit is the resolution of Health.Undelayed.
+const UndelayedUnit = 16
+
 // Health is what a service publishes to its callers.
-type Health struct{ ErrorRate, Latency vec.Float }
+type Health struct {
+	// Latency is the mean over all requests.
+	ErrorRate, Latency vec.Float
+	// Undelayed is the share of the requests that have none of that latency, in whole units of 1/UndelayedUnit. It is below 1.
+	Undelayed vec.Float
+}
 
 // RetryPolicy is how a host makes outgoing calls.
 type RetryPolicy struct {
@@ -32,7 +40,7 @@ type policyRow struct{ timeout, recordedTimeouts, maxRetries, budget vec.Column 
 type OutcomeRow struct {
 	// AttemptFailure and CallFailure are the probabilities of failure before and after retries.
 	AttemptFailure, CallFailure vec.Column
-	// Wait is the time that the caller waits beyond the recording, and retries their count per first attempt.
+	// Wait is the time that a delayed call waits beyond the recording, and retries their count per first attempt.
 	Wait, retries vec.Column
 }
 
@@ -89,6 +97,9 @@ func (t *CallTable) Evaluate(health Health) {
 		t.hasRetries = kernels.evaluateCalls(t)
 	}
 }
+
+// GetUndelayed returns Health.Undelayed of the latest Evaluate.
+func (t *CallTable) GetUndelayed() vec.Float { return t.health.Undelayed }
 
 // sumRetries returns the load of all groups' retries.
 func (t *CallTable) sumRetries() (load vec.Float) {

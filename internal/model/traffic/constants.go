@@ -22,6 +22,7 @@ var (
 	saturatedWeight                = vec.Repeat(snapshot.CPUScale)
 	inverseLossUnit                = vec.Repeat(1.0 / lossUnit)
 	toleratedWait                  = vec.Repeat(ToleratedWait)
+	undelayedUnit                  = vec.Repeat(UndelayedUnit)
 	// signalUnit converts the sum of a window to the mean in millionths.
 	signalUnit, maxMetric = vec.Repeat(1e6 / WindowTicks), vec.Repeat(1000)
 

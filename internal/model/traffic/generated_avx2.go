@@ -24,13 +24,14 @@ func computeTimeoutsAVX2(limit, median, inverseSigma simd.Vector) simd.Vector {
 
 func evaluateCallsAVX2(table *CallTable) (hasRetries bool) {
 	zero, one, negligible := simd.Constant(&zero), simd.Constant(&one), simd.Constant(&negligible)
-	errorRate, latency := simd.Broadcast(&table.health.ErrorRate), simd.Broadcast(&table.health.Latency)
+	delayedShare := one.Sub(simd.Broadcast(&table.health.Undelayed).Div(simd.Constant(&undelayedUnit)))
+	errorRate, latency := simd.Broadcast(&table.health.ErrorRate), simd.Broadcast(&table.health.Latency).Div(delayedShare)
 	median, inverseSigma := simd.Broadcast(&table.latencyP50), simd.Broadcast(&table.inverseSigma)
 	for offset := 0; offset < table.count; offset += simd.Width {
 		policy, outcome := &table.rows[offset/vec.LaneCount], &table.Outcomes[offset/vec.LaneCount]
 		timeout := simd.Load(&policy.timeout, offset)
 		timeouts := computeTimeoutsAVX2(timeout.Sub(latency), median, inverseSigma).Sub(simd.Load(&policy.recordedTimeouts, offset))
-		timeouts = timeouts.Masked(timeouts.Greater(simd.Constant(&minTimeouts)))
+		timeouts = timeouts.Mul(delayedShare).Masked(timeouts.Greater(simd.Constant(&minTimeouts)))
 		failure := combineProbabilitiesAVX2(errorRate, timeouts)
 		retryFailure := combineProbabilitiesAVX2(failure, timeouts.Div(failure.Max(negligible)).Mul(simd.Constant(&timeoutCorrelation)))
 
@@ -310,7 +311,12 @@ func deriveHealthAVX2(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.
 		simd.Store(&b.ErrorRate, offset, errorRate)
 		simd.Store(&b.Latency, offset, latency)
 		changed |= replaceLanesAVX2(&b.PublishedErrors, offset, truncateToGridAVX2(errorRate, simd.Constant(&errorStep)))
-		changed |= replaceLanesAVX2(&b.PublishedLatency, offset, truncateToGridAVX2(latency, simd.Load(&b.latencyStep, offset)))
+		published := truncateToGridAVX2(latency, simd.Load(&b.latencyStep, offset))
+		changed |= replaceLanesAVX2(&b.PublishedLatency, offset, published)
+
+		unit, slowest := simd.Constant(&undelayedUnit), latency.Add(simd.Load(&b.WaitExcess, offset))
+		delayed := simd.Floor(latency.Mul(unit).Div(slowest.Max(simd.Constant(&negligible))).Add(simd.Constant(&half))).Max(one)
+		changed |= replaceLanesAVX2(&b.publishedUndelayed, offset, unit.Sub(delayed).Masked(published.Greater(zero)))
 	}
 	simd.EndKernel()
 	return changed

@@ -20,13 +20,14 @@ func computeTimeouts(limit, median, inverseSigma simd.Vector) simd.Vector {
 // evaluateCalls sets the outcome of each group's calls, and reports whether any group retries.
 func evaluateCalls(table *CallTable) (hasRetries bool) {
 	zero, one, negligible := simd.Constant(&zero), simd.Constant(&one), simd.Constant(&negligible)
-	errorRate, latency := simd.Broadcast(&table.health.ErrorRate), simd.Broadcast(&table.health.Latency)
+	delayedShare := one.Sub(simd.Broadcast(&table.health.Undelayed).Div(simd.Constant(&undelayedUnit)))
+	errorRate, latency := simd.Broadcast(&table.health.ErrorRate), simd.Broadcast(&table.health.Latency).Div(delayedShare)
 	median, inverseSigma := simd.Broadcast(&table.latencyP50), simd.Broadcast(&table.inverseSigma)
 	for offset := 0; offset < table.count; offset += simd.Width {
 		policy, outcome := &table.rows[offset/vec.LaneCount], &table.Outcomes[offset/vec.LaneCount]
 		timeout := simd.Load(&policy.timeout, offset)
 		timeouts := computeTimeouts(timeout.Sub(latency), median, inverseSigma).Sub(simd.Load(&policy.recordedTimeouts, offset))
-		timeouts = timeouts.Masked(timeouts.Greater(simd.Constant(&minTimeouts)))
+		timeouts = timeouts.Mul(delayedShare).Masked(timeouts.Greater(simd.Constant(&minTimeouts)))
 		failure := combineProbabilities(errorRate, timeouts)
 		// A retry after a timeout may meet the same congestion.
 		retryFailure := combineProbabilities(failure, timeouts.Div(failure.Max(negligible)).Mul(simd.Constant(&timeoutCorrelation)))

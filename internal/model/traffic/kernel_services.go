@@ -66,7 +66,13 @@ func deriveHealth(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.Lane
 		simd.Store(&b.ErrorRate, offset, errorRate)
 		simd.Store(&b.Latency, offset, latency)
 		changed |= replaceLanes(&b.PublishedErrors, offset, truncateToGrid(errorRate, simd.Constant(&errorStep)))
-		changed |= replaceLanes(&b.PublishedLatency, offset, truncateToGrid(latency, simd.Load(&b.latencyStep, offset)))
+		published := truncateToGrid(latency, simd.Load(&b.latencyStep, offset))
+		changed |= replaceLanes(&b.PublishedLatency, offset, published)
+
+		// Two classes of requests, one of them undelayed, reproduce both the mean and the latency of the slowest ones.
+		unit, slowest := simd.Constant(&undelayedUnit), latency.Add(simd.Load(&b.WaitExcess, offset))
+		delayed := simd.Floor(latency.Mul(unit).Div(slowest.Max(simd.Constant(&negligible))).Add(simd.Constant(&half))).Max(one)
+		changed |= replaceLanes(&b.publishedUndelayed, offset, unit.Sub(delayed).Masked(published.Greater(zero)))
 	}
 	simd.EndKernel()
 	return changed
