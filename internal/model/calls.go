@@ -149,6 +149,8 @@ func (r *routeCalls) combineEffects(effects []callEffect) (attemptFailure, failu
 	for _, edge := range r.correlated {
 		effect, weight := effects[edge.cell], uint64(edge.weight)
 		attemptFailure, failure = max(attemptFailure, uint64(effect.attemptFailure)*weight), max(failure, uint64(effect.callFailure)*weight)
+		// Only the mean is damped. The longest wait would grow with each round, although ever fewer requests have it.
+		effect.delayedWait = uint32(uint64(effect.wait) * weight / weightUnit)
 		wait = max(wait, effect.packWait(weight))
 	}
 	for _, edge := range r.soft {

@@ -150,7 +150,41 @@ func TestDeepHealthCheckFailsWithCallee(t *testing.T) {
 	}
 	expectBetween(t, "restarts with shallow probes", countRestarts("health_check: shallow, repair.max_unhealthy: 1"), 0, 0)
 	expectBetween(t, "restarts with deep probes", countRestarts("health_check: deep, repair.max_unhealthy: 1"), 3*12, 1000)
-	expectBetween(t, "restarts before the circuit breaker trips", countRestarts("health_check: deep"), 4, 4)
+	countsByOutage := map[bool]int{}
+	for _, restart := range runChain(t, "health_check: deep", newOutage(onDB, 1)).listActivities("api", model.RecordRestart) {
+		countsByOutage[spec.Duration(restart.Time) < 30*minute] += restart.HostCount
+	}
+	expectBetween(t, "restarts before the circuit breaker trips", countsByOutage[true], 4, 4)
+	expectBetween(t, "restarts of the last hosts to recover, when it resets", countsByOutage[false], 4, 4)
+}
+
+func TestStartNeedsAProbeBeforeTheDeadline(t *testing.T) {
+	countRestarts := func(settings string) int {
+		restart := model.Fault{Kind: spec.FaultMassRestart, Services: onWeb, At: 10 * minute}
+		return runChain(t, "autoscaler.enabled: false, repair.max_unhealthy: 1, "+settings, restart).countHosts("web", model.RecordRestart)
+	}
+	// The deadline is the grace plus two probe periods, and a boot of 20 s takes at most 23.1 s.
+	expectBetween(t, "restarts with a period to spare", countRestarts("startup_time: 20s, repair.startup_grace: 14s"), 0, 0)
+	expectBetween(t, "restarts with a second to spare", countRestarts("startup_time: 20s, repair.startup_grace: 4s"), 6, 1000)
+}
+
+func TestBurstsNeedADeviationNearSaturation(t *testing.T) {
+	// Each host serves 10 requests per second at most, and its probes fail behind about 20.
+	countProbeFailures := func(recordedCPU, surge float64) int {
+		metrics := snapshot.MetricsPoint{
+			RequestsPerSecond: snapshot.RoundToRatio(60 * recordedCPU), LatencyP50Millis: 100 * spec.One, LatencyP99Millis: 700 * spec.One,
+		}
+		fleet := newTestFleet(t, snapshottest.Fleet{
+			Duration: time.Hour, ConfigYAML: "defaults: {concurrency: 1, queue_limit: 64, " + noControllers + "}",
+			Services: []snapshottest.Service{{Name: "db", HostCount: 6, CPU: recordedCPU, Metrics: []snapshot.MetricsPoint{metrics}}},
+		})
+		fault := newSurge(surge)
+		fault.Services = nil
+		return fleet.injectFaults(fault).countHosts("db", model.RecordHostsFailed)
+	}
+	expectBetween(t, "failures after a surge to 96%", countProbeFailures(0.48, 2), 1, 10_000)
+	expectBetween(t, "failures after a surge to 60%", countProbeFailures(0.48, 1.25), 0, 0)
+	expectBetween(t, "failures at a recorded 96%", countProbeFailures(0.96, 1), 0, 0)
 }
 
 func TestLoadBalancerFailsOpen(t *testing.T) {

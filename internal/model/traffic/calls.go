@@ -6,7 +6,7 @@ import "github.com/kobaltline/twin/internal/model/vec"
 const ShareUnit = 1 << 20
 
 // UndelayedUnit is the resolution of Health.Undelayed.
-const UndelayedUnit = 16
+const UndelayedUnit = 64
 
 // Health is what a service publishes to its callers.
 type Health struct {
