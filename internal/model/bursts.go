@@ -1,22 +1,24 @@
 package model
 
 import (
-	"math"
-
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/vec"
 )
 
-// computeBurstTicks returns how long a burst lasts. The recording already has the variation between its samples, so a
-// burst is taken back after a third of one. The accumulated work then varies as a random walk does that is pinned at
-// both ends of each sample.
-func computeBurstTicks(sampleInterval spec.Duration) tick { return (ceilTicks(sampleInterval) + 1) / 3 }
+// maxBurstTicks bounds the cost of drawBurst for a recording with long samples.
+const maxBurstTicks = 6
+
+// computeBurstTicks returns the period over which bursts sum to 0. The recording already has the variation between its
+// samples, which independent bursts would count twice.
+func computeBurstTicks(sampleInterval spec.Duration) tick {
+	return min(ceilTicks(sampleInterval), maxBurstTicks)
+}
 
 // addBursts varies the work that reaches each live host in this tick. Near saturation a long queue can thus reach a
 // timeout although the mean load would not.
 func (s *service) addBursts() {
 	burst, isRelevant := s.block.ComputeBurst(int(s.lane))
-	if !isRelevant || s.shard.burstTicks == 0 {
+	if !isRelevant || s.shard.burstTicks < 2 {
 		return
 	}
 	common := burst.Arrivals.Mul(s.drawBurst(0, purposeArrivals))
@@ -25,8 +27,11 @@ func (s *service) addBursts() {
 	}
 }
 
-// drawBurst returns the burst that starts in this tick less the one that ends, with a variance of 1.
+// drawBurst returns this tick's score less the mean score of its period.
 func (s *service) drawBurst(slot int, use purpose) vec.Float {
-	now := s.shard.now
-	return s.random.drawScore(slot, use, now+s.shard.burstTicks).Sub(s.random.drawScore(slot, use, now)).Mul(1 / math.Sqrt2)
+	now, period, sum := s.shard.now, s.shard.burstTicks, vec.Float(0)
+	for offset := range period {
+		sum = sum.Add(s.random.drawScore(slot, use, now-now%period+offset))
+	}
+	return s.random.drawScore(slot, use, now).Sub(sum.Div(vec.Float(period)))
 }
