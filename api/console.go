@@ -76,11 +76,10 @@ type RehearsalOverview struct {
 	// services that call a changed one.
 	RecordingEnd time.Time `json:"recording_end,omitzero"`
 	Callers      []string  `json:"callers,omitempty"`
-	// Admission is set for a rehearsal that has passed.
-	Admission *Admission `json:"admission,omitempty"`
 }
 
-// Admission is what the gate would say to a start now, before it rehearses anything again.
+// Admission is the body of GET /v1/rehearsals/{id}/admission: what the gate would say to a start now,
+// before it rehearses anything again.
 type Admission struct {
 	// Refusal is empty if only that further rehearsal could prevent the start.
 	Refusal       string `json:"refusal,omitempty"`

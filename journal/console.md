@@ -80,6 +80,9 @@ otherwise copies unparsed, and `--local` would still need the function.
 What a start needs is not derived in the browser either. The server runs the gate's own admission checks without starting anything. A dry run
 was not used, because it may rehearse, and opening a page must not do that. For the same reason only a button starts a scan or a search for suggestions.
 
+Those checks were first part of the summary. For a change to 3,000 services they resolve every edit twice, and the page took a median of 0.80 s and up to
+1.38 s on a loaded machine. They are now a request of their own, repeated every 15 s, and the answer does not wait for it.
+
 ## A halt that gets no answer
 
 The browser retried a halt without end, also after its page was left, so it could arrive after someone else had halted and resumed. Cancelling it on
@@ -94,3 +97,9 @@ decodes at most 2,000 records and returns a cursor, and the page follows the cur
 
 `JSON.parse` turns the version `1.10` into `1.1` and rounds 64-bit IDs. That became a wrong change, not only a wrong label, once a button submitted
 suggestions. Config values now keep their source text, with `JSON.rawJSON`. A browser without it gets no such button.
+
+## Naming lost workers
+
+Workers connect only to the leader, so at first only the leader recorded their disconnections. A browser test that kills a server and a worker
+together failed when that server was the leader: its successor had never seen the worker. Followers now fetch the leader's worker addresses every 2 s.
+The ledger was not used, because thousands of elastic workers would add writes for a mere warning.

@@ -1,4 +1,4 @@
-// Package lastseen remembers the addresses of peers that disconnected recently.
+// Package lastseen remembers the addresses of peers that were connected recently.
 package lastseen
 
 import (
@@ -17,8 +17,8 @@ type Table struct {
 	prunedAt time.Time
 }
 
-// RecordDisconnection ignores an empty address, which is that of a peer that never identified itself.
-func (t *Table) RecordDisconnection(now time.Time, address string) {
+// RecordSeen notes that address was connected at now. It ignores the empty address of an unidentified peer.
+func (t *Table) RecordSeen(now time.Time, address string) {
 	if address == "" {
 		return
 	}
@@ -33,7 +33,7 @@ func (t *Table) RecordDisconnection(now time.Time, address string) {
 	}
 }
 
-// ListDisconnected returns the sorted addresses that disconnected within the last hour and are not in connected.
+// ListDisconnected returns the sorted addresses that were seen within the last hour and are not in connected.
 func (t *Table) ListDisconnected(now time.Time, connected map[string]bool) []string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -9,9 +9,9 @@ import (
 func TestListOmitsExpiredAndReconnectedPeers(t *testing.T) {
 	var table Table
 	start := time.Now()
-	table.RecordDisconnection(start, "expired")
+	table.RecordSeen(start, "expired")
 	for _, address := range []string{"second", "reconnected", "", "first"} {
-		table.RecordDisconnection(start.Add(time.Minute), address)
+		table.RecordSeen(start.Add(time.Minute), address)
 	}
 	actual := table.ListDisconnected(start.Add(retention+time.Second), map[string]bool{"reconnected": true})
 	if expected := []string{"first", "second"}; !slices.Equal(actual, expected) {

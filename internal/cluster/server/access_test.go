@@ -70,7 +70,7 @@ var expectedCallers = []struct{ expression, callers string }{
 	{`^GET /relay/v1/forwarded-watch$`, "server"},
 	{`^/twin.v1.WorkerService/$|^GET /worker/`, "worker"},
 	{`^GET /debug/`, "operator"},
-	{`^/peer/`, "server"},
+	{`^(GET )?/peer/`, "server"},
 }
 
 func listExpectedCallers(pattern string) []string {

@@ -31,9 +31,6 @@ func (c *coordinator) getRehearsalOverview(r *http.Request) (overview api.Rehear
 	}
 	overview.Summary = report.SummarizeRehearsal(rehearsal)
 	err = c.addChangeContext(r.Context(), document.ID, &overview)
-	if err == nil && document.Status == api.StatusPass {
-		overview.Admission, err = c.describeAdmission(r.Context(), document.ID)
-	}
 	return overview, err
 }
 
@@ -77,12 +74,12 @@ func listUnchangedCallers(fleet *snapshot.Fleet, changed spec.ServiceSet) (calle
 	return slices.Compact(callers)
 }
 
-// describeAdmission makes the checks of a start that need no rehearsal. It changes nothing.
-func (c *coordinator) describeAdmission(ctx context.Context, rehearsalID string) (*api.Admission, error) {
+// getAdmission makes the checks of a start that need no rehearsal. It changes nothing.
+func (c *coordinator) getAdmission(r *http.Request) (*api.Admission, error) {
 	admission := &api.Admission{}
-	attempt, err := c.newStartAttempt(ctx, api.RolloutRequest{Rehearsal: rehearsalID})
+	attempt, err := c.newStartAttempt(r.Context(), api.RolloutRequest{Rehearsal: r.PathValue("id")})
 	if err == nil {
-		err = attempt.checkAdmission(ctx, admission)
+		err = attempt.checkAdmission(r.Context(), admission)
 	}
 	if errors.Is(err, ledger.ErrGateRefused) || api.HasCode(err, api.CodeGateRefused) {
 		admission.Refusal, err = err.Error(), nil

@@ -113,6 +113,7 @@ func (s *Server) listClientRoutes() []route {
 		{"GET /v1/services/{name}", viewerAccess, serveOnLeader(s, (*coordinator).getService)},
 		{"GET /v1/rehearsals/search", viewerAccess, serveOnLeader(s, (*coordinator).searchRehearsals)},
 		{"GET /v1/rehearsals/{id}/summary", viewerAccess, serveOnLeader(s, (*coordinator).getRehearsalOverview)},
+		{"GET /v1/rehearsals/{id}/admission", viewerAccess, serveOnLeader(s, (*coordinator).getAdmission)},
 		{"GET /v1/rehearsals/{id}/playback", viewerAccess, serveOnLeader(s, (*coordinator).getPlayback)},
 		{"GET /v1/rehearsals/{id}/ablation", viewerAccess, serveOnLeader(s, (*coordinator).getAblation)},
 
@@ -129,6 +130,7 @@ func (s *Server) listNodeRoutes() []route {
 		{"GET " + pushlink.LeaderWatchPath, relayAccess, s.serveRelayLink(s.forwardWatch)},
 		{"GET " + pushlink.ForwardedWatchPath, serverAccess, s.serveRelayLink(s.hub.ServeWatch)},
 		{"GET " + pushlink.PermitPath, relayAccess, s.serveRelayLink(s.hub.ServePermits)},
+		{"GET " + workerAddressesPath, serverAccess, serveOnLeader(s, (*coordinator).listWorkerAddresses)},
 		{ledger.PeerPathPrefix, serverAccess, s.ledger.PeerHandler()},
 		{blobstore.PeerPathPrefix, serverAccess, s.blobs.PeerHandler()},
 	}

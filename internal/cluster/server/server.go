@@ -66,7 +66,7 @@ type Server struct {
 	topologies       *topologyCache
 	rateLimits       rateLimits
 	signInCodes      signInCodes
-	lostWorkers      lastseen.Table
+	seenWorkers      lastseen.Table
 	metrics          *metrics
 	peerClient       *http.Client
 	forwardTransport *http.Transport
@@ -102,6 +102,7 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 	background.Go(func() { s.hub.Run(ctx) })
 	background.Go(func() { s.followRecordings(ctx) })
 	background.Go(func() { s.followLeadership(ctx) })
+	background.Go(func() { s.followWorkerAddresses(ctx) })
 	s.logger.Info("server started", "address", config.Address, "peers", config.Peers)
 
 	select {

@@ -79,9 +79,7 @@ func (c *coordinator) serveSession(conn *link.Conn) {
 		delete(c.sessions, id)
 		c.scheduler.CloseSession(id)
 	})
-	if c.term.Err() == nil {
-		c.lostWorkers.RecordDisconnection(time.Now(), address)
-	}
+	c.seenWorkers.RecordSeen(time.Now(), address)
 	c.logger.Info("worker disconnected", "worker", address, "cause", err)
 }
 

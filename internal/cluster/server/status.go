@@ -74,7 +74,7 @@ func (s *Server) listDisconnections(status *api.Status) api.Disconnections {
 	}
 	now, hosts := time.Now(), s.hub.ListDisconnectedHosts()
 	return api.Disconnections{
-		Workers: s.lostWorkers.ListDisconnected(now, isConnected), Relays: s.hub.Presence.LostRelays.ListDisconnected(now, isConnected),
+		Workers: s.seenWorkers.ListDisconnected(now, isConnected), Relays: s.hub.Presence.LostRelays.ListDisconnected(now, isConnected),
 		Hosts: hosts[:min(len(hosts), maxNamedHostCount)], HostCount: len(hosts),
 	}
 }

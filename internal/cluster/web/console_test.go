@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -233,4 +234,20 @@ func TestScenarioPageExplainsAFailure(t *testing.T) {
 	c.waitForText(".notice", "1 server cannot vote: "+c.cluster.ListProcesses(pki.RoleServer)[2].Address)
 	c.signalProcesses(c.cluster.ListProcesses(pki.RoleServer)[:1], syscall.SIGKILL)
 	c.waitForText("[role=alert]", "This view is out of date")
+}
+
+func TestClusterPageNamesAWorkerThatFailsWithTheLeader(t *testing.T) {
+	c := startConsole(t, generateSmallFleet(t), localcluster.Options{})
+	// Followers fetch the leader's worker addresses every 2 s, and no API shows their copy.
+	time.Sleep(6 * time.Second)
+	leaderAddress := clustertest.RunJSON[api.Status](t, c.cluster, 0, "status").Leader
+	servers, worker := c.cluster.ListProcesses(pki.RoleServer), c.cluster.ListProcesses(pki.RoleWorker)[0]
+	leaderIndex := slices.IndexFunc(servers, func(server *localcluster.Process) bool { return server.Address == leaderAddress })
+	_, fragment, _ := strings.Cut(clustertest.RunJSON[client.SignInLink](t, c.cluster, 0, "console").URL, "#")
+	c.loadURL(c.startLoadBalancer() + "/#" + fragment)
+	c.clickText("Cluster")
+	servers[leaderIndex].Kill()
+	worker.Kill()
+	c.waitForText(".notice", "1 server cannot vote: "+leaderAddress)
+	c.waitForText(".notice", "1 worker disconnected in the last hour: "+worker.Address)
 }

@@ -99,7 +99,9 @@ func (c consoleTest) logRolloutLoadTimes() {
 	testsupport.RequireNoError(c.t, os.WriteFile(changePath, []byte("{services: all, set: {banner_text: hello}}"), 0o600))
 	clustertest.RunJSON[any](c.t, c.cluster, 0, "policy", "apply", policyPath)
 	rehearsal := clustertest.RunJSON[api.Rehearsal](c.t, c.cluster, 0, "rehearse", changePath)
-	c.logLoadTimes("all services: rehearsal", ".answer button", repeatURL(c.cluster.WebURL+"/#/rehearsals/"+rehearsal.ID))
+	rehearsalURLs := repeatURL(c.cluster.WebURL + "/#/rehearsals/" + rehearsal.ID)
+	c.logLoadTimes("all services: start button", ".answer button", rehearsalURLs)
+	c.logLoadTimes("all services: rehearsal", ".answer", rehearsalURLs)
 	rollout := clustertest.RunJSON[api.Rollout](c.t, c.cluster, 0, "rollout", "start", rehearsal.ID)
 	c.logLoadTimes("all services: rollout", "[aria-label=Edits] td", repeatURL(c.cluster.WebURL+"/#/rollouts/"+rollout.ID))
 }

@@ -69,7 +69,7 @@ func (p *Presence) removeSession(session *relaySession) {
 	defer p.mutex.Unlock()
 	delete(p.sessions, session)
 	now := time.Now()
-	p.LostRelays.RecordDisconnection(now, session.address)
+	p.LostRelays.RecordSeen(now, session.address)
 	for key := range session.agents {
 		p.removeAgent(session, key, now)
 	}

@@ -31,7 +31,6 @@ export interface RehearsalOverview {
   stages: { budget: string; bake: string }[];
   recording_end?: string;
   callers?: string[];
-  admission?: Admission;
 }
 
 export interface SummarySection {

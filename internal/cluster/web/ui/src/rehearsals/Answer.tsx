@@ -108,10 +108,10 @@ export function Answer(props: AnswerProps) {
           {overview.cause && <Interactions interactions={[overview.cause]}>{scenarioLink}</Interactions>}
           {rehearsal.status === "pass" && <Evidence {...props} />}
         </div>
-        {overview.admission && (
+        {rehearsal.status === "pass" && (
           <Panel title="What to do">
             {selectSections(overview, "missing").map(renderSection)}
-            <RolloutStart rehearsal={rehearsal} admission={overview.admission} />
+            <RolloutStart rehearsal={rehearsal} />
           </Panel>
         )}
         {rehearsal.status === "fail" && (

@@ -26,10 +26,10 @@ function CancelButton({ rehearsal }: { rehearsal: Rehearsal }) {
 }
 
 function RehearsalDetails({ rehearsal, input }: RehearsalDocuments) {
-  // The server ignores the query. It discards the summary of the unfinished rehearsal at the moment that it ends.
+  // The server ignores the query. A new path makes useResource discard the summary of the unfinished rehearsal.
   const overview = useResource<RehearsalOverview>(
     encodeUrl`/v1/rehearsals/${rehearsal.id}/summary?ended=${String(hasEnded(rehearsal))}`,
-    { intervalMilliseconds: 2000, isFinal: ({ admission }) => hasEnded(rehearsal) && !admission },
+    { intervalMilliseconds: 2000, isFinal: () => hasEnded(rehearsal) },
   );
   const [scenarios, setScenarios] = useUrlParameter("scenarios");
   const hasAnswer = rehearsal.status === "pass" || rehearsal.status === "fail";

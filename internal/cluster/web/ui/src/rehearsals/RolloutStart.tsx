@@ -1,13 +1,16 @@
 import type { Admission, Rehearsal } from "../api/rehearsal";
 import { encodeUrl } from "../api/request";
+import { useResource } from "../api/resource";
 import type { Rollout } from "../api/rollout";
 import { ActionButton } from "../components/ActionButton";
-import { Message, Notice } from "../components/feedback";
+import { Loaded, Message, Notice } from "../components/feedback";
 import { formatChangeName, formatTimestamp } from "../format";
 import { getRolloutUrl } from "../routing";
 
-/** What the gate says about a passed rehearsal, with the buttons that approve and start it. */
-export function RolloutStart({ rehearsal, admission }: { rehearsal: Rehearsal; admission: Admission }) {
+/** Each check resolves every edit on the leader. An action on this page reloads it at once. */
+const POLLING = { intervalMilliseconds: 15_000 };
+
+function AdmissionDetails({ rehearsal, admission }: { rehearsal: Rehearsal; admission: Admission }) {
   const { refusal, approval, needs_approval: needsApproval, locking_rollouts: lockingRollouts = [] } = admission;
   const mustSupersede = lockingRollouts.length > 0;
   return (
@@ -60,4 +63,10 @@ export function RolloutStart({ rehearsal, admission }: { rehearsal: Rehearsal; a
       </div>
     </>
   );
+}
+
+/** What the gate says about a passed rehearsal, with the buttons that approve and start it. */
+export function RolloutStart({ rehearsal }: { rehearsal: Rehearsal }) {
+  const resource = useResource<Admission>(encodeUrl`/v1/rehearsals/${rehearsal.id}/admission`, POLLING);
+  return <Loaded resource={resource}>{(admission) => <AdmissionDetails rehearsal={rehearsal} admission={admission} />}</Loaded>;
 }
