@@ -49,6 +49,9 @@ func applyRecordMixVerdict(tx *transaction, verdict MixVerdict) (none struct{}, 
 	if err := tx.checkMixIsCurrent(verdict.RehearsedMix); err != nil && !verdict.IsRecheck {
 		return none, err
 	}
+	if err := tx.checkMixIsDecided(r.ChangeDigest, verdict); err != nil {
+		return none, err
+	}
 	recording, _ := tx.GetLatestRecording()
 	failure := tx.CheckRequiredVerdicts(r.ChangeDigest, verdict.Snapshot, verdict.BuiltIn)
 	message := fmt.Sprint(failure)
@@ -73,6 +76,20 @@ func applyRecordMixVerdict(tx *transaction, verdict MixVerdict) (none struct{}, 
 	}
 	tx.putRollout(r)
 	return none, nil
+}
+
+// checkMixIsDecided refuses with ErrConflict if a required verdict is missing and none has failed. The policy
+// has then gained a scenario since the rehearsal, which is no failure of the change.
+func (v *View) checkMixIsDecided(change string, verdict MixVerdict) error {
+	_, required, err := v.decodePolicy(verdict.BuiltIn)
+	saved := v.GetVerdicts(change, verdict.Snapshot)
+	hasResult := func(result string) bool {
+		return slices.ContainsFunc(required, func(scenario ScenarioReference) bool { return saved[scenario.Digest].Result == result })
+	}
+	if hasResult("") && !hasResult(ResultFail) {
+		return newRefusal(ErrConflict, "the policy requires a scenario that has no verdict on snapshot %.12q", verdict.Snapshot)
+	}
+	return err
 }
 
 func (tx *transaction) haltForFailure(r *rollout.Rollout, cause string) {
