@@ -116,8 +116,11 @@ func (h *reconciler) reconcileLayer(layer *Layer) {
 		if !setting.appliesToZone(h.host.Zone) || h.desired.pushed[setting.Key].Sequence > setting.Sequence {
 			continue
 		}
-		h.isStaged[setting.Key] = true
 		state, hasState := h.host.Keys[setting.Key]
+		if !layer.IsLocked && h.getRollout(state.Rollout).Sequence > setting.Sequence {
+			continue // The host has not lost this aborted rollout's value: the revert of a later one restores it.
+		}
+		h.isStaged[setting.Key] = true
 		// The revert of a member removes it from a mapping that an earlier rollout had removed or replaced.
 		isLeftOver := record.IsReverse && h.desired.isOverridden(setting.Key) && state.Held != Value("").computeFingerprint()
 		if hasState && (!h.desired.isHeld(setting.Key, state) || isLeftOver) {
