@@ -44,33 +44,34 @@ func (c *checker) checkApprovals() {
 type stageChecker struct {
 	*checker
 	uploads []reply[api.Snapshot]
-	// listings holds, by host, the stages of the rollouts that were never reversed.
-	listings map[string][]listing
-}
-
-// listing is a forward stage that lists some host.
-type listing struct {
-	rollout   *api.Rollout
-	startedAt time.Time
+	// hostApplies holds, by host, the applies of the rollouts that were never reversed.
+	hostApplies map[string][]agentEvent
+	// hasCompleted is keyed by rollout ID, and stays true after a revert.
+	hasCompleted map[string]bool
 }
 
 func (c *checker) newStageChecker() stageChecker {
-	stages := stageChecker{c, listReplies[api.Snapshot](c, "POST /v1/snapshots"), map[string][]listing{}}
+	stages := stageChecker{c, listReplies[api.Snapshot](c, "POST /v1/snapshots"), map[string][]agentEvent{}, map[string]bool{}}
+	for _, read := range listReplies[api.History](c, "GET /v1/history") {
+		for _, event := range read.document.Events {
+			if event.Action == "completed" {
+				stages.hasCompleted[event.Rollout] = true
+			}
+		}
+	}
 	for _, pushed := range c.rollouts {
-		if pushed.Direction == api.DirectionReverse || c.changes[pushed.Change] == nil {
+		if pushed.Direction == api.DirectionReverse {
 			continue
 		}
-		for _, stage := range pushed.Stages {
-			for _, host := range stage.Hosts {
-				stages.listings[host] = append(stages.listings[host], listing{&pushed, stage.StartedAt})
-			}
+		for _, event := range c.applies[pushed.ID] {
+			stages.hostApplies[event.Host] = append(stages.hostApplies[event.Host], event)
 		}
 	}
 	return stages
 }
 
 // checkRehearsedMix requires that a stage was rehearsed on the newest recording, with its change on its
-// hosts, and with the values that earlier stages of other rollouts gave to theirs.
+// hosts, and with the values of other rollouts on every host that had applied them.
 func (c stageChecker) checkRehearsedMix(pushed api.Rollout, stage api.RolloutStage) {
 	fleet := c.fleets[stage.Snapshot].Snapshot
 	isEarlier := func(instant time.Time) bool { return instant.Add(clockTolerance).Before(stage.StartedAt) }
@@ -87,10 +88,11 @@ func (c stageChecker) checkRehearsedMix(pushed api.Rollout, stage api.RolloutSta
 				c.addViolation(history.CheckGate, "stage %d of rollout %s was rehearsed without its host %s", stage.Index, pushed.ID, slot.Name)
 			}
 			edits := fleet.ListCurrentEdits(service.Name, &slot.Host)
-			for _, other := range c.listings[slot.Name] {
-				if other.rollout.ID != pushed.ID && isEarlier(other.startedAt) && !c.hasValuesSince(edits, other.rollout, service.Name) {
+			for _, apply := range c.hostApplies[slot.Name] {
+				isHeld := isEarlier(apply.Time) && !c.hasLostState(slot.Name, apply.Time, stage.StartedAt)
+				if isHeld && apply.Rollout != pushed.ID && !c.hasValuesSince(edits, c.rollouts[apply.Rollout], service.Name) {
 					c.addViolation(history.CheckGate, "stage %d of rollout %s was rehearsed without the value of rollout %s on host %s",
-						stage.Index, pushed.ID, other.rollout.ID, slot.Name)
+						stage.Index, pushed.ID, apply.Rollout, slot.Name)
 				}
 			}
 		}
@@ -98,11 +100,14 @@ func (c stageChecker) checkRehearsedMix(pushed api.Rollout, stage api.RolloutSta
 }
 
 // hasValuesSince reports whether edits have the history.UniqueKey of pushed, or that of a later rollout.
-func (c stageChecker) hasValuesSince(edits []spec.Edit, pushed *api.Rollout, service string) bool {
+func (c stageChecker) hasValuesSince(edits []spec.Edit, pushed api.Rollout, service string) bool {
 	for _, later := range c.rollouts {
 		change := c.changes[later.Change]
 		if change == nil || later.StartedAt.Before(pushed.StartedAt) || !change.TargetsService(service) {
 			continue
+		}
+		if later.ID != pushed.ID && later.Direction == api.DirectionReverse && c.hasCompleted[later.ID] && !c.hasCompleted[pushed.ID] {
+			return true // The completion ended the aborted rollout's values, and the revert restores the committed ones.
 		}
 		expected := change.GetEdit(service, "").Set[history.UniqueKey]
 		if slices.ContainsFunc(edits, func(edit spec.Edit) bool { return edit.Set[history.UniqueKey] == expected }) {

@@ -51,9 +51,11 @@ func (c *checker) indexRehearsals() {
 	}
 }
 
-// findRequest returns the zero request for a rehearsal that a server started on a derived snapshot.
+// findRequest returns the zero request for a rehearsal that the gate started: on a derived snapshot, or
+// with a scenario that the policy gained.
 func (c *checker) findRequest(summary api.RehearsalSummary) api.RehearsalRequest {
-	if request := c.requests[summary.ChangeName]; request.Snapshot == summary.Snapshot {
+	request := c.requests[summary.ChangeName]
+	if request.Snapshot == summary.Snapshot && summary.ScenarioCount <= len(request.ScenarioNames) {
 		return request
 	}
 	return api.RehearsalRequest{}

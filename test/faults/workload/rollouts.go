@@ -209,6 +209,9 @@ func (s *session) readAllRollouts(ctx context.Context) error {
 		if err := s.superviseRollout(ctx, listed.ID); err != nil {
 			return err
 		}
+		if _, err := call[any](ctx, s, http.MethodGet, "/v1/history?rollout="+listed.ID, nil); err != nil {
+			return err
+		}
 	}
 	return s.readDerivedSnapshots(ctx)
 }
