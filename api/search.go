@@ -63,10 +63,10 @@ type Finding struct {
 	TriggerLevel int     `json:"trigger_level"`
 	Harm         Harm    `json:"harm"`
 	Score        float64 `json:"score"`
-	// Fix ends the loop and passes Scenario. It is nil if the scan found no such change.
+	// Fix ends the loop. It is nil if the scan found no such change.
 	Fix            *spec.Change `json:"fix,omitempty"`
 	FixDescription string       `json:"fix_description,omitempty"`
-	// FixStatus is the result of Fix in the required scenarios: pass, fail, or incomplete at the time limit.
+	// FixStatus is the result of Fix in Scenario and the required scenarios: pass, fail, or incomplete at the time limit.
 	FixStatus RehearsalStatus `json:"fix_status,omitempty"`
 }
 

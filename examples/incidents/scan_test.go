@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,16 +18,19 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/rehearsal/search"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/internal/sim"
 )
 
 var (
 	recallServiceCount = flag.Int("scan-services", 0, "measure the recall of a scan on a busy fleet of this many services")
 	recallLoopCount    = flag.Int("scan-loops", 30, "with -scan-services: the count of loops to plant")
 	recallSeed         = flag.Uint64("scan-seed", 1, "with -scan-services: the seed of the fleet, and of the choice of services")
+	copiesLoad         = flag.Bool("scan-copy-load", false, "with -scan-services: give planted services the utilization and only the settings of their incident")
 	scanTimeLimit      = flag.Duration("scan-time-limit", search.DefaultScanTimeLimit, "the time limit of each scan")
 )
 
@@ -126,11 +130,18 @@ type plantedLoop struct {
 }
 
 // plantLoop gives the first of the unused services the settings and the calls of an incident. They keep their
-// telemetry and their other calls.
+// hosts and their other calls.
 func plantLoop(t *testing.T, fleet *snapshot.Fleet, current *incident, unused []int) plantedLoop {
 	source, planted := current.buildSnapshot(t), plantedLoop{directory: current.directory, change: current.loadChange(t, "change.yaml")}
 	for index, service := range source.Services {
-		name := fleet.Services[unused[index]].Name
+		target := &fleet.Services[unused[index]]
+		name := target.Name
+		if *copiesLoad {
+			fleet.Config.Services[name], target.Metrics = nil, nil
+			for sample, cpu := range target.CPU {
+				target.CPU[sample] = min(cpu, 1) * service.CPU[0]
+			}
+		}
 		fleet.Config.Services[name] = spec.Edit{Set: fleet.Config.Services[name]}.Override(spec.Edit{Set: source.Config.Services[service.Name]}).Set
 		planted.services = append(planted.services, name)
 	}
@@ -165,7 +176,34 @@ func plantLoop(t *testing.T, fleet *snapshot.Fleet, current *incident, unused []
 	return planted
 }
 
-// TestScanRecall is a measurement. A planted loop is confirmed if its change still fails its scenario in the busy fleet.
+// measureLastingHarm executes the incident's own scenario, without code of the scan. It returns the highest error rate in a
+// span without idle capacity, and the count of repairs, in the planted services. Both count from 40 minutes after the
+// latest start of any incident's faults.
+func measureLastingHarm(t *testing.T, fleet *rehearsal.Fleet, planted plantedLoop) (errorRate float64, repairCount int) {
+	request, err := fleet.PlanCandidate(nil, planted.scenario)
+	checkError(t, err)
+	result, err := rehearsal.Executor{}.ExecuteRun(t.Context(), fleet, request.RunSpec)
+	checkError(t, err)
+	const startTime = sim.Time(100 * spec.Minute)
+	for _, name := range planted.services {
+		service, _ := fleet.Snapshot.FindService(name)
+		report := fleet.Prepared.DecodeService(service, result.GetRecords(service))
+		for _, span := range report.Spans[startTime/model.SpanLength:] {
+			if span.Utilization == 0 || span.Utilization >= spec.One*98/100 {
+				errorRate = max(errorRate, float64(span.FailedRequests)/float64(max(span.Requests, 1)))
+			}
+		}
+		for _, activity := range report.Activities {
+			if activity.Time >= startTime && strings.HasPrefix(activity.Kind.String(), "repair.") {
+				repairCount += activity.HostCount
+			}
+		}
+	}
+	return errorRate, repairCount
+}
+
+// TestScanRecall is a measurement. Other telemetry and platform settings can leave a planted loop without effect, so
+// it is confirmed only if its scenario does lasting harm.
 func TestScanRecall(t *testing.T) {
 	if *recallServiceCount == 0 {
 		t.Skip("needs -scan-services")
@@ -185,9 +223,9 @@ func TestScanRecall(t *testing.T) {
 		planted := plantLoop(t, source, &incidents[index%len(incidents)], unused)
 		loops, changes, unused = append(loops, planted), append(changes, planted.change), unused[len(planted.services):]
 	}
-	before, after := newFleet(t, *source), newFleet(t, deployChanges(*source, changes...))
+	fleet := newFleet(t, deployChanges(*source, changes...))
 	startTime, phaseEnds := cpumeter.ReadProcessTime(), map[string][2]int{}
-	scan := scanFleet(t, after, "", func(scan api.Scan) {
+	scan := scanFleet(t, fleet, "", func(scan api.Scan) {
 		phase := "1 probes"
 		if slices.ContainsFunc(scan.Findings, func(finding api.Finding) bool { return finding.Fix != nil && finding.FixStatus != api.StatusIncomplete }) {
 			phase = "4 rehearsals"
@@ -206,10 +244,9 @@ func TestScanRecall(t *testing.T) {
 	}
 	for _, planted := range loops {
 		rank := slices.IndexFunc(scan.Findings, func(finding api.Finding) bool { return slices.Contains(planted.services, finding.Service) })
-		outcome, err := rehearsal.Executor{}.Evaluate(t.Context(), before, planted.change, planted.scenario)
-		checkError(t, err)
-		counts[fmt.Sprintf("confirmed=%t found=%t", outcome.Verdict.Result == verdict.Fail, rank >= 0)]++
-		t.Logf("%s in %v: the change gives %s, rank %d", planted.directory, planted.services, outcome.Verdict.Result, rank+1)
+		errorRate, repairCount := measureLastingHarm(t, fleet, planted)
+		counts[fmt.Sprintf("confirmed=%t found=%t", errorRate >= 0.1 || repairCount >= 50, rank >= 0)]++
+		t.Logf("%s in %v: errors %.2f, repairs %d, rank %d", planted.directory, planted.services, errorRate, repairCount, rank+1)
 	}
 	t.Logf("%s in %.0f s; probed %d services; %d findings; [seconds core-seconds] at the end of each phase: %v; %v",
 		scan.Status, scan.ElapsedSeconds, scan.ProbedCount, len(scan.Findings), phaseEnds, counts)

@@ -15,7 +15,7 @@ const maxDetailedFindings = 10
 
 var fixStatusPhrases = map[api.RehearsalStatus]string{
 	api.StatusPass:       "It passes the required scenarios",
-	api.StatusFail:       "It ends the loop, but fails a required scenario",
+	api.StatusFail:       "It ends the loop, but its rehearsal shows other harm",
 	api.StatusIncomplete: "It ends the loop, but was not rehearsed in the required scenarios",
 }
 

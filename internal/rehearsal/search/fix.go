@@ -20,6 +20,8 @@ type fixSearch struct {
 	finding api.Finding
 	// untried holds the remedies that findNextFix has not reached.
 	untried []remedy
+	// fallback holds the first patches that ended the loop, even if they failed its scenario.
+	fallback []patch
 }
 
 // endsLoop reports whether patches end the finding's loop and pass its scenario.
@@ -30,6 +32,9 @@ func (f *fixSearch) endsLoop(ctx context.Context, patches []patch) (bool, error)
 	}
 	result, err := f.RunTask(ctx, Task{Kind: taskTestFix, Finding: &f.finding, Change: fix})
 	if result.Passed && err == nil {
+		if f.fallback == nil {
+			f.fallback = patches
+		}
 		result, err = f.RunTask(ctx, Task{Kind: taskEvaluate, Change: fix, Scenario: &f.finding.Scenario})
 	}
 	return result.Passed, err
@@ -48,8 +53,12 @@ func (f *fixSearch) findNextFix(ctx context.Context) (found bool, err error) {
 	if patches == nil {
 		return false, err
 	}
-	f.finding.Fix, f.finding.FixDescription = buildFix(&f.finding, patches), "Use "+describePatches(patches)
+	f.setFix(patches)
 	return true, nil
+}
+
+func (f *fixSearch) setFix(patches []patch) {
+	f.finding.Fix, f.finding.FixDescription = buildFix(&f.finding, patches), "Use "+describePatches(patches)
 }
 
 func (f *fixSearch) storeFix(status api.RehearsalStatus) {
@@ -61,6 +70,9 @@ func storeFirstFix(ctx context.Context, f *fixSearch) error {
 	found, err := f.findNextFix(ctx)
 	if found {
 		f.storeFix(api.StatusIncomplete)
+	} else if f.fallback != nil && err == nil {
+		f.setFix(f.fallback)
+		f.storeFix(api.StatusFail)
 	}
 	return err
 }
@@ -68,7 +80,7 @@ func storeFirstFix(ctx context.Context, f *fixSearch) error {
 // rehearseFixes stores the first fix that passes the required scenarios. If none does, that of storeFirstFix remains.
 func rehearseFixes(ctx context.Context, f *fixSearch) error {
 	required := &checker{Runner: f.Runner, scenarios: f.Scenarios}
-	for count, hasFix := 1, f.finding.Fix != nil; hasFix; count++ {
+	for count, hasFix := 1, f.finding.FixStatus == api.StatusIncomplete; hasFix; count++ {
 		passed, _, err := required.checkChange(ctx, f.finding.Fix)
 		switch {
 		case err != nil:
@@ -95,7 +107,7 @@ func (s *scan) findFixes(ctx context.Context) error {
 	const coresPerRehearsal = 8
 	var searches []*fixSearch
 	for _, finding := range s.document.Findings {
-		searches = append(searches, &fixSearch{s, finding, s.remedies[finding.Service]})
+		searches = append(searches, &fixSearch{scan: s, finding: finding, untried: s.remedies[finding.Service]})
 	}
 	if err := forEach(ctx, s.CoreCount, searches, storeFirstFix); err != nil {
 		return err

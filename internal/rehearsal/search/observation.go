@@ -17,10 +17,11 @@ type observation struct {
 	// baseline is nil, and faultEnd is 0, for a run without faults. All of its harm counts.
 	baseline *model.Result
 	faultEnd spec.Duration
-	// bootOutageEnd is 0 unless both runs have an outage of boot dependencies. Until then, the restarted hosts cannot
-	// return, so only the errors beyond maxDirectErrorRate show that the failure spreads.
-	bootOutageEnd spec.Duration
-	harmByService map[int]*serviceHarm
+	// bootOutageEnd is 0 unless the boot dependencies of restartedService fail. Until then, its restarted hosts cannot
+	// return, so only its errors beyond maxDirectErrorRate show that the failure spreads.
+	bootOutageEnd    spec.Duration
+	restartedService int
+	harmByService    map[int]*serviceHarm
 }
 
 func (o *observation) decodeReport(result *model.Result, service int) (report model.ServiceReport) {
@@ -92,6 +93,9 @@ func (o *observation) findEpisode(service int, spans []spanHarm) (longest episod
 	harm := o.getHarm(service)
 	for index := range min(countSpans(o.bootOutageEnd), len(spans)) {
 		spans[index] = spanHarm{errorRate: max(0, spans[index].errorRate-maxDirectErrorRate)}
+		if service != o.restartedService {
+			spans[index] = spanHarm{}
+		}
 	}
 	period, lastStartSpan := episode{endSpan: len(spans)}, len(spans)
 	if o.baseline != nil {

@@ -48,10 +48,10 @@ func (s *simulator) observeScenario(ctx context.Context, source *spec.Scenario, 
 		return observed, err
 	}
 	observed.faultEnd = run.Faults[0].At + run.Faults[0].Duration
-	run.Change, run.Faults = nil, run.Faults[1:]
-	for _, bootOutage := range run.Faults {
-		observed.bootOutageEnd = bootOutage.At + bootOutage.Duration + settlingTime
+	for _, bootOutage := range run.Faults[1:] {
+		observed.bootOutageEnd, observed.restartedService = bootOutage.At+bootOutage.Duration+settlingTime, run.Faults[0].Services[0]
 	}
+	run.Change, run.Faults = nil, nil
 	observed.baseline, err = s.executor.ExecuteProbe(ctx, s.Fleet, run, s.scope)
 	return observed, err
 }

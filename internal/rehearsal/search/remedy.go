@@ -103,7 +103,7 @@ func (s *simulator) listLoopRemedies(found *loop) (remedies []remedy) {
 			if current.appliesToCallers {
 				remedies = s.appendRemedy(remedies, current, callers, nil)
 			} else if current.isHazard {
-				remedies = s.appendRemedy(remedies, current, sortUnique(found.participants[1:]), nil)
+				remedies = s.appendRemedy(remedies, current, sortUnique(s.listParticipants(found)[1:]), nil)
 			}
 		}
 	}
