@@ -2,6 +2,8 @@ package process
 
 import (
 	"bytes"
+	"math/bits"
+	"runtime"
 	"slices"
 
 	"github.com/kobaltline/twin/controller"
@@ -45,7 +47,10 @@ type backend struct {
 }
 
 func newBackend(program *program) *backend {
-	return &backend{program: program, deciders: newPool(program), verifier: verifier{pool: newPool(program)}}
+	b := &backend{program: program, deciders: newPool(program), verifier: verifier{pool: newPool(program)}}
+	// A process with more cores runs more scenarios, and has more memory: the limit doubles at 2, 4 and 8 cores.
+	b.transitions.GenerationBytes = table.DefaultGenerationBytes << min(bits.Len(uint(runtime.GOMAXPROCS(0)))-1, 3)
+	return b
 }
 
 func (b *backend) close() {
