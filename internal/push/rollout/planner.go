@@ -3,6 +3,7 @@ package rollout
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kobaltline/twin/controller"
@@ -21,6 +22,9 @@ const (
 	// lostHostTimeout is how long a catch-up remembers a stage whose hosts have vanished.
 	lostHostTimeout controller.Millis = 60 * 60 * 1000
 )
+
+// WaitingForOperator precedes, in Rollout.WaitingFor, the cause of a halt by the gate.
+const WaitingForOperator = "an operator: "
 
 // Planner turns the observations of one rollout into proposals. Stage health decides whether the rollout
 // may go on, and the pusher only when and where.
@@ -66,6 +70,9 @@ func (p *Planner) PlanStep(elapsed controller.Millis, observation *Observation) 
 			proposal.Action = ActionFinish
 		}
 	case hosts.IsHalted:
+		if strings.HasPrefix(r.WaitingFor, WaitingForOperator) {
+			proposal.WaitingFor = r.WaitingFor
+		}
 	case r.IsReversing:
 		p.planReverse(hosts, &proposal)
 	case hosts.Limits == nil:

@@ -214,6 +214,16 @@ func TestRevertNeedsNoPusherOrRecordingAndRestoresDownHostsFirst(t *testing.T) {
 	f.expectRun(100, "854s stage 3, 865s stage 3, 876s stage 1, 877s finish", "")
 }
 
+func TestCauseOfAHaltByTheGateStaysUntilTheResume(t *testing.T) {
+	f := newTestFleet(t, 1, 2, 4)
+	f.runFor(10)
+	f.IsHalted, f.Rollout.WaitingFor = true, WaitingForOperator+"the stage has failed"
+	f.expectRun(200, "", "the stage has failed")
+	f.IsHalted = false
+	f.runFor(10)
+	testsupport.AssertEqual(t, "WaitingFor", f.Rollout.WaitingFor, "")
+}
+
 func TestHaltedStageFreesItsBudgetAndIsListedAgain(t *testing.T) {
 	f := newTestFleet(t, 1, 2, 4)
 	f.runFor(122)
