@@ -62,3 +62,11 @@ link, which then competed with those of all connected hosts. It now waits 1 to 2
 
 That change and the command's second connection were not measured across machines. On one machine, where the CPU is the limit, the restart
 took 5.5, 3.0 and 3.0 s at 311e6e8, and 2.6, 3.5 and 3.3 s with all changes, alternating: no clear gain.
+
+### Hedged dials
+
+A host now opens its second link after 0.5 s without an answer, and dials again beside a handshake that has taken 2 s. The first
+version of that was worse where the CPU is the limit. With 12,000 of 40,000 stand-ins restarting on one quiet machine of 32 cores,
+the worst halt took 3.6, 5.0 and 4.6 s, against 2.2, 2.0 and 2.0 s at bc927a7, and the whole benchmark twice the CPU. The likely cause is that the extra dials
+competed with the first ones. All dials of a process now queue for 256 slots. One run with 2,000 of 6,000 restarting, on a loaded machine,
+then took 2.9 s against 3.4 s, with equal CPU on agents and relays. It has not been measured at full size or under loss.

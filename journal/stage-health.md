@@ -18,7 +18,7 @@ reports would have cost every server about 5,000 messages a second at all times 
 
 ## Tuning
 
-`test/stagesim`, with the Google traces. Seeds from 0 and from 1,000,000 were used for tuning, and those from 2,000,000 only for the
+`test/stagesim`, with the Google traces. Seeds from 0 and from 1,000,000 were used for tuning, and later ones for the
 figures in docs/stages.md. Each row keeps the changes above it. Rollouts to one service:
 
 | Change | Harmless, wrong | Double CPU, missed | Rollouts |
@@ -41,12 +41,14 @@ Wrong guesses: the second half of a stage seemed the better window, as an indepe
 window further from the baseline follows the drift. An hour of baseline changed nothing (1.1% and 0.9% against 0.9% and 1.0%), and a
 quarter of the stage's age was worse (1.3% and 2.2% against 1.0% and 1.5%).
 
-Fleet-wide rollouts showed two faults that one service never did:
+Fleet-wide rollouts showed three faults that one service never did:
 
 - A plain two-sample test on lost hosts reversed 16 of 18 harmless rollouts. Hosts that join after a scale-down dilute the
   comparison group. Losses now count only if they hit most of the updated hosts and few others.
 - A value that crashed one service of 3,000 was never reversed for that reason in 18 rollouts. Each stage had one failure, which is
   ordinary, and repair erased it. Surprise is now summed per service over consecutive stages, and a reimaged host counts as failed.
+- On the seeds from 2,000,000, 21 of 1,000 harmless rollouts reversed, 15 of them because one service's CPU excesses added up.
+  A small excess now adds almost nothing there. That was measured on the seeds from 3,000,000: 5 of 1,000.
 
 ## Budgets
 
