@@ -18,6 +18,8 @@ type KeyEdit struct {
 	Key  string      `json:"key"`
 	Old  *spec.Value `json:"old"`
 	New  *spec.Value `json:"new"`
+	// IsOldUnknown is true if the release that started the rollout did not record old values. Old is then nil.
+	IsOldUnknown bool `json:"old_unknown,omitempty"`
 }
 
 func (e KeyEdit) String() string {
@@ -25,7 +27,11 @@ func (e KeyEdit) String() string {
 	if e.Zone != "" {
 		scope += " in " + e.Zone
 	}
-	return fmt.Sprintf("%s of %s from %s to %s", e.Key, scope, FormatValue(e.Old), FormatValue(e.New))
+	oldValue := FormatValue(e.Old)
+	if e.IsOldUnknown {
+		oldValue = "(unknown)"
+	}
+	return fmt.Sprintf("%s of %s from %s to %s", e.Key, scope, oldValue, FormatValue(e.New))
 }
 
 // FormatValue returns the start of a value's JSON text, or "(absent)" for nil.

@@ -38,6 +38,13 @@ func newPolicyCommand() *cobra.Command {
 }
 
 func writePolicyLimits(output io.Writer, policy spec.Policy) {
-	fmt.Fprintf(output, "max_stage_hosts:\t%d\nmax_service_percent:\t%s\nmax_active_hosts:\t%d\nmax_snapshot_age:\t%s\nrequired scenarios:\t%d\n",
-		policy.MaxStageHosts, policy.MaxServicePercent, policy.MaxActiveHosts, policy.MaxSnapshotAge, len(policy.Scenarios))
+	fmt.Fprintf(output, "max_stage_hosts:\t%d\nmax_service_percent:\t%s\nmax_active_hosts:\t%d\nmax_snapshot_age:\t%s\n",
+		policy.MaxStageHosts, policy.MaxServicePercent, policy.MaxActiveHosts, policy.MaxSnapshotAge)
+	fmt.Fprintf(output, "min_bake:\t%s\nmax_error_rate:\t%s\nenvelope:\t{cpu_cost: %s, startup_time: %s}\n",
+		policy.MinBake, policy.MaxErrorRate, policy.Envelope.CPUCost, policy.Envelope.StartupTime)
+	signals := "none"
+	if policy.Signals != nil {
+		signals = "set; --json shows them" // The URL may contain a password.
+	}
+	fmt.Fprintf(output, "signals:\t%s\nrequired scenarios:\t%d\n", signals, len(policy.Scenarios))
 }

@@ -14,8 +14,10 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/report"
-	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
+
+// admissionTimeout bounds how long a slow leader can delay the output of a finished rehearsal.
+const admissionTimeout = 10 * time.Second
 
 // reportFiles holds the paths of the optional reports of one rehearsal.
 type reportFiles struct{ junitPath, markdownPath string }
@@ -26,11 +28,16 @@ func (r *reportFiles) addFlags(command *cobra.Command) {
 }
 
 // printRehearsal writes the reports and the result, and returns the exit code of its status.
-func (r *reportFiles) printRehearsal(command *cobra.Command, result api.Rehearsal) error {
+// cluster is nil for a local rehearsal.
+func (r *reportFiles) printRehearsal(command *cobra.Command, cluster *client.Client, result api.Rehearsal) error {
 	if err := errors.Join(writeReport(r.junitPath, result, report.RenderJUnit), writeReport(r.markdownPath, result, report.RenderMarkdown)); err != nil {
 		return spec.Errorf("", 0, "report of rehearsal %s: %v", result.ID, err)
 	}
-	if err := printResult(command, result, func(output io.Writer) { writeRehearsal(output, result) }); err != nil {
+	writeText := func(output io.Writer) {
+		writeRehearsal(output, result)
+		writeNextStep(command.Context(), output, cluster, result)
+	}
+	if err := printResult(command, result, writeText); err != nil {
 		return err
 	}
 	return getExitCode(result)
@@ -45,18 +52,38 @@ func writeReport(path string, result api.Rehearsal, render func(api.Rehearsal) [
 
 func writeRehearsal(output io.Writer, result api.Rehearsal) {
 	fmt.Fprintf(output, "%s", report.RenderText(result))
+}
+
+func writeNextStep(ctx context.Context, output io.Writer, cluster *client.Client, result api.Rehearsal) {
 	switch {
-	case result.ID == localRehearsalID && result.Status == api.StatusFail:
+	case cluster == nil && result.Status == api.StatusFail:
 		fmt.Fprintln(output, "\nNext: twin explain CHANGE_FILE --local FLEET_DIR")
-	case result.ID == localRehearsalID:
+	case cluster == nil:
 		fmt.Fprintln(output, "\nLocal verdicts are not saved and do not open the gate.")
 	case result.Status == api.StatusFail:
-		fmt.Fprintln(output, "\nNext: twin explain", result.ID)
-	case result.Status == api.StatusPass && len(result.MissingRequired) == 0 && result.Evidence == verdict.EvidenceUnverified:
-		fmt.Fprintf(output, "\nNext: twin approve %[1]s --reason TEXT, as an operator, and twin rollout start %[1]s\n", result.ID)
+		fmt.Fprintf(output, "\nNext: twin explain %[1]s\nFor passing alternatives: twin suggest %[1]s\n", result.ID)
 	case result.Status == api.StatusPass && len(result.MissingRequired) == 0:
-		fmt.Fprintln(output, "\nNext: twin rollout start", result.ID)
+		fmt.Fprintf(output, "\n%s\n", describeAdmission(ctx, cluster, result.ID))
 	}
+}
+
+// describeAdmission returns what the gate needs to start a passed rehearsal. The verdicts alone do not determine
+// that: halts, locked keys, drift, approvals and the recording's age count too.
+func describeAdmission(ctx context.Context, cluster *client.Client, id string) string {
+	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
+	defer cancel()
+	admission, err := cluster.GetAdmission(ctx, id)
+	switch {
+	case err != nil:
+		return fmt.Sprintf("The gate's checks did not complete: %v\nNext: twin rollout start %s --dry-run", err, id)
+	case admission.Refusal == "":
+		return "Next: twin rollout start " + id
+	}
+	refusal := "A rollout cannot start yet: " + admission.Refusal
+	if admission.NeedsApproval {
+		return fmt.Sprintf("%s\nNext: twin approve %s --reason TEXT", refusal, id)
+	}
+	return refusal
 }
 
 // getExitCode returns 0 only for a rehearsal that has passed.
@@ -109,7 +136,7 @@ func newRehearsalShowCommand() *cobra.Command {
 			if !result.Status.IsFinal() {
 				result.Error = &api.Error{Code: api.CodeIncomplete, Message: "the rehearsal is still " + string(result.Status), RetryAfterSeconds: 1}
 			}
-			return reports.printRehearsal(command, result)
+			return reports.printRehearsal(command, cluster, result)
 		}),
 	}
 	reports.addFlags(command)
@@ -139,7 +166,7 @@ func newRehearsalWaitCommand() *cobra.Command {
 				}
 			}
 			if len(ids) == 1 {
-				return new(reportFiles).printRehearsal(command, awaited.Rehearsals[0])
+				return new(reportFiles).printRehearsal(command, cluster, awaited.Rehearsals[0])
 			}
 			if err := printResult(command, awaited, func(output io.Writer) {
 				for _, result := range awaited.Rehearsals {

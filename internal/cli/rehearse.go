@@ -84,7 +84,7 @@ func (o *rehearseOptions) run(command *cobra.Command, arguments []string) error 
 		return err
 	}
 	local.fleet.Snapshot.AddChunks(o.executables)
-	return o.reports.printRehearsal(command, local.run(command))
+	return o.reports.printRehearsal(command, nil, local.run(command))
 }
 
 // loadRequest validates the flags and reads the files that they name.
@@ -138,5 +138,5 @@ func (o *rehearseOptions) submitRequest(command *cobra.Command, cluster *client.
 	if result, err = waitForRehearsal(command, cluster, result.ID); err != nil {
 		return err
 	}
-	return o.reports.printRehearsal(command, result)
+	return o.reports.printRehearsal(command, cluster, result)
 }

@@ -77,16 +77,27 @@ func TestRevertHaltsAnUnfinishedRolloutThatThenFails(t *testing.T) {
 	}
 }
 
+func (c *testCluster) assertNextStep(rehearsalID, expected string) {
+	c.Helper()
+	if output := c.runCommand("rehearsal", "show", rehearsalID); !strings.Contains(output, expected) {
+		c.Errorf("rehearsal show printed %q; expected %q", output, expected)
+	}
+}
+
 func TestApprovalOpensTheGateOnceAndIsInTheHistory(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	c.assertRefusal("failed", "approve", c.rehearseChange("services: [api], set: {crash: always}").ID, "--reason", "no")
 	id := c.rehearseChange("services: [api], set: {mode: fast}, accept: [{service: api, check: failed_requests, up_to: 0.01}]", canaryPlan).ID
 	c.assertRefusal("twin approve "+id, "rollout", "start", id)
+	c.assertNextStep(id, "Next: twin approve "+id)
 	c.runCommand("approve", id, "--reason", "incident 7")
+	c.assertNextStep(id, "Next: twin rollout start "+id+"\n")
 	c.runCommand("rollout", "start", id, "--dry-run")
 	started := c.startRollout(id)
 	testsupport.AssertEqual(t, "reason", c.getRollout(started).Approval.Reason, "incident 7")
+	c.assertNextStep(id, "--supersede")
 	c.runCommand("halt", "--all")
+	c.assertNextStep(id, "A rollout cannot start yet")
 	c.runCommand("rollout", "resume", "--all")
 	c.revertRollout(started)
 	c.assertRefusal("twin approve "+id, "rollout", "start", id)
@@ -94,6 +105,7 @@ func TestApprovalOpensTheGateOnceAndIsInTheHistory(t *testing.T) {
 	c.applyPolicy(", max_snapshot_age: 1s")
 	plain := c.rehearseChange("services: [api], set: {mode: fast}", fastPlan).ID
 	c.assertRefusal("max_snapshot_age", "rollout", "start", plain)
+	c.assertNextStep(plain, "Next: twin approve "+plain)
 	c.runCommand("approve", plain, "--reason", "the recorder is down")
 	c.waitForStatus(c.startRollout(plain), api.RolloutComplete)
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io/fs"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/api"
@@ -57,6 +58,9 @@ func TestClusterOfTheLastReleaseUpgradesWithNothingLost(t *testing.T) {
 		testsupport.AssertEqual(t, name, []any{actual.Status, actual.ChangeName, actual.UpdatedHostCount, actual.Halts, actual.Stages},
 			[]any{expected.Status, name, expected.UpdatedHostCount, expected.Halts, expected.Stages})
 		c.runCommand("rehearsal", "show", expected.Rehearsal)
+	}
+	if output := c.runCommand("rollout", "show", rollouts["complete"].ID); !strings.Contains(output, "threads of api from (unknown) to 24") {
+		t.Errorf("rollout show printed %q; expected an unknown old value", output)
 	}
 	for _, listed := range testsupport.RequireValue(c.Client.ListRehearsals(t.Context(), "", 0)).Rehearsals {
 		input := testsupport.RequireValue(c.Client.GetRehearsalInput(t.Context(), listed.ID))

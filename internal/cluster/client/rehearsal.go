@@ -30,6 +30,11 @@ func (c *Client) GetRehearsal(ctx context.Context, id string) (api.Rehearsal, er
 	return Call[api.Rehearsal](ctx, c, http.MethodGet, formatRehearsalPath(id), nil)
 }
 
+// GetAdmission returns what the gate would answer to a start of the rehearsal's rollout now.
+func (c *Client) GetAdmission(ctx context.Context, id string) (api.Admission, error) {
+	return Call[api.Admission](ctx, c, http.MethodGet, formatRehearsalPath(id)+"/admission", nil)
+}
+
 // GetRehearsalInput returns the snapshot ID, the change and the scenarios of a rehearsal.
 func (c *Client) GetRehearsalInput(ctx context.Context, id string) (api.RehearsalInput, error) {
 	return Call[api.RehearsalInput](ctx, c, http.MethodGet, formatRehearsalPath(id)+"/input", nil)

@@ -7,11 +7,13 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/go-rod/rod/lib/input"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
@@ -80,6 +82,21 @@ func TestHaltButtonShowsWhichAgentsHaveConfirmed(t *testing.T) {
 		const [, missingCount] = document.body.innerText.match(/(\d+) hosts without a connected agent/) ?? [];
 		return confirmedCount > 2 * missingCount && agentCount - confirmedCount === Number(missingCount);
 	}`)
+}
+
+func TestRolloutPageDistinguishesUnknownFromUnsetOldValues(t *testing.T) {
+	rollout := api.Rollout{
+		RolloutSummary: api.RolloutSummary{ID: "p1", Status: api.RolloutComplete, StartedAt: time.Now(), Halts: []api.Halt{}},
+		Stages:         []api.RolloutStage{},
+		Edits:          []api.KeyEdit{{Service: "web", Key: "migrated", IsOldUnknown: true}, {Service: "web", Key: "added"}},
+	}
+	for index := range rollout.Edits {
+		rollout.Edits[index].New = new(spec.Value("1"))
+	}
+	tab := openBrowser(t)
+	tab.loadURL(signInToMockAPI(tab, map[string]any{"rollouts/p1": rollout}) + "/#/rollouts/p1")
+	tab.waitForText("[aria-label=Edits] tbody tr:first-child", "(unknown)")
+	tab.waitForText("[aria-label=Edits] tbody tr:last-child", "(unset)")
 }
 
 func TestUnconfirmedHaltStaysVisibleAndIsNotSentLater(t *testing.T) {

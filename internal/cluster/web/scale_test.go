@@ -34,11 +34,17 @@ func signInToLargeCluster(tab browserTab) string {
 			Slowdown: 1, Snapshots: []string{strings.Repeat("0", 64)},
 		})
 	}
+	return signInToMockAPI(tab, map[string]any{"status": status, "activity": api.Activity{Tasks: []api.RunningTask{}}})
+}
+
+// signInToMockAPI returns the URL of a server that answers with documents, which are keyed by their paths below /v1/.
+func signInToMockAPI(tab browserTab, documents map[string]any) string {
 	router := http.NewServeMux()
 	router.Handle("/{$}", NewHandler())
 	router.Handle("/assets/{name}", NewHandler())
 	token := api.Token{Token: "secret", Name: "mock", Role: api.RoleViewer}
-	for path, document := range map[string]any{"status": status, "activity": api.Activity{Tasks: []api.RunningTask{}}, "sign-in": token, "identity": token} {
+	documents["sign-in"], documents["identity"] = token, token
+	for path, document := range documents {
 		router.HandleFunc("/v1/"+path, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(document) })
 	}
 	server := httptest.NewServer(router)

@@ -143,7 +143,7 @@ func (e Edits) Describe(fleet *spec.FleetConfig) []api.KeyEdit {
 	described := make([]api.KeyEdit, len(e))
 	for index, edit := range e {
 		described[index] = api.KeyEdit{
-			Service: edit.Service, Zone: edit.Zone, Key: edit.Key,
+			Service: edit.Service, Zone: edit.Zone, Key: edit.Key, IsOldUnknown: edit.IsOldUnknown,
 			Old: DescribeValue(fleet, edit.Setting, edit.Old), New: DescribeValue(fleet, edit.Setting, edit.Value),
 		}
 	}

@@ -14,6 +14,8 @@ type Setting struct {
 	Value    Value `json:"value,omitempty"`
 	Old      Value `json:"old,omitempty"`
 	IsSecret bool  `json:"secret,omitempty"`
+	// IsOldUnknown marks a setting of a migrated rollout, whose empty Old does not mean that the key was absent.
+	IsOldUnknown bool `json:"old_unknown,omitempty"`
 
 	// Rollout pushed the value, or, if the value was adopted, the one that it replaced.
 	Rollout string `json:"rollout,omitempty"`

@@ -83,7 +83,7 @@ func (tx *transaction) listSettingsV1(r *rolloutV1, service string) (settings []
 	maps.Copy(values, r.Change.Set)
 	maps.Copy(values, multiplied)
 	for _, key := range slices.Sorted(maps.Keys(values)) {
-		settings = append(settings, rollout.Setting{Key: key, Value: rollout.Value(values[key])})
+		settings = append(settings, rollout.Setting{Key: key, Value: rollout.Value(values[key]), IsOldUnknown: true})
 	}
 	return settings
 }

@@ -1,4 +1,5 @@
 import type { Change, Edit, Violation } from "./api/rehearsal";
+import type { KeyEdit } from "./api/rollout";
 
 const UNIT_SECONDS: Record<string, number> = { h: 3600, m: 60, s: 1, ms: 0.001 };
 const DISPLAY_UNIT_SECONDS = { days: 86_400, h: 3600, min: 60 };
@@ -30,6 +31,7 @@ export const formatChangeName = (source: { change: string; change_name: string }
 
 export const formatIdentifier = (identifier: string) => identifier.replaceAll("_", " ");
 export const formatValue = (value: unknown) => (value == null ? "(unset)" : JSON.stringify(value));
+export const formatOldValue = (edit: KeyEdit) => (edit.old_unknown ? "(unknown)" : formatValue(edit.old));
 
 /** Lists the first of names, which are themselves the first of totalCount. */
 export function formatNames(names: string[], totalCount = names.length): string {

@@ -36,6 +36,7 @@ export interface KeyEdit {
   zone?: string;
   key: string;
   old?: unknown;
+  old_unknown?: boolean;
   new?: unknown;
 }
 

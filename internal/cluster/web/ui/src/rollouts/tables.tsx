@@ -11,6 +11,7 @@ import {
   formatDuration,
   formatIdentifier,
   formatNumber,
+  formatOldValue,
   formatPercent,
   formatTimestamp,
   formatValue,
@@ -39,7 +40,7 @@ export function Edits({ rollout }: { rollout: Rollout }) {
         columns={[
           { title: "Service", renderCell: renderScope },
           { title: "Key", renderCell: (row) => row.key },
-          { title: "From", renderCell: (row) => <code>{formatValue(row.old)}</code> },
+          { title: "From", renderCell: (row) => <code>{formatOldValue(row)}</code> },
           { title: "To", renderCell: (row) => <code>{formatValue(row.new)}</code> },
         ]}
       />

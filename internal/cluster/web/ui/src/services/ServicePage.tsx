@@ -5,7 +5,7 @@ import type { Config, Service, ServiceCall } from "../api/service";
 import { Badge, Loaded } from "../components/feedback";
 import { PageHeader, Panel } from "../components/layout";
 import { Table } from "../components/Table";
-import { formatChangeName, formatCount, formatPercent, formatTimestamp, formatValue } from "../format";
+import { formatChangeName, formatCount, formatOldValue, formatPercent, formatTimestamp, formatValue } from "../format";
 import { getRolloutUrl, getServiceUrl } from "../routing";
 import { ScanButton } from "../scan/ScanPage";
 import { CurrentConfig } from "./CurrentConfig";
@@ -41,7 +41,7 @@ function renderEdit(edit: KeyEdit) {
   return (
     <div>
       {edit.key}
-      {edit.zone && ` in ${edit.zone}`}: <code>{formatValue(edit.old)}</code> → <code>{formatValue(edit.new)}</code>
+      {edit.zone && ` in ${edit.zone}`}: <code>{formatOldValue(edit)}</code> → <code>{formatValue(edit.new)}</code>
     </div>
   );
 }
