@@ -66,7 +66,8 @@ func newControllerCheckCommand() *cobra.Command {
 		if err != nil {
 			return spec.Errorf("", 0, "%v", err)
 		}
-		if options.Timeout = *timeout; *timeout <= 0 || len(options.Roles) == 0 || len(options.Codecs) == 0 {
+		options.Timeout = *timeout
+		if *timeout <= 0 || len(options.Roles) == 0 || len(options.Codecs) == 0 {
 			return spec.Errorf("", 0, "--timeout must be positive, and --role and --codec must not be empty")
 		}
 		if *configPath != "" {

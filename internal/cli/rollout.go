@@ -51,7 +51,8 @@ func newRolloutStartCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "start REHEARSAL_ID", Short: "Start a staged push if the gate admits it", Long: rolloutStartHelp, Args: cobra.ExactArgs(1),
 		RunE: withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
-			if request.Rehearsal = arguments[0]; changePath != "" {
+			request.Rehearsal = arguments[0]
+			if changePath != "" {
 				change, err := spec.LoadChange(changePath)
 				if err != nil {
 					return err

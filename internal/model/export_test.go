@@ -8,7 +8,7 @@ import (
 // InvalidateLanes makes a shard's next step skip no work, and returns its blocks.
 func InvalidateLanes(target sim.Shard) (blocks []*traffic.Block) {
 	for _, b := range target.(*shard).blocks {
-		b.calleeLanes, b.censusLanes, b.probeLanes, b.touchedLanes = b.ownedLanes, b.ownedLanes, b.ownedLanes, b.ownedLanes
+		b.calleeLanes, b.totalsLanes, b.probeLanes, b.touchedLanes = b.ownedLanes, b.ownedLanes, b.ownedLanes, b.ownedLanes
 		b.hasNewLoads, b.earliestTimer = true, 0
 		clear(b.nextTimers[:])
 		b.MarkHostsChanged(b.ownedLanes)

@@ -155,7 +155,7 @@ func (s *service) enterEpoch() {
 		s.controllers[instanceAutoscaler].isForced = true
 	}
 	s.storeWakeConditions()
-	s.markCensusChanged()
+	s.markTotalsChanged()
 }
 
 func (s *service) startFault(fault *serviceFault) {

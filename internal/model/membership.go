@@ -16,7 +16,7 @@ type membershipState struct {
 	// hasChange is true if the pusher has not yet pushed a change made at changedAt or later.
 	hasChange bool
 	changedAt tick
-	// nextStaleAt is the next removedHost.staleAt, as of the latest census.
+	// nextStaleAt is the next removedHost.staleAt, as of the latest finishTotals.
 	nextStaleAt tick
 }
 
@@ -80,7 +80,7 @@ func (s *service) updateStaleViews() vec.Float {
 func (s *service) listHosts(pushedAt tick) {
 	if len(s.removedHosts) > 0 {
 		s.removedHosts = slices.DeleteFunc(s.removedHosts, func(removed removedHost) bool { return removed.removedAt < pushedAt })
-		s.markCensusChanged()
+		s.markTotalsChanged()
 	}
 	for _, slot := range s.listSlots(classUnlisted) {
 		if h := &s.hosts[slot]; h.joinedAt <= pushedAt {

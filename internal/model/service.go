@@ -43,7 +43,7 @@ type service struct {
 type serviceState struct {
 	// checksum covers every message that the service has sent.
 	checksum uint64
-	census
+	hostTotals
 	faultState
 	membership  membershipState
 	staging     stagingState
@@ -134,7 +134,7 @@ func (s *service) fireTimers() {
 	}
 	s.injectFaults()
 	if s.membership.nextStaleAt <= s.shard.now {
-		s.markCensusChanged()
+		s.markTotalsChanged()
 	}
 	if s.hostTimer <= s.shard.now {
 		s.advanceHosts()

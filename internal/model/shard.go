@@ -209,8 +209,8 @@ type alignedBlock struct {
 
 // blockState selects the lanes that need scalar work.
 type blockState struct {
-	// calleeLanes need inheritEffects, censusLanes finishCensus, probeLanes probeHosts and touchedLanes startDecisions.
-	calleeLanes, censusLanes, probeLanes, touchedLanes vec.LaneSet
+	// calleeLanes need inheritEffects, totalsLanes finishTotals, probeLanes probeHosts and touchedLanes startDecisions.
+	calleeLanes, totalsLanes, probeLanes, touchedLanes vec.LaneSet
 	// routeLanes must publish the load of each route, and watchedLanes are touched in every tick.
 	routeLanes, watchedLanes vec.LaneSet
 	// overloadedLanes have an overloadReason.
@@ -242,10 +242,10 @@ func (b *block) advanceHosts() {
 			}
 		}
 	}
-	for lane := range b.censusLanes.All() {
-		b.services[lane].finishCensus()
+	for lane := range b.totalsLanes.All() {
+		b.services[lane].finishTotals()
 	}
-	b.censusLanes = 0
+	b.totalsLanes = 0
 	b.applyTransients()
 }
 

@@ -32,7 +32,7 @@ func (s *service) setImageLayers(layers layerSet) {
 	s.staging.changedConfig = s.findServiceConfig(layers.assign(changeLayer, s.variants[0].isTarget), s.epochStart)
 	s.selectMetric(s.getImageConfig())
 	s.forceDecisions()
-	s.markCensusChanged()
+	s.markTotalsChanged()
 }
 
 // findLayerFault returns the fault that pushes a layer, or nil for the change.

@@ -52,29 +52,3 @@ func (v Value) MulDiv(numerator, denominator int64) Value {
 	quotient, _ := bits.Div64(high, low, uint64(denominator))
 	return Value(min(quotient, math.MaxInt64))
 }
-
-// CombineProbabilities returns the probability that at least one of two independent events occurs.
-func CombineProbabilities(a, b Value) Value { return a + b - a.Mul(b) }
-
-// Grid is a logarithmic grid with a deadband around zero.
-type Grid struct {
-	// SignificantBits gives 2^(SignificantBits-1) grid points per doubling.
-	SignificantBits int
-	// Deadband is the smallest magnitude that does not truncate to 0. It must be a grid point.
-	Deadband Value
-}
-
-// Truncate returns the grid point nearest to v between 0 and v. It never increases a magnitude, so
-// a damped feedback loop over truncated values reaches 0.
-func (g Grid) Truncate(v Value) Value {
-	magnitude := max(v, -v)
-	if magnitude < g.Deadband {
-		return 0
-	}
-	shift := uint(max(bits.Len64(uint64(magnitude))-g.SignificantBits, 0))
-	magnitude = magnitude >> shift << shift
-	if v < 0 {
-		return -magnitude
-	}
-	return magnitude
-}

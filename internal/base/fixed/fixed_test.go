@@ -41,14 +41,3 @@ func TestMulDivMatchesBigIntegers(t *testing.T) {
 		}
 	}
 }
-
-func TestGridTruncatesTowardZero(t *testing.T) {
-	grid := Grid{SignificantBits: 3, Deadband: One / 32}
-	for value, expected := range map[Value]Value{
-		0: 0, One/32 - 1: 0, One / 32: One / 32, One - 1: One * 7 / 8, One: One, One * 13 / 10: One * 5 / 4,
-	} {
-		if positive, negative := grid.Truncate(value), grid.Truncate(-value); positive != expected || negative != -expected {
-			t.Errorf("±%d truncates to %d and %d: expected ±%d", value, positive, negative, expected)
-		}
-	}
-}

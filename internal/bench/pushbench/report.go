@@ -60,7 +60,8 @@ func ReportHalts(dataDirectories []string, hostCount int) ([]HaltResult, error) 
 				byHalt[event.Halt] = &haltRecords{hasRecord: map[string]bool{}}
 			}
 			if records := byHalt[event.Halt]; !records.hasRecord[event.Host] {
-				if records.hasRecord[event.Host] = true; event.Time.After(records.latest) {
+				records.hasRecord[event.Host] = true
+				if event.Time.After(records.latest) {
 					records.latest = event.Time
 				}
 			}
@@ -73,7 +74,8 @@ func ReportHalts(dataDirectories []string, hostCount int) ([]HaltResult, error) 
 		if err != nil {
 			continue
 		}
-		if hostCounts[label] = append(hostCounts[label], len(records.hasRecord)); len(records.hasRecord) >= hostCount {
+		hostCounts[label] = append(hostCounts[label], len(records.hasRecord))
+		if len(records.hasRecord) >= hostCount {
 			delays[label] = append(delays[label], records.latest.Sub(time.Unix(0, sentAt)).Seconds())
 		}
 	}

@@ -21,11 +21,11 @@ func (t *eventTotals) addStats(stats verdict.Stats) {
 	t.rollbacks.Add(stats.Rollbacks)
 }
 
-func (c *coordinator) getActivity(*http.Request) (api.Activity, error) {
+func (l *leaderState) getActivity(*http.Request) (api.Activity, error) {
 	return api.Activity{
-		Tasks: readScheduler(c, func(s *scheduler.Scheduler) []api.RunningTask {
+		Tasks: readScheduler(l, func(s *scheduler.Scheduler) []api.RunningTask {
 			return s.ListRunningTasks(time.Now(), maxListedTaskCount)
 		}),
-		EventsCommitted: c.eventTotals.committed.Load(), EventsExecuted: c.eventTotals.executed.Load(), Rollbacks: c.eventTotals.rollbacks.Load(),
+		EventsCommitted: l.eventTotals.committed.Load(), EventsExecuted: l.eventTotals.executed.Load(), Rollbacks: l.eventTotals.rollbacks.Load(),
 	}, nil
 }

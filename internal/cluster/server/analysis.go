@@ -39,30 +39,30 @@ func newAnalysisCache() *lru.Cache[analysisKey, json.RawMessage] {
 	return cache
 }
 
-func (c *coordinator) getPlayback(r *http.Request) (json.RawMessage, error) {
+func (l *leaderState) getPlayback(r *http.Request) (json.RawMessage, error) {
 	service := strings.ToValidUTF8(r.URL.Query().Get("service"), "\uFFFD") // Protobuf strings must be valid UTF-8.
 	if len(service) > maxServiceNameBytes {
 		return nil, api.Errorf(api.CodeInvalidInput, "query parameter service exceeds %d bytes", maxServiceNameBytes)
 	}
-	return c.analyzeVerdict(r, &twinv1.Analysis{Service: service})
+	return l.analyzeVerdict(r, &twinv1.Analysis{Service: service})
 }
 
-func (c *coordinator) getAblation(r *http.Request) (json.RawMessage, error) {
+func (l *leaderState) getAblation(r *http.Request) (json.RawMessage, error) {
 	names := slices.Compact(slices.Sorted(strings.SplitSeq(r.URL.Query().Get("frozen"), ",")))
 	for _, name := range names {
 		if _, err := controller.ParseRole(name); err != nil {
 			return nil, api.Errorf(api.CodeInvalidInput, "query parameter frozen: %v", err)
 		}
 	}
-	return c.analyzeVerdict(r, &twinv1.Analysis{FrozenControllers: names})
+	return l.analyzeVerdict(r, &twinv1.Analysis{FrozenControllers: names})
 }
 
 // analyzeVerdict applies request to the verdict that r names, and returns its result from the cache or from a
 // worker. Servers execute no simulation.
-func (c *coordinator) analyzeVerdict(r *http.Request, request *twinv1.Analysis) (json.RawMessage, error) {
-	analysis := scheduler.Analysis{ID: fmt.Sprint("analysis-", c.lastAnalysisID.Add(1)), Caller: getCaller(r).Name, Request: request}
+func (l *leaderState) analyzeVerdict(r *http.Request, request *twinv1.Analysis) (json.RawMessage, error) {
+	analysis := scheduler.Analysis{ID: fmt.Sprint("analysis-", l.lastAnalysisID.Add(1)), Caller: getCaller(r).Name, Request: request}
 	var saved ledger.Verdict
-	err := c.readLedger(r.Context(), func(view *ledger.View) error {
+	err := l.readLedger(r.Context(), func(view *ledger.View) error {
 		record, err := readRehearsal(view, r.PathValue("id"))
 		if err == nil {
 			saved, err = readAnalysisInput(view, record, r.URL.Query().Get("scenario"), &analysis)
@@ -73,12 +73,12 @@ func (c *coordinator) analyzeVerdict(r *http.Request, request *twinv1.Analysis) 
 		return nil, err
 	}
 	key := analysisKey{saved.Key, request.GetService(), strings.Join(request.GetFrozenControllers(), ",")}
-	if document, found := c.analysisResults.Get(key); found {
+	if document, found := l.analysisResults.Get(key); found {
 		return document, nil
 	}
-	document, err := c.requestAnalysis(r.Context(), analysis)
+	document, err := l.requestAnalysis(r.Context(), analysis)
 	if err == nil && len(document) <= maxCachedAnalysisBytes {
-		c.analysisResults.Add(key, document)
+		l.analysisResults.Add(key, document)
 	}
 	return document, err
 }
@@ -102,20 +102,20 @@ func readAnalysisInput(view *ledger.View, record *rehearsalRecord, scenarioName 
 }
 
 // requestAnalysis queues analysis and waits for its result. It cancels the analysis when ctx ends.
-func (c *coordinator) requestAnalysis(ctx context.Context, analysis scheduler.Analysis) (json.RawMessage, error) {
+func (l *leaderState) requestAnalysis(ctx context.Context, analysis scheduler.Analysis) (json.RawMessage, error) {
 	results := make(chan *twinv1.TaskResult, 1)
-	defer c.updateScheduler(func(time.Time) {
-		delete(c.analysisWaiters, analysis.ID)
-		c.scheduler.RemoveJob(analysis.ID)
+	defer l.updateScheduler(func(time.Time) {
+		delete(l.analysisWaiters, analysis.ID)
+		l.scheduler.RemoveJob(analysis.ID)
 	})
-	err := readScheduler(c, func(s *scheduler.Scheduler) error {
-		c.analysisWaiters[analysis.ID] = results
+	err := readScheduler(l, func(s *scheduler.Scheduler) error {
+		l.analysisWaiters[analysis.ID] = results
 		return s.AddAnalysis(time.Now(), analysis)
 	})
 	if err != nil {
 		return nil, err
 	}
-	wakeup.Send(c.stepRequests)
+	wakeup.Send(l.stepRequests)
 	ctx, cancel := context.WithTimeout(ctx, analysisTimeout)
 	defer cancel()
 	select {
@@ -124,7 +124,7 @@ func (c *coordinator) requestAnalysis(ctx context.Context, analysis scheduler.An
 			return nil, api.Errorf(cmp.Or(api.ErrorCode(failure.GetErrorCode()), api.CodeUnavailable), "%s", failure.GetMessage())
 		}
 		return result.GetOutput(), nil
-	case <-c.term.Done():
+	case <-l.term.Done():
 		return nil, api.Errorf(api.CodeUnavailable, "the leader changed before the runs finished")
 	case <-ctx.Done():
 		return nil, api.Errorf(api.CodeTimeout, "the runs did not finish within %v", analysisTimeout)

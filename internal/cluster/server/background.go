@@ -14,24 +14,24 @@ import (
 const auditSampleSize = 200
 
 // runPrewarmer starts the control runs of the latest recording with the committed config, and again when either changes.
-func (c *coordinator) runPrewarmer() {
-	changed, unsubscribe := c.ledger.Subscribe(ledger.TableSnapshots, ledger.TableCommitted)
+func (l *leaderState) runPrewarmer() {
+	changed, unsubscribe := l.ledger.Subscribe(ledger.TableSnapshots, ledger.TableCommitted)
 	defer unsubscribe()
-	for prewarmedID := ""; c.term.Err() == nil; {
+	for prewarmedID := ""; l.term.Err() == nil; {
 		// A submission reports the error, and starts the runs itself.
-		if pinned, err := c.pinCommitted(c.term); err == nil && pinned.ID != prewarmedID {
+		if pinned, err := l.pinCommitted(l.term); err == nil && pinned.ID != prewarmedID {
 			prewarmedID = pinned.ID
-			_ = c.ledger.ReadLocal(func(view *ledger.View) error { return c.prewarmSnapshot(view, pinned.Snapshot) })
+			_ = l.ledger.ReadLocal(func(view *ledger.View) error { return l.prewarmSnapshot(view, pinned.Snapshot) })
 		}
 		select {
 		case <-changed:
-		case <-c.term.Done():
+		case <-l.term.Done():
 		}
 	}
 }
 
-func (c *coordinator) prewarmSnapshot(view *ledger.View, target *snapshot.Snapshot) error {
-	policy, err := c.readPolicy(view)
+func (l *leaderState) prewarmSnapshot(view *ledger.View, target *snapshot.Snapshot) error {
+	policy, err := l.readPolicy(view)
 	if err != nil {
 		return err
 	}
@@ -40,33 +40,33 @@ func (c *coordinator) prewarmSnapshot(view *ledger.View, target *snapshot.Snapsh
 		scenarios = append(scenarios, required.Scenario)
 	}
 	input := scheduler.Input{SnapshotID: target.ID, BaseID: target.Manifest.BaseID, HostCount: target.Manifest.HostCount}
-	c.updateScheduler(func(now time.Time) { c.scheduler.Prewarm(now, input, scenarios) })
+	l.updateScheduler(func(now time.Time) { l.scheduler.Prewarm(now, input, scenarios) })
 	return nil
 }
 
 // runAuditor executes one saved verdict again whenever the cluster has been idle
 // for Config.AuditInterval. The ledger raises an alarm if the result differs.
-func (c *coordinator) runAuditor() {
-	for delay := c.config.AuditInterval; delay > 0; {
+func (l *leaderState) runAuditor() {
+	for delay := l.config.AuditInterval; delay > 0; {
 		select {
-		case <-c.term.Done():
+		case <-l.term.Done():
 			return
 		case <-time.After(delay):
 		}
-		delay = c.config.AuditInterval - readScheduler(c, func(s *scheduler.Scheduler) time.Duration { return s.GetIdleDuration(time.Now()) })
+		delay = l.config.AuditInterval - readScheduler(l, func(s *scheduler.Scheduler) time.Duration { return s.GetIdleDuration(time.Now()) })
 		if delay > 0 {
 			continue
 		}
-		delay = c.config.AuditInterval
-		if err := c.ledger.ReadLocal(c.startAudit); err != nil {
-			c.logger.Debug("audit skipped", "cause", err)
+		delay = l.config.AuditInterval
+		if err := l.ledger.ReadLocal(l.startAudit); err != nil {
+			l.logger.Debug("audit skipped", "cause", err)
 		}
 	}
 }
 
 // startAudit draws a verdict of a recent rehearsal, and queues it with a
 // partition count other than that of its saved execution.
-func (c *coordinator) startAudit(view *ledger.View) error {
+func (l *leaderState) startAudit(view *ledger.View) error {
 	recent := view.ListRehearsals("", auditSampleSize)
 	if len(recent) == 0 {
 		return nil
@@ -90,6 +90,6 @@ func (c *coordinator) startAudit(view *ledger.View) error {
 	if input.Options.Partitions == decodeStats(saved.Stats).Partitions {
 		input.Options.Partitions++
 	}
-	c.updateScheduler(func(now time.Time) { c.scheduler.AddAudit(now, input, audited) })
+	l.updateScheduler(func(now time.Time) { l.scheduler.AddAudit(now, input, audited) })
 	return nil
 }

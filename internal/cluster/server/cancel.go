@@ -11,21 +11,21 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-func (c *coordinator) cancelRehearsal(r *http.Request) (rehearsalDocument, error) {
-	document, err := c.describeRehearsal(r.Context(), r.PathValue("id"))
+func (l *leaderState) cancelRehearsal(r *http.Request) (rehearsalDocument, error) {
+	document, err := l.describeRehearsal(r.Context(), r.PathValue("id"))
 	if err == nil {
 		err = checkMayCancel(getCaller(r), document.Submitter)
 	}
 	if err != nil || document.Status.IsFinal() {
 		return document, err
 	}
-	if err := c.recordCancellation(r, document.ID); err != nil {
+	if err := l.recordCancellation(r, document.ID); err != nil {
 		return document, err
 	}
-	return c.describeRehearsal(r.Context(), document.ID)
+	return l.describeRehearsal(r.Context(), document.ID)
 }
 
-func (c *coordinator) cancelRehearsals(r *http.Request) (list api.RehearsalList, err error) {
+func (l *leaderState) cancelRehearsals(r *http.Request) (list api.RehearsalList, err error) {
 	request, err := decodeBody[api.CancelRequest](r)
 	if err != nil {
 		return list, err
@@ -37,7 +37,7 @@ func (c *coordinator) cancelRehearsals(r *http.Request) (list api.RehearsalList,
 		return list, err
 	}
 	var records []ledger.Rehearsal
-	err = c.readLedger(r.Context(), func(view *ledger.View) error {
+	err = l.readLedger(r.Context(), func(view *ledger.View) error {
 		records = slices.DeleteFunc(view.ListUnfinishedRehearsals(), func(record ledger.Rehearsal) bool { return record.Submitter != request.Submitter })
 		return nil
 	})
@@ -46,12 +46,12 @@ func (c *coordinator) cancelRehearsals(r *http.Request) (list api.RehearsalList,
 	}
 	var group errgroup.Group
 	for _, record := range records {
-		group.Go(func() error { return c.recordCancellation(r, record.ID) })
+		group.Go(func() error { return l.recordCancellation(r, record.ID) })
 	}
 	if err := group.Wait(); err != nil {
 		return list, err
 	}
-	return c.summarizeRehearsals(r.Context(), func(view *ledger.View) (canceled []ledger.Rehearsal) {
+	return l.summarizeRehearsals(r.Context(), func(view *ledger.View) (canceled []ledger.Rehearsal) {
 		for _, record := range slices.Backward(records) {
 			record, _ = view.GetRehearsal(record.ID)
 			canceled = append(canceled, record)
@@ -68,7 +68,7 @@ func checkMayCancel(caller ledger.Token, submitter string) error {
 }
 
 // recordCancellation returns once the rehearsal's queue capacity is free again.
-func (c *coordinator) recordCancellation(r *http.Request, id string) error {
+func (l *leaderState) recordCancellation(r *http.Request, id string) error {
 	cause := api.Errorf(api.CodeCanceled, "the rehearsal was canceled by %q", getCaller(r).Name)
-	return c.callLedger(r.Context(), func(ctx context.Context) error { return c.abortRehearsal(ctx, id, cause) })
+	return l.callLedger(r.Context(), func(ctx context.Context) error { return l.abortRehearsal(ctx, id, cause) })
 }

@@ -30,13 +30,13 @@ type differenceCache struct {
 	expiresAt   time.Time
 }
 
-func (c *coordinator) getConfig(r *http.Request) (api.Config, error) {
+func (l *leaderState) getConfig(r *http.Request) (api.Config, error) {
 	ctx := r.Context()
-	pinned, recording, err := c.readCurrentFleet(ctx)
+	pinned, recording, err := l.readCurrentFleet(ctx)
 	if err != nil {
 		return api.Config{}, err
 	}
-	inferred, err := c.topologies.getInferred(ctx, pinned.Snapshot)
+	inferred, err := l.topologies.getInferred(ctx, pinned.Snapshot)
 	if err != nil {
 		return api.Config{}, err
 	}
@@ -44,18 +44,18 @@ func (c *coordinator) getConfig(r *http.Request) (api.Config, error) {
 	if err != nil {
 		return document, err
 	}
-	err = c.readLedger(ctx, func(view *ledger.View) error {
+	err = l.readLedger(ctx, func(view *ledger.View) error {
 		for _, service := range slices.Sorted(maps.Keys(document.Services)) {
 			document.Overrides = append(document.Overrides, mix.ListOverrides(&pinned.Config, service, view.GetServiceConfig(service))...)
-			c.compareHosts(view, recording, service, &document.HostDifferences)
+			l.compareHosts(view, recording, service, &document.HostDifferences)
 		}
 		return nil
 	})
 	return document, err
 }
 
-func (c *coordinator) exportConfig(r *http.Request) (spec.FleetConfig, error) {
-	pinned, _, err := c.readCurrentFleet(r.Context())
+func (l *leaderState) exportConfig(r *http.Request) (spec.FleetConfig, error) {
+	pinned, _, err := l.readCurrentFleet(r.Context())
 	if err != nil {
 		return spec.FleetConfig{}, err
 	}
@@ -75,9 +75,9 @@ func (s *Server) readCurrentFleet(ctx context.Context) (pinnedConfig, *rollout.R
 	return pinned, recording, err
 }
 
-func (c *coordinator) adoptConfig(r *http.Request) (api.Adoption, error) {
+func (l *leaderState) adoptConfig(r *http.Request) (api.Adoption, error) {
 	request, decodeError := decodeBody[api.AdoptionRequest](r)
-	pinned, recording, err := c.readCurrentFleet(r.Context())
+	pinned, recording, err := l.readCurrentFleet(r.Context())
 	if err = cmp.Or(decodeError, err); err != nil {
 		return api.Adoption{}, err
 	}
@@ -87,15 +87,15 @@ func (c *coordinator) adoptConfig(r *http.Request) (api.Adoption, error) {
 	for {
 		var adoption rollout.Adoption
 		var mixRevision uint64
-		err := c.readLedger(r.Context(), func(view *ledger.View) error {
+		err := l.readLedger(r.Context(), func(view *ledger.View) error {
 			config := view.GetServiceConfig(request.Service)
-			adoption = rollout.PlanAdoption(recording, request.Service, &config, c.listServiceHosts(view, recording, request.Service))
+			adoption = rollout.PlanAdoption(recording, request.Service, &config, l.listServiceHosts(view, recording, request.Service))
 			mixRevision = view.GetMixRevision()
 			return checkAdoption(pinned, adoption)
 		})
 		if err == nil && len(adoption.Keys) > 0 {
-			err = c.callLedger(r.Context(), func(ctx context.Context) error {
-				return c.ledger.AdoptConfig(ctx, adoption, mixRevision, getCaller(r).Name)
+			err = l.callLedger(r.Context(), func(ctx context.Context) error {
+				return l.ledger.AdoptConfig(ctx, adoption, mixRevision, getCaller(r).Name)
 			})
 		}
 		if !errors.Is(err, ledger.ErrConflict) {

@@ -20,7 +20,7 @@ const (
 	leaderWaitTimeout = time.Second
 )
 
-// followLeadership runs one coordinator for each term in which this server leads.
+// followLeadership runs one leaderState for each term in which this server leads.
 func (s *Server) followLeadership(ctx context.Context) {
 	changed, unsubscribe := s.ledger.Subscribe()
 	defer unsubscribe()
@@ -44,7 +44,7 @@ func (s *Server) followLeadership(ctx context.Context) {
 		s.logger.Info("leadership acquired", "term", term)
 		termContext, endTerm := context.WithCancel(ctx)
 		var running sync.WaitGroup
-		running.Go(newCoordinator(termContext, s).run)
+		running.Go(newLeaderState(termContext, s).run)
 		waitForStatus(func(status ledger.ReplicaStatus) bool { return !status.IsLeader() || status.Term != term })
 		endTerm()
 		running.Wait()
@@ -52,20 +52,20 @@ func (s *Server) followLeadership(ctx context.Context) {
 	}
 }
 
-// findLeader returns this server's coordinator, or else the address of the
+// findLeader returns this server's leaderState, or else the address of the
 // leader. Both are zero if there is no leader within leaderWaitTimeout.
-func (s *Server) findLeader(ctx context.Context) (*coordinator, string) {
+func (s *Server) findLeader(ctx context.Context) (*leaderState, string) {
 	return s.findLeaderExcept(ctx, "")
 }
 
 // findLeaderExcept is findLeader that does not count another server at excludedAddress as the leader.
-func (s *Server) findLeaderExcept(ctx context.Context, excludedAddress string) (*coordinator, string) {
+func (s *Server) findLeaderExcept(ctx context.Context, excludedAddress string) (*leaderState, string) {
 	ctx, cancel := context.WithTimeout(ctx, leaderWaitTimeout)
 	defer cancel()
 	for {
 		changed := s.leaderChanges.subscribe()
-		if c := s.coordinator.Load(); c != nil && c.term.Err() == nil {
-			return c, ""
+		if l := s.leaderState.Load(); l != nil && l.term.Err() == nil {
+			return l, ""
 		}
 		if leader := s.ledger.GetStatus().Leader; leader != "" && leader != s.config.Address && leader != excludedAddress {
 			return nil, leader
@@ -105,13 +105,13 @@ func (b *broadcast) notifyAll() {
 	}
 }
 
-// serveOnLeader is serveJSON for a method of the coordinator. A server that does
+// serveOnLeader is serveJSON for a method of the leaderState. A server that does
 // not lead forwards the request.
-func serveOnLeader[Response any](s *Server, handle func(*coordinator, *http.Request) (Response, error)) http.Handler {
+func serveOnLeader[Response any](s *Server, handle func(*leaderState, *http.Request) (Response, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c, leader := s.findLeader(r.Context())
-		if c != nil {
-			response, err := handle(c, r)
+		l, leader := s.findLeader(r.Context())
+		if l != nil {
+			response, err := handle(l, r)
 			writeResult(w, response, err)
 		} else if err := s.forwardRequest(w, r, leader); err != nil {
 			writeError(w, err)

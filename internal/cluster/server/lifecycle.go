@@ -28,13 +28,13 @@ type unfinishedRehearsal struct {
 
 // syncRehearsals makes the scheduler's rehearsals equal to the ledger's unfinished ones. It serves
 // a new leader, and finds the commands that committed after their proposer had stopped waiting.
-func (c *coordinator) syncRehearsals() error {
+func (l *leaderState) syncRehearsals() error {
 	// The clone precedes the read, so a rehearsal that is only in the clone has ended.
-	c.unfinishedMutex.Lock()
-	ended := maps.Clone(c.unfinished)
-	c.unfinishedMutex.Unlock()
+	l.unfinishedMutex.Lock()
+	ended := maps.Clone(l.unfinished)
+	l.unfinishedMutex.Unlock()
 	var ids []string
-	err := c.ledger.ReadLocal(func(view *ledger.View) error {
+	err := l.ledger.ReadLocal(func(view *ledger.View) error {
 		ids = view.ListUnfinishedIDs()
 		return nil
 	})
@@ -42,7 +42,7 @@ func (c *coordinator) syncRehearsals() error {
 	loads.SetLimit(runtime.GOMAXPROCS(0))
 	for _, id := range ids {
 		if ended[id] == nil {
-			loads.Go(func() error { return c.loadRehearsal(id) })
+			loads.Go(func() error { return l.loadRehearsal(id) })
 		}
 		delete(ended, id)
 	}
@@ -50,21 +50,21 @@ func (c *coordinator) syncRehearsals() error {
 		return err
 	}
 	for id := range ended {
-		c.unloadRehearsal(id)
+		l.unloadRehearsal(id)
 	}
 	return nil
 }
 
 // followRehearsals calls syncRehearsals after changes of the ledger, until the term ends.
-func (c *coordinator) followRehearsals() {
+func (l *leaderState) followRehearsals() {
 	// A call takes time in proportion to the queue, and the pause bounds its share of a core.
 	const pauseFactor = 50
-	c.watchTable(ledger.TableRehearsals, func() error {
+	l.watchTable(ledger.TableRehearsals, func() error {
 		start := time.Now()
-		err := c.syncRehearsals()
+		err := l.syncRehearsals()
 		select {
 		case <-time.After(min(time.Second, pauseFactor*time.Since(start))):
-		case <-c.term.Done():
+		case <-l.term.Done():
 		}
 		return err
 	})
@@ -72,36 +72,36 @@ func (c *coordinator) followRehearsals() {
 
 // loadRehearsal gives the scheduler an accepted rehearsal, unless it has it or the rehearsal has
 // ended. It is the only path into the scheduler, for a submission as for a new leader.
-func (c *coordinator) loadRehearsal(id string) error {
-	if c.findUnfinished(id) != nil {
+func (l *leaderState) loadRehearsal(id string) error {
+	if l.findUnfinished(id) != nil {
 		return nil
 	}
 	var plan plannedRehearsal
-	err := c.ledger.ReadLocal(func(view *ledger.View) error {
+	err := l.ledger.ReadLocal(func(view *ledger.View) error {
 		plan = planRehearsal(view, id)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	c.unfinishedMutex.Lock()
-	defer c.unfinishedMutex.Unlock()
+	l.unfinishedMutex.Lock()
+	defer l.unfinishedMutex.Unlock()
 	// Under the mutex, the unloadRehearsal of an unfinished rehearsal is still to come.
-	return c.ledger.ReadLocal(func(view *ledger.View) error {
-		if c.unfinished[id] == nil && view.IsUnfinished(plan.sequence) {
-			c.startRehearsal(plan)
+	return l.ledger.ReadLocal(func(view *ledger.View) error {
+		if l.unfinished[id] == nil && view.IsUnfinished(plan.sequence) {
+			l.startRehearsal(plan)
 		}
 		return nil
 	})
 }
 
 // unloadRehearsal removes a rehearsal that has ended in the ledger, and wakes its waiting clients.
-func (c *coordinator) unloadRehearsal(id string) {
-	c.unfinishedMutex.Lock()
-	defer c.unfinishedMutex.Unlock()
-	if entry := c.unfinished[id]; entry != nil {
-		c.updateScheduler(func(time.Time) { c.scheduler.RemoveJob(id) })
-		delete(c.unfinished, id)
+func (l *leaderState) unloadRehearsal(id string) {
+	l.unfinishedMutex.Lock()
+	defer l.unfinishedMutex.Unlock()
+	if entry := l.unfinished[id]; entry != nil {
+		l.updateScheduler(func(time.Time) { l.scheduler.RemoveJob(id) })
+		delete(l.unfinished, id)
 		close(entry.ended)
 		if entry.cancelTimeout != nil {
 			entry.cancelTimeout()
@@ -109,10 +109,10 @@ func (c *coordinator) unloadRehearsal(id string) {
 	}
 }
 
-func (c *coordinator) findUnfinished(id string) *unfinishedRehearsal {
-	c.unfinishedMutex.Lock()
-	defer c.unfinishedMutex.Unlock()
-	return c.unfinished[id]
+func (l *leaderState) findUnfinished(id string) *unfinishedRehearsal {
+	l.unfinishedMutex.Lock()
+	defer l.unfinishedMutex.Unlock()
+	return l.unfinished[id]
 }
 
 // plannedRehearsal is the remaining work of an unfinished rehearsal.
@@ -158,23 +158,23 @@ func planRehearsal(view *ledger.View, id string) (plan plannedRehearsal) {
 }
 
 // startRehearsal needs c.unfinishedMutex.
-func (c *coordinator) startRehearsal(plan plannedRehearsal) {
+func (l *leaderState) startRehearsal(plan plannedRehearsal) {
 	entry := &unfinishedRehearsal{ended: make(chan struct{}), scenarioCount: plan.scenarioCount}
-	c.unfinished[plan.ID] = entry
+	l.unfinished[plan.ID] = entry
 	id, timeout := plan.ID, plan.timeout // The closures must not retain plan.Scenarios.
 	abort := func(cause *api.Error) {
-		_ = c.retryLedger(func(ctx context.Context) error { return c.abortRehearsal(ctx, id, cause) })
+		_ = l.retryLedger(func(ctx context.Context) error { return l.abortRehearsal(ctx, id, cause) })
 	}
 	if plan.err != nil {
 		go abort(api.Errorf(api.CodeIncomplete, "%v", plan.err))
 		return
 	}
-	c.updateScheduler(func(now time.Time) { c.scheduler.AddRehearsal(now, plan.Rehearsal) })
+	l.updateScheduler(func(now time.Time) { l.scheduler.AddRehearsal(now, plan.Rehearsal) })
 	if timeout == 0 {
 		return
 	}
 	var deadline context.Context
-	deadline, entry.cancelTimeout = context.WithDeadline(c.term, plan.AcceptedAt.Add(timeout))
+	deadline, entry.cancelTimeout = context.WithDeadline(l.term, plan.AcceptedAt.Add(timeout))
 	context.AfterFunc(deadline, func() {
 		if errors.Is(deadline.Err(), context.DeadlineExceeded) {
 			abort(api.Errorf(api.CodeTimeout, "the rehearsal exceeded its timeout of %v", timeout))
@@ -183,40 +183,40 @@ func (c *coordinator) startRehearsal(plan plannedRehearsal) {
 }
 
 // completeRehearsal records the end of a rehearsal that the scheduler has no more work for.
-func (c *coordinator) completeRehearsal(completion scheduler.Completion) {
+func (l *leaderState) completeRehearsal(completion scheduler.Completion) {
 	finish := func(ctx context.Context) error {
-		return c.finishRehearsal(ctx, completion.RehearsalID, completion.IncompleteReason, storedSummary{CPUSeconds: completion.CPUSeconds})
+		return l.finishRehearsal(ctx, completion.RehearsalID, completion.IncompleteReason, storedSummary{CPUSeconds: completion.CPUSeconds})
 	}
-	if err := c.retryLedger(finish); err != nil && c.term.Err() == nil {
+	if err := l.retryLedger(finish); err != nil && l.term.Err() == nil {
 		completion.IncompleteReason = err.Error()
-		_ = c.retryLedger(finish)
+		_ = l.retryLedger(finish)
 	}
 }
 
 // abortRehearsal ends a rehearsal as incomplete, unless it has already ended.
-func (c *coordinator) abortRehearsal(ctx context.Context, id string, cause *api.Error) error {
-	return c.finishRehearsal(ctx, id, cause.Message, storedSummary{CPUSeconds: c.getProgress(id).CPUSeconds, ErrorCode: cause.Code})
+func (l *leaderState) abortRehearsal(ctx context.Context, id string, cause *api.Error) error {
+	return l.finishRehearsal(ctx, id, cause.Message, storedSummary{CPUSeconds: l.getProgress(id).CPUSeconds, ErrorCode: cause.Code})
 }
 
 // finishRehearsal ends a rehearsal in the ledger, which derives pass or fail from
 // the saved verdicts if incompleteReason is empty.
-func (c *coordinator) finishRehearsal(ctx context.Context, id, incompleteReason string, summary storedSummary) error {
+func (l *leaderState) finishRehearsal(ctx context.Context, id, incompleteReason string, summary storedSummary) error {
 	encoded, err := json.Marshal(summary)
 	if err != nil {
 		return fmt.Errorf("encode the summary of rehearsal %s: %w", id, err)
 	}
-	record, err := c.ledger.FinishRehearsal(ctx, ledger.Completion{ID: id, IncompleteReason: incompleteReason, Summary: encoded})
+	record, err := l.ledger.FinishRehearsal(ctx, ledger.Completion{ID: id, IncompleteReason: incompleteReason, Summary: encoded})
 	if err != nil {
 		return err
 	}
-	c.unloadRehearsal(id)
+	l.unloadRehearsal(id)
 	elapsedSeconds := record.FinishedAt.Sub(record.AcceptedAt).Seconds()
-	c.metrics.rehearsalSeconds.WithLabelValues(record.Status).Observe(elapsedSeconds)
-	c.logger.Info("rehearsal ended", "rehearsal", id, "status", record.Status, "reason", record.Reason,
+	l.metrics.rehearsalSeconds.WithLabelValues(record.Status).Observe(elapsedSeconds)
+	l.logger.Info("rehearsal ended", "rehearsal", id, "status", record.Status, "reason", record.Reason,
 		"elapsed_seconds", elapsedSeconds, "cpu_seconds", summary.CPUSeconds)
 	return nil
 }
 
-func (c *coordinator) getProgress(id string) scheduler.Progress {
-	return readScheduler(c, func(s *scheduler.Scheduler) scheduler.Progress { return s.GetProgress(id) })
+func (l *leaderState) getProgress(id string) scheduler.Progress {
+	return readScheduler(l, func(s *scheduler.Scheduler) scheduler.Progress { return s.GetProgress(id) })
 }

@@ -87,15 +87,15 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 		sink.addGauge("twin_quarantined_controllers", "Controller executables that were found nondeterministic.", float64(len(quarantines)))
 	}
 	sink.addPushMetrics(c.server)
-	if leading := c.server.coordinator.Load(); leading != nil {
+	if leading := c.server.leaderState.Load(); leading != nil {
 		sink.addSchedulerMetrics(leading)
 	}
 }
 
 type metricSink chan<- prometheus.Metric
 
-func (sink metricSink) addSchedulerMetrics(c *coordinator) {
-	status, counters := readScheduler(c, (*scheduler.Scheduler).GetStatus), readScheduler(c, (*scheduler.Scheduler).GetCounters)
+func (sink metricSink) addSchedulerMetrics(l *leaderState) {
+	status, counters := readScheduler(l, (*scheduler.Scheduler).GetStatus), readScheduler(l, (*scheduler.Scheduler).GetCounters)
 	coreCount := 0
 	for _, worker := range status.Workers {
 		coreCount += worker.Cores

@@ -15,8 +15,8 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-func (c *coordinator) getRehearsalOverview(r *http.Request) (overview api.RehearsalOverview, err error) {
-	document, err := c.describeRehearsal(r.Context(), r.PathValue("id"))
+func (l *leaderState) getRehearsalOverview(r *http.Request) (overview api.RehearsalOverview, err error) {
+	document, err := l.describeRehearsal(r.Context(), r.PathValue("id"))
 	if err != nil {
 		return overview, err
 	}
@@ -30,15 +30,15 @@ func (c *coordinator) getRehearsalOverview(r *http.Request) (overview api.Rehear
 		}
 	}
 	overview.Summary = report.SummarizeRehearsal(rehearsal)
-	err = c.addChangeContext(r.Context(), document.ID, &overview)
+	err = l.addChangeContext(r.Context(), document.ID, &overview)
 	return overview, err
 }
 
 // addChangeContext fills in the stages, the end of the recording and the callers.
-func (c *coordinator) addChangeContext(ctx context.Context, rehearsalID string, overview *api.RehearsalOverview) error {
+func (l *leaderState) addChangeContext(ctx context.Context, rehearsalID string, overview *api.RehearsalOverview) error {
 	var change *spec.Change
 	var stored ledger.Snapshot
-	err := c.ledger.ReadLocal(func(view *ledger.View) error {
+	err := l.ledger.ReadLocal(func(view *ledger.View) error {
 		record, err := readRehearsal(view, rehearsalID)
 		if err == nil {
 			stored, _ = view.GetSnapshot(record.Snapshot)
@@ -53,7 +53,7 @@ func (c *coordinator) addChangeContext(ctx context.Context, rehearsalID string, 
 	if stored.ID == "" {
 		return nil
 	}
-	topology, err := c.topologies.getTopology(ctx, stored.ID)
+	topology, err := l.topologies.getTopology(ctx, stored.ID)
 	if err == nil {
 		overview.Callers = listUnchangedCallers(&topology.Fleet, change.Services)
 	}
@@ -75,9 +75,9 @@ func listUnchangedCallers(fleet *snapshot.Fleet, changed spec.ServiceSet) (calle
 }
 
 // getAdmission makes the checks of a start that need no rehearsal. It changes nothing.
-func (c *coordinator) getAdmission(r *http.Request) (*api.Admission, error) {
+func (l *leaderState) getAdmission(r *http.Request) (*api.Admission, error) {
 	admission := &api.Admission{}
-	attempt, err := c.newStartAttempt(r.Context(), api.RolloutRequest{Rehearsal: r.PathValue("id")})
+	attempt, err := l.newStartAttempt(r.Context(), api.RolloutRequest{Rehearsal: r.PathValue("id")})
 	if err == nil {
 		err = attempt.checkAdmission(r.Context(), admission)
 	}

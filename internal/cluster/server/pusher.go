@@ -19,20 +19,20 @@ import (
 type livePusher struct {
 	// ctx is the rollout's; controller.Pusher's method does not take one.
 	ctx         context.Context
-	coordinator *coordinator
+	leaderState *leaderState
 	snapshotID  string
 	// isStock is set once the snapshot is known to pin no pusher.
 	isStock bool
 }
 
-func (c *coordinator) openPusher(ctx context.Context, snapshotID string) controller.Pusher {
-	return &livePusher{ctx: ctx, coordinator: c, snapshotID: snapshotID}
+func (l *leaderState) openPusher(ctx context.Context, snapshotID string) controller.Pusher {
+	return &livePusher{ctx: ctx, leaderState: l, snapshotID: snapshotID}
 }
 
 // Decide implements controller.Pusher.
 func (p *livePusher) Decide(input *controller.PusherInput, decision *controller.Decision) error {
 	if !p.isStock {
-		topology, err := p.coordinator.topologies.getTopology(p.ctx, p.snapshotID)
+		topology, err := p.leaderState.topologies.getTopology(p.ctx, p.snapshotID)
 		if err != nil {
 			return err
 		}
@@ -45,8 +45,8 @@ func (p *livePusher) Decide(input *controller.PusherInput, decision *controller.
 }
 
 func (p *livePusher) decideOnWorker(topology *snapshot.Snapshot, request []byte, decision *controller.Decision) error {
-	reply, err := p.coordinator.requestAnalysis(p.ctx, scheduler.Analysis{
-		ID:      fmt.Sprint("analysis-", p.coordinator.lastAnalysisID.Add(1)),
+	reply, err := p.leaderState.requestAnalysis(p.ctx, scheduler.Analysis{
+		ID:      fmt.Sprint("analysis-", p.leaderState.lastAnalysisID.Add(1)),
 		Caller:  gateSubmitter,
 		Input:   scheduler.Input{SnapshotID: p.snapshotID, BaseID: topology.Manifest.BaseID, HostCount: topology.Manifest.HostCount},
 		Request: &twinv1.Analysis{PusherInput: request},

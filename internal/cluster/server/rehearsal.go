@@ -61,7 +61,7 @@ func parseQuery[Value int | time.Duration](r *http.Request, name string, parse f
 	return value, nil
 }
 
-func (c *coordinator) getRehearsal(r *http.Request) (rehearsalDocument, error) {
+func (l *leaderState) getRehearsal(r *http.Request) (rehearsalDocument, error) {
 	wait, waitError := parseQuery(r, "wait", time.ParseDuration, 0, maxWaitDuration)
 	knownVerdictCount, countError := parseQuery(r, "verdict_count", strconv.Atoi, maxScenarioCount, maxScenarioCount)
 	if err := cmp.Or(waitError, countError); err != nil {
@@ -69,17 +69,17 @@ func (c *coordinator) getRehearsal(r *http.Request) (rehearsalDocument, error) {
 	}
 	waitContext, cancel := context.WithTimeout(r.Context(), wait)
 	defer cancel()
-	c.waitForRehearsal(waitContext, r.PathValue("id"), knownVerdictCount)
-	if c.term.Err() != nil {
-		return rehearsalDocument{}, api.Errorf(api.CodeUnavailable, "server %s no longer leads", c.config.Address)
+	l.waitForRehearsal(waitContext, r.PathValue("id"), knownVerdictCount)
+	if l.term.Err() != nil {
+		return rehearsalDocument{}, api.Errorf(api.CodeUnavailable, "server %s no longer leads", l.config.Address)
 	}
-	return c.describeRehearsal(r.Context(), r.PathValue("id"))
+	return l.describeRehearsal(r.Context(), r.PathValue("id"))
 }
 
 // waitForRehearsal returns once the rehearsal has ended or has more than
 // knownVerdictCount verdicts, or once ctx or the term ends.
-func (c *coordinator) waitForRehearsal(ctx context.Context, id string, knownVerdictCount int) {
-	entry := c.findUnfinished(id)
+func (l *leaderState) waitForRehearsal(ctx context.Context, id string, knownVerdictCount int) {
+	entry := l.findUnfinished(id)
 	if entry == nil {
 		return
 	}
@@ -88,12 +88,12 @@ func (c *coordinator) waitForRehearsal(ctx context.Context, id string, knownVerd
 	for {
 		select {
 		case <-ticker.C:
-			if knownVerdictCount >= entry.scenarioCount || entry.scenarioCount-c.getProgress(id).PendingCount <= knownVerdictCount {
+			if knownVerdictCount >= entry.scenarioCount || entry.scenarioCount-l.getProgress(id).PendingCount <= knownVerdictCount {
 				continue
 			}
 		case <-entry.ended:
 		case <-ctx.Done():
-		case <-c.term.Done():
+		case <-l.term.Done():
 		}
 		return
 	}
@@ -101,14 +101,14 @@ func (c *coordinator) waitForRehearsal(ctx context.Context, id string, knownVerd
 
 // describeRehearsal builds a rehearsal's document. Its final status and its
 // verdicts come from a linearizable read of the ledger, never from the scheduler.
-func (c *coordinator) describeRehearsal(ctx context.Context, id string) (document rehearsalDocument, err error) {
-	progress := c.getProgress(id)
-	err = c.readLedger(ctx, func(view *ledger.View) error {
+func (l *leaderState) describeRehearsal(ctx context.Context, id string) (document rehearsalDocument, err error) {
+	progress := l.getProgress(id)
+	err = l.readLedger(ctx, func(view *ledger.View) error {
 		record, err := readRehearsal(view, id)
 		if err != nil {
 			return err
 		}
-		policy, err := c.readPolicy(view)
+		policy, err := l.readPolicy(view)
 		if err != nil {
 			return err
 		}
@@ -173,21 +173,21 @@ func (r *rehearsalRecord) buildSummary(progress scheduler.Progress, required sce
 	return summary
 }
 
-func (c *coordinator) listRehearsals(r *http.Request) (api.RehearsalList, error) {
+func (l *leaderState) listRehearsals(r *http.Request) (api.RehearsalList, error) {
 	limit, err := parseQuery(r, "limit", strconv.Atoi, 0, maxListLimit)
 	if err != nil {
 		return api.RehearsalList{}, err
 	}
-	return c.summarizeRehearsals(r.Context(), func(view *ledger.View) []ledger.Rehearsal {
+	return l.summarizeRehearsals(r.Context(), func(view *ledger.View) []ledger.Rehearsal {
 		return view.ListRehearsals(r.URL.Query().Get("submitter"), cmp.Or(limit, defaultListLimit))
 	})
 }
 
 // summarizeRehearsals describes the records that selectRecords finds in a linearizable read.
-func (c *coordinator) summarizeRehearsals(ctx context.Context, selectRecords func(*ledger.View) []ledger.Rehearsal) (api.RehearsalList, error) {
+func (l *leaderState) summarizeRehearsals(ctx context.Context, selectRecords func(*ledger.View) []ledger.Rehearsal) (api.RehearsalList, error) {
 	list := api.RehearsalList{Rehearsals: []api.RehearsalSummary{}}
-	err := c.readLedger(ctx, func(view *ledger.View) error {
-		policy, err := c.readPolicy(view)
+	err := l.readLedger(ctx, func(view *ledger.View) error {
+		policy, err := l.readPolicy(view)
 		if err != nil {
 			return err
 		}
@@ -196,7 +196,7 @@ func (c *coordinator) summarizeRehearsals(ctx context.Context, selectRecords fun
 			if err != nil {
 				return err
 			}
-			list.Rehearsals = append(list.Rehearsals, c.summarizeRecord(record, policy.required))
+			list.Rehearsals = append(list.Rehearsals, l.summarizeRecord(record, policy.required))
 		}
 		return nil
 	})
@@ -204,10 +204,10 @@ func (c *coordinator) summarizeRehearsals(ctx context.Context, selectRecords fun
 }
 
 // summarizeRecord locks the scheduler only for an unfinished rehearsal.
-func (c *coordinator) summarizeRecord(record *rehearsalRecord, required scenarioSet) api.RehearsalSummary {
+func (l *leaderState) summarizeRecord(record *rehearsalRecord, required scenarioSet) api.RehearsalSummary {
 	var progress scheduler.Progress
 	if record.Status == ledger.StatusAccepted {
-		progress = c.getProgress(record.ID)
+		progress = l.getProgress(record.ID)
 	}
 	return record.buildSummary(progress, required)
 }

@@ -67,14 +67,14 @@ func (s *rehearsalSearch) matchesRehearsal(record *rehearsalRecord, summary api.
 	return !slices.ContainsFunc(s.words, func(word string) bool { return !strings.Contains(text, word) })
 }
 
-func (c *coordinator) searchRehearsals(r *http.Request) (api.RehearsalList, error) {
+func (l *leaderState) searchRehearsals(r *http.Request) (api.RehearsalList, error) {
 	list := api.RehearsalList{Rehearsals: []api.RehearsalSummary{}}
 	search, err := parseRehearsalSearch(r)
 	if err != nil {
 		return list, err
 	}
-	err = c.readLedger(r.Context(), func(view *ledger.View) error {
-		policy, err := c.readPolicy(view)
+	err = l.readLedger(r.Context(), func(view *ledger.View) error {
+		policy, err := l.readPolicy(view)
 		if err != nil {
 			return err
 		}
@@ -89,7 +89,7 @@ func (c *coordinator) searchRehearsals(r *http.Request) (api.RehearsalList, erro
 			if err != nil {
 				return err
 			}
-			summary := c.summarizeRecord(record, policy.required)
+			summary := l.summarizeRecord(record, policy.required)
 			if search.matchesRehearsal(record, summary) {
 				list.Rehearsals = append(list.Rehearsals, summary)
 			}

@@ -20,13 +20,13 @@ import (
 const maxSaveBatchBytes = 256 << 10
 
 // startSaves writes the results of one step to the ledger, the verdicts in as few commands as possible.
-func (c *coordinator) startSaves(saves []scheduler.Save) {
+func (l *leaderState) startSaves(saves []scheduler.Save) {
 	quarantines, batches := groupSaves(saves)
 	for _, save := range quarantines {
-		c.background.Go(func() { c.saveQuarantine(save) })
+		l.background.Go(func() { l.saveQuarantine(save) })
 	}
 	for _, batch := range batches {
-		c.background.Go(func() { c.saveVerdicts(batch) })
+		l.background.Go(func() { l.saveVerdicts(batch) })
 	}
 }
 
@@ -49,55 +49,55 @@ func groupSaves(saves []scheduler.Save) (quarantines []scheduler.Save, batches [
 
 // confirmSave lets the scheduler acknowledge a result. If the term has ended, the worker
 // reports it to the next leader instead.
-func (c *coordinator) confirmSave(save scheduler.Save, refusal error) {
-	if c.term.Err() == nil {
-		c.updateScheduler(func(time.Time) { c.scheduler.ConfirmSave(save, refusal) })
+func (l *leaderState) confirmSave(save scheduler.Save, refusal error) {
+	if l.term.Err() == nil {
+		l.updateScheduler(func(time.Time) { l.scheduler.ConfirmSave(save, refusal) })
 	}
 }
 
-func (c *coordinator) saveQuarantine(save scheduler.Save) {
+func (l *leaderState) saveQuarantine(save scheduler.Save) {
 	failure := save.Result.GetFailure()
-	c.logger.Error("nondeterministic controller", "controller", failure.GetControllerName(), "digest", failure.GetControllerDigest(), "cause", failure.GetMessage())
-	c.confirmSave(save, c.retryLedger(func(ctx context.Context) error {
-		return c.ledger.QuarantineController(ctx, failure.GetControllerDigest(), failure.GetMessage())
+	l.logger.Error("nondeterministic controller", "controller", failure.GetControllerName(), "digest", failure.GetControllerDigest(), "cause", failure.GetMessage())
+	l.confirmSave(save, l.retryLedger(func(ctx context.Context) error {
+		return l.ledger.QuarantineController(ctx, failure.GetControllerDigest(), failure.GetMessage())
 	}))
 }
 
-func (c *coordinator) saveVerdicts(saves []scheduler.Save) {
+func (l *leaderState) saveVerdicts(saves []scheduler.Save) {
 	validSaves, reports := make([]scheduler.Save, 0, len(saves)), make([]ledger.VerdictReport, 0, len(saves))
 	statistics := make([]verdict.Stats, 0, len(saves))
 	for _, save := range saves {
 		if report, stats, err := buildReport(save); err != nil {
-			c.confirmSave(save, fmt.Errorf("worker %s reported an invalid result: %w", save.Reporter, err))
+			l.confirmSave(save, fmt.Errorf("worker %s reported an invalid result: %w", save.Reporter, err))
 		} else {
 			validSaves, reports, statistics = append(validSaves, save), append(reports, report), append(statistics, stats)
 		}
 	}
-	c.metrics.batchSizes.Observe(float64(len(reports)))
+	l.metrics.batchSizes.Observe(float64(len(reports)))
 	var results []ledger.SaveResult
-	err := c.retryLedger(func(ctx context.Context) (err error) {
-		results, err = c.ledger.SaveVerdicts(ctx, reports)
+	err := l.retryLedger(func(ctx context.Context) (err error) {
+		results, err = l.ledger.SaveVerdicts(ctx, reports)
 		return err
 	})
 	for index, save := range validSaves {
 		switch {
 		case err != nil:
-			c.confirmSave(save, err)
+			l.confirmSave(save, err)
 		case results[index].Refusal != nil:
-			c.confirmSave(save, results[index].Refusal)
+			l.confirmSave(save, results[index].Refusal)
 		default:
-			c.recordOutcome(save, results[index].Outcome, statistics[index])
-			c.confirmSave(save, nil)
+			l.recordOutcome(save, results[index].Outcome, statistics[index])
+			l.confirmSave(save, nil)
 		}
 	}
 }
 
-func (c *coordinator) recordOutcome(save scheduler.Save, outcome ledger.SaveOutcome, stats verdict.Stats) {
+func (l *leaderState) recordOutcome(save scheduler.Save, outcome ledger.SaveOutcome, stats verdict.Stats) {
 	task := save.Result.GetTask()
-	c.metrics.recordResult(task.GetKind(), outcome, stats)
-	c.eventTotals.addStats(stats)
+	l.metrics.recordResult(task.GetKind(), outcome, stats)
+	l.eventTotals.addStats(stats)
 	if outcome == ledger.VerdictMismatch {
-		c.logger.Error("determinism alarm: a result differs from the saved verdict",
+		l.logger.Error("determinism alarm: a result differs from the saved verdict",
 			"change", task.GetChangeDigest(), "snapshot", task.GetSnapshotId(), "scenario", task.GetScenarioDigest(), "worker", save.Reporter)
 	}
 }

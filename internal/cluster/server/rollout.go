@@ -17,17 +17,17 @@ import (
 type interventionCommand = func(ctx context.Context, requestID string, intervention ledger.Intervention) error
 
 // superviseRollouts proposes the stages of all rollouts until the term ends.
-func (c *coordinator) superviseRollouts() {
+func (l *leaderState) superviseRollouts() {
 	supervisor := supervisor.Supervisor{
-		Hub: c.hub, Gate: c.stages, BuiltIn: getBuiltInReferences(), LoadRehearsal: c.loadRolloutRehearsal, OpenPusher: c.openPusher,
+		Hub: l.hub, Gate: l.stages, BuiltIn: getBuiltInReferences(), LoadRehearsal: l.loadRolloutRehearsal, OpenPusher: l.openPusher,
 		ReadPolicy: func(view *ledger.View) (*spec.Policy, error) {
-			policy, err := c.readPolicy(view)
+			policy, err := l.readPolicy(view)
 			return &policy.Policy, err
 		},
 	}
-	c.background.Go(c.stages.run)
-	c.background.Go(c.stages.recheckRollouts)
-	supervisor.Run(c.term)
+	l.background.Go(l.stages.run)
+	l.background.Go(l.stages.recheckRollouts)
+	supervisor.Run(l.term)
 }
 
 func summarizeRollout(view *ledger.View, r *rollout.Rollout) api.RolloutSummary {

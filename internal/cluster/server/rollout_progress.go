@@ -10,8 +10,8 @@ import (
 )
 
 // loadRolloutRehearsal is for supervisor.Supervisor.LoadRehearsal.
-func (c *coordinator) loadRolloutRehearsal(ctx context.Context, r *rollout.Rollout) (change *spec.Change, topology *snapshot.Snapshot, err error) {
-	err = c.ledger.ReadLocal(func(view *ledger.View) error {
+func (l *leaderState) loadRolloutRehearsal(ctx context.Context, r *rollout.Rollout) (change *spec.Change, topology *snapshot.Snapshot, err error) {
+	err = l.ledger.ReadLocal(func(view *ledger.View) error {
 		if _, isStored := view.GetSnapshot(r.Snapshot); !isStored {
 			return nil
 		}
@@ -22,7 +22,7 @@ func (c *coordinator) loadRolloutRehearsal(ctx context.Context, r *rollout.Rollo
 		return err
 	})
 	if err == nil && change != nil {
-		topology, err = c.topologies.getTopology(ctx, r.Snapshot)
+		topology, err = l.topologies.getTopology(ctx, r.Snapshot)
 	}
 	return change, topology, err
 }

@@ -43,11 +43,11 @@ type gateRehearsal struct {
 }
 
 // submitGateRehearsal starts rehearsals of the scenarios that have no verdict yet, and returns their IDs.
-func (c *coordinator) submitGateRehearsal(ctx context.Context, needed gateRehearsal) (ids []string, err error) {
+func (l *leaderState) submitGateRehearsal(ctx context.Context, needed gateRehearsal) (ids []string, err error) {
 	digest := needed.change.Digest()
 	var groups []scenarioSet
-	err = c.readLedger(ctx, func(view *ledger.View) error {
-		policy, err := c.readPolicy(view)
+	err = l.readLedger(ctx, func(view *ledger.View) error {
+		policy, err := l.readPolicy(view)
 		if err != nil {
 			return err
 		}
@@ -72,7 +72,7 @@ func (c *coordinator) submitGateRehearsal(ctx context.Context, needed gateRehear
 			request.Scenarios, key = append(request.Scenarios, required.definition), key+required.Digest
 		}
 		id := fmt.Sprintf("%x", sha256.Sum256([]byte(key)))[:rehearsalIDLength]
-		if err := c.acceptRehearsal(ctx, id, needed.submitter, request); err != nil {
+		if err := l.acceptRehearsal(ctx, id, needed.submitter, request); err != nil {
 			return nil, err
 		}
 		ids = append(ids, id)
@@ -81,13 +81,13 @@ func (c *coordinator) submitGateRehearsal(ctx context.Context, needed gateRehear
 }
 
 // runGateRehearsal is submitGateRehearsal that also waits for the rehearsals to end.
-func (c *coordinator) runGateRehearsal(ctx context.Context, needed gateRehearsal) (ids []string, err error) {
-	ids, err = c.submitGateRehearsal(ctx, needed)
+func (l *leaderState) runGateRehearsal(ctx context.Context, needed gateRehearsal) (ids []string, err error) {
+	ids, err = l.submitGateRehearsal(ctx, needed)
 	for _, id := range ids {
-		c.waitForRehearsal(ctx, id, maxScenarioCount)
+		l.waitForRehearsal(ctx, id, maxScenarioCount)
 	}
-	if c.term.Err() != nil {
-		return ids, api.Errorf(api.CodeUnavailable, "server %s no longer leads", c.config.Address)
+	if l.term.Err() != nil {
+		return ids, api.Errorf(api.CodeUnavailable, "server %s no longer leads", l.config.Address)
 	}
 	return ids, cmp.Or(err, ctx.Err())
 }

@@ -28,44 +28,44 @@ func (s *Server) serveRevert(w http.ResponseWriter, r *http.Request) {
 	case err != nil:
 		writeError(w, err)
 	case needsVerdicts:
-		serveOnLeader(s, (*coordinator).revertWithRehearsal).ServeHTTP(w, r)
+		serveOnLeader(s, (*leaderState).revertWithRehearsal).ServeHTTP(w, r)
 	default:
 		s.serveIntervention(s.ledger.RevertRollout).ServeHTTP(w, r)
 	}
 }
 
-func (c *coordinator) revertWithRehearsal(r *http.Request) (api.Rollout, error) {
+func (l *leaderState) revertWithRehearsal(r *http.Request) (api.Rollout, error) {
 	intervention, err := decodeIntervention(r)
 	if err != nil {
 		return api.Rollout{}, err
 	}
 	requestID := getRequestID(r)
 	// The ledger asks again if the mix has changed during the rehearsal.
-	err = c.attemptRevert(r.Context(), requestID, intervention)
+	err = l.attemptRevert(r.Context(), requestID, intervention)
 	for errors.Is(err, ledger.ErrRevertNeedsVerdicts) {
-		err = c.attemptRevert(r.Context(), requestID, intervention)
+		err = l.attemptRevert(r.Context(), requestID, intervention)
 	}
 	if err != nil {
 		return api.Rollout{}, err
 	}
-	return c.getRollout(r)
+	return l.getRollout(r)
 }
 
 // attemptRevert takes the next turn of the stages, so that they cannot keep invalidating its rehearsal.
-func (c *coordinator) attemptRevert(ctx context.Context, requestID string, intervention ledger.Intervention) error {
-	if err := c.stages.turn.Acquire(ctx, 1); err != nil {
+func (l *leaderState) attemptRevert(ctx context.Context, requestID string, intervention ledger.Intervention) error {
+	if err := l.stages.turn.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer c.stages.turn.Release(1)
-	pinned, err := c.pinMix(ctx, mix.Stage{})
+	defer l.stages.turn.Release(1)
+	pinned, err := l.pinMix(ctx, mix.Stage{})
 	if err != nil {
 		return err
 	}
-	inverse, err := c.invertRollout(ctx, pinned.recordingID, intervention.Rollout)
+	inverse, err := l.invertRollout(ctx, pinned.recordingID, intervention.Rollout)
 	if err != nil {
 		return err
 	}
-	rehearsals, err := c.runGateRehearsal(ctx, gateRehearsal{
+	rehearsals, err := l.runGateRehearsal(ctx, gateRehearsal{
 		change: inverse, snapshotID: pinned.ID, submitter: intervention.Operator, attempt: requestID,
 	})
 	if err != nil {
@@ -75,8 +75,8 @@ func (c *coordinator) attemptRevert(ctx context.Context, requestID string, inter
 		RehearsedMix: ledger.RehearsedMix{Snapshot: pinned.ID, MixRevision: pinned.revision},
 		Change:       inverse.Digest(), BuiltIn: getBuiltInReferences(),
 	}
-	err = c.callLedger(ctx, func(ctx context.Context) error {
-		return c.ledger.RevertRollout(ctx, fmt.Sprint(requestID, intervention.Rehearsed.RehearsedMix), intervention)
+	err = l.callLedger(ctx, func(ctx context.Context) error {
+		return l.ledger.RevertRollout(ctx, fmt.Sprint(requestID, intervention.Rehearsed.RehearsedMix), intervention)
 	})
 	if errors.Is(err, ledger.ErrGateRefused) {
 		for _, id := range rehearsals {
@@ -87,13 +87,13 @@ func (c *coordinator) attemptRevert(ctx context.Context, requestID string, inter
 	return err
 }
 
-func (c *coordinator) invertRollout(ctx context.Context, recordingID, rolloutID string) (inverse *spec.Change, err error) {
-	recording, err := c.topologies.getTopology(ctx, recordingID)
+func (l *leaderState) invertRollout(ctx context.Context, recordingID, rolloutID string) (inverse *spec.Change, err error) {
+	recording, err := l.topologies.getTopology(ctx, recordingID)
 	if err != nil {
 		return nil, err
 	}
-	err = c.readLedger(ctx, func(view *ledger.View) error {
-		policy, policyError := c.readPolicy(view)
+	err = l.readLedger(ctx, func(view *ledger.View) error {
+		policy, policyError := l.readPolicy(view)
 		reverted, err := view.FindRollout(rolloutID)
 		if err = cmp.Or(err, policyError); err == nil {
 			inverse, err = mix.InvertRollout(&recording.Fleet, reverted, view.ListRolloutEdits(rolloutID))
@@ -106,5 +106,5 @@ func (c *coordinator) invertRollout(ctx context.Context, recordingID, rolloutID 
 	if err != nil {
 		return nil, err
 	}
-	return c.sealSecrets(ctx, &recording.Config, inverse)
+	return l.sealSecrets(ctx, &recording.Config, inverse)
 }

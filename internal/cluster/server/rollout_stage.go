@@ -33,7 +33,7 @@ var errStageWithdrawn = errors.New("the stage is no longer proposed")
 // mix on which the others must pass, so without turns a slow rehearsal could be overtaken forever.
 // It implements supervisor.StageGate.
 type stageGate struct {
-	*coordinator
+	*leaderState
 	// turn is held from pinning a mix until the command that its verdicts admit has been decided.
 	turn     *semaphore.Weighted
 	requests chan struct{}
@@ -57,8 +57,8 @@ type stageRequest struct {
 	retryDelay time.Duration
 }
 
-func newStageGate(c *coordinator) *stageGate {
-	return &stageGate{coordinator: c, turn: semaphore.NewWeighted(1), requests: make(chan struct{}, 1)}
+func newStageGate(l *leaderState) *stageGate {
+	return &stageGate{leaderState: l, turn: semaphore.NewWeighted(1), requests: make(chan struct{}, 1)}
 }
 
 // SubmitStage implements supervisor.StageGate.

@@ -29,7 +29,7 @@ const (
 
 // startAttempt gathers what one request to start a rollout needs. Only the ledger decides whether that suffices.
 type startAttempt struct {
-	*coordinator
+	*leaderState
 	request api.RolloutRequest
 	change  *spec.Change
 	// rehearsedEdits are those that the rehearsal's result shows.
@@ -37,20 +37,20 @@ type startAttempt struct {
 	start          ledger.RolloutStart
 }
 
-func (c *coordinator) startRollout(r *http.Request) (api.Rollout, error) {
+func (l *leaderState) startRollout(r *http.Request) (api.Rollout, error) {
 	request, err := decodeBody[api.RolloutRequest](r)
 	if err != nil {
 		return api.Rollout{}, err
 	}
 	ctx, id := r.Context(), getRequestID(r)[:rehearsalIDLength]
-	previous, err := c.describeRollout(ctx, id, false)
+	previous, err := l.describeRollout(ctx, id, false)
 	if err == nil && (previous.Rehearsal != request.Rehearsal || request.DryRun) {
 		return api.Rollout{}, api.Errorf(api.CodeConflict, "the %s was already used for rollout %s", api.RequestIDHeader, id)
 	}
 	if !errors.Is(err, ledger.ErrNotFound) {
 		return previous, err
 	}
-	a, err := c.newStartAttempt(ctx, request)
+	a, err := l.newStartAttempt(ctx, request)
 	if err != nil {
 		return api.Rollout{}, err
 	}
@@ -65,8 +65,8 @@ func (c *coordinator) startRollout(r *http.Request) (api.Rollout, error) {
 	}
 	definition := &a.start.Definition
 	if !request.DryRun {
-		c.logger.Info("rollout started", "rollout", id, "rehearsal", definition.Rehearsal, "snapshot", definition.Snapshot, "caller", definition.StartedBy)
-		return c.describeRollout(ctx, id, false)
+		l.logger.Info("rollout started", "rollout", id, "rehearsal", definition.Rehearsal, "snapshot", definition.Snapshot, "caller", definition.StartedBy)
+		return l.describeRollout(ctx, id, false)
 	}
 	return api.Rollout{Stages: []api.RolloutStage{}, RolloutSummary: api.RolloutSummary{
 		Direction: api.DirectionForward, Rehearsal: request.Rehearsal, Change: definition.ChangeDigest, ChangeName: definition.ChangeName,
@@ -75,10 +75,10 @@ func (c *coordinator) startRollout(r *http.Request) (api.Rollout, error) {
 }
 
 // newStartAttempt reads a passed rehearsal, and refuses any other.
-func (c *coordinator) newStartAttempt(ctx context.Context, request api.RolloutRequest) (*startAttempt, error) {
-	a := &startAttempt{coordinator: c, request: request}
+func (l *leaderState) newStartAttempt(ctx context.Context, request api.RolloutRequest) (*startAttempt, error) {
+	a := &startAttempt{leaderState: l, request: request}
 	var record *rehearsalRecord
-	err := c.readLedger(ctx, func(view *ledger.View) (err error) {
+	err := l.readLedger(ctx, func(view *ledger.View) (err error) {
 		record, err = readRehearsal(view, request.Rehearsal)
 		if err == nil {
 			a.change, err = record.decodeChange()
@@ -95,7 +95,7 @@ func (c *coordinator) newStartAttempt(ctx context.Context, request api.RolloutRe
 	if err != nil {
 		return nil, err
 	}
-	rehearsed, err := c.topologies.getTopology(ctx, record.Snapshot)
+	rehearsed, err := l.topologies.getTopology(ctx, record.Snapshot)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +104,7 @@ func (c *coordinator) newStartAttempt(ctx context.Context, request api.RolloutRe
 		return nil, api.Errorf(api.CodeGateRefused, "rehearsal %s has verdicts of model version %d; rehearse its change again",
 			record.ID, rehearsed.Manifest.ModelVersion)
 	}
-	a.rehearsedEdits, err = c.resolveEdits(ctx, rehearsed, a.change)
+	a.rehearsedEdits, err = l.resolveEdits(ctx, rehearsed, a.change)
 	a.start = ledger.RolloutStart{
 		Definition: rollout.Definition{Rehearsal: record.ID, ChangeDigest: record.Change},
 		BuiltIn:    getBuiltInReferences(), Supersede: request.Supersede,
@@ -247,7 +247,7 @@ func (a *startAttempt) listApprovalReasons(view *ledger.View, recording *rollout
 	return err
 }
 
-func (c *coordinator) approveRehearsal(r *http.Request) (api.Approval, error) {
+func (l *leaderState) approveRehearsal(r *http.Request) (api.Approval, error) {
 	request, err := decodeBody[api.ApprovalRequest](r)
 	if err != nil {
 		return api.Approval{}, err
@@ -255,13 +255,13 @@ func (c *coordinator) approveRehearsal(r *http.Request) (api.Approval, error) {
 	if strings.TrimSpace(request.Reason) == "" || len(request.Reason) > maxReasonBytes {
 		return api.Approval{}, api.Errorf(api.CodeInvalidInput, "reason must have 1 to %d bytes", maxReasonBytes)
 	}
-	a, err := c.newStartAttempt(r.Context(), api.RolloutRequest{Rehearsal: r.PathValue("id")})
+	a, err := l.newStartAttempt(r.Context(), api.RolloutRequest{Rehearsal: r.PathValue("id")})
 	if err != nil {
 		return api.Approval{}, err
 	}
 	recording, err := a.resolveStart(r.Context())
 	if err == nil {
-		err = c.readLedger(r.Context(), func(view *ledger.View) error { return a.listApprovalReasons(view, recording) })
+		err = l.readLedger(r.Context(), func(view *ledger.View) error { return a.listApprovalReasons(view, recording) })
 	}
 	if err != nil {
 		return api.Approval{}, err
@@ -270,8 +270,8 @@ func (c *coordinator) approveRehearsal(r *http.Request) (api.Approval, error) {
 		Rehearsal: a.request.Rehearsal, Reason: request.Reason, ApprovedBy: getCaller(r).Name,
 		ExpiresAt: time.Now().Add(approvalLifetime).UTC(), DriftedServices: slices.Sorted(maps.Keys(a.start.Drift)),
 	}
-	err = c.callLedger(r.Context(), func(ctx context.Context) (err error) {
-		approval, err = c.ledger.ApproveChange(ctx, getRequestID(r), a.start.ApprovalKey, approval)
+	err = l.callLedger(r.Context(), func(ctx context.Context) (err error) {
+		approval, err = l.ledger.ApproveChange(ctx, getRequestID(r), a.start.ApprovalKey, approval)
 		return err
 	})
 	return api.Approval(approval), err

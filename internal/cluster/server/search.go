@@ -131,17 +131,17 @@ func convertTimeLimit(seconds float64) (time.Duration, error) {
 }
 
 // newSearchRunner returns a runner whose tasks the workers execute on target, at batch priority.
-func (c *coordinator) newSearchRunner(caller string, target *snapshot.Snapshot) search.Runner {
+func (l *leaderState) newSearchRunner(caller string, target *snapshot.Snapshot) search.Runner {
 	// minCoreCount leaves work for workers that connect later, and maxCoreCount bounds the leader's queue.
 	const minCoreCount, maxCoreCount = 16, 256
-	coreCount := readScheduler(c, (*scheduler.Scheduler).CountCores)
+	coreCount := readScheduler(l, (*scheduler.Scheduler).CountCores)
 	runTask := func(ctx context.Context, task search.Task) (result search.Result, err error) {
 		analysis, err := encodeSearchTask(target, task)
 		if err != nil {
 			return result, err
 		}
-		analysis.ID, analysis.Caller = fmt.Sprint("search-", c.lastAnalysisID.Add(1)), caller
-		output, err := c.requestAnalysis(ctx, analysis)
+		analysis.ID, analysis.Caller = fmt.Sprint("search-", l.lastAnalysisID.Add(1)), caller
+		output, err := l.requestAnalysis(ctx, analysis)
 		if err != nil {
 			return result, err
 		}

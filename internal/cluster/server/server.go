@@ -74,9 +74,9 @@ type Server struct {
 	differences      differenceCache
 	// policy caches the revision that was decoded last.
 	policy atomic.Pointer[decodedPolicy]
-	// coordinator is nil unless this server leads.
-	coordinator atomic.Pointer[coordinator]
-	// leaderChanges fires when the known leader or the coordinator may have changed.
+	// leaderState is nil unless this server leads.
+	leaderState atomic.Pointer[leaderState]
+	// leaderChanges fires when the known leader or the leaderState may have changed.
 	leaderChanges broadcast
 	// draining is closed when shutdown begins.
 	draining <-chan struct{}

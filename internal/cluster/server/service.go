@@ -12,8 +12,8 @@ import (
 
 const maxServiceChangeCount = 100
 
-func (c *coordinator) listServices(r *http.Request) (list api.ServiceList, err error) {
-	fleet, recording, err := c.readCurrentFleet(r.Context())
+func (l *leaderState) listServices(r *http.Request) (list api.ServiceList, err error) {
+	fleet, recording, err := l.readCurrentFleet(r.Context())
 	if err != nil {
 		return list, err
 	}
@@ -26,8 +26,8 @@ func (c *coordinator) listServices(r *http.Request) (list api.ServiceList, err e
 	return list, nil
 }
 
-func (c *coordinator) getService(r *http.Request) (api.Service, error) {
-	fleet, recording, err := c.readCurrentFleet(r.Context())
+func (l *leaderState) getService(r *http.Request) (api.Service, error) {
+	fleet, recording, err := l.readCurrentFleet(r.Context())
 	if err != nil {
 		return api.Service{}, err
 	}
@@ -52,10 +52,10 @@ func (c *coordinator) getService(r *http.Request) (api.Service, error) {
 		slices.SortStableFunc(calls, func(a, b api.ServiceCall) int { return cmp.Compare(b.Share, a.Share) })
 	}
 	service.ServiceSummary = api.ServiceSummary{Name: name, HostCount: len(recording.ListMembers(name)), CallerCount: len(service.Callers)}
-	err = c.ledger.ReadLocal(func(view *ledger.View) error {
+	err = l.ledger.ReadLocal(func(view *ledger.View) error {
 		for id, edit := range view.ScanServiceEdits(name) {
 			pushed, _ := view.GetRollout(id)
-			change := api.ServiceChange{RolloutSummary: summarizeRollout(view, &pushed), Edits: c.describeRolloutEdits(edit)}
+			change := api.ServiceChange{RolloutSummary: summarizeRollout(view, &pushed), Edits: l.describeRolloutEdits(edit)}
 			service.Changes = append(service.Changes, change)
 			if len(service.Changes) == maxServiceChangeCount {
 				break

@@ -19,7 +19,7 @@ const recentWriteAge = 100 * time.Millisecond
 
 var errSessionSuperseded = errors.New("the worker opened another session")
 
-// workerSession is the leader's side of one worker's session. The coordinator's mutex guards it.
+// workerSession is the leader's side of one worker's session. The leaderState's mutex guards it.
 type workerSession struct {
 	conn *link.Conn
 	// flushedAt is the time of the last step that caused a write.
@@ -48,14 +48,14 @@ func (s *Server) serveWorkerChunks(w http.ResponseWriter, r *http.Request) {
 // serveWorker serves a worker's session if this server leads, and otherwise redirects the worker.
 func (s *Server) serveWorker(w http.ResponseWriter, r *http.Request) {
 	// The wait for an election precedes the upgrade, after which the worker's timeout is shorter.
-	c, leader := s.findLeaderExcept(r.Context(), r.URL.Query().Get(workerlink.UnreachableParameter))
+	l, leader := s.findLeaderExcept(r.Context(), r.URL.Query().Get(workerlink.UnreachableParameter))
 	conn, err := link.AcceptHTTP(w, r, workerlink.LeaderSessionConfig)
 	if err != nil {
 		writeError(w, api.Errorf(api.CodeInvalidInput, "%v", err))
 		return
 	}
-	if c != nil {
-		go c.serveSession(conn) // Returning frees the request and the write buffers of net/http.
+	if l != nil {
+		go l.serveSession(conn) // Returning frees the request and the write buffers of net/http.
 		return
 	}
 	// The worker treats a lost Redirect as one without an address.
@@ -69,22 +69,22 @@ func (s *Server) serveWorker(w http.ResponseWriter, r *http.Request) {
 }
 
 // serveSession returns when the session or the term has ended.
-func (c *coordinator) serveSession(conn *link.Conn) {
+func (l *leaderState) serveSession(conn *link.Conn) {
 	defer conn.Close()
-	defer context.AfterFunc(c.term, conn.Close)()
-	id := scheduler.SessionID(c.lastSessionID.Add(1))
-	c.enqueueInput(func(time.Time) { c.sessions[id] = &workerSession{conn: conn} })
-	address, err := c.receiveRequests(id, conn)
-	c.updateScheduler(func(time.Time) {
-		delete(c.sessions, id)
-		c.scheduler.CloseSession(id)
+	defer context.AfterFunc(l.term, conn.Close)()
+	id := scheduler.SessionID(l.lastSessionID.Add(1))
+	l.enqueueInput(func(time.Time) { l.sessions[id] = &workerSession{conn: conn} })
+	address, err := l.receiveRequests(id, conn)
+	l.updateScheduler(func(time.Time) {
+		delete(l.sessions, id)
+		l.scheduler.CloseSession(id)
 	})
-	c.seenWorkers.RecordSeen(time.Now(), address)
-	c.logger.Info("worker disconnected", "worker", address, "cause", err)
+	l.seenWorkers.RecordSeen(time.Now(), address)
+	l.logger.Info("worker disconnected", "worker", address, "cause", err)
 }
 
 // receiveRequests feeds the scheduler until the link fails, and returns the worker's address.
-func (c *coordinator) receiveRequests(id scheduler.SessionID, conn *link.Conn) (address string, err error) {
+func (l *leaderState) receiveRequests(id scheduler.SessionID, conn *link.Conn) (address string, err error) {
 	for {
 		request := &twinv1.SessionRequest{}
 		if err := conn.ReceiveMessage(request); err != nil {
@@ -95,18 +95,18 @@ func (c *coordinator) receiveRequests(id scheduler.SessionID, conn *link.Conn) (
 			if address == "" {
 				return "", errors.New("the first message of a session must be a heartbeat with an address")
 			}
-			c.logger.Info("worker connected", "worker", address, "cores", request.GetHeartbeat().GetCores())
+			l.logger.Info("worker connected", "worker", address, "cores", request.GetHeartbeat().GetCores())
 		}
 		switch message := request.GetMessage().(type) {
 		case *twinv1.SessionRequest_Heartbeat:
 			// This requests no step, so the acknowledgments of a whole tick are sent together.
-			c.enqueueInput(func(now time.Time) { c.scheduler.ReceiveHeartbeat(now, id, message.Heartbeat) })
+			l.enqueueInput(func(now time.Time) { l.scheduler.ReceiveHeartbeat(now, id, message.Heartbeat) })
 		case *twinv1.SessionRequest_Result:
-			c.updateScheduler(func(now time.Time) { c.scheduler.ReceiveResult(now, id, message.Result) })
+			l.updateScheduler(func(now time.Time) { l.scheduler.ReceiveResult(now, id, message.Result) })
 		case *twinv1.SessionRequest_RunRequests:
-			c.updateScheduler(func(now time.Time) { c.scheduler.ReceiveRunRequests(now, id, message.RunRequests) })
+			l.updateScheduler(func(now time.Time) { l.scheduler.ReceiveRunRequests(now, id, message.RunRequests) })
 		default:
-			c.enqueueInput(func(now time.Time) { c.scheduler.ReceiveKeepAlive(now, id) })
+			l.enqueueInput(func(now time.Time) { l.scheduler.ReceiveKeepAlive(now, id) })
 		}
 	}
 }
@@ -117,10 +117,10 @@ func (s *workerSession) canDelay(now time.Time, response *twinv1.SessionResponse
 }
 
 // sendMessages gives each worker its messages of one step in at most one write. It needs c.mutex.
-func (c *coordinator) sendMessages(now time.Time, messages []scheduler.Message) {
+func (l *leaderState) sendMessages(now time.Time, messages []scheduler.Message) {
 	var dueSessions []*workerSession
 	for _, message := range messages {
-		session := c.sessions[message.Session]
+		session := l.sessions[message.Session]
 		if session == nil {
 			continue
 		}

@@ -54,13 +54,13 @@ func (s *Server) serveChunk(w http.ResponseWriter, r *http.Request) {
 }
 
 // announceSnapshot makes the workers download a snapshot's chunks as they are uploaded.
-func (c *coordinator) announceSnapshot(r *http.Request) (struct{}, error) {
+func (l *leaderState) announceSnapshot(r *http.Request) (struct{}, error) {
 	request, err := decodeBody[api.SnapshotRequest](r)
 	if err == nil {
 		err = blobstore.CheckDigests(request.ID)
 	}
 	if err == nil {
-		c.updateScheduler(func(time.Time) { c.scheduler.StartDownloads(request.ID) })
+		l.updateScheduler(func(time.Time) { l.scheduler.StartDownloads(request.ID) })
 	}
 	return struct{}{}, err
 }

@@ -32,8 +32,8 @@ func (s *Server) checkReadiness(r *http.Request) (health, error) {
 // serveStatus answers also without a leader, with the state of the replicas.
 func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
 	status := api.Status{Workers: []api.Worker{}}
-	if c, leader := s.findLeader(r.Context()); c != nil {
-		status = readScheduler(c, (*scheduler.Scheduler).GetStatus)
+	if l, leader := s.findLeader(r.Context()); l != nil {
+		status = readScheduler(l, (*scheduler.Scheduler).GetStatus)
 		status.Leader, status.LeaderCPUSeconds = s.config.Address, cpumeter.ReadProcessTime().Seconds()
 	} else if err := s.forwardRequest(w, r, leader); err != nil {
 		status.Error = api.ConvertError(err)

@@ -41,7 +41,7 @@ type submission struct {
 	isSealed bool
 }
 
-func (c *coordinator) submitRehearsal(r *http.Request) (rehearsalDocument, error) {
+func (l *leaderState) submitRehearsal(r *http.Request) (rehearsalDocument, error) {
 	request, err := decodeBody[api.RehearsalRequest](r)
 	if err != nil {
 		return rehearsalDocument{}, err
@@ -53,67 +53,67 @@ func (c *coordinator) submitRehearsal(r *http.Request) (rehearsalDocument, error
 		return rehearsalDocument{}, err
 	}
 	id := getRequestID(r)[:rehearsalIDLength]
-	if err := c.acceptNormalizedRehearsal(r.Context(), id, getCaller(r).Name, submission{RehearsalRequest: request}); err != nil {
+	if err := l.acceptNormalizedRehearsal(r.Context(), id, getCaller(r).Name, submission{RehearsalRequest: request}); err != nil {
 		return rehearsalDocument{}, err
 	}
-	return c.describeRehearsal(r.Context(), id)
+	return l.describeRehearsal(r.Context(), id)
 }
 
 // acceptRehearsal is acceptNormalizedRehearsal for a request that the server itself makes.
-func (c *coordinator) acceptRehearsal(ctx context.Context, id, submitter string, request api.RehearsalRequest) error {
+func (l *leaderState) acceptRehearsal(ctx context.Context, id, submitter string, request api.RehearsalRequest) error {
 	if err := normalizeRequest(&request); err != nil {
 		return err
 	}
-	return c.acceptNormalizedRehearsal(ctx, id, submitter, submission{RehearsalRequest: request, isSealed: true})
+	return l.acceptNormalizedRehearsal(ctx, id, submitter, submission{RehearsalRequest: request, isSealed: true})
 }
 
 // acceptNormalizedRehearsal validates and admits a normalized request, and records it in the ledger
 // under id. It is idempotent by id.
-func (c *coordinator) acceptNormalizedRehearsal(ctx context.Context, id, submitter string, request submission) error {
+func (l *leaderState) acceptNormalizedRehearsal(ctx context.Context, id, submitter string, request submission) error {
 	var target api.Snapshot
 	var policy *decodedPolicy
 	var previous ledger.Rehearsal
 	var isRetry bool
-	err := c.readLedger(ctx, func(view *ledger.View) (err error) {
+	err := l.readLedger(ctx, func(view *ledger.View) (err error) {
 		if previous, isRetry = view.GetRehearsal(id); isRetry {
 			return checkSameRequest(previous, request.RehearsalRequest)
 		}
 		if target, err = findSnapshot(view, request.Snapshot); err != nil {
 			return err
 		}
-		policy, err = c.readPolicy(view)
+		policy, err = l.readPolicy(view)
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	if isRetry {
-		return c.loadRehearsal(id)
+		return l.loadRehearsal(id)
 	}
 	// Admission precedes validation, so that a refusal costs almost nothing.
-	err = readScheduler(c, func(s *scheduler.Scheduler) error { return s.Reserve(submitter, request.Priority) })
+	err = readScheduler(l, func(s *scheduler.Scheduler) error { return s.Reserve(submitter, request.Priority) })
 	if err != nil {
 		return err
 	}
-	defer c.updateScheduler(func(time.Time) { c.scheduler.Release(submitter, request.Priority) })
-	target, err = c.selectRehearsedSnapshot(ctx, request.Snapshot, target)
+	defer l.updateScheduler(func(time.Time) { l.scheduler.Release(submitter, request.Priority) })
+	target, err = l.selectRehearsedSnapshot(ctx, request.Snapshot, target)
 	if err != nil {
 		return err
 	}
-	record, err := c.buildRehearsal(ctx, request, target, policy)
+	record, err := l.buildRehearsal(ctx, request, target, policy)
 	if err != nil {
 		return err
 	}
 	record.ID, record.Submitter = id, submitter
-	err = c.callLedger(ctx, func(ctx context.Context) error {
-		accepted, err := c.ledger.AcceptRehearsal(ctx, id, record)
+	err = l.callLedger(ctx, func(ctx context.Context) error {
+		accepted, err := l.ledger.AcceptRehearsal(ctx, id, record)
 		return cmp.Or(err, checkSameRequest(accepted, request.RehearsalRequest))
 	})
 	if err != nil {
 		return err
 	}
-	c.logger.Info("rehearsal accepted", "rehearsal", id, "submitter", submitter, "change", record.Change, "snapshot", record.Snapshot)
-	return c.loadRehearsal(id)
+	l.logger.Info("rehearsal accepted", "rehearsal", id, "submitter", submitter, "change", record.Change, "snapshot", record.Snapshot)
+	return l.loadRehearsal(id)
 }
 
 // computeRequestDigest identifies the content of a normalized request.

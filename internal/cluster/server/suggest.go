@@ -9,19 +9,19 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-func (c *coordinator) startSuggestions(r *http.Request) (api.Suggestions, error) {
+func (l *leaderState) startSuggestions(r *http.Request) (api.Suggestions, error) {
 	request, err := decodeBody[api.SuggestRequest](r)
 	if err != nil {
 		return api.Suggestions{}, err
 	}
-	options, err := c.readSuggestOptions(r)
+	options, err := l.readSuggestOptions(r)
 	if err == nil {
 		options.TimeLimit, err = convertTimeLimit(request.TimeLimitSeconds)
 	}
 	if err != nil {
 		return api.Suggestions{}, err
 	}
-	err = c.readLedger(r.Context(), func(view *ledger.View) error {
+	err = l.readLedger(r.Context(), func(view *ledger.View) error {
 		target, err := findSnapshot(view, options.Rehearsal.Snapshot)
 		if err != nil {
 			return err
@@ -31,21 +31,21 @@ func (c *coordinator) startSuggestions(r *http.Request) (api.Suggestions, error)
 	if err != nil {
 		return api.Suggestions{}, err
 	}
-	cached, err := c.topologies.getEntry(r.Context(), options.Rehearsal.Snapshot)
+	cached, err := l.topologies.getEntry(r.Context(), options.Rehearsal.Snapshot)
 	if err != nil {
 		return api.Suggestions{}, err
 	}
 	caller, initial := getCaller(r).Name, search.NewSuggestions(options.Rehearsal)
-	return c.suggestions.startSearch(initial.Rehearsal, caller, initial, func(onProgress func(api.Suggestions)) (api.Suggestions, bool) {
+	return l.suggestions.startSearch(initial.Rehearsal, caller, initial, func(onProgress func(api.Suggestions)) (api.Suggestions, bool) {
 		options.OnProgress = onProgress
-		document := search.Suggest(c.term, c.newSearchRunner(caller, cached.topology), options)
+		document := search.Suggest(l.term, l.newSearchRunner(caller, cached.topology), options)
 		return document, document.Status == api.SearchComplete
 	})
 }
 
 // readSuggestOptions returns the result and the input of the rehearsal that r names.
-func (c *coordinator) readSuggestOptions(r *http.Request) (options search.SuggestOptions, err error) {
-	document, err := c.describeRehearsal(r.Context(), r.PathValue("id"))
+func (l *leaderState) readSuggestOptions(r *http.Request) (options search.SuggestOptions, err error) {
+	document, err := l.describeRehearsal(r.Context(), r.PathValue("id"))
 	if err != nil {
 		return options, err
 	}
@@ -59,16 +59,16 @@ func (c *coordinator) readSuggestOptions(r *http.Request) (options search.Sugges
 	if status := options.Rehearsal.Status; status != api.StatusPass && status != api.StatusFail {
 		return options, api.Errorf(api.CodeConflict, "rehearsal %s is %s; suggestions need all of its verdicts", options.Rehearsal.ID, status)
 	}
-	input, err := c.getRehearsalInput(r)
+	input, err := l.getRehearsalInput(r)
 	options.Change, options.Scenarios = &input.Change, input.Scenarios
 	return options, err
 }
 
-func (c *coordinator) getSuggestions(r *http.Request) (api.Suggestions, error) {
+func (l *leaderState) getSuggestions(r *http.Request) (api.Suggestions, error) {
 	id := r.PathValue("id")
-	stored := c.suggestions.findSearch(func(document *api.Suggestions) bool { return document.Rehearsal == id })
+	stored := l.suggestions.findSearch(func(document *api.Suggestions) bool { return document.Rehearsal == id })
 	if stored == nil {
 		return api.Suggestions{}, api.Errorf(api.CodeNotFound, "the current leader has no suggestions for rehearsal %.80q; request them with `twin suggest`", id)
 	}
-	return stored.waitForDocument(c.term, r)
+	return stored.waitForDocument(l.term, r)
 }

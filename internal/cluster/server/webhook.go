@@ -31,55 +31,55 @@ type Webhook struct {
 }
 
 // runWebhook delivers each notification at least once, until the term ends. The ledger keeps the position.
-func (c *coordinator) runWebhook() {
-	if c.config.Webhook.URL == "" {
+func (l *leaderState) runWebhook() {
+	if l.config.Webhook.URL == "" {
 		return
 	}
-	changed, unsubscribe := c.ledger.Subscribe(ledger.TableHistory, ledger.TableRehearsals)
+	changed, unsubscribe := l.ledger.Subscribe(ledger.TableHistory, ledger.TableRehearsals)
 	defer unsubscribe()
-	for retryDelay := minWebhookRetryDelay; c.term.Err() == nil; {
-		isIdle, err := c.deliverNextMessage()
+	for retryDelay := minWebhookRetryDelay; l.term.Err() == nil; {
+		isIdle, err := l.deliverNextMessage()
 		wake, retry := changed, (<-chan time.Time)(nil)
 		if err == nil {
 			retryDelay = minWebhookRetryDelay
-		} else if c.term.Err() == nil {
-			c.logger.Warn("cannot deliver a webhook message", "error", err, "retry_delay", retryDelay.String())
+		} else if l.term.Err() == nil {
+			l.logger.Warn("cannot deliver a webhook message", "error", err, "retry_delay", retryDelay.String())
 			wake, retry, retryDelay = nil, time.After(retryDelay), min(2*retryDelay, maxWebhookRetryDelay)
 		}
 		if err == nil && !isIdle {
 			continue
 		}
 		select {
-		case <-c.term.Done():
+		case <-l.term.Done():
 		case <-wake:
 		case <-retry:
 		}
 	}
 }
 
-func (c *coordinator) deliverNextMessage() (isIdle bool, err error) {
+func (l *leaderState) deliverNextMessage() (isIdle bool, err error) {
 	var cursor ledger.NotificationCursor
 	var message *api.WebhookMessage
-	err = c.ledger.ReadLocal(func(view *ledger.View) (err error) {
+	err = l.ledger.ReadLocal(func(view *ledger.View) (err error) {
 		saved, isSaved := view.GetNotificationCursor()
 		cursor = saved
-		message, err = c.takeNextMessage(view, &cursor)
+		message, err = l.takeNextMessage(view, &cursor)
 		// The migration of an older ledger adds past events, which are no news.
 		isIdle = isSaved && cursor == saved || !view.HasCurrentConfig()
 		return err
 	})
 	if err == nil && message != nil {
-		err = c.postMessage(message)
+		err = l.postMessage(message)
 	}
 	if err != nil || isIdle {
 		return isIdle, err
 	}
-	return false, c.callLedger(c.term, func(ctx context.Context) error { return c.ledger.SaveNotificationCursor(ctx, cursor) })
+	return false, l.callLedger(l.term, func(ctx context.Context) error { return l.ledger.SaveNotificationCursor(ctx, cursor) })
 }
 
 // takeNextMessage prefers the history, so that a halt does not wait behind a burst of rehearsals.
 // It skips the rehearsals of stages.
-func (c *coordinator) takeNextMessage(view *ledger.View, cursor *ledger.NotificationCursor) (*api.WebhookMessage, error) {
+func (l *leaderState) takeNextMessage(view *ledger.View, cursor *ledger.NotificationCursor) (*api.WebhookMessage, error) {
 	if stored, found := view.TakeNextEvent(cursor); found {
 		event := convertEvent(stored)
 		text := fmt.Sprintf("%s by %s", event.Action, event.Actor)
@@ -98,7 +98,7 @@ func (c *coordinator) takeNextMessage(view *ledger.View, cursor *ledger.Notifica
 	if err != nil {
 		return nil, err
 	}
-	policy, err := c.readPolicy(view)
+	policy, err := l.readPolicy(view)
 	if err != nil {
 		return nil, err
 	}
@@ -110,17 +110,17 @@ func (c *coordinator) takeNextMessage(view *ledger.View, cursor *ledger.Notifica
 }
 
 // postMessage drops a message that the receiver rejects as such, because it would block all later ones.
-func (c *coordinator) postMessage(message *api.WebhookMessage) error {
-	ctx, cancel := context.WithTimeout(c.term, webhookTimeout)
+func (l *leaderState) postMessage(message *api.WebhookMessage) error {
+	ctx, cancel := context.WithTimeout(l.term, webhookTimeout)
 	defer cancel()
 	body, encodeError := json.Marshal(message)
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.config.Webhook.URL, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, l.config.Webhook.URL, bytes.NewReader(body))
 	if err = cmp.Or(encodeError, err); err != nil {
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	if c.config.Webhook.Secret != "" {
-		signature := hmac.New(sha256.New, []byte(c.config.Webhook.Secret))
+	if l.config.Webhook.Secret != "" {
+		signature := hmac.New(sha256.New, []byte(l.config.Webhook.Secret))
 		signature.Write(body)
 		request.Header.Set(api.WebhookSignatureHeader, fmt.Sprintf("sha256=%x", signature.Sum(nil)))
 	}
@@ -132,7 +132,7 @@ func (c *coordinator) postMessage(message *api.WebhookMessage) error {
 	defer response.Body.Close()
 	switch status := response.StatusCode; {
 	case status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge || status == http.StatusUnprocessableEntity:
-		c.logger.Warn("the webhook's receiver rejected a message", "message", message.ID, "status", status)
+		l.logger.Warn("the webhook's receiver rejected a message", "message", message.ID, "status", status)
 	case status >= http.StatusMultipleChoices:
 		return fmt.Errorf("the receiver answered message %s with status %d", message.ID, status)
 	}

@@ -14,8 +14,8 @@ const (
 	workerAddressesInterval = 2 * time.Second
 )
 
-func (c *coordinator) listWorkerAddresses(*http.Request) (addresses []string, err error) {
-	for _, worker := range readScheduler(c, (*scheduler.Scheduler).GetStatus).Workers {
+func (l *leaderState) listWorkerAddresses(*http.Request) (addresses []string, err error) {
+	for _, worker := range readScheduler(l, (*scheduler.Scheduler).GetStatus).Workers {
 		addresses = append(addresses, worker.Address)
 	}
 	return addresses, nil

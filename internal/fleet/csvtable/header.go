@@ -71,7 +71,8 @@ func (h *Header) parseRow(row []byte, keyColumns []string) bool {
 		}
 		namedCount := 0
 		for i := range columns {
-			if columns[i] = strings.TrimSpace(columns[i]); columns[i] != "" {
+			columns[i] = strings.TrimSpace(columns[i])
+			if columns[i] != "" {
 				namedCount++
 			}
 		}

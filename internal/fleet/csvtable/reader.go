@@ -114,7 +114,8 @@ func (r *Reader) appendFromSource(data []byte) ([]byte, error) {
 	for len(data) < limit && !r.isAtEnd {
 		count, err := r.source.Read(data[len(data):limit])
 		data = data[:len(data)+count]
-		if r.isAtEnd = errors.Is(err, io.EOF); err != nil && !r.isAtEnd {
+		r.isAtEnd = errors.Is(err, io.EOF)
+		if err != nil && !r.isAtEnd {
 			return nil, err
 		}
 	}

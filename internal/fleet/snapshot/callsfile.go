@@ -68,7 +68,8 @@ func (p *callParser) addRow(line int, record csvtable.Record) error {
 		return fmt.Errorf("the fleet has more than %d calls", MaxCallCount)
 	}
 	if call.Kind != CallBoot {
-		if p.shareSums[call.Callee] += call.Share; p.shareSums[call.Callee] > maxShareSum {
+		p.shareSums[call.Callee] += call.Share
+		if p.shareSums[call.Callee] > maxShareSum {
 			return fmt.Errorf("the shares of calls to %q sum to %v with this row; the maximum is 1", calleeName, p.shareSums[call.Callee])
 		}
 	}

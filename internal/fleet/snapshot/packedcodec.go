@@ -53,7 +53,8 @@ type recordWriter struct {
 // writeBits writes at most 32 bits.
 func (w *recordWriter) writeBits(value, bitCount uint) {
 	w.pending |= uint64(value) << w.pendingBitCount
-	if w.pendingBitCount += bitCount; w.pendingBitCount >= 32 {
+	w.pendingBitCount += bitCount
+	if w.pendingBitCount >= 32 {
 		w.data = binary.LittleEndian.AppendUint32(w.data, uint32(w.pending))
 		w.pending, w.pendingBitCount = w.pending>>32, w.pendingBitCount-32
 	}
@@ -151,7 +152,8 @@ func splitBits(word uint64, bitCount uint) (field uint, rest uint64) {
 // decode reads the header at the start of record, and returns the bit positions of the parts that follow.
 func (h *recordHeader) decode(record []byte, sampleCount int) (summariesPosition, slotsPosition uint) {
 	hasScale, word := splitBits(loadBits(record, 0), 1)
-	if h.scale = 1; hasScale == 1 {
+	h.scale = 1
+	if hasScale == 1 {
 		h.scale, word = splitBits(word, valueFieldBits)
 	}
 	h.minBase, word = splitBits(word, valueFieldBits)

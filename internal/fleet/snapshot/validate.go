@@ -157,7 +157,8 @@ func (f *Fleet) validateCalls() error {
 		if call.Kind == CallBoot {
 			continue // the share of a boot call is a cost per boot, not a part of the recorded demand
 		}
-		if shareSums[call.Callee] += call.Share; shareSums[call.Callee] > spec.One {
+		shareSums[call.Callee] += call.Share
+		if shareSums[call.Callee] > spec.One {
 			return fmt.Errorf("the shares of calls to service %q sum to more than 1", f.Services[call.Callee].Name)
 		}
 	}

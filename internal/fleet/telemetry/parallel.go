@@ -35,7 +35,8 @@ func (q *partQueue) claimNext(ctx context.Context, source recordSource) (part in
 	}
 	q.partCount++
 	q.failedPart = q.partCount
-	if q.err = ctx.Err(); q.err == nil {
+	q.err = ctx.Err()
+	if q.err == nil {
 		q.err = source.claimPart()
 	}
 	return q.partCount, q.err == nil

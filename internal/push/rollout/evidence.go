@@ -40,7 +40,7 @@ type assessment struct {
 
 // evidenceBuilder converts the reports of hosts to the input of health.JudgeStage.
 type evidenceBuilder struct {
-	*census
+	*hostInventory
 	stage health.Stage
 	now   controller.Millis
 	// A report of a survey before answeredAt is out of date.
@@ -50,7 +50,7 @@ type evidenceBuilder struct {
 }
 
 // listWatchedServices returns the services with a listed host, and their hard callers.
-func (c *census) listWatchedServices() (watched []*serviceCensus) {
+func (c *hostInventory) listWatchedServices() (watched []*serviceInventory) {
 	isCaller := map[string]bool{}
 	for _, service := range c.services {
 		if service.hasListedHost {
@@ -68,7 +68,7 @@ func (c *census) listWatchedServices() (watched []*serviceCensus) {
 }
 
 // findOldestAnswer returns the time of the latest survey that all connected hosts of watched have answered.
-func (c *census) findOldestAnswer(watched []*serviceCensus) controller.Millis {
+func (c *hostInventory) findOldestAnswer(watched []*serviceInventory) controller.Millis {
 	oldest := controller.Millis(math.MaxInt64)
 	for _, service := range watched {
 		for index := range service.hosts {
@@ -81,7 +81,7 @@ func (c *census) findOldestAnswer(watched []*serviceCensus) controller.Millis {
 }
 
 // assessStage needs the largest number of hosts that have confirmed the stage.
-func (b *evidenceBuilder) assessStage(watched []*serviceCensus, confirmedCount int) assessment {
+func (b *evidenceBuilder) assessStage(watched []*serviceInventory, confirmedCount int) assessment {
 	evidence := make([]health.Evidence, len(watched))
 	var stagedCount, updatedCount, healthyCount int64
 	for index, service := range watched {
@@ -94,7 +94,7 @@ func (b *evidenceBuilder) assessStage(watched []*serviceCensus, confirmedCount i
 		}
 	}
 	// A host that is reimaged during a catch-up stage loses its record of that stage.
-	first := slices.IndexFunc(watched, func(service *serviceCensus) bool { return service.hasListedHost })
+	first := slices.IndexFunc(watched, func(service *serviceInventory) bool { return service.hasListedHost })
 	for ; first >= 0 && b.Rollout.HasEnded() && stagedCount < int64(confirmedCount); stagedCount++ {
 		evidence[first].AddHost(health.Host{Cohort: health.CohortStage, State: health.StateLost}, b.stage.Bake)
 	}
@@ -116,7 +116,7 @@ func (b *evidenceBuilder) assessStage(watched []*serviceCensus, confirmedCount i
 	return result
 }
 
-func (b *evidenceBuilder) addService(evidence *health.Evidence, service *serviceCensus) {
+func (b *evidenceBuilder) addService(evidence *health.Evidence, service *serviceInventory) {
 	limits := b.Limits.Services[service.name]
 	evidence.Limits, evidence.IsCaller = limits.Limits, !service.hasListedHost
 	// A service of which no host has a series does not export the signals.

@@ -106,7 +106,7 @@ func (p *Planner) ConvertToWait(r *Rollout, refused Proposal, waitingFor string)
 }
 
 // observeHosts advances the clock, and restarts the bake while hosts apply the stage.
-func (p *Planner) observeHosts(elapsed controller.Millis, observation *Observation) *census {
+func (p *Planner) observeHosts(elapsed controller.Millis, observation *Observation) *hostInventory {
 	r, now := observation.Rollout, p.checkpoint.Now+elapsed
 	if p.checkpoint.StageCount != r.CountStages() || p.wasReversing != r.IsReversing {
 		p.checkpoint = r.Checkpoint
@@ -126,7 +126,7 @@ func (p *Planner) observeHosts(elapsed controller.Millis, observation *Observati
 	}
 	p.isAwaitingHosts = false
 
-	hosts := p.tracker.takeCensus(observation, p.havePermitsExpired())
+	hosts := p.tracker.buildInventory(observation, p.havePermitsExpired())
 	if hosts.inFlightCount > 0 {
 		p.permittedAt = now
 	}
@@ -142,12 +142,12 @@ func (p *Planner) observeHosts(elapsed controller.Millis, observation *Observati
 
 func (p *Planner) havePermitsExpired() bool { return p.checkpoint.Now-p.permittedAt >= permitTimeout }
 
-func (p *Planner) isBakeOver(hosts *census) bool {
+func (p *Planner) isBakeOver(hosts *hostInventory) bool {
 	return hosts.inFlightCount == 0 && p.checkpoint.Now-p.checkpoint.AppliedAt >= int64(hosts.Rollout.GetCurrentBake(hosts.Policy))
 }
 
 // isStageIdle reports whether the current stage only keeps other rollouts from the shared budgets.
-func (p *Planner) isStageIdle(hosts *census) bool {
+func (p *Planner) isStageIdle(hosts *hostInventory) bool {
 	idleTime := p.checkpoint.Now - p.checkpoint.AppliedAt - int64(hosts.Rollout.GetCurrentBake(hosts.Policy))
 	return len(hosts.Rollout.Charged) > 0 && idleTime >= surveyTimeout && p.havePermitsExpired()
 }
@@ -158,7 +158,7 @@ func (p *Planner) awaitHosts() bool {
 	return p.reconnectWait < reconnectTimeout
 }
 
-func (p *Planner) planReverse(hosts *census, proposal *Proposal) {
+func (p *Planner) planReverse(hosts *hostInventory, proposal *Proposal) {
 	hasWork := hosts.requiredCount+hosts.stoppedCount > 0
 	switch {
 	case hosts.inFlightCount > 0:
@@ -169,11 +169,11 @@ func (p *Planner) planReverse(hosts *census, proposal *Proposal) {
 	}
 }
 
-func (p *Planner) planForward(hosts *census, result *assessment, proposal *Proposal) {
+func (p *Planner) planForward(hosts *hostInventory, result *assessment, proposal *Proposal) {
 	r, hasWork := hosts.Rollout, hosts.requiredCount+hosts.stoppedCount > 0
 	if result.Decision == health.DecisionRepeat && result.Cause != health.CheckEvidence && !p.checkpoint.IsRepeat {
 		// New hosts can confirm an excess as well.
-		hasWork = hasWork || slices.ContainsFunc(hosts.services, func(service *serviceCensus) bool { return len(service.candidates) > 0 })
+		hasWork = hasWork || slices.ContainsFunc(hosts.services, func(service *serviceInventory) bool { return len(service.candidates) > 0 })
 	}
 	// If no host is left for a repeated stage, the same hosts get a second bake instead.
 	isUnproven := result.Decision == health.DecisionRepeat && !hasWork && !result.isProven && !r.HasEnded()
@@ -203,7 +203,7 @@ func (p *Planner) planForward(hosts *census, result *assessment, proposal *Propo
 	}
 }
 
-func (p *Planner) planForwardStage(hosts *census, isRepeat bool, proposal *Proposal) {
+func (p *Planner) planForwardStage(hosts *hostInventory, isRepeat bool, proposal *Proposal) {
 	proposal.Checkpoint.IsRepeat = isRepeat
 	if isRepeat {
 		proposal.Checkpoint.RepeatCount++
@@ -219,7 +219,7 @@ func (p *Planner) planForwardStage(hosts *census, isRepeat bool, proposal *Propo
 }
 
 // planFinish ends a rollout or a catch-up that has no host left to list. Disconnected hosts catch up when they return.
-func (p *Planner) planFinish(hosts *census, proposal *Proposal) {
+func (p *Planner) planFinish(hosts *hostInventory, proposal *Proposal) {
 	r := hosts.Rollout
 	hasNoStage := r.CountStages() == 0 && !r.IsReversing
 	for _, record := range hosts.unconfirmed {

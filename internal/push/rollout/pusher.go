@@ -21,7 +21,7 @@ type pusherDecision struct {
 }
 
 // selectWithPusher proposes the next forward stage.
-func (p *Planner) selectWithPusher(hosts *census, proposal *Proposal) {
+func (p *Planner) selectWithPusher(hosts *hostInventory, proposal *Proposal) {
 	decided := p.decided
 	if decided == nil || p.checkpoint.Now >= decided.expiresAt || decided.Checkpoint.IsRepeat != proposal.Checkpoint.IsRepeat {
 		expiresAt := p.callPusher(newSelection(hosts, proposal))

@@ -13,7 +13,7 @@ import (
 
 // selection chooses the hosts of one stage, within the budgets and what their services can spare.
 type selection struct {
-	*census
+	*hostInventory
 	proposal *Proposal
 	budget   *Budget
 	// refusal is the first reason for which a host was left out.
@@ -23,28 +23,28 @@ type selection struct {
 // hostGroup is the candidates of one service in one zone.
 type hostGroup = []*observedHost
 
-func newSelection(hosts *census, proposal *Proposal) *selection {
+func newSelection(hosts *hostInventory, proposal *Proposal) *selection {
 	proposal.Departed, proposal.Recording = hosts.departed, hosts.Recording.ID
 	if proposal.ServiceSizes == nil {
 		proposal.ServiceSizes = hosts.countServiceSizes()
 	}
-	return &selection{census: hosts, proposal: proposal, budget: NewBudget(hosts.Rollout, hosts.Policy, proposal, hosts.Open, hosts.unconfirmed)}
+	return &selection{hostInventory: hosts, proposal: proposal, budget: NewBudget(hosts.Rollout, hosts.Policy, proposal, hosts.Open, hosts.unconfirmed)}
 }
 
 // countSpareHosts returns how many more healthy hosts of service may be touched. Unavailable ones count
 // against max_service_percent.
-func (s *selection) countSpareHosts(service *serviceCensus) int {
+func (s *selection) countSpareHosts(service *serviceInventory) int {
 	limit := s.Policy.CountServiceBudget(s.proposal.ServiceSizes[service.name])
 	return limit - s.budget.serviceCounts[service.name] - service.unavailableCount
 }
 
-func (s *selection) describeUnavailable(service *serviceCensus) error {
+func (s *selection) describeUnavailable(service *serviceInventory) error {
 	return fmt.Errorf("%d of the %d hosts of service %q are unhealthy or cut off, which uses up max_service_percent",
 		service.unavailableCount, service.size, service.name)
 }
 
 // addHost lists a host if it fits. One that is already down costs its service nothing.
-func (s *selection) addHost(member Member, service *serviceCensus, isDown bool) {
+func (s *selection) addHost(member Member, service *serviceInventory, isDown bool) {
 	var err error
 	if !isDown && service.unavailableCount > 0 && s.countSpareHosts(service) <= 0 {
 		err = s.describeUnavailable(service)
@@ -97,7 +97,7 @@ func (s *selection) sortCandidates(candidates []*observedHost) {
 
 // selectWithoutPusher proposes a reverse or catch-up stage. A reverse stage takes the hosts that are down
 // first, and as many of them as the policy allows.
-func selectWithoutPusher(hosts *census, proposal *Proposal) {
+func selectWithoutPusher(hosts *hostInventory, proposal *Proposal) {
 	var healthy, down []*observedHost
 	for _, service := range hosts.services {
 		for _, host := range service.candidates {
@@ -125,7 +125,7 @@ func selectWithoutPusher(hosts *census, proposal *Proposal) {
 
 // selectEligible returns the candidates of service that a forward stage may take: the healthy ones if the service
 // can spare any, and otherwise those that are down, so that a fix can proceed. reservedCount is for HostGroup.Reserved.
-func (s *selection) selectEligible(service *serviceCensus) (eligible []*observedHost, reservedCount int) {
+func (s *selection) selectEligible(service *serviceInventory) (eligible []*observedHost, reservedCount int) {
 	isHealthy := func(host *observedHost) bool { return !host.agent.GetUnavailable() }
 	hasRequired := func(expectedHealth bool) bool {
 		return slices.ContainsFunc(service.candidates, func(host *observedHost) bool { return s.isRequired(host) && isHealthy(host) == expectedHealth })

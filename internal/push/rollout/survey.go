@@ -41,12 +41,12 @@ func (p *Planner) TakeSurvey() *twinv1.Invitation {
 }
 
 // assessStage judges the current forward stage.
-func (p *Planner) assessStage(hosts *census) assessment {
+func (p *Planner) assessStage(hosts *hostInventory) assessment {
 	checkpoint, watched := &p.checkpoint, hosts.listWatchedServices()
 	bake := hosts.Rollout.GetCurrentBake(hosts.Policy)
 	p.surveys.collectAnswers(checkpoint.Now, hosts.findOldestAnswer(watched))
 	p.scheduleSurvey(hosts.Rollout, watched, int64(bake))
-	builder := evidenceBuilder{census: hosts, now: checkpoint.Now, answeredAt: p.surveys.answeredAt}
+	builder := evidenceBuilder{hostInventory: hosts, now: checkpoint.Now, answeredAt: p.surveys.answeredAt}
 	builder.stage = health.Stage{
 		Elapsed: spec.Duration(p.surveys.answeredAt - checkpoint.AppliedAt), Bake: max(bake, spec.Millisecond),
 		IsRepeat: checkpoint.IsRepeat && hosts.stoppedCount == 0, Suspects: decodeSuspects(checkpoint.Suspects, watched),
@@ -63,7 +63,7 @@ func (s *surveyor) collectAnswers(now, oldestAnswer controller.Millis) {
 	}
 }
 
-func (p *Planner) scheduleSurvey(r *Rollout, watched []*serviceCensus, bake controller.Millis) {
+func (p *Planner) scheduleSurvey(r *Rollout, watched []*serviceInventory, bake controller.Millis) {
 	s, now, bakeEnd := &p.surveys, p.checkpoint.Now, p.checkpoint.AppliedAt+bake
 	hostCount := 0
 	for _, service := range watched {

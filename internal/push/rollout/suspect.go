@@ -15,7 +15,7 @@ type Suspect struct {
 	Surprise int64        `json:"surprise"`
 }
 
-func decodeSuspects(suspects []Suspect, watched []*serviceCensus) map[health.Suspect]int64 {
+func decodeSuspects(suspects []Suspect, watched []*serviceInventory) map[health.Suspect]int64 {
 	indexes, surprises := map[string]int{"": health.AllServices}, map[health.Suspect]int64{}
 	for index, service := range watched {
 		indexes[service.name] = index
@@ -28,7 +28,7 @@ func decodeSuspects(suspects []Suspect, watched []*serviceCensus) map[health.Sus
 	return surprises
 }
 
-func encodeSuspects(surprises map[health.Suspect]int64, watched []*serviceCensus) (suspects []Suspect) {
+func encodeSuspects(surprises map[health.Suspect]int64, watched []*serviceInventory) (suspects []Suspect) {
 	for key, surprise := range surprises {
 		suspect := Suspect{Check: key.Check, Surprise: surprise}
 		if key.Service != health.AllServices {

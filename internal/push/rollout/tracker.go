@@ -9,7 +9,7 @@ import (
 
 // observedHost is a host of a changed service or of a caller.
 type observedHost struct {
-	service *serviceCensus
+	service *serviceInventory
 	// record has no Status if no stage has listed the host.
 	record HostRecord
 	// agent is nil if the host is disconnected, and report if it has not answered about the current stage.
@@ -27,9 +27,9 @@ type observedHost struct {
 // hostTracker joins the agents, the ledger's records and the recording by host. A new leader starts
 // from the hosts of that moment.
 type hostTracker struct {
-	services map[string]*serviceCensus
+	services map[string]*serviceInventory
 	// sorted holds the changed services and then the callers.
-	sorted []*serviceCensus
+	sorted []*serviceInventory
 	// The hosts reflect these inputs.
 	limits           *Limits
 	recording        *Recording
@@ -41,7 +41,7 @@ type hostTracker struct {
 func (t *hostTracker) updateHosts(observation *Observation) {
 	r, isFirst := observation.Rollout, t.services == nil
 	if isFirst {
-		t.services = map[string]*serviceCensus{}
+		t.services = map[string]*serviceInventory{}
 		t.addServices(r.Services)
 	}
 	if t.limits != observation.Limits && observation.Limits != nil {
@@ -76,7 +76,7 @@ func (t *hostTracker) updateHosts(observation *Observation) {
 func (t *hostTracker) addServices(names []string) {
 	for _, name := range names {
 		if t.services[name] == nil {
-			t.services[name] = &serviceCensus{name: name, indexes: map[string]int{}}
+			t.services[name] = &serviceInventory{name: name, indexes: map[string]int{}}
 			t.sorted = append(t.sorted, t.services[name])
 		}
 	}
@@ -91,7 +91,7 @@ func (t *hostTracker) visitHosts(visit func(*observedHost)) {
 }
 
 // findOrAddHost returns a pointer that is valid until the next call. A host that moves is in both of its services.
-func (s *serviceCensus) findOrAddHost(name string) *observedHost {
+func (s *serviceInventory) findOrAddHost(name string) *observedHost {
 	index, found := s.indexes[name]
 	if !found {
 		index = len(s.hosts)

@@ -60,22 +60,6 @@ func (r *Reader) ReadUint() uint64 {
 	return 0
 }
 
-// ReadUint8 reads one byte.
-func (r *Reader) ReadUint8() uint8 {
-	if r.offset >= len(r.data) {
-		r.Fail()
-		return 0
-	}
-	r.offset++
-	return r.data[r.offset-1]
-}
-
-// ReadInt reads a value written by binary.AppendVarint.
-func (r *Reader) ReadInt() int64 {
-	value := r.ReadUint()
-	return int64(value>>1) ^ -int64(value&1)
-}
-
 // ReadBounded reads an unsigned varint and fails if it exceeds the non-negative maximum.
 func (r *Reader) ReadBounded(maximum int64) int64 {
 	value := r.ReadUint()

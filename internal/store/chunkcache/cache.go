@@ -133,7 +133,8 @@ func (c *Cache) addPins(digests []string, delta int) {
 			blob = &pinnedBlob{}
 			c.pinned[digest] = blob
 		}
-		if blob.pinCount += delta; blob.pinCount == 0 {
+		blob.pinCount += delta
+		if blob.pinCount == 0 {
 			c.pinnedBytes -= int64(len(blob.data))
 			delete(c.pinned, digest)
 		}

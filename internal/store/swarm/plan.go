@@ -143,7 +143,8 @@ func (p *plan) startRequests() (started []request) {
 }
 
 func (p *plan) addRequests(source *peer, delta int) {
-	if p.requestCount += delta; source == nil {
+	p.requestCount += delta
+	if source == nil {
 		p.serverRequestCount += delta
 	} else {
 		source.requestCount += delta

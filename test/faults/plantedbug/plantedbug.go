@@ -25,7 +25,7 @@ const (
 	SkipGate = "skip-gate"
 	// IgnoreBootIDs keeps the votes and acknowledgements of a replica that has restarted since.
 	IgnoreBootIDs = "ignore-boot-ids"
-	// SingleReply passes the gate on the reply of one peer.
+	// SingleReply passes the barrier on the reply of one peer.
 	SingleReply = "single-reply"
 	// SkipReadIndex answers linearizable reads from the local state.
 	SkipReadIndex = "skip-read-index"
@@ -44,12 +44,12 @@ var bugs = map[string][]Replacement{
 		})
 		return q.lastProposal
 `}, {"requests.go", `"encoding/binary"`, `"bytes"; "encoding/binary"`}},
-	SkipGate: {{"gate.go", "\tif err := r.resetGate(); err != nil {\n\t\treturn err\n\t}\n\treturn r.evaluateGate()\n", "\treturn r.restartRaft()\n"}},
+	SkipGate: {{"barrier.go", "\tif err := r.resetBarrier(); err != nil {\n\t\treturn err\n\t}\n\treturn r.evaluateBarrier()\n", "\treturn r.restartRaft()\n"}},
 	IgnoreBootIDs: {
 		{"replica.go", "if err := r.mergeBootIDs(m.bootIDs); err != nil {", "if err := error(nil); err != nil {"},
 		{"replica.go", "if !slices.Equal(m.bootIDs, r.store.GetMetadata().BootIDs) {", "if false {"},
 	},
-	SingleReply: {{"gate.go", "replyCount == len(r.peers)-1", "replyCount >= min(1, len(r.peers)-1)"}},
+	SingleReply: {{"barrier.go", "replyCount == len(r.peers)-1", "replyCount >= min(1, len(r.peers)-1)"}},
 	SkipReadIndex: {{"requests.go", "r.raft.ReadIndex(q.encodeTag(q.lastRead))",
 		"q.confirmedReads = append(q.confirmedReads, confirmedRead{sequence: q.lastRead})"}},
 }

@@ -77,7 +77,8 @@ func (l *eventLoop) run() (err error) {
 
 func (l *eventLoop) handleTick() error {
 	freeBytes, err := l.node.store.GetFreeBytes()
-	if l.diskFull = err == nil && freeBytes < minFreeBytes; l.diskFull {
+	l.diskFull = err == nil && freeBytes < minFreeBytes
+	if l.diskFull {
 		return nil
 	}
 	return l.replica.tick()

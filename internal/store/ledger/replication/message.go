@@ -39,7 +39,7 @@ type header struct {
 	// From and To are indexes in the peer list.
 	From, To     uint8
 	ReplicaCount uint8
-	PastGate     bool
+	PastBarrier  bool
 	Initialized  bool
 	ClusterID    storage.ClusterID
 	Term         uint64

@@ -1,6 +1,6 @@
 // Package replication replicates a deterministic state machine over 2f+1 replicas with etcd raft.
 //
-// It adds a recovery gate to Raft, so that acknowledged commands survive up to f replicas that
+// It adds a recovery barrier to Raft, so that acknowledged commands survive up to f replicas that
 // return at the same time with old, empty or corrupt disks. The protocol is a step function
 // (replica); Node drives it with a clock and an HTTP transport.
 package replication

@@ -38,9 +38,9 @@ type replica struct {
 	// maxBatchBytes bounds the entries of one message, unless it has only one entry.
 	maxBatchBytes uint64
 
-	// Exactly one of gate and raft is set.
-	gate *gate
-	raft *raft.RawNode
+	// Exactly one of barrier and raft is set.
+	barrier *recoveryBarrier
+	raft    *raft.RawNode
 
 	tickCount         uint64
 	logPinEndTick     uint64
@@ -77,7 +77,7 @@ func newReplica(config Config, store *storage.Store, environment environment, ra
 		maxBatchBytes:     defaultBatchBytes,
 		foreignPeers:      make([]bool, len(config.Peers)),
 	}
-	return r, r.enterGate(bootIDs)
+	return r, r.enterBarrier(bootIDs)
 }
 
 // getFaultTolerance returns f for 2f+1 replicas.
@@ -87,7 +87,7 @@ func (r *replica) send(to int, kind messageKind, payload *raftpb.Message) error 
 	metadata := r.store.GetMetadata()
 	data, err := encodeMessage(message{bootIDs: metadata.BootIDs, payload: payload, header: header{
 		Version: wireVersion, Kind: kind, From: uint8(r.index), To: uint8(to), ReplicaCount: uint8(len(r.peers)),
-		PastGate: r.gate == nil, Initialized: metadata.Initialized, ClusterID: metadata.ClusterID,
+		PastBarrier: r.barrier == nil, Initialized: metadata.Initialized, ClusterID: metadata.ClusterID,
 		Term: metadata.Term, Last: r.store.GetLast(), AppliedIndex: r.store.GetApplied().Index,
 	}})
 	if err == nil {
@@ -99,8 +99,8 @@ func (r *replica) send(to int, kind messageKind, payload *raftpb.Message) error 
 // tick advances the replica's timers by tickInterval.
 func (r *replica) tick() error {
 	r.tickCount++
-	if r.gate != nil {
-		return r.tickGate()
+	if r.barrier != nil {
+		return r.tickBarrier()
 	}
 	r.requests.requeueExpired(r.tickCount)
 	return r.tickRaft()
@@ -109,7 +109,8 @@ func (r *replica) tick() error {
 // step handles a message whose To and ReplicaCount match this replica.
 func (r *replica) step(m message) error {
 	from := int(m.From)
-	if r.foreignPeers[from] = r.store.GetMetadata().ClusterID.ConflictsWith(m.ClusterID); r.foreignPeers[from] {
+	r.foreignPeers[from] = r.store.GetMetadata().ClusterID.ConflictsWith(m.ClusterID)
+	if r.foreignPeers[from] {
 		if m.Kind == kindProbe { // The answer lets the sender report the conflict.
 			return r.send(from, kindBootIDs, nil)
 		}
@@ -127,8 +128,8 @@ func (r *replica) step(m message) error {
 	switch {
 	case m.Kind == kindFetch:
 		return r.answerFetch(m)
-	case r.gate != nil:
-		return r.stepGate(m)
+	case r.barrier != nil:
+		return r.stepBarrier(m)
 	case m.Kind == kindRaft:
 		r.stepRaft(m)
 	}
@@ -150,7 +151,7 @@ func (r *replica) mergeBootIDs(received []storage.BootID) error {
 	}
 	if merged[r.index] != known[r.index] {
 		// The disk had lost the ID of an earlier start, so the current ID would not supersede it.
-		return r.enterGate(merged)
+		return r.enterBarrier(merged)
 	}
 	// Messages that Raft has already produced rely on the void acknowledgements, so they get the old IDs.
 	for r.raft != nil && r.raft.HasReady() {
@@ -163,8 +164,8 @@ func (r *replica) mergeBootIDs(received []storage.BootID) error {
 	if err := r.store.Save(metadata, nil); err != nil {
 		return err
 	}
-	if r.gate != nil {
-		return r.resetGate()
+	if r.barrier != nil {
+		return r.resetBarrier()
 	}
 	for peer := range merged {
 		if merged[peer] == known[peer] {
@@ -197,8 +198,8 @@ func (r *replica) finishTransfer(staged *storage.StagedState) error {
 	for table := range r.changedTables {
 		r.changedTables[table] = true
 	}
-	if r.gate != nil {
-		return r.resetGate()
+	if r.barrier != nil {
+		return r.resetBarrier()
 	}
 	return r.restartRaft()
 }

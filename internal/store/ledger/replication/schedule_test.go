@@ -167,7 +167,7 @@ func (s *simulation) electLeader() []*machine {
 func (m *machine) recoverFromDisk(disk *vfs.MemFS) {
 	m.replaceDisk("replaced disks", disk)
 	m.start()
-	m.runUntil("the replica passes the gate", func() bool { return !m.damaged })
+	m.runUntil("the replica passes the barrier", func() bool { return !m.damaged })
 }
 
 // The leader holds an acknowledgement that the follower's disk has lost since. Counting it with one
@@ -213,8 +213,8 @@ func TestDelayedProbeRepliesAreIgnored(t *testing.T) {
 	restarted.start()
 	s.packets = delayedReplies
 	s.runRound()
-	if restarted.replica.gate == nil {
-		s.reportViolation("the replica passed the gate on replies to an earlier start")
+	if restarted.replica.barrier == nil {
+		s.reportViolation("the replica passed the barrier on replies to an earlier start")
 	}
 	s.heal()
 	s.requireProgress(machines)

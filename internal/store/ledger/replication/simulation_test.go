@@ -67,7 +67,7 @@ type machine struct {
 	replica *replica
 	// oldDisks holds earlier states of disk.
 	oldDisks []*vfs.MemFS
-	// damaged is true from the loss of synced writes until the replica passes the gate.
+	// damaged is true from the loss of synced writes until the replica passes the barrier.
 	damaged bool
 	paused  bool
 	// The power fails at the fsync that decrements syncsUntilPowerLoss to zero. crashedDisk is what
@@ -177,7 +177,7 @@ func (m *machine) isActive() bool { return m.replica != nil && !m.paused }
 
 // handleInput gives the replica one input, advances it, and checks the invariants.
 func (m *machine) handleInput(input func(*replica) error) {
-	wasRecovering, appliedBefore := m.replica.gate != nil, m.replica.store.GetApplied()
+	wasRecovering, appliedBefore := m.replica.barrier != nil, m.replica.store.GetApplied()
 	m.check(input(m.replica))
 	for hasMore := true; hasMore; {
 		var err error
@@ -191,7 +191,7 @@ func (m *machine) handleInput(input func(*replica) error) {
 		m.crash()
 		return
 	}
-	m.damaged = m.damaged && m.replica.gate != nil
+	m.damaged = m.damaged && m.replica.barrier != nil
 	if m.replica.store.GetApplied() != appliedBefore {
 		m.checkHistory()
 	}
@@ -297,7 +297,7 @@ func (s *simulation) runRound() {
 	for _, m := range s.machines {
 		if m.isActive() && m.replica.transferDonor != noPeer && s.round >= m.transferRound {
 			staged, err := m.replica.store.StageState(bytes.NewReader(m.transfer))
-			s.counts[fmt.Sprintf("state transfers (recovering=%t, failed=%t)", m.replica.gate != nil, err != nil)]++
+			s.counts[fmt.Sprintf("state transfers (recovering=%t, failed=%t)", m.replica.barrier != nil, err != nil)]++
 			m.handleInput(func(r *replica) error { return r.finishTransfer(staged) })
 		}
 		if m.isActive() {

@@ -14,7 +14,7 @@ const (
 	StateLeader    = "leader"
 	StateFollower  = "follower"
 	StateCandidate = "candidate"
-	// StateRecovering lasts from a start until the replica has passed the gate and caught up.
+	// StateRecovering lasts from a start until the replica has passed the barrier and caught up.
 	StateRecovering = "recovering"
 	// StateDiskFull means that the replica is suspended until its disk has free space.
 	StateDiskFull = "disk_full"
@@ -53,8 +53,8 @@ func (r *replica) getStatus() Status {
 		LastIndex: r.store.GetLast().Index, AppliedIndex: r.store.GetApplied().Index,
 		StateHash: r.store.GetStateHash(), ClusterID: r.store.GetMetadata().ClusterID,
 	}
-	if r.gate != nil {
-		status.WaitingFor = r.describeGate()
+	if r.barrier != nil {
+		status.WaitingFor = r.describeBarrier()
 	} else {
 		r.describeRaft(&status)
 	}
@@ -83,11 +83,11 @@ func (r *replica) describeRaft(status *Status) {
 	}
 }
 
-func (r *replica) describeGate() string {
+func (r *replica) describeBarrier() string {
 	summary := r.summarizeReplies()
 	switch {
-	case r.gate.donor != nil:
-		return fmt.Sprintf("the log up to index %d from %s", r.gate.donor.Last.Index, r.peers[r.gate.donor.From])
+	case r.barrier.donor != nil:
+		return fmt.Sprintf("the log up to index %d from %s", r.barrier.donor.Last.Index, r.peers[r.barrier.donor.From])
 	case summary.clusterConflict:
 		return "peers of one cluster: their data directories come from different initializations or backups"
 	case summary.hasQuorum:
@@ -95,14 +95,14 @@ func (r *replica) describeGate() string {
 			summary.emptyCount, len(r.peers), r.getFaultTolerance())
 	}
 	var details []string
-	for peer, reply := range r.gate.replies {
+	for peer, reply := range r.barrier.replies {
 		switch {
 		case peer == r.index:
 		case r.foreignPeers[peer]:
 			details = append(details, r.peers[peer]+" belongs to another cluster")
 		case reply == nil:
 			details = append(details, r.peers[peer]+" has not replied")
-		case !reply.PastGate:
+		case !reply.PastBarrier:
 			details = append(details, r.peers[peer]+" is recovering")
 		}
 	}

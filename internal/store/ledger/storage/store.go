@@ -57,7 +57,7 @@ type BootID struct {
 // Metadata is a replica's durable state apart from the log and the state machine.
 type Metadata struct {
 	ClusterID ClusterID `json:"cluster_id"`
-	// Initialized is false from the creation of an empty store until it passes the recovery gate.
+	// Initialized is false from the creation of an empty store until it passes the recovery barrier.
 	Initialized bool `json:"initialized"`
 	// BootIDs holds the greatest known boot ID of each replica.
 	BootIDs []BootID `json:"boot_ids"`

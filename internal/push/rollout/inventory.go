@@ -9,8 +9,8 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
-// serviceCensus holds the counts of one changed service or caller.
-type serviceCensus struct {
+// serviceInventory holds the counts of one changed service or caller.
+type serviceInventory struct {
 	name  string
 	hosts []observedHost
 	// indexes maps the names of hosts to their positions.
@@ -47,11 +47,11 @@ func (s hostSet) String() string {
 	return text
 }
 
-// census classifies the hosts of one observation.
-type census struct {
+// hostInventory classifies the hosts of one observation.
+type hostInventory struct {
 	*Observation
 	// services holds the changed services and then the callers, each sorted by name.
-	services []*serviceCensus
+	services []*serviceInventory
 	// unconfirmed hosts stay charged. departed ones were unconfirmed, and no longer can apply their stage.
 	unconfirmed []HostRecord
 	departed    []string
@@ -67,12 +67,12 @@ type census struct {
 	missing, outdated, broken hostSet
 }
 
-// takeCensus returns a census that is valid until the next call. Unconfirmed hosts depart only if havePermitsExpired.
-func (t *hostTracker) takeCensus(observation *Observation, havePermitsExpired bool) *census {
+// buildInventory returns a hostInventory that is valid until the next call. Unconfirmed hosts depart only if havePermitsExpired.
+func (t *hostTracker) buildInventory(observation *Observation, havePermitsExpired bool) *hostInventory {
 	t.updateHosts(observation)
-	c := &census{Observation: observation, services: t.sorted}
+	c := &hostInventory{Observation: observation, services: t.sorted}
 	for _, service := range c.services[:len(c.Rollout.Services)] {
-		*service = serviceCensus{name: service.name, hosts: service.hosts, indexes: service.indexes, candidates: service.candidates[:0]}
+		*service = serviceInventory{name: service.name, hosts: service.hosts, indexes: service.indexes, candidates: service.candidates[:0]}
 		zones := c.Rollout.Zones[service.name]
 		for index := range service.hosts {
 			host := &service.hosts[index]
@@ -86,7 +86,7 @@ func (t *hostTracker) takeCensus(observation *Observation, havePermitsExpired bo
 	return c
 }
 
-func (c *census) addTargetHost(host *observedHost, havePermitsExpired bool) {
+func (c *hostInventory) addTargetHost(host *observedHost, havePermitsExpired bool) {
 	r, record, service := c.Rollout, &host.record, host.service
 	service.hasListedHost = service.hasListedHost || record.Status != ""
 	switch {
@@ -127,15 +127,15 @@ func (c *census) addTargetHost(host *observedHost, havePermitsExpired bool) {
 }
 
 // isRequired is false for new and reimaged hosts in the forward direction: a large fleet always has some, and they catch up.
-func (c *census) isRequired(host *observedHost) bool {
+func (c *hostInventory) isRequired(host *observedHost) bool {
 	return c.Rollout.IsReversing || c.Rollout.HasEnded() || host.isOriginal && !host.record.HasLostValue
 }
 
-func (c *census) isInCurrentStage(record *HostRecord) bool {
+func (c *hostInventory) isInCurrentStage(record *HostRecord) bool {
 	return record.Status == HostListed || record.Status != "" && record.Stage == c.Rollout.CountStages()-1
 }
 
-func (c *census) addUnconfirmedHost(host *observedHost, havePermitsExpired bool) {
+func (c *hostInventory) addUnconfirmedHost(host *observedHost, havePermitsExpired bool) {
 	canApply := host.agent.GetInstance() != "" && host.agent.GetError() == ""
 	if host.agent.GetError() != "" {
 		c.broken.addHost(host.record.Name, host.agent.GetError())
@@ -153,12 +153,12 @@ func (c *census) addUnconfirmedHost(host *observedHost, havePermitsExpired bool)
 }
 
 // hasStartingHost reports whether the bake of a forward stage of the given age waits for a host to start.
-func (c *census) hasStartingHost(stageAge controller.Millis) bool {
+func (c *hostInventory) hasStartingHost(stageAge controller.Millis) bool {
 	return !c.Rollout.IsReversing && stageAge < int64(c.restartTime)
 }
 
 // countServiceSizes returns the number of target hosts of each changed service.
-func (c *census) countServiceSizes() map[string]int {
+func (c *hostInventory) countServiceSizes() map[string]int {
 	sizes := make(map[string]int, len(c.Rollout.Services))
 	for _, service := range c.services[:len(c.Rollout.Services)] {
 		sizes[service.name] = service.size

@@ -20,9 +20,9 @@ import (
 
 const ledgerRetryDelay = 50 * time.Millisecond
 
-// coordinator connects the scheduler to the ledger and to the workers' sessions
+// leaderState connects the scheduler to the ledger and to the workers' sessions
 // for one term of leadership.
-type coordinator struct {
+type leaderState struct {
 	*Server
 	// term ends when this server stops leading.
 	term context.Context
@@ -54,8 +54,8 @@ type coordinator struct {
 	analysisWaiters map[string]chan<- *twinv1.TaskResult
 }
 
-func newCoordinator(term context.Context, s *Server) *coordinator {
-	c := &coordinator{
+func newLeaderState(term context.Context, s *Server) *leaderState {
+	l := &leaderState{
 		Server: s, term: term, analysisResults: newAnalysisCache(),
 		analysisWaiters: map[string]chan<- *twinv1.TaskResult{},
 		stepRequests:    make(chan struct{}, 1),
@@ -63,84 +63,84 @@ func newCoordinator(term context.Context, s *Server) *coordinator {
 		sessions:        map[scheduler.SessionID]*workerSession{},
 		unfinished:      map[string]*unfinishedRehearsal{},
 	}
-	c.stages = newStageGate(c)
-	return c
+	l.stages = newStageGate(l)
+	return l
 }
 
 // run returns when the term has ended.
-func (c *coordinator) run() {
-	defer c.background.Wait()
-	c.background.Go(c.runScheduler)
+func (l *leaderState) run() {
+	defer l.background.Wait()
+	l.background.Go(l.runScheduler)
 	// Workers connect only once every unfinished rehearsal is loaded, since the
 	// scheduler cancels the running tasks that it does not know.
-	err := c.retryLedger(func(ctx context.Context) error {
+	err := l.retryLedger(func(ctx context.Context) error {
 		// The read waits until this replica has applied its predecessors' entries.
-		if err := c.ledger.Read(ctx, func(*ledger.View) error { return nil }); err != nil {
+		if err := l.ledger.Read(ctx, func(*ledger.View) error { return nil }); err != nil {
 			return err
 		}
-		return c.syncRehearsals()
+		return l.syncRehearsals()
 	})
 	if err != nil {
 		return
 	}
-	c.stepScheduler() // Queuing a long backlog must not delay the answers to the first heartbeats.
-	c.coordinator.Store(c)
-	c.leaderChanges.notifyAll()
-	defer c.coordinator.Store(nil)
-	c.background.Go(c.followRehearsals)
-	c.background.Go(c.runPrewarmer)
-	c.background.Go(c.runAuditor)
-	c.background.Go(c.superviseRollouts)
-	c.background.Go(c.runWebhook)
-	<-c.term.Done()
+	l.stepScheduler() // Queuing a long backlog must not delay the answers to the first heartbeats.
+	l.leaderState.Store(l)
+	l.leaderChanges.notifyAll()
+	defer l.leaderState.Store(nil)
+	l.background.Go(l.followRehearsals)
+	l.background.Go(l.runPrewarmer)
+	l.background.Go(l.runAuditor)
+	l.background.Go(l.superviseRollouts)
+	l.background.Go(l.runWebhook)
+	<-l.term.Done()
 }
 
 // watchTable calls reconcile at once and after every change of table, until the term ends.
-func (c *coordinator) watchTable(table ledger.Table, reconcile func() error) {
-	changed, unsubscribe := c.ledger.Subscribe(table)
+func (l *leaderState) watchTable(table ledger.Table, reconcile func() error) {
+	changed, unsubscribe := l.ledger.Subscribe(table)
 	defer unsubscribe()
-	for c.term.Err() == nil {
-		_ = c.retryLedger(func(context.Context) error { return reconcile() })
+	for l.term.Err() == nil {
+		_ = l.retryLedger(func(context.Context) error { return reconcile() })
 		select {
 		case <-changed:
-		case <-c.term.Done():
+		case <-l.term.Done():
 		}
 	}
 }
 
 // retryLedger repeats an idempotent call until it succeeds, the ledger refuses it, or the term ends.
 // An attempt has no timeout, because repeating proposals would add load to a slow ledger.
-func (c *coordinator) retryLedger(call func(context.Context) error) error {
+func (l *leaderState) retryLedger(call func(context.Context) error) error {
 	for {
-		err := call(c.term)
-		if _, isRefusal := errors.AsType[*ledger.RefusalError](err); err == nil || isRefusal || c.term.Err() != nil {
+		err := call(l.term)
+		if _, isRefusal := errors.AsType[*ledger.RefusalError](err); err == nil || isRefusal || l.term.Err() != nil {
 			return err
 		}
-		c.logger.Warn("ledger call failed; retrying", "error", err)
+		l.logger.Warn("ledger call failed; retrying", "error", err)
 		time.Sleep(ledgerRetryDelay)
 	}
 }
 
 // enqueueInput defers update to the next step or read. Updates run in order, with exclusive access to the scheduler.
-func (c *coordinator) enqueueInput(update func(now time.Time)) {
-	c.inputMutex.Lock()
-	defer c.inputMutex.Unlock()
-	c.inputs = append(c.inputs, update)
+func (l *leaderState) enqueueInput(update func(now time.Time)) {
+	l.inputMutex.Lock()
+	defer l.inputMutex.Unlock()
+	l.inputs = append(l.inputs, update)
 }
 
 // updateScheduler is enqueueInput that also requests a step.
-func (c *coordinator) updateScheduler(update func(now time.Time)) {
-	c.enqueueInput(update)
-	wakeup.Send(c.stepRequests)
+func (l *leaderState) updateScheduler(update func(now time.Time)) {
+	l.enqueueInput(update)
+	wakeup.Send(l.stepRequests)
 }
 
 // lockScheduler takes c.mutex, and applies the queued inputs at the time that it returns.
-func (c *coordinator) lockScheduler() time.Time {
-	c.mutex.Lock()
-	c.inputMutex.Lock()
-	inputs := c.inputs
-	c.inputs = nil
-	c.inputMutex.Unlock()
+func (l *leaderState) lockScheduler() time.Time {
+	l.mutex.Lock()
+	l.inputMutex.Lock()
+	inputs := l.inputs
+	l.inputs = nil
+	l.inputMutex.Unlock()
 	now := time.Now()
 	for _, update := range inputs {
 		update(now)
@@ -149,47 +149,47 @@ func (c *coordinator) lockScheduler() time.Time {
 }
 
 // readScheduler returns the result of read, which has exclusive access to the scheduler.
-func readScheduler[Result any](c *coordinator, read func(*scheduler.Scheduler) Result) Result {
-	c.lockScheduler()
-	defer c.mutex.Unlock()
-	return read(c.scheduler)
+func readScheduler[Result any](l *leaderState, read func(*scheduler.Scheduler) Result) Result {
+	l.lockScheduler()
+	defer l.mutex.Unlock()
+	return read(l.scheduler)
 }
 
-func (c *coordinator) runScheduler() {
+func (l *leaderState) runScheduler() {
 	// A step has a cost per worker. Pausing for as long as it took, up to maxStepPause, batches the inputs of a large cluster.
 	const maxStepPause = 2 * time.Millisecond
 	ticker := time.NewTicker(scheduler.TickInterval)
 	defer ticker.Stop()
 	for {
 		select {
-		case <-c.term.Done():
+		case <-l.term.Done():
 			return
-		case <-c.stepRequests:
+		case <-l.stepRequests:
 		case <-ticker.C:
 		}
-		time.Sleep(min(maxStepPause, c.stepScheduler()))
+		time.Sleep(min(maxStepPause, l.stepScheduler()))
 	}
 }
 
 // stepScheduler performs the output of one step, and returns the step's duration.
-func (c *coordinator) stepScheduler() time.Duration {
-	start := c.lockScheduler()
-	defer c.mutex.Unlock()
-	output := c.scheduler.Step(start)
-	c.sendMessages(start, output.Messages)
+func (l *leaderState) stepScheduler() time.Duration {
+	start := l.lockScheduler()
+	defer l.mutex.Unlock()
+	output := l.scheduler.Step(start)
+	l.sendMessages(start, output.Messages)
 	for _, id := range output.SupersededSessions {
-		if session := c.sessions[id]; session != nil {
+		if session := l.sessions[id]; session != nil {
 			session.conn.Fail(errSessionSuperseded)
 		}
 	}
 	for _, analysis := range output.Analyses {
-		if waiter := c.analysisWaiters[analysis.ID]; waiter != nil {
+		if waiter := l.analysisWaiters[analysis.ID]; waiter != nil {
 			waiter <- analysis.Result
 		}
 	}
-	c.startSaves(output.Saves)
+	l.startSaves(output.Saves)
 	for _, completion := range output.Completions {
-		c.background.Go(func() { c.completeRehearsal(completion) })
+		l.background.Go(func() { l.completeRehearsal(completion) })
 	}
 	return time.Since(start)
 }

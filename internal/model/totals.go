@@ -8,7 +8,7 @@ import (
 	"github.com/kobaltline/twin/internal/model/vec"
 )
 
-// hostClass is a property of a host that the census counts.
+// hostClass is a property of a host that hostTotals counts.
 type hostClass uint8
 
 const (
@@ -48,15 +48,15 @@ func encodeClass(class hostClass, isMember bool) classSet {
 // count returns 1 if class is in the set, and otherwise 0.
 func (s classSet) count(class hostClass) int32 { return int32(s >> class & 1) }
 
-// hostSummary is what one slot contributes to the census. Scans over all slots read only this.
+// hostSummary is what one slot contributes to hostTotals. Scans over all slots read only this.
 type hostSummary struct {
 	classes                      classSet
 	nextTimer                    tick
 	config, capacity, probePhase uint16
 }
 
-// census summarizes a service's hosts. It changes with each host, so the cost of a tick depends little on their count.
-type census struct {
+// hostTotals summarizes a service's hosts. It changes with each host, so the cost of a tick depends little on their count.
+type hostTotals struct {
 	counts                         [classCount]int32
 	readyCapacity, sampledCapacity int64
 	// hostTimer is not later than any host's next timer.
@@ -65,10 +65,10 @@ type census struct {
 	failsOpen bool
 }
 
-func (c *census) countMachines() int32 { return c.counts[classPresent] - c.counts[classRequested] }
+func (c *hostTotals) countMachines() int32 { return c.counts[classPresent] - c.counts[classRequested] }
 
 // countProvisioned leaves out the hosts that the autoscaler still awaits.
-func (c *census) countProvisioned() int32 { return c.counts[classPresent] - c.counts[classPending] }
+func (c *hostTotals) countProvisioned() int32 { return c.counts[classPresent] - c.counts[classPending] }
 
 // resizeSlots adds or removes empty slots at the end.
 func (s *service) resizeSlots(count int) {
@@ -97,8 +97,8 @@ func (s *service) listSlots(class hostClass) []int {
 	return slots
 }
 
-func (s *service) markCensusChanged() {
-	s.block.censusLanes |= s.bit
+func (s *service) markTotalsChanged() {
+	s.block.totalsLanes |= s.bit
 	s.touch()
 }
 
@@ -126,7 +126,7 @@ func (s *service) classifyHost(h *host, config *hostConfig) classSet {
 		encodeClass(classReloading, h.reloadEnd != 0)
 }
 
-// updateHost must follow every change to a host. It updates the census, and the host's columns.
+// updateHost must follow every change to a host. It updates hostTotals, and the host's columns.
 func (s *service) updateHost(slot int) {
 	h, summary, config := &s.hosts[slot], &s.summaries[slot], s.getConfig(slot)
 	summary.nextTimer = h.getNextTimer(config)
@@ -141,7 +141,7 @@ func (s *service) updateHost(slot int) {
 	if (previous^classes)&^(1<<classRequestDue|1<<classRestartDue) == 0 && summary.config == h.config {
 		return
 	}
-	s.block.censusLanes |= s.bit
+	s.block.totalsLanes |= s.bit
 	s.readyCapacity += int64(summary.capacity) * int64(classes.count(classReady)-previous.count(classReady))
 	s.sampledCapacity += int64(summary.capacity) * int64(classes.count(classSampled)-previous.count(classSampled))
 	if (previous^classes)&trafficClasses == 0 && summary.config == h.config {
@@ -186,8 +186,8 @@ func (s *service) advanceHosts() {
 	s.hostTimer = next
 }
 
-// finishCensus stores what depends on all hosts together in the block's columns.
-func (s *service) finishCensus() {
+// finishTotals stores what depends on all hosts together in the block's columns.
+func (s *service) finishTotals() {
 	s.updateFailOpen()
 	s.limitBackends()
 	b, lane := s.block, s.lane%vec.LaneCount

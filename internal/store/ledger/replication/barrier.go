@@ -16,11 +16,11 @@ const (
 	maxFetchTimeoutTicks = 160
 )
 
-// gate is the state of the recovery gate, which every start passes before Raft runs. Raft assumes
+// recoveryBarrier is the state of the recovery barrier, which every start passes before Raft runs. Raft assumes
 // that a disk retains every synced write, and an old disk looks like a clean restart. So the replica
 // first collects the term and log position of enough peers to cover anything that it may have
 // acknowledged or voted for, and copies the most up-to-date log. See docs/ledger.md.
-type gate struct {
+type recoveryBarrier struct {
 	// replies holds, by peer, a probe reply that carried the current boot IDs.
 	replies []*header
 	// donor is the reply with the most up-to-date log, while that log is fetched.
@@ -29,8 +29,8 @@ type gate struct {
 	fetchTick uint64
 }
 
-// enterGate stops Raft, and stores bootIDs with a new, greater ID for this replica.
-func (r *replica) enterGate(bootIDs []storage.BootID) error {
+// enterBarrier stops Raft, and stores bootIDs with a new, greater ID for this replica.
+func (r *replica) enterBarrier(bootIDs []storage.BootID) error {
 	bootIDs[r.index] = storage.BootID{Counter: bootIDs[r.index].Counter + 1, Nonce: r.random.Uint64()}
 	metadata := r.store.GetMetadata()
 	metadata.BootIDs = bootIDs
@@ -39,14 +39,14 @@ func (r *replica) enterGate(bootIDs []storage.BootID) error {
 	}
 	r.raft = nil
 	r.requests.recoveryRead = r.requestRead()
-	if err := r.resetGate(); err != nil {
+	if err := r.resetBarrier(); err != nil {
 		return err
 	}
-	return r.evaluateGate()
+	return r.evaluateBarrier()
 }
 
-func (r *replica) resetGate() error {
-	r.gate = &gate{replies: make([]*header, len(r.peers))}
+func (r *replica) resetBarrier() error {
+	r.barrier = &recoveryBarrier{replies: make([]*header, len(r.peers))}
 	return r.sendProbes()
 }
 
@@ -62,10 +62,10 @@ func (r *replica) sendProbes() error {
 	return nil
 }
 
-func (r *replica) tickGate() error {
-	if r.gate.donor != nil && r.tickCount-r.gate.fetchTick > r.fetchTimeoutTicks {
+func (r *replica) tickBarrier() error {
+	if r.barrier.donor != nil && r.tickCount-r.barrier.fetchTick > r.fetchTimeoutTicks {
 		r.fetchTimeoutTicks = min(2*r.fetchTimeoutTicks, maxFetchTimeoutTicks)
-		return r.resetGate()
+		return r.resetBarrier()
 	}
 	if r.tickCount%probeIntervalTicks == 0 {
 		return r.sendProbes()
@@ -73,12 +73,12 @@ func (r *replica) tickGate() error {
 	return nil
 }
 
-func (r *replica) stepGate(m message) error {
+func (r *replica) stepBarrier(m message) error {
 	switch m.Kind {
 	case kindProbeReply:
-		if r.gate.donor == nil {
-			r.gate.replies[m.From] = &m.header
-			return r.evaluateGate()
+		if r.barrier.donor == nil {
+			r.barrier.replies[m.From] = &m.header
+			return r.evaluateBarrier()
 		}
 	case kindCommittedEntries:
 		return r.storeCommittedEntries(m)
@@ -110,14 +110,14 @@ func (r *replica) summarizeReplies() replySummary {
 		summary.emptyCount++
 	}
 	clusterID, last := metadata.ClusterID, r.store.GetLast()
-	replyCount, pastGateCount := 0, 0
-	for _, reply := range r.gate.replies {
+	replyCount, pastBarrierCount := 0, 0
+	for _, reply := range r.barrier.replies {
 		if reply == nil {
 			continue
 		}
 		replyCount++
-		if reply.PastGate {
-			pastGateCount++
+		if reply.PastBarrier {
+			pastBarrierCount++
 		}
 		if !reply.Initialized {
 			summary.emptyCount++
@@ -129,28 +129,28 @@ func (r *replica) summarizeReplies() replySummary {
 			summary.donor, last = reply, reply.Last
 		}
 	}
-	summary.hasQuorum = pastGateCount > r.getFaultTolerance() || replyCount == len(r.peers)-1
+	summary.hasQuorum = pastBarrierCount > r.getFaultTolerance() || replyCount == len(r.peers)-1
 	return summary
 }
 
-func (r *replica) evaluateGate() error {
+func (r *replica) evaluateBarrier() error {
 	summary := r.summarizeReplies()
 	if !summary.hasQuorum || summary.emptyCount > r.getFaultTolerance() || summary.clusterConflict {
 		return nil
 	}
 	if summary.donor == nil {
-		return r.passGate(summary.maxTerm, nil)
+		return r.passBarrier(summary.maxTerm, nil)
 	}
-	r.gate.donor = summary.donor
+	r.barrier.donor = summary.donor
 	return r.sendFetch()
 }
 
 func (r *replica) sendFetch() error {
-	if r.gate.donor == nil {
+	if r.barrier.donor == nil {
 		return nil
 	}
-	r.gate.fetchTick = r.tickCount
-	return r.send(int(r.gate.donor.From), kindFetch, nil)
+	r.barrier.fetchTick = r.tickCount
+	return r.send(int(r.barrier.donor.From), kindFetch, nil)
 }
 
 // answerFetch sends the log after the requester's applied index. Committed entries are paged. The
@@ -199,7 +199,7 @@ func (r *replica) storeCommittedEntries(m message) error {
 }
 
 func (r *replica) storeLogSuffix(m message) error {
-	donor := r.gate.donor
+	donor := r.barrier.donor
 	if donor == nil || m.Last.Less(donor.Last) || m.payload.GetIndex() != r.store.GetApplied().Index {
 		return nil
 	}
@@ -207,18 +207,18 @@ func (r *replica) storeLogSuffix(m message) error {
 	if r.store.GetLast().Less(m.Last) {
 		entries = r.skipStoredEntries(m.payload.GetEntries())
 	}
-	return r.passGate(max(r.summarizeReplies().maxTerm, m.Term), entries)
+	return r.passBarrier(max(r.summarizeReplies().maxTerm, m.Term), entries)
 }
 
-// passGate atomically stores the log suffix and term, and starts Raft. The vote for itself keeps
+// passBarrier atomically stores the log suffix and term, and starts Raft. The vote for itself keeps
 // the replica from voting a second time in a term whose vote the disk has lost.
-func (r *replica) passGate(term uint64, entries []*raftpb.Entry) error {
+func (r *replica) passBarrier(term uint64, entries []*raftpb.Entry) error {
 	metadata := r.store.GetMetadata()
 	metadata.Term, metadata.Vote = term, getRaftID(r.index)
 	metadata.Initialized = true
 	if err := r.store.Save(metadata, entries); err != nil {
 		return err
 	}
-	r.gate = nil
+	r.barrier = nil
 	return r.restartRaft()
 }
