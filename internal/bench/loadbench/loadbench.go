@@ -79,8 +79,10 @@ type benchmark struct {
 	workload   *workload
 	// snapshotID is the snapshot on which changes are submitted now.
 	snapshotID atomic.Pointer[string]
-	report     Report
-	outcomes   []outcome
+	// hasLaterRecording reports that no generated snapshot becomes the cluster's latest.
+	hasLaterRecording bool
+	report            Report
+	outcomes          []outcome
 }
 
 // outcome is what the client saw of one submission.
@@ -97,6 +99,9 @@ func Run(ctx context.Context, operator *client.Client, options Options) (Report,
 	b := &benchmark{Options: options, operator: operator, report: Report{Mode: options.Mode, Seed: options.Seed, Profile: options.Fleet.Profile, Mix: options.Mix}}
 	run, err := b.selectMode()
 	if err != nil {
+		return b.report, err
+	}
+	if err := b.moveAfterLatestRecording(ctx); err != nil {
 		return b.report, err
 	}
 	for index := range b.SubmitterCount {
@@ -139,6 +144,24 @@ func (b *benchmark) selectMode() (run func(context.Context) error, err error) {
 	const epochUnixSeconds, secondsPerDay, dayCount = 1_700_000_000, 24 * 60 * 60, 5000
 	b.Fleet.End = time.Unix(epochUnixSeconds-int64(b.Seed%dayCount)*secondsPerDay, 0).Add(-time.Duration(snapshotCount) * slideStep)
 	return run, nil
+}
+
+// moveAfterLatestRecording postpones the generated recording by whole days until it is the cluster's latest, which
+// alone is prewarmed. It does not move the recording into the present day.
+func (b *benchmark) moveAfterLatestRecording(ctx context.Context) error {
+	const day = 24 * time.Hour
+	latest, err := b.operator.GetSnapshot(ctx, "latest")
+	if api.HasCode(err, api.CodeNotFound) {
+		return nil
+	}
+	for b.Fleet.End.Before(latest.RecordingEnd) && time.Since(b.Fleet.End) > 2*day {
+		b.Fleet.End = b.Fleet.End.Add(day)
+	}
+	b.hasLaterRecording = b.Fleet.End.Before(latest.RecordingEnd)
+	if b.hasLaterRecording && b.SnapshotID == "" {
+		b.Logf("the cluster has a later recording, so it does not prewarm the generated snapshots")
+	}
+	return err
 }
 
 // advanceSnapshot stores the next window of the generated recording, and submits on it from now on.
@@ -200,7 +223,7 @@ func (b *benchmark) waitForControlRuns(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		isDistributed := b.SnapshotID != "" || b.report.DistributionSeconds > 0
+		isDistributed := b.SnapshotID != "" || b.hasLaterRecording || b.report.DistributionSeconds > 0
 		lacksSnapshot := func(worker api.Worker) bool {
 			return !slices.Contains(worker.Snapshots, *b.snapshotID.Load())
 		}
