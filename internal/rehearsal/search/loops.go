@@ -29,7 +29,11 @@ type loop struct {
 // reason first. It is empty for a service that only inherits errors.
 func (o *observation) listReasons(service int, period episode) []model.Reason {
 	counts, ongoing := map[model.Reason]int{}, map[model.RecordKind]model.Reason{}
-	for _, activity := range o.decodeReport(o.result, service).Activities {
+	hasFailedHost := false
+	for _, activity := range o.getHarm(service).report.Activities {
+		if activity.Kind == model.RecordHostsFailed || activity.Kind == model.RecordHostsReady {
+			hasFailedHost = activity.Kind == model.RecordHostsFailed
+		}
 		isResize := activity.Kind == model.RecordScaleUp || activity.Kind == model.RecordScaleDown
 		switch {
 		case isResize && period.reversalCount < minReversalCount:
@@ -48,6 +52,10 @@ func (o *observation) listReasons(service int, period episode) []model.Reason {
 		counts[reason]++
 	}
 	delete(counts, model.ReasonNone)
+	const maxRecordedCrashCount = 2
+	if counts[model.ReasonCrashed] <= maxRecordedCrashCount && !hasFailedHost { // Any recording has a few crashes.
+		delete(counts, model.ReasonCrashed)
+	}
 	return slices.SortedFunc(maps.Keys(counts), func(a, b model.Reason) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })
 }
 
