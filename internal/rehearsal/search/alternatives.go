@@ -63,13 +63,14 @@ func (s *simulator) planAlternatives(change *spec.Change, violations []verdict.V
 }
 
 // interpolateNumber returns the number at share of the way between two others, rounded to a step of 1 to 10% of
-// their distance, or of the number itself if that is smaller. Positive numbers are interpolated on a logarithmic scale.
+// their distance, or of the number itself if that is smaller. The step never exceeds the result's distance from the
+// first. Positive numbers are interpolated on a logarithmic scale.
 func interpolateNumber(from, to, share float64) float64 {
 	exact := from + (to-from)*share
 	if from > 0 && to > 0 {
 		exact = from * math.Pow(to/from, share)
 	}
-	magnitude := min(math.Abs(to-from), math.Abs(exact))
+	magnitude := min(math.Abs(to-from), math.Abs(exact), 10*math.Abs(exact-from))
 	if magnitude == 0 {
 		return exact
 	}

@@ -1,0 +1,27 @@
+# Suggesting alternatives
+
+## Problem
+
+A failed rehearsal did not say how to pass. The target was a suggestion for 90% of the failed changes that have one, in a median of 15 s on 32 cores.
+
+## Design
+
+Every alternative meets the unchanged verdict rule, first in the scenario that failed last, then in seven more that failed, and then in the rest.
+It stops at its first failure. Remedies are not filtered by the violation: an irrelevant one costs about one verdict, and a filter would miss some.
+
+Not tried: bisecting on the failed scenarios only, with one full rehearsal at the end. It would save up to three rehearsals of a search.
+
+## Measurements
+
+`scripts/bench-suggest FLEET SEED COUNT` draws changes of nine kinds to one service of a `busy` fleet. Each run was stopped after 130 to 160 s.
+Whether a change without a suggestion has any passing alternative was not determined.
+
+| Services, cores | Seed | Failed changes | With a suggestion | Median, maximum | Suggestions that passed when submitted |
+|---|---|---|---|---|---|
+| 3,000, 32 | 12 | 3 | 3 | 17.4 s, 26.6 s | 6 of 6 |
+| 110, 6 on a loaded machine | 21 | 27 | 20 | 2.0 s, 9.7 s | 32 of 32 |
+| The same, with finer rounding | 22 | 22 | 20 | 1.7 s, 13.2 s | 29 of 29 |
+
+Three of the seven misses of seed 21 multiplied `call_factor`. Rounding to two digits made 1.1 the smallest factor, so the second bisection had no
+value to try. A step is now never larger than the distance from the current value. The seeds differ, so the rows do not isolate that gain.
+Both misses of seed 22 set `health_check: deep` with `repair.failure_threshold: 1`, where each key also fails alone.
