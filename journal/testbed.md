@@ -60,3 +60,8 @@ These are the entry service's error rates in percent, for the five minutes after
 
 So a loss of tens of points is real at this size, and the model understates it. The mesh loses a fifth to a third of each service, and the generated `busy` fleet a sixth. There, version 5 fails 11 to 14% of
 all requests during the loss, and recovers. No real fleet of that size was run.
+
+## The retest
+
+Fitted to the final set, the model at ad1fec2 agreed there in 91%. On new doses of the same sweeps (`--seed 2`, without repeats of earlier experiments) it agreed in 97 of 114, or 85%,
+against 82% before the fit. That difference is within the sampling error. Three of 21 machines were distorted, and their runs have not been repeated; `testbed run retest` executes them.
