@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/kobaltline/twin/test/faults/checker"
@@ -39,7 +40,7 @@ var PlantedBugs = []PlantedBug{
 		replaceText("cluster/worker/pair.go", "\toutput, outputErr :=", "\tcompared.Measurements = nil\noutput, outputErr :=")},
 	{"fetched-control-has-no-digest", history.CheckDeterminism, "worker/delegated-runs", 12,
 		replaceText("model/result_codec.go", "r.Digest[:])", "make([]byte, len(r.Digest)))")},
-	{plantedbug.AcknowledgeEarly, history.CheckLinearizability, "server/unreplicated-writes", 4, nil},
+	{plantedbug.AcknowledgeEarly, history.CheckLinearizability, "server/unreplicated-writes", 48, nil}, // One round in ten loses a write.
 	{plantedbug.SkipGate, history.CheckLinearizability, "server/stale-majority", 3, nil},
 	{plantedbug.SingleReply, history.CheckLinearizability, "server/stale-majority", 3, nil},
 	{plantedbug.SkipReadIndex, history.CheckLinearizability, "server/.*/cut(-peers)?$", 1, nil},
@@ -63,8 +64,10 @@ var PlantedBugs = []PlantedBug{
 		replaceText("push/rollout/budget.go", "if open[index].ID != r.ID {", "if false {")},
 	{"agent-drops-halts", history.CheckHaltLatency, "relay/one/kill", 6,
 		replaceText("push/agent/host.go", "notice != nil && h.machine.ReceiveNotice(notice)", "notice.GetCleared() && h.machine.ReceiveNotice(notice)")},
-	{"permits-expire-late", history.CheckHalt, "agent/stale-permits", 15,
-		replaceText("push/rollout/host.go", "PermitLifetime = 3 * time.Second", "PermitLifetime = 8 * time.Second")},
+	// The halt arrives just after the stale permit, so the check before the write would hide this bug.
+	{"permits-expire-late", history.CheckHalt, "agent/stale-permits", 15, slices.Concat(
+		replaceText("push/rollout/host.go", "PermitLifetime = 3 * time.Second", "PermitLifetime = 8 * time.Second"),
+		replaceText("push/rollout/host.go", " && !h.halts.BlocksPermit(permit)", ""))},
 }
 
 // Run builds twin from moduleDirectory with the bug, and runs the fault plans that expose it.

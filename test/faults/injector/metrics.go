@@ -35,10 +35,10 @@ func (c *Cluster) recordMetrics(target *node) {
 	}
 }
 
-// recordLogCounts records how often a process's log shows that a fault interrupted a transfer between workers.
+// recordLogCounts records how often a process's log shows that a fault interrupted its work.
 func (c *Cluster) recordLogCounts(log []byte) {
 	c.recorder.Append(history.History{Counts: map[string]int{
-		"delegated runs that failed":           bytes.Count(log, []byte(`"msg":"delegated run failed"`)),
-		"downloads that failed during uploads": bytes.Count(log, []byte(`-download","kind":`)),
+		"partitioned runs interrupted": bytes.Count(log, []byte(`"msg":"attempt failed"`)),
+		"tasks that failed":            bytes.Count(log, []byte(`"msg":"task failed"`)),
 	}})
 }
