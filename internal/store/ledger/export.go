@@ -50,9 +50,21 @@ func Restore(dataDirectory string, input io.Reader) error {
 		if event, found := getRecord[Event](tx.View, TableHistory, formatIndexKey(tx.getCounter(eventCounter))); found && event.Time.After(tx.now) {
 			tx.now = event.Time
 		}
+		tx.renewHaltIDs(clusterID)
 		_, err := applyHalt(tx, rollout.HaltRecord{ID: fmt.Sprintf("%s%x", rollout.RestoreHaltPrefix, clusterID[:8]), CreatedBy: "the restore of a backup"})
 		return err
 	})
+}
+
+// renewHaltIDs replaces each halt in force by a copy with a new ID. It may have been resumed after the backup,
+// and relays and agents ignore the ID of a halt whose resume they have seen.
+func (tx *transaction) renewHaltIDs(clusterID storage.ClusterID) {
+	for index, halt := range tx.ListHalts() {
+		renewed := halt
+		renewed.ID, halt.IsCleared = fmt.Sprintf("backup-%x-%d", clusterID[:8], index), true
+		tx.putHalt(renewed)
+		tx.putHalt(halt)
+	}
 }
 
 // CheckNotBootstrapped returns ErrAlreadyBootstrapped if dataDirectory contains a ledger.

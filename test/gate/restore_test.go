@@ -1,0 +1,27 @@
+package gate
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+func TestAgentsConfirmARestoredHaltThatWasResumedAfterTheBackup(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	id, _ := c.pushCanary("set: {mode: fast}")
+	c.runCommand("halt", id)
+	backup := c.Directory.Join("backup.zip")
+	c.runCommand("backup", "create", backup)
+	c.runCommand("rollout", "resume", id)
+	c.completeChange("set: {threads: 12}")
+	c.restoreBackup(backup)
+	c.waitUntil("the agents confirm both halts", func() bool {
+		halts := c.getStatus().Halts
+		return len(halts) == 2 && !slices.ContainsFunc(halts, func(halt api.HaltProgress) bool { return halt.ConfirmedCount < len(c.agents) })
+	})
+	c.runCommand("rollout", "resume", "--all")
+	testsupport.AssertEqual(t, "status", c.getRollout(id).Status, api.RolloutHalted)
+}
