@@ -277,3 +277,79 @@ the ledger's `fsync` lost acknowledged data, and the checker reported that.
 only in the sixth decimal flatter the ratio. On 8,000 hosts with process controllers and a shared machine, they gave 1.14, 1.19 and 0.96, and distinct
 factors 1.03, 1.08 and 1.05. But the ratio omits a snapshot's first fleet-wide change, which cost 1.8 times a later one, so it is not comparable with
 earlier figures. The full runs also include up to 7 further runs, which favors the default mode.
+
+## Fifth audit, after the redesign that followed bc927a7
+
+A fifth reader, who wrote none of that code, ran the harness and reviewed the ledger's versions and migration, secrets, permits,
+halts and the controllers' verification queue. The same reader wrote the fixes below. Separate machines were not used.
+
+| Runs, on a 32-core machine at a load average of 50 to 220 | Faults | Verdicts compared | Stages | Halts | Slowest halt | Result |
+|---|---|---|---|---|---|---|
+| Seeds 901 to 905 on 7c860de | | | | | | **All five failed**: findings 11 and 12, and the checker's corrections |
+| `scripts/check-faults 901` on c7e6b3c: the 8 fault runs | 2,569 | 10,164 | 522 | 704 | 475 ms | No violation |
+| The same command: 32 seeds of the gate's property test | | | | | | **5 failed**: finding 14 |
+
+The second row has 44 approved rollouts, 531 runs resumed from a checkpoint, 33 damaged controller files and 6 leaders cut from the
+relays. On that commit, the ledger's FaultSchedules (200 new seeds for each replica count), the kernel's random runs (3,000 new seeds) and
+400 push schedules also passed. No failure was caused by a lack of CPU.
+
+A cluster of bc927a7 with 3 servers, 2 relays, 72 hosts and four rollouts was upgraded one process at a time: one server, the relays,
+the other servers, the worker, the agents. A halt after each server and relay reached every host within 0.1 s. The halted rollout
+did not move, no host drifted, and no state hash differed.
+
+### Findings
+
+Each has a regression test.
+
+11. **The gate halted a rollout whose verdicts had all passed** (seed 901). The policy gained a scenario just after a rehearsal, and
+    the ledger counted the missing verdict as a failure. It now refuses the report, and the mix is rehearsed again.
+12. An incomplete rehearsal hid later verdicts by comparing the proposers' times. The log is not ordered by those, so a verdict that it had
+    shown could vanish. I inferred that and did not observe it. The ledger now records the unanswered scenarios at the end.
+13. **A revert dropped the value of an aborted rollout that the reverted one had covered.** The host still held the later value, which
+    counted as a loss of the earlier one. It left the mix, got the earlier value, and was then written and reloaded again. The new check of
+    the rehearsed mix failed on four histories, and I traced three to this cause.
+14. **After a restore, agents never confirmed a halt of the backup that had been resumed since**, because they remembered its ID as cleared.
+    The servers still granted no permit. A restore now gives such halts new IDs, and the five seeds pass. Restoring one backup twice has the same effect on its
+    fleet-wide halt, and is only documented.
+15. **A controller's agent got the service's secret values.** It now gets only those of controller keys.
+16. **A rollout of bc927a7 with a key such as `max_tokens` never got another stage** after the upgrade. The name makes the key secret, and
+    sealing the change gave it another digest. The gate no longer seals a stored change. By reading, a key that becomes opaque during its
+    rollout still stops it in that way. That is safe, since its envelope was never rehearsed, but the message does not name the cause.
+17. The placeholder `(secret)` could become a host's original value after an adoption. Found by reading.
+18. The next checkpoint erased the cause of a halt by the gate from the rollout.
+
+I found no defect in `forgetPeer`, whose argument needs an odd replica count, which is enforced, nor in the verification queue.
+
+### Changes to the checker
+
+It judged neither approvals, nor whether a stage was rehearsed on the newest recording and with other rollouts' values. It also exempted
+catching up from the budgets, and trusted a stage's release. All are checked now. My first check of the mix expected an aborted rollout's
+value on every listed host, which is wrong for hosts that never applied it; it now uses the agents' applies.
+
+Three checks were wrong for the new design. These corrections still need a second reader:
+
+| Check | Wrong assumption | Now |
+|---|---|---|
+| `linearizability` | An incomplete rehearsal shows verdicts saved after its end | It must show those saved before its end, and no rehearsal may stop showing one |
+| `budget` | A rollout's last stage holds its budget until a catch-up stage | Only a next stage of the same kind extends it |
+| `admission` | The gate never rehearses on the submitted snapshot | A rehearsal with more scenarios than were submitted is the gate's |
+
+Of 18 planted bugs, three of them new, 16 were detected in their first run. `budget-off-by-one` no longer matched the source; a test now checks that.
+
+| Missed bug | Evidence | Change |
+|---|---|---|
+| `acknowledge-early` | 48 further rounds lost 5 writes, in 2 of 3 runs, and the checker reported those | 48 rounds instead of 4 |
+| `permits-expire-late` | Agents now check for halts again before they write | The bug also removes that check. It was then detected in only 1 of 3 runs, so the harness is weak evidence for the expiry of permits. |
+
+### Reviews of changed tests
+
+I read the changes in `test/faults`, and matched the other removed tests by name. The accuracy tests and the examples were not reviewed.
+
+| Test | As strict? |
+|---|---|
+| AnIncompleteRunNeverPasses, which kept only its cancellation | **No.** ARunThatFailsOrPanicsYieldsNoVerdict restores the rest. |
+| The saturation test, without skipped heartbeats and standby workers | The mechanisms are gone. It has 120 workers instead of 240. |
+| SilentWorkerIsNoticedWithinTwoSeconds | Yes: only renamed |
+| The kernel's tests of reordering and duplication | Its links are now ordered. |
+| DelegationNeverChangesAVerdict | Its successor has four fixed cases; the harness compares random ones. |
+| The fuzz tests of checkpoints and frames | **No**, they have no successors. Not restored. |
