@@ -95,3 +95,7 @@ Two gate cases set themselves up with a change to `catalog` that must pass, and 
 
 Both verdicts are plausible, so the rule was not changed. The example constants were: a thread now costs 0.5% instead of 1%, and `catalog`
 starts in 20 s. Nothing else in the profiles changed.
+
+After the model gained random bursts, `worker_threads: 32` is borderline again near the daily peak. On the 100-host fleet it fails `surge-entry-points` in 4 of 15
+windows, all of which end between 16:00 and 20:00 UTC; in one, 0.31% of the requests fail instead of 0.05%. The constants were not changed a second time. So the case
+`push/multiply-spreads-aborted-value`, which expects that change to pass before it tests anything, can stop in its setup at those hours.
