@@ -353,3 +353,9 @@ I read the changes in `test/faults`, and matched the other removed tests by name
 | The kernel's tests of reordering and duplication | Its links are now ordered. |
 | DelegationNeverChangesAVerdict | Its successor has four fixed cases; the harness compares random ones. |
 | The fuzz tests of checkpoints and frames | **No**, they have no successors. Not restored. |
+
+### After the fixes
+
+On 00ef046, 24 new seeds of the gate's property test passed, and so did fault seeds 912 and 913. **Seed 911 had one `final-config`
+violation, which is open.** A rollout ended as `reverted` although its one host had not confirmed the reverse stage. The host kept the
+value for 22 s more, without a catch-up stage, until a later rollout overwrote it. Neither the product nor the check was changed for it.
