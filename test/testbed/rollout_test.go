@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"flag"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -9,7 +10,14 @@ import (
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
+// Real servers that lack CPU time fail requests, and a stage then rightly reverses for that reason
+// instead of the expected one. So this test cannot share the machine with other packages' tests.
+var isMachineIdle = flag.Bool("idle-machine", false, "run TestRolloutThroughRealAgents, which needs an otherwise idle machine")
+
 func TestRolloutThroughRealAgents(t *testing.T) {
+	if !*isMachineIdle {
+		t.Skip("-idle-machine is not set")
+	}
 	t.Parallel()
 	for version, expectedReason := range map[string]string{
 		"v2": "", appserver.VersionCrash: "unhealthy", appserver.VersionCrashLoop: "unhealthy", appserver.VersionHang: "no evidence",
