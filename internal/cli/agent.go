@@ -85,7 +85,7 @@ func (f *agentFlags) buildConfig() (config agent.Config, err error) {
 	if err = cmp.Or(err, validateAddresses("relays", config.Relays)); err != nil {
 		return config, err
 	}
-	subject := config.Identity.GetSubject()
+	subject := config.Identity.Subject()
 	if f.fleetDirectory != "" {
 		err = f.selectStandInHosts(&config)
 	} else {

@@ -17,7 +17,7 @@ func loadCredentials(directory string, expectedRole pki.Role) (*pki.Identity, er
 	if err != nil {
 		return nil, spec.Errorf("", 0, "--credentials: %v", err)
 	}
-	if role := identity.GetSubject().Role; role != expectedRole {
+	if role := identity.Subject().Role; role != expectedRole {
 		return nil, spec.Errorf("", 0, "--credentials holds a certificate with the role %s; expected %s", role, expectedRole)
 	}
 	return identity, nil

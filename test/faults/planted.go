@@ -41,7 +41,7 @@ var PlantedBugs = []PlantedBug{
 	{"fetched-control-has-no-digest", history.CheckDeterminism, "worker/delegated-runs", 12,
 		replaceText("model/result_codec.go", "r.Digest[:])", "make([]byte, len(r.Digest)))")},
 	{plantedbug.AcknowledgeEarly, history.CheckLinearizability, "server/unreplicated-writes", 48, nil}, // One round in ten loses a write.
-	{plantedbug.SkipGate, history.CheckLinearizability, "server/stale-majority", 3, nil},
+	{plantedbug.SkipRecoveryBarrier, history.CheckLinearizability, "server/stale-majority", 3, nil},
 	{plantedbug.SingleReply, history.CheckLinearizability, "server/stale-majority", 3, nil},
 	{plantedbug.SkipReadIndex, history.CheckLinearizability, "server/.*/cut(-peers)?$", 1, nil},
 	{"chunks-not-replicated", history.CheckChunks, "server/.*/empty-disk", 8,

@@ -30,7 +30,7 @@ type Benchmark struct {
 	CheckpointInterval time.Duration
 	// Cluster hosts the partitions. If it is nil, they are goroutines of this process.
 	Cluster *Cluster
-	// DisableRebalancing is described in distributed.Job.
+	// DisableRebalancing is described in distributed.RunConfig.
 	DisableRebalancing bool
 	// TimeLimit, if positive, abandons a run on a Cluster. The measurement then has no
 	// TraceDigest, and its counts are those that the partitions reported last.
@@ -182,7 +182,7 @@ func (b Benchmark) executeOnCluster(ctx context.Context, simulation sim.Simulati
 	ctx, cancel := context.WithTimeoutCause(ctx, cmp.Or(b.TimeLimit, math.MaxInt64), errTimeLimit)
 	defer cancel()
 	lastAdvance := time.Now()
-	outcome, err := b.Cluster.node.Run(ctx, distributed.Job{
+	outcome, err := b.Cluster.node.Run(ctx, distributed.RunConfig{
 		Simulation: simulation, ModelDescription: description, Settings: b.Settings, Account: account, Peers: b.Cluster.addresses[1:],
 		CheckpointInterval: b.CheckpointInterval, DisableRebalancing: b.DisableRebalancing, ThreadCount: runtime.GOMAXPROCS(0),
 		BeforeRound: func(kernel *timewarp.Node, _ []string) error {

@@ -46,7 +46,7 @@ func (r *run) executeAttempt(ctx context.Context) error {
 	if a.resume != nil {
 		r.node.counters.ResumedAttempts.Add(1)
 		r.node.config.Logger.Info("resuming from checkpoint",
-			"run", r.job.Replication.Key, "attempt", r.outcome.AttemptCount, "step", a.resume.GetStep(), "workers", len(a.addresses))
+			"run", r.config.Replication.Key, "attempt", r.outcome.AttemptCount, "step", a.resume.GetStep(), "workers", len(a.addresses))
 	}
 	err := a.executeOnWorkers()
 
@@ -125,7 +125,7 @@ func (a *attempt) newPlan(address string) *twinv1.AttemptPlan {
 
 func (a *attempt) executeLocally() error {
 	address := a.node.config.Address
-	h := &host{node: a.node, ctx: a.ctx, plan: a.newPlan(address), settings: a.job.Settings, beforeRound: a.superviseRound}
+	h := &host{node: a.node, ctx: a.ctx, plan: a.newPlan(address), settings: a.config.Settings, beforeRound: a.superviseRound}
 	h.sendReport = func(report *twinv1.AttemptReport) {
 		if err := a.recordReport(address, report); err != nil {
 			a.cancel(err)
@@ -135,8 +135,8 @@ func (a *attempt) executeLocally() error {
 	if err != nil {
 		return err
 	}
-	options.ThreadCount = a.job.ThreadCount
-	result, err := timewarp.Run(a.job.Simulation, options)
+	options.ThreadCount = a.config.ThreadCount
+	result, err := timewarp.Run(a.config.Simulation, options)
 	h.sendReport(newStatsReport(result.Stats))
 	if err != nil {
 		return err
@@ -150,8 +150,8 @@ func (a *attempt) executeLocally() error {
 
 func (a *attempt) executeOnPeer(address string, conn *link.Conn) (err error) {
 	plan := a.newPlan(address)
-	plan.ModelDescription = a.job.ModelDescription
-	plan.SettingsJson, err = json.Marshal(a.job.Settings)
+	plan.ModelDescription = a.config.ModelDescription
+	plan.SettingsJson, err = json.Marshal(a.config.Settings)
 	if err != nil {
 		return err
 	}
@@ -163,7 +163,7 @@ func (a *attempt) executeOnPeer(address string, conn *link.Conn) (err error) {
 			return a.node.wrapLinkError(a.ctx, address, err)
 		}
 		reportedTime := time.Duration(report.GetCpuNanoseconds())
-		a.job.Account.AddTime(reportedTime - chargedTime)
+		a.config.Account.AddTime(reportedTime - chargedTime)
 		chargedTime = reportedTime
 		if failure := report.GetFailure(); failure != nil {
 			return a.node.decodeFailure(address, failure)

@@ -13,8 +13,8 @@ import (
 	"github.com/kobaltline/twin/internal/sim/timewarp"
 )
 
-// Job describes a run to coordinate.
-type Job struct {
+// RunConfig describes a run to coordinate.
+type RunConfig struct {
 	// Simulation is what Config.LoadModel builds from ModelDescription.
 	Simulation       sim.Simulation
 	ModelDescription []byte
@@ -56,7 +56,7 @@ type Outcome struct {
 // run is the coordinator's state that outlives an attempt.
 type run struct {
 	node        *Node
-	job         Job
+	config      RunConfig
 	replicator  *replicator
 	failedPeers map[string]bool
 	placement   placement
@@ -69,20 +69,20 @@ type run struct {
 	advanceTime time.Time
 }
 
-// Run executes job to its end. The failure of a peer costs an attempt, never the run: if no peer is left, the last
+// Run executes config to its end. The failure of a peer costs an attempt, never the run: if no peer is left, the last
 // attempt is local. With an error, the outcome describes the work done and has no records.
-func (n *Node) Run(ctx context.Context, job Job) (_ Outcome, err error) {
-	shardCount := job.Simulation.ShardCount
-	if job.Resume != nil && len(job.Resume.GetParts()) != shardCount {
-		return Outcome{}, fmt.Errorf("checkpoint has %d shards: expected %d", len(job.Resume.GetParts()), shardCount)
+func (n *Node) Run(ctx context.Context, config RunConfig) (_ Outcome, err error) {
+	shardCount := config.Simulation.ShardCount
+	if config.Resume != nil && len(config.Resume.GetParts()) != shardCount {
+		return Outcome{}, fmt.Errorf("checkpoint has %d shards: expected %d", len(config.Resume.GetParts()), shardCount)
 	}
-	r := &run{node: n, job: job, failedPeers: map[string]bool{}, placement: make(placement, shardCount)}
-	r.outcome.AttemptCount = int(job.Resume.GetAttemptCount()) + 1
-	r.replicator = n.startReplicator(job.Replication)
+	r := &run{node: n, config: config, failedPeers: map[string]bool{}, placement: make(placement, shardCount)}
+	r.outcome.AttemptCount = int(config.Resume.GetAttemptCount()) + 1
+	r.replicator = n.startReplicator(config.Replication)
 	defer func() { r.replicator.stop(err == nil) }()
-	if job.Resume != nil {
+	if config.Resume != nil {
 		// The checkpoint is replicated at once, because this coordinator may fail too.
-		r.adoptCheckpoint(job.Resume)
+		r.adoptCheckpoint(config.Resume)
 	}
 	for {
 		err := r.executeAttempt(ctx)
@@ -98,10 +98,10 @@ func (n *Node) Run(ctx context.Context, job Job) (_ Outcome, err error) {
 			n.counters.Rebalances.Add(1)
 		case errors.Is(err, timewarp.ErrInvalidCheckpoint):
 			// A worker of another release may have written it.
-			n.config.Logger.Warn("ignoring checkpoint", "run", job.Replication.Key, "error", err)
+			n.config.Logger.Warn("ignoring checkpoint", "run", config.Replication.Key, "error", err)
 			r.checkpoint = nil
 		case r.excludeFailedPeer(err):
-			n.config.Logger.Warn("attempt failed", "run", job.Replication.Key, "attempt", r.outcome.AttemptCount, "error", err)
+			n.config.Logger.Warn("attempt failed", "run", config.Replication.Key, "attempt", r.outcome.AttemptCount, "error", err)
 			r.outcome.AttemptCount++
 			n.counters.FailedAttempts.Add(1)
 		default:
@@ -124,7 +124,7 @@ func (r *run) excludeFailedPeer(err error) bool {
 // listUsableWorkers returns this worker, and then the peers that have not failed.
 func (r *run) listUsableWorkers() []string {
 	workers := []string{r.node.config.Address}
-	for _, address := range r.job.Peers {
+	for _, address := range r.config.Peers {
 		if !r.failedPeers[address] && !r.node.IsSuspected(address) && !slices.Contains(workers, address) {
 			workers = append(workers, address)
 		}
@@ -135,7 +135,7 @@ func (r *run) listUsableWorkers() []string {
 // adoptCheckpoint makes the content of complete the checkpoint from which the next attempt starts.
 func (r *run) adoptCheckpoint(complete *twinv1.RunCheckpoint) {
 	r.checkpoint = &twinv1.RunCheckpoint{
-		Key: r.job.Replication.Key, AttemptCount: uint32(r.outcome.AttemptCount),
+		Key: r.config.Replication.Key, AttemptCount: uint32(r.outcome.AttemptCount),
 		Step: complete.GetStep(), Parts: complete.GetParts(), EventCount: complete.GetEventCount(),
 	}
 	r.replicator.offerCheckpoint(r.checkpoint)

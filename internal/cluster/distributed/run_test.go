@@ -124,11 +124,11 @@ type testRun struct {
 }
 
 // startRun places the shards on the nodes from coordinatorIndex on.
-func (c *testCluster) startRun(coordinatorIndex int, model simtest.Model, editJob ...func(*Job)) *testRun {
+func (c *testCluster) startRun(coordinatorIndex int, model simtest.Model, editConfig ...func(*RunConfig)) *testRun {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	node := c.nodes[coordinatorIndex]
 	run := &testRun{cluster: c, model: model, cancel: cancel, holders: make(chan string, 1<<16), done: make(chan struct{})}
-	job := Job{
+	config := RunConfig{
 		Simulation: c.buildSimulation(model), ModelDescription: testsupport.RequireValue(json.Marshal(model)),
 		CheckpointInterval: 100 * time.Millisecond,
 		Peers:              c.addresses[coordinatorIndex+1:],
@@ -142,12 +142,12 @@ func (c *testCluster) startRun(coordinatorIndex int, model simtest.Model, editJo
 			return nil
 		},
 	}
-	for _, edit := range editJob {
-		edit(&job)
+	for _, edit := range editConfig {
+		edit(&config)
 	}
 	go func() {
 		defer close(run.done)
-		run.outcome, run.err = node.Run(ctx, job)
+		run.outcome, run.err = node.Run(ctx, config)
 	}()
 	return run
 }
@@ -243,16 +243,16 @@ func TestRunSurvivesCoordinatorAndItsSuccessor(t *testing.T) {
 	cluster := startCluster(t, 5)
 	var holders []string
 	for index := range 2 {
-		run := cluster.startRun(index, newSlowModel(5), func(job *Job) {
-			job.Resume = cluster.nodes[index].FindCheckpoint(t.Context(), testKey, holders)
+		run := cluster.startRun(index, newSlowModel(5), func(config *RunConfig) {
+			config.Resume = cluster.nodes[index].FindCheckpoint(t.Context(), testKey, holders)
 		})
 		holders = slices.Concat(holders, run.waitForCopies(), run.waitForCopies())
 		cluster.nodes[index].Close()
 		run.cancel()
 	}
 	expectedStep := int(cluster.nodes[2].checkpoints.loadCheckpoint(testKey).GetStep())
-	outcome := cluster.startRun(2, newSlowModel(5), func(job *Job) {
-		job.Resume = cluster.nodes[2].FindCheckpoint(t.Context(), testKey, holders)
+	outcome := cluster.startRun(2, newSlowModel(5), func(config *RunConfig) {
+		config.Resume = cluster.nodes[2].FindCheckpoint(t.Context(), testKey, holders)
 	}).finish()
 	if expectedStep == 0 || outcome.ResumeStep < expectedStep || outcome.AttemptCount < 3 {
 		t.Errorf("attempt %d resumed at %d, expected attempt 3 at %d", outcome.AttemptCount, outcome.ResumeStep, expectedStep)
@@ -262,8 +262,8 @@ func TestRunSurvivesCoordinatorAndItsSuccessor(t *testing.T) {
 
 func TestRunStartsAgainIfItsCheckpointIsInvalid(t *testing.T) {
 	part := snappy.Encode(nil, []byte("another format"))
-	outcome := startCluster(t, 2).startRun(0, simtest.NewRandomModel(7, 2), func(job *Job) {
-		job.Resume = &twinv1.RunCheckpoint{Step: 1, Parts: [][]byte{part, part}}
+	outcome := startCluster(t, 2).startRun(0, simtest.NewRandomModel(7, 2), func(config *RunConfig) {
+		config.Resume = &twinv1.RunCheckpoint{Step: 1, Parts: [][]byte{part, part}}
 	}).finish()
 	testsupport.AssertEqual(t, "first step", outcome.ResumeStep, 0)
 }
@@ -302,7 +302,7 @@ func TestCancellationStopsAllPartitions(t *testing.T) {
 
 func TestSlowShardsMoveApartAtACheckpoint(t *testing.T) {
 	cluster := startCluster(t, 4)
-	run := cluster.startRun(0, newSlowModel(12), func(job *Job) { job.DisableRebalancing, job.CheckpointInterval = false, 0 })
+	run := cluster.startRun(0, newSlowModel(12), func(config *RunConfig) { config.DisableRebalancing, config.CheckpointInterval = false, 0 })
 	testsupport.WaitUntil(t, "the shards are rebalanced", func() bool { return cluster.nodes[0].counters.Rebalances.Load() > 0 })
 	if outcome := run.finish(); outcome.RebalanceCount == 0 || outcome.ResumeStep == 0 || outcome.MultiWorkerEventCount != outcome.EventCount {
 		t.Errorf("run has %d rebalances, resumed at %d, and committed %d of %d events on several workers",
@@ -313,10 +313,10 @@ func TestSlowShardsMoveApartAtACheckpoint(t *testing.T) {
 func TestLogsPredictARunOnlyIfEveryWorkerHasThem(t *testing.T) {
 	cluster := startCluster(t, 3)
 	model := simtest.Model{ShardCount: 5, StepCount: 500, SendInterval: 1, EffectInterval: 1}
-	cluster.startRun(0, model, func(job *Job) { job.Settings.LogKey = "control" }).finish()
+	cluster.startRun(0, model, func(config *RunConfig) { config.Settings.LogKey = "control" }).finish()
 	model.ChangeStep = 480
 	countRounds := func() int64 {
-		return cluster.startRun(0, model, func(job *Job) { job.Settings.PredictionKey = "control" }).finish().Stats.Rounds
+		return cluster.startRun(0, model, func(config *RunConfig) { config.Settings.PredictionKey = "control" }).finish().Stats.Rounds
 	}
 	predictedCount := countRounds()
 	cluster.nodes[2].boundaryLogs.addLogs("control", nil)

@@ -34,19 +34,19 @@ func (a *attempt) superviseRound(kernel *timewarp.Node) error {
 		a.highestGVT, a.advanceTime = kernel.GVT(), startTime
 	}
 	if a.schedule.reviewedCosts == nil {
-		a.schedule = schedule{startTime, startTime.Add(a.job.CheckpointInterval), startTime, make([]time.Duration, len(a.placement))}
+		a.schedule = schedule{startTime, startTime.Add(a.config.CheckpointInterval), startTime, make([]time.Duration, len(a.placement))}
 	}
-	if a.job.CheckpointInterval > 0 && startTime.After(a.schedule.nextCheckpointTime) {
+	if a.config.CheckpointInterval > 0 && startTime.After(a.schedule.nextCheckpointTime) {
 		a.scheduleCheckpoint(kernel, startTime)
 	}
 	isReviewDue := startTime.Sub(a.schedule.lastReviewTime) > reviewInterval<<a.outcome.RebalanceCount
-	if isReviewDue && !a.job.DisableRebalancing && a.reviewLoad(startTime) {
+	if isReviewDue && !a.config.DisableRebalancing && a.reviewLoad(startTime) {
 		kernel.RequestCheckpoint()
 	}
-	if a.job.BeforeRound == nil {
+	if a.config.BeforeRound == nil {
 		return nil
 	}
-	err := a.job.BeforeRound(kernel, a.addresses)
+	err := a.config.BeforeRound(kernel, a.addresses)
 	a.advanceTime = a.advanceTime.Add(time.Since(startTime)) // A pause or pacing is no stall.
 	return err
 }
@@ -60,7 +60,7 @@ func (a *attempt) scheduleCheckpoint(kernel *timewarp.Node, now time.Time) {
 		return
 	}
 	kernel.RequestCheckpoint()
-	timers.lastCheckpointTime, timers.nextCheckpointTime = now, now.Add(a.job.CheckpointInterval)
+	timers.lastCheckpointTime, timers.nextCheckpointTime = now, now.Add(a.config.CheckpointInterval)
 }
 
 // reviewLoad reports whether the attempt should end at a checkpoint, because another placement would be much faster.

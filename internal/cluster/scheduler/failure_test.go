@@ -45,7 +45,7 @@ func TestNewLeaderAdoptsRunningTasks(t *testing.T) {
 	s.advance(time.Second)
 	s.changeLeader()
 	s.drainQueue()
-	if adopted := s.scheduler.GetCounters().AdoptedAttempts; adopted != 8 || len(s.assignments) != 20 {
+	if adopted := s.scheduler.Counters().AdoptedAttempts; adopted != 8 || len(s.assignments) != 20 {
 		t.Fatalf("%d adopted attempts and %d assignments; expected 8 and 20", adopted, len(s.assignments))
 	}
 }

@@ -24,8 +24,8 @@ type Counters struct {
 	Refusals    uint64
 }
 
-// GetCounters returns the event counts.
-func (s *Scheduler) GetCounters() Counters { return s.counters }
+// Counters returns the event counts.
+func (s *Scheduler) Counters() Counters { return s.counters }
 
 // GetStatus returns the queue and worker fields of the cluster's status.
 func (s *Scheduler) GetStatus() api.Status {

@@ -26,7 +26,7 @@ func TestLongTaskOfAResponsiveWorkerIsNotDuplicated(t *testing.T) {
 	s := newShortTaskSimulation(t, 20)
 	s.mustSubmit("costly", "alice", 8)
 	s.drainQueue()
-	if count := s.scheduler.GetCounters().DuplicateAttempts; count != 0 {
+	if count := s.scheduler.Counters().DuplicateAttempts; count != 0 {
 		t.Fatalf("%d duplicate attempts", count)
 	}
 }
@@ -38,7 +38,7 @@ func TestStalledTaskIsDuplicated(t *testing.T) {
 	s.drainQueue()
 	s.advance(time.Second)
 	s.requireWaitBelow("change", 6*time.Second)
-	if count := s.scheduler.GetCounters().DuplicateAttempts; count != 1 || len(s.workers[0].tasks) != 0 {
+	if count := s.scheduler.Counters().DuplicateAttempts; count != 1 || len(s.workers[0].tasks) != 0 {
 		t.Fatalf("%d duplicates; the stalled worker still has %d tasks", count, len(s.workers[0].tasks))
 	}
 }

@@ -90,7 +90,7 @@ func (l *leaderState) adoptConfig(r *http.Request) (api.Adoption, error) {
 		err := l.readLedger(r.Context(), func(view *ledger.View) error {
 			config := view.GetServiceConfig(request.Service)
 			adoption = rollout.PlanAdoption(recording, request.Service, &config, l.listServiceHosts(view, recording, request.Service))
-			mixRevision = view.GetMixRevision()
+			mixRevision = view.MixRevision()
 			return checkAdoption(pinned, adoption)
 		})
 		if err == nil && len(adoption.Keys) > 0 {
@@ -123,7 +123,7 @@ func checkAdoption(pinned pinnedConfig, adoption rollout.Adoption) error {
 // listServiceHosts returns the records of a service's hosts that are connected or in the recording, sorted by name.
 func (s *Server) listServiceHosts(view *ledger.View, recording *rollout.Recording, service string) (hosts []rollout.HostConfig) {
 	members := map[string]rollout.Member{}
-	for _, member := range slices.Concat(s.hub.Presence.GetConnected().ListMembers(service), recording.ListMembers(service)) {
+	for _, member := range slices.Concat(s.hub.Presence.Connected().ListMembers(service), recording.ListMembers(service)) {
 		members[member.Name] = member
 	}
 	for _, name := range slices.Sorted(maps.Keys(members)) {
@@ -177,7 +177,7 @@ func (s *Server) compareAllHosts() api.HostDifferences {
 		return cache.differences
 	}
 	recording := s.getRecording()
-	services := slices.Sorted(slices.Values(append(recording.ListServices(), s.hub.Presence.GetConnected().ListServices()...)))
+	services := slices.Sorted(slices.Values(append(recording.ListServices(), s.hub.Presence.Connected().ListServices()...)))
 	cache.differences = api.HostDifferences{}
 	_ = s.ledger.ReadLocal(func(view *ledger.View) error {
 		for _, service := range slices.Compact(services) {

@@ -94,7 +94,7 @@ func (s *Server) loadRecording(ctx context.Context, id string) (*rollout.Recordi
 
 // readCommitted returns the committed config of view. Callers must not modify it.
 func (s *Server) readCommitted(view *ledger.View) *committedConfigs {
-	revision := view.GetCommittedRevision()
+	revision := view.CommittedRevision()
 	if cached := s.current.committed.Load(); cached != nil && cached.revision == revision {
 		return cached
 	}
@@ -139,7 +139,7 @@ func (s *Server) pinMix(ctx context.Context, stage mix.Stage) (pinnedConfig, err
 	var configs mix.Configs
 	var revision uint64
 	err := s.readLedger(ctx, func(view *ledger.View) (err error) {
-		configs, revision = maps.Clone(s.readCommitted(view).configs), view.GetMixRevision()
+		configs, revision = maps.Clone(s.readCommitted(view).configs), view.MixRevision()
 		for service, layers := range view.ScanLayers() {
 			configs[service] = rollout.ServiceConfig{Committed: configs[service].Committed, Layers: layers}
 		}

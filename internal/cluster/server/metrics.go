@@ -95,7 +95,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 type metricSink chan<- prometheus.Metric
 
 func (sink metricSink) addSchedulerMetrics(l *leaderState) {
-	status, counters := readScheduler(l, (*scheduler.Scheduler).GetStatus), readScheduler(l, (*scheduler.Scheduler).GetCounters)
+	status, counters := readScheduler(l, (*scheduler.Scheduler).GetStatus), readScheduler(l, (*scheduler.Scheduler).Counters)
 	coreCount := 0
 	for _, worker := range status.Workers {
 		coreCount += worker.Cores

@@ -46,7 +46,7 @@ func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
 		})
 	}
 	status.DuplicateHosts = s.hub.Presence.ListDuplicateHosts()
-	status.Relays, status.AgentCount = s.hub.Presence.ListRelays(), s.hub.Presence.GetConnected().CountMembers()
+	status.Relays, status.AgentCount = s.hub.Presence.ListRelays(), s.hub.Presence.Connected().CountMembers()
 	if status.Leader != "" {
 		status.Disconnected = s.listDisconnections(&status)
 	}

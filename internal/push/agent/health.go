@@ -104,7 +104,7 @@ func (h *host) answerSurvey(invitation *twinv1.Invitation) {
 }
 
 func (h *host) getCondition(now time.Duration) hostCondition {
-	return hostCondition{isDuplicate: h.isDuplicate, isUnavailable: !h.isHealthy(now), configError: h.machine.GetConfigError()}
+	return hostCondition{isDuplicate: h.isDuplicate, isUnavailable: !h.isHealthy(now), configError: h.machine.ConfigError()}
 }
 
 // takePresence returns the host's presence if it has changed. Only the confirmation of a halt is not urgent.

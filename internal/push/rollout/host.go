@@ -258,8 +258,8 @@ func (h *Host) cancelApply() {
 	h.isApplying, h.isDirty, h.needsRequest = false, true, true
 }
 
-// GetConfigError returns why a stage should not wait for the host, or "".
-func (h *Host) GetConfigError() string {
+// ConfigError returns why a stage should not wait for the host, or "".
+func (h *Host) ConfigError() string {
 	if h.isRetryingWrite {
 		return h.writeError
 	}

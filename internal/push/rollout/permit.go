@@ -34,7 +34,7 @@ type View interface {
 	// HasCurrentConfig is false until a ledger of an older release is migrated.
 	HasCurrentConfig() bool
 	GetServiceConfig(service string) ServiceConfig
-	GetCommittedRevision() uint64
+	CommittedRevision() uint64
 	GetHostConfig(host string) (HostConfig, bool)
 	GetHalt(id string) (HaltRecord, bool)
 	// ListHalts returns the halts that are not cleared.

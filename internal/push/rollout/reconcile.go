@@ -64,7 +64,7 @@ func (b *grantBuilder) newReconciler(request *twinv1.PermitRequest, previous Hos
 	h.host.Keys = map[string]KeyState{}
 	maps.Copy(h.host.Keys, previous.Keys)
 	if previous.Revision == 0 || previous.Service != service {
-		h.host.JoinRevision, h.host.CatchUpRollout = b.view.GetCommittedRevision()+1, ""
+		h.host.JoinRevision, h.host.CatchUpRollout = b.view.CommittedRevision()+1, ""
 		for key, state := range h.host.Keys {
 			state.Rollout = ""
 			h.host.Keys[key] = state

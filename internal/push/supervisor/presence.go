@@ -161,9 +161,9 @@ func (p *Presence) listOtherInstances(host, instance string) (instances []string
 	return instances
 }
 
-// GetAgents returns the presence of each connected host, without the agents of controllers. Of a host's
+// Agents returns the presence of each connected host, without the agents of controllers. Of a host's
 // clones it has the one that gets the permits. The result is immutable.
-func (p *Presence) GetAgents() *rollout.Agents {
+func (p *Presence) Agents() *rollout.Agents {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.selectAgents()
@@ -185,8 +185,8 @@ func (p *Presence) selectAgents() *rollout.Agents {
 	return p.selected
 }
 
-// GetConnected returns the hosts of GetAgents by service. The result is immutable.
-func (p *Presence) GetConnected() *rollout.Membership {
+// Connected returns the hosts of Agents by service. The result is immutable.
+func (p *Presence) Connected() *rollout.Membership {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.connected != nil {

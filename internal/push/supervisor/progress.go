@@ -39,7 +39,7 @@ func (h *Hub) DescribeProgress(view *ledger.View, r *rollout.Rollout, policy *sp
 			progress.Unmeasured = append(progress.Unmeasured, check.String())
 		}
 	}
-	agents := h.Presence.GetAgents()
+	agents := h.Presence.Agents()
 	for _, service := range r.Services {
 		h.addHostProblems(&progress, view, r, service, agents)
 	}

@@ -90,7 +90,7 @@ func (s *Supervisor) observeRollouts(ctx context.Context) error {
 	closed := maps.Clone(s.drivers)
 	var agents *rollout.Agents
 	if len(observations) > 0 {
-		agents = s.Hub.Presence.GetAgents()
+		agents = s.Hub.Presence.Agents()
 	}
 	for _, current := range observations {
 		id := current.Rollout.ID
@@ -112,7 +112,7 @@ func (s *Supervisor) observeRollouts(ctx context.Context) error {
 		delete(s.drivers, id)
 		stopped.stop()
 		// The hosts learn that the rollout has ended, and those that missed it catch up.
-		hosts := s.Hub.Presence.GetConnected().ListTargets(stopped.submitted.Load().Rollout)
+		hosts := s.Hub.Presence.Connected().ListTargets(stopped.submitted.Load().Rollout)
 		s.Hub.Presence.sendInvitation(&twinv1.Invitation{Hosts: append(hosts, s.Hub.Presence.listControllers()...)})
 	}
 	return nil

@@ -48,35 +48,35 @@ func (r *run) computeKey(runSpec model.RunSpec) (string, error) {
 	return snapshot.ComputeDigest(encoded), err
 }
 
-// newJob returns the part of the run's job that does not depend on its shard count, with any checkpoint to resume from.
-func (r *run) newJob() (distributed.Job, error) {
-	job := distributed.Job{Settings: distributed.Settings{Limits: r.computeLimits()}, Account: r.options.Account}
+// newRunConfig returns the part of the run's config that does not depend on its shard count, with any checkpoint to resume from.
+func (r *run) newRunConfig() (distributed.RunConfig, error) {
+	config := distributed.RunConfig{Settings: distributed.Settings{Limits: r.computeLimits()}, Account: r.options.Account}
 	if r.engine.Node == nil {
-		return job, nil
+		return config, nil
 	}
 	key, err := r.computeKey(r.spec)
 	if err != nil {
-		return job, err
+		return config, err
 	}
-	job.Resume = r.engine.Node.FindCheckpoint(r.ctx, key, r.options.CheckpointHolders)
-	job.Replication = distributed.Replication{Key: key, Candidates: r.options.Peers, OnStored: r.options.OnCheckpointStored}
+	config.Resume = r.engine.Node.FindCheckpoint(r.ctx, key, r.options.CheckpointHolders)
+	config.Replication = distributed.Replication{Key: key, Candidates: r.options.Peers, OnStored: r.options.OnCheckpointStored}
 	if len(r.options.Peers) > 0 {
-		job.CheckpointInterval = r.engine.CheckpointInterval
+		config.CheckpointInterval = r.engine.CheckpointInterval
 	}
-	return job, nil
+	return config, nil
 }
 
-// executeOnNode executes job with checkpoints. If peers host shards, the boundary logs of a control predict its candidates.
-func (r *run) executeOnNode(job distributed.Job) (_ distributed.Outcome, err error) {
-	node, shardCount := r.engine.Node, job.Simulation.ShardCount
-	job.Peers = r.hostingPeers
+// executeOnNode executes config with checkpoints. If peers host shards, the boundary logs of a control predict its candidates.
+func (r *run) executeOnNode(config distributed.RunConfig) (_ distributed.Outcome, err error) {
+	node, shardCount := r.engine.Node, config.Simulation.ShardCount
+	config.Peers = r.hostingPeers
 	if r.options.Partitions > 1 {
-		job.Peers = r.options.Peers
+		config.Peers = r.options.Peers
 	}
-	if job.Peers == nil {
-		return node.Run(r.ctx, job)
+	if config.Peers == nil {
+		return node.Run(r.ctx, config)
 	}
-	job.ModelDescription, err = json.Marshal(modelDescription{Request{r.fleet.Snapshot.ID, r.spec}, shardCount, node.Address()})
+	config.ModelDescription, err = json.Marshal(modelDescription{Request{r.fleet.Snapshot.ID, r.spec}, shardCount, node.Address()})
 	if err != nil {
 		return distributed.Outcome{}, err
 	}
@@ -85,10 +85,10 @@ func (r *run) executeOnNode(job distributed.Job) (_ distributed.Outcome, err err
 		return distributed.Outcome{}, err
 	}
 	logKey := fmt.Sprint(controlKey, "/", shardCount)
-	if controlKey == job.Replication.Key {
-		job.Settings.LogKey = logKey
+	if controlKey == config.Replication.Key {
+		config.Settings.LogKey = logKey
 	} else {
-		job.Settings.PredictionKey = logKey
+		config.Settings.PredictionKey = logKey
 	}
-	return node.Run(r.ctx, job)
+	return node.Run(r.ctx, config)
 }

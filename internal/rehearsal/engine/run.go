@@ -111,25 +111,25 @@ func newLocalOutcome(outcome sim.Outcome, stats timewarp.Stats) distributed.Outc
 
 // executeOnShards executes the run on the Time Warp kernel. It starts again if that pays with the cores that it gains.
 func (r *run) executeOnShards() (_ distributed.Outcome, shardCount int, _ error) {
-	job, err := r.newJob()
+	config, err := r.newRunConfig()
 	if err != nil {
 		return distributed.Outcome{}, 0, err
 	}
-	shardCount = cmp.Or(r.options.Partitions, len(job.Resume.GetParts()))
+	shardCount = cmp.Or(r.options.Partitions, len(config.Resume.GetParts()))
 	if shardCount == 0 {
 		shardCount = roundShardCount(r.cores.resize(computeMaxShardCount(r.fleet)))
 	}
-	if shardCount != len(job.Resume.GetParts()) {
-		job.Resume = nil
+	if shardCount != len(config.Resume.GetParts()) {
+		config.Resume = nil
 	}
 	var discardedEventCount int64
 	for {
-		outcome, err := r.executeJob(job, shardCount)
+		outcome, err := r.executeShards(config, shardCount)
 		outcome.Stats.EventsExecuted += discardedEventCount
 		if !errors.Is(err, errRestart) {
 			return outcome, shardCount, err
 		}
-		shardCount, job.Resume, discardedEventCount = roundShardCount(r.cores.count), nil, outcome.Stats.EventsExecuted
+		shardCount, config.Resume, discardedEventCount = roundShardCount(r.cores.count), nil, outcome.Stats.EventsExecuted
 		r.executionOrigin = time.Time{}
 		if r.hostingPeers != nil {
 			shardCount = spreadWorkerCount
@@ -137,30 +137,30 @@ func (r *run) executeOnShards() (_ distributed.Outcome, shardCount int, _ error)
 	}
 }
 
-func (r *run) executeJob(job distributed.Job, shardCount int) (_ distributed.Outcome, err error) {
+func (r *run) executeShards(config distributed.RunConfig, shardCount int) (_ distributed.Outcome, err error) {
 	options := newModelOptions(r.session, shardCount)
 	options.Recorder = r.recorder
-	job.Simulation, err = model.NewSimulation(r.fleet, r.spec, options)
+	config.Simulation, err = model.NewSimulation(r.fleet, r.spec, options)
 	if err != nil {
 		return distributed.Outcome{}, err
 	}
-	job.ThreadCount = r.cores.resize(shardCount)
-	job.BeforeRound = func(kernel *timewarp.Node, addresses []string) error {
+	config.ThreadCount = r.cores.resize(shardCount)
+	config.BeforeRound = func(kernel *timewarp.Node, addresses []string) error {
 		hasPolled, err := r.pause(kernel.GVT(), addresses)
 		if !hasPolled || err != nil {
 			return err
 		}
-		if err := r.adjustCores(kernel, job.Simulation); err != nil {
+		if err := r.adjustCores(kernel, config.Simulation); err != nil {
 			return err
 		}
-		return r.reviewSpread(kernel.GVT(), job.Simulation)
+		return r.reviewSpread(kernel.GVT(), config.Simulation)
 	}
 	if r.engine.Node != nil {
-		return r.executeOnNode(job)
+		return r.executeOnNode(config)
 	}
-	result, err := timewarp.Run(job.Simulation, timewarp.Options{
-		Limits: job.Settings.Limits, ThreadCount: job.ThreadCount,
-		BeforeRound: func(kernel *timewarp.Node) error { return job.BeforeRound(kernel, nil) },
+	result, err := timewarp.Run(config.Simulation, timewarp.Options{
+		Limits: config.Settings.Limits, ThreadCount: config.ThreadCount,
+		BeforeRound: func(kernel *timewarp.Node) error { return config.BeforeRound(kernel, nil) },
 	})
 	return newLocalOutcome(result.Outcome, result.Stats), err
 }

@@ -75,7 +75,7 @@ func isOpen(socket net.Conn) bool {
 // ListExpiring returns the identity's own certificate and those of its connected clients
 // that expire before deadline, the earliest first.
 func (i *Identity) ListExpiring(deadline time.Time) []Peer {
-	peers := []Peer{i.GetSubject()}
+	peers := []Peer{i.Subject()}
 	i.accepted.mutex.Lock()
 	for _, connection := range i.accepted.connections {
 		if connection.authority != nil {

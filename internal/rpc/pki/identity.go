@@ -40,8 +40,8 @@ func Load(directory string) (*Identity, error) {
 	return identity, cmp.Or(identity.authorities.reloadValue(), identity.keyPair.reloadValue())
 }
 
-// GetSubject returns the subject of the identity's own certificate.
-func (i *Identity) GetSubject() Peer { return parseSubject(i.keyPair.getValue().Leaf) }
+// Subject returns the subject of the identity's own certificate.
+func (i *Identity) Subject() Peer { return parseSubject(i.keyPair.getValue().Leaf) }
 
 // ServerTLS returns a listener configuration. With no clientRoles a client
 // certificate is optional, and handlers authorize with PeerIdentity; otherwise

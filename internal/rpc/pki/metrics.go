@@ -12,7 +12,7 @@ func (i *Identity) NewCollectors() []prometheus.Collector {
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "twin_certificate_expiry_timestamp_seconds",
 			Help: "End of the validity of this process's certificate.",
-		}, func() float64 { return float64(i.GetSubject().NotAfter.Unix()) }),
+		}, func() float64 { return float64(i.Subject().NotAfter.Unix()) }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "twin_expiring_certificates",
 			Help: "Certificates of this process and of its connected clients that expire within 30 days.",

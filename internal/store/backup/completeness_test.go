@@ -96,9 +96,9 @@ func TestOneStoppedServerRestoresACluster(t *testing.T) {
 		`{"version":2,"kind":"create_token","input":{"id":"unapplied","name":"alice","role":"viewer","hash":"hash"}}`,
 		`{"version":2,"kind":"delete_snapshot","input":"unknown"}`,
 	} {
-		last := store.GetLast()
+		last := store.Last()
 		entry := &raftpb.Entry{Term: &last.Term, Index: new(last.Index + 1), Data: append(make([]byte, 16), command...)}
-		testsupport.RequireNoError(t, store.Save(store.GetMetadata(), []*raftpb.Entry{entry}))
+		testsupport.RequireNoError(t, store.Save(store.Metadata(), []*raftpb.Entry{entry}))
 	}
 	testsupport.RequireNoError(t, store.Close())
 

@@ -34,11 +34,11 @@ type RolloutEdit struct {
 // HasCurrentConfig implements rollout.View.
 func (v *View) HasCurrentConfig() bool { return v.getVersion() >= version2 }
 
-// GetCommittedRevision returns a number that rises with each change of the committed config.
-func (v *View) GetCommittedRevision() uint64 { return v.getCounter(committedRevisionCounter) }
+// CommittedRevision returns a number that rises with each change of the committed config.
+func (v *View) CommittedRevision() uint64 { return v.getCounter(committedRevisionCounter) }
 
-// GetMixRevision returns a number that rises with each change of any host's desired config.
-func (v *View) GetMixRevision() uint64 { return v.getCounter(mixRevisionCounter) }
+// MixRevision returns a number that rises with each change of any host's desired config.
+func (v *View) MixRevision() uint64 { return v.getCounter(mixRevisionCounter) }
 
 // GetServiceConfig returns a service's committed settings and layers.
 func (v *View) GetServiceConfig(service string) (config rollout.ServiceConfig) {
@@ -241,7 +241,7 @@ func (l *Ledger) AdoptConfig(ctx context.Context, adoption rollout.Adoption, mix
 
 func applyAdopt(tx *transaction, input adoptInput) (none struct{}, err error) {
 	adoption := input.Adoption
-	if input.MixRevision != tx.GetMixRevision() {
+	if input.MixRevision != tx.MixRevision() {
 		return none, newRefusal(ErrConflict, "the desired config has changed during the adoption")
 	}
 	config := tx.GetServiceConfig(adoption.Service)

@@ -164,7 +164,7 @@ func (v *View) CheckStart(start *RolloutStart, now time.Time) error {
 	if err := cmp.Or(v.CheckAdmission(start, now), v.checkDerivesFromLatest(definition.Snapshot)); err != nil {
 		return err
 	}
-	if revision := v.GetCommittedRevision(); start.CommittedRevision != revision {
+	if revision := v.CommittedRevision(); start.CommittedRevision != revision {
 		return newRefusal(ErrConflict, "revision %d of the committed config was rehearsed; the current one is %d", start.CommittedRevision, revision)
 	}
 	if len(definition.Stages) == 0 {

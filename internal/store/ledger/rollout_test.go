@@ -98,7 +98,7 @@ func (m *stateMachine) prepareStart(id, plan string) RolloutStart {
 	m.requireError(err, nil)
 	services := []string{"api", "web"}
 	start := RolloutStart{
-		BuiltIn: testBuiltIn, CommittedRevision: readState(m, (*View).GetCommittedRevision),
+		BuiltIn: testBuiltIn, CommittedRevision: readState(m, (*View).CommittedRevision),
 		Edits:               []ServiceEdit{{services, []rollout.Setting{{Key: key, Value: rollout.NewValue(spec.Value(id))}}}},
 		ApprovalRequirement: ApprovalRequirement{ApprovalKey: id},
 		Definition: rollout.Definition{
@@ -135,7 +135,7 @@ func (m *stateMachine) buildProposal(id string, action rollout.Action, hosts ...
 }
 
 func (m *stateMachine) commitProposal(proposal rollout.Proposal) error {
-	mix := RehearsedMix{Snapshot: m.getRollout(proposal.Rollout).Snapshot, MixRevision: readState(m, (*View).GetMixRevision)}
+	mix := RehearsedMix{Snapshot: m.getRollout(proposal.Rollout).Snapshot, MixRevision: readState(m, (*View).MixRevision)}
 	return commitCommand(m, advanceRolloutCommand, advanceRolloutInput{Proposal: proposal, Mix: mix, BuiltIn: testBuiltIn})
 }
 

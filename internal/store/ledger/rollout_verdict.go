@@ -103,7 +103,7 @@ func (tx *transaction) haltForFailure(r *rollout.Rollout, cause string) {
 func (tx *transaction) requestRechecks(revertedID string) {
 	for _, r := range tx.ListOpenRollouts() {
 		if r.ID != revertedID && !r.HasEnded() && !r.IsReversing && r.ForwardStageCount > 0 {
-			r.RecheckRevision = tx.GetMixRevision()
+			r.RecheckRevision = tx.MixRevision()
 			tx.putRollout(&r)
 		}
 	}
@@ -119,7 +119,7 @@ func (v *View) checkDerivesFromLatest(snapshotID string) error {
 }
 
 func (v *View) checkMixIsCurrent(mix RehearsedMix) error {
-	if revision := v.GetMixRevision(); mix.MixRevision != revision {
+	if revision := v.MixRevision(); mix.MixRevision != revision {
 		return newRefusal(ErrConflict, "revision %d of the mix was rehearsed; the current one is %d", mix.MixRevision, revision)
 	}
 	return v.checkDerivesFromLatest(mix.Snapshot)

@@ -10,7 +10,7 @@ func TestScenarioThatThePolicyGainedIsNoFailureOfAStage(t *testing.T) {
 	m := newStateMachine(t, "{}")
 	start := m.startRollout("mode", "[{budget: 1}]")
 	verdict := MixVerdict{
-		Rollout: "mode", RehearsedMix: RehearsedMix{Snapshot: start.Definition.Snapshot, MixRevision: readState(m, (*View).GetMixRevision)},
+		Rollout: "mode", RehearsedMix: RehearsedMix{Snapshot: start.Definition.Snapshot, MixRevision: readState(m, (*View).MixRevision)},
 		BuiltIn: BuiltInScenarios{Required: []ScenarioReference{testBuiltIn.Required[0], {"gained", "3"}, {"failed", "4"}}},
 	}
 	m.requireError(commitCommand(m, recordMixVerdictCommand, verdict), ErrConflict)

@@ -29,7 +29,7 @@ func AddYearOfHistory(b *testing.B, dataDirectory string, services []string) {
 	store := testsupport.RequireValue(storage.Open(options))
 	start := time.Now().AddDate(-1, 0, 0)
 	applyUpdate := func(index, count int, update func(*transaction)) {
-		testsupport.RequireNoError(b, store.Apply(store.GetApplied(), &storage.TableSet{}, func(batch *storage.Batch) error {
+		testsupport.RequireNoError(b, store.Apply(store.Applied(), &storage.TableSet{}, func(batch *storage.Batch) error {
 			update(newTransaction(batch, start.Add(365*24*time.Hour/time.Duration(count)*time.Duration(index))))
 			return nil
 		}))
@@ -78,13 +78,13 @@ func (tx *transaction) addCompletedRollout(index int, service string) {
 			ID: id, Rehearsal: id, ChangeDigest: change, Snapshot: recording.ID, Services: []string{service},
 			Stages: []spec.Stage{{Budget: spec.Budget{Hosts: 1}}},
 		},
-		Edits: []ServiceEdit{{[]string{service}, []rollout.Setting{setting}}}, BuiltIn: builtIn, CommittedRevision: tx.GetCommittedRevision(),
+		Edits: []ServiceEdit{{[]string{service}, []rollout.Setting{setting}}}, BuiltIn: builtIn, CommittedRevision: tx.CommittedRevision(),
 	}))
 	for _, action := range []rollout.Action{rollout.ActionStage, rollout.ActionFinish} {
 		r, _ := tx.GetRollout(id)
 		tx.recordReports(&r, []hostReport{{rollout.Report{IsApplied: true}, host}})
 		testsupport.RequireValue(applyAdvanceRollout(tx, advanceRolloutInput{
-			BuiltIn: builtIn, Mix: RehearsedMix{recording.ID, tx.GetMixRevision()},
+			BuiltIn: builtIn, Mix: RehearsedMix{recording.ID, tx.MixRevision()},
 			Proposal: rollout.Proposal{
 				Rollout: id, Action: action, ExpectedStage: r.CountStages(), ExpectedRevision: r.Revision,
 				Recording: recording.ID, Hosts: []rollout.Member{host},

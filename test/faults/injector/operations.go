@@ -100,7 +100,7 @@ func expireCertificates(s *scheduler) {
 		s.abortOnError(err)
 		return
 	}
-	subject := identity.GetSubject()
+	subject := identity.Subject()
 	defer s.injectFault(faultExpiredCertificate, s.members...)()
 	s.abortOnError(authority.Issue(directory, pki.Request{Role: s.role, Name: subject.Name, Hosts: subject.Hosts, Validity: validity}))
 	s.injectFault(faultKill, s.members...)()

@@ -21,8 +21,8 @@ const (
 	// AcknowledgeEarly answers commands without a request ID, such as saving a verdict or creating a
 	// token, from the local state and before a majority holds them.
 	AcknowledgeEarly = "acknowledge-early"
-	// SkipGate starts Raft on whatever the disk holds.
-	SkipGate = "skip-gate"
+	// SkipRecoveryBarrier starts Raft on whatever the disk holds.
+	SkipRecoveryBarrier = "skip-recovery-barrier"
 	// IgnoreBootIDs keeps the votes and acknowledgements of a replica that has restarted since.
 	IgnoreBootIDs = "ignore-boot-ids"
 	// SingleReply passes the barrier on the reply of one peer.
@@ -44,10 +44,10 @@ var bugs = map[string][]Replacement{
 		})
 		return q.lastProposal
 `}, {"requests.go", `"encoding/binary"`, `"bytes"; "encoding/binary"`}},
-	SkipGate: {{"barrier.go", "\tif err := r.resetBarrier(); err != nil {\n\t\treturn err\n\t}\n\treturn r.evaluateBarrier()\n", "\treturn r.restartRaft()\n"}},
+	SkipRecoveryBarrier: {{"barrier.go", "\tif err := r.resetBarrier(); err != nil {\n\t\treturn err\n\t}\n\treturn r.evaluateBarrier()\n", "\treturn r.restartRaft()\n"}},
 	IgnoreBootIDs: {
 		{"replica.go", "if err := r.mergeBootIDs(m.bootIDs); err != nil {", "if err := error(nil); err != nil {"},
-		{"replica.go", "if !slices.Equal(m.bootIDs, r.store.GetMetadata().BootIDs) {", "if false {"},
+		{"replica.go", "if !slices.Equal(m.bootIDs, r.store.Metadata().BootIDs) {", "if false {"},
 	},
 	SingleReply: {{"barrier.go", "replyCount == len(r.peers)-1", "replyCount >= min(1, len(r.peers)-1)"}},
 	SkipReadIndex: {{"requests.go", "r.raft.ReadIndex(q.encodeTag(q.lastRead))",

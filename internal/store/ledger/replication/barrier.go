@@ -32,7 +32,7 @@ type recoveryBarrier struct {
 // enterBarrier stops Raft, and stores bootIDs with a new, greater ID for this replica.
 func (r *replica) enterBarrier(bootIDs []storage.BootID) error {
 	bootIDs[r.index] = storage.BootID{Counter: bootIDs[r.index].Counter + 1, Nonce: r.random.Uint64()}
-	metadata := r.store.GetMetadata()
+	metadata := r.store.Metadata()
 	metadata.BootIDs = bootIDs
 	if err := r.store.Save(metadata, nil); err != nil {
 		return err
@@ -85,7 +85,7 @@ func (r *replica) stepBarrier(m message) error {
 	case kindLogSuffix:
 		return r.storeLogSuffix(m)
 	case kindCompacted:
-		if m.payload.GetIndex() == r.store.GetApplied().Index {
+		if m.payload.GetIndex() == r.store.Applied().Index {
 			r.startTransfer(int(m.From))
 		}
 	default: // A recovering replica takes no part in Raft.
@@ -104,12 +104,12 @@ type replySummary struct {
 }
 
 func (r *replica) summarizeReplies() replySummary {
-	metadata := r.store.GetMetadata()
+	metadata := r.store.Metadata()
 	summary := replySummary{maxTerm: metadata.Term}
 	if !metadata.Initialized {
 		summary.emptyCount++
 	}
-	clusterID, last := metadata.ClusterID, r.store.GetLast()
+	clusterID, last := metadata.ClusterID, r.store.Last()
 	replyCount, pastBarrierCount := 0, 0
 	for _, reply := range r.barrier.replies {
 		if reply == nil {
@@ -158,18 +158,18 @@ func (r *replica) sendFetch() error {
 func (r *replica) answerFetch(request message) (err error) {
 	from, after := int(request.From), request.AppliedIndex
 	answer := &raftpb.Message{Index: &after}
-	if after < r.store.GetCompacted().Index {
+	if after < r.store.Compacted().Index {
 		r.pinLog()
 		return r.send(from, kindCompacted, answer)
 	}
-	appliedIndex := r.store.GetApplied().Index
+	appliedIndex := r.store.Applied().Index
 	if answer.Entries, err = r.store.Entries(after+1, appliedIndex+1, r.maxBatchBytes); err != nil {
 		return err
 	}
 	if after+uint64(len(answer.Entries)) < appliedIndex {
 		return r.send(from, kindCommittedEntries, answer)
 	}
-	if answer.Entries, err = r.store.Entries(after+1, r.store.GetLast().Index+1, math.MaxUint64); err != nil {
+	if answer.Entries, err = r.store.Entries(after+1, r.store.Last().Index+1, math.MaxUint64); err != nil {
 		return err
 	}
 	return r.send(from, kindLogSuffix, answer)
@@ -185,11 +185,11 @@ func (r *replica) skipStoredEntries(entries []*raftpb.Entry) []*raftpb.Entry {
 }
 
 func (r *replica) storeCommittedEntries(m message) error {
-	if m.payload.GetIndex() != r.store.GetApplied().Index {
+	if m.payload.GetIndex() != r.store.Applied().Index {
 		return nil
 	}
 	entries := m.payload.GetEntries()
-	if err := r.store.Save(r.store.GetMetadata().WithMinimumTerm(m.Term), r.skipStoredEntries(entries)); err != nil {
+	if err := r.store.Save(r.store.Metadata().WithMinimumTerm(m.Term), r.skipStoredEntries(entries)); err != nil {
 		return err
 	}
 	if err := r.applyEntries(entries); err != nil {
@@ -200,11 +200,11 @@ func (r *replica) storeCommittedEntries(m message) error {
 
 func (r *replica) storeLogSuffix(m message) error {
 	donor := r.barrier.donor
-	if donor == nil || m.Last.Less(donor.Last) || m.payload.GetIndex() != r.store.GetApplied().Index {
+	if donor == nil || m.Last.Less(donor.Last) || m.payload.GetIndex() != r.store.Applied().Index {
 		return nil
 	}
 	var entries []*raftpb.Entry
-	if r.store.GetLast().Less(m.Last) {
+	if r.store.Last().Less(m.Last) {
 		entries = r.skipStoredEntries(m.payload.GetEntries())
 	}
 	return r.passBarrier(max(r.summarizeReplies().maxTerm, m.Term), entries)
@@ -213,7 +213,7 @@ func (r *replica) storeLogSuffix(m message) error {
 // passBarrier atomically stores the log suffix and term, and starts Raft. The vote for itself keeps
 // the replica from voting a second time in a term whose vote the disk has lost.
 func (r *replica) passBarrier(term uint64, entries []*raftpb.Entry) error {
-	metadata := r.store.GetMetadata()
+	metadata := r.store.Metadata()
 	metadata.Term, metadata.Vote = term, getRaftID(r.index)
 	metadata.Initialized = true
 	if err := r.store.Save(metadata, entries); err != nil {

@@ -76,7 +76,7 @@ func (l *eventLoop) run() (err error) {
 }
 
 func (l *eventLoop) handleTick() error {
-	freeBytes, err := l.node.store.GetFreeBytes()
+	freeBytes, err := l.node.store.FreeBytes()
 	l.diskFull = err == nil && freeBytes < minFreeBytes
 	if l.diskFull {
 		return nil

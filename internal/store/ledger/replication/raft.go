@@ -60,13 +60,13 @@ type raftStorage struct {
 // InitialState uses the applied index as the commit index, which therefore needs no write. That is
 // safe because the set of voters never changes.
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	metadata := s.GetMetadata()
-	return &raftpb.HardState{Term: &metadata.Term, Vote: &metadata.Vote, Commit: new(s.GetApplied().Index)}, s.voters, nil
+	metadata := s.Metadata()
+	return &raftpb.HardState{Term: &metadata.Term, Vote: &metadata.Vote, Commit: new(s.Applied().Index)}, s.voters, nil
 }
 
 // Snapshot returns no data: the follower downloads the state itself. See replica.stepRaft.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
-	compacted := s.GetCompacted()
+	compacted := s.Compacted()
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{ConfState: s.voters, Index: &compacted.Index, Term: &compacted.Term}}, nil
 }
 
@@ -83,7 +83,7 @@ func (r *replica) restartRaft() (err error) {
 		ElectionTick:              checkQuorumTicks,
 		HeartbeatTick:             heartbeatTicks,
 		Storage:                   raftStorage{Store: r.store, voters: voters},
-		Applied:                   r.store.GetApplied().Index,
+		Applied:                   r.store.Applied().Index,
 		MaxSizePerMsg:             r.maxBatchBytes,
 		MaxCommittedSizePerReady:  min(r.maxBatchBytes, maxAppliedBytes),
 		MaxUncommittedEntriesSize: maxUncommittedBytes,
@@ -145,7 +145,7 @@ func (r *replica) stepRaft(m message) {
 	if payload.GetType() == raftpb.MsgSnap {
 		metadata := payload.GetSnapshot().GetMetadata()
 		position := storage.Position{Term: metadata.GetTerm(), Index: metadata.GetIndex()}
-		if position.Index > r.store.GetApplied().Index {
+		if position.Index > r.store.Applied().Index {
 			// Raft never sees a snapshot that it would restore. After the transfer, the leader's
 			// next probe finds the new log position.
 			r.startTransfer(int(m.From))
@@ -188,7 +188,7 @@ func (r *replica) advance() (bool, error) {
 
 func (r *replica) processReady(ready raft.Ready) error {
 	if ready.MustSync {
-		metadata := r.store.GetMetadata()
+		metadata := r.store.Metadata()
 		if ready.HardState != nil {
 			metadata.Term, metadata.Vote = ready.GetTerm(), ready.GetVote()
 		}

@@ -60,7 +60,7 @@ const noPeer = -1
 
 // newReplica starts a replica in the recovering state.
 func newReplica(config Config, store *storage.Store, environment environment, random *rand.Rand) (*replica, error) {
-	bootIDs := slices.Clone(store.GetMetadata().BootIDs)
+	bootIDs := slices.Clone(store.Metadata().BootIDs)
 	if len(bootIDs) == 0 {
 		bootIDs = make([]storage.BootID, len(config.Peers))
 	}
@@ -84,11 +84,11 @@ func newReplica(config Config, store *storage.Store, environment environment, ra
 func (r *replica) getFaultTolerance() int { return len(r.peers) / 2 }
 
 func (r *replica) send(to int, kind messageKind, payload *raftpb.Message) error {
-	metadata := r.store.GetMetadata()
+	metadata := r.store.Metadata()
 	data, err := encodeMessage(message{bootIDs: metadata.BootIDs, payload: payload, header: header{
 		Version: wireVersion, Kind: kind, From: uint8(r.index), To: uint8(to), ReplicaCount: uint8(len(r.peers)),
 		PastBarrier: r.barrier == nil, Initialized: metadata.Initialized, ClusterID: metadata.ClusterID,
-		Term: metadata.Term, Last: r.store.GetLast(), AppliedIndex: r.store.GetApplied().Index,
+		Term: metadata.Term, Last: r.store.Last(), AppliedIndex: r.store.Applied().Index,
 	}})
 	if err == nil {
 		r.environment.sendMessage(to, data)
@@ -109,7 +109,7 @@ func (r *replica) tick() error {
 // step handles a message whose To and ReplicaCount match this replica.
 func (r *replica) step(m message) error {
 	from := int(m.From)
-	r.foreignPeers[from] = r.store.GetMetadata().ClusterID.ConflictsWith(m.ClusterID)
+	r.foreignPeers[from] = r.store.Metadata().ClusterID.ConflictsWith(m.ClusterID)
 	if r.foreignPeers[from] {
 		if m.Kind == kindProbe { // The answer lets the sender report the conflict.
 			return r.send(from, kindBootIDs, nil)
@@ -122,7 +122,7 @@ func (r *replica) step(m message) error {
 	if m.Kind == kindProbe {
 		return r.send(from, kindProbeReply, nil)
 	}
-	if !slices.Equal(m.bootIDs, r.store.GetMetadata().BootIDs) {
+	if !slices.Equal(m.bootIDs, r.store.Metadata().BootIDs) {
 		return r.send(from, kindBootIDs, nil)
 	}
 	switch {
@@ -139,7 +139,7 @@ func (r *replica) step(m message) error {
 // mergeBootIDs stores the greater boot ID of each replica. A new ID means that a replica restarted
 // and may have lost writes, so its votes and acknowledgements, and all probe replies, are void.
 func (r *replica) mergeBootIDs(received []storage.BootID) error {
-	known := r.store.GetMetadata().BootIDs
+	known := r.store.Metadata().BootIDs
 	merged := slices.Clone(known)
 	for i, id := range received {
 		if id.Counter > known[i].Counter || (id.Counter == known[i].Counter && id.Nonce > known[i].Nonce) {
@@ -159,7 +159,7 @@ func (r *replica) mergeBootIDs(received []storage.BootID) error {
 			return err
 		}
 	}
-	metadata := r.store.GetMetadata()
+	metadata := r.store.Metadata()
 	metadata.BootIDs = merged
 	if err := r.store.Save(metadata, nil); err != nil {
 		return err

@@ -145,7 +145,7 @@ func (r *replica) releaseReads() {
 	q := &r.requests
 	previous := q.completedRead
 	q.confirmedReads = slices.DeleteFunc(q.confirmedReads, func(read confirmedRead) bool {
-		applied := read.index <= r.store.GetApplied().Index
+		applied := read.index <= r.store.Applied().Index
 		if applied {
 			q.completedRead = max(q.completedRead, read.sequence)
 		}
@@ -175,7 +175,7 @@ func (r *replica) applyEntries(entries []*raftpb.Entry) error {
 		if err != nil {
 			return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 		}
-		r.stateHashes.addHash(entry.GetIndex(), r.store.GetStateHash())
+		r.stateHashes.addHash(entry.GetIndex(), r.store.StateHash())
 		if sequence := r.requests.decodeTag(data); r.requests.proposals[sequence] != nil {
 			delete(r.requests.proposals, sequence)
 			r.environment.completeProposal(sequence, result)

@@ -177,7 +177,7 @@ func (m *machine) isActive() bool { return m.replica != nil && !m.paused }
 
 // handleInput gives the replica one input, advances it, and checks the invariants.
 func (m *machine) handleInput(input func(*replica) error) {
-	wasRecovering, appliedBefore := m.replica.barrier != nil, m.replica.store.GetApplied()
+	wasRecovering, appliedBefore := m.replica.barrier != nil, m.replica.store.Applied()
 	m.check(input(m.replica))
 	for hasMore := true; hasMore; {
 		var err error
@@ -192,7 +192,7 @@ func (m *machine) handleInput(input func(*replica) error) {
 		return
 	}
 	m.damaged = m.damaged && m.replica.barrier != nil
-	if m.replica.store.GetApplied() != appliedBefore {
+	if m.replica.store.Applied() != appliedBefore {
 		m.checkHistory()
 	}
 	if status := m.replica.getStatus(); status.Leader == status.Address {

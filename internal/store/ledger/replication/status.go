@@ -34,7 +34,7 @@ type Status struct {
 	Term         uint64 `json:"term"`
 	LastIndex    uint64 `json:"last_index"`
 	AppliedIndex uint64 `json:"applied_index"`
-	// StateHash is storage.Store.GetStateHash at AppliedIndex. It is comparable within one ClusterID.
+	// StateHash is storage.Store.StateHash at AppliedIndex. It is comparable within one ClusterID.
 	StateHash uint64            `json:"state_hash,omitempty"`
 	ClusterID storage.ClusterID `json:"cluster_id,omitzero"`
 	// SupportedVersion is Config.SupportedVersion, or 0 for a release that reports none.
@@ -49,9 +49,9 @@ func (s Status) IsLeader() bool { return s.State == StateLeader }
 
 func (r *replica) getStatus() Status {
 	status := Status{
-		Address: r.peers[r.index], State: StateRecovering, Term: r.store.GetMetadata().Term,
-		LastIndex: r.store.GetLast().Index, AppliedIndex: r.store.GetApplied().Index,
-		StateHash: r.store.GetStateHash(), ClusterID: r.store.GetMetadata().ClusterID,
+		Address: r.peers[r.index], State: StateRecovering, Term: r.store.Metadata().Term,
+		LastIndex: r.store.Last().Index, AppliedIndex: r.store.Applied().Index,
+		StateHash: r.store.StateHash(), ClusterID: r.store.Metadata().ClusterID,
 	}
 	if r.barrier != nil {
 		status.WaitingFor = r.describeBarrier()

@@ -20,10 +20,10 @@ func ReadStopped(options storage.Options, apply ApplyFunc, read func(*storage.Re
 		return err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
-	if !store.GetMetadata().Initialized {
+	if !store.Metadata().Initialized {
 		return fmt.Errorf("the ledger in %s has not finished recovering from its peers", options.Directory)
 	}
-	entries, err := store.Entries(store.GetApplied().Index+1, store.GetLast().Index+1, math.MaxUint64)
+	entries, err := store.Entries(store.Applied().Index+1, store.Last().Index+1, math.MaxUint64)
 	if err != nil {
 		return err
 	}

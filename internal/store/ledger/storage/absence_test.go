@@ -36,7 +36,7 @@ func TestAnticipatedKeysNeverChangeALookup(t *testing.T) {
 func TestTransferredStateProvidesAnAnticipatedKey(t *testing.T) {
 	store, donor := newStore(t, vfs.NewMem(), 1, 0, 0), newStore(t, vfs.NewMem(), 1, 9, 9)
 	hasKey := func() (found bool) {
-		testsupport.RequireNoError(t, store.Apply(store.GetApplied(), &TableSet{}, func(batch *Batch) error {
+		testsupport.RequireNoError(t, store.Apply(store.Applied(), &TableSet{}, func(batch *Batch) error {
 			batch.AnticipateKeys(testTable, "", []string{"9"})
 			_, found = batch.Get(testTable, "9")
 			return nil

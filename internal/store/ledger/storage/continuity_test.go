@@ -15,7 +15,7 @@ import (
 // writes in between.
 func TestOpenDetectsWritesLostBeforeSurvivingOnes(t *testing.T) {
 	applyNext := func(store *Store) {
-		next := Position{Term: 2, Index: store.GetApplied().Index + 1}
+		next := Position{Term: 2, Index: store.Applied().Index + 1}
 		testsupport.RequireNoError(t, store.Apply(next, &TableSet{}, func(batch *Batch) error {
 			batch.Set('t', fmt.Sprint(next.Index), []byte("value"))
 			return nil
@@ -33,7 +33,7 @@ func TestOpenDetectsWritesLostBeforeSurvivingOnes(t *testing.T) {
 		performLostWrite(store)
 		testsupport.RequireNoError(t, store.db.Flush())
 		applyNext(store)
-		testsupport.RequireNoError(t, store.Save(store.GetMetadata(), nil))
+		testsupport.RequireNoError(t, store.Save(store.Metadata(), nil))
 		names, err := disk.List(store.options.Directory)
 		testsupport.RequireNoError(t, err)
 		newestLog := ""

@@ -9,9 +9,9 @@ import (
 // stateHashKey is inside the state, so that state transfers and backups carry the hash.
 var stateHashKey = encodeStateKey(0, "hash")
 
-// GetStateHash returns a hash of the writes of all entries since Batch.StartStateHash, or 0 before
+// StateHash returns a hash of the writes of all entries since Batch.StartStateHash, or 0 before
 // that call. Replicas that have applied the same entries in the same way have the same hash.
-func (s *Store) GetStateHash() uint64 { return s.stateHash }
+func (s *Store) StateHash() uint64 { return s.stateHash }
 
 // StartStateHash starts the state hash with the current content of tables.
 func (b *Batch) StartStateHash(tables ...Table) {

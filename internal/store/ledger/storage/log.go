@@ -37,7 +37,7 @@ func (s *Store) loadLog(reader *Reader) error {
 	s.log = nil
 	var entry raftpb.Entry
 	for _, value := range reader.scanRaw(getPrefixBounds([]byte{logPrefix})) {
-		expectedIndex := s.GetLast().Index + 1
+		expectedIndex := s.Last().Index + 1
 		if err := proto.Unmarshal(value, &entry); err != nil || entry.GetIndex() != expectedIndex {
 			return fmt.Errorf("%w: log entry %d is missing", ErrCorrupt, expectedIndex)
 		}
@@ -46,16 +46,16 @@ func (s *Store) loadLog(reader *Reader) error {
 	return reader.err
 }
 
-// GetLast returns the position of the last log entry.
-func (s *Store) GetLast() Position {
+// Last returns the position of the last log entry.
+func (s *Store) Last() Position {
 	if len(s.log) == 0 {
 		return s.compacted
 	}
 	return Position{Term: s.log[len(s.log)-1].term, Index: s.compacted.Index + uint64(len(s.log))}
 }
 
-// GetCompacted returns the position of the last entry that was removed from the log.
-func (s *Store) GetCompacted() Position { return s.compacted }
+// Compacted returns the position of the last entry that was removed from the log.
+func (s *Store) Compacted() Position { return s.compacted }
 
 // Contains reports whether position is in the log or immediately precedes it.
 func (s *Store) Contains(position Position) bool {
@@ -67,7 +67,7 @@ func (s *Store) Contains(position Position) bool {
 func (s *Store) FirstIndex() (uint64, error) { return s.compacted.Index + 1, nil }
 
 // LastIndex implements raft.Storage.
-func (s *Store) LastIndex() (uint64, error) { return s.GetLast().Index, nil }
+func (s *Store) LastIndex() (uint64, error) { return s.Last().Index, nil }
 
 // Term implements raft.Storage.
 func (s *Store) Term(index uint64) (uint64, error) {
@@ -76,7 +76,7 @@ func (s *Store) Term(index uint64) (uint64, error) {
 		return 0, raft.ErrCompacted
 	case index == s.compacted.Index:
 		return s.compacted.Term, nil
-	case index > s.GetLast().Index:
+	case index > s.Last().Index:
 		return 0, raft.ErrUnavailable
 	}
 	return s.log[index-s.compacted.Index-1].term, nil
@@ -88,7 +88,7 @@ func (s *Store) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if low <= s.compacted.Index {
 		return nil, raft.ErrCompacted
 	}
-	if high > s.GetLast().Index+1 {
+	if high > s.Last().Index+1 {
 		return nil, raft.ErrUnavailable
 	}
 	if low >= high {
@@ -123,7 +123,7 @@ func (s *Store) Save(metadata Metadata, entries []*raftpb.Entry) error {
 }
 
 func (s *Store) replaceSuffix(batch *pebble.Batch, entries []*raftpb.Entry) error {
-	firstIndex, lastIndex := entries[0].GetIndex(), s.GetLast().Index
+	firstIndex, lastIndex := entries[0].GetIndex(), s.Last().Index
 	if firstIndex <= s.applied.Index || firstIndex > lastIndex+1 {
 		return fmt.Errorf("cannot append entry %d to a log with applied index %d and last index %d", firstIndex, s.applied.Index, lastIndex)
 	}

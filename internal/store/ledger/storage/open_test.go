@@ -15,7 +15,7 @@ func TestCreateInNewParentDirectoriesSurvivesPowerLoss(t *testing.T) {
 	options.Directory = "/cluster/server-0/ledger"
 	testsupport.RequireNoError(t, Create(options, ClusterID{1}, func(*Batch) error { return nil }))
 	options.FS = disk.CrashClone(vfs.CrashCloneCfg{})
-	if !openStore(t, options).GetMetadata().Initialized {
+	if !openStore(t, options).Metadata().Initialized {
 		t.Error("the created store is empty after a power loss")
 	}
 }

@@ -48,7 +48,7 @@ func newStore(t testing.TB, disk vfs.FS, term, appliedIndex, lastIndex uint64) *
 			}))
 		}
 	}
-	testsupport.RequireNoError(t, store.Save(store.GetMetadata(), nil))
+	testsupport.RequireNoError(t, store.Save(store.Metadata(), nil))
 	return store
 }
 
@@ -100,18 +100,18 @@ func TestInstallStateIsAtomicUnderPowerLoss(t *testing.T) {
 		return nil
 	})), 1, 20, 30)
 	donor := newStore(t, vfs.NewMem(), 1, 200, 200)
-	contents := map[Position]map[string]string{receiver.GetLast(): getContent(t, receiver), donor.GetLast(): getContent(t, donor)}
+	contents := map[Position]map[string]string{receiver.Last(): getContent(t, receiver), donor.Last(): getContent(t, donor)}
 	takeCrashedDisks()
 	transferState(t, donor, receiver)
-	if last := openStore(t, newOptions(disk.CrashClone(vfs.CrashCloneCfg{}))).GetLast(); last != donor.GetLast() {
-		t.Errorf("last position after InstallState and a power loss = %+v, expected %+v", last, donor.GetLast())
+	if last := openStore(t, newOptions(disk.CrashClone(vfs.CrashCloneCfg{}))).Last(); last != donor.Last() {
+		t.Errorf("last position after InstallState and a power loss = %+v, expected %+v", last, donor.Last())
 	}
 	disks := takeCrashedDisks()
 	t.Logf("%d power loss points", len(disks))
 	for point, crashedDisk := range disks {
 		store := openStore(t, newOptions(crashedDisk))
-		if expected, found := contents[store.GetLast()]; !found || !maps.Equal(getContent(t, store), expected) {
-			t.Fatalf("power loss %d left a mixed state with last position %+v", point, store.GetLast())
+		if expected, found := contents[store.Last()]; !found || !maps.Equal(getContent(t, store), expected) {
+			t.Fatalf("power loss %d left a mixed state with last position %+v", point, store.Last())
 		}
 	}
 }
@@ -120,8 +120,8 @@ func TestInstallStateKeepsOnlyMatchingLogSuffix(t *testing.T) {
 	for donorTerm, expected := range map[uint64]Position{1: {Term: 1, Index: 220}, 2: {Term: 2, Index: 200}} {
 		receiver := newStore(t, vfs.NewMem(), 1, 20, 220)
 		transferState(t, newStore(t, vfs.NewMem(), donorTerm, 200, 210), receiver)
-		if receiver.GetLast() != expected || receiver.GetMetadata().Term != donorTerm {
-			t.Errorf("last position = %+v in term %d, expected %+v", receiver.GetLast(), receiver.GetMetadata().Term, expected)
+		if receiver.Last() != expected || receiver.Metadata().Term != donorTerm {
+			t.Errorf("last position = %+v in term %d, expected %+v", receiver.Last(), receiver.Metadata().Term, expected)
 		}
 	}
 }
@@ -141,14 +141,14 @@ func TestInstallStateDoesNotChangeOpenView(t *testing.T) {
 func TestCompactLogRespectsThresholdAndUnappliedEntries(t *testing.T) {
 	store := newStore(t, vfs.NewMem(), 1, 100, 200)
 	testsupport.RequireNoError(t, store.CompactLog(1<<20))
-	if store.GetCompacted().Index != 0 {
-		t.Errorf("a log below the threshold was compacted to %+v", store.GetCompacted())
+	if store.Compacted().Index != 0 {
+		t.Errorf("a log below the threshold was compacted to %+v", store.Compacted())
 	}
 	testsupport.RequireNoError(t, store.CompactLog(0))
 	testsupport.RequireNoError(t, store.load())
 	// Nine entries of 56 bytes are the shortest suffix with at least 500 bytes.
-	if store.GetCompacted().Index != 91 || store.GetLast().Index != 200 {
-		t.Errorf("log covers (%d, %d], expected (91, 200]", store.GetCompacted().Index, store.GetLast().Index)
+	if store.Compacted().Index != 91 || store.Last().Index != 200 {
+		t.Errorf("log covers (%d, %d], expected (91, 200]", store.Compacted().Index, store.Last().Index)
 	}
 }
 
@@ -182,8 +182,8 @@ func TestOpenClassifiesUnusableDirectories(t *testing.T) {
 			}
 			continue
 		}
-		if store := openStore(t, options); store.GetLast().Index != 0 {
-			t.Errorf("the replacement store has last position %+v", store.GetLast())
+		if store := openStore(t, options); store.Last().Index != 0 {
+			t.Errorf("the replacement store has last position %+v", store.Last())
 		}
 		_, err := options.FS.Stat("/ledger.corrupt-1")
 		testsupport.RequireNoError(t, err)

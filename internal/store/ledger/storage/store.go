@@ -80,7 +80,7 @@ type metadataRecord struct {
 	Compacted Position `json:"compacted"`
 }
 
-// Store is the database of one replica. Read, WriteState, StageState and GetFreeBytes are
+// Store is the database of one replica. Read, WriteState, StageState and FreeBytes are
 // safe for concurrent use; all other methods belong to one goroutine.
 type Store struct {
 	options       Options
@@ -144,14 +144,14 @@ func encodePosition(position Position) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, position.Term), position.Index)
 }
 
-// GetMetadata returns the durable metadata. The caller must not modify its BootIDs.
-func (s *Store) GetMetadata() Metadata { return s.metadata }
+// Metadata returns the durable metadata. The caller must not modify its BootIDs.
+func (s *Store) Metadata() Metadata { return s.metadata }
 
-// GetApplied returns the position of the last applied entry.
-func (s *Store) GetApplied() Position { return s.applied }
+// Applied returns the position of the last applied entry.
+func (s *Store) Applied() Position { return s.applied }
 
-// GetFreeBytes returns the free space of the store's file system.
-func (s *Store) GetFreeBytes() (uint64, error) {
+// FreeBytes returns the free space of the store's file system.
+func (s *Store) FreeBytes() (uint64, error) {
 	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
 	return usage.AvailBytes, err
 }
