@@ -61,7 +61,7 @@ burn:
     - {name: web, hosts: 3, utilization: 0.3, external_rate: 20, shape: narrow, calls: [{callee: render, fraction: 1}], settings: {request_timeout: 2s}}
     - {name: render, hosts: 2, utilization: 0.5, shape: lognormal, burns_cpu: true, settings: {autoscaler.enabled: false, concurrency: 4, queue_limit: 64}}
 
-# The held-out fleets, of the pilot and final sets.
+# The fleets of the pilot, final and retest sets.
 long-chain:
   defaults: {concurrency: 3, queue_limit: 6, startup_time: 30s, platform.provision_time: 3m}
   services:
@@ -116,3 +116,59 @@ burn-pool:
   services:
     - {name: upload, hosts: 3, utilization: 0.3, external_rate: 16, shape: lognormal, calls: [{callee: encode, fraction: 1}], settings: {request_timeout: 3s}}
     - {name: encode, hosts: 2, utilization: 0.4, shape: exponential, burns_cpu: true, settings: {autoscaler.enabled: false, concurrency: 2, queue_limit: 16}}
+
+# The held-out fleets, of the held-out-pilot and held-out sets.
+pipeline:
+  defaults: {concurrency: 2, queue_limit: 10, startup_time: 25s, platform.provision_time: 150s, retry_budget: 0.25}
+  services:
+    - {name: ingress, hosts: 4, utilization: 0.3, external_rate: 22, shape: lognormal, calls: [{callee: parser, fraction: 1}], settings: {request_timeout: 12s}}
+    - {name: parser, hosts: 5, utilization: 0.48, shape: narrow, calls: [{callee: lookup, fraction: 0.9}], settings: {request_timeout: 7s, concurrency: 4}}
+    - {name: lookup, hosts: 3, utilization: 0.42, shape: lognormal, calls: [{callee: archive, fraction: 0.7}], settings: {request_timeout: 4500ms}}
+    - {name: archive, hosts: 4, utilization: 0.52, shape: exponential, settings: {autoscaler.enabled: false}}
+deep-queue:
+  defaults: {concurrency: 2, queue_limit: 80, max_retries: 2, retry_budget: 0.3, repair.probe_timeout: 3s}
+  services:
+    - {name: portal, hosts: 5, utilization: 0.33, external_rate: 30, shape: exponential, calls: [{callee: ledger, fraction: 1}], settings: {request_timeout: 3500ms}}
+    - {name: ledger, hosts: 7, utilization: 0.56, shape: bimodal, settings: {autoscaler.enabled: false}}
+aggregator:
+  defaults: {concurrency: 3, queue_limit: 24}
+  services:
+    - {name: proxy, hosts: 3, utilization: 0.28, external_rate: 19, shape: lognormal, calls: [{callee: compose, fraction: 1}], settings: {request_timeout: 7s, concurrency: 2}}
+    - name: compose
+      hosts: 4
+      utilization: 0.44
+      shape: narrow
+      sequential_calls: true
+      calls: [{callee: catalog, fraction: 0.7}, {callee: accounts, fraction: 1}, {callee: ranking, fraction: 0.9, soft: true}]
+      settings: {request_timeout: 3500ms}
+    - {name: catalog, hosts: 3, utilization: 0.42, shape: exponential, settings: {drop_expired: true}}
+    - {name: accounts, hosts: 4, utilization: 0.48, shape: lognormal, settings: {concurrency: 2}}
+    - {name: ranking, hosts: 3, utilization: 0.66, shape: lognormal, settings: {autoscaler.enabled: false, queue_limit: 72}}
+shared-index:
+  defaults: {queue_limit: 8, max_retries: 2, retry_budget: 0.1, request_timeout: 4500ms}
+  services:
+    - {name: browse, hosts: 4, utilization: 0.38, external_rate: 18, shape: narrow, calls: [{callee: index, fraction: 1}, {callee: spell, fraction: 0.6}]}
+    - {name: reports, hosts: 3, utilization: 0.36, external_rate: 15, shape: lognormal, calls: [{callee: index, fraction: 0.9}]}
+    - {name: spell, hosts: 3, utilization: 0.33, shape: lognormal, calls: [{callee: index, fraction: 0.9}]}
+    - {name: index, hosts: 6, utilization: 0.77, shape: lognormal, settings: {autoscaler.enabled: false, concurrency: 3, queue_limit: 42}}
+triangle:
+  defaults: {concurrency: 3, queue_limit: 15, request_timeout: 9s, repair.probe_period: 12s}
+  services:
+    - {name: login, hosts: 5, utilization: 0.42, external_rate: 24, shape: narrow, calls: [{callee: tokens, fraction: 0.9}]}
+    - {name: tokens, hosts: 4, utilization: 0.48, shape: exponential, calls: [{callee: roles, fraction: 1}]}
+    - {name: roles, hosts: 5, utilization: 0.56, shape: lognormal, calls: [{callee: login, fraction: 0.25}], settings: {autoscaler.enabled: false, concurrency: 2}}
+push-loop:
+  defaults: {autoscaler.algorithm: target_tracking, membership_push: true, startup_time: 22s, repair.startup_grace: 55s, pusher.membership_debounce: 25s, queue_limit: 10}
+  services:
+    - {name: checkout, hosts: 5, utilization: 0.38, external_rate: 25, shape: lognormal, calls: [{callee: payments, fraction: 1}], settings: {reload: restart, request_timeout: 9s}}
+    - name: payments
+      hosts: 7
+      utilization: 0.47
+      shape: narrow
+      calls: [{callee: fraud, fraction: 0.9}, {callee: checkout, fraction: 0.04, soft: true}]
+      settings: {reload: restart, concurrency: 3}
+    - {name: fraud, hosts: 5, utilization: 0.53, shape: exponential}
+burn-queue:
+  services:
+    - {name: submit, hosts: 3, utilization: 0.32, external_rate: 18, shape: narrow, calls: [{callee: resize, fraction: 1}], settings: {request_timeout: 2500ms}}
+    - {name: resize, hosts: 2, utilization: 0.42, shape: lognormal, burns_cpu: true, settings: {autoscaler.enabled: false, concurrency: 3, queue_limit: 24}}
