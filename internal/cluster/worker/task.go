@@ -1,10 +1,13 @@
 package worker
 
 import (
+	"cmp"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -80,7 +83,8 @@ func (t *task) buildResult(ctx context.Context) *twinv1.TaskResult {
 	result.CpuSeconds = t.executor.Options.Account.ReadTotal().Seconds()
 	t.worker.metrics.recordTask(result, time.Since(startTime))
 	logger.Debug("task ended", "task", t.Assignment.GetTask(), "seconds", time.Since(startTime).Seconds(),
-		"cpu_seconds", result.GetCpuSeconds(), "error", err)
+		"cpu_seconds", result.GetCpuSeconds(), "change", t.change, "scenario", cmp.Or(t.scenario, &spec.Scenario{}).Name,
+		"passed", result.GetPassed(), "error", err)
 	return result
 }
 
@@ -160,8 +164,7 @@ func (t *task) recordProgress(gvt spec.Duration, addresses []string) {
 
 func (t *task) recordRun(run model.RunSpec, stats verdict.Stats, err error) {
 	t.worker.metrics.recordStats(stats)
-	t.worker.config.Logger.Debug("run ended", "task", t.Assignment.GetTask().GetId(), "is_control", run.Change == nil,
-		"replicate", run.Replicate, "fault_count", len(run.Faults), "stats", &stats, "error", err)
+	t.logRun(run, stats, err)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	engine.AddStats(&t.stats, stats)
@@ -174,4 +177,19 @@ func (t *task) addCheckpointHolder(address string) {
 	if !slices.Contains(t.checkpointHolders, address) {
 		t.checkpointHolders = append(t.checkpointHolders, address)
 	}
+}
+
+// logRun writes the debug record from which scripts/summarize-runs attributes CPU time.
+func (t *task) logRun(run model.RunSpec, stats verdict.Stats, err error) {
+	logger := t.worker.config.Logger
+	if !logger.Enabled(t.worker.ctx, slog.LevelDebug) {
+		return
+	}
+	runID, faultKinds := t.fleet.ComputeRunID(run), []spec.FaultKind{}
+	for _, fault := range run.Faults {
+		faultKinds = append(faultKinds, fault.Kind)
+	}
+	logger.Debug("run ended", "task", t.Assignment.GetTask(), "run", hex.EncodeToString(runID[:8]),
+		"is_control", run.Change == nil, "is_inert_push", run.Change != nil && len(run.Change.ListKeys()) == 0,
+		"mode", run.Mode, "replicate", run.Replicate, "faults", faultKinds, "stats", &stats, "error", err)
 }
