@@ -2,6 +2,7 @@ package incidents_test
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,6 +26,7 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal/search"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
 var (
@@ -58,7 +61,8 @@ func scanFleet(t *testing.T, fleet *rehearsal.Fleet, service string, onProgress 
 	defer closeRunner()
 	return search.Scan(t.Context(), runner, search.ScanOptions{
 		Initial:   api.Scan{Service: service, SearchState: search.NewState(fleet.Snapshot.ID)},
-		Scenarios: scenario.ListBuiltIn(), TimeLimit: *scanTimeLimit, OnProgress: onProgress,
+		Scenarios: scenario.ListBuiltIn(), TimeLimit: *scanTimeLimit,
+		OnProgress: func(scan api.Scan, _ search.ScanCheckpoint) { onProgress(scan) },
 	})
 }
 
@@ -119,6 +123,38 @@ func TestScanFindsNothingAfterEachFix(t *testing.T) {
 			t.Errorf("the scan is %+v", scan)
 		}
 	})
+}
+
+func TestScanContinuesFromEachCheckpoint(t *testing.T) {
+	current := &incidents[slices.IndexFunc(incidents, func(candidate incident) bool { return candidate.directory == "slack-2022" })]
+	fleet := newFleet(t, current.buildSnapshot(t).Fleet)
+	runner, closeRunner := search.NewLocalRunner(fleet, search.NewLocalCache())
+	defer closeRunner()
+	var taskCount atomic.Int64
+	countingRunner := runner
+	countingRunner.RunTask = func(ctx context.Context, task search.Task) (search.Result, error) {
+		taskCount.Add(1)
+		return runner.RunTask(ctx, task)
+	}
+	var checkpoints [][]byte
+	options := search.ScanOptions{Initial: api.Scan{SearchState: search.NewState(fleet.Snapshot.ID)}, Scenarios: scenario.ListBuiltIn()[:2]}
+	options.OnProgress = func(scan api.Scan, checkpoint search.ScanCheckpoint) {
+		checkpoints = append(checkpoints, testsupport.RequireValue(json.Marshal([]any{scan, checkpoint})))
+	}
+	expected := search.Scan(t.Context(), runner, options)
+	if len(expected.Findings) == 0 {
+		t.Fatalf("the scan is %+v: expected a finding", expected)
+	}
+	for index, encoded := range checkpoints {
+		continued := search.ScanOptions{Scenarios: options.Scenarios, OnProgress: func(api.Scan, search.ScanCheckpoint) {}}
+		checkError(t, json.Unmarshal(encoded, &[]any{&continued.Initial, &continued.Checkpoint}))
+		taskCount.Store(0)
+		actual := search.Scan(t.Context(), countingRunner, continued)
+		actual.StartedAt, actual.ElapsedSeconds = expected.StartedAt, expected.ElapsedSeconds
+		testsupport.AssertEqual(t, fmt.Sprint("scan from checkpoint ", index),
+			string(testsupport.RequireValue(json.Marshal(actual))), string(testsupport.RequireValue(json.Marshal(expected))))
+	}
+	testsupport.AssertEqual(t, "task count after the last checkpoint", taskCount.Load(), 0)
 }
 
 // plantedLoop is an incident whose services are ordinary ones of a generated fleet.

@@ -20,6 +20,7 @@ func TestEachChangeGetsSuggestionsThatPass(t *testing.T) {
 			options.Rehearsal.Verdicts = append(options.Rehearsal.Verdicts, api.Verdict{Verdict: outcome.Verdict})
 		})
 		checkError(t, err)
+		options.Initial = search.NewSuggestions(options.Rehearsal)
 		runner, closeRunner := search.NewLocalRunner(fleet, cache)
 		defer closeRunner()
 		result, expectedKind := search.Suggest(t.Context(), runner, options), cmp.Or(expectedKinds[current.directory], api.SuggestValue)

@@ -40,6 +40,10 @@ func newScanCommand() *cobra.Command {
 			runScan = flags.scanLocally
 		}
 		scan, err := runScan(command.Context(), func(scan api.Scan) {
+			if scan.ServiceCount == 0 {
+				printLine("Waiting for the first run of the scan")
+				return
+			}
 			printLine("Probed %d of %d services; findings: %d", scan.ProbedCount, scan.ServiceCount, len(scan.Findings))
 		})
 		if err != nil {
@@ -72,6 +76,7 @@ func (f *scanFlags) scanLocally(ctx context.Context, onProgress func(api.Scan)) 
 	defer closeRunner()
 	return search.Scan(ctx, runner, search.ScanOptions{
 		Initial:   api.Scan{ID: localRehearsalID, Service: f.service, SearchState: search.NewState(built.ID)},
-		Scenarios: scenario.ListBuiltIn(), TimeLimit: f.timeLimit, OnProgress: onProgress,
+		Scenarios: scenario.ListBuiltIn(), TimeLimit: f.timeLimit,
+		OnProgress: func(scan api.Scan, _ search.ScanCheckpoint) { onProgress(scan) },
 	}), nil
 }

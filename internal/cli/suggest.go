@@ -88,6 +88,7 @@ func (f *suggestFlags) suggestLocally(command *cobra.Command, changeFile string,
 	runner, closeRunner := search.NewLocalRunner(local.fleet, local.cache)
 	defer closeRunner()
 	return search.Suggest(command.Context(), runner, search.SuggestOptions{
-		Rehearsal: result, Change: local.request.Change, Scenarios: local.scenarios, TimeLimit: f.timeLimit, OnProgress: onProgress,
+		Initial: search.NewSuggestions(result), Rehearsal: result, Change: local.request.Change, Scenarios: local.scenarios,
+		TimeLimit: f.timeLimit, OnProgress: onProgress,
 	}), nil
 }

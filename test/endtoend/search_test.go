@@ -2,14 +2,18 @@ package endtoend
 
 import (
 	"encoding/json"
+	"net/http"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
 )
@@ -70,4 +74,45 @@ func TestSearchesOnAClusterEqualLocalOnes(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestSearchesSurviveLeaderChanges(t *testing.T) {
+	const directory = "../../examples/incidents/slack-2022"
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, CoresPerWorker: 1})
+	clustertest.RunJSON[any](t, cluster, 0, "snapshot", "create", directory)
+	failed := clustertest.RunJSON[api.Rehearsal](t, cluster, 1, "rehearse", directory+"/change.yaml")
+	suggestionsPath := "/v1/rehearsals/" + failed.ID + "/suggestions"
+	callSearches := func(method, scanPath string, body any) (api.Scan, api.Suggestions) {
+		return testsupport.RequireValue(client.Call[api.Scan](t.Context(), cluster.Client, method, scanPath, body)),
+			testsupport.RequireValue(client.Call[api.Suggestions](t.Context(), cluster.Client, method, suggestionsPath, body))
+	}
+	worker, servers := cluster.ListProcesses(pki.RoleWorker)[0], cluster.ListProcesses(pki.RoleServer)
+	worker.Kill()
+	startedScan, startedSuggestions := callSearches(http.MethodPost, "/v1/scans", struct{}{})
+	leaderAddress := clustertest.RunJSON[api.Status](t, cluster, 0, "status").Leader
+	servers[slices.IndexFunc(servers, func(server *localcluster.Process) bool { return server.Address == leaderAddress })].Kill()
+	scan, suggestions := callSearches(http.MethodGet, "/v1/scans/latest", nil)
+	if scan.Status != api.SearchRunning || suggestions.Status != api.SearchRunning {
+		t.Fatalf("without a worker, the new leader returns %+v and %+v: expected running searches", scan, suggestions)
+	}
+	testsupport.RequireNoError(t, worker.Start())
+	testsupport.WaitUntil(t, "both searches have ended", func() bool {
+		scan, suggestions = callSearches(http.MethodGet, "/v1/scans/"+startedScan.ID+"?wait=1s", nil)
+		return scan.Status != api.SearchRunning && suggestions.Status != api.SearchRunning
+	})
+	testsupport.AssertEqual(t, "findings", scan.Findings, clustertest.RunJSON[api.Scan](t, nil, 0, "scan", "--local", directory).Findings)
+	local := clustertest.RunJSON[api.Suggestions](t, nil, 0, "suggest", directory+"/change.yaml", "--local", directory)
+	testsupport.AssertEqual(t, "suggestions", suggestions.Suggestions, local.Suggestions)
+	testsupport.AssertEqual(t, "start of the search for suggestions", suggestions.StartedAt, startedSuggestions.StartedAt)
+
+	for _, server := range servers {
+		server.Kill()
+	}
+	for _, server := range servers {
+		testsupport.RequireNoError(t, server.Start())
+	}
+	testsupport.RequireNoError(t, cluster.WaitUntilReady(t.Context()))
+	storedScan, storedSuggestions := callSearches(http.MethodGet, "/v1/scans/latest", nil)
+	testsupport.AssertEqual(t, "scan after a restart of all servers", storedScan, scan)
+	testsupport.AssertEqual(t, "suggestions after a restart of all servers", storedSuggestions, suggestions)
 }

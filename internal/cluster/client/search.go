@@ -8,27 +8,30 @@ import (
 	"github.com/kobaltline/twin/api"
 )
 
-// followSearch starts a search, and polls it until it ends. A search lives in the leader's memory, so it is started
-// again after a change of leader. describe returns a document's path and status.
+// followSearch starts a search, and polls it until it ends. describe returns a document's path and status.
 func followSearch[Document any](
 	ctx context.Context, c *Client, startPath string, request any, describe func(Document) (string, api.SearchStatus), onProgress func(Document),
 ) (Document, error) {
 	document, err := Call[Document](ctx, c, http.MethodPost, startPath, request)
-	for restartCount := 0; err == nil; {
+	if err != nil {
+		return document, err
+	}
+	for failureCount := 0; ; {
 		path, status := describe(document)
 		if status != api.SearchRunning {
-			break
+			return document, nil
 		}
 		onProgress(document)
-		document, err = Call[Document](ctx, c, http.MethodGet, path+"?wait=2s", nil)
-		if api.HasCode(err, api.CodeNotFound) && restartCount < maxWaitFailures {
-			restartCount++
-			document, err = Call[Document](ctx, c, http.MethodPost, startPath, request)
-		} else if api.HasCode(err, api.CodeNotFound) {
-			err = api.Errorf(api.CodeUnavailable, "the leader changed %d times during the search", restartCount+1)
+		next, err := Call[Document](ctx, c, http.MethodGet, path+"?wait=2s", nil)
+		switch {
+		case err == nil:
+			document, failureCount = next, 0
+		case ctx.Err() == nil && failureCount < maxWaitFailures && api.HasCode(err, api.CodeUnavailable):
+			failureCount++
+		default:
+			return document, err
 		}
 	}
-	return document, err
 }
 
 // RunScan scans the committed config, and returns once the scan has ended.

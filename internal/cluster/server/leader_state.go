@@ -10,7 +10,6 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/kobaltline/twin/api"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/wakeup"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
@@ -33,8 +32,7 @@ type leaderState struct {
 	stages          *stageGate
 	analysisResults *lru.Cache[analysisKey, json.RawMessage]
 	eventTotals     eventTotals
-	scans           searchStore[api.Scan]
-	suggestions     searchStore[api.Suggestions]
+	searches        searchExecutions
 
 	lastSessionID, lastAnalysisID atomic.Uint64
 
@@ -92,6 +90,7 @@ func (l *leaderState) run() {
 	l.background.Go(l.runAuditor)
 	l.background.Go(l.superviseRollouts)
 	l.background.Go(l.runWebhook)
+	l.background.Go(l.followSearches)
 	<-l.term.Done()
 }
 

@@ -15,10 +15,11 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-func (l *leaderState) getRehearsalOverview(r *http.Request) (overview api.RehearsalOverview, err error) {
-	document, err := l.describeRehearsal(r.Context(), r.PathValue("id"))
+// readDecodedRehearsal is describeRehearsal with decoded verdicts.
+func (l *leaderState) readDecodedRehearsal(ctx context.Context, id string) (api.Rehearsal, error) {
+	document, err := l.describeRehearsal(ctx, id)
 	if err != nil {
-		return overview, err
+		return api.Rehearsal{}, err
 	}
 	rehearsal := api.Rehearsal{
 		RehearsalSummary: document.RehearsalSummary, Assessment: document.Assessment, MissingRequired: document.MissingRequired,
@@ -26,11 +27,19 @@ func (l *leaderState) getRehearsalOverview(r *http.Request) (overview api.Rehear
 	}
 	for index, encoded := range document.Verdicts {
 		if err := json.Unmarshal(encoded, &rehearsal.Verdicts[index]); err != nil {
-			return overview, api.Errorf(api.CodeInternal, "decode verdict %d of rehearsal %s: %v", index, document.ID, err)
+			return rehearsal, api.Errorf(api.CodeInternal, "decode verdict %d of rehearsal %s: %v", index, document.ID, err)
 		}
 	}
+	return rehearsal, nil
+}
+
+func (l *leaderState) getRehearsalOverview(r *http.Request) (overview api.RehearsalOverview, err error) {
+	rehearsal, err := l.readDecodedRehearsal(r.Context(), r.PathValue("id"))
+	if err != nil {
+		return overview, err
+	}
 	overview.Summary = report.SummarizeRehearsal(rehearsal)
-	err = l.addChangeContext(r.Context(), document.ID, &overview)
+	err = l.addChangeContext(r.Context(), rehearsal.ID, &overview)
 	return overview, err
 }
 

@@ -212,10 +212,14 @@ func (l *leaderState) summarizeRecord(record *rehearsalRecord, required scenario
 	return record.buildSummary(progress, required)
 }
 
-func (s *Server) getRehearsalInput(r *http.Request) (input api.RehearsalInput, err error) {
+func (s *Server) getRehearsalInput(r *http.Request) (api.RehearsalInput, error) {
+	return s.readRehearsalInput(r.Context(), r.PathValue("id"))
+}
+
+func (s *Server) readRehearsalInput(ctx context.Context, id string) (input api.RehearsalInput, err error) {
 	var record *rehearsalRecord
-	err = s.readLedger(r.Context(), func(view *ledger.View) (err error) {
-		record, err = readRehearsal(view, r.PathValue("id"))
+	err = s.readLedger(ctx, func(view *ledger.View) (err error) {
+		record, err = readRehearsal(view, id)
 		return err
 	})
 	if err != nil {

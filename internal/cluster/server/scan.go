@@ -1,6 +1,9 @@
 package server
 
 import (
+	"cmp"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -9,14 +12,10 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-func (l *leaderState) startScan(r *http.Request) (api.Scan, error) {
+func (l *leaderState) startScan(r *http.Request) (any, error) {
 	request, err := decodeBody[api.ScanRequest](r)
-	if err != nil {
-		return api.Scan{}, err
-	}
-	timeLimit, err := convertTimeLimit(request.TimeLimitSeconds)
-	if err != nil {
-		return api.Scan{}, err
+	if err := cmp.Or(err, checkTimeLimit(request.TimeLimitSeconds)); err != nil {
+		return nil, err
 	}
 	var policy *decodedPolicy
 	err = l.readLedger(r.Context(), func(view *ledger.View) (err error) {
@@ -24,30 +23,51 @@ func (l *leaderState) startScan(r *http.Request) (api.Scan, error) {
 		return err
 	})
 	if err != nil {
-		return api.Scan{}, err
+		return nil, err
 	}
 	pinned, err := l.pinCommitted(r.Context())
 	if err != nil {
-		return api.Scan{}, err
+		return nil, err
 	}
 	if err := search.CheckScanInput(&pinned.Fleet, request.Service); err != nil {
-		return api.Scan{}, err
+		return nil, err
 	}
-	caller, key := getCaller(r).Name, fmt.Sprintln(pinned.ID, policy.revision, request.Service)
-	initial := api.Scan{ID: getRequestID(r)[:rehearsalIDLength], Service: request.Service, SearchState: search.NewState(pinned.ID), Findings: []api.Finding{}}
-	return l.scans.startSearch(key, caller, initial, func(onProgress func(api.Scan)) (api.Scan, bool) {
-		scan := search.Scan(l.term, l.newSearchRunner(caller, pinned.Snapshot),
-			search.ScanOptions{Initial: initial, Scenarios: policy.Scenarios, TimeLimit: timeLimit, OnProgress: onProgress})
-		return scan, scan.Status == api.SearchComplete
+	record := ledger.Search{
+		Kind: scanKind, ID: getRequestID(r)[:rehearsalIDLength], Caller: getCaller(r).Name, Subject: request.Service,
+		InputKey: fmt.Sprintf("%s %d", pinned.ID, policy.revision), TimeLimitSeconds: request.TimeLimitSeconds,
+	}
+	initial := api.Scan{ID: record.ID, Service: request.Service, SearchState: search.NewState(pinned.ID), Findings: []api.Finding{}}
+	return l.startSearch(r.Context(), record, initial)
+}
+
+func (l *leaderState) executeScan(record ledger.Search, saved ledger.SearchContent, onProgress func(*searchProgress)) (*searchProgress, error) {
+	options := search.ScanOptions{TimeLimit: getTimeLimit(record), OnProgress: func(scan api.Scan, checkpoint search.ScanCheckpoint) {
+		onProgress(&searchProgress{document: scan, checkpoint: checkpoint, status: scan.Status})
+	}}
+	err := l.ledger.ReadLocal(func(view *ledger.View) error {
+		policy, err := l.readPolicy(view)
+		if err == nil {
+			options.Scenarios = policy.Scenarios
+		}
+		return err
 	})
+	if err := errors.Join(err, json.Unmarshal(saved.Document, &options.Initial), json.Unmarshal(saved.Checkpoint, &options.Checkpoint)); err != nil {
+		return nil, err
+	}
+	target, err := l.topologies.getTopology(l.term, options.Initial.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	scan := search.Scan(l.term, l.newSearchRunner(record.Caller, target), options)
+	return &searchProgress{document: scan, status: scan.Status}, nil
 }
 
 // getScan takes the ID "latest" for the most recently requested scan of the whole fleet.
-func (l *leaderState) getScan(r *http.Request) (api.Scan, error) {
+func (l *leaderState) getScan(r *http.Request) (any, error) {
 	id := r.PathValue("id")
-	stored := l.scans.findSearch(func(scan *api.Scan) bool { return scan.ID == id || id == "latest" && scan.Service == "" })
-	if stored == nil {
-		return api.Scan{}, api.Errorf(api.CodeNotFound, "the current leader has no scan %.80q; start one with `twin scan`", id)
+	document, err := l.waitForSearch(r, scanKind, func(scan ledger.Search) bool { return scan.ID == id || id == "latest" && scan.Subject == "" })
+	if document == nil && err == nil {
+		return nil, api.Errorf(api.CodeNotFound, "there is no scan %.80q; start one with `twin scan`", id)
 	}
-	return stored.waitForDocument(l.term, r)
+	return document, err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -12,62 +11,89 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
-	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/internal/cluster/scheduler"
-	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/search"
+	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-// These limits apply to scans and to searches for suggestions separately.
+// The values of ledger.Search.Kind.
 const (
+	scanKind        = "scan"
+	suggestionsKind = "suggestions"
+)
+
+const (
+	// These limits apply to each kind separately.
 	maxRunningSearchCount = 16
 	maxSearchesPerCaller  = 4
-	maxStoredSearchCount  = 64
+	// searchCheckpointInterval bounds the progress that a change of leader discards.
+	searchCheckpointInterval = 5 * time.Second
+	// maxSearchLoadAttemptCount bounds the attempts to read a search's input, which can time out after an election.
+	maxSearchLoadAttemptCount = 10
 )
 
-// storedSearch is a search of this leader. Its results can be computed again, so the ledger does not hold them.
-type storedSearch[Document any] struct {
-	// key is equal for searches with the same result.
-	key, caller string
-	document    atomic.Pointer[Document]
-	// ended is closed after isComplete is set.
-	ended      chan struct{}
-	isComplete bool
+// searchProgress is a ledger.SearchContent before it is encoded. It is immutable.
+type searchProgress struct {
+	document, checkpoint any
+	status               api.SearchStatus
 }
 
-func (s *storedSearch[Document]) hasEnded() bool {
-	select {
-	case <-s.ended:
-		return true
-	default:
-		return false
+// searchExecutions holds the leader's state for the searches that the ledger lists as running.
+type searchExecutions struct {
+	// admissionMutex serializes the starts of searches, so that the limits hold.
+	admissionMutex sync.Mutex
+	// progress maps the ID of each search that this leader executes to its *atomic.Pointer[searchProgress].
+	progress sync.Map
+}
+
+func checkTimeLimit(seconds float64) error {
+	if seconds < 0 || seconds > search.MaxTimeLimit.Seconds() {
+		return api.Errorf(api.CodeInvalidInput, "time_limit_seconds (%v) must be between 0 and %v", seconds, search.MaxTimeLimit.Seconds())
 	}
+	return nil
 }
 
-// searchStore holds the searches of one kind, the most recently requested last. The zero value is empty.
-type searchStore[Document any] struct {
-	mutex    sync.Mutex
-	searches []*storedSearch[Document]
+func getTimeLimit(record ledger.Search) time.Duration {
+	return time.Duration(record.TimeLimitSeconds * float64(time.Second))
 }
 
-// startSearch returns the document of the running or complete search with the given key. If there is none, it starts
-// run, which returns the final document and whether that is complete.
-func (s *searchStore[Document]) startSearch(key, caller string, initial Document, run func(onProgress func(Document)) (Document, bool)) (Document, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	runningCount, ownCount := 0, 0
-	for index, existing := range s.searches {
-		isRunning := !existing.hasEnded()
-		if existing.key == key && (isRunning || existing.isComplete) {
-			s.searches = append(slices.Delete(s.searches, index, index+1), existing)
-			return *existing.document.Load(), nil
+// startSearch returns the document of the running or complete search that has the input of record. If there is none,
+// it saves record with the document initial, which makes followSearches execute it.
+func (l *leaderState) startSearch(ctx context.Context, record ledger.Search, initial any) (document any, err error) {
+	l.searches.admissionMutex.Lock()
+	defer l.searches.admissionMutex.Unlock()
+	var stored []ledger.Search
+	index := -1
+	err = l.readLedger(ctx, func(view *ledger.View) error {
+		stored = view.ListSearches(record.Kind)
+		index = slices.IndexFunc(stored, func(other ledger.Search) bool {
+			hasEqualInput := other.Subject == record.Subject && other.InputKey == record.InputKey
+			return other.ID == record.ID || hasEqualInput && (other.IsRunning || other.IsComplete)
+		})
+		if index >= 0 {
+			document = l.getSearchDocument(view, stored[index])
 		}
-		if isRunning {
+		return nil
+	})
+	switch {
+	case err != nil || index == 0:
+		return document, err
+	case index > 0:
+		return document, l.callLedger(ctx, func(ctx context.Context) error { return l.ledger.TouchSearch(ctx, stored[index]) })
+	}
+	if err := checkSearchAdmission(stored, record.Caller); err != nil {
+		return nil, err
+	}
+	progress := &searchProgress{document: initial, status: api.SearchRunning}
+	return initial, l.callLedger(ctx, func(ctx context.Context) error { return l.saveSearch(ctx, record, progress) })
+}
+
+func checkSearchAdmission(stored []ledger.Search, caller string) error {
+	runningCount, ownCount := 0, 0
+	for _, other := range stored {
+		if other.IsRunning {
 			runningCount++
 		}
-		if isRunning && existing.caller == caller {
+		if other.IsRunning && other.Caller == caller {
 			ownCount++
 		}
 	}
@@ -75,98 +101,136 @@ func (s *searchStore[Document]) startSearch(key, caller string, initial Document
 		refusal := api.Errorf(api.CodeOverloaded, "%d searches are running, %d of them for %q; the limits are %d and %d",
 			runningCount, ownCount, caller, maxRunningSearchCount, maxSearchesPerCaller)
 		refusal.RetryAfterSeconds = 10
-		return initial, refusal
-	}
-	if len(s.searches) >= maxStoredSearchCount {
-		index := slices.IndexFunc(s.searches, (*storedSearch[Document]).hasEnded)
-		s.searches = slices.Delete(s.searches, index, index+1)
-	}
-	started := &storedSearch[Document]{key: key, caller: caller, ended: make(chan struct{})}
-	started.document.Store(&initial)
-	s.searches = append(s.searches, started)
-	go func() {
-		defer close(started.ended)
-		final, isComplete := run(func(document Document) { started.document.Store(&document) })
-		started.document.Store(&final)
-		started.isComplete = isComplete
-	}()
-	return initial, nil
-}
-
-// findSearch returns the latest search whose document matches, or nil.
-func (s *searchStore[Document]) findSearch(matches func(*Document) bool) *storedSearch[Document] {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, stored := range slices.Backward(s.searches) {
-		if matches(stored.document.Load()) {
-			return stored
-		}
+		return refusal
 	}
 	return nil
 }
 
-// waitForDocument returns the document once the search has ended, or after the duration in the query parameter wait.
-func (s *storedSearch[Document]) waitForDocument(term context.Context, r *http.Request) (document Document, err error) {
+func (l *leaderState) saveSearch(ctx context.Context, record ledger.Search, progress *searchProgress) error {
+	record.IsRunning, record.IsComplete = progress.status == api.SearchRunning, progress.status == api.SearchComplete
+	document, documentErr := json.Marshal(progress.document)
+	checkpoint, checkpointErr := json.Marshal(progress.checkpoint)
+	if err := errors.Join(documentErr, checkpointErr); err != nil {
+		return errors.Join(ledger.ErrInvalid, err)
+	}
+	return l.ledger.SaveSearch(ctx, record, ledger.SearchContent{Document: document, Checkpoint: checkpoint})
+}
+
+// followSearches executes each running search of the ledger, whichever leader accepted it, until the term ends.
+func (l *leaderState) followSearches() {
+	l.watchTable(ledger.TableSearches, func() error {
+		return l.ledger.ReadLocal(func(view *ledger.View) error {
+			isRunning := map[any]bool{}
+			for _, record := range append(view.ListSearches(scanKind), view.ListSearches(suggestionsKind)...) {
+				if !record.IsRunning {
+					continue
+				}
+				isRunning[record.ID] = true
+				latest := &atomic.Pointer[searchProgress]{}
+				if _, hasStarted := l.searches.progress.LoadOrStore(record.ID, latest); !hasStarted {
+					content := view.GetSearchContent(record)
+					l.background.Go(func() { l.executeSearch(record, content, latest) })
+				}
+			}
+			for id := range l.searches.progress.Range {
+				if !isRunning[id] {
+					l.searches.progress.Delete(id)
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// executeSearch continues a search from its saved content, and saves its result unless the term ends first.
+func (l *leaderState) executeSearch(record ledger.Search, saved ledger.SearchContent, latest *atomic.Pointer[searchProgress]) {
+	ctx, stopCheckpoints := context.WithCancel(l.term)
+	defer stopCheckpoints()
+	l.background.Go(func() { l.saveCheckpoints(ctx, record, latest) })
+	execute := l.executeScan
+	if record.Kind == suggestionsKind {
+		execute = l.executeSuggestions
+	}
+	result, err := execute(record, saved, latest.Store)
+	for attempt := 1; err != nil && l.term.Err() == nil && attempt < maxSearchLoadAttemptCount; attempt++ {
+		time.Sleep(ledgerRetryDelay)
+		result, err = execute(record, saved, latest.Store)
+	}
+	if l.term.Err() != nil {
+		return
+	}
+	if err == nil {
+		err = l.retryLedger(func(ctx context.Context) error { return l.saveSearch(ctx, record, result) })
+	}
+	if err != nil && l.term.Err() == nil {
+		l.logger.Warn("search failed", "kind", record.Kind, "search", record.ID, "error", err)
+		result = markIncomplete(saved.Document, err)
+		_ = l.retryLedger(func(ctx context.Context) error { return l.saveSearch(ctx, record, result) })
+	}
+}
+
+// markIncomplete returns a saved document of either kind with the api.SearchState of a search that cause ended.
+func markIncomplete(document json.RawMessage, cause error) *searchProgress {
+	fields := map[string]json.RawMessage{}
+	// saveSearch encoded the document, and the two values always encode.
+	_ = json.Unmarshal(document, &fields)
+	fields["status"], _ = json.Marshal(api.SearchIncomplete)
+	fields["error"], _ = json.Marshal(api.ConvertError(cause))
+	return &searchProgress{document: fields, status: api.SearchIncomplete}
+}
+
+// saveCheckpoints saves the latest progress periodically, until ctx ends. The next period repeats a failed save.
+func (l *leaderState) saveCheckpoints(ctx context.Context, record ledger.Search, latest *atomic.Pointer[searchProgress]) {
+	var saved *searchProgress
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(searchCheckpointInterval):
+		}
+		if progress := latest.Load(); progress != saved && l.saveSearch(ctx, record, progress) == nil {
+			saved = progress
+		}
+	}
+}
+
+// getSearchDocument prefers the progress in memory to the last checkpoint. A result is returned only once it is saved.
+func (l *leaderState) getSearchDocument(view *ledger.View, record ledger.Search) any {
+	if latest, found := l.searches.progress.Load(record.ID); found && record.IsRunning {
+		if progress := latest.(*atomic.Pointer[searchProgress]).Load(); progress != nil {
+			return progress.document
+		}
+	}
+	return view.GetSearchContent(record).Document
+}
+
+// waitForSearch returns the document of the most recently requested search that matches, or nil if there is none. It
+// waits until the search has ended, or for the duration in the query parameter wait.
+func (l *leaderState) waitForSearch(r *http.Request, kind string, matches func(ledger.Search) bool) (document any, err error) {
 	wait, err := parseQuery(r, "wait", time.ParseDuration, 0, maxWaitDuration)
 	if err != nil {
-		return document, err
+		return nil, err
 	}
-	select {
-	case <-s.ended:
-	case <-time.After(wait):
-	case <-r.Context().Done():
-	}
-	document = *s.document.Load()
-	if term.Err() != nil {
-		return document, api.Errorf(api.CodeUnavailable, "the leader changed during the search")
-	}
-	return document, nil
-}
-
-func convertTimeLimit(seconds float64) (time.Duration, error) {
-	if seconds < 0 || seconds > search.MaxTimeLimit.Seconds() {
-		return 0, api.Errorf(api.CodeInvalidInput, "time_limit_seconds (%v) must be between 0 and %v", seconds, search.MaxTimeLimit.Seconds())
-	}
-	return time.Duration(seconds * float64(time.Second)), nil
-}
-
-// newSearchRunner returns a runner whose tasks the workers execute on target, at batch priority.
-func (l *leaderState) newSearchRunner(caller string, target *snapshot.Snapshot) search.Runner {
-	// minCoreCount leaves work for workers that connect later, and maxCoreCount bounds the leader's queue.
-	const minCoreCount, maxCoreCount = 16, 256
-	coreCount := readScheduler(l, (*scheduler.Scheduler).CountCores)
-	runTask := func(ctx context.Context, task search.Task) (result search.Result, err error) {
-		analysis, err := encodeSearchTask(target, task)
-		if err != nil {
-			return result, err
+	changed, unsubscribe := l.ledger.Subscribe(ledger.TableSearches)
+	defer unsubscribe()
+	waitContext, cancel := context.WithTimeout(r.Context(), wait)
+	defer cancel()
+	for {
+		isRunning := false
+		err := l.readLedger(r.Context(), func(view *ledger.View) error {
+			stored := view.ListSearches(kind)
+			if index := slices.IndexFunc(stored, matches); index >= 0 {
+				document, isRunning = l.getSearchDocument(view, stored[index]), stored[index].IsRunning
+			}
+			return nil
+		})
+		if err != nil || !isRunning || waitContext.Err() != nil || l.term.Err() != nil {
+			return document, err
 		}
-		analysis.ID, analysis.Caller = fmt.Sprint("search-", l.lastAnalysisID.Add(1)), caller
-		output, err := l.requestAnalysis(ctx, analysis)
-		if err != nil {
-			return result, err
+		select {
+		case <-changed:
+		case <-waitContext.Done():
+		case <-l.term.Done():
 		}
-		err = json.Unmarshal(output, &result)
-		return result, err
 	}
-	return search.Runner{RunTask: runTask, CoreCount: min(max(coreCount, minCoreCount), maxCoreCount)}
-}
-
-func encodeSearchTask(target *snapshot.Snapshot, task search.Task) (analysis scheduler.Analysis, err error) {
-	// A wide change in a relative scenario shares no control, so a task without a scenario goes to any worker.
-	analysis.Input = scheduler.Input{SnapshotID: target.ID, BaseID: target.Manifest.BaseID, HostCount: target.Manifest.HostCount, IsWide: true}
-	analysis.Scenario = scheduler.Scenario{Name: string(task.Kind), IsRelative: true}
-	if task.Scenario != nil {
-		encoded, err := encodeScenarios([]spec.Scenario{*task.Scenario})
-		if err != nil {
-			return analysis, err
-		}
-		analysis.Scenario, analysis.IsWide = encoded[0].Scenario, !rehearsal.IsNarrow(&target.Fleet, task.Change)
-	}
-	if task.Change != nil {
-		analysis.ChangeDigest = task.Change.Digest()
-		analysis.ChangeJSON, err = json.Marshal(task.Change)
-	}
-	encoded, taskErr := json.Marshal(task)
-	analysis.Request = &twinv1.Analysis{SearchTaskJson: encoded}
-	return analysis, errors.Join(err, taskErr)
 }

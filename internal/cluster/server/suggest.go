@@ -1,6 +1,8 @@
 package server
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"net/http"
 
@@ -9,66 +11,63 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-func (l *leaderState) startSuggestions(r *http.Request) (api.Suggestions, error) {
+func (l *leaderState) startSuggestions(r *http.Request) (any, error) {
 	request, err := decodeBody[api.SuggestRequest](r)
-	if err != nil {
-		return api.Suggestions{}, err
+	if err := cmp.Or(err, checkTimeLimit(request.TimeLimitSeconds)); err != nil {
+		return nil, err
 	}
-	options, err := l.readSuggestOptions(r)
-	if err == nil {
-		options.TimeLimit, err = convertTimeLimit(request.TimeLimitSeconds)
-	}
+	failed, err := l.readFinishedRehearsal(r.Context(), r.PathValue("id"))
 	if err != nil {
-		return api.Suggestions{}, err
+		return nil, err
 	}
 	err = l.readLedger(r.Context(), func(view *ledger.View) error {
-		target, err := findSnapshot(view, options.Rehearsal.Snapshot)
+		target, err := findSnapshot(view, failed.Snapshot)
 		if err != nil {
 			return err
 		}
 		return checkModelVersion(target)
 	})
 	if err != nil {
-		return api.Suggestions{}, err
+		return nil, err
 	}
-	cached, err := l.topologies.getEntry(r.Context(), options.Rehearsal.Snapshot)
-	if err != nil {
-		return api.Suggestions{}, err
+	record := ledger.Search{
+		Kind: suggestionsKind, ID: getRequestID(r), Caller: getCaller(r).Name, Subject: failed.ID, TimeLimitSeconds: request.TimeLimitSeconds,
 	}
-	caller, initial := getCaller(r).Name, search.NewSuggestions(options.Rehearsal)
-	return l.suggestions.startSearch(initial.Rehearsal, caller, initial, func(onProgress func(api.Suggestions)) (api.Suggestions, bool) {
-		options.OnProgress = onProgress
-		document := search.Suggest(l.term, l.newSearchRunner(caller, cached.topology), options)
-		return document, document.Status == api.SearchComplete
-	})
+	return l.startSearch(r.Context(), record, search.NewSuggestions(failed))
 }
 
-// readSuggestOptions returns the result and the input of the rehearsal that r names.
-func (l *leaderState) readSuggestOptions(r *http.Request) (options search.SuggestOptions, err error) {
-	document, err := l.describeRehearsal(r.Context(), r.PathValue("id"))
-	if err != nil {
-		return options, err
+func (l *leaderState) readFinishedRehearsal(ctx context.Context, id string) (api.Rehearsal, error) {
+	rehearsal, err := l.readDecodedRehearsal(ctx, id)
+	if err == nil && rehearsal.Status != api.StatusPass && rehearsal.Status != api.StatusFail {
+		err = api.Errorf(api.CodeConflict, "rehearsal %s is %s; suggestions need all of its verdicts", rehearsal.ID, rehearsal.Status)
 	}
-	encoded, err := json.Marshal(document) // The document holds its verdicts in encoded form.
-	if err == nil {
-		err = json.Unmarshal(encoded, &options.Rehearsal)
-	}
-	if err != nil {
-		return options, err
-	}
-	if status := options.Rehearsal.Status; status != api.StatusPass && status != api.StatusFail {
-		return options, api.Errorf(api.CodeConflict, "rehearsal %s is %s; suggestions need all of its verdicts", options.Rehearsal.ID, status)
-	}
-	input, err := l.getRehearsalInput(r)
-	options.Change, options.Scenarios = &input.Change, input.Scenarios
-	return options, err
+	return rehearsal, err
 }
 
-func (l *leaderState) getSuggestions(r *http.Request) (api.Suggestions, error) {
+// executeSuggestions needs no checkpoint: the search is short, so a new leader repeats it.
+func (l *leaderState) executeSuggestions(record ledger.Search, saved ledger.SearchContent, onProgress func(*searchProgress)) (*searchProgress, error) {
+	options := search.SuggestOptions{TimeLimit: getTimeLimit(record), OnProgress: func(document api.Suggestions) {
+		onProgress(&searchProgress{document: document, status: document.Status})
+	}}
+	input, inputErr := l.readRehearsalInput(l.term, record.Subject)
+	failed, err := l.readFinishedRehearsal(l.term, record.Subject)
+	if err := cmp.Or(inputErr, err, json.Unmarshal(saved.Document, &options.Initial)); err != nil {
+		return nil, err
+	}
+	options.Rehearsal, options.Change, options.Scenarios = failed, &input.Change, input.Scenarios
+	target, err := l.topologies.getTopology(l.term, failed.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	document := search.Suggest(l.term, l.newSearchRunner(record.Caller, target), options)
+	return &searchProgress{document: document, status: document.Status}, nil
+}
+
+func (l *leaderState) getSuggestions(r *http.Request) (any, error) {
 	id := r.PathValue("id")
-	stored := l.suggestions.findSearch(func(document *api.Suggestions) bool { return document.Rehearsal == id })
-	if stored == nil {
-		return api.Suggestions{}, api.Errorf(api.CodeNotFound, "the current leader has no suggestions for rehearsal %.80q; request them with `twin suggest`", id)
+	document, err := l.waitForSearch(r, suggestionsKind, func(record ledger.Search) bool { return record.Subject == id })
+	if document == nil && err == nil {
+		return nil, api.Errorf(api.CodeNotFound, "there are no suggestions for rehearsal %.80q; request them with `twin suggest`", id)
 	}
-	return stored.waitForDocument(l.term, r)
+	return document, err
 }

@@ -30,13 +30,22 @@ func NewState(snapshotID string) api.SearchState {
 // finishState records the end of a search. err is the error of the work that was done under ctx.
 func finishState(ctx context.Context, state *api.SearchState, err error) {
 	state.Status, state.ElapsedSeconds = api.SearchComplete, time.Since(state.StartedAt).Seconds()
-	if err != nil {
-		state.Status, state.Error = api.SearchIncomplete, api.ConvertError(cmp.Or(context.Cause(ctx), err))
+	if err == nil {
+		return
 	}
+	if !api.HasCode(err, api.CodeUnavailable) { // That error says why the time did not suffice.
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	state.Status, state.Error = api.SearchIncomplete, api.ConvertError(err)
 }
 
 func newTimeLimitError(limit time.Duration) error {
 	return api.Errorf(api.CodeTimeout, "the search did not finish within its time limit of %v", limit)
+}
+
+// applyTimeLimit returns a context that ends once the search with the given state has lasted for limit.
+func applyTimeLimit(ctx context.Context, state api.SearchState, limit time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithDeadlineCause(ctx, state.StartedAt.Add(limit), newTimeLimitError(limit))
 }
 
 // forEach calls visit for the items in order, at most limit at a time, until one returns an error.
@@ -100,7 +109,7 @@ func (c *checker) checkChange(ctx context.Context, change *spec.Change) (passed 
 		return nil
 	}
 	for _, batch := range c.listBatches() {
-		err := forEach(ctx, c.CoreCount, batch, evaluateScenario)
+		err := forEach(ctx, c.CountCores(), batch, evaluateScenario)
 		if errors.Is(err, errScenarioFailed) {
 			return false, "", nil
 		} else if err != nil {

@@ -107,10 +107,19 @@ func (s *scan) findFixes(ctx context.Context) error {
 	const coresPerRehearsal = 8
 	var searches []*fixSearch
 	for _, finding := range s.document.Findings {
-		searches = append(searches, &fixSearch{scan: s, finding: finding, untried: s.remedies[finding.Service]})
+		if !s.isFinished(finding.Service) {
+			finding.Fix, finding.FixDescription, finding.FixStatus = nil, "", ""
+			searches = append(searches, &fixSearch{scan: s, finding: finding, untried: s.remedies[finding.Service]})
+		}
 	}
-	if err := forEach(ctx, s.CoreCount, searches, storeFirstFix); err != nil {
+	if err := forEach(ctx, s.CountCores(), searches, storeFirstFix); err != nil {
 		return err
 	}
-	return forEach(ctx, 1+s.CoreCount/coresPerRehearsal, searches, rehearseFixes)
+	return forEach(ctx, 1+s.CountCores()/coresPerRehearsal, searches, func(ctx context.Context, f *fixSearch) error {
+		err := rehearseFixes(ctx, f)
+		if err == nil {
+			s.updateDocument(func() { s.Checkpoint.FinishedServices = append(s.Checkpoint.FinishedServices, f.finding.Service) })
+		}
+		return err
+	})
 }

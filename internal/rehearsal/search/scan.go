@@ -24,14 +24,26 @@ const (
 
 // ScanOptions holds the input of a scan.
 type ScanOptions struct {
-	// Initial has the ID, the service and the state with which the scan starts.
-	Initial api.Scan
+	// Initial has the ID, the service and the state with which the scan starts. To continue an interrupted scan,
+	// Initial and Checkpoint are the arguments of one of its calls of OnProgress.
+	Initial    api.Scan
+	Checkpoint ScanCheckpoint
 	// Scenarios are those that a fix must pass.
 	Scenarios []spec.Scenario
 	// TimeLimit is 0 for DefaultScanTimeLimit.
 	TimeLimit time.Duration
-	// OnProgress receives each new version of the document, one at a time.
-	OnProgress func(api.Scan)
+	// OnProgress receives each new version of the document, one at a time. The scan does not modify them afterwards.
+	OnProgress func(api.Scan, ScanCheckpoint)
+}
+
+// ScanCheckpoint is the progress of a scan that its document lacks. It is JSON-serializable.
+type ScanCheckpoint struct {
+	// ProbedPrefixLength counts the services at the start of the plan that are all probed.
+	ProbedPrefixLength int `json:"probed_prefix_length"`
+	// Candidates is indexed by the service of the loop.
+	Candidates map[string][]rankedCandidate `json:"candidates"`
+	// FinishedServices lists the services whose findings are final.
+	FinishedServices []string `json:"finished_services"`
 }
 
 type scan struct {
@@ -40,33 +52,34 @@ type scan struct {
 
 	mutex    sync.Mutex
 	document api.Scan
-	// candidates and remedies are indexed by the service of the loop.
-	candidates map[string][]rankedCandidate
-	remedies   map[string][]remedy
+	// remedies is indexed by the service of the loop.
+	remedies map[string][]remedy
 }
 
 type rankedCandidate struct {
 	candidate
-	// distance is 0 if the fault is in the loop's own service, and otherwise 1.
-	distance int
+	// Distance is 0 if the fault is in the loop's own service, and otherwise 1.
+	Distance int `json:"distance"`
 }
 
 // Scan searches the runner's snapshot for latent loops. An error is part of the document.
 func Scan(ctx context.Context, runner Runner, options ScanOptions) api.Scan {
-	s := &scan{Runner: runner, ScanOptions: options, document: options.Initial, candidates: map[string][]rankedCandidate{}, remedies: map[string][]remedy{}}
-	s.document.Findings = []api.Finding{}
+	s := &scan{Runner: runner, ScanOptions: options, document: options.Initial, remedies: map[string][]remedy{}}
+	s.document.Findings = append([]api.Finding{}, s.document.Findings...)
 	limit := cmp.Or(options.TimeLimit, DefaultScanTimeLimit)
-	ctx, cancel := context.WithTimeoutCause(ctx, limit, newTimeLimitError(limit))
+	ctx, cancel := applyTimeLimit(ctx, s.document.SearchState, limit)
 	defer cancel()
-	probeContext, cancelProbes := context.WithTimeout(ctx, limit*probePercent/100)
+	probeContext, cancelProbes := context.WithDeadlineCause(ctx, s.document.StartedAt.Add(limit*probePercent/100), newTimeLimitError(limit))
 	defer cancelProbes()
 	err := s.probeServices(probeContext)
-	if err == nil {
-		err = s.examineCandidates(ctx)
-	} else if probeContext.Err() != nil {
-		err = cmp.Or(s.examineCandidates(ctx), newTimeLimitError(limit))
+	if err == nil || probeContext.Err() != nil && s.document.ServiceCount > 0 {
+		if err != nil {
+			err = context.Cause(probeContext)
+		}
+		finishState(ctx, &s.document.SearchState, cmp.Or(s.examineCandidates(ctx), err))
+	} else {
+		finishState(probeContext, &s.document.SearchState, err)
 	}
-	finishState(ctx, &s.document.SearchState, err)
 	return s.document
 }
 
@@ -76,27 +89,36 @@ func (s *scan) updateDocument(update func()) {
 	defer s.mutex.Unlock()
 	update()
 	s.document.ElapsedSeconds = time.Since(s.document.StartedAt).Seconds()
-	s.OnProgress(s.document)
+	s.OnProgress(s.document, s.Checkpoint)
 }
 
 func (s *scan) probeServices(ctx context.Context) error {
+	if s.document.ServiceCount > 0 && s.Checkpoint.ProbedPrefixLength == s.document.ServiceCount {
+		return nil
+	}
 	plan, err := s.RunTask(ctx, Task{Kind: taskPlanScan, Service: s.Initial.Service})
 	if err != nil {
 		return err
 	}
+	prefixLength, isProbed := &s.Checkpoint.ProbedPrefixLength, map[string]bool{}
 	s.updateDocument(func() {
-		s.document.ServiceCount = len(plan.Services)
+		s.document.ServiceCount, s.document.ProbedCount = len(plan.Services), *prefixLength
 		s.addCandidates("", plan.Candidates)
 	})
-	return forEach(ctx, s.CoreCount, plan.Services, func(ctx context.Context, service string) error {
+	return forEach(ctx, s.CountCores(), plan.Services[*prefixLength:], func(ctx context.Context, service string) error {
 		result, err := s.RunTask(ctx, Task{Kind: taskProbe, Service: service})
-		if err == nil {
-			s.updateDocument(func() {
-				s.document.ProbedCount++
-				s.addCandidates(service, result.Candidates)
-			})
+		if err != nil {
+			return err
 		}
-		return err
+		s.updateDocument(func() {
+			s.document.ProbedCount++
+			s.addCandidates(service, result.Candidates)
+			isProbed[service] = true
+			for *prefixLength < len(plan.Services) && isProbed[plan.Services[*prefixLength]] {
+				*prefixLength++
+			}
+		})
+		return nil
 	})
 }
 
@@ -104,7 +126,7 @@ func (s *scan) probeServices(ctx context.Context) error {
 // powers of four, because the triggers of one loop cause about the same.
 func compareCandidates(a, b rankedCandidate) int {
 	getMagnitude := func(c rankedCandidate) int { return math.Ilogb(c.HostHours) >> 1 }
-	return cmp.Or(min(a.Probe.Level, 1)-min(b.Probe.Level, 1), getMagnitude(b)-getMagnitude(a), a.distance-b.distance,
+	return cmp.Or(min(a.Probe.Level, 1)-min(b.Probe.Level, 1), getMagnitude(b)-getMagnitude(a), a.Distance-b.Distance,
 		a.Probe.Level-b.Probe.Level, a.Probe.Trigger-b.Probe.Trigger, a.Probe.Target-b.Probe.Target)
 }
 
@@ -115,28 +137,42 @@ func (s *scan) addCandidates(probedService string, candidates []candidate) {
 		}
 		service, ranked := current.Services[0], rankedCandidate{candidate: current}
 		if service != probedService {
-			ranked.distance = 1
+			ranked.Distance = 1
 		}
-		kept := append(s.candidates[service], ranked)
-		slices.SortFunc(kept, compareCandidates)
-		var counts [2]int
-		s.candidates[service] = nil
-		for _, other := range kept {
-			counts[other.distance]++
-			if counts[other.distance] <= maxCandidatesPerDistance {
-				s.candidates[service] = append(s.candidates[service], other)
-			}
-		}
+		// Earlier checkpoints keep their map.
+		updated := map[string][]rankedCandidate{}
+		maps.Copy(updated, s.Checkpoint.Candidates)
+		updated[service] = selectBestCandidates(append(slices.Clone(updated[service]), ranked))
+		s.Checkpoint.Candidates = updated
 	}
 }
 
+// selectBestCandidates sorts candidates, and returns the first distinct ones at each distance.
+func selectBestCandidates(candidates []rankedCandidate) (best []rankedCandidate) {
+	slices.SortFunc(candidates, compareCandidates)
+	var counts [2]int
+	for _, current := range slices.CompactFunc(candidates, func(a, b rankedCandidate) bool { return a.Probe == b.Probe }) {
+		counts[current.Distance]++
+		if counts[current.Distance] <= maxCandidatesPerDistance {
+			best = append(best, current)
+		}
+	}
+	return best
+}
+
 func (s *scan) examineCandidates(ctx context.Context) error {
-	services := slices.Sorted(maps.Keys(s.candidates))
-	slices.SortStableFunc(services, func(a, b string) int { return cmp.Compare(s.candidates[b][0].HostHours, s.candidates[a][0].HostHours) })
-	if err := forEach(ctx, s.CoreCount, services, s.confirmLoop); err != nil {
+	services := slices.DeleteFunc(slices.Sorted(maps.Keys(s.Checkpoint.Candidates)), s.isFinished)
+	slices.SortStableFunc(services, func(a, b string) int {
+		return cmp.Compare(s.Checkpoint.Candidates[b][0].HostHours, s.Checkpoint.Candidates[a][0].HostHours)
+	})
+	if err := forEach(ctx, s.CountCores(), services, s.confirmLoop); err != nil {
 		return err
 	}
 	return s.findFixes(ctx)
+}
+
+func (s *scan) isFinished(service string) bool {
+	return slices.Contains(s.Checkpoint.FinishedServices, service)
 }
 
 // storeFinding adds or replaces the finding of a service. Earlier documents keep their slice.
@@ -151,14 +187,17 @@ func (s *scan) storeFinding(finding api.Finding) {
 // confirmLoop stores the finding of a service, if one of its candidates reproduces.
 func (s *scan) confirmLoop(ctx context.Context, service string) error {
 	task := Task{Kind: taskMinimize}
-	for _, current := range s.candidates[service] {
+	for _, current := range s.Checkpoint.Candidates[service] {
 		task.Candidates = append(task.Candidates, current.candidate)
 	}
 	result, err := s.RunTask(ctx, task)
 	if result.Finding != nil {
 		s.updateDocument(func() {
-			s.storeFinding(*result.Finding)
 			s.remedies[service] = result.Remedies
+			// A continued scan keeps the fix that the finding has so far.
+			if !slices.ContainsFunc(s.document.Findings, func(stored api.Finding) bool { return stored.Service == service }) {
+				s.storeFinding(*result.Finding)
+			}
 		})
 	}
 	return err

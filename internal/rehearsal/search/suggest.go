@@ -18,6 +18,8 @@ import (
 
 // SuggestOptions holds the input of a search for alternatives.
 type SuggestOptions struct {
+	// Initial is a document of this search, such as that of NewSuggestions. Its suggestions are kept.
+	Initial api.Suggestions
 	// Rehearsal is the finished rehearsal of Change in Scenarios.
 	Rehearsal api.Rehearsal
 	Change    *spec.Change
@@ -51,9 +53,9 @@ func NewSuggestions(rehearsal api.Rehearsal) api.Suggestions {
 
 // Suggest searches for changes near a failed one that pass all of its scenarios. An error is part of the document.
 func Suggest(ctx context.Context, runner Runner, options SuggestOptions) api.Suggestions {
-	s := &suggester{SuggestOptions: options, checker: &checker{Runner: runner, scenarios: options.Scenarios}, document: NewSuggestions(options.Rehearsal)}
-	limit := cmp.Or(options.TimeLimit, DefaultSuggestTimeLimit)
-	ctx, cancel := context.WithTimeoutCause(ctx, limit, newTimeLimitError(limit))
+	s := &suggester{SuggestOptions: options, checker: &checker{Runner: runner, scenarios: options.Scenarios}, document: options.Initial}
+	s.document.RehearsedCount = 0
+	ctx, cancel := applyTimeLimit(ctx, s.document.SearchState, cmp.Or(options.TimeLimit, DefaultSuggestTimeLimit))
 	defer cancel()
 	err := s.searchAlternatives(ctx)
 	finishState(ctx, &s.document.SearchState, err)
@@ -88,7 +90,7 @@ func (s *suggester) searchAlternatives(ctx context.Context) (err error) {
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.bisectValues(groupContext, 1) })
-	group.Go(func() error { return forEach(groupContext, s.checker.CoreCount, sequences, s.storeFirstPassing) })
+	group.Go(func() error { return forEach(groupContext, s.checker.CountCores(), sequences, s.storeFirstPassing) })
 	if err := group.Wait(); err != nil || len(s.document.Suggestions) > 0 {
 		return err
 	}
@@ -132,7 +134,7 @@ func (s *suggester) storeSuggestion(added api.Suggestion) {
 	}
 	s.updateDocument(func() {
 		suggestions := slices.DeleteFunc(slices.Clone(s.document.Suggestions), func(other api.Suggestion) bool {
-			return added.Kind == api.SuggestValue && other.Kind == api.SuggestValue
+			return added.Kind == other.Kind && (added.Kind == api.SuggestValue || added.Description == other.Description)
 		})
 		suggestions = append(suggestions, added)
 		slices.SortFunc(suggestions, func(a, b api.Suggestion) int {

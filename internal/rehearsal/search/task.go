@@ -59,8 +59,9 @@ type Result struct {
 // Runner executes the tasks of one search, on one snapshot.
 type Runner struct {
 	// RunTask is called concurrently, and queues the tasks for which there is no core.
-	RunTask   func(context.Context, Task) (Result, error)
-	CoreCount int
+	RunTask func(context.Context, Task) (Result, error)
+	// CountCores returns how many tasks can execute at once. That can change during a search.
+	CountCores func() int
 }
 
 // NewLocalCache returns a cache for the control runs that the rehearsals of one local search share.
@@ -78,7 +79,7 @@ func NewLocalRunner(fleet *rehearsal.Fleet, cache *rehearsal.ControlCache) (_ Ru
 		defer cores.Release(1)
 		return ExecuteTask(ctx, executor, fleet, task)
 	}
-	return Runner{RunTask: runTask, CoreCount: coreCount}, func() { _ = executor.Engine.Controllers.Close() }
+	return Runner{RunTask: runTask, CountCores: func() int { return coreCount }}, func() { _ = executor.Engine.Controllers.Close() }
 }
 
 // simulator executes the runs of one task.

@@ -107,12 +107,12 @@ func (s *simulator) selectOnset(service int) spec.Duration {
 // buildScenario returns false if the trigger does not apply to its target.
 func (s *simulator) buildScenario(p probe) (_ spec.Scenario, applies bool) {
 	if p.Level == 0 {
-		return spec.Scenario{Name: "no-fault", Description: "No fault: the recorded demand and host failures suffice"}, true
+		return spec.Scenario{Name: "no-fault", Mode: spec.ModeDeployed, Description: "No fault: the recorded demand and host failures suffice"}, true
 	}
 	source, name := &triggers[p.Trigger], s.getName(p.Target)
 	fault := source.faults[p.Level-1]
 	fault.Services, fault.At = spec.ServiceSet{Names: []string{name}}, s.selectOnset(p.Target)
-	built := spec.Scenario{Name: source.name, Description: describeFault(&fault, name), Faults: []spec.Fault{fault}}
+	built := spec.Scenario{Name: source.name, Mode: spec.ModeDeployed, Description: describeFault(&fault, name), Faults: []spec.Fault{fault}}
 	if source.bootOutage == 0 {
 		return built, true
 	}

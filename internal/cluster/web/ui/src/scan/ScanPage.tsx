@@ -76,7 +76,7 @@ export function ScanPage({ id }: { id?: string }) {
         <ScanButton service={service} />
       </PageHeader>
       {isAbsent ? (
-        <p class="empty">No scan is available. A scan is kept until the ledger's leader changes.</p>
+        <p class="empty">{id ? "This scan does not exist. The cluster keeps the latest 64." : "No scan is available yet."}</p>
       ) : (
         <Loaded resource={resource}>{(scan) => <Findings scan={scan} />}</Loaded>
       )}
