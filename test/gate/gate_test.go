@@ -214,3 +214,18 @@ func TestWebhookRepeatsMessagesUntilTheyAreDelivered(t *testing.T) {
 		return attemptCount > len(events) && !slices.ContainsFunc(strings.Fields("rehearsal_finished approved started completed halted"), isMissing)
 	})
 }
+
+func TestRolloutNamesAKeyThatHasBecomeOpaque(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	id := c.pushChange("set: {mode: fast}", fastPlan)
+	c.storeRecording(strings.Replace(fleetConfig, "  mode: {inert: true}\n", "", 1))
+	for _, host := range listHosts("api") {
+		c.startAgent(host, "api")
+	}
+	c.waitUntil("the rollout names the key", func() bool {
+		return strings.Contains(c.getRollout(id).WaitingFor, "no longer declares key mode")
+	})
+	testsupport.AssertEqual(t, "stage count", len(c.getRollout(id).Stages), 0)
+	c.storeRecording(fleetConfig)
+	c.waitForStatus(id, api.RolloutComplete)
+}

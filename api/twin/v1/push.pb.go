@@ -1136,7 +1136,9 @@ type PermitReply struct {
 	// with it, which proves that its request is not a delayed one of an earlier process.
 	Challenge uint64 `protobuf:"varint,8,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	// Another connected agent has the host's name, so this one gets no permit.
-	Duplicate     bool `protobuf:"varint,9,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	Duplicate bool `protobuf:"varint,9,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	// The host lacks a value for which it must wait, so it repeats its request every few seconds.
+	Behind        bool `protobuf:"varint,10,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1216,6 +1218,13 @@ func (x *PermitReply) GetChallenge() uint64 {
 func (x *PermitReply) GetDuplicate() bool {
 	if x != nil {
 		return x.Duplicate
+	}
+	return false
+}
+
+func (x *PermitReply) GetBehind() bool {
+	if x != nil {
+		return x.Behind
 	}
 	return false
 }
@@ -1653,7 +1662,7 @@ const file_twin_v1_push_proto_rawDesc = "" +
 	"\awritten\x18\x02 \x01(\tH\x00R\awritten\x88\x01\x01\x12\x1a\n" +
 	"\boriginal\x18\x03 \x01(\tR\boriginalB\n" +
 	"\n" +
-	"\b_written\"\xf6\x01\n" +
+	"\b_written\"\x8e\x02\n" +
 	"\vPermitReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1e\n" +
@@ -1664,7 +1673,9 @@ const file_twin_v1_push_proto_rawDesc = "" +
 	"\x04keys\x18\x06 \x03(\tR\x04keys\x12'\n" +
 	"\x06permit\x18\a \x01(\v2\x0f.twin.v1.PermitR\x06permit\x12\x1c\n" +
 	"\tchallenge\x18\b \x01(\x04R\tchallenge\x12\x1c\n" +
-	"\tduplicate\x18\t \x01(\bR\tduplicateJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xa6\x01\n" +
+	"\tduplicate\x18\t \x01(\bR\tduplicate\x12\x16\n" +
+	"\x06behind\x18\n" +
+	" \x01(\bR\x06behindJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xa6\x01\n" +
 	"\x06Permit\x123\n" +
 	"\x06values\x18\x01 \x03(\v2\x1b.twin.v1.Permit.ValuesEntryR\x06values\x12,\n" +
 	"\x06stages\x18\x02 \x03(\v2\x14.twin.v1.PermitStageR\x06stages\x1a9\n" +

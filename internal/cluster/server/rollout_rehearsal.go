@@ -66,6 +66,9 @@ func (l *leaderState) submitGateRehearsal(ctx context.Context, needed gateRehear
 		return nil, err
 	}
 	for _, group := range groups {
+		if err := l.checkEnvelopeIsPinned(ctx, needed); err != nil {
+			return nil, err
+		}
 		request := api.RehearsalRequest{Change: needed.change, Snapshot: needed.snapshotID, Priority: api.PriorityUrgent}
 		key := needed.attempt + digest + needed.snapshotID
 		for _, required := range group {
@@ -78,6 +81,21 @@ func (l *leaderState) submitGateRehearsal(ctx context.Context, needed gateRehear
 		ids = append(ids, id)
 	}
 	return ids, nil
+}
+
+// checkEnvelopeIsPinned refuses a change with a key that has become opaque since it was submitted. An envelope
+// would give the change another digest, and its live stages would not enforce it.
+func (l *leaderState) checkEnvelopeIsPinned(ctx context.Context, needed gateRehearsal) error {
+	topology, err := l.topologies.getTopology(ctx, needed.snapshotID)
+	if err != nil {
+		return err
+	}
+	keys, envelope := topology.Config.ListOpaqueKeys(needed.change), needed.change.Envelope
+	if len(keys) == 0 || envelope.CPUCost != 0 && envelope.StartupTime != 0 {
+		return nil
+	}
+	return api.Errorf(api.CodeGateRefused, "the newest fleet.yaml no longer declares key %s, and the change was rehearsed without "+
+		"an envelope for it: declare the key again, or rehearse the change again and start it with --supersede", keys[0])
 }
 
 // runGateRehearsal is submitGateRehearsal that also waits for the rehearsals to end.

@@ -14,8 +14,8 @@ import (
 	"github.com/kobaltline/twin/internal/push/rollout"
 )
 
-// meanPollInterval is the time between the requests that no invitation prompts.
-const meanPollInterval = time.Minute
+// minPollInterval is the shortest time between the requests that nothing prompts.
+const minPollInterval = rollout.MaxPollInterval / 3
 
 // readInterval is the time between two reads of a config file, which find edits by others.
 const readInterval = time.Second
@@ -120,7 +120,7 @@ func (h *host) pollRequest(now time.Duration) *twinv1.PermitRequest {
 	}
 	if request != nil {
 		request.Controller = h.agent.config.IsController
-		h.nextPollAt = now + meanPollInterval/2 + rand.N(meanPollInterval)
+		h.nextPollAt = now + minPollInterval + rand.N(rollout.MaxPollInterval-minPollInterval)
 	}
 	return request
 }

@@ -65,7 +65,10 @@ func (s *HaltSet) ApplyNotice(notice *twinv1.HaltNotice) bool {
 		}
 		return index < 0
 	}
-	s.cleared = append(s.cleared[max(0, len(s.cleared)+1-clearedHistoryLength):], id)
+	// Each restore of one backup gives its halts the same IDs, so such a halt can come into force again.
+	if !IsRestoreHalt(notice.GetHalt()) {
+		s.cleared = append(s.cleared[max(0, len(s.cleared)+1-clearedHistoryLength):], id)
+	}
 	if index >= 0 {
 		s.held = slices.Concat(s.held[:index], s.held[index+1:])
 	}

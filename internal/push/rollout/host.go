@@ -18,6 +18,13 @@ import (
 // PermitLifetime is how long after sending its request a host may start to apply a permit.
 const PermitLifetime = 3 * time.Second
 
+// behindPollInterval is the time between the requests of a host that waits to catch up. No invitation
+// prompts such a host if the leader does not know that it is behind, or that it is connected.
+const behindPollInterval = 5 * time.Second
+
+// MaxPollInterval is the longest time between two requests of any host.
+const MaxPollInterval = 90 * time.Second
+
 // maxErrorLength bounds the characters of an error that a host reports.
 const maxErrorLength = 500
 
@@ -44,6 +51,8 @@ type Host struct {
 	isReplyAccepted bool
 
 	needsRequest bool
+	// isBehind is PermitReply.Behind of the last accepted reply.
+	isBehind bool
 	// requestID names the outstanding request if isWaiting is true.
 	requestID   uint64
 	isWaiting   bool
@@ -144,8 +153,7 @@ func (h *Host) TakeDirtyState() *twinv1.HostState {
 func (h *Host) ReceiveNotice(notice *twinv1.HaltNotice) bool {
 	isChanged := h.halts.ApplyNotice(notice)
 	h.isDirty = h.isDirty || isChanged
-	// A halt withholds the config from a host that has never applied one.
-	h.needsRequest = h.needsRequest || isChanged && notice.GetCleared() && h.state.GetGeneration() == 0
+	h.needsRequest = h.needsRequest || isChanged && notice.GetCleared() && h.isBehind
 	// A restored ledger must learn what the host holds before anyone resumes.
 	h.needsRequest = h.needsRequest || isChanged && IsRestoreHalt(notice.GetHalt())
 	return isChanged && !notice.GetCleared()
@@ -166,7 +174,8 @@ func (h *Host) PollRequest(now time.Duration) (request *twinv1.PermitRequest, ex
 		expired, h.invitation = h.invitation, nil
 		h.isWaiting, h.needsRequest = false, true
 	}
-	if !h.needsRequest || h.isWaiting || h.isApplying {
+	isDue := h.needsRequest || h.isBehind && now-h.requestedAt >= behindPollInterval
+	if !isDue || h.isWaiting || h.isApplying {
 		return nil, expired
 	}
 	h.requestID++
@@ -194,7 +203,7 @@ func (h *Host) ReceiveReply(now time.Duration, reply *twinv1.PermitReply) *twinv
 	if !h.isWaiting || reply.GetRequestId() != h.requestID || now-h.requestedAt >= PermitLifetime || reply.GetGeneration() != h.state.GetGeneration() {
 		return nil
 	}
-	h.isReplyAccepted = true
+	h.isReplyAccepted, h.isBehind = true, reply.GetBehind()
 	h.isRetryingWrite = h.isRetryingWrite && (h.readError != "" || reply.GetPermit() != nil)
 	h.isWaiting, h.invitation = false, nil
 	h.selectUnreadKeys(reply.GetKeys())

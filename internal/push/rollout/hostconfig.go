@@ -19,6 +19,8 @@ type HostConfig struct {
 	// Instance and RequestID identify the request of the last update, so that an older one is ignored.
 	Instance  string `json:"instance,omitempty"`
 	RequestID uint64 `json:"request_id,omitempty"`
+	// HasOpenPermit is true if that request got a permit, which the host may have applied since.
+	HasOpenPermit bool `json:"open_permit,omitempty"`
 	// JoinRevision is one more than the committed config's revision when the host joined its service.
 	// It is zero once the host has had that config.
 	JoinRevision uint64              `json:"join_revision,omitempty"`
@@ -170,6 +172,20 @@ func (d *DesiredConfig) CompareHost(host *HostConfig) (drifted, behind []string)
 		}
 	}
 	return drifted, behind
+}
+
+// MayLackValues reports whether host is behind in one of keys, or had a permit for another value than the
+// desired one and has not reported since.
+func (d *DesiredConfig) MayLackValues(host *HostConfig, keys []string) bool {
+	return slices.ContainsFunc(keys, func(key string) bool {
+		state, hasState := host.Keys[key]
+		if _, isPushed := d.pushed[key]; !isPushed && !hasState || d.hasDrifted(key, state) {
+			return false
+		}
+		permitted := state
+		permitted.Held = cmp.Or(state.Permitted, state.Held)
+		return !d.isHeld(key, state) || host.HasOpenPermit && !d.isHeld(key, permitted)
+	})
 }
 
 // heldValue is an agent's report of one key.

@@ -21,6 +21,8 @@ type reconciler struct {
 	permit  *twinv1.Permit
 	// isStaged holds the keys that only a stage of an unfinished rollout may write on this host.
 	isStaged map[string]bool
+	// isBehind is true if the host waits for a resume or a catch-up stage.
+	isBehind bool
 }
 
 // reconcileHost fills in reply, and adds the host's update to the grant if it has changed.
@@ -42,17 +44,30 @@ func (b *grantBuilder) reconcileHost(request *twinv1.PermitRequest, reply *twinv
 			h.reconcileLayer(&h.config.Layers[index])
 		}
 		h.reconcileCommitted()
-		reply.Permit = h.permit
+		reply.Permit, reply.Behind = h.permit, h.isBehind
+		h.host.HasOpenPermit = h.permit != nil
 	}
 	if len(h.host.Keys) == 0 {
 		h.host.Keys = nil
 	}
-	if len(h.reports) > 0 || !reflect.DeepEqual(h.host, previous) {
+	h.addUpdate(&previous, reply)
+}
+
+// addUpdate adds the host's record to the grant if it differs from previous, or if reply has a new permit.
+func (h *reconciler) addUpdate(previous *HostConfig, reply *twinv1.PermitReply) {
+	isChanged := len(h.reports) > 0 || !reflect.DeepEqual(&h.host, previous)
+	isRepeated := previous.Instance == h.request.GetInstance() && previous.RequestID == h.request.GetId()
+	switch {
+	case isRepeated && isChanged:
+		// The host may have applied the permit for the request's first copy, so a late copy says nothing
+		// about its file. It could otherwise confirm the revert of that very permit.
+		reply.Reset()
+	case isChanged || h.permit != nil && !isRepeated:
 		h.host.Revision++
-		if h.host.Instance == request.GetInstance() {
-			h.host.RequestID = request.GetId()
+		if h.host.Instance == h.request.GetInstance() {
+			h.host.RequestID = h.request.GetId()
 		}
-		b.Updates = append(b.Updates, HostUpdate{Config: h.host, Reports: h.reports})
+		h.Updates = append(h.Updates, HostUpdate{Config: h.host, Reports: h.reports})
 	}
 }
 
@@ -150,8 +165,10 @@ func (h *reconciler) reconcileCommitted() {
 		source := h.findSource(key)
 		stage := h.describeStage(source, h.request)
 		switch {
-		case stage == nil || source.Outcome == OutcomeAborted && source.ID != "":
+		case source.Outcome == OutcomeAborted && source.ID != "":
 			// An abort leaves every host as it is, also in the middle of a revert.
+		case stage == nil:
+			h.isBehind = true
 		case h.isExemptFromBudgets(key, source):
 			stage.Stage, stage.CatchUp = uint32(source.CountStages()), true
 			h.permitKeys(stage, []string{key})
@@ -159,7 +176,7 @@ func (h *reconciler) reconcileCommitted() {
 			if len(budgetedKeys) == 0 || source.EndSequence > catchUp.EndSequence {
 				catchUp = source
 			}
-			budgetedKeys = append(budgetedKeys, key)
+			budgetedKeys, h.isBehind = append(budgetedKeys, key), true
 		}
 	}
 	if len(budgetedKeys) > 0 || len(behindKeys) == 0 {

@@ -214,15 +214,17 @@ func (p *Presence) ListDuplicateHosts() (hosts []string) {
 	return hosts
 }
 
-func (p *Presence) listControllers() (hosts []string) {
+// getControllers returns the connected agents of controllers by service.
+func (p *Presence) getControllers() *rollout.Membership {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	controllers := &rollout.Membership{}
 	for host, agents := range p.agents {
-		if agents[0].presence.GetController() {
-			hosts = append(hosts, host)
+		if presence := agents[0].presence; presence.GetController() {
+			controllers.AddMember(rollout.Member{Name: host, Service: presence.GetService()})
 		}
 	}
-	return hosts
+	return controllers
 }
 
 // ListRelays returns the connected relays, sorted by address.

@@ -84,8 +84,7 @@ func (h *Hub) addHostProblems(progress *api.RolloutProgress, view *ledger.View, 
 				return !r.IsReversing
 			}
 			desired := resolver.ResolveHost(member)
-			_, behind := desired.CompareHost(&host)
-			return slices.ContainsFunc(behind, func(key string) bool { return slices.Contains(r.Keys, key) })
+			return desired.MayLackValues(&host, r.Keys)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(members)) {

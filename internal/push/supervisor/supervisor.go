@@ -61,6 +61,7 @@ func (s *Supervisor) Run(ctx context.Context) {
 	changed, unsubscribe := s.Hub.ledger.Subscribe(ledger.TableRollouts, ledger.TableHalts)
 	defer unsubscribe()
 	s.drivers, s.observationRequests = map[string]runningDriver{}, make(chan struct{}, 1)
+	s.running.Go(func() { s.Hub.remindHosts(ctx) })
 	warnings := rate.Sometimes{Interval: warningInterval}
 	for ctx.Err() == nil {
 		start := time.Now()
@@ -105,15 +106,16 @@ func (s *Supervisor) observeRollouts(ctx context.Context) error {
 		s.drivers[id] = runningDriver{started, stop}
 		s.running.Go(func() { started.run(driverContext) })
 		if current.Rollout.IsReversing {
-			s.Hub.Presence.sendInvitation(&twinv1.Invitation{Hosts: s.Hub.Presence.listControllers()})
+			s.Hub.Presence.sendInvitation(&twinv1.Invitation{Hosts: s.Hub.Presence.getControllers().ListTargets(current.Rollout)})
 		}
 	}
 	for id, stopped := range closed {
 		delete(s.drivers, id)
 		stopped.stop()
 		// The hosts learn that the rollout has ended, and those that missed it catch up.
-		hosts := s.Hub.Presence.Connected().ListTargets(stopped.submitted.Load().Rollout)
-		s.Hub.Presence.sendInvitation(&twinv1.Invitation{Hosts: append(hosts, s.Hub.Presence.listControllers()...)})
+		ended := stopped.submitted.Load().Rollout
+		hosts := append(s.Hub.Presence.Connected().ListTargets(ended), s.Hub.Presence.getControllers().ListTargets(ended)...)
+		s.Hub.Presence.sendInvitation(&twinv1.Invitation{Hosts: hosts})
 	}
 	return nil
 }

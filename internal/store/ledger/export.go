@@ -61,7 +61,7 @@ func Restore(dataDirectory string, input io.Reader) error {
 func (tx *transaction) renewHaltIDs(clusterID storage.ClusterID) {
 	for index, halt := range tx.ListHalts() {
 		renewed := halt
-		renewed.ID, halt.IsCleared = fmt.Sprintf("backup-%x-%d", clusterID[:8], index), true
+		renewed.ID, halt.IsCleared = fmt.Sprintf("%s%x-%d", rollout.RestoreHaltPrefix, clusterID[:8], index), true
 		tx.putHalt(renewed)
 		tx.putHalt(halt)
 	}

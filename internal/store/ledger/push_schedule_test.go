@@ -251,6 +251,7 @@ func TestSeededPushSchedulesAreSafeAndConverge(t *testing.T) {
 	for seed := range uint64(*pushScheduleCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			s := newPushSimulation(t, seed)
+			s.hasPolls = true
 			for s.isFaulty = true; s.now < 40*time.Second; s.runTick() {
 				s.scheduleAction(tickInterval, s.injectFault)
 				s.scheduleAction(tickInterval, s.sendOperatorCommand)

@@ -34,6 +34,10 @@ type pushSimulation struct {
 	now      time.Duration
 	agenda   []scheduledAction
 	isFaulty bool
+	// hasPolls makes hosts ask unprompted, far more often than real ones do.
+	hasPolls bool
+	// hasReminders is false once a real leader would have dropped the reminders.
+	hasReminders bool
 
 	policy          spec.Policy
 	planners        map[string]*rollout.Planner
@@ -129,7 +133,7 @@ func (s *pushSimulation) runTick() {
 		s.stepServer(&s.servers[index])
 	}
 	for _, h := range s.hosts {
-		if s.random.IntN(10) == 0 {
+		if s.hasPolls && s.random.IntN(10) == 0 {
 			h.machine.ScheduleRequest(nil)
 		}
 		s.stepHost(h)
@@ -179,6 +183,20 @@ func (s *pushSimulation) stepLeader() {
 				s.oracle.checkProposal(proposal)
 			}
 		})
+	}
+	s.sendReminders(recording)
+}
+
+func (s *pushSimulation) sendReminders(recording *rollout.Recording) {
+	for _, id := range simulatedRollouts {
+		invited := readState(s.stateMachine, func(view *View) []string {
+			return rollout.NewReminder(id).ListHosts(view, recording, &recording.Membership)
+		})
+		for _, h := range s.hosts {
+			if s.hasReminders && slices.Contains(invited, h.Name) {
+				s.sendToHost(h, func() { h.machine.ScheduleRequest(nil) })
+			}
+		}
 	}
 }
 

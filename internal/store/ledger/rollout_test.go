@@ -103,7 +103,7 @@ func (m *stateMachine) prepareStart(id, plan string) RolloutStart {
 		ApprovalRequirement: ApprovalRequirement{ApprovalKey: id},
 		Definition: rollout.Definition{
 			ID: id, Rehearsal: id, ChangeDigest: change.Digest(), Services: services, Stages: change.GetStages(), Snapshot: "derived-" + id,
-			Pusher: controller.PusherSettings{AutoRollback: true},
+			Keys: []string{key}, Pusher: controller.PusherSettings{AutoRollback: true},
 		},
 	}
 	derived := Snapshot{ID: start.Definition.Snapshot, Parent: "recording", RecordingEnd: m.wallTime}
