@@ -6,24 +6,31 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/internal/fleet/generator"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 )
 
 var (
-	fleetScale   = flag.Int("fleet-scale", 1, "size of the fleet of BenchmarkRun, in reference fleets")
-	fleetProfile = flag.String("fleet-profile", "busy", "profile of the fleet of BenchmarkRun")
+	fleetScale   = flag.Int("fleet-scale", 1, "size of the fleet of a benchmark, in reference fleets")
+	fleetSeed    = flag.Uint64("fleet-seed", 1, "seed of the fleet of a benchmark")
+	fleetProfile = flag.String("fleet-profile", "busy", "profile of the fleet of a benchmark")
 )
+
+func generateBenchmarkFleet(b *testing.B) *snapshot.Snapshot {
+	source, err := generator.GenerateSnapshot(b.Context(), generator.Options{
+		HostCount: 40_000 * *fleetScale, ServiceCount: 3000 * *fleetScale, CallCount: 60_000 * *fleetScale,
+		Profile: generator.Profile(*fleetProfile), Seed: *fleetSeed, End: time.Date(2027, 1, 1, 18, 0, 0, 0, time.UTC),
+	})
+	checkError(b, err)
+	return source
+}
 
 // BenchmarkRun times whole runs on one shard.
 func BenchmarkRun(b *testing.B) {
-	source, err := generator.GenerateSnapshot(b.Context(), generator.Options{
-		HostCount: 40_000 * *fleetScale, ServiceCount: 3000 * *fleetScale, CallCount: 60_000 * *fleetScale,
-		Profile: generator.Profile(*fleetProfile), Seed: 1, End: time.Date(2027, 1, 1, 18, 0, 0, 0, time.UTC),
-	})
-	checkError(b, err)
+	source := generateBenchmarkFleet(b)
 	fleet := prepareFleet(b, source)
-	_, err = fleet.newSimulation(model.RunSpec{}, model.Options{}).NewShard(0) // transposes the telemetry
+	_, err := fleet.newSimulation(model.RunSpec{}, model.Options{}).NewShard(0) // transposes the telemetry
 	checkError(b, err)
 	for _, fault := range []model.Fault{
 		{Kind: spec.FaultHang, Services: []int{0}, At: hour},

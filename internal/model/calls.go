@@ -260,7 +260,7 @@ func (b *block) updateLoads() {
 	for lane := range b.expiringLanes.All() {
 		b.UpdateCallerTimeout(lane, b.services[lane].policies[0].RecordedTimeout)
 	}
-	b.MarkChanged(changed)
+	b.MarkLoadChanged(changed)
 	b.hasNewLoads = false
 }
 

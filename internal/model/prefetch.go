@@ -9,25 +9,52 @@ import (
 // The state of a large fleet does not fit the processor's cache. The functions of this file start to load what a later
 // iteration of a loop will read, one level of pointers at a time. They change no state.
 
-// prefetchMasks starts to load what prefetchTick reads.
-func (b *block) prefetchMasks() {
-	const start = unsafe.Offsetof(b.WarmingLanes)
-	vec.Prefetch(viewBytes(unsafe.Slice(b, 1))[start:unsafe.Offsetof(b.externalLoads)])
-	vec.Prefetch(viewBytes(unsafe.Slice(b, 1))[:1]) // The compiler's nil check reads the first byte.
+// serviceLookahead is the count of services whose memory is on its way while executeServices executes an earlier one.
+const serviceLookahead = 4
+
+// queueServices adds the services of lanes to the next executeServices.
+func (b *block) queueServices(lanes vec.LaneSet) {
+	for lane := range lanes.All() {
+		if len(b.shard.activeServices) < serviceLookahead {
+			vec.Prefetch(b.services[lane : lane+1])
+		}
+		b.shard.activeServices = append(b.shard.activeServices, &b.services[lane])
+	}
 }
 
-// prefetchTick starts to load what this tick will read.
-func (b *block) prefetchTick() {
-	hasTimer := b.earliestTimer <= b.shard.now
+// executeServices calls execute for each queued service, and empties the queue.
+func (s *shard) executeServices(execute func(*service)) {
+	services := s.activeServices
+	for index := -serviceLookahead / 2; index < len(services); index++ {
+		if index >= 0 && index+serviceLookahead < len(services) {
+			vec.Prefetch(unsafe.Slice(services[index+serviceLookahead], 1))
+		}
+		if index+serviceLookahead/2 < len(services) {
+			services[index+serviceLookahead/2].prefetchReferences()
+		}
+		if index >= 0 {
+			execute(services[index])
+		}
+	}
+	s.activeServices = services[:0]
+}
+
+// prefetchReferences starts to load what most events read beside the service itself.
+func (s *service) prefetchReferences() {
+	vec.Prefetch(unsafe.Slice(s.getImageConfig(), 1))
+	vec.Prefetch(s.summaries[:min(len(s.summaries), 32)])
+	vec.Prefetch(s.hosts[:min(len(s.hosts), 16)])
+}
+
+// prefetchEdges starts to load what inheritEffects reads.
+func (b *block) prefetchEdges() {
 	for lane := range b.calleeLanes.All() {
 		vec.Prefetch(b.shard.owned[b.firstPosition+lane].routes[0].edges)
 	}
-	for lane := 0; hasTimer && lane < vec.LaneCount; lane++ {
-		if b.nextTimers[lane] <= b.shard.now {
-			vec.Prefetch(b.services[lane : lane+1])
-		}
-	}
-	b.PrefetchServe(b.sample, b.hasNewLoads || hasTimer || b.transientLanes|b.reloadLanes != 0, b.calleeLanes != 0)
+}
+
+func (b *block) prefetchTraffic() {
+	b.PrefetchServe(b.sample, b.shard.clock.BeginsSample() || b.hasNewLoads || b.previousReloadLanes|b.reloadLanes != 0)
 }
 
 // prefetchDistance is the count of messages whose handling takes about as long as a load from memory.

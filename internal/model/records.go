@@ -161,29 +161,35 @@ func (s *service) recordTick() {
 	})
 }
 
-func (s *service) countHostTicks(until tick) {
-	s.hostTicks += int64(s.machineCount) * int64(until-s.countedUntil)
-	s.countedUntil = until
+// countSpanTicks returns the count of ticks from first to the end of its span.
+func (s *shard) countSpanTicks(first tick) int32 {
+	return int32(min(spanTicks-first%spanTicks, s.tickCount-first))
+}
+
+// updateHostTicks counts the current machines from this tick on.
+func (s *service) updateHostTicks() {
+	b, count := s.block, s.countMachines()
+	b.hostTicks[s.lane] += (count - b.machineCounts[s.lane]) * s.shard.countSpanTicks(s.shard.now)
+	b.machineCounts[s.lane] = count
 }
 
 // recordSpans ends the current span, in its last tick.
 func (s *shard) recordSpans() {
+	var sums traffic.Sums
 	for _, b := range s.blocks {
-		sums := &b.Sums
+		b.TakeSums(int(s.now+1), &sums)
 		for lane := range b.ownedLanes.All() {
 			service := &b.services[lane]
-			service.countHostTicks(s.now + 1)
 			header := recordHeader{service: service.id, at: s.now, kind: recordSpan}
 			writeRecord(s, &spanRecord{
-				header, service.hostTicks, sums.Demand[lane], sums.FailedDemand[lane], sums.OfferedDemand[lane], sums.CPU[lane],
+				header, int64(b.hostTicks[lane]), sums.Demand[lane], sums.FailedDemand[lane], sums.OfferedDemand[lane], sums.CPU[lane],
 			})
-			service.hostTicks = 0
+			b.hostTicks[lane] = b.machineCounts[lane] * s.countSpanTicks(s.now+1)
 			if s.now+1 == s.tickCount {
 				header.kind = recordChecksum
 				writeRecord(s, &valueRecord{recordHeader: header, value: service.checksum})
 			}
 		}
-		b.Sums = traffic.Sums{}
 	}
 }
 

@@ -36,15 +36,16 @@ func (s *service) getFirstSampleTick() tick {
 
 // selectMetric makes the traffic formulas compute autoscaler.metric.
 func (s *service) selectMetric(config *hostConfig) {
-	b, metric := s.block, config.Autoscaler.Metric
-	b.CPUWeight[s.lane] = vec.Float(encodeBool(metric == spec.MetricCPU))
-	b.RequestsWeight[s.lane] = vec.Float(encodeBool(metric == spec.MetricRequests))
-	b.ConcurrencyWeight[s.lane] = vec.Float(encodeBool(metric == spec.MetricConcurrency))
-	b.MetricOffset[s.lane] = 0
-	if metric == spec.MetricMemory {
-		b.MetricOffset[s.lane] = s.getMeanMemoryUse(config)
+	metric := config.Autoscaler.Metric
+	formula := traffic.MetricFormula{
+		CPUWeight:         vec.Float(encodeBool(metric == spec.MetricCPU)),
+		RequestsWeight:    vec.Float(encodeBool(metric == spec.MetricRequests)),
+		ConcurrencyWeight: vec.Float(encodeBool(metric == spec.MetricConcurrency)),
 	}
-	b.MarkChanged(s.bit)
+	if metric == spec.MetricMemory {
+		formula.Offset = s.getMeanMemoryUse(config)
+	}
+	s.block.SetMetric(int(s.lane), formula)
 }
 
 // observeHostCounts takes the counts to which this tick's metric belongs.

@@ -59,10 +59,6 @@ type serviceState struct {
 	overloadReason Reason
 	// bootCount counts this tick's process starts.
 	bootCount int32
-	// hostTicks sums machineCount over the current span's ticks before countedUntil.
-	countedUntil tick
-	machineCount int32
-	hostTicks    int64
 }
 
 func (s *service) initialize(b *block, lane int, p *parameters) {

@@ -3,7 +3,6 @@ package model
 import (
 	"cmp"
 	"slices"
-	"unsafe"
 
 	"github.com/kobaltline/twin/internal/model/traffic"
 	"github.com/kobaltline/twin/internal/model/vec"
@@ -23,20 +22,25 @@ type shard struct {
 	// answerRequests is platform.step, except in a pass of a differential run.
 	answerRequests func(now tick, requests []message) (replies []message, _ error)
 
-	blocks []*block
-	// blockOrders holds blocks, and their reverse.
-	blockOrders      [2][]*block
+	// blocks and events are parallel.
+	blocks           []*block
+	events           []blockEvents
 	measuredServices []*service
 	platform         *platform
 	callState
 	// sampleIndex is that of each block's sample. Restore changes neither.
 	sampleIndex int32
+	// That sample covers the ticks from sampleStart to before sampleEnd.
+	sampleStart, sampleEnd int
 
 	// The remaining fields are valid during one step.
-	now        tick
-	output     *sim.Output
-	decider    decider
-	slotBuffer []int
+	now            tick
+	clock          traffic.Clock
+	output         *sim.Output
+	activeBlocks   []*block
+	activeServices []*service
+	decider        decider
+	slotBuffer     []int
 	// requests holds the previous tick's messages to the platform, and sent this tick's part of transcript.
 	requests, sent, memberships []message
 }
@@ -51,12 +55,15 @@ func newShard(compiled *plan, connections *wiring, isReporting bool, options Opt
 		s.allShards = append(s.allShards, uint16(receiver))
 	}
 	s.callState = newCallState(connections)
-	blocks := make([]alignedBlock, len(connections.blocks))
+	blocks, lanes := make([]alignedBlock, len(connections.blocks)), make([]blockLaneData, len(connections.blocks))
+	s.events = make([]blockEvents, len(blocks))
+	workspace := traffic.NewWorkspace()
 	for blockIndex, owned := range connections.blocks {
 		layout := connections.layouts[owned.block]
 		b := &blocks[blockIndex].block
-		*b = block{shard: s, telemetry: layout.getSampleSource(), firstPosition: blockIndex * vec.LaneCount, ownedLanes: owned.lanes}
-		b.Initialize(layout.isWide)
+		b.shard, b.telemetry, b.firstPosition, b.ownedLanes = s, layout.getSampleSource(), blockIndex*vec.LaneCount, owned.lanes
+		b.blockEvents, b.blockLaneData = &s.events[blockIndex], &lanes[blockIndex]
+		b.Initialize(layout.isWide, workspace)
 		s.blocks = append(s.blocks, b)
 		for lane := range owned.lanes.All() {
 			b.services[lane].initialize(b, lane, compiled.services[layout.services[lane].index])
@@ -69,8 +76,6 @@ func newShard(compiled *plan, connections *wiring, isReporting bool, options Opt
 			b.AllowMixedSettings(lane)
 		}
 	}
-	s.blockOrders = [...][]*block{s.blocks, slices.Clone(s.blocks)}
-	slices.Reverse(s.blockOrders[1])
 	return s
 }
 
@@ -88,22 +93,7 @@ func (s *shard) Step(step int, inputs []sim.Batch, output *sim.Output) error {
 		s.deliverReplies(replies)
 	}
 	s.selectSample()
-	// Each tick starts with the blocks that the previous one left in the processor's cache.
-	blocks := s.blockOrders[step%len(s.blockOrders)]
-	for index, b := range blocks {
-		if index+2 < len(blocks) {
-			blocks[index+2].prefetchMasks()
-			blocks[index+1].prefetchTick()
-		}
-		b.advanceHosts()
-		if b.hasNewLoads {
-			b.updateLoads()
-		}
-		b.serveTraffic()
-		for lane := range b.touchedLanes.All() {
-			b.services[lane].startDecisions()
-		}
-	}
+	s.executeBlocks()
 	if err := s.decider.callProcesses(); err != nil {
 		return err
 	}
@@ -182,124 +172,15 @@ func (s *shard) getService(position int32) *service {
 	return &s.blocks[position/vec.LaneCount].services[uint32(position)%vec.LaneCount]
 }
 
-// block executes the owned services of one blockLayout.
-type block struct {
-	traffic.Block
-	shard     *shard
-	telemetry sampleSource
-	// sample is the latest result of telemetry.
-	sample        *traffic.Sample
-	firstPosition int
-	ownedLanes    vec.LaneSet
-	// These lanes have a config with drop_expired, with a deep probe, or with a reload that the trace shows.
-	expiringLanes, deepProbeLanes, tracedReloadLanes vec.LaneSet
-	// mixedLanes have configs that differ in their traffic.Settings.
-	mixedLanes vec.LaneSet
-	// changes is the result of this tick's traffic.
-	changes traffic.Changes
-	blockState
-	services [vec.LaneCount]service
-}
-
-// alignedBlock keeps each column within one cache line, in an array that is large enough to start on a page.
-type alignedBlock struct {
-	block
-	_ [vec.CacheLineSize - unsafe.Sizeof(block{})%vec.CacheLineSize]byte
-}
-
-// blockState selects the lanes that need scalar work.
-type blockState struct {
-	// calleeLanes need inheritEffects, totalsLanes finishTotals, probeLanes probeHosts and touchedLanes startDecisions.
-	calleeLanes, totalsLanes, probeLanes, touchedLanes vec.LaneSet
-	// routeLanes must publish the load of each route, and watchedLanes are touched in every tick.
-	routeLanes, watchedLanes vec.LaneSet
-	// overloadedLanes have an overloadReason.
-	overloadedLanes vec.LaneSet
-	// reloadLanes reload in this tick, and bootLanes have booting callers. transientLanes had either in the previous one.
-	reloadLanes, bootLanes, transientLanes vec.LaneSet
-	hasNewLoads                            bool
-	// nextTimers holds when each lane needs fireTimers. earliestTimer is not later than any of them.
-	earliestTimer tick
-	nextTimers    [vec.LaneCount]tick
-	// externalLoads is the load if every caller follows its recording.
-	externalLoads vec.Column
-	// reloadFactors holds the mean of the live hosts' hostConfig.reloadFactor.
-	reloadFactors vec.Column
-	bootDemands   [vec.LaneCount]int64
-}
-
-// advanceHosts executes what precedes a tick's traffic.
-func (b *block) advanceHosts() {
-	b.touchedLanes |= b.watchedLanes
-	b.inheritEffects()
-	if now := b.shard.now; b.earliestTimer <= now {
-		b.earliestTimer = neverTick
-		for lane := range b.ownedLanes.All() {
-			if b.nextTimers[lane] <= now {
-				b.services[lane].fireTimers()
-			} else {
-				b.earliestTimer = min(b.earliestTimer, b.nextTimers[lane])
-			}
-		}
-	}
-	for lane := range b.totalsLanes.All() {
-		b.services[lane].finishTotals()
-	}
-	b.totalsLanes = 0
-	b.applyTransients()
-}
-
-// applyTransients sets the inputs that last for one tick.
-func (b *block) applyTransients() {
-	lanes := b.transientLanes | b.reloadLanes | b.bootLanes
-	for lane := range lanes.All() {
-		b.BootDemand[lane], b.bootDemands[lane] = vec.Float(b.bootDemands[lane]), 0
-		b.ReloadFactor[lane] = 1
-		if b.reloadLanes.Contains(lane) {
-			b.ReloadFactor[lane] = b.reloadFactors[lane]
-		}
-	}
-	b.MarkChanged(lanes)
-	b.transientLanes, b.reloadLanes, b.bootLanes = b.reloadLanes|b.bootLanes, 0, 0
-}
-
-// selectSample makes this tick's sample the current one.
+// selectSample makes this tick's sample the current one, and sets the clock.
 func (s *shard) selectSample() {
-	index := s.sampleOfTick[s.now]
-	beginsSample := s.now > 0 && index != s.sampleOfTick[s.now-1]
-	if !beginsSample && index == s.sampleIndex {
-		return
-	}
-	s.sampleIndex = index
-	for _, b := range s.blocks {
-		b.sample = b.telemetry.selectSample(int(index), &b.Block)
-		if beginsSample {
-			b.MarkHostsChanged(b.ownedLanes)
+	if index := s.sampleOfTick[s.now]; index != s.sampleIndex {
+		s.sampleIndex = index
+		s.sampleStart, _ = slices.BinarySearch(s.sampleOfTick, index)
+		s.sampleEnd, _ = slices.BinarySearch(s.sampleOfTick, index+1)
+		for _, b := range s.blocks {
+			b.sample = b.telemetry.selectSample(int(index), &b.Block)
 		}
 	}
-}
-
-// serveTraffic computes the tick's requests, probes the hosts, and publishes the values that changed.
-func (b *block) serveTraffic() {
-	for lane := range b.BurstyLanes.All() {
-		b.services[lane].addBursts()
-	}
-	b.changes = b.Serve(int(b.shard.now), b.sample)
-	for _, host := range b.Crossings {
-		b.services[host.Lane].probeHost(int(host.Slot))
-	}
-	for lane := range b.probeLanes.All() {
-		b.services[lane].probeHosts()
-	}
-	for lane := range (b.changes.Load | b.routeLanes).All() {
-		b.services[lane].publishLoad()
-	}
-	for lane := range b.changes.Health.All() {
-		b.services[lane].publishHealth()
-	}
-	for lane := range (b.changes.Health | b.overloadedLanes).All() {
-		b.services[lane].recordOverload()
-	}
-	b.routeLanes = 0
-	b.touchedLanes |= b.changes.Due
+	s.clock = traffic.NewClock(int(s.now), s.sampleStart, s.sampleEnd-1)
 }

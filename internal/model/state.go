@@ -74,14 +74,16 @@ func (s *shard) copyState(c *stateCopier) {
 	copyElements(c, s.firstAttempts)
 	copyElements(c, s.deviations)
 	copyElements(c, s.effects)
+	copyElements(c, s.events)
 	for _, b := range s.blocks {
 		copyValue(c, &b.State)
+		copyValue(c, b.RareState)
 		copyValue(c, &b.blockState)
 		for index := range b.Hosts {
 			hosts := &b.Hosts[index]
 			copyValue(c, &hosts.HostsState)
 			copySlice(c, &hosts.Rows)
-			copySlice(c, &hosts.Probes)
+			copySlice(c, &hosts.Details)
 			copySlice(c, &hosts.MixedSettings)
 		}
 		for lane := range b.ownedLanes.All() {

@@ -187,7 +187,7 @@ func (r *reference) removeCostChanges(sample int, weights []uint16) {
 // measureRecording applies the queue formulas to the recorded hosts. During an outage, demand stays as it was.
 func (t *transposer) measureRecording() {
 	var block traffic.Block
-	block.Initialize(t.isWide)
+	block.Initialize(t.isWide, traffic.NewWorkspace())
 	for lane, service := range t.services {
 		block.AddService(lane, service.profile, &service.newHostConfig(service.recorded).settings, &traffic.CallTable{})
 		block.ResizeSlots(lane, len(service.slots))

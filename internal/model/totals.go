@@ -197,8 +197,8 @@ func (s *service) finishTotals() {
 	b.InjectedErrors[lane] = s.injectedErrors.Add(staleErrors.Mul(vec.Float(1).Sub(s.injectedErrors)))
 	s.blendConfigs()
 	b.MarkChanged(s.bit)
-	s.countHostTicks(s.shard.now)
-	s.machineCount = s.countMachines()
+	b.SetCommonCost(int(lane), len(s.hosts), s.getMajorityConfig().cost.Mul(s.costFactor))
+	s.updateHostTicks()
 	s.observeHostCounts()
 }
 

@@ -7,15 +7,17 @@ import "github.com/kobaltline/twin/internal/model/vec"
 // kernelSet holds the kernels for one back end of package vec.
 type kernelSet struct {
 	warmRows          func(hosts *Hosts, progress *vec.Column, lanes vec.LaneSet) vec.LaneSet
-	weighRows         func(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, hasColdHosts bool)
-	loadRows          func(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, hasColdHosts bool)
-	commitRows        func(hosts *Hosts, lanes vec.LaneSet) vec.LaneSet
+	weighRows         func(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet)
+	loadRows          func(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet)
+	commitRows        func(hosts *Hosts) vec.LaneSet
 	broadcastInputs   func(target, source *hostInputs, lane int)
-	prepareWeights    func(b *Block, sample *Sample, lanes vec.LaneSet)
+	deriveVariation   func(b *Block, lanes vec.LaneSet)
+	readMeanWeights   func(b *Block, sample *Sample)
 	scaleLoad         func(b *Block, sample *Sample, lanes vec.LaneSet) vec.LaneSet
 	deriveHealth      func(b *Block, sample *Sample, lanes vec.LaneSet) vec.LaneSet
 	deriveOutputs     func(b *Block, sample *Sample, lanes vec.LaneSet) vec.LaneSet
-	accumulateMetrics func(b *Block, sample *Sample, now int) vec.LaneSet
+	accumulateMetrics func(b *Block, end int32)
+	deriveMetrics     func(b *Block, sample *Sample, clock *Clock) (due, dueLater vec.LaneSet)
 	evaluateCalls     func(table *CallTable) bool
 }
 

@@ -7,7 +7,11 @@
 // That has no effect on a lane whose inputs are unchanged, and a service's results do not depend on its neighbors.
 package traffic
 
-import "github.com/kobaltline/twin/internal/model/vec"
+import (
+	"unsafe"
+
+	"github.com/kobaltline/twin/internal/model/vec"
+)
 
 const (
 	// TickSeconds is the duration of one call of Serve.
@@ -52,28 +56,33 @@ func (s *Sample) CopyLane(lane int, source *Sample, sourceLane int) {
 
 // Inputs describes the services apart from their single hosts. Call MarkChanged after a change.
 type Inputs struct {
-	// FirstLoad is the offered load without retries. BootDemand is the demand of booting callers.
-	FirstLoad, BootDemand vec.Column
-	// LiveCount counts the backends with a running process, and the capacities sum those of HostRow.
-	LiveCount, ReadyCapacity, SampledCapacity vec.Column
-	// UsesRecordedShares is 1, or 0 if all backends have the same weight.
-	UsesRecordedShares vec.Column
-	// ReloadFactor multiplies every host's cost, and CallFactor the outgoing calls.
-	ReloadFactor, CallFactor        vec.Column
-	InjectedErrors, InjectedLatency vec.Column
-	InheritedErrors, InheritedWait  vec.Column
+	// FirstLoad is the offered load without retries. MarkLoadChanged suffices for it.
+	FirstLoad vec.Column
+	// These sum the capacities of the ready hosts, and Host.SampledCapacity.
+	ReadyCapacity, SampledCapacity vec.Column
+}
+
+// Disturbances holds the inputs that equal noDisturbances in most blocks and ticks. Call MarkChanged after a change.
+type Disturbances struct {
+	InheritedWait, InheritedErrors vec.Column
 	// WaitExcess is how much longer than InheritedWait, their mean, the requests wait that make the slowest call.
 	WaitExcess vec.Column
-	// WarmupProgress is the share of a tick by which cold hosts become warm.
-	WarmupProgress vec.Column
-	// The autoscaler's metric is the sum of the three utilizations with these weights, plus MetricOffset.
-	CPUWeight, RequestsWeight, ConcurrencyWeight, MetricOffset vec.Column
+	// RetryLoad is the load of the callers' retries, and BootDemand the demand of booting callers.
+	RetryLoad, BootDemand vec.Column
+	// CallFactor multiplies the outgoing calls.
+	CallFactor                      vec.Column
+	InjectedErrors, InjectedLatency vec.Column
+	// lateShare is the share of the replies whose callers have timed out, as of the latest UpdateLateShare.
+	lateShare vec.Column
 }
+
+// noDisturbances stays in the processor's cache, so the kernels read it in place of a block's equal copy.
+var noDisturbances = new(Disturbances{CallFactor: one})
 
 // Outputs holds the results of the latest tick.
 type Outputs struct {
-	// RetryLoad is the load of the callers' retries, and Load its sum with FirstLoad.
-	RetryLoad, Load vec.Column
+	// Load is the sum of FirstLoad and RetryLoad.
+	Load vec.Column
 	// LocalErrors is the part of ErrorRate that fails before the request makes its calls, and Loss that which the queues reject.
 	Loss, LocalErrors, ErrorRate, Latency vec.Column
 	// CPU is the mean utilization of the ready hosts, OfferedCPU the same without its limit of 1, and Metric what the
@@ -81,8 +90,6 @@ type Outputs struct {
 	CPU, OfferedCPU, Metric vec.Column
 	// Requests is the mean utilization that the ready hosts would have at the recorded cost.
 	Requests vec.Column
-	// The published values are quantized, so that small differences do not leave a service.
-	PublishedErrors, PublishedLatency, publishedUndelayed, OutgoingLoad vec.Column
 }
 
 // Metrics accumulates over ticks.
@@ -91,12 +98,12 @@ type Metrics struct {
 	Signal vec.Column
 	// A lane is due if its Signal is less than WakeBelow or exceeds WakeAbove, or if the tick exceeds WakeAfter.
 	WakeBelow, WakeAbove, WakeAfter vec.Column
-	// lateShare is the share of the replies whose callers have timed out, as of the latest UpdateLateShare.
-	// FailedShare combines it with ErrorRate.
-	lateShare, FailedShare vec.Column
-	// The caller reads and clears Sums.
-	Sums   Sums
-	window [WindowTicks]vec.Column
+	// FailedShare combines ErrorRate with lateShare.
+	FailedShare vec.Column
+	// These are what one tick adds to sums.
+	demand, offeredDemand vec.Column
+	sums                  Sums
+	window                [WindowTicks]vec.Column
 }
 
 // Sums holds sums over ticks.
@@ -105,13 +112,19 @@ type Sums struct {
 	Demand, FailedDemand, OfferedDemand, CPU vec.Column
 }
 
-// State is the plain data of a Block, apart from its Hosts.
+// MetricFormula defines the autoscaler's metric as a weighted sum of three utilizations, plus Offset.
+type MetricFormula struct{ CPUWeight, RequestsWeight, ConcurrencyWeight, Offset vec.Float }
+
+// State is the plain data of a Block that every sample needs, apart from its Hosts.
 type State struct {
+	serviceTime, latencyStep vec.Column
+	hostInputs
+	hostSums hostSums
 	Inputs
 	Outputs
 	Metrics
-	hostInputs hostInputs
-	hostSums   hostSums
+	// accumulatedTicks counts the ticks that Metrics.sums and Metrics.window cover.
+	accumulatedTicks int32
 	// The hosts of staleLanes must be weighed again, and changedLanes evaluated again.
 	staleLanes, changedLanes vec.LaneSet
 	// The queues of queueLanes must be computed again, even at the same load.
@@ -120,29 +133,38 @@ type State struct {
 	WarmingLanes, retriedLanes vec.LaneSet
 	// The RetryLoad of unsettledLanes is out of date.
 	unsettledLanes vec.LaneSet
+	// unhealthyLanes publish errors or latency, deviatingLanes another load than the recording's, and the metric of
+	// otherMetricLanes is not the CPU.
+	unhealthyLanes, deviatingLanes, otherMetricLanes vec.LaneSet
+	// isDisturbed is false if Disturbances equals noDisturbances, unless hasNewInputs is true.
+	isDisturbed, hasNewInputs bool
+}
+
+// RareState is the rest of the plain data. A block whose services are healthy and have no event does not read it.
+type RareState struct {
+	Disturbances
+	// The published values are quantized, so that small differences do not leave a service.
+	PublishedErrors, PublishedLatency, publishedUndelayed, OutgoingLoad vec.Column
+	// LiveCount counts the backends with a running process.
+	LiveCount vec.Column
+	// WarmupProgress is the share of a tick by which cold hosts become warm.
+	WarmupProgress                                             vec.Column
+	serviceVariation, blocksOnCalls, latencyP50                vec.Column
+	cpuWeight, requestsWeight, concurrencyWeight, metricOffset vec.Column
 }
 
 // Block holds the traffic of up to 16 services.
 type Block struct {
-	profileColumns
 	State
+	*RareState
+	// burstyLanes serve so few requests per tick that their work varies noticeably.
+	activeLanes, burstyLanes vec.LaneSet
+	isWide                   bool
+	workspace                *Workspace
+	calls                    *[vec.LaneCount]*CallTable
 	// Hosts has one element, whose lanes are the services. In a wide block it has one for each service.
 	Hosts       []Hosts
 	narrowHosts [1]Hosts
-	// Crossings lists the hosts whose IsOverloaded changed in the latest tick.
-	Crossings []HostID
-	// BurstyLanes serve so few requests per tick that their work varies noticeably.
-	BurstyLanes vec.LaneSet
-
-	calls       [vec.LaneCount]*CallTable
-	activeLanes vec.LaneSet
-	// wide is nil unless the block is wide.
-	wide *wideBuffers
-}
-
-// profileColumns holds what follows from the Profile of each service.
-type profileColumns struct {
-	serviceTime, latencyP50, latencyStep, serviceVariation, blocksOnCalls vec.Column
 }
 
 // Changes lists the lanes that need the caller's attention after a tick.
@@ -151,16 +173,19 @@ type Changes struct {
 	Health, Load vec.LaneSet
 	// Due is set if a wake condition of Metrics holds.
 	Due vec.LaneSet
+	// IsSteady is true if Serve would report no lane in the remaining ticks of the sample, as long as the block is not
+	// modified. The caller may omit those calls; only Signal is then out of date.
+	IsSteady bool
 }
 
 // Initialize prepares an empty block. A wide block suits services with many hosts.
-func (b *Block) Initialize(isWide bool) {
+func (b *Block) Initialize(isWide bool, workspace *Workspace) {
+	b.RareState, b.calls = &RareState{Disturbances: *noDisturbances}, new([vec.LaneCount]*CallTable)
+	b.isWide, b.workspace, b.Hosts = isWide, workspace, b.narrowHosts[:]
 	// The divisors of unused lanes must not be 0.
 	b.latencyP50, b.latencyStep = one, one
 	if isWide {
-		b.Hosts, b.wide = make([]Hosts, vec.LaneCount), new(wideBuffers)
-	} else {
-		b.Hosts = b.narrowHosts[:]
+		b.Hosts = make([]Hosts, vec.LaneCount)
 	}
 }
 
@@ -168,7 +193,7 @@ func (b *Block) Initialize(isWide bool) {
 func (b *Block) AddService(lane int, profile Profile, settings *Settings, calls *CallTable) {
 	b.activeLanes |= 1 << lane
 	b.calls[lane] = calls
-	b.BurstyLanes.Assign(1<<lane, profile.hasBursts())
+	b.burstyLanes.Assign(1<<lane, profile.hasBursts())
 	b.retriedLanes.Assign(1<<lane, calls.hasRetries)
 	b.unsettledLanes = b.retriedLanes
 	b.serviceTime[lane], b.latencyP50[lane] = profile.ServiceTime, profile.LatencyP50
@@ -176,7 +201,7 @@ func (b *Block) AddService(lane int, profile Profile, settings *Settings, calls 
 	b.serviceVariation[lane] = profile.computeVariation()
 	b.blocksOnCalls[lane] = vec.Float(1).Masked(vec.Condition(profile.BlocksOnCalls))
 	b.hostInputs.departureInterval[lane] = profile.ServiceTime.Div(profile.Concurrency)
-	for _, factor := range []*vec.Column{&b.FirstLoad, &b.UsesRecordedShares, &b.ReloadFactor, &b.CallFactor, &b.WarmupProgress} {
+	for _, factor := range []*vec.Column{&b.FirstLoad, &b.UsesRecordedShares, &b.reloadFactor, &b.commonCost, &b.WarmupProgress} {
 		factor[lane] = 1
 	}
 	b.OutgoingLoad[lane] = LoadUnit
@@ -185,30 +210,77 @@ func (b *Block) AddService(lane int, profile Profile, settings *Settings, calls 
 		hosts.settings = new(SettingsRow)
 	}
 	rowLanes := vec.LaneSet(1) << lane
-	if b.wide != nil {
+	if b.isWide {
 		rowLanes = vec.AllLanes
 	}
 	b.storeSettings(lane, hosts.settings, rowLanes, settings)
 }
 
-// MarkChanged must follow a change to the Inputs of lanes.
-func (b *Block) MarkChanged(lanes vec.LaneSet) { b.changedLanes |= lanes }
+// MarkChanged must follow a change to the Inputs or the Disturbances of lanes.
+func (b *Block) MarkChanged(lanes vec.LaneSet) {
+	b.changedLanes |= lanes
+	b.hasNewInputs = true
+}
+
+// MarkLoadChanged must follow a change to the FirstLoad of lanes.
+func (b *Block) MarkLoadChanged(lanes vec.LaneSet) { b.changedLanes |= lanes }
+
+// SetReloadFactor multiplies the cost of every host of the service in lane.
+func (b *Block) SetReloadFactor(lane int, factor vec.Float) {
+	b.reloadFactor[lane] = factor
+	b.queueLanes |= 1 << lane
+}
+
+// SetMetric selects what the autoscaler of the service in lane measures.
+func (b *Block) SetMetric(lane int, formula MetricFormula) {
+	b.cpuWeight[lane], b.requestsWeight[lane] = formula.CPUWeight, formula.RequestsWeight
+	b.concurrencyWeight[lane], b.metricOffset[lane] = formula.ConcurrencyWeight, formula.Offset
+	b.otherMetricLanes.Assign(1<<lane, formula != MetricFormula{CPUWeight: 1})
+	b.changedLanes |= 1 << lane
+}
+
+// getDisturbances returns a value that equals b.Disturbances.
+func (b *Block) getDisturbances() *Disturbances {
+	if b.isDisturbed {
+		return &b.Disturbances
+	}
+	return noDisturbances
+}
+
+// TakeSums returns the sums over the ticks from the previous call's end to this one's, which follows the latest Serve.
+func (b *Block) TakeSums(end int, sums *Sums) {
+	kernels.accumulateMetrics(b, int32(end))
+	*sums, b.sums = b.sums, Sums{}
+}
 
 // MarkAttemptsChanged must follow a change to the CallTable.FirstAttempts of lanes.
 func (b *Block) MarkAttemptsChanged(lanes vec.LaneSet) { b.unsettledLanes |= lanes & b.retriedLanes }
 
-// MarkHostsChanged must follow a change to LiveCount or UsesRecordedShares, and precede a new sample.
+// MarkHostsChanged must follow a change to LiveCount or UsesRecordedShares.
 func (b *Block) MarkHostsChanged(lanes vec.LaneSet) { b.staleLanes |= lanes }
 
-// Serve computes tick now. The Weights of b.Hosts must belong to sample.
-func (b *Block) Serve(now int, sample *Sample) (changes Changes) {
-	b.Crossings = b.Crossings[:0]
+// Serve computes one tick. The Weights of b.Hosts must belong to sample. crossings lists the hosts whose IsOverloaded
+// changed, until the next call with the block's Workspace.
+func (b *Block) Serve(clock *Clock, sample *Sample) (changes Changes, crossings []HostID) {
+	b.workspace.crossings = b.workspace.crossings[:0]
+	kernels.accumulateMetrics(b, clock.now)
+	if b.hasNewInputs {
+		type memory = [unsafe.Sizeof(Disturbances{})]byte // compares faster than numbers
+		b.isDisturbed = *(*memory)(unsafe.Pointer(&b.Disturbances)) != *(*memory)(unsafe.Pointer(noDisturbances))
+		b.hasNewInputs = false
+	}
+	if b.staleLanes != 0 {
+		kernels.deriveVariation(b, b.staleLanes)
+	}
+	if clock.beginsSample {
+		kernels.readMeanWeights(b, sample)
+		b.staleLanes = b.activeLanes
+	}
 	if b.WarmingLanes != 0 {
 		b.staleLanes |= b.WarmingLanes
 		b.warmHosts()
 	}
 	if b.staleLanes != 0 {
-		kernels.prepareWeights(b, sample, b.staleLanes)
 		b.weighHosts(b.staleLanes)
 	}
 	b.queueLanes |= b.staleLanes
@@ -217,12 +289,13 @@ func (b *Block) Serve(now int, sample *Sample) (changes Changes) {
 	if lanes != 0 {
 		var loaded vec.LaneSet
 		changes.Health, loaded = b.settleRetries(sample, lanes)
-		changes.Load = kernels.deriveOutputs(b, sample, lanes)
+		changes.Load = kernels.deriveOutputs(b, sample, lanes) & b.activeLanes
 		b.commitBacklogs(loaded)
 	}
-	changes.Due = kernels.accumulateMetrics(b, sample, now) & b.activeLanes
-	changes.Load &= b.activeLanes
-	return changes
+	var dueLater vec.LaneSet
+	changes.Due, dueLater = kernels.deriveMetrics(b, sample, clock)
+	changes.IsSteady = dueLater|b.queueLanes|b.WarmingLanes|b.unsettledLanes|b.ListBurstyLanes() == 0
+	return changes, b.workspace.crossings
 }
 
 // settleRetries alternates between the health that a load causes and the retries that this health causes, until they
@@ -258,7 +331,7 @@ func (b *Block) updateRetryLoads(lanes vec.LaneSet) (changed vec.LaneSet) {
 	for lane := range lanes.All() {
 		load := b.calls[lane].sumRetries()
 		if load != b.RetryLoad[lane] {
-			b.RetryLoad[lane] = load
+			b.RetryLoad[lane], b.isDisturbed, b.hasNewInputs = load, true, true
 			changed |= 1 << lane
 		}
 		b.retriedLanes.Assign(1<<lane, b.calls[lane].hasRetries)
@@ -278,7 +351,7 @@ func (b *Block) UpdateCallerTimeout(lane int, fallback vec.Float) {
 // UpdateLateShare counts the requests whose callers time out within the service's own delay. Those of a soft or an
 // asynchronous call fail nowhere else. It is 0 unless isOverloaded.
 func (b *Block) UpdateLateShare(lane int, isOverloaded bool) {
-	b.lateShare[lane] = 0
+	b.lateShare[lane], b.hasNewInputs = 0, true
 	if isOverloaded && b.FirstLoad[lane] > 0 {
 		b.lateShare[lane] = b.calls[lane].sumExpiredLoad(b.getOwnDelay(lane)).Div(b.FirstLoad[lane]).Min(1)
 	}
@@ -292,8 +365,7 @@ func (b *Block) getOwnDelay(lane int) vec.Float {
 // MeasureRecording completes a sample, so that a replay of it has no deviation. Every
 // recorded slot must have a live host, and LiveCount must count those that have a weight.
 func (b *Block) MeasureRecording(sample *Sample) {
-	kernels.prepareWeights(b, sample, b.activeLanes)
-	b.hostInputs.meanWeight = zero
+	kernels.deriveVariation(b, b.activeLanes)
 	b.weighHosts(b.activeLanes)
 	sample.Demand = b.hostSums.backendWeight
 	kernels.scaleLoad(b, sample, b.activeLanes)

@@ -21,7 +21,10 @@ func (p Profile) hasBursts() bool {
 	return p.ServiceTime.Div(p.Concurrency).Mul(p.computeVariation()).Mul(TickSeconds) >= minBurstSeconds*minBurstSeconds
 }
 
-// ComputeBurst returns the variation at the latest tick's load of one of BurstyLanes. It reports false unless the service
+// ListBurstyLanes returns the lanes for which ComputeBurst may report a variation.
+func (b *Block) ListBurstyLanes() vec.LaneSet { return b.burstyLanes & b.unhealthyLanes }
+
+// ComputeBurst returns the variation at the latest tick's load of a bursty lane. It reports false unless the service
 // is near saturation, and its own delay already exceeds the recording's by a published amount. A replay thus has none.
 func (b *Block) ComputeBurst(lane int) (_ Burst, isRelevant bool) {
 	requests, offered := b.Requests[lane], b.OfferedCPU[lane]
@@ -40,12 +43,13 @@ func (b *Block) ComputeBurst(lane int) (_ Burst, isRelevant bool) {
 // is too short to hold a burst, because the formula for random loss covers that.
 func (b *Block) AddBurst(lane, slot int, burst Burst, work vec.Float) {
 	hosts, row, rowLane := b.locateHost(lane, slot)
-	backlog := &hosts.Rows[row].backlog[rowLane]
+	backlog := &hosts.Details[row].backlog[rowLane]
 	limit := hosts.getSettings(row).backlogLimit[rowLane].Mul(b.hostInputs.departureInterval[lane])
 	if *backlog == 0 && burst.idleTime > 0 && work <= burst.idleTime || limit < burst.Service.Mul(maxBurstScore) {
 		return
 	}
 	*backlog = backlog.Add(work)
-	hosts.backlogLanes |= 1 << rowLane
+	hosts.Rows[row].backlogLanes |= 1 << rowLane
+	hosts.hasBacklog = true
 	b.queueLanes |= 1 << lane
 }

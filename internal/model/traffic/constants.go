@@ -25,6 +25,8 @@ var (
 	undelayedUnit                  = vec.Repeat(UndelayedUnit)
 	// signalUnit converts the sum of a window to the mean in millionths.
 	signalUnit, maxMetric = vec.Repeat(1e6 / WindowTicks), vec.Repeat(1000)
+	// signalSlack times the sum of a window exceeds, in millionths, the rounding error of any order of summation.
+	signalSlack = vec.Repeat(1)
 
 	// Published errors are multiples of errorStep. A load deviation counts if it exceeds loadDeadband/LoadUnit.
 	errorStep, loadUnit, loadDeadband = vec.Repeat(1.0 / 512), vec.Repeat(LoadUnit), vec.Repeat(LoadUnit / 32)

@@ -66,25 +66,29 @@ func chooseWeightAVX512(recorded, mean simd.Vector) simd.Vector {
 
 func warmRowsAVX512(hosts *Hosts, progress *vec.Column, lanes vec.LaneSet) (warming vec.LaneSet) {
 	for lanes != 0 {
-		offset, peak := takeVectorAVX512(&lanes), simd.Constant(&zero)
+		offset := takeVectorAVX512(&lanes)
 		rows := listRowsAVX512(hosts, offset)
 		for index := range rows {
+			row := &rows[index]
+			if row.coldLanes&getVectorLanesAVX512(offset) == 0 {
+				continue
+			}
 			step := simd.Load(&hosts.getSettings(index).warmupRate, offset).Mul(simd.Load(progress, offset))
-			coldness := simd.Load(&rows[index].coldness, offset).Sub(step).Min(simd.Constant(&one))
-			coldness = coldness.Masked(coldness.Greater(simd.Constant(&negligible)))
-			simd.Store(&rows[index].coldness, offset, coldness)
-			peak = peak.Max(coldness)
+			coldness := simd.Load(&hosts.Details[index].coldness, offset).Sub(step).Min(simd.Constant(&one))
+			isCold := coldness.Greater(simd.Constant(&negligible))
+			simd.Store(&hosts.Details[index].coldness, offset, coldness.Masked(isCold))
+			row.coldLanes = row.coldLanes&^getVectorLanesAVX512(offset) | simd.FindLanes(isCold, offset)
+			warming |= row.coldLanes & getVectorLanesAVX512(offset)
 		}
-		warming |= simd.FindLanes(peak.Greater(simd.Constant(&zero)), offset)
 	}
 	simd.EndKernel()
 	return warming
 }
 
-func weighRowsAVX512(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, hasColdHosts bool) {
+func weighRowsAVX512(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet) {
 	for lanes != 0 {
 		offset, zero := takeVectorAVX512(&lanes), simd.Constant(&zero)
-		meanWeight, usesRecorded := simd.Load(&inputs.meanWeight, offset), simd.Load(&inputs.usesRecordedShares, offset)
+		meanWeight, usesRecorded := simd.Load(&inputs.meanWeight, offset), simd.Load(&inputs.UsesRecordedShares, offset)
 		backendWeight, liveWeight, extraCalls := zero, zero, zero
 		rows, weights := listRowsAVX512(hosts, offset), hosts.Weights
 		for index := range rows {
@@ -93,12 +97,14 @@ func weighRowsAVX512(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec
 				weight = chooseWeightAVX512(simd.LoadShort(&weights[index], offset).Mul(usesRecorded), meanWeight)
 			}
 			share := weight.Mul(simd.LoadShort(&row.liveCapacity, offset))
-			backendWeight = backendWeight.Add(weight.Mul(simd.LoadShort(&row.backendCapacity, offset)))
 			liveWeight = liveWeight.Add(share)
-			if hasColdHosts {
-				extra := simd.Load(&hosts.getSettings(index).warmupExtraCalls, offset).Mul(simd.Load(&row.coldness, offset))
+			if row.hasExceptions() {
+				details := &hosts.Details[index]
+				extra := simd.Load(&hosts.getSettings(index).warmupExtraCalls, offset).Mul(simd.Load(&details.coldness, offset))
 				extraCalls = extraCalls.Add(share.Mul(extra))
+				share = weight.Mul(simd.LoadShort(&details.backendCapacity, offset))
 			}
+			backendWeight = backendWeight.Add(share)
 		}
 		simd.Store(&sums.backendWeight, offset, backendWeight)
 		simd.Store(&sums.liveWeight, offset, liveWeight)
@@ -107,48 +113,74 @@ func weighRowsAVX512(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec
 	simd.EndKernel()
 }
 
-func loadRowsAVX512(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, hasColdHosts bool) {
-	for lanes != 0 {
-		offset, zero, one := takeVectorAVX512(&lanes), simd.Constant(&zero), simd.Constant(&one)
-		hasBacklog := (hosts.backlogLanes|hosts.nextBacklogLanes)&getVectorLanesAVX512(offset) != 0
-		hosts.nextBacklogLanes &^= getVectorLanesAVX512(offset)
-		simd.Store(&sums.lost, offset, zero)
-		simd.Store(&sums.delay, offset, zero)
-		costSum, cpuSum, sampledSum := zero, zero, zero
-		rows, weights := listRowsAVX512(hosts, offset), hosts.Weights
-		for index := range rows {
-			row, settings, weight := &rows[index], hosts.getSettings(index), simd.Load(&inputs.meanWeight, offset)
-			if index < len(weights) {
-				weight = chooseWeightAVX512(simd.LoadShort(&weights[index], offset).Mul(simd.Load(&inputs.usesRecordedShares, offset)), weight)
+func loadRowsAVX512(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet) {
+	for remaining, queueSums := lanes, &workspace.queueSums; remaining != 0; {
+		offset := takeVectorAVX512(&remaining)
+		simd.Store(&queueSums.lost, offset, simd.Constant(&zero))
+		simd.Store(&queueSums.delay, offset, simd.Constant(&zero))
+		queued := sumUtilizationsAVX512(workspace.queuedRows, hosts, inputs, sums, lanes&getVectorLanesAVX512(offset), offset)
+		for index := range queued {
+			queue := &queued[index]
+			addShortQueueAVX512(hosts.getSettings(int(queue.index)), inputs, queueSums, offset, queue)
+			row, isSaturated := &hosts.Rows[queue.index], simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one))
+			if (row.backlogLanes|row.nextBacklogLanes|simd.FindLanes(isSaturated, offset))&lanes&getVectorLanesAVX512(offset) != 0 {
+				addBacklogAVX512(hosts, inputs, queueSums, offset, queue)
 			}
-			cost := simd.Load(&row.cost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
-			if hasColdHosts {
-				cost = cost.Mul(one.Add(simd.Load(&settings.warmupExtraCPU, offset).Mul(simd.Load(&row.coldness, offset))))
-			}
-			capacity, workerFactor := simd.LoadShort(&row.liveCapacity, offset), simd.Load(&settings.workerFactor, offset)
-			share := weight.Mul(capacity)
-			utilization := weight.Mul(simd.Load(&inputs.scale, offset)).Mul(cost.Mul(workerFactor)).Masked(capacity.Greater(zero))
-			busyShare := utilization.Min(one)
-			if isQueued := utilization.Greater(simd.Load(&settings.threshold, offset)); hasBacklog || simd.HoldsAnywhere(isQueued) {
-				utilization = utilization.Min(simd.Constant(&upperBound))
-				slowdown := cost.Mul(workerFactor).Max(simd.Constant(&negligible))
-				addShortQueueAVX512(settings, inputs, sums, offset, utilization, slowdown, share.Masked(isQueued))
-				if hasBacklog || simd.HoldsAnywhere(utilization.Greater(one)) {
-					busyShare = addBacklogAVX512(hosts, index, inputs, sums, offset, utilization, slowdown, share)
-				}
-			}
-			costSum, cpuSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyShare.Mul(capacity))
-			sampledSum = sampledSum.Add(busyShare.Mul(simd.LoadShort(&row.sampledCapacity, offset)))
 		}
-		simd.Store(&sums.cost, offset, costSum)
-		simd.Store(&sums.cpu, offset, cpuSum)
-		simd.Store(&sums.sampledCPU, offset, sampledSum)
+		isLoaded := simd.SelectLanes(lanes, offset)
+		simd.Store(&sums.lost, offset, simd.Load(&queueSums.lost, offset).Merge(simd.Load(&sums.lost, offset), isLoaded))
+		simd.Store(&sums.delay, offset, simd.Load(&queueSums.delay, offset).Merge(simd.Load(&sums.delay, offset), isLoaded))
 	}
 	simd.EndKernel()
 }
 
-func addShortQueueAVX512(settings *SettingsRow, inputs *hostInputs, sums *hostSums, offset int, u, slowdown, share simd.Vector) {
+func sumUtilizationsAVX512(buffer []queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, offset int) []queuedRow {
+	zero, one, scale := simd.Constant(&zero), simd.Constant(&one), simd.Load(&inputs.scale, offset)
+	commonCost := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+	commonSlowdown := commonCost.Mul(simd.Load(&hosts.settings.workerFactor, offset))
+	costSum, cpuSum, sampledSum, queuedCount := zero, zero, zero, 0
+	rows, weights := listRowsAVX512(hosts, offset), hosts.Weights
+	for index := range rows {
+		row, settings, weight := &rows[index], hosts.settings, simd.Load(&inputs.meanWeight, offset)
+		if index < len(weights) {
+			weight = chooseWeightAVX512(simd.LoadShort(&weights[index], offset).Mul(simd.Load(&inputs.UsesRecordedShares, offset)), weight)
+		}
+		capacity, queue, queuedLanes := simd.LoadShort(&row.liveCapacity, offset), &buffer[queuedCount], vec.LaneSet(0)
+		cost, slowdown, sampledCapacity, backlogShare := commonCost, commonSlowdown, capacity, zero
+		if row.hasExceptions() || len(hosts.MixedSettings) > 0 {
+			details := &hosts.Details[index]
+			settings, queuedLanes = hosts.getSettings(index), row.backlogLanes|row.nextBacklogLanes
+			cost = simd.Load(&details.cost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+			cost = cost.Mul(one.Add(simd.Load(&settings.warmupExtraCPU, offset).Mul(simd.Load(&details.coldness, offset))))
+			slowdown, sampledCapacity = cost.Mul(simd.Load(&settings.workerFactor, offset)), simd.LoadShort(&details.sampledCapacity, offset)
+			if row.backlogLanes != 0 {
+				backlog := simd.Load(&details.backlog, offset).Mul(slowdown.Max(simd.Constant(&negligible)))
+				backlogShare = backlog.Div(simd.Constant(&tickSeconds))
+			}
+		}
+		share, utilization := weight.Mul(capacity), weight.Mul(scale).Mul(slowdown).Masked(capacity.Greater(zero))
+		busyShare := utilization.Add(backlogShare).Min(one)
+		costSum, cpuSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyShare.Mul(capacity))
+		sampledSum = sampledSum.Add(busyShare.Mul(sampledCapacity))
+
+		simd.Store(&queue.utilization, offset, utilization)
+		simd.Store(&queue.slowdown, offset, slowdown)
+		simd.Store(&queue.share, offset, share)
+		queue.index = int64(index)
+		queuedLanes |= simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
+		queuedCount += (int(queuedLanes&lanes) + int(vec.AllLanes)) >> vec.LaneCount
+	}
+	simd.Store(&sums.cost, offset, costSum)
+	simd.Store(&sums.cpu, offset, cpuSum)
+	simd.Store(&sums.sampledCPU, offset, sampledSum)
+	return buffer[:queuedCount]
+}
+
+func addShortQueueAVX512(settings *SettingsRow, inputs *hostInputs, sums *hostSums, offset int, queue *queuedRow) {
 	one, variation := simd.Constant(&one), simd.Load(&inputs.variation, offset)
+	u := simd.Load(&queue.utilization, offset).Min(simd.Constant(&upperBound))
+	slowdown := simd.Load(&queue.slowdown, offset).Max(simd.Constant(&negligible))
+	share := simd.Load(&queue.share, offset).Masked(u.Greater(simd.Load(&settings.threshold, offset)))
 	idleShare := one.Sub(u)
 	distance := idleShare.Max(u.Sub(one)).Mul(simd.Constant(&two)).Div(one.Add(u))
 
@@ -165,8 +197,10 @@ func addShortQueueAVX512(settings *SettingsRow, inputs *hostInputs, sums *hostSu
 	simd.Store(&sums.lost, offset, simd.Load(&sums.lost, offset).Add(loss.Masked(loss.Greater(simd.Constant(&negligible))).Mul(share)))
 }
 
-func addBacklogAVX512(hosts *Hosts, index int, inputs *hostInputs, sums *hostSums, offset int, u, slowdown, share simd.Vector) simd.Vector {
-	row, settings := &hosts.Rows[index], hosts.getSettings(index)
+func addBacklogAVX512(hosts *Hosts, inputs *hostInputs, sums *hostSums, offset int, queue *queuedRow) {
+	row, settings, share := &hosts.Details[queue.index], hosts.getSettings(int(queue.index)), simd.Load(&queue.share, offset)
+	u := simd.Load(&queue.utilization, offset).Min(simd.Constant(&upperBound))
+	slowdown := simd.Load(&queue.slowdown, offset).Max(simd.Constant(&negligible))
 	zero, one, tick := simd.Constant(&zero), simd.Constant(&one), simd.Constant(&tickSeconds)
 	interval := simd.Load(&inputs.departureInterval, offset).Mul(slowdown)
 	limit := simd.Load(&settings.backlogLimit, offset).Mul(interval)
@@ -184,17 +218,17 @@ func addBacklogAVX512(hosts *Hosts, index int, inputs *hostInputs, sums *hostSum
 	probeDelay := initial.Add(growth.Mul(probeTime)).Min(limit)
 	probeDelay = probeDelay.Add(simd.Load(&settings.shortLimit, offset).Mul(interval)).Masked(probeDelay.Greater(zero))
 	overloaded := simd.FindLanes(probeDelay.Greater(simd.Load(&settings.probeTimeout, offset)), offset)
-	hosts.Probes[index].next = hosts.Probes[index].next&^getVectorLanesAVX512(offset) | overloaded
-	hosts.nextBacklogLanes |= overloaded | simd.FindLanes(final.Greater(zero), offset)
-	return u.Add(initial.Div(tick)).Min(one)
+	row.nextOverloadedLanes = row.nextOverloadedLanes&^getVectorLanesAVX512(offset) | overloaded
+	nextLanes := &hosts.Rows[queue.index].nextBacklogLanes
+	*nextLanes = *nextLanes&^getVectorLanesAVX512(offset) | overloaded | simd.FindLanes(final.Greater(zero), offset)
+	hosts.hasBacklog = true
 }
 
-func commitRowsAVX512(hosts *Hosts, lanes vec.LaneSet) (changed vec.LaneSet) {
-	for lanes != 0 {
-		offset := takeVectorAVX512(&lanes)
-		rows := listRowsAVX512(hosts, offset)
-		for index := range rows {
-			changed |= replaceLanesAVX512(&rows[index].backlog, offset, simd.Load(&rows[index].nextBacklog, offset))
+func commitRowsAVX512(hosts *Hosts) (changed vec.LaneSet) {
+	for index := range hosts.Rows[:hosts.rowCounts[1]] {
+		for lanes := hosts.Rows[index].backlogLanes | hosts.Rows[index].nextBacklogLanes; lanes != 0; {
+			offset, details := takeVectorAVX512(&lanes), &hosts.Details[index]
+			changed |= replaceLanesAVX512(&details.backlog, offset, simd.Load(&details.nextBacklog, offset))
 		}
 	}
 	simd.EndKernel()
@@ -204,8 +238,9 @@ func commitRowsAVX512(hosts *Hosts, lanes vec.LaneSet) (changed vec.LaneSet) {
 func broadcastInputsAVX512(target, source *hostInputs, lane int) {
 	for offset := 0; offset < vec.LaneCount; offset += simd.Width {
 		simd.Store(&target.meanWeight, offset, simd.Broadcast(&source.meanWeight[lane]))
-		simd.Store(&target.usesRecordedShares, offset, simd.Broadcast(&source.usesRecordedShares[lane]))
+		simd.Store(&target.UsesRecordedShares, offset, simd.Broadcast(&source.UsesRecordedShares[lane]))
 		simd.Store(&target.scale, offset, simd.Broadcast(&source.scale[lane]))
+		simd.Store(&target.commonCost, offset, simd.Broadcast(&source.commonCost[lane]))
 		simd.Store(&target.reloadFactor, offset, simd.Broadcast(&source.reloadFactor[lane]))
 		simd.Store(&target.variation, offset, simd.Broadcast(&source.variation[lane]))
 		simd.Store(&target.departureInterval, offset, simd.Broadcast(&source.departureInterval[lane]))
@@ -217,7 +252,8 @@ func broadcastInputsAVX512(target, source *hostInputs, lane int) {
 func newKernelSetAVX512() kernelSet {
 	return kernelSet{
 		warmRowsAVX512, weighRowsAVX512, loadRowsAVX512, commitRowsAVX512, broadcastInputsAVX512,
-		prepareWeightsAVX512, scaleLoadAVX512, deriveHealthAVX512, deriveOutputsAVX512, accumulateMetricsAVX512, evaluateCallsAVX512,
+		deriveVariationAVX512, readMeanWeightsAVX512, scaleLoadAVX512, deriveHealthAVX512, deriveOutputsAVX512,
+		accumulateMetricsAVX512, deriveMetricsAVX512, evaluateCallsAVX512,
 	}
 }
 
@@ -257,11 +293,67 @@ func computeLog2AVX512(value simd.Vector) simd.Vector {
 	return linear.Sub(simd.Constant(&exponentBias)).Add(correction)
 }
 
-func prepareWeightsAVX512(b *Block, sample *Sample, lanes vec.LaneSet) {
+func accumulateMetricsAVX512(b *Block, end int32) {
+	for lanes, sums := b.activeLanes, &b.sums; lanes != 0; {
+		offset := takeVectorAVX512(&lanes)
+		metric, cpu := simd.Load(&b.Metric, offset), simd.Load(&b.CPU, offset)
+		demand, offered := simd.Load(&b.demand, offset), simd.Load(&b.offeredDemand, offset)
+		failed := demand.Mul(simd.Load(&b.FailedShare, offset))
+		demandSum, offeredSum := simd.Load(&sums.Demand, offset), simd.Load(&sums.OfferedDemand, offset)
+		failedSum, cpuSum := simd.Load(&sums.FailedDemand, offset), simd.Load(&sums.CPU, offset)
+		for now := uint32(b.accumulatedTicks); now < uint32(end); now++ {
+			simd.Store(&b.window[now%WindowTicks], offset, metric)
+			demandSum, offeredSum = demandSum.Add(demand), offeredSum.Add(offered)
+			failedSum, cpuSum = failedSum.Add(failed), cpuSum.Add(cpu)
+		}
+		simd.Store(&sums.Demand, offset, demandSum)
+		simd.Store(&sums.OfferedDemand, offset, offeredSum)
+		simd.Store(&sums.FailedDemand, offset, failedSum)
+		simd.Store(&sums.CPU, offset, cpuSum)
+	}
+	b.accumulatedTicks = end
+	simd.EndKernel()
+}
+
+func deriveMetricsAVX512(b *Block, sample *Sample, clock *Clock) (due, dueLater vec.LaneSet) {
+	newest := uint32(clock.now) % WindowTicks
+	for lanes := b.activeLanes; lanes != 0; {
+		offset, zero, unit := takeVectorAVX512(&lanes), simd.Constant(&zero), simd.Constant(&signalUnit)
+		demand, metric, windowSum := simd.Load(&sample.Demand, offset), simd.Load(&b.Metric, offset), zero
+		simd.Store(&b.demand, offset, demand)
+		simd.Store(&b.offeredDemand, offset, demand.Mul(simd.Load(&b.FirstLoad, offset)))
+		lateShare := simd.Load(&b.getDisturbances().lateShare, offset)
+		simd.Store(&b.FailedShare, offset, combineProbabilitiesAVX512(simd.Load(&b.ErrorRate, offset), lateShare))
+
+		for index := 0; clock.now == 0 && index < WindowTicks; index++ {
+			simd.Store(&b.window[index], offset, metric)
+		}
+		simd.Store(&b.window[newest], offset, metric)
+		for index := range b.window {
+			windowSum = windowSum.Add(simd.Load(&b.window[index], offset))
+		}
+		signal := simd.Floor(windowSum.Mul(unit).Add(simd.Constant(&half)))
+		simd.Store(&b.Signal, offset, signal)
+		below, above, after := simd.Load(&b.WakeBelow, offset), simd.Load(&b.WakeAbove, offset), simd.Load(&b.WakeAfter, offset)
+		excess := below.Sub(signal).Max(signal.Sub(above)).Max(simd.Broadcast(&clock.currentTick).Sub(after))
+		due |= simd.FindLanes(excess.Greater(zero), offset)
+
+		lowest, highest := windowSum, windowSum
+		for _, index := range clock.laterWindowIndexes {
+			windowSum = windowSum.Add(metric.Sub(simd.Load(&b.window[index], offset)))
+			lowest, highest = lowest.Min(windowSum), highest.Max(windowSum)
+		}
+		slack := highest.Mul(simd.Constant(&signalSlack)).Add(simd.Constant(&one))
+		excess = below.Sub(lowest.Mul(unit).Sub(slack).Max(zero)).Max(highest.Mul(unit).Add(slack).Sub(above))
+		dueLater |= simd.FindLanes(excess.Max(simd.Broadcast(&clock.lastTick).Sub(after)).Greater(zero), offset)
+	}
+	simd.EndKernel()
+	return due & b.activeLanes, dueLater & b.activeLanes
+}
+
+func deriveVariationAVX512(b *Block, lanes vec.LaneSet) {
 	for lanes != 0 {
 		offset, one := takeVectorAVX512(&lanes), simd.Constant(&one)
-		simd.Store(&b.hostInputs.meanWeight, offset, simd.LoadShort(&sample.MeanWeight, offset))
-		simd.Store(&b.hostInputs.usesRecordedShares, offset, simd.Load(&b.UsesRecordedShares, offset))
 		arrivalVariation := one.Div(simd.Load(&b.LiveCount, offset).Max(one))
 		variation := arrivalVariation.Add(simd.Load(&b.serviceVariation, offset)).Mul(simd.Constant(&half))
 		simd.Store(&b.hostInputs.variation, offset, variation)
@@ -269,15 +361,21 @@ func prepareWeightsAVX512(b *Block, sample *Sample, lanes vec.LaneSet) {
 	simd.EndKernel()
 }
 
+func readMeanWeightsAVX512(b *Block, sample *Sample) {
+	for offset := 0; offset < vec.LaneCount; offset += simd.Width {
+		simd.Store(&b.hostInputs.meanWeight, offset, simd.LoadShort(&sample.MeanWeight, offset))
+	}
+	simd.EndKernel()
+}
+
 func scaleLoadAVX512(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet) {
-	for lanes != 0 {
+	for disturbances := b.getDisturbances(); lanes != 0; {
 		offset, upperBound := takeVectorAVX512(&lanes), simd.Constant(&upperBound)
-		load := simd.Load(&b.FirstLoad, offset).Add(simd.Load(&b.RetryLoad, offset)).Min(upperBound)
-		demand := load.Mul(simd.Load(&sample.Demand, offset)).Add(simd.Load(&b.BootDemand, offset))
+		load := simd.Load(&b.FirstLoad, offset).Add(simd.Load(&disturbances.RetryLoad, offset)).Min(upperBound)
+		demand := load.Mul(simd.Load(&sample.Demand, offset)).Add(simd.Load(&disturbances.BootDemand, offset))
 		scale := demand.Div(simd.Load(&b.hostSums.backendWeight, offset).Max(simd.Constant(&one))).Min(upperBound)
 		simd.Store(&b.Load, offset, load)
 		changed |= replaceLanesAVX512(&b.hostInputs.scale, offset, scale.Div(simd.Constant(&saturatedWeight)))
-		changed |= replaceLanesAVX512(&b.hostInputs.reloadFactor, offset, simd.Load(&b.ReloadFactor, offset))
 	}
 	simd.EndKernel()
 	return changed
@@ -289,7 +387,7 @@ func truncateToGridAVX512(value, step simd.Vector) simd.Vector {
 }
 
 func deriveHealthAVX512(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet) {
-	for sums := &b.hostSums; lanes != 0; {
+	for sums, disturbances := &b.hostSums, b.getDisturbances(); lanes != 0; {
 		offset, zero, one := takeVectorAVX512(&lanes), simd.Constant(&zero), simd.Constant(&one)
 		backendWeight, liveWeight := simd.Load(&sums.backendWeight, offset), simd.Load(&sums.liveWeight, offset)
 		isLive, isServing := liveWeight.Greater(zero), simd.LoadShort(&sample.IsServing, offset).Greater(zero)
@@ -298,28 +396,38 @@ func deriveHealthAVX512(b *Block, sample *Sample, lanes vec.LaneSet) (changed ve
 		liveWeight = liveWeight.Max(one)
 		recordedLoss := simd.LoadShort(&sample.loss, offset).Mul(simd.Constant(&inverseLossUnit))
 		loss := simd.Load(&sums.lost, offset).Div(liveWeight).Sub(recordedLoss).Max(zero).Div(one.Sub(recordedLoss)).Min(one)
-		localErrors := combineProbabilitiesAVX512(combineProbabilitiesAVX512(deadShare, loss), simd.Load(&b.InjectedErrors, offset))
-		errorRate := combineProbabilitiesAVX512(localErrors, simd.Load(&b.InheritedErrors, offset)).Masked(isServing)
+		localErrors := combineProbabilitiesAVX512(combineProbabilitiesAVX512(deadShare, loss), simd.Load(&disturbances.InjectedErrors, offset))
+		errorRate := combineProbabilitiesAVX512(localErrors, simd.Load(&disturbances.InheritedErrors, offset)).Masked(isServing)
 
 		queueing := simd.Load(&sums.delay, offset).Div(liveWeight).Sub(simd.Load(&sample.delay, offset))
 		processing := simd.Load(&sums.cost, offset).Div(liveWeight).Sub(one).Mul(simd.Load(&b.serviceTime, offset))
-		waiting := simd.Load(&b.InjectedLatency, offset).Add(simd.Load(&b.InheritedWait, offset))
+		waiting := simd.Load(&disturbances.InjectedLatency, offset).Add(simd.Load(&disturbances.InheritedWait, offset))
 		latency := queueing.Add(processing).Max(zero).Add(waiting).Min(simd.Constant(&upperBound)).Masked(isLive).Masked(isServing)
 
 		simd.Store(&b.Loss, offset, loss)
 		simd.Store(&b.LocalErrors, offset, localErrors)
 		simd.Store(&b.ErrorRate, offset, errorRate)
 		simd.Store(&b.Latency, offset, latency)
-		changed |= replaceLanesAVX512(&b.PublishedErrors, offset, truncateToGridAVX512(errorRate, simd.Constant(&errorStep)))
-		published := truncateToGridAVX512(latency, simd.Load(&b.latencyStep, offset))
-		changed |= replaceLanesAVX512(&b.PublishedLatency, offset, published)
-
-		unit, slowest := simd.Constant(&undelayedUnit), latency.Add(simd.Load(&b.WaitExcess, offset))
-		delayed := simd.Floor(latency.Mul(unit).Div(slowest.Max(simd.Constant(&negligible))).Add(simd.Constant(&half))).Max(one)
-		changed |= replaceLanesAVX512(&b.publishedUndelayed, offset, unit.Sub(delayed).Masked(published.Greater(zero)))
+		noticeable := simd.FindLanes(errorRate.Greater(simd.Constant(&errorStep)), offset) |
+			simd.FindLanes(latency.Greater(simd.Load(&b.latencyStep, offset)), offset)
+		if (noticeable|b.unhealthyLanes&getVectorLanesAVX512(offset))&b.activeLanes != 0 {
+			changed |= quantizeHealthAVX512(b, offset)
+		}
 	}
 	simd.EndKernel()
 	return changed
+}
+
+func quantizeHealthAVX512(b *Block, offset int) (changed vec.LaneSet) {
+	zero, one, latency := simd.Constant(&zero), simd.Constant(&one), simd.Load(&b.Latency, offset)
+	publishedErrors := truncateToGridAVX512(simd.Load(&b.ErrorRate, offset), simd.Constant(&errorStep))
+	published := truncateToGridAVX512(latency, simd.Load(&b.latencyStep, offset))
+	changed = replaceLanesAVX512(&b.PublishedErrors, offset, publishedErrors) | replaceLanesAVX512(&b.PublishedLatency, offset, published)
+	b.unhealthyLanes = b.unhealthyLanes&^getVectorLanesAVX512(offset) | simd.FindLanes(published.Max(publishedErrors).Greater(zero), offset)
+
+	unit, slowest := simd.Constant(&undelayedUnit), latency.Add(simd.Load(&b.getDisturbances().WaitExcess, offset))
+	delayed := simd.Floor(latency.Mul(unit).Div(slowest.Max(simd.Constant(&negligible))).Add(simd.Constant(&half))).Max(one)
+	return changed | replaceLanesAVX512(&b.publishedUndelayed, offset, unit.Sub(delayed).Masked(published.Greater(zero)))
 }
 
 func roundLoadAVX512(load simd.Vector) simd.Vector {
@@ -331,58 +439,40 @@ func roundLoadAVX512(load simd.Vector) simd.Vector {
 }
 
 func deriveOutputsAVX512(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet) {
-	for sums := &b.hostSums; lanes != 0; {
+	for sums, disturbances := &b.hostSums, b.getDisturbances(); lanes != 0; {
 		offset, zero, one := takeVectorAVX512(&lanes), simd.Constant(&zero), simd.Constant(&one)
 		liveWeight := simd.Load(&sums.liveWeight, offset)
-		callsPerRequest := simd.Load(&b.CallFactor, offset).Mul(one.Add(simd.Load(&sums.extraCalls, offset).Div(liveWeight.Max(one))))
+		callsPerRequest := simd.Load(&disturbances.CallFactor, offset).Mul(one.Add(simd.Load(&sums.extraCalls, offset).Div(liveWeight.Max(one))))
 		outgoing := simd.Load(&b.Load, offset).Mul(one.Sub(simd.Load(&b.LocalErrors, offset)).Max(zero)).Mul(callsPerRequest)
 		outgoing = outgoing.Min(simd.Constant(&upperBound)).Merge(one, simd.LoadShort(&sample.IsServing, offset).Greater(zero))
-		changed |= replaceLanesAVX512(&b.OutgoingLoad, offset, roundLoadAVX512(outgoing))
-
-		readyCapacity, sampledCapacity := simd.Load(&b.ReadyCapacity, offset).Max(one), simd.Load(&b.SampledCapacity, offset)
-		cpu := simd.Load(&sums.cpu, offset).Div(readyCapacity)
-		sampledCPU := simd.Load(&sums.sampledCPU, offset).Div(sampledCapacity.Max(one)).Merge(cpu, sampledCapacity.Greater(zero))
-		blocking := simd.Load(&b.InheritedWait, offset).Sub(simd.Constant(&toleratedWait)).Max(zero).Mul(simd.Load(&b.blocksOnCalls, offset))
-		cpu, sampledCPU = cpu.Div(one.Add(blocking)), sampledCPU.Div(one.Add(blocking))
-		requests := simd.Load(&b.hostInputs.scale, offset).Mul(liveWeight).Div(readyCapacity)
-		concurrency := requests.Mul(one.Add(simd.Load(&b.Latency, offset).Div(simd.Load(&b.latencyP50, offset))))
-		metric := sampledCPU.Mul(simd.Load(&b.CPUWeight, offset)).Add(requests.Mul(simd.Load(&b.RequestsWeight, offset)))
-		metric = metric.Add(concurrency.Mul(simd.Load(&b.ConcurrencyWeight, offset))).Add(simd.Load(&b.MetricOffset, offset))
-		simd.Store(&b.Requests, offset, requests)
-		simd.Store(&b.CPU, offset, cpu)
-		simd.Store(&b.OfferedCPU, offset, simd.Load(&b.hostInputs.scale, offset).Mul(simd.Load(&sums.cost, offset)).Div(readyCapacity))
-		simd.Store(&b.Metric, offset, metric.Min(simd.Constant(&maxMetric)))
+		isDeviating := outgoing.Sub(one).Max(one.Sub(outgoing)).Mul(simd.Constant(&loadUnit)).Greater(simd.Constant(&loadDeadband))
+		if deviating := simd.FindLanes(isDeviating, offset) & b.activeLanes; deviating|b.deviatingLanes&getVectorLanesAVX512(offset) != 0 {
+			changed |= replaceLanesAVX512(&b.OutgoingLoad, offset, roundLoadAVX512(outgoing))
+			b.deviatingLanes = b.deviatingLanes&^getVectorLanesAVX512(offset) | deviating
+		}
+		deriveUtilizationsAVX512(b, offset)
 	}
 	simd.EndKernel()
 	return changed
 }
 
-func accumulateMetricsAVX512(b *Block, sample *Sample, now int) (due vec.LaneSet) {
-	tick, newest := vec.Float(now), now%WindowTicks
-	for lanes, sums := b.activeLanes, &b.Sums; lanes != 0; {
-		offset, windowSum := takeVectorAVX512(&lanes), simd.Constant(&zero)
-		for index := range b.window {
-			if now == 0 || index == newest {
-				simd.Store(&b.window[index], offset, simd.Load(&b.Metric, offset))
-			}
-			windowSum = windowSum.Add(simd.Load(&b.window[index], offset))
-		}
-		signal := simd.Floor(windowSum.Mul(simd.Constant(&signalUnit)).Add(simd.Constant(&half)))
-		simd.Store(&b.Signal, offset, signal)
-		excess := simd.Load(&b.WakeBelow, offset).Sub(signal).Max(signal.Sub(simd.Load(&b.WakeAbove, offset)))
-		excess = excess.Max(simd.Broadcast(&tick).Sub(simd.Load(&b.WakeAfter, offset)))
-		due |= simd.FindLanes(excess.Greater(simd.Constant(&zero)), offset)
-
-		demand := simd.Load(&sample.Demand, offset)
-		failedShare := combineProbabilitiesAVX512(simd.Load(&b.ErrorRate, offset), simd.Load(&b.lateShare, offset))
-		simd.Store(&b.FailedShare, offset, failedShare)
-		failed := demand.Mul(failedShare)
-		offered := demand.Mul(simd.Load(&b.FirstLoad, offset))
-		simd.Store(&sums.Demand, offset, simd.Load(&sums.Demand, offset).Add(demand))
-		simd.Store(&sums.FailedDemand, offset, simd.Load(&sums.FailedDemand, offset).Add(failed))
-		simd.Store(&sums.OfferedDemand, offset, simd.Load(&sums.OfferedDemand, offset).Add(offered))
-		simd.Store(&sums.CPU, offset, simd.Load(&sums.CPU, offset).Add(simd.Load(&b.CPU, offset)))
+func deriveUtilizationsAVX512(b *Block, offset int) {
+	sums, zero, one, scale := &b.hostSums, simd.Constant(&zero), simd.Constant(&one), simd.Load(&b.hostInputs.scale, offset)
+	readyCapacity, sampledCapacity := simd.Load(&b.ReadyCapacity, offset).Max(one), simd.Load(&b.SampledCapacity, offset)
+	cpu := simd.Load(&sums.cpu, offset).Div(readyCapacity)
+	metric := simd.Load(&sums.sampledCPU, offset).Div(sampledCapacity.Max(one)).Merge(cpu, sampledCapacity.Greater(zero))
+	if b.isDisturbed {
+		blocking := simd.Load(&b.InheritedWait, offset).Sub(simd.Constant(&toleratedWait)).Max(zero).Mul(simd.Load(&b.blocksOnCalls, offset))
+		cpu, metric = cpu.Div(one.Add(blocking)), metric.Div(one.Add(blocking))
 	}
-	simd.EndKernel()
-	return due
+	requests := scale.Mul(simd.Load(&sums.liveWeight, offset)).Div(readyCapacity)
+	if b.otherMetricLanes != 0 {
+		concurrency := requests.Mul(one.Add(simd.Load(&b.Latency, offset).Div(simd.Load(&b.latencyP50, offset))))
+		metric = metric.Mul(simd.Load(&b.cpuWeight, offset)).Add(requests.Mul(simd.Load(&b.requestsWeight, offset)))
+		metric = metric.Add(concurrency.Mul(simd.Load(&b.concurrencyWeight, offset))).Add(simd.Load(&b.metricOffset, offset))
+	}
+	simd.Store(&b.Requests, offset, requests)
+	simd.Store(&b.CPU, offset, cpu)
+	simd.Store(&b.OfferedCPU, offset, scale.Mul(simd.Load(&sums.cost, offset)).Div(readyCapacity))
+	simd.Store(&b.Metric, offset, metric.Min(simd.Constant(&maxMetric)))
 }

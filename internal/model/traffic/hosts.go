@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"slices"
+	"unsafe"
 
 	"github.com/kobaltline/twin/internal/model/vec"
 )
@@ -28,19 +29,37 @@ type Settings struct {
 // HostID names a host of a block.
 type HostID struct{ Lane, Slot int32 }
 
-// HostRow holds 16 hosts: one slot of each service, or 16 consecutive slots of a service in a wide block.
+// HostRow holds 16 hosts: one slot of each service, or 16 consecutive slots of a service in a wide block. It is all that
+// the formulas read of a row without exceptions.
 type HostRow struct {
-	loadColumns
+	liveCapacity vec.ShortColumn
+	rowExceptions
+}
+
+// rowExceptions lists the lanes of a row for which the formulas need its HostDetails.
+type rowExceptions struct {
+	// The three capacities of a regular host are equal, and if it is live, it has its service's common cost.
+	irregularLanes, coldLanes vec.LaneSet
+	// backlogLanes have a backlog or a failed probe, and nextBacklogLanes will have one after this tick.
+	backlogLanes, nextBacklogLanes vec.LaneSet
+}
+
+func (e *rowExceptions) hasExceptions() bool { return *(*uint64)(unsafe.Pointer(e)) != 0 }
+
+var _ [8]byte = [unsafe.Sizeof(rowExceptions{})]byte{}
+
+// HostDetails completes a HostRow.
+type HostDetails struct {
+	backendCapacity, sampledCapacity vec.ShortColumn
+	cost                             vec.Column
 	// coldness falls from 1 to 0 during the warm-up.
 	coldness vec.Column
 	// backlog counts the requests beyond the short queue, as the seconds that they would take at the recorded cost.
 	backlog, nextBacklog vec.Column
-}
-
-// loadColumns is the part of a HostRow that every evaluation reads.
-type loadColumns struct {
-	backendCapacity, liveCapacity, sampledCapacity, probePhase vec.ShortColumn
-	cost                                                       vec.Column
+	probePhase           vec.ShortColumn
+	// The probes of overloadedLanes time out, and those of nextOverloadedLanes will after this tick.
+	overloadedLanes, nextOverloadedLanes vec.LaneSet
+	_                                    [28]byte // keeps each column within one cache line
 }
 
 // SettingsRow holds the Settings of a HostRow, in the form that the formulas use.
@@ -60,13 +79,10 @@ type queueSettings struct {
 	queueLimit, shortLimit             vec.Column
 }
 
-// ProbeResults holds the hosts of a HostRow whose probes time out.
-type ProbeResults struct{ current, next vec.LaneSet }
-
 // HostsState is the part of Hosts that has a fixed size.
 type HostsState struct {
-	// backlogLanes have a backlog or a failed probe, and nextBacklogLanes will have one after this tick.
-	backlogLanes, nextBacklogLanes vec.LaneSet
+	// hasBacklog is false if no row has backlogLanes or nextBacklogLanes.
+	hasBacklog bool
 	// rowCounts is a binary tree. Element 16+lane counts the rows that a lane uses, and element i is the larger of
 	// elements 2i and 2i+1.
 	rowCounts [2 * vec.LaneCount]int32
@@ -74,21 +90,26 @@ type HostsState struct {
 
 // Hosts holds the hosts of a block, or of one service of a wide block. The elements of its slices are plain data.
 type Hosts struct {
-	HostsState
-	Rows   []HostRow
-	Probes []ProbeResults
+	// Rows and Details are parallel.
+	Rows    []HostRow
+	Details []HostDetails
 	// MixedSettings is parallel to Rows if two hosts of a service can differ in their Settings, and otherwise empty.
 	MixedSettings []SettingsRow
 	settings      *SettingsRow
 	// Weights holds the recorded CPU of the first rows at the current sample, or 0 for a slot that did not serve.
 	Weights []vec.ShortColumn
+	HostsState
 }
 
 // hostInputs is what the formulas of a host read of its service.
 type hostInputs struct {
-	meanWeight, usesRecordedShares vec.Column
+	meanWeight vec.Column
+	// UsesRecordedShares is 1, or 0 if all backends have the same weight.
+	UsesRecordedShares vec.Column
 	// scale converts a host's weight to its utilization at the recorded cost.
-	scale, reloadFactor vec.Column
+	scale vec.Column
+	// commonCost is the Host.Cost of the regular hosts, and reloadFactor multiplies that of every host.
+	commonCost, reloadFactor vec.Column
 	// variation is the mean of the squared coefficients of variation of arrivals and of service times.
 	variation vec.Column
 	// departureInterval is the time between two responses of a saturated host, at the recorded cost.
@@ -103,10 +124,31 @@ type hostSums struct {
 	extraCalls, cost, lost, delay vec.Column
 }
 
-// wideBuffers holds one service's inputs in every lane, and its sums before their reduction.
-type wideBuffers struct {
-	inputs hostInputs
-	sums   hostSums
+// Workspace holds the temporary data of Serve, for all blocks of one goroutine.
+type Workspace struct {
+	// The allocator aligns only objects without pointers to a cache line.
+	*workspaceColumns
+	queuedRows []queuedRow
+	crossings  []HostID
+}
+
+// NewWorkspace returns an empty workspace.
+func NewWorkspace() *Workspace { return &Workspace{workspaceColumns: new(workspaceColumns)} }
+
+type workspaceColumns struct {
+	// wideInputs holds one service of a wide block in every lane, and wideSums its sums before their reduction.
+	wideInputs hostInputs
+	wideSums   hostSums
+	// queueSums collects hostSums.lost and hostSums.delay over queuedRows.
+	queueSums hostSums
+}
+
+// queuedRow is a row that needs the queue formulas.
+type queuedRow struct {
+	// slowdown is a host's time per request relative to the recording, and share its weight in the sums.
+	utilization, slowdown, share vec.Column
+	index                        int64
+	_                            [vec.CacheLineSize - 8]byte
 }
 
 func (h *Hosts) getSettings(row int) *SettingsRow {
@@ -129,7 +171,7 @@ func (b *Block) GetRecordedWeight(lane, slot int) uint16 {
 }
 
 func (b *Block) locateHost(lane, slot int) (hosts *Hosts, row int, rowLane uint) {
-	if b.wide != nil {
+	if b.isWide {
 		return &b.Hosts[lane], slot / vec.LaneCount, uint(slot) % vec.LaneCount
 	}
 	return &b.Hosts[0], slot, uint(lane) % vec.LaneCount
@@ -139,13 +181,13 @@ func (b *Block) locateHost(lane, slot int) (hosts *Hosts, row int, rowLane uint)
 func (b *Block) ResizeSlots(lane, slotCount int) {
 	hosts, lastRow, _ := b.locateHost(lane, slotCount-1)
 	hosts.rowCounts[vec.LaneCount+lane] = int32(lastRow + 1)
-	for node := 0; b.wide != nil && node < len(hosts.rowCounts); node++ {
+	for node := 0; b.isWide && node < len(hosts.rowCounts); node++ {
 		hosts.rowCounts[node] = int32(lastRow + 1)
 	}
 	for node := (vec.LaneCount + lane) / 2; node > 0; node /= 2 {
 		hosts.rowCounts[node] = max(hosts.rowCounts[2*node], hosts.rowCounts[2*node+1])
 	}
-	hosts.Rows, hosts.Probes = extendSlice(hosts.Rows, lastRow+1), extendSlice(hosts.Probes, lastRow+1)
+	hosts.Rows, hosts.Details = extendSlice(hosts.Rows, lastRow+1), extendSlice(hosts.Details, lastRow+1)
 	for len(hosts.MixedSettings) > 0 && len(hosts.MixedSettings) < len(hosts.Rows) {
 		hosts.MixedSettings = append(hosts.MixedSettings, *hosts.settings)
 	}
@@ -158,11 +200,34 @@ func extendSlice[T any](values []T, minLength int) []T {
 // SetHost replaces the host in a slot, and keeps its warm-up and its backlog.
 func (b *Block) SetHost(lane, slot int, host Host) {
 	hosts, index, rowLane := b.locateHost(lane, slot)
-	row := &hosts.Rows[index]
-	row.backendCapacity[rowLane], row.liveCapacity[rowLane] = host.BackendCapacity, host.LiveCapacity
-	row.sampledCapacity[rowLane], row.probePhase[rowLane] = host.SampledCapacity, host.ProbePhase
-	row.cost[rowLane] = host.Cost
+	row, details := &hosts.Rows[index], &hosts.Details[index]
+	details.backendCapacity[rowLane], row.liveCapacity[rowLane] = host.BackendCapacity, host.LiveCapacity
+	details.sampledCapacity[rowLane], details.probePhase[rowLane] = host.SampledCapacity, host.ProbePhase
+	details.cost[rowLane] = host.Cost
+	row.irregularLanes.Assign(1<<rowLane, !host.isRegular(b.commonCost[lane]))
 	b.staleLanes |= 1 << lane
+}
+
+func (h Host) isRegular(commonCost vec.Float) bool {
+	return h.BackendCapacity == h.LiveCapacity && h.SampledCapacity == h.LiveCapacity &&
+		(h.LiveCapacity == 0 || h.Cost == commonCost)
+}
+
+// SetCommonCost states the Host.Cost of most hosts of the service in lane. It affects speed, and no result.
+func (b *Block) SetCommonCost(lane, slotCount int, cost vec.Float) {
+	if cost == b.commonCost[lane] {
+		return
+	}
+	b.commonCost[lane] = cost
+	for slot := range slotCount {
+		hosts, index, rowLane := b.locateHost(lane, slot)
+		row, details := &hosts.Rows[index], &hosts.Details[index]
+		host := Host{
+			BackendCapacity: details.backendCapacity[rowLane], LiveCapacity: row.liveCapacity[rowLane],
+			SampledCapacity: details.sampledCapacity[rowLane], Cost: details.cost[rowLane],
+		}
+		row.irregularLanes.Assign(1<<rowLane, !host.isRegular(cost))
+	}
 }
 
 // SetHostSettings replaces the settings that AddService gave the host in a slot.
@@ -196,20 +261,25 @@ func (b *Block) storeSettings(lane int, row *SettingsRow, rowLanes vec.LaneSet, 
 // StartWarmup makes the process in a slot cold.
 func (b *Block) StartWarmup(lane, slot int) {
 	hosts, row, rowLane := b.locateHost(lane, slot)
-	hosts.Rows[row].coldness[rowLane] = 2 // warmRows lowers it to 1.
+	hosts.Details[row].coldness[rowLane] = 2 // warmRows lowers it to 1.
+	hosts.Rows[row].coldLanes |= 1 << rowLane
 	b.WarmingLanes |= 1 << lane
 }
 
 // EndProcess discards the backlog and the warm-up of the process in a slot.
 func (b *Block) EndProcess(lane, slot int) {
 	hosts, row, rowLane := b.locateHost(lane, slot)
-	if b.WarmingLanes.Contains(lane) {
-		hosts.Rows[row].coldness[rowLane] = 0
+	details := &hosts.Details[row]
+	if hosts.Rows[row].coldLanes.Contains(int(rowLane)) {
+		details.coldness[rowLane] = 0
+		hosts.Rows[row].coldLanes &^= 1 << rowLane
 	}
-	if hosts.backlogLanes.Contains(int(rowLane)) {
-		hosts.Rows[row].backlog[rowLane], hosts.Rows[row].nextBacklog[rowLane] = 0, 0
-		hosts.Probes[row].current &^= 1 << rowLane
-		hosts.Probes[row].next &^= 1 << rowLane
+	if hosts.Rows[row].backlogLanes.Contains(int(rowLane)) {
+		details.backlog[rowLane], details.nextBacklog[rowLane] = 0, 0
+		details.overloadedLanes &^= 1 << rowLane
+		details.nextOverloadedLanes &^= 1 << rowLane
+		hosts.Rows[row].backlogLanes &^= 1 << rowLane
+		hosts.Rows[row].nextBacklogLanes &^= 1 << rowLane
 	}
 	b.queueLanes |= 1 << lane
 }
@@ -217,17 +287,17 @@ func (b *Block) EndProcess(lane, slot int) {
 // IsOverloaded reports whether the backlog of the host in a slot made its latest probe time out.
 func (b *Block) IsOverloaded(lane, slot int) bool {
 	hosts, row, rowLane := b.locateHost(lane, slot)
-	return hosts.Probes[row].current.Contains(int(rowLane))
+	return hosts.hasBacklog && hosts.Details[row].overloadedLanes.Contains(int(rowLane))
 }
 
 // The following methods apply a host kernel to all services at once, or to each service of a wide block.
 
 func (b *Block) warmHosts() {
-	if b.wide == nil {
+	if !b.isWide {
 		b.WarmingLanes = kernels.warmRows(&b.Hosts[0], &b.WarmupProgress, b.WarmingLanes)
 		return
 	}
-	progress := &b.wide.inputs.scale
+	progress := &b.workspace.wideInputs.scale
 	for lane := range b.WarmingLanes.All() {
 		progress.Fill(b.WarmupProgress[lane])
 		b.WarmingLanes.Assign(1<<lane, kernels.warmRows(&b.Hosts[lane], progress, vec.AllLanes) != 0)
@@ -236,17 +306,17 @@ func (b *Block) warmHosts() {
 
 func (b *Block) weighHosts(lanes vec.LaneSet) {
 	sums := &b.hostSums
-	if b.wide == nil {
-		kernels.weighRows(&b.Hosts[0], &b.hostInputs, sums, lanes, b.WarmingLanes != 0)
+	if !b.isWide {
+		kernels.weighRows(&b.Hosts[0], &b.hostInputs, sums, lanes)
 		return
 	}
 	for lane := range lanes.All() {
-		partial := &b.wide.sums
-		kernels.broadcastInputs(&b.wide.inputs, &b.hostInputs, lane)
+		partial := &b.workspace.wideSums
+		kernels.broadcastInputs(&b.workspace.wideInputs, &b.hostInputs, lane)
 		if following := lanes &^ (2<<lane - 1); following != 0 {
 			b.Hosts[following.First()].prefetchRows()
 		}
-		kernels.weighRows(&b.Hosts[lane], &b.wide.inputs, partial, vec.AllLanes, b.WarmingLanes.Contains(lane))
+		kernels.weighRows(&b.Hosts[lane], &b.workspace.wideInputs, partial, vec.AllLanes)
 		sums.backendWeight[lane], sums.liveWeight[lane] = partial.backendWeight.Sum(), partial.liveWeight.Sum()
 		sums.extraCalls[lane] = partial.extraCalls.Sum()
 	}
@@ -254,21 +324,28 @@ func (b *Block) weighHosts(lanes vec.LaneSet) {
 
 func (b *Block) loadHosts(lanes vec.LaneSet) {
 	sums := &b.hostSums
-	if b.wide == nil {
-		kernels.loadRows(&b.Hosts[0], &b.hostInputs, sums, lanes, b.WarmingLanes != 0)
+	if !b.isWide {
+		b.workspace.loadRows(&b.Hosts[0], &b.hostInputs, sums, lanes)
 		return
 	}
 	for lane := range lanes.All() {
-		partial := &b.wide.sums
-		kernels.broadcastInputs(&b.wide.inputs, &b.hostInputs, lane)
-		kernels.loadRows(&b.Hosts[lane], &b.wide.inputs, partial, vec.AllLanes, b.WarmingLanes.Contains(lane))
+		partial := &b.workspace.wideSums
+		kernels.broadcastInputs(&b.workspace.wideInputs, &b.hostInputs, lane)
+		b.workspace.loadRows(&b.Hosts[lane], &b.workspace.wideInputs, partial, vec.AllLanes)
 		sums.cpu[lane], sums.sampledCPU[lane] = partial.cpu.Sum(), partial.sampledCPU.Sum()
 		sums.cost[lane], sums.lost[lane], sums.delay[lane] = partial.cost.Sum(), partial.lost.Sum(), partial.delay.Sum()
 	}
 }
 
+func (w *Workspace) loadRows(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet) {
+	if len(w.queuedRows) < len(hosts.Rows) {
+		w.queuedRows = make([]queuedRow, 2*len(hosts.Rows))
+	}
+	kernels.loadRows(w, hosts, inputs, sums, lanes)
+}
+
 func (b *Block) commitBacklogs(lanes vec.LaneSet) {
-	if b.wide == nil && lanes != 0 {
+	if !b.isWide && lanes != 0 {
 		b.queueLanes |= b.commitHosts(0)
 		return
 	}
@@ -281,21 +358,25 @@ func (b *Block) commitBacklogs(lanes vec.LaneSet) {
 // which a backlog changed.
 func (b *Block) commitHosts(index int) vec.LaneSet {
 	hosts := &b.Hosts[index]
-	lanes := hosts.backlogLanes | hosts.nextBacklogLanes
-	if lanes == 0 {
+	if !hosts.hasBacklog {
 		return 0
 	}
-	hosts.backlogLanes = hosts.nextBacklogLanes
-	for row := range int(hosts.rowCounts[1]) {
-		probes := &hosts.Probes[row]
-		for lane := range (probes.current ^ probes.next).All() {
-			host := HostID{int32(lane), int32(row)}
-			if b.wide != nil {
-				host = HostID{int32(index), int32(row*vec.LaneCount + lane)}
-			}
-			b.Crossings = append(b.Crossings, host)
+	changed := kernels.commitRows(hosts)
+	hosts.hasBacklog = false
+	for rowIndex := range int(hosts.rowCounts[1]) {
+		row, details := &hosts.Rows[rowIndex], &hosts.Details[rowIndex]
+		if row.backlogLanes|row.nextBacklogLanes == 0 {
+			continue
 		}
-		probes.current = probes.next
+		for lane := range (details.overloadedLanes ^ details.nextOverloadedLanes).All() {
+			host := HostID{int32(lane), int32(rowIndex)}
+			if b.isWide {
+				host = HostID{int32(index), int32(rowIndex*vec.LaneCount + lane)}
+			}
+			b.workspace.crossings = append(b.workspace.crossings, host)
+		}
+		row.backlogLanes, details.overloadedLanes = row.nextBacklogLanes, details.nextOverloadedLanes
+		hosts.hasBacklog = hosts.hasBacklog || row.backlogLanes != 0
 	}
-	return kernels.commitRows(hosts, lanes)
+	return changed
 }

@@ -18,26 +18,30 @@ func chooseWeight(recorded, mean simd.Vector) simd.Vector {
 // warmRows advances the warm-up by one tick, and returns the lanes that still have a cold host.
 func warmRows(hosts *Hosts, progress *vec.Column, lanes vec.LaneSet) (warming vec.LaneSet) {
 	for lanes != 0 {
-		offset, peak := takeVector(&lanes), simd.Constant(&zero)
+		offset := takeVector(&lanes)
 		rows := listRows(hosts, offset)
 		for index := range rows {
+			row := &rows[index]
+			if row.coldLanes&getVectorLanes(offset) == 0 {
+				continue
+			}
 			step := simd.Load(&hosts.getSettings(index).warmupRate, offset).Mul(simd.Load(progress, offset))
-			coldness := simd.Load(&rows[index].coldness, offset).Sub(step).Min(simd.Constant(&one))
-			coldness = coldness.Masked(coldness.Greater(simd.Constant(&negligible)))
-			simd.Store(&rows[index].coldness, offset, coldness)
-			peak = peak.Max(coldness)
+			coldness := simd.Load(&hosts.Details[index].coldness, offset).Sub(step).Min(simd.Constant(&one))
+			isCold := coldness.Greater(simd.Constant(&negligible))
+			simd.Store(&hosts.Details[index].coldness, offset, coldness.Masked(isCold))
+			row.coldLanes = row.coldLanes&^getVectorLanes(offset) | simd.FindLanes(isCold, offset)
+			warming |= row.coldLanes & getVectorLanes(offset)
 		}
-		warming |= simd.FindLanes(peak.Greater(simd.Constant(&zero)), offset)
 	}
 	simd.EndKernel()
 	return warming
 }
 
 // weighRows sets the sums that do not depend on the load.
-func weighRows(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, hasColdHosts bool) {
+func weighRows(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet) {
 	for lanes != 0 {
 		offset, zero := takeVector(&lanes), simd.Constant(&zero)
-		meanWeight, usesRecorded := simd.Load(&inputs.meanWeight, offset), simd.Load(&inputs.usesRecordedShares, offset)
+		meanWeight, usesRecorded := simd.Load(&inputs.meanWeight, offset), simd.Load(&inputs.UsesRecordedShares, offset)
 		backendWeight, liveWeight, extraCalls := zero, zero, zero
 		rows, weights := listRows(hosts, offset), hosts.Weights
 		for index := range rows {
@@ -46,12 +50,14 @@ func weighRows(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneS
 				weight = chooseWeight(simd.LoadShort(&weights[index], offset).Mul(usesRecorded), meanWeight)
 			}
 			share := weight.Mul(simd.LoadShort(&row.liveCapacity, offset))
-			backendWeight = backendWeight.Add(weight.Mul(simd.LoadShort(&row.backendCapacity, offset)))
 			liveWeight = liveWeight.Add(share)
-			if hasColdHosts {
-				extra := simd.Load(&hosts.getSettings(index).warmupExtraCalls, offset).Mul(simd.Load(&row.coldness, offset))
+			if row.hasExceptions() {
+				details := &hosts.Details[index]
+				extra := simd.Load(&hosts.getSettings(index).warmupExtraCalls, offset).Mul(simd.Load(&details.coldness, offset))
 				extraCalls = extraCalls.Add(share.Mul(extra))
+				share = weight.Mul(simd.LoadShort(&details.backendCapacity, offset))
 			}
+			backendWeight = backendWeight.Add(share)
 		}
 		simd.Store(&sums.backendWeight, offset, backendWeight)
 		simd.Store(&sums.liveWeight, offset, liveWeight)
@@ -60,51 +66,79 @@ func weighRows(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneS
 	simd.EndKernel()
 }
 
-// loadRows gives each host its share of the load, and sets the sums that depend on it.
-func loadRows(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, hasColdHosts bool) {
-	for lanes != 0 {
-		offset, zero, one := takeVector(&lanes), simd.Constant(&zero), simd.Constant(&one)
-		hasBacklog := (hosts.backlogLanes|hosts.nextBacklogLanes)&getVectorLanes(offset) != 0
-		hosts.nextBacklogLanes &^= getVectorLanes(offset)
-		simd.Store(&sums.lost, offset, zero)
-		simd.Store(&sums.delay, offset, zero)
-		costSum, cpuSum, sampledSum := zero, zero, zero
-		rows, weights := listRows(hosts, offset), hosts.Weights
-		for index := range rows {
-			row, settings, weight := &rows[index], hosts.getSettings(index), simd.Load(&inputs.meanWeight, offset)
-			if index < len(weights) {
-				weight = chooseWeight(simd.LoadShort(&weights[index], offset).Mul(simd.Load(&inputs.usesRecordedShares, offset)), weight)
+// loadRows gives each host of lanes its share of the load, and sets the sums that depend on it.
+func loadRows(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet) {
+	for remaining, queueSums := lanes, &workspace.queueSums; remaining != 0; {
+		offset := takeVector(&remaining)
+		simd.Store(&queueSums.lost, offset, simd.Constant(&zero))
+		simd.Store(&queueSums.delay, offset, simd.Constant(&zero))
+		queued := sumUtilizations(workspace.queuedRows, hosts, inputs, sums, lanes&getVectorLanes(offset), offset)
+		for index := range queued {
+			queue := &queued[index]
+			addShortQueue(hosts.getSettings(int(queue.index)), inputs, queueSums, offset, queue)
+			row, isSaturated := &hosts.Rows[queue.index], simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one))
+			if (row.backlogLanes|row.nextBacklogLanes|simd.FindLanes(isSaturated, offset))&lanes&getVectorLanes(offset) != 0 {
+				addBacklog(hosts, inputs, queueSums, offset, queue)
 			}
-			cost := simd.Load(&row.cost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
-			if hasColdHosts {
-				cost = cost.Mul(one.Add(simd.Load(&settings.warmupExtraCPU, offset).Mul(simd.Load(&row.coldness, offset))))
-			}
-			capacity, workerFactor := simd.LoadShort(&row.liveCapacity, offset), simd.Load(&settings.workerFactor, offset)
-			share := weight.Mul(capacity)
-			utilization := weight.Mul(simd.Load(&inputs.scale, offset)).Mul(cost.Mul(workerFactor)).Masked(capacity.Greater(zero))
-			busyShare := utilization.Min(one)
-			if isQueued := utilization.Greater(simd.Load(&settings.threshold, offset)); hasBacklog || simd.HoldsAnywhere(isQueued) {
-				utilization = utilization.Min(simd.Constant(&upperBound))
-				slowdown := cost.Mul(workerFactor).Max(simd.Constant(&negligible))
-				addShortQueue(settings, inputs, sums, offset, utilization, slowdown, share.Masked(isQueued))
-				if hasBacklog || simd.HoldsAnywhere(utilization.Greater(one)) {
-					busyShare = addBacklog(hosts, index, inputs, sums, offset, utilization, slowdown, share)
-				}
-			}
-			costSum, cpuSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyShare.Mul(capacity))
-			sampledSum = sampledSum.Add(busyShare.Mul(simd.LoadShort(&row.sampledCapacity, offset)))
 		}
-		simd.Store(&sums.cost, offset, costSum)
-		simd.Store(&sums.cpu, offset, cpuSum)
-		simd.Store(&sums.sampledCPU, offset, sampledSum)
+		isLoaded := simd.SelectLanes(lanes, offset)
+		simd.Store(&sums.lost, offset, simd.Load(&queueSums.lost, offset).Merge(simd.Load(&sums.lost, offset), isLoaded))
+		simd.Store(&sums.delay, offset, simd.Load(&queueSums.delay, offset).Merge(simd.Load(&sums.delay, offset), isLoaded))
 	}
 	simd.EndKernel()
 }
 
+// sumUtilizations sets the sums of cost and CPU, and returns in buffer the rows in which one of lanes has a queue. The
+// loop makes no call, which would move its sums from the registers to the stack.
+func sumUtilizations(buffer []queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, offset int) []queuedRow {
+	zero, one, scale := simd.Constant(&zero), simd.Constant(&one), simd.Load(&inputs.scale, offset)
+	commonCost := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+	commonSlowdown := commonCost.Mul(simd.Load(&hosts.settings.workerFactor, offset))
+	costSum, cpuSum, sampledSum, queuedCount := zero, zero, zero, 0
+	rows, weights := listRows(hosts, offset), hosts.Weights
+	for index := range rows {
+		row, settings, weight := &rows[index], hosts.settings, simd.Load(&inputs.meanWeight, offset)
+		if index < len(weights) {
+			weight = chooseWeight(simd.LoadShort(&weights[index], offset).Mul(simd.Load(&inputs.UsesRecordedShares, offset)), weight)
+		}
+		capacity, queue, queuedLanes := simd.LoadShort(&row.liveCapacity, offset), &buffer[queuedCount], vec.LaneSet(0)
+		cost, slowdown, sampledCapacity, backlogShare := commonCost, commonSlowdown, capacity, zero
+		if row.hasExceptions() || len(hosts.MixedSettings) > 0 {
+			details := &hosts.Details[index]
+			settings, queuedLanes = hosts.getSettings(index), row.backlogLanes|row.nextBacklogLanes
+			cost = simd.Load(&details.cost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+			cost = cost.Mul(one.Add(simd.Load(&settings.warmupExtraCPU, offset).Mul(simd.Load(&details.coldness, offset))))
+			slowdown, sampledCapacity = cost.Mul(simd.Load(&settings.workerFactor, offset)), simd.LoadShort(&details.sampledCapacity, offset)
+			if row.backlogLanes != 0 {
+				backlog := simd.Load(&details.backlog, offset).Mul(slowdown.Max(simd.Constant(&negligible)))
+				backlogShare = backlog.Div(simd.Constant(&tickSeconds))
+			}
+		}
+		share, utilization := weight.Mul(capacity), weight.Mul(scale).Mul(slowdown).Masked(capacity.Greater(zero))
+		busyShare := utilization.Add(backlogShare).Min(one)
+		costSum, cpuSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyShare.Mul(capacity))
+		sampledSum = sampledSum.Add(busyShare.Mul(sampledCapacity))
+
+		// Whether a row has a queue is too hard to predict for a branch.
+		simd.Store(&queue.utilization, offset, utilization)
+		simd.Store(&queue.slowdown, offset, slowdown)
+		simd.Store(&queue.share, offset, share)
+		queue.index = int64(index)
+		queuedLanes |= simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
+		queuedCount += (int(queuedLanes&lanes) + int(vec.AllLanes)) >> vec.LaneCount
+	}
+	simd.Store(&sums.cost, offset, costSum)
+	simd.Store(&sums.cpu, offset, cpuSum)
+	simd.Store(&sums.sampledCPU, offset, sampledSum)
+	return buffer[:queuedCount]
+}
+
 // addShortQueue adds the delay and the loss that random arrivals cause in a G/G/c queue with utilization u.
-// slowdown is the host's time per request relative to the recording, and share its weight in the sums.
-func addShortQueue(settings *SettingsRow, inputs *hostInputs, sums *hostSums, offset int, u, slowdown, share simd.Vector) {
+func addShortQueue(settings *SettingsRow, inputs *hostInputs, sums *hostSums, offset int, queue *queuedRow) {
 	one, variation := simd.Constant(&one), simd.Load(&inputs.variation, offset)
+	u := simd.Load(&queue.utilization, offset).Min(simd.Constant(&upperBound))
+	slowdown := simd.Load(&queue.slowdown, offset).Max(simd.Constant(&negligible))
+	share := simd.Load(&queue.share, offset).Masked(u.Greater(simd.Load(&settings.threshold, offset)))
 	// distance approximates |ln u|, so that u^n is about exp(-n*distance) below saturation.
 	idleShare := one.Sub(u)
 	distance := idleShare.Max(u.Sub(one)).Mul(simd.Constant(&two)).Div(one.Add(u))
@@ -125,10 +159,11 @@ func addShortQueue(settings *SettingsRow, inputs *hostInputs, sums *hostSums, of
 	simd.Store(&sums.lost, offset, simd.Load(&sums.lost, offset).Add(loss.Masked(loss.Greater(simd.Constant(&negligible))).Mul(share)))
 }
 
-// addBacklog lets the excess load of a row's hosts accumulate, and rejects what exceeds their queues. It returns the
-// share of the tick in which each host is busy.
-func addBacklog(hosts *Hosts, index int, inputs *hostInputs, sums *hostSums, offset int, u, slowdown, share simd.Vector) simd.Vector {
-	row, settings := &hosts.Rows[index], hosts.getSettings(index)
+// addBacklog lets the excess load of a row's hosts accumulate, and rejects what exceeds their queues.
+func addBacklog(hosts *Hosts, inputs *hostInputs, sums *hostSums, offset int, queue *queuedRow) {
+	row, settings, share := &hosts.Details[queue.index], hosts.getSettings(int(queue.index)), simd.Load(&queue.share, offset)
+	u := simd.Load(&queue.utilization, offset).Min(simd.Constant(&upperBound))
+	slowdown := simd.Load(&queue.slowdown, offset).Max(simd.Constant(&negligible))
 	zero, one, tick := simd.Constant(&zero), simd.Constant(&one), simd.Constant(&tickSeconds)
 	interval := simd.Load(&inputs.departureInterval, offset).Mul(slowdown)
 	limit := simd.Load(&settings.backlogLimit, offset).Mul(interval)
@@ -146,18 +181,18 @@ func addBacklog(hosts *Hosts, index int, inputs *hostInputs, sums *hostSums, off
 	probeDelay := initial.Add(growth.Mul(probeTime)).Min(limit)
 	probeDelay = probeDelay.Add(simd.Load(&settings.shortLimit, offset).Mul(interval)).Masked(probeDelay.Greater(zero))
 	overloaded := simd.FindLanes(probeDelay.Greater(simd.Load(&settings.probeTimeout, offset)), offset)
-	hosts.Probes[index].next = hosts.Probes[index].next&^getVectorLanes(offset) | overloaded
-	hosts.nextBacklogLanes |= overloaded | simd.FindLanes(final.Greater(zero), offset)
-	return u.Add(initial.Div(tick)).Min(one)
+	row.nextOverloadedLanes = row.nextOverloadedLanes&^getVectorLanes(offset) | overloaded
+	nextLanes := &hosts.Rows[queue.index].nextBacklogLanes
+	*nextLanes = *nextLanes&^getVectorLanes(offset) | overloaded | simd.FindLanes(final.Greater(zero), offset)
+	hosts.hasBacklog = true
 }
 
 // commitRows makes the next backlogs current, and returns the lanes in which one changed.
-func commitRows(hosts *Hosts, lanes vec.LaneSet) (changed vec.LaneSet) {
-	for lanes != 0 {
-		offset := takeVector(&lanes)
-		rows := listRows(hosts, offset)
-		for index := range rows {
-			changed |= replaceLanes(&rows[index].backlog, offset, simd.Load(&rows[index].nextBacklog, offset))
+func commitRows(hosts *Hosts) (changed vec.LaneSet) {
+	for index := range hosts.Rows[:hosts.rowCounts[1]] {
+		for lanes := hosts.Rows[index].backlogLanes | hosts.Rows[index].nextBacklogLanes; lanes != 0; {
+			offset, details := takeVector(&lanes), &hosts.Details[index]
+			changed |= replaceLanes(&details.backlog, offset, simd.Load(&details.nextBacklog, offset))
 		}
 	}
 	simd.EndKernel()
@@ -168,8 +203,9 @@ func commitRows(hosts *Hosts, lanes vec.LaneSet) (changed vec.LaneSet) {
 func broadcastInputs(target, source *hostInputs, lane int) {
 	for offset := 0; offset < vec.LaneCount; offset += simd.Width {
 		simd.Store(&target.meanWeight, offset, simd.Broadcast(&source.meanWeight[lane]))
-		simd.Store(&target.usesRecordedShares, offset, simd.Broadcast(&source.usesRecordedShares[lane]))
+		simd.Store(&target.UsesRecordedShares, offset, simd.Broadcast(&source.UsesRecordedShares[lane]))
 		simd.Store(&target.scale, offset, simd.Broadcast(&source.scale[lane]))
+		simd.Store(&target.commonCost, offset, simd.Broadcast(&source.commonCost[lane]))
 		simd.Store(&target.reloadFactor, offset, simd.Broadcast(&source.reloadFactor[lane]))
 		simd.Store(&target.variation, offset, simd.Broadcast(&source.variation[lane]))
 		simd.Store(&target.departureInterval, offset, simd.Broadcast(&source.departureInterval[lane]))

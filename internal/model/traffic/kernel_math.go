@@ -8,7 +8,8 @@ import (
 func newKernelSet() kernelSet {
 	return kernelSet{
 		warmRows, weighRows, loadRows, commitRows, broadcastInputs,
-		prepareWeights, scaleLoad, deriveHealth, deriveOutputs, accumulateMetrics, evaluateCalls,
+		deriveVariation, readMeanWeights, scaleLoad, deriveHealth, deriveOutputs,
+		accumulateMetrics, deriveMetrics, evaluateCalls,
 	}
 }
 

@@ -5,12 +5,10 @@ import (
 	simd "github.com/kobaltline/twin/internal/model/vec/scalar"
 )
 
-// prepareWeights sets the host inputs that do not depend on the load.
-func prepareWeights(b *Block, sample *Sample, lanes vec.LaneSet) {
+// deriveVariation sets hostInputs.variation.
+func deriveVariation(b *Block, lanes vec.LaneSet) {
 	for lanes != 0 {
 		offset, one := takeVector(&lanes), simd.Constant(&one)
-		simd.Store(&b.hostInputs.meanWeight, offset, simd.LoadShort(&sample.MeanWeight, offset))
-		simd.Store(&b.hostInputs.usesRecordedShares, offset, simd.Load(&b.UsesRecordedShares, offset))
 		// Round robin over n hosts divides the variance of Poisson arrivals by n.
 		arrivalVariation := one.Div(simd.Load(&b.LiveCount, offset).Max(one))
 		variation := arrivalVariation.Add(simd.Load(&b.serviceVariation, offset)).Mul(simd.Constant(&half))
@@ -19,16 +17,23 @@ func prepareWeights(b *Block, sample *Sample, lanes vec.LaneSet) {
 	simd.EndKernel()
 }
 
+// readMeanWeights sets hostInputs.meanWeight.
+func readMeanWeights(b *Block, sample *Sample) {
+	for offset := 0; offset < vec.LaneCount; offset += simd.Width {
+		simd.Store(&b.hostInputs.meanWeight, offset, simd.LoadShort(&sample.MeanWeight, offset))
+	}
+	simd.EndKernel()
+}
+
 // scaleLoad spreads the demand over the weight of the backends, and returns the lanes whose hosts have another load.
 func scaleLoad(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet) {
-	for lanes != 0 {
+	for disturbances := b.getDisturbances(); lanes != 0; {
 		offset, upperBound := takeVector(&lanes), simd.Constant(&upperBound)
-		load := simd.Load(&b.FirstLoad, offset).Add(simd.Load(&b.RetryLoad, offset)).Min(upperBound)
-		demand := load.Mul(simd.Load(&sample.Demand, offset)).Add(simd.Load(&b.BootDemand, offset))
+		load := simd.Load(&b.FirstLoad, offset).Add(simd.Load(&disturbances.RetryLoad, offset)).Min(upperBound)
+		demand := load.Mul(simd.Load(&sample.Demand, offset)).Add(simd.Load(&disturbances.BootDemand, offset))
 		scale := demand.Div(simd.Load(&b.hostSums.backendWeight, offset).Max(simd.Constant(&one))).Min(upperBound)
 		simd.Store(&b.Load, offset, load)
 		changed |= replaceLanes(&b.hostInputs.scale, offset, scale.Div(simd.Constant(&saturatedWeight)))
-		changed |= replaceLanes(&b.hostInputs.reloadFactor, offset, simd.Load(&b.ReloadFactor, offset))
 	}
 	simd.EndKernel()
 	return changed
@@ -44,7 +49,7 @@ func truncateToGrid(value, step simd.Vector) simd.Vector {
 // deriveHealth sets errors and latency from the hosts' sums, and returns the lanes whose published values changed.
 // While the recording has an outage, the recordings of callers and callees already show its effects.
 func deriveHealth(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet) {
-	for sums := &b.hostSums; lanes != 0; {
+	for sums, disturbances := &b.hostSums, b.getDisturbances(); lanes != 0; {
 		offset, zero, one := takeVector(&lanes), simd.Constant(&zero), simd.Constant(&one)
 		backendWeight, liveWeight := simd.Load(&sums.backendWeight, offset), simd.Load(&sums.liveWeight, offset)
 		isLive, isServing := liveWeight.Greater(zero), simd.LoadShort(&sample.IsServing, offset).Greater(zero)
@@ -53,29 +58,40 @@ func deriveHealth(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.Lane
 		liveWeight = liveWeight.Max(one)
 		recordedLoss := simd.LoadShort(&sample.loss, offset).Mul(simd.Constant(&inverseLossUnit))
 		loss := simd.Load(&sums.lost, offset).Div(liveWeight).Sub(recordedLoss).Max(zero).Div(one.Sub(recordedLoss)).Min(one)
-		localErrors := combineProbabilities(combineProbabilities(deadShare, loss), simd.Load(&b.InjectedErrors, offset))
-		errorRate := combineProbabilities(localErrors, simd.Load(&b.InheritedErrors, offset)).Masked(isServing)
+		localErrors := combineProbabilities(combineProbabilities(deadShare, loss), simd.Load(&disturbances.InjectedErrors, offset))
+		errorRate := combineProbabilities(localErrors, simd.Load(&disturbances.InheritedErrors, offset)).Masked(isServing)
 
 		queueing := simd.Load(&sums.delay, offset).Div(liveWeight).Sub(simd.Load(&sample.delay, offset))
 		processing := simd.Load(&sums.cost, offset).Div(liveWeight).Sub(one).Mul(simd.Load(&b.serviceTime, offset))
-		waiting := simd.Load(&b.InjectedLatency, offset).Add(simd.Load(&b.InheritedWait, offset))
+		waiting := simd.Load(&disturbances.InjectedLatency, offset).Add(simd.Load(&disturbances.InheritedWait, offset))
 		latency := queueing.Add(processing).Max(zero).Add(waiting).Min(simd.Constant(&upperBound)).Masked(isLive).Masked(isServing)
 
 		simd.Store(&b.Loss, offset, loss)
 		simd.Store(&b.LocalErrors, offset, localErrors)
 		simd.Store(&b.ErrorRate, offset, errorRate)
 		simd.Store(&b.Latency, offset, latency)
-		changed |= replaceLanes(&b.PublishedErrors, offset, truncateToGrid(errorRate, simd.Constant(&errorStep)))
-		published := truncateToGrid(latency, simd.Load(&b.latencyStep, offset))
-		changed |= replaceLanes(&b.PublishedLatency, offset, published)
-
-		// Two classes of requests, one of them undelayed, reproduce both the mean and the latency of the slowest ones.
-		unit, slowest := simd.Constant(&undelayedUnit), latency.Add(simd.Load(&b.WaitExcess, offset))
-		delayed := simd.Floor(latency.Mul(unit).Div(slowest.Max(simd.Constant(&negligible))).Add(simd.Constant(&half))).Max(one)
-		changed |= replaceLanes(&b.publishedUndelayed, offset, unit.Sub(delayed).Masked(published.Greater(zero)))
+		noticeable := simd.FindLanes(errorRate.Greater(simd.Constant(&errorStep)), offset) |
+			simd.FindLanes(latency.Greater(simd.Load(&b.latencyStep, offset)), offset)
+		if (noticeable|b.unhealthyLanes&getVectorLanes(offset))&b.activeLanes != 0 {
+			changed |= quantizeHealth(b, offset)
+		}
 	}
 	simd.EndKernel()
 	return changed
+}
+
+// quantizeHealth sets the published errors and latency of one vector, and returns the lanes in which they changed.
+func quantizeHealth(b *Block, offset int) (changed vec.LaneSet) {
+	zero, one, latency := simd.Constant(&zero), simd.Constant(&one), simd.Load(&b.Latency, offset)
+	publishedErrors := truncateToGrid(simd.Load(&b.ErrorRate, offset), simd.Constant(&errorStep))
+	published := truncateToGrid(latency, simd.Load(&b.latencyStep, offset))
+	changed = replaceLanes(&b.PublishedErrors, offset, publishedErrors) | replaceLanes(&b.PublishedLatency, offset, published)
+	b.unhealthyLanes = b.unhealthyLanes&^getVectorLanes(offset) | simd.FindLanes(published.Max(publishedErrors).Greater(zero), offset)
+
+	// Two classes of requests, one of them undelayed, reproduce both the mean and the latency of the slowest ones.
+	unit, slowest := simd.Constant(&undelayedUnit), latency.Add(simd.Load(&b.getDisturbances().WaitExcess, offset))
+	delayed := simd.Floor(latency.Mul(unit).Div(slowest.Max(simd.Constant(&negligible))).Add(simd.Constant(&half))).Max(one)
+	return changed | replaceLanes(&b.publishedUndelayed, offset, unit.Sub(delayed).Masked(published.Greater(zero)))
 }
 
 // roundLoad returns load in units of 1/LoadUnit. Its deviation from 1 is rounded to five significant bits.
@@ -90,60 +106,42 @@ func roundLoad(load simd.Vector) simd.Vector {
 
 // deriveOutputs sets the outgoing load and the utilizations, and returns the lanes whose outgoing load changed.
 func deriveOutputs(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet) {
-	for sums := &b.hostSums; lanes != 0; {
+	for sums, disturbances := &b.hostSums, b.getDisturbances(); lanes != 0; {
 		offset, zero, one := takeVector(&lanes), simd.Constant(&zero), simd.Constant(&one)
 		liveWeight := simd.Load(&sums.liveWeight, offset)
-		callsPerRequest := simd.Load(&b.CallFactor, offset).Mul(one.Add(simd.Load(&sums.extraCalls, offset).Div(liveWeight.Max(one))))
+		callsPerRequest := simd.Load(&disturbances.CallFactor, offset).Mul(one.Add(simd.Load(&sums.extraCalls, offset).Div(liveWeight.Max(one))))
 		outgoing := simd.Load(&b.Load, offset).Mul(one.Sub(simd.Load(&b.LocalErrors, offset)).Max(zero)).Mul(callsPerRequest)
 		outgoing = outgoing.Min(simd.Constant(&upperBound)).Merge(one, simd.LoadShort(&sample.IsServing, offset).Greater(zero))
-		changed |= replaceLanes(&b.OutgoingLoad, offset, roundLoad(outgoing))
-
-		readyCapacity, sampledCapacity := simd.Load(&b.ReadyCapacity, offset).Max(one), simd.Load(&b.SampledCapacity, offset)
-		cpu := simd.Load(&sums.cpu, offset).Div(readyCapacity)
-		sampledCPU := simd.Load(&sums.sampledCPU, offset).Div(sampledCapacity.Max(one)).Merge(cpu, sampledCapacity.Greater(zero))
-		blocking := simd.Load(&b.InheritedWait, offset).Sub(simd.Constant(&toleratedWait)).Max(zero).Mul(simd.Load(&b.blocksOnCalls, offset))
-		cpu, sampledCPU = cpu.Div(one.Add(blocking)), sampledCPU.Div(one.Add(blocking))
-		requests := simd.Load(&b.hostInputs.scale, offset).Mul(liveWeight).Div(readyCapacity)
-		// By Little's law, the requests in progress grow with their rate and with their latency.
-		concurrency := requests.Mul(one.Add(simd.Load(&b.Latency, offset).Div(simd.Load(&b.latencyP50, offset))))
-		metric := sampledCPU.Mul(simd.Load(&b.CPUWeight, offset)).Add(requests.Mul(simd.Load(&b.RequestsWeight, offset)))
-		metric = metric.Add(concurrency.Mul(simd.Load(&b.ConcurrencyWeight, offset))).Add(simd.Load(&b.MetricOffset, offset))
-		simd.Store(&b.Requests, offset, requests)
-		simd.Store(&b.CPU, offset, cpu)
-		simd.Store(&b.OfferedCPU, offset, simd.Load(&b.hostInputs.scale, offset).Mul(simd.Load(&sums.cost, offset)).Div(readyCapacity))
-		simd.Store(&b.Metric, offset, metric.Min(simd.Constant(&maxMetric)))
+		isDeviating := outgoing.Sub(one).Max(one.Sub(outgoing)).Mul(simd.Constant(&loadUnit)).Greater(simd.Constant(&loadDeadband))
+		if deviating := simd.FindLanes(isDeviating, offset) & b.activeLanes; deviating|b.deviatingLanes&getVectorLanes(offset) != 0 {
+			changed |= replaceLanes(&b.OutgoingLoad, offset, roundLoad(outgoing))
+			b.deviatingLanes = b.deviatingLanes&^getVectorLanes(offset) | deviating
+		}
+		deriveUtilizations(b, offset)
 	}
 	simd.EndKernel()
 	return changed
 }
 
-// accumulateMetrics advances the window and the sums by tick now, and returns the lanes whose wake condition holds.
-func accumulateMetrics(b *Block, sample *Sample, now int) (due vec.LaneSet) {
-	tick, newest := vec.Float(now), now%WindowTicks
-	for lanes, sums := b.activeLanes, &b.Sums; lanes != 0; {
-		offset, windowSum := takeVector(&lanes), simd.Constant(&zero)
-		for index := range b.window {
-			if now == 0 || index == newest {
-				simd.Store(&b.window[index], offset, simd.Load(&b.Metric, offset))
-			}
-			windowSum = windowSum.Add(simd.Load(&b.window[index], offset))
-		}
-		signal := simd.Floor(windowSum.Mul(simd.Constant(&signalUnit)).Add(simd.Constant(&half)))
-		simd.Store(&b.Signal, offset, signal)
-		excess := simd.Load(&b.WakeBelow, offset).Sub(signal).Max(signal.Sub(simd.Load(&b.WakeAbove, offset)))
-		excess = excess.Max(simd.Broadcast(&tick).Sub(simd.Load(&b.WakeAfter, offset)))
-		due |= simd.FindLanes(excess.Greater(simd.Constant(&zero)), offset)
-
-		demand := simd.Load(&sample.Demand, offset)
-		failedShare := combineProbabilities(simd.Load(&b.ErrorRate, offset), simd.Load(&b.lateShare, offset))
-		simd.Store(&b.FailedShare, offset, failedShare)
-		failed := demand.Mul(failedShare)
-		offered := demand.Mul(simd.Load(&b.FirstLoad, offset))
-		simd.Store(&sums.Demand, offset, simd.Load(&sums.Demand, offset).Add(demand))
-		simd.Store(&sums.FailedDemand, offset, simd.Load(&sums.FailedDemand, offset).Add(failed))
-		simd.Store(&sums.OfferedDemand, offset, simd.Load(&sums.OfferedDemand, offset).Add(offered))
-		simd.Store(&sums.CPU, offset, simd.Load(&sums.CPU, offset).Add(simd.Load(&b.CPU, offset)))
+// deriveUtilizations sets the utilizations and the autoscaler's metric of one vector.
+func deriveUtilizations(b *Block, offset int) {
+	sums, zero, one, scale := &b.hostSums, simd.Constant(&zero), simd.Constant(&one), simd.Load(&b.hostInputs.scale, offset)
+	readyCapacity, sampledCapacity := simd.Load(&b.ReadyCapacity, offset).Max(one), simd.Load(&b.SampledCapacity, offset)
+	cpu := simd.Load(&sums.cpu, offset).Div(readyCapacity)
+	metric := simd.Load(&sums.sampledCPU, offset).Div(sampledCapacity.Max(one)).Merge(cpu, sampledCapacity.Greater(zero))
+	if b.isDisturbed {
+		blocking := simd.Load(&b.InheritedWait, offset).Sub(simd.Constant(&toleratedWait)).Max(zero).Mul(simd.Load(&b.blocksOnCalls, offset))
+		cpu, metric = cpu.Div(one.Add(blocking)), metric.Div(one.Add(blocking))
 	}
-	simd.EndKernel()
-	return due
+	requests := scale.Mul(simd.Load(&sums.liveWeight, offset)).Div(readyCapacity)
+	if b.otherMetricLanes != 0 {
+		// By Little's law, the requests in progress grow with their rate and with their latency.
+		concurrency := requests.Mul(one.Add(simd.Load(&b.Latency, offset).Div(simd.Load(&b.latencyP50, offset))))
+		metric = metric.Mul(simd.Load(&b.cpuWeight, offset)).Add(requests.Mul(simd.Load(&b.requestsWeight, offset)))
+		metric = metric.Add(concurrency.Mul(simd.Load(&b.concurrencyWeight, offset))).Add(simd.Load(&b.metricOffset, offset))
+	}
+	simd.Store(&b.Requests, offset, requests)
+	simd.Store(&b.CPU, offset, cpu)
+	simd.Store(&b.OfferedCPU, offset, scale.Mul(simd.Load(&sums.cost, offset)).Div(readyCapacity))
+	simd.Store(&b.Metric, offset, metric.Min(simd.Constant(&maxMetric)))
 }

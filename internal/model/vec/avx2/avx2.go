@@ -50,6 +50,14 @@ func FindLanes(condition archsimd.Mask32x8, offset int) vec.LaneSet {
 	return vec.LaneSet(condition.ToBits()) << (offset & Width)
 }
 
+var laneBits = [Width]uint32{1, 2, 4, 8, 16, 32, 64, 128}
+
+// SelectLanes is scalar.SelectLanes.
+func SelectLanes(lanes vec.LaneSet, offset int) archsimd.Mask32x8 {
+	bits := archsimd.LoadUint32x8(&laneBits)
+	return archsimd.BroadcastUint32x8(uint32(lanes) >> (offset & Width)).And(bits).Equal(bits)
+}
+
 // HoldsAnywhere is scalar.HoldsAnywhere.
 func HoldsAnywhere(condition archsimd.Mask32x8) bool { return condition.ToBits() != 0 }
 

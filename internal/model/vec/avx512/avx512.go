@@ -49,6 +49,11 @@ func FindLanes(condition archsimd.Mask32x16, _ int) vec.LaneSet {
 	return vec.LaneSet(condition.ToBits())
 }
 
+// SelectLanes is scalar.SelectLanes.
+func SelectLanes(lanes vec.LaneSet, _ int) archsimd.Mask32x16 {
+	return archsimd.Mask32x16FromBits(uint16(lanes))
+}
+
 // HoldsAnywhere is scalar.HoldsAnywhere.
 func HoldsAnywhere(condition archsimd.Mask32x16) bool { return condition.ToBits() != 0 }
 

@@ -38,6 +38,11 @@ func FindLanes(condition vec.Condition, offset int) vec.LaneSet {
 	return 0
 }
 
+// SelectLanes is the inverse of FindLanes.
+func SelectLanes(lanes vec.LaneSet, offset int) vec.Condition {
+	return vec.Condition(lanes.Contains(offset))
+}
+
 // HoldsAnywhere reports whether condition holds in some lane.
 func HoldsAnywhere(condition vec.Condition) bool { return bool(condition) }
 

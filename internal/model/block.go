@@ -1,0 +1,201 @@
+package model
+
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/kobaltline/twin/internal/model/traffic"
+	"github.com/kobaltline/twin/internal/model/vec"
+)
+
+// blocksPerGroup is the count of blocks that pass through the phases of a tick together. Their columns fit the
+// processor's second-level cache, and they have enough active services to overlap the cache misses of those.
+const blocksPerGroup = 64
+
+// block executes the owned services of one blockLayout. It holds by value only what every sample needs.
+type block struct {
+	traffic.Block
+	*blockEvents
+	*blockLaneData
+	shard     *shard
+	telemetry sampleSource
+	// sample is the latest result of telemetry.
+	sample        *traffic.Sample
+	firstPosition int
+	ownedLanes    vec.LaneSet
+	// These lanes have a config with drop_expired, with a deep probe, or with a reload that the trace shows.
+	expiringLanes, deepProbeLanes, tracedReloadLanes vec.LaneSet
+	// mixedLanes have configs that differ in their traffic.Settings.
+	mixedLanes vec.LaneSet
+	// changes is the result of this tick's traffic.
+	changes traffic.Changes
+}
+
+// alignedBlock keeps each column within one cache line, in an array that is large enough to start on a page.
+type alignedBlock struct {
+	block
+	_ [vec.CacheLineSize - unsafe.Sizeof(block{})%vec.CacheLineSize]byte
+}
+
+// blockEvents decides whether a tick executes a block.
+type blockEvents struct {
+	pendingWork
+	// nextTimers holds when each lane needs fireTimers. earliestTimer is not later than any of them.
+	earliestTimer tick
+	nextTimers    [vec.LaneCount]tick
+	_             [6]byte // fills a cache line
+}
+
+// pendingWork selects the lanes that need scalar work. A block without any executes only for a timer or a new sample.
+type pendingWork struct {
+	// calleeLanes need inheritEffects, totalsLanes finishTotals, probeLanes probeHosts and touchedLanes startDecisions.
+	calleeLanes, totalsLanes, probeLanes, touchedLanes vec.LaneSet
+	// routeLanes must publish the load of each route, and watchedLanes are touched in every tick.
+	routeLanes, watchedLanes vec.LaneSet
+	// overloadedLanes have an overloadReason.
+	overloadedLanes vec.LaneSet
+	// reloadLanes reload in this tick, and bootLanes have booting callers.
+	reloadLanes, bootLanes, previousReloadLanes, previousBootLanes vec.LaneSet
+	// isChanging is false if the latest tick left the traffic steady, and no service executed after it.
+	hasNewLoads, isChanging bool
+}
+
+// blockLaneData is the part of a block that only events need.
+type blockLaneData struct {
+	blockState
+	services [vec.LaneCount]service
+}
+
+// blockState holds the inputs from which a block derives those of its traffic.
+type blockState struct {
+	// externalLoads is the load if every caller follows its recording.
+	externalLoads vec.Column
+	// reloadFactors holds the mean of the live hosts' hostConfig.reloadFactor.
+	reloadFactors vec.Column
+	bootDemands   [vec.LaneCount]int64
+	// hostTicks is the sum of machineCounts over the current span, provided that they do not change again.
+	machineCounts, hostTicks [vec.LaneCount]int32
+}
+
+// executeBlocks executes this tick for the blocks that have work.
+func (s *shard) executeBlocks() {
+	active := s.activeBlocks[:0]
+	for index := range s.events {
+		events := &s.events[index]
+		if s.clock.BeginsSample() || events.earliestTimer <= s.now || events.pendingWork != (pendingWork{}) {
+			active = append(active, s.blocks[index])
+		}
+	}
+	s.activeBlocks = active
+	if s.sampleIndex%2 != 0 {
+		slices.Reverse(active) // A sample starts with the blocks that the previous one left in the processor's cache.
+	}
+	for group := range slices.Chunk(active, blocksPerGroup) {
+		s.advanceHosts(group)
+		s.serveTraffic(group)
+	}
+}
+
+// advanceHosts executes what precedes a tick's traffic.
+func (s *shard) advanceHosts(blocks []*block) {
+	for _, b := range blocks {
+		if b.earliestTimer <= s.now || b.totalsLanes != 0 {
+			b.queueServices(b.findDueTimers() | b.totalsLanes)
+		}
+		b.prefetchEdges()
+	}
+	for _, b := range blocks {
+		if b.calleeLanes != 0 {
+			b.inheritEffects()
+		}
+	}
+	s.executeServices((*service).advanceTimers)
+}
+
+// findDueTimers returns the lanes that need fireTimers, and sets earliestTimer for the others.
+func (b *block) findDueTimers() (due vec.LaneSet) {
+	earliest, now := neverTick, b.shard.now
+	for lane := range b.ownedLanes.All() {
+		if b.nextTimers[lane] <= now {
+			due |= 1 << lane
+		} else {
+			earliest = min(earliest, b.nextTimers[lane])
+		}
+	}
+	b.earliestTimer = earliest
+	return due
+}
+
+func (s *service) advanceTimers() {
+	b := s.block
+	if b.nextTimers[s.lane] <= s.shard.now {
+		s.fireTimers()
+	}
+	if b.totalsLanes&s.bit != 0 {
+		s.finishTotals()
+		b.totalsLanes &^= s.bit
+	}
+}
+
+// serveTraffic computes the tick's requests, and lets the services react to them.
+func (s *shard) serveTraffic(blocks []*block) {
+	blocks[0].prefetchTraffic()
+	for index, b := range blocks {
+		if index+1 < len(blocks) {
+			blocks[index+1].prefetchTraffic()
+		}
+		b.applyTransients()
+		if b.hasNewLoads {
+			b.updateLoads()
+		}
+		for lane := range b.ListBurstyLanes().All() {
+			b.services[lane].addBursts()
+		}
+		var crossings []traffic.HostID
+		b.changes, crossings = b.Serve(&s.clock, b.sample)
+		for _, host := range crossings {
+			b.services[host.Lane].probeHost(int(host.Slot))
+		}
+		b.changes.Load |= b.routeLanes
+		b.touchedLanes |= b.changes.Due | b.watchedLanes
+		lanes := b.probeLanes | b.changes.Load | b.changes.Health | b.overloadedLanes | b.touchedLanes
+		b.routeLanes, b.isChanging = 0, lanes != 0 || !b.changes.IsSteady
+		b.queueServices(lanes)
+	}
+	s.executeServices((*service).reactToTraffic)
+}
+
+// applyTransients sets the inputs that last for one tick.
+func (b *block) applyTransients() {
+	for lane := range (b.previousBootLanes | b.bootLanes).All() {
+		b.BootDemand[lane], b.bootDemands[lane] = vec.Float(b.bootDemands[lane]), 0
+		b.MarkChanged(1 << lane)
+	}
+	for lane := range b.previousReloadLanes.All() {
+		b.SetReloadFactor(lane, 1)
+	}
+	for lane := range b.reloadLanes.All() {
+		b.SetReloadFactor(lane, b.reloadFactors[lane])
+	}
+	b.previousReloadLanes, b.previousBootLanes, b.reloadLanes, b.bootLanes = b.reloadLanes, b.bootLanes, 0, 0
+}
+
+// reactToTraffic probes the hosts, publishes the values that changed, and calls the controllers.
+func (s *service) reactToTraffic() {
+	b := s.block
+	if b.probeLanes&s.bit != 0 {
+		s.probeHosts()
+	}
+	if b.changes.Load&s.bit != 0 {
+		s.publishLoad()
+	}
+	if b.changes.Health&s.bit != 0 {
+		s.publishHealth()
+	}
+	if (b.changes.Health|b.overloadedLanes)&s.bit != 0 {
+		s.recordOverload()
+	}
+	if b.touchedLanes&s.bit != 0 {
+		s.startDecisions()
+	}
+}
