@@ -3,7 +3,6 @@ module github.com/kobaltline/twin/adapters
 go 1.26.0
 
 require (
-	github.com/hashicorp/golang-lru/v2 v2.0.7
 	github.com/kobaltline/twin v0.0.0
 	k8s.io/api v0.37.2
 	k8s.io/apimachinery v0.37.2

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/labels"
 	"k8s.io/kubernetes/pkg/controller/podautoscaler"
@@ -48,7 +47,7 @@ func (autoscaler) Decide(input *controller.AutoscalerInput, decision *controller
 	if len(window) == 0 {
 		window = []agedCount{{HostCount: currentCount, Age: input.Now}}
 	}
-	recommendedCount := clampHosts(&input.Settings, getRecommendation(input))
+	recommendedCount := clampHosts(&input.Settings, recommendations.getHostCount(input))
 	// Only earlier recommendations that exceed all later ones can be the maximum of a window.
 	window = slices.DeleteFunc(window, func(earlier agedCount) bool {
 		return earlier.HostCount <= recommendedCount || earlier.Age > input.Settings.ScaleDownWindow
@@ -59,26 +58,6 @@ func (autoscaler) Decide(input *controller.AutoscalerInput, decision *controller
 	}
 	requestHosts(input, min(window[0].HostCount, max(2*currentCount, 4)), decision)
 	return nil
-}
-
-// recommendationKey holds everything that recommendHosts reads.
-type recommendationKey struct {
-	observation       controller.AutoscalerObservation
-	target, tolerance controller.Millionths
-}
-
-// recommendations memoizes recommendHosts, which takes about 1 µs per pod. Inputs that differ only in their
-// state or host limits share an entry. The constructor fails only for a size below 1.
-var recommendations, _ = lru.New[recommendationKey, int](1 << 17)
-
-func getRecommendation(input *controller.AutoscalerInput) int {
-	key := recommendationKey{input.Observation, input.Settings.TargetCPU, input.Settings.Tolerance}
-	hostCount, isCached := recommendations.Get(key)
-	if !isCached {
-		hostCount = recommendHosts(input)
-		recommendations.Add(key, hostCount)
-	}
-	return hostCount
 }
 
 // recommendHosts returns the replica count that Kubernetes computes. Without metrics, that is the current one.

@@ -6,6 +6,8 @@
 package wire
 
 import (
+	"encoding/binary"
+
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -13,12 +15,17 @@ import (
 // message they are numbered from 1, before the length-delimited fields.
 type scalars [10]int64
 
+// encodeTag returns the tag of a field whose number is below 16, as all of the protocol's are.
+func encodeTag(field protowire.Number, wireType protowire.Type) byte {
+	return byte(protowire.EncodeTag(field, wireType))
+}
+
 // appendScalars appends values as the varint fields 1, 2, ..., omitting zeros.
 func appendScalars(buffer []byte, values ...int64) []byte {
 	for index, value := range values {
 		if value != 0 {
-			buffer = protowire.AppendTag(buffer, protowire.Number(index+1), protowire.VarintType)
-			buffer = protowire.AppendVarint(buffer, uint64(value))
+			buffer = append(buffer, encodeTag(protowire.Number(index+1), protowire.VarintType))
+			buffer = binary.AppendUvarint(buffer, uint64(value))
 		}
 	}
 	return buffer
@@ -42,7 +49,7 @@ func appendBytes[T string | []byte](buffer []byte, field protowire.Number, value
 // beginMessage appends a nested message's tag and one byte for its length, and
 // returns the offset of its content.
 func beginMessage(buffer []byte, field protowire.Number) ([]byte, int) {
-	buffer = append(protowire.AppendTag(buffer, field, protowire.BytesType), 0)
+	buffer = append(buffer, encodeTag(field, protowire.BytesType), 0)
 	return buffer, len(buffer)
 }
 
@@ -54,7 +61,7 @@ func endMessage(buffer []byte, start int) []byte {
 		buffer = append(buffer, make([]byte, extra)...)
 		copy(buffer[start+extra:], buffer[start:start+length])
 	}
-	protowire.AppendVarint(buffer[:start-1], uint64(length))
+	binary.PutUvarint(buffer[start-1:], uint64(length))
 	return buffer
 }
 

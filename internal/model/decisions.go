@@ -70,6 +70,8 @@ type decider struct {
 	// pending holds the decisions that have not been applied, by service. calls holds the requests among them.
 	pending []pendingDecision
 	calls   []sim.Call
+	// requests is the memory of the requests in calls.
+	requests []byte
 
 	// These are reusable buffers.
 	repairInput     controller.RepairInput
@@ -81,15 +83,16 @@ type decider struct {
 
 type pendingDecision struct {
 	controller.Decision
-	service   *service
-	instance  int
-	err       error
+	service  *service
+	instance int
+	err      error
+	// isProcess is true if the decision awaits the reply to a call.
 	isProcess bool
-	// finish is nil unless the decision awaits the reply of a process.
-	finish func(reply []byte, decision *controller.Decision) error
 }
 
-func (d *decider) reset() { d.pending, d.calls = d.pending[:0], d.calls[:0] }
+func (d *decider) reset() {
+	d.pending, d.calls, d.requests = d.pending[:0], d.calls[:0], d.requests[:0]
+}
 
 func (s *service) canDecide(role controller.Role) bool {
 	return !s.shard.isFrozen[role] && !s.isStalled[role] && !s.hasFailed
@@ -125,7 +128,6 @@ func (s *service) startDecisions() {
 			kind.start(s)
 		}
 	}
-	// A decision from a transition table also waits, or the order of the tick's messages would depend on that table.
 	if !slices.ContainsFunc(d.pending[firstPending:], func(pending pendingDecision) bool { return pending.isProcess }) {
 		s.applyDecisions(d.pending[firstPending:])
 		d.pending = d.pending[:firstPending]
@@ -145,13 +147,14 @@ func invokeController[S, O any](s *service, instance int, invoker *controllers.I
 		d.pending = d.pending[:len(d.pending)+1] // reuses the buffers of the element
 	}
 	pending := &d.pending[len(d.pending)-1]
-	request, err := invoker.Invoke(input, &pending.Decision)
-	pending.service, pending.instance, pending.err, pending.finish = s, instance, err, nil
-	pending.isProcess = invoker.IsProcess()
-	if request != nil {
-		pending.finish = invoker.Finish
-		d.calls = append(d.calls, sim.Call{Endpoint: sim.Endpoint(role), Request: request})
+	pending.service, pending.instance, pending.isProcess = s, instance, invoker.IsProcess()
+	if !pending.isProcess {
+		_, pending.err = invoker.Invoke(input, &pending.Decision)
+		return
 	}
+	start := len(d.requests)
+	d.requests = invoker.AppendRequest(d.requests, input)
+	d.calls = append(d.calls, sim.Call{Endpoint: sim.Endpoint(role), Request: d.requests[start:]})
 }
 
 // callProcesses obtains the outstanding replies, and finishes the tick of the services that awaited them.
@@ -162,8 +165,8 @@ func (d *decider) callProcesses() error {
 	calls, first := d.calls, 0
 	for index := range d.pending {
 		pending := &d.pending[index]
-		if pending.finish != nil {
-			pending.err = pending.finish(calls[0].Reply, &pending.Decision)
+		if pending.isProcess {
+			pending.err = controllers.ParseReply(instanceRoles[pending.instance], calls[0].Reply, &pending.Decision)
 			calls = calls[1:]
 		}
 		if index+1 == len(d.pending) || d.pending[index+1].service != pending.service {

@@ -14,7 +14,6 @@ import (
 	"github.com/kobaltline/twin/internal/model/controllers/pusher"
 	"github.com/kobaltline/twin/internal/model/controllers/repair"
 	"github.com/kobaltline/twin/internal/sim"
-	"github.com/kobaltline/twin/test/testsupport"
 )
 
 // callerFunc answers the calls to process controllers one at a time.
@@ -87,7 +86,7 @@ controllers:
 		call.Reply = wire.AppendDecision(nil, &controller.Decision{Wake: controller.Wake{At: input.Now + 15_000}})
 		return err
 	}
-	set := controllers.NewProcessSet([controller.RoleCount]*controllers.Process{{ControllerProcess: change.Controllers[spec.Autoscaler]}})
+	set := controllers.NewProcessSet([controller.RoleCount]*spec.ControllerProcess{new(change.Controllers[spec.Autoscaler])})
 	restart := model.Fault{Kind: spec.FaultMassRestart, Hosts: []string{"web-0000"}, At: 10 * minute}
 	fleet := newChainFleet(t, "defaults: {startup_time: 1s}")
 	runSpec := model.RunSpec{Change: change, Mode: spec.ModeStaged, Faults: []model.Fault{restart}}
@@ -104,33 +103,4 @@ controllers:
 	expectBetween(t, "concurrency", metrics.Concurrency, 3_199_000, 3_201_000)
 	expectBetween(t, "memory", metrics.Memory, 599_990, 600_010)
 	expectBetween(t, "latency", metrics.Latency, 50, 50)
-}
-
-// The kernel compares the batches of a repeated step, when the transition table may hold other entries.
-func TestBatchesDoNotDependOnWhichDecisionsTheTableHolds(t *testing.T) {
-	forEachRandomRun(t, func(t *testing.T, fleet testFleet, runSpec model.RunSpec) {
-		collectBatches := func(hitInterval int) (batches []sim.Batch) {
-			lookupCount := 0
-			findReply := func(request []byte) ([]byte, bool) {
-				lookupCount++
-				call := sim.Call{Request: request}
-				err := callStockController(&call)
-				return call.Reply, err == nil && lookupCount%hitInterval == 0
-			}
-			set := controllers.NewProcessSet([controller.RoleCount]*controllers.Process{{FindReply: findReply}})
-			simulation := fleet.newSimulation(runSpec, model.Options{Controllers: set, Caller: callerFunc(callStockController)})
-			shard, inputs := testsupport.RequireValue(simulation.NewShard(0)), make([]sim.Batch, 1)
-			for step := range simulation.StepCount {
-				output := sim.Output{Batches: make([]sim.Batch, 1)}
-				if shard.Step(step, inputs, &output) != nil {
-					break
-				}
-				inputs, batches = output.Batches, append(batches, output.Batches...)
-			}
-			return batches
-		}
-		if !slices.EqualFunc(collectBatches(1), collectBatches(2), slices.Equal) {
-			t.Error("the batches differ when the table lacks every second decision")
-		}
-	})
 }

@@ -23,25 +23,18 @@ type Set struct {
 	Pusher     Invoker[controller.PusherSettings, controller.PusherObservation]
 }
 
-// Process describes a role that a child process implements.
-type Process struct {
-	spec.ControllerProcess
-	// FindReply returns the reply to request, if the transition table has it. It may be nil.
-	FindReply func(request []byte) ([]byte, bool)
-}
-
 // NewSet returns a set in which processRoles are child processes that declare nothing, and the other
 // roles are the linked stock controllers.
 func NewSet(processRoles ...controller.Role) *Set {
-	var processes [controller.RoleCount]*Process
+	var processes [controller.RoleCount]*spec.ControllerProcess
 	for _, role := range processRoles {
-		processes[role] = &Process{}
+		processes[role] = new(spec.ControllerProcess)
 	}
 	return NewProcessSet(processes)
 }
 
 // NewProcessSet returns a set in which the roles with a nil process are the linked stock controllers.
-func NewProcessSet(processes [controller.RoleCount]*Process) *Set {
+func NewProcessSet(processes [controller.RoleCount]*spec.ControllerProcess) *Set {
 	return &Set{
 		Autoscaler: newInvoker(wire.Autoscaler, autoscaler.Controller{}, normalizeAutoscalerInput, processes),
 		Repair:     newInvoker(wire.Repair, repair.Controller{}, normalizeRepairInput, processes),
@@ -55,19 +48,18 @@ type Invoker[S, O any] struct {
 	stock     controller.Controller[S, O]
 	normalize normalizer[S, O]
 	// process is nil if the role is the stock controller.
-	process *Process
-	// encoders holds *requestEncoder[S, O] values, so that a decision from the table allocates nothing.
+	process *spec.ControllerProcess
+	// encoders holds *requestEncoder[S, O] values, so that AppendRequest allocates nothing.
 	encoders *sync.Pool
 }
 
 type requestEncoder[S, O any] struct {
 	input   controller.Input[S, O]
 	scratch O
-	request []byte
 }
 
 func newInvoker[S, O any](
-	schema wire.Schema[S, O], stock controller.Controller[S, O], normalize normalizer[S, O], processes [controller.RoleCount]*Process,
+	schema wire.Schema[S, O], stock controller.Controller[S, O], normalize normalizer[S, O], processes [controller.RoleCount]*spec.ControllerProcess,
 ) Invoker[S, O] {
 	encoders := &sync.Pool{New: func() any { return new(requestEncoder[S, O]) }}
 	return Invoker[S, O]{schema: schema, stock: stock, normalize: normalize, process: processes[schema.Role], encoders: encoders}
@@ -84,28 +76,27 @@ func (i *Invoker[S, O]) ReadsInput(input spec.ControllerInput) bool {
 	return i.process != nil && slices.Contains(i.process.Inputs, input)
 }
 
-// Invoke starts a decision. If the stock controller or the transition table answers, it overwrites decision
-// and returns a nil request. Otherwise the caller must send request to the endpoint whose number is the role,
-// and pass the reply to Finish. The caller's result must not depend on which of the two happens.
+// Invoke starts a decision. If the role is the stock controller, it overwrites decision and returns a nil request.
+// Otherwise the caller must send request to the endpoint whose number is the role, and pass the reply to Finish.
 func (i *Invoker[S, O]) Invoke(input *controller.Input[S, O], decision *controller.Decision) (request []byte, err error) {
-	if i.process == nil {
-		decision.Reset()
-		return nil, i.wrapError(i.stock.Decide(input, decision))
+	if i.process != nil {
+		return i.AppendRequest(nil, input), nil
+	}
+	decision.Reset()
+	return nil, wrapError(i.schema.Role, i.stock.Decide(input, decision))
+}
+
+// AppendRequest appends the request that Invoke returns for a role that is a process.
+func (i *Invoker[S, O]) AppendRequest(buffer []byte, input *controller.Input[S, O]) []byte {
+	if !i.process.Polling {
+		return i.schema.AppendInput(buffer, input)
 	}
 	encoder := i.encoders.Get().(*requestEncoder[S, O])
 	defer i.encoders.Put(encoder)
 	encoder.input = *input
-	if i.process.Polling {
-		encoder.input.Seed = 0
-		i.normalize(&encoder.input, &encoder.scratch, &i.process.Resolution)
-	}
-	encoder.request = i.schema.AppendInput(encoder.request[:0], &encoder.input)
-	if i.process.FindReply != nil {
-		if reply, isFound := i.process.FindReply(encoder.request); isFound {
-			return nil, i.Finish(reply, decision)
-		}
-	}
-	return slices.Clone(encoder.request), nil
+	encoder.input.Seed = 0
+	i.normalize(&encoder.input, &encoder.scratch, &i.process.Resolution)
+	return i.schema.AppendInput(buffer, &encoder.input)
 }
 
 // EncodeExactRequest returns a polling controller's request with the seed and without rounding.
@@ -114,22 +105,27 @@ func (i *Invoker[S, O]) EncodeExactRequest(input controller.Input[S, O]) []byte 
 	return i.schema.AppendInput(nil, &input)
 }
 
-// Finish overwrites decision with the reply to a request from Invoke. The process host has already validated
-// the reply against the input. A polling controller's Wake.At is NextPoll, which is not later than now.
+// Finish is ParseReply for the invoker's role.
 func (i *Invoker[S, O]) Finish(reply []byte, decision *controller.Decision) error {
+	return ParseReply(i.schema.Role, reply, decision)
+}
+
+// ParseReply overwrites decision with the reply to a request of role. The process host has already validated
+// the reply against the input. A polling controller's Wake.At is NextPoll, which is not later than now.
+func ParseReply(role controller.Role, reply []byte, decision *controller.Decision) error {
 	errorMessage, err := wire.ParseDecision(reply, decision)
 	if errorMessage != "" {
 		err = errors.New(errorMessage)
 	}
-	return i.wrapError(err)
+	return wrapError(role, err)
 }
 
 // NextPoll is a Wake.At that has passed at every later test of the wake conditions.
 const NextPoll controller.Millis = 1
 
-func (i *Invoker[S, O]) wrapError(err error) error {
+func wrapError(role controller.Role, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%s controller could not decide: %w", i.schema.Role, err)
+	return fmt.Errorf("%s controller could not decide: %w", role, err)
 }

@@ -33,6 +33,11 @@ func (v *Validator) ParseInput(role controller.Role, request []byte) (any, error
 	}
 }
 
+// GetInput returns a pointer to the role's input that was parsed last.
+func (v *Validator) GetInput(role controller.Role) any {
+	return [controller.RoleCount]any{&v.autoscaler, &v.repair, &v.pusher}[role]
+}
+
 // GetState returns the state in the role's input that was parsed last.
 func (v *Validator) GetState(role controller.Role) []byte {
 	return [controller.RoleCount][]byte{v.autoscaler.State, v.repair.State, v.pusher.State}[role]

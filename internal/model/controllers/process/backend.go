@@ -1,154 +1,137 @@
 package process
 
 import (
-	"bytes"
+	"context"
 	"math/bits"
 	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 
-	"github.com/kobaltline/twin/controller"
-	"github.com/kobaltline/twin/controller/wire"
-	"github.com/kobaltline/twin/internal/model/controllers"
 	"github.com/kobaltline/twin/internal/model/controllers/table"
 	"github.com/kobaltline/twin/internal/sim"
 )
-
-// A transition is a value of the transition table: one of the kinds below, and then an encoded decision.
-type transition []byte
-
-const (
-	// transitionComplete has the decision that the model receives.
-	transitionComplete = iota
-	// transitionIdle is a polling controller's fixed point: it has no action, and keeps the state.
-	// Its wake conditions are not derived yet.
-	transitionIdle
-	// transitionSleeping is transitionIdle with its wake conditions, and is complete.
-	transitionSleeping
-)
-
-func newTransition(kind byte, decision *controller.Decision) transition {
-	return wire.AppendDecision([]byte{kind}, decision)
-}
-
-func (t transition) isFixedPoint() bool { return t[0] != transitionComplete }
-
-func (t transition) lacksWake() bool { return t[0] == transitionIdle }
-
-func (t transition) getReply() []byte { return t[1:] }
 
 // backend holds the processes and the transition table of one program. All runs share it, whatever their snapshot.
 type backend struct {
 	*program
 	deciders *pool
-	verifier verifier
+	// ctx ends when the backend is closed.
+	ctx    context.Context
+	cancel context.CancelFunc
 	// transitions also holds unverified entries. They are queued in verifier before they are stored,
 	// so the Verify of every session that reads one covers it.
 	transitions table.Table
+	verifier    verifier
+	// hasMissed is true if a process has made a decision since the last import from peers.
+	hasMissed atomic.Bool
 }
 
 func newBackend(program *program) *backend {
 	b := &backend{program: program, deciders: newPool(program), verifier: verifier{pool: newPool(program)}}
-	// A process with more cores runs more scenarios, and has more memory: the limit doubles at 2, 4 and 8 cores.
-	b.transitions.GenerationBytes = table.DefaultGenerationBytes << min(bits.Len(uint(runtime.GOMAXPROCS(0)))-1, 3)
+	b.ctx, b.cancel = context.WithCancel(context.Background())
+	// A process with more cores runs more scenarios, and has more memory: the limit doubles at 2 and 4 cores.
+	b.transitions.MaxSlotCount = table.DefaultSlotCount << min(bits.Len(uint(runtime.GOMAXPROCS(0)))-1, 2)
 	return b
 }
 
 func (b *backend) close() {
+	b.cancel()
 	b.deciders.close()
 	b.verifier.pool.close()
 }
 
-func (b *backend) findReply(request []byte) ([]byte, bool) {
-	stored, isStored := b.transitions.Get(request)
-	if !isStored || transition(stored).lacksWake() {
-		return nil, false
-	}
-	return transition(stored).getReply(), true
+// lookup is a batch of requests, with one key and one transition for each.
+type lookup struct {
+	requests, transitions [][]byte
+	keys                  []table.Key
 }
 
-func (b *backend) answerCalls(session *Session, calls []*sim.Call) error {
-	requests := make([][]byte, len(calls))
-	for index, call := range calls {
-		requests[index] = call.Request
+// lookups holds *lookup values, so that a batch that the table answers allocates nothing.
+var lookups = sync.Pool{New: func() any { return new(lookup) }}
+
+func (l *lookup) addRequest(request []byte, key table.Key) {
+	l.requests, l.keys, l.transitions = append(l.requests, request), append(l.keys, key), append(l.transitions, nil)
+}
+
+// release empties the lookup and returns it to lookups.
+func (l *lookup) release() {
+	clear(l.requests)
+	clear(l.transitions)
+	l.requests, l.keys, l.transitions = l.requests[:0], l.keys[:0], l.transitions[:0]
+	lookups.Put(l)
+}
+
+// answerCalls sets the reply of each call to the backend's role.
+func (b *backend) answerCalls(session *Session, calls []sim.Call) error {
+	batch := lookups.Get().(*lookup)
+	defer batch.release()
+	for _, call := range calls {
+		if call.Endpoint == sim.Endpoint(b.role) {
+			batch.addRequest(call.Request, table.NewKey(call.Request))
+		}
 	}
-	transitions, err := b.getTransitions(session, requests)
-	if err != nil {
+	if err := b.findTransitions(session, batch); err != nil {
 		return err
 	}
-	if err := b.deriveWakes(session, requests, transitions); err != nil {
+	if err := b.deriveWakes(session, batch); err != nil {
 		return err
 	}
-	for index, call := range calls {
-		call.Reply = transitions[index].getReply()
+	transitions := batch.transitions
+	for index := range calls {
+		if calls[index].Endpoint == sim.Endpoint(b.role) {
+			calls[index].Reply, transitions = getReply(transitions[0]), transitions[1:]
+		}
+	}
+	return nil
+}
+
+// findTransitions sets batch.transitions. A process decides each distinct input that the table lacks.
+func (b *backend) findTransitions(session *Session, batch *lookup) error {
+	b.transitions.GetAll(batch.keys, batch.transitions)
+	if !slices.ContainsFunc(batch.transitions, func(transition []byte) bool { return transition == nil }) {
+		return nil
+	}
+	missing, missingIndexes := lookups.Get().(*lookup), make(map[table.Key]int, len(batch.keys)/2)
+	defer missing.release()
+	for index, key := range batch.keys {
+		if batch.transitions[index] != nil {
+			continue
+		}
+		if _, isDuplicate := missingIndexes[key]; !isDuplicate {
+			missingIndexes[key] = len(missing.keys)
+			missing.addRequest(batch.requests[index], key)
+		}
+	}
+	if err := b.callProcess(session, missing); err != nil {
+		return err
+	}
+	for index, key := range batch.keys {
+		if batch.transitions[index] == nil {
+			batch.transitions[index] = missing.transitions[missingIndexes[key]]
+		}
 	}
 	return b.verifier.verifyBacklog(session)
 }
 
-// getTransitions returns one transition per request. A process decides each distinct input that the table lacks.
-func (b *backend) getTransitions(session *Session, requests [][]byte) ([]transition, error) {
-	transitions := make([]transition, len(requests))
-	var missing [][]byte
-	for index, request := range requests {
-		stored, isStored := b.transitions.Get(request)
-		transitions[index] = stored
-		if !isStored {
-			missing = append(missing, request)
-		}
-	}
-	if len(missing) == 0 {
-		return transitions, nil
-	}
-	slices.SortFunc(missing, bytes.Compare)
-	missing = slices.CompactFunc(missing, bytes.Equal)
-	decided, err := b.callProcess(session, missing)
+// callProcess obtains, validates and stores batch.transitions.
+func (b *backend) callProcess(session *Session, batch *lookup) error {
+	replies, err := b.deciders.exchange(session.ctx, batch.requests, &session.cpuTime)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	for index, request := range requests {
-		if transitions[index] == nil {
-			position, _ := slices.BinarySearchFunc(missing, request, bytes.Compare)
-			transitions[index] = decided[position]
-		}
-	}
-	return transitions, nil
-}
-
-// callProcess obtains, validates and stores the transition of each request.
-func (b *backend) callProcess(session *Session, requests [][]byte) ([]transition, error) {
-	replies, err := b.deciders.exchange(session.ctx, requests, &session.cpuTime)
-	if err != nil {
-		return nil, err
-	}
-	b.verifier.enqueueDecisions(requests, replies)
-	var validator controllers.Validator
-	var decision controller.Decision
-	transitions := make([]transition, len(requests))
-	for index, request := range requests {
-		errorMessage, err := wire.ParseDecision(replies[index], &decision)
+	b.hasMissed.Store(true)
+	b.verifier.enqueueRecords(newDecisionRecords(batch.requests, replies))
+	const typicalTransitionBytes = 32
+	builder, buffer := transitionBuilder{program: b.program}, make([]byte, 0, typicalTransitionBytes*len(replies))
+	for index, request := range batch.requests {
+		start := len(buffer)
+		buffer, err = builder.appendValidated(buffer, request, replies[index])
 		if err != nil {
-			return nil, b.newFault(FaultProtocol, "decision %.80q: %v", replies[index], err)
+			return err
 		}
-		transitions[index] = b.buildTransition(&validator, request, &decision, errorMessage)
-		b.transitions.Set(request, transitions[index])
+		batch.transitions[index] = slices.Clip(buffer[start:])
 	}
-	return transitions, nil
-}
-
-func (b *backend) buildTransition(validator *controllers.Validator, request []byte, decision *controller.Decision, errorMessage string) transition {
-	if b.declaration.Polling {
-		decision.Wake = controller.Wake{}
-	}
-	if err := validator.CheckDecision(b.role, request, decision); err != nil && errorMessage == "" {
-		errorMessage = err.Error()
-	}
-	switch {
-	case errorMessage != "":
-		return wire.AppendDecisionError([]byte{transitionComplete}, errorMessage)
-	case !b.declaration.Polling:
-	case len(decision.Actions) == 0 && bytes.Equal(decision.State, validator.GetState(b.role)):
-		return newTransition(transitionIdle, decision)
-	default:
-		decision.Wake.At = controllers.NextPoll
-	}
-	return newTransition(transitionComplete, decision)
+	b.transitions.SetAll(batch.keys, batch.transitions)
+	return nil
 }

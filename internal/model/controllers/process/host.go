@@ -37,6 +37,8 @@ type Host struct {
 	Timeout time.Duration
 	// FetchTransitions returns another host's ExportTransitions for key. It may be nil.
 	FetchTransitions func(ctx context.Context, key string) ([]byte, error)
+	// sharingInterval separates two imports from peers; zero means defaultSharingInterval.
+	sharingInterval time.Duration
 
 	mutex         sync.Mutex
 	installations map[string]*installation
@@ -85,7 +87,7 @@ func (h *Host) OpenUpgradedSession(ctx context.Context, fleet *snapshot.Snapshot
 					return nil, err
 				}
 				installed := newBackend(program)
-				h.importTransitions(ctx, key, installed)
+				h.startSharing(ctx, key, installed)
 				return installed, nil
 			})
 		}
@@ -99,7 +101,8 @@ func (h *Host) OpenUpgradedSession(ctx context.Context, fleet *snapshot.Snapshot
 
 // formatProgramKey identifies everything that a transition depends on, apart from its input.
 func formatProgramKey(role controller.Role, config spec.ControllerProcess) string {
-	return fmt.Sprintf("%s %s %q %s %t %v %v", role, config.Digest, config.Args, config.Codec, config.Polling, config.Resolution, config.Inputs)
+	return fmt.Sprintf("%v %s %s %q %s %t %v %v",
+		snapshot.ModelVersion, role, config.Digest, config.Args, config.Codec, config.Polling, config.Resolution, config.Inputs)
 }
 
 // Close stops all processes and deletes the executables.

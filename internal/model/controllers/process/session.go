@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/controllers"
 	"github.com/kobaltline/twin/internal/sim"
 )
@@ -24,10 +25,10 @@ type Session struct {
 
 // NewControllerSet returns the controllers with which the session's run is built.
 func (s *Session) NewControllerSet() *controllers.Set {
-	var processes [controller.RoleCount]*controllers.Process
+	var processes [controller.RoleCount]*spec.ControllerProcess
 	for role, backend := range s.backends {
 		if backend != nil {
-			processes[role] = &controllers.Process{ControllerProcess: backend.declaration, FindReply: backend.findReply}
+			processes[role] = &backend.declaration
 		}
 	}
 	return controllers.NewProcessSet(processes)
@@ -35,22 +36,21 @@ func (s *Session) NewControllerSet() *controllers.Set {
 
 // CallBatch sets the reply of every call. A decision that violates the contract
 // becomes an error reply, which counts only if the engine commits it. A
-// process that crashes, hangs or writes invalid output yields a *Fault.
+// process that crashes, hangs or writes invalid output yields a *Fault. No request is retained.
 func (s *Session) CallBatch(calls []sim.Call) error {
-	var callsByRole [controller.RoleCount][]*sim.Call
-	for index := range calls {
-		call := &calls[index]
+	var isCalled [controller.RoleCount]bool
+	for _, call := range calls {
 		if call.Endpoint >= controller.RoleCount || s.backends[call.Endpoint] == nil {
 			return fmt.Errorf("endpoint %d has no controller process", call.Endpoint)
 		}
-		callsByRole[call.Endpoint] = append(callsByRole[call.Endpoint], call)
+		isCalled[call.Endpoint] = true
 	}
-	for role, roleCalls := range callsByRole {
-		if len(roleCalls) == 0 {
+	for role, backend := range s.backends {
+		if !isCalled[role] {
 			continue
 		}
-		if err := s.backends[role].answerCalls(s, roleCalls); err != nil {
-			return s.backends[role].attributeError(err)
+		if err := backend.answerCalls(s, calls); err != nil {
+			return backend.attributeError(err)
 		}
 	}
 	return nil

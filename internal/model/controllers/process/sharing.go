@@ -1,21 +1,27 @@
 package process
 
 import (
+	"cmp"
 	"context"
+	"runtime"
 	"time"
-
-	"github.com/klauspost/compress/snappy"
 )
 
+// Hosts share a program's transitions by gossip: a host whose table missed recently asks random peers for random
+// samples of their tables, for as long as those are new to it. No host keeps state about another.
 const (
-	// maxSharedBytes bounds a transfer. The earliest entries come first, and those are the most common inputs.
-	maxSharedBytes = 32 << 20
-	// sharingTimeout is how long a program's first run waits for a peer's table.
+	defaultSharingInterval = 5 * time.Second
+	sharedSampleBytes      = 1 << 20
+	// maxSamplesPerCore limits one import.
+	maxSamplesPerCore = 4
+	// minAddedShare is the share of a sample's entries that must be new for an import to continue.
+	minAddedShare = 0.1
+	// sharingTimeout limits one import, and thus the wait of a program's first run.
 	sharingTimeout = time.Second
 )
 
-// ExportTransitions returns the verified transitions of the program that another host's FetchTransitions
-// names with key. The result is empty if this host has none.
+// ExportTransitions returns a sample of the verified transitions of the program that another host's
+// FetchTransitions names with key. The result is empty if this host has none.
 func (h *Host) ExportTransitions(ctx context.Context, key string) ([]byte, error) {
 	h.mutex.Lock()
 	installed := h.installations[key]
@@ -26,31 +32,45 @@ func (h *Host) ExportTransitions(ctx context.Context, key string) ([]byte, error
 	}
 	source := installed.backend
 	installed.mutex.Unlock()
-	if source == nil {
+	if source == nil || source.isDamaged.Load() {
 		return nil, nil
 	}
-	entries := source.transitions.Export()
+	sample := source.transitions.ExportSample(sharedSampleBytes)
 	if _, delay := source.verifier.readBacklog(); delay > 0 {
 		return nil, nil
 	}
 	if err := source.verifier.verifyAll(&Session{ctx: ctx}); err != nil {
 		return nil, err
 	}
-	return snappy.Encode(nil, entries[:min(len(entries), maxSharedBytes)]), nil
+	return sample, nil
 }
 
-// importTransitions fills a new table from a peer. A failure only leaves more decisions to the processes.
-func (h *Host) importTransitions(ctx context.Context, key string, target *backend) {
+// startSharing fills a new table from peers, and keeps importing from them until target is closed.
+func (h *Host) startSharing(ctx context.Context, key string, target *backend) {
 	if h.FetchTransitions == nil {
 		return
 	}
+	h.importTransitions(ctx, key, target)
+	go func() {
+		for sleep(target.ctx, cmp.Or(h.sharingInterval, defaultSharingInterval)) == nil {
+			if target.hasMissed.Swap(false) {
+				h.importTransitions(target.ctx, key, target)
+			}
+		}
+	}()
+}
+
+// importTransitions adds samples from peers to a table. A failure only leaves more decisions to the processes.
+func (h *Host) importTransitions(ctx context.Context, key string, target *backend) {
 	ctx, cancel := context.WithTimeout(ctx, sharingTimeout)
 	defer cancel()
-	encoded, err := h.FetchTransitions(ctx, key)
-	if err != nil {
-		return
-	}
-	if entries, err := snappy.Decode(nil, encoded); err == nil {
-		target.transitions.Import(entries)
+	for range maxSamplesPerCore * runtime.GOMAXPROCS(0) {
+		if !target.transitions.CanImport() {
+			return
+		}
+		sample, err := h.FetchTransitions(ctx, key)
+		if err != nil || target.transitions.ImportSample(sample) < minAddedShare {
+			return
+		}
 	}
 }

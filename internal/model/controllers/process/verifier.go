@@ -52,16 +52,25 @@ type verifier struct {
 	sample []decisionRecord
 }
 
-// enqueueDecisions queues decisions for verification. The program's first one starts clockProbeDelay.
-func (v *verifier) enqueueDecisions(requests, replies [][]byte) {
+// newDecisionRecords pairs replies with copies of requests, whose memory the caller reuses.
+func newDecisionRecords(requests, replies [][]byte) []decisionRecord {
+	records, copies := make([]decisionRecord, len(requests)), slices.Concat(requests...)
+	for index, request := range requests {
+		records[index], copies = decisionRecord{copies[:len(request)], replies[index]}, copies[len(request):]
+	}
+	return records
+}
+
+// enqueueRecords queues decisions for verification. The program's first one starts clockProbeDelay.
+func (v *verifier) enqueueRecords(records []decisionRecord) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.readyAt.IsZero() {
 		v.readyAt = time.Now().Add(clockProbeDelay)
 	}
-	for index, request := range requests {
-		v.queue = append(v.queue, decisionRecord{request, replies[index]})
-		v.queueBytes += len(request) + len(replies[index])
+	v.queue = append(v.queue, records...)
+	for _, record := range records {
+		v.queueBytes += len(record.request) + len(record.reply)
 	}
 }
 
@@ -104,9 +113,7 @@ func (v *verifier) verifyQueue(session *Session) error {
 	records, remainingCount := v.takeRecords(maxBatchRequests)
 	for len(records) > 0 && v.mismatch.Load() == nil {
 		if err := v.verifyRecords(session, records); err != nil {
-			for _, record := range records {
-				v.enqueueDecisions([][]byte{record.request}, [][]byte{record.reply})
-			}
+			v.enqueueRecords(records)
 			return err
 		}
 		records, _ = v.takeRecords(min(remainingCount, maxBatchRequests))

@@ -6,6 +6,7 @@ import (
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
 	"github.com/kobaltline/twin/internal/model/controllers"
+	"github.com/kobaltline/twin/internal/model/controllers/table"
 )
 
 // A polling controller at a fixed point would decide the same at every poll until its input changes, so the
@@ -29,7 +30,10 @@ type signalSearch struct {
 	step  controller.Millionths
 	// bounds holds the lowest and the highest known fixed point, and limits how far each may still move.
 	bounds, limits [2]controller.Millionths
-	result         *transition
+	// keys holds the key of each signal within bounds.
+	keys []table.Key
+	// result receives the complete transition.
+	result *[]byte
 }
 
 // signalProbe is one input that may move a bound of a search.
@@ -39,34 +43,18 @@ type signalProbe struct {
 	signal controller.Millionths
 }
 
-// deriveWakes completes each of transitions that lacks its wake conditions.
-func (b *backend) deriveWakes(session *Session, requests [][]byte, transitions []transition) error {
+// deriveWakes completes each of batch.transitions that lacks its wake conditions.
+func (b *backend) deriveWakes(session *Session, batch *lookup) error {
 	var searches []*signalSearch
-	var parser controllers.Validator
-	for index, request := range requests {
-		if !transitions[index].lacksWake() {
+	for index, transition := range batch.transitions {
+		if !needsSearch(transition) {
 			continue
 		}
-		input, err := parser.ParseInput(b.role, request)
+		search, err := b.newSearch(batch.requests[index], &batch.transitions[index])
 		if err != nil {
 			return err
 		}
-		decision := controller.Decision{State: parser.GetState(b.role), Wake: controller.Wake{At: controllers.NextPoll}}
-		switch input := input.(type) {
-		case *controller.AutoscalerInput:
-			// No wake condition covers the further metrics.
-			if input.Observation.Metrics == nil {
-				searches = append(searches, b.newSearch(*input, &transitions[index]))
-				continue
-			}
-		case *controller.RepairInput:
-			// The age of a failure changes at every poll.
-			if len(input.Observation.Failing) == 0 {
-				decision.Wake = controller.Wake{OnChange: true}
-			}
-		}
-		transitions[index] = newTransition(transitionSleeping, &decision)
-		b.transitions.Set(request, transitions[index])
+		searches = append(searches, search)
 	}
 	if err := b.extendRanges(session, searches); err != nil {
 		return err
@@ -77,15 +65,17 @@ func (b *backend) deriveWakes(session *Session, requests [][]byte, transitions [
 	return nil
 }
 
-func (b *backend) newSearch(input controller.AutoscalerInput, result *transition) *signalSearch {
-	signal, step := input.Observation.CPU, controllers.GetSignalStep(&input.Observation, &b.declaration.Resolution)
-	search := &signalSearch{input: input, step: step, bounds: [2]int64{signal, signal}, result: result}
-	search.limits = search.bounds
-	if step >= minSearchedStep && input.Observation.Total() <= maxSearchedHostCount {
-		blockStart := signal - signal%(signalBlockSteps*step)
-		search.limits = [2]int64{blockStart, blockStart + (signalBlockSteps-1)*step}
+func (b *backend) newSearch(request []byte, result *[]byte) (*signalSearch, error) {
+	search := &signalSearch{keys: []table.Key{table.NewKey(request)}, result: result}
+	if err := wire.Autoscaler.ParseInput(request, &search.input); err != nil {
+		return nil, err
 	}
-	return search
+	observation := &search.input.Observation
+	signal, step := observation.CPU, controllers.GetSignalStep(observation, &b.declaration.Resolution)
+	blockStart := signal - signal%(signalBlockSteps*step)
+	search.step, search.bounds = step, [2]int64{signal, signal}
+	search.limits = [2]int64{blockStart, blockStart + (signalBlockSteps-1)*step}
+	return search, nil
 }
 
 // extendRanges moves the bounds of all searches together, with one batch per round.
@@ -98,20 +88,30 @@ func (b *backend) extendRanges(session *Session, searches []*signalSearch) error
 		if len(probes) == 0 {
 			return nil
 		}
-		requests := make([][]byte, len(probes))
-		var buffer []byte
-		for index, probe := range probes {
-			buffer = probe.search.encodeRequest(buffer, probe.signal)
-			requests[index] = slices.Clone(buffer)
-		}
-		transitions, err := b.getTransitions(session, requests)
-		if err != nil {
+		if err := b.executeProbes(session, probes); err != nil {
 			return err
 		}
-		for index, probe := range probes {
-			probe.recordResult(transitions[index].isFixedPoint())
-		}
 	}
+}
+
+func (b *backend) executeProbes(session *Session, probes []signalProbe) error {
+	batch := lookups.Get().(*lookup)
+	defer batch.release()
+	const typicalRequestBytes = 64
+	buffer := make([]byte, 0, typicalRequestBytes*len(probes))
+	for _, probe := range probes {
+		start := len(buffer)
+		probe.search.input.Observation.CPU = probe.signal
+		buffer = wire.Autoscaler.AppendInput(buffer, &probe.search.input)
+		batch.addRequest(buffer[start:], table.NewKey(buffer[start:]))
+	}
+	if err := b.findTransitions(session, batch); err != nil {
+		return err
+	}
+	for index, probe := range probes {
+		probe.recordResult(batch.keys[index], isFixedPoint(batch.transitions[index]))
+	}
+	return nil
 }
 
 // appendProbes appends up to count probes for each side, the nearest first.
@@ -126,27 +126,17 @@ func (s *signalSearch) appendProbes(probes []signalProbe, count int) []signalPro
 	return probes
 }
 
-func (p signalProbe) recordResult(isFixedPoint bool) {
+func (p signalProbe) recordResult(key table.Key, isFixedPoint bool) {
 	bound, limit := &p.search.bounds[p.side], &p.search.limits[p.side]
 	if isFixedPoint && *bound != *limit {
-		*bound = p.signal
+		*bound, p.search.keys = p.signal, append(p.search.keys, key)
 	} else {
 		*limit = *bound
 	}
 }
 
-// encodeRequest overwrites buffer with the search's input at signal.
-func (s *signalSearch) encodeRequest(buffer []byte, signal controller.Millionths) []byte {
-	s.input.Observation.CPU = signal
-	return wire.Autoscaler.AppendInput(buffer[:0], &s.input)
-}
-
 func (b *backend) storeRange(search *signalSearch) {
 	wake := controller.Wake{OnChange: true, Below: search.bounds[0], AtLeast: search.bounds[1] + search.step}
-	*search.result = newTransition(transitionSleeping, &controller.Decision{State: search.input.State, Wake: wake})
-	var request []byte
-	for signal := wake.Below; signal < wake.AtLeast; signal += search.step {
-		request = search.encodeRequest(request, signal)
-		b.transitions.Set(request, *search.result)
-	}
+	*search.result = appendTransition(nil, transitionSleeping, &controller.Decision{State: search.input.State, Wake: wake})
+	b.transitions.SetAll(search.keys, slices.Repeat([][]byte{*search.result}, len(search.keys)))
 }

@@ -6,25 +6,52 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
-func buildEntry(number int) (key, value []byte) {
-	return []byte(strconv.Itoa(number)), []byte(strings.Repeat(strconv.Itoa(number), number%40))
+func buildEntry(number int) (Key, []byte) {
+	return NewKey([]byte(strconv.Itoa(number))), []byte(strings.Repeat(strconv.Itoa(number%5000), number%8))
+}
+
+func getValue(table *Table, key Key) []byte {
+	values := make([][]byte, 1)
+	table.GetAll([]Key{key}, values)
+	return values[0]
+}
+
+func storeEntry(table *Table, number int) {
+	key, value := buildEntry(number)
+	table.SetAll([]Key{key}, [][]byte{value})
+}
+
+// hasEntry reports whether the table holds the entry with that number, and fails the test if its value is wrong.
+func hasEntry(t *testing.T, table *Table, number int) bool {
+	key, expected := buildEntry(number)
+	value := getValue(table, key)
+	if value != nil && string(value) != string(expected) {
+		t.Errorf("entry %d has the value %q; expected %q", number, value, expected)
+	}
+	return value != nil
+}
+
+func buildTable(entryCount int) *Table {
+	table := new(Table)
+	for number := range entryCount {
+		storeEntry(table, number)
+	}
+	return table
 }
 
 func TestConcurrentReadersSeeOnlyCompleteEntries(t *testing.T) {
-	table := &Table{GenerationBytes: 4 * initialGenerationBytes}
+	table := &Table{MaxSlotCount: 4 * initialSlotCount}
 	var group sync.WaitGroup
 	for seed := range uint64(4) {
 		group.Go(func() {
 			random := rand.New(rand.NewPCG(seed, 0))
 			for range 100_000 {
-				key, expected := buildEntry(random.IntN(200_000))
-				if value, isStored := table.Get(key); !isStored {
-					table.Set(key, expected)
-				} else if string(value) != string(expected) {
-					t.Errorf("key %s has the value %q; expected %q", key, value, expected)
-					return
+				if number := random.IntN(200_000); !hasEntry(t, table, number) {
+					storeEntry(table, number)
 				}
 			}
 		})
@@ -33,31 +60,43 @@ func TestConcurrentReadersSeeOnlyCompleteEntries(t *testing.T) {
 }
 
 func TestTableEvictsOnlyUnusedEntries(t *testing.T) {
-	table := &Table{GenerationBytes: initialGenerationBytes}
-	for index := range 20 {
-		table.Set([]byte(strconv.Itoa(index)), make([]byte, initialGenerationBytes/5))
-		if _, isStored := table.Get([]byte("0")); !isStored {
-			t.Fatalf("insertion %d evicted an entry in use", index)
+	table := &Table{MaxSlotCount: initialSlotCount}
+	for number := range 3 * initialSlotCount {
+		storeEntry(table, number)
+		if !hasEntry(t, table, 0) {
+			t.Fatalf("insertion %d evicted an entry in use", number)
 		}
 	}
-	if _, isStored := table.Get([]byte("1")); isStored {
-		t.Error("an unused entry outlived two generations")
+	testsupport.AssertEqual(t, "an unused entry outlived two generations", hasEntry(t, table, 1), false)
+}
+
+func TestValuesAreStoredUpToTheSizeLimit(t *testing.T) {
+	table := &Table{MaxSlotCount: initialSlotCount}
+	for size := maxValueBytes - 20; size <= maxValueBytes+1; size++ {
+		key, _ := buildEntry(size)
+		table.SetAll([]Key{key}, [][]byte{make([]byte, size)})
+		testsupport.AssertEqual(t, "the value is stored", len(getValue(table, key)) == size, size <= maxValueBytes)
 	}
 }
 
 func TestImportRestoresEveryCompleteEntry(t *testing.T) {
 	const entryCount = 30_000
-	var source, target Table
+	sample, target := buildTable(entryCount).ExportSample(4<<20), new(Table)
+	target.ImportSample(sample[:len(sample)-1])
+	storedCount := 0
 	for number := range entryCount {
-		source.Set(buildEntry(number))
-	}
-	exported := source.Export()
-	target.Import(exported[:len(exported)-1])
-	for number := range entryCount {
-		key, expected := buildEntry(number)
-		value, isStored := target.Get(key)
-		if isStored != (number < entryCount-1) || isStored && string(value) != string(expected) {
-			t.Fatalf("key %s has the value %q, stored = %t", key, value, isStored)
+		if hasEntry(t, target, number) {
+			storedCount++
 		}
 	}
+	testsupport.AssertEqual(t, "entries of a truncated sample", storedCount, entryCount-1)
+	testsupport.AssertEqual(t, "new share of the whole sample", target.ImportSample(sample), 1.0/entryCount)
+}
+
+func TestImportEvictsNothing(t *testing.T) {
+	target := &Table{MaxSlotCount: initialSlotCount}
+	storeEntry(target, 1_000_000)
+	target.ImportSample(buildTable(4 * initialSlotCount).ExportSample(8 << 20))
+	testsupport.AssertEqual(t, "the own entry is stored", hasEntry(t, target, 1_000_000), true)
+	testsupport.AssertEqual(t, "CanImport", target.CanImport(), false)
 }

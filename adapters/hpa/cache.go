@@ -1,0 +1,59 @@
+package main
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/kobaltline/twin/controller"
+)
+
+// maxCachedKeys limits a recommendationCache to about 30 MiB.
+const maxCachedKeys = 1 << 17
+
+// recommendationCache memoizes recommendHosts, which takes about 0.5 µs per pod. The recommendation never falls
+// as the CPU rises, so two CPU values with the same recommendation determine it for all values between them.
+type recommendationCache struct {
+	mutex  sync.Mutex
+	ranges map[recommendationKey][]cpuRange
+}
+
+// recommendationKey holds everything that recommendHosts reads, apart from the CPU.
+type recommendationKey struct {
+	readyCount, missingCount, pendingCount int32
+	target, tolerance                      controller.Millionths
+}
+
+// cpuRange holds the lowest and the highest CPU at which Kubernetes has recommended hostCount.
+type cpuRange struct {
+	lowest, highest controller.Millionths
+	hostCount       int
+}
+
+var recommendations recommendationCache
+
+// getHostCount returns the result of recommendHosts.
+func (c *recommendationCache) getHostCount(input *controller.AutoscalerInput) int {
+	hosts, cpu := &input.Observation, input.Observation.CPU
+	key := recommendationKey{
+		int32(hosts.Ready), int32(hosts.Missing), int32(hosts.Unready + hosts.Pending), input.Settings.TargetCPU, input.Settings.Tolerance,
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	ranges := c.ranges[key]
+	for _, known := range ranges {
+		if known.lowest <= cpu && cpu <= known.highest {
+			return known.hostCount
+		}
+	}
+	hostCount := recommendHosts(input)
+	if index := slices.IndexFunc(ranges, func(known cpuRange) bool { return known.hostCount == hostCount }); index >= 0 {
+		known := &ranges[index]
+		known.lowest, known.highest = min(known.lowest, cpu), max(known.highest, cpu)
+		return hostCount
+	}
+	if c.ranges == nil || len(c.ranges) == maxCachedKeys {
+		c.ranges = map[recommendationKey][]cpuRange{}
+	}
+	c.ranges[key] = append(ranges, cpuRange{cpu, cpu, hostCount})
+	return hostCount
+}
