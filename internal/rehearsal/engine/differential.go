@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"errors"
+
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
@@ -13,7 +15,10 @@ const (
 	maxPassFactor = 3
 )
 
-// executeDifferentially returns model.ErrNeedsFullRun once a full run is likely to end sooner.
+// ErrSpread ends a run that differs too much from Options.Base, if it has Options.RequireDifferential.
+var ErrSpread = errors.New("the differential run has spread")
+
+// executeDifferentially returns model.ErrNeedsFullRun or ErrSpread once a full run is likely to end sooner.
 func (r *run) executeDifferentially() (outcome Outcome, err error) {
 	limit := computeNarrowLimit(len(r.fleet.Snapshot.Services))
 	log, stats, err := model.ExecuteDifferential(r.fleet, r.spec, r.options.Base, model.DifferentialOptions{
@@ -28,6 +33,9 @@ func (r *run) executeDifferentially() (outcome Outcome, err error) {
 		},
 	})
 	outcome.Stats = verdict.Stats{Engine: Differential, Partitions: 1, Workers: 1, Attempts: 1, Runs: 1, EventsExecuted: stats.ExecutedEventCount}
+	if r.options.RequireDifferential && errors.Is(err, model.ErrNeedsFullRun) {
+		return outcome, ErrSpread
+	}
 	if err != nil {
 		return outcome, err
 	}

@@ -52,6 +52,8 @@ type Options struct {
 	Base *Log
 	// KeepLog requests Outcome.Log. Base and KeepLog are ignored unless Settings.AllowsLogs.
 	KeepLog bool
+	// RequireDifferential ends a run with ErrSpread if Base does not save a full run.
+	RequireDifferential bool
 	// Scope, with Base, executes only these services. Unlike every other option it changes the result, to an
 	// approximation that no verdict may use.
 	Scope []int
