@@ -200,7 +200,7 @@ func (b *Block) AddService(lane int, profile Profile, settings *Settings, calls 
 	b.latencyStep[lane] = calls.chooseLatencyStep(profile)
 	b.serviceVariation[lane] = profile.computeVariation()
 	b.blocksOnCalls[lane] = vec.Float(1).Masked(vec.Condition(profile.BlocksOnCalls))
-	b.hostInputs.departureInterval[lane] = profile.ServiceTime.Div(profile.Concurrency)
+	b.departureInterval[lane] = profile.ServiceTime.Div(profile.Concurrency)
 	for _, factor := range []*vec.Column{&b.FirstLoad, &b.UsesRecordedShares, &b.reloadFactor, &b.commonCost, &b.WarmupProgress} {
 		factor[lane] = 1
 	}
@@ -342,8 +342,8 @@ func (b *Block) updateRetryLoads(lanes vec.LaneSet) (changed vec.LaneSet) {
 // UpdateCallerTimeout sets the age at which a queued request has expired to the mean timeout of the current callers,
 // or to fallback without any.
 func (b *Block) UpdateCallerTimeout(lane int, fallback vec.Float) {
-	if timeout := b.calls[lane].computeMeanTimeout(fallback); timeout != b.hostInputs.callerTimeout[lane] {
-		b.hostInputs.callerTimeout[lane] = timeout
+	if timeout := b.calls[lane].computeMeanTimeout(fallback); timeout != b.callerTimeout[lane] {
+		b.callerTimeout[lane] = timeout
 		b.queueLanes |= 1 << lane
 	}
 }

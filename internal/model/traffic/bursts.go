@@ -31,9 +31,9 @@ func (b *Block) ComputeBurst(lane int) (_ Burst, isRelevant bool) {
 	if b.PublishedLatency[lane] == 0 || offered == 0 || b.getOwnDelay(lane) < b.latencyStep[lane].Mul(2) {
 		return Burst{}, false
 	}
-	variance := requests.Mul(TickSeconds).Mul(b.hostInputs.departureInterval[lane])
+	variance := requests.Mul(TickSeconds).Mul(b.departureInterval[lane])
 	idleTime := vec.Float(1).Sub(offered).Mul(TickSeconds).Mul(requests.Div(offered))
-	if idleTime.Mul(idleTime) > variance.Mul(b.hostInputs.variation[lane]).Mul(2*maxBurstScore*maxBurstScore) {
+	if idleTime.Mul(idleTime) > variance.Mul(b.variation[lane]).Mul(2*maxBurstScore*maxBurstScore) {
 		return Burst{}, false
 	}
 	return Burst{variance.Div(b.LiveCount[lane].Max(1)).Sqrt(), variance.Mul(b.serviceVariation[lane]).Sqrt(), idleTime}, true
@@ -44,7 +44,7 @@ func (b *Block) ComputeBurst(lane int) (_ Burst, isRelevant bool) {
 func (b *Block) AddBurst(lane, slot int, burst Burst, work vec.Float) {
 	hosts, row, rowLane := b.locateHost(lane, slot)
 	backlog := &hosts.Details[row].backlog[rowLane]
-	limit := hosts.getSettings(row).backlogLimit[rowLane].Mul(b.hostInputs.departureInterval[lane])
+	limit := hosts.getSettings(row).backlogLimit[rowLane].Mul(b.departureInterval[lane])
 	if *backlog == 0 && burst.idleTime > 0 && work <= burst.idleTime || limit < burst.Service.Mul(maxBurstScore) {
 		return
 	}

@@ -356,14 +356,14 @@ func deriveVariationAVX512(b *Block, lanes vec.LaneSet) {
 		offset, one := takeVectorAVX512(&lanes), simd.Constant(&one)
 		arrivalVariation := one.Div(simd.Load(&b.LiveCount, offset).Max(one))
 		variation := arrivalVariation.Add(simd.Load(&b.serviceVariation, offset)).Mul(simd.Constant(&half))
-		simd.Store(&b.hostInputs.variation, offset, variation)
+		simd.Store(&b.variation, offset, variation)
 	}
 	simd.EndKernel()
 }
 
 func readMeanWeightsAVX512(b *Block, sample *Sample) {
 	for offset := 0; offset < vec.LaneCount; offset += simd.Width {
-		simd.Store(&b.hostInputs.meanWeight, offset, simd.LoadShort(&sample.MeanWeight, offset))
+		simd.Store(&b.meanWeight, offset, simd.LoadShort(&sample.MeanWeight, offset))
 	}
 	simd.EndKernel()
 }
@@ -375,7 +375,7 @@ func scaleLoadAVX512(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.L
 		demand := load.Mul(simd.Load(&sample.Demand, offset)).Add(simd.Load(&disturbances.BootDemand, offset))
 		scale := demand.Div(simd.Load(&b.hostSums.backendWeight, offset).Max(simd.Constant(&one))).Min(upperBound)
 		simd.Store(&b.Load, offset, load)
-		changed |= replaceLanesAVX512(&b.hostInputs.scale, offset, scale.Div(simd.Constant(&saturatedWeight)))
+		changed |= replaceLanesAVX512(&b.scale, offset, scale.Div(simd.Constant(&saturatedWeight)))
 	}
 	simd.EndKernel()
 	return changed
@@ -457,7 +457,7 @@ func deriveOutputsAVX512(b *Block, sample *Sample, lanes vec.LaneSet) (changed v
 }
 
 func deriveUtilizationsAVX512(b *Block, offset int) {
-	sums, zero, one, scale := &b.hostSums, simd.Constant(&zero), simd.Constant(&one), simd.Load(&b.hostInputs.scale, offset)
+	sums, zero, one, scale := &b.hostSums, simd.Constant(&zero), simd.Constant(&one), simd.Load(&b.scale, offset)
 	readyCapacity, sampledCapacity := simd.Load(&b.ReadyCapacity, offset).Max(one), simd.Load(&b.SampledCapacity, offset)
 	cpu := simd.Load(&sums.cpu, offset).Div(readyCapacity)
 	metric := simd.Load(&sums.sampledCPU, offset).Div(sampledCapacity.Max(one)).Merge(cpu, sampledCapacity.Greater(zero))

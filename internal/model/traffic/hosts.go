@@ -238,7 +238,7 @@ func (b *Block) SetHostSettings(lane, slot int, settings *Settings) {
 
 func (b *Block) storeSettings(lane int, row *SettingsRow, rowLanes vec.LaneSet, settings *Settings) {
 	workers := settings.Concurrency
-	recordedWorkers := b.serviceTime[lane].Div(b.hostInputs.departureInterval[lane]).Add(0.5).Floor()
+	recordedWorkers := b.serviceTime[lane].Div(b.departureInterval[lane]).Add(0.5).Floor()
 	// With this slack, the loss of a saturated host without a queue is near that of Erlang's formula.
 	slack := workers.Sqrt().Mul(1.25)
 	minLossExponent := settings.QueueLimit.Mul(2).Div(b.serviceVariation[lane].Add(1)).Add(slack)

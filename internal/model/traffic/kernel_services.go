@@ -12,7 +12,7 @@ func deriveVariation(b *Block, lanes vec.LaneSet) {
 		// Round robin over n hosts divides the variance of Poisson arrivals by n.
 		arrivalVariation := one.Div(simd.Load(&b.LiveCount, offset).Max(one))
 		variation := arrivalVariation.Add(simd.Load(&b.serviceVariation, offset)).Mul(simd.Constant(&half))
-		simd.Store(&b.hostInputs.variation, offset, variation)
+		simd.Store(&b.variation, offset, variation)
 	}
 	simd.EndKernel()
 }
@@ -20,7 +20,7 @@ func deriveVariation(b *Block, lanes vec.LaneSet) {
 // readMeanWeights sets hostInputs.meanWeight.
 func readMeanWeights(b *Block, sample *Sample) {
 	for offset := 0; offset < vec.LaneCount; offset += simd.Width {
-		simd.Store(&b.hostInputs.meanWeight, offset, simd.LoadShort(&sample.MeanWeight, offset))
+		simd.Store(&b.meanWeight, offset, simd.LoadShort(&sample.MeanWeight, offset))
 	}
 	simd.EndKernel()
 }
@@ -33,7 +33,7 @@ func scaleLoad(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet
 		demand := load.Mul(simd.Load(&sample.Demand, offset)).Add(simd.Load(&disturbances.BootDemand, offset))
 		scale := demand.Div(simd.Load(&b.hostSums.backendWeight, offset).Max(simd.Constant(&one))).Min(upperBound)
 		simd.Store(&b.Load, offset, load)
-		changed |= replaceLanes(&b.hostInputs.scale, offset, scale.Div(simd.Constant(&saturatedWeight)))
+		changed |= replaceLanes(&b.scale, offset, scale.Div(simd.Constant(&saturatedWeight)))
 	}
 	simd.EndKernel()
 	return changed
@@ -125,7 +125,7 @@ func deriveOutputs(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.Lan
 
 // deriveUtilizations sets the utilizations and the autoscaler's metric of one vector.
 func deriveUtilizations(b *Block, offset int) {
-	sums, zero, one, scale := &b.hostSums, simd.Constant(&zero), simd.Constant(&one), simd.Load(&b.hostInputs.scale, offset)
+	sums, zero, one, scale := &b.hostSums, simd.Constant(&zero), simd.Constant(&one), simd.Load(&b.scale, offset)
 	readyCapacity, sampledCapacity := simd.Load(&b.ReadyCapacity, offset).Max(one), simd.Load(&b.SampledCapacity, offset)
 	cpu := simd.Load(&sums.cpu, offset).Div(readyCapacity)
 	metric := simd.Load(&sums.sampledCPU, offset).Div(sampledCapacity.Max(one)).Merge(cpu, sampledCapacity.Greater(zero))
