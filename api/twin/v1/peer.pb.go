@@ -27,7 +27,7 @@ type PeerHello struct {
 	// Types that are valid to be assigned to Purpose:
 	//
 	//	*PeerHello_Calls
-	//	*PeerHello_HostAttempt
+	//	*PeerHello_HostRun
 	//	*PeerHello_Mesh
 	Purpose       isPeerHello_Purpose `protobuf_oneof:"purpose"`
 	unknownFields protoimpl.UnknownFields
@@ -80,10 +80,10 @@ func (x *PeerHello) GetCalls() *PeerSignal {
 	return nil
 }
 
-func (x *PeerHello) GetHostAttempt() *AttemptPlan {
+func (x *PeerHello) GetHostRun() *HostedRun {
 	if x != nil {
-		if x, ok := x.Purpose.(*PeerHello_HostAttempt); ok {
-			return x.HostAttempt
+		if x, ok := x.Purpose.(*PeerHello_HostRun); ok {
+			return x.HostRun
 		}
 	}
 	return nil
@@ -107,9 +107,9 @@ type PeerHello_Calls struct {
 	Calls *PeerSignal `protobuf:"bytes,1,opt,name=calls,proto3,oneof"`
 }
 
-type PeerHello_HostAttempt struct {
-	// AttemptReports from the receiver. The attempt ends with the link.
-	HostAttempt *AttemptPlan `protobuf:"bytes,2,opt,name=host_attempt,json=hostAttempt,proto3,oneof"`
+type PeerHello_HostRun struct {
+	// RunCommands from the sender, and AttemptReports from the receiver. The run ends with the link.
+	HostRun *HostedRun `protobuf:"bytes,2,opt,name=host_run,json=hostRun,proto3,oneof"`
 }
 
 type PeerHello_Mesh struct {
@@ -119,7 +119,7 @@ type PeerHello_Mesh struct {
 
 func (*PeerHello_Calls) isPeerHello_Purpose() {}
 
-func (*PeerHello_HostAttempt) isPeerHello_Purpose() {}
+func (*PeerHello_HostRun) isPeerHello_Purpose() {}
 
 func (*PeerHello_Mesh) isPeerHello_Purpose() {}
 
@@ -133,6 +133,9 @@ type PeerRequest struct {
 	//	*PeerRequest_StoreCheckpoint
 	//	*PeerRequest_LoadCheckpointKey
 	//	*PeerRequest_DeleteCheckpointKey
+	//	*PeerRequest_StoreSegment
+	//	*PeerRequest_LoadSegment
+	//	*PeerRequest_DeleteRunId
 	//	*PeerRequest_ReserveSnapshotId
 	//	*PeerRequest_DelegatedWork
 	Message       isPeerRequest_Message `protobuf_oneof:"message"`
@@ -222,6 +225,33 @@ func (x *PeerRequest) GetDeleteCheckpointKey() string {
 	return ""
 }
 
+func (x *PeerRequest) GetStoreSegment() *CheckpointSegment {
+	if x != nil {
+		if x, ok := x.Message.(*PeerRequest_StoreSegment); ok {
+			return x.StoreSegment
+		}
+	}
+	return nil
+}
+
+func (x *PeerRequest) GetLoadSegment() *CheckpointSegment {
+	if x != nil {
+		if x, ok := x.Message.(*PeerRequest_LoadSegment); ok {
+			return x.LoadSegment
+		}
+	}
+	return nil
+}
+
+func (x *PeerRequest) GetDeleteRunId() uint64 {
+	if x != nil {
+		if x, ok := x.Message.(*PeerRequest_DeleteRunId); ok {
+			return x.DeleteRunId
+		}
+	}
+	return 0
+}
+
 func (x *PeerRequest) GetReserveSnapshotId() string {
 	if x != nil {
 		if x, ok := x.Message.(*PeerRequest_ReserveSnapshotId); ok {
@@ -269,6 +299,21 @@ type PeerRequest_DeleteCheckpointKey struct {
 	DeleteCheckpointKey string `protobuf:"bytes,6,opt,name=delete_checkpoint_key,json=deleteCheckpointKey,proto3,oneof"`
 }
 
+type PeerRequest_StoreSegment struct {
+	// The answer is empty.
+	StoreSegment *CheckpointSegment `protobuf:"bytes,13,opt,name=store_segment,json=storeSegment,proto3,oneof"`
+}
+
+type PeerRequest_LoadSegment struct {
+	// Answered by chunk.
+	LoadSegment *CheckpointSegment `protobuf:"bytes,14,opt,name=load_segment,json=loadSegment,proto3,oneof"`
+}
+
+type PeerRequest_DeleteRunId struct {
+	// Deletes the segments of a run. The answer is empty.
+	DeleteRunId uint64 `protobuf:"varint,15,opt,name=delete_run_id,json=deleteRunId,proto3,oneof"`
+}
+
 type PeerRequest_ReserveSnapshotId struct {
 	// Asks for an idle worker that has loaded the snapshot. Answered by is_reserved.
 	ReserveSnapshotId string `protobuf:"bytes,7,opt,name=reserve_snapshot_id,json=reserveSnapshotId,proto3,oneof"`
@@ -288,6 +333,12 @@ func (*PeerRequest_StoreCheckpoint) isPeerRequest_Message() {}
 func (*PeerRequest_LoadCheckpointKey) isPeerRequest_Message() {}
 
 func (*PeerRequest_DeleteCheckpointKey) isPeerRequest_Message() {}
+
+func (*PeerRequest_StoreSegment) isPeerRequest_Message() {}
+
+func (*PeerRequest_LoadSegment) isPeerRequest_Message() {}
+
+func (*PeerRequest_DeleteRunId) isPeerRequest_Message() {}
 
 func (*PeerRequest_ReserveSnapshotId) isPeerRequest_Message() {}
 
@@ -492,8 +543,10 @@ type PeerFailure struct {
 	Failure *TaskFailure           `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
 	// Set if the cause is the loss of the link to this worker.
 	UnreachableAddress string `protobuf:"bytes,2,opt,name=unreachable_address,json=unreachableAddress,proto3" json:"unreachable_address,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The checkpoint to resume from is incomplete or invalid.
+	IsCheckpointUnusable bool `protobuf:"varint,3,opt,name=is_checkpoint_unusable,json=isCheckpointUnusable,proto3" json:"is_checkpoint_unusable,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PeerFailure) Reset() {
@@ -540,27 +593,198 @@ func (x *PeerFailure) GetUnreachableAddress() string {
 	return ""
 }
 
-// AttemptPlan describes one attempt of a run to a worker that hosts some of its shards.
-type AttemptPlan struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	AttemptId uint64                 `protobuf:"varint,1,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+func (x *PeerFailure) GetIsCheckpointUnusable() bool {
+	if x != nil {
+		return x.IsCheckpointUnusable
+	}
+	return false
+}
+
+// HostedRun describes a run to a worker that hosts some of its shards.
+type HostedRun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Differs for each coordinator of a run.
+	RunId uint64 `protobuf:"varint,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	// Opaque input from which every worker builds the same simulation.
 	ModelDescription []byte `protobuf:"bytes,2,opt,name=model_description,json=modelDescription,proto3" json:"model_description,omitempty"`
-	// The workers by node index. The first is the coordinator.
-	Addresses []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	// The node index of each shard.
-	Placement []uint32 `protobuf:"varint,4,rep,packed,name=placement,proto3" json:"placement,omitempty"`
-	// The receiver's compressed parts of the checkpoint to resume from, by shard index.
-	CheckpointParts map[uint32][]byte `protobuf:"bytes,5,rep,name=checkpoint_parts,json=checkpointParts,proto3" json:"checkpoint_parts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// JSON encoding of distributed.Settings.
-	SettingsJson  []byte `protobuf:"bytes,6,opt,name=settings_json,json=settingsJson,proto3" json:"settings_json,omitempty"`
+	SettingsJson  []byte `protobuf:"bytes,3,opt,name=settings_json,json=settingsJson,proto3" json:"settings_json,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *HostedRun) Reset() {
+	*x = HostedRun{}
+	mi := &file_twin_v1_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostedRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostedRun) ProtoMessage() {}
+
+func (x *HostedRun) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostedRun.ProtoReflect.Descriptor instead.
+func (*HostedRun) Descriptor() ([]byte, []int) {
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HostedRun) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *HostedRun) GetModelDescription() []byte {
+	if x != nil {
+		return x.ModelDescription
+	}
+	return nil
+}
+
+func (x *HostedRun) GetSettingsJson() []byte {
+	if x != nil {
+		return x.SettingsJson
+	}
+	return nil
+}
+
+// RunCommand is a message from a run's coordinator to a worker that hosts some of its shards.
+type RunCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Command:
+	//
+	//	*RunCommand_StartAttempt
+	//	*RunCommand_Probe
+	//	*RunCommand_Finish
+	Command       isRunCommand_Command `protobuf_oneof:"command"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunCommand) Reset() {
+	*x = RunCommand{}
+	mi := &file_twin_v1_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunCommand) ProtoMessage() {}
+
+func (x *RunCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunCommand.ProtoReflect.Descriptor instead.
+func (*RunCommand) Descriptor() ([]byte, []int) {
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RunCommand) GetCommand() isRunCommand_Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *RunCommand) GetStartAttempt() *AttemptPlan {
+	if x != nil {
+		if x, ok := x.Command.(*RunCommand_StartAttempt); ok {
+			return x.StartAttempt
+		}
+	}
+	return nil
+}
+
+func (x *RunCommand) GetProbe() *PeerSignal {
+	if x != nil {
+		if x, ok := x.Command.(*RunCommand_Probe); ok {
+			return x.Probe
+		}
+	}
+	return nil
+}
+
+func (x *RunCommand) GetFinish() *PeerSignal {
+	if x != nil {
+		if x, ok := x.Command.(*RunCommand_Finish); ok {
+			return x.Finish
+		}
+	}
+	return nil
+}
+
+type isRunCommand_Command interface {
+	isRunCommand_Command()
+}
+
+type RunCommand_StartAttempt struct {
+	// Replaces the current attempt.
+	StartAttempt *AttemptPlan `protobuf:"bytes,1,opt,name=start_attempt,json=startAttempt,proto3,oneof"`
+}
+
+type RunCommand_Probe struct {
+	// Answered by a heartbeat.
+	Probe *PeerSignal `protobuf:"bytes,2,opt,name=probe,proto3,oneof"`
+}
+
+type RunCommand_Finish struct {
+	// The run has its result, and needs no checkpoint any more.
+	Finish *PeerSignal `protobuf:"bytes,3,opt,name=finish,proto3,oneof"`
+}
+
+func (*RunCommand_StartAttempt) isRunCommand_Command() {}
+
+func (*RunCommand_Probe) isRunCommand_Command() {}
+
+func (*RunCommand_Finish) isRunCommand_Command() {}
+
+// AttemptPlan describes one attempt of a run.
+type AttemptPlan struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AttemptId uint64                 `protobuf:"varint,1,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	// The workers by node index. The first is the coordinator.
+	Addresses []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// The node index of each shard.
+	Placement []uint32 `protobuf:"varint,4,rep,packed,name=placement,proto3" json:"placement,omitempty"`
+	// The checkpoint to resume from, if any. The parts of other workers' shards are empty.
+	Resume *RunCheckpoint `protobuf:"bytes,5,opt,name=resume,proto3" json:"resume,omitempty"`
+	// The workers that may hold copies of the receiver's parts of a checkpoint, most preferred first.
+	CopyCandidates []string `protobuf:"bytes,6,rep,name=copy_candidates,json=copyCandidates,proto3" json:"copy_candidates,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
 func (x *AttemptPlan) Reset() {
 	*x = AttemptPlan{}
-	mi := &file_twin_v1_peer_proto_msgTypes[5]
+	mi := &file_twin_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +796,7 @@ func (x *AttemptPlan) String() string {
 func (*AttemptPlan) ProtoMessage() {}
 
 func (x *AttemptPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_peer_proto_msgTypes[5]
+	mi := &file_twin_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +809,7 @@ func (x *AttemptPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptPlan.ProtoReflect.Descriptor instead.
 func (*AttemptPlan) Descriptor() ([]byte, []int) {
-	return file_twin_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AttemptPlan) GetAttemptId() uint64 {
@@ -593,13 +817,6 @@ func (x *AttemptPlan) GetAttemptId() uint64 {
 		return x.AttemptId
 	}
 	return 0
-}
-
-func (x *AttemptPlan) GetModelDescription() []byte {
-	if x != nil {
-		return x.ModelDescription
-	}
-	return nil
 }
 
 func (x *AttemptPlan) GetAddresses() []string {
@@ -616,16 +833,16 @@ func (x *AttemptPlan) GetPlacement() []uint32 {
 	return nil
 }
 
-func (x *AttemptPlan) GetCheckpointParts() map[uint32][]byte {
+func (x *AttemptPlan) GetResume() *RunCheckpoint {
 	if x != nil {
-		return x.CheckpointParts
+		return x.Resume
 	}
 	return nil
 }
 
-func (x *AttemptPlan) GetSettingsJson() []byte {
+func (x *AttemptPlan) GetCopyCandidates() []string {
 	if x != nil {
-		return x.SettingsJson
+		return x.CopyCandidates
 	}
 	return nil
 }
@@ -641,7 +858,7 @@ type MeshLink struct {
 
 func (x *MeshLink) Reset() {
 	*x = MeshLink{}
-	mi := &file_twin_v1_peer_proto_msgTypes[6]
+	mi := &file_twin_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +870,7 @@ func (x *MeshLink) String() string {
 func (*MeshLink) ProtoMessage() {}
 
 func (x *MeshLink) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_peer_proto_msgTypes[6]
+	mi := &file_twin_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +883,7 @@ func (x *MeshLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeshLink.ProtoReflect.Descriptor instead.
 func (*MeshLink) Descriptor() ([]byte, []int) {
-	return file_twin_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MeshLink) GetAttemptId() uint64 {
@@ -685,21 +902,26 @@ func (x *MeshLink) GetNodeIndex() uint32 {
 
 // AttemptReport is the progress of one worker's shards. The keys of its maps are shard indexes.
 type AttemptReport struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AttemptId uint64                 `protobuf:"varint,10,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	// If present, the attempt has failed.
 	Failure *PeerFailure `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
-	// CPU time that the sender has used for the attempt so far.
+	// CPU time that the sender has used for the run so far.
 	CpuNanoseconds int64 `protobuf:"varint,2,opt,name=cpu_nanoseconds,json=cpuNanoseconds,proto3" json:"cpu_nanoseconds,omitempty"`
 	// JSON encoding of timewarp.Stats, if present.
 	StatsJson []byte `protobuf:"bytes,3,opt,name=stats_json,json=statsJson,proto3" json:"stats_json,omitempty"`
 	// How long each shard has executed so far, and on how many threads they can.
 	BusyNanoseconds map[uint32]int64 `protobuf:"bytes,4,rep,name=busy_nanoseconds,json=busyNanoseconds,proto3" json:"busy_nanoseconds,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	CoreCount       uint32           `protobuf:"varint,5,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
-	// If present, the compressed parts of the checkpoint at checkpoint_step.
-	CheckpointParts map[uint32][]byte `protobuf:"bytes,6,rep,name=checkpoint_parts,json=checkpointParts,proto3" json:"checkpoint_parts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	CheckpointStep  int64             `protobuf:"varint,7,opt,name=checkpoint_step,json=checkpointStep,proto3" json:"checkpoint_step,omitempty"`
-	// If present, the compressed final records.
+	// If present, the parts of the checkpoint at checkpoint_step are stored.
+	CheckpointParts map[uint32]*CheckpointPart `protobuf:"bytes,6,rep,name=checkpoint_parts,json=checkpointParts,proto3" json:"checkpoint_parts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	CheckpointStep  int64                      `protobuf:"varint,7,opt,name=checkpoint_step,json=checkpointStep,proto3" json:"checkpoint_step,omitempty"`
+	// If present, the next compressed segment of the final records.
 	Records map[uint32][]byte `protobuf:"bytes,8,rep,name=records,proto3" json:"records,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The shards have ended, and all their records were sent.
+	IsFinal bool `protobuf:"varint,11,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// The sender has reserved itself for an exclusive run. No other field is set.
+	IsAdmitted bool `protobuf:"varint,12,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
 	// The events that the shards have committed at the checkpoint or at the end.
 	EventCount    int64 `protobuf:"varint,9,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -708,7 +930,7 @@ type AttemptReport struct {
 
 func (x *AttemptReport) Reset() {
 	*x = AttemptReport{}
-	mi := &file_twin_v1_peer_proto_msgTypes[7]
+	mi := &file_twin_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +942,7 @@ func (x *AttemptReport) String() string {
 func (*AttemptReport) ProtoMessage() {}
 
 func (x *AttemptReport) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_peer_proto_msgTypes[7]
+	mi := &file_twin_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +955,14 @@ func (x *AttemptReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptReport.ProtoReflect.Descriptor instead.
 func (*AttemptReport) Descriptor() ([]byte, []int) {
-	return file_twin_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AttemptReport) GetAttemptId() uint64 {
+	if x != nil {
+		return x.AttemptId
+	}
+	return 0
 }
 
 func (x *AttemptReport) GetFailure() *PeerFailure {
@@ -771,7 +1000,7 @@ func (x *AttemptReport) GetCoreCount() uint32 {
 	return 0
 }
 
-func (x *AttemptReport) GetCheckpointParts() map[uint32][]byte {
+func (x *AttemptReport) GetCheckpointParts() map[uint32]*CheckpointPart {
 	if x != nil {
 		return x.CheckpointParts
 	}
@@ -792,6 +1021,20 @@ func (x *AttemptReport) GetRecords() map[uint32][]byte {
 	return nil
 }
 
+func (x *AttemptReport) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
+}
+
+func (x *AttemptReport) GetIsAdmitted() bool {
+	if x != nil {
+		return x.IsAdmitted
+	}
+	return false
+}
+
 func (x *AttemptReport) GetEventCount() int64 {
 	if x != nil {
 		return x.EventCount
@@ -799,25 +1042,27 @@ func (x *AttemptReport) GetEventCount() int64 {
 	return 0
 }
 
-// RunCheckpoint is a complete checkpoint of the run that key identifies.
+// RunCheckpoint locates a complete checkpoint of the run that key identifies.
 type RunCheckpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// The first step that the shards have not executed.
 	Step int64 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
-	// One compressed part per shard.
-	Parts [][]byte `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
+	// One part per shard.
+	Parts []*CheckpointPart `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
 	// Attempts of the run so far, not counting those that only moved shards.
 	AttemptCount uint32 `protobuf:"varint,4,opt,name=attempt_count,json=attemptCount,proto3" json:"attempt_count,omitempty"`
 	// The events that the shards have committed.
-	EventCount    int64 `protobuf:"varint,5,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
+	EventCount int64 `protobuf:"varint,5,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
+	// The HostedRun.run_id under which the parts are stored.
+	RunId         uint64 `protobuf:"varint,6,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunCheckpoint) Reset() {
 	*x = RunCheckpoint{}
-	mi := &file_twin_v1_peer_proto_msgTypes[8]
+	mi := &file_twin_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +1074,7 @@ func (x *RunCheckpoint) String() string {
 func (*RunCheckpoint) ProtoMessage() {}
 
 func (x *RunCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_peer_proto_msgTypes[8]
+	mi := &file_twin_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +1087,7 @@ func (x *RunCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunCheckpoint.ProtoReflect.Descriptor instead.
 func (*RunCheckpoint) Descriptor() ([]byte, []int) {
-	return file_twin_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RunCheckpoint) GetKey() string {
@@ -859,7 +1104,7 @@ func (x *RunCheckpoint) GetStep() int64 {
 	return 0
 }
 
-func (x *RunCheckpoint) GetParts() [][]byte {
+func (x *RunCheckpoint) GetParts() []*CheckpointPart {
 	if x != nil {
 		return x.Parts
 	}
@@ -880,6 +1125,153 @@ func (x *RunCheckpoint) GetEventCount() int64 {
 	return 0
 }
 
+func (x *RunCheckpoint) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+// CheckpointPart locates one shard's part of a checkpoint.
+type CheckpointPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The workers that hold all its segments, in the order in which to ask them.
+	Holders       []string `protobuf:"bytes,1,rep,name=holders,proto3" json:"holders,omitempty"`
+	SegmentCount  uint32   `protobuf:"varint,2,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckpointPart) Reset() {
+	*x = CheckpointPart{}
+	mi := &file_twin_v1_peer_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckpointPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckpointPart) ProtoMessage() {}
+
+func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_peer_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
+func (*CheckpointPart) Descriptor() ([]byte, []int) {
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CheckpointPart) GetHolders() []string {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *CheckpointPart) GetSegmentCount() uint32 {
+	if x != nil {
+		return x.SegmentCount
+	}
+	return 0
+}
+
+// CheckpointSegment is a compressed range of one shard's part of a checkpoint.
+type CheckpointSegment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	RunId uint64                 `protobuf:"varint,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Step  int64                  `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	Shard uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	Index uint32                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Data  []byte                 `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	// The run's segments of steps before this one are no longer needed.
+	PreviousStep  int64 `protobuf:"varint,6,opt,name=previous_step,json=previousStep,proto3" json:"previous_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckpointSegment) Reset() {
+	*x = CheckpointSegment{}
+	mi := &file_twin_v1_peer_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckpointSegment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckpointSegment) ProtoMessage() {}
+
+func (x *CheckpointSegment) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_peer_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckpointSegment.ProtoReflect.Descriptor instead.
+func (*CheckpointSegment) Descriptor() ([]byte, []int) {
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CheckpointSegment) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *CheckpointSegment) GetStep() int64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *CheckpointSegment) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *CheckpointSegment) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *CheckpointSegment) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *CheckpointSegment) GetPreviousStep() int64 {
+	if x != nil {
+		return x.PreviousStep
+	}
+	return 0
+}
+
 // PeerChunkRequest asks for a blob, which the receiver fetches if it lacks it.
 type PeerChunkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -890,7 +1282,7 @@ type PeerChunkRequest struct {
 
 func (x *PeerChunkRequest) Reset() {
 	*x = PeerChunkRequest{}
-	mi := &file_twin_v1_peer_proto_msgTypes[9]
+	mi := &file_twin_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +1294,7 @@ func (x *PeerChunkRequest) String() string {
 func (*PeerChunkRequest) ProtoMessage() {}
 
 func (x *PeerChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_peer_proto_msgTypes[9]
+	mi := &file_twin_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +1307,7 @@ func (x *PeerChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerChunkRequest.ProtoReflect.Descriptor instead.
 func (*PeerChunkRequest) Descriptor() ([]byte, []int) {
-	return file_twin_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PeerChunkRequest) GetDigest() string {
@@ -938,7 +1330,7 @@ type ChunkInventory struct {
 
 func (x *ChunkInventory) Reset() {
 	*x = ChunkInventory{}
-	mi := &file_twin_v1_peer_proto_msgTypes[10]
+	mi := &file_twin_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1342,7 @@ func (x *ChunkInventory) String() string {
 func (*ChunkInventory) ProtoMessage() {}
 
 func (x *ChunkInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_peer_proto_msgTypes[10]
+	mi := &file_twin_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1355,7 @@ func (x *ChunkInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkInventory.ProtoReflect.Descriptor instead.
 func (*ChunkInventory) Descriptor() ([]byte, []int) {
-	return file_twin_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_twin_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChunkInventory) GetBitmap() []byte {
@@ -984,19 +1376,22 @@ var File_twin_v1_peer_proto protoreflect.FileDescriptor
 
 const file_twin_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x12twin/v1/peer.proto\x12\atwin.v1\x1a\x14twin/v1/worker.proto\"\xa7\x01\n" +
+	"\x12twin/v1/peer.proto\x12\atwin.v1\x1a\x14twin/v1/worker.proto\"\x9d\x01\n" +
 	"\tPeerHello\x12+\n" +
-	"\x05calls\x18\x01 \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x05calls\x129\n" +
-	"\fhost_attempt\x18\x02 \x01(\v2\x14.twin.v1.AttemptPlanH\x00R\vhostAttempt\x12'\n" +
+	"\x05calls\x18\x01 \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x05calls\x12/\n" +
+	"\bhost_run\x18\x02 \x01(\v2\x12.twin.v1.HostedRunH\x00R\ahostRun\x12'\n" +
 	"\x04mesh\x18\x03 \x01(\v2\x11.twin.v1.MeshLinkH\x00R\x04meshB\t\n" +
-	"\apurpose\"\x94\x03\n" +
+	"\apurpose\"\xbe\x04\n" +
 	"\vPeerRequest\x12<\n" +
 	"\vfetch_chunk\x18\x03 \x01(\v2\x19.twin.v1.PeerChunkRequestH\x00R\n" +
 	"fetchChunk\x124\n" +
 	"\x15inventory_snapshot_id\x18\f \x01(\tH\x00R\x13inventorySnapshotId\x12C\n" +
 	"\x10store_checkpoint\x18\x04 \x01(\v2\x16.twin.v1.RunCheckpointH\x00R\x0fstoreCheckpoint\x120\n" +
 	"\x13load_checkpoint_key\x18\x05 \x01(\tH\x00R\x11loadCheckpointKey\x124\n" +
-	"\x15delete_checkpoint_key\x18\x06 \x01(\tH\x00R\x13deleteCheckpointKey\x120\n" +
+	"\x15delete_checkpoint_key\x18\x06 \x01(\tH\x00R\x13deleteCheckpointKey\x12A\n" +
+	"\rstore_segment\x18\r \x01(\v2\x1a.twin.v1.CheckpointSegmentH\x00R\fstoreSegment\x12?\n" +
+	"\fload_segment\x18\x0e \x01(\v2\x1a.twin.v1.CheckpointSegmentH\x00R\vloadSegment\x12$\n" +
+	"\rdelete_run_id\x18\x0f \x01(\x04H\x00R\vdeleteRunId\x120\n" +
 	"\x13reserve_snapshot_id\x18\a \x01(\tH\x00R\x11reserveSnapshotId\x12'\n" +
 	"\x0edelegated_work\x18\n" +
 	" \x01(\fH\x00R\rdelegatedWorkB\t\n" +
@@ -1015,27 +1410,37 @@ const file_twin_v1_peer_proto_rawDesc = "" +
 	"\x0fcpu_nanoseconds\x18\x06 \x01(\x03R\x0ecpuNanosecondsB\t\n" +
 	"\amessage\"\f\n" +
 	"\n" +
-	"PeerSignal\"n\n" +
+	"PeerSignal\"\xa4\x01\n" +
 	"\vPeerFailure\x12.\n" +
 	"\afailure\x18\x01 \x01(\v2\x14.twin.v1.TaskFailureR\afailure\x12/\n" +
-	"\x13unreachable_address\x18\x02 \x01(\tR\x12unreachableAddress\"\xd4\x02\n" +
+	"\x13unreachable_address\x18\x02 \x01(\tR\x12unreachableAddress\x124\n" +
+	"\x16is_checkpoint_unusable\x18\x03 \x01(\bR\x14isCheckpointUnusable\"t\n" +
+	"\tHostedRun\x12\x15\n" +
+	"\x06run_id\x18\x01 \x01(\x04R\x05runId\x12+\n" +
+	"\x11model_description\x18\x02 \x01(\fR\x10modelDescription\x12#\n" +
+	"\rsettings_json\x18\x03 \x01(\fR\fsettingsJson\"\xb0\x01\n" +
+	"\n" +
+	"RunCommand\x12;\n" +
+	"\rstart_attempt\x18\x01 \x01(\v2\x14.twin.v1.AttemptPlanH\x00R\fstartAttempt\x12+\n" +
+	"\x05probe\x18\x02 \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x05probe\x12-\n" +
+	"\x06finish\x18\x03 \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x06finishB\t\n" +
+	"\acommand\"\xc1\x01\n" +
 	"\vAttemptPlan\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x01 \x01(\x04R\tattemptId\x12+\n" +
-	"\x11model_description\x18\x02 \x01(\fR\x10modelDescription\x12\x1c\n" +
+	"attempt_id\x18\x01 \x01(\x04R\tattemptId\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12\x1c\n" +
-	"\tplacement\x18\x04 \x03(\rR\tplacement\x12T\n" +
-	"\x10checkpoint_parts\x18\x05 \x03(\v2).twin.v1.AttemptPlan.CheckpointPartsEntryR\x0fcheckpointParts\x12#\n" +
-	"\rsettings_json\x18\x06 \x01(\fR\fsettingsJson\x1aB\n" +
-	"\x14CheckpointPartsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"H\n" +
+	"\tplacement\x18\x04 \x03(\rR\tplacement\x12.\n" +
+	"\x06resume\x18\x05 \x01(\v2\x16.twin.v1.RunCheckpointR\x06resume\x12'\n" +
+	"\x0fcopy_candidates\x18\x06 \x03(\tR\x0ecopyCandidates\"H\n" +
 	"\bMeshLink\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\x04R\tattemptId\x12\x1d\n" +
 	"\n" +
-	"node_index\x18\x02 \x01(\rR\tnodeIndex\"\xa3\x05\n" +
-	"\rAttemptReport\x12.\n" +
+	"node_index\x18\x02 \x01(\rR\tnodeIndex\"\x97\x06\n" +
+	"\rAttemptReport\x12\x1d\n" +
+	"\n" +
+	"attempt_id\x18\n" +
+	" \x01(\x04R\tattemptId\x12.\n" +
 	"\afailure\x18\x01 \x01(\v2\x14.twin.v1.PeerFailureR\afailure\x12'\n" +
 	"\x0fcpu_nanoseconds\x18\x02 \x01(\x03R\x0ecpuNanoseconds\x12\x1d\n" +
 	"\n" +
@@ -1045,25 +1450,39 @@ const file_twin_v1_peer_proto_rawDesc = "" +
 	"core_count\x18\x05 \x01(\rR\tcoreCount\x12V\n" +
 	"\x10checkpoint_parts\x18\x06 \x03(\v2+.twin.v1.AttemptReport.CheckpointPartsEntryR\x0fcheckpointParts\x12'\n" +
 	"\x0fcheckpoint_step\x18\a \x01(\x03R\x0echeckpointStep\x12=\n" +
-	"\arecords\x18\b \x03(\v2#.twin.v1.AttemptReport.RecordsEntryR\arecords\x12\x1f\n" +
+	"\arecords\x18\b \x03(\v2#.twin.v1.AttemptReport.RecordsEntryR\arecords\x12\x19\n" +
+	"\bis_final\x18\v \x01(\bR\aisFinal\x12\x1f\n" +
+	"\vis_admitted\x18\f \x01(\bR\n" +
+	"isAdmitted\x12\x1f\n" +
 	"\vevent_count\x18\t \x01(\x03R\n" +
 	"eventCount\x1aB\n" +
 	"\x14BusyNanosecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aB\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a[\n" +
 	"\x14CheckpointPartsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a:\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.twin.v1.CheckpointPartR\x05value:\x028\x01\x1a:\n" +
 	"\fRecordsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x91\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xc1\x01\n" +
 	"\rRunCheckpoint\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
-	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
-	"\x05parts\x18\x03 \x03(\fR\x05parts\x12#\n" +
+	"\x04step\x18\x02 \x01(\x03R\x04step\x12-\n" +
+	"\x05parts\x18\x03 \x03(\v2\x17.twin.v1.CheckpointPartR\x05parts\x12#\n" +
 	"\rattempt_count\x18\x04 \x01(\rR\fattemptCount\x12\x1f\n" +
 	"\vevent_count\x18\x05 \x01(\x03R\n" +
-	"eventCount\"0\n" +
+	"eventCount\x12\x15\n" +
+	"\x06run_id\x18\x06 \x01(\x04R\x05runId\"O\n" +
+	"\x0eCheckpointPart\x12\x18\n" +
+	"\aholders\x18\x01 \x03(\tR\aholders\x12#\n" +
+	"\rsegment_count\x18\x02 \x01(\rR\fsegmentCount\"\xa3\x01\n" +
+	"\x11CheckpointSegment\x12\x15\n" +
+	"\x06run_id\x18\x01 \x01(\x04R\x05runId\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\rR\x05index\x12\x12\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x12#\n" +
+	"\rprevious_step\x18\x06 \x01(\x03R\fpreviousStep\"0\n" +
 	"\x10PeerChunkRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digestJ\x04\b\x02\x10\x03\"J\n" +
 	"\x0eChunkInventory\x12\x16\n" +
@@ -1082,45 +1501,55 @@ func file_twin_v1_peer_proto_rawDescGZIP() []byte {
 	return file_twin_v1_peer_proto_rawDescData
 }
 
-var file_twin_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_twin_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_twin_v1_peer_proto_goTypes = []any{
-	(*PeerHello)(nil),        // 0: twin.v1.PeerHello
-	(*PeerRequest)(nil),      // 1: twin.v1.PeerRequest
-	(*PeerResponse)(nil),     // 2: twin.v1.PeerResponse
-	(*PeerSignal)(nil),       // 3: twin.v1.PeerSignal
-	(*PeerFailure)(nil),      // 4: twin.v1.PeerFailure
-	(*AttemptPlan)(nil),      // 5: twin.v1.AttemptPlan
-	(*MeshLink)(nil),         // 6: twin.v1.MeshLink
-	(*AttemptReport)(nil),    // 7: twin.v1.AttemptReport
-	(*RunCheckpoint)(nil),    // 8: twin.v1.RunCheckpoint
-	(*PeerChunkRequest)(nil), // 9: twin.v1.PeerChunkRequest
-	(*ChunkInventory)(nil),   // 10: twin.v1.ChunkInventory
-	nil,                      // 11: twin.v1.AttemptPlan.CheckpointPartsEntry
-	nil,                      // 12: twin.v1.AttemptReport.BusyNanosecondsEntry
-	nil,                      // 13: twin.v1.AttemptReport.CheckpointPartsEntry
-	nil,                      // 14: twin.v1.AttemptReport.RecordsEntry
-	(*TaskFailure)(nil),      // 15: twin.v1.TaskFailure
+	(*PeerHello)(nil),         // 0: twin.v1.PeerHello
+	(*PeerRequest)(nil),       // 1: twin.v1.PeerRequest
+	(*PeerResponse)(nil),      // 2: twin.v1.PeerResponse
+	(*PeerSignal)(nil),        // 3: twin.v1.PeerSignal
+	(*PeerFailure)(nil),       // 4: twin.v1.PeerFailure
+	(*HostedRun)(nil),         // 5: twin.v1.HostedRun
+	(*RunCommand)(nil),        // 6: twin.v1.RunCommand
+	(*AttemptPlan)(nil),       // 7: twin.v1.AttemptPlan
+	(*MeshLink)(nil),          // 8: twin.v1.MeshLink
+	(*AttemptReport)(nil),     // 9: twin.v1.AttemptReport
+	(*RunCheckpoint)(nil),     // 10: twin.v1.RunCheckpoint
+	(*CheckpointPart)(nil),    // 11: twin.v1.CheckpointPart
+	(*CheckpointSegment)(nil), // 12: twin.v1.CheckpointSegment
+	(*PeerChunkRequest)(nil),  // 13: twin.v1.PeerChunkRequest
+	(*ChunkInventory)(nil),    // 14: twin.v1.ChunkInventory
+	nil,                       // 15: twin.v1.AttemptReport.BusyNanosecondsEntry
+	nil,                       // 16: twin.v1.AttemptReport.CheckpointPartsEntry
+	nil,                       // 17: twin.v1.AttemptReport.RecordsEntry
+	(*TaskFailure)(nil),       // 18: twin.v1.TaskFailure
 }
 var file_twin_v1_peer_proto_depIdxs = []int32{
 	3,  // 0: twin.v1.PeerHello.calls:type_name -> twin.v1.PeerSignal
-	5,  // 1: twin.v1.PeerHello.host_attempt:type_name -> twin.v1.AttemptPlan
-	6,  // 2: twin.v1.PeerHello.mesh:type_name -> twin.v1.MeshLink
-	9,  // 3: twin.v1.PeerRequest.fetch_chunk:type_name -> twin.v1.PeerChunkRequest
-	8,  // 4: twin.v1.PeerRequest.store_checkpoint:type_name -> twin.v1.RunCheckpoint
-	4,  // 5: twin.v1.PeerResponse.failure:type_name -> twin.v1.PeerFailure
-	8,  // 6: twin.v1.PeerResponse.checkpoint:type_name -> twin.v1.RunCheckpoint
-	10, // 7: twin.v1.PeerResponse.inventory:type_name -> twin.v1.ChunkInventory
-	15, // 8: twin.v1.PeerFailure.failure:type_name -> twin.v1.TaskFailure
-	11, // 9: twin.v1.AttemptPlan.checkpoint_parts:type_name -> twin.v1.AttemptPlan.CheckpointPartsEntry
-	4,  // 10: twin.v1.AttemptReport.failure:type_name -> twin.v1.PeerFailure
-	12, // 11: twin.v1.AttemptReport.busy_nanoseconds:type_name -> twin.v1.AttemptReport.BusyNanosecondsEntry
-	13, // 12: twin.v1.AttemptReport.checkpoint_parts:type_name -> twin.v1.AttemptReport.CheckpointPartsEntry
-	14, // 13: twin.v1.AttemptReport.records:type_name -> twin.v1.AttemptReport.RecordsEntry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	5,  // 1: twin.v1.PeerHello.host_run:type_name -> twin.v1.HostedRun
+	8,  // 2: twin.v1.PeerHello.mesh:type_name -> twin.v1.MeshLink
+	13, // 3: twin.v1.PeerRequest.fetch_chunk:type_name -> twin.v1.PeerChunkRequest
+	10, // 4: twin.v1.PeerRequest.store_checkpoint:type_name -> twin.v1.RunCheckpoint
+	12, // 5: twin.v1.PeerRequest.store_segment:type_name -> twin.v1.CheckpointSegment
+	12, // 6: twin.v1.PeerRequest.load_segment:type_name -> twin.v1.CheckpointSegment
+	4,  // 7: twin.v1.PeerResponse.failure:type_name -> twin.v1.PeerFailure
+	10, // 8: twin.v1.PeerResponse.checkpoint:type_name -> twin.v1.RunCheckpoint
+	14, // 9: twin.v1.PeerResponse.inventory:type_name -> twin.v1.ChunkInventory
+	18, // 10: twin.v1.PeerFailure.failure:type_name -> twin.v1.TaskFailure
+	7,  // 11: twin.v1.RunCommand.start_attempt:type_name -> twin.v1.AttemptPlan
+	3,  // 12: twin.v1.RunCommand.probe:type_name -> twin.v1.PeerSignal
+	3,  // 13: twin.v1.RunCommand.finish:type_name -> twin.v1.PeerSignal
+	10, // 14: twin.v1.AttemptPlan.resume:type_name -> twin.v1.RunCheckpoint
+	4,  // 15: twin.v1.AttemptReport.failure:type_name -> twin.v1.PeerFailure
+	15, // 16: twin.v1.AttemptReport.busy_nanoseconds:type_name -> twin.v1.AttemptReport.BusyNanosecondsEntry
+	16, // 17: twin.v1.AttemptReport.checkpoint_parts:type_name -> twin.v1.AttemptReport.CheckpointPartsEntry
+	17, // 18: twin.v1.AttemptReport.records:type_name -> twin.v1.AttemptReport.RecordsEntry
+	11, // 19: twin.v1.RunCheckpoint.parts:type_name -> twin.v1.CheckpointPart
+	11, // 20: twin.v1.AttemptReport.CheckpointPartsEntry.value:type_name -> twin.v1.CheckpointPart
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_twin_v1_peer_proto_init() }
@@ -1131,7 +1560,7 @@ func file_twin_v1_peer_proto_init() {
 	file_twin_v1_worker_proto_init()
 	file_twin_v1_peer_proto_msgTypes[0].OneofWrappers = []any{
 		(*PeerHello_Calls)(nil),
-		(*PeerHello_HostAttempt)(nil),
+		(*PeerHello_HostRun)(nil),
 		(*PeerHello_Mesh)(nil),
 	}
 	file_twin_v1_peer_proto_msgTypes[1].OneofWrappers = []any{
@@ -1140,6 +1569,9 @@ func file_twin_v1_peer_proto_init() {
 		(*PeerRequest_StoreCheckpoint)(nil),
 		(*PeerRequest_LoadCheckpointKey)(nil),
 		(*PeerRequest_DeleteCheckpointKey)(nil),
+		(*PeerRequest_StoreSegment)(nil),
+		(*PeerRequest_LoadSegment)(nil),
+		(*PeerRequest_DeleteRunId)(nil),
 		(*PeerRequest_ReserveSnapshotId)(nil),
 		(*PeerRequest_DelegatedWork)(nil),
 	}
@@ -1151,13 +1583,18 @@ func file_twin_v1_peer_proto_init() {
 		(*PeerResponse_DelegatedResult)(nil),
 		(*PeerResponse_Inventory)(nil),
 	}
+	file_twin_v1_peer_proto_msgTypes[6].OneofWrappers = []any{
+		(*RunCommand_StartAttempt)(nil),
+		(*RunCommand_Probe)(nil),
+		(*RunCommand_Finish)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twin_v1_peer_proto_rawDesc), len(file_twin_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,15 +2,17 @@ package distributed
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/internal/rpc/link"
+	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
 )
 
@@ -28,6 +30,8 @@ type attempt struct {
 	// resume is the checkpoint at which the attempt started, or nil.
 	resume   *twinv1.RunCheckpoint
 	schedule schedule
+	// waitStart is the time since which the kernel has been in its current round, or nil between rounds.
+	waitStart atomic.Pointer[time.Time]
 
 	mutex   sync.Mutex
 	reports reportState
@@ -58,6 +62,7 @@ func (r *run) executeAttempt(ctx context.Context) error {
 	committedCount := r.checkpoint.GetEventCount()
 	if err == nil {
 		r.outcome.Outcome, committedCount = a.reports.result, a.reports.result.EventCount
+		r.outcome.recordSegments = a.reports.recordSegments
 	}
 	if len(a.addresses) > 1 {
 		r.outcome.MultiWorkerEventCount += committedCount - a.resume.GetEventCount()
@@ -70,105 +75,104 @@ func (r *run) executeAttempt(ctx context.Context) error {
 
 // executeOnWorkers returns nil once every worker has reported its result.
 func (a *attempt) executeOnWorkers() error {
-	links, err := a.dialPeers()
-	if err != nil {
+	if err := a.acquireWorkers(a.ctx, a.addresses); err != nil {
 		return err
 	}
+	defer a.startWatchingPeers()()
 	var peers sync.WaitGroup
-	for index, address := range a.addresses[1:] {
+	plans := a.listPlans()
+	for index, plan := range plans[1:] {
 		peers.Go(func() {
-			if err := a.executeOnPeer(address, links[index]); err != nil {
+			if err := a.executeOnPeer(a.sessions[a.addresses[1+index]], plan); err != nil {
 				a.cancel(err)
 			}
 		})
 	}
-	if err := a.executeLocally(); err != nil {
+	if err := a.executeLocally(plans[0]); err != nil {
 		a.cancel(err)
 	}
 	peers.Wait()
 	return context.Cause(a.ctx)
 }
 
-// dialPeers links the coordinator to each peer until the attempt ends. It excludes all unreachable peers at once.
-func (a *attempt) dialPeers() (links []*link.Conn, err error) {
-	links, errs := make([]*link.Conn, len(a.addresses)-1), make([]error, len(a.addresses)-1)
-	var dials sync.WaitGroup
-	for index, address := range a.addresses[1:] {
-		dials.Go(func() {
-			// The coordinator's own work for the handshakes grows with their count.
-			conn, err := a.node.dialPeer(a.ctx, address, linkTimeout+time.Duration(len(links))*20*time.Millisecond)
-			if err != nil {
-				errs[index] = a.node.wrapLinkError(a.ctx, address, err)
-				return
+// listPlans returns the plan of each node.
+func (a *attempt) listPlans() (plans []*twinv1.AttemptPlan) {
+	var nodeIndexes []uint32
+	for _, owner := range a.placement {
+		nodeIndexes = append(nodeIndexes, uint32(slices.Index(a.addresses, owner)))
+	}
+	for index, address := range a.addresses {
+		plan := &twinv1.AttemptPlan{AttemptId: a.id, Addresses: a.addresses, Placement: nodeIndexes, CopyCandidates: a.listCopyCandidates(index)}
+		if a.resume != nil {
+			plan.Resume = &twinv1.RunCheckpoint{RunId: a.resume.GetRunId(), Step: a.resume.GetStep(), Parts: slices.Clone(a.resume.GetParts())}
+		}
+		for shard := range plan.GetResume().GetParts() {
+			if a.placement[shard] != address {
+				plan.Resume.Parts[shard] = nil
+				continue
 			}
-			context.AfterFunc(a.ctx, conn.Close)
-			links[index] = conn
-		})
+			part := proto.CloneOf(plan.GetResume().GetParts()[shard])
+			// A peer that has failed in this run may still answer, but would more likely cost a timeout.
+			slices.SortStableFunc(part.Holders, func(left, right string) int { return a.failureCounts[left] - a.failureCounts[right] })
+			plan.Resume.Parts[shard] = part
+		}
+		plans = append(plans, plan)
 	}
-	dials.Wait()
-	for _, dialError := range errs {
-		a.excludeFailedPeer(dialError)
-	}
-	return links, errors.Join(errs...)
+	return plans
 }
 
-func (a *attempt) newPlan(address string) *twinv1.AttemptPlan {
-	plan := &twinv1.AttemptPlan{AttemptId: a.id, Addresses: a.addresses, CheckpointParts: map[uint32][]byte{}}
-	for shard, owner := range a.placement {
-		plan.Placement = append(plan.Placement, uint32(slices.Index(a.addresses, owner)))
-		if owner == address && a.resume != nil {
-			plan.CheckpointParts[uint32(shard)] = a.resume.GetParts()[shard]
+// listCopyCandidates returns the workers that may hold copies of the checkpoints of a node: first those that follow it.
+func (a *attempt) listCopyCandidates(index int) (candidates []string) {
+	const maxCandidateCount = 24
+	for _, address := range slices.Concat(a.addresses[index+1:], a.addresses[:index], a.config.Replication.Candidates) {
+		isUsable := address != a.addresses[index] && a.failureCounts[address] == 0
+		if isUsable && len(candidates) < maxCandidateCount && !slices.Contains(candidates, address) {
+			candidates = append(candidates, address)
 		}
 	}
-	return plan
+	return candidates
 }
 
-func (a *attempt) executeLocally() error {
-	address := a.node.config.Address
-	h := &host{node: a.node, ctx: a.ctx, plan: a.newPlan(address), settings: a.config.Settings, beforeRound: a.superviseRound}
+func (a *attempt) executeLocally(plan *twinv1.AttemptPlan) error {
+	h := &host{hostedRun: a.local, ctx: a.ctx, plan: plan, beforeRound: a.superviseRound}
 	h.sendReport = func(report *twinv1.AttemptReport) {
-		if err := a.recordReport(address, report); err != nil {
+		if err := a.recordReport(a.node.config.Address, report); err != nil {
 			a.cancel(err)
 		}
 	}
-	options, err := h.connectKernel()
-	if err != nil {
-		return err
-	}
-	options.ThreadCount = a.config.ThreadCount
-	result, err := timewarp.Run(a.config.Simulation, options)
+	result, err := h.executeShards(a.config.ThreadCount, func() (sim.Simulation, error) { return a.config.Simulation, nil })
+	a.waitStart.Store(nil)
 	h.sendReport(newStatsReport(result.Stats))
 	if err != nil {
 		return err
 	}
-	h.keepLogs(result)
+	if a.config.RecordFile != nil {
+		h.sendResult(result)
+		return nil
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.reports.addResult(selectRecords(result.Outcome, options), result.EventCount)
+	for _, shard := range h.listShards() {
+		a.reports.result.Records[shard] = result.Records[shard]
+	}
+	a.reports.result.EventCount += result.EventCount
 	return nil
 }
 
-func (a *attempt) executeOnPeer(address string, conn *link.Conn) (err error) {
-	plan := a.newPlan(address)
-	plan.ModelDescription = a.config.ModelDescription
-	plan.SettingsJson, err = json.Marshal(a.config.Settings)
-	if err != nil {
-		return err
-	}
-	a.node.sendMessage(conn, &twinv1.PeerHello{Purpose: &twinv1.PeerHello_HostAttempt{HostAttempt: plan}})
-	var chargedTime time.Duration
+func (a *attempt) executeOnPeer(peer *session, plan *twinv1.AttemptPlan) error {
+	peer.sendCommand(&twinv1.RunCommand{Command: &twinv1.RunCommand_StartAttempt{StartAttempt: plan}})
 	for {
-		report := &twinv1.AttemptReport{}
-		if err := receiveMessage(conn, report); err != nil {
-			return a.node.wrapLinkError(a.ctx, address, err)
+		report, err := peer.receiveReport(a.ctx)
+		if err != nil {
+			return err
 		}
-		reportedTime := time.Duration(report.GetCpuNanoseconds())
-		a.config.Account.AddTime(reportedTime - chargedTime)
-		chargedTime = reportedTime
+		if report.GetAttemptId() != a.id {
+			continue
+		}
 		if failure := report.GetFailure(); failure != nil {
-			return a.node.decodeFailure(address, failure)
+			return a.node.decodeFailure(peer.address, failure)
 		}
-		if err := a.recordReport(address, report); err != nil || len(report.GetRecords()) > 0 {
+		if err := a.recordReport(peer.address, report); err != nil || report.GetIsFinal() {
 			return err
 		}
 	}

@@ -37,11 +37,14 @@ func (n *Node) Delegate(ctx context.Context, address string, work []byte, accoun
 	return response.GetDelegatedResult(), err
 }
 
-// callPeer returns the peer's response, with an error if it is a failure.
+// callPeer returns the response of the worker at address, which may be this one, with an error if it is a failure.
 func (n *Node) callPeer(ctx context.Context, address string, request *twinv1.PeerRequest) (_ *twinv1.PeerResponse, err error) {
 	defer func() { n.recordFailure(err) }()
-	n.sentBytes.Add(int64(proto.Size(request)))
 	response := &twinv1.PeerResponse{}
+	if address == n.config.Address {
+		return response, n.answerRequest(ctx, request, response)
+	}
+	n.sentBytes.Add(int64(proto.Size(request)))
 	if err := n.getCaller(address).CallMessage(ctx, request, response); err != nil {
 		return nil, n.wrapLinkError(ctx, address, err)
 	}
@@ -99,12 +102,22 @@ func (n *Node) answerRequest(ctx context.Context, request *twinv1.PeerRequest, r
 		response.Message = &twinv1.PeerResponse_IsReserved{IsReserved: n.tryReserve(message.ReserveSnapshotId)}
 		return nil
 	case *twinv1.PeerRequest_StoreCheckpoint:
-		return n.checkpoints.storeCheckpoint(message.StoreCheckpoint)
+		n.storeCheckpoint(message.StoreCheckpoint)
+		return nil
 	case *twinv1.PeerRequest_LoadCheckpointKey:
-		response.Message = &twinv1.PeerResponse_Checkpoint{Checkpoint: n.checkpoints.loadCheckpoint(message.LoadCheckpointKey)}
+		response.Message = &twinv1.PeerResponse_Checkpoint{Checkpoint: n.loadCheckpoint(message.LoadCheckpointKey)}
 		return nil
 	case *twinv1.PeerRequest_DeleteCheckpointKey:
-		n.checkpoints.deleteCheckpoint(message.DeleteCheckpointKey)
+		n.checkpoints.Remove(message.DeleteCheckpointKey)
+		return nil
+	case *twinv1.PeerRequest_StoreSegment:
+		return n.segments.storeSegment(message.StoreSegment)
+	case *twinv1.PeerRequest_LoadSegment:
+		data, err := n.segments.loadSegment(message.LoadSegment)
+		response.Message = &twinv1.PeerResponse_Chunk{Chunk: data}
+		return err
+	case *twinv1.PeerRequest_DeleteRunId:
+		n.segments.deleteRun(message.DeleteRunId)
 		return nil
 	}
 	return errors.ErrUnsupported

@@ -52,7 +52,9 @@ func (n *Node) encodeFailure(err error) *twinv1.PeerFailure {
 	switch {
 	case isPeerError:
 		failure.UnreachableAddress = peerError.Address
-	case errors.Is(err, ErrClosed), errors.Is(err, timewarp.ErrInvalidCheckpoint):
+	case errors.Is(err, timewarp.ErrInvalidCheckpoint):
+		failure.IsCheckpointUnusable = true
+	case errors.Is(err, ErrClosed):
 	case n.config.ClassifyError != nil:
 		failure.Failure = n.config.ClassifyError(err)
 	default:
@@ -64,6 +66,9 @@ func (n *Node) encodeFailure(err error) *twinv1.PeerFailure {
 // decodeFailure returns the error that the peer at address reported.
 func (n *Node) decodeFailure(address string, failure *twinv1.PeerFailure) error {
 	remoteError := &RemoteError{Address: address, Failure: failure.GetFailure()}
+	if failure.GetIsCheckpointUnusable() {
+		return errors.Join(timewarp.ErrInvalidCheckpoint, remoteError)
+	}
 	if unreachable := failure.GetUnreachableAddress(); unreachable != "" && unreachable != n.config.Address {
 		return &PeerError{Address: unreachable, Cause: remoteError}
 	}

@@ -5,19 +5,20 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
-	"github.com/klauspost/compress/snappy"
-
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/internal/base/cpumeter"
-	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
 )
 
-// reportInterval is the time between a worker's reports of its statistics and load.
-const reportInterval = 200 * time.Millisecond
+// A worker reports its statistics and load every minReportInterval, or as rarely as keeps a coordinator of many workers
+// below maxReportsPerSecond.
+const (
+	minReportInterval   = 200 * time.Millisecond
+	maxReportsPerSecond = 200
+)
 
 // Settings holds the options that all workers of a run share.
 type Settings struct {
@@ -25,51 +26,88 @@ type Settings struct {
 	// Each worker of a run on several keeps its shards' boundary logs under LogKey, unless that is empty. The logs under
 	// PredictionKey predict the run, if all workers have theirs. Runs with equal keys must have equal simulations.
 	LogKey, PredictionKey string
+	// IsExclusive makes the run wait until none of its workers takes part in another exclusive run. That bounds the memory
+	// of runs that need most of each worker's.
+	IsExclusive bool
 	// AddedRoundTrip delays each hop between two workers by half of it. It gains nothing, and is set only to compare
 	// engines on a slow network; see journal/shard-kernel.md.
 	AddedRoundTrip time.Duration
 }
 
+// hostedRun is one worker's share of a run, over all attempts of one coordinator.
+type hostedRun struct {
+	node     *Node
+	id       uint64
+	settings Settings
+	// checkpointHolders has the address of each worker that has stored a segment for this one as a key.
+	checkpointHolders sync.Map
+}
+
 // host executes this worker's shards in one attempt of a run.
 type host struct {
-	node       *Node
+	*hostedRun
 	ctx        context.Context
 	plan       *twinv1.AttemptPlan
-	settings   Settings
 	sendReport func(*twinv1.AttemptReport)
 	// beforeRound is set only on the coordinator.
 	beforeRound    func(*timewarp.Node) error
 	lastReportTime time.Time
 }
 
-func (h *host) getNodeIndex() int { return slices.Index(h.plan.GetAddresses(), h.node.config.Address) }
-
-func (h *host) countShards() (count int) {
-	for _, node := range h.plan.GetPlacement() {
-		if h.plan.GetAddresses()[node] == h.node.config.Address {
-			count++
+func (h *host) listShards() (shards []int) {
+	ownIndex := slices.Index(h.plan.GetAddresses(), h.node.config.Address)
+	for shard, index := range h.plan.GetPlacement() {
+		if int(index) == ownIndex {
+			shards = append(shards, shard)
 		}
 	}
-	return count
+	return shards
+}
+
+// executeShards runs the kernel. It connects the mesh before it calls getSimulation, which may take far longer than the
+// neighbors would wait.
+func (h *host) executeShards(threadCount int, getSimulation func() (sim.Simulation, error)) (timewarp.Result, error) {
+	options, err := h.connectKernel()
+	if err != nil {
+		return timewarp.Result{}, err
+	}
+	simulation, err := getSimulation()
+	if err != nil {
+		return timewarp.Result{}, err
+	}
+	options.Resume, err = h.fetchCheckpoint()
+	if err != nil {
+		return timewarp.Result{}, err
+	}
+	writer := h.newCheckpointWriter()
+	defer writer.close()
+	options.ThreadCount, options.OnCheckpoint = threadCount, writer.startStoring
+	result, err := timewarp.Run(simulation, options)
+	if err == nil && len(result.Logs) == len(h.listShards()) {
+		h.node.boundaryLogs.addLogs(h.settings.LogKey, result.Logs)
+	}
+	return result, err
 }
 
 // connectKernel connects the mesh, whose links stay open until ctx ends, and returns the kernel's options.
 func (h *host) connectKernel() (options timewarp.Options, err error) {
 	options = timewarp.Options{
-		Index: h.getNodeIndex(), Limits: h.settings.Limits, BeforeRound: h.reportRound, OnCheckpoint: h.reportCheckpoint,
+		Index: slices.Index(h.plan.GetAddresses(), h.node.config.Address), Limits: h.settings.Limits, BeforeRound: h.reportRound,
+	}
+	if len(h.listShards()) == 0 {
+		return options, fmt.Errorf("the plan has no shard for the advertised address %s", h.node.config.Address)
 	}
 	for _, node := range h.plan.GetPlacement() {
 		options.Placement = append(options.Placement, int(node))
 	}
-	if len(h.plan.GetCheckpointParts()) > 0 {
-		options.Resume, err = decompressParts(h.plan.GetCheckpointParts())
-	}
-	if err != nil || len(h.plan.GetAddresses()) == 1 {
-		return options, err
+	if len(h.plan.GetAddresses()) == 1 {
+		return options, nil
 	}
 	options.Predictions = h.node.boundaryLogs.getLogs(h.settings.PredictionKey)
 	if h.settings.LogKey != "" {
-		options.MaxLogBytes = int(h.node.config.BoundaryLogBytes) / h.countShards()
+		file := h.node.config.newSpillFile()
+		options.MaxLogBytes = int(h.node.config.BoundaryLogBytes) / len(h.listShards())
+		options.StoreLogSegment = func(data []byte) timewarp.LogSegment { return storeIfLarge(file, data) }
 	}
 	network, err := h.node.connectMesh(h.ctx, h.plan, options.Index)
 	network.addedDelay = h.settings.AddedRoundTrip / 2
@@ -81,7 +119,8 @@ func (h *host) reportRound(kernel *timewarp.Node) error {
 	if h.ctx.Err() != nil {
 		return context.Cause(h.ctx)
 	}
-	if len(h.plan.GetAddresses()) > 1 && time.Since(h.lastReportTime) >= reportInterval {
+	nodeCount := len(h.plan.GetAddresses())
+	if nodeCount > 1 && time.Since(h.lastReportTime) >= max(minReportInterval, time.Duration(nodeCount)*time.Second/maxReportsPerSecond) {
 		h.lastReportTime = time.Now()
 		report := newStatsReport(kernel.Stats())
 		report.BusyNanoseconds, report.CoreCount = map[uint32]int64{}, uint32(h.node.config.Cores)
@@ -96,121 +135,19 @@ func (h *host) reportRound(kernel *timewarp.Node) error {
 	return h.beforeRound(kernel)
 }
 
-func (h *host) reportCheckpoint(checkpoint timewarp.Checkpoint) {
-	h.sendReport(&twinv1.AttemptReport{
-		CheckpointStep: int64(checkpoint.Step), CheckpointParts: compressParts(checkpoint.Parts), EventCount: checkpoint.EventCount,
-	})
-}
-
 func newStatsReport(stats timewarp.Stats) *twinv1.AttemptReport {
 	encoded, _ := json.Marshal(stats) // Stats holds only integers.
 	return &twinv1.AttemptReport{StatsJson: encoded}
 }
 
-func compressParts(parts map[int][]byte) map[uint32][]byte {
-	compressed := map[uint32][]byte{}
-	for shard, part := range parts {
-		compressed[uint32(shard)] = slices.Clone(snappy.Encode(nil, part)) // The encoder's buffer has the size of its input.
-	}
-	return compressed
-}
-
-func decompressParts(compressed map[uint32][]byte) (map[int][]byte, error) {
-	parts := map[int][]byte{}
-	for shard, encoded := range compressed {
-		part, err := snappy.Decode(nil, encoded)
-		if err != nil {
-			return nil, fmt.Errorf("decompress the data of shard %d: %w", shard, err)
+// sendResult reports the records in segments, so that the coordinator needs no memory for all of them.
+func (h *host) sendResult(result timewarp.Result) {
+	for _, shard := range h.listShards() {
+		for segment := range compressSegments(result.Records[shard]) {
+			h.sendReport(&twinv1.AttemptReport{Records: map[uint32][]byte{uint32(shard): segment}})
 		}
-		parts[int(shard)] = part
-	}
-	return parts, nil
-}
-
-// serveAttempt hosts shards for the coordinator at the other end of conn. The mesh stays open until the coordinator
-// closes conn, also after a failure here. Otherwise the neighbors' reports of a lost link could overtake its cause.
-func (n *Node) serveAttempt(conn *link.Conn, plan *twinv1.AttemptPlan) {
-	ctx, cancel := context.WithCancelCause(conn.Context())
-	defer cancel(nil)
-	go func() {
-		_, _ = receiveFrame(conn) // The coordinator sends only heartbeats.
-		conn.Close()
-	}()
-	account := n.config.Meter.NewAccount()
-	h := &host{node: n, ctx: ctx, plan: plan, sendReport: func(report *twinv1.AttemptReport) {
-		report.CpuNanoseconds = int64(account.ReadTotal())
-		n.sendMessage(conn, report)
-	}}
-	n.peerAttempts.Store(plan.GetAttemptId(), cancel)
-	n.peerShardCount.Add(int64(h.countShards()))
-	defer n.peerShardCount.Add(-int64(h.countShards()))
-	report, err := h.executeForPeer(account)
-	n.peerAttempts.Delete(plan.GetAttemptId())
-	if err != nil {
-		report = &twinv1.AttemptReport{Failure: n.encodeFailure(err)}
-	}
-	h.sendReport(report)
-	<-conn.Context().Done()
-}
-
-// executeForPeer builds the simulation of the plan, executes this worker's shards, and returns the final report.
-func (h *host) executeForPeer(account *cpumeter.Account) (_ *twinv1.AttemptReport, err error) {
-	defer func() {
-		if value := recover(); value != nil {
-			err = fmt.Errorf("panic in a hosted run: %v", value)
-		}
-	}()
-	if h.getNodeIndex() < 0 {
-		return nil, fmt.Errorf("the plan has no shard for the advertised address %s", h.node.config.Address)
-	}
-	threadCount := min(h.countShards(), h.node.config.Cores)
-	defer account.StartActivities(threadCount)()
-	if err := json.Unmarshal(h.plan.GetSettingsJson(), &h.settings); err != nil {
-		return nil, fmt.Errorf("decode the settings of a run: %w", err)
-	}
-	options, err := h.connectKernel()
-	if err != nil {
-		return nil, err
-	}
-	simulation, release, err := h.node.config.LoadModel(h.ctx, h.plan.GetModelDescription(), account)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	options.ThreadCount = threadCount
-	result, err := timewarp.Run(simulation, options)
-	if err != nil {
-		return nil, err
 	}
 	report := newStatsReport(result.Stats)
-	report.Records, report.EventCount = compressParts(selectRecords(result.Outcome, options)), result.EventCount
-	h.keepLogs(result)
-	return report, nil
-}
-
-// selectRecords returns the records of the hosted shards, by shard index.
-func selectRecords(outcome sim.Outcome, options timewarp.Options) map[int][]byte {
-	records := map[int][]byte{}
-	for shard, node := range options.Placement {
-		if node == options.Index {
-			records[shard] = outcome.Records[shard]
-		}
-	}
-	return records
-}
-
-func (h *host) keepLogs(result timewarp.Result) {
-	if len(result.Logs) == h.countShards() {
-		h.node.boundaryLogs.addLogs(h.settings.LogKey, result.Logs)
-	}
-}
-
-// AbortPeerAttempts fails the attempts that the Node hosts for other coordinators with cause, and reports whether there
-// were any.
-func (n *Node) AbortPeerAttempts(cause error) (isAnyAborted bool) {
-	for _, cancel := range n.peerAttempts.Range {
-		cancel.(context.CancelCauseFunc)(cause)
-		isAnyAborted = true
-	}
-	return isAnyAborted
+	report.IsFinal, report.EventCount = true, result.EventCount
+	h.sendReport(report)
 }

@@ -1,9 +1,9 @@
 // Package distributed connects workers to each other, and executes Time Warp runs across them.
 //
-// The worker that calls Node.Run coordinates the run: it places the shards, collects and replicates checkpoints, and
-// starts a new attempt from the last one when a peer fails or the load is unbalanced. The kernel's frames go directly
-// between the workers that host shards. The package is independent of the model: every worker builds it from an opaque
-// description.
+// The worker that calls Node.Run coordinates the run: it places the shards, requests checkpoints, and starts a new
+// attempt from the last one when a peer fails or the load is unbalanced. The kernel's frames and the data of checkpoints
+// go directly between the workers that host shards. The package is independent of the model: every worker builds it
+// from an opaque description.
 package distributed
 
 import (
@@ -16,10 +16,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/cpumeter"
+	"github.com/kobaltline/twin/internal/base/spill"
 	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/sim"
@@ -35,7 +38,7 @@ const (
 
 func newLinkConfig(handshakeTimeout time.Duration) link.Config {
 	return link.Config{
-		Protocol: "twin-peer/2", Timeout: linkTimeout, HandshakeTimeout: handshakeTimeout, SendsHeartbeats: true, MaxFrameBytes: 1 << 30,
+		Protocol: "twin-peer/3", Timeout: linkTimeout, HandshakeTimeout: handshakeTimeout, SendsHeartbeats: true, MaxFrameBytes: 1 << 30,
 	}
 }
 
@@ -65,11 +68,15 @@ type Config struct {
 	// ClassifyError, which is optional, types an error of LoadModel or of a shard for the coordinator. By default such
 	// an error is permanent.
 	ClassifyError func(error) *twinv1.TaskFailure
-	// CheckpointStoreBytes limits the checkpoint copies held for other workers.
+	// SpillDirectory, unless it is empty, holds large checkpoints and logs. The limits below apply to spill.Section.Cost.
+	SpillDirectory string
+	// CheckpointStoreBytes limits the parts of checkpoints that the Node holds.
 	CheckpointStoreBytes int64
 	// BoundaryLogBytes limits the logs that Settings.LogKey keeps.
 	BoundaryLogBytes int64
 }
+
+func (c Config) newSpillFile() *spill.File { return spill.NewFile(c.SpillDirectory, c.Logger) }
 
 // Node is one worker's member of the peer-to-peer network.
 type Node struct {
@@ -81,9 +88,14 @@ type Node struct {
 	// dialLink is link.Dial except in tests.
 	dialLink func(context.Context, string, *tls.Config, link.Config) (*link.Conn, error)
 
-	checkpoints  *checkpointStore
-	boundaryLogs *logStore
-	meshLinks    meshRendezvous
+	// checkpoints is keyed by Replication.Key.
+	checkpoints      *lru.Cache[string, storedCheckpoint]
+	checkpointsMutex sync.Mutex
+	segments         *segmentStore
+	// exclusiveSlot is held by the one run with Settings.IsExclusive that may use this worker.
+	exclusiveSlot *semaphore.Weighted
+	boundaryLogs  *logStore
+	meshLinks     meshRendezvous
 	// callers maps an address to its *link.Caller.
 	callers sync.Map
 	// peerAttempts maps the ID of each attempt hosted for another worker to its context.CancelCauseFunc.
@@ -109,9 +121,10 @@ func New(config Config) *Node {
 	config.Cores = max(config.Cores, 1)
 	node := &Node{
 		config: config, serverTLS: config.Identity.ServerTLS(pki.RoleWorker), clientTLS: config.Identity.ClientTLS(pki.RoleWorker),
-		checkpoints: newCheckpointStore(config.CheckpointStoreBytes), boundaryLogs: newLogStore(config.BoundaryLogBytes),
-		dialLink: link.Dial,
+		segments: newSegmentStore(config.CheckpointStoreBytes, config.newSpillFile), boundaryLogs: newLogStore(config.BoundaryLogBytes),
+		dialLink: link.Dial, exclusiveSlot: semaphore.NewWeighted(1),
 	}
+	node.checkpoints, _ = lru.New[string, storedCheckpoint](maxCheckpointCount) // Fails only for a size below 1.
 	node.serverTLS.NextProtos = []string{newLinkConfig(0).Protocol}
 	node.ctx, node.cancel = context.WithCancelCause(context.Background())
 	return node
@@ -187,8 +200,8 @@ func (n *Node) serveLink(socket net.Conn) {
 	switch purpose := hello.GetPurpose().(type) {
 	case *twinv1.PeerHello_Calls:
 		link.ServeCalls(n.ctx, conn, n.serveCall)
-	case *twinv1.PeerHello_HostAttempt:
-		n.serveAttempt(conn, purpose.HostAttempt)
+	case *twinv1.PeerHello_HostRun:
+		n.serveRun(conn, purpose.HostRun)
 	case *twinv1.PeerHello_Mesh:
 		n.meshLinks.offerLink(meshKey{purpose.Mesh.GetAttemptId(), int(purpose.Mesh.GetNodeIndex())}, conn)
 	default:

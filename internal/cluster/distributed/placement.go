@@ -8,9 +8,19 @@ import (
 // placement holds the address of each shard's worker.
 type placement []string
 
-// fillVacancies gives each shard that is on none of workers to the first of those that has the fewest shards. The
-// others stay where their data and logs are.
+// fillVacancies gives each shard that is on none of workers to one that has the fewest shards. The others stay where
+// their data and logs are. An empty placement uses the first workers in address order, so that a worker gets the same
+// shards whichever of those coordinates.
 func (p placement) fillVacancies(workers []string) {
+	if p[0] == "" {
+		workers = slices.Sorted(slices.Values(workers[:min(len(workers), len(p))]))
+		for shard := range p {
+			p[shard] = workers[shard%len(workers)]
+		}
+		return
+	}
+	// The coordinator, which is first, has the most other work.
+	workers = slices.Concat(workers[1:], workers[:1])
 	shardCounts := make([]int, len(workers))
 	var vacant []int
 	for shard, address := range p {

@@ -10,13 +10,20 @@ import (
 
 func TestOnlyTheShardsOfLostWorkersMove(t *testing.T) {
 	for _, test := range []struct{ before, workers, expected string }{
-		{"-----", "abc", "abcab"},
 		{"abc", "acd", "adc"},
-		{"abcabc", "ac", "aacacc"},
+		{"abcabc", "ac", "accaac"},
 	} {
 		p := placement(strings.Split(test.before, ""))
 		p.fillVacancies(strings.Split(test.workers, ""))
 		testsupport.AssertEqual(t, test.before+" on "+test.workers, strings.Join(p, ""), test.expected)
+	}
+}
+
+func TestFirstPlacementDoesNotDependOnTheCoordinator(t *testing.T) {
+	for workers, expected := range map[string]string{"abc": "abcab", "cab": "abcab", "cbdefa": "bcdef"} {
+		p := make(placement, 5)
+		p.fillVacancies(strings.Split(workers, ""))
+		testsupport.AssertEqual(t, "placement on "+workers, strings.Join(p, ""), expected)
 	}
 }
 

@@ -3,12 +3,9 @@ package distributed
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/store/swarm"
@@ -17,12 +14,12 @@ import (
 const (
 	// checkpointCopyCount covers the failure of a coordinator together with one holder.
 	checkpointCopyCount = 2
-	// checkpointRetention is how long a holder keeps a copy that is not replaced.
-	checkpointRetention = 2 * time.Minute
+	// maxCheckpointCount bounds the runs whose checkpoint a Node can locate for a new coordinator.
+	maxCheckpointCount = 256
 )
 
-// Replication says where the checkpoints of a run are copied, so that another
-// worker can resume the run if its coordinator fails. The zero value copies nothing.
+// Replication says which workers learn the location of a run's checkpoints, so that another can resume the run if its
+// coordinator fails. They also hold the copies for which the run's own workers do not suffice. The zero value names none.
 type Replication struct {
 	// Key identifies the run on all workers. Runs with equal keys must have equal models.
 	Key string
@@ -95,7 +92,7 @@ func (r *replicator) replicateCheckpoints() {
 		return
 	}
 	for address := range holders {
-		// A copy that is not deleted expires.
+		// A copy that is not deleted is evicted later.
 		_, _ = r.node.callPeer(ctx, address, &twinv1.PeerRequest{Message: &twinv1.PeerRequest_DeleteCheckpointKey{DeleteCheckpointKey: r.replication.Key}})
 	}
 }
@@ -127,9 +124,7 @@ func (n *Node) FindCheckpoint(ctx context.Context, key string, holders []string)
 	var group sync.WaitGroup
 	for index, address := range holders {
 		group.Go(func() {
-			if address == n.config.Address {
-				copies[index] = n.checkpoints.loadCheckpoint(key)
-			} else if response, err := n.callPeer(ctx, address, request); err == nil {
+			if response, err := n.callPeer(ctx, address, request); err == nil {
 				copies[index] = response.GetCheckpoint()
 			}
 			if len(copies[index].GetParts()) > 0 {
@@ -145,57 +140,26 @@ func (n *Node) FindCheckpoint(ctx context.Context, key string, holders []string)
 	return latest
 }
 
-// checkpointStore holds, in memory, the copies that other workers have sent.
-type checkpointStore struct {
-	mutex          sync.Mutex
-	availableBytes int64
-	entries        map[string]checkpointEntry
+// storeCheckpoint keeps the later of checkpoint and the stored one, so that a stale coordinator cannot set a run back.
+func (n *Node) storeCheckpoint(checkpoint *twinv1.RunCheckpoint) {
+	n.checkpointsMutex.Lock()
+	defer n.checkpointsMutex.Unlock()
+	stored := n.loadCheckpoint(checkpoint.GetKey())
+	if stored.GetStep() <= checkpoint.GetStep() {
+		n.checkpoints.Add(checkpoint.GetKey(), storedCheckpoint{checkpoint, time.Now()})
+	}
 }
 
-type checkpointEntry struct {
-	checkpoint *twinv1.RunCheckpoint
-	sizeBytes  int64
-	expiry     *time.Timer
+type storedCheckpoint struct {
+	*twinv1.RunCheckpoint
+	storeTime time.Time
 }
 
-func newCheckpointStore(limitBytes int64) *checkpointStore {
-	return &checkpointStore{availableBytes: limitBytes, entries: map[string]checkpointEntry{}}
-}
-
-// storeCheckpoint keeps the later of checkpoint and the stored copy, so that a
-// stale coordinator cannot set a run back.
-func (s *checkpointStore) storeCheckpoint(checkpoint *twinv1.RunCheckpoint) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	key, sizeBytes := checkpoint.GetKey(), int64(proto.Size(checkpoint))
-	previous, exists := s.entries[key]
-	if exists && previous.checkpoint.GetStep() > checkpoint.GetStep() {
+// loadCheckpoint returns nil for an unknown key, and for a checkpoint whose parts have expired.
+func (n *Node) loadCheckpoint(key string) *twinv1.RunCheckpoint {
+	stored, _ := n.checkpoints.Get(key)
+	if time.Since(stored.storeTime) > checkpointRetention {
 		return nil
 	}
-	if sizeBytes > s.availableBytes+previous.sizeBytes {
-		return fmt.Errorf("checkpoint has %d bytes, but the store has %d available", sizeBytes, s.availableBytes)
-	}
-	if exists {
-		previous.expiry.Stop()
-	}
-	s.availableBytes += previous.sizeBytes - sizeBytes
-	s.entries[key] = checkpointEntry{checkpoint, sizeBytes, time.AfterFunc(checkpointRetention, func() { s.deleteCheckpoint(key) })}
-	return nil
-}
-
-// loadCheckpoint returns nil for an unknown key.
-func (s *checkpointStore) loadCheckpoint(key string) *twinv1.RunCheckpoint {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.entries[key].checkpoint
-}
-
-func (s *checkpointStore) deleteCheckpoint(key string) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if entry, exists := s.entries[key]; exists {
-		entry.expiry.Stop()
-		s.availableBytes += entry.sizeBytes
-		delete(s.entries, key)
-	}
+	return stored.RunCheckpoint
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/base/spill"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
 )
@@ -17,27 +18,22 @@ type reportState struct {
 	statsByAddress map[string]timewarp.Stats
 	// load covers the whole attempt.
 	load loadModel
-	// incompleteCheckpoints is keyed by step.
-	incompleteCheckpoints map[int64]*twinv1.RunCheckpoint
-	result                sim.Outcome
+	// pendingCheckpoint is nil unless a checkpoint was requested, and some workers have not stored their parts yet.
+	pendingCheckpoint *twinv1.RunCheckpoint
+	result            sim.Outcome
+	// recordSegments holds, by shard index, the compressed records that are not in result.
+	recordSegments [][]spill.Section
 	// nextPlacement, unless it is nil, ends the attempt at its next complete checkpoint.
 	nextPlacement placement
 }
 
 func newReportState(shardCount int) reportState {
 	return reportState{
-		statsByAddress:        map[string]timewarp.Stats{},
-		load:                  loadModel{shardCosts: make([]time.Duration, shardCount), coreCounts: map[string]int{}},
-		incompleteCheckpoints: map[int64]*twinv1.RunCheckpoint{},
-		result:                sim.Outcome{Records: make([][]byte, shardCount)},
+		statsByAddress: map[string]timewarp.Stats{},
+		load:           loadModel{shardCosts: make([]time.Duration, shardCount), coreCounts: map[string]int{}},
+		recordSegments: make([][]spill.Section, shardCount),
+		result:         sim.Outcome{Records: make([][]byte, shardCount)},
 	}
-}
-
-func (s *reportState) addResult(records map[int][]byte, eventCount int64) {
-	for shard, shardRecords := range records {
-		s.result.Records[shard] = shardRecords
-	}
-	s.result.EventCount += eventCount
 }
 
 // recordReport returns an error if the report of the worker at address ends the attempt.
@@ -49,41 +45,59 @@ func (a *attempt) recordReport(address string, report *twinv1.AttemptReport) err
 			return fmt.Errorf("worker %s reported shard %d, which it does not host", address, shard)
 		}
 	}
-	records, err := decompressParts(report.GetRecords())
-	if err != nil {
-		return err
-	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if len(report.GetCheckpointParts()) > 0 {
-		return a.recordCheckpointParts(report)
+	if err := a.recordResult(address, report); err != nil || len(report.GetStatsJson()) == 0 {
+		return err
 	}
-	a.reports.addResult(records, report.GetEventCount())
 	for shard, nanoseconds := range report.GetBusyNanoseconds() {
 		a.reports.load.shardCosts[shard] = time.Duration(nanoseconds)
 		a.reports.load.coreCounts[address] = int(report.GetCoreCount())
 	}
 	var stats timewarp.Stats
-	err = json.Unmarshal(report.GetStatsJson(), &stats)
+	err := json.Unmarshal(report.GetStatsJson(), &stats)
 	a.reports.statsByAddress[address] = stats
+	if err != nil || len(report.GetCheckpointParts()) == 0 {
+		return err
+	}
+	return a.recordCheckpointParts(report)
+}
+
+func (a *attempt) recordResult(address string, report *twinv1.AttemptReport) (err error) {
+	segments := a.reports.recordSegments
+	for shard, segment := range report.GetRecords() {
+		segments[shard] = append(segments[shard], a.config.RecordFile.Store(segment))
+	}
+	if !report.GetIsFinal() {
+		return nil
+	}
+	a.reports.result.EventCount += report.GetEventCount()
+	for shard, owner := range a.placement {
+		if owner == address && a.config.RecordFile == nil && err == nil {
+			a.reports.result.Records[shard], err = loadSegments(segments[shard])
+			segments[shard] = nil
+		}
+	}
 	return err
 }
 
 func (a *attempt) recordCheckpointParts(report *twinv1.AttemptReport) error {
-	step := report.GetCheckpointStep()
-	checkpoint := a.reports.incompleteCheckpoints[step]
+	checkpoint := a.reports.pendingCheckpoint
 	if checkpoint == nil {
-		checkpoint = &twinv1.RunCheckpoint{Step: step, Parts: make([][]byte, len(a.placement))}
-		a.reports.incompleteCheckpoints[step] = checkpoint
+		return fmt.Errorf("a worker reported a checkpoint at step %d, but none was requested", report.GetCheckpointStep())
 	}
 	for shard, part := range report.GetCheckpointParts() {
 		checkpoint.Parts[shard] = part
 	}
+	checkpoint.Step = report.GetCheckpointStep()
 	checkpoint.EventCount += report.GetEventCount()
-	if slices.ContainsFunc(checkpoint.GetParts(), func(part []byte) bool { return part == nil }) {
+	if slices.Contains(checkpoint.GetParts(), nil) {
 		return nil
 	}
-	delete(a.reports.incompleteCheckpoints, step)
+	a.reports.pendingCheckpoint = nil
+	if slices.ContainsFunc(checkpoint.GetParts(), func(part *twinv1.CheckpointPart) bool { return len(part.GetHolders()) == 0 }) {
+		return nil
+	}
 	a.adoptCheckpoint(checkpoint)
 	if a.reports.nextPlacement != nil {
 		return errRebalance

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/cpumeter"
+	"github.com/kobaltline/twin/internal/base/spill"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
 )
@@ -19,20 +21,25 @@ type RunConfig struct {
 	Simulation       sim.Simulation
 	ModelDescription []byte
 	Settings         Settings
-	// Peers lists the other workers that may host shards. The shards are dealt to this worker and then to them, in order.
+	// Peers lists the other workers that may host shards. This worker and the first of them get one each, or several.
 	Peers []string
 	// DisableRebalancing keeps shards where they are. It gains nothing in production, and is turned on only to measure
 	// rebalancing; see journal/shard-kernel.md.
 	DisableRebalancing bool
 
-	// CheckpointInterval is the least wall-clock time between two periodic checkpoints. Zero disables them.
+	// CheckpointInterval is the least wall-clock time between two periodic checkpoints of a run on few workers. Zero
+	// disables them.
 	CheckpointInterval time.Duration
-	Replication        Replication
+	// IsPaced counts the time in BeforeRound toward that interval, because a recovery would have to repeat it.
+	IsPaced     bool
+	Replication Replication
 	// Resume, unless it is nil, is a result of FindCheckpoint with one part for each shard of Simulation.
 	Resume *twinv1.RunCheckpoint
 
 	// Account is charged for the run on the peers, failed attempts included. The caller charges it for the local threads.
 	Account *cpumeter.Account
+	// RecordFile, unless it is nil, holds the records instead of Outcome.Records. Outcome.LoadRecords reads them.
+	RecordFile *spill.File
 	// ThreadCount is this worker's timewarp.Options.ThreadCount.
 	ThreadCount int
 	// BeforeRound, which is optional, is this worker's timewarp.Options.BeforeRound. It also receives the attempt's workers.
@@ -51,16 +58,31 @@ type Outcome struct {
 	RebalanceCount int
 	// MultiWorkerEventCount counts the events that attempts on several workers committed.
 	MultiWorkerEventCount int64
+
+	// recordSegments holds each shard's compressed records, if there is a RunConfig.RecordFile.
+	recordSegments [][]spill.Section
+}
+
+// LoadRecords returns the records of one shard of a run with a RunConfig.RecordFile.
+func (o *Outcome) LoadRecords(shard int) ([]byte, error) {
+	return loadSegments(o.recordSegments[shard])
 }
 
 // run is the coordinator's state that outlives an attempt.
 type run struct {
-	node        *Node
-	config      RunConfig
-	replicator  *replicator
-	failedPeers map[string]bool
-	placement   placement
-	outcome     Outcome
+	node   *Node
+	config RunConfig
+	// local is this worker's share of the run, and sessions holds the links to the others, by address.
+	local              *hostedRun
+	sessions           map[string]*session
+	holdsExclusiveSlot bool
+	// probeFailureCount counts the attempts that watchPeers has ended.
+	probeFailureCount int
+	replicator        *replicator
+	// failureCounts is keyed by address.
+	failureCounts map[string]int
+	placement     placement
+	outcome       Outcome
 	// checkpoint is the latest complete checkpoint, or nil. The mutex of the current attempt guards it.
 	checkpoint *twinv1.RunCheckpoint
 
@@ -76,10 +98,11 @@ func (n *Node) Run(ctx context.Context, config RunConfig) (_ Outcome, err error)
 	if config.Resume != nil && len(config.Resume.GetParts()) != shardCount {
 		return Outcome{}, fmt.Errorf("checkpoint has %d shards: expected %d", len(config.Resume.GetParts()), shardCount)
 	}
-	r := &run{node: n, config: config, failedPeers: map[string]bool{}, placement: make(placement, shardCount)}
+	r := &run{node: n, config: config, failureCounts: map[string]int{}, placement: make(placement, shardCount)}
 	r.outcome.AttemptCount = int(config.Resume.GetAttemptCount()) + 1
 	r.replicator = n.startReplicator(config.Replication)
-	defer func() { r.replicator.stop(err == nil) }()
+	r.local, r.sessions = &hostedRun{node: n, id: rand.Uint64(), settings: config.Settings}, map[string]*session{}
+	defer func() { r.finish(err == nil) }()
 	if config.Resume != nil {
 		// The checkpoint is replicated at once, because this coordinator may fail too.
 		r.adoptCheckpoint(config.Resume)
@@ -97,7 +120,7 @@ func (n *Node) Run(ctx context.Context, config RunConfig) (_ Outcome, err error)
 			r.outcome.RebalanceCount++
 			n.counters.Rebalances.Add(1)
 		case errors.Is(err, timewarp.ErrInvalidCheckpoint):
-			// A worker of another release may have written it.
+			// All holders of a part have failed, or a worker of another release has written it.
 			n.config.Logger.Warn("ignoring checkpoint", "run", config.Replication.Key, "error", err)
 			r.checkpoint = nil
 		case r.excludeFailedPeer(err):
@@ -110,6 +133,18 @@ func (n *Node) Run(ctx context.Context, config RunConfig) (_ Outcome, err error)
 	}
 }
 
+// finish releases the workers. The checkpoints of a run that has not succeeded remain for another coordinator.
+func (r *run) finish(hasSucceeded bool) {
+	r.replicator.stop(hasSucceeded)
+	if hasSucceeded {
+		r.local.deleteCheckpoints()
+		for _, peer := range r.sessions {
+			peer.sendCommand(&twinv1.RunCommand{Command: &twinv1.RunCommand_Finish{Finish: &twinv1.PeerSignal{}}})
+		}
+	}
+	r.releaseWorkers()
+}
+
 // excludeFailedPeer reports whether a peer that hosts a shard caused err. Later attempts do not use that peer.
 func (r *run) excludeFailedPeer(err error) bool {
 	address := findFailedPeer(err)
@@ -117,7 +152,7 @@ func (r *run) excludeFailedPeer(err error) bool {
 		return false
 	}
 	r.node.recordFailure(err)
-	r.failedPeers[address] = true
+	r.failureCounts[address]++
 	return true
 }
 
@@ -125,7 +160,7 @@ func (r *run) excludeFailedPeer(err error) bool {
 func (r *run) listUsableWorkers() []string {
 	workers := []string{r.node.config.Address}
 	for _, address := range r.config.Peers {
-		if !r.failedPeers[address] && !r.node.IsSuspected(address) && !slices.Contains(workers, address) {
+		if r.failureCounts[address] == 0 && !r.node.IsSuspected(address) && !slices.Contains(workers, address) {
 			workers = append(workers, address)
 		}
 	}
@@ -136,7 +171,7 @@ func (r *run) listUsableWorkers() []string {
 func (r *run) adoptCheckpoint(complete *twinv1.RunCheckpoint) {
 	r.checkpoint = &twinv1.RunCheckpoint{
 		Key: r.config.Replication.Key, AttemptCount: uint32(r.outcome.AttemptCount),
-		Step: complete.GetStep(), Parts: complete.GetParts(), EventCount: complete.GetEventCount(),
+		RunId: complete.GetRunId(), Step: complete.GetStep(), Parts: complete.GetParts(), EventCount: complete.GetEventCount(),
 	}
 	r.replicator.offerCheckpoint(r.checkpoint)
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/snappy"
+
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/cpumeter"
 	"github.com/kobaltline/twin/internal/rpc/link"
@@ -250,22 +252,99 @@ func TestRunSurvivesCoordinatorAndItsSuccessor(t *testing.T) {
 		cluster.nodes[index].Close()
 		run.cancel()
 	}
-	expectedStep := int(cluster.nodes[2].checkpoints.loadCheckpoint(testKey).GetStep())
+	expectedStep := int(cluster.nodes[2].loadCheckpoint(testKey).GetStep())
 	outcome := cluster.startRun(2, newSlowModel(5), func(config *RunConfig) {
 		config.Resume = cluster.nodes[2].FindCheckpoint(t.Context(), testKey, holders)
 	}).finish()
 	if expectedStep == 0 || outcome.ResumeStep < expectedStep || outcome.AttemptCount < 3 {
 		t.Errorf("attempt %d resumed at %d, expected attempt 3 at %d", outcome.AttemptCount, outcome.ResumeStep, expectedStep)
 	}
-	testsupport.WaitUntil(t, "the copies are deleted", func() bool { return cluster.nodes[3].checkpoints.loadCheckpoint(testKey) == nil })
+	testsupport.WaitUntil(t, "the copies are deleted", func() bool { return cluster.nodes[3].loadCheckpoint(testKey) == nil })
 }
 
-func TestRunStartsAgainIfItsCheckpointIsInvalid(t *testing.T) {
-	part := snappy.Encode(nil, []byte("another format"))
-	outcome := startCluster(t, 2).startRun(0, simtest.NewRandomModel(7, 2), func(config *RunConfig) {
-		config.Resume = &twinv1.RunCheckpoint{Step: 1, Parts: [][]byte{part, part}}
-	}).finish()
-	testsupport.AssertEqual(t, "first step", outcome.ResumeStep, 0)
+func TestRunStartsAgainIfItsCheckpointIsInvalidOrLost(t *testing.T) {
+	cluster := startCluster(t, 2)
+	const invalidRunID, lostRunID = 1, 2
+	for shard := range uint32(2) {
+		segment := &twinv1.CheckpointSegment{RunId: invalidRunID, Step: 1, Shard: shard, Data: snappy.Encode(nil, []byte("another format"))}
+		testsupport.RequireNoError(t, cluster.nodes[1].segments.storeSegment(segment))
+	}
+	part := &twinv1.CheckpointPart{Holders: cluster.addresses, SegmentCount: 1}
+	for _, runID := range []uint64{invalidRunID, lostRunID} {
+		outcome := cluster.startRun(0, simtest.NewRandomModel(7, 2), func(config *RunConfig) {
+			config.Resume = &twinv1.RunCheckpoint{RunId: runID, Step: 1, Parts: []*twinv1.CheckpointPart{part, part}}
+		}).finish()
+		testsupport.AssertEqual(t, "first step", outcome.ResumeStep, 0)
+	}
+}
+
+func TestRunResumesUnlessAllHoldersOfAPartFail(t *testing.T) {
+	for failedCount, expectsResume := range map[int]bool{checkpointCopyCount: true, checkpointCopyCount + 1: false} {
+		t.Run(fmt.Sprint(failedCount, " failures"), func(t *testing.T) {
+			cluster := startCluster(t, 6)
+			isStored, isFailed := make(chan struct{}), make(chan struct{})
+			markStored := sync.OnceFunc(func() { close(isStored) })
+			failNodes := sync.OnceFunc(func() {
+				for _, node := range cluster.nodes[1:][:failedCount] {
+					node.Close()
+				}
+				close(isFailed)
+			})
+			run := cluster.startRun(0, newSlowModel(6), func(config *RunConfig) {
+				config.Replication.OnStored = func(string) { markStored() }
+				config.BeforeRound = func(*timewarp.Node, []string) error {
+					select {
+					case <-isStored:
+						failNodes()
+					default:
+					}
+					return nil
+				}
+			})
+			<-isFailed
+			testsupport.AssertEqual(t, "has resumed", run.finish().ResumeStep > 0, expectsResume)
+		})
+	}
+}
+
+func TestLargeRunDetectsAFrozenPeerBeforeItsLinksTimeOut(t *testing.T) {
+	cluster := startCluster(t, minWatchedWorkerCount)
+	cluster.nodes[0].dialLink = func(ctx context.Context, address string, tlsConfig *tls.Config, config link.Config) (*link.Conn, error) {
+		config.AllowsSilence = true
+		return link.Dial(ctx, address, tlsConfig, config)
+	}
+	coordinator := &run{node: cluster.nodes[0], local: &hostedRun{}, sessions: map[string]*session{}, advanceTime: time.Now()}
+	coordinator.config.Account = coordinator.node.config.Meter.NewAccount()
+	testsupport.RequireNoError(t, coordinator.acquireWorkers(t.Context(), cluster.addresses))
+	defer coordinator.releaseWorkers()
+	cluster.proxies[5].CutFromTarget.Store(true)
+	watched := &attempt{run: coordinator, addresses: cluster.addresses}
+	watched.ctx, watched.cancel = context.WithCancelCause(t.Context())
+	defer watched.startWatchingPeers()()
+	<-watched.ctx.Done()
+	testsupport.AssertEqual(t, "failed peer", findFailedPeer(context.Cause(watched.ctx)), cluster.addresses[5])
+}
+
+func TestExclusiveRunsOnOverlappingWorkersTakeTurns(t *testing.T) {
+	cluster := startCluster(t, 4)
+	cluster.loadErrors.Store(3, errRefused) // Its replacement makes some runs wait a second time.
+	var runs []*testRun
+	for index := range 12 {
+		coordinatorIndex := index % 3
+		runs = append(runs, cluster.startRun(coordinatorIndex, simtest.NewRandomModel(uint64(index), 3), func(config *RunConfig) {
+			config.Settings.IsExclusive = true
+			config.Peers = slices.Concat(cluster.addresses[coordinatorIndex+1:], cluster.addresses[:coordinatorIndex])
+			config.BeforeRound = func(*timewarp.Node, []string) error {
+				if count := cluster.nodes[coordinatorIndex].PartitionCount(); count > 0 {
+					return fmt.Errorf("the coordinator hosts %d shards of other runs", count)
+				}
+				return nil
+			}
+		}))
+	}
+	for _, run := range runs {
+		run.finish()
+	}
 }
 
 func TestRefusingPeersAreReplaced(t *testing.T) {

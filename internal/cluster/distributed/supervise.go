@@ -1,15 +1,19 @@
 package distributed
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
 )
 
 const (
-	// checkpointBytesPerSecond bounds the uncompressed checkpoint data of a run, so that a large one takes fewer.
-	checkpointBytesPerSecond = 8 << 20
+	// checkpointBytesPerSecond bounds the uncompressed checkpoint data of a worker, so that a large run takes fewer.
+	checkpointBytesPerSecond = 4 << 20
+	// A run on more than fewWorkerCount workers takes checkpoints more often, and detects failures sooner.
+	fewWorkerCount = 4
 	// reviewInterval is the time between two reviews of the load. It doubles with each rebalance of the run.
 	reviewInterval = time.Second
 	// Shards move if that would have saved minGainPercent of the last review interval.
@@ -26,41 +30,68 @@ type schedule struct {
 
 // superviseRound is the coordinator's timewarp.Options.BeforeRound.
 func (a *attempt) superviseRound(kernel *timewarp.Node) error {
+	a.waitStart.Store(nil)
+	defer a.startWaiting()
 	startTime := time.Now()
-	if kernel.GVT() > a.highestGVT {
+	if kernel.GVT() > a.highestGVT && !a.advanceTime.IsZero() {
 		a.outcome.Stats.MaxGVTStall = max(a.outcome.Stats.MaxGVTStall, startTime.Sub(a.advanceTime))
 	}
 	if kernel.GVT() > a.highestGVT || a.advanceTime.IsZero() {
 		a.highestGVT, a.advanceTime = kernel.GVT(), startTime
 	}
 	if a.schedule.reviewedCosts == nil {
-		a.schedule = schedule{startTime, startTime.Add(a.config.CheckpointInterval), startTime, make([]time.Duration, len(a.placement))}
+		a.schedule = schedule{startTime, startTime.Add(a.scaleToWorkerCount(a.config.CheckpointInterval)), startTime, make([]time.Duration, len(a.placement))}
 	}
 	if a.config.CheckpointInterval > 0 && startTime.After(a.schedule.nextCheckpointTime) {
 		a.scheduleCheckpoint(kernel, startTime)
 	}
 	isReviewDue := startTime.Sub(a.schedule.lastReviewTime) > reviewInterval<<a.outcome.RebalanceCount
 	if isReviewDue && !a.config.DisableRebalancing && a.reviewLoad(startTime) {
-		kernel.RequestCheckpoint()
+		a.requestCheckpoint(kernel)
 	}
 	if a.config.BeforeRound == nil {
 		return nil
 	}
 	err := a.config.BeforeRound(kernel, a.addresses)
-	a.advanceTime = a.advanceTime.Add(time.Since(startTime)) // A pause or pacing is no stall.
+	pause := time.Since(startTime)
+	a.advanceTime = a.advanceTime.Add(pause) // A pause or pacing is no stall.
+	if !a.config.IsPaced {
+		a.schedule.lastCheckpointTime = a.schedule.lastCheckpointTime.Add(pause)
+		a.schedule.nextCheckpointTime = a.schedule.nextCheckpointTime.Add(pause)
+	}
 	return err
+}
+
+// scaleToWorkerCount shortens a checkpoint interval or a timeout. The failure rate of a run is proportional to its worker
+// count, and by Young's formula the best interval falls with the square root of that rate.
+func (a *attempt) scaleToWorkerCount(duration time.Duration) time.Duration {
+	return time.Duration(float64(duration) * math.Sqrt(fewWorkerCount/float64(max(len(a.addresses), fewWorkerCount))))
 }
 
 // scheduleCheckpoint requests a checkpoint now, or postpones it until the run has earned its size.
 func (a *attempt) scheduleCheckpoint(kernel *timewarp.Node, now time.Time) {
-	timers := &a.schedule
+	timers, interval := &a.schedule, a.scaleToWorkerCount(a.config.CheckpointInterval)
 	minInterval := time.Duration(kernel.EstimateCheckpointBytes()) * (time.Second / checkpointBytesPerSecond)
-	if now.Sub(timers.lastCheckpointTime) < minInterval {
+	switch {
+	case now.Sub(timers.lastCheckpointTime) < minInterval:
 		timers.nextCheckpointTime = timers.lastCheckpointTime.Add(minInterval * 5 / 4) // The records will have grown.
-		return
+	case a.requestCheckpoint(kernel):
+		timers.lastCheckpointTime, timers.nextCheckpointTime = now, now.Add(interval)
+	default:
+		timers.nextCheckpointTime = now.Add(interval / 4)
 	}
+}
+
+// requestCheckpoint returns false, and does nothing, while the previous checkpoint is incomplete.
+func (a *attempt) requestCheckpoint(kernel *timewarp.Node) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.reports.pendingCheckpoint != nil {
+		return false
+	}
+	a.reports.pendingCheckpoint = &twinv1.RunCheckpoint{RunId: a.local.id, Parts: make([]*twinv1.CheckpointPart, len(a.placement))}
 	kernel.RequestCheckpoint()
-	timers.lastCheckpointTime, timers.nextCheckpointTime = now, now.Add(a.config.CheckpointInterval)
+	return true
 }
 
 // reviewLoad reports whether the attempt should end at a checkpoint, because another placement would be much faster.

@@ -61,7 +61,7 @@ func (r *run) newRunConfig() (distributed.RunConfig, error) {
 	config.Resume = r.engine.Node.FindCheckpoint(r.ctx, key, r.options.CheckpointHolders)
 	config.Replication = distributed.Replication{Key: key, Candidates: r.options.Peers, OnStored: r.options.OnCheckpointStored}
 	if len(r.options.Peers) > 0 {
-		config.CheckpointInterval = r.engine.CheckpointInterval
+		config.CheckpointInterval, config.IsPaced = r.engine.CheckpointInterval, r.options.Speed > 0
 	}
 	return config, nil
 }

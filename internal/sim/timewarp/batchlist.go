@@ -2,6 +2,7 @@ package timewarp
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/kobaltline/twin/internal/sim"
 )
@@ -13,10 +14,10 @@ func (l batchList) appendBatch(key int, batch sim.Batch) batchList {
 	return append(append(l, uint32(key), uint32(len(batch))), batch...)
 }
 
-// all iterates over the keys and the batches, which alias the list.
+// all iterates over the keys and the batches, which alias the list. It panics if the list is malformed.
 func (l batchList) all() iter.Seq2[int, sim.Batch] {
 	return func(yield func(int, sim.Batch) bool) {
-		for rest := l; len(rest) > 0; {
+		for rest := slices.Clip(l); len(rest) > 0; {
 			end := 2 + int(rest[1])
 			if !yield(int(rest[0]), rest[2:end]) {
 				return

@@ -21,6 +21,7 @@ type Checkpoint struct {
 	Parts map[int][]byte
 	// EventCount is the count of events that those shards have committed.
 	EventCount int64
+	Stats      Stats
 }
 
 // captureCheckpoint rolls the shard back to GVT, and encodes its part of the checkpoint there: its state, its output

@@ -162,6 +162,9 @@ func (e *exchange) readFrame(frame []byte, combined *summary, outboxes [][]batch
 	for lastShard := int64(len(e.placement) - 1); reader.Len() > 0; {
 		rest := frame[len(frame)-reader.Len():]
 		sender, receiver := reader.ReadBounded(lastShard), int(reader.ReadBounded(lastShard))
+		if e.placement[sender] == e.index {
+			return fmt.Errorf("it has corrections from shard %d, which this node hosts", sender)
+		}
 		if e.placement[receiver] == e.index {
 			outboxes[sender][receiver] = reader.ReadWords(outboxes[sender][receiver])
 			continue

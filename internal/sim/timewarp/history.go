@@ -27,7 +27,8 @@ type savedState struct {
 type history struct {
 	shardCount int
 	// prediction supplies the initial batches of each boundary, and log receives the final ones. Both may be nil.
-	prediction, log *BoundaryLog
+	prediction *logReader
+	log        *BoundaryLog
 
 	// boundaries covers consecutive steps from firstStep.
 	firstStep      int

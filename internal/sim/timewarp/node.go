@@ -131,14 +131,14 @@ func (n *Node) newProcess(index int) (*process, error) {
 		history:  history{shardCount: n.simulation.ShardCount},
 	}
 	if hasPrediction {
-		p.history.prediction = n.options.Predictions[index]
+		p.history.prediction = &logReader{log: n.options.Predictions[index]}
 	}
 	if n.options.Resume != nil {
 		if err := p.restoreCheckpoint(n.options.Resume[index]); err != nil {
 			return nil, fmt.Errorf("%w of shard %d: %w", ErrInvalidCheckpoint, index, err)
 		}
 	} else if n.options.MaxLogBytes > 0 {
-		p.history.log = &BoundaryLog{shardIndex: index, maxBytes: n.options.MaxLogBytes}
+		p.history.log = &BoundaryLog{shardIndex: index, maxBytes: n.options.MaxLogBytes, storeSegment: n.options.StoreLogSegment}
 	}
 	return p, nil
 }
@@ -177,7 +177,11 @@ func (n *Node) executeRound() error {
 		own.flags |= flagCheckpoint
 		n.isCheckpointRequested = false
 	}
+	previousGVT := n.GVT()
 	n.agreed, err = n.exchange.exchangeFrames(own, n.outboxes[n.roundCount%2])
+	if err == nil && n.GVT() <= previousGVT {
+		return fmt.Errorf("a round moved GVT from step %d to %d: expected it to advance", previousGVT, n.GVT())
+	}
 	return err
 }
 
@@ -215,7 +219,7 @@ func (n *Node) emitCheckpoint() error {
 	if err := n.simulation.VerifyCalls(); err != nil {
 		return err
 	}
-	checkpoint := Checkpoint{Step: n.GVT(), Parts: map[int][]byte{}}
+	checkpoint := Checkpoint{Step: n.GVT(), Parts: map[int][]byte{}, Stats: n.Stats()}
 	for _, p := range n.processes {
 		checkpoint.Parts[p.index], p.checkpointPart = p.checkpointPart, nil
 		checkpoint.EventCount += p.checkpointEventCount
@@ -232,6 +236,7 @@ func (n *Node) buildResult() Result {
 		result.EventCount += p.output.EventCount
 		p.history.discardBoundaries(p.stepCount)
 		if p.history.log != nil {
+			p.history.log.close()
 			result.Logs[p.index] = p.history.log
 		}
 	}
@@ -250,13 +255,13 @@ func (n *Node) SetThreadCount(count int) { n.pool.resize(count) }
 // RequestCheckpoint makes every node call Options.OnCheckpoint after the next round, unless that is the last.
 func (n *Node) RequestCheckpoint() { n.isCheckpointRequested = true }
 
-// EstimateCheckpointBytes extrapolates the size of a checkpoint from one hosted shard.
+// EstimateCheckpointBytes extrapolates the size of the hosted shards' parts of a checkpoint from the first.
 func (n *Node) EstimateCheckpointBytes() int {
 	p := n.processes[0]
 	if p.failure != nil { // Its state is undefined.
 		return 0
 	}
-	return n.simulation.ShardCount * (len(p.shard.Save(nil)) + len(p.output.Records))
+	return len(n.processes) * (len(p.shard.Save(nil)) + len(p.output.Records))
 }
 
 // Stats returns the work of the hosted shards so far.

@@ -21,6 +21,8 @@ type Options struct {
 	Predictions map[int]*BoundaryLog
 	// MaxLogBytes, if positive, records a BoundaryLog of each hosted shard, unless that would be larger.
 	MaxLogBytes int
+	// StoreLogSegment, unless it is nil, moves a part of a log out of the heap. It may retain data.
+	StoreLogSegment func(data []byte) LogSegment
 
 	// BeforeRound is called before each round, and after the last. It may block, and an error ends the run.
 	BeforeRound func(*Node) error

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"unsafe"
 )
 
 // ErrMalformed reports truncated input or a value outside its range.
@@ -96,9 +97,18 @@ func AppendBytes(buffer, value []byte) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(value))), value...)
 }
 
+var isLittleEndian = binary.NativeEndian.Uint16([]byte{1, 0}) == 1
+
+func viewBytes(words []uint32) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(words))), 4*len(words))
+}
+
 // AppendWords appends 32-bit words as a length-prefixed byte string.
 func AppendWords(buffer []byte, words []uint32) []byte {
 	buffer = slices.Grow(AppendUint(buffer, 4*len(words)), 4*len(words))
+	if isLittleEndian {
+		return append(buffer, viewBytes(words)...)
+	}
 	for _, word := range words {
 		buffer = binary.LittleEndian.AppendUint32(buffer, word)
 	}
@@ -108,6 +118,10 @@ func AppendWords(buffer []byte, words []uint32) []byte {
 // ReadWords appends the words written by AppendWords to words.
 func (r *Reader) ReadWords(words []uint32) []uint32 {
 	data := r.ReadBytes()
+	if start := len(words); isLittleEndian {
+		words = slices.Grow(words, len(data)/4)[:start+len(data)/4]
+		data = data[copy(viewBytes(words[start:]), data):]
+	}
 	for ; len(data) >= 4; data = data[4:] {
 		words = append(words, binary.LittleEndian.Uint32(data))
 	}
