@@ -27,7 +27,7 @@ func compressSegments(data []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		var buffer []byte
 		for segment := range slices.Chunk(data, segmentBytes) {
-			buffer = s2.Encode(buffer[:cap(buffer)], segment)
+			buffer = s2.EncodeSnappy(buffer[:cap(buffer)], segment)
 			if !yield(slices.Clone(buffer)) {
 				return
 			}

@@ -28,7 +28,7 @@ func (n *replayedNetwork) Receive(int) (frame []byte, _ error) {
 func runWithFrame(frame []byte) error {
 	model := simtest.Model{ShardCount: 2, StepCount: 10, SendInterval: 1, EffectInterval: 1}
 	network := &replayedNetwork{[][]byte{{0, flagNoPrediction}, {0, 0}, frame, {2, 0}}}
-	_, err := Run(model.NewSimulation(), Options{Placement: []int{0, 1}, Network: network})
+	_, err := Run(model.NewSimulation(), Options{Placement: []int{0, 1}, Network: network, OnCheckpoint: func(Checkpoint) {}})
 	return err
 }
 
