@@ -134,13 +134,12 @@ func (d *demo) rehearseSample(path string, expected api.RehearsalStatus) (api.Re
 func (d *demo) explainFailure() error {
 	d.printHeading("Explaining the failure")
 	var flags subjectFlags
-	subject, err := flags.downloadSubject(d.command, d.Cluster.Client, d.Harmful.ID)
+	explanation, err := flags.explainSavedVerdict(d.command.Context(), d.Cluster.Client, d.Harmful.ID)
 	if err != nil {
 		return err
 	}
-	if d.Explanation, err = flags.explainSubject(d.command, subject, d.Harmful.ID); err != nil {
-		return err
-	}
+	explanation.ReplayCommand = flags.formatReplayCommand(d.Harmful.ID, explanation.Scenario)
+	d.Explanation = explanation
 	return writeAligned(d.output, d.Explanation.WriteText)
 }
 

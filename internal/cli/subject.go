@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
@@ -32,7 +33,7 @@ func (f *subjectFlags) loadSubject(command *cobra.Command, argument string) (*ex
 			return nil, err
 		}
 		defer cluster.Close()
-		return f.downloadSubject(command, cluster, argument)
+		return f.downloadSubject(command.Context(), cluster, argument)
 	}
 	change, err := spec.LoadChange(argument)
 	if err != nil {
@@ -59,30 +60,34 @@ func (f *subjectFlags) loadSubject(command *cobra.Command, argument string) (*ex
 	return subject, f.selectVerdict(subject, result, local.scenarios)
 }
 
-func (f *subjectFlags) downloadSubject(command *cobra.Command, cluster *client.Client, id string) (*explain.Subject, error) {
-	result, err := cluster.GetRehearsal(command.Context(), id)
+func (f *subjectFlags) downloadSubject(ctx context.Context, cluster *client.Client, id string) (*explain.Subject, error) {
+	subject, snapshotID, err := f.fetchVerdict(ctx, cluster, id)
 	if err != nil {
 		return nil, err
 	}
-	if len(result.Verdicts) > 0 {
-		if err := snapshot.CheckModelVersion(result.Snapshot, result.Verdicts[0].ModelVersion, "this executable"); err != nil {
-			return nil, err
-		}
-	}
-	input, err := cluster.GetRehearsalInput(command.Context(), id)
-	if err != nil {
-		return nil, err
-	}
-	subject := &explain.Subject{Change: &input.Change}
-	if err := f.selectVerdict(subject, result, input.Scenarios); err != nil {
-		return nil, err
-	}
-	source, err := downloadSnapshot(command.Context(), cluster, input.Snapshot)
+	source, err := downloadSnapshot(ctx, cluster, snapshotID)
 	if err != nil {
 		return nil, err
 	}
 	subject.Fleet, err = rehearsal.NewFleet(source)
 	return subject, err
+}
+
+// fetchVerdict returns a subject without its fleet.
+func (f *subjectFlags) fetchVerdict(ctx context.Context, cluster *client.Client, id string) (_ *explain.Subject, snapshotID string, _ error) {
+	result, err := cluster.GetRehearsal(ctx, id)
+	if err == nil && len(result.Verdicts) > 0 {
+		err = snapshot.CheckModelVersion(result.Snapshot, result.Verdicts[0].ModelVersion, "this executable")
+	}
+	if err != nil {
+		return nil, "", err
+	}
+	input, err := cluster.GetRehearsalInput(ctx, id)
+	if err != nil {
+		return nil, "", err
+	}
+	subject := &explain.Subject{Change: &input.Change}
+	return subject, input.Snapshot, f.selectVerdict(subject, result, input.Scenarios)
 }
 
 func (f *subjectFlags) selectVerdict(subject *explain.Subject, result api.Rehearsal, scenarios []spec.Scenario) error {

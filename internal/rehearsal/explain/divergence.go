@@ -49,14 +49,6 @@ func (s *Subject) listDifferences(runs Runs) iter.Seq[serviceDifference] {
 	}
 }
 
-// findFirstDivergence returns the earliest difference in any service's activity or errors.
-func (s *Subject) findFirstDivergence(runs Runs) (first *Divergence) {
-	for difference := range s.listDifferences(runs) {
-		first = selectEarlier(first, s.findDivergence(difference))
-	}
-	return first
-}
-
 func (s *Subject) findDivergence(d serviceDifference) *Divergence {
 	return selectEarlier(s.compareActivities(d.name, d.control.Activities, d.candidate.Activities), compareErrors(d.name, d.control.Spans, d.candidate.Spans))
 }

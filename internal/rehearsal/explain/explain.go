@@ -57,34 +57,54 @@ func checkDigest(result *model.Result, expected string) error {
 	return nil
 }
 
-// Explain returns the explanation of the subject's verdict and the runs that it is based on.
-func (s *Subject) Explain(ctx context.Context, executor rehearsal.Executor) (*Explanation, Runs, error) {
+// Analyzer executes the runs of one verdict, in this process or on a cluster. Its functions are called concurrently.
+type Analyzer struct {
+	// GetPlayback is Subject.BuildPlayback for the default service.
+	GetPlayback func(context.Context) (*Playback, error)
+	// EvaluateAblation is Subject.EvaluateAblation.
+	EvaluateAblation func(context.Context, *Ablation) error
+}
+
+// NewLocalAnalyzer returns an analyzer that executes the subject's runs with executor.
+func (s *Subject) NewLocalAnalyzer(executor rehearsal.Executor) Analyzer {
+	return Analyzer{
+		GetPlayback:      func(ctx context.Context) (*Playback, error) { return s.BuildPlayback(ctx, executor, "") },
+		EvaluateAblation: func(ctx context.Context, ablation *Ablation) error { return s.EvaluateAblation(ctx, executor, ablation) },
+	}
+}
+
+// Explain returns the explanation of the subject's verdict. It does not read s.Fleet.
+func (s *Subject) Explain(ctx context.Context, analyzer Analyzer) (*Explanation, error) {
 	explanation := &Explanation{
-		Verdict: s.Verdict, Definition: *s.Scenario, Ablations: []Ablation{}, NecessaryControllers: []spec.ControllerName{},
+		Verdict: s.Verdict, Definition: *s.Scenario,
+		Timeline: []Event{}, Ablations: []Ablation{}, NecessaryControllers: []spec.ControllerName{},
 	}
 	if s.Verdict.Result == verdict.Fail {
 		all := []spec.ControllerName{spec.Autoscaler, spec.Repair, spec.Pusher}
 		explanation.Ablations = []Ablation{{Frozen: all[0:1]}, {Frozen: all[1:2]}, {Frozen: all[2:3]}, {Frozen: all}}
 	}
-	var runs Runs
+	var playback *Playback
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		runs, err = s.executeRuns(ctx, executor)
+		playback, err = analyzer.GetPlayback(ctx)
 		return err
 	})
 	for index := range explanation.Ablations {
-		group.Go(func() error { return s.EvaluateAblation(ctx, executor, &explanation.Ablations[index]) })
+		group.Go(func() error { return analyzer.EvaluateAblation(ctx, &explanation.Ablations[index]) })
 	}
 	if err := group.Wait(); err != nil {
-		return nil, runs, err
+		return nil, err
 	}
 	for _, ablation := range explanation.Ablations {
 		if ablation.RemovesFailure && len(ablation.Frozen) == 1 {
 			explanation.NecessaryControllers = append(explanation.NecessaryControllers, ablation.Frozen[0])
 		}
 	}
-	explanation.FirstDivergence, explanation.Timeline = s.findFirstDivergence(runs), s.buildTimeline(runs)
-	return explanation, runs, nil
+	explanation.FirstDivergence = playback.FirstDivergence
+	for _, action := range playback.Timeline {
+		explanation.Timeline = append(explanation.Timeline, action.Event)
+	}
+	return explanation, nil
 }
 
 // EvaluateAblation judges the scenario with the controllers in ablation.Frozen frozen, and fills in the other fields.

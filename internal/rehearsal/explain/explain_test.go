@@ -33,7 +33,7 @@ func newSubject(t *testing.T, changeText string) *Subject {
 }
 
 func explainSubject(t *testing.T, subject *Subject) *Explanation {
-	explanation, _, err := subject.Explain(t.Context(), rehearsal.Executor{})
+	explanation, err := subject.Explain(t.Context(), subject.NewLocalAnalyzer(rehearsal.Executor{}))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -101,7 +101,7 @@ func TestWrongDigestIsDetected(t *testing.T) {
 	if testsupport.RequireValue(subject.Replay(t.Context(), ReplayOptions{})).Verified {
 		t.Error("Replay verified a wrong digest")
 	}
-	if _, _, err := subject.Explain(t.Context(), rehearsal.Executor{}); err == nil {
+	if _, err := subject.Explain(t.Context(), subject.NewLocalAnalyzer(rehearsal.Executor{})); err == nil {
 		t.Error("Explain accepted a wrong digest")
 	}
 }
