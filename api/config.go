@@ -30,6 +30,8 @@ func (e KeyEdit) String() string {
 	oldValue := FormatValue(e.Old)
 	if e.IsOldUnknown {
 		oldValue = "(unknown)"
+	} else if e.Old == nil {
+		oldValue = "(not stated)"
 	}
 	return fmt.Sprintf("%s of %s from %s to %s", e.Key, scope, oldValue, FormatValue(e.New))
 }

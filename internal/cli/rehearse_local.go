@@ -65,6 +65,7 @@ func (l *localRehearsal) run(command *cobra.Command) api.Rehearsal {
 		progress.addVerdicts(len(l.scenarios), judged)
 	})
 	result := collectLocalVerdicts(l.scenarios, &verdictsByDigest)
+	result.AddPreviousValues(l.fleet.Snapshot.Config.RemovePreviousSecrets(request.Change))
 	result.Change, result.ChangeName, result.Snapshot = request.Change.Digest(), request.Change.Name, l.fleet.Snapshot.ID
 	result.Priority, result.SubmittedAt, result.ElapsedSeconds = request.Priority, l.startTime, time.Since(l.startTime).Seconds()
 	if ctx.Err() != nil {

@@ -142,9 +142,21 @@ func (r *rehearsalRecord) buildDocument(view *ledger.View, required scenarioSet,
 		}
 	}
 	if len(document.Pending) == 0 {
-		document.Assessment, err = verdict.AssessEncoded(encodedVerdicts)
+		document.Assessment, err = r.assessVerdicts(encodedVerdicts)
 	}
 	return document, err
+}
+
+func (r *rehearsalRecord) assessVerdicts(encodedVerdicts [][]byte) (verdict.Assessment, error) {
+	assessment, err := verdict.AssessEncoded(encodedVerdicts)
+	if err != nil || !assessment.LacksOldValue() {
+		return assessment, err
+	}
+	// A change that this release cannot decode is from an older one, and has no previous values.
+	if change, err := r.decodeChange(); err == nil {
+		assessment.AddPreviousValues(change)
+	}
+	return assessment, nil
 }
 
 // encodeSavedVerdict returns the JSON of an api.Verdict. It extends the canonical encoding,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"sync"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -55,7 +56,7 @@ func (s *Server) describeRollout(ctx context.Context, id string, includeHosts bo
 			return err
 		}
 		document.RolloutSummary = summarizeRollout(view, r)
-		document.Approval, document.Edits = (*api.Approval)(r.Approval), s.describeRolloutEdits(view.ListRolloutEdits(id)...)
+		document.Approval, document.Edits = (*api.Approval)(r.Approval), s.describeRolloutEdits(view, r.Rehearsal, view.ListRolloutEdits(id)...)
 		policy, err := s.readPolicy(view)
 		if err != nil {
 			return err
@@ -77,14 +78,35 @@ func (s *Server) describeRollout(ctx context.Context, id string, includeHosts bo
 	return document, err
 }
 
-func (s *Server) describeRolloutEdits(stored ...ledger.RolloutEdit) []api.KeyEdit {
+func (s *Server) describeRolloutEdits(view *ledger.View, rehearsalID string, stored ...ledger.RolloutEdit) []api.KeyEdit {
 	var edits mix.Edits
 	for _, edit := range stored {
 		for _, setting := range edit.Settings {
 			edits = append(edits, mix.KeyEdit{Service: edit.Service, Setting: setting})
 		}
 	}
-	return edits.Describe(&s.getRecording().Config)
+	fleet := &s.getRecording().Config
+	getPrevious := sync.OnceValue(func() map[string]spec.Settings { return readPreviousValues(view, fleet, rehearsalID) })
+	described := edits.Describe(fleet)
+	for index, edit := range described {
+		if edit.Old == nil && getPrevious()[edit.Service][edit.Key] != "" {
+			described[index].Old = new(getPrevious()[edit.Service][edit.Key])
+		}
+	}
+	return described
+}
+
+// readPreviousValues returns the Previous of a rehearsal's change, or nil if that does not decode.
+func readPreviousValues(view *ledger.View, fleet *spec.FleetConfig, rehearsalID string) map[string]spec.Settings {
+	record, err := readRehearsal(view, rehearsalID)
+	if err != nil {
+		return nil
+	}
+	change, err := record.decodeChange()
+	if err != nil {
+		return nil
+	}
+	return fleet.RemovePreviousSecrets(change).Previous
 }
 
 func (s *Server) getRollout(r *http.Request) (api.Rollout, error) {

@@ -24,6 +24,7 @@ func mapValues(change *spec.Change, convert func(key string, value spec.Value) s
 
 // sealSecrets saves the secret values of change in the ledger, and returns the change with their references.
 func (s *Server) sealSecrets(ctx context.Context, fleet *spec.FleetConfig, change *spec.Change) (*spec.Change, error) {
+	change = fleet.RemovePreviousSecrets(change)
 	var secrets []ledger.Secret
 	indexes := map[ledger.Secret]int{}
 	mapValues(change, func(key string, value spec.Value) spec.Value {

@@ -55,7 +55,7 @@ func (l *leaderState) getService(r *http.Request) (api.Service, error) {
 	err = l.ledger.ReadLocal(func(view *ledger.View) error {
 		for id, edit := range view.ScanServiceEdits(name) {
 			pushed, _ := view.GetRollout(id)
-			change := api.ServiceChange{RolloutSummary: summarizeRollout(view, &pushed), Edits: l.describeRolloutEdits(edit)}
+			change := api.ServiceChange{RolloutSummary: summarizeRollout(view, &pushed), Edits: l.describeRolloutEdits(view, pushed.Rehearsal, edit)}
 			service.Changes = append(service.Changes, change)
 			if len(service.Changes) == maxServiceChangeCount {
 				break

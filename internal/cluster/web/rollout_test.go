@@ -96,7 +96,7 @@ func TestRolloutPageDistinguishesUnknownFromUnsetOldValues(t *testing.T) {
 	tab := openBrowser(t)
 	tab.loadURL(signInToMockAPI(tab, map[string]any{"rollouts/p1": rollout}) + "/#/rollouts/p1")
 	tab.waitForText("[aria-label=Edits] tbody tr:first-child", "(unknown)")
-	tab.waitForText("[aria-label=Edits] tbody tr:last-child", "(unset)")
+	tab.waitForText("[aria-label=Edits] tbody tr:last-child", "(not stated)")
 }
 
 func TestUnconfirmedHaltStaysVisibleAndIsNotSentLater(t *testing.T) {

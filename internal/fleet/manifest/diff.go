@@ -70,7 +70,7 @@ func diffWorkloads(before, after Workloads, service string) (*spec.Change, error
 	if len(ids) == 2 && ids[0] == (WorkloadID{}) {
 		serviceNames[ids[0]] = ids[1].Name // Other objects belong to a file's only workload.
 	}
-	editsByService := map[string]spec.Edit{}
+	editsByService, previous := map[string]spec.Edit{}, map[string]spec.Settings{}
 	var changedWorkloads []string
 	for _, id := range ids {
 		edit, err := diffWorkload(before.findOrAdd(id), after.findOrAdd(id))
@@ -88,11 +88,25 @@ func diffWorkloads(before, after Workloads, service string) (*spec.Change, error
 			changedWorkloads = append(changedWorkloads, id.Name)
 		}
 		editsByService[target] = editsByService[target].Override(edit)
+		previous[target] = spec.Edit{Set: previous[target]}.Override(spec.Edit{Set: before[id].selectFields(edit.ListKeys())}).Set
 	}
 	if service != "" && len(changedWorkloads) > 1 {
 		return nil, fmt.Errorf("--service names one service, but the workloads %q differ", changedWorkloads)
 	}
-	return buildChange(editsByService)
+	return buildChange(editsByService, previous)
+}
+
+// selectFields returns the values of the named fields that no built-in key represents, if a change can hold them.
+func (w *Workload) selectFields(names []string) spec.Settings {
+	const maxValueBytes = 200 // Reports do not show longer values.
+	selected := spec.Settings{}
+	for _, name := range names {
+		value, isOpaque := w.otherFields[name], new(spec.FleetConfig).IsOpaque(name)
+		if isOpaque && value != nil && !hasUnportable(value) && len(spec.EncodeValue(value)) <= maxValueBytes {
+			selected[name] = spec.EncodeValue(value)
+		}
+	}
+	return selected
 }
 
 // NameServices returns each workload's service: its name, or name.namespace if qualifiesAll is set or
@@ -112,15 +126,15 @@ func NameServices(ids []WorkloadID, qualifiesAll bool) map[WorkloadID]string {
 }
 
 // buildChange passes the edits through the parser of changes, so that what is printed can be rehearsed.
-func buildChange(editsByService map[string]spec.Edit) (*spec.Change, error) {
+func buildChange(editsByService map[string]spec.Edit, previous map[string]spec.Settings) (*spec.Change, error) {
 	if len(editsByService) == 0 {
 		return nil, nil
 	}
-	change := spec.Change{Services: spec.ServiceSet{Names: slices.Sorted(maps.Keys(editsByService))}}
+	change := spec.Change{Services: spec.ServiceSet{Names: slices.Sorted(maps.Keys(editsByService))}, Previous: previous}
 	for _, service := range change.Services.Names {
 		change.Edits = append(change.Edits, spec.ScopedEdit{Services: spec.ServiceSet{Names: []string{service}}, Edit: editsByService[service]})
 	}
-	encoded, err := json.Marshal(change)
+	encoded, err := json.Marshal(new(spec.FleetConfig).RemovePreviousSecrets(&change))
 	if err != nil {
 		return nil, err
 	}

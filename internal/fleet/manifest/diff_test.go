@@ -60,16 +60,18 @@ func TestDiffTranslatesEachDifference(t *testing.T) {
 		{both, `"7"`, `"8"`, `null`},
 		{both, "cpu: 1500m, memory: 1Gi", "cpu: 1.5, memory: 1024Mi", `null`},
 		{both, "Seconds: 30", "Seconds: 30, periodSeconds: 10", `null`},
-		{both, "cart:1.9", "cart:1.10", `{"set":{"image":"cart:1.10"}}`},
-		{both, "envoy:1", "envoy:2", `{"set":{"pod.containers.proxy.image":"envoy:2"}}`},
-		{both, `"10"}, {name: MODE, value: fast}`, `"20"}`, `{"set":{"env.POOL":"20"},"unset":["env.MODE"]}`},
+		{both, "cart:1.9", "cart:1.10", `{"set":{"image":"cart:1.10"},"previous":{"cart":{"image":"cart:1.9"}}}`},
+		{both, "envoy:1", "envoy:2", `{"set":{"pod.containers.proxy.image":"envoy:2"},"previous":{"cart":{"pod.containers.proxy.image":"envoy:1"}}}`},
+		{both, `"10"}, {name: MODE, value: fast}`, `"20"}`,
+			`{"set":{"env.POOL":"20"},"unset":["env.MODE"],"previous":{"cart":{"env.MODE":"fast","env.POOL":"10"}}}`},
+		{strings.Replace(both, "MODE", "PASSWORD", 1), "fast", "slow", `{"set":{"env.PASSWORD":"slow"}}`},
 		{both, "Seconds: 30", "Seconds: 5, timeoutSeconds: 3", `{"set":{"repair.probe_timeout":"3s","repair.startup_grace":"5s"}}`},
 		{both, "livenessProbe:", "startupProbe: {failureThreshold: 30}\n        livenessProbe:", `{"set":{"repair.startup_grace":"4m30s"}}`},
 		{both, "1Gi", "512Mi", `{"multiply":{"memory_limit":0.5}}`},
 		{both, "1500m", "500m", `{"set":{"autoscaler.target_cpu":0.5},"multiply":{"cpu_cost":2}}`},
 		{both, "Utilization: 50", "Utilization: 70", `{"set":{"autoscaler.target_cpu":0.35}}`},
 		{both, testAutoscaler, "", `{"set":{"autoscaler.enabled":false}}`},
-		{both + testConfigMap, "'off'", "'on'", `{"set":{"configmap.flags.search":"on"}}`},
+		{both + testConfigMap, "'off'", "'on'", `{"set":{"configmap.flags.search":"on"},"previous":{"cart":{"configmap.flags.search":"off"}}}`},
 		{testDeployment, "replicas: 4", "replicas: 0", `{"set":{"replicas":0}}`},
 		{testDeployment, "1500m", "500m", `{"multiply":{"cpu_cost":2}}`},
 		{testDeployment, testDeployment, "", `{"set":{"autoscaler.enabled":false,"replicas":0}}`},
@@ -83,7 +85,8 @@ func TestDiffTranslatesEachDifference(t *testing.T) {
 func TestDiffOfApplicationFilesKeepsValuesAsWritten(t *testing.T) {
 	actual := diffTexts(t, testApplication, "db: {pool: 10, ratio: 1.10, replica: {}}\norigins: [a, b]\nrequest_timeout: 1500ms", "cart")
 	testsupport.AssertEqual(t, "change", actual,
-		`{"set":{"db.ratio":1.10,"db.replica":{},"origins":["a","b"],"request_timeout":"1500ms"},"unset":["legacy"]}`)
+		`{"set":{"db.ratio":1.10,"db.replica":{},"origins":["a","b"],"request_timeout":"1500ms"},"unset":["legacy"],`+
+			`"previous":{"cart":{"db.ratio":1.0,"legacy":true,"origins":["a"]}}}`)
 }
 
 func TestDiffNamesWhatAChangeCannotHold(t *testing.T) {

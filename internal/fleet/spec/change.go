@@ -20,6 +20,9 @@ type Change struct {
 	Envelope Envelope
 	Accept   []Acceptance
 	Rollout  []Stage // empty means the default; read it with GetStages
+	// Previous holds, by service, the old values that the author states. Reports show them for the keys that
+	// have no value in the current config. They affect neither a verdict nor a push.
+	Previous map[string]Settings
 
 	source *changeSource
 	// redaction is set in a change whose secret values were removed.
@@ -104,7 +107,7 @@ func (c *Change) MapEdits(convert func(Edit) Edit) *Change {
 	return &mapped
 }
 
-// Digest returns the SHA-256 of every field but Name, in canonical form.
+// Digest returns the SHA-256 of every field but Name and Previous, in canonical form.
 func (c *Change) Digest() string {
 	digest := c.computeContentDigest()
 	if c.redaction != nil && c.redaction.contentDigest == digest {
@@ -146,7 +149,8 @@ func (c Change) MarshalJSON() ([]byte, error) {
 		Envelope    Envelope                             `json:"envelope,omitzero"`
 		Accept      []Acceptance                         `json:"accept,omitempty"`
 		Rollout     []Stage                              `json:"rollout,omitempty"`
-	}{Name: c.Name, Controllers: c.Controllers, Envelope: c.Envelope, Accept: c.Accept, Rollout: c.Rollout}
+		Previous    map[string]Settings                  `json:"previous,omitempty"`
+	}{Name: c.Name, Controllers: c.Controllers, Envelope: c.Envelope, Accept: c.Accept, Rollout: c.Rollout, Previous: c.Previous}
 	switch edits := c.listExplicitEdits(); {
 	case len(edits) == 0:
 		document.Services = &c.Services

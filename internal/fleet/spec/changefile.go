@@ -89,6 +89,7 @@ func (d *decoder) readChangeFields(node *yaml.Node) Change {
 		"rollout": func(name string, node *yaml.Node) {
 			change.Rollout = readList(d, name, node, maxStageCount, d.readStage)
 		},
+		"previous": func(name string, node *yaml.Node) { change.Previous = d.readPreviousValues(name, node) },
 	}
 	maps.Copy(readers, editFields)
 	present := d.readFields("the change", node, readers)
@@ -111,6 +112,15 @@ func (d *decoder) readChangeFields(node *yaml.Node) Change {
 		change.Services = uniteServices(change.Edits)
 	}
 	return change
+}
+
+func (d *decoder) readPreviousValues(name string, node *yaml.Node) map[string]Settings {
+	previous := map[string]Settings{}
+	d.visitMapping(name, node, func(key, value *yaml.Node) {
+		service := readScalar(d, name, key, parseFleetName)
+		previous[service] = d.readSettings(service, value, func(string, *yaml.Node) {})
+	})
+	return previous
 }
 
 func uniteServices(edits []ScopedEdit) (union ServiceSet) {

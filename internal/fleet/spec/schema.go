@@ -55,7 +55,7 @@ func newChangeSchema() Schema {
 	}
 	properties := Schema{
 		"name": nameSchema, "edits": newListSchema(newObjectSchema(edit, "services")),
-		"controllers": newControllersSchema(), "envelope": envelopeSchema,
+		"controllers": newControllersSchema(), "envelope": envelopeSchema, "previous": newMapSchema(settingsReference),
 		"accept": newListSchema(newObjectSchema(Schema{
 			"service": nameSchema, "check": newEnumSchema(acceptableChecks...), "up_to": ratioSchema, "scenarios": names,
 		}, "check", "up_to")),

@@ -72,7 +72,19 @@ func (f *FleetConfig) RedactEdit(edit Edit) Edit {
 // RedactChange returns a copy of the change without secret values. It has the same digest and the same
 // effect on the model. After a round trip through JSON, WithDigest restores the digest.
 func (f *FleetConfig) RedactChange(change *Change) *Change {
-	return change.MapEdits(f.RedactEdit).WithDigest(change.Digest())
+	return f.RemovePreviousSecrets(change).MapEdits(f.RedactEdit).WithDigest(change.Digest())
+}
+
+// RemovePreviousSecrets returns a copy of the change without the secret values of Previous.
+func (f *FleetConfig) RemovePreviousSecrets(change *Change) *Change {
+	result := *change
+	result.Previous = maps.Clone(change.Previous)
+	for service, settings := range change.Previous {
+		result.Previous[service] = maps.Clone(settings)
+		maps.DeleteFunc(result.Previous[service], f.IsSecretValue)
+	}
+	maps.DeleteFunc(result.Previous, func(_ string, settings Settings) bool { return len(settings) == 0 })
+	return &result
 }
 
 // RedactSettings returns a copy of the configuration without secret values.

@@ -36,11 +36,11 @@ func TestEditsFollowTheCommittedConfigAndInvert(t *testing.T) {
 			"[threads of api from 16 to 8 threads of api in east-1 from 32 to 16]", "[threads of api from 8 to 16 threads of api in east-1 from 16 to 32]",
 		},
 		{"services: [web], set: {db: {pool: {max: 50}}}", "[db.pool.max of web from 10 to 50]", "[db.pool.max of web from 50 to 10]"},
-		{"services: [web], set: {retries: 2}", "[retries of web from (absent) to 2]", "[retries of web from 2 to (absent)]"},
+		{"services: [web], set: {retries: 2}", "[retries of web from (not stated) to 2]", "[retries of web from 2 to (absent)]"},
 		{"services: [web], multiply: {retries: 3}", "[retries of web from 2 to 6]", "[retries of web from 6 to 2]"},
-		{"services: [web], unset: [threads]", "[threads of web from 16 to (absent)]", "[threads of web from (absent) to 16]"},
-		{`services: [web], set: {label: ""}`, `[label of web from (absent) to ""]`, `[label of web from "" to (absent)]`},
-		{"services: [web], set: {api_token: abc}", `[api_token of web from (absent) to "(secret)"]`, `[api_token of web from "(secret)" to (absent)]`},
+		{"services: [web], unset: [threads]", "[threads of web from 16 to (absent)]", "[threads of web from (not stated) to 16]"},
+		{`services: [web], set: {label: ""}`, `[label of web from (not stated) to ""]`, `[label of web from "" to (absent)]`},
+		{"services: [web], set: {api_token: abc}", `[api_token of web from (not stated) to "(secret)"]`, `[api_token of web from "(secret)" to (absent)]`},
 	} {
 		change := testsupport.RequireValue(spec.ParseChange("", []byte("{"+step.change+"}")))
 		testsupport.RequireNoError(t, pinConfigs(recording, configs).NewChangeValidator().ValidateChange(&change))

@@ -39,7 +39,7 @@ func limitLines(lines []string) []string {
 // ListEdits describes the change's keys with their old and new values.
 func ListEdits(assessment verdict.Assessment) []string {
 	lines := limitLines(groupByService(assessment.Edits, func(edit verdict.KeyEdit) (service, text string) {
-		text = fmt.Sprintf("%s %s -> %s", edit.Key, cmp.Or(edit.Old, "(unset)"), cmp.Or(edit.New, "(unset)"))
+		text = fmt.Sprintf("%s %s -> %s", edit.Key, cmp.Or(edit.Old, "(not stated)"), cmp.Or(edit.New, "(unset)"))
 		if edit.Zone != "" {
 			text += " in zone " + edit.Zone
 		}

@@ -23,7 +23,7 @@ func TestReportsShowEditsAssumptionsAndRemedies(t *testing.T) {
 	}}
 	text := string(RenderText(rehearsal))
 	for _, expected := range []string{
-		"cart, web: max_retries 2 -> 3", "web: banner (unset) -> <b> in zone east-1", "edits that are not listed: 2",
+		"cart, web: max_retries 2 -> 3", "web: banner (not stated) -> <b> in zone east-1", "edits that are not listed: 2",
 		"Evidence: unverified", "at most 1.2 times the CPU", "web: max_retries: the fleet has no calls.csv",
 		"envelope: {cpu_cost: 1.1, startup_time: 1.125}", `{service: "web", check: failed_requests, up_to: 0.012}`,
 	} {

@@ -31,7 +31,11 @@ export const formatChangeName = (source: { change: string; change_name: string }
 
 export const formatIdentifier = (identifier: string) => identifier.replaceAll("_", " ");
 export const formatValue = (value: unknown) => (value == null ? "(unset)" : JSON.stringify(value));
-export const formatOldValue = (edit: KeyEdit) => (edit.old_unknown ? "(unknown)" : formatValue(edit.old));
+
+export function formatOldValue(edit: KeyEdit): string {
+  if (edit.old_unknown) return "(unknown)";
+  return edit.old == null ? "(not stated)" : formatValue(edit.old);
+}
 
 /** Lists the first of names, which are themselves the first of totalCount. */
 export function formatNames(names: string[], totalCount = names.length): string {
