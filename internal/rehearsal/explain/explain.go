@@ -68,8 +68,10 @@ type Analyzer struct {
 // NewLocalAnalyzer returns an analyzer that executes the subject's runs with executor.
 func (s *Subject) NewLocalAnalyzer(executor rehearsal.Executor) Analyzer {
 	return Analyzer{
-		GetPlayback:      func(ctx context.Context) (*Playback, error) { return s.BuildPlayback(ctx, executor, "") },
-		EvaluateAblation: func(ctx context.Context, ablation *Ablation) error { return s.EvaluateAblation(ctx, executor, ablation) },
+		GetPlayback: func(ctx context.Context) (*Playback, error) { return s.BuildPlayback(ctx, executor, "") },
+		EvaluateAblation: func(ctx context.Context, ablation *Ablation) error {
+			return s.EvaluateAblation(ctx, executor, ablation)
+		},
 	}
 }
 
