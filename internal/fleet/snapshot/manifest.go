@@ -68,8 +68,6 @@ type TopologyChunks struct {
 type ServiceRange struct {
 	ServiceCount int `json:"service_count"`
 	TopologyChunks
-	// CallersChunk repeats the calls that the services receive from other ranges, for OpenPart.
-	CallersChunk string `json:"callers_chunk,omitempty"`
 	// BlockChunks holds the CPU samples, in the order of time.
 	BlockChunks []string `json:"block_chunks"`
 }
@@ -145,7 +143,7 @@ func (m *Manifest) ChunkDigests() []string {
 	for _, serviceRange := range m.Telemetry {
 		digests = append(digests, serviceRange.BlockChunks...)
 		if m.hasRangeTopology() {
-			digests = append(digests, serviceRange.HostsChunk, serviceRange.CallsChunk, serviceRange.MembershipChunk, serviceRange.CallersChunk)
+			digests = append(digests, serviceRange.HostsChunk, serviceRange.CallsChunk, serviceRange.MembershipChunk)
 		}
 	}
 	slices.Sort(digests)

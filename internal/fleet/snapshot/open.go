@@ -4,9 +4,10 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/kobaltline/twin/internal/base/spill"
 )
 
 // fetchConcurrency is the number of telemetry chunks that are requested at a time.
@@ -27,7 +28,7 @@ func OpenTopology(ctx context.Context, id string, fetch FetchChunk) (*Snapshot, 
 	if err != nil {
 		return nil, err
 	}
-	return decodeTopology(ctx, id, manifest, manifest.listRanges(), fetch.fetchVerified)
+	return decodeTopology(ctx, id, manifest, fetch.fetchVerified)
 }
 
 // Open decodes a stored snapshot, verifying every chunk against its digest. Controller executables
@@ -51,30 +52,37 @@ func Open(ctx context.Context, id string, fetch FetchChunk) (*Snapshot, error) {
 // OpenManifest for id. fetchVerified must check each chunk against its digest, and the snapshot
 // retains the telemetry chunks that it returns.
 func OpenPacked(ctx context.Context, id string, manifest *Manifest, fetchVerified FetchChunk) (*Snapshot, error) {
-	return OpenPart(ctx, id, manifest, fetchVerified, 0, manifest.ServiceCount)
+	return OpenSpilled(ctx, id, manifest, fetchVerified, nil)
 }
 
-// OpenPart is OpenPacked for the services from firstService to just before endService. It fetches only the
-// service ranges that hold them. Services of other ranges have a name and nothing else, and Calls omits the
-// calls among those. A snapshot of format version 1 or 2 is opened whole.
-func OpenPart(ctx context.Context, id string, manifest *Manifest, fetchVerified FetchChunk, firstService, endService int) (*Snapshot, error) {
-	ranges := slices.DeleteFunc(manifest.listRanges(), func(located locatedRange) bool {
-		return manifest.hasRangeTopology() && (located.endService <= firstService || located.firstService >= endService)
-	})
-	opened, err := decodeTopology(ctx, id, manifest, ranges, fetchVerified)
+// OpenSpilled is OpenPacked with the CPU samples in file, unless that is nil or the format version is 1. It then
+// retains no chunk, and a service's samples are in memory only while they are read.
+func OpenSpilled(ctx context.Context, id string, manifest *Manifest, fetchVerified FetchChunk, file *spill.File) (*Snapshot, error) {
+	opened, err := decodeTopology(ctx, id, manifest, fetchVerified)
 	if err != nil {
 		return nil, err
 	}
-	if manifest.FormatVersion == deltaFormatVersion {
-		err = opened.convertDeltaTelemetry(ctx)
-	} else {
-		opened.PackedCPU = newPackedCPU(&opened.Fleet, manifest.Telemetry)
-		err = opened.fetchTelemetry(ctx, ranges, opened.PackedCPU.setChunk)
-	}
-	if err != nil {
+	if err := opened.loadTelemetry(ctx, file); err != nil {
 		return nil, fmt.Errorf("open snapshot %s: %w", id, err)
 	}
 	return opened, nil
+}
+
+func (s *Snapshot) loadTelemetry(ctx context.Context, file *spill.File) error {
+	if s.Manifest.FormatVersion == deltaFormatVersion {
+		return s.convertDeltaTelemetry(ctx)
+	}
+	s.PackedCPU = newPackedCPU(&s.Fleet, s.Manifest.Telemetry)
+	if file == nil {
+		return s.fetchTelemetry(ctx, s.Manifest.listRanges(), s.PackedCPU.setChunk)
+	}
+	for _, located := range s.Manifest.listRanges() {
+		if err := s.fetchTelemetry(ctx, []locatedRange{located}, s.PackedCPU.setChunk); err != nil {
+			return err
+		}
+		s.PackedCPU.spillRange(located.index, file)
+	}
+	return nil
 }
 
 // telemetryDecoder handles the chunk that holds some samples of a service range.

@@ -5,9 +5,11 @@ import (
 	"math"
 	"runtime"
 	"slices"
+
+	"github.com/kobaltline/twin/internal/base/spill"
 )
 
-// A range is the smallest part of a fleet that a worker can load. These limits give chunks of about 200 KB,
+// A worker needs the samples of only one range in memory at a time. These limits give chunks of about 200 KB,
 // for which the cost of a request is small. See journal/snapshot-ranges.md.
 var packedRangeLimits = rangeLimits{meanServiceCount: 512, maxSlotCount: 16_000}
 
@@ -23,12 +25,16 @@ type PackedCPU struct {
 type packedService struct {
 	members    []membership
 	rangeIndex int
+	// These are offsets into packedRange.spilled.
+	extentStart, extentEnd int
 }
 
 // packedRange holds the services from firstService to just before endService.
 type packedRange struct {
 	firstService, endService int
-	blocks                   []packedBlock
+	// blocks is nil if spilled holds the samples.
+	blocks  []packedBlock
+	spilled spill.Section
 }
 
 type packedBlock struct {
@@ -42,6 +48,7 @@ type CPUBlock struct {
 	samples   sampleBlock
 	slotCount int
 	values    []uint16
+	extent    loadedExtent
 }
 
 // Contains reports whether the block covers a sample.
@@ -68,12 +75,12 @@ func newPackedCPU(fleet *Fleet, ranges []ServiceRange) *PackedCPU {
 	members := make([]membership, 0, fleet.HostCount())
 	for rangeIndex, serviceRange := range ranges {
 		first, end := len(p.services), len(p.services)+serviceRange.ServiceCount
-		p.ranges = append(p.ranges, packedRange{first, end, make([]packedBlock, len(p.blocks))})
+		p.ranges = append(p.ranges, packedRange{firstService: first, endService: end, blocks: make([]packedBlock, len(p.blocks))})
 		for _, service := range fleet.Services[first:end] {
 			for slot := range service.Slots {
 				members = append(members, service.Slots[slot].getMembership())
 			}
-			p.services = append(p.services, packedService{members[len(members)-len(service.Slots):], rangeIndex})
+			p.services = append(p.services, packedService{members: members[len(members)-len(service.Slots):], rangeIndex: rangeIndex})
 		}
 	}
 	return p
@@ -124,9 +131,12 @@ func (p *PackedCPU) setBlock(rangeIndex, blockIndex int, data []byte) (remaining
 	return remaining, nil
 }
 
-// getRecord returns a time block from the start of a service's record on.
-func (p *PackedCPU) getRecord(service, blockIndex int) []byte {
+// getRecord returns a time block from the start of a service's record on. It is valid until buffer is used again.
+func (p *PackedCPU) getRecord(service, blockIndex int, buffer *CPUBlock) []byte {
 	serviceRange := &p.ranges[p.services[service].rangeIndex]
+	if serviceRange.blocks == nil {
+		return buffer.extent.getRecord(serviceRange.spilled, &p.services[service], blockIndex)
+	}
 	block := &serviceRange.blocks[blockIndex]
 	return block.data[block.offsets[service-serviceRange.firstService]:]
 }
@@ -136,7 +146,7 @@ func (p *PackedCPU) getRecord(service, blockIndex int) []byte {
 func (p *PackedCPU) unpackBlock(service, sample int, minCPU uint16, output *CPUBlock) {
 	members, blockIndex := p.services[service].members, int(p.blockOfSample[sample])
 	output.reset(p.blocks[blockIndex], len(members))
-	unpackRecord(p.getRecord(service, blockIndex), members, output.samples, minCPU, output.values)
+	unpackRecord(p.getRecord(service, blockIndex, output), members, output.samples, minCPU, output.values)
 }
 
 // unpackService returns the value of Service.CPU.

@@ -87,7 +87,7 @@ func TestStoredSummariesEqualComputedOnes(t *testing.T) {
 			for index, block := range built.PackedCPU.blocks {
 				built.UnpackServingCPU(service, block.start, &buffer)
 				buffer.summarizeRows(capacities, expected[block.start:block.end])
-				if readSummaries(built.PackedCPU.getRecord(service, index), 0, 0, nil) {
+				if readSummaries(built.PackedCPU.getRecord(service, index, nil), 0, 0, nil) {
 					storedCount++
 				}
 			}
@@ -112,7 +112,7 @@ func FuzzPackedChunk(f *testing.F) {
 		service.CPU = append(service.CPU, uint16(slot), uint16(slot%3))
 	}
 	built := testsupport.RequireValue(New(fleet, nil))
-	f.Add(built.PackedCPU.getRecord(0, 0))
+	f.Add(built.PackedCPU.getRecord(0, 0, nil))
 	f.Fuzz(func(t *testing.T, chunk []byte) {
 		if built.PackedCPU.setChunk(0, sampleBlock{0, sampleCount}, chunk) != nil {
 			return

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -33,16 +34,12 @@ func (r locatedRange) selectServices(fleet *Fleet) []Service {
 	return fleet.Services[r.firstService:r.endService]
 }
 
-// selectCalls returns the calls that the range's services make, and those that they receive from other ranges.
-func (r locatedRange) selectCalls(calls []Call) (made, received []Call) {
-	for _, call := range calls {
-		if r.contains(call.Caller) {
-			made = append(made, call)
-		} else if r.contains(call.Callee) {
-			received = append(received, call)
-		}
-	}
-	return made, received
+// selectCalls returns the calls that the range's services make.
+func (r locatedRange) selectCalls(fleet *Fleet) []Call {
+	compareCaller := func(call Call, service int) int { return cmp.Compare(call.Caller, service) }
+	first, _ := slices.BinarySearchFunc(fleet.Calls, r.firstService, compareCaller)
+	end, _ := slices.BinarySearchFunc(fleet.Calls, r.endService, compareCaller)
+	return fleet.Calls[first:end]
 }
 
 func (f *Fleet) summarizeRecording() Recording {
@@ -70,10 +67,9 @@ func encodeRecording(fleet *Fleet, chunks *chunkSet) (manifest Manifest, err err
 
 func (r locatedRange) encodeTopology(fleet *Fleet, chunks *chunkSet) (err error) {
 	services := r.selectServices(fleet)
-	made, received := r.selectCalls(fleet.Calls)
 	for digest, content := range map[*string][]byte{
 		&r.HostsChunk: encodeHosts(services), &r.MembershipChunk: encodeMembership(services),
-		&r.CallsChunk: encodeCalls(made), &r.CallersChunk: encodeCalls(received),
+		&r.CallsChunk: encodeCalls(r.selectCalls(fleet)),
 	} {
 		*digest, err = chunks.addContent(content)
 		if err != nil {
@@ -83,20 +79,14 @@ func (r locatedRange) encodeTopology(fleet *Fleet, chunks *chunkSet) (err error)
 	return nil
 }
 
-// decodeTopology opens the config and the consecutive ranges of a snapshot, without CPU samples.
-func decodeTopology(ctx context.Context, id string, manifest *Manifest, ranges []locatedRange, fetch FetchChunk) (*Snapshot, error) {
-	if len(ranges) == 0 {
-		return nil, fmt.Errorf("open snapshot %s: the part has none of the %d services", id, manifest.ServiceCount)
-	}
+// decodeTopology opens a snapshot without its CPU samples.
+func decodeTopology(ctx context.Context, id string, manifest *Manifest, fetch FetchChunk) (*Snapshot, error) {
 	opened := &Snapshot{Fleet: Fleet{Window: manifest.Window}, fetch: fetch}
-	decoder := &topologyDecoder{
-		ctx: ctx, fetch: fetch, manifest: manifest, fleet: &opened.Fleet, isWhole: len(ranges) == len(manifest.Telemetry),
-		part: locatedRange{firstService: ranges[0].firstService, endService: ranges[len(ranges)-1].endService},
-	}
+	decoder := &topologyDecoder{ctx: ctx, fetch: fetch, manifest: manifest, fleet: &opened.Fleet}
 	var group errgroup.Group
 	group.Go(func() error { return decodeChunk(ctx, fetch, manifest.ConfigChunk, opened.Config.UnmarshalStored) })
 	group.Go(func() error { return opened.loadMix(ctx, manifest.Mix, fetch) })
-	group.Go(func() error { return decoder.decodeFleet(ranges) })
+	group.Go(decoder.decodeFleet)
 	if err := group.Wait(); err != nil {
 		return nil, fmt.Errorf("open snapshot %s: %w", id, err)
 	}
@@ -104,14 +94,12 @@ func decodeTopology(ctx context.Context, id string, manifest *Manifest, ranges [
 	return opened, opened.setManifest(id, *manifest)
 }
 
-// topologyDecoder decodes the services of part into fleet.
+// topologyDecoder decodes the chunks of manifest into fleet.
 type topologyDecoder struct {
 	ctx      context.Context
 	fetch    FetchChunk
 	manifest *Manifest
 	fleet    *Fleet
-	part     locatedRange
-	isWhole  bool
 	// The budgets are the counts of hosts and calls that the manifest promises and no chunk has held yet.
 	hostBudget, callBudget atomic.Int64
 }
@@ -135,12 +123,12 @@ func (d *topologyDecoder) decodeInOrder(decodings ...chunkDecoding) error {
 	return err
 }
 
-func (d *topologyDecoder) decodeFleet(ranges []locatedRange) (err error) {
+func (d *topologyDecoder) decodeFleet() (err error) {
 	fleet, manifest := d.fleet, d.manifest
 	d.hostBudget.Store(int64(manifest.HostCount))
-	d.callBudget.Store(2 * int64(manifest.CallCount))
+	d.callBudget.Store(int64(manifest.CallCount))
 	if manifest.hasRangeTopology() {
-		err = d.decodeRanges(ranges)
+		err = d.decodeRanges(manifest.listRanges())
 	} else {
 		err = d.decodeInOrder(
 			chunkDecoding{manifest.HostsChunk, func(content []byte) error { return fleet.decodeIndex(content, true) }},
@@ -150,11 +138,11 @@ func (d *topologyDecoder) decodeFleet(ranges []locatedRange) (err error) {
 	if err != nil {
 		return err
 	}
-	if d.isWhole && (fleet.HostCount() != manifest.HostCount || len(fleet.Services) != manifest.ServiceCount || len(fleet.Calls) != manifest.CallCount) {
+	if fleet.HostCount() != manifest.HostCount || len(fleet.Services) != manifest.ServiceCount || len(fleet.Calls) != manifest.CallCount {
 		return fmt.Errorf("the manifest lists %d hosts, %d services and %d calls; the chunks hold %d, %d and %d",
 			manifest.HostCount, manifest.ServiceCount, manifest.CallCount, fleet.HostCount(), len(fleet.Services), len(fleet.Calls))
 	}
-	return fleet.validateTopology(d.part.selectServices(fleet))
+	return fleet.validateTopology()
 }
 
 func (d *topologyDecoder) newCallsDecoding(digest string, calls *[]Call) chunkDecoding {
@@ -178,24 +166,17 @@ func (d *topologyDecoder) decodeRanges(ranges []locatedRange) error {
 		return err
 	})
 	d.fleet.Calls = slices.Concat(calls...)
-	if !d.isWhole {
-		slices.SortFunc(d.fleet.Calls, CompareCalls)
-	}
 	return err
 }
 
-// decodeRange decodes the services of a range. It returns the calls that they make, and those that they
-// receive from outside the part.
+// decodeRange decodes the services of a range. It returns the calls that they make.
 func (d *topologyDecoder) decodeRange(located locatedRange) ([]Call, error) {
 	services := located.selectServices(d.fleet)
-	var made, received []Call
+	var made []Call
 	decodings := []chunkDecoding{
 		{located.HostsChunk, func(content []byte) error { return decodeHosts(content, services, &d.hostBudget) }},
 		{located.MembershipChunk, func(content []byte) error { return decodeMembership(content, services) }},
 		d.newCallsDecoding(located.CallsChunk, &made),
-	}
-	if !d.isWhole {
-		decodings = append(decodings, d.newCallsDecoding(located.CallersChunk, &received))
 	}
 	if err := d.decodeInOrder(decodings...); err != nil {
 		return nil, err
@@ -203,5 +184,5 @@ func (d *topologyDecoder) decodeRange(located locatedRange) ([]Call, error) {
 	if slices.ContainsFunc(made, func(call Call) bool { return !located.contains(call.Caller) }) {
 		return nil, wrapDecodeError(located.CallsChunk, errMalformedChunk)
 	}
-	return append(made, slices.DeleteFunc(received, func(call Call) bool { return d.part.contains(call.Caller) })...), nil
+	return made, nil
 }

@@ -3,12 +3,14 @@ package snapshot_test
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/kobaltline/twin/internal/base/spill"
 	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -150,20 +152,26 @@ func BenchmarkOpen(b *testing.B) {
 	}
 }
 
-func TestOpenPartFetchesOnlyItsRanges(t *testing.T) {
+func TestSpilledSnapshotHasEqualSamplesAndRetainsNoChunk(t *testing.T) {
 	fleet := generateFleet(t, 2000, testEnd).Fleet
 	fleet.Services[0].Name = "a-1397" // Its hash ends a service range.
+	late := &fleet.Services[2]        // It has no record in the first time blocks.
+	late.Failures = nil
+	clear(late.CPU[:100*len(late.Slots)])
+	for slot := range late.Slots {
+		late.Slots[slot].FirstSample, late.Slots[slot].LastSample = 100, fleet.SampleCount-1
+	}
 	built := testsupport.RequireValue(snapshot.New(fleet, nil))
-	part, err := snapshot.OpenPart(t.Context(), built.ID, &built.Manifest, func(ctx context.Context, digest string) ([]byte, error) {
-		if other := built.Manifest.Telemetry[1]; digest == other.HostsChunk || slices.Contains(other.BlockChunks, digest) {
-			t.Errorf("fetched chunk %s of another range", digest)
+	file := spill.NewFile(t.TempDir(), slog.Default())
+	spilled := testsupport.RequireValue(snapshot.OpenSpilled(t.Context(), built.ID, &built.Manifest, built.FetchChunk, file))
+	for _, chunk := range built.Chunks() {
+		clear(chunk)
+	}
+	for service := range built.Services {
+		for sample := 0; sample < built.SampleCount; sample += 7 {
+			if !slices.Equal(spilled.ReadCPURow(service, sample), built.Services[service].CPURow(sample)) {
+				t.Fatalf("service %d has other values at sample %d", service, sample)
+			}
 		}
-		return built.FetchChunk(ctx, digest)
-	}, 0, 1)
-	testsupport.RequireNoError(t, err)
-	expectedCalls := slices.DeleteFunc(slices.Clone(built.Calls), func(call snapshot.Call) bool { return call.Caller != 0 && call.Callee != 0 })
-	testsupport.AssertEqual(t, "calls", part.Calls, expectedCalls)
-	testsupport.AssertEqual(t, "service names", part.ServiceNames(), built.ServiceNames())
-	testsupport.AssertEqual(t, "slots", part.Services[0].Slots, built.Services[0].Slots)
-	testsupport.AssertEqual(t, "CPU", part.ReadCPURow(0, 333), built.Services[0].CPURow(333))
+	}
 }

@@ -46,7 +46,7 @@ func (f *Fleet) SummarizeSamples(service int, capacities []uint32, buffer *CPUBl
 	isUniform := slices.Min(capacities) == slices.Max(capacities)
 	for index, block := range f.PackedCPU.blocks {
 		output := summaries[block.start:block.end]
-		if !isUniform || !readSummaries(f.PackedCPU.getRecord(service, index), int64(len(capacities)), int64(capacities[0]), output) {
+		if !isUniform || !readSummaries(f.PackedCPU.getRecord(service, index, buffer), int64(len(capacities)), int64(capacities[0]), output) {
 			f.UnpackServingCPU(service, block.start, buffer)
 			buffer.summarizeRows(capacities, output)
 		}

@@ -47,7 +47,7 @@ func validateSize(window Window, hostCount, serviceCount, callCount int) error {
 
 // validate checks every invariant that the documentation of Fleet states.
 func (f *Fleet) validate() error {
-	if err := cmp.Or(validateSize(f.Window, f.HostCount(), len(f.Services), len(f.Calls)), f.validateTopology(f.Services)); err != nil {
+	if err := cmp.Or(validateSize(f.Window, f.HostCount(), len(f.Services), len(f.Calls)), f.validateTopology()); err != nil {
 		return err
 	}
 	for i := range f.Services {
@@ -73,8 +73,8 @@ func (f *Fleet) validate() error {
 	return nil
 }
 
-// validateTopology checks everything but CPU samples. loadedServices is the part of f.Services that has slots.
-func (f *Fleet) validateTopology(loadedServices []Service) error {
+// validateTopology checks everything but CPU samples.
+func (f *Fleet) validateTopology() error {
 	for i := 1; i < len(f.Zones); i++ {
 		if f.Zones[i-1].Name >= f.Zones[i].Name {
 			return fmt.Errorf("zone %q is duplicated or not sorted by name", f.Zones[i].Name)
@@ -85,8 +85,8 @@ func (f *Fleet) validateTopology(loadedServices []Service) error {
 			return fmt.Errorf("service %q is duplicated or not sorted by name", f.Services[i].Name)
 		}
 	}
-	for i := range loadedServices {
-		service := &loadedServices[i]
+	for i := range f.Services {
+		service := &f.Services[i]
 		if err := f.validateService(service); err != nil {
 			return fmt.Errorf("service %q: %w", service.Name, err)
 		}

@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,9 +17,6 @@ func (s *Snapshot) VerifyTelemetry(ctx context.Context) error {
 	if s.Manifest.FormatVersion == deltaFormatVersion {
 		return nil
 	}
-	if err := s.verifyCallers(ctx); err != nil {
-		return err
-	}
 	fleet := s.Fleet
 	fleet.PackedCPU = newPackedCPU(&fleet, s.Manifest.Telemetry)
 	return s.fetchTelemetry(ctx, s.Manifest.listRanges(), func(rangeIndex int, samples sampleBlock, chunk []byte) error {
@@ -35,22 +31,6 @@ func (s *Snapshot) VerifyTelemetry(ctx context.Context) error {
 	})
 }
 
-// verifyCallers checks that a part of the fleet has the same calls as the whole.
-func (s *Snapshot) verifyCallers(ctx context.Context) error {
-	if !s.Manifest.hasRangeTopology() {
-		return nil
-	}
-	ranges := s.Manifest.listRanges()
-	return runInParallel(len(ranges), fetchConcurrency, func(index int) error {
-		return decodeChunk(ctx, s.fetch, ranges[index].CallersChunk, func(content []byte) error {
-			if _, received := ranges[index].selectCalls(s.Calls); !bytes.Equal(content, encodeCalls(received)) {
-				return fmt.Errorf("%w: the callers of service range %d differ from the fleet's calls", ErrInvalidTelemetry, index)
-			}
-			return nil
-		})
-	})
-}
-
 // verifyBlock checks the summaries of a time block, and then releases it.
 func (f *Fleet) verifyBlock(rangeIndex, blockIndex int) error {
 	serviceRange, block := &f.PackedCPU.ranges[rangeIndex], f.PackedCPU.blocks[blockIndex]
@@ -59,7 +39,7 @@ func (f *Fleet) verifyBlock(rangeIndex, blockIndex int) error {
 	var samples CPUBlock
 	for service := serviceRange.firstService; service < serviceRange.endService; service++ {
 		slotCount := len(f.Services[service].Slots)
-		if !readSummaries(f.PackedCPU.getRecord(service, blockIndex), int64(slotCount), 1, stored) {
+		if !readSummaries(f.PackedCPU.getRecord(service, blockIndex, &samples), int64(slotCount), 1, stored) {
 			continue
 		}
 		f.UnpackServingCPU(service, block.start, &samples)
