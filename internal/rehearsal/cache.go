@@ -25,8 +25,7 @@ type storedControl struct {
 	log *engine.Log
 	// base is the control with whose log this one shares memory, or nil.
 	base *storedControl
-	// cpuSeconds is what the run costs on a worker that has no other control.
-	cpuSeconds float64
+	cost RunCost
 
 	// The cache sets key and sizeBytes.
 	key       controlKey

@@ -20,7 +20,7 @@ func TestDerivedFleetGivesTheVerdictsOfFullRunsWithLessWork(t *testing.T) {
 		testsupport.RequireNoError(t, err)
 		var savedEventCount int64
 		for _, source := range scenario.ListBuiltIn() {
-			_, _, err := Executor{Cache: cache}.StoreControl(t.Context(), parent, testsupport.RequireValue(parent.PlanSharedControl(&source)))
+			_, _, err := Executor{Cache: cache}.StoreControl(t.Context(), parent, testsupport.RequireValue(parent.PlanControl(change, &source)))
 			testsupport.RequireNoError(t, err)
 			actual, stats, err := evaluateScenario(t.Context(), derived, change, &source, Executor{Cache: cache})
 			testsupport.RequireNoError(t, err)

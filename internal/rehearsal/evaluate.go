@@ -11,6 +11,9 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
+// minProbability is the probability below which a pair is not worth a request to the leader.
+const minProbability = 0.2
+
 // Outcome is a verdict with the statistics of its runs.
 type Outcome struct {
 	Verdict verdict.Verdict
@@ -22,12 +25,10 @@ type Outcome struct {
 // RemotePair is a pair that an evaluation asks other workers to execute.
 type RemotePair struct {
 	Run model.RunSpec
-	// IsSpeculative reports that the verdict may not need the pair.
-	IsSpeculative bool
-	// SharedControl is the control run whose log makes the pair cheap. With IsDifferential the pair should execute
-	// where that log is, and otherwise beside its control.
-	SharedControl  RunID
-	IsDifferential bool
+	// Probability is 1 once the verdict needs the pair.
+	Probability float64
+	// FullRuns and PredictedCosts follow from the first pair. The costs are 0 until that has ended.
+	FullRuns       FullRuns
 	PredictedCosts PairCosts
 	// Finish passes the pair's outcome to the evaluation. It does not block, and ignores further calls.
 	Finish func(*verdict.PairResult, verdict.Stats, error)
@@ -38,7 +39,10 @@ type evaluation struct {
 	*execution
 	rule *verdict.Evaluation
 	// costs are those of the first pair, and predict the others.
-	costs PairCosts
+	costs        PairCosts
+	hasFirstPair bool
+	// hasReportedExecution is the isExecuting of the last call of RequestPairs.
+	hasReportedExecution bool
 	// pairs holds every pair that was started, and remotePairs those that were last passed to RequestPairs.
 	pairs       map[verdict.PairKey]*startedPair
 	remotePairs []*RemotePair
@@ -101,7 +105,7 @@ func (e *evaluation) recordPair(pair *startedPair) {
 		e.rule.Add(pair.request, pair.result)
 	}
 	if pair.request.Key.IsFirst() {
-		e.costs = pair.costs
+		e.costs, e.hasFirstPair = pair.costs, true
 	}
 	e.remotePairs = slices.DeleteFunc(e.remotePairs, func(remote *RemotePair) bool { return remote == pair.remote })
 }
@@ -109,59 +113,74 @@ func (e *evaluation) recordPair(pair *startedPair) {
 // startPairs starts the pairs of step that have not started. It returns the error of a needed pair that has failed.
 func (e *evaluation) startPairs(ctx context.Context, step verdict.Step) error {
 	var remotePairs []*RemotePair
-	hasNewNeed := false
-	for index, request := range slices.Concat(step.Needed, selectSpeculativePairs(step)) {
-		isSpeculative := index >= len(step.Needed)
-		if e.pairs[request.Key] == nil {
-			e.startPair(ctx, request, isSpeculative)
+	hasChanged := e.hasReportedExecution && e.hasFirstPair
+	for index, request := range slices.Concat(step.Needed, step.Probable) {
+		probability, isNeeded := 1.0, index < len(step.Needed)
+		if !isNeeded {
+			probability = e.estimateProbability(step, request)
+		}
+		if e.pairs[request.Key] == nil && probability >= minProbability {
+			e.startPair(ctx, request, isNeeded)
 		}
 		switch pair := e.pairs[request.Key]; {
 		case pair == nil:
-		case pair.isFinished && !isSpeculative:
+		case pair.isFinished && isNeeded:
 			return pair.err
 		case !pair.isFinished && pair.remote != nil:
-			hasNewNeed = hasNewNeed || pair.remote.IsSpeculative && !isSpeculative
-			pair.remote.IsSpeculative = isSpeculative
+			hasChanged = hasChanged || pair.remote.Probability != probability
+			pair.remote.Probability = probability
 			remotePairs = append(remotePairs, pair.remote)
 		}
 	}
-	if hasNewNeed || !slices.Equal(remotePairs, e.remotePairs) {
-		e.remotePairs = remotePairs
-		e.RequestPairs(remotePairs)
+	if hasChanged || !slices.Equal(remotePairs, e.remotePairs) {
+		e.remotePairs, e.hasReportedExecution = remotePairs, !e.hasFirstPair
+		e.RequestPairs(remotePairs, e.hasReportedExecution)
 	}
 	return nil
 }
 
-// selectSpeculativePairs returns the probable pairs of the decision after the next, which at most doubles the replicates.
-func selectSpeculativePairs(step verdict.Step) []verdict.PairRequest {
-	replicateCount := 0
-	for _, request := range step.Needed {
-		replicateCount = max(replicateCount, request.Key.Replicate+1)
+// estimateProbability returns how likely the verdict is to need a pair of step.Probable.
+func (e *evaluation) estimateProbability(step verdict.Step, request verdict.PairRequest) float64 {
+	// A differential first pair ends before another worker could start.
+	if !e.hasFirstPair && (!e.usesLogs() || !e.FullRuns.Candidate && e.isDifferential(step.Needed[0].Run)) {
+		return 0
 	}
-	return slices.DeleteFunc(step.Probable, func(request verdict.PairRequest) bool { return request.Key.Replicate >= 2*replicateCount })
+	replicateCount := 0
+	for _, needed := range step.Needed {
+		replicateCount = max(replicateCount, needed.Key.Replicate+1)
+	}
+	return 0.5 / float64(max(1, request.Key.Replicate/replicateCount))
 }
 
-// startPair starts a short pair in this process, unless it is speculative, and prepares a long one for RequestPairs.
-func (e *evaluation) startPair(ctx context.Context, request verdict.PairRequest, isSpeculative bool) {
-	control := verdict.ControlOf(request.Run)
-	// The costs are 0 until the first pair has finished, so that pair always executes here.
-	isShort := e.costs.Control+e.costs.Candidate <= e.MaxInlineCost.Seconds() ||
-		e.costs.Candidate <= e.MaxInlineCost.Seconds() && e.Cache.contains(e.computeKey(control, true))
-	if e.RequestPairs == nil || isShort {
-		if !isSpeculative {
+// isShort reports whether a pair costs less in this process than a round trip through the leader.
+func (e *evaluation) isShort(request verdict.PairRequest) bool {
+	maxSeconds := e.MaxInlineCost.Seconds()
+	return e.costs.Control.Seconds+e.costs.Candidate.Seconds <= maxSeconds ||
+		e.costs.Candidate.Seconds <= maxSeconds && e.Cache.contains(e.computeKey(verdict.ControlOf(request.Run), true))
+}
+
+// predictFullRuns expects a replicate of the first pair to spread where that did.
+func (e *evaluation) predictFullRuns(request verdict.PairRequest) FullRuns {
+	return FullRuns{
+		Control: e.costs.Control.IsFull || e.FullRuns.Control,
+		Candidate: !e.isDifferential(request.Run) ||
+			request.Key.Kind == verdict.PairChange && (e.costs.Candidate.IsFull || e.FullRuns.Candidate),
+	}
+}
+
+// startPair starts a short pair in this process if it is needed, and prepares a long one for RequestPairs.
+func (e *evaluation) startPair(ctx context.Context, request verdict.PairRequest, isNeeded bool) {
+	// The costs are 0 until the first pair has ended, so the needed pairs of the first step execute here.
+	if e.RequestPairs == nil || (isNeeded || e.hasFirstPair) && e.isShort(request) {
+		if isNeeded {
 			e.startLocalPair(ctx, request)
 		}
 		return
 	}
-	// A differential run that costs half of a full one ends later after its control than a full run beside it.
-	isDifferential := e.isDifferential(request.Run) && e.costs.Candidate < e.costs.Control/2
-	if isDifferential && hasOnlyNarrowFaults(control) {
-		control = removeFaults(control)
-	}
 	pair := &startedPair{request: request}
 	var once sync.Once
 	pair.remote = &RemotePair{
-		Run: request.Run, SharedControl: e.fleet.ComputeRunID(control), IsDifferential: isDifferential, PredictedCosts: e.costs,
+		Run: request.Run, FullRuns: e.predictFullRuns(request), PredictedCosts: e.costs,
 		Finish: func(result *verdict.PairResult, stats verdict.Stats, err error) {
 			go once.Do(func() {
 				e.addStats(stats)

@@ -130,7 +130,7 @@ func TestFidelityRevealsControllerSettingsThatWereNotRunning(t *testing.T) {
 func TestStoredControlsAreReusedUnlessNoReuseIsSet(t *testing.T) {
 	fleet, cache := newTestFleet(t, ""), NewControlCache(1<<30)
 	change, source := parseInput(t, harmlessChange, apiHostLoss)
-	_, _, err := Executor{Cache: cache}.StoreControl(t.Context(), fleet, testsupport.RequireValue(fleet.PlanSharedControl(source)))
+	_, _, err := Executor{Cache: cache}.StoreControl(t.Context(), fleet, testsupport.RequireValue(fleet.PlanControl(change, source)))
 	testsupport.RequireNoError(t, err)
 	_, stats, err := evaluateScenario(t.Context(), fleet, change, source, Executor{Cache: cache})
 	if err != nil || stats.Runs != 1 || stats.EventsReused == 0 {

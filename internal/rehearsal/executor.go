@@ -30,12 +30,20 @@ type Executor struct {
 	// OnRun is called after each run, possibly concurrently.
 	OnRun func(model.RunSpec, verdict.Stats, error)
 
+	// ShardTime is the time from which full runs may use idle cores.
+	ShardTime time.Time
+
 	// RequestPairs replaces the pairs that other workers are to execute for Evaluate. It must not retain the slice.
-	// Only pairs that cost more than MaxInlineCost are requested.
-	RequestPairs  func([]*RemotePair)
+	// isExecuting is true until the first pair has ended. Only pairs that cost more than MaxInlineCost are requested.
+	RequestPairs  func(pairs []*RemotePair, isExecuting bool)
 	MaxInlineCost time.Duration
-	// FetchControl returns the result of the first pair's control from a worker that holds it.
-	FetchControl func(context.Context, model.RunSpec) (*model.Result, error)
+
+	// The remaining fields apply to the first pair of a call.
+	FullRuns FullRuns
+	// StopsOnSpread returns a *SpreadError if a differential run needs a full one that costs more than MaxInlineCost.
+	StopsOnSpread bool
+	// FetchControl returns the result of the control from a worker that holds it, and whether that was a full run.
+	FetchControl func(context.Context, model.RunSpec) (_ *model.Result, isFull bool, _ error)
 }
 
 // ReferenceExecutor executes every run in full on the sequential engine. Other executions are checked against it.
@@ -102,8 +110,8 @@ func (x *execution) getStats() verdict.Stats {
 // runPlan says how to execute one run.
 type runPlan struct {
 	// base is the control from whose log the run starts, or nil.
-	base             *storedControl
-	keepLog, isPaced bool
+	base                            *storedControl
+	keepLog, isPaced, stopsOnSpread bool
 }
 
 // executeRun executes run once ticket gives it a core. A paced run mostly sleeps, and takes none.
@@ -112,6 +120,7 @@ func (x *execution) executeRun(ctx context.Context, ticket *runqueue.Ticket, run
 	options.KeepLog, options.Account = plan.keepLog, options.Account.NewSubaccount()
 	if plan.base != nil {
 		options.Base = plan.base.log
+		options.RequireDifferential = plan.stopsOnSpread && plan.base.cost.Seconds > x.MaxInlineCost.Seconds()
 	}
 	stopActivity := options.Account.StartActivities(1)
 	defer func() { stopActivity() }()
@@ -122,7 +131,10 @@ func (x *execution) executeRun(ctx context.Context, ticket *runqueue.Ticket, run
 		// Only a full run claims cores, so a differential run that does has spread.
 		options.ClaimCores = func(maxCount int) int {
 			queued.MarkLong()
-			return queued.CountUsableCores(maxCount)
+			if options.Partitions == 0 && time.Now().Before(x.ShardTime) {
+				maxCount = 1
+			}
+			return queued.ClaimCores(maxCount)
 		}
 		options.Yield = func() error {
 			if queued.HasCore() {

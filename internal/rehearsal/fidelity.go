@@ -10,7 +10,7 @@ import (
 // CheckFidelity replays a snapshot without change or fault, and compares the replay with the recording.
 func (e Executor) CheckFidelity(ctx context.Context, fleet *Fleet) (*verdict.Fidelity, error) {
 	x := e.newExecution(fleet)
-	control, err := x.getControl(ctx, x.Ticket, model.RunSpec{}, false)
+	control, err := x.getControl(ctx, x.Ticket, model.RunSpec{}, controlPlan{})
 	if err != nil {
 		return nil, err
 	}

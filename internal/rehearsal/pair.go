@@ -3,6 +3,7 @@ package rehearsal
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"runtime/debug"
 	"time"
@@ -17,9 +18,6 @@ import (
 
 // minFetchDelay is the least time after the end of a candidate run for which its control may still come from its holder.
 const minFetchDelay = 500 * time.Millisecond
-
-// PairCosts holds the core-seconds of a candidate run, and of its control on a worker that lacks it.
-type PairCosts struct{ Control, Candidate float64 }
 
 // ExecutePair executes run and its control, and compares them. The runs are not paced.
 func (e Executor) ExecutePair(ctx context.Context, fleet *Fleet, run model.RunSpec) (*verdict.PairResult, verdict.Stats, error) {
@@ -36,89 +34,117 @@ func recoverPanic(err *error) {
 	}
 }
 
-// executePair applies Options.Speed and FetchControl only to the first pair of an execution.
+// pairExecution executes a candidate run and its control.
+type pairExecution struct {
+	*execution
+	run, controlRun model.RunSpec
+	controlPlan     controlPlan
+	candidatePlan   runPlan
+
+	control   *storedControl
+	candidate engine.Outcome
+}
+
+// executePair applies Options.Speed, FullRuns, StopsOnSpread and FetchControl only to the first pair of an execution.
 func (x *execution) executePair(ctx context.Context, run model.RunSpec, isFirst bool) (_ *verdict.PairResult, _ PairCosts, err error) {
 	defer recoverPanic(&err)
-	var control *storedControl
-	var candidate engine.Outcome
-	controlRun := verdict.ControlOf(run)
+	stopsOnSpread := isFirst && x.StopsOnSpread
+	p := &pairExecution{
+		execution: x, run: run, controlRun: verdict.ControlOf(run),
+		controlPlan:   controlPlan{needsLog: true, isFull: isFirst && x.FullRuns.Control, stopsOnSpread: stopsOnSpread},
+		candidatePlan: runPlan{isPaced: isFirst, stopsOnSpread: stopsOnSpread},
+	}
 	switch {
-	case isFirst && x.FetchControl != nil && !x.Cache.contains(x.computeKey(controlRun, true)):
-		control, candidate, err = x.executeWithRemoteControl(ctx, run)
-	case x.isDifferential(run):
-		control, err = x.getControl(ctx, x.Ticket, controlRun, true)
-		if err == nil {
-			candidate, err = x.executeRun(ctx, x.Ticket, run, runPlan{base: control})
-		}
+	case isFirst && x.FetchControl != nil && !x.Cache.contains(x.computeKey(p.controlRun, true)):
+		err = p.executeWithRemoteControl(ctx)
+	case isFirst && x.FullRuns.Candidate || !x.isDifferential(run):
+		err = p.executeBesideControl(ctx)
 	default:
-		control, candidate, err = x.executeBesideControl(ctx, run, isFirst)
+		err = p.executeAfterControl(ctx)
 	}
 	if err != nil {
 		return nil, PairCosts{}, err
 	}
 	defer x.startMeter()()
-	result, err := verdict.ComparePair(x.fleet.Prepared, run, control.Control, candidate.Result)
-	return result, PairCosts{Control: cmp.Or(control.cpuSeconds, candidate.Stats.CPUSeconds), Candidate: candidate.Stats.CPUSeconds}, err
+	result, err := verdict.ComparePair(x.fleet.Prepared, run, p.control.Control, p.candidate.Result)
+	costs := PairCosts{Control: p.control.cost, Candidate: measureCost(p.candidate.Stats)}
+	costs.Control.Seconds = cmp.Or(costs.Control.Seconds, costs.Candidate.Seconds) // That of a fetched control is unknown.
+	return result, costs, err
+}
+
+func (p *pairExecution) executeControl(ctx context.Context) (err error) {
+	p.control, err = p.getControl(ctx, p.Ticket, p.controlRun, p.controlPlan)
+	return err
+}
+
+func (p *pairExecution) executeCandidate(ctx context.Context) (err error) {
+	p.candidate, err = p.executeRun(ctx, p.Ticket, p.run, p.candidatePlan)
+	return err
+}
+
+// executeAfterControl starts the candidate from the log of its control.
+func (p *pairExecution) executeAfterControl(ctx context.Context) error {
+	err := p.executeControl(ctx)
+	if errors.Is(err, engine.ErrSpread) {
+		return &SpreadError{Run: p.run, FullRuns: FullRuns{Control: true}}
+	}
+	if err != nil {
+		return err
+	}
+	p.candidatePlan.base = p.control
+	err = p.executeCandidate(ctx)
+	if errors.Is(err, engine.ErrSpread) {
+		return &SpreadError{Run: p.run, FullRuns: FullRuns{Control: p.controlPlan.isFull, Candidate: true}}
+	}
+	return err
 }
 
 // executeBesideControl executes a full run and its control concurrently.
-func (x *execution) executeBesideControl(ctx context.Context, run model.RunSpec, isFirst bool) (control *storedControl, candidate engine.Outcome, err error) {
+func (p *pairExecution) executeBesideControl(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	if x.Options.Speed > 0 { // The reported progress is then that of one run at a time.
+	if p.Options.Speed > 0 { // The reported progress is then that of one run at a time.
 		group.SetLimit(1)
 	}
-	group.Go(func() (err error) {
-		control, err = x.getControl(ctx, x.Ticket, verdict.ControlOf(run), true)
-		return err
-	})
-	group.Go(func() (err error) {
-		candidate, err = x.executeRun(ctx, x.Ticket, run, runPlan{isPaced: isFirst})
-		return err
-	})
-	err = group.Wait()
-	return control, candidate, err
+	group.Go(func() error { return p.executeControl(ctx) })
+	group.Go(func() error { return p.executeCandidate(ctx) })
+	return group.Wait()
 }
 
-// executeWithRemoteControl executes a full run while it fetches the result of its control. If that fails or is late,
-// as it is when the holder has frozen, the control executes here too, and the first result is used.
-func (x *execution) executeWithRemoteControl(ctx context.Context, run model.RunSpec) (*storedControl, engine.Outcome, error) {
-	controlRun := verdict.ControlOf(run)
-	// controlContext ends once the fetch has succeeded.
-	controlContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	fetched, fetchEnded := make(chan *storedControl, 1), make(chan struct{})
-	go func() {
-		defer close(fetchEnded)
-		if control, err := x.fetchControl(controlContext, controlRun); err == nil {
-			fetched <- control
-			cancel()
+// executeWithRemoteControl executes a full run while it fetches the result of its control. If the fetch fails or is
+// late, the control executes here too.
+func (p *pairExecution) executeWithRemoteControl(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	fetchContext, endFetch := context.WithCancel(ctx)
+	group.Go(func() (err error) {
+		p.control, err = p.fetchControl(fetchContext)
+		endFetch()
+		if err != nil {
+			return p.executeControl(ctx)
 		}
-	}()
-	candidate, err := x.executeRun(ctx, x.Ticket, run, runPlan{})
-	if err != nil {
-		return nil, candidate, err
-	}
-	select {
-	case <-fetchEnded:
-	case <-time.After(minFetchDelay + time.Duration(candidate.Stats.CPUSeconds*float64(time.Second))):
-	}
-	control, err := x.getControl(controlContext, x.Ticket, controlRun, false)
-	select {
-	case control = <-fetched:
-		return control, candidate, nil
-	default:
-		return control, candidate, err
-	}
+		return nil
+	})
+	group.Go(func() error {
+		defer endFetch()
+		if err := p.executeCandidate(ctx); err != nil {
+			return err
+		}
+		select {
+		case <-fetchContext.Done():
+		case <-time.After(minFetchDelay + time.Duration(p.candidate.Stats.CPUSeconds*float64(time.Second))):
+		}
+		return nil
+	})
+	return group.Wait()
 }
 
-func (x *execution) fetchControl(ctx context.Context, control model.RunSpec) (*storedControl, error) {
-	key := x.computeKey(control, false)
+func (p *pairExecution) fetchControl(ctx context.Context) (*storedControl, error) {
+	key := p.computeKey(p.controlRun, false)
 	key.isFetched = true
-	return x.Cache.getOrRun(ctx, x.Ticket, key, func(ctx context.Context, _ *runqueue.Ticket) (*storedControl, error) {
-		result, err := x.FetchControl(ctx, control)
+	return p.Cache.getOrRun(ctx, p.Ticket, key, func(ctx context.Context, _ *runqueue.Ticket) (*storedControl, error) {
+		result, isFull, err := p.FetchControl(ctx, p.controlRun)
 		if err != nil {
 			return nil, err
 		}
-		return &storedControl{Control: verdict.NewControl(result)}, nil
+		return &storedControl{Control: verdict.NewControl(result), cost: RunCost{IsFull: isFull}}, nil
 	})
 }

@@ -13,7 +13,7 @@ import (
 func (e Executor) ExecuteProbe(ctx context.Context, fleet *Fleet, run model.RunSpec, scope []int) (*model.Result, error) {
 	e.Options.Peers = nil
 	x := e.newExecution(fleet)
-	base, err := x.getControl(ctx, x.Ticket, removeFaults(verdict.ControlOf(run)), true)
+	base, err := x.getControl(ctx, x.Ticket, removeFaults(verdict.ControlOf(run)), controlPlan{needsLog: true})
 	if err != nil {
 		return nil, err
 	}

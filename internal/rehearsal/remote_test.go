@@ -3,6 +3,7 @@ package rehearsal
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
 const (
@@ -34,7 +36,7 @@ type fakeCluster struct {
 func (c *fakeCluster) newExecutor(t *testing.T, fleet *Fleet) Executor {
 	t.Cleanup(c.goroutines.Wait)
 	c.started = map[*RemotePair]bool{}
-	return Executor{RequestPairs: func(pairs []*RemotePair) {
+	return Executor{RequestPairs: func(pairs []*RemotePair, _ bool) {
 		c.largestBatch = max(c.largestBatch, len(pairs))
 		for _, pair := range pairs {
 			if c.started[pair] {
@@ -94,7 +96,7 @@ func TestOnlyTheErrorOfANeededPairFailsAnEvaluation(t *testing.T) {
 func TestControlExecutesLocallyIfItsHolderFailsOrFreezes(t *testing.T) {
 	fleet := newTestFleet(t, "")
 	change, source := parseInput(t, wideHarmfulChange, apiHostLoss)
-	control, _, err := Executor{}.StoreControl(t.Context(), fleet, testsupport.RequireValue(fleet.PlanSharedControl(source)))
+	control, _, err := Executor{}.StoreControl(t.Context(), fleet, testsupport.RequireValue(fleet.PlanControl(change, source)))
 	testsupport.RequireNoError(t, err)
 	for _, fetch := range []func(context.Context) (*model.Result, error){
 		func(context.Context) (*model.Result, error) {
@@ -107,9 +109,10 @@ func TestControlExecutesLocallyIfItsHolderFailsOrFreezes(t *testing.T) {
 		},
 	} {
 		var fetchCount atomic.Int64
-		assertVerdictEqualsFullRuns(t, fleet, change, source, Executor{FetchControl: func(ctx context.Context, _ model.RunSpec) (*model.Result, error) {
+		assertVerdictEqualsFullRuns(t, fleet, change, source, Executor{FetchControl: func(ctx context.Context, _ model.RunSpec) (*model.Result, bool, error) {
 			fetchCount.Add(1)
-			return fetch(ctx)
+			result, err := fetch(ctx)
+			return result, true, err
 		}})
 		testsupport.AssertEqual(t, "fetches", fetchCount.Load(), 1)
 	}
@@ -123,4 +126,25 @@ func TestLaterPairsAreSharedThroughTheCache(t *testing.T) {
 	if repeated.Stats.Runs != 1 || repeated.Verdict.Replicates < 2 {
 		t.Errorf("the second evaluation of %d replicates executed %d runs; expected 1", repeated.Verdict.Replicates, repeated.Stats.Runs)
 	}
+}
+
+func TestACallThatStopsOnSpreadNamesTheFullRunsOfItsRepetition(t *testing.T) {
+	description := snapshottest.Fleet{Services: []snapshottest.Service{{Name: "hub", HostCount: 6, CPU: 0.4}}}
+	for index := range 70 {
+		name := fmt.Sprintf("caller-%d", index)
+		description.Services = append(description.Services, snapshottest.Service{Name: name, HostCount: 1, CPU: 0.2})
+		description.Calls = append(description.Calls, snapshottest.Call{Caller: name, Callee: "hub", Share: 0.01})
+	}
+	fleet := testsupport.RequireValue(NewFleet(snapshottest.New(t, description)))
+	change, source := parseInput(t, "services: [hub], set: {crash: always}", "faults: [{kind: errors, services: changed, rate: 0.5, at: 1h, duration: 5m}]")
+	executor := Executor{Cache: NewControlCache(1 << 30), StopsOnSpread: true}
+	for _, expected := range []FullRuns{{Control: true}, {Control: true, Candidate: true}} {
+		_, err := executor.Evaluate(t.Context(), fleet, change, source)
+		spread, hasSpread := errors.AsType[*SpreadError](err)
+		if !hasSpread || spread.FullRuns != expected {
+			t.Fatalf("the error is %#v; expected one with %+v", err, expected)
+		}
+		executor.FullRuns = spread.FullRuns
+	}
+	assertVerdictEqualsFullRuns(t, fleet, change, source, executor)
 }

@@ -815,7 +815,8 @@ func (x *TaskIdentity) GetRehearsalId() string {
 	return ""
 }
 
-// Assignment adds a task to a worker's run queue. If the worker has the task, it only raises its priority.
+// Assignment adds a task to a worker's run queue. If the worker has the task, only priority and
+// control_holder apply.
 type Assignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Task  *TaskIdentity          `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -837,15 +838,19 @@ type Assignment struct {
 	Priority uint32 `protobuf:"varint,10,opt,name=priority,proto3" json:"priority,omitempty"`
 	// When a task is assigned again, the last TaskProgress.checkpoint_holders of its previous worker.
 	CheckpointHolders []string `protobuf:"bytes,11,rep,name=checkpoint_holders,json=checkpointHolders,proto3" json:"checkpoint_holders,omitempty"`
-	// Names the control log that the task shares with others. 0 if there is none.
-	ControlKey uint64 `protobuf:"fixed64,12,opt,name=control_key,json=controlKey,proto3" json:"control_key,omitempty"`
+	// Absent if the task shares no control with others.
+	Reuse *Reuse `protobuf:"bytes,12,opt,name=reuse,proto3" json:"reuse,omitempty"`
 	// A worker from which to fetch the control's result. If it is empty, this worker holds the control.
 	ControlHolder string `protobuf:"bytes,13,opt,name=control_holder,json=controlHolder,proto3" json:"control_holder,omitempty"`
 	// The RunRequest.run of a requested run.
-	Run           []byte    `protobuf:"bytes,14,opt,name=run,proto3" json:"run,omitempty"`
-	Analysis      *Analysis `protobuf:"bytes,15,opt,name=analysis,proto3" json:"analysis,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Run      []byte    `protobuf:"bytes,14,opt,name=run,proto3" json:"run,omitempty"`
+	Analysis *Analysis `protobuf:"bytes,15,opt,name=analysis,proto3" json:"analysis,omitempty"`
+	// The task has no core for a full run. If its first pair needs one, it ends with TaskResult.spread.
+	Short bool `protobuf:"varint,16,opt,name=short,proto3" json:"short,omitempty"`
+	// The time after which the task's full runs may use the worker's idle cores for shards.
+	ShardDelaySeconds float64 `protobuf:"fixed64,17,opt,name=shard_delay_seconds,json=shardDelaySeconds,proto3" json:"shard_delay_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -955,11 +960,11 @@ func (x *Assignment) GetCheckpointHolders() []string {
 	return nil
 }
 
-func (x *Assignment) GetControlKey() uint64 {
+func (x *Assignment) GetReuse() *Reuse {
 	if x != nil {
-		return x.ControlKey
+		return x.Reuse
 	}
-	return 0
+	return nil
 }
 
 func (x *Assignment) GetControlHolder() string {
@@ -983,6 +988,84 @@ func (x *Assignment) GetAnalysis() *Analysis {
 	return nil
 }
 
+func (x *Assignment) GetShort() bool {
+	if x != nil {
+		return x.Short
+	}
+	return false
+}
+
+func (x *Assignment) GetShardDelaySeconds() float64 {
+	if x != nil {
+		return x.ShardDelaySeconds
+	}
+	return 0
+}
+
+// Reuse says how the first pair of a task uses a control run that other tasks share.
+type Reuse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names the pair's control or, if that is a difference from it, the fault-free control of its replicate.
+	ControlKey uint64 `protobuf:"fixed64,1,opt,name=control_key,json=controlKey,proto3" json:"control_key,omitempty"`
+	// The candidate starts from the control's log, on a worker that has it. Otherwise it needs only the result.
+	Differential bool `protobuf:"varint,2,opt,name=differential,proto3" json:"differential,omitempty"`
+	// The pair's control differs too much from the fault-free one to start from its log.
+	FullControl   bool `protobuf:"varint,3,opt,name=full_control,json=fullControl,proto3" json:"full_control,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reuse) Reset() {
+	*x = Reuse{}
+	mi := &file_twin_v1_worker_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reuse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reuse) ProtoMessage() {}
+
+func (x *Reuse) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_worker_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reuse.ProtoReflect.Descriptor instead.
+func (*Reuse) Descriptor() ([]byte, []int) {
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Reuse) GetControlKey() uint64 {
+	if x != nil {
+		return x.ControlKey
+	}
+	return 0
+}
+
+func (x *Reuse) GetDifferential() bool {
+	if x != nil {
+		return x.Differential
+	}
+	return false
+}
+
+func (x *Reuse) GetFullControl() bool {
+	if x != nil {
+		return x.FullControl
+	}
+	return false
+}
+
 // ChunkSources is a worker's position in the mesh that distributes snapshots.
 type ChunkSources struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -998,7 +1081,7 @@ type ChunkSources struct {
 
 func (x *ChunkSources) Reset() {
 	*x = ChunkSources{}
-	mi := &file_twin_v1_worker_proto_msgTypes[8]
+	mi := &file_twin_v1_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1093,7 @@ func (x *ChunkSources) String() string {
 func (*ChunkSources) ProtoMessage() {}
 
 func (x *ChunkSources) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[8]
+	mi := &file_twin_v1_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1106,7 @@ func (x *ChunkSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkSources.ProtoReflect.Descriptor instead.
 func (*ChunkSources) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{8}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChunkSources) GetAddresses() []string {
@@ -1057,7 +1140,7 @@ type Cancellation struct {
 
 func (x *Cancellation) Reset() {
 	*x = Cancellation{}
-	mi := &file_twin_v1_worker_proto_msgTypes[9]
+	mi := &file_twin_v1_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1152,7 @@ func (x *Cancellation) String() string {
 func (*Cancellation) ProtoMessage() {}
 
 func (x *Cancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[9]
+	mi := &file_twin_v1_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1165,7 @@ func (x *Cancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
 func (*Cancellation) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{9}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Cancellation) GetTaskId() string {
@@ -1117,7 +1200,7 @@ type TaskProgress struct {
 
 func (x *TaskProgress) Reset() {
 	*x = TaskProgress{}
-	mi := &file_twin_v1_worker_proto_msgTypes[10]
+	mi := &file_twin_v1_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1212,7 @@ func (x *TaskProgress) String() string {
 func (*TaskProgress) ProtoMessage() {}
 
 func (x *TaskProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[10]
+	mi := &file_twin_v1_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1225,7 @@ func (x *TaskProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskProgress.ProtoReflect.Descriptor instead.
 func (*TaskProgress) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{10}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TaskProgress) GetTaskId() string {
@@ -1221,14 +1304,16 @@ type RunRequests struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	TaskId string                 `protobuf:"bytes,1,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
 	// The most urgent run is first.
-	Requests      []*RunRequest `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
+	Requests []*RunRequest `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
+	// The task still executes its first pair, and so occupies a core.
+	Executing     bool `protobuf:"varint,3,opt,name=executing,proto3" json:"executing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunRequests) Reset() {
 	*x = RunRequests{}
-	mi := &file_twin_v1_worker_proto_msgTypes[11]
+	mi := &file_twin_v1_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1325,7 @@ func (x *RunRequests) String() string {
 func (*RunRequests) ProtoMessage() {}
 
 func (x *RunRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[11]
+	mi := &file_twin_v1_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1338,7 @@ func (x *RunRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunRequests.ProtoReflect.Descriptor instead.
 func (*RunRequests) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{11}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RunRequests) GetTaskId() string {
@@ -1270,6 +1355,13 @@ func (x *RunRequests) GetRequests() []*RunRequest {
 	return nil
 }
 
+func (x *RunRequests) GetExecuting() bool {
+	if x != nil {
+		return x.Executing
+	}
+	return false
+}
+
 // RunRequest adds a task to the leader's queue, on the snapshot and with the options of the requesting task.
 type RunRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1278,20 +1370,18 @@ type RunRequest struct {
 	// TASK_KIND_PAIR or TASK_KIND_CONTROL.
 	Kind TaskKind `protobuf:"varint,2,opt,name=kind,proto3,enum=twin.v1.TaskKind" json:"kind,omitempty"`
 	// Describes the run to workers. The leader does not decode it.
-	Run        []byte `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
-	ControlKey uint64 `protobuf:"fixed64,4,opt,name=control_key,json=controlKey,proto3" json:"control_key,omitempty"`
-	// The run executes where the control's log is. Otherwise it needs only the control's result.
-	Differential bool `protobuf:"varint,5,opt,name=differential,proto3" json:"differential,omitempty"`
-	// The task does not know yet whether it needs the run, which therefore gets only an idle core.
-	Speculative    bool      `protobuf:"varint,6,opt,name=speculative,proto3" json:"speculative,omitempty"`
-	PredictedCosts *RunCosts `protobuf:"bytes,7,opt,name=predicted_costs,json=predictedCosts,proto3" json:"predicted_costs,omitempty"`
+	Run   []byte `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
+	Reuse *Reuse `protobuf:"bytes,4,opt,name=reuse,proto3" json:"reuse,omitempty"`
+	// The probability that the task will need the run. The run starts while a smaller share of the cores is busy.
+	Probability    float64   `protobuf:"fixed64,5,opt,name=probability,proto3" json:"probability,omitempty"`
+	PredictedCosts *RunCosts `protobuf:"bytes,6,opt,name=predicted_costs,json=predictedCosts,proto3" json:"predicted_costs,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RunRequest) Reset() {
 	*x = RunRequest{}
-	mi := &file_twin_v1_worker_proto_msgTypes[12]
+	mi := &file_twin_v1_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1393,7 @@ func (x *RunRequest) String() string {
 func (*RunRequest) ProtoMessage() {}
 
 func (x *RunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[12]
+	mi := &file_twin_v1_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1406,7 @@ func (x *RunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunRequest.ProtoReflect.Descriptor instead.
 func (*RunRequest) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{12}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RunRequest) GetId() string {
@@ -1340,25 +1430,18 @@ func (x *RunRequest) GetRun() []byte {
 	return nil
 }
 
-func (x *RunRequest) GetControlKey() uint64 {
+func (x *RunRequest) GetReuse() *Reuse {
 	if x != nil {
-		return x.ControlKey
+		return x.Reuse
+	}
+	return nil
+}
+
+func (x *RunRequest) GetProbability() float64 {
+	if x != nil {
+		return x.Probability
 	}
 	return 0
-}
-
-func (x *RunRequest) GetDifferential() bool {
-	if x != nil {
-		return x.Differential
-	}
-	return false
-}
-
-func (x *RunRequest) GetSpeculative() bool {
-	if x != nil {
-		return x.Speculative
-	}
-	return false
 }
 
 func (x *RunRequest) GetPredictedCosts() *RunCosts {
@@ -1379,7 +1462,7 @@ type RunCosts struct {
 
 func (x *RunCosts) Reset() {
 	*x = RunCosts{}
-	mi := &file_twin_v1_worker_proto_msgTypes[13]
+	mi := &file_twin_v1_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1474,7 @@ func (x *RunCosts) String() string {
 func (*RunCosts) ProtoMessage() {}
 
 func (x *RunCosts) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[13]
+	mi := &file_twin_v1_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1487,7 @@ func (x *RunCosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunCosts.ProtoReflect.Descriptor instead.
 func (*RunCosts) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{13}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RunCosts) GetControlSeconds() float64 {
@@ -1432,7 +1515,7 @@ type RunResult struct {
 
 func (x *RunResult) Reset() {
 	*x = RunResult{}
-	mi := &file_twin_v1_worker_proto_msgTypes[14]
+	mi := &file_twin_v1_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1527,7 @@ func (x *RunResult) String() string {
 func (*RunResult) ProtoMessage() {}
 
 func (x *RunResult) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[14]
+	mi := &file_twin_v1_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1540,7 @@ func (x *RunResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunResult.ProtoReflect.Descriptor instead.
 func (*RunResult) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{14}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RunResult) GetTaskId() string {
@@ -1490,14 +1573,16 @@ type TaskResult struct {
 	CpuSeconds     float64 `protobuf:"fixed64,6,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	ElapsedSeconds float64 `protobuf:"fixed64,7,opt,name=elapsed_seconds,json=elapsedSeconds,proto3" json:"elapsed_seconds,omitempty"`
 	// The costs of the task's first pair.
-	Costs         *RunCosts `protobuf:"bytes,8,opt,name=costs,proto3" json:"costs,omitempty"`
+	Costs *RunCosts `protobuf:"bytes,8,opt,name=costs,proto3" json:"costs,omitempty"`
+	// If set, there is no output: a short task needs a full run, and is to be assigned again with this.
+	Spread        *Reuse `protobuf:"bytes,9,opt,name=spread,proto3" json:"spread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_twin_v1_worker_proto_msgTypes[15]
+	mi := &file_twin_v1_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1594,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[15]
+	mi := &file_twin_v1_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1607,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{15}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TaskResult) GetTask() *TaskIdentity {
@@ -1581,6 +1666,13 @@ func (x *TaskResult) GetCosts() *RunCosts {
 	return nil
 }
 
+func (x *TaskResult) GetSpread() *Reuse {
+	if x != nil {
+		return x.Spread
+	}
+	return nil
+}
+
 // ResultAck says that a result is saved or is not needed.
 type ResultAck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1591,7 +1683,7 @@ type ResultAck struct {
 
 func (x *ResultAck) Reset() {
 	*x = ResultAck{}
-	mi := &file_twin_v1_worker_proto_msgTypes[16]
+	mi := &file_twin_v1_worker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1695,7 @@ func (x *ResultAck) String() string {
 func (*ResultAck) ProtoMessage() {}
 
 func (x *ResultAck) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[16]
+	mi := &file_twin_v1_worker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1708,7 @@ func (x *ResultAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultAck.ProtoReflect.Descriptor instead.
 func (*ResultAck) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{16}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ResultAck) GetTaskId() string {
@@ -1642,7 +1734,7 @@ type TaskFailure struct {
 
 func (x *TaskFailure) Reset() {
 	*x = TaskFailure{}
-	mi := &file_twin_v1_worker_proto_msgTypes[17]
+	mi := &file_twin_v1_worker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1746,7 @@ func (x *TaskFailure) String() string {
 func (*TaskFailure) ProtoMessage() {}
 
 func (x *TaskFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[17]
+	mi := &file_twin_v1_worker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1759,7 @@ func (x *TaskFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskFailure.ProtoReflect.Descriptor instead.
 func (*TaskFailure) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{17}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TaskFailure) GetKind() FailureKind {
@@ -1722,7 +1814,7 @@ type Analysis struct {
 
 func (x *Analysis) Reset() {
 	*x = Analysis{}
-	mi := &file_twin_v1_worker_proto_msgTypes[18]
+	mi := &file_twin_v1_worker_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1826,7 @@ func (x *Analysis) String() string {
 func (*Analysis) ProtoMessage() {}
 
 func (x *Analysis) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[18]
+	mi := &file_twin_v1_worker_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1839,7 @@ func (x *Analysis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Analysis.ProtoReflect.Descriptor instead.
 func (*Analysis) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{18}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Analysis) GetVerdictJson() []byte {
@@ -1842,7 +1934,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"snapshotId\x12#\n" +
 	"\rchange_digest\x18\x04 \x01(\tR\fchangeDigest\x12'\n" +
 	"\x0fscenario_digest\x18\x05 \x01(\tR\x0escenarioDigest\x12!\n" +
-	"\frehearsal_id\x18\x06 \x01(\tR\vrehearsalId\"\x8c\x04\n" +
+	"\frehearsal_id\x18\x06 \x01(\tR\vrehearsalId\"\xd7\x04\n" +
 	"\n" +
 	"Assignment\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.twin.v1.TaskIdentityR\x04task\x12\x1f\n" +
@@ -1859,12 +1951,18 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\rchunk_sources\x18\t \x01(\v2\x15.twin.v1.ChunkSourcesR\fchunkSources\x12\x1a\n" +
 	"\bpriority\x18\n" +
 	" \x01(\rR\bpriority\x12-\n" +
-	"\x12checkpoint_holders\x18\v \x03(\tR\x11checkpointHolders\x12\x1f\n" +
-	"\vcontrol_key\x18\f \x01(\x06R\n" +
-	"controlKey\x12%\n" +
+	"\x12checkpoint_holders\x18\v \x03(\tR\x11checkpointHolders\x12$\n" +
+	"\x05reuse\x18\f \x01(\v2\x0e.twin.v1.ReuseR\x05reuse\x12%\n" +
 	"\x0econtrol_holder\x18\r \x01(\tR\rcontrolHolder\x12\x10\n" +
 	"\x03run\x18\x0e \x01(\fR\x03run\x12-\n" +
-	"\banalysis\x18\x0f \x01(\v2\x11.twin.v1.AnalysisR\banalysis\"v\n" +
+	"\banalysis\x18\x0f \x01(\v2\x11.twin.v1.AnalysisR\banalysis\x12\x14\n" +
+	"\x05short\x18\x10 \x01(\bR\x05short\x12.\n" +
+	"\x13shard_delay_seconds\x18\x11 \x01(\x01R\x11shardDelaySeconds\"o\n" +
+	"\x05Reuse\x12\x1f\n" +
+	"\vcontrol_key\x18\x01 \x01(\x06R\n" +
+	"controlKey\x12\"\n" +
+	"\fdifferential\x18\x02 \x01(\bR\fdifferential\x12!\n" +
+	"\ffull_control\x18\x03 \x01(\bR\vfullControl\"v\n" +
 	"\fChunkSources\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12#\n" +
 	"\rmachine_index\x18\x02 \x01(\rR\fmachineIndex\x12#\n" +
@@ -1883,26 +1981,25 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\trollbacks\x18\b \x01(\x04R\trollbacks\x12%\n" +
 	"\x0epeer_addresses\x18\t \x03(\tR\rpeerAddresses\x12-\n" +
 	"\x12checkpoint_holders\x18\n" +
-	" \x03(\tR\x11checkpointHolders\"W\n" +
+	" \x03(\tR\x11checkpointHolders\"u\n" +
 	"\vRunRequests\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\tR\x06taskId\x12/\n" +
-	"\brequests\x18\x02 \x03(\v2\x13.twin.v1.RunRequestR\brequests\"\xf8\x01\n" +
+	"\brequests\x18\x02 \x03(\v2\x13.twin.v1.RunRequestR\brequests\x12\x1c\n" +
+	"\texecuting\x18\x03 \x01(\bR\texecuting\"\xd9\x01\n" +
 	"\n" +
 	"RunRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x11.twin.v1.TaskKindR\x04kind\x12\x10\n" +
-	"\x03run\x18\x03 \x01(\fR\x03run\x12\x1f\n" +
-	"\vcontrol_key\x18\x04 \x01(\x06R\n" +
-	"controlKey\x12\"\n" +
-	"\fdifferential\x18\x05 \x01(\bR\fdifferential\x12 \n" +
-	"\vspeculative\x18\x06 \x01(\bR\vspeculative\x12:\n" +
-	"\x0fpredicted_costs\x18\a \x01(\v2\x11.twin.v1.RunCostsR\x0epredictedCosts\"`\n" +
+	"\x03run\x18\x03 \x01(\fR\x03run\x12$\n" +
+	"\x05reuse\x18\x04 \x01(\v2\x0e.twin.v1.ReuseR\x05reuse\x12 \n" +
+	"\vprobability\x18\x05 \x01(\x01R\vprobability\x12:\n" +
+	"\x0fpredicted_costs\x18\x06 \x01(\v2\x11.twin.v1.RunCostsR\x0epredictedCosts\"`\n" +
 	"\bRunCosts\x12'\n" +
 	"\x0fcontrol_seconds\x18\x01 \x01(\x01R\x0econtrolSeconds\x12+\n" +
 	"\x11candidate_seconds\x18\x02 \x01(\x01R\x10candidateSeconds\"Q\n" +
 	"\tRunResult\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\tR\x06taskId\x12+\n" +
-	"\x06result\x18\x02 \x01(\v2\x13.twin.v1.TaskResultR\x06result\"\xa9\x02\n" +
+	"\x06result\x18\x02 \x01(\v2\x13.twin.v1.TaskResultR\x06result\"\xd1\x02\n" +
 	"\n" +
 	"TaskResult\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.twin.v1.TaskIdentityR\x04task\x12.\n" +
@@ -1914,7 +2011,8 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\vcpu_seconds\x18\x06 \x01(\x01R\n" +
 	"cpuSeconds\x12'\n" +
 	"\x0felapsed_seconds\x18\a \x01(\x01R\x0eelapsedSeconds\x12'\n" +
-	"\x05costs\x18\b \x01(\v2\x11.twin.v1.RunCostsR\x05costs\"$\n" +
+	"\x05costs\x18\b \x01(\v2\x11.twin.v1.RunCostsR\x05costs\x12&\n" +
+	"\x06spread\x18\t \x01(\v2\x0e.twin.v1.ReuseR\x06spread\"$\n" +
 	"\tResultAck\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\tR\x06taskId\"\xc6\x01\n" +
 	"\vTaskFailure\x12(\n" +
@@ -1958,7 +2056,7 @@ func file_twin_v1_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_twin_v1_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twin_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_twin_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_twin_v1_worker_proto_goTypes = []any{
 	(TaskKind)(0),           // 0: twin.v1.TaskKind
 	(FailureKind)(0),        // 1: twin.v1.FailureKind
@@ -1970,48 +2068,52 @@ var file_twin_v1_worker_proto_goTypes = []any{
 	(*Preload)(nil),         // 7: twin.v1.Preload
 	(*TaskIdentity)(nil),    // 8: twin.v1.TaskIdentity
 	(*Assignment)(nil),      // 9: twin.v1.Assignment
-	(*ChunkSources)(nil),    // 10: twin.v1.ChunkSources
-	(*Cancellation)(nil),    // 11: twin.v1.Cancellation
-	(*TaskProgress)(nil),    // 12: twin.v1.TaskProgress
-	(*RunRequests)(nil),     // 13: twin.v1.RunRequests
-	(*RunRequest)(nil),      // 14: twin.v1.RunRequest
-	(*RunCosts)(nil),        // 15: twin.v1.RunCosts
-	(*RunResult)(nil),       // 16: twin.v1.RunResult
-	(*TaskResult)(nil),      // 17: twin.v1.TaskResult
-	(*ResultAck)(nil),       // 18: twin.v1.ResultAck
-	(*TaskFailure)(nil),     // 19: twin.v1.TaskFailure
-	(*Analysis)(nil),        // 20: twin.v1.Analysis
+	(*Reuse)(nil),           // 10: twin.v1.Reuse
+	(*ChunkSources)(nil),    // 11: twin.v1.ChunkSources
+	(*Cancellation)(nil),    // 12: twin.v1.Cancellation
+	(*TaskProgress)(nil),    // 13: twin.v1.TaskProgress
+	(*RunRequests)(nil),     // 14: twin.v1.RunRequests
+	(*RunRequest)(nil),      // 15: twin.v1.RunRequest
+	(*RunCosts)(nil),        // 16: twin.v1.RunCosts
+	(*RunResult)(nil),       // 17: twin.v1.RunResult
+	(*TaskResult)(nil),      // 18: twin.v1.TaskResult
+	(*ResultAck)(nil),       // 19: twin.v1.ResultAck
+	(*TaskFailure)(nil),     // 20: twin.v1.TaskFailure
+	(*Analysis)(nil),        // 21: twin.v1.Analysis
 }
 var file_twin_v1_worker_proto_depIdxs = []int32{
 	4,  // 0: twin.v1.SessionRequest.heartbeat:type_name -> twin.v1.Heartbeat
-	17, // 1: twin.v1.SessionRequest.result:type_name -> twin.v1.TaskResult
-	13, // 2: twin.v1.SessionRequest.run_requests:type_name -> twin.v1.RunRequests
+	18, // 1: twin.v1.SessionRequest.result:type_name -> twin.v1.TaskResult
+	14, // 2: twin.v1.SessionRequest.run_requests:type_name -> twin.v1.RunRequests
 	5,  // 3: twin.v1.SessionResponse.heartbeat_ack:type_name -> twin.v1.HeartbeatAck
 	6,  // 4: twin.v1.SessionResponse.redirect:type_name -> twin.v1.Redirect
 	9,  // 5: twin.v1.SessionResponse.assignment:type_name -> twin.v1.Assignment
-	11, // 6: twin.v1.SessionResponse.cancellation:type_name -> twin.v1.Cancellation
-	18, // 7: twin.v1.SessionResponse.result_ack:type_name -> twin.v1.ResultAck
-	16, // 8: twin.v1.SessionResponse.run_result:type_name -> twin.v1.RunResult
+	12, // 6: twin.v1.SessionResponse.cancellation:type_name -> twin.v1.Cancellation
+	19, // 7: twin.v1.SessionResponse.result_ack:type_name -> twin.v1.ResultAck
+	17, // 8: twin.v1.SessionResponse.run_result:type_name -> twin.v1.RunResult
 	7,  // 9: twin.v1.SessionResponse.preload:type_name -> twin.v1.Preload
-	12, // 10: twin.v1.Heartbeat.tasks:type_name -> twin.v1.TaskProgress
-	10, // 11: twin.v1.Preload.chunk_sources:type_name -> twin.v1.ChunkSources
+	13, // 10: twin.v1.Heartbeat.tasks:type_name -> twin.v1.TaskProgress
+	11, // 11: twin.v1.Preload.chunk_sources:type_name -> twin.v1.ChunkSources
 	0,  // 12: twin.v1.TaskIdentity.kind:type_name -> twin.v1.TaskKind
 	8,  // 13: twin.v1.Assignment.task:type_name -> twin.v1.TaskIdentity
-	10, // 14: twin.v1.Assignment.chunk_sources:type_name -> twin.v1.ChunkSources
-	20, // 15: twin.v1.Assignment.analysis:type_name -> twin.v1.Analysis
-	14, // 16: twin.v1.RunRequests.requests:type_name -> twin.v1.RunRequest
-	0,  // 17: twin.v1.RunRequest.kind:type_name -> twin.v1.TaskKind
-	15, // 18: twin.v1.RunRequest.predicted_costs:type_name -> twin.v1.RunCosts
-	17, // 19: twin.v1.RunResult.result:type_name -> twin.v1.TaskResult
-	8,  // 20: twin.v1.TaskResult.task:type_name -> twin.v1.TaskIdentity
-	19, // 21: twin.v1.TaskResult.failure:type_name -> twin.v1.TaskFailure
-	15, // 22: twin.v1.TaskResult.costs:type_name -> twin.v1.RunCosts
-	1,  // 23: twin.v1.TaskFailure.kind:type_name -> twin.v1.FailureKind
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	11, // 14: twin.v1.Assignment.chunk_sources:type_name -> twin.v1.ChunkSources
+	10, // 15: twin.v1.Assignment.reuse:type_name -> twin.v1.Reuse
+	21, // 16: twin.v1.Assignment.analysis:type_name -> twin.v1.Analysis
+	15, // 17: twin.v1.RunRequests.requests:type_name -> twin.v1.RunRequest
+	0,  // 18: twin.v1.RunRequest.kind:type_name -> twin.v1.TaskKind
+	10, // 19: twin.v1.RunRequest.reuse:type_name -> twin.v1.Reuse
+	16, // 20: twin.v1.RunRequest.predicted_costs:type_name -> twin.v1.RunCosts
+	18, // 21: twin.v1.RunResult.result:type_name -> twin.v1.TaskResult
+	8,  // 22: twin.v1.TaskResult.task:type_name -> twin.v1.TaskIdentity
+	20, // 23: twin.v1.TaskResult.failure:type_name -> twin.v1.TaskFailure
+	16, // 24: twin.v1.TaskResult.costs:type_name -> twin.v1.RunCosts
+	10, // 25: twin.v1.TaskResult.spread:type_name -> twin.v1.Reuse
+	1,  // 26: twin.v1.TaskFailure.kind:type_name -> twin.v1.FailureKind
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_twin_v1_worker_proto_init() }
@@ -2039,7 +2141,7 @@ func file_twin_v1_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twin_v1_worker_proto_rawDesc), len(file_twin_v1_worker_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -58,10 +58,10 @@ func (q *Queue) update(change func()) {
 	q.updateBusyTime()
 	q.sortRuns()
 	q.runningCount = 0
-	var freeForShort, freeForLong int
+	var freeForShort, freeForLong, claimedCount int
 	for index, run := range q.runs {
 		if index == 0 || run.ticket.getPriority() != q.runs[index-1].ticket.getPriority() {
-			freeForShort = q.coreCount - q.runningCount
+			freeForShort = q.coreCount - claimedCount
 			freeForLong = freeForShort
 		}
 		freeCount := &freeForLong
@@ -72,6 +72,7 @@ func (q *Queue) update(change func()) {
 		if hasCore {
 			*freeCount--
 			q.runningCount++
+			claimedCount += run.claimedCount
 		}
 		if hadCore := run.hasCore.Swap(hasCore); hasCore && !hadCore {
 			wakeup.Send(run.resumed)
@@ -150,13 +151,15 @@ type Run struct {
 	isShort bool
 	// indexInGroup counts the older runs of the same group and kind.
 	indexInGroup int
+	// claimedCount is the number of cores that the run keeps from less urgent ones.
+	claimedCount int
 	hasCore      atomic.Bool
 	resumed      chan struct{}
 }
 
 // Enqueue adds a run to the queue. The caller calls Wait before it computes, and Finish in any case.
 func (t *Ticket) Enqueue(isShort bool) *Run {
-	run := &Run{ticket: t, isShort: isShort, resumed: make(chan struct{}, 1)}
+	run := &Run{ticket: t, isShort: isShort, claimedCount: 1, resumed: make(chan struct{}, 1)}
 	t.queue.update(func() { t.queue.runs = append(t.queue.runs, run) })
 	return run
 }
@@ -183,12 +186,27 @@ func (r *Run) MarkLong() {
 	}
 }
 
-// CountUsableCores returns the run's equal share of the cores, at least 1 and at most maxCount.
-func (r *Run) CountUsableCores(maxCount int) int {
+// ClaimCores returns the run's share of the cores, at least 1 and at most maxCount. The long runs of its priority or a
+// more urgent one have equal shares, and less urgent runs pause.
+func (r *Run) ClaimCores(maxCount int) int {
+	count := max(1, min(maxCount, r.computeCoreShare()))
+	if count != r.claimedCount {
+		r.ticket.queue.update(func() { r.claimedCount = count })
+	}
+	return count
+}
+
+func (r *Run) computeCoreShare() int {
 	q := r.ticket.queue
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return max(1, min(maxCount, q.coreCount/len(q.runs)))
+	competingCount := 1
+	for _, other := range q.runs {
+		if other != r && !other.isShort && other.ticket.getPriority() <= r.ticket.getPriority() {
+			competingCount++
+		}
+	}
+	return q.coreCount / competingCount
 }
 
 // Finish removes the run from the queue.

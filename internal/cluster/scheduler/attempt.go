@@ -10,6 +10,11 @@ const (
 	minPeerCount = 16
 	// sparePeerCount peers replace those that fail during a task.
 	sparePeerCount = 4
+	// peerGroupSize is the size of the disjoint groups of workers that name each other first as peers.
+	peerGroupSize = 8
+	// Shards take up to twice the CPU time of one. So while several jobs compete, only those that are older than
+	// shardDelay use idle cores for shards. journal/burst.md has the measurements.
+	shardDelay = time.Second
 )
 
 // usage says how an attempt uses its worker's cores.
@@ -31,7 +36,7 @@ const (
 // would otherwise idle for a round trip after each.
 var maxAttemptsPerCore = [usageCount]int{longUsage: 1, shortUsage: 2, pacedUsage: 8}
 
-// maxSpreadRunsPerCore bounds the differential runs that have become full runs and wait for a core on their worker.
+// maxSpreadRunsPerCore bounds the short attempts that have become long without ending, as those of analyses do.
 const maxSpreadRunsPerCore = 3
 
 // attempt is a task's execution on one worker.
@@ -46,7 +51,9 @@ type attempt struct {
 	sequence uint64
 	// holdsControl reports that the attempt uses the control's log on its worker, and computes it if necessary.
 	holdsControl bool
-	progress     *twinv1.TaskProgress
+	// controlSource is the worker from which the attempt otherwise fetches the control's result, or nil.
+	controlSource *worker
+	progress      *twinv1.TaskProgress
 	// isLate reports that a second attempt would probably end sooner.
 	isLate bool
 	// requestedRuns holds the tasks for which the attempt waits.
@@ -67,7 +74,7 @@ func (t *task) selectUsage(w *worker) usage {
 	switch {
 	case t.isPaced():
 		return pacedUsage
-	case t.isDifferential && w.controls[t.control]:
+	case t.isDifferential() && w.controls[t.control]:
 		return shortUsage
 	default:
 		return longUsage
@@ -79,7 +86,7 @@ func (s *Scheduler) startAttempt(now time.Time, t *task, w *worker) *attempt {
 	a := &attempt{task: t, worker: w, flow: t.owner.flow, usage: t.selectUsage(w), startedAt: now}
 	a.addToCounts(1)
 	if t.control != nil {
-		a.holdsControl = t.isDifferential || t.isControl() || w.controls[t.control] || t.control.findHolder() == nil
+		a.holdsControl = t.isDifferential() || t.isControl() || w.controls[t.control] || t.control.findHolder() == nil
 	}
 	if a.holdsControl {
 		t.control.addHolder(w)
@@ -133,32 +140,61 @@ func (s *Scheduler) endAttempt(a *attempt) {
 func (s *Scheduler) sendAssignment(a *attempt) {
 	t, w, options := a.task, a.worker, a.task.input.Options
 	assignment := &twinv1.Assignment{
-		Task: t.identity, Run: t.run, Analysis: t.analysis, Priority: uint32(a.flow.priority), ControlKey: t.controlKey,
+		Task: t.identity, Run: t.run, Analysis: t.analysis, Priority: uint32(a.flow.priority), Reuse: t.reuse,
+		Short: a.usage == shortUsage, ShardDelaySeconds: s.computeShardDelay(a).Seconds(),
 		Engine: options.Engine, Partitions: uint32(options.Partitions), NoReuse: options.NoReuse,
 		ChunkSources: s.getChunkSources(w, t.input.getRecordingID()), CheckpointHolders: t.checkpointHolders,
 	}
 	if t.run == nil {
 		assignment.ChangeJson, assignment.ScenarioJson, assignment.Speed = t.input.ChangeJSON, t.scenario.JSON, options.Speed
 	}
-	if a.usage != shortUsage {
-		assignment.Peers = s.listPeers(w, max(options.Partitions, minPeerCount)+sparePeerCount)
+	assignment.Peers = s.listPeers(w, max(options.Partitions, minPeerCount)+sparePeerCount)
+	if t.control != nil && !a.holdsControl && (a.controlSource == nil || a.hasLostControlSource()) {
+		a.controlSource = t.control.selectSource()
 	}
-	if t.control != nil && !a.holdsControl {
-		if holder := t.control.findHolder(); holder != nil {
-			assignment.ControlHolder = holder.address
-		}
+	if a.controlSource != nil {
+		assignment.ControlHolder = a.controlSource.address
 	}
 	s.sendMessage(w, &twinv1.SessionResponse{Message: &twinv1.SessionResponse_Assignment{Assignment: assignment}})
 	w.assignmentsSent++
 	a.sequence = w.assignmentsSent
 }
 
-// listPeers returns up to count workers that follow owner in address order. Neighbors tend to share a machine,
-// and they bound each worker's connections in a cluster of any size.
-func (s *Scheduler) listPeers(owner *worker, count int) (addresses []string) {
+func (a *attempt) hasLostControlSource() bool {
+	return a.controlSource != nil && !a.controlSource.takesTasks() && a.usage != noUsage
+}
+
+// computeShardDelay returns the time after which the full runs of a new attempt may use idle cores.
+func (s *Scheduler) computeShardDelay(a *attempt) time.Duration {
+	if a.flow.kind == backgroundJob {
+		return shardDelay
+	}
+	competingCount := 0
+	for _, f := range s.flows {
+		if f.kind == rehearsalJob && f.priority <= a.flow.priority {
+			competingCount += len(f.jobs)
+		}
+	}
+	if competingCount <= 1 || a.flow.kind != rehearsalJob {
+		return 0
+	}
+	return max(0, shardDelay-a.startedAt.Sub(a.task.owner.acceptedAt))
+}
+
+// listPeers returns up to count workers: the others of owner's group, and then those that follow it in address order.
+// Neighbors tend to share a machine, and they bound each worker's connections in a cluster of any size.
+func (s *Scheduler) listPeers(owner *worker, count int) []string {
 	ownerIndex, _ := s.findWorkerIndex(owner.address)
+	addresses := make([]string, 0, min(count, len(s.workers)))
+	groupStart := ownerIndex - ownerIndex%peerGroupSize
+	groupSize := min(peerGroupSize, len(s.workers)-groupStart)
 	for offset := 1; offset < len(s.workers) && len(addresses) < count; offset++ {
-		if w := s.workers[(ownerIndex+offset)%len(s.workers)]; w.takesTasks() {
+		index := (groupStart + offset) % len(s.workers)
+		// Each member starts with its successor, so that no worker is the first choice of the whole group.
+		if offset < groupSize {
+			index = groupStart + (ownerIndex-groupStart+offset)%groupSize
+		}
+		if w := s.workers[index]; w.takesTasks() {
 			addresses = append(addresses, w.address)
 		}
 	}

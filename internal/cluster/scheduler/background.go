@@ -17,19 +17,6 @@ func (s *Scheduler) StartDownloads(snapshotID string) {
 	}
 }
 
-// Prewarm makes every worker load the recording of input, and gives idle cores the first control run of each
-// scenario. It cancels those of the previous call.
-func (s *Scheduler) Prewarm(now time.Time, input Input, scenarios []Scenario) {
-	s.detachTasks(s.prewarming)
-	s.latestSnapshotID = input.getRecordingID()
-	s.sendPreloads()
-	var tasks []*task
-	for _, scenario := range scenarios {
-		tasks = append(tasks, s.newTask(twinv1.TaskKind_TASK_KIND_CONTROL, &input, scenario, ""))
-	}
-	s.addPendingTasks(now, s.prewarming, tasks...)
-}
-
 // sendPreloads names the latest snapshot to the workers that do not know it.
 func (s *Scheduler) sendPreloads() {
 	for _, w := range s.workers {
@@ -51,22 +38,6 @@ func (w *worker) hasSnapshot(snapshotID string) bool {
 
 func (w *worker) isPreloading(snapshotID string) bool {
 	return w.preloadID == snapshotID && w.heartbeat.GetPreloadedSnapshotId() != snapshotID && !w.hasSnapshot(snapshotID)
-}
-
-// hasEnoughPreloadedWorkers reports whether the prewarmed controls can be spread evenly. Otherwise the first few
-// workers to finish loading would hold all of them.
-func (s *Scheduler) hasEnoughPreloadedWorkers() bool {
-	workerCount, loadedCount := 0, 0
-	for _, w := range s.workers {
-		if !w.takesTasks() {
-			continue
-		}
-		workerCount++
-		if !w.isPreloading(s.latestSnapshotID) {
-			loadedCount++
-		}
-	}
-	return loadedCount >= min(workerCount*7/8, len(s.prewarming.pending))
 }
 
 // getChunkSources returns nil if w has loaded the snapshot.

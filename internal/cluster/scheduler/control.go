@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/kobaltline/twin/internal/rpc/workerlink"
 )
 
 // control is one control run, on any config of its recording. A worker that has or is computing its log is a holder.
@@ -21,15 +23,40 @@ type control struct {
 	// fullIn is the last placement that found no holder with room. holderCoreCount is valid during it.
 	fullIn          *placement
 	holderCoreCount int
+	// fetchCount rotates the holders that serve the result.
+	fetchCount int
 }
 
-// computeControlKey names the first control run of a scenario. That of a relative scenario depends on the change,
-// but is a difference from the fault-free control, which all relative scenarios share.
-func computeControlKey(recordingID string, scenario Scenario) uint64 {
-	if scenario.IsRelative {
-		return xxhash.Sum64String(recordingID)
+// computeControlKey names the first control run of a scenario. That of a relative scenario depends on the change. For a
+// narrow change it is a difference from the fault-free control, and most wide changes have the same one.
+func computeControlKey(input *Input, scenario Scenario) uint64 {
+	if scenario.IsFaultFree || scenario.IsRelative && !input.IsWide {
+		return workerlink.ComputeFaultFreeKey(input.getRecordingID(), 0)
 	}
-	return xxhash.Sum64String(recordingID + scenario.Digest)
+	return xxhash.Sum64String(input.getRecordingID() + scenario.Digest)
+}
+
+// attachControl sets t.control from t.reuse.
+func (s *Scheduler) attachControl(t *task) {
+	if t.reuse == nil {
+		return
+	}
+	t.control = s.getControl(t.reuse.GetControlKey())
+	t.control.taskCount++
+	if t.isControl() && t.copyIndex == 0 {
+		t.control.task = t
+	}
+}
+
+func (s *Scheduler) detachControl(t *task) {
+	if t.control == nil {
+		return
+	}
+	t.control.taskCount--
+	if t.control.task == t {
+		t.control.task = nil
+	}
+	s.removeControlIfUnused(t.control)
 }
 
 func (s *Scheduler) getControl(key uint64) *control {
@@ -60,6 +87,29 @@ func (c *control) findHolder() *worker {
 		return c.holders[index]
 	}
 	return nil
+}
+
+// hasMoreHoldersThan counts the holders that take tasks.
+func (c *control) hasMoreHoldersThan(count int) bool {
+	for _, w := range c.holders {
+		if w.takesTasks() {
+			count--
+		}
+	}
+	return count < 0
+}
+
+// selectSource returns the holder from which the next full run fetches the result, or nil. Those that have reported
+// the log take turns.
+func (c *control) selectSource() *worker {
+	for range c.holders {
+		c.fetchCount++
+		w := c.holders[c.fetchCount%len(c.holders)]
+		if w.takesTasks() && slices.Contains(w.heartbeat.GetControlKeys(), c.key) {
+			return w
+		}
+	}
+	return c.findHolder()
 }
 
 // awaitsItsTask reports whether the run has no holder, and a queued task of the given priority or a more urgent one.

@@ -57,7 +57,7 @@ func (t *task) predictControlSeconds() float64 {
 }
 
 func (t *task) predictCandidateSeconds() float64 {
-	if t.isDifferential {
+	if t.isDifferential() {
 		return max(minPredictedSeconds, t.costs.differential.value)
 	}
 	return t.predictControlSeconds()
@@ -67,7 +67,7 @@ func (t *task) recordCosts(measured *twinv1.RunCosts) {
 	if measured.GetControlSeconds() > 0 && t.control != nil {
 		t.costs.control.addSample(measured.GetControlSeconds(), costSmoothing)
 	}
-	if measured.GetCandidateSeconds() > 0 && t.isDifferential {
+	if measured.GetCandidateSeconds() > 0 && t.isDifferential() {
 		t.costs.differential.addSample(measured.GetCandidateSeconds(), costSmoothing)
 	}
 }

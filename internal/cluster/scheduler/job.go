@@ -17,7 +17,8 @@ type Scenario struct {
 	Name, Digest string
 	JSON         []byte
 	// IsRelative reports that the faults, and so the control run, depend on the change.
-	IsRelative bool
+	IsRelative  bool
+	IsFaultFree bool
 }
 
 // Input is what the tasks of one job have in common.

@@ -15,6 +15,9 @@ const (
 	maxComparedWorkers = 32
 	// The tasks of a rehearsal with a failing verdict go last for maxBlockedDelay, so that overload cannot starve them.
 	maxBlockedDelay = 30 * time.Second
+	// A full run goes to a holder of its control, and saves the transfer of the result, unless that has
+	// maxHolderExcessLoad more attempts per core than the best other worker.
+	maxHolderExcessLoad = 0.25
 )
 
 // placement is the state of one step's assignment of the tasks of one priority.
@@ -24,6 +27,8 @@ type placement struct {
 	priority int
 	// available holds, by recording, the workers that may have room for a full run.
 	available map[string][]*worker
+	// coreCount is 0 until getBusyShare counts the cores.
+	busyCoreCount, coreCount int
 }
 
 // cursor iterates over one queue of each of a flow's jobs.
@@ -58,7 +63,7 @@ func (p *placement) placeQueues(queueIndex int, isSelected func(*job) bool) {
 		c := slices.MinFunc(cursors, func(a, b *cursor) int { return compareFlows(a.flow, b.flow) })
 		t := c.findTask(queueIndex, isSelected)
 		for t != nil && !p.placeTask(t, queueIndex == speculativeQueue) {
-			if t.isDifferential && t.control.fullIn == p && t.lastFailedWorker == nil {
+			if t.isDifferential() && t.control.fullIn == p && t.lastFailedWorker == nil && t.probability == 1 {
 				waitingForHolder = append(waitingForHolder, t)
 			}
 			c.taskIndex++
@@ -90,12 +95,15 @@ func (p *placement) placeTask(t *task, needsIdleCore bool) bool {
 	if t.readyAt.After(p.now) {
 		return false
 	}
-	if t.isControl() && t.control != nil && len(t.attempts) == 0 && t.control.findHolder() != nil {
+	if t.isControl() && t.control != nil && len(t.attempts) == 0 && t.control.hasMoreHoldersThan(t.copyIndex) {
 		p.stopTask(t, &twinv1.TaskResult{Task: t.identity})
 		p.finishTask(t, "")
 		return true
 	}
-	if t.isDifferential {
+	if needsIdleCore && t.probability < 1 && p.getBusyShare() >= t.probability {
+		return false
+	}
+	if t.isDifferential() {
 		if holder := p.selectHolder(t, needsIdleCore); holder != nil {
 			return p.assignTask(t, holder)
 		}
@@ -105,10 +113,33 @@ func (p *placement) placeTask(t *task, needsIdleCore bool) bool {
 		}
 	}
 	// A full run executes beside its control, on another core.
-	if t.control != nil && !t.isControl() && !t.isDifferential && t.control.awaitsItsTask(p.priority) {
-		p.placeTask(t.control.task, needsIdleCore)
+	if t.control != nil && !t.isControl() && !t.isDifferential() && t.control.awaitsItsTask(p.priority) {
+		p.placeTask(t.control.task, false)
 	}
 	return p.assignTask(t, p.selectWorker(t, needsIdleCore))
+}
+
+// getBusyShare returns the share of the cores that execute a full run of at least p.priority, or load the latest snapshot.
+func (p *placement) getBusyShare() float64 {
+	if p.coreCount == 0 {
+		p.countCores()
+	}
+	return float64(p.busyCoreCount) / float64(max(1, p.coreCount))
+}
+
+func (p *placement) countCores() {
+	p.busyCoreCount = 0
+	for _, w := range p.workers {
+		if !w.takesTasks() {
+			continue
+		}
+		p.coreCount += w.countCores()
+		if w.isPreloading(p.latestSnapshotID) {
+			p.busyCoreCount += w.countCores()
+		} else {
+			p.busyCoreCount += min(w.countCores(), w.attemptCounts[p.priority][longUsage])
+		}
+	}
 }
 
 // selectHolder returns the least loaded holder of t's control that has room for t, or nil.
@@ -155,6 +186,9 @@ func (p *placement) addHolders(waiting []*task) {
 // there is no other: a worker that fails at once is always free, and would use up every attempt.
 func (p *placement) mayExecute(t *task, w *worker) bool {
 	isAlternative := func(other *worker) bool { return other != w && other.takesTasks() }
+	if t.copyIndex > 0 && w.controls[t.control] {
+		return false
+	}
 	return t.findAttempt(w) == nil && (w != t.lastFailedWorker || !slices.ContainsFunc(p.workers, isAlternative))
 }
 
@@ -200,7 +234,21 @@ func (p *placement) selectWorker(t *task, needsIdleCore bool) (best *worker) {
 	if !hasAnyRoom {
 		p.available[recordingID] = nil
 	}
+	if best != nil && t.control != nil && !t.isControl() && !t.isDifferential() {
+		return p.preferHolder(t, best)
+	}
 	return best
+}
+
+// preferHolder returns a holder of t's control that has an idle core and little more load than other, or else other.
+func (p *placement) preferHolder(t *task, other *worker) *worker {
+	maxLoad := other.computeLoad(p.priority) + maxHolderExcessLoad
+	for _, w := range t.control.holders {
+		if load := w.computeLoad(p.priority); w.takesTasks() && load < min(1, maxLoad) && p.mayExecute(t, w) {
+			return w
+		}
+	}
+	return other
 }
 
 // compareWorkers prefers a worker that has t's snapshot, then the lower load, and then fewer control logs per
@@ -231,6 +279,9 @@ func (p *placement) assignTask(t *task, w *worker) bool {
 	}
 	wasHolder := w.controls[t.control]
 	a := p.startAttempt(p.now, t, w)
+	if a.usage == longUsage {
+		p.busyCoreCount++
+	}
 	if a.holdsControl && !wasHolder {
 		p.counters.ColdAssignments++
 	}

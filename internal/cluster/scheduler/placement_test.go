@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
 func TestRehearsalsUsePrewarmedControlRunsAcrossLeaders(t *testing.T) {
@@ -122,4 +123,41 @@ func TestRunsThatSpreadDoNotKeepDifferentialRunsFromTheirHolder(t *testing.T) {
 	s.mustSubmit("small", "bob", 4)
 	s.drainQueue()
 	s.requireWaitBelow("small", time.Second)
+}
+
+func TestRunsThatSpreadLeaveTheirHolderForIdleCores(t *testing.T) {
+	s := newSimulation(t, 8, 1)
+	s.setPlan(taskPlan{control: 2, candidate: 0.1})
+	s.mustSubmit("first", "alice", 1)
+	s.drainQueue()
+	s.setPlan(taskPlan{control: 2, candidate: 2, spreads: true})
+	s.submitBacklog("alice", 6, 1)
+	if elapsed := s.drainQueue(); elapsed > 3*time.Second || s.controlCount != 1 {
+		t.Errorf("six runs of 2 s took %v and %d control runs; expected under 3 s and 1", elapsed, s.controlCount)
+	}
+	for _, save := range s.saves {
+		testsupport.AssertEqual(t, "interrupted attempts", save.InterruptedAttempts, 0)
+	}
+}
+
+func TestHalfOfALargeClusterHoldsCopiesOfTheControls(t *testing.T) {
+	s := newSimulation(t, 40, 1)
+	s.prewarm(4)
+	s.advance(5 * time.Second)
+	testsupport.AssertEqual(t, "controls", len(s.scheduler.controls), 4)
+	for _, c := range s.scheduler.controls {
+		testsupport.AssertEqual(t, "holders", len(c.holders), 5)
+	}
+}
+
+func TestFullRunLearnsThatItsControlsHolderHasFrozen(t *testing.T) {
+	s := newSimulation(t, 2, 1)
+	s.setPlan(taskPlan{control: 2, candidate: 2})
+	s.prewarm(1)
+	s.advance(500 * time.Millisecond)
+	s.mustSubmit("change", "alice", 1, makeWide)
+	s.advance(100 * time.Millisecond)
+	s.sessions[s.scheduler.prewarming.pending[0].attempts[0].worker.session].isFrozen = true
+	s.drainQueue()
+	s.requireWaitBelow("change", 4200*time.Millisecond)
 }

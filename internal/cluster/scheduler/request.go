@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -16,8 +17,8 @@ const resultCacheBytes = 32 << 20
 
 // requester is an attempt that waits for a run.
 type requester struct {
-	attempt       *attempt
-	isSpeculative bool
+	attempt     *attempt
+	probability float64
 }
 
 func (t *task) removeRequester(a *attempt) {
@@ -45,27 +46,29 @@ func (s *Scheduler) ReceiveRunRequests(now time.Time, session SessionID, request
 		if t == nil {
 			t = s.findOrAddTask(now, newRunTask(parent, request))
 		}
-		t.requesters = append(t.requesters, requester{a, request.GetSpeculative()})
+		t.requesters = append(t.requesters, requester{a, request.GetProbability()})
 		a.requestedRuns = append(a.requestedRuns, t)
 	}
 	for _, t := range slices.Concat(a.requestedRuns, previousRuns) {
 		s.updateTask(t)
 	}
-	// What remains after the first request is judging and short runs, which need no core of their own.
+	if requests.GetExecuting() {
+		return
+	}
+	// What remains after the first pair is judging and short runs, which need no core of their own.
 	a.isLate = false
 	a.reclassify(a.flow, noUsage)
 	s.updateTask(parent)
 }
 
 func newRunTask(parent *task, request *twinv1.RunRequest) *task {
-	costs := request.GetPredictedCosts()
+	controlSeconds := cmp.Or(request.GetPredictedCosts().GetControlSeconds(), parent.predictControlSeconds())
 	return &task{
 		identity: &twinv1.TaskIdentity{
 			Id: request.GetId(), Kind: request.GetKind(), SnapshotId: parent.input.SnapshotID, ChangeDigest: parent.input.ChangeDigest,
 		},
-		input: parent.input, scenario: parent.scenario, run: request.GetRun(),
-		costs:      newRunCosts(costs.GetControlSeconds(), costs.GetCandidateSeconds()),
-		controlKey: request.GetControlKey(), isDifferential: request.GetDifferential() && request.GetControlKey() != 0,
+		input: parent.input, scenario: parent.scenario, run: request.GetRun(), reuse: request.GetReuse(),
+		costs: newRunCosts(controlSeconds, request.GetPredictedCosts().GetCandidateSeconds()),
 	}
 }
 

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -29,11 +30,12 @@ func (s *simulation) countAssignments(kind twinv1.TaskKind) (count int) {
 
 func TestEachBatchOfPairsTakesTheTimeOfOneRun(t *testing.T) {
 	s := newReplicateSimulation(t)
+	prewarmedCount := s.controlCount
 	s.mustSubmit("second", "bob", 1, makeWide)
 	s.drainQueue()
 	s.requireWaitBelow("change", 3200*time.Millisecond)
 	s.requireWaitBelow("second", 3200*time.Millisecond)
-	testsupport.AssertEqual(t, "control runs", s.controlCount, 9)
+	testsupport.AssertEqual(t, "control runs of replicates", s.controlCount-prewarmedCount, 8)
 }
 
 func TestSecondAttemptOfAVerdictRepeatsNoRequestedPair(t *testing.T) {
@@ -66,5 +68,26 @@ func TestFailureOfAPairReachesItsVerdictAfterRetries(t *testing.T) {
 	testsupport.AssertEqual(t, "pair attempts", s.countAssignments(twinv1.TaskKind_TASK_KIND_PAIR), 4+2)
 	if reason := s.completed["change"].IncompleteReason; !strings.Contains(reason, "injected failure") {
 		t.Errorf("the rehearsal ended with reason %q", reason)
+	}
+}
+
+func TestSpeculativeRunsFillAShareOfTheCoresEqualToTheirProbability(t *testing.T) {
+	s := newSimulation(t, 20, 1)
+	s.mustSubmit("change", "alice", 1, makeWide)
+	s.advance(100 * time.Millisecond)
+	a := s.scheduler.jobs["change"].pending[0].attempts[0]
+	s.pairPlans["pair"] = taskPlan{control: 2, candidate: 2}
+	requests := &twinv1.RunRequests{TaskId: a.task.identity.Id, Executing: true}
+	for index := range 30 {
+		requests.Requests = append(requests.Requests, &twinv1.RunRequest{Id: fmt.Sprint(index), Kind: twinv1.TaskKind_TASK_KIND_PAIR, Run: []byte("pair")})
+	}
+	for _, probability := range []float64{0.25, 0.5, 1} {
+		for _, request := range requests.Requests {
+			request.Probability = probability
+		}
+		s.scheduler.ReceiveRunRequests(s.now, a.worker.session, requests)
+		s.advance(100 * time.Millisecond)
+		// The verdict's first pair occupies one core.
+		testsupport.AssertEqual(t, "pairs", s.countAssignments(twinv1.TaskKind_TASK_KIND_PAIR), int(20*probability)-1)
 	}
 }

@@ -27,6 +27,11 @@ func (s *Scheduler) ReceiveResult(now time.Time, session SessionID, result *twin
 		return
 	}
 	taskID := result.GetTask().GetId()
+	if result.GetSpread() != nil {
+		s.sendResultAck(w, taskID)
+		s.requeueSpreadTask(w, result)
+		return
+	}
 	t, save := s.tasks[taskID], Save{Result: result, Reporter: w.address}
 	// A worker keeps a result that needs saving until the ledger holds one.
 	if !needsSave(result) || t == nil && !isEvidence(result) {
@@ -60,6 +65,27 @@ func (s *Scheduler) ReceiveResult(now time.Time, session SessionID, result *twin
 	case a != nil:
 		s.retryTask(now, t, w, result.GetFailure())
 	}
+}
+
+// requeueSpreadTask ends a short attempt that needs a full run, which may then execute on any free core.
+func (s *Scheduler) requeueSpreadTask(w *worker, result *twinv1.TaskResult) {
+	t := s.tasks[result.GetTask().GetId()]
+	if t == nil || t.result != nil {
+		return
+	}
+	t.owner.cpuSeconds += result.GetCpuSeconds()
+	if a := t.findAttempt(w); a != nil {
+		t.startCount-- // The attempt was not interrupted.
+		s.endAttempt(a)
+	}
+	// Another attempt still has the previous control, and will report the same.
+	if activeCount, _ := t.countActiveAttempts(); activeCount == 0 {
+		t.dequeue()
+		s.detachControl(t)
+		t.reuse = result.GetSpread()
+		s.attachControl(t)
+	}
+	s.updateTask(t)
 }
 
 func isNondeterministic(result *twinv1.TaskResult) bool {

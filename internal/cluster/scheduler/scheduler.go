@@ -131,6 +131,7 @@ func (s *Scheduler) Step(now time.Time) Output {
 		s.lastTick = now
 		s.forgetDisconnectedWorkers(now)
 		s.duplicateStragglers(now)
+		s.redirectFetches()
 		s.sendPreloads()
 	}
 	if !s.isAdopting && !s.saves.isFull() && len(s.tasks) > 0 {

@@ -18,6 +18,8 @@ type taskPlan struct {
 	control, candidate float64
 	// batches holds the number of further pairs that the verdict needs after each of its steps.
 	batches []int
+	// spreads reports that the candidate of a narrow change is a full run.
+	spreads bool
 }
 
 // simulatedWorker follows the protocol of package workerlink and the order of package runqueue. It never evicts a control.
@@ -42,7 +44,8 @@ type simulatedWorker struct {
 
 type simulatedTask struct {
 	*twinv1.Assignment
-	plan taskPlan
+	plan       taskPlan
+	controlKey uint64
 	// controlHolder is the worker from which the task gets its control.
 	controlHolder                                *simulatedWorker
 	remainingSeconds, cpuSeconds, elapsedSeconds float64
@@ -51,6 +54,8 @@ type simulatedTask struct {
 	requests  []*twinv1.RunRequest
 	result    *twinv1.TaskResult
 }
+
+func (t *simulatedTask) stopsOnSpread() bool { return t.Short && t.plan.spreads }
 
 func (w *simulatedWorker) restart() {
 	w.bootID++
@@ -106,14 +111,14 @@ func (w *simulatedWorker) listRunningTasks() (running []*simulatedTask) {
 			freeForShort, freeForLong = w.coreCount-len(running), w.coreCount-len(running)
 		}
 		computesControl := w.computesControl(t)
-		if t.result != nil || t.Speed > 0 || slices.Contains(activeControls, t.ControlKey) || !computesControl && t.remainingSeconds <= 0 {
+		if t.result != nil || t.Speed > 0 || slices.Contains(activeControls, t.controlKey) || !computesControl && t.remainingSeconds <= 0 {
 			continue
 		}
 		if computesControl {
-			activeControls = append(activeControls, t.ControlKey)
+			activeControls = append(activeControls, t.controlKey)
 		}
 		freeCount := &freeForLong
-		if !computesControl && t.plan.candidate < t.plan.control {
+		if !computesControl && (t.plan.candidate < t.plan.control || t.stopsOnSpread()) {
 			freeCount = &freeForShort
 		}
 		if *freeCount > 0 {
@@ -125,7 +130,7 @@ func (w *simulatedWorker) listRunningTasks() (running []*simulatedTask) {
 }
 
 func (w *simulatedWorker) computesControl(t *simulatedTask) bool {
-	return t.controlHolder == w && w.controlSeconds[t.ControlKey] > 0
+	return t.controlHolder == w && w.controlSeconds[t.controlKey] > 0
 }
 
 // executeTasks advances w's tasks by one step.
@@ -138,7 +143,7 @@ func (s *simulation) executeTasks(w *simulatedWorker) {
 		work := w.speed * busySeconds / float64(len(running))
 		t.cpuSeconds += work
 		if w.computesControl(t) {
-			w.controlSeconds[t.ControlKey] -= work
+			w.controlSeconds[t.controlKey] -= work
 		} else {
 			t.remainingSeconds -= work
 		}
@@ -151,7 +156,7 @@ func (s *simulation) executeTasks(w *simulatedWorker) {
 		if t.result != nil || t.remainingSeconds > 0 || len(t.requests) > 0 {
 			continue
 		}
-		if remaining, isHeld := t.controlHolder.controlSeconds[t.ControlKey]; isHeld && remaining <= 0 && !t.controlHolder.isFrozen {
+		if remaining, isHeld := t.controlHolder.controlSeconds[t.controlKey]; isHeld && remaining <= 0 && !t.controlHolder.isFrozen {
 			s.requestBatchOrFinish(w, t)
 		} else if t.elapsedSeconds > t.plan.candidate+t.plan.control {
 			s.startControl(w, t)
@@ -161,13 +166,18 @@ func (s *simulation) executeTasks(w *simulatedWorker) {
 
 func (s *simulation) startControl(w *simulatedWorker, t *simulatedTask) {
 	t.controlHolder = w
-	if _, isStarted := w.controlSeconds[t.ControlKey]; !isStarted {
-		w.controlSeconds[t.ControlKey] = t.plan.control
+	if _, isStarted := w.controlSeconds[t.controlKey]; !isStarted {
+		w.controlSeconds[t.controlKey] = t.plan.control
 		s.controlCount++
 	}
 }
 
 func (s *simulation) requestBatchOrFinish(w *simulatedWorker, t *simulatedTask) {
+	if t.stopsOnSpread() {
+		t.result = &twinv1.TaskResult{Task: t.Task, Spread: &twinv1.Reuse{ControlKey: t.controlKey}}
+		s.sendTaskMessage(w, t)
+		return
+	}
 	if len(t.plan.batches) == 0 {
 		s.finishTask(w, t, s.getFailure(w, t.Task))
 		return
@@ -176,13 +186,15 @@ func (s *simulation) requestBatchOrFinish(w *simulatedWorker, t *simulatedTask) 
 		t.pairCount++
 		pair := &twinv1.RunRequest{
 			Id: fmt.Sprint(t.Task.Id, "/", t.pairCount), Kind: twinv1.TaskKind_TASK_KIND_PAIR, Run: []byte(t.Task.Id),
-			ControlKey: xxhash.Sum64String(fmt.Sprint(t.Task.ScenarioDigest, "/", t.pairCount)), Differential: t.plan.candidate < t.plan.control/2,
-			PredictedCosts: &twinv1.RunCosts{ControlSeconds: t.plan.control, CandidateSeconds: t.plan.candidate},
+			Reuse: &twinv1.Reuse{
+				ControlKey: xxhash.Sum64String(fmt.Sprint(t.Task.ScenarioDigest, "/", t.pairCount)), Differential: t.plan.candidate < t.plan.control/2,
+			},
+			Probability: 1, PredictedCosts: &twinv1.RunCosts{ControlSeconds: t.plan.control, CandidateSeconds: t.plan.candidate},
 		}
-		if !pair.Differential {
+		if !pair.Reuse.Differential {
 			t.requests = append(t.requests, &twinv1.RunRequest{
-				Id: fmt.Sprint(pair.ControlKey), Kind: twinv1.TaskKind_TASK_KIND_CONTROL, Run: pair.Run, ControlKey: pair.ControlKey,
-				PredictedCosts: pair.PredictedCosts,
+				Id: fmt.Sprint(pair.Reuse.ControlKey), Kind: twinv1.TaskKind_TASK_KIND_CONTROL, Run: pair.Run, Reuse: pair.Reuse,
+				Probability: 1, PredictedCosts: pair.PredictedCosts,
 			})
 		}
 		t.requests = append(t.requests, pair)
@@ -214,6 +226,7 @@ func (s *simulation) deliverMessage(w *simulatedWorker, response *twinv1.Session
 			s.startTask(w, response.GetAssignment())
 		} else {
 			w.tasks[index].Priority = min(w.tasks[index].Priority, response.GetAssignment().GetPriority())
+			s.selectControlHolder(w, w.tasks[index], response.GetAssignment().GetControlHolder())
 		}
 	case index < 0:
 	case w.tasks[index].result != nil:
@@ -232,8 +245,8 @@ func (s *simulation) receiveRunResult(w *simulatedWorker, t *simulatedTask, resu
 		s.finishTask(w, t, &twinv1.TaskFailure{Kind: twinv1.FailureKind_FAILURE_KIND_PERMANENT, Message: result.GetFailure().GetMessage()})
 	}
 	if index := slices.IndexFunc(t.requests, func(request *twinv1.RunRequest) bool { return request.Id == result.Task.Id }); index >= 0 {
-		controlKey := t.requests[index].ControlKey
-		t.requests = slices.DeleteFunc(t.requests, func(request *twinv1.RunRequest) bool { return request.ControlKey == controlKey })
+		controlKey := t.requests[index].Reuse.ControlKey
+		t.requests = slices.DeleteFunc(t.requests, func(request *twinv1.RunRequest) bool { return request.Reuse.ControlKey == controlKey })
 	}
 }
 
@@ -245,11 +258,18 @@ func (s *simulation) startTask(w *simulatedWorker, assignment *twinv1.Assignment
 	if t.Task.Kind == twinv1.TaskKind_TASK_KIND_CONTROL {
 		t.plan = taskPlan{control: t.plan.control}
 	}
-	t.remainingSeconds, t.ControlKey = t.plan.candidate, cmp.Or(t.ControlKey, xxhash.Sum64String(t.Task.Id))
-	if index, hasHolder := s.scheduler.findWorkerIndex(assignment.GetControlHolder()); hasHolder {
+	t.remainingSeconds, t.controlKey = t.plan.candidate, cmp.Or(t.Reuse.GetControlKey(), xxhash.Sum64String(t.Task.Id))
+	if t.stopsOnSpread() {
+		t.remainingSeconds = t.plan.control / 20
+	}
+	s.selectControlHolder(w, t, assignment.GetControlHolder())
+	w.tasks = append(w.tasks, t)
+}
+
+func (s *simulation) selectControlHolder(w *simulatedWorker, t *simulatedTask, address string) {
+	if index, hasHolder := s.scheduler.findWorkerIndex(address); hasHolder {
 		t.controlHolder = s.sessions[s.scheduler.workers[index].session]
 	} else {
 		s.startControl(w, t)
 	}
-	w.tasks = append(w.tasks, t)
 }

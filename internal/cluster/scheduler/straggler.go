@@ -91,6 +91,17 @@ func (s *Scheduler) duplicateStragglers(now time.Time) {
 	}
 }
 
+// redirectFetches names another holder, or none, to the attempts that may wait for one that has failed.
+func (s *Scheduler) redirectFetches() {
+	for _, w := range s.workers {
+		for _, a := range w.attempts {
+			if a.hasLostControlSource() {
+				s.sendAssignment(a)
+			}
+		}
+	}
+}
+
 func (w *worker) isSilent(now time.Time) bool {
 	silence := now.Sub(w.lastHeard)
 	if len(w.attempts) > 0 && min(silence, now.Sub(w.attempts[0].startedAt)) > workerlink.KeepAliveInterval+silenceMargin {

@@ -31,11 +31,13 @@ type task struct {
 	run      []byte
 	analysis *twinv1.Analysis
 	costs    *runCosts
-	// controlKey is zero, and control nil, unless the task shares a control run with others.
-	controlKey uint64
-	control    *control
-	// isDifferential reports that the task needs the control's log on its own worker.
-	isDifferential bool
+	// reuse and control are nil unless the task shares a control run with others.
+	reuse   *twinv1.Reuse
+	control *control
+	// copyIndex is the number of holders that a control task leaves to other tasks before it adds one.
+	copyIndex int
+	// backgroundProbability is the probability that a rehearsal will need what a background job has queued.
+	backgroundProbability float64
 
 	// The task exists while it has jobs or requesters. owner is the job that queues it and is charged for it.
 	jobs       []*job
@@ -44,6 +46,8 @@ type task struct {
 	// queue is the queue of owner that holds the task, or nil. queuedSeconds is its part of control.queuedSeconds.
 	queue         *[]*task
 	queuedSeconds float64
+	// probability is the share of busy cores below which the task starts from a speculative queue.
+	probability float64
 	// readyAt is when the task was added, or when its retry backoff ends.
 	readyAt  time.Time
 	attempts []*attempt
@@ -59,15 +63,14 @@ type task struct {
 // new leader recognizes running ones.
 func (s *Scheduler) newTask(kind twinv1.TaskKind, input *Input, scenario Scenario, rehearsalID string) *task {
 	options := input.Options
-	t := &task{input: input, scenario: scenario, costs: s.getCosts(scenario.Digest, input.HostCount), identity: &twinv1.TaskIdentity{
+	t := &task{input: input, scenario: scenario, costs: s.getCosts(scenario.Digest, input.HostCount), backgroundProbability: 1}
+	t.identity = &twinv1.TaskIdentity{
 		Id:   computeTaskID(int32(kind), input.SnapshotID, input.ChangeDigest, scenario.Digest, options, rehearsalID),
 		Kind: kind, SnapshotId: input.SnapshotID, ChangeDigest: input.ChangeDigest, ScenarioDigest: scenario.Digest, RehearsalId: rehearsalID,
-	}}
+	}
 	settings := engine.Settings{Engine: options.Engine, Partitions: options.Partitions, Speed: options.Speed}
-	sharesControl := !scenario.IsRelative || !input.IsWide
-	if settings.AllowsLogs() && !options.NoReuse && sharesControl {
-		t.controlKey = computeControlKey(input.getRecordingID(), scenario)
-		t.isDifferential = !input.IsWide && !t.isControl()
+	if settings.AllowsLogs() && !options.NoReuse {
+		t.reuse = &twinv1.Reuse{ControlKey: computeControlKey(input, scenario), Differential: !input.IsWide, FullControl: !scenario.IsRelative}
 	}
 	return t
 }
@@ -81,6 +84,9 @@ func (t *task) isPaced() bool { return t.input.Options.Speed > 0 && t.run == nil
 
 func (t *task) isControl() bool { return t.identity.Kind == twinv1.TaskKind_TASK_KIND_CONTROL }
 
+// isDifferential reports whether the task needs the control's log on its own worker.
+func (t *task) isDifferential() bool { return t.reuse.GetDifferential() && !t.isControl() }
+
 // findOrAddTask returns the task with the ID of t. The caller adds a job or a requester, and calls updateTask.
 func (s *Scheduler) findOrAddTask(now time.Time, t *task) *task {
 	if existing := s.tasks[t.identity.Id]; existing != nil {
@@ -88,13 +94,7 @@ func (s *Scheduler) findOrAddTask(now time.Time, t *task) *task {
 		return existing
 	}
 	t.readyAt = now
-	if t.controlKey != 0 {
-		t.control = s.getControl(t.controlKey)
-		t.control.taskCount++
-		if t.isControl() {
-			t.control.task = t
-		}
-	}
+	s.attachControl(t)
 	s.tasks[t.identity.Id] = t
 	return t
 }
@@ -105,7 +105,7 @@ func (s *Scheduler) updateTask(t *task) {
 	if t.result != nil {
 		return
 	}
-	owner, queueIndex := t.selectOwner()
+	owner, queueIndex, probability := t.selectOwner()
 	if owner == nil {
 		s.stopTask(t, &twinv1.TaskResult{})
 		s.removeTask(t)
@@ -116,11 +116,11 @@ func (s *Scheduler) updateTask(t *task) {
 	activeCount, lateCount := t.countActiveAttempts()
 	switch {
 	case activeCount == 0:
-		t.setQueue(&owner.queues[queueIndex])
+		t.enqueue(&owner.queues[queueIndex], probability)
 	case lateCount == 1 && len(t.attempts) == 1:
-		t.setQueue(&owner.queues[speculativeQueue])
+		t.enqueue(&owner.queues[speculativeQueue], 1)
 	default:
-		t.setQueue(nil)
+		t.dequeue()
 	}
 	if !hasNewOwner {
 		return
@@ -134,24 +134,25 @@ func (s *Scheduler) updateTask(t *task) {
 }
 
 // selectOwner returns the job that reaches t first, or nil: one that needs t, then that of the highest priority,
-// and then that whose submitter has the fewest jobs.
-func (t *task) selectOwner() (owner *job, queueIndex int) {
-	compareJob := func(j *job, isSpeculative bool) {
+// and then that whose submitter has the fewest jobs. probability is the highest with which any job needs t.
+func (t *task) selectOwner() (owner *job, queueIndex int, probability float64) {
+	compareJob := func(j *job, jobProbability float64) {
 		index := neededQueue
-		if isSpeculative || j.flow.kind == backgroundJob {
+		if jobProbability < 1 || j.flow.kind == backgroundJob {
 			index = speculativeQueue
 		}
+		probability = max(probability, jobProbability)
 		if owner == nil || cmp.Or(index-queueIndex, j.flow.priority-owner.flow.priority, len(j.flow.jobs)-len(owner.flow.jobs)) < 0 {
 			owner, queueIndex = j, index
 		}
 	}
 	for _, j := range t.jobs {
-		compareJob(j, false)
+		compareJob(j, t.backgroundProbability)
 	}
 	for _, waiting := range t.requesters {
-		compareJob(waiting.attempt.task.owner, waiting.isSpeculative)
+		compareJob(waiting.attempt.task.owner, waiting.probability)
 	}
-	return owner, queueIndex
+	return owner, queueIndex, probability
 }
 
 // countActiveAttempts counts the attempts that are expected to produce a result, and the late ones among them.
@@ -169,34 +170,52 @@ func (t *task) countActiveAttempts() (activeCount, lateCount int) {
 	return activeCount, lateCount
 }
 
-// setQueue moves t to queue, which may be nil. Requested runs precede the tasks that have not started, so that
-// verdicts end, and free their memory, before others begin.
-func (t *task) setQueue(queue *[]*task) {
-	if queue == t.queue {
+// enqueue moves t to queue, behind the tasks with a higher probability. Requested runs precede the tasks that have not
+// started, so that verdicts end, and free their memory, before others begin.
+func (t *task) enqueue(queue *[]*task, probability float64) {
+	if queue == t.queue && probability == t.probability {
 		return
 	}
-	if t.queue != nil {
-		*t.queue = removeElement(*t.queue, t)
+	t.dequeue()
+	index := sort.Search(len(*queue), func(index int) bool {
+		other := (*queue)[index]
+		return other.probability < probability || other.probability == probability && other.getRank() > t.getRank()
+	})
+	*queue = slices.Insert(*queue, index, t)
+	t.queue, t.probability = queue, probability
+	if t.isDifferential() {
+		t.queuedSeconds = t.predictCandidateSeconds()
+		t.control.queuedSeconds += t.queuedSeconds
 	}
-	queuedSeconds := 0.0
-	if queue != nil {
-		index := len(*queue)
-		if t.run != nil {
-			index = sort.Search(index, func(index int) bool { return (*queue)[index].run == nil })
-		}
-		*queue = slices.Insert(*queue, index, t)
-		queuedSeconds = t.predictCandidateSeconds()
+}
+
+// getRank orders the tasks of one queue. A scenario without faults is the cheapest that a harmful change fails.
+func (t *task) getRank() int {
+	switch {
+	case t.run != nil:
+		return 0
+	case t.scenario.IsFaultFree:
+		return 1
+	default:
+		return 2
 	}
-	if t.isDifferential {
-		t.control.queuedSeconds += queuedSeconds - t.queuedSeconds
+}
+
+func (t *task) dequeue() {
+	if t.queue == nil {
+		return
 	}
-	t.queue, t.queuedSeconds = queue, queuedSeconds
+	*t.queue = removeElement(*t.queue, t)
+	if t.isDifferential() {
+		t.control.queuedSeconds -= t.queuedSeconds
+	}
+	t.queue = nil
 }
 
 // stopTask records the result of t, takes it out of the queue and cancels its attempts.
 func (s *Scheduler) stopTask(t *task, result *twinv1.TaskResult) {
 	t.result = result
-	t.setQueue(nil)
+	t.dequeue()
 	for len(t.attempts) > 0 {
 		s.sendCancellation(t.attempts[0].worker, t.identity.Id)
 		s.endAttempt(t.attempts[0])
@@ -205,11 +224,5 @@ func (s *Scheduler) stopTask(t *task, result *twinv1.TaskResult) {
 
 func (s *Scheduler) removeTask(t *task) {
 	delete(s.tasks, t.identity.Id)
-	if t.control != nil {
-		t.control.taskCount--
-		if t.control.task == t {
-			t.control.task = nil
-		}
-		s.removeControlIfUnused(t.control)
-	}
+	s.detachControl(t)
 }

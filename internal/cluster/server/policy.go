@@ -51,7 +51,8 @@ func encodeScenarios(definitions []spec.Scenario) (scenarioSet, error) {
 			return nil, api.Errorf(api.CodeInvalidInput, "encode scenario %q: %v", definition.Name, err)
 		}
 		set = append(set, encodedScenario{scheduler.Scenario{
-			Name: definition.Name, Digest: definition.Digest(), JSON: encoded, IsRelative: scenario.IsRelative(&definition),
+			Name: definition.Name, Digest: definition.Digest(), JSON: encoded,
+			IsRelative: scenario.IsRelative(&definition), IsFaultFree: len(definition.Faults) == 0,
 		}, definition})
 	}
 	return set, nil

@@ -1,28 +1,51 @@
 package worker
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"io"
 	"slices"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/cpumeter"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
+	"github.com/kobaltline/twin/internal/rpc/workerlink"
 )
 
 // maxReportedControls bounds the control keys of a heartbeat.
 const maxReportedControls = 1024
 
-// setSharedControl records the run that the assignment's control key names.
-func (t *task) setSharedControl(id rehearsal.RunID) {
-	if key := t.Assignment.GetControlKey(); key != 0 {
-		t.sharedControl = id
-		t.worker.controlIDs.Add(key, id)
+// setSharedControl records the run that the assignment's control key names: control, or that without its faults.
+func (t *task) setSharedControl(control model.RunSpec) {
+	key := t.Assignment.GetReuse().GetControlKey()
+	if t.sharesFaultFreeControl(control.Replicate) {
+		control.Faults = nil
 	}
+	if key != 0 {
+		t.sharedControl = t.fleet.ComputeRunID(control)
+		t.worker.controlIDs.Add(key, t.sharedControl)
+	}
+}
+
+func (t *task) sharesFaultFreeControl(replicate int) bool {
+	return t.Assignment.GetReuse().GetControlKey() == workerlink.ComputeFaultFreeKey(t.fleet.GetRecordingID(), replicate)
+}
+
+// computeControlKey returns the leader's name for a control run.
+func (t *task) computeControlKey(control model.RunSpec) uint64 {
+	if len(control.Faults)+len(control.Frozen) == 0 {
+		return workerlink.ComputeFaultFreeKey(t.fleet.GetRecordingID(), control.Replicate)
+	}
+	id := t.fleet.ComputeRunID(control)
+	if id == t.sharedControl {
+		return t.Assignment.GetReuse().GetControlKey()
+	}
+	return binary.LittleEndian.Uint64(id[:])
 }
 
 // listControlKeys returns the keys of the control logs that the worker holds.
@@ -34,10 +57,12 @@ func (w *Worker) listControlKeys() []uint64 {
 }
 
 // planSharedControl returns the control run that the verdicts of the task's scenario share, and remembers its key.
-func (t *task) planSharedControl() (model.RunSpec, error) {
-	control, err := t.fleet.PlanSharedControl(t.scenario)
+func (t *task) planSharedControl() (control model.RunSpec, err error) {
+	if t.Assignment.GetReuse() != nil && !t.sharesFaultFreeControl(0) {
+		control, err = t.fleet.PlanControl(t.change, t.scenario)
+	}
 	if err == nil {
-		t.setSharedControl(t.fleet.ComputeRunID(control))
+		t.setSharedControl(control)
 	}
 	return control, err
 }
@@ -51,39 +76,55 @@ func (t *task) storeControl(ctx context.Context) (*twinv1.TaskResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, cpuSeconds, err := t.executor.StoreControl(ctx, t.fleet, control)
+	_, cost, err := t.executor.StoreControl(ctx, t.fleet, control)
 	// The verdicts of the fault-free push also report the fidelity of the replay.
-	if err == nil && t.scenario != nil && len(t.scenario.Faults) == 0 && t.scenario.Mode == spec.ModeStaged {
+	if err == nil && t.sharesFaultFreeControl(0) {
 		_, err = t.executor.CheckFidelity(ctx, t.fleet)
 	}
-	return &twinv1.TaskResult{Costs: &twinv1.RunCosts{ControlSeconds: cpuSeconds}}, err
+	return &twinv1.TaskResult{Costs: &twinv1.RunCosts{ControlSeconds: cost.Seconds}}, err
 }
 
 // controlRequest asks the holder of a control run for its result.
 type controlRequest struct {
 	Control  engine.Request `json:"control"`
 	Priority int            `json:"priority"`
+	IsFull   bool           `json:"full,omitempty"`
 	// TransitionsKey, if set, asks for a controller's transition table instead.
 	TransitionsKey string `json:"transitions_key,omitempty"`
 }
 
-// fetchControl is the task's rehearsal.Executor.FetchControl.
-func (t *task) fetchControl(ctx context.Context, control model.RunSpec) (*model.Result, error) {
+// fetchControl is the task's rehearsal.Executor.FetchControl. It follows the leader to another holder.
+func (t *task) fetchControl(ctx context.Context, control model.RunSpec) (_ *model.Result, isFull bool, _ error) {
 	request, err := json.Marshal(controlRequest{
 		Control:  engine.Request{SnapshotID: t.fleet.Snapshot.ID, RunSpec: control},
-		Priority: int(t.Assignment.GetPriority()),
+		Priority: int(t.Assignment.GetPriority()), IsFull: t.executor.FullRuns.Control,
 	})
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	encoded, err := t.worker.node.Delegate(ctx, t.Assignment.GetControlHolder(), request, t.executor.Options.Account)
-	if err != nil {
-		return nil, err
+	callContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	t.mutex.Lock()
+	holder := t.controlHolder
+	t.cancelFetch = cancel
+	t.mutex.Unlock()
+	if holder == "" {
+		return nil, false, errors.New("the control run has no holder")
 	}
-	return t.fleet.Prepared.DecodeResult(encoded)
+	encoded, err := t.worker.node.Delegate(callContext, holder, request, t.executor.Options.Account)
+	if err != nil && callContext.Err() != nil && ctx.Err() == nil {
+		return t.fetchControl(ctx, control)
+	}
+	if err != nil || len(encoded) == 0 {
+		return nil, false, cmp.Or(err, io.ErrUnexpectedEOF)
+	}
+	flagIndex := len(encoded) - 1
+	result, err := t.fleet.Prepared.DecodeResult(encoded[:flagIndex])
+	return result, encoded[flagIndex] != 0, err
 }
 
 // serveControl answers a controlRequest. It waits for a run that is in progress, and executes one that was evicted.
+// The answer is the encoded result, followed by one byte that is 1 for a full run.
 func (w *Worker) serveControl(ctx context.Context, encoded []byte, account *cpumeter.Account) (_ []byte, err error) {
 	defer recoverPanic(w.config.Logger, &err)
 	var request controlRequest
@@ -97,10 +138,17 @@ func (w *Worker) serveControl(ctx context.Context, encoded []byte, account *cpum
 	if err != nil {
 		return nil, err
 	}
-	executor := rehearsal.Executor{Engine: w.engine, Cache: w.controls, Ticket: w.queue.NewTicket(request.Priority), Options: engine.Options{Account: account}}
-	result, _, err := executor.StoreControl(ctx, fleet, request.Control.RunSpec)
+	executor := rehearsal.Executor{
+		Engine: w.engine, Cache: w.controls, Ticket: w.queue.NewTicket(request.Priority), Options: engine.Options{Account: account},
+		FullRuns: rehearsal.FullRuns{Control: request.IsFull},
+	}
+	result, cost, err := executor.StoreControl(ctx, fleet, request.Control.RunSpec)
 	if err != nil {
 		return nil, err
 	}
-	return result.MarshalBinary()
+	answer, err := result.MarshalBinary()
+	if cost.IsFull {
+		return append(answer, 1), err
+	}
+	return append(answer, 0), err
 }

@@ -59,6 +59,9 @@ func newMetrics(w *Worker) *metrics {
 
 func (m *metrics) recordTask(result *twinv1.TaskResult, elapsed time.Duration) {
 	outcome := "completed"
+	if result.GetSpread() != nil {
+		outcome = "spread"
+	}
 	if failure := result.GetFailure(); failure != nil {
 		outcome = strings.ToLower(strings.TrimPrefix(failure.GetKind().String(), "FAILURE_KIND_"))
 	}

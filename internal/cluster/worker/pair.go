@@ -3,7 +3,6 @@ package worker
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -15,21 +14,14 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
-// requestedRun is the content of RunRequest.Run.
-type requestedRun struct {
-	Run model.RunSpec `json:"run"`
-	// SharedControl is the run that the request's control key names.
-	SharedControl rehearsal.RunID `json:"shared_control"`
-}
-
 // requestPairs is the task's rehearsal.Executor.RequestPairs.
-func (t *task) requestPairs(pairs []*rehearsal.RemotePair) {
+func (t *task) requestPairs(pairs []*rehearsal.RemotePair, isExecuting bool) {
 	var requests []*twinv1.RunRequest
 	pairsByID := map[string][]*rehearsal.RemotePair{}
 	for _, pair := range pairs {
 		request := t.newRunRequest(twinv1.TaskKind_TASK_KIND_PAIR, pair.Run, pair)
-		if request.GetControlKey() != 0 && !pair.IsDifferential {
-			requests = append(requests, t.newRunRequest(twinv1.TaskKind_TASK_KIND_CONTROL, verdict.ControlOf(pair.Run), pair))
+		if request.GetReuse() != nil && pair.FullRuns.Candidate {
+			requests = append(requests, t.newRunRequest(twinv1.TaskKind_TASK_KIND_CONTROL, pair.FullRuns.SelectSharedControl(pair.Run), pair))
 		}
 		requests = append(requests, request)
 		pairsByID[request.GetId()] = append(pairsByID[request.GetId()], pair)
@@ -37,29 +29,29 @@ func (t *task) requestPairs(pairs []*rehearsal.RemotePair) {
 	t.mutex.Lock()
 	t.requestedPairs = pairsByID
 	t.mutex.Unlock()
-	t.RequestRuns(requests)
+	t.RequestRuns(requests, isExecuting)
 }
 
 func (t *task) newRunRequest(kind twinv1.TaskKind, run model.RunSpec, pair *rehearsal.RemotePair) *twinv1.RunRequest {
-	encoded, _ := json.Marshal(requestedRun{run, pair.SharedControl}) // A RunSpec always encodes.
-	request := &twinv1.RunRequest{
-		Kind: kind, Run: encoded, Differential: pair.IsDifferential, Speculative: pair.IsSpeculative, PredictedCosts: convertCosts(pair.PredictedCosts),
-	}
+	encoded, _ := json.Marshal(run) // A RunSpec always encodes.
+	request := &twinv1.RunRequest{Kind: kind, Run: encoded, Probability: pair.Probability, PredictedCosts: convertCosts(pair.PredictedCosts)}
 	// Runs with the default options are shared between tasks.
 	scope := t.Assignment.GetTask().GetId()
 	if !t.executor.NoReuse && t.executor.Options.AllowsLogs() {
-		scope, request.ControlKey = t.fleet.Snapshot.ID, binary.LittleEndian.Uint64(pair.SharedControl[:])
-		if pair.SharedControl == t.sharedControl {
-			request.ControlKey = t.Assignment.GetControlKey()
-		}
+		scope, request.Reuse = t.fleet.Snapshot.ID, t.describeReuse(run, pair.FullRuns)
 	}
 	digest := sha256.Sum256(append([]byte(scope), encoded...))
 	request.Id = hex.EncodeToString(digest[:16])
 	return request
 }
 
+// describeReuse tells the leader where the pair of run should execute.
+func (t *task) describeReuse(run model.RunSpec, full rehearsal.FullRuns) *twinv1.Reuse {
+	return &twinv1.Reuse{ControlKey: t.computeControlKey(full.SelectSharedControl(run)), Differential: !full.Candidate, FullControl: full.Control}
+}
+
 func convertCosts(costs rehearsal.PairCosts) *twinv1.RunCosts {
-	return &twinv1.RunCosts{ControlSeconds: costs.Control, CandidateSeconds: costs.Candidate}
+	return &twinv1.RunCosts{ControlSeconds: costs.Control.Seconds, CandidateSeconds: costs.Candidate.Seconds}
 }
 
 // ReceiveRunResult implements workerlink.Execution.
@@ -81,13 +73,12 @@ func (t *task) ReceiveRunResult(result *twinv1.TaskResult) {
 }
 
 // decodeRequestedRun returns the assignment's run, and remembers its control key.
-func (t *task) decodeRequestedRun() (model.RunSpec, error) {
-	var requested requestedRun
-	if err := json.Unmarshal(t.Assignment.GetRun(), &requested); err != nil {
-		return model.RunSpec{}, fmt.Errorf("decode the run of the assignment: %w", err)
+func (t *task) decodeRequestedRun() (run model.RunSpec, _ error) {
+	if err := json.Unmarshal(t.Assignment.GetRun(), &run); err != nil {
+		return run, fmt.Errorf("decode the run of the assignment: %w", err)
 	}
-	t.setSharedControl(requested.SharedControl)
-	return requested.Run, nil
+	t.setSharedControl(verdict.ControlOf(run))
+	return run, nil
 }
 
 func (t *task) executePair(ctx context.Context) (*twinv1.TaskResult, error) {

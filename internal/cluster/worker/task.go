@@ -35,6 +35,9 @@ type task struct {
 	sharedControl rehearsal.RunID
 
 	mutex sync.Mutex
+	// controlHolder is that of the latest assignment. cancelFetch, unless it is nil, ends the call to it.
+	controlHolder string
+	cancelFetch   context.CancelFunc
 	// requestedPairs holds the pairs of the latest request to the leader, by ID.
 	requestedPairs map[string][]*rehearsal.RemotePair
 	// stats sums the task's finished runs on this worker.
@@ -60,9 +63,7 @@ func (w *Worker) StartTask(assigned *workerlink.Task) workerlink.Execution {
 			OnCheckpointStored: t.addCheckpointHolder, OnProgress: t.recordProgress, Account: w.meter.NewAccount(),
 		},
 	}
-	if assignment.GetControlHolder() != "" {
-		t.executor.FetchControl = t.fetchControl
-	}
+	t.applyPlacement()
 	w.goroutines.Go(func() {
 		defer cancel(nil)
 		t.Finish(t.buildResult(ctx))
@@ -70,11 +71,29 @@ func (w *Worker) StartTask(assigned *workerlink.Task) workerlink.Execution {
 	return t
 }
 
+// applyPlacement passes the leader's decisions about the task's runs to its executor.
+func (t *task) applyPlacement() {
+	assignment, executor := t.Assignment, &t.executor
+	executor.ShardTime = time.Now().Add(time.Duration(assignment.GetShardDelaySeconds() * float64(time.Second)))
+	// An analysis makes any number of calls, with other controls than the one that it shares.
+	if assignment.GetReuse() == nil || assignment.GetAnalysis() != nil {
+		return
+	}
+	executor.FullRuns = rehearsal.FullRuns{Control: assignment.GetReuse().GetFullControl(), Candidate: !assignment.GetReuse().GetDifferential()}
+	executor.StopsOnSpread = assignment.GetShort()
+	t.controlHolder = assignment.GetControlHolder()
+	if t.controlHolder != "" {
+		executor.FetchControl = t.fetchControl
+	}
+}
+
 // buildResult executes the task.
 func (t *task) buildResult(ctx context.Context) *twinv1.TaskResult {
 	logger, startTime := t.worker.config.Logger, time.Now()
 	result, err := t.execute(ctx)
-	if err != nil {
+	if spread, hasSpread := errors.AsType[*rehearsal.SpreadError](err); hasSpread {
+		result = &twinv1.TaskResult{Spread: t.describeReuse(spread.Run, spread.FullRuns)}
+	} else if err != nil {
 		result = &twinv1.TaskResult{Failure: classifyTaskError(ctx, err)}
 		if kind := result.GetFailure().GetKind(); kind != twinv1.FailureKind_FAILURE_KIND_CANCELED {
 			logger.Warn("task failed", "task", t.Assignment.GetTask().GetId(), "kind", kind.String(), "error", err)
@@ -148,8 +167,16 @@ func (t *task) DescribeProgress() *twinv1.TaskProgress {
 	}
 }
 
-// RaisePriority implements workerlink.Execution.
-func (t *task) RaisePriority(priority int) { t.executor.Ticket.RaisePriority(priority) }
+// ApplyUpdate implements workerlink.Execution.
+func (t *task) ApplyUpdate(assignment *twinv1.Assignment) {
+	t.executor.Ticket.RaisePriority(int(assignment.GetPriority()))
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.controlHolder != assignment.GetControlHolder() && t.cancelFetch != nil {
+		t.cancelFetch()
+	}
+	t.controlHolder = assignment.GetControlHolder()
+}
 
 // Cancel implements workerlink.Execution.
 func (t *task) Cancel() { t.cancel(errCanceled) }

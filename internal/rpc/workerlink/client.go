@@ -163,9 +163,7 @@ func (s *session) receiveMessages() error {
 				execution.Cancel()
 			}
 		case *twinv1.SessionResponse_RunResult:
-			if execution := s.findExecution(message.RunResult.GetTaskId()); execution != nil {
-				execution.ReceiveRunResult(message.RunResult.GetResult())
-			}
+			s.deliverRunResult(message.RunResult)
 		}
 	}
 }

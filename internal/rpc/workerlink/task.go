@@ -16,7 +16,8 @@ const resendInterval = 3 * time.Second
 type Execution interface {
 	// DescribeProgress returns the fields that only the execution knows.
 	DescribeProgress() *twinv1.TaskProgress
-	RaisePriority(priority int)
+	// ApplyUpdate passes a further assignment of the task.
+	ApplyUpdate(*twinv1.Assignment)
 	// ReceiveRunResult passes the result of a run from Task.RequestRuns, possibly more than once.
 	ReceiveRunResult(*twinv1.TaskResult)
 	Cancel()
@@ -35,9 +36,13 @@ type Task struct {
 }
 
 // RequestRuns replaces the runs for which the task waits.
-func (t *Task) RequestRuns(requests []*twinv1.RunRequest) {
-	message := &twinv1.RunRequests{TaskId: t.Assignment.GetTask().GetId(), Requests: requests}
-	t.setMessage(&twinv1.SessionRequest{Message: &twinv1.SessionRequest_RunRequests{RunRequests: message}})
+func (t *Task) RequestRuns(requests []*twinv1.RunRequest, isExecuting bool) {
+	t.setMessage(t.newRequestMessage(requests, isExecuting))
+}
+
+func (t *Task) newRequestMessage(requests []*twinv1.RunRequest, isExecuting bool) *twinv1.SessionRequest {
+	message := &twinv1.RunRequests{TaskId: t.Assignment.GetTask().GetId(), Requests: requests, Executing: isExecuting}
+	return &twinv1.SessionRequest{Message: &twinv1.SessionRequest_RunRequests{RunRequests: message}}
 }
 
 // Finish completes result with the task's identity and duration, and reports it. It is the task's last call.
@@ -59,7 +64,7 @@ func (c *Client) addTask(assignment *twinv1.Assignment) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if existing := c.tasks[assignment.GetTask().GetId()]; existing != nil {
-		existing.execution.RaisePriority(int(assignment.GetPriority()))
+		existing.execution.ApplyUpdate(assignment)
 		existing.sendTime = time.Time{} // The leader may have dropped the message.
 		return
 	}
@@ -75,6 +80,23 @@ func (c *Client) findExecution(taskID string) Execution {
 		return found.execution
 	}
 	return nil
+}
+
+// deliverRunResult also withdraws the request, which a new leader would otherwise execute again.
+func (c *Client) deliverRunResult(answer *twinv1.RunResult) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	t := c.tasks[answer.GetTaskId()]
+	if t == nil || t.message.GetRunRequests() == nil {
+		return
+	}
+	// The previous message is immutable, because a session may be encoding it.
+	previous := t.message.GetRunRequests()
+	remaining := slices.DeleteFunc(slices.Clone(previous.GetRequests()), func(request *twinv1.RunRequest) bool {
+		return request.GetId() == answer.GetResult().GetTask().GetId()
+	})
+	t.message = t.newRequestMessage(remaining, previous.GetExecuting())
+	t.execution.ReceiveRunResult(answer.GetResult())
 }
 
 // removeFinishedTask ignores a running task, whose acknowledgment refers to an earlier task with the same ID.

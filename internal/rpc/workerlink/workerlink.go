@@ -6,6 +6,8 @@ package workerlink
 import (
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/rpc/link"
 )
@@ -37,3 +39,9 @@ var (
 	// ChunkConfig configures both sides of the link at ChunkPath.
 	ChunkConfig = link.Config{Protocol: "twin-chunks/1", Timeout: 2 * time.Second, SendsHeartbeats: true, MaxFrameBytes: snapshot.MaxChunkBytes + 1024}
 )
+
+// ComputeFaultFreeKey returns the Reuse.control_key of a replicate's control without faults. The leader and the
+// workers both name these controls.
+func ComputeFaultFreeKey(recordingID string, replicate int) uint64 {
+	return xxhash.Sum64String(recordingID) + uint64(replicate)
+}

@@ -99,8 +99,8 @@ func (w *fakeWorker) imitateTask(ctx context.Context, assignment *twinv1.Assignm
 	costs.ControlSeconds /= w.speed
 	costs.CandidateSeconds /= w.speed
 	seconds := costs.CandidateSeconds
-	if assignment.GetControlHolder() == "" && assignment.GetControlKey() != 0 {
-		if _, isHeld := w.controlKeys.Swap(assignment.GetControlKey(), true); !isHeld {
+	if assignment.GetControlHolder() == "" && assignment.GetReuse().GetControlKey() != 0 {
+		if _, isHeld := w.controlKeys.Swap(assignment.GetReuse().GetControlKey(), true); !isHeld {
 			seconds += costs.ControlSeconds
 		}
 	}
@@ -123,6 +123,6 @@ func (w *fakeWorker) imitateTask(ctx context.Context, assignment *twinv1.Assignm
 type fakeExecution struct{ cancel context.CancelFunc }
 
 func (fakeExecution) DescribeProgress() *twinv1.TaskProgress { return &twinv1.TaskProgress{} }
-func (fakeExecution) RaisePriority(int)                      {}
+func (fakeExecution) ApplyUpdate(*twinv1.Assignment)         {}
 func (fakeExecution) ReceiveRunResult(*twinv1.TaskResult)    {}
 func (e fakeExecution) Cancel()                              { e.cancel() }
