@@ -14,8 +14,10 @@ func BenchmarkDecision(b *testing.B) {
 				Settings:    controller.AutoscalerSettings{Enabled: true, TargetCPU: 500_000, MaxHosts: 2000},
 				Observation: controller.AutoscalerObservation{Ready: hostCount, CPU: 600_000},
 			}
+			source := newPodSource()
 			for b.Loop() {
-				recommendHosts(&input)
+				source.setObservation(&input.Observation)
+				recommendHosts(source, &input)
 			}
 		})
 	}

@@ -10,10 +10,11 @@ import (
 // maxCachedKeys limits a recommendationCache to about 30 MiB.
 const maxCachedKeys = 1 << 17
 
-// recommendationCache memoizes recommendHosts, which takes about 0.5 µs per pod. The recommendation never falls
+// recommendationCache memoizes recommendHosts, which takes about 0.3 µs per pod. The recommendation never falls
 // as the CPU rises, so two CPU values with the same recommendation determine it for all values between them.
 type recommendationCache struct {
 	mutex  sync.Mutex
+	source *podSource
 	ranges map[recommendationKey][]cpuRange
 }
 
@@ -29,7 +30,7 @@ type cpuRange struct {
 	hostCount       int
 }
 
-var recommendations recommendationCache
+var recommendations = recommendationCache{source: newPodSource()}
 
 // getHostCount returns the result of recommendHosts.
 func (c *recommendationCache) getHostCount(input *controller.AutoscalerInput) int {
@@ -45,7 +46,8 @@ func (c *recommendationCache) getHostCount(input *controller.AutoscalerInput) in
 			return known.hostCount
 		}
 	}
-	hostCount := recommendHosts(input)
+	c.source.setObservation(hosts)
+	hostCount := recommendHosts(c.source, input)
 	if index := slices.IndexFunc(ranges, func(known cpuRange) bool { return known.hostCount == hostCount }); index >= 0 {
 		known := &ranges[index]
 		known.lowest, known.highest = min(known.lowest, cpu), max(known.highest, cpu)

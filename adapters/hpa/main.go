@@ -60,9 +60,9 @@ func (autoscaler) Decide(input *controller.AutoscalerInput, decision *controller
 	return nil
 }
 
-// recommendHosts returns the replica count that Kubernetes computes. Without metrics, that is the current one.
-func recommendHosts(input *controller.AutoscalerInput) int {
-	source := podSource{observation: &input.Observation}
+// recommendHosts returns the replica count that Kubernetes computes for the pods in source. Without
+// metrics, that is the current one.
+func recommendHosts(source *podSource, input *controller.AutoscalerInput) int {
 	calculator := podautoscaler.NewReplicaCalculator(source, source, cpuInitializationPeriod, initialReadinessDelay)
 	targetPercent := int32(max(1, (input.Settings.TargetCPU*100+controller.One/2)/controller.One))
 	replicaCount, _, _, _, err := calculator.GetResourceReplicas(context.Background(), int32(input.Observation.Total()),

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"testing"
+	"time"
 
+	"github.com/kobaltline/twin/internal/model/controllers/table"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/controllertest"
 )
@@ -59,4 +61,24 @@ func TestNewHostTakesOnlyVerifiedTransitionsFromAPeer(t *testing.T) {
 		testsupport.RequireNoError(t, second.CallBatch(calls))
 		testsupport.AssertEqual(t, "no process was needed", second.CPUTime() == 0, isShared)
 	}
+}
+
+func TestHostsThatStartedTogetherShareLaterTransitions(t *testing.T) {
+	t.Parallel()
+	peer := new(Host)
+	host := &Host{FetchTransitions: peer.ExportTransitions, sharingInterval: 10 * time.Millisecond}
+	first := openBehaviorSession(t.Context(), t, peer, controllertest.Stock)
+	second := openBehaviorSession(t.Context(), t, host, controllertest.Stock)
+	shared, _ := generateCalls(t, 0, 1)
+	testsupport.RequireNoError(t, errors.Join(first.CallBatch(shared), first.Verify()))
+
+	seed, transitions := uint64(0), make([][]byte, 1)
+	testsupport.WaitUntil(t, "a host that misses has its peer's transition", func() bool {
+		seed++
+		own, _ := generateCalls(t, seed, 1)
+		testsupport.RequireNoError(t, second.CallBatch(own))
+		second.backends[shared[0].Endpoint].transitions.GetAll([]table.Key{table.NewKey(shared[0].Request)}, transitions)
+		return transitions[0] != nil
+	})
+	testsupport.AssertEqual(t, "reply", getReply(transitions[0]), shared[0].Reply)
 }

@@ -25,6 +25,8 @@ const (
 	// exitGrace is how long a process that closed stdout may take to exit, and
 	// how long its descendants may keep stderr open.
 	exitGrace = time.Second
+	// cancellationGrace lets the batch of a canceled run finish, which costs less than starting another process.
+	cancellationGrace = 50 * time.Millisecond
 	// pendingOutputTimeout limits a read of output that is already in the pipe.
 	pendingOutputTimeout = 50 * time.Millisecond
 )
@@ -138,11 +140,18 @@ func (c *child) exchangeFinalBatch(ctx context.Context, requests [][]byte) ([][]
 // cancellation, and converts its error into a Fault.
 func (c *child) runWithTimeout(ctx context.Context, exchange func() ([][]byte, error)) ([][]byte, error) {
 	c.setDeadline(time.Now().Add(c.timeout))
-	unregister := context.AfterFunc(ctx, func() { c.setDeadline(time.Now()) })
+	interrupted := make(chan struct{})
+	unregister := context.AfterFunc(ctx, func() {
+		c.setDeadline(time.Now().Add(cancellationGrace))
+		close(interrupted)
+	})
 	replies, err := exchange()
 	if !unregister() {
-		c.stop()
-		return nil, context.Cause(ctx)
+		<-interrupted // The shortened deadline must not apply to the next batch.
+		if err != nil {
+			c.stop()
+			return nil, context.Cause(ctx)
+		}
 	}
 	if err != nil {
 		return nil, c.stopWithFault(err)

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"testing"
+
+	corev1 "k8s.io/api/core/v1"
+	"k8s.io/kubernetes/pkg/controller/podautoscaler/metrics"
+
+	"github.com/kobaltline/twin/controller"
+)
+
+// newPlainPodSource gives each host a pod with its own request and sample, as a real cluster does.
+func newPlainPodSource(hosts *controller.AutoscalerObservation) *podSource {
+	source := &podSource{samples: metrics.PodMetricsInfo{}}
+	for index := range hosts.Total() {
+		pod := newPod(strconv.Itoa(index), corev1.PodRunning)
+		setRequest(pod, requestMillicores)
+		if index < hosts.Ready {
+			source.samples[pod.Name] = metrics.PodMetric{Value: hosts.CPU * requestMillicores / controller.One}
+		} else if index >= hosts.Ready+hosts.Missing {
+			pod.Status.Phase = corev1.PodPending
+		}
+		source.pods = append(source.pods, pod)
+	}
+	return source
+}
+
+func TestCachedRecommendationsEqualThoseForPlainPods(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	cache := recommendationCache{source: newPodSource()}
+	drawCount := func() int { return random.IntN(2) * random.IntN(8) }
+	for range 150 {
+		input := controller.AutoscalerInput{
+			Settings: controller.AutoscalerSettings{TargetCPU: (1 + random.Int64N(12)) * 100_000, Tolerance: random.Int64N(3) * 100_000},
+			Observation: controller.AutoscalerObservation{
+				Ready: random.IntN(12), Unready: drawCount(), Missing: drawCount(), Pending: drawCount(),
+			},
+		}
+		for range 300 {
+			input.Observation.CPU = random.Int64N(3 * input.Settings.TargetCPU)
+			actual, expected := cache.getHostCount(&input), recommendHosts(newPlainPodSource(&input.Observation), &input)
+			if actual != expected {
+				t.Fatalf("%+v: %d hosts; expected %d", input, actual, expected)
+			}
+		}
+	}
+}
