@@ -32,7 +32,7 @@ type Controllers struct {
 // detects the codec. An error or panic in Decide is reported as that decision's
 // result, because the input may be speculative.
 func Serve(input io.Reader, output io.Writer, controllers Controllers) error {
-	reader := bufio.NewReaderSize(input, readBufferBytes)
+	reader := bufio.NewReaderSize(wrapInput(input), readBufferBytes)
 	codec := detectCodec(reader)
 	handlers := [controller.RoleCount]handler{
 		controller.RoleAutoscaler: newHandler(wire.Autoscaler, controllers.Autoscaler),
