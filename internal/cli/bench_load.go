@@ -56,6 +56,7 @@ func newBenchLoadCommand() *cobra.Command {
 	flags.IntVar(&options.Fleet.CallCount, "calls", 60000, "call edges of the generated fleet")
 	flags.StringVar((*string)(&options.Fleet.Profile), "profile", string(generator.ProfileCalm), "profile of the generated fleet: calm, busy or incident")
 	flags.Uint64Var(&options.Fleet.Seed, "fleet-seed", 1, "seed of the generated fleet")
+	flags.StringVar(&options.ControllersPath, "controllers", "", "fleet.yaml whose controllers the generated fleet uses (default: the stock ones)")
 	flags.StringVar(&options.SnapshotID, "snapshot", "", "use this stored snapshot (or latest) throughout, and generate none")
 	flags.Float64Var(&options.Mix.FleetWide, "fleet-wide-share", 0.1, "share of fleet-wide changes")
 	flags.Float64Var(&options.Mix.Hub, "hub-share", 0.15, "share of changes to the most called and the largest services")

@@ -49,7 +49,9 @@ type Options struct {
 	// Fleet describes the snapshots to generate, unless SnapshotID names a stored one to use throughout.
 	Fleet      generator.Options
 	SnapshotID string
-	Mix        Mix
+	// ControllersPath, unless it is empty, names a fleet.yaml whose controllers the generated snapshots pin.
+	ControllersPath string
+	Mix             Mix
 	// SubmitterCount tokens are created for the run and revoked after it.
 	SubmitterCount int
 
@@ -186,7 +188,7 @@ func (b *benchmark) obtainSnapshot(ctx context.Context) (*snapshot.Snapshot, err
 		return snapshot.OpenTopology(ctx, stored.ID, b.operator.FetchChunk)
 	}
 	b.Fleet.End = b.Fleet.End.Add(slideStep)
-	source, err := generator.GenerateSnapshot(ctx, b.Fleet)
+	source, err := b.generateSnapshot(ctx)
 	if err == nil {
 		if b.Mode == ModeBurst && b.BurstPeriod > 0 {
 			sleepUntil(ctx, time.Now().Add(b.BurstPeriod-time.Duration(time.Now().UnixNano())%b.BurstPeriod))
@@ -195,6 +197,26 @@ func (b *benchmark) obtainSnapshot(ctx context.Context) (*snapshot.Snapshot, err
 		_, err = b.operator.UploadSnapshot(ctx, source)
 	}
 	return source, err
+}
+
+func (b *benchmark) generateSnapshot(ctx context.Context) (*snapshot.Snapshot, error) {
+	if b.ControllersPath == "" {
+		return generator.GenerateSnapshot(ctx, b.Fleet)
+	}
+	controllers, err := spec.LoadControllers(b.ControllersPath)
+	if err != nil {
+		return nil, err
+	}
+	executables, err := snapshot.ReadExecutables(b.ControllersPath, controllers)
+	if err != nil {
+		return nil, err
+	}
+	fleet, err := generator.Generate(ctx, b.Fleet)
+	if err != nil {
+		return nil, err
+	}
+	fleet.Config.Controllers = controllers
+	return snapshot.New(fleet.Fleet, executables)
 }
 
 func (b *benchmark) runSerial(ctx context.Context) error {
