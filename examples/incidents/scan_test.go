@@ -1,41 +1,26 @@
 package incidents_test
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
-	"math/rand/v2"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/base/cpumeter"
-	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/rehearsal/search"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
-	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
-var (
-	recallServiceCount = flag.Int("scan-services", 0, "measure the recall of a scan on a busy fleet of this many services")
-	recallLoopCount    = flag.Int("scan-loops", 30, "with -scan-services: the count of loops to plant")
-	recallSeed         = flag.Uint64("scan-seed", 1, "with -scan-services: the seed of the fleet, and of the choice of services")
-	copiesLoad         = flag.Bool("scan-copy-load", false, "with -scan-services: give planted services the utilization and only the settings of their incident")
-	scanTimeLimit      = flag.Duration("scan-time-limit", search.DefaultScanTimeLimit, "the time limit of each scan")
-)
+var scanTimeLimit = flag.Duration("scan-time-limit", search.DefaultScanTimeLimit, "the time limit of each scan")
 
 func newFleet(t *testing.T, source snapshot.Fleet) *rehearsal.Fleet {
 	t.Helper()
@@ -155,135 +140,4 @@ func TestScanContinuesFromEachCheckpoint(t *testing.T) {
 			string(testsupport.RequireValue(json.Marshal(actual))), string(testsupport.RequireValue(json.Marshal(expected))))
 	}
 	testsupport.AssertEqual(t, "task count after the last checkpoint", taskCount.Load(), 0)
-}
-
-// plantedLoop is an incident whose services are ordinary ones of a generated fleet.
-type plantedLoop struct {
-	directory string
-	services  []string
-	change    *spec.Change
-	scenario  *spec.Scenario
-}
-
-// plantLoop gives the first of the unused services the settings and the calls of an incident. They keep their
-// hosts and their other calls.
-func plantLoop(t *testing.T, fleet *snapshot.Fleet, current *incident, unused []int) plantedLoop {
-	source, planted := current.buildSnapshot(t), plantedLoop{directory: current.directory, change: current.loadChange(t, "change.yaml")}
-	for index, service := range source.Services {
-		target := &fleet.Services[unused[index]]
-		name := target.Name
-		if *copiesLoad {
-			fleet.Config.Services[name], target.Metrics = nil, nil
-			for sample, cpu := range target.CPU {
-				target.CPU[sample] = min(cpu, 1) * service.CPU[0]
-			}
-		}
-		fleet.Config.Services[name] = spec.Edit{Set: fleet.Config.Services[name]}.Override(spec.Edit{Set: source.Config.Services[service.Name]}).Set
-		planted.services = append(planted.services, name)
-	}
-	maps.Copy(fleet.Config.Keys, source.Config.Keys)
-	for _, call := range source.Calls {
-		call.Caller, call.Callee = unused[call.Caller], unused[call.Callee]
-		fleet.Calls = slices.DeleteFunc(fleet.Calls, func(other snapshot.Call) bool {
-			return other.Caller == call.Caller && other.Callee == call.Callee && other.Kind == call.Kind
-		})
-		for index := range fleet.Calls {
-			if other := &fleet.Calls[index]; other.Callee == call.Callee && call.Kind != snapshot.CallBoot {
-				other.Share = max(1, other.Share*(spec.One-call.Share*99/100)/spec.One)
-			}
-		}
-		call.Share = call.Share * 98 / 100
-		fleet.Calls = append(fleet.Calls, call)
-	}
-	slices.SortFunc(fleet.Calls, func(a, b snapshot.Call) int {
-		return cmp.Or(a.Caller-b.Caller, a.Callee-b.Callee, cmp.Compare(a.Kind, b.Kind))
-	})
-	scenarios, err := spec.LoadScenarios(filepath.Join(current.directory, "scenario.yaml"))
-	checkError(t, err)
-	renameService := func(services spec.ServiceSet) {
-		index, _ := source.FindService(services.Names[0])
-		services.Names[0] = planted.services[index]
-	}
-	renameService(planted.change.Services)
-	planted.scenario = &scenarios[0]
-	for _, fault := range planted.scenario.Faults {
-		renameService(fault.Services)
-	}
-	return planted
-}
-
-// measureLastingHarm executes the incident's own scenario, without code of the scan. It returns the highest error rate in a
-// span without idle capacity, and the count of repairs, in the planted services. Both count from 40 minutes after the
-// latest start of any incident's faults.
-func measureLastingHarm(t *testing.T, fleet *rehearsal.Fleet, planted plantedLoop) (errorRate float64, repairCount int) {
-	request, err := fleet.PlanCandidate(nil, planted.scenario)
-	checkError(t, err)
-	result, err := rehearsal.Executor{}.ExecuteRun(t.Context(), fleet, request.RunSpec)
-	checkError(t, err)
-	const startTime = sim.Time(100 * spec.Minute)
-	for _, name := range planted.services {
-		service, _ := fleet.Snapshot.FindService(name)
-		report := fleet.Prepared.DecodeService(service, result.GetRecords(service))
-		for _, span := range report.Spans[startTime/model.SpanLength:] {
-			if span.Utilization == 0 || span.Utilization >= spec.One*98/100 {
-				errorRate = max(errorRate, float64(span.FailedRequests)/float64(max(span.Requests, 1)))
-			}
-		}
-		for _, activity := range report.Activities {
-			if activity.Time >= startTime && strings.HasPrefix(activity.Kind.String(), "repair.") {
-				repairCount += activity.HostCount
-			}
-		}
-	}
-	return errorRate, repairCount
-}
-
-// TestScanRecall is a measurement. Other telemetry and platform settings can leave a planted loop without effect, so
-// it is confirmed only if its scenario does lasting harm.
-func TestScanRecall(t *testing.T) {
-	if *recallServiceCount == 0 {
-		t.Skip("needs -scan-services")
-	}
-	generated, err := generator.Generate(t.Context(), generator.Options{
-		Profile: generator.ProfileBusy, HostCount: *recallServiceCount * 40 / 3, ServiceCount: *recallServiceCount,
-		CallCount: *recallServiceCount * 20, Seed: *recallSeed, End: time.Date(2026, 1, 1, 18, 0, 0, 0, time.UTC),
-	})
-	checkError(t, err)
-	source := &generated.Fleet
-	unused := slices.DeleteFunc(rand.New(rand.NewPCG(*recallSeed, 0)).Perm(len(source.Services)), func(service int) bool {
-		return len(source.Services[service].Slots) < 8 || len(source.Services[service].Slots) > 100
-	})
-	var loops []plantedLoop
-	var changes []*spec.Change
-	for index := range *recallLoopCount {
-		planted := plantLoop(t, source, &incidents[index%len(incidents)], unused)
-		loops, changes, unused = append(loops, planted), append(changes, planted.change), unused[len(planted.services):]
-	}
-	fleet := newFleet(t, deployChanges(*source, changes...))
-	startTime, phaseEnds := cpumeter.ReadProcessTime(), map[string][2]int{}
-	scan := scanFleet(t, fleet, "", func(scan api.Scan) {
-		phase := "1 probes"
-		if slices.ContainsFunc(scan.Findings, func(finding api.Finding) bool { return finding.Fix != nil && finding.FixStatus != api.StatusIncomplete }) {
-			phase = "4 rehearsals"
-		} else if slices.ContainsFunc(scan.Findings, func(finding api.Finding) bool { return finding.Fix != nil }) {
-			phase = "3 fixes"
-		} else if len(scan.Findings) > 0 {
-			phase = "2 findings"
-		}
-		phaseEnds[phase] = [2]int{int(scan.ElapsedSeconds), int((cpumeter.ReadProcessTime() - startTime).Seconds())}
-	})
-	counts := map[string]int{}
-	for _, finding := range scan.Findings {
-		counts["fix "+cmp.Or(string(finding.FixStatus), "none")]++
-		t.Logf("%g %v: %s: %v %v %+v. %s (%s)", finding.Score, finding.Services, finding.Scenario.Description,
-			finding.Chain, finding.Reasons, finding.Harm, finding.FixDescription, finding.FixStatus)
-	}
-	for _, planted := range loops {
-		rank := slices.IndexFunc(scan.Findings, func(finding api.Finding) bool { return slices.Contains(planted.services, finding.Service) })
-		errorRate, repairCount := measureLastingHarm(t, fleet, planted)
-		counts[fmt.Sprintf("confirmed=%t found=%t", errorRate >= 0.1 || repairCount >= 50, rank >= 0)]++
-		t.Logf("%s in %v: errors %.2f, repairs %d, rank %d", planted.directory, planted.services, errorRate, repairCount, rank+1)
-	}
-	t.Logf("%s in %.0f s; probed %d services; %d findings; [seconds core-seconds] at the end of each phase: %v; %v",
-		scan.Status, scan.ElapsedSeconds, scan.ProbedCount, len(scan.Findings), phaseEnds, counts)
 }
