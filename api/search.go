@@ -68,6 +68,8 @@ type Finding struct {
 	FixDescription string       `json:"fix_description,omitempty"`
 	// FixStatus is the result of Fix in Scenario and the required scenarios: pass, fail, or incomplete at the time limit.
 	FixStatus RehearsalStatus `json:"fix_status,omitempty"`
+	// FixFailure names a scenario that Fix fails, with its first violation.
+	FixFailure string `json:"fix_failure,omitempty"`
 }
 
 // Harm is what remains of a fault from ten minutes after its end, beyond the run without it.

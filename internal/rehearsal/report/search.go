@@ -55,6 +55,9 @@ func RenderScan(scan api.Scan) []byte {
 		if finding.Fix != nil {
 			fix = finding.FixDescription + ". " + fixStatusPhrases[finding.FixStatus] + "."
 		}
+		if finding.FixFailure != "" {
+			fix += "\n           " + finding.FixFailure
+		}
 		output = fmt.Appendf(output, "\n%d. %s (score %g)\n  Trigger: %s\n  %-8s %s (%s)\n  Harm:    %s\n  Fix:     %s\n",
 			index+1, formatNames(finding.Services), finding.Score, finding.Scenario.Description,
 			label, strings.Join(chain, " -> "), strings.Join(finding.Reasons, ", "), formatHarm(finding.Harm), fix)

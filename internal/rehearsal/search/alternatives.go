@@ -34,6 +34,9 @@ func (s *simulator) planAlternatives(change *spec.Change, violations []verdict.V
 			violatingCallees = sortUnique(violatingCallees, []int{service})
 		}
 	}
+	if len(violatingTargets)+len(violatingCallees) == 0 {
+		violatingCallees = truncate(s.listViolationOrigins(violations), maxCalleeCount)
+	}
 	for _, services := range [][]int{targets, violatingCallees} {
 		for index := range rules {
 			result.Remedies = s.appendRemedy(result.Remedies, &rules[index], services, change)
@@ -60,6 +63,23 @@ func (s *simulator) planAlternatives(change *spec.Change, violations []verdict.V
 		result.CurrentValues = append(result.CurrentValues, current)
 	}
 	return result, nil
+}
+
+// listViolationOrigins returns the sorted violating services that inherit errors from no other one. Of a call cycle,
+// it returns the service with the first violation.
+func (s *simulator) listViolationOrigins(violations []verdict.Violation) (origins []int) {
+	isDependent := map[int]bool{}
+	for _, violation := range violations {
+		service, found := s.Snapshot.FindService(violation.Service)
+		if !found || isDependent[service] {
+			continue
+		}
+		origins = append(origins, service)
+		for _, caller := range listReachable(service, s.getHardCallers())[1:] {
+			isDependent[caller] = true
+		}
+	}
+	return sortUnique(slices.DeleteFunc(origins, func(service int) bool { return isDependent[service] }))
 }
 
 // interpolateNumber returns the number at share of the way between two others, rounded to a step of 1 to 10% of

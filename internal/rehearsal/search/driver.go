@@ -3,16 +3,11 @@ package search
 import (
 	"cmp"
 	"context"
-	"errors"
-	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
 // The time limits of a search.
@@ -61,60 +56,4 @@ func forEach[T any](ctx context.Context, limit int, items []T, visit func(contex
 		})
 	}
 	return group.Wait()
-}
-
-// checker rehearses changes only until their first failure. It is safe for concurrent use.
-type checker struct {
-	Runner
-	scenarios []spec.Scenario
-
-	mutex sync.Mutex
-	// recentFailures names the scenarios that similar changes failed, the latest first.
-	recentFailures []string
-}
-
-var errScenarioFailed = errors.New("a scenario failed")
-
-// listBatches returns the scenarios in three groups, so that most failing changes cost one or a few verdicts.
-func (c *checker) listBatches() (batches [3][]*spec.Scenario) {
-	const likelyFailureCount = 8
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for index := range c.scenarios {
-		batch := len(batches) - 1
-		if rank := slices.Index(truncate(c.recentFailures, likelyFailureCount), c.scenarios[index].Name); rank >= 0 {
-			batch = min(rank, 1)
-		}
-		batches[batch] = append(batches[batch], &c.scenarios[index])
-	}
-	return batches
-}
-
-// checkChange reports whether change passes every scenario, and with what evidence.
-func (c *checker) checkChange(ctx context.Context, change *spec.Change) (passed bool, _ verdict.Evidence, _ error) {
-	var verdicts []verdict.Verdict
-	evaluateScenario := func(ctx context.Context, source *spec.Scenario) error {
-		result, err := c.RunTask(ctx, Task{Kind: taskEvaluate, Change: change, Scenario: source})
-		if err != nil {
-			return err
-		}
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if !result.Passed {
-			others := slices.DeleteFunc(c.recentFailures, func(name string) bool { return name == source.Name })
-			c.recentFailures = slices.Insert(others, 0, source.Name)
-			return errScenarioFailed
-		}
-		verdicts = append(verdicts, *result.Verdict)
-		return nil
-	}
-	for _, batch := range c.listBatches() {
-		err := forEach(ctx, c.CountCores(), batch, evaluateScenario)
-		if errors.Is(err, errScenarioFailed) {
-			return false, "", nil
-		} else if err != nil {
-			return false, "", err
-		}
-	}
-	return true, verdict.Assess(verdicts).Evidence, nil
 }

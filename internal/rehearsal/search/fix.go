@@ -1,104 +1,133 @@
 package search
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/report"
 )
 
-// buildFix returns nil if the patches do not form a valid change.
-func buildFix(finding *api.Finding, patches []patch) *spec.Change {
-	empty := &spec.Change{Name: "fix-" + finding.Scenario.Name, Services: spec.ServiceSet{Names: patches[0].Edits[0].Services}}
-	return reparseChange(applyPatches(empty, patches...))
+// proposal is a set of patches that ends a finding's loop, with its rehearsal so far.
+type proposal struct {
+	patches []patch
+	*trial
 }
 
 // fixSearch holds the progress of the search for the fix of one finding.
 type fixSearch struct {
 	*scan
-	// finding has the latest fix that ends its loop, or none.
 	finding api.Finding
+	// checker has the finding's scenario and the required ones. It screens with the former until another fails.
+	checker *checker
 	// untried holds the remedies that findNextFix has not reached.
 	untried []remedy
-	// fallback holds the first patches that ended the loop, even if they failed its scenario.
-	fallback []patch
+	// first is the first proposal, and latest is the last one that passed the screen. Both may be nil.
+	first, latest *proposal
 }
 
-// endsLoop reports whether patches end the finding's loop and pass its scenario.
-func (f *fixSearch) endsLoop(ctx context.Context, patches []patch) (bool, error) {
-	fix := buildFix(&f.finding, patches)
-	if fix == nil {
+func (s *scan) newFixSearch(finding api.Finding) *fixSearch {
+	// A policy can have an earlier version of the finding's scenario under the same name.
+	own := finding.Scenario
+	if slices.ContainsFunc(s.Scenarios, func(required spec.Scenario) bool { return required.Name == own.Name }) {
+		own.Name = "new-" + own.Name
+	}
+	return &fixSearch{
+		scan: s, finding: finding, untried: s.remedies[finding.Service],
+		checker: &checker{Runner: s.Runner, scenarios: append([]spec.Scenario{own}, s.Scenarios...), recentFailures: []string{own.Name}},
+	}
+}
+
+// screenPatches reports whether patches end the finding's loop and pass the checker's screen.
+func (f *fixSearch) screenPatches(ctx context.Context, patches []patch) (bool, error) {
+	empty := &spec.Change{Name: "fix-" + f.finding.Scenario.Name, Services: spec.ServiceSet{Names: patches[0].Edits[0].Services}}
+	current := &proposal{patches, newTrial(applyPatches(empty, patches...))}
+	if current.hasFailed {
 		return false, nil
 	}
-	result, err := f.RunTask(ctx, Task{Kind: taskTestFix, Finding: &f.finding, Change: fix})
-	if result.Passed && err == nil {
-		if f.fallback == nil {
-			f.fallback = patches
-		}
-		result, err = f.RunTask(ctx, Task{Kind: taskEvaluate, Change: fix, Scenario: &f.finding.Scenario})
-	}
-	return result.Passed, err
-}
-
-// findNextFix gives the finding the next fix that ends its loop. It combines remedies only if no single one ever did.
-func (f *fixSearch) findNextFix(ctx context.Context) (found bool, err error) {
-	isSufficient := func(patches []patch) (bool, error) { return f.endsLoop(ctx, patches) }
-	var patches []patch
-	for ; len(f.untried) > 0 && patches == nil && err == nil; f.untried = f.untried[1:] {
-		patches, err = findWeakestPatch(f.untried[0], isSufficient)
-	}
-	if patches == nil && err == nil && f.finding.Fix == nil {
-		patches, err = combineRemedies(f.remedies[f.finding.Service], isSufficient)
-	}
-	if patches == nil {
+	result, err := f.RunTask(ctx, Task{Kind: taskTestFix, Finding: &f.finding, Change: current.change})
+	if err != nil || !result.Passed {
 		return false, err
 	}
-	f.setFix(patches)
+	f.first = cmp.Or(f.first, current)
+	if err := f.checker.screenChange(ctx, current.trial); err != nil || current.hasFailed {
+		return false, err
+	}
+	f.latest = current
 	return true, nil
 }
 
-func (f *fixSearch) setFix(patches []patch) {
-	f.finding.Fix, f.finding.FixDescription = buildFix(&f.finding, patches), "Use "+describePatches(patches)
+// findNextFix sets f.latest to base and the next untried remedy that passes the screen, and reports whether there is one.
+func (f *fixSearch) findNextFix(ctx context.Context, base []patch) (found bool, err error) {
+	for ; len(f.untried) > 0 && !found && err == nil; f.untried = f.untried[1:] {
+		for index := 0; index < len(f.untried[0]) && !found && err == nil; index++ {
+			found, err = f.screenPatches(ctx, append(slices.Clone(base), f.untried[0][index]))
+		}
+	}
+	return found, err
 }
 
-func (f *fixSearch) storeFix(status api.RehearsalStatus) {
-	f.finding.FixStatus = status
-	f.updateDocument(func() { f.storeFinding(f.finding) })
+func (f *fixSearch) storeFix(fix *proposal, status api.RehearsalStatus) {
+	finding := f.finding
+	finding.Fix, finding.FixDescription, finding.FixStatus = fix.change, "Use "+describePatches(fix.patches), status
+	if failure := fix.failure; failure != nil && len(failure.Violations) > 0 {
+		finding.FixFailure = failure.Scenario + ": " + report.FormatViolation(failure.Violations[0])
+	}
+	f.updateDocument(func() { f.storeFinding(finding) })
 }
 
+// storeFirstFix combines remedies only if no single one suffices.
 func storeFirstFix(ctx context.Context, f *fixSearch) error {
-	found, err := f.findNextFix(ctx)
-	if found {
-		f.storeFix(api.StatusIncomplete)
-	} else if f.fallback != nil && err == nil {
-		f.setFix(f.fallback)
-		f.storeFix(api.StatusFail)
+	found, err := f.findNextFix(ctx, nil)
+	if !found && err == nil {
+		_, err = combineRemedies(f.remedies[f.finding.Service], func(patches []patch) (bool, error) { return f.screenPatches(ctx, patches) })
+	}
+	f.first = cmp.Or(f.latest, f.first)
+	if f.latest != nil {
+		f.storeFix(f.latest, api.StatusIncomplete)
+	} else if f.first != nil && err == nil {
+		f.storeFix(f.first, api.StatusFail)
 	}
 	return err
 }
 
-// rehearseFixes stores the first fix that passes the required scenarios. If none does, that of storeFirstFix remains.
-func rehearseFixes(ctx context.Context, f *fixSearch) error {
-	required := &checker{Runner: f.Runner, scenarios: f.Scenarios}
-	for count, hasFix := 1, f.finding.FixStatus == api.StatusIncomplete; hasFix; count++ {
-		passed, _, err := required.checkChange(ctx, f.finding.Fix)
-		switch {
-		case err != nil:
-			return err
-		case passed:
-			f.storeFix(api.StatusPass)
-			return nil
-		case count == 1:
-			f.storeFix(api.StatusFail)
-		case count == maxRehearsedFixCount:
-			return nil
+// rehearseFixes completes the trials of f.latest, if hasFix is set, and of the next fixes, until one passes.
+func (f *fixSearch) rehearseFixes(ctx context.Context, base []patch, hasFix bool) (passed bool, err error) {
+	for range maxRehearsedFixCount {
+		if !hasFix {
+			hasFix, err = f.findNextFix(ctx, base)
 		}
-		hasFix, err = f.findNextFix(ctx)
-		if err != nil {
-			return err
+		if hasFix {
+			err = f.checker.checkChange(ctx, f.latest.trial)
 		}
+		if !hasFix || err != nil {
+			return false, err
+		}
+		if !f.latest.hasFailed {
+			f.storeFix(f.latest, api.StatusPass)
+			return true, nil
+		}
+		f.storeFix(f.first, api.StatusFail)
+		hasFix = false
 	}
-	return nil
+	return false, nil
+}
+
+// storePassingFix replaces the first fix if that fails and another passes. A fix can move harm elsewhere, as when the
+// traffic that it restores overloads a callee. So the last attempts add a remedy for the first fix's violations.
+func (f *fixSearch) storePassingFix(ctx context.Context) error {
+	passed, err := f.rehearseFixes(ctx, nil, f.latest != nil)
+	if passed || err != nil || f.first == nil || f.first.failure == nil {
+		return err
+	}
+	plan, err := f.RunTask(ctx, Task{Kind: taskPlanAlternatives, Change: f.first.change, Violations: f.first.failure.Violations})
+	if err == nil {
+		f.untried = plan.Remedies
+		_, err = f.rehearseFixes(ctx, f.first.patches, false)
+	}
+	return err
 }
 
 // findFixes gives every finding a fix before it rehearses any in the required scenarios, which costs far more.
@@ -108,15 +137,15 @@ func (s *scan) findFixes(ctx context.Context) error {
 	var searches []*fixSearch
 	for _, finding := range s.document.Findings {
 		if !s.isFinished(finding.Service) {
-			finding.Fix, finding.FixDescription, finding.FixStatus = nil, "", ""
-			searches = append(searches, &fixSearch{scan: s, finding: finding, untried: s.remedies[finding.Service]})
+			finding.Fix, finding.FixDescription, finding.FixStatus, finding.FixFailure = nil, "", "", ""
+			searches = append(searches, s.newFixSearch(finding))
 		}
 	}
 	if err := forEach(ctx, s.CountCores(), searches, storeFirstFix); err != nil {
 		return err
 	}
 	return forEach(ctx, 1+s.CountCores()/coresPerRehearsal, searches, func(ctx context.Context, f *fixSearch) error {
-		err := rehearseFixes(ctx, f)
+		err := f.storePassingFix(ctx)
 		if err == nil {
 			s.updateDocument(func() { s.Checkpoint.FinishedServices = append(s.Checkpoint.FinishedServices, f.finding.Service) })
 		}

@@ -179,16 +179,3 @@ func combineRemedies(remedies []remedy, isSufficient func([]patch) (bool, error)
 	}
 	return patches, nil
 }
-
-// findWeakestPatch returns the first patch of a remedy that isSufficient accepts, as a list, or nil.
-func findWeakestPatch(source remedy, isSufficient func([]patch) (bool, error)) ([]patch, error) {
-	for _, current := range source {
-		accepted, err := isSufficient([]patch{current})
-		if err != nil {
-			return nil, err
-		} else if accepted {
-			return []patch{current}, nil
-		}
-	}
-	return nil, nil
-}

@@ -35,7 +35,8 @@ var kindOrder = []api.SuggestionKind{api.SuggestStages, api.SuggestEnvelope, api
 
 type suggester struct {
 	SuggestOptions
-	checker *checker
+	// Each sequence of alternatives gets its own copy of checker.
+	checker checker
 	plan    Result
 
 	mutex    sync.Mutex
@@ -53,7 +54,7 @@ func NewSuggestions(rehearsal api.Rehearsal) api.Suggestions {
 
 // Suggest searches for changes near a failed one that pass all of its scenarios. An error is part of the document.
 func Suggest(ctx context.Context, runner Runner, options SuggestOptions) api.Suggestions {
-	s := &suggester{SuggestOptions: options, checker: &checker{Runner: runner, scenarios: options.Scenarios}, document: options.Initial}
+	s := &suggester{SuggestOptions: options, checker: checker{Runner: runner, scenarios: options.Scenarios}, document: options.Initial}
 	s.document.RehearsedCount = 0
 	ctx, cancel := applyTimeLimit(ctx, s.document.SearchState, cmp.Or(options.TimeLimit, DefaultSuggestTimeLimit))
 	defer cancel()
@@ -79,7 +80,10 @@ func (s *suggester) searchAlternatives(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	sequences := [][]api.Suggestion{listSmallerStages(s.Change), listNarrowerEnvelopes(s.Change, s.Rehearsal.SuggestedEnvelope)}
+	sequences := [][]api.Suggestion{listNarrowerEnvelopes(s.Change, s.Rehearsal.SuggestedEnvelope)}
+	if !s.failsWhenDeployed() {
+		sequences = append(sequences, listSmallerStages(s.Change))
+	}
 	sequences = slices.AppendSeq(sequences, slices.Chunk(listSubsets(s.Change), 1))
 	for _, current := range s.plan.Remedies {
 		var sequence []api.Suggestion
@@ -89,12 +93,19 @@ func (s *suggester) searchAlternatives(ctx context.Context) (err error) {
 		sequences = append(sequences, sequence)
 	}
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.bisectValues(groupContext, 1) })
+	group.Go(func() error { return s.storeNearestValues(groupContext) })
 	group.Go(func() error { return forEach(groupContext, s.checker.CountCores(), sequences, s.storeFirstPassing) })
 	if err := group.Wait(); err != nil || len(s.document.Suggestions) > 0 {
 		return err
 	}
 	return s.combineCompanions(ctx)
+}
+
+// failsWhenDeployed reports whether the change fails a scenario in which its stages have no effect.
+func (s *suggester) failsWhenDeployed() bool {
+	return slices.ContainsFunc(s.Scenarios, func(source spec.Scenario) bool {
+		return cmp.Or(source.Mode, spec.ModeDeployed) == spec.ModeDeployed && slices.Contains(s.Initial.FailedScenarios, source.Name)
+	})
 }
 
 func (s *suggester) buildCompanion(patches []patch) api.Suggestion {
@@ -109,21 +120,14 @@ func (s *suggester) updateDocument(update func()) {
 	s.OnProgress(s.document)
 }
 
-// rehearseAlternative reports whether an alternative passes as it will be printed, and sets its evidence.
-func (s *suggester) rehearseAlternative(ctx context.Context, alternative *api.Suggestion) (passed bool, err error) {
-	alternative.Change = reparseChange(alternative.Change)
-	if alternative.Change == nil {
-		return false, nil
-	}
-	passed, alternative.Evidence, err = s.checker.checkChange(ctx, alternative.Change)
-	if err == nil {
-		s.updateDocument(func() { s.document.RehearsedCount++ })
-	}
-	return passed, err
+func (s *suggester) startTrial(alternative api.Suggestion) *trial {
+	s.updateDocument(func() { s.document.RehearsedCount++ })
+	return newTrial(alternative.Change)
 }
 
-// storeSuggestion adds a suggestion to the document. One of the kind SuggestValue replaces the previous one.
-func (s *suggester) storeSuggestion(added api.Suggestion) {
+// storeSuggestion adds a suggestion to the document. It replaces the one that an interrupted search had found.
+func (s *suggester) storeSuggestion(added api.Suggestion, passed *trial) {
+	added.Change, added.Evidence = passed.change, verdict.Assess(passed.passed).Evidence
 	// A placeholder would be pushed as the secret's value if the suggestion were submitted unread.
 	secretKeys := slices.DeleteFunc(added.Change.ListKeys(), func(key string) bool { return !slices.Contains(s.plan.SecretKeys, key) })
 	if len(secretKeys) > 0 {
@@ -145,54 +149,79 @@ func (s *suggester) storeSuggestion(added api.Suggestion) {
 }
 
 func (s *suggester) storeFirstPassing(ctx context.Context, alternatives []api.Suggestion) error {
+	checker := s.checker
 	for _, alternative := range alternatives {
-		passed, err := s.rehearseAlternative(ctx, &alternative)
-		if passed {
-			s.storeSuggestion(alternative)
+		current := s.startTrial(alternative)
+		if err := checker.checkChange(ctx, current); err != nil {
+			return err
 		}
-		if passed || err != nil {
+		if !current.hasFailed {
+			s.storeSuggestion(alternative, current)
+			return nil
+		}
+	}
+	return nil
+}
+
+// storeNearestValues searches the whole distance from the current values, and then within its first step.
+func (s *suggester) storeNearestValues(ctx context.Context) error {
+	for _, maxShare := range []float64{1, 1.0 / valueStepCount} {
+		found, err := s.bisectAlternatives(ctx, listNearerValues(s.Change, s.plan.CurrentValues, maxShare))
+		if found || err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// bisectValues stores the passing values that are nearest to the change's, if harm grows with the distance from the
-// current ones. If no step of the whole distance passes, it searches within the first step.
-func (s *suggester) bisectValues(ctx context.Context, maxShare float64) error {
-	remaining, hasPassed := listNearerValues(s.Change, s.plan.CurrentValues, maxShare), false
-	for len(remaining) > 0 {
-		middle := len(remaining) / 2
-		passed, err := s.rehearseAlternative(ctx, &remaining[middle])
-		switch {
-		case err != nil:
-			return err
-		case passed:
-			s.storeSuggestion(remaining[middle])
-			remaining, hasPassed = remaining[middle+1:], true
-		default:
-			remaining = remaining[:middle]
+// bisectAlternatives stores the last passing one of alternatives, if their harm grows with the index. The bisection
+// only screens them. If its result then fails another scenario, that joins the screen and the bisection is repeated.
+func (s *suggester) bisectAlternatives(ctx context.Context, alternatives []api.Suggestion) (found bool, err error) {
+	checker, trials := s.checker, make([]*trial, len(alternatives))
+	for high := len(alternatives); ; high-- {
+		for low := 0; low < high; {
+			middle := (low + high) / 2
+			if trials[middle] == nil {
+				trials[middle] = s.startTrial(alternatives[middle])
+			}
+			if err := checker.screenChange(ctx, trials[middle]); err != nil {
+				return false, err
+			}
+			if trials[middle].hasFailed {
+				high = middle
+			} else {
+				low = middle + 1
+			}
+		}
+		if high == 0 {
+			return false, nil
+		}
+		if err := checker.checkChange(ctx, trials[high-1]); err != nil {
+			return false, err
+		}
+		if !trials[high-1].hasFailed {
+			s.storeSuggestion(alternatives[high-1], trials[high-1])
+			return true, nil
 		}
 	}
-	if hasPassed || maxShare < 1 {
-		return nil
-	}
-	return s.bisectValues(ctx, 1.0/valueStepCount)
 }
 
 // combineCompanions stores the smallest passing combination that it reaches, also at the time limit.
 func (s *suggester) combineCompanions(ctx context.Context) error {
-	var smallest *api.Suggestion
+	var smallest api.Suggestion
+	var passed *trial
+	checker := s.checker
 	_, err := combineRemedies(s.plan.Remedies, func(patches []patch) (bool, error) {
 		alternative := s.buildCompanion(patches)
-		passed, err := s.rehearseAlternative(ctx, &alternative)
-		if passed {
-			smallest = &alternative
+		current := s.startTrial(alternative)
+		if err := checker.checkChange(ctx, current); err != nil || current.hasFailed {
+			return false, err
 		}
-		return passed, err
+		smallest, passed = alternative, current
+		return true, nil
 	})
-	if smallest != nil {
-		s.storeSuggestion(*smallest)
+	if passed != nil {
+		s.storeSuggestion(smallest, passed)
 	}
 	return err
 }

@@ -35,6 +35,7 @@ export interface Finding {
   fix?: Change;
   fix_description?: string;
   fix_status?: "pass" | "fail" | "incomplete";
+  fix_failure?: string;
 }
 
 export interface Suggestions extends SearchState {

@@ -7,7 +7,7 @@ import { getServiceUrl } from "../routing";
 
 const FIX_STATUS_DESCRIPTIONS = {
   pass: "It passes the required scenarios.",
-  fail: "It ends the loop, but fails a required scenario.",
+  fail: "It ends the loop, but its rehearsal shows other harm.",
   incomplete: "It ends the loop, but was not rehearsed in the required scenarios.",
 };
 
@@ -38,6 +38,7 @@ export function FindingPanel({ finding, rank, isSearching }: { finding: Finding;
           <dt>Fix</dt>
           <dd class="stack">
             {fix && `${finding.fix_description}. ${FIX_STATUS_DESCRIPTIONS[finding.fix_status ?? "incomplete"]}`}
+            {finding.fix_failure && <span class="secondary">{finding.fix_failure}</span>}
             {fix && <ProposedChange change={fix} />}
             {!fix && (isSearching ? "None found yet." : "None found.")}
           </dd>
