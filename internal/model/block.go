@@ -102,7 +102,6 @@ func (s *shard) advanceHosts(blocks []*block) {
 		if b.earliestTimer <= s.now || b.totalsLanes != 0 {
 			b.queueServices(b.findDueTimers() | b.totalsLanes)
 		}
-		b.prefetchEdges()
 	}
 	for _, b := range blocks {
 		if b.calleeLanes != 0 {

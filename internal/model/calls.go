@@ -1,7 +1,9 @@
 package model
 
 import (
+	"iter"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -16,6 +18,7 @@ import (
 const (
 	weightUnit      = 1 << 15
 	probabilityUnit = 1 << 15
+	certain         = weightUnit * probabilityUnit
 	// waitUnit is a second. The largest wait, of 18 hours, exceeds every timeout that a run can reach.
 	waitUnit, maxWaitSeconds = 1 << 16, 1<<16 - 1
 	// cycleDamping scales errors and waits on a call inside a cycle, so that they cannot circulate forever.
@@ -31,6 +34,8 @@ type callState struct {
 	routeLoads, firstAttempts, deviations []int64
 	// effects holds each cell's outcome at the health that its peer last published.
 	effects []callEffect
+	// affectedEdges has a bit for each element of wiring.effectEdges, which is set unless the effect of its cell is zero.
+	affectedEdges []uint64
 	// tables is parallel to wiring.peers. It is a cache, and not part of the saved state.
 	tables []traffic.CallTable
 	// receivedLanes is parallel to wiring.blocks, and empty between steps.
@@ -66,7 +71,8 @@ func newCallState(w *wiring) callState {
 	c := callState{
 		routeLoads: make([]int64, len(w.loadEdges)), firstAttempts: slices.Clone(w.initialAttempts),
 		deviations: make([]int64, len(w.owned)), effects: make([]callEffect, len(w.initialAttempts)),
-		tables: make([]traffic.CallTable, len(w.peers)), receivedLanes: make([]receivedLanes, len(w.blocks)),
+		affectedEdges: make([]uint64, len(w.effectEdges)/64+1),
+		tables:        make([]traffic.CallTable, len(w.peers)), receivedLanes: make([]receivedLanes, len(w.blocks)),
 	}
 	rowCount := 0
 	for index := range w.peers {
@@ -79,13 +85,13 @@ func newCallState(w *wiring) callState {
 		table.CallGroups, table.FirstAttempts = peer.groups, c.firstAttempts[peer.firstCell:][:peer.groups.Count()]
 		table.Outcomes, outcomes = outcomes[:table.RowCount()], outcomes[table.RowCount():]
 		table.Evaluate(traffic.Health{})
-		convertOutcomes(table, c.effects[peer.firstCell:])
+		c.convertOutcomes(w, table, peer.firstCell)
 	}
 	return c
 }
 
-// convertOutcomes overwrites the first effects, and reports whether one changed.
-func convertOutcomes(table *traffic.CallTable, effects []callEffect) (hasChanged bool) {
+// convertOutcomes overwrites the effects from firstCell on, and reports whether one changed.
+func (c *callState) convertOutcomes(w *wiring, table *traffic.CallTable, firstCell int32) (hasChanged bool) {
 	delayedShare := uint64(traffic.UndelayedUnit - int(table.GetUndelayed()))
 	for group := range uint(table.Count()) {
 		row, lane := &table.Outcomes[group/vec.LaneCount], group%vec.LaneCount
@@ -96,80 +102,114 @@ func convertOutcomes(table *traffic.CallTable, effects []callEffect) (hasChanged
 			wait:           uint32(wait * delayedShare / traffic.UndelayedUnit),
 			delayedWait:    uint32(wait),
 		}
-		hasChanged = hasChanged || effect != effects[group]
-		effects[group] = effect
+		hasChanged = c.setEffect(w, firstCell+int32(group), effect) || hasChanged
 	}
 	return hasChanged
 }
 
-func (r *routeCalls) addCall(edge call, callFactor vec.Float, cell int32) {
+func (c *callState) setEffect(w *wiring, cell int32, effect callEffect) (hasChanged bool) {
+	previous := c.effects[cell]
+	c.effects[cell] = effect
+	if (previous == callEffect{}) != (effect == callEffect{}) {
+		for _, edge := range w.cellEdges[w.cellStarts[cell]:w.cellStarts[cell+1]] {
+			c.affectedEdges[uint32(edge)/64] ^= 1 << (uint32(edge) % 64)
+		}
+	}
+	return effect != previous
+}
+
+// listAffectedEdges iterates over the calls of an owned service's route whose effect is not zero.
+func (s *shard) listAffectedEdges(route int32) iter.Seq[*effectEdge] {
+	return func(yield func(*effectEdge) bool) {
+		start, end := uint(s.edgeStarts[route]), uint(s.edgeStarts[route+1])
+		for ; start < end; start = start&^63 + 64 {
+			for word := s.affectedEdges[start/64] >> (start % 64) & (1<<(end-start) - 1); word != 0; word &= word - 1 {
+				if !yield(&s.effectEdges[start+uint(bits.TrailingZeros64(word))]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// getRoute returns the index in wiring.edgeStarts of a host's route.
+func (s *service) getRoute(slot int) int32 {
+	return s.shard.routeStarts[s.block.firstPosition+int(s.lane)] + int32(s.getConfig(slot).route)
+}
+
+func appendEffectEdges(edges []effectEdge, edge call, callFactor vec.Float, cell int32) []effectEdge {
 	callCount := edge.callerFraction * roundToRatio(callFactor) / spec.One
 	fraction := min(callCount, spec.One)
 	if extra := callCount - fraction; extra > 0 && edge.kind == snapshot.CallHard && !edge.isInCycle {
-		weight := uint16(extra % spec.One * weightUnit / spec.One)
-		r.independent = append(r.independent, effectEdge{cell, weight})
-		r.repeated = append(r.repeated, repeatedEdge{cell, int32(extra / spec.One)})
+		weight := uint32(extra % spec.One * weightUnit / spec.One)
+		edges = append(edges, effectEdge{cell, weight, edgeIndependent}, effectEdge{cell, uint32(extra / spec.One), edgeRepeated})
 	}
 	if edge.isInCycle {
 		fraction = fraction * cycleDamping / spec.One
 	}
-	weight := uint16((fraction*weightUnit + spec.One/2) / spec.One)
+	kind := edgeIndependent
 	switch {
+	case edge.kind == snapshot.CallAsync:
+		return edges
 	case edge.kind == snapshot.CallBoot:
-		r.bootCells = append(r.bootCells, cell)
+		kind = edgeBoot
 	case edge.kind == snapshot.CallSoft:
-		r.soft = append(r.soft, effectEdge{cell, weight})
+		kind = edgeSoft
 	case edge.isInCycle:
-		r.correlated = append(r.correlated, effectEdge{cell, weight})
-	default:
-		r.independent = append(r.independent, effectEdge{cell, weight})
+		kind = edgeCorrelated
 	}
+	return append(edges, effectEdge{cell, uint32((fraction*weightUnit + spec.One/2) / spec.One), kind})
 }
 
 // combineEffects returns the shares of a route's requests that have a failed attempt and a failed call, and their wait.
 // Calls are parallel, so a request waits for the slowest one. In a cycle, a product of success rates would count one
 // failure once per round, so those calls count as the worst one.
-func (r *routeCalls) combineEffects(effects []callEffect) (attemptFailure, failure uint64, wait packedWait) {
-	const certain = weightUnit * probabilityUnit
+func (s *shard) combineEffects(route int32) (attemptFailure, failure uint64, wait packedWait) {
 	success := uint64(certain)
-	for _, edge := range r.independent {
-		effect, weight := effects[edge.cell], uint64(edge.weight)
-		success = success * (certain - uint64(effect.callFailure)*weight) / certain
-		attemptFailure, wait = max(attemptFailure, uint64(effect.attemptFailure)*weight), max(wait, effect.packWait(weight))
-	}
-	for _, edge := range r.repeated {
-		power := certain - uint64(effects[edge.cell].callFailure)*weightUnit
-		for count := edge.count; count > 0; count, power = count/2, power*power/certain {
-			if count%2 != 0 {
-				success = success * power / certain
-			}
+	for edge := range s.listAffectedEdges(route) {
+		effect, weight := s.effects[edge.cell], uint64(edge.weight)
+		switch edge.kind {
+		case edgeIndependent:
+			success = success * (certain - uint64(effect.callFailure)*weight) / certain
+			attemptFailure = max(attemptFailure, uint64(effect.attemptFailure)*weight)
+		case edgeRepeated:
+			success = multiplyByPower(success, certain-uint64(effect.callFailure)*weightUnit, weight)
+			continue
+		case edgeCorrelated:
+			attemptFailure = max(attemptFailure, uint64(effect.attemptFailure)*weight)
+			failure = max(failure, uint64(effect.callFailure)*weight)
+			// Only the mean is damped. The longest wait would grow with each round, although ever fewer requests have it.
+			effect.delayedWait = uint32(uint64(effect.wait) * weight / weightUnit)
+		case edgeBoot:
+			continue
 		}
-	}
-	failure = certain - success
-	for _, edge := range r.correlated {
-		effect, weight := effects[edge.cell], uint64(edge.weight)
-		attemptFailure, failure = max(attemptFailure, uint64(effect.attemptFailure)*weight), max(failure, uint64(effect.callFailure)*weight)
-		// Only the mean is damped. The longest wait would grow with each round, although ever fewer requests have it.
-		effect.delayedWait = uint32(uint64(effect.wait) * weight / weightUnit)
 		wait = max(wait, effect.packWait(weight))
 	}
-	for _, edge := range r.soft {
-		wait = max(wait, effects[edge.cell].packWait(uint64(edge.weight)))
+	return attemptFailure / weightUnit, max(failure, certain-success) / weightUnit, wait
+}
+
+// multiplyByPower returns value times base to the power of exponent. value and base are in units of 1/certain.
+func multiplyByPower(value, base, exponent uint64) uint64 {
+	for ; exponent > 0; exponent, base = exponent/2, base*base/certain {
+		if exponent%2 != 0 {
+			value = value * base / certain
+		}
 	}
-	return attemptFailure / weightUnit, failure / weightUnit, wait
+	return value
 }
 
 // inheritEffects derives errors, waits and the pace of the warm-up from the callees, for the lanes in calleeLanes.
 func (b *block) inheritEffects() {
 	for lane := range b.calleeLanes.All() {
 		var attemptFailure, failure, wait, delayedWait uint64
-		routes := b.shard.owned[b.firstPosition+lane].routes
-		for index := range routes {
+		firstRoute := b.shard.routeStarts[b.firstPosition+lane]
+		routeCount := b.shard.routeStarts[b.firstPosition+lane+1] - firstRoute
+		for index := range routeCount {
 			share := uint64(routeShareUnit)
-			if len(routes) > 1 {
+			if routeCount > 1 {
 				share = uint64(b.services[lane].routeShares[index])
 			}
-			routeAttemptFailure, routeFailure, routeWait := routes[index].combineEffects(b.shard.effects)
+			routeAttemptFailure, routeFailure, routeWait := b.shard.combineEffects(firstRoute + index)
 			attemptFailure, failure = attemptFailure+share*routeAttemptFailure, failure+share*routeFailure
 			mean, delayed := routeWait.unpack()
 			wait, delayedWait = wait+share*mean, delayedWait+share*delayed
@@ -191,8 +231,10 @@ func (b *block) inheritEffects() {
 // getBootFailure returns the largest failure probability of a host's boot calls.
 func (s *service) getBootFailure(slot int) vec.Float {
 	var failure uint16
-	for _, cell := range s.wired.routes[s.getConfig(slot).route].bootCells {
-		failure = max(failure, s.shard.effects[cell].callFailure)
+	for edge := range s.shard.listAffectedEdges(s.getRoute(slot)) {
+		if edge.kind == edgeBoot {
+			failure = max(failure, s.shard.effects[edge.cell].callFailure)
+		}
 	}
 	return vec.Float(failure).Mul(1.0 / probabilityUnit)
 }
@@ -213,7 +255,7 @@ func (s *service) publishHealth() {
 func (s *shard) receiveHealth(peerIndex int32, health traffic.Health) {
 	peer, table := &s.peers[peerIndex], &s.tables[peerIndex]
 	table.Evaluate(health)
-	if convertOutcomes(table, s.effects[peer.firstCell:]) {
+	if s.convertOutcomes(s.wiring, table, peer.firstCell) {
 		for _, readers := range peer.readers {
 			s.receivedLanes[readers.block].health |= readers.lanes
 		}

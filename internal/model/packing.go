@@ -17,7 +17,7 @@ func (p *Prepared) packBlocks(services []int32) (blocks []*blockLayout) {
 	for _, service := range services {
 		source, lane := p.blocks[p.positions[service]/vec.LaneCount], int(p.positions[service]%vec.LaneCount)
 		if layout == nil || len(layout.services) == vec.LaneCount || layout.isWide != source.isWide {
-			gathered := &gatheredTelemetry{}
+			gathered := &gatheredTelemetry{sampleCount: p.Snapshot.SampleCount}
 			if !source.isWide {
 				gathered.weights = make([]vec.ShortColumn, len(source.services[lane].slots))
 			}
@@ -32,8 +32,9 @@ func (p *Prepared) packBlocks(services []int32) (blocks []*blockLayout) {
 
 // gatheredTelemetry is the sampleSource of a packed block. It copies one sample at a time from the lanes of other blocks.
 type gatheredTelemetry struct {
-	sources []laneSource
-	sample  traffic.Sample
+	sources     []laneSource
+	sampleCount int
+	sample      traffic.Sample
 	// weights is nil for a wide block, whose services each have their own rows.
 	weights []vec.ShortColumn
 }
@@ -44,10 +45,10 @@ type laneSource struct {
 }
 
 func (t *gatheredTelemetry) selectSample(index int, block *traffic.Block) *traffic.Sample {
-	next := min(index+1, len(t.sources[0].samples)-1)
+	next := min(index+1, t.sampleCount-1)
 	for lane, source := range t.sources {
-		vec.Prefetch(source.samples[next : next+1])
-		t.sample.CopyLane(lane, &source.samples[index], source.lane)
+		vec.Prefetch(source.getColumns(next)[:sampleColumnCount])
+		t.sample.CopyLane(lane, source.getSample(index), source.lane)
 		if t.weights == nil {
 			block.Hosts[lane].Weights = source.getWeights(source.lane, index)
 			continue

@@ -46,13 +46,6 @@ func (s *service) prefetchReferences() {
 	vec.Prefetch(s.hosts[:min(len(s.hosts), 16)])
 }
 
-// prefetchEdges starts to load what inheritEffects reads.
-func (b *block) prefetchEdges() {
-	for lane := range b.calleeLanes.All() {
-		vec.Prefetch(b.shard.owned[b.firstPosition+lane].routes[0].edges)
-	}
-}
-
 func (b *block) prefetchTraffic() {
 	b.PrefetchServe(b.sample, b.shard.clock.BeginsSample() || b.hasNewLoads || b.previousReloadLanes|b.reloadLanes != 0)
 }

@@ -25,12 +25,10 @@ func (s *service) getDeepProbeFailure(slot int) vec.Float {
 	if s.getConfig(slot).HealthCheck != spec.HealthCheckDeep {
 		return 0
 	}
-	success, calls := uint32(probabilityUnit), &s.wired.routes[s.getConfig(slot).route]
-	for _, edges := range [...][]effectEdge{calls.independent, calls.correlated} {
-		for _, edge := range edges {
-			if edge.weight > 0 {
-				success = success * (probabilityUnit - uint32(s.shard.effects[edge.cell].callFailure)) / probabilityUnit
-			}
+	success := uint32(probabilityUnit)
+	for edge := range s.shard.listAffectedEdges(s.getRoute(slot)) {
+		if (edge.kind == edgeIndependent || edge.kind == edgeCorrelated) && edge.weight > 0 {
+			success = success * (probabilityUnit - uint32(s.shard.effects[edge.cell].callFailure)) / probabilityUnit
 		}
 	}
 	return vec.Float(probabilityUnit - success).Mul(1.0 / probabilityUnit)

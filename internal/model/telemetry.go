@@ -40,13 +40,17 @@ func (l *blockLayout) getSampleSource() sampleSource {
 
 // blockTelemetry holds a block's recording in columns.
 type blockTelemetry struct {
-	samples []traffic.Sample
-	// weights is parallel to traffic.Block.Hosts. An element has the count of rows in rowCounts for every sample.
-	weights   [][]vec.ShortColumn
-	rowCounts []int
-	// owner keeps samples and weights valid if they are in a TelemetryStore.
+	// columns holds, for one sample after another, a traffic.Sample and then the weights of each element of
+	// traffic.Block.Hosts.
+	columns []vec.ShortColumn
+	// rowStarts has the offset of each of those weights within a sample's columns, and then the count of the columns.
+	rowStarts []int
+	// owner keeps columns valid if it is in a TelemetryStore.
 	owner any
 }
+
+// sampleColumnCount is the size of a traffic.Sample in blockTelemetry.columns.
+const sampleColumnCount = int((unsafe.Sizeof(traffic.Sample{})-1)/unsafe.Sizeof(vec.ShortColumn{}) + 1)
 
 // layOutBlocks sorts the services by size. It reuses the elements of previous whose telemetry would be equal.
 func (p *Prepared) layOutBlocks(previous []*blockLayout) (blocks []*blockLayout) {
@@ -78,35 +82,40 @@ func haveEqualTelemetry(a, b *reference) bool {
 		reflect.DeepEqual(a.costPeriods, b.costPeriods)
 }
 
-// listRowCounts returns the count of recorded rows in each element of traffic.Block.Hosts.
-func (l *blockLayout) listRowCounts() (counts []int) {
+// listRowStarts returns blockTelemetry.rowStarts.
+func (l *blockLayout) listRowStarts() []int {
+	starts := []int{sampleColumnCount}
 	if !l.isWide {
-		return []int{len(l.services[0].slots)}
+		return append(starts, sampleColumnCount+len(l.services[0].slots))
 	}
-	for _, service := range l.services {
-		counts = append(counts, (len(service.slots)+vec.LaneCount-1)/vec.LaneCount)
+	for lane, service := range l.services {
+		starts = append(starts, starts[lane]+(len(service.slots)+vec.LaneCount-1)/vec.LaneCount)
 	}
-	return counts
+	return starts
 }
 
 func (l *blockLayout) estimateSizeBytes(sampleCount int) int64 {
-	sampleBytes := int(unsafe.Sizeof(traffic.Sample{}))
-	for _, rowCount := range l.listRowCounts() {
-		sampleBytes += rowCount * int(unsafe.Sizeof(vec.ShortColumn{}))
-	}
-	return int64(sampleBytes) * int64(sampleCount)
+	return int64(slices.Max(l.listRowStarts())) * int64(unsafe.Sizeof(vec.ShortColumn{})) * int64(sampleCount)
+}
+
+func (t *blockTelemetry) getColumns(sample int) []vec.ShortColumn {
+	count := t.rowStarts[len(t.rowStarts)-1]
+	return t.columns[sample*count:][:count]
+}
+
+func (t *blockTelemetry) getSample(index int) *traffic.Sample {
+	return (*traffic.Sample)(unsafe.Pointer(unsafe.SliceData(t.getColumns(index))))
 }
 
 func (t *blockTelemetry) getWeights(hostsIndex, sample int) []vec.ShortColumn {
-	rowCount := t.rowCounts[hostsIndex]
-	return t.weights[hostsIndex][sample*rowCount:][:rowCount]
+	return t.getColumns(sample)[t.rowStarts[hostsIndex]:t.rowStarts[hostsIndex+1]]
 }
 
 func (t *blockTelemetry) selectSample(index int, block *traffic.Block) *traffic.Sample {
-	for hostsIndex := range t.weights {
+	for hostsIndex := range t.rowStarts[1:] {
 		block.Hosts[hostsIndex].Weights = t.getWeights(hostsIndex, index)
 	}
-	return &t.samples[index]
+	return t.getSample(index)
 }
 
 // transposer builds the telemetry of one block.
@@ -122,10 +131,8 @@ type transposer struct {
 func (l *blockLayout) transposeTelemetry(fleet *snapshot.Fleet) *blockTelemetry {
 	count := fleet.SampleCount
 	t := transposer{blockLayout: l, fleet: fleet, servingCounts: make([]vec.Column, count), hasMembers: make([]vec.LaneSet, count)}
-	t.samples, t.rowCounts = make([]traffic.Sample, count), l.listRowCounts()
-	for _, rowCount := range t.rowCounts {
-		t.weights = append(t.weights, make([]vec.ShortColumn, count*rowCount))
-	}
+	t.rowStarts = l.listRowStarts()
+	t.columns = make([]vec.ShortColumn, count*slices.Max(t.rowStarts))
 	for lane := range l.services {
 		t.transposeService(lane)
 	}
@@ -134,10 +141,10 @@ func (l *blockLayout) transposeTelemetry(fleet *snapshot.Fleet) *blockTelemetry 
 }
 
 func (t *transposer) transposeService(lane int) {
-	service, memberCounts := t.services[lane], make([]int, len(t.samples))
+	service, memberCounts := t.services[lane], make([]int, t.fleet.SampleCount)
 	countMembers(&t.fleet.Services[service.index], memberCounts)
 	var unpacked snapshot.CPUBlock
-	for index := range t.samples {
+	for index := range t.fleet.SampleCount {
 		if !unpacked.Contains(index) {
 			t.fleet.UnpackServingCPU(int(service.index), index, &unpacked)
 		}
@@ -150,8 +157,8 @@ func (t *transposer) transposeService(lane int) {
 			demand, capacity = demand+int64(weight)*slotCapacity, capacity+isServing*slotCapacity
 			servingCount += isServing
 		}
-		t.samples[index].MeanWeight[lane] = uint16(snapshot.ComputeMeanCPU(demand, capacity))
-		t.samples[index].IsServing[lane] = uint16(min(servingCount, 1))
+		t.getSample(index).MeanWeight[lane] = uint16(snapshot.ComputeMeanCPU(demand, capacity))
+		t.getSample(index).IsServing[lane] = uint16(min(servingCount, 1))
 		t.servingCounts[index][lane] = vec.Float(servingCount)
 		t.hasMembers[index].Assign(1<<lane, memberCounts[index] > 0)
 	}
@@ -192,7 +199,7 @@ func (t *transposer) measureRecording() {
 		block.AddService(lane, service.profile, &service.newHostConfig(service.recorded).settings, &traffic.CallTable{})
 		block.ResizeSlots(lane, len(service.slots))
 	}
-	for index := range t.samples {
+	for index := range t.fleet.SampleCount {
 		sample := t.selectSample(index, &block)
 		for lane, service := range t.services {
 			service.setRecordedHosts(&block, lane, index)
@@ -200,7 +207,7 @@ func (t *transposer) measureRecording() {
 		block.LiveCount = t.servingCounts[index]
 		block.MeasureRecording(sample)
 		for lane := range t.hasMembers[index].All() {
-			if previous := &t.samples[max(index-1, 0)]; sample.IsServing[lane] == 0 {
+			if previous := t.getSample(max(index-1, 0)); sample.IsServing[lane] == 0 {
 				sample.Demand[lane], sample.MeanWeight[lane] = previous.Demand[lane], previous.MeanWeight[lane]
 			}
 		}

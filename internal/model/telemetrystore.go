@@ -1,8 +1,9 @@
 package model
 
 import (
-	"slices"
 	"unsafe"
+
+	"github.com/kobaltline/twin/internal/model/vec"
 )
 
 // TelemetryStore copies data out of the heap. The copy is read-only, aligned to 64 bytes, and valid while owner is
@@ -18,24 +19,8 @@ func (t *blockTelemetry) moveTo(store TelemetryStore) *blockTelemetry {
 	if store == nil {
 		return t
 	}
-	parts := [][]byte{viewBytes(t.samples)}
-	for _, weights := range t.weights {
-		parts = append(parts, viewBytes(weights))
-	}
-	stored, owner := store(slices.Concat(parts...))
-	if owner == nil {
-		return t
-	}
-	t.owner = owner
-	stored = relocateSlice(&t.samples, stored)
-	for index := range t.weights {
-		stored = relocateSlice(&t.weights[index], stored)
+	if stored, owner := store(viewBytes(t.columns)); owner != nil {
+		t.owner, t.columns = owner, unsafe.Slice((*vec.ShortColumn)(unsafe.Pointer(unsafe.SliceData(stored))), len(t.columns))
 	}
 	return t
-}
-
-// relocateSlice points values at their copy, with which stored starts, and returns the rest of stored.
-func relocateSlice[T any](values *[]T, stored []byte) []byte {
-	*values = unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(stored))), len(*values))
-	return stored[len(viewBytes(*values)):]
 }

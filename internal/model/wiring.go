@@ -28,6 +28,12 @@ type wiring struct {
 	// loadEdges holds each route's calls to owned services, and initialAttempts the recorded load of each cell.
 	loadEdges       [][]loadEdge
 	initialAttempts []int64
+	// effectEdges holds the calls of the owned services. edgeStarts has an index into it for each of their routes, and
+	// routeStarts an index into edgeStarts for each position. Both end with the count.
+	effectEdges             []effectEdge
+	edgeStarts, routeStarts []int32
+	// cellEdges holds the indexes of effectEdges by cell, and cellStarts an index into it for each cell, and then the count.
+	cellEdges, cellStarts []int32
 }
 
 // blockLanes names some services of one block.
@@ -46,32 +52,31 @@ type peer struct {
 }
 
 type ownedService struct {
-	routes []routeCalls
-	// onlyRoute is the memory of routes if that has one element.
-	onlyRoute [1]routeCalls
 	// These list the shards that own a callee, or a caller.
 	calleeShards, callerShards []uint16
 }
 
-// routeCalls holds the calls on which the requests and the boots of a route depend.
-type routeCalls struct {
-	// independent holds the hard calls outside a cycle, correlated those inside one, and soft the soft calls.
-	// edges is the memory of all three.
-	edges, independent, correlated, soft []effectEdge
-	// repeated holds further hard calls to a callee that a request calls more than once.
-	repeated  []repeatedEdge
-	bootCells []int32
-}
+// edgeKind says how the outcome of a call affects the caller. A route's edges are sorted by it.
+type edgeKind uint8
+
+const (
+	edgeIndependent edgeKind = iota // a hard call outside a cycle
+	edgeRepeated                    // further hard calls to a callee that a request calls more than once
+	edgeCorrelated                  // a hard call inside a cycle
+	edgeSoft
+	edgeBoot
+)
 
 type (
 	// loadEdge has a share in units of 1/traffic.ShareUnit.
 	loadEdge struct{ cell, position, share int32 }
-	// effectEdge has the share of the caller's requests that depend on a call, in units of 1/weightUnit.
+	// effectEdge has the share of the caller's requests that depend on a call, in units of 1/weightUnit. For
+	// edgeRepeated, weight is the count of calls.
 	effectEdge struct {
 		cell   int32
-		weight uint16
+		weight uint32
+		kind   edgeKind
 	}
-	repeatedEdge struct{ cell, count int32 }
 	// bootEdge has the demand that one boot adds for one tick.
 	bootEdge struct {
 		position int32
@@ -163,6 +168,9 @@ func (p *plan) buildWiring(layouts []*blockLayout, owners []uint16, shardIndex u
 		b.connectCallees(service, b.peers[index].position)
 		b.connectCallers(service, b.peers[index].position)
 	}
+	b.startRoutes(int32(len(b.owned)))
+	b.edgeStarts = append(b.edgeStarts, int32(len(b.effectEdges)))
+	b.indexEdgesByCell()
 	compactRows(b.loadEdges)
 	return new(b.wiring)
 }
@@ -191,25 +199,45 @@ func (b *wiringBuilder) findCell(callee int32, policy traffic.RetryPolicy) int32
 	return b.peers[peer].firstCell + int32(slices.Index(b.peerPolicies[peer], policy))
 }
 
+// startRoutes ends the routes of all earlier positions.
+func (b *wiringBuilder) startRoutes(position int32) {
+	for len(b.routeStarts) <= int(position) {
+		b.routeStarts = append(b.routeStarts, int32(len(b.edgeStarts)))
+	}
+}
+
 func (b *wiringBuilder) connectCallees(service *parameters, position int32) {
 	owned := &b.owned[position]
-	owned.routes = append(owned.onlyRoute[:], make([]routeCalls, len(service.policies)-1)...)
 	for _, edge := range service.outgoing {
 		owned.calleeShards = appendDistinct(owned.calleeShards, b.owners[edge.peer])
-		if edge.kind == snapshot.CallAsync {
-			continue
-		}
-		callee := &b.peers[b.peerIndexes[edge.peer]]
-		callee.readers = appendPosition(callee.readers, position)
-		for route, policy := range service.policies {
-			owned.routes[route].addCall(edge, policy.CallFactor, b.findCell(edge.peer, policy))
+		if callee := &b.peers[b.peerIndexes[edge.peer]]; edge.kind != snapshot.CallAsync {
+			callee.readers = appendPosition(callee.readers, position)
 		}
 	}
-	for index := range owned.routes {
-		r := &owned.routes[index]
-		r.edges = slices.Concat(r.independent, r.correlated, r.soft)
-		hardCount := len(r.independent) + len(r.correlated)
-		r.independent, r.correlated, r.soft = r.edges[:len(r.independent)], r.edges[len(r.independent):hardCount], r.edges[hardCount:]
+	b.startRoutes(position)
+	for _, policy := range service.policies {
+		start := len(b.effectEdges)
+		b.edgeStarts = append(b.edgeStarts, int32(start))
+		for _, edge := range service.outgoing {
+			b.effectEdges = appendEffectEdges(b.effectEdges, edge, policy.CallFactor, b.findCell(edge.peer, policy))
+		}
+		slices.SortStableFunc(b.effectEdges[start:], func(a, b effectEdge) int { return int(a.kind) - int(b.kind) })
+	}
+}
+
+func (b *wiringBuilder) indexEdgesByCell() {
+	// In this counting sort, element cell+1 moves from the start of a cell's edges to their end.
+	starts := make([]int32, len(b.initialAttempts)+2)
+	for _, edge := range b.effectEdges {
+		starts[edge.cell+2]++
+	}
+	for index := range starts[1:] {
+		starts[index+1] += starts[index]
+	}
+	b.cellEdges, b.cellStarts = make([]int32, len(b.effectEdges)), starts
+	for index, edge := range b.effectEdges {
+		b.cellEdges[starts[edge.cell+1]] = int32(index)
+		starts[edge.cell+1]++
 	}
 }
 
