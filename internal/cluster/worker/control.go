@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/cpumeter"
@@ -111,7 +112,10 @@ func (t *task) fetchControl(ctx context.Context, control model.RunSpec) (_ *mode
 	if holder == "" {
 		return nil, false, errors.New("the control run has no holder")
 	}
+	startTime := time.Now()
 	encoded, err := t.worker.node.Delegate(callContext, holder, request, t.executor.Options.Account)
+	t.worker.config.Logger.Debug("control fetched", "task", t.Assignment.GetTask(), "holder", holder,
+		"bytes", len(encoded), "seconds", time.Since(startTime).Seconds(), "error", err)
 	if err != nil && callContext.Err() != nil && ctx.Err() == nil {
 		return t.fetchControl(ctx, control)
 	}
