@@ -16,6 +16,14 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
+// journal/burst.md has the measurements behind these constants.
+const (
+	// longRunTime is the CPU time after which a run uses any idle cores for shards.
+	longRunTime = time.Second
+	// minShortRunShardCount is the fewest shards that shorten any other run.
+	minShortRunShardCount = 4
+)
+
 // Executor says where and how runs execute. Every field is optional, and none affects a verdict.
 type Executor struct {
 	Engine *engine.Engine
@@ -30,8 +38,8 @@ type Executor struct {
 	// OnRun is called after each run, possibly concurrently.
 	OnRun func(model.RunSpec, verdict.Stats, error)
 
-	// ShardTime is the time from which full runs may use idle cores.
-	ShardTime time.Time
+	// SavesCPU keeps a run on one core until it has taken longRunTime.
+	SavesCPU bool
 
 	// RequestPairs replaces the pairs that other workers are to execute for Evaluate. It must not retain the slice.
 	// isExecuting is true until the first pair has ended. Only pairs that cost more than MaxInlineCost are requested.
@@ -131,10 +139,7 @@ func (x *execution) executeRun(ctx context.Context, ticket *runqueue.Ticket, run
 		// Only a full run claims cores, so a differential run that does has spread.
 		options.ClaimCores = func(maxCount int) int {
 			queued.MarkLong()
-			if options.Partitions == 0 && time.Now().Before(x.ShardTime) {
-				maxCount = 1
-			}
-			return queued.ClaimCores(maxCount)
+			return x.claimCores(queued, maxCount, options.Account)
 		}
 		options.Yield = func() error {
 			if queued.HasCore() {
@@ -155,4 +160,15 @@ func (x *execution) executeRun(ctx context.Context, ticket *runqueue.Ticket, run
 		x.OnRun(run, outcome.Stats, err)
 	}
 	return outcome, err
+}
+
+// claimCores returns how many cores a full run uses now. account holds its CPU time.
+func (x *execution) claimCores(queued *runqueue.Run, maxCount int, account *cpumeter.Account) int {
+	count := min(maxCount, queued.ComputeCoreShare())
+	gainsLittle := x.SavesCPU || count < minShortRunShardCount
+	if count > 1 && gainsLittle && x.Options.Partitions == 0 && account.ReadTotal() < longRunTime {
+		count = 1
+	}
+	queued.ClaimCores(count)
+	return count
 }

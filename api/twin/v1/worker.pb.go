@@ -847,10 +847,10 @@ type Assignment struct {
 	Analysis *Analysis `protobuf:"bytes,15,opt,name=analysis,proto3" json:"analysis,omitempty"`
 	// The task has no core for a full run. If its first pair needs one, it ends with TaskResult.spread.
 	Short bool `protobuf:"varint,16,opt,name=short,proto3" json:"short,omitempty"`
-	// The time after which the task's full runs may use the worker's idle cores for shards.
-	ShardDelaySeconds float64 `protobuf:"fixed64,17,opt,name=shard_delay_seconds,json=shardDelaySeconds,proto3" json:"shard_delay_seconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only the task's long runs use the worker's idle cores for shards, which take more CPU time.
+	SavesCpu      bool `protobuf:"varint,17,opt,name=saves_cpu,json=savesCpu,proto3" json:"saves_cpu,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -995,11 +995,11 @@ func (x *Assignment) GetShort() bool {
 	return false
 }
 
-func (x *Assignment) GetShardDelaySeconds() float64 {
+func (x *Assignment) GetSavesCpu() bool {
 	if x != nil {
-		return x.ShardDelaySeconds
+		return x.SavesCpu
 	}
-	return 0
+	return false
 }
 
 // Reuse says how the first pair of a task uses a control run that other tasks share.
@@ -1934,7 +1934,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"snapshotId\x12#\n" +
 	"\rchange_digest\x18\x04 \x01(\tR\fchangeDigest\x12'\n" +
 	"\x0fscenario_digest\x18\x05 \x01(\tR\x0escenarioDigest\x12!\n" +
-	"\frehearsal_id\x18\x06 \x01(\tR\vrehearsalId\"\xd7\x04\n" +
+	"\frehearsal_id\x18\x06 \x01(\tR\vrehearsalId\"\xc4\x04\n" +
 	"\n" +
 	"Assignment\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.twin.v1.TaskIdentityR\x04task\x12\x1f\n" +
@@ -1956,8 +1956,8 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x0econtrol_holder\x18\r \x01(\tR\rcontrolHolder\x12\x10\n" +
 	"\x03run\x18\x0e \x01(\fR\x03run\x12-\n" +
 	"\banalysis\x18\x0f \x01(\v2\x11.twin.v1.AnalysisR\banalysis\x12\x14\n" +
-	"\x05short\x18\x10 \x01(\bR\x05short\x12.\n" +
-	"\x13shard_delay_seconds\x18\x11 \x01(\x01R\x11shardDelaySeconds\"o\n" +
+	"\x05short\x18\x10 \x01(\bR\x05short\x12\x1b\n" +
+	"\tsaves_cpu\x18\x11 \x01(\bR\bsavesCpu\"o\n" +
 	"\x05Reuse\x12\x1f\n" +
 	"\vcontrol_key\x18\x01 \x01(\x06R\n" +
 	"controlKey\x12\"\n" +

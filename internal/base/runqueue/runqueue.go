@@ -186,17 +186,15 @@ func (r *Run) MarkLong() {
 	}
 }
 
-// ClaimCores returns the run's share of the cores, at least 1 and at most maxCount. The long runs of its priority or a
-// more urgent one have equal shares, and less urgent runs pause.
-func (r *Run) ClaimCores(maxCount int) int {
-	count := max(1, min(maxCount, r.computeCoreShare()))
+// ClaimCores sets the number of cores that the run uses. Less urgent runs pause for them.
+func (r *Run) ClaimCores(count int) {
 	if count != r.claimedCount {
 		r.ticket.queue.update(func() { r.claimedCount = count })
 	}
-	return count
 }
 
-func (r *Run) computeCoreShare() int {
+// ComputeCoreShare divides the cores equally among the long runs of the run's priority or a more urgent one.
+func (r *Run) ComputeCoreShare() int {
 	q := r.ticket.queue
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -206,7 +204,7 @@ func (r *Run) computeCoreShare() int {
 			competingCount++
 		}
 	}
-	return q.coreCount / competingCount
+	return max(1, q.coreCount/competingCount)
 }
 
 // Finish removes the run from the queue.

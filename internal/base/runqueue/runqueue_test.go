@@ -51,15 +51,16 @@ func TestLongRunsShareIdleCoresEqually(t *testing.T) {
 	ticket := New(8).NewTicket(0)
 	run := ticket.Enqueue(false)
 	ticket.Enqueue(true)
-	testsupport.AssertEqual(t, "beside a short run", run.ClaimCores(6), 6)
+	testsupport.AssertEqual(t, "beside a short run", run.ComputeCoreShare(), 8)
 	ticket.Enqueue(false)
-	testsupport.AssertEqual(t, "beside a long run", run.ClaimCores(6), 4)
+	testsupport.AssertEqual(t, "beside a long run", run.ComputeCoreShare(), 4)
 }
 
 func TestUrgentRunClaimsTheCoresOfLessUrgentOnes(t *testing.T) {
 	queue := New(3)
 	first, second, urgent := queue.NewTicket(1).Enqueue(false), queue.NewTicket(1).Enqueue(false), queue.NewTicket(0).Enqueue(false)
-	testsupport.AssertEqual(t, "claimed cores", urgent.ClaimCores(2), 2)
+	testsupport.AssertEqual(t, "share", urgent.ComputeCoreShare(), 3)
+	urgent.ClaimCores(2)
 	assertCores(t, "during the claim", "101", first, second, urgent)
 	urgent.ClaimCores(1)
 	assertCores(t, "after the claim", "111", first, second, urgent)

@@ -12,9 +12,6 @@ const (
 	sparePeerCount = 4
 	// peerGroupSize is the size of the disjoint groups of workers that name each other first as peers.
 	peerGroupSize = 8
-	// Shards take up to twice the CPU time of one. So while several jobs compete, only those that are older than
-	// shardDelay use idle cores for shards. journal/burst.md has the measurements.
-	shardDelay = time.Second
 )
 
 // usage says how an attempt uses its worker's cores.
@@ -141,7 +138,7 @@ func (s *Scheduler) sendAssignment(a *attempt) {
 	t, w, options := a.task, a.worker, a.task.input.Options
 	assignment := &twinv1.Assignment{
 		Task: t.identity, Run: t.run, Analysis: t.analysis, Priority: uint32(a.flow.priority), Reuse: t.reuse,
-		Short: a.usage == shortUsage, ShardDelaySeconds: s.computeShardDelay(a).Seconds(),
+		Short: a.usage == shortUsage, SavesCpu: s.shouldSaveCPU(a),
 		Engine: options.Engine, Partitions: uint32(options.Partitions), NoReuse: options.NoReuse,
 		ChunkSources: s.getChunkSources(w, t.input.getRecordingID()), CheckpointHolders: t.checkpointHolders,
 	}
@@ -164,21 +161,15 @@ func (a *attempt) hasLostControlSource() bool {
 	return a.controlSource != nil && !a.controlSource.takesTasks() && a.usage != noUsage
 }
 
-// computeShardDelay returns the time after which the full runs of a new attempt may use idle cores.
-func (s *Scheduler) computeShardDelay(a *attempt) time.Duration {
-	if a.flow.kind == backgroundJob {
-		return shardDelay
-	}
-	competingCount := 0
+// shouldSaveCPU reports whether the idle cores of a's worker are likely to get more useful work than shards of a.
+func (s *Scheduler) shouldSaveCPU(a *attempt) bool {
+	rehearsalCount := 0
 	for _, f := range s.flows {
 		if f.kind == rehearsalJob && f.priority <= a.flow.priority {
-			competingCount += len(f.jobs)
+			rehearsalCount += len(f.jobs)
 		}
 	}
-	if competingCount <= 1 || a.flow.kind != rehearsalJob {
-		return 0
-	}
-	return max(0, shardDelay-a.startedAt.Sub(a.task.owner.acceptedAt))
+	return rehearsalCount > 1 || a.flow.kind == backgroundJob || a.task.probability < 1
 }
 
 // listPeers returns up to count workers: the others of owner's group, and then those that follow it in address order.

@@ -15,9 +15,11 @@ const (
 	maxComparedWorkers = 32
 	// The tasks of a rehearsal with a failing verdict go last for maxBlockedDelay, so that overload cannot starve them.
 	maxBlockedDelay = 30 * time.Second
-	// A full run goes to a holder of its control, and saves the transfer of the result, unless that has
-	// maxHolderExcessLoad more attempts per core than the best other worker.
-	maxHolderExcessLoad = 0.25
+	// From minBusyShareForWaiting, a full run waits up to maxHolderWait for a core on a holder of its control, if the
+	// holders have minWaitedCoreCount cores. That saves the transfer of a result of several megabytes.
+	minBusyShareForWaiting = 0.75
+	maxHolderWait          = 500 * time.Millisecond
+	minWaitedCoreCount     = 4
 )
 
 // placement is the state of one step's assignment of the tasks of one priority.
@@ -240,13 +242,29 @@ func (p *placement) selectWorker(t *task, needsIdleCore bool) (best *worker) {
 	return best
 }
 
-// preferHolder returns a holder of t's control that has an idle core and little more load than other, or else other.
-func (p *placement) preferHolder(t *task, other *worker) *worker {
-	maxLoad := other.computeLoad(p.priority) + maxHolderExcessLoad
+// preferHolder returns the least loaded holder of t's control that has room for a full run. Without one it returns
+// other, or nil if t should wait.
+func (p *placement) preferHolder(t *task, other *worker) (best *worker) {
+	coreCount := 0
 	for _, w := range t.control.holders {
-		if load := w.computeLoad(p.priority); w.takesTasks() && load < min(1, maxLoad) && p.mayExecute(t, w) {
-			return w
+		if !w.takesTasks() || !p.mayExecute(t, w) {
+			continue
 		}
+		coreCount += w.countCores()
+		// A full run would halve the speed of the differential runs on a single core.
+		hasRoom := w.hasRoom(p.priority, longUsage) && (w.countCores() > 1 || w.computeLoad(p.priority) == 0)
+		if hasRoom && (best == nil || w.computeLoad(p.priority) < best.computeLoad(p.priority)) {
+			best = w
+		}
+	}
+	if best != nil || coreCount < minWaitedCoreCount || p.getBusyShare() < minBusyShareForWaiting {
+		return cmp.Or(best, other)
+	}
+	if t.holderDeadline.IsZero() {
+		t.holderDeadline = p.now.Add(maxHolderWait)
+	}
+	if p.now.Before(t.holderDeadline) {
+		return nil
 	}
 	return other
 }

@@ -49,8 +49,10 @@ type task struct {
 	// probability is the share of busy cores below which the task starts from a speculative queue.
 	probability float64
 	// readyAt is when the task was added, or when its retry backoff ends.
-	readyAt  time.Time
-	attempts []*attempt
+	readyAt time.Time
+	// holderDeadline ends the wait of a full run for a holder of its control. It is zero until that begins.
+	holderDeadline time.Time
+	attempts       []*attempt
 	// result is set once the task needs no further attempt. A verdict's task remains until the ledger has it.
 	result *twinv1.TaskResult
 
