@@ -61,9 +61,42 @@ type resolver struct {
 // service's imported and given settings, then each edit. An application key's effect on cpu_cost is a factor; an effect
 // on any other key sets that key in the layer that names the application key. Errors are of type *InputError.
 func (f *FleetConfig) Resolve(service string, inferred Inferred, edits ...Edit) (Config, error) {
+	return f.ResolveFrom(nil, service, inferred, edits...)
+}
+
+// ServiceBase is what the settings in fleet.yaml make of one service, before any edit. It is immutable.
+type ServiceBase struct {
+	config     Config
+	explicit   Settings
+	cpuFactors map[string]Ratio
+}
+
+// ResolveBase does the part of Resolve that does not depend on edits, which is most of its work.
+func (f *FleetConfig) ResolveBase(service string, inferred Inferred) (*ServiceBase, error) {
 	r := f.newResolver(inferred)
 	defer r.release()
-	err := r.applyLayers(service, edits)
+	clear(r.explicit) // The controllers' defaults are those of each call of ResolveFrom.
+	r.listLayers(service, nil)
+	for index := range r.layers {
+		if err := r.applyLayer(&r.layers[index]); err != nil {
+			return nil, wrapServiceError(service, err)
+		}
+	}
+	return &ServiceBase{r.config, maps.Clone(r.explicit), maps.Clone(r.cpuFactors)}, nil
+}
+
+// ResolveFrom is Resolve. base is nil, or the result of ResolveBase on a fleet that differs at most in its controllers.
+func (f *FleetConfig) ResolveFrom(base *ServiceBase, service string, inferred Inferred, edits ...Edit) (Config, error) {
+	r := f.newResolver(inferred)
+	defer r.release()
+	r.listLayers(service, edits)
+	remaining := r.layers
+	if base != nil && !slices.ContainsFunc(edits, func(edit Edit) bool { return len(edit.Unset) > 0 }) {
+		r.config, remaining = base.config, remaining[len(remaining)-len(edits):]
+		maps.Copy(r.explicit, base.explicit)
+		maps.Copy(r.cpuFactors, base.cpuFactors)
+	}
+	err := r.applyRemainingLayers(service, remaining)
 	return r.config, err
 }
 
@@ -140,7 +173,12 @@ func (r *resolver) release() {
 	resolverPool.Put(r)
 }
 
-func (r *resolver) applyLayers(service string, edits []Edit) (err error) {
+func (r *resolver) applyLayers(service string, edits []Edit) error {
+	r.listLayers(service, edits)
+	return r.applyRemainingLayers(service, r.layers)
+}
+
+func (r *resolver) listLayers(service string, edits []Edit) {
 	r.layers = append(r.layers[:0],
 		layer{Edit{Set: r.fleet.ImportedDefaults}, OriginImported},
 		layer{Edit{Set: r.fleet.Defaults}, OriginGiven},
@@ -150,11 +188,17 @@ func (r *resolver) applyLayers(service string, edits []Edit) (err error) {
 		r.removeKeys(edit.Unset)
 		r.layers = append(r.layers, layer{edit, OriginPushed})
 	}
-	for index := 0; index < len(r.layers) && err == nil; index++ {
-		err = r.applyLayer(&r.layers[index])
+}
+
+func (r *resolver) applyRemainingLayers(service string, layers []layer) (err error) {
+	for index := 0; index < len(layers) && err == nil; index++ {
+		err = r.applyLayer(&layers[index])
 	}
 	r.applyCustomSettings()
-	err = cmp.Or(err, r.applyCPUFactors(), r.reconcileHostLimits())
+	return wrapServiceError(service, cmp.Or(err, r.applyCPUFactors(), r.reconcileHostLimits()))
+}
+
+func wrapServiceError(service string, err error) error {
 	switch {
 	case err == nil:
 		return nil

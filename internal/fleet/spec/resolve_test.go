@@ -25,6 +25,10 @@ var sampleInferred = Inferred{TargetCPU: One / 2, MinHosts: 4, MaxHosts: 10}
 
 func TestResolveAppliesLayersInOrder(t *testing.T) {
 	fleet := copyThroughJSON(t, mustParse(t, ParseFleetConfig, sampleFleet))
+	resolvedBase, err := fleet.ResolveBase("checkout", sampleInferred)
+	if err != nil {
+		t.Fatal(err)
+	}
 	for edit, modify := range map[string]func(*Config){
 		"set: {banner: hello}":                                    func(*Config) {},
 		"set: {worker_threads: 26}":                               func(c *Config) { c.CPUCost = 1_100_000 },
@@ -39,9 +43,11 @@ func TestResolveAppliesLayersInOrder(t *testing.T) {
 		expected := NewDefaultConfig(sampleInferred)
 		expected.Autoscaler.Tolerance, expected.StartupTime, expected.Reload = One/5, 40*Second, ReloadRestart
 		modify(&expected)
-		actual, err := fleet.Resolve("checkout", sampleInferred, mustParse(t, ParseChange, "services: all\n"+edit).Edits[0].Edit)
-		if err != nil || actual != expected {
-			t.Errorf("%s: config = %+v, error = %v; expected %+v", edit, actual, err, expected)
+		for _, base := range []*ServiceBase{nil, resolvedBase} {
+			actual, err := fleet.ResolveFrom(base, "checkout", sampleInferred, mustParse(t, ParseChange, "services: all\n"+edit).Edits[0].Edit)
+			if err != nil || actual != expected {
+				t.Errorf("%s, with base %t: config = %+v, error = %v; expected %+v", edit, base != nil, actual, err, expected)
+			}
 		}
 	}
 	if margins := fleet.GetMargins(); margins.Cost.Factor != 2*One || margins.Cost.Hosts != 1 {

@@ -14,6 +14,8 @@ import (
 // maxWriteBytes bounds the plaintext of one system call. Each such write counts as progress.
 const maxWriteBytes = 128 << 10
 
+const maxPooledBufferBytes = 2 << 20
+
 var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func acquireBuffer() *[]byte {
@@ -125,7 +127,10 @@ func (c *Conn) writeQueued() {
 			}
 			c.liveness.hasWritten.Store(true)
 		}
-		writeBuffers.Put(buffer)
+		// Small frames would keep a large buffer in the pool for good.
+		if cap(*buffer) <= maxPooledBufferBytes {
+			writeBuffers.Put(buffer)
+		}
 	}
 }
 
