@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"math"
 	"sync"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -13,6 +14,13 @@ import (
 	"github.com/kobaltline/twin/internal/base/runqueue"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+)
+
+const (
+	// maxFetchedCount bounds the stored results of other workers, which are cheap to fetch again.
+	maxFetchedCount = 4
+	// otherRecordingRetention is how long an unused control stays once controls of another recording are stored.
+	otherRecordingRetention = time.Minute
 )
 
 // RunID identifies a run on one recording. The snapshots that derive from the recording share it.
@@ -27,9 +35,10 @@ type storedControl struct {
 	base *storedControl
 	cost RunCost
 
-	// The cache sets key and sizeBytes.
+	// The cache sets the remaining fields.
 	key       controlKey
 	sizeBytes int64
+	lastUse   time.Time
 }
 
 // measureSize estimates the memory of the control, without what it shares with its base.
@@ -45,9 +54,9 @@ func (c *storedControl) measureSize() int64 {
 }
 
 type controlKey struct {
-	run        RunID
-	snapshotID string
-	hasLog     bool
+	run                     RunID
+	recordingID, snapshotID string
+	hasLog                  bool
 	// isFetched marks a result from another worker, for which no local execution waits.
 	isFetched bool
 }
@@ -61,6 +70,10 @@ type ControlCache struct {
 	// latestLogs holds, for each run, the control with a log that was stored last.
 	latestLogs map[RunID]*storedControl
 	running    map[controlKey]*sharedRun
+	// fetchedKeys holds the keys of the latest fetched results, oldest first.
+	fetchedKeys []controlKey
+	// lastSweep is when the controls of other recordings were last looked for.
+	lastSweep time.Time
 
 	// pairs holds recent comparisons, by snapshot and run.
 	pairs        *lru.Cache[string, []byte]
@@ -151,6 +164,7 @@ func (c *ControlCache) joinRun(ctx context.Context, ticket *runqueue.Ticket, key
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if stored, isStored := c.controls.Get(key); isStored {
+		stored.lastUse = time.Now()
 		c.touchBase(stored)
 		return stored, nil, false
 	}
@@ -192,9 +206,30 @@ func (c *ControlCache) finishRun(key controlKey, control *storedControl) {
 	if control.log != nil {
 		c.latestLogs[key.run] = control
 	}
-	control.key, control.sizeBytes = key, control.measureSize()
+	control.key, control.sizeBytes, control.lastUse = key, control.measureSize(), time.Now()
 	c.sizeBytes += control.sizeBytes
+	c.evictSuperseded(key)
 	c.evictExcess()
+}
+
+// evictSuperseded frees the controls that are unlikely to be used after the one with newKey.
+func (c *ControlCache) evictSuperseded(newKey controlKey) {
+	if newKey.isFetched {
+		c.fetchedKeys = append(c.fetchedKeys, newKey)
+	}
+	if len(c.fetchedKeys) > maxFetchedCount {
+		c.controls.Remove(c.fetchedKeys[0])
+		c.fetchedKeys = c.fetchedKeys[1:]
+	}
+	if time.Since(c.lastSweep) < time.Second {
+		return
+	}
+	c.lastSweep = time.Now()
+	for _, stored := range c.controls.Values() {
+		if stored.key.recordingID != newKey.recordingID && time.Since(stored.lastUse) > otherRecordingRetention {
+			c.controls.Remove(stored.key)
+		}
+	}
 }
 
 // touchBase makes the base of a control the most recently used, so that the memory which they share is
@@ -207,6 +242,7 @@ func (c *ControlCache) touchBase(control *storedControl) bool {
 	if stored != control.base {
 		return false
 	}
+	stored.lastUse = time.Now()
 	c.touchBase(stored)
 	return true
 }

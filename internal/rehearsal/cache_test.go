@@ -6,10 +6,12 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/kobaltline/twin/internal/base/runqueue"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
 var testTicket = runqueue.New(1).NewTicket(0)
@@ -99,6 +101,26 @@ func TestExecutionEndsOnlyWithItsLastCaller(t *testing.T) {
 			if synctest.Wait(); cache.contains(newTestKey(0)) != (index == 0) || executionCount.Load() != 1 {
 				t.Errorf("after %d cancellations: %d executions, in progress: %v", index+1, executionCount.Load(), cache.contains(newTestKey(0)))
 			}
+		}
+	})
+}
+
+func TestCacheFreesOldRecordingsAndOldFetchedResultsBelowItsLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache := NewControlCache(1 << 20)
+		useControl := func(key controlKey) {
+			testsupport.RequireValue(cache.getOrRun(t.Context(), testTicket, key, newTestRun))
+		}
+		unused, used := controlKey{recordingID: "old"}, controlKey{recordingID: "old", run: RunID{1}}
+		useControl(unused)
+		useControl(used)
+		time.Sleep(2 * otherRecordingRetention)
+		useControl(used)
+		for index := range byte(2 * maxFetchedCount) {
+			useControl(controlKey{recordingID: "new", run: RunID{index}, isFetched: true})
+		}
+		if cache.contains(unused) || !cache.contains(used) || cache.controls.Len() != 1+maxFetchedCount {
+			t.Errorf("cache holds %v", cache.controls.Keys())
 		}
 	})
 }

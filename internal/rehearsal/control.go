@@ -10,7 +10,9 @@ import (
 )
 
 func (x *execution) computeKey(control model.RunSpec, hasLog bool) controlKey {
-	return controlKey{run: x.fleet.ComputeRunID(control), snapshotID: x.fleet.Snapshot.ID, hasLog: hasLog}
+	return controlKey{
+		run: x.fleet.ComputeRunID(control), recordingID: x.fleet.GetRecordingID(), snapshotID: x.fleet.Snapshot.ID, hasLog: hasLog,
+	}
 }
 
 // controlPlan says how to execute a control run that the cache lacks.
