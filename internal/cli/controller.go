@@ -5,6 +5,7 @@ import (
 	"io"
 	"os/exec"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -116,7 +117,8 @@ func printControllerCheck(command *cobra.Command, results []process.CheckResult)
 			case process.CheckFailed:
 				fmt.Fprintf(output, "FAIL  %v\n", result.Fault)
 			case process.CheckSkipped:
-				fmt.Fprintf(output, "SKIP  %s controller, taken as not implemented: %.100s\n", result.Role, result.Fault.Detail)
+				reason, _, _ := strings.Cut(result.Fault.Detail, " for the input ")
+				fmt.Fprintf(output, "SKIP  %s controller, taken as not implemented: %.100s\n", result.Role, reason)
 			case process.CheckPassed:
 				fmt.Fprintf(output, "PASS  %s controller, %s codec: %d valid and repeatable decisions\n", result.Role, result.Codec, result.DecisionCount)
 				fmt.Fprintf(output, "      %d have the same actions as the stock controller's\n", result.StockMatchCount)

@@ -20,14 +20,70 @@ for line in sys.stdin:
     print(json.dumps({"id": batch["id"], "decisions": [{} for _ in batch["autoscaler"]]}), flush=True)
 `
 
+// writeUpgrade writes the change with that name, which replaces the autoscaler.
+func writeUpgrade(t *testing.T, fleet, name string, executable []byte) {
+	writeFile(t, filepath.Join(fleet, "changes", name), executable)
+	change := fmt.Appendf(nil, "{name: %s, services: all, controllers: {autoscaler: {executable: ./%[1]s, codec: json}}}", name)
+	writeFile(t, filepath.Join(fleet, "changes", name+".yaml"), change)
+}
+
+// requireOutput runs a command, which must print expected.
+func requireOutput(t *testing.T, cluster *localcluster.Cluster, expected string, arguments ...string) {
+	t.Helper()
+	if output := clustertest.RunCommand(t, cluster, arguments...); !strings.Contains(output.Stdout+output.Stderr, expected) {
+		t.Fatalf("twin %v gave %+v; expected %q", arguments, output, expected)
+	}
+}
+
+// rehearseUpgrade returns the ID of a passed rehearsal, which it approves because the recording is stale.
+func rehearseUpgrade(t *testing.T, cluster *localcluster.Cluster, executable []byte) string {
+	fleet := createFleet(t, nil, "")
+	writeUpgrade(t, fleet, "next", executable)
+	id := rehearseChange(t, cluster, fleet, "next", 0).ID
+	clustertest.RunJSON[any](t, cluster, 0, "approve", id, "--reason", "test")
+	return id
+}
+
+func TestUpgradeIsCommittedWithoutAStageAndCanBeReverted(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{ServerCount: 1, WorkerCount: 1})
+	executable := controllertest.GetExecutable(t, controllertest.Stock)
+	rehearsalID := rehearseUpgrade(t, cluster, executable)
+
+	id := clustertest.RunJSON[api.Rollout](t, cluster, 0, "rollout", "start", rehearsalID).ID
+	testsupport.AssertEqual(t, "stages", clustertest.RunJSON[api.Rollout](t, cluster, 0, "rollout", "wait", id).StageCount, 0)
+	requireOutput(t, cluster, `from "stock" to "executable `, "rollout", "show", id)
+	requireOutput(t, cluster, "executable: ./next", "config", "export")
+
+	later := createFleet(t, executable, "autoscaler: {executable: ./custom}")
+	replaced := clustertest.RunJSON[api.Snapshot](t, cluster, 0, "snapshot", "create", later).ReplacedControllers
+	testsupport.AssertEqual(t, "controllers that a later recording replaces", replaced, nil)
+	requireOutput(t, cluster, "executable: ./next", "config", "export")
+
+	clustertest.RunJSON[any](t, cluster, 0, "rollout", "revert", id)
+	requireOutput(t, cluster, "reverted (reverse)", "rollout", "wait", id)
+	requireOutput(t, cluster, "executable: ./custom", "config", "export")
+}
+
+func TestGateRefusesAnUpgradeThatWasQuarantinedAfterItPassed(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{ServerCount: 1, WorkerCount: 1})
+	// The script's first argument selects the behavior.
+	executable := controllertest.GetExecutable(t, "${1:-"+controllertest.Stock+"}")
+	rehearsalID := rehearseUpgrade(t, cluster, executable)
+	fleet := createFleet(t, executable, "autoscaler: {executable: ./custom, args: ["+string(controllertest.ReadsClock)+"]}")
+	rehearseChange(t, cluster, fleet, "safe", exitNoAnswer, "--scenario", "no-fault")
+	// The latest recording pins no quarantined executable.
+	clustertest.RunJSON[any](t, cluster, 0, "snapshot", "create",
+		createFleet(t, controllertest.GetExecutable(t, controllertest.Stock), "repair: {executable: ./custom}"))
+	requireOutput(t, cluster, "of the change is quarantined", "rollout", "start", rehearsalID)
+}
+
 func TestUpgradeToAnAutoscalerThatNeverScalesFails(t *testing.T) {
 	t.Parallel()
 	fleet := createFleet(t, nil, "")
-	for name, executable := range map[string][]byte{"idle": []byte(idleAutoscaler), "stock": controllertest.GetExecutable(t, controllertest.Stock)} {
-		writeFile(t, filepath.Join(fleet, "changes", name), executable)
-		change := fmt.Appendf(nil, "{name: %s, services: all, controllers: {autoscaler: {executable: ./%[1]s, codec: json}}}", name)
-		writeFile(t, filepath.Join(fleet, "changes", name+".yaml"), change)
-	}
+	writeUpgrade(t, fleet, "idle", []byte(idleAutoscaler))
+	writeUpgrade(t, fleet, "stock", controllertest.GetExecutable(t, controllertest.Stock))
 	cluster := clustertest.Start(t, localcluster.Options{})
 	for _, target := range []*localcluster.Cluster{nil, cluster} {
 		rehearseChange(t, target, fleet, "idle", 1)

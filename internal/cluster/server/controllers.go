@@ -2,10 +2,12 @@ package server
 
 import (
 	"context"
+	"slices"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -35,13 +37,16 @@ func (s *Server) storeUpgradedControllers(ctx context.Context, base *snapshot.Sn
 }
 
 // listReplacedControllers returns the controllers in which a new recording differs from the latest one.
+// A recording does not replace the controller of a completed upgrade.
 func (s *Server) listReplacedControllers(ctx context.Context, recording *snapshot.Snapshot) ([]spec.ControllerName, error) {
 	if recording.Manifest.BaseID != "" {
 		return nil, nil
 	}
 	var latest ledger.Snapshot
+	var committed []rollout.Setting
 	err := s.readLedger(ctx, func(view *ledger.View) error {
 		latest, _ = view.GetLatestRecording()
+		committed = view.GetServiceConfig("").Committed
 		return nil
 	})
 	if err != nil || latest.ID == "" || len(latest.Controllers)+len(recording.ControllerDigests) == 0 {
@@ -52,5 +57,8 @@ func (s *Server) listReplacedControllers(ctx context.Context, recording *snapsho
 		// An unreadable recording must not prevent its replacement, so every executable counts as new.
 		previous = &snapshot.Snapshot{}
 	}
-	return recording.ListReplacedControllers(previous), nil
+	isUpgraded := func(name spec.ControllerName) bool {
+		return slices.ContainsFunc(committed, func(s rollout.Setting) bool { return s.Key == spec.ControllerKeyPrefix+string(name) })
+	}
+	return slices.DeleteFunc(recording.ListReplacedControllers(previous), isUpgraded), nil
 }

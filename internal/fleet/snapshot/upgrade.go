@@ -29,15 +29,19 @@ func PinControllers(changePath string, change *spec.Change) (map[string][]byte, 
 // AddChunks makes further chunks available through FetchChunk of a snapshot from New or Build.
 func (s *Snapshot) AddChunks(chunks map[string][]byte) { maps.Copy(s.newChunks, chunks) }
 
+// GetController returns a controller's process with its digest, or the zero value for the stock controller.
+func (f *Fleet) GetController(name spec.ControllerName) spec.ControllerProcess {
+	process := f.Config.Controllers[name]
+	process.Digest = f.ControllerDigests[name]
+	return process
+}
+
 // ListReplacedControllers returns the controllers whose executable or declaration differs from that in previous.
 func (s *Snapshot) ListReplacedControllers(previous *Snapshot) (names []spec.ControllerName) {
-	getProcess := func(source *Snapshot, name spec.ControllerName) spec.ControllerProcess {
-		process := source.Config.Controllers[name]
-		process.Executable, process.Digest = "", source.ControllerDigests[name]
-		return process
-	}
 	for _, name := range []spec.ControllerName{spec.Autoscaler, spec.Repair, spec.Pusher} {
-		if !reflect.DeepEqual(getProcess(s, name), getProcess(previous, name)) {
+		before, after := previous.GetController(name), s.GetController(name)
+		before.Executable, after.Executable = "", "" // Only the content of an executable counts.
+		if !reflect.DeepEqual(before, after) {
 			names = append(names, name)
 		}
 	}

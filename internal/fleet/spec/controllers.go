@@ -2,6 +2,7 @@ package spec
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -24,6 +25,26 @@ type ControllerProcess struct {
 	Resolution InputResolution `json:"resolution,omitzero"`
 	// Settings holds the controller's own config keys, with their defaults.
 	Settings Settings `json:"settings,omitempty"`
+}
+
+// ControllerKeyPrefix starts the platform's keys whose values are controller processes.
+const ControllerKeyPrefix = "controllers."
+
+// Describe returns the process as the old or new value of an upgrade. The zero value is the stock controller.
+// The path is omitted, because changes that differ only in it have the same verdicts.
+func (p ControllerProcess) Describe() Value {
+	if p.Executable == "" {
+		return "stock"
+	}
+	return Value(fmt.Sprintf("executable %.12s", p.Digest))
+}
+
+// ListControllerDigests returns the sorted digests of the executables to which the change upgrades.
+func (c *Change) ListControllerDigests() (digests []string) {
+	for _, process := range c.Controllers {
+		digests = append(digests, process.Digest)
+	}
+	return sortUnique(digests)
 }
 
 // ControllerInput names an input that a controller receives only if it declares it.

@@ -36,9 +36,8 @@ func ResolveValues(fleet *snapshot.Fleet, inferred Inferred, service, zone strin
 // ResolveEdits fixes the old and the new value of every key of change on the config that fleet pins.
 func ResolveEdits(fleet *snapshot.Fleet, inferred Inferred, change *spec.Change) (edits Edits, err error) {
 	for _, name := range slices.Sorted(maps.Keys(change.Controllers)) {
-		setting := rollout.Setting{Key: controllerKeyPrefix + string(name), Value: encodeValue(change.Controllers[name])}
-		if previous, isProcess := fleet.Config.Controllers[name]; isProcess {
-			previous.Digest = fleet.ControllerDigests[name]
+		setting := rollout.Setting{Key: spec.ControllerKeyPrefix + string(name), Value: encodeValue(change.Controllers[name])}
+		if previous := fleet.GetController(name); previous.Executable != "" {
 			setting.Old = encodeValue(previous)
 		}
 		edits = append(edits, KeyEdit{Setting: setting})
@@ -146,8 +145,17 @@ func (e Edits) Describe(fleet *spec.FleetConfig) []api.KeyEdit {
 			Service: edit.Service, Zone: edit.Zone, Key: edit.Key, IsOldUnknown: edit.IsOldUnknown,
 			Old: DescribeValue(fleet, edit.Setting, edit.Old), New: DescribeValue(fleet, edit.Setting, edit.Value),
 		}
+		if edit.Service == "" && strings.HasPrefix(edit.Key, spec.ControllerKeyPrefix) {
+			described[index].Old, described[index].New = describeController(edit.Old), describeController(edit.Value)
+		}
 	}
 	return described
+}
+
+func describeController(value rollout.Value) *spec.Value {
+	var process spec.ControllerProcess
+	_ = json.Unmarshal([]byte(value), &process) // Fails only for the empty value, which is the stock controller.
+	return new(process.Describe())
 }
 
 // removeInferred returns the edit without an old value that a newer recording may change.

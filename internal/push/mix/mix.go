@@ -17,9 +17,6 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-// controllerKeyPrefix starts the platform's keys whose values are controller processes.
-const controllerKeyPrefix = "controllers."
-
 // Configs holds the desired config by service. The empty name is the platform.
 type Configs map[string]rollout.ServiceConfig
 
@@ -107,7 +104,7 @@ func CheckHostValues(fleet *spec.FleetConfig, service string, settings []rollout
 func splitControllers(settings []rollout.Setting) (others []rollout.Setting, controllers map[spec.ControllerName]spec.ControllerProcess, err error) {
 	controllers = map[spec.ControllerName]spec.ControllerProcess{}
 	for _, setting := range settings {
-		name, isController := strings.CutPrefix(setting.Key, controllerKeyPrefix)
+		name, isController := strings.CutPrefix(setting.Key, spec.ControllerKeyPrefix)
 		if !isController {
 			others = append(others, setting)
 			continue

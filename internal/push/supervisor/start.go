@@ -17,8 +17,10 @@ func DefineRollout(start *ledger.RolloutStart, change *spec.Change, topology *sn
 	definition.ChangeName, definition.Keys, definition.Stages = change.Name, change.ListKeys(), change.GetStages()
 	definition.Snapshot, definition.Services, definition.Zones = topology.ID, nil, map[string][]string{}
 	definition.Pusher, start.TargetHostCount = controller.PusherSettings{MaxErrorRate: controller.One}, 0
+	start.Controllers = change.ListControllerDigests()
 	for _, service := range topology.Services {
-		if !change.TargetsService(service.Name) {
+		// A controller upgrade targets all services, but has no value for their hosts to apply and confirm.
+		if change.GetEdit(service.Name, "").IsEmpty() && len(change.ListZones(service.Name)) == 0 {
 			continue
 		}
 		previous, err := topology.Config.Resolve(service.Name, spec.Inferred{}, topology.ListCurrentEdits(service.Name, nil)...)

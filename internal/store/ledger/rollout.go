@@ -19,6 +19,8 @@ type RolloutStart struct {
 	// Supersede aborts the unfinished rollouts of the same keys.
 	Supersede bool `json:"supersede,omitempty"`
 	ApprovalRequirement
+	// Controllers holds the digests of the executables to which the change upgrades.
+	Controllers []string `json:"controllers,omitempty"`
 }
 
 // ServiceEdit holds the settings that a rollout gives to each of some services. The empty name is the platform.

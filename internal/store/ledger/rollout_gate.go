@@ -144,6 +144,9 @@ func (v *View) CheckAdmission(start *RolloutStart, now time.Time) error {
 	if err = cmp.Or(err, v.checkNotHalted(&rollout.Rollout{Definition: *definition})); err != nil {
 		return err
 	}
+	if quarantine, found := v.FindQuarantine(start.Controllers...); found {
+		return newRefusal(ErrGateRefused, "controller %.12s of the change is quarantined: %s", quarantine.Controller, quarantine.Reason)
+	}
 	if locks := v.listLocks(start.Edits); len(locks) > 0 && !start.Supersede {
 		return newRefusal(ErrGateRefused, "rollout %s owns key %s of service %s until it ends; --supersede aborts it",
 			locks[0].Rollout, locks[0].Key, locks[0].service)

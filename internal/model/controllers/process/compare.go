@@ -143,9 +143,10 @@ func (c comparison[S, O]) compareWithStock(input controller.Input[S, O], decisio
 	if slices.Equal(decision.Actions, stockDecision.Actions) {
 		c.result.StockMatchCount++
 	} else if c.result.StockDifference == "" {
-		c.result.StockDifference = fmt.Sprintf("%s instead of %s for the observation %s",
+		c.result.StockDifference = fmt.Sprintf("%s instead of %s for the observation %s and the settings %s",
 			formatJSON(append([]controller.Action{}, decision.Actions...), nil),
-			formatJSON(append([]controller.Action{}, stockDecision.Actions...), nil), formatJSON(input.Observation, nil))
+			formatJSON(append([]controller.Action{}, stockDecision.Actions...), nil),
+			formatJSON(input.Observation, nil), formatJSON(input.Settings, nil))
 	}
 	return nil
 }
