@@ -73,6 +73,8 @@ func (p *Planner) PlanStep(elapsed controller.Millis, observation *Observation) 
 		if strings.HasPrefix(r.WaitingFor, WaitingForOperator) {
 			proposal.WaitingFor = r.WaitingFor
 		}
+	case len(r.Services) == 0 && len(r.Keys) == 0: // A controller upgrade changes no host.
+		proposal.Action, proposal.Recording = ActionFinish, hosts.Recording.ID
 	case r.IsReversing:
 		p.planReverse(hosts, &proposal)
 	case hosts.Limits == nil:
