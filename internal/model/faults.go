@@ -209,7 +209,7 @@ func (s *service) pushFaultLayers() {
 		previous, mode := s.getConfig(slot).key.layers, pushSilent
 		layers := s.selectFaultLayers(slot, previous)
 		for _, fault := range pushed {
-			if layers.contains(fault.layer) != previous.contains(fault.layer) && reloadsProcess(fault.getEdit()) {
+			if layers.contains(fault.layer) != previous.contains(fault.layer) && fault.reloads {
 				mode = pushImmediate
 			}
 		}

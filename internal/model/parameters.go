@@ -48,7 +48,8 @@ type variant struct {
 	// edits leads from fleet.yaml to the config of the control run.
 	edits      []spec.Edit
 	changeEdit spec.Edit
-	isTarget   bool
+	// changeReloads is the result of reloadsProcess for changeEdit.
+	isTarget, changeReloads bool
 }
 
 // parameters is everything specific to a service that its simulation reads. It is immutable.
@@ -75,6 +76,9 @@ func newParameters(
 ) (*parameters, error) {
 	p := &parameters{reference: service, faults: faults}
 	p.assignVariants(fleet, change)
+	for index := range p.variants {
+		p.variants[index].changeReloads = reloadsProcess(p.variants[index].changeEdit)
+	}
 	isTarget := p.variants[0].isTarget
 	p.initialLayers = layerSet{}.assign(changeLayer, isTarget && !isStaged)
 	layerSets, err := p.listLayerSets(isTarget && isStaged)

@@ -19,6 +19,8 @@ type compiledFault struct {
 	kind        *faultKind
 	// layer is changeLayer unless the fault pushes config values.
 	layer layer
+	// reloads is the result of reloadsProcess for those values.
+	reloads bool
 }
 
 // serviceFault is a fault together with the hosts of one service that it selects.
@@ -58,7 +60,7 @@ func compileFaults(faults []Fault) ([]compiledFault, error) {
 			if layerCount == maxLayerCount {
 				return nil, fmt.Errorf("more than %d faults push config values", maxLayerCount-1)
 			}
-			current.layer = layerCount
+			current.layer, current.reloads = layerCount, reloadsProcess(fault.getEdit())
 			layerCount++
 		}
 		compiled[index] = current

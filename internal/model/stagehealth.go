@@ -30,9 +30,12 @@ type stageWatch struct {
 }
 
 type stageWatchState struct {
-	layer    layer
-	bake     tick
-	reported evidenceCounts
+	layer layer
+	bake  tick
+	// counts sums the counted state of all hosts. firstPending is 1 plus the first slot of a list of the hosts that must
+	// be observed and counted again, or 0.
+	counts, reported evidenceCounts
+	firstPending     int32
 }
 
 type watchedHost struct {
@@ -43,6 +46,31 @@ type watchedHost struct {
 	state        health.State
 	restartCount uint16
 	failingSince tick
+	// counted is the host's part of stageWatch.counts if isCounted. nextPending continues the list if isPending.
+	counted              countedHost
+	isCounted, isPending bool
+	nextPending          int32
+}
+
+// countedHost is the part of a health.Host that the model sets.
+type countedHost struct {
+	cohort       health.Cohort
+	state        health.State
+	restartCount uint16
+	failingFor   tick
+}
+
+func (c countedHost) addTo(evidence *health.Evidence, bake tick) {
+	evidence.AddHost(health.Host{
+		Cohort: c.cohort, State: c.state, RestartCount: int(c.restartCount), FailingFor: c.failingFor.toDuration(),
+	}, bake.toDuration())
+}
+
+// markPending must follow every change to the host in a slot.
+func (w *stageWatch) markPending(slot int) {
+	if slot < len(w.hosts) && w.hosts[slot].isPresent && !w.hosts[slot].isPending {
+		w.hosts[slot].isPending, w.hosts[slot].nextPending, w.firstPending = true, w.firstPending, int32(slot+1)
+	}
 }
 
 func (s *service) findWatch(pushed layer) *stageWatch {
@@ -65,6 +93,7 @@ func (s *service) beginStage(pushed layer, bake tick) {
 	watch := s.findWatch(pushed)
 	keptCount := min(len(watch.hosts), len(s.hosts))
 	watch.bake, watch.hosts = bake, append(watch.hosts[:keptCount], make([]watchedHost, len(s.hosts)-keptCount)...)
+	watch.counts, watch.firstPending = evidenceCounts{}, 0
 	for slot := range s.hosts {
 		h, watched := &s.hosts[slot], &watch.hosts[slot]
 		if watched.state == health.StateLost {
@@ -75,6 +104,8 @@ func (s *service) beginStage(pushed layer, bake tick) {
 			watched.cohort = health.CohortEarlier
 		}
 		watched.observe(h, s.shard.now)
+		watched.isCounted, watched.isPending = false, false
+		watch.markPending(slot)
 	}
 }
 
@@ -85,6 +116,7 @@ func (w *stageWatch) addToStage(slot int) {
 	}
 	watched := &w.hosts[slot]
 	watched.cohort, watched.isActivating, watched.state = health.CohortStage, watched.state == health.StateHealthy, health.StateUnknown
+	w.markPending(slot)
 }
 
 func (w *watchedHost) observe(h *host, now tick) {
@@ -107,34 +139,50 @@ func (w *watchedHost) observe(h *host, now tick) {
 // reportStageHealth sends the distributor the counts that changed. It reports whether time alone can change them.
 func (s *service) reportStageHealth() (hasUnconfirmedFailure bool) {
 	for watchIndex := range s.watches {
-		var evidence health.Evidence
-		watch, now := &s.watches[watchIndex], s.shard.now
-		for slot := range watch.hosts {
-			watched, h := &watch.hosts[slot], &host{}
-			if !watched.isPresent {
-				continue
-			}
-			if slot < len(s.hosts) {
-				h = &s.hosts[slot]
-			}
-			watched.observe(h, now)
-			evidence.AddHost(health.Host{
-				Cohort: watched.cohort, State: watched.state, RestartCount: int(watched.restartCount),
-				FailingFor: (now - watched.failingSince).toDuration(),
-			}, watch.bake.toDuration())
+		watch := &s.watches[watchIndex]
+		if watch.firstPending != 0 {
+			s.countPendingHosts(watch)
 		}
-		for cohort := range evidence.Cohorts {
-			totals := &evidence.Cohorts[cohort]
-			for offset, count := range locateCounts(totals) {
-				if index := cohort*countsPerCohort + offset; int32(*count) != watch.reported[index] {
-					watch.reported[index] = int32(*count)
-					s.sendToPlatform(messageStageHealth, uint16(index), int32(*count), int32(watch.layer))
-				}
+		for index := 0; watch.counts != watch.reported; index++ {
+			if count := watch.counts[index]; count != watch.reported[index] {
+				watch.reported[index] = count
+				s.sendToPlatform(messageStageHealth, uint16(index), count, int32(watch.layer))
 			}
-			hasUnconfirmedFailure = hasUnconfirmedFailure || totals.FailedCount > totals.ConfirmedCount
 		}
+		hasUnconfirmedFailure = hasUnconfirmedFailure || watch.firstPending != 0
 	}
 	return hasUnconfirmedFailure
+}
+
+// countPendingHosts updates watch.counts. A host stays pending while its failure is not confirmed.
+func (s *service) countPendingHosts(watch *stageWatch) {
+	var added, removed health.Evidence
+	next, now := watch.firstPending, s.shard.now
+	watch.firstPending = 0
+	for next != 0 {
+		slot := int(next - 1)
+		watched, h := &watch.hosts[slot], &host{}
+		if slot < len(s.hosts) {
+			h = &s.hosts[slot]
+		}
+		if watched.isCounted {
+			watched.counted.addTo(&removed, watch.bake)
+		}
+		watched.observe(h, now)
+		watched.counted = countedHost{watched.cohort, watched.state, watched.restartCount, now - watched.failingSince}
+		watched.isCounted, watched.isPending, next = true, false, watched.nextPending
+		confirmedCount := added.Cohorts[watched.cohort].ConfirmedCount
+		watched.counted.addTo(&added, watch.bake)
+		if watched.state == health.StateFailing && added.Cohorts[watched.cohort].ConfirmedCount == confirmedCount {
+			watch.markPending(slot)
+		}
+	}
+	for cohort := range added.Cohorts {
+		removedCounts := locateCounts(&removed.Cohorts[cohort])
+		for offset, count := range locateCounts(&added.Cohorts[cohort]) {
+			watch.counts[cohort*countsPerCohort+offset] += int32(*count - *removedCounts[offset])
+		}
+	}
 }
 
 func (p *platform) receiveStageHealth(report message) {

@@ -90,14 +90,14 @@ func (s *service) endRollout(pushed layer, isCompleted bool) {
 // pushLayer adds a layer to one host or removes it, and reports whether the host needed that.
 func (s *service) pushLayer(slot int, pushed layer, isAdded bool, mode pushMode) bool {
 	key := s.getConfig(slot).key
-	edit, isTarget := s.variants[key.variant].changeEdit, s.variants[key.variant].isTarget
+	reloads, isTarget := s.variants[key.variant].changeReloads, s.variants[key.variant].isTarget
 	if fault := s.findLayerFault(pushed); fault != nil {
-		edit, isTarget = fault.getEdit(), s.isSelected(slot, fault)
+		reloads, isTarget = fault.reloads, s.isSelected(slot, fault)
 	}
 	if !s.hosts[slot].hasMachine() || !isTarget || key.layers.contains(pushed) == isAdded {
 		return false
 	}
-	if !reloadsProcess(edit) {
+	if !reloads {
 		mode = pushSilent
 	}
 	kind := RecordConfigRevert

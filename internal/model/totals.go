@@ -132,6 +132,9 @@ func (s *service) updateHost(slot int) {
 	summary.nextTimer = h.getNextTimer(config)
 	s.hostTimer = min(s.hostTimer, summary.nextTimer)
 	s.touch()
+	for index := range s.watches {
+		s.watches[index].markPending(slot)
+	}
 	previous, classes := summary.classes, s.classifyHost(h, config)
 	for changed := previous ^ classes; changed != 0; changed &= changed - 1 {
 		class := hostClass(bits.TrailingZeros32(uint32(changed)))
