@@ -37,7 +37,8 @@ type platform struct {
 	// The remaining fields are valid during one step.
 	now            tick
 	inbox, replies []message
-	requests       []zoneRequest
+	// An element of requests has a random priority in its high word, and an index into inbox in its low word.
+	requests []uint64
 }
 
 // delivery is a message that the push queue delays.

@@ -33,12 +33,6 @@ type spareLoss struct {
 // provisioningSlowdown holds a provisioning_slowdown fault for each service, or nil for one that it does not select.
 type provisioningSlowdown []*serviceFault
 
-type zoneRequest struct {
-	message
-	// order holds a random priority in the high bits, and the service in the low ones.
-	order uint64
-}
-
 func (p *plan) addSpareLoss(fault *compiledFault) {
 	if fault.Services != nil {
 		return
@@ -95,13 +89,29 @@ func (p *platform) answerRequests() {
 			p.answerRequest(m, configs[m.second/requestHasChange]) // Most requests in a shortage need no order.
 		default:
 			priority := p.shard.getRandomSource(m.service).drawFraction(int(m.first), purposeQueueOrder, p.now)
-			p.requests = append(p.requests, zoneRequest{*m, uint64(priority)<<32 | uint64(m.service)})
+			p.requests = append(p.requests, uint64(priority)<<32|uint64(index))
 		}
 	}
-	slices.SortFunc(p.requests, func(a, b zoneRequest) int { return cmp.Or(cmp.Compare(a.order, b.order), int(a.first-b.first)) })
-	for index := range p.requests {
-		m := &p.requests[index].message
+	p.sortRequests()
+	for _, request := range p.requests {
+		m := &p.inbox[uint32(request)]
 		p.answerRequest(m, configs[m.second/requestHasChange])
+	}
+}
+
+// sortRequests orders p.requests by priority, service and slot. The order of the inbox depends on the shard count.
+func (p *platform) sortRequests() {
+	slices.Sort(p.requests)
+	for start, end := 0, 1; start < len(p.requests); start, end = end, end+1 {
+		for end < len(p.requests) && p.requests[end]>>32 == p.requests[start]>>32 {
+			end++
+		}
+		if end-start > 1 {
+			slices.SortFunc(p.requests[start:end], func(a, b uint64) int {
+				first, second := &p.inbox[uint32(a)], &p.inbox[uint32(b)]
+				return int(cmp.Or(first.service-second.service, first.first-second.first))
+			})
+		}
 	}
 }
 

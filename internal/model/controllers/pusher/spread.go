@@ -1,9 +1,6 @@
 package pusher
 
 import (
-	"cmp"
-	"container/heap"
-
 	"github.com/kobaltline/twin/controller"
 )
 
@@ -14,36 +11,45 @@ type candidate struct {
 	firstGroup, endGroup     int
 }
 
-// candidateHeap is a heap.Interface whose minimum is the service that has advanced least.
+// candidateHeap is a binary heap whose minimum is the service that has advanced least. With container/heap, whose
+// methods are indirect calls, it took a tenth of a run that pushes to all services.
 type candidateHeap []candidate
 
-func (h candidateHeap) Len() int      { return len(h) }
-func (h candidateHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-
-func (h candidateHeap) Less(i, j int) bool {
-	a, b := &h[i], &h[j]
-	order := compareProgress(a.rank, a.hostCount, b.rank, b.hostCount)
-	return order < 0 || order == 0 && a.firstGroup < b.firstGroup
+func (c *candidate) precedes(other *candidate) bool {
+	order := compareProgress(c.rank, c.hostCount, other.rank, other.hostCount)
+	return order < 0 || order == 0 && c.firstGroup < other.firstGroup
 }
 
-func (h *candidateHeap) Push(value any) { *h = append(*h, value.(candidate)) }
-
-func (h *candidateHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
-}
-
-// takeHost returns the service that contributes the next host.
-func (h *candidateHeap) takeHost() candidate {
-	next := &(*h)[0]
-	if next.rank++; next.rank == next.endRank {
-		return heap.Pop(h).(candidate)
+func (h candidateHeap) siftDown(index int) {
+	moved := h[index]
+	for child := 2*index + 1; child < len(h); child = 2*index + 1 {
+		if child+1 < len(h) && h[child+1].precedes(&h[child]) {
+			child++
+		}
+		if !h[child].precedes(&moved) {
+			break
+		}
+		h[index], index = h[child], child
 	}
-	selected := *next
-	heap.Fix(h, 0)
-	return selected
+	h[index] = moved
 }
+
+// takeHost returns the groups of the service that contributes the next host.
+func (h *candidateHeap) takeHost() (firstGroup, endGroup int) {
+	next := &(*h)[0]
+	firstGroup, endGroup = next.firstGroup, next.endGroup
+	next.rank++
+	if next.rank == next.endRank {
+		*next, *h = (*h)[len(*h)-1], (*h)[:len(*h)-1]
+	}
+	if len(*h) > 0 {
+		h.siftDown(0)
+	}
+	return firstGroup, endGroup
+}
+
+// groupProgress is a group of hostCount hosts that has contributed those before rank.
+type groupProgress struct{ rank, hostCount, zone int32 }
 
 // spreadStage returns how many hosts of each group the next stage touches. It
 // apportions the budget over services, then over each service's zones, by the
@@ -52,28 +58,30 @@ func (h *candidateHeap) takeHost() candidate {
 func spreadStage(rollout *controller.Rollout) []int {
 	budget := rollout.GetNextBudget()
 	candidates := listCandidates(rollout, budget)
-	heap.Init(&candidates)
+	for index := len(candidates)/2 - 1; index >= 0; index-- {
+		candidates.siftDown(index)
+	}
+	groups, zoneCount := make([]groupProgress, len(rollout.Groups)), 0
+	for index, group := range rollout.Groups {
+		groups[index] = groupProgress{int32(group.Hosts - group.CountEligible(rollout.Reversing)), int32(group.Hosts), int32(group.Zone)}
+		zoneCount = max(zoneCount, group.Zone+1)
+	}
 
-	counts := make([]int, len(rollout.Groups))
-	countByZone := map[int]int{}
-	compareGroups := func(i, j int) int {
-		a, b := rollout.Groups[i], rollout.Groups[j]
-		rankA := a.Hosts - a.CountEligible(rollout.Reversing) + counts[i]
-		rankB := b.Hosts - b.CountEligible(rollout.Reversing) + counts[j]
-		if order := compareProgress(rankA, a.Hosts, rankB, b.Hosts); order != 0 {
-			return order
-		}
-		return cmp.Compare(countByZone[a.Zone], countByZone[b.Zone])
+	counts, countByZone := make([]int, len(groups)), make([]int, zoneCount)
+	precedes := func(a, b groupProgress) bool {
+		order := compareProgress(int(a.rank), int(a.hostCount), int(b.rank), int(b.hostCount))
+		return order < 0 || order == 0 && countByZone[a.zone] < countByZone[b.zone]
 	}
 	for ; budget > 0 && len(candidates) > 0; budget-- {
-		selected, best := candidates.takeHost(), -1
-		for i := selected.firstGroup; i < selected.endGroup; i++ {
-			if counts[i] < rollout.Groups[i].CountEligible(rollout.Reversing) && (best < 0 || compareGroups(i, best) < 0) {
-				best = i
+		best := -1
+		for index, end := candidates.takeHost(); index < end; index++ {
+			if group := groups[index]; group.rank < group.hostCount && (best < 0 || precedes(group, groups[best])) {
+				best = index
 			}
 		}
 		counts[best]++
-		countByZone[rollout.Groups[best].Zone]++
+		groups[best].rank++
+		countByZone[groups[best].zone]++
 	}
 	return counts
 }
@@ -101,7 +109,7 @@ func listCandidates(rollout *controller.Rollout, budget int) candidateHeap {
 	return candidates
 }
 
-// compareProgress compares (rankA + 1/2) / sizeA with (rankB + 1/2) / sizeB.
-func compareProgress(rankA, sizeA, rankB, sizeB int) int {
-	return cmp.Compare(int64(2*rankA+1)*int64(sizeB), int64(2*rankB+1)*int64(sizeA))
+// compareProgress has the sign of (rankA + 1/2) / sizeA minus (rankB + 1/2) / sizeB.
+func compareProgress(rankA, sizeA, rankB, sizeB int) int64 {
+	return int64(2*rankA+1)*int64(sizeB) - int64(2*rankB+1)*int64(sizeA)
 }
