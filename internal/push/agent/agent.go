@@ -133,9 +133,9 @@ func (a *Agent) Run(ctx context.Context) error {
 	defer a.isDraining.Store(true)
 	tlsConfig := a.config.Identity.ClientTLS(pki.RoleRelay)
 	tlsConfig.Time = a.readWallClock
-	relays := newDialer(tlsConfig)
+	dialers := newDialerPair(tlsConfig)
 	for _, group := range a.groups {
-		background.Go(func() { group.maintainLinks(linkContext, relays) })
+		background.Go(func() { group.maintainLinks(linkContext, dialers) })
 	}
 	background.Go(func() { a.monitorHealth(linkContext) })
 	a.config.Logger.Info("agent started", "hosts", len(a.hosts), "relays", a.config.Relays)

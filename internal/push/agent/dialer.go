@@ -14,21 +14,29 @@ const (
 	// A link that has not opened after redialDelay is dialed once more, beside the first attempt: TCP doubles its
 	// timeout for each lost packet of a handshake, from one second.
 	redialDelay = 2 * time.Second
-	// handshakeSlotCount bounds the concurrent dials of a process with many hosts. They then finish one after
-	// another, and second attempts queue behind all first ones instead of competing for the CPU.
-	handshakeSlotCount = 256
+	// These bound the concurrent dials of a process with many hosts, which would otherwise share the CPU until all
+	// of them are slow. An urgent dial is that of a host without a link. There must be enough of those to keep
+	// a few cores busy while each waits for two round trips. See journal/halt-packets.md.
+	urgentSlotCount, backgroundSlotCount = 1024, 256
 	// handshakeSlotTimeout frees the slot of a dial that waits for a retransmission or a paused relay.
 	handshakeSlotTimeout = 400 * time.Millisecond
 )
 
-// dialer opens the links of one process to the relays.
+// dialer opens links to the relays, with a bound on its concurrent dials.
 type dialer struct {
 	tlsConfig *tls.Config
 	slots     chan struct{}
 }
 
-func newDialer(tlsConfig *tls.Config) *dialer {
-	return &dialer{tlsConfig: tlsConfig, slots: make(chan struct{}, handshakeSlotCount)}
+// dialerPair holds the dialers of one process. A host that has a link uses background, so that it
+// never delays one that a halt cannot reach yet.
+type dialerPair struct{ urgent, background *dialer }
+
+func newDialerPair(tlsConfig *tls.Config) dialerPair {
+	return dialerPair{
+		urgent:     &dialer{tlsConfig, make(chan struct{}, urgentSlotCount)},
+		background: &dialer{tlsConfig, make(chan struct{}, backgroundSlotCount)},
+	}
 }
 
 // acquireSlot serves its callers in order. It also returns when ctx ends.

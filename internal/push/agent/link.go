@@ -111,26 +111,37 @@ func (g *hostGroup) sendHeartbeats(ctx context.Context) {
 }
 
 // maintainLinks keeps the group's links open until ctx ends.
-func (g *hostGroup) maintainLinks(ctx context.Context, relays *dialer) {
+func (g *hostGroup) maintainLinks(ctx context.Context, dialers dialerPair) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { g.sendHeartbeats(ctx) })
 	for index, addresses := range splitRelays(g.agent.config.Relays) {
-		if index > 0 {
-			g.delaySecondLink()
-		}
 		// The delay of the second link counts from the first dial, not from the wait for its slot.
-		releaseSlot := relays.acquireSlot(ctx)
-		running.Go(func() { g.maintainLink(ctx, index, addresses, relays, releaseSlot) })
+		var releaseSlot func()
+		if index == 0 {
+			releaseSlot = dialers.urgent.acquireSlot(ctx)
+		} else {
+			releaseSlot = g.acquireSecondSlot(ctx, dialers)
+		}
+		running.Go(func() { g.maintainLink(ctx, index, addresses, dialers, releaseSlot) })
 	}
+}
+
+func (g *hostGroup) selectDialer(dialers dialerPair) *dialer {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.links == [linkCount]relayLink{} {
+		return dialers.urgent
+	}
+	return dialers.background
 }
 
 // maintainLink keeps a connection to one of addresses until ctx ends. The first attempts follow each other at
 // once: only agents that lose a relay together need to be spread out.
-func (g *hostGroup) maintainLink(ctx context.Context, linkIndex int, addresses []string, relays *dialer, releaseSlot func()) {
+func (g *hostGroup) maintainLink(ctx context.Context, linkIndex int, addresses []string, dialers dialerPair, releaseSlot func()) {
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		address := addresses[attempt%len(addresses)]
-		conn, err := relays.dialFirst(ctx, address, addresses[(attempt+1)%len(addresses)])
+		conn, err := g.selectDialer(dialers).dialFirst(ctx, address, addresses[(attempt+1)%len(addresses)])
 		releaseSlot()
 		if err == nil {
 			err = g.runLink(ctx, linkIndex, conn)
@@ -145,23 +156,29 @@ func (g *hostGroup) maintainLink(ctx context.Context, linkIndex int, addresses [
 			case <-time.After(rand.N(maxReconnectDelay)):
 			}
 		}
-		releaseSlot = relays.acquireSlot(ctx)
+		releaseSlot = g.selectDialer(dialers).acquireSlot(ctx)
 	}
 }
 
-// delaySecondLink returns at once when the first link fails, as it does at shutdown.
-func (g *hostGroup) delaySecondLink() {
-	answered, delay := g.linkAnswered, hedgeDelay
-	for {
-		select {
-		case <-answered:
-			answered, delay = nil, secondLinkDelay+rand.N(maxReconnectDelay)
-		case <-g.linkEnded:
-			return
-		case <-time.After(delay):
-			return
+// acquireSecondSlot returns when the second link is due. That is at once if the first link fails, as it does at shutdown.
+func (g *hostGroup) acquireSecondSlot(ctx context.Context, dialers dialerPair) (releaseSlot func()) {
+	select {
+	case <-g.linkAnswered:
+	case <-g.linkEnded:
+		return dialers.urgent.acquireSlot(ctx)
+	case <-time.After(hedgeDelay):
+		releaseSlot = dialers.urgent.acquireSlot(ctx)
+		// The first link may have answered during the wait for the slot.
+		if len(g.linkAnswered) == 0 {
+			return releaseSlot
 		}
+		releaseSlot()
 	}
+	select {
+	case <-g.linkEnded:
+	case <-time.After(secondLinkDelay + rand.N(maxReconnectDelay)):
+	}
+	return g.selectDialer(dialers).acquireSlot(ctx)
 }
 
 func (g *hostGroup) runLink(ctx context.Context, linkIndex int, conn *link.Conn) error {

@@ -62,7 +62,7 @@ func TestStalledHandshakeIsOvertakenByASecondDial(t *testing.T) {
 	dialed := make(chan error)
 	tlsConfig := transporttest.LoadIdentity(t, credentials[pki.RoleAgent]).ClientTLS(pki.RoleRelay)
 	go func() {
-		_, err := newDialer(tlsConfig).dialFirst(t.Context(), stalled.Addr().String(), answering.Addr().String())
+		_, err := newDialerPair(tlsConfig).urgent.dialFirst(t.Context(), stalled.Addr().String(), answering.Addr().String())
 		dialed <- err
 	}()
 	defer acceptAgent(t, answering, transporttest.LoadIdentity(t, credentials[pki.RoleRelay])).Close()
@@ -75,10 +75,27 @@ func TestSecondLinkOpensSoonerIfTheFirstDoesNotAnswer(t *testing.T) {
 		for minDelay, signal := range map[time.Duration]chan struct{}{0: group.linkEnded, hedgeDelay: nil, secondLinkDelay: group.linkAnswered} {
 			wakeup.Send(signal)
 			start := time.Now()
-			group.delaySecondLink()
+			group.acquireSecondSlot(t.Context(), newDialerPair(nil))()
 			if delay := time.Since(start); delay < minDelay || delay >= minDelay+maxReconnectDelay {
 				t.Errorf("delay is %v; expected %v plus the jitter", delay, minDelay)
 			}
 		}
+	})
+}
+
+func TestHostThatConnectsWhileItWaitsForASlotLeavesItToOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group, dialers := newHostGroup(&Agent{}, nil), newDialerPair(nil)
+		for range urgentSlotCount {
+			dialers.urgent.slots <- struct{}{}
+		}
+		time.AfterFunc(2*hedgeDelay, func() {
+			group.openStreams(0, &countingLink{})
+			wakeup.Send(group.linkAnswered)
+			<-dialers.urgent.slots
+		})
+		defer group.acquireSecondSlot(t.Context(), dialers)()
+		slotCounts := []int{len(dialers.urgent.slots), len(dialers.background.slots)}
+		testsupport.AssertEqual(t, "urgent and background slots in use", slotCounts, []int{urgentSlotCount - 1, 1})
 	})
 }
