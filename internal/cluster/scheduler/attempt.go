@@ -125,9 +125,17 @@ func (s *Scheduler) updatePriority(a *attempt) {
 
 // endAttempt forgets a and withdraws its requests. The caller updates or stops its task.
 func (s *Scheduler) endAttempt(a *attempt) {
+	a.releaseWorker()
+	s.withdrawRequests(a)
+}
+
+func (a *attempt) releaseWorker() {
 	a.addToCounts(-1)
 	a.task.attempts = removeElement(a.task.attempts, a)
 	a.worker.attempts = removeElement(a.worker.attempts, a)
+}
+
+func (s *Scheduler) withdrawRequests(a *attempt) {
 	for _, requested := range a.requestedRuns {
 		requested.removeRequester(a)
 		s.updateTask(requested)

@@ -15,11 +15,8 @@ const (
 	maxComparedWorkers = 32
 	// The tasks of a rehearsal with a failing verdict go last for maxBlockedDelay, so that overload cannot starve them.
 	maxBlockedDelay = 30 * time.Second
-	// From minBusyShareForWaiting, a full run waits up to maxHolderWait for a core on a holder of its control, if the
-	// holders have minWaitedCoreCount cores. That saves the transfer of a result of several megabytes.
-	minBusyShareForWaiting = 0.75
-	maxHolderWait          = 500 * time.Millisecond
-	minWaitedCoreCount     = 4
+	// maxLookahead bounds the search for a task that a worker can execute without a transfer.
+	maxLookahead = 128
 )
 
 // placement is the state of one step's assignment of the tasks of one priority.
@@ -92,7 +89,7 @@ func (c *cursor) findTask(queueIndex int, isSelected func(*job) bool) *task {
 	return nil
 }
 
-// placeTask reports whether t has left its queue.
+// placeTask reports whether t, or another task instead, has left its queue.
 func (p *placement) placeTask(t *task, needsIdleCore bool) bool {
 	if t.readyAt.After(p.now) {
 		return false
@@ -114,9 +111,8 @@ func (p *placement) placeTask(t *task, needsIdleCore bool) bool {
 			return false
 		}
 	}
-	// A full run executes beside its control, on another core.
-	if t.control != nil && !t.isControl() && !t.isDifferential() && t.control.awaitsItsTask(p.priority) {
-		p.placeTask(t.control.task, false)
+	if t.control != nil && !t.isControl() && !t.isDifferential() {
+		return p.placeFullRun(t, needsIdleCore)
 	}
 	return p.assignTask(t, p.selectWorker(t, needsIdleCore))
 }
@@ -236,37 +232,56 @@ func (p *placement) selectWorker(t *task, needsIdleCore bool) (best *worker) {
 	if !hasAnyRoom {
 		p.available[recordingID] = nil
 	}
-	if best != nil && t.control != nil && !t.isControl() && !t.isDifferential() {
-		return p.preferHolder(t, best)
+	return best
+}
+
+// placeFullRun assigns t, or another task of its queue, and avoids the transfer of a control's result if it can.
+func (p *placement) placeFullRun(t *task, needsIdleCore bool) bool {
+	// A full run executes beside its control, on another core.
+	if t.control.awaitsItsTask(p.priority) {
+		p.placeTask(t.control.task, false)
+	}
+	free := p.selectWorker(t, needsIdleCore)
+	if free == nil {
+		return false
+	}
+	if holder := p.selectFreeHolder(t); holder != nil {
+		return p.assignTask(t, holder)
+	}
+	return p.assignTask(cmp.Or(p.findLocalTask(t, free), t), free)
+}
+
+// selectFreeHolder returns the least loaded holder of t's control that has room for a full run, or nil.
+func (p *placement) selectFreeHolder(t *task) (best *worker) {
+	for _, w := range t.control.holders {
+		// A full run would halve the speed of the differential runs on a single core.
+		hasRoom := w.hasRoom(p.priority, longUsage) && (w.countCores() > 1 || w.computeLoad(p.priority) == 0)
+		if hasRoom && w.takesTasks() && p.mayExecute(t, w) && (best == nil || w.computeLoad(p.priority) < best.computeLoad(p.priority)) {
+			best = w
+		}
 	}
 	return best
 }
 
-// preferHolder returns the least loaded holder of t's control that has room for a full run. Without one it returns
-// other, or nil if t should wait.
-func (p *placement) preferHolder(t *task, other *worker) (best *worker) {
-	coreCount := 0
-	for _, w := range t.control.holders {
-		if !w.takesTasks() || !p.mayExecute(t, w) {
-			continue
-		}
-		coreCount += w.countCores()
-		// A full run would halve the speed of the differential runs on a single core.
-		hasRoom := w.hasRoom(p.priority, longUsage) && (w.countCores() > 1 || w.computeLoad(p.priority) == 0)
-		if hasRoom && (best == nil || w.computeLoad(p.priority) < best.computeLoad(p.priority)) {
-			best = w
-		}
-	}
-	if best != nil || coreCount < minWaitedCoreCount || p.getBusyShare() < minBusyShareForWaiting {
-		return cmp.Or(best, other)
-	}
-	if t.holderDeadline.IsZero() {
-		t.holderDeadline = p.now.Add(maxHolderWait)
-	}
-	if p.now.Before(t.holderDeadline) {
+// findLocalTask returns an equally probable task in the queue of t for which w would fetch no result, or nil.
+func (p *placement) findLocalTask(t *task, w *worker) *task {
+	// These decide the first failing verdict.
+	if t.scenario.IsFaultFree {
 		return nil
 	}
-	return other
+	for _, other := range (*t.queue)[:min(len(*t.queue), maxLookahead)] {
+		if other.control == nil || other.isDifferential() || other.probability != t.probability || other.readyAt.After(p.now) {
+			continue
+		}
+		isLocal := w.controls[other.control]
+		if other.isControl() {
+			isLocal = other.control.findHolder() == nil
+		}
+		if isLocal && p.mayExecute(other, w) {
+			return other
+		}
+	}
+	return nil
 }
 
 // compareWorkers prefers a worker that has t's snapshot, then the lower load, and then fewer control logs per

@@ -50,15 +50,21 @@ func (s *Scheduler) listFirstControls(input *Input, scenarios []Scenario) (tasks
 	return tasks
 }
 
-// listReplicateControls returns the later controls of a scenario without faults.
+// listReplicateControls returns the later controls of a scenario without faults, with as many copies as listCopies
+// gives the control of one scenario.
 func (s *Scheduler) listReplicateControls(input *Input, scenarios []Scenario) (tasks []*task) {
 	index := slices.IndexFunc(scenarios, func(source Scenario) bool { return source.IsFaultFree })
-	for replicate := 1; index >= 0 && replicate < prewarmedReplicateCount; replicate++ {
-		t := s.newControlTask(input, scenarios[index], 0)
-		t.identity.Id, t.backgroundProbability = computeTaskID(t.identity.Id, replicate), optionalControlProbability
-		t.reuse.ControlKey = workerlink.ComputeFaultFreeKey(input.getRecordingID(), replicate)
-		t.run, _ = json.Marshal(scenario.DeriveReplicate(model.RunSpec{}, replicate, false, 0)) // A RunSpec always encodes.
-		tasks = append(tasks, t)
+	if index < 0 {
+		return nil
+	}
+	for copyIndex := range max(1, len(s.sessions)/2/len(scenarios)) {
+		for replicate := 1; replicate < prewarmedReplicateCount; replicate++ {
+			t := s.newControlTask(input, scenarios[index], copyIndex)
+			t.identity.Id, t.backgroundProbability = computeTaskID(t.identity.Id, replicate), optionalControlProbability
+			t.reuse.ControlKey = workerlink.ComputeFaultFreeKey(input.getRecordingID(), replicate)
+			t.run, _ = json.Marshal(scenario.DeriveReplicate(model.RunSpec{}, replicate, false, 0)) // A RunSpec always encodes.
+			tasks = append(tasks, t)
+		}
 	}
 	return tasks
 }

@@ -39,12 +39,14 @@ func TestEachBatchOfPairsTakesTheTimeOfOneRun(t *testing.T) {
 }
 
 func TestSecondAttemptOfAVerdictRepeatsNoRequestedPair(t *testing.T) {
-	s := newReplicateSimulation(t)
-	s.advance(2700 * time.Millisecond)
-	s.sessions[s.scheduler.jobs["change"].pending[0].attempts[0].worker.session].isFrozen = true
-	s.drainQueue()
-	testsupport.AssertEqual(t, "verdict attempts", s.countAssignments(twinv1.TaskKind_TASK_KIND_EVALUATE), 2)
-	testsupport.AssertEqual(t, "pair attempts", s.countAssignments(twinv1.TaskKind_TASK_KIND_PAIR), 8)
+	for _, injectFault := range []func(*simulatedWorker){func(w *simulatedWorker) { w.isFrozen = true }, (*simulatedWorker).restart} {
+		s := newReplicateSimulation(t)
+		s.advance(2700 * time.Millisecond)
+		injectFault(s.sessions[s.scheduler.jobs["change"].pending[0].attempts[0].worker.session])
+		s.drainQueue()
+		testsupport.AssertEqual(t, "verdict attempts", s.countAssignments(twinv1.TaskKind_TASK_KIND_EVALUATE), 2)
+		testsupport.AssertEqual(t, "pair attempts", s.countAssignments(twinv1.TaskKind_TASK_KIND_PAIR), 8)
+	}
 }
 
 func TestNewLeaderAdoptsRequestedRuns(t *testing.T) {

@@ -129,8 +129,9 @@ func (s *Scheduler) retryTask(now time.Time, t *task, w *worker, failure *twinv1
 // loseAttempt queues the task of an attempt that has ended without a result.
 func (s *Scheduler) loseAttempt(a *attempt) {
 	s.counters.LostAttempts++
-	s.endAttempt(a)
+	a.releaseWorker()
 	t := a.task
+	t.lostAttempts = append(t.lostAttempts, a)
 	if t.startCount-t.failureCount < maxLostAttemptCount {
 		s.updateTask(t)
 		return

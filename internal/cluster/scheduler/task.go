@@ -49,10 +49,10 @@ type task struct {
 	// probability is the share of busy cores below which the task starts from a speculative queue.
 	probability float64
 	// readyAt is when the task was added, or when its retry backoff ends.
-	readyAt time.Time
-	// holderDeadline ends the wait of a full run for a holder of its control. It is zero until that begins.
-	holderDeadline time.Time
-	attempts       []*attempt
+	readyAt  time.Time
+	attempts []*attempt
+	// lostAttempts have ended with their workers. Their requested runs continue for the next attempt.
+	lostAttempts []*attempt
 	// result is set once the task needs no further attempt. A verdict's task remains until the ledger has it.
 	result *twinv1.TaskResult
 
@@ -129,6 +129,8 @@ func (s *Scheduler) updateTask(t *task) {
 	}
 	for _, a := range t.attempts {
 		s.updatePriority(a)
+	}
+	for _, a := range slices.Concat(t.attempts, t.lostAttempts) {
 		for _, requested := range a.requestedRuns {
 			s.updateTask(requested)
 		}
@@ -221,6 +223,9 @@ func (s *Scheduler) stopTask(t *task, result *twinv1.TaskResult) {
 	for len(t.attempts) > 0 {
 		s.sendCancellation(t.attempts[0].worker, t.identity.Id)
 		s.endAttempt(t.attempts[0])
+	}
+	for _, a := range t.lostAttempts {
+		s.withdrawRequests(a)
 	}
 }
 
