@@ -147,8 +147,8 @@ func (s *shard) serveTraffic(blocks []*block) {
 		if b.hasNewLoads {
 			b.updateLoads()
 		}
-		for lane := range b.ListBurstyLanes().All() {
-			b.services[lane].addBursts()
+		for lane := range b.BurstingLanes.All() {
+			b.services[lane].drawBursts()
 		}
 		var crossings []traffic.HostID
 		b.changes, crossings = b.Serve(&s.clock, b.sample)

@@ -34,6 +34,8 @@ type callState struct {
 	routeLoads, firstAttempts, deviations []int64
 	// effects holds each cell's outcome at the health that its peer last published.
 	effects []callEffect
+	// waits is parallel to effects.
+	waits []traffic.Wait
 	// affectedEdges has a bit for each element of wiring.effectEdges, which is set unless the effect of its cell is zero.
 	affectedEdges []uint64
 	// tables is parallel to wiring.peers. It is a cache, and not part of the saved state.
@@ -48,31 +50,16 @@ type receivedLanes struct{ load, health vec.LaneSet }
 // callEffect is the outcome of a call, in units of 1/probabilityUnit and 1/waitUnit.
 type callEffect struct {
 	attemptFailure, callFailure uint16
-	// wait is the mean over all calls, and delayedWait that over the delayed ones.
-	wait, delayedWait uint32
-}
-
-// packedWait holds the mean wait of a route's requests in its high word, and that of the delayed ones in its low word.
-// The maximum of two is thus that of the call with the longer mean.
-type packedWait uint64
-
-func (e callEffect) packWait(weight uint64) packedWait {
-	return packedWait(uint64(e.wait)*weight/weightUnit<<32 | uint64(e.delayedWait))
-}
-
-func (w packedWait) unpack() (mean, delayed uint64) {
-	if w>>32 == 0 {
-		return 0, 0
-	}
-	return uint64(w >> 32), uint64(uint32(w))
+	// wait is the mean over the calls, and firstWait that over their first attempts.
+	wait, firstWait uint32
 }
 
 func newCallState(w *wiring) callState {
 	c := callState{
 		routeLoads: make([]int64, len(w.loadEdges)), firstAttempts: slices.Clone(w.initialAttempts),
 		deviations: make([]int64, len(w.owned)), effects: make([]callEffect, len(w.initialAttempts)),
-		affectedEdges: make([]uint64, len(w.effectEdges)/64+1),
-		tables:        make([]traffic.CallTable, len(w.peers)), receivedLanes: make([]receivedLanes, len(w.blocks)),
+		waits: make([]traffic.Wait, len(w.initialAttempts)), affectedEdges: make([]uint64, len(w.effectEdges)/64+1),
+		tables: make([]traffic.CallTable, len(w.peers)), receivedLanes: make([]receivedLanes, len(w.blocks)),
 	}
 	rowCount := 0
 	for index := range w.peers {
@@ -92,17 +79,18 @@ func newCallState(w *wiring) callState {
 
 // convertOutcomes overwrites the effects from firstCell on, and reports whether one changed.
 func (c *callState) convertOutcomes(w *wiring, table *traffic.CallTable, firstCell int32) (hasChanged bool) {
-	delayedShare := uint64(traffic.UndelayedUnit - int(table.GetUndelayed()))
 	for group := range uint(table.Count()) {
 		row, lane := &table.Outcomes[group/vec.LaneCount], group%vec.LaneCount
-		wait := uint64(row.Wait[lane].Min(maxWaitSeconds).Round(waitUnit))
+		cell, wait := firstCell+int32(group), row.GetWait(int(lane))
 		effect := callEffect{
 			attemptFailure: uint16(row.AttemptFailure[lane].Round(probabilityUnit)),
 			callFailure:    uint16(row.CallFailure[lane].Round(probabilityUnit)),
-			wait:           uint32(wait * delayedShare / traffic.UndelayedUnit),
-			delayedWait:    uint32(wait),
+			wait:           uint32(wait.Congestion.Add(wait.Delay).Min(maxWaitSeconds).Round(waitUnit)),
+			firstWait:      uint32(row.FirstWait[lane].Min(maxWaitSeconds).Round(waitUnit)),
 		}
-		hasChanged = c.setEffect(w, firstCell+int32(group), effect) || hasChanged
+		hasNewEffect := c.setEffect(w, cell, effect)
+		hasChanged = hasChanged || hasNewEffect || wait != c.waits[cell]
+		c.waits[cell] = wait
 	}
 	return hasChanged
 }
@@ -153,6 +141,8 @@ func appendEffectEdges(edges []effectEdge, edge call, callFactor vec.Float, cell
 		return edges
 	case edge.kind == snapshot.CallBoot:
 		kind = edgeBoot
+	case edge.kind == snapshot.CallSoft && edge.isInCycle:
+		kind = edgeSoftInCycle
 	case edge.kind == snapshot.CallSoft:
 		kind = edgeSoft
 	case edge.isInCycle:
@@ -161,11 +151,11 @@ func appendEffectEdges(edges []effectEdge, edge call, callFactor vec.Float, cell
 	return append(edges, effectEdge{cell, uint32((fraction*weightUnit + spec.One/2) / spec.One), kind})
 }
 
-// combineEffects returns the shares of a route's requests that have a failed attempt and a failed call, and their wait.
-// Calls are parallel, so a request waits for the slowest one. In a cycle, a product of success rates would count one
-// failure once per round, so those calls count as the worst one.
-func (s *shard) combineEffects(route int32) (attemptFailure, failure uint64, wait packedWait) {
-	success := uint64(certain)
+// combineEffects returns the shares of a route's requests that have a failed attempt and a failed call. Calls are parallel,
+// so it also returns the one with the longest mean wait, if any. In a cycle, a product of success rates would count
+// one failure once per round, so those calls count as the worst one.
+func (s *shard) combineEffects(route int32) (attemptFailure, failure uint64, slowest *effectEdge) {
+	success, longestWait := uint64(certain), uint64(0)
 	for edge := range s.listAffectedEdges(route) {
 		effect, weight := s.effects[edge.cell], uint64(edge.weight)
 		switch edge.kind {
@@ -178,14 +168,27 @@ func (s *shard) combineEffects(route int32) (attemptFailure, failure uint64, wai
 		case edgeCorrelated:
 			attemptFailure = max(attemptFailure, uint64(effect.attemptFailure)*weight)
 			failure = max(failure, uint64(effect.callFailure)*weight)
-			// Only the mean is damped. The longest wait would grow with each round, although ever fewer requests have it.
-			effect.delayedWait = uint32(uint64(effect.wait) * weight / weightUnit)
+			effect.wait = effect.firstWait
+		case edgeSoftInCycle:
+			effect.wait = effect.firstWait
 		case edgeBoot:
 			continue
 		}
-		wait = max(wait, effect.packWait(weight))
+		if wait := uint64(effect.wait) * weight; wait > longestWait {
+			longestWait, slowest = wait, edge
+		}
 	}
-	return attemptFailure / weightUnit, max(failure, certain-success) / weightUnit, wait
+	return attemptFailure / weightUnit, max(failure, certain-success) / weightUnit, slowest
+}
+
+// addWait adds to total the wait for a call by a route that has routeShare of the service's requests.
+func (s *shard) addWait(total *traffic.Wait, edge *effectEdge, routeShare uint64) {
+	wait := s.waits[edge.cell]
+	if edge.kind == edgeCorrelated || edge.kind == edgeSoftInCycle {
+		// Retries would outweigh cycleDamping, and the delay of the slow requests would grow with each round.
+		wait.SetConstantDelay(vec.Float(s.effects[edge.cell].firstWait).Mul(1.0 / waitUnit).Sub(wait.Congestion).Max(0))
+	}
+	total.AddShare(&wait, vec.Float(int64(routeShare)*int64(edge.weight)).Mul(1.0/(routeShareUnit*weightUnit)))
 }
 
 // multiplyByPower returns value times base to the power of exponent. value and base are in units of 1/certain.
@@ -201,7 +204,8 @@ func multiplyByPower(value, base, exponent uint64) uint64 {
 // inheritEffects derives errors, waits and the pace of the warm-up from the callees, for the lanes in calleeLanes.
 func (b *block) inheritEffects() {
 	for lane := range b.calleeLanes.All() {
-		var attemptFailure, failure, wait, delayedWait uint64
+		var attemptFailure, failure uint64
+		var wait traffic.Wait
 		firstRoute := b.shard.routeStarts[b.firstPosition+lane]
 		routeCount := b.shard.routeStarts[b.firstPosition+lane+1] - firstRoute
 		for index := range routeCount {
@@ -209,18 +213,13 @@ func (b *block) inheritEffects() {
 			if routeCount > 1 {
 				share = uint64(b.services[lane].routeShares[index])
 			}
-			routeAttemptFailure, routeFailure, routeWait := b.shard.combineEffects(firstRoute + index)
+			routeAttemptFailure, routeFailure, slowest := b.shard.combineEffects(firstRoute + index)
 			attemptFailure, failure = attemptFailure+share*routeAttemptFailure, failure+share*routeFailure
-			mean, delayed := routeWait.unpack()
-			wait, delayedWait = wait+share*mean, delayedWait+share*delayed
+			if slowest != nil {
+				b.shard.addWait(&wait, slowest, share)
+			}
 		}
-		errorRate := vec.Float(int64(failure)).Mul(1.0 / (routeShareUnit * probabilityUnit))
-		waitSeconds := vec.Float(int64(wait)).Mul(1.0 / (routeShareUnit * waitUnit))
-		excess := vec.Float(int64(delayedWait - wait)).Mul(1.0 / (routeShareUnit * waitUnit))
-		if errorRate != b.InheritedErrors[lane] || waitSeconds != b.InheritedWait[lane] || excess != b.WaitExcess[lane] {
-			b.InheritedErrors[lane], b.InheritedWait[lane], b.WaitExcess[lane] = errorRate, waitSeconds, excess
-			b.MarkChanged(1 << lane)
-		}
+		b.SetCalleeEffects(lane, vec.Float(int64(failure)).Mul(1.0/(routeShareUnit*probabilityUnit)), &wait)
 		// A cache does not fill from a callee that does not answer.
 		b.WarmupProgress[lane] = vec.Float(1).Sub(vec.Float(int64(attemptFailure)).Mul(1.0 / (routeShareUnit * probabilityUnit)))
 	}
@@ -243,13 +242,19 @@ func encodeFloat(value vec.Float) int32 { return int32(math.Float32bits(float32(
 
 func decodeFloat(bits int32) vec.Float { return vec.Float(math.Float32frombits(uint32(bits))) }
 
+// A health message holds the error rate and the delay gap in the halves of one word. Each has only five significant bits.
+
 func decodeHealth(m *message) traffic.Health {
-	return traffic.Health{ErrorRate: decodeFloat(m.first), Latency: decodeFloat(m.second), Undelayed: vec.Float(m.index)}
+	return traffic.Health{
+		ErrorRate: decodeFloat(m.first &^ math.MaxUint16), DelayGap: decodeFloat(m.first << 16),
+		Latency: decodeFloat(m.second), Shape: traffic.LatencyShape(m.index),
+	}
 }
 
 func (s *service) publishHealth() {
 	health := s.block.GetHealth(int(s.lane))
-	s.send(s.wired.callerShards, messageHealth, uint16(health.Undelayed), encodeFloat(health.ErrorRate), encodeFloat(health.Latency))
+	halves := encodeFloat(health.ErrorRate) | encodeFloat(health.DelayGap)>>16
+	s.send(s.wired.callerShards, messageHealth, uint16(health.Shape), halves, encodeFloat(health.Latency))
 }
 
 func (s *shard) receiveHealth(peerIndex int32, health traffic.Health) {

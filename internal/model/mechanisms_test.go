@@ -122,8 +122,8 @@ func TestDeviationsDecayInCallCycles(t *testing.T) {
 	run := newTestFleet(t, description).injectFaults(
 		newOutage(onDB, 1), model.Fault{Kind: spec.FaultSlowdown, Latency: spec.Second, At: 10 * minute, Duration: 20 * minute})
 	expectBetween(t, "errors during the fault", run.getErrorRate("web", 20*minute), 0.7, 1)
-	// A damping of 0.9 and truncation take 37 ticks; a damping of 0.91 takes 44.
-	expectBetween(t, "time of the last message", run.messages[len(run.messages)-1].Time, sim.Time(30*minute), sim.Time(36*minute+20*spec.Second))
+	// A damping of 0.9 and rounding take 42 ticks.
+	expectBetween(t, "time of the last message", run.messages[len(run.messages)-1].Time, sim.Time(30*minute), sim.Time(37*minute+10*spec.Second))
 }
 
 func TestColdHostsCostCPUAndCalls(t *testing.T) {

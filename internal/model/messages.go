@@ -15,7 +15,7 @@ type messageKind uint16
 const (
 	// To the shards of a service's callees or callers.
 	messageLoad         messageKind = iota // route; the low and the high word of its load
-	messageHealth                          // traffic.Health.Undelayed; the bits of the error rate and of the latency
+	messageHealth                          // a traffic.Health; see decodeHealth
 	messageBoots                           // none; the count of processes that started
 	messageBackendReset                    // none: a host dropped its connections
 

@@ -34,13 +34,13 @@ type runParameters struct {
 
 // commonParameters is what every service reads of a run beside its own parameters.
 type commonParameters struct {
-	seed                  sim.Seed
-	replicate             int
-	hasLoadJitter         bool
-	isFrozen              [controller.RoleCount]bool
-	tickCount, burstTicks tick
-	zoneCount             int
-	stagesPlatformChange  bool
+	seed                 sim.Seed
+	replicate            int
+	hasLoadJitter        bool
+	isFrozen             [controller.RoleCount]bool
+	tickCount            tick
+	zoneCount            int
+	stagesPlatformChange bool
 	// upgradeDigest identifies a change that replaces controllers.
 	upgradeDigest string
 }
@@ -52,7 +52,6 @@ func newPlan(prepared *Prepared, runSpec RunSpec, similar *runParameters) (*plan
 	p.common = commonParameters{
 		seed:      sim.NewSeed(prepared.recordingSeed, uint64(runSpec.Replicate)),
 		replicate: runSpec.Replicate, hasLoadJitter: runSpec.LoadJitter, tickCount: prepared.tickCount, zoneCount: len(prepared.zones),
-		burstTicks: computeBurstTicks(prepared.Snapshot.Interval),
 	}
 	for _, name := range runSpec.Frozen {
 		role, err := controller.ParseRole(string(name))

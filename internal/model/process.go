@@ -116,16 +116,21 @@ func (c *hostConfig) getStartupDeadline() spec.Duration {
 	return c.Repair.StartupGrace + spec.Duration(max(c.Repair.FailureThreshold-1, 0))*c.Repair.ProbePeriod
 }
 
-// restartProcess drains the host, kills its process and starts another after delay.
+// restartProcess drains the host, kills its process and starts another after delay. It follows the traffic of this
+// tick, which the old process has served, so the downtime counts from the next one.
 func (s *service) restartProcess(slot int, delay tick) {
-	if delay == 0 {
-		s.startProcess(slot)
+	h, now := &s.hosts[slot], s.shard.now
+	if delay > 0 {
+		s.endProcess(slot, phaseStopped, now+1+delay)
+		h.flags = h.flags&^flagAdmitted | flagUnproven
+		h.startedAt = h.deadline
 		return
 	}
-	h := &s.hosts[slot]
-	s.endProcess(slot, phaseStopped, s.shard.now+delay)
-	h.flags = h.flags&^flagAdmitted | flagUnproven
-	h.startedAt = h.deadline
+	s.startProcess(slot)
+	// A boot that ends just in time must still precede repair's decision.
+	if h.deadline != now+ceilTicks(s.getConfig(slot).getStartupDeadline()) {
+		h.deadline++
+	}
 }
 
 func (s *service) finishBootCalls(slot int) {

@@ -48,8 +48,10 @@ type pendingActivity struct {
 
 type tickRecord struct {
 	recordHeader
-	hostCount, readyCount           int32
-	demand, errorRate, latency, cpu vec.Float
+	hostCount, readyCount int32
+	demand, latency, cpu  vec.Float
+	// These are shares of demand, in units of 1/probabilityUnit.
+	errorRate, lateRate uint16
 }
 
 type spanRecord struct {
@@ -155,9 +157,10 @@ func (s *service) flushActivities() {
 func (s *service) recordTick() {
 	b, lane := s.block, s.lane
 	demand := b.sample.Demand[lane].Div(vec.Float(s.hostCapacity))
+	lateRate := b.LateShare[lane].Mul(vec.Float(1).Sub(b.ErrorRate[lane]).Max(0))
 	writeRecord(s.shard, &tickRecord{
 		recordHeader{service: s.id, at: s.shard.now, kind: recordTick}, s.countMachines(), s.counts[classReady],
-		demand, b.FailedShare[lane], b.Latency[lane], b.CPU[lane],
+		demand, b.Latency[lane], b.CPU[lane], uint16(b.ErrorRate[lane].Round(probabilityUnit)), uint16(lateRate.Round(probabilityUnit)),
 	})
 }
 

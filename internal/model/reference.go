@@ -69,6 +69,7 @@ func (r *reference) resolveCostPeriods(fleet *snapshot.Fleet) error {
 		r.costPeriods = nil
 		return nil
 	}
+	r.profile.PeakCost = vec.Divide(maxCost, r.recorded.CPUCost)
 	r.profile.ServiceTime = r.profile.ServiceTime.Div(r.computeMeanCost(fleet.SampleCount)).Max(minServiceTime)
 	return nil
 }
@@ -107,6 +108,8 @@ func (r *reference) fitProfile(metrics snapshot.MetricsPoint) traffic.Profile {
 	const second = 1000 * spec.One
 	profile := traffic.Profile{
 		Concurrency: vec.Float(r.recorded.Concurrency),
+		PeakCost:    1,
+		HostCount:   vec.Float(r.initialHostCount),
 		LatencyP50:  vec.Divide(metrics.LatencyP50Millis, second),
 		LatencyP99:  vec.Divide(metrics.LatencyP99Millis, second),
 		// The fit assumes that a waiting request holds no worker. Without a rate, nothing supports that assumption.

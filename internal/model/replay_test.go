@@ -67,7 +67,7 @@ func TestRecordedFailureIsRepairedWithoutDeviation(t *testing.T) {
 	if len(restarts) != 1 || restarts[0].Time != 620_000 || restarts[0].Reason != model.ReasonCrashed {
 		t.Errorf("restarts are %+v: expected one at the third failed probe", restarts)
 	}
-	if len(recoveries) != 1 || recoveries[0].Time != 650_000 || len(run.messages) > 0 {
+	if len(recoveries) != 1 || recoveries[0].Time != 660_000 || len(run.messages) > 0 {
 		t.Errorf("recoveries are %+v and %d messages were sent: expected one after startup_time and no message", recoveries, len(run.messages))
 	}
 }

@@ -28,9 +28,10 @@ type ServiceReport struct {
 
 // TickMetrics describes one service during one tick. The requests have the unit of those in SpanMetrics.
 type TickMetrics struct {
-	Requests, FailedRequests int64
-	Hosts, ReadyHosts        int
-	Utilization              spec.Ratio
+	// LateRequests succeed after their callers have timed out. SpanMetrics counts them as failed.
+	Requests, FailedRequests, LateRequests int64
+	Hosts, ReadyHosts                      int
+	Utilization                            spec.Ratio
 	// LatencyMillis is the latency beyond the recording.
 	LatencyMillis int64
 }
@@ -237,8 +238,10 @@ func (m *SpanMetrics) decode(span spanRecord) {
 
 func decodeTick(record tickRecord) TickMetrics {
 	return TickMetrics{
-		Requests: record.demand.Round(1), FailedRequests: record.demand.Round(record.errorRate),
-		Hosts: int(record.hostCount), ReadyHosts: int(record.readyCount),
+		Requests:       record.demand.Round(1),
+		FailedRequests: record.demand.Round(vec.Float(record.errorRate).Div(probabilityUnit)),
+		LateRequests:   record.demand.Round(vec.Float(record.lateRate).Div(probabilityUnit)),
+		Hosts:          int(record.hostCount), ReadyHosts: int(record.readyCount),
 		Utilization: roundToRatio(record.cpu), LatencyMillis: record.latency.Round(1000),
 	}
 }

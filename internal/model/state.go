@@ -74,6 +74,7 @@ func (s *shard) copyState(c *stateCopier) {
 	copyElements(c, s.firstAttempts)
 	copyElements(c, s.deviations)
 	copyElements(c, s.effects)
+	copyElements(c, s.waits)
 	copyElements(c, s.affectedEdges)
 	copyElements(c, s.events)
 	for _, b := range s.blocks {

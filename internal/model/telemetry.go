@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"iter"
 	"reflect"
 	"slices"
 	"sync"
@@ -143,13 +144,7 @@ func (l *blockLayout) transposeTelemetry(fleet *snapshot.Fleet) *blockTelemetry 
 func (t *transposer) transposeService(lane int) {
 	service, memberCounts := t.services[lane], make([]int, t.fleet.SampleCount)
 	countMembers(&t.fleet.Services[service.index], memberCounts)
-	var unpacked snapshot.CPUBlock
-	for index := range t.fleet.SampleCount {
-		if !unpacked.Contains(index) {
-			t.fleet.UnpackServingCPU(int(service.index), index, &unpacked)
-		}
-		weights := unpacked.GetRow(index)
-		service.removeCostChanges(index, weights)
+	for index, weights := range service.listWeights(t.fleet) {
 		t.storeWeights(lane, index, weights)
 		var demand, capacity, servingCount int64
 		for slot, weight := range weights {
@@ -176,6 +171,32 @@ func (t *transposer) storeWeights(lane, sample int, weights []uint16) {
 	for slot, weight := range weights {
 		rows[slot][lane] = weight
 	}
+}
+
+// listWeights iterates over the samples, with the weight of each slot. A row is valid until the next one.
+func (r *reference) listWeights(fleet *snapshot.Fleet) iter.Seq2[int, []uint16] {
+	recorded := func(yield func(int, []uint16) bool) {
+		var unpacked snapshot.CPUBlock
+		for index := range fleet.SampleCount {
+			if !unpacked.Contains(index) {
+				fleet.UnpackServingCPU(int(r.index), index, &unpacked)
+			}
+			weights := unpacked.GetRow(index)
+			r.removeCostChanges(index, weights)
+			if !yield(index, weights) {
+				return
+			}
+		}
+	}
+	if !r.profile.HasBursts() {
+		return recorded
+	}
+	rows := make([][]uint16, fleet.SampleCount)
+	for index, weights := range recorded {
+		rows[index] = slices.Clone(weights)
+	}
+	r.removeRecordedBursts(rows, fleet.Interval)
+	return slices.All(rows)
 }
 
 // removeCostChanges converts one sample's CPU to what it would have been at the cost r.recorded.CPUCost.

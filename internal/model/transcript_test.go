@@ -171,6 +171,9 @@ func (r testRun) formatTimeline() string {
 		for index, tick := range report.Ticks {
 			text := fmt.Sprintf("ready %d/%d, cpu %.0f%%, errors %.0f%%, latency +%d ms", tick.ReadyHosts, tick.Hosts,
 				100*tick.Utilization.Float64(), 100*float64(tick.FailedRequests)/float64(tick.Requests), (tick.LatencyMillis+5)/10*10)
+			if tick.LateRequests > 0 {
+				text += fmt.Sprintf(", late %.0f%%", 100*float64(tick.LateRequests)/float64(tick.Requests))
+			}
 			if text != previous {
 				addLine(spec.Duration(index)*spec.Duration(model.TickLength), text)
 			}

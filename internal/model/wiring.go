@@ -64,6 +64,7 @@ const (
 	edgeRepeated                    // further hard calls to a callee that a request calls more than once
 	edgeCorrelated                  // a hard call inside a cycle
 	edgeSoft
+	edgeSoftInCycle
 	edgeBoot
 )
 

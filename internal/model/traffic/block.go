@@ -32,6 +32,10 @@ type Profile struct {
 	ServiceTime, Concurrency vec.Float
 	// LatencyP50 and LatencyP99 are what callers see. LatencyP99 must be the larger.
 	LatencyP50, LatencyP99 vec.Float
+	// HostCount is that at the start of the recording.
+	HostCount vec.Float
+	// PeakCost is the highest Host.Cost during the recording.
+	PeakCost vec.Float
 	// BlocksOnCalls is true if long waits for callees leave workers idle, and so lower the CPU.
 	BlocksOnCalls bool
 }
@@ -65,15 +69,15 @@ type Inputs struct {
 // Disturbances holds the inputs that equal noDisturbances in most blocks and ticks. Call MarkChanged after a change.
 type Disturbances struct {
 	InheritedWait, InheritedErrors vec.Column
-	// WaitExcess is how much longer than InheritedWait, their mean, the requests wait that make the slowest call.
-	WaitExcess vec.Column
+	// ArrivalBurst is the share by which this tick has more requests than Load says.
+	ArrivalBurst vec.Column
 	// RetryLoad is the load of the callers' retries, and BootDemand the demand of booting callers.
 	RetryLoad, BootDemand vec.Column
 	// CallFactor multiplies the outgoing calls.
 	CallFactor                      vec.Column
 	InjectedErrors, InjectedLatency vec.Column
-	// lateShare is the share of the replies whose callers have timed out, as of the latest UpdateLateShare.
-	lateShare vec.Column
+	// LateShare is the share of the replies whose callers have timed out, as of the latest UpdateLateShare.
+	LateShare vec.Column
 }
 
 // noDisturbances stays in the processor's cache, so the kernels read it in place of a block's equal copy.
@@ -98,8 +102,8 @@ type Metrics struct {
 	Signal vec.Column
 	// A lane is due if its Signal is less than WakeBelow or exceeds WakeAbove, or if the tick exceeds WakeAfter.
 	WakeBelow, WakeAbove, WakeAfter vec.Column
-	// FailedShare combines ErrorRate with lateShare.
-	FailedShare vec.Column
+	// failedShare combines ErrorRate with LateShare.
+	failedShare vec.Column
 	// These are what one tick adds to sums.
 	demand, offeredDemand vec.Column
 	sums                  Sums
@@ -108,7 +112,7 @@ type Metrics struct {
 
 // Sums holds sums over ticks.
 type Sums struct {
-	// FailedDemand weights the recorded demand by FailedShare, and OfferedDemand by FirstLoad.
+	// FailedDemand weights the recorded demand by failedShare, and OfferedDemand by FirstLoad.
 	Demand, FailedDemand, OfferedDemand, CPU vec.Column
 }
 
@@ -131,6 +135,8 @@ type State struct {
 	queueLanes vec.LaneSet
 	// WarmingLanes may have a cold host, and retriedLanes have callers that retry.
 	WarmingLanes, retriedLanes vec.LaneSet
+	// BurstingLanes need their bursts before the next tick.
+	BurstingLanes vec.LaneSet
 	// The RetryLoad of unsettledLanes is out of date.
 	unsettledLanes vec.LaneSet
 	// unhealthyLanes publish errors or latency, deviatingLanes another load than the recording's, and the metric of
@@ -143,10 +149,16 @@ type State struct {
 // RareState is the rest of the plain data. A block whose services are healthy and have no event does not read it.
 type RareState struct {
 	Disturbances
+	// inheritedWaits has the mean Disturbances.InheritedWait.
+	inheritedWaits waitColumns
 	// The published values are quantized, so that small differences do not leave a service.
-	PublishedErrors, PublishedLatency, publishedUndelayed, OutgoingLoad vec.Column
+	PublishedErrors, PublishedLatency, publishedDelayGap, publishedShape, OutgoingLoad vec.Column
 	// LiveCount counts the backends with a running process.
 	LiveCount vec.Column
+	// burstDeviation is the relative standard deviation of a Poisson count with a host's requests per tick.
+	burstDeviation, peakCost vec.Column
+	// shortQueueTime is the wait behind a full short queue, at the recorded cost.
+	shortQueueTime vec.Column
 	// WarmupProgress is the share of a tick by which cold hosts become warm.
 	WarmupProgress                                             vec.Column
 	serviceVariation, blocksOnCalls, latencyP50                vec.Column
@@ -193,7 +205,8 @@ func (b *Block) Initialize(isWide bool, workspace *Workspace) {
 func (b *Block) AddService(lane int, profile Profile, settings *Settings, calls *CallTable) {
 	b.activeLanes |= 1 << lane
 	b.calls[lane] = calls
-	b.burstyLanes.Assign(1<<lane, profile.hasBursts())
+	b.burstyLanes.Assign(1<<lane, profile.HasBursts())
+	b.peakCost[lane] = profile.PeakCost
 	b.retriedLanes.Assign(1<<lane, calls.hasRetries)
 	b.unsettledLanes = b.retriedLanes
 	b.serviceTime[lane], b.latencyP50[lane] = profile.ServiceTime, profile.LatencyP50
@@ -214,6 +227,7 @@ func (b *Block) AddService(lane int, profile Profile, settings *Settings, calls 
 		rowLanes = vec.AllLanes
 	}
 	b.storeSettings(lane, hosts.settings, rowLanes, settings)
+	b.shortQueueTime[lane] = hosts.settings.shortLimit[rowLanes.First()].Mul(b.departureInterval[lane])
 }
 
 // MarkChanged must follow a change to the Inputs or the Disturbances of lanes.
@@ -294,7 +308,8 @@ func (b *Block) Serve(clock *Clock, sample *Sample) (changes Changes, crossings 
 	}
 	var dueLater vec.LaneSet
 	changes.Due, dueLater = kernels.deriveMetrics(b, sample, clock)
-	changes.IsSteady = dueLater|b.queueLanes|b.WarmingLanes|b.unsettledLanes|b.ListBurstyLanes() == 0
+	b.endBursts()
+	changes.IsSteady = dueLater|b.queueLanes|b.WarmingLanes|b.unsettledLanes|b.BurstingLanes|b.changedLanes == 0
 	return changes, b.workspace.crossings
 }
 
@@ -322,7 +337,7 @@ func (b *Block) settleRetries(sample *Sample, lanes vec.LaneSet) (changed, loade
 
 // GetHealth returns what the service in lane publishes.
 func (b *Block) GetHealth(lane int) Health {
-	return Health{b.PublishedErrors[lane], b.PublishedLatency[lane], b.publishedUndelayed[lane]}
+	return Health{b.PublishedErrors[lane], b.PublishedLatency[lane], b.publishedDelayGap[lane], LatencyShape(b.publishedShape[lane])}
 }
 
 // updateRetryLoads returns the lanes whose RetryLoad changed.
@@ -351,9 +366,9 @@ func (b *Block) UpdateCallerTimeout(lane int, fallback vec.Float) {
 // UpdateLateShare counts the requests whose callers time out within the service's own delay. Those of a soft or an
 // asynchronous call fail nowhere else. It is 0 unless isOverloaded.
 func (b *Block) UpdateLateShare(lane int, isOverloaded bool) {
-	b.lateShare[lane], b.hasNewInputs = 0, true
+	b.LateShare[lane], b.hasNewInputs = 0, true
 	if isOverloaded && b.FirstLoad[lane] > 0 {
-		b.lateShare[lane] = b.calls[lane].sumExpiredLoad(b.getOwnDelay(lane)).Div(b.FirstLoad[lane]).Min(1)
+		b.LateShare[lane] = b.calls[lane].sumExpiredLoad(b.getOwnDelay(lane)).Div(b.FirstLoad[lane]).Min(1)
 	}
 }
 

@@ -1,54 +1,71 @@
 package traffic
 
-import "github.com/kobaltline/twin/internal/model/vec"
-
-const (
-	// minBurstSeconds is the standard deviation of a host's work per tick below which a service has no bursts.
-	minBurstSeconds = 0.25
-	// maxBurstScore is the count of standard deviations from saturation beyond which bursts have no lasting effect.
-	maxBurstScore = 3
+import (
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/model/vec"
 )
 
-// Burst describes how the work that reaches a host in one tick varies, in seconds at the recorded cost.
-type Burst struct {
-	// Arrivals is the standard deviation that is common to all hosts, and Service that of each host's service times.
-	Arrivals, Service vec.Float
-	// idleTime is the work that a host without a backlog can absorb.
-	idleTime vec.Float
+// A host that serves few requests per tick gets a random amount of work. Near saturation its backlog is then a random
+// walk, which can reach a timeout although the mean load would not. The variation falls with the square root of the
+// request count, so a service with short requests has none.
+
+const (
+	// minBurstDeviation is the standard deviation of a saturated host's utilization per tick from which it has bursts.
+	minBurstDeviation = 0.03
+	// minBurstLoad is the utilization, relative to the recording, from which bursts start. The recorded latency and
+	// errors include the effect of the recorded bursts, so a replay has none.
+	minBurstLoad = 1 + 1.0/32
+	// maxBurstScore is the count of standard deviations below saturation beyond which bursts have no effect.
+	maxBurstScore = 4
+)
+
+// ComputeSamplingVariance returns the variance of a saturated host's mean utilization over some seconds. Poisson
+// arrivals cause the part that all hosts have in common, and each host's service times its own part.
+func (p Profile) ComputeSamplingVariance(seconds vec.Float) (common, own vec.Float) {
+	inverseRequestCount := p.ServiceTime.Div(p.Concurrency).Div(seconds)
+	return inverseRequestCount.Div(p.HostCount), inverseRequestCount.Mul(p.computeVariation())
 }
 
-func (p Profile) hasBursts() bool {
-	return p.ServiceTime.Div(p.Concurrency).Mul(p.computeVariation()).Mul(TickSeconds) >= minBurstSeconds*minBurstSeconds
+// HasBursts reports whether the service's work varies noticeably from tick to tick.
+func (p Profile) HasBursts() bool {
+	common, own := p.ComputeSamplingVariance(TickSeconds)
+	return common.Add(own) >= minBurstDeviation*minBurstDeviation
 }
 
-// ListBurstyLanes returns the lanes for which ComputeBurst may report a variation.
-func (b *Block) ListBurstyLanes() vec.LaneSet { return b.burstyLanes & b.unhealthyLanes }
+// endBursts removes the bursts of the tick that was just served, and sets BurstingLanes for the next one.
+func (b *Block) endBursts() {
+	for lane := range b.burstyLanes.All() {
+		if burst := b.ArrivalBurst[lane]; burst != 0 {
+			b.Requests[lane], b.OfferedCPU[lane] = b.Requests[lane].Div(burst.Add(1)), b.OfferedCPU[lane].Div(burst.Add(1))
+			b.ArrivalBurst[lane] = 0
+			b.MarkChanged(1 << lane)
+		}
+		requestCount := b.Requests[lane].Mul(TickSeconds).Div(b.departureInterval[lane])
+		// The lower limit keeps three standard deviations below the mean, so that no work is negative.
+		const minRequestCount = 10
+		b.burstDeviation[lane] = vec.Float(1).Div(requestCount.Max(minRequestCount).Sqrt())
 
-// ComputeBurst returns the variation at the latest tick's load of a bursty lane. It reports false unless the service
-// is near saturation, and its own delay already exceeds the recording's by a published amount. A replay thus has none.
-func (b *Block) ComputeBurst(lane int) (_ Burst, isRelevant bool) {
-	requests, offered := b.Requests[lane], b.OfferedCPU[lane]
-	if b.PublishedLatency[lane] == 0 || offered == 0 || b.getOwnDelay(lane) < b.latencyStep[lane].Mul(2) {
-		return Burst{}, false
+		utilization := b.OfferedCPU[lane]
+		recorded := b.meanWeight[lane].Mul(b.peakCost[lane]).Div(snapshot.CPUScale)
+		maxBurst := b.burstDeviation[lane].Mul(b.variation[lane].Mul(2).Sqrt()).Mul(maxBurstScore)
+		b.BurstingLanes.Assign(1<<lane, utilization > recorded.Mul(minBurstLoad) && utilization.Mul(maxBurst.Add(1)) > 1)
 	}
-	variance := requests.Mul(TickSeconds).Mul(b.departureInterval[lane])
-	idleTime := vec.Float(1).Sub(offered).Mul(TickSeconds).Mul(requests.Div(offered))
-	if idleTime.Mul(idleTime) > variance.Mul(b.variation[lane]).Mul(2*maxBurstScore*maxBurstScore) {
-		return Burst{}, false
-	}
-	return Burst{variance.Div(b.LiveCount[lane].Max(1)).Sqrt(), variance.Mul(b.serviceVariation[lane]).Sqrt(), idleTime}, true
 }
 
-// AddBurst adds work, which may be negative, to the next tick of the live host in a slot. It skips a host whose queue
+// SetArrivalBurst varies the next tick's requests to one of BurstingLanes by score standard deviations, at most three.
+func (b *Block) SetArrivalBurst(lane int, score vec.Float) {
+	b.ArrivalBurst[lane] = score.Mul(b.burstDeviation[lane]).Div(b.LiveCount[lane].Max(1).Sqrt())
+	b.MarkChanged(1 << lane)
+}
+
+// SetServiceTimeBurst does the same for the work per request of the live host in a slot. It skips a host whose queue
 // is too short to hold a burst, because the formula for random loss covers that.
-func (b *Block) AddBurst(lane, slot int, burst Burst, work vec.Float) {
+func (b *Block) SetServiceTimeBurst(lane, slot int, score vec.Float) {
 	hosts, row, rowLane := b.locateHost(lane, slot)
-	backlog := &hosts.Details[row].backlog[rowLane]
-	limit := hosts.getSettings(row).backlogLimit[rowLane].Mul(b.departureInterval[lane])
-	if *backlog == 0 && burst.idleTime > 0 && work <= burst.idleTime || limit < burst.Service.Mul(maxBurstScore) {
+	if settings := hosts.getSettings(row); settings.backlogLimit[rowLane] <= settings.shortLimit[rowLane] {
 		return
 	}
-	*backlog = backlog.Add(work)
+	hosts.Details[row].burst[rowLane] = score.Mul(b.burstDeviation[lane]).Mul(b.serviceVariation[lane].Sqrt())
 	hosts.Rows[row].backlogLanes |= 1 << rowLane
 	hosts.hasBacklog = true
 	b.queueLanes |= 1 << lane

@@ -5,15 +5,17 @@ import "github.com/kobaltline/twin/internal/model/vec"
 // ShareUnit is the share of a caller that sends all of a service's recorded load.
 const ShareUnit = 1 << 20
 
-// UndelayedUnit is the resolution of Health.Undelayed.
-const UndelayedUnit = 64
+// timeoutClustering divided by the host count is what clustering adds to the odds ratio of a retry's timeout. The queues
+// of few hosts grow together, since they share one stream of arrivals. The value is fitted to simulated requests.
+const timeoutClustering = 10
 
 // Health is what a service publishes to its callers.
 type Health struct {
 	// Latency is the mean over all requests.
 	ErrorRate, Latency vec.Float
-	// Undelayed is the share of the requests that have none of that latency, in whole units of 1/UndelayedUnit. It is below 1.
-	Undelayed vec.Float
+	// DelayGap is how much longer the delay of the slow requests is than that of the others.
+	DelayGap vec.Float
+	Shape    LatencyShape
 }
 
 // RetryPolicy is how a host makes outgoing calls.
@@ -28,10 +30,12 @@ type RetryPolicy struct {
 // CallGroups lists the distinct retry policies with which a service is called. Timeouts and retries are computed once
 // for each of these groups of callers. It is immutable once it is in a CallTable.
 type CallGroups struct {
-	rows  []policyRow
-	count int
-	// The recorded latency is log-normal, with this median and this inverse standard deviation of its binary logarithm.
-	latencyP50, inverseSigma vec.Float
+	rows           []policyRow
+	count          int
+	recorded       latencyDistribution
+	recordedMedian vec.Float
+	// retryOddsRatio is the odds that a retry times out, divided by those of a first attempt.
+	retryOddsRatio vec.Float
 }
 
 type policyRow struct{ timeout, recordedTimeouts, maxRetries, budget vec.Column }
@@ -40,8 +44,11 @@ type policyRow struct{ timeout, recordedTimeouts, maxRetries, budget vec.Column 
 type OutcomeRow struct {
 	// AttemptFailure and CallFailure are the probabilities of failure before and after retries.
 	AttemptFailure, CallFailure vec.Column
-	// Wait is the time that a delayed call waits beyond the recording, and retries their count per first attempt.
-	Wait, retries vec.Column
+	// retries is their count per first attempt.
+	retries vec.Column
+	// waitColumns holds what a call waits beyond the recording, and FirstWait the mean of that in its first attempt.
+	waitColumns
+	FirstWait vec.Column
 }
 
 // CallTable holds the outcome of the calls to one service.
@@ -53,6 +60,7 @@ type CallTable struct {
 	FirstAttempts []int64
 
 	health                  Health
+	attempt                 attemptDistribution
 	isEvaluated, hasRetries bool
 }
 
@@ -60,12 +68,13 @@ type CallTable struct {
 func NewCallGroups(profile Profile, policies []RetryPolicy) CallGroups {
 	groups := CallGroups{
 		rows: make([]policyRow, (len(policies)+vec.LaneCount-1)/vec.LaneCount), count: len(policies),
-		latencyP50: profile.LatencyP50, inverseSigma: vec.Float(1).Div(profile.computeSigma()),
+		recorded: profile.fitLatency(), recordedMedian: profile.LatencyP50,
+		retryOddsRatio: vec.Float(timeoutClustering).Div(profile.HostCount).Add(1),
 	}
 	for index, policy := range policies {
 		row, lane := &groups.rows[index/vec.LaneCount], index%vec.LaneCount
 		row.timeout[lane], row.maxRetries[lane], row.budget[lane] = policy.Timeout, policy.MaxRetries, policy.Budget
-		row.recordedTimeouts[lane] = computeTimeouts(policy.RecordedTimeout, groups.latencyP50, groups.inverseSigma)
+		row.recordedTimeouts[lane] = computeTimeouts(policy.RecordedTimeout, groups.recorded.rootMean, groups.recorded.rootDeviation)
 	}
 	return groups
 }
@@ -76,30 +85,31 @@ func (g *CallGroups) Count() int { return g.count }
 // RowCount returns the count of rows that hold the groups.
 func (g *CallGroups) RowCount() int { return len(g.rows) }
 
-// computeSigma returns the standard deviation of the binary logarithm of the latency.
-func (p Profile) computeSigma() vec.Float {
-	const normalP99 = 2.326
-	return computeLog2(p.LatencyP99.Div(p.LatencyP50)).Div(normalP99).Max(1.0 / 64)
-}
-
-// computeVariation returns the squared coefficient of variation of the service time. That of a log-normal
-// distribution is exp(sigma^2)-1. Queues and callees widen the recorded latency too, hence the upper limit.
-func (p Profile) computeVariation() vec.Float {
-	const ln2, maxVariation = 0.693147, 1
-	sigma := p.computeSigma().Mul(ln2)
-	return sigma.Mul(sigma).Mul(computeExponentialSlope(sigma.Mul(sigma))).Min(maxVariation)
+// attemptDistribution describes one attempt of a call. Its duration is a value of latency, which includes the
+// congestion, plus one of the two delays.
+type attemptDistribution struct {
+	latency                         latencyDistribution
+	congestion, squaredCongestion   vec.Float
+	fastDelay, slowDelay, slowShare vec.Float
 }
 
 // Evaluate sets Outcomes for the given health of the callee.
 func (t *CallTable) Evaluate(health Health) {
-	if !t.isEvaluated || health != t.health {
-		t.health, t.isEvaluated = health, true
-		t.hasRetries = kernels.evaluateCalls(t)
+	if t.isEvaluated && health == t.health {
+		return
 	}
+	slowShare, congestionShare, variation := health.Shape.unpack()
+	congestion := health.Latency.Mul(congestionShare)
+	fastDelay := health.Latency.Sub(congestion).Sub(health.DelayGap.Mul(slowShare)).Max(0)
+	t.attempt = attemptDistribution{latency: t.recorded, fastDelay: fastDelay, slowDelay: fastDelay.Add(health.DelayGap), slowShare: slowShare}
+	if congestion > 0 {
+		square := congestion.Mul(congestion)
+		t.attempt.latency = newLatencyDistribution(t.recorded.mean.Add(congestion), t.recorded.variance.Add(square.Mul(variation)))
+		t.attempt.congestion, t.attempt.squaredCongestion = congestion, square.Mul(variation.Add(1))
+	}
+	t.health, t.isEvaluated = health, true
+	t.hasRetries = kernels.evaluateCalls(t)
 }
-
-// GetUndelayed returns Health.Undelayed of the latest Evaluate.
-func (t *CallTable) GetUndelayed() vec.Float { return t.health.Undelayed }
 
 // sumRetries returns the load of all groups' retries.
 func (t *CallTable) sumRetries() (load vec.Float) {

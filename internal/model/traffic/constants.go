@@ -18,11 +18,19 @@ var (
 	// negligible is the smallest probability, divisor or coldness. It keeps products from becoming denormal.
 	negligible, upperBound = vec.Repeat(1.0 / (1 << 20)), vec.Repeat(unreachable)
 
-	tickSeconds, probePhaseSeconds = vec.Repeat(TickSeconds), vec.Repeat(TickSeconds / 65536.0)
-	saturatedWeight                = vec.Repeat(snapshot.CPUScale)
-	inverseLossUnit                = vec.Repeat(1.0 / lossUnit)
-	toleratedWait                  = vec.Repeat(ToleratedWait)
-	undelayedUnit                  = vec.Repeat(UndelayedUnit)
+	tickSeconds, probePhaseSeconds                  = vec.Repeat(TickSeconds), vec.Repeat(TickSeconds / 65536.0)
+	saturatedWeight                                 = vec.Repeat(snapshot.CPUScale)
+	inverseLossUnit                                 = vec.Repeat(1.0 / lossUnit)
+	toleratedWait                                   = vec.Repeat(ToleratedWait)
+	slowShareUnits, congestionUnits, variationUnits = vec.Repeat(slowShareUnit), vec.Repeat(congestionUnit), vec.Repeat(variationUnit)
+	congestionRadixes, variationRadixes             = vec.Repeat(congestionRadix), vec.Repeat(variationRadix)
+	maxVariationFields                              = vec.Repeat(maxVariationField)
+	// A smaller Health.DelayGap than this share of the latency is not published.
+	minDelayGap = vec.Repeat(1.0 / 8)
+	// maxCubedDelay is the longest delay whose cube is summed. It exceeds every timeout that a run can reach.
+	maxCubedDelay = vec.Repeat(1 << 16)
+	// 1/x - 1/(exp(x)-1) is within 4% of 1/(x + 2/p), where p is 1 plus the series with these coefficients.
+	occupancySeries = [...]vec.Column{vec.Repeat(1.0 / 3), vec.Repeat(1.0 / 8)}
 	// signalUnit converts the sum of a window to the mean in millionths.
 	signalUnit, maxMetric = vec.Repeat(1e6 / WindowTicks), vec.Repeat(1000)
 	// signalSlack times the sum of a window exceeds, in millionths, the rounding error of any order of summation.
@@ -39,9 +47,6 @@ var (
 	// Formula 26.2.18 of Abramowitz and Stegun approximates the normal distribution to within 0.00025.
 	normalSeries = [...]vec.Column{vec.Repeat(0.196854), vec.Repeat(0.115194), vec.Repeat(0.000344), vec.Repeat(0.019527)}
 	maxScore     = vec.Repeat(16)
-	// A float32 has 23 bits of mantissa below an exponent with a bias of 127.
-	inverseMantissaUnit, exponentBias, logCurvature = vec.Repeat(1.0 / (1 << 23)), vec.Repeat(127), vec.Repeat(0.3466)
-	timeoutCorrelation                              = vec.Repeat(0.2)
 	// Fewer timeouts than minTimeouts are within the error of normalSeries.
 	minTimeouts = vec.Repeat(1.0 / 2048)
 )

@@ -11,29 +11,34 @@ import (
 	simd "github.com/kobaltline/twin/internal/model/vec/avx512"
 )
 
-func computeTimeoutsAVX512(limit, median, inverseSigma simd.Vector) simd.Vector {
+func computeTimeoutsAVX512(limit, rootMean, rootDeviation simd.Vector) simd.Vector {
 	zero, one := simd.Constant(&zero), simd.Constant(&one)
-	score := computeLog2AVX512(limit.Div(median).Max(simd.Constant(&negligible))).Mul(inverseSigma)
-	z := score.Max(zero.Sub(score)).Min(simd.Constant(&maxScore))
+	score := limit.Max(zero).Sqrt().Sqrt().Sub(rootMean).Div(rootDeviation)
+	z := getMagnitudeAVX512(score).Min(simd.Constant(&maxScore))
 	series := z.Mul(simd.Constant(&normalSeries[3])).Add(simd.Constant(&normalSeries[2]))
 	series = series.Mul(z).Add(simd.Constant(&normalSeries[1])).Mul(z).Add(simd.Constant(&normalSeries[0])).Mul(z).Add(one)
 	square := series.Mul(series)
 	tail := simd.Constant(&half).Div(square.Mul(square))
-	return tail.Merge(one.Sub(tail), score.Greater(zero))
+	return tail.Merge(one.Sub(tail.Masked(limit.Greater(zero))), score.Greater(zero))
 }
 
 func evaluateCallsAVX512(table *CallTable) (hasRetries bool) {
 	zero, one, negligible := simd.Constant(&zero), simd.Constant(&one), simd.Constant(&negligible)
-	delayedShare := one.Sub(simd.Broadcast(&table.health.Undelayed).Div(simd.Constant(&undelayedUnit)))
-	errorRate, latency := simd.Broadcast(&table.health.ErrorRate), simd.Broadcast(&table.health.Latency).Div(delayedShare)
-	median, inverseSigma := simd.Broadcast(&table.latencyP50), simd.Broadcast(&table.inverseSigma)
+	attempt, errorRate := &table.attempt, simd.Broadcast(&table.health.ErrorRate)
+	rootMean, rootDeviation := simd.Broadcast(&attempt.latency.rootMean), simd.Broadcast(&attempt.latency.rootDeviation)
 	for offset := 0; offset < table.count; offset += simd.Width {
 		policy, outcome := &table.rows[offset/vec.LaneCount], &table.Outcomes[offset/vec.LaneCount]
 		timeout := simd.Load(&policy.timeout, offset)
-		timeouts := computeTimeoutsAVX512(timeout.Sub(latency), median, inverseSigma).Sub(simd.Load(&policy.recordedTimeouts, offset))
-		timeouts = timeouts.Mul(delayedShare).Masked(timeouts.Greater(simd.Constant(&minTimeouts)))
+		timeouts := computeTimeoutsAVX512(timeout.Sub(simd.Broadcast(&attempt.fastDelay)), rootMean, rootDeviation)
+		if attempt.slowShare > 0 {
+			slowTimeouts := computeTimeoutsAVX512(timeout.Sub(simd.Broadcast(&attempt.slowDelay)), rootMean, rootDeviation)
+			timeouts = interpolateAVX512(timeouts, slowTimeouts, simd.Broadcast(&attempt.slowShare))
+		}
+		timeouts = timeouts.Sub(simd.Load(&policy.recordedTimeouts, offset))
+		timeouts = timeouts.Masked(timeouts.Greater(simd.Constant(&minTimeouts)))
 		failure := combineProbabilitiesAVX512(errorRate, timeouts)
-		retryFailure := combineProbabilitiesAVX512(failure, timeouts.Div(failure.Max(negligible)).Mul(simd.Constant(&timeoutCorrelation)))
+		weighted := timeouts.Mul(simd.Broadcast(&table.retryOddsRatio))
+		retryFailure := combineProbabilitiesAVX512(errorRate, weighted.Div(weighted.Add(one.Sub(timeouts))))
 
 		retries, term := zero, failure
 		for remaining := simd.Load(&policy.maxRetries, offset); ; remaining = remaining.Sub(one) {
@@ -50,10 +55,33 @@ func evaluateCallsAVX512(table *CallTable) (hasRetries bool) {
 		simd.Store(&outcome.retries, offset, retries)
 		simd.Store(&outcome.AttemptFailure, offset, failure)
 		simd.Store(&outcome.CallFailure, offset, failure.Sub(retries.Mul(one.Sub(retryFailure))).Max(zero))
-		simd.Store(&outcome.Wait, offset, latency.Min(timeout.Sub(median).Max(zero)))
+		mayRepeat := simd.Load(&policy.maxRetries, offset).Greater(one)
+		granted := retries.Div(failure.Add(retries.Mul(retryFailure).Masked(mayRepeat)).Max(negligible))
+		storeWaitsAVX512(table, offset, failure.Sub(errorRate).Mul(granted).Mul(one.Sub(errorRate)))
 	}
 	simd.EndKernel()
 	return hasRetries
+}
+
+func storeWaitsAVX512(table *CallTable, offset int, retriedShare simd.Vector) {
+	attempt, outcome := &table.attempt, &table.Outcomes[offset/vec.LaneCount]
+	timeout, slowShare := simd.Load(&table.rows[offset/vec.LaneCount].timeout, offset), simd.Broadcast(&attempt.slowShare)
+	timeout = timeout.Min(simd.Constant(&maxCubedDelay))
+	maxWait := timeout.Sub(simd.Broadcast(&table.recordedMedian)).Max(simd.Constant(&zero))
+	congestion := simd.Broadcast(&attempt.congestion).Min(maxWait)
+	maxDelay := maxWait.Sub(congestion)
+	fast, slow := simd.Broadcast(&attempt.fastDelay).Min(maxDelay), simd.Broadcast(&attempt.slowDelay).Min(maxDelay)
+	firstWait := congestion.Add(interpolateAVX512(fast, slow, slowShare))
+	retried := timeout.Add(firstWait).Sub(congestion)
+
+	simd.Store(&outcome.FirstWait, offset, firstWait)
+	simd.Store(&outcome.congestion, offset, congestion)
+	simd.Store(&outcome.squaredCongestion, offset, simd.Broadcast(&attempt.squaredCongestion).Min(congestion.Mul(maxWait)))
+	fastPower, slowPower, retriedPower := fast, slow, retried
+	for _, moment := range [...]*vec.Column{&outcome.delay, &outcome.squaredDelay, &outcome.cubedDelay} {
+		simd.Store(moment, offset, interpolateAVX512(interpolateAVX512(fastPower, slowPower, slowShare), retriedPower, retriedShare))
+		fastPower, slowPower, retriedPower = fastPower.Mul(fast), slowPower.Mul(slow), retriedPower.Mul(retried)
+	}
 }
 
 func listRowsAVX512(hosts *Hosts, offset int) []HostRow {
@@ -127,9 +155,12 @@ func loadRowsAVX512(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums
 				addBacklogAVX512(hosts, inputs, queueSums, offset, queue)
 			}
 		}
-		isLoaded := simd.SelectLanes(lanes, offset)
-		simd.Store(&sums.lost, offset, simd.Load(&queueSums.lost, offset).Merge(simd.Load(&sums.lost, offset), isLoaded))
-		simd.Store(&sums.delay, offset, simd.Load(&queueSums.delay, offset).Merge(simd.Load(&sums.delay, offset), isLoaded))
+		copyLanesAVX512(&sums.lost, &queueSums.lost, lanes, offset)
+		copyLanesAVX512(&sums.delay, &queueSums.delay, lanes, offset)
+		for power := 0; power < len(sums.backlogPowers) && hosts.hasBacklog; power++ {
+			copyLanesAVX512(&sums.backlogPowers[power], &queueSums.backlogPowers[power], lanes, offset)
+			simd.Store(&queueSums.backlogPowers[power], offset, simd.Constant(&zero))
+		}
 	}
 	simd.EndKernel()
 }
@@ -181,14 +212,18 @@ func addShortQueueAVX512(settings *SettingsRow, inputs *hostInputs, sums *hostSu
 	u := simd.Load(&queue.utilization, offset).Min(simd.Constant(&upperBound))
 	slowdown := simd.Load(&queue.slowdown, offset).Max(simd.Constant(&negligible))
 	share := simd.Load(&queue.share, offset).Masked(u.Greater(simd.Load(&settings.threshold, offset)))
-	idleShare := one.Sub(u)
-	distance := idleShare.Max(u.Sub(one)).Mul(simd.Constant(&two)).Div(one.Add(u))
+	drift := getMagnitudeAVX512(one.Sub(u))
+	distance := drift.Mul(simd.Constant(&two)).Div(one.Add(u))
 
-	exponent := distance.Mul(simd.Load(&settings.waitExponent, offset))
-	inversePower := one.Add(exponent.Mul(computeExponentialSlopeAVX512(exponent)))
-	length := variation.Div(inversePower.Mul(idleShare).Max(simd.Constant(&negligible)))
 	limit := simd.Load(&settings.shortLimit, offset)
-	delay := length.Min(limit).Merge(limit, one.Greater(u)).Mul(simd.Load(&inputs.departureInterval, offset)).Mul(slowdown)
+	x := limit.Mul(drift).Div(variation).Min(simd.Constant(&upperBound))
+	series := one.Add(x.Mul(simd.Constant(&occupancySeries[0]).Add(x.Mul(simd.Constant(&occupancySeries[1])))))
+	exponent := distance.Mul(simd.Load(&settings.waitExponent, offset)).Masked(one.Greater(u))
+	inversePower := one.Add(exponent.Mul(computeExponentialSlopeAVX512(exponent)))
+	occupancy := series.Div(x.Mul(series).Add(simd.Constant(&two)).Mul(inversePower))
+	length := limit.Mul(occupancy.Merge(one.Sub(occupancy), one.Greater(u)))
+	delay := length.Mul(simd.Load(&inputs.departureInterval, offset)).Mul(slowdown)
+	simd.Store(&queue.shortDelay, offset, delay)
 
 	n := simd.Load(&settings.queueLimit, offset).Div(variation).Add(simd.Load(&settings.lossSlack, offset)).Max(one)
 	loss := u.Min(one).Div(n.Mul(computeExponentialSlopeAVX512(n.Mul(distance))).Mul(u.Max(one)))
@@ -206,21 +241,30 @@ func addBacklogAVX512(hosts *Hosts, inputs *hostInputs, sums *hostSums, offset i
 	limit := simd.Load(&settings.backlogLimit, offset).Mul(interval)
 	limit = limit.Min(simd.Load(&inputs.callerTimeout, offset).Max(simd.Load(&settings.minExpiry, offset)))
 
-	initial, growth := simd.Load(&row.backlog, offset).Mul(slowdown), u.Sub(one)
+	initial, growth := simd.Load(&row.backlog, offset).Mul(slowdown), u.Sub(one).Add(simd.Load(&row.burst, offset).Mul(u))
 	unlimited := initial.Add(growth.Mul(tick)).Max(zero)
 	final := unlimited.Min(limit)
 	loss := unlimited.Sub(final).Div(u.Mul(tick).Max(simd.Constant(&negligible))).Min(one)
 	simd.Store(&row.nextBacklog, offset, final.Div(slowdown))
-	simd.Store(&sums.delay, offset, simd.Load(&sums.delay, offset).Add(final.Mul(share)))
+	change := final.Sub(initial.Min(limit))
+	changingShare := getMagnitudeAVX512(change).Div(getMagnitudeAVX512(growth.Mul(tick)).Max(simd.Constant(&negligible))).Min(one)
+	mean := final.Sub(change.Mul(changingShare).Mul(simd.Constant(&half)))
+	simd.Store(&sums.delay, offset, simd.Load(&sums.delay, offset).Add(mean.Mul(share)))
+	term := share
+	for power := range sums.backlogPowers {
+		sum := &sums.backlogPowers[power]
+		term = term.Mul(mean.Min(simd.Constant(&maxCubedDelay)))
+		simd.Store(sum, offset, simd.Load(sum, offset).Add(term))
+	}
 	simd.Store(&sums.lost, offset, simd.Load(&sums.lost, offset).Add(loss.Mul(share)))
 
 	probeTime := simd.LoadShort(&row.probePhase, offset).Add(one).Mul(simd.Constant(&probePhaseSeconds))
 	probeDelay := initial.Add(growth.Mul(probeTime)).Min(limit)
-	probeDelay = probeDelay.Add(simd.Load(&settings.shortLimit, offset).Mul(interval)).Masked(probeDelay.Greater(zero))
+	probeDelay = probeDelay.Add(simd.Load(&queue.shortDelay, offset)).Masked(probeDelay.Greater(zero))
 	overloaded := simd.FindLanes(probeDelay.Greater(simd.Load(&settings.probeTimeout, offset)), offset)
 	row.nextOverloadedLanes = row.nextOverloadedLanes&^getVectorLanesAVX512(offset) | overloaded
 	nextLanes := &hosts.Rows[queue.index].nextBacklogLanes
-	*nextLanes = *nextLanes&^getVectorLanesAVX512(offset) | overloaded | simd.FindLanes(final.Greater(zero), offset)
+	*nextLanes = *nextLanes&^getVectorLanesAVX512(offset) | overloaded | simd.FindLanes(mean.Greater(zero), offset)
 	hosts.hasBacklog = true
 }
 
@@ -229,6 +273,7 @@ func commitRowsAVX512(hosts *Hosts) (changed vec.LaneSet) {
 		for lanes := hosts.Rows[index].backlogLanes | hosts.Rows[index].nextBacklogLanes; lanes != 0; {
 			offset, details := takeVectorAVX512(&lanes), &hosts.Details[index]
 			changed |= replaceLanesAVX512(&details.backlog, offset, simd.Load(&details.nextBacklog, offset))
+			changed |= replaceLanesAVX512(&details.burst, offset, simd.Constant(&zero))
 		}
 	}
 	simd.EndKernel()
@@ -247,6 +292,63 @@ func broadcastInputsAVX512(target, source *hostInputs, lane int) {
 		simd.Store(&target.callerTimeout, offset, simd.Broadcast(&source.callerTimeout[lane]))
 	}
 	simd.EndKernel()
+}
+
+func computeWaitVarianceAVX512(mean, residual, limit simd.Vector) simd.Vector {
+	freeShare := simd.Constant(&one).Sub(mean.Div(limit.Max(simd.Constant(&negligible)))).Max(simd.Constant(&zero))
+	return mean.Mul(mean.Add(residual.Add(residual))).Mul(freeShare.Mul(freeShare))
+}
+
+func computeCongestionVarianceAVX512(b *Block, sample *Sample, offset int, inverseWeight simd.Vector) simd.Vector {
+	sums, zero, serviceTime := &b.hostSums, simd.Constant(&zero), simd.Load(&b.serviceTime, offset)
+	cost, limit := simd.Load(&sums.cost, offset).Mul(inverseWeight), simd.Load(&b.shortQueueTime, offset)
+	wait := simd.Load(&sums.delay, offset).Sub(simd.Load(&sums.backlogPowers[0], offset)).Mul(inverseWeight).Max(zero)
+	residual := simd.Load(&b.departureInterval, offset).Mul(simd.Load(&b.variation, offset))
+	queueing := computeWaitVarianceAVX512(wait, residual.Mul(cost), limit.Mul(cost))
+	queueing = queueing.Sub(computeWaitVarianceAVX512(simd.Load(&sample.delay, offset), residual, limit))
+	processing := cost.Mul(cost).Sub(simd.Constant(&one)).Mul(serviceTime.Mul(serviceTime)).Mul(simd.Load(&b.serviceVariation, offset))
+	inherited := simd.Load(&b.inheritedWaits.congestion, offset)
+	inherited = simd.Load(&b.inheritedWaits.squaredCongestion, offset).Sub(inherited.Mul(inherited))
+	return queueing.Add(processing).Add(inherited).Max(zero)
+}
+
+func centerMomentsAVX512(mean, squared, cubed simd.Vector) (variance, skew simd.Vector) {
+	variance = squared.Sub(mean.Mul(mean))
+	return variance, cubed.Sub(mean.Mul(squared.Add(variance.Add(variance))))
+}
+
+func splitDelayAVX512(b *Block, offset int, inverseWeight simd.Vector) (slowShare, gap simd.Vector) {
+	sums, waits := &b.hostSums, &b.inheritedWaits
+	backlogVariance, backlogSkew := centerMomentsAVX512(simd.Load(&sums.backlogPowers[0], offset).Mul(inverseWeight),
+		simd.Load(&sums.backlogPowers[1], offset).Mul(inverseWeight), simd.Load(&sums.backlogPowers[2], offset).Mul(inverseWeight))
+	callVariance, callSkew := centerMomentsAVX512(simd.Load(&waits.delay, offset),
+		simd.Load(&waits.squaredDelay, offset), simd.Load(&waits.cubedDelay, offset))
+	variance, half := backlogVariance.Add(callVariance).Max(simd.Constant(&negligible)), simd.Constant(&half)
+	asymmetry := backlogSkew.Add(callSkew).Div(variance).Mul(half)
+	asymmetry = asymmetry.Min(simd.Constant(&upperBound)).Max(simd.Constant(&zero).Sub(simd.Constant(&upperBound)))
+	halfGap := asymmetry.Mul(asymmetry).Add(variance).Sqrt()
+	return half.Sub(half.Mul(asymmetry).Div(halfGap)), halfGap.Add(halfGap)
+}
+
+func deriveLatencyShapeAVX512(b *Block, sample *Sample, offset int) (shape, delayGap simd.Vector) {
+	zero, half, negligible := simd.Constant(&zero), simd.Constant(&half), simd.Constant(&negligible)
+	inverseWeight := simd.Constant(&one).Div(simd.Load(&b.hostSums.liveWeight, offset).Max(simd.Constant(&one)))
+	latency := simd.Load(&b.Latency, offset).Max(negligible)
+
+	slowShare, gap := splitDelayAVX512(b, offset, inverseWeight)
+	slowField := simd.Floor(slowShare.Mul(simd.Constant(&slowShareUnits)).Add(half))
+	slowField = slowField.Masked(simd.Constant(&slowShareUnits).Greater(slowField))
+	slowField = slowField.Masked(gap.Greater(latency.Add(simd.Load(&b.latencyP50, offset)).Mul(simd.Constant(&minDelayGap))))
+
+	delay := simd.Load(&b.hostSums.backlogPowers[0], offset).Mul(inverseWeight).Add(simd.Load(&b.inheritedWaits.delay, offset))
+	congestion := latency.Sub(delay).Sub(simd.Load(&b.getDisturbances().InjectedLatency, offset)).Max(negligible)
+	congestionField := simd.Floor(congestion.Div(latency).Mul(simd.Constant(&congestionUnits)).Add(half))
+	variation := computeCongestionVarianceAVX512(b, sample, offset, inverseWeight).Div(congestion.Mul(congestion))
+	variationField := simd.Floor(variation.Mul(simd.Constant(&variationUnits)).Add(half))
+	variationField = variationField.Min(simd.Constant(&maxVariationFields)).Masked(congestionField.Greater(zero))
+
+	shape = congestionField.Mul(simd.Constant(&congestionRadixes)).Add(variationField.Mul(simd.Constant(&variationRadixes)))
+	return shape.Add(slowField), roundMantissaAVX512(gap).Masked(slowField.Greater(zero))
 }
 
 func newKernelSetAVX512() kernelSet {
@@ -273,6 +375,10 @@ func replaceLanesAVX512(column *vec.Column, offset int, value simd.Vector) vec.L
 	return simd.FindLanes(isChanged, offset)
 }
 
+func copyLanesAVX512(target, source *vec.Column, lanes vec.LaneSet, offset int) {
+	simd.Store(target, offset, simd.Load(source, offset).Merge(simd.Load(target, offset), simd.SelectLanes(lanes, offset)))
+}
+
 func combineProbabilitiesAVX512(a, b simd.Vector) simd.Vector {
 	return a.Add(b.Mul(simd.Constant(&one).Sub(a)))
 }
@@ -286,11 +392,16 @@ func computeExponentialSlopeAVX512(x simd.Vector) simd.Vector {
 	return low.Add(square.Mul(middle.Add(square.Mul(high))))
 }
 
-func computeLog2AVX512(value simd.Vector) simd.Vector {
-	linear := simd.ConvertBits(value).Mul(simd.Constant(&inverseMantissaUnit))
-	fraction := linear.Sub(simd.Floor(linear))
-	correction := fraction.Mul(simd.Constant(&one).Sub(fraction)).Mul(simd.Constant(&logCurvature))
-	return linear.Sub(simd.Constant(&exponentBias)).Add(correction)
+func getMagnitudeAVX512(value simd.Vector) simd.Vector {
+	return value.Max(simd.Constant(&zero).Sub(value))
+}
+
+func interpolateAVX512(first, second, share simd.Vector) simd.Vector {
+	return first.Add(second.Sub(first).Mul(share))
+}
+
+func roundMantissaAVX512(value simd.Vector) simd.Vector {
+	return simd.TruncateMantissa(value.Add(value.Sub(simd.TruncateMantissa(value))))
 }
 
 func accumulateMetricsAVX512(b *Block, end int32) {
@@ -298,7 +409,7 @@ func accumulateMetricsAVX512(b *Block, end int32) {
 		offset := takeVectorAVX512(&lanes)
 		metric, cpu := simd.Load(&b.Metric, offset), simd.Load(&b.CPU, offset)
 		demand, offered := simd.Load(&b.demand, offset), simd.Load(&b.offeredDemand, offset)
-		failed := demand.Mul(simd.Load(&b.FailedShare, offset))
+		failed := demand.Mul(simd.Load(&b.failedShare, offset))
 		demandSum, offeredSum := simd.Load(&sums.Demand, offset), simd.Load(&sums.OfferedDemand, offset)
 		failedSum, cpuSum := simd.Load(&sums.FailedDemand, offset), simd.Load(&sums.CPU, offset)
 		for now := uint32(b.accumulatedTicks); now < uint32(end); now++ {
@@ -322,8 +433,8 @@ func deriveMetricsAVX512(b *Block, sample *Sample, clock *Clock) (due, dueLater 
 		demand, metric, windowSum := simd.Load(&sample.Demand, offset), simd.Load(&b.Metric, offset), zero
 		simd.Store(&b.demand, offset, demand)
 		simd.Store(&b.offeredDemand, offset, demand.Mul(simd.Load(&b.FirstLoad, offset)))
-		lateShare := simd.Load(&b.getDisturbances().lateShare, offset)
-		simd.Store(&b.FailedShare, offset, combineProbabilitiesAVX512(simd.Load(&b.ErrorRate, offset), lateShare))
+		lateShare := simd.Load(&b.getDisturbances().LateShare, offset)
+		simd.Store(&b.failedShare, offset, combineProbabilitiesAVX512(simd.Load(&b.ErrorRate, offset), lateShare))
 
 		for index := 0; clock.now == 0 && index < WindowTicks; index++ {
 			simd.Store(&b.window[index], offset, metric)
@@ -372,7 +483,8 @@ func scaleLoadAVX512(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.L
 	for disturbances := b.getDisturbances(); lanes != 0; {
 		offset, upperBound := takeVectorAVX512(&lanes), simd.Constant(&upperBound)
 		load := simd.Load(&b.FirstLoad, offset).Add(simd.Load(&disturbances.RetryLoad, offset)).Min(upperBound)
-		demand := load.Mul(simd.Load(&sample.Demand, offset)).Add(simd.Load(&disturbances.BootDemand, offset))
+		arrivals := load.Add(load.Mul(simd.Load(&disturbances.ArrivalBurst, offset)))
+		demand := arrivals.Mul(simd.Load(&sample.Demand, offset)).Add(simd.Load(&disturbances.BootDemand, offset))
 		scale := demand.Div(simd.Load(&b.hostSums.backendWeight, offset).Max(simd.Constant(&one))).Min(upperBound)
 		simd.Store(&b.Load, offset, load)
 		changed |= replaceLanesAVX512(&b.scale, offset, scale.Div(simd.Constant(&saturatedWeight)))
@@ -381,8 +493,8 @@ func scaleLoadAVX512(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.L
 	return changed
 }
 
-func truncateToGridAVX512(value, step simd.Vector) simd.Vector {
-	stepCount := simd.TruncateMantissa(simd.Floor(value.Div(step)))
+func roundToGridAVX512(value, step simd.Vector) simd.Vector {
+	stepCount := roundMantissaAVX512(simd.Floor(value.Div(step)))
 	return stepCount.Masked(stepCount.Greater(simd.Constant(&one))).Mul(step)
 }
 
@@ -411,30 +523,32 @@ func deriveHealthAVX512(b *Block, sample *Sample, lanes vec.LaneSet) (changed ve
 		noticeable := simd.FindLanes(errorRate.Greater(simd.Constant(&errorStep)), offset) |
 			simd.FindLanes(latency.Greater(simd.Load(&b.latencyStep, offset)), offset)
 		if (noticeable|b.unhealthyLanes&getVectorLanesAVX512(offset))&b.activeLanes != 0 {
-			changed |= quantizeHealthAVX512(b, offset)
+			changed |= quantizeHealthAVX512(b, sample, offset)
 		}
 	}
 	simd.EndKernel()
 	return changed
 }
 
-func quantizeHealthAVX512(b *Block, offset int) (changed vec.LaneSet) {
-	zero, one, latency := simd.Constant(&zero), simd.Constant(&one), simd.Load(&b.Latency, offset)
-	publishedErrors := truncateToGridAVX512(simd.Load(&b.ErrorRate, offset), simd.Constant(&errorStep))
-	published := truncateToGridAVX512(latency, simd.Load(&b.latencyStep, offset))
+func quantizeHealthAVX512(b *Block, sample *Sample, offset int) (changed vec.LaneSet) {
+	zero, latency := simd.Constant(&zero), simd.Load(&b.Latency, offset)
+	publishedErrors := roundToGridAVX512(simd.Load(&b.ErrorRate, offset), simd.Constant(&errorStep))
+	published := roundToGridAVX512(latency, simd.Load(&b.latencyStep, offset))
 	changed = replaceLanesAVX512(&b.PublishedErrors, offset, publishedErrors) | replaceLanesAVX512(&b.PublishedLatency, offset, published)
 	b.unhealthyLanes = b.unhealthyLanes&^getVectorLanesAVX512(offset) | simd.FindLanes(published.Max(publishedErrors).Greater(zero), offset)
 
-	unit, slowest := simd.Constant(&undelayedUnit), latency.Add(simd.Load(&b.getDisturbances().WaitExcess, offset))
-	delayed := simd.Floor(latency.Mul(unit).Div(slowest.Max(simd.Constant(&negligible))).Add(simd.Constant(&half))).Max(one)
-	return changed | replaceLanesAVX512(&b.publishedUndelayed, offset, unit.Sub(delayed).Masked(published.Greater(zero)))
+	shape, delayGap := zero, zero
+	if isPublished := published.Greater(zero); simd.HoldsAnywhere(isPublished) {
+		shape, delayGap = deriveLatencyShapeAVX512(b, sample, offset)
+		shape, delayGap = shape.Masked(isPublished), delayGap.Masked(isPublished)
+	}
+	return changed | replaceLanesAVX512(&b.publishedShape, offset, shape) | replaceLanesAVX512(&b.publishedDelayGap, offset, delayGap)
 }
 
 func roundLoadAVX512(load simd.Vector) simd.Vector {
 	one, unit := simd.Constant(&one), simd.Constant(&loadUnit)
 	deviation := load.Sub(one).Max(one.Sub(load)).Mul(unit)
-	rounded := simd.TruncateMantissa(deviation.Add(deviation.Sub(simd.TruncateMantissa(deviation))))
-	rounded = simd.Floor(rounded.Add(simd.Constant(&half))).Masked(deviation.Greater(simd.Constant(&loadDeadband)))
+	rounded := simd.Floor(roundMantissaAVX512(deviation).Add(simd.Constant(&half))).Masked(deviation.Greater(simd.Constant(&loadDeadband)))
 	return unit.Add(rounded).Merge(unit.Sub(rounded), load.Greater(one))
 }
 

@@ -56,7 +56,9 @@ type HostDetails struct {
 	coldness vec.Column
 	// backlog counts the requests beyond the short queue, as the seconds that they would take at the recorded cost.
 	backlog, nextBacklog vec.Column
-	probePhase           vec.ShortColumn
+	// burst is the share by which this tick's requests need more work than usual.
+	burst      vec.Column
+	probePhase vec.ShortColumn
 	// The probes of overloadedLanes time out, and those of nextOverloadedLanes will after this tick.
 	overloadedLanes, nextOverloadedLanes vec.LaneSet
 	_                                    [28]byte // keeps each column within one cache line
@@ -122,6 +124,8 @@ type hostSums struct {
 	backendWeight, liveWeight, cpu, sampledCPU vec.Column
 	// These are weighted by capacity times weight, which is proportional to the host's requests.
 	extraCalls, cost, lost, delay vec.Column
+	// backlogPowers sums the first three powers of the part of delay that a backlog causes.
+	backlogPowers [3]vec.Column
 }
 
 // Workspace holds the temporary data of Serve, for all blocks of one goroutine.
@@ -147,8 +151,10 @@ type workspaceColumns struct {
 type queuedRow struct {
 	// slowdown is a host's time per request relative to the recording, and share its weight in the sums.
 	utilization, slowdown, share vec.Column
-	index                        int64
-	_                            [vec.CacheLineSize - 8]byte
+	// shortDelay is the mean wait in the short queue.
+	shortDelay vec.Column
+	index      int64
+	_          [vec.CacheLineSize - 8]byte
 }
 
 func (h *Hosts) getSettings(row int) *SettingsRow {
@@ -244,13 +250,17 @@ func (b *Block) storeSettings(lane int, row *SettingsRow, rowLanes vec.LaneSet, 
 	minLossExponent := settings.QueueLimit.Mul(2).Div(b.serviceVariation[lane].Add(1)).Add(slack)
 	// With this many idle workers, the wait is a few percent of the service time, or else under a millisecond.
 	idleWorkers := vec.Float(5).Merge(2, b.serviceTime[lane] > 1.0/128)
+	// A backlog changes once per tick, and so misses the queue's variation within one. By Siegmund's correction, that
+	// is 0.583 standard deviations of a tick's work at each end of the queue. The variation is that for four hosts.
+	requestsPerTick := vec.Float(TickSeconds).Div(b.departureInterval[lane])
+	shortLimit := requestsPerTick.Mul(b.serviceVariation[lane].Add(0.25)).Sqrt().Mul(2 * 0.583).Max(workers.Mul(2))
 	for rowLane := range rowLanes.All() {
 		row.warmupRate[rowLane] = vec.Float(1).Div(settings.WarmupTicks)
 		row.warmupExtraCPU[rowLane], row.warmupExtraCalls[rowLane] = settings.WarmupExtraCPU, settings.WarmupExtraCalls
 		row.workerFactor[rowLane] = recordedWorkers.Div(workers).Max(1)
 		row.threshold[rowLane] = workers.Div(workers.Add(idleWorkers)).Min(minLossExponent.Div(minLossExponent.Add(8)))
 		row.waitExponent[rowLane], row.lossSlack[rowLane] = workers.Add(1).Mul(2).Sqrt().Sub(1), slack
-		row.queueLimit[rowLane], row.shortLimit[rowLane] = settings.QueueLimit, settings.QueueLimit.Min(workers.Mul(2))
+		row.queueLimit[rowLane], row.shortLimit[rowLane] = settings.QueueLimit, settings.QueueLimit.Min(shortLimit)
 		row.backlogLimit[rowLane] = settings.QueueLimit.Sub(row.shortLimit[rowLane])
 		row.minExpiry[rowLane] = vec.Float(unreachable).Masked(vec.Condition(!settings.DropsExpired))
 		row.probeTimeout[rowLane] = settings.ProbeTimeout
@@ -261,7 +271,8 @@ func (b *Block) storeSettings(lane int, row *SettingsRow, rowLanes vec.LaneSet, 
 // StartWarmup makes the process in a slot cold.
 func (b *Block) StartWarmup(lane, slot int) {
 	hosts, row, rowLane := b.locateHost(lane, slot)
-	hosts.Details[row].coldness[rowLane] = 2 // warmRows lowers it to 1.
+	// warmRows lowers it to the mean over the first tick.
+	hosts.Details[row].coldness[rowLane] = hosts.getSettings(row).warmupRate[rowLane].Mul(0.5).Add(1)
 	hosts.Rows[row].coldLanes |= 1 << rowLane
 	b.WarmingLanes |= 1 << lane
 }
@@ -334,6 +345,10 @@ func (b *Block) loadHosts(lanes vec.LaneSet) {
 		b.workspace.loadRows(&b.Hosts[lane], &b.workspace.wideInputs, partial, vec.AllLanes)
 		sums.cpu[lane], sums.sampledCPU[lane] = partial.cpu.Sum(), partial.sampledCPU.Sum()
 		sums.cost[lane], sums.lost[lane], sums.delay[lane] = partial.cost.Sum(), partial.lost.Sum(), partial.delay.Sum()
+		for power := 0; power < len(sums.backlogPowers) && b.Hosts[lane].hasBacklog; power++ {
+			sums.backlogPowers[power][lane] = partial.backlogPowers[power].Sum()
+			partial.backlogPowers[power] = zero // loadRows skips the vectors before the first backlog
+		}
 	}
 }
 

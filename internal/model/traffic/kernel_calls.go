@@ -5,32 +5,37 @@ import (
 	simd "github.com/kobaltline/twin/internal/model/vec/scalar"
 )
 
-// computeTimeouts returns the probability that a log-normal latency exceeds limit.
-func computeTimeouts(limit, median, inverseSigma simd.Vector) simd.Vector {
+// computeTimeouts returns the probability that a value of a latencyDistribution exceeds limit.
+func computeTimeouts(limit, rootMean, rootDeviation simd.Vector) simd.Vector {
 	zero, one := simd.Constant(&zero), simd.Constant(&one)
-	score := computeLog2(limit.Div(median).Max(simd.Constant(&negligible))).Mul(inverseSigma)
-	z := score.Max(zero.Sub(score)).Min(simd.Constant(&maxScore))
+	score := limit.Max(zero).Sqrt().Sqrt().Sub(rootMean).Div(rootDeviation)
+	z := getMagnitude(score).Min(simd.Constant(&maxScore))
 	series := z.Mul(simd.Constant(&normalSeries[3])).Add(simd.Constant(&normalSeries[2]))
 	series = series.Mul(z).Add(simd.Constant(&normalSeries[1])).Mul(z).Add(simd.Constant(&normalSeries[0])).Mul(z).Add(one)
 	square := series.Mul(series)
 	tail := simd.Constant(&half).Div(square.Mul(square))
-	return tail.Merge(one.Sub(tail), score.Greater(zero))
+	return tail.Merge(one.Sub(tail.Masked(limit.Greater(zero))), score.Greater(zero))
 }
 
 // evaluateCalls sets the outcome of each group's calls, and reports whether any group retries.
 func evaluateCalls(table *CallTable) (hasRetries bool) {
 	zero, one, negligible := simd.Constant(&zero), simd.Constant(&one), simd.Constant(&negligible)
-	delayedShare := one.Sub(simd.Broadcast(&table.health.Undelayed).Div(simd.Constant(&undelayedUnit)))
-	errorRate, latency := simd.Broadcast(&table.health.ErrorRate), simd.Broadcast(&table.health.Latency).Div(delayedShare)
-	median, inverseSigma := simd.Broadcast(&table.latencyP50), simd.Broadcast(&table.inverseSigma)
+	attempt, errorRate := &table.attempt, simd.Broadcast(&table.health.ErrorRate)
+	rootMean, rootDeviation := simd.Broadcast(&attempt.latency.rootMean), simd.Broadcast(&attempt.latency.rootDeviation)
 	for offset := 0; offset < table.count; offset += simd.Width {
 		policy, outcome := &table.rows[offset/vec.LaneCount], &table.Outcomes[offset/vec.LaneCount]
 		timeout := simd.Load(&policy.timeout, offset)
-		timeouts := computeTimeouts(timeout.Sub(latency), median, inverseSigma).Sub(simd.Load(&policy.recordedTimeouts, offset))
-		timeouts = timeouts.Mul(delayedShare).Masked(timeouts.Greater(simd.Constant(&minTimeouts)))
+		timeouts := computeTimeouts(timeout.Sub(simd.Broadcast(&attempt.fastDelay)), rootMean, rootDeviation)
+		if attempt.slowShare > 0 {
+			slowTimeouts := computeTimeouts(timeout.Sub(simd.Broadcast(&attempt.slowDelay)), rootMean, rootDeviation)
+			timeouts = interpolate(timeouts, slowTimeouts, simd.Broadcast(&attempt.slowShare))
+		}
+		timeouts = timeouts.Sub(simd.Load(&policy.recordedTimeouts, offset))
+		timeouts = timeouts.Masked(timeouts.Greater(simd.Constant(&minTimeouts)))
 		failure := combineProbabilities(errorRate, timeouts)
-		// A retry after a timeout may meet the same congestion.
-		retryFailure := combineProbabilities(failure, timeouts.Div(failure.Max(negligible)).Mul(simd.Constant(&timeoutCorrelation)))
+		// Timeouts cluster in time, so a retry is likelier to time out than a first attempt: its odds are multiplied.
+		weighted := timeouts.Mul(simd.Broadcast(&table.retryOddsRatio))
+		retryFailure := combineProbabilities(errorRate, weighted.Div(weighted.Add(one.Sub(timeouts))))
 
 		// retries = min(failure * (1 + retryFailure + ... + retryFailure^(maxRetries-1)), budget)
 		retries, term := zero, failure
@@ -48,8 +53,33 @@ func evaluateCalls(table *CallTable) (hasRetries bool) {
 		simd.Store(&outcome.retries, offset, retries)
 		simd.Store(&outcome.AttemptFailure, offset, failure)
 		simd.Store(&outcome.CallFailure, offset, failure.Sub(retries.Mul(one.Sub(retryFailure))).Max(zero))
-		simd.Store(&outcome.Wait, offset, latency.Min(timeout.Sub(median).Max(zero)))
+		// A failed attempt is retried with the probability granted. Only those that time out are slow.
+		mayRepeat := simd.Load(&policy.maxRetries, offset).Greater(one)
+		granted := retries.Div(failure.Add(retries.Mul(retryFailure).Masked(mayRepeat)).Max(negligible))
+		storeWaits(table, offset, failure.Sub(errorRate).Mul(granted).Mul(one.Sub(errorRate)))
 	}
 	simd.EndKernel()
 	return hasRetries
+}
+
+// storeWaits sets the waits of one vector of groups. retriedShare of their calls wait for a timeout, and then for a retry.
+func storeWaits(table *CallTable, offset int, retriedShare simd.Vector) {
+	attempt, outcome := &table.attempt, &table.Outcomes[offset/vec.LaneCount]
+	timeout, slowShare := simd.Load(&table.rows[offset/vec.LaneCount].timeout, offset), simd.Broadcast(&attempt.slowShare)
+	timeout = timeout.Min(simd.Constant(&maxCubedDelay))
+	maxWait := timeout.Sub(simd.Broadcast(&table.recordedMedian)).Max(simd.Constant(&zero))
+	congestion := simd.Broadcast(&attempt.congestion).Min(maxWait)
+	maxDelay := maxWait.Sub(congestion)
+	fast, slow := simd.Broadcast(&attempt.fastDelay).Min(maxDelay), simd.Broadcast(&attempt.slowDelay).Min(maxDelay)
+	firstWait := congestion.Add(interpolate(fast, slow, slowShare))
+	retried := timeout.Add(firstWait).Sub(congestion)
+
+	simd.Store(&outcome.FirstWait, offset, firstWait)
+	simd.Store(&outcome.congestion, offset, congestion)
+	simd.Store(&outcome.squaredCongestion, offset, simd.Broadcast(&attempt.squaredCongestion).Min(congestion.Mul(maxWait)))
+	fastPower, slowPower, retriedPower := fast, slow, retried
+	for _, moment := range [...]*vec.Column{&outcome.delay, &outcome.squaredDelay, &outcome.cubedDelay} {
+		simd.Store(moment, offset, interpolate(interpolate(fastPower, slowPower, slowShare), retriedPower, retriedShare))
+		fastPower, slowPower, retriedPower = fastPower.Mul(fast), slowPower.Mul(slow), retriedPower.Mul(retried)
+	}
 }

@@ -81,9 +81,12 @@ func loadRows(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *host
 				addBacklog(hosts, inputs, queueSums, offset, queue)
 			}
 		}
-		isLoaded := simd.SelectLanes(lanes, offset)
-		simd.Store(&sums.lost, offset, simd.Load(&queueSums.lost, offset).Merge(simd.Load(&sums.lost, offset), isLoaded))
-		simd.Store(&sums.delay, offset, simd.Load(&queueSums.delay, offset).Merge(simd.Load(&sums.delay, offset), isLoaded))
+		copyLanes(&sums.lost, &queueSums.lost, lanes, offset)
+		copyLanes(&sums.delay, &queueSums.delay, lanes, offset)
+		for power := 0; power < len(sums.backlogPowers) && hosts.hasBacklog; power++ {
+			copyLanes(&sums.backlogPowers[power], &queueSums.backlogPowers[power], lanes, offset)
+			simd.Store(&queueSums.backlogPowers[power], offset, simd.Constant(&zero))
+		}
 	}
 	simd.EndKernel()
 }
@@ -140,15 +143,20 @@ func addShortQueue(settings *SettingsRow, inputs *hostInputs, sums *hostSums, of
 	slowdown := simd.Load(&queue.slowdown, offset).Max(simd.Constant(&negligible))
 	share := simd.Load(&queue.share, offset).Masked(u.Greater(simd.Load(&settings.threshold, offset)))
 	// distance approximates |ln u|, so that u^n is about exp(-n*distance) below saturation.
-	idleShare := one.Sub(u)
-	distance := idleShare.Max(u.Sub(one)).Mul(simd.Constant(&two)).Div(one.Add(u))
+	drift := getMagnitude(one.Sub(u))
+	distance := drift.Mul(simd.Constant(&two)).Div(one.Add(u))
 
-	// Sakasegawa's mean queue length is variation * u^waitExponent / (1-u).
-	exponent := distance.Mul(simd.Load(&settings.waitExponent, offset))
-	inversePower := one.Add(exponent.Mul(computeExponentialSlope(exponent)))
-	length := variation.Div(inversePower.Mul(idleShare).Max(simd.Constant(&negligible)))
+	// The length has an exponential distribution that ends at limit. Its mean is limit*occupancy from the end toward
+	// which the queue drifts. Far below saturation, that gives Sakasegawa's variation * u^waitExponent / (1-u).
 	limit := simd.Load(&settings.shortLimit, offset)
-	delay := length.Min(limit).Merge(limit, one.Greater(u)).Mul(simd.Load(&inputs.departureInterval, offset)).Mul(slowdown)
+	x := limit.Mul(drift).Div(variation).Min(simd.Constant(&upperBound))
+	series := one.Add(x.Mul(simd.Constant(&occupancySeries[0]).Add(x.Mul(simd.Constant(&occupancySeries[1])))))
+	exponent := distance.Mul(simd.Load(&settings.waitExponent, offset)).Masked(one.Greater(u))
+	inversePower := one.Add(exponent.Mul(computeExponentialSlope(exponent)))
+	occupancy := series.Div(x.Mul(series).Add(simd.Constant(&two)).Mul(inversePower))
+	length := limit.Mul(occupancy.Merge(one.Sub(occupancy), one.Greater(u)))
+	delay := length.Mul(simd.Load(&inputs.departureInterval, offset)).Mul(slowdown)
+	simd.Store(&queue.shortDelay, offset, delay)
 
 	// The diffusion approximation of the loss is (1-u) u^n / (1-u^n) with n = queueLimit/variation + lossSlack. This
 	// form has no singularity at u = 1, and omits the excess load, which addBacklog handles.
@@ -169,21 +177,31 @@ func addBacklog(hosts *Hosts, inputs *hostInputs, sums *hostSums, offset int, qu
 	limit := simd.Load(&settings.backlogLimit, offset).Mul(interval)
 	limit = limit.Min(simd.Load(&inputs.callerTimeout, offset).Max(simd.Load(&settings.minExpiry, offset)))
 
-	initial, growth := simd.Load(&row.backlog, offset).Mul(slowdown), u.Sub(one)
+	initial, growth := simd.Load(&row.backlog, offset).Mul(slowdown), u.Sub(one).Add(simd.Load(&row.burst, offset).Mul(u))
 	unlimited := initial.Add(growth.Mul(tick)).Max(zero)
 	final := unlimited.Min(limit)
 	loss := unlimited.Sub(final).Div(u.Mul(tick).Max(simd.Constant(&negligible))).Min(one)
 	simd.Store(&row.nextBacklog, offset, final.Div(slowdown))
-	simd.Store(&sums.delay, offset, simd.Load(&sums.delay, offset).Add(final.Mul(share)))
+	// The backlog changes until the queue is full or empty, and is final for the rest of the tick.
+	change := final.Sub(initial.Min(limit))
+	changingShare := getMagnitude(change).Div(getMagnitude(growth.Mul(tick)).Max(simd.Constant(&negligible))).Min(one)
+	mean := final.Sub(change.Mul(changingShare).Mul(simd.Constant(&half)))
+	simd.Store(&sums.delay, offset, simd.Load(&sums.delay, offset).Add(mean.Mul(share)))
+	term := share
+	for power := range sums.backlogPowers {
+		sum := &sums.backlogPowers[power]
+		term = term.Mul(mean.Min(simd.Constant(&maxCubedDelay)))
+		simd.Store(sum, offset, simd.Load(sum, offset).Add(term))
+	}
 	simd.Store(&sums.lost, offset, simd.Load(&sums.lost, offset).Add(loss.Mul(share)))
 
 	probeTime := simd.LoadShort(&row.probePhase, offset).Add(one).Mul(simd.Constant(&probePhaseSeconds))
 	probeDelay := initial.Add(growth.Mul(probeTime)).Min(limit)
-	probeDelay = probeDelay.Add(simd.Load(&settings.shortLimit, offset).Mul(interval)).Masked(probeDelay.Greater(zero))
+	probeDelay = probeDelay.Add(simd.Load(&queue.shortDelay, offset)).Masked(probeDelay.Greater(zero))
 	overloaded := simd.FindLanes(probeDelay.Greater(simd.Load(&settings.probeTimeout, offset)), offset)
 	row.nextOverloadedLanes = row.nextOverloadedLanes&^getVectorLanes(offset) | overloaded
 	nextLanes := &hosts.Rows[queue.index].nextBacklogLanes
-	*nextLanes = *nextLanes&^getVectorLanes(offset) | overloaded | simd.FindLanes(final.Greater(zero), offset)
+	*nextLanes = *nextLanes&^getVectorLanes(offset) | overloaded | simd.FindLanes(mean.Greater(zero), offset)
 	hosts.hasBacklog = true
 }
 
@@ -193,6 +211,7 @@ func commitRows(hosts *Hosts) (changed vec.LaneSet) {
 		for lanes := hosts.Rows[index].backlogLanes | hosts.Rows[index].nextBacklogLanes; lanes != 0; {
 			offset, details := takeVector(&lanes), &hosts.Details[index]
 			changed |= replaceLanes(&details.backlog, offset, simd.Load(&details.nextBacklog, offset))
+			changed |= replaceLanes(&details.burst, offset, simd.Constant(&zero))
 		}
 	}
 	simd.EndKernel()

@@ -32,6 +32,11 @@ func replaceLanes(column *vec.Column, offset int, value simd.Vector) vec.LaneSet
 	return simd.FindLanes(isChanged, offset)
 }
 
+// copyLanes copies those of lanes that are in the vector at offset.
+func copyLanes(target, source *vec.Column, lanes vec.LaneSet, offset int) {
+	simd.Store(target, offset, simd.Load(source, offset).Merge(simd.Load(target, offset), simd.SelectLanes(lanes, offset)))
+}
+
 // combineProbabilities returns the probability that at least one of two independent events occurs.
 func combineProbabilities(a, b simd.Vector) simd.Vector {
 	return a.Add(b.Mul(simd.Constant(&one).Sub(a)))
@@ -47,11 +52,15 @@ func computeExponentialSlope(x simd.Vector) simd.Vector {
 	return low.Add(square.Mul(middle.Add(square.Mul(high))))
 }
 
-// computeLog2 returns the binary logarithm of a positive value, to within 0.008. The bits of a number are a piecewise
-// linear approximation of its logarithm, which a parabola corrects.
-func computeLog2(value simd.Vector) simd.Vector {
-	linear := simd.ConvertBits(value).Mul(simd.Constant(&inverseMantissaUnit))
-	fraction := linear.Sub(simd.Floor(linear))
-	correction := fraction.Mul(simd.Constant(&one).Sub(fraction)).Mul(simd.Constant(&logCurvature))
-	return linear.Sub(simd.Constant(&exponentBias)).Add(correction)
+func getMagnitude(value simd.Vector) simd.Vector { return value.Max(simd.Constant(&zero).Sub(value)) }
+
+// interpolate returns the mean of a value that is second with probability share, and otherwise first.
+func interpolate(first, second, share simd.Vector) simd.Vector {
+	return first.Add(second.Sub(first).Mul(share))
+}
+
+// roundMantissa rounds a value that is not negative to five significant bits. Adding the truncated remainder reaches the
+// next such value exactly if that is the nearer one.
+func roundMantissa(value simd.Vector) simd.Vector {
+	return simd.TruncateMantissa(value.Add(value.Sub(simd.TruncateMantissa(value))))
 }

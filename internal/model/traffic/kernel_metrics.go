@@ -11,7 +11,7 @@ func accumulateMetrics(b *Block, end int32) {
 		offset := takeVector(&lanes)
 		metric, cpu := simd.Load(&b.Metric, offset), simd.Load(&b.CPU, offset)
 		demand, offered := simd.Load(&b.demand, offset), simd.Load(&b.offeredDemand, offset)
-		failed := demand.Mul(simd.Load(&b.FailedShare, offset))
+		failed := demand.Mul(simd.Load(&b.failedShare, offset))
 		demandSum, offeredSum := simd.Load(&sums.Demand, offset), simd.Load(&sums.OfferedDemand, offset)
 		failedSum, cpuSum := simd.Load(&sums.FailedDemand, offset), simd.Load(&sums.CPU, offset)
 		// A multiplication would round differently, depending on the ticks in which the other lanes have events.
@@ -38,8 +38,8 @@ func deriveMetrics(b *Block, sample *Sample, clock *Clock) (due, dueLater vec.La
 		demand, metric, windowSum := simd.Load(&sample.Demand, offset), simd.Load(&b.Metric, offset), zero
 		simd.Store(&b.demand, offset, demand)
 		simd.Store(&b.offeredDemand, offset, demand.Mul(simd.Load(&b.FirstLoad, offset)))
-		lateShare := simd.Load(&b.getDisturbances().lateShare, offset)
-		simd.Store(&b.FailedShare, offset, combineProbabilities(simd.Load(&b.ErrorRate, offset), lateShare))
+		lateShare := simd.Load(&b.getDisturbances().LateShare, offset)
+		simd.Store(&b.failedShare, offset, combineProbabilities(simd.Load(&b.ErrorRate, offset), lateShare))
 
 		for index := 0; clock.now == 0 && index < WindowTicks; index++ {
 			simd.Store(&b.window[index], offset, metric)

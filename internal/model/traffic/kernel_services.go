@@ -30,7 +30,8 @@ func scaleLoad(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet
 	for disturbances := b.getDisturbances(); lanes != 0; {
 		offset, upperBound := takeVector(&lanes), simd.Constant(&upperBound)
 		load := simd.Load(&b.FirstLoad, offset).Add(simd.Load(&disturbances.RetryLoad, offset)).Min(upperBound)
-		demand := load.Mul(simd.Load(&sample.Demand, offset)).Add(simd.Load(&disturbances.BootDemand, offset))
+		arrivals := load.Add(load.Mul(simd.Load(&disturbances.ArrivalBurst, offset)))
+		demand := arrivals.Mul(simd.Load(&sample.Demand, offset)).Add(simd.Load(&disturbances.BootDemand, offset))
 		scale := demand.Div(simd.Load(&b.hostSums.backendWeight, offset).Max(simd.Constant(&one))).Min(upperBound)
 		simd.Store(&b.Load, offset, load)
 		changed |= replaceLanes(&b.scale, offset, scale.Div(simd.Constant(&saturatedWeight)))
@@ -39,10 +40,10 @@ func scaleLoad(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet
 	return changed
 }
 
-// truncateToGrid returns a multiple of step with five significant bits, or 0 below two steps. It never increases a
-// value, so an effect that circulates in a call cycle ends.
-func truncateToGrid(value, step simd.Vector) simd.Vector {
-	stepCount := simd.TruncateMantissa(simd.Floor(value.Div(step)))
+// roundToGrid returns a multiple of step with five significant bits, or 0 below two steps. It adds at most 3.1% to a
+// value, which is less than a call cycle removes, so an effect that circulates there ends.
+func roundToGrid(value, step simd.Vector) simd.Vector {
+	stepCount := roundMantissa(simd.Floor(value.Div(step)))
 	return stepCount.Masked(stepCount.Greater(simd.Constant(&one))).Mul(step)
 }
 
@@ -73,7 +74,7 @@ func deriveHealth(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.Lane
 		noticeable := simd.FindLanes(errorRate.Greater(simd.Constant(&errorStep)), offset) |
 			simd.FindLanes(latency.Greater(simd.Load(&b.latencyStep, offset)), offset)
 		if (noticeable|b.unhealthyLanes&getVectorLanes(offset))&b.activeLanes != 0 {
-			changed |= quantizeHealth(b, offset)
+			changed |= quantizeHealth(b, sample, offset)
 		}
 	}
 	simd.EndKernel()
@@ -81,26 +82,26 @@ func deriveHealth(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.Lane
 }
 
 // quantizeHealth sets the published errors and latency of one vector, and returns the lanes in which they changed.
-func quantizeHealth(b *Block, offset int) (changed vec.LaneSet) {
-	zero, one, latency := simd.Constant(&zero), simd.Constant(&one), simd.Load(&b.Latency, offset)
-	publishedErrors := truncateToGrid(simd.Load(&b.ErrorRate, offset), simd.Constant(&errorStep))
-	published := truncateToGrid(latency, simd.Load(&b.latencyStep, offset))
+func quantizeHealth(b *Block, sample *Sample, offset int) (changed vec.LaneSet) {
+	zero, latency := simd.Constant(&zero), simd.Load(&b.Latency, offset)
+	publishedErrors := roundToGrid(simd.Load(&b.ErrorRate, offset), simd.Constant(&errorStep))
+	published := roundToGrid(latency, simd.Load(&b.latencyStep, offset))
 	changed = replaceLanes(&b.PublishedErrors, offset, publishedErrors) | replaceLanes(&b.PublishedLatency, offset, published)
 	b.unhealthyLanes = b.unhealthyLanes&^getVectorLanes(offset) | simd.FindLanes(published.Max(publishedErrors).Greater(zero), offset)
 
-	// Two classes of requests, one of them undelayed, reproduce both the mean and the latency of the slowest ones.
-	unit, slowest := simd.Constant(&undelayedUnit), latency.Add(simd.Load(&b.getDisturbances().WaitExcess, offset))
-	delayed := simd.Floor(latency.Mul(unit).Div(slowest.Max(simd.Constant(&negligible))).Add(simd.Constant(&half))).Max(one)
-	return changed | replaceLanes(&b.publishedUndelayed, offset, unit.Sub(delayed).Masked(published.Greater(zero)))
+	shape, delayGap := zero, zero
+	if isPublished := published.Greater(zero); simd.HoldsAnywhere(isPublished) {
+		shape, delayGap = deriveLatencyShape(b, sample, offset)
+		shape, delayGap = shape.Masked(isPublished), delayGap.Masked(isPublished)
+	}
+	return changed | replaceLanes(&b.publishedShape, offset, shape) | replaceLanes(&b.publishedDelayGap, offset, delayGap)
 }
 
 // roundLoad returns load in units of 1/LoadUnit. Its deviation from 1 is rounded to five significant bits.
 func roundLoad(load simd.Vector) simd.Vector {
 	one, unit := simd.Constant(&one), simd.Constant(&loadUnit)
 	deviation := load.Sub(one).Max(one.Sub(load)).Mul(unit)
-	// Adding the truncated remainder reaches the next grid point exactly if that is the nearer one.
-	rounded := simd.TruncateMantissa(deviation.Add(deviation.Sub(simd.TruncateMantissa(deviation))))
-	rounded = simd.Floor(rounded.Add(simd.Constant(&half))).Masked(deviation.Greater(simd.Constant(&loadDeadband)))
+	rounded := simd.Floor(roundMantissa(deviation).Add(simd.Constant(&half))).Masked(deviation.Greater(simd.Constant(&loadDeadband)))
 	return unit.Add(rounded).Merge(unit.Sub(rounded), load.Greater(one))
 }
 
