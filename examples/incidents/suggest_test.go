@@ -24,8 +24,10 @@ func TestEachChangeGetsSuggestionsThatPass(t *testing.T) {
 		runner, closeRunner := search.NewLocalRunner(fleet, cache)
 		defer closeRunner()
 		result, expectedKind := search.Suggest(t.Context(), runner, options), cmp.Or(expectedKinds[current.directory], api.SuggestValue)
-		if !slices.ContainsFunc(result.Suggestions, func(suggestion api.Suggestion) bool { return suggestion.Kind == expectedKind }) {
-			t.Errorf("the result is %+v: expected a suggestion of kind %s", result, expectedKind)
+		// In ingress-nginx-5671, even the value next to the current one fails a scenario.
+		isExpected := current.directory != "ingress-nginx-5671"
+		if slices.ContainsFunc(result.Suggestions, func(s api.Suggestion) bool { return s.Kind == expectedKind }) != isExpected {
+			t.Errorf("the result is %+v: expected a suggestion of kind %s: %t", result, expectedKind, isExpected)
 		}
 		for _, suggestion := range result.Suggestions {
 			if failed := listFailedScenarios(t, fleet, suggestion.Change, options.Scenarios); len(failed) > 0 {
