@@ -33,6 +33,7 @@ type metricsParser struct {
 	services      *serviceColumn
 	rowsByService [][]metricsRow
 	isListed      []bool // by service; also set by a row outside the window
+	decimalMarks  csvtable.DecimalMarks
 }
 
 // readMetricsFile sets the services' Metrics, and adds warnings to coverage. It requires the window.
@@ -55,7 +56,7 @@ func (f *Fleet) readMetricsFile(path string, coverage *telemetry.Coverage) error
 		csvtable.Column{Index: &parser.errorRate, Names: []string{"error_rate"}},
 	)
 	if err == nil {
-		err = reader.VisitRecords(parser.addRow)
+		err = cmp.Or(reader.VisitRecords(parser.addRow), parser.decimalMarks.Check(path, &reader.Header))
 	}
 	if err != nil {
 		return err
@@ -81,7 +82,7 @@ func (p *metricsParser) addRow(line int, record csvtable.Record) error {
 	if err != nil {
 		return err
 	}
-	point, isMeasured, err := p.parseValues(record)
+	point, isMeasured, err := p.parseValues(line, record)
 	if err != nil || !isMeasured || service == absentService {
 		return err
 	}
@@ -104,11 +105,13 @@ func (p *metricsParser) addRow(line int, record csvtable.Record) error {
 }
 
 // parseValues reports whether any field of the row has a value.
-func (p *metricsParser) parseValues(record csvtable.Record) (point MetricsPoint, isMeasured bool, err error) {
+func (p *metricsParser) parseValues(line int, record csvtable.Record) (point MetricsPoint, isMeasured bool, err error) {
 	parseValue := func(column, unit string, index int, maximum spec.Ratio) (value spec.Ratio) {
 		if field := record.GetField(index); err == nil && !csvtable.IsMissingValue(field) {
 			isMeasured = true
-			value, err = parseRatio(column, bytes.TrimSuffix(field, []byte(unit)), maximum)
+			field = bytes.TrimSuffix(field, []byte(unit))
+			value, err = parseRatio(column, field, maximum)
+			p.decimalMarks.AddNumber(line, column, field)
 		}
 		return value
 	}
