@@ -9,6 +9,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
@@ -31,7 +32,7 @@ func DiffFiles(oldPath, newPath, service string) (*spec.Change, error) {
 	}
 	read := readApplicationFile
 	if len(listObjects(oldDocuments))+len(listObjects(newDocuments)) > 0 {
-		read = Workloads.addObjects
+		read = readManifestFile
 	}
 	before, after := Workloads{}, Workloads{}
 	if err := cmp.Or(read(before, oldPath, oldDocuments), read(after, newPath, newDocuments)); err != nil {
@@ -42,6 +43,17 @@ func DiffFiles(oldPath, newPath, service string) (*spec.Change, error) {
 		return nil, spec.Errorf(newPath, 0, "%v", err)
 	}
 	return change, nil
+}
+
+// readManifestFile refuses a document that is no Kubernetes object, because skipping it would hide its differences,
+// or read its workload as removed.
+func readManifestFile(workloads Workloads, path string, documents []any) error {
+	for index, document := range documents {
+		if document != nil && (getMember[string](document, "kind") == "" || getMember[string](document, "apiVersion") == "") {
+			return spec.Errorf(path, 0, "document %d lacks apiVersion or kind, but others are Kubernetes objects", index+1)
+		}
+	}
+	return workloads.addObjects(path, documents)
 }
 
 func readApplicationFile(workloads Workloads, path string, documents []any) error {
@@ -66,6 +78,12 @@ func diffWorkloads(before, after Workloads, service string) (*spec.Change, error
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Namespace, b.Namespace))
 	})
 	ids = slices.Compact(ids)
+	for _, id := range ids {
+		// Without this check, the workload would count as removed.
+		if kind := after.findOrAdd(WorkloadID{}).unknownKinds[id]; kind != "" && before.findOrAdd(id).hasPods && !after.findOrAdd(id).hasPods {
+			return nil, fmt.Errorf("workload %q: its new kind %.40q is not one of %s", id.Name, kind, strings.Join(workloadKinds, ", "))
+		}
+	}
 	serviceNames := NameServices(ids, false)
 	if len(ids) == 2 && ids[0] == (WorkloadID{}) {
 		serviceNames[ids[0]] = ids[1].Name // Other objects belong to a file's only workload.
@@ -125,6 +143,18 @@ func NameServices(ids []WorkloadID, qualifiesAll bool) map[WorkloadID]string {
 	return names
 }
 
+// formatChangeName returns a name such as "cart: image, replicas", so that lists need not show the change's digest.
+func formatChangeName(change *spec.Change) string {
+	abbreviate := func(names []string) string {
+		const maxLength = 60
+		if joined := strings.Join(names, ", "); len(joined) <= maxLength || len(names) == 1 {
+			return fmt.Sprintf("%.*s", maxLength, joined)
+		}
+		return fmt.Sprintf("%.*s and %d more", maxLength, names[0], len(names)-1)
+	}
+	return abbreviate(change.Services.Names) + ": " + abbreviate(change.ListKeys())
+}
+
 // buildChange passes the edits through the parser of changes, so that what is printed can be rehearsed.
 func buildChange(editsByService map[string]spec.Edit, previous map[string]spec.Settings) (*spec.Change, error) {
 	if len(editsByService) == 0 {
@@ -134,6 +164,7 @@ func buildChange(editsByService map[string]spec.Edit, previous map[string]spec.S
 	for _, service := range change.Services.Names {
 		change.Edits = append(change.Edits, spec.ScopedEdit{Services: spec.ServiceSet{Names: []string{service}}, Edit: editsByService[service]})
 	}
+	change.Name = formatChangeName(&change)
 	encoded, err := json.Marshal(new(spec.FleetConfig).RemovePreviousSecrets(&change))
 	if err != nil {
 		return nil, err

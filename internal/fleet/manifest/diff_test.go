@@ -51,6 +51,10 @@ func diffTexts(t *testing.T, oldText, newText, service string) string {
 	if err != nil {
 		return err.Error()
 	}
+	if change != nil {
+		testsupport.AssertEqual(t, "start of the name", strings.HasPrefix(change.Name, "cart: "+change.ListKeys()[0]), true)
+		change.Name = ""
+	}
 	return strings.Replace(string(testsupport.RequireValue(json.Marshal(change))), `"services":["cart"],`, "", 1)
 }
 
@@ -99,6 +103,8 @@ func TestDiffNamesWhatAChangeCannotHold(t *testing.T) {
 		{"a: 1", "max-retries: 3", "cart", "another spelling"},
 		{"a: 1", "{a.b: 1, a: {b: 2}}", "cart", "a.b appears twice"},
 		{"a: 1", "a=2", "cart", "one YAML or JSON document"},
+		{testDeployment, strings.Replace(testDeployment, "Deployment", "deployment", 1), "", `its new kind "deployment" is not one of`},
+		{testDeployment, strings.Replace(testDeployment, "apiVersion", "apiversion", 1), "", "document 1 lacks apiVersion or kind"},
 		{"", testDeployment, "", `workload "cart": it is new`},
 		{testDeployment, strings.Replace(testDeployment, "1Gi", "1GB", 1), "", `limits.memory is "1GB"`},
 		{twoWorkloads, strings.ReplaceAll(twoWorkloads, "1.9", "2"), "cart", `the workloads ["cart" "web"] differ`},

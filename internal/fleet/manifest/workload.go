@@ -28,6 +28,8 @@ type Workload struct {
 	Settings spec.Settings
 	// otherFields holds the fields that no built-in key represents.
 	otherFields map[string]any
+	// unknownKinds holds, for the zero ID, the kinds of the other objects that have a pod template.
+	unknownKinds map[WorkloadID]string
 
 	hasPods, hasReplicas, hasAutoscaler bool
 	// These are 0 if they are not stated. CPU is in cores per pod, and the target is a fraction of the request.
@@ -64,6 +66,9 @@ func (w Workloads) addObjects(path string, documents []any) error {
 		case kind == "HorizontalPodAutoscaler":
 			w.findOrAdd(WorkloadID{id.Namespace, fields.getText("spec.scaleTargetRef.name")}).readAutoscaler(object, fields)
 		default:
+			if fields.hasTree("spec.template") {
+				w.findOrAdd(WorkloadID{}).unknownKinds[id] = kind
+			}
 			for name, value := range fields.values {
 				w.findOrAdd(WorkloadID{}).otherFields[strings.ToLower(kind)+"."+id.Name+"."+strings.TrimPrefix(name, "data.")] = value
 			}
@@ -77,7 +82,7 @@ func (w Workloads) addObjects(path string, documents []any) error {
 
 func (w Workloads) findOrAdd(id WorkloadID) *Workload {
 	if w[id] == nil {
-		w[id] = &Workload{Settings: spec.Settings{}, otherFields: map[string]any{}}
+		w[id] = &Workload{Settings: spec.Settings{}, otherFields: map[string]any{}, unknownKinds: map[WorkloadID]string{}}
 	}
 	return w[id]
 }
