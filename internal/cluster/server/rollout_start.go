@@ -32,9 +32,10 @@ type startAttempt struct {
 	*leaderState
 	request api.RolloutRequest
 	change  *spec.Change
-	// rehearsedEdits are those that the rehearsal's result shows.
-	rehearsedEdits mix.Edits
-	start          ledger.RolloutStart
+	// rehearsedEdits are those that the rehearsal's result shows, on rehearsedSnapshotID.
+	rehearsedEdits      mix.Edits
+	rehearsedSnapshotID string
+	start               ledger.RolloutStart
 }
 
 func (l *leaderState) startRollout(r *http.Request) (api.Rollout, error) {
@@ -104,6 +105,7 @@ func (l *leaderState) newStartAttempt(ctx context.Context, request api.RolloutRe
 		return nil, api.Errorf(api.CodeGateRefused, "rehearsal %s has verdicts of model version %d; rehearse its change again",
 			record.ID, rehearsed.Manifest.ModelVersion)
 	}
+	a.rehearsedSnapshotID = rehearsed.ID
 	a.rehearsedEdits, err = l.resolveEdits(ctx, rehearsed, a.change)
 	a.start = ledger.RolloutStart{
 		Definition: rollout.Definition{Rehearsal: record.ID, ChangeDigest: record.Change},
@@ -177,7 +179,10 @@ func (a *startAttempt) resolveStart(ctx context.Context) (*rollout.Recording, er
 	if err != nil {
 		return nil, err
 	}
-	edits, err := a.resolveEdits(ctx, pinned.Snapshot, a.change)
+	edits := slices.Clone(a.rehearsedEdits)
+	if pinned.ID != a.rehearsedSnapshotID {
+		edits, err = a.resolveEdits(ctx, pinned.Snapshot, a.change)
+	}
 	if _, isInvalid := errors.AsType[*spec.InputError](err); err != nil && !isInvalid {
 		return nil, err
 	}
