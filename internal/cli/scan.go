@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -44,7 +45,9 @@ func newScanCommand() *cobra.Command {
 				printLine("Waiting for the first run of the scan")
 				return
 			}
-			printLine("Probed %d of %d services; findings: %d", scan.ProbedCount, scan.ServiceCount, len(scan.Findings))
+			fixed := slices.DeleteFunc(slices.Clone(scan.Findings), func(finding api.Finding) bool { return finding.FixStatus != api.StatusPass })
+			printLine("Probed %d of %d services; findings: %d, with a passing fix: %d",
+				scan.ProbedCount, scan.ServiceCount, len(scan.Findings), len(fixed))
 		})
 		if err != nil {
 			return err

@@ -60,8 +60,8 @@ func fetchHosts(ctx context.Context, server *server) (*hostTable, error) {
 		return nil, err
 	}
 	if len(table.byLabel) == 0 {
-		return nil, spec.Errorf("", 0, "--cpu-query %q with --selector %q returned no samples from %v to %v",
-			options.CPUQuery, options.Selector, server.window.SampleTime(0), server.window.EndTime())
+		return nil, spec.Errorf("", 0, "--cpu-query %q with --selector %q returned no samples from %v to %v; for pods, use --preset %s",
+			options.CPUQuery, options.Selector, server.window.SampleTime(0), server.window.EndTime(), PresetKubernetes)
 	}
 	if options.UpQuery != "" {
 		err = server.fetchRange(ctx, &rangeQuery{flag: "--up-query", expression: options.UpQuery, addSeries: table.addUpSeries}, labelValues)

@@ -120,7 +120,12 @@ func interpolateValue(key string, from, to spec.Value, share float64) spec.Value
 	if fromErr != nil || toErr != nil || fromDuration == toDuration {
 		return to
 	}
-	return spec.Value(spec.Duration(math.Round(interpolateNumber(float64(fromDuration), float64(toDuration), share))).String())
+	unit := spec.Millisecond
+	if spec.IsControllerKey(key) && fromDuration%spec.Second == 0 && toDuration%spec.Second == 0 {
+		unit = spec.Second // Manifests hold whole seconds.
+	}
+	count := math.Round(interpolateNumber(float64(fromDuration), float64(toDuration), share) / float64(unit))
+	return spec.Value((spec.Duration(count) * unit).String())
 }
 
 // interpolateChange moves the numeric values of change to share of the way from the current ones. description lists

@@ -61,7 +61,8 @@ var (
 var rules = []rule{
 	{title: "a longer startup grace", reasons: []model.Reason{model.ReasonStarting}, isHazard: true, strengths: singleStrength,
 		propose: func(s subject, _ spec.Ratio) spec.Settings {
-			return proposeIf(s.Repair.Enabled && 2*s.Repair.StartupGrace < 3*s.StartupTime, "repair.startup_grace", 2*s.StartupTime)
+			grace := (2*s.StartupTime + spec.Second - 1) / spec.Second * spec.Second // Manifests hold whole seconds.
+			return proposeIf(s.Repair.Enabled && 2*s.Repair.StartupGrace < 3*s.StartupTime, "repair.startup_grace", grace)
 		}},
 	{title: "a shallow health check", reasons: []model.Reason{model.ReasonDependency, model.ReasonBootDependency}, isHazard: true, strengths: singleStrength,
 		propose: func(s subject, _ spec.Ratio) spec.Settings {

@@ -20,6 +20,7 @@ func TestInterpolateValue(t *testing.T) {
 		{"max_retries", "2", "5", "3"},
 		{"max_retries", "4", "0", "2"},
 		{"startup_time", "20s", "240s", "1m9s"},
+		{"repair.startup_grace", "10s", "1s", "3s"},
 		{"request_timeout", "1s", "10ms", "100ms"},
 		{"autoscaler.target_cpu", "0.5", "90%", "0.67"},
 		{"worker_threads", "16", "64", "32"},

@@ -22,10 +22,13 @@ const readColor = (property: string) => getComputedStyle(document.documentElemen
 function shadeIntervals(chart: uPlot, intervals: ChartProps["shadedIntervals"] = []) {
   chart.ctx.save();
   chart.ctx.fillStyle = readColor("--fault");
+  // One path is filled once, so overlapping intervals stay translucent.
+  chart.ctx.beginPath();
   for (const { start, end } of intervals) {
     const left = chart.valToPos(start, "x", true);
-    chart.ctx.fillRect(left, chart.bbox.top, Math.max(2, chart.valToPos(end, "x", true) - left), chart.bbox.height);
+    chart.ctx.rect(left, chart.bbox.top, Math.max(2, chart.valToPos(end, "x", true) - left), chart.bbox.height);
   }
+  chart.ctx.fill();
   chart.ctx.restore();
 }
 

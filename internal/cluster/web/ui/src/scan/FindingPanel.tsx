@@ -8,7 +8,7 @@ import { getServiceUrl } from "../routing";
 const FIX_STATUS_DESCRIPTIONS = {
   pass: "It passes the required scenarios.",
   fail: "It ends the loop, but its rehearsal shows other harm.",
-  incomplete: "It ends the loop, but was not rehearsed in the required scenarios.",
+  incomplete: "It ends the loop, but has not been rehearsed in the required scenarios.",
 };
 
 function describeHarm({ harm }: Finding): string {
@@ -30,7 +30,13 @@ export function FindingPanel({ finding, rank, isSearching }: { finding: Finding;
       <div class="columns finding">
         <dl class="definitions">
           <dt>Trigger</dt>
-          <dd>{finding.scenario.description}</dd>
+          <dd class="stack">
+            {finding.scenario.description}
+            <details>
+              <summary>Scenario for the policy</summary>
+              <pre tabIndex={0}>{JSON.stringify(finding.scenario, null, 2)}</pre>
+            </details>
+          </dd>
           <dt>Harm</dt>
           <dd>{describeHarm(finding)}</dd>
           <dt>Conditions</dt>
