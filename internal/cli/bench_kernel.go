@@ -20,7 +20,6 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/phold"
-	"github.com/kobaltline/twin/internal/sim/timewarp"
 )
 
 const maxBenchWindow = 1 << 16
@@ -40,7 +39,8 @@ func (f *kernelBenchFlags) register(command *cobra.Command, defaultPartitionCoun
 	flags.BoolVar(&f.useTCP, "tcp", f.useTCP, "run each partition in its own process, connected by TLS over loopback TCP")
 	flags.StringSliceVar(&f.cluster.RemoteAddresses, "nodes", nil, "addresses of running 'twin bench node' processes that host the partitions with this one")
 	flags.StringSliceVar(&f.disabledControls, "disable", nil, "controls of optimism to switch off: window, credits, memory-limit, rebalancing, or all")
-	flags.IntVar(&f.benchmark.Settings.Limits.MaxWindow, "max-window", timewarp.DefaultMaxWindow, "number of steps that a partition may execute from GVT on")
+	flags.IntVar(&f.benchmark.Settings.Limits.MaxWindow, "max-window", 0,
+		"number of steps that a partition may execute from GVT on (default 32; more for PHOLD over TCP)")
 	flags.DurationVar(&f.benchmark.CheckpointInterval, "checkpoint-interval", worker.DefaultCheckpointInterval, "time between checkpoints over TCP; 0 for none")
 	flags.DurationVar(&f.benchmark.Settings.AddedRoundTrip, "round-trip", 0, "network round trip to add between the processes of a run over TCP")
 	flags.DurationVar(&f.benchmark.TimeLimit, "time-limit", 0, "abandon a run over TCP after this time, and report its work so far")
@@ -60,7 +60,7 @@ func (f *kernelBenchFlags) runBenchmark(command *cobra.Command) (err error) {
 	if benchmark.PartitionCount < 1 || benchmark.PartitionCount > sim.MaxShardCount {
 		return spec.Errorf("", 0, "--partitions is %d, expected 1 to %d", benchmark.PartitionCount, sim.MaxShardCount)
 	}
-	if window := benchmark.Settings.Limits.MaxWindow; window < 1 || window > maxBenchWindow {
+	if window := benchmark.Settings.Limits.MaxWindow; window < 0 || window > maxBenchWindow {
 		return spec.Errorf("", 0, "--max-window is %d, expected 1 to %d", window, maxBenchWindow)
 	}
 	if !slices.Contains([]string{engine.Optimistic, engine.Conservative, engine.Sequential}, benchmark.Engine) {

@@ -50,6 +50,9 @@ type Simulation struct {
 	ShardCount int
 	// StepCount is the count of steps that each shard executes, from step 0.
 	StepCount int
+	// FreeWindow is the count of steps that a shard executes in each round between processes, however many of them are
+	// undone. A model sets it if that many steps, and saving its state, cost no more than such a round.
+	FreeWindow int
 	// NewShard returns a shard in its initial state. A process calls it only for the shards that it hosts.
 	NewShard func(index int) (Shard, error)
 	// Verify, unless it is nil, returns an error unless the replies to all external calls that this

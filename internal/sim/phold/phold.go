@@ -49,10 +49,21 @@ func NewSimulation(parameters Parameters, shardCount int) (sim.Simulation, error
 	return sim.Simulation{
 		ShardCount: shardCount,
 		StepCount:  int(endTime/stepLength) + 1,
+		FreeWindow: computeFreeWindow(parameters, shardCount),
 		NewShard: func(index int) (sim.Shard, error) {
 			return newShard(parameters, stepLength, endTime, index, shardCount), nil
 		},
 	}, nil
+}
+
+// computeFreeWindow returns the count of steps that take as long as a round. journal/phold.md has the measurements.
+func computeFreeWindow(parameters Parameters, shardCount int) int {
+	const eventNanoseconds, batchNanoseconds, roundNanoseconds = 20, 20, 400_000
+	// Events more than maxWindowTime ahead are nearly all undone.
+	const maxWindowTime = 2.5
+	shards := float64(max(shardCount, 1))
+	eventCount := float64(parameters.LPCount) / shards * parameters.Lookahead / (parameters.Lookahead + 1)
+	return int(min(roundNanoseconds/(eventCount*eventNanoseconds+shards*batchNanoseconds), maxWindowTime/parameters.Lookahead))
 }
 
 func isInRange(value, maximum float64) bool { return value >= 0 && value <= maximum }

@@ -3,6 +3,7 @@ package phold
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/sim/sequential"
@@ -26,6 +27,22 @@ func TestDigestIsIndependentOfShardsAndRollbacks(t *testing.T) {
 		testsupport.AssertEqual(t, "digest", ComputeDigest(result.Outcome), ComputeDigest(expected))
 		if result.Stats.Rollbacks == 0 {
 			t.Errorf("the run on %d shards had no rollback", shardCount)
+		}
+	}
+}
+
+func TestFastDelaysEqualTheirDefinition(t *testing.T) {
+	successors := []successor{{delayDraw: 0}, {delayDraw: 0.5}, {delayDraw: 1 - 0x1p-53}}
+	for state := range uint64(1_000_000) {
+		successors = append(successors, successor{delayDraw: drawUniform(state * randomIncrement)})
+	}
+	for _, lookahead := range []float64{1e-6, 0.01, 1, maxTime} {
+		computed := slices.Clone(successors)
+		addDelays(computed, lookahead)
+		for _, next := range computed {
+			if expected := computeDelay(lookahead, next.delayDraw); next.time != expected {
+				t.Fatalf("lookahead %g and draw %g give delay %d, expected %d", lookahead, next.delayDraw, next.time, expected)
+			}
 		}
 	}
 }

@@ -11,6 +11,8 @@ import (
 type batchList []uint32
 
 func (l batchList) appendBatch(key int, batch sim.Batch) batchList {
+	const cacheLineWords = 32 // Shorter lists would share a pair of cache lines.
+	l = slices.Grow(l, max(cacheLineWords-len(l), 0))
 	return append(append(l, uint32(key), uint32(len(batch))), batch...)
 }
 

@@ -37,6 +37,8 @@ type history struct {
 	// states is ordered by step.
 	states     []savedState
 	freeStates [][]byte
+	// sizeBytes covers boundaries and states.
+	sizeBytes int
 }
 
 // getBoundary returns the boundary of a step from firstStep on.
@@ -59,6 +61,7 @@ func (h *history) appendBoundary() {
 		h.prediction.copyBoundary(h.firstStep+len(h.boundaries), added)
 	}
 	h.boundaries = append(h.boundaries, added)
+	h.sizeBytes += added.measureSize()
 }
 
 // popLast removes and returns the last element of a stack, or the zero value.
@@ -84,6 +87,7 @@ func (h *history) hasStateAfter(step int) bool { return h.findState(step) < len(
 func (h *history) discardStates(first, end int) {
 	for _, state := range h.states[first:end] {
 		h.freeStates = append(h.freeStates, state.data[:0])
+		h.sizeBytes -= len(state.data)
 	}
 	h.states = slices.Delete(h.states, first, end)
 }
@@ -96,18 +100,14 @@ func (h *history) discardBoundaries(endStep int) {
 			h.log = nil
 		}
 		h.freeBoundaries = append(h.freeBoundaries, final)
+		h.sizeBytes -= final.measureSize()
 	}
 	h.firstStep, h.boundaries = endStep, slices.Delete(h.boundaries, 0, count)
 }
 
-func (h *history) measureSize() (byteCount int) {
-	for _, state := range h.states {
-		byteCount += len(state.data)
-	}
-	for _, held := range h.boundaries {
-		for index := range held.received {
-			byteCount += 2*sliceHeaderBytes + wordBytes*(len(held.received[index])+len(held.sent[index]))
-		}
+func (b boundary) measureSize() (byteCount int) {
+	for index := range b.received {
+		byteCount += 2*sliceHeaderBytes + wordBytes*(len(b.received[index])+len(b.sent[index]))
 	}
 	return byteCount
 }

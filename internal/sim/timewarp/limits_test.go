@@ -34,6 +34,18 @@ func TestCreditsBoundTheWasteAtEveryTrafficRate(t *testing.T) {
 	}
 }
 
+func TestFreeWindowSavesRoundsAlthoughEveryStepSends(t *testing.T) {
+	simulation := simtest.Model{ShardCount: 4, StepCount: 2000, SendInterval: 1, EffectInterval: 32}.NewSimulation()
+	simulation.FreeWindow = 64
+	for maxWindow, isLockstep := range map[int]bool{0: false, 1: true} {
+		result := testsupport.RequireValue(runNodes(simulation, Options{Placement: placeRoundRobin(4, 4), Limits: Limits{MaxWindow: maxWindow}}))
+		testsupport.RequireNoError(t, simtest.CompareWithSequential(simulation, result.Outcome))
+		if rounds := result.Stats.Rounds; isLockstep && rounds != 2000 || !isLockstep && rounds > 500 {
+			t.Errorf("MaxWindow %d took %d rounds; expected 2000 in lockstep and at most 500 otherwise", maxWindow, rounds)
+		}
+	}
+}
+
 func TestControlLogPredictsACandidateUntilItDiverges(t *testing.T) {
 	model := simtest.Model{ShardCount: 8, StepCount: 2000, SendInterval: 1, EffectInterval: 1}
 	control := runChecked(t, model, Options{})

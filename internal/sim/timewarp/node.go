@@ -13,6 +13,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/kobaltline/twin/internal/sim"
 )
 
@@ -40,6 +42,9 @@ type Node struct {
 
 	// outboxes is indexed by the parity of the round, the sender and the receiver. A round reads the previous one's.
 	outboxes [2][][]batchList
+	// Only thread 0 accesses the remaining fields in a round.
+	_ cpu.CacheLinePad
+
 	// agreed is the combined summary of the last round: its minStep is GVT.
 	agreed     summary
 	roundCount int64
@@ -75,6 +80,9 @@ func newNode(simulation sim.Simulation, options Options) (*Node, error) {
 		return nil, fmt.Errorf("placement is %v: expected %d shards, with one on node %d",
 			options.Placement, simulation.ShardCount, options.Index)
 	}
+	if options.Network != nil {
+		options.Limits.MaxWindow = cmp.Or(options.Limits.MaxWindow, max(simulation.FreeWindow, DefaultMaxWindow))
+	}
 	options.Limits.MaxWindow = cmp.Or(options.Limits.MaxWindow, DefaultMaxWindow)
 	options.Limits.MaxHistoryBytes = cmp.Or(options.Limits.MaxHistoryBytes, defaultMaxHistoryBytes)
 	if simulation.ShardCount == 1 {
@@ -102,7 +110,7 @@ func (n *Node) startProcesses() (err error) {
 	if err != nil {
 		return err
 	}
-	own, err = n.pool.executeRound()
+	own, err = n.pool.executeRound(roundInput{n.roundCount, n.agreed})
 	if err != nil {
 		return err
 	}
@@ -126,8 +134,9 @@ func (n *Node) newProcess(index int) (*process, error) {
 	hasPrediction := n.agreed.flags&flagNoPrediction == 0
 	p := &process{
 		index: index, stepCount: n.simulation.StepCount, shard: shard,
-		throttle: newThrottle(n.options.Limits, n.options.Network != nil, hasPrediction),
+		throttle: newThrottle(n.options.Limits, n.simulation.FreeWindow, n.options.Network != nil, hasPrediction),
 		output:   sim.Output{Batches: make([]sim.Batch, n.simulation.ShardCount)},
+		inbox:    make([]batchList, n.simulation.ShardCount),
 		history:  history{shardCount: n.simulation.ShardCount},
 	}
 	if hasPrediction {
@@ -164,7 +173,7 @@ func (n *Node) executeRounds() error {
 
 func (n *Node) executeRound() error {
 	n.roundCount++
-	own, err := n.pool.executeRound()
+	own, err := n.pool.executeRound(roundInput{n.roundCount, n.agreed})
 	if err != nil {
 		return err
 	}
@@ -186,13 +195,13 @@ func (n *Node) executeRound() error {
 }
 
 // executeTask is one shard's part of a round, on any thread. Round 0 creates the shard.
-func (n *Node) executeTask(task int) (_ summary, err error) {
+func (n *Node) executeTask(task int, round roundInput) (_ summary, err error) {
 	defer func() {
 		if value := recover(); value != nil {
 			err = fmt.Errorf("panic in shard %d: %v", n.exchange.localShards[task], value)
 		}
 	}()
-	if n.roundCount == 0 {
+	if round.index == 0 {
 		n.processes[task], err = n.newProcess(n.exchange.localShards[task])
 		if err != nil {
 			return summary{}, err
@@ -204,15 +213,15 @@ func (n *Node) executeTask(task int) (_ summary, err error) {
 		startTime := time.Now()
 		defer func() { p.busyTime += time.Since(startTime) }()
 	}
-	if err := p.receiveCorrections(n.agreed, n.outboxes[(n.roundCount+1)%2]); err != nil {
+	if err := p.receiveCorrections(round.agreed, n.outboxes[(round.index+1)%2]); err != nil {
 		return summary{}, err
 	}
-	if n.agreed.flags&flagCheckpoint != 0 {
+	if round.agreed.flags&flagCheckpoint != 0 {
 		if err := p.captureCheckpoint(); err != nil {
 			return summary{}, err
 		}
 	}
-	return p.advance(n.outboxes[n.roundCount%2][p.index])
+	return p.advance(n.outboxes[round.index%2][p.index])
 }
 
 func (n *Node) emitCheckpoint() error {

@@ -33,7 +33,8 @@ type Options struct {
 // Limits bounds speculation. The step at GVT is exempt from every limit, so none can stall a run.
 type Limits struct {
 	// MaxWindow is the largest count of steps, from GVT on, that a shard executes. With 1 the run is lockstep: it
-	// saves no state and never rolls back. The default is DefaultMaxWindow.
+	// saves no state and never rolls back. The default is DefaultMaxWindow, or between processes the
+	// simulation's FreeWindow if that is larger.
 	MaxWindow int
 	// MaxHistoryBytes stops the speculation of a shard whose saved states and batches are larger. The default is 64 MiB.
 	MaxHistoryBytes int

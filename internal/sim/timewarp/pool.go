@@ -17,6 +17,12 @@ const (
 	pollsPerClockRead = 256
 )
 
+// roundInput is what the tasks of a round read of the previous one.
+type roundInput struct {
+	index  int64
+	agreed summary
+}
+
 // taskState is one task's progress. Its owner alone normally touches claimedRound, and thread 0 polls the rest.
 type taskState struct {
 	claimedRound  atomic.Uint64
@@ -30,18 +36,23 @@ type taskState struct {
 // threadPool executes a fixed set of tasks once per round. Thread 0 is the caller. Each thread has its own tasks, and
 // steals those whose owners are late, so a round never waits for a thread that has no core.
 type threadPool struct {
-	execute func(task int) (summary, error)
+	execute func(task int, round roundInput) (summary, error)
 	tasks   []taskState
 	// threads has capacity for all, so that an append moves none.
 	threads []poolThread
 	caller  *poolThread
 	started sync.WaitGroup
-	_       cpu.CacheLinePad
+	*roundSignal
+}
 
+// roundSignal starts a round. It is allocated by itself so that it fills exactly one cache line, because each line that
+// moves between cores delays the round.
+type roundSignal struct {
 	round       atomic.Uint64
+	input       roundInput
 	threadCount atomic.Int64
 	isClosed    atomic.Bool
-	_           cpu.CacheLinePad
+	_           [16]byte
 }
 
 type poolThread struct {
@@ -49,13 +60,15 @@ type poolThread struct {
 	index     int
 	isBlocked atomic.Bool
 	wakeups   chan struct{}
+	_         cpu.CacheLinePad
 	// hasStolen reports that an owner was late in the last round, so that it probably is again.
 	hasStolen bool
 	_         cpu.CacheLinePad
 }
 
-func newThreadPool(taskCount int, execute func(task int) (summary, error)) *threadPool {
+func newThreadPool(taskCount int, execute func(task int, round roundInput) (summary, error)) *threadPool {
 	pool := &threadPool{execute: execute, tasks: make([]taskState, taskCount), threads: make([]poolThread, 0, taskCount)}
+	pool.roundSignal = new(roundSignal)
 	pool.resize(1)
 	pool.caller = &pool.threads[0]
 	return pool
@@ -82,7 +95,8 @@ func (p *threadPool) close() {
 }
 
 // executeRound executes every task, and returns their merged summaries, or the error of the first that failed.
-func (p *threadPool) executeRound() (summary, error) {
+func (p *threadPool) executeRound(input roundInput) (summary, error) {
+	p.input = input
 	round, threadCount := p.round.Add(1), int(p.threadCount.Load())
 	for index := 1; index < threadCount; index++ {
 		p.threads[index].wake()
@@ -111,7 +125,7 @@ func (p *threadPool) tryTask(index int, round uint64) bool {
 	if task.claimedRound.Load() != round-1 || !task.claimedRound.CompareAndSwap(round-1, round) {
 		return false
 	}
-	task.summary, task.err = p.execute(index)
+	task.summary, task.err = p.execute(index, p.input)
 	task.finishedRound.Store(round)
 	p.caller.wake()
 	return true
@@ -162,11 +176,12 @@ func (t *poolThread) spinUntil(isDone func() bool, timeout time.Duration) bool {
 			start = time.Now()
 			continue
 		}
-		if time.Since(start) > timeout {
+		elapsed := time.Since(start)
+		if elapsed > timeout {
 			return false
 		}
 		// A thread that shares its core should lose it now, and not within a task, for which all others would wait.
-		if t.index > 0 {
+		if t.index > 0 && elapsed > stealDelay {
 			yieldCore()
 		}
 	}

@@ -24,6 +24,9 @@ type process struct {
 	output    sim.Output
 	history   history
 	throttle  throttle
+	// inbox holds the corrections of each sender during a round. prefetched keeps the compiler from removing loads.
+	inbox      []batchList
+	prefetched uint32
 
 	// now is the next step. If failure is set, that step has failed and left the shard's state undefined.
 	now     int
@@ -42,13 +45,23 @@ type process struct {
 // receiveCorrections applies the corrections of the round that ended with agreed, and rolls back to the first step whose
 // inputs changed. outboxes is indexed by sender and receiver, and its keys are steps.
 func (p *process) receiveCorrections(agreed summary, outboxes [][]batchList) error {
-	gvt, firstCorrected := agreed.minStep, noStep
+	// Other cores have written the lists. Without the branches of the next loop, these cache misses overlap.
 	for sender, outbox := range outboxes {
-		for step, batch := range outbox[p.index].all() {
+		p.inbox[sender] = outbox[p.index]
+	}
+	for _, list := range p.inbox {
+		if cap(list) > 0 {
+			p.prefetched += list[:1][0]
+		}
+	}
+	gvt, firstCorrected := agreed.minStep, noStep
+	for sender, list := range p.inbox {
+		for step, batch := range list.all() {
 			if step < gvt || step >= p.stepCount {
 				return fmt.Errorf("shard %d corrected step %d: expected %d to %d", sender, step, gvt, p.stepCount-1)
 			}
 			received := p.history.getBoundary(step).received
+			p.history.sizeBytes += wordBytes * (len(batch) - len(received[sender]))
 			received[sender] = append(received[sender][:0], batch...)
 			firstCorrected = min(firstCorrected, step)
 		}
@@ -95,6 +108,7 @@ func (p *process) executeStep() error {
 	}
 	p.now++
 	received := p.history.getBoundary(p.now).received
+	p.history.sizeBytes += wordBytes * (len(p.output.Batches[p.index]) - len(received[p.index]))
 	received[p.index], p.output.Batches[p.index] = p.output.Batches[p.index], received[p.index][:0]
 	return nil
 }
@@ -131,7 +145,7 @@ func (p *process) advance(outbox []batchList) (summary, error) {
 
 // isHistoryFull reports whether the history exceeds its limit, and records its peak.
 func (p *process) isHistoryFull() bool {
-	size := p.history.measureSize()
+	size := p.history.sizeBytes
 	p.stats.PeakHistoryBytes = max(p.stats.PeakHistoryBytes, int64(size))
 	return size > p.throttle.MaxHistoryBytes
 }
@@ -148,6 +162,7 @@ func (p *process) sendCorrections(outbox []batchList) (hasCorrected bool) {
 			p.stats.AntiMessages++
 		}
 		outbox[receiver] = outbox[receiver].appendBatch(p.now, batch)
+		p.history.sizeBytes += wordBytes * (len(batch) - len(sent[receiver]))
 		sent[receiver], p.output.Batches[receiver] = batch, sent[receiver]
 		hasCorrected = true
 	}
@@ -161,6 +176,7 @@ func (p *process) isSaveDue() bool {
 func (p *process) saveState() {
 	data := p.shard.Save(popLast(&p.history.freeStates))
 	p.history.states = append(p.history.states, savedState{p.now, data, len(p.output.Records), p.output.EventCount})
+	p.history.sizeBytes += len(data)
 	p.stats.StatesSaved++
 }
 

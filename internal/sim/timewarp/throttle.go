@@ -9,8 +9,9 @@ const (
 	// minSaveInterval is a little more than the count of steps that cost as much as saving a state.
 	minSaveInterval = 4
 	// The mean gap is an exponential average over about meanGapCount gaps, each of at most maxGapWindows windows.
-	meanGapCount  = 8
-	maxGapWindows = 4
+	meanGapCount       = 8
+	maxGapWindows      = 4
+	savesPerFreeWindow = 8
 )
 
 // throttle decides how far one shard runs ahead of GVT. It reads no clock, so a run's rollbacks are reproducible.
@@ -23,17 +24,23 @@ type throttle struct {
 	window int
 	// minWindow is the smallest window that saves enough rounds to pay for a saved state.
 	minWindow int
+	// freeWindow is sim.Simulation.FreeWindow. Its inputs converge by lazy cancellation, so that GVT advances by about a
+	// quarter of it in each round.
+	freeWindow int
 	// currentGap has not ended yet. gapSum is meanGapCount times the mean of the earlier ones.
 	currentGap, gapSum int
 	credits            int
 }
 
 // newThrottle returns a throttle that starts in lockstep.
-func newThrottle(limits Limits, hasNetwork, hasPrediction bool) throttle {
+func newThrottle(limits Limits, freeWindow int, hasNetwork, hasPrediction bool) throttle {
 	t := throttle{Limits: limits, window: 1, minWindow: min(minSaveInterval, limits.MaxWindow)}
 	if !hasNetwork {
 		// A round in shared memory is much cheaper than a saved state.
 		t.minWindow = limits.MaxWindow
+	}
+	if hasNetwork && freeWindow >= minSaveInterval {
+		t.freeWindow = min(freeWindow, limits.MaxWindow)
 	}
 	// A candidate differs from its control on few shards, whose lack of credits would hold back all the others.
 	t.DisableCredits = t.DisableCredits || hasPrediction
@@ -61,10 +68,15 @@ func (t *throttle) recordWaste(stepCount int) { t.credits -= creditsPerWastedSte
 // computeLimit returns the first step that the shard must not execute.
 func (t *throttle) computeLimit(gvt int) int {
 	if t.DisableCredits {
-		return gvt + t.window
+		return gvt + max(t.window, t.freeWindow)
 	}
-	return gvt + min(t.window, 1+max(t.credits, 0)/creditsPerWastedStep)
+	return gvt + max(min(t.window, 1+max(t.credits, 0)/creditsPerWastedStep), t.freeWindow)
 }
 
-// computeSaveInterval returns the count of steps between two saved states. A large window implies rare rollbacks.
-func (t *throttle) computeSaveInterval() int { return max(t.window, minSaveInterval) }
+// computeSaveInterval returns the count of steps between two saved states. A long gap implies rare rollbacks.
+func (t *throttle) computeSaveInterval() int {
+	if t.freeWindow > t.window {
+		return max(t.freeWindow/savesPerFreeWindow, minSaveInterval)
+	}
+	return max(t.window, minSaveInterval)
+}

@@ -99,15 +99,16 @@ func AppendBytes(buffer, value []byte) []byte {
 
 var isLittleEndian = binary.NativeEndian.Uint16([]byte{1, 0}) == 1
 
-func viewBytes(words []uint32) []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(words))), 4*len(words))
+// ViewBytes returns the memory of values, whose type must hold no pointer.
+func ViewBytes[T any](values []T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), len(values)*int(unsafe.Sizeof(values[0])))
 }
 
 // AppendWords appends 32-bit words as a length-prefixed byte string.
 func AppendWords(buffer []byte, words []uint32) []byte {
 	buffer = slices.Grow(AppendUint(buffer, 4*len(words)), 4*len(words))
 	if isLittleEndian {
-		return append(buffer, viewBytes(words)...)
+		return append(buffer, ViewBytes(words)...)
 	}
 	for _, word := range words {
 		buffer = binary.LittleEndian.AppendUint32(buffer, word)
@@ -120,7 +121,7 @@ func (r *Reader) ReadWords(words []uint32) []uint32 {
 	data := r.ReadBytes()
 	if start := len(words); isLittleEndian {
 		words = slices.Grow(words, len(data)/4)[:start+len(data)/4]
-		data = data[copy(viewBytes(words[start:]), data):]
+		data = data[copy(ViewBytes(words[start:]), data):]
 	}
 	for ; len(data) >= 4; data = data[4:] {
 		words = append(words, binary.LittleEndian.Uint32(data))
