@@ -28,7 +28,22 @@ type call struct {
 // isAwaited reports whether a request waits for the call.
 func (c *call) isAwaited() bool { return c.kind == snapshot.CallHard || c.kind == snapshot.CallSoft }
 
+// reserveCalls gives each service's lists of calls their exact capacity.
+func (p *Prepared) reserveCalls() {
+	counts := make([]struct{ outgoing, incoming int }, len(p.recordings))
+	for _, source := range p.Snapshot.Calls {
+		counts[source.Caller].outgoing++
+		counts[source.Callee].incoming++
+	}
+	unused := make([]call, 2*len(p.Snapshot.Calls))
+	for index, count := range counts {
+		p.recordings[index].outgoing, unused = unused[:0:count.outgoing], unused[count.outgoing:]
+		p.recordings[index].incoming, unused = unused[:0:count.incoming], unused[count.incoming:]
+	}
+}
+
 func (p *Prepared) linkServices() {
+	p.reserveCalls()
 	for index := range p.recordings {
 		p.recordings[index].externalShare = spec.One
 	}

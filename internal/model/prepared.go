@@ -24,12 +24,12 @@ type Prepared struct {
 	runTasks TaskRunner
 
 	// These fields depend only on the recording.
-	tickCount      tick
-	sampleOfTick   []int32
-	recordingSeed  uint64
-	recordings     []recording
-	zones          []preparedZone
-	telemetryStore *TelemetryStore
+	tickCount     tick
+	sampleOfTick  []int32
+	recordingSeed uint64
+	recordings    []recording
+	zones         []preparedZone
+	storage       Storage
 
 	// These also depend on the config. baseParameters describes each service in a run without changes or faults.
 	baseParameters []*parameters
@@ -45,11 +45,11 @@ type preparedZone struct{ hostCount, spareCount int32 }
 
 // Prepare derives the shared data of a snapshot, which must include its telemetry.
 func Prepare(source *snapshot.Snapshot) (*Prepared, error) {
-	return PrepareInParallel(source, runTasksInOrder)
+	return PrepareInParallel(source, runTasksInOrder, Storage{})
 }
 
-// PrepareInParallel is Prepare with the parallelism of runTasks, which Derive uses too.
-func PrepareInParallel(source *snapshot.Snapshot, runTasks TaskRunner) (*Prepared, error) {
+// PrepareInParallel is Prepare with the parallelism of runTasks and with storage, which Derive uses too.
+func PrepareInParallel(source *snapshot.Snapshot, runTasks TaskRunner, storage Storage) (*Prepared, error) {
 	if source.PackedCPU == nil {
 		return nil, fmt.Errorf("snapshot %s was opened without its CPU samples", source.ID)
 	}
@@ -58,13 +58,13 @@ func PrepareInParallel(source *snapshot.Snapshot, runTasks TaskRunner) (*Prepare
 	}
 	digest := sha256.Sum256([]byte(source.RecordingDigest))
 	p := &Prepared{
-		Snapshot:       source,
-		runTasks:       runTasks,
-		tickCount:      ceilTicks(source.Duration()),
-		recordingSeed:  binary.LittleEndian.Uint64(digest[:]),
-		recordings:     make([]recording, len(source.Services)),
-		zones:          make([]preparedZone, len(source.Zones)),
-		telemetryStore: new(TelemetryStore),
+		Snapshot:      source,
+		runTasks:      runTasks,
+		tickCount:     ceilTicks(source.Duration()),
+		recordingSeed: binary.LittleEndian.Uint64(digest[:]),
+		recordings:    make([]recording, len(source.Services)),
+		zones:         make([]preparedZone, len(source.Zones)),
+		storage:       storage,
 	}
 	for now := range p.tickCount {
 		p.sampleOfTick = append(p.sampleOfTick, int32(now.toMillis()/int64(source.Interval)))
@@ -141,14 +141,19 @@ func (p *Prepared) GetInferred(service int) spec.Inferred { return p.recordings[
 
 // GetRecordedSpans returns the metrics of the recording itself. The result is read-only.
 func (p *Prepared) GetRecordedSpans(service int) []SpanMetrics {
-	return slices.Clip(p.recordings[service].spans)
+	return viewElements[SpanMetrics](p.recordings[service].spans.Load())
+}
+
+// EstimateTopologyBytes returns the part of Prepared.EstimateSizeBytes that is not the blocks' telemetry.
+func EstimateTopologyBytes(serviceCount, callCount int) int64 {
+	const serviceBytes, callBytes = 6000, 200
+	return int64(serviceBytes*serviceCount + callBytes*callCount)
 }
 
 // EstimateSizeBytes returns the memory that the receiver holds beyond its snapshot once it has executed every service.
 func (p *Prepared) EstimateSizeBytes() int64 {
-	const serviceBytes, callBytes = 6000, 200
-	size := int64(serviceBytes*len(p.recordings) + callBytes*len(p.Snapshot.Calls))
-	if *p.telemetryStore != nil {
+	size := EstimateTopologyBytes(len(p.recordings), len(p.Snapshot.Calls))
+	if p.storage.File != nil {
 		return size
 	}
 	for _, layout := range p.blocks {

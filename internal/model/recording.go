@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/internal/base/fixed"
+	"github.com/kobaltline/twin/internal/base/spill"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
@@ -24,7 +25,8 @@ type recording struct {
 	initialHostCount int32
 	// hostCapacity is the capacity of an average host.
 	hostCapacity int64
-	spans        []SpanMetrics
+	// spans holds the result of Prepared.GetRecordedSpans.
+	spans spill.Section
 	// busyHosts is the mean demand in saturated hosts, and peakUtilization the highest mean of the hosts.
 	busyHosts, peakUtilization spec.Ratio
 	inferred                   spec.Inferred
@@ -115,10 +117,11 @@ func (s *summarizer) summarizeService(service int) {
 		r.peakUtilization = max(r.peakUtilization, convertCPU(summary.MeanCPU))
 	}
 	r.busyHosts = convertCPU(totalDemand / int64(len(s.demands)))
-	r.spans = make([]SpanMetrics, s.countSpans())
-	for span := range r.spans {
-		r.spans[span] = s.summarizeSpan(s.sampleOfTick[tick(span)*spanTicks : min(tick(span+1)*spanTicks, s.tickCount)])
+	spans := make([]SpanMetrics, s.countSpans())
+	for span := range spans {
+		spans[span] = s.summarizeSpan(s.sampleOfTick[tick(span)*spanTicks : min(tick(span+1)*spanTicks, s.tickCount)])
 	}
+	r.spans = s.storage.storeSpans(spans)
 	r.inferred = s.inferDefaults(r)
 }
 

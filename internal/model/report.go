@@ -206,7 +206,7 @@ func (p *Prepared) DecodeService(service int, records ServiceRecords) (report Se
 
 // DecodeServiceInto is DecodeService for a loop over many services: it reuses the memory of report.
 func (p *Prepared) DecodeServiceInto(service int, records ServiceRecords, report *ServiceReport) {
-	recorded := p.recordings[service].spans
+	recorded := p.GetRecordedSpans(service)
 	report.Spans, report.Activities = append(report.Spans[:0], recorded...), report.Activities[:0]
 	report.Ticks, report.slots = report.Ticks[:0], report.slots[:0]
 	for ; len(records) > 0; records = records[recordSize:] {

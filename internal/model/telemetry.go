@@ -20,8 +20,10 @@ const maxNarrowSlotCount = 64
 type blockLayout struct {
 	services []*reference
 	isWide   bool
-	// getTelemetry transposes the samples on its first call, so a process holds only those of the blocks that it executes.
+	// getStored transposes the samples on its first call, so a process holds only those of the blocks that it executes.
+	getStored    func() storedTelemetry
 	getTelemetry func() *blockTelemetry
+	isStreamed   bool
 	// gathered replaces getTelemetry in a block from packBlocks, which only one shard may execute.
 	gathered *gatheredTelemetry
 }
@@ -36,6 +38,9 @@ func (l *blockLayout) getSampleSource() sampleSource {
 	if l.gathered != nil {
 		return l.gathered
 	}
+	if l.isStreamed {
+		return l.getStored().newStream()
+	}
 	return l.getTelemetry()
 }
 
@@ -46,7 +51,7 @@ type blockTelemetry struct {
 	columns []vec.ShortColumn
 	// rowStarts has the offset of each of those weights within a sample's columns, and then the count of the columns.
 	rowStarts []int
-	// owner keeps columns valid if it is in a TelemetryStore.
+	// owner keeps columns valid if it is mapped.
 	owner any
 }
 
@@ -60,15 +65,16 @@ func (p *Prepared) layOutBlocks(previous []*blockLayout) (blocks []*blockLayout)
 		isNarrow := encodeBool(len(service.slots) <= maxNarrowSlotCount)
 		byWidth[isNarrow] = append(byWidth[isNarrow], service.reference)
 	}
-	fleet, store := &p.Snapshot.Fleet, p.telemetryStore
+	fleet, storage := &p.Snapshot.Fleet, p.storage
 	for isNarrow, references := range byWidth {
 		// Busy services share blocks, so that the others can skip the queue formulas together.
 		slices.SortStableFunc(references, func(a, b *reference) int {
 			return cmp.Or(len(b.slots)-len(a.slots), cmp.Compare(b.peakUtilization, a.peakUtilization))
 		})
 		for services := range slices.Chunk(references, vec.LaneCount) {
-			layout := &blockLayout{services: services, isWide: isNarrow == 0}
-			layout.getTelemetry = sync.OnceValue(func() *blockTelemetry { return layout.transposeTelemetry(fleet).moveTo(*store) })
+			layout := &blockLayout{services: services, isWide: isNarrow == 0, isStreamed: storage.IsDivided}
+			layout.getStored = sync.OnceValue(func() storedTelemetry { return storage.storeTelemetry(layout.transposeTelemetry(fleet)) })
+			layout.getTelemetry = sync.OnceValue(func() *blockTelemetry { return layout.getStored().mapColumns() })
 			if previous != nil && slices.EqualFunc(previous[len(blocks)].services, services, haveEqualTelemetry) {
 				layout = previous[len(blocks)]
 			}

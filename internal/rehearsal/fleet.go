@@ -24,7 +24,12 @@ type Fleet struct {
 
 // NewFleet prepares a snapshot for runs. Callers keep the result as long as they use the snapshot.
 func NewFleet(source *snapshot.Snapshot) (*Fleet, error) {
-	prepared, err := model.PrepareInParallel(source, newTaskRunner(runtime.GOMAXPROCS(0)))
+	return NewStoredFleet(source, model.Storage{})
+}
+
+// NewStoredFleet is NewFleet for a snapshot whose derived data is to be kept in storage.
+func NewStoredFleet(source *snapshot.Snapshot, storage model.Storage) (*Fleet, error) {
+	prepared, err := model.PrepareInParallel(source, newTaskRunner(runtime.GOMAXPROCS(0)), storage)
 	if err != nil {
 		return nil, err
 	}
@@ -42,6 +47,9 @@ func (f *Fleet) Derive(source *snapshot.Snapshot) (*Fleet, error) {
 
 // Preload builds, on coreCount cores, the data that the fleet's first run would build on one.
 func (f *Fleet) Preload(coreCount int) error {
+	if f.Prepared.IsDivided() { // The first run determines this worker's part.
+		return nil
+	}
 	return newTaskRunner(coreCount)(f.Prepared.CountBlocks(), f.Prepared.LoadBlock)
 }
 

@@ -26,6 +26,8 @@ type chunkFetcher struct {
 	ctx   context.Context
 	cache *chunkcache.Cache
 	node  *distributed.Node
+	// isDivided reports whether the chunks of a snapshot stay on disk.
+	isDivided func(*snapshot.Manifest) bool
 	// callers has one element for each of servers.
 	servers []string
 	callers []*link.Caller
@@ -91,6 +93,13 @@ func (f *chunkFetcher) downloadSnapshot(ctx context.Context, snapshotID string, 
 	}
 }
 
+func (f *chunkFetcher) pinChunks(manifest *snapshot.Manifest) (unpin func()) {
+	if f.isDivided(manifest) {
+		return func() {}
+	}
+	return f.cache.Pin(manifest.ChunkDigests()...)
+}
+
 func (f *chunkFetcher) runDownload(snapshotID string, sources *twinv1.ChunkSources) error {
 	publishBitmap := func(bitmap []byte) {
 		f.inventories.Add(snapshotID, &twinv1.ChunkInventory{Bitmap: bitmap, Downloading: true})
@@ -104,7 +113,7 @@ func (f *chunkFetcher) runDownload(snapshotID string, sources *twinv1.ChunkSourc
 		return err
 	}
 	digests := manifest.ChunkDigests()
-	defer f.cache.Pin(digests...)()
+	defer f.pinChunks(manifest)()
 	download := swarm.Download{
 		Sources: sources, PublishBitmap: publishBitmap,
 		FetchInventory: func(ctx context.Context, address string) (*twinv1.ChunkInventory, error) {
@@ -112,6 +121,9 @@ func (f *chunkFetcher) runDownload(snapshotID string, sources *twinv1.ChunkSourc
 		},
 		FetchChunk: func(ctx context.Context, address string, chunkIndex int) error {
 			_, err := f.getChunkFrom(ctx, address, digests[chunkIndex])
+			if f.isDivided(manifest) {
+				f.cache.Flush()
+			}
 			return err
 		},
 	}

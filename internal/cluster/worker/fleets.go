@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/internal/base/filemap"
+	"github.com/kobaltline/twin/internal/base/spill"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal"
@@ -29,9 +29,9 @@ type fleetCache struct {
 	limitBytes int64
 	logger     *slog.Logger
 	loads      singleflight.Group
-	// A snapshot above maxUnmappedBytes keeps the model's telemetry in files in mappingDirectory.
-	maxUnmappedBytes int64
-	mappingDirectory string
+	// These limits and the directory determine a snapshot's model.Storage.
+	maxUnmappedBytes, maxUndividedBytes int64
+	spillDirectory                      string
 	// lastDownloadTime and lastDecodeTime hold the time.Duration of the phases of the latest load.
 	lastDownloadTime, lastDecodeTime atomic.Int64
 
@@ -53,8 +53,10 @@ type cachedFleet struct {
 func newFleetCache(ctx context.Context, chunks *chunkFetcher, config Config) *fleetCache {
 	cache := &fleetCache{
 		ctx: ctx, chunks: chunks, logger: config.Logger, limitBytes: config.ComputeMemoryShare(fleetCachePercent),
-		maxUnmappedBytes: config.ComputeMemoryShare(mappedFleetPercent), mappingDirectory: config.DataDirectory,
+		maxUnmappedBytes: config.ComputeMemoryShare(mappedFleetPercent), maxUndividedBytes: config.ComputeMemoryShare(dividedFleetPercent),
+		spillDirectory: config.DataDirectory,
 	}
+	chunks.isDivided = cache.isDivided
 	// NewLRU fails only for a size below 1.
 	cache.fleets, _ = simplelru.NewLRU(maxFleetCount, func(_ string, fleet cachedFleet) {
 		cache.totalBytes -= fleet.sizeBytes
@@ -114,7 +116,7 @@ func (c *fleetCache) loadFleet(snapshotID string, sources *twinv1.ChunkSources) 
 	if derived := c.deriveFleet(snapshotID, manifest, sources); derived != nil {
 		return derived, nil
 	}
-	unpinChunks := c.chunks.cache.Pin(manifest.ChunkDigests()...)
+	unpinChunks := c.chunks.pinChunks(manifest)
 	fleet, err := c.decodeFleet(snapshotID, manifest, sources)
 	if err != nil {
 		unpinChunks()
@@ -165,35 +167,44 @@ func (c *fleetCache) decodeFleet(snapshotID string, manifest *snapshot.Manifest,
 		return nil, err
 	}
 	downloadTime := time.Since(startTime)
-	source, err := snapshot.OpenPacked(c.ctx, snapshotID, manifest, c.chunks.getChunk)
+	storage := c.selectStorage(manifest)
+	var sampleFile *spill.File
+	if storage.IsDivided {
+		sampleFile = storage.File
+	}
+	source, err := snapshot.OpenSpilled(c.ctx, snapshotID, manifest, c.chunks.getChunk, sampleFile)
 	if err != nil {
 		return nil, err
 	}
-	fleet, err := rehearsal.NewFleet(source)
+	fleet, err := rehearsal.NewStoredFleet(source, storage)
 	if err != nil {
 		return nil, err
-	}
-	if estimateSnapshotBytes(manifest)+fleet.Prepared.EstimateSizeBytes() > c.maxUnmappedBytes {
-		fleet.Prepared.SetTelemetryStore(c.newTelemetryStore())
 	}
 	decodeTime := time.Since(startTime) - downloadTime
 	c.lastDownloadTime.Store(int64(downloadTime))
 	c.lastDecodeTime.Store(int64(decodeTime))
-	c.logger.Info("snapshot loaded", "snapshot", snapshotID, "hosts", manifest.HostCount,
+	c.logger.Info("snapshot loaded", "snapshot", snapshotID, "hosts", manifest.HostCount, "is_divided", storage.IsDivided,
 		"download_seconds", downloadTime.Seconds(), "decode_seconds", decodeTime.Seconds())
 	return fleet, nil
 }
 
-func (c *fleetCache) newTelemetryStore() model.TelemetryStore {
-	var warning sync.Once
-	return func(data []byte) ([]byte, any) {
-		mapping, err := filemap.New(c.mappingDirectory, data)
-		if err != nil {
-			warning.Do(func() { c.logger.Warn("telemetry stays in memory, because it cannot be mapped", "error", err) })
-			return nil, nil
-		}
-		return mapping.Data, mapping
+// estimateUnmappedBytes returns the heap memory of a prepared snapshot whose columns are mapped.
+func estimateUnmappedBytes(manifest *snapshot.Manifest) int64 {
+	return estimateSnapshotBytes(manifest) + model.EstimateTopologyBytes(manifest.ServiceCount, manifest.CallCount)
+}
+
+func (c *fleetCache) isDivided(manifest *snapshot.Manifest) bool {
+	return estimateUnmappedBytes(manifest) > c.maxUndividedBytes
+}
+
+func (c *fleetCache) selectStorage(manifest *snapshot.Manifest) (storage model.Storage) {
+	const bytesPerHostSample, bytesPerServiceSample = 2, 16
+	columnBytes := int64(manifest.SampleCount) * int64(bytesPerHostSample*manifest.HostCount+bytesPerServiceSample*manifest.ServiceCount)
+	storage.IsDivided = c.isDivided(manifest)
+	if storage.IsDivided || estimateUnmappedBytes(manifest)+columnBytes > c.maxUnmappedBytes {
+		storage.File = spill.NewFile(c.spillDirectory, c.logger)
 	}
+	return storage
 }
 
 func (c *fleetCache) evictDownTo(limitBytes int64, minFleetCount int) {

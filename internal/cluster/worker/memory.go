@@ -15,6 +15,8 @@ const (
 	boundaryLogPercent     = 10
 	// A snapshot that would take more than mappedFleetPercent keeps the model's telemetry in file mappings.
 	mappedFleetPercent = 35
+	// If it would still take more than dividedFleetPercent, its runs are divided among workers.
+	dividedFleetPercent = 50
 	// Chunks that await their write to disk mostly belong to a loaded snapshot, and then cost nothing more.
 	unwrittenChunkPercent = 25
 	// Live memory above evictionPercent is taken from the caches.

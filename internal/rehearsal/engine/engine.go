@@ -58,6 +58,10 @@ func (e *Engine) Execute(ctx context.Context, fleet *model.Prepared, runSpec mod
 	if err := options.Validate(); err != nil {
 		return Outcome{}, err
 	}
+	if fleet.IsDivided() {
+		// A log is whole on one worker. A run that paused would keep all its workers from any other.
+		options.KeepLog, options.Yield = false, nil
+	}
 	if options.Account == nil {
 		options.Account = processMeter().NewAccount()
 		stopActivity := options.Account.StartActivities(1)

@@ -51,6 +51,7 @@ func (r *run) computeKey(runSpec model.RunSpec) (string, error) {
 // newRunConfig returns the part of the run's config that does not depend on its shard count, with any checkpoint to resume from.
 func (r *run) newRunConfig() (distributed.RunConfig, error) {
 	config := distributed.RunConfig{Settings: distributed.Settings{Limits: r.computeLimits()}, Account: r.options.Account}
+	config.Settings.IsExclusive = r.fleet.IsDivided()
 	if r.engine.Node == nil {
 		return config, nil
 	}

@@ -42,7 +42,7 @@ type run struct {
 	// executionOrigin is the time at which the current execution would have started if it had not paused.
 	executionOrigin time.Time
 	reviewed        progressSample
-	// hostingPeers is nil unless reviewSpread has chosen peers.
+	// hostingPeers is nil unless the fleet is divided, or reviewSpread has chosen peers.
 	hostingPeers []string
 }
 
@@ -116,6 +116,10 @@ func (r *run) executeOnShards() (_ distributed.Outcome, shardCount int, _ error)
 		return distributed.Outcome{}, 0, err
 	}
 	shardCount = cmp.Or(r.options.Partitions, len(config.Resume.GetParts()))
+	if r.fleet.IsDivided() {
+		r.hostingPeers = append([]string{}, r.options.Peers...)
+		shardCount = cmp.Or(shardCount, min(spreadWorkerCount, 1+len(r.hostingPeers)))
+	}
 	if shardCount == 0 {
 		shardCount = roundShardCount(r.cores.resize(computeMaxShardCount(r.fleet)))
 	}

@@ -63,13 +63,18 @@ func Open(config Config) (*Cache, error) {
 
 // Close writes the fetched blobs, and returns once no fetch that is still under way can modify the directory.
 func (c *Cache) Close() {
+	c.Flush()
+	c.disk.close()
+}
+
+// Flush writes the fetched blobs now, so that only pinned ones stay in memory.
+func (c *Cache) Flush() {
 	c.mutex.Lock()
 	writes := slices.Collect(maps.Values(c.unwritten))
 	c.mutex.Unlock()
 	for _, write := range writes {
 		write()
 	}
-	c.disk.close()
 }
 
 // VerifyDigest returns an error unless digest is the hexadecimal SHA-256 of data.
