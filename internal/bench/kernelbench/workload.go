@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 
 	"github.com/kobaltline/twin/internal/base/cpumeter"
@@ -15,6 +16,7 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/phold"
+	"github.com/kobaltline/twin/internal/store/chunkcache"
 )
 
 // Workload describes a simulation that every node can build. It has either PHOLD, or Request and Fleet.
@@ -108,9 +110,26 @@ func (l *modelLoader) getFleet(ctx context.Context, snapshotID string, sources [
 		return fleet, nil
 	}
 	address := sources[rand.IntN(len(sources))]
-	source, err := snapshot.Open(ctx, snapshotID, func(ctx context.Context, digest string) ([]byte, error) {
-		return l.node.FetchChunk(ctx, address, digest)
-	})
+	var chunks sync.Map // Later nodes fetch them from this one.
+	fetchVerified := func(ctx context.Context, digest string) ([]byte, error) {
+		if chunk, isHeld := chunks.Load(digest); isHeld {
+			return chunk.([]byte), nil
+		}
+		chunk, err := l.node.FetchChunk(ctx, address, digest)
+		if err != nil {
+			return nil, err
+		}
+		if err := chunkcache.VerifyDigest(digest, chunk); err != nil {
+			return nil, err
+		}
+		chunks.Store(digest, chunk)
+		return chunk, nil
+	}
+	manifest, err := snapshot.OpenManifest(ctx, snapshotID, fetchVerified)
+	if err != nil {
+		return nil, err
+	}
+	source, err := snapshot.OpenPacked(ctx, snapshotID, manifest, fetchVerified)
 	if err != nil {
 		return nil, err
 	}
