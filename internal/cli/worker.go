@@ -81,7 +81,7 @@ func (f *workerFlags) runWorker(command *cobra.Command) error {
 	// The extra thread lets socket and heartbeat goroutines run without waiting for
 	// the preemption of a partition.
 	runtime.GOMAXPROCS(config.Cores + 1)
-	debug.SetMemoryLimit(config.ComputeMemoryShare(worker.GarbageCollectorPercent))
+	config.SetRuntimeLimit = debug.SetMemoryLimit
 	running, err := worker.Start(config)
 	if err != nil {
 		return err

@@ -86,7 +86,15 @@ func (e Executor) newExecution(fleet *Fleet) *execution {
 	return &execution{Executor: e, fleet: fleet}
 }
 
-func (x *execution) usesLogs() bool { return !x.NoReuse && x.Options.AllowsLogs() }
+func (x *execution) usesLogs() bool {
+	return !x.NoReuse && x.Options.AllowsLogs() && !x.fleet.Prepared.IsDivided()
+}
+
+// isPredicted reports whether run executes on several workers, and needs far fewer rounds there after its control.
+func (x *execution) isPredicted(run model.RunSpec) bool {
+	isDistributed := len(x.Options.Peers) > 0 && (x.Options.Partitions > 1 || x.fleet.Prepared.IsDivided())
+	return isDistributed && run.Change != nil && IsNarrow(&x.fleet.Snapshot.Fleet, run.Change)
+}
 
 // isDifferential reports whether run starts from the log of its control.
 func (x *execution) isDifferential(run model.RunSpec) bool {

@@ -57,6 +57,8 @@ func (x *execution) executePair(ctx context.Context, run model.RunSpec, isFirst 
 	switch {
 	case isFirst && x.FetchControl != nil && !x.Cache.contains(x.computeKey(p.controlRun, true)):
 		err = p.executeWithRemoteControl(ctx)
+	case x.isPredicted(run):
+		err = p.executeAfterControl(ctx)
 	case isFirst && x.FullRuns.Candidate || !x.isDifferential(run):
 		err = p.executeBesideControl(ctx)
 	default:

@@ -36,6 +36,27 @@ func (n *Node) ReserveIdlePeers(ctx context.Context, addresses []string, snapsho
 	return slices.DeleteFunc(reserved, func(address string) bool { return address == "" })
 }
 
+// EstimateRoundTime returns the time of an empty call to all addresses at once, which costs this worker as much as a
+// round among them. It is at most reservationTimeout.
+func (n *Node) EstimateRoundTime(ctx context.Context, addresses []string) time.Duration {
+	const sampleCount = 3
+	ctx, cancel := context.WithTimeout(ctx, reservationTimeout)
+	defer cancel()
+	shortest := reservationTimeout
+	for range sampleCount {
+		startTime := time.Now()
+		var calls sync.WaitGroup
+		for _, address := range addresses {
+			calls.Go(func() { _, _ = n.callPeer(ctx, address, &twinv1.PeerRequest{}) }) // A refusal is an answer too.
+		}
+		calls.Wait()
+		if ctx.Err() == nil {
+			shortest = min(shortest, time.Since(startTime))
+		}
+	}
+	return shortest
+}
+
 func (n *Node) tryReserve(snapshotID string) bool {
 	isIdle := n.config.IsIdle != nil && n.PartitionCount() == 0 && n.config.IsIdle(snapshotID)
 	if !isIdle || n.isReserved.Swap(true) {

@@ -193,15 +193,33 @@ func estimateUnmappedBytes(manifest *snapshot.Manifest) int64 {
 	return estimateSnapshotBytes(manifest) + model.EstimateTopologyBytes(manifest.ServiceCount, manifest.CallCount)
 }
 
+func estimateColumnBytes(manifest *snapshot.Manifest) int64 {
+	const bytesPerHostSample, bytesPerServiceSample = 2, 16
+	return int64(manifest.SampleCount) * int64(bytesPerHostSample*manifest.HostCount+bytesPerServiceSample*manifest.ServiceCount)
+}
+
+// computeMappedBytes returns the memory that the heap leaves to the mapped columns of the latest snapshot. The heap
+// keeps twice that snapshot's other data, and the operating system reads the columns that then do not fit from disk.
+func (c *fleetCache) computeMappedBytes() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.fleets.Len() == 0 {
+		return 0
+	}
+	manifest := &c.fleets.Values()[c.fleets.Len()-1].Snapshot.Manifest
+	if storage := c.selectStorage(manifest); storage.File == nil || storage.IsDivided {
+		return 0
+	}
+	return min(estimateColumnBytes(manifest), 2*(c.maxUndividedBytes-estimateUnmappedBytes(manifest)))
+}
+
 func (c *fleetCache) isDivided(manifest *snapshot.Manifest) bool {
 	return estimateUnmappedBytes(manifest) > c.maxUndividedBytes
 }
 
 func (c *fleetCache) selectStorage(manifest *snapshot.Manifest) (storage model.Storage) {
-	const bytesPerHostSample, bytesPerServiceSample = 2, 16
-	columnBytes := int64(manifest.SampleCount) * int64(bytesPerHostSample*manifest.HostCount+bytesPerServiceSample*manifest.ServiceCount)
 	storage.IsDivided = c.isDivided(manifest)
-	if storage.IsDivided || estimateUnmappedBytes(manifest)+columnBytes > c.maxUnmappedBytes {
+	if storage.IsDivided || estimateUnmappedBytes(manifest)+estimateColumnBytes(manifest) > c.maxUnmappedBytes {
 		storage.File = spill.NewFile(c.spillDirectory, c.logger)
 	}
 	return storage

@@ -147,7 +147,8 @@ func (l *fakeLeader) startWorker(editConfig ...func(*Config)) *Worker {
 		DataDirectory: l.t.TempDir(), Listener: listener, Address: listener.Addr().String(), Servers: []string{l.address},
 		Identity: transporttest.LoadIdentity(l.t, l.credentials[pki.RoleWorker]), Logger: slog.New(slog.DiscardHandler),
 		Cores: 1, MemoryLimitBytes: DefaultMemoryBytesPerCore, ChunkCacheBytes: DefaultChunkCacheBytes, CheckpointInterval: DefaultCheckpointInterval,
-		MaxInlineCost: time.Hour, // This leader executes no requested run.
+		SetRuntimeLimit: func(int64) int64 { return 0 },
+		MaxInlineCost:   time.Hour, // This leader executes no requested run.
 	}
 	for _, edit := range editConfig {
 		edit(&config)

@@ -1,12 +1,15 @@
 package worker
 
 import (
+	"encoding/json"
 	"os"
 	"strings"
 	"testing"
 
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
@@ -23,5 +26,30 @@ func TestLargeSnapshotIsMappedAndGivesTheSameResult(t *testing.T) {
 	testsupport.AssertEqual(t, "digest", actual.Digest, expected.Digest)
 	if !strings.Contains(string(testsupport.RequireValue(os.ReadFile("/proc/self/maps"))), worker.config.DataDirectory) {
 		t.Error("the process maps no file of the data directory")
+	}
+}
+
+func TestFleetLargerThanAWorkerIsDividedAndGivesTheSameVerdict(t *testing.T) {
+	t.Parallel()
+	leader := startLeader(t)
+	var peers []string
+	workers := []*Worker{leader.startWorker(), leader.startSibling().startWorker(), leader.startSibling().startWorker()}
+	for _, worker := range workers {
+		worker.fleets.maxUndividedBytes = 0
+		peers = append(peers, worker.config.Address)
+	}
+	leader.assignTask("a", &twinv1.Assignment{Peers: peers[1:]})
+	result := leader.waitForResult("a", noFailure)
+
+	whole := testsupport.RequireValue(rehearsal.NewFleet(leader.input.snapshot))
+	expected := testsupport.RequireValue(rehearsal.ReferenceExecutor.Evaluate(t.Context(), whole, &leader.input.change, &leader.input.scenario))
+	testsupport.AssertEqual(t, "verdict", string(result.GetOutput()), string(testsupport.RequireValue(json.Marshal(expected.Verdict))))
+	var stats verdict.Stats
+	testsupport.RequireNoError(t, json.Unmarshal(result.GetStatsJson(), &stats))
+	if stats.Workers != len(workers) || stats.MultiWorkerEvents != stats.EventsCommitted {
+		t.Errorf("stats = %+v; expected all events on %d workers", stats, len(workers))
+	}
+	for _, worker := range workers {
+		testsupport.AssertEqual(t, "bytes of chunks in memory", worker.chunks.cache.PinnedBytes(), 0)
 	}
 }

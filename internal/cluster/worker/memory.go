@@ -23,9 +23,9 @@ const (
 	evictionPercent = 65
 	// Above abortPercent, with the caches empty, the worker sheds work.
 	abortPercent = 80
-	// GarbageCollectorPercent is the limit to give to the Go runtime, which then
+	// garbageCollectorPercent is the limit to give to the Go runtime, which then
 	// collects as often as necessary. The rest is for memory that it does not manage.
-	GarbageCollectorPercent = 90
+	garbageCollectorPercent = 90
 )
 
 const memoryCheckInterval = 50 * time.Millisecond
@@ -57,7 +57,12 @@ func (c Config) ComputeMemoryShare(percent int64) int64 { return c.MemoryLimitBy
 // collector to keep the process within it.
 func (w *Worker) enforceMemoryLimit() {
 	var handledCollection uint64
+	var heapBytes int64
 	for {
+		if available := w.config.MemoryLimitBytes - w.fleets.computeMappedBytes(); available != heapBytes {
+			heapBytes = available
+			w.config.SetRuntimeLimit(heapBytes / 100 * garbageCollectorPercent)
+		}
 		select {
 		case <-w.ctx.Done():
 			return
@@ -66,7 +71,7 @@ func (w *Worker) enforceMemoryLimit() {
 		usage := readMemoryUsage()
 		if usage.collectionCount != handledCollection {
 			handledCollection = usage.collectionCount
-			w.resizeCaches(w.config.ComputeMemoryShare(evictionPercent) - usage.liveBytes)
+			w.resizeCaches(heapBytes/100*evictionPercent - usage.liveBytes)
 		}
 		isExhausted := usage.liveBytes > w.config.ComputeMemoryShare(abortPercent) && len(w.client.ListExecutions())+w.node.PartitionCount() > 0
 		if isExhausted {

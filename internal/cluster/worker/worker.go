@@ -54,6 +54,8 @@ type Config struct {
 	MemoryLimitBytes   int64
 	ChunkCacheBytes    int64
 	CheckpointInterval time.Duration
+	// SetRuntimeLimit is debug.SetMemoryLimit, unless the process has several workers.
+	SetRuntimeLimit func(limitBytes int64) int64
 	// MaxInlineCost is the CPU time up to which a pair executes on the worker of its verdict.
 	MaxInlineCost time.Duration
 }

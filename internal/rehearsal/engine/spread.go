@@ -12,9 +12,10 @@ import (
 const (
 	// spreadWorkerCount is the most workers that exchange their frames in one hop.
 	spreadWorkerCount = 8
-	// A run on those takes spreadRoundTime for each step, plus its time on one core divided by spreadSpeedup.
-	spreadRoundTime = 3 * time.Millisecond
-	spreadSpeedup   = 2.5
+	// A run on those takes a round for each step, plus its time on one core divided by spreadSpeedup.
+	spreadSpeedup = 2.5
+	// minRoundTime is that of the fastest network. A run that would not gain even there asks no peer.
+	minRoundTime = 300 * time.Microsecond
 	// spreadReviewInterval is the execution time between two estimates of a run's remaining time.
 	spreadReviewInterval = 2 * time.Second
 )
@@ -27,12 +28,12 @@ type progressSample struct {
 
 // isSpreadFaster reports whether a run should start again on several workers. Faults make some periods far more costly
 // than others, so a remaining step is expected to cost the mean of an earlier step and one since previous.
-func isSpreadFaster(simulation sim.Simulation, previous, current progressSample) bool {
+func isSpreadFaster(simulation sim.Simulation, previous, current progressSample, roundTime time.Duration) bool {
 	meanStepSeconds := current.elapsed.Seconds() / float64(max(current.step, 1))
 	recentStepSeconds := (current.elapsed - previous.elapsed).Seconds() / float64(max(current.step-previous.step, 1))
 	remainingSeconds := float64(simulation.StepCount-current.step) * (meanStepSeconds + recentStepSeconds) / 2
 	oneCoreSeconds := (current.elapsed.Seconds() + remainingSeconds) * math.Pow(float64(simulation.ShardCount), speedupExponent)
-	spreadSeconds := float64(simulation.StepCount)*spreadRoundTime.Seconds() + oneCoreSeconds/spreadSpeedup
+	spreadSeconds := float64(simulation.StepCount)*roundTime.Seconds() + oneCoreSeconds/spreadSpeedup
 	return spreadSeconds < maxRestartRatio*remainingSeconds
 }
 
@@ -50,12 +51,15 @@ func (r *run) reviewSpread(step int, simulation sim.Simulation) error {
 		return nil
 	}
 	r.reviewed = current
-	if !isSpreadFaster(simulation, previous, current) {
+	if !isSpreadFaster(simulation, previous, current, minRoundTime) {
 		return nil
 	}
 	recordingID := cmp.Or(r.fleet.Snapshot.Manifest.BaseID, r.fleet.Snapshot.ID)
 	idlePeers := r.engine.Node.ReserveIdlePeers(r.ctx, r.options.Peers, recordingID)
 	if len(idlePeers) < spreadWorkerCount-1 {
+		return nil
+	}
+	if !isSpreadFaster(simulation, previous, current, r.engine.Node.EstimateRoundTime(r.ctx, idlePeers[:spreadWorkerCount-1])) {
 		return nil
 	}
 	r.hostingPeers = idlePeers

@@ -25,8 +25,10 @@ func TestOnlyARunWithMuchTimeLeftIsSpread(t *testing.T) {
 		"a fault made it slow": {1, progressSample{500, 2 * second}, progressSample{550, 4 * second}, true},
 	} {
 		simulation := sim.Simulation{ShardCount: test.shardCount, StepCount: 2160}
-		testsupport.AssertEqual(t, name, isSpreadFaster(simulation, test.previous, test.current), test.expected)
+		testsupport.AssertEqual(t, name, isSpreadFaster(simulation, test.previous, test.current, 3*time.Millisecond), test.expected)
 	}
+	simulation, current := sim.Simulation{ShardCount: 1, StepCount: 2160}, progressSample{432, 2 * second}
+	testsupport.AssertEqual(t, "10 s in all, on a fast network", isSpreadFaster(simulation, progressSample{}, current, minRoundTime), true)
 }
 
 func TestSlowRunMovesToIdlePeers(t *testing.T) {
