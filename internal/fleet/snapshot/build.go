@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,7 +22,14 @@ func Build(ctx context.Context, fleetDirectory string) (*Snapshot, telemetry.Cov
 	if err != nil {
 		return nil, telemetry.Coverage{}, err
 	}
-	fleet, absentServices, err := readTopology(files)
+	fleet, err := readHostsFile(files.hosts)
+	if err != nil {
+		return nil, telemetry.Coverage{}, err
+	}
+	ctx, cancel := context.WithCancel(ctx) // An error in another file does not wait for the telemetry.
+	defer cancel()
+	awaitRecording := fleet.startReadingTelemetry(ctx, files.telemetry)
+	absentServices, err := fleet.readCallsAndConfig(files)
 	if err != nil {
 		return nil, telemetry.Coverage{}, err
 	}
@@ -29,7 +37,7 @@ func Build(ctx context.Context, fleetDirectory string) (*Snapshot, telemetry.Cov
 	if err != nil {
 		return nil, telemetry.Coverage{}, err
 	}
-	coverage, err := fleet.readTelemetry(ctx, files.telemetry)
+	coverage, err := fleet.setTelemetry(ctx, awaitRecording)
 	if err != nil {
 		return nil, telemetry.Coverage{}, err
 	}
@@ -60,19 +68,18 @@ func ReadHosts(fleetDirectory string) (*Fleet, error) {
 	return readHostsFile(path)
 }
 
-// readTopology also returns the services that other files name and hosts.csv does not, such as retired ones.
-func readTopology(files fleetFiles) (fleet *Fleet, absentServices []string, err error) {
-	fleet, err = readHostsFile(files.hosts)
-	if err == nil && files.calls != "" {
-		fleet.Calls, absentServices, err = readCallsFile(files.calls, fleet)
+// readCallsAndConfig returns the services that those files name and hosts.csv does not, such as retired ones.
+func (f *Fleet) readCallsAndConfig(files fleetFiles) (absentServices []string, err error) {
+	if files.calls != "" {
+		f.Calls, absentServices, err = readCallsFile(files.calls, f)
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	config, absentConfigured, err := spec.LoadFleetFiles(files.config, files.imported, fleet.ServiceNames())
-	fleet.Config, absentServices = config, append(absentServices, absentConfigured...)
+	config, absentConfigured, err := spec.LoadFleetFiles(files.config, files.imported, f.ServiceNames())
+	f.Config, absentServices = config, append(absentServices, absentConfigured...)
 	slices.Sort(absentServices)
-	return fleet, slices.Compact(absentServices), err
+	return slices.Compact(absentServices), err
 }
 
 // ReadExecutables reads the executables of the controllers that the file at configPath names.
@@ -98,12 +105,19 @@ func ReadExecutables(configPath string, controllers map[spec.ControllerName]spec
 	return executables, nil
 }
 
-// readTelemetry sets the window and the services' telemetry, and removes the hosts and services
-// that have no samples in the window.
-func (f *Fleet) readTelemetry(ctx context.Context, path string) (telemetry.Coverage, error) {
+// startReadingTelemetry reads the samples of the fleet's hosts in the background.
+func (f *Fleet) startReadingTelemetry(ctx context.Context, path string) (await func() (*telemetry.Recording, error)) {
 	options := telemetry.Options{LatestTime: time.Now().Add(maxClockSkew)}
 	options.Hosts, options.Spares = f.ListHostNames()
-	recording, err := telemetry.ReadFile(ctx, path, options)
+	await = sync.OnceValues(func() (*telemetry.Recording, error) { return telemetry.ReadFile(ctx, path, options) })
+	go func() { _, _ = await() }()
+	return await
+}
+
+// setTelemetry sets the window and the services' telemetry, and removes the hosts and services
+// that have no samples in the window.
+func (f *Fleet) setTelemetry(ctx context.Context, awaitRecording func() (*telemetry.Recording, error)) (telemetry.Coverage, error) {
+	recording, err := awaitRecording()
 	if err != nil {
 		return telemetry.Coverage{}, err
 	}

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"cmp"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -50,23 +51,24 @@ func (f *Fleet) validate() error {
 	if err := cmp.Or(validateSize(f.Window, f.HostCount(), len(f.Services), len(f.Calls)), f.validateTopology()); err != nil {
 		return err
 	}
-	for i := range f.Services {
-		service := &f.Services[i]
-		if expected := f.SampleCount * len(service.Slots); len(service.CPU) != expected {
-			return fmt.Errorf("service %q has %d CPU samples; expected %d", service.Name, len(service.CPU), expected)
+	return runInParallel(len(f.Services), runtime.GOMAXPROCS(0), func(index int) error { return f.validateSamples(&f.Services[index]) })
+}
+
+func (f *Fleet) validateSamples(service *Service) error {
+	if expected := f.SampleCount * len(service.Slots); len(service.CPU) != expected {
+		return fmt.Errorf("service %q has %d CPU samples; expected %d", service.Name, len(service.CPU), expected)
+	}
+	if highest := slices.Max(service.CPU); highest > CPUScale {
+		return fmt.Errorf("service %q has CPU sample %d; the maximum is %d", service.Name, highest, CPUScale)
+	}
+	for index := range service.Slots {
+		slot := &service.Slots[index]
+		if slot.FirstSample == 0 && slot.LastSample == f.SampleCount-1 {
+			continue
 		}
-		if highest := slices.Max(service.CPU); highest > CPUScale {
-			return fmt.Errorf("service %q has CPU sample %d; the maximum is %d", service.Name, highest, CPUScale)
-		}
-		for index := range service.Slots {
-			slot := &service.Slots[index]
-			if slot.FirstSample == 0 && slot.LastSample == f.SampleCount-1 {
-				continue
-			}
-			for sample := range f.SampleCount {
-				if !slot.IsMember(sample) && service.CPURow(sample)[index] != 0 {
-					return fmt.Errorf("host %q has nonzero CPU at sample %d, outside its membership", slot.Name, sample)
-				}
+		for sample := range f.SampleCount {
+			if !slot.IsMember(sample) && service.CPURow(sample)[index] != 0 {
+				return fmt.Errorf("host %q has nonzero CPU at sample %d, outside its membership", slot.Name, sample)
 			}
 		}
 	}

@@ -13,7 +13,7 @@ const (
 	retentionMillis  = int64(WindowDuration + 2*MaxInterval)
 	batchSampleCount = 1 << 15
 	// maxParserCount bounds the per-parser memory; more parsers would only wait for the file reader.
-	maxParserCount = 12
+	maxParserCount = 20
 )
 
 func countParsers() int { return min(runtime.GOMAXPROCS(0), maxParserCount) }

@@ -13,6 +13,7 @@ const ambiguousHost = -1
 
 // HostIndex maps the host names of hosts.csv to consecutive indexes.
 type HostIndex struct {
+	names        []string
 	byName       map[string]int32
 	byFoldedName map[string]int32
 }
@@ -22,7 +23,7 @@ func foldHostName(name string) string { return strings.ToLower(norm.NFC.String(n
 // NewHostIndex numbers the hosts of services, then the spares.
 func NewHostIndex(hosts, spares []string) HostIndex {
 	names := slices.Concat(hosts, spares)
-	index := HostIndex{make(map[string]int32, len(names)), make(map[string]int32, len(names))}
+	index := HostIndex{names, make(map[string]int32, len(names)), make(map[string]int32, len(names))}
 	for host, name := range names {
 		index.byName[name] = int32(host)
 		folded := foldHostName(name)

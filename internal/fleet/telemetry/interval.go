@@ -66,13 +66,18 @@ func (c *collector) collectInspectedTimes(hostSpans []timeSpan) map[int32][]int6
 	for i := range inspectedCount {
 		isInspected[candidates[i*len(candidates)/inspectedCount]] = true
 	}
-	times := map[int32][]int64{}
-	for _, retained := range c.batches {
+	inspected := make([][]sample, len(c.batches))
+	runInParallel(len(c.batches), func(index int) {
+		retained := &c.batches[index]
 		for _, packed := range retained.samples {
 			if s := retained.unpack(packed); isInspected[s.host] && s.unixMilli >= cutoff {
-				times[s.host] = append(times[s.host], s.unixMilli)
+				inspected[index] = append(inspected[index], s)
 			}
 		}
+	})
+	times := map[int32][]int64{}
+	for _, s := range slices.Concat(inspected...) {
+		times[s.host] = append(times[s.host], s.unixMilli)
 	}
 	return times
 }

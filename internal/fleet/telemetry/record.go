@@ -24,6 +24,9 @@ type recordParser struct {
 	// Sorted files repeat a timestamp in consecutive rows.
 	previousTimestamp []byte
 	previousUnixMilli int64
+	// They also repeat an order of hosts. nextHosts holds the host that last followed each one, which saves a hash lookup.
+	previousHost int32
+	nextHosts    []int32
 }
 
 func (p *recordParser) parseRecord(_ int, record csvtable.Record) error {
@@ -39,7 +42,7 @@ func (p *recordParser) parseRecord(_ int, record csvtable.Record) error {
 	if columns.host < 0 {
 		return p.parseHostColumns(unixMilli, record)
 	}
-	host, err := p.sink.collector.findHost(record[columns.host])
+	host, err := p.findHost(record[columns.host])
 	if err != nil {
 		return err
 	}
@@ -58,6 +61,21 @@ func (p *recordParser) parseRecord(_ int, record csvtable.Record) error {
 		p.sink.addSample(sample{unixMilli, host, value, p.parseMemory(record)})
 	}
 	return nil
+}
+
+func (p *recordParser) findHost(field []byte) (host int32, err error) {
+	names := p.sink.collector.hostIndex.names
+	if p.nextHosts == nil {
+		p.nextHosts = make([]int32, max(len(names), 1))
+	}
+	host = p.nextHosts[p.previousHost]
+	if len(names) == 0 || names[host] != string(field) {
+		host, err = p.sink.collector.findHost(field)
+	}
+	if err == nil {
+		p.nextHosts[p.previousHost], p.previousHost = host, host
+	}
+	return host, err
 }
 
 // parseMemory tolerates any value, because exports often have a column of that name in bytes.

@@ -17,7 +17,7 @@ import (
 
 const (
 	// transferConcurrency is the number of chunks that one operation verifies or downloads at once.
-	transferConcurrency = 8
+	transferConcurrency = 32
 	// hedgeDelay is how long a download waits for one peer before it also asks the next.
 	hedgeDelay = 500 * time.Millisecond
 	// downloadTimeout bounds the download of one chunk.
