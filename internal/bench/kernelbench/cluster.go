@@ -55,7 +55,7 @@ func StartNode(ctx context.Context, options NodeOptions) (*Node, error) {
 	node.Node = distributed.New(distributed.Config{
 		Listener: listener, Address: cmp.Or(options.AdvertiseAddress, listener.Addr().String()), Identity: identity,
 		Meter: cpumeter.New(cpumeter.ReadProcessTime), Logger: options.Logger, LoadModel: node.models.loadModel, ServeChunk: node.models.serveChunk,
-		Cores: runtime.GOMAXPROCS(0), BoundaryLogBytes: 1 << 30,
+		Cores: runtime.GOMAXPROCS(0), BoundaryLogBytes: 1 << 30, CheckpointStoreBytes: 1 << 30, SpillDirectory: os.TempDir(),
 	})
 	node.models.node = node.Node
 	node.Start()

@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// checkpointBytesPerSecond bounds the uncompressed checkpoint data of a worker, so that a large run takes fewer.
-	checkpointBytesPerSecond = 4 << 20
+	// checkpointBytesPerSecond bounds the uncompressed checkpoint data of a worker, so that it costs about 3% of a core. A
+	// paced run has time to spare.
+	checkpointBytesPerSecond      = 1 << 20
+	pacedCheckpointBytesPerSecond = 8 << 20
 	// A run on more than fewWorkerCount workers takes checkpoints more often, and detects failures sooner.
 	fewWorkerCount = 4
 	// reviewInterval is the time between two reviews of the load. It doubles with each rebalance of the run.
@@ -71,7 +73,11 @@ func (a *attempt) scaleToWorkerCount(duration time.Duration) time.Duration {
 // scheduleCheckpoint requests a checkpoint now, or postpones it until the run has earned its size.
 func (a *attempt) scheduleCheckpoint(kernel *timewarp.Node, now time.Time) {
 	timers, interval := &a.schedule, a.scaleToWorkerCount(a.config.CheckpointInterval)
-	minInterval := time.Duration(kernel.EstimateCheckpointBytes()) * (time.Second / checkpointBytesPerSecond)
+	timePerByte := a.scaleToWorkerCount(time.Second / checkpointBytesPerSecond)
+	if a.config.IsPaced {
+		timePerByte = min(timePerByte, time.Second/pacedCheckpointBytesPerSecond)
+	}
+	minInterval := time.Duration(kernel.EstimateCheckpointBytes()) * timePerByte
 	switch {
 	case now.Sub(timers.lastCheckpointTime) < minInterval:
 		timers.nextCheckpointTime = timers.lastCheckpointTime.Add(minInterval * 5 / 4) // The records will have grown.

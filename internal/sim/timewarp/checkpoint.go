@@ -39,7 +39,7 @@ func (p *process) captureCheckpoint() error {
 		part = wire.AppendWords(part, batch)
 	}
 	const maxFramingBytes = 32
-	state := p.shard.Save(nil)
+	state := p.viewState()
 	part = slices.Grow(part, len(p.output.Records)+len(state)+maxFramingBytes)
 	part = wire.AppendBytes(wire.AppendBytes(part, p.output.Records), state)
 	p.checkpointPart, p.checkpointEventCount = wire.Seal(part, checkpointVersion), p.output.EventCount

@@ -270,7 +270,10 @@ func (n *Node) EstimateCheckpointBytes() int {
 	if p.failure != nil { // Its state is undefined.
 		return 0
 	}
-	return len(n.processes) * (len(p.shard.Save(nil)) + len(p.output.Records))
+	if p.stateBytes == 0 {
+		p.copyState()
+	}
+	return len(n.processes) * (p.stateBytes + len(p.output.Records))
 }
 
 // Stats returns the work of the hosted shards so far.

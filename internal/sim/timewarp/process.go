@@ -24,6 +24,8 @@ type process struct {
 	output    sim.Output
 	history   history
 	throttle  throttle
+	// stateBytes is the size of the last saved state.
+	stateBytes int
 	// inbox holds the corrections of each sender during a round. prefetched keeps the compiler from removing loads.
 	inbox      []batchList
 	prefetched uint32
@@ -173,8 +175,26 @@ func (p *process) isSaveDue() bool {
 	return !p.history.hasStateAfter(p.now - p.throttle.computeSaveInterval())
 }
 
+// copyState returns the shard's state in a free buffer. Growing a new one by appends would allocate five times its size.
+func (p *process) copyState() []byte {
+	buffer := popLast(&p.history.freeStates)
+	if buffer == nil {
+		buffer = make([]byte, 0, p.stateBytes+p.stateBytes/4)
+	}
+	buffer = p.shard.Save(buffer)
+	p.stateBytes = len(buffer)
+	return buffer
+}
+
+// viewState is copyState for a result that is needed only until the next call of either.
+func (p *process) viewState() []byte {
+	state := p.copyState()
+	p.history.freeStates = append(p.history.freeStates, state[:0])
+	return state
+}
+
 func (p *process) saveState() {
-	data := p.shard.Save(popLast(&p.history.freeStates))
+	data := p.copyState()
 	p.history.states = append(p.history.states, savedState{p.now, data, len(p.output.Records), p.output.EventCount})
 	p.history.sizeBytes += len(data)
 	p.stats.StatesSaved++
