@@ -133,15 +133,21 @@ func TestKubernetesPresetOnRealPrometheus(t *testing.T) {
 }
 
 func TestNodeExporterPresetOnRealPrometheus(t *testing.T) {
+	for _, name := range []string{"traces_service_graph_request_server_seconds_bucket", "traces_service_graph_request_server_bucket"} {
+		t.Run(name, func(t *testing.T) { testNodeExporterPreset(t, name) })
+	}
+}
+
+func testNodeExporterPreset(t *testing.T, histogramName string) {
 	url := startPrometheusWith(t, func(minute int) map[string]float64 {
 		const edge = `client="web",server="db",connection_type="messaging_system"`
 		seconds := 60 * float64(minute+10)
 		values := map[string]float64{
-			`__name__="node_memory_MemAvailable_bytes",instance="db-1"`:                       25,
-			`__name__="node_memory_MemTotal_bytes",instance="db-1"`:                           100,
-			`__name__="traces_service_graph_request_total",` + edge:                           10 * seconds,
-			`__name__="traces_service_graph_request_server_seconds_bucket",le="0.1",` + edge:  10 * seconds,
-			`__name__="traces_service_graph_request_server_seconds_bucket",le="+Inf",` + edge: 10 * seconds,
+			`__name__="node_memory_MemAvailable_bytes",instance="db-1"`: 25,
+			`__name__="node_memory_MemTotal_bytes",instance="db-1"`:     100,
+			`__name__="traces_service_graph_request_total",` + edge:     10 * seconds,
+			`__name__="` + histogramName + `",le="0.1",` + edge:         10 * seconds,
+			`__name__="` + histogramName + `",le="+Inf",` + edge:        10 * seconds,
 		}
 		maps.Copy(values, scrapeTarget(testTarget{labels: `instance="db-1",service="db"`, cpu: 0.5}, minute))
 		maps.Copy(values, scrapeTarget(testTarget{labels: `instance="web-1",service="web"`, cpu: 0.5}, minute))

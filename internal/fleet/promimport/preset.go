@@ -71,7 +71,9 @@ var knownRequestMetrics = []requestMetrics{
 	},
 	{ // OpenTelemetry's service graph connector, and Tempo
 		callerLabel: "client", calleeLabel: "server", callGroup: "client, connection_type", serviceGroup: "server",
-		requests: "traces_service_graph_request_total{", durations: "traces_service_graph_request_server_seconds_bucket{",
+		requests: "traces_service_graph_request_total{",
+		// An exporter adds the unit to this name only if it is configured to.
+		durations:      `{__name__=~"traces_service_graph_request_server(_seconds)?_bucket",`,
 		failures:       []string{"traces_service_graph_request_failed_total{"},
 		secondsPerUnit: 1, callsFormat: `label_replace(%s, "kind", "async", "connection_type", "messaging_system")`,
 	},
