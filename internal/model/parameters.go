@@ -183,7 +183,7 @@ func (p *parameters) addConfig(fleet *spec.FleetConfig, key configKey) error {
 	for index := 0; p.name == "" && index < len(edits); index++ {
 		edits[index] = selectPlatformKeys(fleet, edits[index])
 	}
-	resolved, err := fleet.Resolve(p.name, p.inferred, edits...)
+	resolved, err := fleet.ResolveFrom(p.configBase, p.name, p.inferred, edits...)
 	if err != nil {
 		return err
 	}

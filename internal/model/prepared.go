@@ -167,6 +167,7 @@ func (p *Prepared) countSpans() int { return int((p.tickCount + spanTicks - 1) /
 // ResolveEdit returns the current config of a service as a whole, before and after edit.
 func (p *Prepared) ResolveEdit(service int, edit spec.Edit) (before, after *spec.Config, err error) {
 	base := p.baseParameters[service]
-	edited, err := p.Snapshot.Config.Resolve(base.name, base.inferred, append(slices.Clip(base.variants[0].edits), edit)...)
+	edits := append(slices.Clip(base.variants[0].edits), edit)
+	edited, err := p.Snapshot.Config.ResolveFrom(base.configBase, base.name, base.inferred, edits...)
 	return &base.configs[0].Config, &edited, err
 }

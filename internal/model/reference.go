@@ -21,6 +21,8 @@ const (
 // reference is a service's recording together with the config that it reflects. All deviations are relative to it.
 type reference struct {
 	*recording
+	// configBase shortens the resolution of each config of a run. It is nil for the platform.
+	configBase *spec.ServiceBase
 	// recorded is the config in the middle of the recording, with the lowest CPUCost of any host at any time.
 	recorded spec.Config
 	// costPeriods is nil unless pushes gave hosts different costs during the recording.
@@ -37,7 +39,12 @@ type costPeriod struct {
 
 func newReference(fleet *snapshot.Fleet, source *recording) (r *reference, err error) {
 	r = &reference{recording: source}
-	r.recorded, err = fleet.Config.Resolve(r.name, r.inferred, fleet.ListRecordedEdits(r.name, nil, fleet.SampleCount/2)...)
+	r.configBase, err = fleet.Config.ResolveBase(r.name, r.inferred)
+	if err != nil {
+		return nil, err
+	}
+	recordedEdits := fleet.ListRecordedEdits(r.name, nil, fleet.SampleCount/2)
+	r.recorded, err = fleet.Config.ResolveFrom(r.configBase, r.name, r.inferred, recordedEdits...)
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +63,7 @@ func (r *reference) resolveCostPeriods(fleet *snapshot.Fleet) error {
 		period := costPeriod{firstSample: sample}
 		for slot := range r.slots {
 			edits := fleet.ListRecordedEdits(r.name, &fleet.Services[r.index].Slots[slot].Host, sample)
-			config, err := fleet.Config.Resolve(r.name, r.inferred, edits...)
+			config, err := fleet.Config.ResolveFrom(r.configBase, r.name, r.inferred, edits...)
 			if err != nil {
 				return err
 			}
