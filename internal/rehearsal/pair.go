@@ -16,8 +16,11 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
-// minFetchDelay is the least time after the end of a candidate run for which its control may still come from its holder.
-const minFetchDelay = 500 * time.Millisecond
+// After a candidate run, its core waits for the control's result for minFetchGrace plus fetchGraceShare of the run's CPU time.
+const (
+	minFetchGrace   = 50 * time.Millisecond
+	fetchGraceShare = 0.25
+)
 
 // ExecutePair executes run and its control, and compares them. The runs are not paced.
 func (e Executor) ExecutePair(ctx context.Context, fleet *Fleet, run model.RunSpec) (*verdict.PairResult, verdict.Stats, error) {
@@ -113,30 +116,33 @@ func (p *pairExecution) executeBesideControl(ctx context.Context) error {
 }
 
 // executeWithRemoteControl executes a full run while it fetches the result of its control. If the fetch fails or is
-// late, the control executes here too.
+// late, the control executes here too, and the first result is used.
 func (p *pairExecution) executeWithRemoteControl(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	fetchContext, endFetch := context.WithCancel(ctx)
-	group.Go(func() (err error) {
-		p.control, err = p.fetchControl(fetchContext)
-		endFetch()
-		if err != nil {
-			return p.executeControl(ctx)
+	// controlContext ends once the fetch has succeeded.
+	controlContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	fetched, fetchEnded := make(chan *storedControl, 1), make(chan struct{})
+	go func() {
+		defer close(fetchEnded)
+		if control, err := p.fetchControl(controlContext); err == nil {
+			fetched <- control
+			cancel()
 		}
+	}()
+	if err := p.executeCandidate(ctx); err != nil {
+		return err
+	}
+	select {
+	case <-fetchEnded:
+	case <-time.After(minFetchGrace + time.Duration(fetchGraceShare*p.candidate.Stats.CPUSeconds*float64(time.Second))):
+	}
+	err := p.executeControl(controlContext)
+	select {
+	case p.control = <-fetched:
 		return nil
-	})
-	group.Go(func() error {
-		defer endFetch()
-		if err := p.executeCandidate(ctx); err != nil {
-			return err
-		}
-		select {
-		case <-fetchContext.Done():
-		case <-time.After(minFetchDelay + time.Duration(p.candidate.Stats.CPUSeconds*float64(time.Second))):
-		}
-		return nil
-	})
-	return group.Wait()
+	default:
+		return err
+	}
 }
 
 func (p *pairExecution) fetchControl(ctx context.Context) (*storedControl, error) {
