@@ -72,6 +72,7 @@ func writeAccuracy(output io.Writer, summary accuracy.Report) {
 	fmt.Fprintf(output, "\nA harmless verdict took %.2f pairs of runs on average.\n", summary.PairsPerHarmlessVerdict)
 	if ablation := summary.Ablation; summary.RepeatedCount > 0 {
 		fmt.Fprintf(output, "%d of %d clear results flipped on the next snapshot.\n", summary.FlipCount, summary.RepeatedCount)
+		fmt.Fprintf(output, "%d of %d blocked, harmful changes passed as ten small steps.\n", summary.PassedInStepsCount, summary.SplitCount)
 		fmt.Fprintf(output, "Ablation supports %d of %d loops. %d of %d failures that need two controllers have a chain through both.\n",
 			ablation.SupportedLoopCount, ablation.LoopCount, ablation.ExplainedFailureCount, ablation.JointFailureCount)
 	}

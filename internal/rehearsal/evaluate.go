@@ -145,11 +145,7 @@ func (e *evaluation) estimateProbability(step verdict.Step, request verdict.Pair
 	if !e.hasFirstPair && (!e.usesLogs() || !e.FullRuns.Candidate && e.isDifferential(step.Needed[0].Run)) {
 		return 0
 	}
-	replicateCount := 0
-	for _, needed := range step.Needed {
-		replicateCount = max(replicateCount, needed.Key.Replicate+1)
-	}
-	return 0.5 / float64(max(1, request.Key.Replicate/replicateCount))
+	return request.Probability
 }
 
 // isShort reports whether a pair costs less in this process than a round trip through the leader.

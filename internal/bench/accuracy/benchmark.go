@@ -50,8 +50,10 @@ type Outcome struct {
 
 	WithoutJitter oracle.Finding `json:"oracle_without_jitter,omitzero"`
 	// IsBlockedLater is the result on the next snapshot.
-	IsBlockedLater *bool    `json:"blocked_later,omitempty"`
-	Ablation       Ablation `json:"ablation,omitzero"`
+	IsBlockedLater *bool `json:"blocked_later,omitempty"`
+	// IsBlockedInSteps is the result of a blocked, harmful change that is split into small steps.
+	IsBlockedInSteps *bool    `json:"blocked_in_steps,omitempty"`
+	Ablation         Ablation `json:"ablation,omitzero"`
 }
 
 // benchmark rehearses changes on one fleet, with shared controls.
@@ -119,6 +121,9 @@ func (b *benchmark) judgeCase(ctx context.Context, outcome *Outcome) error {
 		return err
 	}
 	outcome.Ablation, err = b.ablateFailure(ctx, fleet, &outcome.Change, &b.scenarios[outcome.ScenarioCount-1], failure)
+	if err == nil && outcome.Oracle.Label == oracle.Harmful {
+		outcome.IsBlockedInSteps, err = b.rehearseSteps(ctx, &outcome.Case)
+	}
 	return err
 }
 

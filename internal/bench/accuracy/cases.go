@@ -16,7 +16,7 @@ const maxDrawsPerCase = 100
 // Case is a generated change.
 type Case struct {
 	Change spec.Change `json:"change"`
-	// Earlier is an edit that the change's only service received after the recording.
+	// Earlier is an edit that the change's services received after the recording.
 	Earlier       spec.Edit `json:"earlier,omitzero"`
 	IsCommonSense bool      `json:"common_sense,omitempty"`
 	// Template names the construction or the key, and Class the kind of service that it was applied to.
@@ -29,7 +29,14 @@ func (c *Case) deriveFleet(recorded *rehearsal.Fleet) (*rehearsal.Fleet, error) 
 	if c.Earlier.IsEmpty() {
 		return recorded, nil
 	}
-	derived, err := recorded.Snapshot.DeriveMix(snapshot.Mix{Pushes: []snapshot.Push{{Service: c.Change.Services.Names[0], Edit: c.Earlier}}})
+	var pushes []snapshot.Push
+	for _, name := range c.Change.Services.Names {
+		pushes = append(pushes, snapshot.Push{Service: name, Edit: c.Earlier})
+	}
+	if c.Change.Services.IsAll() {
+		pushes = []snapshot.Push{{Edit: c.Earlier}}
+	}
+	derived, err := recorded.Snapshot.DeriveMix(snapshot.Mix{Pushes: pushes})
 	if err != nil {
 		return nil, err
 	}

@@ -32,6 +32,9 @@ type Report struct {
 	RepeatedCount int      `json:"repeated"`
 	FlipCount     int      `json:"flips"`
 	Ablation      Ablation `json:"ablation"`
+	// PassedInStepsCount of SplitCount blocked, harmful changes passed as small steps.
+	SplitCount         int `json:"split"`
+	PassedInStepsCount int `json:"passed_in_steps"`
 	// Mistakes lists the harmless changes that were blocked and the harmful ones that were not.
 	Mistakes []Outcome `json:"mistakes"`
 }
@@ -108,6 +111,12 @@ func (r *Report) addThoroughResults(outcome *Outcome) {
 		r.RepeatedCount++
 		if *outcome.IsBlockedLater != isBlocked {
 			r.FlipCount++
+		}
+	}
+	if outcome.IsBlockedInSteps != nil {
+		r.SplitCount++
+		if !*outcome.IsBlockedInSteps {
+			r.PassedInStepsCount++
 		}
 	}
 	r.Ablation.LoopCount += outcome.Ablation.LoopCount

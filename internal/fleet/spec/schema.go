@@ -102,9 +102,10 @@ func newFaultSchema() Schema {
 	names, ranks := newListSchema(nameSchema), newListSchema(countSchema)
 	return newObjectSchema(Schema{
 		"kind": newEnumSchema(ListFaultKinds()...), "at": durationSchema, "duration": durationSchema,
-		"services":     newServiceSetSchema(GroupAll, GroupChanged, GroupCallersOfChanged, GroupCalleesOfChanged),
-		"service_rank": newObjectSchema(Schema{"by": newEnumSchema(rankMetrics...), "from": countSchema, "count": countSchema}, "by"),
-		"regions":      names, "zones": names, "racks": names, "hosts": names,
+		"services": newServiceSetSchema(GroupAll, GroupChanged, GroupCallersOfChanged, GroupCalleesOfChanged),
+		"service_rank": newObjectSchema(Schema{"by": newEnumSchema(rankMetrics...), "from": countSchema, "count": countSchema,
+			"max_fraction": ratioSchema}, "by"),
+		"regions": names, "zones": names, "racks": names, "hosts": names,
 		"max_services": countSchema, "min_service_hosts": countSchema, "cohort": countSchema,
 		"region_ranks": ranks, "zone_ranks": ranks, "rack_ranks": ranks, "fraction": ratioSchema,
 		"set": settingsReference, "multiply": newMapSchema(ratioSchema), "factor": ratioSchema, "latency": durationSchema, "rate": ratioSchema,

@@ -69,6 +69,8 @@ type ServiceRank struct {
 	By    RankMetric `json:"by"`
 	From  int        `json:"from"`
 	Count int        `json:"count"`
+	// MaxFraction, unless it is 0, limits Count to that share of the fleet's services, but not to under three.
+	MaxFraction Ratio `json:"max_fraction,omitempty"`
 }
 
 // Selector chooses hosts. Its fields are intersected, and a zero field selects
@@ -149,9 +151,10 @@ func (d *decoder) bindSelector(selector *Selector) fields {
 		"service_rank": func(name string, node *yaml.Node) {
 			selector.ServiceRank = ServiceRank{From: 1, Count: 1}
 			d.readFields(name, node, fields{
-				"by":    bindScalar(d, &selector.ServiceRank.By, newChoiceParser(rankMetrics...)),
-				"from":  bindScalar(d, &selector.ServiceRank.From, parseHostCount),
-				"count": bindScalar(d, &selector.ServiceRank.Count, parseHostCount),
+				"by":           bindScalar(d, &selector.ServiceRank.By, newChoiceParser(rankMetrics...)),
+				"from":         bindScalar(d, &selector.ServiceRank.From, parseHostCount),
+				"count":        bindScalar(d, &selector.ServiceRank.Count, parseHostCount),
+				"max_fraction": bindScalar(d, &selector.ServiceRank.MaxFraction, newRangeParser(ParseRatio, 1, One)),
 			}, "by")
 		},
 		"max_services":      bindScalar(d, &selector.MaxServices, parseHostCount),

@@ -94,3 +94,31 @@ func (g *Graph) TraceChain(chain Chain, services []int, maxNodeCount int) (longe
 	slices.Reverse(longest)
 	return longest
 }
+
+// MeasureWeakestLink returns how much a loop drives itself in services: for the kind in it that depends least on its
+// predecessor, the percentage of the hosts in its actions that the predecessor accounts for. Actions that only
+// repeat one of their own kind, as in a crash loop, do not count.
+func (g *Graph) MeasureWeakestLink(loop Chain, services []int) (percent int) {
+	var linked, total [kindCount]int
+	for _, service := range services {
+		for _, node := range g.getHistory(service).nodes {
+			position := strings.IndexByte(string(loop), byte(node.Kind))
+			if position < 0 {
+				continue
+			}
+			predecessor, hostCount := Kind(loop[(position+len(loop)-1)%len(loop)]), max(node.Activity.HostCount, 1)
+			isLinked, count := g.findCause(node, predecessor) != nil, max(int(node.contributionCount), 1)
+			total[node.Kind] += 100 * hostCount * (count - int(node.causeCounts[node.Kind])) / count
+			if isLinked {
+				linked[node.Kind] += 100 * hostCount * int(node.causeCounts[predecessor]) / count
+			}
+		}
+	}
+	percent = 100
+	for _, kind := range []byte(loop) {
+		if total[kind] > 0 {
+			percent = min(percent, 100*linked[kind]/total[kind])
+		}
+	}
+	return percent
+}

@@ -52,14 +52,29 @@ type Node struct {
 
 	// causes holds, for each kind, the latest node that contributed to this one.
 	causes [kindCount]*Node
+	// causeCounts counts the contributions of each kind, and contributionCount also those of faults and of the processes themselves.
+	causeCounts       [kindCount]int32
+	contributionCount int32
 	// isLinked is true once causes has the nodes of other services.
 	isLinked bool
 }
 
-// addCause accepts nil.
+// addCause records one contribution. cause is nil for that of a fault, or of a process itself.
 func (n *Node) addCause(cause *Node) {
-	if cause != nil && (n.causes[cause.Kind] == nil || n.causes[cause.Kind].Activity.Time < cause.Activity.Time) {
+	n.contributionCount++
+	if cause == nil {
+		return
+	}
+	n.causeCounts[cause.Kind]++
+	if latest := n.causes[cause.Kind]; latest == nil || latest.Activity.Time < cause.Activity.Time {
 		n.causes[cause.Kind] = cause
+	}
+}
+
+// addActiveCause adds the node of the interval in which n occurs, if there is one.
+func (n *Node) addActiveCause(list intervals) {
+	if cause := list.findAt(n.Activity.Time); cause != nil {
+		n.addCause(cause)
 	}
 }
 
@@ -119,7 +134,7 @@ func (g *Graph) linkOtherServices(effect *Node) {
 		g.linkFailingCallees(effect, snapshot.CallBoot)
 	case reason == model.ReasonCallerLoad && effect.Kind != ScaleDown:
 		for _, caller := range g.listStartingCallers(effect.Service) {
-			effect.addCause(g.getHistory(caller).starts.findAt(effect.Activity.Time))
+			effect.addActiveCause(g.getHistory(caller).starts)
 		}
 	}
 }
@@ -133,7 +148,7 @@ func (g *Graph) linkFailingCallees(effect *Node, kind snapshot.CallKind) {
 		for ; index < len(calls) && calls[index].Caller == visited[next]; index++ {
 			if call := &calls[index]; call.Kind == kind && !slices.Contains(visited, call.Callee) {
 				visited = append(visited, call.Callee)
-				effect.addCause(g.getHistory(call.Callee).overloads.findAt(effect.Activity.Time))
+				effect.addActiveCause(g.getHistory(call.Callee).overloads)
 			}
 		}
 		kind = snapshot.CallHard

@@ -165,6 +165,7 @@ func (h *history) addTransition(activity model.Activity) {
 			if !host.isUnready || activity.Reason == model.ReasonLost || activity.Reason == model.ReasonHung {
 				host.writer = nil
 			}
+			host.isUnready = host.isUnready || activity.Reason == model.ReasonCrashed || activity.Reason == model.ReasonOutOfMemory
 		}
 	}
 }
@@ -212,7 +213,8 @@ func (h *history) addLoadCauses(effect *Node) {
 		var writers []*Node
 		for index := range h.hosts {
 			// A new host that is not ready has taken no capacity away.
-			if host := &h.hosts[index]; host.writer != nil && (host.isUnready && host.writer.Kind != ScaleUp || now <= host.coldUntil) {
+			host := &h.hosts[index]
+			if isNew := host.writer != nil && host.writer.Kind == ScaleUp; host.isUnready && !isNew || now <= host.coldUntil {
 				writers = append(writers, host.writer)
 			}
 		}

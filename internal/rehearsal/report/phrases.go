@@ -56,8 +56,12 @@ func FormatInteraction(interaction verdict.Interaction) string {
 	if interaction.Cyclic {
 		label = "loop"
 	}
-	return fmt.Sprintf("%s: %s (%d times, control %d; %s)", label, strings.Join(interaction.Chain, " -> "),
-		interaction.Count, interaction.ControlCount, formatNames(interaction.Services))
+	frequency := fmt.Sprintf("%d times", interaction.Count)
+	if interaction.Count == 1 {
+		frequency = "once"
+	}
+	return fmt.Sprintf("%s: %s (%s, control %d; %s)", label, strings.Join(interaction.Chain, " -> "),
+		frequency, interaction.ControlCount, formatNames(interaction.Services))
 }
 
 func formatFidelity(f verdict.ServiceFidelity) string {

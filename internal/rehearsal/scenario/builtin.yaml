@@ -109,7 +109,7 @@ scenarios:
       - {kind: traffic_surge, service_rank: {by: fan_out, count: 2}, factor: 0.6, at: 230m, duration: 10m}
   - name: surge-entry-points
     description: Demand doubles on the services with the most callees.
-    faults: [{kind: traffic_surge, service_rank: {by: fan_out, count: 10}, factor: 2, at: 30m, duration: 45m}]
+    faults: [{kind: traffic_surge, service_rank: {by: fan_out, count: 10, max_fraction: 0.33}, factor: 2, at: 30m, duration: 45m}]
   - name: changed-surge
     description: External demand on the changed services rises by half, and then doubles.
     faults:

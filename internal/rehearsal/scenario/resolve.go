@@ -217,7 +217,12 @@ func (r *Resolver) selectServicesByRank(rank spec.ServiceRank) []int {
 	}
 	ranked := r.getRankedServices(rank.By)
 	first := min(max(rank.From, 1)-1, len(ranked))
-	return append([]int{}, ranked[first:min(first+max(rank.Count, 1), len(ranked))]...)
+	count := rank.Count
+	if rank.MaxFraction > 0 {
+		const minLimit = 3
+		count = min(count, max(int(spec.Ratio(len(ranked))*rank.MaxFraction/spec.One), minLimit))
+	}
+	return append([]int{}, ranked[first:min(first+max(count, 1), len(ranked))]...)
 }
 
 func (r *Resolver) selectServicesBySize(minHostCount int) []int {

@@ -1,6 +1,8 @@
 package verdict
 
 import (
+	"slices"
+
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 )
@@ -8,15 +10,14 @@ import (
 const (
 	// inertPushFactor is how far a push may exceed the inert one, which restarts hosts at other times.
 	inertPushFactor = 2
-	// maxRestartOutage is the most that restarts may cost a service and still count as brief, as the
-	// duration of a complete outage that fails as many requests.
-	maxRestartOutage = 10 * spec.Minute
+	// maxBriefOutage is the most errors that count as brief, as the duration of a complete outage with as many.
+	maxBriefOutage = 10 * spec.Minute
 )
 
 // smallestStages is the plan of the inert push whose cost no change can avoid.
 var smallestStages = []spec.Stage{{Budget: spec.Budget{Fraction: spec.One / 50}, Bake: 10 * spec.Minute}}
 
-// applyChangeTerms adjusts a measurement by what the change itself states: its targets, their scaling settings, and `accept`.
+// applyChangeTerms adjusts a measurement by what the change itself states: its targets and their scaling settings.
 func (e *Evaluation) applyChangeTerms(m Measurement) Measurement {
 	if effect := e.effects.Find(m.Service); effect != nil {
 		m.Margin = m.ChangedMargin
@@ -28,6 +29,11 @@ func (e *Evaluation) applyChangeTerms(m Measurement) Measurement {
 	if m.Check == CheckRollout && !e.reloadsHosts {
 		m.allow(m.Candidate)
 	}
+	return m
+}
+
+// applyAcceptance adjusts a measurement by the change's `accept`.
+func (e *Evaluation) applyAcceptance(m Measurement) Measurement {
 	if limit, isAccepted := e.acceptedLimits[m.Subject]; isAccepted && m.Candidate <= limit {
 		m.allow(m.Candidate)
 	} else if isAccepted {
@@ -52,29 +58,134 @@ func computeRequestedCost(effect *scenario.Effect, cost *Measurement, window spe
 	return max(convertToHostHours(after.Autoscaler.MinHosts, window), multiply(cost.Control, targetFactor))
 }
 
+// allowance excuses an excess by what further pairs show.
+type allowance struct {
+	Note
+	apply func(t *trial, m *Measurement, replicate int)
+}
+
+// listAllowances returns the allowances of the scenario, in the order in which they apply.
+func (e *Evaluation) listAllowances() (allowances []allowance) {
+	if e.run.Mode != spec.ModeDeployed && e.reloadsHosts {
+		allowances = []allowance{
+			{Note{NoteUnavoidablePushCost,
+				"an inert push to the same services has some of the same violations; they are not held against the change"},
+				(*trial).allowInertPush},
+			{Note{NoteBrokenConfig,
+				"the current config does not survive a reload, and the change repairs that; a rollback would break it again"},
+				(*trial).allowCurrentConfig},
+		}
+	}
+	if e.run.Mode == spec.ModeReverted || len(e.run.Faults) > 0 {
+		allowances = append(allowances, allowance{Note{NoteOutweighedByRelief,
+			"the change ends errors that occur without any fault; that outweighs some violations in this scenario"},
+			(*trial).allowRelief})
+	}
+	return allowances
+}
+
 // selectInertPush returns the inert push that can excuse an excess. The staged push without faults judges the plan: errors
 // that smaller stages would avoid count against it. Elsewhere the inert push has the same plan, so that its restarts meet
-// the same faults. Nothing excuses repairs, cost or a failure to recover.
-func (e *Evaluation) selectInertPush(m *Measurement) (kind PairKind, exists bool) {
-	switch {
-	case e.run.Mode == spec.ModeDeployed || m.ComputeScore() <= nominationScore:
-		return 0, false
-	case m.Check == CheckRollout:
-		return PairPlannedPush, true
-	case m.Check == CheckRecovery || m.Check == CheckChurn || m.Check == CheckCost:
-		return 0, false
-	case m.Check != CheckOscillation && e.isFaultFreePush():
-		return PairSmallestPush, e.reloadsHosts
+// the same faults.
+func (e *Evaluation) selectInertPush(check Check) PairKind {
+	if e.isFaultFreePush() && check.measuresErrors() {
+		return PairSmallestPush
 	}
-	return PairPlannedPush, e.reloadsHosts
+	return PairPlannedPush
 }
 
 // allowInertPush excuses what the restarts of an inert push cost the same subject, unless their effect lasts.
-func (e *Evaluation) allowInertPush(m *Measurement, inert *PairResult) {
-	failed := findMeasurement(inert.Measurements, Subject{m.Service, CheckFailedRequests})
-	isBrief := failed.Candidate-failed.Control <= divide(int64(maxRestartOutage), int64(e.prepared.Snapshot.Duration()))
-	if isBrief {
-		reference := findMeasurement(inert.Measurements, m.Subject)
-		m.allow(inertPushFactor * (reference.Candidate - reference.Control - reference.Allowance))
+// They never excuse repairs, cost or a failure to recover.
+func (t *trial) allowInertPush(m *Measurement, replicate int) {
+	if m.Check == CheckRecovery || m.Check == CheckChurn || m.Check == CheckCost {
+		return
 	}
+	inert := t.getPair(t.selectInertPush(m.Check), replicate)
+	if t.hasOnlyBriefErrors(inert, m.Service) {
+		reference := findMeasurement(inert.Measurements, m.Subject)
+		m.allow(inertPushFactor * reference.getExcess())
+	}
+}
+
+func (e *Evaluation) hasOnlyBriefErrors(pair *PairResult, service int) bool {
+	failed := findMeasurement(pair.Measurements, Subject{service, CheckFailedRequests})
+	return failed.Candidate-failed.Control <= computeBriefErrorRate(e.prepared.Snapshot.Duration())
+}
+
+// computeBriefErrorRate returns the share of a window's requests that an outage of maxBriefOutage fails.
+func computeBriefErrorRate(window spec.Duration) spec.Ratio {
+	return divide(int64(maxBriefOutage), int64(window))
+}
+
+// pushDamage ranks what a push without faults does to the changed services.
+type pushDamage int
+
+const (
+	noDamage pushDamage = iota
+	repairDamage
+	lastingDamage // the health gate stops the push, or the errors are not brief
+)
+
+func (e *Evaluation) rankDamage(push *PairResult) (damage pushDamage) {
+	if e.effects.Find(push.rollout.gateService) != nil {
+		return lastingDamage
+	}
+	for _, m := range push.Measurements {
+		switch {
+		case m.ComputeScore() <= spec.One || e.effects.Find(m.Service) == nil:
+		case !e.hasOnlyBriefErrors(push, m.Service):
+			return lastingDamage
+		case m.Check == CheckChurn:
+			damage = repairDamage
+		}
+	}
+	return damage
+}
+
+// allowCurrentConfig applies if the change repairs a config that does not survive a reload. The harm of a rollback is
+// then that of the current config. So are the repairs and brief errors of hosts that start before they have the change.
+func (t *trial) allowCurrentConfig(m *Measurement, replicate int) {
+	currentDamage := t.rankDamage(t.getPair(PairFaultFreeInertPush, 0))
+	if currentDamage == noDamage || t.rankDamage(t.getPair(PairFaultFreePush, 0)) >= currentDamage {
+		return
+	}
+	if t.run.Mode == spec.ModeReverted || m.Check != CheckRecovery && t.hasOnlyBriefErrors(t.getPair(PairChange, replicate), m.Service) {
+		m.allow(m.Candidate)
+	}
+}
+
+// allowRelief applies if the change ends errors that occur without any fault. Those are certain, so they outweigh
+// fewer errors that another service has only under a fault or in a rollback, up to those of a brief outage. They also outweigh any
+// protection that broken settings gave by accident, if the change does no more than restore the baseline.
+func (t *trial) allowRelief(m *Measurement, replicate int) {
+	if t.analysis.restoresBaseline && len(t.listRelievedServices()) > 0 {
+		m.allow(m.Candidate)
+	}
+	if t.effects.Find(m.Service) != nil {
+		return
+	}
+	var limit spec.Ratio
+	countHosts := func(service int) int64 { return int64(len(t.prepared.Snapshot.Services[service].Slots)) }
+	for _, relieved := range t.listRelievedServices() {
+		weight := min(divide(countHosts(relieved.Service), countHosts(m.Service)), spec.One)
+		limit = max(limit, multiply(-relieved.getExcess(), weight))
+	}
+	limit = min(limit, computeBriefErrorRate(t.prepared.Snapshot.Duration()))
+	failed := findMeasurement(t.getPair(PairChange, replicate).Measurements, Subject{m.Service, CheckFailedRequests})
+	if m.Check == CheckFailedRequests {
+		m.allow(limit)
+	} else if m.Check != CheckRecovery && limit > 0 && failed.getExcess() <= limit {
+		m.allow(m.Candidate)
+	}
+}
+
+// listRelievedServices returns the changed services whose failed requests fall by more than the margin, without any fault.
+func (t *trial) listRelievedServices() []Measurement {
+	if pair := t.getPair(PairFaultFree, 0); pair != t.reliefSource {
+		t.reliefSource = pair
+		t.relieved = slices.DeleteFunc(slices.Clone(pair.Measurements), func(m Measurement) bool {
+			return m.Check != CheckFailedRequests || m.ComputeScore() >= -spec.One || t.effects.Find(m.Service) == nil
+		})
+	}
+	return t.relieved
 }

@@ -27,6 +27,10 @@ type changeAnalysis struct {
 	unverified unverifiedList
 	// requirements has an entry for each key that has an effect only under certain faults.
 	requirements []faultRequirement
+	// baseline is the change of PairBaseline, or nil.
+	baseline *spec.Change
+	// restoresBaseline is true if the change has the same effects as that.
+	restoresBaseline bool
 }
 
 type faultRequirement struct {
@@ -47,6 +51,10 @@ func (e *Evaluation) getAnalysis() *changeAnalysis {
 
 func (e *Evaluation) analyzeChange() *changeAnalysis {
 	analysis := &changeAnalysis{unverified: e.listUnmeasurableKeys()}
+	// An envelope is no known step, and the rehearsal of a whole change has covered those of its stages.
+	if len(e.envelopes) == 0 && !e.isStage() {
+		analysis.baseline, analysis.restoresBaseline = e.newBaselineChange()
+	}
 	for _, service := range e.effects.Targets {
 		analysis.addEdits(e.prepared, e.run.Change, service)
 	}
@@ -121,7 +129,7 @@ func newValueReader(prepared *model.Prepared, service int, zone string, edits ..
 
 // buildAssessmentPart takes a nil fidelity in a scenario with faults.
 func (e *Evaluation) buildAssessmentPart(fidelity *Fidelity) *AssessmentPart {
-	analysis := e.getAnalysis()
+	analysis := e.analysis
 	part := &AssessmentPart{Edits: truncate(analysis.edits, maxRepeatedEditCount), EditCount: analysis.editCount, Unverified: analysis.unverified}
 	if fidelity != nil {
 		part.Edits, part.Unverified = analysis.edits, slices.Concat(analysis.unverified, e.listUnfaithful(fidelity))

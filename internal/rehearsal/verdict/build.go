@@ -2,7 +2,6 @@ package verdict
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -32,11 +31,11 @@ func (e *Evaluation) buildVerdict() *Verdict {
 	result := &Verdict{
 		Scenario: e.source.Name, Result: Pass, ScenarioDigest: e.source.Digest(), ModelVersion: model.Version,
 		TraceDigest: first.candidate.Digest.String(), ControlDigest: first.control.Result.Digest.String(),
-		Replicates: main.test.ReplicateCount,
+		Replicates: main.test.replicateCount,
 		Violations: append([]Violation{}, crashViolations...), ViolationCount: len(crashViolations) + len(findings),
 		Interactions: e.findInteractions(first.control.Result, first.candidate, findings),
 		Weaknesses:   summary.weaknesses, WeaknessCount: summary.weaknessCount,
-		Notes: slices.Concat(e.describeSaturation(summary), e.describeMissedFaults(), main.describeAllowances()),
+		Notes: slices.Concat(e.describeSaturation(summary), e.describeMissedFaults(), main.describeAllowances(), main.describeTest(findings)),
 	}
 	for _, current := range truncate(findings, maxViolationCount-len(crashViolations)) {
 		result.Violations = append(result.Violations, main.describeFinding(current))
@@ -58,8 +57,8 @@ func (e *Evaluation) buildVerdict() *Verdict {
 
 // listFindings returns the violated subjects: that of the whole run, those of changed services, then the others.
 func (t *trial) listFindings() (findings []finding) {
-	for _, subject := range t.test.ListViolated() {
-		for replicate := range t.test.ReplicateCount {
+	for _, subject := range t.test.listOpen() {
+		for replicate := 0; replicate < t.test.replicateCount && t.test.isViolated(subject); replicate++ {
 			if measurement := t.measureSubject(subject, replicate); measurement.ComputeScore() > spec.One {
 				findings = append(findings, finding{measurement, replicate})
 				break
@@ -104,15 +103,16 @@ func (e *Evaluation) getRolloutService(push rolloutSummary) string {
 // suggestAcceptances returns an `accept` with which the failed trial passes, or nil if none can. It covers every subject that
 // came near its margin in a replicate, at twice its worst value, because the next recording will differ.
 func (t *trial) suggestAcceptances() (acceptances []spec.Acceptance) {
-	if slices.Contains(t.test.ListViolated(), Subject{NoService, CheckRollout}) {
+	if t.test.isViolated(Subject{NoService, CheckRollout}) {
 		return nil
 	}
-	for _, nominated := range t.test.nominations {
-		if nominated.Service == NoService || nominated.isDropped && nominated.sum < spec.One {
+	for _, nominated := range t.first.suspects {
+		isNearMargin := nominated.score > suspectScore && len(t.first.suspects) <= maxAcceptanceCount
+		if nominated.Service == NoService || !isNearMargin && !t.test.isOpen(nominated.Subject) {
 			continue
 		}
 		var worst spec.Ratio
-		for replicate := range t.test.ReplicateCount {
+		for replicate := range t.test.replicateCount {
 			worst = max(worst, findMeasurement(t.results[t.getKey(PairChange, replicate)].Measurements, nominated.Subject).Candidate)
 		}
 		limit := roundUp(2 * worst)
@@ -134,40 +134,4 @@ func roundUp(value spec.Ratio) spec.Ratio {
 		unit *= 10
 	}
 	return (value + unit - 1) / unit * unit
-}
-
-func (t *trial) describeAllowances() (notes []Note) {
-	violatedCount := 0
-	for _, nominated := range t.test.nominations {
-		if first := t.measureSubject(nominated.Subject, 0); first.ComputeScore() > spec.One {
-			violatedCount++
-		}
-	}
-	if t.test.Result == Pass && violatedCount > 0 {
-		notes = append(notes, Note{NoteUnconfirmed,
-			fmt.Sprintf("the first pair of runs had violations (%d), and further replicates confirmed none", violatedCount)})
-	}
-	if t.hasPushAllowance {
-		notes = append(notes, Note{NoteUnavoidablePushCost,
-			"an inert push to the same services has some of the same violations; they are not held against the change"})
-	}
-	if count := t.results[PairKey{}].restoredCount; count > 0 {
-		notes = append(notes, Note{NoteRestoredTraffic,
-			fmt.Sprintf("some services (%d) fail more requests, but only of traffic that does not reach them without the change", count)})
-	}
-	return notes
-}
-
-func (e *Evaluation) describeMissedFaults() (notes []Note) {
-	faults := e.run.Faults
-	for index, fault := range faults {
-		// A series of faults over zone ranks may be longer than the fleet's list of zones.
-		if index > 0 && faults[index-1].Kind == fault.Kind && fault.Zones != nil && len(fault.Zones) == 0 {
-			continue
-		}
-		if cause := e.resolver.DescribeMiss(&fault); cause != "" {
-			notes = append(notes, Note{NoteFaultHitNothing, fmt.Sprintf("fault %d (%s) %s", index+1, fault.Kind, cause)})
-		}
-	}
-	return notes
 }

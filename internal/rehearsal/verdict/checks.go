@@ -13,7 +13,10 @@ const (
 	recoverySpanCount = int(int64(30*spec.Minute) / int64(model.SpanLength))
 	// spikeSpanCount is the number of worst spans that error_spike compares. How long an outage lasts is for failed_requests.
 	spikeSpanCount = 3
-	ticksPerHour   = int64(spec.Hour) / int64(model.TickLength)
+	// Above this error rate in both runs, the margin of error_spike grows in proportion. The rate then says how much of
+	// the span an outage covers, and one that lasts a quarter longer is no new spike.
+	outageRate   = spec.One * 3 / 10
+	ticksPerHour = int64(spec.Hour) / int64(model.TickLength)
 	// clearRelief is the fall in the share of failed requests that always outweighs restarts and cost.
 	clearRelief = spec.One / 100
 )
@@ -122,13 +125,19 @@ func (p *servicePair) measureErrorSpike() Measurement {
 		return 0
 	}
 	worst := newMeasurement(0, 0, spec.One, p.margins.ErrorSpike.Rate)
+	var largestDifference, sharedRate spec.Ratio
 	for rank := range spikeSpanCount {
 		control, candidate := getRate(p.controlRates, rank), getRate(p.candidateRates, rank)
+		if difference := max(candidate-control, control-candidate); difference > largestDifference {
+			largestDifference, sharedRate = difference, min(control, candidate)
+		}
 		if candidate-control > worst.Candidate-worst.Control {
 			worst.Control, worst.Candidate = control, candidate
 		}
 		worst.Allowance = max(worst.Allowance, control-candidate)
 	}
+	worst.Margin = multiply(worst.Margin, max(divide(int64(sharedRate), int64(outageRate)), spec.One))
+	worst.ChangedMargin = worst.Margin
 	return worst
 }
 

@@ -32,6 +32,7 @@ type Evaluation struct {
 	reloadsHosts bool
 	// envelopes is indexed by PairKey.EnvelopeStep. It is empty unless the change has opaque keys.
 	envelopes []spec.Envelope
+	analysis  *changeAnalysis
 
 	results map[PairKey]*PairResult
 	// trials holds the test of the change, followed by those of narrower envelopes.
@@ -62,8 +63,9 @@ func NewEvaluation(
 		}
 	}
 	e.envelopes = e.listEnvelopes()
+	e.analysis = e.getAnalysis()
 	for step := range max(len(e.envelopes), 1) {
-		e.trials = append(e.trials, &trial{Evaluation: e, envelopeStep: step})
+		e.trials = append(e.trials, e.newTrial(step))
 	}
 	return e, nil
 }
@@ -78,44 +80,63 @@ func (e *Evaluation) isFaultFreePush() bool {
 
 // Next returns the verdict if the results so far decide it, and otherwise the pairs that are missing.
 func (e *Evaluation) Next() (step Step) {
-	needed, probable := e.advanceTrials()
-	if crashKey := (PairKey{Kind: PairCrash}); e.testsCrash() && e.results[crashKey] == nil {
-		needed = append(needed, crashKey)
+	pending := e.advanceTrials()
+	if e.testsCrash() {
+		pending.needed = append(pending.needed, PairKey{Kind: PairCrash})
 	}
-	if len(needed) == 0 {
+	isListed := map[PairKey]bool{}
+	appendRequest := func(requests []PairRequest, key PairKey, probability float64) []PairRequest {
+		if isListed[key] || e.results[key] != nil {
+			return requests
+		}
+		isListed[key] = true
+		request := e.NewRequest(key)
+		request.Probability = probability
+		return append(requests, request)
+	}
+	for _, key := range pending.needed {
+		step.Needed = appendRequest(step.Needed, key, 1)
+	}
+	if len(step.Needed) == 0 {
 		return Step{Verdict: e.buildVerdict()}
 	}
-	for _, key := range needed {
-		step.Needed = append(step.Needed, e.NewRequest(key))
-	}
-	for _, key := range probable {
-		step.Probable = append(step.Probable, e.NewRequest(key))
+	for _, pair := range pending.probable {
+		step.Probable = appendRequest(step.Probable, pair.key, pair.probability)
 	}
 	return step
 }
 
 // advanceTrials tests the change, and after a failure looks for the widest envelope that passes. The narrowest
 // comes first, because if that fails too, the others need no runs.
-func (e *Evaluation) advanceTrials() (needed, probable []PairKey) {
+func (e *Evaluation) advanceTrials() demand {
 	submitted, narrowest := e.trials[0], e.trials[len(e.trials)-1]
-	needed, probable = submitted.advance()
-	if submitted.test.Result != Fail {
-		return needed, probable
+	pending := submitted.advance()
+	if submitted.test.result != Fail {
+		return pending
 	}
-	needed, probable = narrowest.advance()
-	for index := 1; narrowest.test.Result == Pass && e.trials[index-1].test.Result == Fail; index++ {
-		needed, probable = e.trials[index].advance()
+	pending = narrowest.advance()
+	for index := 1; narrowest.test.result == Pass && e.trials[index-1].test.result == Fail; index++ {
+		pending = e.trials[index].advance()
 	}
-	return needed, probable
+	return pending
 }
 
 // NewRequest returns the request for the pair with the given key.
 func (e *Evaluation) NewRequest(key PairKey) PairRequest {
-	run := scenario.DeriveReplicate(e.run, key.Replicate, e.source.Vary, e.prepared.Snapshot.Duration())
+	run := e.run
+	switch key.Kind {
+	case PairFaultFree:
+		run.Mode, run.Faults = spec.ModeDeployed, nil
+	case PairFaultFreePush, PairFaultFreeInertPush:
+		run.Mode, run.Faults = spec.ModeStaged, nil
+	}
+	run = scenario.DeriveReplicate(run, key.Replicate, e.source.Vary, e.prepared.Snapshot.Duration())
 	switch {
 	case key.Kind == PairSmallestPush:
 		run.Change = newInertPush(run.Change, smallestStages)
-	case key.Kind == PairPlannedPush:
+	case key.Kind == PairBaseline:
+		run.Change, run.Mode, run.PushDelay = e.analysis.baseline, spec.ModeDeployed, 0
+	case key.Kind == PairPlannedPush || key.Kind == PairFaultFreeInertPush:
 		run.Change = newInertPush(run.Change, run.Change.Rollout)
 	case key.Kind == PairCrash:
 		run.Change = newCrashingChange(&e.prepared.Snapshot.Config, run.Change)
@@ -124,10 +145,7 @@ func (e *Evaluation) NewRequest(key PairKey) PairRequest {
 		narrowed.Envelope = e.envelopes[key.EnvelopeStep]
 		run.Change = &narrowed
 	}
-	if key.Kind == PairFaultFree {
-		run.Faults = nil
-	}
-	return PairRequest{key, run}
+	return PairRequest{Key: key, Run: run}
 }
 
 // newInertPush returns a push to the hosts of change that alters no setting.

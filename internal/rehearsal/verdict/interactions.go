@@ -32,15 +32,31 @@ func isAmplified(control, candidate int) bool {
 	return candidate > amplificationFactor*control+amplificationCount
 }
 
-// isSustainedLoop reports whether the chain closes in a quarter of its occurrences, and either goes round twice or is
-// frequent. A loop that closes only now and then is a side effect: freezing one of its controllers changes little.
+// isSustainedLoop reports whether the chain closes in a quarter of its occurrences, drives itself, and either goes round
+// twice or is frequent. Any other is a side effect: freezing one of its controllers changes little.
 func (a *amplifiedChain) isSustainedLoop(graph *causes.Graph) bool {
 	const minRoundCount, frequentCount = 2, 25
 	if !isAmplified(a.control.Cyclic, a.candidate.Cyclic) || 4*a.candidate.Cyclic < a.candidate.Total {
 		return false
 	}
-	length := minRoundCount * len(a.chain)
-	return a.candidate.Total >= frequentCount || len(graph.TraceChain(a.chain, slices.Sorted(maps.Keys(a.countByService)), length)) == length
+	services, length := slices.Sorted(maps.Keys(a.countByService)), minRoundCount*len(a.chain)
+	return drivesItself(graph, a.chain, services) &&
+		(a.candidate.Total >= frequentCount || len(graph.TraceChain(a.chain, services, length)) == length)
+}
+
+// drivesItself reports whether every link of a loop is strong, or it adds one kind with weaker links to such a loop.
+func drivesItself(graph *causes.Graph, loop causes.Chain, services []int) bool {
+	const strongLinkPercent, weakLinkPercent = 40, 5
+	percent := graph.MeasureWeakestLink(loop, services)
+	if percent < weakLinkPercent || percent >= strongLinkPercent || len(loop) < 3 {
+		return percent >= strongLinkPercent
+	}
+	for index := range len(loop) {
+		if graph.MeasureWeakestLink(loop[:index]+loop[index+1:], services) >= strongLinkPercent {
+			return true
+		}
+	}
+	return false
 }
 
 // covers reports whether other adds no loop, and is a part or a rotation of this chain or has the same controllers.
@@ -98,11 +114,14 @@ func (e *Evaluation) listAmplifiedChains(control, candidate *model.Result, findi
 			continue
 		}
 		controlCounts, candidateCounts := controlGraph.CountChains(service), candidateGraph.CountChains(service)
-		isViolating := slices.ContainsFunc(truncate(findings, maxViolationCount), func(f finding) bool { return f.Service == service })
+		rank := slices.IndexFunc(truncate(findings, maxViolationCount), func(f finding) bool {
+			return f.Service == service || f.Service == NoService && service == e.results[PairKey{}].rollout.gateService
+		})
 		for _, chain := range slices.Sorted(maps.Keys(candidateCounts)) {
 			before, after := controlCounts[chain], candidateCounts[chain]
-			// One more occurrence can be the whole violation.
-			if !isAmplified(before.Total, after.Total) && (!isViolating || after.Total <= before.Total) {
+			// One more occurrence can be the whole violation. So can restarts that both runs have, if they now cost more.
+			isSuspect := rank >= 0 && after.Total > before.Total || rank == 0 && causes.Kind(chain[len(chain)-1]) == causes.Reload
+			if !isSuspect && !isAmplified(before.Total, after.Total) {
 				continue
 			}
 			sum := byChain[chain]

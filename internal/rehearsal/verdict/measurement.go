@@ -36,16 +36,18 @@ type Measurement struct {
 
 // ComputeScore returns the candidate's excess in margins. It is above 1 for a violation, and negative for an improvement.
 func (m *Measurement) ComputeScore() spec.Ratio {
-	excess := int64(m.Candidate - m.Control - m.Allowance)
+	excess := int64(m.getExcess())
 	return divide(excess, int64(m.Margin)) - divide(-excess, int64(m.Margin))
 }
+
+func (m *Measurement) getExcess() spec.Ratio { return m.Candidate - m.Control - m.Allowance }
 
 // getLimit returns the largest value of Candidate that is no violation.
 func (m *Measurement) getLimit() spec.Ratio { return m.Control + m.Allowance + m.Margin }
 
 // allow adds up to amount to the allowance. It never turns an excess into an improvement.
 func (m *Measurement) allow(amount spec.Ratio) {
-	m.Allowance += max(0, min(amount, m.Candidate-m.Control-m.Allowance))
+	m.Allowance += max(0, min(amount, m.getExcess()))
 }
 
 func compareByScore(a, b Measurement) int { return cmp.Compare(b.ComputeScore(), a.ComputeScore()) }

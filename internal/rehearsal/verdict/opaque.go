@@ -73,7 +73,7 @@ func (e *Evaluation) checkCrash() (violations []Violation) {
 
 // suggestEnvelope returns, after a failure, the widest envelope that passes this scenario, if any.
 func (e *Evaluation) suggestEnvelope() *spec.Envelope {
-	step := slices.IndexFunc(e.trials, func(current *trial) bool { return current.test.Result == Pass })
+	step := slices.IndexFunc(e.trials, func(current *trial) bool { return current.test.result == Pass })
 	if step <= 0 {
 		return nil
 	}

@@ -11,18 +11,21 @@ import (
 )
 
 // minStoredScore is the magnitude below which a score counts as 0. It keeps a PairResult small.
-const minStoredScore = spec.One / 8
+const minStoredScore = spec.One / 32
 
 // PairKind says which change the candidate run of a pair has.
 type PairKind uint8
 
 // The kinds of pair.
 const (
-	PairChange       PairKind = iota // the change itself
-	PairSmallestPush                 // an inert push to the same hosts, in the smallest stages
-	PairPlannedPush                  // an inert push to the same hosts, in the change's stages
-	PairCrash                        // the change, with opaque keys that crash every process
-	PairFaultFree                    // the change, without the scenario's faults
+	PairChange             PairKind = iota // the change itself
+	PairSmallestPush                       // an inert push to the same hosts, in the smallest stages
+	PairPlannedPush                        // an inert push to the same hosts, in the change's stages
+	PairCrash                              // the change, with opaque keys that crash every process
+	PairFaultFree                          // the change, deployed, without the scenario's faults
+	PairFaultFreePush                      // the change, staged, without the scenario's faults or its rollback
+	PairFaultFreeInertPush                 // PairPlannedPush, without the scenario's faults or its rollback
+	PairBaseline                           // the values that the changed services had before any push, deployed
 )
 
 // PairKey identifies a pair within one Evaluation.
@@ -40,6 +43,8 @@ func (k PairKey) IsFirst() bool { return k == PairKey{} }
 type PairRequest struct {
 	Key PairKey       `json:"key"`
 	Run model.RunSpec `json:"run"`
+	// Probability estimates whether the verdict will need the pair. No verdict depends on it.
+	Probability float64 `json:"-"`
 }
 
 // ControlOf returns the control of a run. Runs of different changes have equal controls unless their faults differ.
@@ -55,9 +60,10 @@ type PairResult struct {
 	rollout      rolloutSummary
 
 	// The remaining fields are not serialized.
-	control       *Control
-	candidate     *model.Result
-	restoredCount int
+	control   *Control
+	candidate *model.Result
+	// These count the services whose errors from restored traffic, and from reloads for added hosts, are excused.
+	restoredCount, reloadedCount int
 }
 
 // rolloutSummary describes the simulated push of a candidate run.
@@ -82,28 +88,34 @@ func ComparePair(prepared *model.Prepared, run model.RunSpec, control *Control, 
 	margins := prepared.Snapshot.Config.GetMargins()
 	pair := servicePair{margins: &margins, duration: prepared.Snapshot.Duration()}
 	addsCalls, maxLoad := canAddCalls(&prepared.Snapshot.Config, run.Change), computeMaxLoad(run.Faults)
-	restored := map[int]restoredErrors{}
+	excused, isEnlarged := map[int]excusedErrors{}, newEnlargementTest(prepared, run.Change)
 	for _, service := range candidate.ListDifferences(control.Result) {
 		prepared.DecodeServiceInto(service, control.Result.GetRecords(service), &pair.control)
 		prepared.DecodeServiceInto(service, candidate.GetRecords(service), &pair.candidate)
 		result.rollout.pushedHostCount += countHosts(pair.candidate.Activities, model.RecordConfigPush)
 		unadjusted := pair.measureFailedRequests() // Restored traffic does not widen its margins.
+		var restored excusedErrors
 		if !addsCalls {
-			if added := pair.countRestoredTraffic(maxLoad); added.meanRate > margins.FailedRequests.Fraction/2 {
-				restored[service] = added
-			}
+			restored = pair.countRestoredTraffic(maxLoad)
+		}
+		if restored.meanRate > margins.FailedRequests.Fraction/2 {
+			excused[service] = restored
+			result.restoredCount++
+		}
+		if reloads := pair.countMembershipReloads(isEnlarged); reloads.meanRate > 0 {
+			excused[service] = excusedErrors{excused[service].meanRate + reloads.meanRate, max(excused[service].peakRate, reloads.peakRate)}
+			result.reloadedCount++
 		}
 		measurements := pair.measureAll(service)
 		measurements[0].Margin, measurements[0].ChangedMargin = unadjusted.Margin, unadjusted.ChangedMargin
 		for _, current := range measurements {
-			excess := current.Candidate - current.Control - current.Allowance
+			excess := current.getExcess()
 			if excess != 0 && max(excess, -excess) >= multiply(current.ChangedMargin, minStoredScore) {
 				result.Measurements = append(result.Measurements, current)
 			}
 		}
 	}
-	allowInheritedErrors(result.Measurements, prepared.Snapshot.Calls, restored)
-	result.restoredCount = len(restored)
+	allowInheritedErrors(result.Measurements, prepared.Snapshot.Calls, excused)
 	return result, nil
 }
 

@@ -35,7 +35,7 @@ func computeMaxLoad(faults []model.Fault) spec.Ratio {
 
 // countRestoredTraffic counts the requests that arrive in only one run as failed in the other run, but only as far as
 // that evens out their errors. It returns what it added to the control's error rate.
-func (p *servicePair) countRestoredTraffic(maxLoad spec.Ratio) (added restoredErrors) {
+func (p *servicePair) countRestoredTraffic(maxLoad spec.Ratio) (added excusedErrors) {
 	addMissingRequests := func(quiet, busy *model.SpanMetrics) (count int64) {
 		if busy.FailedRequests <= quiet.FailedRequests {
 			return 0
@@ -67,14 +67,14 @@ func (p *servicePair) countRestoredTraffic(maxLoad spec.Ratio) (added restoredEr
 	return added
 }
 
-// restoredErrors is the part of a service's error rate that restored traffic explains, over the window and in one span.
-type restoredErrors struct{ meanRate, peakRate spec.Ratio }
+// excusedErrors is the part of a service's error rate that is not held against the change, over the window and in one span.
+type excusedErrors struct{ meanRate, peakRate spec.Ratio }
 
 // allowInheritedErrors excuses the same errors in the services that inherit them through hard calls.
-func allowInheritedErrors(measurements []Measurement, calls []snapshot.Call, restored map[int]restoredErrors) {
-	inherited := map[int]restoredErrors{}
-	var sumCallees func(service int) restoredErrors
-	sumCallees = func(service int) restoredErrors {
+func allowInheritedErrors(measurements []Measurement, calls []snapshot.Call, excused map[int]excusedErrors) {
+	inherited := map[int]excusedErrors{}
+	var sumCallees func(service int) excusedErrors
+	sumCallees = func(service int) excusedErrors {
 		sum, isVisited := inherited[service]
 		if failed := findMeasurement(measurements, Subject{service, CheckFailedRequests}); isVisited || failed.Candidate <= failed.Control {
 			return sum
@@ -82,7 +82,7 @@ func allowInheritedErrors(measurements []Measurement, calls []snapshot.Call, res
 		inherited[service] = sum // This ends the recursion in a cycle of calls.
 		for _, call := range listOutgoingCalls(calls, service) {
 			if call.Kind == snapshot.CallHard && call.Callee != service {
-				own, indirect := restored[call.Callee], sumCallees(call.Callee)
+				own, indirect := excused[call.Callee], sumCallees(call.Callee)
 				sum.meanRate = min(sum.meanRate+multiply(own.meanRate+indirect.meanRate, call.CallerFraction), spec.One)
 				sum.peakRate = min(sum.peakRate+multiply(own.peakRate+indirect.peakRate, call.CallerFraction), spec.One)
 			}
@@ -90,7 +90,7 @@ func allowInheritedErrors(measurements []Measurement, calls []snapshot.Call, res
 		inherited[service] = sum
 		return sum
 	}
-	for index := 0; index < len(measurements) && len(restored) > 0; index++ {
+	for index := 0; index < len(measurements) && len(excused) > 0; index++ {
 		switch current := &measurements[index]; current.Check {
 		case CheckFailedRequests:
 			current.allow(sumCallees(current.Service).meanRate)

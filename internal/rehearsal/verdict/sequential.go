@@ -9,157 +9,140 @@ import (
 
 // The parameters of the sequential test. journal/sequential-test.md has the alternatives that were measured.
 const (
-	// MaxReplicateCount is the largest number of paired replicates that a test needs.
-	MaxReplicateCount = 24
-	minFailingCount   = 4
-	// nominationScore is the score in the first pair above which a subject is tested.
-	nominationScore = spec.One / 2
-	// maxCompressedScore keeps one collapse from outweighing any number of replicates without one.
-	maxCompressedScore = 6 * spec.One
-	// deviationFloor is added to the sum of squared deviations, which a few similar scores underestimate.
-	deviationFloor = 16 * spec.One
-
-	// A subject's threshold is changedThreshold or otherThreshold, plus thresholdGrowth for each doubling
-	// of the nominations among which it was picked.
-	changedThreshold = spec.One * 5 / 2
-	otherThreshold   = spec.One * 7 / 2
-	thresholdGrowth  = spec.One * 2 / 5
-	// A subject is dropped if its scores, continued to MaxReplicateCount, stay under this share of its threshold.
-	futilityShare = spec.One * 9 / 10
+	minFailingCount, maxReplicateCount = 4, 12
+	// maxPoints and maxScore keep one collapse from outweighing any number of replicates without one.
+	maxPoints, maxScore = 3 * spec.One, 16 * spec.One
+	// improvementWeight multiplies negative points. Harm that chance causes is reversed in other replicates.
+	improvementWeight = 3
+	// failingPoints confirms a subject of a pair without chaos.
+	failingPoints = 9 * spec.One
 )
 
-// decisionCounts lists the replicate counts after which the test can end.
-var decisionCounts = []int{1, 2, 4, 8, 16, MaxReplicateCount}
+// findDecisionCount returns the next replicate count after count at which a test can end, or the last one.
+func findDecisionCount(count int) int {
+	if count < minFailingCount {
+		return count/2*2 + 2
+	}
+	return maxReplicateCount
+}
 
-// nomination accumulates the compressed scores of one subject.
+// scoreSpread counts the subjects of one pair that are worse, and those that are better, by over half a margin.
+type scoreSpread struct{ worseCount, betterCount int }
+
+func (s *scoreSpread) addScore(score spec.Ratio) {
+	if score > spec.One/2 {
+		s.worseCount++
+	} else if score < -spec.One/2 {
+		s.betterCount++
+	}
+}
+
+// computeBounds returns the points under which a subject is dropped after count replicates, and from which it is confirmed.
+// The more subjects differ, the more of them repeat by chance. Only those with a counterpart in the other direction show chaos.
+func (s scoreSpread) computeBounds(count int) (dropping, confirming spec.Ratio) {
+	const maxBits = 12 * spec.One // With this, maxPoints in every replicate confirms after minFailingCount.
+	breadth := min(computeLog2(convertCount(1+s.worseCount+s.betterCount)), maxBits)
+	chaos := min(computeLog2(convertCount(1+min(s.worseCount, s.betterCount))), maxBits)
+	return convertCount(count-1)/2 + breadth/3, failingPoints + chaos*spec.Ratio(count)/16
+}
+
+// nomination accumulates the scores of one subject.
 type nomination struct {
 	Subject
-	threshold, sum, sumOfSquares spec.Ratio
-	isChanged, isDropped         bool
+	points, scoreSum spec.Ratio
 }
 
-// SequentialTest decides whether the mean score of some subject is above 1. The zero value is ready for Nominate.
-type SequentialTest struct {
-	// ReplicateCount counts the calls of AddReplicate.
-	ReplicateCount int
-	// Result is empty until the test has ended.
-	Result Result
-
-	nominations []nomination
-}
-
-// Nominate selects the subjects to test from the measurements of the first pair.
-func (t *SequentialTest) Nominate(first []Measurement, isChanged func(service int) bool) {
-	changedCount := 0
-	for index := range first {
-		if first[index].ComputeScore() <= nominationScore {
-			continue
-		}
-		t.nominations = append(t.nominations, nomination{Subject: first[index].Subject, isChanged: isChanged(first[index].Service)})
-		if isChanged(first[index].Service) {
-			changedCount++
-		}
-	}
-	for index := range t.nominations {
-		current := &t.nominations[index]
-		base, count := otherThreshold, len(t.nominations)
-		if current.isChanged {
-			base, count = changedThreshold, changedCount
-		}
-		current.threshold = base + multiply(computeLog2(convertCount(count)), thresholdGrowth)
-	}
-}
-
-// ListOpen returns the nominated subjects that have not been dropped.
-func (t *SequentialTest) ListOpen() (subjects []Subject) {
-	for _, current := range t.nominations {
-		if !current.isDropped {
-			subjects = append(subjects, current.Subject)
-		}
-	}
-	return subjects
-}
-
-// GetNextDecisionCount returns the smallest replicate count at which the test can end.
-func (t *SequentialTest) GetNextDecisionCount() int {
-	index, _ := slices.BinarySearch(decisionCounts, t.ReplicateCount+1)
-	return decisionCounts[index]
-}
-
-// AddReplicate takes the scores of the next pair, starting with the first, and sets Result if that ends the test.
-func (t *SequentialTest) AddReplicate(getScore func(Subject) spec.Ratio) {
-	t.ReplicateCount++
-	canDecide, isOpen := slices.Contains(decisionCounts[1:], t.ReplicateCount), false
-	for index := range t.nominations {
-		current := &t.nominations[index]
-		if current.isDropped {
-			continue
-		}
-		score := compressScore(getScore(current.Subject))
-		current.sum += score
-		current.sumOfSquares += square(score)
-		if canDecide && current.isConfirmed(t.ReplicateCount) {
-			t.Result = Fail
-		} else if canDecide {
-			current.isDropped = current.isFutile(t.ReplicateCount)
-		}
-		isOpen = isOpen || !current.isDropped
-	}
-	if t.Result == "" && (!isOpen || t.ReplicateCount == MaxReplicateCount) {
-		t.Result = Pass
-	}
-}
-
-// ListViolated returns, after a failure, the subjects that are still open and whose mean score is above 1.
-func (t *SequentialTest) ListViolated() (subjects []Subject) {
-	for _, current := range t.nominations {
-		if t.Result == Fail && !current.isDropped && current.sum > convertCount(t.ReplicateCount) {
-			subjects = append(subjects, current.Subject)
-		}
-	}
-	return subjects
-}
-
-func (n *nomination) sumSquaredDeviations(count int) spec.Ratio {
-	return max(0, n.sumOfSquares-square(n.sum)/spec.Ratio(count))
-}
-
-// isConfirmed reports whether the mean is above the margin, and further above 0 than chance explains.
-func (n *nomination) isConfirmed(count int) bool {
-	return count >= minFailingCount && n.sum > convertCount(count) &&
-		square(n.sum) >= multiply(square(n.threshold), deviationFloor+n.sumSquaredDeviations(count))
-}
-
-// isFutile reports whether further replicates are unlikely to confirm the subject. count is at least 2.
-func (n *nomination) isFutile(count int) bool {
-	minSum := convertCount(count - 1)
-	if n.isChanged {
-		minSum -= spec.One
-	}
-	if n.sum < minSum || count < minFailingCount {
-		return n.sum < minSum
-	}
-	finalSum := n.sum * MaxReplicateCount / spec.Ratio(count)
-	finalDeviations := n.sumSquaredDeviations(count) * MaxReplicateCount / spec.Ratio(count-1)
-	return square(finalSum) < multiply(square(multiply(n.threshold, futilityShare)), deviationFloor+finalDeviations)
-}
-
-// compressScore returns sign(score) * min(log2(1 + |score|), maxCompressedScore). It maps 1 to 1.
-func compressScore(score spec.Ratio) spec.Ratio {
+func (n *nomination) addScore(score spec.Ratio) {
+	magnitude := min(max(score, -score), maxScore)
+	points := min(computeLog2(spec.One+magnitude), maxPoints)
 	if score < 0 {
-		return -compressScore(-score)
+		magnitude, points = -magnitude, -improvementWeight*points
 	}
-	return min(computeLog2(spec.One+min(score, 1000*spec.One)), maxCompressedScore)
+	n.points += points
+	n.scoreSum += magnitude
 }
 
-func square(value spec.Ratio) spec.Ratio { return value * value / spec.One }
+// sequentialTest decides whether the mean score of some subject is above 1.
+type sequentialTest struct {
+	replicateCount int
+	// result is empty until the test has ended.
+	result Result
+	spread scoreSpread
+	// open lists the nominations that have not been dropped, and openBySubject indexes them.
+	open          []*nomination
+	openBySubject map[Subject]*nomination
+}
+
+// start takes the first pair.
+func (t *sequentialTest) start(nominees []suspect, spread scoreSpread) {
+	*t = sequentialTest{replicateCount: 1, spread: spread, openBySubject: map[Subject]*nomination{}}
+	for _, nominee := range nominees {
+		current := &nomination{Subject: nominee.Subject}
+		current.addScore(nominee.score)
+		t.open = append(t.open, current)
+		t.openBySubject[current.Subject] = current
+	}
+	if len(t.open) == 0 {
+		t.result = Pass
+	}
+}
+
+func (t *sequentialTest) listOpen() (subjects []Subject) {
+	for _, current := range t.open {
+		subjects = append(subjects, current.Subject)
+	}
+	return subjects
+}
+
+func (t *sequentialTest) isOpen(subject Subject) bool { return t.openBySubject[subject] != nil }
+
+// isViolated reports whether the test has failed, and the subject is still open with a mean score above 1.
+func (t *sequentialTest) isViolated(subject Subject) bool {
+	return t.result == Fail && t.isOpen(subject) && t.openBySubject[subject].scoreSum > convertCount(t.replicateCount)
+}
+
+// addReplicate takes the scores of the next pair, in the order of listOpen, and sets result if that ends the test.
+func (t *sequentialTest) addReplicate(scores []spec.Ratio) {
+	decisionCount := findDecisionCount(t.replicateCount)
+	t.replicateCount++
+	for index, current := range t.open {
+		current.addScore(scores[index])
+	}
+	if t.replicateCount < decisionCount {
+		return
+	}
+	dropping, confirming := t.spread.computeBounds(t.replicateCount)
+	count := convertCount(t.replicateCount)
+	for _, current := range t.open {
+		if current.points >= confirming && current.scoreSum > count {
+			t.result = Fail
+		} else if current.points < dropping || current.scoreSum < count-spec.One {
+			delete(t.openBySubject, current.Subject)
+		}
+	}
+	t.open = slices.DeleteFunc(t.open, func(current *nomination) bool { return !t.isOpen(current.Subject) })
+	if t.result == "" && (len(t.open) == 0 || t.replicateCount == maxReplicateCount) {
+		t.result = Pass
+	}
+}
+
+// isLikelyToContinue reports whether more scores like those so far would leave the test open at its next decision.
+func (t *sequentialTest) isLikelyToContinue() bool {
+	count := findDecisionCount(t.replicateCount)
+	dropping, confirming := t.spread.computeBounds(count)
+	var highest spec.Ratio
+	for _, current := range t.open {
+		highest = max(highest, current.points*spec.Ratio(count)/spec.Ratio(t.replicateCount))
+	}
+	return highest >= dropping && highest < confirming
+}
 
 // computeLog2 returns the binary logarithm of a value of at least 1. Each squaring of the mantissa yields one bit.
 func computeLog2(value spec.Ratio) spec.Ratio {
 	exponent := bits.Len64(uint64(value/spec.One)) - 1
 	logarithm, mantissa := convertCount(exponent), value>>exponent
 	for bit := spec.One / 2; bit > spec.One/10_000; bit /= 2 {
-		mantissa = square(mantissa)
+		mantissa = multiply(mantissa, mantissa)
 		if mantissa >= 2*spec.One {
 			logarithm += bit
 			mantissa /= 2

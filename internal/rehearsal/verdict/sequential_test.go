@@ -8,18 +8,27 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
-// runSequentialTest tests subjectCount subjects, whose scores drawScore supplies by replicate.
-func runSequentialTest(subjectCount int, isChanged bool, drawScore func(replicate int) float64) *SequentialTest {
-	var test SequentialTest
-	convertScore := func() spec.Ratio { return spec.Ratio(drawScore(max(test.ReplicateCount-1, 0)) * float64(spec.One)) }
-	first := make([]Measurement, subjectCount)
-	for service := range first {
-		first[service] = Measurement{Subject: Subject{service, CheckChurn}, Candidate: convertScore(), Margin: spec.One}
+// runSequentialTest tests subjectCount subjects, whose scores drawScore supplies by subject and replicate.
+func runSequentialTest(subjectCount int, drawScore func(service, replicate int) float64) *sequentialTest {
+	var test sequentialTest
+	convertScore := func(service int) spec.Ratio {
+		return spec.Ratio(drawScore(service, test.replicateCount) * float64(spec.One))
 	}
-	test.Nominate(first, func(int) bool { return isChanged })
-	test.AddReplicate(func(subject Subject) spec.Ratio { return first[subject.Service].ComputeScore() })
-	for test.Result == "" {
-		test.AddReplicate(func(Subject) spec.Ratio { return convertScore() })
+	var first firstPair
+	for service := range subjectCount {
+		score := convertScore(service)
+		first.spread.addScore(score)
+		if score > suspectScore {
+			first.suspects = append(first.suspects, suspect{Subject: Subject{service, CheckChurn}, score: score})
+		}
+	}
+	test.start(first.suspects, first.spread)
+	for test.result == "" {
+		var scores []spec.Ratio
+		for _, subject := range test.listOpen() {
+			scores = append(scores, convertScore(subject.Service))
+		}
+		test.addReplicate(scores)
 	}
 	return &test
 }
@@ -28,33 +37,54 @@ func TestSequentialTestDecidesRepeatingScores(t *testing.T) {
 	for _, test := range []struct {
 		name           string
 		scores         []float64
-		isChanged      bool
 		result         Result
 		replicateCount int
 	}{
-		{"no effect", []float64{0}, true, Pass, 1},
-		{"under the margin", []float64{0.7}, true, Pass, 16},
-		{"one accident", []float64{50, 0, 0, 0, 0, 0, 0, 0}, true, Pass, 8},
-		{"the example of docs/verdicts.md", []float64{3, 7, 0, 3, 15, 1, 3, 7}, true, Fail, 8},
-		{"just over the margin", []float64{1.2}, true, Fail, 16},
-		{"an outage in every third replicate", []float64{20, 0, 0}, true, Fail, 16},
-		{"an outage", []float64{20}, true, Fail, 4},
-		{"an outage of another service", []float64{20}, false, Fail, 4},
-		{"as often better as worse", []float64{20, -20}, false, Pass, 2},
+		{"no effect", []float64{0}, Pass, 1},
+		{"under the margin", []float64{0.95}, Pass, 12},
+		{"one accident", append([]float64{50}, make([]float64, 11)...), Pass, 12},
+		{"the failing example of docs/verdicts.md", []float64{3, 7, 1, 15}, Fail, 4},
+		{"the passing example of docs/verdicts.md", []float64{3, 0, -1, 0}, Pass, 4},
+		{"just over the margin", []float64{1.05}, Fail, 12},
+		{"an outage in every third replicate", []float64{20, 0, 0}, Fail, 12},
+		{"an outage in every fourth replicate", []float64{20, 0, 0, 0}, Fail, 12},
+		{"an outage", []float64{20}, Fail, 4},
+		{"as often better as worse", []float64{20, -20}, Pass, 2},
 	} {
-		actual := runSequentialTest(1, test.isChanged, func(replicate int) float64 { return test.scores[replicate%len(test.scores)] })
-		if actual.Result != test.result || actual.ReplicateCount != test.replicateCount {
-			t.Errorf("%s: %s after %d replicates, expected %s after %d", test.name, actual.Result, actual.ReplicateCount, test.result, test.replicateCount)
+		actual := runSequentialTest(1, func(_, replicate int) float64 { return test.scores[replicate%len(test.scores)] })
+		if actual.result != test.result || actual.replicateCount != test.replicateCount {
+			t.Errorf("%s: %s after %d replicates, expected %s after %d",
+				test.name, actual.result, actual.replicateCount, test.result, test.replicateCount)
 		}
 	}
 }
 
-func TestNoiseInThousandsOfServicesPasses(t *testing.T) {
+// The noise is like that of a zone loss on a busy fleet: one subject in twenty differs, by up to tens of margins.
+func TestNoiseInThousandsOfServicesNeitherFailsNorHidesAnOutage(t *testing.T) {
+	for seed := range uint64(50) {
+		for outageScore, expected := range map[float64]Result{0: Pass, 5: Fail} {
+			random := rand.New(rand.NewPCG(seed, 0))
+			test := runSequentialTest(30_000, func(service, _ int) float64 {
+				if service == 0 {
+					return outageScore
+				} else if random.IntN(20) > 0 {
+					return 0
+				}
+				return 3 * random.NormFloat64() * math.Exp(random.NormFloat64())
+			})
+			if test.result != expected {
+				t.Errorf("seed %d: a score of %v amid noise has the result %s, expected %s", seed, outageScore, test.result, expected)
+			}
+		}
+	}
+}
+
+func TestNoiseInEveryServicePasses(t *testing.T) {
 	for seed := range uint64(50) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		drawScore := func(int) float64 { return random.NormFloat64() * math.Exp(random.NormFloat64()) }
-		if test := runSequentialTest(3000, true, drawScore); test.Result != Pass {
-			t.Errorf("seed %d: scores with a mean of 0 violate %v", seed, test.ListViolated())
+		drawScore := func(_, _ int) float64 { return random.NormFloat64() * math.Exp(random.NormFloat64()) }
+		if test := runSequentialTest(3000, drawScore); test.result != Pass {
+			t.Errorf("seed %d: scores with a mean of 0 violate one of %v", seed, test.listOpen())
 		}
 	}
 }

@@ -12,111 +12,185 @@ type trial struct {
 	// kind is PairChange or PairFaultFree.
 	kind         PairKind
 	envelopeStep int
-	test         SequentialTest
-	// shortcut, unless it is nil, precedes the second replicate.
-	shortcut *trial
-	// inertKinds lists the inert pushes that the latest replicate needed.
-	inertKinds []PairKind
-	// hasPushAllowance is true if an inert push excused a violation in the first pair.
-	hasPushAllowance bool
+	allowances   []allowance
+	// first is nil until the first pair has been measured.
+	first *firstPair
+	test  sequentialTest
+	// faultFree tests the change without the scenario's faults. It is nil if this trial does so itself.
+	faultFree *trial
+	// missing lists the pairs that getPair did not find. companionKinds lists those that it was asked for in
+	// every replicate, beside the change's own.
+	missing        []PairKey
+	companionKinds []PairKind
+	// relieved caches listRelievedServices for reliefSource.
+	relieved     []Measurement
+	reliefSource *PairResult
 }
+
+// demand lists the pairs that a trial lacks. Both lists are empty once its test has ended.
+type demand struct {
+	needed   []PairKey
+	probable []probablePair
+}
+
+type probablePair struct {
+	key         PairKey
+	probability float64
+}
+
+func (d *demand) addProbable(probability float64, keys ...PairKey) {
+	for _, key := range keys {
+		d.probable = append(d.probable, probablePair{key, probability})
+	}
+}
+
+func (e *Evaluation) newTrial(envelopeStep int) *trial {
+	main := &trial{Evaluation: e, envelopeStep: envelopeStep, allowances: e.listAllowances()}
+	if e.run.Mode != spec.ModeDeployed || len(e.run.Faults) > 0 {
+		main.faultFree = &trial{Evaluation: e, kind: PairFaultFree, envelopeStep: envelopeStep}
+	}
+	return main
+}
+
+func (t *trial) isDeployed() bool { return t.kind == PairFaultFree || t.run.Mode == spec.ModeDeployed }
 
 func (t *trial) getKey(kind PairKind, replicate int) PairKey {
-	if kind != PairChange {
-		return PairKey{Kind: kind, Replicate: replicate} // An inert push has no envelope.
+	switch kind {
+	case PairChange:
+		return PairKey{t.kind, replicate, t.envelopeStep}
+	case PairFaultFree, PairFaultFreePush:
+		return PairKey{kind, replicate, t.envelopeStep}
 	}
-	return PairKey{Kind: t.kind, Replicate: replicate, EnvelopeStep: t.envelopeStep}
+	return PairKey{Kind: kind, Replicate: replicate} // The other changes have no envelope.
 }
 
-// advance consumes the replicates whose pairs are complete. It returns the pairs that the next decision
-// lacks, and those of later decisions. Both are empty once the test has ended.
-func (t *trial) advance() (needed, probable []PairKey) {
-	if t.test.ReplicateCount == 0 && t.consumeReplicate() && t.kind == PairChange {
-		t.shortcut = t.startShortcut(t)
+// missingPair stands in for a result that has not arrived.
+var missingPair = &PairResult{rollout: rolloutSummary{gateService: NoService}}
+
+// getPair adds a pair that has no result yet to t.missing. What the caller computes from it must then be discarded.
+func (t *trial) getPair(kind PairKind, replicate int) *PairResult {
+	isCompanion := kind == PairSmallestPush || kind == PairPlannedPush || kind == PairBaseline
+	if isCompanion && !slices.Contains(t.companionKinds, kind) {
+		t.companionKinds = append(t.companionKinds, kind)
 	}
-	if t.shortcut != nil && t.test.ReplicateCount == 1 {
-		needed, probable = t.advanceShortcut()
-		if len(needed) > 0 {
-			return needed, probable
+	key := t.getKey(kind, replicate)
+	if result := t.results[key]; result != nil {
+		return result
+	}
+	if !slices.Contains(t.missing, key) {
+		t.missing = append(t.missing, key)
+	}
+	return missingPair
+}
+
+// advance consumes the replicates whose pairs are complete.
+func (t *trial) advance() demand {
+	if t.first == nil && !t.measureFirstPair() {
+		return t.describeFirstDemand()
+	}
+	if t.test.replicateCount == 0 {
+		if pending := t.startTest(); len(pending.needed) > 0 {
+			return pending
 		}
 	}
-	for t.test.Result == "" && t.consumeReplicate() {
+	for t.test.result == "" && t.consumeReplicate() {
 		continue
 	}
-	if t.test.Result != "" {
-		return nil, nil
+	return t.describeLaterDemand()
+}
+
+// measureFirstPair sets t.first, unless a pair is missing.
+func (t *trial) measureFirstPair() (isComplete bool) {
+	t.missing = nil
+	var measurements []Measurement
+	for _, raw := range t.getPair(PairChange, 0).Measurements {
+		measurements = append(measurements, t.measureExcess(raw.Subject, 0))
 	}
-	decisionCount, probableCount := t.test.GetNextDecisionCount(), MaxReplicateCount
-	if t.test.ReplicateCount == 0 {
-		probableCount = 1
+	if len(t.missing) == 0 {
+		t.first = t.summarizeFirstPair(measurements)
 	}
-	for replicate := t.test.ReplicateCount; replicate < probableCount; replicate++ {
-		for _, kind := range append([]PairKind{PairChange}, t.inertKinds...) {
-			switch key := t.getKey(kind, replicate); {
-			case t.results[key] != nil:
-			case replicate < decisionCount:
-				needed = append(needed, key)
-			default:
-				probable = append(probable, key)
-			}
-		}
-	}
-	return needed, probable
+	return t.first != nil
 }
 
 // consumeReplicate passes the next replicate to the test, unless one of its pairs is missing.
 func (t *trial) consumeReplicate() (isConsumed bool) {
-	replicate := t.test.ReplicateCount
-	pair := t.results[t.getKey(PairChange, replicate)]
-	if pair == nil {
-		return false
+	t.missing = nil
+	var scores []spec.Ratio
+	for _, subject := range t.test.listOpen() {
+		scores = append(scores, t.computeScore(subject, t.test.replicateCount))
 	}
-	subjects := t.test.ListOpen()
-	if replicate == 0 {
-		for index := range pair.Measurements {
-			subjects = append(subjects, pair.Measurements[index].Subject)
-		}
+	if len(t.missing) == 0 {
+		t.test.addReplicate(scores)
 	}
-	t.inertKinds = t.listInertKinds(pair, subjects)
-	if slices.ContainsFunc(t.inertKinds, func(kind PairKind) bool { return t.results[t.getKey(kind, replicate)] == nil }) {
-		return false
-	}
-	if replicate == 0 {
-		t.nominateSubjects(pair)
-	}
-	t.test.AddReplicate(func(subject Subject) spec.Ratio {
-		measurement := t.measureSubject(subject, replicate)
-		return measurement.ComputeScore()
-	})
-	return true
+	return len(t.missing) == 0
 }
 
-func (t *trial) listInertKinds(pair *PairResult, subjects []Subject) (kinds []PairKind) {
-	for _, subject := range subjects {
-		measurement := t.applyChangeTerms(findMeasurement(pair.Measurements, subject))
-		if kind, exists := t.selectInertPush(&measurement); exists && !slices.Contains(kinds, kind) {
-			kinds = append(kinds, kind)
-		}
+// The probabilities of a demand are rough shares for changes of many services, whose runs are the long ones.
+const likelyProbability, evenProbability, unlikelyProbability = 0.9, 0.5, 0.25
+
+func (t *trial) describeFirstDemand() demand {
+	pending := demand{needed: t.missing}
+	if t.faultFree != nil {
+		pending.addProbable(likelyProbability, t.getKey(PairFaultFree, 0))
 	}
-	return kinds
+	if !t.isDeployed() && t.reloadsHosts {
+		pending.addProbable(likelyProbability,
+			t.getKey(t.selectInertPush(CheckFailedRequests), 0), t.getKey(PairFaultFreeInertPush, 0))
+	}
+	for replicate := 1; replicate < minFailingCount && t.faultFree == nil; replicate++ {
+		pending.addProbable(evenProbability, t.getKey(PairChange, replicate)) // Every scenario may wait for these.
+	}
+	return pending
 }
 
-func (t *trial) nominateSubjects(first *PairResult) {
-	measurements := make([]Measurement, len(first.Measurements))
-	for index, raw := range first.Measurements {
-		measurements[index] = t.measureSubject(raw.Subject, 0)
-		if unexcused := t.applyChangeTerms(raw); unexcused.ComputeScore() > spec.One && measurements[index].ComputeScore() <= spec.One {
-			t.hasPushAllowance = true
-		}
+func (t *trial) describeLaterDemand() demand {
+	if t.test.result != "" {
+		return demand{}
 	}
-	t.test.Nominate(measurements, t.isChanged)
+	next := findDecisionCount(t.test.replicateCount)
+	afterNext := findDecisionCount(next)
+	pending := demand{needed: slices.Concat(t.missing, t.listKeys(t.test.replicateCount, next))}
+	probability := unlikelyProbability
+	if t.test.isLikelyToContinue() {
+		probability = evenProbability
+	}
+	pending.addProbable(probability, t.listKeys(next, afterNext)...)
+	return pending
 }
 
-// measureSubject returns a subject's measurement with all allowances, in a replicate whose pairs are complete.
+// listKeys returns the pairs of the replicates from start to before end.
+func (t *trial) listKeys(start, end int) (keys []PairKey) {
+	for replicate := start; replicate < end; replicate++ {
+		keys = append(keys, t.getKey(PairChange, replicate))
+		for _, kind := range t.companionKinds {
+			keys = append(keys, t.getKey(kind, replicate))
+		}
+	}
+	return keys
+}
+
+// measureExcess returns a subject's measurement with all allowances but that of `accept`.
+func (t *trial) measureExcess(subject Subject, replicate int) Measurement {
+	const minExcusedScore = spec.One / 2 // A smaller one is not worth the further pairs.
+	m := t.applyChangeTerms(findMeasurement(t.getPair(PairChange, replicate).Measurements, subject))
+	for _, current := range t.allowances {
+		if m.ComputeScore() > minExcusedScore {
+			current.apply(t, &m, replicate)
+		}
+	}
+	// The restarts of a push are no lasting step.
+	if t.analysis.baseline != nil && t.isDeployed() && m.getExcess() != 0 {
+		t.addEarlierSteps(&m, replicate)
+	}
+	return m
+}
+
+// measureSubject returns a subject's measurement with all allowances.
 func (t *trial) measureSubject(subject Subject, replicate int) Measurement {
-	measurement := t.applyChangeTerms(findMeasurement(t.results[t.getKey(PairChange, replicate)].Measurements, subject))
-	if kind, exists := t.selectInertPush(&measurement); exists {
-		t.allowInertPush(&measurement, t.results[t.getKey(kind, replicate)])
-	}
-	return measurement
+	return t.applyAcceptance(t.measureExcess(subject, replicate))
+}
+
+func (t *trial) computeScore(subject Subject, replicate int) spec.Ratio {
+	measurement := t.measureSubject(subject, replicate)
+	return measurement.ComputeScore()
 }

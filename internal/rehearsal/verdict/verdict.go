@@ -98,6 +98,11 @@ const (
 	NoteUnconfirmed         NoteCode = "unconfirmed_violations"
 	NoteUnavoidablePushCost NoteCode = "unavoidable_push_cost"
 	NoteRestoredTraffic     NoteCode = "restored_traffic"
+	NoteMembershipReloads   NoteCode = "membership_reloads"
+	NoteBrokenConfig        NoteCode = "broken_config"
+	NoteOutweighedByRelief  NoteCode = "outweighed_by_relief"
+	NoteFailsWithoutFaults  NoteCode = "fails_without_faults"
+	NoteEarlierSteps        NoteCode = "earlier_steps"
 )
 
 // Note qualifies a verdict without changing its result.

@@ -1,0 +1,79 @@
+package verdict
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// Each of many small steps can stay within its margin. So a change that makes a subject worse is judged together with the
+// earlier pushes to its services, against their baseline: the values in fleet.yaml.
+
+// newBaselineChange returns the change that gives the changed services their baseline, or nil if they have it.
+func (e *Evaluation) newBaselineChange() (_ *spec.Change, equalsChange bool) {
+	fleet, baseline, equalCount := &e.prepared.Snapshot.Fleet, &spec.Change{}, 0
+	for _, effect := range e.effects.Services {
+		name := e.getServiceName(effect.Service)
+		pushes := fleet.ListCurrentEdits(name, nil)
+		if len(pushes) == 0 {
+			continue
+		}
+		// After an error every value is empty, and the service has no baseline.
+		values, _ := fleet.Config.ResolveValues(name, e.prepared.GetInferred(effect.Service))
+		edit := spec.Edit{Set: spec.Settings{}}
+		for _, push := range pushes {
+			for _, key := range push.ListKeys() {
+				if value := values[key].Value; value != "" && !fleet.Config.IsOpaque(key) && !fleet.Config.IsSecret(key) {
+					edit.Set[key] = value
+				}
+			}
+		}
+		current, restored, err := e.prepared.ResolveEdit(effect.Service, edit)
+		if err != nil || *current == *restored {
+			continue
+		}
+		addServiceEdit(baseline, name, edit)
+		if *restored == *effect.After {
+			equalCount++
+		}
+	}
+	switch {
+	case len(baseline.Edits) == 0:
+		return nil, false
+	case len(baseline.Services.Names) == len(fleet.Services):
+		// Only an edit of all services reaches the platform.* keys. The narrower edits override its other keys.
+		platform := baseline.Edits[0].FilterKeys(func(key string) bool { return strings.HasPrefix(key, "platform.") })
+		baseline.Services = spec.ServiceSet{Group: spec.GroupAll}
+		baseline.Edits = slices.Insert(baseline.Edits, 0, spec.ScopedEdit{Edit: platform})
+	}
+	return baseline, equalCount == len(e.effects.Services)
+}
+
+// addServiceEdit lets services with equal values share one edit. Calls must be in the order of the names.
+func addServiceEdit(change *spec.Change, name string, edit spec.Edit) {
+	index := slices.IndexFunc(change.Edits, func(other spec.ScopedEdit) bool { return maps.Equal(other.Set, edit.Set) })
+	if index < 0 {
+		index = len(change.Edits)
+		change.Edits = append(change.Edits, spec.ScopedEdit{Edit: edit})
+	}
+	change.Edits[index].Services.Names = append(change.Edits[index].Services.Names, name)
+	change.Services.Names = append(change.Services.Names, name)
+}
+
+// addEarlierSteps extends an excess by what earlier pushes have cost the subject. It extends an improvement alike,
+// so that noise keeps its mean of zero.
+func (t *trial) addEarlierSteps(m *Measurement, replicate int) {
+	baseline := findMeasurement(t.getPair(PairBaseline, replicate).Measurements, m.Subject)
+	earlierExcess := -baseline.getExcess()
+	if earlierExcess <= 0 {
+		return
+	}
+	m.Margin = min(m.Margin, baseline.Margin)
+	if m.getExcess() > 0 {
+		m.Control = max(m.Control-earlierExcess, 0)
+	} else {
+		m.Allowance += earlierExcess
+	}
+}
