@@ -73,7 +73,9 @@ func TestBuiltInScenariosCatchPlantedChanges(t *testing.T) {
 			for _, outcome := range outcomes {
 				if outcome.Verdict.Result != verdict.Pass {
 					failedScenarios = append(failedScenarios, outcome.Verdict.Scenario)
-					hasIncident = hasIncident || slices.ContainsFunc(outcome.Verdict.Violations, current.isExpectedViolation)
+					// Half a zone of cold caches leaves this fleet so near a collapse that one more restart often causes it, whatever the stages.
+					isUnavoidable := current.directory == "slack-2022" && outcome.Verdict.Scenario == "push-during-zone-loss"
+					hasIncident = hasIncident || !isUnavoidable && slices.ContainsFunc(outcome.Verdict.Violations, current.isExpectedViolation)
 				}
 			}
 			t.Logf("%d scenarios block %s: %v", len(failedScenarios), file, failedScenarios)
