@@ -4,9 +4,14 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kobaltline/twin/internal/bench/kernelbench"
+	"github.com/kobaltline/twin/internal/cluster/distributed"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/internal/sim/timewarp"
+	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
 	"github.com/kobaltline/twin/test/testsupport/transporttest"
 )
@@ -48,19 +53,42 @@ func TestStormDigestIsIndependentOfTheControls(t *testing.T) {
 	measureVariants(t, "storm --lps 400 --end 8 --partitions 4", "--engine sequential", "", "--disable all")
 }
 
+func newNodeOptions(credentials string) kernelbench.NodeOptions {
+	return kernelbench.NodeOptions{ListenAddress: "127.0.0.1:0", CredentialsDirectory: credentials, Logger: slog.New(slog.DiscardHandler)}
+}
+
+func startNode(t *testing.T, credentials string) *kernelbench.Node {
+	node := testsupport.RequireValue(kernelbench.StartNode(t.Context(), newNodeOptions(credentials)))
+	t.Cleanup(node.Close)
+	return node
+}
+
+func TestStormResumesFromACheckpointAfterANodeFails(t *testing.T) {
+	credentials := transporttest.IssueCredentials(t)[pki.RoleWorker]
+	failing := startNode(t, credentials)
+	cluster := testsupport.RequireValue(kernelbench.StartCluster(t.Context(), kernelbench.ClusterOptions{
+		Node: newNodeOptions(credentials), RemoteAddresses: []string{startNode(t, credentials).Address(), failing.Address()},
+	}))
+	defer cluster.Close()
+	workload := testsupport.RequireValue(kernelbench.Storm{HostCount: 300, Factor: 100, Minutes: 4}.NewWorkload(t.Context(), 3))
+	expected := testsupport.RequireValue(kernelbench.Benchmark{Workload: workload, Engine: engine.Sequential}.Measure(t.Context()))
+	actual := testsupport.RequireValue(kernelbench.Benchmark{
+		Workload: workload, PartitionCount: 3, Cluster: cluster, CheckpointInterval: time.Millisecond,
+		Settings: distributed.Settings{AddedRoundTrip: 4 * time.Millisecond, Limits: timewarp.Limits{MaxWindow: 1}},
+		OnProgress: func(fraction float64) {
+			if fraction > 0.9 {
+				failing.Close()
+			}
+		},
+	}.Measure(t.Context()))
+	if actual.TraceDigest != expected.TraceDigest || actual.Processes != 2 || actual.ResumeStep == 0 {
+		t.Errorf("measurement is %+v, expected digest %s from a resumed attempt on 2 processes", actual, expected.TraceDigest)
+	}
+}
+
 func TestStormUsesRunningNodesAndSkipsStoppedOnes(t *testing.T) {
 	credentials := transporttest.IssueCredentials(t)[pki.RoleWorker]
-	startNode := func() *kernelbench.Node {
-		node, err := kernelbench.StartNode(t.Context(), kernelbench.NodeOptions{
-			ListenAddress: "127.0.0.1:0", CredentialsDirectory: credentials, Logger: slog.New(slog.DiscardHandler),
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(node.Close)
-		return node
-	}
-	running, stopped := startNode(), startNode()
+	running, stopped := startNode(t, credentials), startNode(t, credentials)
 	stopped.Close()
 	flags := "--credentials " + credentials + " --nodes " + running.Address() + "," + stopped.Address()
 	if measurement := measureVariants(t, "storm --lps 300 --end 4 --partitions 3", flags, "--engine sequential")[0]; measurement.Processes != 2 {

@@ -59,6 +59,8 @@ type Measurement struct {
 	ElapsedSeconds     float64 `json:"elapsed_seconds"`
 	CPUSeconds         float64 `json:"cpu_seconds"`
 	TraceDigest        string  `json:"trace_digest"`
+	// ResumeStep is the step of the checkpoint from which the last attempt started.
+	ResumeStep int `json:"resume_step,omitempty"`
 	// EmptyRoundSeconds is the mean time of a round without work or data among the same processes.
 	EmptyRoundSeconds float64 `json:"empty_round_seconds,omitempty"`
 }
@@ -88,7 +90,7 @@ func (b Benchmark) Measure(ctx context.Context) (Measurement, error) {
 	stats := outcome.Stats
 	return Measurement{
 		Engine: b.Engine, Partitions: b.PartitionCount, Processes: outcome.WorkerCount,
-		Attempts: outcome.AttemptCount, Rebalances: outcome.RebalanceCount,
+		Attempts: outcome.AttemptCount, Rebalances: outcome.RebalanceCount, ResumeStep: outcome.ResumeStep,
 		EventsCommitted: outcome.EventCount, EventsExecuted: stats.EventsExecuted,
 		EventsPerSecond: float64(outcome.EventCount) / elapsed.Seconds(),
 		RemoteEvents:    stats.Corrections, Rollbacks: stats.Rollbacks, AntiMessages: stats.AntiMessages,
