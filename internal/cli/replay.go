@@ -13,6 +13,8 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal/explain"
 )
 
+const maxSeedCount = 100
+
 type replayFlags struct {
 	subjectFlags
 	options               explain.ReplayOptions
@@ -29,6 +31,7 @@ func newReplayCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&replay.tracePath, "trace", "", "write the trace as JSON Lines to this `file`")
 	flags.StringVar(&replay.seriesPath, "series", "", "write the metrics of both runs, per service and tick, as CSV to this `file`")
+	flags.IntVar(&replay.options.SeedCount, "seeds", 1, "with --series: export the runs with this many random seeds, of which the first is the verdict's")
 	flags.StringArrayVar(&replay.options.Services, "service", nil, "export only what this service did, sent or received; repeatable")
 	flags.TextVar(&replay.options.From, "from", spec.Duration(0), "export from this virtual `time`, such as 20m")
 	flags.TextVar(&replay.options.Until, "until", spec.Duration(0), "export until this virtual `time`; 0s is the end")
@@ -51,6 +54,9 @@ func (f *replayFlags) writeSeries(ctx context.Context, subject *explain.Subject)
 func (f *replayFlags) run(command *cobra.Command, arguments []string) error {
 	if f.options.Speed < 0 || f.options.Until != 0 && f.options.Until <= f.options.From {
 		return spec.Errorf("", 0, "--speed must not be negative, and --until must be later than --from")
+	}
+	if f.options.SeedCount < 1 || f.options.SeedCount > maxSeedCount || f.options.SeedCount > 1 && f.seriesPath == "" {
+		return spec.Errorf("", 0, "--seeds is %d; it must be from 1 to %d, and needs --series", f.options.SeedCount, maxSeedCount)
 	}
 	subject, err := f.loadSubject(command, arguments[0])
 	if err != nil {

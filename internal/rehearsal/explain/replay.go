@@ -19,6 +19,8 @@ type ReplayOptions struct {
 	Services []string  // keep only what these services did, sent or received
 	From     spec.Duration
 	Until    spec.Duration // exclusive; 0 is the end of the run
+	// SeedCount above 1 makes WriteSeries repeat the pair with other random numbers.
+	SeedCount int
 }
 
 // ReplayResult is the document of `twin replay`.

@@ -15,11 +15,11 @@ import (
 
 var seriesColumns = []string{
 	"run", "service", "time_ms", "requests", "failed_requests", "hosts", "ready_hosts", "utilization", "added_latency_ms",
-	"restarts", "reimages",
+	"restarts", "reimages", "late_requests", "seed",
 }
 
 // WriteSeries writes the metrics of both runs of the first pair as CSV, with one row for each run, service and tick.
-// Of options, it uses the services and the time range.
+// Of options, it uses the services, the time range and the seed count.
 func (s *Subject) WriteSeries(ctx context.Context, output io.Writer, options ReplayOptions) error {
 	names := options.Services
 	if len(names) == 0 {
@@ -41,16 +41,41 @@ func (s *Subject) WriteSeries(ctx context.Context, output io.Writer, options Rep
 	}
 	writer := csv.NewWriter(output)
 	_ = writer.Write(seriesColumns) // writer.Error reports a failed write.
-	for _, service := range services {
-		name := s.Fleet.Snapshot.Services[service].Name
-		writeTicks(writer, "control", name, s.decodeService(runs.Control, service), options)
-		writeTicks(writer, "candidate", name, s.decodeService(runs.Candidate, service), options)
+	for seed := range max(options.SeedCount, 1) {
+		if seed > 0 {
+			runs, err = s.executeWithSeed(ctx, seed, services)
+			if err != nil {
+				return err
+			}
+		}
+		for _, service := range services {
+			name := s.Fleet.Snapshot.Services[service].Name
+			writeTicks(writer, "control", name, seed, s.decodeService(runs.Control, service), options)
+			writeTicks(writer, "candidate", name, seed, s.decodeService(runs.Candidate, service), options)
+		}
 	}
 	writer.Flush()
 	return writer.Error()
 }
 
-func writeTicks(writer *csv.Writer, run, service string, report model.ServiceReport, options ReplayOptions) {
+// executeWithSeed executes the first pair with other random numbers. Unlike a replicate, it keeps the faults and the load.
+func (s *Subject) executeWithSeed(ctx context.Context, seed int, measuredServices []int) (runs Runs, err error) {
+	request, err := s.Fleet.PlanCandidate(s.Change, s.Scenario)
+	if err != nil {
+		return runs, err
+	}
+	run := request.RunSpec
+	run.Replicate, run.MeasureTicks, run.MeasuredServices = seed, true, measuredServices
+	runs.Candidate, err = rehearsal.ReferenceExecutor.ExecuteRun(ctx, s.Fleet, run)
+	if err != nil {
+		return runs, err
+	}
+	run.Change = nil
+	runs.Control, err = rehearsal.ReferenceExecutor.ExecuteRun(ctx, s.Fleet, run)
+	return runs, err
+}
+
+func writeTicks(writer *csv.Writer, run, service string, seed int, report model.ServiceReport, options ReplayOptions) {
 	restartCounts, reimageCounts := make([]int, len(report.Ticks)), make([]int, len(report.Ticks))
 	for _, activity := range report.Activities {
 		switch activity.Kind {
@@ -67,9 +92,9 @@ func writeTicks(writer *csv.Writer, run, service string, report model.ServiceRep
 			continue
 		}
 		_ = writer.Write([]string{
-			run, service, formatInteger(int64(now)), formatInteger(tick.Requests), formatInteger(tick.FailedRequests),
+			run, service, formatInteger(int64(now)), formatInteger(tick.Requests), formatInteger(tick.FailedRequests + tick.LateRequests),
 			strconv.Itoa(tick.Hosts), strconv.Itoa(tick.ReadyHosts), tick.Utilization.String(), formatInteger(tick.LatencyMillis),
-			strconv.Itoa(restartCounts[index]), strconv.Itoa(reimageCounts[index]),
+			strconv.Itoa(restartCounts[index]), strconv.Itoa(reimageCounts[index]), formatInteger(tick.LateRequests), strconv.Itoa(seed),
 		})
 	}
 }

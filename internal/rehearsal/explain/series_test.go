@@ -43,3 +43,16 @@ func TestSeriesAddsUpToTheVerdictsValues(t *testing.T) {
 		t.Errorf("one minute has %d rows, expected %d", count, expectedCount)
 	}
 }
+
+func TestFurtherSeedsFollowTheVerdictsRuns(t *testing.T) {
+	subject := newSubject(t, slowStart)
+	var first, both bytes.Buffer
+	testsupport.RequireNoError(t, subject.WriteSeries(t.Context(), &first, ReplayOptions{}))
+	testsupport.RequireNoError(t, subject.WriteSeries(t.Context(), &both, ReplayOptions{SeedCount: 2}))
+	second, hasFirst := bytes.CutPrefix(both.Bytes(), first.Bytes())
+	testsupport.AssertEqual(t, "the series starts with the first seed", hasFirst, true)
+	testsupport.AssertEqual(t, "rows of seed 1", bytes.Count(second, []byte(",1\n")), bytes.Count(first.Bytes(), []byte(",0\n")))
+	if bytes.HasSuffix(first.Bytes(), bytes.ReplaceAll(second, []byte(",1\n"), []byte(",0\n"))) {
+		t.Error("seeds 0 and 1 have equal series; expected different boot times")
+	}
+}

@@ -25,9 +25,9 @@ func TestModelScoresAsWellAsItsStoredPredictions(t *testing.T) {
 	testsupport.AssertEqual(t, "experiments with real runs", current.ExperimentCount, len(set.Experiments))
 	if current.AgreementCount < stored.AgreementCount-verdictTolerance ||
 		current.SeverePassCount > stored.SeverePassCount+severeTolerance ||
-		current.MeanFailedShareError > stored.MeanFailedShareError+failedShareTolerance {
+		current.FirstRun.MeanFailedShareError > stored.FirstRun.MeanFailedShareError+failedShareTolerance {
 		current.WriteText(t.Output())
-		stored.Misses = nil
-		t.Errorf("the score above is worse than that of the stored predictions: %+v", stored)
+		stored.WriteText(t.Output())
+		t.Error("the first score above is clearly worse than the second, which is that of the stored predictions")
 	}
 }

@@ -11,21 +11,29 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobaltline/twin/test/testbed"
 )
 
-const scenarioName = "experiment"
+const (
+	scenarioName = "experiment"
+	// seedCount is odd, so that the runs have a median and a majority.
+	seedCount = 15
+)
 
 // Prediction is twin's answer for one experiment.
 type Prediction struct {
 	Experiment string   `json:"experiment"`
 	IsFailure  bool     `json:"fails"`
 	Violations []string `json:"violations,omitempty"`
-	// Candidate summarizes the run with the change. It is nil if only the verdict is known.
+	// Candidate summarizes twin's first run with the change, in which late replies count as failures of the callee too.
+	// It is nil if only the verdict is known.
 	Candidate *Summary `json:"candidate,omitempty"`
+	// Median has the median of each figure over seedCount runs, in which late replies count as in a real run. It may be nil.
+	Median *Summary `json:"median,omitempty"`
 }
 
 // Predictor rehearses experiments with twin's command line.
@@ -75,13 +83,34 @@ func (p Predictor) predictExperiment(ctx context.Context, experiment *Experiment
 		return prediction, pair{}, fmt.Errorf("rehearse %s: %w", prediction.Experiment, cmp.Or(exitError, err))
 	}
 	seriesPath := filepath.Join(directory, "series.csv")
-	_, err = runTwin("replay", "--scenario", scenarioName, "--series", seriesPath, "--until", fmt.Sprintf("%dm", runMinutes))
+	_, err = runTwin("replay", "--scenario", scenarioName, "--series", seriesPath, "--seeds", strconv.Itoa(seedCount),
+		"--until", fmt.Sprintf("%dm", runMinutes))
 	if err != nil {
 		return prediction, pair{}, err
 	}
 	predicted, err := readSeries(seriesPath)
-	prediction.Candidate = new(summarizeOutcome(predicted.candidate))
-	return prediction, predicted, err
+	if err != nil {
+		return prediction, pair{}, err
+	}
+	prediction.Candidate = new(summarizeOutcome(predicted.firstCandidate))
+	prediction.Median = new(computeMedianSummary(predicted.pairs[:]))
+	return prediction, predicted.pairs[0], nil
+}
+
+func computeMedianSummary(pairs []pair) Summary {
+	var failedShares, repairCounts []float64
+	collapseCount := 0
+	for _, predicted := range pairs {
+		summary := summarizeOutcome(predicted.candidate)
+		failedShares, repairCounts = append(failedShares, summary.FailedShare), append(repairCounts, summary.RepairCount)
+		if summary.NeverRecovers {
+			collapseCount++
+		}
+	}
+	slices.Sort(failedShares)
+	slices.Sort(repairCounts)
+	middle := len(pairs) / 2
+	return Summary{FailedShare: failedShares[middle], NeverRecovers: collapseCount > middle, RepairCount: repairCounts[middle]}
 }
 
 func (p *Prediction) parseVerdict(output []byte) error {

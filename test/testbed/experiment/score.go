@@ -24,6 +24,13 @@ type Score struct {
 	FalsePassCount  int
 	// SevereCount changes cost severeCost in the mean of their real runs.
 	SevereCount, SeverePassCount int
+	// Median and FirstRun compare the summaries Prediction.Median and Prediction.Candidate.
+	Median, FirstRun SummaryScore
+	missList
+}
+
+// SummaryScore compares predicted summaries with those of the real runs.
+type SummaryScore struct {
 	// Real runs with the change that never recover, and those that do, with the number that is predicted not to.
 	CollapseCount, PredictedCollapseCount int
 	RecoveryCount, FalseCollapseCount     int
@@ -31,8 +38,10 @@ type Score struct {
 	// LoopCount experiments are in the loop, and CloseLoopCount of them have repairs predicted within a factor of two.
 	LoopCount, CloseLoopCount                 int
 	LoopRepairCount, PredictedLoopRepairCount float64
-	Misses                                    []string
+	missList
 }
+
+type missList struct{ misses []string }
 
 // ComputeScore skips the experiments without a real run.
 func (s *Set) ComputeScore(predictions []Prediction) (Score, error) {
@@ -49,15 +58,19 @@ func (s *Set) ComputeScore(predictions []Prediction) (Score, error) {
 		score.ExperimentCount++
 		score.addVerdict(&predictions[index], pairs)
 		if predictions[index].Candidate != nil {
-			score.addSummary(&predictions[index], pairs)
+			score.FirstRun.addSummary(experiment.GetName(), predictions[index].Candidate, pairs)
+		}
+		if predictions[index].Median != nil {
+			score.Median.addSummary(experiment.GetName(), predictions[index].Median, pairs)
 		}
 	}
-	score.MeanFailedShareError /= float64(max(1, score.ExperimentCount))
+	score.Median.MeanFailedShareError /= float64(max(1, score.ExperimentCount))
+	score.FirstRun.MeanFailedShareError /= float64(max(1, score.ExperimentCount))
 	return score, nil
 }
 
-func (s *Score) addMiss(prediction *Prediction, format string, arguments ...any) {
-	s.Misses = append(s.Misses, prediction.Experiment+": "+fmt.Sprintf(format, arguments...))
+func (l *missList) addMiss(experiment, format string, arguments ...any) {
+	l.misses = append(l.misses, experiment+": "+fmt.Sprintf(format, arguments...))
 }
 
 // computeCost returns the largest share of a service's requests that fail only with the change.
@@ -78,7 +91,7 @@ func (s *Score) addVerdict(prediction *Prediction, pairs []pair) {
 		s.SevereCount++
 		if !prediction.IsFailure {
 			s.SeverePassCount++
-			s.addMiss(prediction, "passes, and costs %.1f points", 100*cost)
+			s.addMiss(prediction.Experiment, "passes, and costs %.1f points", 100*cost)
 		}
 	}
 	isFailure := pairs[0].isFailure()
@@ -91,14 +104,14 @@ func (s *Score) addVerdict(prediction *Prediction, pairs []pair) {
 		s.AgreementCount++
 	case isFailure:
 		s.FalsePassCount++
-		s.addMiss(prediction, "false pass at a cost of %.1f points: %s", 100*cost, strings.Join(pairs[0].listViolations(), " "))
+		s.addMiss(prediction.Experiment, "false pass at a cost of %.1f points: %s", 100*cost, strings.Join(pairs[0].listViolations(), " "))
 	default:
-		s.addMiss(prediction, "false block at a cost of %.1f points: %s", 100*cost, strings.Join(prediction.Violations, " "))
+		s.addMiss(prediction.Experiment, "false block at a cost of %.1f points: %s", 100*cost, strings.Join(prediction.Violations, " "))
 	}
 }
 
-func (s *Score) addSummary(prediction *Prediction, pairs []pair) {
-	predicted, weight := prediction.Candidate, 1/float64(len(pairs))
+func (s *SummaryScore) addSummary(experiment string, predicted *Summary, pairs []pair) {
+	weight := 1 / float64(len(pairs))
 	var failedShare, repairCount, pushCount float64
 	collapseCount := 0
 	for _, actual := range pairs {
@@ -114,7 +127,7 @@ func (s *Score) addSummary(prediction *Prediction, pairs []pair) {
 	}
 	s.MeanFailedShareError += math.Abs(predicted.FailedShare - failedShare)
 	if math.Abs(predicted.FailedShare-failedShare) >= severeCost {
-		s.addMiss(prediction, "%.1f%% of requests fail; predicted %.1f%%", 100*failedShare, 100*predicted.FailedShare)
+		s.addMiss(experiment, "%.1f%% of requests fail; predicted %.1f%%", 100*failedShare, 100*predicted.FailedShare)
 	}
 	s.CollapseCount += collapseCount
 	s.RecoveryCount += len(pairs) - collapseCount
@@ -122,22 +135,21 @@ func (s *Score) addSummary(prediction *Prediction, pairs []pair) {
 		s.PredictedCollapseCount += collapseCount
 		s.FalseCollapseCount += len(pairs) - collapseCount
 	} else if collapseCount > 0 {
-		s.addMiss(prediction, "%d of %d runs never recover; predicted to recover", collapseCount, len(pairs))
+		s.addMiss(experiment, "%d of %d runs never recover; predicted to recover", collapseCount, len(pairs))
 	}
 	if repairCount >= minLoopRepairCount && pushCount >= minLoopPushCount {
-		s.addLoop(prediction, repairCount)
+		s.addLoop(experiment, predicted.RepairCount, repairCount)
 	}
 }
 
-func (s *Score) addLoop(prediction *Prediction, repairCount float64) {
-	predictedCount := prediction.Candidate.RepairCount
+func (s *SummaryScore) addLoop(experiment string, predictedCount, repairCount float64) {
 	s.LoopCount++
 	s.LoopRepairCount += repairCount
 	s.PredictedLoopRepairCount += predictedCount
 	if predictedCount >= repairCount/2 && predictedCount <= 2*repairCount {
 		s.CloseLoopCount++
 	} else {
-		s.addMiss(prediction, "%.0f repairs; predicted %.0f", repairCount, predictedCount)
+		s.addMiss(experiment, "%.0f repairs; predicted %.0f", repairCount, predictedCount)
 	}
 }
 
@@ -147,16 +159,22 @@ func formatShare(count, total int) string {
 
 // WriteText prints the misses, and then the figures.
 func (s *Score) WriteText(output io.Writer) {
-	for _, miss := range s.Misses {
+	for _, miss := range slices.Concat(s.misses, s.Median.misses) {
 		fmt.Fprintln(output, miss)
 	}
 	fmt.Fprintf(output, "\nExperiments whose real runs agree: %s\n", formatShare(s.RepeatableCount, s.ExperimentCount))
 	fmt.Fprintf(output, "Verdicts that agree with them: %s; %d false passes and %d false blocks\n",
 		formatShare(s.AgreementCount, s.RepeatableCount), s.FalsePassCount, s.RepeatableCount-s.AgreementCount-s.FalsePassCount)
 	fmt.Fprintf(output, "Changes that cost 5 points and pass: %s\n", formatShare(s.SeverePassCount, s.SevereCount))
+	s.Median.writeText(output, fmt.Sprintf("The median of %d seeds, with late replies as failures of the caller", seedCount))
+	s.FirstRun.writeText(output, "The first seed, with late replies as failures of the callee too")
+}
+
+func (s *SummaryScore) writeText(output io.Writer, title string) {
 	if s.CollapseCount+s.RecoveryCount == 0 {
 		return
 	}
+	fmt.Fprintf(output, "\n%s\n", title)
 	fmt.Fprintf(output, "Predicted never to recover: %s of the runs that do not, and %s of those that do\n",
 		formatShare(s.PredictedCollapseCount, s.CollapseCount), formatShare(s.FalseCollapseCount, s.RecoveryCount))
 	fmt.Fprintf(output, "Mean error of the failed-request share: %.2f points\n", 100*s.MeanFailedShareError)

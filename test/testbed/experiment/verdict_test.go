@@ -71,14 +71,22 @@ func TestScoreCountsEachKindOfMiss(t *testing.T) {
 	_, set := newSweepSet([...][]testbed.Outcome{{healthy, healthy}, {healthy, collapsed}, {collapsed, collapsed},
 		{collapsed, collapsed}})
 	score := testsupport.RequireValue(set.ComputeScore([]Prediction{
-		{Experiment: "chain/cpu@1", IsFailure: true, Candidate: &Summary{}},
-		{Experiment: "chain/cpu@2", Candidate: &Summary{}},
-		{Experiment: "chain/cpu@4", Candidate: &Summary{}},
-		{Experiment: "chain/cpu@8", IsFailure: true, Candidate: &Summary{FailedShare: 0.5, NeverRecovers: true}},
+		{Experiment: "chain/cpu@1", IsFailure: true, Median: &Summary{}},
+		{Experiment: "chain/cpu@2", Median: &Summary{}},
+		{Experiment: "chain/cpu@4", Median: &Summary{}},
+		{Experiment: "chain/cpu@8", IsFailure: true, Median: &Summary{FailedShare: 0.5, NeverRecovers: true}},
 	}))
-	score.Misses = nil
+	score.misses, score.Median.misses = nil, nil
 	testsupport.AssertEqual(t, "score", score, Score{
 		ExperimentCount: 4, RepeatableCount: 3, AgreementCount: 1, FalsePassCount: 1, SevereCount: 3, SeverePassCount: 2,
-		CollapseCount: 5, PredictedCollapseCount: 2, RecoveryCount: 3, MeanFailedShareError: 0.1875,
+		Median: SummaryScore{CollapseCount: 5, PredictedCollapseCount: 2, RecoveryCount: 3, MeanFailedShareError: 0.1875},
 	})
+}
+
+func TestMedianSummaryFollowsTheMajorityOfSeeds(t *testing.T) {
+	healthy, brief := pair{candidate: newOutcome(0, 0, 0)}, pair{candidate: newOutcome(5, 10, 1000)}
+	collapsed := pair{candidate: newOutcome(20, 20, 1000)}
+	testsupport.AssertEqual(t, "one collapse", computeMedianSummary([]pair{collapsed, healthy, brief}), Summary{FailedShare: 0.25})
+	testsupport.AssertEqual(t, "two collapses", computeMedianSummary([]pair{collapsed, healthy, collapsed}),
+		Summary{FailedShare: 0.5, NeverRecovers: true})
 }
