@@ -1,5 +1,4 @@
-// Package fixed provides binary fixed-point arithmetic. Go may fuse floating-point operations
-// differently on each architecture, so the fleet model computes only with these integers.
+// Package fixed provides binary fixed-point arithmetic, whose results are equal on every architecture.
 package fixed
 
 import (
@@ -29,18 +28,11 @@ func FromFraction[T ~int | ~int32 | ~int64](numerator, denominator T) Value {
 	return One.MulDiv(int64(numerator), int64(denominator))
 }
 
-// ToMillionths converts a Value from 0 to Max. It rounds up, which undoes the truncation of a
-// decimal fraction: 45/100 gives 450000, not 449999.
-func (v Value) ToMillionths() int64 { return int64((v*million + One - 1) / One) }
-
 // Mul returns v*factor, truncated toward zero. The product's magnitude must not exceed Max*Max.
 func (v Value) Mul(factor Value) Value { return v * factor / One }
 
 // MulClamped returns the smaller of v.Mul(factor) and Max.
 func (v Value) MulClamped(factor Value) Value { return min(v.Mul(factor), Max) }
-
-// Div returns v/divisor, truncated toward zero.
-func (v Value) Div(divisor Value) Value { return v * One / divisor }
 
 // MulDiv returns v*numerator/denominator, rounded down, with a 128-bit intermediate product. It
 // saturates at math.MaxInt64. No operand may be negative, and denominator must not be 0.

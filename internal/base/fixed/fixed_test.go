@@ -7,11 +7,9 @@ import (
 	"testing"
 )
 
-func TestWholePercentagesSurviveConversion(t *testing.T) {
-	for percent := range int64(101) {
-		if actual := FromFraction(percent, 100).ToMillionths() / 10_000; actual != percent {
-			t.Errorf("%d%% converts to %d%%", percent, actual)
-		}
+func TestFromMillionthsRoundsToNearestAndSaturates(t *testing.T) {
+	if actual := FromMillionths(int64(100_000)); actual != (One+5)/10 {
+		t.Errorf("0.1 converts to %d: expected %d", actual, (One+5)/10)
 	}
 	if actual := FromMillionths(int64(math.MaxInt64)); actual != Max {
 		t.Errorf("the largest input converts to %d: expected Max", actual)

@@ -124,7 +124,7 @@ func TestMetricsAndMemorySurviveStorageAndFiles(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	const one = spec.One
 	testsupport.AssertEqual(t, "peak memory", built.Services[0].Slots[0].PeakMemory, 4900)
-	testsupport.AssertEqual(t, "constant metrics", built.Services[0].GetMetrics(71), snapshot.MetricsPoint{RequestsPerSecond: 5 * one, LatencyP50Millis: one / 4})
+	testsupport.AssertEqual(t, "constant metrics", built.Services[0].Metrics, []snapshot.MetricsPoint{{RequestsPerSecond: 5 * one, LatencyP50Millis: one / 4}})
 	testsupport.AssertEqual(t, "timed metrics", built.Services[1].Metrics, []snapshot.MetricsPoint{
 		{RequestsPerSecond: 200 * one, LatencyP50Millis: 25 * one, LatencyP99Millis: 80 * one, ErrorRate: 3 * one / 100},
 		{FirstSample: 10, RequestsPerSecond: 7 * one, LatencyP50Millis: one, LatencyP99Millis: 2 * one},

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
@@ -20,15 +19,6 @@ type MetricsPoint struct {
 	LatencyP50Millis  spec.Ratio
 	LatencyP99Millis  spec.Ratio
 	ErrorRate         spec.Ratio
-}
-
-// GetMetrics returns the point that holds at a sample, or the zero point.
-func (s *Service) GetMetrics(sample int) MetricsPoint {
-	next := sort.Search(len(s.Metrics), func(index int) bool { return s.Metrics[index].FirstSample > sample })
-	if next == 0 {
-		return MetricsPoint{}
-	}
-	return s.Metrics[next-1]
 }
 
 // GetMeanMetrics returns the mean of the recorded points, or the zero point.

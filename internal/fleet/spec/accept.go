@@ -20,17 +20,6 @@ type Acceptance struct {
 	Scenarios []string `json:"scenarios,omitempty"` // empty means all
 }
 
-// GetAcceptedLimit returns the highest value that the change accepts for a check of a service in a scenario.
-func (c *Change) GetAcceptedLimit(service, check, scenario string) (limit Ratio, isAccepted bool) {
-	for _, acceptance := range c.Accept {
-		if acceptance.Service == service && acceptance.Check == check &&
-			(len(acceptance.Scenarios) == 0 || slices.Contains(acceptance.Scenarios, scenario)) {
-			limit, isAccepted = max(limit, acceptance.UpTo), true
-		}
-	}
-	return limit, isAccepted
-}
-
 func normalizeAcceptances(acceptances []Acceptance) []Acceptance {
 	normalized := slices.Clone(acceptances)
 	for index := range normalized {

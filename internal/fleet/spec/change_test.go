@@ -105,7 +105,7 @@ func TestInvalidChangeNamesLineAndCause(t *testing.T) {
 	} {
 		change, err := ParseChange("input.yaml", []byte(text))
 		if err == nil {
-			err = change.Validate(&fleet, []string{"checkout", "web"})
+			err = NewChangeValidator(&fleet, []string{"checkout", "web"}).ValidateChange(&change)
 		}
 		assertInputError(t, err, expected)
 	}

@@ -100,16 +100,6 @@ func (f *FleetConfig) ResolveFrom(base *ServiceBase, service string, inferred In
 	return r.config, err
 }
 
-// ResolveSettings returns the keys that the fleet or the edits name for a
-// service, with their final values: the content of a host's config file.
-func (f *FleetConfig) ResolveSettings(service string, inferred Inferred, edits ...Edit) (Settings, error) {
-	r := f.newResolver(inferred)
-	defer r.release()
-	r.listsBuiltInKeys = true
-	err := r.applyLayers(service, edits)
-	return maps.Clone(r.explicit), err
-}
-
 // ResolveValues returns every built-in key of a service and every application key that has a value. Unlike
 // Resolve, it leaves out what no host is told: the envelope, and application keys' factors on cpu_cost.
 func (f *FleetConfig) ResolveValues(service string, inferred Inferred, edits ...Edit) (map[string]Setting, error) {

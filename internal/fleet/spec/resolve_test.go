@@ -1,7 +1,6 @@
 package spec
 
 import (
-	"maps"
 	"os"
 	"path/filepath"
 	"testing"
@@ -52,15 +51,6 @@ func TestResolveAppliesLayersInOrder(t *testing.T) {
 	}
 	if margins := fleet.GetMargins(); margins.Cost.Factor != 2*One || margins.Cost.Hosts != 1 {
 		t.Errorf("margins = %+v", margins)
-	}
-}
-
-func TestResolveSettingsListsExplicitKeys(t *testing.T) {
-	fleet := mustParse(t, ParseFleetConfig, sampleFleet)
-	actual, err := fleet.ResolveSettings("web", sampleInferred, Edit{Set: Settings{"banner": "hi"}, Multiply: map[string]Ratio{"startup_time": 2 * One}})
-	expected := Settings{"autoscaler.tolerance": "0.2", "startup_time": "1m", "reload": "restart", "banner": "hi"}
-	if err != nil || !maps.Equal(actual, expected) {
-		t.Errorf("settings = %v, error = %v; expected %v", actual, err, expected)
 	}
 }
 

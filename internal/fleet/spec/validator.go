@@ -36,13 +36,7 @@ func NewChangeValidator(fleet *FleetConfig, serviceNames []string) *ChangeValida
 	})}
 }
 
-// Validate checks that the change's services and keys exist in a fleet, and
-// that every resulting value is in range.
-func (c *Change) Validate(fleet *FleetConfig, serviceNames []string) error {
-	return NewChangeValidator(fleet, serviceNames).ValidateChange(c)
-}
-
-// ValidateChange is Change.Validate for the validator's fleet.
+// ValidateChange checks that the change's services and keys exist in the fleet, and that every resulting value is in range.
 func (v *ChangeValidator) ValidateChange(c *Change) error {
 	source := cmp.Or(c.source, &changeSource{})
 	if err := c.checkEdits(); err != nil {

@@ -65,9 +65,6 @@ func newInvoker[S, O any](
 	return Invoker[S, O]{schema: schema, stock: stock, normalize: normalize, process: processes[schema.Role], encoders: encoders}
 }
 
-// Role returns the role whose decisions the invoker obtains.
-func (i *Invoker[S, O]) Role() controller.Role { return i.schema.Role }
-
 // IsProcess reports whether a child process implements the role.
 func (i *Invoker[S, O]) IsProcess() bool { return i.process != nil }
 

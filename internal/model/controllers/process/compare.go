@@ -23,7 +23,6 @@ type comparison[S, O any] struct {
 	*backend
 	session        *Session
 	result         *CheckResult
-	schema         wire.Schema[S, O]
 	checked, stock *controllers.Invoker[S, O]
 	newInput       func(workload.Generator) *controller.Input[S, O]
 	period         controller.Millis
@@ -38,15 +37,15 @@ func (p *program) runWorkload(ctx context.Context, result *CheckResult) (err err
 	switch p.role {
 	case controller.RoleAutoscaler:
 		err = comparison[controller.AutoscalerSettings, controller.AutoscalerObservation]{
-			b, session, result, wire.Autoscaler, &checked.Autoscaler, &stock.Autoscaler, workload.Generator.NewAutoscalerInput, workload.AutoscalerPeriod,
+			b, session, result, &checked.Autoscaler, &stock.Autoscaler, workload.Generator.NewAutoscalerInput, workload.AutoscalerPeriod,
 		}.runSteps()
 	case controller.RoleRepair:
 		err = comparison[[]controller.RepairSettings, controller.RepairObservation]{
-			b, session, result, wire.Repair, &checked.Repair, &stock.Repair, workload.Generator.NewRepairInput, controller.MinPeriod,
+			b, session, result, &checked.Repair, &stock.Repair, workload.Generator.NewRepairInput, controller.MinPeriod,
 		}.runSteps()
 	case controller.RolePusher:
 		err = comparison[controller.PusherSettings, controller.PusherObservation]{
-			b, session, result, wire.Pusher, &checked.Pusher, &stock.Pusher, workload.Generator.NewPusherInput, controller.MinPeriod,
+			b, session, result, &checked.Pusher, &stock.Pusher, workload.Generator.NewPusherInput, controller.MinPeriod,
 		}.runSteps()
 	}
 	if err == nil {
