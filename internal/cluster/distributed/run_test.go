@@ -310,7 +310,7 @@ func TestRunResumesUnlessAllHoldersOfAPartFail(t *testing.T) {
 func TestLargeRunDetectsAFrozenPeerBeforeItsLinksTimeOut(t *testing.T) {
 	cluster := startCluster(t, minWatchedWorkerCount)
 	cluster.nodes[0].dialLink = func(ctx context.Context, address string, tlsConfig *tls.Config, config link.Config) (*link.Conn, error) {
-		config.AllowsSilence = true
+		config.Timeout = time.Hour
 		return link.Dial(ctx, address, tlsConfig, config)
 	}
 	coordinator := &run{node: cluster.nodes[0], local: &hostedRun{}, sessions: map[string]*session{}, advanceTime: time.Now()}

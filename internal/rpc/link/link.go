@@ -45,8 +45,6 @@ type Config struct {
 	HandshakeTimeout time.Duration
 	// SendsHeartbeats sends an empty frame in each quarter of Timeout.
 	SendsHeartbeats bool
-	// AllowsSilence applies Timeout to Receive only after Conn.ExpectFrame.
-	AllowsSilence bool
 	// MaxFrameBytes bounds a received frame. The default is 16 MiB.
 	MaxFrameBytes int
 }

@@ -106,19 +106,6 @@ func TestHeartbeatsArriveAsEmptyFrames(t *testing.T) {
 	}
 }
 
-func TestAllowedSilenceFailsOnlyAfterExpectFrame(t *testing.T) {
-	config := withTimeout(shortTimeout)
-	config.AllowsSilence = true
-	_, receiver := connectPair(t, defaultConfig, config)
-	start := time.Now()
-	time.AfterFunc(3*shortTimeout, receiver.ExpectFrame)
-	_, err := receiver.Receive()
-	testsupport.RequireError(t, err, os.ErrDeadlineExceeded)
-	if elapsed := time.Since(start); elapsed < 3*shortTimeout {
-		t.Errorf("the link failed after %v, before ExpectFrame", elapsed)
-	}
-}
-
 func TestPeerThatDoesNotReadFailsTheSender(t *testing.T) {
 	_, sender := connectPair(t, defaultConfig, withTimeout(shortTimeout/4))
 	for frame := make([]byte, 1<<20); sender.Context().Err() == nil; {

@@ -18,8 +18,7 @@ const writeTimeoutFactor = 8
 
 // liveness records what happened since the last check.
 type liveness struct {
-	isReceiving, expectsFrame atomic.Bool
-	hasRead, hasWritten       atomic.Bool
+	isReceiving, hasRead, hasWritten atomic.Bool
 	// These count the consecutive checks without progress. Only checkLiveness uses them.
 	silentCheckCount, stalledCheckCount int
 }
@@ -33,13 +32,8 @@ type progressReader struct {
 func (r progressReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
 	r.liveness.hasRead.Store(true)
-	r.liveness.expectsFrame.Store(false)
 	return count, err
 }
-
-// ExpectFrame makes a link with Config.AllowsSilence fail unless data arrives within Config.Timeout.
-// Call it before sending the frame that the peer answers.
-func (c *Conn) ExpectFrame() { c.liveness.expectsFrame.Store(true) }
 
 func (c *Conn) scheduleLivenessCheck() {
 	time.AfterFunc(c.config.Timeout/checksPerTimeout, c.checkLiveness)
@@ -54,8 +48,7 @@ func (c *Conn) checkLiveness() {
 	c.mutex.Lock()
 	isWriting := c.isWriting
 	c.mutex.Unlock()
-	awaitsData := state.isReceiving.Load() && (!c.config.AllowsSilence || state.expectsFrame.Load())
-	state.silentCheckCount = countConsecutive(state.silentCheckCount, awaitsData && !hasRead)
+	state.silentCheckCount = countConsecutive(state.silentCheckCount, state.isReceiving.Load() && !hasRead)
 	state.stalledCheckCount = countConsecutive(state.stalledCheckCount, isWriting && !hasWritten)
 	switch {
 	case state.silentCheckCount >= checksPerTimeout:
