@@ -42,7 +42,7 @@ func TestAnySizeGivesAValidFleetOfThatSize(t *testing.T) {
 				continue
 			}
 			change, err := spec.ParseChange(path, []byte(content))
-			if err := errors.Join(err, change.Validate(&fleet.Config, fleet.ServiceNames())); err != nil {
+			if err := errors.Join(err, spec.NewChangeValidator(&fleet.Config, fleet.ServiceNames()).ValidateChange(&change)); err != nil {
 				t.Fatal(err)
 			}
 		}
