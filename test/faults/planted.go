@@ -64,11 +64,16 @@ var PlantedBugs = []PlantedBug{
 		replaceText("push/rollout/budget.go", "if open[index].ID != r.ID {", "if false {")},
 	{"agent-drops-halts", history.CheckHaltLatency, "relay/one/kill", 6,
 		replaceText("push/agent/host.go", "notice != nil && h.machine.ReceiveNotice(notice)", "notice.GetCleared() && h.machine.ReceiveNotice(notice)")},
-	// The halt arrives just after the stale permit, so the check before the write would hide this bug.
-	{"permits-expire-late", history.CheckHalt, "agent/stale-permits", 15, slices.Concat(
-		replaceText("push/rollout/host.go", "PermitLifetime = 3 * time.Second", "PermitLifetime = 8 * time.Second"),
-		replaceText("push/rollout/host.go", " && !h.halts.BlocksPermit(permit)", ""))},
+	{"permits-expire-late", history.CheckPermitExpiry, "agent/expired-permits", 12,
+		replaceText("push/rollout/host.go", "PermitLifetime = 3 * time.Second", "PermitLifetime = 8 * time.Second")},
+	{"agent-writes-another-value", history.CheckConfigFiles, "relay/one/delay", 4,
+		replaceText("push/agent/service.go", "\treturn document.WriteValues(values)", "\tvalues[\"cpu_cost\"] = \"2\"\nreturn document.WriteValues(values)")},
+	{"hosts-never-catch-up", history.CheckFinalConfig, "agent/(return-under-halt|quarter/empty-disk)", 3,
+		replaceText("push/rollout/reconcile.go", "case source.CanCatchUp():", "case false:")},
 }
+
+// realAgentChecks are the checks whose planted bugs need real agents.
+var realAgentChecks = []history.Check{history.CheckPermitExpiry, history.CheckConfigFiles, history.CheckFinalConfig}
 
 // Run builds twin from moduleDirectory with the bug, and runs the fault plans that expose it.
 func (b PlantedBug) Run(ctx context.Context, moduleDirectory, outputDirectory string, seed uint64) (*checker.Report, error) {
@@ -88,6 +93,7 @@ func (b PlantedBug) Run(ctx context.Context, moduleDirectory, outputDirectory st
 	return RunLocal(ctx, Options{
 		Executable: executable, OutputDirectory: outputDirectory, Seed: seed, ProgressTimeout: plantedProgressTimeout,
 		ServerCount: 3, WorkerCount: 3, PlanPattern: b.planPattern, RoundCount: b.roundCount,
+		HasRealAgents: slices.Contains(realAgentChecks, b.ExpectedCheck),
 	})
 }
 

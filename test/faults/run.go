@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"time"
 
+	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/model/controllers/sandbox"
 	"github.com/kobaltline/twin/test/faults/checker"
 	"github.com/kobaltline/twin/test/faults/history"
@@ -34,10 +35,13 @@ type Options struct {
 	ProgressTimeout time.Duration
 	// HasAgents adds rollouts to the load. A local cluster always has agents.
 	HasAgents bool
+	// Profile and LargeHostCount are those of workload.Options.
+	Profile        generator.Profile
+	LargeHostCount int
 
 	// The remaining fields apply only to a local cluster; see injector.Options and injector.Schedule.
 	ServerCount, WorkerCount int
-	UseTmpfs                 bool
+	UseTmpfs, HasRealAgents  bool
 	PlanPattern              string
 	RoundCount               int
 }
@@ -61,6 +65,7 @@ func RunLocal(ctx context.Context, options Options) (*checker.Report, error) {
 		cluster, err := injector.StartCluster(ctx, injector.Options{
 			Executable: options.Executable, DataDirectory: filepath.Join(options.OutputDirectory, "cluster"),
 			ServerCount: options.ServerCount, WorkerCount: options.WorkerCount, UseTmpfs: options.UseTmpfs,
+			Fleet: workload.GetFleetOptions(options.Profile), HasRealAgents: options.HasRealAgents,
 		}, recorder)
 		if err != nil {
 			return err
@@ -102,6 +107,7 @@ func RecordExternal(ctx context.Context, options Options, clientConfigPath strin
 func (o Options) startWorkload(ctx context.Context, clientConfigPath string, recorder *history.Recorder) (*workload.Workload, error) {
 	return workload.Start(ctx, workload.Options{
 		ClientConfigPath: clientConfigPath, Executable: o.Executable, Seed: o.Seed, HasAgents: o.HasAgents, ProgressTimeout: o.ProgressTimeout,
+		Profile: o.Profile, LargeHostCount: o.LargeHostCount, WaitsForCatchUp: o.HasRealAgents,
 	}, recorder)
 }
 

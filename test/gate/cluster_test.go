@@ -111,9 +111,12 @@ func (c *testCluster) startAgent(host, service string, arguments ...string) {
 		c.writeHostConfig(host, initialConfig)
 	}
 	process := &localcluster.Process{Role: pki.RoleAgent, DataDirectory: filepath.Join(directory, "data"), LogPath: directory + ".log"}
+	relays := c.ListProcesses(pki.RoleRelay)
+	relayList := relays[0].Address + "," + relays[len(relays)-1].Address
+	// The agent is of the same release as the relays.
 	process.Argv = append([]string{
-		clustertest.BuildExecutable(c), "agent", "--data-dir", process.DataDirectory, "--credentials", c.Directory.CredentialsPath(pki.RoleAgent),
-		"--relays", c.ListProcesses(pki.RoleRelay)[0].Address, "--host", host, "--service", service, "--config-file", c.getConfigPath(host),
+		relays[0].Argv[0], "agent", "--data-dir", process.DataDirectory, "--credentials", c.Directory.CredentialsPath(pki.RoleAgent),
+		"--relays", relayList, "--host", host, "--service", service, "--config-file", c.getConfigPath(host),
 		"--reload-command", `cd $(dirname $TWIN_HOST_CONFIG); echo "{\"time\": $(date +%s%N), \"config\": $(cat config.json)}" >>reloads`,
 	}, arguments...)
 	testsupport.RequireNoError(c, process.Start())

@@ -22,3 +22,18 @@ func TestRevertReturnsAHostToTheValueOfAnAbortedRollout(t *testing.T) {
 	testsupport.AssertEqual(t, "values of single hosts in the mix", len(config.Overrides), 1)
 	testsupport.AssertEqual(t, "hosts that are behind", config.BehindCount, 0)
 }
+
+// A permit carries the desired config and no history, so such a host has no apply for the earlier rollouts.
+func TestHostThatMissesARevertAndTwoRolloutsReloadsOnce(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	id, host := c.pushCanary("set: {mode: reverted}")
+	c.agents[host].Kill()
+	c.revertRollout(id)
+	problems := c.getRollout(id).HostProblems
+	testsupport.AssertEqual(t, "problems", problems, []api.HostProblem{{Host: host, Service: "api", Problem: api.HostDisconnected}})
+	c.completeChange("set: {mode: skipped}")
+	c.completeChange("set: {mode: last}")
+	c.startAgent(host, "api")
+	c.waitUntil("the host has reloaded", func() bool { return len(c.readReloads(host)) > 1 })
+	testsupport.AssertEqual(t, "second loaded value", string(c.readReloads(host)[1].Config["mode"]), `"last"`)
+}

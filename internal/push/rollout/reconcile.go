@@ -146,6 +146,8 @@ func (h *reconciler) reconcileLayer(layer *Layer) {
 	// A rollout does not list a host again to undo an edit by hand.
 	isApplied := len(lackingKeys) == 0 || hasDrifted && record.Status == HostConfirmed
 	h.addReport(r, record, Report{IsReverse: record.IsReverse, IsApplied: isApplied})
+	// This report takes the host out of an aborted rollout, and it may then lack the committed value.
+	h.isBehind = h.isBehind || !isApplied && r.HasEnded() && !record.IsReverse
 	if r.IsPermitted(&record) {
 		h.permitKeys(h.describeStage(r, h.request), lackingKeys)
 	}

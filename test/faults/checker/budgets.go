@@ -92,6 +92,8 @@ func (c *checker) listActiveStages() (stages []activeStage) {
 			later := pushed.Stages[index+1:]
 			if len(later) > 0 && later[0].Direction == stage.Direction && later[0].CatchUp == stage.CatchUp {
 				active.endTime = later[0].StartedAt
+			} else if !stage.CatchUp && stage.Direction == pushed.Direction && hasFinalValues(pushed) {
+				active.endTime = pushed.EndedAt
 			}
 			if !stage.ReleasedAt.IsZero() {
 				active.endTime = stage.ReleasedAt

@@ -33,7 +33,11 @@ var defects = []struct {
 	}},
 	{"incomplete rehearsal without an earlier verdict", history.CheckLinearizability, func(f *fixture) { f.addCanceledRehearsal(5) }},
 	{"corrupt chunk", history.CheckChunks, func(f *fixture) { f.addExchange(50, "GET /v1/chunks/abc", nil, nil).ResponseDigest = "def" }},
-	{"pass without every verdict", history.CheckFalsePass, func(f *fixture) { f.result.ScenarioCount++ }},
+	{"pass without every verdict", history.CheckFalsePass, func(f *fixture) {
+		f.result.ScenarioCount++
+		f.request.ScenarioNames = slices.Repeat(f.request.ScenarioNames, 2)
+	}},
+	{"more scenarios than requested", history.CheckReply, func(f *fixture) { f.request.ScenarioNames = nil }},
 	{"pass after the timeout", history.CheckFalsePass, func(f *fixture) { f.request.TimeoutSeconds, f.result.ElapsedSeconds = 1, 5 }},
 	{"exit code 0 without an answer", history.CheckFalsePass, func(f *fixture) {
 		command := f.addExchange(50, "POST /v1/rehearsals", f.request, nil)
@@ -66,6 +70,28 @@ var defects = []struct {
 		f.events[2].CatchUp, f.events[2].Stage = true, 1
 	}},
 	{"complete with old hosts", history.CheckFinalConfig, func(f *fixture) { f.rollout.Status = api.RolloutComplete }},
+	{"host never catches up", history.CheckFinalConfig, func(f *fixture) {
+		f.revertWithoutHost(63)
+		f.events = f.events[:2]
+	}},
+	{"host catches up 22 s after it returns", history.CheckFinalConfig, func(f *fixture) { f.revertWithoutHost(82) }},
+	{"end without a reachable host", history.CheckFinalConfig, func(f *fixture) {
+		f.revertWithoutHost(52)
+		f.Faults = nil
+	}},
+	{"end that does not name a missing host", history.CheckFinalConfig, func(f *fixture) {
+		f.revertWithoutHost(63)
+		f.rollout.HostProblems = nil
+	}},
+	{"file keeps a reverted value", history.CheckFinalConfig, func(f *fixture) {
+		f.revertWithoutHost(63)
+		f.addFileVersion(11, f.hosts[0], "new")
+	}},
+	{"file with another value than the rehearsed one", history.CheckConfigFiles, func(f *fixture) { f.addFileVersion(11, f.hosts[0], "other") }},
+	{"file of a host outside the stage", history.CheckConfigFiles, func(f *fixture) { f.addFileVersion(11, f.hosts[1], "new") }},
+	{"write without a record", history.CheckConfigFiles, func(f *fixture) { f.addFileVersion(25, f.hosts[0], "new") }},
+	// The fixture's snapshot has no mix, so its candidate has the value on all hosts.
+	{"rehearsed value that a file lacks", history.CheckConfigFiles, func(f *fixture) { f.addFileVersion(1, f.hosts[1], "") }},
 	{"rollout never ends", history.CheckProgress, func(f *fixture) { f.rollout.Status = api.RolloutRunning }},
 	{"apply after receiving the halt", history.CheckHalt, func(f *fixture) { f.addEvent(22, api.EventApplied, f.hosts[0]) }},
 	{"apply under a permit from before the halt", history.CheckHalt, func(f *fixture) {
@@ -104,5 +130,19 @@ func TestCorrectHistoryWithUncertainOutcomesPasses(t *testing.T) {
 	f.addEvent(31, api.EventApplied, f.hosts[0])
 	if report := f.checkHistory(); len(report.Violations) > 0 || report.Counts["verdicts"] != 1 || report.Counts["halts"] != 1 {
 		t.Errorf("report = %+v; expected one verdict, one halt and no violation", report)
+	}
+}
+
+func TestHostMayCatchUpWithARolloutThatEndedWithoutIt(t *testing.T) {
+	for _, hasFile := range []bool{false, true} {
+		f := newFixture(t)
+		f.revertWithoutHost(63)
+		if hasFile {
+			f.addFileVersion(11, f.hosts[0], "new")
+			f.addFileVersion(63, f.hosts[0], "")
+		}
+		if report := f.checkHistory(); len(report.Violations) > 0 || report.Counts["hosts that were behind an ended rollout"] != 1 {
+			t.Errorf("report = %+v; expected one host that was behind and no violation", report)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -44,7 +45,7 @@ func newFixture(t *testing.T) *fixture {
 	f.policy.Scenarios, f.policy.MaxSnapshotAge = f.selectScenarios("no-fault"), 2*spec.Hour
 	f.addExchange(0, "PUT /v1/policy", f.policy, nil)
 
-	change, err := spec.ParseChange("change", []byte("{name: change, services: all, multiply: {cpu_cost: 0.99}}"))
+	change, err := spec.ParseChange("change", []byte("{name: change, services: all, set: {banner_text: new}}"))
 	testsupport.RequireNoError(f.t, err)
 	outcome, err := rehearsal.Executor{}.Evaluate(t.Context(), fleet, &change, &f.policy.Scenarios[0])
 	judged := outcome.Verdict
@@ -58,6 +59,8 @@ func newFixture(t *testing.T) *fixture {
 		RolloutSummary: api.RolloutSummary{ID: "rollout", Status: api.RolloutAborted, Change: change.Digest(), Snapshot: source.ID},
 		Stages:         []api.RolloutStage{{Direction: api.DirectionForward, StartedAt: convertSeconds(10), Hosts: f.hosts[:1], Snapshot: source.ID}},
 	}
+	f.rollout.StartedAt = convertSeconds(10)
+	f.rollout.Edits = []api.KeyEdit{{Service: source.Services[0].Name, Key: history.UniqueKey, New: new(spec.Value("new"))}}
 	f.addEvent(11, api.EventApplied, f.hosts[0])
 	f.addExchange(20, "POST /v1/halts", api.HaltRequest{ID: "halt", Rollout: "rollout"}, api.Halt{Committed: true})
 	f.addEvent(21, api.EventHalted, f.hosts[0])
@@ -107,6 +110,30 @@ func (f *fixture) addFault(target string, startSecond, endSecond int) {
 	f.Faults = append(f.Faults, history.Fault{
 		Kind: "cut", Target: target, IsIsolated: true, StartTime: convertSeconds(startSecond), EndTime: convertSeconds(endSecond),
 	})
+}
+
+// addFileVersion also adds the empty first version, if the host has none.
+func (f *fixture) addFileVersion(second int, host string, value spec.Value) {
+	if !slices.ContainsFunc(f.ConfigFiles, func(version history.ConfigFile) bool { return version.Host == host }) {
+		f.ConfigFiles = append(f.ConfigFiles, history.ConfigFile{Host: host, WrittenBefore: convertSeconds(0)})
+	}
+	f.ConfigFiles = append(f.ConfigFiles, history.ConfigFile{
+		Host: host, Values: spec.Settings{history.UniqueKey: value}, WrittenAfter: convertSeconds(second), WrittenBefore: convertSeconds(second),
+	})
+}
+
+// revertWithoutHost ends the rollout as reverted at second 50, while its host is cut off from 35 to 60.
+// The host catches up at catchUpSecond.
+func (f *fixture) revertWithoutHost(catchUpSecond int) {
+	f.addFault("agent", 35, 60)
+	f.rollout.Status, f.rollout.EndedAt = api.RolloutReverted, convertSeconds(50)
+	f.rollout.HostProblems = []api.HostProblem{{Host: f.hosts[0], Problem: api.HostDisconnected}}
+	f.rollout.Stages = append(f.rollout.Stages, api.RolloutStage{
+		Index: 1, Direction: api.DirectionReverse, CatchUp: true, StartedAt: convertSeconds(catchUpSecond), Hosts: f.hosts[:1],
+	})
+	f.Exchanges[len(f.Exchanges)-1].Response = f.encodeJSON(f.rollout)
+	f.addEvent(catchUpSecond, api.EventApplied, f.hosts[0])
+	f.events[2].Direction, f.events[2].CatchUp, f.events[2].Stage = api.DirectionReverse, true, 1
 }
 
 // checkHistory adds the records whose documents a test may have changed, and runs the checker.

@@ -46,19 +46,10 @@ type stageChecker struct {
 	uploads []reply[api.Snapshot]
 	// hostApplies holds, by host, the applies of the rollouts that were never reversed.
 	hostApplies map[string][]agentEvent
-	// hasCompleted is keyed by rollout ID, and stays true after a revert.
-	hasCompleted map[string]bool
 }
 
 func (c *checker) newStageChecker() stageChecker {
-	stages := stageChecker{c, listReplies[api.Snapshot](c, "POST /v1/snapshots"), map[string][]agentEvent{}, map[string]bool{}}
-	for _, read := range listReplies[api.History](c, "GET /v1/history") {
-		for _, event := range read.document.Events {
-			if event.Action == "completed" {
-				stages.hasCompleted[event.Rollout] = true
-			}
-		}
-	}
+	stages := stageChecker{c, listReplies[api.Snapshot](c, "POST /v1/snapshots"), map[string][]agentEvent{}}
 	for _, pushed := range c.rollouts {
 		if pushed.Direction == api.DirectionReverse {
 			continue
@@ -106,7 +97,7 @@ func (c stageChecker) hasValuesSince(edits []spec.Edit, pushed api.Rollout, serv
 		if change == nil || later.StartedAt.Before(pushed.StartedAt) || !change.TargetsService(service) {
 			continue
 		}
-		if later.ID != pushed.ID && later.Direction == api.DirectionReverse && c.hasCompleted[later.ID] && !c.hasCompleted[pushed.ID] {
+		if later.ID != pushed.ID && later.Direction == api.DirectionReverse && c.hasCompleted(later) && !c.hasCompleted(pushed) {
 			return true // The completion ended the aborted rollout's values, and the revert restores the committed ones.
 		}
 		expected := change.GetEdit(service, "").Set[history.UniqueKey]
@@ -115,4 +106,8 @@ func (c stageChecker) hasValuesSince(edits []spec.Edit, pushed api.Rollout, serv
 		}
 	}
 	return false
+}
+
+func (c *checker) hasCompleted(pushed api.Rollout) bool {
+	return !c.completionTimes[pushed.ID].IsZero()
 }

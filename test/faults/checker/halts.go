@@ -72,7 +72,7 @@ func (h *haltRecord) findReleaseTime(patterns ...string) time.Time {
 
 func (c *checker) checkHalts() {
 	var latencies []time.Duration
-	for _, halt := range c.listHalts() {
+	for _, halt := range c.halts {
 		c.report.Counts["halts"]++
 		receiptTimes := map[string]time.Time{}
 		for _, event := range slices.Backward(c.haltEvents[halt.ID]) {

@@ -73,8 +73,9 @@ func (c *checker) checkRehearsals() {
 		}
 		if read.Matches("POST /v1/rehearsals") {
 			request := decodeDocument[api.RehearsalRequest](c, read.Request)
-			if read.document.Change != request.Change.Digest() || read.document.Snapshot != request.Snapshot {
-				c.addViolation(history.CheckReply, "the reply is for another change or snapshot: %v", read.Exchange)
+			hasOtherScenarios := read.document.ScenarioCount > len(request.ScenarioNames)
+			if read.document.Change != request.Change.Digest() || read.document.Snapshot != request.Snapshot || hasOtherScenarios {
+				c.addViolation(history.CheckReply, "the reply is for another change, snapshot or set of scenarios: %v", read.Exchange)
 			}
 		}
 	}

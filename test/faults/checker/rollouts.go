@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -28,6 +27,11 @@ type rolloutIndex struct {
 	// applies is keyed by rollout ID, and haltEvents by halt ID.
 	applies, haltEvents map[string][]agentEvent
 	agentsByHost        map[string]string
+	// completionTimes is keyed by rollout ID, and keeps an entry after a revert.
+	completionTimes map[string]time.Time
+	// fileVersions is keyed by host.
+	fileVersions map[string][]history.ConfigFile
+	halts        []*haltRecord
 }
 
 func (c *checker) indexRollouts() {
@@ -35,6 +39,17 @@ func (c *checker) indexRollouts() {
 		rolloutReads: listReplies[api.Rollout](c, "POST /v1/rollouts", "GET /v1/rollouts/*", "POST /v1/rollouts/*/*"),
 		rollouts:     map[string]api.Rollout{}, agentsByHost: map[string]string{},
 		applies: map[string][]agentEvent{}, haltEvents: map[string][]agentEvent{},
+		completionTimes: map[string]time.Time{}, fileVersions: map[string][]history.ConfigFile{}, halts: c.listHalts(),
+	}
+	for _, read := range listReplies[api.History](c, "GET /v1/history") {
+		for _, event := range read.document.Events {
+			if event.Action == "completed" {
+				c.completionTimes[event.Rollout] = event.Time
+			}
+		}
+	}
+	for _, version := range c.ConfigFiles {
+		c.fileVersions[version.Host] = append(c.fileVersions[version.Host], version)
 	}
 	for _, read := range c.rolloutReads {
 		c.rollouts[read.document.ID] = read.document
@@ -89,6 +104,7 @@ func (c *checker) checkRollouts() {
 				c.addViolation(history.CheckGate, "stage %d of rollout %s started without a passing verdict for every required scenario", stage.Index, pushed.ID)
 			} else if stage.Direction == api.DirectionForward {
 				stages.checkRehearsedMix(pushed, stage)
+				c.checkFilesAtStage(pushed, stage)
 			}
 		}
 		targets := c.listTargets(pushed)
@@ -96,6 +112,7 @@ func (c *checker) checkRollouts() {
 		c.checkFinalConfig(pushed, targets)
 	}
 	c.checkActiveHosts()
+	c.checkFileWrites()
 }
 
 // checkStarts requires that a start names a finished, complete and passing rehearsal, and that it
@@ -157,23 +174,4 @@ func (c *checker) listTargets(pushed api.Rollout) map[string]string {
 		}
 	}
 	return targets
-}
-
-// checkFinalConfig compares the outcome of a rollout with each host's last apply.
-func (c *checker) checkFinalConfig(pushed api.Rollout, targets map[string]string) {
-	isUpdated := map[string]bool{}
-	for _, event := range c.applies[pushed.ID] {
-		isUpdated[event.Host] = event.Direction == api.DirectionForward
-	}
-	if !pushed.Status.IsFinal() {
-		c.addViolation(history.CheckProgress, "rollout %s never ended; it is %s and waits for %q", pushed.ID, pushed.Status, pushed.WaitingFor)
-	}
-	for _, host := range slices.Sorted(maps.Keys(targets)) {
-		if c.hasLostState(host, pushed.StartedAt, endOfTime) {
-			continue // Its config has changed without an event.
-		}
-		if pushed.Status == api.RolloutComplete && !isUpdated[host] || pushed.Status == api.RolloutReverted && isUpdated[host] {
-			c.addViolation(history.CheckFinalConfig, "rollout %s is %s, which contradicts the records of host %s", pushed.ID, pushed.Status, host)
-		}
-	}
 }

@@ -101,6 +101,7 @@ func (h *History) mergeLines(input io.Reader) error {
 		h.Faults = append(h.Faults, records.Faults...)
 		h.Snapshots = append(h.Snapshots, records.Snapshots...)
 		h.Processes = append(h.Processes, records.Processes...)
+		h.ConfigFiles = append(h.ConfigFiles, records.ConfigFiles...)
 		h.Violations = append(h.Violations, records.Violations...)
 		for name, count := range records.Counts {
 			h.Counts[name] += count

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // UniqueKey is the config key to which each harmless change gives a value that no other change has.
@@ -17,11 +18,12 @@ const UniqueKey = "banner_text"
 
 // History is everything that the checker knows about a run.
 type History struct {
-	Exchanges  []*Exchange `json:"exchanges,omitempty"`
-	Faults     []Fault     `json:"faults,omitempty"`
-	Snapshots  []Snapshot  `json:"snapshots,omitempty"`
-	Processes  []Process   `json:"processes,omitempty"`
-	Violations []Violation `json:"violations,omitempty"` // found during the run
+	Exchanges   []*Exchange  `json:"exchanges,omitempty"`
+	Faults      []Fault      `json:"faults,omitempty"`
+	Snapshots   []Snapshot   `json:"snapshots,omitempty"`
+	Processes   []Process    `json:"processes,omitempty"`
+	ConfigFiles []ConfigFile `json:"config_files,omitempty"`
+	Violations  []Violation  `json:"violations,omitempty"` // found during the run
 	// Counts are coverage figures that the exchanges do not show.
 	Counts map[string]int `json:"counts,omitempty"`
 }
@@ -101,6 +103,15 @@ type Process struct {
 	Events []api.AgentEvent `json:"events,omitempty"`
 }
 
+// ConfigFile is one version of the config file of a host with a real agent. A host's first version is empty.
+type ConfigFile struct {
+	Host   string        `json:"host"`
+	Values spec.Settings `json:"values"`
+	// The version was written between WrittenAfter and WrittenBefore.
+	WrittenAfter  time.Time `json:"written_after"`
+	WrittenBefore time.Time `json:"written_before"`
+}
+
 // Check names a property. docs/testing.md maps the checks to the promises.
 type Check string
 
@@ -114,6 +125,7 @@ const (
 	CheckGate            Check = "gate"
 	CheckBudget          Check = "budget"
 	CheckFinalConfig     Check = "final-config"
+	CheckConfigFiles     Check = "config-files"
 	CheckHalt            Check = "halt"
 	CheckHaltLatency     Check = "halt-latency"
 	CheckPermitExpiry    Check = "permit-expiry"

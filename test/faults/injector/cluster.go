@@ -14,6 +14,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/internal/fleet/generator"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/faults/history"
 	"github.com/kobaltline/twin/test/faults/proxy"
@@ -43,6 +44,10 @@ type Options struct {
 	// UseTmpfs mounts a tmpfs on each data directory, which enables the full-disk fault. It is off by
 	// default because it needs a private mount namespace; see journal/fault-harness.md.
 	UseTmpfs bool
+	// Fleet generates the hosts of the agents.
+	Fleet generator.Options
+	// HasRealAgents gives each host of workload.RealAgentServices its own process and config file.
+	HasRealAgents bool
 	// FakeMachineCount, if positive, replaces each worker by a process that imitates so many machines.
 	FakeMachineCount int
 	// FakeWorkerExecutable is a build of test/cmd/fakeworkers.
@@ -58,12 +63,17 @@ type Cluster struct {
 	nodes    []*node
 	// pidMutex guards the PID of every process.
 	pidMutex sync.Mutex
+
+	fileWatchers     sync.WaitGroup
+	stopFileWatchers context.CancelFunc
 }
 
 // node is a process with its fault state. Only the scheduler of its role uses it.
 type node struct {
 	*localcluster.Process
 	name string
+	// host is empty unless the process is a real agent.
+	host string
 	// hasDiskFault permits the process to exit. It stays set, because corruption can be found late.
 	hasDiskFault bool
 }
@@ -71,11 +81,15 @@ type node struct {
 // StartCluster returns once every process is ready. The caller must call Stop.
 func StartCluster(ctx context.Context, options Options, recorder *history.Recorder) (*Cluster, error) {
 	fleetDirectory := filepath.Join(options.DataDirectory, "fleet")
-	fleet, err := generator.Generate(ctx, workload.FleetOptions)
-	if err == nil {
-		err = fleet.WriteHosts(fleetDirectory)
-	}
+	fleet, err := generator.Generate(ctx, options.Fleet)
 	if err != nil {
+		return nil, err
+	}
+	var realServices []snapshot.Service
+	if options.HasRealAgents {
+		realServices = splitRealServices(&fleet.Fleet)
+	}
+	if err := fleet.WriteHosts(fleetDirectory); err != nil {
 		return nil, err
 	}
 	base, err := localcluster.Start(ctx, localcluster.Options{
@@ -88,17 +102,29 @@ func StartCluster(ctx context.Context, options Options, recorder *history.Record
 	}
 	cluster := &Cluster{Cluster: base, options: options, recorder: recorder}
 	cluster.network = proxy.NewNetwork(cluster.listPIDs)
-	if err := cluster.restartBehindProxies(ctx); err != nil {
+	watchContext, stopFileWatchers := context.WithCancel(context.WithoutCancel(ctx))
+	cluster.stopFileWatchers = stopFileWatchers
+	if err := cluster.restartBehindProxies(ctx, realServices); err != nil {
 		cluster.Stop()
 		return nil, err
+	}
+	for _, member := range cluster.nodes {
+		if member.host != "" {
+			cluster.fileWatchers.Go(func() { cluster.watchConfigFile(watchContext, member) })
+		}
 	}
 	return cluster, nil
 }
 
-func (c *Cluster) restartBehindProxies(ctx context.Context) error {
+func (c *Cluster) restartBehindProxies(ctx context.Context, realServices []snapshot.Service) error {
 	for _, process := range c.Processes {
 		process.Kill()
 		c.nodes = append(c.nodes, &node{Process: process, name: filepath.Base(process.DataDirectory)})
+	}
+	for _, service := range realServices {
+		if err := c.planRealAgents(service); err != nil {
+			return err
+		}
 	}
 	if c.options.FakeMachineCount > 0 {
 		c.replaceWorkersByFakes()
@@ -190,6 +216,8 @@ func (c *Cluster) Stop() {
 		c.recordLogCounts(log)
 		c.recordProcess(member)
 	}
+	c.stopFileWatchers()
+	c.fileWatchers.Wait()
 	c.network.Close()
 	c.Cluster.Stop()
 }

@@ -126,7 +126,7 @@ func (s *scheduler) stopNode(kind faultKind, target *node) error {
 	case kind == faultOldDisk:
 		return target.restoreImage()
 	case kind == faultEmptyDisk:
-		return target.eraseDisk()
+		return errors.Join(target.eraseDisk(), target.resetConfigFile())
 	case kind == faultCorruptDisk:
 		target.hasDiskFault = true
 		return target.corruptDisk(s.random.Uint64())

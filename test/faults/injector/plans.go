@@ -1,11 +1,13 @@
 package injector
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 )
 
@@ -30,6 +32,7 @@ var (
 	selectFollowers   = selector{"followers", func(nodes []*node) []*node { return nodes[len(nodes)/2+1:] }} // f of 2f+1
 	selectMajority    = selector{"majority", func(nodes []*node) []*node { return nodes[:len(nodes)/2+1] }}
 	selectOne         = selector{"one", func(nodes []*node) []*node { return nodes[len(nodes)-1:] }}
+	selectQuarter     = selector{"quarter", func(nodes []*node) []*node { return nodes[:len(nodes)/4] }}
 	selectAll         = selector{"all", func(nodes []*node) []*node { return nodes }}
 )
 
@@ -46,6 +49,11 @@ func (c *Cluster) listPlans(role pki.Role) (plans []plan) {
 	allFaults := append([]faultKind{faultCutPeers, faultCutLink, faultOldDisk, faultEmptyDisk, faultCorruptDisk, faultWriteError}, processFaults...)
 	if c.options.UseTmpfs {
 		allFaults = append(allFaults, faultFullDisk)
+	}
+	selectSome := selectOne
+	if role == pki.RoleAgent && c.options.HasRealAgents {
+		selectSome = selectQuarter
+		plans = append(plans, plan{"agent/expired-permits", deliverExpiredPermits}, plan{"agent/return-under-halt", reconnectUnderHalt})
 	}
 	switch role {
 	case pki.RoleServer:
@@ -64,10 +72,10 @@ func (c *Cluster) listPlans(role pki.Role) (plans []plan) {
 		plans = append(plans, plan{"worker/successor", failCoordinatorAndSuccessor}, plan{"worker/lasting-outage", requireProgressDuringOutage},
 			plan{"worker/delegated-runs", interruptDelegatedRuns})
 	case pki.RoleAgent:
-		addPlans(selectOne, faultOldDisk, faultEmptyDisk, faultWriteError)
+		addPlans(selectSome, faultOldDisk, faultEmptyDisk, faultWriteError)
 		fallthrough
 	default:
-		addPlans(selectOne, processFaults...)
+		addPlans(selectSome, processFaults...)
 		addPlans(selectAll, faultKill, faultPause, faultCutOutbound)
 		plans = append(plans, plan{string(role) + "/stale-permits", holdPermits})
 	}
@@ -170,6 +178,49 @@ func holdPermits(s *scheduler) {
 	s.sleepBetween(2*linkDelay, 3*linkDelay) // The delayed requests must be granted before the halt.
 	halt.Go(func() { s.requireProgress("a halt and its resume", s.schedule.HaltFleet) })
 	s.sleepBetween(3500*time.Millisecond, 5500*time.Millisecond)
+}
+
+// deliverExpiredPermits makes the agents read their permits after the permits have expired, while no halt
+// and no other message can reach them.
+func deliverExpiredPermits(s *scheduler) {
+	// Each rollout stops at its next stage, whose hosts are invited and cannot get their requests through.
+	releaseRequests := s.injectFault(faultCutOutbound, s.members...)
+	s.sleepBetween(1200*time.Millisecond, 1500*time.Millisecond)
+	resume := s.injectFault(faultPause, s.members...)
+	releaseRequests()
+	s.sleepBetween(600*time.Millisecond, 800*time.Millisecond) // The permits arrive in the agents' sockets.
+	defer s.injectFault(faultCut, s.members...)()
+	s.sleepBetween(3300*time.Millisecond, 3600*time.Millisecond)
+	resume()
+	s.sleepBetween(800*time.Millisecond, time.Second)
+}
+
+// reconnectUnderHalt cuts agents off until a rollout has ended without them, and reconnects them
+// during a fleet-wide halt.
+func reconnectUnderHalt(s *scheduler) {
+	var halt sync.WaitGroup
+	defer halt.Wait()
+	defer s.injectFault(faultCut, selectQuarter.selectTargets(s.rankMembers())...)()
+	for deadline := time.Now().Add(45 * time.Second); time.Now().Before(deadline) && s.ctx.Err() == nil; time.Sleep(pollInterval) {
+		if s.hasRolloutLeftHostBehind() {
+			break
+		}
+	}
+	halt.Go(func() { s.requireProgress("a halt and its resume", s.schedule.HaltFleet) })
+	s.sleepBetween(300*time.Millisecond, time.Second)
+}
+
+func (s *scheduler) hasRolloutLeftHostBehind() bool {
+	ctx, cancel := context.WithTimeout(s.ctx, statusTimeout)
+	defer cancel()
+	list, _ := s.Client.ListRollouts(ctx)
+	return slices.ContainsFunc(list.Rollouts, func(listed api.RolloutSummary) bool {
+		if time.Since(listed.EndedAt) > time.Second {
+			return false
+		}
+		ended, _ := s.Client.GetRollout(ctx, listed.ID, false)
+		return ended.HostProblemCount > 0
+	})
 }
 
 // requireProgressDuringOutage fails the largest minority that includes the leader or the busiest

@@ -18,11 +18,13 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/faults"
 	"github.com/kobaltline/twin/test/faults/history"
 	"github.com/kobaltline/twin/test/faults/injector"
+	"github.com/kobaltline/twin/test/faults/workload"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
@@ -51,7 +53,7 @@ func injectFaultsUnderLoad(t *testing.T, dataDirectory string, plans *regexp.Reg
 	cluster, err := injector.StartCluster(t.Context(), injector.Options{
 		Executable: clustertest.BuildExecutable(t), DataDirectory: dataDirectory,
 		ServerCount: 3, WorkerCount: fakeProcessCount, FakeMachineCount: machinesPerProcess,
-		FakeWorkerExecutable: clustertest.BuildFakeWorkers(t),
+		FakeWorkerExecutable: clustertest.BuildFakeWorkers(t), Fleet: workload.GetFleetOptions(generator.ProfileCalm),
 	}, recorder)
 	if err != nil {
 		return err

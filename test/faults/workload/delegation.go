@@ -13,12 +13,14 @@ import (
 	"github.com/kobaltline/twin/test/faults/history"
 )
 
-// largeFleetOptions generate a fleet whose runs are long enough for faults to interrupt them, and
+// mediumFleetOptions generate a fleet whose runs are long enough for faults to interrupt them, and
 // whose largest services have stored telemetry summaries.
-var largeFleetOptions = generator.Options{HostCount: 800, ServiceCount: 24, CallCount: 90, Seed: 3, End: staleEndTime}
+var mediumFleetOptions = generator.Options{HostCount: 800, ServiceCount: 24, CallCount: 90, Seed: 3, End: staleEndTime}
 
-func (s *session) uploadLargeSnapshot(ctx context.Context) (err error) {
-	s.largeSnapshot, err = s.storeSnapshot(ctx, history.Snapshot{Options: largeFleetOptions})
+func (s *session) uploadMediumSnapshot(ctx context.Context) (err error) {
+	options := mediumFleetOptions
+	options.Profile = s.options.Profile
+	s.mediumSnapshot, err = s.storeSnapshot(ctx, history.Snapshot{Options: options})
 	return err
 }
 
@@ -33,13 +35,13 @@ func (s *session) drawHarmfulRequest() api.RehearsalRequest {
 		change.Services = spec.ServiceSet{Names: []string{"checkout"}}
 		change.Edits[0].Set["startup_time"] = spec.Value(fmt.Sprintf("%ds", 180+s.random.IntN(120)))
 	default: // Only the replicates of a change with local harm are delegated as differential runs.
-		services := s.largeSnapshot.Services
+		services := s.mediumSnapshot.Services
 		change.Services = spec.ServiceSet{Names: []string{services[s.random.IntN(len(services))].Name}}
 		change.Edits[0].Set["autoscaler.target_cpu"] = "0.15"
 	}
 	builtIn := scenario.ListBuiltIn()
 	selected := builtIn[s.random.IntN(len(builtIn))]
-	return api.RehearsalRequest{Snapshot: s.largeSnapshot.ID, Change: change, Scenarios: []spec.Scenario{selected}, ScenarioNames: []string{selected.Name}}
+	return api.RehearsalRequest{Snapshot: s.mediumSnapshot.ID, Change: change, Scenarios: []spec.Scenario{selected}, ScenarioNames: []string{selected.Name}}
 }
 
 func (s *session) rehearseWithDelegatedRuns(ctx context.Context) error {

@@ -17,11 +17,19 @@ import (
 // UnhealthyRule is for `twin agent --unhealthy`. It makes some of the rollouts roll back by themselves.
 const UnhealthyRule = unhealthyKey + "=" + unhealthyValue
 
+// HealthCommand is UnhealthyRule for a real agent.
+const HealthCommand = `! grep -q '"` + unhealthyKey + `": *` + unhealthyValue + `' "$TWIN_HOST_CONFIG"`
+
+// RealAgentServices are the targets of one rollout client, and some of those of another.
+var RealAgentServices = []string{"catalog", "order-gateway", "session-sync", "geo-index"}
+
 const (
 	unhealthyKey, unhealthyValue = "worker_threads", "15"
 	// longHaltDuration lets the checker demand that every reachable host has recorded the halt.
 	longHaltDuration = 6 * time.Second
-	bakeDuration     = 100 * spec.Millisecond
+	// catchUpTimeout exceeds the time that the checker gives a reachable host to catch up.
+	catchUpTimeout = 40 * time.Second
+	bakeDuration   = 100 * spec.Millisecond
 )
 
 var (
@@ -37,6 +45,9 @@ var (
 
 func (s *session) drawRolloutRequest(services ...string) api.RehearsalRequest {
 	request := s.drawRequest(len(requiredScenarios), api.RunOptions{})
+	// The profiles differ in a few of their services.
+	existing := s.latestSnapshot.Load().ServiceNames()
+	services = slices.DeleteFunc(slices.Clone(services), func(name string) bool { return !slices.Contains(existing, name) })
 	request.Change = s.newHarmlessChange(spec.ServiceSet{Names: services})
 	request.Change.Rollout = rolloutStages
 	return request
@@ -73,6 +84,11 @@ func (s *session) startWithApproval(ctx context.Context, request api.RolloutRequ
 
 // pushChange rehearses and pushes a change, and intervenes at random until the rollout ends.
 func (s *session) pushChange(ctx context.Context) error {
+	if s.options.WaitsForCatchUp && s.random.IntN(2) == 0 {
+		if err := s.waitForCatchUp(ctx, rolloutServices[s.index]...); err != nil {
+			return err
+		}
+	}
 	request := s.drawRolloutRequest(rolloutServices[s.index]...)
 	if s.random.IntN(6) == 0 {
 		request.Change.Edits[0].Set[unhealthyKey] = unhealthyValue
@@ -179,7 +195,7 @@ func (s *session) probeGate(ctx context.Context) error {
 	case 1:
 		request.ScenarioNames = request.ScenarioNames[1:]
 	case 2:
-		options := FleetOptions
+		options := GetFleetOptions(s.options.Profile)
 		options.End = staleEndTime
 		stale, err := s.storeSnapshot(ctx, history.Snapshot{Options: options})
 		if err != nil {
@@ -198,9 +214,10 @@ func (s *session) probeGate(ctx context.Context) error {
 	return err
 }
 
-// readAllRollouts waits for the end of every rollout, and then reads the snapshots that the gate has derived.
+// readAllRollouts waits for the end of every rollout and of catching up, and then reads the rollouts and
+// the snapshots that the gate has derived.
 func (s *session) readAllRollouts(ctx context.Context) error {
-	list, err := call[api.RolloutList](ctx, s, http.MethodGet, "/v1/rollouts", nil)
+	list, err := call[api.RolloutList](ctx, s, http.MethodGet, "/v1/rollouts?limit=10000", nil)
 	if err != nil {
 		return err
 	}
@@ -209,11 +226,34 @@ func (s *session) readAllRollouts(ctx context.Context) error {
 		if err := s.superviseRollout(ctx, listed.ID); err != nil {
 			return err
 		}
-		if _, err := call[any](ctx, s, http.MethodGet, "/v1/history?rollout="+listed.ID, nil); err != nil {
-			return err
+	}
+	if err := s.waitForCatchUp(ctx); err != nil {
+		return err
+	}
+	for _, listed := range list.Rollouts {
+		s.resetWatchdog()
+		for _, path := range []string{"/v1/rollouts/" + listed.ID + "?hosts=true", "/v1/history?rollout=" + listed.ID} {
+			if _, err := call[any](ctx, s, http.MethodGet, path, nil); err != nil {
+				return err
+			}
 		}
 	}
 	return s.readDerivedSnapshots(ctx)
+}
+
+// waitForCatchUp waits for the hosts of services, or for all hosts. It leaves those that stay behind to the
+// checker, because an abort during a revert causes some.
+func (s *session) waitForCatchUp(ctx context.Context, services ...string) error {
+	isAwaited := func(host api.HostDifference) bool {
+		return len(services) == 0 || slices.Contains(services, host.Service)
+	}
+	for deadline := time.Now().Add(catchUpTimeout); time.Now().Before(deadline); sleep(ctx, time.Second) {
+		status, err := call[api.Status](ctx, s, http.MethodGet, "/v1/status", nil)
+		if err != nil || status.Error == nil && !slices.ContainsFunc(status.Behind, isAwaited) {
+			return err
+		}
+	}
+	return nil
 }
 
 // readDerivedSnapshots records the mix of each derived snapshot, and adds its own chunks to those that

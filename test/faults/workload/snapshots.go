@@ -21,8 +21,10 @@ const (
 	maxUploadDuration = 1500 * time.Millisecond
 )
 
-// FleetOptions generate the fleet that the workload rehearses and pushes to.
-var FleetOptions = generator.Options{HostCount: 200, ServiceCount: 16, CallCount: 50, Seed: 1, Interval: recordingInterval}
+// GetFleetOptions returns the options of the fleet that the workload rehearses and pushes to.
+func GetFleetOptions(profile generator.Profile) generator.Options {
+	return generator.Options{Profile: profile, HostCount: 200, ServiceCount: 16, CallCount: 50, Seed: 1, Interval: recordingInterval}
+}
 
 // staleEndTime ends the recordings that must never be the latest one.
 var staleEndTime = time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -33,7 +35,7 @@ func (s *session) uploadRecording(ctx context.Context) error {
 		s.sleepUpTo(ctx, time.Second)
 		return nil
 	}
-	options := FleetOptions
+	options := GetFleetOptions(s.options.Profile)
 	options.End = time.Now()
 	stored, err := s.storeSnapshot(ctx, history.Snapshot{Options: options})
 	if err == nil {
@@ -44,7 +46,7 @@ func (s *session) uploadRecording(ctx context.Context) error {
 
 // uploadProcessSnapshot stores an old window of the rehearsed fleet with process controllers.
 func (s *session) uploadProcessSnapshot(ctx context.Context) (err error) {
-	options := FleetOptions
+	options := GetFleetOptions(s.options.Profile)
 	options.End = staleEndTime
 	controllerPath, err := filepath.Abs(s.options.Executable)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/faults/history"
@@ -26,8 +27,15 @@ type Options struct {
 	// Executable is the twin binary, for the clients that use the CLI.
 	Executable string
 	Seed       uint64
-	// HasAgents adds rollouts. Stand-in agents must run the hosts of FleetOptions.
+	// HasAgents adds rollouts. Stand-in agents must run the hosts of GetFleetOptions.
 	HasAgents bool
+	// WaitsForCatchUp delays half of the rollouts until no host is behind. They could otherwise overwrite
+	// the values of a host that would never catch up.
+	WaitsForCatchUp bool
+	// Profile is that of the rehearsed fleets.
+	Profile generator.Profile
+	// LargeHostCount, if positive, is the size of a further fleet with rehearsals of its own, most of them partitioned.
+	LargeHostCount int
 	// ProgressTimeout bounds the setup, the clients' last operations, and each final read.
 	ProgressTimeout time.Duration
 }
@@ -49,8 +57,8 @@ type Workload struct {
 	latestSnapshot atomic.Pointer[snapshot.Snapshot]
 	// processSnapshot has process controllers. It is stored before the clients start.
 	processSnapshot *snapshot.Snapshot
-	// largeSnapshot is generated from largeFleetOptions, also before the clients start.
-	largeSnapshot *snapshot.Snapshot
+	// mediumSnapshot and largeSnapshot are also stored before the clients start. largeSnapshot may be nil.
+	mediumSnapshot, largeSnapshot *snapshot.Snapshot
 	// storedSnapshots maps the ID of each acknowledged, undeleted snapshot to its chunk digests.
 	storedSnapshots sync.Map
 }
@@ -92,7 +100,8 @@ func (w *Workload) prepareClients(ctx context.Context) (map[*session]operation, 
 	defer cancel()
 	setup := w.newSession("setup")
 	for _, run := range []operation{
-		(*session).requireNewCluster, (*session).updatePolicy, (*session).uploadProcessSnapshot, (*session).uploadLargeSnapshot, (*session).uploadRecording,
+		(*session).requireNewCluster, (*session).updatePolicy, (*session).uploadProcessSnapshot,
+		(*session).uploadMediumSnapshot, (*session).uploadLargeSnapshot, (*session).uploadRecording,
 	} {
 		if err := run(setup, ctx); err != nil {
 			return nil, err
@@ -135,6 +144,9 @@ func (w *Workload) listClientGroups() []clientGroup {
 		{"interrupted", 1, (*session).rehearseInterrupted},
 		{"overload", 1, (*session).overloadQueue},
 		{"cli", 1, (*session).rehearseWithCLI},
+	}
+	if w.options.LargeHostCount > 0 {
+		groups = append(groups, clientGroup{"large", 2, (*session).rehearseOnLargeFleet})
 	}
 	if w.options.HasAgents {
 		groups = append(groups, clientGroup{"rollout", len(rolloutServices), (*session).pushChange},

@@ -16,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/test/faults"
 	"github.com/kobaltline/twin/test/faults/checker"
 )
@@ -50,6 +51,8 @@ func addWorkloadFlags(command *cobra.Command, options *faults.Options) {
 	flags.StringVar(&options.Executable, "twin", "", "twin binary, built from the same commit as this program")
 	flags.StringVar(&options.OutputDirectory, "out", "", "new output directory")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the workload and the faults")
+	flags.StringVar((*string)(&options.Profile), "profile", string(generator.ProfileCalm), "profile of the generated fleets: calm or busy")
+	flags.IntVar(&options.LargeHostCount, "large-hosts", 0, "hosts of a further fleet, which is mostly rehearsed in partitions")
 	flags.DurationVar(&options.ProgressTimeout, "progress-timeout", faults.DefaultProgressTimeout, "time limit of each recovery")
 	cobra.CheckErr(cmp.Or(command.MarkFlagRequired("twin"), command.MarkFlagRequired("out")))
 }
@@ -68,6 +71,7 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&options.WorkerCount, "workers", 4, "worker count")
 	flags.StringVar(&options.PlanPattern, "plans", "", "regular expression that selects fault plans, such as 'server/leader/|worker/.*/pause'")
 	flags.IntVar(&options.RoundCount, "rounds", 1, "how often each plan runs at least")
+	flags.BoolVar(&options.HasRealAgents, "real-agents", false, "run a real agent on each host of four services, and judge their files")
 	flags.BoolVar(&options.UseTmpfs, "tmpfs", false, "add full-disk faults; run under 'unshare --map-root-user --mount'")
 	return command
 }

@@ -1,0 +1,178 @@
+package checker
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/test/faults/history"
+)
+
+const (
+	// catchUpDeadline is the time without a fault or a halt in which a host must catch up with an ended rollout.
+	catchUpDeadline = 15 * time.Second
+	// recoveryAllowance is how long after the end of a fault a host may still be unable to catch up.
+	recoveryAllowance = 2 * time.Second
+)
+
+type interval struct{ start, end time.Time }
+
+func hasFinalValues(pushed api.Rollout) bool {
+	return pushed.Status == api.RolloutComplete || pushed.Status == api.RolloutReverted
+}
+
+// checkFinalConfig compares the outcome of a rollout with each host's config. A rollout ends without a host that
+// it cannot reach. It must then name the host, and the host must catch up once nothing prevents that.
+func (c *checker) checkFinalConfig(pushed api.Rollout, targets map[string]string) {
+	if !pushed.Status.IsFinal() {
+		c.addViolation(history.CheckProgress, "rollout %s never ended; it is %s and waits for %q", pushed.ID, pushed.Status, pushed.WaitingFor)
+	}
+	if !hasFinalValues(pushed) {
+		return
+	}
+	for _, host := range slices.Sorted(maps.Keys(targets)) {
+		contradictions := c.listFileContradictions(pushed, host, targets[host])
+		// A stand-in that loses its disk changes its config without an event.
+		if c.fileVersions[host] == nil && !c.hasLostState(host, pushed.StartedAt, endOfTime) {
+			contradictions = c.listEventContradictions(pushed, host)
+		}
+		for _, contradiction := range contradictions {
+			c.report.Counts["hosts that were behind an ended rollout"]++
+			if defect := c.findCatchUpDefect(pushed, host, targets[host], contradiction); defect != "" {
+				c.addViolation(history.CheckFinalConfig, "rollout %s is %s, which host %s contradicts from %s, and %s",
+					pushed.ID, pushed.Status, host, history.FormatTime(contradiction.start), defect)
+			}
+		}
+	}
+}
+
+// listEventContradictions returns the time from a rollout's end in which the host's applies contradict its outcome.
+// A permit carries the desired config and no history, so an apply for another rollout of the same keys ends that too.
+func (c *checker) listEventContradictions(pushed api.Rollout, host string) []interval {
+	isUpdated, resolvedAt := false, endOfTime
+	for _, event := range c.applies[pushed.ID] {
+		if event.Host == host {
+			isUpdated, resolvedAt = event.Direction == api.DirectionForward, event.Time
+		}
+	}
+	if isUpdated != (pushed.Status == api.RolloutComplete) {
+		resolvedAt = endOfTime
+	} else if resolvedAt.Equal(endOfTime) || resolvedAt.Before(pushed.EndedAt) {
+		return nil
+	}
+	for id, events := range c.applies {
+		for _, event := range events {
+			isLater := event.Host == host && id != pushed.ID && event.Time.After(pushed.EndedAt) && event.Time.Before(resolvedAt)
+			if isLater && (event.CatchUp || c.coversKeys(c.rollouts[id], pushed)) {
+				resolvedAt = event.Time
+			}
+		}
+	}
+	return []interval{{pushed.EndedAt, resolvedAt}}
+}
+
+// coversKeys reports whether later edits every key of earlier.
+func (c *checker) coversKeys(later, earlier api.Rollout) bool {
+	change := c.changes[later.Change]
+	return change != nil && !slices.ContainsFunc(c.changes[earlier.Change].ListKeys(), func(key string) bool {
+		return !slices.Contains(change.ListKeys(), key)
+	})
+}
+
+// listFileContradictions returns the times after a rollout's end in which the host's file has its reverted value,
+// or a value from before the complete one.
+func (c *checker) listFileContradictions(pushed api.Rollout, host, service string) (contradictions []interval) {
+	for _, held := range c.listHeldValues(host, history.UniqueKey) {
+		source := c.findRolloutOfValue(service, held.value)
+		isContradiction := source.ID == pushed.ID
+		if pushed.Status == api.RolloutComplete {
+			isContradiction = source.StartedAt.Before(pushed.StartedAt)
+		}
+		if !isContradiction || held.certain.end.Before(pushed.EndedAt) {
+			continue
+		}
+		if held.certain.start.Before(pushed.EndedAt) {
+			held.certain.start = pushed.EndedAt
+		}
+		contradictions = append(contradictions, held.certain)
+	}
+	return contradictions
+}
+
+// findRolloutOfValue returns the rollout that gave history.UniqueKey a value, or the zero rollout.
+func (c *checker) findRolloutOfValue(service string, value spec.Value) api.Rollout {
+	for _, pushed := range c.rollouts {
+		if value != "" && getPushedValue(pushed, service, history.UniqueKey) == value {
+			return pushed
+		}
+	}
+	return api.Rollout{}
+}
+
+// findCatchUpDefect says why a host may not contradict a rollout for that long, or returns "".
+func (c *checker) findCatchUpDefect(pushed api.Rollout, host, service string, contradiction interval) string {
+	faults, lifetime := c.listPathFaults(host), interval{pushed.StartedAt, contradiction.start}
+	delay := measureUncovered(contradiction, append(faults, c.listHaltIntervals(service)...))
+	switch {
+	case contradiction.end.Equal(endOfTime):
+		return "it never caught up"
+	case measureUncovered(lifetime, faults) == measureUncovered(lifetime, nil):
+		return "no fault explains that"
+	case delay > catchUpDeadline:
+		return fmt.Sprintf("it caught up only after %v without a fault or a halt", delay)
+	}
+	const name = "catch-up latency in ms, maximum"
+	c.report.Counts[name] = max(c.report.Counts[name], int(delay.Milliseconds()))
+	// The ledger learns of a lost disk only once the host is back.
+	if c.hasLostState(host, pushed.StartedAt, contradiction.end) {
+		return ""
+	}
+	for _, read := range c.rolloutReads {
+		document := read.document
+		isDuring := document.ID == pushed.ID && document.Status == pushed.Status && read.ReturnTime.Before(contradiction.end)
+		if isDuring && !slices.ContainsFunc(document.HostProblems, func(problem api.HostProblem) bool { return problem.Host == host }) {
+			return fmt.Sprintf("a reply does not name it: %v", read.Exchange)
+		}
+	}
+	return ""
+}
+
+// listPathFaults returns the times in which the host's agent, a relay or a server had a fault or was recovering.
+func (c *checker) listPathFaults(host string) (faults []interval) {
+	isOnPath := map[string]bool{c.agentsByHost[host]: true}
+	for _, process := range c.Processes {
+		isOnPath[process.Name] = isOnPath[process.Name] || process.Role == "relay" || process.Role == "server"
+	}
+	for _, fault := range c.Faults {
+		if isOnPath[fault.Target] {
+			faults = append(faults, interval{fault.StartTime, fault.EndTime.Add(recoveryAllowance)})
+		}
+	}
+	return faults
+}
+
+// listHaltIntervals returns the times in which a halt may have stopped a rollout of service.
+func (c *checker) listHaltIntervals(service string) (intervals []interval) {
+	for _, halt := range c.halts {
+		if change := c.changes[c.rollouts[halt.Rollout].Change]; halt.All || change != nil && change.TargetsService(service) {
+			releaseTime := halt.findReleaseTime("POST /v1/rollouts/resume", "POST /v1/rollouts/*/*")
+			intervals = append(intervals, interval{halt.attempts[0].CallTime, releaseTime})
+		}
+	}
+	return intervals
+}
+
+// measureUncovered returns the length of the parts of whole that lie in none of covers.
+func measureUncovered(whole interval, covers []interval) (length time.Duration) {
+	position := whole.start
+	for _, cover := range slices.SortedFunc(slices.Values(covers), func(a, b interval) int { return a.start.Compare(b.start) }) {
+		if cover.start.Before(whole.end) && cover.end.After(position) {
+			length += max(0, cover.start.Sub(position))
+			position = cover.end
+		}
+	}
+	return length + max(0, whole.end.Sub(position))
+}
