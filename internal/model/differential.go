@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/sim"
 )
 
 // A differential run corrects the log of a similar run until it is the log of its own, by waveform relaxation. A pass
@@ -130,8 +131,11 @@ func (d *differential) executePasses() error {
 
 // applyPass replaces the parts of the log that a pass has executed.
 func (d *differential) applyPass(finished *pass) error {
-	records, err := groupRecords([][]byte{finished.output.Records}, len(d.services))
-	if err != nil {
+	records := recordCollector{serviceCount: len(d.services), spanCount: d.countSpans()}
+	records.onService = func(service int32, records ServiceRecords, digest sim.Digest) {
+		d.progress[service].records, d.unshareService(service).digest = records, digest
+	}
+	if err := records.addShard(finished.output.Records); err != nil {
 		return err
 	}
 	if records.failure != nil {
@@ -145,9 +149,7 @@ func (d *differential) applyPass(finished *pass) error {
 			d.log.eventCount += int64(len(d.buffers.streams.getStream(id)) - len(d.log.getStream(id)))
 			hasChanged = d.replaceStream(id) || hasChanged
 		}
-		d.progress[service].records = records.getAll(service)
 		d.progress[service].changeCount += encodeBool(hasChanged)
-		d.unshareService(service).digest = records.computeDigest(service)
 	}
 	if finished.hasPlatform {
 		for service := range int32(len(d.services)) {
@@ -155,7 +157,7 @@ func (d *differential) applyPass(finished *pass) error {
 				d.replaceStream(getStreamID(service, topicMembership))
 			}
 		}
-		d.log.rolloutRecords = slices.Clone(records.getAll(NoService))
+		d.log.rolloutRecords = records.rolloutRecords
 	}
 	d.isPlatformStale = false
 	return nil

@@ -32,7 +32,7 @@ func listTraceDigests(t *testing.T) (lines []string) {
 			run := fleet.executeRun(runSpec)
 			hasher.Write(run.Digest[:])
 			for service := range fleet.Snapshot.Services {
-				hasher.Write(run.GetRecords(service))
+				fmt.Fprint(hasher, fleet.DecodeService(service, run.GetRecords(service)))
 			}
 		}
 		lines = append(lines, fmt.Sprintf("%x random runs from seed %d", hasher.Sum(nil), first))

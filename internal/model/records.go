@@ -4,12 +4,11 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/kobaltline/twin/internal/model/traffic"
 	"github.com/kobaltline/twin/internal/model/vec"
 )
 
 // A shard's sim.Output.Records is a sequence of records of recordSize bytes, each of which starts with a recordHeader.
-// They have no padding, because their bytes are hashed.
+// They have no padding, because their bytes are hashed. Further bytes follow a recordFailure and a recordSpan.
 const recordSize = 32
 
 // noSlot is the slot of an activity that concerns no single host.
@@ -17,9 +16,9 @@ const noSlot = -1
 
 // These record kinds are not activities.
 const (
-	recordSpan     RecordKind = iota + 1
-	recordChecksum            // the last record of a service
-	recordFailure             // its message follows it
+	recordSpan     RecordKind = iota + 1 // the encoded span of each service follows it
+	recordChecksum                       // the last record of a service
+	recordFailure                        // its message follows it
 	recordTick
 	recordSlots // further hosts of the preceding activity
 	recordRollout
@@ -54,14 +53,7 @@ type tickRecord struct {
 	errorRate, lateRate uint16
 }
 
-type spanRecord struct {
-	recordHeader
-	hostTicks int64
-	// The sums are those of traffic.Sums.
-	demand, failedDemand, offeredDemand, cpu vec.Float
-}
-
-// valueRecord holds a checksum, the length of a failure's message, or the bits of 64 slots from firstSlot on.
+// valueRecord holds a checksum, the count of the bytes that follow it, or the bits of 64 slots from firstSlot on.
 type valueRecord struct {
 	recordHeader
 	value, firstSlot uint64
@@ -83,17 +75,25 @@ var _ = [...][recordSize]byte{
 	[unsafe.Sizeof(valueRecord{})]byte{}, [unsafe.Sizeof(rolloutRecord{})]byte{}, [unsafe.Sizeof(tickRecord{})]byte{},
 }
 
+func appendRecord[T anyRecord](records []byte, record *T) []byte {
+	length := len(records)
+	records = slices.Grow(records, recordSize)[:length+recordSize]
+	*(*[recordSize]byte)(records[length:]) = *(*[recordSize]byte)(unsafe.Pointer(record))
+	return records
+}
+
 func writeRecord[T anyRecord](s *shard, record *T) {
-	records := slices.Grow(s.output.Records, recordSize)
-	s.output.Records = records[:len(records)+recordSize]
-	*(*[recordSize]byte)(s.output.Records[len(records):]) = *(*[recordSize]byte)(unsafe.Pointer(record))
+	if cap(s.output.Records)-len(s.output.Records) < recordSize {
+		s.output.Records = slices.Grow(s.output.Records, len(s.output.Records)/2) // append adds only a quarter
+	}
+	s.output.Records = appendRecord(s.output.Records, record)
 }
 
 // reserveRecords grows the output to its likely final size at once. Appending would allocate five times as much.
 func (s *shard) reserveRecords() {
 	if s.now == 0 {
-		spanBytes := s.serviceCount * int(s.tickCount/spanTicks+2) * recordSize
-		s.output.Records = slices.Grow(s.output.Records, spanBytes+spanBytes/3)
+		const bytesPerSpan = 20 // with its activities
+		s.output.Records = slices.Grow(s.output.Records, (s.serviceCount+2)*int(s.tickCount/spanTicks+3)*bytesPerSpan)
 	}
 }
 
@@ -162,38 +162,6 @@ func (s *service) recordTick() {
 		recordHeader{service: s.id, at: s.shard.now, kind: recordTick}, s.countMachines(), s.counts[classReady],
 		demand, b.Latency[lane], b.CPU[lane], uint16(b.ErrorRate[lane].Round(probabilityUnit)), uint16(lateRate.Round(probabilityUnit)),
 	})
-}
-
-// countSpanTicks returns the count of ticks from first to the end of its span.
-func (s *shard) countSpanTicks(first tick) int32 {
-	return int32(min(spanTicks-first%spanTicks, s.tickCount-first))
-}
-
-// updateHostTicks counts the current machines from this tick on.
-func (s *service) updateHostTicks() {
-	b, count := s.block, s.countMachines()
-	b.hostTicks[s.lane] += (count - b.machineCounts[s.lane]) * s.shard.countSpanTicks(s.shard.now)
-	b.machineCounts[s.lane] = count
-}
-
-// recordSpans ends the current span, in its last tick.
-func (s *shard) recordSpans() {
-	var sums traffic.Sums
-	for _, b := range s.blocks {
-		b.TakeSums(int(s.now+1), &sums)
-		for lane := range b.ownedLanes.All() {
-			service := &b.services[lane]
-			header := recordHeader{service: service.id, at: s.now, kind: recordSpan}
-			writeRecord(s, &spanRecord{
-				header, int64(b.hostTicks[lane]), sums.Demand[lane], sums.FailedDemand[lane], sums.OfferedDemand[lane], sums.CPU[lane],
-			})
-			b.hostTicks[lane] = b.machineCounts[lane] * s.countSpanTicks(s.now+1)
-			if s.now+1 == s.tickCount {
-				header.kind = recordChecksum
-				writeRecord(s, &valueRecord{recordHeader: header, value: service.checksum})
-			}
-		}
-	}
 }
 
 func (s *shard) recordRollout(now tick, r *rolloutState) {

@@ -1,7 +1,6 @@
 package model
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"math/bits"
@@ -94,19 +93,22 @@ func BuildResult(prepared *Prepared, outcome sim.Outcome) (*Result, error) {
 
 func buildLogWithoutStreams(prepared *Prepared, outcome sim.Outcome) (*Log, error) {
 	serviceCount := len(prepared.recordings)
-	records, err := groupRecords(outcome.Records, serviceCount)
-	if err != nil {
-		return nil, err
+	log := &Log{result: NewResult(make([]ServiceRecords, serviceCount)), services: make([]*serviceLog, serviceCount)}
+	services := make([]serviceLog, serviceCount)
+	collector := recordCollector{serviceCount: serviceCount, spanCount: prepared.countSpans()}
+	collector.onService = func(service int32, records ServiceRecords, digest sim.Digest) {
+		services[service].digest = digest
+		log.result.records[service], log.services[service] = records, &services[service]
 	}
-	result, services := &Result{Failure: records.failure, records: make([]ServiceRecords, serviceCount)}, make([]serviceLog, serviceCount)
-	log := &Log{result: result, services: make([]*serviceLog, serviceCount), rolloutRecords: records.getAll(NoService)}
-	for service := range int32(serviceCount) {
-		if len(records.getHashed(service)) <= prepared.countSpans()*recordSize {
-			return nil, errMalformedRecords
+	for _, records := range outcome.Records {
+		if err := collector.addShard(records); err != nil {
+			return nil, err
 		}
-		services[service].digest = records.computeDigest(service)
-		result.records[service], log.services[service] = records.getAll(service), &services[service]
 	}
+	if slices.Contains(log.services, nil) {
+		return nil, errMalformedRecords
+	}
+	log.result.Failure, log.rolloutRecords = collector.failure, collector.rolloutRecords
 	log.completeResult()
 	return log, nil
 }
@@ -131,73 +133,6 @@ func (l *Log) completeResult() {
 	l.result.Digest = sha256.Sum256(hashed)
 }
 
-// groupedRecords holds the records of a run by service, or NoService. A service's tick records follow its others.
-type groupedRecords struct {
-	records []byte
-	// starts has an offset in records for each result of getGroup, and then their length.
-	starts []int
-	// failure is the earliest failure, or nil.
-	failure *sim.Failure
-}
-
-func getGroup(service int32, isTick bool) int32 { return 2*(service-NoService) + encodeBool(isTick) }
-
-func (g *groupedRecords) getAll(service int32) ServiceRecords {
-	return slices.Clip(g.records[g.starts[getGroup(service, false)]:g.starts[getGroup(service+1, false)]])
-}
-
-func (g *groupedRecords) getHashed(service int32) []byte {
-	return g.records[g.starts[getGroup(service, false)]:g.starts[getGroup(service, true)]]
-}
-
-func (g *groupedRecords) computeDigest(service int32) sim.Digest {
-	return sha256.Sum256(g.getHashed(service))
-}
-
-func groupRecords(shardRecords [][]byte, serviceCount int) (*groupedRecords, error) {
-	// In this counting sort, element group+1 moves from the start of a group to its end.
-	g := &groupedRecords{starts: make([]int, getGroup(int32(serviceCount), false)+2)}
-	err := g.visitRecords(shardRecords, serviceCount, func(group int32, _ []byte) { g.starts[group+2] += recordSize })
-	if err != nil {
-		return nil, err
-	}
-	for index := range g.starts[1:] {
-		g.starts[index+1] += g.starts[index]
-	}
-	g.records = make([]byte, g.starts[len(g.starts)-1])
-	return g, g.visitRecords(shardRecords, serviceCount, func(group int32, record []byte) {
-		*(*[recordSize]byte)(g.records[g.starts[group+1]:]) = [recordSize]byte(record)
-		g.starts[group+1] += recordSize
-	})
-}
-
-func (g *groupedRecords) visitRecords(shardRecords [][]byte, serviceCount int, visit func(group int32, record []byte)) error {
-	for _, records := range shardRecords {
-		for len(records) >= recordSize {
-			record, rest := readRecord[valueRecord](records), records[recordSize:]
-			switch {
-			case record.service < NoService || int(record.service) >= serviceCount:
-				return errMalformedRecords
-			case record.kind != recordFailure:
-				visit(getGroup(record.service, record.kind == recordTick), records[:recordSize])
-			case record.value > uint64(len(rest)):
-				return errMalformedRecords
-			default:
-				g.addFailure(&sim.Failure{Entity: int(record.service), Time: record.at.toTime(), Message: string(rest[:record.value])})
-				rest = rest[record.value:]
-			}
-			records = rest
-		}
-	}
-	return nil
-}
-
-func (g *groupedRecords) addFailure(failure *sim.Failure) {
-	if g.failure == nil || cmp.Or(cmp.Compare(failure.Time, g.failure.Time), cmp.Compare(failure.Entity, g.failure.Entity)) < 0 {
-		g.failure = failure
-	}
-}
-
 // DecodeService decodes the records of one service.
 func (p *Prepared) DecodeService(service int, records ServiceRecords) (report ServiceReport) {
 	p.DecodeServiceInto(service, records, &report)
@@ -209,11 +144,14 @@ func (p *Prepared) DecodeServiceInto(service int, records ServiceRecords, report
 	recorded := p.GetRecordedSpans(service)
 	report.Spans, report.Activities = append(report.Spans[:0], recorded...), report.Activities[:0]
 	report.Ticks, report.slots = report.Ticks[:0], report.slots[:0]
+	for index := range report.Spans {
+		span := spanRecord{recordHeader: recordHeader{at: min(tick(index+1)*spanTicks, p.tickCount) - 1}}
+		records, _ = span.cutEncoded(records)
+		report.Spans[index].decode(span)
+	}
 	for ; len(records) > 0; records = records[recordSize:] {
 		switch record := readRecord[valueRecord](records); record.kind {
 		case recordChecksum:
-		case recordSpan:
-			report.Spans[record.at/spanTicks].decode(readRecord[spanRecord](records))
 		case recordTick:
 			report.Ticks = append(report.Ticks, decodeTick(readRecord[tickRecord](records)))
 		case recordSlots:
