@@ -34,12 +34,11 @@ type callState struct {
 	routeLoads, firstAttempts, deviations []int64
 	// effects holds each cell's outcome at the health that its peer last published.
 	effects []callEffect
-	// waits is parallel to effects.
-	waits []traffic.Wait
+	// waits and retries are parallel to effects. retries is valid only for the cells of owned services.
+	waits   []traffic.Wait
+	retries []vec.Float
 	// affectedEdges has a bit for each element of wiring.effectEdges, which is set unless the effect of its cell is zero.
 	affectedEdges []uint64
-	// tables is parallel to wiring.peers. It is a cache, and not part of the saved state.
-	tables []traffic.CallTable
 	// receivedLanes is parallel to wiring.blocks, and empty between steps.
 	receivedLanes []receivedLanes
 }
@@ -54,34 +53,44 @@ type callEffect struct {
 	wait, firstWait uint32
 }
 
-func newCallState(w *wiring) callState {
+// newCallState returns the state in which all peers follow their recordings.
+func newCallState(w *wiring, firstAttempts []int64) callState {
 	c := callState{
-		routeLoads: make([]int64, len(w.loadEdges)), firstAttempts: slices.Clone(w.initialAttempts),
-		deviations: make([]int64, len(w.owned)), effects: make([]callEffect, len(w.initialAttempts)),
-		waits: make([]traffic.Wait, len(w.initialAttempts)), affectedEdges: make([]uint64, len(w.effectEdges)/64+1),
-		tables: make([]traffic.CallTable, len(w.peers)), receivedLanes: make([]receivedLanes, len(w.blocks)),
+		routeLoads: make([]int64, len(w.loadEdges)), firstAttempts: firstAttempts, deviations: make([]int64, len(w.owned)),
+		effects: make([]callEffect, len(firstAttempts)), waits: make([]traffic.Wait, len(firstAttempts)),
+		retries: make([]vec.Float, len(firstAttempts)), affectedEdges: make([]uint64, len(w.effectEdges)/64+1),
+		receivedLanes: make([]receivedLanes, len(w.blocks)),
 	}
-	rowCount := 0
+	workspace := traffic.NewWorkspace()
 	for index := range w.peers {
-		rowCount += w.peers[index].groups.RowCount()
-	}
-	outcomes := make([]traffic.OutcomeRow, rowCount)
-	for index := range w.peers {
-		peer, table := &w.peers[index], &c.tables[index]
+		peer := &w.peers[index]
 		c.routeLoads[peer.firstRoute] = traffic.LoadUnit
-		table.CallGroups, table.FirstAttempts = peer.groups, c.firstAttempts[peer.firstCell:][:peer.groups.Count()]
-		table.Outcomes, outcomes = outcomes[:table.RowCount()], outcomes[table.RowCount():]
-		table.Evaluate(traffic.Health{})
-		c.convertOutcomes(w, table, peer.firstCell)
+		outcomes := peer.groups.Evaluate(traffic.Health{}, workspace)
+		c.convertOutcomes(w, peer, outcomes)
+		for group := range peer.groups.Count() {
+			c.retries[int(peer.firstCell)+group] = outcomes[group/vec.LaneCount].Retries[group%vec.LaneCount]
+		}
 	}
 	return c
 }
 
-// convertOutcomes overwrites the effects from firstCell on, and reports whether one changed.
-func (c *callState) convertOutcomes(w *wiring, table *traffic.CallTable, firstCell int32) (hasChanged bool) {
-	for group := range uint(table.Count()) {
-		row, lane := &table.Outcomes[group/vec.LaneCount], group%vec.LaneCount
-		cell, wait := firstCell+int32(group), row.GetWait(int(lane))
+func (c *callState) clone() callState {
+	return callState{
+		slices.Clone(c.routeLoads), slices.Clone(c.firstAttempts), slices.Clone(c.deviations), slices.Clone(c.effects),
+		slices.Clone(c.waits), slices.Clone(c.retries), slices.Clone(c.affectedEdges), slices.Clone(c.receivedLanes),
+	}
+}
+
+func (c *callState) getCallTable(callee *peer) traffic.CallTable {
+	start, end := int(callee.firstCell), int(callee.firstCell)+callee.groups.Count()
+	return traffic.CallTable{CallGroups: &callee.groups, FirstAttempts: c.firstAttempts[start:end], Retries: c.retries[start:end]}
+}
+
+// convertOutcomes overwrites the effects of a callee's cells, and reports whether one changed.
+func (c *callState) convertOutcomes(w *wiring, callee *peer, outcomes []traffic.OutcomeRow) (hasChanged bool) {
+	for group := range uint(callee.groups.Count()) {
+		row, lane := &outcomes[group/vec.LaneCount], group%vec.LaneCount
+		cell, wait := callee.firstCell+int32(group), row.GetWait(int(lane))
 		effect := callEffect{
 			attemptFailure: uint16(row.AttemptFailure[lane].Round(probabilityUnit)),
 			callFailure:    uint16(row.CallFailure[lane].Round(probabilityUnit)),
@@ -258,9 +267,8 @@ func (s *service) publishHealth() {
 }
 
 func (s *shard) receiveHealth(peerIndex int32, health traffic.Health) {
-	peer, table := &s.peers[peerIndex], &s.tables[peerIndex]
-	table.Evaluate(health)
-	if s.convertOutcomes(s.wiring, table, peer.firstCell) {
+	peer := &s.peers[peerIndex]
+	if s.convertOutcomes(s.wiring, peer, peer.groups.Evaluate(health, s.workspace)) {
 		for _, readers := range peer.readers {
 			s.receivedLanes[readers.block].health |= readers.lanes
 		}

@@ -59,11 +59,13 @@ func (s *shard) prefetchMessages(remaining []message) {
 	}
 	if m := &remaining[2*prefetchDistance]; m.kind == messageHealth || m.kind == messageLoad {
 		vec.Prefetch(s.peers[s.peerIndexes[m.service]:][:1])
-		vec.Prefetch(s.tables[s.peerIndexes[m.service]:][:1])
 	}
 	if m := &remaining[prefetchDistance]; m.kind == messageHealth {
-		vec.Prefetch(s.peers[s.peerIndexes[m.service]].readers)
-		vec.Prefetch(s.tables[s.peerIndexes[m.service]].Outcomes)
+		peer := &s.peers[s.peerIndexes[m.service]]
+		peer.groups.Prefetch()
+		vec.Prefetch(peer.readers)
+		vec.Prefetch(s.effects[peer.firstCell:][:peer.groups.Count()])
+		vec.Prefetch(s.waits[peer.firstCell:][:peer.groups.Count()])
 	} else if m.kind == messageLoad {
 		vec.Prefetch(s.loadEdges[s.peers[s.peerIndexes[m.service]].firstRoute])
 	}

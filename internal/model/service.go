@@ -67,7 +67,7 @@ func (s *service) initialize(b *block, lane int, p *parameters) {
 	s.id, s.lane, s.bit = p.index, uint8(lane), 1<<lane
 	s.random = s.shard.getRandomSource(p.index)
 	s.staging.imageLayers, s.hostTimer = p.initialLayers, neverTick
-	b.AddService(lane, p.profile, &p.configs[0].settings, &s.shard.tables[s.shard.peerIndexes[p.index]])
+	b.AddService(lane, p.profile, &p.configs[0].settings, s.shard.getCallTable(&s.shard.peers[s.shard.peerIndexes[p.index]]))
 	for _, config := range p.configs {
 		b.mixedLanes |= vec.LaneSet(encodeBool(config.settings != p.configs[0].settings)) << lane
 		b.expiringLanes |= vec.LaneSet(encodeBool(config.DropExpired)) << lane

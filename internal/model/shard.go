@@ -39,6 +39,7 @@ type shard struct {
 	output         *sim.Output
 	activeBlocks   []*block
 	activeServices []*service
+	workspace      *traffic.Workspace
 	decider        decider
 	slotBuffer     []int
 	// requests holds the previous tick's messages to the platform, and sent this tick's part of transcript.
@@ -54,16 +55,16 @@ func newShard(compiled *plan, connections *wiring, isReporting bool, options Opt
 	for receiver := range options.ShardCount {
 		s.allShards = append(s.allShards, uint16(receiver))
 	}
-	s.callState = newCallState(connections)
+	s.callState = connections.initialCalls.clone()
 	blocks, lanes := make([]alignedBlock, len(connections.blocks)), make([]blockLaneData, len(connections.blocks))
 	s.events = make([]blockEvents, len(blocks))
-	workspace := traffic.NewWorkspace()
+	s.workspace = traffic.NewWorkspace()
 	for blockIndex, owned := range connections.blocks {
 		layout := connections.layouts[owned.block]
 		b := &blocks[blockIndex].block
 		b.shard, b.telemetry, b.firstPosition, b.ownedLanes = s, layout.getSampleSource(), blockIndex*vec.LaneCount, owned.lanes
 		b.blockEvents, b.blockLaneData = &s.events[blockIndex], &lanes[blockIndex]
-		b.Initialize(layout.isWide, workspace)
+		b.Initialize(layout.isWide, s.workspace)
 		s.blocks = append(s.blocks, b)
 		for lane := range owned.lanes.All() {
 			b.services[lane].initialize(b, lane, compiled.services[layout.services[lane].index])

@@ -20,9 +20,8 @@ func (s *shard) Restore(state []byte) error {
 	if c.isTruncated || len(c.buffer) > 0 {
 		return fmt.Errorf("a saved state of %d bytes does not match the shard", len(state))
 	}
-	for index, peer := range s.peers[:s.serviceCount] {
+	for _, peer := range s.peers[:s.serviceCount] {
 		owner := s.getService(peer.position)
-		s.tables[index].Evaluate(owner.block.GetHealth(int(owner.lane)))
 		owner.activities, owner.recoveries = owner.activities[:0], owner.recoveries[:0]
 	}
 	return nil
@@ -74,6 +73,7 @@ func (s *shard) copyState(c *stateCopier) {
 	copyElements(c, s.firstAttempts)
 	copyElements(c, s.deviations)
 	copyElements(c, s.effects)
+	copyElements(c, s.retries)
 	copyElements(c, s.waits)
 	copyElements(c, s.affectedEdges)
 	copyElements(c, s.events)

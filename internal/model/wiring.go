@@ -25,9 +25,9 @@ type wiring struct {
 	peerIndexes []int32
 	peers       []peer         // starts with the owned services
 	owned       []ownedService // by position
-	// loadEdges holds each route's calls to owned services, and initialAttempts the recorded load of each cell.
-	loadEdges       [][]loadEdge
-	initialAttempts []int64
+	// loadEdges holds each route's calls to owned services.
+	loadEdges    [][]loadEdge
+	initialCalls callState
 	// effectEdges holds the calls of the owned services. edgeStarts has an index into it for each of their routes, and
 	// routeStarts an index into edgeStarts for each position. Both end with the count.
 	effectEdges             []effectEdge
@@ -132,6 +132,8 @@ type wiringBuilder struct {
 	// peerServices and peerPolicies are parallel to peers. The latter lists the policies of a peer's cells.
 	peerServices []*parameters
 	peerPolicies [][]traffic.RetryPolicy
+	// initialAttempts holds the recorded load of each cell.
+	initialAttempts []int64
 }
 
 // buildWiring connects the services whose element of owners is shardIndex. It visits only their calls.
@@ -173,6 +175,7 @@ func (p *plan) buildWiring(layouts []*blockLayout, owners []uint16, shardIndex u
 	b.edgeStarts = append(b.edgeStarts, int32(len(b.effectEdges)))
 	b.indexEdgesByCell()
 	compactRows(b.loadEdges)
+	b.initialCalls = newCallState(&b.wiring, b.initialAttempts)
 	return new(b.wiring)
 }
 

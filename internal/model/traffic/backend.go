@@ -18,7 +18,7 @@ type kernelSet struct {
 	deriveOutputs     func(b *Block, sample *Sample, lanes vec.LaneSet) vec.LaneSet
 	accumulateMetrics func(b *Block, end int32)
 	deriveMetrics     func(b *Block, sample *Sample, clock *Clock) (due, dueLater vec.LaneSet)
-	evaluateCalls     func(table *CallTable) bool
+	evaluateCalls     func(groups *CallGroups, attempt *attemptDistribution, outcomes []OutcomeRow, needsWaits bool)
 }
 
 // backends holds the kernels that this process can execute, by the name of their back end.

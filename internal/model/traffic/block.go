@@ -173,7 +173,7 @@ type Block struct {
 	activeLanes, burstyLanes vec.LaneSet
 	isWide                   bool
 	workspace                *Workspace
-	calls                    *[vec.LaneCount]*CallTable
+	calls                    *[vec.LaneCount]CallTable
 	// Hosts has one element, whose lanes are the services. In a wide block it has one for each service.
 	Hosts       []Hosts
 	narrowHosts [1]Hosts
@@ -192,7 +192,7 @@ type Changes struct {
 
 // Initialize prepares an empty block. A wide block suits services with many hosts.
 func (b *Block) Initialize(isWide bool, workspace *Workspace) {
-	b.RareState, b.calls = &RareState{Disturbances: *noDisturbances}, new([vec.LaneCount]*CallTable)
+	b.RareState, b.calls = &RareState{Disturbances: *noDisturbances}, new([vec.LaneCount]CallTable)
 	b.isWide, b.workspace, b.Hosts = isWide, workspace, b.narrowHosts[:]
 	// The divisors of unused lanes must not be 0.
 	b.latencyP50, b.latencyStep = one, one
@@ -202,12 +202,12 @@ func (b *Block) Initialize(isWide bool, workspace *Workspace) {
 }
 
 // AddService puts a service without hosts in a lane. calls describes its callers.
-func (b *Block) AddService(lane int, profile Profile, settings *Settings, calls *CallTable) {
+func (b *Block) AddService(lane int, profile Profile, settings *Settings, calls CallTable) {
 	b.activeLanes |= 1 << lane
 	b.calls[lane] = calls
 	b.burstyLanes.Assign(1<<lane, profile.HasBursts())
 	b.peakCost[lane] = profile.PeakCost
-	b.retriedLanes.Assign(1<<lane, calls.hasRetries)
+	b.retriedLanes.Assign(1<<lane, calls.hasRetries())
 	b.unsettledLanes = b.retriedLanes
 	b.serviceTime[lane], b.latencyP50[lane] = profile.ServiceTime, profile.LatencyP50
 	b.latencyStep[lane] = calls.chooseLatencyStep(profile)
@@ -324,7 +324,8 @@ func (b *Block) settleRetries(sample *Sample, lanes vec.LaneSet) (changed, loade
 		lanes &= kernels.deriveHealth(b, sample, lanes)
 		changed |= lanes
 		for lane := range lanes.All() {
-			b.calls[lane].Evaluate(b.GetHealth(lane))
+			b.calls[lane].updateRetries(b.GetHealth(lane), b.workspace)
+			b.retriedLanes.Assign(1<<lane, b.calls[lane].hasRetries())
 		}
 		b.unsettledLanes = lanes
 		if iteration == maxRetryIterations {
@@ -344,12 +345,14 @@ func (b *Block) GetHealth(lane int) Health {
 func (b *Block) updateRetryLoads(lanes vec.LaneSet) (changed vec.LaneSet) {
 	b.unsettledLanes = 0
 	for lane := range lanes.All() {
-		load := b.calls[lane].sumRetries()
+		load := vec.Float(0)
+		if b.retriedLanes.Contains(lane) {
+			load = b.calls[lane].sumRetries()
+		}
 		if load != b.RetryLoad[lane] {
 			b.RetryLoad[lane], b.isDisturbed, b.hasNewInputs = load, true, true
 			changed |= 1 << lane
 		}
-		b.retriedLanes.Assign(1<<lane, b.calls[lane].hasRetries)
 	}
 	return changed
 }

@@ -1,6 +1,10 @@
 package traffic
 
-import "github.com/kobaltline/twin/internal/model/vec"
+import (
+	"slices"
+
+	"github.com/kobaltline/twin/internal/model/vec"
+)
 
 // ShareUnit is the share of a caller that sends all of a service's recorded load.
 const ShareUnit = 1 << 20
@@ -28,7 +32,7 @@ type RetryPolicy struct {
 }
 
 // CallGroups lists the distinct retry policies with which a service is called. Timeouts and retries are computed once
-// for each of these groups of callers. It is immutable once it is in a CallTable.
+// for each of these groups of callers. It is immutable.
 type CallGroups struct {
 	rows           []policyRow
 	count          int
@@ -44,24 +48,20 @@ type policyRow struct{ timeout, recordedTimeouts, maxRetries, budget vec.Column 
 type OutcomeRow struct {
 	// AttemptFailure and CallFailure are the probabilities of failure before and after retries.
 	AttemptFailure, CallFailure vec.Column
-	// retries is their count per first attempt.
-	retries vec.Column
+	// Retries is their count per first attempt.
+	Retries vec.Column
 	// waitColumns holds what a call waits beyond the recording, and FirstWait the mean of that in its first attempt.
 	waitColumns
 	FirstWait vec.Column
 }
 
-// CallTable holds the outcome of the calls to one service.
+// CallTable describes the calls to one service. Its slices have an element for each group.
 type CallTable struct {
-	CallGroups
-	// Outcomes has RowCount elements.
-	Outcomes []OutcomeRow
-	// FirstAttempts holds each group's load without retries, in units of 1/(ShareUnit*LoadUnit).
+	*CallGroups
+	// FirstAttempts is the load without retries, in units of 1/(ShareUnit*LoadUnit).
 	FirstAttempts []int64
-
-	health                  Health
-	attempt                 attemptDistribution
-	isEvaluated, hasRetries bool
+	// Retries is OutcomeRow.Retries at the service's published health. Serve keeps it up to date.
+	Retries []vec.Float
 }
 
 // NewCallGroups returns one group for each policy, for the service with the given profile.
@@ -82,43 +82,55 @@ func NewCallGroups(profile Profile, policies []RetryPolicy) CallGroups {
 // Count returns the count of groups.
 func (g *CallGroups) Count() int { return g.count }
 
-// RowCount returns the count of rows that hold the groups.
-func (g *CallGroups) RowCount() int { return len(g.rows) }
-
 // attemptDistribution describes one attempt of a call. Its duration is a value of latency, which includes the
 // congestion, plus one of the two delays.
 type attemptDistribution struct {
 	latency                         latencyDistribution
 	congestion, squaredCongestion   vec.Float
 	fastDelay, slowDelay, slowShare vec.Float
+	errorRate                       vec.Float
 }
 
-// Evaluate sets Outcomes for the given health of the callee.
-func (t *CallTable) Evaluate(health Health) {
-	if t.isEvaluated && health == t.health {
-		return
-	}
+// Evaluate returns the outcome of each group's calls at the given health of the callee. The result is valid until the
+// next use of workspace.
+func (g *CallGroups) Evaluate(health Health, workspace *Workspace) []OutcomeRow {
+	return g.evaluate(health, workspace, true)
+}
+
+func (g *CallGroups) evaluate(health Health, workspace *Workspace, needsWaits bool) []OutcomeRow {
 	slowShare, congestionShare, variation := health.Shape.unpack()
-	congestion := health.Latency.Mul(congestionShare)
+	congestion, attempt := health.Latency.Mul(congestionShare), &workspace.attempt
 	fastDelay := health.Latency.Sub(congestion).Sub(health.DelayGap.Mul(slowShare)).Max(0)
-	t.attempt = attemptDistribution{latency: t.recorded, fastDelay: fastDelay, slowDelay: fastDelay.Add(health.DelayGap), slowShare: slowShare}
+	*attempt = attemptDistribution{
+		latency: g.recorded, errorRate: health.ErrorRate,
+		fastDelay: fastDelay, slowDelay: fastDelay.Add(health.DelayGap), slowShare: slowShare,
+	}
 	if congestion > 0 {
 		square := congestion.Mul(congestion)
-		t.attempt.latency = newLatencyDistribution(t.recorded.mean.Add(congestion), t.recorded.variance.Add(square.Mul(variation)))
-		t.attempt.congestion, t.attempt.squaredCongestion = congestion, square.Mul(variation.Add(1))
+		attempt.latency = newLatencyDistribution(g.recorded.mean.Add(congestion), g.recorded.variance.Add(square.Mul(variation)))
+		attempt.congestion, attempt.squaredCongestion = congestion, square.Mul(variation.Add(1))
 	}
-	t.health, t.isEvaluated = health, true
-	t.hasRetries = kernels.evaluateCalls(t)
+	workspace.outcomes = slices.Grow(workspace.outcomes[:0], len(g.rows))[:len(g.rows)]
+	kernels.evaluateCalls(g, attempt, workspace.outcomes, needsWaits)
+	return workspace.outcomes
+}
+
+// updateRetries sets Retries for the given health of the callee.
+func (t *CallTable) updateRetries(health Health, workspace *Workspace) {
+	outcomes := t.evaluate(health, workspace, false)
+	for index := range outcomes {
+		copy(t.Retries[index*vec.LaneCount:], outcomes[index].Retries[:])
+	}
+}
+
+func (t *CallTable) hasRetries() bool {
+	return slices.ContainsFunc(t.Retries, func(retries vec.Float) bool { return retries > 0 })
 }
 
 // sumRetries returns the load of all groups' retries.
 func (t *CallTable) sumRetries() (load vec.Float) {
-	if !t.hasRetries {
-		return 0
-	}
 	for group, attempts := range t.FirstAttempts {
-		retries := t.Outcomes[uint(group)/vec.LaneCount].retries[uint(group)%vec.LaneCount]
-		load = load.Add(vec.Float(attempts).Mul(retries))
+		load = load.Add(vec.Float(attempts).Mul(t.Retries[group]))
 	}
 	return load.Mul(1.0 / (ShareUnit * LoadUnit))
 }

@@ -22,12 +22,12 @@ func computeTimeoutsAVX512(limit, rootMean, rootDeviation simd.Vector) simd.Vect
 	return tail.Merge(one.Sub(tail.Masked(limit.Greater(zero))), score.Greater(zero))
 }
 
-func evaluateCallsAVX512(table *CallTable) (hasRetries bool) {
+func evaluateCallsAVX512(groups *CallGroups, attempt *attemptDistribution, outcomes []OutcomeRow, needsWaits bool) {
 	zero, one, negligible := simd.Constant(&zero), simd.Constant(&one), simd.Constant(&negligible)
-	attempt, errorRate := &table.attempt, simd.Broadcast(&table.health.ErrorRate)
+	errorRate := simd.Broadcast(&attempt.errorRate)
 	rootMean, rootDeviation := simd.Broadcast(&attempt.latency.rootMean), simd.Broadcast(&attempt.latency.rootDeviation)
-	for offset := 0; offset < table.count; offset += simd.Width {
-		policy, outcome := &table.rows[offset/vec.LaneCount], &table.Outcomes[offset/vec.LaneCount]
+	for offset := 0; offset < groups.count; offset += simd.Width {
+		policy, outcome := &groups.rows[offset/vec.LaneCount], &outcomes[offset/vec.LaneCount]
 		timeout := simd.Load(&policy.timeout, offset)
 		timeouts := computeTimeoutsAVX512(timeout.Sub(simd.Broadcast(&attempt.fastDelay)), rootMean, rootDeviation)
 		if attempt.slowShare > 0 {
@@ -37,7 +37,7 @@ func evaluateCallsAVX512(table *CallTable) (hasRetries bool) {
 		timeouts = timeouts.Sub(simd.Load(&policy.recordedTimeouts, offset))
 		timeouts = timeouts.Masked(timeouts.Greater(simd.Constant(&minTimeouts)))
 		failure := combineProbabilitiesAVX512(errorRate, timeouts)
-		weighted := timeouts.Mul(simd.Broadcast(&table.retryOddsRatio))
+		weighted := timeouts.Mul(simd.Broadcast(&groups.retryOddsRatio))
 		retryFailure := combineProbabilitiesAVX512(errorRate, weighted.Div(weighted.Add(one.Sub(timeouts))))
 
 		retries, term := zero, failure
@@ -50,24 +50,25 @@ func evaluateCallsAVX512(table *CallTable) (hasRetries bool) {
 			retries, term = retries.Add(term), term.Mul(retryFailure)
 		}
 		retries = retries.Min(simd.Load(&policy.budget, offset))
-		hasRetries = hasRetries || simd.HoldsAnywhere(retries.Greater(zero))
+		simd.Store(&outcome.Retries, offset, retries)
+		if !needsWaits {
+			continue
+		}
 
-		simd.Store(&outcome.retries, offset, retries)
 		simd.Store(&outcome.AttemptFailure, offset, failure)
 		simd.Store(&outcome.CallFailure, offset, failure.Sub(retries.Mul(one.Sub(retryFailure))).Max(zero))
 		mayRepeat := simd.Load(&policy.maxRetries, offset).Greater(one)
 		granted := retries.Div(failure.Add(retries.Mul(retryFailure).Masked(mayRepeat)).Max(negligible))
-		storeWaitsAVX512(table, offset, failure.Sub(errorRate).Mul(granted).Mul(one.Sub(errorRate)))
+		retriedShare := failure.Sub(errorRate).Mul(granted).Mul(one.Sub(errorRate))
+		storeWaitsAVX512(outcome, offset%vec.LaneCount, attempt, timeout, simd.Broadcast(&groups.recordedMedian), retriedShare)
 	}
 	simd.EndKernel()
-	return hasRetries
 }
 
-func storeWaitsAVX512(table *CallTable, offset int, retriedShare simd.Vector) {
-	attempt, outcome := &table.attempt, &table.Outcomes[offset/vec.LaneCount]
-	timeout, slowShare := simd.Load(&table.rows[offset/vec.LaneCount].timeout, offset), simd.Broadcast(&attempt.slowShare)
+func storeWaitsAVX512(outcome *OutcomeRow, offset int, attempt *attemptDistribution, timeout, recordedMedian, retriedShare simd.Vector) {
+	slowShare := simd.Broadcast(&attempt.slowShare)
 	timeout = timeout.Min(simd.Constant(&maxCubedDelay))
-	maxWait := timeout.Sub(simd.Broadcast(&table.recordedMedian)).Max(simd.Constant(&zero))
+	maxWait := timeout.Sub(recordedMedian).Max(simd.Constant(&zero))
 	congestion := simd.Broadcast(&attempt.congestion).Min(maxWait)
 	maxDelay := maxWait.Sub(congestion)
 	fast, slow := simd.Broadcast(&attempt.fastDelay).Min(maxDelay), simd.Broadcast(&attempt.slowDelay).Min(maxDelay)

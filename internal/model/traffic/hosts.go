@@ -134,6 +134,8 @@ type Workspace struct {
 	*workspaceColumns
 	queuedRows []queuedRow
 	crossings  []HostID
+	attempt    attemptDistribution
+	outcomes   []OutcomeRow
 }
 
 // NewWorkspace returns an empty workspace.

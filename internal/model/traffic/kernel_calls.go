@@ -17,13 +17,13 @@ func computeTimeouts(limit, rootMean, rootDeviation simd.Vector) simd.Vector {
 	return tail.Merge(one.Sub(tail.Masked(limit.Greater(zero))), score.Greater(zero))
 }
 
-// evaluateCalls sets the outcome of each group's calls, and reports whether any group retries.
-func evaluateCalls(table *CallTable) (hasRetries bool) {
+// evaluateCalls sets the outcome of each group's calls.
+func evaluateCalls(groups *CallGroups, attempt *attemptDistribution, outcomes []OutcomeRow, needsWaits bool) {
 	zero, one, negligible := simd.Constant(&zero), simd.Constant(&one), simd.Constant(&negligible)
-	attempt, errorRate := &table.attempt, simd.Broadcast(&table.health.ErrorRate)
+	errorRate := simd.Broadcast(&attempt.errorRate)
 	rootMean, rootDeviation := simd.Broadcast(&attempt.latency.rootMean), simd.Broadcast(&attempt.latency.rootDeviation)
-	for offset := 0; offset < table.count; offset += simd.Width {
-		policy, outcome := &table.rows[offset/vec.LaneCount], &table.Outcomes[offset/vec.LaneCount]
+	for offset := 0; offset < groups.count; offset += simd.Width {
+		policy, outcome := &groups.rows[offset/vec.LaneCount], &outcomes[offset/vec.LaneCount]
 		timeout := simd.Load(&policy.timeout, offset)
 		timeouts := computeTimeouts(timeout.Sub(simd.Broadcast(&attempt.fastDelay)), rootMean, rootDeviation)
 		if attempt.slowShare > 0 {
@@ -34,7 +34,7 @@ func evaluateCalls(table *CallTable) (hasRetries bool) {
 		timeouts = timeouts.Masked(timeouts.Greater(simd.Constant(&minTimeouts)))
 		failure := combineProbabilities(errorRate, timeouts)
 		// Timeouts cluster in time, so a retry is likelier to time out than a first attempt: its odds are multiplied.
-		weighted := timeouts.Mul(simd.Broadcast(&table.retryOddsRatio))
+		weighted := timeouts.Mul(simd.Broadcast(&groups.retryOddsRatio))
 		retryFailure := combineProbabilities(errorRate, weighted.Div(weighted.Add(one.Sub(timeouts))))
 
 		// retries = min(failure * (1 + retryFailure + ... + retryFailure^(maxRetries-1)), budget)
@@ -48,26 +48,27 @@ func evaluateCalls(table *CallTable) (hasRetries bool) {
 			retries, term = retries.Add(term), term.Mul(retryFailure)
 		}
 		retries = retries.Min(simd.Load(&policy.budget, offset))
-		hasRetries = hasRetries || simd.HoldsAnywhere(retries.Greater(zero))
+		simd.Store(&outcome.Retries, offset, retries)
+		if !needsWaits {
+			continue
+		}
 
-		simd.Store(&outcome.retries, offset, retries)
 		simd.Store(&outcome.AttemptFailure, offset, failure)
 		simd.Store(&outcome.CallFailure, offset, failure.Sub(retries.Mul(one.Sub(retryFailure))).Max(zero))
 		// A failed attempt is retried with the probability granted. Only those that time out are slow.
 		mayRepeat := simd.Load(&policy.maxRetries, offset).Greater(one)
 		granted := retries.Div(failure.Add(retries.Mul(retryFailure).Masked(mayRepeat)).Max(negligible))
-		storeWaits(table, offset, failure.Sub(errorRate).Mul(granted).Mul(one.Sub(errorRate)))
+		retriedShare := failure.Sub(errorRate).Mul(granted).Mul(one.Sub(errorRate))
+		storeWaits(outcome, offset%vec.LaneCount, attempt, timeout, simd.Broadcast(&groups.recordedMedian), retriedShare)
 	}
 	simd.EndKernel()
-	return hasRetries
 }
 
 // storeWaits sets the waits of one vector of groups. retriedShare of their calls wait for a timeout, and then for a retry.
-func storeWaits(table *CallTable, offset int, retriedShare simd.Vector) {
-	attempt, outcome := &table.attempt, &table.Outcomes[offset/vec.LaneCount]
-	timeout, slowShare := simd.Load(&table.rows[offset/vec.LaneCount].timeout, offset), simd.Broadcast(&attempt.slowShare)
+func storeWaits(outcome *OutcomeRow, offset int, attempt *attemptDistribution, timeout, recordedMedian, retriedShare simd.Vector) {
+	slowShare := simd.Broadcast(&attempt.slowShare)
 	timeout = timeout.Min(simd.Constant(&maxCubedDelay))
-	maxWait := timeout.Sub(simd.Broadcast(&table.recordedMedian)).Max(simd.Constant(&zero))
+	maxWait := timeout.Sub(recordedMedian).Max(simd.Constant(&zero))
 	congestion := simd.Broadcast(&attempt.congestion).Min(maxWait)
 	maxDelay := maxWait.Sub(congestion)
 	fast, slow := simd.Broadcast(&attempt.fastDelay).Min(maxDelay), simd.Broadcast(&attempt.slowDelay).Min(maxDelay)

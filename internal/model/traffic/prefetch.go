@@ -30,3 +30,6 @@ func (b *Block) PrefetchServe(sample *Sample, mayChangeLoad bool) {
 	}
 	prefetchValue(&b.State)
 }
+
+// Prefetch starts to load what Evaluate reads.
+func (g *CallGroups) Prefetch() { vec.Prefetch(g.rows) }
