@@ -66,22 +66,47 @@ func evaluateCallsAVX2(groups *CallGroups, attempt *attemptDistribution, outcome
 }
 
 func storeWaitsAVX2(outcome *OutcomeRow, offset int, attempt *attemptDistribution, timeout, recordedMedian, retriedShare simd.Vector) {
-	slowShare := simd.Broadcast(&attempt.slowShare)
-	timeout = timeout.Min(simd.Constant(&maxCubedDelay))
-	maxWait := timeout.Sub(recordedMedian).Max(simd.Constant(&zero))
-	congestion := simd.Broadcast(&attempt.congestion).Min(maxWait)
-	maxDelay := maxWait.Sub(congestion)
-	fast, slow := simd.Broadcast(&attempt.fastDelay).Min(maxDelay), simd.Broadcast(&attempt.slowDelay).Min(maxDelay)
-	firstWait := congestion.Add(interpolateAVX2(fast, slow, slowShare))
-	retried := timeout.Add(firstWait).Sub(congestion)
+	switch offset {
+	case 0:
+		const offset = 0
+		slowShare := simd.Broadcast(&attempt.slowShare)
+		timeout = timeout.Min(simd.Constant(&maxCubedDelay))
+		maxWait := timeout.Sub(recordedMedian).Max(simd.Constant(&zero))
+		congestion := simd.Broadcast(&attempt.congestion).Min(maxWait)
+		maxDelay := maxWait.Sub(congestion)
+		fast, slow := simd.Broadcast(&attempt.fastDelay).Min(maxDelay), simd.Broadcast(&attempt.slowDelay).Min(maxDelay)
+		firstWait := congestion.Add(interpolateAVX2(fast, slow, slowShare))
+		retried := timeout.Add(firstWait).Sub(congestion)
 
-	simd.Store(&outcome.FirstWait, offset, firstWait)
-	simd.Store(&outcome.congestion, offset, congestion)
-	simd.Store(&outcome.squaredCongestion, offset, simd.Broadcast(&attempt.squaredCongestion).Min(congestion.Mul(maxWait)))
-	fastPower, slowPower, retriedPower := fast, slow, retried
-	for _, moment := range [...]*vec.Column{&outcome.delay, &outcome.squaredDelay, &outcome.cubedDelay} {
-		simd.Store(moment, offset, interpolateAVX2(interpolateAVX2(fastPower, slowPower, slowShare), retriedPower, retriedShare))
-		fastPower, slowPower, retriedPower = fastPower.Mul(fast), slowPower.Mul(slow), retriedPower.Mul(retried)
+		simd.Store(&outcome.FirstWait, offset, firstWait)
+		simd.Store(&outcome.congestion, offset, congestion)
+		simd.Store(&outcome.squaredCongestion, offset, simd.Broadcast(&attempt.squaredCongestion).Min(congestion.Mul(maxWait)))
+		fastPower, slowPower, retriedPower := fast, slow, retried
+		for _, moment := range [...]*vec.Column{&outcome.delay, &outcome.squaredDelay, &outcome.cubedDelay} {
+			simd.Store(moment, offset, interpolateAVX2(interpolateAVX2(fastPower, slowPower, slowShare), retriedPower, retriedShare))
+			fastPower, slowPower, retriedPower = fastPower.Mul(fast), slowPower.Mul(slow), retriedPower.Mul(retried)
+		}
+	case simd.Width:
+		const offset = simd.Width
+		slowShare := simd.Broadcast(&attempt.slowShare)
+		timeout = timeout.Min(simd.Constant(&maxCubedDelay))
+		maxWait := timeout.Sub(recordedMedian).Max(simd.Constant(&zero))
+		congestion := simd.Broadcast(&attempt.congestion).Min(maxWait)
+		maxDelay := maxWait.Sub(congestion)
+		fast, slow := simd.Broadcast(&attempt.fastDelay).Min(maxDelay), simd.Broadcast(&attempt.slowDelay).Min(maxDelay)
+		firstWait := congestion.Add(interpolateAVX2(fast, slow, slowShare))
+		retried := timeout.Add(firstWait).Sub(congestion)
+
+		simd.Store(&outcome.FirstWait, offset, firstWait)
+		simd.Store(&outcome.congestion, offset, congestion)
+		simd.Store(&outcome.squaredCongestion, offset, simd.Broadcast(&attempt.squaredCongestion).Min(congestion.Mul(maxWait)))
+		fastPower, slowPower, retriedPower := fast, slow, retried
+		for _, moment := range [...]*vec.Column{&outcome.delay, &outcome.squaredDelay, &outcome.cubedDelay} {
+			simd.Store(moment, offset, interpolateAVX2(interpolateAVX2(fastPower, slowPower, slowShare), retriedPower, retriedShare))
+			fastPower, slowPower, retriedPower = fastPower.Mul(fast), slowPower.Mul(slow), retriedPower.Mul(retried)
+		}
+	default:
+		panic("offset is neither 0 nor simd.Width")
 	}
 }
 
@@ -96,18 +121,39 @@ func chooseWeightAVX2(recorded, mean simd.Vector) simd.Vector {
 func warmRowsAVX2(hosts *Hosts, progress *vec.Column, lanes vec.LaneSet) (warming vec.LaneSet) {
 	for lanes != 0 {
 		offset := takeVectorAVX2(&lanes)
-		rows := listRowsAVX2(hosts, offset)
-		for index := range rows {
-			row := &rows[index]
-			if row.coldLanes&getVectorLanesAVX2(offset) == 0 {
-				continue
+		switch offset {
+		case 0:
+			const offset = 0
+			rows := listRowsAVX2(hosts, offset)
+			for index := range rows {
+				row := &rows[index]
+				if row.coldLanes&getVectorLanesAVX2(offset) == 0 {
+					continue
+				}
+				step := simd.Load(&hosts.getSettings(index).warmupRate, offset).Mul(simd.Load(progress, offset))
+				coldness := simd.Load(&hosts.Details[index].coldness, offset).Sub(step).Min(simd.Constant(&one))
+				isCold := coldness.Greater(simd.Constant(&negligible))
+				simd.Store(&hosts.Details[index].coldness, offset, coldness.Masked(isCold))
+				row.coldLanes = row.coldLanes&^getVectorLanesAVX2(offset) | simd.FindLanes(isCold, offset)
+				warming |= row.coldLanes & getVectorLanesAVX2(offset)
 			}
-			step := simd.Load(&hosts.getSettings(index).warmupRate, offset).Mul(simd.Load(progress, offset))
-			coldness := simd.Load(&hosts.Details[index].coldness, offset).Sub(step).Min(simd.Constant(&one))
-			isCold := coldness.Greater(simd.Constant(&negligible))
-			simd.Store(&hosts.Details[index].coldness, offset, coldness.Masked(isCold))
-			row.coldLanes = row.coldLanes&^getVectorLanesAVX2(offset) | simd.FindLanes(isCold, offset)
-			warming |= row.coldLanes & getVectorLanesAVX2(offset)
+		case simd.Width:
+			const offset = simd.Width
+			rows := listRowsAVX2(hosts, offset)
+			for index := range rows {
+				row := &rows[index]
+				if row.coldLanes&getVectorLanesAVX2(offset) == 0 {
+					continue
+				}
+				step := simd.Load(&hosts.getSettings(index).warmupRate, offset).Mul(simd.Load(progress, offset))
+				coldness := simd.Load(&hosts.Details[index].coldness, offset).Sub(step).Min(simd.Constant(&one))
+				isCold := coldness.Greater(simd.Constant(&negligible))
+				simd.Store(&hosts.Details[index].coldness, offset, coldness.Masked(isCold))
+				row.coldLanes = row.coldLanes&^getVectorLanesAVX2(offset) | simd.FindLanes(isCold, offset)
+				warming |= row.coldLanes & getVectorLanesAVX2(offset)
+			}
+		default:
+			panic("offset is neither 0 nor simd.Width")
 		}
 	}
 	simd.EndKernel()
@@ -117,27 +163,56 @@ func warmRowsAVX2(hosts *Hosts, progress *vec.Column, lanes vec.LaneSet) (warmin
 func weighRowsAVX2(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet) {
 	for lanes != 0 {
 		offset, zero := takeVectorAVX2(&lanes), simd.Constant(&zero)
-		meanWeight, usesRecorded := simd.Load(&inputs.meanWeight, offset), simd.Load(&inputs.UsesRecordedShares, offset)
-		backendWeight, liveWeight, extraCalls := zero, zero, zero
-		rows, weights := listRowsAVX2(hosts, offset), hosts.Weights
-		for index := range rows {
-			row, weight := &rows[index], meanWeight
-			if index < len(weights) {
-				weight = chooseWeightAVX2(simd.LoadShort(&weights[index], offset).Mul(usesRecorded), meanWeight)
+		switch offset {
+		case 0:
+			const offset = 0
+			meanWeight, usesRecorded := simd.Load(&inputs.meanWeight, offset), simd.Load(&inputs.UsesRecordedShares, offset)
+			backendWeight, liveWeight, extraCalls := zero, zero, zero
+			rows, weights := listRowsAVX2(hosts, offset), hosts.Weights
+			for index := range rows {
+				row, weight := &rows[index], meanWeight
+				if index < len(weights) {
+					weight = chooseWeightAVX2(simd.LoadShort(&weights[index], offset).Mul(usesRecorded), meanWeight)
+				}
+				share := weight.Mul(simd.LoadShort(&row.liveCapacity, offset))
+				liveWeight = liveWeight.Add(share)
+				if row.hasExceptions() {
+					details := &hosts.Details[index]
+					extra := simd.Load(&hosts.getSettings(index).warmupExtraCalls, offset).Mul(simd.Load(&details.coldness, offset))
+					extraCalls = extraCalls.Add(share.Mul(extra))
+					share = weight.Mul(simd.LoadShort(&details.backendCapacity, offset))
+				}
+				backendWeight = backendWeight.Add(share)
 			}
-			share := weight.Mul(simd.LoadShort(&row.liveCapacity, offset))
-			liveWeight = liveWeight.Add(share)
-			if row.hasExceptions() {
-				details := &hosts.Details[index]
-				extra := simd.Load(&hosts.getSettings(index).warmupExtraCalls, offset).Mul(simd.Load(&details.coldness, offset))
-				extraCalls = extraCalls.Add(share.Mul(extra))
-				share = weight.Mul(simd.LoadShort(&details.backendCapacity, offset))
+			simd.Store(&sums.backendWeight, offset, backendWeight)
+			simd.Store(&sums.liveWeight, offset, liveWeight)
+			simd.Store(&sums.extraCalls, offset, extraCalls)
+		case simd.Width:
+			const offset = simd.Width
+			meanWeight, usesRecorded := simd.Load(&inputs.meanWeight, offset), simd.Load(&inputs.UsesRecordedShares, offset)
+			backendWeight, liveWeight, extraCalls := zero, zero, zero
+			rows, weights := listRowsAVX2(hosts, offset), hosts.Weights
+			for index := range rows {
+				row, weight := &rows[index], meanWeight
+				if index < len(weights) {
+					weight = chooseWeightAVX2(simd.LoadShort(&weights[index], offset).Mul(usesRecorded), meanWeight)
+				}
+				share := weight.Mul(simd.LoadShort(&row.liveCapacity, offset))
+				liveWeight = liveWeight.Add(share)
+				if row.hasExceptions() {
+					details := &hosts.Details[index]
+					extra := simd.Load(&hosts.getSettings(index).warmupExtraCalls, offset).Mul(simd.Load(&details.coldness, offset))
+					extraCalls = extraCalls.Add(share.Mul(extra))
+					share = weight.Mul(simd.LoadShort(&details.backendCapacity, offset))
+				}
+				backendWeight = backendWeight.Add(share)
 			}
-			backendWeight = backendWeight.Add(share)
+			simd.Store(&sums.backendWeight, offset, backendWeight)
+			simd.Store(&sums.liveWeight, offset, liveWeight)
+			simd.Store(&sums.extraCalls, offset, extraCalls)
+		default:
+			panic("offset is neither 0 nor simd.Width")
 		}
-		simd.Store(&sums.backendWeight, offset, backendWeight)
-		simd.Store(&sums.liveWeight, offset, liveWeight)
-		simd.Store(&sums.extraCalls, offset, extraCalls)
 	}
 	simd.EndKernel()
 }
@@ -145,136 +220,289 @@ func weighRowsAVX2(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.L
 func loadRowsAVX2(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet) {
 	for remaining, queueSums := lanes, &workspace.queueSums; remaining != 0; {
 		offset := takeVectorAVX2(&remaining)
-		simd.Store(&queueSums.lost, offset, simd.Constant(&zero))
-		simd.Store(&queueSums.delay, offset, simd.Constant(&zero))
-		queued := sumUtilizationsAVX2(workspace.queuedRows, hosts, inputs, sums, lanes&getVectorLanesAVX2(offset), offset)
-		for index := range queued {
-			queue := &queued[index]
-			addShortQueueAVX2(hosts.getSettings(int(queue.index)), inputs, queueSums, offset, queue)
-			row, isSaturated := &hosts.Rows[queue.index], simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one))
-			if (row.backlogLanes|row.nextBacklogLanes|simd.FindLanes(isSaturated, offset))&lanes&getVectorLanesAVX2(offset) != 0 {
-				addBacklogAVX2(hosts, inputs, queueSums, offset, queue)
+		switch offset {
+		case 0:
+			const offset = 0
+			simd.Store(&queueSums.lost, offset, simd.Constant(&zero))
+			simd.Store(&queueSums.delay, offset, simd.Constant(&zero))
+			queued := sumUtilizationsAVX2(workspace.queuedRows, hosts, inputs, sums, lanes&getVectorLanesAVX2(offset), offset)
+			for index := range queued {
+				queue := &queued[index]
+				addShortQueueAVX2(hosts.getSettings(int(queue.index)), inputs, queueSums, offset, queue)
+				row, isSaturated := &hosts.Rows[queue.index], simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one))
+				if (row.backlogLanes|row.nextBacklogLanes|simd.FindLanes(isSaturated, offset))&lanes&getVectorLanesAVX2(offset) != 0 {
+					addBacklogAVX2(hosts, inputs, queueSums, offset, queue)
+				}
 			}
-		}
-		copyLanesAVX2(&sums.lost, &queueSums.lost, lanes, offset)
-		copyLanesAVX2(&sums.delay, &queueSums.delay, lanes, offset)
-		for power := 0; power < len(sums.backlogPowers) && hosts.hasBacklog; power++ {
-			copyLanesAVX2(&sums.backlogPowers[power], &queueSums.backlogPowers[power], lanes, offset)
-			simd.Store(&queueSums.backlogPowers[power], offset, simd.Constant(&zero))
+			copyLanesAVX2(&sums.lost, &queueSums.lost, lanes, offset)
+			copyLanesAVX2(&sums.delay, &queueSums.delay, lanes, offset)
+			for power := 0; power < len(sums.backlogPowers) && hosts.hasBacklog; power++ {
+				copyLanesAVX2(&sums.backlogPowers[power], &queueSums.backlogPowers[power], lanes, offset)
+				simd.Store(&queueSums.backlogPowers[power], offset, simd.Constant(&zero))
+			}
+		case simd.Width:
+			const offset = simd.Width
+			simd.Store(&queueSums.lost, offset, simd.Constant(&zero))
+			simd.Store(&queueSums.delay, offset, simd.Constant(&zero))
+			queued := sumUtilizationsAVX2(workspace.queuedRows, hosts, inputs, sums, lanes&getVectorLanesAVX2(offset), offset)
+			for index := range queued {
+				queue := &queued[index]
+				addShortQueueAVX2(hosts.getSettings(int(queue.index)), inputs, queueSums, offset, queue)
+				row, isSaturated := &hosts.Rows[queue.index], simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one))
+				if (row.backlogLanes|row.nextBacklogLanes|simd.FindLanes(isSaturated, offset))&lanes&getVectorLanesAVX2(offset) != 0 {
+					addBacklogAVX2(hosts, inputs, queueSums, offset, queue)
+				}
+			}
+			copyLanesAVX2(&sums.lost, &queueSums.lost, lanes, offset)
+			copyLanesAVX2(&sums.delay, &queueSums.delay, lanes, offset)
+			for power := 0; power < len(sums.backlogPowers) && hosts.hasBacklog; power++ {
+				copyLanesAVX2(&sums.backlogPowers[power], &queueSums.backlogPowers[power], lanes, offset)
+				simd.Store(&queueSums.backlogPowers[power], offset, simd.Constant(&zero))
+			}
+		default:
+			panic("offset is neither 0 nor simd.Width")
 		}
 	}
 	simd.EndKernel()
 }
 
 func sumUtilizationsAVX2(buffer []queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, offset int) []queuedRow {
-	zero, one, scale := simd.Constant(&zero), simd.Constant(&one), simd.Load(&inputs.scale, offset)
-	commonCost := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
-	commonSlowdown := commonCost.Mul(simd.Load(&hosts.settings.workerFactor, offset))
-	costSum, cpuSum, sampledSum, queuedCount := zero, zero, zero, 0
-	rows, weights := listRowsAVX2(hosts, offset), hosts.Weights
-	for index := range rows {
-		row, settings, weight := &rows[index], hosts.settings, simd.Load(&inputs.meanWeight, offset)
-		if index < len(weights) {
-			weight = chooseWeightAVX2(simd.LoadShort(&weights[index], offset).Mul(simd.Load(&inputs.UsesRecordedShares, offset)), weight)
-		}
-		capacity, queue, queuedLanes := simd.LoadShort(&row.liveCapacity, offset), &buffer[queuedCount], vec.LaneSet(0)
-		cost, slowdown, sampledCapacity, backlogShare := commonCost, commonSlowdown, capacity, zero
-		if row.hasExceptions() || len(hosts.MixedSettings) > 0 {
-			details := &hosts.Details[index]
-			settings, queuedLanes = hosts.getSettings(index), row.backlogLanes|row.nextBacklogLanes
-			cost = simd.Load(&details.cost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
-			cost = cost.Mul(one.Add(simd.Load(&settings.warmupExtraCPU, offset).Mul(simd.Load(&details.coldness, offset))))
-			slowdown, sampledCapacity = cost.Mul(simd.Load(&settings.workerFactor, offset)), simd.LoadShort(&details.sampledCapacity, offset)
-			if row.backlogLanes != 0 {
-				backlog := simd.Load(&details.backlog, offset).Mul(slowdown.Max(simd.Constant(&negligible)))
-				backlogShare = backlog.Div(simd.Constant(&tickSeconds))
+	switch offset {
+	case 0:
+		const offset = 0
+		zero, one, scale := simd.Constant(&zero), simd.Constant(&one), simd.Load(&inputs.scale, offset)
+		commonCost := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+		commonSlowdown := commonCost.Mul(simd.Load(&hosts.settings.workerFactor, offset))
+		costSum, cpuSum, sampledSum, queuedCount := zero, zero, zero, 0
+		rows, weights := listRowsAVX2(hosts, offset), hosts.Weights
+		for index := range rows {
+			row, settings, weight := &rows[index], hosts.settings, simd.Load(&inputs.meanWeight, offset)
+			if index < len(weights) {
+				weight = chooseWeightAVX2(simd.LoadShort(&weights[index], offset).Mul(simd.Load(&inputs.UsesRecordedShares, offset)), weight)
 			}
-		}
-		share, utilization := weight.Mul(capacity), weight.Mul(scale).Mul(slowdown).Masked(capacity.Greater(zero))
-		busyShare := utilization.Add(backlogShare).Min(one)
-		costSum, cpuSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyShare.Mul(capacity))
-		sampledSum = sampledSum.Add(busyShare.Mul(sampledCapacity))
+			capacity, queue, queuedLanes := simd.LoadShort(&row.liveCapacity, offset), &buffer[queuedCount], vec.LaneSet(0)
+			cost, slowdown, sampledCapacity, backlogShare := commonCost, commonSlowdown, capacity, zero
+			if row.hasExceptions() || len(hosts.MixedSettings) > 0 {
+				details := &hosts.Details[index]
+				settings, queuedLanes = hosts.getSettings(index), row.backlogLanes|row.nextBacklogLanes
+				cost = simd.Load(&details.cost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+				cost = cost.Mul(one.Add(simd.Load(&settings.warmupExtraCPU, offset).Mul(simd.Load(&details.coldness, offset))))
+				slowdown, sampledCapacity = cost.Mul(simd.Load(&settings.workerFactor, offset)), simd.LoadShort(&details.sampledCapacity, offset)
+				if row.backlogLanes != 0 {
+					backlog := simd.Load(&details.backlog, offset).Mul(slowdown.Max(simd.Constant(&negligible)))
+					backlogShare = backlog.Div(simd.Constant(&tickSeconds))
+				}
+			}
+			share, utilization := weight.Mul(capacity), weight.Mul(scale).Mul(slowdown).Masked(capacity.Greater(zero))
+			busyShare := utilization.Add(backlogShare).Min(one)
+			costSum, cpuSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyShare.Mul(capacity))
+			sampledSum = sampledSum.Add(busyShare.Mul(sampledCapacity))
 
-		simd.Store(&queue.utilization, offset, utilization)
-		simd.Store(&queue.slowdown, offset, slowdown)
-		simd.Store(&queue.share, offset, share)
-		queue.index = int64(index)
-		queuedLanes |= simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
-		queuedCount += (int(queuedLanes&lanes) + int(vec.AllLanes)) >> vec.LaneCount
+			simd.Store(&queue.utilization, offset, utilization)
+			simd.Store(&queue.slowdown, offset, slowdown)
+			simd.Store(&queue.share, offset, share)
+			queue.index = int64(index)
+			queuedLanes |= simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
+			queuedCount += (int(queuedLanes&lanes) + int(vec.AllLanes)) >> vec.LaneCount
+		}
+		simd.Store(&sums.cost, offset, costSum)
+		simd.Store(&sums.cpu, offset, cpuSum)
+		simd.Store(&sums.sampledCPU, offset, sampledSum)
+		return buffer[:queuedCount]
+	case simd.Width:
+		const offset = simd.Width
+		zero, one, scale := simd.Constant(&zero), simd.Constant(&one), simd.Load(&inputs.scale, offset)
+		commonCost := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+		commonSlowdown := commonCost.Mul(simd.Load(&hosts.settings.workerFactor, offset))
+		costSum, cpuSum, sampledSum, queuedCount := zero, zero, zero, 0
+		rows, weights := listRowsAVX2(hosts, offset), hosts.Weights
+		for index := range rows {
+			row, settings, weight := &rows[index], hosts.settings, simd.Load(&inputs.meanWeight, offset)
+			if index < len(weights) {
+				weight = chooseWeightAVX2(simd.LoadShort(&weights[index], offset).Mul(simd.Load(&inputs.UsesRecordedShares, offset)), weight)
+			}
+			capacity, queue, queuedLanes := simd.LoadShort(&row.liveCapacity, offset), &buffer[queuedCount], vec.LaneSet(0)
+			cost, slowdown, sampledCapacity, backlogShare := commonCost, commonSlowdown, capacity, zero
+			if row.hasExceptions() || len(hosts.MixedSettings) > 0 {
+				details := &hosts.Details[index]
+				settings, queuedLanes = hosts.getSettings(index), row.backlogLanes|row.nextBacklogLanes
+				cost = simd.Load(&details.cost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+				cost = cost.Mul(one.Add(simd.Load(&settings.warmupExtraCPU, offset).Mul(simd.Load(&details.coldness, offset))))
+				slowdown, sampledCapacity = cost.Mul(simd.Load(&settings.workerFactor, offset)), simd.LoadShort(&details.sampledCapacity, offset)
+				if row.backlogLanes != 0 {
+					backlog := simd.Load(&details.backlog, offset).Mul(slowdown.Max(simd.Constant(&negligible)))
+					backlogShare = backlog.Div(simd.Constant(&tickSeconds))
+				}
+			}
+			share, utilization := weight.Mul(capacity), weight.Mul(scale).Mul(slowdown).Masked(capacity.Greater(zero))
+			busyShare := utilization.Add(backlogShare).Min(one)
+			costSum, cpuSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyShare.Mul(capacity))
+			sampledSum = sampledSum.Add(busyShare.Mul(sampledCapacity))
+
+			simd.Store(&queue.utilization, offset, utilization)
+			simd.Store(&queue.slowdown, offset, slowdown)
+			simd.Store(&queue.share, offset, share)
+			queue.index = int64(index)
+			queuedLanes |= simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
+			queuedCount += (int(queuedLanes&lanes) + int(vec.AllLanes)) >> vec.LaneCount
+		}
+		simd.Store(&sums.cost, offset, costSum)
+		simd.Store(&sums.cpu, offset, cpuSum)
+		simd.Store(&sums.sampledCPU, offset, sampledSum)
+		return buffer[:queuedCount]
+	default:
+		panic("offset is neither 0 nor simd.Width")
 	}
-	simd.Store(&sums.cost, offset, costSum)
-	simd.Store(&sums.cpu, offset, cpuSum)
-	simd.Store(&sums.sampledCPU, offset, sampledSum)
-	return buffer[:queuedCount]
 }
 
 func addShortQueueAVX2(settings *SettingsRow, inputs *hostInputs, sums *hostSums, offset int, queue *queuedRow) {
-	one, variation := simd.Constant(&one), simd.Load(&inputs.variation, offset)
-	u := simd.Load(&queue.utilization, offset).Min(simd.Constant(&upperBound))
-	slowdown := simd.Load(&queue.slowdown, offset).Max(simd.Constant(&negligible))
-	share := simd.Load(&queue.share, offset).Masked(u.Greater(simd.Load(&settings.threshold, offset)))
-	drift := getMagnitudeAVX2(one.Sub(u))
-	distance := drift.Mul(simd.Constant(&two)).Div(one.Add(u))
+	switch offset {
+	case 0:
+		const offset = 0
+		one, variation := simd.Constant(&one), simd.Load(&inputs.variation, offset)
+		u := simd.Load(&queue.utilization, offset).Min(simd.Constant(&upperBound))
+		slowdown := simd.Load(&queue.slowdown, offset).Max(simd.Constant(&negligible))
+		share := simd.Load(&queue.share, offset).Masked(u.Greater(simd.Load(&settings.threshold, offset)))
+		drift := getMagnitudeAVX2(one.Sub(u))
+		distance := drift.Mul(simd.Constant(&two)).Div(one.Add(u))
 
-	limit := simd.Load(&settings.shortLimit, offset)
-	x := limit.Mul(drift).Div(variation).Min(simd.Constant(&upperBound))
-	series := one.Add(x.Mul(simd.Constant(&occupancySeries[0]).Add(x.Mul(simd.Constant(&occupancySeries[1])))))
-	exponent := distance.Mul(simd.Load(&settings.waitExponent, offset)).Masked(one.Greater(u))
-	inversePower := one.Add(exponent.Mul(computeExponentialSlopeAVX2(exponent)))
-	occupancy := series.Div(x.Mul(series).Add(simd.Constant(&two)).Mul(inversePower))
-	length := limit.Mul(occupancy.Merge(one.Sub(occupancy), one.Greater(u)))
-	delay := length.Mul(simd.Load(&inputs.departureInterval, offset)).Mul(slowdown)
-	simd.Store(&queue.shortDelay, offset, delay)
+		limit := simd.Load(&settings.shortLimit, offset)
+		x := limit.Mul(drift).Div(variation).Min(simd.Constant(&upperBound))
+		series := one.Add(x.Mul(simd.Constant(&occupancySeries[0]).Add(x.Mul(simd.Constant(&occupancySeries[1])))))
+		exponent := distance.Mul(simd.Load(&settings.waitExponent, offset)).Masked(one.Greater(u))
+		inversePower := one.Add(exponent.Mul(computeExponentialSlopeAVX2(exponent)))
+		occupancy := series.Div(x.Mul(series).Add(simd.Constant(&two)).Mul(inversePower))
+		length := limit.Mul(occupancy.Merge(one.Sub(occupancy), one.Greater(u)))
+		delay := length.Mul(simd.Load(&inputs.departureInterval, offset)).Mul(slowdown)
+		simd.Store(&queue.shortDelay, offset, delay)
 
-	n := simd.Load(&settings.queueLimit, offset).Div(variation).Add(simd.Load(&settings.lossSlack, offset)).Max(one)
-	loss := u.Min(one).Div(n.Mul(computeExponentialSlopeAVX2(n.Mul(distance))).Mul(u.Max(one)))
+		n := simd.Load(&settings.queueLimit, offset).Div(variation).Add(simd.Load(&settings.lossSlack, offset)).Max(one)
+		loss := u.Min(one).Div(n.Mul(computeExponentialSlopeAVX2(n.Mul(distance))).Mul(u.Max(one)))
 
-	simd.Store(&sums.delay, offset, simd.Load(&sums.delay, offset).Add(delay.Mul(share)))
-	simd.Store(&sums.lost, offset, simd.Load(&sums.lost, offset).Add(loss.Masked(loss.Greater(simd.Constant(&negligible))).Mul(share)))
+		simd.Store(&sums.delay, offset, simd.Load(&sums.delay, offset).Add(delay.Mul(share)))
+		simd.Store(&sums.lost, offset, simd.Load(&sums.lost, offset).Add(loss.Masked(loss.Greater(simd.Constant(&negligible))).Mul(share)))
+	case simd.Width:
+		const offset = simd.Width
+		one, variation := simd.Constant(&one), simd.Load(&inputs.variation, offset)
+		u := simd.Load(&queue.utilization, offset).Min(simd.Constant(&upperBound))
+		slowdown := simd.Load(&queue.slowdown, offset).Max(simd.Constant(&negligible))
+		share := simd.Load(&queue.share, offset).Masked(u.Greater(simd.Load(&settings.threshold, offset)))
+		drift := getMagnitudeAVX2(one.Sub(u))
+		distance := drift.Mul(simd.Constant(&two)).Div(one.Add(u))
+
+		limit := simd.Load(&settings.shortLimit, offset)
+		x := limit.Mul(drift).Div(variation).Min(simd.Constant(&upperBound))
+		series := one.Add(x.Mul(simd.Constant(&occupancySeries[0]).Add(x.Mul(simd.Constant(&occupancySeries[1])))))
+		exponent := distance.Mul(simd.Load(&settings.waitExponent, offset)).Masked(one.Greater(u))
+		inversePower := one.Add(exponent.Mul(computeExponentialSlopeAVX2(exponent)))
+		occupancy := series.Div(x.Mul(series).Add(simd.Constant(&two)).Mul(inversePower))
+		length := limit.Mul(occupancy.Merge(one.Sub(occupancy), one.Greater(u)))
+		delay := length.Mul(simd.Load(&inputs.departureInterval, offset)).Mul(slowdown)
+		simd.Store(&queue.shortDelay, offset, delay)
+
+		n := simd.Load(&settings.queueLimit, offset).Div(variation).Add(simd.Load(&settings.lossSlack, offset)).Max(one)
+		loss := u.Min(one).Div(n.Mul(computeExponentialSlopeAVX2(n.Mul(distance))).Mul(u.Max(one)))
+
+		simd.Store(&sums.delay, offset, simd.Load(&sums.delay, offset).Add(delay.Mul(share)))
+		simd.Store(&sums.lost, offset, simd.Load(&sums.lost, offset).Add(loss.Masked(loss.Greater(simd.Constant(&negligible))).Mul(share)))
+	default:
+		panic("offset is neither 0 nor simd.Width")
+	}
 }
 
 func addBacklogAVX2(hosts *Hosts, inputs *hostInputs, sums *hostSums, offset int, queue *queuedRow) {
-	row, settings, share := &hosts.Details[queue.index], hosts.getSettings(int(queue.index)), simd.Load(&queue.share, offset)
-	u := simd.Load(&queue.utilization, offset).Min(simd.Constant(&upperBound))
-	slowdown := simd.Load(&queue.slowdown, offset).Max(simd.Constant(&negligible))
-	zero, one, tick := simd.Constant(&zero), simd.Constant(&one), simd.Constant(&tickSeconds)
-	interval := simd.Load(&inputs.departureInterval, offset).Mul(slowdown)
-	limit := simd.Load(&settings.backlogLimit, offset).Mul(interval)
-	limit = limit.Min(simd.Load(&inputs.callerTimeout, offset).Max(simd.Load(&settings.minExpiry, offset)))
+	switch offset {
+	case 0:
+		const offset = 0
+		row, settings, share := &hosts.Details[queue.index], hosts.getSettings(int(queue.index)), simd.Load(&queue.share, offset)
+		u := simd.Load(&queue.utilization, offset).Min(simd.Constant(&upperBound))
+		slowdown := simd.Load(&queue.slowdown, offset).Max(simd.Constant(&negligible))
+		zero, one, tick := simd.Constant(&zero), simd.Constant(&one), simd.Constant(&tickSeconds)
+		interval := simd.Load(&inputs.departureInterval, offset).Mul(slowdown)
+		limit := simd.Load(&settings.backlogLimit, offset).Mul(interval)
+		limit = limit.Min(simd.Load(&inputs.callerTimeout, offset).Max(simd.Load(&settings.minExpiry, offset)))
 
-	initial, growth := simd.Load(&row.backlog, offset).Mul(slowdown), u.Sub(one).Add(simd.Load(&row.burst, offset).Mul(u))
-	unlimited := initial.Add(growth.Mul(tick)).Max(zero)
-	final := unlimited.Min(limit)
-	loss := unlimited.Sub(final).Div(u.Mul(tick).Max(simd.Constant(&negligible))).Min(one)
-	simd.Store(&row.nextBacklog, offset, final.Div(slowdown))
-	change := final.Sub(initial.Min(limit))
-	changingShare := getMagnitudeAVX2(change).Div(getMagnitudeAVX2(growth.Mul(tick)).Max(simd.Constant(&negligible))).Min(one)
-	mean := final.Sub(change.Mul(changingShare).Mul(simd.Constant(&half)))
-	simd.Store(&sums.delay, offset, simd.Load(&sums.delay, offset).Add(mean.Mul(share)))
-	term := share
-	for power := range sums.backlogPowers {
-		sum := &sums.backlogPowers[power]
-		term = term.Mul(mean.Min(simd.Constant(&maxCubedDelay)))
-		simd.Store(sum, offset, simd.Load(sum, offset).Add(term))
+		initial, growth := simd.Load(&row.backlog, offset).Mul(slowdown), u.Sub(one).Add(simd.Load(&row.burst, offset).Mul(u))
+		unlimited := initial.Add(growth.Mul(tick)).Max(zero)
+		final := unlimited.Min(limit)
+		loss := unlimited.Sub(final).Div(u.Mul(tick).Max(simd.Constant(&negligible))).Min(one)
+		simd.Store(&row.nextBacklog, offset, final.Div(slowdown))
+		change := final.Sub(initial.Min(limit))
+		changingShare := getMagnitudeAVX2(change).Div(getMagnitudeAVX2(growth.Mul(tick)).Max(simd.Constant(&negligible))).Min(one)
+		mean := final.Sub(change.Mul(changingShare).Mul(simd.Constant(&half)))
+		simd.Store(&sums.delay, offset, simd.Load(&sums.delay, offset).Add(mean.Mul(share)))
+		term := share
+		for power := range sums.backlogPowers {
+			sum := &sums.backlogPowers[power]
+			term = term.Mul(mean.Min(simd.Constant(&maxCubedDelay)))
+			simd.Store(sum, offset, simd.Load(sum, offset).Add(term))
+		}
+		simd.Store(&sums.lost, offset, simd.Load(&sums.lost, offset).Add(loss.Mul(share)))
+
+		probeTime := simd.LoadShort(&row.probePhase, offset).Add(one).Mul(simd.Constant(&probePhaseSeconds))
+		probeDelay := initial.Add(growth.Mul(probeTime)).Min(limit)
+		probeDelay = probeDelay.Add(simd.Load(&queue.shortDelay, offset)).Masked(probeDelay.Greater(zero))
+		overloaded := simd.FindLanes(probeDelay.Greater(simd.Load(&settings.probeTimeout, offset)), offset)
+		row.nextOverloadedLanes = row.nextOverloadedLanes&^getVectorLanesAVX2(offset) | overloaded
+		nextLanes := &hosts.Rows[queue.index].nextBacklogLanes
+		*nextLanes = *nextLanes&^getVectorLanesAVX2(offset) | overloaded | simd.FindLanes(mean.Greater(zero), offset)
+		hosts.hasBacklog = true
+	case simd.Width:
+		const offset = simd.Width
+		row, settings, share := &hosts.Details[queue.index], hosts.getSettings(int(queue.index)), simd.Load(&queue.share, offset)
+		u := simd.Load(&queue.utilization, offset).Min(simd.Constant(&upperBound))
+		slowdown := simd.Load(&queue.slowdown, offset).Max(simd.Constant(&negligible))
+		zero, one, tick := simd.Constant(&zero), simd.Constant(&one), simd.Constant(&tickSeconds)
+		interval := simd.Load(&inputs.departureInterval, offset).Mul(slowdown)
+		limit := simd.Load(&settings.backlogLimit, offset).Mul(interval)
+		limit = limit.Min(simd.Load(&inputs.callerTimeout, offset).Max(simd.Load(&settings.minExpiry, offset)))
+
+		initial, growth := simd.Load(&row.backlog, offset).Mul(slowdown), u.Sub(one).Add(simd.Load(&row.burst, offset).Mul(u))
+		unlimited := initial.Add(growth.Mul(tick)).Max(zero)
+		final := unlimited.Min(limit)
+		loss := unlimited.Sub(final).Div(u.Mul(tick).Max(simd.Constant(&negligible))).Min(one)
+		simd.Store(&row.nextBacklog, offset, final.Div(slowdown))
+		change := final.Sub(initial.Min(limit))
+		changingShare := getMagnitudeAVX2(change).Div(getMagnitudeAVX2(growth.Mul(tick)).Max(simd.Constant(&negligible))).Min(one)
+		mean := final.Sub(change.Mul(changingShare).Mul(simd.Constant(&half)))
+		simd.Store(&sums.delay, offset, simd.Load(&sums.delay, offset).Add(mean.Mul(share)))
+		term := share
+		for power := range sums.backlogPowers {
+			sum := &sums.backlogPowers[power]
+			term = term.Mul(mean.Min(simd.Constant(&maxCubedDelay)))
+			simd.Store(sum, offset, simd.Load(sum, offset).Add(term))
+		}
+		simd.Store(&sums.lost, offset, simd.Load(&sums.lost, offset).Add(loss.Mul(share)))
+
+		probeTime := simd.LoadShort(&row.probePhase, offset).Add(one).Mul(simd.Constant(&probePhaseSeconds))
+		probeDelay := initial.Add(growth.Mul(probeTime)).Min(limit)
+		probeDelay = probeDelay.Add(simd.Load(&queue.shortDelay, offset)).Masked(probeDelay.Greater(zero))
+		overloaded := simd.FindLanes(probeDelay.Greater(simd.Load(&settings.probeTimeout, offset)), offset)
+		row.nextOverloadedLanes = row.nextOverloadedLanes&^getVectorLanesAVX2(offset) | overloaded
+		nextLanes := &hosts.Rows[queue.index].nextBacklogLanes
+		*nextLanes = *nextLanes&^getVectorLanesAVX2(offset) | overloaded | simd.FindLanes(mean.Greater(zero), offset)
+		hosts.hasBacklog = true
+	default:
+		panic("offset is neither 0 nor simd.Width")
 	}
-	simd.Store(&sums.lost, offset, simd.Load(&sums.lost, offset).Add(loss.Mul(share)))
-
-	probeTime := simd.LoadShort(&row.probePhase, offset).Add(one).Mul(simd.Constant(&probePhaseSeconds))
-	probeDelay := initial.Add(growth.Mul(probeTime)).Min(limit)
-	probeDelay = probeDelay.Add(simd.Load(&queue.shortDelay, offset)).Masked(probeDelay.Greater(zero))
-	overloaded := simd.FindLanes(probeDelay.Greater(simd.Load(&settings.probeTimeout, offset)), offset)
-	row.nextOverloadedLanes = row.nextOverloadedLanes&^getVectorLanesAVX2(offset) | overloaded
-	nextLanes := &hosts.Rows[queue.index].nextBacklogLanes
-	*nextLanes = *nextLanes&^getVectorLanesAVX2(offset) | overloaded | simd.FindLanes(mean.Greater(zero), offset)
-	hosts.hasBacklog = true
 }
 
 func commitRowsAVX2(hosts *Hosts) (changed vec.LaneSet) {
 	for index := range hosts.Rows[:hosts.rowCounts[1]] {
 		for lanes := hosts.Rows[index].backlogLanes | hosts.Rows[index].nextBacklogLanes; lanes != 0; {
 			offset, details := takeVectorAVX2(&lanes), &hosts.Details[index]
-			changed |= replaceLanesAVX2(&details.backlog, offset, simd.Load(&details.nextBacklog, offset))
-			changed |= replaceLanesAVX2(&details.burst, offset, simd.Constant(&zero))
+			switch offset {
+			case 0:
+				const offset = 0
+				changed |= replaceLanesAVX2(&details.backlog, offset, simd.Load(&details.nextBacklog, offset))
+				changed |= replaceLanesAVX2(&details.burst, offset, simd.Constant(&zero))
+			case simd.Width:
+				const offset = simd.Width
+				changed |= replaceLanesAVX2(&details.backlog, offset, simd.Load(&details.nextBacklog, offset))
+				changed |= replaceLanesAVX2(&details.burst, offset, simd.Constant(&zero))
+			default:
+				panic("offset is neither 0 nor simd.Width")
+			}
 		}
 	}
 	simd.EndKernel()
@@ -301,16 +529,34 @@ func computeWaitVarianceAVX2(mean, residual, limit simd.Vector) simd.Vector {
 }
 
 func computeCongestionVarianceAVX2(b *Block, sample *Sample, offset int, inverseWeight simd.Vector) simd.Vector {
-	sums, zero, serviceTime := &b.hostSums, simd.Constant(&zero), simd.Load(&b.serviceTime, offset)
-	cost, limit := simd.Load(&sums.cost, offset).Mul(inverseWeight), simd.Load(&b.shortQueueTime, offset)
-	wait := simd.Load(&sums.delay, offset).Sub(simd.Load(&sums.backlogPowers[0], offset)).Mul(inverseWeight).Max(zero)
-	residual := simd.Load(&b.departureInterval, offset).Mul(simd.Load(&b.variation, offset))
-	queueing := computeWaitVarianceAVX2(wait, residual.Mul(cost), limit.Mul(cost))
-	queueing = queueing.Sub(computeWaitVarianceAVX2(simd.Load(&sample.delay, offset), residual, limit))
-	processing := cost.Mul(cost).Sub(simd.Constant(&one)).Mul(serviceTime.Mul(serviceTime)).Mul(simd.Load(&b.serviceVariation, offset))
-	inherited := simd.Load(&b.inheritedWaits.congestion, offset)
-	inherited = simd.Load(&b.inheritedWaits.squaredCongestion, offset).Sub(inherited.Mul(inherited))
-	return queueing.Add(processing).Add(inherited).Max(zero)
+	switch offset {
+	case 0:
+		const offset = 0
+		sums, zero, serviceTime := &b.hostSums, simd.Constant(&zero), simd.Load(&b.serviceTime, offset)
+		cost, limit := simd.Load(&sums.cost, offset).Mul(inverseWeight), simd.Load(&b.shortQueueTime, offset)
+		wait := simd.Load(&sums.delay, offset).Sub(simd.Load(&sums.backlogPowers[0], offset)).Mul(inverseWeight).Max(zero)
+		residual := simd.Load(&b.departureInterval, offset).Mul(simd.Load(&b.variation, offset))
+		queueing := computeWaitVarianceAVX2(wait, residual.Mul(cost), limit.Mul(cost))
+		queueing = queueing.Sub(computeWaitVarianceAVX2(simd.Load(&sample.delay, offset), residual, limit))
+		processing := cost.Mul(cost).Sub(simd.Constant(&one)).Mul(serviceTime.Mul(serviceTime)).Mul(simd.Load(&b.serviceVariation, offset))
+		inherited := simd.Load(&b.inheritedWaits.congestion, offset)
+		inherited = simd.Load(&b.inheritedWaits.squaredCongestion, offset).Sub(inherited.Mul(inherited))
+		return queueing.Add(processing).Add(inherited).Max(zero)
+	case simd.Width:
+		const offset = simd.Width
+		sums, zero, serviceTime := &b.hostSums, simd.Constant(&zero), simd.Load(&b.serviceTime, offset)
+		cost, limit := simd.Load(&sums.cost, offset).Mul(inverseWeight), simd.Load(&b.shortQueueTime, offset)
+		wait := simd.Load(&sums.delay, offset).Sub(simd.Load(&sums.backlogPowers[0], offset)).Mul(inverseWeight).Max(zero)
+		residual := simd.Load(&b.departureInterval, offset).Mul(simd.Load(&b.variation, offset))
+		queueing := computeWaitVarianceAVX2(wait, residual.Mul(cost), limit.Mul(cost))
+		queueing = queueing.Sub(computeWaitVarianceAVX2(simd.Load(&sample.delay, offset), residual, limit))
+		processing := cost.Mul(cost).Sub(simd.Constant(&one)).Mul(serviceTime.Mul(serviceTime)).Mul(simd.Load(&b.serviceVariation, offset))
+		inherited := simd.Load(&b.inheritedWaits.congestion, offset)
+		inherited = simd.Load(&b.inheritedWaits.squaredCongestion, offset).Sub(inherited.Mul(inherited))
+		return queueing.Add(processing).Add(inherited).Max(zero)
+	default:
+		panic("offset is neither 0 nor simd.Width")
+	}
 }
 
 func centerMomentsAVX2(mean, squared, cubed simd.Vector) (variance, skew simd.Vector) {
@@ -319,37 +565,81 @@ func centerMomentsAVX2(mean, squared, cubed simd.Vector) (variance, skew simd.Ve
 }
 
 func splitDelayAVX2(b *Block, offset int, inverseWeight simd.Vector) (slowShare, gap simd.Vector) {
-	sums, waits := &b.hostSums, &b.inheritedWaits
-	backlogVariance, backlogSkew := centerMomentsAVX2(simd.Load(&sums.backlogPowers[0], offset).Mul(inverseWeight),
-		simd.Load(&sums.backlogPowers[1], offset).Mul(inverseWeight), simd.Load(&sums.backlogPowers[2], offset).Mul(inverseWeight))
-	callVariance, callSkew := centerMomentsAVX2(simd.Load(&waits.delay, offset),
-		simd.Load(&waits.squaredDelay, offset), simd.Load(&waits.cubedDelay, offset))
-	variance, half := backlogVariance.Add(callVariance).Max(simd.Constant(&negligible)), simd.Constant(&half)
-	asymmetry := backlogSkew.Add(callSkew).Div(variance).Mul(half)
-	asymmetry = asymmetry.Min(simd.Constant(&upperBound)).Max(simd.Constant(&zero).Sub(simd.Constant(&upperBound)))
-	halfGap := asymmetry.Mul(asymmetry).Add(variance).Sqrt()
-	return half.Sub(half.Mul(asymmetry).Div(halfGap)), halfGap.Add(halfGap)
+	switch offset {
+	case 0:
+		const offset = 0
+		sums, waits := &b.hostSums, &b.inheritedWaits
+		backlogVariance, backlogSkew := centerMomentsAVX2(simd.Load(&sums.backlogPowers[0], offset).Mul(inverseWeight),
+			simd.Load(&sums.backlogPowers[1], offset).Mul(inverseWeight), simd.Load(&sums.backlogPowers[2], offset).Mul(inverseWeight))
+		callVariance, callSkew := centerMomentsAVX2(simd.Load(&waits.delay, offset),
+			simd.Load(&waits.squaredDelay, offset), simd.Load(&waits.cubedDelay, offset))
+		variance, half := backlogVariance.Add(callVariance).Max(simd.Constant(&negligible)), simd.Constant(&half)
+		asymmetry := backlogSkew.Add(callSkew).Div(variance).Mul(half)
+		asymmetry = asymmetry.Min(simd.Constant(&upperBound)).Max(simd.Constant(&zero).Sub(simd.Constant(&upperBound)))
+		halfGap := asymmetry.Mul(asymmetry).Add(variance).Sqrt()
+		return half.Sub(half.Mul(asymmetry).Div(halfGap)), halfGap.Add(halfGap)
+	case simd.Width:
+		const offset = simd.Width
+		sums, waits := &b.hostSums, &b.inheritedWaits
+		backlogVariance, backlogSkew := centerMomentsAVX2(simd.Load(&sums.backlogPowers[0], offset).Mul(inverseWeight),
+			simd.Load(&sums.backlogPowers[1], offset).Mul(inverseWeight), simd.Load(&sums.backlogPowers[2], offset).Mul(inverseWeight))
+		callVariance, callSkew := centerMomentsAVX2(simd.Load(&waits.delay, offset),
+			simd.Load(&waits.squaredDelay, offset), simd.Load(&waits.cubedDelay, offset))
+		variance, half := backlogVariance.Add(callVariance).Max(simd.Constant(&negligible)), simd.Constant(&half)
+		asymmetry := backlogSkew.Add(callSkew).Div(variance).Mul(half)
+		asymmetry = asymmetry.Min(simd.Constant(&upperBound)).Max(simd.Constant(&zero).Sub(simd.Constant(&upperBound)))
+		halfGap := asymmetry.Mul(asymmetry).Add(variance).Sqrt()
+		return half.Sub(half.Mul(asymmetry).Div(halfGap)), halfGap.Add(halfGap)
+	default:
+		panic("offset is neither 0 nor simd.Width")
+	}
 }
 
 func deriveLatencyShapeAVX2(b *Block, sample *Sample, offset int) (shape, delayGap simd.Vector) {
-	zero, half, negligible := simd.Constant(&zero), simd.Constant(&half), simd.Constant(&negligible)
-	inverseWeight := simd.Constant(&one).Div(simd.Load(&b.hostSums.liveWeight, offset).Max(simd.Constant(&one)))
-	latency := simd.Load(&b.Latency, offset).Max(negligible)
+	switch offset {
+	case 0:
+		const offset = 0
+		zero, half, negligible := simd.Constant(&zero), simd.Constant(&half), simd.Constant(&negligible)
+		inverseWeight := simd.Constant(&one).Div(simd.Load(&b.hostSums.liveWeight, offset).Max(simd.Constant(&one)))
+		latency := simd.Load(&b.Latency, offset).Max(negligible)
 
-	slowShare, gap := splitDelayAVX2(b, offset, inverseWeight)
-	slowField := simd.Floor(slowShare.Mul(simd.Constant(&slowShareUnits)).Add(half))
-	slowField = slowField.Masked(simd.Constant(&slowShareUnits).Greater(slowField))
-	slowField = slowField.Masked(gap.Greater(latency.Add(simd.Load(&b.latencyP50, offset)).Mul(simd.Constant(&minDelayGap))))
+		slowShare, gap := splitDelayAVX2(b, offset, inverseWeight)
+		slowField := simd.Floor(slowShare.Mul(simd.Constant(&slowShareUnits)).Add(half))
+		slowField = slowField.Masked(simd.Constant(&slowShareUnits).Greater(slowField))
+		slowField = slowField.Masked(gap.Greater(latency.Add(simd.Load(&b.latencyP50, offset)).Mul(simd.Constant(&minDelayGap))))
 
-	delay := simd.Load(&b.hostSums.backlogPowers[0], offset).Mul(inverseWeight).Add(simd.Load(&b.inheritedWaits.delay, offset))
-	congestion := latency.Sub(delay).Sub(simd.Load(&b.getDisturbances().InjectedLatency, offset)).Max(negligible)
-	congestionField := simd.Floor(congestion.Div(latency).Mul(simd.Constant(&congestionUnits)).Add(half))
-	variation := computeCongestionVarianceAVX2(b, sample, offset, inverseWeight).Div(congestion.Mul(congestion))
-	variationField := simd.Floor(variation.Mul(simd.Constant(&variationUnits)).Add(half))
-	variationField = variationField.Min(simd.Constant(&maxVariationFields)).Masked(congestionField.Greater(zero))
+		delay := simd.Load(&b.hostSums.backlogPowers[0], offset).Mul(inverseWeight).Add(simd.Load(&b.inheritedWaits.delay, offset))
+		congestion := latency.Sub(delay).Sub(simd.Load(&b.getDisturbances().InjectedLatency, offset)).Max(negligible)
+		congestionField := simd.Floor(congestion.Div(latency).Mul(simd.Constant(&congestionUnits)).Add(half))
+		variation := computeCongestionVarianceAVX2(b, sample, offset, inverseWeight).Div(congestion.Mul(congestion))
+		variationField := simd.Floor(variation.Mul(simd.Constant(&variationUnits)).Add(half))
+		variationField = variationField.Min(simd.Constant(&maxVariationFields)).Masked(congestionField.Greater(zero))
 
-	shape = congestionField.Mul(simd.Constant(&congestionRadixes)).Add(variationField.Mul(simd.Constant(&variationRadixes)))
-	return shape.Add(slowField), roundMantissaAVX2(gap).Masked(slowField.Greater(zero))
+		shape = congestionField.Mul(simd.Constant(&congestionRadixes)).Add(variationField.Mul(simd.Constant(&variationRadixes)))
+		return shape.Add(slowField), roundMantissaAVX2(gap).Masked(slowField.Greater(zero))
+	case simd.Width:
+		const offset = simd.Width
+		zero, half, negligible := simd.Constant(&zero), simd.Constant(&half), simd.Constant(&negligible)
+		inverseWeight := simd.Constant(&one).Div(simd.Load(&b.hostSums.liveWeight, offset).Max(simd.Constant(&one)))
+		latency := simd.Load(&b.Latency, offset).Max(negligible)
+
+		slowShare, gap := splitDelayAVX2(b, offset, inverseWeight)
+		slowField := simd.Floor(slowShare.Mul(simd.Constant(&slowShareUnits)).Add(half))
+		slowField = slowField.Masked(simd.Constant(&slowShareUnits).Greater(slowField))
+		slowField = slowField.Masked(gap.Greater(latency.Add(simd.Load(&b.latencyP50, offset)).Mul(simd.Constant(&minDelayGap))))
+
+		delay := simd.Load(&b.hostSums.backlogPowers[0], offset).Mul(inverseWeight).Add(simd.Load(&b.inheritedWaits.delay, offset))
+		congestion := latency.Sub(delay).Sub(simd.Load(&b.getDisturbances().InjectedLatency, offset)).Max(negligible)
+		congestionField := simd.Floor(congestion.Div(latency).Mul(simd.Constant(&congestionUnits)).Add(half))
+		variation := computeCongestionVarianceAVX2(b, sample, offset, inverseWeight).Div(congestion.Mul(congestion))
+		variationField := simd.Floor(variation.Mul(simd.Constant(&variationUnits)).Add(half))
+		variationField = variationField.Min(simd.Constant(&maxVariationFields)).Masked(congestionField.Greater(zero))
+
+		shape = congestionField.Mul(simd.Constant(&congestionRadixes)).Add(variationField.Mul(simd.Constant(&variationRadixes)))
+		return shape.Add(slowField), roundMantissaAVX2(gap).Masked(slowField.Greater(zero))
+	default:
+		panic("offset is neither 0 nor simd.Width")
+	}
 }
 
 func newKernelSetAVX2() kernelSet {
@@ -408,20 +698,42 @@ func roundMantissaAVX2(value simd.Vector) simd.Vector {
 func accumulateMetricsAVX2(b *Block, end int32) {
 	for lanes, sums := b.activeLanes, &b.sums; lanes != 0; {
 		offset := takeVectorAVX2(&lanes)
-		metric, cpu := simd.Load(&b.Metric, offset), simd.Load(&b.CPU, offset)
-		demand, offered := simd.Load(&b.demand, offset), simd.Load(&b.offeredDemand, offset)
-		failed := demand.Mul(simd.Load(&b.failedShare, offset))
-		demandSum, offeredSum := simd.Load(&sums.Demand, offset), simd.Load(&sums.OfferedDemand, offset)
-		failedSum, cpuSum := simd.Load(&sums.FailedDemand, offset), simd.Load(&sums.CPU, offset)
-		for now := uint32(b.accumulatedTicks); now < uint32(end); now++ {
-			simd.Store(&b.window[now%WindowTicks], offset, metric)
-			demandSum, offeredSum = demandSum.Add(demand), offeredSum.Add(offered)
-			failedSum, cpuSum = failedSum.Add(failed), cpuSum.Add(cpu)
+		switch offset {
+		case 0:
+			const offset = 0
+			metric, cpu := simd.Load(&b.Metric, offset), simd.Load(&b.CPU, offset)
+			demand, offered := simd.Load(&b.demand, offset), simd.Load(&b.offeredDemand, offset)
+			failed := demand.Mul(simd.Load(&b.failedShare, offset))
+			demandSum, offeredSum := simd.Load(&sums.Demand, offset), simd.Load(&sums.OfferedDemand, offset)
+			failedSum, cpuSum := simd.Load(&sums.FailedDemand, offset), simd.Load(&sums.CPU, offset)
+			for now := uint32(b.accumulatedTicks); now < uint32(end); now++ {
+				simd.Store(&b.window[now%WindowTicks], offset, metric)
+				demandSum, offeredSum = demandSum.Add(demand), offeredSum.Add(offered)
+				failedSum, cpuSum = failedSum.Add(failed), cpuSum.Add(cpu)
+			}
+			simd.Store(&sums.Demand, offset, demandSum)
+			simd.Store(&sums.OfferedDemand, offset, offeredSum)
+			simd.Store(&sums.FailedDemand, offset, failedSum)
+			simd.Store(&sums.CPU, offset, cpuSum)
+		case simd.Width:
+			const offset = simd.Width
+			metric, cpu := simd.Load(&b.Metric, offset), simd.Load(&b.CPU, offset)
+			demand, offered := simd.Load(&b.demand, offset), simd.Load(&b.offeredDemand, offset)
+			failed := demand.Mul(simd.Load(&b.failedShare, offset))
+			demandSum, offeredSum := simd.Load(&sums.Demand, offset), simd.Load(&sums.OfferedDemand, offset)
+			failedSum, cpuSum := simd.Load(&sums.FailedDemand, offset), simd.Load(&sums.CPU, offset)
+			for now := uint32(b.accumulatedTicks); now < uint32(end); now++ {
+				simd.Store(&b.window[now%WindowTicks], offset, metric)
+				demandSum, offeredSum = demandSum.Add(demand), offeredSum.Add(offered)
+				failedSum, cpuSum = failedSum.Add(failed), cpuSum.Add(cpu)
+			}
+			simd.Store(&sums.Demand, offset, demandSum)
+			simd.Store(&sums.OfferedDemand, offset, offeredSum)
+			simd.Store(&sums.FailedDemand, offset, failedSum)
+			simd.Store(&sums.CPU, offset, cpuSum)
+		default:
+			panic("offset is neither 0 nor simd.Width")
 		}
-		simd.Store(&sums.Demand, offset, demandSum)
-		simd.Store(&sums.OfferedDemand, offset, offeredSum)
-		simd.Store(&sums.FailedDemand, offset, failedSum)
-		simd.Store(&sums.CPU, offset, cpuSum)
 	}
 	b.accumulatedTicks = end
 	simd.EndKernel()
@@ -431,33 +743,68 @@ func deriveMetricsAVX2(b *Block, sample *Sample, clock *Clock) (due, dueLater ve
 	newest := uint32(clock.now) % WindowTicks
 	for lanes := b.activeLanes; lanes != 0; {
 		offset, zero, unit := takeVectorAVX2(&lanes), simd.Constant(&zero), simd.Constant(&signalUnit)
-		demand, metric, windowSum := simd.Load(&sample.Demand, offset), simd.Load(&b.Metric, offset), zero
-		simd.Store(&b.demand, offset, demand)
-		simd.Store(&b.offeredDemand, offset, demand.Mul(simd.Load(&b.FirstLoad, offset)))
-		lateShare := simd.Load(&b.getDisturbances().LateShare, offset)
-		simd.Store(&b.failedShare, offset, combineProbabilitiesAVX2(simd.Load(&b.ErrorRate, offset), lateShare))
+		switch offset {
+		case 0:
+			const offset = 0
+			demand, metric, windowSum := simd.Load(&sample.Demand, offset), simd.Load(&b.Metric, offset), zero
+			simd.Store(&b.demand, offset, demand)
+			simd.Store(&b.offeredDemand, offset, demand.Mul(simd.Load(&b.FirstLoad, offset)))
+			lateShare := simd.Load(&b.getDisturbances().LateShare, offset)
+			simd.Store(&b.failedShare, offset, combineProbabilitiesAVX2(simd.Load(&b.ErrorRate, offset), lateShare))
 
-		for index := 0; clock.now == 0 && index < WindowTicks; index++ {
-			simd.Store(&b.window[index], offset, metric)
-		}
-		simd.Store(&b.window[newest], offset, metric)
-		for index := range b.window {
-			windowSum = windowSum.Add(simd.Load(&b.window[index], offset))
-		}
-		signal := simd.Floor(windowSum.Mul(unit).Add(simd.Constant(&half)))
-		simd.Store(&b.Signal, offset, signal)
-		below, above, after := simd.Load(&b.WakeBelow, offset), simd.Load(&b.WakeAbove, offset), simd.Load(&b.WakeAfter, offset)
-		excess := below.Sub(signal).Max(signal.Sub(above)).Max(simd.Broadcast(&clock.currentTick).Sub(after))
-		due |= simd.FindLanes(excess.Greater(zero), offset)
+			for index := 0; clock.now == 0 && index < WindowTicks; index++ {
+				simd.Store(&b.window[index], offset, metric)
+			}
+			simd.Store(&b.window[newest], offset, metric)
+			for index := range b.window {
+				windowSum = windowSum.Add(simd.Load(&b.window[index], offset))
+			}
+			signal := simd.Floor(windowSum.Mul(unit).Add(simd.Constant(&half)))
+			simd.Store(&b.Signal, offset, signal)
+			below, above, after := simd.Load(&b.WakeBelow, offset), simd.Load(&b.WakeAbove, offset), simd.Load(&b.WakeAfter, offset)
+			excess := below.Sub(signal).Max(signal.Sub(above)).Max(simd.Broadcast(&clock.currentTick).Sub(after))
+			due |= simd.FindLanes(excess.Greater(zero), offset)
 
-		lowest, highest := windowSum, windowSum
-		for _, index := range clock.laterWindowIndexes {
-			windowSum = windowSum.Add(metric.Sub(simd.Load(&b.window[index], offset)))
-			lowest, highest = lowest.Min(windowSum), highest.Max(windowSum)
+			lowest, highest := windowSum, windowSum
+			for _, index := range clock.laterWindowIndexes {
+				windowSum = windowSum.Add(metric.Sub(simd.Load(&b.window[index], offset)))
+				lowest, highest = lowest.Min(windowSum), highest.Max(windowSum)
+			}
+			slack := highest.Mul(simd.Constant(&signalSlack)).Add(simd.Constant(&one))
+			excess = below.Sub(lowest.Mul(unit).Sub(slack).Max(zero)).Max(highest.Mul(unit).Add(slack).Sub(above))
+			dueLater |= simd.FindLanes(excess.Max(simd.Broadcast(&clock.lastTick).Sub(after)).Greater(zero), offset)
+		case simd.Width:
+			const offset = simd.Width
+			demand, metric, windowSum := simd.Load(&sample.Demand, offset), simd.Load(&b.Metric, offset), zero
+			simd.Store(&b.demand, offset, demand)
+			simd.Store(&b.offeredDemand, offset, demand.Mul(simd.Load(&b.FirstLoad, offset)))
+			lateShare := simd.Load(&b.getDisturbances().LateShare, offset)
+			simd.Store(&b.failedShare, offset, combineProbabilitiesAVX2(simd.Load(&b.ErrorRate, offset), lateShare))
+
+			for index := 0; clock.now == 0 && index < WindowTicks; index++ {
+				simd.Store(&b.window[index], offset, metric)
+			}
+			simd.Store(&b.window[newest], offset, metric)
+			for index := range b.window {
+				windowSum = windowSum.Add(simd.Load(&b.window[index], offset))
+			}
+			signal := simd.Floor(windowSum.Mul(unit).Add(simd.Constant(&half)))
+			simd.Store(&b.Signal, offset, signal)
+			below, above, after := simd.Load(&b.WakeBelow, offset), simd.Load(&b.WakeAbove, offset), simd.Load(&b.WakeAfter, offset)
+			excess := below.Sub(signal).Max(signal.Sub(above)).Max(simd.Broadcast(&clock.currentTick).Sub(after))
+			due |= simd.FindLanes(excess.Greater(zero), offset)
+
+			lowest, highest := windowSum, windowSum
+			for _, index := range clock.laterWindowIndexes {
+				windowSum = windowSum.Add(metric.Sub(simd.Load(&b.window[index], offset)))
+				lowest, highest = lowest.Min(windowSum), highest.Max(windowSum)
+			}
+			slack := highest.Mul(simd.Constant(&signalSlack)).Add(simd.Constant(&one))
+			excess = below.Sub(lowest.Mul(unit).Sub(slack).Max(zero)).Max(highest.Mul(unit).Add(slack).Sub(above))
+			dueLater |= simd.FindLanes(excess.Max(simd.Broadcast(&clock.lastTick).Sub(after)).Greater(zero), offset)
+		default:
+			panic("offset is neither 0 nor simd.Width")
 		}
-		slack := highest.Mul(simd.Constant(&signalSlack)).Add(simd.Constant(&one))
-		excess = below.Sub(lowest.Mul(unit).Sub(slack).Max(zero)).Max(highest.Mul(unit).Add(slack).Sub(above))
-		dueLater |= simd.FindLanes(excess.Max(simd.Broadcast(&clock.lastTick).Sub(after)).Greater(zero), offset)
 	}
 	simd.EndKernel()
 	return due & b.activeLanes, dueLater & b.activeLanes
@@ -466,9 +813,20 @@ func deriveMetricsAVX2(b *Block, sample *Sample, clock *Clock) (due, dueLater ve
 func deriveVariationAVX2(b *Block, lanes vec.LaneSet) {
 	for lanes != 0 {
 		offset, one := takeVectorAVX2(&lanes), simd.Constant(&one)
-		arrivalVariation := one.Div(simd.Load(&b.LiveCount, offset).Max(one))
-		variation := arrivalVariation.Add(simd.Load(&b.serviceVariation, offset)).Mul(simd.Constant(&half))
-		simd.Store(&b.variation, offset, variation)
+		switch offset {
+		case 0:
+			const offset = 0
+			arrivalVariation := one.Div(simd.Load(&b.LiveCount, offset).Max(one))
+			variation := arrivalVariation.Add(simd.Load(&b.serviceVariation, offset)).Mul(simd.Constant(&half))
+			simd.Store(&b.variation, offset, variation)
+		case simd.Width:
+			const offset = simd.Width
+			arrivalVariation := one.Div(simd.Load(&b.LiveCount, offset).Max(one))
+			variation := arrivalVariation.Add(simd.Load(&b.serviceVariation, offset)).Mul(simd.Constant(&half))
+			simd.Store(&b.variation, offset, variation)
+		default:
+			panic("offset is neither 0 nor simd.Width")
+		}
 	}
 	simd.EndKernel()
 }
@@ -483,12 +841,26 @@ func readMeanWeightsAVX2(b *Block, sample *Sample) {
 func scaleLoadAVX2(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet) {
 	for disturbances := b.getDisturbances(); lanes != 0; {
 		offset, upperBound := takeVectorAVX2(&lanes), simd.Constant(&upperBound)
-		load := simd.Load(&b.FirstLoad, offset).Add(simd.Load(&disturbances.RetryLoad, offset)).Min(upperBound)
-		arrivals := load.Add(load.Mul(simd.Load(&disturbances.ArrivalBurst, offset)))
-		demand := arrivals.Mul(simd.Load(&sample.Demand, offset)).Add(simd.Load(&disturbances.BootDemand, offset))
-		scale := demand.Div(simd.Load(&b.hostSums.backendWeight, offset).Max(simd.Constant(&one))).Min(upperBound)
-		simd.Store(&b.Load, offset, load)
-		changed |= replaceLanesAVX2(&b.scale, offset, scale.Div(simd.Constant(&saturatedWeight)))
+		switch offset {
+		case 0:
+			const offset = 0
+			load := simd.Load(&b.FirstLoad, offset).Add(simd.Load(&disturbances.RetryLoad, offset)).Min(upperBound)
+			arrivals := load.Add(load.Mul(simd.Load(&disturbances.ArrivalBurst, offset)))
+			demand := arrivals.Mul(simd.Load(&sample.Demand, offset)).Add(simd.Load(&disturbances.BootDemand, offset))
+			scale := demand.Div(simd.Load(&b.hostSums.backendWeight, offset).Max(simd.Constant(&one))).Min(upperBound)
+			simd.Store(&b.Load, offset, load)
+			changed |= replaceLanesAVX2(&b.scale, offset, scale.Div(simd.Constant(&saturatedWeight)))
+		case simd.Width:
+			const offset = simd.Width
+			load := simd.Load(&b.FirstLoad, offset).Add(simd.Load(&disturbances.RetryLoad, offset)).Min(upperBound)
+			arrivals := load.Add(load.Mul(simd.Load(&disturbances.ArrivalBurst, offset)))
+			demand := arrivals.Mul(simd.Load(&sample.Demand, offset)).Add(simd.Load(&disturbances.BootDemand, offset))
+			scale := demand.Div(simd.Load(&b.hostSums.backendWeight, offset).Max(simd.Constant(&one))).Min(upperBound)
+			simd.Store(&b.Load, offset, load)
+			changed |= replaceLanesAVX2(&b.scale, offset, scale.Div(simd.Constant(&saturatedWeight)))
+		default:
+			panic("offset is neither 0 nor simd.Width")
+		}
 	}
 	simd.EndKernel()
 	return changed
@@ -502,29 +874,61 @@ func roundToGridAVX2(value, step simd.Vector) simd.Vector {
 func deriveHealthAVX2(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet) {
 	for sums, disturbances := &b.hostSums, b.getDisturbances(); lanes != 0; {
 		offset, zero, one := takeVectorAVX2(&lanes), simd.Constant(&zero), simd.Constant(&one)
-		backendWeight, liveWeight := simd.Load(&sums.backendWeight, offset), simd.Load(&sums.liveWeight, offset)
-		isLive, isServing := liveWeight.Greater(zero), simd.LoadShort(&sample.IsServing, offset).Greater(zero)
+		switch offset {
+		case 0:
+			const offset = 0
+			backendWeight, liveWeight := simd.Load(&sums.backendWeight, offset), simd.Load(&sums.liveWeight, offset)
+			isLive, isServing := liveWeight.Greater(zero), simd.LoadShort(&sample.IsServing, offset).Greater(zero)
 
-		deadShare := one.Sub(liveWeight.Div(backendWeight.Max(one)))
-		liveWeight = liveWeight.Max(one)
-		recordedLoss := simd.LoadShort(&sample.loss, offset).Mul(simd.Constant(&inverseLossUnit))
-		loss := simd.Load(&sums.lost, offset).Div(liveWeight).Sub(recordedLoss).Max(zero).Div(one.Sub(recordedLoss)).Min(one)
-		localErrors := combineProbabilitiesAVX2(combineProbabilitiesAVX2(deadShare, loss), simd.Load(&disturbances.InjectedErrors, offset))
-		errorRate := combineProbabilitiesAVX2(localErrors, simd.Load(&disturbances.InheritedErrors, offset)).Masked(isServing)
+			deadShare := one.Sub(liveWeight.Div(backendWeight.Max(one)))
+			liveWeight = liveWeight.Max(one)
+			recordedLoss := simd.LoadShort(&sample.loss, offset).Mul(simd.Constant(&inverseLossUnit))
+			loss := simd.Load(&sums.lost, offset).Div(liveWeight).Sub(recordedLoss).Max(zero).Div(one.Sub(recordedLoss)).Min(one)
+			localErrors := combineProbabilitiesAVX2(combineProbabilitiesAVX2(deadShare, loss), simd.Load(&disturbances.InjectedErrors, offset))
+			errorRate := combineProbabilitiesAVX2(localErrors, simd.Load(&disturbances.InheritedErrors, offset)).Masked(isServing)
 
-		queueing := simd.Load(&sums.delay, offset).Div(liveWeight).Sub(simd.Load(&sample.delay, offset))
-		processing := simd.Load(&sums.cost, offset).Div(liveWeight).Sub(one).Mul(simd.Load(&b.serviceTime, offset))
-		waiting := simd.Load(&disturbances.InjectedLatency, offset).Add(simd.Load(&disturbances.InheritedWait, offset))
-		latency := queueing.Add(processing).Max(zero).Add(waiting).Min(simd.Constant(&upperBound)).Masked(isLive).Masked(isServing)
+			queueing := simd.Load(&sums.delay, offset).Div(liveWeight).Sub(simd.Load(&sample.delay, offset))
+			processing := simd.Load(&sums.cost, offset).Div(liveWeight).Sub(one).Mul(simd.Load(&b.serviceTime, offset))
+			waiting := simd.Load(&disturbances.InjectedLatency, offset).Add(simd.Load(&disturbances.InheritedWait, offset))
+			latency := queueing.Add(processing).Max(zero).Add(waiting).Min(simd.Constant(&upperBound)).Masked(isLive).Masked(isServing)
 
-		simd.Store(&b.Loss, offset, loss)
-		simd.Store(&b.LocalErrors, offset, localErrors)
-		simd.Store(&b.ErrorRate, offset, errorRate)
-		simd.Store(&b.Latency, offset, latency)
-		noticeable := simd.FindLanes(errorRate.Greater(simd.Constant(&errorStep)), offset) |
-			simd.FindLanes(latency.Greater(simd.Load(&b.latencyStep, offset)), offset)
-		if (noticeable|b.unhealthyLanes&getVectorLanesAVX2(offset))&b.activeLanes != 0 {
-			changed |= quantizeHealthAVX2(b, sample, offset)
+			simd.Store(&b.Loss, offset, loss)
+			simd.Store(&b.LocalErrors, offset, localErrors)
+			simd.Store(&b.ErrorRate, offset, errorRate)
+			simd.Store(&b.Latency, offset, latency)
+			noticeable := simd.FindLanes(errorRate.Greater(simd.Constant(&errorStep)), offset) |
+				simd.FindLanes(latency.Greater(simd.Load(&b.latencyStep, offset)), offset)
+			if (noticeable|b.unhealthyLanes&getVectorLanesAVX2(offset))&b.activeLanes != 0 {
+				changed |= quantizeHealthAVX2(b, sample, offset)
+			}
+		case simd.Width:
+			const offset = simd.Width
+			backendWeight, liveWeight := simd.Load(&sums.backendWeight, offset), simd.Load(&sums.liveWeight, offset)
+			isLive, isServing := liveWeight.Greater(zero), simd.LoadShort(&sample.IsServing, offset).Greater(zero)
+
+			deadShare := one.Sub(liveWeight.Div(backendWeight.Max(one)))
+			liveWeight = liveWeight.Max(one)
+			recordedLoss := simd.LoadShort(&sample.loss, offset).Mul(simd.Constant(&inverseLossUnit))
+			loss := simd.Load(&sums.lost, offset).Div(liveWeight).Sub(recordedLoss).Max(zero).Div(one.Sub(recordedLoss)).Min(one)
+			localErrors := combineProbabilitiesAVX2(combineProbabilitiesAVX2(deadShare, loss), simd.Load(&disturbances.InjectedErrors, offset))
+			errorRate := combineProbabilitiesAVX2(localErrors, simd.Load(&disturbances.InheritedErrors, offset)).Masked(isServing)
+
+			queueing := simd.Load(&sums.delay, offset).Div(liveWeight).Sub(simd.Load(&sample.delay, offset))
+			processing := simd.Load(&sums.cost, offset).Div(liveWeight).Sub(one).Mul(simd.Load(&b.serviceTime, offset))
+			waiting := simd.Load(&disturbances.InjectedLatency, offset).Add(simd.Load(&disturbances.InheritedWait, offset))
+			latency := queueing.Add(processing).Max(zero).Add(waiting).Min(simd.Constant(&upperBound)).Masked(isLive).Masked(isServing)
+
+			simd.Store(&b.Loss, offset, loss)
+			simd.Store(&b.LocalErrors, offset, localErrors)
+			simd.Store(&b.ErrorRate, offset, errorRate)
+			simd.Store(&b.Latency, offset, latency)
+			noticeable := simd.FindLanes(errorRate.Greater(simd.Constant(&errorStep)), offset) |
+				simd.FindLanes(latency.Greater(simd.Load(&b.latencyStep, offset)), offset)
+			if (noticeable|b.unhealthyLanes&getVectorLanesAVX2(offset))&b.activeLanes != 0 {
+				changed |= quantizeHealthAVX2(b, sample, offset)
+			}
+		default:
+			panic("offset is neither 0 nor simd.Width")
 		}
 	}
 	simd.EndKernel()
@@ -532,18 +936,38 @@ func deriveHealthAVX2(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.
 }
 
 func quantizeHealthAVX2(b *Block, sample *Sample, offset int) (changed vec.LaneSet) {
-	zero, latency := simd.Constant(&zero), simd.Load(&b.Latency, offset)
-	publishedErrors := roundToGridAVX2(simd.Load(&b.ErrorRate, offset), simd.Constant(&errorStep))
-	published := roundToGridAVX2(latency, simd.Load(&b.latencyStep, offset))
-	changed = replaceLanesAVX2(&b.PublishedErrors, offset, publishedErrors) | replaceLanesAVX2(&b.PublishedLatency, offset, published)
-	b.unhealthyLanes = b.unhealthyLanes&^getVectorLanesAVX2(offset) | simd.FindLanes(published.Max(publishedErrors).Greater(zero), offset)
+	switch offset {
+	case 0:
+		const offset = 0
+		zero, latency := simd.Constant(&zero), simd.Load(&b.Latency, offset)
+		publishedErrors := roundToGridAVX2(simd.Load(&b.ErrorRate, offset), simd.Constant(&errorStep))
+		published := roundToGridAVX2(latency, simd.Load(&b.latencyStep, offset))
+		changed = replaceLanesAVX2(&b.PublishedErrors, offset, publishedErrors) | replaceLanesAVX2(&b.PublishedLatency, offset, published)
+		b.unhealthyLanes = b.unhealthyLanes&^getVectorLanesAVX2(offset) | simd.FindLanes(published.Max(publishedErrors).Greater(zero), offset)
 
-	shape, delayGap := zero, zero
-	if isPublished := published.Greater(zero); simd.HoldsAnywhere(isPublished) {
-		shape, delayGap = deriveLatencyShapeAVX2(b, sample, offset)
-		shape, delayGap = shape.Masked(isPublished), delayGap.Masked(isPublished)
+		shape, delayGap := zero, zero
+		if isPublished := published.Greater(zero); simd.HoldsAnywhere(isPublished) {
+			shape, delayGap = deriveLatencyShapeAVX2(b, sample, offset)
+			shape, delayGap = shape.Masked(isPublished), delayGap.Masked(isPublished)
+		}
+		return changed | replaceLanesAVX2(&b.publishedShape, offset, shape) | replaceLanesAVX2(&b.publishedDelayGap, offset, delayGap)
+	case simd.Width:
+		const offset = simd.Width
+		zero, latency := simd.Constant(&zero), simd.Load(&b.Latency, offset)
+		publishedErrors := roundToGridAVX2(simd.Load(&b.ErrorRate, offset), simd.Constant(&errorStep))
+		published := roundToGridAVX2(latency, simd.Load(&b.latencyStep, offset))
+		changed = replaceLanesAVX2(&b.PublishedErrors, offset, publishedErrors) | replaceLanesAVX2(&b.PublishedLatency, offset, published)
+		b.unhealthyLanes = b.unhealthyLanes&^getVectorLanesAVX2(offset) | simd.FindLanes(published.Max(publishedErrors).Greater(zero), offset)
+
+		shape, delayGap := zero, zero
+		if isPublished := published.Greater(zero); simd.HoldsAnywhere(isPublished) {
+			shape, delayGap = deriveLatencyShapeAVX2(b, sample, offset)
+			shape, delayGap = shape.Masked(isPublished), delayGap.Masked(isPublished)
+		}
+		return changed | replaceLanesAVX2(&b.publishedShape, offset, shape) | replaceLanesAVX2(&b.publishedDelayGap, offset, delayGap)
+	default:
+		panic("offset is neither 0 nor simd.Width")
 	}
-	return changed | replaceLanesAVX2(&b.publishedShape, offset, shape) | replaceLanesAVX2(&b.publishedDelayGap, offset, delayGap)
 }
 
 func roundLoadAVX2(load simd.Vector) simd.Vector {
@@ -556,38 +980,82 @@ func roundLoadAVX2(load simd.Vector) simd.Vector {
 func deriveOutputsAVX2(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet) {
 	for sums, disturbances := &b.hostSums, b.getDisturbances(); lanes != 0; {
 		offset, zero, one := takeVectorAVX2(&lanes), simd.Constant(&zero), simd.Constant(&one)
-		liveWeight := simd.Load(&sums.liveWeight, offset)
-		callsPerRequest := simd.Load(&disturbances.CallFactor, offset).Mul(one.Add(simd.Load(&sums.extraCalls, offset).Div(liveWeight.Max(one))))
-		outgoing := simd.Load(&b.Load, offset).Mul(one.Sub(simd.Load(&b.LocalErrors, offset)).Max(zero)).Mul(callsPerRequest)
-		outgoing = outgoing.Min(simd.Constant(&upperBound)).Merge(one, simd.LoadShort(&sample.IsServing, offset).Greater(zero))
-		isDeviating := outgoing.Sub(one).Max(one.Sub(outgoing)).Mul(simd.Constant(&loadUnit)).Greater(simd.Constant(&loadDeadband))
-		if deviating := simd.FindLanes(isDeviating, offset) & b.activeLanes; deviating|b.deviatingLanes&getVectorLanesAVX2(offset) != 0 {
-			changed |= replaceLanesAVX2(&b.OutgoingLoad, offset, roundLoadAVX2(outgoing))
-			b.deviatingLanes = b.deviatingLanes&^getVectorLanesAVX2(offset) | deviating
+		switch offset {
+		case 0:
+			const offset = 0
+			liveWeight := simd.Load(&sums.liveWeight, offset)
+			callsPerRequest := simd.Load(&disturbances.CallFactor, offset).Mul(one.Add(simd.Load(&sums.extraCalls, offset).Div(liveWeight.Max(one))))
+			outgoing := simd.Load(&b.Load, offset).Mul(one.Sub(simd.Load(&b.LocalErrors, offset)).Max(zero)).Mul(callsPerRequest)
+			outgoing = outgoing.Min(simd.Constant(&upperBound)).Merge(one, simd.LoadShort(&sample.IsServing, offset).Greater(zero))
+			isDeviating := outgoing.Sub(one).Max(one.Sub(outgoing)).Mul(simd.Constant(&loadUnit)).Greater(simd.Constant(&loadDeadband))
+			if deviating := simd.FindLanes(isDeviating, offset) & b.activeLanes; deviating|b.deviatingLanes&getVectorLanesAVX2(offset) != 0 {
+				changed |= replaceLanesAVX2(&b.OutgoingLoad, offset, roundLoadAVX2(outgoing))
+				b.deviatingLanes = b.deviatingLanes&^getVectorLanesAVX2(offset) | deviating
+			}
+			deriveUtilizationsAVX2(b, offset)
+		case simd.Width:
+			const offset = simd.Width
+			liveWeight := simd.Load(&sums.liveWeight, offset)
+			callsPerRequest := simd.Load(&disturbances.CallFactor, offset).Mul(one.Add(simd.Load(&sums.extraCalls, offset).Div(liveWeight.Max(one))))
+			outgoing := simd.Load(&b.Load, offset).Mul(one.Sub(simd.Load(&b.LocalErrors, offset)).Max(zero)).Mul(callsPerRequest)
+			outgoing = outgoing.Min(simd.Constant(&upperBound)).Merge(one, simd.LoadShort(&sample.IsServing, offset).Greater(zero))
+			isDeviating := outgoing.Sub(one).Max(one.Sub(outgoing)).Mul(simd.Constant(&loadUnit)).Greater(simd.Constant(&loadDeadband))
+			if deviating := simd.FindLanes(isDeviating, offset) & b.activeLanes; deviating|b.deviatingLanes&getVectorLanesAVX2(offset) != 0 {
+				changed |= replaceLanesAVX2(&b.OutgoingLoad, offset, roundLoadAVX2(outgoing))
+				b.deviatingLanes = b.deviatingLanes&^getVectorLanesAVX2(offset) | deviating
+			}
+			deriveUtilizationsAVX2(b, offset)
+		default:
+			panic("offset is neither 0 nor simd.Width")
 		}
-		deriveUtilizationsAVX2(b, offset)
 	}
 	simd.EndKernel()
 	return changed
 }
 
 func deriveUtilizationsAVX2(b *Block, offset int) {
-	sums, zero, one, scale := &b.hostSums, simd.Constant(&zero), simd.Constant(&one), simd.Load(&b.scale, offset)
-	readyCapacity, sampledCapacity := simd.Load(&b.ReadyCapacity, offset).Max(one), simd.Load(&b.SampledCapacity, offset)
-	cpu := simd.Load(&sums.cpu, offset).Div(readyCapacity)
-	metric := simd.Load(&sums.sampledCPU, offset).Div(sampledCapacity.Max(one)).Merge(cpu, sampledCapacity.Greater(zero))
-	if b.isDisturbed {
-		blocking := simd.Load(&b.InheritedWait, offset).Sub(simd.Constant(&toleratedWait)).Max(zero).Mul(simd.Load(&b.blocksOnCalls, offset))
-		cpu, metric = cpu.Div(one.Add(blocking)), metric.Div(one.Add(blocking))
+	switch offset {
+	case 0:
+		const offset = 0
+		sums, zero, one, scale := &b.hostSums, simd.Constant(&zero), simd.Constant(&one), simd.Load(&b.scale, offset)
+		readyCapacity, sampledCapacity := simd.Load(&b.ReadyCapacity, offset).Max(one), simd.Load(&b.SampledCapacity, offset)
+		cpu := simd.Load(&sums.cpu, offset).Div(readyCapacity)
+		metric := simd.Load(&sums.sampledCPU, offset).Div(sampledCapacity.Max(one)).Merge(cpu, sampledCapacity.Greater(zero))
+		if b.isDisturbed {
+			blocking := simd.Load(&b.InheritedWait, offset).Sub(simd.Constant(&toleratedWait)).Max(zero).Mul(simd.Load(&b.blocksOnCalls, offset))
+			cpu, metric = cpu.Div(one.Add(blocking)), metric.Div(one.Add(blocking))
+		}
+		requests := scale.Mul(simd.Load(&sums.liveWeight, offset)).Div(readyCapacity)
+		if b.otherMetricLanes != 0 {
+			concurrency := requests.Mul(one.Add(simd.Load(&b.Latency, offset).Div(simd.Load(&b.latencyP50, offset))))
+			metric = metric.Mul(simd.Load(&b.cpuWeight, offset)).Add(requests.Mul(simd.Load(&b.requestsWeight, offset)))
+			metric = metric.Add(concurrency.Mul(simd.Load(&b.concurrencyWeight, offset))).Add(simd.Load(&b.metricOffset, offset))
+		}
+		simd.Store(&b.Requests, offset, requests)
+		simd.Store(&b.CPU, offset, cpu)
+		simd.Store(&b.OfferedCPU, offset, scale.Mul(simd.Load(&sums.cost, offset)).Div(readyCapacity))
+		simd.Store(&b.Metric, offset, metric.Min(simd.Constant(&maxMetric)))
+	case simd.Width:
+		const offset = simd.Width
+		sums, zero, one, scale := &b.hostSums, simd.Constant(&zero), simd.Constant(&one), simd.Load(&b.scale, offset)
+		readyCapacity, sampledCapacity := simd.Load(&b.ReadyCapacity, offset).Max(one), simd.Load(&b.SampledCapacity, offset)
+		cpu := simd.Load(&sums.cpu, offset).Div(readyCapacity)
+		metric := simd.Load(&sums.sampledCPU, offset).Div(sampledCapacity.Max(one)).Merge(cpu, sampledCapacity.Greater(zero))
+		if b.isDisturbed {
+			blocking := simd.Load(&b.InheritedWait, offset).Sub(simd.Constant(&toleratedWait)).Max(zero).Mul(simd.Load(&b.blocksOnCalls, offset))
+			cpu, metric = cpu.Div(one.Add(blocking)), metric.Div(one.Add(blocking))
+		}
+		requests := scale.Mul(simd.Load(&sums.liveWeight, offset)).Div(readyCapacity)
+		if b.otherMetricLanes != 0 {
+			concurrency := requests.Mul(one.Add(simd.Load(&b.Latency, offset).Div(simd.Load(&b.latencyP50, offset))))
+			metric = metric.Mul(simd.Load(&b.cpuWeight, offset)).Add(requests.Mul(simd.Load(&b.requestsWeight, offset)))
+			metric = metric.Add(concurrency.Mul(simd.Load(&b.concurrencyWeight, offset))).Add(simd.Load(&b.metricOffset, offset))
+		}
+		simd.Store(&b.Requests, offset, requests)
+		simd.Store(&b.CPU, offset, cpu)
+		simd.Store(&b.OfferedCPU, offset, scale.Mul(simd.Load(&sums.cost, offset)).Div(readyCapacity))
+		simd.Store(&b.Metric, offset, metric.Min(simd.Constant(&maxMetric)))
+	default:
+		panic("offset is neither 0 nor simd.Width")
 	}
-	requests := scale.Mul(simd.Load(&sums.liveWeight, offset)).Div(readyCapacity)
-	if b.otherMetricLanes != 0 {
-		concurrency := requests.Mul(one.Add(simd.Load(&b.Latency, offset).Div(simd.Load(&b.latencyP50, offset))))
-		metric = metric.Mul(simd.Load(&b.cpuWeight, offset)).Add(requests.Mul(simd.Load(&b.requestsWeight, offset)))
-		metric = metric.Add(concurrency.Mul(simd.Load(&b.concurrencyWeight, offset))).Add(simd.Load(&b.metricOffset, offset))
-	}
-	simd.Store(&b.Requests, offset, requests)
-	simd.Store(&b.CPU, offset, cpu)
-	simd.Store(&b.OfferedCPU, offset, scale.Mul(simd.Load(&sums.cost, offset)).Div(readyCapacity))
-	simd.Store(&b.Metric, offset, metric.Min(simd.Constant(&maxMetric)))
 }

@@ -67,5 +67,12 @@ func generateSource(directory, backend string) ([]byte, error) {
 	for _, match := range functionName.FindAllSubmatch(functions, -1) {
 		functions = regexp.MustCompile(`\b`+string(match[1])+`\b`).ReplaceAll(functions, []byte("${0}"+strings.ToUpper(backend)))
 	}
-	return format.Source(append(fmt.Appendf(nil, headerFormat, backend), functions...))
+	source := append(fmt.Appendf(nil, headerFormat, backend), functions...)
+	if backend == "avx2" {
+		source, err = specializeOffsets(source)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return format.Source(source)
 }
