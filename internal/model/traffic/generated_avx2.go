@@ -270,86 +270,160 @@ func sumUtilizationsAVX2(buffer []queuedRow, hosts *Hosts, inputs *hostInputs, s
 	switch offset {
 	case 0:
 		const offset = 0
-		zero, one, scale := simd.Constant(&zero), simd.Constant(&one), simd.Load(&inputs.scale, offset)
-		commonCost := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
-		commonSlowdown := commonCost.Mul(simd.Load(&hosts.settings.workerFactor, offset))
-		costSum, cpuSum, sampledSum, queuedCount := zero, zero, zero, 0
-		rows, weights := listRowsAVX2(hosts, offset), hosts.Weights
-		for index := range rows {
-			row, settings, weight := &rows[index], hosts.settings, simd.Load(&inputs.meanWeight, offset)
-			if index < len(weights) {
-				weight = chooseWeightAVX2(simd.LoadShort(&weights[index], offset).Mul(simd.Load(&inputs.UsesRecordedShares, offset)), weight)
+		simd.Store(&sums.cost, offset, simd.Constant(&zero))
+		simd.Store(&sums.cpu, offset, simd.Constant(&zero))
+		simd.Store(&sums.sampledCPU, offset, simd.Constant(&zero))
+		isUniform := len(hosts.MixedSettings) == 0 &&
+			!simd.HoldsAnywhere(simd.Constant(&one).Greater(simd.Load(&inputs.UsesRecordedShares, offset)))
+		scan := rowScan{hosts: hosts, inputs: inputs, sums: sums, lanes: lanes, queued: buffer[:0]}
+		for index, rows := 0, listRowsAVX2(hosts, offset); index < len(rows); {
+			if isUniform && !rows[index].hasExceptions() {
+				index = sumRegularRowsAVX2(&scan, rows, index, offset)
+			} else {
+				sumRowAVX2(&scan, index, offset)
+				index++
 			}
-			capacity, queue, queuedLanes := simd.LoadShort(&row.liveCapacity, offset), &buffer[queuedCount], vec.LaneSet(0)
-			cost, slowdown, sampledCapacity, backlogShare := commonCost, commonSlowdown, capacity, zero
-			if row.hasExceptions() || len(hosts.MixedSettings) > 0 {
-				details := &hosts.Details[index]
-				settings, queuedLanes = hosts.getSettings(index), row.backlogLanes|row.nextBacklogLanes
-				cost = simd.Load(&details.cost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
-				cost = cost.Mul(one.Add(simd.Load(&settings.warmupExtraCPU, offset).Mul(simd.Load(&details.coldness, offset))))
-				slowdown, sampledCapacity = cost.Mul(simd.Load(&settings.workerFactor, offset)), simd.LoadShort(&details.sampledCapacity, offset)
-				if row.backlogLanes != 0 {
-					backlog := simd.Load(&details.backlog, offset).Mul(slowdown.Max(simd.Constant(&negligible)))
-					backlogShare = backlog.Div(simd.Constant(&tickSeconds))
-				}
-			}
-			share, utilization := weight.Mul(capacity), weight.Mul(scale).Mul(slowdown).Masked(capacity.Greater(zero))
-			busyShare := utilization.Add(backlogShare).Min(one)
-			costSum, cpuSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyShare.Mul(capacity))
-			sampledSum = sampledSum.Add(busyShare.Mul(sampledCapacity))
-
-			simd.Store(&queue.utilization, offset, utilization)
-			simd.Store(&queue.slowdown, offset, slowdown)
-			simd.Store(&queue.share, offset, share)
-			queue.index = int64(index)
-			queuedLanes |= simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
-			queuedCount += (int(queuedLanes&lanes) + int(vec.AllLanes)) >> vec.LaneCount
 		}
-		simd.Store(&sums.cost, offset, costSum)
-		simd.Store(&sums.cpu, offset, cpuSum)
-		simd.Store(&sums.sampledCPU, offset, sampledSum)
-		return buffer[:queuedCount]
+		return scan.queued
 	case simd.Width:
 		const offset = simd.Width
-		zero, one, scale := simd.Constant(&zero), simd.Constant(&one), simd.Load(&inputs.scale, offset)
-		commonCost := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
-		commonSlowdown := commonCost.Mul(simd.Load(&hosts.settings.workerFactor, offset))
-		costSum, cpuSum, sampledSum, queuedCount := zero, zero, zero, 0
-		rows, weights := listRowsAVX2(hosts, offset), hosts.Weights
-		for index := range rows {
-			row, settings, weight := &rows[index], hosts.settings, simd.Load(&inputs.meanWeight, offset)
-			if index < len(weights) {
-				weight = chooseWeightAVX2(simd.LoadShort(&weights[index], offset).Mul(simd.Load(&inputs.UsesRecordedShares, offset)), weight)
+		simd.Store(&sums.cost, offset, simd.Constant(&zero))
+		simd.Store(&sums.cpu, offset, simd.Constant(&zero))
+		simd.Store(&sums.sampledCPU, offset, simd.Constant(&zero))
+		isUniform := len(hosts.MixedSettings) == 0 &&
+			!simd.HoldsAnywhere(simd.Constant(&one).Greater(simd.Load(&inputs.UsesRecordedShares, offset)))
+		scan := rowScan{hosts: hosts, inputs: inputs, sums: sums, lanes: lanes, queued: buffer[:0]}
+		for index, rows := 0, listRowsAVX2(hosts, offset); index < len(rows); {
+			if isUniform && !rows[index].hasExceptions() {
+				index = sumRegularRowsAVX2(&scan, rows, index, offset)
+			} else {
+				sumRowAVX2(&scan, index, offset)
+				index++
 			}
-			capacity, queue, queuedLanes := simd.LoadShort(&row.liveCapacity, offset), &buffer[queuedCount], vec.LaneSet(0)
-			cost, slowdown, sampledCapacity, backlogShare := commonCost, commonSlowdown, capacity, zero
-			if row.hasExceptions() || len(hosts.MixedSettings) > 0 {
-				details := &hosts.Details[index]
-				settings, queuedLanes = hosts.getSettings(index), row.backlogLanes|row.nextBacklogLanes
-				cost = simd.Load(&details.cost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
-				cost = cost.Mul(one.Add(simd.Load(&settings.warmupExtraCPU, offset).Mul(simd.Load(&details.coldness, offset))))
-				slowdown, sampledCapacity = cost.Mul(simd.Load(&settings.workerFactor, offset)), simd.LoadShort(&details.sampledCapacity, offset)
-				if row.backlogLanes != 0 {
-					backlog := simd.Load(&details.backlog, offset).Mul(slowdown.Max(simd.Constant(&negligible)))
-					backlogShare = backlog.Div(simd.Constant(&tickSeconds))
-				}
-			}
-			share, utilization := weight.Mul(capacity), weight.Mul(scale).Mul(slowdown).Masked(capacity.Greater(zero))
-			busyShare := utilization.Add(backlogShare).Min(one)
-			costSum, cpuSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyShare.Mul(capacity))
-			sampledSum = sampledSum.Add(busyShare.Mul(sampledCapacity))
+		}
+		return scan.queued
+	default:
+		panic("offset is neither 0 nor simd.Width")
+	}
+}
 
+func sumRowAVX2(scan *rowScan, index, offset int) {
+	switch offset {
+	case 0:
+		const offset = 0
+		hosts, inputs, sums := scan.hosts, scan.inputs, scan.sums
+		row, details, settings := &hosts.Rows[index], &hosts.Details[index], hosts.getSettings(index)
+		one, weight, capacity := simd.Constant(&one), simd.Load(&inputs.meanWeight, offset), simd.LoadShort(&row.liveCapacity, offset)
+		if index < len(hosts.Weights) {
+			weight = chooseWeightAVX2(simd.LoadShort(&hosts.Weights[index], offset).Mul(simd.Load(&inputs.UsesRecordedShares, offset)), weight)
+		}
+		cost := simd.Load(&details.cost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+		cost = cost.Mul(one.Add(simd.Load(&settings.warmupExtraCPU, offset).Mul(simd.Load(&details.coldness, offset))))
+		share, slowdown := weight.Mul(capacity), cost.Mul(simd.Load(&settings.workerFactor, offset))
+		utilization := weight.Mul(simd.Load(&inputs.scale, offset)).Mul(slowdown).Masked(capacity.Greater(simd.Constant(&zero)))
+		busyShare := utilization
+		if row.backlogLanes != 0 {
+			backlog := simd.Load(&details.backlog, offset).Mul(slowdown.Max(simd.Constant(&negligible)))
+			busyShare = busyShare.Add(backlog.Div(simd.Constant(&tickSeconds)))
+		}
+		addToColumnAVX2(&sums.cost, offset, cost.Mul(share))
+		addToColumnAVX2(&sums.cpu, offset, busyShare.Min(one).Mul(capacity))
+		addToColumnAVX2(&sums.sampledCPU, offset, busyShare.Min(one).Mul(simd.LoadShort(&details.sampledCapacity, offset)))
+		queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
+		if (queuedLanes|row.backlogLanes|row.nextBacklogLanes)&scan.lanes != 0 {
+			queue := scan.queueRow(index)
 			simd.Store(&queue.utilization, offset, utilization)
 			simd.Store(&queue.slowdown, offset, slowdown)
 			simd.Store(&queue.share, offset, share)
-			queue.index = int64(index)
-			queuedLanes |= simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
-			queuedCount += (int(queuedLanes&lanes) + int(vec.AllLanes)) >> vec.LaneCount
+		}
+	case simd.Width:
+		const offset = simd.Width
+		hosts, inputs, sums := scan.hosts, scan.inputs, scan.sums
+		row, details, settings := &hosts.Rows[index], &hosts.Details[index], hosts.getSettings(index)
+		one, weight, capacity := simd.Constant(&one), simd.Load(&inputs.meanWeight, offset), simd.LoadShort(&row.liveCapacity, offset)
+		if index < len(hosts.Weights) {
+			weight = chooseWeightAVX2(simd.LoadShort(&hosts.Weights[index], offset).Mul(simd.Load(&inputs.UsesRecordedShares, offset)), weight)
+		}
+		cost := simd.Load(&details.cost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+		cost = cost.Mul(one.Add(simd.Load(&settings.warmupExtraCPU, offset).Mul(simd.Load(&details.coldness, offset))))
+		share, slowdown := weight.Mul(capacity), cost.Mul(simd.Load(&settings.workerFactor, offset))
+		utilization := weight.Mul(simd.Load(&inputs.scale, offset)).Mul(slowdown).Masked(capacity.Greater(simd.Constant(&zero)))
+		busyShare := utilization
+		if row.backlogLanes != 0 {
+			backlog := simd.Load(&details.backlog, offset).Mul(slowdown.Max(simd.Constant(&negligible)))
+			busyShare = busyShare.Add(backlog.Div(simd.Constant(&tickSeconds)))
+		}
+		addToColumnAVX2(&sums.cost, offset, cost.Mul(share))
+		addToColumnAVX2(&sums.cpu, offset, busyShare.Min(one).Mul(capacity))
+		addToColumnAVX2(&sums.sampledCPU, offset, busyShare.Min(one).Mul(simd.LoadShort(&details.sampledCapacity, offset)))
+		queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
+		if (queuedLanes|row.backlogLanes|row.nextBacklogLanes)&scan.lanes != 0 {
+			queue := scan.queueRow(index)
+			simd.Store(&queue.utilization, offset, utilization)
+			simd.Store(&queue.slowdown, offset, slowdown)
+			simd.Store(&queue.share, offset, share)
+		}
+	default:
+		panic("offset is neither 0 nor simd.Width")
+	}
+}
+
+func sumRegularRowsAVX2(scan *rowScan, rows []HostRow, index, offset int) int {
+	switch offset {
+	case 0:
+		const offset = 0
+		inputs, sums, settings, weights, lanes := scan.inputs, scan.sums, scan.hosts.settings, scan.hosts.Weights, scan.lanes
+		zero, one := simd.Constant(&zero), simd.Constant(&one)
+		cost := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+		slowdown := cost.Mul(simd.Load(&settings.workerFactor, offset))
+		costSum, cpuSum, sampledSum := simd.Load(&sums.cost, offset), simd.Load(&sums.cpu, offset), simd.Load(&sums.sampledCPU, offset)
+		for ; uint(index) < uint(len(rows)) && !rows[index].hasExceptions(); index++ {
+			weight, capacity := simd.Load(&inputs.meanWeight, offset), simd.LoadShort(&rows[index].liveCapacity, offset)
+			if index < len(weights) {
+				weight = chooseWeightAVX2(simd.LoadShort(&weights[index], offset), weight)
+			}
+			share, utilization := weight.Mul(capacity), weight.Mul(simd.Load(&inputs.scale, offset)).Mul(slowdown)
+			busyCapacity := utilization.Min(one).Mul(capacity)
+			costSum, cpuSum, sampledSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyCapacity), sampledSum.Add(busyCapacity)
+			queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset) & lanes
+			if queuedLanes != 0 && queuedLanes&simd.FindLanes(capacity.Greater(zero), offset) != 0 {
+				queue := scan.queueRow(index)
+				simd.Store(&queue.utilization, offset, utilization.Masked(capacity.Greater(zero)))
+				simd.Store(&queue.slowdown, offset, slowdown)
+				simd.Store(&queue.share, offset, share)
+			}
 		}
 		simd.Store(&sums.cost, offset, costSum)
 		simd.Store(&sums.cpu, offset, cpuSum)
 		simd.Store(&sums.sampledCPU, offset, sampledSum)
-		return buffer[:queuedCount]
+		return index
+	case simd.Width:
+		const offset = simd.Width
+		inputs, sums, settings, weights, lanes := scan.inputs, scan.sums, scan.hosts.settings, scan.hosts.Weights, scan.lanes
+		zero, one := simd.Constant(&zero), simd.Constant(&one)
+		cost := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+		slowdown := cost.Mul(simd.Load(&settings.workerFactor, offset))
+		costSum, cpuSum, sampledSum := simd.Load(&sums.cost, offset), simd.Load(&sums.cpu, offset), simd.Load(&sums.sampledCPU, offset)
+		for ; uint(index) < uint(len(rows)) && !rows[index].hasExceptions(); index++ {
+			weight, capacity := simd.Load(&inputs.meanWeight, offset), simd.LoadShort(&rows[index].liveCapacity, offset)
+			if index < len(weights) {
+				weight = chooseWeightAVX2(simd.LoadShort(&weights[index], offset), weight)
+			}
+			share, utilization := weight.Mul(capacity), weight.Mul(simd.Load(&inputs.scale, offset)).Mul(slowdown)
+			busyCapacity := utilization.Min(one).Mul(capacity)
+			costSum, cpuSum, sampledSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyCapacity), sampledSum.Add(busyCapacity)
+			queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset) & lanes
+			if queuedLanes != 0 && queuedLanes&simd.FindLanes(capacity.Greater(zero), offset) != 0 {
+				queue := scan.queueRow(index)
+				simd.Store(&queue.utilization, offset, utilization.Masked(capacity.Greater(zero)))
+				simd.Store(&queue.slowdown, offset, slowdown)
+				simd.Store(&queue.share, offset, share)
+			}
+		}
+		simd.Store(&sums.cost, offset, costSum)
+		simd.Store(&sums.cpu, offset, cpuSum)
+		simd.Store(&sums.sampledCPU, offset, sampledSum)
+		return index
 	default:
 		panic("offset is neither 0 nor simd.Width")
 	}
@@ -379,8 +453,8 @@ func addShortQueueAVX2(settings *SettingsRow, inputs *hostInputs, sums *hostSums
 		n := simd.Load(&settings.queueLimit, offset).Div(variation).Add(simd.Load(&settings.lossSlack, offset)).Max(one)
 		loss := u.Min(one).Div(n.Mul(computeExponentialSlopeAVX2(n.Mul(distance))).Mul(u.Max(one)))
 
-		simd.Store(&sums.delay, offset, simd.Load(&sums.delay, offset).Add(delay.Mul(share)))
-		simd.Store(&sums.lost, offset, simd.Load(&sums.lost, offset).Add(loss.Masked(loss.Greater(simd.Constant(&negligible))).Mul(share)))
+		addToColumnAVX2(&sums.delay, offset, delay.Mul(share))
+		addToColumnAVX2(&sums.lost, offset, loss.Mul(share.Masked(loss.Greater(simd.Constant(&negligible)))))
 	case simd.Width:
 		const offset = simd.Width
 		one, variation := simd.Constant(&one), simd.Load(&inputs.variation, offset)
@@ -403,8 +477,8 @@ func addShortQueueAVX2(settings *SettingsRow, inputs *hostInputs, sums *hostSums
 		n := simd.Load(&settings.queueLimit, offset).Div(variation).Add(simd.Load(&settings.lossSlack, offset)).Max(one)
 		loss := u.Min(one).Div(n.Mul(computeExponentialSlopeAVX2(n.Mul(distance))).Mul(u.Max(one)))
 
-		simd.Store(&sums.delay, offset, simd.Load(&sums.delay, offset).Add(delay.Mul(share)))
-		simd.Store(&sums.lost, offset, simd.Load(&sums.lost, offset).Add(loss.Masked(loss.Greater(simd.Constant(&negligible))).Mul(share)))
+		addToColumnAVX2(&sums.delay, offset, delay.Mul(share))
+		addToColumnAVX2(&sums.lost, offset, loss.Mul(share.Masked(loss.Greater(simd.Constant(&negligible)))))
 	default:
 		panic("offset is neither 0 nor simd.Width")
 	}
@@ -430,14 +504,14 @@ func addBacklogAVX2(hosts *Hosts, inputs *hostInputs, sums *hostSums, offset int
 		change := final.Sub(initial.Min(limit))
 		changingShare := getMagnitudeAVX2(change).Div(getMagnitudeAVX2(growth.Mul(tick)).Max(simd.Constant(&negligible))).Min(one)
 		mean := final.Sub(change.Mul(changingShare).Mul(simd.Constant(&half)))
-		simd.Store(&sums.delay, offset, simd.Load(&sums.delay, offset).Add(mean.Mul(share)))
+		addToColumnAVX2(&sums.delay, offset, mean.Mul(share))
 		term := share
 		for power := range sums.backlogPowers {
 			sum := &sums.backlogPowers[power]
 			term = term.Mul(mean.Min(simd.Constant(&maxCubedDelay)))
-			simd.Store(sum, offset, simd.Load(sum, offset).Add(term))
+			addToColumnAVX2(sum, offset, term)
 		}
-		simd.Store(&sums.lost, offset, simd.Load(&sums.lost, offset).Add(loss.Mul(share)))
+		addToColumnAVX2(&sums.lost, offset, loss.Mul(share))
 
 		probeTime := simd.LoadShort(&row.probePhase, offset).Add(one).Mul(simd.Constant(&probePhaseSeconds))
 		probeDelay := initial.Add(growth.Mul(probeTime)).Min(limit)
@@ -465,14 +539,14 @@ func addBacklogAVX2(hosts *Hosts, inputs *hostInputs, sums *hostSums, offset int
 		change := final.Sub(initial.Min(limit))
 		changingShare := getMagnitudeAVX2(change).Div(getMagnitudeAVX2(growth.Mul(tick)).Max(simd.Constant(&negligible))).Min(one)
 		mean := final.Sub(change.Mul(changingShare).Mul(simd.Constant(&half)))
-		simd.Store(&sums.delay, offset, simd.Load(&sums.delay, offset).Add(mean.Mul(share)))
+		addToColumnAVX2(&sums.delay, offset, mean.Mul(share))
 		term := share
 		for power := range sums.backlogPowers {
 			sum := &sums.backlogPowers[power]
 			term = term.Mul(mean.Min(simd.Constant(&maxCubedDelay)))
-			simd.Store(sum, offset, simd.Load(sum, offset).Add(term))
+			addToColumnAVX2(sum, offset, term)
 		}
-		simd.Store(&sums.lost, offset, simd.Load(&sums.lost, offset).Add(loss.Mul(share)))
+		addToColumnAVX2(&sums.lost, offset, loss.Mul(share))
 
 		probeTime := simd.LoadShort(&row.probePhase, offset).Add(one).Mul(simd.Constant(&probePhaseSeconds))
 		probeDelay := initial.Add(growth.Mul(probeTime)).Min(limit)
@@ -668,6 +742,10 @@ func replaceLanesAVX2(column *vec.Column, offset int, value simd.Vector) vec.Lan
 
 func copyLanesAVX2(target, source *vec.Column, lanes vec.LaneSet, offset int) {
 	simd.Store(target, offset, simd.Load(source, offset).Merge(simd.Load(target, offset), simd.SelectLanes(lanes, offset)))
+}
+
+func addToColumnAVX2(column *vec.Column, offset int, value simd.Vector) {
+	simd.Store(column, offset, simd.Load(column, offset).Add(value))
 }
 
 func combineProbabilitiesAVX2(a, b simd.Vector) simd.Vector {

@@ -167,45 +167,77 @@ func loadRowsAVX512(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums
 }
 
 func sumUtilizationsAVX512(buffer []queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, offset int) []queuedRow {
-	zero, one, scale := simd.Constant(&zero), simd.Constant(&one), simd.Load(&inputs.scale, offset)
-	commonCost := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
-	commonSlowdown := commonCost.Mul(simd.Load(&hosts.settings.workerFactor, offset))
-	costSum, cpuSum, sampledSum, queuedCount := zero, zero, zero, 0
-	rows, weights := listRowsAVX512(hosts, offset), hosts.Weights
-	for index := range rows {
-		row, settings, weight := &rows[index], hosts.settings, simd.Load(&inputs.meanWeight, offset)
-		if index < len(weights) {
-			weight = chooseWeightAVX512(simd.LoadShort(&weights[index], offset).Mul(simd.Load(&inputs.UsesRecordedShares, offset)), weight)
+	simd.Store(&sums.cost, offset, simd.Constant(&zero))
+	simd.Store(&sums.cpu, offset, simd.Constant(&zero))
+	simd.Store(&sums.sampledCPU, offset, simd.Constant(&zero))
+	isUniform := len(hosts.MixedSettings) == 0 &&
+		!simd.HoldsAnywhere(simd.Constant(&one).Greater(simd.Load(&inputs.UsesRecordedShares, offset)))
+	scan := rowScan{hosts: hosts, inputs: inputs, sums: sums, lanes: lanes, queued: buffer[:0]}
+	for index, rows := 0, listRowsAVX512(hosts, offset); index < len(rows); {
+		if isUniform && !rows[index].hasExceptions() {
+			index = sumRegularRowsAVX512(&scan, rows, index, offset)
+		} else {
+			sumRowAVX512(&scan, index, offset)
+			index++
 		}
-		capacity, queue, queuedLanes := simd.LoadShort(&row.liveCapacity, offset), &buffer[queuedCount], vec.LaneSet(0)
-		cost, slowdown, sampledCapacity, backlogShare := commonCost, commonSlowdown, capacity, zero
-		if row.hasExceptions() || len(hosts.MixedSettings) > 0 {
-			details := &hosts.Details[index]
-			settings, queuedLanes = hosts.getSettings(index), row.backlogLanes|row.nextBacklogLanes
-			cost = simd.Load(&details.cost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
-			cost = cost.Mul(one.Add(simd.Load(&settings.warmupExtraCPU, offset).Mul(simd.Load(&details.coldness, offset))))
-			slowdown, sampledCapacity = cost.Mul(simd.Load(&settings.workerFactor, offset)), simd.LoadShort(&details.sampledCapacity, offset)
-			if row.backlogLanes != 0 {
-				backlog := simd.Load(&details.backlog, offset).Mul(slowdown.Max(simd.Constant(&negligible)))
-				backlogShare = backlog.Div(simd.Constant(&tickSeconds))
-			}
-		}
-		share, utilization := weight.Mul(capacity), weight.Mul(scale).Mul(slowdown).Masked(capacity.Greater(zero))
-		busyShare := utilization.Add(backlogShare).Min(one)
-		costSum, cpuSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyShare.Mul(capacity))
-		sampledSum = sampledSum.Add(busyShare.Mul(sampledCapacity))
+	}
+	return scan.queued
+}
 
+func sumRowAVX512(scan *rowScan, index, offset int) {
+	hosts, inputs, sums := scan.hosts, scan.inputs, scan.sums
+	row, details, settings := &hosts.Rows[index], &hosts.Details[index], hosts.getSettings(index)
+	one, weight, capacity := simd.Constant(&one), simd.Load(&inputs.meanWeight, offset), simd.LoadShort(&row.liveCapacity, offset)
+	if index < len(hosts.Weights) {
+		weight = chooseWeightAVX512(simd.LoadShort(&hosts.Weights[index], offset).Mul(simd.Load(&inputs.UsesRecordedShares, offset)), weight)
+	}
+	cost := simd.Load(&details.cost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+	cost = cost.Mul(one.Add(simd.Load(&settings.warmupExtraCPU, offset).Mul(simd.Load(&details.coldness, offset))))
+	share, slowdown := weight.Mul(capacity), cost.Mul(simd.Load(&settings.workerFactor, offset))
+	utilization := weight.Mul(simd.Load(&inputs.scale, offset)).Mul(slowdown).Masked(capacity.Greater(simd.Constant(&zero)))
+	busyShare := utilization
+	if row.backlogLanes != 0 {
+		backlog := simd.Load(&details.backlog, offset).Mul(slowdown.Max(simd.Constant(&negligible)))
+		busyShare = busyShare.Add(backlog.Div(simd.Constant(&tickSeconds)))
+	}
+	addToColumnAVX512(&sums.cost, offset, cost.Mul(share))
+	addToColumnAVX512(&sums.cpu, offset, busyShare.Min(one).Mul(capacity))
+	addToColumnAVX512(&sums.sampledCPU, offset, busyShare.Min(one).Mul(simd.LoadShort(&details.sampledCapacity, offset)))
+	queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
+	if (queuedLanes|row.backlogLanes|row.nextBacklogLanes)&scan.lanes != 0 {
+		queue := scan.queueRow(index)
 		simd.Store(&queue.utilization, offset, utilization)
 		simd.Store(&queue.slowdown, offset, slowdown)
 		simd.Store(&queue.share, offset, share)
-		queue.index = int64(index)
-		queuedLanes |= simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
-		queuedCount += (int(queuedLanes&lanes) + int(vec.AllLanes)) >> vec.LaneCount
+	}
+}
+
+func sumRegularRowsAVX512(scan *rowScan, rows []HostRow, index, offset int) int {
+	inputs, sums, settings, weights, lanes := scan.inputs, scan.sums, scan.hosts.settings, scan.hosts.Weights, scan.lanes
+	zero, one := simd.Constant(&zero), simd.Constant(&one)
+	cost := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+	slowdown := cost.Mul(simd.Load(&settings.workerFactor, offset))
+	costSum, cpuSum, sampledSum := simd.Load(&sums.cost, offset), simd.Load(&sums.cpu, offset), simd.Load(&sums.sampledCPU, offset)
+	for ; uint(index) < uint(len(rows)) && !rows[index].hasExceptions(); index++ {
+		weight, capacity := simd.Load(&inputs.meanWeight, offset), simd.LoadShort(&rows[index].liveCapacity, offset)
+		if index < len(weights) {
+			weight = chooseWeightAVX512(simd.LoadShort(&weights[index], offset), weight)
+		}
+		share, utilization := weight.Mul(capacity), weight.Mul(simd.Load(&inputs.scale, offset)).Mul(slowdown)
+		busyCapacity := utilization.Min(one).Mul(capacity)
+		costSum, cpuSum, sampledSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyCapacity), sampledSum.Add(busyCapacity)
+		queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset) & lanes
+		if queuedLanes != 0 && queuedLanes&simd.FindLanes(capacity.Greater(zero), offset) != 0 {
+			queue := scan.queueRow(index)
+			simd.Store(&queue.utilization, offset, utilization.Masked(capacity.Greater(zero)))
+			simd.Store(&queue.slowdown, offset, slowdown)
+			simd.Store(&queue.share, offset, share)
+		}
 	}
 	simd.Store(&sums.cost, offset, costSum)
 	simd.Store(&sums.cpu, offset, cpuSum)
 	simd.Store(&sums.sampledCPU, offset, sampledSum)
-	return buffer[:queuedCount]
+	return index
 }
 
 func addShortQueueAVX512(settings *SettingsRow, inputs *hostInputs, sums *hostSums, offset int, queue *queuedRow) {
@@ -229,8 +261,8 @@ func addShortQueueAVX512(settings *SettingsRow, inputs *hostInputs, sums *hostSu
 	n := simd.Load(&settings.queueLimit, offset).Div(variation).Add(simd.Load(&settings.lossSlack, offset)).Max(one)
 	loss := u.Min(one).Div(n.Mul(computeExponentialSlopeAVX512(n.Mul(distance))).Mul(u.Max(one)))
 
-	simd.Store(&sums.delay, offset, simd.Load(&sums.delay, offset).Add(delay.Mul(share)))
-	simd.Store(&sums.lost, offset, simd.Load(&sums.lost, offset).Add(loss.Masked(loss.Greater(simd.Constant(&negligible))).Mul(share)))
+	addToColumnAVX512(&sums.delay, offset, delay.Mul(share))
+	addToColumnAVX512(&sums.lost, offset, loss.Mul(share.Masked(loss.Greater(simd.Constant(&negligible)))))
 }
 
 func addBacklogAVX512(hosts *Hosts, inputs *hostInputs, sums *hostSums, offset int, queue *queuedRow) {
@@ -250,14 +282,14 @@ func addBacklogAVX512(hosts *Hosts, inputs *hostInputs, sums *hostSums, offset i
 	change := final.Sub(initial.Min(limit))
 	changingShare := getMagnitudeAVX512(change).Div(getMagnitudeAVX512(growth.Mul(tick)).Max(simd.Constant(&negligible))).Min(one)
 	mean := final.Sub(change.Mul(changingShare).Mul(simd.Constant(&half)))
-	simd.Store(&sums.delay, offset, simd.Load(&sums.delay, offset).Add(mean.Mul(share)))
+	addToColumnAVX512(&sums.delay, offset, mean.Mul(share))
 	term := share
 	for power := range sums.backlogPowers {
 		sum := &sums.backlogPowers[power]
 		term = term.Mul(mean.Min(simd.Constant(&maxCubedDelay)))
-		simd.Store(sum, offset, simd.Load(sum, offset).Add(term))
+		addToColumnAVX512(sum, offset, term)
 	}
-	simd.Store(&sums.lost, offset, simd.Load(&sums.lost, offset).Add(loss.Mul(share)))
+	addToColumnAVX512(&sums.lost, offset, loss.Mul(share))
 
 	probeTime := simd.LoadShort(&row.probePhase, offset).Add(one).Mul(simd.Constant(&probePhaseSeconds))
 	probeDelay := initial.Add(growth.Mul(probeTime)).Min(limit)
@@ -378,6 +410,10 @@ func replaceLanesAVX512(column *vec.Column, offset int, value simd.Vector) vec.L
 
 func copyLanesAVX512(target, source *vec.Column, lanes vec.LaneSet, offset int) {
 	simd.Store(target, offset, simd.Load(source, offset).Merge(simd.Load(target, offset), simd.SelectLanes(lanes, offset)))
+}
+
+func addToColumnAVX512(column *vec.Column, offset int, value simd.Vector) {
+	simd.Store(column, offset, simd.Load(column, offset).Add(value))
 }
 
 func combineProbabilitiesAVX512(a, b simd.Vector) simd.Vector {

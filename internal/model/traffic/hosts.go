@@ -159,6 +159,23 @@ type queuedRow struct {
 	_          [vec.CacheLineSize - 8]byte
 }
 
+// rowScan is one call of sumUtilizations.
+type rowScan struct {
+	hosts  *Hosts
+	inputs *hostInputs
+	sums   *hostSums
+	lanes  vec.LaneSet
+	queued []queuedRow
+}
+
+// queueRow appends an element to queued, whose columns the caller sets.
+func (s *rowScan) queueRow(index int) *queuedRow {
+	s.queued = s.queued[:len(s.queued)+1]
+	queue := &s.queued[len(s.queued)-1]
+	queue.index = int64(index)
+	return queue
+}
+
 func (h *Hosts) getSettings(row int) *SettingsRow {
 	if row < len(h.MixedSettings) {
 		return &h.MixedSettings[row]

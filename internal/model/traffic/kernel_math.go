@@ -37,6 +37,10 @@ func copyLanes(target, source *vec.Column, lanes vec.LaneSet, offset int) {
 	simd.Store(target, offset, simd.Load(source, offset).Merge(simd.Load(target, offset), simd.SelectLanes(lanes, offset)))
 }
 
+func addToColumn(column *vec.Column, offset int, value simd.Vector) {
+	simd.Store(column, offset, simd.Load(column, offset).Add(value))
+}
+
 // combineProbabilities returns the probability that at least one of two independent events occurs.
 func combineProbabilities(a, b simd.Vector) simd.Vector {
 	return a.Add(b.Mul(simd.Constant(&one).Sub(a)))
