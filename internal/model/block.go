@@ -43,7 +43,7 @@ type blockEvents struct {
 	// nextTimers holds when each lane needs fireTimers. earliestTimer is not later than any of them.
 	earliestTimer tick
 	nextTimers    [vec.LaneCount]tick
-	_             [6]byte // fills a cache line
+	_             [2]byte // fills a cache line
 }
 
 // pendingWork selects the lanes that need scalar work. A block without any executes only for a timer or a new sample.
@@ -52,18 +52,22 @@ type pendingWork struct {
 	calleeLanes, totalsLanes, probeLanes, touchedLanes vec.LaneSet
 	// routeLanes must publish the load of each route, and watchedLanes are touched in every tick.
 	routeLanes, watchedLanes vec.LaneSet
-	// overloadedLanes have an overloadReason.
-	overloadedLanes vec.LaneSet
+	// overloadedLanes have an overloadReason, and delayedLanes need delaySignals.
+	overloadedLanes, delayedLanes vec.LaneSet
 	// reloadLanes reload in this tick, and bootLanes have booting callers.
 	reloadLanes, bootLanes, previousReloadLanes, previousBootLanes vec.LaneSet
-	// isChanging is false if the latest tick left the traffic steady, and no service executed after it.
-	hasNewLoads, isChanging bool
+	// loadLanes need updateLoads.
+	loadLanes vec.LaneSet
+	// changingLanes is empty if the latest tick left the traffic steady, and no service executed after it.
+	changingLanes vec.LaneSet
 }
 
 // blockLaneData is the part of a block that only events need.
 type blockLaneData struct {
 	blockState
-	services [vec.LaneCount]service
+	// signalHistory is a ring of past values of Signal, if a telemetry_delay fault needs them.
+	signalHistory []vec.Column
+	services      [vec.LaneCount]service
 }
 
 // blockState holds the inputs from which a block derives those of its traffic.
@@ -73,6 +77,8 @@ type blockState struct {
 	// reloadFactors holds the mean of the live hosts' hostConfig.reloadFactor.
 	reloadFactors vec.Column
 	bootDemands   [vec.LaneCount]int64
+	// signalDelays holds the telemetryDelay of each service.
+	signalDelays [vec.LaneCount]tick
 	// hostTicks is the sum of machineCounts over the current span, provided that they do not change again.
 	machineCounts, hostTicks [vec.LaneCount]int32
 }
@@ -144,7 +150,7 @@ func (s *shard) serveTraffic(blocks []*block) {
 			blocks[index+1].prefetchTraffic()
 		}
 		b.applyTransients()
-		if b.hasNewLoads {
+		if b.loadLanes != 0 {
 			b.updateLoads()
 		}
 		for lane := range b.BurstingLanes.All() {
@@ -155,10 +161,13 @@ func (s *shard) serveTraffic(blocks []*block) {
 		for _, host := range crossings {
 			b.services[host.Lane].probeHost(int(host.Slot))
 		}
+		if b.delayedLanes != 0 {
+			b.delaySignals()
+		}
 		b.changes.Load |= b.routeLanes
 		b.touchedLanes |= b.changes.Due | b.watchedLanes
 		lanes := b.probeLanes | b.changes.Load | b.changes.Health | b.overloadedLanes | b.touchedLanes
-		b.routeLanes, b.isChanging = 0, lanes != 0 || !b.changes.IsSteady
+		b.routeLanes, b.changingLanes = 0, lanes|b.changes.Unsteady
 		b.queueServices(lanes)
 	}
 	s.executeServices((*service).reactToTraffic)

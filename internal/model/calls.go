@@ -307,16 +307,18 @@ func (s *shard) receiveLoad(m *message) {
 // updateLoads derives the traffic's inputs from the callers' loads.
 func (b *block) updateLoads() {
 	var changed vec.LaneSet
-	for lane, deviation := range (*[vec.LaneCount]int64)(b.shard.deviations[b.firstPosition:]) {
-		load := b.externalLoads[lane].Add(vec.Float(deviation).Mul(1.0 / (traffic.ShareUnit * traffic.LoadUnit))).Max(0)
+	deviations := (*[vec.LaneCount]int64)(b.shard.deviations[b.firstPosition:])
+	for lane := range b.loadLanes.All() {
+		load := b.externalLoads[lane].Add(vec.Float(deviations[lane]).Mul(1.0 / (traffic.ShareUnit * traffic.LoadUnit))).Max(0)
 		changed |= vec.LaneSet(encodeBool(load != b.FirstLoad[lane])) << lane
 		b.FirstLoad[lane] = load
 	}
-	for lane := range b.expiringLanes.All() {
+	for lane := range (b.expiringLanes & b.loadLanes).All() {
 		b.UpdateCallerTimeout(lane, b.services[lane].policies[0].RecordedTimeout)
 	}
 	b.MarkLoadChanged(changed)
-	b.hasNewLoads = false
+	b.MarkAttemptsChanged(b.loadLanes)
+	b.loadLanes = 0
 }
 
 // receiveBoots charges a service's boot callees for its starting processes.

@@ -122,7 +122,6 @@ func (s *service) findNextDecision() tick {
 func (s *service) startDecisions() {
 	d := &s.shard.decider
 	firstPending := len(d.pending)
-	s.recordSignal()
 	for index := range controllerKinds {
 		if kind := &controllerKinds[index]; s.canDecide(kind.role) {
 			kind.start(s)

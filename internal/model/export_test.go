@@ -9,7 +9,7 @@ import (
 func InvalidateLanes(target sim.Shard) (blocks []*traffic.Block) {
 	for _, b := range target.(*shard).blocks {
 		b.calleeLanes, b.totalsLanes, b.probeLanes, b.touchedLanes = b.ownedLanes, b.ownedLanes, b.ownedLanes, b.ownedLanes
-		b.hasNewLoads, b.earliestTimer = true, 0
+		b.loadLanes, b.earliestTimer = b.ownedLanes, 0
 		clear(b.nextTimers[:])
 		b.MarkHostsChanged(b.ownedLanes)
 		b.MarkAttemptsChanged(b.ownedLanes)

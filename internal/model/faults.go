@@ -147,7 +147,9 @@ func (s *service) enterEpoch() {
 	}
 	b.externalLoads[s.lane] = convertRatio(spec.One-s.externalShare).Add(convertRatio(s.externalShare).Mul(s.surge)).Merge(1, s.surge != 1)
 	b.InjectedLatency[s.lane] = s.injectedLatency
-	b.hasNewLoads = true
+	b.loadLanes |= s.bit
+	b.signalDelays[s.lane] = s.telemetryDelay
+	b.delayedLanes.Assign(s.bit, s.recordsSignals)
 	if s.hasFalseHealth || previous.hasFalseHealth {
 		b.probeLanes |= s.bit
 	}

@@ -47,7 +47,7 @@ func (s *service) prefetchReferences() {
 }
 
 func (b *block) prefetchTraffic() {
-	b.PrefetchServe(b.sample, b.shard.clock.BeginsSample() || b.hasNewLoads || b.previousReloadLanes|b.reloadLanes != 0)
+	b.PrefetchServe(b.sample, b.shard.clock.BeginsSample() || b.loadLanes|b.previousReloadLanes|b.reloadLanes != 0)
 }
 
 // prefetchDistance is the count of messages whose handling takes about as long as a load from memory.

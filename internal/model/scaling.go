@@ -84,10 +84,10 @@ func findPollTime(now tick, period spec.Duration) (controller.Millis, bool) {
 }
 
 func (s *service) startScalingDecisions() {
-	if s.block.changes.Due&s.bit == 0 && !s.recordsSignals {
+	if s.block.changes.Due&s.bit == 0 {
 		return
 	}
-	signal, config := s.observeSignal(), s.getImageConfig()
+	signal, config := int64(s.block.Signal[s.lane]), s.getImageConfig()
 	primary, staged := &s.controllers[instanceAutoscaler], &s.controllers[instanceStagedAutoscaler]
 	now, beginsPeriod := findPollTime(s.shard.now, config.Autoscaler.Period)
 	if !beginsPeriod || !primary.isDue(now, signal) && !staged.isDue(now, signal) {

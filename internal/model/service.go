@@ -26,9 +26,7 @@ type service struct {
 	liveByConfig, routeShares []int32
 	watches                   []stageWatch
 	removedHosts              []removedHost
-	// signalHistory is a ring of the autoscaler's past signals, if a telemetry_delay fault needs them.
-	signalHistory    []vec.Float
-	controllerStates [instanceCount][]byte
+	controllerStates          [instanceCount][]byte
 
 	// activities collects this tick's records, and recoveries the failures that its probes have ended.
 	activities []pendingActivity
@@ -154,6 +152,6 @@ func (s *service) finishTick() {
 
 	next := min(s.hostTimer, s.faultTimer, s.membership.nextStaleAt, s.getNextRestartTick(), s.findNextDecision())
 	b.nextTimers[s.lane], b.earliestTimer = next, min(b.earliestTimer, next)
-	b.watchedLanes.Assign(s.bit, hasUnconfirmedFailure || s.recordsSignals)
+	b.watchedLanes.Assign(s.bit, hasUnconfirmedFailure)
 	b.touchedLanes &^= s.bit
 }

@@ -134,9 +134,8 @@ func (s *shard) receiveBatches(inputs []sim.Batch) {
 	}
 	for index, received := range s.receivedLanes {
 		if received != (receivedLanes{}) {
-			s.blocks[index].calleeLanes |= received.health
-			s.blocks[index].hasNewLoads = s.blocks[index].hasNewLoads || received.load != 0
-			s.blocks[index].MarkAttemptsChanged(received.load)
+			s.events[index].calleeLanes |= received.health
+			s.events[index].loadLanes |= received.load
 		}
 	}
 	clear(s.receivedLanes)

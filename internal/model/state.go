@@ -81,6 +81,7 @@ func (s *shard) copyState(c *stateCopier) {
 		copyValue(c, &b.State)
 		copyValue(c, b.RareState)
 		copyValue(c, &b.blockState)
+		copyElements(c, b.signalHistory)
 		for index := range b.Hosts {
 			hosts := &b.Hosts[index]
 			copyValue(c, &hosts.HostsState)
@@ -107,7 +108,6 @@ func (s *service) copyState(c *stateCopier) {
 	}
 	copyElements(c, s.liveByConfig)
 	copyElements(c, s.routeShares)
-	copyElements(c, s.signalHistory)
 	for index := range s.controllerStates {
 		copySlice(c, &s.controllerStates[index])
 	}

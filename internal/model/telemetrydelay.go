@@ -1,7 +1,6 @@
 package model
 
 import (
-	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/vec"
 )
@@ -24,26 +23,26 @@ func (f *compiledFault) getHistoryStart() tick { return f.start - min(ceilTicks(
 func (s *service) allocateSignalHistory() {
 	for _, fault := range s.faults {
 		delay := fault.getTelemetryDelay() % neverTick
-		if length := int(min(delay, s.shard.tickCount)) + 1; delay > 0 && length > len(s.signalHistory) {
-			s.signalHistory = make([]vec.Float, length)
+		if length := int(min(delay, s.shard.tickCount)) + 1; delay > 0 && length > len(s.block.signalHistory) {
+			s.block.signalHistory = make([]vec.Column, length)
 		}
 	}
 }
 
-func (s *service) recordSignal() {
-	if s.recordsSignals && s.signalHistory != nil {
-		s.signalHistory[int(s.shard.now)%len(s.signalHistory)] = s.block.Signal[s.lane]
+// delaySignals replaces this tick's Signal of delayedLanes by the one that their autoscalers see.
+func (b *block) delaySignals() {
+	now, history := b.shard.now, b.signalHistory
+	if history != nil {
+		history[int(now)%len(history)] = b.Signal
 	}
-}
-
-// observeSignal returns the metric that the autoscaler sees in this tick.
-func (s *service) observeSignal() controller.Millionths {
-	switch now, delay := s.shard.now, s.telemetryDelay; delay {
-	case 0:
-		return int64(s.block.Signal[s.lane])
-	case neverTick:
-		return 0
-	default:
-		return int64(s.signalHistory[int(now-min(delay, now))%len(s.signalHistory)])
+	for lane := range b.delayedLanes.All() {
+		switch delay := b.signalDelays[lane]; delay {
+		case 0:
+		case neverTick:
+			b.Signal[lane] = 0
+		default:
+			b.Signal[lane] = history[int(now-min(delay, now))%len(history)][lane]
+		}
+		b.changes.Due.Assign(1<<lane, b.IsDue(lane, int(now)))
 	}
 }

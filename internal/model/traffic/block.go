@@ -110,6 +110,11 @@ type Metrics struct {
 	window                [WindowTicks]vec.Column
 }
 
+// IsDue reports whether a wake condition of lane holds in tick now.
+func (m *Metrics) IsDue(lane, now int) bool {
+	return m.Signal[lane] < m.WakeBelow[lane] || m.Signal[lane] > m.WakeAbove[lane] || vec.Float(now) > m.WakeAfter[lane]
+}
+
 // Sums holds sums over ticks.
 type Sums struct {
 	// FailedDemand weights the recorded demand by failedShare, and OfferedDemand by FirstLoad.
@@ -185,9 +190,9 @@ type Changes struct {
 	Health, Load vec.LaneSet
 	// Due is set if a wake condition of Metrics holds.
 	Due vec.LaneSet
-	// IsSteady is true if Serve would report no lane in the remaining ticks of the sample, as long as the block is not
+	// Unsteady is empty if Serve would report no lane in the remaining ticks of the sample, as long as the block is not
 	// modified. The caller may omit those calls; only Signal is then out of date.
-	IsSteady bool
+	Unsteady vec.LaneSet
 }
 
 // Initialize prepares an empty block. A wide block suits services with many hosts.
@@ -309,7 +314,7 @@ func (b *Block) Serve(clock *Clock, sample *Sample) (changes Changes, crossings 
 	var dueLater vec.LaneSet
 	changes.Due, dueLater = kernels.deriveMetrics(b, sample, clock)
 	b.endBursts()
-	changes.IsSteady = dueLater|b.queueLanes|b.WarmingLanes|b.unsettledLanes|b.BurstingLanes|b.changedLanes == 0
+	changes.Unsteady = dueLater | b.queueLanes | b.WarmingLanes | b.unsettledLanes | b.BurstingLanes | b.changedLanes
 	return changes, b.workspace.crossings
 }
 
