@@ -5,6 +5,9 @@
 // The files named kernel_*.go hold those formulas, written against the scalar back end of package vec. go generate
 // copies them for AVX2 and AVX-512. A kernel evaluates whole vectors, so it may evaluate more lanes than it was given.
 // That has no effect on a lane whose inputs are unchanged, and a service's results do not depend on its neighbors.
+//
+// A kernel must not compare a scalar number, copy a struct or shift a vector. The compiler does those with SSE
+// instructions, each of which costs about 100 cycles between AVX instructions on many processors.
 package traffic
 
 import (

@@ -30,7 +30,7 @@ func evaluateCallsAVX2(groups *CallGroups, attempt *attemptDistribution, outcome
 		policy, outcome := &groups.rows[offset/vec.LaneCount], &outcomes[offset/vec.LaneCount]
 		timeout := simd.Load(&policy.timeout, offset)
 		timeouts := computeTimeoutsAVX2(timeout.Sub(simd.Broadcast(&attempt.fastDelay)), rootMean, rootDeviation)
-		if attempt.slowShare > 0 {
+		if simd.HoldsAnywhere(simd.Broadcast(&attempt.slowShare).Greater(zero)) {
 			slowTimeouts := computeTimeoutsAVX2(timeout.Sub(simd.Broadcast(&attempt.slowDelay)), rootMean, rootDeviation)
 			timeouts = interpolateAVX2(timeouts, slowTimeouts, simd.Broadcast(&attempt.slowShare))
 		}
@@ -225,9 +225,8 @@ func loadRowsAVX2(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *
 			const offset = 0
 			simd.Store(&queueSums.lost, offset, simd.Constant(&zero))
 			simd.Store(&queueSums.delay, offset, simd.Constant(&zero))
-			queued := sumUtilizationsAVX2(workspace.queuedRows, hosts, inputs, sums, lanes&getVectorLanesAVX2(offset), offset)
-			for index := range queued {
-				queue := &queued[index]
+			end := sumUtilizationsAVX2(&workspace.queuedRows[0], hosts, inputs, sums, lanes&getVectorLanesAVX2(offset), offset)
+			for queue := &workspace.queuedRows[0]; queue != end; queue = queue.advance(vec.AllLanes) {
 				addShortQueueAVX2(hosts.getSettings(int(queue.index)), inputs, queueSums, offset, queue)
 				row, isSaturated := &hosts.Rows[queue.index], simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one))
 				if (row.backlogLanes|row.nextBacklogLanes|simd.FindLanes(isSaturated, offset))&lanes&getVectorLanesAVX2(offset) != 0 {
@@ -244,9 +243,8 @@ func loadRowsAVX2(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *
 			const offset = simd.Width
 			simd.Store(&queueSums.lost, offset, simd.Constant(&zero))
 			simd.Store(&queueSums.delay, offset, simd.Constant(&zero))
-			queued := sumUtilizationsAVX2(workspace.queuedRows, hosts, inputs, sums, lanes&getVectorLanesAVX2(offset), offset)
-			for index := range queued {
-				queue := &queued[index]
+			end := sumUtilizationsAVX2(&workspace.queuedRows[0], hosts, inputs, sums, lanes&getVectorLanesAVX2(offset), offset)
+			for queue := &workspace.queuedRows[0]; queue != end; queue = queue.advance(vec.AllLanes) {
 				addShortQueueAVX2(hosts.getSettings(int(queue.index)), inputs, queueSums, offset, queue)
 				row, isSaturated := &hosts.Rows[queue.index], simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one))
 				if (row.backlogLanes|row.nextBacklogLanes|simd.FindLanes(isSaturated, offset))&lanes&getVectorLanesAVX2(offset) != 0 {
@@ -266,7 +264,7 @@ func loadRowsAVX2(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *
 	simd.EndKernel()
 }
 
-func sumUtilizationsAVX2(buffer []queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, offset int) []queuedRow {
+func sumUtilizationsAVX2(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, offset int) *queuedRow {
 	switch offset {
 	case 0:
 		const offset = 0
@@ -275,16 +273,15 @@ func sumUtilizationsAVX2(buffer []queuedRow, hosts *Hosts, inputs *hostInputs, s
 		simd.Store(&sums.sampledCPU, offset, simd.Constant(&zero))
 		isUniform := len(hosts.MixedSettings) == 0 &&
 			!simd.HoldsAnywhere(simd.Constant(&one).Greater(simd.Load(&inputs.UsesRecordedShares, offset)))
-		scan := rowScan{hosts: hosts, inputs: inputs, sums: sums, lanes: lanes, queued: buffer[:0]}
 		for index, rows := 0, listRowsAVX2(hosts, offset); index < len(rows); {
 			if isUniform && !rows[index].hasExceptions() {
-				index = sumRegularRowsAVX2(&scan, rows, index, offset)
+				queue, index = sumRegularRowsAVX2(queue, hosts, inputs, sums, lanes, index, offset)
 			} else {
-				sumRowAVX2(&scan, index, offset)
+				queue = sumRowAVX2(queue, hosts, inputs, sums, lanes, index, offset)
 				index++
 			}
 		}
-		return scan.queued
+		return queue
 	case simd.Width:
 		const offset = simd.Width
 		simd.Store(&sums.cost, offset, simd.Constant(&zero))
@@ -292,26 +289,24 @@ func sumUtilizationsAVX2(buffer []queuedRow, hosts *Hosts, inputs *hostInputs, s
 		simd.Store(&sums.sampledCPU, offset, simd.Constant(&zero))
 		isUniform := len(hosts.MixedSettings) == 0 &&
 			!simd.HoldsAnywhere(simd.Constant(&one).Greater(simd.Load(&inputs.UsesRecordedShares, offset)))
-		scan := rowScan{hosts: hosts, inputs: inputs, sums: sums, lanes: lanes, queued: buffer[:0]}
 		for index, rows := 0, listRowsAVX2(hosts, offset); index < len(rows); {
 			if isUniform && !rows[index].hasExceptions() {
-				index = sumRegularRowsAVX2(&scan, rows, index, offset)
+				queue, index = sumRegularRowsAVX2(queue, hosts, inputs, sums, lanes, index, offset)
 			} else {
-				sumRowAVX2(&scan, index, offset)
+				queue = sumRowAVX2(queue, hosts, inputs, sums, lanes, index, offset)
 				index++
 			}
 		}
-		return scan.queued
+		return queue
 	default:
 		panic("offset is neither 0 nor simd.Width")
 	}
 }
 
-func sumRowAVX2(scan *rowScan, index, offset int) {
+func sumRowAVX2(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, index, offset int) *queuedRow {
 	switch offset {
 	case 0:
 		const offset = 0
-		hosts, inputs, sums := scan.hosts, scan.inputs, scan.sums
 		row, details, settings := &hosts.Rows[index], &hosts.Details[index], hosts.getSettings(index)
 		one, weight, capacity := simd.Constant(&one), simd.Load(&inputs.meanWeight, offset), simd.LoadShort(&row.liveCapacity, offset)
 		if index < len(hosts.Weights) {
@@ -330,15 +325,13 @@ func sumRowAVX2(scan *rowScan, index, offset int) {
 		addToColumnAVX2(&sums.cpu, offset, busyShare.Min(one).Mul(capacity))
 		addToColumnAVX2(&sums.sampledCPU, offset, busyShare.Min(one).Mul(simd.LoadShort(&details.sampledCapacity, offset)))
 		queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
-		if (queuedLanes|row.backlogLanes|row.nextBacklogLanes)&scan.lanes != 0 {
-			queue := scan.queueRow(index)
-			simd.Store(&queue.utilization, offset, utilization)
-			simd.Store(&queue.slowdown, offset, slowdown)
-			simd.Store(&queue.share, offset, share)
-		}
+		simd.Store(&queue.utilization, offset, utilization)
+		simd.Store(&queue.slowdown, offset, slowdown)
+		simd.Store(&queue.share, offset, share)
+		queue.index = int64(index)
+		return queue.advance((queuedLanes | row.backlogLanes | row.nextBacklogLanes) & lanes)
 	case simd.Width:
 		const offset = simd.Width
-		hosts, inputs, sums := scan.hosts, scan.inputs, scan.sums
 		row, details, settings := &hosts.Rows[index], &hosts.Details[index], hosts.getSettings(index)
 		one, weight, capacity := simd.Constant(&one), simd.Load(&inputs.meanWeight, offset), simd.LoadShort(&row.liveCapacity, offset)
 		if index < len(hosts.Weights) {
@@ -357,73 +350,74 @@ func sumRowAVX2(scan *rowScan, index, offset int) {
 		addToColumnAVX2(&sums.cpu, offset, busyShare.Min(one).Mul(capacity))
 		addToColumnAVX2(&sums.sampledCPU, offset, busyShare.Min(one).Mul(simd.LoadShort(&details.sampledCapacity, offset)))
 		queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
-		if (queuedLanes|row.backlogLanes|row.nextBacklogLanes)&scan.lanes != 0 {
-			queue := scan.queueRow(index)
-			simd.Store(&queue.utilization, offset, utilization)
-			simd.Store(&queue.slowdown, offset, slowdown)
-			simd.Store(&queue.share, offset, share)
-		}
+		simd.Store(&queue.utilization, offset, utilization)
+		simd.Store(&queue.slowdown, offset, slowdown)
+		simd.Store(&queue.share, offset, share)
+		queue.index = int64(index)
+		return queue.advance((queuedLanes | row.backlogLanes | row.nextBacklogLanes) & lanes)
 	default:
 		panic("offset is neither 0 nor simd.Width")
 	}
 }
 
-func sumRegularRowsAVX2(scan *rowScan, rows []HostRow, index, offset int) int {
+func sumRegularRowsAVX2(
+	queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, index, offset int,
+) (*queuedRow, int) {
 	switch offset {
 	case 0:
 		const offset = 0
-		inputs, sums, settings, weights, lanes := scan.inputs, scan.sums, scan.hosts.settings, scan.hosts.Weights, scan.lanes
-		zero, one := simd.Constant(&zero), simd.Constant(&one)
+		rows, weights, settings := listRowsAVX2(hosts, offset), hosts.Weights, hosts.settings
+		zero, one, threshold := simd.Constant(&zero), simd.Constant(&one), simd.Load(&settings.threshold, offset)
+		meanWeight, scale := simd.Load(&inputs.meanWeight, offset), simd.Load(&inputs.scale, offset)
 		cost := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
 		slowdown := cost.Mul(simd.Load(&settings.workerFactor, offset))
 		costSum, cpuSum, sampledSum := simd.Load(&sums.cost, offset), simd.Load(&sums.cpu, offset), simd.Load(&sums.sampledCPU, offset)
 		for ; uint(index) < uint(len(rows)) && !rows[index].hasExceptions(); index++ {
-			weight, capacity := simd.Load(&inputs.meanWeight, offset), simd.LoadShort(&rows[index].liveCapacity, offset)
+			weight, capacity := meanWeight, simd.LoadShort(&rows[index].liveCapacity, offset)
 			if index < len(weights) {
-				weight = chooseWeightAVX2(simd.LoadShort(&weights[index], offset), weight)
+				recorded := simd.LoadShort(&weights[index], offset)
+				weight = recorded.Merge(meanWeight, recorded.Greater(zero))
 			}
-			share, utilization := weight.Mul(capacity), weight.Mul(simd.Load(&inputs.scale, offset)).Mul(slowdown)
+			share, utilization := weight.Mul(capacity), weight.Mul(scale).Mul(slowdown).Masked(capacity.Greater(zero))
 			busyCapacity := utilization.Min(one).Mul(capacity)
 			costSum, cpuSum, sampledSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyCapacity), sampledSum.Add(busyCapacity)
-			queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset) & lanes
-			if queuedLanes != 0 && queuedLanes&simd.FindLanes(capacity.Greater(zero), offset) != 0 {
-				queue := scan.queueRow(index)
-				simd.Store(&queue.utilization, offset, utilization.Masked(capacity.Greater(zero)))
-				simd.Store(&queue.slowdown, offset, slowdown)
-				simd.Store(&queue.share, offset, share)
-			}
+			simd.Store(&queue.utilization, offset, utilization)
+			simd.Store(&queue.slowdown, offset, slowdown)
+			simd.Store(&queue.share, offset, share)
+			queue.index = int64(index)
+			queue = queue.advance(simd.FindLanes(utilization.Greater(threshold), offset) & lanes)
 		}
 		simd.Store(&sums.cost, offset, costSum)
 		simd.Store(&sums.cpu, offset, cpuSum)
 		simd.Store(&sums.sampledCPU, offset, sampledSum)
-		return index
+		return queue, index
 	case simd.Width:
 		const offset = simd.Width
-		inputs, sums, settings, weights, lanes := scan.inputs, scan.sums, scan.hosts.settings, scan.hosts.Weights, scan.lanes
-		zero, one := simd.Constant(&zero), simd.Constant(&one)
+		rows, weights, settings := listRowsAVX2(hosts, offset), hosts.Weights, hosts.settings
+		zero, one, threshold := simd.Constant(&zero), simd.Constant(&one), simd.Load(&settings.threshold, offset)
+		meanWeight, scale := simd.Load(&inputs.meanWeight, offset), simd.Load(&inputs.scale, offset)
 		cost := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
 		slowdown := cost.Mul(simd.Load(&settings.workerFactor, offset))
 		costSum, cpuSum, sampledSum := simd.Load(&sums.cost, offset), simd.Load(&sums.cpu, offset), simd.Load(&sums.sampledCPU, offset)
 		for ; uint(index) < uint(len(rows)) && !rows[index].hasExceptions(); index++ {
-			weight, capacity := simd.Load(&inputs.meanWeight, offset), simd.LoadShort(&rows[index].liveCapacity, offset)
+			weight, capacity := meanWeight, simd.LoadShort(&rows[index].liveCapacity, offset)
 			if index < len(weights) {
-				weight = chooseWeightAVX2(simd.LoadShort(&weights[index], offset), weight)
+				recorded := simd.LoadShort(&weights[index], offset)
+				weight = recorded.Merge(meanWeight, recorded.Greater(zero))
 			}
-			share, utilization := weight.Mul(capacity), weight.Mul(simd.Load(&inputs.scale, offset)).Mul(slowdown)
+			share, utilization := weight.Mul(capacity), weight.Mul(scale).Mul(slowdown).Masked(capacity.Greater(zero))
 			busyCapacity := utilization.Min(one).Mul(capacity)
 			costSum, cpuSum, sampledSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyCapacity), sampledSum.Add(busyCapacity)
-			queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset) & lanes
-			if queuedLanes != 0 && queuedLanes&simd.FindLanes(capacity.Greater(zero), offset) != 0 {
-				queue := scan.queueRow(index)
-				simd.Store(&queue.utilization, offset, utilization.Masked(capacity.Greater(zero)))
-				simd.Store(&queue.slowdown, offset, slowdown)
-				simd.Store(&queue.share, offset, share)
-			}
+			simd.Store(&queue.utilization, offset, utilization)
+			simd.Store(&queue.slowdown, offset, slowdown)
+			simd.Store(&queue.share, offset, share)
+			queue.index = int64(index)
+			queue = queue.advance(simd.FindLanes(utilization.Greater(threshold), offset) & lanes)
 		}
 		simd.Store(&sums.cost, offset, costSum)
 		simd.Store(&sums.cpu, offset, cpuSum)
 		simd.Store(&sums.sampledCPU, offset, sampledSum)
-		return index
+		return queue, index
 	default:
 		panic("offset is neither 0 nor simd.Width")
 	}

@@ -30,7 +30,7 @@ func evaluateCallsAVX512(groups *CallGroups, attempt *attemptDistribution, outco
 		policy, outcome := &groups.rows[offset/vec.LaneCount], &outcomes[offset/vec.LaneCount]
 		timeout := simd.Load(&policy.timeout, offset)
 		timeouts := computeTimeoutsAVX512(timeout.Sub(simd.Broadcast(&attempt.fastDelay)), rootMean, rootDeviation)
-		if attempt.slowShare > 0 {
+		if simd.HoldsAnywhere(simd.Broadcast(&attempt.slowShare).Greater(zero)) {
 			slowTimeouts := computeTimeoutsAVX512(timeout.Sub(simd.Broadcast(&attempt.slowDelay)), rootMean, rootDeviation)
 			timeouts = interpolateAVX512(timeouts, slowTimeouts, simd.Broadcast(&attempt.slowShare))
 		}
@@ -147,9 +147,8 @@ func loadRowsAVX512(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums
 		offset := takeVectorAVX512(&remaining)
 		simd.Store(&queueSums.lost, offset, simd.Constant(&zero))
 		simd.Store(&queueSums.delay, offset, simd.Constant(&zero))
-		queued := sumUtilizationsAVX512(workspace.queuedRows, hosts, inputs, sums, lanes&getVectorLanesAVX512(offset), offset)
-		for index := range queued {
-			queue := &queued[index]
+		end := sumUtilizationsAVX512(&workspace.queuedRows[0], hosts, inputs, sums, lanes&getVectorLanesAVX512(offset), offset)
+		for queue := &workspace.queuedRows[0]; queue != end; queue = queue.advance(vec.AllLanes) {
 			addShortQueueAVX512(hosts.getSettings(int(queue.index)), inputs, queueSums, offset, queue)
 			row, isSaturated := &hosts.Rows[queue.index], simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one))
 			if (row.backlogLanes|row.nextBacklogLanes|simd.FindLanes(isSaturated, offset))&lanes&getVectorLanesAVX512(offset) != 0 {
@@ -166,26 +165,24 @@ func loadRowsAVX512(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums
 	simd.EndKernel()
 }
 
-func sumUtilizationsAVX512(buffer []queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, offset int) []queuedRow {
+func sumUtilizationsAVX512(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, offset int) *queuedRow {
 	simd.Store(&sums.cost, offset, simd.Constant(&zero))
 	simd.Store(&sums.cpu, offset, simd.Constant(&zero))
 	simd.Store(&sums.sampledCPU, offset, simd.Constant(&zero))
 	isUniform := len(hosts.MixedSettings) == 0 &&
 		!simd.HoldsAnywhere(simd.Constant(&one).Greater(simd.Load(&inputs.UsesRecordedShares, offset)))
-	scan := rowScan{hosts: hosts, inputs: inputs, sums: sums, lanes: lanes, queued: buffer[:0]}
 	for index, rows := 0, listRowsAVX512(hosts, offset); index < len(rows); {
 		if isUniform && !rows[index].hasExceptions() {
-			index = sumRegularRowsAVX512(&scan, rows, index, offset)
+			queue, index = sumRegularRowsAVX512(queue, hosts, inputs, sums, lanes, index, offset)
 		} else {
-			sumRowAVX512(&scan, index, offset)
+			queue = sumRowAVX512(queue, hosts, inputs, sums, lanes, index, offset)
 			index++
 		}
 	}
-	return scan.queued
+	return queue
 }
 
-func sumRowAVX512(scan *rowScan, index, offset int) {
-	hosts, inputs, sums := scan.hosts, scan.inputs, scan.sums
+func sumRowAVX512(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, index, offset int) *queuedRow {
 	row, details, settings := &hosts.Rows[index], &hosts.Details[index], hosts.getSettings(index)
 	one, weight, capacity := simd.Constant(&one), simd.Load(&inputs.meanWeight, offset), simd.LoadShort(&row.liveCapacity, offset)
 	if index < len(hosts.Weights) {
@@ -204,40 +201,41 @@ func sumRowAVX512(scan *rowScan, index, offset int) {
 	addToColumnAVX512(&sums.cpu, offset, busyShare.Min(one).Mul(capacity))
 	addToColumnAVX512(&sums.sampledCPU, offset, busyShare.Min(one).Mul(simd.LoadShort(&details.sampledCapacity, offset)))
 	queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
-	if (queuedLanes|row.backlogLanes|row.nextBacklogLanes)&scan.lanes != 0 {
-		queue := scan.queueRow(index)
-		simd.Store(&queue.utilization, offset, utilization)
-		simd.Store(&queue.slowdown, offset, slowdown)
-		simd.Store(&queue.share, offset, share)
-	}
+	simd.Store(&queue.utilization, offset, utilization)
+	simd.Store(&queue.slowdown, offset, slowdown)
+	simd.Store(&queue.share, offset, share)
+	queue.index = int64(index)
+	return queue.advance((queuedLanes | row.backlogLanes | row.nextBacklogLanes) & lanes)
 }
 
-func sumRegularRowsAVX512(scan *rowScan, rows []HostRow, index, offset int) int {
-	inputs, sums, settings, weights, lanes := scan.inputs, scan.sums, scan.hosts.settings, scan.hosts.Weights, scan.lanes
-	zero, one := simd.Constant(&zero), simd.Constant(&one)
+func sumRegularRowsAVX512(
+	queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, index, offset int,
+) (*queuedRow, int) {
+	rows, weights, settings := listRowsAVX512(hosts, offset), hosts.Weights, hosts.settings
+	zero, one, threshold := simd.Constant(&zero), simd.Constant(&one), simd.Load(&settings.threshold, offset)
+	meanWeight, scale := simd.Load(&inputs.meanWeight, offset), simd.Load(&inputs.scale, offset)
 	cost := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
 	slowdown := cost.Mul(simd.Load(&settings.workerFactor, offset))
 	costSum, cpuSum, sampledSum := simd.Load(&sums.cost, offset), simd.Load(&sums.cpu, offset), simd.Load(&sums.sampledCPU, offset)
 	for ; uint(index) < uint(len(rows)) && !rows[index].hasExceptions(); index++ {
-		weight, capacity := simd.Load(&inputs.meanWeight, offset), simd.LoadShort(&rows[index].liveCapacity, offset)
+		weight, capacity := meanWeight, simd.LoadShort(&rows[index].liveCapacity, offset)
 		if index < len(weights) {
-			weight = chooseWeightAVX512(simd.LoadShort(&weights[index], offset), weight)
+			recorded := simd.LoadShort(&weights[index], offset)
+			weight = recorded.Merge(meanWeight, recorded.Greater(zero))
 		}
-		share, utilization := weight.Mul(capacity), weight.Mul(simd.Load(&inputs.scale, offset)).Mul(slowdown)
+		share, utilization := weight.Mul(capacity), weight.Mul(scale).Mul(slowdown).Masked(capacity.Greater(zero))
 		busyCapacity := utilization.Min(one).Mul(capacity)
 		costSum, cpuSum, sampledSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyCapacity), sampledSum.Add(busyCapacity)
-		queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset) & lanes
-		if queuedLanes != 0 && queuedLanes&simd.FindLanes(capacity.Greater(zero), offset) != 0 {
-			queue := scan.queueRow(index)
-			simd.Store(&queue.utilization, offset, utilization.Masked(capacity.Greater(zero)))
-			simd.Store(&queue.slowdown, offset, slowdown)
-			simd.Store(&queue.share, offset, share)
-		}
+		simd.Store(&queue.utilization, offset, utilization)
+		simd.Store(&queue.slowdown, offset, slowdown)
+		simd.Store(&queue.share, offset, share)
+		queue.index = int64(index)
+		queue = queue.advance(simd.FindLanes(utilization.Greater(threshold), offset) & lanes)
 	}
 	simd.Store(&sums.cost, offset, costSum)
 	simd.Store(&sums.cpu, offset, cpuSum)
 	simd.Store(&sums.sampledCPU, offset, sampledSum)
-	return index
+	return queue, index
 }
 
 func addShortQueueAVX512(settings *SettingsRow, inputs *hostInputs, sums *hostSums, offset int, queue *queuedRow) {

@@ -159,21 +159,11 @@ type queuedRow struct {
 	_          [vec.CacheLineSize - 8]byte
 }
 
-// rowScan is one call of sumUtilizations.
-type rowScan struct {
-	hosts  *Hosts
-	inputs *hostInputs
-	sums   *hostSums
-	lanes  vec.LaneSet
-	queued []queuedRow
-}
-
-// queueRow appends an element to queued, whose columns the caller sets.
-func (s *rowScan) queueRow(index int) *queuedRow {
-	s.queued = s.queued[:len(s.queued)+1]
-	queue := &s.queued[len(s.queued)-1]
-	queue.index = int64(index)
-	return queue
+// advance returns the next element of Workspace.queuedRows, or the receiver if queuedLanes is empty. Whether a row has a
+// queue is too hard to predict for a branch.
+func (q *queuedRow) advance(queuedLanes vec.LaneSet) *queuedRow {
+	count := (uintptr(queuedLanes) + uintptr(vec.AllLanes)) >> vec.LaneCount
+	return (*queuedRow)(unsafe.Add(unsafe.Pointer(q), count*unsafe.Sizeof(*q)))
 }
 
 func (h *Hosts) getSettings(row int) *SettingsRow {
@@ -372,8 +362,8 @@ func (b *Block) loadHosts(lanes vec.LaneSet) {
 }
 
 func (w *Workspace) loadRows(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet) {
-	if len(w.queuedRows) < len(hosts.Rows) {
-		w.queuedRows = make([]queuedRow, 2*len(hosts.Rows))
+	if len(w.queuedRows) <= len(hosts.Rows) {
+		w.queuedRows = make([]queuedRow, 2*len(hosts.Rows)+1)
 	}
 	kernels.loadRows(w, hosts, inputs, sums, lanes)
 }

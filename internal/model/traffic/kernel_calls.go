@@ -26,7 +26,7 @@ func evaluateCalls(groups *CallGroups, attempt *attemptDistribution, outcomes []
 		policy, outcome := &groups.rows[offset/vec.LaneCount], &outcomes[offset/vec.LaneCount]
 		timeout := simd.Load(&policy.timeout, offset)
 		timeouts := computeTimeouts(timeout.Sub(simd.Broadcast(&attempt.fastDelay)), rootMean, rootDeviation)
-		if attempt.slowShare > 0 {
+		if simd.HoldsAnywhere(simd.Broadcast(&attempt.slowShare).Greater(zero)) {
 			slowTimeouts := computeTimeouts(timeout.Sub(simd.Broadcast(&attempt.slowDelay)), rootMean, rootDeviation)
 			timeouts = interpolate(timeouts, slowTimeouts, simd.Broadcast(&attempt.slowShare))
 		}

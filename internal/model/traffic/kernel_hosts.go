@@ -72,9 +72,8 @@ func loadRows(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *host
 		offset := takeVector(&remaining)
 		simd.Store(&queueSums.lost, offset, simd.Constant(&zero))
 		simd.Store(&queueSums.delay, offset, simd.Constant(&zero))
-		queued := sumUtilizations(workspace.queuedRows, hosts, inputs, sums, lanes&getVectorLanes(offset), offset)
-		for index := range queued {
-			queue := &queued[index]
+		end := sumUtilizations(&workspace.queuedRows[0], hosts, inputs, sums, lanes&getVectorLanes(offset), offset)
+		for queue := &workspace.queuedRows[0]; queue != end; queue = queue.advance(vec.AllLanes) {
 			addShortQueue(hosts.getSettings(int(queue.index)), inputs, queueSums, offset, queue)
 			row, isSaturated := &hosts.Rows[queue.index], simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one))
 			if (row.backlogLanes|row.nextBacklogLanes|simd.FindLanes(isSaturated, offset))&lanes&getVectorLanes(offset) != 0 {
@@ -91,28 +90,27 @@ func loadRows(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *host
 	simd.EndKernel()
 }
 
-// sumUtilizations sets the sums of cost and CPU, and returns in buffer the rows in which one of lanes has a queue.
-func sumUtilizations(buffer []queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, offset int) []queuedRow {
+// sumUtilizations sets the sums of cost and CPU. It stores the rows in which one of lanes has a queue from queue on,
+// and returns their end.
+func sumUtilizations(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, offset int) *queuedRow {
 	simd.Store(&sums.cost, offset, simd.Constant(&zero))
 	simd.Store(&sums.cpu, offset, simd.Constant(&zero))
 	simd.Store(&sums.sampledCPU, offset, simd.Constant(&zero))
 	isUniform := len(hosts.MixedSettings) == 0 &&
 		!simd.HoldsAnywhere(simd.Constant(&one).Greater(simd.Load(&inputs.UsesRecordedShares, offset)))
-	scan := rowScan{hosts: hosts, inputs: inputs, sums: sums, lanes: lanes, queued: buffer[:0]}
 	for index, rows := 0, listRows(hosts, offset); index < len(rows); {
 		if isUniform && !rows[index].hasExceptions() {
-			index = sumRegularRows(&scan, rows, index, offset)
+			queue, index = sumRegularRows(queue, hosts, inputs, sums, lanes, index, offset)
 		} else {
-			sumRow(&scan, index, offset)
+			queue = sumRow(queue, hosts, inputs, sums, lanes, index, offset)
 			index++
 		}
 	}
-	return scan.queued
+	return queue
 }
 
 // sumRow adds one row to the sums of cost and CPU.
-func sumRow(scan *rowScan, index, offset int) {
-	hosts, inputs, sums := scan.hosts, scan.inputs, scan.sums
+func sumRow(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, index, offset int) *queuedRow {
 	row, details, settings := &hosts.Rows[index], &hosts.Details[index], hosts.getSettings(index)
 	one, weight, capacity := simd.Constant(&one), simd.Load(&inputs.meanWeight, offset), simd.LoadShort(&row.liveCapacity, offset)
 	if index < len(hosts.Weights) {
@@ -131,42 +129,43 @@ func sumRow(scan *rowScan, index, offset int) {
 	addToColumn(&sums.cpu, offset, busyShare.Min(one).Mul(capacity))
 	addToColumn(&sums.sampledCPU, offset, busyShare.Min(one).Mul(simd.LoadShort(&details.sampledCapacity, offset)))
 	queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
-	if (queuedLanes|row.backlogLanes|row.nextBacklogLanes)&scan.lanes != 0 {
-		queue := scan.queueRow(index)
-		simd.Store(&queue.utilization, offset, utilization)
-		simd.Store(&queue.slowdown, offset, slowdown)
-		simd.Store(&queue.share, offset, share)
-	}
+	simd.Store(&queue.utilization, offset, utilization)
+	simd.Store(&queue.slowdown, offset, slowdown)
+	simd.Store(&queue.share, offset, share)
+	queue.index = int64(index)
+	return queue.advance((queuedLanes | row.backlogLanes | row.nextBacklogLanes) & lanes)
 }
 
 // sumRegularRows equals sumRow for the rows from index to the next one with exceptions, whose index it returns. Those
 // are nearly all rows. The loop makes no call, which would move its sums from the registers to the stack.
-func sumRegularRows(scan *rowScan, rows []HostRow, index, offset int) int {
-	inputs, sums, settings, weights, lanes := scan.inputs, scan.sums, scan.hosts.settings, scan.hosts.Weights, scan.lanes
-	zero, one := simd.Constant(&zero), simd.Constant(&one)
+func sumRegularRows(
+	queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, index, offset int,
+) (*queuedRow, int) {
+	rows, weights, settings := listRows(hosts, offset), hosts.Weights, hosts.settings
+	zero, one, threshold := simd.Constant(&zero), simd.Constant(&one), simd.Load(&settings.threshold, offset)
+	meanWeight, scale := simd.Load(&inputs.meanWeight, offset), simd.Load(&inputs.scale, offset)
 	cost := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
 	slowdown := cost.Mul(simd.Load(&settings.workerFactor, offset))
 	costSum, cpuSum, sampledSum := simd.Load(&sums.cost, offset), simd.Load(&sums.cpu, offset), simd.Load(&sums.sampledCPU, offset)
 	for ; uint(index) < uint(len(rows)) && !rows[index].hasExceptions(); index++ {
-		weight, capacity := simd.Load(&inputs.meanWeight, offset), simd.LoadShort(&rows[index].liveCapacity, offset)
+		weight, capacity := meanWeight, simd.LoadShort(&rows[index].liveCapacity, offset)
 		if index < len(weights) {
-			weight = chooseWeight(simd.LoadShort(&weights[index], offset), weight)
+			recorded := simd.LoadShort(&weights[index], offset)
+			weight = recorded.Merge(meanWeight, recorded.Greater(zero))
 		}
-		share, utilization := weight.Mul(capacity), weight.Mul(simd.Load(&inputs.scale, offset)).Mul(slowdown)
+		share, utilization := weight.Mul(capacity), weight.Mul(scale).Mul(slowdown).Masked(capacity.Greater(zero))
 		busyCapacity := utilization.Min(one).Mul(capacity)
 		costSum, cpuSum, sampledSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyCapacity), sampledSum.Add(busyCapacity)
-		queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset) & lanes
-		if queuedLanes != 0 && queuedLanes&simd.FindLanes(capacity.Greater(zero), offset) != 0 {
-			queue := scan.queueRow(index)
-			simd.Store(&queue.utilization, offset, utilization.Masked(capacity.Greater(zero)))
-			simd.Store(&queue.slowdown, offset, slowdown)
-			simd.Store(&queue.share, offset, share)
-		}
+		simd.Store(&queue.utilization, offset, utilization)
+		simd.Store(&queue.slowdown, offset, slowdown)
+		simd.Store(&queue.share, offset, share)
+		queue.index = int64(index)
+		queue = queue.advance(simd.FindLanes(utilization.Greater(threshold), offset) & lanes)
 	}
 	simd.Store(&sums.cost, offset, costSum)
 	simd.Store(&sums.cpu, offset, cpuSum)
 	simd.Store(&sums.sampledCPU, offset, sampledSum)
-	return index
+	return queue, index
 }
 
 // addShortQueue adds the delay and the loss that random arrivals cause in a G/G/c queue with utilization u.

@@ -3,6 +3,7 @@
 package avx2
 
 import (
+	"math"
 	"simd/archsimd"
 	"unsafe"
 
@@ -64,9 +65,11 @@ func HoldsAnywhere(condition archsimd.Mask32x8) bool { return condition.ToBits()
 // Floor is scalar.Floor.
 func Floor(value Vector) Vector { return value.Floor() }
 
+var mantissaMask = vec.Repeat(vec.Float(math.Float32frombits(math.MaxUint32 >> 19 << 19)))
+
 // TruncateMantissa is scalar.TruncateMantissa.
 func TruncateMantissa(value Vector) Vector {
-	return value.AsUint32x8().ShiftAllRight(19).ShiftAllLeft(19).AsFloat32x8()
+	return value.AsUint32x8().And(Constant(&mantissaMask).AsUint32x8()).AsFloat32x8()
 }
 
 // ConvertBits is scalar.ConvertBits.

@@ -3,6 +3,7 @@
 package avx512
 
 import (
+	"math"
 	"simd/archsimd"
 	"unsafe"
 
@@ -60,9 +61,11 @@ func HoldsAnywhere(condition archsimd.Mask32x16) bool { return condition.ToBits(
 // Floor is scalar.Floor.
 func Floor(value Vector) Vector { return value.FloorScaled(0) }
 
+var mantissaMask = vec.Repeat(vec.Float(math.Float32frombits(math.MaxUint32 >> 19 << 19)))
+
 // TruncateMantissa is scalar.TruncateMantissa.
 func TruncateMantissa(value Vector) Vector {
-	return value.AsUint32x16().ShiftAllRight(19).ShiftAllLeft(19).AsFloat32x16()
+	return value.AsUint32x16().And(Constant(&mantissaMask).AsUint32x16()).AsFloat32x16()
 }
 
 // ConvertBits is scalar.ConvertBits.
