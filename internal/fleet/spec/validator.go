@@ -21,6 +21,8 @@ type ChangeValidator struct {
 	services serviceIndex
 	// listRepresentatives returns the first service of each distinct combination of settings.
 	listRepresentatives func() []string
+	// bases caches a *ServiceBase by service name.
+	bases sync.Map
 }
 
 // NewChangeValidator retains its arguments, which the caller must not modify.
@@ -66,12 +68,22 @@ func (v *ChangeValidator) ValidateChange(c *Change) error {
 			if v.ListPushedEdits != nil {
 				pushed = v.ListPushedEdits(service, zone)
 			}
-			if _, err := v.fleet.Resolve(service, Inferred{}, append(pushed, c.GetEdit(service, zone))...); err != nil {
+			if _, err := v.fleet.ResolveFrom(v.getBase(service), service, Inferred{}, append(pushed, c.GetEdit(service, zone))...); err != nil {
 				return Errorf(source.file, 0, "%v", err)
 			}
 		}
 	}
 	return nil
+}
+
+// getBase returns nil for a service with invalid settings, which ResolveFrom then reports.
+func (v *ChangeValidator) getBase(service string) *ServiceBase {
+	if cached, isCached := v.bases.Load(service); isCached {
+		return cached.(*ServiceBase)
+	}
+	base, _ := v.fleet.ResolveBase(service, Inferred{})
+	v.bases.Store(service, base)
+	return base
 }
 
 // checkZones refuses a zone in which an edit has no host, because nothing would be rehearsed there.
