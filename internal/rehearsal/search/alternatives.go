@@ -178,7 +178,9 @@ func listSubsets(change *spec.Change) (alternatives []api.Suggestion) {
 			return edit.FilterKeys(func(key string) bool { return key != omitted })
 		})
 		subset.Edits = slices.DeleteFunc(subset.Edits, func(edit spec.ScopedEdit) bool { return edit.IsEmpty() })
-		alternatives = append(alternatives, api.Suggestion{Kind: api.SuggestSubset, Description: "Omit " + omitted, Change: subset})
+		if parsed := reparseChange(subset); parsed != nil { // That also removes the services without an edit.
+			alternatives = append(alternatives, api.Suggestion{Kind: api.SuggestSubset, Description: "Omit " + omitted, Change: parsed})
+		}
 	}
 	return alternatives
 }

@@ -26,6 +26,10 @@ type patchEdit struct {
 	Set      spec.Settings `json:"set"`
 }
 
+func (r remedy) setsKey(key string) bool {
+	return slices.ContainsFunc(r[len(r)-1].Edits, func(edit patchEdit) bool { return edit.Set[key] != "" })
+}
+
 // describeService takes a valid change, or nil.
 func (s *simulator) describeService(service int, change *spec.Change) (described subject) {
 	var edit spec.Edit

@@ -36,8 +36,8 @@ var kindOrder = []api.SuggestionKind{api.SuggestStages, api.SuggestEnvelope, api
 type suggester struct {
 	SuggestOptions
 	// Each sequence of alternatives gets its own copy of checker.
-	checker checker
-	plan    Result
+	checker    checker
+	secretKeys []string
 
 	mutex    sync.Mutex
 	document api.Suggestions
@@ -63,7 +63,7 @@ func Suggest(ctx context.Context, runner Runner, options SuggestOptions) api.Sug
 	return s.document
 }
 
-func (s *suggester) searchAlternatives(ctx context.Context) (err error) {
+func (s *suggester) searchAlternatives(ctx context.Context) error {
 	failures := report.ListFailures(s.Rehearsal)
 	if len(failures) == 0 {
 		return nil
@@ -76,29 +76,58 @@ func (s *suggester) searchAlternatives(ctx context.Context) (err error) {
 	for _, failure := range failures {
 		s.checker.recentFailures, violations = append(s.checker.recentFailures, failure.Scenario), append(violations, failure.Violations...)
 	}
-	s.plan, err = s.checker.RunTask(ctx, Task{Kind: taskPlanAlternatives, Change: s.Change, Violations: violations})
-	if err != nil {
-		return err
-	}
+	subsets := listSubsets(s.Change)
 	sequences := [][]api.Suggestion{listNarrowerEnvelopes(s.Change, s.Rehearsal.SuggestedEnvelope)}
 	if !s.failsWhenDeployed() {
 		sequences = append(sequences, listSmallerStages(s.Change))
 	}
-	sequences = slices.AppendSeq(sequences, slices.Chunk(listSubsets(s.Change), 1))
-	for _, current := range s.plan.Remedies {
+	sequences = slices.AppendSeq(sequences, slices.Chunk(subsets, 1))
+	err := s.searchVariants(ctx, api.Suggestion{Change: s.Change}, violations, sequences)
+	for index := 0; index < len(subsets) && err == nil && len(s.document.Suggestions) == 0; index++ {
+		err = s.searchVariants(ctx, subsets[index], violations, nil)
+		if err != nil && api.ConvertError(err).Code == api.CodeInvalidInput { // A key can be valid only with the omitted one.
+			err = nil
+		}
+	}
+	return err
+}
+
+// searchVariants tries base, which is the change or a subset of it, with nearer values and with each remedy. It also
+// stores the first passing alternative of each of sequences.
+func (s *suggester) searchVariants(ctx context.Context, base api.Suggestion, violations []verdict.Violation, sequences [][]api.Suggestion) error {
+	plan, err := s.checker.RunTask(ctx, Task{Kind: taskPlanAlternatives, Change: base.Change, Violations: violations})
+	if err != nil {
+		return err
+	}
+	s.secretKeys = plan.SecretKeys
+	baseKeys := base.Change.ListKeys()
+	for _, key := range s.Change.ListKeys() {
+		if !slices.Contains(baseKeys, key) { // A remedy could set it in the opposite direction.
+			plan.Remedies = slices.DeleteFunc(plan.Remedies, func(current remedy) bool { return current.setsKey(key) })
+		}
+	}
+	for _, current := range plan.Remedies {
 		var sequence []api.Suggestion
 		for _, strength := range current {
-			sequence = append(sequence, s.buildCompanion([]patch{strength}))
+			sequence = append(sequence, buildCompanion(base, []patch{strength}))
 		}
 		sequences = append(sequences, sequence)
 	}
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.storeNearestValues(groupContext) })
+	group.Go(func() error { return s.storeNearestValues(groupContext, base, plan.CurrentValues) })
 	group.Go(func() error { return forEach(groupContext, s.checker.CountCores(), sequences, s.storeFirstPassing) })
 	if err := group.Wait(); err != nil || len(s.document.Suggestions) > 0 {
 		return err
 	}
-	return s.combineCompanions(ctx)
+	return s.combineCompanions(ctx, base, plan.Remedies)
+}
+
+// describeVariant takes an alternative that derives from base. The variant of a subset is a subset too.
+func describeVariant(base, variant api.Suggestion) api.Suggestion {
+	if base.Kind == api.SuggestSubset {
+		variant.Kind, variant.Description = base.Kind, base.Description+". "+variant.Description
+	}
+	return variant
 }
 
 // failsWhenDeployed reports whether the change fails a scenario in which its stages have no effect.
@@ -108,8 +137,10 @@ func (s *suggester) failsWhenDeployed() bool {
 	})
 }
 
-func (s *suggester) buildCompanion(patches []patch) api.Suggestion {
-	return api.Suggestion{Kind: api.SuggestCompanion, Description: "Also use " + describePatches(patches), Change: applyPatches(s.Change, patches...)}
+func buildCompanion(base api.Suggestion, patches []patch) api.Suggestion {
+	return describeVariant(base, api.Suggestion{
+		Kind: api.SuggestCompanion, Description: "Also use " + describePatches(patches), Change: applyPatches(base.Change, patches...),
+	})
 }
 
 func (s *suggester) updateDocument(update func()) {
@@ -129,7 +160,7 @@ func (s *suggester) startTrial(alternative api.Suggestion) *trial {
 func (s *suggester) storeSuggestion(added api.Suggestion, passed *trial) {
 	added.Change, added.Evidence = passed.change, verdict.Assess(passed.passed).Evidence
 	// A placeholder would be pushed as the secret's value if the suggestion were submitted unread.
-	secretKeys := slices.DeleteFunc(added.Change.ListKeys(), func(key string) bool { return !slices.Contains(s.plan.SecretKeys, key) })
+	secretKeys := slices.DeleteFunc(added.Change.ListKeys(), func(key string) bool { return !slices.Contains(s.secretKeys, key) })
 	if len(secretKeys) > 0 {
 		added.Description += "; add the secret keys again, which are not shown: " + strings.Join(secretKeys, ", ")
 		added.Change = added.Change.MapEdits(func(edit spec.Edit) spec.Edit {
@@ -164,9 +195,13 @@ func (s *suggester) storeFirstPassing(ctx context.Context, alternatives []api.Su
 }
 
 // storeNearestValues searches the whole distance from the current values, and then within its first step.
-func (s *suggester) storeNearestValues(ctx context.Context) error {
+func (s *suggester) storeNearestValues(ctx context.Context, base api.Suggestion, currentValues []spec.Settings) error {
 	for _, maxShare := range []float64{1, 1.0 / valueStepCount} {
-		found, err := s.bisectAlternatives(ctx, listNearerValues(s.Change, s.plan.CurrentValues, maxShare))
+		alternatives := listNearerValues(base.Change, currentValues, maxShare)
+		for index := range alternatives {
+			alternatives[index] = describeVariant(base, alternatives[index])
+		}
+		found, err := s.bisectAlternatives(ctx, alternatives)
 		if found || err != nil {
 			return err
 		}
@@ -207,12 +242,12 @@ func (s *suggester) bisectAlternatives(ctx context.Context, alternatives []api.S
 }
 
 // combineCompanions stores the smallest passing combination that it reaches, also at the time limit.
-func (s *suggester) combineCompanions(ctx context.Context) error {
+func (s *suggester) combineCompanions(ctx context.Context, base api.Suggestion, remedies []remedy) error {
 	var smallest api.Suggestion
 	var passed *trial
 	checker := s.checker
-	_, err := combineRemedies(s.plan.Remedies, func(patches []patch) (bool, error) {
-		alternative := s.buildCompanion(patches)
+	_, err := combineRemedies(remedies, func(patches []patch) (bool, error) {
+		alternative := buildCompanion(base, patches)
 		current := s.startTrial(alternative)
 		if err := checker.checkChange(ctx, current); err != nil || current.hasFailed {
 			return false, err
