@@ -98,6 +98,7 @@ func TestBuildErrorsNameFileLineAndCause(t *testing.T) {
 		{"calls.csv", validCalls + "db,web,0.1,queued\n", `calls.csv:5: kind "queued" is not one of hard, soft, boot`},
 		{"service_metrics.csv", metricsHeader + "web,10,80,20\n", "service_metrics.csv:2: latency_p99_ms (20) is below latency_p50_ms (80)"},
 		{"service_metrics.csv", metricsHeader + "web,10,1,2\nweb,11,1,2\n", `:3: service "web" has other values for the same time on line 2`},
+		{"service_metrics.csv", strings.ReplaceAll(metricsHeader, ",", ";") + "web;4.961;1,5;2\n", `requests_per_second "4.961" is ambiguous`},
 		{"service_metrics.csv", metricsHeader + "web,-1,1,2\n", `requests_per_second "-1" is outside the range`},
 		{"service_metrics.csv", metricsHeader + "Web,1,1,2\n", `did you mean "web"?`},
 		{"fleet.yaml", "services:\n  wbe: {cpu_cost: 2}\n", "fleet.yaml:2: "},
