@@ -77,14 +77,21 @@ func (g *generation) getFirstIndex(key Key) int {
 	return int(index)
 }
 
-// prefetchSlots reads the first slot of each key. No branch depends on these reads, so their cache misses overlap.
-func (g *generation) prefetchSlots(keys []Key) {
+// prefetchSlots reads the first slot of each key, and then that slot's value. No branch depends on these reads, so
+// their cache misses overlap. The result and the directive only keep the compiler from removing them.
+//
+//go:noinline
+func (g *generation) prefetchSlots(keys []Key) (sum byte) {
 	if g == nil {
-		return
+		return 0
 	}
 	for _, key := range keys {
 		g.slots[g.getFirstIndex(key)].content.Load()
 	}
+	for _, key := range keys {
+		sum += g.values[uint32(g.slots[g.getFirstIndex(key)].content.Load())]
+	}
+	return sum
 }
 
 // findSlot returns the slot that holds key and its value's offset, or else the empty slot for key and 0.
