@@ -20,7 +20,7 @@ var allControllers = controllerNames{spec.Autoscaler, spec.Repair, spec.Pusher}
 // incident is the expected outcome of one example directory.
 type incident struct {
 	directory string
-	// The change violates check in service, and its verdict lists chain unless that is empty.
+	// The change violates check in service, and its verdict lists chain.
 	check   verdict.Check
 	service string
 	chain   string
@@ -30,9 +30,9 @@ type incident struct {
 
 var incidents = []incident{
 	{"slow-start", verdict.CheckChurn, "orders", "repair.restart autoscaler.scale_up pusher.push", allControllers},
-	{"slack-2021", verdict.CheckErrorSpike, "chat-web", "autoscaler.scale_up", controllerNames{spec.Autoscaler}},
-	{"slack-2022", verdict.CheckRecovery, "memcached", "", nil},
-	{"dynamodb-2015", verdict.CheckRecovery, "table-metadata", "", nil},
+	{"slack-2021", verdict.CheckErrorSpike, "chat-web", "autoscaler.scale_down traffic.overload", controllerNames{spec.Autoscaler}},
+	{"slack-2022", verdict.CheckRecovery, "vitess", "pusher.stage traffic.overload", nil},
+	{"dynamodb-2015", verdict.CheckRecovery, "table-metadata", "traffic.overload traffic.retry", nil},
 	{"google-cloud-2025", verdict.CheckRecovery, "policy-store", "repair.restart", nil},
 	{"azure-2012", verdict.CheckErrorSpike, "compute-node", "repair.replace pusher.push", controllerNames{spec.Repair, spec.Pusher}},
 	{"buildkite-2016", verdict.CheckRecovery, "ci-site", "repair.restart", controllerNames{spec.Repair}},
@@ -88,7 +88,7 @@ func TestChangeFailsWithExpectedChain(t *testing.T) {
 		if !slices.ContainsFunc(result.Violations, current.isExpectedViolation) {
 			t.Errorf("violations are %+v: expected %s in %s", result.Violations, current.check, current.service)
 		}
-		if current.chain != "" && !slices.ContainsFunc(result.Interactions, func(interaction verdict.Interaction) bool {
+		if !slices.ContainsFunc(result.Interactions, func(interaction verdict.Interaction) bool {
 			return strings.Contains(strings.Join(interaction.Chain, " "), current.chain)
 		}) {
 			t.Errorf("interactions are %+v: expected the chain %q", result.Interactions, current.chain)

@@ -49,6 +49,7 @@ func TestUpgradeIsCommittedWithoutAStageAndCanBeReverted(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{ServerCount: 1, WorkerCount: 1})
 	executable := controllertest.GetExecutable(t, controllertest.Stock)
 	rehearsalID := rehearseUpgrade(t, cluster, executable)
+	requireOutput(t, cluster, "all services: controllers.autoscaler stock -> executable ", "rehearsal", "show", rehearsalID)
 
 	id := clustertest.RunJSON[api.Rollout](t, cluster, 0, "rollout", "start", rehearsalID).ID
 	testsupport.AssertEqual(t, "stages", clustertest.RunJSON[api.Rollout](t, cluster, 0, "rollout", "wait", id).StageCount, 0)

@@ -54,8 +54,10 @@ type history struct {
 	warmupTime sim.Time
 	hosts      []hostState
 	// membershipChanges lists the actions whose changes to the host list are not yet pushed.
-	membershipChanges                  []*Node
-	overload, resize, stage, hotReload *Node
+	membershipChanges                     []*Node
+	overload, scaleDown, stage, hotReload *Node
+	// removedCount is the number of hosts that scale-downs removed and that no new, ready host has replaced.
+	removedCount int
 }
 
 func newHistory(service int, activities []model.Activity, warmupTime spec.Duration, endTime sim.Time) *history {
@@ -158,6 +160,9 @@ func (h *history) addTransition(activity model.Activity) {
 				h.membershipChanges = append(h.membershipChanges, host.writer)
 			}
 		case model.RecordHostsReady:
+			if host.writer != nil && host.writer.Kind == ScaleUp {
+				h.removedCount = max(h.removedCount-1, 0)
+			}
 			host.isUnready, host.coldUntil = false, activity.Time+h.warmupTime+observationDelay
 			h.starts = append(h.starts, interval{activity.Time, host.coldUntil, host.writer})
 		case model.RecordHostsFailed:
@@ -190,6 +195,7 @@ func (h *history) addResize(resize *Node) {
 		h.addLoadCauses(resize)
 	} else {
 		h.membershipChanges = append(h.membershipChanges, resize)
+		h.scaleDown, h.removedCount = resize, h.removedCount+resize.Activity.HostCount
 	}
 	followsLoad := resize.Activity.Reason != model.ReasonUnreadyHosts && resize.Activity.Reason != model.ReasonWarmup
 	for _, slot := range resize.Activity.Slots {
@@ -199,7 +205,6 @@ func (h *history) addResize(resize *Node) {
 		}
 		*host = hostState{writer: resize, resizer: resize}
 	}
-	h.resize = resize
 }
 
 // addLoadCauses adds what made the service busier than its demand does.
@@ -226,8 +231,8 @@ func (h *history) addLoadCauses(effect *Node) {
 			effect.addCause(h.overloads.findAt(now))
 		}
 	}
-	if effect.Kind == Overload && h.resize != nil && h.resize.Kind == ScaleDown {
-		effect.addCause(h.resize)
+	if effect.Kind == Overload && h.removedCount > 0 {
+		effect.addCause(h.scaleDown)
 	}
 }
 

@@ -43,7 +43,7 @@ func ListEdits(assessment verdict.Assessment) []string {
 		if edit.Zone != "" {
 			text += " in zone " + edit.Zone
 		}
-		return edit.Service, text
+		return cmp.Or(edit.Service, "all services"), text
 	}))
 	if omittedCount := assessment.EditCount - len(assessment.Edits); omittedCount > 0 {
 		lines = append(lines, fmt.Sprintf("edits that are not listed: %d", omittedCount))

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -55,6 +56,7 @@ func (e *Evaluation) analyzeChange() *changeAnalysis {
 	if len(e.envelopes) == 0 && !e.isStage() {
 		analysis.baseline, analysis.restoresBaseline = e.newBaselineChange()
 	}
+	analysis.addUpgrades(&e.prepared.Snapshot.Fleet, e.run.Change)
 	for _, service := range e.effects.Targets {
 		analysis.addEdits(e.prepared, e.run.Change, service)
 	}
@@ -82,6 +84,16 @@ func (a *changeAnalysis) addRequirements(service string, edit modelledEdit) {
 			reason := fmt.Sprintf("no scenario exercises the key; that needs a fault of one of the kinds %v", row.faults)
 			a.requirements = append(a.requirements, faultRequirement{UnverifiedKey{service, edit.key, reason}, row.faults})
 		}
+	}
+}
+
+// addUpgrades adds an edit without a service for each controller that the change replaces.
+func (a *changeAnalysis) addUpgrades(fleet *snapshot.Fleet, change *spec.Change) {
+	for _, name := range slices.Sorted(maps.Keys(change.Controllers)) {
+		a.editCount++
+		a.edits = append(a.edits, KeyEdit{
+			Key: spec.ControllerKeyPrefix + string(name), Old: fleet.GetController(name).Describe(), New: change.Controllers[name].Describe(),
+		})
 	}
 }
 

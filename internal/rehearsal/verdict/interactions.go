@@ -80,7 +80,17 @@ func compareChains(a, b *amplifiedChain) int {
 		return 1
 	}
 	return cmp.Or(cmp.Compare(len(b.controllers), len(a.controllers)), cmp.Compare(getLoopRank(a), getLoopRank(b)),
-		cmp.Compare(len(a.chain), len(b.chain)), cmp.Compare(a.chain[0], b.chain[0]), cmp.Compare(b.candidate.Total, a.candidate.Total))
+		cmp.Compare(len(a.chain), len(b.chain)), cmp.Compare(getStartRank(a.chain), getStartRank(b.chain)),
+		cmp.Compare(b.candidate.Total, a.candidate.Total))
+}
+
+// getStartRank orders chains by their first kind. An overload after a scale-down comes first, because the scale-up
+// that follows is only its effect.
+func getStartRank(chain causes.Chain) int {
+	if strings.HasPrefix(string(chain), string([]byte{byte(causes.ScaleDown), byte(causes.Overload)})) {
+		return -1
+	}
+	return int(chain[0])
 }
 
 // listFocusServices returns the services whose chains are attributed to the change: the violating ones, and for a change
