@@ -21,7 +21,7 @@ const (
 	certain         = weightUnit * probabilityUnit
 	// waitUnit is a second. The largest wait, of 18 hours, exceeds every timeout that a run can reach.
 	waitUnit, maxWaitSeconds = 1 << 16, 1<<16 - 1
-	// cycleDamping scales errors and waits on a call inside a cycle, so that they cannot circulate forever.
+	// cycleDamping limits the weight of a call inside a cycle, so that errors and waits cannot circulate forever.
 	cycleDamping = spec.One * 9 / 10
 	// routeShareUnit is the share of a route that has all of a service's live hosts.
 	routeShareUnit = 64
@@ -142,7 +142,7 @@ func appendEffectEdges(edges []effectEdge, edge call, callFactor vec.Float, cell
 		edges = append(edges, effectEdge{cell, weight, edgeIndependent}, effectEdge{cell, uint32(extra / spec.One), edgeRepeated})
 	}
 	if edge.isInCycle {
-		fraction = fraction * cycleDamping / spec.One
+		fraction = min(fraction, cycleDamping)
 	}
 	kind := edgeIndependent
 	switch {

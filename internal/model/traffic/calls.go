@@ -9,9 +9,10 @@ import (
 // ShareUnit is the share of a caller that sends all of a service's recorded load.
 const ShareUnit = 1 << 20
 
-// timeoutClustering divided by the host count is what clustering adds to the odds ratio of a retry's timeout. The queues
-// of few hosts grow together, since they share one stream of arrivals. The value is fitted to simulated requests.
-const timeoutClustering = 10
+// The queues of a few hosts share one stream of arrivals, so they grow together, and retries lengthen them. A retry is
+// thus likelier to time out than a first attempt. From a share fullClusteringTimeouts of timeouts, the ratio of their
+// odds is 1 + timeoutClustering/hosts. Both constants are fitted; see journal/model-mechanisms.md.
+const timeoutClustering, fullClusteringTimeouts = 20, 0.08
 
 // Health is what a service publishes to its callers.
 type Health struct {
@@ -38,8 +39,8 @@ type CallGroups struct {
 	count          int
 	recorded       latencyDistribution
 	recordedMedian vec.Float
-	// retryOddsRatio is the odds that a retry times out, divided by those of a first attempt.
-	retryOddsRatio vec.Float
+	// clustering is timeoutClustering divided by the host count.
+	clustering vec.Float
 }
 
 type policyRow struct{ timeout, recordedTimeouts, maxRetries, budget vec.Column }
@@ -69,7 +70,7 @@ func NewCallGroups(profile Profile, policies []RetryPolicy) CallGroups {
 	groups := CallGroups{
 		rows: make([]policyRow, (len(policies)+vec.LaneCount-1)/vec.LaneCount), count: len(policies),
 		recorded: profile.fitLatency(), recordedMedian: profile.LatencyP50,
-		retryOddsRatio: vec.Float(timeoutClustering).Div(profile.HostCount).Add(1),
+		clustering: vec.Float(timeoutClustering).Div(profile.HostCount),
 	}
 	for index, policy := range policies {
 		row, lane := &groups.rows[index/vec.LaneCount], index%vec.LaneCount

@@ -45,8 +45,9 @@ var (
 	}
 	maxExponent = vec.Repeat(64)
 	// Formula 26.2.18 of Abramowitz and Stegun approximates the normal distribution to within 0.00025.
-	normalSeries = [...]vec.Column{vec.Repeat(0.196854), vec.Repeat(0.115194), vec.Repeat(0.000344), vec.Repeat(0.019527)}
-	maxScore     = vec.Repeat(16)
+	normalSeries    = [...]vec.Column{vec.Repeat(0.196854), vec.Repeat(0.115194), vec.Repeat(0.000344), vec.Repeat(0.019527)}
+	maxScore        = vec.Repeat(16)
+	clusteringSlope = vec.Repeat(1 / fullClusteringTimeouts)
 	// Fewer timeouts than minTimeouts are within the error of normalSeries.
 	minTimeouts = vec.Repeat(1.0 / 2048)
 )

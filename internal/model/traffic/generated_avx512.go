@@ -37,7 +37,8 @@ func evaluateCallsAVX512(groups *CallGroups, attempt *attemptDistribution, outco
 		timeouts = timeouts.Sub(simd.Load(&policy.recordedTimeouts, offset))
 		timeouts = timeouts.Masked(timeouts.Greater(simd.Constant(&minTimeouts)))
 		failure := combineProbabilitiesAVX512(errorRate, timeouts)
-		weighted := timeouts.Mul(simd.Broadcast(&groups.retryOddsRatio))
+		clustering := simd.Broadcast(&groups.clustering).Mul(timeouts.Mul(simd.Constant(&clusteringSlope)).Min(one))
+		weighted := timeouts.Mul(one.Add(clustering))
 		retryFailure := combineProbabilitiesAVX512(errorRate, weighted.Div(weighted.Add(one.Sub(timeouts))))
 
 		retries, term := zero, failure

@@ -33,8 +33,8 @@ func evaluateCalls(groups *CallGroups, attempt *attemptDistribution, outcomes []
 		timeouts = timeouts.Sub(simd.Load(&policy.recordedTimeouts, offset))
 		timeouts = timeouts.Masked(timeouts.Greater(simd.Constant(&minTimeouts)))
 		failure := combineProbabilities(errorRate, timeouts)
-		// Timeouts cluster in time, so a retry is likelier to time out than a first attempt: its odds are multiplied.
-		weighted := timeouts.Mul(simd.Broadcast(&groups.retryOddsRatio))
+		clustering := simd.Broadcast(&groups.clustering).Mul(timeouts.Mul(simd.Constant(&clusteringSlope)).Min(one))
+		weighted := timeouts.Mul(one.Add(clustering))
 		retryFailure := combineProbabilities(errorRate, weighted.Div(weighted.Add(one.Sub(timeouts))))
 
 		// retries = min(failure * (1 + retryFailure + ... + retryFailure^(maxRetries-1)), budget)
