@@ -1375,8 +1375,10 @@ type RunRequest struct {
 	// The probability that the task will need the run. The run starts while a smaller share of the cores is busy.
 	Probability    float64   `protobuf:"fixed64,5,opt,name=probability,proto3" json:"probability,omitempty"`
 	PredictedCosts *RunCosts `protobuf:"bytes,6,opt,name=predicted_costs,json=predictedCosts,proto3" json:"predicted_costs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The run has no fault, and goes first.
+	FaultFree     bool `protobuf:"varint,7,opt,name=fault_free,json=faultFree,proto3" json:"fault_free,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunRequest) Reset() {
@@ -1449,6 +1451,13 @@ func (x *RunRequest) GetPredictedCosts() *RunCosts {
 		return x.PredictedCosts
 	}
 	return nil
+}
+
+func (x *RunRequest) GetFaultFree() bool {
+	if x != nil {
+		return x.FaultFree
+	}
+	return false
 }
 
 // RunCosts holds the core-seconds of the two runs of a pair. An unknown one is 0.
@@ -1985,7 +1994,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\vRunRequests\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\tR\x06taskId\x12/\n" +
 	"\brequests\x18\x02 \x03(\v2\x13.twin.v1.RunRequestR\brequests\x12\x1c\n" +
-	"\texecuting\x18\x03 \x01(\bR\texecuting\"\xd9\x01\n" +
+	"\texecuting\x18\x03 \x01(\bR\texecuting\"\xf8\x01\n" +
 	"\n" +
 	"RunRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
@@ -1993,7 +2002,9 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x03run\x18\x03 \x01(\fR\x03run\x12$\n" +
 	"\x05reuse\x18\x04 \x01(\v2\x0e.twin.v1.ReuseR\x05reuse\x12 \n" +
 	"\vprobability\x18\x05 \x01(\x01R\vprobability\x12:\n" +
-	"\x0fpredicted_costs\x18\x06 \x01(\v2\x11.twin.v1.RunCostsR\x0epredictedCosts\"`\n" +
+	"\x0fpredicted_costs\x18\x06 \x01(\v2\x11.twin.v1.RunCostsR\x0epredictedCosts\x12\x1d\n" +
+	"\n" +
+	"fault_free\x18\a \x01(\bR\tfaultFree\"`\n" +
 	"\bRunCosts\x12'\n" +
 	"\x0fcontrol_seconds\x18\x01 \x01(\x01R\x0econtrolSeconds\x12+\n" +
 	"\x11candidate_seconds\x18\x02 \x01(\x01R\x10candidateSeconds\"Q\n" +

@@ -71,6 +71,8 @@ type job struct {
 	queues     [queueCount][]*task
 	cpuSeconds float64
 	hasStarted bool
+	// fullRunCount counts the job's attempts that have started with longUsage.
+	fullRunCount int
 	// blockedAt is the time of the rehearsal's first failing verdict, or zero.
 	blockedAt time.Time
 	// isCompleting reports that the rehearsal's Completion was emitted.

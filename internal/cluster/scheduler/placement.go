@@ -9,12 +9,8 @@ import (
 )
 
 const (
-	// maxSkippedTasks bounds how far one step looks past the tasks of a flow that find no worker.
-	maxSkippedTasks = 256
 	// maxComparedWorkers workers are compared for a task that may run anywhere.
 	maxComparedWorkers = 32
-	// The tasks of a rehearsal with a failing verdict go last for maxBlockedDelay, so that overload cannot starve them.
-	maxBlockedDelay = 30 * time.Second
 	// maxLookahead bounds the search for a task that a worker can execute without a transfer.
 	maxLookahead = 128
 )
@@ -30,63 +26,42 @@ type placement struct {
 	busyCoreCount, coreCount int
 }
 
-// cursor iterates over one queue of each of a flow's jobs.
-type cursor struct {
-	flow                              *flow
-	jobIndex, taskIndex, skippedCount int
-}
-
-// placeQueuedTasks assigns tasks in order of priority. Within a priority, the needed tasks go first, then those of
-// blocked rehearsals, and then speculative ones.
+// placeQueuedTasks assigns tasks in order of priority. Within a priority, the needed tasks precede the speculative ones.
 func (s *Scheduler) placeQueuedTasks(now time.Time) {
-	isBlocked := func(j *job) bool { return now.Sub(j.blockedAt) < maxBlockedDelay }
 	mayPrewarm := len(s.prewarming.pending) > 0 && s.hasEnoughPreloadedWorkers()
 	for priority := range priorityCount {
 		p := &placement{Scheduler: s, now: now, priority: priority, available: map[string][]*worker{}}
-		p.placeQueues(neededQueue, func(j *job) bool { return !isBlocked(j) })
-		p.placeQueues(neededQueue, isBlocked)
-		p.placeQueues(speculativeQueue, func(j *job) bool { return j != s.prewarming || mayPrewarm })
+		for queueIndex := range queueCount {
+			p.placeQueues(queueIndex, mayPrewarm)
+		}
 	}
 }
 
-// placeQueues assigns the tasks in one queue of the selected jobs. The flow with the fewest running tasks goes next.
-func (p *placement) placeQueues(queueIndex int, isSelected func(*job) bool) {
+// placeQueues assigns the tasks in one queue of each job. The flow with the fewest running tasks goes next.
+func (p *placement) placeQueues(queueIndex int, mayPrewarm bool) {
 	var cursors []*cursor
 	for _, f := range p.flows {
-		if f.priority == p.priority {
-			cursors = append(cursors, &cursor{flow: f})
+		if f.priority == p.priority && (mayPrewarm || f != p.prewarming.flow) {
+			cursors = append(cursors, &cursor{flow: f, queueIndex: queueIndex, now: p.now})
 		}
 	}
 	var waitingForHolder []*task
 	for len(cursors) > 0 {
 		c := slices.MinFunc(cursors, func(a, b *cursor) int { return compareFlows(a.flow, b.flow) })
-		t := c.findTask(queueIndex, isSelected)
+		t := c.findTask()
 		for t != nil && !p.placeTask(t, queueIndex == speculativeQueue) {
 			if t.isDifferential() && t.control.fullIn == p && t.lastFailedWorker == nil && t.probability == 1 {
 				waitingForHolder = append(waitingForHolder, t)
 			}
 			c.taskIndex++
 			c.skippedCount++
-			t = c.findTask(queueIndex, isSelected)
+			t = c.findTask()
 		}
 		if t == nil {
 			cursors = removeElement(cursors, c)
 		}
 	}
 	p.addHolders(waitingForHolder)
-}
-
-// findTask returns the task at the cursor, or nil at the end. A task that is placed leaves its queue.
-func (c *cursor) findTask(queueIndex int, isSelected func(*job) bool) *task {
-	for c.jobIndex < len(c.flow.jobs) && c.skippedCount < maxSkippedTasks {
-		j := c.flow.jobs[c.jobIndex]
-		if c.taskIndex < len(j.queues[queueIndex]) && isSelected(j) {
-			return j.queues[queueIndex][c.taskIndex]
-		}
-		c.jobIndex++
-		c.taskIndex = 0
-	}
-	return nil
 }
 
 // placeTask reports whether t, or another task instead, has left its queue.
@@ -314,6 +289,7 @@ func (p *placement) assignTask(t *task, w *worker) bool {
 	a := p.startAttempt(p.now, t, w)
 	if a.usage == longUsage {
 		p.busyCoreCount++
+		t.owner.fullRunCount++
 	}
 	if a.holdsControl && !wasHolder {
 		p.counters.ColdAssignments++

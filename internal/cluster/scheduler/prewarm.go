@@ -14,7 +14,7 @@ import (
 
 const (
 	// prewarmedReplicateCount replicates of the fault-free control decide most harmful changes.
-	prewarmedReplicateCount = 8
+	prewarmedReplicateCount = 4
 	// optionalControlProbability is that of the controls which only some changes need, and of further copies.
 	optionalControlProbability = 0.5
 )

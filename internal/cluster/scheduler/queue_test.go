@@ -207,3 +207,20 @@ func TestTasksWaitForAStalledLedger(t *testing.T) {
 		t.Errorf("%d rehearsals completed after the stall, expected %d", len(s.completed), changeCount)
 	}
 }
+
+func TestShortRehearsalsAndFirstFailuresPassTheirSubmittersLongRehearsal(t *testing.T) {
+	s := newSimulation(t, 2, 2)
+	s.setPlan(taskPlan{candidate: 1})
+	s.isHarmful = func(identity *twinv1.TaskIdentity) bool { return identity.GetScenarioDigest() == "fault-free" }
+	s.mustSubmit("long", "alice", 200, makeWide)
+	s.advance(5 * time.Second)
+	s.mustSubmit("short", "alice", 3, makeWide)
+	s.mustSubmit("harmful", "alice", 50, makeWide, func(r *Rehearsal) {
+		r.Scenarios = append(r.Scenarios, Scenario{Digest: "fault-free", IsFaultFree: true})
+	})
+	s.advance(2500 * time.Millisecond)
+	s.requireWaitBelow("short", 2500*time.Millisecond)
+	if s.scheduler.jobs["harmful"].blockedAt.IsZero() {
+		t.Error("the harmful change has no failing verdict after 2.5 s")
+	}
+}

@@ -67,7 +67,8 @@ func newRunTask(parent *task, request *twinv1.RunRequest) *task {
 		identity: &twinv1.TaskIdentity{
 			Id: request.GetId(), Kind: request.GetKind(), SnapshotId: parent.input.SnapshotID, ChangeDigest: parent.input.ChangeDigest,
 		},
-		input: parent.input, scenario: parent.scenario, run: request.GetRun(), reuse: request.GetReuse(),
+		input: parent.input, scenario: Scenario{Name: parent.scenario.Name, IsFaultFree: request.GetFaultFree()},
+		run: request.GetRun(), reuse: request.GetReuse(),
 		costs: newRunCosts(controlSeconds, request.GetPredictedCosts().GetCandidateSeconds()),
 	}
 }

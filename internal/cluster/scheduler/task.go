@@ -174,8 +174,7 @@ func (t *task) countActiveAttempts() (activeCount, lateCount int) {
 	return activeCount, lateCount
 }
 
-// enqueue moves t to queue, behind the tasks with a higher probability. Requested runs precede the tasks that have not
-// started, so that verdicts end, and free their memory, before others begin.
+// enqueue moves t to queue, which is sorted by descending probability and then by rank.
 func (t *task) enqueue(queue *[]*task, probability float64) {
 	if queue == t.queue && probability == t.probability {
 		return
@@ -190,18 +189,6 @@ func (t *task) enqueue(queue *[]*task, probability float64) {
 	if t.isDifferential() {
 		t.queuedSeconds = t.predictCandidateSeconds()
 		t.control.queuedSeconds += t.queuedSeconds
-	}
-}
-
-// getRank orders the tasks of one queue. A scenario without faults is the cheapest that a harmful change fails.
-func (t *task) getRank() int {
-	switch {
-	case t.run != nil:
-		return 0
-	case t.scenario.IsFaultFree:
-		return 1
-	default:
-		return 2
 	}
 }
 

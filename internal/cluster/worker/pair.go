@@ -34,7 +34,10 @@ func (t *task) requestPairs(pairs []*rehearsal.RemotePair, isExecuting bool) {
 
 func (t *task) newRunRequest(kind twinv1.TaskKind, run model.RunSpec, pair *rehearsal.RemotePair) *twinv1.RunRequest {
 	encoded, _ := json.Marshal(run) // A RunSpec always encodes.
-	request := &twinv1.RunRequest{Kind: kind, Run: encoded, Probability: pair.Probability, PredictedCosts: convertCosts(pair.PredictedCosts)}
+	request := &twinv1.RunRequest{
+		Kind: kind, Run: encoded, FaultFree: len(pair.Run.Faults) == 0,
+		Probability: pair.Probability, PredictedCosts: convertCosts(pair.PredictedCosts),
+	}
 	// Runs with the default options are shared between tasks.
 	scope := t.Assignment.GetTask().GetId()
 	if !t.executor.NoReuse && t.executor.Options.AllowsLogs() {

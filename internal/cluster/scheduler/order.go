@@ -1,0 +1,83 @@
+package scheduler
+
+import (
+	"sort"
+	"time"
+)
+
+// journal/burst.md has the measurements behind this order.
+const (
+	// maxSkippedTasks bounds how far one phase looks past the tasks of a flow that find no worker.
+	maxSkippedTasks = 256
+	// Each of a flow's oldest earlyJobCount jobs may start earlyRunCount full runs before the rest of the older ones.
+	// Those are all that most narrow changes need.
+	earlyJobCount = 8
+	earlyRunCount = 12
+	// A rehearsal with a failing verdict goes last in its flow for maxBlockedDelay, so that overload cannot starve it.
+	maxBlockedDelay = 30 * time.Second
+)
+
+// The phases of a cursor. Each visits the jobs in the order of their acceptance.
+const (
+	// earlyPhase has the tasks that end a short rehearsal, or give a harmful change its first failing verdict.
+	earlyPhase = iota
+	mainPhase
+	blockedPhase
+	phaseCount
+)
+
+// cursor iterates over one queue of each of a flow's jobs.
+type cursor struct {
+	flow       *flow
+	queueIndex int
+	now        time.Time
+
+	phase, jobIndex, taskIndex, skippedCount int
+}
+
+// findTask returns the task at the cursor, or nil at the end. A task that is placed leaves its queue.
+func (c *cursor) findTask() *task {
+	for c.phase < phaseCount {
+		isPastEarlyJobs := c.phase == earlyPhase && c.jobIndex == earlyJobCount
+		if c.jobIndex >= len(c.flow.jobs) || isPastEarlyJobs || c.skippedCount >= maxSkippedTasks {
+			c.phase, c.jobIndex, c.taskIndex, c.skippedCount = c.phase+1, 0, 0, 0
+			continue
+		}
+		j := c.flow.jobs[c.jobIndex]
+		queue := j.queues[c.queueIndex]
+		// The phases of a queue's tasks never decrease.
+		firstIndex := sort.Search(len(queue), func(index int) bool { return c.selectPhase(j, queue[index]) >= c.phase })
+		c.taskIndex = max(c.taskIndex, firstIndex)
+		if c.taskIndex < len(queue) && c.selectPhase(j, queue[c.taskIndex]) == c.phase {
+			return queue[c.taskIndex]
+		}
+		c.jobIndex++
+		c.taskIndex = 0
+	}
+	return nil
+}
+
+// selectPhase returns the phase of a task of the job at the cursor.
+func (c *cursor) selectPhase(j *job, t *task) int {
+	switch {
+	case c.now.Sub(j.blockedAt) < maxBlockedDelay:
+		return blockedPhase
+	case c.queueIndex == neededQueue && c.jobIndex < earlyJobCount && (t.scenario.IsFaultFree || j.fullRunCount < earlyRunCount):
+		return earlyPhase
+	default:
+		return mainPhase
+	}
+}
+
+// getRank orders the tasks of one queue. Runs without faults are the cheapest that a harmful change fails, and many
+// verdicts wait for them. Other requested runs come next, so that verdicts end and free their memory before others begin.
+func (t *task) getRank() int {
+	switch {
+	case t.scenario.IsFaultFree:
+		return 0
+	case t.run != nil:
+		return 1
+	default:
+		return 2
+	}
+}
