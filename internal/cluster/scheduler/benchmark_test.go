@@ -25,28 +25,35 @@ func drawSkewFactor(random *rand.Rand, sigma float64) float64 {
 	return math.Exp(sigma*random.NormFloat64() - sigma*sigma/2)
 }
 
-// newBusySimulation has about the costs of the busy profile, and stores a snapshot.
+// drawBusyPlan returns about the costs of a verdict on the busy profile.
+func drawBusyPlan(seed int, identity *twinv1.TaskIdentity) taskPlan {
+	random := newKeyedRandom(seed, identity.GetId())
+	isWide, isHarmful := strings.Contains(identity.GetChangeDigest(), "wide"), strings.Contains(identity.GetChangeDigest(), "harmful")
+	plan := taskPlan{control: 0.35 * drawSkewFactor(newKeyedRandom(seed, identity.GetScenarioDigest()), 0.35)}
+	plan.candidate, plan.spreads = plan.control, !isWide && (isHarmful || random.Float64() < 0.15)
+	nominationChance := 0.01
+	switch {
+	case isWide && isHarmful:
+		plan.candidate++
+	case isWide:
+		nominationChance = 0.15
+	case !plan.spreads:
+		plan.candidate *= min(0.4, 0.07*drawSkewFactor(random, 1))
+	}
+	if !isHarmful && random.Float64() < nominationChance {
+		plan.batches = []int{1, 2, 8}[:min(3, 1+int(random.ExpFloat64()))]
+	}
+	return plan
+}
+
+// newBusySimulation stores a snapshot of the busy profile.
 func newBusySimulation(b *testing.B, seed, workerCount, coreCount int) *simulation {
 	s := newSimulation(b, workerCount, coreCount)
 	s.scheduler.config.QueueCapacity = math.MaxInt32
 	s.isHarmful = func(identity *twinv1.TaskIdentity) bool {
 		return strings.Contains(identity.GetChangeDigest(), "harmful")
 	}
-	s.getPlan = func(identity *twinv1.TaskIdentity) taskPlan {
-		random := newKeyedRandom(seed, identity.GetId())
-		plan := taskPlan{control: 0.25 * drawSkewFactor(newKeyedRandom(seed, identity.GetScenarioDigest()), 0.35)}
-		plan.candidate = plan.control * min(1, 0.12*drawSkewFactor(random, 1))
-		nominationChance := 0.08
-		if strings.Contains(identity.GetChangeDigest(), "wide") {
-			plan.candidate, nominationChance = plan.control, 0.4
-		}
-		if s.isHarmful(identity) {
-			plan.batches = []int{3}
-		} else if random.Float64() < nominationChance {
-			plan.batches = []int{1, 2, 4, 8, 8}[:min(5, 1+int(random.ExpFloat64()))]
-		}
-		return plan
-	}
+	s.getPlan = func(identity *twinv1.TaskIdentity) taskPlan { return drawBusyPlan(seed, identity) }
 	for _, w := range s.workers {
 		w.loadDuration = time.Duration(drawSkewFactor(newKeyedRandom(seed, w.address), 0.3) * float64(time.Second))
 	}

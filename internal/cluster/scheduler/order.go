@@ -45,10 +45,9 @@ func (c *cursor) findTask() *task {
 		}
 		j := c.flow.jobs[c.jobIndex]
 		queue := j.queues[c.queueIndex]
-		// The phases of a queue's tasks never decrease.
-		firstIndex := sort.Search(len(queue), func(index int) bool { return c.selectPhase(j, queue[index]) >= c.phase })
-		c.taskIndex = max(c.taskIndex, firstIndex)
-		if c.taskIndex < len(queue) && c.selectPhase(j, queue[c.taskIndex]) == c.phase {
+		first, end := c.selectRange(j)
+		c.taskIndex = max(c.taskIndex, first)
+		if c.taskIndex < end {
 			return queue[c.taskIndex]
 		}
 		c.jobIndex++
@@ -57,16 +56,24 @@ func (c *cursor) findTask() *task {
 	return nil
 }
 
-// selectPhase returns the phase of a task of the job at the cursor.
-func (c *cursor) selectPhase(j *job, t *task) int {
-	switch {
-	case c.now.Sub(j.blockedAt) < maxBlockedDelay:
-		return blockedPhase
-	case c.queueIndex == neededQueue && c.jobIndex < earlyJobCount && (t.scenario.IsFaultFree || j.fullRunCount < earlyRunCount):
-		return earlyPhase
-	default:
-		return mainPhase
+// selectRange returns the part of the queue of the job at the cursor that belongs to the cursor's phase.
+func (c *cursor) selectRange(j *job) (first, end int) {
+	queue := j.queues[c.queueIndex]
+	if len(queue) == 0 || c.now.Before(j.blockedAt.Add(maxBlockedDelay)) != (c.phase == blockedPhase) {
+		return 0, 0
 	}
+	earlyCount := 0
+	switch {
+	case c.phase == blockedPhase || c.queueIndex != neededQueue || c.jobIndex >= earlyJobCount:
+	case j.fullRunCount < earlyRunCount:
+		earlyCount = len(queue)
+	default:
+		earlyCount = sort.Search(len(queue), func(index int) bool { return !queue[index].scenario.IsFaultFree })
+	}
+	if c.phase == earlyPhase {
+		return 0, earlyCount
+	}
+	return earlyCount, len(queue)
 }
 
 // getRank orders the tasks of one queue. Runs without faults are the cheapest that a harmful change fails, and many
