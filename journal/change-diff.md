@@ -14,3 +14,13 @@ No option below was measured; each was decided by whether it can give a false pa
 | An autoscaler's CPU target, which refers to the request | Setting the percentage: it is wrong whenever request and limit differ | A fraction of the limit if the file states both, and otherwise a factor |
 | A startup probe | Its deadline as `repair.startup_grace`: repair then adds its failure threshold, and tolerates a start that the kubelet kills | The deadline less that time |
 | Reading objects | Kubernetes' typed API: it drops fields that it does not know | Untyped trees |
+
+## Old values
+
+The first change of an image was reported as `image (unset) -> app:2`, because no import or rollout had given the key a value.
+
+| Option | Decision |
+|---|---|
+| Import the manifests' other fields as settings | Rejected. It does nothing for application files, puts every environment variable into snapshots, and makes each a source of drift. |
+| Old values in the change, as part of its digest | Rejected. Equal edits would no longer share verdicts. |
+| `previous`, outside the digest, merged into reports | Chosen. The current config wins where it has a value, and the server drops secret ones before it stores the change. |

@@ -34,3 +34,18 @@ the README passes the flag.
 
 - `platform.provision_rate` and `platform.push_rate` are whole numbers; a fraction is invalid input.
 - `twin --version` and help texts ignore `--json`.
+
+## Second trial: from a pull request to a decision
+
+A model imported 677 synthetic pods from a real Prometheus, reviewed edits of their manifests with the pipeline example, and pushed two through five
+real agents and a controller hook. It used the console through HAProxy, by keyboard and at 390 px, and killed the leader as a scan started.
+
+| Finding | Fix |
+|---|---|
+| The usual way to pass an image change is a narrower `envelope`, but a pipeline's change comes from a manifest, which has no such field. | The example appends `FILE.twin`. |
+| Every change from a diff was listed by its digest. | It is named after its services and keys. |
+| A suggested startup grace of 62.5 s does not fit a manifest. | Controller settings get whole seconds. |
+| Overlapping faults were shaded on top of each other, until they hid the candidate's line. | One path is filled once. |
+| The scan page lacked the scenario to add to a policy. | It shows it. |
+| `kind: deployment`, or a misspelled `apiVersion`, made a diff scale the workload to 0. | Both are errors. |
+| A spreadsheet with decimal commas writes 4,961 requests a second as `4.961`, which was read as about five. | It is refused as ambiguous. |

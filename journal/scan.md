@@ -9,7 +9,7 @@ core-seconds), with a burst's p99 at most 20% higher meanwhile.
 ## Design
 
 A driver submits tasks that are pure functions of the snapshot: probe a service, confirm a loop, test a fix, evaluate a scenario. The
-driver needs no fleet, so the leader runs the same code as `--local`. The ledger does not store results, which can be computed again.
+driver needs no fleet, so the leader runs the same code as `--local`.
 
 | Probes | Core-seconds per service, at 3,000 services |
 |---|---|
@@ -28,6 +28,35 @@ narrow run was wrong for severe faults: errors reach every indirect caller, the 
   the outage but not the restart worked on the example and failed in a busy fleet, whose membership pushes restart the service anyway.
 - Counting an outage of one span instead of four found no further planted loop. It added three ordinary reimages to a calm fleet of 110 services.
 - Rehearsing each fix in 50 scenarios before looking for the next finding's left 38 of 45 findings without one at the time limit.
+
+## Surviving a change of leader
+
+At first the leader kept searches in memory, because their results can be computed again. The CLI then started again, but a scan that the
+console had started vanished, and so did every result.
+
+| Option | Decision |
+|---|---|
+| Save each task's result | Not built: over 3,000 ledger writes for one scan. |
+| Save the request and the result, and repeat the work | Chosen for suggestions, which take seconds. A scan would lose minutes of its time limit. |
+| Also save a checkpoint every 5 s | Chosen for scans. It holds the length of the probed prefix, the candidates and the finished findings. |
+
+A request only saves a record, and the leader executes whatever the ledger lists as running. So a start and a takeover are the same code.
+
+## The six missed loops were not loops
+
+The first measurement found 24 of 30 (commit 9239e2a, seed 11, `-scan-copy-load`). The other six did no lasting harm under their own
+scenarios either: no failed request and no repair. The planting was wrong, and the search for findings has not changed since.
+
+| Kind | What the planting lost | Now |
+|---|---|---|
+| `google-cloud-2025` | Sixty hosts boot against six. It took any services of 8 to 100 hosts, and a boot storm's load is proportional to that ratio. | Each role goes to the unused service of the nearest size. |
+| `slack-2021` | Removed hosts return slowly, through `platform.provision_rate: 1`. That key is fleet-wide, so it was left out. | The service starts in 15 minutes instead. |
+
+## Fixes that fail
+
+No fix had passed in that first measurement only because it ended after 110 s. With time, most do. Of the rest, many harm a third service: the traffic
+that a fix restores overloads a callee. So the last attempts add a remedy for the violating services; its gain was not measured by itself.
+Those attempts read the failing verdict, so a rehearsal now waits for the scenarios before a failing one. Otherwise the fix would depend on timing.
 
 ## Measurements
 
