@@ -56,10 +56,10 @@ var (
 // lists every digest that the snapshot needs, including its manifest and the chunks that it shares
 // with other snapshots. It is idempotent by snapshot.ID.
 func (l *Ledger) AddSnapshot(ctx context.Context, snapshot Snapshot, chunks []string, replicator ChunkReplicator) (Snapshot, error) {
-	input := addSnapshotInput{Snapshot: snapshot, Chunks: chunks}
+	input := addSnapshotInput{Snapshot: snapshot}
 	for {
 		err := l.Read(ctx, func(view *View) error {
-			input.Epoch = view.getCounter(deletionEpochCounter)
+			input.Epoch, input.Chunks = view.getCounter(deletionEpochCounter), view.selectOwnChunks(snapshot, chunks)
 			return nil
 		})
 		if err != nil {
@@ -72,6 +72,20 @@ func (l *Ledger) AddSnapshot(ctx context.Context, snapshot Snapshot, chunks []st
 			return stored, err
 		}
 	}
+}
+
+// selectOwnChunks returns those of chunks that the snapshot's recording does not reference. A derived snapshot is
+// deleted with its recording, and every stage has one, so copies of that list would be most of the ledger.
+func (v *View) selectOwnChunks(snapshot Snapshot, chunks []string) []string {
+	if parent, found := v.GetSnapshot(snapshot.Parent); !found || parent.Parent != "" {
+		return chunks
+	}
+	inherited, _ := getRecord[[]string](v, tableSnapshotChunks, snapshot.Parent)
+	slices.Sort(inherited)
+	return slices.DeleteFunc(slices.Clone(chunks), func(digest string) bool {
+		_, isInherited := slices.BinarySearch(inherited, digest)
+		return isInherited
+	})
 }
 
 func applyAddSnapshot(tx *transaction, input addSnapshotInput) (Snapshot, error) {

@@ -25,6 +25,8 @@ type yearCluster struct {
 	*localcluster.Cluster
 	fleet   *snapshot.Snapshot
 	service snapshot.Service
+	// sequence makes the values and the new hosts of each measurement unique.
+	sequence int
 }
 
 // BenchmarkYearOfHistory compares a server that has a new ledger with one that has a year of history.
@@ -53,14 +55,28 @@ func BenchmarkYearOfHistory(b *testing.B) {
 			testsupport.RequireNoError(b, server.Start())
 			testsupport.RequireValue(c.Client.GetPolicy(b.Context()))
 			b.ReportMetric(time.Since(startTime).Seconds(), "start-s")
-			b.ReportMetric(c.measureStage("{min_bake: 0s}"), "stage-s")
-			b.ReportMetric(c.measureStage("{min_bake: 0s, scenarios: [{name: steady-state}]}"), "stage-of-one-scenario-s")
-			b.ReportMetric(c.measureNewHost()*1e6, "new-host-cpu-us")
-			const idleTime = time.Minute
-			cpuSeconds := c.readServerCPU()
-			time.Sleep(idleTime)
-			b.ReportMetric((c.readServerCPU()-cpuSeconds)/idleTime.Seconds(), "idle-cores")
+			c.reportRounds()
 		})
+	}
+}
+
+// reportRounds logs each of three rounds of measurements, and reports the medians.
+func (c *yearCluster) reportRounds() {
+	const roundCount, idleTime = 3, 30 * time.Second
+	values := map[string][]float64{}
+	for range roundCount {
+		values["stage-s"] = append(values["stage-s"], c.measureStage())
+		values["new-host-cpu-us"] = append(values["new-host-cpu-us"], c.measureNewHost()*1e6)
+	}
+	for range roundCount {
+		cpuSeconds := c.readServerCPU()
+		time.Sleep(idleTime)
+		values["idle-cores"] = append(values["idle-cores"], (c.readServerCPU()-cpuSeconds)/idleTime.Seconds())
+	}
+	for unit, measured := range values {
+		c.Logf("%s: %.3g", unit, measured)
+		slices.Sort(measured)
+		c.ReportMetric(measured[roundCount/2], unit)
 	}
 }
 
@@ -76,12 +92,14 @@ func (c *yearCluster) readServerCPU() float64 {
 }
 
 // measureStage returns the median seconds between the stages of a rollout without bakes, which sets all keys of the year.
-func (c *yearCluster) measureStage(policy string) float64 {
+func (c *yearCluster) measureStage() float64 {
+	const policy = "{min_bake: 0s}"
+	c.sequence++
 	testsupport.RequireValue(c.Client.ApplyPolicy(c.Context(), testsupport.RequireValue(spec.ParsePolicy("", []byte(policy)))))
 	change := spec.NewChange(spec.ServiceSet{Names: []string{c.service.Name}}, spec.Edit{Set: spec.Settings{}})
 	change.Rollout = []spec.Stage{{Budget: spec.Budget{Hosts: 1}}}
 	for key := range ledger.YearKeyCount {
-		change.Edits[0].Set[fmt.Sprint("key", key)] = spec.Value(fmt.Sprint(-len(policy)))
+		change.Edits[0].Set[fmt.Sprint("key", key)] = spec.Value(fmt.Sprint(-c.sequence))
 	}
 	id := testsupport.RequireValue(c.Client.SubmitRehearsal(c.Context(), api.RehearsalRequest{Change: change})).ID
 	testsupport.RequireValue(c.Client.WaitForRehearsal(c.Context(), id, nil))
@@ -105,7 +123,7 @@ func (c *yearCluster) measureNewHost() float64 {
 	const hostCount = 5000
 	joining := snapshot.Service{Name: c.service.Name, Slots: slices.Repeat(c.service.Slots[:1], hostCount)}
 	for index := range joining.Slots {
-		joining.Slots[index].Name = fmt.Sprint("new-", index)
+		joining.Slots[index].Name = fmt.Sprint("new-", c.sequence, "-", index)
 	}
 	directory := c.TempDir()
 	process := &localcluster.Process{Role: pki.RoleAgent, LogPath: directory + ".log", Argv: []string{

@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"crypto/sha256"
+	"flag"
 	"fmt"
 	"log/slog"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,10 +15,14 @@ import (
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
-// A year has 200 changes a day with 50 verdicts each, and a recording every 15 minutes.
+var historyDayCount = flag.Int("history-days", 365, "days of history in BenchmarkYearOfHistory")
+
+// Each rollout has a rehearsal before its start, and a derived snapshot and a rehearsal for each stage.
 const (
-	yearRolloutCount, yearRecordingCount = 73_000, 35_000
-	scenarioCount                        = 50
+	rolloutsPerDay, recordingsPerDay = 200, 96
+	stagesPerRollout, scenarioCount  = 8, 50
+	// ownChunkCount is that of a derived snapshot: its manifest, the mix and the stage.
+	ownChunkCount = 3
 	// YearKeyCount is how many keys, key0 and so on, the year's rollouts change in each service.
 	YearKeyCount = 5
 )
@@ -27,24 +33,27 @@ func AddYearOfHistory(b *testing.B, dataDirectory string, services []string) {
 	options := getStorageOptions(dataDirectory)
 	options.Logger = slog.New(slog.DiscardHandler)
 	store := testsupport.RequireValue(storage.Open(options))
-	start := time.Now().AddDate(-1, 0, 0)
+	duration := time.Duration(*historyDayCount) * 24 * time.Hour
+	start := time.Now().Add(-duration)
+	rolloutCount, recordingCount := *historyDayCount*rolloutsPerDay, *historyDayCount*recordingsPerDay
 	applyUpdate := func(index, count int, update func(*transaction)) {
 		testsupport.RequireNoError(b, store.Apply(store.Applied(), &storage.TableSet{}, func(batch *storage.Batch) error {
-			update(newTransaction(batch, start.Add(365*24*time.Hour/time.Duration(count)*time.Duration(index))))
+			update(newTransaction(batch, start.Add(duration/time.Duration(count)*time.Duration(index))))
 			return nil
 		}))
 	}
-	for index := range yearRecordingCount {
-		applyUpdate(index-100, yearRecordingCount, func(tx *transaction) {
+	var chunks []string
+	for index := range recordingCount {
+		applyUpdate(index-100, recordingCount, func(tx *transaction) {
 			record, _ := tx.GetLatestRecording()
-			chunks, _ := getRecord[[]string](tx.View, tableSnapshotChunks, record.ID)
+			chunks, _ = getRecord[[]string](tx.View, tableSnapshotChunks, record.ID)
 			record.ID, record.RecordingEnd = computeTestDigest("snapshot", index), tx.now
 			testsupport.RequireValue(applyAddSnapshot(tx, addSnapshotInput{Snapshot: record, Chunks: chunks}))
 		})
 	}
-	for index := range yearRolloutCount {
-		applyUpdate(index, yearRolloutCount, func(tx *transaction) {
-			tx.addCompletedRollout(index, services[index/YearKeyCount%len(services)])
+	for index := range rolloutCount {
+		applyUpdate(index, rolloutCount, func(tx *transaction) {
+			tx.addCompletedRollout(index, services[index/YearKeyCount%len(services)], chunks[:ownChunkCount])
 		})
 	}
 	testsupport.RequireNoError(b, store.Close())
@@ -54,41 +63,61 @@ func computeTestDigest(parts ...any) string {
 	return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, parts...)))
 }
 
-// addCompletedRollout rehearses a change of one key, and takes it through a stage of one host.
-func (tx *transaction) addCompletedRollout(index int, service string) {
-	recording, _ := tx.GetLatestRecording()
-	change := computeTestDigest("change", index)
-	id, host := change[:16], rollout.Member{Name: service + "-departed", Service: service}
-	var builtIn BuiltInScenarios
-	var reports []VerdictReport
+var getYearScenarios = sync.OnceValue(func() (builtIn BuiltInScenarios) {
 	for scenario := range scenarioCount {
 		builtIn.Rollback = ScenarioReference{fmt.Sprint("scenario-", scenario), computeTestDigest(scenario)}
 		builtIn.Required = append(builtIn.Required, builtIn.Rollback)
+	}
+	return builtIn
+})
+
+// addPassedRehearsal returns the rehearsal's ID.
+func (tx *transaction) addPassedRehearsal(change, snapshotID string) string {
+	id, scenarios := computeTestDigest(change, snapshotID)[:16], getYearScenarios().Required
+	var reports []VerdictReport
+	for _, scenario := range scenarios {
 		reports = append(reports, VerdictReport{Verdict: Verdict{
-			Key: VerdictKey{change, recording.ID, builtIn.Rollback.Digest}, Result: ResultPass,
-			Canonical: fmt.Appendf(nil, `{"trace_digest":%q,"scenario":%500q}`, computeTestDigest(index, scenario), builtIn.Rollback.Name),
+			Key: VerdictKey{change, snapshotID, scenario.Digest}, Result: ResultPass,
+			Canonical: fmt.Appendf(nil, `{"trace_digest":"%s","scenario":%500q}`, computeTestDigest(id, scenario.Name), scenario.Name),
 		}})
 	}
-	testsupport.RequireValue(applyAcceptRehearsal(tx, Rehearsal{ID: id, Submitter: "ci", Change: change, Snapshot: recording.ID, Scenarios: builtIn.Required}))
+	testsupport.RequireValue(applyAcceptRehearsal(tx, Rehearsal{ID: id, Submitter: "ci", Change: change, Snapshot: snapshotID, Scenarios: scenarios}))
 	testsupport.RequireValue(applyEntry(tx.batch, testsupport.RequireValue(encodeVerdictBatch(tx.now, reports))))
 	testsupport.RequireValue(applyFinishRehearsal(tx, Completion{ID: id}))
+	return id
+}
+
+// addCompletedRollout rehearses a change of one key, and takes it through stages of one host each.
+func (tx *transaction) addCompletedRollout(index int, service string, ownChunks []string) {
+	recording, _ := tx.GetLatestRecording()
+	change := computeTestDigest("change", index)
+	id := tx.addPassedRehearsal(change, recording.ID)
 	setting := rollout.Setting{Key: fmt.Sprint("key", index%YearKeyCount), Value: rollout.Value(fmt.Sprint(index))}
 	testsupport.RequireValue(applyStartRollout(tx, RolloutStart{
 		Definition: rollout.Definition{
 			ID: id, Rehearsal: id, ChangeDigest: change, Snapshot: recording.ID, Services: []string{service},
 			Stages: []spec.Stage{{Budget: spec.Budget{Hosts: 1}}},
 		},
-		Edits: []ServiceEdit{{[]string{service}, []rollout.Setting{setting}}}, BuiltIn: builtIn, CommittedRevision: tx.CommittedRevision(),
+		Edits:   []ServiceEdit{{[]string{service}, []rollout.Setting{setting}}},
+		BuiltIn: getYearScenarios(), CommittedRevision: tx.CommittedRevision(),
 	}))
-	for _, action := range []rollout.Action{rollout.ActionStage, rollout.ActionFinish} {
+	advanceRollout := func(action rollout.Action, snapshotID string, hosts ...rollout.Member) {
 		r, _ := tx.GetRollout(id)
-		tx.recordReports(&r, []hostReport{{rollout.Report{IsApplied: true}, host}})
 		testsupport.RequireValue(applyAdvanceRollout(tx, advanceRolloutInput{
-			BuiltIn: builtIn, Mix: RehearsedMix{recording.ID, tx.MixRevision()},
+			BuiltIn: getYearScenarios(), Mix: RehearsedMix{snapshotID, tx.MixRevision()},
 			Proposal: rollout.Proposal{
-				Rollout: id, Action: action, ExpectedStage: r.CountStages(), ExpectedRevision: r.Revision,
-				Recording: recording.ID, Hosts: []rollout.Member{host},
+				Rollout: id, Action: action, ExpectedStage: r.CountStages(), ExpectedRevision: r.Revision, Recording: recording.ID, Hosts: hosts,
 			},
 		}))
 	}
+	for stage := range stagesPerRollout {
+		derived, host := recording, rollout.Member{Name: fmt.Sprint(service, "-departed-", stage), Service: service}
+		derived.ID, derived.Parent = computeTestDigest(id, stage), recording.ID
+		testsupport.RequireValue(applyAddSnapshot(tx, addSnapshotInput{Snapshot: derived, Chunks: ownChunks}))
+		tx.addPassedRehearsal(change, derived.ID)
+		advanceRollout(rollout.ActionStage, derived.ID, host)
+		r, _ := tx.GetRollout(id)
+		tx.recordReports(&r, []hostReport{{rollout.Report{IsApplied: true}, host}})
+	}
+	advanceRollout(rollout.ActionFinish, "")
 }
