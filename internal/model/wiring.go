@@ -44,7 +44,7 @@ type blockLanes struct {
 
 type peer struct {
 	// position is -1 unless the shard owns the service.
-	position, firstRoute, routeCount, firstCell int32
+	position, firstRoute, firstCell int32
 	// readers are the owned services that its health affects, and callers those that list its hosts.
 	readers, callers []blockLanes
 	bootEdges        []bootEdge
@@ -129,23 +129,31 @@ type wiringBuilder struct {
 	wiring
 	services []*parameters
 	owners   []uint16
-	// peerServices and peerPolicies are parallel to peers. The latter lists the policies of a peer's cells.
-	peerServices []*parameters
-	peerPolicies [][]traffic.RetryPolicy
+	// peerServices and peerPolicies are parallel to peers. The latter lists the policies of a peer's cells, and
+	// routePolicies that of each route, as indexes into policies.
+	peerServices  []*parameters
+	peerPolicies  [][]int32
+	routePolicies []int32
+	policies      []traffic.RetryPolicy
+	policyIndexes map[traffic.RetryPolicy]int32
+	// firstRoutes holds peer.firstRoute for each peer, and then the count of routes.
+	firstRoutes []int32
 	// initialAttempts holds the recorded load of each cell.
 	initialAttempts []int64
 }
 
 // buildWiring connects the services whose element of owners is shardIndex. It visits only their calls.
 func (p *plan) buildWiring(layouts []*blockLayout, owners []uint16, shardIndex uint16) *wiring {
-	b := wiringBuilder{services: p.services, owners: owners}
+	b := wiringBuilder{services: p.services, owners: owners, policyIndexes: map[traffic.RetryPolicy]int32{}}
 	b.layouts, b.peerIndexes = layouts, slices.Repeat([]int32{-1}, len(p.services))
+	b.firstRoutes = []int32{0}
+	var positions []int32
 	for index, layout := range layouts {
 		for lane, service := range layout.services {
 			if owners[service.index] == shardIndex {
 				b.blocks = appendPosition(b.blocks, int32(index*vec.LaneCount+lane))
-				peer := b.addPeer(service.index)
-				b.peers[peer].position = int32((len(b.blocks)-1)*vec.LaneCount + lane)
+				b.addPeer(service.index)
+				positions = append(positions, int32((len(b.blocks)-1)*vec.LaneCount+lane))
 			}
 		}
 	}
@@ -161,11 +169,7 @@ func (p *plan) buildWiring(layouts []*blockLayout, owners []uint16, shardIndex u
 			b.addCells(service.index, edge.peer)
 		}
 	}
-	for index := range b.peers {
-		b.peers[index].firstCell = int32(len(b.initialAttempts))
-		b.peers[index].groups = traffic.NewCallGroups(b.peerServices[index].profile, b.peerPolicies[index])
-		b.initialAttempts = append(b.initialAttempts, make([]int64, len(b.peerPolicies[index]))...)
-	}
+	b.buildPeers(positions)
 	b.owned = make([]ownedService, len(b.blocks)*vec.LaneCount)
 	for index, service := range owned {
 		b.connectCallees(service, b.peers[index].position)
@@ -174,33 +178,82 @@ func (p *plan) buildWiring(layouts []*blockLayout, owners []uint16, shardIndex u
 	b.startRoutes(int32(len(b.owned)))
 	b.edgeStarts = append(b.edgeStarts, int32(len(b.effectEdges)))
 	b.indexEdgesByCell()
+	b.shareShardLists()
 	compactRows(b.loadEdges)
 	b.initialCalls = newCallState(&b.wiring, b.initialAttempts)
 	return new(b.wiring)
 }
 
 func (b *wiringBuilder) addPeer(service int32) int32 {
-	if b.peerIndexes[service] < 0 {
-		routeCount := len(b.services[service].policies)
-		b.peerIndexes[service] = int32(len(b.peers))
-		b.peers = append(b.peers, peer{position: -1, firstRoute: int32(len(b.loadEdges)), routeCount: int32(routeCount)})
-		b.peerServices, b.peerPolicies = append(b.peerServices, b.services[service]), append(b.peerPolicies, nil)
-		b.loadEdges = append(b.loadEdges, make([][]loadEdge, routeCount)...)
+	if b.peerIndexes[service] >= 0 {
+		return b.peerIndexes[service]
 	}
+	b.peerIndexes[service] = int32(len(b.peerServices))
+	b.peerServices, b.peerPolicies = append(b.peerServices, b.services[service]), append(b.peerPolicies, nil)
+	for _, policy := range b.services[service].policies {
+		index, isKnown := b.policyIndexes[policy]
+		if !isKnown {
+			index = int32(len(b.policies))
+			b.policyIndexes[policy], b.policies = index, append(b.policies, policy)
+		}
+		b.routePolicies = append(b.routePolicies, index)
+	}
+	b.firstRoutes = append(b.firstRoutes, int32(len(b.routePolicies)))
 	return b.peerIndexes[service]
 }
 
+func (b *wiringBuilder) listRoutePolicies(peer int32) []int32 {
+	return b.routePolicies[b.firstRoutes[peer]:b.firstRoutes[peer+1]]
+}
+
 func (b *wiringBuilder) addCells(caller, callee int32) {
-	b.addPeer(caller)
-	peer := b.addPeer(callee)
-	for _, policy := range b.services[caller].policies {
+	policies, peer := b.listRoutePolicies(b.addPeer(caller)), b.addPeer(callee)
+	for _, policy := range policies {
 		b.peerPolicies[peer] = appendDistinct(b.peerPolicies[peer], policy)
 	}
 }
 
-func (b *wiringBuilder) findCell(callee int32, policy traffic.RetryPolicy) int32 {
+// buildPeers follows the last addCells. positions holds those of the owned peers.
+func (b *wiringBuilder) buildPeers(positions []int32) {
+	b.peers, b.loadEdges = make([]peer, len(b.peerServices)), make([][]loadEdge, len(b.routePolicies))
+	var policies []traffic.RetryPolicy
+	cellCount := 0
+	for index := range b.peers {
+		peer := &b.peers[index]
+		peer.position, peer.firstRoute, peer.firstCell = -1, b.firstRoutes[index], int32(cellCount)
+		if index < len(positions) {
+			peer.position = positions[index]
+		}
+		policies = policies[:0]
+		for _, policy := range b.peerPolicies[index] {
+			policies = append(policies, b.policies[policy])
+		}
+		if len(policies) > 0 {
+			peer.groups = traffic.NewCallGroups(b.peerServices[index].profile, policies)
+		}
+		cellCount += len(policies)
+	}
+	b.initialAttempts = make([]int64, cellCount)
+}
+
+func (b *wiringBuilder) findCell(callee, policy int32) int32 {
 	peer := b.peerIndexes[callee]
 	return b.peers[peer].firstCell + int32(slices.Index(b.peerPolicies[peer], policy))
+}
+
+// shareShardLists gives equal lists of shards the same memory, which then stays in the processor's cache.
+func (b *wiringBuilder) shareShardLists() {
+	shared := map[string][]uint16{}
+	for index := range b.owned {
+		for _, list := range [...]*[]uint16{&b.owned[index].calleeShards, &b.owned[index].callerShards} {
+			slices.Sort(*list)
+			if equal, isKnown := shared[string(viewBytes(*list))]; isKnown {
+				*list = equal
+			} else {
+				shared[string(viewBytes(*list))] = *list
+			}
+		}
+	}
 }
 
 // startRoutes ends the routes of all earlier positions.
@@ -219,11 +272,11 @@ func (b *wiringBuilder) connectCallees(service *parameters, position int32) {
 		}
 	}
 	b.startRoutes(position)
-	for _, policy := range service.policies {
+	for _, policy := range b.listRoutePolicies(b.peerIndexes[service.index]) {
 		start := len(b.effectEdges)
 		b.edgeStarts = append(b.edgeStarts, int32(start))
 		for _, edge := range service.outgoing {
-			b.effectEdges = appendEffectEdges(b.effectEdges, edge, policy.CallFactor, b.findCell(edge.peer, policy))
+			b.effectEdges = appendEffectEdges(b.effectEdges, edge, b.policies[policy].CallFactor, b.findCell(edge.peer, policy))
 		}
 		slices.SortStableFunc(b.effectEdges[start:], func(a, b effectEdge) int { return int(a.kind) - int(b.kind) })
 	}
@@ -256,7 +309,7 @@ func (b *wiringBuilder) connectCallers(service *parameters, position int32) {
 			continue
 		}
 		share := int32((edge.share*traffic.ShareUnit + spec.One/2) / spec.One)
-		for route, policy := range b.services[edge.peer].policies {
+		for route, policy := range b.listRoutePolicies(b.peerIndexes[edge.peer]) {
 			cell, edges := b.findCell(service.index, policy), &b.loadEdges[int(caller.firstRoute)+route]
 			*edges = append(*edges, loadEdge{cell, position, share})
 			if route == 0 {
