@@ -106,15 +106,11 @@ func (s *shard) executeBlocks() {
 func (s *shard) advanceHosts(blocks []*block) {
 	for _, b := range blocks {
 		if b.earliestTimer <= s.now || b.totalsLanes != 0 {
-			b.queueServices(b.findDueTimers() | b.totalsLanes)
+			lanes := b.findDueTimers() | b.totalsLanes
+			b.queueServices(lanes, lanes)
 		}
 	}
-	for _, b := range blocks {
-		if b.calleeLanes != 0 {
-			b.inheritEffects()
-		}
-	}
-	s.executeServices((*service).advanceTimers)
+	s.executeServices((*service).prefetchHosts, (*service).advanceTimers)
 }
 
 // findDueTimers returns the lanes that need fireTimers, and sets earliestTimer for the others.
@@ -146,8 +142,14 @@ func (s *service) advanceTimers() {
 func (s *shard) serveTraffic(blocks []*block) {
 	blocks[0].prefetchTraffic()
 	for index, b := range blocks {
+		if index+2 < len(blocks) {
+			blocks[index+2].prefetchHeader()
+		}
 		if index+1 < len(blocks) {
 			blocks[index+1].prefetchTraffic()
+		}
+		if b.calleeLanes != 0 {
+			b.inheritEffects()
 		}
 		b.applyTransients()
 		if b.loadLanes != 0 {
@@ -165,12 +167,13 @@ func (s *shard) serveTraffic(blocks []*block) {
 			b.delaySignals()
 		}
 		b.changes.Load |= b.routeLanes
+		b.calleeLanes |= b.routeLanes
 		b.touchedLanes |= b.changes.Due | b.watchedLanes
 		lanes := b.probeLanes | b.changes.Load | b.changes.Health | b.overloadedLanes | b.touchedLanes
 		b.routeLanes, b.changingLanes = 0, lanes|b.changes.Unsteady
-		b.queueServices(lanes)
+		b.queueServices(lanes, b.touchedLanes|b.probeLanes|b.overloadedLanes)
 	}
-	s.executeServices((*service).reactToTraffic)
+	s.executeServices((*service).prefetchReactions, (*service).reactToTraffic)
 }
 
 // applyTransients sets the inputs that last for one tick.

@@ -49,9 +49,11 @@ type receivedLanes struct{ load, health vec.LaneSet }
 // callEffect is the outcome of a call, in units of 1/probabilityUnit and 1/waitUnit.
 type callEffect struct {
 	attemptFailure, callFailure uint16
-	// wait is the mean over the calls, and firstWait that over their first attempts.
-	wait, firstWait uint32
+	waits                       [2]uint32
 }
+
+// callEffect.waits holds the mean over the calls, and that over their first attempts.
+const callWaitIndex, firstWaitIndex = 0, 1
 
 // newCallState returns the state in which all peers follow their recordings.
 func newCallState(w *wiring, firstAttempts []int64) callState {
@@ -94,8 +96,10 @@ func (c *callState) convertOutcomes(w *wiring, callee *peer, outcomes []traffic.
 		effect := callEffect{
 			attemptFailure: uint16(row.AttemptFailure[lane].Round(probabilityUnit)),
 			callFailure:    uint16(row.CallFailure[lane].Round(probabilityUnit)),
-			wait:           uint32(wait.Congestion.Add(wait.Delay).Min(maxWaitSeconds).Round(waitUnit)),
-			firstWait:      uint32(row.FirstWait[lane].Min(maxWaitSeconds).Round(waitUnit)),
+			waits: [...]uint32{
+				callWaitIndex:  uint32(wait.Congestion.Add(wait.Delay).Min(maxWaitSeconds).Round(waitUnit)),
+				firstWaitIndex: uint32(row.FirstWait[lane].Min(maxWaitSeconds).Round(waitUnit)),
+			},
 		}
 		hasNewEffect := c.setEffect(w, cell, effect)
 		hasChanged = hasChanged || hasNewEffect || wait != c.waits[cell]
@@ -139,7 +143,8 @@ func appendEffectEdges(edges []effectEdge, edge call, callFactor vec.Float, cell
 	fraction := min(callCount, spec.One)
 	if extra := callCount - fraction; extra > 0 && edge.kind == snapshot.CallHard && !edge.isInCycle {
 		weight := uint32(extra % spec.One * weightUnit / spec.One)
-		edges = append(edges, effectEdge{cell, weight, edgeIndependent}, effectEdge{cell, uint32(extra / spec.One), edgeRepeated})
+		edges = append(edges, effectEdge{cell: cell, weight: weight, waitWeight: uint16(weight), kind: edgeIndependent},
+			effectEdge{cell: cell, weight: uint32(extra / spec.One), kind: edgeRepeated})
 	}
 	if edge.isInCycle {
 		fraction = min(fraction, cycleDamping)
@@ -149,7 +154,7 @@ func appendEffectEdges(edges []effectEdge, edge call, callFactor vec.Float, cell
 	case edge.kind == snapshot.CallAsync:
 		return edges
 	case edge.kind == snapshot.CallBoot:
-		kind = edgeBoot
+		return append(edges, effectEdge{cell: cell, kind: edgeBoot})
 	case edge.kind == snapshot.CallSoft && edge.isInCycle:
 		kind = edgeSoftInCycle
 	case edge.kind == snapshot.CallSoft:
@@ -157,34 +162,32 @@ func appendEffectEdges(edges []effectEdge, edge call, callFactor vec.Float, cell
 	case edge.isInCycle:
 		kind = edgeCorrelated
 	}
-	return append(edges, effectEdge{cell, uint32((fraction*weightUnit + spec.One/2) / spec.One), kind})
+	weight := uint32((fraction*weightUnit + spec.One/2) / spec.One)
+	return append(edges, effectEdge{cell, weight, uint16(weight), uint8(encodeBool(edge.isInCycle) * firstWaitIndex), kind})
 }
 
 // combineEffects returns the shares of a route's requests that have a failed attempt and a failed call. Calls are parallel,
 // so it also returns the one with the longest mean wait, if any. In a cycle, a product of success rates would count
 // one failure once per round, so those calls count as the worst one.
 func (s *shard) combineEffects(route int32) (attemptFailure, failure uint64, slowest *effectEdge) {
-	success, longestWait := uint64(certain), uint64(0)
+	success, longestWait, effects := uint64(certain), uint64(0), s.effects
 	for edge := range s.listAffectedEdges(route) {
-		effect, weight := s.effects[edge.cell], uint64(edge.weight)
-		switch edge.kind {
+		effect := &effects[edge.cell]
+		if wait := uint64(effect.waits[edge.waitIndex%2]) * uint64(edge.waitWeight); wait > longestWait {
+			longestWait, slowest = wait, edge
+		}
+		if edge.kind > edgeCorrelated {
+			continue
+		}
+		switch weight := uint64(edge.weight); edge.kind {
 		case edgeIndependent:
 			success = success * (certain - uint64(effect.callFailure)*weight) / certain
 			attemptFailure = max(attemptFailure, uint64(effect.attemptFailure)*weight)
 		case edgeRepeated:
 			success = multiplyByPower(success, certain-uint64(effect.callFailure)*weightUnit, weight)
-			continue
-		case edgeCorrelated:
+		default:
 			attemptFailure = max(attemptFailure, uint64(effect.attemptFailure)*weight)
 			failure = max(failure, uint64(effect.callFailure)*weight)
-			effect.wait = effect.firstWait
-		case edgeSoftInCycle:
-			effect.wait = effect.firstWait
-		case edgeBoot:
-			continue
-		}
-		if wait := uint64(effect.wait) * weight; wait > longestWait {
-			longestWait, slowest = wait, edge
 		}
 	}
 	return attemptFailure / weightUnit, max(failure, certain-success) / weightUnit, slowest
@@ -195,7 +198,7 @@ func (s *shard) addWait(total *traffic.Wait, edge *effectEdge, routeShare uint64
 	wait := s.waits[edge.cell]
 	if edge.kind == edgeCorrelated || edge.kind == edgeSoftInCycle {
 		// Retries would outweigh cycleDamping, and the delay of the slow requests would grow with each round.
-		wait.SetConstantDelay(vec.Float(s.effects[edge.cell].firstWait).Mul(1.0 / waitUnit).Sub(wait.Congestion).Max(0))
+		wait.SetConstantDelay(vec.Float(s.effects[edge.cell].waits[firstWaitIndex]).Mul(1.0 / waitUnit).Sub(wait.Congestion).Max(0))
 	}
 	total.AddShare(&wait, vec.Float(int64(routeShare)*int64(edge.weight)).Mul(1.0/(routeShareUnit*weightUnit)))
 }

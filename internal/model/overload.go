@@ -45,7 +45,7 @@ func (s *service) findOverloadReason() Reason {
 // findLoadReason returns why the service's utilization exceeds limit. Unready or cold hosts are the reason only if it
 // would not do so with all of hostCount hosts ready and warm.
 func (s *service) findLoadReason(limit vec.Float, hostCount int32) Reason {
-	b, cost := s.block, vec.Divide(s.getImageConfig().CPUCost, s.recorded.CPUCost).Mul(s.costFactor)
+	b, cost := s.block, s.getImageConfig().cost.Mul(s.costFactor)
 	hasEnoughHosts := b.Requests[s.lane].Mul(cost).Mul(vec.Divide(s.counts[classReady], max(hostCount, 1))) <= limit
 	switch {
 	case hasEnoughHosts && s.counts[classReady] < s.countProvisioned():

@@ -12,42 +12,85 @@ import (
 // serviceLookahead is the count of services whose memory is on its way while executeServices executes an earlier one.
 const serviceLookahead = 4
 
-// queueServices adds the services of lanes to the next executeServices.
-func (b *block) queueServices(lanes vec.LaneSet) {
+// activeService is a service of which executeServices will read the first size bytes.
+type activeService struct {
+	service *service
+	size    uintptr
+}
+
+func (a activeService) prefetch() {
+	vec.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(a.service)), a.size))
+}
+
+// queueServices adds the services of lanes to the next executeServices. Those outside wholeLanes will only send messages.
+func (b *block) queueServices(lanes, wholeLanes vec.LaneSet) {
 	for lane := range lanes.All() {
-		if len(b.shard.activeServices) < serviceLookahead {
-			vec.Prefetch(b.services[lane : lane+1])
+		active := activeService{&b.services[lane], unsafe.Offsetof(b.services[0].counts)}
+		if wholeLanes.Contains(lane) {
+			active.size = unsafe.Sizeof(b.services[0])
 		}
-		b.shard.activeServices = append(b.shard.activeServices, &b.services[lane])
+		if len(b.shard.activeServices) < serviceLookahead {
+			active.prefetch()
+		}
+		b.shard.activeServices = append(b.shard.activeServices, active)
 	}
 }
 
-// executeServices calls execute for each queued service, and empties the queue.
-func (s *shard) executeServices(execute func(*service)) {
+// executeServices calls execute for each queued service, and empties the queue. prefetch starts to load what execute
+// reads beside the service itself.
+func (s *shard) executeServices(prefetch, execute func(*service)) {
 	services := s.activeServices
 	for index := -serviceLookahead / 2; index < len(services); index++ {
 		if index >= 0 && index+serviceLookahead < len(services) {
-			vec.Prefetch(unsafe.Slice(services[index+serviceLookahead], 1))
+			services[index+serviceLookahead].prefetch()
 		}
 		if index+serviceLookahead/2 < len(services) {
-			services[index+serviceLookahead/2].prefetchReferences()
+			prefetch(services[index+serviceLookahead/2].service)
 		}
 		if index >= 0 {
-			execute(services[index])
+			execute(services[index].service)
 		}
 	}
 	s.activeServices = services[:0]
 }
 
-// prefetchReferences starts to load what most events read beside the service itself.
-func (s *service) prefetchReferences() {
-	vec.Prefetch(unsafe.Slice(s.getImageConfig(), 1))
+// prefetchHosts covers the first slots, after which the processor prefetches by itself.
+func (s *service) prefetchHosts() {
+	vec.Prefetch(viewBytes(unsafe.Slice(s.getImageConfig(), 1))[:unsafe.Offsetof(hostConfig{}.policy)])
 	vec.Prefetch(s.summaries[:min(len(s.summaries), 32)])
 	vec.Prefetch(s.hosts[:min(len(s.hosts), 16)])
 }
 
+func (s *service) prefetchReactions() {
+	if s.block.probeLanes&s.bit != 0 {
+		s.prefetchHosts()
+	}
+	if s.block.changes.Due&s.bit != 0 {
+		vec.Prefetch(unsafe.Slice(s.getImageConfig(), 1))
+		vec.Prefetch(s.controllerStates[instanceAutoscaler])
+	}
+}
+
+// prefetchHeader starts to load what prefetchTraffic reads.
+func (b *block) prefetchHeader() {
+	memory := viewBytes(unsafe.Slice(b, 1))
+	vec.Prefetch(memory[unsafe.Offsetof(b.WarmingLanes):])
+	vec.Prefetch(memory[:1]) // The compiler's nil check reads the first byte.
+}
+
+// prefetchTraffic starts to load what serveTraffic reads of the block.
 func (b *block) prefetchTraffic() {
-	b.PrefetchServe(b.sample, b.shard.clock.BeginsSample() || b.loadLanes|b.previousReloadLanes|b.reloadLanes != 0)
+	s := b.shard
+	for lane := range b.calleeLanes.All() {
+		const maxEdgeCount = 32
+		route := s.routeStarts[b.firstPosition+lane]
+		vec.Prefetch(s.effectEdges[s.edgeStarts[route]:min(s.edgeStarts[route+1], s.edgeStarts[route]+maxEdgeCount)])
+	}
+	if b.loadLanes|b.reloadLanes != 0 {
+		vec.Prefetch(viewBytes(unsafe.Slice(b.blockLaneData, 1))[:unsafe.Offsetof(blockState{}.bootDemands)])
+	}
+	mayChangeLoad := s.clock.BeginsSample() || b.loadLanes|b.previousReloadLanes|b.reloadLanes != 0
+	b.PrefetchServe(b.sample, mayChangeLoad, b.calleeLanes != 0)
 }
 
 // prefetchDistance is the count of messages whose handling takes about as long as a load from memory.

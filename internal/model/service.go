@@ -10,23 +10,25 @@ import (
 
 // service is the scalar part of one lane. Its methods are spread over one file per mechanism.
 type service struct {
-	shard  *shard
-	block  *block
-	wired  *ownedService
-	id     int32
-	lane   uint8
-	bit    vec.LaneSet
-	random randomSource
+	shard *shard
+	block *block
+	id    int32
+	lane  uint8
+	bit   vec.LaneSet
+	wired ownedService
+	// routeShares splits the count of classLive by route.
+	routeShares []int32
 
 	serviceState
+	random randomSource
 	// hosts and summaries are indexed by slot.
 	hosts     []host
 	summaries []hostSummary
-	// liveByConfig splits the count of classLive by config, and routeShares by route. Both are nil if they cannot vary.
-	liveByConfig, routeShares []int32
-	watches                   []stageWatch
-	removedHosts              []removedHost
-	controllerStates          [instanceCount][]byte
+	// liveByConfig splits the count of classLive by config. It is nil if that cannot vary.
+	liveByConfig     []int32
+	watches          []stageWatch
+	removedHosts     []removedHost
+	controllerStates [instanceCount][]byte
 
 	// activities collects this tick's records, and recoveries the failures that its probes have ended.
 	activities []pendingActivity
@@ -41,6 +43,8 @@ type service struct {
 type serviceState struct {
 	// checksum covers every message that the service has sent.
 	checksum uint64
+	// overloadReason is that of the latest RecordOverload.
+	overloadReason Reason
 	hostTotals
 	faultState
 	membership  membershipState
@@ -53,14 +57,12 @@ type serviceState struct {
 	hasFailed bool
 	// nextRestartAt is the time, in fractional ticks, from which a rolling restart may take another host.
 	nextRestartAt fixed.Value
-	// overloadReason is that of the latest RecordOverload.
-	overloadReason Reason
 	// bootCount counts this tick's process starts.
 	bootCount int32
 }
 
 func (s *service) initialize(b *block, lane int, p *parameters) {
-	s.shard, s.block, s.wired, s.parameters = b.shard, b, &b.shard.owned[b.firstPosition+lane], *p
+	s.shard, s.block, s.wired, s.parameters = b.shard, b, b.shard.owned[b.firstPosition+lane], *p
 	s.configs = append(s.onlyConfig[:0], p.configs...)
 	s.id, s.lane, s.bit = p.index, uint8(lane), 1<<lane
 	s.random = s.shard.getRandomSource(p.index)

@@ -38,7 +38,7 @@ type shard struct {
 	clock          traffic.Clock
 	output         *sim.Output
 	activeBlocks   []*block
-	activeServices []*service
+	activeServices []activeService
 	workspace      *traffic.Workspace
 	decider        decider
 	slotBuffer     []int

@@ -256,9 +256,9 @@ func (s *service) blendConfigs() {
 		share := (routeShareUnit*hostCount+liveCount/2)/liveCount - assignedShare
 		assignedShare += share
 		if share != s.routeShares[route] {
+			b.inheritEffects() // This tick's effects have the previous shares.
 			s.routeShares[route] = share
 			b.routeLanes |= s.bit
-			b.calleeLanes |= s.bit
 		}
 	}
 }

@@ -76,7 +76,10 @@ type (
 	effectEdge struct {
 		cell   int32
 		weight uint32
-		kind   edgeKind
+		// waitWeight is weight if requests wait for the call, and otherwise 0. waitIndex selects one of callEffect.waits.
+		waitWeight uint16
+		waitIndex  uint8
+		kind       edgeKind
 	}
 	// bootEdge has the demand that one boot adds for one tick.
 	bootEdge struct {

@@ -161,14 +161,14 @@ type RareState struct {
 	inheritedWaits waitColumns
 	// The published values are quantized, so that small differences do not leave a service.
 	PublishedErrors, PublishedLatency, publishedDelayGap, publishedShape, OutgoingLoad vec.Column
+	// WarmupProgress is the share of a tick by which cold hosts become warm.
+	WarmupProgress vec.Column
 	// LiveCount counts the backends with a running process.
 	LiveCount vec.Column
 	// burstDeviation is the relative standard deviation of a Poisson count with a host's requests per tick.
 	burstDeviation, peakCost vec.Column
 	// shortQueueTime is the wait behind a full short queue, at the recorded cost.
-	shortQueueTime vec.Column
-	// WarmupProgress is the share of a tick by which cold hosts become warm.
-	WarmupProgress                                             vec.Column
+	shortQueueTime                                             vec.Column
 	serviceVariation, blocksOnCalls, latencyP50                vec.Column
 	cpuWeight, requestsWeight, concurrencyWeight, metricOffset vec.Column
 }

@@ -17,7 +17,7 @@ func (h *Hosts) prefetchRows() {
 }
 
 // PrefetchServe starts to load what the next call of Serve will probably read.
-func (b *Block) PrefetchServe(sample *Sample, mayChangeLoad bool) {
+func (b *Block) PrefetchServe(sample *Sample, mayChangeLoad, mayChangeHealth bool) {
 	hosts := &b.Hosts[0]
 	settings := hosts.settings
 	if sample == nil || settings == nil {
@@ -29,6 +29,9 @@ func (b *Block) PrefetchServe(sample *Sample, mayChangeLoad bool) {
 		prefetchValue(&settings.queueSettings)
 	}
 	prefetchValue(&b.State)
+	if mayChangeHealth || b.isDisturbed || b.unhealthyLanes|b.deviatingLanes != 0 {
+		vec.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(b.RareState)), unsafe.Offsetof(RareState{}.LiveCount)))
+	}
 }
 
 // Prefetch starts to load what Evaluate reads.
