@@ -62,7 +62,7 @@ func (b *Block) SetArrivalBurst(lane int, score vec.Float) {
 // is too short to hold a burst, because the formula for random loss covers that.
 func (b *Block) SetServiceTimeBurst(lane, slot int, score vec.Float) {
 	hosts, row, rowLane := b.locateHost(lane, slot)
-	if settings := hosts.getSettings(row); settings.backlogLimit[rowLane] <= settings.shortLimit[rowLane] {
+	if settings := hosts.getSettings(row); settings.queueLimit[rowLane] <= settings.shortLimit[rowLane].Mul(2) {
 		return
 	}
 	hosts.Details[row].burst[rowLane] = score.Mul(b.burstDeviation[lane]).Mul(b.serviceVariation[lane].Sqrt())

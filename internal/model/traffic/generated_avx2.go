@@ -424,6 +424,29 @@ func sumRegularRowsAVX2(
 	}
 }
 
+func computeShortLimitAVX2(settings *SettingsRow, offset int, slowdown simd.Vector) simd.Vector {
+	switch offset {
+	case 0:
+		const offset = 0
+		queueLimit, shortLimit := simd.Load(&settings.queueLimit, offset), simd.Load(&settings.tickVariation, offset)
+		isShorter := queueLimit.Mul(queueLimit).Mul(slowdown).Greater(shortLimit.Mul(shortLimit))
+		if !simd.HoldsAnywhere(isShorter) {
+			return queueLimit
+		}
+		return shortLimit.Div(slowdown.Sqrt()).Min(queueLimit).Merge(queueLimit, isShorter)
+	case simd.Width:
+		const offset = simd.Width
+		queueLimit, shortLimit := simd.Load(&settings.queueLimit, offset), simd.Load(&settings.tickVariation, offset)
+		isShorter := queueLimit.Mul(queueLimit).Mul(slowdown).Greater(shortLimit.Mul(shortLimit))
+		if !simd.HoldsAnywhere(isShorter) {
+			return queueLimit
+		}
+		return shortLimit.Div(slowdown.Sqrt()).Min(queueLimit).Merge(queueLimit, isShorter)
+	default:
+		panic("offset is neither 0 nor simd.Width")
+	}
+}
+
 func addShortQueueAVX2(settings *SettingsRow, inputs *hostInputs, sums *hostSums, offset int, queue *queuedRow) {
 	switch offset {
 	case 0:
@@ -435,7 +458,7 @@ func addShortQueueAVX2(settings *SettingsRow, inputs *hostInputs, sums *hostSums
 		drift := getMagnitudeAVX2(one.Sub(u))
 		distance := drift.Mul(simd.Constant(&two)).Div(one.Add(u))
 
-		limit := simd.Load(&settings.shortLimit, offset)
+		limit := computeShortLimitAVX2(settings, offset, slowdown)
 		x := limit.Mul(drift).Div(variation).Min(simd.Constant(&upperBound))
 		series := one.Add(x.Mul(simd.Constant(&occupancySeries[0]).Add(x.Mul(simd.Constant(&occupancySeries[1])))))
 		exponent := distance.Mul(simd.Load(&settings.waitExponent, offset)).Masked(one.Greater(u))
@@ -444,6 +467,7 @@ func addShortQueueAVX2(settings *SettingsRow, inputs *hostInputs, sums *hostSums
 		length := limit.Mul(occupancy.Merge(one.Sub(occupancy), one.Greater(u)))
 		delay := length.Mul(simd.Load(&inputs.departureInterval, offset)).Mul(slowdown)
 		simd.Store(&queue.shortDelay, offset, delay)
+		simd.Store(&queue.backlogLimit, offset, simd.Load(&settings.queueLimit, offset).Sub(limit))
 
 		n := simd.Load(&settings.queueLimit, offset).Div(variation).Add(simd.Load(&settings.lossSlack, offset)).Max(one)
 		loss := u.Min(one).Div(n.Mul(computeExponentialSlopeAVX2(n.Mul(distance))).Mul(u.Max(one)))
@@ -459,7 +483,7 @@ func addShortQueueAVX2(settings *SettingsRow, inputs *hostInputs, sums *hostSums
 		drift := getMagnitudeAVX2(one.Sub(u))
 		distance := drift.Mul(simd.Constant(&two)).Div(one.Add(u))
 
-		limit := simd.Load(&settings.shortLimit, offset)
+		limit := computeShortLimitAVX2(settings, offset, slowdown)
 		x := limit.Mul(drift).Div(variation).Min(simd.Constant(&upperBound))
 		series := one.Add(x.Mul(simd.Constant(&occupancySeries[0]).Add(x.Mul(simd.Constant(&occupancySeries[1])))))
 		exponent := distance.Mul(simd.Load(&settings.waitExponent, offset)).Masked(one.Greater(u))
@@ -468,6 +492,7 @@ func addShortQueueAVX2(settings *SettingsRow, inputs *hostInputs, sums *hostSums
 		length := limit.Mul(occupancy.Merge(one.Sub(occupancy), one.Greater(u)))
 		delay := length.Mul(simd.Load(&inputs.departureInterval, offset)).Mul(slowdown)
 		simd.Store(&queue.shortDelay, offset, delay)
+		simd.Store(&queue.backlogLimit, offset, simd.Load(&settings.queueLimit, offset).Sub(limit))
 
 		n := simd.Load(&settings.queueLimit, offset).Div(variation).Add(simd.Load(&settings.lossSlack, offset)).Max(one)
 		loss := u.Min(one).Div(n.Mul(computeExponentialSlopeAVX2(n.Mul(distance))).Mul(u.Max(one)))
@@ -488,7 +513,7 @@ func addBacklogAVX2(hosts *Hosts, inputs *hostInputs, sums *hostSums, offset int
 		slowdown := simd.Load(&queue.slowdown, offset).Max(simd.Constant(&negligible))
 		zero, one, tick := simd.Constant(&zero), simd.Constant(&one), simd.Constant(&tickSeconds)
 		interval := simd.Load(&inputs.departureInterval, offset).Mul(slowdown)
-		limit := simd.Load(&settings.backlogLimit, offset).Mul(interval)
+		limit := simd.Load(&queue.backlogLimit, offset).Mul(interval)
 		limit = limit.Min(simd.Load(&inputs.callerTimeout, offset).Max(simd.Load(&settings.minExpiry, offset)))
 
 		initial, growth := simd.Load(&row.backlog, offset).Mul(slowdown), u.Sub(one).Add(simd.Load(&row.burst, offset).Mul(u))
@@ -523,7 +548,7 @@ func addBacklogAVX2(hosts *Hosts, inputs *hostInputs, sums *hostSums, offset int
 		slowdown := simd.Load(&queue.slowdown, offset).Max(simd.Constant(&negligible))
 		zero, one, tick := simd.Constant(&zero), simd.Constant(&one), simd.Constant(&tickSeconds)
 		interval := simd.Load(&inputs.departureInterval, offset).Mul(slowdown)
-		limit := simd.Load(&settings.backlogLimit, offset).Mul(interval)
+		limit := simd.Load(&queue.backlogLimit, offset).Mul(interval)
 		limit = limit.Min(simd.Load(&inputs.callerTimeout, offset).Max(simd.Load(&settings.minExpiry, offset)))
 
 		initial, growth := simd.Load(&row.backlog, offset).Mul(slowdown), u.Sub(one).Add(simd.Load(&row.burst, offset).Mul(u))

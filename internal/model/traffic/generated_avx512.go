@@ -239,6 +239,15 @@ func sumRegularRowsAVX512(
 	return queue, index
 }
 
+func computeShortLimitAVX512(settings *SettingsRow, offset int, slowdown simd.Vector) simd.Vector {
+	queueLimit, shortLimit := simd.Load(&settings.queueLimit, offset), simd.Load(&settings.tickVariation, offset)
+	isShorter := queueLimit.Mul(queueLimit).Mul(slowdown).Greater(shortLimit.Mul(shortLimit))
+	if !simd.HoldsAnywhere(isShorter) {
+		return queueLimit
+	}
+	return shortLimit.Div(slowdown.Sqrt()).Min(queueLimit).Merge(queueLimit, isShorter)
+}
+
 func addShortQueueAVX512(settings *SettingsRow, inputs *hostInputs, sums *hostSums, offset int, queue *queuedRow) {
 	one, variation := simd.Constant(&one), simd.Load(&inputs.variation, offset)
 	u := simd.Load(&queue.utilization, offset).Min(simd.Constant(&upperBound))
@@ -247,7 +256,7 @@ func addShortQueueAVX512(settings *SettingsRow, inputs *hostInputs, sums *hostSu
 	drift := getMagnitudeAVX512(one.Sub(u))
 	distance := drift.Mul(simd.Constant(&two)).Div(one.Add(u))
 
-	limit := simd.Load(&settings.shortLimit, offset)
+	limit := computeShortLimitAVX512(settings, offset, slowdown)
 	x := limit.Mul(drift).Div(variation).Min(simd.Constant(&upperBound))
 	series := one.Add(x.Mul(simd.Constant(&occupancySeries[0]).Add(x.Mul(simd.Constant(&occupancySeries[1])))))
 	exponent := distance.Mul(simd.Load(&settings.waitExponent, offset)).Masked(one.Greater(u))
@@ -256,6 +265,7 @@ func addShortQueueAVX512(settings *SettingsRow, inputs *hostInputs, sums *hostSu
 	length := limit.Mul(occupancy.Merge(one.Sub(occupancy), one.Greater(u)))
 	delay := length.Mul(simd.Load(&inputs.departureInterval, offset)).Mul(slowdown)
 	simd.Store(&queue.shortDelay, offset, delay)
+	simd.Store(&queue.backlogLimit, offset, simd.Load(&settings.queueLimit, offset).Sub(limit))
 
 	n := simd.Load(&settings.queueLimit, offset).Div(variation).Add(simd.Load(&settings.lossSlack, offset)).Max(one)
 	loss := u.Min(one).Div(n.Mul(computeExponentialSlopeAVX512(n.Mul(distance))).Mul(u.Max(one)))
@@ -270,7 +280,7 @@ func addBacklogAVX512(hosts *Hosts, inputs *hostInputs, sums *hostSums, offset i
 	slowdown := simd.Load(&queue.slowdown, offset).Max(simd.Constant(&negligible))
 	zero, one, tick := simd.Constant(&zero), simd.Constant(&one), simd.Constant(&tickSeconds)
 	interval := simd.Load(&inputs.departureInterval, offset).Mul(slowdown)
-	limit := simd.Load(&settings.backlogLimit, offset).Mul(interval)
+	limit := simd.Load(&queue.backlogLimit, offset).Mul(interval)
 	limit = limit.Min(simd.Load(&inputs.callerTimeout, offset).Max(simd.Load(&settings.minExpiry, offset)))
 
 	initial, growth := simd.Load(&row.backlog, offset).Mul(slowdown), u.Sub(one).Add(simd.Load(&row.burst, offset).Mul(u))

@@ -69,7 +69,9 @@ type SettingsRow struct {
 	warmupRate, warmupExtraCPU, warmupExtraCalls vec.Column
 	queueSettings
 	// minExpiry is 0 if expired requests are dropped, and otherwise longer than any run.
-	backlogLimit, minExpiry, probeTimeout vec.Column
+	minExpiry, probeTimeout vec.Column
+	// shortLimit is the capacity of the short queue at the recorded cost.
+	shortLimit vec.Column
 }
 
 // queueSettings is the part of a SettingsRow that a warm host without a backlog needs.
@@ -78,7 +80,8 @@ type queueSettings struct {
 	workerFactor vec.Column
 	// Below the utilization threshold, delay and loss are negligible.
 	threshold, waitExponent, lossSlack vec.Column
-	queueLimit, shortLimit             vec.Column
+	// The short queue holds at most tickVariation requests at the recorded cost.
+	queueLimit, tickVariation vec.Column
 }
 
 // HostsState is the part of Hosts that has a fixed size.
@@ -153,10 +156,10 @@ type workspaceColumns struct {
 type queuedRow struct {
 	// slowdown is a host's time per request relative to the recording, and share its weight in the sums.
 	utilization, slowdown, share vec.Column
-	// shortDelay is the mean wait in the short queue.
-	shortDelay vec.Column
-	index      int64
-	_          [vec.CacheLineSize - 8]byte
+	// shortDelay is the mean wait in the short queue, and backlogLimit the rest of the queue's capacity.
+	shortDelay, backlogLimit vec.Column
+	index                    int64
+	_                        [vec.CacheLineSize - 8]byte
 }
 
 // advance returns the next element of Workspace.queuedRows, or the receiver if queuedLanes is empty. Whether a row has a
@@ -262,15 +265,15 @@ func (b *Block) storeSettings(lane int, row *SettingsRow, rowLanes vec.LaneSet, 
 	// A backlog changes once per tick, and so misses the queue's variation within one. By Siegmund's correction, that
 	// is 0.583 standard deviations of a tick's work at each end of the queue. The variation is that for four hosts.
 	requestsPerTick := vec.Float(TickSeconds).Div(b.departureInterval[lane])
-	shortLimit := requestsPerTick.Mul(b.serviceVariation[lane].Add(0.25)).Sqrt().Mul(2 * 0.583).Max(workers.Mul(2))
+	tickVariation := requestsPerTick.Mul(b.serviceVariation[lane].Add(0.25)).Sqrt().Mul(2 * 0.583).Max(workers.Mul(2))
 	for rowLane := range rowLanes.All() {
 		row.warmupRate[rowLane] = vec.Float(1).Div(settings.WarmupTicks)
 		row.warmupExtraCPU[rowLane], row.warmupExtraCalls[rowLane] = settings.WarmupExtraCPU, settings.WarmupExtraCalls
 		row.workerFactor[rowLane] = recordedWorkers.Div(workers).Max(1)
 		row.threshold[rowLane] = workers.Div(workers.Add(idleWorkers)).Min(minLossExponent.Div(minLossExponent.Add(8)))
 		row.waitExponent[rowLane], row.lossSlack[rowLane] = workers.Add(1).Mul(2).Sqrt().Sub(1), slack
-		row.queueLimit[rowLane], row.shortLimit[rowLane] = settings.QueueLimit, settings.QueueLimit.Min(shortLimit)
-		row.backlogLimit[rowLane] = settings.QueueLimit.Sub(row.shortLimit[rowLane])
+		row.queueLimit[rowLane], row.shortLimit[rowLane] = settings.QueueLimit, settings.QueueLimit.Min(tickVariation)
+		row.tickVariation[rowLane] = tickVariation
 		row.minExpiry[rowLane] = vec.Float(unreachable).Masked(vec.Condition(!settings.DropsExpired))
 		row.probeTimeout[rowLane] = settings.ProbeTimeout
 	}

@@ -168,6 +168,16 @@ func sumRegularRows(
 	return queue, index
 }
 
+// computeShortLimit returns the capacity of the short queue. It follows the square root of a tick's request count.
+func computeShortLimit(settings *SettingsRow, offset int, slowdown simd.Vector) simd.Vector {
+	queueLimit, shortLimit := simd.Load(&settings.queueLimit, offset), simd.Load(&settings.tickVariation, offset)
+	isShorter := queueLimit.Mul(queueLimit).Mul(slowdown).Greater(shortLimit.Mul(shortLimit))
+	if !simd.HoldsAnywhere(isShorter) {
+		return queueLimit
+	}
+	return shortLimit.Div(slowdown.Sqrt()).Min(queueLimit).Merge(queueLimit, isShorter)
+}
+
 // addShortQueue adds the delay and the loss that random arrivals cause in a G/G/c queue with utilization u.
 func addShortQueue(settings *SettingsRow, inputs *hostInputs, sums *hostSums, offset int, queue *queuedRow) {
 	one, variation := simd.Constant(&one), simd.Load(&inputs.variation, offset)
@@ -180,7 +190,7 @@ func addShortQueue(settings *SettingsRow, inputs *hostInputs, sums *hostSums, of
 
 	// The length has an exponential distribution that ends at limit. Its mean is limit*occupancy from the end toward
 	// which the queue drifts. Far below saturation, that gives Sakasegawa's variation * u^waitExponent / (1-u).
-	limit := simd.Load(&settings.shortLimit, offset)
+	limit := computeShortLimit(settings, offset, slowdown)
 	x := limit.Mul(drift).Div(variation).Min(simd.Constant(&upperBound))
 	series := one.Add(x.Mul(simd.Constant(&occupancySeries[0]).Add(x.Mul(simd.Constant(&occupancySeries[1])))))
 	exponent := distance.Mul(simd.Load(&settings.waitExponent, offset)).Masked(one.Greater(u))
@@ -189,6 +199,7 @@ func addShortQueue(settings *SettingsRow, inputs *hostInputs, sums *hostSums, of
 	length := limit.Mul(occupancy.Merge(one.Sub(occupancy), one.Greater(u)))
 	delay := length.Mul(simd.Load(&inputs.departureInterval, offset)).Mul(slowdown)
 	simd.Store(&queue.shortDelay, offset, delay)
+	simd.Store(&queue.backlogLimit, offset, simd.Load(&settings.queueLimit, offset).Sub(limit))
 
 	// The diffusion approximation of the loss is (1-u) u^n / (1-u^n) with n = queueLimit/variation + lossSlack. This
 	// form has no singularity at u = 1, and omits the excess load, which addBacklog handles.
@@ -206,7 +217,7 @@ func addBacklog(hosts *Hosts, inputs *hostInputs, sums *hostSums, offset int, qu
 	slowdown := simd.Load(&queue.slowdown, offset).Max(simd.Constant(&negligible))
 	zero, one, tick := simd.Constant(&zero), simd.Constant(&one), simd.Constant(&tickSeconds)
 	interval := simd.Load(&inputs.departureInterval, offset).Mul(slowdown)
-	limit := simd.Load(&settings.backlogLimit, offset).Mul(interval)
+	limit := simd.Load(&queue.backlogLimit, offset).Mul(interval)
 	limit = limit.Min(simd.Load(&inputs.callerTimeout, offset).Max(simd.Load(&settings.minExpiry, offset)))
 
 	initial, growth := simd.Load(&row.backlog, offset).Mul(slowdown), u.Sub(one).Add(simd.Load(&row.burst, offset).Mul(u))
