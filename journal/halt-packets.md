@@ -69,4 +69,28 @@ A host now opens its second link after 0.5 s without an answer, and dials again 
 version of that was worse where the CPU is the limit. With 12,000 of 40,000 stand-ins restarting on one quiet machine of 32 cores,
 the worst halt took 3.6, 5.0 and 4.6 s, against 2.2, 2.0 and 2.0 s at bc927a7, and the whole benchmark twice the CPU. The likely cause is that the extra dials
 competed with the first ones. All dials of a process now queue for 256 slots. One run with 2,000 of 6,000 restarting, on a loaded machine,
-then took 2.9 s against 3.4 s, with equal CPU on agents and relays. It has not been measured at full size or under loss.
+then took 2.9 s against 3.4 s, with equal CPU on agents and relays.
+
+### Hosts without a link dial first
+
+Across machines, those 256 slots missed the 5 s badly. A slot is held for two round trips, so at 150 ms they admit under 850 dials a second,
+while four cores can do about 2,000. One machine of 4 cores with 4,000 restarting stand-ins and three relays, at 75 ms and 5% loss in
+each direction; seconds from the launch of the process to the last host's record:
+
+| Slots | One queue for all dials | Hosts without a link have their own |
+|---|---|---|
+| 256 | 8.3, 9.0 | |
+| 768 | | 3.8, 4.2, 3.7 |
+| 1,024 | 4.3, 3.9, 5.2, 4.0 | **3.5, 3.8, 4.0** |
+| 2,048 | 5.3, 5.5 | |
+| 8,000 | 6.5 | |
+
+With one queue, the hedge of a host that had lost a packet waited behind the second links of hosts that were already connected, and
+behind hedges that were no longer needed. Those now take 256 slots of their own.
+
+A wrong guess: from the third restart in a row, halts took over 12 s with any slot count, and I suspected the tunnel. The machine spent 85%
+of its time in the kernel, with 31,000 sockets in `TIME_WAIT` for 16,384 ports. That ended with `net.ipv4.tcp_max_tw_buckets=0`.
+A real agent has two connections, so the product is unchanged for it. The first figures of 256 and 1,024 precede that setting.
+
+At full size, on 24 machines, 102 halts at 25 ms and 1% loss took a median of 0.54 s and at most 0.82 s. With 12,000 restarting they took 3.9, 3.5
+and 3.7 s, and at 75 ms and 5% loss 4.5, 4.4 and 4.4 s, against 5.2 and 5.8 s before. All 108 halts reached all 40,000 hosts.
