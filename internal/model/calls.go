@@ -34,10 +34,12 @@ type callState struct {
 	routeLoads, firstAttempts, deviations []int64
 	// effects holds each cell's outcome at the health that its peer last published.
 	effects []callEffect
-	// waits and retries are parallel to effects. retries is valid only for the cells of owned services.
+	// waits and retries are parallel to effects. waits is valid only for the effects with a wait, and retries only for the
+	// cells of owned services.
 	waits   []traffic.Wait
 	retries []vec.Float
-	// affectedEdges has a bit for each element of wiring.effectEdges, which is set unless the effect of its cell is zero.
+	// affectedEdges has a bit for each element of wiring.effectEdges, which is set if its cell has a wait, or a
+	// failure that the call passes on.
 	affectedEdges []uint64
 	// receivedLanes is parallel to wiring.blocks, and empty between steps.
 	receivedLanes []receivedLanes
@@ -55,6 +57,10 @@ type callEffect struct {
 // callEffect.waits holds the mean over the calls, and that over their first attempts.
 const callWaitIndex, firstWaitIndex = 0, 1
 
+func (e *callEffect) hasFailure() bool { return e.attemptFailure|e.callFailure != 0 }
+
+func (e *callEffect) hasWait() bool { return e.waits != [2]uint32{} }
+
 // newCallState returns the state in which all peers follow their recordings.
 func newCallState(w *wiring, firstAttempts []int64) callState {
 	c := callState{
@@ -70,7 +76,7 @@ func newCallState(w *wiring, firstAttempts []int64) callState {
 		outcomes := peer.groups.Evaluate(traffic.Health{}, workspace)
 		c.convertOutcomes(w, peer, outcomes)
 		for group := range peer.groups.Count() {
-			c.retries[int(peer.firstCell)+group] = outcomes[group/vec.LaneCount].Retries[group%vec.LaneCount]
+			c.retries[int(peer.firstCell)+group] = outcomes.Rows[group/vec.LaneCount].Retries[group%vec.LaneCount]
 		}
 	}
 	return c
@@ -88,38 +94,43 @@ func (c *callState) getCallTable(callee *peer) traffic.CallTable {
 	return traffic.CallTable{CallGroups: &callee.groups, FirstAttempts: c.firstAttempts[start:end], Retries: c.retries[start:end]}
 }
 
-// convertOutcomes overwrites the effects of a callee's cells, and reports whether one changed.
-func (c *callState) convertOutcomes(w *wiring, callee *peer, outcomes []traffic.OutcomeRow) (hasChanged bool) {
+// convertOutcomes overwrites the effects of a callee's cells, and reports what changed in any of them.
+func (c *callState) convertOutcomes(w *wiring, callee *peer, outcomes traffic.Outcomes) (hasNewFailure, hasNewWait bool) {
 	for group := range uint(callee.groups.Count()) {
-		row, lane := &outcomes[group/vec.LaneCount], group%vec.LaneCount
-		cell, wait := callee.firstCell+int32(group), row.GetWait(int(lane))
-		effect := callEffect{
-			attemptFailure: uint16(row.AttemptFailure[lane].Round(probabilityUnit)),
-			callFailure:    uint16(row.CallFailure[lane].Round(probabilityUnit)),
-			waits: [...]uint32{
-				callWaitIndex:  uint32(wait.Congestion.Add(wait.Delay).Min(maxWaitSeconds).Round(waitUnit)),
-				firstWaitIndex: uint32(row.FirstWait[lane].Min(maxWaitSeconds).Round(waitUnit)),
-			},
+		row, lane, cell := &outcomes.Rows[group/vec.LaneCount], group%vec.LaneCount, callee.firstCell+int32(group)
+		effect := &c.effects[cell]
+		hadFailure, hadWait := effect.hasFailure(), effect.hasWait()
+		attemptFailure := uint16(row.AttemptFailure[lane].Round(probabilityUnit))
+		callFailure := uint16(row.CallFailure[lane].Round(probabilityUnit))
+		hasNewFailure = hasNewFailure || attemptFailure != effect.attemptFailure || callFailure != effect.callFailure
+		effect.attemptFailure, effect.callFailure = attemptFailure, callFailure
+		var means [2]uint32
+		if outcomes.HasWaits {
+			wait := row.GetWait(int(lane))
+			means[callWaitIndex] = uint32(wait.Congestion.Add(wait.Delay).Min(maxWaitSeconds).Round(waitUnit))
+			means[firstWaitIndex] = uint32(row.FirstWait[lane].Min(maxWaitSeconds).Round(waitUnit))
+			hasNewWait = hasNewWait || wait != c.waits[cell]
+			c.waits[cell] = wait
 		}
-		hasNewEffect := c.setEffect(w, cell, effect)
-		hasChanged = hasChanged || hasNewEffect || wait != c.waits[cell]
-		c.waits[cell] = wait
+		hasNewWait = hasNewWait || means != effect.waits
+		effect.waits = means
+		if (hadFailure || hadWait) != (effect.hasFailure() || effect.hasWait()) {
+			c.toggleEdges(w.cellEdges[w.cellStarts[2*cell]:w.cellStarts[2*cell+1]])
+		}
+		if hadWait != effect.hasWait() {
+			c.toggleEdges(w.cellEdges[w.cellStarts[2*cell+1]:w.cellStarts[2*cell+2]])
+		}
 	}
-	return hasChanged
+	return hasNewFailure, hasNewWait
 }
 
-func (c *callState) setEffect(w *wiring, cell int32, effect callEffect) (hasChanged bool) {
-	previous := c.effects[cell]
-	c.effects[cell] = effect
-	if (previous == callEffect{}) != (effect == callEffect{}) {
-		for _, edge := range w.cellEdges[w.cellStarts[cell]:w.cellStarts[cell+1]] {
-			c.affectedEdges[uint32(edge)/64] ^= 1 << (uint32(edge) % 64)
-		}
+func (c *callState) toggleEdges(edges []int32) {
+	for _, edge := range edges {
+		c.affectedEdges[uint32(edge)/64] ^= 1 << (uint32(edge) % 64)
 	}
-	return effect != previous
 }
 
-// listAffectedEdges iterates over the calls of an owned service's route whose effect is not zero.
+// listAffectedEdges iterates over the calls of an owned service's route that are in affectedEdges.
 func (s *shard) listAffectedEdges(route int32) iter.Seq[*effectEdge] {
 	return func(yield func(*effectEdge) bool) {
 		start, end := uint(s.edgeStarts[route]), uint(s.edgeStarts[route+1])
@@ -271,10 +282,10 @@ func (s *service) publishHealth() {
 
 func (s *shard) receiveHealth(peerIndex int32, health traffic.Health) {
 	peer := &s.peers[peerIndex]
-	if s.convertOutcomes(s.wiring, peer, peer.groups.Evaluate(health, s.workspace)) {
-		for _, readers := range peer.readers {
-			s.receivedLanes[readers.block].health |= readers.lanes
-		}
+	hasNewFailure, hasNewWait := s.convertOutcomes(s.wiring, peer, peer.groups.Evaluate(health, s.workspace))
+	failureMask, waitMask := vec.AllLanes*vec.LaneSet(encodeBool(hasNewFailure)), vec.AllLanes*vec.LaneSet(encodeBool(hasNewWait))
+	for _, readers := range peer.readers {
+		s.receivedLanes[readers.block].health |= readers.failureLanes&failureMask | readers.waitLanes&waitMask
 	}
 }
 

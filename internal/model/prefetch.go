@@ -89,6 +89,7 @@ func (b *block) prefetchTraffic() {
 	if b.loadLanes|b.reloadLanes != 0 {
 		vec.Prefetch(viewBytes(unsafe.Slice(b.blockLaneData, 1))[:unsafe.Offsetof(blockState{}.bootDemands)])
 	}
+	b.PrefetchRetries(b.loadLanes | b.calleeLanes)
 	mayChangeLoad := s.clock.BeginsSample() || b.loadLanes|b.previousReloadLanes|b.reloadLanes != 0
 	b.PrefetchServe(b.sample, mayChangeLoad, b.calleeLanes != 0)
 }
@@ -108,7 +109,9 @@ func (s *shard) prefetchMessages(remaining []message) {
 		peer.groups.Prefetch()
 		vec.Prefetch(peer.readers)
 		vec.Prefetch(s.effects[peer.firstCell:][:peer.groups.Count()])
-		vec.Prefetch(s.waits[peer.firstCell:][:peer.groups.Count()])
+		if decodeHealth(m).Latency > 0 {
+			vec.Prefetch(s.waits[peer.firstCell:][:peer.groups.Count()])
+		}
 	} else if m.kind == messageLoad {
 		vec.Prefetch(s.loadEdges[s.peers[s.peerIndexes[m.service]].firstRoute])
 	}

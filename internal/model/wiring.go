@@ -32,7 +32,8 @@ type wiring struct {
 	// routeStarts an index into edgeStarts for each position. Both end with the count.
 	effectEdges             []effectEdge
 	edgeStarts, routeStarts []int32
-	// cellEdges holds the indexes of effectEdges by cell, and cellStarts an index into it for each cell, and then the count.
+	// cellEdges holds the indexes of effectEdges by cell. cellStarts has two indexes into it for each cell, and then
+	// the count: where its edges start, and where the soft ones among them start.
 	cellEdges, cellStarts []int32
 }
 
@@ -42,13 +43,20 @@ type blockLanes struct {
 	lanes vec.LaneSet
 }
 
+// readerLanes names the services of one block that read a callee's wait, and those that read its failures.
+type readerLanes struct {
+	block                   int32
+	waitLanes, failureLanes vec.LaneSet
+}
+
 type peer struct {
 	// position is -1 unless the shard owns the service.
 	position, firstRoute, firstCell int32
 	// readers are the owned services that its health affects, and callers those that list its hosts.
-	readers, callers []blockLanes
-	bootEdges        []bootEdge
-	groups           traffic.CallGroups
+	readers   []readerLanes
+	callers   []blockLanes
+	bootEdges []bootEdge
+	groups    traffic.CallGroups
 }
 
 type ownedService struct {
@@ -271,7 +279,7 @@ func (b *wiringBuilder) connectCallees(service *parameters, position int32) {
 	for _, edge := range service.outgoing {
 		owned.calleeShards = appendDistinct(owned.calleeShards, b.owners[edge.peer])
 		if callee := &b.peers[b.peerIndexes[edge.peer]]; edge.kind != snapshot.CallAsync {
-			callee.readers = appendPosition(callee.readers, position)
+			callee.addReader(position, edge.kind)
 		}
 	}
 	b.startRoutes(position)
@@ -286,18 +294,21 @@ func (b *wiringBuilder) connectCallees(service *parameters, position int32) {
 }
 
 func (b *wiringBuilder) indexEdgesByCell() {
-	// In this counting sort, element cell+1 moves from the start of a cell's edges to their end.
-	starts := make([]int32, len(b.initialAttempts)+2)
+	getKey := func(edge effectEdge) int32 {
+		return 2*edge.cell + encodeBool(edge.kind == edgeSoft || edge.kind == edgeSoftInCycle)
+	}
+	// In this counting sort, element key+1 moves from the start of a key's edges to their end.
+	starts := make([]int32, 2*len(b.initialAttempts)+2)
 	for _, edge := range b.effectEdges {
-		starts[edge.cell+2]++
+		starts[getKey(edge)+2]++
 	}
 	for index := range starts[1:] {
 		starts[index+1] += starts[index]
 	}
 	b.cellEdges, b.cellStarts = make([]int32, len(b.effectEdges)), starts
 	for index, edge := range b.effectEdges {
-		b.cellEdges[starts[edge.cell+1]] = int32(index)
-		starts[edge.cell+1]++
+		b.cellEdges[starts[getKey(edge)+1]] = int32(index)
+		starts[getKey(edge)+1]++
 	}
 }
 
@@ -325,6 +336,16 @@ func (b *wiringBuilder) connectCallers(service *parameters, position int32) {
 			callee.callers = appendPosition(callee.callers, position)
 		}
 	}
+}
+
+// addReader adds a position that is not below that of any reader.
+func (p *peer) addReader(position int32, kind snapshot.CallKind) {
+	if len(p.readers) == 0 || p.readers[len(p.readers)-1].block != position/vec.LaneCount {
+		p.readers = append(p.readers, readerLanes{block: position / vec.LaneCount})
+	}
+	readers, lane := &p.readers[len(p.readers)-1], position%vec.LaneCount
+	readers.waitLanes |= vec.LaneSet(encodeBool(kind != snapshot.CallBoot)) << lane
+	readers.failureLanes |= vec.LaneSet(encodeBool(kind != snapshot.CallSoft)) << lane
 }
 
 // appendPosition adds a position that is not below any in the list.

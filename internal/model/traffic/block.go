@@ -181,7 +181,7 @@ type Block struct {
 	activeLanes, burstyLanes vec.LaneSet
 	isWide                   bool
 	workspace                *Workspace
-	calls                    *[vec.LaneCount]CallTable
+	calls                    []CallTable
 	// Hosts has one element, whose lanes are the services. In a wide block it has one for each service.
 	Hosts       []Hosts
 	narrowHosts [1]Hosts
@@ -200,7 +200,7 @@ type Changes struct {
 
 // Initialize prepares an empty block. A wide block suits services with many hosts.
 func (b *Block) Initialize(isWide bool, workspace *Workspace) {
-	b.RareState, b.calls = &RareState{Disturbances: *noDisturbances}, new([vec.LaneCount]CallTable)
+	b.RareState, b.calls = &RareState{Disturbances: *noDisturbances}, make([]CallTable, vec.LaneCount)
 	b.isWide, b.workspace, b.Hosts = isWide, workspace, b.narrowHosts[:]
 	// The divisors of unused lanes must not be 0.
 	b.latencyP50, b.latencyStep = one, one

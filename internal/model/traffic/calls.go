@@ -39,6 +39,8 @@ type CallGroups struct {
 	count          int
 	recorded       latencyDistribution
 	recordedMedian vec.Float
+	// hasNewTimeout is true if some group's timeout differs from the recorded one.
+	hasNewTimeout bool
 	// clustering is timeoutClustering divided by the host count.
 	clustering vec.Float
 }
@@ -54,6 +56,13 @@ type OutcomeRow struct {
 	// waitColumns holds what a call waits beyond the recording, and FirstWait the mean of that in its first attempt.
 	waitColumns
 	FirstWait vec.Column
+}
+
+// Outcomes holds the outcome of a call for each group.
+type Outcomes struct {
+	Rows []OutcomeRow
+	// If HasWaits is false, no call waits longer than in the recording, and the waits of Rows are not set.
+	HasWaits bool
 }
 
 // CallTable describes the calls to one service. Its slices have an element for each group.
@@ -75,6 +84,7 @@ func NewCallGroups(profile Profile, policies []RetryPolicy) CallGroups {
 	for index, policy := range policies {
 		row, lane := &groups.rows[index/vec.LaneCount], index%vec.LaneCount
 		row.timeout[lane], row.maxRetries[lane], row.budget[lane] = policy.Timeout, policy.MaxRetries, policy.Budget
+		groups.hasNewTimeout = groups.hasNewTimeout || policy.Timeout != policy.RecordedTimeout
 		row.recordedTimeouts[lane] = computeTimeouts(policy.RecordedTimeout, groups.recorded.rootMean, groups.recorded.rootDeviation)
 	}
 	return groups
@@ -90,15 +100,17 @@ type attemptDistribution struct {
 	congestion, squaredCongestion   vec.Float
 	fastDelay, slowDelay, slowShare vec.Float
 	errorRate                       vec.Float
+	// mayTimeOut is false if the latency and the timeouts are those of the recording.
+	mayTimeOut bool
 }
 
 // Evaluate returns the outcome of each group's calls at the given health of the callee. The result is valid until the
 // next use of workspace.
-func (g *CallGroups) Evaluate(health Health, workspace *Workspace) []OutcomeRow {
+func (g *CallGroups) Evaluate(health Health, workspace *Workspace) Outcomes {
 	return g.evaluate(health, workspace, true)
 }
 
-func (g *CallGroups) evaluate(health Health, workspace *Workspace, needsWaits bool) []OutcomeRow {
+func (g *CallGroups) evaluate(health Health, workspace *Workspace, needsWaits bool) Outcomes {
 	slowShare, congestionShare, variation := health.Shape.unpack()
 	congestion, attempt := health.Latency.Mul(congestionShare), &workspace.attempt
 	fastDelay := health.Latency.Sub(congestion).Sub(health.DelayGap.Mul(slowShare)).Max(0)
@@ -112,13 +124,15 @@ func (g *CallGroups) evaluate(health Health, workspace *Workspace, needsWaits bo
 		attempt.congestion, attempt.squaredCongestion = congestion, square.Mul(variation.Add(1))
 	}
 	workspace.outcomes = slices.Grow(workspace.outcomes[:0], len(g.rows))[:len(g.rows)]
-	kernels.evaluateCalls(g, attempt, workspace.outcomes, needsWaits)
-	return workspace.outcomes
+	attempt.mayTimeOut = health.Latency > 0 || g.hasNewTimeout
+	outcomes := Outcomes{workspace.outcomes, needsWaits && attempt.mayTimeOut}
+	kernels.evaluateCalls(g, attempt, outcomes.Rows, outcomes.HasWaits)
+	return outcomes
 }
 
 // updateRetries sets Retries for the given health of the callee.
 func (t *CallTable) updateRetries(health Health, workspace *Workspace) {
-	outcomes := t.evaluate(health, workspace, false)
+	outcomes := t.evaluate(health, workspace, false).Rows
 	for index := range outcomes {
 		copy(t.Retries[index*vec.LaneCount:], outcomes[index].Retries[:])
 	}

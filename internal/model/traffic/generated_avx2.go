@@ -28,18 +28,21 @@ func evaluateCallsAVX2(groups *CallGroups, attempt *attemptDistribution, outcome
 	rootMean, rootDeviation := simd.Broadcast(&attempt.latency.rootMean), simd.Broadcast(&attempt.latency.rootDeviation)
 	for offset := 0; offset < groups.count; offset += simd.Width {
 		policy, outcome := &groups.rows[offset/vec.LaneCount], &outcomes[offset/vec.LaneCount]
-		timeout := simd.Load(&policy.timeout, offset)
-		timeouts := computeTimeoutsAVX2(timeout.Sub(simd.Broadcast(&attempt.fastDelay)), rootMean, rootDeviation)
-		if simd.HoldsAnywhere(simd.Broadcast(&attempt.slowShare).Greater(zero)) {
-			slowTimeouts := computeTimeoutsAVX2(timeout.Sub(simd.Broadcast(&attempt.slowDelay)), rootMean, rootDeviation)
-			timeouts = interpolateAVX2(timeouts, slowTimeouts, simd.Broadcast(&attempt.slowShare))
+		failure, retryFailure := errorRate, errorRate
+		if attempt.mayTimeOut {
+			timeout := simd.Load(&policy.timeout, offset)
+			timeouts := computeTimeoutsAVX2(timeout.Sub(simd.Broadcast(&attempt.fastDelay)), rootMean, rootDeviation)
+			if simd.HoldsAnywhere(simd.Broadcast(&attempt.slowShare).Greater(zero)) {
+				slowTimeouts := computeTimeoutsAVX2(timeout.Sub(simd.Broadcast(&attempt.slowDelay)), rootMean, rootDeviation)
+				timeouts = interpolateAVX2(timeouts, slowTimeouts, simd.Broadcast(&attempt.slowShare))
+			}
+			timeouts = timeouts.Sub(simd.Load(&policy.recordedTimeouts, offset))
+			timeouts = timeouts.Masked(timeouts.Greater(simd.Constant(&minTimeouts)))
+			failure = combineProbabilitiesAVX2(errorRate, timeouts)
+			clustering := simd.Broadcast(&groups.clustering).Mul(timeouts.Mul(simd.Constant(&clusteringSlope)).Min(one))
+			weighted := timeouts.Mul(one.Add(clustering))
+			retryFailure = combineProbabilitiesAVX2(errorRate, weighted.Div(weighted.Add(one.Sub(timeouts))))
 		}
-		timeouts = timeouts.Sub(simd.Load(&policy.recordedTimeouts, offset))
-		timeouts = timeouts.Masked(timeouts.Greater(simd.Constant(&minTimeouts)))
-		failure := combineProbabilitiesAVX2(errorRate, timeouts)
-		clustering := simd.Broadcast(&groups.clustering).Mul(timeouts.Mul(simd.Constant(&clusteringSlope)).Min(one))
-		weighted := timeouts.Mul(one.Add(clustering))
-		retryFailure := combineProbabilitiesAVX2(errorRate, weighted.Div(weighted.Add(one.Sub(timeouts))))
 
 		retries, term := zero, failure
 		for remaining := simd.Load(&policy.maxRetries, offset); ; remaining = remaining.Sub(one) {
@@ -61,7 +64,8 @@ func evaluateCallsAVX2(groups *CallGroups, attempt *attemptDistribution, outcome
 		mayRepeat := simd.Load(&policy.maxRetries, offset).Greater(one)
 		granted := retries.Div(failure.Add(retries.Mul(retryFailure).Masked(mayRepeat)).Max(negligible))
 		retriedShare := failure.Sub(errorRate).Mul(granted).Mul(one.Sub(errorRate))
-		storeWaitsAVX2(outcome, offset%vec.LaneCount, attempt, timeout, simd.Broadcast(&groups.recordedMedian), retriedShare)
+		median := simd.Broadcast(&groups.recordedMedian)
+		storeWaitsAVX2(outcome, offset%vec.LaneCount, attempt, simd.Load(&policy.timeout, offset), median, retriedShare)
 	}
 	simd.EndKernel()
 }

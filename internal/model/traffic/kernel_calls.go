@@ -24,18 +24,21 @@ func evaluateCalls(groups *CallGroups, attempt *attemptDistribution, outcomes []
 	rootMean, rootDeviation := simd.Broadcast(&attempt.latency.rootMean), simd.Broadcast(&attempt.latency.rootDeviation)
 	for offset := 0; offset < groups.count; offset += simd.Width {
 		policy, outcome := &groups.rows[offset/vec.LaneCount], &outcomes[offset/vec.LaneCount]
-		timeout := simd.Load(&policy.timeout, offset)
-		timeouts := computeTimeouts(timeout.Sub(simd.Broadcast(&attempt.fastDelay)), rootMean, rootDeviation)
-		if simd.HoldsAnywhere(simd.Broadcast(&attempt.slowShare).Greater(zero)) {
-			slowTimeouts := computeTimeouts(timeout.Sub(simd.Broadcast(&attempt.slowDelay)), rootMean, rootDeviation)
-			timeouts = interpolate(timeouts, slowTimeouts, simd.Broadcast(&attempt.slowShare))
+		failure, retryFailure := errorRate, errorRate
+		if attempt.mayTimeOut {
+			timeout := simd.Load(&policy.timeout, offset)
+			timeouts := computeTimeouts(timeout.Sub(simd.Broadcast(&attempt.fastDelay)), rootMean, rootDeviation)
+			if simd.HoldsAnywhere(simd.Broadcast(&attempt.slowShare).Greater(zero)) {
+				slowTimeouts := computeTimeouts(timeout.Sub(simd.Broadcast(&attempt.slowDelay)), rootMean, rootDeviation)
+				timeouts = interpolate(timeouts, slowTimeouts, simd.Broadcast(&attempt.slowShare))
+			}
+			timeouts = timeouts.Sub(simd.Load(&policy.recordedTimeouts, offset))
+			timeouts = timeouts.Masked(timeouts.Greater(simd.Constant(&minTimeouts)))
+			failure = combineProbabilities(errorRate, timeouts)
+			clustering := simd.Broadcast(&groups.clustering).Mul(timeouts.Mul(simd.Constant(&clusteringSlope)).Min(one))
+			weighted := timeouts.Mul(one.Add(clustering))
+			retryFailure = combineProbabilities(errorRate, weighted.Div(weighted.Add(one.Sub(timeouts))))
 		}
-		timeouts = timeouts.Sub(simd.Load(&policy.recordedTimeouts, offset))
-		timeouts = timeouts.Masked(timeouts.Greater(simd.Constant(&minTimeouts)))
-		failure := combineProbabilities(errorRate, timeouts)
-		clustering := simd.Broadcast(&groups.clustering).Mul(timeouts.Mul(simd.Constant(&clusteringSlope)).Min(one))
-		weighted := timeouts.Mul(one.Add(clustering))
-		retryFailure := combineProbabilities(errorRate, weighted.Div(weighted.Add(one.Sub(timeouts))))
 
 		// retries = min(failure * (1 + retryFailure + ... + retryFailure^(maxRetries-1)), budget)
 		retries, term := zero, failure
@@ -59,7 +62,8 @@ func evaluateCalls(groups *CallGroups, attempt *attemptDistribution, outcomes []
 		mayRepeat := simd.Load(&policy.maxRetries, offset).Greater(one)
 		granted := retries.Div(failure.Add(retries.Mul(retryFailure).Masked(mayRepeat)).Max(negligible))
 		retriedShare := failure.Sub(errorRate).Mul(granted).Mul(one.Sub(errorRate))
-		storeWaits(outcome, offset%vec.LaneCount, attempt, timeout, simd.Broadcast(&groups.recordedMedian), retriedShare)
+		median := simd.Broadcast(&groups.recordedMedian)
+		storeWaits(outcome, offset%vec.LaneCount, attempt, simd.Load(&policy.timeout, offset), median, retriedShare)
 	}
 	simd.EndKernel()
 }

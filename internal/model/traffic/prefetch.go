@@ -34,5 +34,12 @@ func (b *Block) PrefetchServe(sample *Sample, mayChangeLoad, mayChangeHealth boo
 	}
 }
 
+// PrefetchRetries starts to load what a change of the load or the health of lanes needs for their callers' retries.
+func (b *Block) PrefetchRetries(lanes vec.LaneSet) {
+	for lane := range (lanes & b.retriedLanes).All() {
+		prefetchValue(&b.calls[lane])
+	}
+}
+
 // Prefetch starts to load what Evaluate reads.
 func (g *CallGroups) Prefetch() { vec.Prefetch(g.rows) }
