@@ -27,6 +27,7 @@ const loopChangeCount = 2
 type DifferentialOptions struct {
 	Options
 	// AllowsPass reports whether a pass over serviceCount services may follow those of previous. Nil allows every pass.
+	// It is also asked about lower bounds of a pass that is still to come.
 	AllowsPass func(serviceCount int, previous DifferentialStats) bool
 	// BeforeSpan, unless it is nil, is called before each span of each pass. An error from it ends the run.
 	BeforeSpan func(step int) error
@@ -179,20 +180,26 @@ func (d *differential) replaceStream(id streamID) bool {
 	}
 	service, source := id.split()
 	d.unshareService(service).streams[source] = slices.Clone(events)
+	d.visitReceivers(id, d.markStale)
+	return true
+}
+
+// visitReceivers calls visit for each service that receives a stream.
+func (d *differential) visitReceivers(id streamID, visit func(service int32)) {
+	service, source := id.split()
 	if source == topicReplies {
-		d.markStale(service)
+		visit(service)
 	}
 	for _, edge := range d.services[service].outgoing {
 		if topicsToCallee[edge.kind].contains(source) {
-			d.markStale(edge.peer)
+			visit(edge.peer)
 		}
 	}
 	for _, edge := range d.services[service].incoming {
 		if topicsToCaller[edge.kind].contains(source) {
-			d.markStale(edge.peer)
+			visit(edge.peer)
 		}
 	}
-	return true
 }
 
 // markStale follows a change to a service's inputs. The services of the finished pass have received the new ones.

@@ -17,6 +17,8 @@ type pass struct {
 	services    []int32
 	shard       *shard
 	hasPlatform bool
+	// monitor may be nil.
+	monitor *spreadMonitor
 }
 
 // passBuffers is the memory that one pass leaves to the next.
@@ -51,6 +53,9 @@ func newPass(run *differential, services []int32) *pass {
 	p.shard.transcript, p.shard.platform.transcript = &p.sent, &p.replies
 	p.output = sim.Output{Batches: make([]sim.Batch, passShardCount), Records: p.output.Records[:0]}
 	p.mergeLoggedStreams()
+	if len(services) >= minMonitoredServiceCount && run.options.AllowsPass != nil && run.options.Scope == nil {
+		p.monitor = newSpreadMonitor(run)
+	}
 	return p
 }
 
@@ -96,10 +101,22 @@ func (p *pass) execute() error {
 			// The inputs of a pass are not final, so the run itself may not have this error.
 			return fmt.Errorf("%w: %w", ErrNeedsFullRun, err)
 		}
+		if p.monitor != nil && !p.allowsNextPass(now) {
+			return ErrNeedsFullRun
+		}
 		inputs[passShard], p.output.Batches[passShard] = p.output.Batches[passShard], inputs[passShard]
 		inputs[loggedShard] = encodeBatch(p.loggedInputs.getMessages(now))
 	}
 	return nil
+}
+
+// allowsNextPass follows each tick. It reports false if the next pass will be refused.
+func (p *pass) allowsNextPass(now tick) bool {
+	previousCount, stats := p.monitor.staleCount, p.run.stats
+	p.monitor.addTick(now, p.shard.sent)
+	stats.PassCount++
+	stats.ServiceCount += len(p.services)
+	return p.monitor.staleCount == previousCount || p.run.options.AllowsPass(p.monitor.staleCount, stats)
 }
 
 // answerRequests is the shard's answerRequests.
