@@ -55,12 +55,11 @@ func evaluateCallsAVX2(groups *CallGroups, attempt *attemptDistribution, outcome
 		}
 		retries = retries.Min(simd.Load(&policy.budget, offset))
 		simd.Store(&outcome.Retries, offset, retries)
+		simd.Store(&outcome.AttemptFailure, offset, failure)
+		simd.Store(&outcome.CallFailure, offset, failure.Sub(retries.Mul(one.Sub(retryFailure))).Max(zero))
 		if !needsWaits {
 			continue
 		}
-
-		simd.Store(&outcome.AttemptFailure, offset, failure)
-		simd.Store(&outcome.CallFailure, offset, failure.Sub(retries.Mul(one.Sub(retryFailure))).Max(zero))
 		mayRepeat := simd.Load(&policy.maxRetries, offset).Greater(one)
 		granted := retries.Div(failure.Add(retries.Mul(retryFailure).Masked(mayRepeat)).Max(negligible))
 		retriedShare := failure.Sub(errorRate).Mul(granted).Mul(one.Sub(errorRate))

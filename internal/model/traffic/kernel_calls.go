@@ -52,12 +52,11 @@ func evaluateCalls(groups *CallGroups, attempt *attemptDistribution, outcomes []
 		}
 		retries = retries.Min(simd.Load(&policy.budget, offset))
 		simd.Store(&outcome.Retries, offset, retries)
+		simd.Store(&outcome.AttemptFailure, offset, failure)
+		simd.Store(&outcome.CallFailure, offset, failure.Sub(retries.Mul(one.Sub(retryFailure))).Max(zero))
 		if !needsWaits {
 			continue
 		}
-
-		simd.Store(&outcome.AttemptFailure, offset, failure)
-		simd.Store(&outcome.CallFailure, offset, failure.Sub(retries.Mul(one.Sub(retryFailure))).Max(zero))
 		// A failed attempt is retried with the probability granted. Only those that time out are slow.
 		mayRepeat := simd.Load(&policy.maxRetries, offset).Greater(one)
 		granted := retries.Div(failure.Add(retries.Mul(retryFailure).Masked(mayRepeat)).Max(negligible))
