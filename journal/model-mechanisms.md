@@ -99,3 +99,51 @@ Still missed: timeouts near a bimodal latency, which a log-normal distribution d
 of the timeout; and the correlation between making a call and being slow in the recording. These causes were inferred from the series, and not tested.
 
 On `busy`, `BenchmarkRun` has under 0.1% more events, and its three runs took 0.94, 1.07 and 1.01 times as long on a loaded machine, with the two-draw bursts.
+
+## A request-level simulation as the reference
+
+The causes above were guesses, and fitting them gained little on new doses (85%). So the testbed's processes were temporarily replaced by a discrete-event simulation of each request,
+under the testbed's own control loop. A run took 0.1 s instead of eight minutes. It was not kept. With the true parameters, it gives the limit that chance sets on the 293 experiments of `final` and `retest`:
+
+| Predictor | Agree, of 261 | Severe passes, of 68 | Never recover, of 114 | Error |
+|---|---|---|---|---|
+| Simulation, majority and median of 9 runs; sleeps overshoot by 4 ms | 252 | 8 | 94 | 2.84 |
+| The same with 6.5 ms; the recordings show about 5 | 246 | 5 | 99 | 2.37 |
+| One run of the latter | 231 | 6 | 87 | 3.07 |
+| The model before, first seed | 231 | 12 | 65 | 7.34 |
+
+So even an exact simulator passes severe changes and misses the goal for recovery, and 2.5 ms per request moves its agreement by two points.
+
+The model's variants were then scored in the same way, with the testbed's verdict rule on 9 seeds. "Simulated" is the error of the mean failed-request share against the simulation, on 475 experiments.
+All of these figures are fitted. Random numbers move the agreement by about two, and the errors by about 0.1.
+
+| Variant | Agree | Severe | Never recover | Error | Simulated |
+|---|---|---|---|---|---|
+| Before | 234 | 11 | 57 | 7.78 | 5.16 |
+| All of the mechanisms below, with late replies counted as the testbed does | 245 | 5 | 95 | 2.80 | 1.82 |
+| Without one: the recording keeps its bursts, and drawn ones sum to 0 per sample | 240 | 5 | 94 | 3.51 | 2.35 |
+| A restart by repair ends a tick early | 244 | 7 | 82 | 3.40 | 2.33 |
+| The delay is that at the tick's end, not its mean | 242 | 4 | 92 | 3.37 | 2.32 |
+| A request does not wait for its retries | 245 | 6 | 86 | 3.17 | 2.07 |
+| Half as much clustering of timeouts | 242 | 6 | 93 | 2.78 | 1.79 |
+| A process is fully cold for its whole first tick | 244 | 5 | 92 | 2.75 | 2.01 |
+
+At earlier stages, treating congestion as a constant delay raised the error from 3.98 to 4.47, and applying the arrivals' bursts to the backlog alone from 4.08 to 4.31.
+The gamma distribution, the finite short queue and the two delays were not measured by themselves. About two points of the gain in the error come from counting late replies alike, and are no gain of the model.
+
+- **Bursts.** A recording holds one sample of the noise, which every replicate shared, and a surge scaled it linearly instead of by its square root. Independent bursts had failed before because they were added to it.
+- **Restarts.** Repair decides after a tick's traffic, but the boot counted from the tick's start. Restart loops near saturation thus ended too easily.
+- **Distribution.** On 32 simulated services, a log-normal distribution through the median and the 99th percentile put 7% of an exponential service's requests above its true 90th percentile, and a gamma distribution 9%. Both fail on bimodal work, with 3 to 6%.
+- **Clustering.** The earlier rule, that a retry after a timeout fails 20% more often, blocked harmless timeouts and understated harmful ones. Simulated retries timed out 1.2 to 5 times as often as the recording's requests would.
+- **Random loss.** The formula was within a third of the simulated loss in most of 54 queues without retries, so it stayed.
+
+| Also tried | Result |
+|---|---|
+| The true variation of the service times | No gain (error 2.78 against 2.71), so fitting it better is pointless |
+| No damping in cycles | Long queues in a cycle collapse too early: 21 false collapses instead of 15 |
+| Publishing latency from 8 ms instead of 31 | No gain |
+| Bursts of service times 15% or 30% larger | The error rises to 2.98 and 3.45, and as many severe changes pass |
+| Not counting late replies at the callee at all | The collapse of a soft callee then looks like load shedding, and is excused as restored traffic |
+| Screening with four replicates before a scenario may pass, in an approximation of the verdict rule | Severe passes fall from 8 to 2, but the agreement from 244 to 238, at four times the cost of a pass |
+
+On `busy`, whose services have no bursts, `BenchmarkRun` has 0.5 to 1.2% more events. Its failed requests rise from 0.65% to 0.90% in a zone loss, and from 9.3% to 9.6% in a surge.
