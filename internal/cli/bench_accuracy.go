@@ -30,7 +30,9 @@ with the label from 32 independent pairs of runs per scenario.`,
 	flags.IntVar(&options.CommonSenseCount, "harmless", 20, "changes per fleet that are harmless by common sense")
 	flags.IntVar(&options.VersionCount, "versions", 0, "services per fleet that get a version change, which has no label")
 	flags.StringSliceVar(&options.Classes, "class", nil, "draw only changes of these classes: "+strings.Join(accuracy.Classes, ", "))
-	flags.BoolVar(&options.IsThorough, "thorough", false, "also label without load jitter, rehearse on the next snapshot, and ablate failures")
+	flags.Uint8Var(&options.StagePercent, "stage-percent", 0, "push in stages of this share of the hosts, instead of the default stages")
+	flags.BoolVar(&options.IsThorough, "thorough", false,
+		"also label without load jitter, rehearse on the next snapshot and in small steps, and ablate failures")
 	fleetCount := flags.Uint("fleets", 8, "number of fleets")
 	evidencePath := flags.String("evidence", "", "write the outcome of every change to this JSON file")
 	command.RunE = func(command *cobra.Command, _ []string) error {

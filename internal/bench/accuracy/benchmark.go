@@ -31,6 +31,8 @@ type Options struct {
 	RandomCount, CommonSenseCount, VersionCount int
 	// Classes is a subset of the variable Classes. If it is empty, all are used.
 	Classes []string
+	// StagePercent, unless it is 0, replaces the default stages with stages of that share of the hosts.
+	StagePercent uint8
 	// IsThorough also fills the fields of Outcome from WithoutJitter on, at about twice the cost.
 	IsThorough bool
 }
@@ -92,6 +94,10 @@ func RunFleet(ctx context.Context, options Options) (outcomes []Outcome, err err
 		generateCases(b.fleet, newRandom(2), options.Classes, options.CommonSenseCount, true),
 		generateVersionCases(b.fleet, newRandom(3), options.VersionCount),
 	) {
+		if options.StagePercent > 0 {
+			budget := spec.Budget{Fraction: min(spec.Ratio(options.StagePercent), 100) * spec.One / 100}
+			current.Change.Rollout = []spec.Stage{{Budget: budget, Bake: 10 * spec.Minute}}
+		}
 		outcomes = append(outcomes, Outcome{Case: current, Seed: seed, Shape: getShape(seed).name})
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -154,12 +160,13 @@ func (b *benchmark) rehearseCase(ctx context.Context, recorded *rehearsal.Fleet,
 }
 
 // labelCase starts with the scenario that blocked the change, if any, and then needs only one that shows harm.
+// A common-sense change has its label, so the oracle only examines that scenario.
 func (b *benchmark) labelCase(ctx context.Context, judge *oracle.Oracle, outcome *Outcome) (oracle.Finding, error) {
 	worst := oracle.Finding{Label: oracle.Harmless}
 	for offset := range b.scenarios {
 		finding, err := judge.JudgeScenario(ctx, &outcome.Change, &b.scenarios[(outcome.ScenarioCount-1+offset)%len(b.scenarios)])
 		worst = oracle.SelectWorse(worst, finding)
-		if err != nil || outcome.BlockedBy != "" && worst.Label == oracle.Harmful {
+		if err != nil || outcome.IsCommonSense || outcome.BlockedBy != "" && worst.Label == oracle.Harmful {
 			return worst, err
 		}
 	}

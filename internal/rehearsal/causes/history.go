@@ -44,6 +44,18 @@ type hostState struct {
 	coldUntil sim.Time
 }
 
+// isDownAnyway reports whether the writer only repaired a host that would be unready without it too.
+func (h *hostState) isDownAnyway() bool {
+	if h.writer == nil || !h.isUnready {
+		return false
+	}
+	switch h.writer.Activity.Reason {
+	case model.ReasonCrashed, model.ReasonBootDependency, model.ReasonHung, model.ReasonOutOfMemory, model.ReasonLost:
+		return true
+	}
+	return false
+}
+
 // history holds the nodes of one service, with their causes in that service.
 type history struct {
 	nodes                     []*Node
@@ -215,16 +227,20 @@ func (h *history) addLoadCauses(effect *Node) {
 	}
 	switch effect.Activity.Reason {
 	case model.ReasonUnreadyHosts, model.ReasonWarmup:
-		var writers []*Node
+		var impaired []*hostState
 		for index := range h.hosts {
 			// A new host that is not ready has taken no capacity away.
 			host := &h.hosts[index]
 			if isNew := host.writer != nil && host.writer.Kind == ScaleUp; host.isUnready && !isNew || now <= host.coldUntil {
-				writers = append(writers, host.writer)
+				impaired = append(impaired, host)
 			}
 		}
-		for index := 0; index < len(writers) && len(writers)*minHostShareDivisor >= effect.Activity.Total; index++ {
-			effect.addCause(writers[index])
+		for index := 0; index < len(impaired) && len(impaired)*minHostShareDivisor >= effect.Activity.Total; index++ {
+			host := impaired[index]
+			effect.addCause(host.writer)
+			if host.isDownAnyway() { // The repair is a step of the chain, but accounts for none of the effect.
+				effect.causeCounts[host.writer.Kind]--
+			}
 		}
 	case model.ReasonRetries:
 		if effect.Kind == ScaleUp {

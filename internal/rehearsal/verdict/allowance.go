@@ -78,7 +78,7 @@ func (e *Evaluation) listAllowances() (allowances []allowance) {
 	}
 	if e.run.Mode == spec.ModeReverted || len(e.run.Faults) > 0 {
 		allowances = append(allowances, allowance{Note{NoteOutweighedByRelief,
-			"the change ends errors that occur without any fault; that outweighs some violations in this scenario"},
+			"the change ends harm that occurs without any fault; that outweighs some violations in this scenario"},
 			(*trial).allowRelief})
 	}
 	return allowances
@@ -154,11 +154,11 @@ func (t *trial) allowCurrentConfig(m *Measurement, replicate int) {
 	}
 }
 
-// allowRelief applies if the change ends errors that occur without any fault. Those are certain, so they outweigh
-// fewer errors that another service has only under a fault or in a rollback, up to those of a brief outage. They also outweigh any
+// allowRelief applies if the change ends harm that occurs without any fault. That is certain, so it outweighs
+// fewer errors that another service has only under a fault or in a rollback, up to those of a brief outage. It also outweighs any
 // protection that broken settings gave by accident, if the change does no more than restore the baseline.
 func (t *trial) allowRelief(m *Measurement, replicate int) {
-	if t.analysis.restoresBaseline && len(t.listRelievedServices()) > 0 {
+	if t.analysis.restoresBaseline && len(t.listReliefs()) > 0 {
 		m.allow(m.Candidate)
 	}
 	if t.effects.Find(m.Service) != nil {
@@ -166,7 +166,10 @@ func (t *trial) allowRelief(m *Measurement, replicate int) {
 	}
 	var limit spec.Ratio
 	countHosts := func(service int) int64 { return int64(len(t.prepared.Snapshot.Services[service].Slots)) }
-	for _, relieved := range t.listRelievedServices() {
+	for _, relieved := range t.listReliefs() {
+		if relieved.Check != CheckFailedRequests {
+			continue
+		}
 		weight := min(divide(countHosts(relieved.Service), countHosts(m.Service)), spec.One)
 		limit = max(limit, multiply(-relieved.getExcess(), weight))
 	}
@@ -179,13 +182,15 @@ func (t *trial) allowRelief(m *Measurement, replicate int) {
 	}
 }
 
-// listRelievedServices returns the changed services whose failed requests fall by more than the margin, without any fault.
-func (t *trial) listRelievedServices() []Measurement {
+// listReliefs returns the checks of changed services that the current config violates against the change, without any fault.
+func (t *trial) listReliefs() []Measurement {
 	if pair := t.getPair(PairFaultFree, 0); pair != t.reliefSource {
 		t.reliefSource = pair
-		t.relieved = slices.DeleteFunc(slices.Clone(pair.Measurements), func(m Measurement) bool {
-			return m.Check != CheckFailedRequests || m.ComputeScore() >= -spec.One || t.effects.Find(m.Service) == nil
+		t.reliefs = slices.DeleteFunc(slices.Clone(pair.Measurements), func(m Measurement) bool {
+			effect := t.effects.Find(m.Service)
+			return effect == nil || m.ComputeScore() >= -spec.One || m.Check == CheckCost &&
+				(effect.Before.Autoscaler != effect.After.Autoscaler || effect.Before.Replicas != effect.After.Replicas)
 		})
 	}
-	return t.relieved
+	return t.reliefs
 }

@@ -13,8 +13,8 @@ const (
 	recoverySpanCount = int(int64(30*spec.Minute) / int64(model.SpanLength))
 	// spikeSpanCount is the number of worst spans that error_spike compares. How long an outage lasts is for failed_requests.
 	spikeSpanCount = 3
-	// Above this error rate in both runs, the margin of error_spike grows in proportion. The rate then says how much of
-	// the span an outage covers, and one that lasts a quarter longer is no new spike.
+	// Above this error rate in both runs, the margins of error_spike and recovery grow in proportion. The service
+	// then has an outage either way, and the rate mostly says how much of the interval it covers.
 	outageRate   = spec.One * 3 / 10
 	ticksPerHour = int64(spec.Hour) / int64(model.TickLength)
 	// clearRelief is the fall in the share of failed requests that always outweighs restarts and cost.
@@ -136,9 +136,14 @@ func (p *servicePair) measureErrorSpike() Measurement {
 		}
 		worst.Allowance = max(worst.Allowance, control-candidate)
 	}
-	worst.Margin = multiply(worst.Margin, max(divide(int64(sharedRate), int64(outageRate)), spec.One))
-	worst.ChangedMargin = worst.Margin
-	return worst
+	return widenForOutage(worst, sharedRate)
+}
+
+// widenForOutage takes the error rate that both runs have.
+func widenForOutage(m Measurement, sharedRate spec.Ratio) Measurement {
+	m.Margin = multiply(m.Margin, max(divide(int64(sharedRate), int64(outageRate)), spec.One))
+	m.ChangedMargin = m.Margin
+	return m
 }
 
 func computeFinalErrorRate(spans []model.SpanMetrics) spec.Ratio {
@@ -146,7 +151,8 @@ func computeFinalErrorRate(spans []model.SpanMetrics) spec.Ratio {
 }
 
 func (p *servicePair) measureRecovery() Measurement {
-	return newMeasurement(computeFinalErrorRate(p.control.Spans), computeFinalErrorRate(p.candidate.Spans), spec.One, p.margins.Recovery.Rate)
+	control, candidate := computeFinalErrorRate(p.control.Spans), computeFinalErrorRate(p.candidate.Spans)
+	return widenForOutage(newMeasurement(control, candidate, spec.One, p.margins.Recovery.Rate), min(control, candidate))
 }
 
 // countHosts sums the host counts of the activities of the given kinds.

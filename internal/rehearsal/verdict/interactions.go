@@ -40,13 +40,17 @@ func (a *amplifiedChain) isSustainedLoop(graph *causes.Graph) bool {
 		return false
 	}
 	services, length := slices.Sorted(maps.Keys(a.countByService)), minRoundCount*len(a.chain)
-	return drivesItself(graph, a.chain, services) &&
+	return a.drivesItself(graph, services) &&
 		(a.candidate.Total >= frequentCount || len(graph.TraceChain(a.chain, services, length)) == length)
 }
 
-// drivesItself reports whether every link of a loop is strong, or it adds one kind with weaker links to such a loop.
-func drivesItself(graph *causes.Graph, loop causes.Chain, services []int) bool {
-	const strongLinkPercent, weakLinkPercent = 40, 5
+// drivesItself reports whether every link of the loop is strong, or it adds one kind with weaker links to such a loop.
+func (a *amplifiedChain) drivesItself(graph *causes.Graph, services []int) bool {
+	const weakLinkPercent, rareCount = 5, 10
+	loop, strongLinkPercent := a.chain, 40
+	if a.candidate.Total < rareCount {
+		strongLinkPercent = 60 // A share of so few actions is uncertain.
+	}
 	percent := graph.MeasureWeakestLink(loop, services)
 	if percent < weakLinkPercent || percent >= strongLinkPercent || len(loop) < 3 {
 		return percent >= strongLinkPercent
@@ -116,8 +120,10 @@ func (e *Evaluation) listFocusServices(findings []finding) (services []int) {
 	return slices.Compact(services)
 }
 
-func (e *Evaluation) listAmplifiedChains(control, candidate *model.Result, findings []finding) (chains []*amplifiedChain) {
-	controlGraph, candidateGraph := causes.NewGraph(e.prepared, control, nil), causes.NewGraph(e.prepared, candidate, e.run.Change)
+func (e *Evaluation) listAmplifiedChains(
+	control, candidate *model.Result, candidateGraph *causes.Graph, findings []finding,
+) (chains []*amplifiedChain) {
+	controlGraph := causes.NewGraph(e.prepared, control, nil)
 	byChain := map[causes.Chain]*amplifiedChain{}
 	for _, service := range e.listFocusServices(findings) {
 		if bytes.Equal(control.GetRecords(service), candidate.GetRecords(service)) {
@@ -152,7 +158,8 @@ func (e *Evaluation) listAmplifiedChains(control, candidate *model.Result, findi
 
 // findInteractions returns the chains that the change created or amplified.
 func (e *Evaluation) findInteractions(control, candidate *model.Result, findings []finding) []Interaction {
-	chains := e.listAmplifiedChains(control, candidate, findings)
+	graph := causes.NewGraph(e.prepared, candidate, e.run.Change)
+	chains := e.listAmplifiedChains(control, candidate, graph, findings)
 	slices.SortStableFunc(chains, compareChains)
 	var listed []*amplifiedChain
 	for _, current := range chains {
@@ -167,23 +174,29 @@ func (e *Evaluation) findInteractions(control, candidate *model.Result, findings
 	}
 	interactions := []Interaction{}
 	for _, current := range truncate(listed, maxInteractionCount) {
-		interactions = append(interactions, e.describeChain(current))
+		services := e.listMainServices(current)
+		current.isCyclic = current.isCyclic && current.drivesItself(graph, services) // They now include those of its variants.
+		interactions = append(interactions, e.describeChain(current, services))
 	}
 	return interactions
 }
 
-func (e *Evaluation) describeChain(source *amplifiedChain) Interaction {
+func (e *Evaluation) listMainServices(chain *amplifiedChain) []int {
+	services := slices.Sorted(maps.Keys(chain.countByService))
+	slices.SortStableFunc(services, func(a, b int) int {
+		return cmp.Or(cmp.Compare(e.getListRank(a), e.getListRank(b)), cmp.Compare(chain.countByService[b], chain.countByService[a]))
+	})
+	return truncate(services, maxInteractionServiceCount)
+}
+
+func (e *Evaluation) describeChain(source *amplifiedChain, services []int) Interaction {
 	chain := source.chain
 	if source.isCyclic { // A loop has one spelling, which starts with repair if it has that.
 		start := strings.IndexByte(string(chain), slices.Min([]byte(chain)))
 		chain = chain[start:] + chain[:start]
 	}
 	interaction := Interaction{Chain: chain.ListNames(), Cyclic: source.isCyclic, Count: source.candidate.Total, ControlCount: source.control.Total}
-	services := slices.Sorted(maps.Keys(source.countByService))
-	slices.SortStableFunc(services, func(a, b int) int {
-		return cmp.Or(cmp.Compare(e.getListRank(a), e.getListRank(b)), cmp.Compare(source.countByService[b], source.countByService[a]))
-	})
-	for _, service := range truncate(services, maxInteractionServiceCount) {
+	for _, service := range services {
 		interaction.Services = append(interaction.Services, e.getServiceName(service))
 	}
 	return interaction

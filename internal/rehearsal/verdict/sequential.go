@@ -37,12 +37,15 @@ func (s *scoreSpread) addScore(score spec.Ratio) {
 	}
 }
 
+// countChaotic counts the worse subjects that have a counterpart in the other direction.
+func (s scoreSpread) countChaotic() int { return min(s.worseCount, s.betterCount) }
+
 // computeBounds returns the points under which a subject is dropped after count replicates, and from which it is confirmed.
-// The more subjects differ, the more of them repeat by chance. Only those with a counterpart in the other direction show chaos.
+// The more subjects differ, the more of them repeat by chance.
 func (s scoreSpread) computeBounds(count int) (dropping, confirming spec.Ratio) {
 	const maxBits = 12 * spec.One // With this, maxPoints in every replicate confirms after minFailingCount.
 	breadth := min(computeLog2(convertCount(1+s.worseCount+s.betterCount)), maxBits)
-	chaos := min(computeLog2(convertCount(1+min(s.worseCount, s.betterCount))), maxBits)
+	chaos := min(computeLog2(convertCount(1+s.countChaotic())), maxBits)
 	return convertCount(count-1)/2 + breadth/3, failingPoints + chaos*spec.Ratio(count)/16
 }
 
@@ -50,6 +53,7 @@ func (s scoreSpread) computeBounds(count int) (dropping, confirming spec.Ratio) 
 type nomination struct {
 	Subject
 	points, scoreSum spec.Ratio
+	violationCount   int
 }
 
 func (n *nomination) addScore(score spec.Ratio) {
@@ -60,6 +64,9 @@ func (n *nomination) addScore(score spec.Ratio) {
 	}
 	n.points += points
 	n.scoreSum += magnitude
+	if score > spec.One {
+		n.violationCount++
+	}
 }
 
 // sequentialTest decides whether the mean score of some subject is above 1.
@@ -114,9 +121,12 @@ func (t *sequentialTest) addReplicate(scores []spec.Ratio) {
 	dropping, confirming := t.spread.computeBounds(t.replicateCount)
 	count := convertCount(t.replicateCount)
 	for _, current := range t.open {
-		if current.points >= confirming && current.scoreSum > count {
+		// Where chance has little part, being violated in most pairs also decides, however much better the others are.
+		isUsual := t.spread.countChaotic() <= 1 && t.replicateCount >= minFailingCount && 3*current.violationCount >= 2*t.replicateCount
+		isConfirmed := current.points >= confirming || isUsual && t.replicateCount == maxReplicateCount
+		if isConfirmed && current.scoreSum > count {
 			t.result = Fail
-		} else if current.points < dropping || current.scoreSum < count-spec.One {
+		} else if !isUsual && (current.points < dropping || current.scoreSum < count-spec.One) {
 			delete(t.openBySubject, current.Subject)
 		}
 	}

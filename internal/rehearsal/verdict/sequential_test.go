@@ -49,6 +49,7 @@ func TestSequentialTestDecidesRepeatingScores(t *testing.T) {
 		{"an outage in every third replicate", []float64{20, 0, 0}, Fail, 12},
 		{"an outage in every fourth replicate", []float64{20, 0, 0, 0}, Fail, 12},
 		{"an outage", []float64{20}, Fail, 4},
+		{"worse in most pairs, but sometimes far better", []float64{1.2, 2, -4, 1.1, 50, 3, 1.2, 50, -2, 3, 1.1, -3}, Fail, 12},
 		{"as often better as worse", []float64{20, -20}, Pass, 2},
 	} {
 		actual := runSequentialTest(1, func(_, replicate int) float64 { return test.scores[replicate%len(test.scores)] })

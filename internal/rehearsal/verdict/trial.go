@@ -22,8 +22,8 @@ type trial struct {
 	// every replicate, beside the change's own.
 	missing        []PairKey
 	companionKinds []PairKind
-	// relieved caches listRelievedServices for reliefSource.
-	relieved     []Measurement
+	// reliefs caches listReliefs for reliefSource.
+	reliefs      []Measurement
 	reliefSource *PairResult
 }
 
