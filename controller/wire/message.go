@@ -69,7 +69,12 @@ func endMessage(buffer []byte, start int) []byte {
 // length-delimited field to visit, which may be nil. It skips unknown fields.
 func parseMessage(data []byte, visit func(field protowire.Number, value []byte) error) (values scalars, err error) {
 	for len(data) > 0 {
-		field, wireType, size := protowire.ConsumeTag(data)
+		// Nearly every tag has one byte, which is not worth a call.
+		field, wireType := protowire.DecodeTag(uint64(data[0]))
+		size := 1
+		if data[0] >= 0x80 || field == 0 {
+			field, wireType, size = protowire.ConsumeTag(data)
+		}
 		if size < 0 {
 			return values, protowire.ParseError(size)
 		}

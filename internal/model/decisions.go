@@ -2,10 +2,12 @@ package model
 
 import (
 	"slices"
+	"unsafe"
 
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/controllers"
+	"github.com/kobaltline/twin/internal/model/vec"
 	"github.com/kobaltline/twin/internal/sim"
 )
 
@@ -163,6 +165,9 @@ func (d *decider) callProcesses() error {
 	}
 	calls, first := d.calls, 0
 	for index := range d.pending {
+		if index+serviceLookahead < len(d.pending) {
+			vec.Prefetch(unsafe.Slice(d.pending[index+serviceLookahead].service, 1))
+		}
 		pending := &d.pending[index]
 		if pending.isProcess {
 			pending.err = controllers.ParseReply(instanceRoles[pending.instance], calls[0].Reply, &pending.Decision)

@@ -71,7 +71,7 @@ func (p *program) appendFixedPoint(buffer []byte, input any, decision *controlle
 		step := controllers.GetSignalStep(observation, &p.declaration.Resolution)
 		switch {
 		case observation.Metrics != nil: // No wake condition covers the further metrics.
-		case step >= minSearchedStep && observation.Total() <= maxSearchedHostCount:
+		case step >= minSearchedStep:
 			return append(buffer, transitionIdle)
 		default:
 			decision.Wake = controller.Wake{OnChange: true, Below: observation.CPU, AtLeast: observation.CPU + step}

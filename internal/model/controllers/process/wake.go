@@ -17,9 +17,6 @@ const (
 	signalBlockSteps = 128
 	// minSearchedStep is the finest resolution at which a search costs fewer decisions than it saves.
 	minSearchedStep = controller.One / 200
-	// Larger services are few, their signal is steady, and their decisions cost the most. They sleep only
-	// while the rounded signal stays the same.
-	maxSearchedHostCount = 24
 	// firstProbeCount is the number of signals on each side in a search's first round. Each round doubles it.
 	firstProbeCount = 4
 )
@@ -99,7 +96,8 @@ func (b *backend) executeProbes(session *Session, probes []signalProbe) error {
 	defer batch.release()
 	const typicalRequestBytes = 64
 	buffer := make([]byte, 0, typicalRequestBytes*len(probes))
-	for _, probe := range probes {
+	// The farthest signal comes first, so that a controller that memoizes ranges computes only that one.
+	for _, probe := range slices.Backward(probes) {
 		start := len(buffer)
 		probe.search.input.Observation.CPU = probe.signal
 		buffer = wire.Autoscaler.AppendInput(buffer, &probe.search.input)
@@ -108,6 +106,8 @@ func (b *backend) executeProbes(session *Session, probes []signalProbe) error {
 	if err := b.findTransitions(session, batch); err != nil {
 		return err
 	}
+	slices.Reverse(batch.keys)
+	slices.Reverse(batch.transitions)
 	for index, probe := range probes {
 		probe.recordResult(batch.keys[index], isFixedPoint(batch.transitions[index]))
 	}
