@@ -34,9 +34,7 @@ type callState struct {
 	routeLoads, firstAttempts, deviations []int64
 	// effects holds each cell's outcome at the health that its peer last published.
 	effects []callEffect
-	// waits and retries are parallel to effects. waits is valid only for the effects with a wait, and retries only for the
-	// cells of owned services.
-	waits   []traffic.Wait
+	// retries is parallel to effects, and valid only for the cells of owned services.
 	retries []vec.Float
 	// affectedEdges has a bit for each element of wiring.effectEdges, which is set if its cell has a wait, or a
 	// failure that the call passes on.
@@ -52,6 +50,8 @@ type receivedLanes struct{ load, health vec.LaneSet }
 type callEffect struct {
 	attemptFailure, callFailure uint16
 	waits                       [2]uint32
+	// moments describes the wait in seconds. It is valid only if hasWait.
+	moments traffic.Wait
 }
 
 // callEffect.waits holds the mean over the calls, and that over their first attempts.
@@ -65,7 +65,7 @@ func (e *callEffect) hasWait() bool { return e.waits != [2]uint32{} }
 func newCallState(w *wiring, firstAttempts []int64) callState {
 	c := callState{
 		routeLoads: make([]int64, len(w.loadEdges)), firstAttempts: firstAttempts, deviations: make([]int64, len(w.owned)),
-		effects: make([]callEffect, len(firstAttempts)), waits: make([]traffic.Wait, len(firstAttempts)),
+		effects: make([]callEffect, len(firstAttempts)),
 		retries: make([]vec.Float, len(firstAttempts)), affectedEdges: make([]uint64, len(w.effectEdges)/64+1),
 		receivedLanes: make([]receivedLanes, len(w.blocks)),
 	}
@@ -85,13 +85,13 @@ func newCallState(w *wiring, firstAttempts []int64) callState {
 func (c *callState) clone() callState {
 	return callState{
 		slices.Clone(c.routeLoads), slices.Clone(c.firstAttempts), slices.Clone(c.deviations), slices.Clone(c.effects),
-		slices.Clone(c.waits), slices.Clone(c.retries), slices.Clone(c.affectedEdges), slices.Clone(c.receivedLanes),
+		slices.Clone(c.retries), slices.Clone(c.affectedEdges), slices.Clone(c.receivedLanes),
 	}
 }
 
 func (c *callState) getCallTable(callee *peer) traffic.CallTable {
 	start, end := int(callee.firstCell), int(callee.firstCell)+callee.groups.Count()
-	return traffic.CallTable{CallGroups: &callee.groups, FirstAttempts: c.firstAttempts[start:end], Retries: c.retries[start:end]}
+	return traffic.CallTable{CallGroups: callee.groups, FirstAttempts: c.firstAttempts[start:end], Retries: c.retries[start:end]}
 }
 
 // convertOutcomes overwrites the effects of a callee's cells, and reports what changed in any of them.
@@ -109,8 +109,8 @@ func (c *callState) convertOutcomes(w *wiring, callee *peer, outcomes traffic.Ou
 			wait := row.GetWait(int(lane))
 			means[callWaitIndex] = uint32(wait.Congestion.Add(wait.Delay).Min(maxWaitSeconds).Round(waitUnit))
 			means[firstWaitIndex] = uint32(row.FirstWait[lane].Min(maxWaitSeconds).Round(waitUnit))
-			hasNewWait = hasNewWait || wait != c.waits[cell]
-			c.waits[cell] = wait
+			hasNewWait = hasNewWait || wait != effect.moments
+			effect.moments = wait
 		}
 		hasNewWait = hasNewWait || means != effect.waits
 		effect.waits = means
@@ -206,7 +206,7 @@ func (s *shard) combineEffects(route int32) (attemptFailure, failure uint64, slo
 
 // addWait adds to total the wait for a call by a route that has routeShare of the service's requests.
 func (s *shard) addWait(total *traffic.Wait, edge *effectEdge, routeShare uint64) {
-	wait := s.waits[edge.cell]
+	wait := s.effects[edge.cell].moments
 	if edge.kind == edgeCorrelated || edge.kind == edgeSoftInCycle {
 		// Retries would outweigh cycleDamping, and the delay of the slow requests would grow with each round.
 		wait.SetConstantDelay(vec.Float(s.effects[edge.cell].waits[firstWaitIndex]).Mul(1.0 / waitUnit).Sub(wait.Congestion).Max(0))

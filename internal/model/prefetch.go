@@ -54,9 +54,17 @@ func (s *shard) executeServices(prefetch, execute func(*service)) {
 	s.activeServices = services[:0]
 }
 
+func (s *service) prefetchConfig() {
+	memory := viewBytes(unsafe.Slice(s.getImageConfig(), 1))
+	if s.counts[classFailing] == 0 {
+		memory = memory[:unsafe.Offsetof(hostConfig{}.policy)]
+	}
+	vec.Prefetch(memory)
+}
+
 // prefetchHosts covers the first slots, after which the processor prefetches by itself.
 func (s *service) prefetchHosts() {
-	vec.Prefetch(viewBytes(unsafe.Slice(s.getImageConfig(), 1))[:unsafe.Offsetof(hostConfig{}.policy)])
+	s.prefetchConfig()
 	vec.Prefetch(s.summaries[:min(len(s.summaries), 32)])
 	vec.Prefetch(s.hosts[:min(len(s.hosts), 16)])
 }
@@ -64,6 +72,9 @@ func (s *service) prefetchHosts() {
 func (s *service) prefetchReactions() {
 	if s.block.probeLanes&s.bit != 0 {
 		s.prefetchHosts()
+	}
+	if s.block.overloadedLanes&s.bit != 0 {
+		s.prefetchConfig()
 	}
 	if s.block.changes.Due&s.bit != 0 {
 		vec.Prefetch(unsafe.Slice(s.getImageConfig(), 1))
@@ -109,9 +120,6 @@ func (s *shard) prefetchMessages(remaining []message) {
 		peer.groups.Prefetch()
 		vec.Prefetch(peer.readers)
 		vec.Prefetch(s.effects[peer.firstCell:][:peer.groups.Count()])
-		if decodeHealth(m).Latency > 0 {
-			vec.Prefetch(s.waits[peer.firstCell:][:peer.groups.Count()])
-		}
 	} else if m.kind == messageLoad {
 		vec.Prefetch(s.loadEdges[s.peers[s.peerIndexes[m.service]].firstRoute])
 	}
@@ -122,6 +130,6 @@ func (s *shard) prefetchReplies(remaining []message) {
 		return
 	}
 	if peerIndex := s.peerIndexes[remaining[prefetchDistance].service]; peerIndex >= 0 && int(peerIndex) < s.serviceCount {
-		vec.Prefetch(unsafe.Slice(s.getService(s.peers[peerIndex].position), 1))
+		vec.Prefetch(unsafe.Slice(s.getService(s.positions[peerIndex]), 1))
 	}
 }

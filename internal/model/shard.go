@@ -155,11 +155,11 @@ func (s *shard) deliverReplies(replies []message) {
 		if m.kind == messageMembership {
 			s.memberships = append(s.memberships, *m)
 		}
-		if position := s.peers[peerIndex].position; position >= 0 {
+		if int(peerIndex) < len(s.positions) {
 			if s.onMessage != nil {
 				s.onMessage(m.describe(s.now))
 			}
-			s.getService(position).receiveReply(m)
+			s.getService(s.positions[peerIndex]).receiveReply(m)
 		}
 	}
 	slices.SortFunc(s.memberships, func(a, b message) int { return int(cmp.Or(a.first-b.first, a.service-b.service)) })

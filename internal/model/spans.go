@@ -103,7 +103,7 @@ func (s *shard) recordSpans() {
 	appendRecord(records[:start-recordSize], &valueRecord{recordHeader: header, value: uint64(len(records) - start)})
 	s.output.Records = records
 	for index := 0; s.now+1 == s.tickCount && index < s.serviceCount; index++ {
-		service := s.getService(s.peers[index].position)
+		service := s.getService(s.positions[index])
 		header := recordHeader{service: service.id, at: s.now, kind: recordChecksum}
 		writeRecord(s, &valueRecord{recordHeader: header, value: service.checksum})
 	}

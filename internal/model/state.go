@@ -20,8 +20,8 @@ func (s *shard) Restore(state []byte) error {
 	if c.isTruncated || len(c.buffer) > 0 {
 		return fmt.Errorf("a saved state of %d bytes does not match the shard", len(state))
 	}
-	for _, peer := range s.peers[:s.serviceCount] {
-		owner := s.getService(peer.position)
+	for _, position := range s.positions {
+		owner := s.getService(position)
 		owner.activities, owner.recoveries = owner.activities[:0], owner.recoveries[:0]
 	}
 	return nil
@@ -74,7 +74,6 @@ func (s *shard) copyState(c *stateCopier) {
 	copyElements(c, s.deviations)
 	copyElements(c, s.effects)
 	copyElements(c, s.retries)
-	copyElements(c, s.waits)
 	copyElements(c, s.affectedEdges)
 	copyElements(c, s.events)
 	for _, b := range s.blocks {

@@ -223,7 +223,7 @@ func (t *transposer) measureRecording() {
 	var block traffic.Block
 	block.Initialize(t.isWide, traffic.NewWorkspace())
 	for lane, service := range t.services {
-		block.AddService(lane, service.profile, &service.newHostConfig(service.recorded).settings, traffic.CallTable{CallGroups: new(traffic.CallGroups)})
+		block.AddService(lane, service.profile, &service.newHostConfig(service.recorded).settings, traffic.CallTable{})
 		block.ResizeSlots(lane, len(service.slots))
 	}
 	for index := range t.fleet.SampleCount {

@@ -24,6 +24,7 @@ type wiring struct {
 	// peerIndexes maps a service to its index in peers, or to -1.
 	peerIndexes []int32
 	peers       []peer         // starts with the owned services
+	positions   []int32        // parallel to the owned ones
 	owned       []ownedService // by position
 	// loadEdges holds each route's calls to owned services.
 	loadEdges    [][]loadEdge
@@ -50,8 +51,7 @@ type readerLanes struct {
 }
 
 type peer struct {
-	// position is -1 unless the shard owns the service.
-	position, firstRoute, firstCell int32
+	firstRoute, firstCell int32
 	// readers are the owned services that its health affects, and callers those that list its hosts.
 	readers   []readerLanes
 	callers   []blockLanes
@@ -158,13 +158,12 @@ func (p *plan) buildWiring(layouts []*blockLayout, owners []uint16, shardIndex u
 	b := wiringBuilder{services: p.services, owners: owners, policyIndexes: map[traffic.RetryPolicy]int32{}}
 	b.layouts, b.peerIndexes = layouts, slices.Repeat([]int32{-1}, len(p.services))
 	b.firstRoutes = []int32{0}
-	var positions []int32
 	for index, layout := range layouts {
 		for lane, service := range layout.services {
 			if owners[service.index] == shardIndex {
 				b.blocks = appendPosition(b.blocks, int32(index*vec.LaneCount+lane))
 				b.addPeer(service.index)
-				positions = append(positions, int32((len(b.blocks)-1)*vec.LaneCount+lane))
+				b.positions = append(b.positions, int32((len(b.blocks)-1)*vec.LaneCount+lane))
 			}
 		}
 	}
@@ -180,11 +179,11 @@ func (p *plan) buildWiring(layouts []*blockLayout, owners []uint16, shardIndex u
 			b.addCells(service.index, edge.peer)
 		}
 	}
-	b.buildPeers(positions)
+	b.buildPeers()
 	b.owned = make([]ownedService, len(b.blocks)*vec.LaneCount)
 	for index, service := range owned {
-		b.connectCallees(service, b.peers[index].position)
-		b.connectCallers(service, b.peers[index].position)
+		b.connectCallees(service, b.positions[index])
+		b.connectCallers(service, b.positions[index])
 	}
 	b.startRoutes(int32(len(b.owned)))
 	b.edgeStarts = append(b.edgeStarts, int32(len(b.effectEdges)))
@@ -224,17 +223,14 @@ func (b *wiringBuilder) addCells(caller, callee int32) {
 	}
 }
 
-// buildPeers follows the last addCells. positions holds those of the owned peers.
-func (b *wiringBuilder) buildPeers(positions []int32) {
+// buildPeers follows the last addCells.
+func (b *wiringBuilder) buildPeers() {
 	b.peers, b.loadEdges = make([]peer, len(b.peerServices)), make([][]loadEdge, len(b.routePolicies))
 	var policies []traffic.RetryPolicy
 	cellCount := 0
 	for index := range b.peers {
 		peer := &b.peers[index]
-		peer.position, peer.firstRoute, peer.firstCell = -1, b.firstRoutes[index], int32(cellCount)
-		if index < len(positions) {
-			peer.position = positions[index]
-		}
+		peer.firstRoute, peer.firstCell = b.firstRoutes[index], int32(cellCount)
 		policies = policies[:0]
 		for _, policy := range b.peerPolicies[index] {
 			policies = append(policies, b.policies[policy])

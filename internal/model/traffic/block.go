@@ -285,6 +285,7 @@ func (b *Block) MarkHostsChanged(lanes vec.LaneSet) { b.staleLanes |= lanes }
 // changed, until the next call with the block's Workspace.
 func (b *Block) Serve(clock *Clock, sample *Sample) (changes Changes, crossings []HostID) {
 	b.workspace.crossings = b.workspace.crossings[:0]
+	b.prefetchCalls()
 	kernels.accumulateMetrics(b, clock.now)
 	if b.hasNewInputs {
 		type memory = [unsafe.Sizeof(Disturbances{})]byte // compares faster than numbers

@@ -67,7 +67,7 @@ type Outcomes struct {
 
 // CallTable describes the calls to one service. Its slices have an element for each group.
 type CallTable struct {
-	*CallGroups
+	CallGroups
 	// FirstAttempts is the load without retries, in units of 1/(ShareUnit*LoadUnit).
 	FirstAttempts []int64
 	// Retries is OutcomeRow.Retries at the service's published health. Serve keeps it up to date.

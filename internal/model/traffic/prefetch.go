@@ -36,8 +36,18 @@ func (b *Block) PrefetchServe(sample *Sample, mayChangeLoad, mayChangeHealth boo
 
 // PrefetchRetries starts to load what a change of the load or the health of lanes needs for their callers' retries.
 func (b *Block) PrefetchRetries(lanes vec.LaneSet) {
-	for lane := range (lanes & b.retriedLanes).All() {
+	for lane := range ((lanes | b.queueLanes) & b.unhealthyLanes).All() {
 		prefetchValue(&b.calls[lane])
+	}
+}
+
+// prefetchCalls continues PrefetchRetries, for the lanes whose published health is likely to change.
+func (b *Block) prefetchCalls() {
+	for lane := range ((b.changedLanes | b.queueLanes) & b.unhealthyLanes).All() {
+		table := &b.calls[lane]
+		table.Prefetch()
+		vec.Prefetch(table.FirstAttempts)
+		vec.Prefetch(table.Retries)
 	}
 }
 
