@@ -1,7 +1,9 @@
 package model_test
 
 import (
+	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -13,21 +15,52 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 )
 
-// BenchmarkScenarios measures the mean cost of a full run while each of GOMAXPROCS cores executes one. The runs are
-// replicates of the controls of the built-in scenarios that do not depend on a change.
-func BenchmarkScenarios(b *testing.B) {
+// planBenchmarkRuns returns the controls of the built-in scenarios that do not depend on a change, and their names.
+func planBenchmarkRuns(b *testing.B) (fleet *rehearsal.Fleet, runs []model.RunSpec, names []string) {
 	fleet, err := rehearsal.NewFleet(generateBenchmarkFleet(b))
 	checkError(b, err)
 	checkError(b, fleet.Preload(runtime.NumCPU()))
-	var runs []model.RunSpec
 	for _, builtIn := range scenario.ListBuiltIn() {
 		if scenario.IsRelative(&builtIn) {
 			continue
 		}
 		request, err := fleet.PlanCandidate(nil, &builtIn)
 		checkError(b, err)
-		runs = append(runs, request.RunSpec)
+		runs, names = append(runs, request.RunSpec), append(names, builtIn.Name)
 	}
+	return fleet, runs, names
+}
+
+// BenchmarkCores times single runs on one core and on eight.
+func BenchmarkCores(b *testing.B) {
+	fleet, runs, names := planBenchmarkRuns(b)
+	for _, name := range []string{"no-fault", "surge-fleet", "slow-provisioning-surge"} {
+		for _, coreCount := range []int{1, 8} {
+			b.Run(fmt.Sprintf("%s/cores=%d", name, coreCount), func(b *testing.B) {
+				options := engine.Options{ClaimCores: func(maxCount int) int { return min(maxCount, coreCount) }}
+				buildWirings(b, fleet.Prepared, coreCount)
+				for b.Loop() {
+					_, err := new(engine.Engine).Execute(b.Context(), fleet.Prepared, runs[slices.Index(names, name)], options)
+					checkError(b, err)
+				}
+			})
+		}
+	}
+}
+
+// buildWirings does the work that only a snapshot's first run on shardCount shards does.
+func buildWirings(b *testing.B, prepared *model.Prepared, shardCount int) {
+	simulation, err := model.NewSimulation(prepared, model.RunSpec{}, model.Options{ShardCount: shardCount})
+	checkError(b, err)
+	for index := range shardCount {
+		_, err = simulation.NewShard(index)
+		checkError(b, err)
+	}
+}
+
+// BenchmarkScenarios measures the mean cost of a full run while each of GOMAXPROCS cores executes one.
+func BenchmarkScenarios(b *testing.B) {
+	fleet, runs, _ := planBenchmarkRuns(b)
 	b.Run(*fleetProfile, func(b *testing.B) {
 		var group errgroup.Group
 		group.SetLimit(runtime.GOMAXPROCS(0))
