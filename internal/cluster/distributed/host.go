@@ -82,6 +82,7 @@ func (h *host) executeShards(threadCount int, getSimulation func() (sim.Simulati
 	writer := h.newCheckpointWriter()
 	defer writer.close()
 	options.ThreadCount, options.OnCheckpoint = threadCount, writer.startStoring
+	h.lastReportTime = time.Now()
 	result, err := timewarp.Run(simulation, options)
 	if err == nil && len(result.Logs) == len(h.listShards()) {
 		h.node.boundaryLogs.addLogs(h.settings.LogKey, result.Logs)

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	maxConcurrentDials = 4
+	maxConcurrentDials = 8
 	// maxInlineFrameBytes is small enough that the socket buffers hold the two frames that can be unread. A larger frame
 	// is written in the background, or two nodes could wait for each other to read.
 	maxInlineFrameBytes = 16 << 10

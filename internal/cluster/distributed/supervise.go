@@ -14,8 +14,10 @@ const (
 	// paced run has time to spare.
 	checkpointBytesPerSecond      = 1 << 20
 	pacedCheckpointBytesPerSecond = 8 << 20
+	// Below exemptCheckpointBytes, the messages of a checkpoint cost more than its data.
+	exemptCheckpointBytes = 512 << 10
 	// A run on more than fewWorkerCount workers takes checkpoints more often, and detects failures sooner.
-	fewWorkerCount = 4
+	fewWorkerCount = 2
 	// reviewInterval is the time between two reviews of the load. It doubles with each rebalance of the run.
 	reviewInterval = time.Second
 	// Shards move if that would have saved minGainPercent of the last review interval.
@@ -73,18 +75,18 @@ func (a *attempt) scaleToWorkerCount(duration time.Duration) time.Duration {
 // scheduleCheckpoint requests a checkpoint now, or postpones it until the run has earned its size.
 func (a *attempt) scheduleCheckpoint(kernel *timewarp.Node, now time.Time) {
 	timers, interval := &a.schedule, a.scaleToWorkerCount(a.config.CheckpointInterval)
-	timePerByte := a.scaleToWorkerCount(time.Second / checkpointBytesPerSecond)
+	timePerByte := time.Second / checkpointBytesPerSecond
 	if a.config.IsPaced {
-		timePerByte = min(timePerByte, time.Second/pacedCheckpointBytesPerSecond)
+		timePerByte = time.Second / pacedCheckpointBytesPerSecond
 	}
-	minInterval := time.Duration(kernel.EstimateCheckpointBytes()) * timePerByte
+	minInterval := time.Duration(kernel.EstimateCheckpointBytes()-exemptCheckpointBytes) * timePerByte
 	switch {
 	case now.Sub(timers.lastCheckpointTime) < minInterval:
 		timers.nextCheckpointTime = timers.lastCheckpointTime.Add(minInterval * 5 / 4) // The records will have grown.
 	case a.requestCheckpoint(kernel):
 		timers.lastCheckpointTime, timers.nextCheckpointTime = now, now.Add(interval)
 	default:
-		timers.nextCheckpointTime = now.Add(interval / 4)
+		timers.nextCheckpointTime = now.Add(interval / 8)
 	}
 }
 

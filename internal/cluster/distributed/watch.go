@@ -13,7 +13,9 @@ const (
 	// minWatchedWorkerCount is the size from which a run does not wait for a link's timeout to detect a frozen worker.
 	minWatchedWorkerCount = 16
 	// probeDelay is the length of a round from which the coordinator probes its peers.
-	probeDelay    = 100 * time.Millisecond
+	probeDelay = 60 * time.Millisecond
+	// probeTimeout is scaled to the worker count: 0.7 s for 16, and 0.2 s for 200.
+	probeTimeout  = 2 * time.Second
 	watchInterval = 10 * time.Millisecond
 )
 
@@ -43,7 +45,7 @@ func (a *attempt) startWaiting() {
 // process nor a slow network makes it suspect anyone. A false suspicion costs an attempt and a worker, so each one
 // raises the timeout by half.
 func (a *attempt) watchPeers(ctx context.Context) {
-	timeout := a.scaleToWorkerCount(linkTimeout) * time.Duration(2+a.probeFailureCount) / 2
+	timeout := a.scaleToWorkerCount(probeTimeout) * time.Duration(2+a.probeFailureCount) / 2
 	var probedWait *time.Time
 	var silence time.Duration
 	for ticks := time.Tick(watchInterval); ; {

@@ -24,12 +24,8 @@ type Checkpoint struct {
 	Stats      Stats
 }
 
-// captureCheckpoint rolls the shard back to GVT, and encodes its part of the checkpoint there: its state, its output
-// and its final inputs. No correction in transit matters, because a resumed run starts from new predictions.
-func (p *process) captureCheckpoint() error {
-	if err := p.rollBack(p.gvt); err != nil {
-		return err
-	}
+// captureCheckpoint encodes the part of a shard that is at GVT: its state, its output and its final inputs.
+func (p *process) captureCheckpoint() {
 	var part []byte
 	for _, value := range []int{p.history.shardCount, p.index, p.now} {
 		part = wire.AppendUint(part, value)
@@ -43,7 +39,6 @@ func (p *process) captureCheckpoint() error {
 	part = slices.Grow(part, len(p.output.Records)+len(state)+maxFramingBytes)
 	part = wire.AppendBytes(wire.AppendBytes(part, p.output.Records), state)
 	p.checkpointPart, p.checkpointEventCount = wire.Seal(part, checkpointVersion), p.output.EventCount
-	return nil
 }
 
 // restoreCheckpoint applies a checkpointPart to a new process.

@@ -34,6 +34,21 @@ func TestCreditsBoundTheWasteAtEveryTrafficRate(t *testing.T) {
 	}
 }
 
+func TestFrequentCheckpointsDoNotForceLockstep(t *testing.T) {
+	model := simtest.Model{ShardCount: 8, StepCount: 4000, SendInterval: 400, EffectInterval: 1}
+	plain := runChecked(t, model, Options{})
+	checkpointed := runChecked(t, model, Options{BeforeRound: func(node *Node) error {
+		if node.Stats().Rounds%10 == 0 {
+			node.RequestCheckpoint()
+		}
+		return nil
+	}})
+	if stats := checkpointed.Stats; len(checkpointed.checkpoints) < 10 || stats.Rounds > 2*plain.Stats.Rounds {
+		t.Errorf("%d checkpoints raised the rounds from %d to %d; expected at least 10, and at most twice as many",
+			len(checkpointed.checkpoints), plain.Stats.Rounds, stats.Rounds)
+	}
+}
+
 func TestFreeWindowSavesRoundsAlthoughEveryStepSends(t *testing.T) {
 	simulation := simtest.Model{ShardCount: 4, StepCount: 2000, SendInterval: 1, EffectInterval: 32}.NewSimulation()
 	simulation.FreeWindow = 64

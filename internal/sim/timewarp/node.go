@@ -50,7 +50,10 @@ type Node struct {
 	roundCount int64
 
 	isCheckpointRequested bool
-	maxGVTStall           time.Duration
+	// checkpointStep is noStep unless a checkpoint is due. No shard executes that step before GVT has reached it, so a
+	// checkpoint undoes no work.
+	checkpointStep int
+	maxGVTStall    time.Duration
 }
 
 // Run executes this node's shards of simulation to the end.
@@ -89,6 +92,7 @@ func newNode(simulation sim.Simulation, options Options) (*Node, error) {
 		options.Limits.MaxWindow = 1
 	}
 	n := &Node{simulation: simulation, options: options, exchange: newExchange(options.Network, options.Placement, options.Index)}
+	n.checkpointStep = noStep
 	for parity := range n.outboxes {
 		for range simulation.ShardCount {
 			n.outboxes[parity] = append(n.outboxes[parity], make([]batchList, simulation.ShardCount, simulation.ShardCount+outboxPadding))
@@ -110,7 +114,7 @@ func (n *Node) startProcesses() (err error) {
 	if err != nil {
 		return err
 	}
-	own, err = n.pool.executeRound(roundInput{n.roundCount, n.agreed})
+	own, err = n.pool.executeRound(roundInput{n.roundCount, n.agreed, n.checkpointStep})
 	if err != nil {
 		return err
 	}
@@ -173,11 +177,12 @@ func (n *Node) executeRounds() error {
 
 func (n *Node) executeRound() error {
 	n.roundCount++
-	own, err := n.pool.executeRound(roundInput{n.roundCount, n.agreed})
+	own, err := n.pool.executeRound(roundInput{n.roundCount, n.agreed, n.checkpointStep})
 	if err != nil {
 		return err
 	}
-	if n.agreed.flags&flagCheckpoint != 0 {
+	if n.GVT() == n.checkpointStep {
+		n.checkpointStep = noStep
 		if err := n.emitCheckpoint(); err != nil {
 			return err
 		}
@@ -190,6 +195,9 @@ func (n *Node) executeRound() error {
 	n.agreed, err = n.exchange.exchangeFrames(own, n.outboxes[n.roundCount%2])
 	if err == nil && n.GVT() <= previousGVT {
 		return fmt.Errorf("a round moved GVT from step %d to %d: expected it to advance", previousGVT, n.GVT())
+	}
+	if n.agreed.flags&flagCheckpoint != 0 {
+		n.checkpointStep = min(n.checkpointStep, n.processes[0].throttle.horizon)
 	}
 	return err
 }
@@ -216,12 +224,11 @@ func (n *Node) executeTask(task int, round roundInput) (_ summary, err error) {
 	if err := p.receiveCorrections(round.agreed, n.outboxes[(round.index+1)%2]); err != nil {
 		return summary{}, err
 	}
-	if round.agreed.flags&flagCheckpoint != 0 {
-		if err := p.captureCheckpoint(); err != nil {
-			return summary{}, err
-		}
+	if p.gvt == round.checkpointStep {
+		p.captureCheckpoint()
+		round.checkpointStep = noStep
 	}
-	return p.advance(n.outboxes[round.index%2][p.index])
+	return p.advance(n.outboxes[round.index%2][p.index], min(round.checkpointStep, p.stepCount))
 }
 
 func (n *Node) emitCheckpoint() error {
@@ -261,7 +268,8 @@ func (n *Node) ShardCount() int { return len(n.processes) }
 // SetThreadCount changes the count of goroutines that execute the hosted shards.
 func (n *Node) SetThreadCount(count int) { n.pool.resize(count) }
 
-// RequestCheckpoint makes every node call Options.OnCheckpoint after the next round, unless that is the last.
+// RequestCheckpoint makes every node call Options.OnCheckpoint once GVT has reached the end of the current window,
+// unless the run ends there.
 func (n *Node) RequestCheckpoint() { n.isCheckpointRequested = true }
 
 // EstimateCheckpointBytes extrapolates the size of the hosted shards' parts of a checkpoint from the first.

@@ -19,8 +19,9 @@ const (
 
 // roundInput is what the tasks of a round read of the previous one.
 type roundInput struct {
-	index  int64
-	agreed summary
+	index          int64
+	agreed         summary
+	checkpointStep int
 }
 
 // taskState is one task's progress. Its owner alone normally touches claimedRound, and thread 0 polls the rest.
@@ -52,7 +53,7 @@ type roundSignal struct {
 	input       roundInput
 	threadCount atomic.Int64
 	isClosed    atomic.Bool
-	_           [16]byte
+	_           [8]byte
 }
 
 type poolThread struct {

@@ -69,6 +69,7 @@ func (p *process) receiveCorrections(agreed summary, outboxes [][]batchList) err
 		}
 	}
 	p.throttle.recordRound(gvt-p.gvt, agreed.flags&flagCorrection != 0)
+	p.throttle.extendHorizon(gvt)
 	p.gvt = gvt
 	return p.rollBack(firstCorrected)
 }
@@ -115,9 +116,9 @@ func (p *process) executeStep() error {
 	return nil
 }
 
-// advance executes the steps that the limits allow, and fills outbox with their corrections. The summary has the
+// advance executes the steps before endStep that the limits allow, and fills outbox with their corrections. The summary has the
 // first step that the shard has not executed, or whose inputs it has corrected.
-func (p *process) advance(outbox []batchList) (summary, error) {
+func (p *process) advance(outbox []batchList, endStep int) (summary, error) {
 	for receiver, list := range outbox {
 		if len(list) > 0 { // An unconditional write would take the cache line from the threads that read it.
 			outbox[receiver] = list[:0]
@@ -125,7 +126,7 @@ func (p *process) advance(outbox []batchList) (summary, error) {
 	}
 	p.collectFossils()
 	own := summary{minStep: noStep}
-	limit := min(p.throttle.computeLimit(p.gvt), p.stepCount)
+	limit := min(p.throttle.computeLimit(p.gvt), endStep)
 	for p.now < limit && p.failure == nil {
 		if p.now > p.gvt && p.isHistoryFull() {
 			break

@@ -27,6 +27,8 @@ type throttle struct {
 	// freeWindow is sim.Simulation.FreeWindow. Its inputs converge by lazy cancellation, so that GVT advances by about a
 	// quarter of it in each round.
 	freeWindow int
+	// horizon is the furthest end of a window so far. It too is the same on all shards, and none has passed it.
+	horizon int
 	// currentGap has not ended yet. gapSum is meanGapCount times the mean of the earlier ones.
 	currentGap, gapSum int
 	credits            int
@@ -61,6 +63,10 @@ func (t *throttle) recordRound(committedCount int, hasCorrections bool) {
 	} else if t.window < t.minWindow {
 		t.window = 1
 	}
+}
+
+func (t *throttle) extendHorizon(gvt int) {
+	t.horizon = max(t.horizon, gvt+max(t.window, t.freeWindow))
 }
 
 func (t *throttle) recordWaste(stepCount int) { t.credits -= creditsPerWastedStep * stepCount }
