@@ -5,10 +5,11 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"github.com/kobaltline/twin/internal/model/vec"
 	"github.com/kobaltline/twin/internal/sim"
 )
 
-// recordCollector converts the outputs of shards, which are in the order of time, to the ServiceRecords of each
+// recordCollector converts a shard's output, which is in the order of time, to the ServiceRecords of each
 // service: its encoded spans, then its activities and its checksum, and then its tick records.
 type recordCollector struct {
 	serviceCount, spanCount int
@@ -19,23 +20,15 @@ type recordCollector struct {
 	// failure is the earliest failure, or nil.
 	failure *sim.Failure
 
-	// The remaining fields describe the current shard. Each service's records form a list through links, and lastLinks
-	// holds 1 plus the index of its last element.
-	output    []byte
-	links     []recordLink
-	lastLinks []int32
+	output []byte
+	// offsets holds the offsets of the records in output by service, and starts an index into it for each service.
+	offsets, starts []int
 	// services has the order of the encoded spans.
 	services []int32
 	spans    []encodedSpans
 
 	// These are reusable buffers.
-	offsets                            []int
 	hashed, encoded, activities, ticks []byte
-}
-
-type recordLink struct {
-	offset   int
-	previous int32
 }
 
 // encodedSpans holds one span of the services that have not been collected.
@@ -44,16 +37,16 @@ type encodedSpans struct {
 	remaining []byte
 }
 
-func (c *recordCollector) addShard(output []byte) error {
-	if c.lastLinks == nil {
-		c.lastLinks = make([]int32, c.serviceCount)
-	}
-	clear(c.lastLinks)
-	c.output, c.links, c.services, c.spans = output, c.links[:0], c.services[:0], c.spans[:0]
+func (c *recordCollector) collectShard(output []byte) error {
+	c.output, c.starts = output, make([]int, c.serviceCount+2)
 	if !c.indexOutput() || len(c.spans) != c.spanCount {
 		return errMalformedRecords
 	}
-	for _, service := range c.services {
+	c.sortRecords()
+	for index, service := range c.services {
+		if index%vec.LaneCount == 0 {
+			c.prefetchSpans()
+		}
 		if !c.collectService(service) {
 			return errMalformedRecords
 		}
@@ -61,22 +54,29 @@ func (c *recordCollector) addShard(output []byte) error {
 	return nil
 }
 
+// prefetchSpans starts to load the spans of the next services, which are too many streams for the processor to follow.
+func (c *recordCollector) prefetchSpans() {
+	for _, spans := range c.spans {
+		vec.Prefetch(spans.remaining[:min(len(spans.remaining), 6*vec.CacheLineSize)])
+	}
+}
+
 func (c *recordCollector) indexOutput() (isValid bool) {
 	for offset := 0; offset+recordSize <= len(c.output); offset += recordSize {
 		record, rest := readRecord[valueRecord](c.output[offset:]), c.output[offset+recordSize:]
-		hasPayload := record.kind == recordFailure || record.kind == recordSpan
+		hasPayload := record.hasPayload()
 		switch {
 		case record.service < NoService || int(record.service) >= c.serviceCount, hasPayload && record.value > uint64(len(rest)):
 			return false
 		case record.kind == recordFailure:
-			c.addFailure(&sim.Failure{Entity: int(record.service), Time: record.at.toTime(), Message: string(rest[:record.value])})
+			failure := &sim.Failure{Entity: int(record.service), Time: record.at.toTime(), Message: string(rest[:record.value])}
+			c.failure = chooseEarlierFailure(c.failure, failure)
 		case record.kind == recordSpan:
 			c.spans = append(c.spans, encodedSpans{record.at, rest[:record.value]})
 		case record.service == NoService:
 			c.rolloutRecords = appendRecord(c.rolloutRecords, &record)
 		default:
-			c.links = append(c.links, recordLink{offset, c.lastLinks[record.service]})
-			c.lastLinks[record.service] = int32(len(c.links))
+			c.starts[record.service+2]++
 		}
 		if record.kind == recordChecksum && record.service != NoService {
 			c.services = append(c.services, record.service)
@@ -88,19 +88,36 @@ func (c *recordCollector) indexOutput() (isValid bool) {
 	return true
 }
 
-func (c *recordCollector) addFailure(failure *sim.Failure) {
-	if c.failure == nil || cmp.Or(cmp.Compare(failure.Time, c.failure.Time), cmp.Compare(failure.Entity, c.failure.Entity)) < 0 {
-		c.failure = failure
+// sortRecords sets offsets. In this counting sort, element service+1 of starts moves from the start of a service's
+// offsets to their end.
+func (c *recordCollector) sortRecords() {
+	for index := range c.starts[1:] {
+		c.starts[index+1] += c.starts[index]
+	}
+	c.offsets = make([]int, c.starts[len(c.starts)-1])
+	for offset := 0; offset+recordSize <= len(c.output); offset += recordSize {
+		if record := readRecord[valueRecord](c.output[offset:]); record.hasPayload() {
+			offset += int(record.value)
+		} else if record.service != NoService {
+			c.offsets[c.starts[record.service+1]] = offset
+			c.starts[record.service+1]++
+		}
 	}
 }
 
-func (c *recordCollector) collectService(service int32) (isValid bool) {
-	c.offsets = c.offsets[:0]
-	for link := c.lastLinks[service]; link != 0; link = c.links[link-1].previous {
-		c.offsets = append(c.offsets, c.links[link-1].offset)
+func (r *valueRecord) hasPayload() bool { return r.kind == recordFailure || r.kind == recordSpan }
+
+// chooseEarlierFailure ignores an argument that is nil.
+func chooseEarlierFailure(a, b *sim.Failure) *sim.Failure {
+	if a == nil || b != nil && cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(b.Entity, a.Entity)) < 0 {
+		return b
 	}
+	return a
+}
+
+func (c *recordCollector) collectService(service int32) (isValid bool) {
 	c.activities, c.ticks = c.activities[:0], c.ticks[:0]
-	for _, offset := range slices.Backward(c.offsets) {
+	for _, offset := range c.offsets[c.starts[service]:c.starts[service+1]] {
 		if record := readRecord[valueRecord](c.output[offset:]); record.kind == recordTick {
 			c.ticks = appendRecord(c.ticks, &record)
 		} else {

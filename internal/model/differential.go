@@ -136,7 +136,7 @@ func (d *differential) applyPass(finished *pass) error {
 	records.onService = func(service int32, records ServiceRecords, digest sim.Digest) {
 		d.progress[service].records, d.unshareService(service).digest = records, digest
 	}
-	if err := records.addShard(finished.output.Records); err != nil {
+	if err := records.collectShard(finished.output.Records); err != nil {
 		return err
 	}
 	if records.failure != nil {

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"math/bits"
@@ -95,20 +96,26 @@ func buildLogWithoutStreams(prepared *Prepared, outcome sim.Outcome) (*Log, erro
 	serviceCount := len(prepared.recordings)
 	log := &Log{result: NewResult(make([]ServiceRecords, serviceCount)), services: make([]*serviceLog, serviceCount)}
 	services := make([]serviceLog, serviceCount)
-	collector := recordCollector{serviceCount: serviceCount, spanCount: prepared.countSpans()}
-	collector.onService = func(service int32, records ServiceRecords, digest sim.Digest) {
+	onService := func(service int32, records ServiceRecords, digest sim.Digest) {
 		services[service].digest = digest
 		log.result.records[service], log.services[service] = records, &services[service]
 	}
-	for _, records := range outcome.Records {
-		if err := collector.addShard(records); err != nil {
-			return nil, err
-		}
+	// The cores that executed the shards are idle now.
+	collectors, errs := make([]*recordCollector, len(outcome.Records)), make([]error, len(outcome.Records))
+	err := prepared.runTasks(len(collectors), func(index int) {
+		collectors[index] = &recordCollector{serviceCount: serviceCount, spanCount: prepared.countSpans(), onService: onService}
+		errs[index] = collectors[index].collectShard(outcome.Records[index])
+	})
+	if err := cmp.Or(append(errs, err)...); err != nil {
+		return nil, err
 	}
 	if slices.Contains(log.services, nil) {
 		return nil, errMalformedRecords
 	}
-	log.result.Failure, log.rolloutRecords = collector.failure, collector.rolloutRecords
+	for _, collector := range collectors {
+		log.result.Failure = chooseEarlierFailure(log.result.Failure, collector.failure)
+		log.rolloutRecords = append(log.rolloutRecords, collector.rolloutRecords...)
+	}
 	log.completeResult()
 	return log, nil
 }

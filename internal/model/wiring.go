@@ -96,6 +96,10 @@ type (
 	}
 )
 
+func (w *wiring) ownsService(service int32) bool {
+	return uint(w.peerIndexes[service]) < uint(len(w.positions))
+}
+
 // getWiring returns the wiring of one shard. All runs that keep the retry policies share it.
 func (p *plan) getWiring(id shardID) *wiring {
 	isShared := p.hasBasePolicies()

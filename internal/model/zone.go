@@ -86,7 +86,10 @@ func (p *platform) answerRequests() {
 		switch m := &p.inbox[index]; {
 		case m.kind != messageRequest:
 		case p.zoneStates[m.index].lacksSpare(m):
-			p.answerRequest(m, configs[m.second/requestHasChange]) // Most requests in a shortage need no order.
+			// Most requests in a shortage change no state, so they need no order, and only their own shard needs the denial.
+			if p.transcript != nil || p.shard.ownsService(m.service) {
+				p.answerRequest(m, configs[m.second/requestHasChange])
+			}
 		default:
 			priority := p.shard.getRandomSource(m.service).drawFraction(int(m.first), purposeQueueOrder, p.now)
 			p.requests = append(p.requests, uint64(priority)<<32|uint64(index))
