@@ -17,7 +17,7 @@ func BenchmarkDecision(b *testing.B) {
 			source := newPodSource()
 			for b.Loop() {
 				source.setObservation(&input.Observation)
-				recommendHosts(source, &input)
+				recommendHosts(source, &input.Settings, hostCount)
 			}
 		})
 	}

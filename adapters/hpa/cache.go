@@ -32,14 +32,21 @@ type cpuRange struct {
 
 var recommendations = recommendationCache{source: newPodSource()}
 
-// getHostCount returns the result of recommendHosts.
+// getHostCount returns the result of recommendHosts, within the host limits.
 func (c *recommendationCache) getHostCount(input *controller.AutoscalerInput) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if hostCount, isFound := findHostCountWithOnePod(c.source, input); isFound {
+		return hostCount
+	}
+	return clampHosts(&input.Settings, c.getRecommendation(input))
+}
+
+func (c *recommendationCache) getRecommendation(input *controller.AutoscalerInput) int {
 	hosts, cpu := &input.Observation, input.Observation.CPU
 	key := recommendationKey{
 		int32(hosts.Ready), int32(hosts.Missing), int32(hosts.Unready + hosts.Pending), input.Settings.TargetCPU, input.Settings.Tolerance,
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	ranges := c.ranges[key]
 	for _, known := range ranges {
 		if known.lowest <= cpu && cpu <= known.highest {
@@ -47,7 +54,7 @@ func (c *recommendationCache) getHostCount(input *controller.AutoscalerInput) in
 		}
 	}
 	c.source.setObservation(hosts)
-	hostCount := recommendHosts(c.source, input)
+	hostCount := recommendHosts(c.source, &input.Settings, hosts.Total())
 	if index := slices.IndexFunc(ranges, func(known cpuRange) bool { return known.hostCount == hostCount }); index >= 0 {
 		known := &ranges[index]
 		known.lowest, known.highest = min(known.lowest, cpu), max(known.highest, cpu)

@@ -35,13 +35,14 @@ func TestCachedRecommendationsEqualThoseForPlainPods(t *testing.T) {
 		input := controller.AutoscalerInput{
 			Settings: controller.AutoscalerSettings{TargetCPU: (1 + random.Int64N(12)) * 100_000, Tolerance: random.Int64N(3) * 100_000},
 			Observation: controller.AutoscalerObservation{
-				Ready: random.IntN(12), Unready: drawCount(), Missing: drawCount(), Pending: drawCount(),
+				Ready: random.IntN(48), Unready: drawCount(), Missing: drawCount(), Pending: drawCount(),
 			},
 		}
 		for range 300 {
 			input.Observation.CPU = random.Int64N(3 * input.Settings.TargetCPU)
-			actual, expected := cache.getHostCount(&input), recommendHosts(newPlainPodSource(&input.Observation), &input)
-			if actual != expected {
+			input.Settings.MinHosts, input.Settings.MaxHosts = random.IntN(2)*random.IntN(60), random.IntN(120)
+			expected := clampHosts(&input.Settings, recommendHosts(newPlainPodSource(&input.Observation), &input.Settings, input.Observation.Total()))
+			if actual := cache.getHostCount(&input); actual != expected {
 				t.Fatalf("%+v: %d hosts; expected %d", input, actual, expected)
 			}
 		}

@@ -47,7 +47,7 @@ func (autoscaler) Decide(input *controller.AutoscalerInput, decision *controller
 	if len(window) == 0 {
 		window = []agedCount{{HostCount: currentCount, Age: input.Now}}
 	}
-	recommendedCount := clampHosts(&input.Settings, recommendations.getHostCount(input))
+	recommendedCount := recommendations.getHostCount(input)
 	// Only earlier recommendations that exceed all later ones can be the maximum of a window.
 	window = slices.DeleteFunc(window, func(earlier agedCount) bool {
 		return earlier.HostCount <= recommendedCount || earlier.Age > input.Settings.ScaleDownWindow
@@ -62,13 +62,13 @@ func (autoscaler) Decide(input *controller.AutoscalerInput, decision *controller
 
 // recommendHosts returns the replica count that Kubernetes computes for the pods in source. Without
 // metrics, that is the current one.
-func recommendHosts(source *podSource, input *controller.AutoscalerInput) int {
+func recommendHosts(source *podSource, settings *controller.AutoscalerSettings, currentCount int) int {
 	calculator := podautoscaler.NewReplicaCalculator(source, source, cpuInitializationPeriod, initialReadinessDelay)
-	targetPercent := int32(max(1, (input.Settings.TargetCPU*100+controller.One/2)/controller.One))
-	replicaCount, _, _, _, err := calculator.GetResourceReplicas(context.Background(), int32(input.Observation.Total()),
-		targetPercent, corev1.ResourceCPU, newTolerances(input.Settings.Tolerance), "", labels.Everything(), "")
+	targetPercent := int32(max(1, (settings.TargetCPU*100+controller.One/2)/controller.One))
+	replicaCount, _, _, _, err := calculator.GetResourceReplicas(context.Background(), int32(currentCount),
+		targetPercent, corev1.ResourceCPU, newTolerances(settings.Tolerance), "", labels.Everything(), "")
 	if err != nil {
-		return input.Observation.Total()
+		return currentCount
 	}
 	return int(replicaCount)
 }
