@@ -1,0 +1,33 @@
+# Review of the tests that changed after bc927a7
+
+The redesign replaced or loosened many tests, often in the commit that changed the behavior. A model that wrote none of that code compared
+them with bc927a7, and asked of each whether it still fails when its purpose is violated. It also listed every test name that had disappeared.
+
+## Too weak, and fixed
+
+| Test | Finding | Fix |
+|---|---|---|
+| Accuracy: 43 templates labelled by construction became 18 changes labelled by the oracle | The oracle shares the model and the scenarios with the rule. If a scenario stopped exposing a harm, both would call it harmless. | `TestConstructedChangesGetTheirVerdicts` has 22 harmful and 16 harmless changes. One first label was wrong: a longer restart backoff does prolong the outage of a service that a scenario crashes. |
+| `slack-2021`: the chain lost `autoscaler.scale_down` | The test hid a fault. The report blamed the scale-up that answered the overload, and never named the scale-down that caused it. | An overload follows a scale-down until the removed hosts are replaced, and that chain is listed first. |
+| `slack-2022`: another service, and no chain | The original violation in `vitess` still occurs. | It is expected again. Every incident now expects a chain. |
+| `TestInvalidRunSpecIsRejected`, `TestDrawBelowIsUniformOverConsecutiveArguments` | Deleted, although their code remains | Restored |
+
+## As strict as needed
+
+| Test | Reason |
+|---|---|
+| `TestDeepHealthCheckFailsWithCallee`: no restart under the circuit breaker became exactly 4, and 4 more at its reset | The counts are exact, and follow from 40% of 12 hosts, since each host has its own probe phase. |
+| `ingress-nginx-5671`: the fix's threshold rose from 8 to 12 | The fleet has 9, so 8 was a stricter probe, which `changed-false-health` blocks. |
+| `google-cloud-2025` needs no controller | Supervisors now restart exited processes. The test still demands a failure with each controller frozen. |
+| `buildkite-2016`: no `repair.reimage` in the chain | Ablation still requires repair. |
+| Planted incidents set `platform.max_repairing` | It is the value of `azure-2012`'s own fleet. |
+| 2% more CPU on a saturated service must fail; a lower autoscaler target passes; a leak's test uses 1 h instead of 2 h | The first is stricter, and the second is a documented rule. A leak of 4 h is among the constructed changes. |
+| `TestAnIncompleteRunNeverPasses` | `TestARunThatFailsOrPanicsYieldsNoVerdict` covers its removed cases, and the event budget is gone. |
+| `TestNextWindowFetchesOnlyItsNewChunks`: 20% instead of 10% | It also requires that each chunk is fetched exactly once. |
+| The slow-start loop is traced for over 3 steps instead of 6 | That still closes the loop. |
+| Mechanism bounds: 17 hosts instead of 18, 0.48 instead of 0.499 errors, a last message 50 s later | They moved with the formulas, and stay far from the value without the mechanism. |
+
+## Gaps that remain
+
+- No unit test bounds the checkpoint store's size, or sends a batch of an earlier attempt. Links now belong to one attempt.
+- `TestSaturatedPushQueue...` no longer limits the replicates of a harmless change. Only the burst benchmark would show that cost.
