@@ -1,6 +1,8 @@
 package model
 
 import (
+	"fmt"
+
 	"github.com/kobaltline/twin/internal/model/traffic"
 	"github.com/kobaltline/twin/internal/sim"
 )
@@ -13,6 +15,17 @@ func InvalidateLanes(target sim.Shard) (blocks []*traffic.Block) {
 		clear(b.nextTimers[:])
 		b.MarkHostsChanged(b.ownedLanes)
 		b.MarkAttemptsChanged(b.ownedLanes)
+		for lane := range b.ownedLanes.All() {
+			if len(b.Hosts[lane%len(b.Hosts)].MixedSettings) == 0 {
+				b.AllowMixedSettings(lane) // No row is then regular.
+			}
+			for index := range b.services[lane].watches {
+				watch := &b.services[lane].watches[index]
+				for slot := range watch.hosts {
+					watch.markPending(slot)
+				}
+			}
+		}
 		blocks = append(blocks, &b.Block)
 	}
 	return blocks
@@ -29,4 +42,16 @@ func ListDifferingServices(prepared *Prepared, candidate, control RunSpec) ([]in
 		return nil, err
 	}
 	return candidatePlan.listDifferingServices(&controlPlan.runParameters), nil
+}
+
+// CheckSkippedCalls returns an error if a shard would skip a call that affects its caller.
+func CheckSkippedCalls(target sim.Shard) error {
+	s := target.(*shard)
+	for index, edge := range s.effectEdges {
+		effect, isSoft := s.effects[edge.cell], edge.kind == edgeSoft || edge.kind == edgeSoftInCycle
+		if (effect.hasWait() || effect.hasFailure() && !isSoft) && s.affectedEdges[index/64]>>(index%64)&1 == 0 {
+			return fmt.Errorf("edge %+v has the effect %+v, but is not in affectedEdges", edge, effect)
+		}
+	}
+	return nil
 }

@@ -114,6 +114,7 @@ func (f testFleet) executeExhaustively(runSpec model.RunSpec) testRun {
 	shard, err := simulation.NewShard(0)
 	simulation.NewShard = func(int) (sim.Shard, error) {
 		return &interceptedShard{shard, func(shard sim.Shard, step int) sim.Shard {
+			checkError(f.t, model.CheckSkippedCalls(shard))
 			for _, block := range model.InvalidateLanes(shard) {
 				if step%31 == 0 {
 					expectNormalNumbers(f.t, "block", reflect.ValueOf(block))
