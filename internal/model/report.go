@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/kobaltline/twin/internal/base/spill"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/vec"
 	"github.com/kobaltline/twin/internal/sim"
@@ -92,19 +93,43 @@ func BuildResult(prepared *Prepared, outcome sim.Outcome) (*Result, error) {
 	return log.result, nil
 }
 
+// BuildStoredResult is BuildResult for records that do not fit in memory together. It loads those of one shard at a
+// time, and the result keeps them in file.
+func BuildStoredResult(prepared *Prepared, shardCount int, loadRecords func(shard int) ([]byte, error), file *spill.File) (*Result, error) {
+	log, err := collectShards(prepared, shardCount, loadRecords, file)
+	if err != nil {
+		return nil, err
+	}
+	return log.result, nil
+}
+
 func buildLogWithoutStreams(prepared *Prepared, outcome sim.Outcome) (*Log, error) {
+	return collectShards(prepared, len(outcome.Records), func(shard int) ([]byte, error) { return outcome.Records[shard], nil }, nil)
+}
+
+// collectShards returns a log without streams. file may be nil.
+func collectShards(prepared *Prepared, shardCount int, loadRecords func(shard int) ([]byte, error), file *spill.File) (*Log, error) {
 	serviceCount := len(prepared.recordings)
 	log := &Log{result: NewResult(make([]ServiceRecords, serviceCount)), services: make([]*serviceLog, serviceCount)}
+	runTasks := prepared.runTasks // The cores that executed the shards are idle now.
+	if file != nil {
+		log.result.stored, runTasks = make([]spill.Section, serviceCount), runTasksInOrder
+	}
 	services := make([]serviceLog, serviceCount)
 	onService := func(service int32, records ServiceRecords, digest sim.Digest) {
-		services[service].digest = digest
-		log.result.records[service], log.services[service] = records, &services[service]
+		services[service].digest, log.services[service] = digest, &services[service]
+		if file != nil {
+			log.result.stored[service] = file.Store(records)
+		} else {
+			log.result.records[service] = records
+		}
 	}
-	// The cores that executed the shards are idle now.
-	collectors, errs := make([]*recordCollector, len(outcome.Records)), make([]error, len(outcome.Records))
-	err := prepared.runTasks(len(collectors), func(index int) {
-		collectors[index] = &recordCollector{serviceCount: serviceCount, spanCount: prepared.countSpans(), onService: onService}
-		errs[index] = collectors[index].collectShard(outcome.Records[index])
+	collectors, errs := make([]recordCollector, shardCount), make([]error, shardCount)
+	err := runTasks(shardCount, func(index int) {
+		collector := recordCollector{serviceCount: serviceCount, spanCount: prepared.countSpans(), onService: onService}
+		records, err := loadRecords(index)
+		errs[index] = cmp.Or(err, collector.collectShard(records))
+		collectors[index] = recordCollector{failure: collector.failure, rolloutRecords: collector.rolloutRecords}
 	})
 	if err := cmp.Or(append(errs, err)...); err != nil {
 		return nil, err

@@ -3,7 +3,9 @@ package model
 import (
 	"bytes"
 	"slices"
+	"unsafe"
 
+	"github.com/kobaltline/twin/internal/base/spill"
 	"github.com/kobaltline/twin/internal/sim"
 )
 
@@ -23,6 +25,8 @@ type Result struct {
 	base     *Result
 	services []int
 	records  []ServiceRecords
+	// stored, unless it is nil, replaces each element of records.
+	stored []spill.Section
 }
 
 // NewResult returns a result that has the records of every service, by index.
@@ -35,6 +39,9 @@ func NewDifferentialResult(base *Result, services []int, records []ServiceRecord
 
 // GetRecords returns the records of the service with the given index in the snapshot.
 func (r *Result) GetRecords(service int) ServiceRecords {
+	if r.stored != nil {
+		return r.stored[service].Load()
+	}
 	if r.base == nil {
 		return r.records[service]
 	}
@@ -77,6 +84,9 @@ func (r *Result) SizeBytes() int64 {
 	size := int64(len(r.records)) * entrySizeBytes
 	for _, records := range r.records {
 		size += int64(cap(records))
+	}
+	for _, section := range r.stored {
+		size += int64(unsafe.Sizeof(section)) + section.Cost()
 	}
 	return size
 }

@@ -57,8 +57,10 @@ func (x *execution) executePair(ctx context.Context, run model.RunSpec, isFirst 
 		controlPlan:   controlPlan{needsLog: true, isFull: isFirst && x.FullRuns.Control, stopsOnSpread: stopsOnSpread},
 		candidatePlan: runPlan{isPaced: isFirst, stopsOnSpread: stopsOnSpread},
 	}
+	// The result of a divided fleet does not fit in a message.
+	canFetch := isFirst && x.FetchControl != nil && !x.fleet.Prepared.IsDivided()
 	switch {
-	case isFirst && x.FetchControl != nil && !x.Cache.contains(x.computeKey(p.controlRun, true)):
+	case canFetch && !x.Cache.contains(x.computeKey(p.controlRun, true)):
 		err = p.executeWithRemoteControl(ctx)
 	case x.isPredicted(run):
 		err = p.executeAfterControl(ctx)

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -93,7 +92,7 @@ type Node struct {
 	checkpointsMutex sync.Mutex
 	segments         *segmentStore
 	// exclusiveSlot is held by the one run with Settings.IsExclusive that may use this worker.
-	exclusiveSlot *semaphore.Weighted
+	exclusiveSlot exclusiveSlot
 	boundaryLogs  *logStore
 	meshLinks     meshRendezvous
 	// callers maps an address to its *link.Caller.
@@ -122,7 +121,7 @@ func New(config Config) *Node {
 	node := &Node{
 		config: config, serverTLS: config.Identity.ServerTLS(pki.RoleWorker), clientTLS: config.Identity.ClientTLS(pki.RoleWorker),
 		segments: newSegmentStore(config.CheckpointStoreBytes, config.newSpillFile), boundaryLogs: newLogStore(config.BoundaryLogBytes),
-		dialLink: link.Dial, exclusiveSlot: semaphore.NewWeighted(1),
+		dialLink: link.Dial,
 	}
 	node.checkpoints, _ = lru.New[string, storedCheckpoint](maxCheckpointCount) // Fails only for a size below 1.
 	node.serverTLS.NextProtos = []string{newLinkConfig(0).Protocol}
@@ -142,6 +141,9 @@ func (n *Node) Close() {
 
 // Address returns the address at which peers reach the Node.
 func (n *Node) Address() string { return n.config.Address }
+
+// NewSpillFile returns a file in Config.SpillDirectory, or nil.
+func (n *Node) NewSpillFile() *spill.File { return n.config.newSpillFile() }
 
 // PartitionCount returns the number of shards that the Node hosts for other workers.
 func (n *Node) PartitionCount() int { return int(n.peerShardCount.Load()) }

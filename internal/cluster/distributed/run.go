@@ -38,7 +38,7 @@ type RunConfig struct {
 
 	// Account is charged for the run on the peers, failed attempts included. The caller charges it for the local threads.
 	Account *cpumeter.Account
-	// RecordFile, unless it is nil, holds the records instead of Outcome.Records. Outcome.LoadRecords reads them.
+	// RecordFile, unless it is nil, holds the records instead of Outcome.Records.
 	RecordFile *spill.File
 	// ThreadCount is this worker's timewarp.Options.ThreadCount.
 	ThreadCount int
@@ -63,8 +63,11 @@ type Outcome struct {
 	recordSegments [][]spill.Section
 }
 
-// LoadRecords returns the records of one shard of a run with a RunConfig.RecordFile.
+// LoadRecords returns the records of one shard, wherever they are.
 func (o *Outcome) LoadRecords(shard int) ([]byte, error) {
+	if o.Records[shard] != nil {
+		return o.Records[shard], nil
+	}
 	return loadSegments(o.recordSegments[shard])
 }
 
@@ -73,9 +76,10 @@ type run struct {
 	node   *Node
 	config RunConfig
 	// local is this worker's share of the run, and sessions holds the links to the others, by address.
-	local              *hostedRun
-	sessions           map[string]*session
-	holdsExclusiveSlot bool
+	local    *hostedRun
+	sessions map[string]*session
+	// releaseSlot is nil unless the run holds this worker's exclusive slot.
+	releaseSlot func()
 	// probeFailureCount counts the attempts that watchPeers has ended.
 	probeFailureCount int
 	replicator        *replicator

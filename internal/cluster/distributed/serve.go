@@ -40,8 +40,12 @@ func (n *Node) serveRun(conn *link.Conn, description *twinv1.HostedRun) {
 	})
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() {
-		if r.settings.IsExclusive && n.exclusiveSlot.Acquire(conn.Context(), 1) == nil {
-			releaseSlot = func() { n.exclusiveSlot.Release(1) }
+		if !r.settings.IsExclusive {
+			return
+		}
+		release, err := n.exclusiveSlot.acquire(conn.Context(), r.settings.Priority)
+		if err == nil {
+			releaseSlot = release
 			n.sendMessage(conn, &twinv1.AttemptReport{IsAdmitted: true})
 		}
 	})

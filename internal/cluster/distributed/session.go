@@ -73,7 +73,7 @@ func (r *run) acquireWorkers(ctx context.Context, addresses []string) error {
 		}
 	}
 	missing := slices.DeleteFunc(slices.Clone(addresses[1:]), func(address string) bool { return r.sessions[address] != nil })
-	if r.config.Settings.IsExclusive && (len(missing) > 0 || !r.holdsExclusiveSlot) {
+	if r.config.Settings.IsExclusive && (len(missing) > 0 || r.releaseSlot == nil) {
 		return r.acquireExclusively(ctx, addresses)
 	}
 	opened, errs := make([]*session, len(missing)), make([]error, len(missing))
@@ -100,10 +100,11 @@ func (r *run) acquireExclusively(ctx context.Context, addresses []string) error 
 	r.releaseWorkers()
 	for _, address := range slices.Sorted(slices.Values(addresses)) {
 		if address == r.node.config.Address {
-			if err := r.node.exclusiveSlot.Acquire(ctx, 1); err != nil {
+			release, err := r.node.exclusiveSlot.acquire(ctx, r.config.Settings.Priority)
+			if err != nil {
 				return err
 			}
-			r.holdsExclusiveSlot = true
+			r.releaseSlot = release
 			continue
 		}
 		opened, err := r.openSession(ctx, address, linkTimeout)
@@ -143,8 +144,8 @@ func (r *run) releaseWorkers() {
 	for address := range r.sessions {
 		r.closeSession(address)
 	}
-	if r.holdsExclusiveSlot {
-		r.holdsExclusiveSlot = false
-		r.node.exclusiveSlot.Release(1)
+	if r.releaseSlot != nil {
+		r.releaseSlot()
+		r.releaseSlot = nil
 	}
 }

@@ -28,6 +28,9 @@ const (
 	garbageCollectorPercent = 90
 )
 
+// executableBytes is at least the resident part of the executable, with room for the heap to overshoot its limit.
+const executableBytes = 80 << 20
+
 const memoryCheckInterval = 50 * time.Millisecond
 
 type memoryUsage struct {
@@ -61,7 +64,7 @@ func (w *Worker) enforceMemoryLimit() {
 	for {
 		if available := w.config.MemoryLimitBytes - w.fleets.computeMappedBytes(); available != heapBytes {
 			heapBytes = available
-			w.config.SetRuntimeLimit(heapBytes / 100 * garbageCollectorPercent)
+			w.config.SetRuntimeLimit(min(heapBytes/100*garbageCollectorPercent, heapBytes-min(executableBytes, heapBytes/6)))
 		}
 		select {
 		case <-w.ctx.Done():

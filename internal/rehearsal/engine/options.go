@@ -68,6 +68,8 @@ type Options struct {
 
 	// Peers lists other workers, most preferred first, that may host shards and copies of checkpoints.
 	Peers []string
+	// Priority orders the runs of a divided fleet that wait for the same workers. A lower value goes first.
+	Priority int
 	// CheckpointHolders lists the workers that may hold a checkpoint of an earlier execution of the run.
 	CheckpointHolders []string
 	// OnCheckpointStored is called after a peer has stored a checkpoint. It must not block.

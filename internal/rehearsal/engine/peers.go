@@ -12,6 +12,9 @@ import (
 	"github.com/kobaltline/twin/internal/sim"
 )
 
+// dividedHistoryBytes allows a shard of a divided fleet about two saved states.
+const dividedHistoryBytes = 32 << 20
+
 // modelDescription is what a peer needs to build the simulation of a run.
 type modelDescription struct {
 	Request    Request `json:"request"`
@@ -51,13 +54,16 @@ func (r *run) computeKey(runSpec model.RunSpec) (string, error) {
 // newRunConfig returns the part of the run's config that does not depend on its shard count, with any checkpoint to resume from.
 func (r *run) newRunConfig() (distributed.RunConfig, error) {
 	config := distributed.RunConfig{Settings: distributed.Settings{Limits: r.computeLimits()}, Account: r.options.Account}
-	config.Settings.IsExclusive = r.fleet.IsDivided()
 	if r.engine.Node == nil {
 		return config, nil
 	}
 	key, err := r.computeKey(r.spec)
 	if err != nil {
 		return config, err
+	}
+	if r.fleet.IsDivided() {
+		config.Settings.IsExclusive, config.Settings.Priority = true, r.options.Priority
+		config.Settings.Limits.MaxHistoryBytes, config.RecordFile = dividedHistoryBytes, r.engine.Node.NewSpillFile()
 	}
 	config.Resume = r.engine.Node.FindCheckpoint(r.ctx, key, r.options.CheckpointHolders)
 	config.Replication = distributed.Replication{Key: key, Candidates: r.options.Peers, OnStored: r.options.OnCheckpointStored}

@@ -83,9 +83,12 @@ func (r *run) executeFully() (outcome Outcome, err error) {
 	if err != nil {
 		return outcome, err
 	}
-	if r.recorder != nil {
+	switch {
+	case r.recorder != nil:
 		outcome.Result, outcome.Log, err = r.recorder.BuildResult(executed.Outcome)
-	} else {
+	case r.fleet.IsDivided() && r.engine.Node != nil:
+		outcome.Result, err = model.BuildStoredResult(r.fleet, shardCount, executed.LoadRecords, r.engine.Node.NewSpillFile())
+	default:
 		outcome.Result, err = model.BuildResult(r.fleet, executed.Outcome)
 	}
 	return outcome, err
