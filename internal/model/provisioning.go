@@ -68,14 +68,22 @@ func (s *service) chooseZone(slot int) uint16 {
 	return uint16((uint32(h.homeZone) + 1 + (start+uint32(h.attempt))%(zoneCount-1)) % zoneCount)
 }
 
+// receiveDenial does the little of updateHost and expireTimer that it needs. In a shortage, most messages are denials.
 func (s *service) receiveDenial(slot int, timeout tick, mayTryOtherZone bool) {
-	if h := &s.hosts[slot]; mayTryOtherZone && int(h.attempt)+1 < min(s.shard.zoneCount, maxZoneAttempts) {
+	h, summary := &s.hosts[slot], &s.summaries[slot]
+	s.touch()
+	if mayTryOtherZone && int(h.attempt)+1 < min(s.shard.zoneCount, maxZoneAttempts) {
 		h.attempt++
-		h.queueRequest(h.request)
-	} else {
-		h.attempt, h.retryAt = 0, timeout
+		h.flags |= flagRequestDue
+		s.counts[classRequestDue] += 1 - summary.classes.count(classRequestDue)
+		summary.classes |= 1 << classRequestDue
+		return
 	}
-	s.updateHost(slot)
+	h.attempt, h.retryAt = 0, timeout
+	summary.nextTimer, s.hostTimer = min(summary.nextTimer, timeout), min(s.hostTimer, timeout)
+	if timeout <= s.shard.now {
+		s.expireTimer()
+	}
 }
 
 func (s *service) receiveGrant(slot int, zone uint16, completion tick) {

@@ -103,7 +103,9 @@ func (s *service) touch() { s.block.touchedLanes |= s.bit }
 func (s *service) expireTimer() { s.block.nextTimers[s.lane], s.block.earliestTimer = 0, 0 }
 
 func (s *service) receiveReply(m *message) {
-	s.expireTimer()
+	if m.kind != messageDenial {
+		s.expireTimer()
+	}
 	switch m.kind {
 	case messageGrant:
 		s.receiveGrant(int(m.first), m.index, tick(m.second))
