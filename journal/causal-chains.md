@@ -41,3 +41,21 @@ far below 1, that is a side effect of an overload and not a loop. The share of a
 
 On new seeds, 27 of 33 loops survived and 50 of 62 joint failures had their chain, so the last row was partly fitted. Confirming each loop by ablation inside the
 verdict would close the first gap. I did not build it, because it adds up to six runs to each failing scenario that has a loop.
+
+## Third design: how much each link explains
+
+A link said only that some host was touched. Now each node counts its contributions by kind, and a loop's strength is its weakest link: the share of the
+hosts in one kind of action that the preceding kind accounts for. I ablated the first two failures of each of 3,200 random changes (seeds 300 to 339), and then of another set (from seed 500).
+
+| Step | Set | Loops that survive | Failures that need two controllers and have such a chain |
+|---|---|---|---|
+| The second design | First | 75 of 94 | 81 of 89 |
+| The first violating service lists the chains that restart it, even if the control has as many. A failed `rollout` counts for the service that stopped it. | First | | 87 of 89 |
+| Every link explains 40%, or one kind joins such a loop with 5% | Second | 233 of 266 | 285 of 298 |
+| The strength is measured on the services that the verdict lists. A repair of a host that is down anyway explains nothing. Under ten occurrences need 60%. | Second | 169 of 177 | 284 of 298 |
+
+The last row is fitted, and was measured while such a repair also ended its chain; [docs/accuracy.md](../docs/accuracy.md) has new seeds. The price is recall: over a quarter of the
+loops that ablation supports are now listed as plain chains. `slow-start` has its loop through all three controllers in 25 of 33 failing scenarios, instead of 29. Its link from restarts
+to scale-ups explains as little as 8%, which is why a weak step may join a strong loop. Whether a scale-up is undone within 30 minutes did not separate the rest.
+
+I again left out ablation inside the verdict. It would add a round of full runs to the slowest verdicts of a burst, for a field that decides nothing. `twin explain` does it.

@@ -1,5 +1,7 @@
 # One sequential test
 
+[A cheaper verdict rule](shared-evidence.md) has since replaced the statistic and the shortcut.
+
 ## Problem
 
 The rule of model version 4 was tuned on changes that were labelled by construction. Against an oracle of 32 paired replicates it passed 19 of 296

@@ -48,7 +48,8 @@ func (e *Evaluation) newBaselineChange() (_ *spec.Change, equalsChange bool) {
 		baseline.Services = spec.ServiceSet{Group: spec.GroupAll}
 		baseline.Edits = slices.Insert(baseline.Edits, 0, spec.ScopedEdit{Edit: platform})
 	}
-	return baseline, equalCount == len(e.effects.Services)
+	change := e.run.Change
+	return baseline, equalCount == len(e.effects.Services) && !change.HasZones() && len(change.Controllers) == 0
 }
 
 // addServiceEdit lets services with equal values share one edit. Calls must be in the order of the names.

@@ -50,6 +50,12 @@ func (t *trial) describeTest(findings []finding) (notes []Note) {
 	if t.test.result == Fail && t.test.replicateCount == 1 {
 		notes = append(notes, Note{NoteFailsWithoutFaults, "replicates without this scenario's faults or push confirm a violation"})
 	}
+	if t.isFaultFreePush() && slices.ContainsFunc(findings, func(f finding) bool {
+		return f.Check.measuresErrors() && t.faultFree.computeScore(f.Subject, 0) <= faintScore
+	}) {
+		notes = append(notes, Note{NoteHarmOfPush,
+			"some errors occur only during the push, and not once the change is deployed; a rollout with smaller budgets may avoid them"})
+	}
 	if slices.ContainsFunc(findings, func(f finding) bool {
 		return f.Control != findMeasurement(t.getPair(PairChange, f.replicate).Measurements, f.Subject).Control
 	}) {

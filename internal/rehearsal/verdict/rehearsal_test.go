@@ -127,7 +127,7 @@ func TestAnInertPushExcusesOnlyBriefRestarts(t *testing.T) {
 	} {
 		fleet := newShop(t, test.hostCount, 0.3, common+test.settings+"}")
 		result := rehearseChange(t, fleet, parseChange(fleet, "services: [db], set: {mode: new}"+test.rollout), "no-fault")
-		if (len(result.failed) > 0) != test.isBlocked {
+		if (len(result.failed) > 0) != test.isBlocked || test.rollout != "" && !result.hasNote(verdict.NoteHarmOfPush) {
 			t.Errorf("%s: verdict is %+v, expected a failure: %t", test.name, result.verdicts[0], test.isBlocked)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
-// The parameters of the sequential test. journal/sequential-test.md has the alternatives that were measured.
+// The parameters of the sequential test. journal/shared-evidence.md has the alternatives that were measured.
 const (
 	minFailingCount, maxReplicateCount = 4, 12
 	// maxPoints and maxScore keep one collapse from outweighing any number of replicates without one.

@@ -103,6 +103,7 @@ const (
 	NoteOutweighedByRelief  NoteCode = "outweighed_by_relief"
 	NoteFailsWithoutFaults  NoteCode = "fails_without_faults"
 	NoteEarlierSteps        NoteCode = "earlier_steps"
+	NoteHarmOfPush          NoteCode = "harm_of_push"
 )
 
 // Note qualifies a verdict without changing its result.
