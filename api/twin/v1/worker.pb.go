@@ -1194,8 +1194,10 @@ type TaskProgress struct {
 	PeerAddresses []string `protobuf:"bytes,9,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
 	// Peers that hold copies of the task's checkpoints.
 	CheckpointHolders []string `protobuf:"bytes,10,rep,name=checkpoint_holders,json=checkpointHolders,proto3" json:"checkpoint_holders,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The task's runs wait for other workers, so its elapsed time does not show that it is late.
+	WaitsForPeers bool `protobuf:"varint,11,opt,name=waits_for_peers,json=waitsForPeers,proto3" json:"waits_for_peers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskProgress) Reset() {
@@ -1296,6 +1298,13 @@ func (x *TaskProgress) GetCheckpointHolders() []string {
 		return x.CheckpointHolders
 	}
 	return nil
+}
+
+func (x *TaskProgress) GetWaitsForPeers() bool {
+	if x != nil {
+		return x.WaitsForPeers
+	}
+	return false
 }
 
 // RunRequests lists the runs for which a task waits. It replaces the task's previous list, and is
@@ -1977,7 +1986,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\rmachine_index\x18\x02 \x01(\rR\fmachineIndex\x12#\n" +
 	"\rmachine_count\x18\x03 \x01(\rR\fmachineCount\"'\n" +
 	"\fCancellation\x12\x17\n" +
-	"\atask_id\x18\x01 \x01(\tR\x06taskId\"\xd5\x02\n" +
+	"\atask_id\x18\x01 \x01(\tR\x06taskId\"\xfd\x02\n" +
 	"\fTaskProgress\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\tR\x06taskId\x12'\n" +
 	"\x0felapsed_seconds\x18\x02 \x01(\x01R\x0eelapsedSeconds\x12%\n" +
@@ -1990,7 +1999,8 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\trollbacks\x18\b \x01(\x04R\trollbacks\x12%\n" +
 	"\x0epeer_addresses\x18\t \x03(\tR\rpeerAddresses\x12-\n" +
 	"\x12checkpoint_holders\x18\n" +
-	" \x03(\tR\x11checkpointHolders\"u\n" +
+	" \x03(\tR\x11checkpointHolders\x12&\n" +
+	"\x0fwaits_for_peers\x18\v \x01(\bR\rwaitsForPeers\"u\n" +
 	"\vRunRequests\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\tR\x06taskId\x12/\n" +
 	"\brequests\x18\x02 \x03(\v2\x13.twin.v1.RunRequestR\brequests\x12\x1c\n" +

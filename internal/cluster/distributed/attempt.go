@@ -75,6 +75,10 @@ func (r *run) executeAttempt(ctx context.Context) error {
 
 // executeOnWorkers returns nil once every worker has reported its result.
 func (a *attempt) executeOnWorkers() error {
+	if len(a.addresses) > 1 {
+		a.node.coordinatedTime.addCount(1)
+		defer a.node.coordinatedTime.addCount(-1)
+	}
 	if err := a.acquireWorkers(a.ctx, a.addresses); err != nil {
 		return err
 	}

@@ -102,6 +102,7 @@ type Node struct {
 	// suspects maps an address to the time.Time at which it failed.
 	suspects sync.Map
 
+	coordinatedTime                      timeIntegral
 	isReserved                           atomic.Bool
 	peerShardCount, linkCount, sentBytes atomic.Int64
 	counters                             Counters
@@ -147,6 +148,27 @@ func (n *Node) NewSpillFile() *spill.File { return n.config.newSpillFile() }
 
 // PartitionCount returns the number of shards that the Node hosts for other workers.
 func (n *Node) PartitionCount() int { return int(n.peerShardCount.Load()) }
+
+// CoordinatedTime returns the total duration, so far, of the attempts on several workers that the Node has coordinated.
+func (n *Node) CoordinatedTime() time.Duration { return n.coordinatedTime.addCount(0) }
+
+// timeIntegral integrates a count over wall-clock time.
+type timeIntegral struct {
+	mutex      sync.Mutex
+	count      int
+	total      time.Duration
+	updateTime time.Time
+}
+
+// addCount returns the integral until now.
+func (i *timeIntegral) addCount(delta int) time.Duration {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	now := time.Now()
+	i.total += time.Duration(i.count) * now.Sub(i.updateTime)
+	i.count, i.updateTime = i.count+delta, now
+	return i.total
+}
 
 // ConnectionCount returns the number of open links.
 func (n *Node) ConnectionCount() int { return int(n.linkCount.Load()) }

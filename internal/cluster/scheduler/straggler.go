@@ -113,8 +113,7 @@ func (w *worker) isSilent(now time.Time) bool {
 // hasLostMoreThanItsCost reports whether a has been paused or blocked for longer than a new attempt needs to get as far.
 func (a *attempt) hasLostMoreThanItsCost(meanRatio float64) bool {
 	t := a.task
-	// The CPU time of a partitioned run's peers is unknown until it ends.
-	if a.usage == noUsage || t.isPaced() || t.input.Options.Partitions > 0 {
+	if a.usage == noUsage || t.isPaced() || t.input.Options.Partitions > 0 || a.progress.GetWaitsForPeers() {
 		return false
 	}
 	cpuSeconds := a.progress.GetCpuSeconds()

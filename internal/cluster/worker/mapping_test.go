@@ -49,6 +49,10 @@ func TestFleetLargerThanAWorkerIsDividedAndGivesTheSameVerdict(t *testing.T) {
 	if stats.Workers != len(workers) || stats.MultiWorkerEvents != stats.EventsCommitted {
 		t.Errorf("stats = %+v; expected all events on %d workers", stats, len(workers))
 	}
+	_, busyTime := workers[0].queue.ReadUsage()
+	if reported := workers[0].BuildHeartbeat().GetBusyCoreSeconds(); reported >= busyTime.Seconds() {
+		t.Errorf("the coordinator reports %g of %g busy seconds; expected it to omit its waits for peers", reported, busyTime.Seconds())
+	}
 	for _, worker := range workers {
 		testsupport.AssertEqual(t, "bytes of chunks in memory", worker.chunks.cache.PinnedBytes(), 0)
 	}

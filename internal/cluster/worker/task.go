@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -33,6 +34,7 @@ type task struct {
 	scenario *spec.Scenario
 	// sharedControl is the run that the assignment's control key names.
 	sharedControl rehearsal.RunID
+	isDivided     atomic.Bool
 
 	mutex sync.Mutex
 	// controlHolder is that of the latest assignment. cancelFetch, unless it is nil, ends the call to it.
@@ -118,6 +120,7 @@ func (t *task) execute(ctx context.Context) (_ *twinv1.TaskResult, err error) {
 	if t.fleet, err = t.worker.fleets.getFleet(ctx, assignment.GetTask().GetSnapshotId(), assignment.GetChunkSources()); err != nil {
 		return nil, err
 	}
+	t.isDivided.Store(t.fleet.Prepared.IsDivided())
 	switch kind := assignment.GetTask().GetKind(); kind {
 	case twinv1.TaskKind_TASK_KIND_EVALUATE, twinv1.TaskKind_TASK_KIND_AUDIT:
 		return t.evaluateScenario(ctx)
@@ -164,7 +167,8 @@ func (t *task) DescribeProgress() *twinv1.TaskProgress {
 	defer t.mutex.Unlock()
 	return &twinv1.TaskProgress{
 		CpuSeconds: t.executor.Options.Account.ReadTotal().Seconds(), RunsCompleted: uint32(t.stats.Runs), Rollbacks: uint64(t.stats.Rollbacks),
-		Gvt: int64(t.gvt), EndTime: int64(t.endTime), PeerAddresses: t.peerAddresses, CheckpointHolders: slices.Clone(t.checkpointHolders),
+		WaitsForPeers: t.isDivided.Load() || t.stats.Workers > 1 || len(t.peerAddresses) > 0,
+		Gvt:           int64(t.gvt), EndTime: int64(t.endTime), PeerAddresses: t.peerAddresses, CheckpointHolders: slices.Clone(t.checkpointHolders),
 	}
 }
 

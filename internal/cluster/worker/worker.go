@@ -179,6 +179,8 @@ func (w *Worker) readCPUSeconds() float64 {
 // BuildHeartbeat implements workerlink.Worker.
 func (w *Worker) BuildHeartbeat() *twinv1.Heartbeat {
 	busyCoreCount, busyTime := w.queue.ReadUsage()
+	// A run on several workers mostly waits for them, which says nothing of this worker's speed.
+	busyTime -= w.node.CoordinatedTime()
 	return &twinv1.Heartbeat{
 		Address: w.config.Address, BootId: w.bootID, ModelVersion: snapshot.ModelVersion, Draining: w.isDraining.Load(),
 		Cores: uint32(w.config.Cores), BusyCores: uint32(busyCoreCount), RunningPartitions: uint32(w.node.PartitionCount()),
