@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -37,6 +38,12 @@ with the label from 32 independent pairs of runs per scenario.`,
 	evidencePath := flags.String("evidence", "", "write the outcome of every change to this JSON file")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		var outcomes []accuracy.Outcome
+		var mutex sync.Mutex
+		options.OnOutcome = func(outcome *accuracy.Outcome) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			printProgress(command, "  %s", describeOutcome(outcome))
+		}
 		for index := range *fleetCount {
 			printProgress(command, "Fleet %d of %d, seed %d", index+1, *fleetCount, options.Fleet.Seed)
 			fleetOutcomes, err := accuracy.RunFleet(command.Context(), options)
@@ -55,6 +62,17 @@ with the label from 32 independent pairs of runs per scenario.`,
 		return printResult(command, summary, func(output io.Writer) { writeAccuracy(output, summary) })
 	}
 	return command
+}
+
+func describeOutcome(outcome *accuracy.Outcome) string {
+	result := "passed"
+	if outcome.BlockedBy != "" {
+		result = "blocked by " + outcome.BlockedBy
+	}
+	if finding := outcome.Oracle; finding.Label != "" {
+		result += fmt.Sprintf("; oracle: %s, %.1f margins", finding.Label, finding.Score)
+	}
+	return fmt.Sprintf("%s on %s, %d pairs: %s", outcome.Template, outcome.Class, outcome.PairCount, result)
 }
 
 func saveOutcomes(path string, outcomes []accuracy.Outcome) error {

@@ -35,6 +35,8 @@ type Options struct {
 	StagePercent uint8
 	// IsThorough also fills the fields of Outcome from WithoutJitter on, at about twice the cost.
 	IsThorough bool
+	// OnOutcome, unless it is nil, is called for each case as it finishes, possibly concurrently.
+	OnOutcome func(*Outcome)
 }
 
 // Outcome is what the verdict rule and the oracle make of one case.
@@ -103,7 +105,13 @@ func RunFleet(ctx context.Context, options Options) (outcomes []Outcome, err err
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range outcomes {
-		group.Go(func() error { return b.judgeCase(ctx, &outcomes[index]) })
+		group.Go(func() error {
+			err := b.judgeCase(ctx, &outcomes[index])
+			if err == nil && options.OnOutcome != nil {
+				options.OnOutcome(&outcomes[index])
+			}
+			return err
+		})
 	}
 	return outcomes, group.Wait()
 }
