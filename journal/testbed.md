@@ -39,14 +39,8 @@ Four pilot sweeps failed at every dose and are not in the final set. The predict
 The model's authors and the testbed's agreed on the meaning of each key beforehand, such as that probes wait in the queue. The attribution of the misses in docs/testbed.md comes from
 six traces and from the sweeps' definitions, not from ablations.
 
-## What to try next
-
-The final set has now been read, so a change to the model needs a new one (`plan --near pilot --seed 2`, or better, new fleets).
-
-- Probes that fail by chance when the queue's delay is near their timeout. In `shared-store/retry-budget@0.11`, real hosts kept being ejected and restarted at 15% more load than recorded, and twin recovered in three minutes.
-- Start times and repair deadlines in milliseconds, with the wait for the next probe. In `reload-loop/short-grace@22`, a 45 s start meets a 42 s deadline, and both round up to 50 s.
-  Adding a tick to every start would instead make hosts ready too late.
-- Publishing the share of requests that are delayed, beside the delay.
+On that set, version 5 had 21 false passes and 5 false blocks, passed 10 of 38 costly changes, predicted 28 of 68 runs that never recover, and had an error of 8.8 points.
+Version 4 agreed in 92. `testbed score final --predictions FILE` prints both.
 
 ## Do large fleets collapse as easily as the queue model says?
 
@@ -65,3 +59,23 @@ all requests during the loss, and recovers. No real fleet of that size was run.
 
 Fitted to the final set, the model at ad1fec2 agreed there in 91%. On new doses of the same sweeps (`--seed 2`, without repeats of earlier experiments) it agreed in 97 of 114, or 85%,
 against 82% before the fit. That difference is within the sampling error. Three of 21 machines were distorted, and their runs have not been repeated; `testbed run retest` executes them.
+
+## The second held-out set
+
+Seven new fleets and 46 sweeps of the same kinds as `pilot` were committed before the model changed. Only the pilot's verdicts were used, by `plan --near`.
+The model, the scoring by the median seed, and the predictions were all committed before the 396 real runs, of which none was distorted.
+
+| Predictor | Agree, of 152 | False passes | Severe passes, of 42 | Never recover, of 47 | Error |
+|---|---|---|---|---|---|
+| The model at 9239e2a, first seed, late replies fail twice | 135 | 9 | 11 | 24 | 6.97 |
+| The frozen model, scored in that way | 139 | 5 | 9 | 36 | 6.84 |
+| The same verdicts, with the median seed and the testbed's counting | | | | 36 | 3.54 |
+| The request-level simulation of model-mechanisms.md, majority and median of 9 runs | 139 | 5 | 8 | 34 | 2.40 |
+| One run of it | 137 | 5 | 8 | 36 | 2.60 |
+
+The first and the last two rows were computed after the real runs. The gain of four verdicts is within the sampling error; that in recovery is the clear one.
+On the development sets the frozen model had about 94% and 2.7 points, so fitting again promised more than it kept.
+
+- Seven of the nine severe passes are also the simulation's. In five of the nine, the two real runs have different verdicts. Three of those are `deep-queue/short-queue`, which also pass all 50 scenarios.
+- Two doses of `aggregator/cpu-both` cause 0.8 points of the error. Real requests end at the first failed sequential call, which spares the next callee. `calls.csv` has no order of calls.
+- The model was not changed after these runs, so the set is still held out. A change that uses its misses needs a new set.

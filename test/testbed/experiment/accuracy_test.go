@@ -11,11 +11,13 @@ import (
 const (
 	verdictTolerance     = 3
 	severeTolerance      = 1
-	failedShareTolerance = 0.01
+	collapseTolerance    = 4
+	loopTolerance        = 1
+	failedShareTolerance = 0.006
 )
 
 func TestModelScoresAsWellAsItsStoredPredictions(t *testing.T) {
-	const directory = "../testdata/final/"
+	const directory = "../testdata/held-out/"
 	set := testsupport.RequireValue(LoadSet(directory))
 	tools := testsupport.RequireValue(testbed.BuildTools(t.Context(), t.TempDir()))
 	predictor := Predictor{TwinExecutable: tools.TwinExecutable, RecordingDirectory: "../testdata/recordings"}
@@ -25,7 +27,10 @@ func TestModelScoresAsWellAsItsStoredPredictions(t *testing.T) {
 	testsupport.AssertEqual(t, "experiments with real runs", current.ExperimentCount, len(set.Experiments))
 	if current.AgreementCount < stored.AgreementCount-verdictTolerance ||
 		current.SeverePassCount > stored.SeverePassCount+severeTolerance ||
-		current.FirstRun.MeanFailedShareError > stored.FirstRun.MeanFailedShareError+failedShareTolerance {
+		current.Median.PredictedCollapseCount < stored.Median.PredictedCollapseCount-collapseTolerance ||
+		current.Median.FalseCollapseCount > stored.Median.FalseCollapseCount+collapseTolerance ||
+		current.Median.CloseLoopCount < stored.Median.CloseLoopCount-loopTolerance ||
+		current.Median.MeanFailedShareError > stored.Median.MeanFailedShareError+failedShareTolerance {
 		current.WriteText(t.Output())
 		stored.WriteText(t.Output())
 		t.Error("the first score above is clearly worse than the second, which is that of the stored predictions")
