@@ -29,15 +29,17 @@ func drawSkewFactor(random *rand.Rand, sigma float64) float64 {
 func drawBusyPlan(seed int, identity *twinv1.TaskIdentity) taskPlan {
 	random := newKeyedRandom(seed, identity.GetId())
 	isWide, isHarmful := strings.Contains(identity.GetChangeDigest(), "wide"), strings.Contains(identity.GetChangeDigest(), "harmful")
-	plan := taskPlan{control: 0.35 * drawSkewFactor(newKeyedRandom(seed, identity.GetScenarioDigest()), 0.35)}
+	plan := taskPlan{control: 0.45 * drawSkewFactor(newKeyedRandom(seed, identity.GetScenarioDigest()), 0.35)}
 	plan.candidate, plan.spreads = plan.control, !isWide && (isHarmful || random.Float64() < 0.15)
-	nominationChance := 0.01
+	nominationChance := 0.005
 	switch {
 	case isWide && isHarmful:
-		plan.candidate++
+		plan.candidate += 1.5
 	case isWide:
+		nominationChance = 0.3
+	case plan.spreads:
 		nominationChance = 0.15
-	case !plan.spreads:
+	default:
 		plan.candidate *= min(0.4, 0.07*drawSkewFactor(random, 1))
 	}
 	if !isHarmful && random.Float64() < nominationChance {
