@@ -22,6 +22,8 @@ const (
 	reviewInterval = time.Second
 	// Shards move if that would have saved minGainPercent of the last review interval.
 	minGainPercent = 25
+	// A run that records or uses boundary logs loses them by a move, and a predicted run is about three times as fast.
+	minGainPercentWithLogs = 66
 )
 
 // schedule holds the timers of one attempt. They start at its first round, after all workers have loaded the model.
@@ -114,7 +116,11 @@ func (a *attempt) reviewLoad(now time.Time) bool {
 	interval := now.Sub(a.schedule.lastReviewTime)
 	a.schedule.lastReviewTime = now
 	balanced, gain := recent.rebalance(a.placement, a.listUsableWorkers())
-	if 100*gain < minGainPercent*interval {
+	minGain := interval * minGainPercent / 100
+	if settings := &a.config.Settings; settings.LogKey != "" || a.node.boundaryLogs.getLogs(settings.PredictionKey) != nil {
+		minGain = interval * minGainPercentWithLogs / 100
+	}
+	if gain < minGain {
 		return false
 	}
 	a.reports.nextPlacement = balanced

@@ -26,8 +26,8 @@ type chunkFetcher struct {
 	ctx   context.Context
 	cache *chunkcache.Cache
 	node  *distributed.Node
-	// isDivided reports whether the chunks of a snapshot stay on disk.
-	isDivided func(*snapshot.Manifest) bool
+	// spillsSamples reports whether the chunks of a snapshot stay on disk.
+	spillsSamples func(*snapshot.Manifest) bool
 	// callers has one element for each of servers.
 	servers []string
 	callers []*link.Caller
@@ -94,7 +94,7 @@ func (f *chunkFetcher) downloadSnapshot(ctx context.Context, snapshotID string, 
 }
 
 func (f *chunkFetcher) pinChunks(manifest *snapshot.Manifest) (unpin func()) {
-	if f.isDivided(manifest) {
+	if f.spillsSamples(manifest) {
 		return func() {}
 	}
 	return f.cache.Pin(manifest.ChunkDigests()...)
@@ -121,7 +121,7 @@ func (f *chunkFetcher) runDownload(snapshotID string, sources *twinv1.ChunkSourc
 		},
 		FetchChunk: func(ctx context.Context, address string, chunkIndex int) error {
 			_, err := f.getChunkFrom(ctx, address, digests[chunkIndex])
-			if f.isDivided(manifest) {
+			if f.spillsSamples(manifest) {
 				f.cache.Flush()
 			}
 			return err

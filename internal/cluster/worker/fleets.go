@@ -56,7 +56,7 @@ func newFleetCache(ctx context.Context, chunks *chunkFetcher, config Config) *fl
 		maxUnmappedBytes: config.ComputeMemoryShare(mappedFleetPercent), maxUndividedBytes: config.ComputeMemoryShare(dividedFleetPercent),
 		spillDirectory: config.DataDirectory,
 	}
-	chunks.isDivided = cache.isDivided
+	chunks.spillsSamples = cache.spillsSamples
 	// NewLRU fails only for a size below 1.
 	cache.fleets, _ = simplelru.NewLRU(maxFleetCount, func(_ string, fleet cachedFleet) {
 		cache.totalBytes -= fleet.sizeBytes
@@ -169,7 +169,7 @@ func (c *fleetCache) decodeFleet(snapshotID string, manifest *snapshot.Manifest,
 	downloadTime := time.Since(startTime)
 	storage := c.selectStorage(manifest)
 	var sampleFile *spill.File
-	if storage.IsDivided {
+	if c.spillsSamples(manifest) {
 		sampleFile = storage.File
 	}
 	source, err := snapshot.OpenSpilled(c.ctx, snapshotID, manifest, c.chunks.getChunk, sampleFile)
@@ -217,9 +217,15 @@ func (c *fleetCache) isDivided(manifest *snapshot.Manifest) bool {
 	return estimateUnmappedBytes(manifest) > c.maxUndividedBytes
 }
 
+// spillsSamples reports whether the packed samples of a snapshot stay on disk. That doubles the time of its load, but in
+// the heap they would leave no room for control runs beside the mapped columns.
+func (c *fleetCache) spillsSamples(manifest *snapshot.Manifest) bool {
+	return estimateUnmappedBytes(manifest) > c.maxUndividedBytes*3/5
+}
+
 func (c *fleetCache) selectStorage(manifest *snapshot.Manifest) (storage model.Storage) {
 	storage.IsDivided = c.isDivided(manifest)
-	if storage.IsDivided || estimateUnmappedBytes(manifest)+estimateColumnBytes(manifest) > c.maxUnmappedBytes {
+	if c.spillsSamples(manifest) || estimateUnmappedBytes(manifest)+estimateColumnBytes(manifest) > c.maxUnmappedBytes {
 		storage.File = spill.NewFile(c.spillDirectory, c.logger)
 	}
 	return storage
