@@ -1381,7 +1381,7 @@ type RunRequest struct {
 	// Describes the run to workers. The leader does not decode it.
 	Run   []byte `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
 	Reuse *Reuse `protobuf:"bytes,4,opt,name=reuse,proto3" json:"reuse,omitempty"`
-	// The probability that the task will need the run. The run starts while a smaller share of the cores is busy.
+	// The probability that the task will need the run. The lower it is, the more cores must be idle.
 	Probability    float64   `protobuf:"fixed64,5,opt,name=probability,proto3" json:"probability,omitempty"`
 	PredictedCosts *RunCosts `protobuf:"bytes,6,opt,name=predicted_costs,json=predictedCosts,proto3" json:"predicted_costs,omitempty"`
 	// The run has no fault, and goes first.

@@ -12,6 +12,8 @@ const (
 	sparePeerCount = 4
 	// peerGroupSize is the size of the disjoint groups of workers that name each other first as peers.
 	peerGroupSize = 8
+	// From lateRehearsalAge, the runs of a rehearsal may use idle cores for shards although others are unfinished.
+	lateRehearsalAge = 2 * time.Second
 )
 
 // usage says how an attempt uses its worker's cores.
@@ -177,7 +179,8 @@ func (s *Scheduler) shouldSaveCPU(a *attempt) bool {
 			rehearsalCount += len(f.jobs)
 		}
 	}
-	return rehearsalCount > 1 || a.flow.kind == backgroundJob || a.task.probability < 1
+	isLate := a.task.startCount > 1 || a.startedAt.Sub(a.task.owner.acceptedAt) > lateRehearsalAge
+	return rehearsalCount > 1 && !isLate || a.flow.kind == backgroundJob || a.task.probability < 1
 }
 
 // listPeers returns up to count workers: the others of owner's group, and then those that follow it in address order.

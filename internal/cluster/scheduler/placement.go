@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -74,7 +75,8 @@ func (p *placement) placeTask(t *task, needsIdleCore bool) bool {
 		p.finishTask(t, "")
 		return true
 	}
-	if needsIdleCore && t.probability < 1 && p.getBusyShare() >= t.probability {
+	// Rounds of replicates decide the longest waits, so a pair that is needed one time in four gets half of the cores.
+	if needsIdleCore && t.probability < 1 && p.getBusyShare() >= math.Sqrt(t.probability) {
 		return false
 	}
 	if t.isDifferential() {

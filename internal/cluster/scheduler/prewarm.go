@@ -16,7 +16,7 @@ const (
 	// prewarmedReplicateCount replicates of the fault-free control decide most harmful changes.
 	prewarmedReplicateCount = 4
 	// optionalControlProbability is that of the controls which only some changes need, and of further copies.
-	optionalControlProbability = 0.5
+	optionalControlProbability = 0.25
 )
 
 // Prewarm makes every worker load the recording of input, and gives idle cores the control runs that do not depend on

@@ -73,7 +73,7 @@ func TestFailureOfAPairReachesItsVerdictAfterRetries(t *testing.T) {
 	}
 }
 
-func TestSpeculativeRunsFillAShareOfTheCoresEqualToTheirProbability(t *testing.T) {
+func TestSpeculativeRunsFillAShareOfTheCoresThatGrowsWithTheirProbability(t *testing.T) {
 	s := newSimulation(t, 20, 1)
 	s.mustSubmit("change", "alice", 1, makeWide)
 	s.advance(100 * time.Millisecond)
@@ -83,13 +83,13 @@ func TestSpeculativeRunsFillAShareOfTheCoresEqualToTheirProbability(t *testing.T
 	for index := range 30 {
 		requests.Requests = append(requests.Requests, &twinv1.RunRequest{Id: fmt.Sprint(index), Kind: twinv1.TaskKind_TASK_KIND_PAIR, Run: []byte("pair")})
 	}
-	for _, probability := range []float64{0.25, 0.5, 1} {
+	for _, share := range []float64{0.25, 0.5, 1} {
 		for _, request := range requests.Requests {
-			request.Probability = probability
+			request.Probability = share * share
 		}
 		s.scheduler.ReceiveRunRequests(s.now, a.worker.session, requests)
 		s.advance(100 * time.Millisecond)
 		// The verdict's first pair occupies one core.
-		testsupport.AssertEqual(t, "pairs", s.countAssignments(twinv1.TaskKind_TASK_KIND_PAIR), int(20*probability)-1)
+		testsupport.AssertEqual(t, "pairs", s.countAssignments(twinv1.TaskKind_TASK_KIND_PAIR), int(20*share)-1)
 	}
 }

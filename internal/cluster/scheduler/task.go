@@ -46,7 +46,7 @@ type task struct {
 	// queue is the queue of owner that holds the task, or nil. queuedSeconds is its part of control.queuedSeconds.
 	queue         *[]*task
 	queuedSeconds float64
-	// probability is the share of busy cores below which the task starts from a speculative queue.
+	// probability is that with which the task was last queued. It is 1 for a needed task.
 	probability float64
 	// readyAt is when the task was added, or when its retry backoff ends.
 	readyAt  time.Time
