@@ -94,6 +94,14 @@ func (g *generation) prefetchSlots(keys []Key) (sum byte) {
 	return sum
 }
 
+// findValues sets each element of values to the value of that element of keys, or to nil.
+func (g *generation) findValues(keys []Key, values [][]byte) {
+	g.prefetchSlots(keys)
+	for index, key := range keys {
+		values[index] = g.findValue(key)
+	}
+}
+
 // findSlot returns the slot that holds key and its value's offset, or else the empty slot for key and 0.
 func (g *generation) findSlot(key Key) (*slot, uint32) {
 	for index := g.getFirstIndex(key); ; index++ {

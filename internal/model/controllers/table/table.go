@@ -52,20 +52,31 @@ type Table struct {
 // GetAll sets each element of values to the value of that element of keys, or to nil. The caller must not modify them.
 func (t *Table) GetAll(keys []Key, values [][]byte) {
 	current, previous := t.current.Load(), t.previous.Load()
-	current.prefetchSlots(keys)
+	current.findValues(keys, values)
+	if previous == nil {
+		return
+	}
+	// The misses are looked up together too. Most batches have few, which then need no allocation.
+	const typicalMissCount = 64
+	missingKeys, found := make([]Key, 0, typicalMissCount), make([][]byte, 0, typicalMissCount)
 	for index, key := range keys {
-		values[index] = current.findValue(key)
-		if values[index] != nil {
-			continue
+		if values[index] == nil {
+			missingKeys, found = append(missingKeys, key), append(found, nil)
 		}
-		values[index] = previous.findValue(key)
-		if values[index] != nil {
-			t.SetAll(keys[index:index+1], values[index:index+1])
+	}
+	if len(missingKeys) == 0 {
+		return
+	}
+	previous.findValues(missingKeys, found)
+	t.SetAll(missingKeys, found)
+	for index := range values {
+		if values[index] == nil {
+			values[index], found = found[0], found[1:]
 		}
 	}
 }
 
-// SetAll stores a copy of each element of values under that element of keys, unless it exceeds maxValueBytes.
+// SetAll stores a copy of each element of values under that element of keys, unless it is nil or exceeds maxValueBytes.
 func (t *Table) SetAll(keys []Key, values [][]byte) {
 	t.writeMutex.Lock()
 	defer t.writeMutex.Unlock()
@@ -75,7 +86,7 @@ func (t *Table) SetAll(keys []Key, values [][]byte) {
 }
 
 func (t *Table) setLocked(key Key, value []byte) {
-	if len(value) > maxValueBytes {
+	if value == nil || len(value) > maxValueBytes {
 		return
 	}
 	current := t.current.Load()
