@@ -14,9 +14,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
+	"github.com/kobaltline/twin/internal/base/rawpoll"
 )
 
 const readBufferBytes = 64 << 10
@@ -32,7 +34,10 @@ type Controllers struct {
 // detects the codec. An error or panic in Decide is reported as that decision's
 // result, because the input may be speculative.
 func Serve(input io.Reader, output io.Writer, controllers Controllers) error {
-	reader := bufio.NewReaderSize(wrapInput(input), readBufferBytes)
+	if file, isFile := input.(*os.File); isFile {
+		input = rawpoll.NewReader(file)
+	}
+	reader := bufio.NewReaderSize(input, readBufferBytes)
 	codec := detectCodec(reader)
 	handlers := [controller.RoleCount]handler{
 		controller.RoleAutoscaler: newHandler(wire.Autoscaler, controllers.Autoscaler),
