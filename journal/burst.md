@@ -1,0 +1,62 @@
+# Where a burst's time goes
+
+This continues [one queue](one-queue.md).
+
+## Problem
+
+On 128 cores, a `busy` burst had a p99 of 21.7 s and took 1,622 core-seconds, against targets of 4 and 400. A `calm` one had 7.1 s against 2.
+A worker took 609 MiB a core, where bc927a7 took 111.
+
+## The account
+
+`scripts/summarize-runs` reads the workers' debug logs. These are the same 20 changes (`scripts/bench-load --mode burst --profile busy --bursts 1 --seed 1`),
+once each on a loaded 32-core machine. The second column also has the faster step and the rule with fewer pairs, as of dfa1891.
+
+| Runs | At 9239e2a: count; core-seconds | At dfa1891 |
+|---|---|---|
+| Full candidates of later replicates | 683; 660 | 69; 50 |
+| Their full controls | 579; 397 | 33; 21 |
+| Full first candidates | 329; 346 | 329; 250 |
+| Full inert pushes | 58; 59 | 30; 24 |
+| Full first controls that depend on the change | 94; 52 | 78; 28 |
+| Full runs that another worker had executed | 82; 44 | 11; 5 |
+| Prewarmed controls | 31; 33 | 53; 28 |
+| Differential runs that stayed small | 1,061; 42 | 934; 32 |
+| Canceled runs; at dfa1891 mostly differential attempts, which used to count with their full runs | 59; 13 | 283; 20 |
+| Outside runs: loading, comparing, encoding | 50 | 31 |
+| **All** | **1,695** | **488** |
+
+Garbage collection is 1.4% of the workers' time. Audits and analyses do not execute during a burst.
+One borderline fleet-wide change took 991 of the 1,695 core-seconds, and now takes 78. **So most of the gain is the rule's and the step's, not the scheduler's.**
+What remains are first pairs, which no schedule avoids: crashing one service spreads in 134 of 150 scenarios, and tripling the CPU cost of 120 services takes 1 to 3 s a run.
+
+## Changes
+
+Few of these were timed alone on real machines, because the step and the rule changed between any two uses of them. Each row has the measurement that led to it.
+
+| Change | Evidence |
+|---|---|
+| A run that spreads returns to the queue | Up to three such runs queued on each core of a holder. `TestRunsThatSpreadLeaveTheirHolderForIdleCores` has the case. |
+| A later replicate skips the differential attempt that failed in the first pair, and needs no fault-free base for it | 61 of the 82 duplicates were later controls. None of the 31 prewarmed controls had stayed differential. |
+| Prewarming adds the fault-free replicates 1 to 3, and the controls of fleet-wide changes | 11 of the latter were duplicates. They cost about 10 core-seconds while cores idle. |
+| A free core prefers the full run whose control it holds | A `busy` burst on 128 cores fetched 560 results, 4.2 GB, in a median of 0.47 s. Seven later bursts, three of them `calm`, fetched 300 in all, 0.75 GB, in 0.17 s; results had also shrunk to a third. |
+| No shards for short runs in a burst | On those machines a `calm` control took 0.27 s on one core, and about 0.28 s and 0.56 core-seconds on two shards. A staged run took 0.73 s on one core, and 0.84 s and 2.8 core-seconds on eight. |
+| A submitter's narrow changes and fault-free runs pass its long rehearsal | On 32 cores, single-service changes waited up to 14 s, and a first failure 17 s. |
+| Speculation while the busy share is under the square root of a pair's probability | With the probability itself as the limit, half of the cores often idled while the slowest rehearsal went through four rounds. Canceled runs cost 6 to 20 core-seconds a burst then. |
+| A service's settings are resolved once | 5% of the workers' time on `calm`, about 0.15 s for each worker and fleet-wide change, and 8% of the leader's. |
+| Four fetched results are kept, controls of old recordings for a minute, and no large write buffer | In a heap of 586 MB: stored results 170, telemetry 87, fetched results 62, pooled write buffers 42. |
+
+## Rejected
+
+| Option | Reason |
+|---|---|
+| Share the prefix before the first fault between scenarios | It is at most 17.5% of the 50 controls. A state costs 4.4 ms and 6.3 MB, and a worker gets its three runs of a change at the same moment. |
+| A full run waits up to 0.5 s for a core of its control's holder | Built (4bf3da2), and replaced without a measurement: it idles cores, and in a deep queue all waits have expired. |
+| Weigh a submitter's share by the age of its oldest rehearsal | `BenchmarkBurst` had the same p99, 5.67 s, with weights that grow by 2, 4 or 8 times a second. |
+| Collect garbage twice as often | Not built. It would save about a quarter of the memory for another 1.5% of CPU time. |
+
+## Wrong guesses
+
+- A control with faults on a few services was expected to stay differential. The built-in scenarios select hubs, so none does.
+- Transfers were taken to be free, because they overlap with the candidate. Between virtual machines they took as long as the run.
+- Idle cores were taken to be free. A run takes up to twice as long when all cores of its machine are busy.
