@@ -18,7 +18,6 @@ import (
 
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
-	"github.com/kobaltline/twin/internal/base/rawpoll"
 )
 
 const readBufferBytes = 64 << 10
@@ -35,7 +34,7 @@ type Controllers struct {
 // result, because the input may be speculative.
 func Serve(input io.Reader, output io.Writer, controllers Controllers) error {
 	if file, isFile := input.(*os.File); isFile {
-		input = rawpoll.NewReader(file)
+		input = wire.NewPipeReader(file)
 	}
 	reader := bufio.NewReaderSize(input, readBufferBytes)
 	codec := detectCodec(reader)

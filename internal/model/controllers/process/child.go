@@ -14,7 +14,6 @@ import (
 
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
-	"github.com/kobaltline/twin/internal/base/rawpoll"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/controllers/sandbox"
 )
@@ -88,7 +87,7 @@ func (p *program) startChild() (*child, error) {
 
 	c := &child{
 		program: p, process: sandbox.NewCommand(p.command, p.readablePaths), stdin: stdin, stdout: stdout,
-		reader: bufio.NewReaderSize(rawpoll.NewReader(stdout), readBufferBytes), exited: make(chan struct{}),
+		reader: bufio.NewReaderSize(wire.NewPipeReader(stdout), readBufferBytes), exited: make(chan struct{}),
 	}
 	c.process.Dir, c.process.Env, c.process.SysProcAttr = p.directory, buildEnvironment(), newProcessAttributes()
 	c.process.Stdin, c.process.Stdout, c.process.Stderr = childStdin, childStdout, &c.stderr

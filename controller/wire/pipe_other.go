@@ -1,5 +1,5 @@
 //go:build !linux
 
-package rawpoll
+package wire
 
 func waitUntilReadable(uintptr) {}
