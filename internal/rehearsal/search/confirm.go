@@ -73,10 +73,10 @@ func (s *simulator) confirmMildestTrigger(ctx context.Context, probed []candidat
 		if err != nil {
 			return Result{}, err
 		}
-		for _, found := range observed.listLoops() {
-			if found.service == service {
-				return Result{Finding: observed.buildFinding(&found, source, current.Level), Remedies: s.listLoopRemedies(&found)}, nil
-			}
+		// The probe has shown that the loop needs no distant service, so it stays the origin if its harm spreads to those.
+		if graph := observed.buildHarmGraph(); graph.hasOwnHarm(service) {
+			found := observed.describeLoop(graph, service)
+			return Result{Finding: observed.buildFinding(&found, source, current.Level), Remedies: s.listLoopRemedies(&found)}, nil
 		}
 	}
 	return Result{}, nil

@@ -40,15 +40,24 @@ func (s *scan) newFixSearch(finding api.Finding) *fixSearch {
 	}
 }
 
-// screenPatches reports whether patches end the finding's loop and pass the checker's screen.
-func (f *fixSearch) screenPatches(ctx context.Context, patches []patch) (bool, error) {
+// testPatches returns nil unless patches end the finding's loop.
+func (f *fixSearch) testPatches(ctx context.Context, patches []patch) (*proposal, error) {
 	empty := &spec.Change{Name: "fix-" + f.finding.Scenario.Name, Services: spec.ServiceSet{Names: patches[0].Edits[0].Services}}
 	current := &proposal{patches, newTrial(applyPatches(empty, patches...))}
 	if current.hasFailed {
-		return false, nil
+		return nil, nil
 	}
 	result, err := f.RunTask(ctx, Task{Kind: taskTestFix, Finding: &f.finding, Change: current.change})
 	if err != nil || !result.Passed {
+		return nil, err
+	}
+	return current, nil
+}
+
+// screenPatches reports whether patches end the finding's loop and pass the checker's screen.
+func (f *fixSearch) screenPatches(ctx context.Context, patches []patch) (bool, error) {
+	current, err := f.testPatches(ctx, patches)
+	if current == nil {
 		return false, err
 	}
 	f.first = cmp.Or(f.first, current)
@@ -78,11 +87,18 @@ func (f *fixSearch) storeFix(fix *proposal, status api.RehearsalStatus) {
 	f.updateDocument(func() { f.storeFinding(finding) })
 }
 
-// storeFirstFix combines remedies only if no single one suffices.
+// storeFirstFix combines remedies only if no single one ends the loop.
 func storeFirstFix(ctx context.Context, f *fixSearch) error {
 	found, err := f.findNextFix(ctx, nil)
-	if !found && err == nil {
-		_, err = combineRemedies(f.remedies[f.finding.Service], func(patches []patch) (bool, error) { return f.screenPatches(ctx, patches) })
+	var combined []patch
+	if !found && err == nil && f.first == nil {
+		combined, err = combineRemedies(f.remedies[f.finding.Service], func(patches []patch) (bool, error) {
+			tested, err := f.testPatches(ctx, patches)
+			return tested != nil, err
+		})
+	}
+	if combined != nil {
+		_, err = f.screenPatches(ctx, combined)
 	}
 	f.first = cmp.Or(f.latest, f.first)
 	if f.latest != nil {

@@ -99,47 +99,54 @@ func (o *observation) buildHarmGraph() *harmGraph {
 	return graph
 }
 
+func (g *harmGraph) hasOwnHarm(service int) bool {
+	return g.ownEpisodes[service] != episode{} && len(g.reasons[service]) > 0
+}
+
 // isOrigin reports whether a service's harm has a cause in that service. Services that fail only because of each
 // other have their origin in the first of them.
 func (g *harmGraph) isOrigin(service int) bool {
-	hasOwnHarm := func(service int) bool { return g.ownEpisodes[service] != episode{} && len(g.reasons[service]) > 0 }
-	if !hasOwnHarm(service) || !slices.ContainsFunc(g.reasons[service], dependsOnCallee) {
-		return hasOwnHarm(service)
+	if !g.hasOwnHarm(service) || !slices.ContainsFunc(g.reasons[service], dependsOnCallee) {
+		return g.hasOwnHarm(service)
 	}
 	return !slices.ContainsFunc(listReachable(service, g.callees)[1:], func(callee int) bool {
 		reasons := g.reasons[callee]
-		return hasOwnHarm(callee) &&
+		return g.hasOwnHarm(callee) &&
 			(callee < service || !slices.ContainsFunc(reasons, dependsOnCallee) || !slices.Contains(listReachable(callee, g.callees), service))
 	})
 }
 
 // listLoops returns the loops of the run, sorted by service.
 func (o *observation) listLoops() (loops []loop) {
-	// A repair or a reversal counts as the loss of one host for actionSeconds.
-	const actionSeconds, secondsPerHour = 60, 3600
 	graph := o.buildHarmGraph()
 	for _, service := range slices.Sorted(maps.Keys(graph.episodes)) {
-		if !graph.isOrigin(service) {
-			continue
+		if graph.isOrigin(service) {
+			loops = append(loops, o.describeLoop(graph, service))
 		}
-		own, affected := graph.ownEpisodes[service], listReachable(service, graph.callers)
-		found := loop{service: service, reasons: graph.reasons[service], harm: o.describeHarm(own, len(affected))}
-		hostSeconds := 0
-		for _, other := range affected {
-			current := graph.episodes[other]
-			hostSeconds += int(max(0, min(current.outageSeconds, own.outageSeconds))) * len(o.Snapshot.Services[other].Slots)
-			if other == service || slices.ContainsFunc(graph.reasons[other], dependsOnCallee) && slices.Contains(graph.callers[service], other) {
-				found.participants = append(found.participants, other)
-				hostSeconds += actionSeconds * max(0, current.repairCount+current.reversalCount)
-			}
-			if other == service {
-				found.ownHostHours = float64(hostSeconds) / secondsPerHour
-			}
-		}
-		found.hostHours = float64(hostSeconds) / secondsPerHour
-		loops = append(loops, found)
 	}
 	return loops
+}
+
+// describeLoop takes a service with harm of its own.
+func (o *observation) describeLoop(graph *harmGraph, service int) loop {
+	// A repair or a reversal counts as the loss of one host for actionSeconds.
+	const actionSeconds, secondsPerHour = 60, 3600
+	own, affected := graph.ownEpisodes[service], listReachable(service, graph.callers)
+	found := loop{service: service, reasons: graph.reasons[service], harm: o.describeHarm(own, len(affected))}
+	hostSeconds := 0
+	for _, other := range affected {
+		current := graph.episodes[other]
+		hostSeconds += int(max(0, min(current.outageSeconds, own.outageSeconds))) * len(o.Snapshot.Services[other].Slots)
+		if other == service || slices.ContainsFunc(graph.reasons[other], dependsOnCallee) && slices.Contains(graph.callers[service], other) {
+			found.participants = append(found.participants, other)
+			hostSeconds += actionSeconds * max(0, current.repairCount+current.reversalCount)
+		}
+		if other == service {
+			found.ownHostHours = float64(hostSeconds) / secondsPerHour
+		}
+	}
+	found.hostHours = float64(hostSeconds) / secondsPerHour
+	return found
 }
 
 // computeScore halves the harm for each level of the trigger, because a more severe fault is rarer.

@@ -78,7 +78,7 @@ func (s *simulator) listParticipants(found *loop) []int {
 	if hasRetries || hasLoad {
 		for _, caller := range s.listCallers(found.service) {
 			config := s.describeService(caller, nil).Config
-			if (config.MaxRetries > 0 && config.RetryBudget > safeRetryBudget || config.ColdCallFactor > 2*spec.One) && !slices.Contains(participants, caller) {
+			if (config.MaxRetries > 0 && config.RetryBudget > safeRetryBudget || config.ColdCallFactor > maxHarmlessColdCallFactor) && !slices.Contains(participants, caller) {
 				participants = append(participants, caller)
 			}
 		}

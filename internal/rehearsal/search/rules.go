@@ -8,7 +8,10 @@ import (
 	"github.com/kobaltline/twin/internal/model"
 )
 
-const safeRetryBudget = 20 * percent
+const (
+	safeRetryBudget           = 20 * percent
+	maxHarmlessColdCallFactor = 2 * spec.One
+)
 
 // subject is a service as a rule sees it. Config includes the change, if there is one, and before does not.
 type subject struct {
@@ -112,6 +115,10 @@ var rules = []rule{
 	{title: "overlapping restarts", reasons: restartReasons, strengths: singleStrength,
 		propose: func(s subject, _ spec.Ratio) spec.Settings {
 			return proposeIf(s.Reload == spec.ReloadRestart && !s.RestartOverlaps, "restart_overlaps", true)
+		}},
+	{title: "reloads that keep the cache", reasons: []model.Reason{model.ReasonCallerLoad}, appliesToCallers: true, strengths: singleStrength,
+		propose: func(s subject, _ spec.Ratio) spec.Settings {
+			return proposeIf(s.Reload == spec.ReloadRestart && s.ColdCallFactor > maxHarmlessColdCallFactor, "reload", spec.ReloadHot)
 		}},
 	{title: "a slower scale-down", reasons: []model.Reason{model.ReasonWaiting, model.ReasonDemand}, isHazard: true, strengths: []spec.Ratio{5 * spec.One, 30 * spec.One},
 		propose: func(s subject, minutes spec.Ratio) spec.Settings {
