@@ -76,6 +76,9 @@ func plantCall(fleet *snapshot.Fleet, call snapshot.Call) {
 	}
 	call.Share = call.Share * 98 / 100
 	fleet.Calls = append(fleet.Calls, call)
+	slices.SortFunc(fleet.Calls, func(a, b snapshot.Call) int {
+		return cmp.Or(a.Caller-b.Caller, a.Callee-b.Callee, cmp.Compare(a.Kind, b.Kind))
+	})
 }
 
 // plantLoop gives some of the unused services the settings and the calls of an incident. They keep their hosts and
@@ -104,9 +107,6 @@ func plantLoop(t *testing.T, fleet *snapshot.Fleet, current *incident, unused *[
 		call.Caller, call.Callee = targets[call.Caller], targets[call.Callee]
 		plantCall(fleet, call)
 	}
-	slices.SortFunc(fleet.Calls, func(a, b snapshot.Call) int {
-		return cmp.Or(a.Caller-b.Caller, a.Callee-b.Callee, cmp.Compare(a.Kind, b.Kind))
-	})
 	scenarios, err := spec.LoadScenarios(filepath.Join(current.directory, "scenario.yaml"))
 	checkError(t, err)
 	renameService := func(services spec.ServiceSet) {

@@ -22,6 +22,10 @@ import (
 
 var scanTimeLimit = flag.Duration("scan-time-limit", search.DefaultScanTimeLimit, "the time limit of each scan")
 
+func findIncident(directory string) *incident {
+	return &incidents[slices.IndexFunc(incidents, func(candidate incident) bool { return candidate.directory == directory })]
+}
+
 func newFleet(t *testing.T, source snapshot.Fleet) *rehearsal.Fleet {
 	t.Helper()
 	built, err := snapshot.New(source, nil)
@@ -111,7 +115,7 @@ func TestScanFindsNothingAfterEachFix(t *testing.T) {
 }
 
 func TestScanContinuesFromEachCheckpoint(t *testing.T) {
-	current := &incidents[slices.IndexFunc(incidents, func(candidate incident) bool { return candidate.directory == "slack-2022" })]
+	current := findIncident("slack-2022")
 	fleet := newFleet(t, current.buildSnapshot(t).Fleet)
 	runner, closeRunner := search.NewLocalRunner(fleet, search.NewLocalCache())
 	defer closeRunner()
@@ -140,4 +144,21 @@ func TestScanContinuesFromEachCheckpoint(t *testing.T) {
 			string(testsupport.RequireValue(json.Marshal(actual))), string(testsupport.RequireValue(json.Marshal(expected))))
 	}
 	testsupport.AssertEqual(t, "task count after the last checkpoint", taskCount.Load(), 0)
+}
+
+func TestScanKeepsALoopThatBringsDownItsOwnDependency(t *testing.T) {
+	cause, victim := findIncident("azure-2012"), findIncident("buildkite-2016")
+	fleet := deployChanges(cause.buildSnapshot(t).Fleet, cause.loadChange(t, "change.yaml"))
+	plantServices(&fleet, new(deployChanges(victim.buildSnapshot(t).Fleet, victim.loadChange(t, "change.yaml"))))
+	// These close the cycle compute-node, certificates, ci-site, tenant-portal.
+	for _, names := range [][2]string{{"certificates", "ci-site"}, {"ci-site", "tenant-portal"}} {
+		call := snapshot.Call{Share: spec.One / 10, CallerFraction: spec.One}
+		call.Caller, _ = fleet.FindService(names[0])
+		call.Callee, _ = fleet.FindService(names[1])
+		plantCall(&fleet, call)
+	}
+	scan := scanFleet(t, newFleet(t, fleet), "compute-node", func(api.Scan) {})
+	if !slices.ContainsFunc(scan.Findings, func(finding api.Finding) bool { return finding.Service == "compute-node" }) {
+		t.Errorf("the scan is %+v: expected a finding in compute-node", scan)
+	}
 }

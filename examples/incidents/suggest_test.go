@@ -47,7 +47,7 @@ func TestEachChangeGetsSuggestionsThatPass(t *testing.T) {
 }
 
 func TestSuggestionOmitsOneHarmfulKeyAndWeakensTheOther(t *testing.T) {
-	current := &incidents[slices.IndexFunc(incidents, func(candidate incident) bool { return candidate.directory == "dynamodb-2015" })]
+	current := findIncident("dynamodb-2015")
 	change, err := spec.ParseChange("", []byte("{services: [table-metadata], set: {crash: always}, multiply: {cpu_cost: 9}}"))
 	checkError(t, err)
 	result := suggestAlternatives(t, newFleet(t, current.buildSnapshot(t).Fleet), &change)
