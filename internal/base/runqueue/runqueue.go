@@ -25,6 +25,7 @@ type Queue struct {
 	// mutex also guards the fields of the queue's tickets and runs.
 	mutex        sync.Mutex
 	runs         []*Run
+	reservations []*reservation
 	lastSequence uint64
 	runningCount int
 	// busyTime is the integral of the busy cores over time, up to updatedAt.
@@ -61,7 +62,7 @@ func (q *Queue) update(change func()) {
 	var freeForShort, freeForLong, claimedCount int
 	for index, run := range q.runs {
 		if index == 0 || run.ticket.getPriority() != q.runs[index-1].ticket.getPriority() {
-			freeForShort = q.coreCount - claimedCount
+			freeForShort = q.coreCount - claimedCount - q.countReservedCores(run.ticket.getPriority())
 			freeForLong = freeForShort
 		}
 		freeCount := &freeForLong
@@ -78,6 +79,28 @@ func (q *Queue) update(change func()) {
 			wakeup.Send(run.resumed)
 		}
 	}
+}
+
+type reservation struct{ priority, coreCount int }
+
+// ReserveCores keeps cores from less urgent runs, for work that cannot wait in the queue, until release is called.
+func (q *Queue) ReserveCores(priority, coreCount int) (release func()) {
+	added := &reservation{priority, coreCount}
+	q.update(func() { q.reservations = append(q.reservations, added) })
+	return func() {
+		q.update(func() {
+			q.reservations = slices.DeleteFunc(q.reservations, func(other *reservation) bool { return other == added })
+		})
+	}
+}
+
+func (q *Queue) countReservedCores(priority int) (count int) {
+	for _, reserved := range q.reservations {
+		if reserved.priority < priority {
+			count += reserved.coreCount
+		}
+	}
+	return count
 }
 
 func (q *Queue) sortRuns() {

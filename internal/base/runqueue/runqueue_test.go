@@ -29,6 +29,15 @@ func TestUrgentRunPausesTheNewestLessUrgentOne(t *testing.T) {
 	assertCores(t, "after two have finished", "11", second, third)
 }
 
+func TestReservationPausesOnlyLessUrgentRuns(t *testing.T) {
+	queue := New(2)
+	equal, background := queue.NewTicket(1).Enqueue(false), queue.NewTicket(2).Enqueue(false)
+	release := queue.ReserveCores(1, 2)
+	assertCores(t, "during the reservation", "10", equal, background)
+	release()
+	assertCores(t, "after it", "11", equal, background)
+}
+
 func TestShortRunSharesTheCoreOfALongOneOfItsPriority(t *testing.T) {
 	queue := New(1)
 	long, short, nextShort := queue.NewTicket(1).Enqueue(false), queue.NewTicket(1).Enqueue(true), queue.NewTicket(1).Enqueue(true)

@@ -29,8 +29,10 @@ type Settings struct {
 	// IsExclusive makes the run wait until none of its workers takes part in another exclusive run. That bounds the memory
 	// of runs that need most of each worker's.
 	IsExclusive bool
-	// Priority orders the exclusive runs that wait. A lower value goes first.
+	// Priority is lower for a more urgent run.
 	Priority int
+	// IsPaced marks a run that mostly sleeps in RunConfig.BeforeRound. That time counts toward its checkpoint interval.
+	IsPaced bool
 	// AddedRoundTrip delays each hop between two workers by half of it. It gains nothing, and is set only to compare
 	// engines on a slow network; see journal/shard-kernel.md.
 	AddedRoundTrip time.Duration

@@ -56,6 +56,8 @@ type Config struct {
 	LoadModel ModelLoader
 	// Cores limits the threads that execute the shards of one run. The default is 1.
 	Cores int
+	// ReserveCores, which is optional, pauses less urgent local work while the Node hosts shards of an unpaced run.
+	ReserveCores func(priority, coreCount int) (release func())
 	// ServeChunk, which is optional, answers a peer's FetchChunk.
 	ServeChunk func(ctx context.Context, digest string) ([]byte, error)
 	// GetInventory, which is optional, answers a peer's FetchInventory.

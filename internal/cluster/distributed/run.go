@@ -30,9 +30,7 @@ type RunConfig struct {
 	// CheckpointInterval is the least wall-clock time between two periodic checkpoints of a run on few workers. Zero
 	// disables them.
 	CheckpointInterval time.Duration
-	// IsPaced counts the time in BeforeRound toward that interval, because a recovery would have to repeat it.
-	IsPaced     bool
-	Replication Replication
+	Replication        Replication
 	// Resume, unless it is nil, is a result of FindCheckpoint with one part for each shard of Simulation.
 	Resume *twinv1.RunCheckpoint
 

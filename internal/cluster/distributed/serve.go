@@ -100,6 +100,9 @@ func (r *servedRun) serveAttempt(ctx context.Context, cancel context.CancelCause
 func (r *servedRun) executeAttempt(h *host, threadCount int) (_ timewarp.Result, err error) {
 	defer recoverPanic(&err)
 	defer r.account.StartActivities(threadCount)()
+	if reserveCores := r.node.config.ReserveCores; reserveCores != nil && !r.settings.IsPaced {
+		defer reserveCores(r.settings.Priority, threadCount)()
+	}
 	return h.executeShards(threadCount, r.getSimulation)
 }
 

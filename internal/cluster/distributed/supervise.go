@@ -61,7 +61,7 @@ func (a *attempt) superviseRound(kernel *timewarp.Node) error {
 	err := a.config.BeforeRound(kernel, a.addresses)
 	pause := time.Since(startTime)
 	a.advanceTime = a.advanceTime.Add(pause) // A pause or pacing is no stall.
-	if !a.config.IsPaced {
+	if !a.config.Settings.IsPaced {
 		a.schedule.lastCheckpointTime = a.schedule.lastCheckpointTime.Add(pause)
 		a.schedule.nextCheckpointTime = a.schedule.nextCheckpointTime.Add(pause)
 	}
@@ -78,7 +78,7 @@ func (a *attempt) scaleToWorkerCount(duration time.Duration) time.Duration {
 func (a *attempt) scheduleCheckpoint(kernel *timewarp.Node, now time.Time) {
 	timers, interval := &a.schedule, a.scaleToWorkerCount(a.config.CheckpointInterval)
 	timePerByte := time.Second / checkpointBytesPerSecond
-	if a.config.IsPaced {
+	if a.config.Settings.IsPaced {
 		timePerByte = time.Second / pacedCheckpointBytesPerSecond
 	}
 	minInterval := time.Duration(kernel.EstimateCheckpointBytes()-exemptCheckpointBytes) * timePerByte

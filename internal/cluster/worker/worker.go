@@ -126,7 +126,7 @@ func Start(config Config) (*Worker, error) {
 	w.node = distributed.New(distributed.Config{
 		Listener: config.Listener, Address: config.Address, Identity: config.Identity, Meter: w.meter, Logger: config.Logger,
 		LoadModel: w.engine.LoadPeerModel, ServeDelegation: w.serveControl, ClassifyError: classifyError, Cores: config.Cores,
-		ServeChunk: w.chunks.getChunk, GetInventory: w.chunks.getInventory, IsIdle: w.isIdle,
+		ServeChunk: w.chunks.getChunk, GetInventory: w.chunks.getInventory, IsIdle: w.isIdle, ReserveCores: w.queue.ReserveCores,
 		SpillDirectory:       config.DataDirectory,
 		CheckpointStoreBytes: config.ComputeMemoryShare(checkpointStorePercent),
 		BoundaryLogBytes:     config.ComputeMemoryShare(boundaryLogPercent),

@@ -68,7 +68,7 @@ type Options struct {
 
 	// Peers lists other workers, most preferred first, that may host shards and copies of checkpoints.
 	Peers []string
-	// Priority orders the runs of a divided fleet that wait for the same workers. A lower value goes first.
+	// Priority ranks the run on the peers that host its shards. A lower value is more urgent.
 	Priority int
 	// CheckpointHolders lists the workers that may hold a checkpoint of an earlier execution of the run.
 	CheckpointHolders []string

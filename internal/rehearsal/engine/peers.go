@@ -61,14 +61,15 @@ func (r *run) newRunConfig() (distributed.RunConfig, error) {
 	if err != nil {
 		return config, err
 	}
+	config.Settings.Priority, config.Settings.IsPaced = r.options.Priority, r.options.Speed > 0
 	if r.fleet.IsDivided() {
-		config.Settings.IsExclusive, config.Settings.Priority = true, r.options.Priority
+		config.Settings.IsExclusive = true
 		config.Settings.Limits.MaxHistoryBytes, config.RecordFile = dividedHistoryBytes, r.engine.Node.NewSpillFile()
 	}
 	config.Resume = r.engine.Node.FindCheckpoint(r.ctx, key, r.options.CheckpointHolders)
 	config.Replication = distributed.Replication{Key: key, Candidates: r.options.Peers, OnStored: r.options.OnCheckpointStored}
 	if len(r.options.Peers) > 0 {
-		config.CheckpointInterval, config.IsPaced = r.engine.CheckpointInterval, r.options.Speed > 0
+		config.CheckpointInterval = r.engine.CheckpointInterval
 	}
 	return config, nil
 }
