@@ -40,7 +40,7 @@ type stageWatchState struct {
 
 type watchedHost struct {
 	isPresent bool
-	// isActivating is true from a push to a healthy host until the host is healthy again or has failed.
+	// isActivating is true from a push to, or a rolling restart of, a healthy host until it is healthy again or has failed.
 	isActivating bool
 	cohort       health.Cohort
 	state        health.State
@@ -128,6 +128,9 @@ func (w *watchedHost) observe(h *host, now tick) {
 	case h.failure == ReasonNone:
 		w.state, w.isActivating = health.StateHealthy, false
 	case !h.has(flagProbeFailed):
+	case w.state == health.StateHealthy && h.has(flagRolling) && isStarting:
+		// A rolling restart is planned, and takes all hosts of a service. As failures, its restarts would look independent.
+		w.state, w.isActivating = health.StateUnknown, true
 	case w.state == health.StateHealthy:
 		w.state, w.failingSince = health.StateFailing, now
 		w.restartCount++

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -111,6 +113,19 @@ func TestASlightlyLongerInjectedOutageIsNoNewSpike(t *testing.T) {
 		result := rehearseChange(t, fleet, parseChange(fleet, "services: [db], multiply: {startup_time: "+factor+"}"), "changed-false-health")
 		if (len(result.failed) > 0) != isBlocked {
 			t.Errorf("factor %s: verdict is %+v, expected a failure: %t", factor, result.verdicts[0], isBlocked)
+		}
+	}
+}
+
+func TestRollingRestartsForACalleeDoNotStopAPush(t *testing.T) {
+	fleet := newShop(t, 12, 0.2, "defaults: {autoscaler.enabled: false, platform.max_repairing: 1}\nservices: {web: {reload: restart}}")
+	change := parseChange(fleet, "services: [web], multiply: {cpu_cost: 0.99}")
+	for minute := 10; minute < 70; minute++ {
+		loss := model.Fault{Kind: spec.FaultHostLoss, Hosts: []string{"db-0000"}, At: spec.Duration(minute) * spec.Minute}
+		run := model.RunSpec{Change: change, Mode: spec.ModeStaged, Faults: []model.Fault{loss}}
+		result := testsupport.RequireValue(rehearsal.ReferenceExecutor.ExecuteRun(t.Context(), fleet, run))
+		if result.Rollout.Status != model.RolloutCompleted {
+			t.Errorf("a callee's host is replaced from minute %d: the push ends as %+v", minute, result.Rollout)
 		}
 	}
 }
