@@ -62,6 +62,14 @@ type pendingWork struct {
 	changingLanes vec.LaneSet
 }
 
+// hasPendingWork is faster than a comparison with the zero value, which is a call.
+func (w *pendingWork) hasPendingWork() bool {
+	words := (*[7]uint32)(unsafe.Pointer(w))
+	return words[0]|words[1]|words[2]|words[3]|words[4]|words[5]|words[6] != 0
+}
+
+var _ [7 * 4]byte = [unsafe.Sizeof(pendingWork{})]byte{}
+
 // blockLaneData is the part of a block that only events need.
 type blockLaneData struct {
 	blockState
@@ -88,7 +96,7 @@ func (s *shard) executeBlocks() {
 	active := s.activeBlocks[:0]
 	for index := range s.events {
 		events := &s.events[index]
-		if s.clock.BeginsSample() || events.earliestTimer <= s.now || events.pendingWork != (pendingWork{}) {
+		if s.clock.BeginsSample() || events.earliestTimer <= s.now || events.hasPendingWork() {
 			active = append(active, s.blocks[index])
 		}
 	}

@@ -30,3 +30,6 @@ func NewClock(now, firstTick, lastTick int) Clock {
 
 // BeginsSample reports whether the tick is the first of its sample.
 func (c *Clock) BeginsSample() bool { return c.beginsSample }
+
+// deriveMetrics sums six elements of the window.
+var _ [6]byte = [WindowTicks]byte{}

@@ -118,8 +118,12 @@ func listRowsAVX2(hosts *Hosts, offset int) []HostRow {
 	return hosts.Rows[:hosts.rowCounts[uint(vec.LaneCount+offset)/simd.Width]]
 }
 
-func chooseWeightAVX2(recorded, mean simd.Vector) simd.Vector {
-	return recorded.Merge(mean, recorded.Greater(simd.Constant(&zero)))
+func loadWeightLimitAVX2(inputs *hostInputs, offset int) simd.Vector {
+	return simd.Constant(&one).Sub(simd.Load(&inputs.UsesRecordedShares, offset)).Mul(simd.Constant(&upperBound))
+}
+
+func chooseWeightAVX2(recorded, limit, mean simd.Vector) simd.Vector {
+	return recorded.Merge(mean, recorded.Greater(limit))
 }
 
 func warmRowsAVX2(hosts *Hosts, progress *vec.Column, lanes vec.LaneSet) (warming vec.LaneSet) {
@@ -170,50 +174,56 @@ func weighRowsAVX2(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.L
 		switch offset {
 		case 0:
 			const offset = 0
-			meanWeight, usesRecorded := simd.Load(&inputs.meanWeight, offset), simd.Load(&inputs.UsesRecordedShares, offset)
-			backendWeight, liveWeight, extraCalls := zero, zero, zero
-			rows, weights := listRowsAVX2(hosts, offset), hosts.Weights
-			for index := range rows {
-				row, weight := &rows[index], meanWeight
-				if index < len(weights) {
-					weight = chooseWeightAVX2(simd.LoadShort(&weights[index], offset).Mul(usesRecorded), meanWeight)
+			meanWeight, weightLimit := simd.Load(&inputs.meanWeight, offset), loadWeightLimitAVX2(inputs, offset)
+			backendWeight, liveWeight, peakWeight := zero, zero, zero
+			simd.Store(&sums.extraCalls, offset, zero)
+			for index, end := 0, len(listRowsAVX2(hosts, offset)); index < end; {
+				for cursor := hosts.newRowCursor(index, end); ; cursor = cursor.getNext() {
+					weight := chooseWeightAVX2(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight)
+					share := weight.Mul(simd.LoadShort(&cursor.row.liveCapacity, offset))
+					liveWeight, peakWeight = liveWeight.Add(share), peakWeight.Max(weight)
+					if cursor.row.hasExceptions() {
+						details := &hosts.Details[index]
+						extra := simd.Load(&hosts.getSettings(index).warmupExtraCalls, offset).Mul(simd.Load(&details.coldness, offset))
+						addToColumnAVX2(&sums.extraCalls, offset, share.Mul(extra))
+						share = weight.Mul(simd.LoadShort(&details.backendCapacity, offset))
+					}
+					backendWeight = backendWeight.Add(share)
+					index++
+					if cursor.row == cursor.lastRow {
+						break
+					}
 				}
-				share := weight.Mul(simd.LoadShort(&row.liveCapacity, offset))
-				liveWeight = liveWeight.Add(share)
-				if row.hasExceptions() {
-					details := &hosts.Details[index]
-					extra := simd.Load(&hosts.getSettings(index).warmupExtraCalls, offset).Mul(simd.Load(&details.coldness, offset))
-					extraCalls = extraCalls.Add(share.Mul(extra))
-					share = weight.Mul(simd.LoadShort(&details.backendCapacity, offset))
-				}
-				backendWeight = backendWeight.Add(share)
 			}
-			simd.Store(&sums.backendWeight, offset, backendWeight)
+			simd.Store(&hosts.peakWeights, offset, peakWeight)
 			simd.Store(&sums.liveWeight, offset, liveWeight)
-			simd.Store(&sums.extraCalls, offset, extraCalls)
+			simd.Store(&sums.backendWeight, offset, backendWeight)
 		case simd.Width:
 			const offset = simd.Width
-			meanWeight, usesRecorded := simd.Load(&inputs.meanWeight, offset), simd.Load(&inputs.UsesRecordedShares, offset)
-			backendWeight, liveWeight, extraCalls := zero, zero, zero
-			rows, weights := listRowsAVX2(hosts, offset), hosts.Weights
-			for index := range rows {
-				row, weight := &rows[index], meanWeight
-				if index < len(weights) {
-					weight = chooseWeightAVX2(simd.LoadShort(&weights[index], offset).Mul(usesRecorded), meanWeight)
+			meanWeight, weightLimit := simd.Load(&inputs.meanWeight, offset), loadWeightLimitAVX2(inputs, offset)
+			backendWeight, liveWeight, peakWeight := zero, zero, zero
+			simd.Store(&sums.extraCalls, offset, zero)
+			for index, end := 0, len(listRowsAVX2(hosts, offset)); index < end; {
+				for cursor := hosts.newRowCursor(index, end); ; cursor = cursor.getNext() {
+					weight := chooseWeightAVX2(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight)
+					share := weight.Mul(simd.LoadShort(&cursor.row.liveCapacity, offset))
+					liveWeight, peakWeight = liveWeight.Add(share), peakWeight.Max(weight)
+					if cursor.row.hasExceptions() {
+						details := &hosts.Details[index]
+						extra := simd.Load(&hosts.getSettings(index).warmupExtraCalls, offset).Mul(simd.Load(&details.coldness, offset))
+						addToColumnAVX2(&sums.extraCalls, offset, share.Mul(extra))
+						share = weight.Mul(simd.LoadShort(&details.backendCapacity, offset))
+					}
+					backendWeight = backendWeight.Add(share)
+					index++
+					if cursor.row == cursor.lastRow {
+						break
+					}
 				}
-				share := weight.Mul(simd.LoadShort(&row.liveCapacity, offset))
-				liveWeight = liveWeight.Add(share)
-				if row.hasExceptions() {
-					details := &hosts.Details[index]
-					extra := simd.Load(&hosts.getSettings(index).warmupExtraCalls, offset).Mul(simd.Load(&details.coldness, offset))
-					extraCalls = extraCalls.Add(share.Mul(extra))
-					share = weight.Mul(simd.LoadShort(&details.backendCapacity, offset))
-				}
-				backendWeight = backendWeight.Add(share)
 			}
-			simd.Store(&sums.backendWeight, offset, backendWeight)
+			simd.Store(&hosts.peakWeights, offset, peakWeight)
 			simd.Store(&sums.liveWeight, offset, liveWeight)
-			simd.Store(&sums.extraCalls, offset, extraCalls)
+			simd.Store(&sums.backendWeight, offset, backendWeight)
 		default:
 			panic("offset is neither 0 nor simd.Width")
 		}
@@ -229,16 +239,21 @@ func loadRowsAVX2(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *
 			const offset = 0
 			simd.Store(&queueSums.lost, offset, simd.Constant(&zero))
 			simd.Store(&queueSums.delay, offset, simd.Constant(&zero))
-			end := sumUtilizationsAVX2(&workspace.queuedRows[0], hosts, inputs, sums, lanes&getVectorLanesAVX2(offset), offset)
+			vectorLanes := lanes & getVectorLanesAVX2(offset)
+			end := sumUtilizationsAVX2(&workspace.queuedRows[0], hosts, inputs, sums, vectorLanes, offset)
 			for queue := &workspace.queuedRows[0]; queue != end; queue = queue.advance(vec.AllLanes) {
 				addShortQueueAVX2(hosts.getSettings(int(queue.index)), inputs, queueSums, offset, queue)
-				row, isSaturated := &hosts.Rows[queue.index], simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one))
-				if (row.backlogLanes|row.nextBacklogLanes|simd.FindLanes(isSaturated, offset))&lanes&getVectorLanesAVX2(offset) != 0 {
+				backlogLanes := simd.FindLanes(simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one)), offset)
+				if hosts.hasBacklog {
+					backlogLanes |= hosts.Rows[queue.index].backlogLanes | hosts.Rows[queue.index].nextBacklogLanes
+				}
+				if backlogLanes&vectorLanes != 0 {
 					addBacklogAVX2(hosts, inputs, queueSums, offset, queue)
 				}
 			}
-			copyLanesAVX2(&sums.lost, &queueSums.lost, lanes, offset)
-			copyLanesAVX2(&sums.delay, &queueSums.delay, lanes, offset)
+			isLoaded := simd.SelectLanes(lanes, offset)
+			simd.Store(&sums.lost, offset, simd.Load(&queueSums.lost, offset).Merge(simd.Load(&sums.lost, offset), isLoaded))
+			simd.Store(&sums.delay, offset, simd.Load(&queueSums.delay, offset).Merge(simd.Load(&sums.delay, offset), isLoaded))
 			for power := 0; power < len(sums.backlogPowers) && hosts.hasBacklog; power++ {
 				copyLanesAVX2(&sums.backlogPowers[power], &queueSums.backlogPowers[power], lanes, offset)
 				simd.Store(&queueSums.backlogPowers[power], offset, simd.Constant(&zero))
@@ -247,16 +262,21 @@ func loadRowsAVX2(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *
 			const offset = simd.Width
 			simd.Store(&queueSums.lost, offset, simd.Constant(&zero))
 			simd.Store(&queueSums.delay, offset, simd.Constant(&zero))
-			end := sumUtilizationsAVX2(&workspace.queuedRows[0], hosts, inputs, sums, lanes&getVectorLanesAVX2(offset), offset)
+			vectorLanes := lanes & getVectorLanesAVX2(offset)
+			end := sumUtilizationsAVX2(&workspace.queuedRows[0], hosts, inputs, sums, vectorLanes, offset)
 			for queue := &workspace.queuedRows[0]; queue != end; queue = queue.advance(vec.AllLanes) {
 				addShortQueueAVX2(hosts.getSettings(int(queue.index)), inputs, queueSums, offset, queue)
-				row, isSaturated := &hosts.Rows[queue.index], simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one))
-				if (row.backlogLanes|row.nextBacklogLanes|simd.FindLanes(isSaturated, offset))&lanes&getVectorLanesAVX2(offset) != 0 {
+				backlogLanes := simd.FindLanes(simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one)), offset)
+				if hosts.hasBacklog {
+					backlogLanes |= hosts.Rows[queue.index].backlogLanes | hosts.Rows[queue.index].nextBacklogLanes
+				}
+				if backlogLanes&vectorLanes != 0 {
 					addBacklogAVX2(hosts, inputs, queueSums, offset, queue)
 				}
 			}
-			copyLanesAVX2(&sums.lost, &queueSums.lost, lanes, offset)
-			copyLanesAVX2(&sums.delay, &queueSums.delay, lanes, offset)
+			isLoaded := simd.SelectLanes(lanes, offset)
+			simd.Store(&sums.lost, offset, simd.Load(&queueSums.lost, offset).Merge(simd.Load(&sums.lost, offset), isLoaded))
+			simd.Store(&sums.delay, offset, simd.Load(&queueSums.delay, offset).Merge(simd.Load(&sums.delay, offset), isLoaded))
 			for power := 0; power < len(sums.backlogPowers) && hosts.hasBacklog; power++ {
 				copyLanesAVX2(&sums.backlogPowers[power], &queueSums.backlogPowers[power], lanes, offset)
 				simd.Store(&queueSums.backlogPowers[power], offset, simd.Constant(&zero))
@@ -275,10 +295,8 @@ func sumUtilizationsAVX2(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sum
 		simd.Store(&sums.cost, offset, simd.Constant(&zero))
 		simd.Store(&sums.cpu, offset, simd.Constant(&zero))
 		simd.Store(&sums.sampledCPU, offset, simd.Constant(&zero))
-		isUniform := len(hosts.MixedSettings) == 0 &&
-			!simd.HoldsAnywhere(simd.Constant(&one).Greater(simd.Load(&inputs.UsesRecordedShares, offset)))
 		for index, rows := 0, listRowsAVX2(hosts, offset); index < len(rows); {
-			if isUniform && !rows[index].hasExceptions() {
+			if len(hosts.MixedSettings) == 0 && !rows[index].hasExceptions() {
 				queue, index = sumRegularRowsAVX2(queue, hosts, inputs, sums, lanes, index, offset)
 			} else {
 				queue = sumRowAVX2(queue, hosts, inputs, sums, lanes, index, offset)
@@ -291,10 +309,8 @@ func sumUtilizationsAVX2(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sum
 		simd.Store(&sums.cost, offset, simd.Constant(&zero))
 		simd.Store(&sums.cpu, offset, simd.Constant(&zero))
 		simd.Store(&sums.sampledCPU, offset, simd.Constant(&zero))
-		isUniform := len(hosts.MixedSettings) == 0 &&
-			!simd.HoldsAnywhere(simd.Constant(&one).Greater(simd.Load(&inputs.UsesRecordedShares, offset)))
 		for index, rows := 0, listRowsAVX2(hosts, offset); index < len(rows); {
-			if isUniform && !rows[index].hasExceptions() {
+			if len(hosts.MixedSettings) == 0 && !rows[index].hasExceptions() {
 				queue, index = sumRegularRowsAVX2(queue, hosts, inputs, sums, lanes, index, offset)
 			} else {
 				queue = sumRowAVX2(queue, hosts, inputs, sums, lanes, index, offset)
@@ -314,7 +330,7 @@ func sumRowAVX2(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSu
 		row, details, settings := &hosts.Rows[index], &hosts.Details[index], hosts.getSettings(index)
 		one, weight, capacity := simd.Constant(&one), simd.Load(&inputs.meanWeight, offset), simd.LoadShort(&row.liveCapacity, offset)
 		if index < len(hosts.Weights) {
-			weight = chooseWeightAVX2(simd.LoadShort(&hosts.Weights[index], offset).Mul(simd.Load(&inputs.UsesRecordedShares, offset)), weight)
+			weight = chooseWeightAVX2(simd.LoadShort(&hosts.Weights[index], offset), loadWeightLimitAVX2(inputs, offset), weight)
 		}
 		cost := simd.Load(&details.cost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
 		cost = cost.Mul(one.Add(simd.Load(&settings.warmupExtraCPU, offset).Mul(simd.Load(&details.coldness, offset))))
@@ -339,7 +355,7 @@ func sumRowAVX2(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSu
 		row, details, settings := &hosts.Rows[index], &hosts.Details[index], hosts.getSettings(index)
 		one, weight, capacity := simd.Constant(&one), simd.Load(&inputs.meanWeight, offset), simd.LoadShort(&row.liveCapacity, offset)
 		if index < len(hosts.Weights) {
-			weight = chooseWeightAVX2(simd.LoadShort(&hosts.Weights[index], offset).Mul(simd.Load(&inputs.UsesRecordedShares, offset)), weight)
+			weight = chooseWeightAVX2(simd.LoadShort(&hosts.Weights[index], offset), loadWeightLimitAVX2(inputs, offset), weight)
 		}
 		cost := simd.Load(&details.cost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
 		cost = cost.Mul(one.Add(simd.Load(&settings.warmupExtraCPU, offset).Mul(simd.Load(&details.coldness, offset))))
@@ -370,26 +386,30 @@ func sumRegularRowsAVX2(
 	switch offset {
 	case 0:
 		const offset = 0
-		rows, weights, settings := listRowsAVX2(hosts, offset), hosts.Weights, hosts.settings
-		zero, one, threshold := simd.Constant(&zero), simd.Constant(&one), simd.Load(&settings.threshold, offset)
-		meanWeight, scale := simd.Load(&inputs.meanWeight, offset), simd.Load(&inputs.scale, offset)
-		cost := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
-		slowdown := cost.Mul(simd.Load(&settings.workerFactor, offset))
+		one, threshold := simd.Constant(&one), simd.Load(&hosts.settings.threshold, offset)
+		meanWeight, weightLimit := simd.Load(&inputs.meanWeight, offset), loadWeightLimitAVX2(inputs, offset)
+		scale, cost := simd.Load(&inputs.scale, offset), simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+		slowdown := cost.Mul(simd.Load(&hosts.settings.workerFactor, offset))
+		lanes &= simd.FindLanes(simd.Load(&hosts.peakWeights, offset).Mul(scale).Mul(slowdown).Greater(threshold), offset)
 		costSum, cpuSum, sampledSum := simd.Load(&sums.cost, offset), simd.Load(&sums.cpu, offset), simd.Load(&sums.sampledCPU, offset)
-		for ; uint(index) < uint(len(rows)) && !rows[index].hasExceptions(); index++ {
-			weight, capacity := meanWeight, simd.LoadShort(&rows[index].liveCapacity, offset)
-			if index < len(weights) {
-				recorded := simd.LoadShort(&weights[index], offset)
-				weight = recorded.Merge(meanWeight, recorded.Greater(zero))
-			}
-			share, utilization := weight.Mul(capacity), weight.Mul(scale).Mul(slowdown).Masked(capacity.Greater(zero))
+		for cursor := hosts.newRowCursor(index, len(listRowsAVX2(hosts, offset))); !cursor.row.hasExceptions(); cursor = cursor.getNext() {
+			weight := chooseWeightAVX2(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight)
+			capacity := simd.LoadShort(&cursor.row.liveCapacity, offset)
+			share, utilization := weight.Mul(capacity), weight.Mul(scale).Mul(slowdown)
 			busyCapacity := utilization.Min(one).Mul(capacity)
 			costSum, cpuSum, sampledSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyCapacity), sampledSum.Add(busyCapacity)
-			simd.Store(&queue.utilization, offset, utilization)
-			simd.Store(&queue.slowdown, offset, slowdown)
-			simd.Store(&queue.share, offset, share)
-			queue.index = int64(index)
-			queue = queue.advance(simd.FindLanes(utilization.Greater(threshold), offset) & lanes)
+			if lanes != 0 {
+				utilization = utilization.Masked(capacity.Greater(simd.Constant(&zero)))
+				simd.Store(&queue.utilization, offset, utilization)
+				simd.Store(&queue.slowdown, offset, slowdown)
+				simd.Store(&queue.share, offset, share)
+				queue.index = int64(index)
+				queue = queue.advance(simd.FindLanes(utilization.Greater(threshold), offset) & lanes)
+			}
+			index++
+			if cursor.row == cursor.lastRow {
+				break
+			}
 		}
 		simd.Store(&sums.cost, offset, costSum)
 		simd.Store(&sums.cpu, offset, cpuSum)
@@ -397,26 +417,30 @@ func sumRegularRowsAVX2(
 		return queue, index
 	case simd.Width:
 		const offset = simd.Width
-		rows, weights, settings := listRowsAVX2(hosts, offset), hosts.Weights, hosts.settings
-		zero, one, threshold := simd.Constant(&zero), simd.Constant(&one), simd.Load(&settings.threshold, offset)
-		meanWeight, scale := simd.Load(&inputs.meanWeight, offset), simd.Load(&inputs.scale, offset)
-		cost := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
-		slowdown := cost.Mul(simd.Load(&settings.workerFactor, offset))
+		one, threshold := simd.Constant(&one), simd.Load(&hosts.settings.threshold, offset)
+		meanWeight, weightLimit := simd.Load(&inputs.meanWeight, offset), loadWeightLimitAVX2(inputs, offset)
+		scale, cost := simd.Load(&inputs.scale, offset), simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+		slowdown := cost.Mul(simd.Load(&hosts.settings.workerFactor, offset))
+		lanes &= simd.FindLanes(simd.Load(&hosts.peakWeights, offset).Mul(scale).Mul(slowdown).Greater(threshold), offset)
 		costSum, cpuSum, sampledSum := simd.Load(&sums.cost, offset), simd.Load(&sums.cpu, offset), simd.Load(&sums.sampledCPU, offset)
-		for ; uint(index) < uint(len(rows)) && !rows[index].hasExceptions(); index++ {
-			weight, capacity := meanWeight, simd.LoadShort(&rows[index].liveCapacity, offset)
-			if index < len(weights) {
-				recorded := simd.LoadShort(&weights[index], offset)
-				weight = recorded.Merge(meanWeight, recorded.Greater(zero))
-			}
-			share, utilization := weight.Mul(capacity), weight.Mul(scale).Mul(slowdown).Masked(capacity.Greater(zero))
+		for cursor := hosts.newRowCursor(index, len(listRowsAVX2(hosts, offset))); !cursor.row.hasExceptions(); cursor = cursor.getNext() {
+			weight := chooseWeightAVX2(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight)
+			capacity := simd.LoadShort(&cursor.row.liveCapacity, offset)
+			share, utilization := weight.Mul(capacity), weight.Mul(scale).Mul(slowdown)
 			busyCapacity := utilization.Min(one).Mul(capacity)
 			costSum, cpuSum, sampledSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyCapacity), sampledSum.Add(busyCapacity)
-			simd.Store(&queue.utilization, offset, utilization)
-			simd.Store(&queue.slowdown, offset, slowdown)
-			simd.Store(&queue.share, offset, share)
-			queue.index = int64(index)
-			queue = queue.advance(simd.FindLanes(utilization.Greater(threshold), offset) & lanes)
+			if lanes != 0 {
+				utilization = utilization.Masked(capacity.Greater(simd.Constant(&zero)))
+				simd.Store(&queue.utilization, offset, utilization)
+				simd.Store(&queue.slowdown, offset, slowdown)
+				simd.Store(&queue.share, offset, share)
+				queue.index = int64(index)
+				queue = queue.advance(simd.FindLanes(utilization.Greater(threshold), offset) & lanes)
+			}
+			index++
+			if cursor.row == cursor.lastRow {
+				break
+			}
 		}
 		simd.Store(&sums.cost, offset, costSum)
 		simd.Store(&sums.cpu, offset, cpuSum)
@@ -847,19 +871,21 @@ func deriveMetricsAVX2(b *Block, sample *Sample, clock *Clock) (due, dueLater ve
 		switch offset {
 		case 0:
 			const offset = 0
-			demand, metric, windowSum := simd.Load(&sample.Demand, offset), simd.Load(&b.Metric, offset), zero
+			demand, metric := simd.Load(&sample.Demand, offset), simd.Load(&b.Metric, offset)
 			simd.Store(&b.demand, offset, demand)
 			simd.Store(&b.offeredDemand, offset, demand.Mul(simd.Load(&b.FirstLoad, offset)))
 			lateShare := simd.Load(&b.getDisturbances().LateShare, offset)
 			simd.Store(&b.failedShare, offset, combineProbabilitiesAVX2(simd.Load(&b.ErrorRate, offset), lateShare))
 
-			for index := 0; clock.now == 0 && index < WindowTicks; index++ {
-				simd.Store(&b.window[index], offset, metric)
+			if clock.now == 0 {
+				for index := range b.window {
+					simd.Store(&b.window[index], offset, metric)
+				}
 			}
 			simd.Store(&b.window[newest], offset, metric)
-			for index := range b.window {
-				windowSum = windowSum.Add(simd.Load(&b.window[index], offset))
-			}
+			window := &b.window // The compiler unrolls no loop.
+			windowSum := simd.Load(&window[0], offset).Add(simd.Load(&window[1], offset)).Add(simd.Load(&window[2], offset))
+			windowSum = windowSum.Add(simd.Load(&window[3], offset)).Add(simd.Load(&window[4], offset)).Add(simd.Load(&window[5], offset))
 			signal := simd.Floor(windowSum.Mul(unit).Add(simd.Constant(&half)))
 			simd.Store(&b.Signal, offset, signal)
 			below, above, after := simd.Load(&b.WakeBelow, offset), simd.Load(&b.WakeAbove, offset), simd.Load(&b.WakeAfter, offset)
@@ -876,19 +902,21 @@ func deriveMetricsAVX2(b *Block, sample *Sample, clock *Clock) (due, dueLater ve
 			dueLater |= simd.FindLanes(excess.Max(simd.Broadcast(&clock.lastTick).Sub(after)).Greater(zero), offset)
 		case simd.Width:
 			const offset = simd.Width
-			demand, metric, windowSum := simd.Load(&sample.Demand, offset), simd.Load(&b.Metric, offset), zero
+			demand, metric := simd.Load(&sample.Demand, offset), simd.Load(&b.Metric, offset)
 			simd.Store(&b.demand, offset, demand)
 			simd.Store(&b.offeredDemand, offset, demand.Mul(simd.Load(&b.FirstLoad, offset)))
 			lateShare := simd.Load(&b.getDisturbances().LateShare, offset)
 			simd.Store(&b.failedShare, offset, combineProbabilitiesAVX2(simd.Load(&b.ErrorRate, offset), lateShare))
 
-			for index := 0; clock.now == 0 && index < WindowTicks; index++ {
-				simd.Store(&b.window[index], offset, metric)
+			if clock.now == 0 {
+				for index := range b.window {
+					simd.Store(&b.window[index], offset, metric)
+				}
 			}
 			simd.Store(&b.window[newest], offset, metric)
-			for index := range b.window {
-				windowSum = windowSum.Add(simd.Load(&b.window[index], offset))
-			}
+			window := &b.window // The compiler unrolls no loop.
+			windowSum := simd.Load(&window[0], offset).Add(simd.Load(&window[1], offset)).Add(simd.Load(&window[2], offset))
+			windowSum = windowSum.Add(simd.Load(&window[3], offset)).Add(simd.Load(&window[4], offset)).Add(simd.Load(&window[5], offset))
 			signal := simd.Floor(windowSum.Mul(unit).Add(simd.Constant(&half)))
 			simd.Store(&b.Signal, offset, signal)
 			below, above, after := simd.Load(&b.WakeBelow, offset), simd.Load(&b.WakeAbove, offset), simd.Load(&b.WakeAfter, offset)

@@ -93,8 +93,12 @@ func listRowsAVX512(hosts *Hosts, offset int) []HostRow {
 	return hosts.Rows[:hosts.rowCounts[uint(vec.LaneCount+offset)/simd.Width]]
 }
 
-func chooseWeightAVX512(recorded, mean simd.Vector) simd.Vector {
-	return recorded.Merge(mean, recorded.Greater(simd.Constant(&zero)))
+func loadWeightLimitAVX512(inputs *hostInputs, offset int) simd.Vector {
+	return simd.Constant(&one).Sub(simd.Load(&inputs.UsesRecordedShares, offset)).Mul(simd.Constant(&upperBound))
+}
+
+func chooseWeightAVX512(recorded, limit, mean simd.Vector) simd.Vector {
+	return recorded.Merge(mean, recorded.Greater(limit))
 }
 
 func warmRowsAVX512(hosts *Hosts, progress *vec.Column, lanes vec.LaneSet) (warming vec.LaneSet) {
@@ -121,27 +125,30 @@ func warmRowsAVX512(hosts *Hosts, progress *vec.Column, lanes vec.LaneSet) (warm
 func weighRowsAVX512(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet) {
 	for lanes != 0 {
 		offset, zero := takeVectorAVX512(&lanes), simd.Constant(&zero)
-		meanWeight, usesRecorded := simd.Load(&inputs.meanWeight, offset), simd.Load(&inputs.UsesRecordedShares, offset)
-		backendWeight, liveWeight, extraCalls := zero, zero, zero
-		rows, weights := listRowsAVX512(hosts, offset), hosts.Weights
-		for index := range rows {
-			row, weight := &rows[index], meanWeight
-			if index < len(weights) {
-				weight = chooseWeightAVX512(simd.LoadShort(&weights[index], offset).Mul(usesRecorded), meanWeight)
+		meanWeight, weightLimit := simd.Load(&inputs.meanWeight, offset), loadWeightLimitAVX512(inputs, offset)
+		backendWeight, liveWeight, peakWeight := zero, zero, zero
+		simd.Store(&sums.extraCalls, offset, zero)
+		for index, end := 0, len(listRowsAVX512(hosts, offset)); index < end; {
+			for cursor := hosts.newRowCursor(index, end); ; cursor = cursor.getNext() {
+				weight := chooseWeightAVX512(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight)
+				share := weight.Mul(simd.LoadShort(&cursor.row.liveCapacity, offset))
+				liveWeight, peakWeight = liveWeight.Add(share), peakWeight.Max(weight)
+				if cursor.row.hasExceptions() {
+					details := &hosts.Details[index]
+					extra := simd.Load(&hosts.getSettings(index).warmupExtraCalls, offset).Mul(simd.Load(&details.coldness, offset))
+					addToColumnAVX512(&sums.extraCalls, offset, share.Mul(extra))
+					share = weight.Mul(simd.LoadShort(&details.backendCapacity, offset))
+				}
+				backendWeight = backendWeight.Add(share)
+				index++
+				if cursor.row == cursor.lastRow {
+					break
+				}
 			}
-			share := weight.Mul(simd.LoadShort(&row.liveCapacity, offset))
-			liveWeight = liveWeight.Add(share)
-			if row.hasExceptions() {
-				details := &hosts.Details[index]
-				extra := simd.Load(&hosts.getSettings(index).warmupExtraCalls, offset).Mul(simd.Load(&details.coldness, offset))
-				extraCalls = extraCalls.Add(share.Mul(extra))
-				share = weight.Mul(simd.LoadShort(&details.backendCapacity, offset))
-			}
-			backendWeight = backendWeight.Add(share)
 		}
-		simd.Store(&sums.backendWeight, offset, backendWeight)
+		simd.Store(&hosts.peakWeights, offset, peakWeight)
 		simd.Store(&sums.liveWeight, offset, liveWeight)
-		simd.Store(&sums.extraCalls, offset, extraCalls)
+		simd.Store(&sums.backendWeight, offset, backendWeight)
 	}
 	simd.EndKernel()
 }
@@ -151,16 +158,21 @@ func loadRowsAVX512(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums
 		offset := takeVectorAVX512(&remaining)
 		simd.Store(&queueSums.lost, offset, simd.Constant(&zero))
 		simd.Store(&queueSums.delay, offset, simd.Constant(&zero))
-		end := sumUtilizationsAVX512(&workspace.queuedRows[0], hosts, inputs, sums, lanes&getVectorLanesAVX512(offset), offset)
+		vectorLanes := lanes & getVectorLanesAVX512(offset)
+		end := sumUtilizationsAVX512(&workspace.queuedRows[0], hosts, inputs, sums, vectorLanes, offset)
 		for queue := &workspace.queuedRows[0]; queue != end; queue = queue.advance(vec.AllLanes) {
 			addShortQueueAVX512(hosts.getSettings(int(queue.index)), inputs, queueSums, offset, queue)
-			row, isSaturated := &hosts.Rows[queue.index], simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one))
-			if (row.backlogLanes|row.nextBacklogLanes|simd.FindLanes(isSaturated, offset))&lanes&getVectorLanesAVX512(offset) != 0 {
+			backlogLanes := simd.FindLanes(simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one)), offset)
+			if hosts.hasBacklog {
+				backlogLanes |= hosts.Rows[queue.index].backlogLanes | hosts.Rows[queue.index].nextBacklogLanes
+			}
+			if backlogLanes&vectorLanes != 0 {
 				addBacklogAVX512(hosts, inputs, queueSums, offset, queue)
 			}
 		}
-		copyLanesAVX512(&sums.lost, &queueSums.lost, lanes, offset)
-		copyLanesAVX512(&sums.delay, &queueSums.delay, lanes, offset)
+		isLoaded := simd.SelectLanes(lanes, offset)
+		simd.Store(&sums.lost, offset, simd.Load(&queueSums.lost, offset).Merge(simd.Load(&sums.lost, offset), isLoaded))
+		simd.Store(&sums.delay, offset, simd.Load(&queueSums.delay, offset).Merge(simd.Load(&sums.delay, offset), isLoaded))
 		for power := 0; power < len(sums.backlogPowers) && hosts.hasBacklog; power++ {
 			copyLanesAVX512(&sums.backlogPowers[power], &queueSums.backlogPowers[power], lanes, offset)
 			simd.Store(&queueSums.backlogPowers[power], offset, simd.Constant(&zero))
@@ -173,10 +185,8 @@ func sumUtilizationsAVX512(queue *queuedRow, hosts *Hosts, inputs *hostInputs, s
 	simd.Store(&sums.cost, offset, simd.Constant(&zero))
 	simd.Store(&sums.cpu, offset, simd.Constant(&zero))
 	simd.Store(&sums.sampledCPU, offset, simd.Constant(&zero))
-	isUniform := len(hosts.MixedSettings) == 0 &&
-		!simd.HoldsAnywhere(simd.Constant(&one).Greater(simd.Load(&inputs.UsesRecordedShares, offset)))
 	for index, rows := 0, listRowsAVX512(hosts, offset); index < len(rows); {
-		if isUniform && !rows[index].hasExceptions() {
+		if len(hosts.MixedSettings) == 0 && !rows[index].hasExceptions() {
 			queue, index = sumRegularRowsAVX512(queue, hosts, inputs, sums, lanes, index, offset)
 		} else {
 			queue = sumRowAVX512(queue, hosts, inputs, sums, lanes, index, offset)
@@ -190,7 +200,7 @@ func sumRowAVX512(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *host
 	row, details, settings := &hosts.Rows[index], &hosts.Details[index], hosts.getSettings(index)
 	one, weight, capacity := simd.Constant(&one), simd.Load(&inputs.meanWeight, offset), simd.LoadShort(&row.liveCapacity, offset)
 	if index < len(hosts.Weights) {
-		weight = chooseWeightAVX512(simd.LoadShort(&hosts.Weights[index], offset).Mul(simd.Load(&inputs.UsesRecordedShares, offset)), weight)
+		weight = chooseWeightAVX512(simd.LoadShort(&hosts.Weights[index], offset), loadWeightLimitAVX512(inputs, offset), weight)
 	}
 	cost := simd.Load(&details.cost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
 	cost = cost.Mul(one.Add(simd.Load(&settings.warmupExtraCPU, offset).Mul(simd.Load(&details.coldness, offset))))
@@ -215,26 +225,30 @@ func sumRowAVX512(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *host
 func sumRegularRowsAVX512(
 	queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, index, offset int,
 ) (*queuedRow, int) {
-	rows, weights, settings := listRowsAVX512(hosts, offset), hosts.Weights, hosts.settings
-	zero, one, threshold := simd.Constant(&zero), simd.Constant(&one), simd.Load(&settings.threshold, offset)
-	meanWeight, scale := simd.Load(&inputs.meanWeight, offset), simd.Load(&inputs.scale, offset)
-	cost := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
-	slowdown := cost.Mul(simd.Load(&settings.workerFactor, offset))
+	one, threshold := simd.Constant(&one), simd.Load(&hosts.settings.threshold, offset)
+	meanWeight, weightLimit := simd.Load(&inputs.meanWeight, offset), loadWeightLimitAVX512(inputs, offset)
+	scale, cost := simd.Load(&inputs.scale, offset), simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+	slowdown := cost.Mul(simd.Load(&hosts.settings.workerFactor, offset))
+	lanes &= simd.FindLanes(simd.Load(&hosts.peakWeights, offset).Mul(scale).Mul(slowdown).Greater(threshold), offset)
 	costSum, cpuSum, sampledSum := simd.Load(&sums.cost, offset), simd.Load(&sums.cpu, offset), simd.Load(&sums.sampledCPU, offset)
-	for ; uint(index) < uint(len(rows)) && !rows[index].hasExceptions(); index++ {
-		weight, capacity := meanWeight, simd.LoadShort(&rows[index].liveCapacity, offset)
-		if index < len(weights) {
-			recorded := simd.LoadShort(&weights[index], offset)
-			weight = recorded.Merge(meanWeight, recorded.Greater(zero))
-		}
-		share, utilization := weight.Mul(capacity), weight.Mul(scale).Mul(slowdown).Masked(capacity.Greater(zero))
+	for cursor := hosts.newRowCursor(index, len(listRowsAVX512(hosts, offset))); !cursor.row.hasExceptions(); cursor = cursor.getNext() {
+		weight := chooseWeightAVX512(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight)
+		capacity := simd.LoadShort(&cursor.row.liveCapacity, offset)
+		share, utilization := weight.Mul(capacity), weight.Mul(scale).Mul(slowdown)
 		busyCapacity := utilization.Min(one).Mul(capacity)
 		costSum, cpuSum, sampledSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyCapacity), sampledSum.Add(busyCapacity)
-		simd.Store(&queue.utilization, offset, utilization)
-		simd.Store(&queue.slowdown, offset, slowdown)
-		simd.Store(&queue.share, offset, share)
-		queue.index = int64(index)
-		queue = queue.advance(simd.FindLanes(utilization.Greater(threshold), offset) & lanes)
+		if lanes != 0 {
+			utilization = utilization.Masked(capacity.Greater(simd.Constant(&zero)))
+			simd.Store(&queue.utilization, offset, utilization)
+			simd.Store(&queue.slowdown, offset, slowdown)
+			simd.Store(&queue.share, offset, share)
+			queue.index = int64(index)
+			queue = queue.advance(simd.FindLanes(utilization.Greater(threshold), offset) & lanes)
+		}
+		index++
+		if cursor.row == cursor.lastRow {
+			break
+		}
 	}
 	simd.Store(&sums.cost, offset, costSum)
 	simd.Store(&sums.cpu, offset, cpuSum)
@@ -479,19 +493,21 @@ func deriveMetricsAVX512(b *Block, sample *Sample, clock *Clock) (due, dueLater 
 	newest := uint32(clock.now) % WindowTicks
 	for lanes := b.activeLanes; lanes != 0; {
 		offset, zero, unit := takeVectorAVX512(&lanes), simd.Constant(&zero), simd.Constant(&signalUnit)
-		demand, metric, windowSum := simd.Load(&sample.Demand, offset), simd.Load(&b.Metric, offset), zero
+		demand, metric := simd.Load(&sample.Demand, offset), simd.Load(&b.Metric, offset)
 		simd.Store(&b.demand, offset, demand)
 		simd.Store(&b.offeredDemand, offset, demand.Mul(simd.Load(&b.FirstLoad, offset)))
 		lateShare := simd.Load(&b.getDisturbances().LateShare, offset)
 		simd.Store(&b.failedShare, offset, combineProbabilitiesAVX512(simd.Load(&b.ErrorRate, offset), lateShare))
 
-		for index := 0; clock.now == 0 && index < WindowTicks; index++ {
-			simd.Store(&b.window[index], offset, metric)
+		if clock.now == 0 {
+			for index := range b.window {
+				simd.Store(&b.window[index], offset, metric)
+			}
 		}
 		simd.Store(&b.window[newest], offset, metric)
-		for index := range b.window {
-			windowSum = windowSum.Add(simd.Load(&b.window[index], offset))
-		}
+		window := &b.window // The compiler unrolls no loop.
+		windowSum := simd.Load(&window[0], offset).Add(simd.Load(&window[1], offset)).Add(simd.Load(&window[2], offset))
+		windowSum = windowSum.Add(simd.Load(&window[3], offset)).Add(simd.Load(&window[4], offset)).Add(simd.Load(&window[5], offset))
 		signal := simd.Floor(windowSum.Mul(unit).Add(simd.Constant(&half)))
 		simd.Store(&b.Signal, offset, signal)
 		below, above, after := simd.Load(&b.WakeBelow, offset), simd.Load(&b.WakeAbove, offset), simd.Load(&b.WakeAfter, offset)

@@ -86,6 +86,8 @@ type queueSettings struct {
 
 // HostsState is the part of Hosts that has a fixed size.
 type HostsState struct {
+	// peakWeights is not below the weight of any host in the same lane of a row.
+	peakWeights vec.Column
 	// hasBacklog is false if no row has backlogLanes or nextBacklogLanes.
 	hasBacklog bool
 	// rowCounts is a binary tree. Element 16+lane counts the rows that a lane uses, and element i is the larger of
@@ -167,6 +169,30 @@ type queuedRow struct {
 func (q *queuedRow) advance(queuedLanes vec.LaneSet) *queuedRow {
 	count := (uintptr(queuedLanes) + uintptr(vec.AllLanes)) >> vec.LaneCount
 	return (*queuedRow)(unsafe.Add(unsafe.Pointer(q), count*unsafe.Sizeof(*q)))
+}
+
+// rowCursor iterates over rows and their recorded weights, with a third of the instructions that indexes need.
+type rowCursor struct {
+	row, lastRow *HostRow
+	weights      *vec.ShortColumn
+	weightStride uintptr
+}
+
+var noWeights vec.ShortColumn
+
+// newRowCursor returns a cursor from row index to before end, or to the last recorded row if that comes first.
+func (h *Hosts) newRowCursor(index, end int) rowCursor {
+	if index >= len(h.Weights) {
+		return rowCursor{&h.Rows[index], &h.Rows[end-1], &noWeights, 0}
+	}
+	return rowCursor{&h.Rows[index], &h.Rows[min(end, len(h.Weights))-1], &h.Weights[index], unsafe.Sizeof(noWeights)}
+}
+
+// getNext requires that row is not lastRow.
+func (c rowCursor) getNext() rowCursor {
+	c.row = (*HostRow)(unsafe.Add(unsafe.Pointer(c.row), unsafe.Sizeof(*c.row)))
+	c.weights = (*vec.ShortColumn)(unsafe.Add(unsafe.Pointer(c.weights), c.weightStride))
+	return c
 }
 
 func (h *Hosts) getSettings(row int) *SettingsRow {

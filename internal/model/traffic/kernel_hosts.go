@@ -10,9 +10,14 @@ func listRows(hosts *Hosts, offset int) []HostRow {
 	return hosts.Rows[:hosts.rowCounts[uint(vec.LaneCount+offset)/simd.Width]]
 }
 
+// loadWeightLimit returns the value above which a recorded weight applies.
+func loadWeightLimit(inputs *hostInputs, offset int) simd.Vector {
+	return simd.Constant(&one).Sub(simd.Load(&inputs.UsesRecordedShares, offset)).Mul(simd.Constant(&upperBound))
+}
+
 // chooseWeight returns a host's share of the requests per unit of capacity.
-func chooseWeight(recorded, mean simd.Vector) simd.Vector {
-	return recorded.Merge(mean, recorded.Greater(simd.Constant(&zero)))
+func chooseWeight(recorded, limit, mean simd.Vector) simd.Vector {
+	return recorded.Merge(mean, recorded.Greater(limit))
 }
 
 // warmRows advances the warm-up by one tick, and returns the lanes that still have a cold host.
@@ -41,27 +46,30 @@ func warmRows(hosts *Hosts, progress *vec.Column, lanes vec.LaneSet) (warming ve
 func weighRows(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet) {
 	for lanes != 0 {
 		offset, zero := takeVector(&lanes), simd.Constant(&zero)
-		meanWeight, usesRecorded := simd.Load(&inputs.meanWeight, offset), simd.Load(&inputs.UsesRecordedShares, offset)
-		backendWeight, liveWeight, extraCalls := zero, zero, zero
-		rows, weights := listRows(hosts, offset), hosts.Weights
-		for index := range rows {
-			row, weight := &rows[index], meanWeight
-			if index < len(weights) {
-				weight = chooseWeight(simd.LoadShort(&weights[index], offset).Mul(usesRecorded), meanWeight)
+		meanWeight, weightLimit := simd.Load(&inputs.meanWeight, offset), loadWeightLimit(inputs, offset)
+		backendWeight, liveWeight, peakWeight := zero, zero, zero
+		simd.Store(&sums.extraCalls, offset, zero)
+		for index, end := 0, len(listRows(hosts, offset)); index < end; {
+			for cursor := hosts.newRowCursor(index, end); ; cursor = cursor.getNext() {
+				weight := chooseWeight(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight)
+				share := weight.Mul(simd.LoadShort(&cursor.row.liveCapacity, offset))
+				liveWeight, peakWeight = liveWeight.Add(share), peakWeight.Max(weight)
+				if cursor.row.hasExceptions() {
+					details := &hosts.Details[index]
+					extra := simd.Load(&hosts.getSettings(index).warmupExtraCalls, offset).Mul(simd.Load(&details.coldness, offset))
+					addToColumn(&sums.extraCalls, offset, share.Mul(extra))
+					share = weight.Mul(simd.LoadShort(&details.backendCapacity, offset))
+				}
+				backendWeight = backendWeight.Add(share)
+				index++
+				if cursor.row == cursor.lastRow {
+					break
+				}
 			}
-			share := weight.Mul(simd.LoadShort(&row.liveCapacity, offset))
-			liveWeight = liveWeight.Add(share)
-			if row.hasExceptions() {
-				details := &hosts.Details[index]
-				extra := simd.Load(&hosts.getSettings(index).warmupExtraCalls, offset).Mul(simd.Load(&details.coldness, offset))
-				extraCalls = extraCalls.Add(share.Mul(extra))
-				share = weight.Mul(simd.LoadShort(&details.backendCapacity, offset))
-			}
-			backendWeight = backendWeight.Add(share)
 		}
-		simd.Store(&sums.backendWeight, offset, backendWeight)
+		simd.Store(&hosts.peakWeights, offset, peakWeight)
 		simd.Store(&sums.liveWeight, offset, liveWeight)
-		simd.Store(&sums.extraCalls, offset, extraCalls)
+		simd.Store(&sums.backendWeight, offset, backendWeight)
 	}
 	simd.EndKernel()
 }
@@ -72,16 +80,21 @@ func loadRows(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *host
 		offset := takeVector(&remaining)
 		simd.Store(&queueSums.lost, offset, simd.Constant(&zero))
 		simd.Store(&queueSums.delay, offset, simd.Constant(&zero))
-		end := sumUtilizations(&workspace.queuedRows[0], hosts, inputs, sums, lanes&getVectorLanes(offset), offset)
+		vectorLanes := lanes & getVectorLanes(offset)
+		end := sumUtilizations(&workspace.queuedRows[0], hosts, inputs, sums, vectorLanes, offset)
 		for queue := &workspace.queuedRows[0]; queue != end; queue = queue.advance(vec.AllLanes) {
 			addShortQueue(hosts.getSettings(int(queue.index)), inputs, queueSums, offset, queue)
-			row, isSaturated := &hosts.Rows[queue.index], simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one))
-			if (row.backlogLanes|row.nextBacklogLanes|simd.FindLanes(isSaturated, offset))&lanes&getVectorLanes(offset) != 0 {
+			backlogLanes := simd.FindLanes(simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one)), offset)
+			if hosts.hasBacklog {
+				backlogLanes |= hosts.Rows[queue.index].backlogLanes | hosts.Rows[queue.index].nextBacklogLanes
+			}
+			if backlogLanes&vectorLanes != 0 {
 				addBacklog(hosts, inputs, queueSums, offset, queue)
 			}
 		}
-		copyLanes(&sums.lost, &queueSums.lost, lanes, offset)
-		copyLanes(&sums.delay, &queueSums.delay, lanes, offset)
+		isLoaded := simd.SelectLanes(lanes, offset)
+		simd.Store(&sums.lost, offset, simd.Load(&queueSums.lost, offset).Merge(simd.Load(&sums.lost, offset), isLoaded))
+		simd.Store(&sums.delay, offset, simd.Load(&queueSums.delay, offset).Merge(simd.Load(&sums.delay, offset), isLoaded))
 		for power := 0; power < len(sums.backlogPowers) && hosts.hasBacklog; power++ {
 			copyLanes(&sums.backlogPowers[power], &queueSums.backlogPowers[power], lanes, offset)
 			simd.Store(&queueSums.backlogPowers[power], offset, simd.Constant(&zero))
@@ -96,10 +109,8 @@ func sumUtilizations(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *h
 	simd.Store(&sums.cost, offset, simd.Constant(&zero))
 	simd.Store(&sums.cpu, offset, simd.Constant(&zero))
 	simd.Store(&sums.sampledCPU, offset, simd.Constant(&zero))
-	isUniform := len(hosts.MixedSettings) == 0 &&
-		!simd.HoldsAnywhere(simd.Constant(&one).Greater(simd.Load(&inputs.UsesRecordedShares, offset)))
 	for index, rows := 0, listRows(hosts, offset); index < len(rows); {
-		if isUniform && !rows[index].hasExceptions() {
+		if len(hosts.MixedSettings) == 0 && !rows[index].hasExceptions() {
 			queue, index = sumRegularRows(queue, hosts, inputs, sums, lanes, index, offset)
 		} else {
 			queue = sumRow(queue, hosts, inputs, sums, lanes, index, offset)
@@ -114,7 +125,7 @@ func sumRow(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, 
 	row, details, settings := &hosts.Rows[index], &hosts.Details[index], hosts.getSettings(index)
 	one, weight, capacity := simd.Constant(&one), simd.Load(&inputs.meanWeight, offset), simd.LoadShort(&row.liveCapacity, offset)
 	if index < len(hosts.Weights) {
-		weight = chooseWeight(simd.LoadShort(&hosts.Weights[index], offset).Mul(simd.Load(&inputs.UsesRecordedShares, offset)), weight)
+		weight = chooseWeight(simd.LoadShort(&hosts.Weights[index], offset), loadWeightLimit(inputs, offset), weight)
 	}
 	cost := simd.Load(&details.cost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
 	cost = cost.Mul(one.Add(simd.Load(&settings.warmupExtraCPU, offset).Mul(simd.Load(&details.coldness, offset))))
@@ -136,31 +147,35 @@ func sumRow(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, 
 	return queue.advance((queuedLanes | row.backlogLanes | row.nextBacklogLanes) & lanes)
 }
 
-// sumRegularRows equals sumRow for the rows from index to the next one with exceptions, whose index it returns. Those
-// are nearly all rows. The loop makes no call, which would move its sums from the registers to the stack.
+// sumRegularRows equals sumRow for a run of rows without exceptions from index on, whose end it returns. Those are
+// nearly all rows. The loop makes no call, which would move its sums from the registers to the stack.
 func sumRegularRows(
 	queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, index, offset int,
 ) (*queuedRow, int) {
-	rows, weights, settings := listRows(hosts, offset), hosts.Weights, hosts.settings
-	zero, one, threshold := simd.Constant(&zero), simd.Constant(&one), simd.Load(&settings.threshold, offset)
-	meanWeight, scale := simd.Load(&inputs.meanWeight, offset), simd.Load(&inputs.scale, offset)
-	cost := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
-	slowdown := cost.Mul(simd.Load(&settings.workerFactor, offset))
+	one, threshold := simd.Constant(&one), simd.Load(&hosts.settings.threshold, offset)
+	meanWeight, weightLimit := simd.Load(&inputs.meanWeight, offset), loadWeightLimit(inputs, offset)
+	scale, cost := simd.Load(&inputs.scale, offset), simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+	slowdown := cost.Mul(simd.Load(&hosts.settings.workerFactor, offset))
+	lanes &= simd.FindLanes(simd.Load(&hosts.peakWeights, offset).Mul(scale).Mul(slowdown).Greater(threshold), offset)
 	costSum, cpuSum, sampledSum := simd.Load(&sums.cost, offset), simd.Load(&sums.cpu, offset), simd.Load(&sums.sampledCPU, offset)
-	for ; uint(index) < uint(len(rows)) && !rows[index].hasExceptions(); index++ {
-		weight, capacity := meanWeight, simd.LoadShort(&rows[index].liveCapacity, offset)
-		if index < len(weights) {
-			recorded := simd.LoadShort(&weights[index], offset)
-			weight = recorded.Merge(meanWeight, recorded.Greater(zero))
-		}
-		share, utilization := weight.Mul(capacity), weight.Mul(scale).Mul(slowdown).Masked(capacity.Greater(zero))
+	for cursor := hosts.newRowCursor(index, len(listRows(hosts, offset))); !cursor.row.hasExceptions(); cursor = cursor.getNext() {
+		weight := chooseWeight(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight)
+		capacity := simd.LoadShort(&cursor.row.liveCapacity, offset)
+		share, utilization := weight.Mul(capacity), weight.Mul(scale).Mul(slowdown)
 		busyCapacity := utilization.Min(one).Mul(capacity)
 		costSum, cpuSum, sampledSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyCapacity), sampledSum.Add(busyCapacity)
-		simd.Store(&queue.utilization, offset, utilization)
-		simd.Store(&queue.slowdown, offset, slowdown)
-		simd.Store(&queue.share, offset, share)
-		queue.index = int64(index)
-		queue = queue.advance(simd.FindLanes(utilization.Greater(threshold), offset) & lanes)
+		if lanes != 0 {
+			utilization = utilization.Masked(capacity.Greater(simd.Constant(&zero)))
+			simd.Store(&queue.utilization, offset, utilization)
+			simd.Store(&queue.slowdown, offset, slowdown)
+			simd.Store(&queue.share, offset, share)
+			queue.index = int64(index)
+			queue = queue.advance(simd.FindLanes(utilization.Greater(threshold), offset) & lanes)
+		}
+		index++
+		if cursor.row == cursor.lastRow {
+			break
+		}
 	}
 	simd.Store(&sums.cost, offset, costSum)
 	simd.Store(&sums.cpu, offset, cpuSum)

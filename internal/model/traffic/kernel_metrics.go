@@ -35,19 +35,21 @@ func deriveMetrics(b *Block, sample *Sample, clock *Clock) (due, dueLater vec.La
 	newest := uint32(clock.now) % WindowTicks
 	for lanes := b.activeLanes; lanes != 0; {
 		offset, zero, unit := takeVector(&lanes), simd.Constant(&zero), simd.Constant(&signalUnit)
-		demand, metric, windowSum := simd.Load(&sample.Demand, offset), simd.Load(&b.Metric, offset), zero
+		demand, metric := simd.Load(&sample.Demand, offset), simd.Load(&b.Metric, offset)
 		simd.Store(&b.demand, offset, demand)
 		simd.Store(&b.offeredDemand, offset, demand.Mul(simd.Load(&b.FirstLoad, offset)))
 		lateShare := simd.Load(&b.getDisturbances().LateShare, offset)
 		simd.Store(&b.failedShare, offset, combineProbabilities(simd.Load(&b.ErrorRate, offset), lateShare))
 
-		for index := 0; clock.now == 0 && index < WindowTicks; index++ {
-			simd.Store(&b.window[index], offset, metric)
+		if clock.now == 0 {
+			for index := range b.window {
+				simd.Store(&b.window[index], offset, metric)
+			}
 		}
 		simd.Store(&b.window[newest], offset, metric)
-		for index := range b.window {
-			windowSum = windowSum.Add(simd.Load(&b.window[index], offset))
-		}
+		window := &b.window // The compiler unrolls no loop.
+		windowSum := simd.Load(&window[0], offset).Add(simd.Load(&window[1], offset)).Add(simd.Load(&window[2], offset))
+		windowSum = windowSum.Add(simd.Load(&window[3], offset)).Add(simd.Load(&window[4], offset)).Add(simd.Load(&window[5], offset))
 		signal := simd.Floor(windowSum.Mul(unit).Add(simd.Constant(&half)))
 		simd.Store(&b.Signal, offset, signal)
 		below, above, after := simd.Load(&b.WakeBelow, offset), simd.Load(&b.WakeAbove, offset), simd.Load(&b.WakeAfter, offset)
