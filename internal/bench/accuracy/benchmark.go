@@ -118,11 +118,11 @@ func RunFleet(ctx context.Context, options Options) (outcomes []Outcome, err err
 
 func (b *benchmark) judgeCase(ctx context.Context, outcome *Outcome) error {
 	fleet, failure, err := b.rehearseCase(ctx, b.fleet, outcome)
-	if err != nil || outcome.Template == versionTemplate || outcome.IsCommonSense && failure == nil {
+	if err != nil || !outcome.isRandom() && failure == nil {
 		return err
 	}
 	outcome.Oracle, err = b.labelCase(ctx, &oracle.Oracle{Fleet: fleet, Executor: b.executor}, outcome)
-	if err != nil || b.laterFleet == nil || outcome.IsCommonSense {
+	if err != nil || b.laterFleet == nil || !outcome.isRandom() {
 		return err
 	}
 	outcome.WithoutJitter, err = b.labelCase(ctx, &oracle.Oracle{Fleet: fleet, Executor: b.executor, OmitsLoadJitter: true}, outcome)
@@ -168,13 +168,13 @@ func (b *benchmark) rehearseCase(ctx context.Context, recorded *rehearsal.Fleet,
 }
 
 // labelCase starts with the scenario that blocked the change, if any, and then needs only one that shows harm.
-// A common-sense change has its label, so the oracle only examines that scenario.
+// Only a random change needs a label. For any other, the oracle examines just that scenario.
 func (b *benchmark) labelCase(ctx context.Context, judge *oracle.Oracle, outcome *Outcome) (oracle.Finding, error) {
 	worst := oracle.Finding{Label: oracle.Harmless}
 	for offset := range b.scenarios {
 		finding, err := judge.JudgeScenario(ctx, &outcome.Change, &b.scenarios[(outcome.ScenarioCount-1+offset)%len(b.scenarios)])
 		worst = oracle.SelectWorse(worst, finding)
-		if err != nil || outcome.IsCommonSense || outcome.BlockedBy != "" && worst.Label == oracle.Harmful {
+		if err != nil || !outcome.isRandom() || outcome.BlockedBy != "" && worst.Label == oracle.Harmful {
 			return worst, err
 		}
 	}

@@ -24,6 +24,8 @@ type Case struct {
 	Class    string `json:"class"`
 }
 
+func (c *Case) isRandom() bool { return !c.IsCommonSense && c.Template != versionTemplate }
+
 // deriveFleet returns the fleet on which the case is rehearsed.
 func (c *Case) deriveFleet(recorded *rehearsal.Fleet) (*rehearsal.Fleet, error) {
 	if c.Earlier.IsEmpty() {

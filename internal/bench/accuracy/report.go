@@ -44,6 +44,9 @@ func (o *Outcome) GetLabel() oracle.Label {
 	if o.IsCommonSense {
 		return oracle.Harmless
 	}
+	if !o.isRandom() {
+		return oracle.Unclear
+	}
 	return cmp.Or(o.Oracle.Label, oracle.Unclear)
 }
 
