@@ -26,8 +26,13 @@ them with bc927a7, and asked of each whether it still fails when its purpose is 
 | `TestNextWindowFetchesOnlyItsNewChunks`: 20% instead of 10% | It also requires that each chunk is fetched exactly once. |
 | The slow-start loop is traced for over 3 steps instead of 6 | That still closes the loop. |
 | Mechanism bounds: 17 hosts instead of 18, 0.48 instead of 0.499 errors, a last message 50 s later | They moved with the formulas, and stay far from the value without the mechanism. |
+| The fault checker's `final-config` lets a host lag behind an ended rollout | The host must be named and must converge in 15 s. Six checker tests and a planted bug cover that. Its condition "a fault explains it" is weak, because any fault of a server or relay counts. |
+| A recorded failure is repaired at 660 s instead of 650 s; prewarmed controls are counted apart; a short run does not reduce a long run's cores | The expectations are still exact. |
+| The sequential test's examples | They are stricter: 0.95 and 1.05 margins instead of 0.7 and 1.2. |
 
 ## Gaps that remain
 
-- No unit test bounds the checkpoint store's size, or sends a batch of an earlier attempt. Links now belong to one attempt.
+- The planted incidents excuse the `slack-2022` fix in `push-during-zone-loss`, and `ingress-nginx-5671` expects no suggested value. Both record limits of the product.
+- The recall of scans is measured with another planting than before, so the two figures are not comparable.
+- No unit test sends a batch of an earlier attempt. Links now belong to one attempt.
 - `TestSaturatedPushQueue...` no longer limits the replicates of a harmless change. Only the burst benchmark would show that cost.

@@ -58,6 +58,7 @@ Each change by itself, in core-seconds of the first use on `busy`, on a loaded m
 | The SDK waits in a raw `ppoll`, so the Go runtime's monitor thread stays asleep | 25.5 to 19.9 |
 | The adapter first asks upstream about one pod, which settles most polls of a large service | 23.5 to 21.0; on `calm`, 19.3 to 10.3 |
 | Wake conditions for services of over 24 hosts too, with a faster tag parser and prefetching | Within the noise. Kept, because it removes a limit. |
+| twin waits in the same way, so a run keeps its thread | A burst on 32 idle cores: 1,010, 962, 919 to 949, 904, 905 core-seconds, and 38.6, 36.3, 34.1 to 34.1, 32.5, 33.3 s |
 | One verifying process at a time, for the sake of its cache | None; dropped |
 
 A property test compares the adapter's three shortcuts with upstream on one ordinary pod per host.
