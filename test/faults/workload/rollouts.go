@@ -227,6 +227,7 @@ func (s *session) readAllRollouts(ctx context.Context) error {
 			return err
 		}
 	}
+	s.watchdog.Reset(catchUpTimeout + s.options.ProgressTimeout)
 	if err := s.waitForCatchUp(ctx); err != nil {
 		return err
 	}
