@@ -60,7 +60,7 @@ func (c *checker) listEventContradictions(pushed api.Rollout, host string) []int
 	}
 	if isUpdated != (pushed.Status == api.RolloutComplete) {
 		resolvedAt = endOfTime
-	} else if resolvedAt.Equal(endOfTime) || resolvedAt.Before(pushed.EndedAt) {
+	} else if resolvedAt.Equal(endOfTime) || resolvedAt.Before(pushed.EndedAt.Add(clockTolerance)) {
 		return nil
 	}
 	for id, events := range c.applies {

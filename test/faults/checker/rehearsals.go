@@ -34,6 +34,9 @@ func (c *checker) indexRehearsals() {
 	c.requests, c.changes = map[string]api.RehearsalRequest{}, map[string]*spec.Change{}
 	for _, submission := range c.listRequests("POST /v1/rehearsals") {
 		if request := decodeDocument[api.RehearsalRequest](c, submission.Request); request.Change != nil {
+			if request.Snapshot == "" && submission.IsSuccess() {
+				request.Snapshot = decodeDocument[api.RehearsalSummary](c, submission.Response).Snapshot
+			}
 			c.requests[request.Change.Name], c.changes[request.Change.Digest()] = request, request.Change
 		}
 	}
@@ -74,7 +77,8 @@ func (c *checker) checkRehearsals() {
 		if read.Matches("POST /v1/rehearsals") {
 			request := decodeDocument[api.RehearsalRequest](c, read.Request)
 			hasOtherScenarios := read.document.ScenarioCount > len(request.ScenarioNames)
-			if read.document.Change != request.Change.Digest() || read.document.Snapshot != request.Snapshot || hasOtherScenarios {
+			hasOtherSnapshot := request.Snapshot != "" && read.document.Snapshot != request.Snapshot
+			if read.document.Change != request.Change.Digest() || hasOtherSnapshot || hasOtherScenarios {
 				c.addViolation(history.CheckReply, "the reply is for another change, snapshot or set of scenarios: %v", read.Exchange)
 			}
 		}
