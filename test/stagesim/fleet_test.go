@@ -181,10 +181,11 @@ func (f *fleet) answerSurvey(h *host, invitation *twinv1.Invitation) {
 		report.PastCpuMillicores = 0
 	}
 	if h.failedAt > f.now-age {
-		report.RestartCount++
+		report.RestartCount, report.RestartAgeMillis = 1, int64(f.now-h.failedAt)
 	}
 	if h.hasEffect(effectCrashLoop) {
 		report.RestartCount += uint32(min(age, f.now-h.appliedAt) / h.service.crashPeriod)
+		report.RestartAgeMillis = int64((f.now - h.appliedAt) % h.service.crashPeriod)
 	}
 	if h.hasEffect(effectDoubleCPU) && h.appliedAt >= f.now-age {
 		report.CpuMillicores *= 2

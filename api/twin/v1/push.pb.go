@@ -797,8 +797,10 @@ type HealthReport struct {
 	// and for the one before it; 0 is unknown.
 	StartupMillis     int64 `protobuf:"varint,12,opt,name=startup_millis,json=startupMillis,proto3" json:"startup_millis,omitempty"`
 	PastStartupMillis int64 `protobuf:"varint,13,opt,name=past_startup_millis,json=pastStartupMillis,proto3" json:"past_startup_millis,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The time since the last of the restarts.
+	RestartAgeMillis int64 `protobuf:"varint,14,opt,name=restart_age_millis,json=restartAgeMillis,proto3" json:"restart_age_millis,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HealthReport) Reset() {
@@ -918,6 +920,13 @@ func (x *HealthReport) GetStartupMillis() int64 {
 func (x *HealthReport) GetPastStartupMillis() int64 {
 	if x != nil {
 		return x.PastStartupMillis
+	}
+	return 0
+}
+
+func (x *HealthReport) GetRestartAgeMillis() int64 {
+	if x != nil {
+		return x.RestartAgeMillis
 	}
 	return 0
 }
@@ -1620,7 +1629,7 @@ const file_twin_v1_push_proto_rawDesc = "" +
 	"\x06survey\x18\x04 \x01(\v2\x0f.twin.v1.SurveyR\x06survey\"U\n" +
 	"\x06Survey\x12!\n" +
 	"\fclock_millis\x18\x01 \x01(\x03R\vclockMillis\x12(\n" +
-	"\x10stage_age_millis\x18\x02 \x01(\x03R\x0estageAgeMillis\"\xd7\x03\n" +
+	"\x10stage_age_millis\x18\x02 \x01(\x03R\x0estageAgeMillis\"\x85\x04\n" +
 	"\fHealthReport\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\rR\x05stage\x12!\n" +
@@ -1636,7 +1645,8 @@ const file_twin_v1_push_proto_rawDesc = "" +
 	" \x01(\x03R\rcpuMillicores\x12.\n" +
 	"\x13past_cpu_millicores\x18\v \x01(\x03R\x11pastCpuMillicores\x12%\n" +
 	"\x0estartup_millis\x18\f \x01(\x03R\rstartupMillis\x12.\n" +
-	"\x13past_startup_millis\x18\r \x01(\x03R\x11pastStartupMillis\"\xaf\x03\n" +
+	"\x13past_startup_millis\x18\r \x01(\x03R\x11pastStartupMillis\x12,\n" +
+	"\x12restart_age_millis\x18\x0e \x01(\x03R\x10restartAgeMillis\"\xaf\x03\n" +
 	"\rPermitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +

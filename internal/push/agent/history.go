@@ -125,6 +125,9 @@ func (h *history) buildReport(now time.Duration, invitation *twinv1.Invitation) 
 		CpuMillicores: h.getMeanCPU(now-age+rollout.GetWarmupTime(age), now), PastCpuMillicores: h.getMeanCPU(now-2*age, now-age),
 		StartupMillis: h.startupTime.Milliseconds(), PastStartupMillis: h.pastStartupTime.Milliseconds(),
 	}
+	if len(h.failures) > 0 && report.GetRestartCount() > 0 {
+		report.RestartAgeMillis = (now - h.failures[len(h.failures)-1]).Milliseconds()
+	}
 	if h.failureCount > 0 {
 		report.FailingMillis = (now - h.failingSince).Milliseconds()
 	} else if h.isCheckHung(now) {

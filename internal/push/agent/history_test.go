@@ -69,3 +69,7 @@ func TestCPUIsMeasuredAcrossThinningAndANewCgroup(t *testing.T) {
 	report := h.buildReport(endSecond*time.Second, &twinv1.Invitation{Survey: &twinv1.Survey{StageAgeMillis: 1000 * (endSecond - stageSecond + 1)}})
 	testsupport.AssertEqual(t, "millicores before and after", [2]int64{report.GetPastCpuMillicores(), report.GetCpuMillicores()}, [2]int64{250, 500})
 }
+
+func TestReportHasTheAgeOfTheLastRestart(t *testing.T) {
+	testsupport.AssertEqual(t, "age", replayChecks("....R.xx..x..").GetRestartAgeMillis(), 2000)
+}

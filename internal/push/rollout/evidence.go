@@ -133,6 +133,7 @@ func (b *evidenceBuilder) addService(evidence *health.Evidence, service *service
 		}
 		b.entries = append(b.entries, entry)
 	}
+	b.deferSharedRestarts(service)
 	for index, entry := range b.entries {
 		host := &service.hosts[index]
 		// A new host is compared with the past of the others. A scale-up would otherwise hide the CPU that caused it.
@@ -149,6 +150,23 @@ func (b *evidenceBuilder) addService(evidence *health.Evidence, service *service
 		isRecentLoss := entry.Cohort == health.CohortStage || host.agent == nil && host.stageCount == b.Rollout.CountStages()
 		if entry.State != health.StateLost && entry.State != health.StateReimaged || isRecentLoss {
 			evidence.AddHost(entry, b.stage.Bake)
+		}
+	}
+}
+
+// deferSharedRestarts lets repeated restarts confirm a failure only if they go on in the second bake. It applies
+// to a caller, and to one of several changed services if hosts restart that have passed an earlier bake. Among
+// many services, some restart all their hosts for reasons of their own, and unlike a crash loop that ends.
+func (b *evidenceBuilder) deferSharedRestarts(service *serviceInventory) {
+	hasEarlierRestart := slices.ContainsFunc(b.entries, func(entry health.Host) bool {
+		return entry.Cohort == health.CohortEarlier && entry.RestartCount > 0
+	})
+	if service.hasListedHost && (len(b.Rollout.Services) == 1 || !hasEarlierRestart) {
+		return
+	}
+	for index := range b.entries {
+		if spec.Duration(service.hosts[index].report.GetRestartAgeMillis()) >= b.stage.Elapsed-b.stage.Bake {
+			b.entries[index].RestartCount = min(1, b.entries[index].RestartCount)
 		}
 	}
 }

@@ -264,3 +264,21 @@ func TestStageKeepsItsHostsWhileItWaitsForVerdicts(t *testing.T) {
 		t.Errorf("hosts %v became %v", first.Hosts, second.Hosts)
 	}
 }
+
+func TestRestartsOfAWholeServiceReverseOnlyIfTheyGoOn(t *testing.T) {
+	for _, isCrashLoop := range []bool{false, true} {
+		f := newTestFleet(t, 6)
+		f.runFor(400)
+		for second := range 300 {
+			report := &twinv1.HealthReport{Healthy: true, RestartCount: 2, RestartAgeMillis: int64(second) * 1000}
+			if isCrashLoop {
+				report.RestartCount, report.RestartAgeMillis = uint32(2+second/30), int64(second%30)*1000
+			}
+			for index := range 12 {
+				f.reports[fmt.Sprint("web", index)] = report
+			}
+			f.runFor(1)
+		}
+		testsupport.AssertEqual(t, "reversing and ended", []bool{f.Rollout.IsReversing, f.Rollout.HasEnded()}, []bool{isCrashLoop, true})
+	}
+}

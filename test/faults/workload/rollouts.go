@@ -86,7 +86,8 @@ func (s *session) startWithApproval(ctx context.Context, request api.RolloutRequ
 
 // pushChange rehearses and pushes a change, and intervenes at random until the rollout ends.
 func (s *session) pushChange(ctx context.Context) error {
-	if s.options.WaitsForCatchUp && s.random.IntN(2) == 0 {
+	isUndisturbed := s.options.WaitsForCatchUp && s.random.IntN(2) == 0
+	if isUndisturbed {
 		if err := s.waitForCatchUp(ctx, rolloutServices[s.index]...); err != nil {
 			return err
 		}
@@ -108,18 +109,18 @@ func (s *session) pushChange(ctx context.Context) error {
 	if id == "" || err != nil {
 		return err
 	}
-	return s.superviseRollout(ctx, id)
+	return s.superviseRollout(ctx, id, !isUndisturbed)
 }
 
 // superviseRollout returns once the rollout has ended. It stops intervening when the workload stops.
-func (s *session) superviseRollout(ctx context.Context, id string) error {
+func (s *session) superviseRollout(ctx context.Context, id string, mayIntervene bool) error {
 	for {
 		current, err := call[api.Rollout](ctx, s, http.MethodGet, "/v1/rollouts/"+id+"?hosts=true", nil)
 		if err != nil || current.Status.IsFinal() {
 			return err
 		}
 		s.sleepUpTo(ctx, time.Second)
-		if s.isStopping.Load() || current.Status == api.RolloutHalted || s.random.IntN(4) > 0 {
+		if !mayIntervene || s.isStopping.Load() || current.Status == api.RolloutHalted || s.random.IntN(4) > 0 {
 			continue
 		}
 		if err := s.haltAndRelease(ctx, id); err != nil {
@@ -225,7 +226,7 @@ func (s *session) readAllRollouts(ctx context.Context) error {
 	}
 	for _, listed := range list.Rollouts {
 		s.resetWatchdog()
-		if err := s.superviseRollout(ctx, listed.ID); err != nil {
+		if err := s.superviseRollout(ctx, listed.ID, false); err != nil {
 			return err
 		}
 	}

@@ -29,8 +29,8 @@ type Options struct {
 	Seed       uint64
 	// HasAgents adds rollouts. Stand-in agents must run the hosts of GetFleetOptions.
 	HasAgents bool
-	// WaitsForCatchUp delays half of the rollouts until no host is behind. They could otherwise overwrite
-	// the values of a host that would never catch up.
+	// WaitsForCatchUp delays half of the rollouts until no host is behind, because they could overwrite the values
+	// of a host that never catches up. Those rollouts get no intervention, so that there is something to catch up with.
 	WaitsForCatchUp bool
 	// Profile is that of the rehearsed fleets.
 	Profile generator.Profile
