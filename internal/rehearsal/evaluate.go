@@ -146,7 +146,7 @@ func (e *evaluation) estimateProbability(step verdict.Step, request verdict.Pair
 		return 0
 	}
 	// These few pairs serve all scenarios, so they are worth a core even if none is idle.
-	if !e.hasFirstPair && len(request.Run.Faults) == 0 {
+	if !e.hasFirstPair && len(request.Run.Faults) == 0 && request.Probability > minProbability {
 		return 1
 	}
 	return request.Probability

@@ -445,8 +445,10 @@ type Heartbeat struct {
 	BusyCoreSeconds float64 `protobuf:"fixed64,14,opt,name=busy_core_seconds,json=busyCoreSeconds,proto3" json:"busy_core_seconds,omitempty"`
 	// The snapshot of the latest Preload that has succeeded or failed.
 	PreloadedSnapshotId string `protobuf:"bytes,15,opt,name=preloaded_snapshot_id,json=preloadedSnapshotId,proto3" json:"preloaded_snapshot_id,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The time that decoding the latest snapshot took. It compares the speeds of machines.
+	DecodeSeconds float64 `protobuf:"fixed64,16,opt,name=decode_seconds,json=decodeSeconds,proto3" json:"decode_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -582,6 +584,13 @@ func (x *Heartbeat) GetPreloadedSnapshotId() string {
 		return x.PreloadedSnapshotId
 	}
 	return ""
+}
+
+func (x *Heartbeat) GetDecodeSeconds() float64 {
+	if x != nil {
+		return x.DecodeSeconds
+	}
+	return 0
 }
 
 // HeartbeatAck answers every Heartbeat.
@@ -1917,7 +1926,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"run_result\x18\x06 \x01(\v2\x12.twin.v1.RunResultH\x00R\trunResult\x12,\n" +
 	"\apreload\x18\a \x01(\v2\x10.twin.v1.PreloadH\x00R\apreloadB\t\n" +
-	"\amessage\"\xad\x04\n" +
+	"\amessage\"\xd4\x04\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12#\n" +
@@ -1936,7 +1945,8 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\fsnapshot_ids\x18\f \x03(\tR\vsnapshotIds\x12!\n" +
 	"\fcontrol_keys\x18\r \x03(\x06R\vcontrolKeys\x12*\n" +
 	"\x11busy_core_seconds\x18\x0e \x01(\x01R\x0fbusyCoreSeconds\x122\n" +
-	"\x15preloaded_snapshot_id\x18\x0f \x01(\tR\x13preloadedSnapshotId\"\x0e\n" +
+	"\x15preloaded_snapshot_id\x18\x0f \x01(\tR\x13preloadedSnapshotId\x12%\n" +
+	"\x0edecode_seconds\x18\x10 \x01(\x01R\rdecodeSeconds\"\x0e\n" +
 	"\fHeartbeatAck\"1\n" +
 	"\bRedirect\x12%\n" +
 	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\"\x8b\x01\n" +

@@ -14,6 +14,10 @@ const (
 	maxComparedWorkers = 32
 	// maxLookahead bounds the search for a task that a worker can execute without a transfer.
 	maxLookahead = 128
+	// A task below minSpeculationProbability shortens a rehearsal only if hundreds like it start too. While more than
+	// reservedCoreCount cores idle, which several fleet-wide changes need, any task may start.
+	minSpeculationProbability = 0.25
+	reservedCoreCount         = 200
 )
 
 // placement is the state of one step's assignment of the tasks of one priority.
@@ -23,7 +27,7 @@ type placement struct {
 	priority int
 	// available holds, by recording, the workers that may have room for a full run.
 	available map[string][]*worker
-	// coreCount is 0 until getBusyShare counts the cores.
+	// coreCount is 0 until maySpeculate counts the cores.
 	busyCoreCount, coreCount int
 }
 
@@ -75,8 +79,7 @@ func (p *placement) placeTask(t *task, needsIdleCore bool) bool {
 		p.finishTask(t, "")
 		return true
 	}
-	// Rounds of replicates decide the longest waits, so a pair that is needed one time in four gets half of the cores.
-	if needsIdleCore && t.probability < 1 && p.getBusyShare() >= math.Sqrt(t.probability) {
+	if needsIdleCore && t.probability < 1 && !p.maySpeculate(t.probability) {
 		return false
 	}
 	if t.isDifferential() {
@@ -94,14 +97,19 @@ func (p *placement) placeTask(t *task, needsIdleCore bool) bool {
 	return p.assignTask(t, p.selectWorker(t, needsIdleCore))
 }
 
-// getBusyShare returns the share of the cores that execute a full run of at least p.priority, or load the latest snapshot.
-func (p *placement) getBusyShare() float64 {
+// maySpeculate reports whether enough cores idle for a task that is needed with the given probability.
+func (p *placement) maySpeculate(probability float64) bool {
 	if p.coreCount == 0 {
 		p.countCores()
 	}
-	return float64(p.busyCoreCount) / float64(max(1, p.coreCount))
+	if p.coreCount-p.busyCoreCount > reservedCoreCount {
+		return true
+	}
+	// Rounds of replicates decide the longest waits, so a pair that is needed one time in four gets half of the cores.
+	return probability >= minSpeculationProbability && float64(p.busyCoreCount) < math.Sqrt(probability)*float64(p.coreCount)
 }
 
+// countCores counts a core as busy if it executes a full run of at least p.priority, or loads the latest snapshot.
 func (p *placement) countCores() {
 	p.busyCoreCount = 0
 	for _, w := range p.workers {
@@ -262,7 +270,7 @@ func (p *placement) findLocalTask(t *task, w *worker) *task {
 }
 
 // compareWorkers prefers a worker that has t's snapshot, then the lower load, and then fewer control logs per
-// core, which spreads the controls and keeps full runs off their holders.
+// core, which spreads the controls and keeps full runs off their holders. Among equals it prefers the faster machine.
 func (p *placement) compareWorkers(t *task, a, b *worker) int {
 	if hasSnapshot := a.hasSnapshot(t.input.getRecordingID()); hasSnapshot != b.hasSnapshot(t.input.getRecordingID()) {
 		if hasSnapshot {
@@ -275,6 +283,7 @@ func (p *placement) compareWorkers(t *task, a, b *worker) int {
 		cmp.Compare(a.computeLoad(batchPriority), b.computeLoad(batchPriority)),
 		cmp.Compare(len(a.controls)*b.countCores(), len(b.controls)*a.countCores()),
 		cmp.Compare(len(a.attempts), len(b.attempts)),
+		cmp.Compare(a.heartbeat.GetDecodeSeconds(), b.heartbeat.GetDecodeSeconds()),
 	)
 }
 

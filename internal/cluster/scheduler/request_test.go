@@ -83,13 +83,16 @@ func TestSpeculativeRunsFillAShareOfTheCoresThatGrowsWithTheirProbability(t *tes
 	for index := range 30 {
 		requests.Requests = append(requests.Requests, &twinv1.RunRequest{Id: fmt.Sprint(index), Kind: twinv1.TaskKind_TASK_KIND_PAIR, Run: []byte("pair")})
 	}
-	for _, share := range []float64{0.25, 0.5, 1} {
+	for _, test := range []struct {
+		probability float64
+		pairCount   int
+	}{{0.2, 0}, {0.25, 9}, {0.5, 14}, {1, 19}} {
 		for _, request := range requests.Requests {
-			request.Probability = share * share
+			request.Probability = test.probability
 		}
 		s.scheduler.ReceiveRunRequests(s.now, a.worker.session, requests)
 		s.advance(100 * time.Millisecond)
 		// The verdict's first pair occupies one core.
-		testsupport.AssertEqual(t, "pairs", s.countAssignments(twinv1.TaskKind_TASK_KIND_PAIR), int(20*share)-1)
+		testsupport.AssertEqual(t, "pairs", s.countAssignments(twinv1.TaskKind_TASK_KIND_PAIR), test.pairCount)
 	}
 }

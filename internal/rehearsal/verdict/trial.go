@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
 )
 
 // trial feeds the pairs of one envelope step to a sequential test, in the order of their replicates.
@@ -126,7 +127,7 @@ func (t *trial) consumeReplicate() (isConsumed bool) {
 }
 
 // The probabilities of a demand are rough shares for changes of many services, whose runs are the long ones.
-const likelyProbability, evenProbability, unlikelyProbability = 0.9, 0.5, 0.25
+const likelyProbability, evenProbability, unlikelyProbability, leastProbability = 0.9, 0.5, 0.25, 0.2
 
 func (t *trial) describeFirstDemand() demand {
 	pending := demand{needed: t.missing}
@@ -140,7 +141,22 @@ func (t *trial) describeFirstDemand() demand {
 	for replicate := 1; replicate < minFailingCount && t.faultFree == nil; replicate++ {
 		pending.addProbable(evenProbability, t.getKey(PairChange, replicate)) // Every scenario may wait for these.
 	}
+	for replicate := 1; replicate < minFailingCount && t.disturbsAllServices(); replicate++ {
+		pending.addProbable(leastProbability, t.getKey(PairChange, replicate))
+		if !t.isDeployed() && t.reloadsHosts {
+			pending.addProbable(leastProbability, t.getKey(t.selectInertPush(CheckFailedRequests), replicate))
+		}
+	}
 	return pending
+}
+
+// disturbsAllServices reports whether the trial has a push or a fault on all services. Most replicates are of such trials.
+func (t *trial) disturbsAllServices() bool {
+	if t.kind != PairChange {
+		return false
+	}
+	return !t.isDeployed() && t.run.Change.Services.IsAll() ||
+		slices.ContainsFunc(t.run.Faults, func(fault model.Fault) bool { return fault.Services == nil })
 }
 
 func (t *trial) describeLaterDemand() demand {
