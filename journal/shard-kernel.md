@@ -10,6 +10,8 @@ This entry replaces the mechanisms of `optimism-control.md`, `time-warp-history.
 `worker-transport.md`. Commit bc927a7 has their code. All machines are AMD EPYC VMs. The traffic between separate VMs passed tunnels
 that use the same cores, and their processors differ by up to a factor of two.
 
+Later entries replace its [checkpoints](divided-checkpoints.md), [PHOLD](phold.md) and [large fleets](divided-fleets.md).
+
 ## Rounds instead of asynchronous messages
 
 Corrections travel only in a round's exchange. So no message is in transit when GVT is computed, GVT is a minimum in the frame

@@ -24,3 +24,5 @@ The generated fleet of 40,000 hosts without service metrics, on a loaded machine
 
 Two changes came with the format, and were not measured apart: a stored config skips the parser of users' files, and a chunk's names share one allocation.
 The effect of the higher chunk count on distribution was not measured.
+
+No worker came to open a part of a fleet ([why](divided-fleets.md)), so calls are stored once again. Ranges now bound the samples that a small worker holds while it loads.
