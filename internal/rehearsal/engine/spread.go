@@ -14,8 +14,8 @@ const (
 	spreadWorkerCount = 8
 	// A run on those takes a round for each step, plus its time on one core divided by spreadSpeedup.
 	spreadSpeedup = 2.5
-	// minRoundTime is that of the fastest network. A run that would not gain even there asks no peer.
-	minRoundTime = 300 * time.Microsecond
+	// contentionDelay is added to each round, because the leader may give the peers tasks at any time.
+	contentionDelay = 7 * time.Millisecond
 	// spreadReviewInterval is the execution time between two estimates of a run's remaining time.
 	spreadReviewInterval = 2 * time.Second
 )
@@ -33,8 +33,9 @@ func isSpreadFaster(simulation sim.Simulation, previous, current progressSample,
 	recentStepSeconds := (current.elapsed - previous.elapsed).Seconds() / float64(max(current.step-previous.step, 1))
 	remainingSeconds := float64(simulation.StepCount-current.step) * (meanStepSeconds + recentStepSeconds) / 2
 	oneCoreSeconds := (current.elapsed.Seconds() + remainingSeconds) * math.Pow(float64(simulation.ShardCount), speedupExponent)
-	spreadSeconds := float64(simulation.StepCount)*roundTime.Seconds() + oneCoreSeconds/spreadSpeedup
-	return spreadSeconds < maxRestartRatio*remainingSeconds
+	roundSeconds := float64(simulation.StepCount) * (roundTime + contentionDelay).Seconds()
+	// Most costly periods end soon, so a run must first have taken half as long as the rounds would.
+	return current.elapsed.Seconds() >= roundSeconds/2 && roundSeconds+oneCoreSeconds/spreadSpeedup < maxRestartRatio*remainingSeconds
 }
 
 // reviewSpread returns errRestart, and sets hostingPeers, if the run would end sooner with idle peers. A run that records
@@ -51,7 +52,7 @@ func (r *run) reviewSpread(step int, simulation sim.Simulation) error {
 		return nil
 	}
 	r.reviewed = current
-	if !isSpreadFaster(simulation, previous, current, minRoundTime) {
+	if !isSpreadFaster(simulation, previous, current, 0) {
 		return nil
 	}
 	recordingID := cmp.Or(r.fleet.Snapshot.Manifest.BaseID, r.fleet.Snapshot.ID)

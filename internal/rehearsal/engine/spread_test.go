@@ -19,16 +19,19 @@ func TestOnlyARunWithMuchTimeLeftIsSpread(t *testing.T) {
 		expected          bool
 	}{
 		"10 s in all":          {1, progressSample{}, progressSample{432, 2 * second}, false},
-		"60 s in all":          {1, progressSample{}, progressSample{72, 2 * second}, true},
-		"60 s on four cores":   {4, progressSample{}, progressSample{72, 2 * second}, false},
-		"60 s, half done":      {1, progressSample{1008, 28 * second}, progressSample{1080, 30 * second}, false},
-		"a fault made it slow": {1, progressSample{500, 2 * second}, progressSample{550, 4 * second}, true},
+		"the start of a fault": {1, progressSample{500, 2 * second}, progressSample{510, 4 * second}, false},
+		"40 s in all":          {1, progressSample{540, 10 * second}, progressSample{648, 12 * second}, false},
+		"120 s in all":         {1, progressSample{180, 10 * second}, progressSample{216, 12 * second}, true},
+		"120 s on four cores":  {4, progressSample{180, 10 * second}, progressSample{216, 12 * second}, false},
+		"120 s, half done":     {1, progressSample{1044, 58 * second}, progressSample{1080, 60 * second}, false},
+		"a lasting collapse":   {1, progressSample{660, 10 * second}, progressSample{680, 12 * second}, true},
 	} {
 		simulation := sim.Simulation{ShardCount: test.shardCount, StepCount: 2160}
 		testsupport.AssertEqual(t, name, isSpreadFaster(simulation, test.previous, test.current, 3*time.Millisecond), test.expected)
 	}
-	simulation, current := sim.Simulation{ShardCount: 1, StepCount: 2160}, progressSample{432, 2 * second}
-	testsupport.AssertEqual(t, "10 s in all, on a fast network", isSpreadFaster(simulation, progressSample{}, current, minRoundTime), true)
+	previous, current := progressSample{180, 10 * second}, progressSample{216, 12 * second}
+	isFaster := isSpreadFaster(sim.Simulation{ShardCount: 1, StepCount: 2160}, previous, current, 20*time.Millisecond)
+	testsupport.AssertEqual(t, "120 s in all, on a slow network", isFaster, false)
 }
 
 func TestSlowRunMovesToIdlePeers(t *testing.T) {
