@@ -66,22 +66,35 @@ type allowance struct {
 
 // listAllowances returns the allowances of the scenario, in the order in which they apply.
 func (e *Evaluation) listAllowances() (allowances []allowance) {
-	if e.run.Mode != spec.ModeDeployed && e.reloadsHosts {
-		allowances = []allowance{
-			{Note{NoteUnavoidablePushCost,
-				"an inert push to the same services has some of the same violations; they are not held against the change"},
-				(*trial).allowInertPush},
-			{Note{NoteBrokenConfig,
-				"the current config does not survive a reload, and the change repairs that; a rollback would break it again"},
-				(*trial).allowCurrentConfig},
-		}
+	hasReloads, isSingleEdit := e.run.Mode != spec.ModeDeployed && e.reloadsHosts, e.isSingleEdit()
+	if hasReloads {
+		allowances = append(allowances, allowance{Note{NoteUnavoidablePushCost,
+			"an inert push to the same services has some of the same violations; they are not held against the change"},
+			(*trial).allowInertPush})
 	}
-	if e.run.Mode == spec.ModeReverted || len(e.run.Faults) > 0 {
+	if hasReloads && isSingleEdit && len(e.effects.Targets) == 1 {
+		allowances = append(allowances, allowance{Note{NoteBrokenConfig,
+			"the current config does not survive a reload, and the change repairs that; a rollback would break it again"},
+			(*trial).allowCurrentConfig})
+	}
+	if isSingleEdit && (e.run.Mode == spec.ModeReverted || len(e.run.Faults) > 0) {
 		allowances = append(allowances, allowance{Note{NoteOutweighedByRelief,
 			"the change ends harm that occurs without any fault; that outweighs some violations in this scenario"},
 			(*trial).allowRelief})
 	}
 	return allowances
+}
+
+// isSingleEdit reports whether the change alters one setting of one service, or only raises its size. The benefit of
+// any other change may come from one edit and its harm from another, so that benefit excuses nothing.
+func (e *Evaluation) isSingleEdit() bool {
+	if len(e.effects.Services) != 1 || len(e.envelopes) > 0 || e.run.Change.HasZones() || len(e.run.Change.Controllers) > 0 {
+		return false
+	}
+	effect := &e.effects.Services[0]
+	edits := listModelledEdits(&e.prepared.Snapshot.Config, effect)
+	hasSeveralKeys := slices.ContainsFunc(edits, func(edit modelledEdit) bool { return edit.key != edits[0].key })
+	return !hasSeveralKeys || raisesOnlySize(effect.Before, effect.After)
 }
 
 // selectInertPush returns the inert push that can excuse an excess. The staged push without faults judges the plan: errors

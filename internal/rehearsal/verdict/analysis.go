@@ -32,6 +32,8 @@ type changeAnalysis struct {
 	baseline *spec.Change
 	// restoresBaseline is true if the change has the same effects as that.
 	restoresBaseline bool
+	// earlierEffects has, by service, what the earlier pushes did to the baseline.
+	earlierEffects map[int]*scenario.Effect
 }
 
 type faultRequirement struct {
@@ -54,7 +56,7 @@ func (e *Evaluation) analyzeChange() *changeAnalysis {
 	analysis := &changeAnalysis{unverified: e.listUnmeasurableKeys()}
 	// An envelope is no known step, and the rehearsal of a whole change has covered those of its stages.
 	if len(e.envelopes) == 0 && !e.isStage() {
-		analysis.baseline, analysis.restoresBaseline = e.newBaselineChange()
+		e.addBaseline(analysis)
 	}
 	analysis.addUpgrades(&e.prepared.Snapshot.Fleet, e.run.Change)
 	for _, service := range e.effects.Targets {

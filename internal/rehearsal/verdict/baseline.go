@@ -6,13 +6,15 @@ import (
 	"strings"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 )
 
 // Each of many small steps can stay within its margin. So a change that makes a subject worse is judged together with the
 // earlier pushes to its services, against their baseline: the values in fleet.yaml.
 
-// newBaselineChange returns the change that gives the changed services their baseline, or nil if they have it.
-func (e *Evaluation) newBaselineChange() (_ *spec.Change, equalsChange bool) {
+// addBaseline adds the change that gives the changed services their baseline, unless they have it.
+func (e *Evaluation) addBaseline(analysis *changeAnalysis) {
+	analysis.earlierEffects = map[int]*scenario.Effect{}
 	fleet, baseline, equalCount := &e.prepared.Snapshot.Fleet, &spec.Change{}, 0
 	for _, effect := range e.effects.Services {
 		name := e.getServiceName(effect.Service)
@@ -35,21 +37,22 @@ func (e *Evaluation) newBaselineChange() (_ *spec.Change, equalsChange bool) {
 			continue
 		}
 		addServiceEdit(baseline, name, edit)
+		analysis.earlierEffects[effect.Service] = &scenario.Effect{Before: restored, After: current}
 		if *restored == *effect.After {
 			equalCount++
 		}
 	}
 	switch {
 	case len(baseline.Edits) == 0:
-		return nil, false
+		return
 	case len(baseline.Services.Names) == len(fleet.Services):
 		// Only an edit of all services reaches the platform.* keys. The narrower edits override its other keys.
 		platform := baseline.Edits[0].FilterKeys(func(key string) bool { return strings.HasPrefix(key, "platform.") })
 		baseline.Services = spec.ServiceSet{Group: spec.GroupAll}
 		baseline.Edits = slices.Insert(baseline.Edits, 0, spec.ScopedEdit{Edit: platform})
 	}
-	change := e.run.Change
-	return baseline, equalCount == len(e.effects.Services) && !change.HasZones() && len(change.Controllers) == 0
+	analysis.baseline = baseline
+	analysis.restoresBaseline = equalCount == len(e.effects.Services)
 }
 
 // addServiceEdit lets services with equal values share one edit. Calls must be in the order of the names.
@@ -68,6 +71,10 @@ func addServiceEdit(change *spec.Change, name string, edit spec.Edit) {
 func (t *trial) addEarlierSteps(m *Measurement, replicate int) {
 	baseline := findMeasurement(t.getPair(PairBaseline, replicate).Measurements, m.Subject)
 	earlierExcess := -baseline.getExcess()
+	if effect := t.analysis.earlierEffects[m.Service]; effect != nil && m.Check == CheckCost {
+		cost := Measurement{Control: baseline.Candidate, Candidate: baseline.Control}
+		earlierExcess -= max(computeRequestedCost(effect, &cost, t.prepared.Snapshot.Duration())-cost.Control, 0)
+	}
 	if earlierExcess <= 0 {
 		return
 	}

@@ -11,34 +11,45 @@ import (
 // reloadSpanCount covers a rolling restart and its warm-up, from the span in which it begins.
 const reloadSpanCount = 3
 
-// newEnlargementTest returns a function that reports whether change does nothing to a service but raise its size limits.
-func newEnlargementTest(prepared *model.Prepared, change *spec.Change) func(service int) bool {
-	isEnlarged := map[int]bool{}
-	return func(service int) bool {
-		name := prepared.Snapshot.Services[service].Name
-		if cached, isCached := isEnlarged[service]; isCached || !change.TargetsService(name) {
-			return cached
-		}
-		before, after, err := prepared.ResolveEdit(service, change.GetEdit(name, ""))
-		enlarged := *before
-		enlarged.Replicas = max(before.Replicas, after.Replicas)
-		enlarged.Autoscaler.MinHosts = max(before.Autoscaler.MinHosts, after.Autoscaler.MinHosts)
-		hasMoreHosts := enlarged != *before
-		enlarged.Autoscaler.MaxHosts = max(before.Autoscaler.MaxHosts, after.Autoscaler.MaxHosts)
-		isEnlarged[service] = err == nil && hasMoreHosts && enlarged == *after
-		return isEnlarged[service]
+// raisesOnlySize reports whether after differs from before in nothing but higher size limits.
+func raisesOnlySize(before, after *spec.Config) bool {
+	enlarged := *before
+	enlarged.Replicas = max(before.Replicas, after.Replicas)
+	enlarged.Autoscaler.MinHosts = max(before.Autoscaler.MinHosts, after.Autoscaler.MinHosts)
+	enlarged.Autoscaler.MaxHosts = max(before.Autoscaler.MaxHosts, after.Autoscaler.MaxHosts)
+	return enlarged == *after
+}
+
+// findEnlargedServices returns the services whose smallest size change raises. It returns none if change does more
+// than raise size limits, because its other edits may be the cause of the callers' errors.
+func findEnlargedServices(prepared *model.Prepared, change *spec.Change) map[int]bool {
+	if change.HasZones() || len(change.Controllers) > 0 {
+		return nil
 	}
+	isEnlarged := map[int]bool{}
+	for service := range prepared.Snapshot.Services {
+		edit := change.GetEdit(prepared.Snapshot.Services[service].Name, "")
+		if edit.IsEmpty() {
+			continue
+		}
+		before, after, err := prepared.ResolveEdit(service, edit)
+		if err != nil || !raisesOnlySize(before, after) {
+			return nil
+		}
+		isEnlarged[service] = after.Replicas > before.Replicas || after.Autoscaler.MinHosts > before.Autoscaler.MinHosts
+	}
+	return isEnlarged
 }
 
 // countMembershipReloads gives the control the candidate's errors during reloads for the pushes of enlarged services,
 // unless they are more than brief. It returns what it added to the control's error rate.
-func (p *servicePair) countMembershipReloads(isEnlarged func(service int) bool) (added excusedErrors) {
+func (p *servicePair) countMembershipReloads(isEnlarged map[int]bool) (added excusedErrors) {
 	var spans []int
 	var excessCount, requestCount int64
 	nextSpan := 0
 	for index := range p.candidate.Activities {
 		activity := &p.candidate.Activities[index]
-		if activity.Kind != model.RecordReload || !isEnlarged(activity.Source) {
+		if activity.Kind != model.RecordReload || !isEnlarged[activity.Source] {
 			continue
 		}
 		first := int(activity.Time / model.SpanLength)

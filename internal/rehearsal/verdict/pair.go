@@ -88,7 +88,7 @@ func ComparePair(prepared *model.Prepared, run model.RunSpec, control *Control, 
 	margins := prepared.Snapshot.Config.GetMargins()
 	pair := servicePair{margins: &margins, duration: prepared.Snapshot.Duration()}
 	addsCalls, maxLoad := canAddCalls(&prepared.Snapshot.Config, run.Change), computeMaxLoad(run.Faults)
-	excused, isEnlarged := map[int]excusedErrors{}, newEnlargementTest(prepared, run.Change)
+	excused, isEnlarged := map[int]excusedErrors{}, findEnlargedServices(prepared, run.Change)
 	for _, service := range candidate.ListDifferences(control.Result) {
 		prepared.DecodeServiceInto(service, control.Result.GetRecords(service), &pair.control)
 		prepared.DecodeServiceInto(service, candidate.GetRecords(service), &pair.candidate)
