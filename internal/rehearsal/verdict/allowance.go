@@ -72,7 +72,7 @@ func (e *Evaluation) listAllowances() (allowances []allowance) {
 			"an inert push to the same services has some of the same violations; they are not held against the change"},
 			(*trial).allowInertPush})
 	}
-	if hasReloads && isSingleEdit && len(e.effects.Targets) == 1 {
+	if hasReloads && isSingleEdit && len(e.effects.Targets) == 1 && (!e.isFaultFreePush() || !e.hasLargeStage()) {
 		allowances = append(allowances, allowance{Note{NoteBrokenConfig,
 			"the current config does not survive a reload, and the change repairs that; a rollback would break it again"},
 			(*trial).allowCurrentConfig})
@@ -95,6 +95,13 @@ func (e *Evaluation) isSingleEdit() bool {
 	edits := listModelledEdits(&e.prepared.Snapshot.Config, effect)
 	hasSeveralKeys := slices.ContainsFunc(edits, func(edit modelledEdit) bool { return edit.key != edits[0].key })
 	return !hasSeveralKeys || raisesOnlySize(effect.Before, effect.After)
+}
+
+// hasLargeStage reports whether a stage exceeds the largest default one. A repair does not excuse that choice.
+func (e *Evaluation) hasLargeStage() bool {
+	hostCount := e.effects.TargetHostCount
+	limit := spec.Budget{Fraction: spec.One / 4}.CountHosts(hostCount)
+	return slices.ContainsFunc(e.run.Change.GetStages(), func(stage spec.Stage) bool { return stage.Budget.CountHosts(hostCount) > limit })
 }
 
 // selectInertPush returns the inert push that can excuse an excess. The staged push without faults judges the plan: errors

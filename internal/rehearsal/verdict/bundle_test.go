@@ -65,3 +65,14 @@ func TestHostsThatAnEarlierPushRequestedAreNotChargedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestARepairDoesNotExcuseALargeStage(t *testing.T) {
+	const settings = "defaults: {autoscaler.enabled: false, reload: restart, membership_push: false}\nservices: {db: {startup_time: 7m}}"
+	fleet := newShop(t, 12, 0.4, settings)
+	for budget, isBlocked := range map[string]bool{"25%": false, "100%": true} {
+		change := parseChange(fleet, "services: [db], set: {startup_time: 100s}, rollout: [{budget: "+budget+"}]")
+		if result := rehearseChange(t, fleet, change, "no-fault"); (len(result.failed) > 0) != isBlocked {
+			t.Errorf("budget %s: verdict is %+v, expected a failure: %t", budget, result.verdicts[0], isBlocked)
+		}
+	}
+}
