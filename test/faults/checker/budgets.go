@@ -87,16 +87,20 @@ type activeStage struct {
 func (c *checker) listActiveStages() (stages []activeStage) {
 	for _, pushed := range c.rollouts {
 		for index, stage := range pushed.Stages {
-			active := activeStage{startTime: stage.StartedAt, endTime: stage.StartedAt.Add(time.Nanosecond), hostCount: len(stage.Hosts)}
-			// A rollout holds no budget between its end and its first catch-up stage.
+			active := activeStage{startTime: stage.StartedAt, hostCount: len(stage.Hosts)}
 			later := pushed.Stages[index+1:]
-			if len(later) > 0 && later[0].Direction == stage.Direction && later[0].CatchUp == stage.CatchUp {
+			// These are the times of proposals. A stage that was proposed just before a release may follow it in the log.
+			switch {
+			case !stage.ReleasedAt.IsZero():
+				active.endTime = stage.ReleasedAt.Add(-clockTolerance)
+			case len(later) > 0 && later[0].Direction == stage.Direction && later[0].CatchUp == stage.CatchUp:
 				active.endTime = later[0].StartedAt
-			} else if !stage.CatchUp && stage.Direction == pushed.Direction && hasFinalValues(pushed) {
-				active.endTime = pushed.EndedAt
+			case !stage.CatchUp && stage.Direction == pushed.Direction && hasFinalValues(pushed):
+				// A rollout holds no budget between its end and its first catch-up stage.
+				active.endTime = pushed.EndedAt.Add(-clockTolerance)
 			}
-			if !stage.ReleasedAt.IsZero() {
-				active.endTime = stage.ReleasedAt
+			if !active.endTime.After(stage.StartedAt) {
+				active.endTime = stage.StartedAt.Add(time.Nanosecond)
 			}
 			stages = append(stages, active)
 		}
