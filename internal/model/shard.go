@@ -115,6 +115,9 @@ func (s *shard) Step(step int, inputs []sim.Batch, output *sim.Output) error {
 func (s *shard) receiveBatches(inputs []sim.Batch) {
 	s.requests = s.requests[:0]
 	for _, batch := range inputs {
+		vec.Prefetch(batch[:min(len(batch), 64*messageWords)]) // Other cores have written them.
+	}
+	for _, batch := range inputs {
 		messages := decodeBatch(batch)
 		for index := range messages {
 			s.prefetchMessages(messages[index:])
