@@ -12,7 +12,7 @@ const (
 	// stealDelay is how long an idle thread leaves a task to its owner, whose cache holds the task's data.
 	stealDelay = 10 * time.Microsecond
 	// spinTimeout is how long an idle thread polls before it blocks. Waking it takes longer than most rounds.
-	spinTimeout = 300 * time.Microsecond
+	spinTimeout = time.Millisecond
 	// pollsPerClockRead keeps the clock out of short waits.
 	pollsPerClockRead = 256
 )
