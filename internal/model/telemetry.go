@@ -111,7 +111,11 @@ func (t *blockTelemetry) getColumns(sample int) []vec.ShortColumn {
 }
 
 func (t *blockTelemetry) getSample(index int) *traffic.Sample {
-	return (*traffic.Sample)(unsafe.Pointer(unsafe.SliceData(t.getColumns(index))))
+	return viewSample(t.getColumns(index))
+}
+
+func viewSample(columns []vec.ShortColumn) *traffic.Sample {
+	return (*traffic.Sample)(unsafe.Pointer(unsafe.SliceData(columns)))
 }
 
 func (t *blockTelemetry) getWeights(hostsIndex, sample int) []vec.ShortColumn {
@@ -151,31 +155,39 @@ func (t *transposer) transposeService(lane int) {
 	service, memberCounts := t.services[lane], make([]int, t.fleet.SampleCount)
 	countMembers(&t.fleet.Services[service.index], memberCounts)
 	for index, weights := range service.listWeights(t.fleet) {
-		t.storeWeights(lane, index, weights)
-		var demand, capacity, servingCount int64
-		for slot, weight := range weights {
-			isServing, slotCapacity := int64(min(weight, 1)), int64(service.slots[slot].capacity)
-			demand, capacity = demand+int64(weight)*slotCapacity, capacity+isServing*slotCapacity
-			servingCount += isServing
-		}
-		t.getSample(index).MeanWeight[lane] = uint16(snapshot.ComputeMeanCPU(demand, capacity))
-		t.getSample(index).IsServing[lane] = uint16(min(servingCount, 1))
+		columns := t.getColumns(index)
+		t.storeWeights(lane, columns, weights)
+		demand, capacity, servingCount := sumServingSlots(service.slots, weights)
+		sample := viewSample(columns)
+		sample.MeanWeight[lane] = uint16(snapshot.ComputeMeanCPU(demand, capacity))
+		sample.IsServing[lane] = uint16(min(servingCount, 1))
 		t.servingCounts[index][lane] = vec.Float(servingCount)
 		t.hasMembers[index].Assign(1<<lane, memberCounts[index] > 0)
 	}
 }
 
-func (t *transposer) storeWeights(lane, sample int, weights []uint16) {
-	if t.isWide {
-		rows := t.getWeights(lane, sample)
-		for first := 0; first < len(weights); first += vec.LaneCount {
-			copy(rows[first/vec.LaneCount][:], weights[first:])
+// sumServingSlots is not inlined, because its sums would then be on the stack.
+//
+//go:noinline
+func sumServingSlots(slots []slot, weights []uint16) (demand, capacity, count int64) {
+	slots = slots[:len(weights)]
+	for index, weight := range weights {
+		if weight != 0 {
+			slotCapacity := int64(slots[index].capacity)
+			demand, capacity, count = demand+int64(weight)*slotCapacity, capacity+slotCapacity, count+1
 		}
+	}
+	return demand, capacity, count
+}
+
+func (t *transposer) storeWeights(lane int, columns []vec.ShortColumn, weights []uint16) {
+	if t.isWide {
+		copy(viewBytes(columns[t.rowStarts[lane]:]), viewBytes(weights))
 		return
 	}
-	rows := t.getWeights(0, sample)
+	rows := columns[sampleColumnCount:][:len(weights)]
 	for slot, weight := range weights {
-		rows[slot][lane] = weight
+		rows[slot][uint(lane)%vec.LaneCount] = weight
 	}
 }
 
