@@ -42,3 +42,11 @@ the storm. All digests equal the sequential engine's, and no live worker was sus
 |---|---|---|---|---|---|
 | Rolling back to GVT every 0.28 s (61d7e29) | None | 0.33, 0.40, 0.22 | 79 to 80% | 1,091 to 1,140 | 40, 37, 24 |
 | | Both | 1.05, 0.93, 1.17 | 79 to 80% | 1,346 to 1,811 | 50, 43, 52 |
+| At the window's end every 0.2 s; probes after 60 ms instead of 100 (8743a43) | None | 0.37 (one run) | 85% | 610 | 26 |
+| | Both | 0.99, 0.91, 0.82 | 86% | 585 to 669 | 26, 24, 25 |
+
+Two more runs of the first design reached a time limit of 40 s and have no digest. Detecting the frozen process took about 0.35 s.
+
+The short stall has a price. With a checkpoint every 2 s or more, the storm took 13 to 16 s for 519 rounds, on other VMs and an earlier
+model. A round now takes about 40 ms instead of 27, probably because the one-core coordinator receives 1,000 reports a second.
+`--checkpoint-interval` trades one for the other. Carrying completion in the frames' flags would remove the reports; it was not built.

@@ -26,3 +26,9 @@ Two changes came with the format, and were not measured apart: a stored config s
 The effect of the higher chunk count on distribution was not measured.
 
 No worker came to open a part of a fleet ([why](divided-fleets.md)), so calls are stored once again. Ranges now bound the samples that a small worker holds while it loads.
+
+## The time of `snapshot create`
+
+It had risen by a fifth with format 3 and the more tolerant parser. These changes were measured only together: calls and config are read beside the telemetry,
+on 20 parsers instead of 12; a parser predicts a row's host from the previous row's; the interval's detection and the samples' validation are parallel; and servers copy 32 chunks at once instead of 8.
+On an idle 32-core machine, alternating, in seconds: 2.43, 2.46 and 2.88 before, and 2.22, 1.85 and 1.93 after. On another, 1.67, 1.41 and 1.49 for bc927a7, and 1.54, 1.48 and 2.21 after.

@@ -140,7 +140,6 @@ func (n *Node) newProcess(index int) (*process, error) {
 		index: index, stepCount: n.simulation.StepCount, shard: shard,
 		throttle: newThrottle(n.options.Limits, n.simulation.FreeWindow, n.options.Network != nil, hasPrediction),
 		output:   sim.Output{Batches: make([]sim.Batch, n.simulation.ShardCount)},
-		inbox:    make([]batchList, n.simulation.ShardCount),
 		history:  history{shardCount: n.simulation.ShardCount},
 	}
 	if hasPrediction {

@@ -26,9 +26,6 @@ type process struct {
 	throttle  throttle
 	// stateBytes is the size of the last saved state.
 	stateBytes int
-	// inbox holds the corrections of each sender during a round. prefetched keeps the compiler from removing loads.
-	inbox      []batchList
-	prefetched uint32
 
 	// now is the next step. If failure is set, that step has failed and left the shard's state undefined.
 	now     int
@@ -47,18 +44,9 @@ type process struct {
 // receiveCorrections applies the corrections of the round that ended with agreed, and rolls back to the first step whose
 // inputs changed. outboxes is indexed by sender and receiver, and its keys are steps.
 func (p *process) receiveCorrections(agreed summary, outboxes [][]batchList) error {
-	// Other cores have written the lists. Without the branches of the next loop, these cache misses overlap.
-	for sender, outbox := range outboxes {
-		p.inbox[sender] = outbox[p.index]
-	}
-	for _, list := range p.inbox {
-		if cap(list) > 0 {
-			p.prefetched += list[:1][0]
-		}
-	}
 	gvt, firstCorrected := agreed.minStep, noStep
-	for sender, list := range p.inbox {
-		for step, batch := range list.all() {
+	for sender, outbox := range outboxes {
+		for step, batch := range outbox[p.index].all() {
 			if step < gvt || step >= p.stepCount {
 				return fmt.Errorf("shard %d corrected step %d: expected %d to %d", sender, step, gvt, p.stepCount-1)
 			}
