@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -68,7 +69,8 @@ func (e *Evaluation) analyzeChange() *changeAnalysis {
 			if analysis.unverified.isFull(edit.key) {
 				continue
 			}
-			if reason := describeGuesses(e.prepared, edit); reason != "" {
+			reason := cmp.Or(describeGuesses(e.prepared, edit), describeUntestedProtection(edit, len(e.effects.Services)))
+			if reason != "" {
 				analysis.unverified = append(analysis.unverified, UnverifiedKey{e.getServiceName(edit.Service), edit.key, reason})
 			}
 		}

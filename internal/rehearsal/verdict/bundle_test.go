@@ -76,3 +76,22 @@ func TestARepairDoesNotExcuseALargeStage(t *testing.T) {
 		}
 	}
 }
+
+func TestAProtectionThatScenariosTestOnlyInPartIsUnverified(t *testing.T) {
+	fleet := newShop(t, 12, 0.4, "defaults: {autoscaler.enabled: true}")
+	for fields, isUnverified := range map[string]bool{
+		"services: [db], set: {autoscaler.enabled: false}":     false,
+		"services: all, set: {autoscaler.enabled: false}":      true,
+		"services: [db, web], set: {autoscaler.max_hosts: 13}": true,
+		"services: [db, web], set: {autoscaler.max_hosts: 30}": false,
+		"services: [db], set: {autoscaler.period: 1m}":         false,
+		"services: [db], set: {autoscaler.period: 1h}":         true,
+		"services: all, set: {platform.max_repairing: 0}":      true,
+		"services: all, set: {platform.max_repairing: 0.03}":   false,
+	} {
+		result := rehearseChange(t, fleet, parseChange(fleet, fields), "changed-load-ramp", "rack-loss")
+		if (len(result.Unverified) > 0) != isUnverified {
+			t.Errorf("{%s}: unverified is %+v, expected an entry: %t", fields, result.Unverified, isUnverified)
+		}
+	}
+}

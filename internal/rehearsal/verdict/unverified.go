@@ -88,6 +88,23 @@ func describeUnmodelledEffect(edit modelledEdit) string {
 	return ""
 }
 
+// describeUntestedProtection returns why the scenarios may not show what an edit costs by weakening a protection, or "".
+func describeUntestedProtection(edit modelledEdit, changedServiceCount int) string {
+	const maxTestedPeriod = 5 * spec.Minute // The built-in ramp takes a step every 11 minutes.
+	before, after := &edit.Before.Autoscaler, &edit.After.Autoscaler
+	limitsGrowth := edit.builtInKey == "autoscaler.enabled" && !after.Enabled ||
+		edit.builtInKey == "autoscaler.max_hosts" && after.MaxHosts < before.MaxHosts
+	switch {
+	case limitsGrowth && before.MinHosts < before.MaxHosts && changedServiceCount > 1:
+		return "it limits scaling, and a load ramp reaches a service's limit only if the change alters no other service"
+	case edit.builtInKey == "autoscaler.period" && after.Period > max(before.Period, maxTestedPeriod):
+		return fmt.Sprintf("with a period above %s, the harm of rising load depends on when it begins", maxTestedPeriod)
+	case edit.builtInKey == "platform.max_repairing" && edit.After.Platform.MaxRepairing < edit.Before.Platform.MaxRepairing:
+		return "it delays the replacement of lost hosts, and in the built-in scenarios those return within an hour"
+	}
+	return ""
+}
+
 // listDefaults describes those of keys that have twin's default in a service, and that the change does not set.
 func listDefaults(prepared *model.Prepared, effect *scenario.Effect, keys []string) (defaults []string) {
 	fleet := &prepared.Snapshot.Fleet
