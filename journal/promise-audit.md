@@ -326,7 +326,7 @@ It judged neither approvals, nor whether a stage was rehearsed on the newest rec
 catching up from the budgets, and trusted a stage's release. All are checked now. My first check of the mix expected an aborted rollout's
 value on every listed host, which is wrong for hosts that never applied it; it now uses the agents' applies.
 
-Three checks were wrong for the new design. These corrections still need a second reader:
+Three checks were wrong for the new design. The sixth audit reviews these corrections:
 
 | Check | Wrong assumption | Now |
 |---|---|---|
@@ -357,5 +357,88 @@ I read the changes in `test/faults`, and matched the other removed tests by name
 ### After the fixes
 
 On 00ef046, 24 new seeds of the gate's property test passed, and so did fault seeds 912 and 913. **Seed 911 had one `final-config`
-violation, which is open.** A rollout ended as `reverted` although its one host had not confirmed the reverse stage. The host kept the
+violation**, which the sixth audit explains. A rollout ended as `reverted` although its one host had not confirmed the reverse stage. The host kept the
 value for 22 s more, without a catch-up stage, until a later rollout overwrote it. Neither the product nor the check was changed for it.
+
+## Sixth audit, before the second release
+
+A sixth reader, who wrote none of the code before this audit, listed the promises again, extended the harness, and wrote the fixes below.
+
+### Promises that the redesign added
+
+The five promises and those listed above still stand. A name in code font is a check of the harness, and the others are tests.
+
+| Promise | Check |
+|---|---|
+| Shards, placement and reuse never change a verdict | `determinism`, now also on `busy` fleets of 4,000 and 40,000 hosts, under all scenarios |
+| Each forward stage's result was rehearsed on the newest recording, with all other rollouts' values, and passed | `gate`; `config-files`, from the hosts' files; EveryForwardStageHasPassingVerdictsForWhatTheHostsHold |
+| An approval opens the gate once, and replaces no verdict | `gate`; ApprovalOpensTheGateOnceAndIsInTheHistory |
+| A start needs unchanged old values and unlocked keys | StartNeedsTheRollbackVerdictAndTheCommittedConfig; `config-files` |
+| An agent writes atomically, only under a permit, and only the desired config. Its disk is a cache. | `config-files`, with old and empty disks |
+| Returning and reimaged hosts are named, and catch up within the budgets | `final-config`, `budget` |
+| A clone gets no permit; secrets reach only their hosts | CloneGetsNoPermitUntilItsOriginalHasLeft, SecretValueReachesOnlyItsHosts. Not under faults. |
+| A revert needs no worker; a dependent rollout halts after it | RevertNeedsNoPusherOrRecordingAndRestoresDownHostsFirst, RevertHaltsAnUnfinishedRolloutThatThenFails |
+| A stage passes only on evidence | `test/stagesim`; RolloutThroughRealAgents |
+| A restored ledger starts halted, and finds lost rollouts as drift | The gate's property test; AgentsConfirmResumedHaltsAfterEachRestoreOfOneBackup |
+| An upgrade loses nothing, and halts work throughout | PromisesHoldDuringARollingUpgrade, under load, pauses and kills; ReplicasAgreeWhicheverReleaseAppliedTheEntriesOfVersion1 |
+
+### Seed 911
+
+Its history was not kept, and a seed does not fix the interleaving: 911 passed when I ran it again on 9239e2a. So the cause comes from the
+code and from a reproduction of the reported symptom, not from that history.
+
+19. **A host that returned under a halt did not catch up after the resume.** The server withheld its permit and recorded nothing, and the
+    host had no reason to ask again before its periodic request, 30 to 90 s later. A later rollout often overwrote the value first. The new plan
+    `agent/return-under-halt` shows it on real processes: without the fix, three hosts stayed behind for 21 s that were free of faults and halts.
+    A reply now tells a host that it is behind, and it repeats its request every 5 s and after a resume. In a run with 67 such hosts, the slowest took 1.1 s.
+20. The same delay followed a lost invitation: when the leader changed at a rollout's end, or the relays had lost the servers while the agents' links
+    stayed open. For 90 s after each end, the leader now invites the connected hosts that may lack its values. It also followed an abort that
+    had listed an absent host.
+21. **A late copy of a request could confirm the revert of that request's own permit**, since each request travels through two relays. The rollout
+    then ended as `reverted` without naming the host. Such a copy is now ignored, and a host with an unconfirmed permit is named.
+
+The seeded push schedules had hidden 19 and 20, because their hosts asked every 5 s unprompted. Three scripted tests in virtual time, in
+`push_catchup_test.go`, fail without the fixes. The case of the abort has no test of its own.
+
+Polling faster on all hosts of an unfinished rollout was rejected: a fleet-wide one would cause 16,000 requests a second. Keeping a rollout open
+until all hosts have caught up was rejected because some never return.
+
+The check was also wrong. It demanded that every host apply every ended rollout, but a permit carries the desired config and no history.
+HostThatMissesARevertAndTwoRolloutsReloadsOnce is a correct execution that it rejects. A host may now contradict an ended rollout only if a fault
+explains that, every reply names it, and it catches up within 15 s without a fault or a halt. The old check had none of those conditions, and
+skipped reimaged hosts, which are now judged by their files. A second reader checked the replacement.
+
+### Further findings
+
+22. **The harness never pushed over a committed value.** Its clients rehearsed on the bare recording, so after a client's first complete rollout
+    the gate refused all its starts: about 1,260 in a run with 7 rollouts. That applies to the fifth audit's runs. They now use the default snapshot.
+23. **Restarting agents missed the 5 s of promise 4 at 75 ms and 5% loss**, with 8.3 and 9.0 s. See [halt-packets.md](halt-packets.md).
+24. Two unrelated rolling restarts of one small service reversed a fleet-wide rollout, because its hosts' restarts counted as independent.
+    It showed in a rehearsal. Live, such restarts now pause the rollout, and reverse it only if they go on in the second bake.
+25. Agents ignored the halts of a backup that was restored a second time. They no longer remember a restore's halts as cleared.
+26. A rollout whose key had become opaque waited for "missing verdicts" forever. It now names the key and the two ways to continue.
+27. Each stage's derived snapshot repeated its recording's list of chunks in the ledger. It now lists only its own.
+
+### Review of the fifth audit's corrections
+
+| Check | As strict? |
+|---|---|
+| `linearizability` | Yes. Only an incomplete rehearsal's pending scenarios move back, to its stated end, and the listing of each verdict is write-once. |
+| `budget` | **No.** A rollout's last stage counted only at its start. It now counts until the rollout's end. |
+| `admission` | **No.** A reply with more scenarios than were requested passed as the gate's, and escaped the other checks. That is now a violation. |
+
+My first versions of two checks raised false alarms. `final-config` lacked the tolerance for the clocks of separate machines, and reported an apply
+21 ms after the end that it had caused. `budget` counted a stage that was proposed 80 µs before another rollout's end; proposal times do not order
+the log. Both now use the 100 ms of the other checks, and so does the release of a stage.
+
+`permits-expire-late` was found in 1 of 3 runs because its plan relied on a permit being in transit by chance. The new plan holds the requests until
+rollouts wait for them, delivers the permits to paused agents, and wakes those while they are cut off. With only the lifetime changed, 3 of 3 runs
+had 15, 8 and 7 violations. Two new bugs test the new checks. `agent-writes-another-value` was detected at once. `hosts-never-catch-up` was missed
+until finding 22 was fixed and half of the rollouts with real agents were left without interventions, because too few completed.
+
+### Real power losses
+
+On 397f75a, 3 servers and 4 workers on separate machines had 20 power losses and 20 partitions in 290 s. Five power losses hit all servers at
+once, and five all workers. The load had `busy` fleets, one of the reference size with 141 rehearsals. All 9,398 verdicts equalled the sequential
+engine's, 309 of them from several workers, and 214,472 ledger operations were linearizable. A control cluster without the ledger's `fsync` lost verdicts
+in its one power loss, and the checker reported that.
