@@ -10,14 +10,17 @@ import (
 )
 
 // detectLoop reports whether one of services sustains its own harm in one of the replicates from first to last.
+// Only the first counts if its hosts fail with a callee: for the others, that callee can be in another loop.
 func (s *simulator) detectLoop(ctx context.Context, source *spec.Scenario, change *spec.Change, services []int, first, last int) (bool, error) {
 	for replicate := first; replicate <= last; replicate++ {
 		observed, err := s.observeScenario(ctx, source, change, replicate)
 		if err != nil {
 			return false, err
 		}
-		for _, service := range services {
-			if found, isSustained := observed.findOwnEpisode(service); isSustained && len(observed.listReasons(service, found)) > 0 {
+		for index, service := range services {
+			found, isSustained := observed.findOwnEpisode(service)
+			reasons := observed.listReasons(service, found)
+			if isSustained && len(reasons) > 0 && (index == 0 || !slices.ContainsFunc(reasons, dependsOnCallee)) {
 				return true, nil
 			}
 		}
