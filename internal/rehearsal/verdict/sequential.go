@@ -43,9 +43,12 @@ func (s scoreSpread) countChaotic() int { return min(s.worseCount, s.betterCount
 // computeBounds returns the points under which a subject is dropped after count replicates, and from which it is confirmed.
 // The more subjects differ, the more of them repeat by chance.
 func (s scoreSpread) computeBounds(count int) (dropping, confirming spec.Ratio) {
-	const maxBits = 12 * spec.One // With this, maxPoints in every replicate confirms after minFailingCount.
+	// With maxBits, five margins in every replicate are confirmed on any fleet. Beyond steepBits, chaos is a race for
+	// spares, and some of its many losers lose it in most replicates.
+	const maxBits, steepBits = 12 * spec.One, 4 * spec.One
 	breadth := min(computeLog2(convertCount(1+s.worseCount+s.betterCount)), maxBits)
 	chaos := min(computeLog2(convertCount(1+s.countChaotic())), maxBits)
+	chaos += 2 * max(chaos-steepBits, 0)
 	return convertCount(count-1)/2 + breadth/3, failingPoints + chaos*spec.Ratio(count)/16
 }
 

@@ -80,6 +80,22 @@ func TestNoiseInThousandsOfServicesNeitherFailsNorHidesAnOutage(t *testing.T) {
 	}
 }
 
+// As in a surge on 400,000 hosts: thousands of services lose a race for spares in a quarter of the pairs, and others win it.
+func TestARaceForSparesAmongThousandsOfServicesPasses(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		test := runSequentialTest(30_000, func(service, _ int) float64 {
+			if random.IntN(4) > 0 {
+				return 0
+			}
+			return float64(1-service%2*2) * 6 * random.ExpFloat64()
+		})
+		if test.result != Pass {
+			t.Errorf("seed %d: the result is %s after %d replicates, expected a pass", seed, test.result, test.replicateCount)
+		}
+	}
+}
+
 func TestNoiseInEveryServicePasses(t *testing.T) {
 	for seed := range uint64(50) {
 		random := rand.New(rand.NewPCG(seed, 0))

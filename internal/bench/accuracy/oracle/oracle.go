@@ -201,8 +201,9 @@ func (o *Oracle) findWorst(change *spec.Change, changed, inert sample, count flo
 }
 
 func newFinding(score, standardError float64) Finding {
+	const roundingError = 1e-9 // An excess of exactly one margin is tolerated.
 	finding := Finding{Label: Harmless, Score: score, StandardError: standardError}
-	if score-harmfulErrorCount*standardError > 1 {
+	if score-harmfulErrorCount*standardError > 1+roundingError {
 		finding.Label = Harmful
 	} else if score > harmlessScore && score > unclearErrorCount*standardError {
 		finding.Label = Unclear
