@@ -390,15 +390,15 @@ code and from a reproduction of the reported symptom, not from that history.
 19. **A host that returned under a halt did not catch up after the resume.** The server withheld its permit and recorded nothing, and the
     host had no reason to ask again before its periodic request, 30 to 90 s later. A later rollout often overwrote the value first. The new plan
     `agent/return-under-halt` shows it on real processes: without the fix, three hosts stayed behind for 21 s that were free of faults and halts.
-    A reply now tells a host that it is behind, and it repeats its request every 5 s and after a resume. In a run with 67 such hosts, the slowest took 1.1 s.
+    A reply now tells a host that it is behind, and it repeats its request every 5 s and after a resume. Of 67 such cases in a later run, the slowest took 1.1 s by that measure.
 20. The same delay followed a lost invitation: when the leader changed at a rollout's end, or the relays had lost the servers while the agents' links
     stayed open. For 90 s after each end, the leader now invites the connected hosts that may lack its values. It also followed an abort that
     had listed an absent host.
 21. **A late copy of a request could confirm the revert of that request's own permit**, since each request travels through two relays. The rollout
     then ended as `reverted` without naming the host. Such a copy is now ignored, and a host with an unconfirmed permit is named.
 
-The seeded push schedules had hidden 19 and 20, because their hosts asked every 5 s unprompted. Three scripted tests in virtual time, in
-`push_catchup_test.go`, fail without the fixes. The case of the abort has no test of its own.
+The seeded push schedules had hidden 19 and 20, because their hosts asked every 5 s unprompted. Four scripted tests in virtual time, in
+`push_catchup_test.go`, fail without the fixes.
 
 Polling faster on all hosts of an unfinished rollout was rejected: a fleet-wide one would cause 16,000 requests a second. Keeping a rollout open
 until all hosts have caught up was rejected because some never return.
@@ -416,7 +416,7 @@ skipped reimaged hosts, which are now judged by their files. A second reader che
 24. Two unrelated rolling restarts of one small service reversed a fleet-wide rollout, because its hosts' restarts counted as independent.
     It showed in a rehearsal. Live, such restarts now pause the rollout, and reverse it only if they go on in the second bake.
 25. Agents ignored the halts of a backup that was restored a second time. They no longer remember a restore's halts as cleared.
-26. A rollout whose key had become opaque waited for "missing verdicts" forever. It now names the key and the two ways to continue.
+26. A rollout whose key had become opaque waited forever, and reported missing verdicts. It now names the key and the two ways to continue.
 27. Each stage's derived snapshot repeated its recording's list of chunks in the ledger. It now lists only its own.
 
 ### Review of the fifth audit's corrections

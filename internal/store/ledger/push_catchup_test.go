@@ -78,18 +78,35 @@ func TestHostThatMissedTheEndOfARolloutIsReminded(t *testing.T) {
 	}
 }
 
+// sendRequest returns the reply to host api-0, whose file lacks key a.
+func (m *stateMachine) sendRequest(id uint64) *twinv1.PermitReply {
+	request := &twinv1.PermitRequest{Id: id, Host: "api-0", Service: "api", Instance: "i", Held: map[string]*twinv1.HeldValue{"a": {}}}
+	grant := readState(m, func(view *View) rollout.Grant {
+		return rollout.GrantPermits(view, &rollout.Recording{}, nil, &twinv1.GrantPermitsRequest{Requests: []*twinv1.PermitRequest{request}})
+	})
+	m.commitUpdates(&grant)
+	return grant.Response.GetReplies()[0]
+}
+
+func TestHostThatLeavesAnAbortedRolloutAsksForTheCommittedValue(t *testing.T) {
+	m := newStateMachine(t, simulatedPolicy)
+	m.sendRequest(1)
+	m.startRollout("a", simulatedPlan)
+	m.requireError(m.commitProposal(m.buildProposal("a", rollout.ActionFinish)), nil)
+	m.startRollout("a-aborted", simulatedPlan)
+	m.requireStage("a-aborted", nil, "api-0")
+	m.requireError(commitCommand(m, abortRolloutCommand, Intervention{Rollout: "a-aborted"}), nil)
+	m.requireError(m.commitProposal(m.buildProposal("a-aborted", rollout.ActionFinish)), nil)
+	if !m.sendRequest(2).GetBehind() || !m.sendRequest(3).GetBehind() || !m.getRollout("a").IsCatchingUp {
+		t.Errorf("the host does not catch up with %+v", m.getRollout("a"))
+	}
+}
+
 func TestLateCopyOfARequestDoesNotConfirmTheRevertOfItsPermit(t *testing.T) {
 	m := newStateMachine(t, simulatedPolicy)
 	m.startRollout("a", simulatedPlan)
 	m.requireStage("a", nil, "api-0")
-	sendRequest := func(id uint64) *twinv1.Permit {
-		request := &twinv1.PermitRequest{Id: id, Host: "api-0", Service: "api", Instance: "i", Held: map[string]*twinv1.HeldValue{"a": {}}}
-		grant := readState(m, func(view *View) rollout.Grant {
-			return rollout.GrantPermits(view, &rollout.Recording{}, nil, &twinv1.GrantPermitsRequest{Requests: []*twinv1.PermitRequest{request}})
-		})
-		m.commitUpdates(&grant)
-		return grant.Response.GetReplies()[0].GetPermit()
-	}
+	sendRequest := func(id uint64) *twinv1.Permit { return m.sendRequest(id).GetPermit() }
 	if sendRequest(1) == nil || sendRequest(2) == nil || sendRequest(2) == nil {
 		t.Fatal("a request of a listed host got no permit")
 	}
