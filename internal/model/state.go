@@ -8,6 +8,12 @@ import (
 
 // Save implements sim.Shard.
 func (s *shard) Save(buffer []byte) []byte {
+	if cap(buffer) == 0 {
+		// Appending would allocate five times the size, whose page faults cost as much as fifty saves.
+		measurer := stateCopier{isMeasuring: true}
+		s.copyState(&measurer)
+		buffer = make([]byte, 0, measurer.size+measurer.size/4)
+	}
 	c := stateCopier{buffer: buffer}
 	s.copyState(&c)
 	return c.buffer
@@ -31,6 +37,9 @@ func (s *shard) Restore(state []byte) error {
 type stateCopier struct {
 	buffer                   []byte
 	isRestoring, isTruncated bool
+	// With isMeasuring, it only adds to size.
+	isMeasuring bool
+	size        int
 }
 
 // viewBytes returns the memory of values, whose type must hold no pointer.
@@ -41,6 +50,10 @@ func viewBytes[T any](values []T) []byte {
 // copyElements copies a slice whose length never changes.
 func copyElements[T any](c *stateCopier, values []T) {
 	memory := viewBytes(values)
+	if c.isMeasuring {
+		c.size += len(memory)
+		return
+	}
 	if !c.isRestoring {
 		c.buffer = append(c.buffer, memory...)
 		return

@@ -3,7 +3,6 @@
 package spill
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -69,9 +68,6 @@ type Section struct {
 	data []byte
 }
 
-// ErrUnreadable is wrapped by the value with which a Section panics if its disk fails.
-var ErrUnreadable = errors.New("a temporary file cannot be read")
-
 // Len returns the size of the data in bytes.
 func (s Section) Len() int { return s.size }
 
@@ -90,7 +86,7 @@ func (s Section) CopyTo(buffer []byte, offset int) {
 		return
 	}
 	if _, err := s.file.ReadAt(buffer, s.offset+int64(offset)); err != nil {
-		panic(fmt.Errorf("%w: %w", ErrUnreadable, err))
+		panic(fmt.Errorf("read %d bytes of a temporary file: %w", len(buffer), err))
 	}
 }
 

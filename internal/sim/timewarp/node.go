@@ -278,7 +278,7 @@ func (n *Node) EstimateCheckpointBytes() int {
 		return 0
 	}
 	if p.stateBytes == 0 {
-		p.copyState()
+		p.viewState()
 	}
 	return len(n.processes) * (p.stateBytes + len(p.output.Records))
 }

@@ -164,13 +164,9 @@ func (p *process) isSaveDue() bool {
 	return !p.history.hasStateAfter(p.now - p.throttle.computeSaveInterval())
 }
 
-// copyState returns the shard's state in a free buffer. Growing a new one by appends would allocate five times its size.
+// copyState returns the shard's state in a free buffer.
 func (p *process) copyState() []byte {
-	buffer := popLast(&p.history.freeStates)
-	if buffer == nil {
-		buffer = make([]byte, 0, p.stateBytes+p.stateBytes/4)
-	}
-	buffer = p.shard.Save(buffer)
+	buffer := p.shard.Save(popLast(&p.history.freeStates))
 	p.stateBytes = len(buffer)
 	return buffer
 }
