@@ -8,7 +8,7 @@ and each one had to be added to the proofs that let a service sleep: about fifte
 
 ## Design
 
-Every tick executes. Sixteen services of similar size share a block, whose traffic formulas run on columns. Masks select the lanes that need the scalar
+Every tick executes; [later](run-cost.md), blocks without events came to skip the ticks between samples. Sixteen services of similar size share a block, whose traffic formulas run on columns. Masks select the lanes that need the scalar
 code of hosts and controllers. A service with over 64 slots fills whole rows instead. Each shard has a replica of the platform, so a tick needs one exchange.
 
 A fixed-point prototype without the call mechanisms measured each technique:

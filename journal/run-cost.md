@@ -49,7 +49,7 @@ Cells are the time after the change, relative to before. The **overload** is `cp
 | The pusher's heap and the zones' sort make no indirect calls | | Staged push and surge 0.98 |
 | Outcomes of calls are in a workspace, which `Restore` need not recompute (measured with the spans) | 1.01 | Overload 0.96 |
 | Metrics are delayed by block, and only changed loads are updated | 0.97 | Overload 0.98 |
-| Constant offsets in the AVX2 kernels | 6 to 29% fewer instructions in each | |
+| Constant offsets in the AVX2 kernels | 6 to 29% fewer instructions in each kernel | |
 | A loop for regular rows, and no SSE instruction in a kernel (with AVX2, and including the spans and the three rows above) | 0.85 | |
 | Prefetching by what a service or block will read, and a faster wiring | 0.93, 0.96 | Overload 0.89 |
 | Errors do not wake soft callers, and skip the timeout formulas | 0.98 | Overload 0.91 |
@@ -57,8 +57,38 @@ Cells are the time after the change, relative to before. The **overload** is `cp
 | A call's wait is stored with its effect, and retries are prefetched | 0.97 | Overload 0.96 |
 | A denial does not reclassify its host | | Surges 0.97 |
 | Cursors in the loops over rows, and no test for queues below a vector's peak | 0.98; 0.94 on `calm` | |
+| Transposing telemetry with fewer instructions | 0.94 of that work | |
+
+On eight cores of the idle machine, with three runs of each surge:
+
+| Change | Time after, relative to before |
+|---|---|
+| A thread spins for 1 ms instead of 0.3 before it sleeps | 0.87 and 0.93. With 3 ms, 0.89. |
+| Prefetching the batches from other cores | 0.94 to 1.00 |
+| Records are collected in parallel, and a shard skips the denials of other shards | Not measured by itself |
 
 The [queue and latency mechanisms](model-mechanisms.md) that arrived meanwhile cost 13% on the mean run and 22% on the overload.
+
+## Totals
+
+Three alternating runs on an idle 32-core machine with AVX2, on fleets with seed 41. The first three rows are `twin bench scenario FLEET NAME --engine sequential`;
+bc927a7 reads the fleet without `service_metrics.csv` and the new keys.
+
+| | bc927a7 | 9239e2a | Now | Target |
+|---|---|---|---|---|
+| `busy`, `slow-provisioning-surge`, s | 2.98, 3.26, 3.09 | 0.73 (earlier) | 0.52, 0.54, 0.61 | 6 times: **5.7** |
+| `busy`, `surge-fleet`, s | 1.66, 1.63, 1.67 | 0.72 (earlier) | 0.60, 0.53, 0.58 | |
+| `calm`, `no-fault`, s | 0.028, 0.027, 0.030 | 0.13 (earlier) | 0.104, 0.093, 0.089 | bc927a7's: **missed** |
+| `busy`, mean with 32 runs at once, core-ms | | 911, 919, 786 | 518, 485, 474 | 250: **missed** |
+| `calm`, the same | | 466, 492, 463 | 250, 235, 236 | |
+| A fleet-wide change on `calm` (seed 9811), core-seconds; the verdict rule and the scheduler changed too | 13 (earlier) | 73 (earlier) | 20, 17, 18 | bc927a7's: **missed** |
+| `slow-provisioning-surge` at 400,000 hosts, s | | 35, 33, 29 (earlier, on a one-core machine) | 8.9, 7.7, 8.2 | |
+
+An earlier series of the first row gave 6.1 times, so the target is within the noise of the result. The heaviest run is now `surge-fleet`, which is 5.3 times as fast as
+bc927a7's heaviest. Eight cores are 3.7 times as fast as one, and 4.1 times at 400,000 hosts. Ten times the hosts now cost 14 times the time.
+
+The profile is flat again: no function has over 9% of a heavy run. In the run without faults on `calm`, records and their digest take 15% and the setup about 10%,
+which together is nearly bc927a7's whole run. The rest evaluates each host at each sample.
 
 ## Tried and rejected
 
@@ -72,11 +102,13 @@ The [queue and latency mechanisms](model-mechanisms.md) that arrived meanwhile c
 | Less memory for an overloaded service, and prefetching rows with a backlog | 0.99 to 1.00. Removed. |
 | Non-temporal prefetching of telemetry | 0.99 to 1.15. Removed. |
 | Transparent huge pages for the heap | 0.96 on the mean, 0.89 on the overload, and 0.88 at 400,000 hosts. But in these virtual machines a new huge page costs 2.6 s per GB, against 0.6 for small ones, which a worker would pay during its first burst. Left to the operator's kernel setting. |
+| Profile-guided compilation of the model | 0.98 on the surges that it was trained on. Not adopted. |
+| Spans as whole words instead of varints | 1.00, and larger. Removed. |
 | Reusing a shard's memory between runs | Page faults, clearing and garbage collection are 2 to 4% of a run. Not built. |
 
 ## Wrong guesses
 
-- I expected a third of the bytes to give a third of the time. It gave three quarters: removing a cache miss mostly moves the wait to the next one, and
+- I expected half the bytes to give half the time. It gave three quarters: removing a cache miss mostly moves the wait to the next one, and
   a busy core is limited by instructions too.
 - Five changes that removed instructions made the run 4% slower on the machine without AVX-512. One of them had added a struct literal to a kernel, which the compiler copies
   with SSE instructions; that small function alone then took 4.5% of the run. Vector shifts and a scalar comparison had the same effect all along. A test now reads the assembly.
