@@ -60,3 +60,42 @@ Few of these were timed alone on real machines, because the step and the rule ch
 - A control with faults on a few services was expected to stay differential. The built-in scenarios select hubs, so none does.
 - Transfers were taken to be free, because they overlap with the candidate. Between virtual machines they took as long as the run.
 - Idle cores were taken to be free. A run takes up to twice as long when all cores of its machine are busy.
+
+## Results
+
+128 cores, at 929d5fa; each load ran once, on other machines than the earlier figures. [Performance](../docs/performance.md#bursts-on-128-cores) has the commands.
+
+| Measure | At the start | Now | Target |
+|---|---|---|---|
+| `busy` with faults: median; p99 | 3.7; 21.7 s | 2.1; **6.4 s** | 4 s |
+| Its first failing verdicts: median; p99 | 1.3; 9.4 s | 0.5; **5.4 s** | 2 s |
+| Core-seconds of a `busy` burst, with another seed | 1,622 | **612** | 400 |
+| `calm` with faults: median; p99 | 0.9; 7.1 s | 0.4; **2.2 s** | 2 s |
+| Two slow workers and a paused one: rise of the longest wait | | 7% | 30% |
+| Urgent behind batch, relative to idle | 1.3 to 1.9 | 1.0 to 1.3 | 1.5 |
+
+The 15 bursts with faults reported 468 core-seconds each, which is a lower bound, because a killed worker or a new leader loses counts.
+Without faults, the 120-service change took 165 core-seconds, and the two fleet-wide ones about 75 each.
+The square root in the speculation limit was not compared with the plain probability on equal loads: 80 changes with faults had a longest wait of 6.5 s before it.
+
+On one quiet machine, `scripts/bench-rehearsal 40000 3000 60000 9811`, medians of three alternating runs:
+
+| `calm` | bc927a7 | acda21f | d33178f |
+|---|---|---|---|
+| One service | 0.12 s | 0.36 s | 0.23 s |
+| A hub | 0.4 s | 1.2 s | 0.4 s |
+| Harmful | 1.5 s | 3.1 s | 1.6 s |
+| Fleet-wide | 0.6 s | 3.1 s | 1.2 s |
+| Peak memory per worker core | 105 MiB | 609 MiB | 196 MiB |
+
+The middle column is from [earlier measurements](second-version.md). A single-service change waits for the three full controls that slow or fail its callees, which are hubs.
+A fleet-wide one is about 60 full runs.
+
+### One-core machines
+
+Three bursts on up to 200 of them, with a tenth failing, had longest waits of 6.7, 8.4 and 8.9 s. At 400,000 hosts, 4 of 20 changes had no answer after 131 s:
+a worker needs about 13 s to load that snapshot, and a run 7 to 15 s. Three changes followed, none of them timed alone.
+
+- While over 200 cores idle, replicates 1 to 3 start beside a full first candidate, in the scenarios that disturb all services.
+- Among equal workers, the one that decoded the snapshot fastest gets a task. That time correlates with a machine's run times (0.43) as well as its earlier runs do (0.44).
+- A run restarts on several machines only if it is far longer. Of 26 that had, the 4 that ended took 25 to 96 s. The leader does not know of such a run, and may give its peers other tasks.
