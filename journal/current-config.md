@@ -49,5 +49,10 @@ On a loaded machine, with `BenchmarkYearOfHistory` (3.65 million verdicts, 73,00
 Idle CPU after a year was 0.81 cores at first: chunk maintenance paused by the count of distinct chunks, but read every snapshot's list.
 It now also pauses for 200 times its duration. Pinning a mix of 15,000 pushed values took 171 ms, and 63 ms once old pushes without effects shared one entry per service.
 
+That year had one rehearsal per rollout. With a derived snapshot and 50 verdicts for each of eight stages, it has nine times the verdicts and about 8 GB.
+Derived snapshots were first changed to list only their own chunks; the year was not measured without that. The medians of three rounds are then 1.5,
+1.9 and 1.8 times those of a new ledger, and the start takes 33 s. The first round had 2.7 times for a stage and 3.4 for a new host. It may have overlapped
+the first pass of chunk maintenance and Pebble's compactions, and another process was filling the disk at about that time; I did not profile it.
+
 On `busy`, a stage's rehearsal took a median of 2.9 core-seconds (mean 5.9, maximum 22), over 23 stages with up to 15 rollouts under way.
 `BenchmarkStageWait`, with 40 rollouts, has not yet run to its end on an idle machine.
