@@ -28,6 +28,8 @@ them with bc927a7, and asked of each whether it still fails when its purpose is 
 | Mechanism bounds: 17 hosts instead of 18, 0.48 instead of 0.499 errors, a last message 50 s later | They moved with the formulas, and stay far from the value without the mechanism. |
 | The fault checker's `final-config` lets a host lag behind an ended rollout | The host must be named and must converge in 15 s. Six checker tests and a planted bug cover that. Its condition "a fault explains it" is weak, because any fault of a server or relay counts. |
 | A recorded failure is repaired at 660 s instead of 650 s; prewarmed controls are counted apart; a short run does not reduce a long run's cores | The expectations are still exact. |
+| The budget checker ends a stage 100 ms before its release | Proposal times do not order the log. A bake is far longer, so a real overlap still shows, and a last stage now counts until its rollout's end. |
+| The oracle tolerates 1e-9 above one margin; golden digests hash decoded records | Neither hides a change of behavior. |
 | The sequential test's examples | They are stricter: 0.95 and 1.05 margins instead of 0.7 and 1.2. |
 
 ## Gaps that remain

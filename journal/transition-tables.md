@@ -76,6 +76,23 @@ A worker copied a peer's table once, when it installed the executable. In a clus
 so nothing was ever shared. A worker whose table missed now asks random peers for random samples every 5 s, until a sample is under 10% new. That
 needs no cursor or state per peer, and its cost does not grow with the cluster. Imports stop at half of a generation, so they evict nothing.
 
+## Bursts
+
+The target, a p99 of 10 s on 128 cores, is missed. 16 workers of 8 cores ran `twin bench load --mode burst --profile busy --controllers`, while the
+leader or the busiest worker was killed or paused every 20 s. The machines' time ran out during the fifth burst of seed 7, so its figures are the
+servers' logged waits of the first four.
+
+| Burst | Median wait | Longest | Core-seconds of its rehearsals |
+|---|---|---|---|
+| Seed 8, empty tables | 8.8 s | 17.3 s | 1,005; 1,500 with prewarming and speculation |
+| Seed 7: 1 to 4 | 8.5, 6.5, 5.7, 6.1 s | 19.6, 16.1, 13.7, 14.9 s | 1,217, 1,136, 1,020, 1,070 |
+
+The amount of work is the limit: 1,500 core-seconds fill 128 cores for 11.7 s. On 32 idle cores a burst took twice the stock autoscaler's CPU time
+(1,182, 1,116, 1,126 against 594, 550, 541, before the last 6% gain). The profile of a fleet-wide change is flat: the adapter has 27%, lookups,
+encoding and pipes about 20%, and the model's additional polls about 10%. Warm tables help little. Each replicate varies the load, so that change alone has
+more distinct inputs than a table's 6 million entries, and repeating it saved only 19%. Verifying a sample instead of every decision would save at most an
+eighth, which is too little, and would weaken the test for nondeterminism. The gain of sharing was not measured by itself.
+
 ## Upgrades
 
 Tests covered an upgrade's rehearsal, but nobody had started its rollout. It never ended: its first stage listed hosts that had no value to confirm.
