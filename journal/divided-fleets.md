@@ -24,8 +24,8 @@ A fleet of 400,000 hosts, 30,000 services and 600,000 calls was to rehearse on w
 2. **Mapped files, with pages released behind the run.** Linux maps 64 KiB around each fault, and a fleet has thousands of
    arrays, so by estimate a third would stay resident. Explicit reads (**chosen**) make the resident size that of the heap.
 3. **Dividing the topology.** Every shard has a replica of the platform, whose faults and rollouts select among all hosts, and every
-   worker compiles scenarios and judges. Not built. The topology is 0.5 KiB a host, and bounds a fleet at about 1.3 times this
-   size on such workers, by extrapolation.
+   worker compiles scenarios and judges. Not built. The topology is 0.5 KiB a host, so this fleet is about the
+   largest that such workers can rehearse.
 
 Runs of all tasks would otherwise overlap on each worker, so a run takes its workers exclusively, in address order.
 
@@ -38,3 +38,13 @@ Runs of all tasks would otherwise overlap on each worker, so a run takes its wor
 - One machine that also prewarmed a control slowed every round of another worker's run. Hosted shards now pause less urgent runs.
 - Moving a shard lost the boundary logs of a control, and with them its candidate's predictions. Such a run now moves shards only
   for a gain of two thirds.
+
+## Result
+
+Ten one-core workers of 600 MiB on a loaded machine, at commit 8786b40, once. One worker was killed after 60 s and one frozen after 90.
+The safe change passed 50 scenarios in 473 s and 1,852 core-seconds. `cpu_cost` times 1.6 for all services failed `restart-storm`
+in 295 s. All 102 digests equal the sequential engine's, which took 855 and 521 core-seconds.
+
+The nine workers that remained had a peak resident size (`VmHWM`) of 558 to 580 MiB, and none refused work. In another run of the collapse the
+live heap reached 462 MiB, where 480 sheds work, so the margin is thin. The page cache of the temporary files is not in these figures, and
+no run had a control group's limit or a slow disk. Scans and explanations of a divided fleet were not tried.

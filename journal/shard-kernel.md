@@ -104,3 +104,29 @@ workers. They are in file mappings instead, and ten one-core workers with the de
 
 A limit of 600 MiB is not reached. Beside the 605 MiB above, a result has at least 69 MB and a verdict needs two. It would take
 mapped chunks, lazily prepared services and results that stay divided.
+
+## Eight machines again, with the faster model
+
+Eight one-core VMs at 400,000 hosts, in seconds. The limit is 2,400 empty rounds plus half of one core's time.
+
+| Commit | Control | Limit | Lockstep | One core | Candidate, 74 rounds | Its lockstep |
+|---|---|---|---|---|---|---|
+| a483da9 | 12.3, 16.0, 14.8 | 12.3, 12.7, 13.3 | 12.2, 14.7, 15.0 | 10.6, 8.3, 11.0 | 4.4, 5.0, 3.8 | 12.9, 13.9, 12.9 |
+| 8fb7552 | 15.2, 13.8, 13.3 | 13.8, 12.8, 13.4 | 16.2, 13.2, 12.3 | 10.6, 9.4, 11.2 | 5.6, 4.7, 3.9 | 13.9, 12.5 |
+
+The control met its limit twice in six runs, and the candidate gained 2.5 to 3.4 times. Of the control's 14 s, empty rounds are 7, and creating
+shards and collecting records 0.5. A shard's process uses 4 s of CPU, not an eighth of ten, because each has a replica of the platform and
+evaluates the health of nearly every service. The rest is the wait for the slowest machine in each round, and the frames' bytes.
+Over loopback, with rounds of 0.44 ms, one run took 4.4 s against 13.7 on one core of the same loaded machine.
+
+| Tried | Result |
+|---|---|
+| Two hops of two frames instead of one of seven | An empty round takes 2.8 ms instead of 2.4: a hop costs 1 ms, and a frame 0.2 |
+| A quarter of the checkpoint data | [2.4 s less](divided-checkpoints.md) at most |
+| Allocating a saved state at its size (the second row), after a profile showed 0.27 s of page faults | Within the noise |
+
+### When a run moves to peers
+
+With a measured round as its only cost, 26 candidates of a burst on 200 machines moved. They take 7 to 15 s on one core, and the four that finished took 25 to 96.
+They had extrapolated the cost of a fault, and the leader then gave their peers tasks. A run now adds 7 ms to each round, and first runs for half
+of the rounds' time. Letting the leader reserve the peers would allow more, and was not built. The new rule was not run on separate machines.

@@ -34,7 +34,7 @@ func replaceText(file, original, replacement string) []plantedbug.Replacement {
 
 // PlantedBugs holds at least one bug for each promise.
 var PlantedBugs = []PlantedBug{
-	{"checkpoint-drops-events", history.CheckDeterminism, "worker/.*/kill", 4,
+	{"checkpoint-drops-events", history.CheckDeterminism, "worker/.*/kill", 20, // Most checkpoints have no batch in transit.
 		replaceText("sim/timewarp/checkpoint.go", "wire.AppendWords(part, batch)", "wire.AppendWords(part, batch[:0])")},
 	{"requested-pair-drops-measurements", history.CheckDeterminism, "worker/delegated-runs", 12,
 		replaceText("cluster/worker/pair.go", "\toutput, outputErr :=", "\tcompared.Measurements = nil\noutput, outputErr :=")},
