@@ -36,6 +36,10 @@ Scores clipped at 3 instead of their logarithms cost a sixth more pairs. Ending 
 
 The first version dropped a service that collapses in most replicates, because one early pair had it the other way round. The rule of two thirds fixed that, and changed one other result.
 
+**It did not extrapolate.** I had fitted the chaos term on fleets with up to about 150 scores in each direction, and piloted 400,000 hosts only on `busy`. On two `calm` fleets of that size, 9 of
+12 common-sense fleet-wide changes were blocked. `calm` has enough spares for a surge to become a race, which thousands of services lose or win by chance. The unluckiest then has 12 to 24 points
+after 12 pairs, against a bound of 18, and often all 12 after four. So chaos beyond 4 bits now counts three times. That is above all 23 such maxima that I recorded, and changes nothing in calmer pairs.
+
 I did not build two ideas. Keying random durations by epoch instead of by tick would not touch the rounding. A different load jitter in each scenario's first pair
 would give 50 looks at a tipping point, but no pair could then be shared.
 
@@ -43,10 +47,11 @@ would give 50 looks at a tipping point, but no pair could then be shared.
 
 | Block | Finding | Action |
 |---|---|---|
-| Up to 2% more CPU on all services or a hub of `busy` | Right. Its hubs run at 84 to 90% and cannot scale. At 0.7% more, one scores 1.1 to 5 in each of 16 replicates of a surge. | None |
+| Up to 2% more CPU on all services or a hub of `busy` | Right. Its hubs run at 84 to 90% and cannot scale. At 0.7% more, one scores 1.1 to 5 in each of 16 replicates of a surge. Of 35 such changes on another fleet, 14 were blocked, of which the oracle calls 12 harmful and 2 unclear. | None |
 | Any fleet-wide push on `busy`, in `no-fault` | Right. It is near the margin on one reference fleet, and the oracle finds 2.8 to 3.3 margins on another. The default stages restart 3 of 12 hosts of a hub at 93%, which fails 3% of its requests for five minutes, twice. | A note names smaller stages |
 | 8% more CPU on a fleet of ten services, at some hours | The scenario. `surge-entry-points` doubled the ten widest callers, which was the whole fleet, for longer than `surge-fleet` adds a half. | `max_fraction` |
 | Versions on Kubernetes settings, in `changed-false-health` | The check. The fault restarts every host, and a start that is a quarter longer moves the worst five minutes from 50% to 62%. `failed_requests` tolerates that quarter, and `error_spike` did not. | Its margin grows above 30% |
+| A fleet-wide flag on `calm`, at any envelope | The model. One service had two rolling restarts during the last stage, which the simulated gate took for three independent failures. It reversed five of six pushes. | A rolling restart counts as a start |
 | Versions on `busy` | Mostly right: 20% more CPU overloads services at 70% under a surge or a loss of hosts. | None |
 
 ## Common sense
@@ -59,7 +64,7 @@ Of 1,280 such changes (seeds 100 to 131), 58 were blocked. Three exemptions left
 | The rollback of a fixed startup time | The change's push does better than an inert one |
 | Relief or a revert costs something under a fault | Certain harm outweighs less harm that needs a fault |
 
-Neither the oracle nor the common-sense set was changed. The oracle has none of these exemptions, nor the wider margin, so what they let through counts as a miss.
+The common-sense set was not changed. The oracle has none of these exemptions, nor the wider margin, so what they let through counts as a miss. [A review](verdict-review.md) has since narrowed them.
 
 What remains is real in the model. Added hosts take the last spares. A cheaper service scales in, and then suffers more from a lost rack. A relieved caller sends a saturated callee 4% more, and its
 goodput falls by 7%. A timeout of 2 ms on soft calls fails no request that the checks can see, and protects callers from a slow callee. I rejected passing every reduction of a cost unseen, and every return to
@@ -69,3 +74,9 @@ goodput falls by 7%. A timeout of 2 ms on soft calls fails no request that the c
 
 I had written that no pure function of one snapshot can block every sum of small steps. But a snapshot has its pushes. One more pair, with the values of `fleet.yaml`, gives what they have cost
 so far. It is added to a step that is worse, and subtracted from one that is better, so noise keeps its mean of zero. Opaque changes are left out, or one accepted trade-off would block every later version.
+
+## Measurements
+
+I measured twice on new seeds. [docs/accuracy.md](../docs/accuracy.md) has the second. The first (68 fleets, seeds from 10000) preceded the review's fixes and the steeper chaos term. It passed 14 of 715 harmful
+changes, one of them severe, and blocked 3 of 2,197 harmless and 21 of 1,992 common-sense ones. It also showed a fault of the oracle: 5 of those 14 have an excess of exactly one margin, which
+floating point made 1.0000000000000002. I fixed that. Without them it was 9 of 710.

@@ -75,7 +75,8 @@ func (t *trial) addEarlierSteps(m *Measurement, replicate int) {
 		cost := Measurement{Control: baseline.Candidate, Candidate: baseline.Control}
 		earlierExcess -= max(computeRequestedCost(effect, &cost, t.prepared.Snapshot.Duration())-cost.Control, 0)
 	}
-	if earlierExcess <= 0 {
+	// A repair must not be charged with the outage that it partly ends.
+	if earlierExcess <= 0 || slices.ContainsFunc(t.listReliefs(), func(relief Measurement) bool { return relief.Check == CheckFailedRequests }) {
 		return
 	}
 	m.Margin = min(m.Margin, baseline.Margin)

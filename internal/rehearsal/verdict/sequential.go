@@ -46,7 +46,9 @@ func (s scoreSpread) computeBounds(count int) (dropping, confirming spec.Ratio) 
 	// With maxBits, five margins in every replicate are confirmed on any fleet. Beyond steepBits, chaos is a race for
 	// spares, and some of its many losers lose it in most replicates.
 	const maxBits, steepBits = 12 * spec.One, 4 * spec.One
-	breadth := min(computeLog2(convertCount(1+s.worseCount+s.betterCount)), maxBits)
+	// Improvements elsewhere are a sign of chance only if other subjects are worse too.
+	rivalCount := max(s.worseCount-1, 0)
+	breadth := min(computeLog2(convertCount(1+s.worseCount+min(s.betterCount, rivalCount*rivalCount))), maxBits)
 	chaos := min(computeLog2(convertCount(1+s.countChaotic())), maxBits)
 	chaos += 2 * max(chaos-steepBits, 0)
 	return convertCount(count-1)/2 + breadth/3, failingPoints + chaos*spec.Ratio(count)/16

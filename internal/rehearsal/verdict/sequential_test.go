@@ -60,6 +60,21 @@ func TestSequentialTestDecidesRepeatingScores(t *testing.T) {
 	}
 }
 
+func TestImprovementsOfOtherServicesDoNotHideHarm(t *testing.T) {
+	scores := []float64{2.2, 0, 0.1, 17, 0.1, 19, 1.7, 0, 16, 0, 0, 15}
+	for _, improvedCount := range []int{0, 20, 3000} {
+		test := runSequentialTest(1+improvedCount, func(service, replicate int) float64 {
+			if service > 0 {
+				return -1
+			}
+			return scores[replicate]
+		})
+		if test.result != Fail {
+			t.Errorf("beside %d improvements, the harm passes after %d replicates", improvedCount, test.replicateCount)
+		}
+	}
+}
+
 // The noise is like that of a zone loss on a busy fleet: one subject in twenty differs, by up to tens of margins.
 func TestNoiseInThousandsOfServicesNeitherFailsNorHidesAnOutage(t *testing.T) {
 	for seed := range uint64(50) {
