@@ -72,8 +72,5 @@ func TruncateMantissa(value Vector) Vector {
 	return value.AsUint32x8().And(Constant(&mantissaMask).AsUint32x8()).AsFloat32x8()
 }
 
-// ConvertBits is scalar.ConvertBits.
-func ConvertBits(value Vector) Vector { return value.AsInt32x8().ConvertToFloat32() }
-
 // EndKernel is scalar.EndKernel.
 func EndKernel() { archsimd.ClearAVXUpperBits() }

@@ -39,9 +39,6 @@ var operations = map[string]struct {
 	"TruncateMantissa": {
 		func(a, _, _ narrow) narrow { return scalar.TruncateMantissa(a) }, func(a, _, _ wide) wide { return avx2.TruncateMantissa(a) },
 	},
-	"ConvertBits": {
-		func(_, _, c narrow) narrow { return scalar.ConvertBits(c) }, func(_, _, c wide) wide { return avx2.ConvertBits(c) },
-	},
 }
 
 // drawColumn mixes small integers, which are often equal or 0, with numbers of many magnitudes.

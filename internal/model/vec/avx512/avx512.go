@@ -68,8 +68,5 @@ func TruncateMantissa(value Vector) Vector {
 	return value.AsUint32x16().And(Constant(&mantissaMask).AsUint32x16()).AsFloat32x16()
 }
 
-// ConvertBits is scalar.ConvertBits.
-func ConvertBits(value Vector) Vector { return value.AsInt32x16().ConvertToFloat32() }
-
 // EndKernel is scalar.EndKernel.
 func EndKernel() { archsimd.ClearAVXUpperBits() }

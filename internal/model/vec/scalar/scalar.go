@@ -54,8 +54,5 @@ func TruncateMantissa(value Vector) Vector {
 	return Vector(math.Float32frombits(math.Float32bits(float32(value)) >> 19 << 19))
 }
 
-// ConvertBits returns the bit pattern of a positive value as a number.
-func ConvertBits(value Vector) Vector { return Vector(int32(math.Float32bits(float32(value)))) }
-
 // EndKernel must separate vector code from scalar code.
 func EndKernel() {}
