@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,6 +39,7 @@ func signInToLargeCluster(tab browserTab) string {
 }
 
 // signInToMockAPI returns the URL of a server that answers with documents, which are keyed by their paths below /v1/.
+// A document that is an http.Handler answers by itself.
 func signInToMockAPI(tab browserTab, documents map[string]any) string {
 	router := http.NewServeMux()
 	router.Handle("/{$}", NewHandler())
@@ -45,6 +47,10 @@ func signInToMockAPI(tab browserTab, documents map[string]any) string {
 	token := api.Token{Token: "secret", Name: "mock", Role: api.RoleViewer}
 	documents["sign-in"], documents["identity"] = token, token
 	for path, document := range documents {
+		if handler, isHandler := document.(http.Handler); isHandler {
+			router.Handle("/v1/"+path, handler)
+			continue
+		}
 		router.HandleFunc("/v1/"+path, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(document) })
 	}
 	server := httptest.NewServer(router)
@@ -66,6 +72,25 @@ func TestClusterPageSortsAndFiltersThousandsOfWorkers(t *testing.T) {
 	tab.waitForText(rows+":first-child", "worker-3984")
 	tab.enterText("[type=search]", "worker-123")
 	tab.waitForCount(rows, 10)
+}
+
+func TestLeavingTheConsoleCancelsItsRequestsUntilItReturns(t *testing.T) {
+	var openCount atomic.Int64
+	tab := openBrowser(t)
+	origin := signInToMockAPI(tab, map[string]any{"services": http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		openCount.Add(1)
+		defer openCount.Add(-1)
+		select {
+		case <-r.Context().Done():
+		case <-t.Context().Done():
+		}
+	})})
+	tab.loadURL(origin + "/#/services")
+	testsupport.WaitUntil(t, "the request is open", func() bool { return openCount.Load() == 1 })
+	tab.loadURL(origin + "/#/scan")
+	testsupport.WaitUntil(t, "the request is canceled", func() bool { return openCount.Load() == 0 })
+	tab.MustEval(`() => { setTimeout(() => history.back()); }`)
+	testsupport.WaitUntil(t, "the request is repeated", func() bool { return openCount.Load() == 1 })
 }
 
 // logLoadTimes logs the time from a full page load of each URL until an element matches selector.

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,7 +38,7 @@ func (s *Subject) executeRuns(ctx context.Context, executor rehearsal.Executor, 
 	group, ctx := errgroup.WithContext(ctx)
 	startRun := func(request engine.Request, expectedDigest string, result **model.Result) {
 		group.Go(func() (err error) {
-			*result, err = s.executeHedged(ctx, executor, request.RunSpec)
+			*result, err = executor.ExecuteRun(ctx, s.Fleet, request.RunSpec)
 			if err != nil {
 				return err
 			}
@@ -51,39 +49,6 @@ func (s *Subject) executeRuns(ctx context.Context, executor rehearsal.Executor, 
 	startRun(candidate, s.Verdict.TraceDigest, &runs.Candidate)
 	err = group.Wait()
 	return runs, err
-}
-
-// executeHedged executes a run from the executor's stored controls, and after hedgeDelay also in full. The former takes
-// milliseconds if the run is narrow. If it spreads, or its control was evicted, a full run on idle cores ends sooner.
-func (s *Subject) executeHedged(ctx context.Context, executor rehearsal.Executor, run model.RunSpec) (*model.Result, error) {
-	const hedgeDelay = 100 * time.Millisecond
-	if executor.Cache == nil || run.Change != nil && !rehearsal.IsNarrow(&s.Fleet.Snapshot.Fleet, run.Change) {
-		return executor.ExecuteRun(ctx, s.Fleet, run)
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	var hedge sync.WaitGroup
-	var fullResult *model.Result
-	hedge.Go(func() {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(hedgeDelay):
-		}
-		full := executor
-		full.NoReuse, full.Options.Peers = true, nil
-		// After an error, the first execution decides.
-		if result, err := full.ExecuteRun(ctx, s.Fleet, run); err == nil {
-			fullResult = result
-			cancel()
-		}
-	})
-	result, err := executor.ExecuteRun(ctx, s.Fleet, run)
-	cancel()
-	hedge.Wait()
-	if fullResult != nil {
-		return fullResult, nil
-	}
-	return result, err
 }
 
 func checkDigest(result *model.Result, expected string) error {

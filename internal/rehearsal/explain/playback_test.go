@@ -4,14 +4,11 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
-	"github.com/kobaltline/twin/internal/base/runqueue"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal"
-	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
@@ -66,24 +63,4 @@ func TestActionsAreMergedByKindAndMinute(t *testing.T) {
 	if !slices.Equal(hostCounts, []int{9, 2, 16}) {
 		t.Errorf("host counts = %v", hostCounts)
 	}
-}
-
-func TestPlaybackUsesAFullRunWhileItsStoredControlIsLate(t *testing.T) {
-	subject := newSubject(t, slowStart)
-	request := testsupport.RequireValue(subject.Fleet.PlanCandidate(subject.Change, subject.Scenario))
-	started, released := make(chan struct{}), make(chan struct{})
-	executor := rehearsal.Executor{Cache: rehearsal.NewControlCache(1 << 30), Ticket: runqueue.New(4).NewTicket(0)}
-	stalled := executor
-	signalStart := sync.OnceFunc(func() { close(started) })
-	stalled.OnRun = func(model.RunSpec, verdict.Stats, error) {
-		signalStart()
-		<-released
-	}
-	var background sync.WaitGroup
-	defer background.Wait()
-	defer close(released)
-	background.Go(func() { _, _, _ = stalled.StoreControl(t.Context(), subject.Fleet, verdict.ControlOf(request.RunSpec)) })
-	<-started
-	expected := testsupport.RequireValue(subject.BuildPlayback(t.Context(), rehearsal.Executor{}, ""))
-	testsupport.AssertEqual(t, "playback", testsupport.RequireValue(subject.BuildPlayback(t.Context(), executor, "")), expected)
 }

@@ -28,6 +28,12 @@ export function useResource<Document>(path: string | undefined, polling?: Pollin
     if (!path) return;
     const controller = new AbortController();
     if (polling) addEventListener(REFRESH_EVENT, () => setRefreshCount(refreshCount + 1), { signal: controller.signal });
+    // A page in the back-forward cache keeps its requests open, and with them the workers' runs.
+    const suspendRequests = () => {
+      controller.abort();
+      addEventListener("pageshow", () => setRefreshCount(refreshCount + 1), { once: true });
+    };
+    addEventListener("pagehide", suspendRequests, { signal: controller.signal });
     let timer: number | undefined;
     const scheduleLoad = (delay: number) => {
       timer = setTimeout(() => (document.hidden ? scheduleLoad(delay) : loadDocument()), delay);
