@@ -103,3 +103,19 @@ suggestions. Config values now keep their source text, with `JSON.rawJSON`. A br
 Workers connect only to the leader, so at first only the leader recorded their disconnections. A browser test that kills a server and a worker
 together failed when that server was the leader: its successor had never seen the worker. Followers now fetch the leader's worker addresses every 2 s.
 The ledger was not used, because thousands of elastic workers would add writes for a mere warning.
+
+## Slow first views on a busy fleet
+
+The slowest of 50 first views of a harmful change took 1.7 to 2.3 s on a quiet machine. The earlier 13 s came from unrelated load.
+
+| Attempt | Slowest view |
+|---|---|
+| Guess: a differential run spreads on one core. After 100 ms, also start a full run on the idle cores (commit c30696c). | 1.8, 1.9, 2.1 s. The first run had become a full one by itself, so the second only took its cores. Removed. |
+| Abort requests on `pagehide` | 0.8 s, once on a loaded machine, against 2.7 s there before |
+
+Logging each run showed that no core was idle. The browser kept the previous page in its back-forward cache with its requests open, so that page's four ablations went on.
+
+## twin explain
+
+It downloaded the snapshot and executed every ablation itself. Once verdicts had replicates, that took 2.6 s on `calm` instead of 1.5 s. It now requests the
+console's playback and ablations, and takes 0.6 to 1.0 s.

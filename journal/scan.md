@@ -45,7 +45,7 @@ A request only saves a record, and the leader executes whatever the ledger lists
 ## The six missed loops were not loops
 
 The first measurement found 24 of 30 (commit 9239e2a, seed 11, `-scan-copy-load`). The other six did no lasting harm under their own
-scenarios either: no failed request and no repair. The planting was wrong, and the search for findings has not changed since.
+scenarios either: no failed request and no repair. The planting was wrong: once it was corrected, the same search found 16 of 16 in each of two smaller fleets.
 
 | Kind | What the planting lost | Now |
 |---|---|---|
@@ -58,26 +58,39 @@ No fix had passed in that first measurement only because it ended after 110 s. W
 that a fix restores overloads a callee. So the last attempts add a remedy for the violating services; its gain was not measured by itself.
 Those attempts read the failing verdict, so a rehearsal now waits for the scenarios before a failing one. Otherwise the fix would depend on timing.
 
+## A real miss
+
+With `-scan-keep-load`, planted services keep their own utilization and latency. On seed 13 the scan found 15 of 30. Fourteen of the others did no lasting harm
+under their own scenarios; whether another fault would start them is not known. The last was the worst loop of that fleet. Its probe found it, but in the exact run its harm
+spread to a distant callee of its own, to which the loop was then attributed. The probe has those callees frozen, so it already shows that the loop does not need them.
+The exact run now only has to confirm the harm, and the scan finds 16.
+
+That run also showed fixes that combined every remedy, because removing one was tested against a verdict that failed anyway. Combinations are now reduced by the loop alone.
+Half of its findings were callees of caches that pushes kept cold, for which only more hosts were offered. `reload: hot` in the cache is now a remedy.
+
 ## Measurements
 
-One run on 32 cores, with a seed that development did not use:
+One run on 16 workers of 8 cores, at commit 8b6b8f9, with seed 31, which development did not use:
 
-    GOEXPERIMENT=simd go test ./examples/incidents -run Recall -v -scan-services 3000 -scan-seed 11 -scan-copy-load -scan-time-limit 110s
+| After | Seconds |
+|---|---|
+| All probes | 18 or less |
+| 52 findings, with all 30 planted loops; each reproduced in a full sequential run | 26 |
+| A first fix for 49 | 75 |
+| A passing fix for 41 | 182 |
+| The end, with a passing fix for 45 | 293 |
 
-| After | Seconds | Core-seconds |
-|---|---|---|
-| All probes | 28 | 754 |
-| 33 confirmed findings | 32 | 815 |
-| A fix for 31 of them | 43 | 1,096 |
+The last 110 s try the remedies of eight findings one after another. Trying several at once was not built.
+Two of the three findings without a fix had callers that also failed in other loops, which no fix of theirs could end. Such callers no longer count.
+Both now get a fix that passes their own scenario; the whole measurement was not repeated.
 
-It found 24 of the 30 planted loops. The six others, three each of `slack-2021` and `google-cloud-2025`, do no lasting harm under their own
-scenario in that fleet. It found all 18 that do. At the time limit, 5 fixes had failed a rehearsal, none had passed, and 26 had not been
-rehearsed in the 50 scenarios: that step costs hundreds of core-seconds per fix there, and dominates a complete scan.
+The p99 wait of `twin bench load --mode burst --profile busy`, with the same changes and snapshots in each pair. With so few changes, the p99 is the longest wait.
 
-`SCAN=1 scripts/bench-load --mode burst --bursts 1 --changes 10 --verify 0 --seed N`, calm reference fleet, 32 cores:
+| Cores | Seed | Changes | Without a scan | With one | Change |
+|---|---|---|---|---|---|
+| 128 | 41 | 40 | 5.41 s | 6.44 s | 19% |
+| 32 | 1 | 20 | 15.62 s | 17.03 s | 9% |
+| 32 | 2 | 20 | 20.66 s | 21.16 s | 2% |
+| 32 | 3 | 20 | 9.07 s | 9.39 s | 4% |
 
-| Seed | p50 without, with a scan | p99 without, with a scan |
-|---|---|---|
-| 3 | 0.85 s, 1.38 s | 5.19 s, 5.52 s |
-| 4 | 1.60 s, 1.81 s | 5.52 s, 5.58 s |
-| 5 | 0.77 s, 0.71 s | 5.06 s, 4.87 s |
+All of those bursts met a scan that was probing or confirming. A burst during the rehearsals of fixes was not measured.

@@ -9,7 +9,9 @@ A failed rehearsal did not say how to pass. The target was a suggestion for 90% 
 Every alternative meets the unchanged verdict rule, first in the scenario that failed last, then in seven more that failed, and then in the rest.
 It stops at its first failure. Remedies are not filtered by the violation: an irrelevant one costs about one verdict, and a filter would miss some.
 
-Not tried: bisecting on the failed scenarios only, with one full rehearsal at the end. It would save up to three rehearsals of a search.
+The bisection of values at first rehearsed every passing step in all scenarios. In one traced search on `busy`, three such rehearsals in a row took 20 of its 22 s.
+It now uses only the scenarios that have failed, and rehearses its result once. Smaller stages are skipped if the change fails when it is already deployed.
+Neither gain was measured by itself: runs became faster at the same time.
 
 ## Measurements
 
@@ -25,3 +27,13 @@ Whether a change without a suggestion has any passing alternative was not determ
 Three of the seven misses of seed 21 multiplied `call_factor`. Rounding to two digits made 1.1 the smallest factor, so the second bisection had no
 value to try. A step is now never larger than the distance from the current value. The seeds differ, so the rows do not isolate that gain.
 Both misses of seed 22 set `health_check: deep` with `repair.failure_threshold: 1`, where each key also fails alone.
+
+That was also every miss of a later run with seed 22, 6 of 40. So each subset now gets its own search if nothing else passes, which gave five of the six a nearer threshold.
+
+On `busy` with 3,000 services and 32 cores, at commit 18b5aa8, with new fleets and seeds:
+
+| Seed | Failed changes | With a suggestion | Median, maximum | Suggestions that passed when submitted |
+|---|---|---|---|---|
+| 51 | 10 | 10 | 5.4 s, 36.4 s | 11 of 11 |
+| 52 | 10 | 10 | 4.1 s, 13.0 s | 11 of 11 |
+| 53 | 10 | 10 | 1.2 s, 12.1 s | 15 of 15 |

@@ -30,13 +30,15 @@ func newClusterAnalyzer(cluster *client.Client, id, scenarioName string) explain
 		GetPlayback: func(ctx context.Context) (*explain.Playback, error) {
 			return client.Call[*explain.Playback](ctx, cluster, http.MethodGet, formatPath("playback"), nil)
 		},
-		EvaluateAblation: func(ctx context.Context, ablation *explain.Ablation) (err error) {
+		EvaluateAblation: func(ctx context.Context, ablation *explain.Ablation) error {
 			var names []string
 			for _, name := range ablation.Frozen {
 				names = append(names, string(name))
 			}
 			path := formatPath("ablation") + "&frozen=" + strings.Join(names, ",")
-			*ablation, err = client.Call[explain.Ablation](ctx, cluster, http.MethodGet, path, nil)
+			result, err := client.Call[explain.Ablation](ctx, cluster, http.MethodGet, path, nil)
+			result.Frozen = ablation.Frozen // The server sorts the names.
+			*ablation = result
 			return err
 		},
 	}
