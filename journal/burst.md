@@ -91,6 +91,20 @@ On one quiet machine, `scripts/bench-rehearsal 40000 3000 60000 9811`, medians o
 The middle column is from [earlier measurements](second-version.md). A single-service change waits for the three full controls that slow or fail its callees, which are hubs.
 A fleet-wide one is about 60 full runs.
 
+The `busy` burst on that machine, `scripts/bench-burst EXECUTABLE 31`, alternating. bc927a7 gets the fleet without the keys and metrics that it lacks, and simulates another model.
+
+| | bc927a7 | 3357d2c |
+|---|---|---|
+| Longest wait, s | 159, 136, 123 | 22.8, 20.5, 15.1 |
+| Median wait, s | 122, 100, 83 | 3.0, 2.6, 2.1 |
+| Core-seconds | 4,229, 3,956, 3,518 | 792, 746, 597 |
+
+A verdict still costs the leader a third more than at bc927a7: 490, 493 and 505 µs against 367, 385 and 366
+(`CHANGES=2000 WINDOW=4s scripts/bench-servers --speed 4`, alternating on a loaded machine, each release with its own load and fake workers).
+Its profile is flat: the scheduler's step is 2%, and the largest parts are goroutine scheduling, system calls and the ledger. The cause of the difference was not found.
+
+Non-test lines at bc927a7 and now: `scheduler` 2,600 and 2,516, `worker` 2,260 and 1,498, `rehearsal` 1,650 and 1,235.
+
 ### One-core machines
 
 Three bursts on up to 200 of them, with a tenth failing, had longest waits of 6.7, 8.4 and 8.9 s. At 400,000 hosts, 4 of 20 changes had no answer after 131 s:
