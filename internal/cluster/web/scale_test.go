@@ -85,9 +85,16 @@ func TestLeavingTheConsoleCancelsItsRequestsUntilItReturns(t *testing.T) {
 		case <-t.Context().Done():
 		}
 	})})
+	// The browser also ends the request by itself, after a minute.
+	tab.MustEvalOnNewDocument(`const sendFetch = fetch;
+		window.fetch = (path, options) => {
+			options.signal?.addEventListener("abort", () => localStorage.setItem(path, "aborted"));
+			return sendFetch(path, options);
+		};`)
 	tab.loadURL(origin + "/#/services")
 	testsupport.WaitUntil(t, "the request is open", func() bool { return openCount.Load() == 1 })
 	tab.loadURL(origin + "/#/scan")
+	tab.waitUntil(`() => localStorage.getItem("/v1/services") === "aborted"`)
 	testsupport.WaitUntil(t, "the request is canceled", func() bool { return openCount.Load() == 0 })
 	tab.MustEval(`() => { setTimeout(() => history.back()); }`)
 	testsupport.WaitUntil(t, "the request is repeated", func() bool { return openCount.Load() == 1 })
