@@ -111,7 +111,7 @@ The slowest of 50 first views of a harmful change took 1.7 to 2.3 s on a quiet m
 | Attempt | Slowest view |
 |---|---|
 | Guess: a differential run spreads on one core. After 100 ms, also start a full run on the idle cores (commit c30696c). | 1.8, 1.9, 2.1 s. The first run had become a full one by itself, so the second only took its cores. Removed. |
-| Abort requests on `pagehide` | 0.8 s, once on a loaded machine, against 2.7 s there before |
+| Abort requests on `pagehide` | 0.60, 0.54, 0.57 s. Together with removing the full run, on a loaded machine: from 2.7 to 0.8 s. |
 
 Logging each run showed that no core was idle. The browser kept the previous page in its back-forward cache with its requests open, so that page's four ablations went on.
 
