@@ -37,3 +37,16 @@ func TestHostThatMissesARevertAndTwoRolloutsReloadsOnce(t *testing.T) {
 	c.waitUntil("the host has reloaded", func() bool { return len(c.readReloads(host)) > 1 })
 	testsupport.AssertEqual(t, "second loaded value", string(c.readReloads(host)[1].Config["mode"]), `"last"`)
 }
+
+func TestRevertNamesADisconnectedHolderThatTheRecordingLacks(t *testing.T) {
+	const host = "api-unrecorded"
+	c := startCluster(t, localcluster.Options{})
+	c.startAgent(host, "api")
+	c.waitForAgents()
+	id, _ := c.pushCanary("set: {mode: reverted}")
+	c.agents[host].Kill()
+	c.startAgent("api-0000", "api")
+	c.revertRollout(id)
+	problems := c.getRollout(id).HostProblems
+	testsupport.AssertEqual(t, "problems", problems, []api.HostProblem{{Host: host, Service: "api", Problem: api.HostDisconnected}})
+}

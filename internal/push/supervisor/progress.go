@@ -39,11 +39,26 @@ func (h *Hub) DescribeProgress(view *ledger.View, r *rollout.Rollout, policy *sp
 			progress.Unmeasured = append(progress.Unmeasured, check.String())
 		}
 	}
-	agents := h.Presence.Agents()
+	agents, unconfirmed := h.Presence.Agents(), listUnconfirmedHosts(view, r)
 	for _, service := range r.Services {
-		h.addHostProblems(&progress, view, r, service, agents)
+		h.addHostProblems(&progress, view, r, service, agents, unconfirmed[service])
 	}
 	return progress
+}
+
+// listUnconfirmedHosts returns, by service, the listed hosts that have not confirmed an ended rollout's final values.
+// One that is disconnected and that the recording lacks is known only from that record.
+func listUnconfirmedHosts(view *ledger.View, r *rollout.Rollout) map[string][]rollout.Member {
+	hosts := map[string][]rollout.Member{}
+	if !r.CanCatchUp() {
+		return hosts
+	}
+	for _, record := range view.ListRolloutHosts(r.ID) {
+		if record.Status != rollout.HostConfirmed || record.IsReverse != r.IsReversing {
+			hosts[record.Service] = append(hosts[record.Service], record.Member)
+		}
+	}
+	return hosts
 }
 
 // listComingStages assumes that every stage is as large as the plan and the policy allow.
@@ -67,12 +82,15 @@ func listComingStages(r *rollout.Rollout, policy *spec.Policy, serviceSizes map[
 	return stages
 }
 
-func (h *Hub) addHostProblems(progress *api.RolloutProgress, view *ledger.View, r *rollout.Rollout, service string, agents *rollout.Agents) {
+func (h *Hub) addHostProblems(
+	progress *api.RolloutProgress, view *ledger.View, r *rollout.Rollout, service string,
+	agents *rollout.Agents, unconfirmed []rollout.Member,
+) {
 	recording, members := h.GetRecording(), map[string]rollout.Member{}
 	for _, agent := range agents.ByService[service] {
 		members[agent.GetHost()] = rollout.Member{Name: agent.GetHost(), Service: service}
 	}
-	for _, member := range recording.ListMembers(service) {
+	for _, member := range slices.Concat(unconfirmed, recording.ListMembers(service)) {
 		members[member.Name] = member
 	}
 	lacksValues := func(rollout.Member) bool { return !r.HasEnded() }

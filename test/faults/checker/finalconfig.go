@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/test/faults/history"
 )
@@ -127,7 +128,7 @@ func (c *checker) findCatchUpDefect(pushed api.Rollout, host, service string, co
 	const name = "catch-up latency in ms, maximum"
 	c.report.Counts[name] = max(c.report.Counts[name], int(delay.Milliseconds()))
 	// The ledger learns of a lost disk only once the host is back.
-	if c.hasLostState(host, pushed.StartedAt, contradiction.end) {
+	if c.hasLostState(host, pushed.StartedAt, contradiction.end) || c.isAbsent(pushed, host, contradiction.end) {
 		return ""
 	}
 	for _, read := range c.rolloutReads {
@@ -138,6 +139,25 @@ func (c *checker) findCatchUpDefect(pushed api.Rollout, host, service string, co
 		}
 	}
 	return ""
+}
+
+// isAbsent reports whether a host was no target of a rollout: no stage listed it before the end, and a recording
+// from before until shows that it was scaled away.
+func (c *checker) isAbsent(pushed api.Rollout, host string, until time.Time) bool {
+	if slices.ContainsFunc(pushed.Stages, func(stage api.RolloutStage) bool { return !stage.CatchUp && slices.Contains(stage.Hosts, host) }) {
+		return false
+	}
+	for _, fleet := range c.fleets {
+		recording := fleet.Snapshot
+		if recording.EndTime().Before(c.fleets[pushed.Snapshot].Snapshot.EndTime()) || recording.EndTime().After(until) {
+			continue
+		}
+		isMember := func(slot snapshot.Slot) bool { return slot.Name == host && slot.IsMember(recording.SampleCount-1) }
+		if !slices.ContainsFunc(recording.Services, func(service snapshot.Service) bool { return slices.ContainsFunc(service.Slots, isMember) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // listPathFaults returns the times in which the host's agent, a relay or a server had a fault or was recovering.
