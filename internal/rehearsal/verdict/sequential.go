@@ -27,7 +27,11 @@ func findDecisionCount(count int) int {
 }
 
 // scoreSpread counts the subjects of one pair that are worse, and those that are better, by over half a margin.
-type scoreSpread struct{ worseCount, betterCount int }
+type scoreSpread struct {
+	worseCount, betterCount int
+	// changedServiceCount counts the services whose settings change.
+	changedServiceCount int
+}
 
 func (s *scoreSpread) addScore(score spec.Ratio) {
 	if score > spec.One/2 {
@@ -51,6 +55,9 @@ func (s scoreSpread) computeBounds(count int) (dropping, confirming spec.Ratio) 
 	breadth := min(computeLog2(convertCount(1+s.worseCount+min(s.betterCount, rivalCount*rivalCount))), maxBits)
 	chaos := min(computeLog2(convertCount(1+s.countChaotic())), maxBits)
 	chaos += 2 * max(chaos-steepBits, 0)
+	// So many changed services include bistable ones in most scenarios, even in those where little else differs.
+	const manyServiceCount, bitsPerDoubling = 4000, 4
+	chaos = max(chaos, min(bitsPerDoubling*computeLog2(max(divide(int64(s.changedServiceCount), manyServiceCount), spec.One)), maxBits))
 	return convertCount(count-1)/2 + breadth/3, failingPoints + chaos*spec.Ratio(count)/16
 }
 

@@ -75,6 +75,15 @@ func TestImprovementsOfOtherServicesDoNotHideHarm(t *testing.T) {
 	}
 }
 
+func TestOnlyAChangeOfOverFourThousandServicesNeedsMorePoints(t *testing.T) {
+	for serviceCount, expected := range map[int]int{1: 9, 4000: 9, 8000: 12, 32_000: 18, 1_000_000: 18} {
+		_, confirming := scoreSpread{worseCount: 1, changedServiceCount: serviceCount}.computeBounds(maxReplicateCount)
+		if confirming != convertCount(expected) {
+			t.Errorf("a change of %d services needs %s points, expected %d", serviceCount, confirming, expected)
+		}
+	}
+}
+
 // The noise is like that of a zone loss on a busy fleet: one subject in twenty differs, by up to tens of margins.
 func TestNoiseInThousandsOfServicesNeitherFailsNorHidesAnOutage(t *testing.T) {
 	for seed := range uint64(50) {
