@@ -43,6 +43,8 @@ after 12 pairs, against a bound of 18, and often all 12 after four. So chaos bey
 I did not build two ideas. Keying random durations by epoch instead of by tick would not touch the rounding. A different load jitter in each scenario's first pair
 would give 50 looks at a tipping point, but no pair could then be shared.
 
+The generated `fleet-wide.yaml` on a reference `busy` fleet took 200 pairs before and 81 after, in one run each.
+
 ## Blocks that looked wrong
 
 | Block | Finding | Action |
@@ -77,6 +79,13 @@ so far. It is added to a step that is worse, and subtracted from one that is bet
 
 ## Measurements
 
-I measured twice on new seeds. [docs/accuracy.md](../docs/accuracy.md) has the second. The first (68 fleets, seeds from 10000) preceded the review's fixes and the steeper chaos term. It passed 14 of 715 harmful
-changes, one of them severe, and blocked 3 of 2,197 harmless and 21 of 1,992 common-sense ones. It also showed a fault of the oracle: 5 of those 14 have an excess of exactly one margin, which
-floating point made 1.0000000000000002. I fixed that. Without them it was 9 of 710.
+I measured twice on new seeds. The first time, from seed 10000, preceded the review's fixes and the steeper chaos term. It showed a fault of the oracle: six changes have an excess of exactly one margin, which
+floating point made 1.0000000000000002, and five of them pass. I fixed that. Without the fix, 30 of 1,396 harmful changes pass.
+
+Three corrections followed the second time. Improvements of other services no longer raise a lone suspect's lower bound; the review had hidden a failure that way, and the fix costs one pair in a hundred. A repair is not charged
+with earlier steps, which unblocked two of that run's common-sense changes. And at 400,000 hosts 5 of 8 changes were still blocked, each for one of two bistable services whose shared control was lucky,
+so the bound now also grows beyond 4,000 changed services. On a further fleet, 5 of 8 were blocked again, but the oracle calls four of those harmful, against none before. I then rehearsed all changes of both runs again, against their stored labels. [docs/accuracy.md](../docs/accuracy.md) has those counts; its later snapshots,
+steps, loops and versions are from the original runs.
+
+On the same 1,390 harmful changes, the old rule passes 27, and 9 severe ones. The new one passes 25 and 5. **The offline gain, from 16 misses to 6, was mostly fitted or hidden by the recording.** What held is the cost,
+at equal accuracy. The two targets also conflict: the oracle calls three of the 25 harmful although they only lower the CPU cost.
