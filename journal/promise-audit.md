@@ -442,3 +442,19 @@ On 397f75a, 3 servers and 4 workers on separate machines had 20 power losses and
 once, and five all workers. The load had `busy` fleets, one of the reference size with 141 rehearsals. All 9,398 verdicts equalled the sequential
 engine's, 309 of them from several workers, and 214,472 ledger operations were linearizable. A control cluster without the ledger's `fsync` lost verdicts
 in its one power loss, and the checker reported that.
+
+### Last runs
+
+| Run | Faults | Verdicts compared | Stages | Slowest halt | Result |
+|---|---|---|---|---|---|
+| `scripts/check-faults 1031 4` on 929d5fa | 2,382 | 10,887 | 462 | 1.9 s | No violation. Its two upgrades failed because another process filled the disk; those and four more passed later. |
+| `scripts/check-faults 911` on 8012ea5, at a load average of up to 120 | 5,147 | 14,848 | 705 | 3.5 s | **Seed 913 failed**: finding 28. The other seven, 32 seeds of the gate and four upgrades passed. |
+| With the fix: seed 913 with and without `--tmpfs`, and 911 with it | 1,806 | | 285 | 0.3 s | No violation |
+
+A fault of several processes counts once for each. The second row has 51 approved rollouts and 475 verdicts from several workers. Of the values
+in files at the start of a forward stage, 17,765 equalled the rehearsed ones, and 482 awaited a permit.
+
+28. **A reverted rollout did not name four cut-off hosts that still held its value.** It took its hosts from the connected agents and the newest
+    recording, which lacked those four. They caught up 6 s after their return. A rollout now also names the hosts that its stages listed.
+    `final-config` in turn does not expect the name of a host that no stage listed and that a recording lacks, since that host is no target.
+    That exemption, and the tolerance for a stage's release, have had no second reader.
