@@ -32,9 +32,31 @@ them with bc927a7, and asked of each whether it still fails when its purpose is 
 | The oracle tolerates 1e-9 above one margin; golden digests hash decoded records | Neither hides a change of behavior. |
 | The sequential test's examples | They are stricter: 0.95 and 1.05 margins instead of 0.7 and 1.2. |
 
+## The later changes to the kernel, the scheduler and the step
+
+A second review, also by a model that wrote none of the changes, compared these tests with 9239e2a. It executed the first two rows' checks, and read the others.
+
+| Test | As strict? | Evidence |
+|---|---|---|
+| The planted bug `checkpoint-drops-events` gets 20 rounds instead of 4 | **The harness is weaker; the suite is not** | Four rounds had found the bug in only 2 of its author's 4 runs, so each kill now tests less. The expected violation is the same. With that bug planted, `TestRandomRunsMatchTheSequentialEngine` failed at seed 1 in 3 of 3 runs, and it passes without it. |
+| Golden digests hash decoded records, and were regenerated | Yes | f9835b2, the last commit with the old encoding, passes the test and the file of 3f7ae4a. So the regeneration hid no change of behavior by the encoding. |
+| The checkpoint store's test became `TestStaleCoordinatorCannotSetARunBack` and `TestSegmentStoreKeeps...` | Yes | All three assertions remain: the latest step, the size limit, and space after a deletion. |
+| `TestRunStartsAgainIfItsCheckpointIsInvalidOrLost` | Stricter | It adds lost parts. |
+| Placement of lost shards | Yes | It is still exact, and only lost shards move. The removed case is in the first placement's test. |
+| `TestOnlyARunWithMuchTimeLeftIsSpread` | Yes, for the new rule | Each of the five cases has a successor with the same expected decision, and three more forbid spreading. |
+| `TestFrequentCheckpointsDoNotForceLockstep` allows twice the rounds | New | The limit was set after its author measured 1.7 times. The old design's 8.6 is far above it. |
+| `TestOpenPartFetchesOnlyItsRanges` and the test of `filemap` | Deleted with their code | Their successors compare every seventh sample of all services instead of one, and keep the checks of a mapping's lifetime. A missing directory now means the heap, not an error. |
+| Fuzz tests of frames, checkpoints and segments | Stricter | 9239e2a had none in those packages. |
+| `TestEachBatchOfPairsTakesTheTimeOfOneRun` | For replicates | Their count of 8 and both time limits remain. It no longer counts the prewarmed controls. |
+| `TestLongRunsShareIdleCoresEqually` | Yes, for the new rule | It has exact shares beside a short run and beside a long one. |
+| The derived fleet's test stores the change's own controls | Yes | It still compares every verdict with that of full runs. |
+| `InvalidateLanes` and `CheckSkippedCalls` | Stricter | They cover the new shortcuts too. |
+| `BenchmarkBurst` has other costs | No test | Its earlier figures are not comparable. |
+
 ## Gaps that remain
 
 - The planted incidents excuse the `slack-2022` fix in `push-during-zone-loss`, and `ingress-nginx-5671` expects no suggested value. Both record limits of the product.
 - The recall of scans is measured with another planting than before, so the two figures are not comparable.
 - No unit test sends a batch of an earlier attempt. Links now belong to one attempt.
 - `TestSaturatedPushQueue...` no longer limits the replicates of a harmless change. Only the burst benchmark would show that cost.
+- No fault plan forces a checkpoint with a batch in transit, so finding `checkpoint-drops-events` on a cluster depends on chance. The review did not repeat its 20 rounds.
