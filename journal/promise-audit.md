@@ -457,4 +457,4 @@ in files at the start of a forward stage, 17,765 equalled the rehearsed ones, an
 28. **A reverted rollout did not name four cut-off hosts that still held its value.** It took its hosts from the connected agents and the newest
     recording, which lacked those four. They caught up 6 s after their return. A rollout now also names the hosts that its stages listed.
     `final-config` in turn does not expect the name of a host that no stage listed and that a recording lacks, since that host is no target.
-    That exemption, and the tolerance for a stage's release, have had no second reader.
+    A second reader accepted that exemption, which leaves the catch-up deadline in force, and the tolerance for a stage's release, which can hide only an overlap of under 100 ms.
