@@ -458,3 +458,6 @@ in files at the start of a forward stage, 17,765 equalled the rehearsed ones, an
     recording, which lacked those four. They caught up 6 s after their return. A rollout now also names the hosts that its stages listed.
     `final-config` in turn does not expect the name of a host that no stage listed and that a recording lacks, since that host is no target.
     A second reader accepted that exemption, which leaves the catch-up deadline in force, and the tolerance for a stage's release, which can hide only an overlap of under 100 ms.
+29. **A resumed rollout could wait forever.** `scripts/check-faults 911` on 17df186 failed `progress` in seed 912. A halt had released a stage with four unconfirmed hosts of
+    one service, whose budget was three when the rollout resumed. The next stage had to list all four again, so the ledger refused it every time. A revert had the same fault, and
+    also when it added hosts that were down to released ones. The planner now leaves the hosts that do not fit to later stages. No budget was exceeded.

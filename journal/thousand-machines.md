@@ -11,7 +11,7 @@ The machines were virtual, with speeds that differ by up to two times, and each 
 | Throughput per core, relative to 128 cores | 37% on `calm` | 76 to 95% |
 
 All 3,768 changes were answered, the benchmark found no wrong answer, and 39 verdicts that it computed again on the sequential engine were equal.
-It blocked 265 of the 3,014 changes of at most 2% in CPU cost. Those were not labelled; [14 similar ones](shared-evidence.md) were.
+It blocked 265 of the 3,015 changes of at most 2% in CPU cost. Those were not labelled; [14 similar ones](shared-evidence.md) were.
 
 ## Procedure
 

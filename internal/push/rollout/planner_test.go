@@ -236,6 +236,58 @@ func TestHaltedStageFreesItsBudgetAndIsListedAgain(t *testing.T) {
 	f.expectRun(200, "323s stage 2, 445s stage 4", "")
 }
 
+// newFleetWithReleasedStage returns a resumed rollout to api, whose second stage of hostCount hosts was halted before any applied it.
+func newFleetWithReleasedStage(t *testing.T, hostCount int) *testFleet {
+	f := newTestFleet(t, 1, hostCount)
+	f.Rollout.Services = []string{"api"}
+	f.runFor(122)
+	f.isCutOff = true
+	f.expectRun(1, fmt.Sprint("122s stage ", hostCount), "")
+	f.IsHalted, f.isCutOff = true, false
+	f.runFor(200)
+	testsupport.AssertEqual(t, "charged services", len(f.Rollout.Charged), 0)
+	f.IsHalted = false
+	return f
+}
+
+// expectFinish checks that the rollout ends, and that hostCount hosts have then confirmed its direction.
+func (f *testFleet) expectFinish(hostCount int) {
+	f.Helper()
+	f.runFor(2000)
+	testsupport.AssertEqual(f.T, "HasEnded", f.Rollout.HasEnded(), true)
+	testsupport.AssertEqual(f.T, "listed hosts", len(f.Records), hostCount)
+	for name, record := range f.Records {
+		if record.Status != HostConfirmed || record.IsReverse != f.Rollout.IsReversing {
+			f.Errorf("host %s has status %q and IsReverse %v", name, record.Status, record.IsReverse)
+		}
+	}
+}
+
+func TestReleasedStageIsSplitAfterItsServiceShrinks(t *testing.T) {
+	for isReversing, expectedHostCount := range map[bool]int{false: 11, true: 4} {
+		f := newFleetWithReleasedStage(t, 3)
+		for _, name := range slices.Sorted(maps.Keys(f.agents)) {
+			if f.Records[name].Status == "" {
+				delete(f.agents, name)
+				break
+			}
+		}
+		f.Rollout.IsReversing = isReversing
+		f.expectFinish(expectedHostCount)
+	}
+}
+
+func TestRevertOfAReleasedStageAndADownHostFitsItsBudget(t *testing.T) {
+	f := newFleetWithReleasedStage(t, 2)
+	for name, record := range f.Records {
+		if record.Status == HostConfirmed {
+			f.failHost(name, true)
+		}
+	}
+	f.Rollout.IsReversing = true
+	f.expectFinish(3)
+}
+
 func TestRolloutNamesTheHostsThatItCannotUse(t *testing.T) {
 	for cause, edit := range map[string]func(*twinv1.HostPresence){
 		`an upgrade of the agent on 24 hosts, such as "api0"`: func(agent *twinv1.HostPresence) { agent.Instance = "" },

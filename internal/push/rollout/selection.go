@@ -28,7 +28,33 @@ func newSelection(hosts *hostInventory, proposal *Proposal) *selection {
 	if proposal.ServiceSizes == nil {
 		proposal.ServiceSizes = hosts.countServiceSizes()
 	}
-	return &selection{hostInventory: hosts, proposal: proposal, budget: NewBudget(hosts.Rollout, hosts.Policy, proposal, hosts.Open, hosts.unconfirmed)}
+	relisted := hosts.unconfirmed
+	if hosts.hasReleasedHosts() {
+		relisted = fitReleasedHosts(hosts, proposal)
+	}
+	return &selection{hostInventory: hosts, proposal: proposal, budget: NewBudget(hosts.Rollout, hosts.Policy, proposal, hosts.Open, relisted)}
+}
+
+// hasReleasedHosts reports whether unconfirmed hosts have lost their share of the budgets, and must fit into them again.
+func (c *hostInventory) hasReleasedHosts() bool {
+	return len(c.unconfirmed) > 0 && len(c.Rollout.Charged) == 0
+}
+
+// fitReleasedHosts returns the unconfirmed hosts that fit into the next stage, and adds the others to proposal.Departed,
+// which makes them candidates of later stages. A scale-down or a new policy may have lowered the budget since they were listed.
+// Other rollouts are ignored, because their stages end.
+func fitReleasedHosts(hosts *hostInventory, proposal *Proposal) (relisted []HostRecord) {
+	budget := NewBudget(hosts.Rollout, hosts.Policy, proposal, nil, nil)
+	proposal.Departed = slices.Clone(proposal.Departed)
+	for _, record := range hosts.unconfirmed {
+		if budget.ChargeHost(record.Service) == nil {
+			relisted = append(relisted, record)
+		} else {
+			proposal.Departed = append(proposal.Departed, record.Name)
+		}
+	}
+	slices.Sort(proposal.Departed)
+	return relisted
 }
 
 // countSpareHosts returns how many more healthy hosts of service may be touched. Unavailable ones count
@@ -113,7 +139,10 @@ func selectWithoutPusher(hosts *hostInventory, proposal *Proposal) {
 	s.sortCandidates(down)
 	if hosts.Rollout.IsReversing {
 		plannedHostCount := s.budget.StageHosts
-		s.budget.StageHosts = hosts.Policy.MaxStageHosts
+		// The ledger raises the budget by the hosts that are down, but not by released ones beside them.
+		if !hosts.hasReleasedHosts() {
+			s.budget.StageHosts = hosts.Policy.MaxStageHosts
+		}
 		s.addCandidates(down)
 		s.budget.StageHosts, proposal.DownHostCount = plannedHostCount, len(proposal.Hosts)
 		s.addCandidates(healthy)

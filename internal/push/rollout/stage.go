@@ -31,7 +31,7 @@ const (
 	// HostListed is in the current stage and may have applied it without confirming.
 	HostListed    HostStatus = "listed"
 	HostConfirmed HostStatus = "confirmed"
-	// HostDeparted left the fleet while it was listed, or lost the values after it confirmed them.
+	// HostDeparted left the fleet or no longer fitted the budget while it was listed, or lost the values after it confirmed them.
 	HostDeparted HostStatus = "departed"
 	// HostBehind lacks the final values of an ended rollout, and waits for a catch-up stage.
 	HostBehind HostStatus = "behind"
