@@ -60,3 +60,9 @@ A second review, also by a model that wrote none of the changes, compared these 
 - No unit test sends a batch of an earlier attempt. Links now belong to one attempt.
 - `TestSaturatedPushQueue...` no longer limits the replicates of a harmless change. Only the burst benchmark would show that cost.
 - No fault plan forces a checkpoint with a batch in transit, so finding `checkpoint-drops-events` on a cluster depends on chance. The review did not repeat its 20 rounds.
+
+## Agents that measured the test machine
+
+`TestHostThatMissesARevertAndTwoRolloutsReloadsOnce` failed once on two cores. Another program raised the machine's load during a bake, the test's agents measured the whole
+machine, and their rollout was reversed for 2.6 times the CPU. The agents of `test/gate` and `test/livepush` now get a constant `--cgroup`. No assertion changed,
+and the testbed still measures real CPU. This change has had no second reader.

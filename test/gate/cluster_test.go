@@ -113,7 +113,10 @@ func (c *testCluster) startAgent(host, service string, arguments ...string) {
 	process := &localcluster.Process{Role: pki.RoleAgent, DataDirectory: filepath.Join(directory, "data"), LogPath: directory + ".log"}
 	relays := c.ListProcesses(pki.RoleRelay)
 	relayList := relays[0].Address + "," + relays[len(relays)-1].Address
-	// The agent is of the same release as the relays.
+	// The agent is of the same release as the relays. The last release measures no CPU.
+	if relays[0].Argv[0] != *releasedExecutable {
+		arguments = append(arguments, "--cgroup", clustertest.CreateIdleCgroup(c))
+	}
 	process.Argv = append([]string{
 		relays[0].Argv[0], "agent", "--data-dir", process.DataDirectory, "--credentials", c.Directory.CredentialsPath(pki.RoleAgent),
 		"--relays", relayList, "--host", host, "--service", service, "--config-file", c.getConfigPath(host),

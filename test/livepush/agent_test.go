@@ -16,7 +16,7 @@ import (
 // startRealAgent returns the agent's process and the path of its config file.
 func (c *testCluster) startRealAgent(arguments ...string) (*localcluster.Process, string) {
 	path := c.writeFile(filepath.Join(c.TempDir(), "config.json"), "{}")
-	return c.startAgent(c.listRelayAddresses(), append(arguments, "--config-file", path)...), path
+	return c.startAgent(c.listRelayAddresses(), append(arguments, "--config-file", path, "--cgroup", clustertest.CreateIdleCgroup(c))...), path
 }
 
 func TestCloneGetsNoPermitUntilItsOriginalHasLeft(t *testing.T) {

@@ -105,6 +105,7 @@ func TestRealAgentAppliesReloadsAndRestores(t *testing.T) {
 	// The service loads the file on a reload. It hangs on the value "hang" while a marker exists.
 	loadedPath, markerPath := configPath+".loaded", c.writeFile(configPath+".marker", "")
 	process := c.startAgent(c.listRelayAddresses(), "--host=web-new", "--service=web", "--config-file", configPath, "--health-interval=50ms",
+		"--cgroup", clustertest.CreateIdleCgroup(c),
 		`--reload-command=f=$TWIN_HOST_CONFIG; while grep -q hang $f && [ -e $f.marker ]; do sleep 0.1; hung=1; done; [ "$hung" ] || cp $f $f.loaded`,
 		`--health-command=! grep -qs broken $TWIN_HOST_CONFIG.loaded`)
 	expected := map[string]any{"flag0": 7.0, "cpu_cost": 0.5, "autoscaler.max_hosts": 4.0 * webHostCount, "flag1": "original", "local": true}

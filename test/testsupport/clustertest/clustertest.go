@@ -6,12 +6,14 @@ import (
 	"encoding/json"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
 var (
@@ -116,4 +118,12 @@ func RunJSON[Document any](t testing.TB, cluster *localcluster.Cluster, expected
 		t.Fatalf("twin %q: stdout is not one JSON document: %v\n%.4000s", arguments, err, output.Stdout)
 	}
 	return document
+}
+
+// CreateIdleCgroup returns a directory for an agent's --cgroup whose CPU time is constant. Without it, all agents
+// of a test measure the same machine, and the load of other programs can reverse a rollout.
+func CreateIdleCgroup(t testing.TB) string {
+	directory := t.TempDir()
+	testsupport.RequireNoError(t, os.WriteFile(filepath.Join(directory, "cpu.stat"), []byte("usage_usec 0\n"), 0o600))
+	return directory
 }
