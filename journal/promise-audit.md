@@ -461,3 +461,6 @@ in files at the start of a forward stage, 17,765 equalled the rehearsed ones, an
 29. **A resumed rollout could wait forever.** `scripts/check-faults 911` on 17df186 failed `progress` in seed 912. A halt had released a stage with four unconfirmed hosts of
     one service, whose budget was three when the rollout resumed. The next stage had to list all four again, so the ledger refused it every time. A revert had the same fault, and
     also when it added hosts that were down to released ones. The planner now leaves the hosts that do not fit to later stages. No budget was exceeded.
+
+That run had 4,248 faults, and its other seven seeds, the gate's seeds and the upgrades passed. With the fix (9efa9a7), seeds 912, 915, 918 and 924 had no violation in
+2,425 faults of relays and agents, and all 88 acceptance cases passed. The whole of `scripts/check-faults` has not been repeated since.
