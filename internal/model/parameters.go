@@ -98,7 +98,7 @@ func newParameters(
 	return p, nil
 }
 
-// assignVariants gives the service as a whole the most pushes that any host has, and the change if any host gets it.
+// assignVariants gives the service as a whole the pushes of all its hosts, and the change if any host gets it.
 func (p *parameters) assignVariants(fleet *snapshot.Fleet, change *spec.Change) {
 	describeHost := func(host *snapshot.Host) (described variant) {
 		described.edits = fleet.ListCurrentEdits(p.name, host)
@@ -125,10 +125,8 @@ func (p *parameters) assignVariants(fleet *snapshot.Fleet, change *spec.Change) 
 		p.zoneVariants = append(p.zoneVariants, findVariant(&snapshot.Host{Zone: zone}))
 	}
 	whole := &p.variants[0]
+	whole.edits = fleet.ListServiceEdits(p.name)
 	for _, other := range p.variants[1:] {
-		if len(other.edits) > len(whole.edits) {
-			whole.edits = other.edits
-		}
 		if !whole.isTarget {
 			whole.changeEdit, whole.isTarget = other.changeEdit, other.isTarget
 		}

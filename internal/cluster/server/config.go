@@ -46,7 +46,7 @@ func (l *leaderState) getConfig(r *http.Request) (api.Config, error) {
 	}
 	err = l.readLedger(ctx, func(view *ledger.View) error {
 		for _, service := range slices.Sorted(maps.Keys(document.Services)) {
-			document.Overrides = append(document.Overrides, mix.ListOverrides(&pinned.Config, service, view.GetServiceConfig(service))...)
+			document.Overrides = append(document.Overrides, mix.ListOverrides(&pinned.Fleet, service, view.GetServiceConfig(service))...)
 			l.compareHosts(view, recording, service, &document.HostDifferences)
 		}
 		return nil
@@ -140,7 +140,7 @@ func (s *Server) compareHosts(view *ledger.View, recording *rollout.Recording, s
 	if len(hosts) == 0 {
 		return
 	}
-	resolver := rollout.NewHostResolver(&recording.Config, service, view.GetServiceConfig(service))
+	resolver := rollout.NewHostResolver(recording, service, view.GetServiceConfig(service))
 	for _, host := range hosts {
 		desired := resolver.ResolveAgent(&host)
 		describeKeys := func(keys []string, hasDrifted bool) api.HostDifference {

@@ -167,7 +167,7 @@ func (s *Server) addDrift(view *ledger.View, configs mix.Configs) {
 		host, _ := view.GetHostConfig(name)
 		config := configs[host.Service]
 		if resolvers[host.Service] == nil {
-			resolvers[host.Service] = rollout.NewHostResolver(&recording.Config, host.Service, config)
+			resolvers[host.Service] = rollout.NewHostResolver(recording, host.Service, config)
 		}
 		desired := resolvers[host.Service].ResolveHost(host.Member)
 		drifted, _ := desired.CompareHost(&host)

@@ -85,6 +85,20 @@ func (f *Fleet) ListCurrentEdits(service string, host *Host) (edits []spec.Edit)
 	return edits
 }
 
+// ListServiceEdits is ListCurrentEdits for the settings of a service as a whole, which has the pushes of all its hosts.
+// It omits a push of single hosts whose autoscaler limit contradicts that of other hosts.
+func (f *Fleet) ListServiceEdits(service string) (edits []spec.Edit) {
+	for _, push := range f.pushIndex.listPushes(service) {
+		if len(push.Hosts) > 0 && push.Set["autoscaler.min_hosts"]+push.Set["autoscaler.max_hosts"] != "" {
+			if _, err := f.Config.Resolve(service, spec.Inferred{}, append(edits, push.Edit)...); err != nil {
+				continue
+			}
+		}
+		edits = append(edits, push.Edit)
+	}
+	return edits
+}
+
 // ListRecordedEdits is ListCurrentEdits for the config that the host had at a sample of the recording.
 func (f *Fleet) ListRecordedEdits(service string, host *Host, sample int) []spec.Edit {
 	var undone, applied []spec.Edit
@@ -130,7 +144,8 @@ func (f *Fleet) GetChangeEdit(change *spec.Change, service string, host *Host) (
 		return spec.Edit{}, false
 	}
 	stagePushes := f.listHostPushes(f.stageIndex, service, host)
-	if len(stagePushes) == 0 && len(f.Mix.Stage) > 0 {
+	// The platform has no hosts, and is changed from the first stage on.
+	if service != "" && len(stagePushes) == 0 && len(f.Mix.Stage) > 0 {
 		return spec.Edit{}, false
 	}
 	edit = change.GetEdit(service, zone)

@@ -74,14 +74,14 @@ func DescribeConfig(fleet *snapshot.Fleet, inferred Inferred, service string) (a
 }
 
 // ListOverrides returns the values of a service that only one zone or only some hosts have.
-func ListOverrides(fleet *spec.FleetConfig, service string, config rollout.ServiceConfig) (overrides []api.ConfigOverride) {
+func ListOverrides(fleet *snapshot.Fleet, service string, config rollout.ServiceConfig) (overrides []api.ConfigOverride) {
 	addOverride := func(setting rollout.Setting, hosts []string) {
 		overrides = append(overrides, api.ConfigOverride{
-			Service: service, Key: setting.Key, Value: DescribeValue(fleet, setting, setting.Value),
+			Service: service, Key: setting.Key, Value: DescribeValue(&fleet.Config, setting, setting.Value),
 			Zone: setting.Zone, Hosts: hosts, Rollout: setting.Rollout,
 		})
 	}
-	config = config.SelectEffective(fleet, service)
+	config = config.SelectEffective(&fleet.Config, fleet.Zones, service)
 	for _, setting := range config.Committed {
 		if setting.Zone != "" {
 			addOverride(setting, nil)

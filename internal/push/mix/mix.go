@@ -40,12 +40,16 @@ func Build(fleet *snapshot.Fleet, configs Configs, stage Stage) (mix snapshot.Mi
 	}
 	for _, service := range slices.Sorted(maps.Keys(configs)) {
 		config := configs[service]
-		config = config.SelectEffective(&fleet.Config, service)
+		config = config.SelectEffective(&fleet.Config, fleet.Zones, service)
 		if service == "" {
 			config.Committed, mix.Controllers, err = splitControllers(config.Committed)
 		}
-		pushes := listCommittedPushes(service, mergeSettled(fleet, config.Committed))
+		pushes := listCommittedPushes(service, mergeSettled(fleet, config))
 		for _, layer := range config.Layers {
+			if service == "" {
+				pushes = append(pushes, listPlatformPushes(configs, layer, stage)...)
+				continue
+			}
 			if layer.Rollout == "" || layer.Rollout != stage.Rollout {
 				pushes = append(pushes, listLayerPushes(service, layer)...)
 				continue
@@ -69,15 +73,33 @@ func Build(fleet *snapshot.Fleet, configs Configs, stage Stage) (mix snapshot.Mi
 	return mix, err
 }
 
-// widenHostLimits moves an autoscaler limit of fleet.yaml that contradicts a pushed one, as a later import may.
-// The model rejects such a pair, which would stop the rehearsals of all services.
-func widenHostLimits(fleet *spec.FleetConfig, service string, config rollout.ServiceConfig) (widened spec.Edit) {
-	const minKey, maxKey = "autoscaler.min_hosts", "autoscaler.max_hosts"
+// listPlatformPushes returns the control's pushes for a layer of the platform. Such a layer has no hosts: the platform
+// counts as changed once any host has the rollout. The candidate of the rollout's own stage gets the values from its change.
+func listPlatformPushes(configs Configs, layer rollout.Layer, stage Stage) []sequencedPush {
+	if layer.Rollout == stage.Rollout {
+		return nil
+	}
+	for _, config := range configs {
+		if staged := config.FindLayer(layer.Rollout); staged != nil && len(staged.Hosts) > 0 {
+			return groupSettings("", slices.DeleteFunc(layer.Settings, func(setting rollout.Setting) bool { return !spec.IsPlatformKey(setting.Key) }))
+		}
+	}
+	return nil
+}
+
+func listAllSettings(config rollout.ServiceConfig) []rollout.Setting {
 	settings := slices.Clip(config.Committed)
 	for _, layer := range config.Layers {
 		settings = append(settings, layer.Settings...)
 	}
-	for _, setting := range settings {
+	return settings
+}
+
+// widenHostLimits moves an autoscaler limit of fleet.yaml that contradicts a pushed one, as a later import may.
+// The model rejects such a pair, which would stop the rehearsals of all services.
+func widenHostLimits(fleet *spec.FleetConfig, service string, config rollout.ServiceConfig) (widened spec.Edit) {
+	const minKey, maxKey = "autoscaler.min_hosts", "autoscaler.max_hosts"
+	for _, setting := range listAllSettings(config) {
 		if setting.Key != minKey && setting.Key != maxKey {
 			continue
 		}
@@ -118,13 +140,17 @@ func splitControllers(settings []rollout.Setting) (others []rollout.Setting, con
 	return others, controllers, nil
 }
 
-// mergeSettled puts those of settings into one push whose order and time no run can observe: application keys
-// without effects that all hosts had before the recording began. Most of a year's rollouts are of that kind.
-func mergeSettled(fleet *snapshot.Fleet, settings []rollout.Setting) []rollout.Setting {
+// mergeSettled puts those committed settings into one push whose order and time no run can observe: application keys without
+// effects that all hosts had before the recording began, and that no other setting overlaps. Most of a year's rollouts are of that kind.
+func mergeSettled(fleet *snapshot.Fleet, config rollout.ServiceConfig) []rollout.Setting {
+	settings, others := slices.Clone(config.Committed), listAllSettings(config)
 	for index, setting := range settings {
+		isOverlapping := func(other rollout.Setting) bool {
+			return other.Key != setting.Key && (rollout.ContainsKey(other.Key, setting.Key) || rollout.ContainsKey(setting.Key, other.Key))
+		}
 		hasEffect := spec.IsBuiltInKey(setting.Key) || len(fleet.Config.Keys[setting.Key].Effects) > 0
 		isPlain := setting.Zone == "" && setting.Corrects == nil && !setting.IsSecret
-		if isPlain && !hasEffect && setting.CommittedAt.Before(fleet.SampleTime(0)) {
+		if isPlain && !hasEffect && setting.CommittedAt.Before(fleet.SampleTime(0)) && !slices.ContainsFunc(others, isOverlapping) {
 			settings[index].Sequence, settings[index].Old = 1, ""
 		}
 	}

@@ -19,7 +19,7 @@ type Adoption struct {
 func PlanAdoption(recording *Recording, service string, config *ServiceConfig, hosts []HostConfig) Adoption {
 	adoption := Adoption{Service: service}
 	desired := make([]DesiredConfig, len(hosts))
-	resolver := NewHostResolver(&recording.Config, service, *config)
+	resolver := NewHostResolver(recording, service, *config)
 	for index := range hosts {
 		desired[index] = resolver.ResolveAgent(&hosts[index])
 		drifted, _ := desired[index].CompareHost(&hosts[index])

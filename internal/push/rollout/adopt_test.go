@@ -13,6 +13,6 @@ func TestPlaceholderOfAnAdoptedSecretIsNoHostsOriginalValue(t *testing.T) {
 	drifted := HostConfig{Member: Member{Name: "api-0"}, Keys: map[string]KeyState{key: {HasDrifted: true, DriftValue: held}}}
 	adoption := PlanAdoption(recording, "api", &ServiceConfig{}, []HostConfig{drifted})
 
-	desired := NewHostResolver(&recording.Config, "api", adoption.ServiceConfig).ResolveHost(Member{Name: "api-new"})
+	desired := NewHostResolver(recording, "api", adoption.ServiceConfig).ResolveHost(Member{Name: "api-new"})
 	testsupport.AssertEqual(t, "original", desired.observeKey(key, KeyState{}, heldValue{value: held}, true).Original, held)
 }

@@ -84,8 +84,9 @@ type HostResolver struct {
 }
 
 // NewHostResolver returns the resolver of a service that has config on top of fleet.yaml.
-func NewHostResolver(fleet *spec.FleetConfig, service string, config ServiceConfig) *HostResolver {
-	return &HostResolver{fleet, config.SelectEffective(fleet, service), listComparedValues(fleet, service)}
+func NewHostResolver(recording *Recording, service string, config ServiceConfig) *HostResolver {
+	fleet := &recording.Config
+	return &HostResolver{fleet, config.SelectEffective(fleet, recording.Zones, service), listComparedValues(fleet, service)}
 }
 
 // ResolveHost returns the desired config of member.

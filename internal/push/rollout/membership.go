@@ -8,6 +8,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
@@ -35,6 +36,7 @@ type Recording struct {
 	IsDown map[string]bool
 	// Spares holds the names of the hosts without a service, which are no members.
 	Spares []string
+	Zones  []snapshot.Zone
 	// Config is the fleet.yaml of the recording.
 	Config spec.FleetConfig
 }

@@ -129,7 +129,7 @@ func (b *grantBuilder) getResolver(service string) *HostResolver {
 		return &HostResolver{}
 	}
 	if b.resolvers[service] == nil {
-		b.resolvers[service] = NewHostResolver(&b.recording.Config, service, b.view.GetServiceConfig(service))
+		b.resolvers[service] = NewHostResolver(b.recording, service, b.view.GetServiceConfig(service))
 	}
 	return b.resolvers[service]
 }

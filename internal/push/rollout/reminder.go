@@ -29,7 +29,7 @@ func (m *Reminder) ListHosts(view View, recording *Recording, connected *Members
 		if len(members) == 0 {
 			continue
 		}
-		resolver := NewHostResolver(&recording.Config, service, view.GetServiceConfig(service))
+		resolver := NewHostResolver(recording, service, view.GetServiceConfig(service))
 		for _, member := range members {
 			host, isKnown := view.GetHostConfig(member.Name)
 			desired := resolver.ResolveAgent(&host)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
@@ -79,12 +80,27 @@ func listComparedValues(fleet *spec.FleetConfig, service string) map[string]Valu
 	return compared
 }
 
-// SelectEffective returns the config without the corrections of values that fleet.yaml does not have.
-func (c *ServiceConfig) SelectEffective(fleet *spec.FleetConfig, service string) ServiceConfig {
-	selectSettings := func(settings []Setting) []Setting {
-		return slices.DeleteFunc(slices.Clone(settings), func(setting Setting) bool {
-			return setting.Corrects != nil && !EqualValues(setting.Key, *setting.Corrects, GetGivenValue(fleet, service, setting.Key))
+// SelectEffective returns the config as it applies to a recording: with the recording's names of zones, and without
+// the corrections of values that fleet.yaml does not have.
+func (c *ServiceConfig) SelectEffective(fleet *spec.FleetConfig, zones []snapshot.Zone, service string) ServiceConfig {
+	// An exception keeps a committed value from the hosts of its layer, whatever fleet.yaml states.
+	isException := func(setting Setting) bool {
+		return slices.ContainsFunc(c.Committed, func(committed Setting) bool {
+			return committed.Corrects == nil && committed.Key == setting.Key && committed.Sequence < setting.Sequence
 		})
+	}
+	selectSettings := func(settings []Setting) (selected []Setting) {
+		for _, setting := range settings {
+			isOutdated := setting.Corrects != nil && !EqualValues(setting.Key, *setting.Corrects, GetGivenValue(fleet, service, setting.Key))
+			if isOutdated && !isException(setting) {
+				continue
+			}
+			for _, zone := range listCurrentZones(setting, zones) {
+				setting.Zone = zone
+				selected = append(selected, setting)
+			}
+		}
+		return selected
 	}
 	effective := ServiceConfig{Committed: selectSettings(c.Committed)}
 	for _, layer := range c.Layers {

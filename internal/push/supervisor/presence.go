@@ -214,8 +214,8 @@ func (p *Presence) ListDuplicateHosts() (hosts []string) {
 	return hosts
 }
 
-// getControllers returns the connected agents of controllers by service.
-func (p *Presence) getControllers() *rollout.Membership {
+// GetControllers returns the connected agents of controllers by service.
+func (p *Presence) GetControllers() *rollout.Membership {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	controllers := &rollout.Membership{}

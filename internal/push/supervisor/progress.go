@@ -95,7 +95,7 @@ func (h *Hub) addHostProblems(
 	}
 	lacksValues := func(rollout.Member) bool { return !r.HasEnded() }
 	if r.CanCatchUp() {
-		resolver := rollout.NewHostResolver(&recording.Config, service, view.GetServiceConfig(service))
+		resolver := rollout.NewHostResolver(recording, service, view.GetServiceConfig(service))
 		lacksValues = func(member rollout.Member) bool {
 			host, isKnown := view.GetHostConfig(member.Name)
 			if !isKnown {

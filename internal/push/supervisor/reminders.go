@@ -23,7 +23,7 @@ func (h *Hub) remindHosts(ctx context.Context) {
 		_ = h.ledger.ReadLocal(func(view *ledger.View) error {
 			reminders = updateReminders(view, reminders)
 			for _, reminder := range reminders {
-				for _, connected := range []*rollout.Membership{h.Presence.Connected(), h.Presence.getControllers()} {
+				for _, connected := range []*rollout.Membership{h.Presence.Connected(), h.Presence.GetControllers()} {
 					invitation.Hosts = append(invitation.Hosts, reminder.ListHosts(view, h.GetRecording(), connected)...)
 				}
 			}

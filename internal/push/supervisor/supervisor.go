@@ -106,7 +106,7 @@ func (s *Supervisor) observeRollouts(ctx context.Context) error {
 		s.drivers[id] = runningDriver{started, stop}
 		s.running.Go(func() { started.run(driverContext) })
 		if current.Rollout.IsReversing {
-			s.Hub.Presence.sendInvitation(&twinv1.Invitation{Hosts: s.Hub.Presence.getControllers().ListTargets(current.Rollout)})
+			s.Hub.Presence.sendInvitation(&twinv1.Invitation{Hosts: s.Hub.Presence.GetControllers().ListTargets(current.Rollout)})
 		}
 	}
 	for id, stopped := range closed {
@@ -114,7 +114,7 @@ func (s *Supervisor) observeRollouts(ctx context.Context) error {
 		stopped.stop()
 		// The hosts learn that the rollout has ended, and those that missed it catch up.
 		ended := stopped.submitted.Load().Rollout
-		hosts := append(s.Hub.Presence.Connected().ListTargets(ended), s.Hub.Presence.getControllers().ListTargets(ended)...)
+		hosts := append(s.Hub.Presence.Connected().ListTargets(ended), s.Hub.Presence.GetControllers().ListTargets(ended)...)
 		s.Hub.Presence.sendInvitation(&twinv1.Invitation{Hosts: hosts})
 	}
 	return nil
@@ -142,7 +142,7 @@ func (s *Supervisor) readObservations(view *ledger.View) ([]*rollout.Observation
 
 // ReadRecording returns the membership at the end of a recording, and its fleet.yaml.
 func ReadRecording(topology *snapshot.Snapshot) *rollout.Recording {
-	recording := &rollout.Recording{ID: topology.ID, End: topology.EndTime(), IsDown: map[string]bool{}, Config: topology.Config}
+	recording := &rollout.Recording{ID: topology.ID, End: topology.EndTime(), IsDown: map[string]bool{}, Zones: topology.Zones, Config: topology.Config}
 	for _, spare := range topology.Spares {
 		recording.Spares = append(recording.Spares, spare.Name)
 	}
