@@ -48,7 +48,10 @@ func prepareLocalRehearsal(ctx context.Context, fleetDirectory string, request a
 		return nil, err
 	}
 	local.request.Change = built.Config.PinEnvelope(request.Change, spec.NewDefaultPolicy().Envelope)
-	return local, local.fleet.ValidateInput(local.request.Change, local.scenarios)
+	if err := local.fleet.ValidateInput(local.request.Change, local.scenarios); err != nil {
+		return nil, err
+	}
+	return local, built.NewChangeValidator().CheckPrevious(request.Change)
 }
 
 // run returns the document that a cluster would, with unsaved verdicts.

@@ -69,18 +69,18 @@ func TestDiffTranslatesEachDifference(t *testing.T) {
 		{both, `"10"}, {name: MODE, value: fast}`, `"20"}`,
 			`{"set":{"env.POOL":"20"},"unset":["env.MODE"],"previous":{"cart":{"env.MODE":"fast","env.POOL":"10"}}}`},
 		{strings.Replace(both, "MODE", "PASSWORD", 1), "fast", "slow", `{"set":{"env.PASSWORD":"slow"}}`},
-		{both, "Seconds: 30", "Seconds: 5, timeoutSeconds: 3", `{"set":{"repair.probe_timeout":"3s","repair.startup_grace":"5s"}}`},
-		{both, "livenessProbe:", "startupProbe: {failureThreshold: 30}\n        livenessProbe:", `{"set":{"repair.startup_grace":"4m30s"}}`},
+		{both, "Seconds: 30", "Seconds: 5, timeoutSeconds: 3", `{"set":{"repair.probe_timeout":"3s","repair.startup_grace":"5s"},"previous":{"cart":{"repair.probe_timeout":"1s","repair.startup_grace":"30s"}}}`},
+		{both, "livenessProbe:", "startupProbe: {failureThreshold: 30}\n        livenessProbe:", `{"set":{"repair.startup_grace":"4m30s"},"previous":{"cart":{"repair.startup_grace":"30s"}}}`},
 		{both, "1Gi", "512Mi", `{"multiply":{"memory_limit":0.5}}`},
-		{both, "1500m", "500m", `{"set":{"autoscaler.target_cpu":0.5},"multiply":{"cpu_cost":2}}`},
-		{both, "Utilization: 50", "Utilization: 70", `{"set":{"autoscaler.target_cpu":0.35}}`},
-		{both, testAutoscaler, "", `{"set":{"autoscaler.enabled":false}}`},
+		{both, "1500m", "500m", `{"set":{"autoscaler.target_cpu":0.75},"multiply":{"cpu_cost":3},"previous":{"cart":{"autoscaler.target_cpu":0.25}}}`},
+		{both, "Utilization: 50", "Utilization: 70", `{"set":{"autoscaler.target_cpu":0.35},"previous":{"cart":{"autoscaler.target_cpu":0.25}}}`},
+		{both, testAutoscaler, "", `{"set":{"autoscaler.enabled":false,"replicas":4},"previous":{"cart":{"autoscaler.enabled":true}}}`},
 		{both + testConfigMap, "'off'", "'on'", `{"set":{"configmap.flags.search":"on"},"previous":{"cart":{"configmap.flags.search":"off"}}}`},
-		{testDeployment, "replicas: 4", "replicas: 0", `{"set":{"replicas":0}}`},
-		{testDeployment, "1500m", "500m", `{"multiply":{"cpu_cost":2}}`},
+		{testDeployment, "replicas: 4", "replicas: 0", `{"set":{"replicas":0},"previous":{"cart":{"replicas":4}}}`},
+		{testDeployment, "1500m", "500m", `{"multiply":{"cpu_cost":3}}`},
 		{testDeployment, testDeployment, "", `{"set":{"autoscaler.enabled":false,"replicas":0}}`},
 		{testAutoscaler, "Utilization: 50", "Utilization: 70", `{"multiply":{"autoscaler.target_cpu":1.4}}`},
-		{testAutoscaler, "maxReplicas: 10", "maxReplicas: 20\n  minReplicas: 2", `{"set":{"autoscaler.max_hosts":20,"autoscaler.min_hosts":2}}`},
+		{testAutoscaler, "maxReplicas: 10", "maxReplicas: 20\n  minReplicas: 2", `{"set":{"autoscaler.max_hosts":20,"autoscaler.min_hosts":2},"previous":{"cart":{"autoscaler.max_hosts":10,"autoscaler.min_hosts":1}}}`},
 	} {
 		testsupport.AssertEqual(t, test.to, diffTexts(t, test.text, strings.Replace(test.text, test.from, test.to, 1), ""), test.expected)
 	}
@@ -90,7 +90,7 @@ func TestDiffOfApplicationFilesKeepsValuesAsWritten(t *testing.T) {
 	actual := diffTexts(t, testApplication, "db: {pool: 10, ratio: 1.10, replica: {}}\norigins: [a, b]\nrequest_timeout: 1500ms", "cart")
 	testsupport.AssertEqual(t, "change", actual,
 		`{"set":{"db.ratio":1.10,"db.replica":{},"origins":["a","b"],"request_timeout":"1500ms"},"unset":["legacy"],`+
-			`"previous":{"cart":{"db.ratio":1.0,"legacy":true,"origins":["a"]}}}`)
+			`"previous":{"cart":{"db.ratio":1.0,"legacy":true,"origins":["a"],"request_timeout":"2s"}}}`)
 }
 
 func TestDiffNamesWhatAChangeCannotHold(t *testing.T) {

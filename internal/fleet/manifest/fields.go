@@ -5,9 +5,7 @@ package manifest
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -15,16 +13,30 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
-// fieldSet holds the leaves of a document by their dotted paths. It keeps the first error of its methods.
-type fieldSet struct {
-	values map[string]any
-	// keysListsByName treats a list whose items have distinct names as a mapping, as Kubernetes does.
-	keysListsByName bool
-	err             error
+// orderSuffix ends the path of the field that holds the order of a list of named items.
+const orderSuffix = "_order"
+
+// itemOrder holds the names of a list's items.
+type itemOrder []string
+
+// translation is the meaning of a numeric field, which may be omitted.
+type translation struct {
+	quantity float64
+	// keys are the built-in keys of which an edit represents a difference of the field.
+	keys []string
 }
 
-func newFieldSet(tree map[string]any, keysListsByName bool) *fieldSet {
-	fields := &fieldSet{values: map[string]any{}, keysListsByName: keysListsByName}
+// fieldSet holds the leaves of a document by their dotted paths. It keeps the first error of its methods.
+type fieldSet struct {
+	values       map[string]any
+	translations map[string]translation
+	// isKubernetes treats a list whose items have distinct names as a mapping with an order, and null as omitted.
+	isKubernetes bool
+	err          error
+}
+
+func newFieldSet(tree map[string]any, isKubernetes bool) *fieldSet {
+	fields := &fieldSet{values: map[string]any{}, translations: map[string]translation{}, isKubernetes: isKubernetes}
 	for name, member := range tree {
 		fields.addTree(name, member)
 	}
@@ -33,13 +45,20 @@ func newFieldSet(tree map[string]any, keysListsByName bool) *fieldSet {
 
 func (f *fieldSet) addTree(path string, tree any) {
 	members, _ := tree.(map[string]any)
-	if items, isList := tree.([]any); isList && f.keysListsByName {
-		members = indexByName(items)
+	initialCount := len(f.values)
+	if items, isList := tree.([]any); isList && f.isKubernetes {
+		if members = indexByName(items); len(members) > 0 {
+			var order itemOrder
+			for _, item := range items {
+				order = append(order, getMember[string](item, "name"))
+			}
+			f.addTree(path+orderSuffix, order)
+		}
 	}
 	for name, member := range members {
 		f.addTree(path+"."+name, member)
 	}
-	if len(members) > 0 || tree == nil && f.keysListsByName {
+	if len(f.values) > initialCount || tree == nil && f.isKubernetes {
 		return
 	}
 	if _, isDuplicate := f.values[path]; isDuplicate {
@@ -66,28 +85,16 @@ func indexByName(items []any) map[string]any {
 }
 
 // getText returns the scalar at path, or an empty string.
-func (f *fieldSet) getText(path string) string {
-	if f.values[path] == nil {
-		return ""
-	}
-	return fmt.Sprint(f.values[path])
-}
+func (f *fieldSet) getText(path string) string { return formatScalar(f.values[path]) }
 
-// hasTree reports whether path is a leaf or has members.
-func (f *fieldSet) hasTree(path string) bool {
-	for name := range f.values {
+// hasTree reports whether path is a leaf of values or has members.
+func hasTree(values map[string]any, path string) bool {
+	for name := range values {
 		if spec.CoversKey(path, name) {
 			return true
 		}
 	}
 	return false
-}
-
-// removeTrees removes paths and their members.
-func (f *fieldSet) removeTrees(paths ...string) {
-	maps.DeleteFunc(f.values, func(name string, _ any) bool {
-		return slices.ContainsFunc(paths, func(path string) bool { return spec.CoversKey(path, name) })
-	})
 }
 
 var quantityScales = map[string]float64{
@@ -98,23 +105,23 @@ var quantityScales = map[string]float64{
 // getQuantity returns the number at path, which may have a suffix as in 500m or 2Gi, or defaultValue.
 func (f *fieldSet) getQuantity(path string, defaultValue float64) float64 {
 	text := f.getText(path)
-	if text == "" {
+	if f.values[path] == nil {
 		return defaultValue
 	}
 	digits := strings.TrimRightFunc(text, unicode.IsLetter)
 	number, err := strconv.ParseFloat(digits, 64)
 	scale := quantityScales[text[len(digits):]]
-	if err != nil || scale == 0 || number < 0 || math.IsInf(number*scale, 0) {
+	if err != nil || hasUnportable(f.values[path]) || scale == 0 || number < 0 || math.IsInf(number*scale, 0) {
 		f.err = cmp.Or(f.err, fmt.Errorf("%s is %.40q; expected a quantity such as 3, 500m or 2Gi", path, text))
 		return defaultValue
 	}
 	return number * scale
 }
 
-// takeQuantity is getQuantity for a field that a built-in key represents, which it removes.
-func (f *fieldSet) takeQuantity(path string, defaultValue float64) float64 {
+// translateQuantity is getQuantity for a field that is compared by its quantity, and that keys represent.
+func (f *fieldSet) translateQuantity(path string, defaultValue float64, keys ...string) float64 {
 	quantity := f.getQuantity(path, defaultValue)
-	delete(f.values, path)
+	f.translations[path] = translation{quantity, keys}
 	return quantity
 }
 

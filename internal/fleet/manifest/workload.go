@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -13,8 +15,10 @@ import (
 )
 
 const (
-	podPath      = "spec.template.spec."
-	targetCPUKey = "autoscaler.target_cpu"
+	podPath              = "spec.template.spec."
+	autoscalerPrefix     = "hpa."
+	targetPercentField   = "targetCPUUtilizationPercentage" // of autoscaling/v1
+	autoscalerEnabledKey = "autoscaler.enabled"
 )
 
 var workloadKinds = []string{"Deployment", "StatefulSet", "DaemonSet"}
@@ -26,65 +30,100 @@ type WorkloadID struct{ Namespace, Name string }
 type Workload struct {
 	// Settings holds the built-in keys that do not depend on the recording.
 	Settings spec.Settings
-	// otherFields holds the fields that no built-in key represents.
-	otherFields map[string]any
-	// unknownKinds holds, for the zero ID, the kinds of the other objects that have a pod template.
-	unknownKinds map[WorkloadID]string
+	// fields holds every field of the workload's objects, by the opaque key that it has if no built-in key represents it.
+	fields       map[string]any
+	translations map[string]translation
+	otherObjects map[objectID]object
+
+	kind        string
+	podTemplate any
 
 	hasPods, hasReplicas, hasAutoscaler bool
 	// These are 0 if they are not stated. CPU is in cores per pod, and the target is a fraction of the request.
-	cpuRequest, cpuLimit, memoryLimit, targetUtilization float64
+	cpuRequest, cpuLimit, targetUtilization float64
+
+	mainLimits    limits
+	sidecarLimits map[string]limits // by path
 }
 
-// listObjects returns the Kubernetes objects among documents, and the items of lists of them.
-func listObjects(documents []any) (objects []map[string]any) {
-	for _, document := range documents {
-		kind := getMember[string](document, "kind")
-		switch {
-		case kind == "" || getMember[string](document, "apiVersion") == "":
-		case strings.HasSuffix(kind, "List"):
-			objects = append(objects, listObjects(getMember[[]any](document, "items"))...)
-		default:
-			objects = append(objects, getMember[map[string]any](document))
-		}
+func newWorkload() *Workload {
+	return &Workload{
+		Settings: spec.Settings{}, fields: map[string]any{}, translations: map[string]translation{},
+		otherObjects: map[objectID]object{}, sidecarLimits: map[string]limits{},
 	}
-	return objects
 }
 
 // Workloads holds workloads by their ID. The zero ID has the fields of the objects that belong to none.
 type Workloads map[WorkloadID]*Workload
 
-// addObjects reads the Kubernetes objects among the documents of a file.
-func (w Workloads) addObjects(path string, documents []any) error {
-	for _, object := range listObjects(documents) {
-		fields := newFieldSet(object, true)
-		kind, id := fields.getText("kind"), WorkloadID{fields.getText("metadata.namespace"), fields.getText("metadata.name")}
-		fields.removeTrees("apiVersion", "kind", "metadata", "status")
-		switch {
-		case slices.Contains(workloadKinds, kind):
-			w.findOrAdd(id).readPods(kind, object, fields)
-		case kind == "HorizontalPodAutoscaler":
-			w.findOrAdd(WorkloadID{id.Namespace, fields.getText("spec.scaleTargetRef.name")}).readAutoscaler(object, fields)
-		default:
-			if fields.hasTree("spec.template") {
-				w.findOrAdd(WorkloadID{}).unknownKinds[id] = kind
-			}
-			for name, value := range fields.values {
-				w.findOrAdd(WorkloadID{}).otherFields[strings.ToLower(kind)+"."+id.Name+"."+strings.TrimPrefix(name, "data.")] = value
-			}
-		}
-		if fields.err != nil {
-			return spec.Errorf(path, 0, "%s %q: %v", kind, id.Name, fields.err)
+// readWorkloads returns the workloads among objects, with their autoscalers, and the other objects.
+func readWorkloads(objects []object) (workloads Workloads, others []object, err error) {
+	workloads = Workloads{}
+	for _, current := range objects {
+		if slices.Contains(workloadKinds, current.kind) {
+			err = cmp.Or(err, current.wrapError(workloads.findOrAdd(current.WorkloadID).readPods(current)))
 		}
 	}
-	return nil
+	for _, current := range objects {
+		if target := workloads.findScaleTarget(current); target != nil {
+			err = cmp.Or(err, current.wrapError(target.readAutoscaler(current)))
+		} else if !slices.Contains(workloadKinds, current.kind) {
+			others = append(others, current)
+		}
+	}
+	return workloads, others, err
+}
+
+// findScaleTarget returns the workload of an autoscaler, which it adds if the manifests lack it. It returns nil for
+// any other object, and for an autoscaler whose target has the name of a workload but not its kind.
+func (w Workloads) findScaleTarget(autoscaler object) *Workload {
+	reference := getMember[any](autoscaler.tree, "spec", "scaleTargetRef")
+	id, kind := WorkloadID{autoscaler.Namespace, getMember[string](reference, "name")}, getMember[string](reference, "kind")
+	if autoscaler.kind != "HorizontalPodAutoscaler" || id.Name == "" {
+		return nil
+	}
+	if w[id] == nil {
+		candidates := slices.DeleteFunc(slices.Collect(maps.Keys(w)), func(other WorkloadID) bool {
+			return other.Name != id.Name || !w[other].hasPods || !mayShareNamespace(id, other)
+		})
+		if len(candidates) == 1 {
+			id = candidates[0]
+		}
+	}
+	target := w.findOrAdd(id)
+	if target.kind = cmp.Or(target.kind, kind); kind != "" && target.kind != kind {
+		return nil
+	}
+	return target
 }
 
 func (w Workloads) findOrAdd(id WorkloadID) *Workload {
 	if w[id] == nil {
-		w[id] = &Workload{Settings: spec.Settings{}, otherFields: map[string]any{}, unknownKinds: map[WorkloadID]string{}}
+		w[id] = newWorkload()
 	}
 	return w[id]
+}
+
+// addFields adds the fields of an object under the names that getName gives their paths, and returns their error.
+func (w *Workload) addFields(fields *fieldSet, getName func(path string) string) error {
+	for _, path := range slices.Sorted(maps.Keys(fields.values)) {
+		name := getName(path)
+		if _, isDuplicate := w.fields[name]; isDuplicate || spec.IsBuiltInKey(name) {
+			return fmt.Errorf("%s would become the key %q, which has another meaning", path, name)
+		}
+		w.fields[name] = fields.values[path]
+	}
+	for path, translated := range fields.translations {
+		w.translations[getName(path)] = translated
+	}
+	return fields.err
+}
+
+// translateField sets the first of keys to the quantity at path. The other keys represent the field too.
+func (w *Workload) translateField(fields *fieldSet, path string, defaultValue float64, keys ...string) float64 {
+	quantity := fields.translateQuantity(path, defaultValue, keys...)
+	w.setNumber(fields, keys[0], quantity)
+	return quantity
 }
 
 // setNumber sets a built-in key. A duration is in seconds.
@@ -96,7 +135,7 @@ func (w *Workload) setNumber(fields *fieldSet, key string, number float64) {
 	w.Settings[key] = value
 }
 
-// findMainContainer returns the container that kubectl defaults to, or the one named as the workload, or the first.
+// findMainContainer returns the container that kubectl defaults to, or the one named as the workload, or "".
 func findMainContainer(object map[string]any, names []string) string {
 	for _, name := range []string{
 		getMember[string](object, "spec", "template", "metadata", "annotations", "kubectl.kubernetes.io/default-container"),
@@ -106,109 +145,123 @@ func findMainContainer(object map[string]any, names []string) string {
 			return name
 		}
 	}
-	return cmp.Or(names...)
+	return ""
 }
 
-func (w *Workload) readPods(kind string, object map[string]any, fields *fieldSet) {
+func (w *Workload) readPods(source object) error {
 	if w.hasPods {
-		fields.err = cmp.Or(fields.err, errDefinedTwice)
+		return errDefinedTwice
 	}
-	var names []string
-	for _, container := range getMember[[]any](object, "spec", "template", "spec", "containers") {
-		names = append(names, getMember[string](container, "name"))
+	fields := source.newFieldSet()
+	w.kind, w.podTemplate = source.kind, getMember[any](source.tree, "spec", "template")
+	var names, containerPaths []string
+	for _, container := range getMember[[]any](w.podTemplate, "spec", "containers") {
+		name := getMember[string](container, "name")
+		names, containerPaths = append(names, name), append(containerPaths, podPath+"containers."+name+".")
 	}
-	mainPath := podPath + "containers." + findMainContainer(object, names) + "."
-	w.hasPods, w.hasReplicas = true, kind == "DaemonSet" || fields.hasTree("spec.replicas")
-	if kind != "DaemonSet" {
-		w.setNumber(fields, "replicas", fields.takeQuantity("spec.replicas", 1))
+	for _, container := range getMember[[]any](w.podTemplate, "spec", "initContainers") {
+		if getMember[string](container, "restartPolicy") == "Always" {
+			containerPaths = append(containerPaths, podPath+"initContainers."+getMember[string](container, "name")+".")
+		}
+	}
+	mainName := findMainContainer(source.tree, names)
+	mainPath := podPath + "containers." + cmp.Or(mainName, cmp.Or(names...)) + "."
+	probedPath, hasProbe := mainPath, func(path string) bool { return hasTree(fields.values, path+"livenessProbe") }
+	if index := slices.IndexFunc(containerPaths[:len(names)], hasProbe); mainName == "" && index >= 0 {
+		probedPath = containerPaths[index] // The first container may be a sidecar.
+	}
+	w.hasPods, w.hasReplicas = true, w.kind == "DaemonSet" || hasTree(fields.values, "spec.replicas")
+	if w.kind != "DaemonSet" {
+		w.setNumber(fields, "replicas", fields.getQuantity("spec.replicas", 1))
+		if w.hasReplicas {
+			fields.translateQuantity("spec.replicas", 1, "replicas", autoscalerEnabledKey)
+		}
 	}
 	isRecreated := fields.getText("spec.strategy.type") == "Recreate"
-	hasSurge := kind == "Deployment" && strings.TrimSuffix(fields.getText("spec.strategy.rollingUpdate.maxSurge"), "%") != "0"
+	hasSurge := w.kind == "Deployment" && strings.TrimSuffix(fields.getText("spec.strategy.rollingUpdate.maxSurge"), "%") != "0"
 	w.Settings["restart_waits_for_ready"] = spec.EncodeValue(!isRecreated)
 	w.Settings["restart_overlaps"] = spec.EncodeValue(!isRecreated && hasSurge)
-	w.setNumber(fields, "drain_time", fields.takeQuantity(podPath+"terminationGracePeriodSeconds", 30))
-	w.readResources(fields, names, mainPath)
-	w.readProbes(fields, mainPath)
-	for path, value := range fields.values {
-		name, isOfMainContainer := strings.CutPrefix(path, mainPath)
-		if !isOfMainContainer {
-			name = strings.Replace(strings.Replace(path, podPath, "pod.", 1), "spec.template.", "pod.", 1)
+	w.translateField(fields, podPath+"terminationGracePeriodSeconds", 30, "drain_time")
+	w.readResources(fields, containerPaths, mainPath)
+	w.readProbes(fields, probedPath)
+	return w.addFields(fields, func(path string) string {
+		if name, isOfMainContainer := strings.CutPrefix(path, mainPath); isOfMainContainer {
+			return name
 		}
-		w.otherFields[name] = value
-	}
-}
-
-func (w *Workload) readResources(fields *fieldSet, containerNames []string, mainPath string) {
-	isLimited := true
-	for _, name := range containerNames {
-		path := podPath + "containers." + name + ".resources."
-		limit := fields.getQuantity(path+"limits.cpu", 0)
-		w.cpuLimit += limit
-		w.cpuRequest += fields.getQuantity(path+"requests.cpu", limit)
-		isLimited = isLimited && limit > 0
-	}
-	if !isLimited {
-		w.cpuLimit = 0
-	}
-	w.memoryLimit = fields.getQuantity(mainPath+memoryLimitField, 0)
+		return strings.Replace(strings.Replace(path, podPath, "pod.", 1), "spec.template.", "pod.", 1)
+	})
 }
 
 // readProbes translates the liveness and startup probes, with Kubernetes' defaults for omitted fields.
-func (w *Workload) readProbes(fields *fieldSet, mainPath string) {
-	liveness, startup := mainPath+"livenessProbe", mainPath+"startupProbe"
-	w.Settings["repair.enabled"] = spec.EncodeValue(fields.hasTree(liveness))
-	if !fields.hasTree(liveness) {
+func (w *Workload) readProbes(fields *fieldSet, containerPath string) {
+	const enabledKey, graceKey = "repair.enabled", "repair.startup_grace"
+	liveness, startup := containerPath+"livenessProbe", containerPath+"startupProbe"
+	w.Settings[enabledKey] = spec.EncodeValue(hasTree(fields.values, liveness))
+	if !hasTree(fields.values, liveness) {
 		return
 	}
-	period, threshold := fields.takeQuantity(liveness+".periodSeconds", 10), fields.takeQuantity(liveness+".failureThreshold", 3)
-	grace := fields.takeQuantity(liveness+".initialDelaySeconds", 0)
-	if fields.hasTree(startup) {
-		// The kubelet restarts a container as soon as its startup probe gives up, whereas repair starts to count
-		// failures only after the grace.
-		deadline := fields.takeQuantity(startup+".initialDelaySeconds", 0) +
-			fields.takeQuantity(startup+".periodSeconds", 10)*fields.takeQuantity(startup+".failureThreshold", 3)
-		grace = max(deadline-period*threshold, 0)
+	failureSeconds := w.translateField(fields, liveness+".periodSeconds", 10, "repair.probe_period", enabledKey) *
+		w.translateField(fields, liveness+".failureThreshold", 3, "repair.failure_threshold", enabledKey)
+	w.translateField(fields, liveness+".timeoutSeconds", 1, "repair.probe_timeout", enabledKey)
+	if !hasTree(fields.values, startup) {
+		w.translateField(fields, liveness+".initialDelaySeconds", 0, graceKey, enabledKey)
+		return
 	}
-	w.setNumber(fields, "repair.probe_period", period)
-	w.setNumber(fields, "repair.failure_threshold", threshold)
-	w.setNumber(fields, "repair.probe_timeout", fields.takeQuantity(liveness+".timeoutSeconds", 1))
-	w.setNumber(fields, "repair.startup_grace", grace)
+	fields.translateQuantity(liveness+".initialDelaySeconds", 0) // It does not extend the startup probe's deadline.
+	translateDeadline := func(keys ...string) float64 {
+		return fields.translateQuantity(startup+".initialDelaySeconds", 0, keys...) +
+			fields.translateQuantity(startup+".periodSeconds", 10, keys...)*fields.translateQuantity(startup+".failureThreshold", 3, keys...)
+	}
+	// The kubelet restarts a container as soon as its startup probe gives up, whereas repair starts to count
+	// failures only after the grace. No grace represents a deadline below failureSeconds.
+	grace := translateDeadline() - failureSeconds
+	if grace >= 0 {
+		translateDeadline(graceKey)
+	}
+	w.setNumber(fields, graceKey, max(grace, 0))
 }
 
-func (w *Workload) readAutoscaler(object map[string]any, fields *fieldSet) {
+func (w *Workload) readAutoscaler(source object) error {
 	if w.hasAutoscaler {
-		fields.err = cmp.Or(fields.err, errDefinedTwice)
+		return errDefinedTwice
 	}
-	w.hasAutoscaler, w.Settings["autoscaler.enabled"] = true, "true"
-	w.setNumber(fields, "autoscaler.min_hosts", fields.takeQuantity("spec.minReplicas", 1))
-	w.setNumber(fields, "autoscaler.max_hosts", fields.takeQuantity("spec.maxReplicas", 0))
-	w.setNumber(fields, "autoscaler.scale_down_window", fields.takeQuantity("spec.behavior.scaleDown.stabilizationWindowSeconds", 300))
-	fields.removeTrees("spec.scaleTargetRef", "spec.metrics")
-	const percentPath = "spec.targetCPUUtilizationPercentage" // of autoscaling/v1
-	var otherMetrics []any
-	for _, metric := range getMember[[]any](object, "spec", "metrics") {
-		percent := getMember[any](metric, "resource", "target", "averageUtilization")
-		if percent != nil && getMember[string](metric, "resource", "name") == "cpu" {
-			fields.values[percentPath] = percent
-		} else {
-			otherMetrics = append(otherMetrics, metric)
+	fields := source.newFieldSet()
+	w.hasAutoscaler, w.Settings[autoscalerEnabledKey] = true, "true"
+	w.translateField(fields, "spec.minReplicas", 1, "autoscaler.min_hosts")
+	w.translateField(fields, "spec.maxReplicas", 0, "autoscaler.max_hosts")
+	w.translateField(fields, "spec.behavior.scaleDown.stabilizationWindowSeconds", 300, "autoscaler.scale_down_window")
+	const metricsPath, percentPath = "spec.metrics", "spec." + targetPercentField
+	metrics := getMember[[]any](fields.values, metricsPath)
+	defaultPercent := 80.0
+	if len(metrics) > 0 {
+		defaultPercent = 0
+	}
+	if index := slices.IndexFunc(metrics, func(metric any) bool { return getCPUPercent(metric) != nil }); index >= 0 {
+		fields.addTree(percentPath, getCPUPercent(metrics[index]))
+		delete(fields.values, metricsPath)
+		if len(metrics) > 1 {
+			fields.values[metricsPath] = slices.Concat(metrics[:index], metrics[index+1:])
 		}
 	}
-	defaultPercent := 80.0
-	if len(otherMetrics) > 0 {
-		defaultPercent, fields.values["spec.metrics"] = 0, otherMetrics
+	w.targetUtilization = fields.translateQuantity(percentPath, defaultPercent) / 100
+	return w.addFields(fields, func(path string) string { return autoscalerPrefix + strings.TrimPrefix(path, "spec.") })
+}
+
+// getCPUPercent returns nil unless metric is a target for the pod's CPU utilization, and has no other field.
+func getCPUPercent(metric any) any {
+	percent := getMember[any](metric, "resource", "target", "averageUtilization")
+	target := map[string]any{"type": "Utilization", "averageUtilization": percent}
+	if !reflect.DeepEqual(metric, map[string]any{"type": "Resource", "resource": map[string]any{"name": "cpu", "target": target}}) {
+		return nil
 	}
-	w.targetUtilization = fields.takeQuantity(percentPath, defaultPercent) / 100
-	for path, value := range fields.values {
-		w.otherFields["hpa."+strings.TrimPrefix(path, "spec.")] = value
-	}
+	return percent
 }
 
 var errDefinedTwice = errors.New("it is defined twice; pass the manifests as they are applied, after any patches")
 
 // LoadWorkloads reads a manifest file, or the YAML and JSON files of a directory at any depth.
 func LoadWorkloads(root string) (Workloads, error) {
-	workloads := Workloads{}
+	var objects []object
 	root, err := filepath.EvalSymlinks(root)
 	if err != nil {
 		return nil, spec.Errorf("", 0, "cannot read the manifests: %v", err)
@@ -223,11 +276,15 @@ func LoadWorkloads(root string) (Workloads, error) {
 			return nil
 		}
 		documents, err := spec.LoadValues(path)
-		if err != nil {
-			return err
+		for _, document := range documents {
+			objects = append(objects, listObjects(path, document)...)
 		}
-		return workloads.addObjects(path, documents)
+		return err
 	})
+	if err != nil {
+		return nil, err
+	}
+	workloads, _, err := readWorkloads(slices.DeleteFunc(objects, func(current object) bool { return !current.hasType() }))
 	delete(workloads, WorkloadID{})
 	if err == nil && len(workloads) == 0 {
 		err = spec.Errorf(root, 0, "found no %s or HorizontalPodAutoscaler", strings.Join(workloadKinds, ", "))

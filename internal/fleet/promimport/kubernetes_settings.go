@@ -58,7 +58,7 @@ func (w *workload) addMeasuredSettings(settings spec.Settings) error {
 		return err
 	}
 	if targetCores := w.targetPercent / 100 * w.size.request; targetCores > 0 {
-		settings["autoscaler.target_cpu"] = manifest.FormatTargetCPU(targetCores / w.size.capacity)
+		settings["autoscaler.target_cpu"], _ = manifest.FormatTargetCPU(targetCores / w.size.capacity)
 	}
 	return cmp.Or(err, setMeasurement(settings, "autoscaler.min_hosts", w.minReplicas), setMeasurement(settings, "autoscaler.max_hosts", w.maxReplicas))
 }

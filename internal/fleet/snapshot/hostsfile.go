@@ -166,6 +166,11 @@ func (c *hostColumns) parseRow(record csvtable.Record) (row HostRow, err error) 
 			return row, err
 		}
 	}
+	for _, name := range names {
+		if name.index == 0 && strings.HasPrefix(*name.value, "#") {
+			return row, fmt.Errorf("%s %.80q begins with #, but CSV has no comments; delete the row or the #", name.column, *name.value)
+		}
+	}
 	row.Capacity = spec.One
 	if field := record.GetField(c.capacity); len(field) > 0 {
 		if row.Capacity, err = parseRatio("capacity", field, MaxCapacity); err == nil && row.Capacity == 0 {

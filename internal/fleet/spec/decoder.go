@@ -15,7 +15,10 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
-const maxNameBytes = 512
+const (
+	maxNameBytes  = 512
+	maxMergeDepth = 1000
+)
 
 // decoder walks a YAML tree and keeps the first error, so that callers need no
 // error check after each field.
@@ -62,23 +65,43 @@ func hasCustomTag(node *yaml.Node) bool {
 
 // visitMapping calls visit for each entry, including those merged with "<<".
 func (d *decoder) visitMapping(name string, node *yaml.Node, visit func(key, value *yaml.Node)) {
-	seen := map[string]bool{}
-	for pending := []*yaml.Node{node}; len(pending) > 0 && d.err == nil; pending = pending[1:] {
-		mapping := d.resolveAlias(pending[0])
-		if mapping.Kind != yaml.MappingNode && !isNull(mapping) {
-			d.failf(mapping, "%s must be a mapping of `name: value` entries", name)
+	d.visitMappingAtDepth(name, node, 0, visit)
+}
+
+// visitMappingAtDepth prefers a mapping's own entries, and then those of each merged mapping, with its own merges.
+func (d *decoder) visitMappingAtDepth(name string, node *yaml.Node, mergeDepth int, visit func(key, value *yaml.Node)) {
+	mapping := d.resolveAlias(node)
+	if mapping.Kind != yaml.MappingNode && !isNull(mapping) {
+		d.failf(mapping, "%s must be a mapping of `name: value` entries", name)
+	}
+	if mergeDepth > maxMergeDepth {
+		d.failf(node, "%s exceeds the limit of %d nested merges", name, maxMergeDepth)
+	}
+	var merges []*yaml.Node
+	const ownEntry = -1
+	mergeIndexes := map[string]int{} // by key
+	for index := 0; index+1 < len(mapping.Content) && d.err == nil; index += 2 {
+		key, value := d.resolveAlias(mapping.Content[index]), d.resolveAlias(mapping.Content[index+1])
+		switch {
+		case key.ShortTag() == "!!merge":
+			merges = append(merges, value)
+		case mergeIndexes[key.Value] == ownEntry:
+			d.failf(key, "%q appears twice in %s", key.Value, name)
+		default:
+			mergeIndexes[key.Value] = ownEntry
+			visit(key, value)
 		}
-		for index := 0; index+1 < len(mapping.Content) && d.err == nil; index += 2 {
-			key, value := d.resolveAlias(mapping.Content[index]), d.resolveAlias(mapping.Content[index+1])
-			switch {
-			case key.ShortTag() == "!!merge":
-				pending = append(pending, listItems(value)...)
-			case !seen[key.Value]:
-				seen[key.Value] = true
-				visit(key, value)
-			case mapping == node:
-				d.failf(key, "%q appears twice in %s", key.Value, name)
-			}
+	}
+	for mergeIndex, merge := range merges {
+		for _, source := range listItems(merge) {
+			d.visitMappingAtDepth(name, source, mergeDepth+1, func(key, value *yaml.Node) {
+				if firstIndex, isSeen := mergeIndexes[key.Value]; !isSeen {
+					mergeIndexes[key.Value] = mergeIndex
+					visit(key, value)
+				} else if firstIndex != ownEntry && firstIndex != mergeIndex {
+					d.failf(mapping, "%s gets %q from two `<<` keys, and YAML readers disagree on which holds; write `<<: [*first, *second]`", name, key.Value)
+				}
+			})
 		}
 	}
 }

@@ -77,7 +77,7 @@ func parseWithLimit[T any](file string, data []byte, valueLimit int, read func(*
 }
 
 // LoadValues returns the non-empty documents of any YAML or JSON file, as trees of map[string]any, []any, string,
-// bool, json.Number and nil. A scalar that is not plain JSON, such as 0644 or !Ref name, is an Unportable.
+// bool, json.Number and nil. A scalar that is not plain JSON, such as 0644, off or !Ref name, is an Unportable.
 func LoadValues(path string) ([]any, error) {
 	return loadDocument(path, func(file string, data []byte) (documents []any, err error) {
 		err = visitDocuments(file, data, maxValueCount, func(d *decoder, roots []*yaml.Node) {
@@ -192,7 +192,7 @@ func convertJSONToken(token json.Token) *yaml.Node {
 		return &yaml.Node{Kind: yaml.ScalarNode, Value: "null"}
 	}
 	if text, isString := token.(string); isString {
-		return &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Value: text}
+		return &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Style: yaml.DoubleQuotedStyle, Value: text}
 	}
 	return &yaml.Node{Kind: yaml.ScalarNode, Value: fmt.Sprint(token)}
 }

@@ -27,7 +27,7 @@ func BuildSchemas() map[string]Schema {
 		"change":    newChangeSchema(),
 		"scenarios": newObjectSchema(Schema{"scenarios": scenarios}, "scenarios"),
 		"policy": newObjectSchema(Schema{
-			"max_stage_hosts": countSchema, "max_service_percent": ratioSchema, "max_active_hosts": countSchema,
+			"max_stage_hosts": countSchema, "max_service_percent": ratioSchema, "max_active_hosts": countSchema, "max_error_rate": ratioSchema,
 			"max_snapshot_age": durationSchema, "scenarios": scenarios, "min_bake": durationSchema, "envelope": envelopeSchema,
 			"signals": newObjectSchema(Schema{
 				"prometheus": nameSchema, "error_rate": nameSchema, "requests_per_second": nameSchema, "host_label": nameSchema,

@@ -3,6 +3,7 @@ package spec
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -17,12 +18,18 @@ const One Ratio = 1_000_000
 // maxMagnitude bounds parsed numbers so that millionths are exact in a float64.
 const maxMagnitude = 1e9
 
+// ambiguousNumberPattern matches the numbers that strconv.ParseFloat accepts and YAML readers disagree on.
+var ambiguousNumberPattern = regexp.MustCompile(`^[-+]?0\d+$|[_xX]`)
+
 // ParseRatio reads a decimal number such as 0.25 or a percentage such as 25%.
 func ParseRatio(text string) (Ratio, error) {
 	digits, isPercent := strings.CutSuffix(strings.TrimSpace(text), "%")
 	number, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
 	if err != nil || math.IsNaN(number) || math.Abs(number) > maxMagnitude {
 		return 0, fmt.Errorf("%q is not a number such as 0.25 or 25%% (at most 1e9)", text)
+	}
+	if ambiguousNumberPattern.MatchString(strings.TrimSpace(text)) {
+		return 0, fmt.Errorf("%s is not in plain decimal form; remove any leading zero, prefix or underscore", text)
 	}
 	if isPercent {
 		number /= 100
@@ -94,7 +101,7 @@ func (d *Duration) UnmarshalText(data []byte) (err error) {
 func parseInteger(text string) (int, error) {
 	number, err := ParseRatio(text)
 	if err != nil || number%One != 0 || strings.Contains(text, "%") {
-		return 0, fmt.Errorf("%q is not a whole number (at most 1e9)", text)
+		return 0, fmt.Errorf("%q is not a whole number (at most 1e9) in plain decimal form", text)
 	}
 	return int(number / One), nil
 }

@@ -172,8 +172,16 @@ func (r *treeReader) readTree(node *yaml.Node, depth int) any {
 	return tree
 }
 
-// convertScalar refuses the numbers that readers disagree on: 010 is 8, 10 or an identifier.
+// ambiguousTextPattern matches the booleans, base-60 numbers and timestamps of YAML 1.1, which are strings in YAML 1.2.
+var ambiguousTextPattern = regexp.MustCompile(`^(?:[yYnN]|[Yy]es|YES|[Nn]o|NO|[Oo]n|ON|[Oo]ff|OFF` +
+	`|[-+]?[1-9][\d_]*(?::[0-5]?\d)+|[-+]?\d[\d_]*(?::[0-5]?\d)+\.[\d_]*` +
+	`|\d{4}-\d\d-\d\d|\d{4}-\d\d?-\d\d?(?:[Tt]|\s+)\d\d?:\d\d:\d\d(?:\.\d*)?(?:\s*(?:Z|[-+]\d\d?(?::\d\d)?))?)$`)
+
+// convertScalar refuses the scalars that readers disagree on: 010 is 8, 10 or an identifier, and off is false or a word.
 func convertScalar(node *yaml.Node) (any, error) {
+	if node.Style == 0 && ambiguousTextPattern.MatchString(node.Value) {
+		return nil, fmt.Errorf("YAML readers disagree on whether %s is a string; write the string %[1]q, or true, false or a decimal number", node.Value)
+	}
 	switch node.ShortTag() {
 	case "!!null":
 		return nil, nil

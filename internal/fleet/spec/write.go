@@ -24,12 +24,13 @@ func WriteYAML(output io.Writer, document any) error {
 	return errors.Join(encoder.Encode(root), encoder.Close())
 }
 
-// setStyles puts each list of scalars on one line, and quotes the key "<<", which would otherwise merge.
+// setStyles puts each list of scalars on one line, and quotes the strings that the encoder would leave ambiguous.
 func setStyles(node *yaml.Node) {
+	node.Style = 0
 	if node.Kind == yaml.SequenceNode && len(node.Content) > 0 && node.Content[0].Kind == yaml.ScalarNode {
 		node.Style = yaml.FlowStyle
 	}
-	if node.Value == "<<" {
+	if node.Value == "<<" || ambiguousTextPattern.MatchString(node.Value) {
 		node.Style = yaml.DoubleQuotedStyle
 	}
 	for _, child := range node.Content {

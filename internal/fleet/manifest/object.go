@@ -1,0 +1,151 @@
+package manifest
+
+import (
+	"cmp"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// objectID identifies a Kubernetes object.
+type objectID struct {
+	group, kind string
+	WorkloadID
+}
+
+// object is a document of a manifest, or an item of a list of objects.
+type object struct {
+	objectID
+	file string
+	tree map[string]any
+}
+
+func (o object) hasType() bool { return o.kind != "" && getMember[string](o.tree, "apiVersion") != "" }
+
+func (o object) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return spec.Errorf(o.file, 0, "%s %q: %v", o.kind, o.Name, err)
+}
+
+// newFieldSet returns the object's fields, without its identity, metadata and status.
+func (o object) newFieldSet() *fieldSet {
+	tree := map[string]any{}
+	for name, member := range o.tree {
+		if name != "kind" && name != "metadata" && name != "status" {
+			tree[name] = member
+		}
+	}
+	return newFieldSet(tree, true)
+}
+
+// listObjects returns a document as an object or, if it is a list of objects, its items.
+func listObjects(file string, document any) (objects []object) {
+	tree := getMember[map[string]any](document)
+	getMetadata := func(name string) string { return formatScalar(getMember[any](tree, "metadata", name)) }
+	id := objectID{kind: getMember[string](tree, "kind")}
+	id.Namespace, id.Name = getMetadata("namespace"), cmp.Or(getMetadata("name"), getMetadata("generateName"))
+	if group, _, hasGroup := strings.Cut(getMember[string](tree, "apiVersion"), "/"); hasGroup {
+		id.group = group
+	}
+	if !isObjectList(id, tree) {
+		return []object{{id, file, tree}}
+	}
+	for _, item := range getMember[[]any](tree, "items") {
+		objects = append(objects, listObjects(file, item)...)
+	}
+	return objects
+}
+
+// isObjectList distinguishes a list of objects from a custom resource such as an IPAllowList.
+func isObjectList(id objectID, tree map[string]any) bool {
+	for name, member := range tree {
+		_, isList := member.([]any)
+		if name != "apiVersion" && name != "kind" && name != "metadata" && (name != "items" || !isList && member != nil) {
+			return false
+		}
+	}
+	return id.kind == "List" || strings.HasSuffix(id.kind, "List") && id.Name == ""
+}
+
+// mayShareNamespace takes an omitted namespace for any, because it is chosen when the manifest is applied.
+func mayShareNamespace(a, b WorkloadID) bool {
+	return a.Namespace == b.Namespace || a.Namespace == "" || b.Namespace == ""
+}
+
+// hasReference reports whether a tree of a workload names the ConfigMap or Secret id.
+func hasReference(tree any, id objectID) bool {
+	if items, isList := tree.([]any); isList {
+		return slices.ContainsFunc(items, func(item any) bool { return hasReference(item, id) })
+	}
+	for name, member := range getMember[map[string]any](tree) {
+		// The fields are configMap, configMapRef, configMapKeyRef, their equivalents for secrets, and secretName.
+		isReference := strings.HasPrefix(strings.ToLower(name), strings.ToLower(id.kind))
+		if isReference && cmp.Or(getMember[string](member), getMember[string](member, "name")) == id.Name || hasReference(member, id) {
+			return true
+		}
+	}
+	return false
+}
+
+// usesObject reports whether the workload has the name of another object, or refers to it.
+func (w *Workload) usesObject(workloadID WorkloadID, id objectID) bool {
+	return mayShareNamespace(workloadID, id.WorkloadID) &&
+		(workloadID.Name == id.Name || (id.kind == "ConfigMap" || id.kind == "Secret") && hasReference(w.podTemplate, id))
+}
+
+// nameObjects returns the prefix of each object's keys: its kind and name, with its group and namespace where
+// objects differ only in those.
+func nameObjects(objects []object) map[objectID]string {
+	homonyms := map[[2]string][]objectID{}
+	for _, current := range objects {
+		key := [2]string{current.kind, current.Name}
+		homonyms[key] = append(homonyms[key], current.objectID)
+	}
+	prefixes := map[objectID]string{}
+	for _, ids := range homonyms {
+		hasGroups := slices.ContainsFunc(ids, func(id objectID) bool { return id.group != ids[0].group })
+		hasNamespaces := slices.ContainsFunc(ids, func(id objectID) bool { return id.Namespace != ids[0].Namespace })
+		for _, id := range ids {
+			parts := []string{strings.ToLower(id.kind), "", id.Name, ""}
+			if hasGroups {
+				parts[1] = id.group
+			}
+			if hasNamespaces {
+				parts[3] = id.Namespace
+			}
+			prefixes[id] = strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), ".") + "."
+		}
+	}
+	return prefixes
+}
+
+// addOtherObject adds the fields of an object that no built-in key represents.
+func (w *Workload) addOtherObject(other object, prefix string) error {
+	if first, isDefined := w.otherObjects[other.objectID]; isDefined {
+		if reflect.DeepEqual(first.tree, other.tree) {
+			return nil
+		}
+		return other.wrapError(errDefinedTwice)
+	}
+	w.otherObjects[other.objectID] = other
+	fields := other.newFieldSet()
+	fields.values["kind"] = other.kind // The prefix lacks its letter case.
+	return other.wrapError(w.addFields(fields, func(path string) string {
+		if name := strings.TrimPrefix(path, "data."); fields.values[name] == nil {
+			return prefix + name
+		}
+		return prefix + path
+	}))
+}
+
+func formatScalar(value any) string {
+	if value == nil {
+		return ""
+	}
+	return fmt.Sprint(value)
+}
