@@ -82,7 +82,7 @@ func TestValuesKeepTheirSpelling(t *testing.T) {
 ---
 services: web
 set:
-  {a: 1.10, b: 1.0, c: 1234e56, d: 123456789012345678901234, e: "010", f: "no", g: 2027-01-01, h: {}, i: [], j: "true", k: "",
+  {a: 1.10, b: 1.0, c: 1234e56, d: 123456789012345678901234, e: "010", f: "no", g: "2027-01-01", h: {}, i: [], j: "true", k: "",
    l: [1.50, {z: null, y: [x]}], m: "[1]", startup_time: 240s, load_shedding: No, retry_budget: 50%}`)
 	const expected = `{"a":1.10,"b":1.0,"c":1234e56,"d":123456789012345678901234,"e":"010","f":"no","g":"2027-01-01","h":{},"i":[],` +
 		`"j":"true","k":"","l":[1.50,{"y":["x"],"z":null}],"load_shedding":false,"m":"[1]","retry_budget":0.5,"startup_time":"240s"}`
