@@ -111,6 +111,8 @@ func importPeriodically(command *cobra.Command, cluster *client.Client, options 
 			stored = report
 			logger.Info("stored snapshot", "id", report.ID, "end", report.End, "hosts", report.HostCount,
 				"coverage", report.Coverage.Fraction, "warnings", report.Coverage.Warnings)
+		case stored.ID == "" && ctx.Err() != nil:
+			return printResult(command, struct{}{}, func(io.Writer) {})
 		case stored.ID == "":
 			return err
 		case ctx.Err() == nil:

@@ -67,7 +67,7 @@ const externalService = -1
 // fetchRates evaluates expression at the end of the window. The last of serviceLabels names the
 // callee: a series whose callee is not a service of the fleet is dropped.
 func (s *server) fetchRates(ctx context.Context, flag, expression string, fleet *snapshot.Fleet, serviceLabels ...string) ([]serviceRate, error) {
-	vector, err := s.fetchVector(ctx, flag, expression)
+	vector, err := s.fetchInstant(ctx, instantQuery{flag, expression, s.options.Selector, s.splitLabels[expression]}, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -31,6 +31,10 @@ type host struct {
 	up         []int8 // 0 or 1; nil if the up query has no series for the host
 	peakMemory uint16
 	capacity   spec.Ratio // 0 stands for 1
+	// podID is a pod's namespace and name. Its host label also depends on the other workloads' names.
+	podID string
+	// hasBooted is set if the host is known to have started before the window.
+	hasBooted bool
 
 	name string  // set by resolveTopology
 	cpu  []int16 // set by resolveTopology
@@ -50,7 +54,7 @@ func newHostTable(server *server) *hostTable {
 
 func fetchHosts(ctx context.Context, server *server) (*hostTable, error) {
 	options := server.options
-	labelValues, err := server.fetchHostLabelValues(ctx)
+	labelValues, err := server.fetchLabelValues(ctx, options.Selector, options.HostLabel)
 	if err != nil {
 		return nil, err
 	}

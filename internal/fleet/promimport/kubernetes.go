@@ -7,7 +7,6 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"strings"
 
 	"github.com/prometheus/common/model"
 	"golang.org/x/sync/errgroup"
@@ -26,20 +25,21 @@ func getObjectID(labels model.Metric, nameLabel model.LabelName) objectID {
 // cluster holds what kube-state-metrics reports about the window. Its metrics are joined here instead of in
 // PromQL, where one duplicate series fails a whole query. See journal/kubernetes-import.md.
 type cluster struct {
-	server      *server
-	pods        map[objectID]*pod
-	workloads   map[objectID]*workload
-	deployments map[objectID]objectID  // by ReplicaSet
-	autoscalers map[objectID]*workload // the target of each
-	nodeLabels  map[model.LabelValue]model.Metric
-	freeCores   map[model.LabelValue]float64 // by node
-	nodesByHost map[string]model.LabelValue
+	server       *server
+	pods         map[objectID][]*pod // oldest first; a StatefulSet gives a new pod the name of its predecessor
+	workloads    map[objectID]*workload
+	deployments  map[objectID]objectID  // by ReplicaSet
+	autoscalers  map[objectID]*workload // the target of each
+	nodeLabels   map[model.LabelValue]model.Metric
+	nodeLastSeen map[model.LabelValue]float64 // the time of nodeLabels, in Unix seconds
+	freeCores    map[model.LabelValue]float64 // by node
+	nodesByHost  map[string]model.LabelValue
 }
 
 // pod is a host. CPU is in cores, and times are in Unix seconds.
 type pod struct {
-	workload *workload
-	node     model.LabelValue
+	workload  *workload
+	uid, node model.LabelValue
 	// cpuLimits has an entry for every container, which is 0 if it has no limit.
 	cpuLimits                     map[model.LabelValue]float64
 	cpuRequest                    float64
@@ -62,56 +62,67 @@ type workload struct {
 
 // inventoryQuery is an instant query, with the function that takes each of its samples.
 type inventoryQuery struct {
-	expression string
-	addSample  func(labels model.Metric, value float64)
+	splitLabel, expression string
+	addSample              func(labels model.Metric, value float64)
 }
 
 // selectLatest returns a query for the last value in the window of each series, without replicas' duplicates.
 func selectLatest(metric, matchers, labels string) string {
-	return fmt.Sprintf("max by (namespace, %s) (last_over_time(%s{%s$selector}[6h]))", labels, metric, matchers)
+	return fmt.Sprintf("max by (namespace, %s) (%s{%s$selector}) or max by (namespace, %[1]s) (last_over_time(%s{%s$selector}[6h]))", labels, metric, matchers)
 }
 
 // selectEarliest returns a query for the first time that a timestamp metric reports for all containers of each pod.
 func selectEarliest(metric string) string {
-	return fmt.Sprintf("max by (namespace, pod) (min by (namespace, pod, container) (min_over_time(%s{$selector}[6h])))", metric)
+	return fmt.Sprintf("max by (namespace, pod, uid) (min by (namespace, pod, uid, container) (min_over_time(%s{$selector}[6h])))", metric)
 }
 
 // listQueries returns the queries in the order in which their samples must be added.
 func (c *cluster) listQueries() []inventoryQuery {
 	const ownerLabels, autoscalerLabel = "owner_kind, owner_name", "horizontalpodautoscaler"
 	forPod := func(update func(p *pod, labels model.Metric, value float64)) func(model.Metric, float64) {
-		return bindObject(c.pods, "pod", update)
+		return func(labels model.Metric, value float64) {
+			for _, target := range c.findPods(labels) {
+				update(target, labels, value)
+			}
+		}
+	}
+	const containerLabels, isCPU = "pod, uid, container", `resource="cpu",`
+	addContainer := forPod(func(p *pod, labels model.Metric, _ float64) { p.cpuLimits[labels["container"]] = 0 })
+	setLimit := func(p *pod, labels model.Metric, cores float64) { p.cpuLimits[labels["container"]] = cores }
+	addRequest := func(p *pod, _ model.Metric, cores float64) { p.cpuRequest += cores }
+	// Of the init containers, addContainer has added only the sidecars, which keep running.
+	forSidecar := func(update func(*pod, model.Metric, float64)) func(model.Metric, float64) {
+		return forPod(func(p *pod, labels model.Metric, cores float64) {
+			if _, isSidecar := p.cpuLimits[labels["container"]]; isSidecar {
+				update(p, labels, cores)
+			}
+		})
 	}
 	forTarget := func(getField func(*workload) *float64) func(model.Metric, float64) {
 		return bindObject(c.autoscalers, autoscalerLabel, func(w *workload, _ model.Metric, value float64) { *getField(w) = value })
 	}
 	return []inventoryQuery{
-		{selectLatest("kube_replicaset_owner", `owner_kind!~"<none>|",`, "replicaset, "+ownerLabels), func(labels model.Metric, _ float64) {
+		{"replicaset", selectLatest("kube_replicaset_owner", `owner_kind!~"<none>|",`, "replicaset, "+ownerLabels), func(labels model.Metric, _ float64) {
 			c.deployments[getObjectID(labels, "replicaset")] = getObjectID(labels, "owner_name")
 		}},
-		{selectLatest("kube_pod_owner", `owner_kind!~"Job|Node|<none>|",`, "pod, "+ownerLabels), c.addPod},
-		{selectLatest("kube_pod_info", "", "pod, node"), forPod(func(p *pod, labels model.Metric, _ float64) { p.node = max(p.node, labels["node"]) })},
-		{selectLatest("kube_pod_container_info", "", "pod, container"),
-			forPod(func(p *pod, labels model.Metric, _ float64) { p.cpuLimits[labels["container"]] = 0 })},
-		{selectLatest("kube_pod_container_resource_limits", `resource="cpu",`, "pod, container"),
-			forPod(func(p *pod, labels model.Metric, cores float64) { p.cpuLimits[labels["container"]] = cores })},
-		{"sum by (namespace, pod) (" + selectLatest("kube_pod_container_resource_requests", `resource="cpu",`, "pod, container") + ")",
-			forPod(func(p *pod, _ model.Metric, cores float64) { p.cpuRequest = cores })},
-		{selectEarliest("kube_pod_created"), forPod(func(p *pod, _ model.Metric, seconds float64) { p.createdAt = seconds })},
-		{selectEarliest("kube_pod_container_state_started"), forPod(func(p *pod, _ model.Metric, seconds float64) { p.startedAt = seconds })},
-		{selectEarliest("kube_pod_status_ready_time"), forPod(func(p *pod, _ model.Metric, seconds float64) { p.readyAt = seconds })},
-		{"kube_horizontalpodautoscaler_info{$selector}", func(labels model.Metric, _ float64) {
+		{"pod", selectLatest("kube_pod_owner", `owner_kind!~"Job|Node|<none>|",`, "pod, uid, exported_namespace, exported_pod, "+ownerLabels), c.addPod},
+		{"pod", selectLatest("kube_pod_info", "", "pod, uid, node"), forPod(func(p *pod, labels model.Metric, _ float64) { p.node = max(p.node, labels["node"]) })},
+		{"pod", selectLatest("kube_pod_container_info", "", containerLabels), addContainer},
+		{"pod", selectLatest("kube_pod_container_resource_limits", isCPU, containerLabels), forPod(setLimit)},
+		{"pod", selectLatest("kube_pod_container_resource_requests", isCPU, containerLabels), forPod(addRequest)},
+		{"pod", selectLatest("kube_pod_init_container_info", `restart_policy="Always",`, containerLabels), addContainer},
+		{"pod", selectLatest("kube_pod_init_container_resource_limits", isCPU, containerLabels), forSidecar(setLimit)},
+		{"pod", selectLatest("kube_pod_init_container_resource_requests", isCPU, containerLabels), forSidecar(addRequest)},
+		{"pod", selectEarliest("kube_pod_created"), forPod(func(p *pod, _ model.Metric, seconds float64) { p.createdAt = seconds })},
+		{"pod", selectEarliest("kube_pod_container_state_started"), forPod(func(p *pod, _ model.Metric, seconds float64) { p.startedAt = seconds })},
+		{"pod", selectEarliest("kube_pod_status_ready_time"), forPod(func(p *pod, _ model.Metric, seconds float64) { p.readyAt = seconds })},
+		{autoscalerLabel, "kube_horizontalpodautoscaler_info{$selector}", func(labels model.Metric, _ float64) {
 			c.autoscalers[getObjectID(labels, autoscalerLabel)] = c.workloads[getObjectID(labels, "scaletargetref_name")]
 		}},
-		{"kube_horizontalpodautoscaler_spec_min_replicas{$selector}", forTarget(func(w *workload) *float64 { return &w.minReplicas })},
-		{"kube_horizontalpodautoscaler_spec_max_replicas{$selector}", forTarget(func(w *workload) *float64 { return &w.maxReplicas })},
-		{`kube_horizontalpodautoscaler_spec_target_metric{metric_name="cpu",metric_target_type="utilization",$selector}`,
+		{autoscalerLabel, "kube_horizontalpodautoscaler_spec_min_replicas{$selector}", forTarget(func(w *workload) *float64 { return &w.minReplicas })},
+		{autoscalerLabel, "kube_horizontalpodautoscaler_spec_max_replicas{$selector}", forTarget(func(w *workload) *float64 { return &w.maxReplicas })},
+		{autoscalerLabel, `kube_horizontalpodautoscaler_spec_target_metric{metric_name="cpu",metric_target_type="utilization",$selector}`,
 			forTarget(func(w *workload) *float64 { return &w.targetPercent })},
-		// Nodes have no namespace, and hold the pods of all namespaces, so the selector does not apply.
-		{"last_over_time(kube_node_labels[6h])", c.addNode},
-		{`max by (node) (kube_node_status_allocatable{resource="cpu"})`, func(labels model.Metric, cores float64) { c.freeCores[labels["node"]] = cores }},
-		{`sum by (node) (max by (node, namespace, pod, container) (kube_pod_container_resource_requests{resource="cpu"}))`,
-			func(labels model.Metric, cores float64) { c.freeCores[labels["node"]] -= cores }},
 	}
 }
 
@@ -124,9 +135,18 @@ func bindObject[T any](objects map[objectID]*T, nameLabel model.LabelName, updat
 	}
 }
 
+// findPods returns the pod that a series is about or, if it has no uid, all pods that had its name.
+func (c *cluster) findPods(labels model.Metric) []*pod {
+	return slices.DeleteFunc(slices.Clone(c.pods[getObjectID(labels, "pod")]), func(p *pod) bool {
+		return labels["uid"] != "" && p.uid != "" && p.uid != labels["uid"]
+	})
+}
+
+func (c *cluster) listPods() []*pod { return slices.Concat(slices.Collect(maps.Values(c.pods))...) }
+
 func (c *cluster) addPod(labels model.Metric, _ float64) {
 	podID, ownerID, kind := getObjectID(labels, "pod"), getObjectID(labels, "owner_name"), labels["owner_kind"]
-	if c.pods[podID] != nil {
+	if len(c.findPods(labels)) > 0 {
 		return
 	}
 	if deployment, found := c.deployments[ownerID]; found && kind == "ReplicaSet" {
@@ -138,39 +158,31 @@ func (c *cluster) addPod(labels model.Metric, _ float64) {
 		c.autoscalers[ownerID] = c.workloads[ownerID]
 	}
 	owner := c.workloads[ownerID]
-	c.pods[podID] = &pod{workload: owner, cpuLimits: map[model.LabelValue]float64{}}
-	owner.pods = append(owner.pods, c.pods[podID])
-}
-
-// addNode keeps the node's own labels. The other labels of the series describe the exporter.
-func (c *cluster) addNode(labels model.Metric, _ float64) {
-	c.nodeLabels[labels["node"]] = labels
-	maps.DeleteFunc(labels, func(name model.LabelName, _ model.LabelValue) bool { return !strings.HasPrefix(string(name), "label_") })
+	if owner.kind != kind {
+		c.server.addWarning(fmt.Sprintf("workloads of several kinds are called %s/%s, and are imported as one service", ownerID.Namespace, ownerID.Name))
+	}
+	added := &pod{workload: owner, uid: labels["uid"], cpuLimits: map[model.LabelValue]float64{}}
+	c.pods[podID], owner.pods = append(c.pods[podID], added), append(owner.pods, added)
 }
 
 func fetchCluster(ctx context.Context, server *server) (*cluster, error) {
 	c := &cluster{
-		server: server, pods: map[objectID]*pod{}, workloads: map[objectID]*workload{}, deployments: map[objectID]objectID{},
+		server: server, pods: map[objectID][]*pod{}, workloads: map[objectID]*workload{}, deployments: map[objectID]objectID{},
 		autoscalers: map[objectID]*workload{}, nodeLabels: map[model.LabelValue]model.Metric{}, freeCores: map[model.LabelValue]float64{},
-		nodesByHost: map[string]model.LabelValue{},
+		nodesByHost: map[string]model.LabelValue{}, nodeLastSeen: map[model.LabelValue]float64{},
 	}
-	queries := c.listQueries()
-	results := make([]model.Vector, len(queries))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(server.options.Concurrency)
-	for index, query := range queries {
-		group.Go(func() (err error) {
-			results[index], err = server.fetchVector(ctx, query.expression, query.expression)
-			return err
-		})
+	nodeSelector, err := server.fetchNodeSelector(ctx)
+	if err == nil {
+		err = fetchInventory(ctx, server, server.options.Selector, c.listQueries())
 	}
-	if err := group.Wait(); err != nil {
+	if err == nil {
+		err = fetchInventory(ctx, server, nodeSelector, c.listNodeQueries(nodeSelector))
+	}
+	if err != nil {
 		return nil, err
 	}
-	for index, vector := range results {
-		for _, sample := range vector {
-			queries[index].addSample(sample.Metric, float64(sample.Value))
-		}
+	for _, pods := range c.pods {
+		slices.SortStableFunc(pods, func(a, b *pod) int { return cmp.Compare(a.createdAt, b.createdAt) })
 	}
 	if len(c.pods) == 0 {
 		return nil, spec.Errorf("", 0, "kube_pod_owner with --selector %q lists no pod of a workload; --preset %s needs kube-state-metrics",
@@ -180,6 +192,35 @@ func fetchCluster(ctx context.Context, server *server) (*cluster, error) {
 		c.workloads[id].service = service
 	}
 	return c, nil
+}
+
+func fetchInventory(ctx context.Context, server *server, selector string, queries []inventoryQuery) error {
+	results := make([]model.Vector, len(queries))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(server.options.Concurrency)
+	for index, query := range queries {
+		group.Go(func() (err error) {
+			results[index], err = server.fetchInstant(ctx, instantQuery{query.expression, query.expression, selector, query.splitLabel}, nil)
+			// Floating-point sums depend on the order.
+			slices.SortFunc(results[index], func(a, b *model.Sample) int { return cmp.Compare(a.Metric["container"], b.Metric["container"]) })
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for index, vector := range results {
+		for _, sample := range vector {
+			for _, label := range []model.LabelName{"pod", "namespace"} {
+				if original := sample.Metric[model.ExportedLabelPrefix+label]; original != "" && original != sample.Metric[label] {
+					return spec.Errorf("", 0, "the label %s of kube-state-metrics was renamed to exported_%[1]s, so its series name the exporter's own pod; "+
+						"scrape it with honor_labels: true", label)
+				}
+			}
+			queries[index].addSample(sample.Metric, float64(sample.Value))
+		}
+	}
+	return nil
 }
 
 // indexServiceNames maps each workload to its service. One whose name is unique is also found without a namespace.

@@ -3,10 +3,12 @@ package promimport
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/common/model"
 
@@ -19,12 +21,13 @@ const (
 	containerMatchers = `{container!="",container!="POD",$selector}`
 	// cAdvisor has a series for each start of a container, and a range function prolongs the ended ones.
 	podCPUQuery = `sum by (namespace, pod) (max by (namespace, pod, container) (irate(container_cpu_usage_seconds_total` + containerMatchers + `[5m])))`
-	// A terminating pod is not ready, but has not failed.
-	podReadyQuery = `max by (namespace, pod) (kube_pod_status_ready{condition="true",$selector})` +
-		` unless on (namespace, pod) kube_pod_deletion_timestamp{$selector}`
+	// A terminating or completed pod is not ready, but has not failed.
+	podReadyQuery = `max by (namespace, pod, uid) (kube_pod_status_ready{condition="true",$selector})` +
+		` unless on (namespace, pod, uid) (kube_pod_deletion_timestamp{$selector} or kube_pod_status_phase{phase="Succeeded",$selector} == 1)`
 	podMemoryQuery = `max by (namespace, pod) (` +
 		`max by (namespace, pod, container) (max_over_time(container_memory_working_set_bytes` + containerMatchers + `[5m]))` +
-		` / max by (namespace, pod, container) (kube_pod_container_resource_limits{resource="memory",$selector}))`
+		` / max by (namespace, pod, container) (kube_pod_container_resource_limits{resource="memory",$selector}` +
+		` or kube_pod_init_container_resource_limits{resource="memory",$selector}))`
 
 	// unlimitedHeadroom is the assumed capacity of a pod without a CPU limit, relative to its workload's highest use.
 	unlimitedHeadroom = 2
@@ -33,8 +36,10 @@ const (
 // fetchSamples fills the pods' usedCores, isReady and peakMemory.
 func (c *cluster) fetchSamples(ctx context.Context) error {
 	var names model.LabelValues
-	for id, source := range c.pods {
+	for id := range c.pods {
 		names = append(names, model.LabelValue(id.Name))
+	}
+	for _, source := range c.listPods() {
 		source.usedCores = slices.Repeat([]float32{missingValue}, c.server.window.SampleCount)
 		source.isReady = slices.Clone(source.usedCores)
 	}
@@ -42,7 +47,7 @@ func (c *cluster) fetchSamples(ctx context.Context) error {
 	names = slices.Compact(names)
 	newQuery := func(metric, expression string, store func(p *pod, sample int, value float64)) *rangeQuery {
 		return &rangeQuery{flag: metric, expression: expression, isCoarse: expression == podMemoryQuery, addSeries: func(stream *model.SampleStream) error {
-			if target := c.pods[getObjectID(stream.Metric, "pod")]; target != nil {
+			for _, target := range c.findPods(stream.Metric) {
 				for sample, value := range c.server.listFiniteValues(stream) {
 					store(target, sample, value)
 				}
@@ -53,14 +58,18 @@ func (c *cluster) fetchSamples(ctx context.Context) error {
 	for _, query := range []*rangeQuery{
 		newQuery("container_cpu_usage_seconds_total", podCPUQuery, func(p *pod, sample int, cores float64) { p.usedCores[sample] = float32(cores) }),
 		newQuery("kube_pod_status_ready", podReadyQuery, func(p *pod, sample int, value float64) { p.isReady[sample] = float32(value) }),
-		newQuery("container_memory_working_set_bytes", podMemoryQuery, func(p *pod, _ int, value float64) { p.peakMemory = max(p.peakMemory, value) }),
+		newQuery("container_memory_working_set_bytes", podMemoryQuery, func(p *pod, sample int, value float64) {
+			if !c.server.window.SampleTime(sample).Before(time.Unix(int64(p.createdAt), 0)) { // An earlier value is a predecessor's.
+				p.peakMemory = max(p.peakMemory, value)
+			}
+		}),
 	} {
 		if err := c.server.fetchRange(ctx, query, names); err != nil {
 			return err
 		}
 	}
 	// The CPU of a pod that starts or stops is not demand.
-	for _, source := range c.pods {
+	for _, source := range c.listPods() {
 		for sample, isReady := range source.isReady {
 			if isReady != 1 {
 				source.usedCores[sample] = missingValue
@@ -111,32 +120,75 @@ func (c *cluster) fetchHosts(ctx context.Context) (*hostTable, error) {
 		source.size = source.measurePodSize()
 	}
 	table := newHostTable(c.server)
-	var unlimitedServices []string
-	for id, source := range c.pods {
-		name, size := model.LabelValue(id.Name), source.workload.size
-		if strings.HasSuffix(source.workload.service, "."+id.Namespace) {
-			name += model.LabelValue("." + id.Namespace)
-		}
-		labels := model.Metric{"pod": name, "workload": model.LabelValue(source.workload.service), "node": source.node}
-		maps.Copy(labels, c.nodeLabels[source.node])
-		capacity := cmp.Or(source.getCPULimit(), size.unlimitedCapacity)
-		if err := cmp.Or(table.addCPUSeries(c.buildStream(labels, source.usedCores, capacity)), table.addUpSeries(c.buildStream(labels, source.isReady, 1))); err != nil {
-			return nil, spec.Errorf("", 0, "pod %s: %v", name, err)
-		}
-		source.usedCores, source.isReady = nil, nil
-		c.nodesByHost[string(name)] = source.node
-		if added := table.byLabel[name]; added != nil {
-			added.peakMemory, added.capacity = telemetry.QuantizeCPU(source.peakMemory), min(snapshot.RoundToRatio(capacity/size.capacity), snapshot.MaxCapacity)
-		}
-		if source.getCPULimit() == 0 {
-			unlimitedServices = append(unlimitedServices, source.workload.service)
+	var unlimitedServices, unmeasuredPods []string
+	for id, pods := range c.pods {
+		for index, source := range pods {
+			name := id.Name
+			if strings.HasSuffix(source.workload.service, "."+id.Namespace) {
+				name += "." + id.Namespace
+			}
+			if index < len(pods)-1 {
+				name = formatPredecessorName(name, index)
+			}
+			if source.countUnmeasuredSamples() > c.server.countLookbackSamples() {
+				unmeasuredPods = append(unmeasuredPods, name)
+			}
+			if err := c.addHost(table, id, name, source); err != nil {
+				return nil, spec.Errorf("", 0, "pod %s: %v", name, err)
+			}
+			if source.getCPULimit() == 0 {
+				unlimitedServices = append(unlimitedServices, source.workload.service)
+			}
 		}
 	}
 	if len(table.byLabel) == 0 {
 		return nil, spec.Errorf("", 0, "none of the %d pods has container_cpu_usage_seconds_total (from cAdvisor) while kube_pod_status_ready is 1", len(c.pods))
 	}
 	c.server.warnAboutNames("services without a CPU limit, assumed to saturate at their request or at twice their highest use", unlimitedServices)
-	return table, nil
+	c.server.warnAboutNames("pods left out because they have no CPU sample while they are ready", table.upOnly)
+	if len(unmeasuredPods) == 0 {
+		return table, nil
+	}
+	slices.Sort(unmeasuredPods)
+	return table, c.server.checkWarnings("container_cpu_usage_seconds_total", []string{
+		"pods without samples of cAdvisor at the start or the end of their readiness: " + telemetry.SummarizeNames(unmeasuredPods),
+	})
+}
+
+// countUnmeasuredSamples returns the number of samples at which the pod is ready before its first CPU sample, or after
+// its last if that is more. The recording would lack the pod at those.
+func (p *pod) countUnmeasuredSamples() int {
+	leadingCount, count := -1, 0
+	for sample, cores := range p.usedCores {
+		if cores != missingValue {
+			if leadingCount < 0 {
+				leadingCount = count
+			}
+			count = 0
+		} else if p.isReady[sample] == 1 {
+			count++
+		}
+	}
+	return max(leadingCount, count)
+}
+
+func (c *cluster) addHost(table *hostTable, id objectID, name string, source *pod) error {
+	size := source.workload.size
+	labels := model.Metric{"pod": model.LabelValue(name), "workload": model.LabelValue(source.workload.service), "node": source.node}
+	if table.byLabel[labels["pod"]] != nil {
+		return errors.New("several namespaces have a pod of that name; pass --qualify-names")
+	}
+	maps.Copy(labels, c.nodeLabels[source.node])
+	capacity := cmp.Or(source.getCPULimit(), size.unlimitedCapacity)
+	err := cmp.Or(table.addCPUSeries(c.buildStream(labels, source.usedCores, capacity)), table.addUpSeries(c.buildStream(labels, source.isReady, 1)))
+	source.usedCores, source.isReady = nil, nil
+	c.nodesByHost[name] = source.node
+	if added := table.byLabel[labels["pod"]]; added != nil {
+		added.peakMemory, added.capacity = telemetry.QuantizeCPU(source.peakMemory), min(snapshot.RoundToRatio(capacity/size.capacity), snapshot.MaxCapacity)
+		added.podID = id.Namespace + "/" + id.Name
+		added.hasBooted = source.createdAt > 0 && source.createdAt+maxMeasuredDelaySeconds < float64(c.server.window.SampleTime(0).Unix())
+	}
+	return err
 }
 
 // buildStream returns a series with the present values as fractions of unit, at most 1.
@@ -155,13 +207,13 @@ func (c *cluster) buildStream(labels model.Metric, values []float32, unit float6
 func (c *cluster) addFreeCapacity(fleet *snapshot.Fleet) {
 	const millicoresPerCore = 1000
 	requestedMillicores := 0 // an integer, so that the order of the sum does not matter
-	for _, source := range c.pods {
+	for _, source := range c.listPods() {
 		requestedMillicores += int(math.Round(source.cpuRequest * millicoresPerCore))
 	}
 	if requestedMillicores == 0 {
 		return
 	}
-	meanRequest := float64(requestedMillicores) / millicoresPerCore / float64(len(c.pods))
+	meanRequest := float64(requestedMillicores) / millicoresPerCore / float64(len(c.listPods()))
 	spareCounts, isCounted := make([]int, len(fleet.Zones)), map[model.LabelValue]bool{}
 	for _, service := range fleet.Services {
 		for _, slot := range service.Slots {

@@ -25,9 +25,8 @@ var kubernetesDefaults = spec.Settings{
 // so they override the manifests.
 func (r *recording) addClusterSettings(c *cluster, manifests manifest.Workloads) error {
 	r.defaults = maps.Clone(kubernetesDefaults)
-	allPods := slices.Collect(maps.Values(c.pods))
-	err := setMedianDelay(r.defaults, "platform.provision_time", allPods, func(p *pod) (float64, float64) { return p.createdAt, p.startedAt })
-	var withoutManifest, withoutCPUTarget []string
+	err := setMedianDelay(r.defaults, "platform.provision_time", c.listPods(), func(p *pod) (float64, float64) { return p.createdAt, p.startedAt })
+	var withoutManifest, withoutCPUTarget, withClampedTarget []string
 	for id, source := range c.workloads {
 		if _, isRecorded := r.fleet.FindService(source.service); !isRecorded {
 			continue
@@ -43,12 +42,21 @@ func (r *recording) addClusterSettings(c *cluster, manifests manifest.Workloads)
 		if source.maxReplicas > 0 && source.targetPercent*source.size.request == 0 {
 			withoutCPUTarget = append(withoutCPUTarget, source.service)
 		}
+		if _, isInRange := manifest.FormatTargetCPU(source.getTargetFraction()); source.getTargetFraction() > 0 && !isInRange {
+			withClampedTarget = append(withClampedTarget, source.service)
+		}
 		err = cmp.Or(err, source.addMeasuredSettings(settings))
 		r.settings.addSettings(source.service, settings)
 	}
 	r.server.warnAboutNames("services whose probe settings are unknown (see --manifests)", withoutManifest)
 	r.server.warnAboutNames("services whose autoscaler has no target for CPU utilization, so one is inferred", withoutCPUTarget)
+	r.server.warnAboutNames("services whose autoscaler's target is outside 1% to 100% of the CPU limit, and is replayed at the nearer bound", withClampedTarget)
 	return err
+}
+
+// getTargetFraction returns the autoscaler's CPU target as a fraction of a pod's capacity, or 0 if it has none.
+func (w *workload) getTargetFraction() float64 {
+	return w.targetPercent / 100 * w.size.request / w.size.capacity
 }
 
 func (w *workload) addMeasuredSettings(settings spec.Settings) error {
@@ -57,8 +65,8 @@ func (w *workload) addMeasuredSettings(settings spec.Settings) error {
 	if w.maxReplicas == 0 {
 		return err
 	}
-	if targetCores := w.targetPercent / 100 * w.size.request; targetCores > 0 {
-		settings["autoscaler.target_cpu"], _ = manifest.FormatTargetCPU(targetCores / w.size.capacity)
+	if fraction := w.getTargetFraction(); fraction > 0 {
+		settings["autoscaler.target_cpu"], _ = manifest.FormatTargetCPU(fraction)
 	}
 	return cmp.Or(err, setMeasurement(settings, "autoscaler.min_hosts", w.minReplicas), setMeasurement(settings, "autoscaler.max_hosts", w.maxReplicas))
 }

@@ -18,6 +18,9 @@ const (
 	PresetKubernetes   = "kubernetes"
 )
 
+// mergeReplicas aggregates the series that differ only in a label with which replicas of Prometheus usually mark theirs.
+const mergeReplicas = "max without (prometheus_replica, replica, __replica__, receive_replica)"
+
 // applyPreset sets the options that the preset implies.
 func (o *Options) applyPreset() error {
 	if o.Preset != PresetKubernetes && (o.ManifestPath != "" || o.QualifiesNames) {
@@ -85,7 +88,8 @@ func (r *recording) detectRequestMetrics(ctx context.Context) error {
 	options := r.server.options
 	for _, metrics := range knownRequestMetrics {
 		group := metrics.callGroup + ", " + metrics.serviceGroup
-		calls, err := r.server.fetchVector(ctx, "--preset", fmt.Sprintf("count by (%s) (%s$selector})", group, metrics.requests))
+		expression := fmt.Sprintf("count by (%s) (%s$selector})", group, metrics.requests)
+		calls, err := r.server.fetchInstant(ctx, instantQuery{"--preset", expression, options.Selector, metrics.calleeLabel}, nil)
 		if err != nil {
 			return err
 		}
@@ -101,11 +105,13 @@ func (r *recording) detectRequestMetrics(ctx context.Context) error {
 			continue
 		}
 		if options.CallsQuery == "" && slices.ContainsFunc(calls, newServiceTest(metrics.callerLabel)) {
-			options.CallsQuery = fmt.Sprintf(metrics.callsFormat, fmt.Sprintf("sum by (%s) (rate(%s$selector}[6h]))", group, metrics.requests))
+			options.CallsQuery = fmt.Sprintf(metrics.callsFormat, fmt.Sprintf("sum by (%s) (%s (rate(%s$selector}[6h])))", group, mergeReplicas, metrics.requests))
+			r.server.splitLabels[options.CallsQuery] = metrics.calleeLabel
 			options.CallerLabel, options.CalleeLabel, options.KindLabel = metrics.callerLabel, metrics.calleeLabel, "kind"
 		}
 		if options.ServiceQueries.Rate == "" {
 			options.ServiceQueries, options.ServiceLabels = metrics.buildServiceQueries(), append([]string{metrics.calleeLabel}, options.ServiceLabels...)
+			r.hasPresetServiceQueries = true
 		}
 		return nil
 	}
@@ -117,7 +123,7 @@ func (r *recording) detectRequestMetrics(ctx context.Context) error {
 
 func (m *requestMetrics) buildServiceQueries() ServiceQueries {
 	sumRates := func(group string, series ...string) string {
-		return fmt.Sprintf("sum by (%s) (rate(%s$selector}[5m]))", group, strings.Join(series, "$selector}[5m]) or rate("))
+		return fmt.Sprintf("sum by (%s) (%s (rate(%s$selector}[5m])))", group, mergeReplicas, strings.Join(series, "$selector}[5m]) or rate("))
 	}
 	buildQuantile := func(quantile float64) string {
 		return fmt.Sprintf("%v * histogram_quantile(%v, %s)", m.secondsPerUnit, quantile, sumRates("le, "+m.serviceGroup, m.durations))

@@ -50,14 +50,14 @@ func (p queryPart) splitInHalf() []queryPart {
 	return nil
 }
 
-// fetchHostLabelValues reads the index for every value of the host label in the window.
-func (s *server) fetchHostLabelValues(ctx context.Context) (values model.LabelValues, err error) {
+// fetchLabelValues reads the index for every value of a label in the window.
+func (s *server) fetchLabelValues(ctx context.Context, selector, label string) (values model.LabelValues, err error) {
 	var matches []string
-	if s.options.Selector != "" {
-		matches = []string{fmt.Sprintf(`{%s,%s!=""}`, s.options.Selector, formatLabelName(s.options.HostLabel))}
+	if selector != "" {
+		matches = []string{fmt.Sprintf(`{%s,%s!=""}`, selector, formatLabelName(label))}
 	}
-	err = s.sendRequest(ctx, "listing hosts", func(ctx context.Context) (warnings promv1.Warnings, err error) {
-		values, warnings, _, err = s.api.LabelValues(ctx, s.options.HostLabel, matches, s.window.SampleTime(0), s.window.EndTime())
+	err = s.sendRequest(ctx, "listing the values of label "+label, false, func(ctx context.Context) (warnings promv1.Warnings, err error) {
+		values, warnings, _, err = s.api.LabelValues(ctx, label, matches, s.window.SampleTime(0), s.window.EndTime())
 		return warnings, err
 	})
 	return values, err
@@ -92,11 +92,12 @@ func (s *server) fetchPart(ctx context.Context, query *rangeQuery, part queryPar
 		times.Step *= time.Duration(telemetry.MaxInterval / s.window.Interval)
 	}
 	var value model.Value
-	err := s.sendRequest(ctx, query.flag, func(ctx context.Context) (warnings promv1.Warnings, err error) {
+	halves := part.splitInHalf()
+	err := s.sendRequest(ctx, query.flag, halves != nil, func(ctx context.Context) (warnings promv1.Warnings, err error) {
 		value, warnings, _, err = s.api.QueryRange(ctx, expression, times, promv1.WithTimeout(s.options.QueryTimeout))
 		return warnings, err
 	})
-	if halves := part.splitInHalf(); errors.Is(err, errQueryTooLarge) && halves != nil {
+	if errors.Is(err, errQueryTooLarge) && halves != nil {
 		if err := s.fetchPart(ctx, query, halves[0]); err != nil {
 			return err
 		}
@@ -126,7 +127,11 @@ var emptySelectorPattern = regexp.MustCompile(regexp.QuoteMeta(selectorPlacehold
 
 // expandSelector replaces the selector placeholder of expression for a batch of hosts, or for all if hosts is nil.
 func (s *server) expandSelector(expression string, hosts model.LabelValues) string {
-	if selector := s.formatSelector(hosts); selector != "" {
+	return replaceSelector(expression, appendMatcher(s.options.Selector, s.options.HostLabel, hosts))
+}
+
+func replaceSelector(expression, selector string) string {
+	if selector != "" {
 		return strings.ReplaceAll(expression, selectorPlaceholder, selector)
 	}
 	return emptySelectorPattern.ReplaceAllString(expression, "")
@@ -140,33 +145,16 @@ func formatLabelName(name string) string {
 	return strconv.Quote(name)
 }
 
-// fetchVector evaluates expression at the end of the window.
-func (s *server) fetchVector(ctx context.Context, flag, expression string) (model.Vector, error) {
-	var value model.Value
-	err := s.sendRequest(ctx, flag, func(ctx context.Context) (warnings promv1.Warnings, err error) {
-		value, warnings, _, err = s.api.Query(ctx, s.expandSelector(expression, nil), s.window.EndTime(), promv1.WithTimeout(s.options.QueryTimeout))
-		return warnings, err
-	})
-	if err != nil {
-		return nil, err
-	}
-	vector, isVector := value.(model.Vector)
-	if !isVector || slices.Contains(vector, nil) {
-		return nil, spec.Errorf("", 0, "%s did not return an instant vector", flag)
-	}
-	return vector, nil
-}
-
-// formatSelector returns the matchers that replace the selector placeholder for a batch of hosts.
+// appendMatcher limits a selector to some values of a label, unless there are none.
 // Prometheus looks up an alternation of literals in its index instead of scanning label values.
-func (s *server) formatSelector(hosts model.LabelValues) string {
-	if len(hosts) == 0 {
-		return s.options.Selector
+func appendMatcher(selector, label string, values model.LabelValues) string {
+	if len(values) == 0 {
+		return selector
 	}
-	alternatives := make([]string, len(hosts))
-	for i, host := range hosts {
-		alternatives[i] = regexp.QuoteMeta(string(host))
+	alternatives := make([]string, len(values))
+	for i, value := range values {
+		alternatives[i] = regexp.QuoteMeta(string(value))
 	}
-	matcher := fmt.Sprintf("%s=~%q", formatLabelName(s.options.HostLabel), strings.Join(alternatives, "|"))
-	return strings.TrimPrefix(s.options.Selector+","+matcher, ",")
+	matcher := fmt.Sprintf("%s=~%q", formatLabelName(label), strings.Join(alternatives, "|"))
+	return strings.TrimPrefix(selector+","+matcher, ",")
 }

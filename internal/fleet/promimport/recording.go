@@ -17,6 +17,8 @@ type recording struct {
 	fleet    *snapshot.Fleet
 	settings settingsByService
 	defaults spec.Settings
+	// hasPresetServiceQueries is set if a preset, not the user, gave Options.ServiceQueries.
+	hasPresetServiceQueries bool
 }
 
 func fetchRecording(ctx context.Context, server *server) (r *recording, err error) {

@@ -43,6 +43,9 @@ var errPartialResult = errors.New("the result may be partial")
 // limitMessagePattern matches the ways in which Prometheus and compatible servers word a limit.
 var limitMessagePattern = regexp.MustCompile(`(?i)too many|exceed|limit|timed out|timeout`)
 
+// quotedSeriesPattern matches the labels of the series that a message quotes, also escaped or truncated ones.
+var quotedSeriesPattern = regexp.MustCompile(`\{\w+=[^}]*`)
+
 // server sends requests to one Prometheus. It is safe for concurrent use.
 type server struct {
 	options    *Options
@@ -53,6 +56,8 @@ type server struct {
 	queryCount atomic.Int64
 	// getServiceName returns the name of the service that a label of a series refers to.
 	getServiceName func(labels model.Metric, label string) string
+	// splitLabels holds the instantQuery.splitLabel of the expressions that a preset gives to options.
+	splitLabels map[string]string
 
 	mutex    sync.Mutex
 	warnings map[string]bool
@@ -77,6 +82,7 @@ func newServer(options *Options, window snapshot.Window) (*server, error) {
 	}
 	created := &server{
 		options: options, window: window, httpClient: httpClient, displayURL: address.String(), warnings: map[string]bool{},
+		splitLabels:    map[string]string{},
 		getServiceName: func(labels model.Metric, label string) string { return string(labels[model.LabelName(label)]) },
 	}
 	created.api = promv1.NewAPI(partialResultClient{client, created})
@@ -134,8 +140,9 @@ func checkRedirect(request *http.Request, previous []*http.Request) error {
 	return spec.Errorf("", 0, "--prometheus redirects to %.300s; pass the final URL, up to /api/v1", target.String())
 }
 
-// sendRequest calls request, with retries after transient failures. subject names it in errors.
-func (s *server) sendRequest(ctx context.Context, subject string, request func(context.Context) (promv1.Warnings, error)) error {
+// sendRequest calls request, with retries after transient failures. subject names it in errors. If the caller
+// can halve the request, isDivisible skips the retries of one that may be too large.
+func (s *server) sendRequest(ctx context.Context, subject string, isDivisible bool, request func(context.Context) (promv1.Warnings, error)) error {
 	for attempt := 1; ; attempt++ {
 		s.queryCount.Add(1)
 		requestContext, cancel := context.WithTimeout(ctx, s.options.QueryTimeout+responseGrace)
@@ -145,7 +152,7 @@ func (s *server) sendRequest(ctx context.Context, subject string, request func(c
 			return s.checkWarnings(subject, warnings)
 		}
 		isTransient, err := classifyError(fmt.Sprintf("%s on %s", subject, s.displayURL), err)
-		if !isTransient || attempt == maxAttemptCount {
+		if !isTransient || attempt == maxAttemptCount || isDivisible && errors.Is(err, errQueryTooLarge) {
 			return err
 		}
 		select {
@@ -183,8 +190,8 @@ func classifyError(subject string, err error) (isTransient bool, classified erro
 	case hasStatus(http.StatusNotFound) || response.Type == promv1.ErrBadResponse:
 		return false, spec.Errorf("", 0, "%s: the reply is not from a Prometheus API (%s); the URL must end before /api/v1", subject, message)
 	case hasStatus(http.StatusRequestEntityTooLarge) || hasStatus(http.StatusRequestURITooLong) || hasStatus(http.StatusGatewayTimeout) ||
-		limitMessagePattern.MatchString(message) && !strings.Contains(message, "parse error"):
-		return false, fmt.Errorf("%s: %w: %s", subject, errQueryTooLarge, message)
+		limitMessagePattern.MatchString(quotedSeriesPattern.ReplaceAllString(message, "")) && !strings.Contains(message, "parse error"):
+		return hasStatus(http.StatusGatewayTimeout) || response.Type == promv1.ErrServer, fmt.Errorf("%s: %w: %s", subject, errQueryTooLarge, message)
 	case response.Type == promv1.ErrServer:
 		return true, fmt.Errorf("%s: %s", subject, message)
 	}

@@ -74,7 +74,10 @@ func (r *recording) fetchServiceMetrics(ctx context.Context) error {
 			}
 		}
 		if len(values) == 0 && query.expression != "" && query.expression != queries.ErrorRate { // A fleet may have no errors.
-			return r.describeMissingServices(query.flag)
+			if !r.hasPresetServiceQueries {
+				return r.describeMissingServices(query.flag)
+			}
+			r.server.addWarning("the preset finds no series for " + query.flag + ", so latency is unknown")
 		}
 	}
 	measurements := make([][]point, len(r.fleet.Services))

@@ -1,6 +1,7 @@
 package promimport
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,20 +24,24 @@ const stateFileName = ".import-state.json"
 type importState struct {
 	// Source is a digest of the options that select hosts.
 	Source string `json:"source"`
-	// LastSeen maps each host label to the time of its last CPU sample, in Unix milliseconds.
+	// LastSeen maps each host label or pod ID to the time of its last CPU sample, in Unix milliseconds.
 	LastSeen map[string]int64 `json:"last_seen"`
 }
 
 func (r *recording) buildState() importState {
 	options := r.server.options
 	source := fmt.Sprintf("%q", []string{r.server.displayURL, options.Preset, fmt.Sprint(options.QualifiesNames), options.Selector, options.CPUQuery, options.HostLabel})
+	if options.Preset == PresetKubernetes {
+		source += " by pod ID" // A state with host labels as keys is not comparable.
+	}
 	state := importState{snapshot.ComputeDigest([]byte(source)), map[string]int64{}}
 	for hostLabel, source := range r.hosts.byLabel {
 		lastSample := 0
 		for _, series := range source.series {
 			lastSample = max(lastSample, series.lastSample)
 		}
-		state.LastSeen[string(hostLabel)] = r.server.window.SampleTime(lastSample).UnixMilli()
+		key := cmp.Or(source.podID, string(hostLabel))
+		state.LastSeen[key] = max(state.LastSeen[key], r.server.window.SampleTime(lastSample).UnixMilli())
 	}
 	return state
 }

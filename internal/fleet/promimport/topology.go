@@ -33,9 +33,13 @@ func (t *hostTable) resolveTopology() (*snapshot.Fleet, error) {
 		t.findLabel(options.ServiceLabels), t.findLabel(options.ZoneLabels), t.findLabel(options.RackLabels), t.findLabel(options.RegionLabels),
 	}
 	var rows []snapshot.HostRow
-	var movedHosts, hostsWithoutUp []string
+	var movedHosts, hostsWithoutUp, returnedHosts []string
+	isMonitored := t.listMonitoredSamples()
 	for _, hostLabel := range slices.Sorted(maps.Keys(t.byLabel)) {
 		source := t.byLabel[hostLabel]
+		if err := source.checkOneLocation(labels, t.server.countLookbackSamples()); err != nil {
+			return nil, spec.Errorf("", 0, "--cpu-query: host %q: %v", hostLabel, err)
+		}
 		current, hasMoved := source.mergeSeries(labels.service)
 		row, err := labels.createRow(hostLabel, current)
 		if err != nil {
@@ -49,12 +53,23 @@ func (t *hostTable) resolveTopology() (*snapshot.Fleet, error) {
 			hostsWithoutUp = append(hostsWithoutUp, row.Host)
 		}
 		rows, t.included = append(rows, row), append(t.included, source)
+		if source.podID != "" { // A pod has one lifetime.
+			continue
+		}
+		for index, sample := range source.findReturns(isMonitored, t.server.countLookbackSamples()) {
+			returnedHosts, row.Host = append(returnedHosts, source.name), formatPredecessorName(source.name, index)
+			if !options.KeepHosts && row.Service != "" {
+				rows, t.included = append(rows, row), append(t.included, source.splitPredecessor(row.Host, sample))
+			}
+		}
 	}
 	t.server.warnAboutNames("hosts with several services, recorded only for the latest", movedHosts)
 	t.server.warnAboutNames("hosts recorded as always up because they have no series of --up-query", hostsWithoutUp)
 	if options.KeepHosts {
+		t.server.warnAboutNames("hosts that were removed and added again, but are members throughout because of --keep-hosts", returnedHosts)
 		return t.readExistingHosts()
 	}
+	t.server.warnAboutNames("hosts recorded as removed and added again, because they had no series of --up-query in between", returnedHosts)
 	if labels.service == "" {
 		return nil, spec.Errorf("", 0, "no series of --cpu-query has a label named %s; set --service-label, or write %s and pass --keep-hosts",
 			strings.Join(options.ServiceLabels, " or "), snapshot.HostsFileName)
@@ -93,9 +108,8 @@ func (h *host) mergeSeries(serviceLabel model.LabelName) (labels model.Metric, h
 			h.cpu[sample] = max(h.cpu[sample], value)
 		}
 	}
-	// A target is down from its discovery until it has booted, which is not a failure.
-	for sample := 0; sample < len(h.up) && h.cpu[sample] == missingValue; sample++ {
-		h.up[sample] = missingValue
+	if !h.hasBooted {
+		h.discardBoot(0)
 	}
 	return latest.labels, hasMoved
 }

@@ -1,0 +1,58 @@
+package promimport
+
+import (
+	"context"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+)
+
+// matcherPattern matches one label matcher of PromQL, and captures its label.
+var matcherPattern = regexp.MustCompile(`(\w+|"[^"]*")\s*(?:=~|!~|!=|=)\s*(?:"(?:[^"\\]|\\.)*"|'(?:[^'\\]|\\.)*'|` + "`[^`]*`)")
+
+// fetchNodeSelector returns the matchers of the selector that select a cluster. A node holds the pods of all
+// namespaces, so the matchers that select pods do not apply, nor do those that no node satisfies.
+func (s *server) fetchNodeSelector(ctx context.Context) (string, error) {
+	var matchers []string
+	for _, match := range matcherPattern.FindAllStringSubmatch(s.options.Selector, -1) {
+		if slices.Contains([]string{"namespace", "pod", "container", "uid", "node"}, strings.Trim(match[1], `"`)) {
+			continue
+		}
+		nodes, err := s.fetchVector(ctx, "--selector", "count(kube_node_status_allocatable{"+match[0]+"})")
+		if err != nil {
+			return "", err
+		}
+		if len(nodes) > 0 {
+			matchers = append(matchers, match[0])
+		}
+	}
+	return strings.Join(matchers, ","), nil
+}
+
+func (c *cluster) listNodeQueries(selector string) []inventoryQuery {
+	const byContainer = "max by (node, namespace, pod, container) "
+	// These series have no node label, so they do not take the matcher of a batch of nodes.
+	isSidecar := replaceSelector(`kube_pod_init_container_info{restart_policy="Always",$selector}`, selector)
+	hasEnded := replaceSelector(`kube_pod_status_phase{phase=~"Succeeded|Failed",$selector} == 1`, selector)
+	return []inventoryQuery{
+		{"node", "max_over_time(timestamp(kube_node_labels{$selector})[6h:1m])", c.addNode},
+		{"node", `max by (node) (kube_node_status_allocatable{resource="cpu",$selector})`,
+			func(labels model.Metric, cores float64) { c.freeCores[labels["node"]] = cores }},
+		{"node", `sum by (node) ((` + byContainer + `(kube_pod_container_resource_requests{resource="cpu",$selector}) or ` +
+			byContainer + `(kube_pod_init_container_resource_requests{resource="cpu",$selector}) and on (namespace, pod, container) ` + isSidecar +
+			`) unless on (namespace, pod) ` + hasEnded + `)`,
+			func(labels model.Metric, cores float64) { c.freeCores[labels["node"]] -= cores }},
+	}
+}
+
+// addNode keeps the node's own labels from its latest series. The other labels of the series describe the exporter.
+func (c *cluster) addNode(labels model.Metric, lastSeen float64) {
+	node := labels["node"]
+	maps.DeleteFunc(labels, func(name model.LabelName, _ model.LabelValue) bool { return !strings.HasPrefix(string(name), "label_") })
+	if lastSeen > c.nodeLastSeen[node] {
+		c.nodeLabels[node], c.nodeLastSeen[node] = labels, lastSeen
+	}
+}

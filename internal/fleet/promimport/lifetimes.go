@@ -1,0 +1,91 @@
+package promimport
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/kobaltline/twin/internal/fleet/telemetry"
+)
+
+// countLookbackSamples returns the number of samples for which a range function outlasts its series.
+func (s *server) countLookbackSamples() int { return int(telemetry.MaxInterval/s.window.Interval) + 1 }
+
+// formatPredecessorName names a host whose name a later one took. A recording has one membership for each name.
+func formatPredecessorName(name string, index int) string { return fmt.Sprintf("%s~%d", name, index+1) }
+
+// listMonitoredSamples reports for each sample whether any host has `up`. Where none has, Prometheus itself was down.
+func (t *hostTable) listMonitoredSamples() []bool {
+	isMonitored := make([]bool, t.server.window.SampleCount)
+	for _, source := range t.byLabel {
+		for sample, up := range source.up {
+			isMonitored[sample] = isMonitored[sample] || up != missingValue
+		}
+	}
+	return isMonitored
+}
+
+// findReturns returns the samples at which a target is back after more than maxGap monitored samples without `up`.
+func (h *host) findReturns(isMonitored []bool, maxGap int) (samples []int) {
+	gap, hasCPU := 0, false
+	for sample, up := range h.up {
+		if up == missingValue {
+			if isMonitored[sample] {
+				gap++
+			}
+			continue
+		}
+		if hasCPU && gap > maxGap && slices.Max(h.cpu[sample:]) != missingValue {
+			samples, hasCPU = append(samples, sample), false
+		}
+		gap, hasCPU = 0, hasCPU || h.cpu[sample] != missingValue
+	}
+	return samples
+}
+
+// splitPredecessor moves the samples before end to a new host.
+func (h *host) splitPredecessor(name string, end int) *host {
+	predecessor := *h
+	predecessor.name, predecessor.up = name, slices.Repeat([]int8{missingValue}, len(h.up))
+	for sample := range end {
+		predecessor.up[sample], h.up[sample] = h.up[sample], missingValue
+	}
+	h.discardBoot(end)
+	return &predecessor
+}
+
+// discardBoot removes `up` from start to the next CPU value: a target is down from its discovery until it has booted,
+// which is not a failure.
+func (h *host) discardBoot(start int) {
+	for sample := start; sample < len(h.up) && h.cpu[sample] == missingValue; sample++ {
+		h.up[sample] = missingValue
+	}
+}
+
+// checkOneLocation refuses series that are in different zones or regions for more than maxOverlap common samples.
+func (h *host) checkOneLocation(labels topologyLabels, maxOverlap int) error {
+	for _, first := range h.series {
+		for _, second := range h.series {
+			for _, label := range []model.LabelName{labels.region, labels.zone} {
+				if a, b := first.labels[label], second.labels[label]; a != "" && a < b && countCommonSamples(first, second) > maxOverlap {
+					return fmt.Errorf("it is in %s %q and %q at the same time, so several hosts have that name; "+
+						"set --host-label to a unique label, or narrow --selector", label, a, b)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// countCommonSamples returns the length of the longest run of samples at which both series have a value.
+func countCommonSamples(first, second *cpuSeries) (longest int) {
+	length := 0
+	for sample, value := range first.values {
+		if length++; value == missingValue || second.values[sample] == missingValue {
+			length = 0
+		}
+		longest = max(longest, length)
+	}
+	return longest
+}
