@@ -41,6 +41,7 @@ func newStateMachine(t *testing.T, policy string) *stateMachine {
 	t.Cleanup(func() { _ = store.Close() })
 	m := &stateMachine{T: t, store: store, wallTime: time.Unix(1_800_000_000, 0)}
 	m.requireError(commitCommand(m, upgradeCommand, upgradeInput{}), nil)
+	m.requireError(commitCommand(m, upgradeToVersion3Command, version3Input{}), nil)
 	m.setPolicy(policy)
 	m.requireError(commitCommand(m, addSnapshotCommand, addSnapshotInput{Snapshot: Snapshot{ID: "recording", RecordingEnd: m.wallTime}}), nil)
 	return m

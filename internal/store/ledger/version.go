@@ -14,8 +14,10 @@ import (
 const (
 	version1 = 1
 	// version2 stores the policy's rules, the desired config, the history, an index of snapshots and a state hash.
-	version2         = 2
-	supportedVersion = version2
+	version2 = 2
+	// version3 changes rules and adds fields. Code that differs from version2 tests View.HasVersion3.
+	version3         = 3
+	supportedVersion = version3
 )
 
 const (
@@ -66,11 +68,21 @@ func (l *Ledger) selectEntryVersion(ctx context.Context, requiredVersion int) (v
 	if err != nil || version >= requiredVersion {
 		return version, err
 	}
-	return supportedVersion, l.upgradeState(ctx)
+	if err := l.upgradeState(ctx, requiredVersion); err != nil {
+		return 0, err
+	}
+	return l.selectEntryVersion(ctx, version1)
 }
 
-// upgradeState migrates the state to supportedVersion, unless that has happened.
-func (l *Ledger) upgradeState(ctx context.Context) error {
+// upgradeState migrates the state to targetVersion, one version at a time, unless that has happened.
+func (l *Ledger) upgradeState(ctx context.Context, targetVersion int) error {
+	if err := l.upgradeToVersion2(ctx); err != nil || targetVersion < version3 {
+		return err
+	}
+	return l.upgradeToVersion3(ctx)
+}
+
+func (l *Ledger) upgradeToVersion2(ctx context.Context) error {
 	var policy Policy
 	var recording Snapshot
 	var version int
@@ -82,10 +94,10 @@ func (l *Ledger) upgradeState(ctx context.Context) error {
 		}
 		return nil
 	})
-	if err != nil || version >= supportedVersion {
+	if err != nil || version >= version2 {
 		return err
 	}
-	if err := checkVersionSupport(l.ListReplicas(ctx)); err != nil {
+	if err := checkVersionSupport(l.ListReplicas(ctx), version2); err != nil {
 		return err
 	}
 	rules, err := computePolicyRules(policy.Document)
@@ -99,13 +111,13 @@ func (l *Ledger) upgradeState(ctx context.Context) error {
 			return fmt.Errorf("read the services of snapshot %.12s: %w", recording.ID, err)
 		}
 	}
-	_, err = upgradeCommand.proposeEntry(ctx, l, supportedVersion, "", input)
+	_, err = upgradeCommand.proposeEntry(ctx, l, version2, "", input)
 	return err
 }
 
-func checkVersionSupport(replicas []ReplicaStatus) error {
+func checkVersionSupport(replicas []ReplicaStatus, version int) error {
 	for _, replica := range replicas {
-		if replica.SupportedVersion >= supportedVersion {
+		if replica.SupportedVersion >= version {
 			continue
 		}
 		cause := "runs an older release"
@@ -113,7 +125,7 @@ func checkVersionSupport(replicas []ReplicaStatus) error {
 			cause = "is unreachable"
 		}
 		return newRefusal(ErrUpgradePending, "this needs ledger version %d on every server, and server %s %s: upgrade and start it",
-			supportedVersion, replica.Address, cause)
+			version, replica.Address, cause)
 	}
 	return nil
 }
@@ -123,7 +135,7 @@ func (l *Ledger) upgradeWhenSupported() {
 	loggedError := ""
 	for {
 		ctx, cancel := context.WithTimeout(context.Background(), upgradeTimeout)
-		err := l.upgradeState(ctx)
+		err := l.upgradeState(ctx, supportedVersion)
 		cancel()
 		if err == nil {
 			return
