@@ -13,7 +13,7 @@ import (
 
 // Smaller values are raised to these before a factor is taken, because noise dominates them.
 const (
-	minStartupMillis = 2000
+	MinStartupMillis = 2000
 	minCPUMillicores = 20
 )
 
@@ -34,7 +34,8 @@ type assessment struct {
 	suspects     []Suspect
 	// reason describes the cause of a decision that has one.
 	reason string
-	// isProven is true if at least half of the hosts that got the value are healthy with it.
+	// isProven is true if at least half of the hosts that got the value are healthy with it, in the
+	// current stage and in all stages together.
 	isProven bool
 }
 
@@ -83,11 +84,13 @@ func (c *hostInventory) findOldestAnswer(watched []*serviceInventory) controller
 // assessStage needs the largest number of hosts that have confirmed the stage.
 func (b *evidenceBuilder) assessStage(watched []*serviceInventory, confirmedCount int) assessment {
 	evidence := make([]health.Evidence, len(watched))
-	var stagedCount, updatedCount, healthyCount int64
+	var stagedCount, updatedCount, healthyCount, stagedUpCount, stagedHealthyCount int64
 	for index, service := range watched {
 		b.addService(&evidence[index], service)
 		if cohorts := &evidence[index].Cohorts; service.hasListedHost {
-			stagedCount += cohorts[health.CohortStage].HostCount
+			staged := &cohorts[health.CohortStage]
+			stagedCount += staged.HostCount
+			stagedUpCount, stagedHealthyCount = stagedUpCount+staged.HostCount-staged.DownCount, stagedHealthyCount+staged.HealthyCount
 			for _, totals := range cohorts[health.CohortEarlier:] {
 				updatedCount, healthyCount = updatedCount+totals.HostCount-totals.DownCount, healthyCount+totals.HealthyCount
 			}
@@ -100,7 +103,7 @@ func (b *evidenceBuilder) assessStage(watched []*serviceInventory, confirmedCoun
 	}
 	result := assessment{Judgment: health.JudgeStage(b.stage, evidence), stage: b.stage}
 	result.suspects = encodeSuspects(result.Suspects, watched)
-	result.isProven = healthyCount > 0 && 2*healthyCount >= updatedCount
+	result.isProven = healthyCount > 0 && 2*healthyCount >= updatedCount && 2*stagedHealthyCount >= stagedUpCount-int64(b.unwrittenCount)
 	for check, measured := range result.Measurements {
 		entry := Measurement{Check: health.Check(check).String(), Measured: measured.Measured, Allowed: measured.Allowed}
 		if measured.Service != health.AllServices && measured.Service < len(watched) {
@@ -201,11 +204,11 @@ func (b *evidenceBuilder) describeHost(host *observedHost, limits *ServiceLimits
 		entry.State = health.StateFailing
 	}
 	if report.GetCpuMillicores() > 0 {
-		entry.CPU = newReading(report.GetPastCpuMillicores(), report.GetCpuMillicores(), minCPUMillicores)
-		entry.CPU.IsKnown = report.GetPastCpuMillicores() > 0
+		entry.CPU = newReading(report.GetPastCpuMillicores(), report.GetCpuMillicores(), minCPUMillicores, limits.Envelope.CPUCost)
+		entry.CPU.IsKnown = entry.CPU.IsKnown && report.GetPastCpuMillicores() > 0
 	}
 	if before := max(int64(limits.StartupTime), report.GetPastStartupMillis()); before > 0 && report.GetStartupMillis() > 0 {
-		entry.StartupTime = newReading(before, report.GetStartupMillis(), minStartupMillis)
+		entry.StartupTime = newReading(before, report.GetStartupMillis(), MinStartupMillis, limits.Envelope.StartupTime)
 	}
 	if b.Signals != nil {
 		entry.ErrorRate = b.Signals.ErrorRates[record.Name]
@@ -213,8 +216,10 @@ func (b *evidenceBuilder) describeHost(host *observedHost, limits *ServiceLimits
 	return entry
 }
 
-func newReading(before, after, floor int64) health.Reading {
-	return health.Reading{IsKnown: true, Before: max(before, floor), After: max(after, floor)}
+// newReading returns an unknown reading if allowedFactor demands a decrease that floor would hide.
+func newReading(before, after, floor int64, allowedFactor spec.Ratio) health.Reading {
+	isHidden := after <= floor && allowedFactor > 0 && allowedFactor < spec.One
+	return health.Reading{IsKnown: !isHidden, Before: max(before, floor), After: max(after, floor)}
 }
 
 func (b *evidenceBuilder) getHostState(entry health.Host, report *twinv1.HealthReport) health.State {

@@ -17,7 +17,9 @@ type serviceInventory struct {
 	indexes map[string]int
 	// size counts the target hosts that exist now, and unavailableCount those among them that do not serve.
 	size, unavailableCount int
-	hasListedHost          bool
+	// The same counts for the hosts outside the target zones.
+	otherZonesSize, otherZonesUnavailableCount int
+	hasListedHost                              bool
 	// candidates holds the hosts that the next stage may list.
 	candidates []*observedHost
 }
@@ -65,6 +67,10 @@ type hostInventory struct {
 	// These hosts need a stage and are no candidates: they are disconnected, have an agent of an
 	// older release, or cannot use their config file.
 	missing, outdated, broken hostSet
+	// hasOutdatedStageHost is true if outdated also has a host of the current forward stage, which answers no survey.
+	hasOutdatedStageHost bool
+	// unwrittenCount counts the hosts of the current stage that report that they could not write its values.
+	unwrittenCount int
 }
 
 // buildInventory returns a hostInventory that is valid until the next call. Unconfirmed hosts depart only if havePermitsExpired.
@@ -78,6 +84,11 @@ func (t *hostTracker) buildInventory(observation *Observation, havePermitsExpire
 			host := &service.hosts[index]
 			if host.record.Status != "" || len(zones) == 0 || slices.Contains(zones, host.record.Zone) {
 				c.addTargetHost(host, havePermitsExpired)
+			} else if host.isCounted = false; host.agent != nil {
+				service.otherZonesSize++
+				if host.agent.GetUnavailable() {
+					service.otherZonesUnavailableCount++
+				}
 			}
 		}
 	}
@@ -109,6 +120,9 @@ func (c *hostInventory) addTargetHost(host *observedHost, havePermitsExpired boo
 		service.unavailableCount++
 	}
 	switch {
+	case host.agent != nil && host.agent.GetInstance() == "" && !r.IsReversing && c.isInCurrentStage(record):
+		c.outdated.addHost(record.Name, "")
+		c.hasOutdatedStageHost = true
 	case !record.NeedsStage(r.IsReversing) || r.HasEnded() && record.Status != HostBehind:
 	case host.agent == nil:
 		if isExpected || r.IsReversing {
@@ -127,8 +141,21 @@ func (c *hostInventory) addTargetHost(host *observedHost, havePermitsExpired boo
 }
 
 // isRequired is false for new and reimaged hosts in the forward direction: a large fleet always has some, and they catch up.
+// So does a host that has failed to write a stage of the rollout's direction.
 func (c *hostInventory) isRequired(host *observedHost) bool {
-	return c.Rollout.IsReversing || c.Rollout.HasEnded() || host.isOriginal && !host.record.HasLostValue
+	return c.Rollout.HasEnded() || c.getWriteFailureRank(host) == 0 && (c.Rollout.IsReversing || host.isOriginal && !host.record.HasLostValue)
+}
+
+// getWriteFailureRank rises with the last stage of the rollout's direction that host failed to write. It is 0 if there is none.
+func (c *hostInventory) getWriteFailureRank(host *observedHost) int {
+	if c.Rollout.IsReversing {
+		return max(0, host.writeFailureStageCount-c.Rollout.ForwardStageCount)
+	}
+	return host.writeFailureStageCount
+}
+
+func (c *hostInventory) describeOutdatedAgents() string {
+	return fmt.Sprintf("an upgrade of the agent on %v", c.outdated)
 }
 
 func (c *hostInventory) isInCurrentStage(record *HostRecord) bool {
@@ -139,6 +166,8 @@ func (c *hostInventory) addUnconfirmedHost(host *observedHost, havePermitsExpire
 	canApply := host.agent.GetInstance() != "" && host.agent.GetError() == ""
 	if host.agent.GetError() != "" {
 		c.broken.addHost(host.record.Name, host.agent.GetError())
+		c.unwrittenCount++
+		host.writeFailureStageCount = c.Rollout.CountStages()
 	}
 	switch {
 	case !canApply && havePermitsExpired:

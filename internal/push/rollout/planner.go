@@ -84,6 +84,9 @@ func (p *Planner) PlanStep(elapsed controller.Millis, observation *Observation) 
 	default:
 		p.planForward(hosts, &result, &proposal)
 	}
+	if proposal.Action == ActionStage && len(proposal.Departed) > len(hosts.departed) && !p.havePermitsExpired() {
+		proposal = p.ConvertToWait(r, proposal, "the permits of unconfirmed hosts, which no longer fit the budget")
+	}
 	if proposal.Action == ActionWait && p.isStageIdle(hosts) {
 		proposal.Action = ActionRelease
 	}
@@ -149,9 +152,14 @@ func (p *Planner) isBakeOver(hosts *hostInventory) bool {
 }
 
 // isStageIdle reports whether the current stage only keeps other rollouts from the shared budgets.
+// It delays a rollback no longer than a reverse stage would, and not at all while it is halted.
 func (p *Planner) isStageIdle(hosts *hostInventory) bool {
-	idleTime := p.checkpoint.Now - p.checkpoint.AppliedAt - int64(hosts.Rollout.GetCurrentBake(hosts.Policy))
-	return len(hosts.Rollout.Charged) > 0 && idleTime >= surveyTimeout && p.havePermitsExpired()
+	r, stageAge := hosts.Rollout, p.checkpoint.Now-p.checkpoint.AppliedAt
+	if len(r.Charged) == 0 || !p.havePermitsExpired() {
+		return false
+	}
+	mayYield := hosts.IsHalted || stageAge >= int64(maxReverseBake)
+	return stageAge >= int64(r.GetCurrentBake(hosts.Policy))+surveyTimeout || mayYield && hosts.isBlockingRollback()
 }
 
 // awaitHosts reports whether a decision must still wait for hosts to reconnect.
@@ -189,6 +197,8 @@ func (p *Planner) planForward(hosts *hostInventory, result *assessment, proposal
 		proposal.WaitingFor = "the agents: no host is connected"
 	case result.Decision == health.DecisionPause:
 		proposal.WaitingFor = "confirmation or recovery: " + result.reason
+	case result.Decision != health.DecisionPass && dependsOnContact && hosts.hasOutdatedStageHost:
+		proposal.WaitingFor = hosts.describeOutdatedAgents()
 	case result.Decision != health.DecisionPass && dependsOnContact && p.awaitHosts():
 		proposal.WaitingFor = "health reports: " + result.reason
 	case result.Decision == health.DecisionReverse && r.Pusher.AutoRollback && !r.HasEnded():
@@ -223,13 +233,18 @@ func (p *Planner) planForwardStage(hosts *hostInventory, isRepeat bool, proposal
 // planFinish ends a rollout or a catch-up that has no host left to list. Disconnected hosts catch up when they return.
 func (p *Planner) planFinish(hosts *hostInventory, proposal *Proposal) {
 	r := hosts.Rollout
-	hasNoStage := r.CountStages() == 0 && !r.IsReversing
+	hasNoStage, isCompleting := r.CountStages() == 0 && !r.IsReversing, !r.IsReversing && !r.HasEnded()
 	for _, record := range hosts.unconfirmed {
 		hosts.missing.addHost(record.Name, "")
 	}
 	switch {
+	case isCompleting && r.StageFailure != nil:
+		// Completion would give the remaining hosts the value in catch-up stages, which need no verdicts.
+		proposal.WaitingFor = fmt.Sprintf("the hosts of stage %d, which must pass its rehearsal: %s", r.CountStages(), r.StageFailure.Message)
+	case isCompleting && r.RecheckRevision != 0:
+		proposal.WaitingFor = "the rehearsal of the current mix, which is due after a revert or a failed rehearsal"
 	case hosts.outdated.count > 0 && !r.HasEnded():
-		proposal.WaitingFor = fmt.Sprintf("an upgrade of the agent on %v", hosts.outdated)
+		proposal.WaitingFor = hosts.describeOutdatedAgents()
 	case hasNoStage && hosts.broken.count > 0:
 		proposal.WaitingFor = fmt.Sprintf("a usable config file on %v", hosts.broken)
 	case len(hosts.unconfirmed) > 0 || hosts.missing.count > 0 && !r.HasEnded() && (hasNoStage || len(hosts.Agents.ByName) == 0 || p.awaitHosts()):

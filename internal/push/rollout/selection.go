@@ -5,17 +5,23 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/kobaltline/twin/controller"
 )
 
+// waitingForBudget precedes, in Rollout.WaitingFor, the limit that keeps the next stage from starting.
+const waitingForBudget = "budget: "
+
 // selection chooses the hosts of one stage, within the budgets and what their services can spare.
 type selection struct {
 	*hostInventory
 	proposal *Proposal
 	budget   *Budget
+	// relisted holds the unconfirmed hosts that the stage lists again.
+	relisted []HostRecord
 	// refusal is the first reason for which a host was left out.
 	refusal error
 }
@@ -28,57 +34,93 @@ func newSelection(hosts *hostInventory, proposal *Proposal) *selection {
 	if proposal.ServiceSizes == nil {
 		proposal.ServiceSizes = hosts.countServiceSizes()
 	}
-	relisted := hosts.unconfirmed
-	if hosts.hasReleasedHosts() {
-		relisted = fitReleasedHosts(hosts, proposal)
-	}
-	return &selection{hostInventory: hosts, proposal: proposal, budget: NewBudget(hosts.Rollout, hosts.Policy, proposal, hosts.Open, relisted)}
+	s := &selection{hostInventory: hosts, proposal: proposal}
+	s.fitUnconfirmedHosts()
+	s.budget = NewBudget(hosts.Rollout, hosts.Policy, proposal, hosts.Open, s.relisted)
+	return s
 }
 
-// hasReleasedHosts reports whether unconfirmed hosts have lost their share of the budgets, and must fit into them again.
+// hasReleasedHosts reports whether unconfirmed hosts have lost their share of the budgets.
 func (c *hostInventory) hasReleasedHosts() bool {
 	return len(c.unconfirmed) > 0 && len(c.Rollout.Charged) == 0
 }
 
-// fitReleasedHosts returns the unconfirmed hosts that fit into the next stage, and adds the others to proposal.Departed,
-// which makes them candidates of later stages. A scale-down or a new policy may have lowered the budget since they were listed.
-// Other rollouts are ignored, because their stages end.
-func fitReleasedHosts(hosts *hostInventory, proposal *Proposal) (relisted []HostRecord) {
-	budget := NewBudget(hosts.Rollout, hosts.Policy, proposal, nil, nil)
-	proposal.Departed = slices.Clone(proposal.Departed)
-	for _, record := range hosts.unconfirmed {
-		if budget.ChargeHost(record.Service) == nil {
-			relisted = append(relisted, record)
+// fitUnconfirmedHosts lists those unconfirmed hosts again that fit into the next stage, and adds the others to proposal.Departed,
+// which makes them candidates of later stages. A scale-down, failed hosts or a new policy may have lowered the budget since they were listed.
+func (s *selection) fitUnconfirmedHosts() {
+	open := s.Open
+	if s.hasReleasedHosts() {
+		// The ledger makes released hosts wait until the stages of other rollouts end.
+		open = nil
+	}
+	s.budget = NewBudget(s.Rollout, s.Policy, s.proposal, open, nil)
+	plannedHostCount, departed := s.budget.StageHosts, slices.Clone(s.proposal.Departed)
+	for _, record := range s.unconfirmed {
+		isDown := s.Agents.ByName[record.Name].GetUnavailable()
+		s.budget.StageHosts = plannedHostCount
+		if isDown && s.mayExceedPlan() {
+			s.budget.StageHosts = s.Policy.MaxStageHosts
+		}
+		if serviceIndex, _ := slices.BinarySearch(s.Rollout.Services, record.Service); s.chargeHost(s.services[serviceIndex], isDown) {
+			s.relisted = append(s.relisted, record)
 		} else {
-			proposal.Departed = append(proposal.Departed, record.Name)
+			departed = append(departed, record.Name)
 		}
 	}
-	slices.Sort(proposal.Departed)
-	return relisted
+	slices.Sort(departed)
+	s.proposal.Departed = departed
 }
 
-// countSpareHosts returns how many more healthy hosts of service may be touched. Unavailable ones count
-// against max_service_percent.
-func (s *selection) countSpareHosts(service *serviceInventory) int {
-	limit := s.Policy.CountServiceBudget(s.proposal.ServiceSizes[service.name])
-	return limit - s.budget.serviceCounts[service.name] - service.unavailableCount
+// mayExceedPlan reports whether only the policy limits the stage's hosts that are down. The ledger raises
+// the budget of a reverse stage by those hosts, but not by released ones beside them.
+func (s *selection) mayExceedPlan() bool { return s.Rollout.IsReversing && !s.hasReleasedHosts() }
+
+// isBlockingRollback reports whether the rollback of another rollout waits for a budget of which the current stage holds a share.
+func (c *hostInventory) isBlockingRollback() bool {
+	activeCount := 0
+	for index := range c.Open {
+		for _, count := range c.Open[index].Charged {
+			activeCount += count
+		}
+	}
+	isCharged := func(service string) bool { return c.Rollout.Charged[service] > 0 }
+	return slices.ContainsFunc(c.Open, func(other Rollout) bool {
+		return other.ID != c.Rollout.ID && other.IsReversing && strings.HasPrefix(other.WaitingFor, waitingForBudget) &&
+			(activeCount >= c.Policy.MaxActiveHosts || slices.ContainsFunc(other.Services, isCharged))
+	})
 }
 
-func (s *selection) describeUnavailable(service *serviceInventory) error {
-	return fmt.Errorf("%d of the %d hosts of service %q are unhealthy or cut off, which uses up max_service_percent",
-		service.unavailableCount, service.size, service.name)
+// checkSpareHost returns an error if unavailable hosts leave no room in max_service_percent for one more
+// healthy host, among the service's target hosts or among all of its hosts.
+func (s *selection) checkSpareHost(service *serviceInventory) error {
+	checkGroup := func(size, unavailableCount int) error {
+		if unavailableCount == 0 || s.budget.serviceCounts[service.name]+unavailableCount < s.Policy.CountServiceBudget(size) {
+			return nil
+		}
+		return fmt.Errorf("%d of the %d hosts of service %q are unhealthy or cut off, which uses up max_service_percent",
+			unavailableCount, size, service.name)
+	}
+	size := s.proposal.ServiceSizes[service.name]
+	return cmp.Or(checkGroup(size, service.unavailableCount),
+		checkGroup(size+service.otherZonesSize, service.unavailableCount+service.otherZonesUnavailableCount))
 }
 
-// addHost lists a host if it fits. One that is already down costs its service nothing.
-func (s *selection) addHost(member Member, service *serviceInventory, isDown bool) {
+// chargeHost reports whether one more host of service fits. One that is already down costs its service nothing.
+func (s *selection) chargeHost(service *serviceInventory, isDown bool) bool {
 	var err error
-	if !isDown && service.unavailableCount > 0 && s.countSpareHosts(service) <= 0 {
-		err = s.describeUnavailable(service)
-	} else {
+	if !isDown {
+		err = s.checkSpareHost(service)
+	}
+	if err == nil {
 		err = s.budget.ChargeHost(service.name)
 	}
 	s.refusal = cmp.Or(s.refusal, err)
-	if err != nil {
+	return err == nil
+}
+
+// addHost lists a host if it fits.
+func (s *selection) addHost(member Member, service *serviceInventory, isDown bool) {
+	if !s.chargeHost(service, isDown) {
 		return
 	}
 	s.proposal.Hosts = append(s.proposal.Hosts, member)
@@ -99,17 +141,17 @@ func (s *selection) addCandidates(candidates []*observedHost) {
 // proposeStage completes the proposal. Hosts that a halt or a reversal stopped need a stage even if it has no other host.
 func (s *selection) proposeStage() {
 	switch {
-	case len(s.proposal.Hosts) > 0 || s.stoppedCount > 0:
+	case len(s.proposal.Hosts) > 0 || s.stoppedCount > 0 && len(s.relisted) > 0:
 		s.proposal.Action = ActionStage
 	case s.refusal != nil:
-		s.proposal.WaitingFor = fmt.Sprintf("budget: %v", s.refusal)
+		s.proposal.WaitingFor = waitingForBudget + s.refusal.Error()
 	default:
 		s.proposal.WaitingFor = "the pusher's next stage; other rollouts or unconfirmed hosts may hold the budget"
 	}
 }
 
-// sortCandidates puts the required hosts first. The order is otherwise pseudo-random, so that it has
-// nothing in common with that of a scale-down, and no host is the canary of every rollout.
+// sortCandidates puts the required hosts first, and those that failed to write most recently last. The order is otherwise
+// pseudo-random, so that it has nothing in common with that of a scale-down, and no host is the canary of every rollout.
 func (s *selection) sortCandidates(candidates []*observedHost) {
 	getRank := func(host *observedHost) uint64 {
 		rank := (xxhash.Sum64String(host.record.Name) * (2*s.Rollout.Sequence + 1)) >> 1
@@ -118,7 +160,9 @@ func (s *selection) sortCandidates(candidates []*observedHost) {
 		}
 		return rank
 	}
-	slices.SortFunc(candidates, func(a, b *observedHost) int { return cmp.Compare(getRank(a), getRank(b)) })
+	slices.SortFunc(candidates, func(a, b *observedHost) int {
+		return cmp.Or(cmp.Compare(s.getWriteFailureRank(a), s.getWriteFailureRank(b)), cmp.Compare(getRank(a), getRank(b)))
+	})
 }
 
 // selectWithoutPusher proposes a reverse or catch-up stage. A reverse stage takes the hosts that are down
@@ -139,8 +183,7 @@ func selectWithoutPusher(hosts *hostInventory, proposal *Proposal) {
 	s.sortCandidates(down)
 	if hosts.Rollout.IsReversing {
 		plannedHostCount := s.budget.StageHosts
-		// The ledger raises the budget by the hosts that are down, but not by released ones beside them.
-		if !hosts.hasReleasedHosts() {
+		if s.mayExceedPlan() {
 			s.budget.StageHosts = hosts.Policy.MaxStageHosts
 		}
 		s.addCandidates(down)
@@ -160,10 +203,10 @@ func (s *selection) selectEligible(service *serviceInventory) (eligible []*obser
 		return slices.ContainsFunc(service.candidates, func(host *observedHost) bool { return s.isRequired(host) && isHealthy(host) == expectedHealth })
 	}
 	takesHealthy := hasRequired(true) || !hasRequired(false)
-	if service.unavailableCount > 0 && s.countSpareHosts(service) <= 0 {
+	if err := s.checkSpareHost(service); err != nil {
 		takesHealthy = false
 		if s.refusal == nil && hasRequired(true) {
-			s.refusal = s.describeUnavailable(service)
+			s.refusal = err
 		}
 	}
 	reservedCount = s.budget.serviceCounts[service.name]

@@ -17,6 +17,8 @@ type observedHost struct {
 	report *twinv1.HealthReport
 	// stageCount is the number of stages that had started when the host was last connected.
 	stageCount int
+	// writeFailureStageCount is that number at the host's last failure to write a stage, or 0.
+	writeFailureStageCount int
 	// isOriginal is true if the host belonged to the fleet when the planner started, and isRecordedUp
 	// if the latest recording has it as a member that is not down.
 	isOriginal, isRecordedUp bool

@@ -69,7 +69,13 @@ func addRehearsedEffect(limits *rollout.ServiceLimits, service string, change *s
 		}
 		envelope := &limits.Envelope
 		envelope.CPUCost = max(envelope.CPUCost, scaleFactor(tolerance.CPUCost, int64(after.CPUCost), int64(before.CPUCost)))
-		envelope.StartupTime = max(envelope.StartupTime, scaleFactor(tolerance.StartupTime, int64(after.StartupTime), int64(before.StartupTime)))
+		startupBefore, startupAfter := int64(before.StartupTime), int64(after.StartupTime)
+		// A decrease is measurable only from a stated time, and only down to the noise floor.
+		minStartup := min(startupBefore, rollout.MinStartupMillis)
+		if limits.StartupTime == 0 {
+			minStartup = startupBefore
+		}
+		envelope.StartupTime = max(envelope.StartupTime, scaleFactor(tolerance.StartupTime, max(startupAfter, minStartup), startupBefore))
 		if after.Reload == spec.ReloadRestart || before.Reload == spec.ReloadRestart {
 			restartTime := after.StartupTime * spec.Duration(cmp.Or(tolerance.StartupTime, spec.One)) / spec.Duration(spec.One)
 			limits.RestartTime = max(limits.RestartTime, restartTime)
@@ -79,9 +85,10 @@ func addRehearsedEffect(limits *rollout.ServiceLimits, service string, change *s
 }
 
 // scaleFactor returns tolerance, or 1 if that is zero, times after/before. It returns zero, which is no limit, if before is.
+// The result is at least 1/4, the smallest factor that health.JudgeStage measures on a host.
 func scaleFactor(tolerance spec.Ratio, after, before int64) spec.Ratio {
 	if before == 0 {
 		return 0
 	}
-	return spec.Ratio(math.Round(float64(cmp.Or(tolerance, spec.One)) * float64(after) / float64(before)))
+	return max(spec.One/4, spec.Ratio(math.Round(float64(cmp.Or(tolerance, spec.One))*float64(after)/float64(before))))
 }

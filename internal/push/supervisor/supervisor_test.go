@@ -26,6 +26,7 @@ func TestLimitsAreWhatWasRehearsed(t *testing.T) {
 	for edit, expected := range map[string]string{
 		"set: {version: v2}":                                "errors 0.1, CPU 1.2, startup 1.25 of 20s, restart 25s",
 		"set: {version: v2}, envelope: {cpu_cost: 1.5}":     "errors 0.1, CPU 1.5, startup 1.25 of 20s, restart 25s",
+		"set: {startup_time: 1s}":                           "errors 0.1, CPU 1.2, startup 0.25 of 20s, restart 1.25s",
 		"set: {banner: x}":                                  "errors 0.1, CPU 1.2, startup 1.25 of 20s, restart 25s",
 		"set: {startup_time: 40s}, multiply: {cpu_cost: 2}": "errors 0.1, CPU 2.4, startup 2.5 of 20s, restart 50s",
 	} {
