@@ -127,6 +127,7 @@ func TestNewReimagedAndMovedHostsGetTheirDesiredConfig(t *testing.T) {
 	c.startAgent(moved, "web")
 	c.startAgent(withoutState, "api")
 	c.waitForValue("mode", `"fast"`, reimaged)
+	c.waitForValue("threads", "12", reimaged)
 	c.waitForValue("mode", "", moved)
 	c.waitForValue("threads", "16", moved)
 	stages := c.getRollout(latest).Stages

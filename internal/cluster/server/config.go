@@ -45,9 +45,10 @@ func (l *leaderState) getConfig(r *http.Request) (api.Config, error) {
 		return document, err
 	}
 	err = l.readLedger(ctx, func(view *ledger.View) error {
+		directory := l.newHostDirectory(view, recording)
 		for _, service := range slices.Sorted(maps.Keys(document.Services)) {
 			document.Overrides = append(document.Overrides, mix.ListOverrides(&pinned.Fleet, service, view.GetServiceConfig(service))...)
-			l.compareHosts(view, recording, service, &document.HostDifferences)
+			directory.compareHosts(service, &document.HostDifferences)
 		}
 		return nil
 	})
@@ -89,16 +90,21 @@ func (l *leaderState) adoptConfig(r *http.Request) (api.Adoption, error) {
 		var mixRevision uint64
 		err := l.readLedger(r.Context(), func(view *ledger.View) error {
 			config := view.GetServiceConfig(request.Service)
-			adoption = rollout.PlanAdoption(recording, request.Service, &config, l.listServiceHosts(view, recording, request.Service))
+			adoption = rollout.PlanAdoption(recording, request.Service, &config, l.newHostDirectory(view, recording).listHosts(request.Service))
 			mixRevision = view.MixRevision()
-			return checkAdoption(pinned, adoption)
+			err := checkAdoption(pinned, adoption)
+			// The platform goes first, so that the drift remains if the request ends between the two commands.
+			if platform := adoption.PlanPlatform(recording, view.GetServiceConfig); len(platform.Keys) > 0 {
+				adoption = platform
+			}
+			return err
 		})
 		if err == nil && len(adoption.Keys) > 0 {
 			err = l.callLedger(r.Context(), func(ctx context.Context) error {
 				return l.ledger.AdoptConfig(ctx, adoption, mixRevision, getCaller(r).Name)
 			})
 		}
-		if !errors.Is(err, ledger.ErrConflict) {
+		if !errors.Is(err, ledger.ErrConflict) && (err != nil || adoption.Service != "") {
 			return api.Adoption{Service: request.Service, Keys: append([]string{}, adoption.Keys...)}, err
 		}
 	}
@@ -107,27 +113,33 @@ func (l *leaderState) adoptConfig(r *http.Request) (api.Adoption, error) {
 // checkAdoption refuses a value that the model rejects, because every later rehearsal would fail on it.
 func checkAdoption(pinned pinnedConfig, adoption rollout.Adoption) error {
 	for _, layer := range append(slices.Clip(adoption.Layers), rollout.Layer{}) {
-		edit := spec.Edit{Set: spec.Settings{}}
-		for _, setting := range slices.Concat(adoption.Committed, layer.Settings) {
-			if setting.Value != "" {
-				edit.Set[setting.Key] = setting.Value.Decode()
-			}
-		}
-		if _, err := mix.ResolveValues(&pinned.Fleet, nil, adoption.Service, "", edit); err != nil {
+		edits := append(mix.ListEdits(adoption.Committed), mix.ListEdits(layer.Settings)...)
+		if _, err := mix.ResolveValues(&pinned.Fleet, nil, adoption.Service, "", edits...); err != nil {
 			return api.Errorf(api.CodeGateRefused, "a host holds an invalid value: %v", err)
 		}
 	}
 	return nil
 }
 
-// listServiceHosts returns the records of a service's hosts that are connected or in the recording, sorted by name.
-func (s *Server) listServiceHosts(view *ledger.View, recording *rollout.Recording, service string) (hosts []rollout.HostConfig) {
+// hostDirectory finds the records of the hosts that are connected or in the recording, and of connected controllers' agents.
+type hostDirectory struct {
+	view                   *ledger.View
+	recording              *rollout.Recording
+	connected, controllers *rollout.Membership
+}
+
+func (s *Server) newHostDirectory(view *ledger.View, recording *rollout.Recording) *hostDirectory {
+	return &hostDirectory{view, recording, s.hub.Presence.Connected(), s.hub.Presence.GetControllers()}
+}
+
+// listHosts returns the records of a service, sorted by name.
+func (d *hostDirectory) listHosts(service string) (hosts []rollout.HostConfig) {
 	members := map[string]rollout.Member{}
-	for _, member := range slices.Concat(s.hub.Presence.Connected().ListMembers(service), recording.ListMembers(service)) {
+	for _, member := range slices.Concat(d.connected.ListMembers(service), d.controllers.ListMembers(service), d.recording.ListMembers(service)) {
 		members[member.Name] = member
 	}
 	for _, name := range slices.Sorted(maps.Keys(members)) {
-		if host, isKnown := view.GetHostConfig(name); isKnown && host.Service == service {
+		if host, isKnown := d.view.GetHostConfig(name); isKnown && host.Service == service {
 			hosts = append(hosts, host)
 		}
 	}
@@ -135,8 +147,8 @@ func (s *Server) listServiceHosts(view *ledger.View, recording *rollout.Recordin
 }
 
 // compareHosts adds the hosts of service that do not hold their desired config to differences.
-func (s *Server) compareHosts(view *ledger.View, recording *rollout.Recording, service string, differences *api.HostDifferences) {
-	hosts := s.listServiceHosts(view, recording, service)
+func (d *hostDirectory) compareHosts(service string, differences *api.HostDifferences) {
+	view, recording, hosts := d.view, d.recording, d.listHosts(service)
 	if len(hosts) == 0 {
 		return
 	}
@@ -146,10 +158,10 @@ func (s *Server) compareHosts(view *ledger.View, recording *rollout.Recording, s
 		describeKeys := func(keys []string, hasDrifted bool) api.HostDifference {
 			difference := api.HostDifference{Host: host.Name, Service: service, Error: host.Error}
 			for _, key := range keys {
-				setting := desired.GetSetting(key, host.Keys[key])
+				setting := desired.GetSetting(&host, key)
 				entry := api.KeyDifference{Key: key, Desired: mix.DescribeValue(&recording.Config, setting, setting.Value)}
 				if hasDrifted {
-					entry.Held = mix.DescribeValue(&recording.Config, setting, host.Keys[key].DriftValue)
+					entry.Held = mix.DescribeValue(&recording.Config, setting, host.GetDriftValue(key))
 				}
 				difference.Keys = append(difference.Keys, entry)
 			}
@@ -180,9 +192,10 @@ func (s *Server) compareAllHosts() api.HostDifferences {
 	services := slices.Sorted(slices.Values(append(recording.ListServices(), s.hub.Presence.Connected().ListServices()...)))
 	cache.differences = api.HostDifferences{}
 	_ = s.ledger.ReadLocal(func(view *ledger.View) error {
+		directory := s.newHostDirectory(view, recording)
 		for _, service := range slices.Compact(services) {
 			if service != "" {
-				s.compareHosts(view, recording, service, &cache.differences)
+				directory.compareHosts(service, &cache.differences)
 			}
 		}
 		return nil

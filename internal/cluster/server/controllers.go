@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/kobaltline/twin/api"
@@ -23,16 +24,21 @@ func checkMayUpgradeControllers(caller ledger.Token, request *api.RehearsalReque
 
 // storeUpgradedControllers stores a snapshot that references the change's uploaded executables. They are then
 // replicated, backed up and kept for as long as the recording.
-func (s *Server) storeUpgradedControllers(ctx context.Context, base *snapshot.Snapshot, change *spec.Change) error {
-	if len(change.Controllers) == 0 {
+func (s *Server) storeUpgradedControllers(ctx context.Context, base *snapshot.Snapshot, request submission) error {
+	processes := maps.Clone(request.Change.Controllers)
+	// Only the change that undoes an upgrade names a stock controller.
+	maps.DeleteFunc(processes, func(_ spec.ControllerName, process spec.ControllerProcess) bool {
+		return request.isSealed && process.IsStock()
+	})
+	if len(processes) == 0 {
 		return nil
 	}
-	for name, process := range change.Controllers {
+	for name, process := range processes {
 		if process.Digest == "" {
 			return api.Errorf(api.CodeInvalidInput, "controllers.%s has no digest; `twin rehearse` uploads the executable and sets it", name)
 		}
 	}
-	_, err := s.deriveSnapshot(ctx, base, snapshot.Mix{Controllers: change.Controllers})
+	_, err := s.deriveSnapshot(ctx, base, snapshot.Mix{Controllers: processes})
 	return err
 }
 
@@ -58,7 +64,9 @@ func (s *Server) listReplacedControllers(ctx context.Context, recording *snapsho
 		previous = &snapshot.Snapshot{}
 	}
 	isUpgraded := func(name spec.ControllerName) bool {
-		return slices.ContainsFunc(committed, func(s rollout.Setting) bool { return s.Key == spec.ControllerKeyPrefix+string(name) })
+		return slices.ContainsFunc(committed, func(s rollout.Setting) bool {
+			return s.Corrects == nil && s.Key == spec.ControllerKeyPrefix+string(name)
+		})
 	}
 	return slices.DeleteFunc(recording.ListReplacedControllers(previous), isUpgraded), nil
 }

@@ -175,8 +175,8 @@ func (s *Server) addDrift(view *ledger.View, configs mix.Configs) {
 		// The time of the edit is unknown, so no recording counts as reflecting it.
 		layer := rollout.Layer{Hosts: map[string]int64{name: recording.End.Add(time.Hour).UnixMilli()}}
 		for _, key := range drifted {
-			isSecret := desired.GetSetting(key, host.Keys[key]).IsSecret
-			layer.Settings = append(layer.Settings, rollout.Setting{Key: key, Value: host.Keys[key].DriftValue, IsSecret: isSecret, Sequence: math.MaxUint64})
+			isSecret := desired.GetSetting(&host, key).IsSecret
+			layer.Settings = append(layer.Settings, rollout.Setting{Key: key, Value: host.GetDriftValue(key), IsSecret: isSecret, Sequence: math.MaxUint64})
 		}
 		err := mix.CheckHostValues(&recording.Config, host.Service, append(desired.ListSettings(), layer.Settings...))
 		if len(drifted) > 0 && host.Service != "" && err == nil {
@@ -190,10 +190,16 @@ func (s *Server) addDrift(view *ledger.View, configs mix.Configs) {
 // from the layers of which it has no value left, so that a candidate run does not give it those.
 func reconcileDrift(view *ledger.View, layers []rollout.Layer, host string, drifted []string) []string {
 	for _, layer := range layers {
+		// Drift in a controller's key must not hide the value that an unfinished rollout gives to the whole service.
+		if layer.IsLocked && !layer.HasHost(host) {
+			drifted = slices.DeleteFunc(drifted, func(key string) bool {
+				return spec.IsControllerKey(key) && slices.ContainsFunc(layer.Settings, func(setting rollout.Setting) bool { return setting.Key == key })
+			})
+		}
 		isKept := func(setting rollout.Setting) bool { return !slices.Contains(drifted, setting.Key) }
 		if record, _ := view.GetRolloutHost(layer.Rollout, host); record.Status == rollout.HostListed && layer.IsLocked {
 			for _, setting := range layer.Settings {
-				drifted = slices.DeleteFunc(drifted, func(key string) bool { return key == setting.Key })
+				drifted = slices.DeleteFunc(drifted, func(key string) bool { return rollout.ContainsKey(setting.Key, key) })
 			}
 		} else if !slices.ContainsFunc(layer.Settings, isKept) {
 			delete(layer.Hosts, host)

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kobaltline/twin/internal/base/wakeup"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
@@ -55,6 +56,8 @@ type stageRequest struct {
 	obstacle   string
 	retryAt    time.Time
 	retryDelay time.Duration
+	// isInvalid is true if the change does not fit the fleet, so that no further attempt can have a result.
+	isInvalid bool
 }
 
 func newStageGate(l *leaderState) *stageGate {
@@ -72,6 +75,9 @@ func (g *stageGate) SubmitStage(ctx context.Context, r *rollout.Rollout, proposa
 		return "", err
 	}
 	request, passed, waitingFor := g.repeatRequest(r, proposal.Hosts)
+	if current, _ := g.readRequest(func(other *stageRequest) bool { return other == request }); current.isInvalid {
+		return g.haltRollout(ctx, r, request, waitingFor+"; rehearse the change again and start it with --supersede, or revert the rollout")
+	}
 	if passed == nil {
 		return waitingFor, nil
 	}
@@ -87,6 +93,18 @@ func (g *stageGate) SubmitStage(ctx context.Context, r *rollout.Rollout, proposa
 				"wait_seconds", time.Since(request.queuedAt).Seconds(), "turn_seconds", time.Since(request.servedAt).Seconds())
 		}
 	})
+	return "", err
+}
+
+// haltRollout halts r once its driver has recorded cause, which then stays until a resume.
+func (g *stageGate) haltRollout(ctx context.Context, r *rollout.Rollout, request *stageRequest, cause string) (waitingFor string, err error) {
+	if waitingFor = rollout.WaitingForOperator + cause; r.WaitingFor != waitingFor {
+		return waitingFor, nil
+	}
+	_, err = g.ledger.SaveHalt(ctx, rollout.HaltRecord{ID: "gate-" + rand.Text(), Rollout: r.ID, CreatedBy: gateSubmitter})
+	if err == nil {
+		g.updateQueue(func() { request.repeatedAt = time.Time{} })
+	}
 	return "", err
 }
 
@@ -165,6 +183,7 @@ func (g *stageGate) serveRequest(request *stageRequest, stage mix.Stage) {
 	})
 	g.updateQueue(func() {
 		request.passed, request.passedHosts, request.obstacle = passed, stage.NewHosts, ""
+		_, request.isInvalid = errors.AsType[*spec.InputError](err)
 		switch {
 		case err != nil && !errors.Is(err, ledger.ErrConflict):
 			request.retryDelay = min(max(2*request.retryDelay, stageRetryDelay), maxStageRetryDelay)
@@ -218,6 +237,10 @@ func (g *stageGate) describeStageRehearsal(rolloutID string) (r *rollout.Rollout
 		record, err := readRehearsal(view, r.Rehearsal)
 		if err == nil {
 			needed.change, err = record.decodeChange()
+		}
+		if err == nil {
+			// An older release may have computed another digest, and the ledger looks for verdicts under that.
+			needed.change = needed.change.WithDigest(r.ChangeDigest)
 		}
 		return err
 	})

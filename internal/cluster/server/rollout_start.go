@@ -227,9 +227,10 @@ func (a *startAttempt) listApprovalReasons(view *ledger.View, recording *rollout
 		first := a.change.Accept[0]
 		a.start.ApprovalReasons = []string{fmt.Sprintf("the change has an `accept`, for %s of %s", first.Check, first.Service)}
 	}
+	directory := a.newHostDirectory(view, recording)
 	for _, service := range a.start.Definition.Services {
 		var differences api.HostDifferences
-		a.compareHosts(view, recording, service, &differences)
+		directory.compareHosts(service, &differences)
 		if differences.DriftCount > 0 {
 			a.start.Drift[service] = differences.Drift[0].String()
 		}

@@ -175,7 +175,7 @@ func (s *Server) buildRehearsal(ctx context.Context, request submission, target 
 	if err := cached.validator.ValidateChange(request.Change); err != nil {
 		return record, err
 	}
-	if err := s.storeUpgradedControllers(ctx, cached.topology, request.Change); err != nil {
+	if err := s.storeUpgradedControllers(ctx, cached.topology, request); err != nil {
 		return record, err
 	}
 	requestDigest := computeRequestDigest(request.RehearsalRequest)

@@ -34,6 +34,11 @@ func ParseChange(file string, data []byte) (Change, error) {
 	if err != nil {
 		return change, err
 	}
+	for name, process := range change.Controllers {
+		if process.IsStock() {
+			return change, Errorf(file, 0, "controllers.%s needs the path of an executable", name)
+		}
+	}
 	return change, change.checkEdits()
 }
 
@@ -81,7 +86,7 @@ func (d *decoder) readChangeFields(node *yaml.Node) Change {
 				return edit
 			})
 		},
-		"controllers": func(name string, node *yaml.Node) { change.Controllers = d.readControllers(name, node) },
+		"controllers": func(name string, node *yaml.Node) { change.Controllers = d.readControllerMapping(name, node, true) },
 		"envelope":    d.bindEnvelope(&change.Envelope),
 		"accept": func(name string, node *yaml.Node) {
 			change.Accept = readList(d, name, node, maxAcceptanceCount, d.readAcceptance)

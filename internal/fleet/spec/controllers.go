@@ -30,10 +30,13 @@ type ControllerProcess struct {
 // ControllerKeyPrefix starts the platform's keys whose values are controller processes.
 const ControllerKeyPrefix = "controllers."
 
+// IsStock reports whether p stands for the stock controller.
+func (p ControllerProcess) IsStock() bool { return p.Executable == "" }
+
 // Describe returns the process as the old or new value of an upgrade. The zero value is the stock controller.
 // The path is omitted, because changes that differ only in it have the same verdicts.
 func (p ControllerProcess) Describe() Value {
-	if p.Executable == "" {
+	if p.IsStock() {
 		return "stock"
 	}
 	return Value(fmt.Sprintf("executable %.12s", p.Digest))
@@ -42,7 +45,9 @@ func (p ControllerProcess) Describe() Value {
 // ListControllerDigests returns the sorted digests of the executables to which the change upgrades.
 func (c *Change) ListControllerDigests() (digests []string) {
 	for _, process := range c.Controllers {
-		digests = append(digests, process.Digest)
+		if !process.IsStock() {
+			digests = append(digests, process.Digest)
+		}
 	}
 	return sortUnique(digests)
 }
@@ -75,9 +80,18 @@ type InputResolution struct {
 }
 
 func (d *decoder) readControllers(name string, node *yaml.Node) map[ControllerName]ControllerProcess {
+	return d.readControllerMapping(name, node, false)
+}
+
+// readControllerMapping takes an empty executable for the stock controller if allowsStock is true.
+func (d *decoder) readControllerMapping(name string, node *yaml.Node, allowsStock bool) map[ControllerName]ControllerProcess {
 	controllers := map[ControllerName]ControllerProcess{}
 	d.visitMapping(name, node, func(key, value *yaml.Node) {
 		controllerName := readScalar(d, name, key, ParseControllerName)
+		if allowsStock && value.Kind == yaml.MappingNode && len(value.Content) == 2 && value.Content[0].Value == "executable" && value.Content[1].Value == "" {
+			controllers[controllerName] = ControllerProcess{}
+			return
+		}
 		controllers[controllerName] = d.readControllerProcess(controllerName, value)
 	})
 	return controllers
@@ -153,6 +167,7 @@ func (f *FleetConfig) UpgradeControllers(change *Change) *FleetConfig {
 	upgraded.Controllers = map[ControllerName]ControllerProcess{}
 	maps.Copy(upgraded.Controllers, f.Controllers)
 	maps.Copy(upgraded.Controllers, change.Controllers)
+	maps.DeleteFunc(upgraded.Controllers, func(_ ControllerName, process ControllerProcess) bool { return process.IsStock() })
 	return &upgraded
 }
 

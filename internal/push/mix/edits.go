@@ -87,7 +87,7 @@ func (e Edits) appendZone(fleet *snapshot.Fleet, inferred Inferred, change *spec
 	edit.Envelope = spec.Envelope{}
 	before, beforeError := ResolveValues(fleet, inferred, service, zone)
 	after, afterError := ResolveValues(fleet, inferred, service, zone, edit)
-	for _, key := range edit.ListKeys() {
+	for _, key := range listReplacedKeys(edit, before, change.GetEdit(service, "")) {
 		resolved := KeyEdit{Service: service, Setting: rollout.Setting{Key: key}}
 		if old, exists := before[key]; exists {
 			resolved.Old = rollout.NewValue(fleet.Config.RedactValue(key, old.Value))
@@ -104,6 +104,21 @@ func (e Edits) appendZone(fleet *snapshot.Fleet, inferred Inferred, change *spec
 		}
 	}
 	return e, cmp.Or(beforeError, afterError)
+}
+
+// listReplacedKeys returns the keys of edit, and the members that it removes with them: those that before states, and those
+// of wider, which is the change's edit of all zones.
+func listReplacedKeys(edit spec.Edit, before map[string]spec.Setting, wider spec.Edit) []string {
+	edited, members := edit.ListKeys(), wider.ListKeys()
+	for key, setting := range before {
+		if setting.Origin != spec.OriginDefault && setting.Origin != spec.OriginInferred {
+			members = append(members, key)
+		}
+	}
+	members = slices.DeleteFunc(members, func(member string) bool {
+		return !slices.ContainsFunc(edited, func(key string) bool { return rollout.ContainsKey(key, member) })
+	})
+	return slices.Compact(slices.Sorted(slices.Values(append(members, edited...))))
 }
 
 // endsWithEdit reports whether edit is among those of the last service.
@@ -166,21 +181,36 @@ func (e KeyEdit) removeInferred() KeyEdit {
 	return e
 }
 
+// editIndex holds edits by service, and then by zone and key.
+type editIndex map[string]map[[2]string]KeyEdit
+
+func (e Edits) buildIndex() editIndex {
+	index := editIndex{}
+	for _, edit := range e {
+		if index[edit.Service] == nil {
+			index[edit.Service] = map[[2]string]KeyEdit{}
+		}
+		index[edit.Service][[2]string{edit.Zone, edit.Key}] = edit
+	}
+	return index
+}
+
+// findEdit returns what happens to the key of target in its service and zone. It has no values if nothing does.
+func (i editIndex) findEdit(target KeyEdit) KeyEdit {
+	edit := cmp.Or(i[target.Service][[2]string{target.Zone, target.Key}], i[target.Service][[2]string{"", target.Key}])
+	edit.Service, edit.Zone, edit.Key = target.Service, target.Zone, target.Key
+	return edit
+}
+
 // CheckUnchanged returns an error that names the first edit in which current differs from the rehearsed e.
 func (e Edits) CheckUnchanged(fleet *spec.FleetConfig, current Edits) error {
-	type target struct{ service, zone, key string }
-	rehearsed := map[target]KeyEdit{}
-	for _, edit := range e {
-		rehearsed[target{edit.Service, edit.Zone, edit.Key}] = edit
-	}
-	for _, edit := range current {
-		previous, found := rehearsed[target{edit.Service, edit.Zone, edit.Key}]
-		if !found {
-			previous, found = rehearsed[target{edit.Service, "", edit.Key}]
-			previous.Zone = edit.Zone
-		}
+	rehearsedIndex, currentIndex := e.buildIndex(), current.buildIndex()
+	for _, target := range slices.Concat(current, e) {
 		// A service that has joined the fleet since is rehearsed at the start.
-		if found && previous.removeInferred() != edit.removeInferred() {
+		if rehearsedIndex[target.Service] == nil || currentIndex[target.Service] == nil {
+			continue
+		}
+		if previous, edit := rehearsedIndex.findEdit(target), currentIndex.findEdit(target); previous.removeInferred() != edit.removeInferred() {
 			described := Edits{previous, edit}.Describe(fleet)
 			return fmt.Errorf("it was rehearsed as %v, and would now be %v", described[0], described[1])
 		}
@@ -225,7 +255,7 @@ func InvertRollout(recording *snapshot.Fleet, r *rollout.Rollout, rolloutEdits [
 	for _, edit := range rolloutEdits {
 		restored := listRestoredSettings(&recording.Config, edit)
 		if edit.Service == "" {
-			platform, controllers, err := splitControllers(slices.DeleteFunc(restored, func(s rollout.Setting) bool { return s.Value == "" }))
+			platform, controllers, err := splitControllers(restored)
 			if err != nil {
 				return nil, err
 			}
@@ -254,11 +284,33 @@ func InvertRollout(recording *snapshot.Fleet, r *rollout.Rollout, rolloutEdits [
 // listRestoredSettings returns the values that a service has once edit is reverted.
 func listRestoredSettings(fleet *spec.FleetConfig, edit ledger.RolloutEdit) (restored []rollout.Setting) {
 	replaced := rollout.ServiceConfig{Committed: edit.Replaced}
-	for _, setting := range edit.Settings {
+	for _, setting := range addRemovedMembers(fleet, edit) {
+		given := rollout.GetGivenValue(fleet, edit.Service, setting.Key)
+		if !setting.IsOldUnknown && rollout.EqualValues(setting.Key, given, setting.Value) {
+			given = "" // fleet.yaml was exported since.
+		}
 		// A migrated rollout has no old values.
-		setting.Value = cmp.Or(setting.Old, replaced.ResolveHost("", setting.Zone)[setting.Key].Value, rollout.GetGivenValue(fleet, edit.Service, setting.Key))
+		setting.Value = cmp.Or(setting.Old, replaced.ResolveHost("", setting.Zone)[setting.Key].Value, given)
 		setting.Old = ""
 		restored = append(restored, setting)
 	}
 	return restored
+}
+
+// addRemovedMembers returns the settings of edit with one for each member that it removed. A rollout of an older release has none.
+func addRemovedMembers(fleet *spec.FleetConfig, edit ledger.RolloutEdit) []rollout.Setting {
+	settings, members := slices.Clip(edit.Settings), slices.Clip(edit.Replaced)
+	for _, key := range rollout.ListGivenKeys(fleet, edit.Service) {
+		members = append(members, rollout.Setting{Key: key, IsSecret: fleet.IsSecret(key)})
+	}
+	for _, parent := range edit.Settings {
+		for _, member := range members {
+			removal := rollout.Setting{Key: member.Key, Zone: cmp.Or(parent.Zone, member.Zone), IsSecret: member.IsSecret, Sequence: parent.Sequence}
+			isSame := func(other rollout.Setting) bool { return other.Key == removal.Key && other.Zone == removal.Zone }
+			if member.Key != parent.Key && rollout.ContainsKey(parent.Key, member.Key) && !slices.ContainsFunc(settings, isSame) {
+				settings = append(settings, removal)
+			}
+		}
+	}
+	return settings
 }

@@ -115,12 +115,16 @@ func widenHostLimits(fleet *spec.FleetConfig, service string, config rollout.Ser
 
 // CheckHostValues returns an error unless the model accepts a host of service with settings.
 func CheckHostValues(fleet *spec.FleetConfig, service string, settings []rollout.Setting) error {
-	var edits []spec.Edit
-	for _, push := range groupSettings(service, settings) {
+	_, err := fleet.Resolve(service, spec.Inferred{}, ListEdits(settings)...)
+	return err
+}
+
+// ListEdits returns the edits that give a host settings.
+func ListEdits(settings []rollout.Setting) (edits []spec.Edit) {
+	for _, push := range groupSettings("", settings) {
 		edits = append(edits, push.Edit)
 	}
-	_, err := fleet.Resolve(service, spec.Inferred{}, edits...)
-	return err
+	return edits
 }
 
 func splitControllers(settings []rollout.Setting) (others []rollout.Setting, controllers map[spec.ControllerName]spec.ControllerProcess, err error) {
@@ -132,7 +136,8 @@ func splitControllers(settings []rollout.Setting) (others []rollout.Setting, con
 			continue
 		}
 		var process spec.ControllerProcess
-		if err := json.Unmarshal([]byte(setting.Value), &process); err != nil {
+		// The empty value is the stock controller.
+		if err := json.Unmarshal([]byte(cmp.Or(setting.Value, "{}")), &process); err != nil {
 			return nil, nil, fmt.Errorf("decode controller %s of rollout %s: %w", name, setting.Rollout, err)
 		}
 		controllers[spec.ControllerName(name)] = process
@@ -221,13 +226,16 @@ func maskSecret(setting rollout.Setting, value rollout.Value) rollout.Value {
 	return rollout.NewValue(spec.Value(fmt.Sprintf("%s%016x", ledger.SecretPrefix, setting.Sequence)))
 }
 
+// addValue replaces a key. The model knows a mapping, as an adoption may commit one, only by its dotted keys.
 func addValue(edit *spec.Edit, key string, value rollout.Value) {
-	if value == "" {
+	leaves := value.ListLeaves(key)
+	if leaves[key] == "" {
 		edit.Unset = append(edit.Unset, key)
-		return
 	}
-	if edit.Set == nil {
-		edit.Set = spec.Settings{}
+	for name, leaf := range leaves {
+		if edit.Set == nil {
+			edit.Set = spec.Settings{}
+		}
+		edit.Set[name] = leaf.Decode()
 	}
-	edit.Set[key] = value.Decode()
 }

@@ -3,6 +3,8 @@ package rollout
 import (
 	"maps"
 	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // Adoption makes the values that a service's hosts hold their desired config. The ledger fills in
@@ -15,37 +17,74 @@ type Adoption struct {
 	ServiceConfig
 }
 
-// PlanAdoption returns the adoption that leaves none of hosts, which are those of service, with drift.
+// PlanAdoption returns the adoption that leaves none of hosts, which are the agents of service, with drift.
 func PlanAdoption(recording *Recording, service string, config *ServiceConfig, hosts []HostConfig) Adoption {
 	adoption := Adoption{Service: service}
 	desired := make([]DesiredConfig, len(hosts))
 	resolver := NewHostResolver(recording, service, *config)
+	knownKeys := map[string]bool{}
 	for index := range hosts {
 		desired[index] = resolver.ResolveAgent(&hosts[index])
 		drifted, _ := desired[index].CompareHost(&hosts[index])
 		adoption.Keys = append(adoption.Keys, drifted...)
+		for _, key := range desired[index].listKeys(&hosts[index]) {
+			knownKeys[key] = true
+		}
 	}
 	slices.Sort(adoption.Keys)
 	adoption.Keys = slices.Compact(adoption.Keys)
 	committed := config.ResolveHost("", "")
-	for _, key := range adoption.Keys {
-		groups := map[adoptedValue]*adoptedGroup{}
-		isSecret := false
-		for index, host := range hosts {
-			value, hasDrifted := desired[index].selectAdoptedValue(key, host.Keys[key])
+	for _, key := range slices.Sorted(maps.Keys(knownKeys)) {
+		// An adopted mapping replaces the settings of its members, so those are adopted with it.
+		if !slices.ContainsFunc(adoption.Keys, func(parent string) bool { return ContainsKey(parent, key) }) {
+			continue
+		}
+		template := Setting{Key: key, Old: GetGivenValue(&recording.Config, service, key), Rollout: committed[key].Rollout}
+		groups, hostCount := map[adoptedValue]*adoptedGroup{}, 0
+		for index := range hosts {
+			host := &hosts[index]
+			_, isOverwritten := findParent(adoption.ResolveHost(host.Name, host.Zone), key)
+			value, needsSetting := desired[index].selectAdoptedValue(host, key, isOverwritten)
 			if groups[value] == nil {
 				groups[value] = &adoptedGroup{hosts: map[string]int64{}, driftedHosts: map[string]int64{}}
 			}
-			groups[value].hosts[host.Name] = 0
-			if hasDrifted {
+			if needsSetting {
 				groups[value].driftedHosts[host.Name] = 0
 			}
-			isSecret = isSecret || desired[index].pushed[key].IsSecret
+			// A controller's agent has no vote, and follows the committed value unless it has drifted.
+			if !host.IsController {
+				groups[value].hosts[host.Name] = 0
+				hostCount++
+			}
+			template.IsSecret = template.IsSecret || desired[index].GetSetting(host, key).IsSecret
 		}
-		template := Setting{Key: key, Old: GetGivenValue(&recording.Config, service, key), IsSecret: isSecret, Rollout: committed[key].Rollout}
-		adoption.addKey(template, groups, len(hosts))
+		adoption.addKey(template, groups, hostCount)
 	}
 	return adoption
+}
+
+// PlanPlatform returns the adoption that gives the platform those of a's values that are then committed for most of the fleet's hosts.
+func (a *Adoption) PlanPlatform(recording *Recording, getConfig func(service string) ServiceConfig) (platform Adoption) {
+	for _, setting := range a.Committed {
+		hasValue := func(service string) bool {
+			config := getConfig(service)
+			committed, found := config.ResolveHost("", "")[setting.Key]
+			return found && committed.Corrects == nil && EqualValues(setting.Key, committed.Value, setting.Value)
+		}
+		if !spec.IsPlatformKey(setting.Key) || hasValue("") {
+			continue
+		}
+		hostCount := 0
+		for service, members := range recording.byService {
+			if service == a.Service || hasValue(service) {
+				hostCount += len(members)
+			}
+		}
+		if 2*hostCount > recording.CountMembers() {
+			platform.Keys, platform.Committed = append(platform.Keys, setting.Key), append(platform.Committed, setting)
+		}
+	}
+	return platform
 }
 
 // adoptedValue is what a host's desired config says about a key after an adoption.
@@ -58,13 +97,14 @@ type adoptedValue struct {
 // adoptedGroup holds the hosts with one adoptedValue, in the form of Layer.Hosts.
 type adoptedGroup struct{ hosts, driftedHosts map[string]int64 }
 
-func (d *DesiredConfig) selectAdoptedValue(key string, state KeyState) (value adoptedValue, hasDrifted bool) {
-	setting, isPushed := d.pushed[key]
+// selectAdoptedValue returns the value that host keeps. isOverwritten is true if key is a member of an adopted mapping.
+func (d *DesiredConfig) selectAdoptedValue(host *HostConfig, key string, isOverwritten bool) (value adoptedValue, needsSetting bool) {
+	_, isPushed := d.findSetting(key)
 	switch {
-	case d.hasDrifted(key, state):
-		return adoptedValue{state.DriftValue, isPushed || state.DriftValue != state.Original}, true
-	case isPushed:
-		return adoptedValue{setting.Value, true}, false
+	case d.hasDrifted(host, key):
+		return adoptedValue{host.GetDriftValue(key), isPushed || isOverwritten || !d.isHeld(host, key)}, true
+	case isPushed || isOverwritten:
+		return adoptedValue{host.selectPart(key, d.getValue(host, key)), true}, isOverwritten
 	}
 	return adoptedValue{d.expected[key], false}, false
 }
@@ -79,12 +119,18 @@ func (a *Adoption) addKey(template Setting, groups map[adoptedValue]*adoptedGrou
 		if !adopted.isPushed {
 			setting.Corrects = &template.Old
 		}
-		switch {
-		case isMajority(group):
+		if isMajority(group) {
 			a.Committed = append(a.Committed, setting)
-		case hasMajority:
-			a.Layers = append(a.Layers, Layer{Settings: []Setting{setting}, Hosts: group.hosts})
-		case len(group.driftedHosts) > 0:
+			// A mapping in a layer would override the committed member.
+			layers := ServiceConfig{Layers: a.Layers}
+			maps.DeleteFunc(group.driftedHosts, func(host string, _ int64) bool {
+				_, isOverridden := findParent(layers.ResolveHost(host, ""), setting.Key)
+				return !isOverridden
+			})
+		} else if hasMajority {
+			maps.Copy(group.driftedHosts, group.hosts)
+		}
+		if len(group.driftedHosts) > 0 {
 			a.Layers = append(a.Layers, Layer{Settings: []Setting{setting}, Hosts: group.driftedHosts})
 		}
 	}

@@ -1,18 +1,26 @@
 package rollout
 
 import (
+	"fmt"
 	"testing"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
-func TestPlaceholderOfAnAdoptedSecretIsNoHostsOriginalValue(t *testing.T) {
-	const key, held = "db_password", Value(`"correct-horse"`)
-	recording := &Recording{Config: spec.FleetConfig{Defaults: spec.Settings{key: spec.RedactedValue}}}
-	drifted := HostConfig{Member: Member{Name: "api-0"}, Keys: map[string]KeyState{key: {HasDrifted: true, DriftValue: held}}}
-	adoption := PlanAdoption(recording, "api", &ServiceConfig{}, []HostConfig{drifted})
-
-	desired := NewHostResolver(recording, "api", adoption.ServiceConfig).ResolveHost(Member{Name: "api-new"})
-	testsupport.AssertEqual(t, "original", desired.observeKey(key, KeyState{}, heldValue{value: held}, true).Original, held)
+func TestPlatformAdoptsTheValueOfMostHosts(t *testing.T) {
+	recording, configs, services := &Recording{}, map[string]ServiceConfig{}, []string{"api", "db", "web"}
+	for _, service := range services {
+		recording.AddMember(Member{Name: service + "-0", Service: service})
+	}
+	var adoptedKeys [][]string
+	for _, service := range services {
+		adoption := Adoption{Service: service}
+		adoption.Committed = []Setting{{Key: "mode", Value: "1"}, {Key: "platform.provision_time", Value: `"30m"`}}
+		platform := adoption.PlanPlatform(recording, func(service string) ServiceConfig { return configs[service] })
+		adoptedKeys, configs[service] = append(adoptedKeys, platform.Keys), adoption.ServiceConfig
+		if len(platform.Keys) > 0 {
+			configs[""] = platform.ServiceConfig
+		}
+	}
+	testsupport.AssertEqual(t, "keys of the platform", fmt.Sprint(adoptedKeys), "[[] [platform.provision_time] []]")
 }

@@ -2,12 +2,9 @@ package rollout
 
 import (
 	"cmp"
-	"encoding/json"
 	"maps"
 	"slices"
-	"strings"
 
-	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
@@ -33,14 +30,15 @@ type HostConfig struct {
 	Error string `json:"error,omitempty"`
 }
 
-// KeyState is the state of one key on one host. A key that no rollout touched and that has not drifted has none.
+// KeyState is the state of one key on one host. A key that no rollout touched and that fleet.yaml lacks has none.
+// The state of a mapping does not cover the members that have their own.
 type KeyState struct {
-	// Original is the host's own value, to which it returns if no rollout gives it one.
+	// Original is the host's own value, as its file had it, to which it returns if no rollout gives it one.
 	Original Value `json:"original,omitempty"`
-	// Held and Permitted are the fingerprints of the value in the file, and of one that the host may have written since.
+	// Held and Permitted are the fingerprints of the value in the file, and of the one in the last permit.
 	Held      string `json:"held"`
 	Permitted string `json:"permitted,omitempty"`
-	// Rollout last gave the host a value for the key.
+	// Rollout last gave the host a value for the key. It is empty once the host has its own value again.
 	Rollout string `json:"rollout,omitempty"`
 	// HasDrifted is true if no permit explains the value in the file, which is then DriftValue.
 	HasDrifted bool  `json:"drifted,omitempty"`
@@ -111,180 +109,106 @@ func (r *HostResolver) ResolveAgent(host *HostConfig) DesiredConfig {
 	desired := r.ResolveHost(host.Member)
 	if host.IsController {
 		maps.DeleteFunc(desired.pushed, func(key string, setting Setting) bool {
-			isSecret := setting.IsSecret || setting.Value != "" && r.fleet.IsSecretValue(key, setting.Value.Decode())
-			return isSecret && !spec.IsControllerKey(key)
+			return isSecretSetting(r.fleet, setting) && !spec.IsControllerKey(key)
 		})
 	}
 	return desired
 }
 
+func isSecretSetting(fleet *spec.FleetConfig, setting Setting) bool {
+	return setting.IsSecret || setting.Value != "" && fleet.IsSecretValue(setting.Key, setting.Value.Decode())
+}
+
 // ListSettings returns the pushed settings, in any order.
 func (d *DesiredConfig) ListSettings() []Setting { return slices.Collect(maps.Values(d.pushed)) }
 
-// GetSetting returns the setting that a key with the given state should have.
-func (d *DesiredConfig) GetSetting(key string, state KeyState) Setting {
-	if setting, isPushed := d.pushed[key]; isPushed {
-		return setting
+// findSetting returns the pushed setting of key. It may follow from that of a mapping of which key is a member.
+func (d *DesiredConfig) findSetting(key string) (setting Setting, isPushed bool) {
+	if setting, isPushed = d.pushed[key]; isPushed {
+		return setting, true
 	}
-	return Setting{Key: key, Value: cmp.Or(d.expected[key], state.Original)}
+	if setting, isPushed = findParent(d.pushed, key); isPushed {
+		setting.Key, setting.Value, setting.Old = key, setting.Value.getMember(setting.Key, key), ""
+	}
+	return setting, isPushed
 }
 
-// getValue returns the value that the agent should give to a key with the given state.
-func (d *DesiredConfig) getValue(key string, state KeyState) Value {
-	if setting, isPushed := d.pushed[key]; isPushed {
+// GetSetting returns the setting that a key of host should have.
+func (d *DesiredConfig) GetSetting(host *HostConfig, key string) Setting {
+	setting, isPushed := d.findSetting(key)
+	if !isPushed {
+		setting = Setting{Key: key, Value: cmp.Or(d.expected[key], host.Keys[key].Original)}
+	}
+	setting.Value = host.selectPart(key, setting.Value)
+	return setting
+}
+
+// getValue returns the value that the agent should give to a key of host, before it sets the members that have states.
+func (d *DesiredConfig) getValue(host *HostConfig, key string) Value {
+	if setting, isPushed := d.findSetting(key); isPushed {
 		return setting.Value
 	}
-	if d.isOverridden(key) {
-		return ""
-	}
-	return state.Original
-}
-
-// isOverridden reports whether a rollout replaced or removed a mapping of which key is a member.
-func (d *DesiredConfig) isOverridden(key string) bool {
-	_, isPushed := d.pushed[key]
-	_, hasParent := findParent(d.pushed, key)
-	return hasParent && !isPushed
+	return host.Keys[key].Original
 }
 
 // isHeld reports whether the agent has nothing to write for a key.
-func (d *DesiredConfig) isHeld(key string, state KeyState) bool {
-	return state.Held == d.getValue(key, state).computeFingerprint() || d.isOverridden(key)
+func (d *DesiredConfig) isHeld(host *HostConfig, key string) bool {
+	held, desired := host.Keys[key].Held, host.selectPart(key, d.getValue(host, key))
+	return held == desired.computeFingerprint() || desired.isEmptyMapping() && held == Value("").computeFingerprint() && host.hasMember(key)
 }
 
-// hasDrifted is KeyState.HasDrifted, unless the desired config has since taken the host's value.
-func (d *DesiredConfig) hasDrifted(key string, state KeyState) bool {
-	if setting, isPushed := d.pushed[key]; isPushed {
-		return state.HasDrifted && state.DriftValue != setting.Value
+// hasDrifted is KeyState.HasDrifted for the current desired config, which may have changed since the host's report.
+func (d *DesiredConfig) hasDrifted(host *HostConfig, key string) bool {
+	state := host.Keys[key]
+	if _, isPushed := d.findSetting(key); isPushed {
+		return state.HasDrifted && !d.isHeld(host, key)
 	}
 	expected, isCompared := d.expected[key]
-	return state.HasDrifted && (!isCompared || state.DriftValue != expected)
+	switch {
+	case isCompared && state.Held == expected.computeFingerprint():
+		return false
+	case d.isHeld(host, key):
+		return expected != "" && state.Held != Value("").computeFingerprint()
+	}
+	return state.HasDrifted
+}
+
+// GetDriftValue returns the value of a key that CompareHost lists as drifted.
+func (h *HostConfig) GetDriftValue(key string) Value {
+	if state := h.Keys[key]; state.HasDrifted {
+		return state.DriftValue
+	}
+	return h.selectPart(key, h.Keys[key].Original)
+}
+
+// listKeys returns the sorted keys that are pushed, or of which host has a state.
+func (d *DesiredConfig) listKeys(host *HostConfig) []string {
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(d.pushed)), maps.Keys(host.Keys))
+	slices.Sort(keys)
+	return slices.Compact(keys)
 }
 
 // CompareHost returns the sorted keys in which host has drifted, and those in which it is behind.
 func (d *DesiredConfig) CompareHost(host *HostConfig) (drifted, behind []string) {
-	keys := slices.AppendSeq(slices.Collect(maps.Keys(d.pushed)), maps.Keys(host.Keys))
-	slices.Sort(keys)
-	for _, key := range slices.Compact(keys) {
-		if d.hasDrifted(key, host.Keys[key]) {
+	for _, key := range d.listKeys(host) {
+		if d.hasDrifted(host, key) {
 			drifted = append(drifted, key)
-		} else if !d.isHeld(key, host.Keys[key]) {
+		} else if !host.Keys[key].HasDrifted && !d.isHeld(host, key) {
 			behind = append(behind, key)
 		}
 	}
 	return drifted, behind
 }
 
-// MayLackValues reports whether host is behind in one of keys, or had a permit for another value than the
-// desired one and has not reported since.
+// MayLackValues reports whether host is behind in one of keys or their members, or had a permit for another
+// value than the desired one and has not reported since.
 func (d *DesiredConfig) MayLackValues(host *HostConfig, keys []string) bool {
-	return slices.ContainsFunc(keys, func(key string) bool {
-		state, hasState := host.Keys[key]
-		if _, isPushed := d.pushed[key]; !isPushed && !hasState || d.hasDrifted(key, state) {
+	return slices.ContainsFunc(d.listKeys(host), func(key string) bool {
+		state := host.Keys[key]
+		if state.HasDrifted && !host.IsController || !slices.ContainsFunc(keys, func(parent string) bool { return ContainsKey(parent, key) }) {
 			return false
 		}
-		permitted := state
-		permitted.Held = cmp.Or(state.Permitted, state.Held)
-		return !d.isHeld(key, state) || host.HasOpenPermit && !d.isHeld(key, permitted)
+		hasPermit := host.HasOpenPermit && state.Rollout != "" && state.Permitted != ""
+		return !d.isHeld(host, key) || hasPermit && state.Permitted != host.selectPart(key, d.getValue(host, key)).computeFingerprint()
 	})
-}
-
-// heldValue is an agent's report of one key.
-type heldValue struct {
-	value Value
-	// isWritten is true if the agent's disk records a write of the key. The next two fields need it.
-	isWritten bool
-	// isEdited is true if value is not what the agent wrote last.
-	isEdited bool
-	original Value
-}
-
-// decodeHeldValue converts the report of key. Until it is restored, a pushed mapping whose members other
-// rollouts changed counts as holding what the agent wrote, because those members are compared by themselves.
-func (d *DesiredConfig) decodeHeldValue(key string, previous KeyState, reports map[string]*twinv1.HeldValue) heldValue {
-	report := reports[key]
-	held := heldValue{value: normalizeValue(report.GetValue())}
-	if report == nil || report.Written == nil {
-		return held
-	}
-	written := normalizeValue(report.GetWritten())
-	if _, isPushed := d.pushed[key]; written != held.value && (isPushed || previous.Held != "" && !d.isHeld(key, previous)) {
-		for member := range reports {
-			if member != key && ContainsKey(key, member) {
-				held.value = written
-			}
-		}
-	}
-	held.isWritten, held.isEdited, held.original = true, written != held.value, normalizeValue(report.GetOriginal())
-	return held
-}
-
-// observeKey returns the state of a key after a report. previous is zero if the key has no state, and
-// isNewInstance is true in the first report of an agent process.
-func (d *DesiredConfig) observeKey(key string, previous KeyState, held heldValue, isNewInstance bool) KeyState {
-	setting, isPushed := d.pushed[key]
-	state := previous
-	state.Held = held.value.computeFingerprint()
-	if previous.Held == "" {
-		state.Original = selectOriginal(held, setting, isPushed)
-	}
-	switch {
-	case d.isHeld(key, state) || state.Held == previous.Permitted:
-		state.HasDrifted = false
-	case state.Held == previous.Held:
-	case isPushed && !held.isWritten && (isNewInstance || previous.Held == ""):
-		// The host is new, was reimaged, or has not had the value yet.
-		state = KeyState{Original: held.value, Held: state.Held}
-	case !isPushed && (!held.isWritten || held.isEdited):
-		// No rollout owns the key, so whoever manages the host may change it.
-		state = KeyState{Original: held.value, Held: state.Held}
-	default:
-		// Someone edited a pushed value, or the agent wrote one that a restored ledger does not know.
-		state.HasDrifted = true
-	}
-	if state.Held == state.Permitted {
-		state.Permitted = ""
-	}
-	if isPushed && held.value == setting.Value {
-		state.Rollout = setting.Rollout
-	}
-	if expected := d.expected[key]; !isPushed && expected != "" && held.value != "" && !d.isOverridden(key) {
-		state.HasDrifted = state.HasDrifted || held.value == state.Original && held.value != expected
-	}
-	state.DriftValue = ""
-	if state.HasDrifted {
-		state.DriftValue = held.value
-	}
-	return state
-}
-
-// selectOriginal returns a host's own value of a key that it reports for the first time.
-func selectOriginal(held heldValue, setting Setting, isPushed bool) Value {
-	switch {
-	case held.isWritten:
-		return held.original
-	case isPushed && held.value == setting.Value && setting.Old != "" && setting.Old != NewValue(spec.RedactedValue):
-		// The host's image already has the pushed value, which a revert must still remove. The old value of
-		// an adopted secret is a placeholder, which no host may get.
-		return setting.Old
-	}
-	return held.value
-}
-
-// findMemberOriginal returns the original value of key from that of a mapping which a rollout has replaced.
-func findMemberOriginal(states map[string]KeyState, key string) (Value, bool) {
-	for index := range len(key) {
-		parent, found := states[key[:index]]
-		if !found || key[index] != '.' || parent.Held == parent.Original.computeFingerprint() {
-			continue
-		}
-		value := json.RawMessage(parent.Original)
-		for name := range strings.SplitSeq(key[index+1:], ".") {
-			var members map[string]json.RawMessage
-			_ = json.Unmarshal(value, &members) // Any other value has no members.
-			value = members[name]
-		}
-		return Value(value), true
-	}
-	return "", false
 }

@@ -3,6 +3,7 @@ package rollout
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 )
@@ -30,6 +31,9 @@ func ValidateRequest(request *twinv1.PermitRequest) error {
 // View is the part of the ledger's state that permits depend on.
 type View interface {
 	GetRollout(id string) (Rollout, bool)
+	ListOpenRollouts() []Rollout
+	// ListReplacedSettings returns the committed settings of a service that a rollout's completion replaced.
+	ListReplacedSettings(rolloutID, service string) []Setting
 	GetRolloutHost(rolloutID, host string) (HostRecord, bool)
 	// HasCurrentConfig is false until a ledger of an older release is migrated.
 	HasCurrentConfig() bool
@@ -71,6 +75,8 @@ type grantBuilder struct {
 	halts       map[string]*HaltRecord
 	rollouts    map[string]*Rollout
 	resolvers   map[string]*HostResolver
+	// listCatchUps returns the rollouts that are catching up.
+	listCatchUps func() []*Rollout
 }
 
 // GrantPermits answers a batch. view must come from a linearizable read that began after the
@@ -83,6 +89,14 @@ func GrantPermits(view View, recording *Recording, serverHalts []*twinv1.Halt, b
 	for _, record := range view.ListHalts() {
 		b.sharedHalts = append(b.sharedHalts, record.GetHalt())
 	}
+	b.listCatchUps = sync.OnceValue(func() (rollouts []*Rollout) {
+		for _, r := range view.ListOpenRollouts() {
+			if r.IsCatchingUp {
+				rollouts = append(rollouts, b.getRollout(r.ID))
+			}
+		}
+		return rollouts
+	})
 	b.requests = batch.GetRequests()
 	b.Response = &twinv1.GrantPermitsResponse{ClearedHalts: b.listCleared(batch.GetHalts())}
 	hasCurrentConfig := view.HasCurrentConfig()

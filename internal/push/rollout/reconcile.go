@@ -39,11 +39,13 @@ func (b *grantBuilder) reconcileHost(request *twinv1.PermitRequest, reply *twinv
 	}
 	isMissing := func(key string) bool { return request.GetHeld()[key] == nil }
 	if !slices.ContainsFunc(reply.GetKeys(), isMissing) {
-		h.observeKeys()
+		h.observeKeys(&previous, reply.GetKeys())
 		for index := range h.config.Layers {
 			h.reconcileLayer(&h.config.Layers[index])
 		}
 		h.reconcileCommitted()
+		h.completePermit()
+		h.removeUnusedStates()
 		reply.Permit, reply.Behind = h.permit, h.isBehind
 		h.host.HasOpenPermit = h.permit != nil
 	}
@@ -79,11 +81,7 @@ func (b *grantBuilder) newReconciler(request *twinv1.PermitRequest, previous Hos
 	h.host.Keys = map[string]KeyState{}
 	maps.Copy(h.host.Keys, previous.Keys)
 	if previous.Revision == 0 || previous.Service != service {
-		h.host.JoinRevision, h.host.CatchUpRollout = b.view.CommittedRevision()+1, ""
-		for key, state := range h.host.Keys {
-			state.Rollout = ""
-			h.host.Keys[key] = state
-		}
+		h.startJoin(&previous)
 	}
 	h.desired = b.getResolver(service).ResolveAgent(&h.host)
 	return h
@@ -91,8 +89,7 @@ func (b *grantBuilder) newReconciler(request *twinv1.PermitRequest, previous Hos
 
 // listWatchedKeys returns the sorted keys whose values the host must report.
 func (h *reconciler) listWatchedKeys() []string {
-	keys := slices.AppendSeq(slices.Collect(maps.Keys(h.desired.pushed)), maps.Keys(h.desired.expected))
-	keys = slices.AppendSeq(keys, maps.Keys(h.host.Keys))
+	keys := slices.AppendSeq(h.desired.listKeys(&h.host), maps.Keys(h.desired.expected))
 	for _, layer := range h.config.Layers {
 		for _, setting := range layer.Settings {
 			keys = append(keys, setting.Key)
@@ -102,23 +99,6 @@ func (h *reconciler) listWatchedKeys() []string {
 	return slices.Compact(keys)
 }
 
-func (h *reconciler) observeKeys() {
-	isNewInstance := h.host.Instance != h.request.GetInstance()
-	h.host.Instance = h.request.GetInstance()
-	previousStates := maps.Clone(h.host.Keys)
-	for key := range h.request.GetHeld() {
-		previous, hasState := h.host.Keys[key]
-		held := h.desired.decodeHeldValue(key, previous, h.request.GetHeld())
-		state := h.desired.observeKey(key, previous, held, isNewInstance)
-		if original, found := findMemberOriginal(previousStates, key); found && !hasState {
-			state.Original = original
-		}
-		if _, isPushed := h.desired.pushed[key]; isPushed || hasState || state.HasDrifted {
-			h.host.Keys[key] = state
-		}
-	}
-}
-
 // reconcileLayer reports the host's state in the layer's rollout, and permits that rollout's current stage.
 func (h *reconciler) reconcileLayer(layer *Layer) {
 	record, hasRecord := h.view.GetRolloutHost(layer.Rollout, h.host.Name)
@@ -126,23 +106,25 @@ func (h *reconciler) reconcileLayer(layer *Layer) {
 		return
 	}
 	var lackingKeys []string
-	hasDrifted := false
-	for _, setting := range layer.Settings {
-		if !setting.appliesToZone(h.host.Zone) || h.desired.pushed[setting.Key].Sequence > setting.Sequence {
+	r, hasDrifted := h.getRollout(layer.Rollout), false
+	for key, state := range h.host.Keys {
+		desired, _ := h.desired.findSetting(key)
+		isDecisive := func(setting Setting) bool {
+			return ContainsKey(setting.Key, key) && setting.appliesToZone(h.host.Zone) && setting.Sequence >= desired.Sequence
+		}
+		switch {
+		case !slices.ContainsFunc(layer.Settings, isDecisive):
 			continue
-		}
-		state, hasState := h.host.Keys[setting.Key]
-		if !layer.IsLocked && h.getRollout(state.Rollout).Sequence > setting.Sequence {
+		case !layer.IsLocked && h.getRollout(state.Rollout).Sequence > r.Sequence:
 			continue // The host has not lost this aborted rollout's value: the revert of a later one restores it.
+		case !layer.IsLocked && record.IsReverse && state.Rollout != r.ID:
+			continue // An aborted revert does not keep the committed value from a host that was reimaged.
 		}
-		h.isStaged[setting.Key] = true
-		// The revert of a member removes it from a mapping that an earlier rollout had removed or replaced.
-		isLeftOver := record.IsReverse && h.desired.isOverridden(setting.Key) && state.Held != Value("").computeFingerprint()
-		if hasState && (!h.desired.isHeld(setting.Key, state) || isLeftOver) {
-			lackingKeys, hasDrifted = append(lackingKeys, setting.Key), hasDrifted || state.HasDrifted
+		h.isStaged[key] = true
+		if !h.desired.isHeld(&h.host, key) && !h.isWithheld(key) {
+			lackingKeys, hasDrifted = append(lackingKeys, key), hasDrifted || state.HasDrifted
 		}
 	}
-	r := h.getRollout(layer.Rollout)
 	// A rollout does not list a host again to undo an edit by hand.
 	isApplied := len(lackingKeys) == 0 || hasDrifted && record.Status == HostConfirmed
 	h.addReport(r, record, Report{IsReverse: record.IsReverse, IsApplied: isApplied})
@@ -150,74 +132,6 @@ func (h *reconciler) reconcileLayer(layer *Layer) {
 	h.isBehind = h.isBehind || !isApplied && r.HasEnded() && !record.IsReverse
 	if r.IsPermitted(&record) {
 		h.permitKeys(h.describeStage(r, h.request), lackingKeys)
-	}
-}
-
-// reconcileCommitted permits the values that the host lacks and that no unfinished rollout will give it.
-// A new host gets them at once. Another waits for a catch-up stage of the rollout that ended last.
-func (h *reconciler) reconcileCommitted() {
-	_, behindKeys := h.desired.CompareHost(&h.host)
-	behindKeys = slices.DeleteFunc(behindKeys, func(key string) bool { return h.isStaged[key] })
-	if len(behindKeys) == 0 {
-		h.host.JoinRevision = 0
-	}
-	var budgetedKeys []string
-	catchUp := h.getRollout(h.host.CatchUpRollout)
-	for _, key := range behindKeys {
-		source := h.findSource(key)
-		stage := h.describeStage(source, h.request)
-		switch {
-		case source.Outcome == OutcomeAborted && source.ID != "":
-			// An abort leaves every host as it is, also in the middle of a revert.
-		case stage == nil:
-			h.isBehind = true
-		case h.isExemptFromBudgets(key, source):
-			stage.Stage, stage.CatchUp = uint32(source.CountStages()), true
-			h.permitKeys(stage, []string{key})
-		case source.CanCatchUp():
-			if len(budgetedKeys) == 0 || source.EndSequence > catchUp.EndSequence {
-				catchUp = source
-			}
-			budgetedKeys, h.isBehind = append(budgetedKeys, key), true
-		}
-	}
-	if len(budgetedKeys) > 0 || len(behindKeys) == 0 {
-		h.reconcileCatchUp(catchUp, budgetedKeys)
-	}
-}
-
-func (h *reconciler) isExemptFromBudgets(key string, source *Rollout) bool {
-	setting, isPushed := h.desired.pushed[key]
-	return source.ID == "" || h.host.IsController || isPushed && setting.CommitRevision < h.host.JoinRevision
-}
-
-// findSource returns the rollout that made the host's value of key outdated: the one that pushed the
-// desired value, or a later one whose value was taken back.
-func (h *reconciler) findSource(key string) *Rollout {
-	pusher, last := h.getRollout(h.desired.pushed[key].Rollout), h.getRollout(h.host.Keys[key].Rollout)
-	if last.IsReversing && last.Sequence > h.desired.pushed[key].Sequence {
-		return last
-	}
-	return pusher
-}
-
-// reconcileCatchUp asks r for a catch-up stage if keys is not empty, and permits keys once that lists the host.
-func (h *reconciler) reconcileCatchUp(r *Rollout, keys []string) {
-	// A host stays with the rollout in which it already waits.
-	if current := h.getRollout(h.host.CatchUpRollout); current.IsCatchingUp {
-		if record, _ := h.view.GetRolloutHost(current.ID, h.host.Name); record.Status != HostConfirmed {
-			r = current
-		}
-	}
-	if !r.CanCatchUp() || len(keys) == 0 && !r.IsCatchingUp {
-		h.host.CatchUpRollout = ""
-		return
-	}
-	h.host.CatchUpRollout = r.ID
-	record, _ := h.view.GetRolloutHost(r.ID, h.host.Name)
-	h.addReport(r, record, Report{IsReverse: r.IsReversing, IsApplied: len(keys) == 0})
-	if r.IsPermitted(&record) {
-		h.permitKeys(h.describeStage(r, h.request), keys)
 	}
 }
 
@@ -241,23 +155,53 @@ func (h *reconciler) permitKeys(stage *twinv1.PermitStage, keys []string) {
 		h.permit.Stages = append(h.permit.Stages, stage)
 	}
 	for _, key := range keys {
-		h.permitValue(key)
-		// Writing a mapping removes the members that later rollouts gave it.
-		for member := range h.desired.pushed {
-			if ContainsKey(key, member) && !h.isStaged[member] {
-				h.permitValue(member)
+		state, value := h.host.Keys[key], h.desired.getValue(&h.host, key)
+		state.Permitted = h.host.selectPart(key, value).computeFingerprint()
+		// Until the host has taken a value back, the key belongs to the rollout of that value.
+		if setting, _ := h.desired.findSetting(key); setting.Sequence > h.getRollout(state.Rollout).Sequence {
+			state.Rollout = setting.Rollout
+		}
+		h.host.Keys[key], h.permit.Values[key] = state, string(value)
+	}
+}
+
+// completePermit adds the values without which the agent's write would change the part of a key that is not permitted.
+// The agent writes a mapping before its members.
+func (h *reconciler) completePermit() {
+	values := h.permit.GetValues()
+	if len(values) == 0 {
+		return
+	}
+	keys := slices.Sorted(maps.Keys(h.host.Keys))
+	for _, key := range keys {
+		// Removing the last member would remove a mapping that should be empty.
+		if desired := h.desired.getValue(&h.host, key); desired.isEmptyMapping() && h.desired.isHeld(&h.host, key) && removesMember(values, key) {
+			values[key] = string(desired)
+		}
+	}
+	for _, key := range keys {
+		parent, isOverwritten := key, false
+		for found := true; found && !isOverwritten; {
+			if _, isOverwritten = values[parent]; !isOverwritten {
+				parent, found = h.host.findParentKey(parent)
 			}
+		}
+		if !isOverwritten || parent == key {
+			continue
+		}
+		if held := h.decodeHeldValue(key); held.part != h.host.selectPart(key, Value(values[parent]).getMember(parent, key)) {
+			state := h.host.Keys[key]
+			state.Permitted = state.Held
+			h.host.Keys[key], values[key] = state, string(held.text)
 		}
 	}
 }
 
-func (h *reconciler) permitValue(key string) {
-	state := h.host.Keys[key]
-	value := h.desired.getValue(key, state)
-	state.Permitted = value.computeFingerprint()
-	// Until the host has taken a value back, the key belongs to the rollout of that value.
-	if setting := h.desired.pushed[key]; setting.Sequence > h.getRollout(state.Rollout).Sequence {
-		state.Rollout = setting.Rollout
+func removesMember(values map[string]string, parent string) bool {
+	for key, value := range values {
+		if value == "" && ContainsKey(parent, key) {
+			return true
+		}
 	}
-	h.host.Keys[key], h.permit.Values[key] = state, string(value)
+	return false
 }

@@ -3,6 +3,7 @@ package rollout
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -59,6 +60,15 @@ func GetGivenValue(fleet *spec.FleetConfig, service, key string) Value {
 		}
 	}
 	return ""
+}
+
+// ListGivenKeys returns the sorted keys that fleet.yaml states for a service.
+func ListGivenKeys(fleet *spec.FleetConfig, service string) (keys []string) {
+	for _, settings := range listGivenSettings(fleet, service) {
+		keys = slices.AppendSeq(keys, maps.Keys(settings))
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
 }
 
 // listGivenSettings returns the sections of fleet.yaml that apply to a service, in descending precedence.

@@ -1,0 +1,115 @@
+package rollout
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// reconcileCommitted permits the values that the host lacks and that no unfinished rollout will give it. A joining host
+// and a controller's agent get them at once. Another host gets each only in a catch-up stage of the rollout that set or
+// withdrew it, and has drift if there is none.
+func (h *reconciler) reconcileCommitted() {
+	pendingKeys, isCurrent := map[*Rollout][]string{}, true
+	for _, key := range slices.Sorted(maps.Keys(h.host.Keys)) {
+		state := h.host.Keys[key]
+		if h.isStaged[key] || h.desired.isHeld(&h.host, key) {
+			continue
+		}
+		source := h.findSource(key)
+		// A rollout overwrites drift in its keys, and no stage does that for a controller's agent.
+		isOverwritten := h.host.IsController && source.ID != "" && (source.IsReversing || source.ID != state.Rollout)
+		if state.HasDrifted && !isOverwritten || source.Outcome == OutcomeAborted && source.ID != "" {
+			continue // An abort leaves every host as it is, also in the middle of a revert.
+		}
+		isCurrent = false
+		switch stage := h.describeStage(source, h.request); {
+		case h.isWithheld(key):
+			h.isBehind = true
+		case h.isExemptFromBudgets(key, source):
+			if h.isBehind = h.isBehind || stage == nil; stage != nil {
+				stage.Stage, stage.CatchUp = uint32(source.CountStages()), true
+				h.permitKeys(stage, []string{key})
+			}
+		case source.CanCatchUp():
+			pendingKeys[source], h.isBehind = append(pendingKeys[source], key), true
+		case source.ID == "" && h.host.JoinRevision == 0:
+			state.HasDrifted = true
+			h.storeState(key, state)
+		}
+	}
+	if isCurrent {
+		h.finishJoin()
+	}
+	h.reconcileCatchUps(pendingKeys)
+}
+
+func (h *reconciler) isExemptFromBudgets(key string, source *Rollout) bool {
+	setting, isPushed := h.desired.findSetting(key)
+	switch {
+	case h.host.IsController:
+		return true
+	case h.host.JoinRevision == 0 || source.ID != setting.Rollout:
+		return false
+	}
+	return !isPushed || setting.CommitRevision < h.host.JoinRevision && !h.isRecordedElsewhere(h.host.Name)
+}
+
+// findSource returns the rollout that decides the host's value of key: the one that pushed the desired value,
+// or a later one whose value the host has, if that is unfinished or was taken back.
+func (h *reconciler) findSource(key string) *Rollout {
+	setting, _ := h.desired.findSetting(key)
+	if last := h.getRollout(h.host.Keys[key].Rollout); (last.IsReversing || !last.HasEnded()) && last.Sequence > setting.Sequence {
+		return last
+	}
+	return h.getRollout(setting.Rollout)
+}
+
+// compareCatchUps orders reverts first, the newest of them first, and then completed rollouts as they started.
+func compareCatchUps(a, b *Rollout) int {
+	getRank := func(r *Rollout) int64 {
+		if r.IsReversing {
+			return -int64(r.Sequence)
+		}
+		return int64(r.Sequence)
+	}
+	return cmp.Compare(getRank(a), getRank(b))
+}
+
+// reconcileCatchUps asks the first rollout of pendingKeys that is not halted for a catch-up stage, and permits
+// the keys of each rollout that lists the host.
+func (h *reconciler) reconcileCatchUps(pendingKeys map[*Rollout][]string) {
+	h.confirmCatchUps(pendingKeys)
+	isFirst := true
+	for _, r := range slices.SortedFunc(maps.Keys(pendingKeys), compareCatchUps) {
+		stage := h.describeStage(r, h.request)
+		if stage == nil {
+			continue
+		}
+		record, _ := h.view.GetRolloutHost(r.ID, h.host.Name)
+		if isFirst {
+			h.host.CatchUpRollout, isFirst = r.ID, false
+			h.addReport(r, record, Report{IsReverse: r.IsReversing})
+		}
+		if r.IsPermitted(&record) {
+			h.permitKeys(stage, pendingKeys[r])
+		}
+	}
+}
+
+// confirmCatchUps reports to the ended rollouts whose values the host has, and that wait for it or watch its health.
+func (h *reconciler) confirmCatchUps(pendingKeys map[*Rollout][]string) {
+	last, rollouts := h.getRollout(h.host.CatchUpRollout), h.listCatchUps()
+	if !last.IsCatchingUp {
+		h.host.CatchUpRollout, rollouts = "", append(slices.Clip(rollouts), last)
+	}
+	for _, r := range rollouts {
+		if _, isTarget := slices.BinarySearch(r.Services, h.host.Service); !isTarget || !r.CanCatchUp() || len(pendingKeys[r]) > 0 {
+			continue
+		}
+		record, _ := h.view.GetRolloutHost(r.ID, h.host.Name)
+		if record.Status != HostConfirmed || r.IsCatchingUp && (r == last || record.ListedAt.After(r.EndedAt)) {
+			h.addReport(r, record, Report{IsReverse: r.IsReversing, IsApplied: true})
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package rollout
+
+import "strings"
+
+// emptyJoinRevision is the HostConfig.JoinRevision of a host that takes no committed value outside the budgets.
+const emptyJoinRevision = 1
+
+// startJoin records that the host is new, or names another service than before.
+func (h *reconciler) startJoin(previous *HostConfig) {
+	h.host.JoinRevision, h.host.CatchUpRollout = h.view.CommittedRevision()+1, ""
+	// A host that returns from a move which no recording confirmed is not new to its service.
+	if previous.JoinRevision != 0 && h.recording.byName[h.host.Name].Service == h.host.Service {
+		h.host.JoinRevision = emptyJoinRevision
+	}
+	for key, state := range h.host.Keys {
+		state.Rollout = ""
+		h.host.Keys[key] = state
+	}
+}
+
+// finishJoin records that the host has had the committed config. A move stays open while the recording contradicts it.
+func (h *reconciler) finishJoin() {
+	h.host.JoinRevision = min(h.host.JoinRevision, emptyJoinRevision)
+	if !h.isRecordedElsewhere(h.host.Name) {
+		h.host.JoinRevision = 0
+	}
+}
+
+// isRecordedElsewhere reports whether the recording has a host with the name in another service than the agent names.
+// The agent of a service's controllers may run on any machine.
+func (h *reconciler) isRecordedElsewhere(name string) bool {
+	member, isRecorded := h.recording.byName[name]
+	return isRecorded && member.Service != h.host.Service && !h.host.IsController
+}
+
+// isWithheld reports whether key has a secret value that the host gets only once a recording agrees with its agent.
+func (h *reconciler) isWithheld(key string) bool {
+	if setting, _ := h.desired.findSetting(key); setting.Value == "" || !isSecretSetting(&h.recording.Config, setting) {
+		return false
+	}
+	// The certificate of a machine also covers the names MACHINE/NAME.
+	machine, _, _ := strings.Cut(h.host.Name, "/")
+	if h.recording.HasMember(h.host.Name) {
+		machine = h.host.Name
+	}
+	// A server that has just started has not loaded the recording yet.
+	return h.isRecordedElsewhere(machine) || h.recording.ID == "" && h.host.JoinRevision != 0
+}

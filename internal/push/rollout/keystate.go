@@ -1,0 +1,203 @@
+package rollout
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// heldValue is an agent's report of one key.
+type heldValue struct {
+	// text is the value as the file has it, and part is its HostConfig.selectPart.
+	text, part Value
+	// isWritten is true if the agent's disk records a write of the key. The next three fields need it.
+	isWritten bool
+	// isEdited is true if part is not what the agent wrote last, and isOriginal if it is what the agent first overwrote.
+	isEdited, isOriginal bool
+	original             Value
+}
+
+func (h *reconciler) decodeHeldValue(key string) heldValue {
+	report := h.request.GetHeld()[key]
+	held := heldValue{text: Value(report.GetValue()), original: Value(report.GetOriginal()), isWritten: report != nil && report.Written != nil}
+	held.part = h.host.selectPart(key, held.text)
+	if held.isWritten {
+		held.isEdited = held.part != h.host.selectPart(key, Value(report.GetWritten()))
+		held.isOriginal = held.part == h.host.selectPart(key, held.original)
+	}
+	return held
+}
+
+// observeKeys gives a state to every key in watched, and to every key that the agent has written. The known keys are
+// compared first, because a new member takes its part out of theirs.
+func (h *reconciler) observeKeys(previous *HostConfig, watched []string) {
+	h.host.Instance = h.request.GetInstance()
+	h.updateFingerprints()
+	for key := range previous.Keys {
+		h.host.Keys[key] = h.observeKnownKey(key, previous)
+	}
+	var newKeys []string
+	for key, report := range h.request.GetHeld() {
+		_, isWatched := slices.BinarySearch(watched, key)
+		if _, isKnown := previous.Keys[key]; !isKnown && (isWatched || report != nil && report.Written != nil) {
+			newKeys, h.host.Keys[key] = append(newKeys, key), KeyState{}
+		}
+	}
+	slices.Sort(newKeys)
+	for _, key := range newKeys {
+		h.host.Keys[key] = h.observeNewKey(key, previous)
+	}
+	if len(newKeys) > 0 {
+		h.updateFingerprints()
+	}
+	for key, state := range h.host.Keys {
+		h.storeState(key, state)
+	}
+}
+
+func (h *reconciler) updateFingerprints() {
+	for key, state := range h.host.Keys {
+		state.Held = h.host.selectPart(key, Value(h.request.GetHeld()[key].GetValue())).computeFingerprint()
+		h.host.Keys[key] = state
+	}
+}
+
+// observeKnownKey attributes a change of a key's value to a permit, to the host's owner, or to drift.
+func (h *reconciler) observeKnownKey(key string, previous *HostConfig) KeyState {
+	state := h.host.Keys[key]
+	if state.Held == previous.Keys[key].Held || h.desired.isHeld(&h.host, key) {
+		return state
+	}
+	held := h.decodeHeldValue(key)
+	_, isPushed := h.desired.findSetting(key)
+	isManaged := state.Rollout != "" || isPushed && (previous.HasOpenPermit || h.desired.isHeld(previous, key))
+	isReimaged := previous.Instance != h.host.Instance && !h.hasWritten(key)
+	// Only a restored ledger lacks the permit of a write.
+	isUnknownWrite := held.isWritten && !held.isEdited && !held.isOriginal && state.Held != state.Permitted
+	switch {
+	case isManaged && state.Held == state.Permitted:
+		state.HasDrifted = false
+	case isReimaged || !isManaged && !isUnknownWrite:
+		state = KeyState{Original: held.text, Held: state.Held, Permitted: state.Permitted}
+	default:
+		state.HasDrifted = true
+	}
+	return state
+}
+
+// hasWritten reports whether the agent's disk records a write of key, or of a mapping that contains it.
+func (h *reconciler) hasWritten(key string) bool {
+	for found := true; found; key, found = h.host.findParentKey(key) {
+		if h.decodeHeldValue(key).isWritten {
+			return true
+		}
+	}
+	return false
+}
+
+// observeNewKey returns the first state of a key, without its fingerprint. The keys that contain it have theirs.
+func (h *reconciler) observeNewKey(key string, previous *HostConfig) KeyState {
+	held := h.decodeHeldValue(key)
+	setting, isPushed := h.desired.findSetting(key)
+	if parentKey, found := h.host.findParentKey(key); found {
+		parent := h.host.Keys[parentKey]
+		original := parent.Original.getMember(parentKey, key)
+		isOverwritten := normalizeValue(string(original)) != normalizeValue(string(h.decodeHeldValue(parentKey).text.getMember(parentKey, key)))
+		if _, isKnown := previous.Keys[parentKey]; isOverwritten && (isKnown || held.original == "") {
+			return KeyState{Original: original, Rollout: parent.Rollout, HasDrifted: parent.HasDrifted}
+		}
+	}
+	switch {
+	case held.isWritten && (isPushed || !held.isEdited):
+		return KeyState{Original: held.original, Rollout: setting.Rollout, HasDrifted: !held.isOriginal}
+	case !held.isWritten && h.host.JoinRevision != 0:
+		return h.observeImage(key, held)
+	}
+	return KeyState{Original: held.text}
+}
+
+// observeImage is observeNewKey for a joining host, whose image may have a pushed value that a revert must still remove.
+func (h *reconciler) observeImage(key string, held heldValue) KeyState {
+	var history []Setting
+	if setting, isPushed := h.desired.findSetting(key); isPushed && setting.CommitRevision != 0 && setting.CommitRevision < h.host.JoinRevision {
+		history = h.listSettingHistory(setting)
+	}
+	for _, layer := range h.config.Layers {
+		setting, found := h.findSettingIn(layer.Settings, key)
+		if found && layer.IsLocked && len(layer.Hosts) > 0 && !h.host.IsController && held.part != "" && setting.Value == held.part {
+			history = slices.Insert(history, 0, setting)
+		}
+	}
+	index := slices.IndexFunc(history, func(setting Setting) bool { return h.host.selectPart(key, setting.Value) == held.part })
+	if index < 0 {
+		return KeyState{Original: held.text}
+	}
+	oldest, given := history[len(history)-1], GetGivenValue(&h.recording.Config, h.host.Service, key)
+	state := KeyState{Original: oldest.Old, Rollout: history[index].Rollout}
+	switch {
+	case oldest.IsSecret || oldest.IsOldUnknown || slices.Contains([]Value{oldest.Old, given}, NewValue(spec.RedactedValue)):
+		// The old value is unknown, or a placeholder that no host may get.
+		state.Original = held.text
+	case given == "" && spec.IsBuiltInKey(key) && !h.host.IsController:
+		// The old value is the model's default, which no file had.
+		state.Original = ""
+	case oldest.Old == "" && oldest.Value == "" && !spec.IsBuiltInKey(key):
+		// The removal of a mapping has no old values of its members.
+		state.Original = given
+	}
+	return state
+}
+
+// listSettingHistory returns a committed setting, and then those that it and its predecessors replaced.
+func (h *reconciler) listSettingHistory(setting Setting) []Setting {
+	history := []Setting{setting}
+	for {
+		replaced, found := h.findSettingIn(h.view.ListReplacedSettings(setting.Rollout, h.host.Service), setting.Key)
+		if !found || replaced.Sequence >= setting.Sequence {
+			return history
+		}
+		history, setting = append(history, replaced), replaced
+	}
+}
+
+// findSettingIn is DesiredConfig.findSetting for a host that has only settings.
+func (h *reconciler) findSettingIn(settings []Setting, key string) (Setting, bool) {
+	resolver := HostResolver{config: ServiceConfig{Committed: settings}}
+	desired := resolver.ResolveHost(h.host.Member)
+	return desired.findSetting(key)
+}
+
+// storeState stores the state of a key, with the owner and the drift that follow from the desired config.
+func (h *reconciler) storeState(key string, state KeyState) {
+	held := h.decodeHeldValue(key)
+	setting, isPushed := h.desired.findSetting(key)
+	if expected, isCompared := h.desired.expected[key]; state.HasDrifted && !isPushed && isCompared && held.part == expected {
+		state.Original = held.text
+	}
+	h.host.Keys[key] = state
+	if h.desired.isHeld(&h.host, key) {
+		state.HasDrifted, state.Rollout = h.desired.hasDrifted(&h.host, key), setting.Rollout
+		if !isPushed && held.part != "" {
+			state.Original = held.text // It has the current order of the members.
+		}
+	}
+	state.DriftValue = ""
+	if state.HasDrifted {
+		state.DriftValue = held.part
+	}
+	h.host.Keys[key] = state
+}
+
+// removeUnusedStates removes the states that the next report would reproduce, and from which no reader derives drift.
+func (h *reconciler) removeUnusedStates() {
+	for _, key := range slices.Sorted(maps.Keys(h.host.Keys)) {
+		state := h.host.Keys[key]
+		_, isPushed := h.desired.pushed[key]
+		_, isCompared := h.desired.expected[key]
+		_, isMember := h.host.findParentKey(key)
+		if !isPushed && !isCompared && !isMember && state.Rollout == "" && state.Permitted == "" && !state.HasDrifted && !h.hasWritten(key) {
+			delete(h.host.Keys, key)
+		}
+	}
+}
