@@ -23,6 +23,7 @@ const admissionTimeout = 10 * time.Second
 type reportFiles struct{ junitPath, markdownPath string }
 
 func (r *reportFiles) addFlags(command *cobra.Command) {
+	command.PreRunE = r.clearReports
 	command.Flags().StringVar(&r.junitPath, "junit", "", "also write a JUnit XML report to this `file`")
 	command.Flags().StringVar(&r.markdownPath, "markdown", "", "also write a Markdown report to this `file`")
 }
@@ -41,6 +42,19 @@ func (r *reportFiles) printRehearsal(command *cobra.Command, cluster *client.Cli
 		return err
 	}
 	return getExitCode(result)
+}
+
+// clearReports removes the reports of an earlier run, which would otherwise stand for a run that ends without a result.
+func (r *reportFiles) clearReports(*cobra.Command, []string) error {
+	for _, path := range []string{r.junitPath, r.markdownPath} {
+		// A link or a device, such as /dev/stdout, is not a report.
+		if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && os.Remove(path) != nil {
+			if err := os.Truncate(path, 0); err != nil { // A mounted file cannot be removed.
+				return spec.Errorf("", 0, "remove the previous report: %v", err)
+			}
+		}
+	}
+	return nil
 }
 
 func writeReport(path string, result api.Rehearsal, render func(api.Rehearsal) []byte) error {
@@ -153,14 +167,18 @@ func newRehearsalWaitCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "wait ID...", Short: "Wait for rehearsals; exits with the highest of their exit codes", Args: cobra.MinimumNArgs(1),
 		RunE: withClient(func(command *cobra.Command, cluster *client.Client, ids []string) error {
-			var awaited awaitedRehearsals
+			awaited := awaitedRehearsals{Rehearsals: []api.Rehearsal{}}
 			var highestCode exitCode
 			for _, id := range ids {
 				result, err := waitForRehearsal(command, cluster, id)
-				if err != nil {
+				if api.HasCode(err, api.CodeNotFound) && len(ids) > 1 {
+					printProgress(command, "twin: %v", err)
+					result.Error = api.ConvertError(err)
+				} else if err != nil {
 					return err
+				} else {
+					awaited.Rehearsals = append(awaited.Rehearsals, result)
 				}
-				awaited.Rehearsals = append(awaited.Rehearsals, result)
 				if code := getExitCode(result); code > highestCode {
 					highestCode, awaited.Error = code, result.Error
 				}

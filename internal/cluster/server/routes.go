@@ -3,6 +3,7 @@ package server
 import (
 	"net/http"
 	"net/http/pprof"
+	runtimepprof "runtime/pprof"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/web"
@@ -54,7 +55,7 @@ func (s *Server) listClientRoutes() []route {
 		{"GET /readyz", publicAccess, serveJSON(s.checkReadiness)},
 		{"GET /metrics", monitorAccess, s.metrics.newHandler()},
 		{"GET /debug/pprof/profile", operatorAccess, http.HandlerFunc(pprof.Profile)},
-		{"GET /debug/pprof/{name}", operatorAccess, http.HandlerFunc(pprof.Index)},
+		{"GET /debug/pprof/{name}", operatorAccess, http.HandlerFunc(serveProfile)},
 		{"GET /v1/status", monitorAccess, http.HandlerFunc(s.serveStatus)},
 
 		{"POST /v1/rehearsals", proposerAccess, serveOnLeader(s, (*leaderState).submitRehearsal)},
@@ -145,9 +146,18 @@ func (s *Server) newRouter() http.Handler {
 		}
 		router.Handle(entry.pattern, handler)
 	}
+	router.Handle("/", serveJSON(rejectUnknownEndpoint))
 	return router
 }
 
 func rejectUnknownEndpoint(r *http.Request) (struct{}, error) {
 	return struct{}{}, api.Errorf(api.CodeNotFound, "there is no endpoint %s %.200q", r.Method, r.URL.Path)
+}
+
+func serveProfile(w http.ResponseWriter, r *http.Request) {
+	if runtimepprof.Lookup(r.PathValue("name")) == nil {
+		serveJSON(rejectUnknownEndpoint).ServeHTTP(w, r)
+		return
+	}
+	pprof.Index(w, r)
 }

@@ -22,6 +22,12 @@ const (
 	maxWebhookRetryDelay = time.Minute
 )
 
+// webhookTransport pings HTTP/2 connections, because a request's timeout does not close one that has gone silent.
+var webhookTransport = &http.Transport{
+	Proxy: http.ProxyFromEnvironment, TLSHandshakeTimeout: webhookTimeout, IdleConnTimeout: time.Minute,
+	HTTP2: &http.HTTP2Config{SendPingTimeout: webhookTimeout / 2, PingTimeout: webhookTimeout / 2},
+}
+
 // Webhook is the receiver of the cluster's notifications.
 type Webhook struct {
 	// URL is empty if there is none. It may hold a credential, so it is never logged.
@@ -88,7 +94,9 @@ func (l *leaderState) takeNextMessage(view *ledger.View, cursor *ledger.Notifica
 		} else if event.Rehearsal != "" {
 			text = fmt.Sprintf("rehearsal %s: %s", event.Rehearsal, text)
 		}
-		return &api.WebhookMessage{ID: fmt.Sprint("event-", event.Sequence), Event: event.Action, Time: event.Time, Text: text, History: &event}, nil
+		// A restore rewinds the sequence.
+		id := fmt.Sprintf("event-%d-%d", event.Sequence, event.Time.UnixMilli())
+		return &api.WebhookMessage{ID: id, Event: event.Action, Time: event.Time, Text: text, History: &event}, nil
 	}
 	stored, found := view.TakeNextFinished(cursor)
 	if !found || stored.Submitter == gateSubmitter {
@@ -119,13 +127,17 @@ func (l *leaderState) postMessage(message *api.WebhookMessage) error {
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
+	if user := request.URL.User; user != nil {
+		password, _ := user.Password()
+		request.SetBasicAuth(user.Username(), password)
+	}
 	if l.config.Webhook.Secret != "" {
 		signature := hmac.New(sha256.New, []byte(l.config.Webhook.Secret))
 		signature.Write(body)
 		request.Header.Set(api.WebhookSignatureHeader, fmt.Sprintf("sha256=%x", signature.Sum(nil)))
 	}
 	// Unlike a client, a transport follows no redirect, and its errors do not contain the URL.
-	response, err := http.DefaultTransport.RoundTrip(request)
+	response, err := webhookTransport.RoundTrip(request)
 	if err != nil {
 		return err
 	}

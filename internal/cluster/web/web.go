@@ -9,11 +9,14 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"embed"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
+
+	"github.com/kobaltline/twin/api"
 )
 
 // contentSecurityPolicy allows only the console's own files and API. Requiring Trusted Types
@@ -31,7 +34,10 @@ func serveAsset(w http.ResponseWriter, r *http.Request) {
 	name := cmp.Or(r.PathValue("name"), "index.html")
 	content, err := assets.ReadFile("assets/" + name)
 	if err != nil {
-		http.NotFound(w, r)
+		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(http.StatusNotFound)
+		// A write fails only if the client has gone.
+		_ = json.NewEncoder(w).Encode(map[string]any{"error": api.Errorf(api.CodeNotFound, "there is no asset %.200q", name)})
 		return
 	}
 	header := w.Header()

@@ -69,7 +69,7 @@ export interface RehearsalInput {
 export interface Change extends Edit {
   edits?: Edit[];
   controllers?: Record<string, unknown>;
-  accept?: { service?: string; check: string; up_to: number }[];
+  accept?: { service?: string; check: string; up_to: number; scenarios?: string[] }[];
 }
 
 export interface Edit {

@@ -12,6 +12,8 @@ interface ActionButtonProps<Document> {
   path: string;
   body?: object;
   isPrimary?: boolean;
+  /** Throws if what the confirmation dialog showed is no longer true. */
+  checkConfirmation?: () => Promise<void>;
   /** Returns the page to open after a success. */
   getNextUrl?: (document: Document) => string;
   /** The content of a confirmation dialog. Its named inputs are added to body. */
@@ -53,18 +55,19 @@ function ConfirmationDialog({ label, onConfirm, onClose, children }: Confirmatio
 export function ActionButton<Document>(props: ActionButtonProps<Document>) {
   const { label, requiredRole, path, body = {}, isPrimary, getNextUrl, children } = props;
   const hasRole = useHasRole(requiredRole);
-  // The body is fixed when the dialog opens, so that a confirmation covers only what the user saw.
-  const [unconfirmedBody, setUnconfirmedBody] = useState<object>();
+  // The body and the text are fixed when the dialog opens, so that a confirmation covers only what the user saw.
+  const [unconfirmed, setUnconfirmed] = useState<ActionButtonProps<Document>>();
   const [isSending, setIsSending] = useState(false);
   const [error, setError] = useState<ApiError>();
   const requestId = useRef(crypto.randomUUID());
   const isMounted = useRef(true);
   useEffect(() => () => void (isMounted.current = false), []);
-  const sendAction = async (requestBody: object) => {
+  const sendAction = async (requestBody: object, checkConfirmation?: () => Promise<void>) => {
     setIsSending(true);
     setError(undefined);
     let failure: ApiError | undefined;
     try {
+      await checkConfirmation?.();
       const document = await sendRequest<Document>(path, { body: requestBody, requestId: requestId.current });
       if (getNextUrl && isMounted.current) location.assign(getNextUrl(document));
     } catch (cause) {
@@ -82,7 +85,7 @@ export function ActionButton<Document>(props: ActionButtonProps<Document>) {
         class={isPrimary ? "primary" : undefined}
         disabled={!hasRole || isSending}
         title={hasRole ? undefined : `This needs the ${requiredRole} role`}
-        onClick={() => (children ? setUnconfirmedBody(body) : sendAction(body))}
+        onClick={() => (children ? setUnconfirmed(props) : sendAction(body))}
       >
         {label}
         {isSending && "…"}
@@ -93,13 +96,13 @@ export function ActionButton<Document>(props: ActionButtonProps<Document>) {
           {error.code === "unavailable" && ". The request may have taken effect; it is safe to repeat."}
         </Notice>
       )}
-      {unconfirmedBody && (
+      {unconfirmed && (
         <ConfirmationDialog
           label={label}
-          onConfirm={(fields) => sendAction({ ...unconfirmedBody, ...fields })}
-          onClose={() => setUnconfirmedBody(undefined)}
+          onConfirm={(fields) => sendAction({ ...unconfirmed.body, ...fields }, unconfirmed.checkConfirmation)}
+          onClose={() => setUnconfirmed(undefined)}
         >
-          {children}
+          {unconfirmed.children}
         </ConfirmationDialog>
       )}
     </>

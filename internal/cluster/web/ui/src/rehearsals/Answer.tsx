@@ -2,7 +2,7 @@
 import type { RehearsalOverview, SummarySection } from "../api/rehearsal";
 import { Badge, Notice } from "../components/feedback";
 import { Panel } from "../components/layout";
-import { formatChange, formatCount, formatDuration, formatNames, formatTimestamp, parseDuration } from "../format";
+import { formatChange, formatCount, formatDuration, formatTimestamp, parseDuration } from "../format";
 import { getScenarioUrl, getServiceUrl } from "../routing";
 import { Interactions } from "../scenario/Interactions";
 import { RolloutStart } from "./RolloutStart";
@@ -44,12 +44,13 @@ function Edits({ rehearsal, input, overview }: AnswerProps) {
   const [edits] = selectSections(overview, "edits");
   const services = [...new Set(rehearsal.edits?.map(({ service }) => service))].filter(Boolean);
   const accepted = input.change.accept?.map(
-    ({ service, check, up_to: limit }) => `${service ?? "fleet"}: ${check} up to ${limit}`,
+    ({ service, check, up_to: limit, scenarios }) =>
+      `${service ?? "fleet"}: ${check} up to ${limit} in ${scenarios?.join(", ") ?? "every scenario"}`,
   );
   return (
     <Panel title="What changes">
       <Lines lines={edits?.lines ?? [formatChange(input.change)]} />
-      {accepted && <p>It accepts harm: {formatNames(accepted)}.</p>}
+      {accepted && <p>It accepts harm: {accepted.join("; ")}.</p>}
       <p class="secondary">
         Stages, each with the time for which it is watched: {overview.stages.map(formatStage).join(", ")}. The last one repeats.
       </p>

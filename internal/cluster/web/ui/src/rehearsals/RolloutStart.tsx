@@ -1,5 +1,5 @@
 import type { Admission, Rehearsal } from "../api/rehearsal";
-import { encodeUrl } from "../api/request";
+import { encodeUrl, sendRequest } from "../api/request";
 import { useResource } from "../api/resource";
 import type { Rollout } from "../api/rollout";
 import { ActionButton } from "../components/ActionButton";
@@ -13,6 +13,11 @@ const POLLING = { intervalMilliseconds: 15_000 };
 function AdmissionDetails({ rehearsal, admission }: { rehearsal: Rehearsal; admission: Admission }) {
   const { refusal, approval, needs_approval: needsApproval, locking_rollouts: lockingRollouts = [] } = admission;
   const mustSupersede = lockingRollouts.length > 0;
+  const checkLockingRollouts = async () => {
+    const current = await sendRequest<Admission>(encodeUrl`/v1/rehearsals/${rehearsal.id}/admission`, {});
+    const unconfirmedId = current.locking_rollouts?.find((id) => !lockingRollouts.includes(id));
+    if (unconfirmedId) throw new Error(`This would now abort rollout ${unconfirmedId}, which you have not confirmed`);
+  };
   return (
     <>
       {refusal ? (
@@ -48,6 +53,7 @@ function AdmissionDetails({ rehearsal, admission }: { rehearsal: Rehearsal; admi
             isPrimary={!mustSupersede}
             path="/v1/rollouts"
             body={{ rehearsal: rehearsal.id, supersede: mustSupersede }}
+            checkConfirmation={mustSupersede ? checkLockingRollouts : undefined}
             getNextUrl={({ id }) => getRolloutUrl(id)}
           >
             <p>This pushes {formatChangeName(rehearsal)} to live hosts, stage by stage.</p>
