@@ -69,7 +69,7 @@ var PlantedBugs = []PlantedBug{
 	{"agent-writes-another-value", history.CheckConfigFiles, "relay/one/delay", 4,
 		replaceText("push/agent/service.go", "\treturn document.WriteValues(values)", "\tvalues[\"cpu_cost\"] = \"2\"\nreturn document.WriteValues(values)")},
 	{"hosts-never-catch-up", history.CheckFinalConfig, "agent/(return-under-halt|quarter/empty-disk)", 3,
-		replaceText("push/rollout/reconcile.go", "case source.CanCatchUp():", "case false:")},
+		replaceText("push/rollout/stage.go", "!report.IsApplied && r.CanCatchUp()", "false")},
 }
 
 // realAgentChecks are the checks whose planted bugs need real agents.
