@@ -4,6 +4,7 @@ package configfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -34,7 +35,7 @@ func Read(path string) (*Document, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Document{path: path, root: &yaml.Node{Kind: yaml.DocumentNode, Content: []*yaml.Node{newMapping()}}}
+	d := &Document{path: path, root: newDocumentNode()}
 	if d.isYAML() {
 		err = parseYAML(data, d.root)
 	} else if len(bytes.TrimSpace(data)) > 0 {
@@ -65,26 +66,29 @@ func parseYAML(data []byte, root *yaml.Node) error {
 	if err != nil {
 		return err
 	}
-	if !errors.Is(decoder.Decode(new(yaml.Node)), io.EOF) {
+	// A trailing "---" starts an empty document.
+	var next any
+	if err = decoder.Decode(&next); err == nil && next == nil {
+		err = decoder.Decode(&next)
+	}
+	if !errors.Is(err, io.EOF) {
 		return errors.New("expected one YAML document")
 	}
 	// Decoding into a value rejects duplicate keys and aliases that contain themselves.
 	return root.Decode(new(any))
 }
 
-// GetValue returns the value of a dotted key.
+// GetValue returns the value of a dotted key. A mapping includes the members that the file spells as dotted names.
 func (d *Document) GetValue(key string) (string, error) {
-	node := d.root.Content[0]
-	for rest := key; rest != ""; {
-		if node.Kind != yaml.MappingNode {
-			return "", nil
+	node := d.findNode(d.resolvePath(key))
+	if paths := listDottedMembers(d.root.Content[0], key); len(paths) > 0 && (node == nil || node.Kind == yaml.MappingNode) {
+		node = copyNode(cmp.Or(node, newMapping()))
+		for _, path := range paths {
+			d.replaceMember(node, strings.Join(path, ".")[len(key)+1:], copyNode(d.findNode(path)))
 		}
-		var name string
-		name, rest = splitKey(node, rest)
-		node = findMember(node, name)
-		if node == nil {
-			return "", nil
-		}
+	}
+	if node == nil {
+		return "", nil
 	}
 	encoded, err := appendJSON(nil, node)
 	if err != nil {
@@ -93,42 +97,62 @@ func (d *Document) GetValue(key string) (string, error) {
 	return string(encoded), nil
 }
 
-// WriteValues sets or removes keys, and durably replaces the file's content.
-func (d *Document) WriteValues(values map[string]string) error {
+// WriteValues sets or removes keys, and durably replaces the file's content. A value that equals that of
+// one of originals gets its spelling. After an error other than ErrIncompleteWrite, the file is unchanged.
+func (d *Document) WriteValues(values map[string]string, originals ...Original) error {
 	// A mapping sorts before its members, which are then set inside it.
 	for _, key := range slices.Sorted(maps.Keys(values)) {
-		if err := d.setValue(key, values[key]); err != nil {
+		var err error
+		if index := findOriginal(originals, key, values[key]); index >= 0 {
+			err = d.restoreOriginal(originals[index])
+		} else {
+			err = d.setValue(key, values[key])
+		}
+		if err != nil {
 			return fmt.Errorf("set key %q of %s: %w", key, d.path, err)
 		}
 	}
 	data, err := d.encodeContent()
 	if err != nil {
-		return err
+		return fmt.Errorf("encode %s: %w", d.path, err)
 	}
 	return replaceContent(d.path, data)
 }
 
-func (d *Document) setValue(key, text string) (err error) {
-	var value *yaml.Node
-	if text != "" {
-		value, err = parseJSON([]byte(text))
-		if err != nil {
+func (d *Document) setValue(key, text string) error {
+	if text == "" {
+		return d.removePaths(d.listPaths(key))
+	}
+	value, err := parseJSON([]byte(text))
+	if err != nil {
+		return err
+	}
+	if err := d.setMember(d.root.Content[0], d.resolvePath(key), value); err != nil || value.Kind != yaml.MappingNode {
+		return err
+	}
+	return d.removePaths(listDottedMembers(d.root.Content[0], key))
+}
+
+// listPaths returns the paths of the entries that hold key or its members.
+func (d *Document) listPaths(key string) (paths [][]string) {
+	if path := d.resolvePath(key); d.findNode(path) != nil {
+		paths = append(paths, path)
+	}
+	return append(paths, listDottedMembers(d.root.Content[0], key)...)
+}
+
+func (d *Document) removePaths(paths [][]string) error {
+	for _, path := range paths {
+		if err := d.setMember(d.root.Content[0], path, nil); err != nil {
 			return err
 		}
-	} else if current, err := d.GetValue(key); current == "" && err == nil {
-		return nil
 	}
-	return d.setMember(d.root.Content[0], key, value)
+	return nil
 }
 
 func (d *Document) encodeContent() ([]byte, error) {
-	if !d.isYAML() {
-		return formatJSON(d.root.Content[0])
+	if d.isYAML() {
+		return formatYAML(d.root)
 	}
-	var output bytes.Buffer
-	encoder := yaml.NewEncoder(&output)
-	encoder.SetIndent(2)
-	clearMergeTags(d.root)
-	err := errors.Join(encoder.Encode(d.root), encoder.Close())
-	return output.Bytes(), err
+	return formatJSON(d.root.Content[0])
 }

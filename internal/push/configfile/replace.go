@@ -1,11 +1,13 @@
 package configfile
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -16,6 +18,9 @@ import (
 
 // maxAttributeBytes is the limit of Linux on the list of a file's extended attributes, and on each value.
 const maxAttributeBytes = 64 << 10
+
+// ErrIncompleteWrite marks a failed write that may have changed the file.
+var ErrIncompleteWrite = errors.New("the write is incomplete")
 
 // replaceContent changes the content of the file at path, or of a symbolic link's target. Whoever opens
 // path sees the old or the new content, also after a crash. The file keeps its inode, and so its owner, ACL,
@@ -28,25 +33,81 @@ func replaceContent(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	original := filepath.Join(filepath.Dir(target), "."+filepath.Base(target)+".twin-original")
-	_ = os.Remove(original) // A crash may have left it. Link reports any other problem.
-	switch err := os.Link(target, original); {
+	if err := restoreInode(target); err != nil {
+		return err
+	}
+	previous, err := os.ReadFile(target)
+	if err != nil {
+		return err
+	}
+	if err := reserveSpace(target, len(data)); err != nil {
+		return err
+	}
+	switch err := os.Link(target, getInodePath(target)); {
 	case errors.Is(err, unix.EXDEV):
 		// The file is a mount point, which no rename can replace.
-		return overwriteFile(target, data)
+		err = overwriteFile(target, func() ([]byte, error) { return data, nil })
+		return classifyWriteError(err, target, previous)
+	case errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported):
+		// The file system has no hard links, or the file is read-only.
+		return classifyWriteError(installCopy(target, data), target, previous)
 	case err != nil:
-		return installCopy(target, data)
-	}
-	defer os.Remove(original)
-	if err := installCopy(target, data); err != nil {
 		return err
 	}
-	if err := overwriteFile(original, data); errors.Is(err, fs.ErrPermission) {
-		return nil // The copy stays in the place of a read-only file.
-	} else if err != nil {
+	return classifyWriteError(errors.Join(installCopy(target, data), restoreInode(target)), target, previous)
+}
+
+// classifyWriteError adds ErrIncompleteWrite to an error unless the file at path still has its previous content.
+func classifyWriteError(err error, path string, previous []byte) error {
+	if err == nil {
+		return nil
+	}
+	if current, readError := os.ReadFile(path); readError == nil && bytes.Equal(current, previous) {
 		return err
 	}
-	return os.Rename(original, target)
+	return fmt.Errorf("%w: %w", ErrIncompleteWrite, err)
+}
+
+// getInodePath returns the name of target's inode while a copy has the name target.
+func getInodePath(target string) string {
+	return filepath.Join(filepath.Dir(target), "."+filepath.Base(target)+".twin-original")
+}
+
+// FinishWrite completes a write of the file at path that a crash or an error interrupted, if there is one.
+func FinishWrite(path string) error {
+	target, err := filepath.EvalSymlinks(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return restoreInode(target)
+}
+
+// restoreInode gives the file's own inode the content and the name of the copy at target, if one has replaced it.
+func restoreInode(target string) error {
+	inodePath := getInodePath(target)
+	inode, err := os.Lstat(inodePath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	current, statError := os.Stat(target)
+	if err := errors.Join(err, statError); err != nil {
+		return err
+	}
+	if os.SameFile(inode, current) || !inode.Mode().IsRegular() {
+		return os.Remove(inodePath)
+	}
+	// The copy is read after the wait for readers, so an edit by another program during that wait is kept.
+	err = overwriteFile(inodePath, func() ([]byte, error) { return os.ReadFile(target) })
+	if errors.Is(err, fs.ErrPermission) {
+		return os.Remove(inodePath) // The copy replaces a read-only file.
+	}
+	if err != nil {
+		return err
+	}
+	return os.Rename(inodePath, target)
 }
 
 // installCopy durably replaces the file at path by one with the given content and the same access rights.
@@ -92,14 +153,22 @@ func copyAccessRights(sourcePath string, file *os.File) error {
 	return file.Chmod(fs.FileMode(source.Mode).Perm())
 }
 
-func overwriteFile(path string, data []byte) (err error) {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+// overwriteFile calls getContent once it has excluded the file's readers.
+func overwriteFile(path string, getContent func() ([]byte, error)) (err error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|unix.O_NOFOLLOW, 0)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	excludeReaders(file)
-	if _, err := file.Write(data); err != nil {
+	data, err := getContent()
+	info, statError := file.Stat()
+	if err := errors.Join(err, statError); err != nil {
+		return err
+	}
+	// Newlines cover the rest of a longer file, which thus parses if the process is killed before the truncation.
+	padding := bytes.Repeat([]byte("\n"), max(0, int(info.Size())-len(data)))
+	if _, err := file.Write(slices.Concat(data, padding)); err != nil {
 		return err
 	}
 	return errors.Join(file.Truncate(int64(len(data))), file.Sync())

@@ -1,6 +1,7 @@
 package configfile
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -82,14 +83,75 @@ func splitKey(mapping *yaml.Node, key string) (name, rest string) {
 	return name, rest
 }
 
-// setMember gives key a value, or removes it if value is nil, together with the mappings that this empties.
-func (d *Document) setMember(mapping *yaml.Node, key string, value *yaml.Node) error {
-	name, rest := splitKey(mapping, key)
-	// A built-in key is one member of the file, unless the file has a mapping for its section.
-	if mapping == d.root.Content[0] && findMember(mapping, name) == nil && spec.IsBuiltInKey(key) {
-		name, rest = key, ""
+// resolvePath returns the names that lead to key, whether or not the file has it.
+func (d *Document) resolvePath(key string) (path []string) {
+	mapping := d.root.Content[0]
+	for rest := key; rest != ""; {
+		var name string
+		name, rest = splitKey(mapping, rest)
+		child := findMember(mapping, name)
+		// A built-in key is one member of the file, unless the file has a mapping for its section.
+		if len(path) == 0 && child == nil && spec.IsBuiltInKey(key) {
+			return []string{key}
+		}
+		if child == nil || child.Kind != yaml.MappingNode {
+			child = newMapping()
+		}
+		path, mapping = append(path, name), child
 	}
-	if rest != "" {
+	return path
+}
+
+// findNode returns the value at path, or nil.
+func (d *Document) findNode(path []string) *yaml.Node {
+	node := d.root.Content[0]
+	for _, name := range path {
+		if node == nil || node.Kind != yaml.MappingNode {
+			return nil
+		}
+		node = findMember(node, name)
+	}
+	return node
+}
+
+// listDottedMembers returns the paths of the members of key that lie beside it, as "cache.size" does for cache.
+func listDottedMembers(mapping *yaml.Node, key string) (paths [][]string) {
+	for _, entry := range listMembers(mapping) {
+		if strings.HasPrefix(entry.name, key+".") {
+			paths = append(paths, []string{entry.name})
+		} else if rest, isParent := strings.CutPrefix(key, entry.name+"."); isParent && entry.value.Kind == yaml.MappingNode {
+			for _, path := range listDottedMembers(entry.value, rest) {
+				paths = append(paths, append([]string{entry.name}, path...))
+			}
+		}
+	}
+	return paths
+}
+
+// findOwnIndex returns the index of a name in mapping.Content, or -1. It ignores merged members.
+func findOwnIndex(mapping *yaml.Node, name string) int {
+	for index := 0; index < len(mapping.Content); index += 2 {
+		if resolveAlias(mapping.Content[index]).Value == name {
+			return index
+		}
+	}
+	return -1
+}
+
+// findMergedMember returns the value that mapping's merge key has for name, or nil.
+func findMergedMember(mapping *yaml.Node, name string) *yaml.Node {
+	index := findOwnIndex(mapping, "<<")
+	if index < 0 {
+		return nil
+	}
+	return findMember(&yaml.Node{Content: mapping.Content[index : index+2]}, name)
+}
+
+// setMember gives path a value, or removes it if value is nil, together with the mappings that this empties.
+func (d *Document) setMember(mapping *yaml.Node, path []string, value *yaml.Node) error {
+	name := path[0]
+	merged := findMergedMember(mapping, name)
+	if len(path) > 1 {
 		child := newMapping()
 		if current := findMember(mapping, name); current != nil && current.ShortTag() != nullTag {
 			child = d.detachNode(mapping, current)
@@ -97,17 +159,17 @@ func (d *Document) setMember(mapping *yaml.Node, key string, value *yaml.Node) e
 		if child.Kind != yaml.MappingNode {
 			return fmt.Errorf("%q is not a mapping", name)
 		}
-		if err := d.setMember(child, rest, value); err != nil {
+		if err := d.setMember(child, path[1:], value); err != nil {
 			return err
 		}
-		if len(child.Content) > 0 {
+		// An emptied mapping stays if its removal would uncover another value.
+		if len(child.Content) > 0 || merged != nil && !isEqualNode(merged, child) {
 			value = child
 		}
-	}
-	d.replaceMember(mapping, name, value)
-	if value == nil && findMember(mapping, name) != nil {
+	} else if value == nil && merged != nil {
 		return fmt.Errorf("%q comes from a merge key (<<), and cannot be removed", name)
 	}
+	d.replaceMember(mapping, name, value)
 	return nil
 }
 
@@ -120,23 +182,43 @@ func (d *Document) detachNode(mapping, node *yaml.Node) *yaml.Node {
 }
 
 func (d *Document) replaceMember(mapping *yaml.Node, name string, value *yaml.Node) {
-	for index := 0; index < len(mapping.Content); index += 2 {
-		previous := mapping.Content[index+1]
-		switch {
-		case resolveAlias(mapping.Content[index]).Value != name:
-			continue
-		case value == nil:
-			d.expandAliases(previous)
-			mapping.Content = slices.Delete(mapping.Content, index, index+2)
-		case value != previous:
-			d.expandAliases(previous)
-			mapping.Content[index+1], value.LineComment = value, previous.LineComment
+	index := findOwnIndex(mapping, name)
+	if index < 0 {
+		if value != nil {
+			mapping.Content = append(mapping.Content, newName(name), value)
 		}
 		return
 	}
-	if value != nil {
-		mapping.Content = append(mapping.Content, newName(name), value)
+	key, previous := mapping.Content[index], mapping.Content[index+1]
+	if value == previous {
+		return
 	}
+	d.expandAliases(previous)
+	if value != nil {
+		mapping.Content[index+1], value.LineComment = value, cmp.Or(previous.LineComment, key.LineComment)
+		key.LineComment = ""
+		return
+	}
+	mapping.Content = slices.Delete(mapping.Content, index, index+2)
+	d.keepComment(mapping, index, joinComments(key.HeadComment, previous.FootComment, key.FootComment))
+}
+
+// keepComment attaches the comment lines around the entry that was removed at index to a neighbour.
+func (d *Document) keepComment(mapping *yaml.Node, index int, comment string) {
+	switch {
+	case index < len(mapping.Content):
+		mapping.Content[index].HeadComment = joinComments(comment, mapping.Content[index].HeadComment)
+	case index > 0:
+		mapping.Content[index-2].FootComment = joinComments(mapping.Content[index-2].FootComment, comment)
+	case mapping == d.root.Content[0]:
+		d.root.HeadComment = joinComments(d.root.HeadComment, comment)
+	default:
+		mapping.FootComment = joinComments(comment, mapping.FootComment)
+	}
+}
+
+func joinComments(comments ...string) string {
+	return strings.Join(slices.DeleteFunc(comments, func(comment string) bool { return comment == "" }), "\n")
 }
 
 // expandAliases replaces the aliases of removed, and of the nodes inside it, by copies.
@@ -161,15 +243,6 @@ func copyNode(node *yaml.Node) *yaml.Node {
 		copied.Content[index] = copyNode(child)
 	}
 	return &copied
-}
-
-// clearMergeTags keeps the encoder from writing a merge key as "!!merge <<".
-func clearMergeTags(root *yaml.Node) {
-	visitNodes(root, func(node *yaml.Node) {
-		if node.Tag == mergeTag {
-			node.Tag = ""
-		}
-	})
 }
 
 func visitNodes(node *yaml.Node, visit func(*yaml.Node)) {

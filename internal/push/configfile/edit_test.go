@@ -1,0 +1,46 @@
+package configfile
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+func requireContent(t *testing.T, path, expected string) {
+	t.Helper()
+	if content := string(testsupport.RequireValue(os.ReadFile(path))); content != expected {
+		t.Fatalf("the file has %q; expected %q", content, expected)
+	}
+}
+
+func TestWriteValuesKeepsYAMLValuesAndComments(t *testing.T) {
+	for name, test := range map[string]struct{ content, key, value, expected string }{
+		"empty list":       {"a: # why\n  - x\nb: 1\n", "a", "[]", "a: [] # why\nb: 1\n"},
+		"empty mapping":    {"a: # why\n  k: x\nb: 1\n", "a", "{}", "a: {} # why\nb: 1\n"},
+		"before an anchor": {"a: [x] # why\nb: &x\n  k: 1\n", "a", "[1]", "a: # why\n  - 1\nb: &x\n  k: 1\n"},
+		"folded text":      {"a: 1\nb: >\n  x\n    y\n  z\n", "a", "2", "a: 2\nb: |\n  x\n    y\n  z\n"},
+		"null in flow":     {"a: 1\nb: {url: }\n", "a", "2", "a: 2\nb: {url: null}\n"},
+		"unset":            {"# head\na: 1\n# foot\n\nb: 2\n", "a", "", "# head\n# foot\nb: 2\n"},
+		"unset of a child": {"b: 2\na:\n  # head\n  k: 1\n", "a.k", "", "b: 2\n# head\n"},
+		"dotted members":   {"cache.size: 4\ncached: 1\n", "cache", "", "cached: 1\n"},
+		"merged parent":    {"a: &x\n  f: {}\nb:\n  <<: *x\n  f: {k: 1}\n", "b.f.k", "", "a: &x\n  f: {}\nb:\n  <<: *x\n"},
+		"trailing marker":  {"a: 1\n---\n", "a", "2", "a: 2\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := createFile(t, "a.yaml", test.content)
+			testsupport.RequireNoError(t, writeValue(path, test.key, test.value))
+			requireContent(t, path, test.expected)
+		})
+	}
+}
+
+func TestWriteAfterACrashRestoresTheInode(t *testing.T) {
+	path := createFile(t, "a.yaml", "a: 1\n")
+	testsupport.RequireNoError(t, os.Link(path, path+".hard"))
+	testsupport.RequireNoError(t, os.Link(path, filepath.Join(filepath.Dir(path), ".a.yaml.twin-original")))
+	testsupport.RequireNoError(t, installCopy(path, []byte("a: 2\n")))
+	testsupport.RequireNoError(t, writeValue(path, "b", "3"))
+	requireContent(t, path+".hard", "a: 2\nb: 3\n")
+}

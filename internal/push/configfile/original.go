@@ -1,0 +1,155 @@
+package configfile
+
+import (
+	"encoding/json"
+	"reflect"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// maxOriginalCount bounds the originals of one key.
+const maxOriginalCount = 16
+
+// Original is how a file spelled the value of a key, which its JSON text does not say: dotted names, the
+// positions of entries, and YAML's tags, quotes and comments.
+type Original struct {
+	Key     string          `json:"key"`
+	Value   string          `json:"value"`
+	Entries []originalEntry `json:"entries"`
+}
+
+// originalEntry is an entry of the file that held the key or one of its members.
+type originalEntry struct {
+	Path []string `json:"path"`
+	// Successors holds, for each name of Path, the names that followed it in its mapping.
+	Successors [][]string `json:"successors"`
+	// MergedDepth is the length of the shortest prefix of Path that came from a merge key, or 0.
+	MergedDepth int `json:"merged_depth,omitempty"`
+	// Text is a YAML document with only this entry.
+	Text string `json:"text"`
+}
+
+// AddOriginal adds the current spelling of key to originals, which all belong to that key. Beyond
+// maxOriginalCount it drops the second, because the first is the host's own value.
+func (d *Document) AddOriginal(originals []Original, key string) ([]Original, error) {
+	value, err := d.GetValue(key)
+	if err != nil || value == "" {
+		return originals, err
+	}
+	original := Original{Key: key, Value: value}
+	for _, path := range d.listPaths(key) {
+		entry, err := d.describeEntry(path)
+		if err != nil {
+			return nil, err
+		}
+		original.Entries = append(original.Entries, entry)
+	}
+	if index := findOriginal(originals, key, value); index >= 0 {
+		return slices.Concat(originals[:index], []Original{original}, originals[index+1:]), nil
+	}
+	if len(originals) >= maxOriginalCount {
+		originals = slices.Concat(originals[:1], originals[2:])
+	}
+	return append(originals, original), nil
+}
+
+func (d *Document) describeEntry(path []string) (originalEntry, error) {
+	entry, node := originalEntry{Path: path, Successors: make([][]string, len(path))}, d.root.Content[0]
+	var key *yaml.Node
+	for depth, name := range path {
+		key = newName(name)
+		if index := findOwnIndex(node, name); index >= 0 {
+			key = copyNode(node.Content[index])
+			for pair := range slices.Chunk(node.Content[index+2:], 2) {
+				entry.Successors[depth] = append(entry.Successors[depth], pair[0].Value)
+			}
+		} else if entry.MergedDepth == 0 {
+			entry.MergedDepth = depth + 1
+		}
+		node = findMember(node, name)
+	}
+	text, err := formatYAML(newDocumentNode(key, copyNode(node)))
+	entry.Text = string(text)
+	return entry, err
+}
+
+// findOriginal returns the index of the original of key that has a value, in any order of members, or -1.
+func findOriginal(originals []Original, key, value string) int {
+	decodeValue := func(text string) (decoded any) {
+		decoder := json.NewDecoder(strings.NewReader(text))
+		decoder.UseNumber()
+		if err := decoder.Decode(&decoded); err != nil {
+			return err
+		}
+		return decoded
+	}
+	return slices.IndexFunc(originals, func(original Original) bool {
+		return original.Key == key && reflect.DeepEqual(decodeValue(original.Value), decodeValue(value))
+	})
+}
+
+func (d *Document) restoreOriginal(original Original) error {
+	addedPaths := slices.DeleteFunc(d.listPaths(original.Key), func(path []string) bool {
+		return slices.ContainsFunc(original.Entries, func(entry originalEntry) bool { return slices.Equal(entry.Path, path) })
+	})
+	if err := d.removePaths(addedPaths); err != nil {
+		return err
+	}
+	for _, entry := range original.Entries {
+		if err := d.restoreEntry(entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Document) restoreEntry(entry originalEntry) error {
+	parsed := newDocumentNode()
+	if err := parseYAML([]byte(entry.Text), parsed); err != nil {
+		return err
+	}
+	key, value := parsed.Content[0].Content[0], parsed.Content[0].Content[1]
+	existingDepth := len(entry.Path)
+	for d.findNode(entry.Path[:existingDepth]) == nil {
+		existingDepth--
+	}
+	if err := d.setMember(d.root.Content[0], entry.Path, value); err != nil {
+		return err
+	}
+	for depth, name := range entry.Path {
+		mapping := d.findNode(entry.Path[:depth])
+		merged := findMergedMember(mapping, name)
+		if depth+1 == entry.MergedDepth && merged != nil && isEqualNode(merged, findMember(mapping, name)) {
+			d.replaceMember(mapping, name, nil)
+			break
+		}
+		if depth < existingDepth {
+			continue
+		}
+		if depth == len(entry.Path)-1 {
+			mapping.Content[len(mapping.Content)-2] = key
+		}
+		moveLastEntry(mapping, entry.Successors[depth])
+	}
+	return nil
+}
+
+// moveLastEntry moves the last entry of mapping before the first of successors. Its neighbours lose
+// the comments that they took over when it was removed.
+func moveLastEntry(mapping *yaml.Node, successors []string) {
+	index, lastIndex := 0, len(mapping.Content)-2
+	for index < lastIndex && !slices.Contains(successors, mapping.Content[index].Value) {
+		index += 2
+	}
+	key := mapping.Content[lastIndex]
+	if comment := joinComments(key.HeadComment, key.FootComment); comment != "" && index < lastIndex {
+		next := mapping.Content[index]
+		next.HeadComment = strings.TrimSuffix(strings.TrimPrefix(next.HeadComment+"\n", comment+"\n"), "\n")
+	} else if comment != "" && index > 0 {
+		previous := mapping.Content[index-2]
+		previous.FootComment = strings.TrimPrefix(strings.TrimSuffix("\n"+previous.FootComment, "\n"+comment), "\n")
+	}
+	mapping.Content = slices.Concat(mapping.Content[:index], mapping.Content[lastIndex:], mapping.Content[index:lastIndex])
+}
