@@ -15,6 +15,10 @@ import (
 	"github.com/kobaltline/twin/internal/rpc/pushlink"
 )
 
+// maxConfirmedHaltCount is the number of a host's newest halts whose confirmations a relay passes on. It keeps
+// a presence within its size limit, however many halts the host holds.
+const maxConfirmedHaltCount = 512
+
 // agentLink is the sending side of a link.Conn.
 type agentLink interface {
 	SendMessage(message proto.Message)
@@ -77,6 +81,9 @@ func (c *connection) handleMessage(message *twinv1.AgentMessage) error {
 		c.answerHeartbeat()
 		return nil
 	}
+	if extraCount := len(presence.GetHalts()) - maxConfirmedHaltCount; extraCount > 0 {
+		presence.Halts = presence.GetHalts()[extraCount:]
+	}
 	if presence != nil && index == len(c.streams) {
 		if err := c.openStream(presence, message.GetSecondary()); err != nil {
 			return err
@@ -100,6 +107,11 @@ func (c *connection) handleMessage(message *twinv1.AgentMessage) error {
 		return err
 	}
 	request.Host, request.Service, request.Instance = s.host, s.service, s.instance
+	if c.relay.presence.isRefusedClone(s) {
+		reply := &twinv1.PermitReply{RequestId: request.GetId(), Generation: request.GetGeneration(), Duplicate: true}
+		c.conn.SendMessage(&twinv1.RelayMessage{Stream: s.index, Reply: reply})
+		return nil
+	}
 	if s.queued.Swap(&pendingRequest{stream: s, request: request, receivedAt: time.Now()}) == nil {
 		c.relay.requests.pushItem(s)
 	}

@@ -66,6 +66,16 @@ func (t *presenceTable) removeStreams(streams []*stream) {
 	}
 }
 
+// isRefusedClone reports whether a server has refused the agent of s, and the host's other agent is still
+// connected. A server that has just started does not know that agent yet, and would accept the clone.
+func (t *presenceTable) isRefusedClone(s *stream) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return s.presence.GetDuplicate() && slices.ContainsFunc(t.hosts[s.host], func(other *stream) bool {
+		return other.instance != s.instance && other.instance != "" && !other.presence.GetDuplicate()
+	})
+}
+
 // forwardInvitation sends an invitation to those of its hosts that are connected.
 func (t *presenceTable) forwardInvitation(invitation *twinv1.Invitation) {
 	forwarded := &twinv1.Invitation{Rollout: invitation.GetRollout(), Stage: invitation.GetStage(), Survey: invitation.GetSurvey()}
