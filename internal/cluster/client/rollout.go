@@ -14,8 +14,9 @@ import (
 
 const (
 	rolloutPollInterval = 100 * time.Millisecond
-	// haltDeliveryTimeout bounds the wait for the other servers once a halt is committed.
-	haltDeliveryTimeout = 500 * time.Millisecond
+	// haltDeliveryTimeout bounds the wait for the other servers once a halt is committed. It covers
+	// the handshakes with a distant server, which may be the only one that the relays reach.
+	haltDeliveryTimeout = 3 * time.Second
 )
 
 func formatRolloutPath(id string) string { return "/v1/rollouts/" + url.PathEscape(id) }

@@ -131,7 +131,9 @@ func (d *driver) loadSignals(ctx context.Context) time.Duration {
 		if r.HasEnded() {
 			query.before = d.startedAt
 		}
-		d.signals.Store(query.readSignals(ctx))
+		signals := query.readSignals(ctx)
+		lowerBaselines(signals.ErrorRates, current.Agents, current.Records)
+		d.signals.Store(signals)
 	}
 	return min(max(bake/10, minSignalInterval), maxSignalInterval)
 }

@@ -59,6 +59,30 @@ func (q *signalQuery) readSignals(ctx context.Context) *rollout.Signals {
 	return signals
 }
 
+// lowerBaselines removes from each host's past error rate the errors from which the service's unlisted hosts
+// have since recovered. A spike at the start of a rollout would otherwise excuse as many errors of its value.
+func lowerBaselines(rates map[string]health.Reading, agents *rollout.Agents, records map[string]rollout.HostRecord) {
+	for _, presences := range agents.ByService {
+		var beforeSum, afterSum, controlCount int64
+		for _, presence := range presences {
+			status := records[presence.GetHost()].Status
+			if rate := rates[presence.GetHost()]; rate.IsKnown && (status == "" || status == rollout.HostBehind) {
+				beforeSum, afterSum, controlCount = beforeSum+rate.Before, afterSum+rate.After, controlCount+1
+			}
+		}
+		if afterSum >= beforeSum {
+			continue
+		}
+		for _, presence := range presences {
+			if rate, found := rates[presence.GetHost()]; found {
+				// A host that had no part in the spike keeps its past rate, up to the current rate of the others.
+				rate.Before = max(rate.Before-(beforeSum-afterSum)/controlCount, min(rate.Before, afterSum/controlCount))
+				rates[presence.GetHost()] = rate
+			}
+		}
+	}
+}
+
 func convertRate(rate float64) int64 { return int64(max(0, min(rate, 1)) * float64(spec.One)) }
 
 // fetchValues returns the largest value of each host's series. An empty expression has none.
