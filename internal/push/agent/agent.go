@@ -107,7 +107,12 @@ func (a *Agent) loadHosts() error {
 			h.checkHealth(context.Background())
 		} else {
 			h.history.attemptCount = max(1, a.config.File.HealthAttemptCount)
-			h.target, err = newFileTarget(a.config, a.store)
+			if a.config.File.CgroupDirectory == "" {
+				h.history.minCPUWindow = minMachineCPUWindow
+			}
+			if h.target, err = newFileTarget(a.config, a.store); err == nil {
+				err = errors.Join(h.restoreActivation(), h.restoreHistory())
+			}
 		}
 		if err != nil {
 			return err
@@ -172,6 +177,11 @@ func (a *Agent) stepHosts() (isApplying bool, err error) {
 	}
 	if err := errors.Join(output.err, a.events.flush()); err != nil {
 		return false, err
+	}
+	if output.history != nil {
+		if err := a.store.putValue(historyKeyPrefix+a.hosts[0].Name, output.history); err != nil {
+			return false, err
+		}
 	}
 	if err := a.store.saveHosts(output.states); err != nil {
 		return false, err

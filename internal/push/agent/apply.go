@@ -2,10 +2,14 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kobaltline/twin/api"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/push/configfile"
 )
 
 const (
@@ -18,6 +22,7 @@ const (
 // applyConfig stores the state before it writes, so that a crash cannot leave a written config without its reload.
 func (h *host) applyConfig(permit *twinv1.Permit, startedAt time.Time) {
 	defer h.agent.requestStep()
+	err := h.target.prepareWrite(permit)
 	h.mutex.Lock()
 	h.machine.CommitApply(permit, h.target.wasHealthy(h.isHealthy(readBootClock())))
 	h.mutex.Unlock()
@@ -27,32 +32,84 @@ func (h *host) applyConfig(permit *twinv1.Permit, startedAt time.Time) {
 	h.mutex.Lock()
 	mayWrite := h.machine.StartWrite(readBootClock(), permit)
 	h.mutex.Unlock()
-	if mayWrite && h.writeConfig(permit, startedAt) {
-		h.activateConfig()
+	if !mayWrite {
+		return
 	}
+	if err == nil {
+		err = h.target.writeValues(permit.GetValues())
+	}
+	if err == nil || errors.Is(err, configfile.ErrIncompleteWrite) {
+		h.recordApply(permit, startedAt)
+	}
+	if err != nil {
+		h.failWrite(err)
+		return
+	}
+	h.activateConfig()
 }
 
-func (h *host) writeConfig(permit *twinv1.Permit, startedAt time.Time) (isWritten bool) {
-	err := h.target.writeValues(permit.GetValues())
-	if err != nil {
-		h.agent.config.Logger.Error("cannot write the config", "host", h.Name, "error", err)
+// restoreActivation loads the permit of the last write, and resumes the retries of its reload.
+func (h *host) restoreActivation() error {
+	encoded, err := h.agent.store.getValue(activationKey)
+	permit := &twinv1.Permit{}
+	if err := errors.Join(err, proto.Unmarshal(encoded, permit)); err != nil {
+		return err
 	}
+	h.machine.RestoreActivation(permit)
+	h.scheduleReloadRetry()
+	return nil
+}
+
+func (h *host) resumeActivation() {
+	defer h.agent.requestStep()
+	if err := h.target.finishWrite(); err != nil {
+		h.failWrite(err)
+		return
+	}
+	h.activateConfig()
+}
+
+func getNextRetryDelay(previous time.Duration) time.Duration {
+	return min(max(readInterval, 2*previous), maxWriteRetryDelay)
+}
+
+// scheduleReloadRetry needs h.mutex. A failed reload of a stage's value reverses that stage. No such remedy
+// follows a revert or a controller's value, so their reloads are repeated until they succeed.
+func (h *host) scheduleReloadRetry() {
+	if !h.target.hasReloadFailed() || !h.machine.HasReverted() && !h.agent.config.IsController {
+		h.nextReloadAt, h.reloadRetryDelay = 0, 0
+		return
+	}
+	h.reloadRetryDelay = getNextRetryDelay(h.reloadRetryDelay)
+	h.nextReloadAt = readBootClock() + h.reloadRetryDelay
+}
+
+func (h *host) failWrite(err error) {
+	h.agent.config.Logger.Error("cannot write the config", "host", h.Name, "error", err)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if err != nil {
+	if errors.Is(err, configfile.ErrIncompleteWrite) {
+		h.machine.InterruptApply(err)
+	} else {
 		h.machine.FailApply(err)
-		h.writeRetryDelay = min(max(readInterval, 2*h.writeRetryDelay), maxWriteRetryDelay)
-		h.nextReadAt = readBootClock() + h.writeRetryDelay
-		return false
 	}
-	h.writeRetryDelay = 0
+	h.writeRetryDelay = getNextRetryDelay(h.writeRetryDelay)
+	h.nextReadAt = readBootClock() + h.writeRetryDelay
+}
+
+func (h *host) recordApply(permit *twinv1.Permit, startedAt time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	for _, stage := range permit.GetStages() {
+		// The permit of a new host has the number of a catch-up stage that has not begun.
+		if !stage.GetCatchUp() {
+			h.history.recordStageStart(stage.GetRollout(), stage.GetStage(), readBootClock())
+		}
 		h.recordEvent(api.AgentEvent{
 			Time: startedAt, Event: api.EventApplied, Rollout: stage.GetRollout(), Stage: int(stage.GetStage()),
 			Direction: api.GetDirection(stage.GetReverse()), CatchUp: stage.GetCatchUp(),
 		})
 	}
-	return true
 }
 
 // activateConfig reloads the service, and ends the apply at the first passed check or once the host counts as
@@ -72,5 +129,7 @@ func (h *host) activateConfig() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.machine.FinishApply(h.recordCheck(hasPassed))
+	h.writeRetryDelay = 0
+	h.scheduleReloadRetry()
 	h.agent.requestStep()
 }

@@ -10,6 +10,10 @@ import (
 // clockTick is the unit of /proc/stat, which Linux fixes on all supported architectures.
 const clockTick = 10 * time.Millisecond
 
+// minMachineCPUWindow is the shortest mean of the whole host's CPU that an agent reports. Bursts of other
+// programs dominate a shorter one.
+const minMachineCPUWindow = 30 * time.Second
+
 // cpuMeter sums the CPU time of a cgroup, or of the whole host if cgroupDirectory is empty.
 type cpuMeter struct {
 	cgroupDirectory string

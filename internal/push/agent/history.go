@@ -19,7 +19,7 @@ const (
 // cpuSample is a reading of the CPU time that the service has used.
 type cpuSample struct{ at, used time.Duration }
 
-// history holds what an agent has measured since it started. Its times are readings of the boot clock.
+// history holds what an agent has measured. Its times are readings of the boot clock.
 type history struct {
 	// attemptCount is the number of consecutive failed checks that make the host unhealthy.
 	attemptCount, failureCount int
@@ -32,6 +32,38 @@ type history struct {
 	reloadedAt                   time.Duration
 	startupTime, pastStartupTime time.Duration
 	cpuSamples                   []cpuSample
+	// cpuOffset makes the readings of this process continue the restored samples. It is set by the
+	// first reading after isCPURestored.
+	cpuOffset     time.Duration
+	isCPURestored bool
+	// minCPUWindow is the shortest time whose mean CPU is evidence about the service.
+	minCPUWindow time.Duration
+	stageStarts  []stageStart
+	// wasPassing is true if the previous process ended after a passed check, and no reload has followed.
+	wasPassing bool
+	// isDirty is true if more than the CPU samples changed since savedAt.
+	isDirty bool
+	savedAt time.Duration
+}
+
+// stageStart is the earliest known time of a stage.
+type stageStart struct {
+	Rollout string
+	Stage   uint32
+	At      time.Duration
+}
+
+// recordStageStart notes that a stage began no later than at, and returns its earliest known time. The age
+// in a survey is only a lower bound, because a rollout's clock stops while the ledger has no leader.
+func (h *history) recordStageStart(rolloutID string, stage uint32, at time.Duration) time.Duration {
+	index := slices.IndexFunc(h.stageStarts, func(start stageStart) bool { return start.Rollout == rolloutID && start.Stage == stage })
+	if index >= 0 {
+		h.stageStarts[index].At = min(at, h.stageStarts[index].At)
+		return h.stageStarts[index].At
+	}
+	h.stageStarts = append(h.stageStarts[max(0, len(h.stageStarts)+1-rollout.MaxHealthReportCount):], stageStart{rolloutID, stage, at})
+	h.isDirty = true
+	return at
 }
 
 // recordReload starts the measurement of the startup time. Checks that fail until it ends are no restart.
@@ -40,7 +72,7 @@ func (h *history) recordReload(now time.Duration) {
 		h.pastStartupTime = h.startupTime
 	}
 	h.reloadedAt, h.failingSince, h.checkStartedAt, h.startupTime = now, now, 0, 0
-	h.hasPassed, h.failureCount = false, 1
+	h.hasPassed, h.wasPassing, h.failureCount, h.isDirty = false, false, 1, true
 }
 
 // recordCheck reports whether the check ended a startup.
@@ -54,6 +86,7 @@ func (h *history) recordCheck(now time.Duration, hasPassed bool) (hasStarted boo
 		h.recordFailure(now)
 		return false
 	}
+	h.isDirty = h.isDirty || !h.hasPassed || h.failureCount > 0
 	h.hasPassed, h.failureCount = true, 0
 	if h.reloadedAt == 0 {
 		return false
@@ -67,8 +100,8 @@ func (h *history) recordFailure(now time.Duration) {
 	if h.failureCount > 1 {
 		return
 	}
-	h.failingSince = now
-	if h.hasPassed {
+	h.failingSince, h.isDirty = now, true
+	if h.hasPassed || h.wasPassing {
 		h.failures = append(h.failures[max(0, len(h.failures)+1-maxHistoryLength):], now)
 	}
 }
@@ -83,6 +116,13 @@ func (h *history) isHealthy(now time.Duration) bool {
 
 // recordCPU keeps every second sample once the history is full, so older ones lie further apart.
 func (h *history) recordCPU(sample cpuSample) {
+	if h.isCPURestored {
+		// The time without an agent counts with the last measured rate.
+		before, last := h.cpuSamples[len(h.cpuSamples)-2], h.cpuSamples[len(h.cpuSamples)-1]
+		gapUsage := (sample.at - last.at) / 1000 * time.Duration(h.getMeanCPU(before.at, last.at))
+		h.cpuOffset, h.isCPURestored = last.used+gapUsage-sample.used, false
+	}
+	sample.used += h.cpuOffset
 	if len(h.cpuSamples) == maxHistoryLength {
 		for index := range maxHistoryLength / 2 {
 			h.cpuSamples[index] = h.cpuSamples[2*index+1]
@@ -119,11 +159,15 @@ func (h *history) countRestarts(start, now time.Duration) int {
 // buildReport answers a survey.
 func (h *history) buildReport(now time.Duration, invitation *twinv1.Invitation) *twinv1.HealthReport {
 	age := time.Duration(invitation.GetSurvey().GetStageAgeMillis()) * time.Millisecond
+	age = now - h.recordStageStart(invitation.GetRollout(), invitation.GetStage(), now-age)
 	report := &twinv1.HealthReport{
 		Rollout: invitation.GetRollout(), Stage: invitation.GetStage(), ClockMillis: invitation.GetSurvey().GetClockMillis(),
 		Healthy: h.isHealthy(now), Starting: h.reloadedAt > 0, RestartCount: uint32(h.countRestarts(now-age, now)),
 		CpuMillicores: h.getMeanCPU(now-age+rollout.GetWarmupTime(age), now), PastCpuMillicores: h.getMeanCPU(now-2*age, now-age),
 		StartupMillis: h.startupTime.Milliseconds(), PastStartupMillis: h.pastStartupTime.Milliseconds(),
+	}
+	if age-rollout.GetWarmupTime(age) < h.minCPUWindow {
+		report.CpuMillicores, report.PastCpuMillicores = 0, 0
 	}
 	if len(h.failures) > 0 && report.GetRestartCount() > 0 {
 		report.RestartAgeMillis = (now - h.failures[len(h.failures)-1]).Milliseconds()

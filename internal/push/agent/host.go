@@ -26,6 +26,10 @@ type hostMessage = *twinv1.AgentMessage
 type target interface {
 	// readValues returns the JSON text of those of keys that the config has.
 	readValues(keys []string) (map[string]string, error)
+	// prepareWrite saves what a restart or a revert needs to know about the write of permit.
+	prepareWrite(permit *twinv1.Permit) error
+	// finishWrite completes an interrupted write, if there is one.
+	finishWrite() error
 	// writeValues atomically gives keys their JSON text, and removes those whose text is empty.
 	writeValues(values map[string]string) error
 	// wasHealthy returns the health against which the next config is judged, given the measured one.
@@ -52,6 +56,8 @@ type host struct {
 	history                                 history
 	reports                                 []timedReport
 	hasNewReport, isDuplicate               bool
+	// nextReloadAt is zero unless a failed reload waits for its retry.
+	nextReloadAt, reloadRetryDelay time.Duration
 	// These describe the latest presence.
 	presenceVersion uint64
 	confirmedHalts  []*twinv1.Halt
@@ -61,8 +67,10 @@ type host struct {
 // stepOutput collects the results of one step over all hosts.
 type stepOutput struct {
 	// now precedes the sending of every request, so a permit expires early rather than late.
-	now        time.Duration
-	states     map[string][]byte
+	now    time.Duration
+	states map[string][]byte
+	// history is nil unless that of a real host has changed.
+	history    []byte
 	isApplying bool
 	err        error
 }
@@ -96,6 +104,9 @@ func (h *host) collectOutput(output *stepOutput) (message hostMessage, isUrgent 
 		encoded, err := proto.Marshal(state)
 		output.states[h.Name], output.err = encoded, errors.Join(output.err, err)
 	}
+	if h.agent.rules == nil && h.history.isSaveDue(output.now) {
+		output.history = h.history.encodeHistory(readBootClock(), time.Now())
+	}
 	_, isApplying := h.machine.GetGeneration()
 	output.isApplying = output.isApplying || isApplying
 	presence, isUrgent := h.takePresence(output.now)
@@ -113,6 +124,10 @@ func (h *host) pollRequest(now time.Duration) *twinv1.PermitRequest {
 	}
 	if now >= h.nextPollAt {
 		h.machine.ScheduleRequest(nil)
+	}
+	if h.nextReloadAt > 0 && now >= h.nextReloadAt {
+		h.nextReloadAt = 0
+		h.machine.ScheduleReload()
 	}
 	request, expired := h.machine.PollRequest(now)
 	if expired != nil {
@@ -175,6 +190,6 @@ func (h *host) handleReply(reply *twinv1.PermitReply) {
 	if permit := h.machine.ReceiveReply(readBootClock(), reply); permit != nil {
 		go h.applyConfig(permit, startedAt)
 	} else if h.machine.ResumeActivation() {
-		go h.activateConfig()
+		go h.resumeActivation()
 	}
 }

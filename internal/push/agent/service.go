@@ -2,6 +2,8 @@ package agent
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -12,12 +14,22 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/configfile"
+	"github.com/kobaltline/twin/internal/push/rollout"
 )
 
-const reloadFailedKey = "reload_failed"
+// Keys of the store.
+const (
+	reloadFailedKey = "reload_failed"
+	// activationKey holds the stages of the last permit.
+	activationKey = "activation"
+	// spellingKeyPrefix precedes a config key, whose configfile.Original values it holds.
+	spellingKeyPrefix = "spelling/"
+)
 
 // FileOptions configures the agent of a real host. The commands run in sh, and may be empty.
 type FileOptions struct {
@@ -39,6 +51,8 @@ type fileTarget struct {
 	logger      *slog.Logger
 	cpu         cpuMeter
 	cpuWarnings rate.Sometimes
+	// originals holds the spellings that the next write restores.
+	originals []configfile.Original
 	// isReloadFailed makes the host unhealthy until the next successful reload.
 	isReloadFailed, isCheckFailed atomic.Bool
 }
@@ -77,8 +91,51 @@ func (t *fileTarget) writeValues(values map[string]string) error {
 	if err != nil {
 		return err
 	}
-	return document.WriteValues(values)
+	return document.WriteValues(values, t.originals...)
 }
+
+// prepareWrite does not wait for the disk: the host's state is stored before the write, and that covers these values.
+func (t *fileTarget) prepareWrite(permit *twinv1.Permit) error {
+	document, err := configfile.Read(t.options.ConfigPath)
+	if err != nil {
+		return err
+	}
+	t.originals = nil
+	for key := range permit.GetValues() {
+		originals, err := t.saveOriginal(document, key)
+		if err != nil {
+			return fmt.Errorf("save the value of key %q: %w", key, err)
+		}
+		if rollout.IsRevert(permit) {
+			t.originals = append(t.originals, originals...)
+		}
+	}
+	encoded, err := proto.Marshal(&twinv1.Permit{Stages: permit.GetStages()})
+	if err != nil {
+		return err
+	}
+	return t.store.bufferValue(activationKey, encoded)
+}
+
+// saveOriginal adds the current spelling of key to the stored ones, and returns them all.
+func (t *fileTarget) saveOriginal(document *configfile.Document, key string) (originals []configfile.Original, err error) {
+	encoded, err := t.store.getValue(spellingKeyPrefix + key)
+	if encoded != nil {
+		err = json.Unmarshal(encoded, &originals)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if originals, err = document.AddOriginal(originals, key); err != nil {
+		return nil, err
+	}
+	if encoded, err = json.Marshal(originals); err != nil {
+		return nil, err
+	}
+	return originals, t.store.bufferValue(spellingKeyPrefix+key, encoded)
+}
+
+func (t *fileTarget) finishWrite() error { return configfile.FinishWrite(t.options.ConfigPath) }
 
 func (t *fileTarget) wasHealthy(isHealthy bool) bool { return isHealthy }
 

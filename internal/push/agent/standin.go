@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/push/rollout"
 )
@@ -120,3 +121,8 @@ func (t *standInTarget) hasReloadFailed() bool { return false }
 func (t *standInTarget) hasHealthCheck() bool { return true }
 
 func (t *standInTarget) readCPU() (time.Duration, bool) { return 0, false }
+
+// prepareWrite and finishWrite do nothing, because a stand-in has no file.
+func (t *standInTarget) prepareWrite(*twinv1.Permit) error { return nil }
+
+func (t *standInTarget) finishWrite() error { return nil }

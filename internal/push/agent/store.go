@@ -2,9 +2,13 @@ package agent
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,14 +21,23 @@ import (
 )
 
 const (
-	formatVersion = "1"
-	versionKey    = "version"
-	hostKeyPrefix = "host/"
-	minFreeBytes  = 256 << 10
+	formatVersion  = "1"
+	versionKey     = "version"
+	commitCountKey = "commit_count"
+	hostKeyPrefix  = "host/"
+	minFreeBytes   = 256 << 10
 )
 
 // store holds the hosts' states. Pebble checksums them and locks the directory.
-type store struct{ db *pebble.DB }
+type store struct {
+	db *pebble.DB
+	// mutex orders the commits.
+	mutex       sync.Mutex
+	commitCount uint64
+	// counterFile holds a copy of commitCount. Pebble takes corruption near the end of its log for an
+	// unfinished write, and only this copy shows that acknowledged commits are missing.
+	counterFile *os.File
+}
 
 // quietLogger drops Pebble's progress messages.
 type quietLogger struct{ pebble.Logger }
@@ -62,6 +75,10 @@ func openStore(dataDirectory string) (*store, error) {
 		return nil, fmt.Errorf("open the agent's state in %s: %w", directory, err)
 	}
 	s := &store{db: db}
+	if err := s.loadCommitCount(directory); err != nil {
+		_ = s.close() // The counter file may not be open.
+		return nil, err
+	}
 	version, err := s.getValue(versionKey)
 	if err == nil && version == nil {
 		// Pebble creates the first log before it raises the format. Flush starts another log.
@@ -75,7 +92,27 @@ func openStore(dataDirectory string) (*store, error) {
 	return s, nil
 }
 
-func (s *store) close() error { return s.db.Close() }
+// loadCommitCount fails if the database lacks commits that were acknowledged.
+func (s *store) loadCommitCount(directory string) (err error) {
+	if s.counterFile, err = os.OpenFile(filepath.Join(directory, commitCountKey), os.O_CREATE|os.O_RDWR, 0o600); err != nil {
+		return err
+	}
+	copied, readError := io.ReadAll(s.counterFile)
+	stored, err := s.getValue(commitCountKey)
+	if err := errors.Join(readError, err); err != nil {
+		return err
+	}
+	s.commitCount, _ = binary.Uvarint(stored)
+	if expected, _ := binary.Uvarint(copied); s.commitCount < expected {
+		return fmt.Errorf("the agent's state in %s is corrupt: it has %d of %d commits; remove that directory, and repeat any halt that has not committed",
+			directory, s.commitCount, expected)
+	}
+	return nil
+}
+
+func (s *store) close() error {
+	return errors.Join(s.db.Close(), s.counterFile.Sync(), s.counterFile.Close())
+}
 
 // getValue returns nil if the key does not exist.
 func (s *store) getValue(key string) ([]byte, error) {
@@ -91,7 +128,12 @@ func (s *store) getValue(key string) ([]byte, error) {
 }
 
 func (s *store) putValue(key string, value []byte) error {
-	return s.db.Set([]byte(key), value, pebble.Sync)
+	return s.commitValues("", map[string][]byte{key: value})
+}
+
+// bufferValue stores a value that becomes durable with the next commit.
+func (s *store) bufferValue(key string, value []byte) error {
+	return s.db.Set([]byte(key), value, pebble.NoSync)
 }
 
 // loadHost returns an empty state for a new host.
@@ -109,12 +151,26 @@ func (s *store) saveHosts(states map[string][]byte) error {
 	if len(states) == 0 {
 		return nil
 	}
+	return s.commitValues(hostKeyPrefix, states)
+}
+
+func (s *store) commitValues(keyPrefix string, values map[string][]byte) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	batch := s.db.NewBatch()
 	defer batch.Close()
-	for name, encoded := range states {
-		if err := batch.Set([]byte(hostKeyPrefix+name), encoded, nil); err != nil {
-			return err
-		}
+	s.commitCount++
+	counter := binary.AppendUvarint(nil, s.commitCount)
+	err := batch.Set([]byte(commitCountKey), counter, nil)
+	for key, value := range values {
+		err = errors.Join(err, batch.Set([]byte(keyPrefix+key), value, nil))
 	}
-	return batch.Commit(pebble.Sync)
+	if err == nil {
+		err = batch.Commit(pebble.Sync)
+	}
+	if err == nil {
+		// The copy is a lower bound, so it needs no fsync.
+		_, err = s.counterFile.WriteAt(counter, 0)
+	}
+	return err
 }

@@ -47,6 +47,12 @@ type Host struct {
 	previousValues map[string]*twinv1.HeldValue
 	// wasActivating is state.Activating before that apply.
 	wasActivating bool
+	// activation is the permit of the last write, or nil if that is unknown. previousActivation is the one before.
+	activation, previousActivation *twinv1.Permit
+	// isReloadDue is true if a failed reload is to be repeated.
+	isReloadDue bool
+	// sizeError is set while the values exceed the limit of a request.
+	sizeError string
 	// isReplyAccepted is true if the last call of ReceiveReply had the answer to the outstanding request.
 	isReplyAccepted bool
 
@@ -153,7 +159,7 @@ func (h *Host) TakeDirtyState() *twinv1.HostState {
 func (h *Host) ReceiveNotice(notice *twinv1.HaltNotice) bool {
 	isChanged := h.halts.ApplyNotice(notice)
 	h.isDirty = h.isDirty || isChanged
-	h.needsRequest = h.needsRequest || isChanged && notice.GetCleared() && h.isBehind
+	h.needsRequest = h.needsRequest || isChanged && notice.GetCleared() && (h.isBehind || h.state.GetActivating() || h.isReloadDue)
 	// A restored ledger must learn what the host holds before anyone resumes.
 	h.needsRequest = h.needsRequest || isChanged && IsRestoreHalt(notice.GetHalt())
 	return isChanged && !notice.GetCleared()
@@ -182,12 +188,16 @@ func (h *Host) PollRequest(now time.Duration) (request *twinv1.PermitRequest, ex
 	h.needsRequest, h.isWaiting, h.requestedAt = false, true, now
 	request = &twinv1.PermitRequest{
 		Id: h.requestID, Instance: h.instance, Challenge: h.challenge, Generation: h.state.GetGeneration(), Halts: h.ListHalts(),
-		Held: map[string]*twinv1.HeldValue{}, Error: cmp.Or(h.readError, h.writeError), Unhealthy: h.state.GetUnhealthy(),
+		Held: map[string]*twinv1.HeldValue{}, Error: cmp.Or(h.readError, h.writeError, h.describeHaltedReload()), Unhealthy: h.state.GetUnhealthy(),
 	}
 	for key, held := range h.state.GetValues() {
-		if h.readError == "" {
+		// Reported values confirm a revert, which no survey checks afterwards.
+		if h.readError == "" && !h.isRevertInterrupted() {
 			request.Held[key] = proto.CloneOf(held)
 		}
+	}
+	if h.sizeError = describeError(ValidateRequest(request)); h.sizeError != "" {
+		request.Held, request.Error = nil, h.sizeError
 	}
 	return request, expired
 }
@@ -207,6 +217,9 @@ func (h *Host) ReceiveReply(now time.Duration, reply *twinv1.PermitReply) *twinv
 	h.isRetryingWrite = h.isRetryingWrite && (h.readError != "" || reply.GetPermit() != nil)
 	h.isWaiting, h.invitation = false, nil
 	h.selectUnreadKeys(reply.GetKeys())
+	if h.sizeError != "" {
+		h.removeUnwatchedKeys(reply.GetKeys())
+	}
 	if reply.GetChallenge() != 0 {
 		h.challenge, h.needsRequest = reply.GetChallenge(), true
 	}
@@ -217,19 +230,67 @@ func (h *Host) ReceiveReply(now time.Duration, reply *twinv1.PermitReply) *twinv
 	return reply.GetPermit()
 }
 
-// ResumeActivation follows a ReceiveReply without a permit. It reports whether the caller must now finish a
-// reload that a crash interrupted, and call FinishApply. A relay sends its halts before any reply, so the
-// host knows by then whether it is halted.
+// removeUnwatchedKeys drops the keys that the agent has never written, except for watchedKeys.
+func (h *Host) removeUnwatchedKeys(watchedKeys []string) {
+	for key, held := range h.state.GetValues() {
+		if held.Written == nil && !slices.Contains(watchedKeys, key) {
+			delete(h.state.Values, key)
+			h.needsRequest, h.isDirty = true, true
+		}
+	}
+}
+
+// RestoreActivation sets the permit under which a previous process wrote last.
+func (h *Host) RestoreActivation(permit *twinv1.Permit) { h.activation = permit }
+
+// IsRevert reports whether permit takes back a value.
+func IsRevert(permit *twinv1.Permit) bool {
+	return slices.ContainsFunc(permit.GetStages(), (*twinv1.PermitStage).GetReverse)
+}
+
+// HasReverted reports whether the last write took back a value.
+func (h *Host) HasReverted() bool { return IsRevert(h.activation) }
+
+func (h *Host) isRevertInterrupted() bool { return h.state.GetActivating() && h.HasReverted() }
+
+// isReloadHalted reports whether a halt stops the rollouts of the last write. If those are unknown, any halt does.
+func (h *Host) isReloadHalted() bool {
+	return h.halts.BlocksPermit(h.activation) || len(h.activation.GetStages()) == 0 && len(h.ListHalts()) > 0
+}
+
+func (h *Host) describeHaltedReload() string {
+	if h.isRevertInterrupted() && !h.isApplying && h.isReloadHalted() {
+		return "the reload of the reverted config was interrupted, and a halt defers it"
+	}
+	return ""
+}
+
+// ScheduleReload makes ResumeActivation repeat the last reload.
+func (h *Host) ScheduleReload() { h.isReloadDue, h.needsRequest = true, true }
+
+// ResumeActivation follows a ReceiveReply without a permit. It reports whether the caller must now run a reload
+// that a crash interrupted or that ScheduleReload asked for, and call FinishApply. A relay sends its halts
+// before any reply, so the host knows by then whether it is halted.
 func (h *Host) ResumeActivation() bool {
-	isResumed := h.isReplyAccepted && h.state.GetActivating() && !h.isApplying && len(h.ListHalts()) == 0
-	h.isApplying = h.isApplying || isResumed
-	return isResumed
+	isPending := h.state.GetActivating() || h.isReloadDue
+	if !h.isReplyAccepted || !isPending || h.isApplying || h.readError != "" || h.isReloadHalted() {
+		return false
+	}
+	h.savePreviousState()
+	h.isApplying = true
+	return true
+}
+
+// savePreviousState keeps what cancelApply restores.
+func (h *Host) savePreviousState() {
+	h.previousValues, h.wasActivating, h.previousActivation = maps.Clone(h.state.GetValues()), h.state.GetActivating(), h.activation
 }
 
 // CommitApply records that the host writes the values of permit. The caller stores the state, calls StartWrite,
 // writes and activates the config, and calls FinishApply, or FailApply. wasHealthy is the host's health before that.
 func (h *Host) CommitApply(permit *twinv1.Permit, wasHealthy bool) {
-	h.previousValues, h.wasActivating = maps.Clone(h.state.GetValues()), h.state.GetActivating()
+	h.savePreviousState()
+	h.activation = permit
 	h.state.Generation++
 	h.state.Activating, h.state.WasHealthy = true, wasHealthy || h.state.GetUnhealthy()
 	h.isDirty = true
@@ -262,8 +323,14 @@ func (h *Host) FailApply(err error) {
 	h.readError, h.writeError, h.isRetryingWrite = describeError(err), describeError(err), true
 }
 
+// InterruptApply is FailApply for a write that may have changed the config, whose reload thus stays pending.
+func (h *Host) InterruptApply(err error) {
+	h.savePreviousState()
+	h.FailApply(err)
+}
+
 func (h *Host) cancelApply() {
-	h.state.Values, h.state.Activating = h.previousValues, h.wasActivating
+	h.state.Values, h.state.Activating, h.activation = h.previousValues, h.wasActivating, h.previousActivation
 	h.isApplying, h.isDirty, h.needsRequest = false, true, true
 }
 
@@ -272,7 +339,7 @@ func (h *Host) ConfigError() string {
 	if h.isRetryingWrite {
 		return h.writeError
 	}
-	return h.readError
+	return cmp.Or(h.readError, h.sizeError, h.describeHaltedReload())
 }
 
 // IsConfigActive reports whether the service was reloaded after the last write.
@@ -288,7 +355,7 @@ func (h *Host) SetStartupTime(startupTime time.Duration) {
 
 // FinishApply records the result of the reload and the health check, and confirms the apply.
 func (h *Host) FinishApply(isHealthy bool) {
-	h.writeError, h.isRetryingWrite, h.previousValues = "", false, nil
+	h.writeError, h.isRetryingWrite, h.isReloadDue, h.previousValues = "", false, false, nil
 	h.isApplying, h.state.Activating, h.isDirty, h.needsRequest = false, false, true, true
 	h.SetHealth(h.state.GetGeneration(), isHealthy)
 }

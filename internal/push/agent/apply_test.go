@@ -1,0 +1,88 @@
+package agent
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/rpc/link"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+// answerRequests sends the replies that fillReply completes, until it returns true.
+func answerRequests(t *testing.T, conn *link.Conn, requests <-chan *twinv1.PermitRequest, fillReply func(*twinv1.PermitRequest, *twinv1.PermitReply) bool) {
+	t.Helper()
+	timeout := time.After(30 * time.Second)
+	for isDone := false; !isDone; {
+		select {
+		case request := <-requests:
+			reply := &twinv1.PermitReply{RequestId: request.GetId(), Generation: request.GetGeneration(), Keys: []string{"key"}}
+			isDone = fillReply(request, reply)
+			conn.SendMessage(&twinv1.RelayMessage{Reply: reply})
+		case <-timeout:
+			t.Fatal("timed out waiting for the expected request")
+		}
+	}
+}
+
+func newPermit(value string, isReverse bool) *twinv1.Permit {
+	return &twinv1.Permit{
+		Stages: []*twinv1.PermitStage{{Rollout: "a", Reverse: isReverse, ClearedHalts: []string{"h"}}}, Values: map[string]string{"key": value},
+	}
+}
+
+func TestRevertRestoresTheSpellingAndRepeatsAFailedReload(t *testing.T) {
+	const content = "key: !ENV NAME\n"
+	config := newConfig(t)
+	config.File.ConfigPath += ".yaml"
+	config.File.ReloadCommand = `f=$TWIN_HOST_CONFIG; echo >>"$f.log"; test "$(wc -l <"$f.log")" -gt 2 && cp "$f" "$f.running"`
+	config.File.CommandTimeout = time.Minute
+	testsupport.RequireNoError(t, os.WriteFile(config.File.ConfigPath, []byte(content), 0o600))
+	conn, requests := connectAgent(t, config)
+	answerRequests(t, conn, requests, func(request *twinv1.PermitRequest, reply *twinv1.PermitReply) bool {
+		switch request.GetHeld()["key"].GetWritten() {
+		case "":
+			reply.Permit = newPermit("1", false)
+		case "1":
+			reply.Permit = newPermit(`"NAME"`, true)
+		}
+		running, _ := os.ReadFile(config.File.ConfigPath + ".running")
+		return string(running) == content
+	})
+}
+
+func TestInterruptedRevertIsNotConfirmedBeforeItsReload(t *testing.T) {
+	config, permit := newConfig(t), newPermit("1", true)
+	crashed := testsupport.RequireValue(Open(config))
+	crashed.hosts[0].machine.ReceiveNotice(&twinv1.HaltNotice{Halt: &twinv1.Halt{Id: "h"}})
+	testsupport.RequireNoError(t, crashed.hosts[0].target.prepareWrite(permit))
+	crashed.hosts[0].machine.CommitApply(permit, true)
+	testsupport.RequireValue(crashed.stepHosts())
+	testsupport.RequireNoError(t, crashed.Close())
+
+	config.File.ReloadCommand, config.File.CommandTimeout = `touch "$TWIN_HOST_CONFIG.reloaded"`, time.Minute
+	conn, requests := connectAgent(t, config)
+	answerRequests(t, conn, requests, func(request *twinv1.PermitRequest, _ *twinv1.PermitReply) bool {
+		if _, err := os.Stat(config.File.ConfigPath + ".reloaded"); err != nil && len(request.GetHeld()) > 0 {
+			t.Error("the agent reported its values before the reload")
+		}
+		return len(request.GetHeld()) > 0
+	})
+}
+
+func TestOversizedValueIsReportedAsAnError(t *testing.T) {
+	config := newConfig(t)
+	testsupport.RequireNoError(t, os.WriteFile(config.File.ConfigPath, []byte(`{"key": "`+strings.Repeat("x", 1<<20)+`"}`), 0o600))
+	conn, requests := connectAgent(t, config)
+	hasError := false
+	answerRequests(t, conn, requests, func(request *twinv1.PermitRequest, reply *twinv1.PermitReply) bool {
+		testsupport.RequireNoError(t, rollout.ValidateRequest(request))
+		if hasError = hasError || strings.Contains(request.GetError(), "the limit is"); hasError {
+			reply.Keys = []string{"other"}
+		}
+		return request.GetHeld()["other"] != nil
+	})
+}
