@@ -10,11 +10,17 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kobaltline/twin/internal/base/durable"
 	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
+
+// pendingConfigFile exists while Initialize is incomplete. Renaming it to client.yaml commits the cluster.
+const pendingConfigFile = ".incomplete-init"
 
 // Directory is the root of a cluster's files.
 type Directory string
@@ -40,8 +46,44 @@ func (d Directory) ClientConfigPath() string { return d.Join("client.yaml") }
 
 // IsInitialized reports whether the directory already belongs to a cluster.
 func (d Directory) IsInitialized() bool {
-	_, err := os.Stat(d.AuthorityPath())
+	if pathExists(d.Join(pendingConfigFile)) {
+		return pathExists(d.ClientConfigPath())
+	}
+	return len(d.listClusterPaths()) > 0
+}
+
+func pathExists(path string) bool {
+	_, err := os.Lstat(path)
 	return err == nil
+}
+
+// listClusterPaths returns the existing outputs of Initialize. Operators move any subset of them away.
+func (d Directory) listClusterPaths() []string {
+	paths := []string{d.AuthorityPath(), d.Join("credentials"), d.ClientConfigPath()}
+	entries, _ := os.ReadDir(string(d)) // A missing directory has no entries.
+	for _, entry := range entries {
+		var index int
+		if _, err := fmt.Sscanf(entry.Name(), "server-%d", &index); err == nil {
+			paths = append(paths, d.DataPath(pki.RoleServer, index))
+		}
+	}
+	return slices.DeleteFunc(paths, func(path string) bool { return !pathExists(path) })
+}
+
+// beginInitialization removes the outputs of an interrupted Initialize, and creates pendingConfigFile.
+func (d Directory) beginInitialization() error {
+	if d.IsInitialized() {
+		return spec.Errorf("", 0, "%s already holds a cluster", d)
+	}
+	for _, path := range d.listClusterPaths() {
+		if err := os.RemoveAll(path); err != nil {
+			return err
+		}
+	}
+	if err := durable.MkdirAll(vfs.Default, string(d), 0o700); err != nil {
+		return err
+	}
+	return durable.WriteFile(d.Join(pendingConfigFile), nil, 0o600)
 }
 
 // Initialize creates the files of a cluster whose servers listen on serverAddresses.
@@ -50,8 +92,8 @@ func (d Directory) Initialize(serverAddresses []string) error {
 	if err != nil {
 		return err
 	}
-	if d.IsInitialized() {
-		return spec.Errorf("", 0, "%s already holds a cluster", d)
+	if err := d.beginInitialization(); err != nil {
+		return err
 	}
 	authority, err := pki.CreateAuthority(d.AuthorityPath())
 	if err != nil {
@@ -70,7 +112,13 @@ func (d Directory) Initialize(serverAddresses []string) error {
 		}
 	}
 	config := client.Config{Servers: serverAddresses, Token: token, CACertificate: string(authority.EncodeCertificate())}
-	return config.Save(d.ClientConfigPath())
+	if err := config.Save(d.Join(pendingConfigFile)); err != nil {
+		return err
+	}
+	if err := os.Rename(d.Join(pendingConfigFile), d.ClientConfigPath()); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(vfs.Default, string(d))
 }
 
 // parseServerHosts validates the addresses and returns the names for the servers' certificate.
