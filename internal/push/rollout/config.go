@@ -159,11 +159,7 @@ func (c *ServiceConfig) ListLaterSettings(settings []Setting) (later, overlappin
 
 // CommitSettings gives settings to all hosts, and returns the committed settings that they replace.
 func (c *ServiceConfig) CommitSettings(settings []Setting) (replaced []Setting) {
-	isCovered := func(old Setting) bool {
-		return slices.ContainsFunc(settings, func(setting Setting) bool {
-			return ContainsKey(setting.Key, old.Key) && setting.appliesToZone(old.Zone) && old.Sequence <= setting.Sequence
-		})
-	}
+	isCovered := func(old Setting) bool { return old.isCoveredBy(settings) }
 	for _, old := range c.Committed {
 		if isCovered(old) && old.Sequence > 0 {
 			replaced = append(replaced, old)
@@ -187,6 +183,35 @@ func (c *ServiceConfig) UncommitSettings(settings, replaced []Setting) {
 		c.Committed = append(c.Committed, Setting{
 			Key: setting.Key, Zone: setting.Zone, Value: setting.Old, IsSecret: setting.IsSecret, Corrects: &setting.Value,
 		})
+	}
+}
+
+func (s *Setting) isCoveredBy(settings []Setting) bool {
+	return slices.ContainsFunc(settings, func(setting Setting) bool {
+		return ContainsKey(setting.Key, s.Key) && setting.appliesToZone(s.Zone) && s.Sequence <= setting.Sequence
+	})
+}
+
+// ListCoveredAdoptions returns the parts of adopted layers that CommitSettings(settings) deletes.
+func (c *ServiceConfig) ListCoveredAdoptions(settings []Setting) (covered []Layer) {
+	for _, layer := range c.Layers {
+		layer.Settings = slices.DeleteFunc(slices.Clone(layer.Settings), func(old Setting) bool { return !old.isCoveredBy(settings) })
+		if layer.Rollout == "" && len(layer.Settings) > 0 {
+			covered = append(covered, layer)
+		}
+	}
+	return covered
+}
+
+// RedirectCorrections gives the old values of reverted to the corrections that earlier reverts left for its keys.
+func (c *ServiceConfig) RedirectCorrections(reverted []Setting) {
+	for index, correction := range c.Committed {
+		for _, setting := range reverted {
+			isSameKey := correction.Key == setting.Key && correction.Zone == setting.Zone
+			if correction.Corrects != nil && correction.Sequence == 0 && isSameKey && !setting.IsOldUnknown {
+				c.Committed[index].Value = setting.Old
+			}
+		}
 	}
 }
 

@@ -29,6 +29,8 @@ type RolloutEdit struct {
 	Settings []rollout.Setting `json:"settings"`
 	// Replaced holds the committed settings that the rollout's completion replaced, and that a revert restores.
 	Replaced []rollout.Setting `json:"replaced,omitempty"`
+	// ReplacedLayers holds the adopted values of single hosts that the completion replaced. It is empty before version3.
+	ReplacedLayers []rollout.Layer `json:"replaced_layers,omitempty"`
 }
 
 // HasCurrentConfig implements rollout.View.
@@ -166,6 +168,9 @@ func (tx *transaction) closeRolloutLayers(r *rollout.Rollout) {
 			for index := range edit.Settings {
 				edit.Settings[index].CommitRevision, edit.Settings[index].CommittedAt = revision, r.CompletedAt
 			}
+			if tx.HasVersion3() {
+				edit.ReplacedLayers = config.ListCoveredAdoptions(edit.Settings)
+			}
 			edit.Replaced = config.CommitSettings(edit.Settings)
 			tx.putRolloutEdit(r.ID, edit)
 		}
@@ -184,6 +189,10 @@ func (tx *transaction) reopenRolloutLayers(r *rollout.Rollout) {
 		}
 		if isComplete {
 			config.UncommitSettings(edit.Settings, edit.Replaced)
+			if tx.HasVersion3() {
+				config.RedirectCorrections(edit.Settings)
+				tx.restoreReplacedLayers(&config, edit)
+			}
 		}
 		layer := config.FindLayer(r.ID)
 		layer.Settings, layer.IsLocked = edit.Settings, true
@@ -192,6 +201,17 @@ func (tx *transaction) reopenRolloutLayers(r *rollout.Rollout) {
 	if isComplete {
 		tx.advanceCommittedRevision()
 		tx.updateLayerHosts(r.ID, tx.recordHolders(r), true)
+	}
+}
+
+// restoreReplacedLayers adds edit.ReplacedLayers to config, without the hosts that now run another service.
+func (tx *transaction) restoreReplacedLayers(config *rollout.ServiceConfig, edit RolloutEdit) {
+	for _, layer := range edit.ReplacedLayers {
+		maps.DeleteFunc(layer.Hosts, func(name string, _ int64) bool {
+			host, isKnown := tx.GetHostConfig(name)
+			return isKnown && host.Service != edit.Service
+		})
+		config.Layers = append(config.Layers, layer)
 	}
 }
 

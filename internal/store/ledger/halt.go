@@ -29,6 +29,9 @@ func applyHalt(tx *transaction, input rollout.HaltRecord) (rollout.HaltRecord, e
 	halt := rollout.HaltRecord{ID: input.ID, Rollout: input.Rollout, CreatedBy: input.CreatedBy, CreatedAt: tx.now}
 	if r, found := tx.GetRollout(halt.Rollout); halt.Rollout != "" {
 		halt.IsCleared = !found || r.Outcome == rollout.OutcomeReverted || r.Outcome == rollout.OutcomeAborted
+		if tx.HasVersion3() && r.IsCatchingUp {
+			halt.IsCleared = false
+		}
 	}
 	tx.putHalt(halt)
 	if !halt.IsCleared {

@@ -140,11 +140,12 @@ func (tx *transaction) recordReports(r *rollout.Rollout, reports []hostReport) {
 	hasChanges := false
 	for _, report := range reports {
 		previous, found := tx.GetRolloutHost(r.ID, report.host.Name)
-		if !found {
+		hasMoved := found && tx.HasVersion3() && r.CanCatchUp() && previous.Status != rollout.HostListed && previous.Member != report.host
+		if !found || hasMoved {
 			previous.Member = report.host
 		}
 		record, isChanged := rollout.ApplyReport(r, previous, report.Report)
-		if !isChanged {
+		if !isChanged && !hasMoved {
 			continue
 		}
 		if previous.Status == rollout.HostListed && record.Status == rollout.HostConfirmed {
