@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -34,9 +32,7 @@ type store struct {
 	// mutex orders the commits.
 	mutex       sync.Mutex
 	commitCount uint64
-	// counterFile holds a copy of commitCount. Pebble takes corruption near the end of its log for an
-	// unfinished write, and only this copy shows that acknowledged commits are missing.
-	counterFile *os.File
+	counter     *durable.CommitCounter
 }
 
 // quietLogger drops Pebble's progress messages.
@@ -76,8 +72,7 @@ func openStore(dataDirectory string) (*store, error) {
 	}
 	s := &store{db: db}
 	if err := s.loadCommitCount(directory); err != nil {
-		_ = s.close() // The counter file may not be open.
-		return nil, err
+		return nil, errors.Join(err, db.Close())
 	}
 	version, err := s.getValue(versionKey)
 	if err == nil && version == nil {
@@ -93,25 +88,21 @@ func openStore(dataDirectory string) (*store, error) {
 }
 
 // loadCommitCount fails if the database lacks commits that were acknowledged.
-func (s *store) loadCommitCount(directory string) (err error) {
-	if s.counterFile, err = os.OpenFile(filepath.Join(directory, commitCountKey), os.O_CREATE|os.O_RDWR, 0o600); err != nil {
-		return err
-	}
-	copied, readError := io.ReadAll(s.counterFile)
+func (s *store) loadCommitCount(directory string) error {
 	stored, err := s.getValue(commitCountKey)
-	if err := errors.Join(readError, err); err != nil {
+	if err != nil {
 		return err
 	}
 	s.commitCount, _ = binary.Uvarint(stored)
-	if expected, _ := binary.Uvarint(copied); s.commitCount < expected {
-		return fmt.Errorf("the agent's state in %s is corrupt: it has %d of %d commits; remove that directory, and repeat any halt that has not committed",
-			directory, s.commitCount, expected)
+	s.counter, err = durable.OpenCommitCounter(vfs.Default, directory, s.commitCount)
+	if errors.Is(err, durable.ErrCommitsMissing) {
+		return fmt.Errorf("the agent's state in %s is corrupt: %w; remove that directory, and repeat any halt that has not committed", directory, err)
 	}
-	return nil
+	return err
 }
 
 func (s *store) close() error {
-	return errors.Join(s.db.Close(), s.counterFile.Sync(), s.counterFile.Close())
+	return errors.Join(s.db.Close(), s.counter.Close())
 }
 
 // getValue returns nil if the key does not exist.
@@ -160,8 +151,7 @@ func (s *store) commitValues(keyPrefix string, values map[string][]byte) error {
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	s.commitCount++
-	counter := binary.AppendUvarint(nil, s.commitCount)
-	err := batch.Set([]byte(commitCountKey), counter, nil)
+	err := batch.Set([]byte(commitCountKey), binary.AppendUvarint(nil, s.commitCount), nil)
 	for key, value := range values {
 		err = errors.Join(err, batch.Set([]byte(keyPrefix+key), value, nil))
 	}
@@ -169,8 +159,7 @@ func (s *store) commitValues(keyPrefix string, values map[string][]byte) error {
 		err = batch.Commit(pebble.Sync)
 	}
 	if err == nil {
-		// The copy is a lower bound, so it needs no fsync.
-		_, err = s.counterFile.WriteAt(counter, 0)
+		err = errors.Join(s.counter.RecordCommits(s.commitCount), s.counter.Sync())
 	}
 	return err
 }

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/kobaltline/twin/internal/base/wakeup"
@@ -168,7 +167,7 @@ func (n *Node) sleep(duration time.Duration) bool {
 // before it accumulates on a majority. The store reports a checksum failure by stopping the node.
 func (n *Node) scrubPeriodically() {
 	for n.sleep(scrubInterval) {
-		if err := n.store.WriteState(io.Discard); err != nil {
+		if err := n.store.VerifyChecksums(n.lifetime); err != nil {
 			n.config.Logger.Error("ledger scrub failed", "error", err)
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kobaltline/twin/internal/base/durable"
 )
 
 // Recovery tolerates a disk that holds a prefix of its writes. Pebble also opens one that lacks
@@ -31,7 +33,32 @@ func (s *Store) commitBatch(batch *pebble.Batch, durability *pebble.WriteOptions
 	if err := errors.Join(err, batch.Set(encodeMarkerKey(s.writeCount), nil, nil)); err != nil {
 		return err
 	}
-	return batch.Commit(durability)
+	if err := batch.Commit(durability); err != nil || !durability.Sync {
+		return err
+	}
+	return s.recordSyncedWrites()
+}
+
+// recordSyncedWrites makes the next Open detect the loss of any write so far. A replica with peers
+// saves the second fsync: if a power loss also lowers the counter, the peers repair it as an old disk.
+func (s *Store) recordSyncedWrites() error {
+	err := s.counter.RecordCommits(s.writeCount)
+	if err == nil && !s.options.ReplaceCorrupt {
+		err = s.counter.Sync()
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrWriteFailed, err)
+	}
+	return nil
+}
+
+// openCounter returns ErrCorrupt if the database lacks its last synced writes.
+func (s *Store) openCounter() (err error) {
+	s.counter, err = durable.OpenCommitCounter(s.options.FS, s.options.Directory, s.writeCount)
+	if errors.Is(err, durable.ErrCommitsMissing) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
 }
 
 // loadWriteCount returns ErrCorrupt unless the database holds a prefix of its writes.

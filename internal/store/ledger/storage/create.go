@@ -72,7 +72,7 @@ func createAtomically(options Options, populate func(*Store) error) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(populate(store), store.db.Close()); err != nil {
+	if err := errors.Join(populate(store), store.closeDatabase()); err != nil {
 		return errors.Join(err, filesystem.RemoveAll(options.Directory))
 	}
 	if err := filesystem.Rename(options.Directory, directory); err != nil {

@@ -112,7 +112,10 @@ func (s *Store) InstallState(staged *StagedState) error {
 	if err := s.db.Ingest(context.Background(), staged.paths); err != nil {
 		return err
 	}
-	return s.load()
+	if err := s.load(); err != nil {
+		return err
+	}
+	return s.recordSyncedWrites()
 }
 
 // ConflictsWith reports whether both IDs are set and differ.

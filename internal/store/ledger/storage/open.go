@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -97,6 +99,9 @@ func lockDirectory(options Options) (io.Closer, error) {
 // isCorruption classifies an error of openDatabase. Pebble does not mark all its parse errors as
 // corruption, so everything counts except another version and errors such as ENOSPC or EACCES.
 func isCorruption(err error) bool {
+	if errors.Is(err, ErrWriteFailed) {
+		return false
+	}
 	if errno, ok := errors.AsType[syscall.Errno](err); ok {
 		return errno == syscall.ENOENT || errno == syscall.EIO
 	}
@@ -128,17 +133,46 @@ func openDatabase(options Options) (*Store, error) {
 	if err := options.FS.RemoveAll(store.getStagingDirectory()); err != nil {
 		return nil, err
 	}
-	if store.db, err = pebble.Open(options.Directory, store.pebbleOptions); err != nil {
+	if store.db, err = openPebble(options.Directory, store.pebbleOptions); err != nil {
 		if strings.Contains(err.Error(), "written in unknown format major version") { // Pebble has no sentinel for this error.
 			err = fmt.Errorf("%w: %w", ErrUnsupportedVersion, err)
 		}
 		return nil, err
 	}
-	if err := errors.Join(durable.SyncDirectory(options.FS, options.FS.PathDir(options.Directory)), store.load(), store.verifyChecksums()); err != nil {
+	err = errors.Join(durable.SyncDirectory(options.FS, options.FS.PathDir(options.Directory)), store.load(), store.VerifyChecksums(context.Background()))
+	if err == nil {
+		err = store.openCounter()
+	}
+	if err != nil {
 		return nil, errors.Join(err, store.db.Close())
 	}
 	store.opened.Store(true)
 	return store, nil
+}
+
+// openPebble is pebble.Open, except that it fails if the WAL cannot be flushed. Pebble would retry
+// forever and cannot be canceled, so its goroutines stay blocked, as after pebbleLogger.Fatalf.
+func openPebble(directory string, options *pebble.Options) (*pebble.DB, error) {
+	type result struct {
+		db  *pebble.DB
+		err error
+	}
+	results := make(chan result, 1)
+	var isDecided atomic.Bool
+	options.EventListener.FlushEnd = func(info pebble.FlushInfo) {
+		if _, isSystemError := errors.AsType[syscall.Errno](info.Err); isSystemError && !isDecided.Swap(true) {
+			results <- result{err: fmt.Errorf("%w: flush the write-ahead log: %w", ErrWriteFailed, info.Err)}
+			select {}
+		}
+	}
+	go func() {
+		db, err := pebble.Open(directory, options)
+		if !isDecided.Swap(true) {
+			results <- result{db, err}
+		}
+	}()
+	opened := <-results
+	return opened.db, opened.err
 }
 
 func newPebbleOptions(store *Store) *pebble.Options {

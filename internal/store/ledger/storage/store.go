@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kobaltline/twin/internal/base/durable"
 )
 
 // formatVersion is the version of the database layout and of the state stream.
@@ -96,6 +98,7 @@ type Store struct {
 	log       []entrySummary
 	// writeCount is the number of the latest write marker.
 	writeCount uint64
+	counter    *durable.CommitCounter
 	absentKeys absenceCache
 
 	opened atomic.Bool
@@ -205,5 +208,7 @@ func (s *Store) Close() error {
 	s.opened.Store(false)
 	s.readerMutex.Unlock()
 	s.readers.Wait()
-	return errors.Join(s.db.Close(), s.lock.Close())
+	return errors.Join(s.closeDatabase(), s.lock.Close())
 }
+
+func (s *Store) closeDatabase() error { return errors.Join(s.db.Close(), s.counter.Close()) }
