@@ -56,7 +56,7 @@ func (f *subjectFlags) loadSubject(command *cobra.Command, argument string) (*ex
 	if result.Error != nil {
 		return nil, result.Error
 	}
-	subject := &explain.Subject{Fleet: local.fleet, Change: &change}
+	subject := &explain.Subject{Fleet: local.fleet, Change: local.request.Change}
 	return subject, f.selectVerdict(subject, result, local.scenarios)
 }
 

@@ -66,17 +66,18 @@ const (
 	ReasonFalseHealth           // an injected false_health fault
 	ReasonLost                  // the machine was unreachable
 
-	ReasonDemand       // recorded or injected demand, CPU cost, or a host limit
-	ReasonUnreadyHosts // the load of unready hosts moved to the others
-	ReasonWarmup       // fresh processes used extra CPU
-	ReasonCallerLoad   // callers sent more or less than the recorded load
-	ReasonWaiting      // waiting for slow callees lowered utilization
-	ReasonRetries      // callers retried failed calls
+	ReasonDemand         // recorded or injected demand, CPU cost, or a host limit
+	ReasonUnreadyHosts   // the load of unready hosts moved to the others
+	ReasonWarmup         // fresh processes used extra CPU
+	ReasonCallerLoad     // callers sent more or less than the recorded load
+	ReasonWaiting        // waiting for slow callees lowered utilization
+	ReasonRetries        // callers retried failed calls
+	ReasonMissingMetrics // the autoscaler had no metrics
 )
 
 var reasonNames = [...]string{
 	"", "starting", "overloaded", "crashed", "dependency", "boot_dependency", "hung", "out_of_memory", "false_health", "lost",
-	"demand", "unready_hosts", "warmup", "caller_load", "waiting", "retries",
+	"demand", "unready_hosts", "warmup", "caller_load", "waiting", "retries", "missing_metrics",
 }
 
 // String returns the reason's name, which is empty for ReasonNone.

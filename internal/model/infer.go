@@ -21,7 +21,7 @@ const (
 // host counts. The peak utilization is a target that never scales; a lower quantile replaces it
 // only if it explains the recorded scaling better.
 func (s *summarizer) inferDefaults(r *recording) spec.Inferred {
-	inferred := spec.Inferred{MinHosts: math.MaxInt, Replicas: int(r.initialHostCount)}
+	inferred := spec.Inferred{MinHosts: math.MaxInt, Replicas: int(r.latestHostCount)}
 	meanCPUs := make([]int64, 0, len(s.demands))
 	target := int64(minStaticTarget)
 	for index, count := range s.memberCounts {

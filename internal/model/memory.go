@@ -2,6 +2,7 @@ package model
 
 import (
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/vec"
 )
 
@@ -11,6 +12,9 @@ import (
 // telemetry has no memory.
 func (s *service) getMemoryUse(slot int, config *hostConfig) vec.Float {
 	recorded := vec.Divide(int(s.slots[slot%len(s.slots)].peakMemory), snapshot.CPUScale)
+	if s.memoryScales != nil {
+		recorded = recorded.Div(s.memoryScales[slot%len(s.slots)])
+	}
 	return recorded.Mul(config.memoryCost).Div(config.memoryLimit)
 }
 
@@ -24,4 +28,26 @@ func (s *service) getMeanMemoryUse(config *hostConfig) (mean vec.Float) {
 		mean = mean.Add(s.getMemoryUse(slot, config))
 	}
 	return mean.Div(vec.Float(len(s.slots)))
+}
+
+// getMemoryGrowthTime returns the uptime at which a process reaches its peak memory. It shortens a long warm-up, which
+// would otherwise postpone the kill beyond the end of the run.
+func (s *service) getMemoryGrowthTime(config *hostConfig) spec.Duration {
+	const windowDivisor, minLimit = 12, 5 * spec.Minute
+	return min(config.WarmupTime, max(s.shard.tickCount.toDuration()/windowDivisor, minLimit))
+}
+
+// addRecordedMemory takes the configs that a slot had in the recording, oldest first. The peak memory has no timestamp,
+// so it is attributed to the config with the highest use.
+func (r *reference) addRecordedMemory(slot int, config *spec.Config) {
+	scale := vec.Divide(config.MemoryCost, r.recorded.MemoryCost).Div(vec.Divide(config.MemoryLimit, r.recorded.MemoryLimit))
+	previous := r.memoryScales[slot]
+	r.hasMemoryIncrease = r.hasMemoryIncrease || previous > 0 && scale > previous
+	r.memoryScales[slot] = previous.Max(scale)
+}
+
+// HasMemoryIncrease reports whether a push raised a service's memory use during the recording. The recorded peak may
+// then be from before that push.
+func (p *Prepared) HasMemoryIncrease(service int) bool {
+	return p.baseParameters[service].hasMemoryIncrease
 }

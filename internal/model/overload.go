@@ -65,6 +65,8 @@ func (s *service) findScalingReason(delta int) Reason {
 	settings := &s.getImageConfig().Autoscaler
 	limit := convertRatio(settings.TargetCPU).Mul(convertRatio(spec.One + settings.Tolerance))
 	switch reason := s.findLoadReason(limit, s.counts[classPresent]); {
+	case s.telemetryDelay == neverTick:
+		return ReasonMissingMetrics
 	case delta < 0 && s.profile.BlocksOnCalls && b.InheritedWait[s.lane] > traffic.ToleratedWait:
 		return ReasonWaiting
 	case delta < 0 && callerLoad < -minCallerLoad:

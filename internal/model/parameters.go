@@ -65,7 +65,7 @@ type parameters struct {
 	configs []*hostConfig
 	// policies lists the distinct retry policies of configs. The hosts with one policy form a route.
 	policies []traffic.RetryPolicy
-	// statesReplicas is true if replicas differs from the recorded host count in some config.
+	// statesReplicas is true if replicas differs from the initial or the latest host count in some config.
 	statesReplicas bool
 	measuresTicks  bool
 }
@@ -118,8 +118,8 @@ func (p *parameters) assignVariants(fleet *snapshot.Fleet, change *spec.Change) 
 		}
 		return index + 1
 	}
-	for slot := range p.slots {
-		p.slotVariants = append(p.slotVariants, findVariant(&fleet.Services[p.index].Slots[slot].Host))
+	for _, host := range p.listConfiguredHosts(fleet) {
+		p.slotVariants = append(p.slotVariants, findVariant(&host))
 	}
 	for zone := range fleet.Zones {
 		p.zoneVariants = append(p.zoneVariants, findVariant(&snapshot.Host{Zone: zone}))
@@ -191,7 +191,8 @@ func (p *parameters) addConfig(fleet *spec.FleetConfig, key configKey) error {
 	}
 	config.key, config.route = key, uint16(slices.Index(p.policies, config.policy))
 	p.configs = append(p.configs, config)
-	p.statesReplicas = p.statesReplicas || config.Replicas != p.inferred.Replicas
+	p.statesReplicas = p.statesReplicas || !config.Autoscaler.Enabled && config.Replicas != int(p.initialHostCount) ||
+		config.Replicas != p.inferred.Replicas
 	return nil
 }
 

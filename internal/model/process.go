@@ -167,7 +167,7 @@ func (s *service) resetUptime(slot int) {
 func (s *service) scheduleExit(slot int) {
 	switch h, config, now := &s.hosts[slot], s.getConfig(slot), s.shard.now; {
 	case s.exceedsMemoryLimit(slot, config):
-		h.deadline = now + s.random.drawDuration(slot, purposeLeak, now, config.WarmupTime, durationSpread)
+		h.deadline = now + s.random.drawDuration(slot, purposeLeak, now, s.getMemoryGrowthTime(config), durationSpread)
 	case config.CrashAfter > 0:
 		h.deadline = now + s.random.drawDuration(slot, purposeLeak, now, config.CrashAfter, leakSpread)
 	default:

@@ -95,13 +95,21 @@ func (s *service) receiveGrant(slot int, zone uint16, completion tick) {
 	} else {
 		s.releaseMachine(slot, s.getRefurbishedTick())
 		if s.zoneVariants != nil {
-			variant = s.zoneVariants[zone]
+			variant = s.selectNewVariant(slot, zone)
 		}
 	}
 	s.endProcess(slot, phaseAbsent, 0)
 	*h = next
 	h.config = s.findConfig(variant, s.selectFaultLayers(slot, s.staging.imageLayers))
 	s.updateHost(slot)
+}
+
+// selectNewVariant returns the variant of a slot's next machine. Scaling up into the slot of a live host adds that host.
+func (s *service) selectNewVariant(slot int, zone uint16) int {
+	if s.hosts[slot].request == requestScaleUp && slot < len(s.slots) && s.slots[slot].isLatest && s.slots[slot].zone == zone {
+		return s.slotVariants[slot]
+	}
+	return s.zoneVariants[zone]
 }
 
 // getRefurbishedTick returns when a machine that is discarded as faulty now is a spare again.

@@ -21,8 +21,9 @@ type recording struct {
 	slots    []slot
 	failures []failureOnset
 	// zones lists the zones of the regions in which the service has a host.
-	zones            []uint16
-	initialHostCount int32
+	zones []uint16
+	// initialHostCount counts the hosts of tick 0, and latestHostCount those of the service's last sample.
+	initialHostCount, latestHostCount int32
 	// hostCapacity is the capacity of an average host.
 	hostCapacity int64
 	// spans holds the result of Prepared.GetRecordedSpans.
@@ -35,7 +36,7 @@ type recording struct {
 // slot is a position for a host. Indexes past the recorded slots repeat their capacities.
 type slot struct {
 	capacity, zone, peakMemory uint16
-	isInitial                  bool
+	isInitial, isLatest        bool
 }
 
 // failureOnset is the start of a recorded host failure.
@@ -44,15 +45,13 @@ type failureOnset struct {
 	slot int
 }
 
-// addSlots normalizes the capacities. The service starts with its earliest recorded members.
+// addSlots normalizes the capacities.
 func (r *recording) addSlots(slots []snapshot.Slot, zones []snapshot.Zone) {
 	var totalCapacity, maxCapacity int64
 	var regions []string
-	firstSample := slots[0].FirstSample
 	for index := range slots {
 		source := &slots[index]
 		totalCapacity, maxCapacity = totalCapacity+int64(source.Capacity), max(maxCapacity, int64(source.Capacity))
-		firstSample = min(firstSample, source.FirstSample)
 		if !slices.Contains(regions, zones[source.Zone].Region) {
 			regions = append(regions, zones[source.Zone].Region)
 		}
@@ -62,10 +61,7 @@ func (r *recording) addSlots(slots []snapshot.Slot, zones []snapshot.Zone) {
 	for index := range slots {
 		source := &slots[index]
 		capacity := fixed.Value(r.hostCapacity*int64(len(slots))).MulDiv(int64(source.Capacity), max(totalCapacity, 1))
-		r.slots[index] = slot{
-			uint16(clamp(capacity, 1, math.MaxUint16)), uint16(source.Zone), source.PeakMemory, source.FirstSample == firstSample,
-		}
-		r.initialHostCount += encodeBool(r.slots[index].isInitial)
+		r.slots[index] = slot{capacity: uint16(clamp(capacity, 1, math.MaxUint16)), zone: uint16(source.Zone), peakMemory: source.PeakMemory}
 	}
 	for index, zone := range zones {
 		if slices.Contains(regions, zone.Region) {
@@ -97,7 +93,13 @@ func (s *summarizer) summarizeService(service int) {
 	source, r := &s.Snapshot.Services[service], &s.recordings[service]
 	r.index, r.name = int32(service), source.Name
 	r.addSlots(source.Slots, s.Snapshot.Zones)
+	config, _ := s.Snapshot.Config.Resolve(source.Name, spec.Inferred{}) // newReference reports an error.
+	r.selectInitialSlots(source, config.Autoscaler.Enabled)
+	successors := r.mapSuccessors(source.Slots)
 	for _, failure := range source.Failures {
+		if successor, found := successors[failure.Slot]; found {
+			failure.Slot = successor
+		}
 		onset := ceilTicks(spec.Duration(failure.FirstSample) * s.Snapshot.Interval)
 		r.failures = append(r.failures, failureOnset{onset, failure.Slot})
 	}

@@ -26,7 +26,10 @@ type reference struct {
 	// recorded is the config in the middle of the recording, with the lowest CPUCost of any host at any time.
 	recorded spec.Config
 	// costPeriods is nil unless pushes gave hosts different costs during the recording.
-	costPeriods         []costPeriod
+	costPeriods []costPeriod
+	// memoryScales holds each slot's highest recorded memory_cost per memory_limit, relative to recorded. It is nil if all are 1.
+	memoryScales        []vec.Float
+	hasMemoryIncrease   bool
 	profile             traffic.Profile
 	rollingRestartTicks tick
 }
@@ -59,18 +62,27 @@ func (r *reference) resolveCostPeriods(fleet *snapshot.Fleet) error {
 		return nil
 	}
 	maxCost := r.recorded.CPUCost
-	for _, sample := range append([]int{0}, pushSamples...) {
+	r.memoryScales = make([]vec.Float, len(r.slots))
+	boundaries := slices.Concat([]int{0}, pushSamples, []int{fleet.SampleCount})
+	for index, sample := range boundaries[:len(boundaries)-1] {
 		period := costPeriod{firstSample: sample}
 		for slot := range r.slots {
-			edits := fleet.ListRecordedEdits(r.name, &fleet.Services[r.index].Slots[slot].Host, sample)
+			source := &fleet.Services[r.index].Slots[slot]
+			edits := fleet.ListRecordedEdits(r.name, &source.Host, sample)
 			config, err := fleet.Config.ResolveFrom(r.configBase, r.name, r.inferred, edits...)
 			if err != nil {
 				return err
 			}
 			period.costs = append(period.costs, config.CPUCost)
+			if source.FirstSample < boundaries[index+1] && source.LastSample >= sample {
+				r.addRecordedMemory(slot, &config)
+			}
 		}
 		r.recorded.CPUCost, maxCost = min(r.recorded.CPUCost, slices.Min(period.costs)), max(maxCost, slices.Max(period.costs))
 		r.costPeriods = append(r.costPeriods, period)
+	}
+	if slices.Min(r.memoryScales) == 1 && slices.Max(r.memoryScales) == 1 {
+		r.memoryScales = nil
 	}
 	if maxCost == r.recorded.CPUCost {
 		r.costPeriods = nil

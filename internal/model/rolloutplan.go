@@ -11,6 +11,8 @@ const (
 	// The bakes are shortened so that the push ends by rolloutDeadline, or by the middle of a
 	// shorter recording.
 	rolloutDeadline = 3 * spec.Hour
+	// One longer bake would postpone all later stages to rolloutDeadline, and shrink their own bakes to nothing.
+	maxSimulatedBake = spec.Hour
 	// A shortened bake can still extend to minJudgedBake while hosts start.
 	minJudgedBake  = 10 * spec.Minute
 	maxReverseBake = 2 * spec.Minute
@@ -73,7 +75,7 @@ func (p *plan) addRollout(rollout *rolloutPlan, stages []spec.Stage) {
 		hostCount += group.Hosts
 	}
 	for _, stage := range stages {
-		rollout.stages = append(rollout.stages, controller.Stage{Budget: stage.Budget.CountHosts(hostCount), Bake: int64(stage.Bake)})
+		rollout.stages = append(rollout.stages, controller.Stage{Budget: stage.Budget.CountHosts(hostCount), Bake: int64(min(stage.Bake, maxSimulatedBake))})
 	}
 	pushTime := spec.Duration(hostCount/p.platform.config.configs[0].Platform.PushRate) * spec.Second
 	rollout.fitBakes(hostCount, min(rolloutDeadline, p.Snapshot.Duration()/2)-rolloutStart-pushTime)

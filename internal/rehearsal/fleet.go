@@ -85,7 +85,7 @@ func IsNarrow(fleet *snapshot.Fleet, change *spec.Change) bool {
 
 // ValidateInput returns a *spec.InputError if the change or a scenario names something that the fleet lacks.
 func (f *Fleet) ValidateInput(change *spec.Change, scenarios []spec.Scenario) error {
-	err := f.Snapshot.NewChangeValidator().ValidateChange(change)
+	err := cmp.Or(f.Snapshot.NewChangeValidator().ValidateChange(change), f.Snapshot.Config.CheckNewChange(change))
 	for index := 0; index < len(scenarios) && err == nil; index++ {
 		_, err = f.PlanCandidate(change, &scenarios[index])
 	}

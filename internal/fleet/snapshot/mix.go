@@ -167,3 +167,35 @@ func (f *Fleet) HasUniformConfig(service string, change *spec.Change) bool {
 	return change == nil || !change.TargetsService(service) ||
 		len(change.ListZones(service)) == 0 && !slices.ContainsFunc(f.stageIndex.listPushes(service), isPartial)
 }
+
+// PushedHost is a host that a push names. Its Zone is one that the push covers, and need not be its own.
+type PushedHost struct {
+	Host
+	// IsRecent is true if the push is later than the recording's first sample.
+	IsInStage, IsRecent bool
+}
+
+// ListPushedHosts returns each host of a service that a push names, those of the stage first.
+func (f *Fleet) ListPushedHosts(service string) (hosts []PushedHost) {
+	indexes, stage := map[string]int{}, f.stageIndex.listPushes(service)
+	for position, push := range slices.Concat(stage, f.pushIndex.listPushes(service)) {
+		zone := max(slices.IndexFunc(f.Zones, func(zone Zone) bool { return slices.Contains(push.Zones, zone.Name) }), 0)
+		for _, name := range push.Hosts {
+			if _, isListed := indexes[name]; !isListed {
+				indexes[name] = len(hosts)
+				hosts = append(hosts, PushedHost{Host: Host{Name: name, Zone: zone}, IsInStage: position < len(stage)})
+			}
+			host := &hosts[indexes[name]]
+			host.IsRecent = host.IsRecent || f.findAppliedSample(push) > 0
+		}
+	}
+	return hosts
+}
+
+// ListPushedZones returns the zones to which pushes of a service are limited, with repetitions.
+func (f *Fleet) ListPushedZones(service string) (zones []string) {
+	for _, push := range f.pushIndex.listPushes(service) {
+		zones = append(zones, push.Zones...)
+	}
+	return zones
+}

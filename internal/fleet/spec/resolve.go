@@ -91,7 +91,7 @@ func (f *FleetConfig) ResolveFrom(base *ServiceBase, service string, inferred In
 	defer r.release()
 	r.listLayers(service, edits)
 	remaining := r.layers
-	if base != nil && !slices.ContainsFunc(edits, func(edit Edit) bool { return len(edit.Unset) > 0 }) {
+	if base != nil && !slices.ContainsFunc(edits, func(edit Edit) bool { return len(edit.Unset)+len(f.listReplacedMappings(edit)) > 0 }) {
 		r.config, remaining = base.config, remaining[len(remaining)-len(edits):]
 		maps.Copy(r.explicit, base.explicit)
 		maps.Copy(r.cpuFactors, base.cpuFactors)
@@ -176,6 +176,7 @@ func (r *resolver) listLayers(service string, edits []Edit) {
 		layer{Edit{Set: r.fleet.Services[service]}, OriginGiven})
 	for _, edit := range edits {
 		r.removeKeys(edit.Unset)
+		r.removeKeys(r.fleet.listReplacedMappings(edit))
 		r.layers = append(r.layers, layer{edit, OriginPushed})
 	}
 }

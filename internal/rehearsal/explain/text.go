@@ -29,6 +29,7 @@ var reasonPhrases = map[string]string{
 	model.ReasonBootDependency.String(): "a boot call failed",
 	model.ReasonHung.String():           "the process had stopped answering",
 	model.ReasonOutOfMemory.String():    "the process exceeded its memory limit",
+	model.ReasonMissingMetrics.String(): "the hosts' metrics were missing",
 }
 
 // WriteText writes the explanation for a terminal. Table cells are separated by tabs.

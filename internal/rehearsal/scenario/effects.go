@@ -14,36 +14,43 @@ import (
 // effectsCacheSize covers the changes of one burst, whose scenarios are evaluated concurrently.
 const effectsCacheSize = 32
 
-// Effect is what a change does to the modelled settings of one service.
+// Effect is what a change does to a group of hosts of one service.
 type Effect struct {
 	Service int
-	// Edit is the change's edit of the service. If zones differ, it is the one with the largest effect.
-	Edit          spec.Edit
-	Before, After *spec.Config
+	model.TargetGroup
 	// size is the largest relative difference of a setting, in tenths.
 	size int
 }
 
 // Effects is what a change does to a fleet, however the change spells its targets. It is immutable.
 type Effects struct {
-	// Services lists the services whose modelled settings change, by index.
+	// Services lists the services whose modelled settings change, by index. Each has its group with the largest effect.
 	Services []Effect
+	// Groups lists every group of target hosts, by service, whether or not its modelled settings change.
+	Groups []Effect
 	// Targets lists the indexes of the services that receive the push.
 	Targets []int
-	// TargetHostCount counts the hosts that receive the push, at the start of the recording.
+	// TargetHostCount counts the hosts that receive the push, at the start of a run.
 	TargetHostCount int
 }
 
 // Find returns the effect on a service, or nil if its settings stay the same.
 func (e *Effects) Find(service int) *Effect {
-	index, found := slices.BinarySearchFunc(e.Services, service, func(effect Effect, service int) int {
-		return cmp.Compare(effect.Service, service)
-	})
+	index, found := slices.BinarySearchFunc(e.Services, service, compareService)
 	if !found {
 		return nil
 	}
 	return &e.Services[index]
 }
+
+// ListGroups returns the part of Groups that belongs to a service.
+func (e *Effects) ListGroups(service int) []Effect {
+	start, _ := slices.BinarySearchFunc(e.Groups, service, compareService)
+	end, _ := slices.BinarySearchFunc(e.Groups, service+1, compareService)
+	return e.Groups[start:end]
+}
+
+func compareService(effect Effect, service int) int { return cmp.Compare(effect.Service, service) }
 
 // listChanged returns the services that the selector `changed` means: those whose settings change, or else all targets.
 func (e *Effects) listChanged() []int {
@@ -75,21 +82,17 @@ func computeEffects(prepared *model.Prepared, change *spec.Change) *Effects {
 			continue
 		}
 		effects.Targets = append(effects.Targets, index)
-		zones := change.ListZones(service.Name)
-		for _, slot := range service.Slots {
-			if slot.FirstSample == 0 && (len(zones) == 0 || change.TargetsHost(service.Name, fleet.Zones[slot.Zone].Name)) {
-				effects.TargetHostCount++
-			}
-		}
+		groups, err := prepared.ListTargetGroups(index, change)
 		largest := Effect{size: -1}
-		for _, zone := range append(zones, "") {
-			edit := change.GetEdit(service.Name, zone)
-			before, after, err := prepared.ResolveEdit(index, edit)
-			if err != nil || *before == *after { // A run reports the error.
+		for _, group := range groups {
+			effects.TargetHostCount += len(group.InitialSlots)
+			if err != nil { // A run reports the error.
 				continue
 			}
-			if size := spec.MeasureDifference(before, after); size > largest.size {
-				largest = Effect{index, edit, before, after, size}
+			effect := Effect{index, group, spec.MeasureDifference(group.Before, group.After)}
+			effects.Groups = append(effects.Groups, effect)
+			if *group.Before != *group.After && effect.size > largest.size {
+				largest = effect
 			}
 		}
 		if largest.size >= 0 {

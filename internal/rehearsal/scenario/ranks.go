@@ -22,6 +22,10 @@ func rankKeys[K cmp.Ordered](scores map[K]int64) []K {
 // RankServices returns service indexes by descending metric. It omits services without a call of
 // the kind that the metric counts.
 func RankServices(fleet *snapshot.Fleet, metric spec.RankMetric) []int {
+	return rankKeys(scoreServices(fleet, metric))
+}
+
+func scoreServices(fleet *snapshot.Fleet, metric spec.RankMetric) map[int]int64 {
 	scores := map[int]int64{}
 	for index := range fleet.Services {
 		switch metric {
@@ -42,7 +46,7 @@ func RankServices(fleet *snapshot.Fleet, metric spec.RankMetric) []int {
 			scores[call.Callee]++
 		}
 	}
-	return rankKeys(scores)
+	return scores
 }
 
 func estimateUtilization(fleet *snapshot.Fleet, service int) int64 {

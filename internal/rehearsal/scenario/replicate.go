@@ -24,6 +24,9 @@ const (
 	fullShiftWindow = 6 * spec.Hour
 )
 
+// SeedOnlyOffset is the number from which replicates differ from replicate 0 only in their random numbers.
+const SeedOnlyOffset = 1 << 20
+
 // newVariation returns a point of a low-discrepancy sequence: each replicate adds an irrational fraction of
 // the range to each coordinate, so the first n replicates cover times and intensities evenly for every n.
 func newVariation(replicate int) variation {
@@ -43,8 +46,8 @@ func newVariation(replicate int) variation {
 // ten minutes. With isVaried, the push and the faults move by up to an hour, and the faults are up to a tenth
 // weaker or stronger. None of that depends on the change, so changes share their controls.
 func DeriveReplicate(run model.RunSpec, replicate int, isVaried bool, window spec.Duration) model.RunSpec {
-	run.Replicate, run.LoadJitter = replicate, replicate > 0
-	if replicate == 0 {
+	run.Replicate, run.LoadJitter = replicate, replicate > 0 && replicate < SeedOnlyOffset
+	if !run.LoadJitter {
 		return run
 	}
 	current := newVariation(replicate)
@@ -61,6 +64,9 @@ func DeriveReplicate(run model.RunSpec, replicate int, isVaried bool, window spe
 	}
 	if slices.ContainsFunc(run.Faults, leavesWindow) {
 		current.shift = -current.shift
+	}
+	if slices.ContainsFunc(run.Faults, leavesWindow) {
+		current.shift = 0
 	}
 	current.shift += run.PushDelay
 	run.Faults = slices.Clone(run.Faults)

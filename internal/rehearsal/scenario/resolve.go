@@ -20,7 +20,7 @@ type Resolver struct {
 	zones          []int
 	regions, racks []string
 	listHostNames  func() []string
-	// serviceRanks caches RankServices by spec.RankMetric.
+	// serviceRanks caches a *serviceRanking by spec.RankMetric.
 	serviceRanks sync.Map
 	// effects caches GetEffects by snapshot and change.
 	effects *lru.Cache[string, func() *Effects]
@@ -203,24 +203,36 @@ func (r *Resolver) selectServices(set spec.ServiceSet, change *spec.Change, effe
 	return neighbors
 }
 
-func (r *Resolver) getRankedServices(metric spec.RankMetric) []int {
+// serviceRanking holds the result of RankServices, and the metric by service.
+type serviceRanking struct {
+	services []int
+	scores   map[int]int64
+}
+
+func (r *Resolver) getRanking(metric spec.RankMetric) *serviceRanking {
 	cached, found := r.serviceRanks.Load(metric)
 	if !found {
-		cached, _ = r.serviceRanks.LoadOrStore(metric, RankServices(r.fleet, metric))
+		scores := scoreServices(r.fleet, metric)
+		cached, _ = r.serviceRanks.LoadOrStore(metric, &serviceRanking{rankKeys(scores), scores})
 	}
-	return cached.([]int)
+	return cached.(*serviceRanking)
 }
 
 func (r *Resolver) selectServicesByRank(rank spec.ServiceRank) []int {
 	if rank.By == "" {
 		return nil
 	}
-	ranked := r.getRankedServices(rank.By)
+	ranking := r.getRanking(rank.By)
+	ranked := ranking.services
 	first := min(max(rank.From, 1)-1, len(ranked))
 	count := rank.Count
 	if rank.MaxFraction > 0 {
 		const minLimit = 3
 		count = min(count, max(int(spec.Ratio(len(ranked))*rank.MaxFraction/spec.One), minLimit))
+		// The fraction does not separate equal services, or their names would decide which of them are tested.
+		for count < rank.Count && first+count < len(ranked) && ranking.scores[ranked[first+count]] == ranking.scores[ranked[first+count-1]] {
+			count++
+		}
 	}
 	return append([]int{}, ranked[first:min(first+max(count, 1), len(ranked))]...)
 }
@@ -243,9 +255,7 @@ func (r *Resolver) DescribeMiss(fault *model.Fault) string {
 	if fault.At >= r.fleet.Duration() {
 		return fmt.Sprintf("starts at %s, but the recording covers only %s", fault.At, r.fleet.Duration())
 	}
-	isHit := func(host snapshot.Host) bool {
-		return isSelected(fault.Zones, host.Zone) && isSelected(fault.Racks, host.Rack) && isSelected(fault.Hosts, host.Name)
-	}
+	isHit := func(host snapshot.Host) bool { return selectsHost(fault, &host) }
 	for index, service := range r.fleet.Services {
 		if isSelected(fault.Services, index) && slices.ContainsFunc(service.Slots, func(slot snapshot.Slot) bool { return isHit(slot.Host) }) {
 			return ""
@@ -255,4 +265,15 @@ func (r *Resolver) DescribeMiss(fault *model.Fault) string {
 		return ""
 	}
 	return "selects no host"
+}
+
+func selectsHost(fault *model.Fault, host *snapshot.Host) bool {
+	return isSelected(fault.Zones, host.Zone) && isSelected(fault.Racks, host.Rack) && isSelected(fault.Hosts, host.Name)
+}
+
+// ReachesGroup reports whether a resolved fault selects a host of the effect's group.
+func (r *Resolver) ReachesGroup(fault *model.Fault, effect *Effect) bool {
+	slots := r.fleet.Services[effect.Service].Slots
+	return fault.At < r.fleet.Duration() && isSelected(fault.Services, effect.Service) &&
+		slices.ContainsFunc(effect.InitialSlots, func(slot int) bool { return selectsHost(fault, &slots[slot].Host) })
 }

@@ -8,26 +8,34 @@ import (
 )
 
 // sampleServices reduces a selection to the fault's MaxServices, if it has that limit. Among changed services,
-// those whose settings change most come first, so a service that is barely affected never displaces one. Among
+// those that the change exposes to the fault come first, and then those whose settings change most. Among
 // equals, the sample is evenly spaced by host count. effects may be nil.
 func (r *Resolver) sampleServices(services []int, fault *spec.Fault, effects *Effects) []int {
 	if fault.MaxServices == 0 || services != nil && len(services) <= fault.MaxServices {
 		return services
 	}
-	getSize := func(service int) int {
+	computeSize := func(service int) int {
 		if fault.Services.Group == spec.GroupChanged && effects != nil {
 			if effect := effects.Find(service); effect != nil {
+				const exposedSize = 11 // above any Effect.size
+				if slices.ContainsFunc(effects.ListGroups(service), func(group Effect) bool { return group.isExposedTo(fault.Kind) }) {
+					return exposedSize + effect.size
+				}
 				return effect.size
 			}
 		}
 		return 0
 	}
-	ranked := slices.DeleteFunc(slices.Clone(r.getRankedServices(spec.RankByHosts)), func(service int) bool { return !isSelected(services, service) })
-	slices.SortStableFunc(ranked, func(a, b int) int { return cmp.Compare(getSize(b), getSize(a)) })
+	ranked := slices.DeleteFunc(slices.Clone(r.getRanking(spec.RankByHosts).services), func(service int) bool { return !isSelected(services, service) })
+	sizes := make([]int, len(r.fleet.Services))
+	for _, service := range ranked {
+		sizes[service] = computeSize(service)
+	}
+	slices.SortStableFunc(ranked, func(a, b int) int { return cmp.Compare(sizes[b], sizes[a]) })
 	sample := []int{}
 	for len(ranked) > 0 && len(sample) < fault.MaxServices {
 		equalCount := 1
-		for equalCount < len(ranked) && getSize(ranked[equalCount]) == getSize(ranked[0]) {
+		for equalCount < len(ranked) && sizes[ranked[equalCount]] == sizes[ranked[0]] {
 			equalCount++
 		}
 		count := min(equalCount, fault.MaxServices-len(sample))
@@ -38,4 +46,26 @@ func (r *Resolver) sampleServices(services []int, fault *spec.Fault, effects *Ef
 	}
 	slices.Sort(sample)
 	return sample
+}
+
+// isExposedTo reports whether the effect weakens what a service needs in order to withstand a kind of fault.
+func (e *Effect) isExposedTo(kind spec.FaultKind) bool {
+	before, after := e.Before, e.After
+	if kind == spec.FaultLoadRamp || kind == spec.FaultTrafficSurge || kind == spec.FaultHostLoss {
+		return e.NeedsFault(spec.FaultLoadRamp) || after.CPUCost > before.CPUCost || after.Concurrency < before.Concurrency ||
+			after.ResolveQueueLimit() > before.ResolveQueueLimit()
+	}
+	return e.NeedsFault(spec.FaultHang) ||
+		kind != spec.FaultHang && (after.StartupTime > before.StartupTime || before.RestartOnExit && !after.RestartOnExit)
+}
+
+// NeedsFault reports whether the effect removes a protection that only this kind of fault tests in full.
+func (e *Effect) NeedsFault(kind spec.FaultKind) bool {
+	if kind == spec.FaultHang {
+		before, after := &e.Before.Repair, &e.After.Repair
+		return before.Enabled && (!after.Enabled || after.FailureThreshold > before.FailureThreshold || after.ProbePeriod > before.ProbePeriod ||
+			after.MaxUnhealthy < before.MaxUnhealthy)
+	}
+	before, after := &e.Before.Autoscaler, &e.After.Autoscaler
+	return kind == spec.FaultLoadRamp && (e.After.Replicas < e.Before.Replicas || before.Enabled && (!after.Enabled || after.MaxHosts < before.MaxHosts))
 }

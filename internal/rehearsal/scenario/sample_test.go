@@ -49,7 +49,11 @@ func TestSampleIncludesAServiceThatChangesUnlikeTheOthers(t *testing.T) {
 
 func TestMaxFractionLimitsARankToAShareOfTheServices(t *testing.T) {
 	for serviceCount, expectedCount := range map[int]int{2: 2, 5: 3, 20: 6, 100: 10} {
-		resolver := NewResolver(&snapshot.Fleet{Services: make([]snapshot.Service, serviceCount)})
+		services := make([]snapshot.Service, serviceCount)
+		for index := range services {
+			services[index].Slots = make([]snapshot.Slot, 1+index)
+		}
+		resolver := NewResolver(&snapshot.Fleet{Services: services, Zones: make([]snapshot.Zone, 1)})
 		selected := resolver.selectServicesByRank(spec.ServiceRank{By: spec.RankByHosts, Count: 10, MaxFraction: spec.One / 3})
 		if len(selected) != expectedCount {
 			t.Errorf("%d of %d services are selected, expected %d", len(selected), serviceCount, expectedCount)

@@ -12,6 +12,8 @@ const (
 	inertPushFactor = 2
 	// maxBriefOutage is the most errors that count as brief, as the duration of a complete outage with as many.
 	maxBriefOutage = 10 * spec.Minute
+	// minOutage is, in the same unit, the fewest excused errors of a push that need an approval.
+	minOutage = spec.Minute
 )
 
 // smallestStages is the plan of the inert push whose cost no change can avoid.
@@ -135,6 +137,11 @@ func (e *Evaluation) hasOnlyBriefErrors(pair *PairResult, service int) bool {
 // computeBriefErrorRate returns the share of a window's requests that an outage of maxBriefOutage fails.
 func computeBriefErrorRate(window spec.Duration) spec.Ratio {
 	return divide(int64(maxBriefOutage), int64(window))
+}
+
+// isOutage reports whether errorRate, a share of a window's requests, is at least what an outage of minOutage fails.
+func isOutage(errorRate spec.Ratio, window spec.Duration) bool {
+	return errorRate >= divide(int64(minOutage), int64(window))
 }
 
 // pushDamage ranks what a push without faults does to the changed services.

@@ -27,6 +27,8 @@ type changeAnalysis struct {
 	edits      []KeyEdit
 	editCount  int
 	unverified unverifiedList
+	// recipientCounts counts the hosts that get each opaque value.
+	recipientCounts map[opaqueValue]int
 	// requirements has an entry for each key that has an effect only under certain faults.
 	requirements []faultRequirement
 	// baseline is the change of PairBaseline, or nil.
@@ -35,11 +37,6 @@ type changeAnalysis struct {
 	restoresBaseline bool
 	// earlierEffects has, by service, what the earlier pushes did to the baseline.
 	earlierEffects map[int]*scenario.Effect
-}
-
-type faultRequirement struct {
-	UnverifiedKey
-	faults []spec.FaultKind
 }
 
 // analyses lets the scenarios of a rehearsal share one analysis. lru.New fails only on a size below 1.
@@ -54,41 +51,29 @@ func (e *Evaluation) getAnalysis() *changeAnalysis {
 }
 
 func (e *Evaluation) analyzeChange() *changeAnalysis {
-	analysis := &changeAnalysis{unverified: e.listUnmeasurableKeys()}
+	analysis := &changeAnalysis{recipientCounts: e.countRecipients()}
+	analysis.unverified = slices.Concat(e.listUnmeasurableKeys(analysis.recipientCounts), e.listUnreached())
 	// An envelope is no known step, and the rehearsal of a whole change has covered those of its stages.
-	if len(e.envelopes) == 0 && !e.isStage() {
+	if len(e.prepared.Snapshot.Config.ListOpaqueKeys(e.run.Change)) == 0 && !e.isStage() {
 		e.addBaseline(analysis)
 	}
 	analysis.addUpgrades(&e.prepared.Snapshot.Fleet, e.run.Change)
 	for _, service := range e.effects.Targets {
 		analysis.addEdits(e.prepared, e.run.Change, service)
 	}
-	for index := range e.effects.Services {
-		for _, edit := range listModelledEdits(&e.prepared.Snapshot.Config, &e.effects.Services[index]) {
+	for index := range e.effects.Groups {
+		for _, edit := range listModelledEdits(&e.prepared.Snapshot.Config, &e.effects.Groups[index]) {
 			analysis.addRequirements(e.getServiceName(edit.Service), edit)
 			if analysis.unverified.isFull(edit.key) {
 				continue
 			}
 			reason := cmp.Or(describeGuesses(e.prepared, edit), describeUntestedProtection(edit, len(e.effects.Services)))
 			if reason != "" {
-				analysis.unverified = append(analysis.unverified, UnverifiedKey{e.getServiceName(edit.Service), edit.key, reason})
+				analysis.unverified.addKeys(e.getServiceName(edit.Service), []string{edit.key}, reason)
 			}
 		}
 	}
 	return analysis
-}
-
-// addRequirements names only the first service of each key.
-func (a *changeAnalysis) addRequirements(service string, edit modelledEdit) {
-	for _, row := range listDependencies(edit.builtInKey, edit.Before, edit.After) {
-		isListed := func(other faultRequirement) bool {
-			return other.Key == edit.key && slices.Equal(other.faults, row.faults)
-		}
-		if len(row.faults) > 0 && !slices.ContainsFunc(a.requirements, isListed) {
-			reason := fmt.Sprintf("no scenario exercises the key; that needs a fault of one of the kinds %v", row.faults)
-			a.requirements = append(a.requirements, faultRequirement{UnverifiedKey{service, edit.key, reason}, row.faults})
-		}
-	}
 }
 
 // addUpgrades adds an edit without a service for each controller that the change replaces.
@@ -103,17 +88,32 @@ func (a *changeAnalysis) addUpgrades(fleet *snapshot.Fleet, change *spec.Change)
 
 // addEdits adds the keys of one target service, and those that differ in one of its zones.
 func (a *changeAnalysis) addEdits(prepared *model.Prepared, change *spec.Change, service int) {
-	name := prepared.Snapshot.Services[service].Name
-	for _, zone := range append([]string{""}, change.ListZones(name)...) {
+	fleet := &prepared.Snapshot.Fleet
+	name := fleet.Services[service].Name
+	namedZones, first := change.ListZones(name), len(a.edits)
+	zones := slices.Concat([]string{""}, namedZones, fleet.ListPushedZones(name))
+	slices.Sort(zones)
+	for _, zone := range slices.Compact(zones) {
 		edit := change.GetEdit(name, zone)
-		keys := edit.ListKeys()
-		a.editCount += len(keys)
+		keys, isNamed := edit.ListKeys(), zone == "" || slices.Contains(namedZones, zone)
+		if isNamed {
+			a.editCount += len(keys)
+		}
 		if len(a.edits) >= maxEditCount || len(keys) == 0 {
 			continue
 		}
 		getOld, getNew := newValueReader(prepared, service, zone), newValueReader(prepared, service, zone, edit)
-		for _, key := range truncate(keys, maxEditCount-len(a.edits)) {
-			a.edits = append(a.edits, KeyEdit{Service: name, Zone: zone, Key: key, Old: getOld(key), New: getNew(key)})
+		for index, key := range append(keys, fleet.Config.ListKnownMembers(keys)...) {
+			current := KeyEdit{Service: name, Key: key, Old: getOld(key), New: getNew(key)}
+			// What the change does not name is listed only if it differs from the rest.
+			if isMember := index >= len(keys); isMember || !isNamed {
+				if isMember && current.Old == current.New || slices.Contains(a.edits[first:], current) {
+					continue
+				}
+				a.editCount++
+			}
+			current.Zone = zone
+			a.edits = truncate(append(a.edits, current), maxEditCount)
 		}
 	}
 }
@@ -146,16 +146,12 @@ func newValueReader(prepared *model.Prepared, service int, zone string, edits ..
 // buildAssessmentPart takes a nil fidelity in a scenario with faults.
 func (e *Evaluation) buildAssessmentPart(fidelity *Fidelity) *AssessmentPart {
 	analysis := e.analysis
-	part := &AssessmentPart{Edits: truncate(analysis.edits, maxRepeatedEditCount), EditCount: analysis.editCount, Unverified: analysis.unverified}
-	if fidelity != nil {
-		part.Edits, part.Unverified = analysis.edits, slices.Concat(analysis.unverified, e.listUnfaithful(fidelity))
+	part := &AssessmentPart{
+		Edits: truncate(analysis.edits, maxRepeatedEditCount), EditCount: analysis.editCount, Unexercised: e.listUnexercised(),
+		Unverified: slices.Concat(analysis.unverified, e.listUnsampled(), e.listRecurringHarm(), e.trials[0].listExcusedOutages()),
 	}
-	for _, requirement := range analysis.requirements {
-		if !slices.ContainsFunc(e.run.Faults, func(fault model.Fault) bool {
-			return slices.Contains(requirement.faults, fault.Kind) && e.resolver.DescribeMiss(&fault) == ""
-		}) {
-			part.Unexercised = append(part.Unexercised, requirement.UnverifiedKey)
-		}
+	if fidelity != nil {
+		part.Edits, part.Unverified = analysis.edits, append(part.Unverified, e.listUnfaithful(fidelity)...)
 	}
 	if len(e.envelopes) > 0 {
 		part.Envelope = &e.envelopes[0]

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 )
 
@@ -18,7 +19,7 @@ func (e *Evaluation) addBaseline(analysis *changeAnalysis) {
 	fleet, baseline, equalCount := &e.prepared.Snapshot.Fleet, &spec.Change{}, 0
 	for _, effect := range e.effects.Services {
 		name := e.getServiceName(effect.Service)
-		pushes := fleet.ListCurrentEdits(name, nil)
+		pushes := fleet.ListServiceEdits(name)
 		if len(pushes) == 0 {
 			continue
 		}
@@ -27,17 +28,23 @@ func (e *Evaluation) addBaseline(analysis *changeAnalysis) {
 		edit := spec.Edit{Set: spec.Settings{}}
 		for _, push := range pushes {
 			for _, key := range push.ListKeys() {
-				if value := values[key].Value; value != "" && !fleet.Config.IsOpaque(key) && !fleet.Config.IsSecret(key) {
+				switch value := values[key].Value; {
+				case fleet.Config.IsOpaque(key) || fleet.Config.IsSecret(key):
+				case value != "":
 					edit.Set[key] = value
+				case len(fleet.Config.Keys[key].Effects) > 0 && !slices.Contains(edit.Unset, key):
+					edit.Unset = append(edit.Unset, key)
 				}
 			}
 		}
-		current, restored, err := e.prepared.ResolveEdit(effect.Service, edit)
-		if err != nil || *current == *restored {
+		groups, err := e.prepared.ListTargetGroups(effect.Service, spec.NewChange(spec.ServiceSet{Names: []string{name}}, edit))
+		index := slices.IndexFunc(groups, func(group model.TargetGroup) bool { return *group.Before != *group.After })
+		if err != nil || index < 0 {
 			continue
 		}
+		current, restored := groups[index].Before, groups[index].After
 		addServiceEdit(baseline, name, edit)
-		analysis.earlierEffects[effect.Service] = &scenario.Effect{Before: restored, After: current}
+		analysis.earlierEffects[effect.Service] = &scenario.Effect{TargetGroup: model.TargetGroup{Before: restored, After: current}}
 		if *restored == *effect.After {
 			equalCount++
 		}
@@ -57,7 +64,9 @@ func (e *Evaluation) addBaseline(analysis *changeAnalysis) {
 
 // addServiceEdit lets services with equal values share one edit. Calls must be in the order of the names.
 func addServiceEdit(change *spec.Change, name string, edit spec.Edit) {
-	index := slices.IndexFunc(change.Edits, func(other spec.ScopedEdit) bool { return maps.Equal(other.Set, edit.Set) })
+	index := slices.IndexFunc(change.Edits, func(other spec.ScopedEdit) bool {
+		return maps.Equal(other.Set, edit.Set) && slices.Equal(other.Unset, edit.Unset)
+	})
 	if index < 0 {
 		index = len(change.Edits)
 		change.Edits = append(change.Edits, spec.ScopedEdit{Edit: edit})

@@ -27,17 +27,18 @@ type finding struct {
 func (e *Evaluation) buildVerdict() *Verdict {
 	first, main := e.results[PairKey{}], e.trials[0]
 	summary, findings := first.control.getSummary(e.prepared), main.listFindings()
-	crashViolations := e.checkCrash()
+	pushViolations, stageNotes := e.checkStageTargets()
+	pushViolations = append(pushViolations, e.checkCrash()...)
 	result := &Verdict{
 		Scenario: e.source.Name, Result: Pass, ScenarioDigest: e.source.Digest(), ModelVersion: model.Version,
 		TraceDigest: first.candidate.Digest.String(), ControlDigest: first.control.Result.Digest.String(),
-		Replicates: main.test.replicateCount,
-		Violations: append([]Violation{}, crashViolations...), ViolationCount: len(crashViolations) + len(findings),
+		Replicates: main.test.replicateCount + e.countRetestPairs(),
+		Violations: append([]Violation{}, pushViolations...), ViolationCount: len(pushViolations) + len(findings),
 		Interactions: e.findInteractions(first.control.Result, first.candidate, findings),
 		Weaknesses:   summary.weaknesses, WeaknessCount: summary.weaknessCount,
-		Notes: slices.Concat(e.describeSaturation(summary), e.describeMissedFaults(), main.describeAllowances(), main.describeTest(findings)),
+		Notes: slices.Concat(stageNotes, e.describeSaturation(summary), e.describeMissedFaults(), main.describeAllowances(), main.describeTest(findings)),
 	}
-	for _, current := range truncate(findings, maxViolationCount-len(crashViolations)) {
+	for _, current := range truncate(findings, maxViolationCount-len(pushViolations)) {
 		result.Violations = append(result.Violations, main.describeFinding(current))
 	}
 	var fidelity *Fidelity
@@ -49,7 +50,7 @@ func (e *Evaluation) buildVerdict() *Verdict {
 	if result.ViolationCount > 0 {
 		result.Result, result.Assessment.Remedy = Fail, &Remedy{}
 	}
-	if len(findings) > 0 && len(crashViolations) == 0 {
+	if len(findings) > 0 && len(pushViolations) == 0 {
 		result.Assessment.Remedy = &Remedy{main.suggestAcceptances(), e.suggestEnvelope()}
 	}
 	return result

@@ -66,7 +66,7 @@ func summarizeControl(prepared *model.Prepared, result *model.Result) *controlSu
 		if countHosts(pair.candidate.Activities, model.RecordRequestFailed) > 0 {
 			summary.starvedCount++
 		}
-		if spans := pair.candidate.Spans; max(computeErrorRate(spans), computeFinalErrorRate(spans)) >= saturatedErrorRate {
+		if isSaturated(pair.candidate.Spans) {
 			summary.saturatedServices = append(summary.saturatedServices, service)
 		}
 	}
@@ -100,4 +100,8 @@ func (e *Evaluation) describeSaturation(summary *controlSummary) (notes []Note) 
 			fmt.Sprintf("without the change, the requests of %d services for hosts, repairs or pushes time out", summary.starvedCount)})
 	}
 	return notes
+}
+
+func isSaturated(spans []model.SpanMetrics) bool {
+	return max(computeErrorRate(spans), computeFinalErrorRate(spans)) >= saturatedErrorRate
 }

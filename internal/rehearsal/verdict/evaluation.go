@@ -37,6 +37,8 @@ type Evaluation struct {
 	results map[PairKey]*PairResult
 	// trials holds the test of the change, followed by those of narrower envelopes.
 	trials []*trial
+	// retest is nil until the first trial has passed.
+	retest *trial
 }
 
 // NewEvaluation starts the evaluation of a change that is valid for the snapshot. The frozen controllers make no decision in any run.
@@ -62,8 +64,8 @@ func NewEvaluation(
 			e.acceptedLimits[subject] = max(e.acceptedLimits[subject], acceptance.UpTo)
 		}
 	}
-	e.envelopes = e.listEnvelopes()
 	e.analysis = e.getAnalysis()
+	e.envelopes = e.listEnvelopes()
 	for step := range max(len(e.envelopes), 1) {
 		e.trials = append(e.trials, e.newTrial(step))
 	}
@@ -111,6 +113,9 @@ func (e *Evaluation) Next() (step Step) {
 func (e *Evaluation) advanceTrials() demand {
 	submitted, narrowest := e.trials[0], e.trials[len(e.trials)-1]
 	pending := submitted.advance()
+	if submitted.test.result == Pass {
+		return e.advanceRetest()
+	}
 	if submitted.test.result != Fail {
 		return pending
 	}

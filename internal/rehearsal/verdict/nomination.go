@@ -30,7 +30,7 @@ type firstPair struct {
 
 // summarizeFirstPair takes measurements without `accept`, so that accepting one subject has no effect on the test of another.
 func (t *trial) summarizeFirstPair(measurements []Measurement) *firstPair {
-	first, faintCount := &firstPair{spread: scoreSpread{changedServiceCount: len(t.effects.Services)}}, 0
+	first, faintCount := &firstPair{spread: scoreSpread{changedServiceCount: len(t.effects.Services), isOneSided: !t.isDeployed()}}, 0
 	for _, m := range measurements {
 		score := m.ComputeScore()
 		first.spread.addScore(score)

@@ -7,6 +7,8 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+	"github.com/kobaltline/twin/internal/sim"
 )
 
 // maxEnvelopeCount bounds the search for an envelope that passes.
@@ -22,7 +24,11 @@ func (e *Evaluation) listEnvelopes() []spec.Envelope {
 	halveFactor := func(factor, minimum spec.Ratio) spec.Ratio {
 		return min(factor, max(minimum, (factor+spec.One)/2/precision*precision))
 	}
-	envelopes, narrowest := []spec.Envelope{e.run.Change.Envelope}, health.GetMinEnvelope(e.effects.TargetHostCount)
+	hostCount := e.effects.TargetHostCount
+	for _, recipientCount := range e.analysis.recipientCounts {
+		hostCount = min(hostCount, recipientCount)
+	}
+	envelopes, narrowest := []spec.Envelope{e.run.Change.Envelope}, health.GetMinEnvelope(hostCount)
 	// A stage of a running rollout and an ablation have no use for a suggestion.
 	for len(envelopes) < maxEnvelopeCount && !e.isStage() && len(e.run.Frozen) == 0 {
 		last := envelopes[len(envelopes)-1]
@@ -48,14 +54,18 @@ func (e *Evaluation) testsCrash() bool {
 // newCrashingChange returns the change as it would be if each of its opaque keys crashed the process.
 func newCrashingChange(config *spec.FleetConfig, change *spec.Change) *spec.Change {
 	return change.MapEdits(func(edit spec.Edit) spec.Edit {
-		if !slices.ContainsFunc(edit.ListKeys(), config.IsOpaque) {
-			return edit
+		// No edit keeps a value of crash, which could override that of another edit.
+		crashing := edit.FilterKeys(func(key string) bool {
+			return config.IsOpaque(key) || !slices.Contains(config.ListAffectedKeys(key), "crash")
+		})
+		if slices.ContainsFunc(edit.ListKeys(), config.IsOpaque) {
+			crashing.Set["crash"] = spec.Value(spec.CrashAlways)
 		}
-		return edit.Override(spec.Edit{Set: spec.Settings{"crash": spec.Value(spec.CrashAlways)}})
+		return crashing
 	})
 }
 
-// checkCrash returns a violation if a crashing value would get past the first stage, or reach every one of several hosts.
+// checkCrash returns a violation if a crashing value would get past the first stage that has it, or reach every one of several hosts.
 func (e *Evaluation) checkCrash() (violations []Violation) {
 	if !e.testsCrash() {
 		return nil
@@ -80,17 +90,59 @@ func (e *Evaluation) suggestEnvelope() *spec.Envelope {
 	return &e.envelopes[step]
 }
 
-// listUnmeasurableKeys returns the opaque keys if the live stages cannot enforce their envelope.
-func (e *Evaluation) listUnmeasurableKeys() (unverified unverifiedList) {
-	envelope, narrowest := e.run.Change.Envelope, health.GetMinEnvelope(e.effects.TargetHostCount)
-	if envelope.CPUCost >= narrowest.CPUCost && envelope.StartupTime >= narrowest.StartupTime {
-		return nil
+// getsOpaqueKey reports whether change gives a service an opaque key in some zone. change may be nil.
+func getsOpaqueKey(prepared *model.Prepared, change *spec.Change, service int) bool {
+	name := prepared.Snapshot.Services[service].Name
+	return change != nil && slices.ContainsFunc(append(change.ListZones(name), ""), func(zone string) bool {
+		return slices.ContainsFunc(change.GetEdit(name, zone).ListKeys(), prepared.Snapshot.Config.IsOpaque)
+	})
+}
+
+func addPushTimes(times map[sim.Time]bool, activities []model.Activity) {
+	for index := range activities {
+		if activities[index].Kind == model.RecordConfigPush {
+			times[activities[index].Time] = true
+		}
 	}
-	reason := fmt.Sprintf("the envelope is narrower than the stages can measure on %d hosts: cpu_cost %s, startup_time %s",
-		e.effects.TargetHostCount, narrowest.CPUCost, narrowest.StartupTime)
-	for _, key := range e.prepared.Snapshot.Config.ListOpaqueKeys(e.run.Change) {
-		for _, service := range truncate(e.effects.Targets, maxUnverifiedServiceCount) {
-			unverified = append(unverified, UnverifiedKey{e.getServiceName(service), key, reason})
+}
+
+// opaqueValue is one edit of an opaque key. Hosts that get another one say nothing about its effect.
+type opaqueValue struct {
+	key    string
+	value  spec.Value
+	factor spec.Ratio
+}
+
+func (e *Evaluation) listOpaqueValues(group *scenario.Effect) (values []opaqueValue) {
+	for _, key := range group.Edit.ListKeys() {
+		if len(group.InitialSlots) > 0 && e.prepared.Snapshot.Config.IsOpaque(key) {
+			values = append(values, opaqueValue{key, spec.NormalizeValue(key, group.Edit.Set[key]), group.Edit.Multiply[key]})
+		}
+	}
+	return values
+}
+
+func (e *Evaluation) countRecipients() map[opaqueValue]int {
+	counts := map[opaqueValue]int{}
+	for index := range e.effects.Groups {
+		for _, value := range e.listOpaqueValues(&e.effects.Groups[index]) {
+			counts[value] += len(e.effects.Groups[index].InitialSlots)
+		}
+	}
+	return counts
+}
+
+// listUnmeasurableKeys returns the opaque keys whose envelope the live stages cannot enforce on the hosts that get the value.
+func (e *Evaluation) listUnmeasurableKeys(recipientCounts map[opaqueValue]int) (unverified unverifiedList) {
+	envelope := e.run.Change.Envelope
+	for index := range e.effects.Groups {
+		group := &e.effects.Groups[index]
+		for _, value := range e.listOpaqueValues(group) {
+			if narrowest := health.GetMinEnvelope(recipientCounts[value]); envelope.CPUCost < narrowest.CPUCost || envelope.StartupTime < narrowest.StartupTime {
+				unverified.addKeys(e.getServiceName(group.Service), []string{value.key}, fmt.Sprintf(
+					"the envelope is narrower than the stages can measure on %d hosts: cpu_cost %s, startup_time %s",
+					recipientCounts[value], narrowest.CPUCost, narrowest.StartupTime))
+			}
 		}
 	}
 	return unverified

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/sim"
 )
 
 // minStoredScore is the magnitude below which a score counts as 0. It keeps a PairResult small.
@@ -64,13 +65,16 @@ type PairResult struct {
 	candidate *model.Result
 	// These count the services whose errors from restored traffic, and from reloads for added hosts, are excused.
 	restoredCount, reloadedCount int
+	// reloadOutages lists the services for which those reloads amount to an outage.
+	reloadOutages []int
 }
 
 // rolloutSummary describes the simulated push of a candidate run.
 type rolloutSummary struct {
 	status model.RolloutStatus
 	// gateService is the service whose health stopped the push, or NoService.
-	gateService                 int
+	gateService int
+	// These count only the pushes to services that get an opaque key.
 	stageCount, pushedHostCount int
 }
 
@@ -89,10 +93,14 @@ func ComparePair(prepared *model.Prepared, run model.RunSpec, control *Control, 
 	pair := servicePair{margins: &margins, duration: prepared.Snapshot.Duration()}
 	addsCalls, maxLoad := canAddCalls(&prepared.Snapshot.Config, run.Change), computeMaxLoad(run.Faults)
 	excused, isEnlarged := map[int]excusedErrors{}, findEnlargedServices(prepared, run.Change)
+	pushTimes := map[sim.Time]bool{}
 	for _, service := range candidate.ListDifferences(control.Result) {
 		prepared.DecodeServiceInto(service, control.Result.GetRecords(service), &pair.control)
 		prepared.DecodeServiceInto(service, candidate.GetRecords(service), &pair.candidate)
-		result.rollout.pushedHostCount += countHosts(pair.candidate.Activities, model.RecordConfigPush)
+		if count := countHosts(pair.candidate.Activities, model.RecordConfigPush); count > 0 && getsOpaqueKey(prepared, run.Change, service) {
+			result.rollout.pushedHostCount += count
+			addPushTimes(pushTimes, pair.candidate.Activities)
+		}
 		unadjusted := pair.measureFailedRequests() // Restored traffic does not widen its margins.
 		var restored excusedErrors
 		if !addsCalls {
@@ -105,6 +113,9 @@ func ComparePair(prepared *model.Prepared, run model.RunSpec, control *Control, 
 		if reloads := pair.countMembershipReloads(isEnlarged); reloads.meanRate > 0 {
 			excused[service] = excusedErrors{excused[service].meanRate + reloads.meanRate, max(excused[service].peakRate, reloads.peakRate)}
 			result.reloadedCount++
+			if isOutage(reloads.meanRate, pair.duration) && reloads.peakRate > margins.ErrorSpike.Rate {
+				result.reloadOutages = append(result.reloadOutages, service)
+			}
 		}
 		measurements := pair.measureAll(service)
 		measurements[0].Margin, measurements[0].ChangedMargin = unadjusted.Margin, unadjusted.ChangedMargin
@@ -115,6 +126,7 @@ func ComparePair(prepared *model.Prepared, run model.RunSpec, control *Control, 
 			}
 		}
 	}
+	result.rollout.stageCount = min(result.rollout.stageCount, len(pushTimes))
 	allowInheritedErrors(result.Measurements, prepared.Snapshot.Calls, excused)
 	return result, nil
 }

@@ -15,10 +15,8 @@ import (
 // canAddCalls reports whether a change sets the number of calls per request. Its extra traffic is then not restored traffic.
 func canAddCalls(config *spec.FleetConfig, change *spec.Change) bool {
 	return slices.ContainsFunc(change.ListKeys(), func(key string) bool {
-		return slices.ContainsFunc([]string{"call_factor", "cold_call_factor"}, func(factor string) bool {
-			_, hasEffect := config.Keys[key].Effects[factor]
-			return key == factor || hasEffect
-		})
+		affected := config.ListAffectedKeys(key)
+		return slices.Contains(affected, "call_factor") || slices.Contains(affected, "cold_call_factor")
 	})
 }
 

@@ -31,6 +31,8 @@ type scoreSpread struct {
 	worseCount, betterCount int
 	// changedServiceCount counts the services whose settings change.
 	changedServiceCount int
+	// isOneSided is true for a push, whose restarts can make a subject worse by chance, but not better.
+	isOneSided bool
 }
 
 func (s *scoreSpread) addScore(score spec.Ratio) {
@@ -50,9 +52,14 @@ func (s scoreSpread) computeBounds(count int) (dropping, confirming spec.Ratio) 
 	// With maxBits, five margins in every replicate are confirmed on any fleet. Beyond steepBits, chaos is a race for
 	// spares, and some of its many losers lose it in most replicates.
 	const maxBits, steepBits = 12 * spec.One, 4 * spec.One
+	// Where chance is symmetric, other worse subjects count only as far as better ones balance them.
+	worseCount := min(s.worseCount, s.betterCount+1)
+	if s.isOneSided {
+		worseCount = s.worseCount
+	}
 	// Improvements elsewhere are a sign of chance only if other subjects are worse too.
-	rivalCount := max(s.worseCount-1, 0)
-	breadth := min(computeLog2(convertCount(1+s.worseCount+min(s.betterCount, rivalCount*rivalCount))), maxBits)
+	rivalCount := max(worseCount-1, 0)
+	breadth := min(computeLog2(convertCount(1+worseCount+min(s.betterCount, rivalCount*rivalCount))), maxBits)
 	chaos := min(computeLog2(convertCount(1+s.countChaotic())), maxBits)
 	chaos += 2 * max(chaos-steepBits, 0)
 	// So many changed services include bistable ones in most scenarios, even in those where little else differs.

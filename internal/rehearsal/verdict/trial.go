@@ -14,6 +14,8 @@ type trial struct {
 	kind         PairKind
 	envelopeStep int
 	allowances   []allowance
+	// replicateOffset is added to the number of each replicate but the first.
+	replicateOffset int
 	// first is nil until the first pair has been measured.
 	first *firstPair
 	test  sequentialTest
@@ -56,6 +58,9 @@ func (e *Evaluation) newTrial(envelopeStep int) *trial {
 func (t *trial) isDeployed() bool { return t.kind == PairFaultFree || t.run.Mode == spec.ModeDeployed }
 
 func (t *trial) getKey(kind PairKind, replicate int) PairKey {
+	if replicate > 0 {
+		replicate += t.replicateOffset
+	}
 	switch kind {
 	case PairChange:
 		return PairKey{t.kind, replicate, t.envelopeStep}

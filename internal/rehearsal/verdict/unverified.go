@@ -2,8 +2,6 @@ package verdict
 
 import (
 	"fmt"
-	"maps"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -28,7 +26,7 @@ type modelledEdit struct {
 // listModelledEdits omits inert and opaque keys, and keys that already have their new value.
 func listModelledEdits(config *spec.FleetConfig, effect *scenario.Effect) (edits []modelledEdit) {
 	for _, key := range effect.Edit.ListKeys() {
-		for _, builtInKey := range append(slices.Sorted(maps.Keys(config.Keys[key].Effects)), key) {
+		for _, builtInKey := range config.ListAffectedKeys(key) {
 			before, _ := effect.Before.GetValue(builtInKey)
 			if after, _ := effect.After.GetValue(builtInKey); before != after {
 				edits = append(edits, modelledEdit{effect, key, builtInKey})
@@ -51,6 +49,31 @@ func (l unverifiedList) isFull(key string) bool {
 	return count >= maxUnverifiedServiceCount
 }
 
+func (l *unverifiedList) addKeys(service string, keys []string, reason string) {
+	for _, key := range keys {
+		if entry := (UnverifiedKey{service, key, reason}); !l.isFull(key) && !slices.Contains(*l, entry) {
+			*l = append(*l, entry)
+		}
+	}
+}
+
+// listEffectiveKeys returns the keys that alter a group's simulated config: the modelled ones, and the opaque ones.
+func (e *Evaluation) listEffectiveKeys(group *scenario.Effect) []string {
+	config := &e.prepared.Snapshot.Config
+	edits := listModelledEdits(config, group)
+	return slices.DeleteFunc(group.Edit.ListKeys(), func(key string) bool {
+		return !config.IsOpaque(key) && !slices.ContainsFunc(edits, func(edit modelledEdit) bool { return edit.key == key })
+	})
+}
+
+// listChangeKeys returns the first keys of the change, for a reason that concerns it as a whole.
+func (e *Evaluation) listChangeKeys() (keys []string) {
+	for _, edit := range truncate(e.analysis.edits, maxRepeatedEditCount) {
+		keys = append(keys, edit.Key)
+	}
+	return keys
+}
+
 // describeGuesses returns why the simulated effect of an edit rests on a guess, or "" if it does not.
 func describeGuesses(prepared *model.Prepared, edit modelledEdit) string {
 	if reason := describeUnmodelledEffect(edit); reason != "" {
@@ -64,6 +87,10 @@ func describeGuesses(prepared *model.Prepared, edit modelledEdit) string {
 		settings = append(settings, row.settings...)
 		if reason := describeMissingTelemetry(&prepared.Snapshot.Fleet, edit.Service, row.telemetry); reason != "" {
 			reasons = append(reasons, reason)
+		}
+		raisesMemory := edit.After.MemoryCost > edit.Before.MemoryCost || edit.After.MemoryLimit < edit.Before.MemoryLimit
+		if row.telemetry == telemetryMemory && raisesMemory && prepared.HasMemoryIncrease(edit.Service) {
+			reasons = append(reasons, "a push raised the memory use during the recording, whose peak may be from before that push")
 		}
 	}
 	if defaults := listDefaults(prepared, edit.Effect, settings); len(defaults) > 0 {
@@ -154,25 +181,40 @@ func describeMissingTelemetry(fleet *snapshot.Fleet, service int, kind telemetry
 	return ""
 }
 
-// listUnfaithful returns the modelled keys of the changed services whose replay does not follow the recording.
+// listUnfaithful returns the keys whose service, or a callee whose load they alter, has a replay that does not follow the recording.
 func (e *Evaluation) listUnfaithful(fidelity *Fidelity) (unverified unverifiedList) {
-	fleet := &e.prepared.Snapshot.Fleet
-	for index := range fidelity.Services {
-		current := &fidelity.Services[index]
-		if current.Deviation == "" {
-			continue
+	fleet, deviations := &e.prepared.Snapshot.Fleet, e.mapDeviations(fidelity)
+	for index := 0; len(deviations) > 0 && index < len(e.effects.Groups); index++ {
+		group := &e.effects.Groups[index]
+		name := e.getServiceName(group.Service)
+		if deviation := deviations[group.Service]; deviation != "" {
+			unverified.addKeys(name, e.listEffectiveKeys(group), "the replay does not follow the recording: "+deviation)
 		}
-		service, _ := fleet.FindService(current.Service)
-		effect := e.effects.Find(service)
-		// A replay with values that were pushed after the recording began is expected to differ from it.
-		if effect == nil || !reflect.DeepEqual(fleet.ListCurrentEdits(current.Service, nil), fleet.ListRecordedEdits(current.Service, nil, 0)) {
-			continue
-		}
-		for _, edit := range listModelledEdits(&fleet.Config, effect) {
-			if !unverified.isFull(edit.key) {
-				unverified = append(unverified, UnverifiedKey{current.Service, edit.key, "the replay does not follow the recording: " + current.Deviation})
+		before, after := group.Before, group.After
+		addsCalls := after.CallFactor > before.CallFactor || after.ColdCallFactor > before.ColdCallFactor ||
+			after.MaxRetries > before.MaxRetries || after.RetryBudget > before.RetryBudget
+		for _, call := range listOutgoingCalls(fleet.Calls, group.Service) {
+			if deviation := deviations[call.Callee]; addsCalls && deviation != "" {
+				unverified.addKeys(name, e.listEffectiveKeys(group),
+					fmt.Sprintf("the replay of its callee %s does not follow the recording: %s", e.getServiceName(call.Callee), deviation))
 			}
 		}
 	}
 	return unverified
+}
+
+// mapDeviations returns, by service, how the control without faults departs from the recording. An outage that the
+// candidate shares counts too, because it hides any further harm.
+func (e *Evaluation) mapDeviations(fidelity *Fidelity) map[int]string {
+	deviations, first := map[int]string{}, e.results[PairKey{}]
+	for _, service := range first.control.getSummary(e.prepared).saturatedServices {
+		if isSaturated(e.prepared.DecodeService(service, first.candidate.GetRecords(service)).Spans) {
+			deviations[service] = "at least half of its requests fail without any fault"
+		}
+	}
+	for _, current := range fidelity.Services[:fidelity.DeviatingServiceCount] {
+		service, _ := e.prepared.Snapshot.FindService(current.Service)
+		deviations[service] = current.Deviation
+	}
+	return deviations
 }

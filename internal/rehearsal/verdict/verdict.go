@@ -104,6 +104,7 @@ const (
 	NoteFailsWithoutFaults  NoteCode = "fails_without_faults"
 	NoteEarlierSteps        NoteCode = "earlier_steps"
 	NoteHarmOfPush          NoteCode = "harm_of_push"
+	NoteStageNotSimulated   NoteCode = "stage_not_simulated"
 )
 
 // Note qualifies a verdict without changing its result.

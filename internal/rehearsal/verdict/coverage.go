@@ -1,0 +1,120 @@
+package verdict
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+)
+
+// A pass says nothing about an edit that no simulated host gets, or that no fault tests on its own hosts.
+
+// faultRequirement is a key that has an effect on groups only under certain faults.
+type faultRequirement struct {
+	UnverifiedKey
+	faults []spec.FaultKind
+	groups []*scenario.Effect
+}
+
+// addRequirements adds up to maxUnverifiedServiceCount entries for a key. The last one also covers all further services.
+func (a *changeAnalysis) addRequirements(service string, edit modelledEdit) {
+	for _, row := range listDependencies(edit.builtInKey, edit.Before, edit.After) {
+		if len(row.faults) == 0 || len(edit.InitialSlots) == 0 {
+			continue
+		}
+		var last *faultRequirement
+		count := 0
+		for index := range a.requirements {
+			if other := &a.requirements[index]; other.Key == edit.key && slices.Equal(other.faults, row.faults) {
+				last, count = other, count+1
+			}
+		}
+		if count >= maxUnverifiedServiceCount || count > 0 && last.Service == service {
+			last.groups = append(last.groups, edit.Effect)
+			continue
+		}
+		reason := fmt.Sprintf("no scenario exercises the key; that needs a fault of one of the kinds %v", row.faults)
+		a.requirements = append(a.requirements, faultRequirement{UnverifiedKey{service, edit.key, reason}, row.faults, []*scenario.Effect{edit.Effect}})
+	}
+}
+
+// listUnexercised returns the requirements with a group that none of the scenario's faults tests.
+func (e *Evaluation) listUnexercised() (keys []UnverifiedKey) {
+	for _, requirement := range e.analysis.requirements {
+		if slices.ContainsFunc(requirement.groups, func(group *scenario.Effect) bool {
+			return !slices.ContainsFunc(e.run.Faults, func(fault model.Fault) bool {
+				return slices.Contains(requirement.faults, fault.Kind) && e.resolver.ReachesGroup(&fault, group)
+			})
+		}) {
+			keys = append(keys, requirement.UnverifiedKey)
+		}
+	}
+	return keys
+}
+
+// listUnsampled returns the keys of services that lose a protection, and that max_services omits from the fault that tests it.
+func (e *Evaluation) listUnsampled() (unverified unverifiedList) {
+	for _, kind := range []spec.FaultKind{spec.FaultHang, spec.FaultLoadRamp} {
+		index := slices.IndexFunc(e.source.Faults, func(fault spec.Fault) bool {
+			return fault.Kind == kind && fault.Services.Group == spec.GroupChanged && fault.MaxServices > 0 && fault.MaxServices < len(e.effects.Services)
+		})
+		for position := 0; index >= 0 && position < len(e.effects.Groups); position++ {
+			group := &e.effects.Groups[position]
+			isSelected := func(fault model.Fault) bool {
+				return fault.Kind == kind && slices.Contains(fault.Services, group.Service)
+			}
+			if group.NeedsFault(kind) && !slices.ContainsFunc(e.run.Faults, isSelected) {
+				unverified.addKeys(e.getServiceName(group.Service), e.listEffectiveKeys(group), fmt.Sprintf(
+					"it weakens a protection that %s tests on only %d services; split the change", e.source.Name, e.source.Faults[index].MaxServices))
+			}
+		}
+	}
+	return unverified
+}
+
+// listUnreached returns the keys of edits that recorded hosts get, but no host with which a run starts.
+func (e *Evaluation) listUnreached() (unverified unverifiedList) {
+	for index := 0; !e.isStage() && index < len(e.effects.Groups); index++ {
+		group := &e.effects.Groups[index]
+		isSimulated := func(other scenario.Effect) bool {
+			return len(other.InitialSlots) > 0 && reflect.DeepEqual(other.Edit, group.Edit)
+		}
+		if group.IsRecorded && len(group.InitialSlots) == 0 && !slices.ContainsFunc(e.effects.ListGroups(group.Service), isSimulated) {
+			unverified.addKeys(e.getServiceName(group.Service), e.listEffectiveKeys(group), "no simulated host is in the zones of the edit")
+		}
+	}
+	return unverified
+}
+
+// checkStageTargets fails a stage whose runs give the change to no host. No operator approves a stage, so it cannot be unverified.
+func (e *Evaluation) checkStageTargets() ([]Violation, []Note) {
+	change := e.run.Change
+	if !e.isStage() || e.effects.TargetHostCount > 0 || len(change.Controllers) > 0 || slices.ContainsFunc(change.ListKeys(), spec.IsPlatformKey) {
+		return nil, nil
+	}
+	return []Violation{{Check: CheckRollout, Service: e.prepared.Snapshot.Mix.Stage[0].Service, Candidate: spec.One}},
+		[]Note{{NoteStageNotSimulated, "no simulated host gets the values of the stage, so its rehearsal tested nothing"}}
+}
+
+// listExcusedOutages returns the keys of a push without faults whose excused restarts take a service down.
+func (t *trial) listExcusedOutages() (unverified unverifiedList) {
+	if !t.isFaultFreePush() {
+		return nil
+	}
+	first := t.results[PairKey{}]
+	services := slices.Clone(first.reloadOutages)
+	for _, spike := range first.Measurements {
+		failed := findMeasurement(first.Measurements, Subject{spike.Service, CheckFailedRequests})
+		if spike.Check == CheckErrorSpike && isOutage(failed.getExcess(), t.prepared.Snapshot.Duration()) && t.isExcusedBy(spike, NoteUnavoidablePushCost) {
+			services = append(services, spike.Service)
+		}
+	}
+	for _, service := range services {
+		unverified.addKeys(t.getServiceName(service), t.listChangeKeys(),
+			fmt.Sprintf("the restarts that the push causes fail more of the service's requests than an outage of %s", minOutage))
+	}
+	return unverified
+}
