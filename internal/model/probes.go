@@ -8,15 +8,16 @@ import (
 
 // probeHosts probes every host. A deep probe that fails at random is repeated in every tick.
 func (s *service) probeHosts() {
-	failure, route, isRandom := vec.Float(0), -1, false
+	failure, route, isRandom, isOverloaded := vec.Float(0), -1, false, false
 	for slot := range s.hosts {
 		if config := s.getConfig(slot); config.HealthCheck == spec.HealthCheckDeep && int(config.route) != route {
 			failure, route = s.getDeepProbeFailure(slot), int(config.route)
 			isRandom = isRandom || failure > 0 && failure < 1
 		}
 		s.applyProbe(slot, failure)
+		isOverloaded = isOverloaded || s.hosts[slot].failure == ReasonOverloaded
 	}
-	s.block.probeLanes.Assign(s.bit, isRandom)
+	s.block.probeLanes.Assign(s.bit, isRandom || isOverloaded)
 }
 
 // getDeepProbeFailure returns the probability that a host's probe fails with a callee. A deep probe makes each hard
@@ -74,6 +75,9 @@ func (s *service) getNextProbeTick(slot int) tick {
 // load balancer, and withdraws its request for a reimage or a replacement.
 func (s *service) setProbeResult(slot int, result Reason) {
 	h := &s.hosts[slot]
+	if result == ReasonOverloaded {
+		s.block.probeLanes |= s.bit // An overload can end without a reported crossing.
+	}
 	if result != ReasonNone {
 		if h.failure == ReasonNone {
 			s.recordActivity(slot, RecordHostsFailed, result)

@@ -217,6 +217,13 @@ func (s *Server) pinConfigs(ctx context.Context, latestID string, configs mix.Co
 	if err != nil {
 		return pinned, err
 	}
+	err = s.ledger.ReadLocal(func(view *ledger.View) error {
+		configs = configs.AddSuperseded(&recording.Fleet, view.ListRolloutEdits)
+		return nil
+	})
+	if err != nil {
+		return pinned, err
+	}
 	built, err := mix.Build(&recording.Fleet, configs, stage)
 	if err = cmp.Or(err, snapshot.CheckModelVersion(recording.ID, recording.Manifest.ModelVersion, "the cluster")); err != nil {
 		return pinned, err
