@@ -181,7 +181,7 @@ func (s *Server) buildRehearsal(ctx context.Context, request submission, target 
 	requestDigest := computeRequestDigest(request.RehearsalRequest)
 	request.Change = cached.topology.Config.PinEnvelope(request.Change, policy.Envelope)
 	if !request.isSealed {
-		if err := cached.topology.Config.CheckNewChange(request.Change); err != nil {
+		if err := cmp.Or(cached.topology.Config.CheckNewChange(request.Change), cached.validator.CheckPrevious(request.Change)); err != nil {
 			return record, err
 		}
 		request.Change, err = s.sealSecrets(ctx, &cached.topology.Config, request.Change)
