@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -25,7 +26,7 @@ func (e *Evaluation) listEnvelopes() []spec.Envelope {
 		return min(factor, max(minimum, (factor+spec.One)/2/precision*precision))
 	}
 	hostCount := e.effects.TargetHostCount
-	for _, recipientCount := range e.analysis.recipientCounts {
+	for _, recipientCount := range slices.Sorted(maps.Values(e.analysis.recipientCounts)) {
 		hostCount = min(hostCount, recipientCount)
 	}
 	envelopes, narrowest := []spec.Envelope{e.run.Change.Envelope}, health.GetMinEnvelope(hostCount)
