@@ -3,7 +3,9 @@ package cli
 import (
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -76,6 +78,9 @@ func newControllerCheckCommand() *cobra.Command {
 				return err
 			}
 		}
+		if options.RequiredRoles, err = listRequiredRoles(command, options, filepath.Dir(*configPath)); err != nil {
+			return err
+		}
 		results, err := process.Check(command.Context(), options)
 		if err != nil {
 			return err
@@ -83,6 +88,45 @@ func newControllerCheckCommand() *cobra.Command {
 		return printControllerCheck(command, results)
 	}
 	return command
+}
+
+// listRequiredRoles returns the roles that --role names, and those that --config declares for the checked command.
+// A declared role has its declared codec, unless --codec is set.
+func listRequiredRoles(command *cobra.Command, options process.CheckOptions, configDirectory string) (map[controller.Role][]wire.Codec, error) {
+	required := map[controller.Role][]wire.Codec{}
+	for _, role := range options.Roles {
+		declaration := options.Declarations[spec.ControllerName(role.String())]
+		isDeclared := isDeclaredCommand(options.Command, declaration, configDirectory)
+		if isDeclared && !command.Flags().Changed("codec") {
+			codec, err := wire.ParseCodec(declaration.Codec)
+			if err != nil {
+				return nil, err
+			}
+			required[role] = []wire.Codec{codec}
+		} else if isDeclared || command.Flags().Changed("role") {
+			required[role] = options.Codecs
+		}
+	}
+	return required, nil
+}
+
+// isDeclaredCommand reports whether arguments end with the executable and the arguments of declaration. An
+// interpreter may precede them.
+func isDeclaredCommand(arguments []string, declaration spec.ControllerProcess, configDirectory string) bool {
+	index, declaredPath := len(arguments)-len(declaration.Args)-1, declaration.Executable
+	if declaration.IsStock() || index < 0 || !slices.Equal(arguments[index+1:], declaration.Args) {
+		return false
+	}
+	if !filepath.IsAbs(declaredPath) {
+		declaredPath = filepath.Join(configDirectory, declaredPath)
+	}
+	checkedPath := arguments[index]
+	if index == 0 {
+		checkedPath, _ = exec.LookPath(checkedPath) // parseControllerCheckOptions has found it.
+	}
+	declared, declaredErr := os.Stat(declaredPath)
+	checked, checkedErr := os.Stat(checkedPath)
+	return declaredErr == nil && checkedErr == nil && os.SameFile(declared, checked)
 }
 
 func parseControllerCheckOptions(arguments, roleNames, codecNames []string) (process.CheckOptions, error) {

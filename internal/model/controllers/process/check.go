@@ -34,6 +34,8 @@ type CheckOptions struct {
 	Declarations map[spec.ControllerName]spec.ControllerProcess
 	// Timeout limits the wait for one batch.
 	Timeout time.Duration
+	// RequiredRoles holds the roles that are never skipped, each with the codecs that replace Codecs.
+	RequiredRoles map[controller.Role][]wire.Codec
 }
 
 // CheckStatus is the outcome for one role.
@@ -81,7 +83,8 @@ func Check(ctx context.Context, options CheckOptions) ([]CheckResult, error) {
 	// So a fault counts if it is in the codec that another role works with.
 	implemented := slices.IndexFunc(results, func(result CheckResult) bool { return result.Status != CheckSkipped })
 	for index, result := range results {
-		if result.Status == CheckSkipped && (implemented < 0 ||
+		_, isRequired := options.RequiredRoles[result.Role]
+		if result.Status == CheckSkipped && (isRequired || implemented < 0 ||
 			result.Codec == results[implemented].Codec && (result.Fault.Kind == FaultHang || result.Fault.Kind == FaultProtocol)) {
 			results[index].Status = CheckFailed
 		}
@@ -93,7 +96,11 @@ func Check(ctx context.Context, options CheckOptions) ([]CheckResult, error) {
 // there is none, the result is CheckSkipped with the most specific fault.
 func checkRole(ctx context.Context, options CheckOptions, role controller.Role) (CheckResult, error) {
 	var skipped []CheckResult
-	for _, codec := range options.Codecs {
+	codecs, isRequired := options.RequiredRoles[role]
+	if !isRequired {
+		codecs = options.Codecs
+	}
+	for _, codec := range codecs {
 		program := &program{
 			role: role, name: strings.Join(options.Command, " "), command: options.Command, codec: codec, timeout: options.Timeout,
 			declaration:   options.Declarations[spec.ControllerName(role.String())],

@@ -42,7 +42,7 @@ func TestCheckNamesEachFault(t *testing.T) {
 	for behavior, expected := range expectedFaults {
 		t.Run(string(behavior), func(t *testing.T) {
 			t.Parallel()
-			results, err := Check(t.Context(), CheckOptions{controllertest.GetCommand(t, behavior), allRoles[:1], allCodecs, nil, getTimeout(behavior)})
+			results, err := Check(t.Context(), CheckOptions{controllertest.GetCommand(t, behavior), allRoles[:1], allCodecs, nil, getTimeout(behavior), nil})
 			if err != nil || len(results) != 1 {
 				t.Fatalf("Check returned %+v, %v", results, err)
 			}
@@ -57,7 +57,7 @@ func TestCheckNamesEachFault(t *testing.T) {
 // unimplemented one when the command's other roles pass.
 func TestCheckReportsFaultyRoleBesidePassingRoles(t *testing.T) {
 	t.Parallel()
-	results, err := Check(t.Context(), CheckOptions{controllertest.GetCommand(t, controllertest.PrintsGarbage), allRoles, allCodecs, nil, DefaultTimeout})
+	results, err := Check(t.Context(), CheckOptions{controllertest.GetCommand(t, controllertest.PrintsGarbage), allRoles, allCodecs, nil, DefaultTimeout, nil})
 	if err != nil || len(results) != 3 || results[0].Status != CheckFailed || results[1].Status != CheckPassed {
 		t.Errorf("Check returned %+v, %v", results, err)
 	}
@@ -65,7 +65,7 @@ func TestCheckReportsFaultyRoleBesidePassingRoles(t *testing.T) {
 
 func TestCheckPassesStockControllers(t *testing.T) {
 	t.Parallel()
-	results, err := Check(t.Context(), CheckOptions{controllertest.GetCommand(t, controllertest.Stock), allRoles, allCodecs, nil, DefaultTimeout})
+	results, err := Check(t.Context(), CheckOptions{controllertest.GetCommand(t, controllertest.Stock), allRoles, allCodecs, nil, DefaultTimeout, nil})
 	if err != nil || len(results) != len(allRoles) {
 		t.Fatalf("Check returned %+v, %v", results, err)
 	}
@@ -82,7 +82,7 @@ func TestCheckDetectsRoleAndCodecOfPythonExample(t *testing.T) {
 		t.Skip("python3 is not installed")
 	}
 	command := []string{"../../../../examples/controllers/step_autoscaler.py"}
-	results, err := Check(t.Context(), CheckOptions{command, allRoles, []wire.Codec{wire.Protobuf{}, wire.JSON{}}, nil, DefaultTimeout})
+	results, err := Check(t.Context(), CheckOptions{command, allRoles, []wire.Codec{wire.Protobuf{}, wire.JSON{}}, nil, DefaultTimeout, nil})
 	if err != nil || len(results) != 3 || results[0].Status != CheckPassed || results[0].Codec != "json" ||
 		results[1].Status != CheckSkipped || results[2].Status != CheckSkipped {
 		t.Errorf("Check returned %+v, %v", results, err)

@@ -96,8 +96,15 @@ func (p *program) startChild() (*child, error) {
 		closeFiles(stdin, stdout)
 		return nil, p.newFault(FaultCrash, "it could not be started: %v", err)
 	}
+	killGroup, err := newGroupKiller(c.process.Process.Pid)
+	if err != nil {
+		_, _ = c.process.Process.Kill(), c.process.Wait()
+		closeFiles(stdin, stdout)
+		return nil, fmt.Errorf("set up the termination of the %s controller's process group: %w", p.role, err)
+	}
 	go func() {
 		_ = c.process.Wait() // The exit status is in ProcessState.
+		killGroup()
 		close(c.exited)
 	}()
 	return c, nil

@@ -11,3 +11,7 @@ import (
 func newProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
 func readCPUClock(int) (time.Duration, error) { return 0, errors.ErrUnsupported }
+
+func newGroupKiller(groupID int) (func(), error) {
+	return func() { _ = syscall.Kill(-groupID, syscall.SIGKILL) }, nil
+}

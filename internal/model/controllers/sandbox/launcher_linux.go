@@ -25,13 +25,16 @@ var deniedCalls = []string{
 	// Every network protocol and Unix sockets. An io_uring can open sockets too.
 	"socket", "connect", "sendto", "sendmsg", "sendmmsg", "io_uring_setup",
 	// Other processes, and leaving the process group that twin kills.
-	"ptrace", "process_vm_readv", "process_vm_writev", "setsid", "setpgid",
+	"ptrace", "process_vm_readv", "process_vm_writev", "setsid", "setpgid", "setpriority", "ioprio_set",
 	// File metadata.
 	"chmod", "fchmod", "fchmodat", "fchmodat2", "chown", "fchown", "fchownat", "lchown", "truncate",
 	"utime", "utimes", "utimensat", "futimesat", "setxattr", "lsetxattr", "fsetxattr", "removexattr", "lremovexattr", "fremovexattr",
 	// State that outlives the process, and namespaces.
 	"add_key", "keyctl", "request_key", "shmget", "msgget", "semget", "mq_open", "bpf", "perf_event_open", "unshare", "setns",
 }
+
+// ownProcessCalls are denied unless their first argument is 0, which names the caller.
+var ownProcessCalls = []string{"prlimit64", "sched_setaffinity", "sched_setscheduler", "sched_setparam", "sched_setattr"}
 
 // signalCalls are denied too, unless Landlock can confine signals to the sandbox.
 var signalCalls = []string{"kill", "rt_sigqueueinfo", "pidfd_open"}
@@ -100,11 +103,17 @@ func denySystemCalls() error {
 		_, exists := architecture.SyscallNames[name]
 		return !exists
 	})
+	denied := seccomp.SyscallGroup{Action: seccomp.ActionErrno, Names: existing}
+	for _, name := range ownProcessCalls {
+		denied.NamesWithCondtions = append(denied.NamesWithCondtions, seccomp.NameWithConditions{
+			Name: name, Conditions: seccomp.ArgumentConditions{{Argument: 0, Operation: seccomp.NotEqual, Value: 0}},
+		})
+	}
 	return seccomp.LoadFilter(seccomp.Filter{
 		NoNewPrivs: true,
 		Policy: seccomp.Policy{
 			DefaultAction: seccomp.ActionAllow,
-			Syscalls:      []seccomp.SyscallGroup{{Action: seccomp.ActionErrno, Names: existing}},
+			Syscalls:      []seccomp.SyscallGroup{denied},
 		},
 	})
 }

@@ -5,6 +5,7 @@ package sandbox
 
 import (
 	"bufio"
+	"cmp"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,6 +23,17 @@ const (
 	MaxMemoryBytes = 1 << 30
 	// launcherName is the argv[0] that makes the running program a launcher.
 	launcherName = "twin-controller-sandbox"
+	// environmentFileName marks a Python virtual environment.
+	environmentFileName = "pyvenv.cfg"
+	// shimDirectoryName is the directory in which pyenv, rbenv and asdf keep the programs that select a version.
+	shimDirectoryName = "shims"
+)
+
+// installationNames lists the readable entries of an interpreter's prefix, and versionManagerNames the further
+// ones of a version manager's root.
+var (
+	installationNames   = []string{"bin", "lib", "lib64", "libexec", environmentFileName}
+	versionManagerNames = []string{shimDirectoryName, "version", "versions", "installs", "plugins", "pyenv.d", "rbenv.d"}
 )
 
 // runtimePaths holds interpreters, shared libraries and what language runtimes read at their start.
@@ -51,12 +63,35 @@ func listInterpreterPaths(script string) []string {
 		return nil
 	}
 	target, _ := filepath.EvalSymlinks(interpreter)
-	paths := []string{interpreter}
-	for _, path := range []string{interpreter, target} {
-		prefix := filepath.Dir(filepath.Dir(path))
-		if !slices.Contains([]string{".", "/", "/usr", "/usr/local", filepath.Clean(os.Getenv("HOME"))}, prefix) {
-			paths = append(paths, prefix)
-		}
+	paths := append(listInstallationPaths(target), target)
+	// A link belongs to no installation, unless it is that of a virtual environment or of a version manager.
+	directory := filepath.Dir(interpreter)
+	if _, err := os.Stat(filepath.Join(filepath.Dir(directory), environmentFileName)); err == nil || filepath.Base(directory) == shimDirectoryName {
+		paths = append(paths, listInstallationPaths(interpreter)...)
+	}
+	return paths
+}
+
+// listInstallationPaths returns the programs and libraries that were installed with interpreter. It omits the
+// remainder of their prefix, which may be a directory such as ~/.local.
+func listInstallationPaths(interpreter string) (paths []string) {
+	directory := filepath.Dir(interpreter)
+	prefix := filepath.Dir(directory)
+	if slices.Contains([]string{".", "/", "/usr", "/usr/local", filepath.Clean(os.Getenv("HOME"))}, prefix) {
+		return nil
+	}
+	var names []string
+	switch filepath.Base(directory) {
+	case "bin":
+		names = installationNames
+		language := strings.TrimRight(filepath.Base(interpreter), "0123456789.")
+		// Glob fails only for a malformed pattern, which matches nothing.
+		paths, _ = filepath.Glob(filepath.Join(prefix, "share", cmp.Or(language, filepath.Base(interpreter))+"*"))
+	case shimDirectoryName:
+		names = slices.Concat(installationNames, versionManagerNames)
+	}
+	for _, name := range names {
+		paths = append(paths, filepath.Join(prefix, name))
 	}
 	return paths
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func runPython(t *testing.T, statement string) string {
@@ -51,4 +52,69 @@ func TestSandboxDeniesWhatSucceedsWithoutIt(t *testing.T) {
 	}
 	t.Setenv(PathsVariable, credentials)
 	testsupport.AssertEqual(t, "output with "+PathsVariable, runPython(t, readCredentials), "succeeded\n")
+}
+
+func TestOnlyTheInstallationOfAnInterpreterIsReadable(t *testing.T) {
+	root := t.TempDir()
+	files := map[string]bool{
+		"linked/credentials/key": false, "linked/lib/module": false,
+		"prefix/lib/module": true, "prefix/share/shell5/module": true, "prefix/share/keyrings/key": false, "prefix/credentials": false,
+		"project/pyvenv.cfg": true, "project/lib/module": true, "project/credentials": false,
+	}
+	for name := range files {
+		testsupport.RequireNoError(t, os.MkdirAll(filepath.Dir(filepath.Join(root, name)), 0o700))
+		testsupport.RequireNoError(t, os.WriteFile(filepath.Join(root, name), []byte("content\n"), 0o600))
+	}
+	for _, prefix := range []string{"linked", "prefix", "project"} {
+		interpreter := filepath.Join(root, prefix, "bin", "shell5")
+		testsupport.RequireNoError(t, os.Mkdir(filepath.Dir(interpreter), 0o700))
+		if prefix == "prefix" {
+			testsupport.RequireNoError(t, os.WriteFile(interpreter, testsupport.RequireValue(os.ReadFile("/bin/sh")), 0o700))
+		} else {
+			testsupport.RequireNoError(t, os.Symlink("/bin/sh", interpreter))
+		}
+	}
+	for name, isReadable := range files {
+		prefix, _, _ := strings.Cut(name, "/")
+		script := filepath.Join(t.TempDir(), "controller")
+		content := fmt.Sprintf("#!%s/%s/bin/shell5\necho started\nread -r line <%s/%s && echo $line\n", root, prefix, root, name)
+		testsupport.RequireNoError(t, os.WriteFile(script, []byte(content), 0o700))
+		output, _ := NewCommand([]string{script}, nil).Output()
+		testsupport.AssertEqual(t, name, string(output), map[bool]string{true: "started\ncontent\n", false: "started\n"}[isReadable])
+	}
+}
+
+func TestSandboxDeniesChangesToOtherProcesses(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip(err)
+	}
+	// The target is a sandboxed process too, so that only the filter, and not a missing capability, denies the calls.
+	target := NewCommand([]string{"/bin/sh", "-c", "echo; read -r line"}, nil)
+	input, output := testsupport.RequireValue(target.StdinPipe()), testsupport.RequireValue(target.StdoutPipe())
+	testsupport.RequireNoError(t, target.Start())
+	defer func() { _, _ = input.Close(), target.Wait() }()
+	testsupport.RequireValue(output.Read(make([]byte, 1)))
+	for _, statement := range []string{
+		"import resource; resource.prlimit(%d, resource.RLIMIT_CORE, (0, 0))",
+		"os.sched_setaffinity(%d, os.sched_getaffinity(0))",
+		"os.setpriority(os.PRIO_PROCESS, %d, 19)",
+	} {
+		if output := runPython(t, fmt.Sprintf(statement, target.Process.Pid)); !strings.Contains(output, "PermissionError") {
+			t.Errorf("%s prints %q; expected PermissionError", statement, output)
+		}
+	}
+	testsupport.AssertEqual(t, "own limit", runPython(t, "import resource; resource.prlimit(0, resource.RLIMIT_CORE, (0, 0))"), "succeeded\n")
+}
+
+func TestMemoryLimitCoversAllProcessesOfAController(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip(err)
+	}
+	// Each process maps three quarters of the limit while the other exists. No page is touched.
+	statement := fmt.Sprintf("child = os.fork()\nregion = mmap.mmap(-1, %d, mmap.MAP_PRIVATE)\nif child: os.wait()", MaxMemoryBytes/4*3)
+	output := runPython(t, statement)
+	if !strings.Contains(output, "succeeded") {
+		t.Fatalf("no process could map its memory: %s", output)
+	}
+	knownbug.Expect(t, "controller-memory-limit-is-per-process", output == "succeeded\nsucceeded\n", "two processes mapped 1.5 times MaxMemoryBytes")
 }
