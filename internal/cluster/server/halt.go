@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/kobaltline/twin/api"
@@ -48,6 +49,10 @@ func (s *Server) createHalt(r *http.Request) (api.Halt, error) {
 	}
 	if saved.Rollout != halt.Rollout {
 		return api.Halt{}, api.Errorf(api.CodeConflict, "halt ID %s was already used for another scope", halt.ID)
+	}
+	if !saved.IsCleared && len(saved.RevertedRollouts) > 0 {
+		return api.Halt{}, api.Errorf(api.CodeConflict, "a revert has overridden halt %s for rollout %s; halt again with a new ID",
+			halt.ID, strings.Join(saved.RevertedRollouts, ", "))
 	}
 	s.logger.Info("halt committed", "halt", halt.ID, "rollout", halt.Rollout, "caller", halt.CreatedBy)
 	return convertHalt(saved), nil

@@ -48,6 +48,9 @@ func (b *grantBuilder) reconcileHost(request *twinv1.PermitRequest, reply *twinv
 		h.removeUnusedStates()
 		reply.Permit, reply.Behind = h.permit, h.isBehind
 		h.host.HasOpenPermit = h.permit != nil
+	} else if request.GetError() != "" {
+		h.leaveAbortedLayers()
+		reply.Behind = h.isBehind
 	}
 	if len(h.host.Keys) == 0 {
 		h.host.Keys = nil
@@ -91,12 +94,27 @@ func (b *grantBuilder) newReconciler(request *twinv1.PermitRequest, previous Hos
 func (h *reconciler) listWatchedKeys() []string {
 	keys := slices.AppendSeq(h.desired.listKeys(&h.host), maps.Keys(h.desired.expected))
 	for _, layer := range h.config.Layers {
+		if !layer.IsLocked && !layer.HasHost(h.host.Name) {
+			continue
+		}
 		for _, setting := range layer.Settings {
 			keys = append(keys, setting.Key)
 		}
 	}
 	slices.Sort(keys)
 	return slices.Compact(keys)
+}
+
+// leaveAbortedLayers takes a host that cannot report its values out of each aborted rollout that never gave it a permit.
+// It need then no longer report that rollout's keys, which may be the cause.
+func (h *reconciler) leaveAbortedLayers() {
+	for _, layer := range h.config.Layers {
+		record, _ := h.view.GetRolloutHost(layer.Rollout, h.host.Name)
+		if !layer.IsLocked && layer.HasHost(h.host.Name) && !record.IsReverse && !h.host.HasValueOf(layer.Rollout) {
+			h.addReport(h.getRollout(layer.Rollout), record, Report{})
+			h.isBehind = true
+		}
+	}
 }
 
 // reconcileLayer reports the host's state in the layer's rollout, and permits that rollout's current stage.
@@ -137,7 +155,7 @@ func (h *reconciler) reconcileLayer(layer *Layer) {
 
 func (h *reconciler) addReport(r *Rollout, record HostRecord, report Report) {
 	report.Rollout, report.IsUnhealthy = r.ID, h.request.GetUnhealthy()
-	if _, isChanged := ApplyReport(r, record, report); isChanged {
+	if _, isChanged := ApplyReport(r, record, report); isChanged || report.RemovesDepartedHost(r, record) {
 		h.reports = append(h.reports, report)
 	}
 }

@@ -73,6 +73,12 @@ type Report struct {
 	IsUnhealthy bool `json:"unhealthy,omitempty"`
 }
 
+// RemovesDepartedHost reports whether the report takes a host that had departed from a stage out of the aborted rollout r.
+// Its record stays as it is.
+func (report Report) RemovesDepartedHost(r *Rollout, record HostRecord) bool {
+	return r.Outcome == OutcomeAborted && record.Status == HostDeparted && !record.IsReverse && !report.IsReverse && !report.IsApplied
+}
+
 // ApplyReport returns a host's record in r after report, and whether it differs from record,
 // which has no Status if the host has no record.
 func ApplyReport(r *Rollout, record HostRecord, report Report) (HostRecord, bool) {

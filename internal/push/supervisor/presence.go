@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// trackedHaltCount is the number of recent halts whose confirmations are kept.
+	// trackedHaltCount is the number of recent halts whose confirmations are kept, beyond those that one host holds.
 	trackedHaltCount = 64
 	// hostRetention is how long a disconnected host that no recording has is still expected to confirm a halt.
 	hostRetention = time.Hour
@@ -47,6 +47,8 @@ type Presence struct {
 	lastSeen  map[string]time.Time
 	// confirmations maps a halt's ID to a set of hosts.
 	confirmations *simplelru.LRU[string, map[string]bool]
+	// maxHeldHaltCount is the most halts that one host has confirmed at once.
+	maxHeldHaltCount int
 }
 
 func newPresence() *Presence {
@@ -139,6 +141,8 @@ func (p *Presence) removeAgent(session *relaySession, key agentKey, now time.Tim
 }
 
 func (p *Presence) recordConfirmations(presence *twinv1.HostPresence) {
+	p.maxHeldHaltCount = max(p.maxHeldHaltCount, len(presence.GetHalts()))
+	p.confirmations.Resize(p.maxHeldHaltCount + trackedHaltCount)
 	for _, id := range presence.GetHalts() {
 		hosts, found := p.confirmations.Get(id)
 		if !found {

@@ -145,6 +145,7 @@ func (tx *transaction) recordReports(r *rollout.Rollout, reports []hostReport) {
 			previous.Member = report.host
 		}
 		record, isChanged := rollout.ApplyReport(r, previous, report.Report)
+		isChanged = isChanged || tx.HasVersion3() && report.RemovesDepartedHost(r, previous)
 		if !isChanged && !hasMoved {
 			continue
 		}

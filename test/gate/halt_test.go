@@ -1,0 +1,34 @@
+package gate
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+func TestHaltIDThatARevertOverrodeIsRefused(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	id, _ := c.pushCanary("set: {mode: fast}")
+	c.runCommand("halt", "--all", "--id", "incident")
+	c.runCommand("rollout", "revert", id)
+	_, err := c.Client.SendHalt(t.Context(), api.HaltRequest{ID: "incident", All: true})
+	if !api.HasCode(err, api.CodeConflict) || !strings.Contains(err.Error(), id) {
+		t.Errorf("error = %v; expected a conflict that names rollout %s", err, id)
+	}
+}
+
+func TestConfirmationsOfManyHaltsAreKept(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	for index := range 70 {
+		testsupport.RequireValue(c.Client.SendHalt(t.Context(), api.HaltRequest{ID: fmt.Sprint("halt-", index), All: true}))
+	}
+	c.waitUntil("all hosts have confirmed all halts", func() bool {
+		halts := testsupport.RequireValue(c.Client.ListHalts(t.Context())).Halts
+		return !slices.ContainsFunc(halts, func(halt api.HaltProgress) bool { return halt.ConfirmedCount != hostsPerService })
+	})
+}
