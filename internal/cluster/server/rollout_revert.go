@@ -16,9 +16,10 @@ import (
 
 // serveRevert involves the leader only if the revert must be rehearsed. Any other needs nothing but a ledger majority.
 func (s *Server) serveRevert(w http.ResponseWriter, r *http.Request) {
+	var reverted *rollout.Rollout
 	needsVerdicts := false
-	err := s.readLedger(r.Context(), func(view *ledger.View) error {
-		reverted, err := view.FindRollout(r.PathValue("id"))
+	err := s.readLedger(r.Context(), func(view *ledger.View) (err error) {
+		reverted, err = view.FindRollout(r.PathValue("id"))
 		if err == nil && reverted.Outcome == rollout.OutcomeComplete {
 			needsVerdicts, err = view.CheckRevert(reverted)
 		}
@@ -27,7 +28,7 @@ func (s *Server) serveRevert(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case err != nil:
 		writeError(w, err)
-	case needsVerdicts:
+	case needsVerdicts || reverted.Outcome == rollout.OutcomeComplete && s.hasGivenConfigChanged(r.Context(), reverted):
 		serveOnLeader(s, (*leaderState).revertWithRehearsal).ServeHTTP(w, r)
 	default:
 		s.serveIntervention(s.ledger.RevertRollout).ServeHTTP(w, r)

@@ -56,6 +56,7 @@ func (l *leaderState) startRollout(r *http.Request) (api.Rollout, error) {
 		return api.Rollout{}, err
 	}
 	a.start.Definition.ID, a.start.Definition.StartedBy = id, getCaller(r).Name
+	a.start.IsProposer = getCaller(r).Role != ledger.RoleOperator
 	// A conflict means that the recording or the committed config changed during the rehearsal.
 	err = a.passGate(ctx)
 	for errors.Is(err, ledger.ErrConflict) {

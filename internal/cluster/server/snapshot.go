@@ -122,6 +122,9 @@ func (s *Server) storeSnapshot(ctx context.Context, id, creator string) (api.Sna
 	if record, err = s.ledger.AddSnapshot(ctx, record, append(manifest.ChunkDigests(), id), s.blobs); err != nil {
 		return document, err
 	}
+	if err := s.expireCorrections(ctx, id, &topology.Config); err != nil {
+		return document, err
+	}
 	s.logger.Info("snapshot stored", "snapshot", id, "hosts", document.HostCount, "caller", creator)
 	return describeSnapshot(record)
 }

@@ -1,6 +1,8 @@
 package rollout
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -155,6 +157,25 @@ func (c *ServiceConfig) ListLaterSettings(settings []Setting) (later, overlappin
 		}
 	}
 	return later, selectOverlapping(later, settings)
+}
+
+// DescribeOtherSettings returns a sorted line for each pushed or adopted setting that settings do not cover, with its hosts.
+func (c *ServiceConfig) DescribeOtherSettings(settings []Setting) (lines []string) {
+	addLines := func(others []Setting, hosts []string) {
+		for _, other := range others {
+			if other.Sequence > 0 && !other.isCoveredBy(settings) {
+				lines = append(lines, fmt.Sprintf("%d %q %q %q", other.Sequence, other.Key, other.Zone, hosts))
+			}
+		}
+	}
+	addLines(c.Committed, nil)
+	for _, layer := range c.Layers {
+		if len(layer.Hosts) > 0 {
+			addLines(layer.Settings, slices.Sorted(maps.Keys(layer.Hosts)))
+		}
+	}
+	slices.Sort(lines)
+	return lines
 }
 
 // CommitSettings gives settings to all hosts, and returns the committed settings that they replace.

@@ -48,6 +48,8 @@ type Rollout struct {
 	Approval  *Approval `json:"approval,omitempty"`
 	Sequence  uint64    `json:"sequence"`
 	StartedAt time.Time `json:"started_at"`
+	// ContextDigest identifies the other values of the rollout's services at its start. It is empty before ledger version 3.
+	ContextDigest string `json:"context_digest,omitempty"`
 	// Revision rises with every change other than to Checkpoint and WaitingFor.
 	Revision    uint64 `json:"revision"`
 	IsReversing bool   `json:"reversing,omitempty"`

@@ -90,6 +90,21 @@ func listComparedValues(fleet *spec.FleetConfig, service string) map[string]Valu
 	return compared
 }
 
+// IsOutdatedCorrection reports whether s corrects a value that fleet.yaml does not give to service.
+func (s *Setting) IsOutdatedCorrection(fleet *spec.FleetConfig, service string) bool {
+	return s.Corrects != nil && !EqualValues(s.Key, *s.Corrects, GetGivenValue(fleet, service, s.Key))
+}
+
+// HasGivenDifference reports whether two versions of fleet.yaml differ for service in a key that no committed setting overrides.
+func (c *ServiceConfig) HasGivenDifference(before, after *spec.FleetConfig, service string) bool {
+	desired := (&HostResolver{config: *c}).ResolveHost(Member{})
+	return slices.ContainsFunc(append(ListGivenKeys(before, service), ListGivenKeys(after, service)...), func(key string) bool {
+		_, isPushed := desired.findSetting(key)
+		isRelevant := !isPushed && (service != "" || spec.IsPlatformKey(key))
+		return isRelevant && !EqualValues(key, GetGivenValue(before, service, key), GetGivenValue(after, service, key))
+	})
+}
+
 // SelectEffective returns the config as it applies to a recording: with the recording's names of zones, and without
 // the corrections of values that fleet.yaml does not have.
 func (c *ServiceConfig) SelectEffective(fleet *spec.FleetConfig, zones []snapshot.Zone, service string) ServiceConfig {
@@ -101,8 +116,7 @@ func (c *ServiceConfig) SelectEffective(fleet *spec.FleetConfig, zones []snapsho
 	}
 	selectSettings := func(settings []Setting) (selected []Setting) {
 		for _, setting := range settings {
-			isOutdated := setting.Corrects != nil && !EqualValues(setting.Key, *setting.Corrects, GetGivenValue(fleet, service, setting.Key))
-			if isOutdated && !isException(setting) {
+			if setting.IsOutdatedCorrection(fleet, service) && !isException(setting) {
 				continue
 			}
 			for _, zone := range listCurrentZones(setting, zones) {

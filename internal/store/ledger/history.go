@@ -73,6 +73,28 @@ func (tx *transaction) recordEvent(event Event) {
 	}
 }
 
+// indexFleetWideHalts adds the fleet-wide halts that are in force to the history of a rollout that a revert reopens.
+func (tx *transaction) indexFleetWideHalts(rolloutID string) {
+	isPending := map[string]bool{}
+	for _, halt := range tx.ListHalts() {
+		if halt.Rollout == "" {
+			isPending[halt.ID] = true
+		}
+	}
+	var events []Event
+	for event := range tx.ScanHistory("") {
+		if len(events) == len(isPending) {
+			break
+		}
+		if event.Kind == EventHalted && isPending[event.Halt] {
+			events = append(events, event)
+		}
+	}
+	for _, event := range events {
+		tx.putRecord(tableHistoryIndex, rolloutID+keySeparator+formatIndexKey(event.Sequence), event)
+	}
+}
+
 // ScanHistory yields the events that concern one rollout, or all events if rolloutID is empty, newest first.
 func (v *View) ScanHistory(rolloutID string) iter.Seq[Event] {
 	if rolloutID == "" {

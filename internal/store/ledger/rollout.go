@@ -18,6 +18,8 @@ type RolloutStart struct {
 	BuiltIn           BuiltInScenarios `json:"built_in"`
 	// Supersede aborts the unfinished rollouts of the same keys.
 	Supersede bool `json:"supersede,omitempty"`
+	// IsProposer is true if the caller is no operator. It is false in the log before version3.
+	IsProposer bool `json:"proposer,omitempty"`
 	ApprovalRequirement
 	// Controllers holds the digests of the executables to which the change upgrades.
 	Controllers []string `json:"controllers,omitempty"`
@@ -59,7 +61,13 @@ var (
 // StartRollout records a rollout if View.CheckStart admits it. It is idempotent by the
 // rollout's ID. ErrConflict means that the recording or the committed config has changed.
 func (l *Ledger) StartRollout(ctx context.Context, start RolloutStart) error {
-	_, err := startRolloutCommand.execute(ctx, l, "", start)
+	err := l.ReadLocal(func(view *View) error {
+		start.IsProposer = start.IsProposer && view.HasVersion3()
+		return nil
+	})
+	if err == nil {
+		_, err = startRolloutCommand.execute(ctx, l, "", start)
+	}
 	return err
 }
 
@@ -87,6 +95,9 @@ func applyStartRollout(tx *transaction, start RolloutStart) (none struct{}, err 
 		for _, service := range edit.Services {
 			tx.addRolloutLayer(r, service, edit.Settings)
 		}
+	}
+	if tx.HasVersion3() {
+		r.ContextDigest = tx.computeContextDigest(r.ID)
 	}
 	tx.putRecord(tableRolloutIndex, formatIndexKey(r.Sequence), r.ID)
 	tx.putRollout(r)
@@ -174,7 +185,8 @@ func (tx *transaction) reopenRollout(r *rollout.Rollout, rehearsed *RehearsedRev
 	if err != nil {
 		return err
 	}
-	if needsVerdicts {
+	// The proposer also rehearses a revert after a change of fleet.yaml, which the ledger cannot read.
+	if needsVerdicts || rehearsed != nil && r.Outcome == rollout.OutcomeComplete && tx.HasVersion3() {
 		if rehearsed == nil || tx.checkMixIsCurrent(rehearsed.RehearsedMix) != nil {
 			return ErrRevertNeedsVerdicts
 		}
@@ -183,6 +195,9 @@ func (tx *transaction) reopenRollout(r *rollout.Rollout, rehearsed *RehearsedRev
 		}
 	}
 	tx.reopenRolloutLayers(r)
+	if tx.HasVersion3() {
+		tx.indexFleetWideHalts(r.ID)
+	}
 	r.Outcome, r.EndedAt, r.EndSequence, r.IsCatchingUp = "", time.Time{}, 0, false
 	return nil
 }
@@ -207,5 +222,5 @@ func (v *View) CheckRevert(r *rollout.Rollout) (needsVerdicts bool, err error) {
 		return false, newRefusal(ErrGateRefused, "rollout %s has since changed key %s of service %s; revert it first",
 			conflicts[0].Rollout, conflicts[0].Key, edit.Service)
 	}
-	return needsVerdicts, nil
+	return needsVerdicts || r.Outcome == rollout.OutcomeComplete && v.HasVersion3() && v.hasContextChanged(r), nil
 }

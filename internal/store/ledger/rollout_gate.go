@@ -137,6 +137,31 @@ func (v *View) listLocks(edits []ServiceEdit) (locks []keyLock) {
 	return locks
 }
 
+// checkLocks refuses a start unless it may abort every rollout that locks one of its keys. An abort clears a rollout's halts
+// and ends its revert, which only an operator may do. A halt by the gate is no decision of a person, and the start passes the gate again.
+func (v *View) checkLocks(start *RolloutStart) error {
+	isChecked := map[string]bool{}
+	for _, lock := range v.listLocks(start.Edits) {
+		if !start.Supersede {
+			return newRefusal(ErrGateRefused, "rollout %s owns key %s of service %s until it ends; --supersede aborts it",
+				lock.Rollout, lock.Key, lock.service)
+		}
+		if !start.IsProposer || isChecked[lock.Rollout] {
+			continue
+		}
+		isChecked[lock.Rollout] = true
+		r, _ := v.GetRollout(lock.Rollout)
+		isBinding := func(halt rollout.HaltRecord) bool {
+			return halt.CreatedBy != gateActor || r.ChangeDigest == start.Definition.ChangeDigest
+		}
+		if r.IsReversing || slices.ContainsFunc(v.ListStoppingHalts(&r), isBinding) {
+			return newRefusal(ErrGateRefused, "rollout %s owns key %s of service %s and is halted or reverting; only an operator may supersede it",
+				lock.Rollout, lock.Key, lock.service)
+		}
+	}
+	return nil
+}
+
 // CheckAdmission makes the checks of a start that no further rehearsal can satisfy.
 func (v *View) CheckAdmission(start *RolloutStart, now time.Time) error {
 	definition := &start.Definition
@@ -147,9 +172,8 @@ func (v *View) CheckAdmission(start *RolloutStart, now time.Time) error {
 	if quarantine, found := v.FindQuarantine(start.Controllers...); found {
 		return newRefusal(ErrGateRefused, "controller %.12s of the change is quarantined: %s", quarantine.Controller, quarantine.Reason)
 	}
-	if locks := v.listLocks(start.Edits); len(locks) > 0 && !start.Supersede {
-		return newRefusal(ErrGateRefused, "rollout %s owns key %s of service %s until it ends; --supersede aborts it",
-			locks[0].Rollout, locks[0].Key, locks[0].service)
+	if err := v.checkLocks(start); err != nil {
+		return err
 	}
 	recording, _ := v.GetLatestRecording()
 	age, maxAge := now.Sub(recording.RecordingEnd), v.getPolicyRules().MaxSnapshotAge

@@ -46,14 +46,19 @@ func applyRecordMixVerdict(tx *transaction, verdict MixVerdict) (none struct{}, 
 	if verdict.IsRecheck && (r.RecheckRevision == 0 || verdict.MixRevision < r.RecheckRevision) {
 		return none, nil
 	}
+	recording, _ := tx.GetLatestRecording()
+	failure := tx.CheckRequiredVerdicts(r.ChangeDigest, verdict.Snapshot, verdict.BuiltIn)
 	if err := tx.checkMixIsCurrent(verdict.RehearsedMix); err != nil && !verdict.IsRecheck {
-		return none, err
+		// A pass expires with its mix. A failure counts for the recording on which it occurred.
+		rehearsed, found := tx.GetSnapshot(verdict.Snapshot)
+		if failure == nil || !found || !tx.HasVersion3() {
+			return none, err
+		}
+		recording.ID = cmp.Or(rehearsed.Parent, rehearsed.ID)
 	}
 	if err := tx.checkMixIsDecided(r.ChangeDigest, verdict); err != nil {
 		return none, err
 	}
-	recording, _ := tx.GetLatestRecording()
-	failure := tx.CheckRequiredVerdicts(r.ChangeDigest, verdict.Snapshot, verdict.BuiltIn)
 	message := fmt.Sprint(failure)
 	if verdict.Rehearsal != "" {
 		message += " (rehearsal " + verdict.Rehearsal + ")"

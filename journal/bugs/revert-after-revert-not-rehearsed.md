@@ -1,9 +1,8 @@
 # The revert of another rollout does not count as a change of the service
-- Class: broken promise.
-- Promise: C4 (the revert of a completed rollout is rehearsed if its services changed).
+
+- Found by an independent tester (a model).
 - Trigger: no fault. A, X and B complete; X needs A or B. A is reverted (rehearsed, passes), and then B.
-- Expected: B's revert is rehearsed, fails, and is refused.
 - Got: exit 0 without a rehearsal. The committed config fails the required scenario.
 - Cause: internal/push/rollout/config.go:148 finds only settings that were added later; UncommitSettings leaves no revision. Same kind as gate/revert-ignores-new-fleet-yaml.
-- Control: B is reverted before A, which would give the same config; the second revert is refused.
-- Repeats: 2 of 2; the control passed 2 of 2.
+- Fix: See revert-ignores-earlier-started-rollout.md.
+- Test: TestRevertNeedsVerdictsAfterTheRevertOfAnEarlierRollout.

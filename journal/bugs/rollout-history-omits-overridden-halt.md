@@ -1,9 +1,8 @@
-# rollout-history-omits-overridden-halt
+# A rollout's history omits the fleet-wide halt that its revert overrode
 
-- Class: wrong answer (minor)
-- Promise: C11; docs/current-config.md ("with the fleet-wide halts that it met")
+- Found by an independent tester (a model).
 - Trigger: A rollout is aborted, `twin halt --all` follows, and the rollout is reverted under that halt. CONTROL=1 halts before the abort.
-- Expected: `twin history ROLLOUT` lists the halt that the revert overrode.
 - Got: It lists no halt.
 - Cause: recordEvent (internal/store/ledger/history.go) indexes a fleet-wide halt only for the rollouts that are open at that time; a revert reopens the rollout without indexing the halts in force.
-- Repeats: 3 of 3; CONTROL=1 passes 2 of 2.
+- Fix: Reopening a rollout indexes the fleet-wide halts that are in force.
+- Test: TestHistoryOfARevertHasTheHaltThatItOverrode.

@@ -1,9 +1,8 @@
 # A stage's failure is discarded if a recording arrives during its rehearsal
-- Class: broken promise.
-- Promise: G7 (after a failure a stage must pass on the next two recordings).
+
+- Found by an independent tester (a model).
 - Trigger: a recording is stored while a stage's rehearsal is unfinished (here the worker restarts). That rehearsal then fails.
-- Expected: the stage waits for two passes.
 - Got: it starts after one pass, and the rollout completes.
 - Cause: internal/store/ledger/rollout_verdict.go:49 refuses the failure with ErrConflict, so StageFailure is never set.
-- Control: the recording is stored after the failure.
-- Repeats: 2 of 2; the control passed 2 of 2.
+- Fix: A failure counts for the recording on which it occurred. Only a pass expires with its mix.
+- Test: TestStageFailureCountsAfterANewerRecording.

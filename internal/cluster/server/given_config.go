@@ -1,0 +1,63 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"reflect"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+// hasGivenConfigChanged reports whether fleet.yaml gives the platform or a service of r another value than at r's start.
+// It is also true if either snapshot cannot be read.
+func (s *Server) hasGivenConfigChanged(ctx context.Context, r *rollout.Rollout) bool {
+	var started, latest ledger.Snapshot
+	var committed *committedConfigs
+	hasVersion3 := false
+	err := s.ledger.ReadLocal(func(view *ledger.View) error {
+		started, _ = view.GetSnapshot(r.Snapshot)
+		latest, _ = view.GetLatestRecording()
+		committed, hasVersion3 = s.readCommitted(view), view.HasVersion3()
+		return nil
+	})
+	if err != nil || !hasVersion3 || cmp.Or(started.Parent, started.ID) == latest.ID {
+		return err != nil
+	}
+	if started.ID == "" {
+		return true
+	}
+	before, beforeError := s.topologies.getTopology(ctx, started.ID)
+	after, afterError := s.loadRecording(ctx, latest.ID)
+	if beforeError != nil || afterError != nil || !reflect.DeepEqual(before.Config.Controllers, after.Config.Controllers) {
+		return true
+	}
+	return slices.ContainsFunc(append([]string{""}, r.Services...), func(service string) bool {
+		config := committed.configs[service]
+		return config.HasGivenDifference(&before.Config, &after.Config, service)
+	})
+}
+
+// expireCorrections removes the corrections of values that fleet no longer states, if its recording is the newest.
+func (s *Server) expireCorrections(ctx context.Context, recordingID string, fleet *spec.FleetConfig) error {
+	expiry := ledger.CorrectionExpiry{Recording: recordingID, Corrections: map[string][]rollout.Setting{}}
+	err := s.readLedger(ctx, func(view *ledger.View) error {
+		if latest, _ := view.GetLatestRecording(); latest.ID != recordingID || !view.HasVersion3() {
+			return nil
+		}
+		for service, config := range s.readCommitted(view).configs {
+			for _, setting := range config.Committed {
+				if setting.IsOutdatedCorrection(fleet, service) {
+					expiry.Corrections[service] = append(expiry.Corrections[service], setting)
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil || len(expiry.Corrections) == 0 {
+		return err
+	}
+	return s.ledger.ExpireCorrections(ctx, expiry)
+}
