@@ -23,13 +23,14 @@ type reference struct {
 	*recording
 	// configBase shortens the resolution of each config of a run. It is nil for the platform.
 	configBase *spec.ServiceBase
-	// recorded is the config in the middle of the recording, with the lowest CPUCost of any host at any time.
+	// recorded is the config in the middle of the recording, with the hosts' mean CallFactor, and the lowest CPUCost of any host at any time.
 	recorded spec.Config
 	// costPeriods is nil unless pushes gave hosts different costs during the recording.
 	costPeriods []costPeriod
 	// memoryScales holds each slot's highest recorded memory_cost per memory_limit, relative to recorded. It is nil if all are 1.
 	memoryScales        []vec.Float
 	hasMemoryIncrease   bool
+	hasCallFactorChange bool
 	profile             traffic.Profile
 	rollingRestartTicks tick
 }
@@ -64,8 +65,10 @@ func (r *reference) resolveCostPeriods(fleet *snapshot.Fleet) error {
 	maxCost := r.recorded.CPUCost
 	r.memoryScales = make([]vec.Float, len(r.slots))
 	boundaries := slices.Concat([]int{0}, pushSamples, []int{fleet.SampleCount})
+	var callFactors []spec.Ratio
 	for index, sample := range boundaries[:len(boundaries)-1] {
 		period := costPeriod{firstSample: sample}
+		var callFactorSum, memberCount spec.Ratio
 		for slot := range r.slots {
 			source := &fleet.Services[r.index].Slots[slot]
 			edits := fleet.ListRecordedEdits(r.name, &source.Host, sample)
@@ -76,11 +79,20 @@ func (r *reference) resolveCostPeriods(fleet *snapshot.Fleet) error {
 			period.costs = append(period.costs, config.CPUCost)
 			if source.FirstSample < boundaries[index+1] && source.LastSample >= sample {
 				r.addRecordedMemory(slot, &config)
+				callFactorSum, memberCount = callFactorSum+config.CallFactor, memberCount+1
+			}
+		}
+		if memberCount > 0 {
+			callFactors = append(callFactors, callFactorSum/memberCount)
+			if sample <= fleet.SampleCount/2 {
+				r.recorded.CallFactor = callFactorSum / memberCount
 			}
 		}
 		r.recorded.CPUCost, maxCost = min(r.recorded.CPUCost, slices.Min(period.costs)), max(maxCost, slices.Max(period.costs))
 		r.costPeriods = append(r.costPeriods, period)
 	}
+	const callFactorTolerancePercent = 2
+	r.hasCallFactorChange = len(callFactors) > 0 && 100*slices.Max(callFactors) > (100+callFactorTolerancePercent)*slices.Min(callFactors)
 	if slices.Min(r.memoryScales) == 1 && slices.Max(r.memoryScales) == 1 {
 		r.memoryScales = nil
 	}
@@ -91,6 +103,12 @@ func (r *reference) resolveCostPeriods(fleet *snapshot.Fleet) error {
 	r.profile.PeakCost = vec.Divide(maxCost, r.recorded.CPUCost)
 	r.profile.ServiceTime = r.profile.ServiceTime.Div(r.computeMeanCost(fleet.SampleCount)).Max(minServiceTime)
 	return nil
+}
+
+// HasCallFactorChange reports whether a push changed a service's call_factor during the recording. A run scales all
+// recorded calls alike, so its callees have the wrong load before or after that push.
+func (p *Prepared) HasCallFactorChange(service int) bool {
+	return p.baseParameters[service].hasCallFactorChange
 }
 
 // computeMeanCost returns the cpu_cost that the recorded rate and latency reflect, relative to r.recorded.CPUCost.

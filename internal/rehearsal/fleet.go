@@ -86,6 +86,12 @@ func IsNarrow(fleet *snapshot.Fleet, change *spec.Change) bool {
 // ValidateInput returns a *spec.InputError if the change or a scenario names something that the fleet lacks.
 func (f *Fleet) ValidateInput(change *spec.Change, scenarios []spec.Scenario) error {
 	err := cmp.Or(f.Snapshot.NewChangeValidator().ValidateChange(change), f.Snapshot.Config.CheckNewChange(change))
+	// Only a prepared fleet has the inferred defaults, from which a factor can lead out of range.
+	for service := 0; service < len(f.Snapshot.Services) && err == nil; service++ {
+		if change.TargetsService(f.Snapshot.Services[service].Name) {
+			_, err = f.Prepared.ListTargetGroups(service, change)
+		}
+	}
 	for index := 0; index < len(scenarios) && err == nil; index++ {
 		_, err = f.PlanCandidate(change, &scenarios[index])
 	}

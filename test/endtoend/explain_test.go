@@ -1,6 +1,8 @@
 package endtoend
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/kobaltline/twin/api"
@@ -22,4 +24,11 @@ func TestExplanationIsEqualWithAndWithoutWorkers(t *testing.T) {
 		return len(testsupport.RequireValue(cluster.Client.GetStatus(t.Context())).Workers) == 0
 	})
 	testsupport.AssertEqual(t, "explanation without workers", clustertest.RunJSON[any](t, cluster, 0, "explain", id), onWorkers)
+}
+
+func TestLocalReplayOfAnOpaqueKeyHasTheVerdictsDigest(t *testing.T) {
+	const directory = "../../examples/incidents/slow-start"
+	path := filepath.Join(t.TempDir(), "change.yaml")
+	testsupport.RequireNoError(t, os.WriteFile(path, []byte("{services: [orders], set: {image: v2}}"), 0o600))
+	clustertest.RunJSON[any](t, nil, 0, "replay", path, "--local", directory, "--scenario", "steady-state")
 }

@@ -49,6 +49,8 @@ type Outcome struct {
 	Violation     *verdict.Violation `json:"violation,omitempty"`
 	ScenarioCount int                `json:"scenarios"`
 	PairCount     int                `json:"pairs"`
+	// Unverified lists the reasons for which a change that passed needs an approval.
+	Unverified []verdict.UnverifiedKey `json:"unverified,omitempty"`
 	// Oracle is empty for a version change, and for a common-sense change that passed.
 	Oracle oracle.Finding `json:"oracle,omitzero"`
 
@@ -151,6 +153,7 @@ func (b *benchmark) rehearseCase(ctx context.Context, recorded *rehearsal.Fleet,
 	if outcome.Template == versionTemplate {
 		count, executor = count-randomScenarioCount, rehearsal.Executor{Cache: executor.Cache}
 	}
+	var verdicts []verdict.Verdict
 	for index := range count {
 		evaluated, err := executor.Evaluate(ctx, fleet, &outcome.Change, &b.scenarios[index])
 		if err != nil {
@@ -163,7 +166,9 @@ func (b *benchmark) rehearseCase(ctx context.Context, recorded *rehearsal.Fleet,
 			outcome.BlockedBy, outcome.Violation = result.Scenario, &result.Violations[0]
 			return fleet, result, nil
 		}
+		verdicts = append(verdicts, *result)
 	}
+	outcome.Unverified = verdict.Assess(verdicts).Unverified
 	return fleet, nil, nil
 }
 

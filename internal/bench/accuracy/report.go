@@ -26,6 +26,8 @@ type Report struct {
 	// Groups starts with "all", the random changes, and "common-sense". The others are subsets of the random changes.
 	Groups    []Tally `json:"groups"`
 	Templates []Tally `json:"templates"`
+	// Approvals counts, like Groups, the changes that passed. Those that need an approval count as blocked.
+	Approvals []Tally `json:"approvals"`
 	// PairsPerHarmlessVerdict is the mean count of paired replicates.
 	PairsPerHarmlessVerdict float64 `json:"pairs_per_harmless_verdict"`
 	// FlipCount of RepeatedCount harmful and harmless changes had another result on the next snapshot.
@@ -91,6 +93,9 @@ func BuildReport(outcomes []Outcome) Report {
 		label, isBlocked := outcome.GetLabel(), outcome.BlockedBy != ""
 		for _, group := range outcome.listGroups() {
 			report.Groups = addToTally(report.Groups, group, label, isBlocked)
+			if !isBlocked {
+				report.Approvals = addToTally(report.Approvals, group, label, len(outcome.Unverified) > 0)
+			}
 		}
 		report.Templates = addToTally(report.Templates, outcome.Template, label, isBlocked)
 		if label == oracle.Harmless {

@@ -113,12 +113,13 @@ func (s *Subject) Explain(ctx context.Context, analyzer Analyzer) (*Explanation,
 // EvaluateAblation judges the scenario with the controllers in ablation.Frozen frozen, and fills in the other fields.
 func (s *Subject) EvaluateAblation(ctx context.Context, executor rehearsal.Executor, ablation *Ablation) error {
 	outcome, err := executor.Evaluate(ctx, s.Fleet, s.Change, s.Scenario, ablation.Frozen...)
+	const maxListedCount = 20 // as in a verdict without frozen controllers
 	judged := outcome.Verdict
-	ablation.Result, ablation.Violations = judged.Result, judged.Violations
+	ablation.Result, ablation.Violations = judged.Result, judged.Violations[:min(len(judged.Violations), maxListedCount)]
 	ablation.RemovesFailure = !slices.ContainsFunc(judged.Violations, func(current verdict.Violation) bool {
 		return slices.ContainsFunc(s.Verdict.Violations, func(original verdict.Violation) bool {
 			return original.Check == current.Check && original.Service == current.Service
 		})
-	}) && judged.ViolationCount == len(judged.Violations)
+	})
 	return err
 }

@@ -148,7 +148,7 @@ func (e *Evaluation) buildAssessmentPart(fidelity *Fidelity) *AssessmentPart {
 	analysis := e.analysis
 	part := &AssessmentPart{
 		Edits: truncate(analysis.edits, maxRepeatedEditCount), EditCount: analysis.editCount, Unexercised: e.listUnexercised(),
-		Unverified: slices.Concat(analysis.unverified, e.listUnsampled(), e.listRecurringHarm(), e.trials[0].listExcusedOutages()),
+		Unverified: slices.Concat(analysis.unverified, e.listUnsampled(), e.listUnreverted(), e.listRecurringHarm(), e.trials[0].listExcusedOutages()),
 	}
 	if fidelity != nil {
 		part.Edits, part.Unverified = analysis.edits, append(part.Unverified, e.listUnfaithful(fidelity)...)

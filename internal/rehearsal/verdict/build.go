@@ -38,7 +38,11 @@ func (e *Evaluation) buildVerdict() *Verdict {
 		Weaknesses:   summary.weaknesses, WeaknessCount: summary.weaknessCount,
 		Notes: slices.Concat(stageNotes, e.describeSaturation(summary), e.describeMissedFaults(), main.describeAllowances(), main.describeTest(findings)),
 	}
-	for _, current := range truncate(findings, maxViolationCount-len(pushViolations)) {
+	listed := findings // An ablation must show whether any one violation recurs.
+	if len(e.run.Frozen) == 0 {
+		listed = truncate(findings, maxViolationCount-len(pushViolations))
+	}
+	for _, current := range listed {
 		result.Violations = append(result.Violations, main.describeFinding(current))
 	}
 	var fidelity *Fidelity

@@ -99,6 +99,15 @@ func (e *Evaluation) checkStageTargets() ([]Violation, []Note) {
 		[]Note{{NoteStageNotSimulated, "no simulated host gets the values of the stage, so its rehearsal tested nothing"}}
 }
 
+// listUnreverted returns the keys of a change whose stages are so many that a scenario without faults ends before its rollback begins.
+func (e *Evaluation) listUnreverted() (unverified unverifiedList) {
+	if e.run.Mode == spec.ModeReverted && len(e.source.Faults) == 0 && e.results[PairKey{}].rollout.status == model.RolloutRunning {
+		unverified.addKeys(e.getServiceName(e.effects.Targets[0]), e.listChangeKeys(),
+			fmt.Sprintf("the stages do not end within the recording, so %s never reaches the rollback; use larger budgets", e.source.Name))
+	}
+	return unverified
+}
+
 // listExcusedOutages returns the keys of a push without faults whose excused restarts take a service down.
 func (t *trial) listExcusedOutages() (unverified unverifiedList) {
 	if !t.isFaultFreePush() {

@@ -110,7 +110,9 @@ func TestHarmIsJudgedOnTheLatestHostCount(t *testing.T) {
 		large := small * (3 + random.IntN(2))
 		for _, counts := range [][2]int{{large, small}, {small, large}} {
 			service := drawReplacedService(random, counts[0], counts[1], 0)
-			service.GetCPU = func(slot int, _ time.Duration) float64 { return 0.8 * float64(small) / float64(counts[min(slot/counts[0], 1)]) }
+			service.GetCPU = func(slot int, _ time.Duration) float64 {
+				return 0.8 * float64(small) / float64(counts[min(slot/counts[0], 1)])
+			}
 			fleet := newStatedFleet(t, snapshottest.Fleet{Services: []snapshottest.Service{service}})
 			result := rehearseChange(t, fleet, parseChange(fleet, "services: [db], multiply: {cpu_cost: 1.5}"), "steady-state")
 			testsupport.AssertEqual(t, fmt.Sprint("failure after scaling ", counts), len(result.failed) > 0, counts[1] == small)

@@ -212,6 +212,13 @@ func (e *Evaluation) mapDeviations(fidelity *Fidelity) map[int]string {
 			deviations[service] = "at least half of its requests fail without any fault"
 		}
 	}
+	for service := range e.prepared.Snapshot.Services {
+		if e.prepared.HasCallFactorChange(service) {
+			for _, call := range listOutgoingCalls(e.prepared.Snapshot.Calls, service) {
+				deviations[call.Callee] = "a push changed the call_factor of its caller " + e.getServiceName(service) + " during the recording"
+			}
+		}
+	}
 	for _, current := range fidelity.Services[:fidelity.DeviatingServiceCount] {
 		service, _ := e.prepared.Snapshot.FindService(current.Service)
 		deviations[service] = current.Deviation

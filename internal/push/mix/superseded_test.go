@@ -1,0 +1,43 @@
+package mix
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+func TestEachSampleHasTheValueThatWasCommittedAtItsTime(t *testing.T) {
+	recording := newRecording(t)
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 33))
+		// Rollouts complete before, during and after the recording.
+		samples := random.Perm(3 * recording.SampleCount)[:2+random.IntN(4)]
+		slices.Sort(samples)
+		var config rollout.ServiceConfig
+		edits := map[string][]ledger.RolloutEdit{}
+		for index := range samples {
+			samples[index] -= recording.SampleCount
+			setting := rollout.Setting{
+				Key: "memory_cost", Old: rollout.Value(fmt.Sprint(index + 1)), Value: rollout.Value(fmt.Sprint(index + 2)),
+				Rollout: fmt.Sprint("rollout-", index), Sequence: uint64(index + 2), CommittedAt: recording.SampleTime(samples[index]),
+			}
+			edits[setting.Rollout] = []ledger.RolloutEdit{{Service: "api", Replaced: config.CommitSettings([]rollout.Setting{setting})}}
+		}
+		pinned := pinConfigs(recording, Configs{"api": config}.AddSuperseded(&recording.Fleet, func(id string) []ledger.RolloutEdit { return edits[id] }))
+		resolveCost := func(edits []spec.Edit) int {
+			return int(testsupport.RequireValue(pinned.Config.Resolve("api", spec.Inferred{}, edits...)).MemoryCost / spec.One)
+		}
+		testsupport.AssertEqual(t, "current memory_cost", resolveCost(pinned.ListCurrentEdits("api", nil)), 1+len(samples))
+		for sample := 0; sample < recording.SampleCount; sample += 20 {
+			pushCount, _ := slices.BinarySearch(samples, sample+1)
+			testsupport.AssertEqual(t, fmt.Sprint("memory_cost at sample ", sample, " after pushes at ", samples),
+				resolveCost(pinned.ListRecordedEdits("api", nil, sample)), 1+pushCount)
+		}
+	}
+}
