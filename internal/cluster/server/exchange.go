@@ -39,6 +39,7 @@ var errorCodes = []struct {
 	{ledger.ErrGateRefused, api.CodeGateRefused},
 	{blobstore.ErrInvalidChunk, api.CodeInvalidInput},
 	{blobstore.ErrDiskFull, api.CodeStorageFull},
+	{blobstore.ErrUnreadable, api.CodeUnavailable},
 	{blobstore.ErrNotFound, api.CodeNotFound},
 }
 

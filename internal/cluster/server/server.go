@@ -145,6 +145,7 @@ func openServer(config Config, draining <-chan struct{}) (s *Server, err error) 
 	}
 	s.blobs, err = blobstore.Open(blobstore.Config{
 		DataDirectory: config.DataDirectory, Address: config.Address, Peers: config.Peers, Client: s.peerClient, Logger: s.logger,
+		OnSlowWrite: s.ledger.ProbeDisk,
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the chunk store: %w", err), s.close())

@@ -80,7 +80,7 @@ func (s *Store) Await(ctx context.Context, digest string) ([]byte, error) {
 		case <-timeout:
 			timeout = nil
 		case result := <-download:
-			if download, err = nil, result.Err; err == nil {
+			if download, err = nil, selectReadError(err, result.Err); err == nil {
 				return result.Val.([]byte), nil
 			}
 		}

@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -17,9 +19,6 @@ const (
 	// The share of a core that maintenance uses therefore does not grow with history.
 	minMaintenanceInterval      = 5 * time.Second
 	maintenanceIntervalPerChunk = 4 * time.Millisecond
-	// Snapshots that share their chunks lengthen a pass too, so the interval is also a multiple of its duration.
-	maintenancePauseFactor = 200
-	maxMaintenancePause    = 10 * time.Minute
 	// scrubInterval is the period at which the checksums of all referenced chunks are verified.
 	scrubInterval = 24 * time.Hour
 	// uploadGracePeriod keeps the unreferenced chunks of an upload in progress. Safety does not
@@ -72,7 +71,6 @@ func (s *Store) Maintain(ctx context.Context, catalog Catalog) {
 	var lastScrub time.Time
 	for ctx.Err() == nil {
 		scrub := time.Since(lastScrub) > scrubInterval
-		start := time.Now()
 		err := s.Reconcile(ctx, catalog, scrub)
 		if err != nil && ctx.Err() == nil {
 			s.logger.Warn("chunk maintenance failed", "error", err)
@@ -83,9 +81,6 @@ func (s *Store) Maintain(ctx context.Context, catalog Catalog) {
 		interval := minMaintenanceInterval
 		if err == nil || errors.Is(err, ErrLost) {
 			interval = max(interval, time.Duration(s.referencedCount.Load())*maintenanceIntervalPerChunk)
-		}
-		if err == nil && !scrub {
-			interval = max(interval, min(maintenancePauseFactor*time.Since(start), maxMaintenancePause))
 		}
 		select {
 		case <-ctx.Done():
@@ -102,6 +97,11 @@ func (s *Store) Reconcile(ctx context.Context, catalog Catalog, scrub bool) erro
 		return err
 	}
 	s.referencedCount.Store(int64(len(referenced)))
+	if scrub {
+		if err := s.verifyChunks(ctx, referenced); err != nil {
+			return err
+		}
+	}
 	missing, unreferenced, err := s.compareWithDisk(referenced)
 	if err != nil {
 		return err
@@ -115,10 +115,22 @@ func (s *Store) Reconcile(ctx context.Context, catalog Catalog, scrub bool) erro
 		}
 		err = errors.Join(err, downloadErr)
 	}
-	if scrub {
-		err = errors.Join(err, s.ensureChunks(ctx, referenced))
-	}
 	return err
+}
+
+// verifyChunks reads the chunks, so that the damaged ones count as missing.
+func (s *Store) verifyChunks(ctx context.Context, digests []string) error {
+	var group errgroup.Group
+	group.SetLimit(transferConcurrency)
+	for _, digest := range digests {
+		group.Go(func() error {
+			if ctx.Err() == nil {
+				_, _ = s.GetLocal(digest)
+			}
+			return ctx.Err()
+		})
+	}
+	return group.Wait()
 }
 
 func (s *Store) compareWithDisk(referenced []string) (missing []string, unreferenced map[string]bool, err error) {
@@ -131,7 +143,7 @@ func (s *Store) compareWithDisk(referenced []string) (missing []string, unrefere
 		unreferenced[entry.Name()] = true
 	}
 	for _, digest := range referenced {
-		if !unreferenced[digest] {
+		if !unreferenced[digest] || s.isDamaged(digest) {
 			missing = append(missing, digest)
 		}
 		delete(unreferenced, digest)

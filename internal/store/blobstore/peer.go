@@ -94,6 +94,8 @@ func (s *Store) servePin(writer http.ResponseWriter, request *http.Request) {
 func writeError(writer http.ResponseWriter, err error) {
 	status := http.StatusInternalServerError
 	switch {
+	case errors.Is(err, ErrUnreadable): // The status 404 would count toward ErrLost.
+		status = http.StatusServiceUnavailable
 	case errors.Is(err, ErrNotFound):
 		status = http.StatusNotFound
 	case errors.Is(err, ErrInvalidChunk):

@@ -32,7 +32,16 @@ func (s *Store) Get(ctx context.Context, digest string) ([]byte, error) {
 	if !errors.Is(err, ErrNotFound) {
 		return data, err
 	}
-	return s.copyChunk(ctx, chunkPath, digest)
+	data, downloadErr := s.copyChunk(ctx, chunkPath, digest)
+	return data, selectReadError(err, downloadErr)
+}
+
+// selectReadError returns downloadErr, unless that would call a chunk lost whose local file is only unreadable.
+func selectReadError(localErr, downloadErr error) error {
+	if errors.Is(downloadErr, ErrLost) && errors.Is(localErr, ErrUnreadable) {
+		return localErr
+	}
+	return downloadErr
 }
 
 // OpenChunk is Get for a slow consumer: a chunk on this server's disk is not held in memory.
@@ -113,15 +122,16 @@ func (s *Store) ensureChunks(ctx context.Context, digests []string) error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			if _, err := s.GetLocal(digest); !errors.Is(err, ErrNotFound) {
-				return err
+			_, localErr := s.GetLocal(digest)
+			if !errors.Is(localErr, ErrNotFound) {
+				return localErr
 			}
 			if err := s.checkFreeSpace(0); err != nil {
 				return err
 			}
 			data, err := s.downloadChunk(ctx, chunkPath, digest)
 			if err != nil {
-				return err
+				return selectReadError(localErr, err)
 			}
 			return s.putLocal(digest, data)
 		})
@@ -132,7 +142,7 @@ func (s *Store) ensureChunks(ctx context.Context, digests []string) error {
 // pinChunks makes the chunks durable on this server. The pin is written first, so a chunk that is
 // found afterwards cannot be collected.
 func (s *Store) pinChunks(ctx context.Context, request pin) error {
-	if err := s.writePin(request); err != nil {
+	if err := s.runWrite(func() error { return s.writePin(request) }); err != nil {
 		return err
 	}
 	return s.ensureChunks(ctx, request.Chunks)

@@ -42,6 +42,8 @@ var (
 	ErrNotFound = errors.New("chunk not found")
 	// ErrLost is ErrNotFound after every server has answered.
 	ErrLost = fmt.Errorf("%w on any server", ErrNotFound)
+	// ErrUnreadable accompanies ErrNotFound if this server has a file of the chunk, but cannot read it now.
+	ErrUnreadable = errors.New("read error")
 	// ErrInvalidChunk means a malformed digest, or content that is too large or has another digest.
 	ErrInvalidChunk = errors.New("invalid chunk")
 	// ErrDiskFull means that the write would use the disk space that is reserved for the ledger.
@@ -62,6 +64,8 @@ type Config struct {
 	Client *http.Client
 	// ReservedBytes is the free disk space that chunks leave for the ledger.
 	ReservedBytes uint64
+	// OnSlowWrite, if set, is called when a write takes over a second. It must not block.
+	OnSlowWrite func()
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -87,6 +91,9 @@ type Store struct {
 	preferredPeer atomic.Int64
 	arrivals      arrivalTable
 	downloads     singleflight.Group
+	// damaged holds the digests whose last read failed. They count as missing.
+	damaged       sync.Map
+	reads, writes stallDetector
 }
 
 // Open opens the store, and creates it if necessary. Open the ledger first: its lock keeps a second
@@ -101,6 +108,8 @@ func Open(config Config) (*Store, error) {
 		client:             config.Client,
 		reservedBytes:      cmp.Or(config.ReservedBytes, DefaultReservedBytes),
 		logger:             cmp.Or(config.Logger, slog.Default()),
+		reads:              stallDetector{checkInterval: slowOperationDelay},
+		writes:             stallDetector{checkInterval: slowOperationDelay, onSlow: config.OnSlowWrite},
 	}
 	err := errors.Join(
 		os.RemoveAll(store.temporaryDirectory), os.MkdirAll(store.temporaryDirectory, 0o700),
@@ -143,13 +152,15 @@ func VerifyChunk(digest string, data []byte) error {
 }
 
 // Sync makes the chunks that Put has stored durable on this server.
-func (s *Store) Sync() error { return syncPath(s.chunkDirectory) }
+func (s *Store) Sync() error {
+	return s.runWrite(func() error { return syncPath(s.chunkDirectory) })
+}
 
-// Put verifies data against digest and stores it on this server or, if its disk is full, on a peer.
+// Put verifies data against digest and stores it on this server or, if its disk is full or stalled, on a peer.
 // The chunk is durable only after Replicate or Sync. The caller must not modify data afterwards.
 func (s *Store) Put(digest string, data []byte) error {
 	err := s.putLocal(digest, data)
-	if errors.Is(err, ErrDiskFull) && s.putOnPeers(digest, data) {
+	if (errors.Is(err, ErrDiskFull) || errors.Is(err, ErrStalled)) && s.putOnPeers(digest, data) {
 		s.arrivals.publish(digest, data)
 		return nil
 	}
@@ -177,9 +188,10 @@ func (s *Store) putLocal(digest string, data []byte) error {
 	if err := s.checkFreeSpace(pendingBytes); err != nil {
 		return err
 	}
-	if err := s.writeFile(s.getChunkPath(digest), data); err != nil {
+	if err := s.runWrite(func() error { return s.writeFile(s.getChunkPath(digest), data) }); err != nil {
 		return err
 	}
+	s.damaged.Delete(digest)
 	s.arrivals.publish(digest, data)
 	return nil
 }
@@ -211,41 +223,33 @@ func syncPath(path string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// GetLocal returns a verified chunk from this server's disk. A corrupt chunk is removed, so that it
-// is fetched again, and reported as ErrNotFound.
+// GetLocal returns a verified chunk from this server's disk, or else ErrNotFound. A file that is corrupt or
+// unreadable stays until a verified copy replaces it: the fault may be temporary, and the file the only copy.
 func (s *Store) GetLocal(digest string) ([]byte, error) {
 	if err := CheckDigests(digest); err != nil {
 		return nil, err
 	}
-	data, err := s.readVerified(digest)
-	if errors.Is(err, ErrInvalidChunk) {
-		data, err = s.removeIfCorrupt(digest)
-	}
-	if errors.Is(err, fs.ErrNotExist) {
+	data, err := runOperation(&s.reads, 0, func() ([]byte, error) { return os.ReadFile(s.getChunkPath(digest)) })
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("%w: %s", ErrNotFound, digest)
+	case err != nil:
+		err = fmt.Errorf("%w: %w: %s: %w", ErrNotFound, ErrUnreadable, digest, err)
+	case ComputeDigest(data) != digest:
+		err = fmt.Errorf("%w: the file of %s is corrupt", ErrNotFound, digest)
+	default:
+		s.damaged.Delete(digest)
+		return data, nil
 	}
-	return data, err
+	if _, isKnown := s.damaged.LoadOrStore(digest, true); !isKnown {
+		s.logger.Error("damaged chunk", "digest", digest, "error", err)
+	}
+	return nil, err
 }
 
-func (s *Store) readVerified(digest string) ([]byte, error) {
-	data, err := os.ReadFile(s.getChunkPath(digest))
-	if errors.Is(err, syscall.EIO) || (err == nil && ComputeDigest(data) != digest) {
-		return nil, ErrInvalidChunk
-	}
-	return data, err
-}
-
-// removeIfCorrupt verifies the chunk again under the lock, so that a reader of the corrupt file
-// cannot remove the replacement that another reader has fetched since.
-func (s *Store) removeIfCorrupt(digest string) ([]byte, error) {
-	s.collectionMutex.Lock()
-	defer s.collectionMutex.Unlock()
-	data, err := s.readVerified(digest)
-	if !errors.Is(err, ErrInvalidChunk) {
-		return data, err
-	}
-	s.logger.Error("removing corrupt chunk", "digest", digest)
-	return nil, cmp.Or(os.Remove(s.getChunkPath(digest)), fs.ErrNotExist)
+func (s *Store) isDamaged(digest string) bool {
+	_, found := s.damaged.Load(digest)
+	return found
 }
 
 // FindMissing returns the digests that an uploader must Put on this server. It restarts the grace
@@ -254,14 +258,16 @@ func (s *Store) FindMissing(digests []string) ([]string, error) {
 	if err := CheckDigests(digests...); err != nil {
 		return nil, err
 	}
-	missing := []string{}
-	now := time.Now()
-	for _, digest := range digests {
-		if err := os.Chtimes(s.getChunkPath(digest), now, now); errors.Is(err, fs.ErrNotExist) {
-			missing = append(missing, digest)
-		} else if err != nil {
-			return nil, err
+	return runOperation(&s.writes, 0, func() ([]string, error) {
+		missing := []string{}
+		now := time.Now()
+		for _, digest := range digests {
+			if err := os.Chtimes(s.getChunkPath(digest), now, now); errors.Is(err, fs.ErrNotExist) || s.isDamaged(digest) {
+				missing = append(missing, digest)
+			} else if err != nil {
+				return nil, err
+			}
 		}
-	}
-	return missing, nil
+		return missing, nil
+	})
 }

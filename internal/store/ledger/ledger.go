@@ -130,6 +130,9 @@ func (l *Ledger) Done() <-chan struct{} { return l.node.Done() }
 // Err returns why the replica stopped, or nil while it runs.
 func (l *Ledger) Err() error { return l.node.Err() }
 
+// ProbeDisk makes the replica write, so that it reports a stalled disk even without commands. It does not block.
+func (l *Ledger) ProbeDisk() { l.node.ProbeDisk() }
+
 // PeerHandler serves the other replicas under PeerPathPrefix. The caller authenticates them.
 func (l *Ledger) PeerHandler() http.Handler { return l.node.Handler() }
 

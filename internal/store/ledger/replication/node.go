@@ -73,6 +73,7 @@ type Node struct {
 	subscriptions subscriptions
 	// pendingRecovery holds the argument of SetPendingRecovery.
 	pendingRecovery atomic.Value
+	isProbeQueued   atomic.Bool
 }
 
 // Start opens the store and starts the replica in the recovering state.

@@ -39,3 +39,17 @@ func (n *Node) detectStalls() {
 		}
 	}
 }
+
+// ProbeDisk makes the event loop sync a write, so that an idle replica also detects a stalled disk. It does not block.
+func (n *Node) ProbeDisk() {
+	if !n.isProbeQueued.CompareAndSwap(false, true) {
+		return
+	}
+	go n.enqueueEvent(n.lifetime, func(loop *eventLoop) error {
+		defer n.isProbeQueued.Store(false)
+		if loop.diskFull {
+			return nil
+		}
+		return n.store.Save(n.store.Metadata(), nil)
+	})
+}
