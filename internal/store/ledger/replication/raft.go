@@ -22,6 +22,10 @@ const (
 	retryElectionTicks = 3
 	// checkQuorumTicks is the period in which a leader must hear from a majority.
 	checkQuorumTicks = 20
+	// Each backoff level adds checkQuorumTicks to these timeouts. At maxBackoffLevel they exceed stallTimeout.
+	maxBackoffLevel = 2
+	// backoffRetentionTicks is how long a level lasts after the failed term that set it.
+	backoffRetentionTicks = 1200
 
 	logPinTicks = 600
 	// maxPinnedLogBytes bounds the log when the transfers to a peer keep failing.
@@ -41,6 +45,28 @@ type electionTimer struct {
 	// startTick is the tick of the last leader message, granted vote or campaign.
 	startTick    uint64
 	timeoutTicks uint64
+}
+
+// electionBackoff lengthens the timeouts after consecutive terms that committed nothing. A replica is silent
+// during an fsync, so with slow disks every candidate and leader would time out before its peers answer.
+type electionBackoff struct {
+	failedTermCount, level, endTick uint64
+}
+
+// recordTermEnd updates the backoff when the replica leaves term. One failed term is an ordinary split vote.
+func (r *replica) recordTermEnd(term uint64) {
+	if r.store.Applied().Term >= term {
+		r.backoff.failedTermCount = 0
+	} else if r.backoff.failedTermCount++; r.backoff.failedTermCount > 1 {
+		r.backoff.level, r.backoff.endTick = min(r.getBackoffLevel()+1, maxBackoffLevel), r.tickCount+backoffRetentionTicks
+	}
+}
+
+func (r *replica) getBackoffLevel() uint64 {
+	if r.tickCount >= r.backoff.endTick {
+		return 0
+	}
+	return r.backoff.level
 }
 
 func getRaftID(index int) uint64 { return uint64(index) + 1 }
@@ -127,14 +153,17 @@ func (r *replica) resetElectionTimer(minTicks uint64) {
 }
 
 func (r *replica) tickRaft() error {
+	level := r.getBackoffLevel()
 	switch elapsedTicks := r.tickCount - r.election.startTick; {
 	case r.raft.BasicStatus().RaftState == raft.StateLeader:
 		r.resetElectionTimer(minElectionTicks)
-		r.raft.Tick()
-	case elapsedTicks >= r.election.timeoutTicks:
+		if r.tickCount%(level+1) == 0 {
+			r.raft.Tick()
+		}
+	case elapsedTicks >= r.election.timeoutTicks+level*checkQuorumTicks:
 		r.resetElectionTimer(retryElectionTicks) // A failed pre-vote disturbs nobody.
 		return r.raft.Campaign()
-	case elapsedTicks >= minElectionTicks:
+	case elapsedTicks >= minElectionTicks+level*checkQuorumTicks:
 		return r.raft.ForgetLeader()
 	}
 	return nil
@@ -190,6 +219,9 @@ func (r *replica) processReady(ready raft.Ready) error {
 	if ready.MustSync {
 		metadata := r.store.Metadata()
 		if ready.HardState != nil {
+			if ready.GetTerm() > metadata.Term {
+				r.recordTermEnd(metadata.Term)
+			}
 			metadata.Term, metadata.Vote = ready.GetTerm(), ready.GetVote()
 		}
 		if err := r.store.Save(metadata, ready.Entries); err != nil {

@@ -46,6 +46,7 @@ type replica struct {
 	logPinEndTick     uint64
 	fetchTimeoutTicks uint64
 	election          electionTimer
+	backoff           electionBackoff
 	requests          requests
 	// transferDonor is the peer of the state transfer in progress, or noPeer.
 	transferDonor int

@@ -263,3 +263,21 @@ func TestRestartingFollowerCausesNoElection(t *testing.T) {
 		}
 	}
 }
+
+func TestReplicasWithSlowDisksElectALeader(t *testing.T) {
+	for _, syncRounds := range []int{22, 30} { // 1.1 s and 1.5 s, both below stallTimeout
+		s := newSimulation(t, 3, 1)
+		machines := s.electLeader()
+		machines[0].crash()
+		machines[1].syncRounds, machines[2].syncRounds = syncRounds, syncRounds
+		machines[1].proposeCommand()
+		for lastRound := s.round + 1200; len(machines[1].replica.requests.proposals) > 0; s.runRound() {
+			if s.round == lastRound {
+				t.Fatalf("an fsync of %d rounds: no commit within 60 s; status = %+v", syncRounds, machines[1].replica.getStatus())
+			}
+			for _, m := range machines {
+				m.paused = s.round < m.syncEndRound
+			}
+		}
+	}
+}

@@ -75,6 +75,8 @@ type machine struct {
 	syncsUntilPowerLoss atomic.Int64
 	keepUnsynced        atomic.Bool
 	crashedDisk         atomic.Pointer[vfs.MemFS]
+	// Each fsync takes syncRounds, so messages leave no earlier than syncEndRound.
+	syncRounds, syncEndRound int
 	// readMinimums maps a pending read to the count that it must observe.
 	readMinimums map[uint64]int
 	// transfer is the stream that the donor sent; it arrives at transferRound.
@@ -179,12 +181,19 @@ func (m *machine) isActive() bool { return m.replica != nil && !m.paused }
 func (m *machine) handleInput(input func(*replica) error) {
 	wasRecovering, appliedBefore := m.replica.barrier != nil, m.replica.store.Applied()
 	m.check(input(m.replica))
+	syncCounter, packetCount := m.syncsUntilPowerLoss.Load(), len(m.packets)
 	for hasMore := true; hasMore; {
 		var err error
 		hasMore, err = m.replica.advance()
 		m.check(err)
 		// Like the event loop, the schedule sometimes handles more input before the next batch.
 		hasMore = hasMore && (!m.unreliable || m.random.IntN(8) > 0)
+	}
+	if m.syncRounds > 0 && m.syncsUntilPowerLoss.Load() != syncCounter {
+		m.syncEndRound, m.paused = m.round+m.syncRounds, true
+		for index := packetCount; index < len(m.packets); index++ {
+			m.packets[index].deliveryRound = m.syncEndRound
+		}
 	}
 	if m.crashedDisk.Load() != nil {
 		m.counts[fmt.Sprintf("power losses in fsync (recovering=%t)", wasRecovering)]++
