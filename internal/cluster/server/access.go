@@ -83,11 +83,7 @@ func (s *Server) authorizeToken(r *http.Request, required access) (ledger.Token,
 		}
 		return nil
 	}
-	readLocal := s.ledger.ReadLocal
-	if required == haltAccess { // A halt must reach the agents even if every reachable server is recovering.
-		readLocal = s.ledger.ReadUnrecovered
-	}
-	if !required.allowsStaleToken || readLocal(authenticate) != nil {
+	if !required.allowsStaleToken || s.ledger.ReadUnrecovered(authenticate) != nil {
 		if err := s.readLedger(r.Context(), authenticate); err != nil {
 			return token, err
 		}

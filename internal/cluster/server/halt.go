@@ -101,12 +101,15 @@ func (s *Server) collectHalts(ctx context.Context) (halts []api.Halt) {
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
 	isListed := map[string]bool{}
-	_ = s.readLedger(ctx, func(view *ledger.View) error {
+	listCommitted := func(view *ledger.View) error {
 		for _, record := range view.ListHalts() {
 			halts, isListed[record.ID] = append(halts, convertHalt(record)), true
 		}
 		return nil
-	})
+	}
+	if s.readLedger(ctx, listCommitted) != nil && len(halts) == 0 {
+		_ = s.ledger.ReadUnrecovered(listCommitted) // It fails only once the replica is closed.
+	}
 	return append(halts, slices.DeleteFunc(s.listHeldHalts(), func(halt api.Halt) bool { return isListed[halt.ID] })...)
 }
 

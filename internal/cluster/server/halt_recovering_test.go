@@ -23,3 +23,19 @@ func TestRecoveringServerBroadcastsAuthorizedHalt(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveringServerAnswersMonitoringRequests(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	testsupport.WaitUntil(t, "the halt commits", func() bool {
+		return c.sendRequest(rawRequest{method: http.MethodPost, path: "/v1/halts", token: c.clientConfig.Token, body: `{"id": "stored", "all": true}`}).statusCode == http.StatusOK
+	})
+	for _, s := range c.servers {
+		s.stop()
+	}
+	c.runServer(c.servers[0], testsupport.RequireValue(net.Listen("tcp", c.servers[0].config.Address)))
+	for path, expected := range map[string]string{"/v1/halts": `"stored"`, "/v1/halts/stored": `"committed":true`, "/v1/status": "recovering", "/metrics": "twin_"} {
+		if response := c.sendRequest(rawRequest{method: http.MethodGet, path: path, token: c.clientConfig.Token}); !strings.Contains(response.body, expected) || response.statusCode != http.StatusOK {
+			t.Errorf("GET %s = %d %.300s; expected 200 with %s", path, response.statusCode, response.body, expected)
+		}
+	}
+}

@@ -119,6 +119,21 @@ func serveOnLeader[Response any](s *Server, handle func(*leaderState, *http.Requ
 	})
 }
 
+// forwardIfUnrecovered wraps a handler that falls back on the local replica. While that replica
+// is recovering or suspended, a leader answers instead, if one is reachable.
+func (s *Server) forwardIfUnrecovered(local http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.ledger.ReadLocal(func(*ledger.View) error { return nil }) != nil {
+			for _, replica := range s.ledger.ListReplicas(r.Context()) {
+				if replica.IsLeader() && s.forwardRequest(w, r, replica.Address) == nil {
+					return
+				}
+			}
+		}
+		local.ServeHTTP(w, r)
+	})
+}
+
 // forwardRequest proxies r to leader, which checks the token again. It writes
 // nothing if it returns an error.
 func (s *Server) forwardRequest(w http.ResponseWriter, r *http.Request, leader string) (err error) {

@@ -28,7 +28,7 @@ type access struct {
 	// tokenRole is the least role that the request's bearer token must have.
 	tokenRole api.Role
 	// allowsStaleToken checks the token against the local replica, so the route works
-	// without a majority. A cut-off server may then accept a token that was revoked since.
+	// without a majority. A cut-off or recovering server may then accept a token that was revoked since.
 	allowsStaleToken bool
 	// certificateRole is the role that the client certificate must have.
 	certificateRole pki.Role
@@ -56,7 +56,7 @@ func (s *Server) listClientRoutes() []route {
 		{"GET /metrics", monitorAccess, s.metrics.newHandler()},
 		{"GET /debug/pprof/profile", operatorAccess, http.HandlerFunc(pprof.Profile)},
 		{"GET /debug/pprof/{name}", operatorAccess, http.HandlerFunc(serveProfile)},
-		{"GET /v1/status", monitorAccess, http.HandlerFunc(s.serveStatus)},
+		{"GET /v1/status", monitorAccess, s.forwardIfUnrecovered(http.HandlerFunc(s.serveStatus))},
 
 		{"POST /v1/rehearsals", proposerAccess, serveOnLeader(s, (*leaderState).submitRehearsal)},
 		{"GET /v1/rehearsals", viewerAccess, serveOnLeader(s, (*leaderState).listRehearsals)},
@@ -82,8 +82,8 @@ func (s *Server) listClientRoutes() []route {
 		{"GET /v1/config/export", viewerAccess, serveOnLeader(s, (*leaderState).exportConfig)},
 		{"POST /v1/config/adopt", operatorAccess, serveOnLeader(s, (*leaderState).adoptConfig)},
 		{"POST /v1/halts", haltAccess, serveJSON(s.createHalt)},
-		{"GET /v1/halts", monitorAccess, serveJSON(s.listHalts)},
-		{"GET /v1/halts/{id}", monitorAccess, serveJSON(s.getHalt)},
+		{"GET /v1/halts", monitorAccess, s.forwardIfUnrecovered(serveJSON(s.listHalts))},
+		{"GET /v1/halts/{id}", monitorAccess, s.forwardIfUnrecovered(serveJSON(s.getHalt))},
 
 		{"POST /v1/chunks/missing", operatorAccess, serveJSON(s.findMissingChunks)},
 		{"PUT /v1/chunks/{digest}", operatorAccess, serveJSON(s.putChunk)},

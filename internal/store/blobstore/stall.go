@@ -34,19 +34,19 @@ func runOperation[Result any](d *stallDetector, pendingBytes int64, operation fu
 		return none, ErrStalled
 	}
 	var result Result
-	done := make(chan error, 1)
+	var err error
+	done := make(chan struct{})
 	go func() {
-		var err error
 		result, err = operation()
 		d.endedCount.Add(1)
-		done <- err
+		close(done)
 	}()
 	ticker := time.NewTicker(d.checkInterval)
 	defer ticker.Stop()
 	endedCount, onSlow := d.endedCount.Load(), d.onSlow
 	for checkCount := int64(0); checkCount < stallCheckCount+pendingBytes/minBytesPerCheck; checkCount++ {
 		select {
-		case err := <-done:
+		case <-done:
 			return result, err
 		case <-ticker.C:
 		}
