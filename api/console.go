@@ -72,6 +72,8 @@ type RehearsalOverview struct {
 	Summary
 	// Stages are those of the change. The last one repeats until every target host has the change.
 	Stages []spec.Stage `json:"stages"`
+	// ComingStages are those that a start would have, under the present policy and with the latest recording's hosts.
+	ComingStages []ComingStage `json:"coming_stages,omitempty"`
 	// RecordingEnd and Callers are absent if the snapshot was deleted. Callers holds the unchanged
 	// services that call a changed one.
 	RecordingEnd time.Time `json:"recording_end,omitzero"`

@@ -13,6 +13,8 @@ type RolloutRequest struct {
 	DryRun bool `json:"dry_run,omitempty"`
 	// Supersede aborts the unfinished rollouts of the same keys.
 	Supersede bool `json:"supersede,omitempty"`
+	// SupersedeOnly, if not empty, makes the gate refuse a start that would abort any other rollout.
+	SupersedeOnly []string `json:"supersede_only,omitempty"`
 }
 
 // RolloutStatus is the state of a rollout.

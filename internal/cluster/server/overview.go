@@ -47,11 +47,15 @@ func (l *leaderState) getRehearsalOverview(r *http.Request) (overview api.Rehear
 func (l *leaderState) addChangeContext(ctx context.Context, rehearsalID string, overview *api.RehearsalOverview) error {
 	var change *spec.Change
 	var stored ledger.Snapshot
+	var policy *decodedPolicy
 	err := l.ledger.ReadLocal(func(view *ledger.View) error {
 		record, err := readRehearsal(view, rehearsalID)
 		if err == nil {
 			stored, _ = view.GetSnapshot(record.Snapshot)
 			change, err = record.decodeChange()
+		}
+		if err == nil {
+			policy, err = l.readPolicy(view)
 		}
 		return err
 	})
@@ -59,6 +63,7 @@ func (l *leaderState) addChangeContext(ctx context.Context, rehearsalID string, 
 		return err
 	}
 	overview.Stages, overview.RecordingEnd = change.GetStages(), stored.RecordingEnd
+	overview.ComingStages = l.hub.PreviewStages(change, &policy.Policy)
 	if stored.ID == "" {
 		return nil
 	}

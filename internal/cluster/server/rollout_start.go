@@ -110,7 +110,7 @@ func (l *leaderState) newStartAttempt(ctx context.Context, request api.RolloutRe
 	a.rehearsedEdits, err = l.resolveEdits(ctx, rehearsed, a.change)
 	a.start = ledger.RolloutStart{
 		Definition: rollout.Definition{Rehearsal: record.ID, ChangeDigest: record.Change},
-		BuiltIn:    getBuiltInReferences(), Supersede: request.Supersede,
+		BuiltIn:    getBuiltInReferences(), Supersede: request.Supersede, SupersedeOnly: request.SupersedeOnly,
 	}
 	a.start.ApprovalKey = a.rehearsedEdits.ComputeApprovalKey(record.Change)
 	return a, err

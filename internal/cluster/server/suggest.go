@@ -5,8 +5,10 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/search"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
@@ -55,6 +57,19 @@ func (l *leaderState) executeSuggestions(record ledger.Search, saved ledger.Sear
 		return nil, err
 	}
 	options.Rehearsal, options.Change, options.Scenarios = failed, &input.Change, input.Scenarios
+	// An alternative that passes only a subset of the policy's scenarios could not be pushed.
+	err = l.readLedger(l.term, func(view *ledger.View) error {
+		policy, err := l.readPolicy(view)
+		for _, required := range policy.Scenarios {
+			if !slices.ContainsFunc(input.Scenarios, func(requested spec.Scenario) bool { return requested.Name == required.Name }) {
+				options.Scenarios = append(options.Scenarios, required)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
 	target, err := l.topologies.getTopology(l.term, failed.Snapshot)
 	if err != nil {
 		return nil, err

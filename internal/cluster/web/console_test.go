@@ -223,6 +223,9 @@ func TestScenarioPageExplainsAFailure(t *testing.T) {
 	service := link.MustText()
 	c.enterText(".service-picker input", service+"x").MustType(input.Enter)
 	c.waitForText("[role=alert]", fmt.Sprintf("the fleet has no service %q", service+"x"))
+	if alert := c.MustElement("[role=alert]").MustText(); strings.Contains(alert, "out of date") {
+		t.Errorf("alert = %q; expected only the unknown service", alert)
+	}
 	link.MustClick()
 	c.waitForText(".service-picker strong", service)
 	c.waitForCount("[role=alert]", 0)

@@ -41,10 +41,14 @@ func signInToLargeCluster(tab browserTab) string {
 // signInToMockAPI returns the URL of a server that answers with documents, which are keyed by their paths below /v1/.
 // A document that is an http.Handler answers by itself.
 func signInToMockAPI(tab browserTab, documents map[string]any) string {
+	return signInToMockAPIAs(tab, api.RoleViewer, documents)
+}
+
+func signInToMockAPIAs(tab browserTab, role api.Role, documents map[string]any) string {
 	router := http.NewServeMux()
 	router.Handle("/{$}", NewHandler())
 	router.Handle("/assets/{name}", NewHandler())
-	token := api.Token{Token: "secret", Name: "mock", Role: api.RoleViewer}
+	token := api.Token{Token: "secret", Name: "mock", Role: role}
 	documents["sign-in"], documents["identity"] = token, token
 	for path, document := range documents {
 		if handler, isHandler := document.(http.Handler); isHandler {

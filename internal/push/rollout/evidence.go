@@ -109,7 +109,9 @@ func (b *evidenceBuilder) assessStage(watched []*serviceInventory, confirmedCoun
 		if measured.Service != health.AllServices && measured.Service < len(watched) {
 			entry.Service = watched[measured.Service].name
 		}
-		if measured.IsMeasured {
+		// Hosts have until the end of the bake to give their evidence.
+		isPending := health.Check(check) == health.CheckEvidence && measured.Decision == health.DecisionBake && measured.Measured > measured.Allowed
+		if measured.IsMeasured && !isPending {
 			result.measurements = append(result.measurements, entry)
 		}
 		if health.Check(check) == result.Cause {

@@ -61,6 +61,21 @@ func listUnconfirmedHosts(view *ledger.View, r *rollout.Rollout) map[string][]ro
 	return hosts
 }
 
+// PreviewStages returns the stages that a rollout of change would have on the hosts of the latest recording.
+func (h *Hub) PreviewStages(change *spec.Change, policy *spec.Policy) []api.ComingStage {
+	recording, serviceSizes := h.GetRecording(), map[string]int{}
+	r := rollout.Rollout{Definition: rollout.Definition{Stages: change.GetStages()}}
+	for _, service := range recording.ListServices() {
+		for _, member := range recording.ListMembers(service) {
+			if change.TargetsHost(service, member.Zone) {
+				serviceSizes[service]++
+				r.TargetHostCount++
+			}
+		}
+	}
+	return listComingStages(&r, policy, serviceSizes)
+}
+
 // listComingStages assumes that every stage is as large as the plan and the policy allow.
 func listComingStages(r *rollout.Rollout, policy *spec.Policy, serviceSizes map[string]int) (stages []api.ComingStage) {
 	serviceLimit := 0

@@ -20,6 +20,8 @@ type RolloutStart struct {
 	Supersede bool `json:"supersede,omitempty"`
 	// IsProposer is true if the caller is no operator. It is false in the log before version3.
 	IsProposer bool `json:"proposer,omitempty"`
+	// SupersedeOnly, if not empty, holds the only rollouts that Supersede may abort.
+	SupersedeOnly []string `json:"supersede_only,omitempty"`
 	ApprovalRequirement
 	// Controllers holds the digests of the executables to which the change upgrades.
 	Controllers []string `json:"controllers,omitempty"`

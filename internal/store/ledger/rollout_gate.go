@@ -146,6 +146,9 @@ func (v *View) checkLocks(start *RolloutStart) error {
 			return newRefusal(ErrGateRefused, "rollout %s owns key %s of service %s until it ends; --supersede aborts it",
 				lock.Rollout, lock.Key, lock.service)
 		}
+		if len(start.SupersedeOnly) > 0 && !slices.Contains(start.SupersedeOnly, lock.Rollout) && v.HasVersion3() {
+			return newRefusal(ErrGateRefused, "This would now abort rollout %s, which the request does not name", lock.Rollout)
+		}
 		if !start.IsProposer || isChecked[lock.Rollout] {
 			continue
 		}

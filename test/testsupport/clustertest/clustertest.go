@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/cluster/client"
@@ -26,6 +27,15 @@ var (
 // newToolBuilder returns a function that links a tool of go.mod into Go's build cache, which every test package shares.
 func newToolBuilder(packagePath string) func(testing.TB) string {
 	buildOnce := sync.OnceValues(func() ([]byte, error) {
+		// The go command writes a cached executable in place, so another package's tests could run it while it is open for writing.
+		lock, err := os.Open(os.TempDir())
+		if err != nil {
+			return nil, err
+		}
+		defer lock.Close()
+		if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+			return nil, err
+		}
 		command := exec.Command("go", "tool", "-n", packagePath)
 		command.Stderr = os.Stderr
 		return command.Output()

@@ -1,3 +1,4 @@
+import type { ComingStage } from "./api/rollout";
 import type { Change, Edit, Violation } from "./api/rehearsal";
 import type { KeyEdit } from "./api/rollout";
 
@@ -73,6 +74,9 @@ export function formatMeasure(check: string, value: number): string {
       return formatPercent(value);
     case "cost":
       return `${formatNumber(value)} host-hours`;
+    case "churn":
+    case "oscillation":
+      return formatNumber(Math.floor(value));
     case "rollout":
       return value > 0 ? "not finished" : "finished";
     case "event_budget":
@@ -112,4 +116,10 @@ function formatEdit({ services, zones, set = {}, multiply = {}, unset = [] }: Ed
 export function formatChange(change: Change): string {
   const upgrades = Object.keys(change.controllers ?? {}).map((controller) => `a new ${controller}`);
   return [...upgrades, ...(change.edits ?? [change]).map(formatEdit)].join("; ");
+}
+
+export function formatComingStages(stages: ComingStage[]): string {
+  const formatStage = (stage: ComingStage) =>
+    `${formatCount(stage.stage_count, "stage")} of ${formatCount(stage.host_count, "host")} (bake ${formatDuration(stage.bake_seconds)})`;
+  return stages.map(formatStage).join(", then ");
 }

@@ -1,4 +1,5 @@
 // The fields that the console reads of the rehearsal documents. Durations are strings in Go syntax.
+import type { ComingStage } from "./rollout";
 import type { Approval, KeyEdit } from "./rollout";
 
 export interface RehearsalSummary {
@@ -28,7 +29,7 @@ export interface RehearsalOverview {
   sections: SummarySection[];
   worst_scenario?: string;
   cause?: Interaction;
-  stages: { budget: string; bake: string }[];
+  coming_stages?: ComingStage[];
   recording_end?: string;
   callers?: string[];
 }

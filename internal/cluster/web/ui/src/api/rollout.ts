@@ -23,7 +23,7 @@ export interface Rollout extends RolloutSummary {
   edits?: KeyEdit[];
   approval?: Approval;
   next_stage_in_seconds?: number;
-  coming_stages?: { stage_count: number; host_count: number; bake_seconds: number }[];
+  coming_stages?: ComingStage[];
   health?: HealthCheck[];
   unmeasured?: string[];
   unchecked_host_count?: number;
@@ -94,4 +94,11 @@ export function getDisplayStatus({ status, direction, waiting_for: waitingFor }:
   if (status !== "running") return status;
   if (direction === "reverse") return waitingFor ? "rollback waiting" : "rolling back";
   return waitingFor ? "waiting" : status;
+}
+
+/** Consecutive stages of one size. */
+export interface ComingStage {
+  stage_count: number;
+  host_count: number;
+  bake_seconds: number;
 }

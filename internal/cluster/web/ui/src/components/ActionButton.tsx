@@ -12,8 +12,6 @@ interface ActionButtonProps<Document> {
   path: string;
   body?: object;
   isPrimary?: boolean;
-  /** Throws if what the confirmation dialog showed is no longer true. */
-  checkConfirmation?: () => Promise<void>;
   /** Returns the page to open after a success. */
   getNextUrl?: (document: Document) => string;
   /** The content of a confirmation dialog. Its named inputs are added to body. */
@@ -62,12 +60,11 @@ export function ActionButton<Document>(props: ActionButtonProps<Document>) {
   const requestId = useRef(crypto.randomUUID());
   const isMounted = useRef(true);
   useEffect(() => () => void (isMounted.current = false), []);
-  const sendAction = async (requestBody: object, checkConfirmation?: () => Promise<void>) => {
+  const sendAction = async (requestBody: object) => {
     setIsSending(true);
     setError(undefined);
     let failure: ApiError | undefined;
     try {
-      await checkConfirmation?.();
       const document = await sendRequest<Document>(path, { body: requestBody, requestId: requestId.current });
       if (getNextUrl && isMounted.current) location.assign(getNextUrl(document));
     } catch (cause) {
@@ -99,7 +96,7 @@ export function ActionButton<Document>(props: ActionButtonProps<Document>) {
       {unconfirmed && (
         <ConfirmationDialog
           label={label}
-          onConfirm={(fields) => sendAction({ ...unconfirmed.body, ...fields }, unconfirmed.checkConfirmation)}
+          onConfirm={(fields) => sendAction({ ...unconfirmed.body, ...fields })}
           onClose={() => setUnconfirmed(undefined)}
         >
           {unconfirmed.children}

@@ -61,16 +61,23 @@ export function Notice({ severity, children }: { severity: Severity; children: C
 interface LoadedProps<Document> {
   resource: Resource<Document>;
   loadingText?: string;
+  /** The error is that of a request for another document than the one shown. */
+  isErrorUnrelated?: boolean;
   children: (document: Document) => ComponentChildren;
 }
 
 /** Renders a resource's document. After an error it keeps the last document, and says that it is out of date. */
-export function Loaded<Document>({ resource: { data, error }, loadingText = "Loading…", children }: LoadedProps<Document>) {
+export function Loaded<Document>({
+  resource: { data, error },
+  loadingText = "Loading…",
+  isErrorUnrelated,
+  children,
+}: LoadedProps<Document>) {
   return (
     <>
       {error && (
         <Notice severity="error">
-          {data && "This view is out of date: "}
+          {data && !isErrorUnrelated && "This view is out of date: "}
           <Message text={error.message} />
           {error.isRetryable && ". Retrying…"}
         </Notice>

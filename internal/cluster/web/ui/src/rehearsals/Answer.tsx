@@ -2,7 +2,7 @@
 import type { RehearsalOverview, SummarySection } from "../api/rehearsal";
 import { Badge, Notice } from "../components/feedback";
 import { Panel } from "../components/layout";
-import { formatChange, formatCount, formatDuration, formatTimestamp, parseDuration } from "../format";
+import { formatChange, formatComingStages, formatDuration, formatTimestamp } from "../format";
 import { getScenarioUrl, getServiceUrl } from "../routing";
 import { Interactions } from "../scenario/Interactions";
 import { RolloutStart } from "./RolloutStart";
@@ -35,11 +35,6 @@ function renderSection({ title, lines }: SummarySection) {
   );
 }
 
-function formatStage({ budget, bake }: RehearsalOverview["stages"][number]): string {
-  const hosts = budget.endsWith("%") ? budget : formatCount(Number(budget), "host");
-  return `${hosts} (${formatDuration(parseDuration(bake))})`;
-}
-
 function Edits({ rehearsal, input, overview }: AnswerProps) {
   const [edits] = selectSections(overview, "edits");
   const services = [...new Set(rehearsal.edits?.map(({ service }) => service))].filter(Boolean);
@@ -51,9 +46,9 @@ function Edits({ rehearsal, input, overview }: AnswerProps) {
     <Panel title="What changes">
       <Lines lines={edits?.lines ?? [formatChange(input.change)]} />
       {accepted && <p>It accepts harm: {accepted.join("; ")}.</p>}
-      <p class="secondary">
-        Stages, each with the time for which it is watched: {overview.stages.map(formatStage).join(", ")}. The last one repeats.
-      </p>
+      {overview.coming_stages && (
+        <p class="secondary">Stages under the present policy: {formatComingStages(overview.coming_stages)}.</p>
+      )}
       {services.length > 0 && services.length <= LINKED_SERVICE_COUNT && (
         <p class="secondary toolbar">
           Current config:

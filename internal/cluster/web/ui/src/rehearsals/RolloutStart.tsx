@@ -1,5 +1,5 @@
 import type { Admission, Rehearsal } from "../api/rehearsal";
-import { encodeUrl, sendRequest } from "../api/request";
+import { encodeUrl } from "../api/request";
 import { useResource } from "../api/resource";
 import type { Rollout } from "../api/rollout";
 import { ActionButton } from "../components/ActionButton";
@@ -13,11 +13,6 @@ const POLLING = { intervalMilliseconds: 15_000 };
 function AdmissionDetails({ rehearsal, admission }: { rehearsal: Rehearsal; admission: Admission }) {
   const { refusal, approval, needs_approval: needsApproval, locking_rollouts: lockingRollouts = [] } = admission;
   const mustSupersede = lockingRollouts.length > 0;
-  const checkLockingRollouts = async () => {
-    const current = await sendRequest<Admission>(encodeUrl`/v1/rehearsals/${rehearsal.id}/admission`, {});
-    const unconfirmedId = current.locking_rollouts?.find((id) => !lockingRollouts.includes(id));
-    if (unconfirmedId) throw new Error(`This would now abort rollout ${unconfirmedId}, which you have not confirmed`);
-  };
   return (
     <>
       {refusal ? (
@@ -52,8 +47,7 @@ function AdmissionDetails({ rehearsal, admission }: { rehearsal: Rehearsal; admi
             requiredRole="proposer"
             isPrimary={!mustSupersede}
             path="/v1/rollouts"
-            body={{ rehearsal: rehearsal.id, supersede: mustSupersede }}
-            checkConfirmation={mustSupersede ? checkLockingRollouts : undefined}
+            body={{ rehearsal: rehearsal.id, supersede: mustSupersede, supersede_only: lockingRollouts }}
             getNextUrl={({ id }) => getRolloutUrl(id)}
           >
             <p>This pushes {formatChangeName(rehearsal)} to live hosts, stage by stage.</p>

@@ -1,7 +1,7 @@
 import { type ComponentChildren, createContext } from "preact";
 import { useContext, useRef, useState } from "preact/hooks";
-import { type ApiError, sendRequest } from "../api/request";
-import { refreshResources } from "../api/resource";
+import { type ApiError, encodeUrl, sendRequest } from "../api/request";
+import { refreshResources, useResource } from "../api/resource";
 import { Notice } from "../components/feedback";
 import { useHasRole } from "../identity";
 
@@ -14,6 +14,7 @@ const DOUBLE_CLICK_MILLISECONDS = 1000;
 
 /** A halt that is not known to be committed. */
 interface UnconfirmedHalt {
+  id: string;
   isSending: boolean;
   error?: ApiError;
 }
@@ -22,8 +23,8 @@ interface UnconfirmedHalt {
 const HaltContext = createContext({ halts: {} as Record<string, UnconfirmedHalt | undefined>, sendHalt: (_scope: string) => {} });
 
 /** Returns the last error, or undefined once the halt is committed. Retries repeat the halt's ID, so they act once. */
-async function deliverHalt(scope: string, onRetry: (error: ApiError) => void): Promise<ApiError | undefined> {
-  const body = { id: crypto.randomUUID(), ...(scope ? { rollout: scope } : { all: true }) };
+async function deliverHalt(id: string, scope: string, onRetry: (error: ApiError) => void): Promise<ApiError | undefined> {
+  const body = { id, ...(scope ? { rollout: scope } : { all: true }) };
   const deadline = Date.now() + RETRY_PERIOD_MILLISECONDS;
   for (;;) {
     const error = await sendRequest("/v1/halts", { body, signal: AbortSignal.timeout(ATTEMPT_TIMEOUT_MILLISECONDS) }).then(
@@ -37,6 +38,27 @@ async function deliverHalt(scope: string, onRetry: (error: ApiError) => void): P
   }
 }
 
+/** A server keeps proposing a halt that it has received, so the notice watches for its commit. */
+function HaltNotice({ scope, halt, onDismiss }: { scope: string; halt: UnconfirmedHalt; onDismiss: () => void }) {
+  const { id, isSending, error } = halt;
+  const { data } = useResource<{ committed: boolean }>(isSending ? undefined : encodeUrl`/v1/halts/${id}`, {
+    intervalMilliseconds: 2000,
+    isFinal: ({ committed }) => committed,
+  });
+  const subject = `The halt of ${scope ? `rollout ${scope}` : "all rollouts"}`;
+  const dismissButton = !isSending && <button onClick={onDismiss}>Dismiss</button>;
+  return data?.committed ? (
+    <Notice severity="success">
+      {subject} has committed. {dismissButton}
+    </Notice>
+  ) : (
+    <Notice severity="error">
+      {subject} is not confirmed: {error?.message}. {isSending ? "Retrying." : "This page no longer sends it."}{" "}
+      <code>twin halt</code> tries every server. {dismissButton}
+    </Notice>
+  );
+}
+
 /** Sends the halts of the HaltButtons inside it, and shows the unconfirmed ones above every page. */
 export function HaltProvider({ children }: { children: ComponentChildren }) {
   const [halts, setHalts] = useState<Record<string, UnconfirmedHalt | undefined>>({});
@@ -45,22 +67,20 @@ export function HaltProvider({ children }: { children: ComponentChildren }) {
   const sendHalt = async (scope: string) => {
     if (performance.now() - (clickTimes.current.get(scope) ?? -Infinity) < DOUBLE_CLICK_MILLISECONDS) return;
     clickTimes.current.set(scope, performance.now());
-    updateHalt(scope, { isSending: true });
-    const error = await deliverHalt(scope, (cause) => updateHalt(scope, { isSending: true, error: cause }));
-    updateHalt(scope, error && { isSending: false, error });
+    const id = crypto.randomUUID();
+    updateHalt(scope, { id, isSending: true });
+    const error = await deliverHalt(id, scope, (cause) => updateHalt(scope, { id, isSending: true, error: cause }));
+    updateHalt(scope, error && { id, isSending: false, error });
     refreshResources();
   };
-  const renderNotice = (scope: string, { isSending, error }: UnconfirmedHalt) =>
-    error && (
-      <Notice severity="error">
-        The halt of {scope ? `rollout ${scope}` : "all rollouts"} is not confirmed: {error.message}.{" "}
-        {isSending ? "Retrying." : "This page no longer sends it."} <code>twin halt</code> tries every server.{" "}
-        {!isSending && <button onClick={() => updateHalt(scope)}>Dismiss</button>}
-      </Notice>
-    );
   return (
     <HaltContext.Provider value={{ halts, sendHalt }}>
-      <div class="banner">{Object.entries(halts).map(([scope, halt]) => halt && renderNotice(scope, halt))}</div>
+      <div class="banner">
+        {Object.entries(halts).map(
+          ([scope, halt]) =>
+            halt?.error && <HaltNotice key={halt.id} scope={scope} halt={halt} onDismiss={() => updateHalt(scope)} />,
+        )}
+      </div>
       {children}
     </HaltContext.Provider>
   );

@@ -17,7 +17,8 @@ export function RolloutActions({ rollout }: { rollout: Rollout }) {
         >
           <p>
             This restores the previous values on the updated hosts, stage by stage.
-            {rollout.halts.length > 0 && " The present halts will not stop the rollback."}
+            {rollout.halts.length > 0 && " The present halts will not stop the rollback."} A halt that was sent after this dialog
+            opened stops it.
           </p>
         </ActionButton>
       )}

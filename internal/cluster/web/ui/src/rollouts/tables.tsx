@@ -7,6 +7,7 @@ import { Badge, Loaded, ProgressBar } from "../components/feedback";
 import { Panel } from "../components/layout";
 import { Table } from "../components/Table";
 import {
+  formatComingStages,
   formatCount,
   formatDuration,
   formatIdentifier,
@@ -73,16 +74,12 @@ export function Stages({ rollout }: { rollout: Rollout }) {
       {index === openIndex ? "Hide" : "Show"} {formatCount(hostCount, "host")}
     </button>
   );
-  const comingStages = rollout.coming_stages?.map(
-    (stage) =>
-      `${formatCount(stage.stage_count, "stage")} of ${formatCount(stage.host_count, "host")} (bake ${formatDuration(stage.bake_seconds)})`,
-  );
   return (
     <Panel
       title="Stages"
       detail="A budget is the most hosts that a stage may change. The bake is how long they are then watched."
     >
-      {comingStages && <p class="conclusion">Still to come: {comingStages.join(", then ")}.</p>}
+      {rollout.coming_stages && <p class="conclusion">Still to come: {formatComingStages(rollout.coming_stages)}.</p>}
       <Table
         rows={rollout.stages.toReversed()}
         pageSize={PAGE_SIZE}

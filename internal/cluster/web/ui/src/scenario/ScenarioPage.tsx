@@ -49,6 +49,7 @@ function VerdictDetails({ rehearsalId, scenario, change, verdict, service }: Ver
       <div class="player" aria-busy={isLoading}>
         <Loaded
           resource={{ data: playback, error: requested.error }}
+          isErrorUnrelated
           loadingText="A worker is executing the control and the candidate run again…"
         >
           {(loaded) => (
