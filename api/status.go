@@ -27,7 +27,7 @@ type Status struct {
 	DuplicateHosts []string `json:"duplicate_hosts,omitempty"`
 	// Halts are the halts that the answering server holds.
 	Halts []HaltProgress `json:"halts"`
-	// ExpiringCertificates holds those of the leader and of its connected nodes that expire within 30 days.
+	// ExpiringCertificates holds those of the leader, its connected nodes and the connected agents that expire within 30 days.
 	ExpiringCertificates []Certificate `json:"expiring_certificates,omitempty"`
 	HostDifferences
 	// Error is set if the cluster has no leader.

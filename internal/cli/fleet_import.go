@@ -32,15 +32,13 @@ func newFleetImportCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("every", "end")
 	command.MarkFlagsMutuallyExclusive("keep-hosts", "spare-percent")
 	cobra.CheckErr(command.MarkFlagRequired("prometheus"))
-	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		options.OutputDirectory, options.Interval = recording.outputDirectory, recording.interval
 		if options.End, options.TelemetryFileName, err = recording.parseValues(); err != nil {
 			return err
 		}
 		if command.Flags().Changed("every") {
-			return withClient(func(command *cobra.Command, cluster *client.Client, _ []string) error {
-				return importPeriodically(command, cluster, options, period)
-			})(command, arguments)
+			return importPeriodically(command, options, period)
 		}
 		printProgress(command, "Querying the six hours before %s", options.End.UTC().Format(time.RFC3339))
 		result, err := promimport.Import(command.Context(), options)
@@ -97,7 +95,7 @@ func printImportReport(command *cobra.Command, report fleetReport) error {
 
 // importPeriodically runs until the command is canceled, and then prints the last stored snapshot.
 // A failure of the first cycle ends it, since that is usually a wrong flag; later failures are logged.
-func importPeriodically(command *cobra.Command, cluster *client.Client, options promimport.Options, period time.Duration) error {
+func importPeriodically(command *cobra.Command, options promimport.Options, period time.Duration) error {
 	if period < time.Second {
 		return spec.Errorf("", 0, "--every is %v; the minimum is 1s", period)
 	}
@@ -106,7 +104,7 @@ func importPeriodically(command *cobra.Command, cluster *client.Client, options 
 	defer ticker.Stop()
 	var stored fleetReport
 	for ctx.Err() == nil || stored.ID == "" {
-		switch report, err := importAndUpload(ctx, cluster, options); {
+		switch report, err := importAndUpload(ctx, options); {
 		case err == nil:
 			stored = report
 			logger.Info("stored snapshot", "id", report.ID, "end", report.End, "hosts", report.HostCount,
@@ -126,7 +124,13 @@ func importPeriodically(command *cobra.Command, cluster *client.Client, options 
 	return printImportReport(command, stored)
 }
 
-func importAndUpload(ctx context.Context, cluster *client.Client, options promimport.Options) (fleetReport, error) {
+// importAndUpload reads the client config on each call, because its authority, token and servers can be replaced.
+func importAndUpload(ctx context.Context, options promimport.Options) (fleetReport, error) {
+	cluster, err := client.NewFromEnvironment()
+	if err != nil {
+		return fleetReport{}, err
+	}
+	defer cluster.Close()
 	options.End = time.Now()
 	result, err := promimport.Import(ctx, options)
 	if err != nil {

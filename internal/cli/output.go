@@ -44,10 +44,15 @@ func printProgress(command *cobra.Command, format string, arguments ...any) {
 }
 
 // newLogger returns the structured logger of a long-running role. TWIN_DEBUG adds debug lines.
+// newLogger returns the command's logger. It also becomes the default one, which package pki and the standard library use.
 func newLogger(command *cobra.Command) *slog.Logger {
 	options := &slog.HandlerOptions{}
 	if os.Getenv("TWIN_DEBUG") != "" {
 		options.Level = slog.LevelDebug
 	}
-	return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options)).With("role", command.Name())
+	logger := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options)).With("role", command.Name())
+	if command.ErrOrStderr() == io.Writer(os.Stderr) {
+		slog.SetDefault(logger)
+	}
+	return logger
 }

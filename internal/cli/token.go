@@ -22,6 +22,10 @@ func newTokenCommand() *cobra.Command {
 	create := &cobra.Command{
 		Use: "create --name NAME --role ROLE", Short: "Create a token and print its secret, once", Args: cobra.NoArgs,
 		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, _ []string) (api.Token, error) {
+			// A validity of 0 means no expiry, so rounding must not produce it.
+			if validity%time.Millisecond != 0 {
+				return api.Token{}, spec.Errorf("", 0, "--validity is %v; expected a whole number of milliseconds", validity)
+			}
 			return client.Call[api.Token](ctx, cluster, http.MethodPost, "/v1/tokens", api.TokenRequest{
 				Name: name, Role: api.Role(strings.ToLower(role)), Validity: spec.Duration(validity.Milliseconds()) * spec.Millisecond,
 			})

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,8 +25,16 @@ func newUpCommand() *cobra.Command {
 			if err := printResult(command, cluster, func(output io.Writer) { writeClusterUsage(output, cluster) }); err != nil {
 				return err
 			}
-			<-command.Context().Done()
-			return nil
+			for {
+				select {
+				case <-command.Context().Done():
+					return nil
+				case <-time.After(time.Hour):
+					if err := cluster.RenewCertificates(); err != nil {
+						printProgress(command, "Cannot renew the certificates: %v", err)
+					}
+				}
+			}
 		},
 	}
 	flags := command.Flags()

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/rpc/tcp"
 )
 
@@ -68,7 +69,7 @@ func (d *dialer) connectTLS(ctx context.Context, network, address string) (net.C
 	if len(config.NextProtos) == 0 {
 		config.NextProtos = []string{"h2", "http/1.1"}
 	}
-	connection := tls.Client(socket, config)
+	connection := pki.NewClientConn(socket, config)
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout)) // Fails only on a closed socket, as the handshake then does.
 	if err := connection.HandshakeContext(ctx); err != nil {
 		_ = socket.Close()

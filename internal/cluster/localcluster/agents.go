@@ -39,12 +39,7 @@ func (c *Cluster) planLivePush(options Options, serverList string) error {
 		relays[index] = address
 		c.addProcess(options, pki.RoleRelay, index, address, "--servers", serverList)
 	}
-	authority, err := pki.LoadAuthority(c.Directory.AuthorityPath())
-	if err != nil {
-		return err
-	}
-	err = authority.Issue(c.Directory.CredentialsPath(pki.RoleAgent), pki.Request{Role: pki.RoleAgent, Name: "stand-in", Hosts: []string{pki.AllHosts}})
-	if err != nil || options.AgentFleetDirectory == "" {
+	if err := c.ensureAgentCredentials(); err != nil || options.AgentFleetDirectory == "" {
 		return err
 	}
 	return c.planAgents(options, strings.Join(relays, ","))

@@ -135,6 +135,16 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 
 func (c *Cluster) checkReadiness(ctx context.Context) error {
 	status, err := c.Client.GetStatus(ctx)
+	if token := os.Getenv(client.TokenVariable); token != "" && api.HasCode(err, api.CodeUnauthenticated) {
+		// The token in client.yaml goes first: the variable can hold that of another cluster.
+		fallback := c.Client.WithToken(token)
+		if status, err = fallback.GetStatus(ctx); err == nil {
+			c.Client = fallback
+		}
+	}
+	if api.HasCode(err, api.CodeUnauthenticated) {
+		return fmt.Errorf("%w; put a valid token in %s or %s", err, c.ClientConfigPath, client.TokenVariable)
+	}
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,9 @@ func (c *Cluster) planProcesses(options Options) (err error) {
 	if c.Client, err = client.New(config); err != nil {
 		return err
 	}
+	if err := c.RenewCertificates(); err != nil {
+		return err
+	}
 	serverList := strings.Join(config.Servers, ",")
 	for index, address := range config.Servers {
 		c.addProcess(options, pki.RoleServer, index, address, "--peers", serverList)

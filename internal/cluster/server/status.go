@@ -1,9 +1,11 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/kobaltline/twin/api"
@@ -52,15 +54,25 @@ func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
 	}
 	status.HostDifferences = s.compareAllHosts()
 	status.Halts = s.addConfirmations(s.listHeldHalts())
-	for _, peer := range s.config.Identity.ListExpiring(time.Now().Add(pki.RenewalPeriod)) {
-		status.ExpiringCertificates = append(status.ExpiringCertificates,
-			api.Certificate{Role: string(peer.Role), Name: peer.Name, ExpiresAt: peer.NotAfter})
-	}
+	status.ExpiringCertificates = s.listExpiringCertificates()
 	var err error
 	if status.Alarms, status.Quarantines, err = s.listNondeterminism(); err != nil && status.Error == nil {
 		status.Error = api.ConvertError(err)
 	}
 	writeJSON(w, http.StatusOK, status)
+}
+
+// listExpiringCertificates returns the certificates that are due for renewal, the earliest first.
+func (s *Server) listExpiringCertificates() []api.Certificate {
+	deadline := time.Now().Add(pki.RenewalPeriod)
+	certificates := s.hub.Presence.ListExpiringCertificates(deadline)
+	for _, peer := range s.config.Identity.ListExpiring(deadline) {
+		certificates = append(certificates, api.Certificate{Role: string(peer.Role), Name: peer.Name, ExpiresAt: peer.NotAfter})
+	}
+	slices.SortFunc(certificates, func(a, b api.Certificate) int {
+		return cmp.Or(a.ExpiresAt.Compare(b.ExpiresAt), cmp.Compare(a.Role, b.Role), cmp.Compare(a.Name, b.Name))
+	})
+	return certificates
 }
 
 // listDisconnections names the nodes that are missing from the workers and relays of status, and the hosts without an agent.

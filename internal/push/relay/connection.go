@@ -95,6 +95,7 @@ func (c *connection) handleMessage(message *twinv1.AgentMessage) error {
 	s := c.streams[index]
 	if presence != nil {
 		presence.Host, presence.Service, presence.Instance, presence.Disconnected = s.host, s.service, s.instance, false
+		presence.CertificateExpirySeconds = max(0, c.peer.NotAfter.Unix())
 		if err := rollout.ValidatePresence(presence); err != nil {
 			return err
 		}

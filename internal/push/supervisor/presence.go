@@ -29,6 +29,8 @@ type agentKey struct{ host, instance string }
 type connectedAgent struct {
 	presence *twinv1.HostPresence
 	sessions []*relaySession
+	// certificateExpirySeconds comes from the last presence received: a reconnection does not raise the version.
+	certificateExpirySeconds int64
 }
 
 // Presence is soft state that the relays send to every server: which hosts are connected,
@@ -91,6 +93,7 @@ func (p *Presence) updateSession(session *relaySession, request *twinv1.WatchReq
 		if session.agents[key] == nil {
 			session.agents[key] = p.addAgent(session, presence, now)
 		}
+		session.agents[key].certificateExpirySeconds = presence.GetCertificateExpirySeconds()
 		// Each presence arrives through two relays. Those of an older release have no version.
 		if agent := session.agents[key]; presence.GetVersion() > agent.presence.GetVersion() {
 			if presence.GetDuplicate() != agent.presence.GetDuplicate() {

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 
+	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/rpc/tcp"
 )
 
@@ -56,7 +57,7 @@ func dialSocket(ctx context.Context, address string, tlsConfig *tls.Config, alpn
 	tlsConfig = tlsConfig.Clone()
 	tlsConfig.ServerName = cmp.Or(tlsConfig.ServerName, host)
 	tlsConfig.NextProtos = []string{alpnName}
-	return tls.Client(&coalescingSocket{Conn: socket}, tlsConfig), nil
+	return pki.NewClientConn(&coalescingSocket{Conn: socket}, tlsConfig), nil
 }
 
 // DialHTTP opens a link to the handler of path on an HTTPS server, which calls AcceptHTTP. path may have a

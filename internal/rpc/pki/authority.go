@@ -40,6 +40,8 @@ const (
 	CAFile        = "ca.pem"
 	IdentityFile  = "identity.pem"
 	AuthorityFile = "authority.pem"
+	// ReplacedCAFile holds the previous CAFile after another authority issued into the directory. No process reads it.
+	ReplacedCAFile = "ca.pem.replaced"
 )
 
 const (
@@ -121,6 +123,25 @@ func (a *Authority) Issue(directory string, request Request) error {
 	return a.writeKeyPair(directory, IdentityFile, keyPair)
 }
 
+// RenewIfExpiring issues the certificate in directory again, with the same subject and addresses,
+// if this authority signed it and it expires within RenewalPeriod.
+func (a *Authority) RenewIfExpiring(directory string) error {
+	keyPair, err := readKeyPair(filepath.Join(directory, IdentityFile))
+	if err != nil {
+		return err
+	}
+	leaf := keyPair.Leaf
+	if isIssuer := leaf.CheckSignatureFrom(a.keyPair.Leaf) == nil; !isIssuer || time.Until(leaf.NotAfter) > RenewalPeriod {
+		return nil
+	}
+	subject := parseSubject(leaf)
+	request := Request{Role: subject.Role, Name: subject.Name, Hosts: subject.Hosts, Addresses: leaf.DNSNames}
+	for _, address := range leaf.IPAddresses {
+		request.Addresses = append(request.Addresses, address.String())
+	}
+	return a.Issue(directory, request)
+}
+
 // signCertificate generates a key and certifies it; a nil signer self-signs.
 func signCertificate(template *x509.Certificate, validity time.Duration, signer *tls.Certificate) (tls.Certificate, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
@@ -147,11 +168,27 @@ func (a *Authority) writeKeyPair(directory, fileName string, keyPair tls.Certifi
 	if err := durable.MkdirAll(vfs.Default, directory, 0o700); err != nil {
 		return err
 	}
-	if err := durable.WriteFile(filepath.Join(directory, CAFile), a.EncodeCertificate(), 0o644); err != nil {
+	if err := a.ensureTrusted(filepath.Join(directory, CAFile)); err != nil {
 		return err
 	}
 	content := append(encodeCertificate(keyPair.Leaf), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
 	return durable.WriteFile(filepath.Join(directory, fileName), content, 0o600)
+}
+
+// ensureTrusted writes the CA file at path, unless it already lists the authority:
+// during a replacement it also lists another, which peers still use. Other content is kept as ReplacedCAFile.
+func (a *Authority) ensureTrusted(path string) error {
+	content, err := os.ReadFile(path)
+	if err == nil {
+		if listed, err := parseAuthorities(content); err == nil && listed.contains(a.keyPair.Leaf) {
+			return nil
+		}
+		err = durable.WriteFile(filepath.Join(filepath.Dir(path), ReplacedCAFile), content, 0o644)
+	}
+	if err != nil && !os.IsNotExist(err) {
+		return err
+	}
+	return durable.WriteFile(path, a.EncodeCertificate(), 0o644)
 }
 
 // EncodeCertificate returns the authority's public certificate in PEM.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/x509"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -11,41 +12,76 @@ import (
 	"time"
 )
 
-const connectionCheckInterval = time.Second
+const (
+	connectionCheckInterval = time.Second
+	// maxRedialDelayCheckCount spreads the reconnections after a renewal, so that a process rarely loses all links at once.
+	maxRedialDelayCheckCount = 10
+)
 
-// acceptedConnection is a connection whose handshake succeeded.
-type acceptedConnection struct {
+// trackedConnection is a connection whose handshake succeeded.
+type trackedConnection struct {
 	socket net.Conn
 	// notAfter is the earlier expiry of the two certificates of the handshake.
 	notAfter time.Time
-	// peer and authority are zero if the client sent no certificate.
-	peer      Peer
+	// peer is the client of an accepted connection, if it sent a certificate.
+	peer Peer
+	// authority signed the other side's certificate. It is nil for a client without one.
 	authority *x509.Certificate
+	// redialTimer is nil for an accepted connection.
+	redialTimer *redialTimer
 }
 
-// connectionTable holds the open accepted connections. TLS checks certificates only in the handshake, so
+// redialTimer ends a dialed connection whose client certificate is expiring and has been renewed.
+// The peer would report the old certificate until its expiry, and close the connection then.
+type redialTimer struct {
+	presentedNotAfter   time.Time
+	remainingCheckCount int
+}
+
+func (t *redialTimer) advanceTimer(current *x509.Certificate, now time.Time) (isDue bool) {
+	if t == nil || t.presentedNotAfter.Sub(now) > RenewalPeriod || current.NotAfter.Sub(now) <= RenewalPeriod {
+		return false
+	}
+	t.remainingCheckCount--
+	return t.remainingCheckCount < 0
+}
+
+func newDialedConnection(socket net.Conn, presented *x509.Certificate, peerChain []*x509.Certificate) trackedConnection {
+	return trackedConnection{
+		socket: socket, authority: peerChain[len(peerChain)-1],
+		notAfter:    slices.MinFunc([]time.Time{presented.NotAfter, peerChain[0].NotAfter}, time.Time.Compare),
+		redialTimer: &redialTimer{presentedNotAfter: presented.NotAfter, remainingCheckCount: rand.IntN(maxRedialDelayCheckCount)},
+	}
+}
+
+// connectionTable holds the open connections. TLS checks certificates only in the handshake, so
 // without it a rollout would continue over old connections while nobody could connect to halt it.
 type connectionTable struct {
 	mutex       sync.Mutex
-	connections []acceptedConnection
+	connections []trackedConnection
 }
 
 // trackConnection closes the connection once a new handshake with the same certificates would fail.
-func (i *Identity) trackConnection(connection acceptedConnection) {
-	i.accepted.mutex.Lock()
-	defer i.accepted.mutex.Unlock()
-	if len(i.accepted.connections) == 0 {
+func (i *Identity) trackConnection(connection trackedConnection) {
+	i.open.mutex.Lock()
+	defer i.open.mutex.Unlock()
+	if len(i.open.connections) == 0 {
 		time.AfterFunc(connectionCheckInterval, i.closeInvalidConnections)
 	}
-	i.accepted.connections = append(i.accepted.connections, connection)
+	i.open.connections = append(i.open.connections, connection)
 }
 
 func (i *Identity) closeInvalidConnections() {
-	authorities, now := i.authorities.getValue(), time.Now()
-	i.accepted.mutex.Lock()
-	defer i.accepted.mutex.Unlock()
-	i.accepted.connections = slices.DeleteFunc(i.accepted.connections, func(connection acceptedConnection) bool {
+	authorities, current, now := i.authorities.getValue(), i.keyPair.getValue().Leaf, time.Now()
+	i.open.mutex.Lock()
+	defer i.open.mutex.Unlock()
+	i.open.connections = slices.DeleteFunc(i.open.connections, func(connection trackedConnection) bool {
 		if !isOpen(connection.socket) {
+			return true
+		}
+		if connection.redialTimer.advanceTimer(current, now) {
+			slog.Info("closing a connection to present the renewed certificate", "peer", connection.socket.RemoteAddr().String())
+			_ = connection.socket.Close() // The owner of the connection dials again.
 			return true
 		}
 		isExpired := now.After(connection.notAfter)
@@ -53,11 +89,11 @@ func (i *Identity) closeInvalidConnections() {
 			return false
 		}
 		slog.Warn("closing a connection whose certificate expired or whose authority was replaced",
-			"peer", connection.socket.RemoteAddr(), "expired", isExpired)
+			"peer", connection.socket.RemoteAddr().String(), "expired", isExpired)
 		_ = connection.socket.Close() // The owner of the connection sees the error.
 		return true
 	})
-	if len(i.accepted.connections) > 0 {
+	if len(i.open.connections) > 0 {
 		time.AfterFunc(connectionCheckInterval, i.closeInvalidConnections)
 	}
 }
@@ -76,13 +112,13 @@ func isOpen(socket net.Conn) bool {
 // that expire before deadline, the earliest first.
 func (i *Identity) ListExpiring(deadline time.Time) []Peer {
 	peers := []Peer{i.Subject()}
-	i.accepted.mutex.Lock()
-	for _, connection := range i.accepted.connections {
-		if connection.authority != nil {
+	i.open.mutex.Lock()
+	for _, connection := range i.open.connections {
+		if connection.peer.Role != "" {
 			peers = append(peers, connection.peer)
 		}
 	}
-	i.accepted.mutex.Unlock()
+	i.open.mutex.Unlock()
 	peers = slices.DeleteFunc(peers, func(peer Peer) bool { return !peer.NotAfter.Before(deadline) })
 	slices.SortFunc(peers, comparePeers)
 	return slices.CompactFunc(peers, func(a, b Peer) bool { return comparePeers(a, b) == 0 })

@@ -3,6 +3,7 @@ package pki
 import (
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ import (
 func openConnection(t *testing.T, server, client *Identity) *tls.Conn {
 	listener := testsupport.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
-	dialed := tls.Client(testsupport.RequireValue(net.Dial("tcp", listener.Addr().String())), client.ClientTLS(RoleServer))
+	dialed := NewClientConn(testsupport.RequireValue(net.Dial("tcp", listener.Addr().String())), client.ClientTLS(RoleServer))
 	accepted := tls.Server(testsupport.RequireValue(listener.Accept()), server.ServerTLS())
 	t.Cleanup(func() { _ = errors.Join(dialed.Close(), accepted.Close()) })
 	go func() { _ = dialed.Handshake() }()
@@ -56,9 +57,41 @@ func TestAuthorityIsReplacedWithoutARestart(t *testing.T) {
 	oldConnection, newConnection := openConnection(t, server, oldWorker), openConnection(t, server, newWorker)
 
 	issueIdentity(t, newAuthority, directory, Request{Role: RoleServer})
+	testsupport.RequireValue(performHandshake(server.ServerTLS(), oldWorker.ClientTLS(RoleServer)))
+
+	testsupport.RequireNoError(t, durable.WriteFile(server.authorities.path, newAuthority.EncodeCertificate(), 0o600))
 	testsupport.WaitUntil(t, "the old worker's connection closes", func() bool { return !isOpen(oldConnection.NetConn()) })
 	testsupport.AssertEqual(t, "the new worker's connection is open", isOpen(newConnection.NetConn()), true)
 	if _, err := performHandshake(server.ServerTLS(), oldWorker.ClientTLS(RoleServer)); err == nil {
 		t.Error("the server accepts a certificate of the replaced authority")
 	}
+}
+
+func waitUntilPeerCloses(t *testing.T, accepted *tls.Conn) {
+	t.Helper()
+	testsupport.RequireNoError(t, accepted.SetReadDeadline(time.Now().Add(time.Minute)))
+	if _, err := accepted.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Fatalf("read: %v; expected the dialer to close the connection", err)
+	}
+}
+
+func TestDialerClosesTheConnectionOfARemovedAuthority(t *testing.T) {
+	t.Parallel()
+	oldAuthority := testsupport.RequireValue(CreateAuthority(t.TempDir()))
+	newAuthority := testsupport.RequireValue(CreateAuthority(t.TempDir()))
+	server := issueIdentity(t, oldAuthority, t.TempDir(), Request{Role: RoleServer})
+	worker := issueIdentity(t, oldAuthority, t.TempDir(), Request{Role: RoleWorker})
+	accepted := openConnection(t, server, worker)
+	testsupport.RequireNoError(t, durable.WriteFile(worker.authorities.path, newAuthority.EncodeCertificate(), 0o600))
+	waitUntilPeerCloses(t, accepted)
+}
+
+func TestDialerReconnectsAfterItsExpiringCertificateIsRenewed(t *testing.T) {
+	t.Parallel()
+	authority, directory := testsupport.RequireValue(CreateAuthority(t.TempDir())), t.TempDir()
+	server := issueIdentity(t, authority, t.TempDir(), Request{Role: RoleServer})
+	worker := issueIdentity(t, authority, directory, Request{Role: RoleWorker, Validity: time.Hour})
+	accepted := openConnection(t, server, worker)
+	testsupport.RequireNoError(t, authority.RenewIfExpiring(directory))
+	waitUntilPeerCloses(t, accepted)
 }

@@ -20,7 +20,7 @@ const AllHosts = "*"
 type Identity struct {
 	keyPair     watchedFile[*tls.Certificate]
 	authorities watchedFile[*authoritySet]
-	accepted    connectionTable
+	open        connectionTable
 }
 
 // Peer is the subject of a verified certificate.
@@ -65,7 +65,7 @@ func (i *Identity) newHandshakeConfig(base *tls.Config, socket net.Conn, clientR
 	config.Certificates = []tls.Certificate{*keyPair}
 	config.ClientCAs = i.authorities.getValue().pool
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		connection := acceptedConnection{socket: socket, notAfter: keyPair.Leaf.NotAfter}
+		connection := trackedConnection{socket: socket, notAfter: keyPair.Leaf.NotAfter}
 		if len(state.VerifiedChains) > 0 {
 			chain := state.VerifiedChains[0]
 			if err := checkRole(chain[0], clientRoles); err != nil && len(clientRoles) > 0 {
@@ -83,11 +83,37 @@ func (i *Identity) newHandshakeConfig(base *tls.Config, socket net.Conn, clientR
 }
 
 // ClientTLS returns a dialer configuration that presents the identity and accepts
-// only a peer with one of expectedRoles.
+// only a peer with one of expectedRoles. Use it with NewClientConn.
 func (i *Identity) ClientTLS(expectedRoles ...Role) *tls.Config {
 	config := newDialerConfig(i.authorities.getValue, expectedRoles)
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return i.keyPair.getValue(), nil }
+	// crypto/tls calls GetConfigForClient only on a server. NewClientConn calls it to pass the socket.
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		keyPair := i.keyPair.getValue()
+		return &tls.Config{
+			MinVersion:           tls.VersionTLS13,
+			GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return keyPair, nil },
+			VerifyConnection: func(state tls.ConnectionState) error {
+				chain, err := verifyServer(state, i.authorities.getValue(), config.Time(), expectedRoles)
+				if err == nil {
+					i.trackConnection(newDialedConnection(hello.Conn, keyPair.Leaf, chain))
+				}
+				return err
+			},
+		}, nil
+	}
 	return config
+}
+
+// NewClientConn is tls.Client. If config is a clone of a ClientTLS, the connection is closed when one of
+// its certificates expires or its authority is replaced. NewClientConn modifies config.
+func NewClientConn(socket net.Conn, config *tls.Config) *tls.Conn {
+	if config.GetConfigForClient != nil {
+		if bound, err := config.GetConfigForClient(&tls.ClientHelloInfo{Conn: socket}); err == nil {
+			config.GetClientCertificate, config.VerifyConnection = bound.GetClientCertificate, bound.VerifyConnection
+		}
+	}
+	return tls.Client(socket, config)
 }
 
 // NewTokenClientTLS returns the dialer configuration of a client that has no
@@ -104,13 +130,20 @@ func newDialerConfig(getAuthorities func() *authoritySet, expectedRoles []Role) 
 	// VerifyConnection verifies the chain, and the role instead of the host name.
 	config := &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true, Time: time.Now}
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		leaf := state.PeerCertificates[0]
-		if _, err := leaf.Verify(x509.VerifyOptions{Roots: getAuthorities().pool, CurrentTime: config.Time()}); err != nil {
-			return err
-		}
-		return checkRole(leaf, expectedRoles)
+		_, err := verifyServer(state, getAuthorities(), config.Time(), expectedRoles)
+		return err
 	}
 	return config
+}
+
+// verifyServer returns the chain of the dialed peer's certificate.
+func verifyServer(state tls.ConnectionState, authorities *authoritySet, now time.Time, expectedRoles []Role) ([]*x509.Certificate, error) {
+	leaf := state.PeerCertificates[0]
+	chains, err := leaf.Verify(x509.VerifyOptions{Roots: authorities.pool, CurrentTime: now})
+	if err != nil {
+		return nil, err
+	}
+	return chains[0], checkRole(leaf, expectedRoles)
 }
 
 // PeerIdentity returns the verified client of an accepted connection, or false
