@@ -33,7 +33,8 @@ func (s *Server) getHistory(r *http.Request) (api.History, error) {
 			return err
 		}
 		for event := range view.ScanHistory(rolloutID) {
-			if len(history.Events) >= limit {
+			// Migrated events can share a sequence number, at which `before` cannot divide pages.
+			if count := len(history.Events); count >= limit && (count == 0 || history.Events[count-1].Sequence != event.Sequence) {
 				break
 			}
 			if event.Sequence < uint64(before) {

@@ -73,7 +73,7 @@ func DescribeConfig(fleet *snapshot.Fleet, inferred Inferred, service string) (a
 	return document, nil
 }
 
-// ListOverrides returns the values of a service that only one zone or only some hosts have.
+// ListOverrides returns the values of a service that only one zone or only some hosts have, or that the model cannot read.
 func ListOverrides(fleet *snapshot.Fleet, service string, config rollout.ServiceConfig) (overrides []api.ConfigOverride) {
 	addOverride := func(setting rollout.Setting, hosts []string) {
 		overrides = append(overrides, api.ConfigOverride{
@@ -83,7 +83,7 @@ func ListOverrides(fleet *snapshot.Fleet, service string, config rollout.Service
 	}
 	config = config.SelectEffective(&fleet.Config, fleet.Zones, service)
 	for _, setting := range config.Committed {
-		if setting.Zone != "" {
+		if setting.Zone != "" || isUnreadable(&fleet.Config, setting) {
 			addOverride(setting, nil)
 		}
 	}

@@ -41,6 +41,7 @@ func Build(fleet *snapshot.Fleet, configs Configs, stage Stage) (mix snapshot.Mi
 	for _, service := range slices.Sorted(maps.Keys(configs)) {
 		config := configs[service]
 		config = config.SelectEffective(&fleet.Config, fleet.Zones, service)
+		removeUnreadableSettings(&fleet.Config, &config)
 		if service == "" {
 			config.Committed, mix.Controllers, err = splitControllers(config.Committed)
 		}
@@ -71,6 +72,21 @@ func Build(fleet *snapshot.Fleet, configs Configs, stage Stage) (mix snapshot.Mi
 		}
 	}
 	return mix, err
+}
+
+// isUnreadable reports whether a migrated rollout gave an application key, whose name is now built in,
+// a value that the model rejects.
+func isUnreadable(fleet *spec.FleetConfig, setting rollout.Setting) bool {
+	return setting.IsOldUnknown && setting.Value != "" && !fleet.AcceptsValue(setting.Key, setting.Value.Decode())
+}
+
+// removeUnreadableSettings leaves such keys to fleet.yaml. They would stop the rehearsals of all services.
+func removeUnreadableSettings(fleet *spec.FleetConfig, config *rollout.ServiceConfig) {
+	isRemoved := func(setting rollout.Setting) bool { return isUnreadable(fleet, setting) }
+	config.Committed = slices.DeleteFunc(config.Committed, isRemoved)
+	for index := range config.Layers {
+		config.Layers[index].Settings = slices.DeleteFunc(config.Layers[index].Settings, isRemoved)
+	}
 }
 
 // listPlatformPushes returns the control's pushes for a layer of the platform. Such a layer has no hosts: the platform

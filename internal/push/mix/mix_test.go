@@ -91,3 +91,14 @@ func BenchmarkPinMix(b *testing.B) {
 		testsupport.RequireValue(recording.OpenDerived(b.Context(), derived.ID, &derived.Manifest, derived.FetchChunk))
 	}
 }
+
+func TestMigratedValueThatTheModelRejectsIsLeftOut(t *testing.T) {
+	recording := newRecording(t)
+	config := rollout.ServiceConfig{Committed: []rollout.Setting{
+		{Key: "drain_time", Value: "45", IsOldUnknown: true, Sequence: 1}, {Key: "threads", Value: "8", IsOldUnknown: true, Sequence: 1},
+	}}
+	values := testsupport.RequireValue(ResolveValues(&pinConfigs(recording, Configs{"api": config}).Fleet, nil, "api", ""))
+	testsupport.AssertEqual(t, "origin of drain_time", values["drain_time"].Origin, spec.OriginDefault)
+	testsupport.AssertEqual(t, "threads", values["threads"].Value, "8")
+	testsupport.AssertEqual(t, "override count", len(ListOverrides(&recording.Fleet, "api", config)), 1)
+}

@@ -17,6 +17,7 @@ type Setting struct {
 	Old      Value `json:"old,omitempty"`
 	IsSecret bool  `json:"secret,omitempty"`
 	// IsOldUnknown marks a setting of a migrated rollout, whose empty Old does not mean that the key was absent.
+	// It also marks the correction that its revert leaves: that repeats fleet.yaml's value, from which the hosts then drift.
 	IsOldUnknown bool `json:"old_unknown,omitempty"`
 
 	// Rollout pushed the value, or, if the value was adopted, the one that it replaced.
@@ -224,13 +225,17 @@ func (c *ServiceConfig) ListCoveredAdoptions(settings []Setting) (covered []Laye
 	return covered
 }
 
-// RedirectCorrections gives the old values of reverted to the corrections that earlier reverts left for its keys.
+// RedirectCorrections gives the old values of reverted to the corrections that reverts left for its keys.
 func (c *ServiceConfig) RedirectCorrections(reverted []Setting) {
 	for index, correction := range c.Committed {
 		for _, setting := range reverted {
 			isSameKey := correction.Key == setting.Key && correction.Zone == setting.Zone
-			if correction.Corrects != nil && correction.Sequence == 0 && isSameKey && !setting.IsOldUnknown {
-				c.Committed[index].Value = setting.Old
+			if correction.Corrects == nil || correction.Sequence != 0 || !isSameKey {
+				continue
+			}
+			c.Committed[index].Value, c.Committed[index].IsOldUnknown = setting.Old, setting.IsOldUnknown
+			if setting.IsOldUnknown {
+				c.Committed[index].Value = *correction.Corrects
 			}
 		}
 	}

@@ -72,6 +72,8 @@ type DesiredConfig struct {
 	pushed map[string]Setting
 	// expected holds the values that other keys have, unless the file lacks them.
 	expected map[string]Value
+	// required holds the keys of expected whose absence from the file is drift too.
+	required []string
 }
 
 // HostResolver computes the desired config of one service's hosts.
@@ -95,7 +97,10 @@ func (r *HostResolver) ResolveHost(member Member) DesiredConfig {
 			continue
 		}
 		delete(desired.pushed, key)
-		if _, isCompared := desired.expected[key]; isCompared {
+		if setting.IsOldUnknown {
+			desired.required = append(desired.required, key)
+		}
+		if _, isCompared := desired.expected[key]; isCompared || setting.IsOldUnknown {
 			desired.expected = maps.Clone(desired.expected)
 			desired.expected[key] = setting.Value
 		}
@@ -168,7 +173,7 @@ func (d *DesiredConfig) hasDrifted(host *HostConfig, key string) bool {
 	case isCompared && state.Held == expected.computeFingerprint():
 		return false
 	case d.isHeld(host, key):
-		return expected != "" && state.Held != Value("").computeFingerprint()
+		return expected != "" && (state.Held != Value("").computeFingerprint() || slices.Contains(d.required, key))
 	}
 	return state.HasDrifted
 }

@@ -33,5 +33,6 @@ func applyUpgradeToVersion3(tx *transaction, _ version3Input) (none struct{}, er
 		return none, nil
 	}
 	tx.putRecord(tableCounters, versionCounter, version3)
+	tx.repairMigratedRollouts()
 	return none, nil
 }
