@@ -2,53 +2,127 @@ package server
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
-	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/controllers"
 	"github.com/kobaltline/twin/internal/model/controllers/pusher"
+	"github.com/kobaltline/twin/internal/push/rollout"
 )
 
-// livePusher is the pusher that a rollout was rehearsed with. If the snapshot pins an executable, a worker
-// runs it, so that no executable runs on a machine with a server's credentials.
+// maxPusherWait bounds how long a decision blocks the rollout's driver, which also judges health and reverses.
+const maxPusherWait = 2 * time.Second
+
+var errPusherPending = errors.New("no worker has answered yet")
+
+// livePusher is the pusher that a rollout was rehearsed with: the one that its change installs, or else its
+// snapshot's. A worker runs an executable, so that none runs on a machine with a server's credentials.
 type livePusher struct {
 	// ctx is the rollout's; controller.Pusher's method does not take one.
 	ctx         context.Context
 	leaderState *leaderState
-	snapshotID  string
-	// isStock is set once the snapshot is known to pin no pusher.
+	rollout     *rollout.Rollout
+	// input is nil until the rehearsal is loaded. isStock is valid from then on.
+	input   *scheduler.Input
 	isStock bool
+	// pending is the call that has outlasted maxPusherWait, or nil.
+	pending *pusherCall
 }
 
-func (l *leaderState) openPusher(ctx context.Context, snapshotID string) controller.Pusher {
-	return &livePusher{ctx: ctx, leaderState: l, snapshotID: snapshotID}
+// pusherCall is one decision on a worker. decision and err may be read once done is closed.
+type pusherCall struct {
+	// key holds what a later input must share for the decision to apply to it.
+	key      string
+	cancel   context.CancelFunc
+	done     chan struct{}
+	decision controller.Decision
+	err      error
 }
 
-// Decide implements controller.Pusher.
+func (l *leaderState) openPusher(ctx context.Context, r *rollout.Rollout) controller.Pusher {
+	return &livePusher{ctx: ctx, leaderState: l, rollout: r}
+}
+
+// Decide implements controller.Pusher. It returns errPusherPending while a worker still decides.
 func (p *livePusher) Decide(input *controller.PusherInput, decision *controller.Decision) error {
-	if !p.isStock {
-		topology, err := p.leaderState.topologies.getTopology(p.ctx, p.snapshotID)
-		if err != nil {
+	if p.input == nil {
+		if err := p.loadInput(); err != nil {
 			return err
 		}
-		if _, isPinned := topology.Config.Controllers[spec.Pusher]; isPinned {
-			return p.decideOnWorker(topology, wire.Pusher.AppendInput(nil, input), decision)
-		}
-		p.isStock = true
 	}
-	return pusher.Controller{}.Decide(input, decision)
+	if p.isStock {
+		return pusher.Controller{}.Decide(input, decision)
+	}
+	if key := formatPusherKey(input); p.pending == nil || p.pending.key != key {
+		p.startCall(key, wire.Pusher.AppendInput(nil, input))
+	}
+	select {
+	case <-p.pending.done:
+		call := p.pending
+		p.pending, *decision = nil, call.decision
+		return call.err
+	case <-time.After(maxPusherWait):
+		return errPusherPending
+	}
 }
 
-func (p *livePusher) decideOnWorker(topology *snapshot.Snapshot, request []byte, decision *controller.Decision) error {
-	reply, err := p.leaderState.requestAnalysis(p.ctx, scheduler.Analysis{
+// formatPusherKey omits the time and the host counts, which the planner applies to a decision again.
+func formatPusherKey(input *controller.PusherInput) string {
+	observed := input.Observation.Rollout
+	key := fmt.Appendln(nil, input.State, observed.StagesStarted, observed.AppliedAt)
+	for _, group := range observed.Groups {
+		key = fmt.Appendln(key, group.Service, group.Zone)
+	}
+	return string(key)
+}
+
+func (p *livePusher) loadInput() error {
+	change, topology, err := p.leaderState.loadRolloutRehearsal(p.ctx, p.rollout)
+	if err != nil {
+		return err
+	}
+	if change == nil {
+		return fmt.Errorf("snapshot %s is deleted", p.rollout.Snapshot)
+	}
+	input := &scheduler.Input{SnapshotID: p.rollout.Snapshot, BaseID: topology.Manifest.BaseID, HostCount: topology.Manifest.HostCount}
+	if len(change.Controllers) > 0 {
+		input.ChangeDigest = change.Digest()
+		if input.ChangeJSON, err = json.Marshal(spec.Change{Services: spec.ServiceSet{Group: spec.GroupAll}, Controllers: change.Controllers}); err != nil {
+			return err
+		}
+	}
+	_, isPinned := topology.Config.UpgradeControllers(change).Controllers[spec.Pusher]
+	p.input, p.isStock = input, !isPinned
+	return nil
+}
+
+// startCall replaces the pending call.
+func (p *livePusher) startCall(key string, request []byte) {
+	if p.pending != nil {
+		p.pending.cancel()
+	}
+	ctx, cancel := context.WithCancel(p.ctx)
+	call := &pusherCall{key: key, cancel: cancel, done: make(chan struct{})}
+	p.pending = call
+	go func() {
+		defer close(call.done)
+		defer cancel()
+		call.err = p.decideOnWorker(ctx, request, &call.decision)
+	}()
+}
+
+func (p *livePusher) decideOnWorker(ctx context.Context, request []byte, decision *controller.Decision) error {
+	reply, err := p.leaderState.requestAnalysis(ctx, scheduler.Analysis{
 		ID:      fmt.Sprint("analysis-", p.leaderState.lastAnalysisID.Add(1)),
 		Caller:  gateSubmitter,
-		Input:   scheduler.Input{SnapshotID: p.snapshotID, BaseID: topology.Manifest.BaseID, HostCount: topology.Manifest.HostCount},
+		Input:   *p.input,
 		Request: &twinv1.Analysis{PusherInput: request},
 	})
 	if err != nil {

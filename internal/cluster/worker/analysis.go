@@ -41,14 +41,16 @@ func (t *task) analyzeVerdict(ctx context.Context) (_ *twinv1.TaskResult, err er
 	return &twinv1.TaskResult{Output: output}, err
 }
 
-// callPusher obtains a decision of the snapshot's pusher executable for a live rollout.
+// callPusher obtains a decision for a live rollout from the pusher of the task's change, or else of its snapshot.
 func (t *task) callPusher(ctx context.Context, request []byte) (*twinv1.TaskResult, error) {
-	session, err := t.worker.engine.Controllers.OpenSession(ctx, t.fleet.Snapshot)
+	session, err := t.worker.engine.Controllers.OpenUpgradedSession(ctx, t.fleet.Snapshot, t.change)
 	if err != nil {
 		return nil, err
 	}
 	defer session.Close()
 	calls := []sim.Call{{Endpoint: sim.Endpoint(controller.RolePusher), Request: request}}
-	err = session.CallBatch(calls)
-	return &twinv1.TaskResult{Output: calls[0].Reply}, err
+	if err := session.CallBatch(calls); err != nil {
+		return nil, err
+	}
+	return &twinv1.TaskResult{Output: calls[0].Reply}, session.Verify()
 }

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/singleflight"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/cluster/distributed"
@@ -33,7 +32,7 @@ type chunkFetcher struct {
 	callers []*link.Caller
 	// firstServer is the index of the server that answered last.
 	firstServer atomic.Int64
-	downloads   singleflight.Group
+	downloads   sharedCalls[any]
 	// inventories holds the progress or the outcome of recent downloads, by snapshot ID.
 	inventories *lru.Cache[string, *twinv1.ChunkInventory]
 
@@ -85,12 +84,10 @@ func (f *chunkFetcher) getInventory(snapshotID string) *twinv1.ChunkInventory {
 
 // downloadSnapshot loads the chunks of a snapshot, whose upload may be under way, into the cache.
 func (f *chunkFetcher) downloadSnapshot(ctx context.Context, snapshotID string, sources *twinv1.ChunkSources) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case result := <-f.downloads.DoChan(snapshotID, func() (any, error) { return nil, f.runDownload(snapshotID, sources) }):
-		return result.Err
-	}
+	_, err := f.downloads.waitForCall(ctx, f.ctx, snapshotID, func(ctx context.Context) (any, error) {
+		return nil, f.runDownload(ctx, snapshotID, sources)
+	})
+	return err
 }
 
 func (f *chunkFetcher) pinChunks(manifest *snapshot.Manifest) (unpin func()) {
@@ -100,7 +97,7 @@ func (f *chunkFetcher) pinChunks(manifest *snapshot.Manifest) (unpin func()) {
 	return f.cache.Pin(manifest.ChunkDigests()...)
 }
 
-func (f *chunkFetcher) runDownload(snapshotID string, sources *twinv1.ChunkSources) error {
+func (f *chunkFetcher) runDownload(ctx context.Context, snapshotID string, sources *twinv1.ChunkSources) error {
 	publishBitmap := func(bitmap []byte) {
 		f.inventories.Add(snapshotID, &twinv1.ChunkInventory{Bitmap: bitmap, Downloading: true})
 	}
@@ -108,7 +105,7 @@ func (f *chunkFetcher) runDownload(snapshotID string, sources *twinv1.ChunkSourc
 	defer func() {
 		f.inventories.Add(snapshotID, &twinv1.ChunkInventory{Bitmap: f.getInventory(snapshotID).GetBitmap()})
 	}()
-	manifest, err := snapshot.OpenManifest(f.ctx, snapshotID, f.getChunk)
+	manifest, err := snapshot.OpenManifest(ctx, snapshotID, f.getChunk)
 	if err != nil {
 		return err
 	}
@@ -130,7 +127,7 @@ func (f *chunkFetcher) runDownload(snapshotID string, sources *twinv1.ChunkSourc
 	for _, digest := range digests {
 		download.IsHeld = append(download.IsHeld, f.cache.Contains(digest))
 	}
-	return download.Run(f.ctx)
+	return download.Run(ctx)
 }
 
 func (f *chunkFetcher) fetchFromServers(ctx context.Context, digest string) ([]byte, error) {

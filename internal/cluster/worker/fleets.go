@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -9,7 +10,6 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
-	"golang.org/x/sync/singleflight"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/spill"
@@ -28,7 +28,7 @@ type fleetCache struct {
 	chunks     *chunkFetcher
 	limitBytes int64
 	logger     *slog.Logger
-	loads      singleflight.Group
+	loads      sharedCalls[*rehearsal.Fleet]
 	// These limits and the directory determine a snapshot's model.Storage.
 	maxUnmappedBytes, maxUndividedBytes int64
 	spillDirectory                      string
@@ -75,13 +75,9 @@ func (c *fleetCache) getFleet(ctx context.Context, snapshotID string, sources *t
 	if fleet := c.findFleet(snapshotID); fleet != nil {
 		return fleet, nil
 	}
-	select {
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	case result := <-c.loads.DoChan(snapshotID, func() (any, error) { return c.loadFleet(snapshotID, sources) }):
-		fleet, _ := result.Val.(*rehearsal.Fleet)
-		return fleet, result.Err
-	}
+	return c.loads.waitForCall(ctx, c.ctx, snapshotID, func(ctx context.Context) (*rehearsal.Fleet, error) {
+		return c.loadFleet(ctx, snapshotID, sources)
+	})
 }
 
 // findFleet returns nil unless the snapshot is loaded.
@@ -101,24 +97,28 @@ func (c *fleetCache) findFleet(snapshotID string) *rehearsal.Fleet {
 	return nil
 }
 
-func (c *fleetCache) loadFleet(snapshotID string, sources *twinv1.ChunkSources) (_ *rehearsal.Fleet, err error) {
+func (c *fleetCache) loadFleet(ctx context.Context, snapshotID string, sources *twinv1.ChunkSources) (_ *rehearsal.Fleet, err error) {
 	defer recoverPanic(c.logger, &err)
 	if fleet := c.findFleet(snapshotID); fleet != nil {
 		return fleet, nil
 	}
-	manifest, err := snapshot.OpenManifest(c.ctx, snapshotID, c.chunks.getChunk)
+	manifest, err := snapshot.OpenManifest(ctx, snapshotID, c.chunks.getChunk)
 	if err != nil {
 		return nil, err
 	}
 	if err := snapshot.CheckModelVersion(snapshotID, manifest.ModelVersion, "this worker"); err != nil {
 		return nil, err
 	}
-	if derived := c.deriveFleet(snapshotID, manifest, sources); derived != nil {
+	if derived := c.deriveFleet(ctx, snapshotID, manifest, sources); derived != nil {
 		return derived, nil
 	}
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
 	unpinChunks := c.chunks.pinChunks(manifest)
-	fleet, err := c.decodeFleet(snapshotID, manifest, sources)
-	if err != nil {
+	fleet, err := c.decodeFleet(ctx, snapshotID, manifest, sources)
+	// A superseded snapshot must not evict the latest one.
+	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 		unpinChunks()
 		return nil, err
 	}
@@ -134,19 +134,19 @@ func (c *fleetCache) loadFleet(snapshotID string, sources *twinv1.ChunkSources) 
 }
 
 // deriveFleet returns a derived snapshot that shares the memory of its recording, or nil if it must be decoded.
-func (c *fleetCache) deriveFleet(snapshotID string, manifest *snapshot.Manifest, sources *twinv1.ChunkSources) *rehearsal.Fleet {
+func (c *fleetCache) deriveFleet(ctx context.Context, snapshotID string, manifest *snapshot.Manifest, sources *twinv1.ChunkSources) *rehearsal.Fleet {
 	if manifest.BaseID == "" {
 		return nil
 	}
 	// This fails for a recording of an older model version, whose first derived snapshot then takes its place.
-	_, _ = c.getFleet(c.ctx, manifest.BaseID, sources)
+	_, _ = c.getFleet(ctx, manifest.BaseID, sources)
 	c.mutex.Lock()
 	cached, isCached := c.fleets.Get(manifest.BaseID)
 	c.mutex.Unlock()
 	if !isCached {
 		return nil
 	}
-	source, err := cached.Snapshot.OpenDerived(c.ctx, snapshotID, manifest, c.chunks.getChunk)
+	source, err := cached.Snapshot.OpenDerived(ctx, snapshotID, manifest, c.chunks.getChunk)
 	if err != nil {
 		return nil
 	}
@@ -158,12 +158,12 @@ func (c *fleetCache) deriveFleet(snapshotID string, manifest *snapshot.Manifest,
 	return derived
 }
 
-func (c *fleetCache) decodeFleet(snapshotID string, manifest *snapshot.Manifest, sources *twinv1.ChunkSources) (*rehearsal.Fleet, error) {
+func (c *fleetCache) decodeFleet(ctx context.Context, snapshotID string, manifest *snapshot.Manifest, sources *twinv1.ChunkSources) (*rehearsal.Fleet, error) {
 	// Evicting first lets a worker replace a snapshot that does not fit in its memory twice.
 	const preparedSizeFactor = 4
 	c.evictDownTo(c.limitBytes-preparedSizeFactor*estimateSnapshotBytes(manifest), 0)
 	startTime := time.Now()
-	if err := c.chunks.downloadSnapshot(c.ctx, snapshotID, sources); err != nil {
+	if err := c.chunks.downloadSnapshot(ctx, snapshotID, sources); err != nil {
 		return nil, err
 	}
 	downloadTime := time.Since(startTime)
@@ -172,7 +172,7 @@ func (c *fleetCache) decodeFleet(snapshotID string, manifest *snapshot.Manifest,
 	if c.spillsSamples(manifest) {
 		sampleFile = storage.File
 	}
-	source, err := snapshot.OpenSpilled(c.ctx, snapshotID, manifest, c.chunks.getChunk, sampleFile)
+	source, err := snapshot.OpenSpilled(ctx, snapshotID, manifest, c.chunks.getChunk, sampleFile)
 	if err != nil {
 		return nil, err
 	}

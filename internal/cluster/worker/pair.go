@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -8,10 +9,25 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/klauspost/compress/zstd"
+
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/internal/rpc/workerlink"
+)
+
+const (
+	maxUncompressedRunBytes = 64 << 10
+	// compressedRunPrefix starts no JSON document.
+	compressedRunPrefix = "zstd:"
+)
+
+// The constructors fail only for an invalid option.
+var (
+	runEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
+	runDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
 )
 
 // requestPairs is the task's rehearsal.Executor.RequestPairs.
@@ -20,6 +36,11 @@ func (t *task) requestPairs(pairs []*rehearsal.RemotePair, isExecuting bool) {
 	pairsByID := map[string][]*rehearsal.RemotePair{}
 	for _, pair := range pairs {
 		request := t.newRunRequest(twinv1.TaskKind_TASK_KIND_PAIR, pair.Run, pair)
+		// The run of the control is no larger than that of the pair.
+		if size := len(request.GetRun()); 2*size > workerlink.MaxPayloadBytes {
+			pair.Finish(nil, verdict.Stats{}, fmt.Errorf("a run has %d compressed bytes: expected at most %d", size, workerlink.MaxPayloadBytes/2))
+			continue
+		}
 		if request.GetReuse() != nil && pair.FullRuns.Candidate {
 			requests = append(requests, t.newRunRequest(twinv1.TaskKind_TASK_KIND_CONTROL, pair.FullRuns.SelectSharedControl(pair.Run), pair))
 		}
@@ -35,7 +56,7 @@ func (t *task) requestPairs(pairs []*rehearsal.RemotePair, isExecuting bool) {
 func (t *task) newRunRequest(kind twinv1.TaskKind, run model.RunSpec, pair *rehearsal.RemotePair) *twinv1.RunRequest {
 	encoded, _ := json.Marshal(run) // A RunSpec always encodes.
 	request := &twinv1.RunRequest{
-		Kind: kind, Run: encoded, FaultFree: len(pair.Run.Faults) == 0,
+		Kind: kind, Run: compressRun(encoded), FaultFree: len(pair.Run.Faults) == 0,
 		Probability: pair.Probability, PredictedCosts: convertCosts(pair.PredictedCosts),
 	}
 	// Runs with the default options are shared between tasks.
@@ -46,6 +67,21 @@ func (t *task) newRunRequest(kind twinv1.TaskKind, run model.RunSpec, pair *rehe
 	digest := sha256.Sum256(append([]byte(scope), encoded...))
 	request.Id = hex.EncodeToString(digest[:16])
 	return request
+}
+
+// compressRun shortens the JSON of a large run, which repeats its lists of services in each fault.
+func compressRun(encoded []byte) []byte {
+	if len(encoded) <= maxUncompressedRunBytes {
+		return encoded
+	}
+	return runEncoder.EncodeAll(encoded, []byte(compressedRunPrefix))
+}
+
+func decompressRun(run []byte) ([]byte, error) {
+	if block, isCompressed := bytes.CutPrefix(run, []byte(compressedRunPrefix)); isCompressed {
+		return runDecoder.DecodeAll(block, nil)
+	}
+	return run, nil
 }
 
 // describeReuse tells the leader where the pair of run should execute.
@@ -77,7 +113,11 @@ func (t *task) ReceiveRunResult(result *twinv1.TaskResult) {
 
 // decodeRequestedRun returns the assignment's run, and remembers its control key.
 func (t *task) decodeRequestedRun() (run model.RunSpec, _ error) {
-	if err := json.Unmarshal(t.Assignment.GetRun(), &run); err != nil {
+	encoded, err := decompressRun(t.Assignment.GetRun())
+	if err == nil {
+		err = json.Unmarshal(encoded, &run)
+	}
+	if err != nil {
 		return run, fmt.Errorf("decode the run of the assignment: %w", err)
 	}
 	t.setSharedControl(verdict.ControlOf(run))

@@ -79,8 +79,7 @@ type Worker struct {
 	metrics  *metrics
 	// controlIDs maps the leader's key of a control to its ID in controls.
 	controlIDs *lru.Cache[uint64, rehearsal.RunID]
-	// preloadedID is the snapshot of the latest Preload that has ended.
-	preloadedID atomic.Pointer[string]
+	preload    preloadState
 
 	recentPeers atomic.Pointer[[]string]
 
@@ -115,7 +114,6 @@ func Start(config Config) (*Worker, error) {
 		queue:    runqueue.New(config.Cores),
 		controls: rehearsal.NewControlCache(config.ComputeMemoryShare(controlCachePercent)),
 	}
-	w.preloadedID.Store(new(""))
 	w.engine = &engine.Engine{
 		Controllers: &process.Host{Directory: controllerDirectory, FetchTransitions: w.fetchTransitions}, CheckpointInterval: config.CheckpointInterval, LoadFleet: w.loadPeerFleet,
 		OnControllerTime: func(duration time.Duration) { w.controllerNanoseconds.Add(int64(duration)) },
@@ -185,7 +183,7 @@ func (w *Worker) BuildHeartbeat() *twinv1.Heartbeat {
 		Address: w.config.Address, BootId: w.bootID, ModelVersion: snapshot.ModelVersion, Draining: w.isDraining.Load(),
 		Cores: uint32(w.config.Cores), BusyCores: uint32(busyCoreCount), RunningPartitions: uint32(w.node.PartitionCount()),
 		CpuSeconds: w.readCPUSeconds(), BusyCoreSeconds: busyTime.Seconds(), MemoryBytes: uint64(readMemoryUsage().residentBytes),
-		SnapshotIds: w.fleets.listSnapshotIDs(), PreloadedSnapshotId: *w.preloadedID.Load(), ControlKeys: w.listControlKeys(),
+		SnapshotIds: w.fleets.listSnapshotIDs(), PreloadedSnapshotId: w.preload.getEndedID(), ControlKeys: w.listControlKeys(),
 		DecodeSeconds: time.Duration(w.fleets.lastDecodeTime.Load()).Seconds(),
 	}
 }
@@ -193,15 +191,16 @@ func (w *Worker) BuildHeartbeat() *twinv1.Heartbeat {
 // StartPreload implements workerlink.Worker. A failure is not reported, because the first task loads again.
 func (w *Worker) StartPreload(preload *twinv1.Preload) {
 	w.rememberPeers(preload.GetChunkSources().GetAddresses())
+	if preload.GetDownloadOnly() {
+		w.goroutines.Go(func() { _ = w.chunks.downloadSnapshot(w.ctx, preload.GetSnapshotId(), preload.GetChunkSources()) })
+		return
+	}
+	ctx := w.preload.startPreload(w.ctx, preload.GetSnapshotId())
 	w.goroutines.Go(func() {
-		if preload.GetDownloadOnly() {
-			_ = w.chunks.downloadSnapshot(w.ctx, preload.GetSnapshotId(), preload.GetChunkSources())
-			return
-		}
-		if fleet, err := w.fleets.getFleet(w.ctx, preload.GetSnapshotId(), preload.GetChunkSources()); err == nil {
+		if fleet, err := w.fleets.getFleet(ctx, preload.GetSnapshotId(), preload.GetChunkSources()); err == nil && ctx.Err() == nil {
 			_ = fleet.Preload(w.config.Cores)
 		}
-		w.preloadedID.Store(&preload.SnapshotId)
+		w.preload.finishPreload(ctx)
 		w.client.SendHeartbeat()
 	})
 }

@@ -75,7 +75,7 @@ func (d *driver) run(ctx context.Context) {
 	background.Go(func() { repeatUntilDone(ctx, d.loadLimits) })
 	background.Go(func() { repeatUntilDone(ctx, d.loadSignals) })
 	r := d.submitted.Load().Rollout
-	d.planner = rollout.NewPlanner(d.supervisor.OpenPusher(ctx, r.Snapshot), r)
+	d.planner = rollout.NewPlanner(d.supervisor.OpenPusher(ctx, r), r)
 	warnings := rate.Sometimes{Interval: warningInterval}
 	for {
 		select {

@@ -18,12 +18,13 @@ func DefineRollout(start *ledger.RolloutStart, change *spec.Change, topology *sn
 	definition.Snapshot, definition.Services, definition.Zones = topology.ID, nil, map[string][]string{}
 	definition.Pusher, start.TargetHostCount = controller.PusherSettings{MaxErrorRate: controller.One}, 0
 	start.Controllers = change.ListControllerDigests()
+	config := topology.Config.UpgradeControllers(change)
 	for _, service := range topology.Services {
 		// A controller upgrade targets all services, but has no value for their hosts to apply and confirm.
 		if change.GetEdit(service.Name, "").IsEmpty() && len(change.ListZones(service.Name)) == 0 {
 			continue
 		}
-		previous, err := topology.Config.Resolve(service.Name, spec.Inferred{}, topology.ListCurrentEdits(service.Name, nil)...)
+		previous, err := config.Resolve(service.Name, spec.Inferred{}, topology.ListCurrentEdits(service.Name, nil)...)
 		if err != nil {
 			return err
 		}

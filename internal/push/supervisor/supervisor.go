@@ -40,9 +40,9 @@ type Supervisor struct {
 	ReadPolicy func(*ledger.View) (*spec.Policy, error)
 	// LoadRehearsal returns r's change, and the snapshot of its start without telemetry. Both are nil if that is deleted.
 	LoadRehearsal func(ctx context.Context, r *rollout.Rollout) (*spec.Change, *snapshot.Snapshot, error)
-	// OpenPusher returns, without blocking, the pusher that a snapshot pins. It is used until ctx ends, and only
+	// OpenPusher returns, without blocking, the pusher of r's rehearsal. It is used until ctx ends, and only
 	// to choose the hosts of forward stages. Its Decide may block for a few seconds, and may fail.
-	OpenPusher func(ctx context.Context, snapshotID string) controller.Pusher
+	OpenPusher func(ctx context.Context, r *rollout.Rollout) controller.Pusher
 
 	drivers map[string]runningDriver
 	running sync.WaitGroup

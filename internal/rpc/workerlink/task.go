@@ -1,9 +1,12 @@
 package workerlink
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/wakeup"
@@ -35,7 +38,8 @@ type Task struct {
 	sendTime time.Time
 }
 
-// RequestRuns replaces the runs for which the task waits.
+// RequestRuns replaces the runs for which the task waits. A control precedes its pair, and the two have at most
+// MaxPayloadBytes. The leader gets the requests that fit in the window, and the others as it answers those.
 func (t *Task) RequestRuns(requests []*twinv1.RunRequest, isExecuting bool) {
 	t.setMessage(t.newRequestMessage(requests, isExecuting))
 }
@@ -45,8 +49,35 @@ func (t *Task) newRequestMessage(requests []*twinv1.RunRequest, isExecuting bool
 	return &twinv1.SessionRequest{Message: &twinv1.SessionRequest_RunRequests{RunRequests: message}}
 }
 
+// countWindowRequests returns the length of the prefix of requests that one message lists. It includes the first pair.
+func countWindowRequests(requests []*twinv1.RunRequest) (count int) {
+	sizeBytes := 0
+	for index, request := range requests {
+		if sizeBytes += proto.Size(request); count > 0 && sizeBytes > maxRequestWindowBytes {
+			return count
+		}
+		if request.GetKind() != twinv1.TaskKind_TASK_KIND_CONTROL {
+			count = index + 1
+		}
+	}
+	return len(requests)
+}
+
+// limitMessage returns the part of t.message that is sent.
+func (t *Task) limitMessage() *twinv1.SessionRequest {
+	requests := t.message.GetRunRequests().GetRequests()
+	if count := countWindowRequests(requests); count < len(requests) {
+		return t.newRequestMessage(requests[:count], t.message.GetRunRequests().GetExecuting())
+	}
+	return t.message
+}
+
 // Finish completes result with the task's identity and duration, and reports it. It is the task's last call.
 func (t *Task) Finish(result *twinv1.TaskResult) {
+	if size := proto.Size(result); size > MaxPayloadBytes {
+		message := fmt.Sprintf("the result has %d bytes: expected at most %d", size, MaxPayloadBytes)
+		result = &twinv1.TaskResult{Failure: &twinv1.TaskFailure{Kind: twinv1.FailureKind_FAILURE_KIND_PERMANENT, Message: message}}
+	}
 	result.Task, result.ElapsedSeconds = t.Assignment.GetTask(), time.Since(t.startTime).Seconds()
 	t.setMessage(&twinv1.SessionRequest{Message: &twinv1.SessionRequest_Result{Result: result}})
 }
@@ -92,9 +123,20 @@ func (c *Client) deliverRunResult(answer *twinv1.RunResult) {
 	}
 	// The previous message is immutable, because a session may be encoding it.
 	previous := t.message.GetRunRequests()
-	remaining := slices.DeleteFunc(slices.Clone(previous.GetRequests()), func(request *twinv1.RunRequest) bool {
-		return request.GetId() == answer.GetResult().GetTask().GetId()
-	})
+	requests := previous.GetRequests()
+	isLimited := countWindowRequests(requests) < len(requests)
+	var remaining []*twinv1.RunRequest
+	for index, request := range requests {
+		if request.GetId() != answer.GetResult().GetTask().GetId() {
+			remaining = append(remaining, request)
+		} else if isLimited && index > 0 && requests[index-1].GetKind() == twinv1.TaskKind_TASK_KIND_CONTROL {
+			remaining = remaining[:len(remaining)-1] // A control gets no answer, and would stay in the window.
+		}
+	}
+	if isLimited {
+		t.sendTime = time.Time{}
+		wakeup.Send(c.sendRequests)
+	}
 	t.message = t.newRequestMessage(remaining, previous.GetExecuting())
 	t.execution.ReceiveRunResult(answer.GetResult())
 }
@@ -148,7 +190,7 @@ func (c *Client) takeDueMessages(sessionStart time.Time) (messages []*twinv1.Ses
 		isBusy = isBusy || !t.isFinished()
 		if t.message != nil && (t.sendTime.Before(sessionStart) || now.Sub(t.sendTime) > resendInterval) {
 			t.sendTime = now
-			messages = append(messages, t.message)
+			messages = append(messages, t.limitMessage())
 		}
 	}
 	return messages, isBusy

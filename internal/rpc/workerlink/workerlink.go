@@ -27,6 +27,14 @@ const (
 	// KeepAliveInterval is the longest time for which a worker with unfinished tasks sends nothing.
 	KeepAliveInterval = 100 * time.Millisecond
 
+	// MaxPayloadBytes bounds a result, and the requests for one pair. It is below the leader's frame limit, so that no
+	// task ends its worker's session.
+	MaxPayloadBytes = 15 << 20
+	// maxRequestWindowBytes bounds the further requests that one message lists.
+	maxRequestWindowBytes = 2 << 20
+	// maxAssignmentBytes exceeds a change, a scenario and a verdict together, each of which fits in a ledger command.
+	maxAssignmentBytes = 64 << 20
+
 	sessionProtocol = "twin-worker/2"
 )
 
@@ -35,7 +43,9 @@ var (
 	// sooner than this timeout.
 	LeaderSessionConfig = link.Config{Protocol: sessionProtocol, Timeout: 1600 * time.Millisecond}
 	// workerSessionConfig gives up a frozen leader in about the time in which its followers elect another.
-	workerSessionConfig = link.Config{Protocol: sessionProtocol, Timeout: 3 * HeartbeatInterval, HandshakeTimeout: 1600 * time.Millisecond}
+	workerSessionConfig = link.Config{
+		Protocol: sessionProtocol, Timeout: 3 * HeartbeatInterval, HandshakeTimeout: 1600 * time.Millisecond, MaxFrameBytes: maxAssignmentBytes,
+	}
 	// ChunkConfig configures both sides of the link at ChunkPath.
 	ChunkConfig = link.Config{Protocol: "twin-chunks/1", Timeout: 2 * time.Second, SendsHeartbeats: true, MaxFrameBytes: snapshot.MaxChunkBytes + 1024}
 )

@@ -1,0 +1,59 @@
+package workerlink
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+const leaderFrameBytes = 16 << 20
+
+type idleExecution struct{ Execution }
+
+func (idleExecution) ReceiveRunResult(*twinv1.TaskResult) {}
+
+func newTestTask() *Task {
+	client := NewClient(nil, nil, nil, nil)
+	client.tasks["task"] = &Task{Assignment: &twinv1.Assignment{Task: &twinv1.TaskIdentity{Id: "task"}}, client: client, execution: idleExecution{}}
+	return client.tasks["task"]
+}
+
+func takeMessage(t *testing.T, task *Task) *twinv1.SessionRequest {
+	t.Helper()
+	messages, _ := task.client.takeDueMessages(time.Time{})
+	if len(messages) != 1 || proto.Size(messages[0]) > leaderFrameBytes {
+		t.Fatalf("%d messages are due; expected one of at most %d bytes", len(messages), leaderFrameBytes)
+	}
+	return messages[0]
+}
+
+func TestLargeRunRequestsReachTheLeaderInSeveralMessages(t *testing.T) {
+	const pairCount = 8
+	task, run := newTestTask(), make([]byte, 3<<20)
+	var requests []*twinv1.RunRequest
+	for index := range pairCount {
+		requests = append(requests,
+			&twinv1.RunRequest{Id: fmt.Sprint("control-", index), Kind: twinv1.TaskKind_TASK_KIND_CONTROL, Run: run},
+			&twinv1.RunRequest{Id: fmt.Sprint("pair-", index), Kind: twinv1.TaskKind_TASK_KIND_PAIR, Run: run})
+	}
+	task.RequestRuns(requests, false)
+	for index := range pairCount {
+		var ids []string
+		for _, request := range takeMessage(t, task).GetRunRequests().GetRequests() {
+			ids = append(ids, request.GetId())
+		}
+		testsupport.AssertEqual(t, "requests", ids, []string{fmt.Sprint("control-", index), fmt.Sprint("pair-", index)})
+		task.client.deliverRunResult(&twinv1.RunResult{TaskId: "task", Result: &twinv1.TaskResult{Task: &twinv1.TaskIdentity{Id: ids[1]}}})
+	}
+}
+
+func TestOversizedResultFailsOnlyItsTask(t *testing.T) {
+	task := newTestTask()
+	task.Finish(&twinv1.TaskResult{Output: make([]byte, leaderFrameBytes)})
+	testsupport.AssertEqual(t, "failure", takeMessage(t, task).GetResult().GetFailure().GetKind(), twinv1.FailureKind_FAILURE_KIND_PERMANENT)
+}
