@@ -14,7 +14,16 @@ import (
 // file is one version of the file that DiffFiles compares.
 type file struct {
 	path      string
+	content   []byte
 	documents []any
+}
+
+func loadFile(path string) (loaded file, err error) {
+	loaded.path = path
+	if loaded.content, err = spec.ReadDocument(path); err == nil {
+		loaded.documents, err = spec.ParseValues(path, loaded.content)
+	}
+	return loaded, err
 }
 
 func (f file) getFirstTree() map[string]any {
@@ -43,12 +52,11 @@ func (f file) isManifest() bool {
 // difference is part of it, as a built-in key or as an opaque one. service is the target of an application's file, of a
 // manifest's only workload, and of the objects that belong to no workload. Errors are of type *spec.InputError.
 func DiffFiles(oldPath, newPath, service string) (*spec.Change, error) {
-	oldDocuments, oldErr := spec.LoadValues(oldPath)
-	newDocuments, newErr := spec.LoadValues(newPath)
+	oldFile, oldErr := loadFile(oldPath)
+	newFile, newErr := loadFile(newPath)
 	if err := cmp.Or(oldErr, newErr); err != nil {
 		return nil, err
 	}
-	oldFile, newFile := file{oldPath, oldDocuments}, file{newPath, newDocuments}
 	if !oldFile.isManifest() && !newFile.isManifest() {
 		return diffApplicationFiles(oldFile, newFile, service)
 	}

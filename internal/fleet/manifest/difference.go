@@ -42,7 +42,29 @@ func diffWorkload(before, after *Workload) (*difference, error) {
 			return nil, err
 		}
 	}
-	return d, nil
+	return d, d.preserveCoveredFields(before, after)
+}
+
+// preserveCoveredFields accounts for the unchanged fields whose names extend an edited key by a dot, as the label
+// app.kubernetes.io/name extends app. A push takes them for members of that key, and removes them with it.
+func (d *difference) preserveCoveredFields(before, after *Workload) error {
+	isUnset := map[string]bool{}
+	for _, key := range d.Unset {
+		isUnset[key] = true
+	}
+	for _, name := range slices.Sorted(maps.Keys(after.fields)) {
+		for end := strings.LastIndexByte(name, '.'); end > 0; end = strings.LastIndexByte(name[:end], '.') {
+			switch parent := name[:end]; {
+			case d.Set[parent] != "":
+				return fmt.Errorf("a change cannot set %q and keep %q, because a push takes the second key for a member of the first", parent, name)
+			case isUnset[parent] && d.Set[name] == "":
+				if err := d.addField(before, after, name); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }
 
 func (d *difference) addSettings(before, after *Workload) {

@@ -79,16 +79,19 @@ func parseWithLimit[T any](file string, data []byte, valueLimit int, read func(*
 // LoadValues returns the non-empty documents of any YAML or JSON file, as trees of map[string]any, []any, string,
 // bool, json.Number and nil. A scalar that is not plain JSON, such as 0644, off or !Ref name, is an Unportable.
 func LoadValues(path string) ([]any, error) {
-	return loadDocument(path, func(file string, data []byte) (documents []any, err error) {
-		err = visitDocuments(file, data, maxValueCount, func(d *decoder, roots []*yaml.Node) {
-			d.keepsUnportable = true
-			reader := treeReader{decoder: d, name: "the document", maxBytes: maxDocumentBytes}
-			for _, root := range roots {
-				documents = append(documents, reader.readTree(root, 0))
-			}
-		})
-		return documents, err
+	return loadDocument(path, ParseValues)
+}
+
+// ParseValues is LoadValues for the content of a file.
+func ParseValues(file string, data []byte) (documents []any, err error) {
+	err = visitDocuments(file, data, maxValueCount, func(d *decoder, roots []*yaml.Node) {
+		d.keepsUnportable = true
+		reader := treeReader{decoder: d, name: "the document", maxBytes: maxDocumentBytes}
+		for _, root := range roots {
+			documents = append(documents, reader.readTree(root, 0))
+		}
 	})
+	return documents, err
 }
 
 // visitDocuments passes the roots of the non-empty documents of data to visit, and returns its decoder's error.

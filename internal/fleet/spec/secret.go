@@ -35,21 +35,28 @@ func (f *FleetConfig) IsSecretValue(key string, value Value) bool {
 	return referencePattern.MatchString(string(value)) || f.RedactValue(key, value) == RedactedValue
 }
 
-// RedactValue returns the value to show for a key. A list is secret if an object in it has a secret member.
+// RedactValue returns the value to show for a key. A list is secret if it holds a value with a secret name.
 func (f *FleetConfig) RedactValue(key string, value Value) Value {
 	if referencePattern.MatchString(string(value)) {
 		return value
 	}
-	if f.IsSecret(key) || strings.Contains(string(value), "{") && f.hasSecretMember(key, value.Decode()) {
+	if f.IsSecret(key) || strings.ContainsAny(string(value), "[{") && f.hasSecretMember(key, value.Decode()) {
 		return RedactedValue
 	}
 	return value
 }
 
+// assignmentPattern matches a list item such as DB_PASSWORD=x or --db-password=x, and captures its name.
+var assignmentPattern = regexp.MustCompile(`^-*([\w.-]+)=`)
+
+// hasSecretMember examines the names of members, of items such as {name: NAME, value: x}, and of items such as NAME=x.
 func (f *FleetConfig) hasSecretMember(key string, decoded any) bool {
 	switch decoded := decoded.(type) {
 	case []any:
-		return slices.ContainsFunc(decoded, func(item any) bool { return f.hasSecretMember(key, item) })
+		return slices.ContainsFunc(decoded, func(item any) bool {
+			name := findItemName(item)
+			return name != "" && f.IsSecret(key+"."+name) || f.hasSecretMember(key, item)
+		})
 	case map[string]any:
 		for name, member := range decoded {
 			if f.IsSecret(key+"."+name) || f.hasSecretMember(key+"."+name, member) {
@@ -58,6 +65,23 @@ func (f *FleetConfig) hasSecretMember(key string, decoded any) bool {
 		}
 	}
 	return false
+}
+
+// findItemName returns the name to which a list item assigns a value, or an empty string.
+func findItemName(item any) string {
+	switch item := item.(type) {
+	case string:
+		if match := assignmentPattern.FindStringSubmatch(item); match != nil {
+			return match[1]
+		}
+	case map[string]any:
+		for _, members := range [][2]string{{"name", "value"}, {"Name", "Value"}, {"key", "value"}, {"Key", "Value"}} {
+			if name, isString := item[members[0]].(string); isString && item[members[1]] != nil {
+				return name
+			}
+		}
+	}
+	return ""
 }
 
 // RedactEdit returns a copy of the edit without secret values.

@@ -59,3 +59,33 @@ func TestPreviousValueMayNotContradictAnAssumedOne(t *testing.T) {
 		testsupport.AssertEqual(t, "refusal of "+fields, validator.CheckPrevious(&change) != nil, isRefused)
 	}
 }
+
+func TestListsWithNamedSecretsAreRedacted(t *testing.T) {
+	for value, isSecret := range map[Value]bool{
+		`[{"name":"LOG","value":"a"},{"name":"DB_PASSWORD","value":"b"}]`: true,
+		`[{"env":[{"Key":"api-token","Value":"b"}]}]`:                     true,
+		`["serve","--db-password=b"]`:                                     true,
+		`[{"name":"LOG","value":"token"},{"name":"token-cache"}]`:         false,
+		`["MODE=token","token"]`:                                          false,
+	} {
+		testsupport.AssertEqual(t, "redaction of "+string(value), new(FleetConfig).RedactValue("env", value) == RedactedValue, isSecret)
+	}
+}
+
+func TestStringsSurviveWriteYAML(t *testing.T) {
+	for _, text := range []string{"", "\ta\nb\n", "\n\ta\n", " a\nb", "\n a\n", "\n", "a\n\tb\n"} {
+		change := Change{Edits: []ScopedEdit{{Edit: Edit{Set: Settings{"banner": NewStringValue(text)}}}}}
+		var written bytes.Buffer
+		testsupport.RequireNoError(t, WriteYAML(&written, change))
+		value := testsupport.RequireValue(ParseChange("", written.Bytes())).Edits[0].Set["banner"]
+		if value.Decode() != text || value == "" {
+			t.Errorf("%q is read back as the value %q; expected an equal value that is not absent", text, value)
+		}
+	}
+}
+
+func TestNamesInsideAValueMustBeStrings(t *testing.T) {
+	if _, err := ParseChange("", []byte("services: all\nset: {routes: [{500: 1}]}")); err == nil || !strings.Contains(err.Error(), "not a string") {
+		t.Errorf("error = %v; expected a refusal of the name 500", err)
+	}
+}

@@ -19,6 +19,7 @@ const (
 
 // Value is the text of a key's value: compact JSON such as 16, 1.10, true, "16" or ["a","b"], or, if it
 // is not valid JSON, a bare string such as 240s. A number keeps the digits with which it was written.
+// An empty Value is an absent one, so the empty string keeps its quotes.
 type Value string
 
 // MarshalJSON encodes the value.
@@ -53,7 +54,7 @@ func decodeWithNumbers(text string) (decoded any, err error) {
 
 // EncodeValue returns the value of a string, a bool, a json.Number, or a list or map of those.
 func EncodeValue(decoded any) Value {
-	if text, isString := decoded.(string); isString && !json.Valid([]byte(text)) {
+	if text, isString := decoded.(string); isString && text != "" && !json.Valid([]byte(text)) {
 		return Value(text)
 	}
 	encoded, _ := json.Marshal(decoded) // Decoded JSON always encodes.
@@ -154,6 +155,9 @@ func (r *treeReader) readTree(node *yaml.Node, depth int) any {
 		members := map[string]any{}
 		r.visitMapping(r.name, node, func(key, value *yaml.Node) {
 			r.readBytes += len(key.Value)
+			if key.ShortTag() != "!!str" && !r.keepsUnportable {
+				r.failf(key, "%s: the name %s is not a string, and hosts would receive it as one; write %[2]q", r.name, key.Value)
+			}
 			members[readScalar(r.decoder, r.name, key, parseText)] = r.readTree(value, depth+1)
 		})
 		tree = members

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -30,7 +31,8 @@ func setStyles(node *yaml.Node) {
 	if node.Kind == yaml.SequenceNode && len(node.Content) > 0 && node.Content[0].Kind == yaml.ScalarNode {
 		node.Style = yaml.FlowStyle
 	}
-	if node.Value == "<<" || ambiguousTextPattern.MatchString(node.Value) {
+	// The encoder writes a block scalar that starts with a tab without the indentation indicator that it needs.
+	if node.Value == "<<" || strings.HasPrefix(strings.TrimLeft(node.Value, "\n"), "\t") || ambiguousTextPattern.MatchString(node.Value) {
 		node.Style = yaml.DoubleQuotedStyle
 	}
 	for _, child := range node.Content {

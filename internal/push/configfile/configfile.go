@@ -35,7 +35,11 @@ func Read(path string) (*Document, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Document{path: path, root: newDocumentNode()}
+	return parseContent(path, data)
+}
+
+func parseContent(path string, data []byte) (d *Document, err error) {
+	d = &Document{path: path, root: newDocumentNode()}
 	if d.isYAML() {
 		err = parseYAML(data, d.root)
 	} else if len(bytes.TrimSpace(data)) > 0 {
@@ -100,6 +104,15 @@ func (d *Document) GetValue(key string) (string, error) {
 // WriteValues sets or removes keys, and durably replaces the file's content. A value that equals that of
 // one of originals gets its spelling. After an error other than ErrIncompleteWrite, the file is unchanged.
 func (d *Document) WriteValues(values map[string]string, originals ...Original) error {
+	data, err := d.applyValues(values, originals)
+	if err != nil {
+		return err
+	}
+	return replaceContent(d.path, data)
+}
+
+// applyValues edits the document, and returns its new content.
+func (d *Document) applyValues(values map[string]string, originals []Original) ([]byte, error) {
 	// A mapping sorts before its members, which are then set inside it.
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		var err error
@@ -109,14 +122,14 @@ func (d *Document) WriteValues(values map[string]string, originals ...Original) 
 			err = d.setValue(key, values[key])
 		}
 		if err != nil {
-			return fmt.Errorf("set key %q of %s: %w", key, d.path, err)
+			return nil, fmt.Errorf("set key %q of %s: %w", key, d.path, err)
 		}
 	}
 	data, err := d.encodeContent()
 	if err != nil {
-		return fmt.Errorf("encode %s: %w", d.path, err)
+		return nil, fmt.Errorf("encode %s: %w", d.path, err)
 	}
-	return replaceContent(d.path, data)
+	return data, nil
 }
 
 func (d *Document) setValue(key, text string) error {

@@ -70,7 +70,6 @@ func TestWriteValuesKeepsFileThatItCannotEdit(t *testing.T) {
 		{"a.json", "{\"a\":\"\xff\"}", "1", "UTF-8"},
 		{"a.yaml", "a: 1\n---\nb: 2\n", "1", "one YAML document"},
 		{"a.yaml", "a: &x {b: *x}\n", "1", "contains itself"},
-		{"a.yaml", "a: &x {k: 1}\nb: {<<: *x}\n", "", "merge key"},
 	} {
 		path := createFile(t, test.name, test.content)
 		err := writeValue(path, "b.k", test.value)

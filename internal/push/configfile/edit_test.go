@@ -26,6 +26,11 @@ func TestWriteValuesKeepsYAMLValuesAndComments(t *testing.T) {
 		"unset of a child": {"b: 2\na:\n  # head\n  k: 1\n", "a.k", "", "b: 2\n# head\n"},
 		"dotted members":   {"cache.size: 4\ncached: 1\n", "cache", "", "cached: 1\n"},
 		"merged parent":    {"a: &x\n  f: {}\nb:\n  <<: *x\n  f: {k: 1}\n", "b.f.k", "", "a: &x\n  f: {}\nb:\n  <<: *x\n"},
+		"merged member":    {"a: &x {k: 1, m: 2}\nb: {<<: *x}\n", "b.k", "", "a: &x {k: 1, m: 2}\nb: {<<: {m: 2}}\n"},
+		"only merged":      {"a: &x {k: 1}\nb: {<<: *x}\n", "b.k", "", "a: &x {k: 1}\n"},
+		"nested merges":    {"a: &x {k: 1}\nb: {<<: [{<<: *x}, *x], k: 2, m: 3}\n", "b.k", "", "a: &x {k: 1}\nb: {m: 3}\n"},
+		"integer name":     {"a: {404: 1}\n", "a.500", "2", "a: {404: 1, 500: 2}\n"},
+		"numeric string":   {"a: {\"404\": 1}\n", "a.500", "2", "a: {\"404\": 1, \"500\": 2}\n"},
 		"trailing marker":  {"a: 1\n---\n", "a", "2", "a: 2\n"},
 	} {
 		t.Run(name, func(t *testing.T) {

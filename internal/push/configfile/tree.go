@@ -19,8 +19,8 @@ const (
 
 // member is one entry of a mapping.
 type member struct {
-	name  string
-	value *yaml.Node
+	name       string
+	key, value *yaml.Node
 }
 
 func newMapping() *yaml.Node { return &yaml.Node{Kind: yaml.MappingNode} }
@@ -29,6 +29,20 @@ func newName(name string) *yaml.Node {
 	node := &yaml.Node{}
 	_ = node.Encode(name) // A string always encodes. Encode quotes one that a parser could take for another type.
 	return node
+}
+
+// newSiblingName is newName, but returns an integer or a boolean if name spells one and all names of mapping are such.
+func newSiblingName(mapping *yaml.Node, name string) *yaml.Node {
+	plain := &yaml.Node{Kind: yaml.ScalarNode, Value: name}
+	tag := plain.ShortTag()
+	hasEqualTags := len(mapping.Content) > 0 && (tag == "!!int" || tag == "!!bool")
+	for index := 0; hasEqualTags && index < len(mapping.Content); index += 2 {
+		hasEqualTags = mapping.Content[index].ShortTag() == tag
+	}
+	if hasEqualTags {
+		return plain
+	}
+	return newName(name)
 }
 
 func resolveAlias(node *yaml.Node) *yaml.Node {
@@ -44,7 +58,7 @@ func listMembers(mapping *yaml.Node) (members []member) {
 	for pair := range slices.Chunk(mapping.Content, 2) {
 		switch value := resolveAlias(pair[1]); {
 		case pair[0].Tag != mergeTag:
-			members = append(members, member{resolveAlias(pair[0]).Value, value})
+			members = append(members, member{resolveAlias(pair[0]).Value, pair[0], value})
 		case value.Kind == yaml.SequenceNode:
 			sources = value.Content
 		default:
@@ -162,15 +176,36 @@ func (d *Document) setMember(mapping *yaml.Node, path []string, value *yaml.Node
 		if err := d.setMember(child, path[1:], value); err != nil {
 			return err
 		}
-		// An emptied mapping stays if its removal would uncover another value.
-		if len(child.Content) > 0 || merged != nil && !isEqualNode(merged, child) {
+		if len(child.Content) > 0 {
 			value = child
+		} else if merged != nil && isEqualNode(merged, child) {
+			merged = nil // The merge key provides the empty mapping.
 		}
-	} else if value == nil && merged != nil {
-		return fmt.Errorf("%q comes from a merge key (<<), and cannot be removed", name)
+	}
+	if value == nil && merged != nil {
+		d.removeMergedMember(mapping, name)
 	}
 	d.replaceMember(mapping, name, value)
 	return nil
+}
+
+// removeMergedMember replaces the value of mapping's merge key by a copy without name, so that the anchor keeps it.
+func (d *Document) removeMergedMember(mapping *yaml.Node, name string) {
+	merge := copyNode(mapping.Content[findOwnIndex(mapping, "<<")+1])
+	sources := []*yaml.Node{merge}
+	if merge.Kind == yaml.SequenceNode {
+		sources = merge.Content
+	}
+	for _, source := range sources {
+		if findMergedMember(source, name) != nil {
+			d.removeMergedMember(source, name)
+		}
+		d.replaceMember(source, name, nil)
+	}
+	if !slices.ContainsFunc(sources, func(source *yaml.Node) bool { return len(source.Content) > 0 }) {
+		merge = nil
+	}
+	d.replaceMember(mapping, "<<", merge)
 }
 
 // detachNode returns a version of node, a value of mapping, whose edits change no other key.
@@ -185,7 +220,7 @@ func (d *Document) replaceMember(mapping *yaml.Node, name string, value *yaml.No
 	index := findOwnIndex(mapping, name)
 	if index < 0 {
 		if value != nil {
-			mapping.Content = append(mapping.Content, newName(name), value)
+			mapping.Content = append(mapping.Content, newSiblingName(mapping, name), value)
 		}
 		return
 	}
