@@ -15,7 +15,7 @@ const (
 )
 
 // expandLoadRamp returns the steps of a load_ramp fault for each selected service. They raise its CPU per request until
-// its recorded peak would have a utilization of ramp.Rate at the largest size that its current settings allow.
+// its recorded peak would have a utilization of ramp.Rate at the largest size that its current settings or fleet.yaml allow.
 func expandLoadRamp(prepared *model.Prepared, ramp model.Fault) (steps []model.Fault) {
 	duration := cmp.Or(ramp.Duration, max(prepared.Snapshot.Duration()-ramp.At, 0))
 	stepDuration := max(duration/(rampStepCount+1), 1)
@@ -47,12 +47,16 @@ func computeUtilizationAtLimit(prepared *model.Prepared, service, spareCount int
 		hostCount = max(hostCount, int(span.HostTicks/ticksPerSpan))
 	}
 	config, _, err := prepared.ResolveEdit(service, spec.Edit{})
-	switch {
-	case err != nil: // A run reports it.
-	case config.Autoscaler.Enabled:
-		hostCount = min(config.Autoscaler.MaxHosts, maxRampGrowth*hostCount, hostCount+spareCount)
-	default:
-		hostCount = config.Replicas
+	computeLimit := func(config *spec.Config) int {
+		if config.Autoscaler.Enabled {
+			return min(config.Autoscaler.MaxHosts, maxRampGrowth*hostCount, hostCount+spareCount)
+		}
+		return config.Replicas
+	}
+	baseline, baselineError := prepared.Snapshot.Config.Resolve(prepared.Snapshot.Services[service].Name, prepared.GetInferred(service))
+	if err == nil && baselineError == nil { // A run reports an error.
+		// If a push that lowers the limit also lowered the load, small steps could lower both without end.
+		hostCount = max(computeLimit(config), computeLimit(&baseline))
 	}
 	return max(peakDemand/spec.Ratio(max(hostCount, 1)), minUtilization)
 }

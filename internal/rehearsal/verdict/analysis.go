@@ -31,8 +31,10 @@ type changeAnalysis struct {
 	recipientCounts map[opaqueValue]int
 	// requirements has an entry for each key that has an effect only under certain faults.
 	requirements []faultRequirement
-	// baseline is the change of PairBaseline, or nil.
-	baseline *spec.Change
+	// baseline and continuedBaseline are the changes of PairBaseline and PairContinuedBaseline, or nil.
+	baseline, continuedBaseline *spec.Change
+	// isContinued is true for a service whose key, or load, the change moves further from the baseline.
+	isContinued map[int]bool
 	// restoresBaseline is true if the change has the same effects as that.
 	restoresBaseline bool
 	// earlierEffects has, by service, what the earlier pushes did to the baseline.

@@ -3,8 +3,8 @@ package verdict
 import (
 	"maps"
 	"slices"
-	"strings"
 
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
@@ -13,53 +13,113 @@ import (
 // Each of many small steps can stay within its margin. So a change that makes a subject worse is judged together with the
 // earlier pushes to its services, against their baseline: the values in fleet.yaml.
 
-// addBaseline adds the change that gives the changed services their baseline, unless they have it.
+// addBaseline adds the change that gives the changed services their baseline, unless they have it, and the one that
+// does so only for the keys that the change moves further from it.
 func (e *Evaluation) addBaseline(analysis *changeAnalysis) {
-	analysis.earlierEffects = map[int]*scenario.Effect{}
-	fleet, baseline, equalCount := &e.prepared.Snapshot.Fleet, &spec.Change{}, 0
-	for _, effect := range e.effects.Services {
-		name := e.getServiceName(effect.Service)
-		pushes := fleet.ListServiceEdits(name)
-		if len(pushes) == 0 {
+	analysis.earlierEffects, analysis.isContinued = map[int]*scenario.Effect{}, map[int]bool{}
+	fleet, baseline, continued, equalCount := &e.prepared.Snapshot.Fleet, &spec.Change{}, &spec.Change{}, 0
+	for _, service := range e.listBaselineServices() {
+		edit, earlier := e.buildRestoringEdit(service)
+		if earlier == nil {
 			continue
 		}
-		// After an error every value is empty, and the service has no baseline.
-		values, _ := fleet.Config.ResolveValues(name, e.prepared.GetInferred(effect.Service))
-		edit := spec.Edit{Set: spec.Settings{}}
-		for _, push := range pushes {
-			for _, key := range push.ListKeys() {
-				switch value := values[key].Value; {
-				case fleet.Config.IsOpaque(key) || fleet.Config.IsSecret(key):
-				case value != "":
-					edit.Set[key] = value
-				case len(fleet.Config.Keys[key].Effects) > 0 && !slices.Contains(edit.Unset, key):
-					edit.Unset = append(edit.Unset, key)
-				}
-			}
-		}
-		groups, err := e.prepared.ListTargetGroups(effect.Service, spec.NewChange(spec.ServiceSet{Names: []string{name}}, edit))
-		index := slices.IndexFunc(groups, func(group model.TargetGroup) bool { return *group.Before != *group.After })
-		if err != nil || index < 0 {
-			continue
-		}
-		current, restored := groups[index].Before, groups[index].After
+		name, effect := e.getServiceName(service), e.effects.Find(service)
 		addServiceEdit(baseline, name, edit)
-		analysis.earlierEffects[effect.Service] = &scenario.Effect{TargetGroup: model.TargetGroup{Before: restored, After: current}}
-		if *restored == *effect.After {
+		analysis.earlierEffects[service] = earlier
+		if effect == nil {
+			continue
+		}
+		if *earlier.Before == *effect.After {
 			equalCount++
 		}
+		edit = edit.FilterKeys(func(key string) bool {
+			return slices.ContainsFunc(fleet.Config.ListAffectedKeys(key), func(affected string) bool {
+				return spec.IsMonotonic(affected, earlier.Before, effect.Before, effect.After)
+			})
+		})
+		// One limit of an autoscaler may be invalid without the other.
+		if _, err := e.prepared.ListTargetGroups(service, spec.NewChange(spec.ServiceSet{Names: []string{name}}, edit)); err != nil || edit.IsEmpty() {
+			continue
+		}
+		addServiceEdit(continued, name, edit)
+		analysis.isContinued[service] = true
+		for _, call := range listOutgoingCalls(fleet.Calls, service) {
+			analysis.isContinued[call.Callee] = analysis.isContinued[call.Callee] || addsCalls(effect)
+		}
 	}
+	analysis.baseline, analysis.continuedBaseline = completeBaseline(fleet, baseline), completeBaseline(fleet, continued)
+	analysis.restoresBaseline = equalCount > 0 && equalCount == len(e.effects.Services)
+}
+
+// listBaselineServices returns the sorted changed services, the callees to which they add calls, and the callers whose
+// pushes added calls to any of those. The steps of all of them add up in one service's load.
+func (e *Evaluation) listBaselineServices() (services []int) {
+	fleet := &e.prepared.Snapshot.Fleet
+	if len(fleet.Mix.Pushes) == 0 {
+		return nil
+	}
+	isLoaded := make([]bool, len(fleet.Services))
+	for index := range e.effects.Services {
+		effect := &e.effects.Services[index]
+		isLoaded[effect.Service] = true
+		for _, call := range listOutgoingCalls(fleet.Calls, effect.Service) {
+			isLoaded[call.Callee] = isLoaded[call.Callee] || addsCalls(effect)
+		}
+	}
+	for service := range fleet.Services {
+		isListed := isLoaded[service]
+		if !isListed && slices.ContainsFunc(listOutgoingCalls(fleet.Calls, service), func(call snapshot.Call) bool { return isLoaded[call.Callee] }) {
+			_, earlier := e.buildRestoringEdit(service)
+			isListed = earlier != nil && earlier.After.CallFactor > earlier.Before.CallFactor
+		}
+		if isListed {
+			services = append(services, service)
+		}
+	}
+	return services
+}
+
+// buildRestoringEdit returns the edit that gives a service's pushed keys their values from fleet.yaml and kept, and
+// the effect that it undoes. That is nil if there is none.
+func (e *Evaluation) buildRestoringEdit(service int, kept ...spec.Edit) (spec.Edit, *scenario.Effect) {
+	fleet, name, edit := &e.prepared.Snapshot.Fleet, e.getServiceName(service), spec.Edit{Set: spec.Settings{}}
+	pushes := fleet.ListServiceEdits(name)
+	if len(pushes) == 0 {
+		return edit, nil
+	}
+	// After an error every value is empty, and the service has no baseline.
+	values, _ := fleet.Config.ResolveValues(name, e.prepared.GetInferred(service), kept...)
+	for _, push := range pushes {
+		for _, key := range push.ListKeys() {
+			switch value := values[key].Value; {
+			case fleet.Config.IsOpaque(key) || fleet.Config.IsSecret(key):
+			case value != "":
+				edit.Set[key] = value
+			case len(fleet.Config.Keys[key].Effects) > 0 && !slices.Contains(edit.Unset, key):
+				edit.Unset = append(edit.Unset, key)
+			}
+		}
+	}
+	groups, err := e.prepared.ListTargetGroups(service, spec.NewChange(spec.ServiceSet{Names: []string{name}}, edit))
+	index := slices.IndexFunc(groups, func(group model.TargetGroup) bool { return *group.Before != *group.After })
+	if err != nil || index < 0 {
+		return spec.Edit{}, nil
+	}
+	return edit, &scenario.Effect{TargetGroup: model.TargetGroup{Before: groups[index].After, After: groups[index].Before}}
+}
+
+// completeBaseline returns nil for a change without edits.
+func completeBaseline(fleet *snapshot.Fleet, baseline *spec.Change) *spec.Change {
 	switch {
 	case len(baseline.Edits) == 0:
-		return
+		return nil
 	case len(baseline.Services.Names) == len(fleet.Services):
 		// Only an edit of all services reaches the platform.* keys. The narrower edits override its other keys.
-		platform := baseline.Edits[0].FilterKeys(func(key string) bool { return strings.HasPrefix(key, "platform.") })
+		platform := baseline.Edits[0].FilterKeys(spec.IsPlatformKey)
 		baseline.Services = spec.ServiceSet{Group: spec.GroupAll}
 		baseline.Edits = slices.Insert(baseline.Edits, 0, spec.ScopedEdit{Edit: platform})
 	}
-	analysis.baseline = baseline
-	analysis.restoresBaseline = equalCount == len(e.effects.Services)
+	return baseline
 }
 
 // addServiceEdit lets services with equal values share one edit. Calls must be in the order of the names.
@@ -94,4 +154,26 @@ func (t *trial) addEarlierSteps(m *Measurement, replicate int) {
 	} else {
 		m.Allowance += earlierExcess
 	}
+}
+
+// listContinuedSteps returns what the earlier steps of the change's keys cost the services that it moves further.
+func (t *trial) listContinuedSteps(replicate int) []Measurement {
+	if t.analysis.continuedBaseline == nil || t.kind != PairChange || !t.isDeployed() {
+		return nil
+	}
+	return t.getPair(PairContinuedBaseline, replicate).Measurements
+}
+
+// measureContinuedSteps judges a step without a measurable effect by the whole distance from the baseline, which
+// any number of such steps could otherwise cover.
+func (t *trial) measureContinuedSteps(subject Subject, replicate int) Measurement {
+	if !t.analysis.isContinued[subject.Service] {
+		return Measurement{Subject: subject}
+	}
+	m := findMeasurement(t.listContinuedSteps(replicate), subject)
+	m.Control, m.Candidate, m.Allowance = m.Candidate, m.Control+max(m.Allowance, 0), max(-m.Allowance, 0)
+	if effect := t.analysis.earlierEffects[m.Service]; effect != nil && m.Check == CheckCost {
+		m.allow(computeRequestedCost(effect, &m, t.prepared.Snapshot.Duration()) - m.Control)
+	}
+	return m
 }

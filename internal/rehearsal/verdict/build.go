@@ -116,9 +116,12 @@ func (t *trial) suggestAcceptances() (acceptances []spec.Acceptance) {
 		if nominated.Service == NoService || !isNearMargin && !t.test.isOpen(nominated.Subject) {
 			continue
 		}
-		var worst spec.Ratio
+		worst := t.measureExcess(nominated.Subject, 0).Candidate
 		for replicate := range t.test.replicateCount {
 			worst = max(worst, findMeasurement(t.results[t.getKey(PairChange, replicate)].Measurements, nominated.Subject).Candidate)
+			if t.test.isOpen(nominated.Subject) {
+				worst = max(worst, t.measureExcess(nominated.Subject, replicate).Candidate)
+			}
 		}
 		limit := roundUp(2 * worst)
 		if nominated.Check.measuresErrors() {

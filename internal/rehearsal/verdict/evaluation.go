@@ -39,6 +39,8 @@ type Evaluation struct {
 	trials []*trial
 	// retest is nil until the first trial has passed.
 	retest *trial
+	// recordedChange is the change of PairRecorded. It is nil unless the first trial has passed, and that pair is needed.
+	recordedChange *spec.Change
 }
 
 // NewEvaluation starts the evaluation of a change that is valid for the snapshot. The frozen controllers make no decision in any run.
@@ -86,6 +88,9 @@ func (e *Evaluation) Next() (step Step) {
 	if e.testsCrash() {
 		pending.needed = append(pending.needed, PairKey{Kind: PairCrash})
 	}
+	if e.recordedChange != nil {
+		pending.needed = append(pending.needed, PairKey{Kind: PairRecorded})
+	}
 	isListed := map[PairKey]bool{}
 	appendRequest := func(requests []PairRequest, key PairKey, probability float64) []PairRequest {
 		if isListed[key] || e.results[key] != nil {
@@ -114,6 +119,9 @@ func (e *Evaluation) advanceTrials() demand {
 	submitted, narrowest := e.trials[0], e.trials[len(e.trials)-1]
 	pending := submitted.advance()
 	if submitted.test.result == Pass {
+		if e.retest == nil {
+			e.recordedChange = e.buildRecordedChange()
+		}
 		return e.advanceRetest()
 	}
 	if submitted.test.result != Fail {
@@ -141,6 +149,10 @@ func (e *Evaluation) NewRequest(key PairKey) PairRequest {
 		run.Change = newInertPush(run.Change, smallestStages)
 	case key.Kind == PairBaseline:
 		run.Change, run.Mode, run.PushDelay = e.analysis.baseline, spec.ModeDeployed, 0
+	case key.Kind == PairRecorded:
+		run.Change, run.Mode = e.recordedChange, spec.ModeDeployed
+	case key.Kind == PairContinuedBaseline:
+		run.Change = e.analysis.continuedBaseline
 	case key.Kind == PairPlannedPush || key.Kind == PairFaultFreeInertPush:
 		run.Change = newInertPush(run.Change, run.Change.Rollout)
 	case key.Kind == PairCrash:

@@ -183,3 +183,24 @@ func TestAFactorThatTakesAnInferredValueOutOfRangeIsInvalidInput(t *testing.T) {
 		t.Errorf("error is %v, expected an InputError", err)
 	}
 }
+
+func TestADeviationThatAPushExplainsNeedsNoApproval(t *testing.T) {
+	for _, sample := range []int{300, 700, 800} {
+		// The push doubles the hosts. If they are missing long after it, the replay is wrong.
+		for _, isApplied := range []bool{true, false} {
+			database := snapshottest.Service{HostCount: 12, CPU: 0.4}
+			if isApplied && sample <= lastSample {
+				database = snapshottest.Service{
+					HostCount: 24, GetMembership: func(slot int) (int, int) { return slot / 12 * sample, lastSample },
+					GetCPU: func(_ int, at time.Duration) float64 { return []float64{0.4, 0.2}[min(int(at.Minutes()*2)/sample, 1)] },
+				}
+			}
+			fleet := newCallerFleet(t, idleService, database, "services: {db: {replicas: 12}}")
+			push := newPush("db", "replicas", "24")
+			push.AppliedUnixMilli = fleet.Snapshot.SampleTime(sample).UnixMilli()
+			pushed := deriveFleet(fleet, snapshot.Mix{Pushes: []snapshot.Push{push}})
+			result := rehearseChange(t, pushed, parseChange(pushed, "services: [db], multiply: {cpu_cost: 1.1}"), "no-fault", "steady-state")
+			testsupport.AssertEqual(t, fmt.Sprint("plain pass after a push at sample ", sample, ", applied ", isApplied), result.isPlainPass(), isApplied || sample > 300)
+		}
+	}
+}

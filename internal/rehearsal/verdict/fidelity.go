@@ -84,12 +84,22 @@ func (f *ServiceFidelity) describeDeviation() string {
 }
 
 func measureServiceFidelity(prepared *model.Prepared, index int, report model.ServiceReport) ServiceFidelity {
+	return measureFidelityBetween(prepared, index, report, 0, prepared.Snapshot.Duration())
+}
+
+// measureFidelityBetween compares the spans that start from start to before end, and the repairs of the whole run.
+func measureFidelityBetween(prepared *model.Prepared, index int, report model.ServiceReport, start, end spec.Duration) ServiceFidelity {
 	source, duration := &prepared.Snapshot.Services[index], prepared.Snapshot.Duration()
-	recordedSpans, tickCount := prepared.GetRecordedSpans(index), countTicks(duration)
+	findSpan := func(at spec.Duration) int {
+		return int((at + spec.Duration(model.SpanLength) - 1) / spec.Duration(model.SpanLength))
+	}
+	firstSpan := min(findSpan(start), findSpan(end)-1)
+	recordedSpans, simulatedSpans := prepared.GetRecordedSpans(index)[firstSpan:findSpan(end)], report.Spans[firstSpan:findSpan(end)]
 	var recordedSum, simulatedSum, errorSum spec.Ratio
-	var hostTickError int64
+	var hostTickError, tickCount int64
 	for span, recorded := range recordedSpans {
-		simulated, weight := report.Spans[span], spec.Ratio(countSpanTicks(span, duration))
+		simulated, weight := simulatedSpans[span], spec.Ratio(countSpanTicks(firstSpan+span, duration))
+		tickCount += int64(weight)
 		recordedSum += weight * recorded.Utilization
 		simulatedSum += weight * simulated.Utilization
 		errorSum += weight * max(recorded.Utilization-simulated.Utilization, simulated.Utilization-recorded.Utilization)
@@ -101,7 +111,7 @@ func measureServiceFidelity(prepared *model.Prepared, index int, report model.Se
 		SimulatedUtilization: simulatedSum / spec.Ratio(tickCount),
 		UtilizationError:     errorSum / spec.Ratio(tickCount),
 		RecordedHosts:        divide(sumHostTicks(recordedSpans), tickCount),
-		SimulatedHosts:       divide(sumHostTicks(report.Spans), tickCount),
+		SimulatedHosts:       divide(sumHostTicks(simulatedSpans), tickCount),
 		HostCountError:       divide(hostTickError, tickCount),
 		RecordedFailures:     len(source.Failures),
 		SimulatedRepairs:     countHosts(report.Activities, model.RecordRestart, model.RecordReimage, model.RecordReplace),

@@ -57,7 +57,8 @@ func (t *trial) describeTest(findings []finding) (notes []Note) {
 			"some errors occur only during the push, and not once the change is deployed; a rollout with smaller budgets may avoid them"})
 	}
 	if slices.ContainsFunc(findings, func(f finding) bool {
-		return f.Control != findMeasurement(t.getPair(PairChange, f.replicate).Measurements, f.Subject).Control
+		step := findMeasurement(t.getPair(PairChange, f.replicate).Measurements, f.Subject)
+		return f.Control != step.Control || f.Candidate != step.Candidate
 	}) {
 		notes = append(notes, Note{NoteEarlierSteps,
 			"the change adds to the harm of earlier pushes to its services, so the control has their values from fleet.yaml"})

@@ -27,6 +27,8 @@ const (
 	PairFaultFreePush                      // the change, staged, without the scenario's faults or its rollback
 	PairFaultFreeInertPush                 // PairPlannedPush, without the scenario's faults or its rollback
 	PairBaseline                           // the values that the changed services had before any push, deployed
+	PairContinuedBaseline                  // PairBaseline, with only the keys that the change moves further
+	PairRecorded                           // recorded values of the services whose control deviates after a push, deployed
 )
 
 // PairKey identifies a pair within one Evaluation.
@@ -59,6 +61,8 @@ type PairResult struct {
 	// Measurements is sorted by service. It omits the scores that are near 0.
 	Measurements []Measurement
 	rollout      rolloutSummary
+	// faithfulServices is the result of listFaithfulTargets.
+	faithfulServices []int
 
 	// The remaining fields are not serialized.
 	control   *Control
@@ -127,6 +131,7 @@ func ComparePair(prepared *model.Prepared, run model.RunSpec, control *Control, 
 		}
 	}
 	result.rollout.stageCount = min(result.rollout.stageCount, len(pushTimes))
+	result.faithfulServices = listFaithfulTargets(prepared, run, candidate)
 	allowInheritedErrors(result.Measurements, prepared.Snapshot.Calls, excused)
 	return result, nil
 }
@@ -156,6 +161,10 @@ func (r *PairResult) MarshalBinary() (data []byte, err error) {
 		}
 	}
 	appendValues(int64(r.rollout.status), int64(r.rollout.gateService), int64(r.rollout.stageCount), int64(r.rollout.pushedHostCount))
+	appendValues(int64(len(r.faithfulServices)))
+	for _, service := range r.faithfulServices {
+		appendValues(int64(service))
+	}
 	for _, m := range r.Measurements {
 		appendValues(int64(m.Service), int64(slices.Index(encodedChecks, m.Check)),
 			int64(m.Control), int64(m.Candidate), int64(m.Margin), int64(m.ChangedMargin), int64(m.Allowance))
@@ -176,6 +185,9 @@ func (r *PairResult) UnmarshalBinary(data []byte) error {
 	}
 	readInt := func() int { return int(readRatio()) }
 	*r = PairResult{rollout: rolloutSummary{model.RolloutStatus(readInt()), readInt(), readInt(), readInt()}}
+	for count := readInt(); count > 0 && err == nil; count-- {
+		r.faithfulServices = append(r.faithfulServices, readInt())
+	}
 	for len(data) > 0 {
 		service, check := readInt(), readInt()
 		if check < 0 || check >= len(encodedChecks) {

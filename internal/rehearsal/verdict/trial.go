@@ -75,7 +75,7 @@ var missingPair = &PairResult{rollout: rolloutSummary{gateService: NoService}}
 
 // getPair adds a pair that has no result yet to t.missing. What the caller computes from it must then be discarded.
 func (t *trial) getPair(kind PairKind, replicate int) *PairResult {
-	isCompanion := kind == PairSmallestPush || kind == PairPlannedPush || kind == PairBaseline
+	isCompanion := kind == PairSmallestPush || kind == PairPlannedPush || kind == PairBaseline || kind == PairContinuedBaseline
 	if isCompanion && !slices.Contains(t.companionKinds, kind) {
 		t.companionKinds = append(t.companionKinds, kind)
 	}
@@ -109,8 +109,14 @@ func (t *trial) advance() demand {
 func (t *trial) measureFirstPair() (isComplete bool) {
 	t.missing = nil
 	var measurements []Measurement
-	for _, raw := range t.getPair(PairChange, 0).Measurements {
+	own := t.getPair(PairChange, 0).Measurements
+	for _, raw := range own {
 		measurements = append(measurements, t.measureExcess(raw.Subject, 0))
+	}
+	for _, earlier := range t.listContinuedSteps(0) {
+		if findMeasurement(own, earlier.Subject) == (Measurement{Subject: earlier.Subject}) {
+			measurements = append(measurements, t.measureExcess(earlier.Subject, 0))
+		}
 	}
 	if len(t.missing) == 0 {
 		t.first = t.summarizeFirstPair(measurements)
@@ -193,7 +199,11 @@ func (t *trial) listKeys(start, end int) (keys []PairKey) {
 // measureExcess returns a subject's measurement with all allowances but that of `accept`.
 func (t *trial) measureExcess(subject Subject, replicate int) Measurement {
 	const minExcusedScore = spec.One / 2 // A smaller one is not worth the further pairs.
-	m := t.applyChangeTerms(findMeasurement(t.getPair(PairChange, replicate).Measurements, subject))
+	m := findMeasurement(t.getPair(PairChange, replicate).Measurements, subject)
+	if m == (Measurement{Subject: subject}) {
+		return t.measureContinuedSteps(subject, replicate)
+	}
+	m = t.applyChangeTerms(m)
 	for _, current := range t.allowances {
 		if m.ComputeScore() > minExcusedScore {
 			current.apply(t, &m, replicate)

@@ -190,17 +190,20 @@ func (e *Evaluation) listUnfaithful(fidelity *Fidelity) (unverified unverifiedLi
 		if deviation := deviations[group.Service]; deviation != "" {
 			unverified.addKeys(name, e.listEffectiveKeys(group), "the replay does not follow the recording: "+deviation)
 		}
-		before, after := group.Before, group.After
-		addsCalls := after.CallFactor > before.CallFactor || after.ColdCallFactor > before.ColdCallFactor ||
-			after.MaxRetries > before.MaxRetries || after.RetryBudget > before.RetryBudget
 		for _, call := range listOutgoingCalls(fleet.Calls, group.Service) {
-			if deviation := deviations[call.Callee]; addsCalls && deviation != "" {
+			if deviation := deviations[call.Callee]; addsCalls(group) && deviation != "" {
 				unverified.addKeys(name, e.listEffectiveKeys(group),
 					fmt.Sprintf("the replay of its callee %s does not follow the recording: %s", e.getServiceName(call.Callee), deviation))
 			}
 		}
 	}
 	return unverified
+}
+
+func addsCalls(effect *scenario.Effect) bool {
+	before, after := effect.Before, effect.After
+	return after.CallFactor > before.CallFactor || after.ColdCallFactor > before.ColdCallFactor ||
+		after.MaxRetries > before.MaxRetries || after.RetryBudget > before.RetryBudget
 }
 
 // mapDeviations returns, by service, how the control without faults departs from the recording. An outage that the
@@ -221,7 +224,9 @@ func (e *Evaluation) mapDeviations(fidelity *Fidelity) map[int]string {
 	}
 	for _, current := range fidelity.Services[:fidelity.DeviatingServiceCount] {
 		service, _ := e.prepared.Snapshot.FindService(current.Service)
-		deviations[service] = current.Deviation
+		if e.recordedChange == nil || !slices.Contains(e.results[PairKey{Kind: PairRecorded}].faithfulServices, service) {
+			deviations[service] = current.Deviation
+		}
 	}
 	return deviations
 }

@@ -1,0 +1,85 @@
+package verdict
+
+import (
+	"reflect"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
+)
+
+// A control has the current config throughout, so after a push it is expected to differ from the recording. The fidelity
+// of such a service is that of a replay with one of its recorded configs, during the samples that had this config.
+
+// findRecordedPeriod returns the samples between two pushes in which a service is compared: the last ones if they are a
+// twelfth of the recording, and otherwise the most. hasLaterPush is false if no push is later than the first sample.
+func findRecordedPeriod(prepared *model.Prepared, service int) (first, end int, hasLaterPush bool) {
+	const minShareDivisor = 12
+	fleet := &prepared.Snapshot.Fleet
+	name := fleet.Services[service].Name
+	if reflect.DeepEqual(fleet.ListCurrentEdits(name, nil), fleet.ListRecordedEdits(name, nil, 0)) {
+		return 0, 0, false
+	}
+	start := 0
+	for _, boundary := range append(fleet.ListPushSamples(name), fleet.SampleCount) {
+		if length := boundary - start; length > end-first || boundary == fleet.SampleCount && length*minShareDivisor >= fleet.SampleCount {
+			first, end = start, boundary
+		}
+		start = boundary
+	}
+	return first, end, true
+}
+
+// listFaithfulTargets returns the targets with a later push whose candidate follows the recording in their recorded period.
+func listFaithfulTargets(prepared *model.Prepared, run model.RunSpec, candidate *model.Result) (services []int) {
+	fleet := &prepared.Snapshot.Fleet
+	if run.Mode != spec.ModeDeployed || len(run.Faults) > 0 || run.Replicate > 0 || len(fleet.Mix.Pushes) == 0 || run.Change == nil {
+		return nil
+	}
+	for _, name := range run.Change.Services.Names {
+		service, _ := fleet.FindService(name)
+		if first, end, hasLaterPush := findRecordedPeriod(prepared, service); hasLaterPush {
+			measured := measureFidelityBetween(prepared, service, prepared.DecodeService(service, candidate.GetRecords(service)),
+				spec.Duration(first)*fleet.Interval, spec.Duration(end)*fleet.Interval)
+			if measured.describeDeviation() == "" {
+				services = append(services, service)
+			}
+		}
+	}
+	return services
+}
+
+// buildRecordedChange returns the change of PairRecorded, or nil if no deviation that concerns the change can be due to a push.
+func (e *Evaluation) buildRecordedChange() *spec.Change {
+	first, fleet, recorded := e.results[PairKey{}], &e.prepared.Snapshot.Fleet, &spec.Change{}
+	if len(e.source.Faults)+len(e.run.Frozen) > 0 || e.isStage() || len(fleet.Mix.Pushes) == 0 {
+		return nil
+	}
+	isRelevant := map[int]bool{}
+	for index := range e.effects.Groups {
+		group := &e.effects.Groups[index]
+		isRelevant[group.Service] = true
+		for _, call := range listOutgoingCalls(fleet.Calls, group.Service) {
+			isRelevant[call.Callee] = isRelevant[call.Callee] || addsCalls(group)
+		}
+	}
+	var services []int
+	fidelity := first.control.GetFidelity(e.prepared)
+	for _, current := range fidelity.Services[:fidelity.DeviatingServiceCount] {
+		if service, _ := fleet.FindService(current.Service); isRelevant[service] {
+			services = append(services, service)
+		}
+	}
+	slices.Sort(services)
+	for _, service := range services {
+		if sample, _, hasLaterPush := findRecordedPeriod(e.prepared, service); hasLaterPush {
+			name := e.getServiceName(service)
+			edit, _ := e.buildRestoringEdit(service, fleet.ListRecordedEdits(name, nil, sample)...)
+			addServiceEdit(recorded, name, edit.FilterKeys(func(key string) bool { return !spec.IsPlatformKey(key) }))
+		}
+	}
+	if len(recorded.Edits) == 0 {
+		return nil
+	}
+	return recorded
+}
