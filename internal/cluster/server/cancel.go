@@ -36,24 +36,34 @@ func (l *leaderState) cancelRehearsals(r *http.Request) (list api.RehearsalList,
 	if err := checkMayCancel(getCaller(r), request.Submitter); err != nil {
 		return list, err
 	}
-	var records []ledger.Rehearsal
+	var targets []string
 	err = l.readLedger(r.Context(), func(view *ledger.View) error {
-		records = slices.DeleteFunc(view.ListUnfinishedRehearsals(), func(record ledger.Rehearsal) bool { return record.Submitter != request.Submitter })
+		for _, record := range view.ListUnfinishedRehearsals() {
+			if record.Submitter == request.Submitter {
+				targets = append(targets, record.ID)
+			}
+		}
 		return nil
 	})
+	if err == nil {
+		err = l.callLedger(r.Context(), func(ctx context.Context) (err error) {
+			targets, err = l.ledger.SaveTargets(ctx, getRequestID(r), targets)
+			return err
+		})
+	}
 	if err != nil {
 		return list, err
 	}
 	var group errgroup.Group
-	for _, record := range records {
-		group.Go(func() error { return l.recordCancellation(r, record.ID) })
+	for _, id := range targets {
+		group.Go(func() error { return l.recordCancellation(r, id) })
 	}
 	if err := group.Wait(); err != nil {
 		return list, err
 	}
 	return l.summarizeRehearsals(r.Context(), func(view *ledger.View) (canceled []ledger.Rehearsal) {
-		for _, record := range slices.Backward(records) {
-			record, _ = view.GetRehearsal(record.ID)
+		for _, id := range slices.Backward(targets) {
+			record, _ := view.GetRehearsal(id)
 			canceled = append(canceled, record)
 		}
 		return canceled

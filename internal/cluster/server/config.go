@@ -85,23 +85,35 @@ func (l *leaderState) adoptConfig(r *http.Request) (api.Adoption, error) {
 	if services := pinned.ServiceNames(); !slices.Contains(services, request.Service) {
 		return api.Adoption{}, spec.Errorf("", 0, "service %.80q does not exist%s", request.Service, spec.SuggestName(request.Service, services))
 	}
+	requestID := getRequestID(r)
+	platformID := ledger.FormatStepID(requestID, "platform")
 	for {
-		var adoption rollout.Adoption
+		adoption, stepID, needsCommand := rollout.Adoption{Service: request.Service}, requestID, false
 		var mixRevision uint64
 		err := l.readLedger(r.Context(), func(view *ledger.View) error {
+			if keys, isRetry, err := view.FindAdoption(requestID); isRetry {
+				adoption.Keys = keys
+				return err
+			}
+			_, hasPlatformOutcome, err := view.FindAdoption(platformID)
+			if err != nil {
+				return err
+			}
 			config := view.GetServiceConfig(request.Service)
 			adoption = rollout.PlanAdoption(recording, request.Service, &config, l.newHostDirectory(view, recording).listHosts(request.Service))
 			mixRevision = view.MixRevision()
-			err := checkAdoption(pinned, adoption)
+			err = checkAdoption(pinned, adoption)
 			// The platform goes first, so that the drift remains if the request ends between the two commands.
-			if platform := adoption.PlanPlatform(recording, view.GetServiceConfig); len(platform.Keys) > 0 {
-				adoption = platform
+			if platform := adoption.PlanPlatform(recording, view.GetServiceConfig); len(platform.Keys) > 0 && !hasPlatformOutcome {
+				adoption, stepID = platform, platformID
 			}
+			// An empty adoption is stored too, so that its retry adopts no later drift.
+			needsCommand = len(adoption.Keys) > 0 || view.HasVersion3()
 			return err
 		})
-		if err == nil && len(adoption.Keys) > 0 {
+		if err == nil && needsCommand {
 			err = l.callLedger(r.Context(), func(ctx context.Context) error {
-				return l.ledger.AdoptConfig(ctx, adoption, mixRevision, getCaller(r).Name)
+				return l.ledger.AdoptConfig(ctx, stepID, adoption, mixRevision, getCaller(r).Name)
 			})
 		}
 		if !errors.Is(err, ledger.ErrConflict) && (err != nil || adoption.Service != "") {

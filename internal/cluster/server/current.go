@@ -3,6 +3,8 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -209,10 +211,14 @@ func reconcileDrift(view *ledger.View, layers []rollout.Layer, host string, drif
 }
 
 func (s *Server) pinConfigs(ctx context.Context, latestID string, configs mix.Configs, stage mix.Stage) (pinned pinnedConfig, err error) {
+	defer func() {
+		if errors.Is(err, ledger.ErrNotFound) { // A retry pins the recording that is now the newest.
+			err = api.Errorf(api.CodeUnavailable, "the newest recording has changed: %v", err)
+		}
+	}()
 	recording, err := s.topologies.getTopology(ctx, latestID)
 	if err == nil && recording.Manifest.ModelVersion < snapshot.ModelVersion {
-		// The copy has the same end and is stored later, so it becomes the newest recording.
-		recording, err = s.deriveSnapshot(ctx, recording, snapshot.Mix{})
+		recording, err = s.copyRecording(ctx, recording)
 	}
 	if err != nil {
 		return pinned, err
@@ -239,21 +245,50 @@ func (s *Server) deriveSnapshot(ctx context.Context, base *snapshot.Snapshot, pi
 	if err != nil {
 		return nil, err
 	}
-	isStored := false
+	isStored, needsCopy := false, false
 	err = s.ledger.ReadLocal(func(view *ledger.View) error {
 		_, isStored = view.GetSnapshot(derived.ID)
+		_, hasRecording := view.GetSnapshot(cmp.Or(base.Manifest.BaseID, base.ID))
+		needsCopy = hasRecording && base.Manifest.ModelVersion < snapshot.ModelVersion
 		return nil
 	})
 	if err != nil || isStored {
 		return derived, err
 	}
-	for digest, chunk := range derived.Chunks() {
-		if err := s.blobs.Put(digest, chunk); err != nil {
+	if derived.Manifest.BaseID == "" {
+		return s.copyRecording(ctx, base)
+	}
+	if needsCopy { // It is the parent of derived.
+		if _, err := s.copyRecording(ctx, base); err != nil {
 			return nil, err
 		}
 	}
-	_, err = s.storeSnapshot(ctx, derived.ID, gateSubmitter)
-	return derived, err
+	return derived, s.storeDerived(ctx, derived, base.ID)
+}
+
+// copyRecording stores the recording of base under the current model version. The copy directly
+// precedes that recording, so it is the newest only if that one was.
+func (s *Server) copyRecording(ctx context.Context, base *snapshot.Snapshot) (*snapshot.Snapshot, error) {
+	copied, err := base.DeriveMix(snapshot.Mix{})
+	if err != nil {
+		return nil, err
+	}
+	sourceID := cmp.Or(base.Manifest.BaseID, base.ID)
+	if copied.ID == sourceID {
+		return nil, fmt.Errorf("%w: snapshot %s was deleted", ledger.ErrNotFound, sourceID)
+	}
+	return copied, s.storeDerived(ctx, copied, sourceID)
+}
+
+// storeDerived stores a snapshot unless its source has been deleted.
+func (s *Server) storeDerived(ctx context.Context, derived *snapshot.Snapshot, sourceID string) error {
+	for digest, chunk := range derived.Chunks() {
+		if err := s.blobs.Put(digest, chunk); err != nil {
+			return err
+		}
+	}
+	_, err := s.storeSnapshot(ctx, "", ledger.Snapshot{ID: derived.ID, CreatedBy: gateSubmitter, Source: sourceID})
+	return err
 }
 
 // selectRehearsedSnapshot returns the snapshot to rehearse on, given the one that reference names: by default

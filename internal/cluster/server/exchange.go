@@ -95,7 +95,24 @@ func writeError(w http.ResponseWriter, err error) {
 	writeJSON(w, converted.Code.HTTPStatus(), api.ErrorDocument{Error: converted})
 }
 
+// bufferedBody replaces a request body that was read, so that it can be read again or forwarded.
+type bufferedBody struct {
+	io.ReadCloser
+	data []byte
+	err  error
+}
+
 func readBody(r *http.Request, maxBytes int64) ([]byte, error) {
+	body, isBuffered := r.Body.(bufferedBody)
+	if !isBuffered {
+		body.data, body.err = readLimitedBody(r, maxBytes)
+		body.ReadCloser = io.NopCloser(bytes.NewReader(body.data))
+		r.Body = body
+	}
+	return body.data, body.err
+}
+
+func readLimitedBody(r *http.Request, maxBytes int64) ([]byte, error) {
 	tooLarge := api.Errorf(api.CodeTooLarge, "the request body exceeds %d bytes", maxBytes)
 	if r.ContentLength > maxBytes {
 		return nil, tooLarge
@@ -149,15 +166,30 @@ func exceedsMaxDepth(validJSON []byte) bool {
 	return true
 }
 
-// getRequestID returns a hexadecimal ID that is equal for the retries of one
-// caller's request, and otherwise unique.
-func getRequestID(r *http.Request) string {
+// getKeyDigest returns a hexadecimal ID that is equal for one caller's requests with one idempotency key,
+// and otherwise unique. It suits a handler that refuses a reused key with other content.
+func getKeyDigest(r *http.Request) string {
 	key := r.Header.Get(api.RequestIDHeader)
 	if key == "" {
 		key = rand.Text()
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q", getCaller(r).Name, key))
 	return hex.EncodeToString(digest[:16])
+}
+
+// getRequestID returns an ID that is equal for the retries of one caller's request: those with the same
+// idempotency key, method, path and JSON value. It starts with 32 hexadecimal digits that depend on all of these.
+func getRequestID(r *http.Request) string {
+	body, _ := readBody(r, maxJSONBytes) // A handler that needs the body gets the error again.
+	var value any = map[string]any{}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.UseNumber()
+	if len(body) == 0 || decoder.Decode(&value) == nil {
+		body, _ = json.Marshal(value) // A decoded value always encodes.
+	}
+	keyDigest := getKeyDigest(r)
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %s %q %s", keyDigest, r.Method, r.URL.Path, body))
+	return ledger.FormatRequestID(hex.EncodeToString(digest[:16]), keyDigest)
 }
 
 // readLedger makes a linearizable read within ledgerTimeout.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/kobaltline/twin/api"
@@ -30,22 +31,60 @@ func (s *Server) pruneSnapshots(r *http.Request) (api.SnapshotList, error) {
 	if err != nil {
 		return pruned, err
 	}
-	for _, record := range unused {
-		document, err := describeSnapshot(record)
-		if err == nil && !request.DryRun {
-			err = s.callLedger(r.Context(), func(ctx context.Context) error {
-				_, err := s.ledger.DeleteSnapshot(ctx, "", record.ID)
-				return err
-			})
-		}
-		if err == nil {
-			pruned.Snapshots = append(pruned.Snapshots, document)
-		} else if !errors.Is(err, ledger.ErrConflict) && !errors.Is(err, ledger.ErrNotFound) {
+	if !request.DryRun {
+		if unused, err = s.deleteUnusedRecordings(r.Context(), getRequestID(r), unused); err != nil {
 			return pruned, err
 		}
 	}
+	for _, record := range unused {
+		document, err := describeSnapshot(record)
+		if err != nil {
+			return pruned, err
+		}
+		pruned.Snapshots = append(pruned.Snapshots, document)
+	}
 	s.logger.Info("snapshots pruned", "count", len(pruned.Snapshots), "dry_run", request.DryRun, "caller", getCaller(r).Name)
 	return pruned, nil
+}
+
+// deleteUnusedRecordings deletes those of unused that the first attempt of the request selected.
+// It returns what all attempts have deleted.
+func (s *Server) deleteUnusedRecordings(ctx context.Context, requestID string, unused []ledger.Snapshot) (deleted []ledger.Snapshot, err error) {
+	var targets []string
+	isUnused := map[string]bool{}
+	for _, record := range unused {
+		targets, isUnused[record.ID] = append(targets, record.ID), true
+	}
+	err = s.callLedger(ctx, func(ctx context.Context) (err error) {
+		targets, err = s.ledger.SaveTargets(ctx, requestID, targets)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The oldest goes first, because the deletion of a copy includes its original.
+	for _, id := range slices.Backward(targets) {
+		var record ledger.Snapshot
+		stepID := ledger.FormatStepID(requestID, id)
+		err := s.callLedger(ctx, func(ctx context.Context) (err error) {
+			if isUnused[id] {
+				record, err = s.ledger.DeleteSnapshot(ctx, stepID, id)
+				return err
+			}
+			return s.ledger.ReadLocal(func(view *ledger.View) (err error) {
+				record, _, err = view.FindDeletedSnapshot(stepID)
+				return err
+			})
+		})
+		if err != nil && !errors.Is(err, ledger.ErrConflict) && !errors.Is(err, ledger.ErrNotFound) {
+			return nil, err
+		}
+		if record.ID != "" {
+			deleted = append(deleted, record)
+		}
+	}
+	slices.Reverse(deleted)
+	return deleted, nil
 }
 
 func listUnusedRecordings(view *ledger.View, request api.PruneRequest) (unused []ledger.Snapshot) {
@@ -63,13 +102,13 @@ func listUnusedRecordings(view *ledger.View, request api.PruneRequest) (unused [
 		rollouts = view.ListRollouts(math.MaxInt)
 	}
 	for _, r := range rollouts {
-		markUsed(r.Snapshot)
-		for _, stage := range view.ListStages(r.ID) {
-			markUsed(stage.Snapshot)
+		for _, id := range view.ListRolloutSnapshots(&r) {
+			markUsed(id)
 		}
 	}
+	isKept := func(recording ledger.Snapshot) bool { return isUsed[recording.ID] }
 	for recording := range view.ScanSnapshots("") {
-		if !isUsed[recording.ID] && time.Since(recording.RecordingEnd).Seconds() >= request.OlderThanSeconds {
+		if time.Since(recording.RecordingEnd).Seconds() >= request.OlderThanSeconds && !slices.ContainsFunc(view.ListOriginals(recording), isKept) {
 			unused = append(unused, recording)
 		}
 	}

@@ -11,28 +11,52 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/blobstore"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
 // serveRevert involves the leader only if the revert must be rehearsed. Any other needs nothing but a ledger majority.
 func (s *Server) serveRevert(w http.ResponseWriter, r *http.Request) {
 	var reverted *rollout.Rollout
-	needsVerdicts := false
+	var restoredControllers []string
+	requestID, isRetry, needsVerdicts := getRequestID(r), false, false
 	err := s.readLedger(r.Context(), func(view *ledger.View) (err error) {
+		if isRetry, err = view.FindRevert(requestID); isRetry {
+			return err
+		}
 		reverted, err = view.FindRollout(r.PathValue("id"))
 		if err == nil && reverted.Outcome == rollout.OutcomeComplete {
+			restoredControllers = view.ListRestoredControllers(reverted.ID)
 			needsVerdicts, err = view.CheckRevert(reverted)
 		}
 		return err
 	})
+	if err == nil {
+		err = s.checkControllersStored(r.Context(), restoredControllers)
+	}
 	switch {
 	case err != nil:
 		writeError(w, err)
+	case isRetry:
+		serveJSON(s.getRollout).ServeHTTP(w, r)
 	case needsVerdicts || reverted.Outcome == rollout.OutcomeComplete && s.hasGivenConfigChanged(r.Context(), reverted):
 		serveOnLeader(s, (*leaderState).revertWithRehearsal).ServeHTTP(w, r)
 	default:
 		s.serveIntervention(s.ledger.RevertRollout).ServeHTTP(w, r)
 	}
+}
+
+// checkControllersStored refuses to put an executable in force that an older release has collected,
+// because no rehearsal could run afterwards.
+func (s *Server) checkControllersStored(ctx context.Context, digests []string) error {
+	for _, digest := range digests {
+		if _, err := s.blobs.Get(ctx, digest); errors.Is(err, blobstore.ErrLost) {
+			return api.Errorf(api.CodeGateRefused, "no server has the earlier controller executable %s; rehearse a change with it to upload it again", digest)
+		} else if err != nil {
+			return api.Errorf(api.CodeUnavailable, "read the earlier controller executable: %v", err)
+		}
+	}
+	return nil
 }
 
 func (l *leaderState) revertWithRehearsal(r *http.Request) (api.Rollout, error) {
@@ -77,7 +101,7 @@ func (l *leaderState) attemptRevert(ctx context.Context, requestID string, inter
 		Change:       inverse.Digest(), BuiltIn: getBuiltInReferences(),
 	}
 	err = l.callLedger(ctx, func(ctx context.Context) error {
-		return l.ledger.RevertRollout(ctx, fmt.Sprint(requestID, intervention.Rehearsed.RehearsedMix), intervention)
+		return l.ledger.RevertRollout(ctx, requestID, intervention)
 	})
 	if errors.Is(err, ledger.ErrGateRefused) {
 		for _, id := range rehearsals {

@@ -43,7 +43,7 @@ func (l *leaderState) startRollout(r *http.Request) (api.Rollout, error) {
 	if err != nil {
 		return api.Rollout{}, err
 	}
-	ctx, id := r.Context(), getRequestID(r)[:rehearsalIDLength]
+	ctx, id := r.Context(), getKeyDigest(r)[:rehearsalIDLength]
 	previous, err := l.describeRollout(ctx, id, false)
 	if err == nil && (previous.Rehearsal != request.Rehearsal || request.DryRun) {
 		return api.Rollout{}, api.Errorf(api.CodeConflict, "the %s was already used for rollout %s", api.RequestIDHeader, id)

@@ -39,7 +39,7 @@ func (c *testCluster) copyToPreviousModelVersion(stopped *testServer, rehearsalI
 	})
 	record.ID, record.Snapshot = strings.Repeat("0", rehearsalIDLength), snapshotID
 	stored := ledger.Snapshot{ID: snapshotID, RecordingEnd: time.Now()}
-	testsupport.RequireValue(s.ledger.AddSnapshot(c.Context(), stored, []string{snapshotID}, s.blobs))
+	testsupport.RequireValue(s.ledger.AddSnapshot(c.Context(), "", stored, []string{snapshotID}, s.blobs))
 	testsupport.RequireValue(s.ledger.AcceptRehearsal(c.Context(), record.ID, record))
 	testsupport.RequireValue(s.ledger.SaveVerdicts(c.Context(), reports))
 	return record.ID

@@ -70,10 +70,22 @@ func (s *Server) createSnapshot(r *http.Request) (api.Snapshot, error) {
 	if err != nil {
 		return api.Snapshot{}, err
 	}
+	requestID, isRetry := getRequestID(r), false
+	var added ledger.Snapshot
+	err = s.readLedger(r.Context(), func(view *ledger.View) (err error) {
+		added, isRetry, err = view.FindAddedSnapshot(requestID)
+		return err
+	})
+	if err != nil {
+		return api.Snapshot{}, err
+	}
+	if isRetry {
+		return describeSnapshot(added)
+	}
 	if err := s.verifyTelemetry(r.Context(), request.ID); err != nil {
 		return api.Snapshot{}, err
 	}
-	return s.storeSnapshot(r.Context(), request.ID, getCaller(r).Name)
+	return s.storeSnapshot(r.Context(), requestID, ledger.Snapshot{ID: request.ID, CreatedBy: getCaller(r).Name})
 }
 
 // verifyTelemetry checks once what would otherwise cost every worker as much.
@@ -89,8 +101,9 @@ func (s *Server) verifyTelemetry(ctx context.Context, id string) error {
 }
 
 // storeSnapshot validates the snapshot whose chunks are in the chunk store,
-// replicates them to a majority of servers, and records it in the ledger.
-func (s *Server) storeSnapshot(ctx context.Context, id, creator string) (api.Snapshot, error) {
+// replicates them to a majority of servers, and records it in the ledger. record needs only ID, CreatedBy and Source.
+func (s *Server) storeSnapshot(ctx context.Context, requestID string, record ledger.Snapshot) (api.Snapshot, error) {
+	id, creator := record.ID, record.CreatedBy
 	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
 	defer cancel()
 	topology, err := s.topologies.getTopology(ctx, id)
@@ -112,14 +125,12 @@ func (s *Server) storeSnapshot(ctx context.Context, id, creator string) (api.Sna
 	if err != nil {
 		return document, err
 	}
-	record := ledger.Snapshot{
-		ID: id, Parent: manifest.BaseID, RecordingEnd: document.RecordingEnd, CreatedBy: creator,
-		Controllers: slices.Sorted(maps.Values(manifest.ControllerDigests)),
-	}
+	record.Parent, record.RecordingEnd = manifest.BaseID, document.RecordingEnd
+	record.Controllers = slices.Sorted(maps.Values(manifest.ControllerDigests))
 	if record.Summary, err = json.Marshal(document); err != nil {
 		return document, api.Errorf(api.CodeInvalidInput, "snapshot %s: %v", id, err)
 	}
-	if record, err = s.ledger.AddSnapshot(ctx, record, append(manifest.ChunkDigests(), id), s.blobs); err != nil {
+	if record, err = s.ledger.AddSnapshot(ctx, requestID, record, append(manifest.ChunkDigests(), id), s.blobs); err != nil {
 		return document, err
 	}
 	if err := s.expireCorrections(ctx, id, &topology.Config); err != nil {
@@ -203,7 +214,7 @@ func (s *Server) deleteSnapshot(r *http.Request) (api.Snapshot, error) {
 	}
 	var deleted ledger.Snapshot
 	err = s.callLedger(r.Context(), func(ctx context.Context) (err error) {
-		deleted, err = s.ledger.DeleteSnapshot(ctx, getRequestID(r)+reference, cmp.Or(target.ID, reference))
+		deleted, err = s.ledger.DeleteSnapshot(ctx, ledger.FormatStepID(getRequestID(r), reference), cmp.Or(target.ID, reference))
 		return err
 	})
 	if err != nil {

@@ -52,7 +52,7 @@ func (l *leaderState) submitRehearsal(r *http.Request) (rehearsalDocument, error
 	if err := checkMayUpgradeControllers(getCaller(r), &request); err != nil {
 		return rehearsalDocument{}, err
 	}
-	id := getRequestID(r)[:rehearsalIDLength]
+	id := getKeyDigest(r)[:rehearsalIDLength]
 	if err := l.acceptNormalizedRehearsal(r.Context(), id, getCaller(r).Name, submission{RehearsalRequest: request}); err != nil {
 		return rehearsalDocument{}, err
 	}

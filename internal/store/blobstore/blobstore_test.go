@@ -136,7 +136,7 @@ func TestUploadFailsIfConcurrentDeletionCollectsItsChunks(t *testing.T) {
 	t.Parallel()
 	server := ledgertest.Start(t, 1).Servers[0]
 	digests := server.AddSnapshot(t, "old", "a")
-	_, err := server.Ledger.AddSnapshot(t.Context(), ledger.Snapshot{ID: "new"}, digests, interruptedReplicator{server.Blobs, sync.OnceFunc(func() {
+	_, err := server.Ledger.AddSnapshot(t.Context(), "", ledger.Snapshot{ID: "new"}, digests, interruptedReplicator{server.Blobs, sync.OnceFunc(func() {
 		deleteSnapshot(t, server, "old")
 		collectChunks(t, server)
 	})})
@@ -151,7 +151,7 @@ func TestPinProtectsUploadAcrossRestart(t *testing.T) {
 	server := ledgertest.Start(t, 1).Servers[0]
 	digests := server.AddSnapshot(t, "old", "a")
 	deleteSnapshot(t, server, "old")
-	_, err := server.Ledger.AddSnapshot(t.Context(), ledger.Snapshot{ID: "new"}, digests, interruptedReplicator{server.Blobs, func() {
+	_, err := server.Ledger.AddSnapshot(t.Context(), "", ledger.Snapshot{ID: "new"}, digests, interruptedReplicator{server.Blobs, func() {
 		reopened, err := blobstore.Open(blobstore.Config{DataDirectory: server.DataDirectory})
 		testsupport.RequireNoError(t, err)
 		server.Blobs = reopened

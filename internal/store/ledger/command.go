@@ -122,7 +122,11 @@ func decodeInput[Input any](encoded []byte) (input Input, err error) {
 // act once and return the first outcome. Replication can deliver a proposal more than once, so an
 // empty requestID is replaced with a random one.
 func (c command[Input, Output]) execute(ctx context.Context, l *Ledger, requestID string, input Input) (Output, error) {
-	return c.propose(ctx, l, ensureRequestID(requestID), input)
+	attemptID, err := l.selectAttemptID(c.kind, requestID)
+	if err != nil {
+		return *new(Output), err
+	}
+	return c.propose(ctx, l, attemptID, input)
 }
 
 // executeIdempotent commits a command whose repetition changes nothing, and stores no outcome.

@@ -32,7 +32,7 @@ func newFixture(t *testing.T) (*fixture, context.Context) {
 }
 
 func (f *fixture) addSnapshot(snapshot ledger.Snapshot) {
-	_, err := f.AddSnapshot(f.t.Context(), snapshot, nil, f.cluster.Servers[0].Blobs)
+	_, err := f.AddSnapshot(f.t.Context(), "", snapshot, nil, f.cluster.Servers[0].Blobs)
 	testsupport.RequireNoError(f.t, err)
 }
 

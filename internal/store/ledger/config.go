@@ -252,15 +252,29 @@ type adoptInput struct {
 
 var adoptCommand = defineCommand("adopt_config", version2, applyAdopt)
 
-// AdoptConfig applies an adoption. It refuses with ErrConflict if the mix no longer has mixRevision, and
-// with ErrGateRefused if an unfinished rollout locks one of the keys.
-func (l *Ledger) AdoptConfig(ctx context.Context, adoption rollout.Adoption, mixRevision uint64, operator string) error {
-	_, err := adoptCommand.execute(ctx, l, "", adoptInput{adoption, operator, mixRevision})
+// adoptOutput has no keys before version3.
+type adoptOutput struct {
+	Keys []string `json:"keys,omitempty"`
+}
+
+// AdoptConfig applies an adoption, which may be empty. It refuses with ErrConflict if the mix no longer has
+// mixRevision, and with ErrGateRefused if an unfinished rollout locks one of the keys.
+func (l *Ledger) AdoptConfig(ctx context.Context, requestID string, adoption rollout.Adoption, mixRevision uint64, operator string) error {
+	_, err := adoptCommand.execute(ctx, l, requestID, adoptInput{adoption, operator, mixRevision})
 	return err
 }
 
-func applyAdopt(tx *transaction, input adoptInput) (none struct{}, err error) {
+// FindAdoption returns the outcome of AdoptConfig for requestID.
+func (v *View) FindAdoption(requestID string) (keys []string, found bool, err error) {
+	output, found, err := adoptCommand.findOutcome(v, requestID)
+	return output.Keys, found, err
+}
+
+func applyAdopt(tx *transaction, input adoptInput) (none adoptOutput, err error) {
 	adoption := input.Adoption
+	if len(adoption.Keys) == 0 && tx.HasVersion3() {
+		return none, nil
+	}
 	if input.MixRevision != tx.MixRevision() {
 		return none, newRefusal(ErrConflict, "the desired config has changed during the adoption")
 	}
@@ -290,5 +304,8 @@ func applyAdopt(tx *transaction, input adoptInput) (none struct{}, err error) {
 	}
 	tx.putServiceConfig(adoption.Service, config)
 	tx.recordEvent(Event{Kind: EventAdopted, Actor: input.Operator, Detail: adoption.Service + ": " + strings.Join(adoption.Keys, ", ")})
+	if tx.HasVersion3() {
+		return adoptOutput{adoption.Keys}, nil
+	}
 	return none, nil
 }

@@ -22,6 +22,9 @@ type Snapshot struct {
 	// Parent is the snapshot that this one was derived from; it is empty for a recording.
 	Parent       string    `json:"parent,omitempty"`
 	RecordingEnd time.Time `json:"recording_end"`
+	// Source is the snapshot from which a server made this one. From version3 on, it is stored for the copy of a recording
+	// in a newer model version. The copy directly precedes its source in ListSnapshots, and its deletion includes the source.
+	Source string `json:"source,omitempty"`
 	// Controllers holds the digests of the pinned controller executables.
 	Controllers []string `json:"controllers,omitempty"`
 	// PendingChanges is set only in the derived snapshots of version1.
@@ -54,13 +57,15 @@ var (
 
 // AddSnapshot replicates chunks to a majority of servers and then records the snapshot. chunks
 // lists every digest that the snapshot needs, including its manifest and the chunks that it shares
-// with other snapshots. It is idempotent by snapshot.ID.
-func (l *Ledger) AddSnapshot(ctx context.Context, snapshot Snapshot, chunks []string, replicator ChunkReplicator) (Snapshot, error) {
+// with other snapshots. It refuses with ErrNotFound if snapshot.Source is set and does not exist.
+func (l *Ledger) AddSnapshot(ctx context.Context, requestID string, snapshot Snapshot, chunks []string, replicator ChunkReplicator) (Snapshot, error) {
 	input := addSnapshotInput{Snapshot: snapshot}
 	for {
-		err := l.Read(ctx, func(view *View) error {
+		// The epoch also ensures that the source still exists when the command is applied.
+		err := l.Read(ctx, func(view *View) (err error) {
 			input.Epoch, input.Chunks = view.getCounter(deletionEpochCounter), view.selectOwnChunks(snapshot, chunks)
-			return nil
+			input.Snapshot.Source, err = view.selectStoredSource(snapshot)
+			return err
 		})
 		if err != nil {
 			return Snapshot{}, err
@@ -68,10 +73,27 @@ func (l *Ledger) AddSnapshot(ctx context.Context, snapshot Snapshot, chunks []st
 		if err := replicator.Replicate(ctx, chunks, input.Epoch); err != nil {
 			return Snapshot{}, err
 		}
-		if stored, err := addSnapshotCommand.execute(ctx, l, "", input); !errors.Is(err, errStaleEpoch) {
+		if stored, err := addSnapshotCommand.execute(ctx, l, requestID, input); !errors.Is(err, errStaleEpoch) {
 			return stored, err
 		}
 	}
+}
+
+// selectStoredSource checks snapshot.Source, and returns it if the ledger stores it.
+func (v *View) selectStoredSource(snapshot Snapshot) (string, error) {
+	source, found := v.GetSnapshot(snapshot.Source)
+	switch {
+	case snapshot.Source != "" && !found:
+		return "", newRefusal(ErrNotFound, "snapshot %s was deleted", snapshot.Source)
+	case snapshot.Source == "" || snapshot.Parent != "":
+		return "", nil
+	case v.HasVersion3():
+		return source.ID, nil
+	case len(v.listSuperseding(source)) > 0:
+		return "", newRefusal(ErrUpgradePending, "a rehearsal on the superseded snapshot %.12s of an older release needs ledger version %d on every server",
+			source.ID, version3)
+	}
+	return "", nil
 }
 
 // selectOwnChunks returns those of chunks that the snapshot's recording does not reference. A derived snapshot is
@@ -95,23 +117,31 @@ func applyAddSnapshot(tx *transaction, input addSnapshotInput) (Snapshot, error)
 	if input.Epoch != tx.getCounter(deletionEpochCounter) {
 		return Snapshot{}, errStaleEpoch
 	}
+	var superseding []Snapshot
+	if source, isCopy := tx.GetSnapshot(input.Snapshot.Source); isCopy {
+		superseding = tx.listSuperseding(source)
+	}
 	snapshot, found := tx.GetSnapshot(input.Snapshot.ID)
 	if found {
 		tx.unindexSnapshot(snapshot)
+		snapshot.Source = cmp.Or(input.Snapshot.Source, snapshot.Source)
 	} else {
 		snapshot = input.Snapshot
 		snapshot.CreatedAt = tx.now
 		tx.putRecord(tableSnapshotChunks, snapshot.ID, input.Chunks)
 		tx.recordReplacedControllers(snapshot)
 	}
-	snapshot.Sequence = tx.incrementCounter("snapshots")
-	tx.putRecord(TableSnapshots, snapshot.ID, snapshot)
-	tx.indexSnapshot(snapshot)
+	snapshot = tx.renewSequence(snapshot)
+	for _, recording := range superseding {
+		recording, _ = tx.GetSnapshot(recording.ID) // It may be the added one.
+		tx.unindexSnapshot(recording)
+		tx.renewSequence(recording)
+	}
 	return snapshot, nil
 }
 
 func (tx *transaction) recordReplacedControllers(added Snapshot) {
-	if added.Parent != "" {
+	if added.Parent != "" || added.Source != "" {
 		return
 	}
 	if latest, found := tx.GetLatestRecording(); found && !slices.Equal(latest.Controllers, added.Controllers) {
@@ -133,11 +163,15 @@ func applyDeleteSnapshot(tx *transaction, id string) (Snapshot, error) {
 		return Snapshot{}, newRefusal(ErrNotFound, "snapshot %q does not exist", id)
 	}
 	isDeleted := map[string]bool{}
-	for _, snapshot := range append(slices.Collect(tx.ScanSnapshots(id)), deleted) {
-		isDeleted[snapshot.ID] = true
-		tx.batch.Delete(TableSnapshots, snapshot.ID)
-		tx.batch.Delete(tableSnapshotChunks, snapshot.ID)
-		tx.unindexSnapshot(snapshot)
+	var releasedChunks []string
+	for _, original := range tx.ListOriginals(deleted) {
+		for _, snapshot := range append(slices.Collect(tx.ScanSnapshots(original.ID)), original) {
+			chunks, _ := getRecord[[]string](tx.View, tableSnapshotChunks, snapshot.ID)
+			isDeleted[snapshot.ID], releasedChunks = true, append(releasedChunks, chunks...)
+			tx.batch.Delete(TableSnapshots, snapshot.ID)
+			tx.batch.Delete(tableSnapshotChunks, snapshot.ID)
+			tx.unindexSnapshot(snapshot)
+		}
 	}
 	for _, rehearsal := range tx.ListUnfinishedRehearsals() {
 		if isDeleted[rehearsal.Snapshot] {
@@ -145,9 +179,16 @@ func applyDeleteSnapshot(tx *transaction, id string) (Snapshot, error) {
 		}
 	}
 	for _, r := range tx.ListOpenRollouts() {
-		if isDeleted[r.Snapshot] && !r.HasEnded() {
+		used := []string{r.Snapshot}
+		if tx.HasVersion3() {
+			used = tx.ListRolloutSnapshots(&r)
+		}
+		if !r.HasEnded() && slices.ContainsFunc(used, func(id string) bool { return isDeleted[id] }) {
 			return Snapshot{}, newRefusal(ErrConflict, "snapshot %s is used by rollout %s", id, r.ID)
 		}
+	}
+	if tx.HasVersion3() {
+		tx.retainControllers(releasedChunks)
 	}
 	tx.incrementCounter(deletionEpochCounter)
 	return deleted, nil
@@ -165,7 +206,7 @@ func (v *View) ListSnapshots() []Snapshot {
 	})
 }
 
-// ListChunks returns the sorted digests of the chunks that any snapshot references.
+// ListChunks returns the sorted digests of the chunks that any snapshot references, and of the retained controllers.
 func (v *View) ListChunks() []string {
 	referenced := map[string]bool{}
 	for chunks := range scanRecords[[]string](v, tableSnapshotChunks, "") {

@@ -20,11 +20,11 @@ func TestDerivedSnapshotKeepsItsChunksAndThoseOfItsRecording(t *testing.T) {
 		cluster.Read(0, func(view *ledger.View) { testsupport.AssertEqual(t, "chunks", view.ListChunks(), expected) })
 	}
 	derived := ledger.Snapshot{ID: "derived", Parent: "recording"}
-	testsupport.RequireValue(server.Ledger.AddSnapshot(ctx, derived, []string{shared[0], own[0]}, server.Blobs))
+	testsupport.RequireValue(server.Ledger.AddSnapshot(ctx, "", derived, []string{shared[0], own[0]}, server.Blobs))
 	assertChunks(shared[0], own[0])
 
 	// Without its recording, a derived snapshot references all chunks itself.
 	testsupport.RequireValue(server.Ledger.DeleteSnapshot(ctx, "", "recording"))
-	testsupport.RequireValue(server.Ledger.AddSnapshot(ctx, derived, []string{shared[0], own[1]}, server.Blobs))
+	testsupport.RequireValue(server.Ledger.AddSnapshot(ctx, "", derived, []string{shared[0], own[1]}, server.Blobs))
 	assertChunks(shared[0], own[1])
 }

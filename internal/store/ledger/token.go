@@ -59,7 +59,10 @@ func hashSecret(secret string) string {
 // With a validity of zero, the token does not expire.
 func (l *Ledger) CreateToken(ctx context.Context, requestID, name, role string, validity time.Duration) (token Token, secret string, err error) {
 	secret = NewTokenSecret()
-	id := hashSecret(ensureRequestID(requestID) + keySeparator + name + keySeparator + role)[:tokenIDLength]
+	if requestID, err = l.selectAttemptID(createTokenCommand.kind, requestID); err != nil {
+		return Token{}, "", err
+	}
+	id := hashSecret(requestID + keySeparator + name + keySeparator + role)[:tokenIDLength]
 	create := createTokenCommand
 	if validity != 0 {
 		create.version = version2

@@ -23,7 +23,7 @@ func (s *Server) PutChunks(t testing.TB, contents ...string) (digests []string) 
 func (s *Server) AddSnapshot(t testing.TB, id string, contents ...string) []string {
 	t.Helper()
 	digests := s.PutChunks(t, contents...)
-	_, err := s.Ledger.AddSnapshot(NewContext(t), ledger.Snapshot{ID: id}, digests, s.Blobs)
+	_, err := s.Ledger.AddSnapshot(NewContext(t), "", ledger.Snapshot{ID: id}, digests, s.Blobs)
 	testsupport.RequireNoError(t, err)
 	return digests
 }

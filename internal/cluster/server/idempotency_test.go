@@ -1,0 +1,72 @@
+package server
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/store/ledger"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
+)
+
+// sendWithKey sends a request with one constant idempotency key, and returns the response body.
+func (c *testCluster) sendWithKey(method, path, body string) string {
+	c.Helper()
+	response := c.sendRequest(rawRequest{method: method, path: path, token: c.clientConfig.Token, requestID: "build-4711", body: body})
+	if response.statusCode != http.StatusOK {
+		c.Fatalf("%s %s = %d %s; expected 200", method, path, response.statusCode, response.body)
+	}
+	return response.body
+}
+
+func (c *testCluster) uploadRecording(retryCount int) string {
+	fleet := snapshottest.Fleet{ConfigYAML: fmt.Sprintf("defaults: {max_retries: %d}", retryCount)}
+	return testsupport.RequireValue(c.operator.UploadSnapshot(c.Context(), newTestSnapshot(c.T, fleet))).ID
+}
+
+func TestRetriesChangeNothing(t *testing.T) {
+	c := startRehearsalCluster(t, 1, Config{})
+	first := c.uploadRecording(1)
+	sendRequests := func(pruneBody string) []string {
+		return []string{
+			c.sendWithKey(http.MethodPost, "/v1/snapshots", `{"id": "`+first+`"}`),
+			c.sendWithKey(http.MethodPost, "/v1/snapshots/prune", pruneBody),
+			c.sendWithKey(http.MethodPost, "/v1/rehearsals/cancel", `{"submitter": "operator"}`),
+		}
+	}
+	responses := sendRequests(`{"older_than_seconds": 0, "ended_rollouts": true}`)
+	second, rehearsal := c.uploadRecording(2), c.submitRehearsal(newRequest(30))
+	testsupport.AssertEqual(t, "responses", sendRequests(`{"ended_rollouts":true,"older_than_seconds":0}`), responses)
+	recordings := testsupport.RequireValue(c.operator.ListSnapshots(t.Context())).Snapshots
+	if len(recordings) != 2 || recordings[0].ID != second {
+		t.Errorf("recordings %+v; expected %s and then %s", recordings, second, first)
+	}
+	testsupport.AssertEqual(t, "status", testsupport.RequireValue(c.operator.GetRehearsal(t.Context(), rehearsal)).Status, api.StatusQueued)
+}
+
+func TestReusedKeyDoesNotSkipAnotherRequest(t *testing.T) {
+	c := startRehearsalCluster(t, 1, Config{})
+	for _, name := range []string{"alice", "bob"} {
+		c.sendWithKey(http.MethodPost, "/v1/tokens", `{"name": "`+name+`", "role": "viewer"}`)
+		c.sendWithKey(http.MethodDelete, "/v1/tokens/"+name, "")
+	}
+	testsupport.AssertEqual(t, "token count", len(testsupport.RequireValue(c.operator.ListTokens(t.Context())).Tokens), 1)
+}
+
+func TestGateStoresNothingOfADeletedRecording(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	id := c.uploadRecording(1)
+	testsupport.RequireValue(c.operator.DeleteSnapshot(t.Context(), id))
+	c.servers[0].stop()
+	s := testsupport.RequireValue(openServer(c.servers[0].config, nil))
+	defer func() { c.requireCode(s.close(), "") }()
+	c.waitUntil("the ledger answers", func() bool { return s.readLedger(t.Context(), func(*ledger.View) error { return nil }) == nil })
+	recording := testsupport.RequireValue(s.topologies.getTopology(t.Context(), id))
+	for _, pinned := range []snapshot.Mix{{}, {Pushes: []snapshot.Push{{Service: "checkout"}}}} {
+		_, err := s.deriveSnapshot(t.Context(), recording, pinned)
+		testsupport.RequireError(t, err, ledger.ErrNotFound)
+	}
+}

@@ -1,0 +1,113 @@
+package ledger
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// requestIDSeparator joins the two parts of FormatRequestID.
+const requestIDSeparator = "#"
+
+// replanRefusals tell the proposer to plan the command again, so they are not the outcome of its request.
+var replanRefusals = map[string][]error{
+	"add_snapshot":   {errStaleEpoch},
+	"adopt_config":   {ErrConflict},
+	"revert_rollout": {ErrRevertNeedsVerdicts},
+}
+
+// FormatRequestID returns the ID of a request that is identified by requestDigest. Before version3,
+// servers identify it by keyDigest alone, which ignores its content.
+func FormatRequestID(requestDigest, keyDigest string) string {
+	return requestDigest + requestIDSeparator + keyDigest
+}
+
+// FormatStepID returns the request ID of one of the commands of a request.
+func FormatStepID(requestID, step string) string {
+	if requestDigest, keyDigest, found := strings.Cut(requestID, requestIDSeparator); found {
+		return FormatRequestID(requestDigest+step, keyDigest+step)
+	}
+	return requestID + step
+}
+
+// findAttempt returns the ID under which a request's command is stored or is to be proposed, and the stored outcome
+// or nil. Each attempt that ended with one of replanRefusals is skipped, so concurrent retries select the same next ID.
+func (v *View) findAttempt(kind, requestID string) (attemptID string, encoded []byte) {
+	if requestDigest, keyDigest, found := strings.Cut(requestID, requestIDSeparator); found {
+		// A retry may reach an older release, or follow an attempt that did. Those ignored the key for these two kinds.
+		if kind != "add_snapshot" && kind != "adopt_config" {
+			if attemptID, encoded = v.findAttempt(kind, keyDigest); encoded != nil || !v.HasVersion3() {
+				return attemptID, encoded
+			}
+		}
+		requestID = requestDigest
+	}
+	attemptID = requestID
+	for attempt := 1; ; attempt++ {
+		encoded, _ = v.reader.Get(tableRequestOutcomes, kind+keySeparator+attemptID)
+		if encoded == nil || !needsReplan(kind, decodeRecord[outcome[json.RawMessage]](v, encoded).Refusal) {
+			return attemptID, encoded
+		}
+		attemptID = requestID + "/" + strconv.Itoa(attempt)
+	}
+}
+
+func needsReplan(kind string, refusal *RefusalError) bool {
+	return refusal != nil && slices.ContainsFunc(replanRefusals[kind], func(class error) bool { return errors.Is(refusal, class) })
+}
+
+// selectAttemptID is findAttempt on the local replica. A stale view gives an earlier attempt, whose outcome is then returned.
+func (l *Ledger) selectAttemptID(kind, requestID string) (attemptID string, err error) {
+	if requestID == "" {
+		return ensureRequestID(""), nil
+	}
+	err = l.ReadUnrecovered(func(view *View) error {
+		attemptID, _ = view.findAttempt(kind, requestID)
+		return nil
+	})
+	return attemptID, err
+}
+
+// findOutcome returns what execute would return for a retry. A handler that plans from the state calls it first.
+func (c command[Input, Output]) findOutcome(view *View, requestID string) (output Output, found bool, err error) {
+	if _, encoded := view.findAttempt(c.kind, requestID); encoded != nil {
+		output, err = c.decodeOutcome(encoded)
+		return output, true, err
+	}
+	return output, false, nil
+}
+
+var saveTargetsCommand = defineCommand("save_targets", version3, func(_ *transaction, targets []string) ([]string, error) { return targets, nil })
+
+// SaveTargets stores the IDs on which a request is about to act, and returns those of its first attempt.
+// Before version3 it stores nothing.
+func (l *Ledger) SaveTargets(ctx context.Context, requestID string, targets []string) ([]string, error) {
+	isSupported := false
+	err := l.ReadUnrecovered(func(view *View) error {
+		isSupported = view.HasVersion3()
+		return nil
+	})
+	if err != nil || !isSupported {
+		return targets, err
+	}
+	return saveTargetsCommand.execute(ctx, l, requestID, targets)
+}
+
+// FindAddedSnapshot returns the outcome of AddSnapshot for requestID.
+func (v *View) FindAddedSnapshot(requestID string) (added Snapshot, found bool, err error) {
+	return addSnapshotCommand.findOutcome(v, requestID)
+}
+
+// FindDeletedSnapshot returns the outcome of DeleteSnapshot for requestID.
+func (v *View) FindDeletedSnapshot(requestID string) (deleted Snapshot, found bool, err error) {
+	return deleteSnapshotCommand.findOutcome(v, requestID)
+}
+
+// FindRevert returns the outcome of RevertRollout for requestID.
+func (v *View) FindRevert(requestID string) (found bool, err error) {
+	_, found, err = revertRolloutCommand.findOutcome(v, requestID)
+	return found, err
+}

@@ -1,0 +1,105 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/rollout"
+)
+
+// retainedControllersKey holds, in tableSnapshotChunks, the executables that outlast their snapshots. It is no valid ID.
+const retainedControllersKey = keySeparator + "controllers"
+
+// retainControllers keeps referencing those of releasedChunks that the desired config needs, now or after reverts.
+func (tx *transaction) retainControllers(releasedChunks []string) {
+	retained, _ := getRecord[[]string](tx.View, tableSnapshotChunks, retainedControllersKey)
+	isNeeded := tx.findNeededControllers()
+	retained = slices.DeleteFunc(append(retained, releasedChunks...), func(digest string) bool { return !isNeeded[digest] })
+	slices.Sort(retained)
+	putList(tx, tableSnapshotChunks, retainedControllersKey, slices.Compact(retained))
+}
+
+// findNeededControllers follows each controller setting back through the settings that reverts would restore.
+func (v *View) findNeededControllers() map[string]bool {
+	config := v.GetServiceConfig("")
+	pending := config.Committed
+	for _, layer := range config.Layers {
+		pending = append(pending, layer.Settings...)
+	}
+	isNeeded, isVisited := map[string]bool{}, map[string]bool{}
+	for ; len(pending) > 0; pending = pending[1:] {
+		setting := pending[0]
+		if !strings.HasPrefix(setting.Key, spec.ControllerKeyPrefix) {
+			continue
+		}
+		isNeeded[decodeControllerDigest(setting.Value)], isNeeded[decodeControllerDigest(setting.Old)] = true, true
+		if !isVisited[setting.Rollout] {
+			isVisited[setting.Rollout] = true
+			edit, _ := getRecord[RolloutEdit](v, tableRolloutEdits, setting.Rollout+keySeparator)
+			pending = append(pending, edit.Replaced...)
+		}
+	}
+	return isNeeded
+}
+
+func decodeControllerDigest(value rollout.Value) string {
+	var process struct {
+		Digest string `json:"digest"`
+	}
+	_ = json.Unmarshal([]byte(value), &process) // The empty value is the stock controller.
+	return process.Digest
+}
+
+// ListRestoredControllers returns the digests of the executables that the revert of a rollout puts in force.
+func (v *View) ListRestoredControllers(rolloutID string) (digests []string) {
+	edit, _ := getRecord[RolloutEdit](v, tableRolloutEdits, rolloutID+keySeparator)
+	for _, setting := range edit.Replaced {
+		if digest := decodeControllerDigest(setting.Value); digest != "" && strings.HasPrefix(setting.Key, spec.ControllerKeyPrefix) {
+			digests = append(digests, digest)
+		}
+	}
+	return digests
+}
+
+// ListRolloutSnapshots returns the IDs of the snapshots on which a rollout and its stages passed.
+func (v *View) ListRolloutSnapshots(r *rollout.Rollout) []string {
+	ids := []string{r.Snapshot}
+	for _, stage := range v.ListStages(r.ID) {
+		ids = append(ids, stage.Snapshot)
+	}
+	return ids
+}
+
+// ListOriginals returns a snapshot, the stored recording of which it is a copy, that one's original, and so on.
+func (v *View) ListOriginals(snapshot Snapshot) []Snapshot {
+	if original, found := v.GetSnapshot(snapshot.Source); found {
+		return append([]Snapshot{snapshot}, v.ListOriginals(original)...)
+	}
+	return []Snapshot{snapshot}
+}
+
+// listSuperseding returns the other recordings that have the end of source and precede it in ListSnapshots,
+// in ascending order of Sequence.
+func (v *View) listSuperseding(source Snapshot) (later []Snapshot) {
+	for recording := range v.ScanSnapshots("") {
+		if recording.ID == source.ID {
+			break
+		}
+		if recording.RecordingEnd.Equal(source.RecordingEnd) {
+			later = append(later, recording)
+		}
+	}
+	slices.SortFunc(later, func(a, b Snapshot) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return later
+}
+
+// renewSequence makes a snapshot the first of those with its RecordingEnd. It must not be in the index.
+func (tx *transaction) renewSequence(snapshot Snapshot) Snapshot {
+	snapshot.Sequence = tx.incrementCounter("snapshots")
+	tx.putRecord(TableSnapshots, snapshot.ID, snapshot)
+	tx.indexSnapshot(snapshot)
+	return snapshot
+}

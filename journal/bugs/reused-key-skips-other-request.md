@@ -1,0 +1,8 @@
+# reused-key-skips-other-request
+
+- Found by: an independent tester (a model).
+- Symptom: A second revocation, abort or policy with the same `Idempotency-Key` answered 200 and did nothing.
+- Cause: The request ID hashed only the caller and the key.
+- Fix: See [retry-acts-twice](retry-acts-twice.md).
+- Test: `TestReusedKeyDoesNotSkipAnotherRequest`.
+- Limit: a key that was first used before ledger version 3 keeps its first outcome for that kind of request, so that a retry across the upgrade acts once.

@@ -1,0 +1,58 @@
+package gate
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+// postWithKey repeats a request with an idempotency key until it succeeds, and returns the response body.
+func (c *testCluster) postWithKey(key, path, body string) (responseBody string) {
+	config := testsupport.RequireValue(client.LoadConfig(c.ClientConfigPath))
+	transport := client.NewTransport(testsupport.RequireValue(pki.NewTokenClientTLS([]byte(config.CACertificate))))
+	defer transport.CloseIdleConnections()
+	c.waitUntil("POST "+path+" succeeds", func() bool {
+		request := testsupport.RequireValue(http.NewRequestWithContext(c.Context(), http.MethodPost, "https://"+config.Servers[0]+path, strings.NewReader(body)))
+		request.Header.Set("Authorization", "Bearer "+config.Token)
+		request.Header.Set(api.RequestIDHeader, key)
+		response, err := transport.RoundTrip(request)
+		testsupport.RequireNoError(c.T, err)
+		defer response.Body.Close()
+		responseBody = string(testsupport.RequireValue(io.ReadAll(response.Body)))
+		return response.StatusCode == http.StatusOK
+	})
+	return responseBody
+}
+
+func TestRetriedAdoptionAdoptsNoLaterDrift(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	const path, body = "/v1/config/adopt", `{"service": "api"}`
+	host, empty := listHosts("api")[0], c.postWithKey("empty", path, body)
+	c.writeHostConfig(host, `{"threads": 20}`)
+	c.waitForDriftCount(1)
+	first := c.postWithKey("first", path, body)
+	c.waitForDriftCount(0)
+	c.writeHostConfig(host, `{"threads": 7}`)
+	c.waitForDriftCount(1)
+	testsupport.AssertEqual(t, "retry of the empty adoption", c.postWithKey("empty", path, body), empty)
+	testsupport.AssertEqual(t, "retry of the first adoption", c.postWithKey("first", path, body), first)
+	testsupport.AssertEqual(t, "hosts with drift", c.getStatus().DriftCount, 1)
+}
+
+func TestRetriedRevertDoesNotUndoAnAbort(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	id := c.completeChange("set: {mode: first}")
+	c.completeChange("set: {banner: later}") // The revert must now be rehearsed.
+	c.runCommand("halt", "--all")            // The revert names no halt, so it cannot finish before the abort.
+	c.postWithKey("revert", "/v1/rollouts/"+id+"/revert", "")
+	c.runCommand("rollout", "abort", id)
+	c.postWithKey("revert", "/v1/rollouts/"+id+"/revert", "")
+	testsupport.AssertEqual(t, "status", c.getRollout(id).Status, api.RolloutAborted)
+}
