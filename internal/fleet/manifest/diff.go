@@ -60,9 +60,17 @@ func DiffFiles(oldPath, newPath, service string) (*spec.Change, error) {
 	if !oldFile.isManifest() && !newFile.isManifest() {
 		return diffApplicationFiles(oldFile, newFile, service)
 	}
-	before, oldOthers, oldErr := readManifestFile(oldFile)
-	after, newOthers, newErr := readManifestFile(newFile)
+	before, oldOthers, oldErr := readManifestFile(oldFile, nil)
+	after, newOthers, newErr := readManifestFile(newFile, nil)
 	if err := cmp.Or(oldErr, newErr); err != nil {
+		return nil, err
+	}
+	mainNames, err := selectMainContainers(before, after)
+	if err == nil && len(mainNames) > 0 {
+		before, _, oldErr = readManifestFile(oldFile, mainNames)
+		after, _, newErr = readManifestFile(newFile, mainNames)
+	}
+	if err := cmp.Or(newFile.wrapError(err), oldErr, newErr); err != nil {
 		return nil, err
 	}
 	for _, other := range newOthers {
@@ -80,7 +88,7 @@ func DiffFiles(oldPath, newPath, service string) (*spec.Change, error) {
 
 // readManifestFile refuses a document that is no Kubernetes object, because skipping it would hide its differences,
 // or read its workload as removed.
-func readManifestFile(source file) (Workloads, []object, error) {
+func readManifestFile(source file, mainNames map[WorkloadID]string) (Workloads, []object, error) {
 	var objects []object
 	for index, document := range source.documents {
 		for _, current := range listObjects(source.path, document) {
@@ -90,7 +98,21 @@ func readManifestFile(source file) (Workloads, []object, error) {
 			objects = append(objects, current)
 		}
 	}
-	return readWorkloads(objects)
+	return readWorkloads(objects, mainNames)
+}
+
+// selectMainContainers returns the common main container of each workload whose versions have different ones.
+func selectMainContainers(before, after Workloads) (mainNames map[WorkloadID]string, err error) {
+	mainNames = map[WorkloadID]string{}
+	for _, id := range listNamedWorkloads(before, after) {
+		if before[id] == nil || after[id] == nil || before[id].mainName == "" || after[id].mainName == "" || before[id].mainName == after[id].mainName {
+			continue
+		}
+		if mainNames[id], err = selectCommonMainContainer(before[id], after[id]); err != nil {
+			return nil, fmt.Errorf("workload %q: %w", id.Name, err)
+		}
+	}
+	return mainNames, nil
 }
 
 // listNamedWorkloads returns the sorted IDs of both versions, without the zero ID.

@@ -16,20 +16,18 @@ const (
 // limits holds a container's limits in cores and bytes, or 0 for those that are not stated.
 type limits struct{ cpu, memory float64 }
 
-// readResources reads the containers that run for a pod's whole life. Each of containerPaths ends with a dot.
-func (w *Workload) readResources(fields *fieldSet, containerPaths []string, mainPath string) {
+// container runs for a pod's whole life. Its path ends with a dot.
+type container struct{ name, path string }
+
+func (w *Workload) readResources(fields *fieldSet, containers []container) {
 	isLimited := true
-	for _, containerPath := range containerPaths {
-		path := containerPath + "resources."
+	for _, source := range containers {
+		path := source.path + "resources."
 		current := limits{fields.getQuantity(path+"limits.cpu", 0), fields.getQuantity(path+"limits.memory", 0)}
+		w.containerLimits[source.name] = current
 		w.cpuLimit += current.cpu
 		w.cpuRequest += fields.getQuantity(path+"requests.cpu", current.cpu)
 		isLimited = isLimited && current.cpu > 0
-		if containerPath == mainPath {
-			w.mainLimits = current
-		} else {
-			w.sidecarLimits[containerPath] = current
-		}
 		for _, name := range []string{"limits.cpu", "limits.memory", "requests.cpu"} {
 			if fields.values[path+name] != nil {
 				fields.translateQuantity(path+name, 0)
@@ -52,17 +50,21 @@ func (d *difference) addFactor(key string, factor float64) bool {
 
 // addResources adds the keys that are relative to a pod's size, and returns which fields of the main container they
 // represent. Kubernetes enforces each container's limit, and the recording does not show which container is nearest
-// to its own, so the deepest cut counts, and only a raise of the main container's limit is a gain.
+// to its own, so the deepest cut counts. Only a raise of the main container's limit is a gain, or of all if the
+// manifest does not say which is the main one.
 func (d *difference) addResources(before, after *Workload) (isRepresented map[string]bool) {
-	mainCostFactor := divideStated(before.mainLimits.cpu, after.mainLimits.cpu)
-	mainMemoryFactor := divideStated(after.mainLimits.memory, before.mainLimits.memory)
-	costFactor, memoryFactor := max(mainCostFactor, divideStated(before.cpuLimit, after.cpuLimit)), mainMemoryFactor
+	oldMain, newMain := before.containerLimits[before.mainName], after.containerLimits[after.mainName]
+	mainCostFactor, mainMemoryFactor := divideStated(oldMain.cpu, newMain.cpu), divideStated(newMain.memory, oldMain.memory)
+	costFactor, memoryFactor := max(mainCostFactor, min(divideStated(before.cpuLimit, after.cpuLimit), 1)), mainMemoryFactor
 	podCostFactor := costFactor
-	for path, current := range after.sidecarLimits {
-		if factor := divideStated(before.sidecarLimits[path].cpu, current.cpu); factor > 1 {
+	for name, current := range after.containerLimits {
+		if name == after.mainName {
+			continue
+		}
+		if factor := divideStated(before.containerLimits[name].cpu, current.cpu); factor > 1 || !after.isMainStated {
 			costFactor = max(costFactor, factor)
 		}
-		if factor := divideStated(current.memory, before.sidecarLimits[path].memory); factor < 1 {
+		if factor := divideStated(current.memory, before.containerLimits[name].memory); factor < 1 || !after.isMainStated {
 			memoryFactor = min(memoryFactor, factor)
 		}
 	}
@@ -71,30 +73,27 @@ func (d *difference) addResources(before, after *Workload) (isRepresented map[st
 		"resources.limits.cpu":    hasCost && mainCostFactor != 1 && costFactor == podCostFactor,
 		"resources.limits.memory": hasMemory && memoryFactor == mainMemoryFactor,
 	}
-	// A workload that states no replicas leaves them to an autoscaler, which may be in another file.
-	if after.targetUtilization > 0 || !after.hasAutoscaler && !before.hasAutoscaler && !after.hasReplicas {
-		isChanged, isExact := d.addTargetCPU(before, after, costFactor)
-		isRepresented[autoscalerPrefix+targetPercentField] = isExact && isChanged
-		isRepresented["resources.requests.cpu"] = isExact && (isChanged || hasCost) && divideStated(after.cpuRequest, before.cpuRequest) != 1
+	requestFactor := divideStated(after.cpuRequest, before.cpuRequest)
+	switch {
+	case after.kind == "DaemonSet" || before.hasAutoscaler && !after.hasAutoscaler:
+	case after.targetUtilization > 0 && before.targetUtilization == 0:
+		// This is an estimate, so the target's own field stays opaque: the running pod may have injected containers.
+		capacity := cmp.Or(oldMain.cpu, before.cpuRequest)
+		d.Set[targetCPUKey], _ = FormatTargetCPU(after.targetUtilization * divideStated(after.cpuRequest, capacity) * costFactor)
+	case after.hasAutoscaler && after.targetUtilization == 0:
+		d.addFactor(targetCPUKey, max(costFactor, 1)) // An autoscaler of another metric adds no pods for a lower limit.
+	default:
+		// A target refers to the request, and the model's to the recorded capacity, so only a factor is right for every
+		// recording. The autoscaler may be in another file, whether or not the workload states its replicas.
+		isChanged := d.addFactor(targetCPUKey, divideStated(after.targetUtilization, before.targetUtilization)*requestFactor*costFactor)
+		if isChanged && before.targetUtilization > 0 && before.cpuLimit > 0 {
+			// With this estimate, a fleet that does not state the target refuses the change.
+			d.previous[targetCPUKey], _ = FormatTargetCPU(before.targetUtilization * divideStated(before.cpuRequest, oldMain.cpu))
+		}
+		isRepresented[autoscalerPrefix+targetPercentField] = isChanged
+		isRepresented["resources.requests.cpu"] = (after.hasAutoscaler || !after.hasReplicas) && (isChanged || hasCost) && requestFactor != 1
 	}
 	return isRepresented
-}
-
-// addTargetCPU converts an autoscaler's target, which refers to the request, to the model's utilization: the recorded
-// fraction of the limit, or without a limit of the request, times costFactor.
-func (d *difference) addTargetCPU(before, after *Workload, costFactor float64) (isChanged, isExact bool) {
-	isChanged = d.addFactor(targetCPUKey,
-		divideStated(after.targetUtilization, before.targetUtilization)*divideStated(after.cpuRequest, before.cpuRequest)*costFactor)
-	if after.targetUtilization == 0 || before.targetUtilization > 0 && (!isChanged || before.cpuLimit == 0) {
-		return isChanged, true
-	}
-	delete(d.Multiply, targetCPUKey)
-	target := after.targetUtilization * divideStated(after.cpuRequest, cmp.Or(before.cpuLimit, before.cpuRequest)) * costFactor
-	d.Set[targetCPUKey], isExact = FormatTargetCPU(target)
-	if before.targetUtilization > 0 {
-		d.previous[targetCPUKey], _ = FormatTargetCPU(before.targetUtilization * divideStated(before.cpuRequest, before.cpuLimit))
-	}
-	return true, isExact
 }
 
 // FormatTargetCPU returns the value of autoscaler.target_cpu that is nearest to a fraction of a pod's CPU limit.

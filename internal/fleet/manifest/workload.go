@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,6 +20,8 @@ const (
 	autoscalerPrefix     = "hpa."
 	targetPercentField   = "targetCPUUtilizationPercentage" // of autoscaling/v1
 	autoscalerEnabledKey = "autoscaler.enabled"
+
+	defaultContainerAnnotation = "kubectl.kubernetes.io/default-container"
 )
 
 var workloadKinds = []string{"Deployment", "StatefulSet", "DaemonSet"}
@@ -42,26 +45,30 @@ type Workload struct {
 	// These are 0 if they are not stated. CPU is in cores per pod, and the target is a fraction of the request.
 	cpuRequest, cpuLimit, targetUtilization float64
 
-	mainLimits    limits
-	sidecarLimits map[string]limits // by path
+	containerLimits map[string]limits // by name, with native sidecars
+	// containerNames omits native sidecars. Unless isMainStated is set, mainName is a guess.
+	containerNames []string
+	mainName       string
+	isMainStated   bool
 }
 
 func newWorkload() *Workload {
 	return &Workload{
 		Settings: spec.Settings{}, fields: map[string]any{}, translations: map[string]translation{},
-		otherObjects: map[objectID]object{}, sidecarLimits: map[string]limits{},
+		otherObjects: map[objectID]object{}, containerLimits: map[string]limits{},
 	}
 }
 
 // Workloads holds workloads by their ID. The zero ID has the fields of the objects that belong to none.
 type Workloads map[WorkloadID]*Workload
 
-// readWorkloads returns the workloads among objects, with their autoscalers, and the other objects.
-func readWorkloads(objects []object) (workloads Workloads, others []object, err error) {
+// readWorkloads returns the workloads among objects, with their autoscalers, and the other objects. mainNames
+// overrides the main containers of some workloads.
+func readWorkloads(objects []object, mainNames map[WorkloadID]string) (workloads Workloads, others []object, err error) {
 	workloads = Workloads{}
 	for _, current := range objects {
 		if slices.Contains(workloadKinds, current.kind) {
-			err = cmp.Or(err, current.wrapError(workloads.findOrAdd(current.WorkloadID).readPods(current)))
+			err = cmp.Or(err, current.wrapError(workloads.findOrAdd(current.WorkloadID).readPods(current, mainNames[current.WorkloadID])))
 		}
 	}
 	for _, current := range objects {
@@ -138,7 +145,7 @@ func (w *Workload) setNumber(fields *fieldSet, key string, number float64) {
 // findMainContainer returns the container that kubectl defaults to, or the one named as the workload, or "".
 func findMainContainer(object map[string]any, names []string) string {
 	for _, name := range []string{
-		getMember[string](object, "spec", "template", "metadata", "annotations", "kubectl.kubernetes.io/default-container"),
+		getMember[string](object, "spec", "template", "metadata", "annotations", defaultContainerAnnotation),
 		getMember[string](object, "metadata", "name"),
 	} {
 		if slices.Contains(names, name) {
@@ -148,27 +155,45 @@ func findMainContainer(object map[string]any, names []string) string {
 	return ""
 }
 
-func (w *Workload) readPods(source object) error {
+// selectCommonMainContainer returns the main container for two versions whose own choices differ, because the keys of
+// the main container must refer to the same one in both. It returns an empty name if the container was renamed.
+func selectCommonMainContainer(before, after *Workload) (string, error) {
+	isOldKept, isNewKept := slices.Contains(after.containerNames, before.mainName), slices.Contains(before.containerNames, after.mainName)
+	switch {
+	case isNewKept && (after.isMainStated || !isOldKept):
+		return after.mainName, nil
+	case isOldKept:
+		return before.mainName, nil
+	case before.isMainStated && after.isMainStated:
+		return "", nil
+	}
+	return "", fmt.Errorf("the container %q is replaced by %q, and the manifests do not say which is the main one; "+
+		"name it in the annotation %s of both versions", before.mainName, after.mainName, defaultContainerAnnotation)
+}
+
+func (w *Workload) readPods(source object, mainName string) error {
 	if w.hasPods {
 		return errDefinedTwice
 	}
 	fields := source.newFieldSet()
 	w.kind, w.podTemplate = source.kind, getMember[any](source.tree, "spec", "template")
-	var names, containerPaths []string
-	for _, container := range getMember[[]any](w.podTemplate, "spec", "containers") {
-		name := getMember[string](container, "name")
-		names, containerPaths = append(names, name), append(containerPaths, podPath+"containers."+name+".")
+	var containers []container
+	for _, item := range getMember[[]any](w.podTemplate, "spec", "containers") {
+		name := getMember[string](item, "name")
+		w.containerNames, containers = append(w.containerNames, name), append(containers, container{name, podPath + "containers." + name + "."})
 	}
-	for _, container := range getMember[[]any](w.podTemplate, "spec", "initContainers") {
-		if getMember[string](container, "restartPolicy") == "Always" {
-			containerPaths = append(containerPaths, podPath+"initContainers."+getMember[string](container, "name")+".")
+	for _, item := range getMember[[]any](w.podTemplate, "spec", "initContainers") {
+		if name := getMember[string](item, "name"); getMember[string](item, "restartPolicy") == "Always" {
+			containers = append(containers, container{name, podPath + "initContainers." + name + "."})
 		}
 	}
-	mainName := findMainContainer(source.tree, names)
-	mainPath := podPath + "containers." + cmp.Or(mainName, cmp.Or(names...)) + "."
-	probedPath, hasProbe := mainPath, func(path string) bool { return hasTree(fields.values, path+"livenessProbe") }
-	if index := slices.IndexFunc(containerPaths[:len(names)], hasProbe); mainName == "" && index >= 0 {
-		probedPath = containerPaths[index] // The first container may be a sidecar.
+	statedName := findMainContainer(source.tree, w.containerNames)
+	w.mainName = cmp.Or(mainName, statedName, cmp.Or(w.containerNames...))
+	w.isMainStated = w.mainName == statedName || len(w.containerNames) == 1
+	mainPath := podPath + "containers." + w.mainName + "."
+	probedPath, hasProbe := mainPath, func(other container) bool { return hasTree(fields.values, other.path+"livenessProbe") }
+	if index := slices.IndexFunc(containers[:len(w.containerNames)], hasProbe); !w.isMainStated && !hasProbe(container{path: mainPath}) && index >= 0 {
+		probedPath = containers[index].path // The first container may be a sidecar.
 	}
 	w.hasPods, w.hasReplicas = true, w.kind == "DaemonSet" || hasTree(fields.values, "spec.replicas")
 	if w.kind != "DaemonSet" {
@@ -182,7 +207,7 @@ func (w *Workload) readPods(source object) error {
 	w.Settings["restart_waits_for_ready"] = spec.EncodeValue(!isRecreated)
 	w.Settings["restart_overlaps"] = spec.EncodeValue(!isRecreated && hasSurge)
 	w.translateField(fields, podPath+"terminationGracePeriodSeconds", 30, "drain_time")
-	w.readResources(fields, containerPaths, mainPath)
+	w.readResources(fields, containers)
 	w.readProbes(fields, probedPath)
 	return w.addFields(fields, func(path string) string {
 		if name, isOfMainContainer := strings.CutPrefix(path, mainPath); isOfMainContainer {
@@ -196,12 +221,29 @@ func (w *Workload) readPods(source object) error {
 func (w *Workload) readProbes(fields *fieldSet, containerPath string) {
 	const enabledKey, graceKey = "repair.enabled", "repair.startup_grace"
 	liveness, startup := containerPath+"livenessProbe", containerPath+"startupProbe"
-	w.Settings[enabledKey] = spec.EncodeValue(hasTree(fields.values, liveness))
-	if !hasTree(fields.values, liveness) {
+	hasLiveness := hasTree(fields.values, liveness)
+	w.Settings[enabledKey] = spec.EncodeValue(hasLiveness || hasTree(fields.values, startup))
+	translateSchedule := func(probe string) (failureSeconds float64) {
+		return w.translateField(fields, probe+".periodSeconds", 10, "repair.probe_period", enabledKey) *
+			w.translateField(fields, probe+".failureThreshold", 3, "repair.failure_threshold", enabledKey)
+	}
+	for _, probe := range []string{liveness, startup} {
+		for name, defaultValue := range map[string]string{".periodSeconds": "10", ".failureThreshold": "3", ".timeoutSeconds": "1"} {
+			if fields.values[probe+name] == json.Number("0") { // The API server takes 0 for an omitted field.
+				fields.values[probe+name] = json.Number(defaultValue)
+			}
+		}
+	}
+	if !hasLiveness {
+		if hasTree(fields.values, startup) {
+			// The kubelet restarts a container that starts too slowly, but none that is overloaded later.
+			translateSchedule(startup)
+			w.translateField(fields, startup+".initialDelaySeconds", 0, graceKey, enabledKey)
+			w.Settings["repair.probe_timeout"] = "1h"
+		}
 		return
 	}
-	failureSeconds := w.translateField(fields, liveness+".periodSeconds", 10, "repair.probe_period", enabledKey) *
-		w.translateField(fields, liveness+".failureThreshold", 3, "repair.failure_threshold", enabledKey)
+	failureSeconds := translateSchedule(liveness)
 	w.translateField(fields, liveness+".timeoutSeconds", 1, "repair.probe_timeout", enabledKey)
 	if !hasTree(fields.values, startup) {
 		w.translateField(fields, liveness+".initialDelaySeconds", 0, graceKey, enabledKey)
@@ -284,7 +326,7 @@ func LoadWorkloads(root string) (Workloads, error) {
 	if err != nil {
 		return nil, err
 	}
-	workloads, _, err := readWorkloads(slices.DeleteFunc(objects, func(current object) bool { return !current.hasType() }))
+	workloads, _, err := readWorkloads(slices.DeleteFunc(objects, func(current object) bool { return !current.hasType() }), nil)
 	delete(workloads, WorkloadID{})
 	if err == nil && len(workloads) == 0 {
 		err = spec.Errorf(root, 0, "found no %s or HorizontalPodAutoscaler", strings.Join(workloadKinds, ", "))

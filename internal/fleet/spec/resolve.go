@@ -11,6 +11,7 @@ import (
 const (
 	cpuCostKey     = "cpu_cost"
 	startupTimeKey = "startup_time"
+	targetCPUKey   = "autoscaler.target_cpu"
 	minHostsKey    = "autoscaler.min_hosts"
 	maxHostsKey    = "autoscaler.max_hosts"
 )
@@ -260,6 +261,10 @@ func (r *resolver) applyBuiltInKey(key *Key, current *layer) (err error) {
 			return fmt.Errorf("a %s cannot be multiplied", key.Type)
 		}
 		isSet, err = false, key.multiply(&r.config, factor)
+		// A manifest's diff cannot know whether there is an autoscaler, so an unused target is never out of range.
+		if err != nil && key.Name == targetCPUKey && !r.config.Autoscaler.Enabled {
+			r.config.Autoscaler.TargetCPU, err = r.previous.Autoscaler.TargetCPU, nil
+		}
 	}
 	if r.listsBuiltInKeys || key.Name == minHostsKey || key.Name == maxHostsKey {
 		if !isSet {

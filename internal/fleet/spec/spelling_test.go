@@ -89,3 +89,11 @@ func TestNamesInsideAValueMustBeStrings(t *testing.T) {
 		t.Errorf("error = %v; expected a refusal of the name 500", err)
 	}
 }
+
+func TestAnyFactorAppliesToTheTargetOfADisabledAutoscaler(t *testing.T) {
+	fleet := mustParse(t, ParseFleetConfig, "{defaults: {autoscaler.target_cpu: 0.5}, services: {db: {autoscaler.enabled: false}}}")
+	for service, isValid := range map[string]bool{"db": true, "web": false} {
+		config, err := fleet.Resolve(service, Inferred{}, Edit{Multiply: map[string]Ratio{targetCPUKey: 3 * One}})
+		testsupport.AssertEqual(t, "validity for "+service, err == nil && config.Autoscaler.TargetCPU == One/2, isValid)
+	}
+}

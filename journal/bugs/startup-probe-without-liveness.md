@@ -1,0 +1,7 @@
+# startup-probe-without-liveness
+
+- Found by: an independent tester (a model), as leads.
+- Got: A cut of a startup probe was only opaque if the container had no liveness probe, and `timeoutSeconds: 0` was refused.
+- Cause: The translation ended without a liveness probe, and did not know that Kubernetes' `SetDefaults_Probe` takes 0 for omitted.
+- Fix: A lone startup probe becomes repair with its schedule and a probe timeout of an hour, so overload restarts nothing. Zeros get the defaults.
+- Test: `TestDiffTranslatesProbesAsTheKubeletRunsThem`.
