@@ -447,8 +447,10 @@ type Heartbeat struct {
 	PreloadedSnapshotId string `protobuf:"bytes,15,opt,name=preloaded_snapshot_id,json=preloadedSnapshotId,proto3" json:"preloaded_snapshot_id,omitempty"`
 	// The time that decoding the latest snapshot took. It compares the speeds of machines.
 	DecodeSeconds float64 `protobuf:"fixed64,16,opt,name=decode_seconds,json=decodeSeconds,proto3" json:"decode_seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Those of snapshot_ids whose runs occupy the worker's whole group.
+	DividedSnapshotIds []string `protobuf:"bytes,17,rep,name=divided_snapshot_ids,json=dividedSnapshotIds,proto3" json:"divided_snapshot_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -591,6 +593,13 @@ func (x *Heartbeat) GetDecodeSeconds() float64 {
 		return x.DecodeSeconds
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetDividedSnapshotIds() []string {
+	if x != nil {
+		return x.DividedSnapshotIds
+	}
+	return nil
 }
 
 // HeartbeatAck answers every Heartbeat.
@@ -1833,7 +1842,7 @@ type Analysis struct {
 	FrozenControllers []string `protobuf:"bytes,3,rep,name=frozen_controllers,json=frozenControllers,proto3" json:"frozen_controllers,omitempty"`
 	// A search.Task. It replaces the other fields.
 	SearchTaskJson []byte `protobuf:"bytes,5,opt,name=search_task_json,json=searchTaskJson,proto3" json:"search_task_json,omitempty"`
-	// If present, the task instead returns the Decision of the snapshot's pusher for this PusherInput.
+	// If present, the task instead returns the Decision of the change's pusher, or else the snapshot's, for this PusherInput.
 	PusherInput   []byte `protobuf:"bytes,4,opt,name=pusher_input,json=pusherInput,proto3" json:"pusher_input,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1926,7 +1935,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"run_result\x18\x06 \x01(\v2\x12.twin.v1.RunResultH\x00R\trunResult\x12,\n" +
 	"\apreload\x18\a \x01(\v2\x10.twin.v1.PreloadH\x00R\apreloadB\t\n" +
-	"\amessage\"\xd4\x04\n" +
+	"\amessage\"\x86\x05\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12#\n" +
@@ -1946,7 +1955,8 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\fcontrol_keys\x18\r \x03(\x06R\vcontrolKeys\x12*\n" +
 	"\x11busy_core_seconds\x18\x0e \x01(\x01R\x0fbusyCoreSeconds\x122\n" +
 	"\x15preloaded_snapshot_id\x18\x0f \x01(\tR\x13preloadedSnapshotId\x12%\n" +
-	"\x0edecode_seconds\x18\x10 \x01(\x01R\rdecodeSeconds\"\x0e\n" +
+	"\x0edecode_seconds\x18\x10 \x01(\x01R\rdecodeSeconds\x120\n" +
+	"\x14divided_snapshot_ids\x18\x11 \x03(\tR\x12dividedSnapshotIds\"\x0e\n" +
 	"\fHeartbeatAck\"1\n" +
 	"\bRedirect\x12%\n" +
 	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\"\x8b\x01\n" +

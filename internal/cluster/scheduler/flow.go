@@ -12,8 +12,11 @@ import (
 
 const (
 	// A flow may hold up to 1/freeShareDivisor of the free capacity. A lone submitter thus gets a quarter of
-	// the queue, and a new one finds room however many jobs the others submit.
-	freeShareDivisor     = 3
+	// the queue.
+	freeShareDivisor = 3
+	// The last 1/reserveDivisor of the capacity admits only submitters that have no job, so that a new one finds
+	// room however many jobs the others submit.
+	reserveDivisor       = 8
 	maxRetryAfterSeconds = 60
 )
 
@@ -88,13 +91,14 @@ func (s *Scheduler) getFlow(key flowKey) *flow {
 
 // checkAdmission returns an error with api.CodeOverloaded if own has used its share of capacity.
 func (s *Scheduler) checkAdmission(own *flow, capacity int, jobsName string) error {
-	totalCount := 0
+	totalCount, isNewSubmitter := 0, true
 	for _, f := range s.flows {
 		if f.kind == own.kind {
 			totalCount += f.countAdmitted()
+			isNewSubmitter = isNewSubmitter && (f.submitter != own.submitter || f.countAdmitted() == 0)
 		}
 	}
-	if own.countAdmitted()*freeShareDivisor < capacity-totalCount {
+	if freeCount := capacity - totalCount; own.countAdmitted()*freeShareDivisor < freeCount && (isNewSubmitter || freeCount > capacity/reserveDivisor) {
 		return nil
 	}
 	refusal := api.Errorf(api.CodeOverloaded, "the queue is full for submitter %q at priority %s: it has %d of the %d unfinished %s",

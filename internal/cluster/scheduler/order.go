@@ -56,6 +56,18 @@ func (c *cursor) findTask() *task {
 	return nil
 }
 
+// skipTask moves past t, which has found no worker. A task that only lacks a paced slot does not count toward
+// maxSkippedTasks, because it may wait for minutes while the cores idle.
+func (c *cursor) skipTask(t *task) {
+	c.taskIndex++
+	switch {
+	case !t.isPaced() || t.startCount > 0:
+		c.skippedCount++
+	case !t.scenario.IsFaultFree && c.queueIndex == neededQueue:
+		c.taskIndex = len(*t.queue) // By their rank, the remaining tasks are paced too.
+	}
+}
+
 // selectRange returns the part of the queue of the job at the cursor that belongs to the cursor's phase.
 func (c *cursor) selectRange(j *job) (first, end int) {
 	queue := j.queues[c.queueIndex]

@@ -58,8 +58,7 @@ func (p *placement) placeQueues(queueIndex int, mayPrewarm bool) {
 			if t.isDifferential() && t.control.fullIn == p && t.lastFailedWorker == nil && t.probability == 1 {
 				waitingForHolder = append(waitingForHolder, t)
 			}
-			c.taskIndex++
-			c.skippedCount++
+			c.skipTask(t)
 			t = c.findTask()
 		}
 		if t == nil {
@@ -142,6 +141,9 @@ func (p *placement) selectHolder(t *task, needsIdleCore bool) (best *worker) {
 			continue
 		}
 		c.fullIn = nil
+		if needsIdleCore && p.countGroupAttempts(t, w) > 0 {
+			continue
+		}
 		if p.mayExecute(t, w) && (best == nil || load < best.computeLoad(p.priority)) {
 			best = w
 		}
@@ -165,14 +167,48 @@ func (p *placement) addHolders(waiting []*task) {
 	}
 }
 
-// mayExecute excludes a worker that has an attempt of t. It also excludes the one on which t failed last, unless
-// there is no other: a worker that fails at once is always free, and would use up every attempt.
+// mayExecute excludes a worker that has an attempt of t. After a failure, t also waits for the workers that are
+// least likely to fail it again: those that fail at once are always free, and would use up every attempt.
 func (p *placement) mayExecute(t *task, w *worker) bool {
-	isAlternative := func(other *worker) bool { return other != w && other.takesTasks() }
-	if t.copyIndex > 0 && w.controls[t.control] {
+	if t.copyIndex > 0 && w.controls[t.control] || t.findAttempt(w) != nil {
 		return false
 	}
-	return t.findAttempt(w) == nil && (w != t.lastFailedWorker || !slices.ContainsFunc(p.workers, isAlternative))
+	risk := t.rankFailureRisk(w)
+	return risk == 0 || !slices.ContainsFunc(p.workers, func(other *worker) bool {
+		return other.takesTasks() && t.findAttempt(other) == nil && t.rankFailureRisk(other) < risk
+	})
+}
+
+// rankFailureRisk orders the workers for the retry of t. It is 0 for all if t has not failed.
+func (t *task) rankFailureRisk(w *worker) (risk int) {
+	if t.lastFailedWorker == nil {
+		return 0
+	}
+	if slices.Contains(t.failedWorkers, w) {
+		risk++
+	}
+	if w.isFailing {
+		risk += 2
+	}
+	if w.isFailing && w == t.lastFailedWorker {
+		risk++
+	}
+	return risk
+}
+
+// countGroupAttempts returns 0 unless w divides the fleet of t. It then counts the attempts, of any priority, that execute
+// or await runs in w's group, which executes one run at a time and never pauses it.
+func (s *Scheduler) countGroupAttempts(t *task, w *worker) (count int) {
+	if !w.dividesFleet(t) {
+		return 0
+	}
+	index, _ := s.findWorkerIndex(w.address)
+	groupStart := index - index%peerGroupSize
+	for _, member := range s.workers[groupStart:min(groupStart+peerGroupSize, len(s.workers))] {
+		counts := &member.attemptCounts[batchPriority]
+		count += counts[longUsage] + counts[shortUsage] + counts[pacedUsage]
+	}
+	return count
 }
 
 // listAvailableWorkers omits the workers that are loading the recording, so its tasks go to those that finish first.
@@ -202,14 +238,14 @@ func (p *placement) selectWorker(t *task, needsIdleCore bool) (best *worker) {
 			continue
 		}
 		hasAnyRoom = true
-		if !p.mayExecute(t, w) || t.isPaced() && !w.hasRoom(batchPriority, pacedUsage) {
+		if !p.mayExecute(t, w) || t.isPaced() && !w.hasRoom(p.priority, pacedUsage) || needsIdleCore && p.countGroupAttempts(t, w) > 0 {
 			continue
 		}
 		if best == nil || p.compareWorkers(t, w, best) < 0 {
 			best = w
 		}
 		comparedCount++
-		if comparedCount == maxComparedWorkers {
+		if comparedCount >= maxComparedWorkers && p.countGroupAttempts(t, best) == 0 {
 			break
 		}
 	}
@@ -230,7 +266,7 @@ func (p *placement) placeFullRun(t *task, needsIdleCore bool) bool {
 	if free == nil {
 		return false
 	}
-	if holder := p.selectFreeHolder(t); holder != nil {
+	if holder := p.selectFreeHolder(t); holder != nil && p.countGroupAttempts(t, holder) <= p.countGroupAttempts(t, free) {
 		return p.assignTask(t, holder)
 	}
 	return p.assignTask(cmp.Or(p.findLocalTask(t, free), t), free)
@@ -269,7 +305,7 @@ func (p *placement) findLocalTask(t *task, w *worker) *task {
 	return nil
 }
 
-// compareWorkers prefers a worker that has t's snapshot, then the lower load, and then fewer control logs per
+// compareWorkers prefers a worker that has t's snapshot, then the less busy group, then the lower load, and then fewer control logs per
 // core, which spreads the controls and keeps full runs off their holders. Among equals it prefers the faster machine.
 func (p *placement) compareWorkers(t *task, a, b *worker) int {
 	if hasSnapshot := a.hasSnapshot(t.input.getRecordingID()); hasSnapshot != b.hasSnapshot(t.input.getRecordingID()) {
@@ -279,6 +315,7 @@ func (p *placement) compareWorkers(t *task, a, b *worker) int {
 		return 1
 	}
 	return cmp.Or(
+		cmp.Compare(p.countGroupAttempts(t, a), p.countGroupAttempts(t, b)),
 		cmp.Compare(a.computeLoad(p.priority), b.computeLoad(p.priority)),
 		cmp.Compare(a.computeLoad(batchPriority), b.computeLoad(batchPriority)),
 		cmp.Compare(len(a.controls)*b.countCores(), len(b.controls)*a.countCores()),

@@ -52,6 +52,7 @@ func (s *Scheduler) ReceiveResult(now time.Time, session SessionID, result *twin
 	if a != nil {
 		s.endAttempt(a)
 	}
+	w.isFailing = w.isFailing && result.GetFailure() != nil
 	t.recordCosts(result.GetCosts())
 	switch {
 	case needsSave(result):
@@ -116,7 +117,7 @@ func (s *Scheduler) retryTask(now time.Time, t *task, w *worker, failure *twinv1
 	if failure.GetKind() != twinv1.FailureKind_FAILURE_KIND_CANCELED {
 		s.counters.FailedAttempts++
 		t.failureCount++
-		t.lastFailedWorker = w
+		t.lastFailedWorker, t.failedWorkers, w.isFailing = w, append(t.failedWorkers, w), true
 		t.readyAt = now.Add(min(maxRetryBackoff, initialRetryBackoff<<t.failureCount))
 		if t.failureCount >= maxFailureCounts[failure.GetKind()] {
 			s.failTask(t, failure, fmt.Sprintf("attempt %d on worker %s failed: %s", t.failureCount, w.address, failure.GetMessage()))

@@ -31,6 +31,8 @@ type simulatedWorker struct {
 	speed                float64
 	isFrozen, isDraining bool
 	loadDuration         time.Duration
+	// isDivided makes the workers of a group execute one task at a time.
+	isDivided bool
 
 	session                 SessionID
 	assignmentsReceived     uint64
@@ -81,10 +83,13 @@ func (s *simulation) reportState(w *simulatedWorker) {
 	if !s.now.Before(w.loadedAt) {
 		heartbeat.SnapshotIds = []string{w.preloadID}
 	}
+	if w.isDivided {
+		heartbeat.DividedSnapshotIds = heartbeat.SnapshotIds
+	}
 	for _, t := range w.tasks {
 		heartbeat.Tasks = append(heartbeat.Tasks, &twinv1.TaskProgress{
 			TaskId: t.Task.Id, ElapsedSeconds: t.elapsedSeconds, CpuSeconds: t.cpuSeconds, Finished: t.result != nil,
-			CheckpointHolders: []string{"peer-of-" + w.address},
+			CheckpointHolders: []string{"peer-of-" + w.address}, WaitsForPeers: w.isDivided,
 		})
 	}
 	s.scheduler.ReceiveHeartbeat(s.now, w.session, heartbeat)
@@ -136,6 +141,9 @@ func (w *simulatedWorker) computesControl(t *simulatedTask) bool {
 // executeTasks advances w's tasks by one step.
 func (s *simulation) executeTasks(w *simulatedWorker) {
 	running := w.listRunningTasks()
+	if w.isDivided {
+		running = s.listGroupTurn(w)
+	}
 	busySeconds := simulationStep.Seconds() * float64(min(len(running), w.coreCount))
 	w.busySeconds += busySeconds
 	w.cpuSeconds += w.speed * busySeconds

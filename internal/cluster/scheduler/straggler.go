@@ -113,7 +113,9 @@ func (w *worker) isSilent(now time.Time) bool {
 // hasLostMoreThanItsCost reports whether a has been paused or blocked for longer than a new attempt needs to get as far.
 func (a *attempt) hasLostMoreThanItsCost(meanRatio float64) bool {
 	t := a.task
-	if a.usage == noUsage || t.isPaced() || t.input.Options.Partitions > 0 || a.progress.GetWaitsForPeers() {
+	// An attempt on a divided fleet may be waiting for its group, and its second attempt needs an idle group.
+	waitsForPeers := (t.input.Options.Partitions > 0 || a.progress.GetWaitsForPeers()) && !a.worker.dividesFleet(t)
+	if a.usage == noUsage || t.isPaced() || waitsForPeers {
 		return false
 	}
 	cpuSeconds := a.progress.GetCpuSeconds()

@@ -58,6 +58,7 @@ type task struct {
 
 	startCount, failureCount int
 	lastFailedWorker         *worker
+	failedWorkers            []*worker
 	checkpointHolders        []string
 }
 

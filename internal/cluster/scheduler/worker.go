@@ -25,6 +25,8 @@ type worker struct {
 	// isStraggler reports that the worker is silent or slow. Its tasks are then also assigned to others.
 	isStraggler bool
 	speed       workerSpeed
+	// isFailing reports that an attempt has failed on the worker since its last result without a failure.
+	isFailing bool
 	// preloadID is the snapshot of the last Preload of this session.
 	preloadID string
 
@@ -40,6 +42,10 @@ func (w *worker) isConnected() bool { return w.session != 0 }
 func (w *worker) countCores() int { return max(1, int(w.heartbeat.GetCores())) }
 
 func (w *worker) takesTasks() bool { return w.isEligible && !w.isStraggler }
+
+func (w *worker) dividesFleet(t *task) bool {
+	return slices.Contains(w.heartbeat.GetDividedSnapshotIds(), t.input.getRecordingID())
+}
 
 // hasRoom reports whether w may get another attempt of the given priority and usage.
 func (w *worker) hasRoom(priority int, usage usage) bool {

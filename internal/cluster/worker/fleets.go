@@ -244,3 +244,14 @@ func (c *fleetCache) listSnapshotIDs() []string {
 	defer c.mutex.Unlock()
 	return c.fleets.Keys()
 }
+
+func (c *fleetCache) listDividedIDs() (recordingIDs []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, cached := range c.fleets.Values() {
+		if cached.Prepared.IsDivided() {
+			recordingIDs = append(recordingIDs, cached.GetRecordingID())
+		}
+	}
+	return recordingIDs
+}

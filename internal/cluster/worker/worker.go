@@ -184,7 +184,7 @@ func (w *Worker) BuildHeartbeat() *twinv1.Heartbeat {
 		Cores: uint32(w.config.Cores), BusyCores: uint32(busyCoreCount), RunningPartitions: uint32(w.node.PartitionCount()),
 		CpuSeconds: w.readCPUSeconds(), BusyCoreSeconds: busyTime.Seconds(), MemoryBytes: uint64(readMemoryUsage().residentBytes),
 		SnapshotIds: w.fleets.listSnapshotIDs(), PreloadedSnapshotId: w.preload.getEndedID(), ControlKeys: w.listControlKeys(),
-		DecodeSeconds: time.Duration(w.fleets.lastDecodeTime.Load()).Seconds(),
+		DecodeSeconds: time.Duration(w.fleets.lastDecodeTime.Load()).Seconds(), DividedSnapshotIds: w.fleets.listDividedIDs(),
 	}
 }
 

@@ -124,3 +124,15 @@ func TestControlOnPeersPredictsItsCandidate(t *testing.T) {
 		t.Errorf("the control sent %d bytes and an inert candidate %d; expected under a twentieth", controlBytes, candidateBytes)
 	}
 }
+
+func TestPartitionsAreLimitedToWhatTheWorkersCanHold(t *testing.T) {
+	source := testsupport.RequireValue(generator.GenerateSnapshot(t.Context(), generator.Options{
+		HostCount: 100, ServiceCount: 10, CallCount: 20, Seed: 1, End: time.Unix(1_767_600_000, 0),
+	}))
+	fleet, engine := testsupport.RequireValue(model.Prepare(source)), &Engine{}
+	expected := testsupport.RequireValue(engine.Execute(t.Context(), fleet, newTestRun(), Options{}))
+	outcome := testsupport.RequireValue(engine.Execute(t.Context(), fleet, newTestRun(), Options{Settings: Settings{Partitions: 2 * maxSingleWorkerShardCount}}))
+	testsupport.AssertEqual(t, "digest", outcome.Result.Digest, expected.Result.Digest)
+	testsupport.AssertEqual(t, "partitions", outcome.Stats.Partitions, maxSingleWorkerShardCount)
+	testsupport.AssertEqual(t, "limit on 64 workers", limitShardCount(1024, 64), 1024)
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/kobaltline/twin/internal/cluster/distributed"
@@ -20,6 +21,8 @@ const (
 	pollInterval = 2 * time.Millisecond
 	// maxPacedWindow is the wall-clock time by which a paced run may be ahead of its pace.
 	maxPacedWindow = 100 * time.Millisecond
+	// maxSingleWorkerShardCount shards take 0.75 MiB for each step of their history.
+	maxSingleWorkerShardCount = 128
 )
 
 // run is one call of Execute.
@@ -118,7 +121,7 @@ func (r *run) executeOnShards() (_ distributed.Outcome, shardCount int, _ error)
 	if err != nil {
 		return distributed.Outcome{}, 0, err
 	}
-	shardCount = cmp.Or(r.options.Partitions, len(config.Resume.GetParts()))
+	shardCount = cmp.Or(limitShardCount(r.options.Partitions, 1+len(r.options.Peers)), len(config.Resume.GetParts()))
 	if r.fleet.IsDivided() {
 		r.hostingPeers = append([]string{}, r.options.Peers...)
 		shardCount = cmp.Or(shardCount, min(spreadWorkerCount, 1+len(r.hostingPeers)))
@@ -142,6 +145,12 @@ func (r *run) executeOnShards() (_ distributed.Outcome, shardCount int, _ error)
 			shardCount = spreadWorkerCount
 		}
 	}
+}
+
+// limitShardCount bounds the memory of a requested shard count. In each step, every shard keeps two batches for every
+// other one, so a worker holds the square of the count, divided by workerCount.
+func limitShardCount(requested, workerCount int) int {
+	return min(requested, int(maxSingleWorkerShardCount*math.Sqrt(float64(workerCount))))
 }
 
 func (r *run) executeShards(config distributed.RunConfig, shardCount int) (_ distributed.Outcome, err error) {

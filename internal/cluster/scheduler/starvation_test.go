@@ -1,0 +1,123 @@
+package scheduler
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
+)
+
+// setCandidateSeconds gives the candidate of each change its cost, and the others 1 s.
+func (s *simulation) setCandidateSeconds(secondsByChange map[string]float64) {
+	s.getPlan = func(identity *twinv1.TaskIdentity) taskPlan {
+		return taskPlan{candidate: max(1, secondsByChange[identity.GetChangeDigest()])}
+	}
+}
+
+// listGroupTurn returns the oldest unfinished task of the group of w, if that is one of w's.
+func (s *simulation) listGroupTurn(w *simulatedWorker) []*simulatedTask {
+	var oldest *simulatedTask
+	groupStart := slices.Index(s.workers, w) / peerGroupSize * peerGroupSize
+	for _, member := range s.workers[groupStart : groupStart+peerGroupSize] {
+		for _, t := range member.tasks {
+			if t.result == nil && (oldest == nil || t.elapsedSeconds > oldest.elapsedSeconds+2*simulationStep.Seconds()) {
+				oldest = t
+			}
+		}
+	}
+	if !slices.Contains(w.tasks, oldest) {
+		return nil
+	}
+	return []*simulatedTask{oldest}
+}
+
+func newDividedSimulation(t *testing.T) *simulation {
+	s := newSimulation(t, 2*peerGroupSize, 1)
+	for _, w := range s.workers {
+		w.isDivided = true
+	}
+	s.prewarm(0)
+	s.advance(time.Second)
+	return s
+}
+
+func TestDividedTasksDoNotWaitBesideAnIdleGroup(t *testing.T) {
+	s := newDividedSimulation(t)
+	s.setCandidateSeconds(map[string]float64{"long": 600})
+	s.mustSubmit("long", "alice", 1, makeWide, withPriority(api.PriorityBatch))
+	s.advance(5 * time.Second)
+	s.mustSubmit("urgent", "bob", 12, makeWide, withPriority(api.PriorityUrgent))
+	s.advance(time.Minute)
+	s.requireWaitBelow("urgent", time.Minute)
+}
+
+func TestPrewarmingGivesEachDividedGroupOneTask(t *testing.T) {
+	s := newDividedSimulation(t)
+	s.prewarm(50)
+	s.advance(time.Second)
+	if len(s.assignments) != 2 {
+		t.Errorf("%d controls execute or wait in 2 groups", len(s.assignments))
+	}
+}
+
+func TestQueuedPacedTasksHideNoRunnableTask(t *testing.T) {
+	s := newSimulation(t, 1, 2)
+	s.setCandidateSeconds(map[string]float64{"paced": 360})
+	s.submitBacklog("alice", 6, 50, withChange("paced"), withOptions(api.RunOptions{Speed: 60, NoReuse: true}))
+	s.mustSubmit("unpaced", "alice", 4)
+	s.advance(10 * time.Second)
+	s.requireWaitBelow("unpaced", 10*time.Second)
+}
+
+func TestUrgentPacedTaskDoesNotWaitForBatchPacedTasks(t *testing.T) {
+	s := newSimulation(t, 1, 2)
+	s.setCandidateSeconds(map[string]float64{"batch": 360})
+	s.mustSubmit("batch", "alice", 50, withOptions(api.RunOptions{Speed: 60}), withPriority(api.PriorityBatch))
+	s.advance(time.Second)
+	s.mustSubmit("urgent", "bob", 1, withOptions(api.RunOptions{Speed: 7200}), withPriority(api.PriorityUrgent))
+	s.advance(5 * time.Second)
+	s.requireWaitBelow("urgent", 5*time.Second)
+}
+
+func TestAnyNumberOfFailingWorkersFailNoRehearsal(t *testing.T) {
+	for _, failingCount := range []int{2, 15} {
+		s := newSimulation(t, 1+failingCount, 1)
+		for _, w := range s.workers[1:] {
+			w.speed = 100
+		}
+		s.getFailure = func(w *simulatedWorker, _ *twinv1.TaskIdentity) *twinv1.TaskFailure {
+			if w == s.workers[0] {
+				return nil
+			}
+			return &twinv1.TaskFailure{Kind: twinv1.FailureKind_FAILURE_KIND_RETRYABLE}
+		}
+		s.mustSubmit("change", "alice", 50)
+		s.drainQueue()
+		s.requireWaitBelow("change", 5*time.Minute)
+	}
+}
+
+func TestQueueAdmitsNewSubmittersAfterSuccessiveFloods(t *testing.T) {
+	s := newSimulation(t, 0, 0)
+	for index := range 8 * len(priorityNames) * 300 {
+		flood := index / 300
+		_ = s.submitRehearsal(fmt.Sprint(index), fmt.Sprint("flood-", flood/len(priorityNames)), 1, withPriority(priorityNames[flood%len(priorityNames)]))
+	}
+	for index := range 100 {
+		s.mustSubmit(fmt.Sprint("new-", index), fmt.Sprint("new-", index), 1)
+	}
+}
+
+func TestBatchRehearsalEndsUnderSustainedLoadOfHigherPriority(t *testing.T) {
+	s := newSimulation(t, 1, 1)
+	s.setCandidateSeconds(nil)
+	s.mustSubmit("normal", "alice", 700, makeWide)
+	s.mustSubmit("batch", "bob", 1, makeWide, withPriority(api.PriorityBatch))
+	s.advance(10 * time.Minute)
+	_, isCompleted := s.completed["batch"]
+	knownbug.Expect(t, "higher-priorities-starve-a-rehearsal", !isCompleted, "a task of one second has waited for 10 minutes")
+}

@@ -1,0 +1,8 @@
+# eight-submitters-fill-queue
+
+- Found by an independent tester (a model).
+- Trigger: Eight submitters in turn submit until refused, at each priority.
+- Got: The first request of a new submitter gets 429.
+- Cause: Each flood took a quarter of the remainder, and nothing was reserved.
+- Fix: The last eighth of the capacity admits only submitters without an unfinished rehearsal.
+- Test: TestQueueAdmitsNewSubmittersAfterSuccessiveFloods.
