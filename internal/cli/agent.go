@@ -54,7 +54,7 @@ func newAgentCommand() *cobra.Command {
 	flags.StringVar(&options.file.HealthCommand, "health-command", "", "shell command that exits with 0 if the service is healthy")
 	flags.StringVar(&options.file.CgroupDirectory, "cgroup", "", "cgroup v2 directory in which to measure the service's CPU (default: the whole host)")
 	flags.BoolVar(&options.config.IsController, "controller", false, "configure the service's live controllers: get its committed values, and join no stage")
-	flags.DurationVar(&options.file.CommandTimeout, "command-timeout", time.Minute, "timeout of either command")
+	flags.DurationVar(&options.file.CommandTimeout, "command-timeout", time.Minute, "time after which either command is killed; a health check counts as failed after 10s")
 	flags.DurationVar(&options.config.HealthInterval, "health-interval", 0, "time between health checks (default 2s; 250ms for stand-ins)")
 	flags.IntVar(&options.file.HealthAttemptCount, "health-attempts", 3, "consecutive failed checks that make the host unhealthy")
 	flags.StringVar(&options.fleetDirectory, "stand-in", "", "fleet directory whose hosts to run as stand-ins")

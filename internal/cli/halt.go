@@ -15,7 +15,8 @@ const haltHelp = `Stop pushing one rollout, or all of them.
 
 The halt goes to every server, and each broadcasts it at once. The command exits
 with 0 only once the halt is committed and in force. Without a ledger majority it
-exits with 3, but the agents still stop, and the halt commits when a majority is back.`
+exits with 3. If any server received the halt, the agents still stop, and it commits
+when a majority is back. Repeat the command until it exits with 0.`
 
 func newHaltCommand() *cobra.Command {
 	var request api.HaltRequest

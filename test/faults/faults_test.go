@@ -1,12 +1,15 @@
 package faults
 
 import (
+	"flag"
 	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/test/faults/history"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
 )
+
+var isMachineIdle = flag.Bool("idle-machine", false, "enforce the halt latency, which needs an otherwise idle machine")
 
 func TestPromisesHoldUnderSeededFaults(t *testing.T) {
 	plans := []string{
@@ -24,8 +27,7 @@ func TestPromisesHoldUnderSeededFaults(t *testing.T) {
 	}
 	report.WriteText(t.Output())
 	for check, count := range report.ViolationCounts {
-		// A latency depends on the machine's other load, so only `faultcheck run` enforces it.
-		if check != history.CheckHaltLatency {
+		if check != history.CheckHaltLatency || *isMachineIdle {
 			t.Errorf("check %s has %d violations", check, count)
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func newShortTaskSimulation(t *testing.T, candidateSeconds float64) *simulation {
@@ -20,6 +22,18 @@ func TestFrozenWorkerDelaysItsTasksByHalfASecondAndTheirControl(t *testing.T) {
 	s.mustSubmit("first", "alice", 8)
 	s.drainQueue()
 	s.requireWaitBelow("first", 800*time.Millisecond)
+}
+
+func TestFrozenWorkerDelaysShortTasksByUnderHalfASecond(t *testing.T) {
+	s := newShortTaskSimulation(t, 0.02)
+	s.workers[0].isFrozen = true
+	s.mustSubmit("first", "alice", 8)
+	s.advance(simulationStep)
+	s.submitBacklog("bob", 200, 8)
+	s.drainQueue()
+	s.requireWaitBelow("first", 800*time.Millisecond)
+	wait := s.completed["first"].wait
+	knownbug.Expect(t, "frozen-worker-delays-short-tasks", wait >= 500*time.Millisecond, "the rehearsal waited "+wait.String())
 }
 
 func TestLongTaskOfAResponsiveWorkerIsNotDuplicated(t *testing.T) {

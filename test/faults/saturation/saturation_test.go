@@ -32,7 +32,7 @@ import (
 
 const (
 	fakeProcessCount   = 3
-	machinesPerProcess = 40
+	machinesPerProcess = 80
 	clientCount        = 24
 	maxRoundCount      = 8
 )
