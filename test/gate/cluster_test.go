@@ -113,8 +113,8 @@ func (c *testCluster) startAgent(host, service string, arguments ...string) {
 	process := &localcluster.Process{Role: pki.RoleAgent, DataDirectory: filepath.Join(directory, "data"), LogPath: directory + ".log"}
 	relays := c.ListProcesses(pki.RoleRelay)
 	relayList := relays[0].Address + "," + relays[len(relays)-1].Address
-	// The agent is of the same release as the relays. The last release measures no CPU.
-	if relays[0].Argv[0] != *releasedExecutable {
+	// The agent is of the same release as the relays. That of bc927a7 measures no CPU.
+	if relays[0].Argv[0] != *releasedExecutable || hasReleasedLedgerVersion2() {
 		arguments = append(arguments, "--cgroup", clustertest.CreateIdleCgroup(c))
 	}
 	process.Argv = append([]string{

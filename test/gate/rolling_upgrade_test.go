@@ -24,6 +24,7 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/deployment"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/internal/push/agent"
+	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
@@ -31,6 +32,9 @@ import (
 )
 
 var releasedExecutable = flag.String("released", "", "twin binary of the last release, for the test of a rolling upgrade")
+
+// hasReleasedLedgerVersion2 tells a6dcb8e from bc927a7, which has no command `config`.
+var hasReleasedLedgerVersion2 = sync.OnceValue(func() bool { return exec.Command(*releasedExecutable, "config", "show", "--help").Run() == nil })
 
 const (
 	haltDeadline = 5 * time.Second
@@ -81,6 +85,36 @@ func TestPromisesHoldDuringARollingUpgrade(t *testing.T) {
 	}
 }
 
+// Servers of a6dcb8e would rewrite a host without end if they read this release's record of an unsorted value.
+func TestNoHostIsReloadedWhileServersDifferInARollingUpgrade(t *testing.T) {
+	if *releasedExecutable == "" || !hasReleasedLedgerVersion2() {
+		t.Skip("needs -released with a binary of a6dcb8e")
+	}
+	const routes = `"routes": [{"path": "/", "backend": "web"}]`
+	u := startReleasedCluster(t, 0)
+	u.writeFile("fleet/fleet.yaml", "{defaults: {"+routes+"}}")
+	testsupport.RequireNoError(t, u.runReleased("snapshot", "create", u.Directory.Join("fleet")))
+	servers, relays := u.ListProcesses(pki.RoleServer), u.ListProcesses(pki.RoleRelay)
+	servers[0].Stop()
+	servers[0].Argv[0] = clustertest.BuildExecutable(t)
+	testsupport.RequireNoError(t, servers[0].Start())
+	for _, server := range servers[:2] {
+		for _, relay := range relays {
+			relay.Stop()
+			relay.Argv[slices.Index(relay.Argv, "--servers")+1] = server.Address
+			testsupport.RequireNoError(t, relay.Start())
+		}
+		for host := range u.agents {
+			u.writeHostConfig(host, "{"+routes+"}")
+		}
+		u.waitForAgents()
+		time.Sleep(2 * rollout.PermitLifetime)
+	}
+	for host := range u.agents {
+		testsupport.AssertEqual(t, "reloads of "+host, len(u.readReloads(host)), 0)
+	}
+}
+
 func startReleasedCluster(t *testing.T, seed uint64) *rollingUpgrade {
 	t.Parallel()
 	directory := deployment.Directory(t.TempDir())
@@ -98,10 +132,14 @@ func startReleasedCluster(t *testing.T, seed uint64) *rollingUpgrade {
 		Executable: *releasedExecutable, DataDirectory: string(directory), WorkerCount: 2, RelayCount: 2,
 	})
 	fleetDirectory := directory.Join("fleet")
+	releasedPolicy := "{max_service_percent: 100, scenarios: [{name: steady-state}]}"
+	if hasReleasedLedgerVersion2() {
+		releasedPolicy = policy + "}"
+	}
 	testsupport.RequireNoError(t, errors.Join(
 		u.runReleased("fleet", "generate", "--hosts", "20", "--services", "3", "--out", fleetDirectory),
 		u.runReleased("snapshot", "create", fleetDirectory),
-		u.runReleased("policy", "apply", u.writeFile("policy.yaml", "{max_service_percent: 100, scenarios: [{name: steady-state}]}")),
+		u.runReleased("policy", "apply", u.writeFile("policy.yaml", releasedPolicy)),
 	))
 	for _, member := range testsupport.RequireValue(agent.ReadStandInHosts(fleetDirectory, 0, 1)) {
 		if member.Service != "" {

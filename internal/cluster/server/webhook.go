@@ -96,6 +96,9 @@ func (l *leaderState) takeNextMessage(view *ledger.View, cursor *ledger.Notifica
 		}
 		// A restore rewinds the sequence.
 		id := fmt.Sprintf("event-%d-%d", event.Sequence, event.Time.UnixMilli())
+		if view.PrecedesVersion3(stored) {
+			id = fmt.Sprint("event-", event.Sequence) // An older server may have sent it under this ID.
+		}
 		return &api.WebhookMessage{ID: id, Event: event.Action, Time: event.Time, Text: text, History: &event}, nil
 	}
 	stored, found := view.TakeNextFinished(cursor)

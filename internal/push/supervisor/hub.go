@@ -88,7 +88,14 @@ func (h *Hub) grantPermits(ctx context.Context, batch *twinv1.GrantPermitsReques
 		return nil, ledger.ErrUnavailable
 	}
 	var grant rollout.Grant
+	isUpgradePending := false
 	err := h.ledger.Read(ctx, func(view *ledger.View) error {
+		// Servers of ledger version 2 would misread the host records of this release. The error sends the relay to one of them.
+		if isUpgradePending = view.HasCurrentConfig() && !view.HasVersion3() && len(batch.GetRequests()) > 0; isUpgradePending {
+			for _, request := range batch.GetRequests() {
+				request.Instance = "" // Only its halts count.
+			}
+		}
 		duplicates := h.refuseDuplicates(view, batch)
 		grant = rollout.GrantPermits(view, h.GetRecording(), h.ListHalts(), batch)
 		for _, index := range duplicates {
@@ -103,6 +110,9 @@ func (h *Hub) grantPermits(ctx context.Context, batch *twinv1.GrantPermitsReques
 		if rollout.ValidateHalt(halt) == nil {
 			h.HoldHalt(rollout.NewRecoveredHalt(halt))
 		}
+	}
+	if isUpgradePending {
+		return nil, ledger.ErrUpgradePending
 	}
 	if len(grant.Updates) > 0 {
 		refusedHosts, err := h.ledger.UpdateHosts(ctx, grant.Updates)

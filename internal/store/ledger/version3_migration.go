@@ -1,6 +1,11 @@
 package ledger
 
-import "context"
+import (
+	"context"
+	"strings"
+
+	"github.com/kobaltline/twin/internal/push/rollout"
+)
 
 // version3Input holds what the migration to version3 cannot compute from the state.
 type version3Input struct{}
@@ -11,6 +16,15 @@ var upgradeToVersion3Command = defineCommand("upgrade_version3", version3, apply
 // write the bytes that version2 wrote, and a proposer must leave the fields that version3 added at zero.
 // It never changes back to false, so a proposer may read it from a stale view.
 func (v *View) HasVersion3() bool { return v.getVersion() >= version3 }
+
+// version2EventCounter holds the number of events at the migration to version3.
+const version2EventCounter = "version2_events"
+
+// PrecedesVersion3 reports whether a server of version2 may have seen event.
+func (v *View) PrecedesVersion3(event Event) bool {
+	isFromRestore := strings.HasPrefix(event.Halt, rollout.RestoreHaltPrefix) && event.Kind == EventHalted
+	return !isFromRestore && (!v.HasVersion3() || event.Sequence <= v.getCounter(version2EventCounter))
+}
 
 func (l *Ledger) upgradeToVersion3(ctx context.Context) error {
 	var isUpgraded bool
@@ -33,6 +47,7 @@ func applyUpgradeToVersion3(tx *transaction, _ version3Input) (none struct{}, er
 		return none, nil
 	}
 	tx.putRecord(tableCounters, versionCounter, version3)
+	tx.putRecord(tableCounters, version2EventCounter, tx.getCounter(eventCounter))
 	tx.repairMigratedRollouts()
 	return none, nil
 }

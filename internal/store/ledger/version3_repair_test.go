@@ -97,3 +97,15 @@ func TestUpgradeNamesTheOperatorsOfMigratedInterventions(t *testing.T) {
 	}
 	testsupport.AssertEqual(t, "history", events, []string{"b revert_finished ", "b reverted bob", "b started ", "a aborted alice", "a started "})
 }
+
+func TestEventsOfVersion2KeepTheirWebhookID(t *testing.T) {
+	m := newMigratedStateMachine(t, "label", newRolloutV1("a", "", ""))
+	m.requireError(commitCommand(m, upgradeToVersion3Command, version3Input{}), nil)
+	m.requireError(commitCommand(m, haltCommand, rollout.HaltRecord{ID: "halt", CreatedBy: "operator"}), nil)
+	testsupport.AssertEqual(t, "PrecedesVersion3 of the halt and the start", readState(m, func(view *View) (results []bool) {
+		for event := range view.ScanHistory("") {
+			results = append(results, view.PrecedesVersion3(event))
+		}
+		return results
+	}), []bool{false, true})
+}

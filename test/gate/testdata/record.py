@@ -1,0 +1,92 @@
+#!/usr/bin/env python3
+"""Usage: record.py RELEASED_BINARY OUTPUT.zip [--rollouts]
+
+Archives what a released binary stores: initial/ (the output of `twin init`), server-0/ after a kill, backup.zip, and
+recorded.json with the token and the API's answers. --rollouts, which needs a6dcb8e, adds hosts/ and these rollouts:
+complete (a mapping and a secret), reverted, aborted, halted, and an adoption.
+"""
+import csv, json, os, re, shutil, socket, ssl, subprocess, sys, tempfile, time, urllib.request, zipfile
+
+binary, output_path, has_rollouts = os.path.abspath(sys.argv[1]), os.path.abspath(sys.argv[2]), "--rollouts" in sys.argv
+os.chdir(tempfile.mkdtemp())
+os.environ["TWIN_CONFIG"] = "client.yaml"
+processes, paths = [], ["/v1/tokens", "/v1/snapshots"]
+
+def reserve_address():
+    with socket.create_server(("127.0.0.1", 0)) as listener: return "127.0.0.1:%d" % listener.getsockname()[1]
+def run_command(*arguments): return json.loads(subprocess.run([binary, "--json", *arguments], check=True, stdout=subprocess.PIPE).stdout)
+def start_process(role, *arguments):
+    processes.append(subprocess.Popen([binary, role, "--credentials", f"credentials/{role}", *arguments], stderr=subprocess.DEVNULL))
+def write_file(path, document):
+    os.makedirs(os.path.dirname(path) or ".", exist_ok=True)
+    with open(path, "w") as file: json.dump(document, file)
+    return path
+def get_document(path):
+    request = urllib.request.Request(f"https://{server}{path}", headers={"Authorization": f"Bearer {token}"})
+    return json.load(urllib.request.urlopen(request, context=ssl.create_default_context(cafile="authority/ca.pem")))
+def wait_until(condition):
+    deadline = time.time() + 120
+    while not condition():
+        assert time.time() < deadline
+        time.sleep(0.2)
+def rehearse_change(name, values, bake="0s"):
+    change = {"name": name, "services": [service], "set": values, "rollout": [{"budget": 1, "bake": bake}]}
+    rehearsal = run_command("rehearse", write_file("change.yaml", change))["id"]
+    paths.append(f"/v1/rehearsals/{rehearsal}")
+    return rehearsal
+def push_change(name, values, bake="0s"):
+    rehearsal = rehearse_change(name, values, bake)
+    run_command("approve", rehearsal, "--reason", "fixture")
+    rollout = run_command("rollout", "start", rehearsal)["id"]
+    paths.append(f"/v1/rollouts/{rollout}?hosts=true")
+    wait_until(lambda: get_document(f"/v1/rollouts/{rollout}")["updated_host_count"] > 0)
+    if bake == "0s": wait_for_status(rollout, "complete")
+    return rollout
+def wait_for_status(rollout, status): wait_until(lambda: get_document(f"/v1/rollouts/{rollout}")["status"] == status)
+
+def record_rollouts():
+    relay = reserve_address()
+    run_command("certificate", "issue", "--authority", "authority", "--role", "agent", "--hosts", "*", "--out", "credentials/agent")
+    start_process("relay", "--listen", relay, "--servers", server)
+    for host in hosts:
+        config = write_file(f"hosts/{host}/config.json", {"mode": "own", "pool": {"size": 1, "idle": 2}})
+        start_process("agent", "--data-dir", f"hosts/{host}/data", "--relays", relay, "--host", host, "--service", service, "--config-file", config, "--reload-command", "true")
+    wait_until(lambda: get_document("/v1/status")["agent_count"] == len(hosts))
+    push_change("complete", {"pool": {"size": 5}, "db_password": "fixture-secret", "label": "pushed"})
+    reverted = push_change("reverted", {"mode": "reverted"})
+    run_command("rollout", "revert", reverted); wait_for_status(reverted, "reverted")
+    path = f"hosts/{hosts[-1]}/config.json"
+    with open(path) as file: write_file(path, {**json.load(file), "label": "adopted"})
+    wait_until(lambda: get_document("/v1/status").get("drift_count"))
+    run_command("config", "adopt", service)
+    run_command("rollout", "abort", push_change("aborted", {"color": "aborted"}, "1h"))
+    run_command("halt", push_change("halted", {"mode": "halted"}, "2s"))
+    paths.extend(["/v1/history", f"/v1/config?service={service}"])
+    time.sleep(10)
+
+try:
+    server = reserve_address()
+    run_command("init", "--out", ".", "--servers", server)
+    with open("client.yaml") as file: token = re.search(r"token: (\S+)", file.read())[1]
+    shutil.copytree("server-0", "initial")
+    start_process("server", "--data-dir", "server-0", "--listen", server, "--peers", server)
+    start_process("worker", "--data-dir", "worker-0", "--listen", reserve_address(), "--servers", server, "--cores", "1")
+    run_command("fleet", "generate", "--hosts", "10", "--services", "2", "--out", "fleet")
+    with open("fleet/hosts.csv") as file: members = [row for row in csv.DictReader(file) if row["service"]]
+    service = members[0]["service"]
+    hosts = [row["host"] for row in members if row["service"] == service]
+    run_command("snapshot", "create", "fleet")
+    policy = {"max_service_percent": 100, "scenarios": [{"name": "steady-state"}], **({"min_bake": "0s"} if has_rollouts else {})}
+    run_command("policy", "apply", write_file("policy.yaml", policy))
+    run_command("token", "create", "--name", "viewer", "--role", "viewer")
+    rehearse_change("rehearsed", {"banner_text": "hello"})
+    if has_rollouts: record_rollouts()
+    run_command("backup", "create", "backup.zip")
+    answers = {path: get_document(path) for path in paths}
+    write_file("recorded.json", {"token": token, "answers": answers, "service": service, "hosts": hosts if has_rollouts else []})
+finally:
+    for process in processes: process.kill(); process.wait()
+with zipfile.ZipFile(output_path, "w", zipfile.ZIP_DEFLATED) as archive:
+    nested = [os.path.join(directory, name) for root in ("initial", "server-0", "hosts") for directory, _, names in os.walk(root) for name in names]
+    for path in ["recorded.json", "backup.zip", *nested]: archive.write(path)
+shutil.rmtree(os.getcwd())
