@@ -78,7 +78,6 @@ Read without a finding:
   A single server, or an agent, silently returns to an earlier state. One host's whole WAL may fit in that block.
 - Two restores of one backup have the same cluster ID, so their data directories must not be mixed.
 - `up` is 0 between a host's shutdown and its removal from service discovery, which replays as a failure.
-- While Prometheus itself is down it writes no staleness markers, so up to five minutes of repeated values count as coverage.
 - A snapshot's stored summaries and `recording_digest` are covered by its ID, but are not compared with its samples.
 - A canceled task continues a shared run for which another task waits, so aborting it frees no memory until that run ends.
 - A draining worker does not wait for delegated runs. Their tasks repeat them elsewhere.

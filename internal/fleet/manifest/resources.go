@@ -98,7 +98,7 @@ func (d *difference) addResources(before, after *Workload) (isRepresented map[st
 
 // FormatTargetCPU returns the value of autoscaler.target_cpu that is nearest to a fraction of a pod's CPU limit.
 func FormatTargetCPU(fraction float64) (value spec.Value, isInRange bool) {
-	clamped := min(max(fraction, 0.01), 1)
+	clamped := min(max(fraction, 0.0001), 1)
 	return spec.Value(spec.Ratio(math.Round(clamped * float64(spec.One))).String()), clamped == fraction
 }
 

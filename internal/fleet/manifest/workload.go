@@ -59,6 +59,9 @@ func newWorkload() *Workload {
 	}
 }
 
+// GetKind returns the kind of the workload's object, such as Deployment.
+func (w *Workload) GetKind() string { return w.kind }
+
 // Workloads holds workloads by their ID. The zero ID has the fields of the objects that belong to none.
 type Workloads map[WorkloadID]*Workload
 

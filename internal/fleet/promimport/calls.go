@@ -88,7 +88,8 @@ func (s *server) fetchRates(ctx context.Context, flag, expression string, fleet 
 			rates = append(rates, converted)
 		}
 	}
-	if !slices.ContainsFunc(rates, func(rate serviceRate) bool { return rate.services[0] != externalService }) {
+	_, isOfPreset := s.splitLabels[expression] // A preset's query is right even if all calls are idle.
+	if !isOfPreset && !slices.ContainsFunc(rates, func(rate serviceRate) bool { return rate.services[0] != externalService }) {
 		return nil, spec.Errorf("", 0, "none of the %d series of %s has a positive rate and names services of the fleet in labels %q",
 			len(vector), flag, serviceLabels)
 	}

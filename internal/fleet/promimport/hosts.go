@@ -46,6 +46,7 @@ type hostTable struct {
 	jobs     map[model.LabelValue]bool // the job labels of the CPU series
 	upOnly   []string                  // targets of those jobs that have no CPU series
 	included []*host                   // set by resolveTopology
+	isStale  map[int]bool              // by sample; see fetchStaleSamples
 }
 
 func newHostTable(server *server) *hostTable {
@@ -69,6 +70,9 @@ func fetchHosts(ctx context.Context, server *server) (*hostTable, error) {
 	}
 	if options.UpQuery != "" {
 		err = server.fetchRange(ctx, &rangeQuery{flag: "--up-query", expression: options.UpQuery, addSeries: table.addUpSeries}, labelValues)
+	}
+	if options.UpQuery == NewDefaultOptions().UpQuery && err == nil {
+		err = table.fetchStaleSamples(ctx, options.UpQuery, labelValues)
 	}
 	if options.MemoryQuery != "" && err == nil {
 		query := &rangeQuery{flag: "--memory-query", expression: options.MemoryQuery, isCoarse: true, addSeries: table.addMemorySeries}
@@ -184,6 +188,9 @@ func checkFraction(fraction float64) error {
 // appendRows is a telemetry.Table's AppendRows. A range function repeats its last result for minutes
 // after a target fails or is removed, whereas `up` changes at once, so `up` decides which CPU values count.
 func (t *hostTable) appendRows(rows []telemetry.Row, sample int) []telemetry.Row {
+	if t.isStale[sample] {
+		return rows
+	}
 	unixMilli := t.server.window.SampleTime(sample).UnixMilli()
 	for _, source := range t.included {
 		up := int8(1)

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/common/model"
 	"golang.org/x/sync/errgroup"
@@ -22,18 +23,28 @@ func getObjectID(labels model.Metric, nameLabel model.LabelName) objectID {
 	return objectID{Namespace: string(labels["namespace"]), Name: string(labels[nameLabel])}
 }
 
+// workloadID distinguishes workloads of different kinds that have one name.
+type workloadID struct {
+	objectID
+	kind model.LabelValue
+}
+
+// clusterLabels are the labels with which a store for several clusters usually marks their series.
+const clusterLabels = "cluster, k8s_cluster, k8s_cluster_name"
+
 // cluster holds what kube-state-metrics reports about the window. Its metrics are joined here instead of in
 // PromQL, where one duplicate series fails a whole query. See journal/kubernetes-import.md.
 type cluster struct {
-	server       *server
-	pods         map[objectID][]*pod // oldest first; a StatefulSet gives a new pod the name of its predecessor
-	workloads    map[objectID]*workload
-	deployments  map[objectID]objectID  // by ReplicaSet
-	autoscalers  map[objectID]*workload // the target of each
-	nodeLabels   map[model.LabelValue]model.Metric
-	nodeLastSeen map[model.LabelValue]float64 // the time of nodeLabels, in Unix seconds
-	freeCores    map[model.LabelValue]float64 // by node
-	nodesByHost  map[string]model.LabelValue
+	server          *server
+	pods            map[objectID][]*pod // oldest first; a StatefulSet gives a new pod the name of its predecessor
+	workloads       map[workloadID]*workload
+	workloadsByName map[objectID][]*workload
+	deployments     map[objectID]workloadID // by ReplicaSet
+	autoscalers     map[objectID]*workload  // the target of each
+	nodeLabels      map[model.LabelValue]model.Metric
+	nodeLastSeen    map[model.LabelValue]float64 // the time of nodeLabels, in Unix seconds
+	freeCores       map[model.LabelValue]float64 // by node
+	nodesByHost     map[string]model.LabelValue
 }
 
 // pod is a host. CPU is in cores, and times are in Unix seconds.
@@ -52,10 +63,12 @@ type pod struct {
 
 // workload is a service.
 type workload struct {
-	service string
-	kind    model.LabelValue
-	pods    []*pod
-	size    podSize
+	service        string
+	hasReplicaSets bool
+	pods           []*pod
+	size           podSize
+	containerUse   map[model.LabelValue]containerUse // by name
+	clusters       map[string]bool                   // the values of clusterLabels
 	// These describe the workload's autoscaler. maxReplicas is 0 if it has none.
 	minReplicas, maxReplicas, targetPercent float64
 }
@@ -103,9 +116,9 @@ func (c *cluster) listQueries() []inventoryQuery {
 	}
 	return []inventoryQuery{
 		{"replicaset", selectLatest("kube_replicaset_owner", `owner_kind!~"<none>|",`, "replicaset, "+ownerLabels), func(labels model.Metric, _ float64) {
-			c.deployments[getObjectID(labels, "replicaset")] = getObjectID(labels, "owner_name")
+			c.deployments[getObjectID(labels, "replicaset")] = workloadID{getObjectID(labels, "owner_name"), labels["owner_kind"]}
 		}},
-		{"pod", selectLatest("kube_pod_owner", `owner_kind!~"Job|Node|<none>|",`, "pod, uid, exported_namespace, exported_pod, "+ownerLabels), c.addPod},
+		{"pod", selectLatest("kube_pod_owner", `owner_kind!~"Job|Node|<none>|",`, "pod, uid, exported_namespace, exported_pod, "+clusterLabels+", "+ownerLabels), c.addPod},
 		{"pod", selectLatest("kube_pod_info", "", "pod, uid, node"), forPod(func(p *pod, labels model.Metric, _ float64) { p.node = max(p.node, labels["node"]) })},
 		{"pod", selectLatest("kube_pod_container_info", "", containerLabels), addContainer},
 		{"pod", selectLatest("kube_pod_container_resource_limits", isCPU, containerLabels), forPod(setLimit)},
@@ -117,7 +130,8 @@ func (c *cluster) listQueries() []inventoryQuery {
 		{"pod", selectEarliest("kube_pod_container_state_started"), forPod(func(p *pod, _ model.Metric, seconds float64) { p.startedAt = seconds })},
 		{"pod", selectEarliest("kube_pod_status_ready_time"), forPod(func(p *pod, _ model.Metric, seconds float64) { p.readyAt = seconds })},
 		{autoscalerLabel, "kube_horizontalpodautoscaler_info{$selector}", func(labels model.Metric, _ float64) {
-			c.autoscalers[getObjectID(labels, autoscalerLabel)] = c.workloads[getObjectID(labels, "scaletargetref_name")]
+			targetID := workloadID{getObjectID(labels, "scaletargetref_name"), labels["scaletargetref_kind"]}
+			c.autoscalers[getObjectID(labels, autoscalerLabel)] = cmp.Or(c.workloads[targetID], c.findOnlyWorkload(targetID.objectID))
 		}},
 		{autoscalerLabel, "kube_horizontalpodautoscaler_spec_min_replicas{$selector}", forTarget(func(w *workload) *float64 { return &w.minReplicas })},
 		{autoscalerLabel, "kube_horizontalpodautoscaler_spec_max_replicas{$selector}", forTarget(func(w *workload) *float64 { return &w.maxReplicas })},
@@ -144,22 +158,35 @@ func (c *cluster) findPods(labels model.Metric) []*pod {
 
 func (c *cluster) listPods() []*pod { return slices.Concat(slices.Collect(maps.Values(c.pods))...) }
 
+// findOnlyWorkload returns nil unless exactly one workload has a name.
+func (c *cluster) findOnlyWorkload(id objectID) *workload {
+	if len(c.workloadsByName[id]) != 1 {
+		return nil
+	}
+	return c.workloadsByName[id][0]
+}
+
 func (c *cluster) addPod(labels model.Metric, _ float64) {
-	podID, ownerID, kind := getObjectID(labels, "pod"), getObjectID(labels, "owner_name"), labels["owner_kind"]
+	podID, ownerID := getObjectID(labels, "pod"), workloadID{getObjectID(labels, "owner_name"), labels["owner_kind"]}
 	if len(c.findPods(labels)) > 0 {
 		return
 	}
-	if deployment, found := c.deployments[ownerID]; found && kind == "ReplicaSet" {
-		ownerID, kind = deployment, "Deployment"
-	}
-	if c.workloads[ownerID] == nil {
-		c.workloads[ownerID] = &workload{kind: kind}
-		// An autoscaler usually has the name of its target, which older exporters do not report.
-		c.autoscalers[ownerID] = c.workloads[ownerID]
+	deployment, hasDeployment := c.deployments[ownerID.objectID]
+	if hasDeployment = hasDeployment && ownerID.kind == "ReplicaSet"; hasDeployment {
+		ownerID = deployment
 	}
 	owner := c.workloads[ownerID]
-	if owner.kind != kind {
-		c.server.addWarning(fmt.Sprintf("workloads of several kinds are called %s/%s, and are imported as one service", ownerID.Namespace, ownerID.Name))
+	if owner == nil {
+		owner = &workload{hasReplicaSets: hasDeployment, containerUse: map[model.LabelValue]containerUse{}, clusters: map[string]bool{}}
+		c.workloads[ownerID], c.workloadsByName[ownerID.objectID] = owner, append(c.workloadsByName[ownerID.objectID], owner)
+		// An autoscaler usually has the name of its target, which older exporters do not report.
+		c.autoscalers[ownerID.objectID] = c.findOnlyWorkload(ownerID.objectID)
+	}
+	for label := range strings.SplitSeq(clusterLabels, ", ") {
+		if name := labels[model.LabelName(label)]; name != "" {
+			owner.clusters[string(name)] = true
+			break
+		}
 	}
 	added := &pod{workload: owner, uid: labels["uid"], cpuLimits: map[model.LabelValue]float64{}}
 	c.pods[podID], owner.pods = append(c.pods[podID], added), append(owner.pods, added)
@@ -167,9 +194,9 @@ func (c *cluster) addPod(labels model.Metric, _ float64) {
 
 func fetchCluster(ctx context.Context, server *server) (*cluster, error) {
 	c := &cluster{
-		server: server, pods: map[objectID][]*pod{}, workloads: map[objectID]*workload{}, deployments: map[objectID]objectID{},
+		server: server, pods: map[objectID][]*pod{}, workloads: map[workloadID]*workload{}, deployments: map[objectID]workloadID{},
 		autoscalers: map[objectID]*workload{}, nodeLabels: map[model.LabelValue]model.Metric{}, freeCores: map[model.LabelValue]float64{},
-		nodesByHost: map[string]model.LabelValue{}, nodeLastSeen: map[model.LabelValue]float64{},
+		nodesByHost: map[string]model.LabelValue{}, nodeLastSeen: map[model.LabelValue]float64{}, workloadsByName: map[objectID][]*workload{},
 	}
 	nodeSelector, err := server.fetchNodeSelector(ctx)
 	if err == nil {
@@ -188,8 +215,15 @@ func fetchCluster(ctx context.Context, server *server) (*cluster, error) {
 		return nil, spec.Errorf("", 0, "kube_pod_owner with --selector %q lists no pod of a workload; --preset %s needs kube-state-metrics",
 			server.options.Selector, PresetKubernetes)
 	}
-	for id, service := range manifest.NameServices(slices.Collect(maps.Keys(c.workloads)), server.options.QualifiesNames) {
-		c.workloads[id].service = service
+	serviceNames := manifest.NameServices(slices.Collect(maps.Keys(c.workloadsByName)), server.options.QualifiesNames)
+	for id, source := range c.workloads {
+		if source.service = serviceNames[id.objectID]; c.findOnlyWorkload(id.objectID) == nil {
+			source.service = strings.ToLower(string(id.kind)) + "." + source.service
+		}
+		if len(source.clusters) > 1 && source.maxReplicas > 0 {
+			return nil, spec.Errorf("", 0, "workload %s/%s runs in the clusters %q, but a service has only one autoscaler; select one cluster with --selector",
+				id.Namespace, id.Name, slices.Sorted(maps.Keys(source.clusters)))
+		}
 	}
 	return c, nil
 }
@@ -200,6 +234,10 @@ func fetchInventory(ctx context.Context, server *server, selector string, querie
 	group.SetLimit(server.options.Concurrency)
 	for index, query := range queries {
 		group.Go(func() (err error) {
+			selector := selector
+			if query.splitLabel != "pod" {
+				selector = removePodMatchers(selector)
+			}
 			results[index], err = server.fetchInstant(ctx, instantQuery{query.expression, query.expression, selector, query.splitLabel}, nil)
 			// Floating-point sums depend on the order.
 			slices.SortFunc(results[index], func(a, b *model.Sample) int { return cmp.Compare(a.Metric["container"], b.Metric["container"]) })
@@ -223,12 +261,14 @@ func fetchInventory(ctx context.Context, server *server, selector string, querie
 	return nil
 }
 
-// indexServiceNames maps each workload to its service. One whose name is unique is also found without a namespace.
+// indexServiceNames maps each workload's name to its service, unless several kinds have that name. A name that is
+// unique is also found without a namespace.
 func (c *cluster) indexServiceNames() map[objectID]string {
 	services := map[objectID]string{}
-	for id, source := range c.workloads {
+	for id := range c.workloadsByName {
 		_, isAmbiguous := services[objectID{Name: id.Name}]
-		services[id], services[objectID{Name: id.Name}] = source.service, source.service
+		service := cmp.Or(c.findOnlyWorkload(id), &workload{}).service
+		services[id], services[objectID{Name: id.Name}] = service, service
 		if isAmbiguous {
 			services[objectID{Name: id.Name}] = ""
 		}

@@ -13,12 +13,23 @@ import (
 // matcherPattern matches one label matcher of PromQL, and captures its label.
 var matcherPattern = regexp.MustCompile(`(\w+|"[^"]*")\s*(?:=~|!~|!=|=)\s*(?:"(?:[^"\\]|\\.)*"|'(?:[^'\\]|\\.)*'|` + "`[^`]*`)")
 
+// removePodMatchers returns the matchers of selector that also apply to the series of objects other than pods.
+func removePodMatchers(selector string) string {
+	var matchers []string
+	for _, match := range matcherPattern.FindAllStringSubmatch(selector, -1) {
+		if !slices.Contains([]string{"pod", "container", "uid", "node"}, strings.Trim(match[1], `"`)) {
+			matchers = append(matchers, match[0])
+		}
+	}
+	return strings.Join(matchers, ",")
+}
+
 // fetchNodeSelector returns the matchers of the selector that select a cluster. A node holds the pods of all
 // namespaces, so the matchers that select pods do not apply, nor do those that no node satisfies.
 func (s *server) fetchNodeSelector(ctx context.Context) (string, error) {
 	var matchers []string
-	for _, match := range matcherPattern.FindAllStringSubmatch(s.options.Selector, -1) {
-		if slices.Contains([]string{"namespace", "pod", "container", "uid", "node"}, strings.Trim(match[1], `"`)) {
+	for _, match := range matcherPattern.FindAllStringSubmatch(removePodMatchers(s.options.Selector), -1) {
+		if strings.Trim(match[1], `"`) == "namespace" {
 			continue
 		}
 		nodes, err := s.fetchVector(ctx, "--selector", "count(kube_node_status_allocatable{"+match[0]+"})")
@@ -36,7 +47,7 @@ func (c *cluster) listNodeQueries(selector string) []inventoryQuery {
 	const byContainer = "max by (node, namespace, pod, container) "
 	// These series have no node label, so they do not take the matcher of a batch of nodes.
 	isSidecar := replaceSelector(`kube_pod_init_container_info{restart_policy="Always",$selector}`, selector)
-	hasEnded := replaceSelector(`kube_pod_status_phase{phase=~"Succeeded|Failed",$selector} == 1`, selector)
+	hasEnded := replaceSelector(podEndedQuery, selector)
 	return []inventoryQuery{
 		{"node", "max_over_time(timestamp(kube_node_labels{$selector})[6h:1m])", c.addNode},
 		{"node", `max by (node) (kube_node_status_allocatable{resource="cpu",$selector})`,

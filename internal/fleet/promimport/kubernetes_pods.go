@@ -19,11 +19,11 @@ import (
 
 const (
 	containerMatchers = `{container!="",container!="POD",$selector}`
-	// cAdvisor has a series for each start of a container, and a range function prolongs the ended ones.
-	podCPUQuery = `sum by (namespace, pod) (max by (namespace, pod, container) (irate(container_cpu_usage_seconds_total` + containerMatchers + `[5m])))`
-	// A terminating or completed pod is not ready, but has not failed.
+	podCPUQuery       = `max by (namespace, pod, container, id) (irate(container_cpu_usage_seconds_total` + containerMatchers + `[5m]))`
+	// A terminating pod is not ready, but has not failed. The object of a completed or evicted one remains for long.
 	podReadyQuery = `max by (namespace, pod, uid) (kube_pod_status_ready{condition="true",$selector})` +
-		` unless on (namespace, pod, uid) (kube_pod_deletion_timestamp{$selector} or kube_pod_status_phase{phase="Succeeded",$selector} == 1)`
+		` unless on (namespace, pod, uid) (kube_pod_deletion_timestamp{$selector} or ` + podEndedQuery + `)`
+	podEndedQuery  = `kube_pod_status_phase{phase=~"Succeeded|Failed",$selector} == 1`
 	podMemoryQuery = `max by (namespace, pod) (` +
 		`max by (namespace, pod, container) (max_over_time(container_memory_working_set_bytes` + containerMatchers + `[5m]))` +
 		` / max by (namespace, pod, container) (kube_pod_container_resource_limits{resource="memory",$selector}` +
@@ -33,18 +33,21 @@ const (
 	unlimitedHeadroom = 2
 )
 
-// fetchSamples fills the pods' usedCores, isReady and peakMemory.
-func (c *cluster) fetchSamples(ctx context.Context) error {
-	var names model.LabelValues
+func (c *cluster) listPodNames() (names model.LabelValues) {
 	for id := range c.pods {
 		names = append(names, model.LabelValue(id.Name))
 	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// fetchSamples fills the pods' usedCores, isReady and peakMemory.
+func (c *cluster) fetchSamples(ctx context.Context) error {
+	names := c.listPodNames()
 	for _, source := range c.listPods() {
 		source.usedCores = slices.Repeat([]float32{missingValue}, c.server.window.SampleCount)
 		source.isReady = slices.Clone(source.usedCores)
 	}
-	slices.Sort(names)
-	names = slices.Compact(names)
 	newQuery := func(metric, expression string, store func(p *pod, sample int, value float64)) *rangeQuery {
 		return &rangeQuery{flag: metric, expression: expression, isCoarse: expression == podMemoryQuery, addSeries: func(stream *model.SampleStream) error {
 			for _, target := range c.findPods(stream.Metric) {
@@ -56,8 +59,8 @@ func (c *cluster) fetchSamples(ctx context.Context) error {
 		}}
 	}
 	for _, query := range []*rangeQuery{
-		newQuery("container_cpu_usage_seconds_total", podCPUQuery, func(p *pod, sample int, cores float64) { p.usedCores[sample] = float32(cores) }),
 		newQuery("kube_pod_status_ready", podReadyQuery, func(p *pod, sample int, value float64) { p.isReady[sample] = float32(value) }),
+		{flag: "container_cpu_usage_seconds_total", expression: podCPUQuery, prepareSeries: truncatePredecessors, addSeries: c.addContainerCPU},
 		newQuery("container_memory_working_set_bytes", podMemoryQuery, func(p *pod, sample int, value float64) {
 			if !c.server.window.SampleTime(sample).Before(time.Unix(int64(p.createdAt), 0)) { // An earlier value is a predecessor's.
 				p.peakMemory = max(p.peakMemory, value)
@@ -68,11 +71,63 @@ func (c *cluster) fetchSamples(ctx context.Context) error {
 			return err
 		}
 	}
-	// The CPU of a pod that starts or stops is not demand.
-	for _, source := range c.listPods() {
-		for sample, isReady := range source.isReady {
-			if isReady != 1 {
-				source.usedCores[sample] = missingValue
+	return c.checkDisjointLifetimes()
+}
+
+// addContainerCPU adds a container's use to its pod's, after the readiness is known: the CPU of a pod that starts or
+// stops is not demand.
+func (c *cluster) addContainerCPU(stream *model.SampleStream) error {
+	for _, target := range c.findPods(stream.Metric) {
+		use := target.workload.containerUse[stream.Metric["container"]]
+		for sample, cores := range c.server.listFiniteValues(stream) {
+			if target.isReady[sample] == 1 {
+				target.usedCores[sample] = max(target.usedCores[sample], 0) + float32(cores)
+				use.microcores, use.sampleCount = use.microcores+int64(cores*1e6), use.sampleCount+1
+			}
+		}
+		target.workload.containerUse[stream.Metric["container"]] = use
+	}
+	return nil
+}
+
+// truncatePredecessors removes the points that a later series of the same container covers. cAdvisor has a series for
+// each start of a container, and a range function prolongs the ended ones.
+func truncatePredecessors(matrix model.Matrix) model.Matrix {
+	matrix = slices.DeleteFunc(matrix, func(series *model.SampleStream) bool { return len(series.Values) == 0 })
+	slices.SortStableFunc(matrix, func(a, b *model.SampleStream) int {
+		return cmp.Or(cmp.Compare(b.Values[0].Timestamp, a.Values[0].Timestamp),
+			cmp.Compare(b.Values[len(b.Values)-1].Timestamp, a.Values[len(a.Values)-1].Timestamp))
+	})
+	successors := map[[3]model.LabelValue]model.Matrix{}
+	for _, series := range matrix {
+		id := [3]model.LabelValue{series.Metric["namespace"], series.Metric["pod"], series.Metric["container"]}
+		for _, successor := range successors[id] {
+			series.Values = slices.DeleteFunc(series.Values, func(point model.SamplePair) bool {
+				return point.Timestamp >= successor.Values[0].Timestamp && point.Timestamp <= successor.Values[len(successor.Values)-1].Timestamp
+			})
+		}
+		if len(series.Values) > 0 {
+			successors[id] = append(successors[id], series)
+		}
+	}
+	return matrix
+}
+
+// checkDisjointLifetimes refuses pods that have one name at the same time, which no single cluster has.
+func (c *cluster) checkDisjointLifetimes() error {
+	for id, pods := range c.pods {
+		if len(pods) == 1 {
+			continue
+		}
+		length := 0
+		for sample := range c.server.window.SampleCount {
+			isReady := func(p *pod) bool { return p.isReady[sample] == 1 }
+			if length++; !slices.ContainsFunc(pods[slices.IndexFunc(pods, isReady)+1:], isReady) {
+				length = 0
+			}
+			if length > c.server.countLookbackSamples() {
+				return spec.Errorf("", 0, "several pods are called %s/%s at the same time, so the server has the series of several clusters; "+
+					"select one with --selector", id.Namespace, id.Name)
 			}
 		}
 	}
@@ -88,6 +143,29 @@ func (p *pod) getCPULimit() (cores float64) {
 		cores += limit
 	}
 	return cores
+}
+
+// containerUse sums the CPU samples of a workload's containers of one name, as integers, whose order does not matter.
+type containerUse struct{ microcores, sampleCount int64 }
+
+func (u containerUse) getMean() float64 {
+	return float64(u.microcores) / float64(max(u.sampleCount, 1))
+}
+
+// computeCapacity returns the pod's total use at which its first container reaches its limit, because Kubernetes
+// enforces each container's. It assumes that the containers' uses grow in proportion.
+func (p *pod) computeCapacity(unlimitedCapacity float64) float64 {
+	names, totalUse := slices.Sorted(maps.Keys(p.cpuLimits)), 0.0
+	for _, name := range names {
+		totalUse += p.workload.containerUse[name].getMean()
+	}
+	capacity := cmp.Or(p.getCPULimit(), unlimitedCapacity)
+	for _, name := range names {
+		if use := p.workload.containerUse[name].getMean(); use > 0 && p.cpuLimits[name] > 0 {
+			capacity = min(capacity, p.cpuLimits[name]*(totalUse/use))
+		}
+	}
+	return capacity
 }
 
 // podSize is the CPU of a workload's pods, in cores.
@@ -107,7 +185,7 @@ func (w *workload) measurePodSize() podSize {
 	for _, member := range w.pods {
 		size.unlimitedCapacity = max(size.unlimitedCapacity, unlimitedHeadroom*float64(slices.Max(member.usedCores)))
 	}
-	size.capacity = cmp.Or(newest.getCPULimit(), size.unlimitedCapacity)
+	size.capacity = newest.computeCapacity(size.unlimitedCapacity)
 	return size
 }
 
@@ -120,6 +198,9 @@ func (c *cluster) fetchHosts(ctx context.Context) (*hostTable, error) {
 		source.size = source.measurePodSize()
 	}
 	table := newHostTable(c.server)
+	if err := table.fetchStaleSamples(ctx, `kube_pod_status_ready{condition="true",$selector}`, c.listPodNames()); err != nil {
+		return nil, err
+	}
 	var unlimitedServices, unmeasuredPods []string
 	for id, pods := range c.pods {
 		for index, source := range pods {
@@ -130,7 +211,8 @@ func (c *cluster) fetchHosts(ctx context.Context) (*hostTable, error) {
 			if index < len(pods)-1 {
 				name = formatPredecessorName(name, index)
 			}
-			if source.countUnmeasuredSamples() > c.server.countLookbackSamples() {
+			// A range function outlasts its series, so any trailing sample without a value follows a long outage.
+			if leadingCount, trailingCount := source.countUnmeasuredSamples(table.isStale); leadingCount > c.server.countLookbackSamples() || trailingCount > 0 {
 				unmeasuredPods = append(unmeasuredPods, name)
 			}
 			if err := c.addHost(table, id, name, source); err != nil {
@@ -155,21 +237,22 @@ func (c *cluster) fetchHosts(ctx context.Context) (*hostTable, error) {
 	})
 }
 
-// countUnmeasuredSamples returns the number of samples at which the pod is ready before its first CPU sample, or after
-// its last if that is more. The recording would lack the pod at those.
-func (p *pod) countUnmeasuredSamples() int {
-	leadingCount, count := -1, 0
+// countUnmeasuredSamples returns the numbers of samples at which the pod is ready before its first CPU sample, and
+// after its last. The recording would lack the pod at those.
+func (p *pod) countUnmeasuredSamples(isStale map[int]bool) (leadingCount, trailingCount int) {
+	hasCPU := false
 	for sample, cores := range p.usedCores {
-		if cores != missingValue {
-			if leadingCount < 0 {
-				leadingCount = count
-			}
-			count = 0
-		} else if p.isReady[sample] == 1 {
-			count++
+		switch {
+		case cores != missingValue:
+			hasCPU, trailingCount = true, 0
+		case p.isReady[sample] != 1 || isStale[sample]:
+		case hasCPU:
+			trailingCount++
+		default:
+			leadingCount++
 		}
 	}
-	return max(leadingCount, count)
+	return leadingCount, trailingCount
 }
 
 func (c *cluster) addHost(table *hostTable, id objectID, name string, source *pod) error {
@@ -179,7 +262,7 @@ func (c *cluster) addHost(table *hostTable, id objectID, name string, source *po
 		return errors.New("several namespaces have a pod of that name; pass --qualify-names")
 	}
 	maps.Copy(labels, c.nodeLabels[source.node])
-	capacity := cmp.Or(source.getCPULimit(), size.unlimitedCapacity)
+	capacity := source.computeCapacity(size.unlimitedCapacity)
 	err := cmp.Or(table.addCPUSeries(c.buildStream(labels, source.usedCores, capacity)), table.addUpSeries(c.buildStream(labels, source.isReady, 1)))
 	source.usedCores, source.isReady = nil, nil
 	c.nodesByHost[name] = source.node

@@ -31,8 +31,9 @@ func (r *recording) addClusterSettings(c *cluster, manifests manifest.Workloads)
 		if _, isRecorded := r.fleet.FindService(source.service); !isRecorded {
 			continue
 		}
-		settings := spec.Settings{"restart_overlaps": spec.EncodeValue(source.kind == "Deployment")}
-		if stated := cmp.Or(manifests[id], manifests[objectID{Name: id.Name}]); stated != nil {
+		settings := spec.Settings{"restart_overlaps": spec.EncodeValue(source.hasReplicaSets)}
+		if stated := cmp.Or(manifests[id.objectID], manifests[objectID{Name: id.Name}]); stated != nil &&
+			(c.findOnlyWorkload(id.objectID) != nil || stated.GetKind() == string(id.kind)) {
 			maps.Copy(settings, stated.Settings)
 			delete(settings, "replicas") // The recording shows the count.
 		}
@@ -50,7 +51,7 @@ func (r *recording) addClusterSettings(c *cluster, manifests manifest.Workloads)
 	}
 	r.server.warnAboutNames("services whose probe settings are unknown (see --manifests)", withoutManifest)
 	r.server.warnAboutNames("services whose autoscaler has no target for CPU utilization, so one is inferred", withoutCPUTarget)
-	r.server.warnAboutNames("services whose autoscaler's target is outside 1% to 100% of the CPU limit, and is replayed at the nearer bound", withClampedTarget)
+	r.server.warnAboutNames("services whose autoscaler's target is outside 0.01% to 100% of a pod's capacity, and is replayed at the nearer bound", withClampedTarget)
 	return err
 }
 

@@ -90,7 +90,7 @@ func TestKubernetesPresetFollowsPodLifecycles(t *testing.T) {
 	testsupport.AssertEqual(t, "failure at the start", fleet.Services[4].Failures, []snapshot.Failure{{}})
 	testsupport.AssertEqual(t, "spare count", len(fleet.Spares), 8)
 	testsupport.AssertEqual(t, "request rate", database.GetMeanMetrics().RequestsPerSecond, 30*spec.One)
-	testsupport.AssertEqual(t, "warning about the target", strings.Contains(result.Coverage.String(), "nearer bound: 1 (old.shop)"), true)
+	testsupport.AssertEqual(t, "target below 1%", fleet.Config.Imported["old.shop"]["autoscaler.target_cpu"], "0.0025")
 }
 
 func TestKubernetesPresetNamesMissingAndRenamedSeries(t *testing.T) {

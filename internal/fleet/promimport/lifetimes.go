@@ -1,7 +1,9 @@
 package promimport
 
 import (
+	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -14,6 +16,35 @@ func (s *server) countLookbackSamples() int { return int(telemetry.MaxInterval/s
 
 // formatPredecessorName names a host whose name a later one took. A recording has one membership for each name.
 func formatPredecessorName(name string, index int) string { return fmt.Sprintf("%s~%d", name, index+1) }
+
+// fetchStaleSamples finds the samples at which no series of selector was scraped for over twice the usual time. While
+// Prometheus is down it writes no staleness markers, so its queries repeat the last values for minutes.
+func (t *hostTable) fetchStaleSamples(ctx context.Context, selector string, hosts model.LabelValues) error {
+	scrapeTimes := map[int]float64{} // in Unix seconds, by sample
+	query := &rangeQuery{flag: "the scrape times of " + selector, expression: "max(timestamp(" + selector + "))", addSeries: func(stream *model.SampleStream) error {
+		for sample, seconds := range t.server.listFiniteValues(stream) {
+			scrapeTimes[sample] = max(scrapeTimes[sample], seconds)
+		}
+		return nil
+	}}
+	if err := t.server.fetchRange(ctx, query, hosts); err != nil {
+		return err
+	}
+	distinctTimes := slices.Compact(slices.Sorted(maps.Values(scrapeTimes)))
+	var periods []float64
+	for index := 1; index < len(distinctTimes); index++ {
+		periods = append(periods, distinctTimes[index]-distinctTimes[index-1])
+	}
+	if len(periods) == 0 {
+		return nil
+	}
+	slices.Sort(periods)
+	t.isStale = map[int]bool{}
+	for sample, seconds := range scrapeTimes {
+		t.isStale[sample] = float64(t.server.window.SampleTime(sample).UnixMilli())/1000-seconds > 2*periods[len(periods)/2]
+	}
+	return nil
+}
 
 // listMonitoredSamples reports for each sample whether any host has `up`. Where none has, Prometheus itself was down.
 func (t *hostTable) listMonitoredSamples() []bool {

@@ -89,13 +89,16 @@ func scrapeTarget(target testTarget, minute int) map[string]float64 {
 }
 
 // encodeRemoteWrite returns all scrapes as one remote write request. Like the scraper, it ends a
-// series with a staleness marker.
+// series with a staleness marker. A nil scrape is an outage of Prometheus, which writes none.
 func encodeRemoteWrite(scrape func(minute int) map[string]float64) []byte {
 	var request []byte
 	var previous map[string]float64
 	for minute := -10; minute < 360; minute++ {
 		scrapeTime := testStart.Add(time.Duration(minute) * time.Minute)
 		current := scrape(minute)
+		if current == nil {
+			continue
+		}
 		for series, value := range current {
 			delete(previous, series)
 			request = appendSample(request, series, math.Float64bits(value), scrapeTime)

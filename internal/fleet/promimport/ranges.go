@@ -28,6 +28,8 @@ type rangeQuery struct {
 	expression string
 	// isCoarse evaluates the expression only about every five minutes.
 	isCoarse bool
+	// prepareSeries, if it is set, edits the series of each part together.
+	prepareSeries func(model.Matrix) model.Matrix
 	// addSeries receives each series of each part. Calls are serialized.
 	addSeries func(*model.SampleStream) error
 	mutex     sync.Mutex
@@ -109,12 +111,15 @@ func (s *server) fetchPart(ctx context.Context, query *rangeQuery, part queryPar
 	if !isMatrix {
 		return spec.Errorf("", 0, "%s returned %T; expected a matrix", query.flag, value)
 	}
+	if slices.Contains(matrix, nil) {
+		return spec.Errorf("", 0, "%s returned a null series", query.flag)
+	}
+	if query.prepareSeries != nil {
+		matrix = query.prepareSeries(matrix)
+	}
 	query.mutex.Lock()
 	defer query.mutex.Unlock()
 	for _, series := range matrix {
-		if series == nil {
-			return spec.Errorf("", 0, "%s returned a null series", query.flag)
-		}
 		if err := query.addSeries(series); err != nil {
 			return spec.Errorf("", 0, "%s: series %.300s: %v", query.flag, series.Metric.String(), err)
 		}

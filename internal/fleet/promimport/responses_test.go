@@ -38,6 +38,8 @@ func (s *stubServer) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	var data any = []string{"kept", "removed"}
 	if query := request.FormValue("query"); strings.HasPrefix(query, "up") {
 		data = formatMatrix(formatSeries("kept", "1", 360, "1", "0"), formatSeries("kept", "2", 360, "1"), formatSeries("removed", "1", 100, "1"))
+	} else if strings.Contains(query, "timestamp(") {
+		data = formatMatrix()
 	} else if query != "" && s.omitsHost.Load() {
 		data = formatMatrix(formatSeries("kept", "1", 360, "0.5"))
 	} else if query != "" {
@@ -80,7 +82,7 @@ func TestStalenessReplicasAndNonFiniteValues(t *testing.T) {
 func TestTransientFailuresAreRetried(t *testing.T) {
 	result, _, err := importFromStub(t, &stubServer{failureCodes: []int{http.StatusServiceUnavailable, http.StatusTooManyRequests}}, false)
 	testsupport.RequireNoError(t, err)
-	testsupport.AssertEqual(t, "query count", result.QueryCount, 5)
+	testsupport.AssertEqual(t, "query count", result.QueryCount, 6)
 }
 
 func TestPartialResultsNeedAllowPartial(t *testing.T) {

@@ -99,7 +99,7 @@ var builtInKeys = []Key{
 	newDurationKey(Key{Name: "autoscaler.period", Default: "15s", Description: "Time between scaling decisions."},
 		func(c *Config) *Duration { return &c.Autoscaler.Period }, Second),
 	newRatioKey(Key{Name: "autoscaler.target_cpu", Description: "Target utilization. The default keeps a replay from scaling by itself."},
-		func(c *Config) *Ratio { return &c.Autoscaler.TargetCPU }, One/100, One),
+		func(c *Config) *Ratio { return &c.Autoscaler.TargetCPU }, One/10_000, One),
 	newRatioKey(Key{Name: "autoscaler.tolerance", Default: "0.1", Description: "Relative distance from the target within which the size holds."},
 		func(c *Config) *Ratio { return &c.Autoscaler.Tolerance }, 0, One),
 	newDurationKey(Key{Name: "autoscaler.scale_down_window", Default: "5m", Description: "Scale-down follows the highest recommendation in this window."},

@@ -12,6 +12,16 @@ import (
 // percent is one percentage point of utilization.
 const percent = controller.One / 100
 
+// getResolution returns the unit to which utilization is truncated: a percent, or less for a target below 10%.
+// Kubernetes truncates to a percent of the request, which may be a small part of a host's capacity.
+func getResolution(target controller.Millionths) controller.Millionths {
+	resolution := percent
+	for resolution > 1 && target < 10*resolution {
+		resolution /= 10
+	}
+	return resolution
+}
+
 // Controller is the stock autoscaler.
 type Controller struct{}
 
@@ -35,7 +45,7 @@ func (Controller) Decide(input *controller.AutoscalerInput, decision *controller
 		return fmt.Errorf("unknown algorithm %q", settings.Algorithm)
 	}
 
-	utilization := int(input.Observation.CPU / percent)
+	utilization := int(input.Observation.CPU / getResolution(settings.TargetCPU))
 	recommended := recommender.recommendHosts(utilization)
 	current := input.Observation.Total()
 	highest, err := advanceWindow(input, recommended, decision)
@@ -68,11 +78,12 @@ func (Controller) Decide(input *controller.AutoscalerInput, decision *controller
 // findStableRange returns the wake thresholds around utilization between which
 // the recommendation stays the same. It relies on recommendHosts being monotonic.
 func (r *recommender) findStableRange(utilization, recommended int) (below, atLeast controller.Millionths) {
+	resolution := getResolution(r.settings.TargetCPU)
 	lowest := sort.Search(utilization, func(candidate int) bool {
 		return r.recommendHosts(candidate) >= recommended
 	})
-	stableSteps := sort.Search(max(100-utilization, 0), func(offset int) bool {
+	stableSteps := sort.Search(max(int(controller.One/resolution)-utilization, 0), func(offset int) bool {
 		return r.recommendHosts(utilization+1+offset) > recommended
 	})
-	return int64(lowest) * percent, int64(utilization+1+stableSteps) * percent
+	return int64(lowest) * resolution, int64(utilization+1+stableSteps) * resolution
 }

@@ -143,3 +143,13 @@ func TestInvalidInputIsAnError(t *testing.T) {
 		}
 	}
 }
+
+func TestALowTargetScalesLikeAHighOne(t *testing.T) {
+	for cpu, expected := range map[controller.Millionths]int{6250: 10, 12_500: 20, 3100: 5} {
+		input := newInput(hpa, observation{Ready: 10, CPU: cpu})
+		input.Settings.TargetCPU = 6250
+		if actual, wake := decideSize(t, input); actual != expected || wake.Below > cpu || wake.AtLeast <= cpu || wake.AtLeast > 2*cpu {
+			t.Errorf("CPU %d gives the size %d and %+v; expected %d, and thresholds around the CPU", cpu, actual, wake, expected)
+		}
+	}
+}
