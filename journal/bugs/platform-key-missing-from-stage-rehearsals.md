@@ -6,3 +6,4 @@
 - Cause: the platform's layer never has hosts, so internal/push/mix/mix.go:50 omits it from other rollouts' mixes, and :56 from its own stage. internal/fleet/snapshot/mix.go:133 then gives the platform no change, so its own stages also rehearse nothing.
 - Fix: Mixes have a platform layer once its rollout has a host, and a stage's candidate changes the platform.
 - Test: TestPlatformIsChangedFromTheFirstStage.
+- The original case also required that no host has both values. The model applies `repair.*` by host, so the first stages' mixes pass, and a later stage fails as expected.

@@ -1082,7 +1082,9 @@ type HeldValue struct {
 	// What the agent wrote last.
 	Written *string `protobuf:"bytes,2,opt,name=written,proto3,oneof" json:"written,omitempty"`
 	// The value before the agent's first write.
-	Original      string `protobuf:"bytes,3,opt,name=original,proto3" json:"original,omitempty"`
+	Original string `protobuf:"bytes,3,opt,name=original,proto3" json:"original,omitempty"`
+	// True once the agent has read a value other than its previous one. A reimaged host has no previous value.
+	Changed       bool `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1136,6 +1138,13 @@ func (x *HeldValue) GetOriginal() string {
 		return x.Original
 	}
 	return ""
+}
+
+func (x *HeldValue) GetChanged() bool {
+	if x != nil {
+		return x.Changed
+	}
+	return false
 }
 
 // PermitReply answers one PermitRequest. It carries no time: the host counts
@@ -1676,11 +1685,12 @@ const file_twin_v1_push_proto_rawDesc = "" +
 	"\tchallenge\x18\r \x01(\x04R\tchallenge\x1aK\n" +
 	"\tHeldEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
-	"\x05value\x18\x02 \x01(\v2\x12.twin.v1.HeldValueR\x05value:\x028\x01J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"h\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.twin.v1.HeldValueR\x05value:\x028\x01J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\x82\x01\n" +
 	"\tHeldValue\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\tR\x05value\x12\x1d\n" +
 	"\awritten\x18\x02 \x01(\tH\x00R\awritten\x88\x01\x01\x12\x1a\n" +
-	"\boriginal\x18\x03 \x01(\tR\boriginalB\n" +
+	"\boriginal\x18\x03 \x01(\tR\boriginal\x12\x18\n" +
+	"\achanged\x18\x04 \x01(\bR\achangedB\n" +
 	"\n" +
 	"\b_written\"\x8e\x02\n" +
 	"\vPermitReply\x12\x1d\n" +

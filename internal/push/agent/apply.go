@@ -117,6 +117,7 @@ func (h *host) recordApply(permit *twinv1.Permit, startedAt time.Time) {
 func (h *host) activateConfig() {
 	h.mutex.Lock()
 	h.history.recordReload(readBootClock())
+	h.history.watchStartups(h.machine.GetActivation())
 	h.mutex.Unlock()
 	h.target.reloadService(context.Background())
 	interval := h.agent.config.HealthInterval

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -37,8 +38,9 @@ type history struct {
 	cpuOffset     time.Duration
 	isCPURestored bool
 	// minCPUWindow is the shortest time whose mean CPU is evidence about the service.
-	minCPUWindow time.Duration
-	stageStarts  []stageStart
+	minCPUWindow  time.Duration
+	stageStarts   []stageStart
+	stageStartups []stageStartup
 	// wasPassing is true if the previous process ended after a passed check, and no reload has followed.
 	wasPassing bool
 	// isDirty is true if more than the CPU samples changed since savedAt.
@@ -51,6 +53,32 @@ type stageStart struct {
 	Rollout string
 	Stage   uint32
 	At      time.Duration
+}
+
+// stageStartup holds the startup times before and after the first reload of a rollout's stage. After is zero until that is known.
+type stageStartup struct {
+	Rollout       string
+	Stage         uint32
+	Before, After time.Duration
+}
+
+// watchStartups follows recordReload. It keeps that reload's times for the stages of permit, so that later reloads do not replace them.
+func (h *history) watchStartups(permit *twinv1.Permit) {
+	for _, stage := range permit.GetStages() {
+		index := h.findStartup(stage.GetRollout())
+		if index >= 0 && h.stageStartups[index].Stage == stage.GetStage() {
+			continue
+		}
+		if index >= 0 {
+			h.stageStartups = slices.Delete(h.stageStartups, index, index+1)
+		}
+		added := stageStartup{Rollout: stage.GetRollout(), Stage: stage.GetStage(), Before: h.pastStartupTime}
+		h.stageStartups = append(h.stageStartups[max(0, len(h.stageStartups)+1-rollout.MaxHealthReportCount):], added)
+	}
+}
+
+func (h *history) findStartup(rolloutID string) int {
+	return slices.IndexFunc(h.stageStartups, func(startup stageStartup) bool { return startup.Rollout == rolloutID })
 }
 
 // recordStageStart notes that a stage began no later than at, and returns its earliest known time. The age
@@ -92,6 +120,9 @@ func (h *history) recordCheck(now time.Duration, hasPassed bool) (hasStarted boo
 		return false
 	}
 	h.startupTime, h.reloadedAt = max(time.Millisecond, now-h.reloadedAt), 0
+	for index, startup := range h.stageStartups {
+		h.stageStartups[index].After = cmp.Or(startup.After, h.startupTime)
+	}
 	return true
 }
 
@@ -165,6 +196,9 @@ func (h *history) buildReport(now time.Duration, invitation *twinv1.Invitation) 
 		Healthy: h.isHealthy(now), Starting: h.reloadedAt > 0, RestartCount: uint32(h.countRestarts(now-age, now)),
 		CpuMillicores: h.getMeanCPU(now-age+rollout.GetWarmupTime(age), now), PastCpuMillicores: h.getMeanCPU(now-2*age, now-age),
 		StartupMillis: h.startupTime.Milliseconds(), PastStartupMillis: h.pastStartupTime.Milliseconds(),
+	}
+	if index := h.findStartup(invitation.GetRollout()); index >= 0 {
+		report.StartupMillis, report.PastStartupMillis = h.stageStartups[index].After.Milliseconds(), h.stageStartups[index].Before.Milliseconds()
 	}
 	if age-rollout.GetWarmupTime(age) < h.minCPUWindow {
 		report.CpuMillicores, report.PastCpuMillicores = 0, 0

@@ -22,8 +22,9 @@ type storedHistory struct {
 	PastStartupTime time.Duration
 	Failures        []time.Duration
 	// CPUSamples holds pairs of a time and the CPU time used.
-	CPUSamples  [][2]time.Duration
-	StageStarts []stageStart
+	CPUSamples    [][2]time.Duration
+	StageStarts   []stageStart
+	StageStartups []stageStartup
 }
 
 func (h *history) isSaveDue(now time.Duration) bool {
@@ -34,7 +35,7 @@ func (h *history) isSaveDue(now time.Duration) bool {
 func (h *history) encodeHistory(now time.Duration, wallTime time.Time) []byte {
 	stored := storedHistory{
 		SavedAt: now, WallTime: wallTime, IsPassing: (h.hasPassed || h.wasPassing) && h.failureCount == 0,
-		PastStartupTime: h.pastStartupTime, Failures: h.failures, StageStarts: h.stageStarts,
+		PastStartupTime: h.pastStartupTime, Failures: h.failures, StageStarts: h.stageStarts, StageStartups: h.stageStartups,
 	}
 	for _, sample := range h.cpuSamples {
 		stored.CPUSamples = append(stored.CPUSamples, [2]time.Duration{sample.at, sample.used})
@@ -68,7 +69,7 @@ func (h *history) decodeHistory(encoded []byte, now time.Duration, wallTime time
 			h.cpuSamples = append(h.cpuSamples, cpuSample{sample[0] + offset, sample[1]})
 		}
 	}
-	h.pastStartupTime = stored.PastStartupTime
+	h.pastStartupTime, h.stageStartups = stored.PastStartupTime, stored.StageStartups
 	return nil
 }
 

@@ -27,6 +27,7 @@ type comparison struct {
 	limits           *Limits
 	family           familySize
 	updated, control Totals
+	isCaller         bool
 }
 
 // checkService compares the stage's hosts with all others, so that earlier stages do not dilute
@@ -37,7 +38,7 @@ func (j *judge) checkService(index int, service *Evidence) {
 		family = familySize{callerWeight * j.callers.hostCount, callerWeight * j.callers.serviceCount}
 	}
 	if cohorts[CohortStage].HostCount > 0 {
-		group := comparison{index, &service.Limits, family, cohorts[CohortStage], cohorts[CohortOther]}
+		group := comparison{index, &service.Limits, family, cohorts[CohortStage], cohorts[CohortOther], service.IsCaller}
 		group.control.addTotals(&cohorts[CohortEarlier])
 		j.checkHosts(&group)
 		j.checkErrorRate(&group)
@@ -51,7 +52,7 @@ func (j *judge) checkService(index int, service *Evidence) {
 		}
 	}
 	if cohorts[CohortEarlier].HostCount > 0 {
-		group := comparison{index, &service.Limits, family, cohorts[CohortStage], cohorts[CohortOther]}
+		group := comparison{index, &service.Limits, family, cohorts[CohortStage], cohorts[CohortOther], service.IsCaller}
 		group.updated.addTotals(&cohorts[CohortEarlier])
 		j.checkHosts(&group)
 		j.checkErrorRate(&group)
@@ -76,6 +77,10 @@ func (j *judge) checkHosts(group *comparison) {
 	lost := group.measureShare(updated.LostCount, control.LostCount)
 	lost.Allowed = spec.One / 2
 	lossRate := group.getPooledRate(updated.LostCount + control.LostCount)
+	if !group.isCaller && control.HostCount < updated.HostCount {
+		// The last stages leave too few other hosts for any loss to be significant, so they count as equally many.
+		lossRate = max(1, (updated.LostCount+control.LostCount)*one/(2*updated.HostCount))
+	}
 	if lost.Measured > lost.Allowed && 20*control.LostCount <= control.HostCount && group.isSignificant(updated.LostCount, lossRate) {
 		lost.Decision = j.decideExcess()
 	}

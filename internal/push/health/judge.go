@@ -182,11 +182,12 @@ func (j *judge) checkEvidence() {
 }
 
 // recordMeasurement keeps the first of the most severe results of a check. An objection that names a
-// service replaces one that does not.
+// service replaces one that does not, and a service's larger loss its smaller one.
 func (j *judge) recordMeasurement(check Check, result Measurement) {
 	worst := &j.Measurements[check]
 	isMoreSpecific := result.Decision == worst.Decision && result.Decision != DecisionBake && worst.Service == AllServices
-	if !worst.IsMeasured || result.Decision > worst.Decision || isMoreSpecific {
+	isLargerLoss := check == CheckLostHosts && result.Decision == worst.Decision && result.Service == worst.Service && result.Measured > worst.Measured
+	if !worst.IsMeasured || result.Decision > worst.Decision || isMoreSpecific || isLargerLoss {
 		result.IsMeasured = true
 		*worst = result
 	}

@@ -93,6 +93,7 @@ func (h *reconciler) reconcileCatchUps(pendingKeys map[*Rollout][]string) {
 		}
 		if r.IsPermitted(&record) {
 			h.permitKeys(stage, pendingKeys[r])
+			h.permitReplacedKeys(r, pendingKeys)
 		}
 	}
 }

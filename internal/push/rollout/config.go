@@ -214,15 +214,34 @@ func (s *Setting) isCoveredBy(settings []Setting) bool {
 	})
 }
 
-// ListCoveredAdoptions returns the parts of adopted layers that CommitSettings(settings) deletes.
-func (c *ServiceConfig) ListCoveredAdoptions(settings []Setting) (covered []Layer) {
+// ListCoveredLayers returns the parts of the layers of adoptions and aborted rollouts that CommitSettings(settings) deletes.
+func (c *ServiceConfig) ListCoveredLayers(settings []Setting) (covered []Layer) {
 	for _, layer := range c.Layers {
 		layer.Settings = slices.DeleteFunc(slices.Clone(layer.Settings), func(old Setting) bool { return !old.isCoveredBy(settings) })
-		if layer.Rollout == "" && len(layer.Settings) > 0 {
+		if len(layer.Hosts) > 0 && len(layer.Settings) > 0 {
 			covered = append(covered, layer)
 		}
 	}
 	return covered
+}
+
+// ListCoveredCorrections returns the corrections of earlier reverts that CommitSettings(settings) deletes.
+func (c *ServiceConfig) ListCoveredCorrections(settings []Setting) []Setting {
+	return slices.DeleteFunc(slices.Clone(c.Committed), func(old Setting) bool { return old.Sequence > 0 || !old.isCoveredBy(settings) })
+}
+
+// RestoreLayer adds a result of ListCoveredLayers. If the rest of its layer exists, that decides the hosts.
+func (c *ServiceConfig) RestoreLayer(covered Layer) {
+	layer := c.FindLayer(covered.Rollout)
+	if layer == nil || covered.Rollout == "" {
+		c.Layers = append(c.Layers, covered)
+		return
+	}
+	for _, setting := range covered.Settings {
+		if !slices.ContainsFunc(layer.Settings, func(other Setting) bool { return other.Key == setting.Key && other.Zone == setting.Zone }) {
+			layer.Settings = append(layer.Settings, setting)
+		}
+	}
 }
 
 // RedirectCorrections gives the old values of reverted to the corrections that reverts left for its keys.

@@ -115,7 +115,7 @@ func (h *Host) ObserveValues(generation uint64, keys []string, values map[string
 			continue
 		}
 		held = cmp.Or(held, &twinv1.HeldValue{})
-		held.Value = values[key]
+		held.Value, held.Changed = values[key], isKnown
 		h.state.Values[key], h.needsRequest, h.isDirty = held, true, true
 	}
 	h.selectUnreadKeys(h.unreadKeys)
@@ -242,6 +242,9 @@ func (h *Host) removeUnwatchedKeys(watchedKeys []string) {
 
 // RestoreActivation sets the permit under which a previous process wrote last.
 func (h *Host) RestoreActivation(permit *twinv1.Permit) { h.activation = permit }
+
+// GetActivation returns the permit of the last write, or nil if that is unknown.
+func (h *Host) GetActivation() *twinv1.Permit { return h.activation }
 
 // IsRevert reports whether permit takes back a value.
 func IsRevert(permit *twinv1.Permit) bool {

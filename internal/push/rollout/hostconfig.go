@@ -43,6 +43,8 @@ type KeyState struct {
 	// HasDrifted is true if no permit explains the value in the file, which is then DriftValue.
 	HasDrifted bool  `json:"drifted,omitempty"`
 	DriftValue Value `json:"drift_value,omitempty"`
+	// Fallbacks is in rising order of Sequence. It is empty before ledger version 3.
+	Fallbacks []Fallback `json:"fallbacks,omitempty"`
 }
 
 // HasValueOf reports whether the host holds a value of a rollout, or had a permit for one.

@@ -130,14 +130,39 @@ func (c *hostInventory) addTargetHost(host *observedHost, havePermitsExpired boo
 		}
 	case host.agent.GetInstance() == "":
 		c.outdated.addHost(record.Name, "")
-	case host.agent.GetError() != "":
-		c.broken.addHost(record.Name, host.agent.GetError())
+	case c.getHostError(host) != "":
+		c.broken.addHost(record.Name, c.getHostError(host))
 	default:
 		service.candidates = append(service.candidates, host)
 		if c.isRequired(host) {
 			c.requiredCount++
 		}
 	}
+}
+
+// getHostError returns why a connected host cannot take the rollout's values, or "".
+func (c *hostInventory) getHostError(host *observedHost) string {
+	r := c.Rollout
+	if host.agent == nil || host.agent.GetError() != "" || r.IsReversing || r.HasEnded() {
+		return host.agent.GetError()
+	}
+	if c.Recording.isMachineElsewhere(host.record.Name, host.service.name) && slices.ContainsFunc(r.Keys, c.Recording.Config.IsSecret) {
+		return "the recording lists it in another service, so it gets no secret"
+	}
+	return ""
+}
+
+// listLackingHosts returns the target hosts that are connected or recorded as up, and that no stage has updated.
+func (c *hostInventory) listLackingHosts() (members []Member) {
+	for _, service := range c.services[:len(c.Rollout.Services)] {
+		for index := range service.hosts {
+			host := &service.hosts[index]
+			if (host.agent != nil || host.isRecordedUp) && host.record.Status != HostConfirmed && c.Rollout.TargetsHost(host.record.Member) {
+				members = append(members, host.record.Member)
+			}
+		}
+	}
+	return members
 }
 
 // isRequired is false for new and reimaged hosts in the forward direction: a large fleet always has some, and they catch up.
@@ -163,9 +188,9 @@ func (c *hostInventory) isInCurrentStage(record *HostRecord) bool {
 }
 
 func (c *hostInventory) addUnconfirmedHost(host *observedHost, havePermitsExpired bool) {
-	canApply := host.agent.GetInstance() != "" && host.agent.GetError() == ""
-	if host.agent.GetError() != "" {
-		c.broken.addHost(host.record.Name, host.agent.GetError())
+	canApply := host.agent.GetInstance() != "" && c.getHostError(host) == ""
+	if hostError := c.getHostError(host); hostError != "" {
+		c.broken.addHost(host.record.Name, hostError)
 		c.unwrittenCount++
 		host.writeFailureStageCount = c.Rollout.CountStages()
 	}

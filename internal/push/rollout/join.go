@@ -13,7 +13,7 @@ func (h *reconciler) startJoin(previous *HostConfig) {
 		h.host.JoinRevision = emptyJoinRevision
 	}
 	for key, state := range h.host.Keys {
-		state.Rollout = ""
+		state.Rollout, state.Fallbacks = "", nil
 		h.host.Keys[key] = state
 	}
 }
@@ -35,14 +35,24 @@ func (h *reconciler) isRecordedElsewhere(name string) bool {
 
 // isWithheld reports whether key has a secret value that the host gets only once a recording agrees with its agent.
 func (h *reconciler) isWithheld(key string) bool {
-	if setting, _ := h.desired.findSetting(key); setting.Value == "" || !isSecretSetting(&h.recording.Config, setting) {
+	setting, _ := h.desired.findSetting(key)
+	return h.isSettingWithheld(setting)
+}
+
+func (h *reconciler) isSettingWithheld(setting Setting) bool {
+	if setting.Value == "" || !isSecretSetting(&h.recording.Config, setting) {
 		return false
 	}
-	// The certificate of a machine also covers the names MACHINE/NAME.
-	machine, _, _ := strings.Cut(h.host.Name, "/")
-	if h.recording.HasMember(h.host.Name) {
-		machine = h.host.Name
-	}
 	// A server that has just started has not loaded the recording yet.
-	return h.isRecordedElsewhere(machine) || h.recording.ID == "" && h.host.JoinRevision != 0
+	return !h.host.IsController && h.recording.isMachineElsewhere(h.host.Name, h.host.Service) || h.recording.ID == "" && h.host.JoinRevision != 0
+}
+
+// isMachineElsewhere reports whether the machine of the named host is a member of another service.
+func (m *Membership) isMachineElsewhere(name, service string) bool {
+	// The certificate of a machine also covers the names MACHINE/NAME.
+	if !m.HasMember(name) {
+		name, _, _ = strings.Cut(name, "/")
+	}
+	member, isRecorded := m.byName[name]
+	return isRecorded && member.Service != service
 }

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -72,18 +73,33 @@ func (h *reconciler) observeKnownKey(key string, previous *HostConfig) KeyState 
 	held := h.decodeHeldValue(key)
 	_, isPushed := h.desired.findSetting(key)
 	isManaged := state.Rollout != "" || isPushed && (previous.HasOpenPermit || h.desired.isHeld(previous, key))
-	isReimaged := previous.Instance != h.host.Instance && !h.hasWritten(key)
+	isReimaged := previous.Instance != h.host.Instance && !h.hasWritten(key) && !h.request.GetHeld()[key].GetChanged()
 	// Only a restored ledger lacks the permit of a write.
 	isUnknownWrite := held.isWritten && !held.isEdited && !held.isOriginal && state.Held != state.Permitted
 	switch {
-	case isManaged && state.Held == state.Permitted:
+	case isManaged && previous.HasOpenPermit && state.Held == state.Permitted:
 		state.HasDrifted = false
+	case isReimaged && h.findImageRollout(key, held) != "":
+		state = KeyState{Original: state.Original, Held: state.Held, Rollout: h.findImageRollout(key, held)}
 	case isReimaged || !isManaged && !isUnknownWrite:
 		state = KeyState{Original: held.text, Held: state.Held, Permitted: state.Permitted}
 	default:
 		state.HasDrifted = true
 	}
 	return state
+}
+
+// findImageRollout returns the completed rollout whose value of a known key the host's image has, or "" if the value is its own.
+func (h *reconciler) findImageRollout(key string, held heldValue) string {
+	if held.part == h.host.selectPart(key, h.host.Keys[key].Original) {
+		return ""
+	}
+	for setting, found := h.findEarlierSetting(key, math.MaxUint64); found; setting, found = h.findEarlierSetting(key, setting.Sequence-1) {
+		if h.host.selectPart(key, setting.Value) == held.part {
+			return setting.Rollout
+		}
+	}
+	return ""
 }
 
 // hasWritten reports whether the agent's disk records a write of key, or of a mapping that contains it.
@@ -181,6 +197,9 @@ func (h *reconciler) storeState(key string, state KeyState) {
 		if !isPushed && held.part != "" {
 			state.Original = held.text // It has the current order of the members.
 		}
+		state.Fallbacks = selectFallbacks(state.Fallbacks, setting.Sequence)
+	} else if fallback, found := h.findHeldFallback(key); found && h.getRollout(state.Rollout).IsReversing {
+		state.Rollout = fallback.Rollout
 	}
 	state.DriftValue = ""
 	if state.HasDrifted {

@@ -37,6 +37,8 @@ type View interface {
 	GetRolloutHost(rolloutID, host string) (HostRecord, bool)
 	// HasCurrentConfig is false until a ledger of an older release is migrated.
 	HasCurrentConfig() bool
+	// HasVersion3 is false while a replica may not know the fields that ledger version 3 added.
+	HasVersion3() bool
 	GetServiceConfig(service string) ServiceConfig
 	CommittedRevision() uint64
 	GetHostConfig(host string) (HostConfig, bool)

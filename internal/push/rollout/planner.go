@@ -92,6 +92,10 @@ func (p *Planner) PlanStep(elapsed controller.Millis, observation *Observation) 
 	}
 	if proposal.Action == ActionStage || proposal.Action == ActionFinish {
 		proposal.Checkpoint.IsStageOpen = proposal.Action == ActionStage
+		proposal.Checkpoint.Absences = nil
+	}
+	if proposal.Action == ActionStage && !r.IsReversing {
+		proposal.Checkpoint.Absences = p.tracker.countAbsences(r)
 	}
 	return proposal
 }
@@ -238,8 +242,7 @@ func (p *Planner) planFinish(hosts *hostInventory, proposal *Proposal) {
 		hosts.missing.addHost(record.Name, "")
 	}
 	switch {
-	case isCompleting && r.StageFailure != nil:
-		// Completion would give the remaining hosts the value in catch-up stages, which need no verdicts.
+	case isCompleting && r.StageFailure != nil && hosts.missing.count > 0:
 		proposal.WaitingFor = fmt.Sprintf("the hosts of stage %d, which must pass its rehearsal: %s", r.CountStages(), r.StageFailure.Message)
 	case isCompleting && r.RecheckRevision != 0:
 		proposal.WaitingFor = "the rehearsal of the current mix, which is due after a revert or a failed rehearsal"
@@ -253,5 +256,8 @@ func (p *Planner) planFinish(hosts *hostInventory, proposal *Proposal) {
 		proposal.WaitingFor = "a target host: the latest recording has none, and none is connected"
 	default:
 		proposal.Action, proposal.Departed, proposal.Recording = ActionFinish, hosts.departed, hosts.Recording.ID
+		if isCompleting {
+			proposal.Hosts = hosts.listLackingHosts()
+		}
 	}
 }

@@ -22,8 +22,18 @@ type Checkpoint struct {
 	IsStageOpen bool `json:"stage_open,omitempty"`
 	// Suspects holds the excesses of earlier stages that the current one may confirm.
 	Suspects []Suspect `json:"suspects,omitempty"`
+	// Absences is nil unless a forward stage has started under ledger version 3.
+	Absences *Absences `json:"absences,omitempty"`
 	// Measurements are those of the last forward stage that was judged.
 	Measurements []Measurement `json:"measurements,omitempty"`
+}
+
+// Absences counts, by service, the hosts that were disconnected when the current stage started. A new leader takes
+// any further disconnected hosts as lost in that stage.
+type Absences struct {
+	// Listed counts the hosts of earlier stages, and Other the remaining members of the recording.
+	Listed map[string]int `json:"listed,omitempty"`
+	Other  map[string]int `json:"other,omitempty"`
 }
 
 // Action is what a Proposal asks of the ledger.
@@ -48,7 +58,8 @@ type Proposal struct {
 	// void once anything that it was planned from has changed, a health report included.
 	ExpectedStage    int    `json:"expected_stage"`
 	ExpectedRevision uint64 `json:"expected_revision"`
-	// Hosts are newly listed. The ledger adds the unconfirmed hosts other than Departed.
+	// Hosts are newly listed. The ledger adds the unconfirmed hosts other than Departed. In a completion they are
+	// the hosts that have to catch up.
 	Hosts    []Member `json:"hosts,omitempty"`
 	Departed []string `json:"departed,omitempty"`
 	// DownHostCount counts the Hosts of a reverse stage that are down. Only the policy limits them.

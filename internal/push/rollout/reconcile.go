@@ -124,7 +124,7 @@ func (h *reconciler) reconcileLayer(layer *Layer) {
 		return
 	}
 	var lackingKeys []string
-	r, hasDrifted := h.getRollout(layer.Rollout), false
+	r, hasDrifted, isWithheld := h.getRollout(layer.Rollout), false, false
 	for key, state := range h.host.Keys {
 		desired, _ := h.desired.findSetting(key)
 		isDecisive := func(setting Setting) bool {
@@ -139,16 +139,21 @@ func (h *reconciler) reconcileLayer(layer *Layer) {
 			continue // An aborted revert does not keep the committed value from a host that was reimaged.
 		}
 		h.isStaged[key] = true
-		if !h.desired.isHeld(&h.host, key) && !h.isWithheld(key) {
+		_, hasFallback := h.findHeldFallback(key)
+		switch {
+		case h.desired.isHeld(&h.host, key) || record.IsReverse && (hasFallback || h.isWithheld(key)):
+		case h.isWithheld(key):
+			isWithheld = true
+		default:
 			lackingKeys, hasDrifted = append(lackingKeys, key), hasDrifted || state.HasDrifted
 		}
 	}
-	// A rollout does not list a host again to undo an edit by hand.
-	isApplied := len(lackingKeys) == 0 || hasDrifted && record.Status == HostConfirmed
-	h.addReport(r, record, Report{IsReverse: record.IsReverse, IsApplied: isApplied})
+	// A rollout does not list a host again to undo an edit by hand, but the host is no evidence for its stage.
+	isApplied := len(lackingKeys) == 0 && !isWithheld || hasDrifted && record.Status == HostConfirmed
+	h.addReport(r, record, Report{IsReverse: record.IsReverse, IsApplied: isApplied, HasDrifted: isApplied && hasDrifted && h.view.HasVersion3()})
 	// This report takes the host out of an aborted rollout, and it may then lack the committed value.
 	h.isBehind = h.isBehind || !isApplied && r.HasEnded() && !record.IsReverse
-	if r.IsPermitted(&record) {
+	if r.IsPermitted(&record) && !isWithheld {
 		h.permitKeys(h.describeStage(r, h.request), lackingKeys)
 	}
 }
@@ -173,14 +178,25 @@ func (h *reconciler) permitKeys(stage *twinv1.PermitStage, keys []string) {
 		h.permit.Stages = append(h.permit.Stages, stage)
 	}
 	for _, key := range keys {
-		state, value := h.host.Keys[key], h.desired.getValue(&h.host, key)
-		state.Permitted = h.host.selectPart(key, value).computeFingerprint()
-		// Until the host has taken a value back, the key belongs to the rollout of that value.
-		if setting, _ := h.desired.findSetting(key); setting.Sequence > h.getRollout(state.Rollout).Sequence {
-			state.Rollout = setting.Rollout
-		}
-		h.host.Keys[key], h.permit.Values[key] = state, string(value)
+		setting, _ := h.desired.findSetting(key)
+		h.permitSetting(key, setting, stage.GetReverse())
 	}
+}
+
+// permitSetting adds the value of setting to the permit. The zero setting stands for the host's own value.
+func (h *reconciler) permitSetting(key string, setting Setting, isReverse bool) {
+	state, value := h.host.Keys[key], setting.Value
+	switch fallback, hasFallback := h.findFallback(key, setting); {
+	case isReverse && hasFallback:
+		value = fallback.Value
+	case setting.Key == "":
+		value = state.Original
+	case setting.Sequence > h.getRollout(state.Rollout).Sequence:
+		// Until the host has taken a value back, the key belongs to the rollout of that value.
+		state.Rollout, state.Fallbacks = setting.Rollout, h.addFallback(key, setting.Sequence)
+	}
+	state.Permitted = h.host.selectPart(key, value).computeFingerprint()
+	h.host.Keys[key], h.permit.Values[key] = state, string(value)
 }
 
 // completePermit adds the values without which the agent's write would change the part of a key that is not permitted.

@@ -119,7 +119,9 @@ func (r *Rollout) IsPermitted(record *HostRecord) bool {
 // CanCatchUp reports whether hosts that missed the rollout's end get its final values.
 func (r *Rollout) CanCatchUp() bool { return r.HasEnded() && r.Outcome != OutcomeAborted }
 
-// NeedsVerdicts reports whether proposal is a forward stage that changes the mix, and so must be rehearsed.
+// NeedsVerdicts reports whether proposal changes the mix in the forward direction, and so must be rehearsed. A completion
+// does if hosts still lack the values, because their catch-up stages have no verdicts of their own.
 func (r *Rollout) NeedsVerdicts(proposal *Proposal) bool {
-	return proposal.Action == ActionStage && !r.IsReversing && !r.HasEnded()
+	isEarlyFinish := proposal.Action == ActionFinish && (len(proposal.Hosts) > 0 || r.StageFailure != nil)
+	return (proposal.Action == ActionStage || isEarlyFinish) && !r.IsReversing && !r.HasEnded()
 }

@@ -45,7 +45,7 @@ type HostRecord struct {
 	// Stage and ListedAt belong to the last stage that listed the host.
 	Stage    int       `json:"stage"`
 	ListedAt time.Time `json:"listed_at"`
-	// IsUpdated is true from the confirmation of the new config to that of its removal.
+	// IsUpdated is true from the confirmation of the new config to that of its removal, unless it has drifted.
 	IsUpdated   bool `json:"updated,omitempty"`
 	IsUnhealthy bool `json:"unhealthy,omitempty"`
 	// HasLostValue is true if the host confirmed the values and lacks them now, as after a reimage.
@@ -71,6 +71,8 @@ type Report struct {
 	// IsApplied is true if the host holds the values of that direction.
 	IsApplied   bool `json:"applied,omitempty"`
 	IsUnhealthy bool `json:"unhealthy,omitempty"`
+	// HasDrifted is true if an edit outside twin has replaced the values since they were applied. It is false before ledger version 3.
+	HasDrifted bool `json:"drifted,omitempty"`
 }
 
 // RemovesDepartedHost reports whether the report takes a host that had departed from a stage out of the aborted rollout r.
@@ -93,7 +95,7 @@ func ApplyReport(r *Rollout, record HostRecord, report Report) (HostRecord, bool
 	case record.Status == "" || record.IsReverse != report.IsReverse:
 	case report.IsApplied:
 		next.Status, next.HasLostValue = HostConfirmed, false
-		next.IsUpdated, next.IsUnhealthy = !report.IsReverse, report.IsUnhealthy && !report.IsReverse
+		next.IsUpdated, next.IsUnhealthy = !report.IsReverse && !report.HasDrifted, report.IsUnhealthy && !report.IsReverse
 	case record.Status == HostConfirmed || r.HasEnded() && len(r.Charged) == 0:
 		next.Status, next.HasLostValue = HostDeparted, record.HasLostValue || record.Status == HostConfirmed
 		next.IsUpdated, next.IsUnhealthy = report.IsReverse, false

@@ -22,6 +22,8 @@ type observedHost struct {
 	// isOriginal is true if the host belonged to the fleet when the planner started, and isRecordedUp
 	// if the latest recording has it as a member that is not down.
 	isOriginal, isRecordedUp bool
+	// wasConnected is true once this planner has seen the host's agent.
+	wasConnected bool
 	// isCounted is true if the host is part of its service's size.
 	isCounted bool
 }
@@ -38,12 +40,14 @@ type hostTracker struct {
 	agents           *Agents
 	revision         uint64
 	hasRecordedHosts bool
+	// firstStageCount is the number of stages that had started at the first observation.
+	firstStageCount int
 }
 
 func (t *hostTracker) updateHosts(observation *Observation) {
 	r, isFirst := observation.Rollout, t.services == nil
 	if isFirst {
-		t.services = map[string]*serviceInventory{}
+		t.services, t.firstStageCount = map[string]*serviceInventory{}, r.CountStages()
 		t.addServices(r.Services)
 	}
 	if t.limits != observation.Limits && observation.Limits != nil {
@@ -70,9 +74,56 @@ func (t *hostTracker) updateHosts(observation *Observation) {
 			}
 		}
 		if host.agent != nil {
-			host.stageCount = r.CountStages()
+			host.stageCount, host.wasConnected = r.CountStages(), true
 		}
 	})
+	if t.firstStageCount == r.CountStages() && r.Checkpoint.Absences != nil {
+		t.restoreLosses(r)
+	}
+}
+
+// selectCounts returns the counts that include host while it is disconnected, or nil.
+func (a *Absences) selectCounts(host *observedHost) map[string]int {
+	switch {
+	case host.record.Status != "" && host.record.Status != HostBehind:
+		return a.Listed
+	case host.isRecordedUp:
+		return a.Other
+	}
+	return nil
+}
+
+func (t *hostTracker) countAbsences(r *Rollout) *Absences {
+	absences := &Absences{Listed: map[string]int{}, Other: map[string]int{}}
+	for _, service := range t.sorted[:len(r.Services)] {
+		for index := range service.hosts {
+			if counts := absences.selectCounts(&service.hosts[index]); counts != nil && service.hosts[index].agent == nil {
+				counts[service.name]++
+			}
+		}
+	}
+	return absences
+}
+
+// restoreLosses attributes to the current stage those of the hosts that this planner has never seen that exceed its Absences.
+func (t *hostTracker) restoreLosses(r *Rollout) {
+	remaining := Absences{Listed: map[string]int{}, Other: map[string]int{}}
+	maps.Copy(remaining.Listed, r.Checkpoint.Absences.Listed)
+	maps.Copy(remaining.Other, r.Checkpoint.Absences.Other)
+	for _, service := range t.sorted[:len(r.Services)] {
+		for index := range service.hosts {
+			host := &service.hosts[index]
+			if host.wasConnected || host.record.Status != "" && host.record.Stage == r.CountStages()-1 {
+				continue
+			}
+			host.stageCount = -1
+			if counts := remaining.selectCounts(host); counts[service.name] > 0 {
+				counts[service.name]--
+			} else if counts != nil {
+				host.stageCount = r.CountStages()
+			}
+		}
+	}
 }
 
 func (t *hostTracker) addServices(names []string) {

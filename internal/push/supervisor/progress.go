@@ -40,8 +40,9 @@ func (h *Hub) DescribeProgress(view *ledger.View, r *rollout.Rollout, policy *sp
 		}
 	}
 	agents, unconfirmed := h.Presence.Agents(), listUnconfirmedHosts(view, r)
+	drifted := listDriftedHosts(view, r)
 	for _, service := range r.Services {
-		h.addHostProblems(&progress, view, r, service, agents, unconfirmed[service])
+		h.addHostProblems(&progress, view, r, service, agents, unconfirmed[service], drifted)
 	}
 	return progress
 }
@@ -59,6 +60,20 @@ func listUnconfirmedHosts(view *ledger.View, r *rollout.Rollout) map[string][]ro
 		}
 	}
 	return hosts
+}
+
+// listDriftedHosts returns, by host, a key in which an edit outside twin has replaced the value of r.
+func listDriftedHosts(view *ledger.View, r *rollout.Rollout) map[string]string {
+	drifted := map[string]string{}
+	for name := range view.ScanDriftedHosts() {
+		host, _ := view.GetHostConfig(name)
+		for key, state := range host.Keys {
+			if state.HasDrifted && state.Rollout == r.ID && !r.IsReversing {
+				drifted[name] = max(drifted[name], key)
+			}
+		}
+	}
+	return drifted
 }
 
 // PreviewStages returns the stages that a rollout of change would have on the hosts of the latest recording.
@@ -99,7 +114,7 @@ func listComingStages(r *rollout.Rollout, policy *spec.Policy, serviceSizes map[
 
 func (h *Hub) addHostProblems(
 	progress *api.RolloutProgress, view *ledger.View, r *rollout.Rollout, service string,
-	agents *rollout.Agents, unconfirmed []rollout.Member,
+	agents *rollout.Agents, unconfirmed []rollout.Member, drifted map[string]string,
 ) {
 	recording, members := h.GetRecording(), map[string]rollout.Member{}
 	for _, agent := range agents.ByService[service] {
@@ -128,9 +143,12 @@ func (h *Hub) addHostProblems(
 		if agent.GetUnchecked() {
 			progress.UncheckedHostCount++
 		}
-		if kind := classifyHost(r, agent, lacksValues(members[name])); kind != "" {
+		problem := api.HostProblem{Host: name, Service: service, Problem: classifyHost(r, agent, lacksValues(members[name])), Error: agent.GetError()}
+		if problem.Problem == "" && drifted[name] != "" {
+			problem.Problem, problem.Error = api.HostConfigError, "key "+drifted[name]+" has drifted from the rollout's value"
+		}
+		if problem.Problem != "" {
 			progress.HostProblemCount++
-			problem := api.HostProblem{Host: name, Service: service, Problem: kind, Error: agent.GetError()}
 			progress.HostProblems = append(progress.HostProblems, problem)[:min(progress.HostProblemCount, maxHostProblemCount)]
 		}
 	}

@@ -97,7 +97,12 @@ func (s *Supervisor) observeRollouts(ctx context.Context) error {
 		id := current.Rollout.ID
 		current.Recording, current.Agents = s.Hub.GetRecording(), agents
 		delete(closed, id)
-		if running, found := s.drivers[id]; found {
+		running, found := s.drivers[id]
+		// The revert of a rollout that is catching up finds its driver running.
+		if current.Rollout.IsReversing && (!found || !running.submitted.Load().Rollout.IsReversing) {
+			s.Hub.Presence.sendInvitation(&twinv1.Invitation{Hosts: s.Hub.Presence.GetControllers().ListTargets(current.Rollout)})
+		}
+		if found {
 			running.submitObservation(current)
 			continue
 		}
@@ -105,9 +110,6 @@ func (s *Supervisor) observeRollouts(ctx context.Context) error {
 		started := newDriver(s, current)
 		s.drivers[id] = runningDriver{started, stop}
 		s.running.Go(func() { started.run(driverContext) })
-		if current.Rollout.IsReversing {
-			s.Hub.Presence.sendInvitation(&twinv1.Invitation{Hosts: s.Hub.Presence.GetControllers().ListTargets(current.Rollout)})
-		}
 	}
 	for id, stopped := range closed {
 		delete(s.drivers, id)

@@ -29,7 +29,7 @@ type RolloutEdit struct {
 	Settings []rollout.Setting `json:"settings"`
 	// Replaced holds the committed settings that the rollout's completion replaced, and that a revert restores.
 	Replaced []rollout.Setting `json:"replaced,omitempty"`
-	// ReplacedLayers holds the adopted values of single hosts that the completion replaced. It is empty before version3.
+	// ReplacedLayers holds the adopted and aborted values of single hosts that the completion replaced. It is empty before version3.
 	ReplacedLayers []rollout.Layer `json:"replaced_layers,omitempty"`
 }
 
@@ -168,10 +168,11 @@ func (tx *transaction) closeRolloutLayers(r *rollout.Rollout) {
 			for index := range edit.Settings {
 				edit.Settings[index].CommitRevision, edit.Settings[index].CommittedAt = revision, r.CompletedAt
 			}
+			var corrections []rollout.Setting
 			if tx.HasVersion3() {
-				edit.ReplacedLayers = config.ListCoveredAdoptions(edit.Settings)
+				edit.ReplacedLayers, corrections = config.ListCoveredLayers(edit.Settings), config.ListCoveredCorrections(edit.Settings)
 			}
-			edit.Replaced = config.CommitSettings(edit.Settings)
+			edit.Replaced = append(config.CommitSettings(edit.Settings), corrections...)
 			tx.putRolloutEdit(r.ID, edit)
 		}
 		tx.putServiceConfig(edit.Service, config)
@@ -204,14 +205,19 @@ func (tx *transaction) reopenRolloutLayers(r *rollout.Rollout) {
 	}
 }
 
-// restoreReplacedLayers adds edit.ReplacedLayers to config, without the hosts that now run another service.
+// restoreReplacedLayers adds edit.ReplacedLayers to config, without the hosts that now run another service or that
+// have left the layer's rollout.
 func (tx *transaction) restoreReplacedLayers(config *rollout.ServiceConfig, edit RolloutEdit) {
 	for _, layer := range edit.ReplacedLayers {
 		maps.DeleteFunc(layer.Hosts, func(name string, _ int64) bool {
 			host, isKnown := tx.GetHostConfig(name)
-			return isKnown && host.Service != edit.Service
+			record, _ := tx.GetRolloutHost(layer.Rollout, name)
+			hasLeft := layer.Rollout != "" && (record.IsReverse || record.Status == "" || record.HasLostValue)
+			return isKnown && host.Service != edit.Service || hasLeft
 		})
-		config.Layers = append(config.Layers, layer)
+		if r, _ := tx.GetRollout(layer.Rollout); r.Outcome != rollout.OutcomeReverted {
+			config.RestoreLayer(layer)
+		}
 	}
 }
 

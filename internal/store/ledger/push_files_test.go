@@ -32,6 +32,8 @@ type fileHost struct {
 	path      string
 	request   *twinv1.PermitRequest
 	isOffline bool
+	// isRead holds the keys that the agent has read.
+	isRead map[string]bool
 	// writes holds the rollouts of each write. A rollout whose stage did not list the host has the suffix "!".
 	writes []string
 	// onWrite, if it is not nil, gets the rollouts and the previous values of each write.
@@ -62,6 +64,7 @@ func (f *fileFleet) addHost(name, content string) *fileHost {
 }
 
 func (h *fileHost) eraseAgent() {
+	h.isRead = map[string]bool{}
 	h.request.Instance, h.request.Held = h.request.GetInstance()+"i", map[string]*twinv1.HeldValue{}
 }
 
@@ -114,7 +117,9 @@ func (f *fileFleet) pollHost(h *fileHost) {
 	for range 20 {
 		document := testsupport.RequireValue(configfile.Read(h.path))
 		for key, held := range h.request.GetHeld() {
-			held.Value = testsupport.RequireValue(document.GetValue(key))
+			value := testsupport.RequireValue(document.GetValue(key))
+			held.Value, held.Changed = value, held.GetChanged() || h.isRead[key] && value != held.GetValue()
+			h.isRead[key] = true
 		}
 		h.request.Id++
 		reply, isChanged := f.sendBothCopies(h.request)

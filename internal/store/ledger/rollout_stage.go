@@ -23,10 +23,18 @@ var advanceRolloutCommand = defineCommand("advance_rollout", version2, applyAdva
 // Only a proposal for which Rollout.NeedsVerdicts is true needs mix.
 func (l *Ledger) AdvanceRollout(ctx context.Context, proposal rollout.Proposal, mix RehearsedMix, builtIn BuiltInScenarios) error {
 	input := advanceRolloutInput{Proposal: proposal, Mix: mix}
-	if proposal.Action == rollout.ActionStage {
+	if proposal.Action == rollout.ActionStage || mix.Snapshot != "" {
 		input.BuiltIn = builtIn
 	}
-	_, err := advanceRolloutCommand.execute(ctx, l, "", input)
+	err := l.ReadLocal(func(view *View) error {
+		if !view.HasVersion3() {
+			input.Proposal.Checkpoint.Absences = nil
+		}
+		return nil
+	})
+	if err == nil {
+		_, err = advanceRolloutCommand.execute(ctx, l, "", input)
+	}
 	return err
 }
 
@@ -57,7 +65,7 @@ func applyAdvanceRollout(tx *transaction, input advanceRolloutInput) (none struc
 	case rollout.ActionStage:
 		err = tx.startStage(r, &input)
 	case rollout.ActionFinish:
-		err = tx.finishRollout(r, proposal)
+		err = tx.finishRollout(r, &input)
 	default:
 		err = newRefusal(ErrInvalid, "action %.80q is unknown", proposal.Action)
 	}
@@ -199,13 +207,18 @@ func (tx *transaction) recordStage(r *rollout.Rollout, budget *rollout.Budget, l
 	}
 }
 
-func (tx *transaction) finishRollout(r *rollout.Rollout, proposal *rollout.Proposal) error {
-	unconfirmed, err := tx.closeStage(r, proposal)
+func (tx *transaction) finishRollout(r *rollout.Rollout, input *advanceRolloutInput) error {
+	unconfirmed, err := tx.closeStage(r, &input.Proposal)
 	if err != nil {
 		return err
 	}
 	if len(unconfirmed) > 0 {
 		return newRefusal(ErrGateRefused, "%d hosts have not confirmed the last stage of rollout %s", len(unconfirmed), r.ID)
+	}
+	if r.NeedsVerdicts(&input.Proposal) && tx.HasVersion3() {
+		if err := tx.admitForwardStage(r, input.Mix, input.BuiltIn); err != nil {
+			return err
+		}
 	}
 	r.Charged = nil
 	if r.IsReversing {

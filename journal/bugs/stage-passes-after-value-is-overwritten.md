@@ -1,9 +1,8 @@
 # A stage passes although none of its hosts has the value
-- Class: broken promise; wrong answer.
-- Promise: G15 (half of the hosts answer after the bake that they run the value), G16 (`rollout show` names hosts that lack the value).
+
+- Found by an independent tester (a model).
 - Trigger: another tool restores the canary's old config file at the start of the bake. twin reports the drift during the bake.
-- Expected: the stage has no evidence, and is repeated at the same size.
 - Got: the next stage takes all 5 other hosts. The rollout completes with 6 of 6 updated and no host problem, while the canary has the old value.
 - Cause: internal/push/rollout/reconcile.go:147 reports a drifted host as applied, so internal/push/rollout/evidence.go:190 counts it. A health report says nothing about the value.
-- Control: the canary loses the value through a reimage.
-- Repeats: 2 of 2; the control passed 2 of 2.
+- Fix: A host that has drifted from a rollout's value does not count as updated, and so is no evidence. `rollout show` names it.
+- Test: TestDriftedHostDoesNotCountAsUpdated.

@@ -1,9 +1,8 @@
 # A leader change clears a `lost_hosts` excess, and the rollout continues
-- Class: broken promise.
-- Promise: G13 (over half of the hosts lost reverses after a second bake).
+
+- Found by an independent tester (a model).
 - Trigger: 16 of 18 updated hosts, all of earlier stages, vanish during a bake. The rollout pauses at 88.9%. The leader of three servers is killed.
-- Expected: the rollout reverses.
 - Got: the stage passes, and the next one updates further hosts.
 - Cause: internal/push/rollout/evidence.go:150 counts a loss only if observedHost.stageCount is current. That is not in the checkpoint; a new leader starts with -1 (internal/push/rollout/tracker.go:99).
-- Control: the leader is not killed.
-- Repeats: 2 of 2; the control passed 2 of 2.
+- Fix: The checkpoint counts the hosts that were absent at the start of the stage. A new leader takes any further ones as lost in it.
+- Test: TestNewLeaderKnowsInWhichStageHostsWereLost.

@@ -1,0 +1,100 @@
+package rollout
+
+import (
+	"slices"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+)
+
+// Fallback is the value that a host had when a rollout overwrote it, although the host had missed an earlier rollout of
+// the key. While the missed rollout is halted, a revert returns the host to that value instead of the committed one.
+type Fallback struct {
+	Value Value `json:"value,omitempty"`
+	// Rollout had given the host Value. It is empty for the host's own value.
+	Rollout string `json:"rollout,omitempty"`
+	// Sequence is that of the rollout that overwrote Value.
+	Sequence uint64 `json:"sequence"`
+}
+
+// findEarlierSetting returns the committed setting that key would have without the settings after maxSequence.
+func (h *reconciler) findEarlierSetting(key string, maxSequence uint64) (Setting, bool) {
+	for settings := h.config.Committed; ; {
+		setting, found := h.findSettingIn(settings, key)
+		if !found || setting.Sequence <= maxSequence {
+			return setting, found
+		}
+		settings = slices.Concat(settings, h.view.ListReplacedSettings(setting.Rollout, h.host.Service))
+		settings = slices.DeleteFunc(settings, func(other Setting) bool { return other.Sequence >= setting.Sequence })
+	}
+}
+
+// isMissed reports whether setting is that of a completed rollout later than the one with heldRolloutID.
+func (h *reconciler) isMissed(setting Setting, heldRolloutID string) bool {
+	held := h.getRollout(heldRolloutID)
+	return setting.CommitRevision != 0 && setting.Sequence > held.Sequence && setting.Sequence == h.getRollout(setting.Rollout).Sequence
+}
+
+// addFallback returns the fallbacks of a key that the setting with the given sequence is about to overwrite.
+func (h *reconciler) addFallback(key string, sequence uint64) []Fallback {
+	state := h.host.Keys[key]
+	if earlier, _ := h.findEarlierSetting(key, sequence-1); !h.isMissed(earlier, state.Rollout) || !h.view.HasVersion3() {
+		return state.Fallbacks
+	}
+	fallback := Fallback{Value: h.decodeHeldValue(key).text, Rollout: state.Rollout, Sequence: sequence}
+	return append(selectFallbacks(state.Fallbacks, h.getRollout(state.Rollout).Sequence), fallback)
+}
+
+// selectFallbacks returns the fallbacks that a host still needs while it has the value with heldSequence.
+func selectFallbacks(fallbacks []Fallback, heldSequence uint64) (selected []Fallback) {
+	for _, fallback := range fallbacks {
+		if fallback.Sequence <= heldSequence {
+			selected = append(selected, fallback)
+		}
+	}
+	return selected
+}
+
+// findFallback returns what a revert gives to key instead of setting, if the host has never had that and its rollout is halted.
+func (h *reconciler) findFallback(key string, setting Setting) (Fallback, bool) {
+	for _, fallback := range h.host.Keys[key].Fallbacks {
+		if setting.Sequence < fallback.Sequence && h.isMissed(setting, fallback.Rollout) && h.hasOwnHalt(setting.Rollout) {
+			if h.getRollout(fallback.Rollout).IsReversing {
+				fallback.Value, fallback.Rollout = h.host.Keys[key].Original, ""
+			}
+			return fallback, true
+		}
+	}
+	return Fallback{}, false
+}
+
+// hasOwnHalt reports whether a halt that names the rollout is in force. A fleet-wide one says nothing about its values.
+func (h *reconciler) hasOwnHalt(rolloutID string) bool {
+	return slices.ContainsFunc(slices.Concat(h.sharedHalts, h.request.GetHalts()), func(halt *twinv1.Halt) bool {
+		return halt.GetRollout() == rolloutID && !h.getHalt(halt).IsCleared
+	})
+}
+
+// findHeldFallback returns the fallback for the desired setting of key if the host has its value.
+func (h *reconciler) findHeldFallback(key string) (Fallback, bool) {
+	setting, _ := h.desired.findSetting(key)
+	fallback, found := h.findFallback(key, setting)
+	return fallback, found && h.host.Keys[key].Held == h.host.selectPart(key, fallback.Value).computeFingerprint()
+}
+
+// permitReplacedKeys adds to the permit of a catch-up stage those keys of r that later rollouts have changed, and that the
+// host lacks too. It would otherwise run a part of r's change, which no rehearsal has covered, until it catches up with those.
+func (h *reconciler) permitReplacedKeys(r *Rollout, pendingKeys map[*Rollout][]string) {
+	for later, keys := range pendingKeys {
+		for _, key := range keys {
+			held := h.getRollout(h.host.Keys[key].Rollout)
+			if later.Sequence <= r.Sequence || held.Sequence > r.Sequence {
+				continue
+			}
+			setting, _ := h.findEarlierSetting(key, r.Sequence)
+			isPart := r.IsReversing && held == r || !r.IsReversing && setting.Sequence == r.Sequence
+			if isPart && !h.isSettingWithheld(setting) {
+				h.permitSetting(key, setting, r.IsReversing)
+			}
+		}
+	}
+}

@@ -1,0 +1,59 @@
+package rollout
+
+import (
+	"testing"
+
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+// disconnectStages disconnects the hosts of the stages before endStage.
+func (f *testFleet) disconnectStages(endStage int) {
+	for name, record := range f.Records {
+		if record.Stage < endStage {
+			delete(f.agents, name)
+		}
+	}
+}
+
+func TestLossOfEarlierHostsReversesTheLastStage(t *testing.T) {
+	f := newTestFleet(t, 6)
+	f.expectRun(400, "0s stage 6, 122s stage 6, 244s stage 6, 366s stage 6", "")
+	f.disconnectStages(3)
+	f.runFor(300)
+	testsupport.AssertEqual(t, "IsReversing", f.Rollout.IsReversing, true)
+}
+
+func TestNewLeaderKnowsInWhichStageHostsWereLost(t *testing.T) {
+	for _, isLostEarlier := range []bool{false, true} {
+		f := newTestFleet(t, 6, 6, 6, 1)
+		f.runFor(400)
+		f.disconnectStages(3)
+		f.runFor(5)
+		if isLostEarlier {
+			f.Rollout.Checkpoint.Absences = f.planner.tracker.countAbsences(f.Rollout)
+		}
+		f.planner = nil
+		f.runFor(300)
+		testsupport.AssertEqual(t, "IsReversing", f.Rollout.IsReversing, !isLostEarlier)
+	}
+}
+
+func TestCompletionProposesTheMissingHostsForARehearsal(t *testing.T) {
+	f := newTestFleet(t, 6)
+	delete(f.agents, "api3")
+	f.runFor(1000)
+	f.Rollout.Outcome, f.Rollout.Checkpoint.IsStageOpen = "", true
+	f.planner.wasEnded = false
+	proposal := f.planner.PlanStep(1000, &f.Observation)
+	testsupport.AssertEqual(t, "action and hosts", []any{proposal.Action, proposal.Hosts}, []any{ActionFinish, []Member{{"api3", "api", "0"}}})
+	testsupport.AssertEqual(t, "NeedsVerdicts", f.Rollout.NeedsVerdicts(&proposal), true)
+}
+
+func TestStagesOfASecretLeaveOutAHostOfAnotherRecordedService(t *testing.T) {
+	f := newTestFleet(t, 6)
+	f.Rollout.Keys = []string{"password"}
+	f.Recording.AddMember(Member{Name: "api12", Service: "other"})
+	f.connectHost("api", 12)
+	f.runFor(1000)
+	testsupport.AssertEqual(t, "outcome and status", []any{f.Rollout.Outcome, f.Records["api12"].Status}, []any{OutcomeComplete, HostStatus("")})
+}

@@ -1,0 +1,146 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+// recordFiles returns the contents that h's file has after each later write.
+func (h *fileHost) recordFiles() *[]string {
+	var contents []string
+	h.onWrite = func(string, map[string]string) { contents = append(contents, h.readFile()) }
+	return &contents
+}
+
+func TestRevertGivesNoValueOfAMissedRollout(t *testing.T) {
+	for _, isCompleted := range []bool{false, true} {
+		f := newFileFleet(t, nil, `{"mode":0}`, `{"mode":0}`)
+		h := f.hosts[1]
+		f.pushValue("mode", "1")
+		h.isOffline = true
+		missed := f.pushValue("mode", "2")
+		f.requireError(commitCommand(f.stateMachine, haltCommand, rollout.HaltRecord{ID: "halt", Rollout: missed, CreatedBy: "operator"}), nil)
+		h.isOffline = false
+		contents := h.recordFiles()
+		later := f.startSettings(rollout.Setting{Key: "mode", Value: "3"})
+		if f.runStage(later, f.hosts); isCompleted {
+			f.endRollout(later)
+		}
+		f.revertRollouts(later)
+		f.assertState(h, `{"mode":1}`, "api-1 [] [mode]")
+		f.requireError(commitCommand(f.stateMachine, resumeCommand, Intervention{Rollout: missed, Halts: []string{"halt"}}), nil)
+		f.assertState(h, `{"mode":2}`, "")
+		testsupport.AssertEqual(t, "files", *contents, []string{`{"mode":3}`, `{"mode":1}`, `{"mode":2}`})
+		testsupport.AssertEqual(t, "writes", h.writes, []string{"r1", later, later, missed})
+	}
+}
+
+func TestCatchUpGivesAWholeChange(t *testing.T) {
+	f := newFileFleet(t, nil, `{"min":1,"max":10}`, `{"min":1,"max":10}`)
+	h := f.hosts[1]
+	h.isOffline = true
+	f.endRollout(f.startSettings(rollout.Setting{Key: "min", Value: "50"}, rollout.Setting{Key: "max", Value: "100"}))
+	f.pushValue("max", "200")
+	contents := h.recordFiles()
+	h.isOffline = false
+	f.assertState(h, `{"min":50,"max":200}`, "")
+	testsupport.AssertEqual(t, "files", *contents, []string{`{"min":50,"max":100}`, `{"min":50,"max":200}`})
+}
+
+func TestCatchUpRevertsAWholeChange(t *testing.T) {
+	f := newFileFleet(t, nil, `{"min":1,"max":10}`, `{"min":1,"max":10}`)
+	h := f.hosts[1]
+	reverted := f.endRollout(f.startSettings(rollout.Setting{Key: "min", Value: "50"}, rollout.Setting{Key: "max", Value: "100"}))
+	h.isOffline = true
+	f.revertRollouts(reverted)
+	f.pushValue("min", "2")
+	contents := h.recordFiles()
+	h.isOffline = false
+	f.assertState(h, `{"min":2,"max":10}`, "")
+	testsupport.AssertEqual(t, "files", *contents, []string{`{"min":1,"max":10}`, `{"min":2,"max":10}`})
+}
+
+func TestRevertRestoresTheValueOfAnAbortedRollout(t *testing.T) {
+	f := newFileFleet(t, nil, `{"mode":0}`, `{"mode":0}`)
+	aborted := f.startSettings(rollout.Setting{Key: "mode", Value: "1"})
+	f.runStage(aborted, f.hosts[1:])
+	f.requireError(commitCommand(f.stateMachine, abortRolloutCommand, Intervention{Rollout: aborted}), nil)
+	f.revertRollouts(f.pushValue("mode", "2"))
+	f.assertState(f.hosts[1], `{"mode":1}`, "")
+	later := f.pushValue("mode", "3")
+	f.revertRollouts(aborted, later)
+	f.assertState(f.hosts[1], `{"mode":0}`, "")
+}
+
+func TestDriftedHostDoesNotCountAsUpdated(t *testing.T) {
+	f := newFileFleet(t, nil, `{"mode":0}`)
+	id := f.startSettings(rollout.Setting{Key: "mode", Value: "1"})
+	f.runStage(id, f.hosts)
+	for expectedCount, content := range []string{`{"mode":0}`, `{"mode":1}`} {
+		f.writeFile(f.hosts[0], content)
+		f.pollHosts()
+		testsupport.AssertEqual(t, "UpdatedHostCount with "+content, f.getRollout(id).UpdatedHostCount, expectedCount)
+	}
+}
+
+func TestEditDuringARestartIsDriftWithoutAnEarlierWrite(t *testing.T) {
+	f := newFileFleet(t, nil, `{"mode":1}`)
+	h := f.hosts[0]
+	f.pushValue("mode", "1")
+	h.request.Instance += "restarted"
+	f.writeFile(h, `{"mode":7}`)
+	f.assertState(h, `{"mode":7}`, "api-0 [mode] []")
+}
+
+func TestEditToAValueOfAnOldPermitIsDrift(t *testing.T) {
+	f := newFileFleet(t, nil, `{"mode":0}`)
+	h := f.hosts[0]
+	f.pushValue("mode", "1")
+	f.writeFile(h, `{"mode":7}`)
+	f.adoptDrift()
+	f.pollHosts()
+	f.writeFile(h, `{"mode":1}`)
+	f.assertState(h, `{"mode":1}`, "api-0 [mode] []")
+}
+
+func TestRevertRemovesAValueThatAnImageInherited(t *testing.T) {
+	f := newFileFleet(t, nil, `{"mode":0}`)
+	h := f.hosts[0]
+	first, second := f.pushValue("mode", "1"), f.pushValue("mode", "2")
+	h.eraseAgent()
+	f.writeFile(h, `{"mode":1}`)
+	f.assertState(h, `{"mode":2}`, "")
+	f.revertRollouts(second, first)
+	f.assertState(h, `{"mode":0}`, "")
+}
+
+func TestStageGivesNothingToAHostWhoseSecretIsWithheld(t *testing.T) {
+	f := newFileFleet(t, nil)
+	f.recording.AddMember(rollout.Member{Name: "api-0", Service: "web"})
+	h := f.addHost("api-0", "{}")
+	id := f.startSettings(rollout.Setting{Key: "user", Value: "1"}, rollout.Setting{Key: "password", Value: "1", IsSecret: true})
+	f.runStage(id, f.hosts)
+	testsupport.AssertEqual(t, "file and UpdatedHostCount", []any{h.readFile(), f.getRollout(id).UpdatedHostCount}, []any{"{}", 0})
+}
+
+func TestCompletionWithoutAllHostsNeedsVerdicts(t *testing.T) {
+	m := newStateMachine(t, "{}")
+	m.startRollout("a", "[{budget: 1}]")
+	proposal := m.buildProposal("a", rollout.ActionFinish, "api-0")
+	m.requireError(commitCommand(m, advanceRolloutCommand, advanceRolloutInput{Proposal: proposal, BuiltIn: testBuiltIn}), ErrConflict)
+	m.requireError(m.commitProposal(proposal), nil)
+}
+
+func TestRevertRestoresTheCorrectionOfAnEarlierRevert(t *testing.T) {
+	m := newStateMachine(t, "{}")
+	for _, id := range []string{"a-1", "a-2"} {
+		m.completeWithOldValue(id, "8")
+		m.revertWithoutStages(id)
+	}
+	config := readState(m, getAPIConfig)
+	effective := config.SelectEffective(&spec.FleetConfig{Defaults: spec.Settings{"a": "a-1"}}, nil, "api")
+	testsupport.AssertEqual(t, "value while fleet.yaml states the first reverted one", effective.ResolveHost("", "")["a"].Value, "8")
+}
