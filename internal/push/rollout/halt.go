@@ -65,7 +65,7 @@ func (s *HaltSet) ApplyNotice(notice *twinv1.HaltNotice) bool {
 		}
 		return index < 0
 	}
-	// Each restore of one backup gives its halts the same IDs, so such a halt can come into force again.
+	// Each restore of one backup starts its halts under the same IDs, so such a halt can come into force again.
 	if !IsRestoreHalt(notice.GetHalt()) {
 		s.cleared = append(s.cleared[max(0, len(s.cleared)+1-clearedHistoryLength):], id)
 	}

@@ -49,7 +49,7 @@ func (l *Ledger) ResumeRollouts(ctx context.Context, requestID string, intervent
 
 func applyResume(tx *transaction, intervention Intervention) (none struct{}, err error) {
 	clearedCount := 0
-	for _, id := range intervention.Halts {
+	for _, id := range tx.addRenewedHalts(intervention.Halts) {
 		halt, found := tx.GetHalt(id)
 		if !found {
 			return none, newRefusal(ErrNotFound, "halt %.80q is not committed", id)

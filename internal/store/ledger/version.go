@@ -130,12 +130,15 @@ func checkVersionSupport(replicas []ReplicaStatus, version int) error {
 	return nil
 }
 
-// upgradeWhenSupported returns once the state has supportedVersion, or the replica stops.
+// upgradeWhenSupported returns once the state has supportedVersion and any restore is complete, or the replica stops.
 func (l *Ledger) upgradeWhenSupported() {
 	loggedError := ""
 	for {
 		ctx, cancel := context.WithTimeout(context.Background(), upgradeTimeout)
 		err := l.upgradeState(ctx, supportedVersion)
+		if err == nil {
+			err = l.completeRestore(ctx)
+		}
 		cancel()
 		if err == nil {
 			return

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -111,6 +110,11 @@ func (r *replica) summarizeReplies() replySummary {
 	}
 	clusterID, last := metadata.ClusterID, r.store.Last()
 	replyCount, pastBarrierCount := 0, 0
+	// restoredCount counts the replicas that cannot have the entry which completes the cluster ID.
+	restoredCount := 0
+	if clusterID.IsProvisional() && last.Index == r.store.Applied().Index {
+		restoredCount++
+	}
 	for _, reply := range r.barrier.replies {
 		if reply == nil {
 			continue
@@ -123,12 +127,19 @@ func (r *replica) summarizeReplies() replySummary {
 			summary.emptyCount++
 		}
 		summary.clusterConflict = summary.clusterConflict || clusterID.ConflictsWith(reply.ClusterID)
-		clusterID = cmp.Or(clusterID, reply.ClusterID)
+		if reply.ClusterID != (storage.ClusterID{}) && (clusterID == storage.ClusterID{} || clusterID.IsProvisional()) {
+			clusterID = reply.ClusterID
+		}
+		if reply.ClusterID.IsProvisional() && reply.Last.Index == reply.AppliedIndex {
+			restoredCount++
+		}
 		summary.maxTerm = max(summary.maxTerm, reply.Term)
 		if last.Less(reply.Last) {
 			summary.donor, last = reply, reply.Last
 		}
 	}
+	// An entry that a majority lacks was not committed, so a complete ID comes from an earlier restore.
+	summary.clusterConflict = summary.clusterConflict || restoredCount > r.getFaultTolerance() && !clusterID.IsProvisional()
 	summary.hasQuorum = pastBarrierCount > r.getFaultTolerance() || replyCount == len(r.peers)-1
 	return summary
 }

@@ -89,7 +89,7 @@ func (r *replica) describeBarrier() string {
 	case r.barrier.donor != nil:
 		return fmt.Sprintf("the log up to index %d from %s", r.barrier.donor.Last.Index, r.peers[r.barrier.donor.From])
 	case summary.clusterConflict:
-		return "peers of one cluster: their data directories come from different initializations or backups"
+		return "peers of one cluster: their data directories come from different initializations, backups or restores; empty those that the last restore did not create"
 	case summary.hasQuorum:
 		return fmt.Sprintf("initialized disks: %d of %d are empty and at most %d may be; restore a backup, or initialize a new cluster",
 			summary.emptyCount, len(r.peers), r.getFaultTolerance())

@@ -23,7 +23,7 @@ func Create(options Options, clusterID ClusterID, initialize func(*Batch) error)
 }
 
 // Restore is Create with the state from a stream of WriteState. The cluster ID is derived from the
-// stream: all restores of one backup form one cluster, which ignores the original's replicas.
+// stream, so that the replicas find each other and ignore the original's. It is provisional until Batch.CompleteClusterID.
 // amend then changes the state, and must be deterministic.
 func Restore(options Options, input io.Reader, amend func(*Batch, ClusterID) error) error {
 	return createAtomically(options, func(store *Store) error {
@@ -35,7 +35,8 @@ func Restore(options Options, input io.Reader, amend func(*Batch, ClusterID) err
 			return err
 		}
 		header := staged.header
-		seed := sha256.Sum256(slices.Concat(header.ClusterID[:], encodePosition(header.Applied)))
+		seed := sha256.Sum256(slices.Concat([]byte("provisional"), header.ClusterID[:], encodePosition(header.Applied)))
+		clear(seed[clusterIDPrefixBytes:])
 		err = store.Apply(header.Applied, &TableSet{}, func(batch *Batch) error { return amend(batch, ClusterID(seed[:])) })
 		if err != nil {
 			return err

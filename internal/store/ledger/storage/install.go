@@ -117,8 +117,3 @@ func (s *Store) InstallState(staged *StagedState) error {
 	}
 	return s.recordSyncedWrites()
 }
-
-// ConflictsWith reports whether both IDs are set and differ.
-func (id ClusterID) ConflictsWith(other ClusterID) bool {
-	return id != other && id != ClusterID{} && other != ClusterID{}
-}

@@ -105,6 +105,7 @@ type Batch struct {
 	// writeHashSum is the contribution of this batch to the state hash.
 	writeHashSum    uint64
 	startsStateHash bool
+	clusterIDSuffix ClusterIDSuffix
 }
 
 // Set stores value under key.
@@ -135,5 +136,5 @@ func (b *Batch) Rollback() {
 		b.Fail(retained.SetRepr(b.retained))
 		b.Fail(b.writes.Apply(&retained, nil))
 	}
-	b.writeHashSum, b.startsStateHash = 0, false
+	b.writeHashSum, b.startsStateHash, b.clusterIDSuffix = 0, false, ClusterIDSuffix{}
 }

@@ -166,6 +166,7 @@ func (s *Store) Apply(position Position, changed *TableSet, update func(*Batch) 
 	defer writes.Close()
 	batch := &Batch{Reader: Reader{source: writes, absentKeys: s.absentKeys}, writes: writes, changed: changed}
 	batch.Fail(update(batch))
+	s.storeClusterID(batch)
 	stateHash := batch.storeStateHash(s.stateHash)
 	batch.Fail(writes.Set(appliedKey, encodePosition(position), nil))
 	if batch.err != nil {

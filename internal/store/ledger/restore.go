@@ -1,0 +1,72 @@
+package ledger
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"strings"
+
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger/storage"
+)
+
+const (
+	// pendingRestoreCounter is 1 from Restore until completeRestoreCommand.
+	pendingRestoreCounter = "pending_restore"
+	// completedHaltSeparator precedes the random part of a restore's halt ID.
+	completedHaltSeparator = "_"
+)
+
+var completeRestoreCommand = defineCommand("complete_restore", version3, applyCompleteRestore)
+
+// completeRestore gives a restored ledger an identity that no other restore of its backup has. Restore cannot,
+// because it runs for each replica by itself.
+func (l *Ledger) completeRestore(ctx context.Context) error {
+	isPending := false
+	err := l.Read(ctx, func(view *View) error {
+		isPending = view.getCounter(pendingRestoreCounter) != 0
+		return nil
+	})
+	if err != nil || !isPending {
+		return err
+	}
+	var suffix storage.ClusterIDSuffix
+	_, _ = rand.Read(suffix[:]) // It never fails.
+	suffix[0] |= 1
+	_, err = completeRestoreCommand.executeIdempotent(ctx, l, suffix)
+	return err
+}
+
+// applyCompleteRestore also renews the restore's halts: an agent reports its values only for a halt that is new to it.
+func applyCompleteRestore(tx *transaction, suffix storage.ClusterIDSuffix) (none struct{}, err error) {
+	if tx.getCounter(pendingRestoreCounter) == 0 {
+		return none, nil
+	}
+	tx.batch.Delete(tableCounters, pendingRestoreCounter)
+	tx.batch.CompleteClusterID(suffix)
+	for _, halt := range tx.ListHalts() {
+		if rollout.IsRestoreHalt(halt.GetHalt()) && !strings.Contains(halt.ID, completedHaltSeparator) {
+			renewed := halt
+			renewed.ID, halt.IsCleared = fmt.Sprintf("%s%s%x", halt.ID, completedHaltSeparator, suffix[:4]), true
+			tx.putHalt(renewed)
+			tx.putHalt(halt)
+		}
+	}
+	return none, nil
+}
+
+// addRenewedHalts returns ids, followed by the IDs under which applyCompleteRestore has renewed any of them.
+func (v *View) addRenewedHalts(ids []string) []string {
+	if !v.HasVersion3() {
+		return ids
+	}
+	halts := v.ListHalts()
+	for _, id := range ids {
+		for _, halt := range halts {
+			if rollout.IsRestoreHalt(halt.GetHalt()) && strings.HasPrefix(halt.ID, id+completedHaltSeparator) {
+				ids = append(ids[:len(ids):len(ids)], halt.ID)
+			}
+		}
+	}
+	return ids
+}
