@@ -40,3 +40,22 @@ func TestSignalInTheFirstImportCycleIsNoFailure(t *testing.T) {
 	defer prometheus.Close()
 	runFleetCommand(ctx, t, 0, "import", "--prometheus", prometheus.URL, "--every", "1s", "--out", t.TempDir())
 }
+
+func TestRehearsalWithoutAResultEmptiesALinkedReport(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "report.xml")
+	testsupport.RequireNoError(t, os.WriteFile(path, []byte("<testsuites/>"), 0o600))
+	testsupport.RequireNoError(t, os.Symlink(path, path+".link"))
+	cli.Run(t.Context(), []string{"rehearse", "missing.yaml", "--junit", path + ".link"}, io.Discard, io.Discard)
+	testsupport.AssertEqual(t, "content", string(testsupport.RequireValue(os.ReadFile(path+".link"))), "")
+}
+
+func TestIDsThatSpellAnotherPathAreUnknown(t *testing.T) {
+	t.Setenv("TWIN_CONFIG", clustertest.Start(t, localcluster.Options{ServerCount: 1}).ClientConfigPath)
+	for _, command := range []string{"rehearsal show search", "rehearsal show .", "rehearsal show ..", "rollout show .", "rollout abort ."} {
+		var output strings.Builder
+		exitCode := cli.Run(t.Context(), append(strings.Fields(command), "--json"), &output, &output)
+		if exitCode != 2 || !strings.Contains(output.String(), "not_found") {
+			t.Errorf("twin %s exits with %d and prints %s; expected 2 and not_found", command, exitCode, &output)
+		}
+	}
+}

@@ -24,7 +24,7 @@ func explainInProcess(ctx context.Context, subject *explain.Subject) (*explain.E
 
 func newClusterAnalyzer(cluster *client.Client, id, scenarioName string) explain.Analyzer {
 	formatPath := func(analysis string) string {
-		return "/v1/rehearsals/" + url.PathEscape(id) + "/" + analysis + "?scenario=" + url.QueryEscape(scenarioName)
+		return "/v1/rehearsals/" + client.EscapeSegment(id) + "/" + analysis + "?scenario=" + url.QueryEscape(scenarioName)
 	}
 	return explain.Analyzer{
 		GetPlayback: func(ctx context.Context) (*explain.Playback, error) {

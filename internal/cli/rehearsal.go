@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -47,14 +48,26 @@ func (r *reportFiles) printRehearsal(command *cobra.Command, cluster *client.Cli
 // clearReports removes the reports of an earlier run, which would otherwise stand for a run that ends without a result.
 func (r *reportFiles) clearReports(*cobra.Command, []string) error {
 	for _, path := range []string{r.junitPath, r.markdownPath} {
-		// A link or a device, such as /dev/stdout, is not a report.
-		if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && os.Remove(path) != nil {
-			if err := os.Truncate(path, 0); err != nil { // A mounted file cannot be removed.
-				return spec.Errorf("", 0, "remove the previous report: %v", err)
-			}
+		info, err := os.Stat(path)
+		if err != nil || !info.Mode().IsRegular() || isStandardOutput(info) {
+			continue
+		}
+		if link, err := os.Lstat(path); err == nil && link.Mode().IsRegular() && os.Remove(path) == nil {
+			continue
+		}
+		if err := os.Truncate(path, 0); err != nil { // A symbolic link stays, and a mounted file cannot be removed.
+			return spec.Errorf("", 0, "remove the previous report: %v", err)
 		}
 	}
 	return nil
+}
+
+// isStandardOutput reports whether stdout or stderr is redirected to a file, to which /dev/stdout then leads.
+func isStandardOutput(file os.FileInfo) bool {
+	return slices.ContainsFunc([]*os.File{os.Stdout, os.Stderr}, func(stream *os.File) bool {
+		info, err := stream.Stat()
+		return err == nil && os.SameFile(file, info)
+	})
 }
 
 func writeReport(path string, result api.Rehearsal, render func(api.Rehearsal) []byte) error {

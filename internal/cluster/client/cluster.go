@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"net/http"
-	"net/url"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -50,5 +49,5 @@ func (c *Client) ListTokens(ctx context.Context) (api.TokenList, error) {
 // RevokeTokens revokes the token with the given ID, or every token with the
 // given name, and returns them.
 func (c *Client) RevokeTokens(ctx context.Context, idOrName string) (api.TokenList, error) {
-	return Call[api.TokenList](ctx, c, http.MethodDelete, "/v1/tokens/"+url.PathEscape(idOrName), nil)
+	return Call[api.TokenList](ctx, c, http.MethodDelete, "/v1/tokens/"+EscapeSegment(idOrName), nil)
 }

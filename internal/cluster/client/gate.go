@@ -27,7 +27,7 @@ func (c *Client) AdoptConfig(ctx context.Context, service string) (api.Adoption,
 
 // ApproveRehearsal records an operator's approval of one start of a rehearsed change.
 func (c *Client) ApproveRehearsal(ctx context.Context, id, reason string) (api.Approval, error) {
-	return Call[api.Approval](ctx, c, http.MethodPost, "/v1/rehearsals/"+url.PathEscape(id)+"/approve", api.ApprovalRequest{Reason: reason})
+	return Call[api.Approval](ctx, c, http.MethodPost, "/v1/rehearsals/"+EscapeSegment(id)+"/approve", api.ApprovalRequest{Reason: reason})
 }
 
 // GetHistory returns at most limit events of one rollout, or of all if rolloutID is empty, newest first.

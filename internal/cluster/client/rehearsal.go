@@ -18,7 +18,7 @@ const (
 	maxWaitFailures = 3
 )
 
-func formatRehearsalPath(id string) string { return "/v1/rehearsals/" + url.PathEscape(id) }
+func formatRehearsalPath(id string) string { return "/v1/rehearsals/" + EscapeSegment(id) }
 
 // SubmitRehearsal returns once the ledger holds the rehearsal.
 func (c *Client) SubmitRehearsal(ctx context.Context, request api.RehearsalRequest) (api.Rehearsal, error) {
@@ -27,6 +27,9 @@ func (c *Client) SubmitRehearsal(ctx context.Context, request api.RehearsalReque
 
 // GetRehearsal returns the current state of a rehearsal.
 func (c *Client) GetRehearsal(ctx context.Context, id string) (api.Rehearsal, error) {
+	if err := checkRehearsalID(id); err != nil {
+		return api.Rehearsal{}, err
+	}
 	return Call[api.Rehearsal](ctx, c, http.MethodGet, formatRehearsalPath(id), nil)
 }
 
@@ -44,6 +47,9 @@ func (c *Client) GetRehearsalInput(ctx context.Context, id string) (api.Rehearsa
 // not nil, receives the document whenever verdicts were saved, and the final
 // one. With an error, the result is the last document that was received.
 func (c *Client) WaitForRehearsal(ctx context.Context, id string, onProgress func(api.Rehearsal)) (api.Rehearsal, error) {
+	if err := checkRehearsalID(id); err != nil {
+		return api.Rehearsal{}, err
+	}
 	var latest api.Rehearsal
 	for failureCount := 0; ; {
 		path := fmt.Sprintf("%s?wait=%v", formatRehearsalPath(id), longPollDuration)

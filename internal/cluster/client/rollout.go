@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
-	"net/url"
 	"sync"
 	"time"
 
@@ -19,7 +18,7 @@ const (
 	haltDeliveryTimeout = 3 * time.Second
 )
 
-func formatRolloutPath(id string) string { return "/v1/rollouts/" + url.PathEscape(id) }
+func formatRolloutPath(id string) string { return "/v1/rollouts/" + EscapeSegment(id) }
 
 // StartRollout asks the gate and starts a rollout. It blocks while the server
 // rehearses the change on the committed config.
@@ -99,7 +98,7 @@ func (c *Client) ListHalts(ctx context.Context) (api.HaltList, error) {
 
 // GetHalt returns a halt with the hosts that have and have not confirmed it.
 func (c *Client) GetHalt(ctx context.Context, id string) (api.HaltProgress, error) {
-	return Call[api.HaltProgress](ctx, c, http.MethodGet, "/v1/halts/"+url.PathEscape(id), nil)
+	return Call[api.HaltProgress](ctx, c, http.MethodGet, "/v1/halts/"+EscapeSegment(id), nil)
 }
 
 // SendHalt sends a halt to all servers at once and returns when one of them has committed it.

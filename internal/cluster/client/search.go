@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"net/http"
-	"net/url"
 
 	"github.com/kobaltline/twin/api"
 )
@@ -37,7 +36,7 @@ func followSearch[Document any](
 // RunScan scans the committed config, and returns once the scan has ended.
 func (c *Client) RunScan(ctx context.Context, request api.ScanRequest, onProgress func(api.Scan)) (api.Scan, error) {
 	describe := func(scan api.Scan) (string, api.SearchStatus) {
-		return "/v1/scans/" + url.PathEscape(scan.ID), scan.Status
+		return "/v1/scans/" + EscapeSegment(scan.ID), scan.Status
 	}
 	return followSearch(ctx, c, "/v1/scans", request, describe, onProgress)
 }

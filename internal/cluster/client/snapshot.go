@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"net/http"
-	"net/url"
 	"slices"
 	"time"
 
@@ -72,9 +71,9 @@ func (c *Client) uploadChunks(ctx context.Context, source *snapshot.Snapshot) (a
 	return upload, err
 }
 
-func formatChunkPath(digest string) string { return "/v1/chunks/" + url.PathEscape(digest) }
+func formatChunkPath(digest string) string { return "/v1/chunks/" + EscapeSegment(digest) }
 
-func formatSnapshotPath(id string) string { return "/v1/snapshots/" + url.PathEscape(id) }
+func formatSnapshotPath(id string) string { return "/v1/snapshots/" + EscapeSegment(id) }
 
 // FetchChunk downloads one chunk. It is a snapshot.FetchChunk, so
 // snapshot.Open(ctx, id, c.FetchChunk) downloads and verifies a snapshot.
