@@ -27,6 +27,8 @@ type changeAnalysis struct {
 	edits      []KeyEdit
 	editCount  int
 	unverified unverifiedList
+	// editIndexes numbers, by changed service, the distinct edits.
+	editIndexes map[int]int
 	// recipientCounts counts the hosts that get each opaque value.
 	recipientCounts map[opaqueValue]int
 	// requirements has an entry for each key that has an effect only under certain faults.
@@ -53,7 +55,7 @@ func (e *Evaluation) getAnalysis() *changeAnalysis {
 }
 
 func (e *Evaluation) analyzeChange() *changeAnalysis {
-	analysis := &changeAnalysis{recipientCounts: e.countRecipients()}
+	analysis := &changeAnalysis{recipientCounts: e.countRecipients(), editIndexes: e.indexEdits()}
 	analysis.unverified = slices.Concat(e.listUnmeasurableKeys(analysis.recipientCounts), e.listUnreached())
 	// An envelope is no known step, and the rehearsal of a whole change has covered those of its stages.
 	if len(e.prepared.Snapshot.Config.ListOpaqueKeys(e.run.Change)) == 0 && !e.isStage() {
@@ -76,6 +78,22 @@ func (e *Evaluation) analyzeChange() *changeAnalysis {
 		}
 	}
 	return analysis
+}
+
+// indexEdits gives equal indexes to the changed services that get the same edit, however the change spells it.
+func (e *Evaluation) indexEdits() map[int]int {
+	indexes, indexesByContent := map[int]int{}, map[string]int{}
+	for _, effect := range e.effects.Services {
+		content := ""
+		for _, key := range e.listEffectiveKeys(&effect) {
+			content += fmt.Sprintf("%q %q %d,", key, spec.NormalizeValue(key, effect.Edit.Set[key]), effect.Edit.Multiply[key])
+		}
+		if _, isKnown := indexesByContent[content]; !isKnown {
+			indexesByContent[content] = len(indexesByContent)
+		}
+		indexes[effect.Service] = indexesByContent[content]
+	}
+	return indexes
 }
 
 // addUpgrades adds an edit without a service for each controller that the change replaces.

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -11,7 +12,7 @@ import (
 
 const (
 	// suspectScore is the score in the first pair above which a subject is tested. That pair can be just short of a
-	// tipping point. So if at most maxFaintCount subjects of changed services reach faintScore, those are tested too.
+	// tipping point. So some subjects of changed services that reach faintScore are tested too.
 	suspectScore, faintScore = spec.One * 3 / 4, spec.One / 20
 	maxFaintCount            = 4
 )
@@ -30,17 +31,12 @@ type firstPair struct {
 
 // summarizeFirstPair takes measurements without `accept`, so that accepting one subject has no effect on the test of another.
 func (t *trial) summarizeFirstPair(measurements []Measurement) *firstPair {
-	first, faintCount := &firstPair{spread: scoreSpread{changedServiceCount: len(t.effects.Services), isOneSided: !t.isDeployed()}}, 0
+	first := &firstPair{spread: scoreSpread{changedServiceCount: len(t.effects.Services), isOneSided: !t.isDeployed()}}
+	isFaint := t.selectFaintSubjects(measurements)
 	for _, m := range measurements {
-		score := m.ComputeScore()
-		first.spread.addScore(score)
-		if max(score, -score) > faintScore && t.isChanged(m.Service) {
-			faintCount++
-		}
-	}
-	for _, m := range measurements {
+		first.spread.addScore(m.ComputeScore())
 		m, threshold := t.applyAcceptance(m), suspectScore
-		if faintCount <= maxFaintCount && t.isDeployed() && t.isChanged(m.Service) {
+		if isFaint[m.Subject] {
 			threshold = faintScore
 		}
 		if m.ComputeScore() > threshold {
@@ -48,6 +44,39 @@ func (t *trial) summarizeFirstPair(measurements []Measurement) *firstPair {
 		}
 	}
 	return first
+}
+
+// selectFaintSubjects returns the subjects of changed services that are tested from faintScore on: the worst
+// maxFaintCount of each edit, unless that edit's many differences in both directions show that they are chance.
+func (t *trial) selectFaintSubjects(measurements []Measurement) map[Subject]bool {
+	const minWorsePerBetter = 4
+	type differences struct {
+		worse       []Measurement
+		betterCount int
+	}
+	isFaint, byEdit := map[Subject]bool{}, map[int]differences{}
+	for index := 0; t.isDeployed() && index < len(measurements); index++ {
+		m := measurements[index]
+		if edit, isChanged := t.analysis.editIndexes[m.Service]; isChanged {
+			current := byEdit[edit]
+			if score := m.ComputeScore(); score > faintScore {
+				current.worse = append(current.worse, m)
+			} else if score < -faintScore {
+				current.betterCount++
+			}
+			byEdit[edit] = current
+		}
+	}
+	for _, edit := range slices.Sorted(maps.Keys(byEdit)) {
+		worse, betterCount := byEdit[edit].worse, byEdit[edit].betterCount
+		if len(worse)+betterCount <= maxFaintCount || len(worse) >= minWorsePerBetter*betterCount {
+			slices.SortStableFunc(worse, compareByScore)
+			for _, m := range truncate(worse, maxFaintCount) {
+				isFaint[m.Subject] = true
+			}
+		}
+	}
+	return isFaint
 }
 
 // startTest nominates the suspects that the test without faults has not cleared, or fails for one that it has confirmed.

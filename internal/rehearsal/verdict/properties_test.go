@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -178,5 +179,33 @@ func TestEqualDigestsGiveEqualVerdicts(t *testing.T) {
 			return string(testsupport.RequireValue(json.Marshal(rehearseChange(t, fleet, change, "no-fault", "changed-crashes").verdicts)))
 		}
 		testsupport.AssertEqual(t, "verdicts", encodeVerdicts(split), encodeVerdicts(whole))
+	})
+}
+
+func TestHarmJustShortOfATippingPointFailsAloneAndInAWiderChange(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		cpu := 0.45 + 0.15*random.Float64()
+		databases, allNames := listServices("db", 5+random.IntN(10), 12, cpu)
+		others, otherNames := listServices("other", 5+random.IntN(10), 6, 0.66)
+		callers, _ := listServices("web", len(databases), 12, 0.3)
+		description := snapshottest.Fleet{Services: slices.Concat(databases, others, callers)}
+		for index := range callers {
+			description.Calls = append(description.Calls, snapshottest.Call{Caller: callers[index].Name, Callee: databases[index].Name, Share: 1})
+		}
+		fleet := newStatedFleet(t, description)
+		isFailed := func(edits string) bool {
+			return len(rehearseChange(t, fleet, parseChange(fleet, "edits: ["+edits+"]"), "surge-fleet").failed) > 0
+		}
+		// The surge takes the first pair to a utilization of 98%, and half of the others beyond 100%.
+		factor := 0.655 / cpu
+		for _, format := range []string{
+			"{services: [db0], multiply: {cpu_cost: %.3f}}",
+			"{services: " + allNames + ", multiply: {cpu_cost: %.3f}}",
+			"{services: [db0], multiply: {cpu_cost: %.3f}}, {services: " + otherNames + ", multiply: {cpu_cost: 0.9}}",
+		} {
+			if edits := fmt.Sprintf(format, factor); !isFailed(edits) {
+				t.Errorf("%s passes at a utilization of %.3f", edits, cpu)
+			}
+		}
 	})
 }

@@ -73,6 +73,8 @@ type nomination struct {
 	Subject
 	points, scoreSum spec.Ratio
 	violationCount   int
+	// isNearTippingPoint is true for a subject that is tested from faintScore on, until a pair improves it.
+	isNearTippingPoint bool
 }
 
 func (n *nomination) addScore(score spec.Ratio) {
@@ -80,6 +82,7 @@ func (n *nomination) addScore(score spec.Ratio) {
 	points := min(computeLog2(spec.One+magnitude), maxPoints)
 	if score < 0 {
 		magnitude, points = -magnitude, -improvementWeight*points
+		n.isNearTippingPoint = false
 	}
 	n.points += points
 	n.scoreSum += magnitude
@@ -103,7 +106,7 @@ type sequentialTest struct {
 func (t *sequentialTest) start(nominees []suspect, spread scoreSpread) {
 	*t = sequentialTest{replicateCount: 1, spread: spread, openBySubject: map[Subject]*nomination{}}
 	for _, nominee := range nominees {
-		current := &nomination{Subject: nominee.Subject}
+		current := &nomination{Subject: nominee.Subject, isNearTippingPoint: nominee.threshold == faintScore}
 		current.addScore(nominee.score)
 		t.open = append(t.open, current)
 		t.openBySubject[current.Subject] = current
@@ -143,9 +146,11 @@ func (t *sequentialTest) addReplicate(scores []spec.Ratio) {
 		// Where chance has little part, being violated in most pairs also decides, however much better the others are.
 		isUsual := t.spread.countChaotic() <= 1 && t.replicateCount >= minFailingCount && 3*current.violationCount >= 2*t.replicateCount
 		isConfirmed := current.points >= confirming || isUsual && t.replicateCount == maxReplicateCount
+		// Half of the replicates have a lighter load than the first, so one without harm shows little.
+		needsMorePairs := current.isNearTippingPoint && t.replicateCount < minFailingCount
 		if isConfirmed && current.scoreSum > count {
 			t.result = Fail
-		} else if !isUsual && (current.points < dropping || current.scoreSum < count-spec.One) {
+		} else if !isUsual && !needsMorePairs && (current.points < dropping || current.scoreSum < count-spec.One) {
 			delete(t.openBySubject, current.Subject)
 		}
 	}
