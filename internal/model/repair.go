@@ -11,7 +11,8 @@ import (
 
 func (s *service) startRepairDecision() {
 	instance := &s.controllers[instanceRepair]
-	if s.counts[classFailing] == 0 && !s.repairSawFailures {
+	// The stock controller ignores the host counts and its settings while no host fails.
+	if s.counts[classFailing] == 0 && !s.repairSawFailures && !s.shard.decider.controllers.Repair.IsProcess() {
 		instance.hasChange = false
 	}
 	if !instance.isDue(s.shard.now.toMillis(), 0) {

@@ -141,6 +141,9 @@ func (s *service) updateHost(slot int) {
 		s.counts[class] += 2*classes.count(class) - 1
 	}
 	summary.classes = classes
+	if (previous^classes)&(1<<classPresent|1<<classPending|1<<classRepairing) != 0 && s.shard.decider.controllers.Repair.IsProcess() {
+		s.controllers[instanceRepair].hasChange = true
+	}
 	if (previous^classes)&^(1<<classRequestDue|1<<classRestartDue) == 0 && summary.config == h.config {
 		return
 	}

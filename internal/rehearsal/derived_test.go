@@ -4,6 +4,8 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
@@ -35,6 +37,20 @@ func TestDerivedFleetGivesTheVerdictsOfFullRunsWithLessWork(t *testing.T) {
 		}
 		if savedEventCount <= 0 {
 			t.Errorf("pending {%s}: the parent's control runs saved %d events", pendingFields, savedEventCount)
+		}
+	}
+}
+
+func TestDerivedFleetKnowsTheSettingsOfItsOwnControllers(t *testing.T) {
+	parent := newTestFleet(t, "")
+	upgraded := spec.ControllerProcess{Executable: "./next", Digest: parent.Snapshot.ID, Settings: spec.Settings{"autoscaler.step": "2"}}
+	source := testsupport.RequireValue(parent.Snapshot.DeriveMix(snapshot.Mix{Controllers: map[spec.ControllerName]spec.ControllerProcess{spec.Autoscaler: upgraded}}))
+	change, overriding := parseInput(t, harmlessChange, "faults: [{kind: bad_value, services: [api], set: {autoscaler.step: 4}, at: 1h}]")
+	for name, fleet := range map[string]*Fleet{
+		"independent": testsupport.RequireValue(NewFleet(source)), "derived": testsupport.RequireValue(parent.Derive(source)),
+	} {
+		if _, err := fleet.PlanCandidate(change, overriding); err != nil {
+			t.Errorf("%s fleet: %v", name, err)
 		}
 	}
 }

@@ -70,9 +70,14 @@ func (r *Resolver) ResolveFaults(scenario *spec.Scenario, change *spec.Change, p
 	if prepared != nil && IsRelative(scenario) {
 		effects = r.GetEffects(prepared, change)
 	}
+	// The snapshots of one recording share a resolver, but not their controllers' settings.
+	config := &r.fleet.Config
+	if prepared != nil {
+		config = &prepared.Snapshot.Config
+	}
 	var faults []model.Fault
 	for index, fault := range scenario.Faults {
-		if err := r.checkNames(&fault); err != nil {
+		if err := r.checkNames(&fault, config); err != nil {
 			file, line := scenario.LocateFault(index)
 			return nil, spec.Errorf(file, line, "scenario %q, fault %d: %v", scenario.Name, index+1, err)
 		}
@@ -119,7 +124,7 @@ func listOrNil(names []string) []string {
 	return names
 }
 
-func (r *Resolver) checkNames(fault *spec.Fault) error {
+func (r *Resolver) checkNames(fault *spec.Fault, config *spec.FleetConfig) error {
 	var zoneNames, serviceNames, hostNames []string
 	for _, zone := range r.fleet.Zones {
 		zoneNames = append(zoneNames, zone.Name)
@@ -134,7 +139,7 @@ func (r *Resolver) checkNames(fault *spec.Fault) error {
 		checkKnown("service", fault.Services.Names, serviceNames), checkKnown("region", fault.Regions, r.regions),
 		checkKnown("zone", fault.Zones, zoneNames), checkKnown("rack", fault.Racks, r.racks), checkKnown("host", fault.Hosts, hostNames))
 	for _, key := range (spec.Edit{Set: fault.Set, Multiply: fault.Multiply}).ListKeys() {
-		err = cmp.Or(err, r.fleet.Config.CheckKey(key))
+		err = cmp.Or(err, config.CheckKey(key))
 	}
 	return err
 }

@@ -1,0 +1,7 @@
+# divided-fleet-stalls-on-128-workers
+
+- Found by a developer (a model) in a benchmark on 128 machines: 34 of 50 verdicts at the timeout, beside idle workers.
+- Probable cause and fix: see divided-tasks-wait-beside-idle-group.
+- Check after the fix, once: 128 workers with `--cores 1 --memory-mib 54` shared 4 cores of one loaded machine, with a divided fleet of 16,000 hosts.
+  Four workers were killed and four paused for 8 s. All 50 verdicts arrived in 57 s, and equal those on 16 workers.
+- The original run, with 400,000 hosts on separate machines, has not been repeated.
