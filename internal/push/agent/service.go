@@ -46,6 +46,7 @@ type FileOptions struct {
 // fileTarget is a real host: a config file and the commands that control its service.
 type fileTarget struct {
 	options     FileOptions
+	service     string
 	environment []string
 	store       *store
 	logger      *slog.Logger
@@ -63,7 +64,7 @@ func newFileTarget(config Config, states *store) (*fileTarget, error) {
 		return nil, spec.Errorf(path, 0, "the config file's directory is not accessible: %v", err)
 	}
 	t := &fileTarget{
-		options: *config.File, store: states, logger: config.Logger,
+		options: *config.File, service: config.Hosts[0].Service, store: states, logger: config.Logger,
 		environment: append(os.Environ(), "TWIN_HOST="+config.Hosts[0].Name, "TWIN_HOST_CONFIG="+path),
 		cpu:         cpuMeter{cgroupDirectory: config.File.CgroupDirectory}, cpuWarnings: rate.Sometimes{Interval: 10 * time.Minute},
 	}
@@ -106,8 +107,11 @@ func (t *fileTarget) prepareWrite(permit *twinv1.Permit) error {
 		if err != nil {
 			return fmt.Errorf("save the value of key %q: %w", key, err)
 		}
-		if rollout.IsRevert(permit) {
-			t.originals = append(t.originals, originals...)
+		for _, original := range originals {
+			// A host that has moved gets back what it had before its previous service's rollouts.
+			if rollout.IsRevert(permit) || original.Service != t.service {
+				t.originals = append(t.originals, original)
+			}
 		}
 	}
 	encoded, err := proto.Marshal(&twinv1.Permit{Stages: permit.GetStages()})
@@ -126,7 +130,7 @@ func (t *fileTarget) saveOriginal(document *configfile.Document, key string) (or
 	if err != nil {
 		return nil, err
 	}
-	if originals, err = document.AddOriginal(originals, key); err != nil {
+	if originals, err = document.AddOriginal(originals, key, t.service); err != nil {
 		return nil, err
 	}
 	if encoded, err = json.Marshal(originals); err != nil {

@@ -41,7 +41,9 @@ func Read(path string) (*Document, error) {
 func parseContent(path string, data []byte) (d *Document, err error) {
 	d = &Document{path: path, root: newDocumentNode()}
 	if d.isYAML() {
-		err = parseYAML(data, d.root)
+		if err = parseYAML(data, d.root); err == nil {
+			recoverFlowComments(d.root, d.root, strings.SplitAfter(strings.TrimPrefix(string(data), "\ufeff"), "\n"))
+		}
 	} else if len(bytes.TrimSpace(data)) > 0 {
 		d.root.Content[0], err = parseJSON(data)
 	}
@@ -118,7 +120,7 @@ func (d *Document) applyValues(values map[string]string, originals []Original) (
 		var err error
 		if index := findOriginal(originals, key, values[key]); index >= 0 {
 			err = d.restoreOriginal(originals[index])
-		} else {
+		} else if !d.isRestoredMember(key, values, originals) {
 			err = d.setValue(key, values[key])
 		}
 		if err != nil {

@@ -18,6 +18,8 @@ type Original struct {
 	Key     string          `json:"key"`
 	Value   string          `json:"value"`
 	Entries []originalEntry `json:"entries"`
+	// Service is that of the host when the spelling was saved.
+	Service string `json:"service,omitempty"`
 }
 
 // originalEntry is an entry of the file that held the key or one of its members.
@@ -33,12 +35,12 @@ type originalEntry struct {
 
 // AddOriginal adds the current spelling of key to originals, which all belong to that key. Beyond
 // maxOriginalCount it drops the second, because the first is the host's own value.
-func (d *Document) AddOriginal(originals []Original, key string) ([]Original, error) {
+func (d *Document) AddOriginal(originals []Original, key, service string) ([]Original, error) {
 	value, err := d.GetValue(key)
 	if err != nil || value == "" {
 		return originals, err
 	}
-	original := Original{Key: key, Value: value}
+	original := Original{Key: key, Value: value, Service: service}
 	for _, path := range d.listPaths(key) {
 		entry, err := d.describeEntry(path)
 		if err != nil {
@@ -75,8 +77,13 @@ func (d *Document) describeEntry(path []string) (originalEntry, error) {
 	return entry, err
 }
 
-// findOriginal returns the index of the original of key that has a value, in any order of members, or -1.
+// findOriginal returns the index of the original of key that has a value, or -1.
 func findOriginal(originals []Original, key, value string) int {
+	return slices.IndexFunc(originals, func(original Original) bool { return original.Key == key && isEqualValue(original.Value, value) })
+}
+
+// isEqualValue compares two JSON texts, whatever the order of their members.
+func isEqualValue(a, b string) bool {
 	decodeValue := func(text string) (decoded any) {
 		decoder := json.NewDecoder(strings.NewReader(text))
 		decoder.UseNumber()
@@ -85,8 +92,14 @@ func findOriginal(originals []Original, key, value string) int {
 		}
 		return decoded
 	}
-	return slices.IndexFunc(originals, func(original Original) bool {
-		return original.Key == key && reflect.DeepEqual(decodeValue(original.Value), decodeValue(value))
+	return reflect.DeepEqual(decodeValue(a), decodeValue(b))
+}
+
+// isRestoredMember reports whether key has got its value in values, with its spelling, from the original of a mapping.
+func (d *Document) isRestoredMember(key string, values map[string]string, originals []Original) bool {
+	current, err := d.GetValue(key)
+	return err == nil && isEqualValue(current, values[key]) && slices.ContainsFunc(originals, func(original Original) bool {
+		return strings.HasPrefix(key, original.Key+".") && isEqualValue(original.Value, values[original.Key])
 	})
 }
 

@@ -24,7 +24,7 @@ func TestRevertRestoresTheOriginalText(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			path := createFile(t, test.name, test.content)
 			document := testsupport.RequireValue(Read(path))
-			originals := testsupport.RequireValue(document.AddOriginal(nil, test.key))
+			originals := testsupport.RequireValue(document.AddOriginal(nil, test.key, "web"))
 			// The ledger returns a mapping with sorted members.
 			value, members := originals[0].Value, map[string]json.RawMessage{}
 			if json.Unmarshal([]byte(value), &members) == nil {
@@ -36,4 +36,14 @@ func TestRevertRestoresTheOriginalText(t *testing.T) {
 			requireContent(t, path, test.content)
 		})
 	}
+}
+
+func TestRestoredMappingKeepsTheSpellingOfAPermittedMember(t *testing.T) {
+	const content = "pool: {max: 10, tls: off}\nb: 1\n"
+	path := createFile(t, "a.yaml", content)
+	originals := testsupport.RequireValue(testsupport.RequireValue(Read(path)).AddOriginal(nil, "pool", "web"))
+	testsupport.RequireNoError(t, writeValue(path, "pool", ""))
+	values := map[string]string{"pool": originals[0].Value, "pool.tls": `"off"`}
+	testsupport.RequireNoError(t, testsupport.RequireValue(Read(path)).WriteValues(values, originals...))
+	requireContent(t, path, content)
 }

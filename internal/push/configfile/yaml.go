@@ -43,6 +43,9 @@ func newDocumentNode(content ...*yaml.Node) *yaml.Node {
 
 // prepareNode replaces the constructs that the encoder would corrupt by equivalent ones.
 func prepareNode(node *yaml.Node, isInFlow bool) {
+	if !isInFlow && node.Style&yaml.FlowStyle != 0 && needsBlockStyle(node) {
+		node.Style &^= yaml.FlowStyle
+	}
 	isInFlow = isInFlow || node.Style&yaml.FlowStyle != 0
 	switch {
 	case node.Tag == mergeTag:

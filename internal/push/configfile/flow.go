@@ -1,0 +1,56 @@
+package configfile
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"go.yaml.in/yaml/v3"
+)
+
+var (
+	// flowStartPattern matches the anchor, tag and bracket of a flow collection, and captures the comments before its first item.
+	flowStartPattern = regexp.MustCompile(`^[^\[{]*[\[{]((?:\s+#.*)*)`)
+	// timePattern matches the plain scalars with a colon that some YAML reader takes for a timestamp or a number.
+	timePattern = regexp.MustCompile(`^[-+]?\d.*:`)
+)
+
+// recoverFlowComments attaches the comments after an opening bracket, which the parser drops, to the enclosing entry.
+// owner is that entry's key, and lines are those of the parsed text.
+func recoverFlowComments(node, owner *yaml.Node, lines []string) {
+	isFlow := node.Style&yaml.FlowStyle != 0
+	// The parser also counts other line breaks and decodes UTF-16, so a position need not exist in lines.
+	if isFlow && node.Line <= len(lines) && node.Column <= utf8.RuneCountInString(lines[node.Line-1]) {
+		start := string([]rune(lines[node.Line-1])[node.Column-1:])
+		// Only blank lines and comments can lie between the bracket and the first item.
+		end := node.Line
+		for end < len(lines) && strings.HasPrefix(strings.TrimSpace(lines[end])+"#", "#") {
+			end++
+		}
+		if match := flowStartPattern.FindStringSubmatch(start + strings.Join(lines[node.Line:end], "")); match != nil {
+			for line := range strings.Lines(match[1]) {
+				if comment := strings.TrimSpace(line); !hasComment(node, comment) {
+					owner.HeadComment = joinComments(owner.HeadComment, comment)
+				}
+			}
+		}
+	}
+	for index, child := range node.Content {
+		if node.Kind == yaml.MappingNode && !isFlow && index%2 == 0 {
+			owner = child
+		}
+		recoverFlowComments(child, owner, lines)
+	}
+}
+
+func hasComment(node *yaml.Node, comment string) bool {
+	return strings.Contains(joinComments(node.HeadComment, node.LineComment, node.FootComment), comment) ||
+		slices.ContainsFunc(node.Content, func(child *yaml.Node) bool { return hasComment(child, comment) })
+}
+
+// needsBlockStyle reports whether node has a time, which the encoder would quote, and so retype, in a flow collection.
+func needsBlockStyle(node *yaml.Node) bool {
+	return node.Kind == yaml.ScalarNode && node.Style == 0 && timePattern.MatchString(node.Value) ||
+		slices.ContainsFunc(node.Content, needsBlockStyle)
+}
