@@ -1165,9 +1165,11 @@ type PermitReply struct {
 	// Another connected agent has the host's name, so this one gets no permit.
 	Duplicate bool `protobuf:"varint,9,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	// The host lacks a value for which it must wait, so it repeats its request every few seconds.
-	Behind        bool `protobuf:"varint,10,opt,name=behind,proto3" json:"behind,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Behind bool `protobuf:"varint,10,opt,name=behind,proto3" json:"behind,omitempty"`
+	// Each entry has the ID of one of the host's halts, and a rollout whose revert has overridden that halt.
+	OverriddenHalts []*Halt `protobuf:"bytes,11,rep,name=overridden_halts,json=overriddenHalts,proto3" json:"overridden_halts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PermitReply) Reset() {
@@ -1254,6 +1256,13 @@ func (x *PermitReply) GetBehind() bool {
 		return x.Behind
 	}
 	return false
+}
+
+func (x *PermitReply) GetOverriddenHalts() []*Halt {
+	if x != nil {
+		return x.OverriddenHalts
+	}
+	return nil
 }
 
 // Permit lets a host write values of its desired config.
@@ -1692,7 +1701,7 @@ const file_twin_v1_push_proto_rawDesc = "" +
 	"\boriginal\x18\x03 \x01(\tR\boriginal\x12\x18\n" +
 	"\achanged\x18\x04 \x01(\bR\achangedB\n" +
 	"\n" +
-	"\b_written\"\x8e\x02\n" +
+	"\b_written\"\xc8\x02\n" +
 	"\vPermitReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1e\n" +
@@ -1705,7 +1714,8 @@ const file_twin_v1_push_proto_rawDesc = "" +
 	"\tchallenge\x18\b \x01(\x04R\tchallenge\x12\x1c\n" +
 	"\tduplicate\x18\t \x01(\bR\tduplicate\x12\x16\n" +
 	"\x06behind\x18\n" +
-	" \x01(\bR\x06behindJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xa6\x01\n" +
+	" \x01(\bR\x06behind\x128\n" +
+	"\x10overridden_halts\x18\v \x03(\v2\r.twin.v1.HaltR\x0foverriddenHaltsJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xa6\x01\n" +
 	"\x06Permit\x123\n" +
 	"\x06values\x18\x01 \x03(\v2\x1b.twin.v1.Permit.ValuesEntryR\x06values\x12,\n" +
 	"\x06stages\x18\x02 \x03(\v2\x14.twin.v1.PermitStageR\x06stages\x1a9\n" +
@@ -1800,20 +1810,21 @@ var file_twin_v1_push_proto_depIdxs = []int32{
 	6,  // 14: twin.v1.PermitRequest.halts:type_name -> twin.v1.Halt
 	19, // 15: twin.v1.PermitRequest.held:type_name -> twin.v1.PermitRequest.HeldEntry
 	15, // 16: twin.v1.PermitReply.permit:type_name -> twin.v1.Permit
-	20, // 17: twin.v1.Permit.values:type_name -> twin.v1.Permit.ValuesEntry
-	16, // 18: twin.v1.Permit.stages:type_name -> twin.v1.PermitStage
-	18, // 19: twin.v1.HostState.layers:type_name -> twin.v1.ConfigLayer
-	6,  // 20: twin.v1.HostState.halts:type_name -> twin.v1.Halt
-	21, // 21: twin.v1.HostState.values:type_name -> twin.v1.HostState.ValuesEntry
-	22, // 22: twin.v1.ConfigLayer.update:type_name -> twin.v1.ConfigLayer.Update
-	13, // 23: twin.v1.PermitRequest.HeldEntry.value:type_name -> twin.v1.HeldValue
-	13, // 24: twin.v1.HostState.ValuesEntry.value:type_name -> twin.v1.HeldValue
-	23, // 25: twin.v1.ConfigLayer.Update.settings:type_name -> twin.v1.ConfigLayer.Update.SettingsEntry
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	6,  // 17: twin.v1.PermitReply.overridden_halts:type_name -> twin.v1.Halt
+	20, // 18: twin.v1.Permit.values:type_name -> twin.v1.Permit.ValuesEntry
+	16, // 19: twin.v1.Permit.stages:type_name -> twin.v1.PermitStage
+	18, // 20: twin.v1.HostState.layers:type_name -> twin.v1.ConfigLayer
+	6,  // 21: twin.v1.HostState.halts:type_name -> twin.v1.Halt
+	21, // 22: twin.v1.HostState.values:type_name -> twin.v1.HostState.ValuesEntry
+	22, // 23: twin.v1.ConfigLayer.update:type_name -> twin.v1.ConfigLayer.Update
+	13, // 24: twin.v1.PermitRequest.HeldEntry.value:type_name -> twin.v1.HeldValue
+	13, // 25: twin.v1.HostState.ValuesEntry.value:type_name -> twin.v1.HeldValue
+	23, // 26: twin.v1.ConfigLayer.Update.settings:type_name -> twin.v1.ConfigLayer.Update.SettingsEntry
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_twin_v1_push_proto_init() }

@@ -29,6 +29,8 @@ type history struct {
 	checkStartedAt, failingSince time.Duration
 	// failures holds the times at which a failed check followed a passed one.
 	failures []time.Duration
+	// recoveries holds the times at which the service passed a check after an outage that no reload caused.
+	recoveries []time.Duration
 	// reloadedAt is the start of the last reload. It is zero once a check has passed after it.
 	reloadedAt                   time.Duration
 	startupTime, pastStartupTime time.Duration
@@ -114,6 +116,9 @@ func (h *history) recordCheck(now time.Duration, hasPassed bool) (hasStarted boo
 		h.recordFailure(now)
 		return false
 	}
+	if wasDown := !h.hasPassed && !h.wasPassing || h.failureCount >= h.attemptCount; wasDown && h.reloadedAt == 0 {
+		h.recoveries = append(h.recoveries[max(0, len(h.recoveries)+1-maxHistoryLength):], now)
+	}
 	h.isDirty = h.isDirty || !h.hasPassed || h.failureCount > 0
 	h.hasPassed, h.failureCount = true, 0
 	if h.reloadedAt == 0 {
@@ -174,6 +179,19 @@ func (h *history) getMeanCPU(start, end time.Duration) int64 {
 	return max(1, int64(1000*used.Seconds()/elapsed.Seconds()))
 }
 
+// getPastCPU is getMeanCPU for the duration before end, but only since the last outage. It returns 0 if that
+// leaves less than a quarter of the duration.
+func (h *history) getPastCPU(end, duration time.Duration) int64 {
+	start := end - duration
+	if index, _ := slices.BinarySearch(h.recoveries, end); index > 0 {
+		start = max(start, h.recoveries[index-1])
+	}
+	if start > end-duration/4 {
+		return 0
+	}
+	return h.getMeanCPU(start, end)
+}
+
 // countRestarts returns the failures since start, less a multiple of those in the time of the same length
 // before it. A health check that has always been unreliable is thus not taken for a crash loop.
 func (h *history) countRestarts(start, now time.Duration) int {
@@ -194,7 +212,7 @@ func (h *history) buildReport(now time.Duration, invitation *twinv1.Invitation) 
 	report := &twinv1.HealthReport{
 		Rollout: invitation.GetRollout(), Stage: invitation.GetStage(), ClockMillis: invitation.GetSurvey().GetClockMillis(),
 		Healthy: h.isHealthy(now), Starting: h.reloadedAt > 0, RestartCount: uint32(h.countRestarts(now-age, now)),
-		CpuMillicores: h.getMeanCPU(now-age+rollout.GetWarmupTime(age), now), PastCpuMillicores: h.getMeanCPU(now-2*age, now-age),
+		CpuMillicores: h.getMeanCPU(now-age+rollout.GetWarmupTime(age), now), PastCpuMillicores: h.getPastCPU(now-age, age),
 		StartupMillis: h.startupTime.Milliseconds(), PastStartupMillis: h.pastStartupTime.Milliseconds(),
 	}
 	if index := h.findStartup(invitation.GetRollout()); index >= 0 {

@@ -73,3 +73,17 @@ func TestCPUIsMeasuredAcrossThinningAndANewCgroup(t *testing.T) {
 func TestReportHasTheAgeOfTheLastRestart(t *testing.T) {
 	testsupport.AssertEqual(t, "age", replayChecks("....R.xx..x..").GetRestartAgeMillis(), 2000)
 }
+
+func TestPastCPUExcludesAnOutageBeforeTheStage(t *testing.T) {
+	h, used := history{attemptCount: 3}, time.Duration(0)
+	for second := 1; second <= 200; second++ {
+		now, isUp := time.Duration(second)*time.Second, second < 20 || second >= 60
+		if isUp {
+			used += 500 * time.Millisecond
+		}
+		h.recordCPU(cpuSample{now, used})
+		h.recordCheck(now, isUp)
+	}
+	report := h.buildReport(200*time.Second, &twinv1.Invitation{Survey: &twinv1.Survey{StageAgeMillis: 100_000}})
+	testsupport.AssertEqual(t, "millicores before and after", [2]int64{report.GetPastCpuMillicores(), report.GetCpuMillicores()}, [2]int64{500, 500})
+}

@@ -180,7 +180,7 @@ func (h *Host) PollRequest(now time.Duration) (request *twinv1.PermitRequest, ex
 		expired, h.invitation = h.invitation, nil
 		h.isWaiting, h.needsRequest = false, true
 	}
-	isDue := h.needsRequest || h.isBehind && now-h.requestedAt >= behindPollInterval
+	isDue := h.needsRequest || (h.isBehind || h.describeHaltedReload() != "") && now-h.requestedAt >= behindPollInterval
 	if !isDue || h.isWaiting || h.isApplying {
 		return nil, expired
 	}
@@ -214,6 +214,7 @@ func (h *Host) ReceiveReply(now time.Duration, reply *twinv1.PermitReply) *twinv
 		return nil
 	}
 	h.isReplyAccepted, h.isBehind = true, reply.GetBehind()
+	h.clearOverriddenHalts(reply.GetOverriddenHalts())
 	h.isRetryingWrite = h.isRetryingWrite && (h.readError != "" || reply.GetPermit() != nil)
 	h.isWaiting, h.invitation = false, nil
 	h.selectUnreadKeys(reply.GetKeys())
@@ -228,6 +229,17 @@ func (h *Host) ReceiveReply(now time.Duration, reply *twinv1.PermitReply) *twinv
 	}
 	h.isApplying = true
 	return reply.GetPermit()
+}
+
+// clearOverriddenHalts lets the reload of the last write go on under the halts that its revert has overridden since.
+func (h *Host) clearOverriddenHalts(halts []*twinv1.Halt) {
+	for _, stage := range h.activation.GetStages() {
+		for _, halt := range halts {
+			if stage.GetReverse() && stage.GetRollout() == halt.GetRollout() && !slices.Contains(stage.GetClearedHalts(), halt.GetId()) {
+				stage.ClearedHalts = append(stage.ClearedHalts, halt.GetId())
+			}
+		}
+	}
 }
 
 // removeUnwatchedKeys drops the keys that the agent has never written, except for watchedKeys.

@@ -76,3 +76,16 @@ func FuzzHaltedHostAppliesOnlyWhatClearsItsHalt(f *testing.F) {
 		}
 	})
 }
+
+func TestInterruptedRevertReloadsOnceItsRevertOverridesTheHalt(t *testing.T) {
+	h := NewHost(&twinv1.HostState{Activating: true, Halts: []*twinv1.Halt{{Id: "later"}}}, "instance")
+	h.RestoreActivation(&twinv1.Permit{Stages: []*twinv1.PermitStage{{Rollout: "a", Reverse: true}}})
+	for index, overridingRollout := range []string{"b", "a"} {
+		now := time.Duration(index) * behindPollInterval
+		request, _ := h.PollRequest(now)
+		h.ReceiveReply(now, &twinv1.PermitReply{RequestId: request.GetId(), OverriddenHalts: []*twinv1.Halt{{Id: "later", Rollout: overridingRollout}}})
+		if isResumed := h.ResumeActivation(); isResumed != (overridingRollout == "a") {
+			t.Errorf("after the revert of %s: resumed = %t", overridingRollout, isResumed)
+		}
+	}
+}

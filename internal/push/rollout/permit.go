@@ -105,6 +105,11 @@ func GrantPermits(view View, recording *Recording, serverHalts []*twinv1.Halt, b
 	for _, request := range b.requests {
 		reply := &twinv1.PermitReply{RequestId: request.GetId(), Generation: request.GetGeneration()}
 		reply.ClearedHalts = b.listCleared(request.GetHalts())
+		for _, halt := range request.GetHalts() {
+			for _, id := range b.getHalt(halt).RevertedRollouts {
+				reply.OverriddenHalts = append(reply.OverriddenHalts, &twinv1.Halt{Id: halt.GetId(), Rollout: id})
+			}
+		}
 		// An agent of an older release has no instance. It obeys halts, and gets no permit.
 		if hasCurrentConfig && request.GetInstance() != "" {
 			b.reconcileHost(request, reply)
