@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"sync"
 	"time"
 
@@ -27,10 +29,12 @@ const (
 	// maxRequestBytes admits the largest message: a log suffix that holds the uncommitted entries
 	// of several leaders.
 	maxRequestBytes = 256 << 20
-	// A request with messages times out after sendTimeout, plus the same again for each MiB.
-	sendTimeout    = 2 * time.Second
-	sendRetryDelay = 20 * time.Millisecond
-	statusTimeout  = time.Second
+	// A request with messages times out after sendTimeout, plus the same again for each MiB, without progress.
+	sendTimeout = 2 * time.Second
+	// progressInterval is the period at which the receiver of a slow request confirms that it still receives data.
+	progressInterval = 500 * time.Millisecond
+	sendRetryDelay   = 20 * time.Millisecond
+	statusTimeout    = time.Second
 	// transferIdleTimeout ends a state transfer that makes no progress.
 	transferIdleTimeout = 10 * time.Second
 	transferRetryDelay  = 500 * time.Millisecond
@@ -95,8 +99,16 @@ func (n *Node) sendMessages(peer int) {
 }
 
 func (n *Node) postBatch(peer int, batch []byte) error {
-	ctx, cancel := context.WithTimeout(n.lifetime, sendTimeout*time.Duration(1+len(batch)>>20))
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(n.lifetime)
+	defer cancel(nil)
+	timeout := sendTimeout * time.Duration(1+len(batch)>>20)
+	idleTimer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	defer idleTimer.Stop()
+	// The sender cannot measure progress itself, because socket buffers hold a whole batch.
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+		idleTimer.Reset(timeout)
+		return nil
+	}})
 	body, err := n.callPeer(ctx, http.MethodPost, peer, messagesPath, batch)
 	if err != nil {
 		return err
@@ -105,7 +117,16 @@ func (n *Node) postBatch(peer int, batch []byte) error {
 }
 
 func (n *Node) serveMessages(writer http.ResponseWriter, request *http.Request) {
-	batch, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRequestBytes))
+	reportedAt := time.Now()
+	reportProgress := progressFunc(func() {
+		if time.Since(reportedAt) < progressInterval {
+			return
+		}
+		reportedAt = time.Now()
+		writer.WriteHeader(http.StatusProcessing)
+		n.enqueueEvent(request.Context(), func(loop *eventLoop) error { loop.replica.postponeFetchTimeout(); return nil })
+	})
+	batch, err := io.ReadAll(io.TeeReader(http.MaxBytesReader(writer, request.Body, maxRequestBytes), reportProgress))
 	var messages []message
 	if err == nil {
 		messages, err = decodeBatch(batch, n.config.Index, len(n.config.Peers))
@@ -114,6 +135,13 @@ func (n *Node) serveMessages(writer http.ResponseWriter, request *http.Request) 
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 	} else if !n.enqueueEvent(request.Context(), func(loop *eventLoop) error { return loop.handleMessages(messages) }) {
 		http.Error(writer, errClosed.Error(), http.StatusServiceUnavailable)
+	}
+}
+
+// postponeFetchTimeout is called while a message is arriving slowly. It may be the answer to the barrier's fetch.
+func (r *replica) postponeFetchTimeout() {
+	if r.barrier != nil {
+		r.barrier.fetchTick = r.tickCount
 	}
 }
 

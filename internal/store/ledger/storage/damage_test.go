@@ -1,10 +1,10 @@
 package storage
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -66,13 +66,21 @@ func TestOpenAcceptsATornTailAndAMissingCounter(t *testing.T) {
 
 func TestOpenDetectsAFlippedBitInEveryBlockOfATable(t *testing.T) {
 	disk := vfs.NewCrashableMem()
-	testsupport.RequireNoError(t, newStore(t, disk, 2, 100, 100).db.Flush())
+	store := testsupport.RequireValue(Open(newOptions(disk)))
+	testsupport.RequireNoError(t, store.Apply(Position{}, &TableSet{}, func(batch *Batch) error {
+		for index := range 100 {
+			batch.Set(testTable, strconv.Itoa(index), nil)
+		}
+		return nil
+	}))
+	// One table without deletions and an empty WAL leave nothing to compact, so Open cannot replace the table.
+	testsupport.RequireNoError(t, errors.Join(store.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false), store.Close()))
 	var size int
 	editNewestFile(t, disk.CrashClone(vfs.CrashCloneCfg{}), ".sst", func(content []byte) []byte { size = len(content); return content })
 	const footerBytes = 64
 	for offset := 0; offset < size-footerBytes; offset += 32 {
 		damaged := disk.CrashClone(vfs.CrashCloneCfg{})
-		editNewestFile(t, damaged, ".sst", func(content []byte) []byte { content = bytes.Clone(content); content[offset] ^= 1; return content })
+		editNewestFile(t, damaged, ".sst", func(content []byte) []byte { content[offset] ^= 1; return content })
 		if store, err := Open(newOptions(damaged)); err == nil {
 			t.Errorf("a flipped bit at offset %d of %d was not detected", offset, size)
 			testsupport.RequireNoError(t, store.Close())
