@@ -28,3 +28,13 @@ func TestRolloutContinuesAfterItsKeyBecomesSecret(t *testing.T) {
 	c.waitForStatus(id, api.RolloutComplete)
 	c.waitForValue("mode", `"fast"`, listHosts("api")...)
 }
+
+func TestRehearsalOnAnOlderSnapshotSealsAKeyThatIsNowSecret(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	older := c.storeRecording(fleetConfig)
+	c.storeRecording(strings.Replace(fleetConfig, "mode: {inert: true}", "mode: {inert: true, secret: true}", 1))
+	path := c.writeFile("change.yaml", "{services: [api], set: {mode: hunter2}}")
+	if output := c.runCommand("rehearse", path, "--snapshot", older, "--json"); strings.Contains(output, "hunter2") {
+		t.Errorf("the rehearsal has the secret value: %s", output)
+	}
+}

@@ -81,6 +81,9 @@ func TestStoredDataOfEachReleaseOpensWhole(t *testing.T) {
 	for _, commit := range []string{"57d3dfd", "bc927a7", "a6dcb8e"} {
 		for _, isBackup := range []bool{false, true} {
 			t.Run(fmt.Sprint(commit, "/backup=", isBackup), func(t *testing.T) {
+				if _, err := os.Stat("/usr/bin/python3"); err != nil && commit == "a6dcb8e" {
+					t.Skip("the stored pusher needs Python:", err)
+				}
 				c := startCluster(t, localcluster.Options{})
 				stored := c.openStoredData(commit, isBackup)
 				for path, expected := range stored.Answers {

@@ -64,10 +64,24 @@ func (d Directory) listClusterPaths() []string {
 	for _, entry := range entries {
 		var index int
 		if _, err := fmt.Sscanf(entry.Name(), "server-%d", &index); err == nil {
-			paths = append(paths, d.DataPath(pki.RoleServer, index))
+			paths = append(paths, listContent(d.DataPath(pki.RoleServer, index))...)
 		}
 	}
 	return slices.DeleteFunc(paths, func(path string) bool { return !pathExists(path) })
+}
+
+// listContent returns the entries of a directory, which may be a mount point, or else path itself.
+func listContent(path string) (paths []string) {
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return []string{path}
+	}
+	for _, entry := range entries {
+		if entry.Name() != "lost+found" {
+			paths = append(paths, filepath.Join(path, entry.Name()))
+		}
+	}
+	return paths
 }
 
 // beginInitialization removes the outputs of an interrupted Initialize, and creates pendingConfigFile.

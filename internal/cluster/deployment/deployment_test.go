@@ -48,3 +48,13 @@ func TestInterruptedInitializeIsRepeated(t *testing.T) {
 		t.Fatal("IsInitialized is false without client.yaml")
 	}
 }
+
+func TestInitializeAcceptsAnEmptyMountPoint(t *testing.T) {
+	directory := Directory(t.TempDir())
+	if err := os.MkdirAll(directory.Join("server-0", "lost+found"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if err := directory.Initialize(serverAddresses); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/controllers"
 	"github.com/kobaltline/twin/internal/model/controllers/pusher"
@@ -67,6 +68,9 @@ func (p *livePusher) Decide(input *controller.PusherInput, decision *controller.
 	case <-p.pending.done:
 		call := p.pending
 		p.pending, *decision = nil, call.decision
+		if call.err != nil {
+			p.input = nil // Its snapshot may be a copy that was pruned.
+		}
 		return call.err
 	case <-time.After(maxPusherWait):
 		return errPusherPending
@@ -91,14 +95,20 @@ func (p *livePusher) loadInput() error {
 	if change == nil {
 		return fmt.Errorf("snapshot %s is deleted", p.rollout.Snapshot)
 	}
-	input := &scheduler.Input{SnapshotID: p.rollout.Snapshot, BaseID: topology.Manifest.BaseID, HostCount: topology.Manifest.HostCount}
+	_, isPinned := topology.Config.UpgradeControllers(change).Controllers[spec.Pusher]
+	if isPinned && topology.Manifest.ModelVersion < snapshot.ModelVersion {
+		// Workers refuse the snapshot of a rollout that an older release has started.
+		if topology, err = p.leaderState.deriveSnapshot(p.ctx, topology, topology.Mix); err != nil {
+			return err
+		}
+	}
+	input := &scheduler.Input{SnapshotID: topology.ID, BaseID: topology.Manifest.BaseID, HostCount: topology.Manifest.HostCount}
 	if len(change.Controllers) > 0 {
 		input.ChangeDigest = change.Digest()
 		if input.ChangeJSON, err = json.Marshal(spec.Change{Services: spec.ServiceSet{Group: spec.GroupAll}, Controllers: change.Controllers}); err != nil {
 			return err
 		}
 	}
-	_, isPinned := topology.Config.UpgradeControllers(change).Controllers[spec.Pusher]
 	p.input, p.isStock = input, !isPinned
 	return nil
 }
@@ -111,18 +121,19 @@ func (p *livePusher) startCall(key string, request []byte) {
 	ctx, cancel := context.WithCancel(p.ctx)
 	call := &pusherCall{key: key, cancel: cancel, done: make(chan struct{})}
 	p.pending = call
+	target := *p.input
 	go func() {
 		defer close(call.done)
 		defer cancel()
-		call.err = p.decideOnWorker(ctx, request, &call.decision)
+		call.err = p.decideOnWorker(ctx, target, request, &call.decision)
 	}()
 }
 
-func (p *livePusher) decideOnWorker(ctx context.Context, request []byte, decision *controller.Decision) error {
+func (p *livePusher) decideOnWorker(ctx context.Context, target scheduler.Input, request []byte, decision *controller.Decision) error {
 	reply, err := p.leaderState.requestAnalysis(ctx, scheduler.Analysis{
 		ID:      fmt.Sprint("analysis-", p.leaderState.lastAnalysisID.Add(1)),
 		Caller:  gateSubmitter,
-		Input:   *p.input,
+		Input:   target,
 		Request: &twinv1.Analysis{PusherInput: request},
 	})
 	if err != nil {

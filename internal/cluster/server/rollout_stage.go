@@ -68,6 +68,9 @@ func newStageGate(l *leaderState) *stageGate {
 func (g *stageGate) SubmitStage(ctx context.Context, r *rollout.Rollout, proposal rollout.Proposal) (waitingFor string, err error) {
 	isRehearsalDue := false
 	err = g.ledger.ReadLocal(func(view *ledger.View) (err error) {
+		if r.StageFailure != nil && !view.HasVersion3() {
+			return ledger.ErrUpgradePending // Version 2 would count a recording's copy as a further recording.
+		}
 		isRehearsalDue, err = view.CheckStageFailure(r)
 		return err
 	})

@@ -22,6 +22,26 @@ func mapValues(change *spec.Change, convert func(key string, value spec.Value) s
 	})
 }
 
+// sealAllSecrets is sealSecrets for the keys that are secret in the rehearsed fleet or in the newest recording.
+func (s *Server) sealAllSecrets(ctx context.Context, rehearsed *spec.FleetConfig, change *spec.Change) (*spec.Change, error) {
+	var latest ledger.Snapshot
+	err := s.ledger.ReadLocal(func(view *ledger.View) error {
+		latest, _ = view.GetLatestRecording()
+		return nil
+	})
+	if err == nil {
+		change, err = s.sealSecrets(ctx, rehearsed, change)
+	}
+	if err != nil || latest.ID == "" {
+		return change, err
+	}
+	recording, err := s.loadRecording(ctx, latest.ID)
+	if err != nil {
+		return nil, err
+	}
+	return s.sealSecrets(ctx, &recording.Config, change)
+}
+
 // sealSecrets saves the secret values of change in the ledger, and returns the change with their references.
 func (s *Server) sealSecrets(ctx context.Context, fleet *spec.FleetConfig, change *spec.Change) (*spec.Change, error) {
 	change = fleet.RemovePreviousSecrets(change)

@@ -184,7 +184,7 @@ func (s *Server) buildRehearsal(ctx context.Context, request submission, target 
 		if err := cmp.Or(cached.topology.Config.CheckNewChange(request.Change), cached.validator.CheckPrevious(request.Change)); err != nil {
 			return record, err
 		}
-		request.Change, err = s.sealSecrets(ctx, &cached.topology.Config, request.Change)
+		request.Change, err = s.sealAllSecrets(ctx, &cached.topology.Config, request.Change)
 		if err != nil {
 			return record, err
 		}

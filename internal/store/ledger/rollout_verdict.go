@@ -73,7 +73,7 @@ func applyRecordMixVerdict(tx *transaction, verdict MixVerdict) (none struct{}, 
 		if failure != nil {
 			r.StageFailure = &rollout.StageFailure{Message: message, Recordings: []string{recording.ID}}
 		}
-	case slices.Contains(r.StageFailure.Recordings, recording.ID):
+	case tx.containsRecording(r.StageFailure.Recordings, recording.ID):
 	case failure != nil:
 		tx.haltForFailure(r, fmt.Sprintf("stage %d has failed on a second recording: %s", r.CountStages(), message))
 	default:
@@ -130,6 +130,20 @@ func (v *View) checkMixIsCurrent(mix RehearsedMix) error {
 	return v.checkDerivesFromLatest(mix.Snapshot)
 }
 
+// containsRecording reports whether ids has id or, from version3 on, the recording of which id is a copy in a newer model version.
+func (v *View) containsRecording(ids []string, id string) bool {
+	recording, _ := v.GetSnapshot(id)
+	return slices.ContainsFunc(ids, func(otherID string) bool {
+		if otherID == id || !v.HasVersion3() {
+			return otherID == id
+		}
+		// A copy that was stored before version3 has no Source.
+		other, found := v.GetSnapshot(otherID)
+		isEarlyCopy := found && recording.CreatedBy == gateActor && recording.RecordingEnd.Equal(other.RecordingEnd)
+		return recording.Source == otherID || isEarlyCopy
+	})
+}
+
 // CheckStageFailure refuses while a stage that failed must still pass on a recording other than the newest.
 // isRehearsalDue is true if the stage has no verdict on the newest recording that counts.
 func (v *View) CheckStageFailure(r *rollout.Rollout) (isRehearsalDue bool, err error) {
@@ -138,7 +152,7 @@ func (v *View) CheckStageFailure(r *rollout.Rollout) (isRehearsalDue bool, err e
 	}
 	const requiredPassCount = 2
 	recording, _ := v.GetLatestRecording()
-	isRehearsalDue = !slices.Contains(r.StageFailure.Recordings, recording.ID)
+	isRehearsalDue = !v.containsRecording(r.StageFailure.Recordings, recording.ID)
 	passCount := len(r.StageFailure.Recordings) - 1
 	if isRehearsalDue && passCount+1 >= requiredPassCount {
 		return true, nil

@@ -109,3 +109,16 @@ func TestEventsOfVersion2KeepTheirWebhookID(t *testing.T) {
 		return results
 	}), []bool{false, true})
 }
+
+func TestCopyOfARecordingIsNoFurtherRecording(t *testing.T) {
+	for _, source := range []string{"recording", ""} {
+		m := newStateMachine(t, "{}")
+		copied := Snapshot{ID: "copy", Source: source, CreatedBy: gateActor, RecordingEnd: m.wallTime}
+		m.requireError(commitCommand(m, addSnapshotCommand, addSnapshotInput{Snapshot: copied}), nil)
+		r := &rollout.Rollout{StageFailure: &rollout.StageFailure{Recordings: []string{"failed", "recording"}}}
+		m.requireError(readState(m, func(view *View) error {
+			_, err := view.CheckStageFailure(r)
+			return err
+		}), ErrGateRefused)
+	}
+}

@@ -3,7 +3,7 @@
 
 Archives what a released binary stores: initial/ (the output of `twin init`), server-0/ after a kill, backup.zip, and
 recorded.json with the token and the API's answers. --rollouts, which needs a6dcb8e, adds hosts/ and these rollouts:
-complete (a mapping and a secret), reverted, aborted, halted, and an adoption.
+complete (a mapping and a secret), reverted, aborted, halted, and an adoption. Its fleet pins a pusher executable.
 """
 import csv, json, os, re, shutil, socket, ssl, subprocess, sys, tempfile, time, urllib.request, zipfile
 
@@ -11,6 +11,24 @@ binary, output_path, has_rollouts = os.path.abspath(sys.argv[1]), os.path.abspat
 os.chdir(tempfile.mkdtemp())
 os.environ["TWIN_CONFIG"] = "client.yaml"
 processes, paths = [], ["/v1/tokens", "/v1/snapshots"]
+
+# PUSHER updates one host in each stage, after the bake.
+PUSHER = """#!/usr/bin/python3
+import json, sys
+def decide(request):
+    rollout, wake = request["observation"].get("rollout"), {"on_change": True}
+    if not rollout: return {"actions": [{"kind": "push_membership", "target": c["service"]} for c in request["observation"].get("membership", [])], "wake": wake}
+    if rollout["in_flight"]: return {"wake": wake}
+    due = rollout["applied_at"] + rollout["stages"][0]["bake"]
+    if rollout["stages_started"] and not rollout["reversing"] and request["now"] < due: return {"wake": {"at": due, **wake}}
+    for index, group in enumerate(rollout.get("groups", [])):
+        if (group["updated"] if rollout["reversing"] else group["hosts"] - group["updated"]) > 0:
+            return {"actions": [{"kind": "revert" if rollout["reversing"] else "push", "target": index, "count": 1}], "wake": wake}
+    return {"actions": [{"kind": "complete"}], "wake": wake}
+for line in sys.stdin:
+    batch = json.loads(line)
+    print(json.dumps({"id": batch["id"], "decisions": [decide(request) for request in batch["pusher"]]}), flush=True)
+"""
 
 def reserve_address():
     with socket.create_server(("127.0.0.1", 0)) as listener: return "127.0.0.1:%d" % listener.getsockname()[1]
@@ -75,6 +93,10 @@ try:
     with open("fleet/hosts.csv") as file: members = [row for row in csv.DictReader(file) if row["service"]]
     service = members[0]["service"]
     hosts = [row["host"] for row in members if row["service"] == service]
+    if has_rollouts:
+        with open("fleet/fleet.yaml", "a") as file: file.write("controllers: {pusher: {executable: ./pusher, codec: json}}\n")
+        with open("fleet/pusher", "w") as file: file.write(PUSHER)
+        os.chmod("fleet/pusher", 0o755)
     run_command("snapshot", "create", "fleet")
     policy = {"max_service_percent": 100, "scenarios": [{"name": "steady-state"}], **({"min_bake": "0s"} if has_rollouts else {})}
     run_command("policy", "apply", write_file("policy.yaml", policy))
