@@ -12,6 +12,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -23,7 +24,11 @@ type Document struct {
 	path string
 	// root is a YAML document node with one mapping, also for a JSON file.
 	root *yaml.Node
+	// header is the start of a YAML file up to the end of its version directive, which the parser would refuse or drop.
+	header string
 }
+
+var versionHeaderPattern = regexp.MustCompile(`^(?:[ \t]*(?:#.*)?\r?\n)*%YAML 1\.\d.*\n`)
 
 // Read parses the file at path: as YAML if its name ends in .yaml or .yml, and otherwise as JSON.
 // A missing or empty file has no keys.
@@ -41,6 +46,8 @@ func Read(path string) (*Document, error) {
 func parseContent(path string, data []byte) (d *Document, err error) {
 	d = &Document{path: path, root: newDocumentNode()}
 	if d.isYAML() {
+		d.header = string(versionHeaderPattern.Find(data))
+		data = data[len(d.header):]
 		if err = parseYAML(data, d.root); err == nil {
 			recoverFlowComments(d.root, d.root, strings.SplitAfter(strings.TrimPrefix(string(data), "\ufeff"), "\n"))
 		}
@@ -71,6 +78,11 @@ func parseYAML(data []byte, root *yaml.Node) error {
 	}
 	if err != nil {
 		return err
+	}
+	// A document without entries is a block mapping, whether it was spelled as nothing or as {}.
+	if top := root.Content[0]; len(top.Content) == 0 && (top.Kind == yaml.MappingNode || top.ShortTag() == nullTag) {
+		root.HeadComment = joinComments(root.HeadComment, top.HeadComment, top.LineComment, top.FootComment, root.FootComment)
+		root.Content[0], root.FootComment = newMapping(), ""
 	}
 	// A trailing "---" starts an empty document.
 	var next any
@@ -121,7 +133,7 @@ func (d *Document) applyValues(values map[string]string, originals []Original) (
 		if index := findOriginal(originals, key, values[key]); index >= 0 {
 			err = d.restoreOriginal(originals[index])
 		} else if !d.isRestoredMember(key, values, originals) {
-			err = d.setValue(key, values[key])
+			err = d.setValueFromOriginals(key, values[key], originals)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("set key %q of %s: %w", key, d.path, err)
@@ -167,7 +179,11 @@ func (d *Document) removePaths(paths [][]string) error {
 
 func (d *Document) encodeContent() ([]byte, error) {
 	if d.isYAML() {
-		return formatYAML(d.root)
+		data, err := formatYAML(d.root)
+		if d.header != "" {
+			data = append([]byte(d.header+"---\n"), data...)
+		}
+		return data, err
 	}
 	return formatJSON(d.root.Content[0])
 }

@@ -34,6 +34,9 @@ func TestWriteValuesKeepsYAMLValuesAndComments(t *testing.T) {
 		"time in flow":     {"a: 1\nb: {c: [2027-02-01T10:00:00Z], d: [x]}\n", "a", "2", "a: 2\nb:\n  c:\n    - 2027-02-01T10:00:00Z\n  d: [x]\n"},
 		"minutes in flow":  {"a: 1\nb: {start: 12:30}\n", "a", "2", "a: 2\nb:\n  start: 12:30\n"},
 		"comments in flow": {"a: 1\nb: &x [ # one\n  é]\né: {\n  # two\n  # three\n}\n", "a", "2", "a: 2\n# one\nb: &x [é]\n# two\n# three\né: {}\n"},
+		"only a marker":    {"---\n# none yet\n", "a", "2", "# none yet\n\na: 2\n"},
+		"empty root":       {"{}\n", "a.b", "2", "a:\n  b: 2\n"},
+		"version 1.2":      {"# head\n%YAML 1.2\n---\na: 1\nb: no\n", "a", "2", "# head\n%YAML 1.2\n---\na: 2\nb: no\n"},
 		"trailing marker":  {"a: 1\n---\n", "a", "2", "a: 2\n"},
 	} {
 		t.Run(name, func(t *testing.T) {

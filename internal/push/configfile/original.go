@@ -1,6 +1,7 @@
 package configfile
 
 import (
+	"cmp"
 	"encoding/json"
 	"reflect"
 	"slices"
@@ -99,8 +100,55 @@ func isEqualValue(a, b string) bool {
 func (d *Document) isRestoredMember(key string, values map[string]string, originals []Original) bool {
 	current, err := d.GetValue(key)
 	return err == nil && isEqualValue(current, values[key]) && slices.ContainsFunc(originals, func(original Original) bool {
-		return strings.HasPrefix(key, original.Key+".") && isEqualValue(original.Value, values[original.Key])
+		return strings.HasPrefix(key, original.Key+".") && values[original.Key] != ""
 	})
+}
+
+// setValueFromOriginals is setValue, but the members of a mapping that the key's latest original has too keep its spellings.
+func (d *Document) setValueFromOriginals(key, text string, originals []Original) error {
+	for _, original := range slices.Backward(originals) {
+		// A merged mapping is restored as a reference to its anchor, which other keys share.
+		isOwnMapping := strings.HasPrefix(original.Value, "{") && len(original.Entries) == 1 && original.Entries[0].MergedDepth == 0
+		if original.Key != key || !isOwnMapping || !strings.HasPrefix(text, "{") {
+			continue
+		}
+		value, err := parseJSON([]byte(text))
+		if err = cmp.Or(err, d.restoreOriginal(original)); err != nil {
+			return err
+		}
+		if mapping := d.findNode(d.resolvePath(key)); mapping != nil && mapping.Kind == yaml.MappingNode {
+			d.updateMembers(mapping, value)
+		}
+		if current, err := d.GetValue(key); err == nil && isEqualValue(current, text) {
+			return nil
+		}
+		break
+	}
+	return d.setValue(key, text)
+}
+
+// updateMembers gives mapping the members of value, and leaves those that it already has as they are.
+func (d *Document) updateMembers(mapping, value *yaml.Node) {
+	for _, entry := range listMembers(mapping) {
+		if findMember(value, entry.name) == nil {
+			d.replaceMember(mapping, entry.name, nil)
+		}
+	}
+	for _, entry := range listMembers(value) {
+		current := findMember(mapping, entry.name)
+		switch {
+		case current != nil && current.Kind == yaml.MappingNode && entry.value.Kind == yaml.MappingNode:
+			d.updateMembers(current, entry.value)
+		case current == nil || !hasEqualJSON(current, entry.value):
+			d.replaceMember(mapping, entry.name, entry.value)
+		}
+	}
+}
+
+func hasEqualJSON(a, b *yaml.Node) bool {
+	aText, aErr := appendJSON(nil, a)
+	bText, bErr := appendJSON(nil, b)
+	return aErr == nil && bErr == nil && isEqualValue(string(aText), string(bText))
 }
 
 func (d *Document) restoreOriginal(original Original) error {

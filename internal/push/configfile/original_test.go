@@ -47,3 +47,12 @@ func TestRestoredMappingKeepsTheSpellingOfAPermittedMember(t *testing.T) {
 	testsupport.RequireNoError(t, testsupport.RequireValue(Read(path)).WriteValues(values, originals...))
 	requireContent(t, path, content)
 }
+
+func TestRestoredMappingKeepsTheSpellingsOfItsUnchangedMembers(t *testing.T) {
+	path := createFile(t, "a.yaml", "pool:\n  tls: no # why\n  size: {max: 2, burst: off}\n  extra: 1\nb: 1\n")
+	originals := testsupport.RequireValue(testsupport.RequireValue(Read(path)).AddOriginal(nil, "pool", "web"))
+	testsupport.RequireNoError(t, writeValue(path, "pool", ""))
+	values := map[string]string{"pool": `{"size":{"burst":"off","max":1},"tls":"no"}`}
+	testsupport.RequireNoError(t, testsupport.RequireValue(Read(path)).WriteValues(values, originals...))
+	requireContent(t, path, "pool:\n  tls: no # why\n  size: {max: 1, burst: off}\nb: 1\n")
+}
