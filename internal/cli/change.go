@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/fleet/manifest"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/configfile"
 )
 
 func newChangeCommand() *cobra.Command {
@@ -26,7 +27,7 @@ func newChangeDiffCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&service, "service", "", "service that the file configures; the default is each workload's name")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		change, err := manifest.DiffFiles(arguments[0], arguments[1], service)
+		change, err := manifest.DiffFiles(arguments[0], arguments[1], service, configfile.CheckEdit)
 		switch {
 		case err != nil:
 			return err

@@ -4,11 +4,14 @@ import (
 	"cmp"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/configfile"
 )
 
+// EditChecker returns an error unless an agent that writes values, which are JSON text or empty for a removal, turns a
+// file with oldContent into one with newContent.
+type EditChecker func(oldContent, newContent []byte, values map[string]string) error
+
 // diffApplicationFiles is DiffFiles for files that are not Kubernetes manifests.
-func diffApplicationFiles(oldFile, newFile file, service string) (*spec.Change, error) {
+func diffApplicationFiles(oldFile, newFile file, service string, checkEdit EditChecker) (*spec.Change, error) {
 	before, oldErr := readApplicationFile(oldFile)
 	after, newErr := readApplicationFile(newFile)
 	if err := cmp.Or(oldErr, newErr); err != nil {
@@ -16,7 +19,7 @@ func diffApplicationFiles(oldFile, newFile file, service string) (*spec.Change, 
 	}
 	change, err := diffWorkloads(Workloads{{}: before}, Workloads{{}: after}, service)
 	if err == nil {
-		err = configfile.CheckEdit(oldFile.content, newFile.content, listWrittenValues(change, service))
+		err = checkEdit(oldFile.content, newFile.content, listWrittenValues(change, service))
 	}
 	if err != nil {
 		return nil, newFile.wrapError(err)

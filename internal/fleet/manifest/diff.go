@@ -51,14 +51,14 @@ func (f file) isManifest() bool {
 // DiffFiles returns the change from one version of a file to another, or nil if nothing that runs differs. Every
 // difference is part of it, as a built-in key or as an opaque one. service is the target of an application's file, of a
 // manifest's only workload, and of the objects that belong to no workload. Errors are of type *spec.InputError.
-func DiffFiles(oldPath, newPath, service string) (*spec.Change, error) {
+func DiffFiles(oldPath, newPath, service string, checkEdit EditChecker) (*spec.Change, error) {
 	oldFile, oldErr := loadFile(oldPath)
 	newFile, newErr := loadFile(newPath)
 	if err := cmp.Or(oldErr, newErr); err != nil {
 		return nil, err
 	}
 	if !oldFile.isManifest() && !newFile.isManifest() {
-		return diffApplicationFiles(oldFile, newFile, service)
+		return diffApplicationFiles(oldFile, newFile, service, checkEdit)
 	}
 	before, oldOthers, oldErr := readManifestFile(oldFile, nil)
 	after, newOthers, newErr := readManifestFile(newFile, nil)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kobaltline/twin/internal/push/configfile"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
@@ -47,7 +48,7 @@ func diffTexts(t *testing.T, oldText, newText, service string) string {
 	oldPath, newPath := filepath.Join(t.TempDir(), "old"), filepath.Join(t.TempDir(), "new")
 	testsupport.RequireNoError(t, os.WriteFile(oldPath, []byte(oldText), 0o600))
 	testsupport.RequireNoError(t, os.WriteFile(newPath, []byte(newText), 0o600))
-	change, err := DiffFiles(oldPath, newPath, service)
+	change, err := DiffFiles(oldPath, newPath, service, configfile.CheckEdit)
 	if err != nil {
 		return err.Error()
 	}

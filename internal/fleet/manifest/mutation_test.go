@@ -12,6 +12,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/kobaltline/twin/internal/push/configfile"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
@@ -69,7 +70,7 @@ func formatDiff(t *testing.T, oldText, newText, service string) string {
 	oldPath, newPath := filepath.Join(directory, "old"), filepath.Join(directory, "new")
 	testsupport.RequireNoError(t, os.WriteFile(oldPath, []byte(oldText), 0o600))
 	testsupport.RequireNoError(t, os.WriteFile(newPath, []byte(newText), 0o600))
-	change, err := DiffFiles(oldPath, newPath, service)
+	change, err := DiffFiles(oldPath, newPath, service, configfile.CheckEdit)
 	if err != nil {
 		return strings.ReplaceAll(err.Error(), directory, "")
 	}
