@@ -67,13 +67,19 @@ func (h *reconciler) updateFingerprints() {
 // observeKnownKey attributes a change of a key's value to a permit, to the host's owner, or to drift.
 func (h *reconciler) observeKnownKey(key string, previous *HostConfig) KeyState {
 	state := h.host.Keys[key]
+	isReimaged := previous.Instance != h.host.Instance && !h.hasWritten(key) && !h.request.GetHeld()[key].GetChanged()
+	if isReimaged && h.host.JoinRevision != 0 && state.Rollout == "" {
+		// The host was reimaged for another service, so an equal value says nothing about its previous file.
+		image := h.observeImage(key, h.decodeHeldValue(key))
+		image.Held = state.Held
+		return image
+	}
 	if state.Held == previous.Keys[key].Held || h.desired.isHeld(&h.host, key) {
 		return state
 	}
 	held := h.decodeHeldValue(key)
 	_, isPushed := h.desired.findSetting(key)
 	isManaged := state.Rollout != "" || isPushed && (previous.HasOpenPermit || h.desired.isHeld(previous, key))
-	isReimaged := previous.Instance != h.host.Instance && !h.hasWritten(key) && !h.request.GetHeld()[key].GetChanged()
 	// Only a restored ledger lacks the permit of a write.
 	isUnknownWrite := held.isWritten && !held.isEdited && !held.isOriginal && state.Held != state.Permitted
 	switch {
@@ -162,7 +168,44 @@ func (h *reconciler) observeImage(key string, held heldValue) KeyState {
 		// The removal of a mapping has no old values of its members.
 		state.Original = given
 	}
+	if given == "" && !oldest.IsSecret && !oldest.IsOldUnknown && !h.host.IsController && (oldest.Old == "" || spec.IsBuiltInKey(key)) {
+		// fleet.yaml does not state the key, so only the files that the rollout overwrote show its old value.
+		if originals := h.listOverwrittenValues(oldest.Rollout, key); len(originals) > 0 {
+			state.Original = findMajority(originals, held.text)
+		}
+	}
 	return state
+}
+
+// listOverwrittenValues returns the own values of key on the first hosts that a rollout listed in the host's service.
+func (h *reconciler) listOverwrittenValues(rolloutID, key string) (originals []Value) {
+	const maxHostCount, maxStageCount = 15, 15
+	for stage := range min(h.getRollout(rolloutID).ForwardStageCount, maxStageCount) {
+		for _, name := range h.view.ListStageHosts(rolloutID, stage) {
+			if h.recording.isMachineElsewhere(name, h.host.Service) {
+				continue
+			}
+			other, _ := h.view.GetHostConfig(name)
+			if state, found := other.Keys[key]; found && other.Service == h.host.Service && name != h.host.Name {
+				if originals = append(originals, state.Original); len(originals) == maxHostCount {
+					return originals
+				}
+			}
+		}
+	}
+	return originals
+}
+
+// findMajority returns the value of over half of values, or else defaultValue.
+func findMajority(values []Value, defaultValue Value) Value {
+	counts := map[Value]int{}
+	for _, value := range values {
+		normalized := normalizeValue(string(value))
+		if counts[normalized]++; 2*counts[normalized] > len(values) {
+			return value
+		}
+	}
+	return defaultValue
 }
 
 // listSettingHistory returns a committed setting, and then those that it and its predecessors replaced.

@@ -34,6 +34,7 @@ type View interface {
 	ListOpenRollouts() []Rollout
 	// ListReplacedSettings returns the committed settings of a service that a rollout's completion replaced.
 	ListReplacedSettings(rolloutID, service string) []Setting
+	ListStageHosts(rolloutID string, index int) []string
 	GetRolloutHost(rolloutID, host string) (HostRecord, bool)
 	// HasCurrentConfig is false until a ledger of an older release is migrated.
 	HasCurrentConfig() bool

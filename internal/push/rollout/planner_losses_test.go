@@ -57,3 +57,12 @@ func TestStagesOfASecretLeaveOutAHostOfAnotherRecordedService(t *testing.T) {
 	f.runFor(1000)
 	testsupport.AssertEqual(t, "outcome and status", []any{f.Rollout.Outcome, f.Records["api12"].Status}, []any{OutcomeComplete, HostStatus("")})
 }
+
+func TestFailedStageWithoutHostsIsRehearsedAsACompletion(t *testing.T) {
+	f := newTestFleet(t, 6)
+	f.runFor(400)
+	f.Rollout.StageFailure = &StageFailure{Message: "zone-loss fails"}
+	f.expectRun(200, "488s finish", "")
+	f.Rollout.Outcome = ""
+	testsupport.AssertEqual(t, "NeedsVerdicts", f.Rollout.NeedsVerdicts(&Proposal{Action: ActionFinish}), true)
+}

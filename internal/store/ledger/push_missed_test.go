@@ -144,3 +144,22 @@ func TestRevertRestoresTheCorrectionOfAnEarlierRevert(t *testing.T) {
 	effective := config.SelectEffective(&spec.FleetConfig{Defaults: spec.Settings{"a": "a-1"}}, nil, "api")
 	testsupport.AssertEqual(t, "value while fleet.yaml states the first reverted one", effective.ResolveHost("", "")["a"].Value, "8")
 }
+
+func TestHostThatIsReimagedForAnotherServiceKeepsItsFile(t *testing.T) {
+	f := newFileFleet(t, nil, `{"upstream":1}`)
+	h := f.hosts[0]
+	f.pushValue("upstream", "")
+	h.eraseAgent()
+	h.request.Service = "web"
+	f.writeFile(h, `{"port":80}`)
+	f.assertState(h, `{"port":80}`, "")
+}
+
+func TestRevertGivesANewHostTheOwnValueOfTheOthers(t *testing.T) {
+	f := newFileFleet(t, nil, `{"mode":0}`, `{"mode":0}`, `{"mode":7}`)
+	id := f.pushValue("mode", "1")
+	h := f.addHost("api-new", `{"mode":1}`)
+	f.pollHosts()
+	f.revertRollouts(id)
+	f.assertState(h, `{"mode":0}`, "")
+}
