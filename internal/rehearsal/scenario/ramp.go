@@ -19,8 +19,14 @@ const (
 func expandLoadRamp(prepared *model.Prepared, ramp model.Fault) (steps []model.Fault) {
 	duration := cmp.Or(ramp.Duration, max(prepared.Snapshot.Duration()-ramp.At, 0))
 	stepDuration := max(duration/(rampStepCount+1), 1)
-	// The ramp leaves half of the spares, or it would test which service asks first.
-	spareCount := len(prepared.Snapshot.Spares) / 2 / cmp.Or(len(ramp.Services), len(prepared.Snapshot.Services))
+	// The ramp leaves half of the spares, or it would test which service asks first. The services that can grow share the rest.
+	spareCount, growingCount := len(prepared.Snapshot.Spares)/2, 0
+	for service := range prepared.Snapshot.Services {
+		if isSelected(ramp.Services, service) && computeUtilizationAtLimit(prepared, service, spareCount) < computeUtilizationAtLimit(prepared, service, 0) {
+			growingCount++
+		}
+	}
+	spareCount /= max(growingCount, 1)
 	for service := range prepared.Snapshot.Services {
 		if !isSelected(ramp.Services, service) {
 			continue

@@ -67,5 +67,6 @@ func (e *Effect) NeedsFault(kind spec.FaultKind) bool {
 			after.MaxUnhealthy < before.MaxUnhealthy)
 	}
 	before, after := &e.Before.Autoscaler, &e.After.Autoscaler
-	return kind == spec.FaultLoadRamp && (e.After.Replicas < e.Before.Replicas || before.Enabled && (!after.Enabled || after.MaxHosts < before.MaxHosts))
+	return kind == spec.FaultLoadRamp && (e.After.Replicas < e.Before.Replicas ||
+		before.Enabled && (!after.Enabled && before.MinHosts < before.MaxHosts || after.MaxHosts < before.MaxHosts))
 }

@@ -209,3 +209,19 @@ func TestHarmJustShortOfATippingPointFailsAloneAndInAWiderChange(t *testing.T) {
 		}
 	})
 }
+
+func TestServicesThatCannotGrowDoNotWeakenTheRamp(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		others, names := listServices([]string{"a", "z"}[random.IntN(2)], 5+random.IntN(20), 3, 0.1)
+		config := "services:\n  db: {autoscaler.enabled: true, autoscaler.max_hosts: 24, autoscaler.target_cpu: 0.5}\n"
+		for _, other := range others {
+			config += "  " + other.Name + ": {autoscaler.enabled: true, autoscaler.min_hosts: 3, autoscaler.max_hosts: 3}\n"
+		}
+		fleet := newStatedFleet(t, snapshottest.Fleet{Services: append(others, snapshottest.Service{Name: "db", HostCount: 12, CPU: 0.5}), ConfigYAML: config})
+		for _, services := range []string{"[db]", "[db, " + names[1:]} {
+			if result := rehearseChange(t, fleet, parseChange(fleet, "services: "+services+", set: {autoscaler.enabled: false}"), "changed-load-ramp"); len(result.failed) == 0 {
+				t.Errorf("no autoscaler in %s passes", services)
+			}
+		}
+	})
+}
