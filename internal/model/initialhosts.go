@@ -5,31 +5,66 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
-// selectInitialSlots starts a service with its latest recorded members, which are the hosts that a push reaches. With
-// isAutoscaled, their count is that of the earliest members, because it must fit the demand of tick 0.
-func (r *recording) selectInitialSlots(source *snapshot.Service, isAutoscaled bool) {
-	slots := source.Slots
-	firstSample, lastSample := findMembershipRange(slots)
-	indexes, ranks := make([]int, len(slots)), make([]int32, len(slots))
+const (
+	// A host without the samples of reportingDelay may only be late.
+	reportingDelay = 2 * spec.Minute
+	// Added hosts count once they have half of the samples of settlingTime. A rolling update adds some for less.
+	settlingTime = 20 * spec.Minute
+)
+
+// computeLatestSize returns the host count with which a service ends the recording, and the most hosts since lateSample.
+func computeLatestSize(slots []snapshot.Slot, settlingSample, lateSample, lastSample int) (size, maxCount int) {
+	counts := make([]int, lastSample-settlingSample+1)
 	for index := range slots {
-		isEarliest, isLatest := slots[index].IsMember(firstSample), slots[index].IsMember(lastSample)
-		indexes[index], ranks[index], r.slots[index].isLatest = index, 2*encodeBool(isLatest)+encodeBool(isEarliest), isLatest
-		r.latestHostCount += encodeBool(isLatest)
-		r.initialHostCount += encodeBool(isAutoscaled && isEarliest || !isAutoscaled && isLatest)
-	}
-	compareRanks := func(a, b int) int { return cmp.Compare(ranks[b], ranks[a]) }
-	slices.SortStableFunc(indexes, compareRanks)
-	// One host of each zone comes first, so that an edit of that zone has a target.
-	var coveredZones []int
-	for _, index := range indexes[:r.latestHostCount] {
-		if zone := slots[index].Zone; !slices.Contains(coveredZones, zone) {
-			coveredZones = append(coveredZones, zone)
-			ranks[index] += 2
+		for sample := max(slots[index].FirstSample, settlingSample); sample <= slots[index].LastSample; sample++ {
+			counts[sample-settlingSample]++
 		}
 	}
-	slices.SortStableFunc(indexes, compareRanks)
+	maxCount = slices.Max(counts[lateSample-settlingSample:])
+	counts = slices.DeleteFunc(counts, func(count int) bool { return count == 0 })
+	slices.Sort(counts)
+	return min(maxCount, counts[len(counts)/2]), maxCount
+}
+
+// selectInitialSlots starts a service with its latest recorded members, which are the hosts that a push reaches. With
+// an autoscaler, their count is that of the earliest members, because it must fit the demand of tick 0.
+func (r *recording) selectInitialSlots(slots []snapshot.Slot, config *spec.Config, interval spec.Duration) {
+	firstSample, lastSample := findMembershipRange(slots)
+	lateSample := max(lastSample-int(max(reportingDelay/interval, 1)), firstSample)
+	size, maxCount := computeLatestSize(slots, max(min(lastSample-int(settlingTime/interval), lateSample), firstSample), lateSample, lastSample)
+	if config.Replicas > size && config.Replicas <= maxCount {
+		size = config.Replicas
+	}
+	r.latestHostCount = int32(size)
+	indexes, ranks, zoneSizes, earliestCount := make([]int, len(slots)), make([]int32, len(slots)), map[int]int{}, int32(0)
+	for index := range slots {
+		slot := &slots[index]
+		isEarliest, isLatest := slot.IsMember(firstSample), slot.LastSample >= lateSample
+		indexes[index], r.slots[index].isLatest = index, isLatest
+		ranks[index] = 4*encodeBool(slot.IsMember(lastSample)) + 2*encodeBool(isLatest) + encodeBool(isEarliest)
+		zoneSizes[slot.Zone] += int(encodeBool(isLatest))
+		earliestCount += encodeBool(isEarliest)
+	}
+	// Among equal ranks, each zone gets its share of the latest hosts.
+	shares, zoneCounts := make([]int, len(slots)), map[int]int{}
+	compareSlots := func(a, b int) int { return cmp.Or(cmp.Compare(ranks[b], ranks[a]), cmp.Compare(shares[a], shares[b])) }
+	slices.SortStableFunc(indexes, compareSlots)
+	for _, index := range indexes {
+		zone := slots[index].Zone
+		if zoneCounts[zone] == 0 && slots[index].IsMember(lastSample) {
+			ranks[index] += 2 // One host of each zone comes first, so that an edit of that zone has a target.
+		}
+		shares[index] = zoneCounts[zone] * len(slots) / max(zoneSizes[zone], 1)
+		zoneCounts[zone]++
+	}
+	slices.SortStableFunc(indexes, compareSlots)
+	r.initialHostCount = r.latestHostCount
+	if config.Autoscaler.Enabled {
+		r.initialHostCount = earliestCount
+	}
 	for _, index := range indexes[:r.initialHostCount] {
 		r.slots[index].isInitial = true
 	}

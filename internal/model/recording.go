@@ -22,7 +22,7 @@ type recording struct {
 	failures []failureOnset
 	// zones lists the zones of the regions in which the service has a host.
 	zones []uint16
-	// initialHostCount counts the hosts of tick 0, and latestHostCount those of the service's last sample.
+	// initialHostCount counts the hosts of tick 0, and latestHostCount those with which the service ends the recording.
 	initialHostCount, latestHostCount int32
 	// hostCapacity is the capacity of an average host.
 	hostCapacity int64
@@ -94,7 +94,7 @@ func (s *summarizer) summarizeService(service int) {
 	r.index, r.name = int32(service), source.Name
 	r.addSlots(source.Slots, s.Snapshot.Zones)
 	config, _ := s.Snapshot.Config.Resolve(source.Name, spec.Inferred{}) // newReference reports an error.
-	r.selectInitialSlots(source, config.Autoscaler.Enabled)
+	r.selectInitialSlots(source.Slots, &config, s.Snapshot.Interval)
 	successors := r.mapSuccessors(source.Slots)
 	for _, failure := range source.Failures {
 		if successor, found := successors[failure.Slot]; found {

@@ -29,10 +29,10 @@ type Control struct {
 }
 
 type controlSummary struct {
-	weaknesses        []Weakness
-	weaknessCount     int
-	saturatedServices []int
-	starvedCount      int
+	weaknesses                         []Weakness
+	weaknessCount                      int
+	saturatedServices, failingServices []int
+	starvedCount                       int
 }
 
 // NewControl wraps the result of a run without a change.
@@ -65,6 +65,9 @@ func summarizeControl(prepared *model.Prepared, result *model.Result) *controlSu
 		}
 		if countHosts(pair.candidate.Activities, model.RecordRequestFailed) > 0 {
 			summary.starvedCount++
+		}
+		if hasErrors(pair.candidate.Spans) {
+			summary.failingServices = append(summary.failingServices, service)
 		}
 		if isSaturated(pair.candidate.Spans) {
 			summary.saturatedServices = append(summary.saturatedServices, service)
@@ -100,6 +103,12 @@ func (e *Evaluation) describeSaturation(summary *controlSummary) (notes []Note) 
 			fmt.Sprintf("without the change, the requests of %d services for hosts, repairs or pushes time out", summary.starvedCount)})
 	}
 	return notes
+}
+
+// hasErrors reports whether a service fails so many requests that they can hide further harm.
+func hasErrors(spans []model.SpanMetrics) bool {
+	const minErrorRate = spec.One / 100
+	return computeErrorRate(spans) >= minErrorRate || isSaturated(spans)
 }
 
 func isSaturated(spans []model.SpanMetrics) bool {

@@ -75,7 +75,12 @@ var keyDependencies = []keyDependency{
 		keys: []string{"crash_after"}, faults: []spec.FaultKind{spec.FaultAgedHosts},
 		isExempt: func(_, after *spec.Config) bool { return after.CrashAfter == 0 },
 	},
-	{keys: []string{"pusher.max_error_rate", "pusher.auto_rollback"}, faults: []spec.FaultKind{spec.FaultBadPush}},
+	{
+		keys: []string{"pusher.max_error_rate", "pusher.auto_rollback"}, faults: []spec.FaultKind{spec.FaultBadPush},
+		isExempt: func(before, after *spec.Config) bool {
+			return after.Pusher.MaxErrorRate < before.Pusher.MaxErrorRate && after.Pusher.AutoRollback
+		},
+	},
 }
 
 // listDependencies returns the rows that apply to an edit of a built-in key.

@@ -206,13 +206,13 @@ func addsCalls(effect *scenario.Effect) bool {
 		after.MaxRetries > before.MaxRetries || after.RetryBudget > before.RetryBudget
 }
 
-// mapDeviations returns, by service, how the control without faults departs from the recording. An outage that the
-// candidate shares counts too, because it hides any further harm.
+// mapDeviations returns, by service, how the control without faults departs from the recording. Errors that the
+// candidate shares count too, because they hide further harm.
 func (e *Evaluation) mapDeviations(fidelity *Fidelity) map[int]string {
 	deviations, first := map[int]string{}, e.results[PairKey{}]
-	for _, service := range first.control.getSummary(e.prepared).saturatedServices {
-		if isSaturated(e.prepared.DecodeService(service, first.candidate.GetRecords(service)).Spans) {
-			deviations[service] = "at least half of its requests fail without any fault"
+	for _, service := range first.control.getSummary(e.prepared).failingServices {
+		if hasErrors(e.prepared.DecodeService(service, first.candidate.GetRecords(service)).Spans) {
+			deviations[service] = "at least 1% of its requests fail without any fault"
 		}
 	}
 	for service := range e.prepared.Snapshot.Services {

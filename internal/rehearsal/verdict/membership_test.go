@@ -1,0 +1,68 @@
+package verdict_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
+)
+
+func TestTheLastSamplesAloneDoNotDecideAServicesSize(t *testing.T) {
+	for name, test := range map[string]struct{ hostCount, firstSample, lastSample, expected int }{
+		"surge hosts":       {14, lastSample - 10, lastSample, 12},
+		"added hosts":       {14, lastSample - 30, lastSample, 14},
+		"late samples":      {14, 0, lastSample - 2, 14},
+		"recent scale-down": {14, 0, lastSample - 6, 12},
+	} {
+		fleet := newCallerFleet(t, idleService, snapshottest.Service{HostCount: test.hostCount, CPU: 0.4, GetMembership: func(slot int) (int, int) {
+			if slot < 12 {
+				return 0, lastSample
+			}
+			return test.firstSample, test.lastSample
+		}}, "")
+		groups := testsupport.RequireValue(fleet.Prepared.ListTargetGroups(0, parseChange(fleet, "services: [db], set: {image: v2}")))
+		testsupport.AssertEqual(t, "replicas and hosts with "+name, [2]int{groups[0].Before.Replicas, len(groups[0].InitialSlots)}, [2]int{test.expected, test.expected})
+	}
+}
+
+func TestAGrownServiceStartsWithItsHostsSpreadOverTheZones(t *testing.T) {
+	description := snapshottest.New(t, snapshottest.Fleet{ConfigYAML: "defaults: {autoscaler.enabled: true}", Services: []snapshottest.Service{{
+		Name: "db", HostCount: 48, CPU: 0.3, GetMembership: func(slot int) (int, int) {
+			if slot < 12 {
+				return 0, 599
+			}
+			return 600, lastSample
+		},
+	}}}).Fleet
+	slots := description.Services[0].Slots
+	for slot := 12; slot < len(slots); slot++ {
+		slots[slot].Zone = slot/12 - 1
+	}
+	fleet := testsupport.RequireValue(rehearsal.NewFleet(testsupport.RequireValue(snapshot.New(description, nil))))
+	var counts [3]int
+	for _, slot := range testsupport.RequireValue(fleet.Prepared.ListTargetGroups(0, parseChange(fleet, "services: [db], set: {image: v2}")))[0].InitialSlots {
+		counts[slots[slot].Zone]++
+	}
+	testsupport.AssertEqual(t, "hosts by zone", counts, [3]int{4, 4, 4})
+}
+
+func TestErrorsOfAnUnfaithfulCalleeDoNotHideTheHarmOfItsCaller(t *testing.T) {
+	fleet := newCallerFleet(t, snapshottest.Service{HostCount: 12, CPU: 0.5}, snapshottest.Service{
+		HostCount: 12, GetMembership: func(slot int) (int, int) { return 0, lastSample - slot/6*60 },
+		GetCPU: func(_ int, at time.Duration) float64 { return []float64{0.65, 0.3}[at/(330*time.Minute)] },
+	}, "")
+	if result := rehearseChange(t, fleet, parseChange(fleet, "services: [web], multiply: {cpu_cost: 1.5}"), "steady-state", "surge-fleet"); result.isPlainPass() {
+		t.Error("50% more CPU in web passes without an approval")
+	}
+}
+
+func TestAStricterErrorRateOfManyServicesNeedsNoApproval(t *testing.T) {
+	services, names := listServices("service", 12, 6, 0.2)
+	fleet := newStatedFleet(t, snapshottest.Fleet{Services: services})
+	result := rehearseChange(t, fleet, parseChange(fleet, fmt.Sprintf("services: %s, set: {pusher.max_error_rate: 0.01}", names)), "later-bad-push")
+	testsupport.AssertEqual(t, "plain pass", result.isPlainPass(), true)
+}
