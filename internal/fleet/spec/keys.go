@@ -88,7 +88,7 @@ var builtInKeys = []Key{
 		func(c *Config) *int { return &c.MaxBackends }, 0, maxHostCount),
 	newDurationKey(Key{Name: "drain_time", Default: "3m", Description: "Time for which a removed host keeps answering."},
 		func(c *Config) *Duration { return &c.DrainTime }, 0),
-	newIntegerKey(Key{Name: "replicas", Description: "Host count of a service without an autoscaler. The default is the recorded count at the start."},
+	newIntegerKey(Key{Name: "replicas", Description: "Host count of a service without an autoscaler. The default is the recorded count at the end."},
 		func(c *Config) *int { return &c.Replicas }, 0, maxHostCount),
 	newBooleanKey(Key{Name: "autoscaler.enabled", Default: "true", Description: "Whether the service is autoscaled."},
 		func(c *Config) *bool { return &c.Autoscaler.Enabled }),
