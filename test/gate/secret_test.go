@@ -38,3 +38,19 @@ func TestRehearsalOnAnOlderSnapshotSealsAKeyThatIsNowSecret(t *testing.T) {
 		t.Errorf("the rehearsal has the secret value: %s", output)
 	}
 }
+
+func TestValueStaysSecretAfterARestoreLosesItsDeclaration(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	backup := c.Directory.Join("backup.zip")
+	c.runCommand("backup", "create", backup)
+	c.storeRecording(strings.Replace(fleetConfig, "mode: {inert: true}", "mode: {inert: true, secret: true}", 1))
+	c.completeChange("set: {mode: hunter2, threads: 12}")
+	c.restoreBackup(backup)
+	c.waitUntil("the agents report the later values", func() bool { return c.getStatus().DriftCount == len(c.agents) })
+	testsupport.AssertEqual(t, "drifted threads", *c.getStatus().Drift[0].Keys[1].Held, "12")
+	for _, arguments := range [][]string{{"status"}, {"config", "show"}, {"config", "adopt", "api"}, {"config", "show"}, {"config", "export"}} {
+		if output := c.runCommand(append(arguments, "--json")...); strings.Contains(output, "hunter2") {
+			t.Errorf("twin %q shows the secret value", arguments)
+		}
+	}
+}

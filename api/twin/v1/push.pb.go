@@ -1084,7 +1084,9 @@ type HeldValue struct {
 	// The value before the agent's first write.
 	Original string `protobuf:"bytes,3,opt,name=original,proto3" json:"original,omitempty"`
 	// True once the agent has read a value other than its previous one. A reimaged host has no previous value.
-	Changed       bool `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`
+	Changed bool `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`
+	// A reply has named the key in secret_keys. A restored ledger may not know that.
+	Secret        bool `protobuf:"varint,5,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1147,6 +1149,13 @@ func (x *HeldValue) GetChanged() bool {
 	return false
 }
 
+func (x *HeldValue) GetSecret() bool {
+	if x != nil {
+		return x.Secret
+	}
+	return false
+}
+
 // PermitReply answers one PermitRequest. It carries no time: the host counts
 // the permit's lifetime from the moment at which it made the request.
 type PermitReply struct {
@@ -1166,6 +1175,8 @@ type PermitReply struct {
 	Duplicate bool `protobuf:"varint,9,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	// The host lacks a value for which it must wait, so it repeats its request every few seconds.
 	Behind bool `protobuf:"varint,10,opt,name=behind,proto3" json:"behind,omitempty"`
+	// Those of keys whose values are secret.
+	SecretKeys []string `protobuf:"bytes,12,rep,name=secret_keys,json=secretKeys,proto3" json:"secret_keys,omitempty"`
 	// Each entry has the ID of one of the host's halts, and a rollout whose revert has overridden that halt.
 	OverriddenHalts []*Halt `protobuf:"bytes,11,rep,name=overridden_halts,json=overriddenHalts,proto3" json:"overridden_halts,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1256,6 +1267,13 @@ func (x *PermitReply) GetBehind() bool {
 		return x.Behind
 	}
 	return false
+}
+
+func (x *PermitReply) GetSecretKeys() []string {
+	if x != nil {
+		return x.SecretKeys
+	}
+	return nil
 }
 
 func (x *PermitReply) GetOverriddenHalts() []*Halt {
@@ -1694,14 +1712,15 @@ const file_twin_v1_push_proto_rawDesc = "" +
 	"\tchallenge\x18\r \x01(\x04R\tchallenge\x1aK\n" +
 	"\tHeldEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
-	"\x05value\x18\x02 \x01(\v2\x12.twin.v1.HeldValueR\x05value:\x028\x01J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\x82\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.twin.v1.HeldValueR\x05value:\x028\x01J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\x9a\x01\n" +
 	"\tHeldValue\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\tR\x05value\x12\x1d\n" +
 	"\awritten\x18\x02 \x01(\tH\x00R\awritten\x88\x01\x01\x12\x1a\n" +
 	"\boriginal\x18\x03 \x01(\tR\boriginal\x12\x18\n" +
-	"\achanged\x18\x04 \x01(\bR\achangedB\n" +
+	"\achanged\x18\x04 \x01(\bR\achanged\x12\x16\n" +
+	"\x06secret\x18\x05 \x01(\bR\x06secretB\n" +
 	"\n" +
-	"\b_written\"\xc8\x02\n" +
+	"\b_written\"\xe9\x02\n" +
 	"\vPermitReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1e\n" +
@@ -1714,7 +1733,9 @@ const file_twin_v1_push_proto_rawDesc = "" +
 	"\tchallenge\x18\b \x01(\x04R\tchallenge\x12\x1c\n" +
 	"\tduplicate\x18\t \x01(\bR\tduplicate\x12\x16\n" +
 	"\x06behind\x18\n" +
-	" \x01(\bR\x06behind\x128\n" +
+	" \x01(\bR\x06behind\x12\x1f\n" +
+	"\vsecret_keys\x18\f \x03(\tR\n" +
+	"secretKeys\x128\n" +
 	"\x10overridden_halts\x18\v \x03(\v2\r.twin.v1.HaltR\x0foverriddenHaltsJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xa6\x01\n" +
 	"\x06Permit\x123\n" +
 	"\x06values\x18\x01 \x03(\v2\x1b.twin.v1.Permit.ValuesEntryR\x06values\x12,\n" +

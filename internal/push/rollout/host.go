@@ -57,6 +57,8 @@ type Host struct {
 	isReplyAccepted bool
 
 	needsRequest bool
+	// secretKeys is PermitReply.SecretKeys of the last accepted reply.
+	secretKeys []string
 	// isBehind is PermitReply.Behind of the last accepted reply.
 	isBehind bool
 	// requestID names the outstanding request if isWaiting is true.
@@ -218,6 +220,7 @@ func (h *Host) ReceiveReply(now time.Duration, reply *twinv1.PermitReply) *twinv
 	h.isRetryingWrite = h.isRetryingWrite && (h.readError != "" || reply.GetPermit() != nil)
 	h.isWaiting, h.invitation = false, nil
 	h.selectUnreadKeys(reply.GetKeys())
+	h.markSecretValues(reply)
 	if h.sizeError != "" {
 		h.removeUnwatchedKeys(reply.GetKeys())
 	}
@@ -314,7 +317,7 @@ func (h *Host) CommitApply(permit *twinv1.Permit, wasHealthy bool) {
 		if held.Written == nil {
 			held.Original = held.GetValue()
 		}
-		held.Value, held.Written = value, &value
+		held.Value, held.Written, held.Secret = value, &value, slices.Contains(h.secretKeys, key)
 		h.state.Values[key] = held
 	}
 	clear(h.stages)

@@ -43,6 +43,8 @@ type KeyState struct {
 	// HasDrifted is true if no permit explains the value in the file, which is then DriftValue.
 	HasDrifted bool  `json:"drifted,omitempty"`
 	DriftValue Value `json:"drift_value,omitempty"`
+	// IsSecret is true if the agent was told that the key is secret. It is false before ledger version 3.
+	IsSecret bool `json:"secret,omitempty"`
 	// Fallbacks is in rising order of Sequence. It is empty before ledger version 3.
 	Fallbacks []Fallback `json:"fallbacks,omitempty"`
 }
@@ -146,7 +148,7 @@ func (d *DesiredConfig) GetSetting(host *HostConfig, key string) Setting {
 	if !isPushed {
 		setting = Setting{Key: key, Value: cmp.Or(d.expected[key], host.Keys[key].Original)}
 	}
-	setting.Value = host.selectPart(key, setting.Value)
+	setting.Value, setting.IsSecret = host.selectPart(key, setting.Value), setting.IsSecret || host.Keys[key].IsSecret
 	return setting
 }
 

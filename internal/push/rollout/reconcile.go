@@ -33,6 +33,7 @@ func (b *grantBuilder) reconcileHost(request *twinv1.PermitRequest, reply *twinv
 	}
 	h := b.newReconciler(request, previous)
 	reply.Keys = h.listWatchedKeys()
+	reply.SecretKeys = h.selectSecretKeys(reply.GetKeys())
 	if previous.Instance != "" && previous.Instance != request.GetInstance() && request.GetChallenge() != previous.Revision {
 		reply.Challenge = previous.Revision
 		return
@@ -46,6 +47,7 @@ func (b *grantBuilder) reconcileHost(request *twinv1.PermitRequest, reply *twinv
 		h.reconcileCommitted()
 		h.completePermit()
 		h.removeUnusedStates()
+		h.markSecretStates()
 		reply.Permit, reply.Behind = h.permit, h.isBehind
 		h.host.HasOpenPermit = h.permit != nil
 	} else if request.GetError() != "" {

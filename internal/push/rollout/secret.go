@@ -1,0 +1,41 @@
+package rollout
+
+import (
+	"slices"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+)
+
+// selectSecretKeys returns those of keys that are secret by their pushed setting or by fleet.yaml.
+func (h *reconciler) selectSecretKeys(keys []string) (secretKeys []string) {
+	for _, key := range keys {
+		if setting, _ := h.desired.findSetting(key); isSecretSetting(&h.recording.Config, setting) || h.recording.Config.IsSecret(key) {
+			secretKeys = append(secretKeys, key)
+		}
+	}
+	return secretKeys
+}
+
+// markSecretStates sets KeyState.IsSecret for the keys that the agent reports as secret, and for their members.
+func (h *reconciler) markSecretStates() {
+	var secretKeys []string
+	for key, held := range h.request.GetHeld() {
+		if held.GetSecret() && h.view.HasVersion3() {
+			secretKeys = append(secretKeys, key)
+		}
+	}
+	for key, state := range h.host.Keys {
+		state.IsSecret = slices.ContainsFunc(secretKeys, func(parent string) bool { return ContainsKey(parent, key) })
+		h.host.Keys[key] = state
+	}
+}
+
+// markSecretValues stores which keys reply names as secret. A key loses that mark only with a permit for another value.
+func (h *Host) markSecretValues(reply *twinv1.PermitReply) {
+	for _, key := range reply.GetSecretKeys() {
+		if held := h.state.GetValues()[key]; held != nil && !held.GetSecret() {
+			held.Secret, h.isDirty = true, true
+		}
+	}
+	h.secretKeys = reply.GetSecretKeys()
+}
