@@ -25,16 +25,13 @@ var deniedCalls = []string{
 	// Every network protocol and Unix sockets. An io_uring can open sockets too.
 	"socket", "connect", "sendto", "sendmsg", "sendmmsg", "io_uring_setup",
 	// Other processes, and leaving the process group that twin kills.
-	"ptrace", "process_vm_readv", "process_vm_writev", "setsid", "setpgid", "setpriority", "ioprio_set",
+	"ptrace", "process_vm_readv", "process_vm_writev", "setsid", "setpgid",
 	// File metadata.
 	"chmod", "fchmod", "fchmodat", "fchmodat2", "chown", "fchown", "fchownat", "lchown", "truncate",
 	"utime", "utimes", "utimensat", "futimesat", "setxattr", "lsetxattr", "fsetxattr", "removexattr", "lremovexattr", "fremovexattr",
 	// State that outlives the process, and namespaces.
 	"add_key", "keyctl", "request_key", "shmget", "msgget", "semget", "mq_open", "bpf", "perf_event_open", "unshare", "setns",
 }
-
-// ownProcessCalls are denied unless their first argument is 0, which names the caller.
-var ownProcessCalls = []string{"prlimit64", "sched_setaffinity", "sched_setscheduler", "sched_setparam", "sched_setattr"}
 
 // signalCalls are denied too, unless Landlock can confine signals to the sandbox.
 var signalCalls = []string{"kill", "rt_sigqueueinfo", "pidfd_open"}
@@ -103,12 +100,7 @@ func denySystemCalls() error {
 		_, exists := architecture.SyscallNames[name]
 		return !exists
 	})
-	denied := seccomp.SyscallGroup{Action: seccomp.ActionErrno, Names: existing}
-	for _, name := range ownProcessCalls {
-		denied.NamesWithCondtions = append(denied.NamesWithCondtions, seccomp.NameWithConditions{
-			Name: name, Conditions: seccomp.ArgumentConditions{{Argument: 0, Operation: seccomp.NotEqual, Value: 0}},
-		})
-	}
+	denied := seccomp.SyscallGroup{Action: seccomp.ActionErrno, Names: existing, NamesWithCondtions: listForeignProcessCalls()}
 	return seccomp.LoadFilter(seccomp.Filter{
 		NoNewPrivs: true,
 		Policy: seccomp.Policy{
@@ -116,4 +108,17 @@ func denySystemCalls() error {
 			Syscalls:      []seccomp.SyscallGroup{denied},
 		},
 	})
+}
+
+// listForeignProcessCalls returns the calls that set the limits or the priority of a process other than the caller
+// and the controller, which keeps the launcher's process ID.
+func listForeignProcessCalls() []seccomp.NameWithConditions {
+	differs := func(argument uint32, value int) seccomp.Condition {
+		return seccomp.Condition{Argument: argument, Operation: seccomp.NotEqual, Value: uint64(value)}
+	}
+	return []seccomp.NameWithConditions{
+		{Name: "prlimit64", Conditions: seccomp.ArgumentConditions{differs(0, 0), differs(0, os.Getpid()), differs(2, 0)}},
+		{Name: "setpriority", Conditions: seccomp.ArgumentConditions{differs(1, 0), differs(1, os.Getpid())}},
+		{Name: "setpriority", Conditions: seccomp.ArgumentConditions{{Argument: 0, Operation: seccomp.Equal, Value: unix.PRIO_USER}}},
+	}
 }

@@ -96,14 +96,21 @@ func TestSandboxDeniesChangesToOtherProcesses(t *testing.T) {
 	testsupport.RequireValue(output.Read(make([]byte, 1)))
 	for _, statement := range []string{
 		"import resource; resource.prlimit(%d, resource.RLIMIT_CORE, (0, 0))",
-		"os.sched_setaffinity(%d, os.sched_getaffinity(0))",
 		"os.setpriority(os.PRIO_PROCESS, %d, 19)",
 	} {
 		if output := runPython(t, fmt.Sprintf(statement, target.Process.Pid)); !strings.Contains(output, "PermissionError") {
 			t.Errorf("%s prints %q; expected PermissionError", statement, output)
 		}
 	}
-	testsupport.AssertEqual(t, "own limit", runPython(t, "import resource; resource.prlimit(0, resource.RLIMIT_CORE, (0, 0))"), "succeeded\n")
+	for _, statement := range []string{
+		"import resource; resource.prlimit(0, resource.RLIMIT_CORE, (0, 0))",
+		"import resource; resource.prlimit(os.getpid(), resource.RLIMIT_CORE, (0, 0))",
+		"os.nice(1)",
+		"os.setpriority(os.PRIO_PROCESS, os.getpid(), 19)",
+		"import threading; thread = threading.Thread(target=lambda: os.sched_setaffinity(threading.get_native_id(), os.sched_getaffinity(0))); thread.start(); thread.join()",
+	} {
+		testsupport.AssertEqual(t, statement, runPython(t, statement), "succeeded\n")
+	}
 }
 
 func TestMemoryLimitCoversAllProcessesOfAController(t *testing.T) {
