@@ -100,13 +100,35 @@ type adoptedGroup struct{ hosts, driftedHosts map[string]int64 }
 // selectAdoptedValue returns the value that host keeps. isOverwritten is true if key is a member of an adopted mapping.
 func (d *DesiredConfig) selectAdoptedValue(host *HostConfig, key string, isOverwritten bool) (value adoptedValue, needsSetting bool) {
 	_, isPushed := d.findSetting(key)
+	_, hasOwnSetting := d.pushed[key]
+	enclosingKey := host.findEnclosingKey(key)
 	switch {
+	case enclosingKey != "" && isOverwritten && !hasOwnSetting:
+		// The host reports key only as a part of that mapping.
+		mapping := d.getValue(host, enclosingKey)
+		if d.hasDrifted(host, enclosingKey) {
+			mapping = host.GetDriftValue(enclosingKey)
+		}
+		return adoptedValue{host.selectPart(key, mapping.getMember(enclosingKey, key)), true}, true
 	case d.hasDrifted(host, key):
 		return adoptedValue{host.GetDriftValue(key), isPushed || isOverwritten || !d.isHeld(host, key)}, true
 	case isPushed || isOverwritten:
 		return adoptedValue{host.selectPart(key, d.getValue(host, key)), true}, isOverwritten
 	}
 	return adoptedValue{d.expected[key], false}, false
+}
+
+// findEnclosingKey returns the innermost key with a state of which key is a member, or "" if key has a state of its own.
+func (h *HostConfig) findEnclosingKey(key string) (enclosingKey string) {
+	for parent := range h.Keys {
+		if ContainsKey(parent, key) && len(parent) > len(enclosingKey) {
+			enclosingKey = parent
+		}
+	}
+	if enclosingKey == key {
+		return ""
+	}
+	return enclosingKey
 }
 
 // addKey commits a drifted value if most hosts have it. template.Old is the value in fleet.yaml.

@@ -157,7 +157,7 @@ func (c *hostInventory) listLackingHosts() (members []Member) {
 	for _, service := range c.services[:len(c.Rollout.Services)] {
 		for index := range service.hosts {
 			host := &service.hosts[index]
-			if (host.agent != nil || host.isRecordedUp) && host.record.Status != HostConfirmed && c.Rollout.TargetsHost(host.record.Member) {
+			if (host.agent != nil || host.isRecordedUp) && host.record.Status != HostConfirmed && c.Rollout.ReachesHost(host.record.Member, c.Recording.Zones) {
 				members = append(members, host.record.Member)
 			}
 		}

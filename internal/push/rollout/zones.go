@@ -24,3 +24,31 @@ func listCurrentZones(setting Setting, zones []snapshot.Zone) (names []string) {
 	}
 	return names
 }
+
+// ReachesHost reports whether the rollout's values apply to member once it completes. Unlike TargetsHost, it follows a
+// zone that a recording with zones has renamed.
+func (d *Definition) ReachesHost(member Member, zones []snapshot.Zone) bool {
+	return d.TargetsHost(member) || slices.ContainsFunc(d.Zones[member.Service], func(zone string) bool {
+		return slices.Contains(listCurrentZones(Setting{Zone: zone}, zones), member.Zone)
+	})
+}
+
+// AddZoneAliases returns settings, and a copy of each for every other name under which c stores its zone: with or
+// without a region. A name without a region applies to all regions that have such a zone.
+func (c *ServiceConfig) AddZoneAliases(settings []Setting) []Setting {
+	stored := slices.Clone(c.Committed)
+	for _, layer := range c.Layers {
+		stored = append(stored, layer.Settings...)
+	}
+	aliased := slices.Clone(settings)
+	for _, setting := range settings {
+		for _, other := range stored {
+			isAlias := strings.HasSuffix(setting.Zone, "/"+other.Zone) || strings.HasSuffix(other.Zone, "/"+setting.Zone)
+			if isAlias && setting.Zone != "" && other.Zone != "" && other.overlapsKey(setting.Key) {
+				aliased = append(aliased, setting)
+				aliased[len(aliased)-1].Zone = other.Zone
+			}
+		}
+	}
+	return aliased
+}

@@ -209,9 +209,10 @@ func (tx *transaction) reopenRollout(r *rollout.Rollout, rehearsed *RehearsedRev
 func (v *View) CheckRevert(r *rollout.Rollout) (needsVerdicts bool, err error) {
 	for _, edit := range v.ListRolloutEdits(r.ID) {
 		config := v.GetServiceConfig(edit.Service)
-		conflicts := config.ListLocks(edit.Settings)
+		settings := v.addZoneAliases(&config, edit.Settings)
+		conflicts := config.ListLocks(settings)
 		if r.Outcome == rollout.OutcomeComplete {
-			later, overlapping := config.ListLaterSettings(edit.Settings)
+			later, overlapping := config.ListLaterSettings(settings)
 			conflicts, needsVerdicts = append(conflicts, overlapping...), needsVerdicts || len(later) > 0
 		}
 		if len(conflicts) == 0 {

@@ -125,11 +125,19 @@ type keyLock struct {
 	service string
 }
 
+// addZoneAliases makes a comparison of settings with config independent of the recordings that named their zones.
+func (v *View) addZoneAliases(config *rollout.ServiceConfig, settings []rollout.Setting) []rollout.Setting {
+	if !v.HasVersion3() {
+		return settings
+	}
+	return config.AddZoneAliases(settings)
+}
+
 func (v *View) listLocks(edits []ServiceEdit) (locks []keyLock) {
 	for _, edit := range edits {
 		for _, service := range edit.Services {
 			config := v.GetServiceConfig(service)
-			for _, setting := range config.ListLocks(edit.Settings) {
+			for _, setting := range config.ListLocks(v.addZoneAliases(&config, edit.Settings)) {
 				locks = append(locks, keyLock{setting, cmp.Or(service, "all")})
 			}
 		}
