@@ -3,6 +3,5 @@
 - Found by: an independent tester (a model).
 - Symptom: After several deletions in a row, a deleted recording was `latest` again, stored by "the gate".
 - Cause: The server stored any snapshot that it had derived and the ledger lacked. With an empty mix, that is the recording itself.
-- Fix: A snapshot that a server makes names its source, which must exist. The ledger's count of deletions fences that check. Deleting the copy of a recording in a newer model version also deletes the original, from which it would be made again.
-- Test: `TestGateStoresNothingOfADeletedRecording`, `TestCopyOfARecordingTakesItsPosition`.
-- Limit: a copy made before ledger version 3 does not name its original, so both must be deleted, the original first.
+- Fix: A snapshot that a server makes names its source, which must exist. The ledger's count of deletions fences that check.
+- Test: `TestGateStoresNothingOfADeletedRecording`.

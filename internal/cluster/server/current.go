@@ -51,7 +51,7 @@ func (s *Server) getRecording() *rollout.Recording {
 	return cmp.Or(s.current.recording.Load(), &rollout.Recording{})
 }
 
-// followRecordings loads each new recording until ctx ends. Permits never wait for that.
+// followRecordings loads each new recording until ctx ends. Permits wait only for the first.
 func (s *Server) followRecordings(ctx context.Context) {
 	changed, unsubscribe := s.ledger.Subscribe(ledger.TableSnapshots)
 	defer unsubscribe()
@@ -74,6 +74,26 @@ func (s *Server) followRecordings(ctx context.Context) {
 		case <-retry:
 		}
 	}
+}
+
+// requireRecording returns once getRecording is empty only if the ledger has no recording. After a start,
+// the empty one would hide drift and declare no key as secret.
+func (s *Server) requireRecording(ctx context.Context) error {
+	if s.getRecording().ID != "" {
+		return nil
+	}
+	var latest ledger.Snapshot
+	err := s.readLedger(ctx, func(view *ledger.View) error {
+		latest, _ = view.GetLatestRecording()
+		return nil
+	})
+	if err != nil || latest.ID == "" {
+		return err
+	}
+	if _, err = s.loadRecording(ctx, latest.ID); err != nil || s.getRecording().ID == "" {
+		return api.Errorf(api.CodeUnavailable, "server %s has not loaded the newest recording: %v", s.config.Address, cmp.Or(err, errors.New("it was replaced")))
+	}
+	return nil
 }
 
 func (s *Server) loadRecording(ctx context.Context, id string) (*rollout.Recording, error) {
@@ -137,6 +157,9 @@ func (s *Server) pinCommitted(ctx context.Context) (pinnedConfig, error) {
 
 // pinMix returns the snapshot of the newest recording with every host's desired config, and the mix's revision.
 func (s *Server) pinMix(ctx context.Context, stage mix.Stage) (pinnedConfig, error) {
+	if err := s.requireRecording(ctx); err != nil {
+		return pinnedConfig{}, err
+	}
 	var latest api.Snapshot
 	var configs mix.Configs
 	var revision uint64

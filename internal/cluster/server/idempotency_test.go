@@ -1,7 +1,9 @@
 package server
 
 import (
+	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"testing"
 
@@ -68,5 +70,28 @@ func TestGateStoresNothingOfADeletedRecording(t *testing.T) {
 	for _, pinned := range []snapshot.Mix{{}, {Pushes: []snapshot.Push{{Service: "checkout"}}}} {
 		_, err := s.deriveSnapshot(t.Context(), recording, pinned)
 		testsupport.RequireError(t, err, ledger.ErrNotFound)
+	}
+}
+
+func TestDeletionIncludesOtherModelVersions(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	kept, copyID := c.uploadRecording(1), c.uploadRecording(2)
+	c.servers[0].stop()
+	s := testsupport.RequireValue(openServer(c.servers[0].config, nil))
+	c.waitUntil("the ledger answers", func() bool { return s.readLedger(t.Context(), func(*ledger.View) error { return nil }) == nil })
+	// An older release has stored the original, and no link between the two.
+	manifest := testsupport.RequireValue(snapshot.OpenManifest(t.Context(), copyID, s.blobs.Get))
+	manifest.ModelVersion--
+	encoded := testsupport.RequireValue(json.Marshal(manifest))
+	original := ledger.Snapshot{ID: snapshot.ComputeDigest(encoded), RecordingEnd: manifest.EndTime()}
+	original.Summary = testsupport.RequireValue(json.Marshal(api.Snapshot{ID: original.ID, RecordingEnd: original.RecordingEnd, ModelVersion: manifest.ModelVersion}))
+	c.requireCode(s.blobs.Put(original.ID, encoded), "")
+	testsupport.RequireValue(s.ledger.AddSnapshot(t.Context(), "", original, []string{original.ID}, s.blobs))
+	c.requireCode(s.close(), "")
+	c.runServer(c.servers[0], testsupport.RequireValue(net.Listen("tcp", c.servers[0].config.Address)))
+
+	testsupport.RequireValue(c.operator.DeleteSnapshot(t.Context(), copyID))
+	if remaining := testsupport.RequireValue(c.operator.ListAllSnapshots(t.Context())).Snapshots; len(remaining) != 1 || remaining[0].ID != kept {
+		t.Errorf("remaining snapshots %+v; expected only %s", remaining, kept)
 	}
 }

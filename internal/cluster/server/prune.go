@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/kobaltline/twin/api"
@@ -62,8 +61,7 @@ func (s *Server) deleteUnusedRecordings(ctx context.Context, requestID string, u
 	if err != nil {
 		return nil, err
 	}
-	// The oldest goes first, because the deletion of a copy includes its original.
-	for _, id := range slices.Backward(targets) {
+	for _, id := range targets {
 		var record ledger.Snapshot
 		stepID := ledger.FormatStepID(requestID, id)
 		err := s.callLedger(ctx, func(ctx context.Context) (err error) {
@@ -83,7 +81,6 @@ func (s *Server) deleteUnusedRecordings(ctx context.Context, requestID string, u
 			deleted = append(deleted, record)
 		}
 	}
-	slices.Reverse(deleted)
 	return deleted, nil
 }
 
@@ -106,9 +103,8 @@ func listUnusedRecordings(view *ledger.View, request api.PruneRequest) (unused [
 			markUsed(id)
 		}
 	}
-	isKept := func(recording ledger.Snapshot) bool { return isUsed[recording.ID] }
 	for recording := range view.ScanSnapshots("") {
-		if time.Since(recording.RecordingEnd).Seconds() >= request.OlderThanSeconds && !slices.ContainsFunc(view.ListOriginals(recording), isKept) {
+		if !isUsed[recording.ID] && time.Since(recording.RecordingEnd).Seconds() >= request.OlderThanSeconds {
 			unused = append(unused, recording)
 		}
 	}

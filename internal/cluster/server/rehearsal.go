@@ -249,6 +249,9 @@ func (s *Server) readRehearsalInput(ctx context.Context, id string) (input api.R
 	if decodeError != nil {
 		return input, api.Errorf(api.CodeInternal, "decode the input of rehearsal %s: %v", record.ID, decodeError)
 	}
+	if err := s.requireRecording(ctx); err != nil {
+		return api.RehearsalInput{}, err
+	}
 	// An older release stored secret values in the change itself.
 	input.Change = *s.getRecording().Config.RedactChange(&input.Change)
 	return input, nil

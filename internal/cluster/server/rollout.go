@@ -50,6 +50,9 @@ func summarizeRollout(view *ledger.View, r *rollout.Rollout) api.RolloutSummary 
 
 func (s *Server) describeRollout(ctx context.Context, id string, includeHosts bool) (api.Rollout, error) {
 	document := api.Rollout{Stages: []api.RolloutStage{}}
+	if err := s.requireRecording(ctx); err != nil {
+		return document, err
+	}
 	err := s.readLedger(ctx, func(view *ledger.View) error {
 		r, err := view.FindRollout(id)
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"reflect"
 	"slices"
 	"time"
 
@@ -212,9 +213,13 @@ func (s *Server) deleteSnapshot(r *http.Request) (api.Snapshot, error) {
 	if err != nil && !api.HasCode(err, api.CodeNotFound) {
 		return target, err
 	}
+	versions, err := s.listOtherVersions(r.Context(), target)
+	if err != nil {
+		return target, err
+	}
 	var deleted ledger.Snapshot
 	err = s.callLedger(r.Context(), func(ctx context.Context) (err error) {
-		deleted, err = s.ledger.DeleteSnapshot(ctx, ledger.FormatStepID(getRequestID(r), reference), cmp.Or(target.ID, reference))
+		deleted, err = s.ledger.DeleteAllVersions(ctx, ledger.FormatStepID(getRequestID(r), reference), cmp.Or(target.ID, reference), versions)
 		return err
 	})
 	if err != nil {
@@ -222,4 +227,33 @@ func (s *Server) deleteSnapshot(r *http.Request) (api.Snapshot, error) {
 	}
 	s.logger.Info("snapshot deleted", "snapshot", deleted.ID, "caller", getCaller(r).Name)
 	return describeSnapshot(deleted)
+}
+
+// listOtherVersions returns the recordings that differ from target only in their model version. It compares
+// manifests, because older releases did not record which recording a copy was made from.
+func (s *Server) listOtherVersions(ctx context.Context, target api.Snapshot) (ids []string, err error) {
+	if target.ID == "" || target.BaseID != "" {
+		return nil, nil
+	}
+	var candidates []ledger.Snapshot
+	err = s.ledger.ReadLocal(func(view *ledger.View) error {
+		candidates = view.ListSimultaneousRecordings(ledger.Snapshot{RecordingEnd: target.RecordingEnd})
+		return nil
+	})
+	for _, candidate := range candidates {
+		if other, _ := describeSnapshot(candidate); other.ModelVersion == target.ModelVersion {
+			continue
+		}
+		targetManifest, targetErr := snapshot.OpenManifest(ctx, target.ID, s.blobs.Get)
+		manifest, err := snapshot.OpenManifest(ctx, candidate.ID, s.blobs.Get)
+		if err = cmp.Or(targetErr, err); errors.Is(err, blobstore.ErrLost) {
+			continue // A lost recording must remain deletable.
+		} else if err != nil {
+			return nil, api.Errorf(api.CodeUnavailable, "compare snapshots %.12s and %.12s: %v", target.ID, candidate.ID, err)
+		}
+		if manifest.ModelVersion = targetManifest.ModelVersion; reflect.DeepEqual(manifest, targetManifest) {
+			ids = append(ids, candidate.ID)
+		}
+	}
+	return ids, err
 }

@@ -5,6 +5,7 @@ package supervisor
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -88,16 +89,16 @@ func (h *Hub) grantPermits(ctx context.Context, batch *twinv1.GrantPermitsReques
 		return nil, ledger.ErrUnavailable
 	}
 	var grant rollout.Grant
-	isUpgradePending := false
+	var refusal error
 	err := h.ledger.Read(ctx, func(view *ledger.View) error {
-		// Servers of ledger version 2 would misread the host records of this release. The error sends the relay to one of them.
-		if isUpgradePending = view.HasCurrentConfig() && !view.HasVersion3() && len(batch.GetRequests()) > 0; isUpgradePending {
+		recording := h.GetRecording()
+		if refusal = checkMayReconcile(view, recording, batch); refusal != nil {
 			for _, request := range batch.GetRequests() {
 				request.Instance = "" // Only its halts count.
 			}
 		}
 		duplicates := h.refuseDuplicates(view, batch)
-		grant = rollout.GrantPermits(view, h.GetRecording(), h.ListHalts(), batch)
+		grant = rollout.GrantPermits(view, recording, h.ListHalts(), batch)
 		for _, index := range duplicates {
 			grant.Response.Replies[index].Duplicate = true
 		}
@@ -111,8 +112,8 @@ func (h *Hub) grantPermits(ctx context.Context, batch *twinv1.GrantPermitsReques
 			h.HoldHalt(rollout.NewRecoveredHalt(halt))
 		}
 	}
-	if isUpgradePending {
-		return nil, ledger.ErrUpgradePending
+	if refusal != nil {
+		return nil, refusal
 	}
 	if len(grant.Updates) > 0 {
 		refusedHosts, err := h.ledger.UpdateHosts(ctx, grant.Updates)
@@ -122,6 +123,22 @@ func (h *Hub) grantPermits(ctx context.Context, batch *twinv1.GrantPermitsReques
 		grant.VoidReplies(refusedHosts)
 	}
 	return grant.Response, nil
+}
+
+// checkMayReconcile returns an error, which sends the relay to another server, if this one would misjudge the batch's hosts.
+func checkMayReconcile(view *ledger.View, recording *rollout.Recording, batch *twinv1.GrantPermitsRequest) error {
+	if len(batch.GetRequests()) == 0 {
+		return nil
+	}
+	if view.HasCurrentConfig() && !view.HasVersion3() { // Servers of ledger version 2 would misread the host records of this release.
+		return ledger.ErrUpgradePending
+	}
+	if recording.ID == "" { // Without fleet.yaml, every drift would count as corrected.
+		if latest, found := view.GetLatestRecording(); found {
+			return fmt.Errorf("%w: this server has not loaded recording %.12s yet", ledger.ErrUnavailable, latest.ID)
+		}
+	}
+	return nil
 }
 
 // refuseDuplicates returns the indexes of the requests whose host belongs to another agent: the one that the

@@ -23,7 +23,7 @@ type Snapshot struct {
 	Parent       string    `json:"parent,omitempty"`
 	RecordingEnd time.Time `json:"recording_end"`
 	// Source is the snapshot from which a server made this one. From version3 on, it is stored for the copy of a recording
-	// in a newer model version. The copy directly precedes its source in ListSnapshots, and its deletion includes the source.
+	// in a newer model version. The copy directly precedes its source in ListSnapshots.
 	Source string `json:"source,omitempty"`
 	// Controllers holds the digests of the pinned controller executables.
 	Controllers []string `json:"controllers,omitempty"`
@@ -51,8 +51,9 @@ type addSnapshotInput struct {
 }
 
 var (
-	addSnapshotCommand    = defineCommand("add_snapshot", version1, applyAddSnapshot)
-	deleteSnapshotCommand = defineCommand("delete_snapshot", version1, applyDeleteSnapshot)
+	addSnapshotCommand     = defineCommand("add_snapshot", version1, applyAddSnapshot)
+	deleteSnapshotCommand  = defineCommand("delete_snapshot", version1, applyDeleteSnapshot)
+	deleteRecordingCommand = defineCommand("delete_recording", version3, applyDeleteRecording)
 )
 
 // AddSnapshot replicates chunks to a majority of servers and then records the snapshot. chunks
@@ -157,6 +158,47 @@ func (l *Ledger) DeleteSnapshot(ctx context.Context, requestID, id string) (Snap
 	return deleteSnapshotCommand.execute(ctx, l, requestID, id)
 }
 
+type deleteRecordingInput struct {
+	ID       string   `json:"id"`
+	Versions []string `json:"versions,omitempty"`
+}
+
+// DeleteAllVersions is DeleteSnapshot that also deletes versions: the same recording under other model versions,
+// which would otherwise stay current or be copied again. A copy that is made meanwhile is deleted too.
+func (l *Ledger) DeleteAllVersions(ctx context.Context, requestID, id string, versions []string) (Snapshot, error) {
+	isSingle := false
+	err := l.ReadUnrecovered(func(view *View) error {
+		_, isRetry, _ := view.FindDeletedSnapshot(requestID)
+		isSingle = isRetry || !view.HasVersion3() && len(versions) == 0
+		return nil
+	})
+	if err != nil {
+		return Snapshot{}, err
+	}
+	if isSingle {
+		return l.DeleteSnapshot(ctx, requestID, id)
+	}
+	return deleteRecordingCommand.execute(ctx, l, requestID, deleteRecordingInput{id, versions})
+}
+
+func applyDeleteRecording(tx *transaction, input deleteRecordingInput) (Snapshot, error) {
+	deleted, err := applyDeleteSnapshot(tx, input.ID)
+	if err != nil || deleted.Parent != "" {
+		return deleted, err
+	}
+	ids := append([]string{input.ID}, input.Versions...)
+	// The original of a copy follows it, so this order also finds the copy of a copy.
+	for _, recording := range slices.Backward(tx.ListSimultaneousRecordings(deleted)) {
+		if slices.Contains(ids, recording.ID) || slices.Contains(ids, recording.Source) {
+			ids = append(ids, recording.ID)
+			if _, err := applyDeleteSnapshot(tx, recording.ID); err != nil {
+				return Snapshot{}, err
+			}
+		}
+	}
+	return deleted, nil
+}
+
 func applyDeleteSnapshot(tx *transaction, id string) (Snapshot, error) {
 	deleted, found := tx.GetSnapshot(id)
 	if !found {
@@ -164,14 +206,12 @@ func applyDeleteSnapshot(tx *transaction, id string) (Snapshot, error) {
 	}
 	isDeleted := map[string]bool{}
 	var releasedChunks []string
-	for _, original := range tx.ListOriginals(deleted) {
-		for _, snapshot := range append(slices.Collect(tx.ScanSnapshots(original.ID)), original) {
-			chunks, _ := getRecord[[]string](tx.View, tableSnapshotChunks, snapshot.ID)
-			isDeleted[snapshot.ID], releasedChunks = true, append(releasedChunks, chunks...)
-			tx.batch.Delete(TableSnapshots, snapshot.ID)
-			tx.batch.Delete(tableSnapshotChunks, snapshot.ID)
-			tx.unindexSnapshot(snapshot)
-		}
+	for _, snapshot := range append(slices.Collect(tx.ScanSnapshots(id)), deleted) {
+		chunks, _ := getRecord[[]string](tx.View, tableSnapshotChunks, snapshot.ID)
+		isDeleted[snapshot.ID], releasedChunks = true, append(releasedChunks, chunks...)
+		tx.batch.Delete(TableSnapshots, snapshot.ID)
+		tx.batch.Delete(tableSnapshotChunks, snapshot.ID)
+		tx.unindexSnapshot(snapshot)
 	}
 	for _, rehearsal := range tx.ListUnfinishedRehearsals() {
 		if isDeleted[rehearsal.Snapshot] {

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -73,26 +72,23 @@ func (v *View) ListRolloutSnapshots(r *rollout.Rollout) []string {
 	return ids
 }
 
-// ListOriginals returns a snapshot, the stored recording of which it is a copy, that one's original, and so on.
-func (v *View) ListOriginals(snapshot Snapshot) []Snapshot {
-	if original, found := v.GetSnapshot(snapshot.Source); found {
-		return append([]Snapshot{snapshot}, v.ListOriginals(original)...)
-	}
-	return []Snapshot{snapshot}
-}
-
-// listSuperseding returns the other recordings that have the end of source and precede it in ListSnapshots,
-// in ascending order of Sequence.
-func (v *View) listSuperseding(source Snapshot) (later []Snapshot) {
+// ListSimultaneousRecordings returns the recordings that have the RecordingEnd of snapshot, in the order of ListSnapshots.
+func (v *View) ListSimultaneousRecordings(snapshot Snapshot) (recordings []Snapshot) {
 	for recording := range v.ScanSnapshots("") {
-		if recording.ID == source.ID {
+		if recording.RecordingEnd.Before(snapshot.RecordingEnd) {
 			break
 		}
-		if recording.RecordingEnd.Equal(source.RecordingEnd) {
-			later = append(later, recording)
+		if recording.RecordingEnd.Equal(snapshot.RecordingEnd) {
+			recordings = append(recordings, recording)
 		}
 	}
-	slices.SortFunc(later, func(a, b Snapshot) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return recordings
+}
+
+// listSuperseding returns the simultaneous recordings that were added after source, in the order of their addition.
+func (v *View) listSuperseding(source Snapshot) []Snapshot {
+	later := slices.DeleteFunc(v.ListSimultaneousRecordings(source), func(other Snapshot) bool { return other.Sequence <= source.Sequence })
+	slices.Reverse(later)
 	return later
 }
 

@@ -67,7 +67,7 @@ func TestCopyOfARecordingTakesItsPosition(t *testing.T) {
 	m.addRecording("newest-copy", "newest")
 	m.addRecording("newest-copy", "newest")
 	testsupport.AssertEqual(t, "recordings", readState(m, listRecordingIDs), []string{"newest-copy", "newest", "newer", "copy", "recording"})
-	m.requireError(commitCommand(m, deleteSnapshotCommand, "newest-copy"), nil)
+	m.requireError(commitCommand(m, deleteRecordingCommand, deleteRecordingInput{ID: "newest"}), nil)
 	m.requireError(commitCommand(m, deleteSnapshotCommand, "recording"), nil)
 	testsupport.AssertEqual(t, "recordings after two deletions", readState(m, listRecordingIDs), []string{"newer", "copy"})
 }
