@@ -23,9 +23,11 @@ func (c Configs) AddSuperseded(fleet *snapshot.Fleet, listEdits func(rolloutID s
 		}
 		return replacedByRollout[rolloutID][service]
 	}
-	// A run reads the recorded value only of the keys of a process.
+	// An old limit of an autoscaler can contradict the other limit, which would stop every run.
 	affectsRecording := func(key string) bool {
-		return slices.ContainsFunc(fleet.Config.ListAffectedKeys(key), func(affected string) bool { return !spec.IsControllerKey(affected) })
+		return slices.ContainsFunc(fleet.Config.ListAffectedKeys(key), func(affected string) bool {
+			return affected != "autoscaler.min_hosts" && affected != "autoscaler.max_hosts" && !spec.IsPlatformKey(affected)
+		})
 	}
 	extended := maps.Clone(c)
 	for service, config := range c {

@@ -19,25 +19,27 @@ func TestEachSampleHasTheValueThatWasCommittedAtItsTime(t *testing.T) {
 		// Rollouts complete before, during and after the recording.
 		samples := random.Perm(3 * recording.SampleCount)[:2+random.IntN(4)]
 		slices.Sort(samples)
+		key := []string{"memory_cost", "replicas"}[seed%2]
 		var config rollout.ServiceConfig
 		edits := map[string][]ledger.RolloutEdit{}
 		for index := range samples {
 			samples[index] -= recording.SampleCount
 			setting := rollout.Setting{
-				Key: "memory_cost", Old: rollout.Value(fmt.Sprint(index + 1)), Value: rollout.Value(fmt.Sprint(index + 2)),
+				Key: key, Old: rollout.Value(fmt.Sprint(index + 1)), Value: rollout.Value(fmt.Sprint(index + 2)),
 				Rollout: fmt.Sprint("rollout-", index), Sequence: uint64(index + 2), CommittedAt: recording.SampleTime(samples[index]),
 			}
 			edits[setting.Rollout] = []ledger.RolloutEdit{{Service: "api", Replaced: config.CommitSettings([]rollout.Setting{setting})}}
 		}
 		pinned := pinConfigs(recording, Configs{"api": config}.AddSuperseded(&recording.Fleet, func(id string) []ledger.RolloutEdit { return edits[id] }))
-		resolveCost := func(edits []spec.Edit) int {
-			return int(testsupport.RequireValue(pinned.Config.Resolve("api", spec.Inferred{}, edits...)).MemoryCost / spec.One)
+		resolveValue := func(edits []spec.Edit) int {
+			resolved := testsupport.RequireValue(pinned.Config.Resolve("api", spec.Inferred{Replicas: 1}, edits...))
+			return max(int(resolved.MemoryCost/spec.One), resolved.Replicas)
 		}
-		testsupport.AssertEqual(t, "current memory_cost", resolveCost(pinned.ListCurrentEdits("api", nil)), 1+len(samples))
+		testsupport.AssertEqual(t, "current "+key, resolveValue(pinned.ListCurrentEdits("api", nil)), 1+len(samples))
 		for sample := 0; sample < recording.SampleCount; sample += 20 {
 			pushCount, _ := slices.BinarySearch(samples, sample+1)
-			testsupport.AssertEqual(t, fmt.Sprint("memory_cost at sample ", sample, " after pushes at ", samples),
-				resolveCost(pinned.ListRecordedEdits("api", nil, sample)), 1+pushCount)
+			testsupport.AssertEqual(t, fmt.Sprint(key, " at sample ", sample, " after pushes at ", samples),
+				resolveValue(pinned.ListRecordedEdits("api", nil, sample)), 1+pushCount)
 		}
 	}
 }

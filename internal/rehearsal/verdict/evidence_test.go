@@ -204,3 +204,9 @@ func TestADeviationThatAPushExplainsNeedsNoApproval(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherEditDoesNotLetAVersionReachAllHostsAtOnce(t *testing.T) {
+	fleet := newCallerFleet(t, idleService, idleService, "keys: {banner: {inert: true}}")
+	change := parseChange(fleet, "edits: [{services: [db], set: {image: v2}}, {services: [web], set: {banner: new}}], rollout: [{budget: 100%, bake: 5m}]")
+	testsupport.AssertEqual(t, "failures", len(rehearseChange(t, fleet, change, "no-fault").failed), 1)
+}

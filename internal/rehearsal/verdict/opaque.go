@@ -71,7 +71,12 @@ func (e *Evaluation) checkCrash() (violations []Violation) {
 	if !e.testsCrash() {
 		return nil
 	}
-	push, targetCount := e.results[PairKey{Kind: PairCrash}].rollout, e.effects.TargetHostCount
+	push, targetCount := e.results[PairKey{Kind: PairCrash}].rollout, 0
+	for index := range e.effects.Groups {
+		if group := &e.effects.Groups[index]; len(e.listOpaqueValues(group)) > 0 {
+			targetCount += len(group.InitialSlots)
+		}
+	}
 	isStopped := push.stageCount <= 1 && push.status != model.RolloutCompleted
 	if push.pushedHostCount == 0 || isStopped && push.pushedHostCount < max(targetCount, 2) {
 		return nil
