@@ -54,3 +54,14 @@ func TestValueStaysSecretAfterARestoreLosesItsDeclaration(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherSubmitterCannotConfirmASecretByItsDigest(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	const change = "services: [api], set: {db_password: correct-horse}"
+	digest := c.rehearseChange(change).Change
+	testsupport.AssertEqual(t, "digest of the same submitter's change", c.rehearseChange(change).Change, digest)
+	c.Client = c.Client.WithToken(strings.TrimSpace(c.runCommand("token", "create", "--name", "other", "--role", "proposer")))
+	if c.rehearseChange(change).Change == digest {
+		t.Error("two submitters get one digest for a secret value")
+	}
+}

@@ -24,6 +24,7 @@ func mapValues(change *spec.Change, convert func(key string, value spec.Value) s
 
 // sealAllSecrets is sealSecrets for the keys that are secret in the rehearsed fleet or in the newest recording.
 func (s *Server) sealAllSecrets(ctx context.Context, rehearsed *spec.FleetConfig, change *spec.Change) (*spec.Change, error) {
+	rehearsed = rehearsed.UpgradeControllers(change)
 	var latest ledger.Snapshot
 	err := s.ledger.ReadLocal(func(view *ledger.View) error {
 		latest, _ = view.GetLatestRecording()
@@ -39,18 +40,22 @@ func (s *Server) sealAllSecrets(ctx context.Context, rehearsed *spec.FleetConfig
 	if err != nil {
 		return nil, err
 	}
-	return s.sealSecrets(ctx, &recording.Config, change)
+	newest := recording.Config
+	newest.Controllers = rehearsed.Controllers
+	return s.sealSecrets(ctx, &newest, change)
 }
 
 // sealSecrets saves the secret values of change in the ledger, and returns the change with their references.
 func (s *Server) sealSecrets(ctx context.Context, fleet *spec.FleetConfig, change *spec.Change) (*spec.Change, error) {
 	change = fleet.RemovePreviousSecrets(change)
+	caller, _ := ctx.Value(callerKey{}).(ledger.Token)
 	var secrets []ledger.Secret
 	indexes := map[ledger.Secret]int{}
 	mapValues(change, func(key string, value spec.Value) spec.Value {
 		if fleet.RedactValue(key, value) == spec.RedactedValue {
 			secret := ledger.Secret{Key: key, Value: rollout.NewValue(value)}
-			indexes[secret], secrets = len(secrets), append(secrets, secret)
+			indexes[secret], secret.Submitter = len(secrets), caller.Name
+			secrets = append(secrets, secret)
 		}
 		return value
 	})

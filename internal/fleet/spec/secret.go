@@ -26,8 +26,24 @@ func (f *FleetConfig) IsSecret(key string) bool {
 			return *isSecret
 		}
 	}
+	if f.isQuantitySetting(key) {
+		return false
+	}
 	key = strings.ToLower(key)
 	return slices.ContainsFunc(secretWords, func(word string) bool { return strings.Contains(key, word) })
+}
+
+// isQuantitySetting reports whether a controller declares key with a number, a duration or a boolean as its default.
+// Such a key, as autoscaler.token_rate, is no credential, and the controller must get its value in a rehearsal.
+func (f *FleetConfig) isQuantitySetting(key string) bool {
+	controller, _, _ := strings.Cut(key, ".")
+	value, isDeclared := f.Controllers[ControllerName(controller)].Settings[key]
+	if !isDeclared {
+		return false
+	}
+	_, numberError := ParseRatio(string(value))
+	_, durationError := ParseDuration(string(value))
+	return numberError == nil || durationError == nil || value == "true" || value == "false"
 }
 
 // IsSecretValue reports whether the value of a key is a secret, or the reference to one.
@@ -96,7 +112,7 @@ func (f *FleetConfig) RedactEdit(edit Edit) Edit {
 // RedactChange returns a copy of the change without secret values. It has the same digest and the same
 // effect on the model. After a round trip through JSON, WithDigest restores the digest.
 func (f *FleetConfig) RedactChange(change *Change) *Change {
-	return f.RemovePreviousSecrets(change).MapEdits(f.RedactEdit).WithDigest(change.Digest())
+	return f.RemovePreviousSecrets(change).MapEdits(f.UpgradeControllers(change).RedactEdit).WithDigest(change.Digest())
 }
 
 // RemovePreviousSecrets returns a copy of the change without the secret values of Previous.

@@ -77,7 +77,7 @@ func parseYAML(data []byte, root *yaml.Node) error {
 		return nil
 	}
 	if err != nil {
-		return err
+		return redactError(err)
 	}
 	// A document without entries is a block mapping, whether it was spelled as nothing or as {}.
 	if top := root.Content[0]; len(top.Content) == 0 && (top.Kind == yaml.MappingNode || top.ShortTag() == nullTag) {
@@ -93,7 +93,7 @@ func parseYAML(data []byte, root *yaml.Node) error {
 		return errors.New("expected one YAML document")
 	}
 	// Decoding into a value rejects duplicate keys and aliases that contain themselves.
-	return root.Decode(new(any))
+	return redactError(root.Decode(new(any)))
 }
 
 // GetValue returns the value of a dotted key. A mapping includes the members that the file spells as dotted names.

@@ -16,7 +16,7 @@ func parseJSON(data []byte) (*yaml.Node, error) {
 		return nil, errors.New("the text is not valid UTF-8")
 	}
 	if err := json.Unmarshal(data, new(json.RawMessage)); err != nil {
-		return nil, err
+		return nil, redactError(err)
 	}
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.UseNumber()
@@ -114,7 +114,7 @@ func appendScalar(output []byte, node *yaml.Node) ([]byte, error) {
 	}
 	var value any
 	if err := node.Decode(&value); err != nil {
-		return nil, err
+		return nil, redactError(err)
 	}
 	if encoded, err := json.Marshal(value); err == nil && encoded[0] != '"' {
 		return append(output, encoded...), nil

@@ -24,13 +24,26 @@ type Secret struct {
 	Reference string        `json:"reference"`
 	Key       string        `json:"key"`
 	Value     rollout.Value `json:"value"`
+	// Submitter is empty before version3. Equal references would let one submitter confirm a guess of another's value.
+	Submitter string `json:"submitter,omitempty"`
 }
 
 var saveSecretsCommand = defineCommand("save_secrets", version2, applySaveSecrets)
 
-// SaveSecrets returns a reference for each of secrets, which is the same each time for one key and value.
+// SaveSecrets returns a reference for each of secrets, which is the same each time for one key, value and submitter.
 func (l *Ledger) SaveSecrets(ctx context.Context, secrets []Secret) (references []string, err error) {
+	hasVersion3 := false
+	err = l.ReadUnrecovered(func(view *View) error {
+		hasVersion3 = view.HasVersion3()
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	for index := range secrets {
+		if !hasVersion3 {
+			secrets[index].Submitter = ""
+		}
 		var random [16]byte
 		_, _ = rand.Read(random[:]) // It never fails.
 		secrets[index].Reference = fmt.Sprintf("%s%x", SecretPrefix, random)
@@ -40,7 +53,7 @@ func (l *Ledger) SaveSecrets(ctx context.Context, secrets []Secret) (references 
 
 func applySaveSecrets(tx *transaction, secrets []Secret) (references []string, err error) {
 	for _, secret := range secrets {
-		digest := fmt.Sprintf("%x", sha256.Sum256([]byte(secret.Key+keySeparator+string(secret.Value))))
+		digest := fmt.Sprintf("%x%s", sha256.Sum256([]byte(secret.Key+keySeparator+string(secret.Value))), secret.Submitter)
 		reference, found := getRecord[string](tx.View, tableSecretIndex, digest)
 		if !found {
 			reference = secret.Reference
