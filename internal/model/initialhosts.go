@@ -61,13 +61,31 @@ func (r *recording) selectInitialSlots(slots []snapshot.Slot, config *spec.Confi
 		zoneCounts[zone]++
 	}
 	slices.SortStableFunc(indexes, compareSlots)
-	r.initialHostCount = r.latestHostCount
+	r.initialHostCount, r.earliestHostCount = r.latestHostCount, earliestCount
 	if config.Autoscaler.Enabled {
 		r.initialHostCount = earliestCount
 	}
 	for _, index := range indexes[:r.initialHostCount] {
 		r.slots[index].isInitial = true
 	}
+}
+
+// GetEarliestInferred is GetInferred with the host count of the service's first sample.
+func (p *Prepared) GetEarliestInferred(service int) spec.Inferred {
+	inferred := p.GetInferred(service)
+	inferred.Replicas = int(p.recordings[service].earliestHostCount)
+	return inferred
+}
+
+// GetBaselineInferred is GetInferred without the effect of pushes that lowered replicas during the recording.
+func (p *Prepared) GetBaselineInferred(service int) spec.Inferred {
+	fleet, inferred := &p.Snapshot.Fleet, p.GetInferred(service)
+	for _, edit := range fleet.ListServiceEdits(fleet.Services[service].Name) {
+		if slices.ContainsFunc(edit.ListKeys(), func(key string) bool { return slices.Contains(fleet.Config.ListAffectedKeys(key), "replicas") }) {
+			inferred.Replicas = max(inferred.Replicas, int(p.recordings[service].earliestHostCount))
+		}
+	}
+	return inferred
 }
 
 // findMembershipRange returns the first and the last sample at which a service has a host.

@@ -24,6 +24,7 @@ type recording struct {
 	zones []uint16
 	// initialHostCount counts the hosts of tick 0, and latestHostCount those with which the service ends the recording.
 	initialHostCount, latestHostCount int32
+	earliestHostCount                 int32
 	// hostCapacity is the capacity of an average host.
 	hostCapacity int64
 	// spans holds the result of Prepared.GetRecordedSpans.

@@ -59,7 +59,7 @@ func computeUtilizationAtLimit(prepared *model.Prepared, service, spareCount int
 		}
 		return config.Replicas
 	}
-	baseline, baselineError := prepared.Snapshot.Config.Resolve(prepared.Snapshot.Services[service].Name, prepared.GetInferred(service))
+	baseline, baselineError := prepared.Snapshot.Config.Resolve(prepared.Snapshot.Services[service].Name, prepared.GetBaselineInferred(service))
 	if err == nil && baselineError == nil { // A run reports an error.
 		// If a push that lowers the limit also lowered the load, small steps could lower both without end.
 		hostCount = max(computeLimit(config), computeLimit(&baseline))

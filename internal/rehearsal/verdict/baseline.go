@@ -19,7 +19,7 @@ func (e *Evaluation) addBaseline(analysis *changeAnalysis) {
 	analysis.earlierEffects, analysis.isContinued = map[int]*scenario.Effect{}, map[int]bool{}
 	fleet, baseline, continued, equalCount := &e.prepared.Snapshot.Fleet, &spec.Change{}, &spec.Change{}, 0
 	for _, service := range e.listBaselineServices() {
-		edit, earlier := e.buildRestoringEdit(service)
+		edit, earlier := e.buildRestoringEdit(service, e.prepared.GetBaselineInferred(service))
 		if earlier == nil {
 			continue
 		}
@@ -69,7 +69,7 @@ func (e *Evaluation) listBaselineServices() (services []int) {
 	for service := range fleet.Services {
 		isListed := isLoaded[service]
 		if !isListed && slices.ContainsFunc(listOutgoingCalls(fleet.Calls, service), func(call snapshot.Call) bool { return isLoaded[call.Callee] }) {
-			_, earlier := e.buildRestoringEdit(service)
+			_, earlier := e.buildRestoringEdit(service, e.prepared.GetBaselineInferred(service))
 			isListed = earlier != nil && earlier.After.CallFactor > earlier.Before.CallFactor
 		}
 		if isListed {
@@ -81,14 +81,14 @@ func (e *Evaluation) listBaselineServices() (services []int) {
 
 // buildRestoringEdit returns the edit that gives a service's pushed keys their values from fleet.yaml and kept, and
 // the effect that it undoes. That is nil if there is none.
-func (e *Evaluation) buildRestoringEdit(service int, kept ...spec.Edit) (spec.Edit, *scenario.Effect) {
+func (e *Evaluation) buildRestoringEdit(service int, inferred spec.Inferred, kept ...spec.Edit) (spec.Edit, *scenario.Effect) {
 	fleet, name, edit := &e.prepared.Snapshot.Fleet, e.getServiceName(service), spec.Edit{Set: spec.Settings{}}
 	pushes := fleet.ListServiceEdits(name)
 	if len(pushes) == 0 {
 		return edit, nil
 	}
 	// After an error every value is empty, and the service has no baseline.
-	values, _ := fleet.Config.ResolveValues(name, e.prepared.GetInferred(service), kept...)
+	values, _ := fleet.Config.ResolveValues(name, inferred, kept...)
 	for _, push := range pushes {
 		for _, key := range push.ListKeys() {
 			switch value := values[key].Value; {

@@ -74,7 +74,7 @@ func (e *Evaluation) buildRecordedChange() *spec.Change {
 	for _, service := range services {
 		if sample, _, hasLaterPush := findRecordedPeriod(e.prepared, service); hasLaterPush {
 			name := e.getServiceName(service)
-			edit, _ := e.buildRestoringEdit(service, fleet.ListRecordedEdits(name, nil, sample)...)
+			edit, _ := e.buildRestoringEdit(service, e.prepared.GetEarliestInferred(service), fleet.ListRecordedEdits(name, nil, sample)...)
 			addServiceEdit(recorded, name, edit.FilterKeys(func(key string) bool { return !spec.IsPlatformKey(key) }))
 		}
 	}

@@ -3,6 +3,7 @@ package verdict_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -55,4 +56,17 @@ func TestStepsOfDifferentCallersAddUpInTheirCallee(t *testing.T) {
 		result := rehearseChange(t, pushed, parseChange(pushed, "services: [caller59], set: {call_factor: 1.2}"), "surge-fleet")
 		testsupport.AssertEqual(t, fmt.Sprint("failures after ", pushCount, " pushes"), len(result.failed), failureCount)
 	}
+}
+
+func TestARecordingOfAPushedSizeDoesNotMoveTheBaselineAtOnce(t *testing.T) {
+	const appliedSample = 600
+	fleet := newCallerFleet(t, idleService, snapshottest.Service{
+		HostCount: 120, GetMembership: func(slot int) (int, int) { return 0, []int{lastSample, appliedSample - 1}[slot/90] },
+		GetCPU: func(_ int, at time.Duration) float64 { return []float64{0.4, 0.4 * 120 / 90}[at/(appliedSample*30*time.Second)] },
+	}, "")
+	push := newPush("db", "replicas", "90")
+	push.AppliedUnixMilli = fleet.Snapshot.SampleTime(appliedSample).UnixMilli()
+	pushed := deriveFleet(fleet, snapshot.Mix{Pushes: []snapshot.Push{push}})
+	result := rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {replicas: 89}"), "surge-entry-points")
+	testsupport.AssertEqual(t, "failure with earlier steps", len(result.failed) > 0 && result.hasNote(verdict.NoteEarlierSteps), true)
 }
