@@ -13,6 +13,7 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 var useReferenceFleet = flag.Bool("reference", false, "plant the incidents in the 40,000-host reference fleet")
@@ -67,25 +68,31 @@ func TestBuiltInScenariosCatchPlantedChanges(t *testing.T) {
 	fleet := buildPlantedFleet(t)
 	executor := rehearsal.Executor{Options: rehearsal.ReferenceExecutor.Options, Cache: rehearsal.NewControlCache(2 << 30)}
 	forEachIncident(t, func(t *testing.T, current *incident) {
-		rehearse := func(file string) (failedScenarios []string, hasIncident bool) {
+		rehearse := func(file string) (failedScenarios, incidentScenarios []string) {
 			outcomes, err := executor.Rehearse(t.Context(), fleet, current.loadChange(t, file), scenario.ListBuiltIn(), func(rehearsal.Outcome) {})
 			checkError(t, err)
 			for _, outcome := range outcomes {
 				if outcome.Verdict.Result != verdict.Pass {
 					failedScenarios = append(failedScenarios, outcome.Verdict.Scenario)
-					// Half a zone of cold caches leaves this fleet so near a collapse that one more restart often causes it, whatever the stages.
-					isUnavoidable := current.directory == "slack-2022" && outcome.Verdict.Scenario == "push-during-zone-loss"
-					hasIncident = hasIncident || !isUnavoidable && slices.ContainsFunc(outcome.Verdict.Violations, current.isExpectedViolation)
+				}
+				if slices.ContainsFunc(outcome.Verdict.Violations, current.isExpectedViolation) {
+					incidentScenarios = append(incidentScenarios, outcome.Verdict.Scenario)
 				}
 			}
 			t.Logf("%d scenarios block %s: %v", len(failedScenarios), file, failedScenarios)
-			return failedScenarios, hasIncident
+			return failedScenarios, incidentScenarios
 		}
 		if failedScenarios, _ := rehearse("change.yaml"); len(failedScenarios) == 0 {
-			t.Error("no built-in scenario blocks the change")
+			t.Fatal("no built-in scenario blocks the change")
 		}
-		if _, hasIncident := rehearse("fix.yaml"); hasIncident {
-			t.Errorf("the fix violates %s in %s", current.check, current.service)
+		_, incidentScenarios := rehearse("fix.yaml")
+		// Half a zone of cold caches leaves this fleet so near a collapse that one more restart often causes it, whatever the stages.
+		isKnownBug := current.directory == "slack-2022" && slices.Equal(incidentScenarios, []string{"push-during-zone-loss"})
+		if len(incidentScenarios) > 0 && !isKnownBug {
+			t.Fatalf("the fix violates %s in %s in the scenarios %v", current.check, current.service, incidentScenarios)
+		}
+		if current.directory == "slack-2022" && !*useReferenceFleet {
+			knownbug.Expect(t, "slack-2022-fix-fails-zone-loss", isKnownBug, "the fix has the incident's violation in push-during-zone-loss")
 		}
 	})
 }

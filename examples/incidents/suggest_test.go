@@ -11,6 +11,7 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/rehearsal/search"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 // suggestAlternatives rehearses change in the built-in scenarios, and searches for alternatives.
@@ -33,15 +34,17 @@ func TestEachChangeGetsSuggestionsThatPass(t *testing.T) {
 		fleet := newFleet(t, current.buildSnapshot(t).Fleet)
 		result := suggestAlternatives(t, fleet, current.loadChange(t, "change.yaml"))
 		expectedKind := cmp.Or(expectedKinds[current.directory], api.SuggestValue)
-		// In ingress-nginx-5671, even the value next to the current one fails a scenario.
-		isExpected := current.directory != "ingress-nginx-5671"
-		if slices.ContainsFunc(result.Suggestions, func(s api.Suggestion) bool { return s.Kind == expectedKind }) != isExpected {
-			t.Errorf("the result is %+v: expected a suggestion of kind %s: %t", result, expectedKind, isExpected)
-		}
 		for _, suggestion := range result.Suggestions {
 			if failed := listFailedScenarios(t, fleet, suggestion.Change, scenario.ListBuiltIn()); len(failed) > 0 {
 				t.Errorf("%q fails %v", suggestion.Description, failed)
 			}
+		}
+		hasKind := slices.ContainsFunc(result.Suggestions, func(s api.Suggestion) bool { return s.Kind == expectedKind })
+		if current.directory == "ingress-nginx-5671" {
+			knownbug.Expect(t, "no-suggested-probe-threshold", !hasKind, "even the value next to the current one fails a scenario")
+		}
+		if !hasKind {
+			t.Errorf("the result is %+v: expected a suggestion of kind %s", result, expectedKind)
 		}
 	})
 }

@@ -10,7 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
@@ -147,4 +150,17 @@ func TestACallThatStopsOnSpreadNamesTheFullRunsOfItsRepetition(t *testing.T) {
 		executor.FullRuns = spread.FullRuns
 	}
 	assertVerdictEqualsFullRuns(t, fleet, change, source, executor)
+}
+
+func TestRemotePairsNeverChangeAVerdict(t *testing.T) {
+	rapid.Check(t, func(drawer *rapid.T) {
+		fleet, _ := generateFleet(drawer, rapid.IntRange(10, 16).Draw(drawer, "serviceCount"), rapid.Uint64().Draw(drawer, "seed"))
+		source := rapid.SampledFrom(scenario.ListBuiltIn()).Draw(drawer, "scenario")
+		cluster := &fakeCluster{}
+		defer cluster.goroutines.Wait()
+		executor := cluster.newExecutor(t, fleet)
+		executor.Cache = NewControlCache(rapid.SampledFrom([]int64{1 << 30, 0}).Draw(drawer, "cacheBytes"))
+		executor.NoReuse = rapid.IntRange(0, 4).Draw(drawer, "reuse") == 4
+		assertVerdictEqualsFullRuns(drawer, fleet, drawChange(drawer, fleet), &source, executor)
+	})
 }

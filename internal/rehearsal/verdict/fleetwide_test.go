@@ -12,6 +12,7 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
@@ -50,15 +51,20 @@ func TestSaturatedPushQueueNeitherBlocksHarmlessChangesNorHidesOneVictim(t *test
 	source, err := snapshot.New(generated.Fleet, nil)
 	testsupport.RequireNoError(t, err)
 	const restarts = "faults: [{kind: mass_restart, fraction: 0.33, at: 2h}]"
+	maxReplicateCount := 0
 	for _, scenario := range []string{restarts, "faults: [{kind: traffic_surge, factor: 1.5, at: 2h, duration: 30m}]"} {
 		for _, factor := range []string{"0.99", "1.005", "1.012", "1.02"} {
 			result := checkFleetWideVerdict(t, source, "multiply: {cpu_cost: "+factor+"}", scenario, "")
 			if !hasNote(result, verdict.NoteHostsExhausted) {
 				t.Errorf("factor %s: notes %+v; expected a note of contention", factor, result.Notes)
 			}
+			maxReplicateCount = max(maxReplicateCount, result.Replicates)
 		}
 	}
 	checkFleetWideVerdict(t, source, "multiply: {cpu_cost: 1.01}, set: {repair.startup_grace: 6m}", restarts, "user-db")
+	t.Run("harmless changes need at most 3 replicates", func(t *testing.T) {
+		knownbug.Expect(t, "contention-multiplies-replicates", maxReplicateCount > 3, fmt.Sprintf("a change needed %d replicates", maxReplicateCount))
+	})
 }
 
 // newPeak returns a utilization of 0.2 that is peakCPU for duration from start on.
