@@ -7,3 +7,5 @@
 - Fix: Mixes have a platform layer once its rollout has a host, and a stage's candidate changes the platform.
 - Test: TestPlatformIsChangedFromTheFirstStage.
 - The original case also required that no host has both values. The model applies `repair.*` by host, so the first stages' mixes pass, and a later stage fails as expected.
+- A second model confirmed that: promise 3 asks for a passing verdict on each stage's mix, and the stage with 6 of 8 hosts is blocked.
+  TestStageIsBlockedByItsCombinationWithAnUncommittedPlatformValue requires that no stage with a failing combination starts, in either order.

@@ -38,6 +38,7 @@ func Build(fleet *snapshot.Fleet, configs Configs, stage Stage) (mix snapshot.Mi
 	for _, member := range stage.NewHosts {
 		newHosts[member.Service] = append(newHosts[member.Service], member.Name)
 	}
+	configs = addAbortedPlatformLayers(configs)
 	for _, service := range slices.Sorted(maps.Keys(configs)) {
 		config := configs[service]
 		config = config.SelectEffective(&fleet.Config, fleet.Zones, service)
@@ -87,6 +88,26 @@ func removeUnreadableSettings(fleet *spec.FleetConfig, config *rollout.ServiceCo
 	for index := range config.Layers {
 		config.Layers[index].Settings = slices.DeleteFunc(config.Layers[index].Settings, isRemoved)
 	}
+}
+
+// addAbortedPlatformLayers returns configs with a platform layer for each rollout whose platform keys some host has.
+// The ledger removes the platform's own layer on an abort, because it has no hosts.
+func addAbortedPlatformLayers(configs Configs) Configs {
+	result := maps.Clone(configs)
+	for _, service := range slices.Sorted(maps.Keys(configs)) {
+		for _, layer := range configs[service].Layers {
+			platform := result[""]
+			if layer.Rollout == "" || len(layer.Hosts) == 0 || platform.FindLayer(layer.Rollout) != nil {
+				continue
+			}
+			settings := slices.DeleteFunc(slices.Clone(layer.Settings), func(setting rollout.Setting) bool { return !spec.IsPlatformKey(setting.Key) })
+			if len(settings) > 0 {
+				platform.Layers = append(slices.Clip(platform.Layers), rollout.Layer{Rollout: layer.Rollout, Settings: settings})
+				result[""] = platform
+			}
+		}
+	}
+	return result
 }
 
 // listPlatformPushes returns the control's pushes for a layer of the platform. Such a layer has no hosts: the platform
