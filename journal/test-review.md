@@ -53,7 +53,9 @@ A second review, also by a model that wrote none of the changes, compared these 
 | `InvalidateLanes` and `CheckSkippedCalls` | Stricter | They cover the new shortcuts too. |
 | `BenchmarkBurst` has other costs | No test | Its earlier figures are not comparable. |
 
-## Gaps that remain
+## Gaps that remained at a6dcb8e
+
+`bugs/weak-test-39.md` to `bugs/weak-test-51.md` say what became of each.
 
 - The planted incidents excuse the `slack-2022` fix in `push-during-zone-loss`, and `ingress-nginx-5671` expects no suggested value. Both record limits of the product.
 - The recall of scans is measured with another planting than before, so the two figures are not comparable.

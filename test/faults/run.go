@@ -35,9 +35,10 @@ type Options struct {
 	ProgressTimeout time.Duration
 	// HasAgents adds rollouts to the load. A local cluster always has agents.
 	HasAgents bool
-	// Profile and LargeHostCount are those of workload.Options.
-	Profile        generator.Profile
-	LargeHostCount int
+	// These are the fields of workload.Options.
+	Profile           generator.Profile
+	LargeHostCount    int
+	SendsLateRequests bool
 
 	// The remaining fields apply only to a local cluster; see injector.Options and injector.Schedule.
 	ServerCount, WorkerCount int
@@ -107,7 +108,7 @@ func RecordExternal(ctx context.Context, options Options, clientConfigPath strin
 func (o Options) startWorkload(ctx context.Context, clientConfigPath string, recorder *history.Recorder) (*workload.Workload, error) {
 	return workload.Start(ctx, workload.Options{
 		ClientConfigPath: clientConfigPath, Executable: o.Executable, Seed: o.Seed, HasAgents: o.HasAgents, ProgressTimeout: o.ProgressTimeout,
-		Profile: o.Profile, LargeHostCount: o.LargeHostCount, WaitsForCatchUp: o.HasRealAgents,
+		Profile: o.Profile, LargeHostCount: o.LargeHostCount, WaitsForCatchUp: o.HasRealAgents, SendsLateRequests: o.SendsLateRequests,
 	}, recorder)
 }
 

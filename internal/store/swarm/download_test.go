@@ -24,10 +24,12 @@ const (
 	idealDuration = testChunkCount * sendDuration
 )
 
-// runInVirtualTime uses one thread. In Go 1.26 the timers of a synctest bubble share one context of
-// the race detector, which crashes if two threads fire them at once.
+// runInVirtualTime uses one thread under the race detector. In Go 1.26 the timers of a synctest bubble share one
+// context of that detector, which crashes if two threads fire them at once.
 func runInVirtualTime(t *testing.T, test func(*testing.T)) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	if hasRaceDetector {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	}
 	synctest.Test(t, test)
 }
 

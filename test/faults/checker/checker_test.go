@@ -79,6 +79,14 @@ var defects = []struct {
 		f.revertWithoutHost(52)
 		f.Faults = nil
 	}},
+	{"end without a host while only a server has a fault", history.CheckFinalConfig, func(f *fixture) {
+		f.revertWithoutHost(63)
+		f.Faults[0].Target = "server"
+	}},
+	{"end without a host while only one of two relays has a fault", history.CheckFinalConfig, func(f *fixture) {
+		f.revertWithoutHost(63)
+		f.Processes, f.Faults[0].Target = []history.Process{{Name: "second-relay", Role: "relay"}}, "relay"
+	}},
 	{"end that does not name a missing host", history.CheckFinalConfig, func(f *fixture) {
 		f.revertWithoutHost(63)
 		f.rollout.HostProblems = nil
@@ -92,6 +100,12 @@ var defects = []struct {
 	{"write without a record", history.CheckConfigFiles, func(f *fixture) { f.addFileVersion(25, f.hosts[0], "new") }},
 	// The fixture's snapshot has no mix, so its candidate has the value on all hosts.
 	{"rehearsed value that a file lacks", history.CheckConfigFiles, func(f *fixture) { f.addFileVersion(1, f.hosts[1], "") }},
+	{"attempt limit without a fault of a worker", history.CheckProgress, func(f *fixture) { f.addRehearsalAtAttemptLimit() }},
+	{"one request reverts twice", history.CheckAdmission, func(f *fixture) {
+		f.addExchange(40, "POST /v1/rollouts/rollout/revert", api.ResumeRequest{}, f.rollout)
+		event := api.HistoryEvent{Action: "reverted", Actor: "operator", Rollout: "rollout"}
+		f.addExchange(50, "GET /v1/history", nil, api.History{Events: []api.HistoryEvent{event, event}})
+	}},
 	{"rollout never ends", history.CheckProgress, func(f *fixture) { f.rollout.Status = api.RolloutRunning }},
 	{"apply after receiving the halt", history.CheckHalt, func(f *fixture) { f.addEvent(22, api.EventApplied, f.hosts[0]) }},
 	{"apply under a permit from before the halt", history.CheckHalt, func(f *fixture) {
@@ -144,5 +158,25 @@ func TestHostMayCatchUpWithARolloutThatEndedWithoutIt(t *testing.T) {
 		if report := f.checkHistory(); len(report.Violations) > 0 || report.Counts["hosts that were behind an ended rollout"] != 1 {
 			t.Errorf("report = %+v; expected one host that was behind and no violation", report)
 		}
+	}
+}
+
+func TestFaultsOfAllRelaysExplainAnEndWithoutAHost(t *testing.T) {
+	f := newFixture(t)
+	f.revertWithoutHost(63)
+	f.Processes, f.Faults[0].Target = []history.Process{{Name: "second-relay", Role: "relay"}}, "relay"
+	f.addFault("second-relay", 38, 55)
+	if report := f.checkHistory(); len(report.Violations) > 0 {
+		t.Errorf("violations = %+v; expected none", report.Violations)
+	}
+}
+
+func TestFaultOfAWorkerExplainsTheAttemptLimit(t *testing.T) {
+	f := newFixture(t)
+	f.addRehearsalAtAttemptLimit()
+	f.Processes = []history.Process{{Name: "worker", Role: "worker"}}
+	f.addFault("worker", -1, 1)
+	if report := f.checkHistory(); len(report.Violations) > 0 || report.Counts["rehearsals with outcome attempt limit"] != 1 {
+		t.Errorf("report = %+v; expected one rehearsal at its attempt limit and no violation", report)
 	}
 }

@@ -120,7 +120,7 @@ func (c *checker) findCatchUpDefect(pushed api.Rollout, host, service string, co
 	switch {
 	case contradiction.end.Equal(endOfTime):
 		return "it never caught up"
-	case measureUncovered(lifetime, faults) == measureUncovered(lifetime, nil):
+	case measureUncovered(lifetime, c.listDisconnections(host)) == measureUncovered(lifetime, nil):
 		return "no fault explains that"
 	case delay > catchUpDeadline:
 		return fmt.Sprintf("it caught up only after %v without a fault or a halt", delay)
@@ -162,16 +162,51 @@ func (c *checker) isAbsent(pushed api.Rollout, host string, until time.Time) boo
 
 // listPathFaults returns the times in which the host's agent, a relay or a server had a fault or was recovering.
 func (c *checker) listPathFaults(host string) (faults []interval) {
-	isOnPath := map[string]bool{c.agentsByHost[host]: true}
 	for _, process := range c.Processes {
-		isOnPath[process.Name] = isOnPath[process.Name] || process.Role == "relay" || process.Role == "server"
+		if process.Name == c.agentsByHost[host] || process.Role == "relay" || process.Role == "server" {
+			faults = append(faults, c.listProcessFaults(process.Name)...)
+		}
 	}
+	return faults
+}
+
+// listDisconnections returns the times in which a fault may have kept a host from every relay: one of its agent,
+// or simultaneous ones of all relays.
+func (c *checker) listDisconnections(host string) []interval {
+	outages := []interval{{end: endOfTime}}
+	for _, process := range c.Processes {
+		if process.Role == "relay" {
+			outages = intersectIntervals(outages, c.listProcessFaults(process.Name))
+		}
+	}
+	return append(outages, c.listProcessFaults(c.agentsByHost[host])...)
+}
+
+// listProcessFaults returns the times in which a process had a fault or was recovering.
+func (c *checker) listProcessFaults(name string) (faults []interval) {
 	for _, fault := range c.Faults {
-		if isOnPath[fault.Target] {
+		if fault.Target == name {
 			faults = append(faults, interval{fault.StartTime, fault.EndTime.Add(recoveryAllowance)})
 		}
 	}
 	return faults
+}
+
+func intersectIntervals(first, second []interval) (common []interval) {
+	for _, a := range first {
+		for _, b := range second {
+			if a.start.After(b.start) {
+				b.start = a.start
+			}
+			if a.end.Before(b.end) {
+				b.end = a.end
+			}
+			if b.start.Before(b.end) {
+				common = append(common, b)
+			}
+		}
+	}
+	return common
 }
 
 // listHaltIntervals returns the times in which a halt may have stopped a rollout of service.

@@ -92,11 +92,19 @@ func (f *fixture) addExchange(second int, endpoint string, request, response any
 
 // addCanceledRehearsal adds a read at second 50 of another rehearsal of the change, which ended without a verdict.
 func (f *fixture) addCanceledRehearsal(endSecond int) {
+	f.addIncompleteRehearsal(endSecond, &api.Error{Code: api.CodeCanceled})
+}
+
+func (f *fixture) addRehearsalAtAttemptLimit() {
+	f.addIncompleteRehearsal(0, &api.Error{Code: api.CodeUnavailable, Message: "scenario no-fault has no verdict: attempt 12 on worker a failed"})
+}
+
+func (f *fixture) addIncompleteRehearsal(endSecond int, cause *api.Error) {
 	canceled := api.Rehearsal{
 		RehearsalSummary: f.result.RehearsalSummary, MissingRequired: []string{"no-fault"}, Pending: []api.PendingScenario{{Scenario: "no-fault"}},
 	}
 	canceled.ID, canceled.ChangeName, canceled.SubmittedAt = "canceled", "canceled", convertSeconds(endSecond)
-	canceled.Status, canceled.Error = api.StatusIncomplete, &api.Error{Code: api.CodeCanceled}
+	canceled.Status, canceled.Error = api.StatusIncomplete, cause
 	f.addExchange(50, "GET /v1/rehearsals/canceled", nil, canceled)
 }
 
@@ -140,7 +148,9 @@ func (f *fixture) revertWithoutHost(catchUpSecond int) {
 func (f *fixture) checkHistory() *Report {
 	f.addExchange(1, "POST /v1/rehearsals", f.request, f.result)
 	f.addExchange(10, "POST /v1/rollouts", api.RolloutRequest{Rehearsal: "rehearsal"}, f.rollout)
-	f.Processes = []history.Process{{Name: "server", Role: "server"}, {Name: "relay", Role: "relay"}, {Name: "agent", Role: "agent", Events: f.events}}
+	f.Processes = append(f.Processes, []history.Process{
+		{Name: "server", Role: "server"}, {Name: "relay", Role: "relay"}, {Name: "agent", Role: "agent", Events: f.events},
+	}...)
 	report, err := CheckHistory(f.t.Context(), &f.History)
 	testsupport.RequireNoError(f.t, err)
 	return report

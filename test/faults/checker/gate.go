@@ -40,6 +40,31 @@ func (c *checker) checkApprovals() {
 	}
 }
 
+// checkInterventions requires a request of its own for each revert by an operator in a rollout's history.
+func (c *checker) checkInterventions() {
+	requestCounts := map[string]int{}
+	for _, revert := range c.listRequests("POST /v1/rollouts/*/revert") {
+		requestCounts[revert.GetResourceID()]++
+		c.countIf(c.hasCompleted(c.rollouts[revert.GetResourceID()]), "reverts of completed rollouts")
+	}
+	isAcknowledged := map[string]bool{}
+	for attempt := range c.listExchanges("POST /v1/rollouts/*/*") {
+		c.countIf(isAcknowledged[attempt.RequestID], "interventions repeated after their reply")
+		isAcknowledged[attempt.RequestID] = isAcknowledged[attempt.RequestID] || attempt.IsSuccess()
+	}
+	for _, read := range listReplies[api.History](c, "GET /v1/history") {
+		eventCounts := map[string]int{}
+		for _, event := range read.document.Events {
+			if event.Action != "reverted" || event.Actor == "twin" {
+				continue
+			}
+			if eventCounts[event.Rollout]++; eventCounts[event.Rollout] > requestCounts[event.Rollout] {
+				c.addViolation(history.CheckAdmission, "rollout %s has more reverts than its %d requests", event.Rollout, requestCounts[event.Rollout])
+			}
+		}
+	}
+}
+
 // stageChecker checks the snapshots on which forward stages passed.
 type stageChecker struct {
 	*checker

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -150,13 +151,22 @@ func (c *checker) checkOutcome(outcome api.RehearsalSummary) {
 	case cause == nil:
 	case cause.Code == api.CodeCanceled, cause.Code == api.CodeTimeout && c.findRequest(outcome).TimeoutSeconds > 0:
 		description = string(cause.Code)
-	case attemptLimitPattern.MatchString(cause.Message):
+	case attemptLimitPattern.MatchString(cause.Message) && c.hasWorkerFaultDuring(outcome):
 		description = "attempt limit"
 	default:
 		c.addViolation(history.CheckProgress, "rehearsal %s ended without an answer: %s", outcome.ID, cause.Message)
 	}
 	c.report.Counts["rehearsals"]++
 	c.report.Counts["rehearsals with outcome "+description]++
+}
+
+// hasWorkerFaultDuring reports whether a worker had a fault, or was recovering, between a rehearsal's submission and its end.
+func (c *checker) hasWorkerFaultDuring(outcome api.RehearsalSummary) bool {
+	elapsed := time.Duration(outcome.ElapsedSeconds * float64(time.Second))
+	lifetime := interval{outcome.SubmittedAt, outcome.SubmittedAt.Add(elapsed + clockTolerance)}
+	return slices.ContainsFunc(c.Processes, func(process history.Process) bool {
+		return process.Role == "worker" && len(intersectIntervals([]interval{lifetime}, c.listProcessFaults(process.Name))) > 0
+	})
 }
 
 // checkAdmission requires that a submission creates at most one rehearsal, and a refused one none.

@@ -76,6 +76,7 @@ func (c *checker) checkRollouts() {
 	}
 	c.checkStarts()
 	c.checkApprovals()
+	c.checkInterventions()
 	stages := c.newStageChecker()
 	hasPassed := map[verdictKey]bool{}
 	for _, read := range c.rehearsals {

@@ -109,7 +109,10 @@ func (s *session) pushChange(ctx context.Context) error {
 	if id == "" || err != nil {
 		return err
 	}
-	return s.superviseRollout(ctx, id, !isUndisturbed)
+	if err := s.superviseRollout(ctx, id, !isUndisturbed); err != nil || !s.options.SendsLateRequests {
+		return err
+	}
+	return s.revertCompletedRollout(ctx, id)
 }
 
 // superviseRollout returns once the rollout has ended. It stops intervening when the workload stops.
@@ -132,16 +135,19 @@ func (s *session) superviseRollout(ctx context.Context, id string, mayIntervene 
 // haltAndRelease halts a rollout, and then resumes, reverts or aborts it.
 func (s *session) haltAndRelease(ctx context.Context, id string) (err error) {
 	halts, path := s.holdHalt(ctx, api.HaltRequest{Rollout: id}, s.drawHaltDuration()), "/v1/rollouts/"+id
+	if err := s.repeatInterventions(ctx); err != nil {
+		s.reportError(ctx, err)
+	}
 	switch s.random.IntN(10) {
 	case 0:
-		_, err = call[any](ctx, s, http.MethodPost, path+"/abort", nil)
+		err = s.sendIntervention(ctx, path+"/abort", nil)
 	case 1, 2:
-		_, err = call[any](ctx, s, http.MethodPost, path+"/revert", halts)
+		err = s.sendIntervention(ctx, path+"/revert", halts)
 	case 3, 4: // The second halt can overtake the resume on its way to the agents.
 		s.sendUntilDefinite(ctx, s.newRequest(http.MethodPost, path+"/resume", halts))
 		_, err = call[any](ctx, s, http.MethodPost, path+"/resume", s.holdHalt(ctx, api.HaltRequest{Rollout: id}, s.drawHaltDuration()))
 	default:
-		_, err = call[any](ctx, s, http.MethodPost, path+"/resume", halts)
+		err = s.sendIntervention(ctx, path+"/resume", halts)
 	}
 	if api.HasCode(err, api.CodeConflict) {
 		return nil // The rollout ended before the halt.

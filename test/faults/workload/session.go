@@ -40,6 +40,10 @@ type session struct {
 	serverIndex int
 	// ownedIDs are the tokens or snapshots that the session has created and not yet removed.
 	ownedIDs []string
+	// interventions are the acknowledged resumes, reverts and aborts that repeatInterventions sends again.
+	interventions []request
+	// completedCount counts the session's completed rollouts.
+	completedCount int
 	// watchdog ends the final reads when one of them stalls. It is nil in other sessions.
 	watchdog *time.Timer
 }

@@ -32,6 +32,8 @@ type Options struct {
 	// WaitsForCatchUp delays half of the rollouts until no host is behind, because they could overwrite the values
 	// of a host that never catches up. Those rollouts get no intervention, so that there is something to catch up with.
 	WaitsForCatchUp bool
+	// SendsLateRequests reverts every second completed rollout, and repeats each acknowledged intervention under later halts.
+	SendsLateRequests bool
 	// Profile is that of the rehearsed fleets.
 	Profile generator.Profile
 	// LargeHostCount, if positive, is the size of a further fleet with rehearsals of its own, most of them partitioned.

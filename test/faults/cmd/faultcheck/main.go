@@ -53,6 +53,7 @@ func addWorkloadFlags(command *cobra.Command, options *faults.Options) {
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the workload and the faults")
 	flags.StringVar((*string)(&options.Profile), "profile", string(generator.ProfileCalm), "profile of the generated fleets: calm or busy")
 	flags.IntVar(&options.LargeHostCount, "large-hosts", 0, "hosts of a further fleet, which is mostly rehearsed in partitions")
+	flags.BoolVar(&options.SendsLateRequests, "late-requests", false, "also revert completed rollouts, and repeat acknowledged interventions under later halts")
 	flags.DurationVar(&options.ProgressTimeout, "progress-timeout", faults.DefaultProgressTimeout, "time limit of each recovery")
 	cobra.CheckErr(cmp.Or(command.MarkFlagRequired("twin"), command.MarkFlagRequired("out")))
 }
