@@ -48,6 +48,10 @@ func (e *Evaluation) addBaseline(analysis *changeAnalysis) {
 		}
 	}
 	analysis.baseline, analysis.continuedBaseline = completeBaseline(fleet, baseline), completeBaseline(fleet, continued)
+	// Added hosts are the remedy for other steps, so they add up only with earlier added hosts.
+	if !slices.ContainsFunc(e.effects.Groups, func(group scenario.Effect) bool { return !raisesOnlySize(group.Before, group.After) }) {
+		analysis.baseline = analysis.continuedBaseline
+	}
 	analysis.restoresBaseline = equalCount > 0 && equalCount == len(e.effects.Services)
 }
 

@@ -1,0 +1,65 @@
+package accuracy
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/kobaltline/twin/internal/bench/accuracy/oracle"
+	"github.com/kobaltline/twin/internal/fleet/generator"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
+)
+
+// newBenchmark returns the benchmark of `twin bench accuracy --seed`, with the named scenarios or all of them.
+func newBenchmark(t *testing.T, seed uint64, scenarioNames ...string) *benchmark {
+	t.Helper()
+	scenarios := append(scenario.ListBuiltIn(), drawScenarios(rand.New(rand.NewPCG(seed, 0)), randomScenarioCount)...)
+	return &benchmark{
+		fleet:     testsupport.RequireValue(generateFleet(t.Context(), generator.Options{Seed: seed, HostCount: 400, ServiceCount: 32, CallCount: 120}, 0)),
+		scenarios: testsupport.RequireValue(spec.SelectScenarios(scenarios, scenarioNames)),
+		executor:  rehearsal.Executor{Options: rehearsal.ReferenceExecutor.Options, Cache: rehearsal.NewControlCache(minCacheBytes)},
+	}
+}
+
+func newOutcome(fields string) *Outcome {
+	return &Outcome{Case: Case{Change: testsupport.RequireValue(spec.ParseChange("change", []byte("{"+fields+"}")))}}
+}
+
+func TestHarmThatTheFirstPairLacksIsBlocked(t *testing.T) {
+	b, outcome := newBenchmark(t, 30028), newOutcome("services: all, multiply: {repair.probe_period: 0.774}")
+	_, failure, err := b.rehearseCase(t.Context(), b.fleet, outcome)
+	testsupport.RequireNoError(t, err)
+	harmful := testsupport.RequireValue(spec.SelectScenarios(b.scenarios, []string{"hub-errors"}))
+	finding := testsupport.RequireValue((&oracle.Oracle{Fleet: b.fleet, Executor: b.executor}).JudgeScenario(t.Context(), &outcome.Change, &harmful[0]))
+	testsupport.AssertEqual(t, "label", finding.Label, oracle.Harmful)
+	knownbug.Expect(t, "rare-harm-passes", failure == nil && len(outcome.Unverified) == 0, "a change with a mean harm of over five margins passes")
+}
+
+func TestALowerCostOfAllServicesPasses(t *testing.T) {
+	b, outcome := newBenchmark(t, 20001, "changed-restart-loop"), newOutcome("services: all, multiply: {cpu_cost: 0.819}")
+	_, failure, err := b.rehearseCase(t.Context(), b.fleet, outcome)
+	testsupport.RequireNoError(t, err)
+	knownbug.Expect(t, "chance-blocks-harmless-change", failure != nil, "a change that the oracle calls harmless fails")
+}
+
+func TestAFailureThatNeedsTwoControllersHasAChainThroughBoth(t *testing.T) {
+	b, outcome := newBenchmark(t, 30026, "rack-loss"), newOutcome("services: [mobile-api], multiply: {autoscaler.min_hosts: 2.08}")
+	_, failure, err := b.rehearseCase(t.Context(), b.fleet, outcome)
+	if err != nil || failure == nil {
+		t.Fatalf("the change passes, with error %v: expected a failure", err)
+	}
+	ablation := testsupport.RequireValue(b.ablateFailure(t.Context(), b.fleet, &outcome.Change, &b.scenarios[0], failure))
+	testsupport.AssertEqual(t, "failures that need two controllers", ablation.JointFailureCount, 1)
+	knownbug.Expect(t, "explanation-lacks-joint-chain", ablation.ExplainedFailureCount == 0, "no interaction has both necessary controllers")
+}
+
+func TestAddedCapacityIsNotChargedWithTheOverloadThatItRelieves(t *testing.T) {
+	b, outcome := newBenchmark(t, 30026, "steady-state"), newOutcome("services: [checkout], set: {replicas: 30}")
+	outcome.Earlier = spec.Edit{Set: spec.Settings{"autoscaler.enabled": "false"}, Multiply: multiplyKey("cpu_cost", 2.812).Multiply}
+	if _, failure, err := b.rehearseCase(t.Context(), b.fleet, outcome); err != nil || failure != nil {
+		t.Errorf("the change has the violation %v and the error %v: expected a pass", outcome.Violation, err)
+	}
+}
