@@ -62,7 +62,9 @@ func TestARecordingOfAPushedSizeDoesNotMoveTheBaselineAtOnce(t *testing.T) {
 	const appliedSample = 600
 	fleet := newCallerFleet(t, idleService, snapshottest.Service{
 		HostCount: 120, GetMembership: func(slot int) (int, int) { return 0, []int{lastSample, appliedSample - 1}[slot/90] },
-		GetCPU: func(_ int, at time.Duration) float64 { return []float64{0.4, 0.4 * 120 / 90}[at/(appliedSample*30*time.Second)] },
+		GetCPU: func(_ int, at time.Duration) float64 {
+			return []float64{0.4, 0.4 * 120 / 90}[at/(appliedSample*30*time.Second)]
+		},
 	}, "")
 	push := newPush("db", "replicas", "90")
 	push.AppliedUnixMilli = fleet.Snapshot.SampleTime(appliedSample).UnixMilli()
