@@ -107,12 +107,16 @@ func (h *reconciler) listWatchedKeys() []string {
 	return slices.Compact(keys)
 }
 
-// leaveAbortedLayers takes a host that cannot report its values out of each aborted rollout that never gave it a permit.
-// It need then no longer report that rollout's keys, which may be the cause.
+// leaveAbortedLayers takes a host that cannot report its values out of each aborted rollout whose keys it has never
+// reported, and so was never permitted. It need then no longer report those keys, which may be the cause.
 func (h *reconciler) leaveAbortedLayers() {
 	for _, layer := range h.config.Layers {
 		record, _ := h.view.GetRolloutHost(layer.Rollout, h.host.Name)
-		if !layer.IsLocked && layer.HasHost(h.host.Name) && !record.IsReverse && !h.host.HasValueOf(layer.Rollout) {
+		hasReportedKeys := !slices.ContainsFunc(layer.Settings, func(setting Setting) bool {
+			_, isKnown := h.host.Keys[setting.Key]
+			return !isKnown
+		})
+		if !layer.IsLocked && layer.HasHost(h.host.Name) && !record.IsReverse && !hasReportedKeys && record.Status != HostConfirmed {
 			h.addReport(h.getRollout(layer.Rollout), record, Report{})
 			h.isBehind = true
 		}
