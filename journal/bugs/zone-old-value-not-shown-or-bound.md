@@ -5,4 +5,4 @@
 - Got: `edits` shows only 320 to 480. The start rehearses again and uses the approval, and the hosts of `zone-a` get 480.
 - Cause: internal/rehearsal/verdict/analysis.go:107 lists only the zones that the change names. internal/push/mix/edits.go:176 compares only the current edits, so it misses a rehearsed zone edit that no longer exists.
 - Fix: A start compares the edits in both directions, and `edits` lists each zone with its own value. `max_backends` can no longer have zones, so the case was rerun with `concurrency`.
-- Test: TestStartNoticesThatAZoneHasLostItsOwnOldValue.
+- Test: TestStartNoticesThatAZoneHasLostItsOwnOldValue, and TestOldValueOfAZoneIsShownAndBoundByAnApproval on real processes.
