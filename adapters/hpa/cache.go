@@ -36,10 +36,25 @@ var recommendations = recommendationCache{source: newPodSource()}
 func (c *recommendationCache) getHostCount(input *controller.AutoscalerInput) int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	input = scaleToWholePercent(input)
 	if hostCount, isFound := findHostCountWithOnePod(c.source, input); isFound {
 		return hostCount
 	}
 	return clampHosts(&input.Settings, c.getRecommendation(input))
+}
+
+// scaleToWholePercent multiplies the target and the CPU by one factor, so that the target is a whole percent of at
+// least 10. twin's are fractions of a host's capacity, and Kubernetes' are percents of the request.
+func scaleToWholePercent(input *controller.AutoscalerInput) *controller.AutoscalerInput {
+	const percent = controller.One / 100
+	target, scaled := max(input.Settings.TargetCPU, 1), *input
+	wholeTarget := target
+	for wholeTarget < 10*percent {
+		wholeTarget *= 10
+	}
+	wholeTarget = (wholeTarget + percent/2) / percent * percent
+	scaled.Settings.TargetCPU, scaled.Observation.CPU = wholeTarget, input.Observation.CPU*wholeTarget/target
+	return &scaled
 }
 
 func (c *recommendationCache) getRecommendation(input *controller.AutoscalerInput) int {

@@ -64,7 +64,7 @@ func (autoscaler) Decide(input *controller.AutoscalerInput, decision *controller
 // metrics, that is the current one.
 func recommendHosts(source *podSource, settings *controller.AutoscalerSettings, currentCount int) int {
 	calculator := podautoscaler.NewReplicaCalculator(source, source, cpuInitializationPeriod, initialReadinessDelay)
-	targetPercent := int32(max(1, (settings.TargetCPU*100+controller.One/2)/controller.One))
+	targetPercent := int32(settings.TargetCPU * 100 / controller.One)
 	replicaCount, _, _, _, err := calculator.GetResourceReplicas(context.Background(), int32(currentCount),
 		targetPercent, corev1.ResourceCPU, newTolerances(settings.Tolerance), "", labels.Everything(), "")
 	if err != nil {

@@ -47,3 +47,15 @@ func TestUpstreamAndStockAutoscalersKeepTheSameHostCount(t *testing.T) {
 		}
 	}
 }
+
+func TestTargetNeedNotBeAWholePercent(t *testing.T) {
+	for _, target := range []controller.Millionths{2_500, 14_000, 104_000, 1_500_000} {
+		input := controller.AutoscalerInput{
+			Settings:    controller.AutoscalerSettings{TargetCPU: target, MaxHosts: 1000},
+			Observation: controller.AutoscalerObservation{Ready: 100, CPU: 2 * target},
+		}
+		if hostCount := recommendations.getHostCount(&input); hostCount != 200 {
+			t.Errorf("target of %d millionths: %d hosts; expected 200", target, hostCount)
+		}
+	}
+}

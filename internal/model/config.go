@@ -68,7 +68,10 @@ func (c *hostConfig) getAutoscalerSettings() controller.AutoscalerSettings {
 }
 
 func (c *hostConfig) getRepairSettings() controller.RepairSettings {
-	settings := &c.Repair
+	settings := c.Repair
+	if settings.StartupTimeout > 0 {
+		settings.StartupGrace, settings.FailureThreshold = settings.StartupTimeout, 1
+	}
 	return controller.RepairSettings{
 		Enabled: settings.Enabled, ProbePeriod: int64(settings.ProbePeriod), FailureThreshold: settings.FailureThreshold,
 		StartupGrace: int64(settings.StartupGrace), Backoff: int64(settings.Backoff), MaxBackoff: int64(settings.MaxBackoff),

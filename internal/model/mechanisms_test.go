@@ -168,6 +168,18 @@ func TestStartNeedsAProbeBeforeTheDeadline(t *testing.T) {
 	expectBetween(t, "restarts with a second to spare", countRestarts("startup_time: 20s, repair.startup_grace: 4s"), 6, 1000)
 }
 
+func TestStartupTimeoutRestartsOnlySlowStarts(t *testing.T) {
+	countRestarts := func(kind spec.FaultKind, timeout string) int {
+		fault := model.Fault{Kind: kind, Services: onWeb, At: 10 * minute, Duration: 10 * minute}
+		settings := "autoscaler.enabled: false, repair.max_unhealthy: 1, startup_time: 60s, repair.startup_timeout: " + timeout
+		return runChain(t, settings, fault).countHosts("web", model.RecordRestart)
+	}
+	expectBetween(t, "restarts of starts within the timeout", countRestarts(spec.FaultMassRestart, "200s"), 0, 0)
+	expectBetween(t, "restarts of starts beyond the timeout", countRestarts(spec.FaultMassRestart, "20s"), 6, 1000)
+	expectBetween(t, "restarts of started hosts", countRestarts(spec.FaultFalseHealth, "200s"), 0, 0)
+	expectBetween(t, "restarts of started hosts without a timeout", countRestarts(spec.FaultFalseHealth, "0s"), 6, 1000)
+}
+
 func TestBurstsNeedADeviationNearSaturation(t *testing.T) {
 	// Each host serves 10 requests per second at most, and its probes fail behind about 20.
 	countProbeFailures := func(recordedCPU, surge float64) int {

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/kobaltline/twin/internal/base/fixed"
@@ -113,7 +114,7 @@ func (s *service) drawBootTicks(slot int) tick {
 
 // getStartupDeadline returns the age at which a process that has passed no probe reaches repair.failure_threshold.
 func (c *hostConfig) getStartupDeadline() spec.Duration {
-	return c.Repair.StartupGrace + spec.Duration(max(c.Repair.FailureThreshold-1, 0))*c.Repair.ProbePeriod
+	return cmp.Or(c.Repair.StartupTimeout, c.Repair.StartupGrace+spec.Duration(max(c.Repair.FailureThreshold-1, 0))*c.Repair.ProbePeriod)
 }
 
 // restartProcess drains the host, kills its process and starts another after delay. It follows the traffic of this

@@ -30,7 +30,7 @@ var alternativeValues = map[string][]string{
 	"autoscaler.min_hosts": {"1", "20"}, "autoscaler.max_hosts": {"20", "60"},
 	"repair.enabled": {"false"}, "repair.probe_period": {"45s", "2s"}, "repair.failure_threshold": {"1", "9"},
 	"repair.startup_grace": {"0s", "10m"}, "repair.backoff": {"3m", "0s"}, "repair.max_backoff": {"0s"},
-	"repair.restarts_before_reimage": {"0", "50"}, "repair.max_unhealthy": {"1"},
+	"repair.restarts_before_reimage": {"0", "50"}, "repair.max_unhealthy": {"1"}, "repair.startup_timeout": {"20s", "10m"},
 	"pusher.max_error_rate": {"1", "0"}, "pusher.auto_rollback": {"false"}, "pusher.membership_debounce": {"10m", "0s"},
 	"platform.provision_time": {"10m", "0s"}, "platform.reimage_time": {"2m"}, "platform.provision_rate": {"1"},
 	"platform.push_rate": {"1"}, "platform.max_repairing": {"1", "0"}, "platform.request_timeout": {"10s"},
@@ -42,6 +42,9 @@ func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.I
 func drawSettings(random *rand.Rand, rarity int, isFleetWide bool) string {
 	entries := []string{"banner: hello"}
 	for _, key := range spec.ListKeys() {
+		if key.Name == "repair.startup_timeout" { // A further draw would change the run of every seed, the golden ones included.
+			continue
+		}
 		if random.IntN(rarity) == 0 && (isFleetWide || !strings.HasPrefix(key.Name, "platform.")) {
 			entries = append(entries, key.Name+": "+pickOne(random, alternativeValues[key.Name]...))
 		}

@@ -28,7 +28,9 @@ func (s *service) startRepairDecision() {
 	for _, slot := range s.listSlots(classFailing) {
 		failing = append(failing, s.describeFailure(slot))
 	}
-	failing = s.appendLateRecoveries(failing)
+	failing = slices.DeleteFunc(s.appendLateRecoveries(failing), func(host controller.FailingHost) bool {
+		return s.configs[host.SettingsIndex].Repair.StartupTimeout > 0 && (!host.Starting || host.Unreachable)
+	})
 	input.Observation = controller.RepairObservation{
 		Hosts: int(s.countProvisioned()), Repairing: int(s.counts[classRepairing]), Failing: failing,
 	}

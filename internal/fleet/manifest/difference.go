@@ -73,6 +73,9 @@ func (d *difference) addSettings(before, after *Workload) {
 			d.Set[key] = value
 		}
 	}
+	if before.Settings[startupTimeoutKey] != "" && after.Settings[startupTimeoutKey] == "" {
+		d.Set[startupTimeoutKey] = "0s"
+	}
 	losesAutoscaler := before.hasAutoscaler && !after.hasAutoscaler
 	if losesAutoscaler {
 		d.Set[autoscalerEnabledKey] = "false"

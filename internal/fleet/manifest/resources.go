@@ -97,9 +97,11 @@ func (d *difference) addResources(before, after *Workload) (isRepresented map[st
 }
 
 // FormatTargetCPU returns the value of autoscaler.target_cpu that is nearest to a fraction of a pod's CPU limit.
+// isInRange is false if that value behaves differently.
 func FormatTargetCPU(fraction float64) (value spec.Value, isInRange bool) {
-	clamped := min(max(fraction, 0.0001), 1)
-	return spec.Value(spec.Ratio(math.Round(clamped * float64(spec.One))).String()), clamped == fraction
+	const minFraction = 0.0001
+	clamped := min(max(fraction, minFraction)*float64(spec.One), float64(spec.MaxTargetCPU))
+	return spec.Value(spec.Ratio(math.Round(clamped)).String()), fraction >= minFraction
 }
 
 // divideStated returns 1 if either number is 0, which means that it is not stated.

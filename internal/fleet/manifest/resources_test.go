@@ -42,7 +42,8 @@ func TestDiffMultipliesTheTargetOfAnyAutoscaler(t *testing.T) {
 func TestDiffTranslatesProbesAsTheKubeletRunsThem(t *testing.T) {
 	buildProbed := func(probe string) string { return buildDeployment("{name: app, " + probe + "}") }
 	assertDiffsContain(t, []diffCase{
-		{buildProbed("startupProbe: {failureThreshold: 30}"), buildProbed("startupProbe: {failureThreshold: 2}"), `"set":{"repair.failure_threshold":2},"previous"`},
+		{buildProbed("startupProbe: {failureThreshold: 30}"), buildProbed("startupProbe: {failureThreshold: 2}"), `"set":{"repair.startup_timeout":"20s"},"previous"`},
+		{buildProbed("startupProbe: {}"), buildProbed("startupProbe: {}, livenessProbe: {}"), `"repair.startup_timeout":"0s"`},
 		{buildProbed("livenessProbe: {timeoutSeconds: 5}"), buildProbed("livenessProbe: {timeoutSeconds: 0, periodSeconds: 0}"), `"set":{"repair.probe_timeout":"1s"},"previous"`},
 	})
 }

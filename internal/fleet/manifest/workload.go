@@ -20,6 +20,7 @@ const (
 	autoscalerPrefix     = "hpa."
 	targetPercentField   = "targetCPUUtilizationPercentage" // of autoscaling/v1
 	autoscalerEnabledKey = "autoscaler.enabled"
+	startupTimeoutKey    = "repair.startup_timeout"
 
 	defaultContainerAnnotation = "kubectl.kubernetes.io/default-container"
 )
@@ -222,13 +223,13 @@ func (w *Workload) readPods(source object, mainName string) error {
 
 // readProbes translates the liveness and startup probes, with Kubernetes' defaults for omitted fields.
 func (w *Workload) readProbes(fields *fieldSet, containerPath string) {
-	const enabledKey, graceKey = "repair.enabled", "repair.startup_grace"
+	const enabledKey, graceKey, periodKey = "repair.enabled", "repair.startup_grace", "repair.probe_period"
 	liveness, startup := containerPath+"livenessProbe", containerPath+"startupProbe"
 	hasLiveness := hasTree(fields.values, liveness)
 	w.Settings[enabledKey] = spec.EncodeValue(hasLiveness || hasTree(fields.values, startup))
-	translateSchedule := func(probe string) (failureSeconds float64) {
-		return w.translateField(fields, probe+".periodSeconds", 10, "repair.probe_period", enabledKey) *
-			w.translateField(fields, probe+".failureThreshold", 3, "repair.failure_threshold", enabledKey)
+	translateDeadline := func(keys ...string) float64 {
+		return fields.translateQuantity(startup+".initialDelaySeconds", 0, keys...) +
+			fields.translateQuantity(startup+".periodSeconds", 10, keys...)*fields.translateQuantity(startup+".failureThreshold", 3, keys...)
 	}
 	for _, probe := range []string{liveness, startup} {
 		for name, defaultValue := range map[string]string{".periodSeconds": "10", ".failureThreshold": "3", ".timeoutSeconds": "1"} {
@@ -239,24 +240,20 @@ func (w *Workload) readProbes(fields *fieldSet, containerPath string) {
 	}
 	if !hasLiveness {
 		if hasTree(fields.values, startup) {
-			// The kubelet restarts a container that starts too slowly, but none that is overloaded later.
-			translateSchedule(startup)
-			w.translateField(fields, startup+".initialDelaySeconds", 0, graceKey, enabledKey)
-			w.Settings["repair.probe_timeout"] = "1h"
+			// The kubelet restarts a container that starts too slowly, but none that is unhealthy later.
+			w.setNumber(fields, startupTimeoutKey, translateDeadline(startupTimeoutKey, enabledKey))
+			w.translateField(fields, startup+".periodSeconds", 10, periodKey, startupTimeoutKey, enabledKey)
 		}
 		return
 	}
-	failureSeconds := translateSchedule(liveness)
+	failureSeconds := w.translateField(fields, liveness+".periodSeconds", 10, periodKey, enabledKey) *
+		w.translateField(fields, liveness+".failureThreshold", 3, "repair.failure_threshold", enabledKey)
 	w.translateField(fields, liveness+".timeoutSeconds", 1, "repair.probe_timeout", enabledKey)
 	if !hasTree(fields.values, startup) {
 		w.translateField(fields, liveness+".initialDelaySeconds", 0, graceKey, enabledKey)
 		return
 	}
 	fields.translateQuantity(liveness+".initialDelaySeconds", 0) // It does not extend the startup probe's deadline.
-	translateDeadline := func(keys ...string) float64 {
-		return fields.translateQuantity(startup+".initialDelaySeconds", 0, keys...) +
-			fields.translateQuantity(startup+".periodSeconds", 10, keys...)*fields.translateQuantity(startup+".failureThreshold", 3, keys...)
-	}
 	// The kubelet restarts a container as soon as its startup probe gives up, whereas repair starts to count
 	// failures only after the grace. No grace represents a deadline below failureSeconds.
 	grace := translateDeadline() - failureSeconds

@@ -50,7 +50,7 @@ type hostTable struct {
 }
 
 func newHostTable(server *server) *hostTable {
-	return &hostTable{server: server, byLabel: map[model.LabelValue]*host{}, jobs: map[model.LabelValue]bool{}}
+	return &hostTable{server: server, byLabel: map[model.LabelValue]*host{}, jobs: map[model.LabelValue]bool{}, isStale: map[int]bool{}}
 }
 
 func fetchHosts(ctx context.Context, server *server) (*hostTable, error) {
@@ -71,8 +71,11 @@ func fetchHosts(ctx context.Context, server *server) (*hostTable, error) {
 	if options.UpQuery != "" {
 		err = server.fetchRange(ctx, &rangeQuery{flag: "--up-query", expression: options.UpQuery, addSeries: table.addUpSeries}, labelValues)
 	}
-	if options.UpQuery == NewDefaultOptions().UpQuery && err == nil {
-		err = table.fetchStaleSamples(ctx, options.UpQuery, labelValues)
+	// The timestamp of any expression but a plain selector is that of its evaluation, so `up` is checked too.
+	for _, expression := range slices.Compact([]string{NewDefaultOptions().UpQuery, options.UpQuery}) {
+		if options.UpQuery != "" && err == nil {
+			err = table.fetchStaleSamples(ctx, expression, labelValues)
+		}
 	}
 	if options.MemoryQuery != "" && err == nil {
 		query := &rangeQuery{flag: "--memory-query", expression: options.MemoryQuery, isCoarse: true, addSeries: table.addMemorySeries}

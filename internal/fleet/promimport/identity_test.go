@@ -1,6 +1,7 @@
 package promimport
 
 import (
+	"fmt"
 	"maps"
 	"strings"
 	"testing"
@@ -101,10 +102,37 @@ func TestOutageOfPrometheusIsAGap(t *testing.T) {
 		maps.Copy(values, testPod{"shop", "db-0", "StatefulSet/db", "n1", 0.8, 1, -10, 105, -1}.scrapePod(minute))
 		return values
 	})
+	for _, upQuery := range []string{"max by (instance) (up{$selector})", `up{job="node",$selector}`} {
+		result, err := runImport(t, url, func(o *Options) { o.UpQuery = upQuery })
+		testsupport.RequireNoError(t, err)
+		testsupport.AssertEqual(t, "filled samples with --up-query "+upQuery, result.Coverage.FilledSampleCount, 9)
+	}
 	for _, preset := range []string{"", PresetKubernetes} {
 		result, err := runImport(t, url, func(o *Options) { o.Preset = preset })
 		testsupport.RequireNoError(t, err)
 		// The first two repeated values are within twice the scrape interval, and a rate needs two new ones.
 		testsupport.AssertEqual(t, "filled samples of preset "+preset, result.Coverage.FilledSampleCount, 9)
 	}
+}
+
+func TestScaleDownOfMachinesIsNoFailure(t *testing.T) {
+	url := startPrometheusWith(t, func(minute int) map[string]float64 {
+		values := map[string]float64{}
+		maps.Copy(values, scrapeTarget(testTarget{`instance="replacement",service="crashed"`, 0.5, scrapeAbsent, -10, 106}, minute))
+		for service, removalMinute := range map[string]int{"crashed": 102, "dead": 130, "scaled": 102} {
+			labels := fmt.Sprintf(`service=%q,instance="%[1]s-`, service)
+			maps.Copy(values, scrapeTarget(testTarget{labels: labels + `0"`, cpu: 0.5}, minute))
+			if minute < removalMinute {
+				maps.Copy(values, scrapeTarget(testTarget{labels + `1"`, 0.5, scrapeDown, 100, 360}, minute))
+			}
+		}
+		return values
+	})
+	result, err := runImport(t, url, func(*Options) {})
+	testsupport.RequireNoError(t, err)
+	failureCounts := map[string]int{}
+	for _, service := range result.Snapshot.Services {
+		failureCounts[service.Name] = len(service.Failures)
+	}
+	testsupport.AssertEqual(t, "failure counts", failureCounts, map[string]int{"crashed": 1, "dead": 1, "scaled": 0})
 }

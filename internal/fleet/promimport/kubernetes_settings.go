@@ -51,7 +51,7 @@ func (r *recording) addClusterSettings(c *cluster, manifests manifest.Workloads)
 	}
 	r.server.warnAboutNames("services whose probe settings are unknown (see --manifests)", withoutManifest)
 	r.server.warnAboutNames("services whose autoscaler has no target for CPU utilization, so one is inferred", withoutCPUTarget)
-	r.server.warnAboutNames("services whose autoscaler's target is outside 0.01% to 100% of a pod's capacity, and is replayed at the nearer bound", withClampedTarget)
+	r.server.warnAboutNames("services whose autoscaler's target is below 0.01% of a pod's capacity, and is replayed at that bound", withClampedTarget)
 	return err
 }
 

@@ -93,6 +93,12 @@ func TestKubernetesPresetFollowsPodLifecycles(t *testing.T) {
 	testsupport.AssertEqual(t, "target below 1%", fleet.Config.Imported["old.shop"]["autoscaler.target_cpu"], "0.0025")
 }
 
+func TestTargetAboveCapacityIsKept(t *testing.T) {
+	settings, source := spec.Settings{}, workload{maxReplicas: 9, targetPercent: 150, size: podSize{request: 1, capacity: 1}}
+	testsupport.RequireNoError(t, source.addMeasuredSettings(settings))
+	testsupport.AssertEqual(t, "target", settings["autoscaler.target_cpu"], "1.5")
+}
+
 func TestKubernetesPresetNamesMissingAndRenamedSeries(t *testing.T) {
 	url := startPrometheusWith(t, func(minute int) map[string]float64 {
 		values := testPod{"shop", "db-1", "StatefulSet/db", "n1", 0.4, 1, -10, 999, -1}.scrapePod(minute)

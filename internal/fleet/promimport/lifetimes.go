@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/fleet/telemetry"
 )
 
@@ -39,9 +40,8 @@ func (t *hostTable) fetchStaleSamples(ctx context.Context, selector string, host
 		return nil
 	}
 	slices.Sort(periods)
-	t.isStale = map[int]bool{}
 	for sample, seconds := range scrapeTimes {
-		t.isStale[sample] = float64(t.server.window.SampleTime(sample).UnixMilli())/1000-seconds > 2*periods[len(periods)/2]
+		t.isStale[sample] = t.isStale[sample] || float64(t.server.window.SampleTime(sample).UnixMilli())/1000-seconds > 2*periods[len(periods)/2]
 	}
 	return nil
 }
@@ -91,6 +91,49 @@ func (h *host) splitPredecessor(name string, end int) *host {
 func (h *host) discardBoot(start int) {
 	for sample := start; sample < len(h.up) && h.cpu[sample] == missingValue; sample++ {
 		h.up[sample] = missingValue
+	}
+}
+
+// findShutdown returns the first of the samples at which a target was down before service discovery removed it for
+// good, or -1 if it was not, or if there are more than maxDownCount of them.
+func (h *host) findShutdown(isMonitored []bool, maxDownCount int) int {
+	end := len(h.up)
+	for end > 0 && h.up[end-1] == missingValue {
+		end--
+	}
+	start := end
+	for start > 0 && h.up[start-1] == 0 {
+		start--
+	}
+	if start == 0 || start == end || end-start > maxDownCount || !slices.Contains(isMonitored[end:], true) {
+		return -1
+	}
+	return start
+}
+
+// discardScaleDowns removes the down samples of the hosts of one service that were shut down on purpose. `up` is the
+// same for a crashed host that was then removed, but that one is replaced: the service regains its size.
+func (t *hostTable) discardScaleDowns(members []*host, isMonitored []bool) {
+	const replacementTime = 15 * spec.Minute
+	shutdowns := map[int][]*host{}
+	for _, member := range members {
+		if start := member.findShutdown(isMonitored, t.server.countLookbackSamples()); start > 0 {
+			shutdowns[start] = append(shutdowns[start], member)
+		}
+	}
+	for start, hosts := range shutdowns {
+		end := min(start+int(replacementTime/t.server.window.Interval), len(isMonitored))
+		replacementCount := 0
+		for _, member := range members {
+			if member.up != nil && !slices.Contains(member.up[:start], 1) && slices.Contains(member.up[start:end], 1) {
+				replacementCount++
+			}
+		}
+		for _, removed := range hosts[min(replacementCount, len(hosts)):] {
+			for sample := start; sample < len(removed.up); sample++ {
+				removed.up[sample] = missingValue
+			}
+		}
 	}
 }
 

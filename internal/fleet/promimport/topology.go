@@ -34,7 +34,7 @@ func (t *hostTable) resolveTopology() (*snapshot.Fleet, error) {
 	}
 	var rows []snapshot.HostRow
 	var movedHosts, hostsWithoutUp, returnedHosts []string
-	isMonitored := t.listMonitoredSamples()
+	isMonitored, machinesByService := t.listMonitoredSamples(), map[string][]*host{}
 	for _, hostLabel := range slices.Sorted(maps.Keys(t.byLabel)) {
 		source := t.byLabel[hostLabel]
 		if err := source.checkOneLocation(labels, t.server.countLookbackSamples()); err != nil {
@@ -56,12 +56,16 @@ func (t *hostTable) resolveTopology() (*snapshot.Fleet, error) {
 		if source.podID != "" { // A pod has one lifetime.
 			continue
 		}
+		machinesByService[row.Service] = append(machinesByService[row.Service], source)
 		for index, sample := range source.findReturns(isMonitored, t.server.countLookbackSamples()) {
 			returnedHosts, row.Host = append(returnedHosts, source.name), formatPredecessorName(source.name, index)
 			if !options.KeepHosts && row.Service != "" {
 				rows, t.included = append(rows, row), append(t.included, source.splitPredecessor(row.Host, sample))
 			}
 		}
+	}
+	for _, machines := range machinesByService {
+		t.discardScaleDowns(machines, isMonitored)
 	}
 	t.server.warnAboutNames("hosts with several services, recorded only for the latest", movedHosts)
 	t.server.warnAboutNames("hosts recorded as always up because they have no series of --up-query", hostsWithoutUp)

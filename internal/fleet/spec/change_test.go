@@ -89,7 +89,7 @@ func TestInvalidChangeNamesLineAndCause(t *testing.T) {
 		"services: all\nset:\n\tcrash: 1":                           ":3: invalid YAML",
 		"services: all\nset: {startup_time: 240}":                   ":2: startup_time: \"240\" is not a duration with a unit",
 		"services: all\nset:\n  cpu_cost: 1,5":                      `:3: cpu_cost: "1,5" is not a number`,
-		"services: all\nset: {autoscaler.target_cpu: 50}":           "outside the range 0.0001 to 1",
+		"services: all\nset: {autoscaler.target_cpu: 50}":           "outside the range 0.0001 to 10",
 		"services: all\nset:\n  startup_tme: 1s":                    `:3: key "startup_tme" is neither built in nor declared`,
 		"services: all\nset: {target_cpu: 0.5}":                     `did you mean "autoscaler.target_cpu"?`,
 		"services:\n- web\n- chekout\nset: {banner: x}":             `:3: the fleet has no service "chekout"; did you mean "checkout"?`,

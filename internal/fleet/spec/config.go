@@ -97,6 +97,10 @@ func (c *Config) ResolveQueueLimit() int {
 	}
 }
 
+// MaxTargetCPU is the highest autoscaler.target_cpu. Like any higher one, it shrinks even a saturated service to
+// autoscaler.min_hosts.
+const MaxTargetCPU = 10 * One
+
 // AutoscalerConfig holds the autoscaler.* keys.
 type AutoscalerConfig struct {
 	Enabled         bool
@@ -118,6 +122,7 @@ type RepairConfig struct {
 	ProbeTimeout          Duration
 	FailureThreshold      int
 	StartupGrace          Duration
+	StartupTimeout        Duration
 	Backoff               Duration
 	MaxBackoff            Duration
 	RestartsBeforeReimage int

@@ -264,6 +264,8 @@ func (r *resolver) applyBuiltInKey(key *Key, current *layer) (err error) {
 		// A manifest's diff cannot know whether there is an autoscaler, so an unused target is never out of range.
 		if err != nil && key.Name == targetCPUKey && !r.config.Autoscaler.Enabled {
 			r.config.Autoscaler.TargetCPU, err = r.previous.Autoscaler.TargetCPU, nil
+		} else if err != nil && key.Name == targetCPUKey && factor > One && current.Multiply[cpuCostKey] > One {
+			r.config.Autoscaler.TargetCPU, err = MaxTargetCPU, nil // A cut of a CPU limit may be of any depth.
 		}
 	}
 	if r.listsBuiltInKeys || key.Name == minHostsKey || key.Name == maxHostsKey {

@@ -93,7 +93,16 @@ func TestNamesInsideAValueMustBeStrings(t *testing.T) {
 func TestAnyFactorAppliesToTheTargetOfADisabledAutoscaler(t *testing.T) {
 	fleet := mustParse(t, ParseFleetConfig, "{defaults: {autoscaler.target_cpu: 0.5}, services: {db: {autoscaler.enabled: false}}}")
 	for service, isValid := range map[string]bool{"db": true, "web": false} {
-		config, err := fleet.Resolve(service, Inferred{}, Edit{Multiply: map[string]Ratio{targetCPUKey: 3 * One}})
+		config, err := fleet.Resolve(service, Inferred{}, Edit{Multiply: map[string]Ratio{targetCPUKey: 30 * One}})
 		testsupport.AssertEqual(t, "validity for "+service, err == nil && config.Autoscaler.TargetCPU == One/2, isValid)
+	}
+}
+
+func TestCPUCutOfAnyDepthHasATarget(t *testing.T) {
+	fleet := mustParse(t, ParseFleetConfig, "{}")
+	for factor, expected := range map[Ratio]Ratio{4 * One: 2 * One, 100 * One: MaxTargetCPU} {
+		config, err := fleet.Resolve("web", Inferred{TargetCPU: One / 2}, Edit{Multiply: map[string]Ratio{targetCPUKey: factor, cpuCostKey: factor}})
+		testsupport.AssertEqual(t, "error", err, nil)
+		testsupport.AssertEqual(t, "target", config.Autoscaler.TargetCPU, expected)
 	}
 }

@@ -15,7 +15,7 @@ type normalizer[S, O any] func(input *controller.Input[S, O], scratch *O, resolu
 func normalizeAutoscalerInput(input *controller.AutoscalerInput, scratch *controller.AutoscalerObservation, resolution *spec.InputResolution) {
 	input.Now = max(input.Settings.Period, controller.MinPeriod)
 	observation := &input.Observation
-	observation.CPU = roundDown(observation.CPU, GetSignalStep(observation, resolution))
+	observation.CPU = roundDown(observation.CPU, GetSignalStep(input, resolution))
 	metrics := observation.Metrics
 	if metrics == nil {
 		return
@@ -35,12 +35,17 @@ func normalizeAutoscalerInput(input *controller.AutoscalerInput, scratch *contro
 	observation.Metrics = rounded
 }
 
-// GetSignalStep returns the multiple to which a polling autoscaler's signal is rounded down.
-func GetSignalStep(observation *controller.AutoscalerObservation, resolution *spec.InputResolution) controller.Millionths {
-	if observation.Ready < observation.Total() {
-		return int64(cmp.Or(resolution.PartialCPU, resolution.CPU, 1))
+// GetSignalStep returns the multiple to which a polling autoscaler's signal is rounded down. It shrinks with a target
+// below 10%, which the declared resolution could exceed.
+func GetSignalStep(input *controller.AutoscalerInput, resolution *spec.InputResolution) controller.Millionths {
+	step := int64(cmp.Or(resolution.CPU, 1))
+	if input.Observation.Ready < input.Observation.Total() {
+		step = cmp.Or(int64(resolution.PartialCPU), step)
 	}
-	return int64(cmp.Or(resolution.CPU, 1))
+	for target := input.Settings.TargetCPU; 0 < target && target < controller.One/10 && step%10 == 0; target *= 10 {
+		step /= 10
+	}
+	return step
 }
 
 func normalizeRepairInput(input *controller.RepairInput, scratch *controller.RepairObservation, _ *spec.InputResolution) {

@@ -64,7 +64,7 @@ func (e *Effect) NeedsFault(kind spec.FaultKind) bool {
 	if kind == spec.FaultHang {
 		before, after := &e.Before.Repair, &e.After.Repair
 		return before.Enabled && (!after.Enabled || after.FailureThreshold > before.FailureThreshold || after.ProbePeriod > before.ProbePeriod ||
-			after.MaxUnhealthy < before.MaxUnhealthy)
+			after.MaxUnhealthy < before.MaxUnhealthy || before.StartupTimeout == 0 && after.StartupTimeout > 0)
 	}
 	before, after := &e.Before.Autoscaler, &e.After.Autoscaler
 	return kind == spec.FaultLoadRamp && (e.After.Replicas < e.Before.Replicas ||

@@ -65,6 +65,9 @@ var rules = []rule{
 	{title: "a longer startup grace", reasons: []model.Reason{model.ReasonStarting}, isHazard: true, strengths: singleStrength,
 		propose: func(s subject, _ spec.Ratio) spec.Settings {
 			grace := (2*s.StartupTime + spec.Second - 1) / spec.Second * spec.Second // Manifests hold whole seconds.
+			if s.Repair.StartupTimeout > 0 {
+				return proposeIf(s.Repair.Enabled && 2*s.Repair.StartupTimeout < 3*s.StartupTime, "repair.startup_timeout", grace)
+			}
 			return proposeIf(s.Repair.Enabled && 2*s.Repair.StartupGrace < 3*s.StartupTime, "repair.startup_grace", grace)
 		}},
 	{title: "a shallow health check", reasons: []model.Reason{model.ReasonDependency, model.ReasonBootDependency}, isHazard: true, strengths: singleStrength,

@@ -69,7 +69,7 @@ var keyDependencies = []keyDependency{
 	},
 	{keys: []string{"autoscaler.", "replicas"}, settings: []string{"autoscaler.enabled"}},
 	{keys: []string{"autoscaler.target_cpu", "autoscaler.algorithm"}, settings: []string{"startup_time", "platform.provision_time"}},
-	{keys: []string{"repair.startup_grace", "repair.failure_threshold", "repair.probe_period"}, settings: []string{"startup_time"}},
+	{keys: []string{"repair.startup_grace", "repair.startup_timeout", "repair.failure_threshold", "repair.probe_period"}, settings: []string{"startup_time"}},
 	{keys: []string{"repair.", "restart_on_exit", "platform.reimage_time", "platform.max_repairing"}, faults: hostFailures},
 	{
 		keys: []string{"crash_after"}, faults: []spec.FaultKind{spec.FaultAgedHosts},

@@ -179,7 +179,7 @@ func TestAPlanThatNeverReachesItsRollbackNeedsAnApproval(t *testing.T) {
 func TestAFactorThatTakesAnInferredValueOutOfRangeIsInvalidInput(t *testing.T) {
 	fleet := newCallerFleet(t, idleService, snapshottest.Service{HostCount: 12, CPU: 0.6}, "services: {db: {autoscaler.enabled: true}}")
 	var inputError *spec.InputError
-	if err := fleet.ValidateInput(parseChange(fleet, "services: [db], multiply: {autoscaler.target_cpu: 1.9}"), nil); !errors.As(err, &inputError) {
+	if err := fleet.ValidateInput(parseChange(fleet, "services: [db], multiply: {autoscaler.target_cpu: 19}"), nil); !errors.As(err, &inputError) {
 		t.Errorf("error is %v, expected an InputError", err)
 	}
 }

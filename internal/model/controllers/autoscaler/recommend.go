@@ -34,7 +34,7 @@ func (r *recommender) recommendHPA(utilization int) int {
 		return max(current, r.countRequiredHosts(adjusted, current))
 	}
 	counted := r.hosts.Ready + r.hosts.Missing
-	adjusted := (utilization*r.hosts.Ready + int(controller.One/getResolution(r.settings.TargetCPU))*r.hosts.Missing) / counted
+	adjusted := (utilization*r.hosts.Ready + int(max(controller.One, r.settings.TargetCPU)/getResolution(r.settings.TargetCPU))*r.hosts.Missing) / counted
 	if r.compareWithTarget(adjusted) >= 0 {
 		return current
 	}

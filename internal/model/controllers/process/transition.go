@@ -68,7 +68,7 @@ func (p *program) appendFixedPoint(buffer []byte, input any, decision *controlle
 	switch input := input.(type) {
 	case *controller.AutoscalerInput:
 		observation := &input.Observation
-		step := controllers.GetSignalStep(observation, &p.declaration.Resolution)
+		step := controllers.GetSignalStep(input, &p.declaration.Resolution)
 		switch {
 		case observation.Metrics != nil: // No wake condition covers the further metrics.
 		case step >= minSearchedStep:

@@ -68,7 +68,7 @@ func (b *backend) newSearch(request []byte, result *[]byte) (*signalSearch, erro
 		return nil, err
 	}
 	observation := &search.input.Observation
-	signal, step := observation.CPU, controllers.GetSignalStep(observation, &b.declaration.Resolution)
+	signal, step := observation.CPU, controllers.GetSignalStep(&search.input, &b.declaration.Resolution)
 	blockStart := signal - signal%(signalBlockSteps*step)
 	search.step, search.bounds = step, [2]int64{signal, signal}
 	search.limits = [2]int64{blockStart, blockStart + (signalBlockSteps-1)*step}
