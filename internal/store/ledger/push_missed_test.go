@@ -163,3 +163,18 @@ func TestRevertGivesANewHostTheOwnValueOfTheOthers(t *testing.T) {
 	f.revertRollouts(id)
 	f.assertState(h, `{"mode":0}`, "")
 }
+
+func TestHostsThatAreReimagedAfterAnAbortedRevertCatchUp(t *testing.T) {
+	f := newFileFleet(t, nil, `{"mode":0}`, `{"mode":0}`)
+	f.pushValue("mode", "1")
+	id := f.pushValue("mode", "2")
+	f.requireError(f.startRevert(id), nil)
+	f.runStage(id, f.hosts[1:])
+	f.requireError(commitCommand(f.stateMachine, abortRolloutCommand, Intervention{Rollout: id}), nil)
+	for _, h := range f.hosts {
+		h.eraseAgent()
+		f.writeFile(h, `{"mode":0}`)
+		f.pollHosts()
+		f.assertState(h, `{"mode":1}`, "")
+	}
+}
