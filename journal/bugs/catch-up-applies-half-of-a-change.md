@@ -4,6 +4,6 @@
 - Trigger: A sets `pool_min: 50, pool_max: 100` (from 1 and 10). B later sets `pool_max: 200`. A host is reimaged.
 - Got: it reloads `pool_min: 50, pool_max: 10`, which no rehearsal or host ever had, and keeps it until B's catch-up stage gets a budget.
 - Cause: internal/push/rollout/catchup.go, reconcileCommitted groups the lacking keys by findSource, so A's stage permits only the keys that no later rollout replaced.
-- Fix: A catch-up stage also writes its rollout's own values of the keys that later rollouts replaced, if the host lacks those too. Reverts do likewise.
+- Fix: See catch-up-writes-replaced-value.md.
 - Test: TestCatchUpGivesAWholeChange, TestCatchUpRevertsAWholeChange.
-- Rejected: writing the later values in the same stage, which escapes the later rollout's budget and checks.
+- First attempt: the stage wrote its rollout's own values of the replaced keys. Those may no longer work.

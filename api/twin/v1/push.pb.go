@@ -1347,7 +1347,9 @@ type PermitStage struct {
 	// The rollout has ended.
 	CatchUp bool `protobuf:"varint,4,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
 	// The IDs of the halts that do not stop the rollout.
-	ClearedHalts  []string `protobuf:"bytes,5,rep,name=cleared_halts,json=clearedHalts,proto3" json:"cleared_halts,omitempty"`
+	ClearedHalts []string `protobuf:"bytes,5,rep,name=cleared_halts,json=clearedHalts,proto3" json:"cleared_halts,omitempty"`
+	// No stage of the rollout lists the host: its values come with another rollout's catch-up stage.
+	Merged        bool `protobuf:"varint,6,opt,name=merged,proto3" json:"merged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1415,6 +1417,13 @@ func (x *PermitStage) GetClearedHalts() []string {
 		return x.ClearedHalts
 	}
 	return nil
+}
+
+func (x *PermitStage) GetMerged() bool {
+	if x != nil {
+		return x.Merged
+	}
+	return false
 }
 
 // HostState is what an agent keeps on disk for one host.
@@ -1742,13 +1751,14 @@ const file_twin_v1_push_proto_rawDesc = "" +
 	"\x06stages\x18\x02 \x03(\v2\x14.twin.v1.PermitStageR\x06stages\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x97\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xaf\x01\n" +
 	"\vPermitStage\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\rR\x05stage\x12\x18\n" +
 	"\areverse\x18\x03 \x01(\bR\areverse\x12\x19\n" +
 	"\bcatch_up\x18\x04 \x01(\bR\acatchUp\x12#\n" +
-	"\rcleared_halts\x18\x05 \x03(\tR\fclearedHalts\"\x91\x03\n" +
+	"\rcleared_halts\x18\x05 \x03(\tR\fclearedHalts\x12\x16\n" +
+	"\x06merged\x18\x06 \x01(\bR\x06merged\"\x91\x03\n" +
 	"\tHostState\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -101,6 +101,9 @@ func (h *host) recordApply(permit *twinv1.Permit, startedAt time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, stage := range permit.GetStages() {
+		if stage.GetMerged() {
+			continue
+		}
 		// The permit of a new host has the number of a catch-up stage that has not begun.
 		if !stage.GetCatchUp() {
 			h.history.recordStageStart(stage.GetRollout(), stage.GetStage(), readBootClock())

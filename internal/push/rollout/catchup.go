@@ -76,25 +76,23 @@ func compareCatchUps(a, b *Rollout) int {
 	return cmp.Compare(getRank(a), getRank(b))
 }
 
-// reconcileCatchUps asks the first rollout of pendingKeys that is not halted for a catch-up stage, and permits
-// the keys of each rollout that lists the host.
+// reconcileCatchUps asks for a catch-up stage for the first rollout of pendingKeys that is not halted, with the strictest
+// plan in its group. It permits the keys of each group in which a rollout lists the host.
 func (h *reconciler) reconcileCatchUps(pendingKeys map[*Rollout][]string) {
 	h.confirmCatchUps(pendingKeys)
 	isFirst := true
 	for _, r := range slices.SortedFunc(maps.Keys(pendingKeys), compareCatchUps) {
-		stage := h.describeStage(r, h.request)
-		if stage == nil {
+		if h.describeStage(r, h.request) == nil {
 			continue
 		}
-		record, _ := h.view.GetRolloutHost(r.ID, h.host.Name)
+		group := h.listCatchUpGroup(r, pendingKeys)
 		if isFirst {
-			h.host.CatchUpRollout, isFirst = r.ID, false
-			h.addReport(r, record, Report{IsReverse: r.IsReversing})
+			strictest := slices.MinFunc(group, compareCatchUpPlans)
+			record, _ := h.view.GetRolloutHost(strictest.ID, h.host.Name)
+			h.host.CatchUpRollout, isFirst = strictest.ID, false
+			h.addReport(strictest, record, Report{IsReverse: strictest.IsReversing})
 		}
-		if r.IsPermitted(&record) {
-			h.permitKeys(stage, pendingKeys[r])
-			h.permitReplacedKeys(r, pendingKeys)
-		}
+		h.permitGroup(group, pendingKeys)
 	}
 }
 

@@ -80,21 +80,3 @@ func (h *reconciler) findHeldFallback(key string) (Fallback, bool) {
 	fallback, found := h.findFallback(key, setting)
 	return fallback, found && h.host.Keys[key].Held == h.host.selectPart(key, fallback.Value).computeFingerprint()
 }
-
-// permitReplacedKeys adds to the permit of a catch-up stage those keys of r that later rollouts have changed, and that the
-// host lacks too. It would otherwise run a part of r's change, which no rehearsal has covered, until it catches up with those.
-func (h *reconciler) permitReplacedKeys(r *Rollout, pendingKeys map[*Rollout][]string) {
-	for later, keys := range pendingKeys {
-		for _, key := range keys {
-			held := h.getRollout(h.host.Keys[key].Rollout)
-			if later.Sequence <= r.Sequence || held.Sequence > r.Sequence {
-				continue
-			}
-			setting, _ := h.findEarlierSetting(key, r.Sequence)
-			isPart := r.IsReversing && held == r || !r.IsReversing && setting.Sequence == r.Sequence
-			if isPart && !h.isSettingWithheld(setting) {
-				h.permitSetting(key, setting, r.IsReversing)
-			}
-		}
-	}
-}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -25,6 +26,8 @@ type fileFleet struct {
 	recording    *rollout.Recording
 	hosts        []*fileHost
 	rolloutCount int
+	// plan holds the stages of the next rollouts. The default is one stage of all hosts.
+	plan string
 }
 
 // fileHost is a host with the state of its agent.
@@ -34,7 +37,7 @@ type fileHost struct {
 	isOffline bool
 	// isRead holds the keys that the agent has read.
 	isRead map[string]bool
-	// writes holds the rollouts of each write. A rollout whose stage did not list the host has the suffix "!".
+	// writes holds the rollouts of each write. A rollout whose stage did not list the host has the suffix "!", or "~" if it is merged.
 	writes []string
 	// onWrite, if it is not nil, gets the rollouts and the previous values of each write.
 	onWrite func(rollouts string, previous map[string]string)
@@ -148,7 +151,11 @@ func (f *fileFleet) applyPermit(h *fileHost, document *configfile.Document, perm
 	var ids []string
 	for _, stage := range permit.GetStages() {
 		listed := readState(f.stateMachine, func(view *View) []string { return view.ListStageHosts(stage.GetRollout(), int(stage.GetStage())) })
-		ids = append(ids, stage.GetRollout()+map[bool]string{false: "!"}[slices.Contains(listed, h.request.GetHost())])
+		suffix := map[bool]string{false: "!"}[slices.Contains(listed, h.request.GetHost())]
+		if stage.GetMerged() {
+			suffix = "~"
+		}
+		ids = append(ids, stage.GetRollout()+suffix)
 	}
 	previous := h.readLeaves()
 	f.requireError(document.WriteValues(permit.GetValues()), nil)
@@ -168,8 +175,13 @@ func (f *fileFleet) pollHosts() {
 // startSettings starts a rollout. Their IDs are r1, r2 and so on.
 func (f *fileFleet) startSettings(settings ...rollout.Setting) string {
 	f.rolloutCount++
-	start := f.prepareStart(fmt.Sprint("r", f.rolloutCount), "[{budget: 100%}]")
+	start := f.prepareStart(fmt.Sprint("r", f.rolloutCount), cmp.Or(f.plan, "[{budget: 100%}]"))
 	start.Edits, start.Definition.Services = []ServiceEdit{{[]string{"api"}, settings}}, []string{"api"}
+	start.Definition.Keys = nil
+	for _, setting := range settings {
+		start.Definition.Keys = append(start.Definition.Keys, setting.Key)
+	}
+	slices.Sort(start.Definition.Keys)
 	f.saveVerdict(&start, testBuiltIn.Rollback, "verdict")
 	f.requireError(commitCommand(f.stateMachine, startRolloutCommand, start), nil)
 	return start.Definition.ID

@@ -47,7 +47,7 @@ func TestCatchUpGivesAWholeChange(t *testing.T) {
 	contents := h.recordFiles()
 	h.isOffline = false
 	f.assertState(h, `{"min":50,"max":200}`, "")
-	testsupport.AssertEqual(t, "files", *contents, []string{`{"min":50,"max":100}`, `{"min":50,"max":200}`})
+	testsupport.AssertEqual(t, "files", *contents, []string{`{"min":50,"max":200}`})
 }
 
 func TestCatchUpRevertsAWholeChange(t *testing.T) {
@@ -60,7 +60,7 @@ func TestCatchUpRevertsAWholeChange(t *testing.T) {
 	contents := h.recordFiles()
 	h.isOffline = false
 	f.assertState(h, `{"min":2,"max":10}`, "")
-	testsupport.AssertEqual(t, "files", *contents, []string{`{"min":1,"max":10}`, `{"min":2,"max":10}`})
+	testsupport.AssertEqual(t, "files", *contents, []string{`{"min":2,"max":10}`})
 }
 
 func TestRevertRestoresTheValueOfAnAbortedRollout(t *testing.T) {
@@ -176,5 +176,24 @@ func TestHostsThatAreReimagedAfterAnAbortedRevertCatchUp(t *testing.T) {
 		f.writeFile(h, `{"mode":0}`)
 		f.pollHosts()
 		f.assertState(h, `{"mode":1}`, "")
+	}
+}
+
+func TestMergedCatchUpUsesTheSmallestBudgetAndObeysEachHalt(t *testing.T) {
+	for isHalted, expected := range map[bool][]string{false: {"r1~+r2"}, true: {"r1"}} {
+		f := newFileFleet(t, nil, `{"timeout":1,"database":0}`, `{"timeout":1,"database":0}`)
+		h := f.hosts[1]
+		h.isOffline = true
+		f.endRollout(f.startSettings(rollout.Setting{Key: "timeout", Value: "2"}, rollout.Setting{Key: "database", Value: "1"}))
+		f.plan = "[{budget: 1}]"
+		later := f.pushValue("database", "2")
+		expectedFile, expectedDifferences := `{"timeout":2,"database":2}`, ""
+		if isHalted {
+			f.requireError(commitCommand(f.stateMachine, haltCommand, rollout.HaltRecord{ID: "halt", Rollout: later, CreatedBy: "operator"}), nil)
+			expectedFile, expectedDifferences = `{"timeout":2,"database":1}`, "api-1 [] [database]"
+		}
+		h.isOffline = false
+		f.assertState(h, expectedFile, expectedDifferences)
+		testsupport.AssertEqual(t, "writes", h.writes, expected)
 	}
 }

@@ -76,9 +76,10 @@ func (m *fileModel) runInterleavedOperation(step int) {
 		m.requireError(commitCommand(m.stateMachine, haltCommand, halt), nil)
 	default:
 		m.resumeRollouts()
-		if roll == 18 {
+		switch roll {
+		case 18:
 			m.adoptEdit(index)
-		} else if roll == 19 {
+		case 19:
 			m.abortRevert(&m.rollouts[rolloutIndex])
 		}
 	}

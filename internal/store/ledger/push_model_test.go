@@ -73,11 +73,26 @@ func (m *fileModel) predictLeaves(index int) map[string]string {
 }
 
 // checkWrite requires that the stage of one rollout listed the host, and that only keys of that rollout have changed.
+// A catch-up may merge further rollouts into that stage, if shared keys connect them all.
 func (m *fileModel) checkWrite(h *fileHost, id string, previous map[string]string) {
-	current := h.readLeaves()
+	current, ids := h.readLeaves(), strings.Split(id, "+")
+	edits := slices.Clone(m.edits[strings.TrimSuffix(ids[0], "~")])
+	for _, other := range ids[1:] {
+		added := m.edits[strings.TrimSuffix(other, "~")]
+		sharesKey := func(edit modelEdit) bool {
+			return slices.ContainsFunc(added, func(next modelEdit) bool { return edit.coversKey(next.key) || next.coversKey(edit.key) })
+		}
+		if !slices.ContainsFunc(edits, sharesKey) {
+			m.Fatalf("the rollouts %q of one write on %s share no key", id, h.request.GetHost())
+		}
+		edits = append(edits, added...)
+	}
+	if strings.Count(id, "~") == len(ids) {
+		m.Fatalf("no stage of %q lists %s", id, h.request.GetHost())
+	}
 	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(previous)), maps.Keys(current)) {
 		isEdited := func(edit modelEdit) bool { return edit.coversKey(key) || modelEdit{key: key}.coversKey(edit.key) }
-		if previous[key] != current[key] && !slices.ContainsFunc(m.edits[id], isEdited) {
+		if previous[key] != current[key] && !slices.ContainsFunc(edits, isEdited) {
 			m.Fatalf("rollout %q changed %s of %s from %q to %q", id, key, h.request.GetHost(), previous[key], current[key])
 		}
 	}

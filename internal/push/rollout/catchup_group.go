@@ -1,0 +1,85 @@
+package rollout
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// listCatchUpGroup returns r and the rollouts of pendingKeys that share a key with it or with another member. The host gets their
+// current values in one write: a part of a change was never rehearsed, and a replaced value may no longer work. No member is halted.
+func (h *reconciler) listCatchUpGroup(r *Rollout, pendingKeys map[*Rollout][]string) []*Rollout {
+	group, candidates := []*Rollout{r}, slices.SortedFunc(maps.Keys(pendingKeys), compareCatchUps)
+	for index := 0; index < len(group); index++ {
+		for _, other := range candidates {
+			if !slices.Contains(group, other) && h.needsRollout(group[index], other, pendingKeys) && h.describeStage(other, h.request) != nil {
+				group = append(group, other)
+			}
+		}
+	}
+	return group
+}
+
+// needsRollout reports whether other decides one of r's keys, or whether the revert of r restores one of other's values.
+func (h *reconciler) needsRollout(r, other *Rollout, pendingKeys map[*Rollout][]string) bool {
+	if other.Sequence > r.Sequence {
+		return slices.ContainsFunc(pendingKeys[other], func(key string) bool { return h.isKeyOf(r, key) })
+	}
+	return r.IsReversing && slices.ContainsFunc(pendingKeys[r], func(key string) bool {
+		setting, _ := h.desired.findSetting(key)
+		return setting.Sequence == other.Sequence
+	})
+}
+
+// isKeyOf reports whether a catch-up with r would write key if no later rollout had changed that.
+func (h *reconciler) isKeyOf(r *Rollout, key string) bool {
+	if r.IsReversing {
+		return h.host.Keys[key].Rollout == r.ID || slices.ContainsFunc(r.Keys, func(parent string) bool { return ContainsKey(parent, key) })
+	}
+	setting, _ := h.findEarlierSetting(key, r.Sequence)
+	return setting.Sequence == r.Sequence
+}
+
+// compareCatchUpPlans orders rollouts by the budget of their next step, smallest first, and then by its bake, longest first.
+func compareCatchUpPlans(a, b *Rollout) int {
+	first, second := a.GetPlanStep(a.CountPlanSteps(), &spec.Policy{}), b.GetPlanStep(b.CountPlanSteps(), &spec.Policy{})
+	return cmp.Or(
+		cmp.Compare(first.Budget.CountHosts(a.TargetHostCount), second.Budget.CountHosts(b.TargetHostCount)), cmp.Compare(second.Bake, first.Bake),
+	)
+}
+
+// permitGroup permits the keys of all members of group if a stage of one lists the host. The permit names each, so that any halt stops it.
+func (h *reconciler) permitGroup(group []*Rollout, pendingKeys map[*Rollout][]string) {
+	isListed := func(r *Rollout) bool {
+		record, _ := h.view.GetRolloutHost(r.ID, h.host.Name)
+		return r.IsPermitted(&record)
+	}
+	if !slices.ContainsFunc(group, isListed) {
+		return
+	}
+	for _, r := range group {
+		stage := h.describeStage(r, h.request)
+		stage.Merged = !isListed(r)
+		h.permitKeys(stage, pendingKeys[r])
+	}
+	for _, r := range group {
+		h.permitHaltedKeys(r, pendingKeys)
+	}
+}
+
+// permitHaltedKeys completes r's change with its own values of the keys that a later, halted rollout has replaced.
+func (h *reconciler) permitHaltedKeys(r *Rollout, pendingKeys map[*Rollout][]string) {
+	for later, keys := range pendingKeys {
+		if later.Sequence <= r.Sequence || h.describeStage(later, h.request) != nil {
+			continue
+		}
+		for _, key := range keys {
+			setting, _ := h.findEarlierSetting(key, r.Sequence)
+			if h.getRollout(h.host.Keys[key].Rollout).Sequence <= r.Sequence && h.isKeyOf(r, key) && !h.isSettingWithheld(setting) {
+				h.permitSetting(key, setting, r.IsReversing)
+			}
+		}
+	}
+}
