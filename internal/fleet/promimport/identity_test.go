@@ -136,3 +136,42 @@ func TestScaleDownOfMachinesIsNoFailure(t *testing.T) {
 	}
 	testsupport.AssertEqual(t, "failure counts", failureCounts, map[string]int{"crashed": 1, "dead": 1, "scaled": 0})
 }
+
+func TestKubernetesPresetHandlesSteadySidecarsMigrationsAndDuplicateSeries(t *testing.T) {
+	url := startPrometheusWith(t, func(minute int) map[string]float64 {
+		seconds, values := 60*float64(minute+10), map[string]float64{}
+		for _, source := range []testPod{
+			{"peak", "web-0", "StatefulSet/web", "n1", 0.2, 2, -10, 999, -1}, {"duplicate", "web-0", "StatefulSet/web", "n1", 0.8, 1, -10, 999, -1},
+			{"migration", "web-a", "DaemonSet/web", "n1", 0.8, 1, -10, 100, -1}, {"migration", "web-0", "StatefulSet/web", "n1", 0.8, 1, 90, 999, -1},
+		} {
+			maps.Copy(values, source.scrapePod(minute))
+		}
+		for series := range values {
+			if strings.Contains(series, `cpu_usage_seconds_total",namespace="peak"`) {
+				values[series] += 0.6 * 60 * float64(max(minute-300, 0))
+			}
+		}
+		copyWithLabels(values, map[string]float64{
+			`__name__="kube_pod_container_resource_limits",resource="cpu"`: 0.1, `__name__="container_cpu_usage_seconds_total"`: 0.06 * seconds,
+		}, `namespace="peak",pod="web-0",container="logs"`)
+		if minute >= 50 {
+			values[`__name__="container_cpu_usage_seconds_total",namespace="duplicate",pod="web-0",container="app",id="idle"`] = 0
+		}
+		return values
+	})
+	importNamespace := func(namespace string) Result {
+		return testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset, o.Selector = PresetKubernetes, `namespace="`+namespace+`"` }))
+	}
+	testsupport.AssertEqual(t, "peak CPU", importNamespace("peak").Snapshot.Services[0].CPURow(359), []uint16{6000})
+	testsupport.AssertEqual(t, "CPU of two series", importNamespace("duplicate").Snapshot.Services[0].CPURow(359), []uint16{8000})
+	testsupport.AssertEqual(t, "services", importNamespace("migration").Snapshot.ServiceNames(), []string{"daemonset.web", "web"})
+}
+
+func TestUnevenScrapeTimesAreNoOutage(t *testing.T) {
+	scrapeTimes := []float64{0}
+	for range 100 {
+		last := scrapeTimes[len(scrapeTimes)-1]
+		scrapeTimes = append(scrapeTimes, last+5, last+10, last+60)
+	}
+	testsupport.AssertEqual(t, "period", findScrapePeriod(append(scrapeTimes, 9000)), 50.0)
+}

@@ -67,8 +67,8 @@ type workload struct {
 	hasReplicaSets bool
 	pods           []*pod
 	size           podSize
-	containerUse   map[model.LabelValue]containerUse // by name
-	clusters       map[string]bool                   // the values of clusterLabels
+	containerUse   map[model.LabelValue][]containerUse // by name and sample
+	clusters       map[string]bool                     // the values of clusterLabels
 	// These describe the workload's autoscaler. maxReplicas is 0 if it has none.
 	minReplicas, maxReplicas, targetPercent float64
 }
@@ -177,7 +177,7 @@ func (c *cluster) addPod(labels model.Metric, _ float64) {
 	}
 	owner := c.workloads[ownerID]
 	if owner == nil {
-		owner = &workload{hasReplicaSets: hasDeployment, containerUse: map[model.LabelValue]containerUse{}, clusters: map[string]bool{}}
+		owner = &workload{hasReplicaSets: hasDeployment, containerUse: map[model.LabelValue][]containerUse{}, clusters: map[string]bool{}}
 		c.workloads[ownerID], c.workloadsByName[ownerID.objectID] = owner, append(c.workloadsByName[ownerID.objectID], owner)
 		// An autoscaler usually has the name of its target, which older exporters do not report.
 		c.autoscalers[ownerID.objectID] = c.findOnlyWorkload(ownerID.objectID)
@@ -215,17 +215,44 @@ func fetchCluster(ctx context.Context, server *server) (*cluster, error) {
 		return nil, spec.Errorf("", 0, "kube_pod_owner with --selector %q lists no pod of a workload; --preset %s needs kube-state-metrics",
 			server.options.Selector, PresetKubernetes)
 	}
-	serviceNames := manifest.NameServices(slices.Collect(maps.Keys(c.workloadsByName)), server.options.QualifiesNames)
 	for id, source := range c.workloads {
-		if source.service = serviceNames[id.objectID]; c.findOnlyWorkload(id.objectID) == nil {
-			source.service = strings.ToLower(string(id.kind)) + "." + source.service
-		}
 		if len(source.clusters) > 1 && source.maxReplicas > 0 {
 			return nil, spec.Errorf("", 0, "workload %s/%s runs in the clusters %q, but a service has only one autoscaler; select one cluster with --selector",
 				id.Namespace, id.Name, slices.Sorted(maps.Keys(source.clusters)))
 		}
 	}
 	return c, nil
+}
+
+// nameServices names the workloads, after fetchSamples. Of several kinds with one name, the one that outlasts the
+// others, as after a migration, is the only workload of that name.
+func (c *cluster) nameServices() {
+	for id, candidates := range c.workloadsByName {
+		if len(candidates) > 1 {
+			slices.SortFunc(candidates, func(a, b *workload) int { return b.findLastSample() - a.findLastSample() })
+			if candidates[0].findLastSample() > candidates[1].findLastSample() {
+				c.workloadsByName[id] = candidates[:1]
+			}
+		}
+	}
+	serviceNames := manifest.NameServices(slices.Collect(maps.Keys(c.workloadsByName)), c.server.options.QualifiesNames)
+	for id, source := range c.workloads {
+		if source.service = serviceNames[id.objectID]; c.findOnlyWorkload(id.objectID) != source {
+			source.service = strings.ToLower(string(id.kind)) + "." + source.service
+		}
+	}
+}
+
+// findLastSample returns the last sample at which the workload has a pod, ready or not.
+func (w *workload) findLastSample() (last int) {
+	for _, member := range w.pods {
+		for sample, value := range member.isReady {
+			if value != missingValue {
+				last = max(last, sample)
+			}
+		}
+	}
+	return last
 }
 
 func fetchInventory(ctx context.Context, server *server, selector string, queries []inventoryQuery) error {

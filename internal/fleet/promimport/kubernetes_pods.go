@@ -78,20 +78,24 @@ func (c *cluster) fetchSamples(ctx context.Context) error {
 // stops is not demand.
 func (c *cluster) addContainerCPU(stream *model.SampleStream) error {
 	for _, target := range c.findPods(stream.Metric) {
-		use := target.workload.containerUse[stream.Metric["container"]]
+		uses := target.workload.containerUse[stream.Metric["container"]]
+		if uses == nil {
+			uses = make([]containerUse, c.server.window.SampleCount)
+		}
 		for sample, cores := range c.server.listFiniteValues(stream) {
 			if target.isReady[sample] == 1 {
 				target.usedCores[sample] = max(target.usedCores[sample], 0) + float32(cores)
-				use.microcores, use.sampleCount = use.microcores+int64(cores*1e6), use.sampleCount+1
+				uses[sample] = containerUse{uses[sample].microcores + int64(cores*1e6), uses[sample].sampleCount + 1}
 			}
 		}
-		target.workload.containerUse[stream.Metric["container"]] = use
+		target.workload.containerUse[stream.Metric["container"]] = uses
 	}
 	return nil
 }
 
 // truncatePredecessors removes the points that a later series of the same container covers. cAdvisor has a series for
-// each start of a container, and a range function prolongs the ended ones.
+// each start of a container, and a range function prolongs the ended ones. Series that overlap for longer are
+// concurrent, and the later one gets the higher value.
 func truncatePredecessors(matrix model.Matrix) model.Matrix {
 	matrix = slices.DeleteFunc(matrix, func(series *model.SampleStream) bool { return len(series.Values) == 0 })
 	slices.SortStableFunc(matrix, func(a, b *model.SampleStream) int {
@@ -102,8 +106,19 @@ func truncatePredecessors(matrix model.Matrix) model.Matrix {
 	for _, series := range matrix {
 		id := [3]model.LabelValue{series.Metric["namespace"], series.Metric["pod"], series.Metric["container"]}
 		for _, successor := range successors[id] {
+			first, last := successor.Values[0].Timestamp, successor.Values[len(successor.Values)-1].Timestamp
+			isConcurrent := len(series.Values) > 0 && series.Values[len(series.Values)-1].Timestamp.Sub(first) > 5*time.Minute
 			series.Values = slices.DeleteFunc(series.Values, func(point model.SamplePair) bool {
-				return point.Timestamp >= successor.Values[0].Timestamp && point.Timestamp <= successor.Values[len(successor.Values)-1].Timestamp
+				index, isFound := slices.BinarySearchFunc(successor.Values, point.Timestamp, func(other model.SamplePair, at model.Time) int {
+					return cmp.Compare(other.Timestamp, at)
+				})
+				if !isConcurrent {
+					return point.Timestamp >= first && point.Timestamp <= last
+				}
+				if isFound {
+					successor.Values[index].Value = max(successor.Values[index].Value, point.Value)
+				}
+				return isFound
 			})
 		}
 		if len(series.Values) > 0 {
@@ -145,7 +160,7 @@ func (p *pod) getCPULimit() (cores float64) {
 	return cores
 }
 
-// containerUse sums the CPU samples of a workload's containers of one name, as integers, whose order does not matter.
+// containerUse sums the CPU of a workload's containers of one name at one sample, as integers, whose order does not matter.
 type containerUse struct{ microcores, sampleCount int64 }
 
 func (u containerUse) getMean() float64 {
@@ -153,16 +168,25 @@ func (u containerUse) getMean() float64 {
 }
 
 // computeCapacity returns the pod's total use at which its first container reaches its limit, because Kubernetes
-// enforces each container's. It assumes that the containers' uses grow in proportion.
+// enforces each container's. It assumes that the containers' uses grow in proportion from the workload's busiest sample.
 func (p *pod) computeCapacity(unlimitedCapacity float64) float64 {
-	names, totalUse := slices.Sorted(maps.Keys(p.cpuLimits)), 0.0
-	for _, name := range names {
-		totalUse += p.workload.containerUse[name].getMean()
+	var totalUses []float64
+	for _, name := range slices.Sorted(maps.Keys(p.cpuLimits)) {
+		for sample, use := range p.workload.containerUse[name] {
+			if sample == len(totalUses) {
+				totalUses = append(totalUses, 0)
+			}
+			totalUses[sample] += use.getMean()
+		}
 	}
 	capacity := cmp.Or(p.getCPULimit(), unlimitedCapacity)
-	for _, name := range names {
-		if use := p.workload.containerUse[name].getMean(); use > 0 && p.cpuLimits[name] > 0 {
-			capacity = min(capacity, p.cpuLimits[name]*(totalUse/use))
+	if len(totalUses) == 0 {
+		return capacity
+	}
+	peak := slices.Index(totalUses, slices.Max(totalUses))
+	for name, limit := range p.cpuLimits {
+		if uses := p.workload.containerUse[name]; uses != nil && uses[peak].microcores > 0 && limit > 0 {
+			capacity = min(capacity, limit*(totalUses[peak]/uses[peak].getMean()))
 		}
 	}
 	return capacity
@@ -194,6 +218,7 @@ func (c *cluster) fetchHosts(ctx context.Context) (*hostTable, error) {
 	if err := c.fetchSamples(ctx); err != nil {
 		return nil, err
 	}
+	c.nameServices()
 	for _, source := range c.workloads {
 		source.size = source.measurePodSize()
 	}

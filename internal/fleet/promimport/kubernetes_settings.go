@@ -33,7 +33,7 @@ func (r *recording) addClusterSettings(c *cluster, manifests manifest.Workloads)
 		}
 		settings := spec.Settings{"restart_overlaps": spec.EncodeValue(source.hasReplicaSets)}
 		if stated := cmp.Or(manifests[id.objectID], manifests[objectID{Name: id.Name}]); stated != nil &&
-			(c.findOnlyWorkload(id.objectID) != nil || stated.GetKind() == string(id.kind)) {
+			(c.findOnlyWorkload(id.objectID) == source || stated.GetKind() == string(id.kind)) {
 			maps.Copy(settings, stated.Settings)
 			delete(settings, "replicas") // The recording shows the count.
 		}

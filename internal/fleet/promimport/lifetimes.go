@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -31,19 +32,25 @@ func (t *hostTable) fetchStaleSamples(ctx context.Context, selector string, host
 	if err := t.server.fetchRange(ctx, query, hosts); err != nil {
 		return err
 	}
-	distinctTimes := slices.Compact(slices.Sorted(maps.Values(scrapeTimes)))
-	var periods []float64
-	for index := 1; index < len(distinctTimes); index++ {
-		periods = append(periods, distinctTimes[index]-distinctTimes[index-1])
-	}
-	if len(periods) == 0 {
-		return nil
-	}
-	slices.Sort(periods)
+	period := findScrapePeriod(slices.Compact(slices.Sorted(maps.Values(scrapeTimes))))
 	for sample, seconds := range scrapeTimes {
-		t.isStale[sample] = t.isStale[sample] || float64(t.server.window.SampleTime(sample).UnixMilli())/1000-seconds > 2*periods[len(periods)/2]
+		t.isStale[sample] = t.isStale[sample] || float64(t.server.window.SampleTime(sample).UnixMilli())/1000-seconds > 2*period
 	}
 	return nil
+}
+
+// findScrapePeriod returns the longest usual time between two of the sorted scrapeTimes. The median would be too
+// short, because a few targets divide the scrape interval unevenly.
+func findScrapePeriod(scrapeTimes []float64) float64 {
+	var periods []float64
+	for index := 1; index < len(scrapeTimes); index++ {
+		periods = append(periods, scrapeTimes[index]-scrapeTimes[index-1])
+	}
+	if len(periods) == 0 {
+		return math.Inf(1)
+	}
+	slices.Sort(periods)
+	return periods[len(periods)*95/100]
 }
 
 // listMonitoredSamples reports for each sample whether any host has `up`. Where none has, Prometheus itself was down.
