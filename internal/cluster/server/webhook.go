@@ -94,10 +94,10 @@ func (l *leaderState) takeNextMessage(view *ledger.View, cursor *ledger.Notifica
 		} else if event.Rehearsal != "" {
 			text = fmt.Sprintf("rehearsal %s: %s", event.Rehearsal, text)
 		}
-		// A restore rewinds the sequence.
-		id := fmt.Sprintf("event-%d-%d", event.Sequence, event.Time.UnixMilli())
-		if view.PrecedesVersion3(stored) {
-			id = fmt.Sprint("event-", event.Sequence) // An older server may have sent it under this ID.
+		id := fmt.Sprint("event-", event.Sequence)
+		// A restore rewinds the sequence. An older server may have sent the event without its time.
+		if view.FollowsRestore(stored) && !view.PrecedesVersion3(stored) {
+			id += fmt.Sprint("-", event.Time.UnixMilli())
 		}
 		return &api.WebhookMessage{ID: id, Event: event.Action, Time: event.Time, Text: text, History: &event}, nil
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
-func TestWebhookSendsTheCredentialsOfItsURLAndATimedID(t *testing.T) {
+func TestWebhookSendsTheCredentialsOfItsURLAndAStableID(t *testing.T) {
 	var received atomic.Pointer[api.WebhookMessage]
 	var isAuthenticated atomic.Bool
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
@@ -35,7 +35,7 @@ func TestWebhookSendsTheCredentialsOfItsURLAndATimedID(t *testing.T) {
 	})
 	message := received.Load()
 	testsupport.AssertEqual(t, "has the credentials", isAuthenticated.Load(), true)
-	testsupport.AssertEqual(t, "ID", message.ID, fmt.Sprintf("event-%d-%d", message.History.Sequence, message.Time.UnixMilli()))
+	testsupport.AssertEqual(t, "ID", message.ID, fmt.Sprint("event-", message.History.Sequence))
 }
 
 // droppingListener's connections discard their writes if they were accepted before generation last changed.

@@ -28,7 +28,7 @@ type Document struct {
 	header string
 }
 
-var versionHeaderPattern = regexp.MustCompile(`^(?:[ \t]*(?:#.*)?\r?\n)*%YAML 1\.\d.*\n`)
+var versionHeaderPattern = regexp.MustCompile(`^\x{feff}?(?:[ \t]*(?:#.*)?\r?\n)*%YAML 1\.\d.*\n`)
 
 // Read parses the file at path: as YAML if its name ends in .yaml or .yml, and otherwise as JSON.
 // A missing or empty file has no keys.

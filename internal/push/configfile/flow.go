@@ -13,7 +13,7 @@ var (
 	// flowStartPattern matches the anchor, tag and bracket of a flow collection, and captures the comments before its first item.
 	flowStartPattern = regexp.MustCompile(`^[^\[{]*[\[{]((?:\s+#.*)*)`)
 	// timePattern matches the plain scalars with a colon that some YAML reader takes for a timestamp or a number.
-	timePattern = regexp.MustCompile(`^[-+]?\d.*:`)
+	timePattern = regexp.MustCompile(`^([-+]?\d[\d_]*|\d{4}-\d\d?-\d\d?[Tt ]+\d\d?):`)
 )
 
 // recoverFlowComments attaches the comments after an opening bracket, which the parser drops, to the enclosing entry.
@@ -47,6 +47,20 @@ func recoverFlowComments(node, owner *yaml.Node, lines []string) {
 func hasComment(node *yaml.Node, comment string) bool {
 	return strings.Contains(joinComments(node.HeadComment, node.LineComment, node.FootComment), comment) ||
 		slices.ContainsFunc(node.Content, func(child *yaml.Node) bool { return hasComment(child, comment) })
+}
+
+// selectBlockStyles turns the flow collections with a time into blocks.
+func selectBlockStyles(node *yaml.Node) {
+	for _, child := range node.Content {
+		if child.Style&yaml.FlowStyle != 0 && needsBlockStyle(child) {
+			child.Style &^= yaml.FlowStyle
+			// Only an entry's key can hold the line comment of a block.
+			if node.Kind != yaml.MappingNode {
+				child.HeadComment, child.LineComment = joinComments(child.HeadComment, child.LineComment), ""
+			}
+		}
+		selectBlockStyles(child)
+	}
 }
 
 // needsBlockStyle reports whether node has a time, which the encoder would quote, and so retype, in a flow collection.

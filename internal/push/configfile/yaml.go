@@ -15,6 +15,7 @@ const blockStyles = yaml.LiteralStyle | yaml.FoldedStyle
 
 // formatYAML encodes a document, and fails unless the output parses to the same values.
 func formatYAML(root *yaml.Node) ([]byte, error) {
+	selectBlockStyles(root)
 	prepareNode(root, false)
 	return encodeVerified(root)
 }
@@ -43,9 +44,6 @@ func newDocumentNode(content ...*yaml.Node) *yaml.Node {
 
 // prepareNode replaces the constructs that the encoder would corrupt by equivalent ones.
 func prepareNode(node *yaml.Node, isInFlow bool) {
-	if !isInFlow && node.Style&yaml.FlowStyle != 0 && needsBlockStyle(node) {
-		node.Style &^= yaml.FlowStyle
-	}
 	isInFlow = isInFlow || node.Style&yaml.FlowStyle != 0
 	switch {
 	case node.Tag == mergeTag:

@@ -52,7 +52,7 @@ func Restore(dataDirectory string, input io.Reader) error {
 		}
 		tx.renewHaltIDs(clusterID)
 		tx.putRecord(tableCounters, pendingRestoreCounter, 1)
-		_, err := applyHalt(tx, rollout.HaltRecord{ID: fmt.Sprintf("%s%x", rollout.RestoreHaltPrefix, clusterID[:8]), CreatedBy: "the restore of a backup"})
+		_, err := applyHalt(tx, rollout.HaltRecord{ID: fmt.Sprintf("%s%x", rollout.RestoreHaltPrefix, clusterID[:8]), CreatedBy: restoreActor})
 		return err
 	})
 }

@@ -15,6 +15,7 @@ const (
 	pendingRestoreCounter = "pending_restore"
 	// completedHaltSeparator precedes the random part of a restore's halt ID.
 	completedHaltSeparator = "_"
+	restoreActor           = "the restore of a backup"
 )
 
 var completeRestoreCommand = defineCommand("complete_restore", version3, applyCompleteRestore)
@@ -69,4 +70,14 @@ func (v *View) addRenewedHalts(ids []string) []string {
 		}
 	}
 	return ids
+}
+
+// FollowsRestore reports whether an event that a restore discarded may have had the sequence number of event.
+func (v *View) FollowsRestore(event Event) bool {
+	for halt := range scanRecords[rollout.HaltRecord](v, TableHalts, rollout.RestoreHaltPrefix) {
+		if halt.CreatedBy == restoreActor && (event.Time.After(halt.CreatedAt) || event.Kind == EventHalted && event.Halt == halt.ID) {
+			return true
+		}
+	}
+	return false
 }
