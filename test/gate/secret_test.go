@@ -1,12 +1,18 @@
 package gate
 
 import (
+	"encoding/json"
+	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func TestControllerAgentGetsNoSecretOfTheHosts(t *testing.T) {
@@ -64,4 +70,73 @@ func TestAnotherSubmitterCannotConfirmASecretByItsDigest(t *testing.T) {
 	if c.rehearseChange(change).Change == digest {
 		t.Error("two submitters get one digest for a secret value")
 	}
+}
+
+// declareModeSecret stores a recording in which the key mode is secret, and waits until the server has loaded it.
+func (c *testCluster) declareModeSecret() {
+	c.storeRecording(strings.Replace(fleetConfig, "mode: {inert: true}", "mode: {inert: true, secret: true}", 1))
+	c.runCommand("config", "show")
+}
+
+func (c *testCluster) getDocument(path string) string {
+	c.Helper()
+	return string(testsupport.RequireValue(client.Call[json.RawMessage](c.Context(), c.Client, http.MethodGet, path, nil)))
+}
+
+func TestLaterDeclarationHidesAValueInEarlierAnswers(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	rolloutID := c.completeChange("set: {mode: hunter1, threads: 12}")
+	failed := c.rehearseChange("services: [api], set: {mode: hunter2, first_load: 1000, second_load: 1000}, previous: {api: {label: a}}")
+	if output := c.runCommand("suggest", failed.ID); !strings.Contains(output, "hunter2") {
+		t.Fatalf("no suggestion has the value before the declaration: %s", output)
+	}
+	c.declareModeSecret()
+	paths := []string{"/v1/history", "/v1/rollouts/" + rolloutID, "/v1/services/api", "/v1/config", "/v1/rehearsals/" + failed.ID + "/suggestions"}
+	for _, listed := range testsupport.RequireValue(client.Call[api.RehearsalList](t.Context(), c.Client, http.MethodGet, "/v1/rehearsals", nil)).Rehearsals {
+		for _, suffix := range []string{"", "/input", "/summary", "/admission"} {
+			paths = append(paths, "/v1/rehearsals/"+listed.ID+suffix)
+		}
+	}
+	for _, path := range paths {
+		if document := c.getDocument(path); strings.Contains(document, "hunter") {
+			t.Errorf("GET %s has the secret value: %s", path, document)
+		}
+	}
+	redacted := testsupport.RequireValue(c.Client.WaitForRehearsal(t.Context(), failed.ID, nil))
+	for index, edit := range failed.Edits {
+		if edit.Key == "mode" {
+			edit.Old, edit.New = spec.RedactedValue, spec.RedactedValue
+		}
+		failed.Edits[index], failed.Verdicts[0].Assessment.Edits[index] = edit, edit
+	}
+	testsupport.AssertEqual(t, "assessment", redacted.Assessment, failed.Assessment)
+	testsupport.AssertEqual(t, "verdicts", redacted.Verdicts, failed.Verdicts)
+	c.runCommand("replay", failed.ID, "--scenario", "steady-state")
+}
+
+// The same holds for a rollout of a release that stored secret values in the change.
+func TestStageRehearsalsGetAReferenceAfterTheKeyBecomesSecret(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	// No stage starts without agents, so all of them are rehearsed after the declaration.
+	id := c.pushChange("set: {mode: hunter2}", fastPlan)
+	c.declareModeSecret()
+	for _, host := range listHosts("api") {
+		c.startAgent(host, "api")
+	}
+	c.waitForValue("mode", `"hunter2"`, listHosts("api")...)
+	rehearsalID := c.getRollout(id).Rehearsal
+	newest := testsupport.RequireValue(client.Call[api.RehearsalList](t.Context(), c.Client, http.MethodGet, "/v1/rehearsals", nil)).Rehearsals[0]
+	// Answers show a stored value as a placeholder, and only a stored reference as a reference.
+	if input := c.getDocument("/v1/rehearsals/" + newest.ID + "/input"); newest.ID == rehearsalID || !strings.Contains(input, `"secret:`) {
+		t.Errorf("the workers got a change without a reference: %s", input)
+	}
+}
+
+func TestLaterDeclarationHidesAValueInEarlierSnapshots(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	older := c.storeRecording(strings.Replace(fleetConfig, "threads: 16", "threads: 16, mode: hunter2", 1))
+	c.declareModeSecret()
+	viewer := c.Client.WithToken(strings.TrimSpace(c.runCommand("token", "create", "--name", "reader", "--role", "viewer")))
+	topology := testsupport.RequireValue(snapshot.OpenTopology(t.Context(), older, viewer.FetchChunk))
+	knownbug.Expect(t, "older-snapshot-keeps-later-secret", topology.Config.Defaults["mode"] == "hunter2", "a viewer reads the value in the snapshot's chunks")
 }

@@ -102,6 +102,9 @@ func (l *leaderState) waitForRehearsal(ctx context.Context, id string, knownVerd
 // describeRehearsal builds a rehearsal's document. Its final status and its
 // verdicts come from a linearizable read of the ledger, never from the scheduler.
 func (l *leaderState) describeRehearsal(ctx context.Context, id string) (document rehearsalDocument, err error) {
+	if err := l.requireRecording(ctx); err != nil {
+		return document, err
+	}
 	progress := l.getProgress(id)
 	err = l.readLedger(ctx, func(view *ledger.View) error {
 		record, err := readRehearsal(view, id)
@@ -112,13 +115,16 @@ func (l *leaderState) describeRehearsal(ctx context.Context, id string) (documen
 		if err != nil {
 			return err
 		}
-		document, err = record.buildDocument(view, policy.required, progress)
+		document, err = record.buildDocument(view, &l.getRecording().Config, policy.required, progress)
 		return err
 	})
 	return document, err
 }
 
-func (r *rehearsalRecord) buildDocument(view *ledger.View, required scenarioSet, progress scheduler.Progress) (document rehearsalDocument, err error) {
+// buildDocument omits the values that are secret in fleet.
+func (r *rehearsalRecord) buildDocument(
+	view *ledger.View, fleet *spec.FleetConfig, required scenarioSet, progress scheduler.Progress,
+) (document rehearsalDocument, err error) {
 	var encodedVerdicts [][]byte
 	document = rehearsalDocument{RehearsalSummary: r.buildSummary(progress, required), MissingRequired: []string{}, Verdicts: []json.RawMessage{}}
 	verdicts, hasVerdict := r.readVerdicts(view), map[string]bool{}
@@ -141,8 +147,15 @@ func (r *rehearsalRecord) buildDocument(view *ledger.View, required scenarioSet,
 			document.MissingRequired = append(document.MissingRequired, required[index].Name)
 		}
 	}
+	assessment, err := r.assessVerdicts(encodedVerdicts)
+	// The assessment has the edits of every verdict, so they are parsed only if it has a secret.
+	if assessment.RedactEdits(fleet) {
+		for index := 0; index < len(document.Verdicts) && err == nil; index++ {
+			document.Verdicts[index], err = verdict.RedactEncoded(fleet, document.Verdicts[index])
+		}
+	}
 	if len(document.Pending) == 0 {
-		document.Assessment, err = r.assessVerdicts(encodedVerdicts)
+		document.Assessment = assessment
 	}
 	return document, err
 }

@@ -69,7 +69,11 @@ func (l *leaderState) submitGateRehearsal(ctx context.Context, needed gateRehear
 		if err := l.checkEnvelopeIsPinned(ctx, needed); err != nil {
 			return nil, err
 		}
-		request := api.RehearsalRequest{Change: needed.change, Snapshot: needed.snapshotID, Priority: api.PriorityUrgent}
+		sealed, err := l.sealStoredChange(ctx, needed.snapshotID, needed.change)
+		if err != nil {
+			return nil, err
+		}
+		request := api.RehearsalRequest{Change: sealed, Snapshot: needed.snapshotID, Priority: api.PriorityUrgent}
 		key := needed.attempt + digest + needed.snapshotID
 		for _, required := range group {
 			request.Scenarios, key = append(request.Scenarios, required.definition), key+required.Digest

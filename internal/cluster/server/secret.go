@@ -45,6 +45,20 @@ func (s *Server) sealAllSecrets(ctx context.Context, rehearsed *spec.FleetConfig
 	return s.sealSecrets(ctx, &newest, change)
 }
 
+// sealStoredChange is sealSecrets for a change that was accepted before one of its values counted as secret.
+// The result keeps the digest of change, and does not depend on the caller, so that its verdicts do not either.
+func (s *Server) sealStoredChange(ctx context.Context, snapshotID string, change *spec.Change) (*spec.Change, error) {
+	topology, err := s.topologies.getTopology(ctx, snapshotID)
+	if err != nil {
+		return nil, err
+	}
+	sealed, err := s.sealSecrets(context.WithValue(ctx, callerKey{}, ledger.Token{}), topology.Config.UpgradeControllers(change), change)
+	if err != nil {
+		return nil, err
+	}
+	return sealed.WithDigest(change.Digest()), nil
+}
+
 // sealSecrets saves the secret values of change in the ledger, and returns the change with their references.
 func (s *Server) sealSecrets(ctx context.Context, fleet *spec.FleetConfig, change *spec.Change) (*spec.Change, error) {
 	change = fleet.RemovePreviousSecrets(change)

@@ -35,7 +35,21 @@ func (l *leaderState) startSuggestions(r *http.Request) (any, error) {
 	record := ledger.Search{
 		Kind: suggestionsKind, ID: getRequestID(r), Caller: getCaller(r).Name, Subject: failed.ID, TimeLimitSeconds: request.TimeLimitSeconds,
 	}
-	return l.startSearch(r.Context(), record, search.NewSuggestions(failed))
+	document, err := l.startSearch(r.Context(), record, search.NewSuggestions(failed))
+	if err != nil {
+		return nil, err
+	}
+	return l.redactSuggestions(r.Context(), document)
+}
+
+// redactSuggestions takes the document of a running search, or the JSON of a saved one.
+func (s *Server) redactSuggestions(ctx context.Context, document any) (any, error) {
+	var decoded api.Suggestions
+	encoded, err := json.Marshal(document)
+	if err := cmp.Or(err, json.Unmarshal(encoded, &decoded), s.requireRecording(ctx)); err != nil {
+		return nil, err
+	}
+	return search.RedactSuggestions(&s.getRecording().Config, decoded), nil
 }
 
 func (l *leaderState) readFinishedRehearsal(ctx context.Context, id string) (api.Rehearsal, error) {
@@ -81,8 +95,11 @@ func (l *leaderState) executeSuggestions(record ledger.Search, saved ledger.Sear
 func (l *leaderState) getSuggestions(r *http.Request) (any, error) {
 	id := r.PathValue("id")
 	document, err := l.waitForSearch(r, suggestionsKind, func(record ledger.Search) bool { return record.Subject == id })
-	if document == nil && err == nil {
+	if err != nil {
+		return nil, err
+	}
+	if document == nil {
 		return nil, api.Errorf(api.CodeNotFound, "there are no suggestions for rehearsal %.80q; request them with `twin suggest`", id)
 	}
-	return document, err
+	return l.redactSuggestions(r.Context(), document)
 }

@@ -156,17 +156,40 @@ func (s *suggester) startTrial(alternative api.Suggestion) *trial {
 	return newTrial(alternative.Change)
 }
 
+// removeSecretKeys leaves no placeholder, which would be pushed as the secret's value if suggestion were submitted unread.
+func removeSecretKeys(suggestion *api.Suggestion, secretKeys []string) {
+	removed := slices.DeleteFunc(suggestion.Change.ListKeys(), func(key string) bool { return !slices.Contains(secretKeys, key) })
+	if len(removed) > 0 {
+		suggestion.Description += "; add the secret keys again, which are not shown: " + strings.Join(removed, ", ")
+		suggestion.Change = suggestion.Change.MapEdits(func(edit spec.Edit) spec.Edit {
+			return edit.FilterKeys(func(key string) bool { return !slices.Contains(removed, key) })
+		})
+	}
+}
+
+// RedactSuggestions returns document without the values that are secret in fleet, which may be newer than its snapshot.
+func RedactSuggestions(fleet *spec.FleetConfig, document api.Suggestions) api.Suggestions {
+	document.Suggestions = slices.Clone(document.Suggestions)
+	for index := range document.Suggestions {
+		suggestion := &document.Suggestions[index]
+		suggestion.Change = fleet.RemovePreviousSecrets(suggestion.Change)
+		var secretKeys []string
+		for _, edit := range fleet.RedactChange(suggestion.Change).Edits {
+			for key, value := range edit.Set {
+				if value == spec.RedactedValue {
+					secretKeys = append(secretKeys, key)
+				}
+			}
+		}
+		removeSecretKeys(suggestion, secretKeys)
+	}
+	return document
+}
+
 // storeSuggestion adds a suggestion to the document. It replaces the one that an interrupted search had found.
 func (s *suggester) storeSuggestion(added api.Suggestion, passed *trial) {
 	added.Change, added.Evidence = passed.change, verdict.Assess(passed.passed).Evidence
-	// A placeholder would be pushed as the secret's value if the suggestion were submitted unread.
-	secretKeys := slices.DeleteFunc(added.Change.ListKeys(), func(key string) bool { return !slices.Contains(s.secretKeys, key) })
-	if len(secretKeys) > 0 {
-		added.Description += "; add the secret keys again, which are not shown: " + strings.Join(secretKeys, ", ")
-		added.Change = added.Change.MapEdits(func(edit spec.Edit) spec.Edit {
-			return edit.FilterKeys(func(key string) bool { return !slices.Contains(secretKeys, key) })
-		})
-	}
+	removeSecretKeys(&added, s.secretKeys)
 	s.updateDocument(func() {
 		suggestions := slices.DeleteFunc(slices.Clone(s.document.Suggestions), func(other api.Suggestion) bool {
 			return added.Kind == other.Kind && (added.Kind == api.SuggestValue || added.Description == other.Description)

@@ -86,8 +86,7 @@ func AssessEncoded(verdicts [][]byte) (Assessment, error) {
 	var parts []*AssessmentPart
 	isDecoded := map[string]bool{}
 	for _, encoded := range verdicts {
-		// No earlier field holds an object with this member, and a string would have its quotes escaped.
-		_, field, found := bytes.Cut(encoded, []byte(`,"assessment":`))
+		_, field, found := bytes.Cut(encoded, []byte(assessmentField))
 		if !found || isDecoded[string(field)] {
 			continue
 		}
