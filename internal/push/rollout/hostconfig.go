@@ -35,6 +35,9 @@ type HostConfig struct {
 type KeyState struct {
 	// Original is the host's own value, as its file had it, to which it returns if no rollout gives it one.
 	Original Value `json:"original,omitempty"`
+	// IsOriginalUnknown is true if ledger version 2 may have assumed Original, and the agent has not confirmed it.
+	// The host then returns to no value, which is drift if fleet.yaml states one.
+	IsOriginalUnknown bool `json:"original_unknown,omitempty"`
 	// Held and Permitted are the fingerprints of the value in the file, and of the one in the last permit.
 	Held      string `json:"held"`
 	Permitted string `json:"permitted,omitempty"`
@@ -177,7 +180,7 @@ func (d *DesiredConfig) hasDrifted(host *HostConfig, key string) bool {
 	case isCompared && state.Held == expected.computeFingerprint():
 		return false
 	case d.isHeld(host, key):
-		return expected != "" && (state.Held != Value("").computeFingerprint() || slices.Contains(d.required, key))
+		return expected != "" && (state.Held != Value("").computeFingerprint() || state.IsOriginalUnknown || slices.Contains(d.required, key))
 	}
 	return state.HasDrifted
 }

@@ -36,6 +36,7 @@ func (h *reconciler) observeKeys(previous *HostConfig, watched []string) {
 	h.host.Instance = h.request.GetInstance()
 	h.updateFingerprints()
 	for key := range previous.Keys {
+		h.host.Keys[key] = h.verifyOriginal(key, h.host.Keys[key])
 		h.host.Keys[key] = h.observeKnownKey(key, previous)
 	}
 	var newKeys []string

@@ -49,5 +49,6 @@ func applyUpgradeToVersion3(tx *transaction, _ version3Input) (none struct{}, er
 	tx.putRecord(tableCounters, versionCounter, version3)
 	tx.putRecord(tableCounters, version2EventCounter, tx.getCounter(eventCounter))
 	tx.repairMigratedRollouts()
+	tx.markUnknownOriginals()
 	return none, nil
 }
