@@ -66,3 +66,10 @@ func TestAStricterErrorRateOfManyServicesNeedsNoApproval(t *testing.T) {
 	result := rehearseChange(t, fleet, parseChange(fleet, fmt.Sprintf("services: %s, set: {pusher.max_error_rate: 0.01}", names)), "later-bad-push")
 	testsupport.AssertEqual(t, "plain pass", result.isPlainPass(), true)
 }
+
+func TestAPartialReliefOfAPushedOverloadNeedsNoApproval(t *testing.T) {
+	fleet := newCallerFleet(t, idleService, snapshottest.Service{HostCount: 12, CPU: 0.5}, "")
+	pushed := deriveFleet(fleet, snapshot.Mix{Pushes: []snapshot.Push{newPush("db", "cpu_cost", "2.8")}})
+	result := rehearseChange(t, pushed, parseChange(pushed, "services: [db], multiply: {cpu_cost: 0.8}"), "steady-state")
+	testsupport.AssertEqual(t, "plain pass", result.isPlainPass(), true)
+}

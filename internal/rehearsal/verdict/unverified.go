@@ -211,7 +211,10 @@ func addsCalls(effect *scenario.Effect) bool {
 func (e *Evaluation) mapDeviations(fidelity *Fidelity) map[int]string {
 	deviations, first := map[int]string{}, e.results[PairKey{}]
 	for _, service := range first.control.getSummary(e.prepared).failingServices {
-		if hasErrors(e.prepared.DecodeService(service, first.candidate.GetRecords(service)).Spans) {
+		spans := e.prepared.DecodeService(service, first.candidate.GetRecords(service)).Spans
+		controlRate := computeErrorRate(e.prepared.DecodeService(service, first.control.Result.GetRecords(service)).Spans)
+		// A change that ends a tenth of the errors is a relief, whose effect the run does show.
+		if isSaturated(spans) || hasErrors(spans) && 10*computeErrorRate(spans) > 9*controlRate {
 			deviations[service] = "at least 1% of its requests fail without any fault"
 		}
 	}
