@@ -246,9 +246,11 @@ func (c *ServiceConfig) RestoreLayer(covered Layer) {
 
 // RedirectCorrections gives the old values of reverted to the corrections that reverts left for its keys.
 func (c *ServiceConfig) RedirectCorrections(reverted []Setting) {
+	// The setting of a single zone follows that of all zones.
+	reverted = slices.SortedStableFunc(slices.Values(reverted), func(a, b Setting) int { return strings.Compare(a.Zone, b.Zone) })
 	for index, correction := range c.Committed {
 		for _, setting := range reverted {
-			isSameKey := correction.Key == setting.Key && correction.Zone == setting.Zone
+			isSameKey := correction.Key == setting.Key && setting.appliesToZone(correction.Zone)
 			if correction.Corrects == nil || correction.Sequence != 0 || !isSameKey {
 				continue
 			}
@@ -258,6 +260,17 @@ func (c *ServiceConfig) RedirectCorrections(reverted []Setting) {
 			}
 		}
 	}
+	c.Committed = slices.DeleteFunc(slices.Clone(c.Committed), c.isRedundantCorrection)
+}
+
+// isRedundantCorrection reports whether setting gives one zone the value of fleet.yaml, and overrides no correction of all zones with that.
+func (c *ServiceConfig) isRedundantCorrection(setting Setting) bool {
+	if setting.Corrects == nil || setting.Sequence != 0 || setting.Zone == "" || setting.IsOldUnknown || setting.Value != *setting.Corrects {
+		return false
+	}
+	return !slices.ContainsFunc(c.Committed, func(other Setting) bool {
+		return other.Corrects != nil && other.Key == setting.Key && other.Zone == "" && *other.Corrects == setting.Value && other.Value != setting.Value
+	})
 }
 
 // RemoveEmptyLayers removes the layers that neither lock a key nor give a host a value.

@@ -152,12 +152,14 @@ func (c *hostInventory) getHostError(host *observedHost) string {
 	return ""
 }
 
-// listLackingHosts returns the target hosts that are connected or recorded as up, and that no stage has updated.
+// listLackingHosts returns the target hosts of the recording that no stage has updated. A rehearsal has no others, and hosts that
+// join or are reimaged during it must not change the result.
 func (c *hostInventory) listLackingHosts() (members []Member) {
 	for _, service := range c.services[:len(c.Rollout.Services)] {
 		for index := range service.hosts {
 			host := &service.hosts[index]
-			if (host.agent != nil || host.isRecordedUp) && host.record.Status != HostConfirmed && c.Rollout.ReachesHost(host.record.Member, c.Recording.Zones) {
+			isLacking := host.record.Status != HostConfirmed && !host.record.HasLostValue
+			if isLacking && c.Recording.byName[host.record.Name].Service == service.name && c.Rollout.ReachesHost(host.record.Member, c.Recording.Zones) {
 				members = append(members, host.record.Member)
 			}
 		}

@@ -66,3 +66,13 @@ func TestFailedStageWithoutHostsIsRehearsedAsACompletion(t *testing.T) {
 	f.Rollout.Outcome = ""
 	testsupport.AssertEqual(t, "NeedsVerdicts", f.Rollout.NeedsVerdicts(&Proposal{Action: ActionFinish}), true)
 }
+
+func TestJoiningHostsDoNotChangeTheRehearsalOfACompletion(t *testing.T) {
+	f := newTestFleet(t, 6)
+	f.runFor(400)
+	f.connectHost("api", 12)
+	f.runFor(200)
+	f.Rollout.Outcome, f.Rollout.Checkpoint.IsStageOpen, f.planner.wasEnded = "", true, false
+	proposal := f.planner.PlanStep(1000, &f.Observation)
+	testsupport.AssertEqual(t, "action and host count", []any{proposal.Action, len(proposal.Hosts)}, []any{ActionFinish, 0})
+}

@@ -197,3 +197,12 @@ func TestMergedCatchUpUsesTheSmallestBudgetAndObeysEachHalt(t *testing.T) {
 		testsupport.AssertEqual(t, "writes", h.writes, expected)
 	}
 }
+
+func TestRevertsLeaveNoCorrectionOfAZoneThatHasTheGivenValue(t *testing.T) {
+	f := newFileFleet(t, spec.Settings{"mode": "1"}, `{"mode":1}`, `{"mode":1}`)
+	first := f.endRollout(f.startSettings(rollout.Setting{Key: "mode", Value: "2", Old: "1"}))
+	second := f.endRollout(f.startSettings(rollout.Setting{Key: "mode", Zone: "zone-1", Value: "1", Old: "2"}))
+	f.revertRollouts(second, first)
+	f.assertState(f.hosts[1], `{"mode":1}`, "")
+	testsupport.AssertEqual(t, "corrections", len(readState(f.stateMachine, getAPIConfig).Committed), 1)
+}

@@ -23,6 +23,10 @@ var advanceRolloutCommand = defineCommand("advance_rollout", version2, applyAdva
 // Only a proposal for which Rollout.NeedsVerdicts is true needs mix.
 func (l *Ledger) AdvanceRollout(ctx context.Context, proposal rollout.Proposal, mix RehearsedMix, builtIn BuiltInScenarios) error {
 	input := advanceRolloutInput{Proposal: proposal, Mix: mix}
+	if proposal.Action == rollout.ActionFinish {
+		// The entry need only show that hosts have to catch up, and they may be a whole fleet.
+		input.Proposal.Hosts = proposal.Hosts[:min(1, len(proposal.Hosts))]
+	}
 	if proposal.Action == rollout.ActionStage || mix.Snapshot != "" {
 		input.BuiltIn = builtIn
 	}
