@@ -1,7 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -63,4 +66,53 @@ func TestQueuedRequestsFailTogetherOnASilentServer(t *testing.T) {
 	defer trusted.Close()
 	defer silent.Close()
 	sendConcurrently(t, trusted, silent.Listener.Addr().String(), os.IsTimeout)
+}
+
+// throttledListener's connections receive 50 kB/s, and nothing while isPaused is set.
+type throttledListener struct {
+	net.Listener
+	isPaused *atomic.Bool
+}
+
+type throttledConnection struct {
+	net.Conn
+	isPaused *atomic.Bool
+}
+
+func (l throttledListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	return throttledConnection{connection, l.isPaused}, err
+}
+
+func (c throttledConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer[:min(len(buffer), 2000)])
+	for time.Sleep(time.Duration(byteCount) * time.Second / 50_000); c.isPaused.Load(); {
+		time.Sleep(time.Millisecond)
+	}
+	return byteCount, err
+}
+
+func TestSlowUploadSucceedsAndSilentServerFails(t *testing.T) {
+	var isPaused atomic.Bool
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }))
+	server.EnableHTTP2, server.Config.HTTP2 = true, &http.HTTP2Config{MaxReadFrameSize: MaxFrameBytes}
+	server.Listener = throttledListener{server.Listener, &isPaused}
+	server.StartTLS()
+	defer server.Close()
+	defer isPaused.Store(false)
+	httpClient := &http.Client{Transport: NewTransport(server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()), Timeout: time.Minute}
+	upload := func() error {
+		response, err := httpClient.Post(server.URL, "", bytes.NewReader(make([]byte, 150_000)))
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	}
+	if err := upload(); err != nil {
+		t.Fatal(err)
+	}
+	isPaused.Store(true)
+	if err := upload(); !errors.Is(err, errPeerSilent) {
+		t.Errorf("upload to a paused server ended with error %v", err)
+	}
 }
