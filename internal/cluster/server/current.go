@@ -63,6 +63,7 @@ func (s *Server) followRecordings(ctx context.Context) {
 		})
 		if err == nil && latest.ID != "" {
 			_, err = s.loadRecording(ctx, latest.ID)
+			s.hub.IsRecordingLost.Store(err != nil && !errors.Is(err, ledger.ErrUnavailable))
 		}
 		var retry <-chan time.Time
 		if err != nil {

@@ -50,8 +50,8 @@ func summarizeRollout(view *ledger.View, r *rollout.Rollout) api.RolloutSummary 
 
 func (s *Server) describeRollout(ctx context.Context, id string, includeHosts bool) (api.Rollout, error) {
 	document := api.Rollout{Stages: []api.RolloutStage{}}
-	if err := s.requireRecording(ctx); err != nil {
-		return document, err
+	if !s.hub.IsRecordingLost.Load() {
+		_ = s.requireRecording(ctx) // A rollback needs this document, so a failure only hides the values.
 	}
 	err := s.readLedger(ctx, func(view *ledger.View) error {
 		r, err := view.FindRollout(id)
@@ -83,16 +83,20 @@ func (s *Server) describeRollout(ctx context.Context, id string, includeHosts bo
 
 func (s *Server) describeRolloutEdits(view *ledger.View, rehearsalID string, stored ...ledger.RolloutEdit) []api.KeyEdit {
 	var edits mix.Edits
+	recording := s.getRecording()
+	_, hasRecording := view.GetLatestRecording()
+	mayBeSecret := hasRecording && recording.ID == "" // Only fleet.yaml tells which keys are secret.
 	for _, edit := range stored {
 		for _, setting := range edit.Settings {
+			setting.IsSecret = setting.IsSecret || mayBeSecret
 			edits = append(edits, mix.KeyEdit{Service: edit.Service, Setting: setting})
 		}
 	}
-	fleet := &s.getRecording().Config
+	fleet := &recording.Config
 	getPrevious := sync.OnceValue(func() map[string]spec.Settings { return readPreviousValues(view, fleet, rehearsalID) })
 	described := edits.Describe(fleet)
 	for index, edit := range described {
-		if edit.Old == nil && getPrevious()[edit.Service][edit.Key] != "" {
+		if !mayBeSecret && edit.Old == nil && getPrevious()[edit.Service][edit.Key] != "" {
 			described[index].Old = new(getPrevious()[edit.Service][edit.Key])
 		}
 	}

@@ -81,6 +81,12 @@ func (s *Server) createSnapshot(r *http.Request) (api.Snapshot, error) {
 		return api.Snapshot{}, err
 	}
 	if isRetry {
+		// The first attempt may have ended before this step. The recording may have been deleted since.
+		if topology, err := s.topologies.getTopology(r.Context(), added.ID); err == nil {
+			if err := s.expireCorrections(r.Context(), added.ID, &topology.Config); err != nil {
+				return api.Snapshot{}, err
+			}
+		}
 		return describeSnapshot(added)
 	}
 	if err := s.verifyTelemetry(r.Context(), request.ID); err != nil {

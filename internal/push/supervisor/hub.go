@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -28,6 +29,8 @@ type Hub struct {
 	Presence *Presence
 	// GetRecording returns, without waiting, the newest recording that the server has loaded.
 	GetRecording func() *rollout.Recording
+	// IsRecordingLost is set once the server has failed to load the newest recording.
+	IsRecordingLost atomic.Bool
 
 	ledger *ledger.Ledger
 	logger *slog.Logger
@@ -90,12 +93,15 @@ func (h *Hub) grantPermits(ctx context.Context, batch *twinv1.GrantPermitsReques
 	}
 	var grant rollout.Grant
 	var refusal error
+	var deferredHosts []string
 	err := h.ledger.Read(ctx, func(view *ledger.View) error {
 		recording := h.GetRecording()
-		if refusal = checkMayReconcile(view, recording, batch); refusal != nil {
+		if refusal = h.checkMayReconcile(view, recording, batch); refusal != nil {
 			for _, request := range batch.GetRequests() {
 				request.Instance = "" // Only its halts count.
 			}
+		} else if recording.ID == "" && h.IsRecordingLost.Load() {
+			deferredHosts = deferDriftedHosts(view, batch)
 		}
 		duplicates := h.refuseDuplicates(view, batch)
 		grant = rollout.GrantPermits(view, recording, h.ListHalts(), batch)
@@ -122,23 +128,43 @@ func (h *Hub) grantPermits(ctx context.Context, batch *twinv1.GrantPermitsReques
 		}
 		grant.VoidReplies(refusedHosts)
 	}
+	grant.VoidReplies(deferredHosts)
 	return grant.Response, nil
 }
 
 // checkMayReconcile returns an error, which sends the relay to another server, if this one would misjudge the batch's hosts.
-func checkMayReconcile(view *ledger.View, recording *rollout.Recording, batch *twinv1.GrantPermitsRequest) error {
+func (h *Hub) checkMayReconcile(view *ledger.View, recording *rollout.Recording, batch *twinv1.GrantPermitsRequest) error {
 	if len(batch.GetRequests()) == 0 {
 		return nil
 	}
 	if view.HasCurrentConfig() && !view.HasVersion3() { // Servers of ledger version 2 would misread the host records of this release.
 		return ledger.ErrUpgradePending
 	}
-	if recording.ID == "" { // Without fleet.yaml, every drift would count as corrected.
+	if recording.ID == "" && !h.IsRecordingLost.Load() { // Without fleet.yaml, every drift would count as corrected.
 		if latest, found := view.GetLatestRecording(); found {
 			return fmt.Errorf("%w: this server has not loaded recording %.12s yet", ledger.ErrUnavailable, latest.ID)
 		}
 	}
 	return nil
+}
+
+// deferDriftedHosts removes the instances of the requests whose drift a missing fleet.yaml would erase, and returns
+// their hosts. It exempts the hosts of a rollback, which must work without any recording.
+func deferDriftedHosts(view *ledger.View, batch *twinv1.GrantPermitsRequest) (hosts []string) {
+	isDrifted := map[string]bool{}
+	for name := range view.ScanDriftedHosts() {
+		isDrifted[name] = true
+	}
+	for _, request := range batch.GetRequests() {
+		isReverting := func(r rollout.Rollout) bool {
+			_, hasRecord := view.GetRolloutHost(r.ID, request.GetHost())
+			return r.IsReversing && hasRecord
+		}
+		if isDrifted[request.GetHost()] && !slices.ContainsFunc(view.ListOpenRollouts(), isReverting) {
+			request.Instance, hosts = "", append(hosts, request.GetHost())
+		}
+	}
+	return hosts
 }
 
 // refuseDuplicates returns the indexes of the requests whose host belongs to another agent: the one that the

@@ -26,3 +26,18 @@ func TestHostsAreNotReconciledBeforeARecordingIsLoaded(t *testing.T) {
 	loaded = &rollout.Recording{ID: "recording"}
 	testsupport.RequireNoError(t, grantPermit())
 }
+
+func TestHostsAreServedIfTheRecordingIsLost(t *testing.T) {
+	server, ctx := ledgertest.Start(t, 1).Servers[0], ledgertest.NewContext(t)
+	server.AddSnapshot(t, "recording", "chunk")
+	hub := NewHub(server.Ledger, slog.New(slog.DiscardHandler))
+	hub.GetRecording = func() *rollout.Recording { return &rollout.Recording{} }
+	hub.IsRecordingLost.Store(true)
+	drifted := rollout.HostConfig{Member: rollout.Member{Name: "api-1", Service: "api"}, Revision: 1, Keys: map[string]rollout.KeyState{"threads": {HasDrifted: true}}}
+	testsupport.RequireValue(server.Ledger.UpdateHosts(ctx, []rollout.HostUpdate{{Config: drifted}}))
+	response := testsupport.RequireValue(hub.grantPermits(ctx, &twinv1.GrantPermitsRequest{Requests: []*twinv1.PermitRequest{
+		{Id: 1, Host: "api-0", Service: "api", Instance: "first"}, {Id: 2, Host: "api-1", Service: "api", Instance: "second"},
+	}}))
+	testsupport.AssertEqual(t, "request ID in the reply to api-0", response.Replies[0].GetRequestId(), 1)
+	testsupport.AssertEqual(t, "request ID in the void reply to the drifted host", response.Replies[1].GetRequestId(), 0)
+}

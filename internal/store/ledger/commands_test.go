@@ -232,3 +232,17 @@ func TestTokenLifecycle(t *testing.T) {
 		t.Errorf("the state contains a token secret, or is unreadable: %v", err)
 	}
 }
+
+func TestTokenRetryFindsTheTokenOfAnOlderRelease(t *testing.T) {
+	f, ctx := newFixture(t)
+	createToken := func(requestID string, validity time.Duration) string {
+		token, _, err := f.CreateToken(ctx, requestID, "pipeline", ledger.RoleViewer, validity)
+		testsupport.RequireNoError(t, err)
+		return token.ID
+	}
+	first := createToken("key", time.Hour)
+	testsupport.AssertEqual(t, "ID of the retry", createToken(ledger.FormatRequestID("request", "key"), time.Hour), first)
+	if createToken(ledger.FormatRequestID("other", "key"), 0) == first {
+		t.Error("a request with another validity returned the first token")
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -59,10 +60,25 @@ func hashSecret(secret string) string {
 // With a validity of zero, the token does not expire.
 func (l *Ledger) CreateToken(ctx context.Context, requestID, name, role string, validity time.Duration) (token Token, secret string, err error) {
 	secret = NewTokenSecret()
-	if requestID, err = l.selectAttemptID(createTokenCommand.kind, requestID); err != nil {
+	// The ID covers the name and the role, but in older releases not the validity.
+	_, keyDigest, found := strings.Cut(requestID, requestIDSeparator)
+	if !found {
+		keyDigest = ensureRequestID(requestID)
+	}
+	computeID := func(requestID string) string {
+		return hashSecret(requestID + keySeparator + name + keySeparator + role)[:tokenIDLength]
+	}
+	id := computeID(keyDigest)
+	err = l.ReadUnrecovered(func(view *View) error {
+		first, found := getRecord[Token](view, TableTokens, id)
+		if found && (first.ExpiresAt.IsZero() != (validity == 0) || validity != 0 && first.ExpiresAt.Sub(first.CreatedAt) != validity) {
+			id = computeID(requestID)
+		}
+		return nil
+	})
+	if err != nil {
 		return Token{}, "", err
 	}
-	id := hashSecret(requestID + keySeparator + name + keySeparator + role)[:tokenIDLength]
 	create := createTokenCommand
 	if validity != 0 {
 		create.version = version2
