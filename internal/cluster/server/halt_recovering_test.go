@@ -3,11 +3,13 @@ package server
 import (
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func TestRecoveringServerBroadcastsAuthorizedHalt(t *testing.T) {
@@ -38,4 +40,16 @@ func TestRecoveringServerAnswersMonitoringRequests(t *testing.T) {
 			t.Errorf("GET %s = %d %.300s; expected 200 with %s", path, response.statusCode, response.body, expected)
 		}
 	}
+}
+
+func TestServerWithAnEmptyDiskBroadcastsHalt(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	for _, s := range c.servers {
+		s.stop()
+	}
+	testsupport.RequireNoError(t, os.RemoveAll(c.servers[0].config.DataDirectory))
+	c.runServer(c.servers[0], testsupport.RequireValue(net.Listen("tcp", c.servers[0].config.Address)))
+	response := c.sendRequest(rawRequest{method: http.MethodPost, path: "/v1/halts", token: c.clientConfig.Token, body: `{"id": "a", "all": true}`})
+	c.requireCode(response.Error, api.CodeUnavailable)
+	knownbug.Expect(t, "known-32", !strings.Contains(response.body, "has broadcast the halt"), "the server cannot authenticate the halt: "+response.body)
 }

@@ -50,9 +50,7 @@ const (
 	// RenewalPeriod is how long before its expiry a certificate is reported.
 	RenewalPeriod     = 30 * 24 * time.Hour
 	authorityValidity = 20 * DefaultValidity
-	// clockSkewAllowance backdates certificates for machines with a slow clock.
-	clockSkewAllowance = 48 * time.Hour
-	hostURIScheme      = "twin-host"
+	hostURIScheme     = "twin-host"
 )
 
 // Authority signs certificates.
@@ -148,7 +146,8 @@ func signCertificate(template *x509.Certificate, validity time.Duration, signer 
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	template.NotBefore, template.NotAfter = time.Now().Add(-clockSkewAllowance), time.Now().Add(validity)
+	// A machine with a slow clock must accept the certificate.
+	template.NotBefore, template.NotAfter = time.Unix(0, 0), time.Now().Add(validity)
 	if signer == nil {
 		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}

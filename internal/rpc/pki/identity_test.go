@@ -2,9 +2,11 @@ package pki
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -81,4 +83,14 @@ func TestCreateAuthorityNeverReplacesOne(t *testing.T) {
 	if !testsupport.RequireValue(LoadAuthority(directory)).keyPair.Leaf.Equal(original.keyPair.Leaf) {
 		t.Error("the stored authority changed")
 	}
+}
+
+func TestNewCertificateIsValidOnASlowClock(t *testing.T) {
+	authority, directory := testsupport.RequireValue(CreateAuthority(t.TempDir())), t.TempDir()
+	testsupport.RequireNoError(t, authority.Issue(directory, Request{Role: RoleRelay}))
+	roots := x509.NewCertPool()
+	roots.AddCert(authority.keyPair.Leaf)
+	leaf := testsupport.RequireValue(readKeyPair(filepath.Join(directory, IdentityFile))).Leaf
+	_, err := leaf.Verify(x509.VerifyOptions{Roots: roots, CurrentTime: time.Unix(60, 0)})
+	testsupport.RequireNoError(t, err)
 }
