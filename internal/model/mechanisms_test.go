@@ -331,6 +331,9 @@ func TestEveryConfigKeyAffectsTheTrace(t *testing.T) {
 	}
 	const inertChange = "services: all\nset: {cpu_cost: 1}"
 	for _, key := range spec.ListKeys() {
+		if key.Name == spec.InjectedRequestKey { // It acts through autoscaler.target_cpu; see TestEditedRequestCountsInjectedContainers.
+			continue
+		}
 		context, setting := cmp.Or(contexts[key.Name], "banner: hello"), key.Name+": "+alternativeValues[key.Name][0]
 		isGateKey := key.Name == "pusher.max_error_rate" || key.Name == "pusher.auto_rollback"
 		push := "services: [api]\nmultiply: {cpu_cost: 1.1}"

@@ -86,6 +86,10 @@ func (d *difference) addResources(before, after *Workload) (isRepresented map[st
 		// A target refers to the request, and the model's to the recorded capacity, so only a factor is right for every
 		// recording. The autoscaler may be in another file, whether or not the workload states its replicas.
 		isChanged := d.addFactor(targetCPUKey, divideStated(after.targetUtilization, before.targetUtilization)*requestFactor*costFactor)
+		// Only the fleet knows the requests of injected containers, with which it corrects even a factor of 1.
+		if d.addFactor(spec.InjectedRequestKey, 1/requestFactor) && !isChanged {
+			d.Multiply[targetCPUKey] = spec.One
+		}
 		if isChanged && before.targetUtilization > 0 && before.cpuLimit > 0 {
 			// With this estimate, a fleet that does not state the target refuses the change.
 			d.previous[targetCPUKey], _ = FormatTargetCPU(before.targetUtilization * divideStated(before.cpuRequest, oldMain.cpu))

@@ -63,6 +63,12 @@ func newWorkload() *Workload {
 // GetKind returns the kind of the workload's object, such as Deployment.
 func (w *Workload) GetKind() string { return w.kind }
 
+// IsInjected reports whether the manifests have the workload's pods, but not the container name.
+func (w *Workload) IsInjected(name string) bool {
+	_, isStated := w.containerLimits[name]
+	return w.hasPods && !isStated
+}
+
 // Workloads holds workloads by their ID. The zero ID has the fields of the objects that belong to none.
 type Workloads map[WorkloadID]*Workload
 

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kobaltline/twin/internal/fleet/manifest"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
@@ -174,4 +176,31 @@ func TestUnevenScrapeTimesAreNoOutage(t *testing.T) {
 		scrapeTimes = append(scrapeTimes, last+5, last+10, last+60)
 	}
 	testsupport.AssertEqual(t, "period", findScrapePeriod(append(scrapeTimes, 9000)), 50.0)
+}
+
+func TestEditedRequestCountsInjectedContainers(t *testing.T) {
+	url, directory := startPrometheusWith(t, func(minute int) map[string]float64 {
+		values := testPod{"shop", "web-0", "StatefulSet/web", "n1", 0.4, 1, -10, 999, -1}.scrapePod(minute)
+		maps.DeleteFunc(values, func(series string, _ float64) bool { return strings.Contains(series, "resource_requests") })
+		for container, cores := range map[string]float64{"app": 0.4, "proxy": 0.1} {
+			values[`__name__="kube_pod_container_resource_requests",resource="cpu",namespace="shop",pod="web-0",container="`+container+`"`] = cores
+		}
+		copyWithLabels(values, map[string]float64{
+			`__name__="kube_horizontalpodautoscaler_spec_max_replicas"`:                                                     9,
+			`__name__="kube_horizontalpodautoscaler_spec_target_metric",metric_name="cpu",metric_target_type="utilization"`: 100,
+		}, `namespace="shop",horizontalpodautoscaler="web"`)
+		return values
+	}), t.TempDir()
+	writeManifest := func(name, request, limit string) string {
+		return writeTestFile(t, directory, name, "{apiVersion: apps/v1, kind: StatefulSet, metadata: {name: web}, spec: {template: {spec: "+
+			"{containers: [{name: app, resources: {requests: {cpu: "+request+"}, limits: {cpu: "+limit+"}}}]}}}}")
+	}
+	oldPath := writeManifest("old.yaml", "400m", "1")
+	config := testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset, o.ManifestPath = PresetKubernetes, oldPath })).Snapshot.Config
+	// The target is the new request plus the proxy's 100m, over the new limit.
+	for limit, expected := range map[string]spec.Ratio{"1": 300_000, "500m": 600_000} {
+		change := testsupport.RequireValue(manifest.DiffFiles(oldPath, writeManifest("new.yaml", "200m", limit), "", nil))
+		resolved := testsupport.RequireValue(config.Resolve("web", spec.Inferred{}, change.GetEdit("web", "")))
+		testsupport.AssertEqual(t, "target with a limit of "+limit, resolved.Autoscaler.TargetCPU, expected)
+	}
 }

@@ -54,6 +54,7 @@ type pod struct {
 	// cpuLimits has an entry for every container, which is 0 if it has no limit.
 	cpuLimits                     map[model.LabelValue]float64
 	cpuRequest                    float64
+	cpuRequests                   map[model.LabelValue]float64 // by container
 	createdAt, startedAt, readyAt float64
 
 	usedCores  []float32 // by sample; missingValue where there is none
@@ -102,7 +103,10 @@ func (c *cluster) listQueries() []inventoryQuery {
 	const containerLabels, isCPU = "pod, uid, container", `resource="cpu",`
 	addContainer := forPod(func(p *pod, labels model.Metric, _ float64) { p.cpuLimits[labels["container"]] = 0 })
 	setLimit := func(p *pod, labels model.Metric, cores float64) { p.cpuLimits[labels["container"]] = cores }
-	addRequest := func(p *pod, _ model.Metric, cores float64) { p.cpuRequest += cores }
+	addRequest := func(p *pod, labels model.Metric, cores float64) {
+		p.cpuRequest += cores
+		p.cpuRequests[labels["container"]] += cores
+	}
 	// Of the init containers, addContainer has added only the sidecars, which keep running.
 	forSidecar := func(update func(*pod, model.Metric, float64)) func(model.Metric, float64) {
 		return forPod(func(p *pod, labels model.Metric, cores float64) {
@@ -188,7 +192,7 @@ func (c *cluster) addPod(labels model.Metric, _ float64) {
 			break
 		}
 	}
-	added := &pod{workload: owner, uid: labels["uid"], cpuLimits: map[model.LabelValue]float64{}}
+	added := &pod{workload: owner, uid: labels["uid"], cpuLimits: map[model.LabelValue]float64{}, cpuRequests: map[model.LabelValue]float64{}}
 	c.pods[podID], owner.pods = append(c.pods[podID], added), append(owner.pods, added)
 }
 

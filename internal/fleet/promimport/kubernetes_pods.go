@@ -196,6 +196,7 @@ func (p *pod) computeCapacity(unlimitedCapacity float64) float64 {
 type podSize struct {
 	// request and capacity are those of the newest pod. Capacity is the CPU at which a host is fully utilized.
 	request, capacity float64
+	containerRequests map[model.LabelValue]float64
 	// unlimitedCapacity is the capacity of a pod without a limit.
 	unlimitedCapacity float64
 }
@@ -205,7 +206,7 @@ func (w *workload) measurePodSize() podSize {
 		return cmp.Or(cmp.Compare(a.createdAt, b.createdAt), cmp.Compare(a.cpuRequest, b.cpuRequest), cmp.Compare(a.getCPULimit(), b.getCPULimit()))
 	})
 	const minCores = 0.001
-	size := podSize{request: newest.cpuRequest, unlimitedCapacity: max(newest.cpuRequest, minCores)}
+	size := podSize{request: newest.cpuRequest, containerRequests: newest.cpuRequests, unlimitedCapacity: max(newest.cpuRequest, minCores)}
 	for _, member := range w.pods {
 		size.unlimitedCapacity = max(size.unlimitedCapacity, unlimitedHeadroom*float64(slices.Max(member.usedCores)))
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/manifest"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
@@ -36,6 +37,9 @@ func (r *recording) addClusterSettings(c *cluster, manifests manifest.Workloads)
 			(c.findOnlyWorkload(id.objectID) == source || stated.GetKind() == string(id.kind)) {
 			maps.Copy(settings, stated.Settings)
 			delete(settings, "replicas") // The recording shows the count.
+			if ratio := source.size.measureInjectedRequest(stated); ratio > 0 && source.maxReplicas > 0 {
+				settings[spec.InjectedRequestKey] = spec.Value(snapshot.RoundToRatio(ratio).String())
+			}
 		}
 		if settings["repair.enabled"] == "" {
 			withoutManifest = append(withoutManifest, source.service)
@@ -53,6 +57,22 @@ func (r *recording) addClusterSettings(c *cluster, manifests manifest.Workloads)
 	r.server.warnAboutNames("services whose autoscaler has no target for CPU utilization, so one is inferred", withoutCPUTarget)
 	r.server.warnAboutNames("services whose autoscaler's target is below 0.01% of a pod's capacity, and is replayed at that bound", withClampedTarget)
 	return err
+}
+
+// measureInjectedRequest returns the request of the containers that the manifest lacks, over that of the others.
+func (s podSize) measureInjectedRequest(stated *manifest.Workload) float64 {
+	var injectedCores, statedCores float64
+	for _, name := range slices.Sorted(maps.Keys(s.containerRequests)) {
+		if stated.IsInjected(string(name)) {
+			injectedCores += s.containerRequests[name]
+		} else {
+			statedCores += s.containerRequests[name]
+		}
+	}
+	if statedCores == 0 {
+		return 0
+	}
+	return injectedCores / statedCores
 }
 
 // getTargetFraction returns the autoscaler's CPU target as a fraction of a pod's capacity, or 0 if it has none.

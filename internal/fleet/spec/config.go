@@ -78,6 +78,7 @@ type Config struct {
 	DrainTime            Duration
 	Replicas             int
 	MaxBackends          int
+	InjectedRequest      Ratio
 	Autoscaler           AutoscalerConfig
 	Repair               RepairConfig
 	Pusher               PusherConfig
@@ -96,6 +97,9 @@ func (c *Config) ResolveQueueLimit() int {
 		return queueingFactor * c.Concurrency
 	}
 }
+
+// InjectedRequestKey names Config.InjectedRequest.
+const InjectedRequestKey = "injected_cpu_request"
 
 // MaxTargetCPU is the highest autoscaler.target_cpu. Like any higher one, it shrinks even a saturated service to
 // autoscaler.min_hosts.

@@ -100,6 +100,8 @@ var builtInKeys = []Key{
 		func(c *Config) *Duration { return &c.Autoscaler.Period }, Second),
 	newRatioKey(Key{Name: "autoscaler.target_cpu", Description: "Target utilization, which no host reaches if it is above 1. The default keeps a replay from scaling by itself."},
 		func(c *Config) *Ratio { return &c.Autoscaler.TargetCPU }, One/10_000, MaxTargetCPU),
+	newRatioKey(Key{Name: InjectedRequestKey, Default: "0", Description: "CPU request of injected containers, over that of the manifest's. It corrects a factor of autoscaler.target_cpu."},
+		func(c *Config) *Ratio { return &c.InjectedRequest }, 0, 100_000*One),
 	newRatioKey(Key{Name: "autoscaler.tolerance", Default: "0.1", Description: "Relative distance from the target within which the size holds."},
 		func(c *Config) *Ratio { return &c.Autoscaler.Tolerance }, 0, One),
 	newDurationKey(Key{Name: "autoscaler.scale_down_window", Default: "5m", Description: "Scale-down follows the highest recommendation in this window."},

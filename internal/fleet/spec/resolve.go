@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math/big"
 	"slices"
 	"sync"
 )
@@ -260,6 +261,9 @@ func (r *resolver) applyBuiltInKey(key *Key, current *layer) (err error) {
 		if key.multiply == nil {
 			return fmt.Errorf("a %s cannot be multiplied", key.Type)
 		}
+		if injectedFactor, isResized := current.Multiply[InjectedRequestKey]; isResized && key.Name == targetCPUKey {
+			factor = correctTargetFactor(factor, r.previous.InjectedRequest, injectedFactor)
+		}
 		isSet, err = false, key.multiply(&r.config, factor)
 		// A manifest's diff cannot know whether there is an autoscaler, so an unused target is never out of range.
 		if err != nil && key.Name == targetCPUKey && !r.config.Autoscaler.Enabled {
@@ -275,6 +279,14 @@ func (r *resolver) applyBuiltInKey(key *Key, current *layer) (err error) {
 		r.explicit[key.Name] = value
 	}
 	return err
+}
+
+// correctTargetFactor converts a factor that follows the request of a manifest's containers to one that follows the whole
+// pod's. injected is the other containers' request relative to those, before injectedFactor applies.
+func correctTargetFactor(factor, injected, injectedFactor Ratio) Ratio {
+	product := multiplyRounded(int64(injected), injectedFactor)
+	product.Mul(product.Add(product, big.NewInt(int64(One))), big.NewInt(int64(factor)))
+	return Ratio(product.Div(product, big.NewInt(int64(One+injected))).Int64())
 }
 
 func (r *resolver) applyApplicationKey(name string, current *layer) (err error) {

@@ -194,6 +194,7 @@ func TestUnverifiedKeysNameWhatIsMissing(t *testing.T) {
 		{stated, "multiply: {cpu_cost: 1.01}", "no-fault", ""},
 		{stated + ", autoscaler.target_cpu: 0.2", "multiply: {cpu_cost: 1.01}", "no-fault", "does not follow the recording: its host count"},
 		{"autoscaler.enabled: false", "set: {autoscaler.max_hosts: 2}", "no-fault", "autoscaler.enabled is false"},
+		{"autoscaler.enabled: false, load_shedding: true", "multiply: {cpu_cost: 1.01, autoscaler.target_cpu: 1.01}", "no-fault", ""},
 		{"", "set: {pusher.max_error_rate: 1}", "later-bad-push", "every later change"},
 		{"", "set: {concurrency: 4}", "no-fault", "service_metrics.csv"},
 		{"", "multiply: {memory_limit: 0.5}", "no-fault", "memory column"},

@@ -76,6 +76,10 @@ func (e *Evaluation) listChangeKeys() (keys []string) {
 
 // describeGuesses returns why the simulated effect of an edit rests on a guess, or "" if it does not.
 func describeGuesses(prepared *model.Prepared, edit modelledEdit) string {
+	if _, isMultiplied := edit.Edit.Multiply[edit.builtInKey]; isMultiplied && edit.builtInKey == "autoscaler.target_cpu" &&
+		!edit.Before.Autoscaler.Enabled && !edit.After.Autoscaler.Enabled {
+		return "" // A manifest's diff adds this factor to each edit of CPU, because it cannot know that there is no autoscaler.
+	}
 	if reason := describeUnmodelledEffect(edit); reason != "" {
 		return reason
 	}
