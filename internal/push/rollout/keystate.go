@@ -244,12 +244,30 @@ func (h *reconciler) storeState(key string, state KeyState) {
 		state.Fallbacks = selectFallbacks(state.Fallbacks, setting.Sequence)
 	} else if fallback, found := h.findHeldFallback(key); found && h.getRollout(state.Rollout).IsReversing {
 		state.Rollout = fallback.Rollout
+	} else if state.HasDrifted && held.isWritten && !held.isEdited {
+		state = h.attributeUnknownWrite(key, held, state)
 	}
 	state.DriftValue = ""
 	if state.HasDrifted {
 		state.DriftValue = held.part
 	}
 	h.host.Keys[key] = state
+}
+
+// attributeUnknownWrite finds the unfinished rollout whose value the agent wrote in a stage that a restored ledger lacks.
+// The value is drift until that rollout lists the host, or is reverted: a catch-up stage of the revert then takes it back.
+func (h *reconciler) attributeUnknownWrite(key string, held heldValue, state KeyState) KeyState {
+	for _, layer := range h.config.Layers {
+		setting, found := h.findSettingIn(layer.Settings, key)
+		if found && layer.IsLocked && !layer.HasHost(h.host.Name) && h.host.selectPart(key, setting.Value) == held.part {
+			state.Rollout = layer.Rollout
+		}
+	}
+	desired, _ := h.desired.findSetting(key)
+	if r := h.getRollout(state.Rollout); r.IsReversing && r.Sequence > desired.Sequence {
+		state.HasDrifted = false
+	}
+	return state
 }
 
 // removeUnusedStates removes the states that the next report would reproduce, and from which no reader derives drift.

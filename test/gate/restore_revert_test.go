@@ -1,0 +1,28 @@
+package gate
+
+import (
+	"testing"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+)
+
+func TestRevertAfterARestoreReachesTheHostsOfLaterStages(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	hosts, backup := listHosts("api"), c.Directory.Join("backup.zip")
+	// The backup is from before the first stage, which needs an agent.
+	id := c.pushChange("set: {mode: fast, threads: 12}", fastPlan)
+	c.runCommand("backup", "create", backup)
+	for _, host := range hosts {
+		c.startAgent(host, "api")
+	}
+	c.waitForStatus(id, api.RolloutComplete)
+	c.restoreBackup(backup)
+	c.waitUntil("the agents report the later values", func() bool { return c.getStatus().DriftCount == len(hosts) })
+	c.runCommand("rollout", "revert", id)
+	c.runCommand("rollout", "resume", "--all")
+	c.waitForStatus(id, api.RolloutReverted)
+	c.waitForValue("mode", "", hosts...)
+	c.waitForValue("threads", "16", hosts...)
+	c.waitUntil("no host has drift or is behind", func() bool { return c.getStatus().DriftCount+c.getStatus().BehindCount == 0 })
+}
