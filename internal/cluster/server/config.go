@@ -65,7 +65,7 @@ func (l *leaderState) exportConfig(r *http.Request) (spec.FleetConfig, error) {
 
 // readCurrentFleet returns the result of pinCommitted after a linearizable read, and its recording.
 func (s *Server) readCurrentFleet(ctx context.Context) (pinnedConfig, *rollout.Recording, error) {
-	if err := s.readLedger(ctx, func(*ledger.View) error { return nil }); err != nil {
+	if err := s.callLedger(ctx, s.ledger.RequireCommittedConfig); err != nil {
 		return pinnedConfig{}, nil, err
 	}
 	pinned, err := s.pinCommitted(ctx)

@@ -119,6 +119,20 @@ func (r *rehearsalRecord) getScenario(reference ledger.ScenarioReference) (sched
 	return scheduler.Scenario{}, api.Errorf(api.CodeConflict, "the built-in scenario %q has changed since rehearsal %s was accepted", reference.Name, r.ID)
 }
 
+// lastReleasedDefinitionsVersion is the last model version whose built-in scenarios scenario.FindReleased has.
+const lastReleasedDefinitionsVersion = 4
+
+// getScenarioDefinition returns a scenario with the description, which no digest covers, that it had in modelVersion.
+// A modelVersion of zero is unknown.
+func (r *rehearsalRecord) getScenarioDefinition(reference ledger.ScenarioReference, modelVersion int) (json.RawMessage, error) {
+	_, isCustom := r.request.CustomScenarios[reference.Digest]
+	if released, found := scenario.FindReleased(reference.Digest); found && !isCustom && modelVersion > 0 && modelVersion <= lastReleasedDefinitionsVersion {
+		return released, nil
+	}
+	encoded, err := r.getScenario(reference)
+	return encoded.JSON, err
+}
+
 func (r *rehearsalRecord) getSchedulerInput() scheduler.Input {
 	return scheduler.Input{
 		SnapshotID: r.Snapshot, BaseID: r.request.BaseID, HostCount: r.request.HostCount,

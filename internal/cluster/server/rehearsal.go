@@ -243,8 +243,11 @@ func (s *Server) getRehearsalInput(r *http.Request) (api.RehearsalInput, error) 
 
 func (s *Server) readRehearsalInput(ctx context.Context, id string) (input api.RehearsalInput, err error) {
 	var record *rehearsalRecord
+	var target api.Snapshot
 	err = s.readLedger(ctx, func(view *ledger.View) (err error) {
-		record, err = readRehearsal(view, id)
+		if record, err = readRehearsal(view, id); err == nil {
+			target, _ = findSnapshot(view, record.Snapshot) // It may have been deleted.
+		}
 		return err
 	})
 	if err != nil {
@@ -253,11 +256,11 @@ func (s *Server) readRehearsalInput(ctx context.Context, id string) (input api.R
 	input = api.RehearsalInput{Snapshot: record.Snapshot, Scenarios: make([]spec.Scenario, len(record.Scenarios))}
 	decodeError := json.Unmarshal(record.request.Change, &input.Change)
 	for index, reference := range record.Scenarios {
-		encoded, err := record.getScenario(reference)
+		encoded, err := record.getScenarioDefinition(reference, target.ModelVersion)
 		if err != nil {
 			return input, err
 		}
-		decodeError = cmp.Or(decodeError, json.Unmarshal(encoded.JSON, &input.Scenarios[index]))
+		decodeError = cmp.Or(decodeError, json.Unmarshal(encoded, &input.Scenarios[index]))
 	}
 	if decodeError != nil {
 		return input, api.Errorf(api.CodeInternal, "decode the input of rehearsal %s: %v", record.ID, decodeError)

@@ -74,6 +74,20 @@ func (l *Ledger) selectEntryVersion(ctx context.Context, requiredVersion int) (v
 	return l.selectEntryVersion(ctx, version1)
 }
 
+// RequireCommittedConfig is a linearizable read. If rollouts of version1 exist, whose values only the migration to version2
+// commits, it migrates the state or returns ErrUpgradePending.
+func (l *Ledger) RequireCommittedConfig(ctx context.Context) error {
+	needsUpgrade := false
+	err := l.Read(ctx, func(view *View) error {
+		needsUpgrade = view.getVersion() < version2 && len(view.ListRollouts(1)) > 0
+		return nil
+	})
+	if err != nil || !needsUpgrade {
+		return err
+	}
+	return l.upgradeToVersion2(ctx)
+}
+
 // upgradeState migrates the state to targetVersion, one version at a time, unless that has happened.
 func (l *Ledger) upgradeState(ctx context.Context, targetVersion int) error {
 	if err := l.upgradeToVersion2(ctx); err != nil || targetVersion < version3 {
