@@ -140,3 +140,18 @@ func TestLaterDeclarationHidesAValueInEarlierSnapshots(t *testing.T) {
 	topology := testsupport.RequireValue(snapshot.OpenTopology(t.Context(), older, viewer.FetchChunk))
 	knownbug.Expect(t, "older-snapshot-keeps-later-secret", topology.Config.Defaults["mode"] == "hunter2", "a viewer reads the value in the snapshot's chunks")
 }
+
+func TestAgentGetsOnlyTheValuesOfItsOwnService(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	c.completeChange("set: {db_password: correct-horse, mode: fast}")
+	for name, test := range map[string]struct{ host, key string }{
+		"unrecorded-agent-reads-any-secret":   {"unrecorded", "db_password"},
+		"agent-reads-values-of-other-service": {"web-0000", "mode"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c.startAgent(test.host, "api")
+			c.waitForValue("mode", `"fast"`, test.host)
+			knownbug.Expect(t, name, c.readValue(test.host, test.key) != "", "the agent names api, and gets "+test.key)
+		})
+	}
+}

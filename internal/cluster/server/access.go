@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync"
@@ -84,7 +85,14 @@ func (s *Server) authorizeToken(r *http.Request, required access) (ledger.Token,
 		return nil
 	}
 	if !required.allowsStaleToken || s.ledger.ReadUnrecovered(authenticate) != nil {
+		// Invalid tokens share one limit. Beyond it, only a token that the local replica knows gets a linearizable read.
+		if s.invalidTokenLimits.isExhausted(time.Now(), "") && s.ledger.ReadUnrecovered(authenticate) != nil {
+			return ledger.Token{}, newRateRefusal("requests with invalid tokens exceed")
+		}
 		if err := s.readLedger(r.Context(), authenticate); err != nil {
+			if api.HasCode(err, api.CodeUnauthenticated) {
+				s.invalidTokenLimits.getLimiter("").Reserve()
+			}
 			return token, err
 		}
 	}
@@ -92,10 +100,14 @@ func (s *Server) authorizeToken(r *http.Request, required access) (ledger.Token,
 		return token, api.Errorf(api.CodeForbidden, "this request needs the role %s, and the token of %q has the role %s", required.tokenRole, token.Name, token.Role)
 	}
 	// Routes that work without a majority are for emergencies, so a flood on other routes must not close them.
-	if required.allowsStaleToken {
-		return token, nil
+	limits := &s.rateLimits
+	switch required {
+	case haltAccess:
+		limits = &s.haltLimits
+	case monitorAccess:
+		limits = &s.monitorLimits
 	}
-	return token, s.rateLimits.admitRequest(time.Now(), token.Name)
+	return token, limits.admitRequest(time.Now(), token.Name)
 }
 
 func (s *Server) checkNotDraining() error {
@@ -110,12 +122,24 @@ func (s *Server) checkNotDraining() error {
 // rateLimits holds one *rate.Limiter per submitter.
 type rateLimits struct{ limiters sync.Map }
 
-func (l *rateLimits) admitRequest(now time.Time, submitter string) error {
+func (l *rateLimits) getLimiter(submitter string) *rate.Limiter {
 	limiter, _ := l.limiters.LoadOrStore(submitter, rate.NewLimiter(requestsPerSecond, requestBurst))
-	if limiter.(*rate.Limiter).AllowN(now, 1) {
+	return limiter.(*rate.Limiter)
+}
+
+func (l *rateLimits) isExhausted(now time.Time, submitter string) bool {
+	return l.getLimiter(submitter).TokensAt(now) < 1
+}
+
+func (l *rateLimits) admitRequest(now time.Time, submitter string) error {
+	if l.getLimiter(submitter).AllowN(now, 1) {
 		return nil
 	}
-	refusal := api.Errorf(api.CodeOverloaded, "submitter %q exceeds %d requests per second", submitter, requestsPerSecond)
+	return newRateRefusal(fmt.Sprintf("submitter %q exceeds", submitter))
+}
+
+func newRateRefusal(messagePrefix string) error {
+	refusal := api.Errorf(api.CodeOverloaded, "%s %d requests per second", messagePrefix, requestsPerSecond)
 	refusal.RetryAfterSeconds = 1
 	return refusal
 }

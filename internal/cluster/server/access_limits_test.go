@@ -1,0 +1,61 @@
+package server
+
+import (
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/store/ledger"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
+)
+
+func TestEachKindOfRequestHasItsOwnRateLimit(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	c.servers[0].stop()
+	s := testsupport.RequireValue(openServer(c.servers[0].config, t.Context().Done()))
+	defer s.ledger.Close()
+	testsupport.WaitUntil(t, "the ledger answers", func() bool { return s.readLedger(t.Context(), func(*ledger.View) error { return nil }) == nil })
+	// Each limit admits one request.
+	s.invalidTokenLimits.limiters.Store("", rate.NewLimiter(rate.Every(testTimeout*100), 1))
+	for _, limits := range []*rateLimits{&s.rateLimits, &s.monitorLimits, &s.haltLimits} {
+		limits.limiters.Store("operator", rate.NewLimiter(rate.Every(testTimeout*100), 1))
+	}
+	authorize := func(token string, required access) error {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
+		request.Header.Set("Authorization", "Bearer "+token)
+		_, err := s.authorizeToken(request, required)
+		return err
+	}
+	c.requireCode(authorize("unknown", viewerAccess), api.CodeUnauthenticated)
+	c.requireCode(authorize("other", haltAccess), api.CodeOverloaded)
+	for _, required := range []access{viewerAccess, monitorAccess, haltAccess} {
+		c.requireCode(authorize(c.clientConfig.Token, required), "")
+		c.requireCode(authorize(c.clientConfig.Token, required), api.CodeOverloaded)
+	}
+}
+
+func TestServerThatMissedARevocationRefusesTheTokensHalt(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	token := testsupport.RequireValue(c.operator.CreateToken(t.Context(), "ci", api.RoleProposer))
+	testsupport.RequireValue(c.newClient(c.servers[0].config.Address).WithToken(token.Token).GetPolicy(t.Context()))
+	c.servers[0].stop()
+	testsupport.RequireValue(c.operator.RevokeTokens(t.Context(), token.Name))
+	c.servers[1].stop()
+	c.servers[2].stop()
+	c.runServer(c.servers[0], testsupport.RequireValue(net.Listen("tcp", c.servers[0].config.Address)))
+	response := c.sendRequest(rawRequest{method: http.MethodPost, path: "/v1/halts", token: token.Token, body: `{"id": "a", "all": true}`})
+	knownbug.Expect(t, "cut-off-server-accepts-revoked-token", strings.Contains(response.body, "has broadcast the halt"), "the server broadcasts the halt")
+}
+
+func TestVerdictOfAWorkerThatSimulatesNothingIsRefused(t *testing.T) {
+	c := startRehearsalCluster(t, 1, Config{})
+	c.startWorker(reportVerdicts("invented", ""))
+	result := testsupport.RequireValue(c.operator.WaitForRehearsal(t.Context(), c.submitRehearsal(newRequest(3000)), nil))
+	knownbug.Expect(t, "workers-are-trusted", result.Status == api.StatusPass, "the invented verdicts are saved")
+}
