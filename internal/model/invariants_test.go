@@ -7,10 +7,12 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
 func forEachRandomRun(t *testing.T, check func(t *testing.T, fleet testFleet, runSpec model.RunSpec)) {
@@ -173,4 +175,14 @@ func describeDifference(expected, actual model.ServiceReport) (text string) {
 		}
 	}
 	return text
+}
+
+// Repair acts on some hosts in the tick of their recovery, and the platform's limit leaves their reimages waiting.
+func TestHostThatRecoversDuringRepairIsProbedAgain(t *testing.T) {
+	fleet := newTestFleet(t, snapshottest.Fleet{
+		Duration: time.Hour, ConfigYAML: "defaults: {autoscaler.enabled: false, repair.restarts_before_reimage: 0}",
+		Services: []snapshottest.Service{{Name: "web", HostCount: 70, CPU: 0.2}},
+	})
+	runSpec := model.RunSpec{Faults: []model.Fault{{Kind: spec.FaultFalseHealth, At: 10 * minute, Duration: 10 * minute}}}
+	expectEqualRuns(t, fleet.executeExhaustively(runSpec), fleet.executeRun(runSpec))
 }

@@ -95,6 +95,7 @@ func (s *service) applyRepairDecision(actions *instanceActions) {
 		reason := s.findRepairReason(slot)
 		if h.failure == ReasonNone {
 			s.setFailure(slot, reason) // The action precedes the probe that would have passed.
+			s.block.probeLanes |= s.bit
 		}
 		activity := s.recordActivity(slot, RecordRestart+RecordKind(action.Kind-controller.Restart), reason)
 		activity.ready, activity.total = ready, total
