@@ -4,4 +4,4 @@
 - Symptom: A full disk cut off a mounted file.
 - Cause: It was overwritten without reserved space.
 - Fix: The agent reserves the blocks with fallocate before it writes (Linux only).
-- Test: only the tester's script; there is no Go test yet.
+- Test: `TestFullDiskLeavesAMountedFileUnchanged`.

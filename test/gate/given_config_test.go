@@ -29,3 +29,13 @@ func TestFleetYAMLMayStateARevertedValueLater(t *testing.T) {
 	c.storeRecording(strings.Replace(fleetConfig, "threads: 16", "threads: 32", 1))
 	c.assertCommitted("threads", api.ConfigValue{Value: "32", Origin: spec.OriginGiven})
 }
+
+func TestRevertRestoresNoExpiredCorrection(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	c.revertRollout(c.completeChange("set: {threads: 32}"))
+	later := c.completeChange("set: {threads: 64}")
+	c.storeRecording(fleetConfig)
+	c.revertRollout(later)
+	c.storeRecording(strings.Replace(fleetConfig, "threads: 16", "threads: 32", 1))
+	c.assertCommitted("threads", api.ConfigValue{Value: "32", Origin: spec.OriginGiven})
+}

@@ -50,3 +50,15 @@ func TestRevertNamesADisconnectedHolderThatTheRecordingLacks(t *testing.T) {
 	problems := c.getRollout(id).HostProblems
 	testsupport.AssertEqual(t, "problems", problems, []api.HostProblem{{Host: host, Service: "api", Problem: api.HostDisconnected}})
 }
+
+func TestRevertNamesADisconnectedHolderThatNoStageListed(t *testing.T) {
+	const host = "api-unrecorded"
+	c := startCluster(t, localcluster.Options{}, "api")
+	id := c.completeChange("set: {mode: reverted}")
+	c.startAgent(host, "api")
+	c.waitForValue("mode", `"reverted"`, host)
+	c.agents[host].Kill()
+	c.revertRollout(id)
+	problems := c.getRollout(id).HostProblems
+	testsupport.AssertEqual(t, "problems", problems, []api.HostProblem{{Host: host, Service: "api", Problem: api.HostDisconnected}})
+}

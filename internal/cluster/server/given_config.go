@@ -61,3 +61,39 @@ func (s *Server) expireCorrections(ctx context.Context, recordingID string, flee
 	}
 	return s.ledger.ExpireCorrections(ctx, expiry)
 }
+
+// expireRestoredCorrections removes the corrections that the revert of a rollout restored, if a recording since
+// the rollout's start has outdated them. The rollout's own corrections stay until the next recording.
+func (s *Server) expireRestoredCorrections(ctx context.Context, rolloutID string) error {
+	expiry := ledger.CorrectionExpiry{Corrections: map[string][]rollout.Setting{}}
+	err := s.readLedger(ctx, func(view *ledger.View) error {
+		r, _ := view.GetRollout(rolloutID)
+		started, _ := view.GetSnapshot(r.Snapshot)
+		latest, _ := view.GetLatestRecording()
+		if expiry.Recording = latest.ID; !view.HasVersion3() || cmp.Or(started.Parent, started.ID) == latest.ID {
+			return nil
+		}
+		for _, edit := range view.ListRolloutEdits(rolloutID) {
+			for _, restored := range edit.Replaced {
+				isOwn := func(own rollout.Setting) bool { return own.Key == restored.Key && own.Value == *restored.Corrects }
+				if restored.Corrects != nil && restored.Sequence == 0 && !slices.ContainsFunc(edit.Settings, isOwn) {
+					expiry.Corrections[edit.Service] = append(expiry.Corrections[edit.Service], restored)
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil || len(expiry.Corrections) == 0 {
+		return err
+	}
+	recording, err := s.loadRecording(ctx, expiry.Recording)
+	if err != nil {
+		return err
+	}
+	for service, corrections := range expiry.Corrections {
+		expiry.Corrections[service] = slices.DeleteFunc(corrections, func(correction rollout.Setting) bool {
+			return !correction.IsOutdatedCorrection(&recording.Config, service)
+		})
+	}
+	return s.ledger.ExpireCorrections(ctx, expiry)
+}

@@ -42,8 +42,19 @@ func (s *Server) serveRevert(w http.ResponseWriter, r *http.Request) {
 	case needsVerdicts || reverted.Outcome == rollout.OutcomeComplete && s.hasGivenConfigChanged(r.Context(), reverted):
 		serveOnLeader(s, (*leaderState).revertWithRehearsal).ServeHTTP(w, r)
 	default:
-		s.serveIntervention(s.ledger.RevertRollout).ServeHTTP(w, r)
+		s.serveIntervention(s.commitRevert).ServeHTTP(w, r)
 	}
+}
+
+// commitRevert succeeds even if the expiry fails, which the next recording repeats.
+func (s *Server) commitRevert(ctx context.Context, requestID string, intervention ledger.Intervention) error {
+	if err := s.ledger.RevertRollout(ctx, requestID, intervention); err != nil {
+		return err
+	}
+	if err := s.expireRestoredCorrections(ctx, intervention.Rollout); err != nil {
+		s.logger.Warn("cannot expire the corrections that a revert restored", "rollout", intervention.Rollout, "error", err)
+	}
+	return nil
 }
 
 // checkControllersStored refuses to put an executable in force that an older release has collected,
@@ -101,7 +112,7 @@ func (l *leaderState) attemptRevert(ctx context.Context, requestID string, inter
 		Change:       inverse.Digest(), BuiltIn: getBuiltInReferences(),
 	}
 	err = l.callLedger(ctx, func(ctx context.Context) error {
-		return l.ledger.RevertRollout(ctx, requestID, intervention)
+		return l.commitRevert(ctx, requestID, intervention)
 	})
 	if errors.Is(err, ledger.ErrGateRefused) {
 		for _, id := range rehearsals {

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -74,9 +75,11 @@ func getNextRetryDelay(previous time.Duration) time.Duration {
 }
 
 // scheduleReloadRetry needs h.mutex. A failed reload of a stage's value reverses that stage. No such remedy
-// follows a revert or a controller's value, so their reloads are repeated until they succeed.
+// follows a revert, a catch-up or a controller's value, so their reloads are repeated until they succeed.
 func (h *host) scheduleReloadRetry() {
-	if !h.target.hasReloadFailed() || !h.machine.HasReverted() && !h.agent.config.IsController {
+	stages := h.machine.GetActivation().GetStages()
+	isCatchUp := len(stages) > 0 && !slices.ContainsFunc(stages, func(stage *twinv1.PermitStage) bool { return !stage.GetCatchUp() })
+	if !h.target.hasReloadFailed() || !h.machine.HasReverted() && !isCatchUp && !h.agent.config.IsController {
 		h.nextReloadAt, h.reloadRetryDelay = 0, 0
 		return
 	}

@@ -86,3 +86,31 @@ func TestOversizedValueIsReportedAsAnError(t *testing.T) {
 		return request.GetHeld()["other"] != nil
 	})
 }
+
+func TestFailedReloadOfACatchUpIsRepeated(t *testing.T) {
+	config := newConfig(t)
+	config.File.ReloadCommand = `f=$TWIN_HOST_CONFIG; echo >>"$f.log"; test "$(wc -l <"$f.log")" -gt 1 && touch "$f.reloaded"`
+	config.File.CommandTimeout = time.Minute
+	conn, requests := connectAgent(t, config)
+	answerRequests(t, conn, requests, func(request *twinv1.PermitRequest, reply *twinv1.PermitReply) bool {
+		if held := request.GetHeld()["key"]; held != nil && held.GetWritten() == "" {
+			reply.Permit = newPermit("1", false)
+			reply.Permit.Stages[0].CatchUp = true
+		}
+		_, err := os.Stat(config.File.ConfigPath + ".reloaded")
+		return err == nil && !request.GetUnhealthy()
+	})
+}
+
+func TestFailedReloadIsReportedDuringItsRetry(t *testing.T) {
+	a := testsupport.RequireValue(Open(newConfig(t)))
+	defer a.Close()
+	h := a.hosts[0]
+	h.target.(*fileTarget).isReloadFailed.Store(true)
+	h.machine.ScheduleReload()
+	request, _ := h.machine.PollRequest(0)
+	h.machine.ReceiveReply(0, &twinv1.PermitReply{RequestId: request.GetId(), Generation: request.GetGeneration()})
+	testsupport.AssertEqual(t, "ResumeActivation", h.machine.ResumeActivation(), true)
+	h.answerSurvey(newSurvey(time.Minute))
+	testsupport.AssertEqual(t, "ReloadFailed", h.reports[0].GetReloadFailed(), true)
+}

@@ -90,7 +90,7 @@ func (h *host) answerSurvey(invitation *twinv1.Invitation) {
 		return
 	}
 	isActive := h.machine.IsConfigActive()
-	report.Healthy, report.ReloadFailed = h.isHealthy(now) && isActive, h.target.hasReloadFailed() && isActive
+	report.Healthy, report.ReloadFailed = h.isHealthy(now) && isActive, h.target.hasReloadFailed() && !h.machine.IsActivating()
 	if !isActive {
 		// A reload that is under way has not failed, however long it takes.
 		report.FailingMillis = 0

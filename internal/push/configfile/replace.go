@@ -19,6 +19,8 @@ import (
 // maxAttributeBytes is the limit of Linux on the list of a file's extended attributes, and on each value.
 const maxAttributeBytes = 64 << 10
 
+const ownerWrite fs.FileMode = 0o200
+
 // ErrIncompleteWrite marks a failed write that may have changed the file.
 var ErrIncompleteWrite = errors.New("the write is incomplete")
 
@@ -49,7 +51,7 @@ func replaceContent(path string, data []byte) error {
 		err = overwriteFile(target, func() ([]byte, error) { return data, nil })
 		return classifyWriteError(err, target, previous)
 	case errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported):
-		// The file system has no hard links, or the file is read-only.
+		// The file system has no hard links, or the file is another user's and not writable.
 		return classifyWriteError(installCopy(target, data), target, previous)
 	case err != nil:
 		return err
@@ -100,9 +102,20 @@ func restoreInode(target string) error {
 		return os.Remove(inodePath)
 	}
 	// The copy is read after the wait for readers, so an edit by another program during that wait is kept.
-	err = overwriteFile(inodePath, func() ([]byte, error) { return os.ReadFile(target) })
+	readCopy := func() ([]byte, error) { return os.ReadFile(target) }
+	err = overwriteFile(inodePath, readCopy)
+	isReadOnly := current.Mode()&ownerWrite == 0
+	if errors.Is(err, fs.ErrPermission) && isReadOnly {
+		if err = os.Chmod(inodePath, inode.Mode()|ownerWrite); err == nil {
+			err = overwriteFile(inodePath, readCopy)
+		}
+	}
+	// The copy keeps the mode, in case the process is killed while the inode is writable.
+	if written, statError := os.Lstat(inodePath); err == nil && statError == nil && isReadOnly && written.Mode()&ownerWrite != 0 {
+		err = os.Chmod(inodePath, written.Mode()&^ownerWrite)
+	}
 	if errors.Is(err, fs.ErrPermission) {
-		return os.Remove(inodePath) // The copy replaces a read-only file.
+		return os.Remove(inodePath) // The copy replaces a file that this process cannot make writable.
 	}
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func TestEachSampleHasTheValueThatWasCommittedAtItsTime(t *testing.T) {
@@ -42,4 +43,18 @@ func TestEachSampleHasTheValueThatWasCommittedAtItsTime(t *testing.T) {
 				resolveValue(pinned.ListRecordedEdits("api", nil, sample)), 1+pushCount)
 		}
 	}
+}
+
+func TestSampleBeforeARevertHasTheRevertedValue(t *testing.T) {
+	recording := newRecording(t)
+	var config rollout.ServiceConfig
+	settings := []rollout.Setting{{Key: "memory_cost", Old: "1", Value: "2", Rollout: "r", Sequence: 2, CommittedAt: recording.SampleTime(10)}}
+	resolveCost := func() spec.Ratio {
+		pinned := pinConfigs(recording, Configs{"api": config})
+		return testsupport.RequireValue(pinned.Config.Resolve("api", spec.Inferred{}, pinned.ListRecordedEdits("api", nil, 20)...)).MemoryCost
+	}
+	replaced := config.CommitSettings(settings)
+	testsupport.AssertEqual(t, "recorded memory_cost before the revert", resolveCost(), 2*spec.One)
+	config.UncommitSettings(settings, replaced)
+	knownbug.Expect(t, "recording-ignores-reverted-value", resolveCost() == spec.One, "the revert changes the value of an earlier sample")
 }

@@ -190,6 +190,11 @@ func (b *evidenceBuilder) describeHost(host *observedHost, limits *ServiceLimits
 	}
 	if host.agent == nil {
 		entry.State = health.StateLost
+		// A catch-up cannot reverse, so a failed host holds it also after disconnecting.
+		isFailedCatchUp := b.Rollout.HasEnded() && entry.Cohort == health.CohortStage && record.IsUnhealthy
+		if isFailedCatchUp && int64(b.stage.Elapsed) < lostHostTimeout {
+			entry.State, entry.FailingFor = health.StateFailing, b.stage.Elapsed
+		}
 		return entry
 	}
 	if report == nil || report.GetClockMillis() < b.answeredAt || entry.Cohort != health.CohortOther && !record.IsUpdated {

@@ -363,6 +363,9 @@ func (h *Host) ConfigError() string {
 // IsConfigActive reports whether the service was reloaded after the last write.
 func (h *Host) IsConfigActive() bool { return !h.isApplying && !h.state.GetActivating() }
 
+// IsActivating reports whether the first reload after a write is pending. It is false during the retry of a failed one.
+func (h *Host) IsActivating() bool { return h.state.GetActivating() }
+
 // WasHealthy returns the host's health before its last apply.
 func (h *Host) WasHealthy() bool { return h.state.GetWasHealthy() }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/kobaltline/twin/internal/push/health"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
@@ -62,4 +63,10 @@ func TestSignalsNeedTrafficAndASecondReading(t *testing.T) {
 	if signals := query.readSignals(t.Context()); signals.Err == nil {
 		t.Errorf("signals %+v; expected an error, because no series names a host", signals)
 	}
+}
+
+func TestCatchUpKeepsItsEnvelopeAfterItsSnapshotIsDeleted(t *testing.T) {
+	r := &rollout.Rollout{Definition: rollout.Definition{Services: []string{"api"}}, Outcome: rollout.OutcomeComplete}
+	limits := testsupport.RequireValue(computeLimits(r, nil, nil, new(spec.NewDefaultPolicy()))).Services["api"]
+	knownbug.Expect(t, "catch-up-without-snapshot-has-no-envelope", limits.Envelope == spec.Envelope{}, "CPU and startup time have no limit")
 }

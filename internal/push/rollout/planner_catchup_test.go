@@ -1,0 +1,100 @@
+package rollout
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
+)
+
+// newFleetWithFailedCatchUp returns a complete rollout that 8 hosts have missed, and the host that has failed in its first catch-up stage.
+func newFleetWithFailedCatchUp(t *testing.T) (f *testFleet, failedHost string) {
+	f = newTestFleet(t, 1)
+	f.Rollout.Services = []string{"api"}
+	for index := 4; index < 12; index++ {
+		delete(f.agents, fmt.Sprint("api", index))
+	}
+	f.runFor(600)
+	for index := 4; index < 12; index++ {
+		f.connectHost("api", index)
+		member := Member{Name: fmt.Sprint("api", index), Service: "api"}
+		f.Records[member.Name], _ = ApplyReport(f.Rollout, HostRecord{Member: member}, Report{})
+	}
+	f.Rollout.IsCatchingUp, f.planner = true, nil
+	f.onApply = func(host string) {
+		f.failHost(host, true)
+		f.Records[host], _ = ApplyReport(f.Rollout, f.Records[host], Report{IsApplied: true, IsUnhealthy: true})
+		failedHost = host
+	}
+	f.expectRun(200, "499s stage 1", "recovery")
+	f.onApply = func(string) {}
+	return f, failedHost
+}
+
+func TestFailedCatchUpWaitsForItsDisconnectedHostToRecover(t *testing.T) {
+	f, host := newFleetWithFailedCatchUp(t)
+	agent := f.agents[host]
+	delete(f.agents, host)
+	f.expectRun(300, "", "recovery")
+	f.planner = nil
+	f.expectRun(300, "", "recovery")
+	f.agents[host], agent.Unavailable, f.reports[host] = agent, false, nil
+	f.Records[host], _ = ApplyReport(f.Rollout, f.Records[host], Report{IsApplied: true})
+	f.expectFinish(12)
+}
+
+func TestFailedCatchUpStaysStoppedWithoutItsHost(t *testing.T) {
+	f, host := newFleetWithFailedCatchUp(t)
+	delete(f.agents, host)
+	knownbug.Expect(t, "failed-catch-up-is-forgotten", strings.Contains(f.runFor(4000), "stage"), "the next stage starts an hour after the failed one")
+}
+
+func TestCatchUpStageNeedsVerdicts(t *testing.T) {
+	r := &Rollout{Outcome: OutcomeComplete, IsCatchingUp: true}
+	knownbug.Expect(t, "catch-up-has-no-verdicts", !r.NeedsVerdicts(&Proposal{Action: ActionStage}), "it starts on the verdicts of the completion")
+}
+
+func TestServiceWithoutSeriesGivesNoEvidence(t *testing.T) {
+	f := newTestFleet(t, 6)
+	f.Signals = &Signals{ErrorRates: map[string]health.Reading{"other0": {IsKnown: true}}}
+	transcript := f.runFor(1000)
+	knownbug.Expect(t, "service-without-series-has-no-error-check", f.Rollout.HasEnded() && !f.Rollout.IsReversing, transcript)
+}
+
+func TestErrorsOfACallerWithoutAgentsReverseTheRollout(t *testing.T) {
+	f := newTestFleet(t, 3)
+	f.Rollout.Services, f.Signals = []string{"api"}, &Signals{ErrorRates: map[string]health.Reading{}}
+	f.Limits.Services["api"] = ServiceLimits{Limits: f.Limits.Services["api"].Limits, Callers: []string{"web"}}
+	for index := range 12 {
+		delete(f.agents, fmt.Sprint("web", index))
+		f.Signals.ErrorRates[fmt.Sprint("web", index)] = health.Reading{IsKnown: true, After: int64(spec.One / 2)}
+	}
+	transcript := f.runFor(1000)
+	knownbug.Expect(t, "caller-without-agents-is-not-watched", f.Rollout.HasEnded() && !f.Rollout.IsReversing, transcript)
+}
+
+func TestRolloutEndsAfterRandomHaltsAndShrinkingBudgets(t *testing.T) {
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		f := newTestFleet(t, 1+random.IntN(3), 2+random.IntN(5))
+		for range 4 {
+			f.runFor(random.IntN(130))
+			f.isCutOff = true
+			f.runFor(random.IntN(130))
+			f.IsHalted, f.isCutOff = true, false
+			f.runFor(random.IntN(300))
+			f.Policy.MaxStageHosts = min(f.Policy.MaxStageHosts, 1+random.IntN(6))
+			if host := fmt.Sprint("api", random.IntN(12)); f.Records[host].Status == "" {
+				delete(f.agents, host)
+			}
+			f.IsHalted, f.Rollout.IsReversing = false, f.Rollout.IsReversing || random.IntN(8) == 0
+		}
+		f.runFor(4000)
+		testsupport.AssertEqual(t, fmt.Sprintf("seed %d, waiting for %q: HasEnded", seed, f.Rollout.WaitingFor), f.Rollout.HasEnded(), true)
+	}
+}

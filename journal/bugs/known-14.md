@@ -1,0 +1,16 @@
+# known-14
+
+Found by a developer (a model), in the documents and the code.
+
+**A harmful value is not always reversed within two stages. Open.** Expected failure: `TestDoubledCPUOfOneServiceAmongThousandsIsReversed`.
+
+Attempt: other values of `minSurprise`, in `test/stagesim` with generated traces, 2,000 hosts and seeds from 8000000. Wrong rollouts:
+
+| `minSurprise` | Harmless, one service, of 3,000 | Harmless, all services, of 200 | Crash loop in one of all, of 200 | Double CPU in one of all, of 200 |
+|---|---|---|---|---|
+| 5.5 bits | 15 | 0 | 6 | 98 |
+| 7.5 bits (current) | 12 | 0 | 6 | 169 |
+| 9.5 bits | not run | 0 | 10 | 169 |
+
+The lower threshold finds doubled CPU a stage earlier, but still misses it altogether in 16 of 200, against 21, and reverses more harmless values. It would
+also change verdicts, because rehearsals call the same function. It was not kept. The hang, and the rates on the real traces, were not measured again.

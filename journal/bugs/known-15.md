@@ -1,0 +1,14 @@
+# known-15
+
+Found by a developer (a model), in the documents and the code.
+
+- **An agent's restart removes its CPU check. Fixed:** the samples are on disk. Test: `TestPastCPUOutlastsARestartAndALeaderOutage`.
+- **A service without series has no error check. Open.** Attempt: count no such host as evidence. Then no rollout to a service that exports no
+  requests, such as a batch job, completes, however harmless. A fix needs a list of those services in the policy.
+  Expected failure: `TestServiceWithoutSeriesGivesNoEvidence`.
+- **Callers without agents are not watched. It breaks no promise:** docs/stages.md has always said that callers need agents. Their series could be
+  read from the recording's hosts; that was not tried. Expected failure: `TestErrorsOfACallerWithoutAgentsReverseTheRollout`.
+- **A catch-up whose snapshot was deleted has no envelope and no callers. Open.** It takes `snapshot delete` or `prune --ended-rollouts`. Two fixes
+  were considered, and neither was written. The newest recording already has the value, so limits from it would stop the catch-up of any change that was rehearsed
+  to use more CPU. Storing the limits at the start changes a ledger command, and helps no earlier rollout.
+  Expected failure: `TestCatchUpKeepsItsEnvelopeAfterItsSnapshotIsDeleted`.
