@@ -2,6 +2,7 @@ package gate
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -112,6 +113,31 @@ func TestNoHostIsReloadedWhileServersDifferInARollingUpgrade(t *testing.T) {
 	}
 	for host := range u.agents {
 		testsupport.AssertEqual(t, "reloads of "+host, len(u.readReloads(host)), 0)
+	}
+}
+
+func TestConfigOmitsNoValueWhileServersDifferInARollingUpgrade(t *testing.T) {
+	if *releasedExecutable == "" {
+		t.Skip("needs -released; scripts/check-upgrade passes it")
+	}
+	u := startReleasedCluster(t, 0)
+	u.Client.FailoverTimeout = testTimeout
+	u.rehearseAndStart(t.Context(), "web")
+	u.waitForStatus(testsupport.RequireValue(u.Client.ListRollouts(t.Context())).Rollouts[0].ID, api.RolloutComplete)
+	servers := u.ListProcesses(pki.RoleServer)
+	for _, server := range servers[:2] {
+		server.Stop()
+		server.Argv[0] = clustertest.BuildExecutable(t)
+		testsupport.RequireNoError(t, server.Start())
+		u.waitUntil("the server is ready", func() bool {
+			_, err := client.CallServer[any](t.Context(), u.Client, server.Address, http.MethodGet, "/readyz", nil)
+			return err == nil
+		})
+	}
+	servers[2].Stop()
+	config, err := client.Call[json.RawMessage](t.Context(), u.Client, http.MethodGet, "/v1/config", nil)
+	if !strings.Contains(string(config), `"`+upgradeKey+`":{"value":"v1"`) && !api.HasCode(err, api.CodeConflict) {
+		t.Errorf("config %.300s, error %v; expected the pushed value or a refusal", config, err)
 	}
 }
 

@@ -94,12 +94,7 @@ func (l *leaderState) takeNextMessage(view *ledger.View, cursor *ledger.Notifica
 		} else if event.Rehearsal != "" {
 			text = fmt.Sprintf("rehearsal %s: %s", event.Rehearsal, text)
 		}
-		id := fmt.Sprint("event-", event.Sequence)
-		// A restore rewinds the sequence. An older server may have sent the event without its time.
-		if view.FollowsRestore(stored) && !view.PrecedesVersion3(stored) {
-			id += fmt.Sprint("-", event.Time.UnixMilli())
-		}
-		return &api.WebhookMessage{ID: id, Event: event.Action, Time: event.Time, Text: text, History: &event}, nil
+		return &api.WebhookMessage{ID: view.FormatEventID(stored), Event: event.Action, Time: event.Time, Text: text, History: &event}, nil
 	}
 	stored, found := view.TakeNextFinished(cursor)
 	if !found || stored.Submitter == gateSubmitter {

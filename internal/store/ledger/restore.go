@@ -72,6 +72,16 @@ func (v *View) addRenewedHalts(ids []string) []string {
 	return ids
 }
 
+// FormatEventID returns the ID of the webhook message for event.
+func (v *View) FormatEventID(event Event) string {
+	id := fmt.Sprint("event-", event.Sequence)
+	// A restore rewinds the sequence. An older server may have sent the event without its time.
+	if v.FollowsRestore(event) && !v.PrecedesVersion3(event) {
+		id += fmt.Sprint("-", event.Time.UnixMilli())
+	}
+	return id
+}
+
 // FollowsRestore reports whether an event that a restore discarded may have had the sequence number of event.
 func (v *View) FollowsRestore(event Event) bool {
 	for halt := range scanRecords[rollout.HaltRecord](v, TableHalts, rollout.RestoreHaltPrefix) {

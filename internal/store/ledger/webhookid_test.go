@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,4 +27,19 @@ func TestOnlyEventsAfterARestoreMayRepeatASequenceNumber(t *testing.T) {
 		}
 		return results
 	}), map[string]bool{"before": false, "restore-1": true, "after": true})
+}
+
+func TestUpgradeKeepsTheIDOfAnEventAfterARestore(t *testing.T) {
+	m := newMigratedStateMachine(t, "label")
+	commitHalt := func(id, actor string) Event {
+		m.wallTime = m.wallTime.Add(time.Second)
+		m.requireError(commitCommand(m, haltCommand, rollout.HaltRecord{ID: id, CreatedBy: actor}), nil)
+		return readState(m, func(view *View) Event { return slices.Collect(view.ScanHistory(""))[0] })
+	}
+	commitHalt(rollout.RestoreHaltPrefix+"1", restoreActor)
+	before := commitHalt("before", "operator")
+	m.requireError(commitCommand(m, upgradeToVersion3Command, version3Input{}), nil)
+	after := commitHalt("after", "operator")
+	testsupport.AssertEqual(t, "IDs", readState(m, func(view *View) []string { return []string{view.FormatEventID(before), view.FormatEventID(after)} }),
+		[]string{fmt.Sprint("event-", before.Sequence), fmt.Sprint("event-", after.Sequence, "-", after.Time.UnixMilli())})
 }
