@@ -15,29 +15,69 @@ const (
 	settlingTime = 20 * spec.Minute
 )
 
-// computeLatestSize returns the host count with which a service ends the recording, and the most hosts since lateSample.
-func computeLatestSize(slots []snapshot.Slot, settlingSample, lateSample, lastSample int) (size, maxCount int) {
-	counts := make([]int, lastSample-settlingSample+1)
-	for index := range slots {
-		for sample := max(slots[index].FirstSample, settlingSample); sample <= slots[index].LastSample; sample++ {
-			counts[sample-settlingSample]++
-		}
-	}
-	maxCount = slices.Max(counts[lateSample-settlingSample:])
-	counts = slices.DeleteFunc(counts, func(count int) bool { return count == 0 })
+// computeMedianCount ignores the samples without a host.
+func computeMedianCount(counts []int) int {
+	counts = slices.DeleteFunc(slices.Clone(counts), func(count int) bool { return count == 0 })
 	slices.Sort(counts)
-	return min(maxCount, counts[len(counts)/2]), maxCount
+	return counts[len(counts)/2]
+}
+
+// hasLoadMoved reports whether the remaining hosts got at least half of the load of those that left after a service last
+// had fromCount. Hosts that only stop reporting keep theirs.
+func (s *summarizer) hasLoadMoved(fromCount, toCount, lastSample int) bool {
+	const averagingTime = 5 * spec.Minute // Telemetry may be a rate over that time.
+	before := lastSample
+	for s.memberCounts[before] < fromCount {
+		before--
+	}
+	after := before
+	for after < lastSample && s.memberCounts[after] > toCount {
+		after++
+	}
+	after = min(after+int(averagingTime/s.Snapshot.Interval), lastSample)
+	expected := s.summaries[before].MeanCPU * int64(fromCount+toCount) / int64(2*toCount)
+	return s.summaries[after].MeanCPU >= min(expected, 95*cpuPercent)
+}
+
+// inferSize returns the host count with which a service ends the recording. isUncertain is true if the recording also
+// fits a smaller one, at which a change could do harm that no run shows.
+func (s *summarizer) inferSize(config *spec.Config, lateSample, lastSample int) (size int, isUncertain bool) {
+	const tolerancePercent = 5
+	counts := s.memberCounts[:lastSample+1]
+	maxCount, lastCount, usualCount := slices.Max(counts[lateSample:]), counts[lastSample], computeMedianCount(counts)
+	size = min(maxCount, computeMedianCount(counts[max(min(lastSample-int(settlingTime/s.Snapshot.Interval), lateSample), 0):]))
+	exceeds := func(larger, smaller int) bool { return 100*larger > (100+tolerancePercent)*smaller }
+	switch {
+	case config.Replicas > size && config.Replicas <= maxCount:
+		return config.Replicas, false
+	case config.Replicas > 0 || config.Autoscaler.Enabled:
+		return size, false
+	case exceeds(usualCount, size) && !s.hasLoadMoved(usualCount, size, lastSample):
+		return usualCount, true // The hosts are silent, or they left with their demand. Only this size fits the earlier demand.
+	}
+	// Added hosts may be temporary, and late ones may have left.
+	return size, exceeds(size, usualCount) || exceeds(size, lastCount) && s.hasLoadMoved(size, lastCount, lastSample)
+}
+
+// HasUncertainSize reports whether a service may have fewer hosts than its runs, and nothing states its replicas.
+func (p *Prepared) HasUncertainSize(service int) bool {
+	return p.recordings[service].hasUncertainSize && !p.baseParameters[service].configs[0].Autoscaler.Enabled && !p.hasPushedReplicas(service)
+}
+
+func (p *Prepared) hasPushedReplicas(service int) bool {
+	fleet := &p.Snapshot.Fleet
+	return slices.ContainsFunc(fleet.ListServiceEdits(fleet.Services[service].Name), func(edit spec.Edit) bool {
+		return slices.ContainsFunc(edit.ListKeys(), func(key string) bool { return slices.Contains(fleet.Config.ListAffectedKeys(key), "replicas") })
+	})
 }
 
 // selectInitialSlots starts a service with its latest recorded members, which are the hosts that a push reaches. With
 // an autoscaler, their count is that of the earliest members, because it must fit the demand of tick 0.
-func (r *recording) selectInitialSlots(slots []snapshot.Slot, config *spec.Config, interval spec.Duration) {
+func (s *summarizer) selectInitialSlots(r *recording, slots []snapshot.Slot, config *spec.Config) {
 	firstSample, lastSample := findMembershipRange(slots)
-	lateSample := max(lastSample-int(max(reportingDelay/interval, 1)), firstSample)
-	size, maxCount := computeLatestSize(slots, max(min(lastSample-int(settlingTime/interval), lateSample), firstSample), lateSample, lastSample)
-	if config.Replicas > size && config.Replicas <= maxCount {
-		size = config.Replicas
-	}
+	lateSample := max(lastSample-int(max(reportingDelay/s.Snapshot.Interval, 1)), firstSample)
+	size, isUncertain := s.inferSize(config, lateSample, lastSample)
+	r.hasUncertainSize = isUncertain
 	r.latestHostCount = int32(size)
 	indexes, ranks, zoneSizes, earliestCount := make([]int, len(slots)), make([]int32, len(slots)), map[int]int{}, int32(0)
 	for index := range slots {
@@ -79,11 +119,9 @@ func (p *Prepared) GetEarliestInferred(service int) spec.Inferred {
 
 // GetBaselineInferred is GetInferred without the effect of pushes that lowered replicas during the recording.
 func (p *Prepared) GetBaselineInferred(service int) spec.Inferred {
-	fleet, inferred := &p.Snapshot.Fleet, p.GetInferred(service)
-	for _, edit := range fleet.ListServiceEdits(fleet.Services[service].Name) {
-		if slices.ContainsFunc(edit.ListKeys(), func(key string) bool { return slices.Contains(fleet.Config.ListAffectedKeys(key), "replicas") }) {
-			inferred.Replicas = max(inferred.Replicas, int(p.recordings[service].earliestHostCount))
-		}
+	inferred := p.GetInferred(service)
+	if p.hasPushedReplicas(service) {
+		inferred.Replicas = max(inferred.Replicas, int(p.recordings[service].earliestHostCount))
 	}
 	return inferred
 }

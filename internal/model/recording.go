@@ -25,6 +25,7 @@ type recording struct {
 	// initialHostCount counts the hosts of tick 0, and latestHostCount those with which the service ends the recording.
 	initialHostCount, latestHostCount int32
 	earliestHostCount                 int32
+	hasUncertainSize                  bool
 	// hostCapacity is the capacity of an average host.
 	hostCapacity int64
 	// spans holds the result of Prepared.GetRecordedSpans.
@@ -94,8 +95,14 @@ func (s *summarizer) summarizeService(service int) {
 	source, r := &s.Snapshot.Services[service], &s.recordings[service]
 	r.index, r.name = int32(service), source.Name
 	r.addSlots(source.Slots, s.Snapshot.Zones)
+	s.capacities = s.capacities[:0]
+	for _, slot := range r.slots {
+		s.capacities = append(s.capacities, uint32(slot.capacity))
+	}
+	s.Snapshot.SummarizeSamples(service, s.capacities, &s.weights, s.summaries)
+	countMembers(source, s.memberCounts)
 	config, _ := s.Snapshot.Config.Resolve(source.Name, spec.Inferred{}) // newReference reports an error.
-	r.selectInitialSlots(source.Slots, &config, s.Snapshot.Interval)
+	s.selectInitialSlots(r, source.Slots, &config)
 	successors := r.mapSuccessors(source.Slots)
 	for _, failure := range source.Failures {
 		if successor, found := successors[failure.Slot]; found {
@@ -104,12 +111,6 @@ func (s *summarizer) summarizeService(service int) {
 		onset := ceilTicks(spec.Duration(failure.FirstSample) * s.Snapshot.Interval)
 		r.failures = append(r.failures, failureOnset{onset, failure.Slot})
 	}
-	s.capacities = s.capacities[:0]
-	for _, slot := range r.slots {
-		s.capacities = append(s.capacities, uint32(slot.capacity))
-	}
-	s.Snapshot.SummarizeSamples(service, s.capacities, &s.weights, s.summaries)
-	countMembers(source, s.memberCounts)
 	var totalDemand int64
 	for index, summary := range s.summaries {
 		s.demands[index] = summary.Demand / r.hostCapacity

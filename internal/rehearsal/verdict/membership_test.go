@@ -11,21 +11,39 @@ import (
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
+// Two of 14 hosts have only some samples. With sharesLoad, the others have their load in the rest.
 func TestTheLastSamplesAloneDoNotDecideAServicesSize(t *testing.T) {
-	for name, test := range map[string]struct{ hostCount, firstSample, lastSample, expected int }{
-		"surge hosts":       {14, lastSample - 10, lastSample, 12},
-		"added hosts":       {14, lastSample - 30, lastSample, 14},
-		"late samples":      {14, 0, lastSample - 2, 14},
-		"recent scale-down": {14, 0, lastSample - 6, 12},
+	for name, test := range map[string]struct {
+		firstSample, lastSample, expected int
+		sharesLoad, isUnverified          bool
+	}{
+		"surge hosts":            {lastSample - 10, lastSample, 12, true, false},
+		"long surge":             {lastSample - 30, lastSample - 3, 14, true, true},
+		"added hosts":            {lastSample - 30, lastSample, 14, true, true},
+		"hosts added long ago":   {100, lastSample, 14, true, false},
+		"late samples":           {0, lastSample - 2, 14, false, false},
+		"scale-down in a minute": {0, lastSample - 2, 14, true, true},
+		"recent scale-down":      {0, lastSample - 6, 12, true, false},
+		"silent hosts":           {0, lastSample - 8, 14, false, true},
 	} {
-		fleet := newCallerFleet(t, idleService, snapshottest.Service{HostCount: test.hostCount, CPU: 0.4, GetMembership: func(slot int) (int, int) {
+		database := snapshottest.Service{HostCount: 14}
+		database.GetMembership = func(slot int) (int, int) {
 			if slot < 12 {
 				return 0, lastSample
 			}
 			return test.firstSample, test.lastSample
-		}}, "")
-		groups := testsupport.RequireValue(fleet.Prepared.ListTargetGroups(0, parseChange(fleet, "services: [db], set: {image: v2}")))
+		}
+		database.GetCPU = func(_ int, at time.Duration) float64 {
+			if sample := int(at / (30 * time.Second)); test.sharesLoad && (sample < test.firstSample || sample > test.lastSample) {
+				return 0.35
+			}
+			return 0.3
+		}
+		fleet := newCallerFleet(t, idleService, database, "")
+		change := parseChange(fleet, "services: [db], set: {image: v2}")
+		groups := testsupport.RequireValue(fleet.Prepared.ListTargetGroups(0, change))
 		testsupport.AssertEqual(t, "replicas and hosts with "+name, [2]int{groups[0].Before.Replicas, len(groups[0].InitialSlots)}, [2]int{test.expected, test.expected})
+		testsupport.AssertEqual(t, "approval with "+name, len(rehearseChange(t, fleet, change, "steady-state").Unverified) > 0, test.isUnverified)
 	}
 }
 
@@ -51,12 +69,14 @@ func TestAGrownServiceStartsWithItsHostsSpreadOverTheZones(t *testing.T) {
 }
 
 func TestErrorsOfAnUnfaithfulCalleeDoNotHideTheHarmOfItsCaller(t *testing.T) {
-	fleet := newCallerFleet(t, snapshottest.Service{HostCount: 12, CPU: 0.5}, snapshottest.Service{
-		HostCount: 12, GetMembership: func(slot int) (int, int) { return 0, lastSample - slot/6*60 },
-		GetCPU: func(_ int, at time.Duration) float64 { return []float64{0.65, 0.3}[at/(330*time.Minute)] },
-	}, "")
-	if result := rehearseChange(t, fleet, parseChange(fleet, "services: [web], multiply: {cpu_cost: 1.5}"), "steady-state", "surge-fleet"); result.isPlainPass() {
-		t.Error("50% more CPU in web passes without an approval")
+	for _, config := range []string{"", "services: {db: {replicas: 6}}"} {
+		fleet := newCallerFleet(t, snapshottest.Service{HostCount: 12, CPU: 0.5}, snapshottest.Service{
+			HostCount: 12, GetMembership: func(slot int) (int, int) { return 0, lastSample - slot/6*60 },
+			GetCPU: func(_ int, at time.Duration) float64 { return []float64{0.65, 0.3}[at/(330*time.Minute)] },
+		}, config)
+		if result := rehearseChange(t, fleet, parseChange(fleet, "services: [web], multiply: {cpu_cost: 1.5}"), "steady-state", "surge-fleet"); result.isPlainPass() {
+			t.Errorf("more CPU in web passes without an approval, with the config %q", config)
+		}
 	}
 }
 

@@ -223,6 +223,9 @@ func (e *Evaluation) mapDeviations(fidelity *Fidelity) map[int]string {
 		}
 	}
 	for service := range e.prepared.Snapshot.Services {
+		if e.prepared.HasUncertainSize(service) {
+			deviations[service] = "its host count changed late in the recording, which does not show whether that lasts; state replicas in fleet.yaml"
+		}
 		if e.prepared.HasCallFactorChange(service) {
 			for _, call := range listOutgoingCalls(e.prepared.Snapshot.Calls, service) {
 				deviations[call.Callee] = "a push changed the call_factor of its caller " + e.getServiceName(service) + " during the recording"
