@@ -2,7 +2,6 @@ package replication
 
 import (
 	"math"
-	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -30,15 +29,10 @@ type recoveryBarrier struct {
 }
 
 // enterBarrier stops Raft, and stores bootIDs with a new, greater ID for this replica.
-func (r *replica) enterBarrier(bootIDs []storage.BootID, check *cleanStopCheck) error {
+func (r *replica) enterBarrier(bootIDs []storage.BootID) error {
 	bootIDs[r.index] = storage.BootID{Counter: bootIDs[r.index].Counter + 1, Nonce: r.random.Uint64()}
-	return r.storeBootIDs(bootIDs, check)
-}
-
-// storeBootIDs starts a barrier with bootIDs. check is nil unless the disk may be proved current.
-func (r *replica) storeBootIDs(bootIDs []storage.BootID, check *cleanStopCheck) error {
 	metadata := r.store.Metadata()
-	metadata.BootIDs, metadata.CleanStop, r.cleanStop = bootIDs, nil, check
+	metadata.BootIDs = bootIDs
 	if err := r.store.Save(metadata, nil); err != nil {
 		return err
 	}
@@ -152,16 +146,6 @@ func (r *replica) summarizeReplies() replySummary {
 
 func (r *replica) evaluateBarrier() error {
 	summary := r.summarizeReplies()
-	isFirstRound := r.cleanStop != nil && r.cleanStop.isFirstRound
-	switch isConfirmed := r.hasWitnessReplies() && !summary.clusterConflict; {
-	case isFirstRound && isConfirmed:
-		return r.enterBarrier(slices.Clone(r.store.Metadata().BootIDs), &cleanStopCheck{witnesses: r.cleanStop.witnesses})
-	case isFirstRound && summary.hasQuorum:
-		return r.enterBarrier(slices.Clone(r.store.Metadata().BootIDs), nil)
-	case isConfirmed:
-		r.barrier = nil
-		return r.restartRaft()
-	}
 	if !summary.hasQuorum || summary.emptyCount > r.getFaultTolerance() || summary.clusterConflict {
 		return nil
 	}

@@ -113,15 +113,7 @@ func (n *Node) startWorkers() (err error) {
 		return errors.Join(err, n.store.Close())
 	}
 	n.status.Store(new(loop.replica.getStatus()))
-	n.workers.Go(func() {
-		err := loop.run()
-		n.stop(err)
-		if errors.Is(err, errClosed) && !loop.diskFull {
-			if err := n.storeCleanStop(loop.replica); err != nil {
-				n.config.Logger.Warn("the clean stop was not stored", "error", err)
-			}
-		}
-	})
+	n.workers.Go(func() { n.stop(loop.run()) })
 	n.workers.Go(n.scrubPeriodically)
 	n.workers.Go(n.detectStalls)
 	n.workers.Go(func() { n.compareHashesPeriodically(&loop.replica.stateHashes) })

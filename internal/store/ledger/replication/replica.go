@@ -41,8 +41,6 @@ type replica struct {
 	// Exactly one of barrier and raft is set.
 	barrier *recoveryBarrier
 	raft    *raft.RawNode
-	// cleanStop applies only while barrier is set.
-	cleanStop *cleanStopCheck
 
 	tickCount         uint64
 	logPinEndTick     uint64
@@ -80,7 +78,7 @@ func newReplica(config Config, store *storage.Store, environment environment, ra
 		maxBatchBytes:     defaultBatchBytes,
 		foreignPeers:      make([]bool, len(config.Peers)),
 	}
-	return r, r.enterFirstBarrier(bootIDs)
+	return r, r.enterBarrier(bootIDs)
 }
 
 // getFaultTolerance returns f for 2f+1 replicas.
@@ -154,7 +152,7 @@ func (r *replica) mergeBootIDs(received []storage.BootID) error {
 	}
 	if merged[r.index] != known[r.index] {
 		// The disk had lost the ID of an earlier start, so the current ID would not supersede it.
-		return r.enterBarrier(merged, nil)
+		return r.enterBarrier(merged)
 	}
 	// Messages that Raft has already produced rely on the void acknowledgements, so they get the old IDs.
 	for r.raft != nil && r.raft.HasReady() {

@@ -65,14 +65,6 @@ type Metadata struct {
 	BootIDs []BootID `json:"boot_ids"`
 	Term    uint64   `json:"term"`
 	Vote    uint64   `json:"vote"`
-	// CleanStop is set by the last write of a run, and cleared by the first write of the next.
-	CleanStop *CleanStop `json:"clean_stop,omitempty"`
-}
-
-// CleanStop states that the replica at Index made no later write, and names the peers that can confirm it.
-type CleanStop struct {
-	Index     int   `json:"index"`
-	Witnesses []int `json:"witnesses"`
 }
 
 // WithMinimumTerm returns the metadata with Term raised to at least term.
