@@ -41,8 +41,12 @@ func (r *Rollout) CountPlanSteps() int { return r.ForwardStageCount - r.Checkpoi
 // GetCurrentBake returns the bake of the latest stage in the rollout's direction.
 func (r *Rollout) GetCurrentBake(policy *spec.Policy) spec.Duration {
 	if !r.IsReversing {
-		return r.GetPlanStep(r.CountPlanSteps()-1, policy).Bake
+		return max(r.GetPlanStep(r.CountPlanSteps()-1, policy).Bake, r.CatchUpBake)
 	}
+	return max(r.getReverseBake(), r.CatchUpBake)
+}
+
+func (r *Rollout) getReverseBake() spec.Duration {
 	bake := maxReverseBake
 	for _, step := range r.Stages {
 		bake = min(bake, step.Bake)
@@ -65,7 +69,7 @@ func NewBudget(r *Rollout, policy *spec.Policy, proposal *Proposal, open []Rollo
 		step := r.GetPlanStep(index, policy)
 		b.plan.Stages = append(b.plan.Stages, controller.Stage{Budget: step.Budget.CountHosts(b.TargetHostCount), Bake: int64(step.Bake)})
 	}
-	b.StageHosts, b.Bake = b.plan.GetNextBudget(), r.GetPlanStep(b.plan.StagesStarted, policy).Bake
+	b.StageHosts, b.Bake = b.plan.GetNextBudget(), max(r.GetPlanStep(b.plan.StagesStarted, policy).Bake, r.CatchUpBake)
 	if r.IsReversing {
 		b.StageHosts = max(b.StageHosts, min(len(unconfirmed)+proposal.DownHostCount, policy.MaxStageHosts))
 		b.Bake = r.GetCurrentBake(policy)

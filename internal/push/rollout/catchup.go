@@ -76,8 +76,8 @@ func compareCatchUps(a, b *Rollout) int {
 	return cmp.Compare(getRank(a), getRank(b))
 }
 
-// reconcileCatchUps asks for a catch-up stage for the first rollout of pendingKeys that is not halted, with the strictest
-// plan in its group. It permits the keys of each group in which a rollout lists the host.
+// reconcileCatchUps asks for a catch-up stage for the first rollout of pendingKeys that is not halted, with the smallest
+// budget and the longest bake in its group. It permits the keys of each group in which a rollout lists the host.
 func (h *reconciler) reconcileCatchUps(pendingKeys map[*Rollout][]string) {
 	h.confirmCatchUps(pendingKeys)
 	isFirst := true
@@ -90,7 +90,11 @@ func (h *reconciler) reconcileCatchUps(pendingKeys map[*Rollout][]string) {
 			strictest := slices.MinFunc(group, compareCatchUpPlans)
 			record, _ := h.view.GetRolloutHost(strictest.ID, h.host.Name)
 			h.host.CatchUpRollout, isFirst = strictest.ID, false
-			h.addReport(strictest, record, Report{IsReverse: strictest.IsReversing})
+			report := Report{IsReverse: strictest.IsReversing}
+			if h.view.HasVersion3() {
+				report.MinBake = getGroupBake(group, strictest)
+			}
+			h.addReport(strictest, record, report)
 		}
 		h.permitGroup(group, pendingKeys)
 	}

@@ -8,13 +8,15 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
-// listCatchUpGroup returns r and the rollouts of pendingKeys that share a key with it or with another member. The host gets their
+// listCatchUpGroup returns r and the rollouts of pendingKeys that it or another member needs. The host gets their
 // current values in one write: a part of a change was never rehearsed, and a replaced value may no longer work. No member is halted.
 func (h *reconciler) listCatchUpGroup(r *Rollout, pendingKeys map[*Rollout][]string) []*Rollout {
 	group, candidates := []*Rollout{r}, slices.SortedFunc(maps.Keys(pendingKeys), compareCatchUps)
 	for index := 0; index < len(group); index++ {
 		for _, other := range candidates {
-			if !slices.Contains(group, other) && h.needsRollout(group[index], other, pendingKeys) && h.describeStage(other, h.request) != nil {
+			// A member was rehearsed with the values of all rollouts before it.
+			isBetween := !r.IsReversing && !other.IsReversing && r.Sequence < other.Sequence && other.Sequence < group[index].Sequence
+			if !slices.Contains(group, other) && (isBetween || h.needsRollout(group[index], other, pendingKeys)) && h.describeStage(other, h.request) != nil {
 				group = append(group, other)
 			}
 		}
@@ -22,15 +24,25 @@ func (h *reconciler) listCatchUpGroup(r *Rollout, pendingKeys map[*Rollout][]str
 	return group
 }
 
-// needsRollout reports whether other decides one of r's keys, or whether the revert of r restores one of other's values.
+// needsRollout reports whether other decides one of r's keys or has replaced a value that r was rehearsed with and that
+// the host lacks, or whether the revert of r restores one of other's values.
 func (h *reconciler) needsRollout(r, other *Rollout, pendingKeys map[*Rollout][]string) bool {
 	if other.Sequence > r.Sequence {
-		return slices.ContainsFunc(pendingKeys[other], func(key string) bool { return h.isKeyOf(r, key) })
+		return slices.ContainsFunc(pendingKeys[other], func(key string) bool { return h.isKeyOf(r, key) || h.lacksEarlierValue(r, key) })
 	}
 	return r.IsReversing && slices.ContainsFunc(pendingKeys[r], func(key string) bool {
 		setting, _ := h.desired.findSetting(key)
 		return setting.Sequence == other.Sequence
 	})
+}
+
+// lacksEarlierValue reports whether the host lacks the value that rollouts before the complete rollout r gave to key.
+func (h *reconciler) lacksEarlierValue(r *Rollout, key string) bool {
+	if r.IsReversing {
+		return false
+	}
+	setting, found := h.findEarlierSetting(key, r.Sequence)
+	return found && h.host.Keys[key].Held != h.host.selectPart(key, setting.Value).computeFingerprint()
 }
 
 // isKeyOf reports whether a catch-up with r would write key if no later rollout had changed that.
@@ -48,6 +60,24 @@ func compareCatchUpPlans(a, b *Rollout) int {
 	return cmp.Or(
 		cmp.Compare(first.Budget.CountHosts(a.TargetHostCount), second.Budget.CountHosts(b.TargetHostCount)), cmp.Compare(second.Bake, first.Bake),
 	)
+}
+
+// getGroupBake returns the longest bake of the members of group other than strictest, or 0 if none exceeds that of strictest.
+func getGroupBake(group []*Rollout, strictest *Rollout) (longest spec.Duration) {
+	for _, r := range group {
+		if bake := r.getNextBake(); bake > strictest.getNextBake() {
+			longest = max(longest, bake)
+		}
+	}
+	return longest
+}
+
+// getNextBake returns the bake that r's own plan gives to its next stage.
+func (r *Rollout) getNextBake() spec.Duration {
+	if r.IsReversing {
+		return r.getReverseBake()
+	}
+	return r.GetPlanStep(r.CountPlanSteps(), &spec.Policy{}).Bake
 }
 
 // permitGroup permits the keys of all members of group if a stage of one lists the host. The permit names each, so that any halt stops it.

@@ -77,6 +77,8 @@ type Rollout struct {
 	CompletedAt time.Time `json:"completed_at,omitzero"`
 	// IsCatchingUp is true while hosts of an ended rollout are HostBehind, or bake after catching up.
 	IsCatchingUp bool `json:"catching_up,omitempty"`
+	// CatchUpBake is the largest Report.MinBake of the current catch-up.
+	CatchUpBake spec.Duration `json:"catch_up_bake,omitempty"`
 }
 
 // Approval is an operator's consent to one change from given old values.

@@ -73,6 +73,8 @@ type Report struct {
 	IsUnhealthy bool `json:"unhealthy,omitempty"`
 	// HasDrifted is true if an edit outside twin has replaced the values since they were applied. It is false before ledger version 3.
 	HasDrifted bool `json:"drifted,omitempty"`
+	// MinBake is that of other rollouts whose values the host gets in the same catch-up stage. It is zero before ledger version 3.
+	MinBake spec.Duration `json:"min_bake,omitempty"`
 }
 
 // RemovesDepartedHost reports whether the report takes a host that had departed from a stage out of the aborted rollout r.

@@ -146,6 +146,9 @@ func (tx *transaction) recordReports(r *rollout.Rollout, reports []hostReport) {
 		}
 		record, isChanged := rollout.ApplyReport(r, previous, report.Report)
 		isChanged = isChanged || tx.HasVersion3() && report.RemovesDepartedHost(r, previous)
+		if r.CanCatchUp() && report.MinBake > r.CatchUpBake {
+			r.CatchUpBake, isChanged = report.MinBake, true
+		}
 		if !isChanged && !hasMoved {
 			continue
 		}

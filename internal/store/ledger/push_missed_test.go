@@ -206,3 +206,40 @@ func TestRevertsLeaveNoCorrectionOfAZoneThatHasTheGivenValue(t *testing.T) {
 	f.assertState(f.hosts[1], `{"mode":1}`, "")
 	testsupport.AssertEqual(t, "corrections", len(readState(f.stateMachine, getAPIConfig).Committed), 1)
 }
+
+func TestCatchUpGivesNoValueWithoutThoseThatItWasRehearsedWith(t *testing.T) {
+	for expected, changes := range map[string][][]rollout.Setting{
+		// The first change is wholly replaced.
+		`{"min":60,"max":200,"mode":0}`: {{{Key: "max", Value: "100"}}, {{Key: "min", Value: "60"}}, {{Key: "max", Value: "200"}}},
+		// The second change lies between two that share a key.
+		`{"min":60,"max":100,"mode":1}`: {{{Key: "min", Value: "5"}, {Key: "mode", Value: "1"}}, {{Key: "max", Value: "100"}}, {{Key: "min", Value: "60"}}},
+	} {
+		f := newFileFleet(t, nil, `{"min":1,"max":10,"mode":0}`, `{"min":1,"max":10,"mode":0}`)
+		h := f.hosts[1]
+		h.isOffline = true
+		for _, settings := range changes {
+			f.endRollout(f.startSettings(settings...))
+		}
+		contents := h.recordFiles()
+		h.isOffline = false
+		f.assertState(h, expected, "")
+		testsupport.AssertEqual(t, "files", *contents, []string{expected})
+	}
+}
+
+func TestMergedCatchUpUsesTheLongestBake(t *testing.T) {
+	f := newFileFleet(t, nil, `{"banner":0,"mode":0}`, `{"banner":0,"mode":0}`)
+	h := f.hosts[1]
+	h.isOffline, f.plan = true, "[{budget: 1, bake: 5m}]"
+	first := f.endRollout(f.startSettings(rollout.Setting{Key: "banner", Value: "1"}, rollout.Setting{Key: "mode", Value: "1"}))
+	f.plan = "[{budget: 2, bake: 1h}]"
+	f.pushValue("mode", "2")
+	h.isOffline = false
+	f.pollHosts()
+	f.runStage(first, f.hosts)
+	r, stages := f.getRollout(first), readState(f.stateMachine, func(view *View) []rollout.Stage { return view.ListStages(first) })
+	testsupport.AssertEqual(t, "bakes", []spec.Duration{r.GetCurrentBake(&spec.Policy{}), stages[len(stages)-1].Bake}, []spec.Duration{spec.Hour, spec.Hour})
+	f.assertState(h, `{"banner":1,"mode":2}`, "")
+	r = f.getRollout(first)
+	testsupport.AssertEqual(t, "bake after the catch-up", r.GetCurrentBake(&spec.Policy{}), 5*spec.Minute)
+}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -73,7 +74,7 @@ func (m *fileModel) predictLeaves(index int) map[string]string {
 }
 
 // checkWrite requires that the stage of one rollout listed the host, and that only keys of that rollout have changed.
-// A catch-up may merge further rollouts into that stage, if shared keys connect them all.
+// A catch-up may merge further rollouts into that stage, if shared keys connect them all, or if isMergeNeeded.
 func (m *fileModel) checkWrite(h *fileHost, id string, previous map[string]string) {
 	current, ids := h.readLeaves(), strings.Split(id, "+")
 	edits := slices.Clone(m.edits[strings.TrimSuffix(ids[0], "~")])
@@ -82,7 +83,7 @@ func (m *fileModel) checkWrite(h *fileHost, id string, previous map[string]strin
 		sharesKey := func(edit modelEdit) bool {
 			return slices.ContainsFunc(added, func(next modelEdit) bool { return edit.coversKey(next.key) || next.coversKey(edit.key) })
 		}
-		if !slices.ContainsFunc(edits, sharesKey) {
+		if !slices.ContainsFunc(edits, sharesKey) && !m.isMergeNeeded(ids) {
 			m.Fatalf("the rollouts %q of one write on %s share no key", id, h.request.GetHost())
 		}
 		edits = append(edits, added...)
@@ -96,6 +97,31 @@ func (m *fileModel) checkWrite(h *fileHost, id string, previous map[string]strin
 			m.Fatalf("rollout %q changed %s of %s from %q to %q", id, key, h.request.GetHost(), previous[key], current[key])
 		}
 	}
+}
+
+// isMergeNeeded reports whether each division of ids into earlier and later rollouts would withhold a value that the last
+// earlier one was rehearsed with, because a later one has replaced it.
+func (m *fileModel) isMergeNeeded(ids []string) bool {
+	var numbers []int
+	for _, id := range ids {
+		numbers = append(numbers, testsupport.RequireValue(strconv.Atoi(strings.Trim(id, "r~"))))
+	}
+	slices.Sort(numbers)
+	for index := 1; index < len(numbers); index++ {
+		var earlier, later []modelEdit
+		for number := range numbers[index-1] {
+			earlier = append(earlier, m.edits[fmt.Sprint("r", number+1)]...)
+		}
+		for _, number := range numbers[index:] {
+			later = append(later, m.edits[fmt.Sprint("r", number)]...)
+		}
+		if !slices.ContainsFunc(earlier, func(edit modelEdit) bool {
+			return slices.ContainsFunc(later, func(next modelEdit) bool { return edit.coversKey(next.key) || next.coversKey(edit.key) })
+		}) {
+			return false
+		}
+	}
+	return true
 }
 
 func (m *fileModel) drawEdit(keys ...string) modelEdit {

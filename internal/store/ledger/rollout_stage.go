@@ -87,7 +87,7 @@ func (tx *transaction) releaseStage(r *rollout.Rollout) {
 		}
 	}
 	tx.releaseBudgets(r)
-	r.IsCatchingUp, r.WaitingFor = false, ""
+	r.IsCatchingUp, r.CatchUpBake, r.WaitingFor = false, 0, ""
 	tx.putRollout(r)
 }
 
