@@ -8,7 +8,7 @@ Found by a developer (a model), in the documents and the code.
   Expected failure: `TestServiceWithoutSeriesGivesNoEvidence`.
 - **Callers without agents are not watched. It breaks no promise:** docs/stages.md has always said that callers need agents. Their series could be
   read from the recording's hosts; that was not tried. Expected failure: `TestErrorsOfACallerWithoutAgentsReverseTheRollout`.
-- **A catch-up whose snapshot was deleted has no envelope and no callers. Open.** It takes `snapshot delete` or `prune --ended-rollouts`. Two fixes
-  were considered, and neither was written. The newest recording already has the value, so limits from it would stop the catch-up of any change that was rehearsed
-  to use more CPU. Storing the limits at the start changes a ledger command, and helps no earlier rollout.
+- **A catch-up whose snapshot was deleted has no envelope and no callers. Open.** It takes `snapshot delete` or `prune --ended-rollouts`. Attempt:
+  compute the limits from a newer recording. That already has the value, so `set: {cpu_cost: 2}` got a limit of 1.2 instead of 2.4, which would stop
+  a rehearsed change. Storing the limits at the start changes a ledger command, and helps no earlier rollout.
   Expected failure: `TestCatchUpKeepsItsEnvelopeAfterItsSnapshotIsDeleted`.
