@@ -15,14 +15,15 @@ const (
 )
 
 // expandLoadRamp returns the steps of a load_ramp fault for each selected service. They raise its CPU per request until
-// its recorded peak would have a utilization of ramp.Rate at the largest size that its current settings or fleet.yaml allow.
-func expandLoadRamp(prepared *model.Prepared, ramp model.Fault) (steps []model.Fault) {
+// its recorded peak would have a utilization of ramp.Rate at the largest size that its current settings allow.
+// effects is nil unless the ramp is relative to the change.
+func expandLoadRamp(prepared *model.Prepared, ramp model.Fault, effects *Effects) (steps []model.Fault) {
 	duration := cmp.Or(ramp.Duration, max(prepared.Snapshot.Duration()-ramp.At, 0))
 	stepDuration := max(duration/(rampStepCount+1), 1)
 	// The ramp leaves half of the spares, or it would test which service asks first. The services that can grow share the rest.
 	spareCount, growingCount := len(prepared.Snapshot.Spares)/2, 0
 	for service := range prepared.Snapshot.Services {
-		if isSelected(ramp.Services, service) && computeUtilizationAtLimit(prepared, service, spareCount) < computeUtilizationAtLimit(prepared, service, 0) {
+		if isSelected(ramp.Services, service) && computeUtilizationAtLimit(prepared, service, spareCount, false) < computeUtilizationAtLimit(prepared, service, 0, false) {
 			growingCount++
 		}
 	}
@@ -31,7 +32,8 @@ func expandLoadRamp(prepared *model.Prepared, ramp model.Fault) (steps []model.F
 		if !isSelected(ramp.Services, service) {
 			continue
 		}
-		factor := max(spec.One, ramp.Rate*spec.One/computeUtilizationAtLimit(prepared, service, spareCount))
+		isCut := effects != nil && effects.Find(service) != nil && effects.Find(service).NeedsFault(spec.FaultLoadRamp)
+		factor := max(spec.One, ramp.Rate*spec.One/computeUtilizationAtLimit(prepared, service, spareCount, isCut))
 		for index := range spec.Ratio(rampStepCount) {
 			step := ramp
 			step.Services, step.Rate, step.Factor = []int{service}, 0, spec.One+(factor-spec.One)*(index+1)/rampStepCount
@@ -43,8 +45,9 @@ func expandLoadRamp(prepared *model.Prepared, ramp model.Fault) (steps []model.F
 	return steps
 }
 
-// computeUtilizationAtLimit returns a service's recorded peak utilization if it had its largest size.
-func computeUtilizationAtLimit(prepared *model.Prepared, service, spareCount int) spec.Ratio {
+// computeUtilizationAtLimit returns a service's recorded peak utilization if it had its largest size. With isCut, that
+// is at least the size in fleet.yaml: if each cut also lowered the load of the next, small steps could lower both without end.
+func computeUtilizationAtLimit(prepared *model.Prepared, service, spareCount int, isCut bool) spec.Ratio {
 	const minUtilization, ticksPerSpan = spec.One / 100, int64(model.SpanLength / model.TickLength)
 	var peakDemand spec.Ratio
 	hostCount := 1
@@ -61,7 +64,9 @@ func computeUtilizationAtLimit(prepared *model.Prepared, service, spareCount int
 	}
 	baseline, baselineError := prepared.Snapshot.Config.Resolve(prepared.Snapshot.Services[service].Name, prepared.GetBaselineInferred(service))
 	if err == nil && baselineError == nil { // A run reports an error.
-		// If a push that lowers the limit also lowered the load, small steps could lower both without end.
+		if !isCut {
+			baseline = *config
+		}
 		hostCount = max(computeLimit(config), computeLimit(&baseline))
 	}
 	return max(peakDemand/spec.Ratio(max(hostCount, 1)), minUtilization)

@@ -95,7 +95,11 @@ func (r *Resolver) ResolveFaults(scenario *spec.Scenario, change *spec.Change, p
 		}
 		resolved.Hosts = intersect(resolved.Hosts, r.listCohortHosts(resolved.Services, fault.Cohort))
 		if fault.Kind == spec.FaultLoadRamp && prepared != nil {
-			faults = append(faults, expandLoadRamp(prepared, resolved)...)
+			var relativeEffects *Effects
+			if fault.Services.Group == spec.GroupChanged {
+				relativeEffects = effects
+			}
+			faults = append(faults, expandLoadRamp(prepared, resolved, relativeEffects)...)
 		} else {
 			faults = append(faults, resolved)
 		}

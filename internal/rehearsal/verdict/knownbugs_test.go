@@ -70,3 +70,12 @@ func TestAShortQueueBeforeADeepOneIsBlocked(t *testing.T) {
 	result := rehearseChange(t, fleet, parseChange(fleet, "services: [portal], set: {queue_limit: 5}"))
 	knownbug.Expect(t, "model-misses-collapse-by-burst", result.isPlainPass(), "deep-queue/short-queue@5 passes all scenarios")
 }
+
+func TestTwoCutsOfTheMinimumNeedNoApproval(t *testing.T) {
+	fleet := newCallerFleet(t, idleService, idleService, "services: {db: {autoscaler.enabled: true, autoscaler.target_cpu: 0.6, autoscaler.min_hosts: 12}}")
+	push := newPush("db", "autoscaler.min_hosts", "7")
+	push.Previous = newPush("db", "autoscaler.min_hosts", "8").Edit
+	pushed := deriveFleet(fleet, snapshot.Mix{Pushes: []snapshot.Push{push}})
+	result := rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {image: v2}"), "steady-state")
+	knownbug.Expect(t, "superseded-limit-needs-approvals", len(result.Unverified) > 0, "a version needs an approval after two cuts of min_hosts")
+}

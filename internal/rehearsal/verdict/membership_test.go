@@ -89,7 +89,17 @@ func TestAStricterErrorRateOfManyServicesNeedsNoApproval(t *testing.T) {
 
 func TestAPartialReliefOfAPushedOverloadNeedsNoApproval(t *testing.T) {
 	fleet := newCallerFleet(t, idleService, snapshottest.Service{HostCount: 12, CPU: 0.5}, "")
-	pushed := deriveFleet(fleet, snapshot.Mix{Pushes: []snapshot.Push{newPush("db", "cpu_cost", "2.8")}})
-	result := rehearseChange(t, pushed, parseChange(pushed, "services: [db], multiply: {cpu_cost: 0.8}"), "steady-state")
+	pushed := deriveFleet(fleet, snapshot.Mix{Pushes: []snapshot.Push{newPush("db", "cpu_cost", "2.6")}})
+	result := rehearseChange(t, pushed, parseChange(pushed, "services: [db], multiply: {cpu_cost: 0.85}"), "no-fault", "rollback", "steady-state")
 	testsupport.AssertEqual(t, "plain pass", result.isPlainPass(), true)
+}
+
+func TestAReliefOfTheReplaysOwnErrorsNeedsAnApproval(t *testing.T) {
+	fleet := newCallerFleet(t, snapshottest.Service{HostCount: 12, CPU: 0.5}, snapshottest.Service{HostCount: 12, CPU: 0.53}, "services: {db: {replicas: 6}}")
+	for _, pushes := range [][]snapshot.Push{nil, {newPush("web", "drain_time", "11s")}} {
+		pushed := deriveFleet(fleet, snapshot.Mix{Pushes: pushes})
+		if result := rehearseChange(t, pushed, parseChange(pushed, "services: [web], multiply: {cpu_cost: 1.5, call_factor: 0.9}"), "steady-state"); result.isPlainPass() {
+			t.Errorf("the change passes without an approval after %d pushes", len(pushes))
+		}
+	}
 }

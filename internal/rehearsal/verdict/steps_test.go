@@ -72,3 +72,18 @@ func TestARecordingOfAPushedSizeDoesNotMoveTheBaselineAtOnce(t *testing.T) {
 	result := rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {replicas: 89}"), "surge-entry-points")
 	testsupport.AssertEqual(t, "failure with earlier steps", len(result.failed) > 0 && result.hasNote(verdict.NoteEarlierSteps), true)
 }
+
+func TestAPassedCutOfTheSizeDoesNotBlockVersions(t *testing.T) {
+	fleet := newCallerFleet(t, idleService, snapshottest.Service{HostCount: 12, CPU: 0.15}, "services: {db: {replicas: 12}}")
+	pushed := deriveFleet(fleet, snapshot.Mix{Pushes: []snapshot.Push{newPush("db", "replicas", "9")}})
+	testsupport.AssertEqual(t, "failures", len(rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {image: v2}"), "changed-load-ramp").failed), 0)
+}
+
+func TestASupersededMinimumNeedsNoApproval(t *testing.T) {
+	fleet := newCallerFleet(t, idleService, idleService, "services: {db: {autoscaler.enabled: true, autoscaler.target_cpu: 0.6, autoscaler.min_hosts: 12}}")
+	push := newPush("db", "autoscaler.min_hosts", "18")
+	push.Previous = newPush("db", "autoscaler.min_hosts", "16").Edit
+	pushed := deriveFleet(fleet, snapshot.Mix{Pushes: []snapshot.Push{push}})
+	result := rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {image: v2}"), "steady-state")
+	testsupport.AssertEqual(t, "plain pass", result.isPlainPass(), true)
+}

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -210,18 +211,9 @@ func addsCalls(effect *scenario.Effect) bool {
 		after.MaxRetries > before.MaxRetries || after.RetryBudget > before.RetryBudget
 }
 
-// mapDeviations returns, by service, how the control without faults departs from the recording. Errors that the
-// candidate shares count too, because they hide further harm.
+// mapDeviations returns, by service, how the control without faults departs from the recording.
 func (e *Evaluation) mapDeviations(fidelity *Fidelity) map[int]string {
-	deviations, first := map[int]string{}, e.results[PairKey{}]
-	for _, service := range first.control.getSummary(e.prepared).failingServices {
-		spans := e.prepared.DecodeService(service, first.candidate.GetRecords(service)).Spans
-		controlRate := computeErrorRate(e.prepared.DecodeService(service, first.control.Result.GetRecords(service)).Spans)
-		// A change that ends a tenth of the errors is a relief, whose effect the run does show.
-		if isSaturated(spans) || hasErrors(spans) && 10*computeErrorRate(spans) > 9*controlRate {
-			deviations[service] = "at least 1% of its requests fail without any fault"
-		}
-	}
+	deviations := map[int]string{}
 	for service := range e.prepared.Snapshot.Services {
 		if e.prepared.HasUncertainSize(service) {
 			deviations[service] = "its host count changed late in the recording, which does not show whether that lasts; state replicas in fleet.yaml"
@@ -238,5 +230,36 @@ func (e *Evaluation) mapDeviations(fidelity *Fidelity) map[int]string {
 			deviations[service] = current.Deviation
 		}
 	}
+	for _, service := range e.listHidingErrors(deviations) {
+		deviations[service] = cmp.Or(deviations[service], "at least 1% of its requests fail without any fault")
+	}
 	return deviations
+}
+
+// listHidingErrors returns the services whose errors in the control without faults can hide harm. Errors that earlier pushes
+// explain are real, so those of a service count only if the deployed change does not relieve them.
+func (e *Evaluation) listHidingErrors(deviations map[int]string) (services []int) {
+	first, calls := e.results[PairKey{}], e.prepared.Snapshot.Calls
+	failing := first.control.getSummary(e.prepared).failingServices
+	// An artifact is the overload of a deviating service, and the errors that its callers inherit.
+	isArtifact := map[int]bool{}
+	for hasProgress := true; hasProgress; {
+		hasProgress = false
+		for _, service := range failing {
+			inherits := slices.ContainsFunc(listOutgoingCalls(calls, service), func(call snapshot.Call) bool { return isArtifact[call.Callee] })
+			isOwn := deviations[service] != "" && e.analysis.earlierEffects[service] == nil
+			if !isArtifact[service] && (inherits || isOwn || len(e.analysis.earlierEffects) == 0) {
+				isArtifact[service], hasProgress = true, true
+			}
+		}
+	}
+	for _, service := range failing {
+		spans := e.prepared.DecodeService(service, first.candidate.GetRecords(service)).Spans
+		controlRate := computeErrorRate(e.prepared.DecodeService(service, first.control.Result.GetRecords(service)).Spans)
+		isRelieved := !hasErrors(spans) || !isSaturated(spans) && 10*computeErrorRate(spans) <= 9*controlRate
+		if isArtifact[service] || e.run.Mode == spec.ModeDeployed && !isRelieved {
+			services = append(services, service)
+		}
+	}
+	return services
 }
