@@ -17,14 +17,18 @@ func TestEachPlantedBugMatchesTheSource(t *testing.T) {
 	}
 }
 
-// A cluster rarely resumes from a checkpoint with a batch in transit, so the kernel's seeded runs must detect that bug.
-func TestSeededKernelRunsDetectACheckpointThatDropsEvents(t *testing.T) {
-	index := slices.IndexFunc(PlantedBugs, func(bug PlantedBug) bool { return bug.Name == "checkpoint-drops-events" })
-	overlayPath := testsupport.RequireValue(PlantedBugs[index].writeOverlay("../..", t.TempDir()))
-	const testName = "TestRandomRunsMatchTheSequentialEngine"
-	output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-failfast", "-overlay", overlayPath,
-		"../../internal/sim/timewarp", "-run", "^"+testName+"$").CombinedOutput()
-	if err == nil || !strings.Contains(string(output), "--- FAIL: "+testName) {
-		t.Fatalf("%s did not fail with the planted bug (error %v):\n%s", testName, err, output)
+// A cluster shows these bugs only in rare interleavings, so deterministic tests must detect them.
+func TestDeterministicTestsDetectRarelyExposedBugs(t *testing.T) {
+	for name, detector := range map[string]struct{ packagePath, testName string }{
+		"checkpoint-drops-events": {"../../internal/sim/timewarp", "TestRandomRunsMatchTheSequentialEngine"},
+		"stage-ignores-policy":    {"../../internal/store/ledger", "TestStageNeedsAVerdictForAScenarioThatThePolicyGained"},
+	} {
+		index := slices.IndexFunc(PlantedBugs, func(bug PlantedBug) bool { return bug.Name == name })
+		overlayPath := testsupport.RequireValue(PlantedBugs[index].writeOverlay("../..", t.TempDir()))
+		output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath,
+			detector.packagePath, "-run", "^"+detector.testName+"$").CombinedOutput()
+		if err == nil || !strings.Contains(string(output), "--- FAIL: "+detector.testName) {
+			t.Errorf("%s did not fail with the planted bug %s (error %v):\n%s", detector.testName, name, err, output)
+		}
 	}
 }
