@@ -97,6 +97,15 @@ func (s *Server) requireRecording(ctx context.Context) error {
 	return nil
 }
 
+// getRedactionConfig returns the config that decides which values an answer hides. It hides all if the recording is lost.
+func (s *Server) getRedactionConfig(ctx context.Context) (*spec.FleetConfig, error) {
+	if s.getRecording().ID == "" && s.hub.IsRecordingLost.Load() {
+		return &spec.FleetConfig{AreKeysUnknown: true}, nil
+	}
+	err := s.requireRecording(ctx)
+	return &s.getRecording().Config, err
+}
+
 func (s *Server) loadRecording(ctx context.Context, id string) (*rollout.Recording, error) {
 	loaded := s.getRecording()
 	if loaded.ID == id {

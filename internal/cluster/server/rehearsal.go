@@ -102,7 +102,8 @@ func (l *leaderState) waitForRehearsal(ctx context.Context, id string, knownVerd
 // describeRehearsal builds a rehearsal's document. Its final status and its
 // verdicts come from a linearizable read of the ledger, never from the scheduler.
 func (l *leaderState) describeRehearsal(ctx context.Context, id string) (document rehearsalDocument, err error) {
-	if err := l.requireRecording(ctx); err != nil {
+	fleet, err := l.getRedactionConfig(ctx)
+	if err != nil {
 		return document, err
 	}
 	progress := l.getProgress(id)
@@ -115,7 +116,7 @@ func (l *leaderState) describeRehearsal(ctx context.Context, id string) (documen
 		if err != nil {
 			return err
 		}
-		document, err = record.buildDocument(view, &l.getRecording().Config, policy.required, progress)
+		document, err = record.buildDocument(view, fleet, policy.required, progress)
 		return err
 	})
 	return document, err

@@ -46,10 +46,11 @@ func (l *leaderState) startSuggestions(r *http.Request) (any, error) {
 func (s *Server) redactSuggestions(ctx context.Context, document any) (any, error) {
 	var decoded api.Suggestions
 	encoded, err := json.Marshal(document)
-	if err := cmp.Or(err, json.Unmarshal(encoded, &decoded), s.requireRecording(ctx)); err != nil {
+	fleet, configErr := s.getRedactionConfig(ctx)
+	if err := cmp.Or(err, json.Unmarshal(encoded, &decoded), configErr); err != nil {
 		return nil, err
 	}
-	return search.RedactSuggestions(&s.getRecording().Config, decoded), nil
+	return search.RedactSuggestions(fleet, decoded), nil
 }
 
 func (l *leaderState) readFinishedRehearsal(ctx context.Context, id string) (api.Rehearsal, error) {

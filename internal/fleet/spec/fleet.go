@@ -17,6 +17,8 @@ type FleetConfig struct {
 	Keys             map[string]ApplicationKey            `json:"keys,omitempty"`
 	Controllers      map[ControllerName]ControllerProcess `json:"controllers,omitempty"` // absent: the stock controller
 	Checks           *Margins                             `json:"checks,omitempty"`      // read it with GetMargins
+	// AreKeysUnknown marks a stand-in for a config that could not be loaded. Any application key may then be secret.
+	AreKeysUnknown bool `json:"-"`
 }
 
 // ApplicationKey declares what a key that is not built in does. Without Effects or Inert, the key is opaque.

@@ -21,6 +21,9 @@ func (f *FleetConfig) IsSecret(key string) bool {
 	if keysByName[key] != nil || len(f.Keys[key].Effects) > 0 {
 		return false
 	}
+	if f.AreKeysUnknown {
+		return true
+	}
 	for _, name := range listKeyAndParents(key) {
 		if isSecret := f.Keys[name].Secret; isSecret != nil {
 			return *isSecret
