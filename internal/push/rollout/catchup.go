@@ -92,7 +92,12 @@ func (h *reconciler) reconcileCatchUps(pendingKeys map[*Rollout][]string) {
 			h.host.CatchUpRollout, isFirst = strictest.ID, false
 			report := Report{IsReverse: strictest.IsReversing}
 			if h.view.HasVersion3() {
-				report.MinBake = getGroupBake(group, strictest)
+				report.MinBake, report.KeepsFailure = getGroupBake(group, strictest), record.IsUnhealthy
+				for _, member := range group {
+					if member != strictest {
+						report.MergedRollouts = append(report.MergedRollouts, member.ID)
+					}
+				}
 			}
 			h.addReport(strictest, record, report)
 		}

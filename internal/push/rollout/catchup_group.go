@@ -113,3 +113,26 @@ func (h *reconciler) permitHaltedKeys(r *Rollout, pendingKeys map[*Rollout][]str
 		}
 	}
 }
+
+// findMergingRollout returns the ID of a rollout in open whose unfinished catch-up stage has given hosts r's values, or "". Only that
+// rollout knows whether they failed. It must precede r in a total order, so that no two rollouts wait for each other.
+func findMergingRollout(r *Rollout, open []Rollout) string {
+	for index := range open {
+		other := &open[index]
+		isMerging := other.IsCatchingUp && other.Checkpoint.IsStageOpen && slices.Contains(other.MergedRollouts, r.ID)
+		if isMerging && cmp.Or(compareCatchUpPlans(other, r), compareCatchUps(other, r)) < 0 {
+			return other.ID
+		}
+	}
+	return ""
+}
+
+// restrictToFailedHosts removes all other candidates if there is one that failed a catch-up stage and has lost the values since.
+func (c *hostInventory) restrictToFailedHosts() {
+	isFailed := func(host *observedHost) bool { return host.record.IsUnhealthy }
+	if slices.ContainsFunc(c.services, func(service *serviceInventory) bool { return slices.ContainsFunc(service.candidates, isFailed) }) {
+		for _, service := range c.services {
+			service.candidates = slices.DeleteFunc(service.candidates, func(host *observedHost) bool { return !isFailed(host) })
+		}
+	}
+}

@@ -220,6 +220,13 @@ func (p *Planner) planForward(hosts *hostInventory, result *assessment, proposal
 }
 
 func (p *Planner) planForwardStage(hosts *hostInventory, isRepeat bool, proposal *Proposal) {
+	if hosts.Rollout.HasEnded() {
+		if id := findMergingRollout(hosts.Rollout, hosts.Open); id != "" {
+			proposal.Checkpoint, proposal.WaitingFor = p.checkpoint, fmt.Sprintf("the catch-up of rollout %s, which includes this rollout's values", id)
+			return
+		}
+		hosts.restrictToFailedHosts()
+	}
 	proposal.Checkpoint.IsRepeat = isRepeat
 	if isRepeat {
 		proposal.Checkpoint.RepeatCount++

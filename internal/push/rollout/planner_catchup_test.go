@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/health"
@@ -97,4 +98,37 @@ func TestRolloutEndsAfterRandomHaltsAndShrinkingBudgets(t *testing.T) {
 		f.runFor(4000)
 		testsupport.AssertEqual(t, fmt.Sprintf("seed %d, waiting for %q: HasEnded", seed, f.Rollout.WaitingFor), f.Rollout.HasEnded(), true)
 	}
+}
+
+func TestFailedCatchUpRetriesOnlyItsReimagedHost(t *testing.T) {
+	f, host := newFleetWithFailedCatchUp(t)
+	record := f.Records[host]
+	record.ListedAt = f.Rollout.EndedAt.Add(time.Minute)
+	for range 2 {
+		record, _ = ApplyReport(f.Rollout, record, Report{KeepsFailure: true})
+	}
+	f.Records[host], f.agents[host].Unavailable, f.reports[host] = record, false, nil
+	var appliedHosts []string
+	f.onApply = func(name string) {
+		appliedHosts = append(appliedHosts, name)
+		f.failHost(name, true)
+		f.Records[name], _ = ApplyReport(f.Rollout, f.Records[name], Report{IsApplied: true, IsUnhealthy: true})
+	}
+	f.runFor(600)
+	testsupport.AssertEqual(t, "hosts that got the value", appliedHosts, []string{host})
+}
+
+func TestCatchUpWaitsForTheStageThatIncludesItsValues(t *testing.T) {
+	f, host := newFleetWithFailedCatchUp(t)
+	f.agents[host].Unavailable, f.reports[host] = false, nil
+	f.Records[host], _ = ApplyReport(f.Rollout, f.Records[host], Report{IsApplied: true})
+	merging := *f.Rollout
+	merging.ID, merging.MergedRollouts = "merging", []string{f.Rollout.ID}
+	f.Rollout.Sequence++
+	f.Open = []Rollout{merging}
+	if transcript := f.runFor(600); strings.Contains(transcript, "stage") || !strings.Contains(f.Rollout.WaitingFor, "rollout merging") {
+		t.Fatalf("transcript %q, waiting for %q; expected a wait for rollout merging", transcript, f.Rollout.WaitingFor)
+	}
+	f.Open = nil
+	f.expectFinish(12)
 }

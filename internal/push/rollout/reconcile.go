@@ -166,7 +166,7 @@ func (h *reconciler) reconcileLayer(layer *Layer) {
 
 func (h *reconciler) addReport(r *Rollout, record HostRecord, report Report) {
 	report.Rollout, report.IsUnhealthy = r.ID, h.request.GetUnhealthy()
-	if _, isChanged := ApplyReport(r, record, report); isChanged || report.RemovesDepartedHost(r, record) || report.MinBake > r.CatchUpBake {
+	if _, isChanged := ApplyReport(r, record, report); isChanged || report.RemovesDepartedHost(r, record) || report.ExtendsCatchUp(r) {
 		h.reports = append(h.reports, report)
 	}
 }

@@ -79,6 +79,8 @@ type Rollout struct {
 	IsCatchingUp bool `json:"catching_up,omitempty"`
 	// CatchUpBake is the largest Report.MinBake of the current catch-up.
 	CatchUpBake spec.Duration `json:"catch_up_bake,omitempty"`
+	// MergedRollouts is the sorted union of Report.MergedRollouts in the current catch-up.
+	MergedRollouts []string `json:"merged_rollouts,omitempty"`
 }
 
 // Approval is an operator's consent to one change from given old values.

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -75,6 +76,15 @@ type Report struct {
 	HasDrifted bool `json:"drifted,omitempty"`
 	// MinBake is that of other rollouts whose values the host gets in the same catch-up stage. It is zero before ledger version 3.
 	MinBake spec.Duration `json:"min_bake,omitempty"`
+	// MergedRollouts holds the IDs of those rollouts. It is empty before ledger version 3.
+	MergedRollouts []string `json:"merged_rollouts,omitempty"`
+	// KeepsFailure is true if a host that lost the values keeps IsUnhealthy from its catch-up stage. It is false before ledger version 3.
+	KeepsFailure bool `json:"keeps_failure,omitempty"`
+}
+
+// ExtendsCatchUp reports whether the report adds to r.CatchUpBake or r.MergedRollouts.
+func (report Report) ExtendsCatchUp(r *Rollout) bool {
+	return report.MinBake > r.CatchUpBake || slices.ContainsFunc(report.MergedRollouts, func(id string) bool { return !slices.Contains(r.MergedRollouts, id) })
 }
 
 // RemovesDepartedHost reports whether the report takes a host that had departed from a stage out of the aborted rollout r.
@@ -92,6 +102,8 @@ func ApplyReport(r *Rollout, record HostRecord, report Report) (HostRecord, bool
 		if record.Status != HostListed {
 			next = HostRecord{Member: record.Member, Status: HostBehind, IsReverse: r.IsReversing, Stage: -1}
 			next.IsUpdated, next.HasLostValue = r.IsReversing, record.HasLostValue || record.Status == HostConfirmed
+			isInCatchUp := r.IsCatchingUp && record.ListedAt.After(r.EndedAt)
+			next.IsUnhealthy = report.KeepsFailure && record.IsUnhealthy && (isInCatchUp || record.Status == HostBehind)
 		}
 		return next, next != record || !r.IsCatchingUp
 	case record.Status == "" || record.IsReverse != report.IsReverse:

@@ -3,6 +3,7 @@ package supervisor
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,8 @@ type driver struct {
 	// Other goroutines load these, so that a revert waits for neither a snapshot nor Prometheus.
 	limits  atomic.Pointer[loadedLimits]
 	signals atomic.Pointer[rollout.Signals]
+	// limitsRequests triggers loadLimits before its interval ends.
+	limitsRequests chan struct{}
 
 	planner *rollout.Planner
 	// The times are monotonic readings.
@@ -47,11 +50,14 @@ type driver struct {
 type loadedLimits struct {
 	limits *rollout.Limits
 	err    error
+	// mergedRollouts is the Rollout.MergedRollouts that limits includes.
+	mergedRollouts []string
 }
 
 func newDriver(supervisor *Supervisor, first *rollout.Observation) *driver {
 	now := time.Now()
 	d := &driver{supervisor: supervisor, observations: make(chan *rollout.Observation, 1), startedAt: now, steppedAt: now, savedAt: now}
+	d.limitsRequests = make(chan struct{}, 1)
 	d.limits.Store(&loadedLimits{})
 	d.signals.Store(&rollout.Signals{Err: errors.New("Prometheus has not answered yet")}) //nolint:staticcheck // A proper noun.
 	d.submitObservation(first)
@@ -72,8 +78,8 @@ func (d *driver) submitObservation(current *rollout.Observation) {
 func (d *driver) run(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
-	background.Go(func() { repeatUntilDone(ctx, d.loadLimits) })
-	background.Go(func() { repeatUntilDone(ctx, d.loadSignals) })
+	background.Go(func() { repeatUntilDone(ctx, d.limitsRequests, d.loadLimits) })
+	background.Go(func() { repeatUntilDone(ctx, nil, d.loadSignals) })
 	r := d.submitted.Load().Rollout
 	d.planner = rollout.NewPlanner(d.supervisor.OpenPusher(ctx, r), r)
 	warnings := rate.Sometimes{Interval: warningInterval}
@@ -89,12 +95,13 @@ func (d *driver) run(ctx context.Context) {
 	}
 }
 
-// repeatUntilDone calls action again after each delay that it returns.
-func repeatUntilDone(ctx context.Context, action func(context.Context) time.Duration) {
+// repeatUntilDone calls action again after each delay that it returns, or earlier on a value from requests.
+func repeatUntilDone(ctx context.Context, requests <-chan struct{}, action func(context.Context) time.Duration) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
+		case <-requests:
 		case <-time.After(action(ctx)):
 		}
 	}
@@ -105,10 +112,10 @@ func (d *driver) loadLimits(ctx context.Context) time.Duration {
 	if current.Rollout.IsReversing {
 		return limitsInterval
 	}
-	loaded := loadedLimits{limits: d.limits.Load().limits}
-	change, topology, err := d.supervisor.LoadRehearsal(ctx, current.Rollout)
+	loaded := *d.limits.Load()
+	limits, err := d.supervisor.loadMergedLimits(ctx, current.Rollout, current.Policy)
 	if err == nil {
-		loaded.limits, err = computeLimits(current.Rollout, change, topology, current.Policy)
+		loaded.limits, loaded.mergedRollouts = limits, current.Rollout.MergedRollouts
 	}
 	loaded.err = err
 	d.limits.Store(&loaded)
@@ -143,6 +150,11 @@ func (d *driver) stepRollout(ctx context.Context, current rollout.Observation) e
 	d.steppedAt = d.steppedAt.Add(elapsed)
 	loaded := d.limits.Load()
 	current.Limits, current.LimitsError = loaded.limits, loaded.err
+	if !r.IsReversing && !slices.Equal(loaded.mergedRollouts, r.MergedRollouts) {
+		if current.Limits = nil; loaded.err == nil {
+			wakeup.Send(d.limitsRequests)
+		}
+	}
 	if current.Policy.Signals != nil {
 		current.Signals = d.signals.Load()
 	}

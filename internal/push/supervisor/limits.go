@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 
@@ -9,7 +10,64 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/health"
 	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger"
 )
+
+// loadMergedLimits returns the limits of r, widened by the rehearsed effects of r.MergedRollouts.
+func (s *Supervisor) loadMergedLimits(ctx context.Context, r *rollout.Rollout, policy *spec.Policy) (merged *rollout.Limits, err error) {
+	members := []*rollout.Rollout{r}
+	for _, id := range r.MergedRollouts {
+		err := s.Hub.ledger.ReadLocal(func(view *ledger.View) error {
+			if member, found := view.GetRollout(id); found {
+				members = append(members, &member)
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, member := range members {
+		change, topology, err := s.LoadRehearsal(ctx, member)
+		if err != nil {
+			return nil, err
+		}
+		limits, err := computeLimits(member, change, topology, policy)
+		if err != nil {
+			return nil, err
+		}
+		if merged == nil {
+			merged = limits
+		} else {
+			mergeLimits(merged, limits, member, policy.Envelope)
+		}
+	}
+	return merged, nil
+}
+
+// mergeLimits adds to merged the effect of member, whose own limits include tolerance.
+func mergeLimits(merged, limits *rollout.Limits, member *rollout.Rollout, tolerance spec.Envelope) {
+	mergeFactor := func(own, other, tolerance spec.Ratio) spec.Ratio {
+		if own == 0 || other == 0 {
+			return 0
+		}
+		after, before := int64(other), int64(cmp.Or(tolerance, spec.One))
+		if member.IsReversing {
+			after, before, other = before, after, 0
+		}
+		// A decrease does not count, because some hosts of the stage may already have member's values.
+		return max(own, other, scaleFactor(own, after, before))
+	}
+	for _, name := range member.Services {
+		if own, found := merged.Services[name]; found {
+			other := limits.Services[name]
+			own.Envelope.CPUCost = mergeFactor(own.Envelope.CPUCost, other.Envelope.CPUCost, tolerance.CPUCost)
+			own.Envelope.StartupTime = mergeFactor(own.Envelope.StartupTime, other.Envelope.StartupTime, tolerance.StartupTime)
+			own.RestartTime = max(own.RestartTime, other.RestartTime)
+			merged.Services[name] = own
+		}
+	}
+}
 
 // computeLimits returns the effect that r's stages tolerate. topology is the snapshot of r's start. It and
 // change are nil if they were deleted after r's end, and a catch-up then checks only failures and errors.

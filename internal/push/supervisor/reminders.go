@@ -17,7 +17,7 @@ const reminderInterval = 2 * time.Second
 func (h *Hub) remindHosts(ctx context.Context) {
 	// reminders is keyed by the sequence number of the event.
 	reminders := map[uint64]*rollout.Reminder{}
-	repeatUntilDone(ctx, func(context.Context) time.Duration {
+	repeatUntilDone(ctx, nil, func(context.Context) time.Duration {
 		invitation := &twinv1.Invitation{}
 		// A replica that cannot be read does not lead for long.
 		_ = h.ledger.ReadLocal(func(view *ledger.View) error {

@@ -70,3 +70,21 @@ func TestCatchUpKeepsItsEnvelopeAfterItsSnapshotIsDeleted(t *testing.T) {
 	limits := testsupport.RequireValue(computeLimits(r, nil, nil, new(spec.NewDefaultPolicy()))).Services["api"]
 	knownbug.Expect(t, "catch-up-without-snapshot-has-no-envelope", limits.Envelope == spec.Envelope{}, "CPU and startup time have no limit")
 }
+
+func TestMergedLimitsIncludeTheEffectOfEachMember(t *testing.T) {
+	const tenth = spec.One / 10
+	newLimits := func(factor spec.Ratio) *rollout.Limits {
+		var limits rollout.ServiceLimits
+		limits.Envelope = spec.Envelope{CPUCost: factor * tenth, StartupTime: factor * tenth}
+		return &rollout.Limits{Services: map[string]rollout.ServiceLimits{"api": limits}}
+	}
+	// Factors are in tenths, and the tolerance is 1.2.
+	for _, test := range []struct {
+		own, other, expected spec.Ratio
+		isReversing          bool
+	}{{12, 12, 12, false}, {12, 24, 24, false}, {24, 24, 48, false}, {24, 6, 24, false}, {12, 0, 0, false}, {12, 6, 24, true}, {12, 24, 12, true}} {
+		merged, member := newLimits(test.own), &rollout.Rollout{Definition: rollout.Definition{Services: []string{"api", "web"}}, IsReversing: test.isReversing}
+		mergeLimits(merged, newLimits(test.other), member, newLimits(12).Services["api"].Envelope)
+		testsupport.AssertEqual(t, fmt.Sprint(test), merged.Services, newLimits(test.expected).Services)
+	}
+}

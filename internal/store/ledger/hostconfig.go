@@ -146,8 +146,9 @@ func (tx *transaction) recordReports(r *rollout.Rollout, reports []hostReport) {
 		}
 		record, isChanged := rollout.ApplyReport(r, previous, report.Report)
 		isChanged = isChanged || tx.HasVersion3() && report.RemovesDepartedHost(r, previous)
-		if r.CanCatchUp() && report.MinBake > r.CatchUpBake {
-			r.CatchUpBake, isChanged = report.MinBake, true
+		if r.CanCatchUp() && report.ExtendsCatchUp(r) {
+			r.CatchUpBake, isChanged = max(r.CatchUpBake, report.MinBake), true
+			r.MergedRollouts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.MergedRollouts, report.MergedRollouts))))
 		}
 		if !isChanged && !hasMoved {
 			continue

@@ -243,3 +243,16 @@ func TestMergedCatchUpUsesTheLongestBake(t *testing.T) {
 	r = f.getRollout(first)
 	testsupport.AssertEqual(t, "bake after the catch-up", r.GetCurrentBake(&spec.Policy{}), 5*spec.Minute)
 }
+
+func TestMergedCatchUpRecordsItsMembersUntilItEnds(t *testing.T) {
+	f := newFileFleet(t, nil, `{"banner":0,"mode":0}`, `{"banner":0,"mode":0}`)
+	h := f.hosts[1]
+	h.isOffline = true
+	first := f.endRollout(f.startSettings(rollout.Setting{Key: "banner", Value: "1"}, rollout.Setting{Key: "mode", Value: "1"}))
+	second := f.pushValue("mode", "2")
+	h.isOffline = false
+	f.pollHosts()
+	testsupport.AssertEqual(t, "MergedRollouts", f.getRollout(first).MergedRollouts, []string{second})
+	f.assertState(h, `{"banner":1,"mode":2}`, "")
+	testsupport.AssertEqual(t, "MergedRollouts after the catch-up", len(f.getRollout(first).MergedRollouts), 0)
+}

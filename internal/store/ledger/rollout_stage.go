@@ -87,7 +87,7 @@ func (tx *transaction) releaseStage(r *rollout.Rollout) {
 		}
 	}
 	tx.releaseBudgets(r)
-	r.IsCatchingUp, r.CatchUpBake, r.WaitingFor = false, 0, ""
+	r.IsCatchingUp, r.CatchUpBake, r.MergedRollouts, r.WaitingFor = false, 0, nil, ""
 	tx.putRollout(r)
 }
 
