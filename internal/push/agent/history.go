@@ -45,6 +45,8 @@ type history struct {
 	stageStartups []stageStartup
 	// wasPassing is true if the previous process ended after a passed check, and no reload has followed.
 	wasPassing bool
+	// isRestored is true if the history continues that of a previous process.
+	isRestored bool
 	// isDirty is true if more than the CPU samples changed since savedAt.
 	isDirty bool
 	savedAt time.Duration
@@ -116,7 +118,7 @@ func (h *history) recordCheck(now time.Duration, hasPassed bool) (hasStarted boo
 		h.recordFailure(now)
 		return false
 	}
-	if wasDown := !h.hasPassed && !h.wasPassing || h.failureCount >= h.attemptCount; wasDown && h.reloadedAt == 0 {
+	if wasDown := !h.hasPassed && h.isRestored && !h.wasPassing || h.failureCount >= h.attemptCount; wasDown && h.reloadedAt == 0 {
 		h.recoveries = append(h.recoveries[max(0, len(h.recoveries)+1-maxHistoryLength):], now)
 	}
 	h.isDirty = h.isDirty || !h.hasPassed || h.failureCount > 0

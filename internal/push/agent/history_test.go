@@ -87,3 +87,13 @@ func TestPastCPUExcludesAnOutageBeforeTheStage(t *testing.T) {
 	report := h.buildReport(200*time.Second, &twinv1.Invitation{Survey: &twinv1.Survey{StageAgeMillis: 100_000}})
 	testsupport.AssertEqual(t, "millicores before and after", [2]int64{report.GetPastCpuMillicores(), report.GetCpuMillicores()}, [2]int64{500, 500})
 }
+
+func TestNewAgentReportsItsShortPast(t *testing.T) {
+	h := history{attemptCount: 3}
+	for second := range time.Duration(100) {
+		h.recordCPU(cpuSample{time.Hour + second*time.Second, second * 500 * time.Millisecond})
+		h.recordCheck(time.Hour+second*time.Second, true)
+	}
+	report := h.buildReport(time.Hour+100*time.Second, &twinv1.Invitation{Survey: &twinv1.Survey{StageAgeMillis: 95_000}})
+	testsupport.AssertEqual(t, "past millicores", report.GetPastCpuMillicores(), 500)
+}
