@@ -107,7 +107,8 @@ func TestFailedCatchUpRetriesOnlyItsReimagedHost(t *testing.T) {
 	for range 2 {
 		record, _ = ApplyReport(f.Rollout, record, Report{KeepsFailure: true})
 	}
-	f.Records[host], f.agents[host].Unavailable, f.reports[host] = record, false, nil
+	// The host is still unavailable, so a stage would otherwise list it last.
+	f.Records[host], f.reports[host] = record, nil
 	var appliedHosts []string
 	f.onApply = func(name string) {
 		appliedHosts = append(appliedHosts, name)

@@ -81,6 +81,14 @@ type Rollout struct {
 	CatchUpBake spec.Duration `json:"catch_up_bake,omitempty"`
 	// MergedRollouts is the sorted union of Report.MergedRollouts in the current catch-up.
 	MergedRollouts []string `json:"merged_rollouts,omitempty"`
+	// OverlappingRollouts holds the IDs of those whose catch-up stages in one of Services were open at the same time as
+	// one of the current catch-up. It is empty before ledger version 3.
+	OverlappingRollouts []string `json:"overlapping_rollouts,omitempty"`
+}
+
+// ListMeasuredRollouts returns the sorted IDs of the other rollouts whose effects the current catch-up may measure.
+func (r *Rollout) ListMeasuredRollouts() []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.MergedRollouts, r.OverlappingRollouts))))
 }
 
 // Approval is an operator's consent to one change from given old values.

@@ -50,8 +50,8 @@ type driver struct {
 type loadedLimits struct {
 	limits *rollout.Limits
 	err    error
-	// mergedRollouts is the Rollout.MergedRollouts that limits includes.
-	mergedRollouts []string
+	// measuredRollouts is the result of Rollout.ListMeasuredRollouts that limits includes.
+	measuredRollouts []string
 }
 
 func newDriver(supervisor *Supervisor, first *rollout.Observation) *driver {
@@ -115,7 +115,7 @@ func (d *driver) loadLimits(ctx context.Context) time.Duration {
 	loaded := *d.limits.Load()
 	limits, err := d.supervisor.loadMergedLimits(ctx, current.Rollout, current.Policy)
 	if err == nil {
-		loaded.limits, loaded.mergedRollouts = limits, current.Rollout.MergedRollouts
+		loaded.limits, loaded.measuredRollouts = limits, current.Rollout.ListMeasuredRollouts()
 	}
 	loaded.err = err
 	d.limits.Store(&loaded)
@@ -150,7 +150,7 @@ func (d *driver) stepRollout(ctx context.Context, current rollout.Observation) e
 	d.steppedAt = d.steppedAt.Add(elapsed)
 	loaded := d.limits.Load()
 	current.Limits, current.LimitsError = loaded.limits, loaded.err
-	if !r.IsReversing && !slices.Equal(loaded.mergedRollouts, r.MergedRollouts) {
+	if !r.IsReversing && !slices.Equal(loaded.measuredRollouts, r.ListMeasuredRollouts()) {
 		if current.Limits = nil; loaded.err == nil {
 			wakeup.Send(d.limitsRequests)
 		}

@@ -13,10 +13,10 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-// loadMergedLimits returns the limits of r, widened by the rehearsed effects of r.MergedRollouts.
+// loadMergedLimits returns the limits of r, widened by the rehearsed effects of r.ListMeasuredRollouts.
 func (s *Supervisor) loadMergedLimits(ctx context.Context, r *rollout.Rollout, policy *spec.Policy) (merged *rollout.Limits, err error) {
 	members := []*rollout.Rollout{r}
-	for _, id := range r.MergedRollouts {
+	for _, id := range r.ListMeasuredRollouts() {
 		err := s.Hub.ledger.ReadLocal(func(view *ledger.View) error {
 			if member, found := view.GetRollout(id); found {
 				members = append(members, &member)

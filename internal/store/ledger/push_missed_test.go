@@ -256,3 +256,23 @@ func TestMergedCatchUpRecordsItsMembersUntilItEnds(t *testing.T) {
 	f.assertState(h, `{"banner":1,"mode":2}`, "")
 	testsupport.AssertEqual(t, "MergedRollouts after the catch-up", len(f.getRollout(first).MergedRollouts), 0)
 }
+
+func TestOverlappingCatchUpsMeasureEachOther(t *testing.T) {
+	f := newFileFleet(t, nil, `{"banner":0,"mode":0}`, `{"banner":0,"mode":0}`)
+	h := f.hosts[1]
+	h.isOffline = true
+	ids := []string{f.pushValue("banner", "1"), f.pushValue("mode", "1")}
+	h.isOffline = false
+	for _, id := range ids {
+		f.pollHosts()
+		proposal := f.buildProposal(id, rollout.ActionStage, "api-1")
+		proposal.Checkpoint.IsStageOpen = true
+		f.requireError(f.commitProposal(proposal), nil)
+		f.pollHosts()
+	}
+	for index, id := range ids {
+		testsupport.AssertEqual(t, "OverlappingRollouts of "+id, f.getRollout(id).OverlappingRollouts, []string{ids[1-index]})
+	}
+	f.assertState(h, `{"banner":1,"mode":1}`, "")
+	testsupport.AssertEqual(t, "OverlappingRollouts after the catch-up", len(f.getRollout(ids[0]).OverlappingRollouts), 0)
+}

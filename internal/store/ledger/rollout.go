@@ -200,7 +200,8 @@ func (tx *transaction) reopenRollout(r *rollout.Rollout, rehearsed *RehearsedRev
 	if tx.HasVersion3() {
 		tx.indexFleetWideHalts(r.ID)
 	}
-	r.Outcome, r.EndedAt, r.EndSequence, r.IsCatchingUp, r.CatchUpBake, r.MergedRollouts = "", time.Time{}, 0, false, 0, nil
+	r.Outcome, r.EndedAt, r.EndSequence, r.IsCatchingUp, r.CatchUpBake = "", time.Time{}, 0, false, 0
+	r.MergedRollouts, r.OverlappingRollouts = nil, nil
 	return nil
 }
 

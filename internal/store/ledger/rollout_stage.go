@@ -87,7 +87,8 @@ func (tx *transaction) releaseStage(r *rollout.Rollout) {
 		}
 	}
 	tx.releaseBudgets(r)
-	r.IsCatchingUp, r.CatchUpBake, r.MergedRollouts, r.WaitingFor = false, 0, nil, ""
+	r.IsCatchingUp, r.CatchUpBake, r.WaitingFor = false, 0, ""
+	r.MergedRollouts, r.OverlappingRollouts = nil, nil
 	tx.putRollout(r)
 }
 
@@ -165,7 +166,27 @@ func (tx *transaction) startStage(r *rollout.Rollout, input *advanceRolloutInput
 	}
 	tx.updateLayerHosts(r.ID, listed, !r.IsReversing)
 	tx.recordStage(r, budget, listed, input.Mix.Snapshot)
+	if r.HasEnded() && tx.HasVersion3() {
+		tx.recordOverlaps(r)
+	}
 	return nil
+}
+
+// recordOverlaps links r, which the caller stores, with each rollout that has an open catch-up stage and changes a service of r's stage.
+func (tx *transaction) recordOverlaps(r *rollout.Rollout) {
+	isCharged := func(service string) bool { return r.Charged[service] > 0 }
+	for _, other := range tx.ListOpenRollouts() {
+		if other.ID == r.ID || !other.IsCatchingUp || !other.Checkpoint.IsStageOpen || !slices.ContainsFunc(other.Services, isCharged) {
+			continue
+		}
+		if !slices.Contains(r.OverlappingRollouts, other.ID) {
+			r.OverlappingRollouts = append(slices.Clip(r.OverlappingRollouts), other.ID)
+		}
+		if !slices.Contains(other.OverlappingRollouts, r.ID) {
+			other.OverlappingRollouts = append(slices.Clip(other.OverlappingRollouts), r.ID)
+			tx.putRollout(&other)
+		}
+	}
 }
 
 // chargeUnconfirmed returns the next stage's budget. Hosts that are still charged keep their
