@@ -70,6 +70,9 @@ func NewBudget(r *Rollout, policy *spec.Policy, proposal *Proposal, open []Rollo
 		b.plan.Stages = append(b.plan.Stages, controller.Stage{Budget: step.Budget.CountHosts(b.TargetHostCount), Bake: int64(step.Bake)})
 	}
 	b.StageHosts, b.Bake = b.plan.GetNextBudget(), max(r.GetPlanStep(b.plan.StagesStarted, policy).Bake, r.CatchUpBake)
+	if r.CatchUpBudget > 0 {
+		b.StageHosts = min(b.StageHosts, r.CatchUpBudget)
+	}
 	if r.IsReversing {
 		b.StageHosts = max(b.StageHosts, min(len(unconfirmed)+proposal.DownHostCount, policy.MaxStageHosts))
 		b.Bake = r.GetCurrentBake(policy)

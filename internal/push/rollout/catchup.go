@@ -87,12 +87,15 @@ func (h *reconciler) reconcileCatchUps(pendingKeys map[*Rollout][]string) {
 		}
 		group := h.listCatchUpGroup(r, pendingKeys)
 		if isFirst {
-			strictest := slices.MinFunc(group, compareCatchUpPlans)
+			strictest := h.selectStagingRollout(group)
 			record, _ := h.view.GetRolloutHost(strictest.ID, h.host.Name)
 			h.host.CatchUpRollout, isFirst = strictest.ID, false
 			report := Report{IsReverse: strictest.IsReversing}
 			if h.view.HasVersion3() {
 				report.MinBake, report.KeepsFailure = getGroupBake(group, strictest), record.IsUnhealthy
+				if budget := slices.MinFunc(group, compareCatchUpPlans).countNextBudget(); budget < strictest.countNextBudget() {
+					report.MaxBudget = budget
+				}
 				for _, member := range group {
 					if member != strictest {
 						report.MergedRollouts = append(report.MergedRollouts, member.ID)

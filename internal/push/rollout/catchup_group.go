@@ -62,6 +62,19 @@ func compareCatchUpPlans(a, b *Rollout) int {
 	)
 }
 
+// selectStagingRollout returns the member of group with the smallest budget. A forward member takes precedence, because no reverse stage is judged.
+func (h *reconciler) selectStagingRollout(group []*Rollout) *Rollout {
+	if forward := slices.DeleteFunc(slices.Clone(group), func(r *Rollout) bool { return r.IsReversing }); len(forward) > 0 && h.view.HasVersion3() {
+		group = forward
+	}
+	return slices.MinFunc(group, compareCatchUpPlans)
+}
+
+// countNextBudget returns the number of hosts that r's own plan gives to its next stage.
+func (r *Rollout) countNextBudget() int {
+	return r.GetPlanStep(r.CountPlanSteps(), &spec.Policy{}).Budget.CountHosts(r.TargetHostCount)
+}
+
 // getGroupBake returns the longest bake of the members of group other than strictest, or 0 if none exceeds that of strictest.
 func getGroupBake(group []*Rollout, strictest *Rollout) (longest spec.Duration) {
 	for _, r := range group {

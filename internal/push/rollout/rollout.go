@@ -79,6 +79,8 @@ type Rollout struct {
 	IsCatchingUp bool `json:"catching_up,omitempty"`
 	// CatchUpBake is the largest Report.MinBake of the current catch-up.
 	CatchUpBake spec.Duration `json:"catch_up_bake,omitempty"`
+	// CatchUpBudget is the smallest Report.MaxBudget of the current catch-up, or 0 if there is none.
+	CatchUpBudget int `json:"catch_up_budget,omitempty"`
 	// MergedRollouts is the sorted union of Report.MergedRollouts in the current catch-up.
 	MergedRollouts []string `json:"merged_rollouts,omitempty"`
 	// OverlappingRollouts holds the IDs of those whose catch-up stages in one of Services were open at the same time as

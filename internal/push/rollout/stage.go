@@ -78,12 +78,17 @@ type Report struct {
 	MinBake spec.Duration `json:"min_bake,omitempty"`
 	// MergedRollouts holds the IDs of those rollouts. It is empty before ledger version 3.
 	MergedRollouts []string `json:"merged_rollouts,omitempty"`
+	// MaxBudget is the smallest budget of those rollouts, in hosts, if it is below this one's. It is otherwise 0, also before ledger version 3.
+	MaxBudget int `json:"max_budget,omitempty"`
 	// KeepsFailure is true if a host that lost the values keeps IsUnhealthy from its catch-up stage. It is false before ledger version 3.
 	KeepsFailure bool `json:"keeps_failure,omitempty"`
 }
 
-// ExtendsCatchUp reports whether the report adds to r.CatchUpBake or r.MergedRollouts.
+// ExtendsCatchUp reports whether the report changes r.CatchUpBake, r.CatchUpBudget or r.MergedRollouts.
 func (report Report) ExtendsCatchUp(r *Rollout) bool {
+	if report.MaxBudget > 0 && (r.CatchUpBudget == 0 || report.MaxBudget < r.CatchUpBudget) {
+		return true
+	}
 	return report.MinBake > r.CatchUpBake || slices.ContainsFunc(report.MergedRollouts, func(id string) bool { return !slices.Contains(r.MergedRollouts, id) })
 }
 

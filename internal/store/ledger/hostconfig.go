@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"iter"
@@ -148,6 +149,9 @@ func (tx *transaction) recordReports(r *rollout.Rollout, reports []hostReport) {
 		isChanged = isChanged || tx.HasVersion3() && report.RemovesDepartedHost(r, previous)
 		if r.CanCatchUp() && report.ExtendsCatchUp(r) {
 			r.CatchUpBake, isChanged = max(r.CatchUpBake, report.MinBake), true
+			if report.MaxBudget > 0 {
+				r.CatchUpBudget = min(cmp.Or(r.CatchUpBudget, report.MaxBudget), report.MaxBudget)
+			}
 			r.MergedRollouts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.MergedRollouts, report.MergedRollouts))))
 		}
 		if !isChanged && !hasMoved {

@@ -276,3 +276,21 @@ func TestOverlappingCatchUpsMeasureEachOther(t *testing.T) {
 	f.assertState(h, `{"banner":1,"mode":1}`, "")
 	testsupport.AssertEqual(t, "OverlappingRollouts after the catch-up", len(f.getRollout(ids[0]).OverlappingRollouts), 0)
 }
+
+func TestCatchUpMergedWithARevertUsesAForwardStageWithTheSmallestBudget(t *testing.T) {
+	f := newFileFleet(t, nil, `{"banner":0,"mode":0}`, `{"banner":0,"mode":0}`)
+	h := f.hosts[1]
+	f.plan = "[{budget: 1}]"
+	reverted := f.endRollout(f.startSettings(rollout.Setting{Key: "banner", Value: "1"}, rollout.Setting{Key: "mode", Value: "1"}))
+	h.isOffline = true
+	f.revertRollouts(reverted)
+	f.plan = "[{budget: 2}]"
+	forward := f.pushValue("mode", "2")
+	h.isOffline = false
+	f.pollHosts()
+	testsupport.AssertEqual(t, "MergedRollouts", f.getRollout(forward).MergedRollouts, []string{reverted})
+	f.runStage(forward, f.hosts)
+	stages := readState(f.stateMachine, func(view *View) []rollout.Stage { return view.ListStages(forward) })
+	testsupport.AssertEqual(t, "budget", stages[len(stages)-1].Budget, 1)
+	f.assertState(h, `{"banner":0,"mode":2}`, "")
+}

@@ -201,7 +201,7 @@ func (tx *transaction) reopenRollout(r *rollout.Rollout, rehearsed *RehearsedRev
 		tx.indexFleetWideHalts(r.ID)
 	}
 	r.Outcome, r.EndedAt, r.EndSequence, r.IsCatchingUp, r.CatchUpBake = "", time.Time{}, 0, false, 0
-	r.MergedRollouts, r.OverlappingRollouts = nil, nil
+	r.MergedRollouts, r.OverlappingRollouts, r.CatchUpBudget = nil, nil, 0
 	return nil
 }
 

@@ -88,7 +88,7 @@ func (tx *transaction) releaseStage(r *rollout.Rollout) {
 	}
 	tx.releaseBudgets(r)
 	r.IsCatchingUp, r.CatchUpBake, r.WaitingFor = false, 0, ""
-	r.MergedRollouts, r.OverlappingRollouts = nil, nil
+	r.MergedRollouts, r.OverlappingRollouts, r.CatchUpBudget = nil, nil, 0
 	tx.putRollout(r)
 }
 
