@@ -73,7 +73,7 @@ func (h *history) decodeHistory(encoded []byte, now time.Duration, wallTime time
 			h.cpuSamples = append(h.cpuSamples, cpuSample{sample[0] + offset, sample[1]})
 		}
 	}
-	h.pastStartupTime, h.stageStartups = stored.PastStartupTime, stored.StageStartups
+	h.pastStartupTime, h.stageStartups, h.isRestored = stored.PastStartupTime, stored.StageStartups, true
 	return nil
 }
 

@@ -97,3 +97,24 @@ func TestNewAgentReportsItsShortPast(t *testing.T) {
 	report := h.buildReport(time.Hour+100*time.Second, &twinv1.Invitation{Survey: &twinv1.Survey{StageAgeMillis: 95_000}})
 	testsupport.AssertEqual(t, "past millicores", report.GetPastCpuMillicores(), 500)
 }
+
+func TestPastCPUExcludesAnOutageAcrossARestart(t *testing.T) {
+	h, used, wallTime := history{attemptCount: 3}, time.Duration(0), time.Now()
+	for second := 1; second <= 200; second++ {
+		now, isUp := time.Duration(second)*time.Second, second < 20 || second >= 60
+		if second == 60 {
+			encoded := h.encodeHistory(now, wallTime)
+			h = history{attemptCount: 3}
+			if err := h.decodeHistory(encoded, now, wallTime); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if isUp {
+			used += 500 * time.Millisecond
+		}
+		h.recordCPU(cpuSample{now, used})
+		h.recordCheck(now, isUp)
+	}
+	report := h.buildReport(200*time.Second, &twinv1.Invitation{Survey: &twinv1.Survey{StageAgeMillis: 100_000}})
+	testsupport.AssertEqual(t, "past millicores", report.GetPastCpuMillicores(), 500)
+}
