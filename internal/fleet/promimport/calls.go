@@ -68,6 +68,9 @@ const externalService = -1
 // callee: a series whose callee is not a service of the fleet is dropped.
 func (s *server) fetchRates(ctx context.Context, flag, expression string, fleet *snapshot.Fleet, serviceLabels ...string) ([]serviceRate, error) {
 	vector, err := s.fetchInstant(ctx, instantQuery{flag, expression, s.options.Selector, s.splitLabels[expression]}, nil)
+	if err == nil && s.callSplitter != nil && len(serviceLabels) > 1 {
+		vector, err = s.callSplitter.splitCalls(ctx, vector)
+	}
 	if err != nil {
 		return nil, err
 	}

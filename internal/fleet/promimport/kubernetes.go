@@ -292,8 +292,8 @@ func fetchInventory(ctx context.Context, server *server, selector string, querie
 	return nil
 }
 
-// indexServiceNames maps each workload's name to its service, unless several kinds have that name. A name that is
-// unique is also found without a namespace.
+// indexServiceNames maps each workload's name to its service, or to "" if several workloads have that name. A name
+// is also found without a namespace, and a service KIND.NAME by its own name.
 func (c *cluster) indexServiceNames() map[objectID]string {
 	services := map[objectID]string{}
 	for id := range c.workloadsByName {
@@ -302,6 +302,11 @@ func (c *cluster) indexServiceNames() map[objectID]string {
 		services[id], services[objectID{Name: id.Name}] = service, service
 		if isAmbiguous {
 			services[objectID{Name: id.Name}] = ""
+		}
+	}
+	for id, source := range c.workloads {
+		if c.findOnlyWorkload(id.objectID) != source {
+			services[objectID{Namespace: id.Namespace, Name: source.service}] = source.service
 		}
 	}
 	return services
@@ -328,10 +333,10 @@ func (r *recording) fetchKubernetes(ctx context.Context) (err error) {
 	}
 	services := c.indexServiceNames()
 	r.server.getServiceName = func(labels model.Metric, label string) string {
-		namespace := cmp.Or(labels[model.LabelName(label+"_namespace")], labels["namespace"])
-		id := objectID{Namespace: string(namespace), Name: string(labels[model.LabelName(label)])}
+		id := getWorkloadName(labels, label)
 		return cmp.Or(services[id], path.Join(id.Namespace, id.Name))
 	}
+	r.server.callSplitter = &callSplitter{c, services, map[callEnd]map[string]float64{}}
 	c.addFreeCapacity(r.fleet)
 	return r.addClusterSettings(c, manifests)
 }

@@ -96,7 +96,7 @@ func (r *recording) detectRequestMetrics(ctx context.Context) error {
 		newServiceTest := func(label string) func(*model.Sample) bool {
 			return func(call *model.Sample) bool {
 				_, found := r.fleet.FindService(r.server.getServiceName(call.Metric, label))
-				return found
+				return found || r.server.callSplitter != nil && r.server.callSplitter.isAmbiguous(call.Metric, label)
 			}
 		}
 		hasCallee := newServiceTest(metrics.calleeLabel)

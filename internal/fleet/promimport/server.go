@@ -56,6 +56,8 @@ type server struct {
 	queryCount atomic.Int64
 	// getServiceName returns the name of the service that a label of a series refers to.
 	getServiceName func(labels model.Metric, label string) string
+	// callSplitter is nil unless a label can refer to several services.
+	callSplitter *callSplitter
 	// splitLabels holds the instantQuery.splitLabel of the expressions that a preset gives to options.
 	splitLabels map[string]string
 

@@ -1,0 +1,59 @@
+package promimport
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+// scrapeHomonymCalls has the calls of web to a Deployment and a StatefulSet that are both named db, and between those.
+// The proxies' series have no pod label in the namespace unlabeled, and callers report none in the namespace unreported.
+func scrapeHomonymCalls(minute int) map[string]float64 {
+	values := map[string]float64{}
+	for _, namespace := range []string{"labeled", "unlabeled", "unreported"} {
+		for name, owner := range map[string]string{"web-0": "StatefulSet/web", "db-0": "StatefulSet/db", "db-x-0": "ReplicaSet/db-x"} {
+			maps.Copy(values, testPod{namespace, name, owner, "n1", 0.5, 1, -10, 999, -1}.scrapePod(minute))
+		}
+		series := map[string]float64{`__name__="kube_replicaset_owner",owner_kind="Deployment",owner_name="db",replicaset="db-x"`: 1}
+		for pods, rate := range map[[2]string]float64{{"web-0", "db-x-0"}: 64, {"web-0", "db-0"}: 16, {"db-x-0", "db-0"}: 32} {
+			caller, _, _ := strings.Cut(pods[0], "-")
+			for reporter, pod := range map[string]string{"source": pods[0], "destination": pods[1]} {
+				labels := fmt.Sprintf(`__name__="istio_requests_total",reporter=%q,instance=%q,source_workload=%q,source_workload_namespace=%q,`+
+					`destination_workload="db",destination_workload_namespace=%[4]q`, reporter, pod, caller, namespace)
+				if namespace != "unlabeled" {
+					labels += `,pod="` + pod + `"`
+				}
+				if namespace != "unreported" || reporter != "source" {
+					series[labels] += rate * 60 * float64(minute+10)
+				}
+			}
+		}
+		copyWithLabels(values, series, `namespace="`+namespace+`"`)
+	}
+	return values
+}
+
+func TestCallsOfWorkloadsWithOneNameAreSplitOrRefused(t *testing.T) {
+	url := startPrometheusWith(t, scrapeHomonymCalls)
+	importNamespace := func(namespace string, allowPartial bool) (Result, error) {
+		return runImport(t, url, func(o *Options) {
+			o.Preset, o.Selector, o.AllowPartial = PresetKubernetes, `namespace="`+namespace+`"`, allowPartial
+		})
+	}
+	fleet := testsupport.RequireValue(importNamespace("labeled", false)).Snapshot
+	var calls []string
+	for _, call := range fleet.Calls {
+		calls = append(calls, fmt.Sprintf("%s %s %d%%", fleet.Services[call.Caller].Name, fleet.Services[call.Callee].Name, call.Share/10_000))
+	}
+	testsupport.AssertEqual(t, "calls", calls, []string{"deployment.db statefulset.db 66%", "web deployment.db 100%", "web statefulset.db 33%"})
+	for _, namespace := range []string{"unlabeled", "unreported"} {
+		if _, err := importNamespace(namespace, false); !errors.Is(err, errPartialResult) || !strings.Contains(err.Error(), namespace+"/db to "+namespace+"/db") {
+			t.Errorf("namespace %s gives the error %v; expected a partial result that names the call", namespace, err)
+		}
+		testsupport.RequireValue(importNamespace(namespace, true))
+	}
+}
