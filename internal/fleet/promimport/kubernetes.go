@@ -91,7 +91,7 @@ func selectEarliest(metric string) string {
 }
 
 // listQueries returns the queries in the order in which their samples must be added.
-func (c *cluster) listQueries() []inventoryQuery {
+func (c *cluster) listQueries(offset scrapeOffset) []inventoryQuery {
 	const ownerLabels, autoscalerLabel = "owner_kind, owner_name", "horizontalpodautoscaler"
 	forPod := func(update func(p *pod, labels model.Metric, value float64)) func(model.Metric, float64) {
 		return func(labels model.Metric, value float64) {
@@ -133,13 +133,13 @@ func (c *cluster) listQueries() []inventoryQuery {
 		{"pod", selectEarliest("kube_pod_created"), forPod(func(p *pod, _ model.Metric, seconds float64) { p.createdAt = seconds })},
 		{"pod", selectEarliest("kube_pod_container_state_started"), forPod(func(p *pod, _ model.Metric, seconds float64) { p.startedAt = seconds })},
 		{"pod", selectEarliest("kube_pod_status_ready_time"), forPod(func(p *pod, _ model.Metric, seconds float64) { p.readyAt = seconds })},
-		{autoscalerLabel, "kube_horizontalpodautoscaler_info{$selector}", func(labels model.Metric, _ float64) {
+		{autoscalerLabel, offset.applyTo("kube_horizontalpodautoscaler_info{$selector}"), func(labels model.Metric, _ float64) {
 			targetID := workloadID{getObjectID(labels, "scaletargetref_name"), labels["scaletargetref_kind"]}
 			c.autoscalers[getObjectID(labels, autoscalerLabel)] = cmp.Or(c.workloads[targetID], c.findOnlyWorkload(targetID.objectID))
 		}},
-		{autoscalerLabel, "kube_horizontalpodautoscaler_spec_min_replicas{$selector}", forTarget(func(w *workload) *float64 { return &w.minReplicas })},
-		{autoscalerLabel, "kube_horizontalpodautoscaler_spec_max_replicas{$selector}", forTarget(func(w *workload) *float64 { return &w.maxReplicas })},
-		{autoscalerLabel, `kube_horizontalpodautoscaler_spec_target_metric{metric_name="cpu",metric_target_type="utilization",$selector}`,
+		{autoscalerLabel, offset.applyTo("kube_horizontalpodautoscaler_spec_min_replicas{$selector}"), forTarget(func(w *workload) *float64 { return &w.minReplicas })},
+		{autoscalerLabel, offset.applyTo("kube_horizontalpodautoscaler_spec_max_replicas{$selector}"), forTarget(func(w *workload) *float64 { return &w.maxReplicas })},
+		{autoscalerLabel, offset.applyTo(`kube_horizontalpodautoscaler_spec_target_metric{metric_name="cpu",metric_target_type="utilization",$selector}`),
 			forTarget(func(w *workload) *float64 { return &w.targetPercent })},
 	}
 }
@@ -202,12 +202,16 @@ func fetchCluster(ctx context.Context, server *server) (*cluster, error) {
 		autoscalers: map[objectID]*workload{}, nodeLabels: map[model.LabelValue]model.Metric{}, freeCores: map[model.LabelValue]float64{},
 		nodesByHost: map[string]model.LabelValue{}, nodeLastSeen: map[model.LabelValue]float64{}, workloadsByName: map[objectID][]*workload{},
 	}
-	nodeSelector, err := server.fetchNodeSelector(ctx)
+	offset, hasRecentScrape, err := server.fetchScrapeOffset(ctx)
+	if err != nil {
+		return nil, err
+	}
+	nodeSelector, err := server.fetchNodeSelector(ctx, offset)
 	if err == nil {
-		err = fetchInventory(ctx, server, server.options.Selector, c.listQueries())
+		err = fetchInventory(ctx, server, server.options.Selector, c.listQueries(offset))
 	}
 	if err == nil {
-		err = fetchInventory(ctx, server, nodeSelector, c.listNodeQueries(nodeSelector))
+		err = fetchInventory(ctx, server, nodeSelector, c.listNodeQueries(nodeSelector, offset))
 	}
 	if err != nil {
 		return nil, err
@@ -225,7 +229,10 @@ func fetchCluster(ctx context.Context, server *server) (*cluster, error) {
 				id.Namespace, id.Name, slices.Sorted(maps.Keys(source.clusters)))
 		}
 	}
-	return c, nil
+	if !hasRecentScrape {
+		err = server.checkWarnings("kube_pod_owner", []string{"kube-state-metrics has no sample in the last five minutes, so autoscalers and spares are unknown"})
+	}
+	return c, err
 }
 
 // nameServices names the workloads, after fetchSamples. Of several kinds with one name, the one that outlasts the

@@ -26,13 +26,13 @@ func removePodMatchers(selector string) string {
 
 // fetchNodeSelector returns the matchers of the selector that select a cluster. A node holds the pods of all
 // namespaces, so the matchers that select pods do not apply, nor do those that no node satisfies.
-func (s *server) fetchNodeSelector(ctx context.Context) (string, error) {
+func (s *server) fetchNodeSelector(ctx context.Context, offset scrapeOffset) (string, error) {
 	var matchers []string
 	for _, match := range matcherPattern.FindAllStringSubmatch(removePodMatchers(s.options.Selector), -1) {
 		if strings.Trim(match[1], `"`) == "namespace" {
 			continue
 		}
-		nodes, err := s.fetchVector(ctx, "--selector", "count(kube_node_status_allocatable{"+match[0]+"})")
+		nodes, err := s.fetchVector(ctx, "--selector", "count(kube_node_status_allocatable{"+match[0]+"}"+string(offset)+")")
 		if err != nil {
 			return "", err
 		}
@@ -43,17 +43,17 @@ func (s *server) fetchNodeSelector(ctx context.Context) (string, error) {
 	return strings.Join(matchers, ","), nil
 }
 
-func (c *cluster) listNodeQueries(selector string) []inventoryQuery {
+func (c *cluster) listNodeQueries(selector string, offset scrapeOffset) []inventoryQuery {
 	const byContainer = "max by (node, namespace, pod, container) "
 	// These series have no node label, so they do not take the matcher of a batch of nodes.
-	isSidecar := replaceSelector(`kube_pod_init_container_info{restart_policy="Always",$selector}`, selector)
-	hasEnded := replaceSelector(podEndedQuery, selector)
+	isSidecar := replaceSelector(offset.applyTo(`kube_pod_init_container_info{restart_policy="Always",$selector}`), selector)
+	hasEnded := replaceSelector(offset.applyTo(podEndedQuery), selector)
 	return []inventoryQuery{
 		{"node", "max_over_time(timestamp(kube_node_labels{$selector})[6h:1m])", c.addNode},
-		{"node", `max by (node) (kube_node_status_allocatable{resource="cpu",$selector})`,
+		{"node", offset.applyTo(`max by (node) (kube_node_status_allocatable{resource="cpu",$selector})`),
 			func(labels model.Metric, cores float64) { c.freeCores[labels["node"]] = cores }},
-		{"node", `sum by (node) ((` + byContainer + `(kube_pod_container_resource_requests{resource="cpu",$selector}) or ` +
-			byContainer + `(kube_pod_init_container_resource_requests{resource="cpu",$selector}) and on (namespace, pod, container) ` + isSidecar +
+		{"node", `sum by (node) ((` + byContainer + offset.applyTo(`(kube_pod_container_resource_requests{resource="cpu",$selector}) or `) +
+			byContainer + offset.applyTo(`(kube_pod_init_container_resource_requests{resource="cpu",$selector}) and on (namespace, pod, container) `) + isSidecar +
 			`) unless on (namespace, pod) ` + hasEnded + `)`,
 			func(labels model.Metric, cores float64) { c.freeCores[labels["node"]] -= cores }},
 	}

@@ -88,7 +88,8 @@ func (r *recording) detectRequestMetrics(ctx context.Context) error {
 	options := r.server.options
 	for _, metrics := range knownRequestMetrics {
 		group := metrics.callGroup + ", " + metrics.serviceGroup
-		expression := fmt.Sprintf("count by (%s) (%s$selector})", group, metrics.requests)
+		// The range outlasts failed scrapes at the end of the window.
+		expression := fmt.Sprintf("count by (%s) (last_over_time(%s$selector}[1h]))", group, metrics.requests)
 		calls, err := r.server.fetchInstant(ctx, instantQuery{"--preset", expression, options.Selector, metrics.calleeLabel}, nil)
 		if err != nil {
 			return err
