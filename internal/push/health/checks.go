@@ -56,6 +56,9 @@ func (j *judge) checkService(index int, service *Evidence) {
 		group.updated.addTotals(&cohorts[CohortEarlier])
 		j.checkHosts(&group)
 		j.checkErrorRate(&group)
+	} else if service.IsCaller {
+		// A caller without agents has only error rates.
+		j.checkErrorRate(&comparison{index, &service.Limits, family, cohorts[CohortEarlier], Totals{}, true})
 	}
 }
 

@@ -120,8 +120,13 @@ func (e *Evidence) AddHost(host Host, bake spec.Duration) {
 	}
 	totals.CPU.addFactor(host.CPU)
 	totals.StartupTime.addFactor(host.StartupTime)
-	if host.ErrorRate.IsKnown {
-		totals.ErrorRate.addValue(host.ErrorRate.After - host.ErrorRate.Before)
+	e.AddErrorRate(host.Cohort, host.ErrorRate)
+}
+
+// AddErrorRate adds the error rate of a host that counts for no other check.
+func (e *Evidence) AddErrorRate(cohort Cohort, rate Reading) {
+	if rate.IsKnown {
+		e.Cohorts[cohort].ErrorRate.addValue(rate.After - rate.Before)
 	}
 }
 

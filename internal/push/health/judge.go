@@ -132,7 +132,7 @@ type familySize struct{ hostCount, serviceCount int64 }
 func (f *familySize) addService(service *Evidence) {
 	hostCount := service.Cohorts[CohortEarlier].HostCount + service.Cohorts[CohortStage].HostCount
 	f.hostCount += hostCount
-	f.serviceCount += min(1, hostCount)
+	f.serviceCount += min(1, hostCount+service.Cohorts[CohortEarlier].ErrorRate.Count)
 }
 
 func newJudge(stage Stage, services []Evidence) judge {

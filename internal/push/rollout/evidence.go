@@ -129,6 +129,13 @@ func (b *evidenceBuilder) addService(evidence *health.Evidence, service *service
 		_, hasSeries := b.Signals.ErrorRates[host.record.Name]
 		return hasSeries
 	}))
+	if evidence.IsCaller && b.Signals != nil {
+		for _, member := range b.Recording.ListMembers(service.name) {
+			if b.Agents.ByName[member.Name] == nil {
+				evidence.AddErrorRate(health.CohortEarlier, b.Signals.ErrorRates[member.Name])
+			}
+		}
+	}
 	var pastCPUSum, pastCPUCount int64
 	b.entries = b.entries[:0]
 	for index := range service.hosts {

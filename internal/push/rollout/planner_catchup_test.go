@@ -75,8 +75,7 @@ func TestErrorsOfACallerWithoutAgentsReverseTheRollout(t *testing.T) {
 		delete(f.agents, fmt.Sprint("web", index))
 		f.Signals.ErrorRates[fmt.Sprint("web", index)] = health.Reading{IsKnown: true, After: int64(spec.One / 2)}
 	}
-	transcript := f.runFor(1000)
-	knownbug.Expect(t, "caller-without-agents-is-not-watched", f.Rollout.HasEnded() && !f.Rollout.IsReversing, transcript)
+	f.expectRun(100, "0s stage 3, 62s reverse, 63s stage 3, 64s finish", `caller "web"`)
 }
 
 func TestRolloutEndsAfterRandomHaltsAndShrinkingBudgets(t *testing.T) {

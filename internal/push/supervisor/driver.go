@@ -132,7 +132,10 @@ func (d *driver) loadSignals(ctx context.Context) time.Duration {
 	bake := r.GetCurrentBake(current.Policy).Standard()
 	if current.Policy.Signals != nil && !r.IsReversing {
 		query := signalQuery{
-			Signals: current.Policy.Signals, isHost: func(name string) bool { return current.Agents.ByName[name] != nil },
+			Signals: current.Policy.Signals, recorded: current.Recording.Membership,
+			isHost: func(name string) bool {
+				return current.Agents.ByName[name] != nil || current.Records[name].Status != ""
+			},
 			before: r.StartedAt, confirmedAt: now.Add(-bake / 4), now: now,
 		}
 		if r.HasEnded() {

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net"
+	"slices"
 	"time"
 
 	promapi "github.com/prometheus/client_golang/api"
@@ -26,7 +28,9 @@ var hostLabels = []model.LabelName{"host", "hostname", "pod", "instance", "node"
 // signalQuery is one reading of the policy's signals.
 type signalQuery struct {
 	*spec.Signals
-	isHost func(name string) bool
+	// isHost accepts the connected hosts and those that the rollout has listed. recorded also has hosts without an agent.
+	isHost   func(name string) bool
+	recorded rollout.Membership
 	// A host's error rate at before is compared with the lower one of those at confirmedAt and now,
 	// so that a single spike, such as that of a restart, is no excess.
 	before, confirmedAt, now time.Time
@@ -53,7 +57,7 @@ func (q *signalQuery) readSignals(ctx context.Context) *rollout.Signals {
 			signals.ErrorRates[host] = health.Reading{IsKnown: isKnown, Before: convertRate(before[host]), After: convertRate(rate)}
 		}
 	}
-	if len(signals.ErrorRates) == 0 {
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(signals.ErrorRates)), q.isHost) {
 		signals.Err = errors.New("no series has a label with the name of a connected host")
 	}
 	return signals
@@ -104,7 +108,8 @@ func (q *signalQuery) fetchValues(ctx context.Context, expression string, at tim
 		return nil, fmt.Errorf("query %.80q returned a %s; expected a series per host", expression, result.Type())
 	}
 	for _, sample := range vector {
-		if host := q.findHost(sample.Metric); host != "" && !math.IsNaN(float64(sample.Value)) {
+		host := cmp.Or(q.findHost(sample.Metric, q.isHost), q.findHost(sample.Metric, q.recorded.HasMember))
+		if host != "" && !math.IsNaN(float64(sample.Value)) {
 			values[host] = max(values[host], float64(sample.Value))
 		}
 	}
@@ -112,7 +117,7 @@ func (q *signalQuery) fetchValues(ctx context.Context, expression string, at tim
 }
 
 // findHost returns the host that a label names, with or without a port, or "".
-func (q *signalQuery) findHost(labels model.Metric) string {
+func (q *signalQuery) findHost(labels model.Metric, isHost func(name string) bool) string {
 	candidates := hostLabels
 	if q.HostLabel != "" {
 		candidates = []model.LabelName{model.LabelName(q.HostLabel)}
@@ -120,7 +125,7 @@ func (q *signalQuery) findHost(labels model.Metric) string {
 	for _, label := range candidates {
 		withoutPort, _, _ := net.SplitHostPort(string(labels[label])) // A value without a port gives "".
 		for _, name := range []string{string(labels[label]), withoutPort} {
-			if q.isHost(name) {
+			if isHost(name) {
 				return name
 			}
 		}

@@ -1,9 +1,15 @@
 package supervisor
 
 import (
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
 	"testing"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/health"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -25,4 +31,23 @@ func TestEndedErrorSpikeLeavesTheBaseline(t *testing.T) {
 		lowerBaselines(rates, agents, map[string]rollout.HostRecord{"canary": {Status: rollout.HostConfirmed}})
 		testsupport.AssertEqual(t, name, rates["canary"].Before, test.expected)
 	}
+}
+
+func TestSignalsIncludeListedAndRecordedHostsWithoutAConnection(t *testing.T) {
+	prometheus := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		const series = `{"metric": {"host": %q}, "value": [0, "0.5"]}`
+		fmt.Fprintf(w, `{"status": "success", "data": {"resultType": "vector", "result": [`+series+","+series+","+series+","+series+"]}}",
+			"connected", "listed", "recorded", "unknown")
+	}))
+	defer prometheus.Close()
+	observation := &rollout.Observation{
+		Rollout: &rollout.Rollout{Definition: rollout.Definition{Stages: []spec.Stage{{}}}}, Agents: rollout.NewAgents(1), Recording: &rollout.Recording{},
+		Policy:  &spec.Policy{Signals: &spec.Signals{Prometheus: prometheus.URL, ErrorRate: "errors"}},
+		Records: map[string]rollout.HostRecord{"listed": {Status: rollout.HostConfirmed}},
+	}
+	observation.Agents.AddAgent(&twinv1.HostPresence{Host: "connected", Service: "api"})
+	observation.Recording.AddMember(rollout.Member{Name: "recorded", Service: "web"})
+	d := newDriver(nil, observation)
+	d.loadSignals(t.Context())
+	testsupport.AssertEqual(t, "hosts", slices.Sorted(maps.Keys(d.signals.Load().ErrorRates)), []string{"connected", "listed", "recorded"})
 }
