@@ -9,6 +9,6 @@ Found by a developer (a model), in the documents and the code.
   A journal could only repair the file after the service may have read it. docs/agents.md has always excepted this case.
 - **A read-only file gets a new inode. Fixed** for its owner: the agent makes the inode writable while a copy has its name, and the copy keeps the mode
   across a kill. Test: `TestReadOnlyFileKeepsItsInodeAndMode`.
-- **A file that the agent neither owns nor may write gets a new inode. Open;** the same attempt fails, because `chmod` is refused. No call can write that inode, so the only
-  alternative is to refuse pushes that work today. Without hard links, likewise, the inode or atomicity must go.
-  The packaged agent runs as root. Expected failure: `TestFileOfAnotherOwnerKeepsItsInode`.
+- **A file that the agent neither owns nor may write gets a new inode. Fixed:** no call can write that inode, and a service behind a bind mount would
+  never see the copy. The agent leaves the file unchanged and names the cause. Test: `TestFileOfAnotherOwnerKeepsItsInode`.
+  On a file system without hard links the copy still replaces the file, as docs/agents.md states: a write in place would not be atomic.

@@ -42,6 +42,9 @@ func replaceContent(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
+	if err := checkWritable(target); err != nil {
+		return err
+	}
 	if err := reserveSpace(target, len(data)); err != nil {
 		return err
 	}
@@ -51,12 +54,26 @@ func replaceContent(path string, data []byte) error {
 		err = overwriteFile(target, func() ([]byte, error) { return data, nil })
 		return classifyWriteError(err, target, previous)
 	case errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported):
-		// The file system has no hard links, or the file is another user's and not writable.
+		// The file system has no hard links.
 		return classifyWriteError(installCopy(target, data), target, previous)
 	case err != nil:
 		return err
 	}
 	return classifyWriteError(errors.Join(installCopy(target, data), restoreInode(target)), target, previous)
+}
+
+// checkWritable refuses a file that the process neither owns nor may write. A copy could take its name, but would have
+// another owner, and the file's hard links and bind mounts would keep the old content.
+func checkWritable(path string) error {
+	var status unix.Stat_t
+	if err := unix.Stat(path, &status); err != nil || int(status.Uid) == os.Geteuid() {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return fmt.Errorf("user %d needs write access to the config file of user %d: %w", os.Geteuid(), status.Uid, err)
+	}
+	return file.Close()
 }
 
 // classifyWriteError adds ErrIncompleteWrite to an error unless the file at path still has its previous content.

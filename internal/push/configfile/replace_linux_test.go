@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 // writeWithoutCapabilities calls writeValue on a thread to which file modes apply, also under root.
@@ -48,8 +47,13 @@ func TestFileOfAnotherOwnerKeepsItsInode(t *testing.T) {
 		t.Skipf("cannot change the owner: %v", err)
 	}
 	before := testsupport.RequireValue(os.Stat(path))
-	testsupport.RequireNoError(t, writeWithoutCapabilities(path, "a", "1"))
-	knownbug.Expect(t, "unwritable-inode-is-replaced", !os.SameFile(before, testsupport.RequireValue(os.Stat(path))), "a copy has replaced the file")
+	if err := writeWithoutCapabilities(path, "a", "1"); !errors.Is(err, os.ErrPermission) {
+		t.Errorf("error %v; expected a permission error", err)
+	}
+	requireContent(t, path, "{}")
+	testsupport.RequireNoError(t, errors.Join(os.Chmod(path, 0o664), writeWithoutCapabilities(path, "a", "1")))
+	requireContent(t, path, "{\n  \"a\": 1\n}\n")
+	testsupport.AssertEqual(t, "the inode is the same", os.SameFile(before, testsupport.RequireValue(os.Stat(path))), true)
 }
 
 func TestFullDiskLeavesAMountedFileUnchanged(t *testing.T) {

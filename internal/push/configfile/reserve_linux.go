@@ -13,7 +13,7 @@ import (
 func reserveSpace(path string, byteCount int) error {
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if errors.Is(err, fs.ErrPermission) {
-		return nil // A read-only file is replaced, not overwritten.
+		return nil // restoreInode makes a read-only file writable only while a copy has its name.
 	}
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -40,7 +41,7 @@ func PlanAdoption(recording *Recording, service string, config *ServiceConfig, h
 			continue
 		}
 		template := Setting{Key: key, Old: GetGivenValue(&recording.Config, service, key), Rollout: committed[key].Rollout}
-		groups, hostCount := map[adoptedValue]*adoptedGroup{}, 0
+		groups, behindHosts := map[adoptedValue]*adoptedGroup{}, map[string]string{}
 		for index := range hosts {
 			host := &hosts[index]
 			_, isOverwritten := findParent(adoption.ResolveHost(host.Name, host.Zone), key)
@@ -54,11 +55,13 @@ func PlanAdoption(recording *Recording, service string, config *ServiceConfig, h
 			// A controller's agent has no vote, and follows the committed value unless it has drifted.
 			if !host.IsController {
 				groups[value].hosts[host.Name] = 0
-				hostCount++
+			}
+			if desired[index].lacksValue(host, key) {
+				behindHosts[host.Name] = host.Keys[key].Held
 			}
 			template.IsSecret = template.IsSecret || desired[index].GetSetting(host, key).IsSecret
 		}
-		adoption.addKey(template, groups, hostCount)
+		adoption.addKey(template, groups, behindHosts)
 	}
 	return adoption
 }
@@ -118,6 +121,15 @@ func (d *DesiredConfig) selectAdoptedValue(host *HostConfig, key string, isOverw
 	return adoptedValue{d.expected[key], false}, false
 }
 
+// lacksValue reports whether host is behind in a pushed key, or in the mapping as a part of which it reports that key.
+func (d *DesiredConfig) lacksValue(host *HostConfig, key string) bool {
+	if _, hasOwnSetting := d.pushed[key]; !hasOwnSetting {
+		key = cmp.Or(host.findEnclosingKey(key), key)
+	}
+	_, isPushed := d.findSetting(key)
+	return isPushed && !host.Keys[key].HasDrifted && !d.isHeld(host, key)
+}
+
 // findEnclosingKey returns the innermost key with a state of which key is a member, or "" if key has a state of its own.
 func (h *HostConfig) findEnclosingKey(key string) (enclosingKey string) {
 	for parent := range h.Keys {
@@ -131,17 +143,57 @@ func (h *HostConfig) findEnclosingKey(key string) (enclosingKey string) {
 	return enclosingKey
 }
 
+// findMajorityGroup returns the group with drifted hosts whose value most hosts have, or nil. behindHosts maps the hosts that
+// lack the value of their own group to the fingerprint of the value that they hold.
+func findMajorityGroup(groups map[adoptedValue]*adoptedGroup, behindHosts map[string]string) *adoptedGroup {
+	byFingerprint, counts, hostCount := map[string]*adoptedGroup{}, map[*adoptedGroup]int{}, 0
+	for adopted, group := range groups {
+		if adopted.isPushed && len(group.driftedHosts) > 0 {
+			byFingerprint[adopted.value.computeFingerprint()] = group
+		}
+	}
+	for _, group := range groups {
+		for host := range group.hosts {
+			counts[cmp.Or(byFingerprint[behindHosts[host]], group)]++
+			hostCount++
+		}
+	}
+	for group, count := range counts {
+		if len(group.driftedHosts) > 0 && 2*count > hostCount {
+			return group
+		}
+	}
+	return nil
+}
+
+// moveHost transfers the membership of host from g to target.
+func (g *adoptedGroup) moveHost(host string, target *adoptedGroup) {
+	delete(g.hosts, host)
+	if _, needsSetting := g.driftedHosts[host]; needsSetting {
+		delete(g.driftedHosts, host)
+		target.driftedHosts[host] = 0
+	}
+	target.hosts[host] = 0
+}
+
 // addKey commits a drifted value if most hosts have it. template.Old is the value in fleet.yaml.
-func (a *Adoption) addKey(template Setting, groups map[adoptedValue]*adoptedGroup, hostCount int) {
-	isMajority := func(group *adoptedGroup) bool { return len(group.driftedHosts) > 0 && 2*len(group.hosts) > hostCount }
-	hasMajority := slices.ContainsFunc(slices.Collect(maps.Values(groups)), isMajority)
+func (a *Adoption) addKey(template Setting, groups map[adoptedValue]*adoptedGroup, behindHosts map[string]string) {
+	majority := findMajorityGroup(groups, behindHosts)
+	if majority != nil {
+		// A host cannot keep a value that it lacks, so it follows the committed one.
+		for _, group := range groups {
+			for host := range behindHosts {
+				group.moveHost(host, majority)
+			}
+		}
+	}
 	for adopted, group := range groups {
 		setting := template
 		setting.Value = adopted.value
 		if !adopted.isPushed {
 			setting.Corrects = &template.Old
 		}
-		if isMajority(group) {
+		if group == majority {
 			a.Committed = append(a.Committed, setting)
 			// A mapping in a layer would override the committed member.
 			layers := ServiceConfig{Layers: a.Layers}
@@ -149,7 +201,7 @@ func (a *Adoption) addKey(template Setting, groups map[adoptedValue]*adoptedGrou
 				_, isOverridden := findParent(layers.ResolveHost(host, ""), setting.Key)
 				return !isOverridden
 			})
-		} else if hasMajority {
+		} else if majority != nil {
 			maps.Copy(group.driftedHosts, group.hosts)
 		}
 		if len(group.driftedHosts) > 0 {

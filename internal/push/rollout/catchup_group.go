@@ -139,13 +139,3 @@ func findMergingRollout(r *Rollout, open []Rollout) string {
 	}
 	return ""
 }
-
-// restrictToFailedHosts removes all other candidates if there is one that failed a catch-up stage and has lost the values since.
-func (c *hostInventory) restrictToFailedHosts() {
-	isFailed := func(host *observedHost) bool { return host.record.IsUnhealthy }
-	if slices.ContainsFunc(c.services, func(service *serviceInventory) bool { return slices.ContainsFunc(service.candidates, isFailed) }) {
-		for _, service := range c.services {
-			service.candidates = slices.DeleteFunc(service.candidates, func(host *observedHost) bool { return !isFailed(host) })
-		}
-	}
-}

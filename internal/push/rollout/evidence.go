@@ -37,6 +37,8 @@ type assessment struct {
 	// isProven is true if at least half of the hosts that got the value are healthy with it, in the
 	// current stage and in all stages together.
 	isProven bool
+	// knownHostCount counts the hosts of the current stage that are known to be healthy, failing or down.
+	knownHostCount int
 }
 
 // evidenceBuilder converts the reports of hosts to the input of health.JudgeStage.
@@ -48,6 +50,8 @@ type evidenceBuilder struct {
 	answeredAt controller.Millis
 	// entries is a buffer of addService.
 	entries []health.Host
+	// knownHostCount is the sum for assessment.knownHostCount.
+	knownHostCount int
 }
 
 // listWatchedServices returns the services with a listed host, and their hard callers.
@@ -101,7 +105,7 @@ func (b *evidenceBuilder) assessStage(watched []*serviceInventory, confirmedCoun
 	for ; first >= 0 && b.Rollout.HasEnded() && stagedCount < int64(confirmedCount); stagedCount++ {
 		evidence[first].AddHost(health.Host{Cohort: health.CohortStage, State: health.StateLost}, b.stage.Bake)
 	}
-	result := assessment{Judgment: health.JudgeStage(b.stage, evidence), stage: b.stage}
+	result := assessment{Judgment: health.JudgeStage(b.stage, evidence), stage: b.stage, knownHostCount: b.knownHostCount}
 	result.suspects = encodeSuspects(result.Suspects, watched)
 	result.isProven = healthyCount > 0 && 2*healthyCount >= updatedCount && 2*stagedHealthyCount >= stagedUpCount-int64(b.unwrittenCount)
 	for check, measured := range result.Measurements {
@@ -158,9 +162,13 @@ func (b *evidenceBuilder) addService(evidence *health.Evidence, service *service
 		if entry.Cohort == health.CohortStage && entry.State == health.StateHealthy && needsErrorRate && !entry.ErrorRate.IsKnown {
 			entry.State = health.StateUnknown
 		}
+		isLost := entry.State == health.StateLost || entry.State == health.StateReimaged
+		if entry.Cohort == health.CohortStage && !isLost && entry.State != health.StateUnknown {
+			b.knownHostCount++
+		}
 		// Losses are compared within one stage.
 		isRecentLoss := entry.Cohort == health.CohortStage || host.agent == nil && host.stageCount == b.Rollout.CountStages()
-		if entry.State != health.StateLost && entry.State != health.StateReimaged || isRecentLoss {
+		if !isLost || isRecentLoss {
 			evidence.AddHost(entry, b.stage.Bake)
 		}
 	}
@@ -198,8 +206,7 @@ func (b *evidenceBuilder) describeHost(host *observedHost, limits *ServiceLimits
 	if host.agent == nil {
 		entry.State = health.StateLost
 		// A catch-up cannot reverse, so a failed host holds it also after disconnecting.
-		isFailedCatchUp := b.Rollout.HasEnded() && entry.Cohort == health.CohortStage && record.IsUnhealthy
-		if isFailedCatchUp && int64(b.stage.Elapsed) < lostHostTimeout {
+		if b.Rollout.HasEnded() && entry.Cohort == health.CohortStage && record.IsUnhealthy {
 			entry.State, entry.FailingFor = health.StateFailing, b.stage.Elapsed
 		}
 		return entry

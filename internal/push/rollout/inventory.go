@@ -69,6 +69,8 @@ type hostInventory struct {
 	missing, outdated, broken hostSet
 	// hasOutdatedStageHost is true if outdated also has a host of the current forward stage, which answers no survey.
 	hasOutdatedStageHost bool
+	// hasBehindHost is true if a host, connected or not, waits for a catch-up stage.
+	hasBehindHost bool
 	// unwrittenCount counts the hosts of the current stage that report that they could not write its values.
 	unwrittenCount int
 }
@@ -100,6 +102,7 @@ func (t *hostTracker) buildInventory(observation *Observation, havePermitsExpire
 func (c *hostInventory) addTargetHost(host *observedHost, havePermitsExpired bool) {
 	r, record, service := c.Rollout, &host.record, host.service
 	service.hasListedHost = service.hasListedHost || record.Status != ""
+	c.hasBehindHost = c.hasBehindHost || record.Status == HostBehind
 	switch {
 	case record.Status == HostListed:
 		c.addUnconfirmedHost(host, havePermitsExpired)

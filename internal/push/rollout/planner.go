@@ -19,7 +19,7 @@ const (
 	// reconnectTimeout is how long a rollout waits for disconnected hosts before it decides without them.
 	// It covers the restart of an agent and the loss of a relay.
 	reconnectTimeout controller.Millis = 10 * 1000
-	// lostHostTimeout is how long a catch-up remembers a stage whose hosts have vanished.
+	// lostHostTimeout is how long a catch-up with no host left to update waits for its last stage to pass.
 	lostHostTimeout controller.Millis = 60 * 60 * 1000
 )
 
@@ -60,6 +60,9 @@ func (p *Planner) PlanStep(elapsed controller.Millis, observation *Observation) 
 	isJudged := !r.IsReversing && r.ForwardStageCount > 0 && (!r.HasEnded() || r.IsCatchingUp && p.checkpoint.IsStageOpen)
 	if isJudged && hosts.Limits != nil {
 		result = p.assessStage(hosts)
+		if r.HasEnded() {
+			p.trackCatchUpFailure(hosts, &result)
+		}
 	}
 	proposal := Proposal{
 		Rollout: r.ID, Action: ActionWait, ExpectedStage: r.CountStages(), ExpectedRevision: r.Revision, Checkpoint: p.checkpoint,
@@ -128,6 +131,9 @@ func (p *Planner) observeHosts(elapsed controller.Millis, observation *Observati
 	}
 	checkpoint := &p.checkpoint
 	checkpoint.Now, checkpoint.IsStageOpen = now, r.Checkpoint.IsStageOpen
+	if !checkpoint.IsStageOpen {
+		checkpoint.Failure = CatchUpFailure{}
+	}
 	p.wasReversing, p.wasEnded = r.IsReversing, r.HasEnded()
 	p.reconnectWait += elapsed
 	if !p.isAwaitingHosts {
@@ -207,8 +213,8 @@ func (p *Planner) planForward(hosts *hostInventory, result *assessment, proposal
 		proposal.WaitingFor = "health reports: " + result.reason
 	case result.Decision == health.DecisionReverse && r.Pusher.AutoRollback && !r.HasEnded():
 		proposal.Action, proposal.Reason = ActionReverse, result.reason
-	case result.Decision == health.DecisionReverse && (hasWork || !r.HasEnded()):
-		proposal.WaitingFor = "recovery: " + result.reason
+	case result.Decision == health.DecisionReverse && (hasWork || !r.HasEnded() || p.checkpoint.Failure.Reason != "" && hosts.hasBehindHost):
+		proposal.WaitingFor = r.describeRecovery(result.reason)
 	case hasWork:
 		proposal.Checkpoint.Suspects = result.suspects
 		p.planForwardStage(hosts, result.Decision == health.DecisionRepeat, proposal)
@@ -236,6 +242,8 @@ func (p *Planner) planForwardStage(hosts *hostInventory, isRepeat bool, proposal
 	} else {
 		p.selectWithPusher(hosts, proposal)
 	}
+	// A failure that is still set lasts until its retried hosts pass.
+	proposal.Checkpoint.Failure.HostCount = min(proposal.Checkpoint.Failure.HostCount, len(proposal.Hosts))
 	if proposal.Action == ActionWait {
 		proposal.Checkpoint = p.checkpoint
 	}

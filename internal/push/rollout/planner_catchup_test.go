@@ -2,11 +2,13 @@ package rollout
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/health"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -52,7 +54,41 @@ func TestFailedCatchUpWaitsForItsDisconnectedHostToRecover(t *testing.T) {
 func TestFailedCatchUpStaysStoppedWithoutItsHost(t *testing.T) {
 	f, host := newFleetWithFailedCatchUp(t)
 	delete(f.agents, host)
-	knownbug.Expect(t, "failed-catch-up-is-forgotten", strings.Contains(f.runFor(4000), "stage"), "the next stage starts an hour after the failed one")
+	f.expectRun(4000, "", "twin rollout resume r")
+	// The catch-up must not end while the hosts that are behind are disconnected.
+	connected := maps.Clone(f.agents)
+	maps.DeleteFunc(f.agents, func(name string, _ *twinv1.HostPresence) bool { return f.Records[name].Status == HostBehind })
+	f.expectRun(300, "", "twin rollout resume r")
+	f.agents, f.Rollout.ResumedStageCount = connected, f.Rollout.CountStages()
+	f.expectFinish(12)
+}
+
+func TestCatchUpRemembersTheErrorsOfADisconnectedHost(t *testing.T) {
+	f, host := newFleetWithFailedCatchUp(t)
+	agent := f.agents[host]
+	agent.Unavailable, f.reports[host] = false, nil
+	f.Signals = &Signals{ErrorRates: map[string]health.Reading{}}
+	for name := range f.agents {
+		f.Signals.ErrorRates[name] = health.Reading{IsKnown: true}
+	}
+	f.Signals.ErrorRates[host] = health.Reading{IsKnown: true, After: int64(spec.One)}
+	f.Records[host], _ = ApplyReport(f.Rollout, f.Records[host], Report{IsApplied: true})
+	f.expectRun(300, "", "recovery: the error rate")
+	delete(f.agents, host)
+	f.planner = nil
+	f.expectRun(4000, "", "recovery: the error rate")
+	f.agents[host], f.Signals.ErrorRates[host] = agent, health.Reading{IsKnown: true}
+	f.expectFinish(12)
+}
+
+func TestResumeOfACatchUpCoversOnlyItsFailedStage(t *testing.T) {
+	f, host := newFleetWithFailedCatchUp(t)
+	delete(f.agents, host)
+	f.Rollout.ResumedStageCount = f.Rollout.CountStages()
+	f.onApply = func(name string) { f.failHost(name, true) }
+	f.expectRun(30, "699s stage 1", "recovery")
+	f.Rollout.ResumedStageCount = f.Rollout.CountStages()
+	f.expectRun(600, "820s stage 1", "recovery")
 }
 
 func TestCatchUpStageNeedsVerdicts(t *testing.T) {

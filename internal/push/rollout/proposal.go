@@ -24,6 +24,8 @@ type Checkpoint struct {
 	Suspects []Suspect `json:"suspects,omitempty"`
 	// Absences is nil unless a forward stage has started under ledger version 3.
 	Absences *Absences `json:"absences,omitempty"`
+	// Failure is zero unless a stage of the current catch-up has failed under ledger version 3.
+	Failure CatchUpFailure `json:"failure,omitzero"`
 	// Measurements are those of the last forward stage that was judged.
 	Measurements []Measurement `json:"measurements,omitempty"`
 }

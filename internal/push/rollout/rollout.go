@@ -86,6 +86,8 @@ type Rollout struct {
 	// OverlappingRollouts holds the IDs of those whose catch-up stages in one of Services were open at the same time as
 	// one of the current catch-up. It is empty before ledger version 3.
 	OverlappingRollouts []string `json:"overlapping_rollouts,omitempty"`
+	// ResumedStageCount is the result of CountStages when an operator last resumed a failed catch-up. It is 0 before ledger version 3.
+	ResumedStageCount int `json:"resumed_stage_count,omitempty"`
 }
 
 // ListMeasuredRollouts returns the sorted IDs of the other rollouts whose effects the current catch-up may measure.

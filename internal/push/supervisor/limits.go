@@ -69,17 +69,18 @@ func mergeLimits(merged, limits *rollout.Limits, member *rollout.Rollout, tolera
 	}
 }
 
-// computeLimits returns the effect that r's stages tolerate. topology is the snapshot of r's start. It and
-// change are nil if they were deleted after r's end, and a catch-up then checks only failures and errors.
+// computeLimits returns the effect that r's stages tolerate. change and topology come from
+// Supervisor.LoadRehearsal. If topology is nil, the limits have no modelled effect and no callers.
 func computeLimits(r *rollout.Rollout, change *spec.Change, topology *snapshot.Snapshot, policy *spec.Policy) (*rollout.Limits, error) {
 	common := rollout.ServiceLimits{Limits: health.Limits{MaxErrorRate: min(spec.Ratio(r.Pusher.MaxErrorRate), policy.MaxErrorRate)}}
 	services := map[string]rollout.ServiceLimits{}
 	for _, name := range r.Services {
 		limits := common
-		if topology != nil {
-			if err := addRehearsedEffect(&limits, name, change, topology, policy); err != nil {
-				return nil, err
-			}
+		if topology == nil {
+			limits.Envelope.CPUCost = max(policy.Envelope.CPUCost, change.Envelope.CPUCost)
+			limits.Envelope.StartupTime = max(policy.Envelope.StartupTime, change.Envelope.StartupTime)
+		} else if err := addRehearsedEffect(&limits, name, change, topology, policy); err != nil {
+			return nil, err
 		}
 		services[name] = limits
 	}

@@ -38,7 +38,8 @@ type Supervisor struct {
 	Gate       StageGate
 	BuiltIn    ledger.BuiltInScenarios
 	ReadPolicy func(*ledger.View) (*spec.Policy, error)
-	// LoadRehearsal returns r's change, and the snapshot of its start without telemetry. Both are nil if that is deleted.
+	// LoadRehearsal returns r's change, and the snapshot of its start without telemetry. If that is deleted, it returns
+	// the result of mix.DerivePrevious, or a nil snapshot if there is none.
 	LoadRehearsal func(ctx context.Context, r *rollout.Rollout) (*spec.Change, *snapshot.Snapshot, error)
 	// OpenPusher returns, without blocking, the pusher of r's rehearsal. It is used until ctx ends, and only
 	// to choose the hosts of forward stages. Its Decide may block for a few seconds, and may fail.

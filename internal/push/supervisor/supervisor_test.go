@@ -14,7 +14,6 @@ import (
 	"github.com/kobaltline/twin/internal/push/health"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
@@ -67,8 +66,10 @@ func TestSignalsNeedTrafficAndASecondReading(t *testing.T) {
 
 func TestCatchUpKeepsItsEnvelopeAfterItsSnapshotIsDeleted(t *testing.T) {
 	r := &rollout.Rollout{Definition: rollout.Definition{Services: []string{"api"}}, Outcome: rollout.OutcomeComplete}
-	limits := testsupport.RequireValue(computeLimits(r, nil, nil, new(spec.NewDefaultPolicy()))).Services["api"]
-	knownbug.Expect(t, "catch-up-without-snapshot-has-no-envelope", limits.Envelope == spec.Envelope{}, "CPU and startup time have no limit")
+	change, policy := &spec.Change{}, new(spec.NewDefaultPolicy())
+	change.Envelope.CPUCost = 2 * spec.One
+	limits := testsupport.RequireValue(computeLimits(r, change, nil, policy)).Services["api"]
+	testsupport.AssertEqual(t, "envelope", limits.Envelope, spec.Envelope{CPUCost: 2 * spec.One, StartupTime: policy.Envelope.StartupTime})
 }
 
 func TestMergedLimitsIncludeTheEffectOfEachMember(t *testing.T) {

@@ -42,6 +42,7 @@ func applyHalt(tx *transaction, input rollout.HaltRecord) (rollout.HaltRecord, e
 
 // ResumeRollouts clears those of the named halts that belong to intervention.Rollout, or the
 // fleet-wide ones if that is empty. It refuses if only a fleet-wide halt stops the rollout.
+// If it names no halt of the rollout, it continues that rollout's failed catch-up.
 func (l *Ledger) ResumeRollouts(ctx context.Context, requestID string, intervention Intervention) error {
 	_, err := resumeCommand.execute(ctx, l, requestID, intervention)
 	return err
@@ -72,6 +73,11 @@ func applyResume(tx *transaction, intervention Intervention) (none struct{}, err
 	}
 	if r.HasEnded() && r.Outcome != rollout.OutcomeComplete {
 		return none, newRefusal(ErrConflict, "rollout %s is %s and cannot be resumed", r.ID, r.Outcome)
+	}
+	if tx.HasVersion3() && r.HasFailedCatchUp() {
+		r.ResumedStageCount, r.WaitingFor = r.CountStages(), ""
+		tx.putRollout(r)
+		tx.recordEvent(Event{Kind: EventResumed, Actor: intervention.Operator, Rollout: r.ID, Detail: "the failed catch-up continues"})
 	}
 	return none, tx.checkNotHalted(r)
 }

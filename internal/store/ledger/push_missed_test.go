@@ -281,7 +281,9 @@ func TestCatchUpMergedWithARevertUsesAForwardStageWithTheSmallestBudget(t *testi
 	f := newFileFleet(t, nil, `{"banner":0,"mode":0}`, `{"banner":0,"mode":0}`)
 	h := f.hosts[1]
 	f.plan = "[{budget: 1}]"
-	reverted := f.endRollout(f.startSettings(rollout.Setting{Key: "banner", Value: "1"}, rollout.Setting{Key: "mode", Value: "1"}))
+	reverted := f.startSettings(rollout.Setting{Key: "banner", Value: "1"}, rollout.Setting{Key: "mode", Value: "1"})
+	f.runStage(reverted, f.hosts[:1])
+	f.endRollout(reverted)
 	h.isOffline = true
 	f.revertRollouts(reverted)
 	f.plan = "[{budget: 2}]"

@@ -231,6 +231,16 @@ func (s *pushSimulation) sendOperatorCommand() {
 	}
 }
 
+// commitRechecks does what the server's gate does after a revert. The verdicts of each rollout's start pass.
+func (s *pushSimulation) commitRechecks() {
+	for _, id := range simulatedRollouts {
+		if r := s.getRollout(id); r.RecheckRevision != 0 {
+			mix := RehearsedMix{Snapshot: r.Snapshot, MixRevision: readState(s.stateMachine, (*View).MixRevision)}
+			s.requireError(commitCommand(s.stateMachine, recordMixVerdictCommand, MixVerdict{RehearsedMix: mix, Rollout: id, BuiltIn: testBuiltIn, IsRecheck: true}), nil)
+		}
+	}
+}
+
 // describeDivergence returns "" once every rollout has ended, every host has its final version,
 // and nobody holds a halt.
 func (s *pushSimulation) describeDivergence() string {
@@ -264,6 +274,7 @@ func TestSeededPushSchedulesAreSafeAndConverge(t *testing.T) {
 					t.Fatalf("no convergence after the faults ended: %s", s.describeDivergence())
 				}
 				s.sendResume([]string{"", "a", "b"}[s.random.IntN(3)])
+				s.commitRechecks()
 			}
 			applyCount += s.oracle.applyCount
 			outcomes[s.getRollout("a").Outcome]++
