@@ -331,7 +331,8 @@ func TestEveryConfigKeyAffectsTheTrace(t *testing.T) {
 	}
 	const inertChange = "services: all\nset: {cpu_cost: 1}"
 	for _, key := range spec.ListKeys() {
-		if key.Name == spec.InjectedRequestKey { // It acts through autoscaler.target_cpu; see TestEditedRequestCountsInjectedContainers.
+		// These act through autoscaler.target_cpu; see TestEditedRequestCountsInjectedContainers and TestPushedTargetFollowsTheAssumedCapacityOfLaterImports.
+		if key.Name == spec.InjectedRequestKey || key.Name == spec.AssumedCoresKey {
 			continue
 		}
 		context, setting := cmp.Or(contexts[key.Name], "banner: hello"), key.Name+": "+alternativeValues[key.Name][0]

@@ -80,7 +80,7 @@ func TestDiffTranslatesEachDifference(t *testing.T) {
 		{testDeployment, "replicas: 4", "replicas: 0", `{"set":{"replicas":0},"previous":{"cart":{"replicas":4}}}`},
 		{testDeployment, "1500m", "500m", `{"multiply":{"autoscaler.target_cpu":3,"cpu_cost":3}}`},
 		{testDeployment, testDeployment, "", `{"set":{"autoscaler.enabled":false,"replicas":0}}`},
-		{testAutoscaler, "Utilization: 50", "Utilization: 70", `{"multiply":{"autoscaler.target_cpu":1.4}}`},
+		{testAutoscaler, "Utilization: 50", "Utilization: 70", `{"multiply":{"assumed_cpu_cores":1,"autoscaler.target_cpu":1.4}}`},
 		{testAutoscaler, "maxReplicas: 10", "maxReplicas: 20\n  minReplicas: 2", `{"set":{"autoscaler.max_hosts":20,"autoscaler.min_hosts":2},"previous":{"cart":{"autoscaler.max_hosts":10,"autoscaler.min_hosts":1}}}`},
 	} {
 		testsupport.AssertEqual(t, test.to, diffTexts(t, test.text, strings.Replace(test.text, test.from, test.to, 1), ""), test.expected)

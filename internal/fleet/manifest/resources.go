@@ -3,6 +3,8 @@ package manifest
 import (
 	"cmp"
 	"math"
+	"slices"
+	"strings"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
@@ -73,6 +75,9 @@ func (d *difference) addResources(before, after *Workload) (isRepresented map[st
 		"resources.limits.cpu":    hasCost && mainCostFactor != 1 && costFactor == podCostFactor,
 		"resources.limits.memory": hasMemory && memoryFactor == mainMemoryFactor,
 	}
+	if added := listAddedLimits(before, after); len(added) > 0 {
+		d.Set[spec.AddedLimitsKey] = spec.EncodeValue(strings.Join(added, ", "))
+	}
 	requestFactor := divideStated(after.cpuRequest, before.cpuRequest)
 	switch {
 	case after.kind == "DaemonSet" || before.hasAutoscaler && !after.hasAutoscaler:
@@ -90,6 +95,10 @@ func (d *difference) addResources(before, after *Workload) (isRepresented map[st
 		if d.addFactor(spec.InjectedRequestKey, 1/requestFactor) && !isChanged {
 			d.Multiply[targetCPUKey] = spec.One
 		}
+		if d.Multiply[targetCPUKey] != 0 && after.cpuLimit == 0 && !hasCost {
+			// Each import assumes another capacity for pods without a limit, so the push must save the current one.
+			d.Multiply[spec.AssumedCoresKey] = spec.One
+		}
 		if isChanged && before.targetUtilization > 0 && before.cpuLimit > 0 {
 			// With this estimate, a fleet that does not state the target refuses the change.
 			d.previous[targetCPUKey], _ = FormatTargetCPU(before.targetUtilization * divideStated(before.cpuRequest, oldMain.cpu))
@@ -98,6 +107,24 @@ func (d *difference) addResources(before, after *Workload) (isRepresented map[st
 		isRepresented["resources.requests.cpu"] = (after.hasAutoscaler || !after.hasReplicas) && (isChanged || hasCost) && requestFactor != 1
 	}
 	return isRepresented
+}
+
+// listAddedLimits returns the limits that running containers get for the first time. No factor represents such a cut.
+func listAddedLimits(before, after *Workload) (added []string) {
+	for name, current := range after.containerLimits {
+		previous, existed := before.containerLimits[name]
+		if name == after.mainName {
+			previous, existed = before.containerLimits[before.mainName]
+		}
+		if existed && previous.cpu == 0 && current.cpu > 0 {
+			added = append(added, name+".cpu")
+		}
+		if existed && previous.memory == 0 && current.memory > 0 {
+			added = append(added, name+".memory")
+		}
+	}
+	slices.Sort(added)
+	return added
 }
 
 // FormatTargetCPU returns the value of autoscaler.target_cpu that is nearest to a fraction of a pod's CPU limit.

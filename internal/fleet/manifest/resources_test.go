@@ -47,3 +47,12 @@ func TestDiffTranslatesProbesAsTheKubeletRunsThem(t *testing.T) {
 		{buildProbed("livenessProbe: {timeoutSeconds: 5}"), buildProbed("livenessProbe: {timeoutSeconds: 0, periodSeconds: 0}"), `"set":{"repair.probe_timeout":"1s"},"previous"`},
 	})
 }
+
+func TestDiffNamesTheFirstLimitsOfRunningContainers(t *testing.T) {
+	app, logs := buildContainer("cart", ""), buildContainer("logs", "")
+	assertDiffsContain(t, []diffCase{
+		{buildDeployment(app), buildDeployment(buildContainer("cart", "cpu: 1")), `"pod.added_limits":"cart.cpu"`},
+		{buildDeployment(app), buildDeployment(buildContainer("renamed", "memory: 1Gi")), `"pod.added_limits":"renamed.memory"`},
+		{buildDeployment(app, logs), buildDeployment(app, buildContainer("logs", "cpu: 1, memory: 1Gi")), `"pod.added_limits":"logs.cpu, logs.memory"`},
+	})
+}

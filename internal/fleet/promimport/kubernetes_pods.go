@@ -199,6 +199,8 @@ type podSize struct {
 	containerRequests map[model.LabelValue]float64
 	// unlimitedCapacity is the capacity of a pod without a limit.
 	unlimitedCapacity float64
+	// isAssumed is true if no limit determines capacity.
+	isAssumed bool
 }
 
 func (w *workload) measurePodSize() podSize {
@@ -211,6 +213,7 @@ func (w *workload) measurePodSize() podSize {
 		size.unlimitedCapacity = max(size.unlimitedCapacity, unlimitedHeadroom*float64(slices.Max(member.usedCores)))
 	}
 	size.capacity = newest.computeCapacity(size.unlimitedCapacity)
+	size.isAssumed = newest.getCPULimit() == 0 && size.capacity == size.unlimitedCapacity
 	return size
 }
 

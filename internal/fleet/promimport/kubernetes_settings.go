@@ -89,6 +89,9 @@ func (w *workload) addMeasuredSettings(settings spec.Settings) error {
 	if fraction := w.getTargetFraction(); fraction > 0 {
 		settings["autoscaler.target_cpu"], _ = manifest.FormatTargetCPU(fraction)
 	}
+	if w.size.isAssumed {
+		settings[spec.AssumedCoresKey] = spec.Value(snapshot.RoundToRatio(w.size.capacity).String())
+	}
 	return cmp.Or(err, setMeasurement(settings, "autoscaler.min_hosts", w.minReplicas), setMeasurement(settings, "autoscaler.max_hosts", w.maxReplicas))
 }
 

@@ -79,6 +79,7 @@ type Config struct {
 	Replicas             int
 	MaxBackends          int
 	InjectedRequest      Ratio
+	AssumedCores         Ratio
 	Autoscaler           AutoscalerConfig
 	Repair               RepairConfig
 	Pusher               PusherConfig
@@ -100,6 +101,14 @@ func (c *Config) ResolveQueueLimit() int {
 
 // InjectedRequestKey names Config.InjectedRequest.
 const InjectedRequestKey = "injected_cpu_request"
+
+// AssumedCoresKey names Config.AssumedCores.
+const AssumedCoresKey = "assumed_cpu_cores"
+
+// AddedLimitsKey is the opaque key with which a manifest's diff names the containers that get their first CPU or memory limit.
+const AddedLimitsKey = "pod.added_limits"
+
+const minTargetCPU = One / 10_000
 
 // MaxTargetCPU is the highest autoscaler.target_cpu. Like any higher one, it shrinks even a saturated service to
 // autoscaler.min_hosts.

@@ -240,10 +240,22 @@ func (r *resolver) applyLayer(current *layer) error {
 		}
 		r.recordOrigin(name, current.origin)
 	}
+	if current.origin != OriginImported {
+		r.convertTarget(current)
+	}
 	if current.origin != OriginPushed {
 		return nil
 	}
 	return cmp.Or(r.checkEffectsHold(), r.applyEnvelope(current))
+}
+
+// convertTarget converts a layer's CPU target from the capacity that it states to that of the recording, which only an import sets.
+func (r *resolver) convertTarget(current *layer) {
+	statedCores, recordedCores, target := r.config.AssumedCores, r.previous.AssumedCores, &r.config.Autoscaler.TargetCPU
+	r.config.AssumedCores = recordedCores
+	if statedCores != recordedCores && min(statedCores, recordedCores) > 0 && current.Set[targetCPUKey] != "" {
+		*target = min(max((*target*statedCores+recordedCores/2)/recordedCores, minTargetCPU), MaxTargetCPU)
+	}
 }
 
 func (r *resolver) recordOrigin(name string, origin Origin) {
@@ -300,7 +312,8 @@ func (r *resolver) applyApplicationKey(name string, current *layer) (err error) 
 		}
 	}
 	for _, target := range slices.Sorted(maps.Keys(r.fleet.Keys[name].Effects)) {
-		if err := r.applyEffect(name, keysByName[target]); err != nil {
+		isOverridden := current.origin != OriginPushed && current.Set[target] != ""
+		if err := r.applyEffect(name, keysByName[target], isOverridden); err != nil {
 			return fmt.Errorf("effect of %s = %s on %s: %w", name, r.explicit[name], target, err)
 		}
 		if target != cpuCostKey {
@@ -310,7 +323,8 @@ func (r *resolver) applyApplicationKey(name string, current *layer) (err error) 
 	return nil
 }
 
-func (r *resolver) applyEffect(name string, target *Key) error {
+// applyEffect refuses effects of one layer that conflict, unless the layer's own value of target overrides them.
+func (r *resolver) applyEffect(name string, target *Key, isOverridden bool) error {
 	result, err := evaluateEffect(r.fleet.Keys[name].Effects[target.Name], r.explicit[name], target)
 	if err != nil {
 		return err
@@ -323,7 +337,7 @@ func (r *resolver) applyEffect(name string, target *Key) error {
 	if result == previousValue {
 		return nil
 	}
-	if currentValue != previousValue && currentValue != result {
+	if currentValue != previousValue && currentValue != result && !isOverridden {
 		return fmt.Errorf("the result %s conflicts with the result %s of another key's effect", result, currentValue)
 	}
 	return target.set(&r.config, string(result))

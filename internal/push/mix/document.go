@@ -125,7 +125,20 @@ func ExportConfig(fleet *snapshot.Fleet) spec.FleetConfig {
 		}
 		if given := copySettings(service, fleet.Config.Services[service], true); len(given) > 0 {
 			exported.Services[service] = given
+			restorePushedValues(fleet, &exported, service)
 		}
 	}
 	return exported
+}
+
+// restorePushedValues states the built-in keys that resolve differently once a service's pushes are one level of
+// exported, as those do on which a pushed key has an effect.
+func restorePushedValues(fleet *snapshot.Fleet, exported *spec.FleetConfig, service string) {
+	committed, _ := ResolveValues(fleet, nil, service, "")           // The snapshot has validated its mix.
+	flattened, _ := exported.ResolveValues(service, spec.Inferred{}) // After a conflict of effects, every key differs.
+	for key, setting := range committed {
+		if spec.IsBuiltInKey(key) && !spec.IsPlatformKey(key) && setting.Origin == spec.OriginPushed && flattened[key].Value != setting.Value {
+			exported.Services[service][key] = setting.Value
+		}
+	}
 }

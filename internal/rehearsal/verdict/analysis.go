@@ -66,6 +66,10 @@ func (e *Evaluation) analyzeChange() *changeAnalysis {
 		analysis.addEdits(e.prepared, e.run.Change, service)
 	}
 	for index := range e.effects.Groups {
+		if group := &e.effects.Groups[index]; group.Edit.Set[spec.AddedLimitsKey] != "" && e.prepared.Snapshot.Config.IsOpaque(spec.AddedLimitsKey) {
+			analysis.unverified.addKeys(e.getServiceName(group.Service), []string{spec.AddedLimitsKey},
+				"it gives a container its first CPU or memory limit, and the recording does not show whether its use is below that")
+		}
 		for _, edit := range listModelledEdits(&e.prepared.Snapshot.Config, &e.effects.Groups[index]) {
 			analysis.addRequirements(e.getServiceName(edit.Service), edit)
 			if analysis.unverified.isFull(edit.key) {

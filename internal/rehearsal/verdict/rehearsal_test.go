@@ -198,6 +198,7 @@ func TestUnverifiedKeysNameWhatIsMissing(t *testing.T) {
 		{"", "set: {pusher.max_error_rate: 1}", "later-bad-push", "every later change"},
 		{"", "set: {concurrency: 4}", "no-fault", "service_metrics.csv"},
 		{"", "multiply: {memory_limit: 0.5}", "no-fault", "memory column"},
+		{stated, "set: {pod.added_limits: app.cpu}", "no-fault", "first CPU or memory limit"},
 	} {
 		fleet := newShop(t, 12, 0.4, "services: {db: {"+test.settings+"}}")
 		result := rehearseChange(t, fleet, parseChange(fleet, "services: [db], "+test.edit), "no-fault", test.scenario)

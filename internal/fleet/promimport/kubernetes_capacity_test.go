@@ -1,0 +1,37 @@
+package promimport
+
+import (
+	"testing"
+
+	"github.com/kobaltline/twin/internal/fleet/manifest"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/mix"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+func TestPushedTargetFollowsTheAssumedCapacityOfLaterImports(t *testing.T) {
+	importFleet := func(usedCores, targetPercent float64) *snapshot.Snapshot {
+		url := startPrometheusWith(t, func(minute int) map[string]float64 {
+			values := testPod{"shop", "web-0", "StatefulSet/web", "n1", usedCores, 0, -10, 999, -1}.scrapePod(minute)
+			copyWithLabels(values, map[string]float64{
+				`__name__="kube_horizontalpodautoscaler_spec_max_replicas"`:                                                     9,
+				`__name__="kube_horizontalpodautoscaler_spec_target_metric",metric_name="cpu",metric_target_type="utilization"`: targetPercent,
+			}, `namespace="shop",horizontalpodautoscaler="web"`)
+			return values
+		})
+		return testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset = PresetKubernetes })).Snapshot
+	}
+	writeManifest := func(percent string) string {
+		return writeTestFile(t, t.TempDir(), "web.yaml", "{apiVersion: autoscaling/v1, kind: HorizontalPodAutoscaler, metadata: {name: web}, "+
+			"spec: {scaleTargetRef: {kind: StatefulSet, name: web}, maxReplicas: 9, targetCPUUtilizationPercentage: "+percent+"}}")
+	}
+	change := testsupport.RequireValue(manifest.DiffFiles(writeManifest("80"), writeManifest("40"), "", nil))
+	edits := testsupport.RequireValue(mix.ResolveEdits(&importFleet(0.5, 80).Fleet, nil, change))
+	pushed := mix.ListEdits(edits.GroupServices()[0].Settings)
+	// The pod requests one core, and its capacity is twice its use.
+	for usedCores, expected := range map[float64]spec.Ratio{0.5: 400_000, 2: 100_000} {
+		resolved := testsupport.RequireValue(importFleet(usedCores, 40).Config.Resolve("web", spec.Inferred{}, pushed...))
+		testsupport.AssertEqual(t, "target", resolved.Autoscaler.TargetCPU, expected)
+	}
+}
