@@ -139,7 +139,7 @@ func (p *program) probeSupport(ctx context.Context) error {
 		generator.Seed = uint32(index)
 		requests[index] = generator.NewRequest(p.role)
 	}
-	replies, err := p.runOnce(ctx, requests)
+	replies, err := p.runOnce(ctx, standardIdentity, requests)
 	if err != nil {
 		return err
 	}
@@ -159,8 +159,8 @@ func (p *program) parseReply(request, reply []byte, decision *controller.Decisio
 }
 
 // runOnce exchanges one batch with a new process.
-func (p *program) runOnce(ctx context.Context, requests [][]byte) ([][]byte, error) {
-	process, err := p.startChild()
+func (p *program) runOnce(ctx context.Context, identity machineIdentity, requests [][]byte) ([][]byte, error) {
+	process, err := p.startChild(identity)
 	if err != nil {
 		return nil, err
 	}
@@ -177,15 +177,19 @@ func (p *program) diagnoseMismatch(ctx context.Context, err error) error {
 	}
 	cause := "it probably keeps state between calls outside of the decision's state"
 	var firstReply []byte
-	for attempt := range diagnosisProcessCount {
-		replies, runError := p.runOnce(ctx, [][]byte{fault.request})
+	for attempt := range diagnosisProcessCount + 1 {
+		identity, dependency := standardIdentity, "it probably reads a clock or a random source, or depends on map order"
+		if attempt == diagnosisProcessCount {
+			identity, dependency = alternateIdentity, "it probably reads the host name, the date or the time zone"
+		}
+		replies, runError := p.runOnce(ctx, identity, [][]byte{fault.request})
 		if runError != nil || sleep(ctx, 2*clockProbeDelay/diagnosisProcessCount) != nil {
 			return err
 		}
 		if attempt == 0 {
 			firstReply = replies[0]
 		} else if !areRepliesEqual(firstReply, replies[0]) {
-			cause = "it probably reads a clock or a random source, or depends on map order"
+			cause = dependency
 			break
 		}
 	}

@@ -1,18 +1,14 @@
 package process
 
 import (
-	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
-	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/controllertest"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 var expectedFaults = map[controllertest.Behavior]struct {
@@ -91,23 +87,4 @@ func TestCheckDetectsRoleAndCodecOfPythonExample(t *testing.T) {
 		results[1].Status != CheckSkipped || results[2].Status != CheckSkipped {
 		t.Errorf("Check returned %+v, %v", results, err)
 	}
-}
-
-func TestCheckFindsADependencyOnTheHostName(t *testing.T) {
-	t.Parallel()
-	if _, err := exec.LookPath("python3"); err != nil {
-		t.Skip("python3 is not installed")
-	}
-	const script = `import json, os, sys
-for line in sys.stdin:
-    batch = json.loads(line)
-    decisions = [{"wake": {"at": request["now"] + 1 + len(os.uname().nodename)}} for request in batch["autoscaler"]]
-    print(json.dumps({"id": batch["id"], "decisions": decisions}), flush=True)`
-	path := filepath.Join(t.TempDir(), "controller")
-	testsupport.RequireNoError(t, os.WriteFile(path, []byte("#!/usr/bin/env python3\n"+script), 0o700))
-	result := testsupport.RequireValue(Check(t.Context(), CheckOptions{Command: []string{path}, Roles: allRoles[:1], Codecs: allCodecs[:1], Timeout: DefaultTimeout}))[0]
-	if result.Fault != nil && result.Fault.Kind != FaultNondeterministic {
-		t.Fatal(result.Fault)
-	}
-	knownbug.Expect(t, "controller-may-depend-on-host-name-or-date", result.Status == CheckPassed, "a controller that reads the host name passes")
 }

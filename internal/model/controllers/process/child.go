@@ -3,11 +3,13 @@ package process
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -34,6 +36,16 @@ const (
 // inheritedVariables lists the only environment variables that a controller
 // receives: enough to find an interpreter, and no credentials.
 var inheritedVariables = []string{"PATH", "HOME", "LANG", "TMPDIR"}
+
+// machineIdentity is what a process reads about its machine.
+type machineIdentity struct{ hostName, timeZone string }
+
+var (
+	// standardIdentity is the same on every machine, so that no decision depends on its worker.
+	standardIdentity = machineIdentity{hostName: "localhost", timeZone: "UTC"}
+	// alternateIdentity is that with which Check repeats decisions. Its local date is always an earlier one.
+	alternateIdentity = machineIdentity{hostName: "twin-check-2.invalid", timeZone: "ALT+24:59"}
+)
 
 // program describes how to start the processes of one controller.
 type program struct {
@@ -62,6 +74,8 @@ type child struct {
 	// stderr may be read once exited is closed.
 	stderr tailBuffer
 	exited chan struct{}
+	// limitFault is set before the process is killed for exceeding a limit of the sandbox.
+	limitFault atomic.Pointer[Fault]
 
 	batchID      int64
 	frame        []byte
@@ -69,7 +83,7 @@ type child struct {
 }
 
 // startChild starts a sandboxed process in its own process group.
-func (p *program) startChild() (*child, error) {
+func (p *program) startChild(identity machineIdentity) (*child, error) {
 	if err := p.verifyExecutable(); err != nil {
 		return nil, err
 	}
@@ -89,30 +103,39 @@ func (p *program) startChild() (*child, error) {
 		program: p, process: sandbox.NewCommand(p.command, p.readablePaths), stdin: stdin, stdout: stdout,
 		reader: bufio.NewReaderSize(wire.NewPipeReader(stdout), readBufferBytes), exited: make(chan struct{}),
 	}
-	c.process.Dir, c.process.Env, c.process.SysProcAttr = p.directory, buildEnvironment(), newProcessAttributes()
+	c.process.Dir, c.process.Env, c.process.SysProcAttr = p.directory, buildEnvironment(identity), newProcessAttributes()
 	c.process.Stdin, c.process.Stdout, c.process.Stderr = childStdin, childStdout, &c.stderr
 	c.process.WaitDelay = exitGrace
-	if err := c.process.Start(); err != nil {
+	ctx, cancel := context.WithCancel(context.Background())
+	if err := sandbox.StartWithHostName(ctx, c.process, identity.hostName); err != nil {
+		cancel()
 		closeFiles(stdin, stdout)
 		return nil, p.newFault(FaultCrash, "it could not be started: %v", err)
 	}
 	killGroup, err := newGroupKiller(c.process.Process.Pid)
 	if err != nil {
 		_, _ = c.process.Process.Kill(), c.process.Wait()
+		cancel()
 		closeFiles(stdin, stdout)
 		return nil, fmt.Errorf("set up the termination of the %s controller's process group: %w", p.role, err)
 	}
+	killGroup = sync.OnceFunc(killGroup)
+	sandbox.MonitorGroup(ctx, c.process.Process.Pid, func(excess error) {
+		c.limitFault.CompareAndSwap(nil, p.newFault(FaultCrash, "%v", excess))
+		killGroup()
+	})
 	go func() {
 		_ = c.process.Wait() // The exit status is in ProcessState.
 		killGroup()
+		cancel()
 		close(c.exited)
 	}()
 	return c, nil
 }
 
-func buildEnvironment() []string {
+func buildEnvironment(identity machineIdentity) []string {
 	// A controller is single-threaded, and idle Go scheduler threads spin.
-	environment := []string{"GOMAXPROCS=1"}
+	environment := []string{"GOMAXPROCS=1", "TZ=" + identity.timeZone}
 	for _, name := range inheritedVariables {
 		if value, isSet := os.LookupEnv(name); isSet {
 			environment = append(environment, name+"="+value)
@@ -223,6 +246,7 @@ func (c *child) stopWithFault(err error) *Fault {
 		}
 	}
 	c.stop()
+	fault = cmp.Or(c.limitFault.Load(), fault)
 	if tail := bytes.TrimSpace(c.stderr); len(tail) > 0 {
 		fault.Detail += fmt.Sprintf("; stderr: %q", tail)
 	}

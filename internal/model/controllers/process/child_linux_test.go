@@ -21,7 +21,7 @@ const parentVariable = "TWIN_TEST_CONTROLLER_PARENT"
 func startWithDescendant(t *testing.T) (*child, int) {
 	t.Helper()
 	script := "sleep 600 >/dev/null 2>&1 & echo $!; read -r line"
-	started := testsupport.RequireValue((&program{command: []string{"/bin/sh", "-c", script}}).startChild())
+	started := testsupport.RequireValue((&program{command: []string{"/bin/sh", "-c", script}}).startChild(standardIdentity))
 	return started, readProcessID(started.reader)
 }
 

@@ -32,6 +32,7 @@ type comparison[S, O any] struct {
 func (p *program) runWorkload(ctx context.Context, result *CheckResult) (err error) {
 	b, session := newBackend(p), &Session{ctx: ctx}
 	defer b.close()
+	b.verifier.pool.identity = alternateIdentity
 	session.backends[p.role] = b
 	checked, stock := session.NewControllerSet(), controllers.NewSet()
 	switch p.role {

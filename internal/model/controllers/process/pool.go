@@ -21,7 +21,8 @@ var errHostClosed = errors.New("controller process host is closed")
 // pool holds interchangeable processes of one program. It starts them on
 // demand, up to one per core.
 type pool struct {
-	program *program
+	program  *program
+	identity machineIdentity
 	// slots has one element per process in use.
 	slots   chan struct{}
 	breaker hangBreaker
@@ -32,7 +33,7 @@ type pool struct {
 }
 
 func newPool(program *program) *pool {
-	return &pool{program: program, slots: make(chan struct{}, runtime.GOMAXPROCS(0))}
+	return &pool{program: program, identity: standardIdentity, slots: make(chan struct{}, runtime.GOMAXPROCS(0))}
 }
 
 // exchange returns one reply per request, and adds the nanoseconds of CPU time
@@ -88,7 +89,7 @@ func (p *pool) acquireChild() (*child, error) {
 		case err != nil:
 			return nil, err
 		case process == nil:
-			return p.program.startChild()
+			return p.program.startChild(p.identity)
 		case !process.hasExited():
 			return process, nil
 		}

@@ -44,8 +44,12 @@ func init() {
 	if separator < 0 || os.Args[0] != launcherName {
 		return
 	}
-	command := os.Args[separator+1:]
-	err := restrictProcess(os.Args[1:separator])
+	readablePaths, command := os.Args[1:separator], os.Args[separator+1:]
+	forwardsUname := os.Args[1] == forwardUnameFlag
+	if forwardsUname {
+		readablePaths = readablePaths[1:]
+	}
+	err := restrictProcess(readablePaths, forwardsUname)
 	if err == nil {
 		err = unix.Exec(command[0], command, os.Environ())
 	}
@@ -53,7 +57,7 @@ func init() {
 	os.Exit(launchFailureCode)
 }
 
-func restrictProcess(readablePaths []string) error {
+func restrictProcess(readablePaths []string, forwardsUname bool) error {
 	if err := restrictFiles(readablePaths); err != nil {
 		return fmt.Errorf("restrict files with Landlock: %w; %s=off runs controllers without a sandbox", err, ModeVariable)
 	}
@@ -64,6 +68,11 @@ func restrictProcess(readablePaths []string) error {
 	var noCapabilities [2]unix.CapUserData
 	if err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &noCapabilities[0]); err != nil {
 		return fmt.Errorf("drop capabilities: %w", err)
+	}
+	if forwardsUname {
+		if err := forwardUname(); err != nil {
+			return fmt.Errorf("replace the host name: %w", err)
+		}
 	}
 	return denySystemCalls()
 }

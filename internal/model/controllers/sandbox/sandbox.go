@@ -19,8 +19,10 @@ const (
 	// ModeVariable disables the sandbox if it is "off". That lets controllers run on a kernel without
 	// Landlock, and gives them all privileges of the process. See journal/controller-sandbox.md.
 	ModeVariable = "TWIN_CONTROLLER_SANDBOX"
-	// MaxMemoryBytes limits the writable memory of each process.
+	// MaxMemoryBytes limits the private memory that each process maps, and that all processes of a controller use together.
 	MaxMemoryBytes = 1 << 30
+	// MaxProcessCount limits a controller's process and its descendants.
+	MaxProcessCount = 256
 	// launcherName is the argv[0] that makes the running program a launcher.
 	launcherName = "twin-controller-sandbox"
 	// environmentFileName marks a Python virtual environment.
@@ -42,10 +44,12 @@ var runtimePaths = []string{
 	"/usr/local/bin", "/usr/local/lib", "/etc/ld.so.cache", "/dev/urandom", "/dev/zero", "/sys/devices/system/cpu",
 }
 
+func isDisabled() bool { return os.Getenv(ModeVariable) == "off" }
+
 // NewCommand returns the command that runs arguments in the sandbox. It may also read readablePaths.
 func NewCommand(arguments, readablePaths []string) *exec.Cmd {
 	command := exec.Command(arguments[0], arguments[1:]...)
-	if os.Getenv(ModeVariable) == "off" || command.Err != nil {
+	if isDisabled() || command.Err != nil {
 		return command
 	}
 	paths := slices.Concat(runtimePaths, readablePaths, filepath.SplitList(os.Getenv(PathsVariable)),

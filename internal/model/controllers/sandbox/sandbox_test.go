@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func runPython(t *testing.T, statement string) string {
@@ -111,17 +110,4 @@ func TestSandboxDeniesChangesToOtherProcesses(t *testing.T) {
 	} {
 		testsupport.AssertEqual(t, statement, runPython(t, statement), "succeeded\n")
 	}
-}
-
-func TestMemoryLimitCoversAllProcessesOfAController(t *testing.T) {
-	if _, err := exec.LookPath("python3"); err != nil {
-		t.Skip(err)
-	}
-	// Each process maps three quarters of the limit while the other exists. No page is touched.
-	statement := fmt.Sprintf("child = os.fork()\nregion = mmap.mmap(-1, %d, mmap.MAP_PRIVATE)\nif child: os.wait()", MaxMemoryBytes/4*3)
-	output := runPython(t, statement)
-	if !strings.Contains(output, "succeeded") {
-		t.Fatalf("no process could map its memory: %s", output)
-	}
-	knownbug.Expect(t, "controller-memory-limit-is-per-process", output == "succeeded\nsucceeded\n", "two processes mapped 1.5 times MaxMemoryBytes")
 }

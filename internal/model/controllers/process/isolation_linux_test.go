@@ -1,0 +1,96 @@
+package process
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/controller/wire"
+	"github.com/kobaltline/twin/internal/model/controllers/sandbox"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
+)
+
+func writePythonScript(t *testing.T, script string) []string {
+	t.Helper()
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip("python3 is not installed")
+	}
+	path := filepath.Join(t.TempDir(), "controller")
+	content := "#!/usr/bin/env python3\nimport json, os, socket, subprocess, sys, time\n" + script
+	testsupport.RequireNoError(t, os.WriteFile(path, []byte(content), 0o700))
+	return []string{path}
+}
+
+// readFirstLine returns the first line that script prints as a controller, or else its fault.
+func readFirstLine(t *testing.T, script string) string {
+	t.Helper()
+	started := testsupport.RequireValue((&program{command: writePythonScript(t, script), codec: wire.JSON{}}).startChild(standardIdentity))
+	defer started.stop()
+	started.setDeadline(time.Now().Add(2 * time.Minute))
+	line, err := started.reader.ReadString('\n')
+	if err != nil {
+		fault := started.stopWithFault(err)
+		testsupport.AssertEqual(t, "IsKilled", fault.IsKilled, false)
+		return fault.Error()
+	}
+	return strings.TrimSpace(line)
+}
+
+// checkWakeExpression checks an autoscaler whose wake time depends on a Python expression.
+func checkWakeExpression(t *testing.T, expression string) CheckResult {
+	t.Helper()
+	command := writePythonScript(t, `for line in sys.stdin:
+    batch = json.loads(line)
+    decisions = [{"wake": {"at": request["now"] + 1 + `+expression+`}} for request in batch["autoscaler"]]
+    print(json.dumps({"id": batch["id"], "decisions": decisions}), flush=True)`)
+	result := testsupport.RequireValue(Check(t.Context(), CheckOptions{Command: command, Roles: allRoles[:1], Codecs: allCodecs[:1], Timeout: DefaultTimeout}))[0]
+	if result.Fault != nil && result.Fault.Kind != FaultNondeterministic {
+		t.Fatal(result.Fault)
+	}
+	return result
+}
+
+func TestCheckFindsADependencyOnTheHostNameOrTheLocalDate(t *testing.T) {
+	t.Parallel()
+	for _, expression := range []string{"len(os.uname().nodename)", "time.localtime().tm_wday"} {
+		if result := checkWakeExpression(t, expression); result.Status != CheckFailed {
+			t.Errorf("a controller that reads %s has the status %s", expression, result.Status)
+		}
+	}
+}
+
+func TestCheckFindsADependencyOnTheUTCDate(t *testing.T) {
+	t.Parallel()
+	result := checkWakeExpression(t, "time.gmtime().tm_year")
+	knownbug.Expect(t, "controller-may-depend-on-date", result.Status == CheckPassed, "a controller that reads the year passes")
+}
+
+func TestControllerReadsTheSameHostNameAndTimeZoneOnEveryMachine(t *testing.T) {
+	t.Parallel()
+	output := readFirstLine(t, `print(socket.gethostname(), subprocess.check_output(["uname", "-n"], text=True).strip(), os.environ.get("TZ"))`)
+	testsupport.AssertEqual(t, "output", output, "localhost localhost UTC")
+}
+
+func TestMemoryLimitCoversAllProcessesOfAController(t *testing.T) {
+	output := readFirstLine(t, fmt.Sprintf("os.fork()\nregion = b'x' * %d\ntime.sleep(600)", sandbox.MaxMemoryBytes/4*3))
+	if !strings.Contains(output, "crashed: its 2 processes use") {
+		t.Errorf("two processes with 1.5 times MaxMemoryBytes: %s", output)
+	}
+}
+
+func TestMemoryThatForksShareCountsOnce(t *testing.T) {
+	script := fmt.Sprintf("region = b'x' * %d\nos.fork(); os.fork(); os.fork()\ntime.sleep(1)\nos.write(1, b'alive\\n')", sandbox.MaxMemoryBytes/4)
+	testsupport.AssertEqual(t, "output", readFirstLine(t, script), "alive")
+}
+
+func TestProcessCountOfAControllerIsLimited(t *testing.T) {
+	output := readFirstLine(t, fmt.Sprintf("for _ in range(%d): os.posix_spawn('/bin/sleep', ['sleep', '600'], {})\ntime.sleep(600)", sandbox.MaxProcessCount))
+	if expected := fmt.Sprintf("crashed: it has %d processes", sandbox.MaxProcessCount+1); !strings.Contains(output, expected) {
+		t.Errorf("output is %q; expected %q", output, expected)
+	}
+}
