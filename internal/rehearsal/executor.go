@@ -133,7 +133,7 @@ type runPlan struct {
 // executeRun executes run once ticket gives it a core. A paced run mostly sleeps, and takes none.
 func (x *execution) executeRun(ctx context.Context, ticket *runqueue.Ticket, run model.RunSpec, plan runPlan) (engine.Outcome, error) {
 	options := x.Options
-	options.KeepLog, options.Account = plan.keepLog, options.Account.NewSubaccount()
+	options.KeepLog, options.Account, options.GetPriority = plan.keepLog, options.Account.NewSubaccount(), ticket.ReadPriority
 	if plan.base != nil {
 		options.Base = plan.base.log
 		options.RequireDifferential = plan.stopsOnSpread && plan.base.cost.Seconds > x.MaxInlineCost.Seconds()

@@ -149,6 +149,13 @@ func (t *Ticket) getPriority() int {
 	return priority
 }
 
+// ReadPriority returns the priority of the most urgent task that waits for the ticket's runs.
+func (t *Ticket) ReadPriority() int {
+	t.queue.mutex.Lock()
+	defer t.queue.mutex.Unlock()
+	return t.getPriority()
+}
+
 // RaisePriority lowers the ticket's priority value to at most priority.
 func (t *Ticket) RaisePriority(priority int) {
 	t.queue.update(func() { t.priority = min(t.priority, priority) })

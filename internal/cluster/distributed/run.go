@@ -21,6 +21,8 @@ type RunConfig struct {
 	Simulation       sim.Simulation
 	ModelDescription []byte
 	Settings         Settings
+	// GetPriority, unless it is nil, replaces Settings.Priority for as long as the run waits for its workers.
+	GetPriority func() int
 	// Peers lists the other workers that may host shards. This worker and the first of them get one each, or several.
 	Peers []string
 	// DisableRebalancing keeps shards where they are. It gains nothing in production, and is turned on only to measure

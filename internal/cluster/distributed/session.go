@@ -16,6 +16,10 @@ import (
 	"github.com/kobaltline/twin/internal/rpc/link"
 )
 
+const priorityCheckInterval = 100 * time.Millisecond
+
+var errPriorityRaised = errors.New("the run's priority was raised")
+
 // session is a coordinator's link to a peer that hosts shards. It outlives attempts, so a recovery needs no handshakes
 // of the coordinator, and no peer loads the model again.
 type session struct {
@@ -67,6 +71,9 @@ func (s *session) readReports(account *cpumeter.Account) {
 
 // acquireWorkers leaves a session with exactly the peers among addresses. It excludes all unreachable peers at once.
 func (r *run) acquireWorkers(ctx context.Context, addresses []string) error {
+	if r.config.GetPriority != nil {
+		r.config.Settings.Priority = r.config.GetPriority()
+	}
 	for address := range r.sessions {
 		if !slices.Contains(addresses, address) {
 			r.closeSession(address)
@@ -74,7 +81,14 @@ func (r *run) acquireWorkers(ctx context.Context, addresses []string) error {
 	}
 	missing := slices.DeleteFunc(slices.Clone(addresses[1:]), func(address string) bool { return r.sessions[address] != nil })
 	if r.config.Settings.IsExclusive && (len(missing) > 0 || r.releaseSlot == nil) {
-		return r.acquireExclusively(ctx, addresses)
+		waitContext, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		go r.watchPriority(waitContext, cancel, r.config.Settings.Priority)
+		if err := r.acquireExclusively(waitContext, addresses); !errors.Is(err, errPriorityRaised) {
+			return err
+		}
+		r.releaseWorkers()
+		return r.acquireWorkers(ctx, addresses)
 	}
 	opened, errs := make([]*session, len(missing)), make([]error, len(missing))
 	var dials sync.WaitGroup
@@ -92,6 +106,19 @@ func (r *run) acquireWorkers(ctx context.Context, addresses []string) error {
 		r.excludeFailedPeer(errs[index])
 	}
 	return errors.Join(errs...)
+}
+
+// watchPriority cancels ctx with errPriorityRaised once the run is more urgent than priority.
+func (r *run) watchPriority(ctx context.Context, cancel context.CancelCauseFunc, priority int) {
+	for r.config.GetPriority != nil && ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-time.After(priorityCheckInterval):
+			if r.config.GetPriority() < priority {
+				cancel(errPriorityRaised)
+			}
+		}
+	}
 }
 
 // acquireExclusively waits for the exclusive slot of each worker. Every run takes them in address order, and first

@@ -38,6 +38,7 @@ const (
 	playbackJob
 	ablationJob
 	searchJob
+	promotionJob
 	backgroundJob
 )
 

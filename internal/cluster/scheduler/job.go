@@ -77,6 +77,8 @@ type job struct {
 	blockedAt time.Time
 	// isCompleting reports that the rehearsal's Completion was emitted.
 	isCompleting bool
+	// promotion is the more urgent job that a starved rehearsal was given, or nil. promoted is the reverse link.
+	promotion, promoted *job
 }
 
 // AddRehearsal queues a rehearsal's scenarios. A scenario that another rehearsal already requested with the same
@@ -157,6 +159,7 @@ func (s *Scheduler) RemoveJob(id string) {
 }
 
 func (s *Scheduler) detachTasks(j *job) {
+	s.removePromotion(j)
 	for _, t := range j.pending {
 		t.jobs = removeElement(t.jobs, j)
 		s.updateTask(t)

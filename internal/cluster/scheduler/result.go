@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -46,7 +47,7 @@ func (s *Scheduler) ReceiveResult(now time.Time, session SessionID, result *twin
 	if t == nil || t.result != nil {
 		return
 	}
-	t.owner.cpuSeconds += result.GetCpuSeconds()
+	t.getChargedJob().cpuSeconds += result.GetCpuSeconds()
 	// There is no attempt if a previous leader assigned the task.
 	a := t.findAttempt(w)
 	if a != nil {
@@ -74,7 +75,7 @@ func (s *Scheduler) requeueSpreadTask(w *worker, result *twinv1.TaskResult) {
 	if t == nil || t.result != nil {
 		return
 	}
-	t.owner.cpuSeconds += result.GetCpuSeconds()
+	t.getChargedJob().cpuSeconds += result.GetCpuSeconds()
 	if a := t.findAttempt(w); a != nil {
 		t.startCount-- // The attempt was not interrupted.
 		s.endAttempt(a)
@@ -151,7 +152,8 @@ func (s *Scheduler) failTask(t *task, failure *twinv1.TaskFailure, cause string)
 func (s *Scheduler) finishTask(t *task, incompleteReason string) {
 	s.removeTask(t)
 	s.deliverRunResult(t)
-	for _, j := range t.jobs {
+	// A rehearsal that ends removes its promotion from t.jobs.
+	for _, j := range slices.Clone(t.jobs) {
 		j.pending = removeElement(j.pending, t)
 		if t.analysis != nil {
 			s.output.Analyses = append(s.output.Analyses, AnalysisResult{ID: j.id, Result: t.result})

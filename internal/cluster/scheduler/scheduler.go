@@ -92,6 +92,7 @@ type Scheduler struct {
 	tasks                map[string]*task
 	costs                *simplelru.LRU[costKey, *runCosts]
 	pairResults          *resultCache
+	starvationTimers     [priorityCount]starvationTimer
 	// lastBusy is the last time at which a job or a task existed.
 	lastBusy time.Time
 
@@ -136,6 +137,10 @@ func (s *Scheduler) Step(now time.Time) Output {
 	}
 	if !s.isAdopting && !s.saves.isFull() && len(s.tasks) > 0 {
 		s.placeQueuedTasks(now)
+	}
+	// Before the placement, a core that more urgent work is about to take would count as free.
+	if s.lastTick.Equal(now) {
+		s.promoteStarvedTasks(now)
 	}
 	if len(s.jobs)+len(s.tasks) > 0 {
 		s.lastBusy = now

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 // setCandidateSeconds gives the candidate of each change its cost, and the others 1 s.
@@ -118,6 +117,28 @@ func TestBatchRehearsalEndsUnderSustainedLoadOfHigherPriority(t *testing.T) {
 	s.mustSubmit("normal", "alice", 700, makeWide)
 	s.mustSubmit("batch", "bob", 1, makeWide, withPriority(api.PriorityBatch))
 	s.advance(10 * time.Minute)
-	_, isCompleted := s.completed["batch"]
-	knownbug.Expect(t, "higher-priorities-starve-a-rehearsal", !isCompleted, "a task of one second has waited for 10 minutes")
+	s.requireWaitBelow("batch", 2*starvationTimeout)
+	if batch := s.completed["batch"]; batch.wait < starvationTimeout || batch.CPUSeconds == 0 {
+		t.Errorf("the batch rehearsal ended after %v, with %v CPU seconds", batch.wait, batch.CPUSeconds)
+	}
+}
+
+func TestPausedRehearsalsWithReplicatesEndUnderSustainedUrgentLoad(t *testing.T) {
+	s := newSimulation(t, 2, 1)
+	s.setPlan(taskPlan{control: 1, candidate: 1, batches: []int{2}})
+	s.mustSubmit("canceled", "bob", 3, makeWide, withPriority(api.PriorityBatch))
+	s.mustSubmit("batch", "bob", 3, makeWide, withPriority(api.PriorityBatch))
+	s.advance(time.Second)
+	s.mustSubmit("normal", "carol", 3)
+	s.advance(time.Second)
+	s.mustSubmit("urgent", "alice", 300, makeWide, withPriority(api.PriorityUrgent))
+	s.advance(starvationTimeout + time.Second)
+	s.removeRehearsal("canceled")
+	s.drainQueue()
+	s.requireWaitBelow("normal", 5*starvationTimeout)
+	s.requireWaitBelow("batch", 6*starvationTimeout)
+	hasJobs := func(f *flow) bool { return f.kind != backgroundJob && len(f.jobs) > 0 }
+	if s.saveCounts["canceledscenario-0"] > 0 || slices.ContainsFunc(s.scheduler.flows, hasJobs) {
+		t.Errorf("a promotion outlived its rehearsal")
+	}
 }

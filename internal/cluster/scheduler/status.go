@@ -96,7 +96,7 @@ func (s *Scheduler) ListRunningTasks(now time.Time, limit int) []api.RunningTask
 			PendingScenario: a.describeProgress(), ElapsedSeconds: now.Sub(a.startedAt).Seconds(),
 			PeerCount: len(a.progress.GetPeerAddresses()), Rollbacks: a.progress.GetRollbacks(),
 		}
-		if owner := a.task.owner; owner.flow.kind == rehearsalJob {
+		if owner := a.task.getChargedJob(); owner.flow.kind == rehearsalJob {
 			tasks[index].Rehearsal = owner.id
 		}
 	}

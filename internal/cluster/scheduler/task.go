@@ -83,6 +83,9 @@ func computeTaskID(parts ...any) string {
 	return hex.EncodeToString(digest[:16])
 }
 
+// getChargedJob returns the job whose client is shown the task and its CPU time.
+func (t *task) getChargedJob() *job { return cmp.Or(t.owner.promoted, t.owner) }
+
 func (t *task) isPaced() bool { return t.input.Options.Speed > 0 && t.run == nil }
 
 func (t *task) isControl() bool { return t.identity.Kind == twinv1.TaskKind_TASK_KIND_CONTROL }

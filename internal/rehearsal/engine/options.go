@@ -68,8 +68,8 @@ type Options struct {
 
 	// Peers lists other workers, most preferred first, that may host shards and copies of checkpoints.
 	Peers []string
-	// Priority ranks the run on the peers that host its shards. A lower value is more urgent.
-	Priority int
+	// GetPriority ranks the run on the peers that host its shards. A lower value is more urgent.
+	GetPriority func() int
 	// CheckpointHolders lists the workers that may hold a checkpoint of an earlier execution of the run.
 	CheckpointHolders []string
 	// OnCheckpointStored is called after a peer has stored a checkpoint. It must not block.

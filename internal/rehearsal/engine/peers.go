@@ -61,7 +61,7 @@ func (r *run) newRunConfig() (distributed.RunConfig, error) {
 	if err != nil {
 		return config, err
 	}
-	config.Settings.Priority, config.Settings.IsPaced = r.options.Priority, r.options.Speed > 0
+	config.GetPriority, config.Settings.IsPaced = r.options.GetPriority, r.options.Speed > 0
 	if r.fleet.IsDivided() {
 		config.Settings.IsExclusive = true
 		config.Settings.Limits.MaxHistoryBytes, config.RecordFile = dividedHistoryBytes, r.engine.Node.NewSpillFile()
