@@ -6,4 +6,3 @@
 - Cause: The sandbox granted the whole grandparent directory of the interpreter's path. The same held for `~/.local` and for a virtual environment in a project's root.
 - Fix: Only the program and library directories of an installation are readable, and a link counts only in a virtual environment or a `shims` directory. The filter also denies `prlimit64` and `setpriority` on other processes.
 - Test: TestOnlyTheInstallationOfAnInterpreterIsReadable, TestSandboxDeniesChangesToOtherProcesses.
-- Still open: the memory limit is per process, and the process count is unlimited. A shared limit needs a cgroup, which an unprivileged worker lacks; denying `fork` breaks shell wrappers and pyenv. TestMemoryLimitCoversAllProcessesOfAController shows it.
