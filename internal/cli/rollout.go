@@ -13,6 +13,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
@@ -54,6 +55,9 @@ func newRolloutStartCommand() *cobra.Command {
 			request.Rehearsal = arguments[0]
 			if changePath != "" {
 				change, err := spec.LoadChange(changePath)
+				if err == nil {
+					_, err = snapshot.PinControllers(changePath, &change)
+				}
 				if err != nil {
 					return err
 				}

@@ -2,11 +2,12 @@
 
 Found by a reviewer (a model). One agent can halt the fleet with an invented halt, or reverse a rollout by reporting its host as unhealthy.
 
-Considered: accepting only the halts that a server knows. A halt that was sent without a majority may survive only in the agents
-(`TestHaltWithoutAMajoritySurvivesInTheAgentsAlone`), and that would lose it. A signature would tell the two apart, but the agents of a6dcb8e
-store none, so unsigned halts must stay valid while any of those runs. It is also a new protocol.
+- Failed attempt: servers adopted unknown halts only from relays. The invented halt was ignored, and so was a real one:
+  in `TestHaltWithoutAMajoritySurvivesInTheAgentsAlone` it never committed, and the rollout stayed `running`.
+- Rejected: signatures, which are a new protocol. Servers of a6dcb8e sign nothing, and an agent may return with one of their halts at any time.
+  Refusing it loses a real halt, and accepting it admits every invented one. A replaced authority or a restore would invalidate real signatures too.
 
 No signature helps against a false health report: the agent is the only source of its host's health, and ignoring one host would ignore a canary.
-Both only stop or reverse a rollout.
+Both only stop or reverse a rollout. Neither breaks a promise, because docs/promises.md excludes processes that lie.
 
-Test: `TestRelayIgnoresAHaltThatNoOperatorSent`, an expected failure.
+Test: `TestServerIgnoresAHaltThatNoClientSent`, an expected failure. It replaces a test of a relay's forwarding of confirmations, which halt nothing.

@@ -3,8 +3,9 @@
 Found by a developer (a model), in the documents.
 
 - **A server with an empty disk cannot authenticate a halt. Open.** It has no hash of any token, so without its peers it cannot tell an operator from
-  anyone else. Two fixes were considered and rejected. Broadcasting unauthenticated halts lets anyone on the network halt the fleet, because agents
-  store a halt and pass it upstream. Tokens that the authority signs would need every token issued again, and that server would accept all revoked ones.
+  anyone else. Promise 4 excludes this case. An attempt that broadcast before authenticating fixed it, and also broadcast the halt of an unknown token
+  (`TestRecoveringServerBroadcastsAuthorizedHalt` failed). Agents store a halt and pass it upstream, so anyone on the network could halt the fleet.
+  Tokens that the authority signs would need every token issued again, and that server would accept all revoked ones.
   `twin halt` exits 3, and agents that reach only that server get no permit, so they stop within 3 s.
   Expected failure: `TestServerWithAnEmptyDiskBroadcastsHalt`.
 - **A paused virtual machine can apply on an old permit. No fix is possible.** If a pause freezes every clock of the guest, the agent's state is the

@@ -1,10 +1,10 @@
-# older-snapshot-keeps-later-secret (open)
+# older-snapshot-keeps-later-secret
 
-Found by a developer (a model), while fixing [later-secret-stays-in-answers](later-secret-stays-in-answers.md). A viewer can
+Found by a developer (a model), while fixing [later-secret-stays-in-answers](later-secret-stays-in-answers.md). A viewer could
 download a snapshot that was stored before a key became secret, and read the key's value from fleet.yaml or from a push.
 
 - Cause: a snapshot is redacted once, when it is built.
-- Why an answer cannot be redacted: a chunk's name is the hash of its bytes, which every client verifies. A rewritten snapshot has
-  another ID, for which no verdict holds. Refusing the chunk would end `twin replay` and `twin explain` for all earlier rehearsals.
-- Workaround: replace the value, which viewers could read before, or delete those snapshots.
-- Test: `TestLaterDeclarationHidesAValueInEarlierSnapshots`, an expected failure.
+- Fix: a server inspects each chunk that a viewer or proposer requests, and refuses one with a value that the newest recording makes secret. Operators can read such values in a backup anyway.
+- Rejected: redacting the chunk. Its name is the hash of its bytes, and no verdict holds for a rewritten snapshot.
+- Test: `TestLaterDeclarationHidesAValueInEarlierSnapshots`, `TestFindSecretKey`
+- Cost: `twin replay` on such a snapshot needs an operator. Workers still load it, and copies from before the declaration cannot be recalled.

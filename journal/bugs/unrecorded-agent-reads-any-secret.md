@@ -1,12 +1,14 @@
 # unrecorded-agent-reads-any-secret (open)
 
-Found by a reviewer (a model). An agent names its own service. If no recording lists its host, it gets that service's secrets. Any agent gets the other values (agent-reads-values-of-other-service).
+Found by a reviewer (a model). An agent names its own service. If no recording lists its host in a service, it gets that service's secrets.
 
-Attempt: withholding secrets from every host that the newest recording lacks is one condition in `isMachineElsewhere`, and stopped the
-leak in the test. It was undone. a6dcb8e documents that a new host gets the committed config at once, and with the change each new host
-would serve without its password until the next import. Withholding the other values would do the same to a host that moves to another service.
+- Failed attempt: `isMachineElsewhere` also held for hosts that the newest recording lacks. On real processes the leak stopped, and
+  `TestNewHostGetsItsSecretWithTheFirstReload` failed: an honest new host reloaded without its password. Every host that an autoscaler adds would
+  run so until the next import, which is worse than the leak.
+- Rejected: keeping a host in the first service that it names. Its certificate also covers any number of new names `MACHINE/NAME`.
 
-The server's inputs are the certificate's host names and the recording, and they are equal for an honest new host and a lying one. A fix needs
-the service in the certificate, which is a new feature. Until then, give each agent a certificate for only its own host, and keep those hosts in the recording.
+No fix keeps the promise that a new host gets the committed config at once. The server's inputs are the certificate's host names, the recording and the request.
+They are equal for a new host of a service and for one that only claims to be. The service would have to be in the certificate, which is a new feature, and
+would protect nothing until every certificate is issued again. docs/promises.md excludes processes that lie.
 
 Test: `TestAgentGetsOnlyTheValuesOfItsOwnService`, an expected failure.

@@ -2,7 +2,9 @@ package gate
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
 	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
@@ -133,12 +136,25 @@ func TestStageRehearsalsGetAReferenceAfterTheKeyBecomesSecret(t *testing.T) {
 }
 
 func TestLaterDeclarationHidesAValueInEarlierSnapshots(t *testing.T) {
-	c := startCluster(t, localcluster.Options{})
-	older := c.storeRecording(strings.Replace(fleetConfig, "threads: 16", "threads: 16, mode: hunter2", 1))
+	c := startCluster(t, localcluster.Options{}, "api")
+	c.completeChange("set: {db_password: correct-horse, threads: 12}")
+	withoutValue := c.rehearseChange("services: [api], set: {threads: 13}").Snapshot
+	c.completeChange("set: {mode: hunter1}")
+	withPush := c.rehearseChange("services: [api], set: {threads: 13}").Snapshot
+	withDefault := c.storeRecording(strings.Replace(fleetConfig, "threads: 16", "threads: 16, mode: hunter2", 1))
 	c.declareModeSecret()
-	viewer := c.Client.WithToken(strings.TrimSpace(c.runCommand("token", "create", "--name", "reader", "--role", "viewer")))
-	topology := testsupport.RequireValue(snapshot.OpenTopology(t.Context(), older, viewer.FetchChunk))
-	knownbug.Expect(t, "older-snapshot-keeps-later-secret", topology.Config.Defaults["mode"] == "hunter2", "a viewer reads the value in the snapshot's chunks")
+	redacted := c.rehearseChange("services: [api], set: {threads: 13}").Snapshot
+	for _, role := range []api.Role{api.RoleViewer, api.RoleProposer, api.RoleOperator} {
+		reader := c.Client.WithToken(strings.TrimSpace(c.runCommand("token", "create", "--name", "reader", "--role", string(role))))
+		for id, hasValue := range map[string]bool{withoutValue: false, withPush: true, withDefault: true, redacted: false} {
+			_, err := snapshot.Open(t.Context(), id, reader.FetchChunk)
+			if !hasValue || role == api.RoleOperator {
+				testsupport.RequireNoError(t, err)
+			} else if !api.HasCode(err, api.CodeForbidden) {
+				t.Errorf("a %s downloads snapshot %s with the error %v; expected %s", role, id, err, api.CodeForbidden)
+			}
+		}
+	}
 }
 
 func TestAgentGetsOnlyTheValuesOfItsOwnService(t *testing.T) {
@@ -154,4 +170,38 @@ func TestAgentGetsOnlyTheValuesOfItsOwnService(t *testing.T) {
 			knownbug.Expect(t, name, c.readValue(test.host, test.key) != "", "the agent names api, and gets "+test.key)
 		})
 	}
+}
+
+func TestSecretDefaultOfAControllerSettingIsRedacted(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	declareController := func(token string) string {
+		return "controllers: {autoscaler: {executable: ./scaler, args: [controller, serve, autoscaler], settings: {autoscaler.api_token: " + token + ", autoscaler.token_rate: 4711}}}\n"
+	}
+	c.runCommand("fleet", "generate", "--hosts", "20", "--services", "2", "--out", c.Directory.Join("generated"))
+	testsupport.RequireNoError(t, os.WriteFile(c.Directory.Join("generated/scaler"), testsupport.RequireValue(os.ReadFile(clustertest.BuildExecutable(t))), 0o700))
+	c.writeFile("generated/fleet.yaml", declareController("hunter1"))
+	c.runCommand("snapshot", "create", c.Directory.Join("generated"))
+	path := c.writeFile("generated/upgrade.yaml", "services: all\n"+declareController("hunter2"))
+	upgrade := clustertest.RunJSON[api.Rehearsal](t, c.Cluster, 0, "rehearse", path)
+	topology := testsupport.RequireValue(snapshot.OpenTopology(t.Context(), upgrade.Snapshot, c.Client.FetchChunk))
+	documents := []string{fmt.Sprint(topology.Config.Controllers), c.runCommand("config", "export"), c.getDocument("/v1/rehearsals/" + upgrade.ID + "/input")}
+	c.runCommand("approve", upgrade.ID, "--reason", "test")
+	rolloutID := c.waitForStatus(c.startRollout(upgrade.ID, "--change", path), api.RolloutComplete).ID
+	derivedID := c.rehearseChange("services: all, set: {mode: fast}").Snapshot
+	for _, document := range append(documents, c.runCommand("config", "export"), c.getDocument("/v1/chunks/"+derivedID)) {
+		if strings.Contains(document, "hunter") || !strings.Contains(document, "4711") {
+			t.Errorf("expected the default of token_rate, and not that of api_token: %.300s", document)
+		}
+	}
+	c.runCommand("replay", upgrade.ID)
+	c.runCommand("rollout", "revert", rolloutID)
+	c.waitForStatus(rolloutID, api.RolloutReverted)
+}
+
+func TestNewHostGetsItsSecretWithTheFirstReload(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	c.completeChange("set: {db_password: correct-horse, mode: fast}")
+	c.startAgent("api-new", "api")
+	c.waitUntil("the new host reloads", func() bool { return len(c.readReloads("api-new")) > 0 })
+	testsupport.AssertEqual(t, "db_password", string(c.readReloads("api-new")[0].Config["db_password"]), `"correct-horse"`)
 }

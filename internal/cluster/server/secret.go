@@ -2,29 +2,43 @@ package server
 
 import (
 	"context"
+	"io"
 	"maps"
+	"net/http"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-// mapValues returns a copy of change in which convert has replaced each value of `set`.
+// mapValues returns a copy of change in which convert has replaced each value of `set`, and each default of
+// a controller's setting but the empty string.
 func mapValues(change *spec.Change, convert func(key string, value spec.Value) spec.Value) *spec.Change {
-	return change.MapEdits(func(edit spec.Edit) spec.Edit {
+	mapped := change.MapEdits(func(edit spec.Edit) spec.Edit {
 		edit.Set = maps.Clone(edit.Set)
 		for key, value := range edit.Set {
 			edit.Set[key] = convert(key, value)
 		}
 		return edit
 	})
+	mapped.Controllers = maps.Clone(change.Controllers)
+	for name, process := range change.Controllers {
+		process.Settings = maps.Clone(process.Settings)
+		for key, value := range process.Settings {
+			if value != spec.NewStringValue("") {
+				process.Settings[key] = convert(key, value)
+			}
+		}
+		mapped.Controllers[name] = process
+	}
+	return mapped
 }
 
 // sealAllSecrets is sealSecrets for the keys that are secret in the rehearsed fleet or in the newest recording.
 func (s *Server) sealAllSecrets(ctx context.Context, rehearsed *spec.FleetConfig, change *spec.Change) (*spec.Change, error) {
-	rehearsed = rehearsed.UpgradeControllers(change)
 	var latest ledger.Snapshot
 	err := s.ledger.ReadLocal(func(view *ledger.View) error {
 		latest, _ = view.GetLatestRecording()
@@ -52,7 +66,7 @@ func (s *Server) sealStoredChange(ctx context.Context, snapshotID string, change
 	if err != nil {
 		return nil, err
 	}
-	sealed, err := s.sealSecrets(context.WithValue(ctx, callerKey{}, ledger.Token{}), topology.Config.UpgradeControllers(change), change)
+	sealed, err := s.sealSecrets(context.WithValue(ctx, callerKey{}, ledger.Token{}), &topology.Config, change)
 	if err != nil {
 		return nil, err
 	}
@@ -61,6 +75,7 @@ func (s *Server) sealStoredChange(ctx context.Context, snapshotID string, change
 
 // sealSecrets saves the secret values of change in the ledger, and returns the change with their references.
 func (s *Server) sealSecrets(ctx context.Context, fleet *spec.FleetConfig, change *spec.Change) (*spec.Change, error) {
+	fleet = fleet.UpgradeControllers(change)
 	change = fleet.RemovePreviousSecrets(change)
 	caller, _ := ctx.Value(callerKey{}).(ledger.Token)
 	var secrets []ledger.Secret
@@ -102,4 +117,21 @@ func unsealValue(view *ledger.View, key string, value spec.Value) (spec.Value, e
 		return value, api.Errorf(api.CodeGateRefused, "%s is not a reference to a value of %s in this cluster; rehearse the change with the value itself", value, key)
 	}
 	return secret.Value.Decode(), nil
+}
+
+// authorizeChunk refuses a chunk with a value that has become secret since it was stored. Its digest rules out
+// a redaction. An operator may read it, as in a backup.
+func (s *Server) authorizeChunk(r *http.Request, chunk io.Reader) error {
+	if api.Role(getCaller(r).Role).Includes(api.RoleOperator) {
+		return nil
+	}
+	fleet, err := s.getRedactionConfig(r.Context())
+	if err != nil {
+		return err
+	}
+	key, err := snapshot.FindSecretKey(chunk, fleet)
+	if key != "" {
+		return api.Errorf(api.CodeForbidden, "the snapshot holds a value of %s, which is now a secret key, so its download needs the role %s", key, api.RoleOperator)
+	}
+	return err
 }

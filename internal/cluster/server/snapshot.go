@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -49,9 +50,14 @@ func (s *Server) serveChunk(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer chunk.Close()
+	var inspected bytes.Buffer
+	if err := s.authorizeChunk(r, io.TeeReader(chunk, &inspected)); err != nil {
+		writeError(w, err)
+		return
+	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	_, _ = io.Copy(w, chunk) // The client detects truncation by the digest.
+	_, _ = io.Copy(w, io.MultiReader(&inspected, chunk)) // The client detects truncation by the digest.
 }
 
 // announceSnapshot makes the workers download a snapshot's chunks as they are uploaded.

@@ -112,10 +112,28 @@ func (f *FleetConfig) RedactEdit(edit Edit) Edit {
 	return edit
 }
 
+// RedactControllers returns a copy of controllers without the secret defaults of their settings. An empty string is kept.
+func (f *FleetConfig) RedactControllers(controllers map[ControllerName]ControllerProcess) map[ControllerName]ControllerProcess {
+	declared, redacted := *f, maps.Clone(controllers)
+	declared.Controllers = controllers
+	for name, process := range controllers {
+		process.Settings = maps.Clone(process.Settings)
+		for key, value := range process.Settings {
+			if value != NewStringValue("") {
+				process.Settings[key] = declared.RedactValue(key, value)
+			}
+		}
+		redacted[name] = process
+	}
+	return redacted
+}
+
 // RedactChange returns a copy of the change without secret values. It has the same digest and the same
 // effect on the model. After a round trip through JSON, WithDigest restores the digest.
 func (f *FleetConfig) RedactChange(change *Change) *Change {
-	return f.RemovePreviousSecrets(change).MapEdits(f.UpgradeControllers(change).RedactEdit).WithDigest(change.Digest())
+	redacted := f.RemovePreviousSecrets(change).MapEdits(f.UpgradeControllers(change).RedactEdit)
+	redacted.Controllers = f.RedactControllers(change.Controllers)
+	return redacted.WithDigest(change.Digest())
 }
 
 // RemovePreviousSecrets returns a copy of the change without the secret values of Previous.
@@ -143,5 +161,6 @@ func (f *FleetConfig) RedactSettings() FleetConfig {
 	redacted.Defaults = f.RedactEdit(Edit{Set: f.Defaults}).Set
 	redacted.ImportedDefaults = f.RedactEdit(Edit{Set: f.ImportedDefaults}).Set
 	redacted.Services, redacted.Imported = redactServices(f.Services), redactServices(f.Imported)
+	redacted.Controllers = f.RedactControllers(f.Controllers)
 	return redacted
 }

@@ -102,6 +102,7 @@ func ListOverrides(fleet *snapshot.Fleet, service string, config rollout.Service
 // single zones or hosts, and cannot remove a default from one service. Secret values are left out.
 func ExportConfig(fleet *snapshot.Fleet) spec.FleetConfig {
 	exported := fleet.Config
+	exported.Controllers = fleet.Config.RedactControllers(fleet.Config.Controllers)
 	copySettings := func(service string, settings spec.Settings, isTopLayer bool) spec.Settings {
 		copied := spec.Settings{}
 		maps.Copy(copied, settings)

@@ -173,6 +173,7 @@ func RedactSuggestions(fleet *spec.FleetConfig, document api.Suggestions) api.Su
 	for index := range document.Suggestions {
 		suggestion := &document.Suggestions[index]
 		suggestion.Change = fleet.RemovePreviousSecrets(suggestion.Change)
+		suggestion.Change.Controllers = fleet.RedactControllers(suggestion.Change.Controllers)
 		var secretKeys []string
 		for _, edit := range fleet.RedactChange(suggestion.Change).Edits {
 			for key, value := range edit.Set {
