@@ -61,7 +61,20 @@ func (s *summarizer) inferSize(config *spec.Config, lateSample, lastSample int) 
 
 // HasUncertainSize reports whether a service may have fewer hosts than its runs, and nothing states its replicas.
 func (p *Prepared) HasUncertainSize(service int) bool {
-	return p.recordings[service].hasUncertainSize && !p.baseParameters[service].configs[0].Autoscaler.Enabled && !p.hasPushedReplicas(service)
+	return !p.baseParameters[service].configs[0].Autoscaler.Enabled && !p.hasPushedReplicas(service) &&
+		(p.recordings[service].hasUncertainSize || p.endsWithPushedSize(service))
+}
+
+// endsWithPushedSize reports whether only a push states the replicas of a service's last sample.
+func (p *Prepared) endsWithPushedSize(service int) bool {
+	fleet := &p.Snapshot.Fleet
+	name := fleet.Services[service].Name
+	hasReplicas := func(edits ...spec.Edit) bool {
+		config, _ := fleet.Config.Resolve(name, spec.Inferred{}, edits...) // Only the autoscaler's limits can be invalid.
+		return config.Replicas > 0
+	}
+	edits := fleet.ListRecordedEdits(name, nil, fleet.SampleCount-1)
+	return len(edits) > 0 && hasReplicas(edits...) && !hasReplicas()
 }
 
 func (p *Prepared) hasPushedReplicas(service int) bool {

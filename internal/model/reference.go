@@ -47,8 +47,7 @@ func newReference(fleet *snapshot.Fleet, source *recording) (r *reference, err e
 	if err != nil {
 		return nil, err
 	}
-	recordedEdits := fleet.ListRecordedEdits(r.name, nil, fleet.SampleCount/2)
-	r.recorded, err = fleet.Config.ResolveFrom(r.configBase, r.name, r.inferred, recordedEdits...)
+	r.recorded, err = r.resolveRecorded(fleet, nil, fleet.SampleCount/2)
 	if err != nil {
 		return nil, err
 	}
@@ -57,9 +56,19 @@ func newReference(fleet *snapshot.Fleet, source *recording) (r *reference, err e
 	return r, r.resolveCostPeriods(fleet)
 }
 
+// resolveRecorded returns the config of a host at a sample, without its autoscaler.min_hosts. A reference does not need
+// that, and an earlier value can contradict the maximum in fleet.yaml.
+func (r *reference) resolveRecorded(fleet *snapshot.Fleet, host *snapshot.Host, sample int) (spec.Config, error) {
+	edits := fleet.ListRecordedEdits(r.name, host, sample)
+	if len(edits) > 0 {
+		edits = append(edits, spec.Edit{Set: spec.Settings{"autoscaler.min_hosts": "0"}})
+	}
+	return fleet.Config.ResolveFrom(r.configBase, r.name, r.inferred, edits...)
+}
+
 func (r *reference) resolveCostPeriods(fleet *snapshot.Fleet) error {
 	pushSamples := fleet.ListPushSamples(r.name)
-	if len(pushSamples) == 0 && fleet.HasUniformConfig(r.name, nil) {
+	if len(pushSamples) == 0 && fleet.HasUniformRecordedConfig(r.name) {
 		return nil
 	}
 	maxCost := r.recorded.CPUCost
@@ -71,8 +80,7 @@ func (r *reference) resolveCostPeriods(fleet *snapshot.Fleet) error {
 		var callFactorSum, memberCount spec.Ratio
 		for slot := range r.slots {
 			source := &fleet.Services[r.index].Slots[slot]
-			edits := fleet.ListRecordedEdits(r.name, &source.Host, sample)
-			config, err := fleet.Config.ResolveFrom(r.configBase, r.name, r.inferred, edits...)
+			config, err := r.resolveRecorded(fleet, &source.Host, sample)
 			if err != nil {
 				return err
 			}

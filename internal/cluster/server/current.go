@@ -256,14 +256,15 @@ func (s *Server) pinConfigs(ctx context.Context, latestID string, configs mix.Co
 	if err != nil {
 		return pinned, err
 	}
+	var past mix.Past
 	err = s.ledger.ReadLocal(func(view *ledger.View) error {
-		configs = configs.AddSuperseded(&recording.Fleet, view.ListRolloutEdits)
+		past = mix.ReadPast(&recording.Fleet, configs, view)
 		return nil
 	})
 	if err != nil {
 		return pinned, err
 	}
-	built, err := mix.Build(&recording.Fleet, configs, stage)
+	built, err := mix.Build(&recording.Fleet, configs, past, stage)
 	if err = cmp.Or(err, snapshot.CheckModelVersion(recording.ID, recording.Manifest.ModelVersion, "the cluster")); err != nil {
 		return pinned, err
 	}

@@ -198,6 +198,7 @@ func (a *startAttempt) resolveStart(ctx context.Context) (*rollout.Recording, er
 			}
 		}
 		a.start.Edits = edits.GroupServices()
+		a.start.Definition.HasAccept = len(a.change.Accept) > 0 && view.HasVersion3()
 		policy, err := a.readPolicy(view)
 		if err != nil {
 			return err

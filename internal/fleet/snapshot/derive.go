@@ -66,7 +66,11 @@ func (f *Fleet) normalizePushes(pushes []Push) (normalized []Push) {
 		push.Zones = slices.Compact(slices.Sorted(slices.Values(push.Zones)))
 		push.Hosts = slices.Compact(slices.Sorted(slices.Values(push.Hosts)))
 		push.Edit, push.Previous = f.Config.RedactEdit(push.Edit), f.Config.RedactEdit(push.Previous)
-		switch sample := f.findAppliedSample(&push); sample {
+		push.Baseline = f.Config.RedactEdit(push.Baseline)
+		if push.RemovedUnixMilli != 0 {
+			push.RemovedUnixMilli = f.SampleTime(f.findSampleFrom(push.RemovedUnixMilli)).UnixMilli()
+		}
+		switch sample := f.findSampleFrom(push.AppliedUnixMilli); sample {
 		case f.SampleCount:
 			push.AppliedUnixMilli = 0
 		case 0:
@@ -124,7 +128,8 @@ func (f *Fleet) loadMix(ctx context.Context, stored StoredMix, fetch FetchChunk)
 }
 
 func (f *Fleet) setMix(mix Mix) {
-	f.Mix, f.pushIndex, f.stageIndex = mix, newPushIndex(mix.Pushes), newPushIndex(mix.Stage)
+	f.Mix, f.stageIndex = mix, newPushIndex(mix.Stage, false)
+	f.pushIndex, f.recordedIndex = newPushIndex(mix.Pushes, false), newPushIndex(mix.Pushes, true)
 }
 
 // applyUpgrades sets the fleet's controllers from givenControllers and the manifest.

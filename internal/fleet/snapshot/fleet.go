@@ -66,8 +66,8 @@ type Fleet struct {
 	// nil in a snapshot from OpenTopology.
 	PackedCPU *PackedCPU
 
-	// pushIndex and stageIndex index Mix.Pushes and Mix.Stage.
-	pushIndex, stageIndex pushIndex
+	// pushIndex and stageIndex index Mix.Pushes and Mix.Stage. recordedIndex also has the removed pushes.
+	pushIndex, recordedIndex, stageIndex pushIndex
 }
 
 // Zone is a failure domain with its own spare pool. Region is empty if the fleet names none.

@@ -27,6 +27,10 @@ type Push struct {
 	Previous spec.Edit `json:"previous,omitzero"`
 	// AppliedUnixMilli is the time from which a recording reflects the push. 0 means that none does.
 	AppliedUnixMilli int64 `json:"applied_unix_ms,omitempty"`
+	// RemovedUnixMilli, if it is not 0, is the time at which the push was replaced or reverted. No run has such a push.
+	RemovedUnixMilli int64 `json:"removed_unix_ms,omitempty"`
+	// Baseline holds values against which the service's pushes are judged, instead of those of fleet.yaml.
+	Baseline spec.Edit `json:"baseline,omitzero"`
 }
 
 // coversHost takes nil for a host whose name and zone are unknown.
@@ -41,13 +45,16 @@ func (p *Push) coversHost(host *Host) bool {
 // pushIndex maps a service to its pushes, in order. The empty name has the pushes of all other services.
 type pushIndex map[string][]*Push
 
-func newPushIndex(pushes []Push) pushIndex {
+func newPushIndex(pushes []Push, includesRemoved bool) pushIndex {
 	if len(pushes) == 0 {
 		return nil
 	}
 	index := pushIndex{"": nil}
 	for position := range pushes {
 		push := &pushes[position]
+		if push.RemovedUnixMilli != 0 && !includesRemoved {
+			continue
+		}
 		if push.Service == "" {
 			for service := range index {
 				index[service] = append(index[service], push)
@@ -99,13 +106,25 @@ func (f *Fleet) ListServiceEdits(service string) (edits []spec.Edit) {
 	return edits
 }
 
+// ListBaselineEdits returns the edits with which Config resolves to the baseline of a service.
+func (f *Fleet) ListBaselineEdits(service string) (edits []spec.Edit) {
+	for _, push := range f.pushIndex.listPushes(service) {
+		if !push.Baseline.IsEmpty() {
+			edits = append(edits, push.Baseline)
+		}
+	}
+	return edits
+}
+
 // ListRecordedEdits is ListCurrentEdits for the config that the host had at a sample of the recording.
 func (f *Fleet) ListRecordedEdits(service string, host *Host, sample int) []spec.Edit {
 	var undone, applied []spec.Edit
-	for _, push := range f.listHostPushes(f.pushIndex, service, host) {
-		if f.findAppliedSample(push) <= sample {
+	for _, push := range f.listHostPushes(f.recordedIndex, service, host) {
+		switch {
+		case f.findSampleFrom(push.RemovedUnixMilli) <= sample:
+		case f.findSampleFrom(push.AppliedUnixMilli) <= sample:
 			applied = append(applied, push.Edit)
-		} else if !push.Previous.IsEmpty() {
+		case !push.Previous.IsEmpty():
 			undone = append(undone, push.Previous)
 		}
 	}
@@ -113,21 +132,23 @@ func (f *Fleet) ListRecordedEdits(service string, host *Host, sample int) []spec
 	return append(undone, applied...)
 }
 
-// findAppliedSample returns the first sample that reflects a push, or SampleCount if none does.
-func (w Window) findAppliedSample(push *Push) int {
-	if push.AppliedUnixMilli == 0 {
+// findSampleFrom returns the first sample from a time of a push on, or SampleCount if there is none or that time is 0.
+func (w Window) findSampleFrom(unixMilli int64) int {
+	if unixMilli == 0 {
 		return w.SampleCount
 	}
-	offset := min(max(spec.Duration(push.AppliedUnixMilli-w.StartUnixMilli), 0), w.Duration())
+	offset := min(max(spec.Duration(unixMilli-w.StartUnixMilli), 0), w.Duration())
 	return int((offset + w.Interval - 1) / w.Interval)
 }
 
 // ListPushSamples returns the sorted samples, after the first, at which ListRecordedEdits changes for some
 // host of a service.
 func (f *Fleet) ListPushSamples(service string) (samples []int) {
-	for _, push := range f.pushIndex.listPushes(service) {
-		if sample := f.findAppliedSample(push); sample > 0 && sample < f.SampleCount {
-			samples = append(samples, sample)
+	for _, push := range f.recordedIndex.listPushes(service) {
+		for _, unixMilli := range []int64{push.AppliedUnixMilli, push.RemovedUnixMilli} {
+			if sample := f.findSampleFrom(unixMilli); sample > 0 && sample < f.SampleCount {
+				samples = append(samples, sample)
+			}
 		}
 	}
 	slices.Sort(samples)
@@ -158,9 +179,15 @@ func (f *Fleet) GetChangeEdit(change *spec.Change, service string, host *Host) (
 	return edit, true
 }
 
+func isPartial(push *Push) bool { return !push.coversHost(nil) }
+
+// HasUniformRecordedConfig reports whether ListRecordedEdits is equal for all hosts of a service.
+func (f *Fleet) HasUniformRecordedConfig(service string) bool {
+	return !slices.ContainsFunc(f.recordedIndex.listPushes(service), isPartial)
+}
+
 // HasUniformConfig reports whether every host of a service has the edits of a nil host. change may be nil.
 func (f *Fleet) HasUniformConfig(service string, change *spec.Change) bool {
-	isPartial := func(push *Push) bool { return !push.coversHost(nil) }
 	if slices.ContainsFunc(f.pushIndex.listPushes(service), isPartial) {
 		return false
 	}
@@ -186,7 +213,7 @@ func (f *Fleet) ListPushedHosts(service string) (hosts []PushedHost) {
 				hosts = append(hosts, PushedHost{Host: Host{Name: name, Zone: zone}, IsInStage: position < len(stage)})
 			}
 			host := &hosts[indexes[name]]
-			host.IsRecent = host.IsRecent || f.findAppliedSample(push) > 0
+			host.IsRecent = host.IsRecent || f.findSampleFrom(push.AppliedUnixMilli) > 0
 		}
 	}
 	return hosts

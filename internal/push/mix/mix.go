@@ -17,6 +17,8 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
+const minHostsKey, maxHostsKey = "autoscaler.min_hosts", "autoscaler.max_hosts"
+
 // Configs holds the desired config by service. The empty name is the platform.
 type Configs map[string]rollout.ServiceConfig
 
@@ -33,20 +35,22 @@ type sequencedPush struct {
 }
 
 // Build returns the mix of configs on top of fleet.yaml. The rollout of stage, if it names one, is not in the control.
-func Build(fleet *snapshot.Fleet, configs Configs, stage Stage) (mix snapshot.Mix, err error) {
+func Build(fleet *snapshot.Fleet, configs Configs, past Past, stage Stage) (mix snapshot.Mix, err error) {
 	newHosts := map[string][]string{}
 	for _, member := range stage.NewHosts {
 		newHosts[member.Service] = append(newHosts[member.Service], member.Name)
 	}
 	configs = addAbortedPlatformLayers(configs)
-	for _, service := range slices.Sorted(maps.Keys(configs)) {
+	services := slices.AppendSeq(slices.Collect(maps.Keys(configs)), maps.Keys(past))
+	slices.Sort(services)
+	for _, service := range slices.Compact(services) {
 		config := configs[service]
 		config = config.SelectEffective(&fleet.Config, fleet.Zones, service)
 		removeUnreadableSettings(&fleet.Config, &config)
 		if service == "" {
 			config.Committed, mix.Controllers, err = splitControllers(config.Committed)
 		}
-		pushes := listCommittedPushes(service, mergeSettled(fleet, config))
+		pushes := append(past.listPushes(fleet, service), listCommittedPushes(service, mergeSettled(fleet, config))...)
 		for _, layer := range config.Layers {
 			if service == "" {
 				pushes = append(pushes, listPlatformPushes(configs, layer, stage)...)
@@ -64,7 +68,12 @@ func Build(fleet *snapshot.Fleet, configs Configs, stage Stage) (mix snapshot.Mi
 				}
 			}
 		}
-		slices.SortStableFunc(pushes, func(a, b sequencedPush) int { return cmp.Compare(a.sequence, b.sequence) })
+		slices.SortStableFunc(pushes, func(a, b sequencedPush) int {
+			return cmp.Or(cmp.Compare(a.sequence, b.sequence), slices.Compare(a.Zones, b.Zones))
+		})
+		if index := slices.IndexFunc(pushes, func(push sequencedPush) bool { return push.RemovedUnixMilli == 0 }); index >= 0 && service != "" {
+			pushes[index].Baseline = buildBaseline(&fleet.Config, service, config)
+		}
 		if widened := widenHostLimits(&fleet.Config, service, config); !widened.IsEmpty() {
 			mix.Pushes = append(mix.Pushes, snapshot.Push{Service: service, Edit: widened, AppliedUnixMilli: 1})
 		}
@@ -135,15 +144,14 @@ func listAllSettings(config rollout.ServiceConfig) []rollout.Setting {
 // widenHostLimits moves an autoscaler limit of fleet.yaml that contradicts a pushed one, as a later import may.
 // The model rejects such a pair, which would stop the rehearsals of all services.
 func widenHostLimits(fleet *spec.FleetConfig, service string, config rollout.ServiceConfig) (widened spec.Edit) {
-	const minKey, maxKey = "autoscaler.min_hosts", "autoscaler.max_hosts"
 	for _, setting := range listAllSettings(config) {
-		if setting.Key != minKey && setting.Key != maxKey {
+		if setting.Key != minHostsKey && setting.Key != maxHostsKey {
 			continue
 		}
-		otherKey := map[string]string{minKey: maxKey, maxKey: minKey}[setting.Key]
+		otherKey := map[string]string{minHostsKey: maxHostsKey, maxHostsKey: minHostsKey}[setting.Key]
 		pushed, pushedError := strconv.Atoi(string(setting.Value))
 		other, otherError := strconv.Atoi(cmp.Or(string(widened.Set[otherKey]), string(rollout.GetGivenValue(fleet, service, otherKey))))
-		if pushedError == nil && otherError == nil && pushed != other && (pushed > other) == (setting.Key == minKey) {
+		if pushedError == nil && otherError == nil && pushed != other && (pushed > other) == (setting.Key == minHostsKey) {
 			addValue(&widened, otherKey, setting.Value)
 		}
 	}
@@ -182,6 +190,10 @@ func splitControllers(settings []rollout.Setting) (others []rollout.Setting, con
 	return others, controllers, nil
 }
 
+func hasEffect(fleet *spec.FleetConfig, key string) bool {
+	return spec.IsBuiltInKey(key) || len(fleet.Keys[key].Effects) > 0
+}
+
 // mergeSettled puts those committed settings into one push whose order and time no run can observe: application keys without
 // effects that all hosts had before the recording began, and that no other setting overlaps. Most of a year's rollouts are of that kind.
 func mergeSettled(fleet *snapshot.Fleet, config rollout.ServiceConfig) []rollout.Setting {
@@ -190,9 +202,8 @@ func mergeSettled(fleet *snapshot.Fleet, config rollout.ServiceConfig) []rollout
 		isOverlapping := func(other rollout.Setting) bool {
 			return other.Key != setting.Key && (rollout.ContainsKey(other.Key, setting.Key) || rollout.ContainsKey(setting.Key, other.Key))
 		}
-		hasEffect := spec.IsBuiltInKey(setting.Key) || len(fleet.Config.Keys[setting.Key].Effects) > 0
 		isPlain := setting.Zone == "" && setting.Corrects == nil && !setting.IsSecret
-		if isPlain && !hasEffect && setting.CommittedAt.Before(fleet.SampleTime(0)) && !slices.ContainsFunc(others, isOverlapping) {
+		if isPlain && !hasEffect(&fleet.Config, setting.Key) && setting.CommittedAt.Before(fleet.SampleTime(0)) && !slices.ContainsFunc(others, isOverlapping) {
 			settings[index].Sequence, settings[index].Old = 1, ""
 		}
 	}

@@ -20,7 +20,7 @@ func newRecording(t testing.TB) *snapshot.Snapshot {
 }
 
 func pinConfigs(recording *snapshot.Snapshot, configs Configs) *snapshot.Snapshot {
-	return testsupport.RequireValue(recording.DeriveMix(testsupport.RequireValue(Build(&recording.Fleet, configs, Stage{}))))
+	return testsupport.RequireValue(recording.DeriveMix(testsupport.RequireValue(Build(&recording.Fleet, configs, nil, Stage{}))))
 }
 
 // Each change is committed before the next one is resolved.

@@ -12,7 +12,7 @@ import (
 // DerivePrevious returns recording with configs, and on top of them the values that the completed rollout of change replaced.
 // It substitutes for that rollout's deleted snapshot. It returns an error if the model rejects those values or change on them.
 func DerivePrevious(recording *snapshot.Snapshot, configs Configs, change *spec.Change, rolloutEdits []ledger.RolloutEdit) (*snapshot.Snapshot, error) {
-	built, err := Build(&recording.Fleet, configs, Stage{})
+	built, err := Build(&recording.Fleet, configs, nil, Stage{})
 	if err != nil {
 		return nil, err
 	}

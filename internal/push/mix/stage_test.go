@@ -18,7 +18,7 @@ func TestPlatformIsChangedFromTheFirstStage(t *testing.T) {
 	recording, setting := newRecording(t), rollout.Setting{Key: key, Value: `"2h"`, Sequence: 1}
 	configs := Configs{"": newLayerConfig("slow", setting, nil), "api": newLayerConfig("slow", setting, nil)}
 	pinStage := func(stage Stage) *snapshot.Fleet {
-		return &testsupport.RequireValue(recording.DeriveMix(testsupport.RequireValue(Build(&recording.Fleet, configs, stage)))).Fleet
+		return &testsupport.RequireValue(recording.DeriveMix(testsupport.RequireValue(Build(&recording.Fleet, configs, nil, stage)))).Fleet
 	}
 	testsupport.AssertEqual(t, "edits before the first stage", len(pinStage(Stage{Rollout: "other"}).ListCurrentEdits("", nil)), 0)
 

@@ -30,6 +30,8 @@ type Setting struct {
 	// Corrects is nil if agents write the setting. Otherwise the setting only states what the hosts hold by
 	// themselves, for as long as fleet.yaml gives the key this outdated value.
 	Corrects *Value `json:"corrects,omitempty"`
+	// Baseline is zero in a layer, and before ledger version 3. Read it with GetBaseline.
+	Baseline Baseline `json:"baseline,omitzero"`
 }
 
 // Layer holds settings that only some hosts have: those of an unfinished or aborted rollout, or adopted ones.

@@ -62,7 +62,8 @@ func computeUtilizationAtLimit(prepared *model.Prepared, service, spareCount int
 		}
 		return config.Replicas
 	}
-	baseline, baselineError := prepared.Snapshot.Config.Resolve(prepared.Snapshot.Services[service].Name, prepared.GetBaselineInferred(service))
+	name := prepared.Snapshot.Services[service].Name
+	baseline, baselineError := prepared.Snapshot.Config.Resolve(name, prepared.GetBaselineInferred(service), prepared.Snapshot.ListBaselineEdits(name)...)
 	if err == nil && baselineError == nil { // A run reports an error.
 		if !isCut {
 			baseline = *config

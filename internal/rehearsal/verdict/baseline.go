@@ -11,7 +11,7 @@ import (
 )
 
 // Each of many small steps can stay within its margin. So a change that makes a subject worse is judged together with the
-// earlier pushes to its services, against their baseline: the values in fleet.yaml.
+// earlier pushes to its services, against their baseline: the values in fleet.yaml, with the mix's baseline edits.
 
 // addBaseline adds the change that gives the changed services their baseline, unless they have it, and the one that
 // does so only for the keys that the change moves further from it.
@@ -19,7 +19,7 @@ func (e *Evaluation) addBaseline(analysis *changeAnalysis) {
 	analysis.earlierEffects, analysis.isContinued = map[int]*scenario.Effect{}, map[int]bool{}
 	fleet, baseline, continued, equalCount := &e.prepared.Snapshot.Fleet, &spec.Change{}, &spec.Change{}, 0
 	for _, service := range e.listBaselineServices() {
-		edit, earlier := e.buildRestoringEdit(service, e.prepared.GetBaselineInferred(service))
+		edit, earlier := e.buildBaselineEdit(service)
 		if earlier == nil {
 			continue
 		}
@@ -73,7 +73,7 @@ func (e *Evaluation) listBaselineServices() (services []int) {
 	for service := range fleet.Services {
 		isListed := isLoaded[service]
 		if !isListed && slices.ContainsFunc(listOutgoingCalls(fleet.Calls, service), func(call snapshot.Call) bool { return isLoaded[call.Callee] }) {
-			_, earlier := e.buildRestoringEdit(service, e.prepared.GetBaselineInferred(service))
+			_, earlier := e.buildBaselineEdit(service)
 			isListed = earlier != nil && earlier.After.CallFactor > earlier.Before.CallFactor
 		}
 		if isListed {
@@ -83,11 +83,15 @@ func (e *Evaluation) listBaselineServices() (services []int) {
 	return services
 }
 
+func (e *Evaluation) buildBaselineEdit(service int) (spec.Edit, *scenario.Effect) {
+	return e.buildRestoringEdit(service, e.prepared.GetBaselineInferred(service), e.prepared.Snapshot.ListBaselineEdits(e.getServiceName(service))...)
+}
+
 // buildRestoringEdit returns the edit that gives a service's pushed keys their values from fleet.yaml and kept, and
 // the effect that it undoes. That is nil if there is none.
 func (e *Evaluation) buildRestoringEdit(service int, inferred spec.Inferred, kept ...spec.Edit) (spec.Edit, *scenario.Effect) {
 	fleet, name, edit := &e.prepared.Snapshot.Fleet, e.getServiceName(service), spec.Edit{Set: spec.Settings{}}
-	pushes := fleet.ListServiceEdits(name)
+	pushes := append(fleet.ListServiceEdits(name), kept...)
 	if len(pushes) == 0 {
 		return edit, nil
 	}

@@ -5,30 +5,10 @@ import (
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/rehearsal"
-	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
-
-func TestStepsAddUpAfterAnImportOfTheirValues(t *testing.T) {
-	whole := newCallerFleet(t, idleService, snapshottest.Service{HostCount: 12, CPU: 0.65}, "")
-	change := parseChange(whole, "services: [db], set: {cpu_cost: 1.151}")
-	testsupport.AssertEqual(t, "failures of the whole change", len(rehearseChange(t, whole, change, "surge-fleet").failed), 1)
-	imported := newCallerFleet(t, idleService, snapshottest.Service{HostCount: 12, CPU: 0.65 * 1.15}, "services: {db: {cpu_cost: 1.15}}")
-	push := newPush("db", "cpu_cost", "1.15")
-	push.AppliedUnixMilli = 1
-	result := rehearseChange(t, deriveFleet(imported, snapshot.Mix{Pushes: []snapshot.Push{push}}), change, "surge-fleet")
-	knownbug.Expect(t, "import-moves-baseline", result.isPlainPass(), "the last step of a harmful change passes")
-}
-
-func TestAHarmlessStepPassesAfterAnAcceptedTradeOff(t *testing.T) {
-	fleet := newCallerFleet(t, idleService, snapshottest.Service{HostCount: 12, CPU: 0.65}, "")
-	change := parseChange(fleet, "services: [db], multiply: {cpu_cost: 1.005}")
-	testsupport.AssertEqual(t, "failures of the step alone", len(rehearseChange(t, fleet, change, "surge-fleet").failed), 0)
-	result := rehearseChange(t, deriveFleet(fleet, snapshot.Mix{Pushes: []snapshot.Push{newPush("db", "cpu_cost", "1.15")}}), change, "surge-fleet")
-	knownbug.Expect(t, "accepted-harm-is-charged-again", len(result.failed) > 0 && result.hasNote(verdict.NoteEarlierSteps), "the step fails with earlier_steps")
-}
 
 func TestAnEntryPointWithFewCalleesGetsASurge(t *testing.T) {
 	entries, _ := listServices("entry", 4, 6, 0.15)
@@ -69,13 +49,4 @@ func TestAShortQueueBeforeADeepOneIsBlocked(t *testing.T) {
 	fleet := testsupport.RequireValue(rehearsal.NewFleet(built))
 	result := rehearseChange(t, fleet, parseChange(fleet, "services: [portal], set: {queue_limit: 5}"))
 	knownbug.Expect(t, "model-misses-collapse-by-burst", result.isPlainPass(), "deep-queue/short-queue@5 passes all scenarios")
-}
-
-func TestTwoCutsOfTheMinimumNeedNoApproval(t *testing.T) {
-	fleet := newCallerFleet(t, idleService, idleService, "services: {db: {autoscaler.enabled: true, autoscaler.target_cpu: 0.6, autoscaler.min_hosts: 12}}")
-	push := newPush("db", "autoscaler.min_hosts", "7")
-	push.Previous = newPush("db", "autoscaler.min_hosts", "8").Edit
-	pushed := deriveFleet(fleet, snapshot.Mix{Pushes: []snapshot.Push{push}})
-	result := rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {image: v2}"), "steady-state")
-	knownbug.Expect(t, "superseded-limit-needs-approvals", len(result.Unverified) > 0, "a version needs an approval after two cuts of min_hosts")
 }

@@ -3,7 +3,6 @@ package verdict
 import (
 	"reflect"
 	"slices"
-	"strconv"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
@@ -50,17 +49,6 @@ func listFaithfulTargets(prepared *model.Prepared, run model.RunSpec, candidate 
 	return services
 }
 
-// limitRecordedMinimum lowers a restored autoscaler.min_hosts to the fewest recorded hosts. The mix has only the value
-// before the last push of that key, which may itself be later than the recording.
-func (e *Evaluation) limitRecordedMinimum(service int, restoring spec.Edit) {
-	const key = "autoscaler.min_hosts"
-	current, restored, err := e.prepared.ResolveEdit(service, restoring)
-	if fewest := e.prepared.GetInferred(service).MinHosts; err == nil && restoring.Set[key] != "" &&
-		fewest < restored.Autoscaler.MinHosts && restored.Autoscaler.MinHosts != current.Autoscaler.MinHosts {
-		restoring.Set[key] = spec.Value(strconv.Itoa(fewest))
-	}
-}
-
 // buildRecordedChange returns the change of PairRecorded, or nil if no deviation that concerns the change can be due to a push.
 func (e *Evaluation) buildRecordedChange() *spec.Change {
 	first, fleet, recorded := e.results[PairKey{}], &e.prepared.Snapshot.Fleet, &spec.Change{}
@@ -87,7 +75,6 @@ func (e *Evaluation) buildRecordedChange() *spec.Change {
 		if sample, _, hasLaterPush := findRecordedPeriod(e.prepared, service); hasLaterPush {
 			name := e.getServiceName(service)
 			edit, _ := e.buildRestoringEdit(service, e.prepared.GetEarliestInferred(service), fleet.ListRecordedEdits(name, nil, sample)...)
-			e.limitRecordedMinimum(service, edit)
 			addServiceEdit(recorded, name, edit.FilterKeys(func(key string) bool { return !spec.IsPlatformKey(key) }))
 		}
 	}

@@ -78,12 +78,3 @@ func TestAPassedCutOfTheSizeDoesNotBlockVersions(t *testing.T) {
 	pushed := deriveFleet(fleet, snapshot.Mix{Pushes: []snapshot.Push{newPush("db", "replicas", "9")}})
 	testsupport.AssertEqual(t, "failures", len(rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {image: v2}"), "changed-load-ramp").failed), 0)
 }
-
-func TestASupersededMinimumNeedsNoApproval(t *testing.T) {
-	fleet := newCallerFleet(t, idleService, idleService, "services: {db: {autoscaler.enabled: true, autoscaler.target_cpu: 0.6, autoscaler.min_hosts: 12}}")
-	push := newPush("db", "autoscaler.min_hosts", "18")
-	push.Previous = newPush("db", "autoscaler.min_hosts", "16").Edit
-	pushed := deriveFleet(fleet, snapshot.Mix{Pushes: []snapshot.Push{push}})
-	result := rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {image: v2}"), "steady-state")
-	testsupport.AssertEqual(t, "plain pass", result.isPlainPass(), true)
-}

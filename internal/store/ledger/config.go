@@ -170,6 +170,7 @@ func (tx *transaction) closeRolloutLayers(r *rollout.Rollout) {
 			}
 			var corrections []rollout.Setting
 			if tx.HasVersion3() {
+				config.SetBaselines(edit.Settings, r.HasAccept)
 				edit.ReplacedLayers, corrections = config.ListCoveredLayers(edit.Settings), config.ListCoveredCorrections(edit.Settings)
 			}
 			edit.Replaced = append(config.CommitSettings(edit.Settings), corrections...)

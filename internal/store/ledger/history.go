@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/kobaltline/twin/internal/push/rollout"
@@ -101,4 +102,20 @@ func (v *View) ScanHistory(rolloutID string) iter.Seq[Event] {
 		return scanRecords[Event](v, TableHistory, "")
 	}
 	return scanRecords[Event](v, tableHistoryIndex, rolloutID+keySeparator)
+}
+
+// ListRevertedRollouts returns the rollouts that are reverting, and those whose revert ended after since.
+func (v *View) ListRevertedRollouts(since time.Time) []rollout.Rollout {
+	rollouts := slices.DeleteFunc(v.ListOpenRollouts(), func(r rollout.Rollout) bool { return !r.IsReversing || r.HasEnded() })
+	for event := range v.ScanHistory("") {
+		if event.Kind != EventRevertFinished {
+			continue
+		}
+		if event.Time.Before(since) {
+			break
+		}
+		r, _ := v.GetRollout(event.Rollout)
+		rollouts = append(rollouts, r)
+	}
+	return rollouts
 }

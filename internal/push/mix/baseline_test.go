@@ -1,0 +1,51 @@
+package mix
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
+)
+
+func TestOnlyAPersonMovesTheBaseline(t *testing.T) {
+	for _, test := range []struct {
+		// steps holds values of replicas, which is 12 before them. A "!" marks an accept, and "cost" another key's step.
+		config, steps string
+		expected      int
+	}{
+		{"", "11 10 9", 12},
+		{"# imported", "11 10 9", 12},
+		{"services: {api: {replicas: 12}}", "11 10 9", 12},
+		{"services: {api: {replicas: 10}}", "11 10 9", 10},
+		{"", "11 10! 9 8", 10},
+		{"services: {api: {replicas: 12}}", "11 10! 9", 10},
+		{"services: {api: {replicas: 9}}", "11! 10 9 8", 9},
+		{"", "11 cost! cost 10 9", 11},
+		{"", "11 cost!", 11},
+		{"", "cost! 11 10", 12},
+	} {
+		recording := snapshottest.New(t, snapshottest.Fleet{Services: []snapshottest.Service{{Name: "api", HostCount: 9, CPU: 0.4}}, ConfigYAML: test.config})
+		if test.config == "# imported" {
+			recording.Config.Imported = map[string]spec.Settings{"api": {"replicas": "9"}}
+		}
+		var config rollout.ServiceConfig
+		current := rollout.Value("12")
+		for index, step := range strings.Fields(test.steps) {
+			value, hasAccept := strings.CutSuffix(step, "!")
+			setting := rollout.Setting{Key: "cpu_cost", Old: "1", Value: "2", Sequence: uint64(index + 2), CommitRevision: uint64(index + 1)}
+			if value != "cost" {
+				setting.Key, setting.Old, setting.Value = "replicas", current, rollout.Value(value)
+				current = setting.Value
+			}
+			settings := []rollout.Setting{setting}
+			config.SetBaselines(settings, hasAccept)
+			config.CommitSettings(settings)
+		}
+		pinned := pinConfigs(recording, Configs{"api": config})
+		baseline := testsupport.RequireValue(pinned.Config.Resolve("api", spec.Inferred{Replicas: 9}, pinned.ListBaselineEdits("api")...))
+		testsupport.AssertEqual(t, "baseline after "+test.steps+" with "+test.config, baseline.Replicas, test.expected)
+	}
+}

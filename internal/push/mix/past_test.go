@@ -1,0 +1,99 @@
+package mix
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+// fakeHistory has at most one reverted rollout.
+type fakeHistory struct {
+	edits      map[string][]ledger.RolloutEdit
+	reverted   []rollout.Rollout
+	stages     []rollout.Stage
+	stageHosts [][]string
+}
+
+func (h *fakeHistory) ListRevertedRollouts(time.Time) []rollout.Rollout { return h.reverted }
+func (h *fakeHistory) ListRolloutEdits(id string) []ledger.RolloutEdit {
+	return slices.Clone(h.edits[id])
+}
+func (h *fakeHistory) ListStages(string) []rollout.Stage           { return h.stages }
+func (h *fakeHistory) ListStageHosts(_ string, index int) []string { return h.stageHosts[index] }
+
+func pinHistory(recording *snapshot.Snapshot, configs Configs, history RolloutHistory) *snapshot.Snapshot {
+	built := testsupport.RequireValue(Build(&recording.Fleet, configs, ReadPast(&recording.Fleet, configs, history), Stage{}))
+	return testsupport.RequireValue(recording.DeriveMix(built))
+}
+
+func TestEachSampleHasTheValueThatWasCommittedAtItsTime(t *testing.T) {
+	recording := newRecording(t)
+	for seed := range uint64(75) {
+		random := rand.New(rand.NewPCG(seed, 33))
+		// Rollouts complete before, during and after the recording.
+		samples := random.Perm(3 * recording.SampleCount)[:2+random.IntN(4)]
+		slices.Sort(samples)
+		key := []string{"memory_cost", "replicas", "autoscaler.min_hosts"}[seed%3]
+		var config rollout.ServiceConfig
+		edits := map[string][]ledger.RolloutEdit{}
+		for index := range samples {
+			samples[index] -= recording.SampleCount
+			setting := rollout.Setting{
+				Key: key, Old: rollout.Value(fmt.Sprint(index + 1)), Value: rollout.Value(fmt.Sprint(index + 2)),
+				Rollout: fmt.Sprint("rollout-", index), Sequence: uint64(index + 2), CommittedAt: recording.SampleTime(samples[index]),
+			}
+			edits[setting.Rollout] = []ledger.RolloutEdit{{Service: "api", Replaced: config.CommitSettings([]rollout.Setting{setting})}}
+		}
+		pinned := pinHistory(recording, Configs{"api": config}, &fakeHistory{edits: edits})
+		resolveValue := func(edits []spec.Edit) int {
+			resolved := testsupport.RequireValue(pinned.Config.Resolve("api", spec.Inferred{Replicas: 1}, edits...))
+			return max(int(resolved.MemoryCost/spec.One), resolved.Replicas, resolved.Autoscaler.MinHosts)
+		}
+		testsupport.AssertEqual(t, "current "+key, resolveValue(pinned.ListCurrentEdits("api", nil)), 1+len(samples))
+		for sample := 0; sample < recording.SampleCount; sample += 20 {
+			pushCount, _ := slices.BinarySearch(samples, sample+1)
+			testsupport.AssertEqual(t, fmt.Sprint(key, " at sample ", sample, " after pushes at ", samples),
+				resolveValue(pinned.ListRecordedEdits("api", nil, sample)), 1+pushCount)
+		}
+	}
+}
+
+func TestSampleBeforeARevertHasTheRevertedValue(t *testing.T) {
+	recording := newRecording(t)
+	slots := recording.Services[0].Slots
+	settings := []rollout.Setting{{Key: "memory_cost", Old: "1", Value: "2", Rollout: "r", Sequence: 2}}
+	for name, test := range map[string]struct {
+		completedAt time.Time
+		// expected holds, for each host and for a new one, the samples from and before which it has the value.
+		expected [4][2]int
+	}{
+		"completed":  {recording.SampleTime(30), [4][2]int{{0, 60}, {20, 50}, {30, 70}, {30, 50}}},
+		"unfinished": {time.Time{}, [4][2]int{{0, 60}, {20, 50}}},
+	} {
+		history := &fakeHistory{
+			edits:      map[string][]ledger.RolloutEdit{"r": {{Service: "api", Settings: settings}}},
+			reverted:   []rollout.Rollout{{Definition: rollout.Definition{ID: "r"}, CompletedAt: test.completedAt, EndedAt: recording.SampleTime(70)}},
+			stageHosts: [][]string{{slots[0].Name}, {slots[1].Name}, {slots[1].Name}, {slots[0].Name}},
+		}
+		for index, sample := range []int{-10, 20, 50, 60} {
+			history.stages = append(history.stages, rollout.Stage{Index: index, IsReverse: index >= 2, StartedAt: recording.SampleTime(sample)})
+		}
+		pinned := pinHistory(recording, nil, history)
+		for index, host := range []*snapshot.Host{&slots[0].Host, &slots[1].Host, &slots[2].Host, nil} {
+			testsupport.AssertEqual(t, "current edits", len(pinned.ListCurrentEdits("api", host)), 0)
+			for sample := range 80 {
+				cost := testsupport.RequireValue(pinned.Config.Resolve("api", spec.Inferred{}, pinned.ListRecordedEdits("api", host, sample)...)).MemoryCost
+				testsupport.AssertEqual(t, fmt.Sprint(name, ": host ", index, " has the value at sample ", sample),
+					cost == 2*spec.One, sample >= test.expected[index][0] && sample < test.expected[index][1])
+			}
+		}
+	}
+}

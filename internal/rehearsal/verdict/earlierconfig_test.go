@@ -1,0 +1,81 @@
+package verdict_test
+
+import (
+	"testing"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
+)
+
+// newRemovedPush returns a push to db that the whole recording reflects, and that was removed after it.
+func newRemovedPush(fleet *rehearsal.Fleet, key, value string) snapshot.Push {
+	push := newPush("db", key, value)
+	push.AppliedUnixMilli, push.RemovedUnixMilli = 1, fleet.Snapshot.SampleTime(fleet.Snapshot.SampleCount).UnixMilli()
+	return push
+}
+
+func derivePushes(fleet *rehearsal.Fleet, pushes ...snapshot.Push) *rehearsal.Fleet {
+	return deriveFleet(fleet, snapshot.Mix{Pushes: pushes})
+}
+
+func TestARevertedSavingGivesNoHeadroom(t *testing.T) {
+	fleet := newCallerFleet(t, idleService, snapshottest.Service{HostCount: 12, CPU: 0.3}, "")
+	change := parseChange(fleet, "services: [db], set: {cpu_cost: 1.5}")
+	for _, test := range []struct {
+		fleet                  *rehearsal.Fleet
+		isFailure, isPlainPass bool
+	}{
+		{fleet, false, true},
+		{derivePushes(fleet, newRemovedPush(fleet, "cpu_cost", "0.5")), true, false},
+		{derivePushes(fleet, newRemovedPush(fleet, "cpu_cost", "3")), false, true},
+		{derivePushes(fleet, newRemovedPush(fleet, "replicas", "12")), false, false},
+	} {
+		result := rehearseChange(t, test.fleet, change, "steady-state", "surge-fleet")
+		if len(result.failed) > 0 != test.isFailure || result.isPlainPass() != test.isPlainPass {
+			t.Errorf("after %+v: failures %v and unverified keys %v", test.fleet.Snapshot.Mix.Pushes, result.failed, result.Unverified)
+		}
+	}
+}
+
+func TestStepsAddUpAfterAnImportOfTheirValues(t *testing.T) {
+	whole := newCallerFleet(t, idleService, snapshottest.Service{HostCount: 12, CPU: 0.65}, "")
+	change := parseChange(whole, "services: [db], set: {cpu_cost: 1.151}")
+	testsupport.AssertEqual(t, "failures of the whole change", len(rehearseChange(t, whole, change, "surge-fleet").failed), 1)
+	imported := newCallerFleet(t, idleService, snapshottest.Service{HostCount: 12, CPU: 0.65 * 1.15}, "services: {db: {cpu_cost: 1.15}}")
+	push := newPush("db", "cpu_cost", "1.15")
+	push.AppliedUnixMilli, push.Baseline = 1, newPush("db", "cpu_cost", "1").Edit
+	result := rehearseChange(t, derivePushes(imported, push), change, "surge-fleet")
+	testsupport.AssertEqual(t, "failure of the last step", len(result.failed) > 0 && result.hasNote(verdict.NoteEarlierSteps), true)
+}
+
+func TestTwoPushesOfTheMinimumNeedNoApproval(t *testing.T) {
+	const key = "autoscaler.min_hosts"
+	fleet := newCallerFleet(t, idleService, idleService, "services: {db: {autoscaler.enabled: true, autoscaler.target_cpu: 0.6, autoscaler.min_hosts: 12}}")
+	for firstValue, secondValue := range map[string]string{"8": "7", "16": "18"} {
+		first, second := newRemovedPush(fleet, key, firstValue), newPush("db", key, secondValue)
+		first.AppliedUnixMilli, first.Previous, second.Previous = 0, newPush("db", key, "12").Edit, first.Edit
+		pushed := derivePushes(fleet, first, second)
+		result := rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {image: v2}"), "steady-state")
+		testsupport.AssertEqual(t, "plain pass after "+secondValue, result.isPlainPass(), true)
+	}
+}
+
+func TestAnEarlierMinimumMayExceedTheCurrentMaximum(t *testing.T) {
+	fleet := newCallerFleet(t, idleService, idleService, "services: {db: {autoscaler.enabled: true, autoscaler.min_hosts: 12, autoscaler.max_hosts: 15}}")
+	pushed := derivePushes(fleet, newRemovedPush(fleet, "autoscaler.min_hosts", "20"))
+	result := rehearseChange(t, pushed, parseChange(pushed, "services: [web], set: {image: v2}"), "steady-state")
+	testsupport.AssertEqual(t, "plain pass", result.isPlainPass(), true)
+}
+
+func TestStepsOfAnOpaqueKeyAddUp(t *testing.T) {
+	fleet := newCallerFleet(t, idleService, snapshottest.Service{HostCount: 12, CPU: 0.45}, "")
+	whole := rehearseChange(t, fleet, parseChange(fleet, "services: [db], set: {cpu_cost: 1.7}"), "surge-fleet")
+	testsupport.AssertEqual(t, "failures of three envelopes together", len(whole.failed), 1)
+	pushed := derivePushes(fleet, newPush("db", "image", "v2"), newPush("db", "flag", "b"))
+	result := rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {image: v3}"), "steady-state", "surge-fleet")
+	knownbug.Expect(t, "opaque-steps-add-up", result.isPlainPass(), "the third opaque change since the recording passes")
+}

@@ -1,0 +1,7 @@
+# superseded-limit-needs-approvals
+
+- Found by a developer, as the rest of second-min-hosts-push-needs-approvals.
+- Symptom: After two cuts of `autoscaler.min_hosts`, every change of the service needed an approval.
+- Cause: The mix omitted replaced limits, because an old one can contradict the other limit, which stops every run.
+- Fix: Replaced limits are removed pushes, which no run has, and the model's reference ignores the recorded minimum. That replaces the earlier special case.
+- Test: `TestTwoPushesOfTheMinimumNeedNoApproval`, `TestAnEarlierMinimumMayExceedTheCurrentMaximum`, `TestEachSampleHasTheValueThatWasCommittedAtItsTime`.
