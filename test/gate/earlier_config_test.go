@@ -15,7 +15,8 @@ import (
 func TestRecordingReflectsAValueUntilItsRevert(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	id := c.completeChange("set: {cpu_cost: 0.5}")
-	c.recordingEnd = time.Now().Add(-30 * time.Second) // The next recording's last sample is now.
+	c.recordingEnd = time.Now().Add(30 * time.Second).Truncate(30 * time.Second) // the next recording's last sample
+	time.Sleep(time.Until(c.recordingEnd))
 	c.storeRecording(fleetConfig)
 	c.revertRollout(id)
 	rehearsed := c.rehearseChange("services: [api]", "set: {mode: fast}").Snapshot
