@@ -147,6 +147,12 @@ func (h *host) schedulePoll() {
 	h.nextPollAt = time.Nanosecond
 }
 
+func (h *host) resetClearedHalts() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.machine.ResetClearedHalts()
+}
+
 // recordEvent needs h.mutex, so that an event is written no later than the state that it describes.
 func (h *host) recordEvent(event api.AgentEvent) {
 	event.Host = h.Name

@@ -209,6 +209,7 @@ func (g *hostGroup) openStreams(linkIndex int, conn relayLink) {
 	g.agent.connectionCount.Add(1)
 	if wasCutOff {
 		for _, h := range g.hosts {
+			h.resetClearedHalts()
 			h.schedulePoll()
 		}
 		g.agent.requestStep()

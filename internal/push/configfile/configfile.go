@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -24,9 +25,14 @@ type Document struct {
 	path string
 	// root is a YAML document node with one mapping, also for a JSON file.
 	root *yaml.Node
-	// header is the start of a YAML file up to the end of its version directive, which the parser would refuse or drop.
+	// header is the start of a YAML file up to the end of its version directive, which the parser would refuse or drop,
+	// or the byte order mark of a JSON file.
 	header string
+	// hasCRLF is true if every line of a YAML file ends with CRLF.
+	hasCRLF bool
 }
+
+const byteOrderMark = "\ufeff"
 
 var versionHeaderPattern = regexp.MustCompile(`^\x{feff}?(?:[ \t]*(?:#.*)?\r?\n)*%YAML 1\.\d.*\n`)
 
@@ -45,11 +51,19 @@ func Read(path string) (*Document, error) {
 
 func parseContent(path string, data []byte) (d *Document, err error) {
 	d = &Document{path: path, root: newDocumentNode()}
+	if !d.isYAML() && bytes.HasPrefix(data, []byte(byteOrderMark)) {
+		d.header, data = byteOrderMark, data[len(byteOrderMark):]
+	}
 	if d.isYAML() {
+		// The parser reads a CRLF after a comment as a blank line. UTF-16 can have these bytes inside characters.
+		if count := bytes.Count(data, []byte("\r\n")); count > 0 && utf8.Valid(data) {
+			d.hasCRLF = count == bytes.Count(data, []byte("\n"))
+			data = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data)))
+		}
 		d.header = string(versionHeaderPattern.Find(data))
 		data = data[len(d.header):]
 		if err = parseYAML(data, d.root); err == nil {
-			recoverFlowComments(d.root, d.root, strings.SplitAfter(strings.TrimPrefix(string(data), "\ufeff"), "\n"))
+			recoverFlowComments(d.root, d.root, strings.SplitAfter(strings.TrimPrefix(string(data), byteOrderMark), "\n"))
 		}
 	} else if len(bytes.TrimSpace(data)) > 0 {
 		d.root.Content[0], err = parseJSON(data)
@@ -183,7 +197,11 @@ func (d *Document) encodeContent() ([]byte, error) {
 		if d.header != "" {
 			data = append([]byte(d.header+"---\n"), data...)
 		}
+		if d.hasCRLF {
+			data = bytes.ReplaceAll(data, []byte("\n"), []byte("\r\n"))
+		}
 		return data, err
 	}
-	return formatJSON(d.root.Content[0])
+	data, err := formatJSON(d.root.Content[0])
+	return append([]byte(d.header), data...), err
 }

@@ -41,6 +41,9 @@ func TestWriteValuesKeepsYAMLValuesAndComments(t *testing.T) {
 		"commented time":   {"a: 1\nb: [12:30] # why\nc: &x\n  k: 1\n", "a", "2", "a: 2\nb: # why\n  - 12:30\nc: &x\n  k: 1\n"},
 		"time in an item":  {"a: 1\nb:\n  - [12:30] # why\nc: &x\n  k: 1\n", "a", "2", "a: 2\nb:\n  # why\n  - - 12:30\nc: &x\n  k: 1\n"},
 		"byte order mark":  {"\ufeff%YAML 1.2\n---\na: 1\n", "a", "2", "\ufeff%YAML 1.2\n---\na: 2\n"},
+		"CRLF":             {"a: 1\r\nb:\r\n  - c: 1\r\n  # one\r\n  # two\r\n  - d: 1\r\n", "a", "2", "a: 2\r\nb:\r\n  - c: 1\r\n  # one\r\n  # two\r\n  - d: 1\r\n"},
+		"foot of a time":   {"a: 1\nb:\n  - [12:30]\n  # foot\n\n  - []\n", "a", "2", "a: 2\nb:\n  - - 12:30\n    # foot\n  - []\n"},
+		"foot of a text":   {"a: 1\nb: |+\n  x\n\n# foot\n", "a", "2", "a: 2\nb: \"x\\n\\n\"\n\n# foot\n"},
 		"trailing marker":  {"a: 1\n---\n", "a", "2", "a: 2\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -58,4 +61,10 @@ func TestWriteAfterACrashRestoresTheInode(t *testing.T) {
 	testsupport.RequireNoError(t, installCopy(path, []byte("a: 2\n")))
 	testsupport.RequireNoError(t, writeValue(path, "b", "3"))
 	requireContent(t, path+".hard", "a: 2\nb: 3\n")
+}
+
+func TestJSONKeepsItsByteOrderMark(t *testing.T) {
+	path := createFile(t, "a.json", "\ufeff{\"a\": 1}")
+	testsupport.RequireNoError(t, writeValue(path, "a", "2"))
+	requireContent(t, path, "\ufeff{\n  \"a\": 2\n}\n")
 }

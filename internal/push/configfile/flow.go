@@ -58,9 +58,19 @@ func selectBlockStyles(node *yaml.Node) {
 			if node.Kind != yaml.MappingNode {
 				child.HeadComment, child.LineComment = joinComments(child.HeadComment, child.LineComment), ""
 			}
+			moveFootComment(child)
 		}
 		selectBlockStyles(child)
 	}
+}
+
+// moveFootComment puts the comment after a block on its last item or key. The encoder would write it inside the next node.
+func moveFootComment(block *yaml.Node) {
+	last := block.Content[len(block.Content)-1]
+	if block.Kind == yaml.MappingNode {
+		last = block.Content[len(block.Content)-2]
+	}
+	last.FootComment, block.FootComment = joinComments(last.FootComment, block.FootComment), ""
 }
 
 // needsBlockStyle reports whether node has a time, which the encoder would quote, and so retype, in a flow collection.

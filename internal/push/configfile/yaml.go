@@ -17,7 +17,21 @@ const blockStyles = yaml.LiteralStyle | yaml.FoldedStyle
 func formatYAML(root *yaml.Node) ([]byte, error) {
 	selectBlockStyles(root)
 	prepareNode(root, false)
+	if data, err := encodeVerified(root); err == nil {
+		return data, nil
+	}
+	quoteTrailingBlankLines(root)
 	return encodeVerified(root)
+}
+
+// quoteTrailingBlankLines quotes the texts that would have the style |+, and so absorb the blank line that the encoder writes before a comment.
+func quoteTrailingBlankLines(node *yaml.Node) {
+	if node.Kind == yaml.ScalarNode && strings.HasSuffix("\n"+node.Value, "\n\n") {
+		node.Style = node.Style&yaml.TaggedStyle | yaml.DoubleQuotedStyle
+	}
+	for _, child := range node.Content {
+		quoteTrailingBlankLines(child)
+	}
 }
 
 func encodeVerified(root *yaml.Node) ([]byte, error) {

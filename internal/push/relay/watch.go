@@ -69,7 +69,11 @@ func (r *Relay) runWatch(ctx context.Context, address, path string) error {
 	startPresences := sync.OnceFunc(func() { go r.sendPresences(conn) })
 	isDirect := path == pushlink.WatchPath
 	if isDirect {
-		r.watchCount.Add(1)
+		r.haltMutex.Lock()
+		if r.watchCount.Add(1) == 1 {
+			r.halts.ResetCleared()
+		}
+		r.haltMutex.Unlock()
 		defer r.watchCount.Add(-1)
 	}
 	for isDirect || !r.leader.isCurrent() {

@@ -62,6 +62,9 @@ func (s *HaltSet) ApplyNotice(notice *twinv1.HaltNotice) bool {
 	if !notice.GetCleared() {
 		if index < 0 {
 			s.held = append(slices.Clip(s.held), notice.GetHalt())
+			if IsRestoreHalt(notice.GetHalt()) {
+				s.ResetCleared()
+			}
 		}
 		return index < 0
 	}
@@ -74,6 +77,10 @@ func (s *HaltSet) ApplyNotice(notice *twinv1.HaltNotice) bool {
 	}
 	return index >= 0
 }
+
+// ResetCleared empties the history of cleared IDs. A restored ledger accepts the IDs of the halts after its backup again,
+// so a holder also calls it after it was cut off, because it may have missed the restore's halt.
+func (s *HaltSet) ResetCleared() { s.cleared = nil }
 
 // NewClearedNotice returns the notice that the resume of a halt is committed.
 func NewClearedNotice(id string) *twinv1.HaltNotice {

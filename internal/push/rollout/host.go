@@ -147,6 +147,9 @@ func (h *Host) GetStage(rolloutID string) int {
 // ListHalts returns the halts that the host holds. Callers must not modify the slice.
 func (h *Host) ListHalts() []*twinv1.Halt { return h.halts.ListHalts() }
 
+// ResetClearedHalts is HaltSet.ResetCleared.
+func (h *Host) ResetClearedHalts() { h.halts.ResetCleared() }
+
 // TakeDirtyState returns the state to store, or nil if it has not changed. The result is
 // valid until the next call of any method. It must be durable before the next request is sent.
 func (h *Host) TakeDirtyState() *twinv1.HostState {
