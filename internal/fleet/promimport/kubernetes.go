@@ -56,6 +56,8 @@ type pod struct {
 	cpuRequest                    float64
 	cpuRequests                   map[model.LabelValue]float64 // by container
 	createdAt, startedAt, readyAt float64
+	// hasContainerList is false without kube_pod_container_info. cpuLimits then lacks the containers without a limit.
+	hasContainerList bool
 
 	usedCores  []float32 // by sample; missingValue where there is none
 	isReady    []float32
@@ -124,7 +126,9 @@ func (c *cluster) listQueries(offset scrapeOffset) []inventoryQuery {
 		}},
 		{"pod", selectLatest("kube_pod_owner", `owner_kind!~"Job|Node|<none>|",`, "pod, uid, exported_namespace, exported_pod, "+clusterLabels+", "+ownerLabels), c.addPod},
 		{"pod", selectLatest("kube_pod_info", "", "pod, uid, node"), forPod(func(p *pod, labels model.Metric, _ float64) { p.node = max(p.node, labels["node"]) })},
-		{"pod", selectLatest("kube_pod_container_info", "", containerLabels), addContainer},
+		{"pod", selectLatest("kube_pod_container_info", "", containerLabels), forPod(func(p *pod, labels model.Metric, _ float64) {
+			p.cpuLimits[labels["container"]], p.hasContainerList = 0, true
+		})},
 		{"pod", selectLatest("kube_pod_container_resource_limits", isCPU, containerLabels), forPod(setLimit)},
 		{"pod", selectLatest("kube_pod_container_resource_requests", isCPU, containerLabels), forPod(addRequest)},
 		{"pod", selectLatest("kube_pod_init_container_info", `restart_policy="Always",`, containerLabels), addContainer},

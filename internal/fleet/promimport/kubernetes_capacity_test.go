@@ -1,6 +1,7 @@
 package promimport
 
 import (
+	"maps"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/fleet/manifest"
@@ -34,4 +35,21 @@ func TestPushedTargetFollowsTheAssumedCapacityOfLaterImports(t *testing.T) {
 		resolved := testsupport.RequireValue(importFleet(usedCores, 40).Config.Resolve("web", spec.Inferred{}, pushed...))
 		testsupport.AssertEqual(t, "target", resolved.Autoscaler.TargetCPU, expected)
 	}
+}
+
+func TestEndedInitContainerIsNoDemand(t *testing.T) {
+	url := startPrometheusWith(t, func(minute int) map[string]float64 {
+		values := testPod{"shop", "web-0", "StatefulSet/web", "n1", 0.5, 0, -10, 999, -1}.scrapePod(minute)
+		maps.Copy(values, testPod{"shop", "web-1", "StatefulSet/web", "n1", 0.5, 0, 100, 999, -1}.scrapePod(minute))
+		if minute == 100 || minute == 101 {
+			copyWithLabels(values, map[string]float64{
+				`__name__="container_cpu_usage_seconds_total"`: 240 * float64(minute-100), `__name__="container_memory_working_set_bytes"`: 990,
+			}, `namespace="shop",pod="web-1",container="unpack"`)
+		}
+		values[`__name__="kube_pod_init_container_resource_limits",resource="memory",namespace="shop",pod="web-1",container="unpack"`] = 1000
+		return values
+	})
+	service := &testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset = PresetKubernetes })).Snapshot.Services[0]
+	testsupport.AssertEqual(t, "CPU", service.CPURow(103), []uint16{5000, 5000})
+	testsupport.AssertEqual(t, "memory", service.Slots[1].PeakMemory, service.Slots[0].PeakMemory)
 }

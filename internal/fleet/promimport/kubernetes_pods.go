@@ -24,10 +24,9 @@ const (
 	podReadyQuery = `max by (namespace, pod, uid) (kube_pod_status_ready{condition="true",$selector})` +
 		` unless on (namespace, pod, uid) (kube_pod_deletion_timestamp{$selector} or ` + podEndedQuery + `)`
 	podEndedQuery  = `kube_pod_status_phase{phase=~"Succeeded|Failed",$selector} == 1`
-	podMemoryQuery = `max by (namespace, pod) (` +
-		`max by (namespace, pod, container) (max_over_time(container_memory_working_set_bytes` + containerMatchers + `[5m]))` +
+	podMemoryQuery = `max by (namespace, pod, container) (max_over_time(container_memory_working_set_bytes` + containerMatchers + `[5m]))` +
 		` / max by (namespace, pod, container) (kube_pod_container_resource_limits{resource="memory",$selector}` +
-		` or kube_pod_init_container_resource_limits{resource="memory",$selector}))`
+		` or kube_pod_init_container_resource_limits{resource="memory",$selector})`
 
 	// unlimitedHeadroom is the assumed capacity of a pod without a CPU limit, relative to its workload's highest use.
 	unlimitedHeadroom = 2
@@ -41,6 +40,14 @@ func (c *cluster) listPodNames() (names model.LabelValues) {
 	return slices.Compact(names)
 }
 
+// findMeasuredPods is findPods, but returns none for the series of a debug container or of an init container that is no sidecar.
+func (c *cluster) findMeasuredPods(labels model.Metric) []*pod {
+	return slices.DeleteFunc(c.findPods(labels), func(p *pod) bool {
+		_, isListed := p.cpuLimits[labels["container"]]
+		return labels["container"] != "" && p.hasContainerList && !isListed
+	})
+}
+
 // fetchSamples fills the pods' usedCores, isReady and peakMemory.
 func (c *cluster) fetchSamples(ctx context.Context) error {
 	names := c.listPodNames()
@@ -50,7 +57,7 @@ func (c *cluster) fetchSamples(ctx context.Context) error {
 	}
 	newQuery := func(metric, expression string, store func(p *pod, sample int, value float64)) *rangeQuery {
 		return &rangeQuery{flag: metric, expression: expression, isCoarse: expression == podMemoryQuery, addSeries: func(stream *model.SampleStream) error {
-			for _, target := range c.findPods(stream.Metric) {
+			for _, target := range c.findMeasuredPods(stream.Metric) {
 				for sample, value := range c.server.listFiniteValues(stream) {
 					store(target, sample, value)
 				}
@@ -77,7 +84,7 @@ func (c *cluster) fetchSamples(ctx context.Context) error {
 // addContainerCPU adds a container's use to its pod's, after the readiness is known: the CPU of a pod that starts or
 // stops is not demand.
 func (c *cluster) addContainerCPU(stream *model.SampleStream) error {
-	for _, target := range c.findPods(stream.Metric) {
+	for _, target := range c.findMeasuredPods(stream.Metric) {
 		uses := target.workload.containerUse[stream.Metric["container"]]
 		if uses == nil {
 			uses = make([]containerUse, c.server.window.SampleCount)
