@@ -1,12 +1,14 @@
 package web
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
 )
@@ -41,4 +43,18 @@ func TestNumbersInAChangeKeepTheirDigits(t *testing.T) {
 	testsupport.RequireNoError(t, os.WriteFile(filepath.Join(c.fleetDirectory, "changes", "digits.yaml"), []byte(change), 0o600))
 	c.loadURL(c.cluster.WebURL + "/#/rehearsals/" + c.rehearseSample("digits", 0, "--detach", "--scenario=no-fault").ID + "/no-fault")
 	c.waitForText(".page-header", "release = 1.10, tenant = 9007199254740993")
+}
+
+func TestAlternativeWithoutItsSecretKeysHasNoButton(t *testing.T) {
+	const fleetDirectory = "../../../examples/incidents/slack-2022"
+	c := startConsole(t, fleetDirectory, localcluster.Options{ServerCount: 1})
+	change := testsupport.RequireValue(spec.LoadChange(filepath.Join(fleetDirectory, "change.yaml")))
+	change.Edits = append(change.Edits, spec.ScopedEdit{Edit: spec.Edit{Set: spec.Settings{"db_password": "new-value"}}})
+	path := filepath.Join(t.TempDir(), "change.json")
+	testsupport.RequireNoError(t, os.WriteFile(path, testsupport.RequireValue(json.Marshal(&change)), 0o600))
+	c.loadURL(c.cluster.WebURL + "/#/rehearsals/" + clustertest.RunJSON[api.Rehearsal](t, c.cluster, 1, "rehearse", path).ID)
+	c.clickText("Find alternatives")
+	c.waitForText(".suggestion h3", "db_password")
+	c.waitForText(".suggestion", "Put the secret values back")
+	c.waitForCount(".suggestion button", 0)
 }

@@ -3,10 +3,8 @@ import type { Change, Rehearsal } from "../api/rehearsal";
 import { getRehearsalUrl } from "../routing";
 import { ActionButton } from "./ActionButton";
 
-const REDACTED_VALUE = '"(secret)"';
-
-/** A change that twin has found, with a button that submits it. */
-export function ProposedChange({ change }: { change: Change }) {
+/** A change that twin has found, with a button that submits it unless it lacks secret keys. */
+export function ProposedChange({ change, lacksSecrets }: { change: Change; lacksSecrets?: boolean }) {
   if (!KEEPS_DIGITS) return <p class="secondary">This browser would round numbers in the change file. Get it from the CLI.</p>;
   const text = JSON.stringify(change, null, 2);
   return (
@@ -15,7 +13,7 @@ export function ProposedChange({ change }: { change: Change }) {
         <summary>Change file</summary>
         <pre tabIndex={0}>{text}</pre>
       </details>
-      {text.includes(REDACTED_VALUE) ? (
+      {lacksSecrets ? (
         <p class="secondary">Put the secret values back into this file, then rehearse it.</p>
       ) : (
         <div class="toolbar">

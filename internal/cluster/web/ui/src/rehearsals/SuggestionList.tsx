@@ -6,6 +6,9 @@ import { Loaded } from "../components/feedback";
 import { ProposedChange } from "../components/ProposedChange";
 import { formatCount } from "../format";
 
+/** Part of the description of an alternative from which the server has removed secret keys. */
+const SECRET_KEYS_NOTICE = "add the secret keys again";
+
 function describeSearch({ status, suggestions, rehearsed_count: rehearsedCount, error }: Suggestions): string {
   const rehearsed = formatCount(rehearsedCount, "rehearsed alternative");
   if (status === "running") return `Searching: ${rehearsed} so far…`;
@@ -39,7 +42,7 @@ export function SuggestionList({ rehearsalId }: { rehearsalId: string }) {
             <div class="stack suggestion" key={description}>
               <h3>{description}</h3>
               {evidence === "unverified" && <p class="secondary">It is unverified, so it needs an approval.</p>}
-              <ProposedChange change={change} />
+              <ProposedChange change={change} lacksSecrets={description.includes(SECRET_KEYS_NOTICE)} />
             </div>
           ))}
           {search.status === "incomplete" && searchButton}
