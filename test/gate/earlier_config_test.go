@@ -38,3 +38,13 @@ func TestAcceptedHarmIsNotChargedAgain(t *testing.T) {
 	testsupport.AssertEqual(t, "status of a small step", c.rehearseChange("services: [api]", "set: {cpu_cost: 1.505}").Status, api.StatusPass)
 	testsupport.AssertEqual(t, "status of a large step", c.rehearseChange("services: [api]", "set: {cpu_cost: 2.2}").Status, api.StatusFail)
 }
+
+func TestADiffIsNotMultipliedTwice(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	const first = "multiply: {threads: 2}, previous: {api: {threads: 16}}"
+	c.revertRollout(c.completeChange(first))
+	c.completeChange(first)
+	c.assertRefusal("has already pushed this change", "rollout", "start", c.rehearseChange("services: [api]", first, fastPlan).ID)
+	c.completeChange("multiply: {threads: 2}, previous: {api: {threads: 32}}")
+	c.assertCommitted("threads", api.ConfigValue{Value: "64", Origin: spec.OriginPushed})
+}

@@ -200,7 +200,7 @@ func (a *startAttempt) resolveStart(ctx context.Context) (*rollout.Recording, er
 		a.start.Edits = edits.GroupServices()
 		a.start.Definition.HasAccept = len(a.change.Accept) > 0 && view.HasVersion3()
 		policy, err := a.readPolicy(view)
-		if err != nil {
+		if err = cmp.Or(err, a.checkNotRepeated(view)); err != nil {
 			return err
 		}
 		return supervisor.DefineRollout(&a.start, a.change, pinned.Snapshot, &policy.Policy)

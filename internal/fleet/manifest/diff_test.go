@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/configfile"
 	"github.com/kobaltline/twin/test/testsupport"
 )
@@ -55,8 +56,20 @@ func diffTexts(t *testing.T, oldText, newText, service string) string {
 	if change != nil {
 		testsupport.AssertEqual(t, "start of the name", strings.HasPrefix(change.Name, "cart: "+change.ListKeys()[0]), true)
 		change.Name = ""
+		removePreviousResources(t, change)
 	}
 	return strings.Replace(string(testsupport.RequireValue(json.Marshal(change))), `"services":["cart"],`, "", 1)
+}
+
+// removePreviousResources checks that exactly the edits with factors state the old resources, and removes those.
+func removePreviousResources(t *testing.T, change *spec.Change) {
+	for _, service := range change.Services.Names {
+		previous := change.Previous[service]
+		testsupport.AssertEqual(t, "has the previous resources", previous[resourcesKey] != "", len(change.GetEdit(service, "").Multiply) > 0)
+		if delete(previous, resourcesKey); len(previous) == 0 {
+			delete(change.Previous, service)
+		}
+	}
 }
 
 func TestDiffTranslatesEachDifference(t *testing.T) {

@@ -76,6 +76,7 @@ func formatDiff(t *testing.T, oldText, newText, service string) string {
 	}
 	if change != nil {
 		change.Name = ""
+		removePreviousResources(t, change)
 	}
 	return string(testsupport.RequireValue(json.Marshal(change)))
 }

@@ -2,6 +2,8 @@ package manifest
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -13,6 +15,8 @@ const (
 	cpuCostKey     = "cpu_cost"
 	memoryLimitKey = "memory_limit"
 	targetCPUKey   = "autoscaler.target_cpu"
+	// resourcesKey is only in `previous`. With it, the gate tells a repeated diff from a further edit by the same factor.
+	resourcesKey = "pod.resources"
 )
 
 // limits holds a container's limits in cores and bytes, or 0 for those that are not stated.
@@ -106,7 +110,19 @@ func (d *difference) addResources(before, after *Workload) (isRepresented map[st
 		isRepresented[autoscalerPrefix+targetPercentField] = isChanged
 		isRepresented["resources.requests.cpu"] = (after.hasAutoscaler || !after.hasReplicas) && (isChanged || hasCost) && requestFactor != 1
 	}
+	if len(d.Multiply) > 0 {
+		d.previous[resourcesKey] = spec.EncodeValue(before.describeResources())
+	}
 	return isRepresented
+}
+
+// describeResources returns the values to which the factors of addResources refer.
+func (w *Workload) describeResources() string {
+	description := fmt.Sprintf("CPU request %g, target %g", w.cpuRequest, w.targetUtilization)
+	for _, name := range slices.Sorted(maps.Keys(w.containerLimits)) {
+		description += fmt.Sprintf("; %s: CPU limit %g, memory limit %.0f", name, w.containerLimits[name].cpu, w.containerLimits[name].memory)
+	}
+	return description
 }
 
 // listAddedLimits returns the limits that running containers get for the first time. No factor represents such a cut.
