@@ -33,6 +33,7 @@ func (s *Snapshot) DeriveMix(mix Mix) (*Snapshot, error) {
 	manifest.ModelVersion, manifest.BaseID, manifest.PendingChanges, manifest.Mix = ModelVersion, "", nil, StoredMix{}
 	derived := &Snapshot{Fleet: s.Fleet, givenControllers: s.givenControllers, newChunks: map[string][]byte{}, fetch: s.FetchChunk}
 	mix.Pushes, mix.Stage = s.normalizePushes(mix.Pushes), s.normalizePushes(mix.Stage)
+	mix.Controllers = s.Config.RedactControllers(mix.Controllers)
 	derived.setMix(mix)
 	if err := derived.storeManifest(manifest); err != nil || len(mix.Pushes)+len(mix.Stage)+len(mix.Controllers) == 0 {
 		return derived, err
