@@ -87,8 +87,9 @@ func (f *suggestFlags) suggestLocally(command *cobra.Command, changeFile string,
 	}
 	runner, closeRunner := search.NewLocalRunner(local.fleet, local.cache)
 	defer closeRunner()
-	return search.Suggest(command.Context(), runner, search.SuggestOptions{
+	document := search.Suggest(command.Context(), runner, search.SuggestOptions{
 		Initial: search.NewSuggestions(result), Rehearsal: result, Change: local.request.Change, Scenarios: local.scenarios,
 		TimeLimit: f.timeLimit, OnProgress: onProgress,
-	}), nil
+	})
+	return search.RedactSuggestions(&local.fleet.Snapshot.Config, document), nil
 }

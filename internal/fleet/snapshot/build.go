@@ -51,7 +51,21 @@ func Build(ctx context.Context, fleetDirectory string) (*Snapshot, telemetry.Cov
 	coverage.AddWarning("files that are not read, although their names resemble those of fleet files", files.ignored)
 	coverage.AddWarning("services or zones that are treated as distinct but differ only in letter case", fleet.findCaseCollisions())
 	built, err := New(*fleet, executables)
+	if err == nil {
+		err = built.checkStatedDigests(files.config)
+	}
 	return built, coverage, err
+}
+
+// checkStatedDigests refuses an executable other than the one that an exported config pins.
+func (s *Snapshot) checkStatedDigests(configPath string) error {
+	for name, process := range s.Config.Controllers {
+		if actual := s.Manifest.ControllerDigests[name]; process.Digest != "" && process.Digest != actual {
+			return spec.Errorf(configPath, 0, "controllers.%s.digest is %.12s, but %s has the digest %.12s; put that executable there, or remove `digest`",
+				name, process.Digest, process.Executable, actual)
+		}
+	}
+	return nil
 }
 
 // ReadHosts reads only the hosts.csv of a fleet directory: the result has zones, spares, and

@@ -226,3 +226,16 @@ func TestCorruptFilesAreRecoveredFromPeers(t *testing.T) {
 		})
 	}
 }
+
+func TestEmptyReplicaJoinsAfterAStartWithoutPeers(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 3)
+	saveVerdicts(t, cluster.Servers[0], 0, 10)
+	cluster.StopServer(0)
+	server := cluster.Servers[0]
+	server.DataDirectory = t.TempDir()
+	single := testsupport.RequireValue(ledger.Open(ledger.Config{DataDirectory: server.DataDirectory, Address: server.Address, Peers: []string{server.Address}}))
+	testsupport.RequireNoError(t, single.Close())
+	cluster.StartServer(0)
+	requireVerdicts(t, cluster, 0, 10)
+}

@@ -50,5 +50,6 @@ func applyUpgradeToVersion3(tx *transaction, _ version3Input) (none struct{}, er
 	tx.putRecord(tableCounters, version2EventCounter, tx.getCounter(eventCounter))
 	tx.repairMigratedRollouts()
 	tx.markUnknownOriginals()
+	tx.rebuildReplacedLayers()
 	return none, nil
 }

@@ -62,7 +62,8 @@ const noPeer = -1
 // newReplica starts a replica in the recovering state.
 func newReplica(config Config, store *storage.Store, environment environment, random *rand.Rand) (*replica, error) {
 	bootIDs := slices.Clone(store.Metadata().BootIDs)
-	if len(bootIDs) == 0 {
+	// A store that never passed the barrier counts as empty, whichever peers an earlier start named.
+	if len(bootIDs) == 0 || len(bootIDs) != len(config.Peers) && !store.Metadata().Initialized {
 		bootIDs = make([]storage.BootID, len(config.Peers))
 	}
 	if len(bootIDs) != len(config.Peers) {

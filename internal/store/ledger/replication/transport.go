@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	messagesPath = PathPrefix + "v1/messages"
 	statePath    = PathPrefix + "v1/state"
 	statusPath   = PathPrefix + "v1/status"
+	// senderHeader holds the sender's own element of Config.Peers. Older releases omit it.
+	senderHeader = "Twin-Sender"
 
 	outboxLength = 1024
 	// maxRequestBytes admits the largest message: a log suffix that holds the uncommitted entries
@@ -57,6 +60,7 @@ func (n *Node) callPeer(ctx context.Context, method string, peer int, path strin
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set(senderHeader, n.config.Peers[n.config.Index])
 	response, err := n.config.Client.Do(request)
 	if err != nil {
 		return nil, err
@@ -131,11 +135,22 @@ func (n *Node) serveMessages(writer http.ResponseWriter, request *http.Request) 
 	if err == nil {
 		messages, err = decodeBatch(batch, n.config.Index, len(n.config.Peers))
 	}
+	if len(messages) > 0 {
+		err = n.checkSender(request.Header.Get(senderHeader), int(messages[0].From))
+	}
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 	} else if !n.enqueueEvent(request.Context(), func(loop *eventLoop) error { return loop.handleMessages(messages) }) {
 		http.Error(writer, errClosed.Error(), http.StatusServiceUnavailable)
 	}
+}
+
+// checkSender refuses a known peer that claims another's index. Its boot ID would send that replica into the barrier.
+func (n *Node) checkSender(address string, claimedIndex int) error {
+	if index := slices.Index(n.config.Peers, address); index >= 0 && index != claimedIndex && index != n.config.Index {
+		return fmt.Errorf("%s is replica %d, but sends as replica %d: all servers must list their peers in the same order", address, index+1, claimedIndex+1)
+	}
+	return nil
 }
 
 // postponeFetchTimeout is called while a message is arriving slowly. It may be the answer to the barrier's fetch.

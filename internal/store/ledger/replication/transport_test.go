@@ -38,3 +38,16 @@ func TestSlowRequestWithProgressDoesNotTimeOut(t *testing.T) {
 	n.config = Config{Peers: []string{server.Listener.Addr().String(), "", ""}, Client: server.Client()}
 	testsupport.RequireNoError(t, n.postBatch(0, batch))
 }
+
+func TestMessageFromAnotherPositionIsRefused(t *testing.T) {
+	t.Parallel()
+	receiver := &Node{lifetime: t.Context(), events: make(chan func(*eventLoop) error, eventQueueLength)}
+	server := httptest.NewTLSServer(receiver.Handler())
+	defer server.Close()
+	receiver.config = Config{Peers: []string{"a", "localhost", "c"}, Index: 1}
+	encoded := testsupport.RequireValue(encodeMessage(message{bootIDs: make([]storage.BootID, 3), header: header{Version: wireVersion, Kind: kindProbe, To: 1, ReplicaCount: 3}}))
+	for address, isAccepted := range map[string]bool{"a": true, "replacement": true, "localhost": true, "c": false} {
+		sender := &Node{lifetime: t.Context(), config: Config{Peers: []string{address, server.Listener.Addr().String(), "other"}, Client: server.Client()}}
+		testsupport.AssertEqual(t, "acceptance of "+address+" as replica 1", sender.postBatch(1, protowire.AppendBytes(nil, encoded)) == nil, isAccepted)
+	}
+}

@@ -1,0 +1,28 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/kobaltline/twin/internal/push/rollout"
+)
+
+func TestRevertOfARolloutOfVersion2RestoresTheValueOfAnAbortedOne(t *testing.T) {
+	f := newFileFleet(t, nil, `{"mode":0}`, `{"mode":0}`)
+	aborted := f.startSettings(rollout.Setting{Key: "mode", Value: "1"})
+	f.runStage(aborted, f.hosts[1:])
+	f.requireError(commitCommand(f.stateMachine, abortRolloutCommand, Intervention{Rollout: aborted}), nil)
+	first, second := f.pushValue("mode", "2"), f.pushValue("mode", "3")
+	f.updateState(func(tx *transaction) {
+		tx.putRecord(tableCounters, versionCounter, version2)
+		for _, edit := range tx.ListRolloutEdits(first) {
+			edit.ReplacedLayers = nil
+			tx.putRolloutEdit(first, edit)
+		}
+	})
+	f.requireError(commitCommand(f.stateMachine, upgradeToVersion3Command, version3Input{}), nil)
+	f.revertRollouts(second)
+	f.assertState(f.hosts[1], `{"mode":2}`, "")
+	f.revertRollouts(first)
+	f.assertState(f.hosts[0], `{"mode":0}`, "")
+	f.assertState(f.hosts[1], `{"mode":1}`, "")
+}
