@@ -5,5 +5,4 @@
 - Cause: the revert had the smaller budget, so its stages, which are not judged, wrote the values of both.
 - Fix: a group with a forward member runs in that member's stages, with the smallest budget of the group (`Rollout.CatchUpBudget`, version 3).
 - Cost: a failure of that stage also holds the revert's catch-up on those hosts.
-- Not covered: if the revert catches up on other hosts at the same time, its stage may still list a host of the group.
 - Test: `TestCatchUpMergedWithARevertUsesAForwardStageWithTheSmallestBudget`.

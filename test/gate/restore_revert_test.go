@@ -26,3 +26,19 @@ func TestRevertAfterARestoreReachesTheHostsOfLaterStages(t *testing.T) {
 	c.waitForValue("threads", "16", hosts...)
 	c.waitUntil("no host has drift or is behind", func() bool { return c.getStatus().DriftCount+c.getStatus().BehindCount == 0 })
 }
+
+func TestRevertAfterARestoreReachesAHostThatReturnsAfterItsEnd(t *testing.T) {
+	const host = "api-0000"
+	c := startCluster(t, localcluster.Options{})
+	backup, id := c.Directory.Join("backup.zip"), c.pushChange("set: {mode: fast}", canaryPlan)
+	c.runCommand("backup", "create", backup)
+	c.startAgent(host, "api")
+	c.waitUntil("the host is updated", func() bool { return c.getRollout(id).UpdatedHostCount == 1 })
+	c.agents[host].Kill()
+	delete(c.agents, host)
+	c.restoreBackup(backup)
+	c.revertRollout(id)
+	c.runCommand("rollout", "resume", "--all")
+	c.startAgent(host, "api")
+	c.waitForValue("mode", "", host)
+}

@@ -93,7 +93,15 @@ func (l *leaderState) attemptRevert(ctx context.Context, requestID string, inter
 		return err
 	}
 	defer l.stages.turn.Release(1)
-	pinned, err := l.pinMix(ctx, mix.Stage{})
+	var stage mix.Stage
+	err := l.readLedger(ctx, func(view *ledger.View) error {
+		stage.Restored = view.GetRestoredConfigs(intervention.Rollout)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	pinned, err := l.pinMix(ctx, stage)
 	if err != nil {
 		return err
 	}

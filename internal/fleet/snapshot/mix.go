@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
@@ -31,6 +32,8 @@ type Push struct {
 	RemovedUnixMilli int64 `json:"removed_unix_ms,omitempty"`
 	// Baseline holds values against which the service's pushes are judged, instead of those of fleet.yaml.
 	Baseline spec.Edit `json:"baseline,omitzero"`
+	// IsOverride marks a push of Mix.Stage whose values replace those that the change gives to their keys. It adds no host to the fleet.
+	IsOverride bool `json:"override,omitempty"`
 }
 
 // coversHost takes nil for a host whose name and zone are unknown.
@@ -173,7 +176,8 @@ func (f *Fleet) GetChangeEdit(change *spec.Change, service string, host *Host) (
 	for _, push := range stagePushes {
 		edit = edit.Override(push.FilterKeys(func(key string) bool {
 			_, isMultiplied := edit.Multiply[key]
-			return isMultiplied
+			containsKey := func(edited string) bool { return strings.HasPrefix(key+".", edited+".") }
+			return isMultiplied || push.IsOverride && slices.ContainsFunc(edit.ListKeys(), containsKey)
 		}))
 	}
 	return edit, true
@@ -210,7 +214,7 @@ func (f *Fleet) ListPushedHosts(service string) (hosts []PushedHost) {
 		for _, name := range push.Hosts {
 			if _, isListed := indexes[name]; !isListed {
 				indexes[name] = len(hosts)
-				hosts = append(hosts, PushedHost{Host: Host{Name: name, Zone: zone}, IsInStage: position < len(stage)})
+				hosts = append(hosts, PushedHost{Host: Host{Name: name, Zone: zone}, IsInStage: position < len(stage) && !push.IsOverride})
 			}
 			host := &hosts[indexes[name]]
 			host.IsRecent = host.IsRecent || f.findSampleFrom(push.AppliedUnixMilli) > 0

@@ -26,6 +26,8 @@ type Configs map[string]rollout.ServiceConfig
 type Stage struct {
 	Rollout  string
 	NewHosts []rollout.Member
+	// Restored is set instead for the revert of a completed rollout. It holds the result of View.GetRestoredConfigs.
+	Restored Configs
 }
 
 // sequencedPush is a push with the Sequence of its settings.
@@ -81,7 +83,30 @@ func Build(fleet *snapshot.Fleet, configs Configs, past Past, stage Stage) (mix 
 			mix.Pushes = append(mix.Pushes, push.Push)
 		}
 	}
+	mix.Stage = append(mix.Stage, listOverrides(fleet, stage.Restored)...)
 	return mix, err
+}
+
+// listOverrides returns the Mix.Stage with which a revert reaches all hosts, and gives the values of restored to theirs.
+func listOverrides(fleet *snapshot.Fleet, restored Configs) (overrides []snapshot.Push) {
+	for _, service := range slices.Sorted(maps.Keys(restored)) {
+		config := restored[service]
+		config = config.SelectEffective(&fleet.Config, fleet.Zones, service)
+		removeUnreadableSettings(&fleet.Config, &config)
+		pushes := groupSettings(service, config.Committed)
+		for _, layer := range config.Layers {
+			pushes = append(pushes, listLayerPushes(service, layer)...)
+		}
+		slices.SortStableFunc(pushes, func(a, b sequencedPush) int { return cmp.Compare(a.sequence, b.sequence) })
+		for _, push := range pushes {
+			push.IsOverride, push.AppliedUnixMilli = true, 1
+			overrides = append(overrides, push.Push)
+		}
+	}
+	if len(overrides) == 0 {
+		return nil
+	}
+	return append(overrides, snapshot.Push{})
 }
 
 // isUnreadable reports whether a migrated rollout gave an application key, whose name is now built in,

@@ -10,7 +10,7 @@ import (
 // and a controller's agent get them at once. Another host gets each only in a catch-up stage of the rollout that set or
 // withdrew it, and has drift if there is none.
 func (h *reconciler) reconcileCommitted() {
-	pendingKeys, isCurrent := map[*Rollout][]string{}, true
+	pendingKeys, exemptKeys, isCurrent := map[*Rollout][]string{}, map[*Rollout][]string{}, true
 	for _, key := range slices.Sorted(maps.Keys(h.host.Keys)) {
 		state := h.host.Keys[key]
 		if h.isStaged[key] || h.desired.isHeld(&h.host, key) {
@@ -23,16 +23,13 @@ func (h *reconciler) reconcileCommitted() {
 			continue // An abort leaves every host as it is, also in the middle of a revert.
 		}
 		isCurrent = false
-		switch stage := h.describeStage(source, h.request); {
+		switch {
 		case h.isWithheld(key):
 			h.isBehind = true
 		case h.isExemptFromBudgets(key, source):
-			if h.isBehind = h.isBehind || stage == nil; stage != nil {
-				stage.Stage, stage.CatchUp = uint32(source.CountStages()), true
-				h.permitKeys(stage, []string{key})
-			}
+			exemptKeys[source], h.lackingKeys = append(exemptKeys[source], key), append(h.lackingKeys, key)
 		case source.CanCatchUp():
-			pendingKeys[source], h.isBehind = append(pendingKeys[source], key), true
+			pendingKeys[source], h.lackingKeys, h.isBehind = append(pendingKeys[source], key), append(h.lackingKeys, key), true
 		case source.ID == "" && h.host.JoinRevision == 0:
 			state.HasDrifted = true
 			h.storeState(key, state)
@@ -41,8 +38,25 @@ func (h *reconciler) reconcileCommitted() {
 	if isCurrent {
 		h.finishJoin()
 	}
+	h.permitExemptKeys(exemptKeys)
 	h.reconcileCatchUps(pendingKeys)
 }
+
+// permitExemptKeys permits all of exemptKeys in one write. If one of their rollouts is halted, it permits only the reverts,
+// because the other values were not rehearsed without that rollout's.
+func (h *reconciler) permitExemptKeys(exemptKeys map[*Rollout][]string) {
+	sources := slices.SortedFunc(maps.Keys(exemptKeys), compareCatchUps)
+	hasHaltedSource := slices.ContainsFunc(sources, h.isHalted)
+	h.isBehind = h.isBehind || hasHaltedSource
+	for _, source := range sources {
+		if stage := h.describeStage(source, h.request); stage != nil && (source.IsReversing || !hasHaltedSource) {
+			stage.Stage, stage.CatchUp = uint32(source.CountStages()), true
+			h.permitKeys(stage, exemptKeys[source])
+		}
+	}
+}
+
+func (h *reconciler) isHalted(r *Rollout) bool { return h.describeStage(r, h.request) == nil }
 
 func (h *reconciler) isExemptFromBudgets(key string, source *Rollout) bool {
 	setting, isPushed := h.desired.findSetting(key)
@@ -76,34 +90,35 @@ func compareCatchUps(a, b *Rollout) int {
 	return cmp.Compare(getRank(a), getRank(b))
 }
 
-// reconcileCatchUps asks for a catch-up stage for the first rollout of pendingKeys that is not halted, with the smallest
-// budget and the longest bake in its group. It permits the keys of each group in which a rollout lists the host.
+// reconcileCatchUps asks for a catch-up stage for the first group of pendingKeys that no halt stops, with the smallest
+// budget and the longest bake of its members. It permits the group's keys once that stage lists the host.
 func (h *reconciler) reconcileCatchUps(pendingKeys map[*Rollout][]string) {
 	h.confirmCatchUps(pendingKeys)
-	isFirst := true
-	for _, r := range slices.SortedFunc(maps.Keys(pendingKeys), compareCatchUps) {
-		if h.describeStage(r, h.request) == nil {
-			continue
+	if len(pendingKeys) == 0 {
+		return
+	}
+	group := h.findNextGroup(pendingKeys)
+	if len(group) == 0 {
+		h.host.CatchUpRollout = ""
+		return
+	}
+	staging := h.selectStagingRollout(group)
+	record, _ := h.view.GetRolloutHost(staging.ID, h.host.Name)
+	h.host.CatchUpRollout = staging.ID
+	report := Report{IsReverse: staging.IsReversing}
+	if h.view.HasVersion3() {
+		report.MinBake, report.KeepsFailure = getGroupBake(group, staging), record.IsUnhealthy
+		if budget := slices.MinFunc(group, compareCatchUpPlans).countNextBudget(); budget < staging.countNextBudget() {
+			report.MaxBudget = budget
 		}
-		group := h.listCatchUpGroup(r, pendingKeys)
-		if isFirst {
-			strictest := h.selectStagingRollout(group)
-			record, _ := h.view.GetRolloutHost(strictest.ID, h.host.Name)
-			h.host.CatchUpRollout, isFirst = strictest.ID, false
-			report := Report{IsReverse: strictest.IsReversing}
-			if h.view.HasVersion3() {
-				report.MinBake, report.KeepsFailure = getGroupBake(group, strictest), record.IsUnhealthy
-				if budget := slices.MinFunc(group, compareCatchUpPlans).countNextBudget(); budget < strictest.countNextBudget() {
-					report.MaxBudget = budget
-				}
-				for _, member := range group {
-					if member != strictest {
-						report.MergedRollouts = append(report.MergedRollouts, member.ID)
-					}
-				}
+		for _, member := range group {
+			if member != staging {
+				report.MergedRollouts = append(report.MergedRollouts, member.ID)
 			}
-			h.addReport(strictest, record, report)
 		}
+	}
+	h.addReport(staging, record, report)
+	if staging.IsPermitted(&record) {
 		h.permitGroup(group, pendingKeys)
 	}
 }

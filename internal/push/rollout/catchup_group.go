@@ -8,6 +8,28 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
+// findNextGroup returns the group of the first rollout of pendingKeys that is not halted. It returns nil if that is
+// a completed one, and a member was rehearsed with a value that a halt keeps from the host.
+func (h *reconciler) findNextGroup(pendingKeys map[*Rollout][]string) []*Rollout {
+	sorted := slices.SortedFunc(maps.Keys(pendingKeys), compareCatchUps)
+	first := slices.IndexFunc(sorted, func(r *Rollout) bool { return !h.isHalted(r) })
+	if first < 0 {
+		return nil
+	}
+	group := h.listCatchUpGroup(sorted[first], pendingKeys)
+	for _, other := range sorted {
+		dependsOnOther := func(member *Rollout) bool {
+			// permitHaltedKeys supplies the member's own keys.
+			isLacking := func(key string) bool { return !h.isKeyOf(member, key) && h.lacksEarlierValue(member, key) }
+			return compareCatchUps(other, member) < 0 || slices.ContainsFunc(pendingKeys[other], isLacking)
+		}
+		if !sorted[first].IsReversing && h.isHalted(other) && slices.ContainsFunc(group, dependsOnOther) {
+			return nil
+		}
+	}
+	return group
+}
+
 // listCatchUpGroup returns r and the rollouts of pendingKeys that it or another member needs. The host gets their
 // current values in one write: a part of a change was never rehearsed, and a replaced value may no longer work. No member is halted.
 func (h *reconciler) listCatchUpGroup(r *Rollout, pendingKeys map[*Rollout][]string) []*Rollout {
@@ -16,7 +38,7 @@ func (h *reconciler) listCatchUpGroup(r *Rollout, pendingKeys map[*Rollout][]str
 		for _, other := range candidates {
 			// A member was rehearsed with the values of all rollouts before it.
 			isBetween := !r.IsReversing && !other.IsReversing && r.Sequence < other.Sequence && other.Sequence < group[index].Sequence
-			if !slices.Contains(group, other) && (isBetween || h.needsRollout(group[index], other, pendingKeys)) && h.describeStage(other, h.request) != nil {
+			if !slices.Contains(group, other) && (isBetween || h.needsRollout(group[index], other, pendingKeys)) && !h.isHalted(other) {
 				group = append(group, other)
 			}
 		}
@@ -62,12 +84,21 @@ func compareCatchUpPlans(a, b *Rollout) int {
 	)
 }
 
-// selectStagingRollout returns the member of group with the smallest budget. A forward member takes precedence, because no reverse stage is judged.
+// selectStagingRollout returns the member of group that lists the host, or else that with the smallest budget.
+// A forward member takes precedence, because no reverse stage is judged.
 func (h *reconciler) selectStagingRollout(group []*Rollout) *Rollout {
 	if forward := slices.DeleteFunc(slices.Clone(group), func(r *Rollout) bool { return r.IsReversing }); len(forward) > 0 && h.view.HasVersion3() {
 		group = forward
 	}
+	if index := slices.IndexFunc(group, h.isListed); index >= 0 {
+		return group[index]
+	}
 	return slices.MinFunc(group, compareCatchUpPlans)
+}
+
+func (h *reconciler) isListed(r *Rollout) bool {
+	record, _ := h.view.GetRolloutHost(r.ID, h.host.Name)
+	return r.IsPermitted(&record)
 }
 
 // countNextBudget returns the number of hosts that r's own plan gives to its next stage.
@@ -93,18 +124,11 @@ func (r *Rollout) getNextBake() spec.Duration {
 	return r.GetPlanStep(r.CountPlanSteps(), &spec.Policy{}).Bake
 }
 
-// permitGroup permits the keys of all members of group if a stage of one lists the host. The permit names each, so that any halt stops it.
+// permitGroup permits the keys of all members of group. The permit names each, so that any halt stops it.
 func (h *reconciler) permitGroup(group []*Rollout, pendingKeys map[*Rollout][]string) {
-	isListed := func(r *Rollout) bool {
-		record, _ := h.view.GetRolloutHost(r.ID, h.host.Name)
-		return r.IsPermitted(&record)
-	}
-	if !slices.ContainsFunc(group, isListed) {
-		return
-	}
 	for _, r := range group {
 		stage := h.describeStage(r, h.request)
-		stage.Merged = !isListed(r)
+		stage.Merged = !h.isListed(r)
 		h.permitKeys(stage, pendingKeys[r])
 	}
 	for _, r := range group {
@@ -115,7 +139,7 @@ func (h *reconciler) permitGroup(group []*Rollout, pendingKeys map[*Rollout][]st
 // permitHaltedKeys completes r's change with its own values of the keys that a later, halted rollout has replaced.
 func (h *reconciler) permitHaltedKeys(r *Rollout, pendingKeys map[*Rollout][]string) {
 	for later, keys := range pendingKeys {
-		if later.Sequence <= r.Sequence || h.describeStage(later, h.request) != nil {
+		if later.Sequence <= r.Sequence || !h.isHalted(later) {
 			continue
 		}
 		for _, key := range keys {

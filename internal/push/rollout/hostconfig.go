@@ -24,6 +24,8 @@ type HostConfig struct {
 	Keys         map[string]KeyState `json:"keys,omitempty"`
 	// CatchUpRollout is the ended rollout through whose stages the host caught up last.
 	CatchUpRollout string `json:"catch_up_rollout,omitempty"`
+	// LackingKeys holds the sorted keys for which the host waits for a catch-up stage or a resume. It is empty before ledger version 3.
+	LackingKeys []string `json:"lacking_keys,omitempty"`
 	// IsController is true for the agent of a service's live controllers, which no stage lists.
 	IsController bool `json:"controller,omitempty"`
 	// Error says why the agent cannot read or write its file.

@@ -65,8 +65,8 @@ type hostInventory struct {
 	// requiredCount counts the candidates without which the rollout does not end.
 	requiredCount int
 	// These hosts need a stage and are no candidates: they are disconnected, have an agent of an
-	// older release, or cannot use their config file.
-	missing, outdated, broken hostSet
+	// older release, cannot use their config file, or are required and in Observation.IsBlocked.
+	missing, outdated, broken, blocked hostSet
 	// hasOutdatedStageHost is true if outdated also has a host of the current forward stage, which answers no survey.
 	hasOutdatedStageHost bool
 	// hasBehindHost is true if a host, connected or not, waits for a catch-up stage.
@@ -135,6 +135,10 @@ func (c *hostInventory) addTargetHost(host *observedHost, havePermitsExpired boo
 		c.outdated.addHost(record.Name, "")
 	case c.getHostError(host) != "":
 		c.broken.addHost(record.Name, c.getHostError(host))
+	case c.IsBlocked[record.Name]:
+		if c.isRequired(host) {
+			c.blocked.addHost(record.Name, "")
+		}
 	default:
 		service.candidates = append(service.candidates, host)
 		if c.isRequired(host) {
@@ -193,7 +197,7 @@ func (c *hostInventory) isInCurrentStage(record *HostRecord) bool {
 }
 
 func (c *hostInventory) addUnconfirmedHost(host *observedHost, havePermitsExpired bool) {
-	canApply := host.agent.GetInstance() != "" && c.getHostError(host) == ""
+	canApply := host.agent.GetInstance() != "" && c.getHostError(host) == "" && !c.IsBlocked[host.record.Name]
 	if hostError := c.getHostError(host); hostError != "" {
 		c.broken.addHost(host.record.Name, hostError)
 		c.unwrittenCount++

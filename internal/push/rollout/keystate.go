@@ -254,12 +254,20 @@ func (h *reconciler) storeState(key string, state KeyState) {
 	h.host.Keys[key] = state
 }
 
-// attributeUnknownWrite finds the unfinished rollout whose value the agent wrote in a stage that a restored ledger lacks.
+// attributeUnknownWrite finds the unfinished or reverted rollout whose value the agent wrote in a stage that a restored ledger lacks.
 // The value is drift until that rollout lists the host, or is reverted: a catch-up stage of the revert then takes it back.
 func (h *reconciler) attributeUnknownWrite(key string, held heldValue, state KeyState) KeyState {
+	hasHeldValue := func(settings []Setting) bool {
+		setting, found := h.findSettingIn(settings, key)
+		return found && h.host.selectPart(key, setting.Value) == held.part
+	}
+	for _, id := range slices.Backward(h.listRevertsAfterRestore()) {
+		if hasHeldValue(h.view.ListRolloutSettings(id, h.host.Service)) {
+			state.Rollout = id
+		}
+	}
 	for _, layer := range h.config.Layers {
-		setting, found := h.findSettingIn(layer.Settings, key)
-		if found && layer.IsLocked && !layer.HasHost(h.host.Name) && h.host.selectPart(key, setting.Value) == held.part {
+		if layer.IsLocked && !layer.HasHost(h.host.Name) && hasHeldValue(layer.Settings) {
 			state.Rollout = layer.Rollout
 		}
 	}

@@ -14,6 +14,9 @@ type Fallback struct {
 	Rollout string `json:"rollout,omitempty"`
 	// Sequence is that of the rollout that overwrote Value.
 	Sequence uint64 `json:"sequence"`
+	// IsUnconditional is true if the revert does so also without a halt: the host was waiting for a catch-up stage,
+	// or the missed rollout's catch-up had failed.
+	IsUnconditional bool `json:"unconditional,omitempty"`
 }
 
 // findEarlierSetting returns the committed setting that key would have without the settings after maxSequence.
@@ -37,10 +40,14 @@ func (h *reconciler) isMissed(setting Setting, heldRolloutID string) bool {
 // addFallback returns the fallbacks of a key that the setting with the given sequence is about to overwrite.
 func (h *reconciler) addFallback(key string, sequence uint64) []Fallback {
 	state := h.host.Keys[key]
-	if earlier, _ := h.findEarlierSetting(key, sequence-1); !h.isMissed(earlier, state.Rollout) || !h.view.HasVersion3() {
+	earlier, _ := h.findEarlierSetting(key, sequence-1)
+	if !h.isMissed(earlier, state.Rollout) || !h.view.HasVersion3() {
 		return state.Fallbacks
 	}
 	fallback := Fallback{Value: h.decodeHeldValue(key).text, Rollout: state.Rollout, Sequence: sequence}
+	record, _ := h.view.GetRolloutHost(h.previousCatchUp, h.host.Name)
+	wasWaiting := record.Status == HostBehind && h.getRollout(h.previousCatchUp).Sequence < sequence
+	fallback.IsUnconditional = wasWaiting || h.getRollout(earlier.Rollout).HasFailedCatchUp()
 	return append(selectFallbacks(state.Fallbacks, h.getRollout(state.Rollout).Sequence), fallback)
 }
 
@@ -54,10 +61,10 @@ func selectFallbacks(fallbacks []Fallback, heldSequence uint64) (selected []Fall
 	return selected
 }
 
-// findFallback returns what a revert gives to key instead of setting, if the host has never had that and its rollout is halted.
+// findFallback returns what a revert gives to key instead of setting, if the host has never had that and the fallback applies.
 func (h *reconciler) findFallback(key string, setting Setting) (Fallback, bool) {
 	for _, fallback := range h.host.Keys[key].Fallbacks {
-		if setting.Sequence < fallback.Sequence && h.isMissed(setting, fallback.Rollout) && h.hasOwnHalt(setting.Rollout) {
+		if setting.Sequence < fallback.Sequence && h.isMissed(setting, fallback.Rollout) && (fallback.IsUnconditional || h.hasOwnHalt(setting.Rollout)) {
 			if h.getRollout(fallback.Rollout).IsReversing {
 				fallback.Value, fallback.Rollout = h.host.Keys[key].Original, ""
 			}

@@ -26,6 +26,8 @@ type Observation struct {
 	Records map[string]HostRecord
 	Open    []Rollout
 	Policy  *spec.Policy
+	// IsBlocked is true for the hosts that get no permit of Rollout until they have caught up with another one.
+	IsBlocked map[string]bool
 	// Recording may be empty: a revert needs none.
 	Recording *Recording
 	Agents    *Agents

@@ -34,6 +34,10 @@ type View interface {
 	ListOpenRollouts() []Rollout
 	// ListReplacedSettings returns the committed settings of a service that a rollout's completion replaced.
 	ListReplacedSettings(rolloutID, service string) []Setting
+	// ListRolloutSettings returns the settings that a rollout gives to a service.
+	ListRolloutSettings(rolloutID, service string) []Setting
+	// ListRevertsAfterRestore returns the IDs of the recent rollouts that started before a restored backup, and were reverted after it.
+	ListRevertsAfterRestore() []string
 	ListStageHosts(rolloutID string, index int) []string
 	GetRolloutHost(rolloutID, host string) (HostRecord, bool)
 	// HasCurrentConfig is false until a ledger of an older release is migrated.
@@ -80,6 +84,8 @@ type grantBuilder struct {
 	resolvers   map[string]*HostResolver
 	// listCatchUps returns the rollouts that are catching up.
 	listCatchUps func() []*Rollout
+	// listRevertsAfterRestore caches the method of view.
+	listRevertsAfterRestore func() []string
 }
 
 // GrantPermits answers a batch. view must come from a linearizable read that began after the
@@ -100,6 +106,7 @@ func GrantPermits(view View, recording *Recording, serverHalts []*twinv1.Halt, b
 		}
 		return rollouts
 	})
+	b.listRevertsAfterRestore = sync.OnceValue(view.ListRevertsAfterRestore)
 	b.requests = batch.GetRequests()
 	b.Response = &twinv1.GrantPermitsResponse{ClearedHalts: b.listCleared(batch.GetHalts())}
 	hasCurrentConfig := view.HasCurrentConfig()

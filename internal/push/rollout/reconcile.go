@@ -23,6 +23,11 @@ type reconciler struct {
 	isStaged map[string]bool
 	// isBehind is true if the host waits for a resume or a catch-up stage.
 	isBehind bool
+	// lackingKeys holds the sorted keys that the host gets at once or in a catch-up stage.
+	lackingKeys   []string
+	forwardWrites []forwardWrite
+	// previousCatchUp is HostConfig.CatchUpRollout before the request.
+	previousCatchUp string
 }
 
 // reconcileHost fills in reply, and adds the host's update to the grant if it has changed.
@@ -45,6 +50,7 @@ func (b *grantBuilder) reconcileHost(request *twinv1.PermitRequest, reply *twinv
 			h.reconcileLayer(&h.config.Layers[index])
 		}
 		h.reconcileCommitted()
+		h.permitForwardWrites()
 		h.completePermit()
 		h.removeUnusedStates()
 		h.markSecretStates()
@@ -83,7 +89,7 @@ func (b *grantBuilder) newReconciler(request *twinv1.PermitRequest, previous Hos
 	h := &reconciler{grantBuilder: b, request: request, config: &b.getResolver(service).config, host: previous, isStaged: map[string]bool{}}
 	h.host.Member = Member{Name: name, Service: service, Zone: cmp.Or(b.recording.byName[name].Zone, previous.Zone)}
 	h.host.Error, h.host.IsController = request.GetError(), request.GetController()
-	h.host.Keys = map[string]KeyState{}
+	h.host.Keys, h.previousCatchUp = map[string]KeyState{}, previous.CatchUpRollout
 	maps.Copy(h.host.Keys, previous.Keys)
 	if previous.Revision == 0 || previous.Service != service {
 		h.startJoin(&previous)
@@ -159,8 +165,12 @@ func (h *reconciler) reconcileLayer(layer *Layer) {
 	h.addReport(r, record, Report{IsReverse: record.IsReverse, IsApplied: isApplied, HasDrifted: isApplied && hasDrifted && h.view.HasVersion3()})
 	// This report takes the host out of an aborted rollout, and it may then lack the committed value.
 	h.isBehind = h.isBehind || !isApplied && r.HasEnded() && !record.IsReverse
-	if r.IsPermitted(&record) && !isWithheld {
+	switch {
+	case !r.IsPermitted(&record) || isWithheld:
+	case r.IsReversing:
 		h.permitKeys(h.describeStage(r, h.request), lackingKeys)
+	default:
+		h.forwardWrites = append(h.forwardWrites, forwardWrite{layer, lackingKeys})
 	}
 }
 

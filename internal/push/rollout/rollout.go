@@ -70,6 +70,9 @@ type Rollout struct {
 	StageFailure *StageFailure `json:"stage_failure,omitempty"`
 	// RecheckRevision is the mix's revision after a revert, until this rollout has been rehearsed on it or a later one.
 	RecheckRevision uint64 `json:"recheck_revision,omitempty"`
+	// RehearsesCompletion is true if the verdicts of the last stage do not cover the completion: the gate has halted the rollout,
+	// or it upgrades a controller, which no other rollout's mix includes. It is false before ledger version 3.
+	RehearsesCompletion bool `json:"rehearses_completion,omitempty"`
 
 	Outcome Outcome   `json:"outcome,omitempty"`
 	EndedAt time.Time `json:"ended_at,omitzero"`
@@ -140,6 +143,6 @@ func (r *Rollout) CanCatchUp() bool { return r.HasEnded() && r.Outcome != Outcom
 // NeedsVerdicts reports whether proposal changes the mix in the forward direction, and so must be rehearsed. A completion
 // does if hosts still lack the values, because their catch-up stages have no verdicts of their own.
 func (r *Rollout) NeedsVerdicts(proposal *Proposal) bool {
-	isEarlyFinish := proposal.Action == ActionFinish && (len(proposal.Hosts) > 0 || r.StageFailure != nil)
-	return (proposal.Action == ActionStage || isEarlyFinish) && !r.IsReversing && !r.HasEnded()
+	isUnverifiedFinish := proposal.Action == ActionFinish && (len(proposal.Hosts) > 0 || r.StageFailure != nil || r.RehearsesCompletion)
+	return (proposal.Action == ActionStage || isUnverifiedFinish) && !r.IsReversing && !r.HasEnded()
 }

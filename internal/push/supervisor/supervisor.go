@@ -129,7 +129,7 @@ func (s *Supervisor) readObservations(view *ledger.View) ([]*rollout.Observation
 		return nil, err
 	}
 	open := view.ListOpenRollouts()
-	observations := make([]*rollout.Observation, len(open))
+	observations, blocked := make([]*rollout.Observation, len(open)), view.FindBlockedHosts(open)
 	for index := range open {
 		r := &open[index]
 		current := &rollout.Observation{Rollout: r, Open: open, Policy: policy, IsHalted: len(view.ListStoppingHalts(r)) > 0}
@@ -138,7 +138,7 @@ func (s *Supervisor) readObservations(view *ledger.View) ([]*rollout.Observation
 		} else {
 			current.Records = view.ListRolloutHosts(r.ID)
 		}
-		observations[index] = current
+		observations[index], current.IsBlocked = current, blocked[index]
 	}
 	return observations, nil
 }

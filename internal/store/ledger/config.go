@@ -208,18 +208,33 @@ func (tx *transaction) reopenRolloutLayers(r *rollout.Rollout) {
 
 // restoreReplacedLayers adds edit.ReplacedLayers to config, without the hosts that now run another service or that
 // have left the layer's rollout.
-func (tx *transaction) restoreReplacedLayers(config *rollout.ServiceConfig, edit RolloutEdit) {
+func (v *View) restoreReplacedLayers(config *rollout.ServiceConfig, edit RolloutEdit) {
 	for _, layer := range edit.ReplacedLayers {
 		maps.DeleteFunc(layer.Hosts, func(name string, _ int64) bool {
-			host, isKnown := tx.GetHostConfig(name)
-			record, _ := tx.GetRolloutHost(layer.Rollout, name)
+			host, isKnown := v.GetHostConfig(name)
+			record, _ := v.GetRolloutHost(layer.Rollout, name)
 			hasLeft := layer.Rollout != "" && (record.IsReverse || record.Status == "" || record.HasLostValue)
 			return isKnown && host.Service != edit.Service || hasLeft
 		})
-		if r, _ := tx.GetRollout(layer.Rollout); r.Outcome != rollout.OutcomeReverted {
+		if r, _ := v.GetRollout(layer.Rollout); r.Outcome != rollout.OutcomeReverted {
 			config.RestoreLayer(layer)
 		}
 	}
+}
+
+// GetRestoredConfigs returns, by service, the values that the revert of a completed rollout gives back to single hosts,
+// and the committed values of single zones that may take precedence over them.
+func (v *View) GetRestoredConfigs(rolloutID string) map[string]rollout.ServiceConfig {
+	restored := map[string]rollout.ServiceConfig{}
+	for _, edit := range v.ListRolloutEdits(rolloutID) {
+		config := v.GetServiceConfig(edit.Service)
+		v.restoreReplacedLayers(&config, edit)
+		if layers := config.ListCoveredLayers(edit.Settings); len(layers) > 0 {
+			zoneSettings := slices.DeleteFunc(edit.Replaced, func(setting rollout.Setting) bool { return setting.Zone == "" })
+			restored[edit.Service] = rollout.ServiceConfig{Committed: zoneSettings, Layers: layers}
+		}
+	}
+	return restored
 }
 
 // recordHolders returns the hosts that may hold the values of a complete rollout, and gives a record to

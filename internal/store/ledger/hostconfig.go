@@ -18,6 +18,7 @@ const (
 	TableHostConfigs  Table = 'K'
 	tableServiceHosts Table = 'J'
 	tableDriftIndex   Table = 'W'
+	tableBehindIndex  Table = 'B'
 )
 
 var updateHostsCommand = defineCommand("update_hosts", version2, applyUpdateHosts)
@@ -41,6 +42,11 @@ func (v *View) scanServiceHosts(service string) iter.Seq[rollout.HostConfig] {
 // ScanDriftedHosts yields the names of the hosts that had drift in their last report.
 func (v *View) ScanDriftedHosts() iter.Seq[string] {
 	return scanRecords[string](v, tableDriftIndex, "")
+}
+
+// FindBlockedHosts returns rollout.Observation.IsBlocked for each of open.
+func (v *View) FindBlockedHosts(open []rollout.Rollout) []map[string]bool {
+	return rollout.FindBlockedHosts(v, scanRecords[rollout.BehindHost](v, tableBehindIndex, ""), open)
 }
 
 // UpdateHosts records what hosts hold, with their confirmations and health. It returns the hosts whose
@@ -93,6 +99,11 @@ func applyUpdateHosts(tx *transaction, updates []rollout.HostUpdate) (refusedHos
 			tx.putRecord(tableDriftIndex, host.Name, host.Name)
 		} else if previous.HasDrift() {
 			tx.batch.Delete(tableDriftIndex, host.Name)
+		}
+		if len(host.LackingKeys) > 0 {
+			tx.putRecord(tableBehindIndex, host.Name, rollout.BehindHost{Member: host.Member, LackingKeys: host.LackingKeys, CatchUpRollout: host.CatchUpRollout})
+		} else if len(previous.LackingKeys) > 0 {
+			tx.batch.Delete(tableBehindIndex, host.Name)
 		}
 		for _, report := range update.Reports {
 			byRollout[report.Rollout] = append(byRollout[report.Rollout], hostReport{report, host.Member})

@@ -190,9 +190,10 @@ func (f *fileFleet) startSettings(settings ...rollout.Setting) string {
 // runStage lists those of hosts that are online and need a stage, and returns their names.
 func (f *fileFleet) runStage(id string, hosts []*fileHost) (names []string) {
 	r, records := f.getRollout(id), readState(f.stateMachine, func(view *View) map[string]rollout.HostRecord { return view.ListRolloutHosts(id) })
+	isBlocked := readState(f.stateMachine, func(view *View) map[string]bool { return view.FindBlockedHosts([]rollout.Rollout{*r})[0] })
 	for _, h := range hosts {
 		record := records[h.request.GetHost()]
-		isCandidate := !h.isOffline && !h.request.GetController() && h.request.GetService() == "api"
+		isCandidate := !h.isOffline && !h.request.GetController() && h.request.GetService() == "api" && !isBlocked[h.request.GetHost()]
 		if isCandidate && record.NeedsStage(r.IsReversing) && (!r.HasEnded() || record.Status == rollout.HostBehind) {
 			names = append(names, h.request.GetHost())
 		}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger/storage"
@@ -90,4 +92,31 @@ func (v *View) FollowsRestore(event Event) bool {
 		}
 	}
 	return false
+}
+
+// ListRevertsAfterRestore implements rollout.View.
+func (v *View) ListRevertsAfterRestore() (ids []string) {
+	const maxRolloutCount = 1000
+	var backupTimes []time.Time
+	for halt := range scanRecords[rollout.HaltRecord](v, TableHalts, rollout.RestoreHaltPrefix) {
+		if halt.CreatedBy == restoreActor {
+			backupTimes = append(backupTimes, halt.CreatedAt)
+		}
+	}
+	if len(backupTimes) == 0 {
+		return nil
+	}
+	for _, r := range v.ListRollouts(maxRolloutCount) {
+		spansBackup := func(backupTime time.Time) bool { return !r.StartedAt.After(backupTime) && r.EndedAt.After(backupTime) }
+		if r.Outcome == rollout.OutcomeReverted && slices.ContainsFunc(backupTimes, spansBackup) {
+			ids = append(ids, r.ID)
+		}
+	}
+	return ids
+}
+
+// ListRolloutSettings implements rollout.View.
+func (v *View) ListRolloutSettings(rolloutID, service string) []rollout.Setting {
+	edit, _ := getRecord[RolloutEdit](v, tableRolloutEdits, rolloutID+keySeparator+service)
+	return edit.Settings
 }

@@ -3,8 +3,10 @@ package ledger
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/rollout"
 )
 
@@ -31,6 +33,10 @@ type RolloutStart struct {
 type ServiceEdit struct {
 	Services []string          `json:"services"`
 	Settings []rollout.Setting `json:"settings"`
+}
+
+func (e ServiceEdit) replacesController() bool {
+	return slices.ContainsFunc(e.Settings, func(setting rollout.Setting) bool { return strings.HasPrefix(setting.Key, spec.ControllerKeyPrefix) })
 }
 
 // Intervention is an operator's command for one rollout.
@@ -100,6 +106,7 @@ func applyStartRollout(tx *transaction, start RolloutStart) (none struct{}, err 
 	}
 	if tx.HasVersion3() {
 		r.ContextDigest = tx.computeContextDigest(r.ID)
+		r.RehearsesCompletion = slices.ContainsFunc(start.Edits, ServiceEdit.replacesController)
 	}
 	tx.putRecord(tableRolloutIndex, formatIndexKey(r.Sequence), r.ID)
 	tx.putRollout(r)

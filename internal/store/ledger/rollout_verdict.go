@@ -101,7 +101,7 @@ func (tx *transaction) haltForFailure(r *rollout.Rollout, cause string) {
 	halt := rollout.HaltRecord{ID: fmt.Sprintf("gate-%.32s-%d", r.ID, r.Revision), Rollout: r.ID, CreatedBy: gateActor, CreatedAt: tx.now}
 	tx.putHalt(halt)
 	tx.recordEvent(Event{Kind: EventHalted, Rollout: r.ID, Halt: halt.ID, Detail: cause})
-	r.StageFailure, r.WaitingFor = nil, rollout.WaitingForOperator+cause
+	r.StageFailure, r.WaitingFor, r.RehearsesCompletion = nil, rollout.WaitingForOperator+cause, tx.HasVersion3()
 }
 
 // requestRechecks marks the rollouts that passed on a mix with the values of a rollout that is now reverted.

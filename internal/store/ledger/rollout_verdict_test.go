@@ -3,6 +3,8 @@ package ledger
 import (
 	"testing"
 
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
@@ -20,4 +22,37 @@ func TestScenarioThatThePolicyGainedIsNoFailureOfAStage(t *testing.T) {
 	m.saveVerdicts(VerdictReport{Verdict: Verdict{Key: key, Result: ResultFail, Canonical: []byte("verdict")}})
 	m.requireError(commitCommand(m, recordMixVerdictCommand, verdict), nil)
 	testsupport.AssertEqual(t, "the stage has failed", m.getRollout("mode").StageFailure != nil, true)
+}
+
+func (m *stateMachine) requireCompletionNeedsVerdicts(id string) {
+	m.Helper()
+	proposal := m.buildProposal(id, rollout.ActionFinish)
+	m.requireError(commitCommand(m, advanceRolloutCommand, advanceRolloutInput{Proposal: proposal, BuiltIn: testBuiltIn}), ErrConflict)
+	m.requireError(m.commitProposal(proposal), nil)
+}
+
+func TestCompletionAfterAFailedRecheckNeedsVerdicts(t *testing.T) {
+	f := newFileFleet(t, nil, "{}")
+	other, id := f.startSettings(rollout.Setting{Key: "banner", Value: "1"}), f.startSettings(rollout.Setting{Key: "mode", Value: "1"})
+	f.runStage(id, f.hosts)
+	f.revertRollouts(other)
+	r := f.getRollout(id)
+	key := VerdictKey{Change: r.ChangeDigest, Snapshot: r.Snapshot, Scenario: "4"}
+	f.saveVerdicts(VerdictReport{Verdict: Verdict{Key: key, Result: ResultFail, Canonical: []byte("verdict")}})
+	f.requireError(commitCommand(f.stateMachine, recordMixVerdictCommand, MixVerdict{
+		Rollout: id, RehearsedMix: RehearsedMix{Snapshot: r.Snapshot, MixRevision: r.RecheckRevision},
+		BuiltIn: BuiltInScenarios{Required: []ScenarioReference{{"failed", "4"}}}, IsRecheck: true,
+	}), nil)
+	halt := readState(f.stateMachine, (*View).ListHalts)[0]
+	f.requireError(commitCommand(f.stateMachine, resumeCommand, Intervention{Rollout: id, Halts: []string{halt.ID}}), nil)
+	f.requireCompletionNeedsVerdicts(id)
+}
+
+func TestCompletionOfAControllerUpgradeNeedsVerdicts(t *testing.T) {
+	m := newStateMachine(t, "{}")
+	start := m.prepareStart("upgrade", "[{budget: 1}]")
+	start.Edits = []ServiceEdit{{[]string{""}, []rollout.Setting{{Key: spec.ControllerKeyPrefix + "repair", Value: "{}"}}}}
+	m.saveVerdict(&start, testBuiltIn.Rollback, "verdict")
+	m.requireError(commitCommand(m, startRolloutCommand, start), nil)
+	m.requireCompletionNeedsVerdicts("upgrade")
 }

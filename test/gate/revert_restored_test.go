@@ -1,0 +1,20 @@
+package gate
+
+import (
+	"testing"
+
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+)
+
+func TestRevertIsRehearsedWithTheRestoredValuesOfSingleHosts(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	aborted := c.pushChange("set: {first_load: 1000}", "rollout: [{budget: 2, bake: 0s}, {budget: 1, bake: 1h}]")
+	c.waitUntil("all hosts are updated", func() bool { return c.getRollout(aborted).UpdatedHostCount == hostsPerService })
+	c.runCommand("rollout", "abort", aborted)
+	replacing := c.completeChange("set: {first_load: 1}")
+	c.completeChange("set: {second_load: 1000}")
+	c.assertRefusal("its revert was rehearsed", "rollout", "revert", replacing)
+	c.completeChange("set: {second_load: 1}")
+	c.revertRollout(replacing)
+	c.waitForValue("first_load", "1000", listHosts("api")...)
+}
