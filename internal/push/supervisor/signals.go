@@ -47,20 +47,52 @@ func (q *signalQuery) readSignals(ctx context.Context) *rollout.Signals {
 		return &rollout.Signals{Err: err}
 	}
 	signals := &rollout.Signals{ErrorRates: map[string]health.Reading{}}
-	for _, values := range []map[string]float64{before, current, requestRates} {
+	for _, values := range []map[string]hostSeries{before, current, requestRates} {
 		for host := range values {
-			rate, hasRate := current[host]
-			if previous, found := earlier[host]; found {
-				rate = min(rate, previous)
-			}
-			isKnown := (hasRate || q.ErrorRate == "") && (requestRates[host] > 0 || q.RequestsPerSecond == "")
-			signals.ErrorRates[host] = health.Reading{IsKnown: isKnown, Before: convertRate(before[host]), After: convertRate(rate)}
+			reading := selectLargestIncrease(before[host], earlier[host], current[host])
+			reading.IsKnown = (len(current[host]) > 0 || q.ErrorRate == "") && (requestRates[host].findMaximum() > 0 || q.RequestsPerSecond == "")
+			signals.ErrorRates[host] = reading
 		}
 	}
 	if !slices.ContainsFunc(slices.Collect(maps.Keys(signals.ErrorRates)), q.isHost) {
 		signals.Err = errors.New("no series has a label with the name of a connected host")
 	}
 	return signals
+}
+
+// hostSeries holds the values of one host's series, such as those of its ports.
+type hostSeries map[model.Fingerprint]float64
+
+func (s hostSeries) findMaximum() (maximum float64) {
+	for _, value := range s {
+		maximum = max(maximum, value)
+	}
+	return maximum
+}
+
+// getValue returns the host's largest value if the series is missing, because a restart may have changed its labels.
+func (s hostSeries) getValue(id model.Fingerprint) float64 {
+	if value, found := s[id]; found {
+		return value
+	}
+	return s.findMaximum()
+}
+
+// selectLargestIncrease returns the error rates of the series of current that has risen most. The arguments
+// hold the values at the three times of signalQuery.
+func selectLargestIncrease(before, earlier, current hostSeries) health.Reading {
+	selected := health.Reading{Before: convertRate(before.findMaximum())}
+	for index, id := range slices.Sorted(maps.Keys(current)) {
+		rate := current[id]
+		if len(earlier) > 0 {
+			rate = min(rate, earlier.getValue(id))
+		}
+		reading := health.Reading{Before: convertRate(before.getValue(id)), After: convertRate(rate)}
+		if index == 0 || reading.After-reading.Before > selected.After-selected.Before {
+			selected = reading
+		}
+	}
+	return selected
 }
 
 // lowerBaselines removes from each host's past error rate the errors from which the service's unlisted hosts
@@ -89,9 +121,9 @@ func lowerBaselines(rates map[string]health.Reading, agents *rollout.Agents, rec
 
 func convertRate(rate float64) int64 { return int64(max(0, min(rate, 1)) * float64(spec.One)) }
 
-// fetchValues returns the largest value of each host's series. An empty expression has none.
-func (q *signalQuery) fetchValues(ctx context.Context, expression string, at time.Time) (map[string]float64, error) {
-	values := map[string]float64{}
+// fetchValues returns the series by host. An empty expression has none.
+func (q *signalQuery) fetchValues(ctx context.Context, expression string, at time.Time) (map[string]hostSeries, error) {
+	values := map[string]hostSeries{}
 	if expression == "" {
 		return values, nil
 	}
@@ -110,7 +142,10 @@ func (q *signalQuery) fetchValues(ctx context.Context, expression string, at tim
 	for _, sample := range vector {
 		host := cmp.Or(q.findHost(sample.Metric, q.isHost), q.findHost(sample.Metric, q.recorded.HasMember))
 		if host != "" && !math.IsNaN(float64(sample.Value)) {
-			values[host] = max(values[host], float64(sample.Value))
+			if values[host] == nil {
+				values[host] = hostSeries{}
+			}
+			values[host][sample.Metric.Fingerprint()] = float64(sample.Value)
 		}
 	}
 	return values, nil

@@ -1,0 +1,17 @@
+# Unconfirmed reports about the live push
+
+Independent testers (models) saw these once at a6dcb8e, or read them in its code.
+
+| Report | Result |
+|---|---|
+| A host that was reimaged after an aborted revert got no catch-up. | Does not occur now: `TestHostsThatAreReimagedAfterAnAbortedRevertCatchUp`. |
+| An old agent disk deleted an aborted rollout's member. After an empty one, pushed values were drift. | Not reproduced now: `TestOldOrEmptyAgentDiskChangesNoFile`. The likely cause is that of empty-agent-disk-loses-original-mapping.md. |
+| A reimaged host got an adopted value outside any stage. | Does not occur now: `TestReimagedHostGetsAnAdoptedValueInAStage`. |
+| `max_active_hosts` was exceeded. | The one known cause is fixed: reverse-stage-ignores-stricter-policy.md. |
+| An agent with a full data disk exited on a halt. | No promise is broken. It confirms no halt that it cannot store, and applies nothing without storing its state first. |
+| A rollout completed before its recheck. | Fixed: `planFinish` waits for it. See also resume-completes-after-failed-recheck.md. |
+| A halt that only agents hold may take 90 s to commit. | True if all servers and relays restart, but no agent loses both links at once. No promise is broken: those agents stay stopped, and any request of one, such as for a stage, commits the halt. |
+| An edit during the agent's write is overwritten. | concurrent-edit-is-overwritten.md |
+| Relays remember cleared halt IDs across a restore. | halt-id-ignored-after-restore.md |
+| One series masks another. | noisy-series-hides-errors.md |
+| Files with `%YAML 1.2` or a trailing `---` are refused. | agent-refuses-yaml-headers.md |
