@@ -34,7 +34,11 @@ func (s *Server) hasGivenConfigChanged(ctx context.Context, r *rollout.Rollout) 
 	if beforeError != nil || afterError != nil || !reflect.DeepEqual(before.Config.Controllers, after.Config.Controllers) {
 		return true
 	}
-	return slices.ContainsFunc(append([]string{""}, r.Services...), func(service string) bool {
+	services := r.Services
+	if len(services) == 0 { // A controller upgrade acts on all services.
+		services = after.ListServices()
+	}
+	return slices.ContainsFunc(append([]string{""}, services...), func(service string) bool {
 		config := committed.configs[service]
 		return config.HasGivenDifference(&before.Config, &after.Config, service)
 	})

@@ -5,10 +5,16 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
 )
+
+const floatTag = "!!float"
+
+// ambiguousNumberPattern matches the JSON numbers that are strings in YAML 1.1: those with an exponent that lacks a sign or follows no point.
+var ambiguousNumberPattern = regexp.MustCompile(`^[^.]*[eE]|[eE]\d`)
 
 // parseJSON converts JSON text to a YAML tree, which keeps the order of keys and the digits of numbers.
 func parseJSON(data []byte) (*yaml.Node, error) {
@@ -36,6 +42,12 @@ func decodeNode(decoder *json.Decoder) (*yaml.Node, error) {
 		return &yaml.Node{Kind: yaml.ScalarNode, Tag: stringTag, Style: yaml.DoubleQuotedStyle, Value: token}, nil
 	case nil:
 		return &yaml.Node{Kind: yaml.ScalarNode, Value: "null"}, nil
+	case json.Number:
+		node := &yaml.Node{Kind: yaml.ScalarNode, Value: token.String()}
+		if ambiguousNumberPattern.MatchString(node.Value) {
+			node.Tag, node.Style = floatTag, yaml.TaggedStyle
+		}
+		return node, nil
 	default:
 		return &yaml.Node{Kind: yaml.ScalarNode, Value: fmt.Sprint(token)}, nil
 	}
@@ -109,7 +121,8 @@ func appendMembers(output []byte, members []member, hasNames bool) (_ []byte, er
 
 // appendScalar appends a scalar that JSON cannot express, such as .inf or a timestamp, as a string.
 func appendScalar(output []byte, node *yaml.Node) ([]byte, error) {
-	if node.Style == 0 && json.Valid([]byte(node.Value)) {
+	isTaggedNumber := node.Tag == floatTag && ambiguousNumberPattern.MatchString(node.Value)
+	if (node.Style == 0 || isTaggedNumber) && json.Valid([]byte(node.Value)) {
 		return append(output, node.Value...), nil
 	}
 	var value any

@@ -263,7 +263,8 @@ func InvertRollout(recording *snapshot.Fleet, r *rollout.Rollout, rolloutEdits [
 			for _, push := range groupSettings("", platform) {
 				inverse.Edits = append(inverse.Edits, spec.ScopedEdit{Edit: push.Edit})
 			}
-		} else if slices.Contains(services, edit.Service) {
+		} else if index := slices.Index(services, edit.Service); index >= 0 {
+			restored = selectRecordedZones(recording, &recording.Services[index], restored)
 			for _, setting := range slices.DeleteFunc(restored, func(s rollout.Setting) bool { return spec.IsPlatformKey(s.Key) }) {
 				edits = append(edits, KeyEdit{Service: edit.Service, Setting: setting})
 			}
@@ -278,7 +279,21 @@ func InvertRollout(recording *snapshot.Fleet, r *rollout.Rollout, rolloutEdits [
 		}
 	}
 	slices.Sort(inverse.Services.Names)
+	if len(inverse.Edits)+len(inverse.Controllers) == 0 {
+		// No recorded host has the rollout's values, but a change needs a key.
+		inverse.Services.Group = spec.GroupAll
+		inverse.Edits = []spec.ScopedEdit{{Edit: spec.Edit{Multiply: map[string]spec.Ratio{"cpu_cost": spec.One}}}}
+	}
 	return inverse, nil
+}
+
+// selectRecordedZones returns settings under the current names of their zones, without the zones in which service has no host.
+func selectRecordedZones(recording *snapshot.Fleet, service *snapshot.Service, settings []rollout.Setting) []rollout.Setting {
+	config := rollout.ServiceConfig{Committed: settings}
+	return slices.DeleteFunc(config.SelectEffective(&recording.Config, recording.Zones, service.Name).Committed, func(setting rollout.Setting) bool {
+		isInZone := func(slot snapshot.Slot) bool { return recording.Zones[slot.Zone].Name == setting.Zone }
+		return setting.Zone != "" && !slices.ContainsFunc(service.Slots, isInZone)
+	})
 }
 
 // listRestoredSettings returns the values that a service has once edit is reverted.

@@ -60,3 +60,18 @@ func TestAdoptedMappingIsRehearsedAsItsMembers(t *testing.T) {
 	values := testsupport.RequireValue(ResolveValues(&pinned.Fleet, nil, "api", ""))
 	testsupport.AssertEqual(t, "members", []spec.Value{values["db.user"].Value, values["db.pool.max"].Value}, []spec.Value{"b", ""})
 }
+
+func TestInverseOmitsZonesWithoutHosts(t *testing.T) {
+	recording := newRecording(t)
+	zone := recording.Zones[0].Name
+	settings := []rollout.Setting{
+		{Key: "threads", Zone: "retired", Value: "8", Old: "2"}, {Key: "threads", Value: "8", Old: "16"}, {Key: "threads", Zone: zone, Value: "8", Old: "4"},
+	}
+	for settingCount, expectedZones := range map[int]string{1: "[]", 2: "[]", 3: "[" + zone + "]"} {
+		edits := []ledger.RolloutEdit{{Service: "api", Settings: settings[:settingCount]}}
+		inverse := testsupport.RequireValue(InvertRollout(&recording.Fleet, &rollout.Rollout{}, edits))
+		testsupport.AssertEqual(t, "zones", fmt.Sprint(inverse.ListZones("api")), expectedZones)
+		_, err := spec.ParseChange("", testsupport.RequireValue(json.Marshal(inverse)))
+		testsupport.RequireNoError(t, err)
+	}
+}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/push/rollout"
@@ -14,12 +15,31 @@ func (v *View) computeContextDigest(rolloutID string) string {
 	edits, digest := v.ListRolloutEdits(rolloutID), sha256.New()
 	if len(edits) == 0 || edits[0].Service != "" {
 		edits = slices.Insert(edits, 0, RolloutEdit{})
+	} else {
+		edits = v.addUneditedServices(edits)
 	}
 	for _, edit := range edits {
 		config := v.GetServiceConfig(edit.Service)
 		fmt.Fprintf(digest, "%q %q\n", edit.Service, config.DescribeOtherSettings(edit.Settings))
 	}
 	return fmt.Sprintf("%x", digest.Sum(nil)[:16])
+}
+
+// addUneditedServices appends an empty edit for each further service with pushed values. Any of them may depend on the platform's.
+func (v *View) addUneditedServices(edits []RolloutEdit) []RolloutEdit {
+	services := maps.Collect(v.ScanCommitted())
+	for service := range v.ScanLayers() {
+		services[service] = nil
+	}
+	for _, edit := range edits {
+		delete(services, edit.Service)
+	}
+	for _, service := range slices.Sorted(maps.Keys(services)) {
+		if config := v.GetServiceConfig(service); len(config.DescribeOtherSettings(nil)) > 0 {
+			edits = append(edits, RolloutEdit{Service: service})
+		}
+	}
+	return edits
 }
 
 // hasContextChanged reports whether the revert of the completed rollout r may give a config that its start did not see.
@@ -29,7 +49,7 @@ func (v *View) hasContextChanged(r *rollout.Rollout) bool {
 	}
 	// The rollout started before version3, so any rollout that has acted since its end counts.
 	hasActedLater := func(other rollout.Rollout) bool {
-		sharesService := slices.ContainsFunc(other.Services, func(service string) bool {
+		sharesService := len(r.Services) == 0 || len(other.Services) == 0 || slices.ContainsFunc(other.Services, func(service string) bool {
 			_, found := slices.BinarySearch(r.Services, service)
 			return found
 		})

@@ -69,3 +69,13 @@ func TestStageFailureCountsAfterANewerRecording(t *testing.T) {
 	m.requireError(commitCommand(m, recordMixVerdictCommand, verdict), nil)
 	testsupport.AssertEqual(t, "recordings of the failure", m.getRollout("mode").StageFailure.Recordings, []string{"recording"})
 }
+
+func TestRevertOfAnUpgradeNeedsVerdictsAfterARolloutOfAnyService(t *testing.T) {
+	f := newFileFleet(t, nil, "{}")
+	f.startUpgrade()
+	f.requireError(f.commitProposal(f.buildProposal("upgrade", rollout.ActionFinish)), nil)
+	later := f.pushValue("mode", "1")
+	f.requireUnrehearsedRevert("upgrade", ErrRevertNeedsVerdicts)
+	f.revertRollouts(later)
+	f.requireUnrehearsedRevert("upgrade", nil)
+}

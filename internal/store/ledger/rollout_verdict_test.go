@@ -48,11 +48,16 @@ func TestCompletionAfterAFailedRecheckNeedsVerdicts(t *testing.T) {
 	f.requireCompletionNeedsVerdicts(id)
 }
 
-func TestCompletionOfAControllerUpgradeNeedsVerdicts(t *testing.T) {
-	m := newStateMachine(t, "{}")
+// startUpgrade starts the rollout "upgrade", which only replaces a controller.
+func (m *stateMachine) startUpgrade() {
 	start := m.prepareStart("upgrade", "[{budget: 1}]")
 	start.Edits = []ServiceEdit{{[]string{""}, []rollout.Setting{{Key: spec.ControllerKeyPrefix + "repair", Value: "{}"}}}}
 	m.saveVerdict(&start, testBuiltIn.Rollback, "verdict")
 	m.requireError(commitCommand(m, startRolloutCommand, start), nil)
+}
+
+func TestCompletionOfAControllerUpgradeNeedsVerdicts(t *testing.T) {
+	m := newStateMachine(t, "{}")
+	m.startUpgrade()
 	m.requireCompletionNeedsVerdicts("upgrade")
 }
