@@ -25,7 +25,7 @@ func (p *Prepared) packBlocks(services []int32) (blocks []*blockLayout) {
 			blocks = append(blocks, layout)
 		}
 		layout.services = append(layout.services, source.services[lane])
-		telemetry.sources = append(telemetry.sources, laneSource{source.getTelemetry(), lane, len(source.services[lane].slots)})
+		telemetry.addLane(source, lane)
 	}
 	return blocks
 }
@@ -40,13 +40,34 @@ type gatheredTelemetry struct {
 }
 
 type laneSource struct {
+	layout *blockLayout
+	// stream is nil unless the layout is streamed. blockTelemetry is then its window.
+	stream *streamedTelemetry
 	*blockTelemetry
 	lane, slotCount int
 }
 
-func (t *gatheredTelemetry) selectSample(index int, block *traffic.Block) *traffic.Sample {
-	next := min(index+1, t.sampleCount-1)
+// addLane appends a lane of layout. Successive lanes of one layout share its stream.
+func (t *gatheredTelemetry) addLane(layout *blockLayout, lane int) {
+	added := laneSource{layout: layout, lane: lane, slotCount: len(layout.services[lane].slots)}
+	switch last := len(t.sources) - 1; {
+	case !layout.isStreamed:
+		added.blockTelemetry = layout.getTelemetry()
+	case last >= 0 && t.sources[last].layout == layout:
+		added.stream = t.sources[last].stream
+	default:
+		added.stream = layout.getStored().newStream()
+	}
+	t.sources = append(t.sources, added)
+}
+
+func (t *gatheredTelemetry) selectSample(sampleIndex int, block *traffic.Block) *traffic.Sample {
 	for lane, source := range t.sources {
+		index, next := sampleIndex, min(sampleIndex+1, t.sampleCount-1)
+		if source.stream != nil {
+			source.blockTelemetry, index = source.stream.loadWindow(sampleIndex)
+			next = index
+		}
 		vec.Prefetch(source.getColumns(next)[:sampleColumnCount])
 		t.sample.CopyLane(lane, source.getSample(index), source.lane)
 		if t.weights == nil {

@@ -26,4 +26,4 @@ func (p *Prepared) forEachServiceRange(visit func(first, end int) error) error {
 func (p *Prepared) CountBlocks() int { return len(p.blocks) }
 
 // LoadBlock does the work that the first run of a block would do. It may be called concurrently.
-func (p *Prepared) LoadBlock(index int) { p.blocks[index].getTelemetry() }
+func (p *Prepared) LoadBlock(index int) { p.blocks[index].getStored() }

@@ -14,10 +14,10 @@ const streamedWindowBytes = 16 << 10
 // Storage says where a Prepared keeps the data that grows with the telemetry. The zero value is the heap. It affects no
 // result.
 type Storage struct {
-	// File holds the columns of each block from its first use on. They are mapped, unless IsDivided is set.
+	// File holds the columns of each block from its first use on. Runs read a few samples at a time.
 	File *spill.File
 	// IsDivided marks a fleet that is too large for this process, which should therefore execute only some shards of a
-	// run. They read a few samples of their own services at a time, and the recorded spans are in File too.
+	// run. The recorded spans are then in File too.
 	IsDivided bool
 }
 
@@ -47,12 +47,11 @@ func (s Storage) storeTelemetry(telemetry *blockTelemetry) storedTelemetry {
 	return storedTelemetry{s.File.Store(viewBytes(telemetry.columns)), telemetry.rowStarts}
 }
 
-func (t storedTelemetry) mapColumns() *blockTelemetry {
-	data, owner := t.columns.Map()
-	return &blockTelemetry{columns: viewElements[vec.ShortColumn](data), rowStarts: t.rowStarts, owner: owner}
+func (t storedTelemetry) loadColumns() *blockTelemetry {
+	return &blockTelemetry{columns: viewElements[vec.ShortColumn](t.columns.Load()), rowStarts: t.rowStarts}
 }
 
-// streamedTelemetry is the sampleSource of one shard's block in a divided fleet.
+// streamedTelemetry is the sampleSource of one shard's block in Storage.File.
 type streamedTelemetry struct {
 	stored      spill.Section
 	sampleBytes int
@@ -69,6 +68,12 @@ func (t storedTelemetry) newStream() *streamedTelemetry {
 }
 
 func (t *streamedTelemetry) selectSample(index int, block *traffic.Block) *traffic.Sample {
+	window, windowIndex := t.loadWindow(index)
+	return window.selectSample(windowIndex, block)
+}
+
+// loadWindow returns columns that hold a sample, and its index in them.
+func (t *streamedTelemetry) loadWindow(index int) (window *blockTelemetry, windowIndex int) {
 	if index < t.firstSample || index >= t.endSample {
 		buffer, offset := viewBytes(t.window.columns), index*t.sampleBytes
 		buffer = buffer[:min(len(buffer), t.stored.Len()-offset)]
@@ -76,5 +81,5 @@ func (t *streamedTelemetry) selectSample(index int, block *traffic.Block) *traff
 		t.stored.CopyTo(buffer, offset)
 		t.endSample += len(buffer) / t.sampleBytes
 	}
-	return t.window.selectSample(index-t.firstSample, block)
+	return &t.window, index - t.firstSample
 }

@@ -51,8 +51,6 @@ type blockTelemetry struct {
 	columns []vec.ShortColumn
 	// rowStarts has the offset of each of those weights within a sample's columns, and then the count of the columns.
 	rowStarts []int
-	// owner keeps columns valid if it is mapped.
-	owner any
 }
 
 // sampleColumnCount is the size of a traffic.Sample in blockTelemetry.columns.
@@ -72,9 +70,9 @@ func (p *Prepared) layOutBlocks(previous []*blockLayout) (blocks []*blockLayout)
 			return cmp.Or(len(b.slots)-len(a.slots), cmp.Compare(b.peakUtilization, a.peakUtilization))
 		})
 		for services := range slices.Chunk(references, vec.LaneCount) {
-			layout := &blockLayout{services: services, isWide: isNarrow == 0, isStreamed: storage.IsDivided}
+			layout := &blockLayout{services: services, isWide: isNarrow == 0, isStreamed: storage.File != nil}
 			layout.getStored = sync.OnceValue(func() storedTelemetry { return storage.storeTelemetry(layout.transposeTelemetry(fleet)) })
-			layout.getTelemetry = sync.OnceValue(func() *blockTelemetry { return layout.getStored().mapColumns() })
+			layout.getTelemetry = sync.OnceValue(func() *blockTelemetry { return layout.getStored().loadColumns() })
 			if previous != nil && slices.EqualFunc(previous[len(blocks)].services, services, haveEqualTelemetry) {
 				layout = previous[len(blocks)]
 			}

@@ -3,6 +3,8 @@ package sim
 import (
 	"errors"
 	"fmt"
+
+	"github.com/kobaltline/twin/internal/base/panics"
 )
 
 // MaxShardCount limits Simulation.ShardCount.
@@ -85,7 +87,7 @@ func (s *Simulation) VerifyCalls() error {
 func ExecuteStep(shard Shard, step int, inputs []Batch, output *Output) (err error) {
 	defer func() {
 		if value := recover(); value != nil {
-			err = fmt.Errorf("panic in step %d: %v", step, value)
+			err = fmt.Errorf("panic in step %d: %w", step, panics.ConvertToError(value))
 		}
 	}()
 	for receiver, batch := range output.Batches {

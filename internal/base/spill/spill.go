@@ -3,21 +3,34 @@
 package spill
 
 import (
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"os"
-	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 )
 
 const (
-	// alignment is that of every section in its file, and so of its mapping.
-	alignment = 64
+	// blockBytes is the amount of data that one checksum covers.
+	blockBytes = 4 << 10
 	// diskBytesPerCost makes one limit on Section.Cost bound both memory and disk space.
 	diskBytesPerCost = 16
 )
+
+// ErrDamaged marks the panic of a read that fails, or that returns other data than was stored.
+var ErrDamaged = errors.New("a temporary file is damaged")
+
+var (
+	checksumTable    = crc32.MakeTable(crc32.Castagnoli)
+	readBuffers      = sync.Pool{New: func() any { return new([16 * blockBytes]byte) }}
+	damagedReadCount atomic.Int64
+)
+
+// CountDamagedReads returns how many reads of this process have ended with ErrDamaged.
+func CountDamagedReads() int64 { return damagedReadCount.Load() }
 
 // File is an append-only temporary file. It is safe for concurrent use. A nil File keeps all data in the heap.
 type File struct {
@@ -46,8 +59,7 @@ func (f *File) Store(data []byte) Section {
 	if f == nil || len(data) == 0 {
 		return Section{data: data, size: len(data)}
 	}
-	paddedSize := int64(len(data)+alignment-1) / alignment * alignment
-	offset := f.size.Add(paddedSize) - paddedSize
+	offset := f.size.Add(int64(len(data))) - int64(len(data))
 	file, err := f.open()
 	if err == nil {
 		_, err = file.WriteAt(data, offset)
@@ -56,7 +68,11 @@ func (f *File) Store(data []byte) Section {
 		f.warningOnce.Do(func() { f.logger.Warn("data stays in memory, because its temporary file failed", "error", err) })
 		return Section{data: data, size: len(data)}
 	}
-	return Section{file: file, offset: offset, size: len(data)}
+	section := Section{file: file, offset: offset, size: len(data)}
+	for block := range slices.Chunk(data, blockBytes) {
+		section.checksums = append(section.checksums, crc32.Checksum(block, checksumTable))
+	}
+	return section
 }
 
 // Section is the data of one call of Store. The zero value is empty.
@@ -64,6 +80,8 @@ type Section struct {
 	file   *os.File
 	offset int64
 	size   int
+	// checksums has an element for each block in file.
+	checksums []uint32
 	// data is nil unless file is.
 	data []byte
 }
@@ -79,15 +97,37 @@ func (s Section) Cost() int64 {
 	return int64(s.size / diskBytesPerCost)
 }
 
-// CopyTo fills buffer with the data from offset on. Like an access to mapped memory, it panics if the disk fails.
+// CopyTo fills buffer with the data from offset on. It panics with ErrDamaged if the disk fails.
 func (s Section) CopyTo(buffer []byte, offset int) {
 	if s.file == nil {
 		copy(buffer, s.data[offset:][:len(buffer)])
 		return
 	}
-	if _, err := s.file.ReadAt(buffer, s.offset+int64(offset)); err != nil {
-		panic(fmt.Errorf("read %d bytes of a temporary file: %w", len(buffer), err))
+	readBuffer := readBuffers.Get().(*[16 * blockBytes]byte)
+	defer readBuffers.Put(readBuffer)
+	end := min(s.size, (offset+len(buffer)+blockBytes-1)/blockBytes*blockBytes)
+	for start := offset - offset%blockBytes; len(buffer) > 0; start += len(readBuffer) {
+		blocks := readBuffer[:min(len(readBuffer), end-start)]
+		if err := s.readBlocks(blocks, start); err != nil {
+			damagedReadCount.Add(1)
+			panic(fmt.Errorf("%w: %w", ErrDamaged, err))
+		}
+		buffer = buffer[copy(buffer, blocks[max(0, offset-start):]):]
 	}
+}
+
+// readBlocks fills blocks with the data from start on, which is a multiple of blockBytes, and verifies it.
+func (s Section) readBlocks(blocks []byte, start int) error {
+	if _, err := s.file.ReadAt(blocks, s.offset+int64(start)); err != nil {
+		return err
+	}
+	for block := range slices.Chunk(blocks, blockBytes) {
+		if crc32.Checksum(block, checksumTable) != s.checksums[start/blockBytes] {
+			return fmt.Errorf("the block at offset %d of %s has a wrong checksum", s.offset+int64(start), s.file.Name())
+		}
+		start += blockBytes
+	}
+	return nil
 }
 
 // Load returns all the data, which is read-only.
@@ -98,20 +138,4 @@ func (s Section) Load() []byte {
 	data := make([]byte, s.size)
 	s.CopyTo(data, 0)
 	return data
-}
-
-// Map is Load without heap memory, unless mapping fails. The operating system holds the pages while it has memory to
-// spare. The data is valid only while owner is reachable.
-func (s Section) Map() (data []byte, owner any) {
-	if s.file == nil {
-		return s.data, nil
-	}
-	pageOffset := int(s.offset) % os.Getpagesize()
-	mapped, err := syscall.Mmap(int(s.file.Fd()), s.offset-int64(pageOffset), pageOffset+s.size, syscall.PROT_READ, syscall.MAP_SHARED)
-	if err != nil {
-		return s.Load(), nil
-	}
-	reference := new(mapped)
-	runtime.AddCleanup(reference, func(mapped []byte) { _ = syscall.Munmap(mapped) }, mapped)
-	return mapped[pageOffset:], reference
 }

@@ -1,11 +1,10 @@
 package spill
 
 import (
+	"bytes"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
-	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/test/testsupport"
@@ -26,17 +25,22 @@ func TestSectionsHoldTheirDataOnDiskOrElseInTheHeap(t *testing.T) {
 	}
 }
 
-func TestMappingLastsWhileItsOwnerIsReachable(t *testing.T) {
-	directory := t.TempDir()
-	isMapped := func() bool {
-		runtime.GC()
-		return strings.Contains(string(testsupport.RequireValue(os.ReadFile("/proc/self/maps"))), directory)
-	}
-	file := NewFile(directory, slog.Default())
+func TestReadsAcrossBlocksReturnTheDataOrReportDamage(t *testing.T) {
+	data := bytes.Repeat([]byte("seven.."), 30_000)
+	file := NewFile(t.TempDir(), slog.Default())
 	file.Store([]byte("an earlier section"))
-	data, owner := file.Store([]byte("samples")).Map()
-	testsupport.AssertEqual(t, "is mapped", isMapped(), true)
-	testsupport.AssertEqual(t, "data", string(data), "samples")
-	runtime.KeepAlive(owner)
-	testsupport.WaitUntil(t, "the mapping is removed", func() bool { return !isMapped() })
+	section := file.Store(data)
+	for _, bounds := range [][2]int{{0, len(data)}, {blockBytes - 1, blockBytes + 1}, {5, 17 * blockBytes}, {len(data) - 1, len(data)}} {
+		part := make([]byte, bounds[1]-bounds[0])
+		section.CopyTo(part, bounds[0])
+		if !bytes.Equal(part, data[bounds[0]:bounds[1]]) {
+			t.Errorf("the bytes within %v differ", bounds)
+		}
+	}
+	testsupport.RequireValue(section.file.WriteAt([]byte{0}, int64(len(data))))
+	defer func() {
+		err, _ := recover().(error)
+		testsupport.RequireError(t, err, ErrDamaged)
+	}()
+	section.Load()
 }

@@ -7,12 +7,17 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/kobaltline/twin/api"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/base/panics"
+	"github.com/kobaltline/twin/internal/base/spill"
 	"github.com/kobaltline/twin/internal/cluster/distributed"
 	"github.com/kobaltline/twin/internal/model/controllers/process"
 )
+
+const damageCheckInterval = 50 * time.Millisecond
 
 var errCanceled = errors.New("the leader canceled the task")
 
@@ -37,7 +42,7 @@ func classifyError(err error) *twinv1.TaskFailure {
 	case errors.Is(err, errCanceled):
 		failure.Kind = twinv1.FailureKind_FAILURE_KIND_CANCELED
 	case errors.As(err, new(retryableError)), errors.As(err, new(*distributed.PeerError)), errors.Is(err, distributed.ErrClosed),
-		errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded), errors.As(err, new(syscall.Errno)):
+		errors.Is(err, spill.ErrDamaged), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded), errors.As(err, new(syscall.Errno)):
 		failure.Kind = twinv1.FailureKind_FAILURE_KIND_RETRYABLE
 	case api.HasCode(err, api.CodeUnavailable):
 		failure.ErrorCode = string(api.CodeInternal)
@@ -65,6 +70,24 @@ func classifyTaskError(ctx context.Context, err error) *twinv1.TaskFailure {
 func recoverPanic(logger *slog.Logger, err *error) {
 	if value := recover(); value != nil {
 		logger.Error("task panicked", "stack", string(debug.Stack()))
-		*err = fmt.Errorf("internal error: %v", value)
+		*err = fmt.Errorf("internal error: %w", panics.ConvertToError(value))
+	}
+}
+
+// evictDamagedData empties the caches that use temporary files after each damaged read, so that a retry computes their data again.
+func (w *Worker) evictDamagedData() {
+	handledCount := spill.CountDamagedReads()
+	for {
+		select {
+		case <-w.ctx.Done():
+			return
+		case <-time.After(damageCheckInterval):
+		}
+		if count := spill.CountDamagedReads(); count != handledCount {
+			handledCount = count
+			w.fleets.evictDownTo(0, 0)
+			w.controls.Resize(0)
+			w.controls.Resize(w.config.ComputeMemoryShare(controlCachePercent))
+		}
 	}
 }

@@ -188,7 +188,7 @@ func (c *fleetCache) decodeFleet(ctx context.Context, snapshotID string, manifes
 	return fleet, nil
 }
 
-// estimateUnmappedBytes returns the heap memory of a prepared snapshot whose columns are mapped.
+// estimateUnmappedBytes returns the heap memory of a prepared snapshot whose columns are in a file.
 func estimateUnmappedBytes(manifest *snapshot.Manifest) int64 {
 	return estimateSnapshotBytes(manifest) + model.EstimateTopologyBytes(manifest.ServiceCount, manifest.CallCount)
 }
@@ -198,27 +198,12 @@ func estimateColumnBytes(manifest *snapshot.Manifest) int64 {
 	return int64(manifest.SampleCount) * int64(bytesPerHostSample*manifest.HostCount+bytesPerServiceSample*manifest.ServiceCount)
 }
 
-// computeMappedBytes returns the memory that the heap leaves to the mapped columns of the latest snapshot. The heap
-// keeps twice that snapshot's other data, and the operating system reads the columns that then do not fit from disk.
-func (c *fleetCache) computeMappedBytes() int64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.fleets.Len() == 0 {
-		return 0
-	}
-	manifest := &c.fleets.Values()[c.fleets.Len()-1].Snapshot.Manifest
-	if storage := c.selectStorage(manifest); storage.File == nil || storage.IsDivided {
-		return 0
-	}
-	return min(estimateColumnBytes(manifest), 2*(c.maxUndividedBytes-estimateUnmappedBytes(manifest)))
-}
-
 func (c *fleetCache) isDivided(manifest *snapshot.Manifest) bool {
 	return estimateUnmappedBytes(manifest) > c.maxUndividedBytes
 }
 
 // spillsSamples reports whether the packed samples of a snapshot stay on disk. That doubles the time of its load, but in
-// the heap they would leave no room for control runs beside the mapped columns.
+// the heap they would leave no room for control runs.
 func (c *fleetCache) spillsSamples(manifest *snapshot.Manifest) bool {
 	return estimateUnmappedBytes(manifest) > c.maxUndividedBytes*3/5
 }

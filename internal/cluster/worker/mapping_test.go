@@ -3,6 +3,8 @@ package worker
 import (
 	"encoding/json"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -24,9 +26,33 @@ func TestLargeSnapshotIsMappedAndGivesTheSameResult(t *testing.T) {
 	expected := testsupport.RequireValue(rehearsal.ReferenceExecutor.ExecuteRun(t.Context(), plain, run))
 	actual := testsupport.RequireValue(rehearsal.Executor{Cache: rehearsal.NewControlCache(1 << 30)}.ExecuteRun(t.Context(), mapped, run))
 	testsupport.AssertEqual(t, "digest", actual.Digest, expected.Digest)
-	if !strings.Contains(string(testsupport.RequireValue(os.ReadFile("/proc/self/maps"))), worker.config.DataDirectory) {
-		t.Error("the process maps no file of the data directory")
+	if len(listTemporaryFiles(worker)) == 0 {
+		t.Error("the worker has no temporary file")
 	}
+}
+
+func listTemporaryFiles(worker *Worker) []string {
+	return slices.DeleteFunc(testsupport.RequireValue(filepath.Glob("/proc/self/fd/*")), func(path string) bool {
+		target, _ := os.Readlink(path)
+		return !strings.HasPrefix(target, filepath.Join(worker.config.DataDirectory, "spill-"))
+	})
+}
+
+// The test is not parallel, because every worker of the process reacts to the damage.
+func TestDamagedTemporaryFileCostsAnAttemptAndIsReplaced(t *testing.T) {
+	leader := startLeader(t)
+	worker := leader.startWorker()
+	worker.fleets.maxUnmappedBytes = 0
+	leader.assignTask("intact", &twinv1.Assignment{})
+	expected := leader.waitForResult("intact", noFailure)
+	for _, path := range listTemporaryFiles(worker) {
+		testsupport.RequireNoError(t, os.WriteFile(path, make([]byte, testsupport.RequireValue(os.Stat(path)).Size()), 0o600))
+	}
+	leader.assignTask("damaged", &twinv1.Assignment{NoReuse: true})
+	leader.waitForResult("damaged", twinv1.FailureKind_FAILURE_KIND_RETRYABLE)
+	testsupport.WaitUntil(t, "the snapshot is evicted", func() bool { return len(worker.fleets.listSnapshotIDs()) == 0 })
+	leader.assignTask("retry", &twinv1.Assignment{NoReuse: true})
+	testsupport.AssertEqual(t, "verdict", string(leader.waitForResult("retry", noFailure).GetOutput()), string(expected.GetOutput()))
 }
 
 func TestFleetLargerThanAWorkerIsDividedAndGivesTheSameVerdict(t *testing.T) {

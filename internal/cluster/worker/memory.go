@@ -13,7 +13,7 @@ const (
 	fleetCachePercent      = 15
 	checkpointStorePercent = 10
 	boundaryLogPercent     = 10
-	// A snapshot that would take more than mappedFleetPercent keeps the model's telemetry in file mappings.
+	// A snapshot that would take more than mappedFleetPercent keeps the model's telemetry in a temporary file.
 	mappedFleetPercent = 35
 	// If it would still take more than dividedFleetPercent, its runs are divided among workers.
 	dividedFleetPercent = 50
@@ -60,12 +60,9 @@ func (c Config) ComputeMemoryShare(percent int64) int64 { return c.MemoryLimitBy
 // collector to keep the process within it.
 func (w *Worker) enforceMemoryLimit() {
 	var handledCollection uint64
-	var heapBytes int64
+	limitBytes := w.config.MemoryLimitBytes
+	w.config.SetRuntimeLimit(min(w.config.ComputeMemoryShare(garbageCollectorPercent), limitBytes-min(executableBytes, limitBytes/6)))
 	for {
-		if available := w.config.MemoryLimitBytes - w.fleets.computeMappedBytes(); available != heapBytes {
-			heapBytes = available
-			w.config.SetRuntimeLimit(min(heapBytes/100*garbageCollectorPercent, heapBytes-min(executableBytes, heapBytes/6)))
-		}
 		select {
 		case <-w.ctx.Done():
 			return
@@ -74,7 +71,7 @@ func (w *Worker) enforceMemoryLimit() {
 		usage := readMemoryUsage()
 		if usage.collectionCount != handledCollection {
 			handledCollection = usage.collectionCount
-			w.resizeCaches(heapBytes/100*evictionPercent - usage.liveBytes)
+			w.resizeCaches(w.config.ComputeMemoryShare(evictionPercent) - usage.liveBytes)
 		}
 		isExhausted := usage.liveBytes > w.config.ComputeMemoryShare(abortPercent) && len(w.client.ListExecutions())+w.node.PartitionCount() > 0
 		if isExhausted {

@@ -136,6 +136,7 @@ func Start(config Config) (*Worker, error) {
 	w.node.Start()
 	w.goroutines.Go(func() { w.client.Run(w.ctx) })
 	w.goroutines.Go(w.enforceMemoryLimit)
+	w.goroutines.Go(w.evictDamagedData)
 	return w, nil
 }
 

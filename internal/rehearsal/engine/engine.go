@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/internal/base/cpumeter"
+	"github.com/kobaltline/twin/internal/base/panics"
 	"github.com/kobaltline/twin/internal/cluster/distributed"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
@@ -52,7 +53,7 @@ var processMeter = sync.OnceValue(func() *cpumeter.Meter { return cpumeter.New(c
 func (e *Engine) Execute(ctx context.Context, fleet *model.Prepared, runSpec model.RunSpec, options Options) (outcome Outcome, err error) {
 	defer func() {
 		if value := recover(); value != nil {
-			err = fmt.Errorf("panic in a run: %v", value)
+			err = fmt.Errorf("panic in a run: %w", panics.ConvertToError(value))
 		}
 	}()
 	if err := options.Validate(); err != nil {

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/cpu"
 
+	"github.com/kobaltline/twin/internal/base/panics"
 	"github.com/kobaltline/twin/internal/sim"
 )
 
@@ -205,7 +206,7 @@ func (n *Node) executeRound() error {
 func (n *Node) executeTask(task int, round roundInput) (_ summary, err error) {
 	defer func() {
 		if value := recover(); value != nil {
-			err = fmt.Errorf("panic in shard %d: %v", n.exchange.localShards[task], value)
+			err = fmt.Errorf("panic in shard %d: %w", n.exchange.localShards[task], panics.ConvertToError(value))
 		}
 	}()
 	if round.index == 0 {

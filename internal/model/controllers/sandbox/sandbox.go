@@ -41,7 +41,8 @@ var (
 // runtimePaths holds interpreters, shared libraries and what language runtimes read at their start.
 var runtimePaths = []string{
 	"/bin", "/sbin", "/lib", "/lib64", "/usr/bin", "/usr/sbin", "/usr/lib", "/usr/lib64", "/usr/libexec", "/usr/share",
-	"/usr/local/bin", "/usr/local/lib", "/etc/ld.so.cache", "/dev/urandom", "/dev/zero", "/sys/devices/system/cpu",
+	"/usr/local/bin", "/usr/local/lib", "/etc/ld.so.cache", "/etc/ssl/openssl.cnf", "/etc/pki/tls/openssl.cnf",
+	"/dev/urandom", "/dev/zero", "/sys/devices/system/cpu",
 }
 
 func isDisabled() bool { return os.Getenv(ModeVariable) == "off" }
