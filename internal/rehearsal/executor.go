@@ -40,6 +40,8 @@ type Executor struct {
 
 	// SavesCPU keeps a run on one core until it has taken longRunTime.
 	SavesCPU bool
+	// SavesMemory keeps a run on one core unless Options.Partitions is set, because each further shard has a history.
+	SavesMemory bool
 
 	// RequestPairs replaces the pairs that other workers are to execute for Evaluate. It must not retain the slice.
 	// isExecuting is true until the first pair has ended. Only pairs that cost more than MaxInlineCost are requested.
@@ -174,7 +176,7 @@ func (x *execution) executeRun(ctx context.Context, ticket *runqueue.Ticket, run
 func (x *execution) claimCores(queued *runqueue.Run, maxCount int, account *cpumeter.Account) int {
 	count := min(maxCount, queued.ComputeCoreShare())
 	gainsLittle := x.SavesCPU || count < minShortRunShardCount
-	if count > 1 && gainsLittle && x.Options.Partitions == 0 && account.ReadTotal() < longRunTime {
+	if count > 1 && x.Options.Partitions == 0 && (x.SavesMemory || gainsLittle && account.ReadTotal() < longRunTime) {
 		count = 1
 	}
 	queued.ClaimCores(count)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kobaltline/twin/api"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 )
 
@@ -50,6 +51,7 @@ func (s *Scheduler) ReceiveResult(now time.Time, session SessionID, result *twin
 	t.getChargedJob().cpuSeconds += result.GetCpuSeconds()
 	// There is no attempt if a previous leader assigned the task.
 	a := t.findAttempt(w)
+	isDisplaced := a != nil && a.isDisplacedBy(result.GetFailure())
 	if a != nil {
 		s.endAttempt(a)
 	}
@@ -64,6 +66,10 @@ func (s *Scheduler) ReceiveResult(now time.Time, session SessionID, result *twin
 	case result.GetFailure() == nil:
 		s.stopTask(t, result)
 		s.finishTask(t, "")
+	case isDisplaced:
+		t.displacementCount++
+		s.delayRetry(now, t, w)
+		s.updateTask(t)
 	case a != nil:
 		s.retryTask(now, t, w, result.GetFailure())
 	}
@@ -116,10 +122,8 @@ func (t *task) markBlockedJobs(now time.Time) {
 func (s *Scheduler) retryTask(now time.Time, t *task, w *worker, failure *twinv1.TaskFailure) {
 	// A canceled result belongs to an earlier task with the same ID, which the worker had not yet forgotten.
 	if failure.GetKind() != twinv1.FailureKind_FAILURE_KIND_CANCELED {
-		s.counters.FailedAttempts++
 		t.failureCount++
-		t.lastFailedWorker, t.failedWorkers, w.isFailing = w, append(t.failedWorkers, w), true
-		t.readyAt = now.Add(min(maxRetryBackoff, initialRetryBackoff<<t.failureCount))
+		s.delayRetry(now, t, w)
 		if t.failureCount >= maxFailureCounts[failure.GetKind()] {
 			s.failTask(t, failure, fmt.Sprintf("attempt %d on worker %s failed: %s", t.failureCount, w.address, failure.GetMessage()))
 			return
@@ -128,13 +132,41 @@ func (s *Scheduler) retryTask(now time.Time, t *task, w *worker, failure *twinv1
 	s.updateTask(t)
 }
 
+// delayRetry starts the backoff of t, and makes it avoid w, on which it has failed.
+func (s *Scheduler) delayRetry(now time.Time, t *task, w *worker) {
+	const maxDoublingCount = 16
+	s.counters.FailedAttempts++
+	t.lastFailedWorker, t.failedWorkers, w.isFailing = w, append(removeElement(t.failedWorkers, w), w), true
+	t.readyAt = now.Add(min(maxRetryBackoff, initialRetryBackoff<<min(maxDoublingCount, t.failureCount+t.displacementCount)))
+}
+
+// isDisplacedBy reports whether failure is due to the memory of other tasks. The worker has then refused a, or aborted it
+// in favor of a more urgent attempt or an older one of equal priority.
+func (a *attempt) isDisplacedBy(failure *twinv1.TaskFailure) bool {
+	code := api.ErrorCode(failure.GetErrorCode())
+	if failure.GetKind() != twinv1.FailureKind_FAILURE_KIND_RETRYABLE {
+		return false
+	}
+	if code != api.CodeTooLarge {
+		return code == api.CodeOverloaded
+	}
+	isOlder := true
+	for _, other := range a.worker.attempts {
+		isOlder = isOlder && other != a
+		if other.usage != noUsage && (other.flow.priority < a.flow.priority || other.flow.priority == a.flow.priority && isOlder) {
+			return true
+		}
+	}
+	return false
+}
+
 // loseAttempt queues the task of an attempt that has ended without a result.
 func (s *Scheduler) loseAttempt(a *attempt) {
 	s.counters.LostAttempts++
 	a.releaseWorker()
 	t := a.task
 	t.lostAttempts = append(t.lostAttempts, a)
-	if t.startCount-t.failureCount < maxLostAttemptCount {
+	if t.startCount-t.failureCount-t.displacementCount < maxLostAttemptCount {
 		s.updateTask(t)
 		return
 	}
@@ -143,6 +175,10 @@ func (s *Scheduler) loseAttempt(a *attempt) {
 }
 
 func (s *Scheduler) failTask(t *task, failure *twinv1.TaskFailure, cause string) {
+	// Neither a requester nor a client is to take the final failure for a displacement.
+	if failure.GetKind() == twinv1.FailureKind_FAILURE_KIND_RETRYABLE {
+		failure = &twinv1.TaskFailure{Kind: failure.GetKind(), Message: failure.GetMessage()}
+	}
 	s.stopTask(t, &twinv1.TaskResult{Task: t.identity, Failure: failure})
 	s.finishTask(t, fmt.Sprintf("scenario %q has no verdict: %s", t.scenario.Name, cause))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 // setCandidateSeconds gives the candidate of each change its cost, and the others 1 s.
@@ -141,4 +142,54 @@ func TestPausedRehearsalsWithReplicatesEndUnderSustainedUrgentLoad(t *testing.T)
 	if s.saveCounts["canceledscenario-0"] > 0 || slices.ContainsFunc(s.scheduler.flows, hasJobs) {
 		t.Errorf("a promotion outlived its rehearsal")
 	}
+}
+
+func TestMemoryLimitEndsOnlyATaskThatDoesNotFitAlone(t *testing.T) {
+	s := newSimulation(t, 1, 3)
+	s.setCandidateSeconds(map[string]float64{"long": 300})
+	s.getFailure = func(_ *simulatedWorker, identity *twinv1.TaskIdentity) *twinv1.TaskFailure {
+		_, isOccupied := s.unfinished["long"]
+		if change := identity.GetChangeDigest(); change == "long" || change == "fitting" && !isOccupied {
+			return nil
+		}
+		return &twinv1.TaskFailure{Kind: twinv1.FailureKind_FAILURE_KIND_RETRYABLE, ErrorCode: string(api.CodeTooLarge)}
+	}
+	for _, id := range []string{"long", "fitting", "oversized", "also-oversized"} {
+		s.mustSubmit(id, "alice", 1, makeWide)
+		s.advance(5 * time.Second)
+	}
+	s.drainQueue()
+	s.requireWaitBelow("fitting", 6*time.Minute)
+	if s.completed["oversized"].IncompleteReason == "" {
+		t.Error("the oversized rehearsal has no incomplete reason")
+	}
+}
+
+func TestRefusalsAtTheMemoryLimitUseNoAttempts(t *testing.T) {
+	s := newSimulation(t, 1, 1)
+	s.getFailure = func(*simulatedWorker, *twinv1.TaskIdentity) *twinv1.TaskFailure {
+		if len(s.assignments) > 2*maxLostAttemptCount {
+			return nil
+		}
+		return &twinv1.TaskFailure{Kind: twinv1.FailureKind_FAILURE_KIND_RETRYABLE, ErrorCode: string(api.CodeOverloaded)}
+	}
+	s.mustSubmit("change", "alice", 1)
+	s.drainQueue()
+	s.requireWaitBelow("change", 10*time.Minute)
+}
+
+func TestVerdictsThatFitOneAtATimeEndWithTheirPairs(t *testing.T) {
+	s := newSimulation(t, 1, 4)
+	s.setPlan(taskPlan{control: 1, candidate: 1, batches: []int{1}})
+	s.getFailure = func(w *simulatedWorker, identity *twinv1.TaskIdentity) *twinv1.TaskFailure {
+		waiting := slices.DeleteFunc(slices.Clone(w.tasks), func(other *simulatedTask) bool { return len(other.requests) == 0 })
+		if identity.GetKind() != twinv1.TaskKind_TASK_KIND_PAIR || len(waiting) < 2 {
+			return nil
+		}
+		return &twinv1.TaskFailure{Kind: twinv1.FailureKind_FAILURE_KIND_RETRYABLE, ErrorCode: string(api.CodeTooLarge)}
+	}
+	s.mustSubmit("change", "alice", 4, makeWide)
+	s.drainQueue()
+	reason := s.completed["change"].IncompleteReason
+	knownbug.Expect(t, "waiting-verdicts-exhaust-memory", reason != "", reason)
 }

@@ -57,9 +57,11 @@ type task struct {
 	result *twinv1.TaskResult
 
 	startCount, failureCount int
-	lastFailedWorker         *worker
-	failedWorkers            []*worker
-	checkpointHolders        []string
+	// displacementCount counts the attempts that failed because others held their worker's memory. failureCount omits them.
+	displacementCount int
+	lastFailedWorker  *worker
+	failedWorkers     []*worker
+	checkpointHolders []string
 }
 
 // newTask returns a task whose ID depends only on what it computes. Identical requests thus share a task, and a

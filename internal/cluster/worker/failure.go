@@ -19,10 +19,16 @@ import (
 
 const damageCheckInterval = 50 * time.Millisecond
 
-var errCanceled = errors.New("the leader canceled the task")
+var (
+	errCanceled    = errors.New("the leader canceled the task")
+	errMemoryLimit = errors.New("memory limit")
+)
 
 // retryableError marks a failure of this worker or its network, not of the task.
 type retryableError struct{ error }
+
+// memoryRefusalError marks an errMemoryLimit of work that has not started.
+type memoryRefusalError struct{ error }
 
 // classifyError tells the leader, or a coordinating peer, what to do about err.
 func classifyError(err error) *twinv1.TaskFailure {
@@ -39,6 +45,10 @@ func classifyError(err error) *twinv1.TaskFailure {
 		if fault.Kind == process.FaultNondeterministic {
 			failure.Kind = twinv1.FailureKind_FAILURE_KIND_NONDETERMINISTIC_CONTROLLER
 		}
+	case errors.As(err, new(memoryRefusalError)):
+		failure.Kind, failure.ErrorCode = twinv1.FailureKind_FAILURE_KIND_RETRYABLE, string(api.CodeOverloaded)
+	case errors.Is(err, errMemoryLimit):
+		failure.Kind, failure.ErrorCode = twinv1.FailureKind_FAILURE_KIND_RETRYABLE, string(api.CodeTooLarge)
 	case errors.Is(err, errCanceled):
 		failure.Kind = twinv1.FailureKind_FAILURE_KIND_CANCELED
 	case errors.As(err, new(retryableError)), errors.As(err, new(*distributed.PeerError)), errors.Is(err, distributed.ErrClosed),

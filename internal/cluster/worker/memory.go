@@ -33,6 +33,9 @@ const executableBytes = 80 << 20
 
 const memoryCheckInterval = 50 * time.Millisecond
 
+// memorySavingPeriod is how long after shedWork new tasks use one core each.
+const memorySavingPeriod = 10 * time.Minute
+
 type memoryUsage struct {
 	// residentBytes is the memory that the Go runtime holds from the operating system.
 	residentBytes int64
@@ -97,6 +100,7 @@ func (w *Worker) resizeCaches(headroomBytes int64) {
 // shedWork aborts the shards of other workers, whose runs resume elsewhere, or else the newest task of the lowest
 // priority, which the leader assigns again.
 func (w *Worker) shedWork() {
+	w.lastShedAt.Store(new(time.Now()))
 	if w.node.AbortPeerAttempts(w.newMemoryError()) {
 		return
 	}
@@ -111,6 +115,11 @@ func (w *Worker) shedWork() {
 	}
 }
 
+func (w *Worker) hasShedWorkRecently() bool {
+	shedAt := w.lastShedAt.Load()
+	return shedAt != nil && time.Since(*shedAt) < memorySavingPeriod
+}
+
 func (w *Worker) newMemoryError() error {
-	return retryableError{fmt.Errorf("worker %s is at its memory limit of %d MiB (--memory-mib)", w.config.Address, w.config.MemoryLimitBytes>>20)}
+	return fmt.Errorf("worker %s is at its %w of %d MiB (--memory-mib)", w.config.Address, errMemoryLimit, w.config.MemoryLimitBytes>>20)
 }

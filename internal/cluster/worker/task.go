@@ -77,7 +77,7 @@ func (w *Worker) StartTask(assigned *workerlink.Task) workerlink.Execution {
 // applyPlacement passes the leader's decisions about the task's runs to its executor.
 func (t *task) applyPlacement() {
 	assignment, executor := t.Assignment, &t.executor
-	executor.SavesCPU = assignment.GetSavesCpu()
+	executor.SavesCPU, executor.SavesMemory = assignment.GetSavesCpu(), t.worker.hasShedWorkRecently()
 	// An analysis makes any number of calls, with other controls than the one that it shares.
 	if assignment.GetReuse() == nil || assignment.GetAnalysis() != nil {
 		return

@@ -86,6 +86,7 @@ type Worker struct {
 	// controllerNanoseconds is the CPU time of controller processes so far.
 	controllerNanoseconds atomic.Int64
 	isMemoryExhausted     atomic.Bool
+	lastShedAt            atomic.Pointer[time.Time]
 	isDraining            atomic.Bool
 }
 
@@ -166,7 +167,7 @@ func (w *Worker) checkAdmission() error {
 		return retryableError{errors.New("worker is draining")}
 	}
 	if w.isMemoryExhausted.Load() {
-		return w.newMemoryError()
+		return memoryRefusalError{w.newMemoryError()}
 	}
 	return nil
 }

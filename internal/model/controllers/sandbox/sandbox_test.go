@@ -53,6 +53,13 @@ func TestSandboxDeniesWhatSucceedsWithoutIt(t *testing.T) {
 	testsupport.AssertEqual(t, "output with "+PathsVariable, runPython(t, readCredentials), "succeeded\n")
 }
 
+func TestOpenSSLConfigIsReadable(t *testing.T) {
+	// Node.js exits if the file exists and is unreadable.
+	script := "for path in /etc/ssl/openssl.cnf /etc/pki/tls/openssl.cnf; do [ ! -e $path ] || cat $path >/dev/null; done"
+	output, _ := NewCommand([]string{"/bin/sh", "-c", script}, nil).CombinedOutput()
+	testsupport.AssertEqual(t, "output", string(output), "")
+}
+
 func TestOnlyTheInstallationOfAnInterpreterIsReadable(t *testing.T) {
 	root := t.TempDir()
 	files := map[string]bool{
