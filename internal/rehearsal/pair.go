@@ -10,11 +10,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kobaltline/twin/internal/base/panics"
 	"github.com/kobaltline/twin/internal/base/runqueue"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/internal/sim"
 )
 
 // After a candidate run, its core waits for the control's result for minFetchGrace plus fetchGraceShare of the run's CPU time.
@@ -34,7 +34,7 @@ func (e Executor) ExecutePair(ctx context.Context, fleet *Fleet, run model.RunSp
 // recoverPanic must be deferred. A panic on a goroutine of one task must not end the worker.
 func recoverPanic(err *error) {
 	if value := recover(); value != nil {
-		*err = fmt.Errorf("internal error: %w\n%s", panics.ConvertToError(value), debug.Stack())
+		*err = fmt.Errorf("internal error: %w\n%s", sim.ConvertPanic(value), debug.Stack())
 	}
 }
 

@@ -3,8 +3,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-
-	"github.com/kobaltline/twin/internal/base/panics"
 )
 
 // MaxShardCount limits Simulation.ShardCount.
@@ -83,11 +81,19 @@ func (s *Simulation) VerifyCalls() error {
 	return s.Verify()
 }
 
+// ConvertPanic returns a result of recover as an error. It keeps an error as it is, so that errors.Is finds its cause.
+func ConvertPanic(value any) error {
+	if err, isError := value.(error); isError {
+		return err
+	}
+	return fmt.Errorf("%v", value)
+}
+
 // ExecuteStep empties output.Batches and calls shard.Step. It returns a panic as an error.
 func ExecuteStep(shard Shard, step int, inputs []Batch, output *Output) (err error) {
 	defer func() {
 		if value := recover(); value != nil {
-			err = fmt.Errorf("panic in step %d: %w", step, panics.ConvertToError(value))
+			err = fmt.Errorf("panic in step %d: %w", step, ConvertPanic(value))
 		}
 	}()
 	for receiver, batch := range output.Batches {

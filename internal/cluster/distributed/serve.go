@@ -8,7 +8,6 @@ import (
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/cpumeter"
-	"github.com/kobaltline/twin/internal/base/panics"
 	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
@@ -110,7 +109,7 @@ func (r *servedRun) executeAttempt(h *host, threadCount int) (_ timewarp.Result,
 // recoverPanic must be deferred. A panic in the work for one run must not end the worker.
 func recoverPanic(err *error) {
 	if value := recover(); value != nil {
-		*err = fmt.Errorf("panic in a hosted run: %w", panics.ConvertToError(value))
+		*err = fmt.Errorf("panic in a hosted run: %w", sim.ConvertPanic(value))
 	}
 }
 

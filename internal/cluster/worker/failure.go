@@ -11,10 +11,10 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/internal/base/panics"
 	"github.com/kobaltline/twin/internal/base/spill"
 	"github.com/kobaltline/twin/internal/cluster/distributed"
 	"github.com/kobaltline/twin/internal/model/controllers/process"
+	"github.com/kobaltline/twin/internal/sim"
 )
 
 const damageCheckInterval = 50 * time.Millisecond
@@ -80,7 +80,7 @@ func classifyTaskError(ctx context.Context, err error) *twinv1.TaskFailure {
 func recoverPanic(logger *slog.Logger, err *error) {
 	if value := recover(); value != nil {
 		logger.Error("task panicked", "stack", string(debug.Stack()))
-		*err = fmt.Errorf("internal error: %w", panics.ConvertToError(value))
+		*err = fmt.Errorf("internal error: %w", sim.ConvertPanic(value))
 	}
 }
 

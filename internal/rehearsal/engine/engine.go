@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/internal/base/cpumeter"
-	"github.com/kobaltline/twin/internal/base/panics"
 	"github.com/kobaltline/twin/internal/cluster/distributed"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/model/controllers/process"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/internal/sim"
 )
 
 // Engine holds what the runs of one process share. It is safe for concurrent use. The zero value executes every
@@ -53,7 +53,7 @@ var processMeter = sync.OnceValue(func() *cpumeter.Meter { return cpumeter.New(c
 func (e *Engine) Execute(ctx context.Context, fleet *model.Prepared, runSpec model.RunSpec, options Options) (outcome Outcome, err error) {
 	defer func() {
 		if value := recover(); value != nil {
-			err = fmt.Errorf("panic in a run: %w", panics.ConvertToError(value))
+			err = fmt.Errorf("panic in a run: %w", sim.ConvertPanic(value))
 		}
 	}()
 	if err := options.Validate(); err != nil {

@@ -15,7 +15,6 @@ import (
 
 	"golang.org/x/sys/cpu"
 
-	"github.com/kobaltline/twin/internal/base/panics"
 	"github.com/kobaltline/twin/internal/sim"
 )
 
@@ -206,7 +205,7 @@ func (n *Node) executeRound() error {
 func (n *Node) executeTask(task int, round roundInput) (_ summary, err error) {
 	defer func() {
 		if value := recover(); value != nil {
-			err = fmt.Errorf("panic in shard %d: %w", n.exchange.localShards[task], panics.ConvertToError(value))
+			err = fmt.Errorf("panic in shard %d: %w", n.exchange.localShards[task], sim.ConvertPanic(value))
 		}
 	}()
 	if round.index == 0 {
