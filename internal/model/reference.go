@@ -31,6 +31,7 @@ type reference struct {
 	memoryScales        []vec.Float
 	hasMemoryIncrease   bool
 	hasCallFactorChange bool
+	rejectedKey         string
 	profile             traffic.Profile
 	rollingRestartTicks tick
 }
@@ -42,7 +43,7 @@ type costPeriod struct {
 }
 
 func newReference(fleet *snapshot.Fleet, source *recording) (r *reference, err error) {
-	r = &reference{recording: source}
+	r = &reference{recording: source, rejectedKey: findRejectedKey(fleet, source.name)}
 	r.configBase, err = fleet.Config.ResolveBase(r.name, r.inferred)
 	if err != nil {
 		return nil, err
@@ -56,14 +57,23 @@ func newReference(fleet *snapshot.Fleet, source *recording) (r *reference, err e
 	return r, r.resolveCostPeriods(fleet)
 }
 
-// resolveRecorded returns the config of a host at a sample, without its autoscaler.min_hosts. A reference does not need
-// that, and an earlier value can contradict the maximum in fleet.yaml.
-func (r *reference) resolveRecorded(fleet *snapshot.Fleet, host *snapshot.Host, sample int) (spec.Config, error) {
-	edits := fleet.ListRecordedEdits(r.name, host, sample)
-	if len(edits) > 0 {
-		edits = append(edits, spec.Edit{Set: spec.Settings{"autoscaler.min_hosts": "0"}})
+// findRejectedKey returns a key whose current pushed value the model cannot apply on some host, or "".
+func findRejectedKey(fleet *snapshot.Fleet, service string) string {
+	for _, edit := range fleet.ListServiceEdits(service) {
+		for _, key := range edit.ListKeys() {
+			if value, isSet := edit.Set[key]; isSet && !fleet.Config.AcceptsValue(key, value) {
+				return key
+			}
+		}
 	}
-	return fleet.Config.ResolveFrom(r.configBase, r.name, r.inferred, edits...)
+	return ""
+}
+
+// GetRejectedKey returns a key whose pushed value a service's runs lack, because its declared effect rejects it, or "".
+func (p *Prepared) GetRejectedKey(service int) string { return p.baseParameters[service].rejectedKey }
+
+func (r *reference) resolveRecorded(fleet *snapshot.Fleet, host *snapshot.Host, sample int) (spec.Config, error) {
+	return fleet.Config.ResolveFrom(r.configBase, r.name, r.inferred, fleet.ListRecordedEdits(r.name, host, sample)...)
 }
 
 func (r *reference) resolveCostPeriods(fleet *snapshot.Fleet) error {

@@ -129,6 +129,10 @@ func (f *Fleet) loadMix(ctx context.Context, stored StoredMix, fetch FetchChunk)
 }
 
 func (f *Fleet) setMix(mix Mix) {
+	for index := range mix.Pushes {
+		push := &mix.Pushes[index]
+		push.IsHeld, push.Previous.IsHeld, push.Baseline.IsHeld = true, !push.Previous.IsEmpty(), !push.Baseline.IsEmpty()
+	}
 	f.Mix, f.stageIndex = mix, newPushIndex(mix.Stage, false)
 	f.pushIndex, f.recordedIndex = newPushIndex(mix.Pushes, false), newPushIndex(mix.Pushes, true)
 }

@@ -100,7 +100,9 @@ func (f *Fleet) ListCurrentEdits(service string, host *Host) (edits []spec.Edit)
 func (f *Fleet) ListServiceEdits(service string) (edits []spec.Edit) {
 	for _, push := range f.pushIndex.listPushes(service) {
 		if len(push.Hosts) > 0 && push.Set["autoscaler.min_hosts"]+push.Set["autoscaler.max_hosts"] != "" {
-			if _, err := f.Config.Resolve(service, spec.Inferred{}, append(edits, push.Edit)...); err != nil {
+			proposed := push.Edit
+			proposed.IsHeld = false
+			if _, err := f.Config.Resolve(service, spec.Inferred{}, append(edits, proposed)...); err != nil {
 				continue
 			}
 		}

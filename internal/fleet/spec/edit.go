@@ -16,6 +16,8 @@ type Edit struct {
 	Unset    []string         `json:"unset,omitempty"` // removes these keys and their members
 	// Envelope is the effect that Resolve assumes if the edit has an opaque key. Change.GetEdit sets it.
 	Envelope Envelope `json:"envelope,omitzero"`
+	// IsHeld marks values that hosts hold or held. Resolve rejects only proposals: it skips a held value that it cannot apply.
+	IsHeld bool `json:"-"`
 }
 
 // IsEmpty reports whether the edit has no key.
@@ -39,7 +41,7 @@ func (e Edit) appendKeys(keys []string) []string {
 
 // FilterKeys returns a copy of the edit with the keys for which keep returns true. Its maps are not nil.
 func (e Edit) FilterKeys(keep func(key string) bool) Edit {
-	filtered := Edit{Set: Settings{}, Multiply: map[string]Ratio{}, Envelope: e.Envelope}
+	filtered := Edit{Set: Settings{}, Multiply: map[string]Ratio{}, Envelope: e.Envelope, IsHeld: e.IsHeld}
 	for key, value := range e.Set {
 		if keep(key) {
 			filtered.Set[key] = value

@@ -43,9 +43,11 @@ type layer struct {
 
 // resolver applies layers to one service's configuration.
 type resolver struct {
-	fleet  *FleetConfig
-	layers []layer
-	config Config
+	// heldLimit names the autoscaler's limit that was set last, if an edit with IsHeld did that.
+	heldLimit string
+	fleet     *FleetConfig
+	layers    []layer
+	config    Config
 	// previous is the configuration before the current layer, and names holds that layer's keys.
 	previous Config
 	names    []string
@@ -146,7 +148,7 @@ var resolverPool = sync.Pool{New: func() any {
 
 func (f *FleetConfig) newResolver(inferred Inferred) *resolver {
 	r := resolverPool.Get().(*resolver)
-	r.fleet, r.config, r.listsBuiltInKeys = f, NewDefaultConfig(inferred), false
+	r.fleet, r.config, r.listsBuiltInKeys, r.heldLimit = f, NewDefaultConfig(inferred), false, ""
 	clear(r.explicit)
 	clear(r.origins)
 	clear(r.cpuFactors)
@@ -227,14 +229,14 @@ func (r *resolver) applyLayer(current *layer) error {
 	r.names = slices.Compact(r.names)
 	for _, name := range r.names {
 		if keysByName[name] == nil {
-			if err := r.applyApplicationKey(name, current); err != nil {
+			if err := r.applyApplicationKey(name, current); err != nil && !current.IsHeld {
 				return err
 			}
 		}
 	}
 	for _, name := range r.names {
 		if key := keysByName[name]; key != nil {
-			if err := r.applyBuiltInKey(key, current); err != nil {
+			if err := r.applyBuiltInKey(key, current); err != nil && !current.IsHeld {
 				return fmt.Errorf("%s: %w", name, err)
 			}
 		}
@@ -243,8 +245,12 @@ func (r *resolver) applyLayer(current *layer) error {
 	if current.origin != OriginImported {
 		r.convertTarget(current)
 	}
+	r.recordHostLimits(current)
 	if current.origin != OriginPushed {
 		return nil
+	}
+	if current.IsHeld {
+		return r.applyEnvelope(current)
 	}
 	return cmp.Or(r.checkEffectsHold(), r.applyEnvelope(current))
 }
@@ -312,7 +318,7 @@ func (r *resolver) applyApplicationKey(name string, current *layer) (err error) 
 		}
 	}
 	for _, target := range slices.Sorted(maps.Keys(r.fleet.Keys[name].Effects)) {
-		isOverridden := current.origin != OriginPushed && current.Set[target] != ""
+		isOverridden := (current.origin != OriginPushed || current.IsHeld) && current.Set[target] != ""
 		if err := r.applyEffect(name, keysByName[target], isOverridden); err != nil {
 			return fmt.Errorf("effect of %s = %s on %s: %w", name, r.explicit[name], target, err)
 		}
@@ -343,6 +349,20 @@ func (r *resolver) applyEffect(name string, target *Key, isOverridden bool) erro
 	return target.set(&r.config, string(result))
 }
 
+// isGivenOverride reports whether fleet.yaml itself overrides the effect of name's current value with this value of target.
+func (r *resolver) isGivenOverride(name, target string, value Value) bool {
+	var override Value
+	for _, given := range slices.Backward(r.layers) {
+		if given.origin == OriginPushed {
+			continue
+		}
+		if override = cmp.Or(override, given.Set[target]); given.Set[name] != "" {
+			return override != "" && EqualValues(target, override, value) && EqualValues(name, given.Set[name], r.explicit[name])
+		}
+	}
+	return false
+}
+
 // checkEffectsHold refuses an edit that contradicts the declared effect of one of its own keys. The operator
 // declares effects, so the author of a change cannot rehearse it without them.
 func (r *resolver) checkEffectsHold() error {
@@ -359,7 +379,7 @@ func (r *resolver) checkEffectsHold() error {
 			if err != nil {
 				return err
 			}
-			if stated := keysByName[target].get(&r.config); stated != string(result) {
+			if stated := keysByName[target].get(&r.config); stated != string(result) && !r.isGivenOverride(name, target, Value(stated)) {
 				return fmt.Errorf("the change makes %s %s, but fleet.yaml declares that %s = %s makes it %s; remove %[1]s from the change",
 					target, stated, name, r.explicit[name], result)
 			}
@@ -394,15 +414,32 @@ func (r *resolver) applyCPUFactors() error {
 	return nil
 }
 
-// reconcileHostLimits moves an inferred host limit so that it admits an explicit one.
+func (r *resolver) recordHostLimits(current *layer) {
+	before, after := &r.previous.Autoscaler, &r.config.Autoscaler
+	switch {
+	case before.MaxHosts != after.MaxHosts || slices.Contains(r.names, maxHostsKey):
+		r.heldLimit = maxHostsKey
+	case before.MinHosts != after.MinHosts || slices.Contains(r.names, minHostsKey):
+		r.heldLimit = minHostsKey
+	default:
+		return
+	}
+	if !current.IsHeld {
+		r.heldLimit = ""
+	}
+}
+
+// reconcileHostLimits moves an inferred host limit so that it admits an explicit one, and any limit so that it admits a later held one.
 func (r *resolver) reconcileHostLimits() error {
 	limits := &r.config.Autoscaler
 	switch {
 	case limits.MinHosts <= limits.MaxHosts:
 	case r.explicit[maxHostsKey] == "" || limits.MaxHosts == 0:
 		limits.MaxHosts = limits.MinHosts
-	case r.explicit[minHostsKey] == "":
+	case r.explicit[minHostsKey] == "" || r.heldLimit == maxHostsKey:
 		limits.MinHosts = limits.MaxHosts
+	case r.heldLimit == minHostsKey:
+		limits.MaxHosts = limits.MinHosts
 	default:
 		return fmt.Errorf("%s (%d) exceeds %s (%d)", minHostsKey, limits.MinHosts, maxHostsKey, limits.MaxHosts)
 	}

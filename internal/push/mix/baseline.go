@@ -1,7 +1,6 @@
 package mix
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -31,16 +30,6 @@ func buildBaseline(fleet *spec.FleetConfig, service string, config rollout.Servi
 		if !isRestated && !isStated(value) && (value == "" || fleet.AcceptsValue(setting.Key, value.Decode())) {
 			addValue(&edit, setting.Key, value)
 		}
-	}
-	if edit.IsEmpty() {
-		return edit
-	}
-	// An earlier limit of an autoscaler can contradict the other one in fleet.yaml.
-	if _, err := fleet.Resolve(service, spec.Inferred{}, edit); err != nil {
-		return edit.FilterKeys(func(key string) bool {
-			affected := fleet.ListAffectedKeys(key)
-			return !slices.Contains(affected, minHostsKey) && !slices.Contains(affected, maxHostsKey)
-		})
 	}
 	return edit
 }

@@ -136,16 +136,12 @@ func (p Past) addReverted(fleet *snapshot.Fleet, r *rollout.Rollout, history Rol
 	}
 }
 
-// listPushes returns the removed pushes of a service. It omits a value that the model rejects, as it may after a new
-// declaration of its key, which would stop the rehearsals of all services.
+// listPushes returns the removed pushes of a service.
 func (p Past) listPushes(fleet *snapshot.Fleet, service string) (pushes []sequencedPush) {
-	isRejected := func(key string, value rollout.Value) bool {
-		return value != "" && !fleet.Config.AcceptsValue(key, value.Decode())
-	}
 	for _, group := range p[service] {
 		config := rollout.ServiceConfig{Committed: group.settings}
 		settings := slices.DeleteFunc(config.SelectEffective(&fleet.Config, fleet.Zones, service).Committed, func(setting rollout.Setting) bool {
-			return !affectsRecording(&fleet.Config, setting) || isRejected(setting.Key, setting.Value) || isRejected(setting.Key, setting.Old)
+			return !affectsRecording(&fleet.Config, setting)
 		})
 		for _, push := range groupSettings(service, settings) {
 			// The old value of a later push must not hold before this one.

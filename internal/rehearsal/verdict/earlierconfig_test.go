@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -78,4 +79,29 @@ func TestStepsOfAnOpaqueKeyAddUp(t *testing.T) {
 	pushed := derivePushes(fleet, newPush("db", "image", "v2"), newPush("db", "flag", "b"))
 	result := rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {image: v3}"), "steady-state", "surge-fleet")
 	knownbug.Expect(t, "opaque-steps-add-up", result.isPlainPass(), "the third opaque change since the recording passes")
+}
+
+func TestNoHeldValueStopsARehearsal(t *testing.T) {
+	fleet := newCallerFleet(t, idleService, idleService, `keys: {cache: {effects: {startup_time: "duration('20s') + duration(string(30 * value) + 's')"}}}
+services: {db: {cache: 1, startup_time: 30s}}`)
+	overridden := snapshot.Push{
+		Service: "db", Edit: spec.Edit{Set: spec.Settings{"cache": "0", "startup_time": "20s"}},
+		Previous: spec.Edit{Set: spec.Settings{"cache": "1", "startup_time": "30s"}},
+	}
+	for _, test := range []struct {
+		push        snapshot.Push
+		change      string
+		isPlainPass bool
+	}{
+		{overridden, "services: [web], set: {image: v2}", true},
+		{overridden, "services: [db], set: {cache: 1, startup_time: 30s}", true},
+		{newPush("db", "cache", "auto"), "services: [web], set: {image: v2}", true},
+		{newPush("db", "cache", "auto"), "services: [db], set: {cache: 0}", false},
+	} {
+		pushed := derivePushes(fleet, test.push)
+		result := rehearseChange(t, pushed, parseChange(pushed, test.change))
+		if len(result.failed) > 0 || result.isPlainPass() != test.isPlainPass {
+			t.Errorf("%s after %v: failures %v and unverified keys %v", test.change, test.push.Set, result.failed, result.Unverified)
+		}
+	}
 }
