@@ -23,6 +23,8 @@ import (
 // Document is the parsed content of a config file.
 type Document struct {
 	path string
+	// content is that of the file at the last read or write.
+	content []byte
 	// root is a YAML document node with one mapping, also for a JSON file.
 	root *yaml.Node
 	// header is the start of a YAML file up to the end of its version directive, which the parser would refuse or drop,
@@ -50,7 +52,7 @@ func Read(path string) (*Document, error) {
 }
 
 func parseContent(path string, data []byte) (d *Document, err error) {
-	d = &Document{path: path, root: newDocumentNode()}
+	d = &Document{path: path, content: data, root: newDocumentNode()}
 	if !d.isYAML() && bytes.HasPrefix(data, []byte(byteOrderMark)) {
 		d.header, data = byteOrderMark, data[len(byteOrderMark):]
 	}
@@ -136,7 +138,11 @@ func (d *Document) WriteValues(values map[string]string, originals ...Original) 
 	if err != nil {
 		return err
 	}
-	return replaceContent(d.path, data)
+	if err := replaceContent(d.path, d.content, data); err != nil {
+		return err
+	}
+	d.content = data
+	return nil
 }
 
 // applyValues edits the document, and returns its new content.

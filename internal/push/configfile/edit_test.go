@@ -1,6 +1,7 @@
 package configfile
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -58,7 +59,7 @@ func TestWriteAfterACrashRestoresTheInode(t *testing.T) {
 	path := createFile(t, "a.yaml", "a: 1\n")
 	testsupport.RequireNoError(t, os.Link(path, path+".hard"))
 	testsupport.RequireNoError(t, os.Link(path, filepath.Join(filepath.Dir(path), ".a.yaml.twin-original")))
-	testsupport.RequireNoError(t, installCopy(path, []byte("a: 2\n")))
+	testsupport.RequireNoError(t, installCopy(path, testsupport.RequireValue(os.ReadFile(path)), []byte("a: 2\n")))
 	testsupport.RequireNoError(t, writeValue(path, "b", "3"))
 	requireContent(t, path+".hard", "a: 2\nb: 3\n")
 }
@@ -67,4 +68,16 @@ func TestJSONKeepsItsByteOrderMark(t *testing.T) {
 	path := createFile(t, "a.json", "\ufeff{\"a\": 1}")
 	testsupport.RequireNoError(t, writeValue(path, "a", "2"))
 	requireContent(t, path, "\ufeff{\n  \"a\": 2\n}\n")
+}
+
+func TestWriteKeepsAnEditThatFollowedTheRead(t *testing.T) {
+	path := createFile(t, "a.yaml", "a: 1\nb: 1\n")
+	document := testsupport.RequireValue(Read(path))
+	testsupport.RequireNoError(t, os.WriteFile(path, []byte("a: 1\nb: 2\n"), 0o600))
+	if err := document.WriteValues(map[string]string{"a": "2"}); err == nil || errors.Is(err, ErrIncompleteWrite) {
+		t.Errorf("error %v; expected a refusal that leaves the file unchanged", err)
+	}
+	requireContent(t, path, "a: 1\nb: 2\n")
+	testsupport.RequireNoError(t, writeValue(path, "a", "2"))
+	requireContent(t, path, "a: 2\nb: 2\n")
 }

@@ -24,10 +24,13 @@ const ownerWrite fs.FileMode = 0o200
 // ErrIncompleteWrite marks a failed write that may have changed the file.
 var ErrIncompleteWrite = errors.New("the write is incomplete")
 
+var errConcurrentEdit = errors.New("another program has changed the config file during the write")
+
 // replaceContent changes the content of the file at path, or of a symbolic link's target. Whoever opens
 // path sees the old or the new content, also after a crash. The file keeps its inode, and so its owner, ACL,
 // hard links and bind mounts: a copy takes its name while the inode is rewritten under a temporary one.
-func replaceContent(path string, data []byte) error {
+// It refuses an existing file whose content is no longer previous.
+func replaceContent(path string, previous, data []byte) error {
 	target, err := filepath.EvalSymlinks(path)
 	if _, linkError := os.Lstat(path); errors.Is(linkError, fs.ErrNotExist) {
 		return durable.WriteFile(path, data, 0o644)
@@ -36,10 +39,6 @@ func replaceContent(path string, data []byte) error {
 		return err
 	}
 	if err := restoreInode(target); err != nil {
-		return err
-	}
-	previous, err := os.ReadFile(target)
-	if err != nil {
 		return err
 	}
 	if err := checkWritable(target); err != nil {
@@ -51,15 +50,18 @@ func replaceContent(path string, data []byte) error {
 	switch err := os.Link(target, getInodePath(target)); {
 	case errors.Is(err, unix.EXDEV):
 		// The file is a mount point, which no rename can replace.
+		if err := checkContent(target, previous); err != nil {
+			return err
+		}
 		err = overwriteFile(target, func() ([]byte, error) { return data, nil })
 		return classifyWriteError(err, target, previous)
 	case errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported):
 		// The file system has no hard links.
-		return classifyWriteError(installCopy(target, data), target, previous)
+		return classifyWriteError(installCopy(target, previous, data), target, previous)
 	case err != nil:
 		return err
 	}
-	return classifyWriteError(errors.Join(installCopy(target, data), restoreInode(target)), target, previous)
+	return classifyWriteError(errors.Join(installCopy(target, previous, data), restoreInode(target)), target, previous)
 }
 
 // checkWritable refuses a file that the process neither owns nor may write. A copy could take its name, but would have
@@ -76,12 +78,17 @@ func checkWritable(path string) error {
 	return file.Close()
 }
 
+func checkContent(path string, expected []byte) error {
+	current, err := os.ReadFile(path)
+	if err == nil && !bytes.Equal(current, expected) {
+		return errConcurrentEdit
+	}
+	return err
+}
+
 // classifyWriteError adds ErrIncompleteWrite to an error unless the file at path still has its previous content.
 func classifyWriteError(err error, path string, previous []byte) error {
-	if err == nil {
-		return nil
-	}
-	if current, readError := os.ReadFile(path); readError == nil && bytes.Equal(current, previous) {
+	if err == nil || errors.Is(err, errConcurrentEdit) || checkContent(path, previous) == nil {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrIncompleteWrite, err)
@@ -140,8 +147,8 @@ func restoreInode(target string) error {
 	return os.Rename(inodePath, target)
 }
 
-// installCopy durably replaces the file at path by one with the given content and the same access rights.
-func installCopy(path string, data []byte) (err error) {
+// installCopy durably replaces the file at path by one with the content data and the same access rights, if it still has previous.
+func installCopy(path string, previous, data []byte) (err error) {
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
 	if err != nil {
 		return err
@@ -151,6 +158,10 @@ func installCopy(path string, data []byte) (err error) {
 		return fmt.Errorf("copy the access rights of %s: %w", path, err)
 	}
 	if _, err := file.Write(data); err != nil {
+		return err
+	}
+	// The check follows the slow sync, so that the rename follows it closely.
+	if err := errors.Join(file.Sync(), checkContent(path, previous)); err != nil {
 		return err
 	}
 	return durable.CommitFile(file)

@@ -32,7 +32,7 @@ func TestReadOnlyFileKeepsItsInodeAndMode(t *testing.T) {
 		path := createFile(t, "a.json", "{}")
 		testsupport.RequireNoError(t, errors.Join(os.Chmod(path, 0o440), os.Link(path, path+".hard")))
 		if isInterrupted {
-			testsupport.RequireNoError(t, errors.Join(os.Link(path, getInodePath(path)), installCopy(path, []byte("{}"))))
+			testsupport.RequireNoError(t, errors.Join(os.Link(path, getInodePath(path)), installCopy(path, testsupport.RequireValue(os.ReadFile(path)), []byte("{}"))))
 			testsupport.RequireNoError(t, os.Chmod(path+".hard", 0o640))
 		}
 		testsupport.RequireNoError(t, writeWithoutCapabilities(path, "a", "1"))

@@ -69,7 +69,8 @@ func (p *Planner) PlanStep(elapsed controller.Millis, observation *Observation) 
 	}
 	switch {
 	case r.HasEnded() && !r.IsCatchingUp:
-		if p.havePermitsExpired() {
+		isBaking := r.KeepsShare && p.checkpoint.Now-p.checkpoint.AppliedAt < int64(hosts.Policy.MinBake)
+		if p.havePermitsExpired() && (!isBaking || hosts.isBlockingRollback()) {
 			proposal.Action = ActionFinish
 		}
 	case hosts.IsHalted:

@@ -78,6 +78,9 @@ type Rollout struct {
 	EndedAt time.Time `json:"ended_at,omitzero"`
 	// EndSequence orders the ends of all rollouts; it is zero while this one is under way.
 	EndSequence uint64 `json:"end_sequence,omitempty"`
+	// KeepsShare is true if the rollout was superseded in a forward stage, which then stays charged until it has baked
+	// for the policy's min_bake. It is false before ledger version 3.
+	KeepsShare bool `json:"keeps_share,omitempty"`
 	// CompletedAt stays set when a complete rollout is reverted.
 	CompletedAt time.Time `json:"completed_at,omitzero"`
 	// IsCatchingUp is true while hosts of an ended rollout are HostBehind, or bake after catching up.

@@ -92,6 +92,7 @@ func applyStartRollout(tx *transaction, start RolloutStart) (none struct{}, err 
 	}
 	for _, lock := range tx.listLocks(start.Edits) {
 		if superseded, _ := tx.GetRollout(lock.Rollout); !superseded.HasEnded() {
+			superseded.KeepsShare = tx.HasVersion3() && !superseded.IsReversing
 			tx.abortRollout(&superseded, definition.StartedBy, "superseded by rollout "+definition.ID)
 		}
 	}
@@ -134,7 +135,7 @@ func applyAbortRollout(tx *transaction, intervention Intervention) (none struct{
 }
 
 func (tx *transaction) abortRollout(r *rollout.Rollout, actor, reason string) {
-	if len(tx.listUnconfirmedHosts(r)) == 0 {
+	if len(tx.listUnconfirmedHosts(r)) == 0 && !r.KeepsShare {
 		r.Charged = nil
 	}
 	r.Reason = reason
@@ -208,7 +209,7 @@ func (tx *transaction) reopenRollout(r *rollout.Rollout, rehearsed *RehearsedRev
 		tx.indexFleetWideHalts(r.ID)
 	}
 	r.Outcome, r.EndedAt, r.EndSequence, r.IsCatchingUp, r.CatchUpBake = "", time.Time{}, 0, false, 0
-	r.MergedRollouts, r.OverlappingRollouts, r.CatchUpBudget = nil, nil, 0
+	r.MergedRollouts, r.OverlappingRollouts, r.CatchUpBudget, r.KeepsShare = nil, nil, 0, false
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/test/testsupport"
 )
@@ -78,4 +79,26 @@ func TestRevertOfAnUpgradeNeedsVerdictsAfterARolloutOfAnyService(t *testing.T) {
 	f.requireUnrehearsedRevert("upgrade", ErrRevertNeedsVerdicts)
 	f.revertRollouts(later)
 	f.requireUnrehearsedRevert("upgrade", nil)
+}
+
+func TestSupersededStageKeepsItsShareForTheMinimumBake(t *testing.T) {
+	m := newStateMachine(t, `{"max_active_hosts": 1}`)
+	m.startRollout("a-1", "[{budget: 1, bake: 1h}]")
+	m.requireStage("a-1", nil, "api-0")
+	m.confirmHost("a-1", "api-0")
+	start := m.prepareStart("a-2", "[{budget: 1}]")
+	start.Supersede = true
+	m.saveVerdict(&start, testBuiltIn.Rollback, "verdict")
+	m.requireError(commitCommand(m, startRolloutCommand, start), nil)
+	m.requireStage("a-2", ErrGateRefused, "api-1")
+
+	r, policy := m.getRollout("a-1"), new(spec.NewDefaultPolicy())
+	planner := rollout.NewPlanner(nil, r)
+	observation := &rollout.Observation{Rollout: r, Policy: policy, Recording: &rollout.Recording{}, Agents: rollout.NewAgents(0)}
+	for _, elapsed := range []int64{0, int64(policy.MinBake) - 1} {
+		m.requireError(m.commitProposal(planner.PlanStep(elapsed, observation)), nil)
+		m.requireStage("a-2", ErrGateRefused, "api-1")
+	}
+	m.requireError(m.commitProposal(planner.PlanStep(1, observation)), nil)
+	m.requireStage("a-2", nil, "api-1")
 }

@@ -49,6 +49,7 @@ func applyAdvanceRollout(tx *transaction, input advanceRolloutInput) (none struc
 		return none, err
 	}
 	isAllowed := !r.HasEnded() || proposal.Action == rollout.ActionFinish || r.IsCatchingUp && proposal.Action != rollout.ActionReverse
+	isAllowed = isAllowed || r.KeepsShare && proposal.Action == rollout.ActionWait
 	if r.CountStages() != proposal.ExpectedStage || r.Revision != proposal.ExpectedRevision || !isAllowed {
 		return none, newRefusal(ErrConflict, "the proposal for stage %d and revision %d of rollout %s is out of date", proposal.ExpectedStage, proposal.ExpectedRevision, r.ID)
 	}
