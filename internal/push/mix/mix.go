@@ -277,7 +277,8 @@ func groupSettings(service string, settings []rollout.Setting) (pushes []sequenc
 		}
 		push := &pushes[len(pushes)-1]
 		addValue(&push.Edit, setting.Key, maskSecret(setting, setting.Value))
-		if setting.Old != "" {
+		wasAbsent := setting.Old == "" && setting.Rollout != "" && setting.Corrects == nil && !setting.IsOldUnknown && !setting.IsSecret
+		if setting.Old != "" || wasAbsent {
 			addValue(&push.Previous, setting.Key, maskSecret(setting, setting.Old))
 		}
 	}

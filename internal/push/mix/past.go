@@ -144,12 +144,6 @@ func (p Past) listPushes(fleet *snapshot.Fleet, service string) (pushes []sequen
 			return !affectsRecording(&fleet.Config, setting)
 		})
 		for _, push := range groupSettings(service, settings) {
-			// The old value of a later push must not hold before this one.
-			for _, setting := range settings {
-				if setting.Old == "" && !setting.IsOldUnknown && setting.Sequence == push.sequence && slices.Equal(listZones(setting), push.Zones) {
-					addValue(&push.Previous, setting.Key, "")
-				}
-			}
 			push.Hosts, push.AppliedUnixMilli, push.RemovedUnixMilli = group.hosts, max(1, group.appliedAt.UnixMilli()), group.removedAt.UnixMilli()
 			pushes = append(pushes, push)
 		}

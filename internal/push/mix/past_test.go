@@ -12,6 +12,7 @@ import (
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
 // fakeHistory has at most one reverted rollout.
@@ -95,5 +96,18 @@ func TestSampleBeforeARevertHasTheRevertedValue(t *testing.T) {
 					cost == 2*spec.One, sample >= test.expected[index][0] && sample < test.expected[index][1])
 			}
 		}
+	}
+}
+
+func TestSampleBeforeAPushLacksItsNewKeyAfterAnExport(t *testing.T) {
+	recording := snapshottest.New(t, snapshottest.Fleet{
+		Services:   []snapshottest.Service{{Name: "api", HostCount: 3, CPU: 0.4}},
+		ConfigYAML: `{defaults: {tracing: true}, keys: {tracing: {effects: {cpu_cost: "value ? 2.0 : 1.0"}}}}`,
+	})
+	setting := rollout.Setting{Key: "tracing", Value: "true", Rollout: "r", Sequence: 2, CommittedAt: recording.SampleTime(10)}
+	pinned := pinConfigs(recording, Configs{"api": {Committed: []rollout.Setting{setting}}})
+	for sample, expected := range map[int]spec.Ratio{9: spec.One, 10: 2 * spec.One} {
+		config := testsupport.RequireValue(pinned.Config.Resolve("api", spec.Inferred{}, pinned.ListRecordedEdits("api", nil, sample)...))
+		testsupport.AssertEqual(t, fmt.Sprint("cpu_cost at sample ", sample), config.CPUCost, expected)
 	}
 }
