@@ -332,7 +332,8 @@ func TestEveryConfigKeyAffectsTheTrace(t *testing.T) {
 	const inertChange = "services: all\nset: {cpu_cost: 1}"
 	for _, key := range spec.ListKeys() {
 		// These act through autoscaler.target_cpu; see TestEditedRequestCountsInjectedContainers and TestPushedTargetFollowsTheAssumedCapacityOfLaterImports.
-		if key.Name == spec.InjectedRequestKey || key.Name == spec.AssumedCoresKey {
+		// Only the verdict reads SidecarRatioKey; see TestUnverifiedKeysNameWhatIsMissing.
+		if key.Name == spec.InjectedRequestKey || key.Name == spec.AssumedCoresKey || key.Name == spec.SidecarRatioKey {
 			continue
 		}
 		context, setting := cmp.Or(contexts[key.Name], "banner: hello"), key.Name+": "+alternativeValues[key.Name][0]

@@ -42,7 +42,8 @@ func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.I
 func drawSettings(random *rand.Rand, rarity int, isFleetWide bool) string {
 	entries := []string{"banner: hello"}
 	for _, key := range spec.ListKeys() {
-		if key.Name == "repair.startup_timeout" || key.Name == spec.InjectedRequestKey || key.Name == spec.AssumedCoresKey { // A further draw would change the run of every seed, the golden ones included.
+		if key.Name == "repair.startup_timeout" || key.Name == spec.InjectedRequestKey || key.Name == spec.AssumedCoresKey ||
+			key.Name == spec.SidecarRatioKey { // A further draw would change the run of every seed, the golden ones included.
 			continue
 		}
 		if random.IntN(rarity) == 0 && (isFleetWide || !strings.HasPrefix(key.Name, "platform.")) {

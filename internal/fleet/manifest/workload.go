@@ -42,7 +42,7 @@ type Workload struct {
 	kind        string
 	podTemplate any
 
-	hasPods, hasReplicas, hasAutoscaler bool
+	hasPods, hasSelector, hasReplicas, hasAutoscaler bool
 	// These are 0 if they are not stated. CPU is in cores per pod, and the target is a fraction of the request.
 	cpuRequest, cpuLimit, targetUtilization float64
 
@@ -67,6 +67,14 @@ func (w *Workload) GetKind() string { return w.kind }
 func (w *Workload) IsInjected(name string) bool {
 	_, isStated := w.containerLimits[name]
 	return w.hasPods && !isStated
+}
+
+// HasPods is false if the manifests have only the workload's autoscaler.
+func (w *Workload) HasPods() bool { return w.hasPods }
+
+// IsSidecar reports whether a diff lowers cpu_cost without a raise of the limit of the container name.
+func (w *Workload) IsSidecar(name string) bool {
+	return w.IsInjected(name) || w.isMainStated && name != w.mainName
 }
 
 // Workloads holds workloads by their ID. The zero ID has the fields of the objects that belong to none.
@@ -187,6 +195,7 @@ func (w *Workload) readPods(source object, mainName string) error {
 	}
 	fields := source.newFieldSet()
 	w.kind, w.podTemplate = source.kind, getMember[any](source.tree, "spec", "template")
+	w.hasSelector = hasTree(fields.values, "spec.selector")
 	var containers []container
 	for _, item := range getMember[[]any](w.podTemplate, "spec", "containers") {
 		name := getMember[string](item, "name")
@@ -334,6 +343,12 @@ func LoadWorkloads(root string) (Workloads, error) {
 	}
 	workloads, _, err := readWorkloads(slices.DeleteFunc(objects, func(current object) bool { return !current.hasType() }), nil)
 	delete(workloads, WorkloadID{})
+	for _, id := range listNamedWorkloads(workloads, nil) {
+		// Kubernetes requires a selector, so an object without one is a patch of the one without a namespace.
+		if base := workloads[WorkloadID{Name: id.Name}]; id.Namespace != "" && base != nil && base.hasPods && workloads[id].hasPods && !workloads[id].hasSelector {
+			err = cmp.Or(err, spec.Errorf(root, 0, "workload %q: %v", id.Name, errDefinedTwice))
+		}
+	}
 	if err == nil && len(workloads) == 0 {
 		err = spec.Errorf(root, 0, "found no %s or HorizontalPodAutoscaler", strings.Join(workloadKinds, ", "))
 	}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/prometheus/common/model"
 
@@ -25,6 +26,9 @@ type serviceRate struct {
 func fetchCalls(ctx context.Context, server *server, fleet *snapshot.Fleet) ([]snapshot.Call, error) {
 	options := server.options
 	edges, err := server.fetchRates(ctx, "--calls-query", options.CallsQuery, fleet, options.CallerLabel, options.CalleeLabel)
+	if _, isOfPreset := server.splitLabels[options.CallsQuery]; isOfPreset && err == nil {
+		err = server.applyMovedTraffic(ctx, fleet, edges)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -59,6 +63,36 @@ func fetchCalls(ctx context.Context, server *server, fleet *snapshot.Fleet) ([]s
 		calls = append(calls, call)
 	}
 	return calls, nil
+}
+
+// applyMovedTraffic gives the calls of a callee their recent rates instead of the window's means, if a caller has taken over
+// a part of its traffic. Otherwise the means are better, because they include the callers that are idle now.
+func (s *server) applyMovedTraffic(ctx context.Context, fleet *snapshot.Fleet, edges []serviceRate) error {
+	const minRateFactor, minShareGain, retainedFraction = 1.5, 0.2, 0.05
+	expression := strings.Replace(s.options.CallsQuery, "[6h]", "[15m]", 1)
+	s.splitLabels[expression] = s.options.CalleeLabel
+	recentEdges, err := s.fetchRates(ctx, "--calls-query", expression, fleet, s.options.CallerLabel, s.options.CalleeLabel)
+	recentRates, recentTotals, meanTotals := map[model.Fingerprint]float64{}, map[int]float64{}, map[int]float64{}
+	for _, edge := range recentEdges {
+		recentRates[edge.labels.Fingerprint()] = edge.rate
+		recentTotals[edge.services[1]] += edge.rate
+	}
+	for _, edge := range edges {
+		meanTotals[edge.services[1]] += edge.rate
+	}
+	hasMoved := map[int]bool{}
+	for _, edge := range edges {
+		callee, recentRate := edge.services[1], recentRates[edge.labels.Fingerprint()]
+		if recentRate > minRateFactor*edge.rate && recentRate/recentTotals[callee] > edge.rate/meanTotals[callee]+minShareGain {
+			hasMoved[callee] = true
+		}
+	}
+	for index, edge := range edges {
+		if hasMoved[edge.services[1]] {
+			edges[index].rate = max(recentRates[edge.labels.Fingerprint()], retainedFraction*edge.rate)
+		}
+	}
+	return err
 }
 
 // externalService is the index of a caller that is not a service of the fleet.

@@ -58,6 +58,8 @@ type pod struct {
 	createdAt, startedAt, readyAt float64
 	// hasContainerList is false without kube_pod_container_info. cpuLimits then lacks the containers without a limit.
 	hasContainerList bool
+	// isDeleted is true if the pod had a deletion timestamp, and hasFinalCPU if cAdvisor reports its name at the last sample.
+	isDeleted, hasFinalCPU bool
 
 	usedCores  []float32 // by sample; missingValue where there is none
 	isReady    []float32
@@ -134,6 +136,7 @@ func (c *cluster) listQueries(offset scrapeOffset) []inventoryQuery {
 		{"pod", selectLatest("kube_pod_init_container_info", `restart_policy="Always",`, containerLabels), addContainer},
 		{"pod", selectLatest("kube_pod_init_container_resource_limits", isCPU, containerLabels), forSidecar(setLimit)},
 		{"pod", selectLatest("kube_pod_init_container_resource_requests", isCPU, containerLabels), forSidecar(addRequest)},
+		{"pod", selectEarliest("kube_pod_deletion_timestamp"), forPod(func(p *pod, _ model.Metric, _ float64) { p.isDeleted = true })},
 		{"pod", selectEarliest("kube_pod_created"), forPod(func(p *pod, _ model.Metric, seconds float64) { p.createdAt = seconds })},
 		{"pod", selectEarliest("kube_pod_container_state_started"), forPod(func(p *pod, _ model.Metric, seconds float64) { p.startedAt = seconds })},
 		{"pod", selectEarliest("kube_pod_status_ready_time"), forPod(func(p *pod, _ model.Metric, seconds float64) { p.readyAt = seconds })},
@@ -261,11 +264,7 @@ func (c *cluster) nameServices() {
 // findLastSample returns the last sample at which the workload has a pod, ready or not.
 func (w *workload) findLastSample() (last int) {
 	for _, member := range w.pods {
-		for sample, value := range member.isReady {
-			if value != missingValue {
-				last = max(last, sample)
-			}
-		}
+		last = max(last, member.findLastSample(0))
 	}
 	return last
 }

@@ -90,6 +90,7 @@ func (c *cluster) addContainerCPU(stream *model.SampleStream) error {
 			uses = make([]containerUse, c.server.window.SampleCount)
 		}
 		for sample, cores := range c.server.listFiniteValues(stream) {
+			target.hasFinalCPU = target.hasFinalCPU || sample == len(uses)-1
 			if target.isReady[sample] == 1 {
 				target.usedCores[sample] = max(target.usedCores[sample], 0) + float32(cores)
 				uses[sample] = containerUse{uses[sample].microcores + int64(cores*1e6), uses[sample].sampleCount + 1}
@@ -177,6 +178,11 @@ func (u containerUse) getMean() float64 {
 // computeCapacity returns the pod's total use at which its first container reaches its limit, because Kubernetes
 // enforces each container's. It assumes that the containers' uses grow in proportion from the workload's busiest sample.
 func (p *pod) computeCapacity(unlimitedCapacity float64) float64 {
+	return min(cmp.Or(p.getCPULimit(), unlimitedCapacity), p.computeSaturatingUse(func(string) bool { return true }))
+}
+
+// computeSaturatingUse is computeCapacity for the containers that isIncluded accepts. It is infinite if none of them has a limit.
+func (p *pod) computeSaturatingUse(isIncluded func(container string) bool) float64 {
 	var totalUses []float64
 	for _, name := range slices.Sorted(maps.Keys(p.cpuLimits)) {
 		for sample, use := range p.workload.containerUse[name] {
@@ -186,13 +192,13 @@ func (p *pod) computeCapacity(unlimitedCapacity float64) float64 {
 			totalUses[sample] += use.getMean()
 		}
 	}
-	capacity := cmp.Or(p.getCPULimit(), unlimitedCapacity)
+	capacity := math.Inf(1)
 	if len(totalUses) == 0 {
 		return capacity
 	}
 	peak := slices.Index(totalUses, slices.Max(totalUses))
 	for name, limit := range p.cpuLimits {
-		if uses := p.workload.containerUse[name]; uses != nil && uses[peak].microcores > 0 && limit > 0 {
+		if uses := p.workload.containerUse[name]; uses != nil && uses[peak].microcores > 0 && limit > 0 && isIncluded(string(name)) {
 			capacity = min(capacity, limit*(totalUses[peak]/uses[peak].getMean()))
 		}
 	}
@@ -201,21 +207,40 @@ func (p *pod) computeCapacity(unlimitedCapacity float64) float64 {
 
 // podSize is the CPU of a workload's pods, in cores.
 type podSize struct {
-	// request and capacity are those of the newest pod. Capacity is the CPU at which a host is fully utilized.
+	// request and capacity are those of the newest pod that served last. Capacity is the CPU at which a host is fully utilized.
 	request, capacity float64
-	containerRequests map[model.LabelValue]float64
+	newest            *pod
 	// unlimitedCapacity is the capacity of a pod without a limit.
 	unlimitedCapacity float64
 	// isAssumed is true if no limit determines capacity.
 	isAssumed bool
 }
 
+// findLastSample returns the last sample at which the pod's isReady is at least minReadiness, or -1.
+func (p *pod) findLastSample(minReadiness float32) int {
+	for sample, value := range slices.Backward(p.isReady) {
+		if value != missingValue && value >= minReadiness {
+			return sample
+		}
+	}
+	return -1
+}
+
+// hasLostExporter reports whether the pod still runs, although kube-state-metrics has long ceased to report it.
+func (p *pod) hasLostExporter(window snapshot.Window) bool {
+	// A range function prolongs a removed pod's CPU by five minutes, and cAdvisor by up to two more.
+	const maxCPUDelay = 7 * time.Minute
+	last := p.findLastSample(0)
+	return p.hasFinalCPU && !p.isDeleted && last >= 0 && window.SampleTime(window.SampleCount-1).Sub(window.SampleTime(last+1)) > maxCPUDelay
+}
+
 func (w *workload) measurePodSize() podSize {
 	newest := slices.MaxFunc(w.pods, func(a, b *pod) int {
-		return cmp.Or(cmp.Compare(a.createdAt, b.createdAt), cmp.Compare(a.cpuRequest, b.cpuRequest), cmp.Compare(a.getCPULimit(), b.getCPULimit()))
+		return cmp.Or(a.findLastSample(1)-b.findLastSample(1),
+			cmp.Compare(a.createdAt, b.createdAt), cmp.Compare(a.cpuRequest, b.cpuRequest), cmp.Compare(a.getCPULimit(), b.getCPULimit()))
 	})
 	const minCores = 0.001
-	size := podSize{request: newest.cpuRequest, containerRequests: newest.cpuRequests, unlimitedCapacity: max(newest.cpuRequest, minCores)}
+	size := podSize{request: newest.cpuRequest, newest: newest, unlimitedCapacity: max(newest.cpuRequest, minCores)}
 	for _, member := range w.pods {
 		size.unlimitedCapacity = max(size.unlimitedCapacity, unlimitedHeadroom*float64(slices.Max(member.usedCores)))
 	}
@@ -237,7 +262,7 @@ func (c *cluster) fetchHosts(ctx context.Context) (*hostTable, error) {
 	if err := table.fetchStaleSamples(ctx, `kube_pod_status_ready{condition="true",$selector}`, c.listPodNames()); err != nil {
 		return nil, err
 	}
-	var unlimitedServices, unmeasuredPods []string
+	var unlimitedServices, unmeasuredPods, unlistedPods []string
 	for id, pods := range c.pods {
 		for index, source := range pods {
 			name := id.Name
@@ -246,6 +271,8 @@ func (c *cluster) fetchHosts(ctx context.Context) (*hostTable, error) {
 			}
 			if index < len(pods)-1 {
 				name = formatPredecessorName(name, index)
+			} else if source.hasLostExporter(c.server.window) {
+				unlistedPods = append(unlistedPods, name)
 			}
 			// A range function outlasts its series, so any trailing sample without a value follows a long outage.
 			if leadingCount, trailingCount := source.countUnmeasuredSamples(table.isStale); leadingCount > c.server.countLookbackSamples() || trailingCount > 0 {
@@ -264,13 +291,18 @@ func (c *cluster) fetchHosts(ctx context.Context) (*hostTable, error) {
 	}
 	c.server.warnAboutNames("services without a CPU limit, assumed to saturate at their request or at twice their highest use", unlimitedServices)
 	c.server.warnAboutNames("pods left out because they have no CPU sample while they are ready", table.upOnly)
-	if len(unmeasuredPods) == 0 {
-		return table, nil
+	return table, cmp.Or(
+		c.checkMissingPods("container_cpu_usage_seconds_total", "pods without samples of cAdvisor at the start or the end of their readiness", unmeasuredPods),
+		c.checkMissingPods("kube_pod_status_ready", "running pods that kube-state-metrics no longer reports", unlistedPods))
+}
+
+// checkMissingPods reports a partial result, unless names is empty.
+func (c *cluster) checkMissingPods(metric, problem string, names []string) error {
+	if len(names) == 0 {
+		return nil
 	}
-	slices.Sort(unmeasuredPods)
-	return table, c.server.checkWarnings("container_cpu_usage_seconds_total", []string{
-		"pods without samples of cAdvisor at the start or the end of their readiness: " + telemetry.SummarizeNames(unmeasuredPods),
-	})
+	slices.Sort(names)
+	return c.server.checkWarnings(metric, []string{problem + ": " + telemetry.SummarizeNames(names)})
 }
 
 // countUnmeasuredSamples returns the numbers of samples at which the pod is ready before its first CPU sample, and

@@ -33,13 +33,20 @@ func (r *recording) addClusterSettings(c *cluster, manifests manifest.Workloads)
 			continue
 		}
 		settings := spec.Settings{"restart_overlaps": spec.EncodeValue(source.hasReplicaSets)}
+		isSidecar := func(name string) bool { return name != id.Name && len(source.size.newest.cpuLimits) > 1 }
 		if stated := cmp.Or(manifests[id.objectID], manifests[objectID{Name: id.Name}]); stated != nil &&
 			(c.findOnlyWorkload(id.objectID) == source || stated.GetKind() == string(id.kind)) {
 			maps.Copy(settings, stated.Settings)
 			delete(settings, "replicas") // The recording shows the count.
+			if stated.HasPods() {
+				isSidecar = stated.IsSidecar
+			}
 			if ratio := source.size.measureInjectedRequest(stated); ratio > 0 && source.maxReplicas > 0 {
 				settings[spec.InjectedRequestKey] = spec.Value(snapshot.RoundToRatio(ratio).String())
 			}
+		}
+		if ratio := snapshot.RoundToRatio(source.size.capacity / source.size.newest.computeSaturatingUse(isSidecar)); ratio > 0 {
+			settings[spec.SidecarRatioKey] = spec.Value(ratio.String())
 		}
 		if settings["repair.enabled"] == "" {
 			withoutManifest = append(withoutManifest, source.service)
@@ -62,11 +69,11 @@ func (r *recording) addClusterSettings(c *cluster, manifests manifest.Workloads)
 // measureInjectedRequest returns the request of the containers that the manifest lacks, over that of the others.
 func (s podSize) measureInjectedRequest(stated *manifest.Workload) float64 {
 	var injectedCores, statedCores float64
-	for _, name := range slices.Sorted(maps.Keys(s.containerRequests)) {
+	for _, name := range slices.Sorted(maps.Keys(s.newest.cpuRequests)) {
 		if stated.IsInjected(string(name)) {
-			injectedCores += s.containerRequests[name]
+			injectedCores += s.newest.cpuRequests[name]
 		} else {
-			statedCores += s.containerRequests[name]
+			statedCores += s.newest.cpuRequests[name]
 		}
 	}
 	if statedCores == 0 {

@@ -80,6 +80,7 @@ type Config struct {
 	MaxBackends          int
 	InjectedRequest      Ratio
 	AssumedCores         Ratio
+	SidecarRatio         Ratio
 	Autoscaler           AutoscalerConfig
 	Repair               RepairConfig
 	Pusher               PusherConfig
@@ -104,6 +105,9 @@ const InjectedRequestKey = "injected_cpu_request"
 
 // AssumedCoresKey names Config.AssumedCores.
 const AssumedCoresKey = "assumed_cpu_cores"
+
+// SidecarRatioKey names Config.SidecarRatio.
+const SidecarRatioKey = "sidecar_cpu_ratio"
 
 // AddedLimitsKey is the opaque key with which a manifest's diff names the containers that get their first CPU or memory limit.
 const AddedLimitsKey = "pod.added_limits"

@@ -85,6 +85,9 @@ func describeGuesses(prepared *model.Prepared, edit modelledEdit) string {
 		return reason
 	}
 	var settings, reasons []string
+	if edit.builtInKey == "cpu_cost" && reliesOnSidecarGain(&prepared.Snapshot.Config, edit.Effect) {
+		reasons = append(reasons, fmt.Sprintf("a sidecar's own CPU limit permits no factor below %s, unless that limit rises too", edit.Before.SidecarRatio))
+	}
 	if _, isMultiplied := edit.Edit.Multiply[edit.builtInKey]; isMultiplied && !slices.Contains(relativeKeys, edit.builtInKey) {
 		settings = append(settings, edit.builtInKey)
 	}
@@ -102,6 +105,23 @@ func describeGuesses(prepared *model.Prepared, edit modelledEdit) string {
 		reasons = append(reasons, "its effect depends on settings that the fleet does not state: "+strings.Join(defaults, ", "))
 	}
 	return strings.Join(reasons, "; ")
+}
+
+// reliesOnSidecarGain reports whether effect lowers cpu_cost by more than the pod's sidecars allow, and uses
+// that gain for fewer hosts or for the envelope of an opaque key.
+func reliesOnSidecarGain(config *spec.FleetConfig, effect *scenario.Effect) bool {
+	before, after := effect.Before, effect.After
+	factor := after.CPUCost * spec.One / max(before.CPUCost, 1)
+	if factor >= before.SidecarRatio {
+		return false
+	}
+	hasFewerHosts := after.Replicas < before.Replicas
+	if after.Autoscaler.Enabled {
+		const roundingMargin = spec.One / 1000
+		hasFewerHosts = after.Autoscaler.TargetCPU > before.Autoscaler.TargetCPU*factor/spec.One+roundingMargin ||
+			after.Autoscaler.MinHosts < before.Autoscaler.MinHosts || after.Autoscaler.MaxHosts < before.Autoscaler.MaxHosts
+	}
+	return hasFewerHosts || before.Autoscaler.Enabled != after.Autoscaler.Enabled || slices.ContainsFunc(effect.Edit.ListKeys(), config.IsOpaque)
 }
 
 func describeUnmodelledEffect(edit modelledEdit) string {

@@ -1,0 +1,85 @@
+package promimport
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+// scrapeRecentEvents has one situation in each namespace.
+func scrapeRecentEvents(minute int) map[string]float64 {
+	values := map[string]float64{}
+	for _, source := range []testPod{
+		{"rollback", "web-0", "StatefulSet/web", "n1", 0.5, 2, -10, 999, -1}, {"rollback", "web-1", "StatefulSet/web", "n1", 0.5, 1, 50, 60, -1},
+		{"moved", "db-0", "StatefulSet/db", "n1", 0.5, 1, -10, 999, -1}, {"moved", "cache-0", "StatefulSet/cache", "n1", 0.5, 1, -10, 999, -1},
+		{"moved", "new-0", "StatefulSet/new", "n1", 0.5, 1, -10, 999, -1}, {"moved", "old-0", "StatefulSet/old", "n1", 0.5, 1, -10, 999, -1},
+		{"shard", "web-0", "StatefulSet/web", "n1", 0.5, 1, -10, 999, -1}, {"shard", "unlisted", "StatefulSet/web", "n1", 0.5, 1, -10, 999, -1},
+		{"draining", "web-0", "StatefulSet/web", "n1", 0.5, 1, -10, 999, -1}, {"draining", "web-1", "StatefulSet/web", "n1", 0.5, 1, -10, 999, -1},
+		{"sidecar", "web-0", "StatefulSet/web", "n1", 0.5, 1, -10, 999, -1},
+	} {
+		maps.Copy(values, source.scrapePod(minute))
+	}
+	if minute > 320 {
+		maps.DeleteFunc(values, func(series string, _ float64) bool {
+			return strings.Contains(series, `"unlisted"`) && strings.Contains(series, "kube_pod")
+		})
+		values[`__name__="kube_pod_deletion_timestamp",namespace="draining",pod="web-1"`] = 1
+	}
+	copyWithLabels(values, map[string]float64{
+		`__name__="kube_horizontalpodautoscaler_spec_max_replicas"`:                                                     9,
+		`__name__="kube_horizontalpodautoscaler_spec_target_metric",metric_name="cpu",metric_target_type="utilization"`: 90,
+	}, `namespace="rollback",horizontalpodautoscaler="web"`)
+	copyWithLabels(values, map[string]float64{
+		`__name__="kube_pod_container_resource_limits",resource="cpu"`: 0.5, `__name__="container_cpu_usage_seconds_total"`: 12 * float64(minute+10),
+	}, `namespace="sidecar",pod="web-0",container="proxy"`)
+	// new takes over the calls to db, but not those to cache.
+	for call, minuteCount := range map[[2]string]int{
+		{"old", "db"}: min(minute, 330) + 10, {"new", "db"}: max(minute-330, 0), {"old", "cache"}: min(minute, 179) + 10, {"new", "cache"}: minute + 10,
+	} {
+		values[fmt.Sprintf(`__name__="istio_requests_total",namespace="moved",reporter="destination",source_workload=%q,destination_workload=%q`,
+			call[0], call[1])] = 600 * float64(minuteCount)
+	}
+	return values
+}
+
+func TestKubernetesPresetDescribesThePresentCluster(t *testing.T) {
+	url := startPrometheusWith(t, scrapeRecentEvents)
+	const base = "{apiVersion: apps/v1, kind: StatefulSet, metadata: {name: web}, spec: {template: {spec: {containers: [{name: app}]}}}}"
+	importNamespace := func(t *testing.T, namespace, manifests string) (Result, error) {
+		return runImport(t, url, func(o *Options) {
+			o.Preset, o.Selector, o.ManifestPath = PresetKubernetes, `namespace="`+namespace+`"`, writeTestFile(t, t.TempDir(), "web.yaml", manifests)
+		})
+	}
+	t.Run("rolled back pod", func(t *testing.T) {
+		config := testsupport.RequireValue(importNamespace(t, "rollback", base)).Snapshot.Config
+		testsupport.AssertEqual(t, "target", config.Imported["web"]["autoscaler.target_cpu"], "0.45")
+	})
+	t.Run("moved calls", func(t *testing.T) {
+		fleet, shares := testsupport.RequireValue(importNamespace(t, "moved", base)).Snapshot, map[string]int{}
+		for _, call := range fleet.Calls {
+			shares[fleet.Services[call.Caller].Name+" "+fleet.Services[call.Callee].Name] = int(call.Share / 10_000)
+		}
+		testsupport.AssertEqual(t, "percent", shares, map[string]int{"new db": 95, "old db": 4, "new cache": 66, "old cache": 33})
+	})
+	t.Run("lost shard", func(t *testing.T) {
+		testsupport.RequireValue(importNamespace(t, "draining", base))
+		if _, err := importNamespace(t, "shard", base); !errors.Is(err, errPartialResult) || !strings.Contains(err.Error(), "unlisted") {
+			t.Errorf("the error is %v; expected a partial result that names the pod", err)
+		}
+	})
+	t.Run("patch", func(t *testing.T) {
+		const other = base + "\n---\n{apiVersion: apps/v1, kind: StatefulSet, metadata: {name: web, namespace: rollback}, spec: "
+		testsupport.RequireValue(importNamespace(t, "rollback", other+"{selector: {matchLabels: {app: web}}}}"))
+		if _, err := importNamespace(t, "rollback", other+"{replicas: 3}}"); err == nil || !strings.Contains(err.Error(), "defined twice") {
+			t.Errorf("the error is %v; expected the refusal of a patch", err)
+		}
+	})
+	t.Run("busy sidecar", func(t *testing.T) {
+		config := testsupport.RequireValue(importNamespace(t, "sidecar", base)).Snapshot.Config
+		testsupport.AssertEqual(t, "ratio", config.Imported["web"]["sidecar_cpu_ratio"], "0.8")
+	})
+}
