@@ -14,3 +14,14 @@ Attempt: other values of `minSurprise`, in `test/stagesim` with generated traces
 
 The lower threshold finds doubled CPU a stage earlier, but still misses it altogether in 16 of 200, against 21, and reverses more harmless values. It would
 also change verdicts, because rehearsals call the same function. It was not kept. The hang, and the rates on the real traces, were not measured again.
+
+Second attempt, on the real traces: 200 fleet-wide rollouts to 4,000 hosts in 300 services, with seeds from 9000000.
+
+| Rule for one service's CPU | Harmless reversed | Double CPU in one service: reversed after over two of its stages | Never reversed |
+|---|---|---|---|
+| Current | 0 | 133 | 43 |
+| Stages add up without a cap, and one host can decide | 2 | 78 | 36 |
+| The threshold of a rollout to one service | 52 | 9 | 9 |
+
+Neither was kept. The first still misses most of what the current rule misses, and doubles the documented rate of false reversals already with a tenth
+of the fleet's services. The second reverses a quarter of all harmless rollouts: among hundreds of services, noise looks like this harm in some.
