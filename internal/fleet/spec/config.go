@@ -80,6 +80,7 @@ type Config struct {
 	MaxBackends          int
 	InjectedRequest      Ratio
 	AssumedCores         Ratio
+	RecordedCores        Ratio // the imported value of AssumedCores
 	SidecarRatio         Ratio
 	Autoscaler           AutoscalerConfig
 	Repair               RepairConfig

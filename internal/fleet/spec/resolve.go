@@ -242,7 +242,9 @@ func (r *resolver) applyLayer(current *layer) error {
 		}
 		r.recordOrigin(name, current.origin)
 	}
-	if current.origin != OriginImported {
+	if current.origin == OriginImported && current.Set[AssumedCoresKey] != "" {
+		r.config.RecordedCores = r.config.AssumedCores
+	} else if slices.Contains(r.names, AssumedCoresKey) && slices.Contains(r.names, targetCPUKey) {
 		r.convertTarget(current)
 	}
 	r.recordHostLimits(current)
@@ -257,9 +259,9 @@ func (r *resolver) applyLayer(current *layer) error {
 
 // convertTarget converts a layer's CPU target from the capacity that it states to that of the recording, which only an import sets.
 func (r *resolver) convertTarget(current *layer) {
-	statedCores, recordedCores, target := r.config.AssumedCores, r.previous.AssumedCores, &r.config.Autoscaler.TargetCPU
+	statedCores, recordedCores, target := r.config.AssumedCores, r.config.RecordedCores, &r.config.Autoscaler.TargetCPU
 	r.config.AssumedCores = recordedCores
-	if statedCores != recordedCores && min(statedCores, recordedCores) > 0 && current.Set[targetCPUKey] != "" {
+	if min(statedCores, recordedCores) > 0 && current.Set[targetCPUKey] != "" {
 		*target = min(max((*target*statedCores+recordedCores/2)/recordedCores, minTargetCPU), MaxTargetCPU)
 	}
 }
