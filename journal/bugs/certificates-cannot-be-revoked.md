@@ -2,8 +2,10 @@
 
 Found by a reviewer (a model). A leaked certificate is valid until it expires.
 
-Considered: treating a newer certificate of one name as a revocation. The processes of a role may share a name, and a renewal reaches them at
-different times, so that would cut off honest ones. Revocation needs a command, and a list that relays and agents get without a majority:
-a new feature. Replacing the authority has the same effect without an interruption, and closes the open connections.
+Failed attempt: a listener refused a certificate once it had seen a newer one of the same subject. On real processes, the renewal of one worker locked out
+the other, because the processes of a role share a name by default. After the server's restart, the old certificate worked again.
+
+Only the operator knows that a key has leaked, and no input says so. Revocation needs a command, and a list that relays and agents get without a majority: a new feature.
+The limit breaks no promise, because docs/promises.md excludes someone with a cluster key. Replacing the authority has the same effect without an interruption, and closes the open connections.
 
 Test: `TestReplacedCertificateIsRefused`, an expected failure.
