@@ -261,6 +261,12 @@ func (h *reconciler) attributeUnknownWrite(key string, held heldValue, state Key
 		setting, found := h.findSettingIn(settings, key)
 		return found && h.host.selectPart(key, setting.Value) == held.part
 	}
+	// Version 1 stored no HostConfig, so only the rollout's record shows that an absent host has its value.
+	for _, id := range h.listMigratedReverts() {
+		if record, found := h.view.GetRolloutHost(id, h.host.Name); found && record.NeedsStage(true) && hasHeldValue(h.view.ListRolloutSettings(id, h.host.Service)) {
+			state.Rollout = id
+		}
+	}
 	for _, id := range slices.Backward(h.listRevertsAfterRestore()) {
 		if hasHeldValue(h.view.ListRolloutSettings(id, h.host.Service)) {
 			state.Rollout = id

@@ -38,6 +38,8 @@ type View interface {
 	ListRolloutSettings(rolloutID, service string) []Setting
 	// ListRevertsAfterRestore returns the IDs of the recent rollouts that started before a restored backup, and were reverted after it.
 	ListRevertsAfterRestore() []string
+	// ListMigratedReverts returns the IDs of the reverted rollouts that started in ledger version 1, oldest first.
+	ListMigratedReverts() []string
 	ListStageHosts(rolloutID string, index int) []string
 	GetRolloutHost(rolloutID, host string) (HostRecord, bool)
 	// HasCurrentConfig is false until a ledger of an older release is migrated.
@@ -75,7 +77,7 @@ func (g *Grant) VoidReplies(hosts []string) {
 // grantBuilder caches the records that the requests of one batch share.
 type grantBuilder struct {
 	Grant
-	view      View
+	view      *cachedView
 	recording *Recording
 	// sharedHalts are those of the ledger, the server and the relay.
 	sharedHalts []*twinv1.Halt
@@ -84,15 +86,15 @@ type grantBuilder struct {
 	resolvers   map[string]*HostResolver
 	// listCatchUps returns the rollouts that are catching up.
 	listCatchUps func() []*Rollout
-	// listRevertsAfterRestore caches the method of view.
-	listRevertsAfterRestore func() []string
+	// These cache the methods of view.
+	listRevertsAfterRestore, listMigratedReverts func() []string
 }
 
 // GrantPermits answers a batch. view must come from a linearizable read that began after the
 // batch arrived. serverHalts are the halts that the answering server holds.
 func GrantPermits(view View, recording *Recording, serverHalts []*twinv1.Halt, batch *twinv1.GrantPermitsRequest) Grant {
 	b := grantBuilder{
-		view: view, recording: recording, sharedHalts: slices.Concat(serverHalts, batch.GetHalts()),
+		view: newCachedView(view), recording: recording, sharedHalts: slices.Concat(serverHalts, batch.GetHalts()),
 		halts: map[string]*HaltRecord{}, rollouts: map[string]*Rollout{}, resolvers: map[string]*HostResolver{},
 	}
 	for _, record := range view.ListHalts() {
@@ -106,7 +108,7 @@ func GrantPermits(view View, recording *Recording, serverHalts []*twinv1.Halt, b
 		}
 		return rollouts
 	})
-	b.listRevertsAfterRestore = sync.OnceValue(view.ListRevertsAfterRestore)
+	b.listRevertsAfterRestore, b.listMigratedReverts = sync.OnceValue(view.ListRevertsAfterRestore), sync.OnceValue(view.ListMigratedReverts)
 	b.requests = batch.GetRequests()
 	b.Response = &twinv1.GrantPermitsResponse{ClearedHalts: b.listCleared(batch.GetHalts())}
 	hasCurrentConfig := view.HasCurrentConfig()

@@ -36,6 +36,10 @@ func (b *grantBuilder) reconcileHost(request *twinv1.PermitRequest, reply *twinv
 	if previous.Instance == request.GetInstance() && request.GetId() < previous.RequestID {
 		return
 	}
+	if previous.Instance != request.GetInstance() && b.view.isFull() {
+		reply.Reset() // The agent asks again after PermitLifetime.
+		return
+	}
 	h := b.newReconciler(request, previous)
 	reply.Keys = h.listWatchedKeys()
 	reply.SecretKeys = h.selectSecretKeys(reply.GetKeys())

@@ -129,7 +129,8 @@ func (h *Hub) addHostProblems(
 		lacksValues = func(member rollout.Member) bool {
 			host, isKnown := view.GetHostConfig(member.Name)
 			if !isKnown {
-				return !r.IsReversing
+				record, isListed := view.GetRolloutHost(r.ID, member.Name) // Ledger version 1 stored only these.
+				return !r.IsReversing || isListed && record.NeedsStage(true)
 			}
 			desired := resolver.ResolveHost(member)
 			return desired.MayLackValues(&host, r.Keys)

@@ -1,0 +1,67 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+// longHistoryView gives each service a key that 1,000 rollouts have set, and counts the reads of that history.
+type longHistoryView struct {
+	*View
+	readCount int
+}
+
+func listNumberedSettings(sequence uint64) []rollout.Setting {
+	return []rollout.Setting{{Key: "mode", Value: "1", Rollout: fmt.Sprint(sequence), Sequence: sequence, CommitRevision: 1}}
+}
+
+func (*longHistoryView) CommittedRevision() uint64 { return 1 }
+
+func (*longHistoryView) GetServiceConfig(string) rollout.ServiceConfig {
+	return rollout.ServiceConfig{Committed: listNumberedSettings(1000)}
+}
+
+func (v *longHistoryView) ListReplacedSettings(rolloutID, _ string) []rollout.Setting {
+	var sequence uint64
+	testsupport.RequireValue(fmt.Sscan(rolloutID, &sequence))
+	v.readCount++
+	return listNumberedSettings(max(1, sequence-1))
+}
+
+func TestNewHostsShareABoundedNumberOfHistoryReads(t *testing.T) {
+	const hostCount = 100
+	f := newFileFleet(t, nil, `{}`)
+	for _, test := range []struct{ serviceCount, expectedReadCount, expectedUpdateCount int }{{1, 1000, hostCount}, {hostCount, 20_000, 20}} {
+		batch := &twinv1.GrantPermitsRequest{}
+		for index := range hostCount {
+			batch.Requests = append(batch.Requests, &twinv1.PermitRequest{
+				Id: 1, Host: fmt.Sprint("new-", index), Service: fmt.Sprint(index % test.serviceCount), Instance: "i", Held: map[string]*twinv1.HeldValue{"mode": {}},
+			})
+		}
+		known := f.hosts[0].request
+		known.Id++
+		batch.Requests = append(batch.Requests, known)
+		history := &longHistoryView{}
+		grant := readState(f.stateMachine, func(view *View) rollout.Grant {
+			history.View = view
+			return rollout.GrantPermits(history, f.recording, nil, batch)
+		})
+		testsupport.AssertEqual(t, "reads", history.readCount, test.expectedReadCount)
+		testsupport.AssertEqual(t, "updated hosts", len(grant.Updates), test.expectedUpdateCount)
+		testsupport.AssertEqual(t, "request ID in the reply to the known host", grant.Response.GetReplies()[hostCount].GetRequestId(), known.GetId())
+	}
+}
+
+func TestRevertOfAMigratedRolloutReachesAHostThatFirstReportsAfterItsEnd(t *testing.T) {
+	f := newFileFleet(t, nil, `{"mode":0}`, `{"mode":0}`)
+	id, absent := f.endRollout(f.startSettings(rollout.Setting{Key: "mode", Value: "1", IsOldUnknown: true})), f.hosts[1]
+	f.updateState(func(tx *transaction) { tx.batch.Delete(TableHostConfigs, absent.request.GetHost()) })
+	absent.isOffline = true
+	f.revertRollouts(id)
+	absent.isOffline = false
+	f.assertState(absent, `{"mode":0}`, "")
+}
