@@ -109,13 +109,13 @@ func listOverrides(fleet *snapshot.Fleet, restored Configs) (overrides []snapsho
 	return append(overrides, snapshot.Push{})
 }
 
-// isUnreadable reports whether a migrated rollout gave an application key, whose name is now built in,
+// isUnreadable reports whether an earlier release's rollout gave an application key, whose name is now built in,
 // a value that the model rejects.
 func isUnreadable(fleet *spec.FleetConfig, setting rollout.Setting) bool {
-	return setting.IsOldUnknown && setting.Value != "" && !fleet.AcceptsValue(setting.Key, setting.Value.Decode())
+	return spec.IsBuiltInKey(setting.Key) && setting.Value != "" && !fleet.AcceptsValue(setting.Key, setting.Value.Decode())
 }
 
-// removeUnreadableSettings leaves such keys to fleet.yaml. They would stop the rehearsals of all services.
+// removeUnreadableSettings leaves such keys to fleet.yaml. Every change of their services would need an approval.
 func removeUnreadableSettings(fleet *spec.FleetConfig, config *rollout.ServiceConfig) {
 	isRemoved := func(setting rollout.Setting) bool { return isUnreadable(fleet, setting) }
 	config.Committed = slices.DeleteFunc(config.Committed, isRemoved)

@@ -102,3 +102,9 @@ func TestMigratedValueThatTheModelRejectsIsLeftOut(t *testing.T) {
 	testsupport.AssertEqual(t, "threads", values["threads"].Value, "8")
 	testsupport.AssertEqual(t, "override count", len(ListOverrides(&recording.Fleet, "api", config)), 1)
 }
+
+func TestAnUnreadableValueOfANewBuiltInKeyIsLeftOut(t *testing.T) {
+	setting := rollout.Setting{Key: "injected_cpu_request", Value: `"100m"`, Rollout: "r", Sequence: 2}
+	pinned := pinConfigs(newRecording(t), Configs{"api": {Committed: []rollout.Setting{setting}}})
+	testsupport.AssertEqual(t, "pushes", len(pinned.Mix.Pushes), 0)
+}

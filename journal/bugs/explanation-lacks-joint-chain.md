@@ -1,0 +1,8 @@
+# explanation-lacks-joint-chain (known bug 21, open)
+
+- Found by `twin bench accuracy`, before a6dcb8e.
+- Symptom: Some failures that need two controllers have no chain through both, and over a quarter of real loops are listed as plain chains.
+- Wrong guess: I expected a missing link in package `causes`, and traced the test's failure. Both controllers are parallel causes of one overload there,
+  and the verdict lists `autoscaler.scale_down` to `traffic.overload`, and `repair.replace` to `traffic.overload`. A link between them would invent a cause, so I added none.
+- Loops: ../causal-chains.md has three designs, in which more recall costs false loops. Ablation inside each verdict has not been tried.
+- Test: `TestAFailureThatNeedsTwoControllersHasAChainThroughBoth`, an expected failure.
