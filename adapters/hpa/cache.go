@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/kobaltline/twin/controller"
+	stock "github.com/kobaltline/twin/internal/model/controllers/autoscaler"
 )
 
 // maxCachedKeys limits a recommendationCache to about 30 MiB.
@@ -49,11 +50,17 @@ func scaleToWholePercent(input *controller.AutoscalerInput) *controller.Autoscal
 	const percent = controller.One / 100
 	target, scaled := max(input.Settings.TargetCPU, 1), *input
 	wholeTarget := target
-	for wholeTarget < 10*percent {
+	// A larger factor keeps Kubernetes from truncating the CPU a second time, but would lower the weight of missing hosts.
+	for wholeTarget < 10*percent || input.Observation.Missing == 0 && (wholeTarget < 30*percent || wholeTarget%percent != 0 && wholeTarget < 300*percent) {
 		wholeTarget *= 10
 	}
+	// This is the resolution that fleet.yaml declares.
+	step := stock.GetResolution(target)
+	if input.Observation.Ready < input.Observation.Total() {
+		step = max(step/10, 1)
+	}
 	wholeTarget = (wholeTarget + percent/2) / percent * percent
-	scaled.Settings.TargetCPU, scaled.Observation.CPU = wholeTarget, input.Observation.CPU*wholeTarget/target
+	scaled.Settings.TargetCPU, scaled.Observation.CPU = wholeTarget, input.Observation.CPU/step*step*wholeTarget/target
 	return &scaled
 }
 

@@ -59,3 +59,19 @@ func TestTargetNeedNotBeAWholePercent(t *testing.T) {
 		}
 	}
 }
+
+func TestDeclaredResolutionChangesNoDecisionNearAnyTarget(t *testing.T) {
+	for target := controller.One / 100; target < controller.One; target += controller.One / 200 {
+		for requestPercent := int64(50); requestPercent < 90; requestPercent++ {
+			input := controller.AutoscalerInput{
+				Settings:    controller.AutoscalerSettings{TargetCPU: target, Tolerance: 100_000, MaxHosts: 1000},
+				Observation: controller.AutoscalerObservation{Ready: 30, CPU: target * requestPercent / 70},
+			}
+			exact := recommendations.getHostCount(&input)
+			input.Observation.CPU -= input.Observation.CPU % stock.GetResolution(target)
+			if rounded := recommendations.getHostCount(&input); rounded != exact || requestPercent == 66 && rounded != 30 {
+				t.Fatalf("target %d, %d%% of the request: %d hosts, and %d without rounding", target, requestPercent, rounded, exact)
+			}
+		}
+	}
+}

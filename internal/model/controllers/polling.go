@@ -5,6 +5,7 @@ import (
 
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model/controllers/autoscaler"
 )
 
 // A normalizer turns input into that of a polling controller: its time is relative, and its values are rounded.
@@ -35,14 +36,14 @@ func normalizeAutoscalerInput(input *controller.AutoscalerInput, scratch *contro
 	observation.Metrics = rounded
 }
 
-// GetSignalStep returns the multiple to which a polling autoscaler's signal is rounded down. It shrinks with a target
-// below 10%, which the declared resolution could exceed.
+// GetSignalStep returns the multiple to which a polling autoscaler's signal is rounded down. It shrinks with a low
+// target, as the stock autoscaler's resolution does.
 func GetSignalStep(input *controller.AutoscalerInput, resolution *spec.InputResolution) controller.Millionths {
 	step := int64(cmp.Or(resolution.CPU, 1))
 	if input.Observation.Ready < input.Observation.Total() {
 		step = cmp.Or(int64(resolution.PartialCPU), step)
 	}
-	for target := input.Settings.TargetCPU; 0 < target && target < controller.One/10 && step%10 == 0; target *= 10 {
+	for unit := autoscaler.GetResolution(cmp.Or(input.Settings.TargetCPU, controller.One)); unit < controller.One/100 && step%10 == 0; unit *= 10 {
 		step /= 10
 	}
 	return step

@@ -12,11 +12,12 @@ import (
 // percent is one percentage point of utilization.
 const percent = controller.One / 100
 
-// getResolution returns the unit to which utilization is truncated: a percent, or less for a target below 10%.
+// GetResolution returns the unit to which utilization is truncated: a percent, or less for a target below 30%.
 // Kubernetes truncates to a percent of the request, which may be a small part of a host's capacity.
-func getResolution(target controller.Millionths) controller.Millionths {
+func GetResolution(target controller.Millionths) controller.Millionths {
+	const minTargetUnits = 30
 	resolution := percent
-	for resolution > 1 && target < 10*resolution {
+	for resolution > 1 && target < minTargetUnits*resolution {
 		resolution /= 10
 	}
 	return resolution
@@ -45,7 +46,7 @@ func (Controller) Decide(input *controller.AutoscalerInput, decision *controller
 		return fmt.Errorf("unknown algorithm %q", settings.Algorithm)
 	}
 
-	utilization := int(input.Observation.CPU / getResolution(settings.TargetCPU))
+	utilization := int(input.Observation.CPU / GetResolution(settings.TargetCPU))
 	recommended := recommender.recommendHosts(utilization)
 	current := input.Observation.Total()
 	highest, err := advanceWindow(input, recommended, decision)
@@ -78,7 +79,7 @@ func (Controller) Decide(input *controller.AutoscalerInput, decision *controller
 // findStableRange returns the wake thresholds around utilization between which
 // the recommendation stays the same. It relies on recommendHosts being monotonic.
 func (r *recommender) findStableRange(utilization, recommended int) (below, atLeast controller.Millionths) {
-	resolution := getResolution(r.settings.TargetCPU)
+	resolution := GetResolution(r.settings.TargetCPU)
 	lowest := sort.Search(utilization, func(candidate int) bool {
 		return r.recommendHosts(candidate) >= recommended
 	})

@@ -153,3 +153,13 @@ func TestALowTargetScalesLikeAHighOne(t *testing.T) {
 		}
 	}
 }
+
+func TestTruncationKeepsALowTargetWithinItsTolerance(t *testing.T) {
+	for target := percent; target < controller.One; target += percent / 2 {
+		input := newInput(hpa, observation{Ready: 10, CPU: target * 66 / 70})
+		input.Settings.TargetCPU = target
+		if actual, _ := decideSize(t, input); actual != 10 {
+			t.Errorf("94%% of the target %d gives the size %d; expected 10", target, actual)
+		}
+	}
+}

@@ -80,11 +80,13 @@ func (g Generator) NewRequest(role controller.Role) []byte {
 // NewAutoscalerInput returns a random autoscaler input.
 func (g Generator) NewAutoscalerInput() *controller.AutoscalerInput {
 	algorithms := []string{controller.AlgorithmHPA, controller.AlgorithmTargetTracking}
+	// An imported target is a percentage of the request, divided by this.
+	limitPerRequest := []int64{1, 1, 1, 2, 7}[g.Seed%5]
 	return &controller.AutoscalerInput{
 		Now: g.Now, Seed: g.Seed, State: g.State, Service: g.getServiceName(),
 		Settings: controller.AutoscalerSettings{
 			Enabled: g.Seed%17 != 16, Algorithm: algorithms[g.Seed%2], Period: AutoscalerPeriod, Custom: g.getCustomSettings(),
-			TargetCPU: int64(30+g.Seed%41) * percent, Tolerance: 10 * percent,
+			TargetCPU: int64(30+g.Seed%41) * percent / limitPerRequest, Tolerance: 10 * percent,
 			ScaleDownWindow: int64(g.Seed%7) * minute, MinHosts: int(1 + g.Seed%3), MaxHosts: int(20 + g.Seed%101),
 		},
 		Observation: controller.AutoscalerObservation{
