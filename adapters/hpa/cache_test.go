@@ -41,7 +41,11 @@ func TestCachedRecommendationsEqualThoseForPlainPods(t *testing.T) {
 		for range 300 {
 			input.Observation.CPU = random.Int64N(3 * input.Settings.TargetCPU)
 			input.Settings.MinHosts, input.Settings.MaxHosts = random.IntN(2)*random.IntN(60), random.IntN(120)
-			expected := clampHosts(&input.Settings, recommendHosts(newPlainPodSource(&input.Observation), &input.Settings, input.Observation.Total()))
+			plain := &input
+			if input.Settings.TargetCPU < 300_000 {
+				plain = scaleToWholePercent(plain)
+			}
+			expected := clampHosts(&input.Settings, recommendHosts(newPlainPodSource(&plain.Observation), &plain.Settings, input.Observation.Total()))
 			if actual := cache.getHostCount(&input); actual != expected {
 				t.Fatalf("%+v: %d hosts; expected %d", input, actual, expected)
 			}

@@ -111,7 +111,7 @@ func TestWakeConditionsMatchPolling(t *testing.T) {
 		recommender := recommender{&input.Settings, hosts, seed%2 == 1}
 		history, observed := []int{hosts.Total()}, *hosts
 		for period := range 1000 {
-			history = append(history[max(0, len(history)-periodsPerWindow):], recommender.recommendHosts(int(hosts.CPU/percent)))
+			history = append(history[max(0, len(history)-periodsPerWindow):], recommender.recommendHosts(int(hosts.CPU/GetResolution(input.Settings.TargetCPU))))
 			expected := min(slices.Max(history), max(2*hosts.Total(), 4))
 			if recommender.targetTracking {
 				expected = slices.Max(history)
