@@ -142,4 +142,7 @@ func restorePushedValues(fleet *snapshot.Fleet, exported *spec.FleetConfig, serv
 			exported.Services[service][key] = setting.Value
 		}
 	}
+	if cores := fleet.Config.Imported[service][spec.AssumedCoresKey]; cores != "" && committed[spec.AssumedCoresKey].Origin == spec.OriginPushed {
+		exported.Services[service][spec.AssumedCoresKey] = cores // The resolved target refers to this capacity.
+	}
 }

@@ -33,3 +33,16 @@ func TestExportResolvesToTheCommittedValues(t *testing.T) {
 		}
 	}
 }
+
+func TestExportedTargetRefersToTheImportedCapacity(t *testing.T) {
+	// The target is from the push that saved a capacity of one core, or from a later one.
+	for sequence, expected := range map[uint64]spec.Value{1: "0.1", 2: "0.4"} {
+		recording := newRecording(t)
+		recording.Config = spec.FleetConfig{Imported: map[string]spec.Settings{"api": {spec.AssumedCoresKey: "4"}}}
+		settings := []rollout.Setting{{Key: spec.AssumedCoresKey, Value: "1", Sequence: 1}, {Key: "autoscaler.target_cpu", Value: "0.4", Sequence: sequence}}
+		exported := ExportConfig(&pinConfigs(recording, Configs{"api": {Committed: settings}}).Fleet).Services["api"]
+		if exported["autoscaler.target_cpu"] != expected || exported[spec.AssumedCoresKey] != "4" {
+			t.Errorf("sequence %d: the export is %v; expected a target of %s of 4 cores", sequence, exported, expected)
+		}
+	}
+}
