@@ -133,7 +133,9 @@ func (h *reconciler) observeNewKey(key string, previous *HostConfig) KeyState {
 	}
 	switch {
 	case held.isWritten && (isPushed || !held.isEdited):
-		return KeyState{Original: held.original, Rollout: setting.Rollout, HasDrifted: !held.isOriginal}
+		// The agent may have written the original in a revert that came after the backup.
+		isUnknownRevert := isPushed && !held.isEdited && h.view.IsRestored()
+		return KeyState{Original: held.original, Rollout: setting.Rollout, HasDrifted: !held.isOriginal || isUnknownRevert}
 	case !held.isWritten && h.host.JoinRevision != 0:
 		return h.observeImage(key, held)
 	}

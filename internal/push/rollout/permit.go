@@ -36,6 +36,8 @@ type View interface {
 	ListReplacedSettings(rolloutID, service string) []Setting
 	// ListRolloutSettings returns the settings that a rollout gives to a service.
 	ListRolloutSettings(rolloutID, service string) []Setting
+	// IsRestored is true if the ledger descends from a backup.
+	IsRestored() bool
 	// ListRevertsAfterRestore returns the IDs of the recent rollouts that started before a restored backup, and were reverted after it.
 	ListRevertsAfterRestore() []string
 	// ListMigratedReverts returns the IDs of the reverted rollouts that started in ledger version 1, oldest first.

@@ -185,3 +185,17 @@ func TestAwaitReturnsAChunkThatArrivesOnAnyServer(t *testing.T) {
 	_, err := cluster.Servers[0].Blobs.Await(t.Context(), blobstore.ComputeDigest([]byte("absent")))
 	testsupport.RequireError(t, err, blobstore.ErrNotFound)
 }
+
+func TestServerWhoseChunkWritesFailStoresSnapshotsOnItsPeers(t *testing.T) {
+	t.Parallel()
+	server := ledgertest.Start(t, 3).Servers[0]
+	digests := []string{blobstore.ComputeDigest([]byte("a"))}
+	directory := filepath.Dir(getChunkPath(server, digests[0]))
+	testsupport.RequireNoError(t, os.Remove(directory))
+	testsupport.RequireNoError(t, os.WriteFile(directory, nil, 0o600))
+	missing, err := server.Blobs.FindMissing(digests)
+	testsupport.RequireNoError(t, err)
+	testsupport.AssertEqual(t, "missing chunks", missing, digests)
+	server.AddSnapshot(t, "snapshot", "a")
+	testsupport.AssertEqual(t, "chunk", string(testsupport.RequireValue(server.Blobs.Get(t.Context(), digests[0]))), "a")
+}

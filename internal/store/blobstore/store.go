@@ -156,11 +156,11 @@ func (s *Store) Sync() error {
 	return s.runWrite(func() error { return syncPath(s.chunkDirectory) })
 }
 
-// Put verifies data against digest and stores it on this server or, if its disk is full or stalled, on a peer.
+// Put verifies data against digest and stores it on this server or, if its disk is full, stalled or faulty, on a peer.
 // The chunk is durable only after Replicate or Sync. The caller must not modify data afterwards.
 func (s *Store) Put(digest string, data []byte) error {
 	err := s.putLocal(digest, data)
-	if (errors.Is(err, ErrDiskFull) || errors.Is(err, ErrStalled)) && s.putOnPeers(digest, data) {
+	if err != nil && !errors.Is(err, ErrInvalidChunk) && s.putOnPeers(digest, data) {
 		s.arrivals.publish(digest, data)
 		return nil
 	}
@@ -262,10 +262,8 @@ func (s *Store) FindMissing(digests []string) ([]string, error) {
 		missing := []string{}
 		now := time.Now()
 		for _, digest := range digests {
-			if err := os.Chtimes(s.getChunkPath(digest), now, now); errors.Is(err, fs.ErrNotExist) || s.isDamaged(digest) {
+			if err := os.Chtimes(s.getChunkPath(digest), now, now); err != nil || s.isDamaged(digest) {
 				missing = append(missing, digest)
-			} else if err != nil {
-				return nil, err
 			}
 		}
 		return missing, nil

@@ -65,3 +65,15 @@ func TestRevertOfAMigratedRolloutReachesAHostThatFirstReportsAfterItsEnd(t *test
 	absent.isOffline = false
 	f.assertState(absent, `{"mode":0}`, "")
 }
+
+func TestRevertAfterTheBackupIsDriftOnAHostThatTheBackupLacks(t *testing.T) {
+	f := newFileFleet(t, nil, `{"mode":0}`)
+	f.pushValue("mode", "1")
+	f.updateState(func(tx *transaction) {
+		tx.putHalt(rollout.HaltRecord{ID: rollout.RestoreHaltPrefix + "1", CreatedBy: restoreActor, IsCleared: true})
+	})
+	reverted := f.addHost("api-reverted", `{"mode":0}`)
+	reverted.request.Held["mode"] = &twinv1.HeldValue{Value: "0", Written: new("0"), Original: "0"}
+	f.assertState(reverted, `{"mode":0}`, "api-reverted [mode] []")
+	f.assertState(f.addHost("api-new", `{"mode":0}`), `{"mode":1}`, "api-reverted [mode] []")
+}

@@ -94,15 +94,23 @@ func (v *View) FollowsRestore(event Event) bool {
 	return false
 }
 
-// ListRevertsAfterRestore implements rollout.View.
-func (v *View) ListRevertsAfterRestore() (ids []string) {
-	const maxRolloutCount = 1000
-	var backupTimes []time.Time
+// IsRestored implements rollout.View.
+func (v *View) IsRestored() bool { return len(v.listBackupTimes()) > 0 }
+
+// listBackupTimes returns the time of each backup from which the ledger was restored.
+func (v *View) listBackupTimes() (backupTimes []time.Time) {
 	for halt := range scanRecords[rollout.HaltRecord](v, TableHalts, rollout.RestoreHaltPrefix) {
 		if halt.CreatedBy == restoreActor {
 			backupTimes = append(backupTimes, halt.CreatedAt)
 		}
 	}
+	return backupTimes
+}
+
+// ListRevertsAfterRestore implements rollout.View.
+func (v *View) ListRevertsAfterRestore() (ids []string) {
+	const maxRolloutCount = 1000
+	backupTimes := v.listBackupTimes()
 	if len(backupTimes) == 0 {
 		return nil
 	}
