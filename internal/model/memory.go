@@ -10,10 +10,10 @@ import (
 
 // getMemoryUse returns the peak memory of a slot's process under config, as a fraction of the limit. It is 0 if the
 // telemetry has no memory.
-func (s *service) getMemoryUse(slot int, config *hostConfig) vec.Float {
-	recorded := vec.Divide(int(s.slots[slot%len(s.slots)].peakMemory), snapshot.CPUScale)
-	if s.memoryScales != nil {
-		recorded = recorded.Div(s.memoryScales[slot%len(s.slots)])
+func (r *reference) getMemoryUse(slot int, config *hostConfig) vec.Float {
+	recorded := vec.Divide(int(r.slots[slot%len(r.slots)].peakMemory), snapshot.CPUScale)
+	if r.memoryScales != nil {
+		recorded = recorded.Div(r.memoryScales[slot%len(r.slots)])
 	}
 	return recorded.Mul(config.memoryCost).Div(config.memoryLimit)
 }
@@ -50,4 +50,19 @@ func (r *reference) addRecordedMemory(slot int, config *spec.Config) {
 // then be from before that push.
 func (p *Prepared) HasMemoryIncrease(service int) bool {
 	return p.baseParameters[service].hasMemoryIncrease
+}
+
+// ExceedsReplacedHostMemory reports whether a change from before to after puts the recorded peak of a host with which no run starts above its limit.
+func (p *Prepared) ExceedsReplacedHostMemory(service int, before, after *spec.Config) bool {
+	if before.MemoryCost == after.MemoryCost && before.MemoryLimit == after.MemoryLimit {
+		return false
+	}
+	r := p.baseParameters[service].reference
+	current, changed := r.newHostConfig(*before), r.newHostConfig(*after)
+	for index, slot := range r.slots {
+		if !slot.isInitial && r.getMemoryUse(index, changed) > r.getMemoryUse(index, current).Max(1) {
+			return true
+		}
+	}
+	return false
 }

@@ -103,6 +103,7 @@ func (s *summarizer) summarizeService(service int) {
 	countMembers(source, s.memberCounts)
 	config, _ := s.Snapshot.Config.Resolve(source.Name, spec.Inferred{}) // newReference reports an error.
 	s.selectInitialSlots(r, source.Slots, &config)
+	s.convertToCurrentSizes(r, source.Slots)
 	successors := r.mapSuccessors(source.Slots)
 	for _, failure := range source.Failures {
 		if successor, found := successors[failure.Slot]; found {

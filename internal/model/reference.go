@@ -78,12 +78,18 @@ func (r *reference) resolveRecorded(fleet *snapshot.Fleet, host *snapshot.Host, 
 
 func (r *reference) resolveCostPeriods(fleet *snapshot.Fleet) error {
 	pushSamples := fleet.ListPushSamples(r.name)
+	boundaries := slices.Concat([]int{0}, pushSamples, []int{fleet.SampleCount})
+	resizeFactors, err := r.listResizeFactors(fleet, boundaries[:len(boundaries)-1])
+	if err != nil {
+		return err
+	}
+	middlePeriod, _ := slices.BinarySearch(pushSamples, fleet.SampleCount/2+1)
+	r.recorded.CPUCost = scaleRatio(r.recorded.CPUCost, resizeFactors[middlePeriod], spec.One)
 	if len(pushSamples) == 0 && fleet.HasUniformRecordedConfig(r.name) {
 		return nil
 	}
 	maxCost := r.recorded.CPUCost
 	r.memoryScales = make([]vec.Float, len(r.slots))
-	boundaries := slices.Concat([]int{0}, pushSamples, []int{fleet.SampleCount})
 	var callFactors []spec.Ratio
 	for index, sample := range boundaries[:len(boundaries)-1] {
 		period := costPeriod{firstSample: sample}
@@ -94,7 +100,7 @@ func (r *reference) resolveCostPeriods(fleet *snapshot.Fleet) error {
 			if err != nil {
 				return err
 			}
-			period.costs = append(period.costs, config.CPUCost)
+			period.costs = append(period.costs, scaleRatio(config.CPUCost, resizeFactors[index], spec.One))
 			if source.FirstSample < boundaries[index+1] && source.LastSample >= sample {
 				r.addRecordedMemory(slot, &config)
 				callFactorSum, memberCount = callFactorSum+config.CallFactor, memberCount+1

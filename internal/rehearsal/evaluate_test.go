@@ -129,7 +129,8 @@ func TestFidelityRevealsControllerSettingsThatWereNotRunning(t *testing.T) {
 
 func TestStoredControlsAreReusedUnlessNoReuseIsSet(t *testing.T) {
 	fleet, cache := newTestFleet(t, ""), NewControlCache(1<<30)
-	change, source := parseInput(t, harmlessChange, apiHostLoss)
+	// The fault fails no request, so the verdict needs one pair.
+	change, source := parseInput(t, harmlessChange, "faults: [{kind: traffic_surge, services: [api], factor: 1.01, at: 1h, duration: 30m}]")
 	_, _, err := Executor{Cache: cache}.StoreControl(t.Context(), fleet, testsupport.RequireValue(fleet.PlanControl(change, source)))
 	testsupport.RequireNoError(t, err)
 	_, stats, err := evaluateScenario(t.Context(), fleet, change, source, Executor{Cache: cache})

@@ -35,18 +35,35 @@ func TestHarmThatTheFirstPairLacksIsBlocked(t *testing.T) {
 	harmful := testsupport.RequireValue(spec.SelectScenarios(b.scenarios, []string{"hub-errors"}))
 	finding := testsupport.RequireValue((&oracle.Oracle{Fleet: b.fleet, Executor: b.executor}).JudgeScenario(t.Context(), &outcome.Change, &harmful[0]))
 	testsupport.AssertEqual(t, "label", finding.Label, oracle.Harmful)
-	knownbug.Expect(t, "rare-harm-passes", failure == nil && len(outcome.Unverified) == 0, "a change with a mean harm of over five margins passes")
+	testsupport.AssertEqual(t, "failure", failure != nil, true)
 }
 
 func TestALowerCostOfAllServicesPasses(t *testing.T) {
 	b, outcome := newBenchmark(t, 20001, "changed-restart-loop"), newOutcome("services: all, multiply: {cpu_cost: 0.819}")
 	_, failure, err := b.rehearseCase(t.Context(), b.fleet, outcome)
 	testsupport.RequireNoError(t, err)
-	knownbug.Expect(t, "chance-blocks-harmless-change", failure != nil, "a change that the oracle calls harmless fails")
+	testsupport.AssertEqual(t, "failure", failure != nil, false)
+}
+
+func TestHarmWithinTheWiderMarginOfAnOutageIsBlocked(t *testing.T) {
+	b, outcome := newBenchmark(t, 30002), newOutcome("services: all, multiply: {startup_time: 1.195}")
+	_, failure, err := b.rehearseCase(t.Context(), b.fleet, outcome)
+	testsupport.RequireNoError(t, err)
+	harmful := testsupport.RequireValue(spec.SelectScenarios(b.scenarios, []string{"caller-outage"}))
+	finding := testsupport.RequireValue((&oracle.Oracle{Fleet: b.fleet, Executor: b.executor}).JudgeScenario(t.Context(), &outcome.Change, &harmful[0]))
+	testsupport.AssertEqual(t, "label", finding.Label, oracle.Harmful)
+	knownbug.Expect(t, "mild-harm-passes", failure == nil && len(outcome.Unverified) == 0, "a change with a mean harm of 1.2 margins passes")
+}
+
+func TestOneMoreReplicaPasses(t *testing.T) {
+	b, outcome := newBenchmark(t, 30025, "surge-entry-points"), newOutcome("services: [pricing-store], set: {replicas: 3}")
+	_, failure, err := b.rehearseCase(t.Context(), b.fleet, outcome)
+	testsupport.RequireNoError(t, err)
+	knownbug.Expect(t, "side-effect-blocks-improvement", failure != nil, "the replica takes a spare that another service needs in the surge")
 }
 
 func TestAFailureThatNeedsTwoControllersHasAChainThroughBoth(t *testing.T) {
-	b, outcome := newBenchmark(t, 30026, "rack-loss"), newOutcome("services: [mobile-api], multiply: {autoscaler.min_hosts: 2.08}")
+	b, outcome := newBenchmark(t, 30025, "surge-entry-points"), newOutcome("services: all, multiply: {cold_call_factor: 1.508}")
 	_, failure, err := b.rehearseCase(t.Context(), b.fleet, outcome)
 	if err != nil || failure == nil {
 		t.Fatalf("the change passes, with error %v: expected a failure", err)

@@ -179,6 +179,7 @@ func (s *Server) pinMix(ctx context.Context, stage mix.Stage) (pinnedConfig, err
 			configs[service] = rollout.ServiceConfig{Committed: configs[service].Committed, Layers: layers}
 		}
 		s.addDrift(view, configs)
+		s.addControllerValues(view, configs)
 		latest, err = findSnapshot(view, "")
 		return err
 	})
@@ -196,10 +197,10 @@ func (s *Server) addDrift(view *ledger.View, configs mix.Configs) {
 	recording := s.getRecording()
 	resolvers := map[string]*rollout.HostResolver{}
 	for name := range view.ScanDriftedHosts() {
-		if !recording.HasMember(name) {
+		host, _ := view.GetHostConfig(name)
+		if !recording.HasMember(name) && !host.IsController {
 			continue
 		}
-		host, _ := view.GetHostConfig(name)
 		config := configs[host.Service]
 		if resolvers[host.Service] == nil {
 			resolvers[host.Service] = rollout.NewHostResolver(recording, host.Service, config)
@@ -217,6 +218,31 @@ func (s *Server) addDrift(view *ledger.View, configs mix.Configs) {
 		if len(drifted) > 0 && host.Service != "" && err == nil {
 			config.Layers = append(config.Layers, layer)
 			configs[host.Service] = config
+		}
+	}
+}
+
+// addControllerValues gives all hosts of a service the controller keys that its controller's agent has adopted or drifted to.
+func (s *Server) addControllerValues(view *ledger.View, configs mix.Configs) {
+	recording := s.getRecording()
+	for service, config := range configs {
+		for _, layer := range config.Layers {
+			if layer.Rollout != "" {
+				continue
+			}
+			for _, name := range slices.Sorted(maps.Keys(layer.Hosts)) {
+				if host, _ := view.GetHostConfig(name); !host.IsController {
+					continue
+				}
+				extended := rollout.Layer{Hosts: map[string]int64{}, Settings: slices.DeleteFunc(slices.Clone(layer.Settings),
+					func(setting rollout.Setting) bool { return !spec.IsControllerKey(setting.Key) })}
+				for _, member := range recording.ListMembers(service) {
+					extended.Hosts[member.Name] = layer.Hosts[name]
+				}
+				delete(layer.Hosts, name) // The model would take an unrecorded name for a new host.
+				config.Layers = append(config.Layers, extended)
+				configs[service] = config
+			}
 		}
 	}
 }

@@ -69,7 +69,7 @@ type ServiceRank struct {
 	By    RankMetric `json:"by"`
 	From  int        `json:"from"`
 	Count int        `json:"count"`
-	// MaxFraction, unless it is 0, limits Count to that share of the fleet's services, but not to under three.
+	// MaxFraction, unless it is 0, divides the Count services into consecutive batches of that share of the ranked services, or of three.
 	MaxFraction Ratio `json:"max_fraction,omitempty"`
 }
 

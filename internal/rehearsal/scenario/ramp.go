@@ -2,6 +2,8 @@ package scenario
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
@@ -20,20 +22,9 @@ const (
 func expandLoadRamp(prepared *model.Prepared, ramp model.Fault, effects *Effects) (steps []model.Fault) {
 	duration := cmp.Or(ramp.Duration, max(prepared.Snapshot.Duration()-ramp.At, 0))
 	stepDuration := max(duration/(rampStepCount+1), 1)
-	// The ramp leaves half of the spares, or it would test which service asks first. The services that can grow share the rest.
-	spareCount, growingCount := len(prepared.Snapshot.Spares)/2, 0
-	for service := range prepared.Snapshot.Services {
-		if isSelected(ramp.Services, service) && computeUtilizationAtLimit(prepared, service, spareCount, false) < computeUtilizationAtLimit(prepared, service, 0, false) {
-			growingCount++
-		}
-	}
-	spareCount /= max(growingCount, 1)
-	for service := range prepared.Snapshot.Services {
-		if !isSelected(ramp.Services, service) {
-			continue
-		}
-		isCut := effects != nil && effects.Find(service) != nil && effects.Find(service).NeedsFault(spec.FaultLoadRamp)
-		factor := max(spec.One, ramp.Rate*spec.One/computeUtilizationAtLimit(prepared, service, spareCount, isCut))
+	spareCounts := allocateSpares(prepared, ramp.Services, effects)
+	for _, service := range slices.Sorted(maps.Keys(spareCounts)) {
+		factor := max(spec.One, ramp.Rate*spec.One/computeUtilizationAtLimit(prepared, service, spareCounts[service], isSizeCut(effects, service)))
 		for index := range spec.Ratio(rampStepCount) {
 			step := ramp
 			step.Services, step.Rate, step.Factor = []int{service}, 0, spec.One+(factor-spec.One)*(index+1)/rampStepCount
@@ -45,30 +36,81 @@ func expandLoadRamp(prepared *model.Prepared, ramp model.Fault, effects *Effects
 	return steps
 }
 
-// computeUtilizationAtLimit returns a service's recorded peak utilization if it had its largest size. With isCut, that
-// is at least the size in fleet.yaml: if each cut also lowered the load of the next, small steps could lower both without end.
-func computeUtilizationAtLimit(prepared *model.Prepared, service, spareCount int, isCut bool) spec.Ratio {
-	const minUtilization, ticksPerSpan = spec.One / 100, int64(model.SpanLength / model.TickLength)
-	var peakDemand spec.Ratio
-	hostCount := 1
+// allocateSpares returns by how many hosts each selected service may grow. Half of the spares stay unused, or the ramp would
+// test which service asks first. Services whose growth the change restricts come first, by the share of their size that they
+// lose, so the worst gets the ramp that it would get alone. The others that can grow share the rest. effects may be nil.
+func allocateSpares(prepared *model.Prepared, selection []int, effects *Effects) map[int]int {
+	remaining, growingCount := len(prepared.Snapshot.Spares)/2, 0
+	growths, lostShares := map[int]int{}, map[int]int64{}
+	for service := range prepared.Snapshot.Services {
+		if !isSelected(selection, service) {
+			continue
+		}
+		_, hostCount := measurePeak(prepared, service)
+		limit := findLargestSize(prepared, service, hostCount, remaining, false)
+		growths[service] = limit - findLargestSize(prepared, service, hostCount, 0, false)
+		lostCount := 0
+		if isSizeCut(effects, service) {
+			lostCount = limit - computeSizeLimit(effects.Find(service).After, hostCount, remaining)
+		}
+		if growths[service] > 0 && lostCount > 0 {
+			lostShares[service] = int64(spec.One) * int64(lostCount) / int64(limit)
+		} else if growths[service] > 0 {
+			growingCount++
+		}
+	}
+	spareCounts := map[int]int{}
+	for _, service := range rankKeys(lostShares) {
+		spareCounts[service], remaining = remaining, max(remaining-growths[service], 0)
+		delete(growths, service)
+	}
+	for _, service := range slices.Sorted(maps.Keys(growths)) {
+		spareCounts[service] = remaining / max(growingCount, 1)
+	}
+	return spareCounts
+}
+
+// isSizeCut reports whether the change lowers the largest size of a service. effects may be nil.
+func isSizeCut(effects *Effects, service int) bool {
+	return effects != nil && effects.Find(service) != nil && effects.Find(service).NeedsFault(spec.FaultLoadRamp)
+}
+
+// measurePeak returns a service's highest recorded demand, in fully used hosts, and its largest recorded size.
+func measurePeak(prepared *model.Prepared, service int) (demand spec.Ratio, hostCount int) {
+	const ticksPerSpan = int64(model.SpanLength / model.TickLength)
 	for _, span := range prepared.GetRecordedSpans(service) {
-		peakDemand = max(peakDemand, span.Utilization*spec.Ratio(span.HostTicks)/spec.Ratio(ticksPerSpan))
+		demand = max(demand, span.Utilization*spec.Ratio(span.HostTicks)/spec.Ratio(ticksPerSpan))
 		hostCount = max(hostCount, int(span.HostTicks/ticksPerSpan))
 	}
-	config, _, err := prepared.ResolveEdit(service, spec.Edit{})
-	computeLimit := func(config *spec.Config) int {
-		if config.Autoscaler.Enabled {
-			return min(config.Autoscaler.MaxHosts, maxRampGrowth*hostCount, hostCount+spareCount)
-		}
-		return config.Replicas
+	return demand, max(hostCount, 1)
+}
+
+// computeSizeLimit returns the largest size that config allows a service of hostCount hosts in a ramp.
+func computeSizeLimit(config *spec.Config, hostCount, spareCount int) int {
+	if config.Autoscaler.Enabled {
+		return min(config.Autoscaler.MaxHosts, maxRampGrowth*hostCount, hostCount+spareCount)
 	}
+	return config.Replicas
+}
+
+// findLargestSize returns computeSizeLimit of a service's current config. With isCut, that is at least the size in
+// fleet.yaml: if each cut also lowered the load of the next, small steps could lower both without end.
+func findLargestSize(prepared *model.Prepared, service, hostCount, spareCount int, isCut bool) int {
+	config, _, err := prepared.ResolveEdit(service, spec.Edit{})
 	name := prepared.Snapshot.Services[service].Name
 	baseline, baselineError := prepared.Snapshot.Config.Resolve(name, prepared.GetBaselineInferred(service), prepared.Snapshot.ListBaselineEdits(name)...)
-	if err == nil && baselineError == nil { // A run reports an error.
-		if !isCut {
-			baseline = *config
-		}
-		hostCount = max(computeLimit(config), computeLimit(&baseline))
+	if err != nil || baselineError != nil { // A run reports the error.
+		return hostCount
 	}
-	return max(peakDemand/spec.Ratio(max(hostCount, 1)), minUtilization)
+	if !isCut {
+		baseline = *config
+	}
+	return max(computeSizeLimit(config, hostCount, spareCount), computeSizeLimit(&baseline, hostCount, spareCount))
+}
+
+// computeUtilizationAtLimit returns a service's recorded peak utilization if it had the size of findLargestSize.
+func computeUtilizationAtLimit(prepared *model.Prepared, service, spareCount int, isCut bool) spec.Ratio {
+	const minUtilization = spec.One / 100
+	demand, hostCount := measurePeak(prepared, service)
+	return max(demand/spec.Ratio(max(findLargestSize(prepared, service, hostCount, spareCount, isCut), 1)), minUtilization)
 }

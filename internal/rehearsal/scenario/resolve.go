@@ -13,6 +13,9 @@ import (
 	"github.com/kobaltline/twin/internal/model"
 )
 
+// batchPauseDivisor divides a fault's duration into the pause between two batches of its services.
+const batchPauseDivisor = 5
+
 // Resolver resolves scenarios against one fleet. It is safe for concurrent use.
 type Resolver struct {
 	fleet *snapshot.Fleet
@@ -81,30 +84,45 @@ func (r *Resolver) ResolveFaults(scenario *spec.Scenario, change *spec.Change, p
 			file, line := scenario.LocateFault(index)
 			return nil, spec.Errorf(file, line, "scenario %q, fault %d: %v", scenario.Name, index+1, err)
 		}
-		regions := intersect(listOrNil(fault.Regions), selectRanks(r.regions, fault.RegionRanks))
-		services := intersect(r.selectServices(fault.Services, change, effects), r.selectServicesByRank(fault.ServiceRank), r.selectServicesBySize(fault.MinServiceHosts))
-		resolved := model.Fault{
-			Kind: fault.Kind, At: fault.At, Duration: fault.Duration,
-			Services: r.sampleServices(services, &fault, effects),
-			Zones:    intersect(findIndexes(fault.Zones, r.fleet.FindZone), selectRanks(r.zones, fault.ZoneRanks), r.listZones(regions)),
-			Racks:    intersect(listOrNil(fault.Racks), selectRanks(r.racks, fault.RackRanks)),
-			Hosts:    intersect(listOrNil(fault.Hosts)),
-			Fraction: fault.Fraction % spec.One,
-			Set:      fault.Set, Multiply: fault.Multiply, Factor: fault.Factor, Latency: fault.Latency, Rate: fault.Rate,
-			Delay: fault.Delay, Controller: fault.Controller,
-		}
-		resolved.Hosts = intersect(resolved.Hosts, r.listCohortHosts(resolved.Services, fault.Cohort))
-		if fault.Kind == spec.FaultLoadRamp && prepared != nil {
-			var relativeEffects *Effects
-			if fault.Services.Group == spec.GroupChanged {
-				relativeEffects = effects
+		for position, ranked := range r.listRankBatches(fault.ServiceRank) {
+			// The last third of the recording is left for the recovery.
+			if position > 0 && (fault.Duration == 0 || fault.At+fault.Duration > r.fleet.Duration()*2/3) {
+				break
 			}
-			faults = append(faults, expandLoadRamp(prepared, resolved, relativeEffects)...)
-		} else {
-			faults = append(faults, resolved)
+			resolved := r.resolveFault(fault, ranked, change, effects, prepared)
+			if position > 0 { // The other selectors may leave nothing of a later batch.
+				resolved = slices.DeleteFunc(resolved, func(later model.Fault) bool { return r.DescribeMiss(&later) != "" })
+			}
+			faults = append(faults, resolved...)
+			fault.At += fault.Duration + fault.Duration/batchPauseDivisor
 		}
 	}
 	return faults, nil
+}
+
+// resolveFault resolves a fault for one batch of listRankBatches. effects and prepared may be nil.
+func (r *Resolver) resolveFault(fault spec.Fault, ranked []int, change *spec.Change, effects *Effects, prepared *model.Prepared) []model.Fault {
+	regions := intersect(listOrNil(fault.Regions), selectRanks(r.regions, fault.RegionRanks))
+	services := intersect(r.selectServices(fault.Services, change, effects), ranked, r.selectServicesBySize(fault.MinServiceHosts))
+	resolved := model.Fault{
+		Kind: fault.Kind, At: fault.At, Duration: fault.Duration,
+		Services: r.sampleServices(services, &fault, effects),
+		Zones:    intersect(findIndexes(fault.Zones, r.fleet.FindZone), selectRanks(r.zones, fault.ZoneRanks), r.listZones(regions)),
+		Racks:    intersect(listOrNil(fault.Racks), selectRanks(r.racks, fault.RackRanks)),
+		Hosts:    intersect(listOrNil(fault.Hosts)),
+		Fraction: fault.Fraction % spec.One,
+		Set:      fault.Set, Multiply: fault.Multiply, Factor: fault.Factor, Latency: fault.Latency, Rate: fault.Rate,
+		Delay: fault.Delay, Controller: fault.Controller,
+	}
+	resolved.Hosts = intersect(resolved.Hosts, r.listCohortHosts(resolved.Services, fault.Cohort))
+	if fault.Kind == spec.FaultLoadRamp && prepared != nil {
+		var relativeEffects *Effects
+		if fault.Services.Group == spec.GroupChanged {
+			relativeEffects = effects
+		}
+		return expandLoadRamp(prepared, resolved, relativeEffects)
+	}
+	return []model.Fault{resolved}
 }
 
 // listCohortHosts returns nil for cohort 0, which selects everything.
@@ -227,23 +245,28 @@ func (r *Resolver) getRanking(metric spec.RankMetric) *serviceRanking {
 	return cached.(*serviceRanking)
 }
 
-func (r *Resolver) selectServicesByRank(rank spec.ServiceRank) []int {
+// listRankBatches returns the services that rank selects, in batches of at most rank.MaxFraction. There is at least one batch.
+func (r *Resolver) listRankBatches(rank spec.ServiceRank) (batches [][]int) {
 	if rank.By == "" {
-		return nil
+		return [][]int{nil}
 	}
 	ranking := r.getRanking(rank.By)
-	ranked := ranking.services
-	first := min(max(rank.From, 1)-1, len(ranked))
-	count := rank.Count
+	remaining := ranking.services[min(max(rank.From, 1)-1, len(ranking.services)):]
+	remaining = remaining[:min(max(rank.Count, 1), len(remaining))]
+	limit := len(remaining)
 	if rank.MaxFraction > 0 {
 		const minLimit = 3
-		count = min(count, max(int(spec.Ratio(len(ranked))*rank.MaxFraction/spec.One), minLimit))
-		// The fraction does not separate equal services, or their names would decide which of them are tested.
-		for count < rank.Count && first+count < len(ranked) && ranking.scores[ranked[first+count]] == ranking.scores[ranked[first+count-1]] {
+		limit = max(int(spec.Ratio(len(ranking.services))*rank.MaxFraction/spec.One), minLimit)
+	}
+	for len(batches) == 0 || len(remaining) > 0 {
+		count := min(limit, len(remaining))
+		// A batch does not separate equal services, or their names would decide when they are tested.
+		for count < len(remaining) && ranking.scores[remaining[count]] == ranking.scores[remaining[count-1]] {
 			count++
 		}
+		batches, remaining = append(batches, append([]int{}, remaining[:count]...)), remaining[count:]
 	}
-	return append([]int{}, ranked[first:min(first+max(count, 1), len(ranked))]...)
+	return batches
 }
 
 func (r *Resolver) selectServicesBySize(minHostCount int) []int {

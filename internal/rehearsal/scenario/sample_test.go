@@ -54,7 +54,7 @@ func TestMaxFractionLimitsARankToAShareOfTheServices(t *testing.T) {
 			services[index].Slots = make([]snapshot.Slot, 1+index)
 		}
 		resolver := NewResolver(&snapshot.Fleet{Services: services, Zones: make([]snapshot.Zone, 1)})
-		selected := resolver.selectServicesByRank(spec.ServiceRank{By: spec.RankByHosts, Count: 10, MaxFraction: spec.One / 3})
+		selected := resolver.listRankBatches(spec.ServiceRank{By: spec.RankByHosts, Count: 10, MaxFraction: spec.One / 3})[0]
 		if len(selected) != expectedCount {
 			t.Errorf("%d of %d services are selected, expected %d", len(selected), serviceCount, expectedCount)
 		}

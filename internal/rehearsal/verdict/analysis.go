@@ -27,8 +27,6 @@ type changeAnalysis struct {
 	edits      []KeyEdit
 	editCount  int
 	unverified unverifiedList
-	// editIndexes numbers, by changed service, the distinct edits.
-	editIndexes map[int]int
 	// recipientCounts counts the hosts that get each opaque value.
 	recipientCounts map[opaqueValue]int
 	// requirements has an entry for each key that has an effect only under certain faults.
@@ -55,7 +53,7 @@ func (e *Evaluation) getAnalysis() *changeAnalysis {
 }
 
 func (e *Evaluation) analyzeChange() *changeAnalysis {
-	analysis := &changeAnalysis{recipientCounts: e.countRecipients(), editIndexes: e.indexEdits()}
+	analysis := &changeAnalysis{recipientCounts: e.countRecipients()}
 	analysis.unverified = slices.Concat(e.listUnmeasurableKeys(analysis.recipientCounts), e.listUnreached())
 	// An envelope is no known step, and the rehearsal of a whole change has covered those of its stages.
 	if len(e.prepared.Snapshot.Config.ListOpaqueKeys(e.run.Change)) == 0 && !e.isStage() {
@@ -70,6 +68,8 @@ func (e *Evaluation) analyzeChange() *changeAnalysis {
 			analysis.unverified.addKeys(e.getServiceName(group.Service), []string{spec.AddedLimitsKey},
 				"it gives a container its first CPU or memory limit, and the recording does not show whether its use is below that")
 		}
+		untestedKeys, untestedReason := e.listUntestedKeys(&e.effects.Groups[index])
+		analysis.unverified.addKeys(e.getServiceName(e.effects.Groups[index].Service), untestedKeys, untestedReason)
 		for _, edit := range listModelledEdits(&e.prepared.Snapshot.Config, &e.effects.Groups[index]) {
 			analysis.addRequirements(e.getServiceName(edit.Service), edit)
 			if analysis.unverified.isFull(edit.key) {
@@ -82,22 +82,6 @@ func (e *Evaluation) analyzeChange() *changeAnalysis {
 		}
 	}
 	return analysis
-}
-
-// indexEdits gives equal indexes to the changed services that get the same edit, however the change spells it.
-func (e *Evaluation) indexEdits() map[int]int {
-	indexes, indexesByContent := map[int]int{}, map[string]int{}
-	for _, effect := range e.effects.Services {
-		content := ""
-		for _, key := range e.listEffectiveKeys(&effect) {
-			content += fmt.Sprintf("%q %q %d,", key, spec.NormalizeValue(key, effect.Edit.Set[key]), effect.Edit.Multiply[key])
-		}
-		if _, isKnown := indexesByContent[content]; !isKnown {
-			indexesByContent[content] = len(indexesByContent)
-		}
-		indexes[effect.Service] = indexesByContent[content]
-	}
-	return indexes
 }
 
 // addUpgrades adds an edit without a service for each controller that the change replaces.
@@ -172,7 +156,8 @@ func (e *Evaluation) buildAssessmentPart(fidelity *Fidelity) *AssessmentPart {
 	analysis := e.analysis
 	part := &AssessmentPart{
 		Edits: truncate(analysis.edits, maxRepeatedEditCount), EditCount: analysis.editCount, Unexercised: e.listUnexercised(),
-		Unverified: slices.Concat(analysis.unverified, e.listUnsampled(), e.listUnreverted(), e.listRecurringHarm(), e.trials[0].listExcusedOutages()),
+		Unverified: slices.Concat(analysis.unverified, e.listUnsampled(), e.listUnreverted(), e.listRecurringHarm(),
+			e.listEarlyControllerKeys(), e.trials[0].listExcusedOutages()),
 	}
 	if fidelity != nil {
 		part.Edits, part.Unverified = analysis.edits, append(part.Unverified, e.listUnfaithful(fidelity)...)

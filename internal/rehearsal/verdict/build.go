@@ -111,9 +111,9 @@ func (t *trial) suggestAcceptances() (acceptances []spec.Acceptance) {
 	if t.test.isViolated(Subject{NoService, CheckRollout}) {
 		return nil
 	}
-	for _, nominated := range t.first.suspects {
-		isNearMargin := nominated.score > suspectScore && len(t.first.suspects) <= maxAcceptanceCount
-		if nominated.Service == NoService || !isNearMargin && !t.test.isOpen(nominated.Subject) {
+	for _, nominated := range t.screening.suspects {
+		coversAllSuspects := len(t.screening.suspects) <= maxAcceptanceCount
+		if nominated.Service == NoService || !coversAllSuspects && !t.test.isOpen(nominated.Subject) {
 			continue
 		}
 		worst := t.measureExcess(nominated.Subject, 0).Candidate

@@ -39,6 +39,8 @@ type Evaluation struct {
 	trials []*trial
 	// retest is nil until the first trial has passed.
 	retest *trial
+	// hostKeysTrial is the result of newHostKeysTrial, once the first trial has passed.
+	hostKeysTrial *trial
 	// recordedChange is the change of PairRecorded. It is nil unless the first trial has passed, and that pair is needed.
 	recordedChange *spec.Change
 }
@@ -82,6 +84,9 @@ func (e *Evaluation) isFaultFreePush() bool {
 	return e.run.Mode == spec.ModeStaged && len(e.source.Faults) == 0
 }
 
+// needsAssessment is false for a stage and an ablation, whose unverified keys nothing reads.
+func (e *Evaluation) needsAssessment() bool { return !e.isStage() && len(e.run.Frozen) == 0 }
+
 // Next returns the verdict if the results so far decide it, and otherwise the pairs that are missing.
 func (e *Evaluation) Next() (step Step) {
 	pending := e.advanceTrials()
@@ -120,9 +125,12 @@ func (e *Evaluation) advanceTrials() demand {
 	pending := submitted.advance()
 	if submitted.test.result == Pass {
 		if e.retest == nil {
-			e.recordedChange = e.buildRecordedChange()
+			e.recordedChange, e.hostKeysTrial = e.buildRecordedChange(), e.newHostKeysTrial()
 		}
-		return e.advanceRetest()
+		if pending = e.advanceRetest(); len(pending.needed) == 0 && e.hostKeysTrial != nil {
+			return e.hostKeysTrial.advance()
+		}
+		return pending
 	}
 	if submitted.test.result != Fail {
 		return pending
@@ -161,6 +169,9 @@ func (e *Evaluation) NewRequest(key PairKey) PairRequest {
 		narrowed := *run.Change
 		narrowed.Envelope = e.envelopes[key.EnvelopeStep]
 		run.Change = &narrowed
+	}
+	if key.OmitsControllerKeys {
+		run.Change = omitLiveControllerKeys(run.Change)
 	}
 	return PairRequest{Key: key, Run: run}
 }

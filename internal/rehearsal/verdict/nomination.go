@@ -1,122 +1,124 @@
 package verdict
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 )
 
-// What a change does without any fault shows in nearly every scenario, be it harm or chance. So that is tested once, on
-// pairs that all scenarios share, and a scenario's own replicates test only what its faults add.
+// A subject is tested if its score exceeds suspectScore in a screening pair. A score up to faintScore counts as no effect.
+const suspectScore, faintScore = spec.One * 3 / 4, spec.One / 20
 
-const (
-	// suspectScore is the score in the first pair above which a subject is tested. That pair can be just short of a
-	// tipping point. So some subjects of changed services that reach faintScore are tested too.
-	suspectScore, faintScore = spec.One * 3 / 4, spec.One / 20
-	maxFaintCount            = 4
-)
-
-// suspect is a subject that the first pair gives reason to test.
+// suspect is a subject that the screening pairs give reason to test. scores is indexed by replicate.
 type suspect struct {
 	Subject
-	score, threshold spec.Ratio
+	scores []spec.Ratio
 }
 
-// firstPair summarizes replicate 0 of a trial.
-type firstPair struct {
-	suspects []suspect
-	spread   scoreSpread
+// screening summarizes the first replicates of a trial, in which every subject is measured.
+type screening struct {
+	replicateCount int
+	suspects       []suspect
+	spread         scoreSpread
 }
 
-// summarizeFirstPair takes measurements without `accept`, so that accepting one subject has no effect on the test of another.
-func (t *trial) summarizeFirstPair(measurements []Measurement) *firstPair {
-	first := &firstPair{spread: scoreSpread{changedServiceCount: len(t.effects.Services), isOneSided: !t.isDeployed()}}
-	isFaint := t.selectFaintSubjects(measurements)
-	for _, m := range measurements {
-		first.spread.addScore(m.ComputeScore())
-		m, threshold := t.applyAcceptance(m), suspectScore
-		if isFaint[m.Subject] {
-			threshold = faintScore
-		}
-		if m.ComputeScore() > threshold {
-			first.suspects = append(first.suspects, suspect{m.Subject, m.ComputeScore(), threshold})
-		}
+// screenSubjects sets t.screening, unless a pair is missing. Harm can be absent from one pair, so it takes
+// screeningCount pairs, unless the first shows that the scenario is far from any harm.
+func (t *trial) screenSubjects() (isComplete bool) {
+	t.missing = nil
+	pairs := [][]Measurement{t.measureSubjects(0)}
+	if len(t.missing) > 0 {
+		return false
 	}
-	return first
+	t.isStressed = t.isStressed || t.hasStress(pairs[0])
+	for replicate := 1; t.isStressed && replicate < screeningCount; replicate++ {
+		pairs = append(pairs, t.measureSubjects(replicate))
+	}
+	if len(t.missing) == 0 {
+		t.screening = t.summarizePairs(pairs)
+	}
+	return t.screening != nil
 }
 
-// selectFaintSubjects returns the subjects of changed services that are tested from faintScore on: the worst
-// maxFaintCount of each edit, unless that edit's many differences in both directions show that they are chance.
-func (t *trial) selectFaintSubjects(measurements []Measurement) map[Subject]bool {
-	const minWorsePerBetter = 4
-	type differences struct {
-		worse       []Measurement
-		betterCount int
+// hasStress reports whether the first pair has a score beyond faintScore, or errors in a service whose settings change.
+func (t *trial) hasStress(measurements []Measurement) bool {
+	differs := func(m Measurement) bool { return max(m.ComputeScore(), -m.ComputeScore()) > faintScore }
+	if t.kind == PairFaultFree || slices.ContainsFunc(measurements, differs) {
+		return true
 	}
-	isFaint, byEdit := map[Subject]bool{}, map[int]differences{}
-	for index := 0; t.isDeployed() && index < len(measurements); index++ {
-		m := measurements[index]
-		if edit, isChanged := t.analysis.editIndexes[m.Service]; isChanged {
-			current := byEdit[edit]
-			if score := m.ComputeScore(); score > faintScore {
-				current.worse = append(current.worse, m)
-			} else if score < -faintScore {
-				current.betterCount++
-			}
-			byEdit[edit] = current
-		}
-	}
-	for _, edit := range slices.Sorted(maps.Keys(byEdit)) {
-		worse, betterCount := byEdit[edit].worse, byEdit[edit].betterCount
-		if len(worse)+betterCount <= maxFaintCount || len(worse) >= minWorsePerBetter*betterCount {
-			slices.SortStableFunc(worse, compareByScore)
-			for _, m := range truncate(worse, maxFaintCount) {
-				isFaint[m.Subject] = true
-			}
-		}
-	}
-	return isFaint
-}
-
-// startTest nominates the suspects that the test without faults has not cleared, or fails for one that it has confirmed.
-func (t *trial) startTest() demand {
-	nominees := t.first.suspects
-	if t.faultFree == nil || len(nominees) == 0 {
-		t.test.start(nominees, t.first.spread)
-		return demand{}
-	}
-	if pending := t.advanceFaultFree(); len(pending.needed) > 0 {
-		return pending
-	}
-	t.test.start(t.listUnexplained(), t.first.spread)
-	if slices.ContainsFunc(nominees, func(s suspect) bool { return s.score > spec.One && t.faultFree.test.isViolated(s.Subject) }) {
-		t.test.result = Fail
-	}
-	return demand{}
-}
-
-// advanceFaultFree continues the test without faults for as long as it concerns a suspect.
-func (t *trial) advanceFaultFree() demand {
-	shared := t.faultFree
-	if shared.first == nil {
-		if !shared.measureFirstPair() {
-			return demand{needed: shared.missing}
-		}
-		shared.startTest()
-	}
-	isOpen := func(s suspect) bool { return shared.test.isOpen(s.Subject) }
-	for shared.test.result == "" && slices.ContainsFunc(t.first.suspects, isOpen) {
-		if !shared.consumeReplicate() {
-			return shared.describeLaterDemand()
-		}
-	}
-	return demand{}
-}
-
-// listUnexplained omits the suspects whose score is that of the pair without faults, and did not recur there.
-func (t *trial) listUnexplained() []suspect {
-	return slices.DeleteFunc(slices.Clone(t.first.suspects), func(s suspect) bool {
-		return !t.faultFree.test.isOpen(s.Subject) && s.score-max(t.faultFree.computeScore(s.Subject, 0), 0) <= s.threshold
+	var report model.ServiceReport
+	control, margin := t.results[PairKey{}].control.Result, t.prepared.Snapshot.Config.GetMargins().FailedRequests.Fraction
+	return slices.ContainsFunc(t.effects.Services, func(effect scenario.Effect) bool {
+		t.prepared.DecodeServiceInto(effect.Service, control.GetRecords(effect.Service), &report)
+		return computeErrorRate(report.Spans) > multiply(margin, faintScore)
 	})
+}
+
+// measureSubjects returns the measurements of all subjects that differ in a replicate, without `accept`.
+func (t *trial) measureSubjects(replicate int) (measurements []Measurement) {
+	own := t.getPair(PairChange, replicate).Measurements
+	for _, raw := range own {
+		measurements = append(measurements, t.measureExcess(raw.Subject, replicate))
+	}
+	for _, earlier := range t.listContinuedSteps(replicate) {
+		if findMeasurement(own, earlier.Subject) == (Measurement{Subject: earlier.Subject}) {
+			measurements = append(measurements, t.measureExcess(earlier.Subject, replicate))
+		}
+	}
+	return measurements
+}
+
+// summarizePairs computes the spread without `accept`, so that accepting one subject has no effect on the test of another.
+func (t *trial) summarizePairs(pairs [][]Measurement) *screening {
+	result := &screening{replicateCount: len(pairs), spread: scoreSpread{changedServiceCount: len(t.effects.Services), isOneSided: !t.isDeployed()}}
+	indexes := map[Subject]int{}
+	for replicate, measurements := range pairs {
+		for _, m := range measurements {
+			result.spread.addScore(m.ComputeScore())
+			if _, isListed := indexes[m.Subject]; !isListed {
+				indexes[m.Subject] = len(result.suspects)
+				result.suspects = append(result.suspects, suspect{m.Subject, make([]spec.Ratio, len(pairs))})
+			}
+			accepted := t.applyAcceptance(m)
+			result.suspects[indexes[m.Subject]].scores[replicate] = accepted.ComputeScore()
+		}
+	}
+	result.spread.averageCounts(len(pairs))
+	result.suspects = slices.DeleteFunc(result.suspects, func(s suspect) bool { return slices.Max(s.scores) <= suspectScore })
+	return result
+}
+
+// startTest starts the test of the suspects. What a change does without any fault shows in nearly every scenario. So that is
+// tested once, on pairs that all scenarios share, and a violation that those confirm needs no further pairs here.
+func (t *trial) startTest() demand {
+	test := newSequentialTest(t.screening)
+	violated := slices.DeleteFunc(test.listOpen(), func(subject Subject) bool { return !test.exceedsMargin(subject) })
+	if t.faultFree != nil && len(violated) > 0 {
+		if pending := t.faultFree.advanceFor(violated); len(pending.needed) > 0 {
+			return pending
+		}
+		if t.failsWithoutFaults = slices.ContainsFunc(violated, t.faultFree.test.isViolated); t.failsWithoutFaults {
+			test.result = Fail
+		}
+	}
+	t.test = test
+	return demand{}
+}
+
+// advanceFor continues the test without faults for as long as it concerns one of subjects.
+func (t *trial) advanceFor(subjects []Subject) demand {
+	if t.screening == nil {
+		if !t.screenSubjects() {
+			return demand{needed: t.missing}
+		}
+		t.startTest()
+	}
+	for t.test.result == "" && slices.ContainsFunc(subjects, t.test.isOpen) {
+		if !t.consumeReplicate() {
+			return t.describeLaterDemand()
+		}
+	}
+	return demand{}
 }

@@ -42,12 +42,12 @@ func (t *trial) isExcusedBy(raw Measurement, code NoteCode) bool {
 }
 
 func (t *trial) describeTest(findings []finding) (notes []Note) {
-	violations := slices.DeleteFunc(slices.Clone(t.first.suspects), func(s suspect) bool { return s.score <= spec.One })
+	violations := slices.DeleteFunc(slices.Clone(t.screening.suspects), func(s suspect) bool { return s.scores[0] <= spec.One })
 	if t.test.result == Pass && len(violations) > 0 {
 		notes = append(notes, Note{NoteUnconfirmed,
 			fmt.Sprintf("the first pair of runs had violations (%d), and further replicates confirmed none", len(violations))})
 	}
-	if t.test.result == Fail && t.test.replicateCount == 1 {
+	if t.failsWithoutFaults {
 		notes = append(notes, Note{NoteFailsWithoutFaults, "replicates without this scenario's faults or push confirm a violation"})
 	}
 	if t.isFaultFreePush() && slices.ContainsFunc(findings, func(f finding) bool {

@@ -37,6 +37,8 @@ type PairKey struct {
 	Replicate int      `json:"replicate,omitempty"`
 	// EnvelopeStep is 0 for the change as submitted, and otherwise selects a narrower envelope.
 	EnvelopeStep int `json:"envelope_step,omitempty"`
+	// OmitsControllerKeys selects the result of omitLiveControllerKeys.
+	OmitsControllerKeys bool `json:"omits_controller_keys,omitempty"`
 }
 
 // IsFirst reports whether the pair has the verdict's digests. Its PairResult must not be serialized.

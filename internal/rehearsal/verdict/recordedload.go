@@ -2,7 +2,6 @@ package verdict
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
@@ -17,13 +16,15 @@ const severeScore = 5 * spec.One
 // advanceRetest continues the test at the recorded load, after the submitted change has passed the usual one.
 func (e *Evaluation) advanceRetest() demand {
 	if e.retest == nil {
-		first := e.trials[0].first
-		// Nothing reads the unverified keys of a stage or an ablation.
-		isNeeded := !e.isStage() && len(e.run.Frozen) == 0
-		e.retest = &trial{Evaluation: e, allowances: e.listAllowances(), first: first, replicateOffset: scenario.SeedOnlyOffset}
-		spread := first.spread
-		spread.isOneSided = false // The push has the same times in all of these replicates.
-		e.retest.test.start(slices.DeleteFunc(slices.Clone(first.suspects), func(s suspect) bool { return !isNeeded || s.score <= severeScore }), spread)
+		all := e.trials[0].screening
+		severe := &screening{replicateCount: 1, spread: all.spread}
+		severe.spread.isOneSided = false // The push has the same times in all of these replicates.
+		for _, current := range all.suspects {
+			if e.needsAssessment() && current.scores[0] > severeScore {
+				severe.suspects = append(severe.suspects, suspect{current.Subject, current.scores[:1]})
+			}
+		}
+		e.retest = &trial{Evaluation: e, allowances: e.listAllowances(), screening: severe, test: newSequentialTest(severe), replicateOffset: scenario.SeedOnlyOffset}
 	}
 	return e.retest.advance()
 }
@@ -36,16 +37,18 @@ func (e *Evaluation) countRetestPairs() int {
 	return e.retest.test.replicateCount - 1
 }
 
-// listRecurringHarm returns an entry for each service whose harm the test at the recorded load has confirmed.
+// listRecurringHarm returns an entry for each service whose harm is probable in the test that the change has passed, or at the recorded load.
 func (e *Evaluation) listRecurringHarm() (unverified unverifiedList) {
 	if e.retest == nil {
 		return nil
 	}
-	for _, subject := range e.retest.test.listOpen() {
-		if e.retest.test.isViolated(subject) {
-			unverified.addKeys(e.getServiceName(subject.Service), e.listChangeKeys(),
-				fmt.Sprintf("the change violates %s in %s at the recorded load, though not at most other loads", subject.Check, e.source.Name))
-		}
+	for _, subject := range e.trials[0].test.listProbable() {
+		unverified.addKeys(e.getServiceName(subject.Service), e.listChangeKeys(), fmt.Sprintf(
+			"the change violates %s in some replicates of %s, and %d pairs cannot tell whether the mean exceeds the margin", subject.Check, e.source.Name, maxReplicateCount))
+	}
+	for _, subject := range e.retest.test.listProbable() {
+		unverified.addKeys(e.getServiceName(subject.Service), e.listChangeKeys(),
+			fmt.Sprintf("the change violates %s in %s at the recorded load, though not at most other loads", subject.Check, e.source.Name))
 	}
 	return unverified
 }

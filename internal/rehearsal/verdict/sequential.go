@@ -9,19 +9,26 @@ import (
 
 // The parameters of the sequential test. journal/shared-evidence.md has the alternatives that were measured.
 const (
-	minFailingCount, maxReplicateCount = 4, 12
+	// A test decides after these numbers of pairs.
+	screeningCount, intermediateCount, maxReplicateCount = 4, 12, 32
 	// maxPoints and maxScore keep one collapse from outweighing any number of replicates without one.
 	maxPoints, maxScore = 3 * spec.One, 16 * spec.One
 	// improvementWeight multiplies negative points. Harm that chance causes is reversed in other replicates.
 	improvementWeight = 3
 	// failingPoints confirms a subject of a pair without chaos.
 	failingPoints = 9 * spec.One
+	// clearErrorCount is the number of standard errors from which a difference does not count as chance.
+	clearErrorCount = 2
+	// maxCalmCount is the highest scoreSpread.countChaotic at which a subject needs no points to stay open.
+	maxCalmCount = 8
 )
 
 // findDecisionCount returns the next replicate count after count at which a test can end, or the last one.
 func findDecisionCount(count int) int {
-	if count < minFailingCount {
-		return count/2*2 + 2
+	for _, next := range [...]int{screeningCount, intermediateCount} {
+		if count < next {
+			return next
+		}
 	}
 	return maxReplicateCount
 }
@@ -41,6 +48,11 @@ func (s *scoreSpread) addScore(score spec.Ratio) {
 	} else if score < -spec.One/2 {
 		s.betterCount++
 	}
+}
+
+// averageCounts turns the counts of pairCount pairs into the rounded counts of one.
+func (s *scoreSpread) averageCounts(pairCount int) {
+	s.worseCount, s.betterCount = (s.worseCount+pairCount/2)/pairCount, (s.betterCount+pairCount/2)/pairCount
 }
 
 // countChaotic counts the worse subjects that have a counterpart in the other direction.
@@ -73,8 +85,10 @@ type nomination struct {
 	Subject
 	points, scoreSum spec.Ratio
 	violationCount   int
-	// isNearTippingPoint is true for a subject that is tested from faintScore on, until a pair improves it.
-	isNearTippingPoint bool
+	// squareSum sums the squares of the scores in scoreSum.
+	squareSum spec.Ratio
+	// isProbable is true if the last decision found a mean above 1, with either the points of a failure or a clear excess.
+	isProbable bool
 }
 
 func (n *nomination) addScore(score spec.Ratio) {
@@ -82,14 +96,23 @@ func (n *nomination) addScore(score spec.Ratio) {
 	points := min(computeLog2(spec.One+magnitude), maxPoints)
 	if score < 0 {
 		magnitude, points = -magnitude, -improvementWeight*points
-		n.isNearTippingPoint = false
 	}
 	n.points += points
 	n.scoreSum += magnitude
+	n.squareSum += square(magnitude)
 	if score > spec.One {
 		n.violationCount++
 	}
 }
+
+// hasClearExcess reports whether the mean of count scores exceeds 1 by at least clearErrorCount standard errors.
+func (n *nomination) hasClearExcess(count int) bool {
+	mean := n.scoreSum / spec.Ratio(count)
+	squaredError := (n.squareSum/spec.Ratio(count) - square(mean)) / spec.Ratio(count-1)
+	return mean > spec.One && square(mean-spec.One) >= clearErrorCount*clearErrorCount*squaredError
+}
+
+func square(value spec.Ratio) spec.Ratio { return value * value / spec.One }
 
 // sequentialTest decides whether the mean score of some subject is above 1.
 type sequentialTest struct {
@@ -102,18 +125,21 @@ type sequentialTest struct {
 	openBySubject map[Subject]*nomination
 }
 
-// start takes the first pair.
-func (t *sequentialTest) start(nominees []suspect, spread scoreSpread) {
-	*t = sequentialTest{replicateCount: 1, spread: spread, openBySubject: map[Subject]*nomination{}}
-	for _, nominee := range nominees {
-		current := &nomination{Subject: nominee.Subject, isNearTippingPoint: nominee.threshold == faintScore}
-		current.addScore(nominee.score)
+// newSequentialTest starts a test with the scores of the screening pairs.
+func newSequentialTest(first *screening) sequentialTest {
+	t := sequentialTest{replicateCount: first.replicateCount, spread: first.spread, openBySubject: map[Subject]*nomination{}}
+	for _, nominee := range first.suspects {
+		current := &nomination{Subject: nominee.Subject}
+		for _, score := range nominee.scores {
+			current.addScore(score)
+		}
 		t.open = append(t.open, current)
 		t.openBySubject[current.Subject] = current
 	}
-	if len(t.open) == 0 {
-		t.result = Pass
+	if len(t.open) == 0 || t.replicateCount == screeningCount {
+		t.decideResult()
 	}
+	return t
 }
 
 func (t *sequentialTest) listOpen() (subjects []Subject) {
@@ -123,11 +149,20 @@ func (t *sequentialTest) listOpen() (subjects []Subject) {
 	return subjects
 }
 
+// listProbable returns the subjects that an ended test has confirmed, or has not been able to tell from chance.
+func (t *sequentialTest) listProbable() []Subject {
+	return slices.DeleteFunc(t.listOpen(), func(subject Subject) bool { return !t.openBySubject[subject].isProbable })
+}
+
 func (t *sequentialTest) isOpen(subject Subject) bool { return t.openBySubject[subject] != nil }
 
 // isViolated reports whether the test has failed, and the subject is still open with a mean score above 1.
 func (t *sequentialTest) isViolated(subject Subject) bool {
-	return t.result == Fail && t.isOpen(subject) && t.openBySubject[subject].scoreSum > convertCount(t.replicateCount)
+	return t.result == Fail && t.exceedsMargin(subject)
+}
+
+func (t *sequentialTest) exceedsMargin(subject Subject) bool {
+	return t.isOpen(subject) && t.openBySubject[subject].scoreSum > convertCount(t.replicateCount)
 }
 
 // addReplicate takes the scores of the next pair, in the order of listOpen, and sets result if that ends the test.
@@ -137,20 +172,26 @@ func (t *sequentialTest) addReplicate(scores []spec.Ratio) {
 	for index, current := range t.open {
 		current.addScore(scores[index])
 	}
-	if t.replicateCount < decisionCount {
-		return
+	if t.replicateCount == decisionCount {
+		t.decideResult()
 	}
-	dropping, confirming := t.spread.computeBounds(t.replicateCount)
-	count := convertCount(t.replicateCount)
+}
+
+// decideResult drops the subjects that the pairs so far clear, and sets result if they end the test.
+func (t *sequentialTest) decideResult() {
+	count := t.replicateCount
+	dropping, confirming := t.spread.computeBounds(count)
 	for _, current := range t.open {
 		// Where chance has little part, being violated in most pairs also decides, however much better the others are.
-		isUsual := t.spread.countChaotic() <= 1 && t.replicateCount >= minFailingCount && 3*current.violationCount >= 2*t.replicateCount
-		isConfirmed := current.points >= confirming || isUsual && t.replicateCount == maxReplicateCount
-		// Half of the replicates have a lighter load than the first, so one without harm shows little.
-		needsMorePairs := current.isNearTippingPoint && t.replicateCount < minFailingCount
-		if isConfirmed && current.scoreSum > count {
+		isUsual := t.spread.countChaotic() <= 1 && 3*current.violationCount >= 2*count
+		isConfirmed := current.points >= confirming || isUsual && count > screeningCount
+		// Among few subjects that differ by chance, a high mean counts even if improvements in some pairs cancel its points.
+		hasHighMean := t.spread.countChaotic() <= maxCalmCount && t.exceedsMargin(current.Subject)
+		isClear := current.hasClearExcess(count)
+		current.isProbable = isConfirmed && t.exceedsMargin(current.Subject) || hasHighMean && isClear
+		if isConfirmed && isClear {
 			t.result = Fail
-		} else if !isUsual && !needsMorePairs && (current.points < dropping || current.scoreSum < count-spec.One) {
+		} else if !isUsual && !hasHighMean && !current.isProbable && (current.points < dropping || current.scoreSum < convertCount(count-1)) {
 			delete(t.openBySubject, current.Subject)
 		}
 	}

@@ -3,6 +3,7 @@ package verdict
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -10,23 +11,26 @@ import (
 
 // runSequentialTest tests subjectCount subjects, whose scores drawScore supplies by subject and replicate.
 func runSequentialTest(subjectCount int, drawScore func(service, replicate int) float64) *sequentialTest {
-	var test sequentialTest
-	convertScore := func(service int) spec.Ratio {
-		return spec.Ratio(drawScore(service, test.replicateCount) * float64(spec.One))
+	convertScore := func(service, replicate int) spec.Ratio {
+		return spec.Ratio(drawScore(service, replicate) * float64(spec.One))
 	}
-	var first firstPair
+	first := screening{replicateCount: screeningCount}
 	for service := range subjectCount {
-		score := convertScore(service)
-		first.spread.addScore(score)
-		if score > suspectScore {
-			first.suspects = append(first.suspects, suspect{Subject: Subject{service, CheckChurn}, score: score})
+		scores := make([]spec.Ratio, screeningCount)
+		for replicate := range scores {
+			scores[replicate] = convertScore(service, replicate)
+			first.spread.addScore(scores[replicate])
+		}
+		if slices.Max(scores) > suspectScore {
+			first.suspects = append(first.suspects, suspect{Subject{service, CheckChurn}, scores})
 		}
 	}
-	test.start(first.suspects, first.spread)
+	first.spread.averageCounts(screeningCount)
+	test := newSequentialTest(&first)
 	for test.result == "" {
 		var scores []spec.Ratio
 		for _, subject := range test.listOpen() {
-			scores = append(scores, convertScore(subject.Service))
+			scores = append(scores, convertScore(subject.Service, test.replicateCount))
 		}
 		test.addReplicate(scores)
 	}
@@ -40,22 +44,33 @@ func TestSequentialTestDecidesRepeatingScores(t *testing.T) {
 		result         Result
 		replicateCount int
 	}{
-		{"no effect", []float64{0}, Pass, 1},
-		{"under the margin", []float64{0.95}, Pass, 12},
-		{"one accident", append([]float64{50}, make([]float64, 11)...), Pass, 12},
-		{"the failing example of docs/verdicts.md", []float64{3, 7, 1, 15}, Fail, 4},
+		{"no effect", []float64{0}, Pass, 4},
+		{"under the margin", []float64{0.95}, Pass, 32},
+		{"one accident", append([]float64{50}, make([]float64, 31)...), Pass, 32},
+		{"the failing example of docs/verdicts.md", []float64{3, 7, 1, 15}, Fail, 12},
 		{"the passing example of docs/verdicts.md", []float64{3, 0, -1, 0}, Pass, 4},
 		{"just over the margin", []float64{1.05}, Fail, 12},
-		{"an outage in every third replicate", []float64{20, 0, 0}, Fail, 12},
-		{"an outage in every fourth replicate", []float64{20, 0, 0, 0}, Fail, 12},
+		{"an outage in every third replicate", []float64{20, 0, 0}, Fail, 32},
+		{"an outage in every fourth replicate", []float64{20, 0, 0, 0}, Fail, 32},
+		{"the same, but not in the first", []float64{0, 0, 0, 20}, Fail, 32},
+		{"three accidents in the first twelve pairs", append([]float64{9, 0, 9, 0, 0, 9}, make([]float64, 26)...), Pass, 32},
 		{"an outage", []float64{20}, Fail, 4},
-		{"worse in most pairs, but sometimes far better", []float64{1.2, 2, -4, 1.1, 50, 3, 1.2, 50, -2, 3, 1.1, -3}, Fail, 12},
-		{"as often better as worse", []float64{20, -20}, Pass, 2},
+		{"worse in most pairs, but sometimes far better", []float64{1.2, 2, -4, 1.1, 50, 3, 1.2, 50, -2, 3, 1.1, -3}, Fail, 32},
+		{"as often better as worse", []float64{20, -20}, Pass, 4},
 	} {
 		actual := runSequentialTest(1, func(_, replicate int) float64 { return test.scores[replicate%len(test.scores)] })
 		if actual.result != test.result || actual.replicateCount != test.replicateCount {
 			t.Errorf("%s: %s after %d replicates, expected %s after %d",
 				test.name, actual.result, actual.replicateCount, test.result, test.replicateCount)
+		}
+	}
+}
+
+func TestAMeanAboveTheMarginThatChanceCanExplainStaysProbable(t *testing.T) {
+	for _, scores := range [][]float64{{6, 0, 0, 0}, {-3, -2, 16, 9}} {
+		test := runSequentialTest(1, func(_, replicate int) float64 { return scores[replicate%len(scores)] })
+		if test.result != Pass || len(test.listProbable()) != 1 {
+			t.Errorf("%v has the result %s with the probable subjects %v: expected a pass with one", scores, test.result, test.listProbable())
 		}
 	}
 }
@@ -67,7 +82,7 @@ func TestImprovementsOfOtherServicesDoNotHideHarm(t *testing.T) {
 			if service > 0 {
 				return -1
 			}
-			return scores[replicate]
+			return scores[replicate%len(scores)]
 		})
 		if test.result != Fail {
 			t.Errorf("beside %d improvements, the harm passes after %d replicates", improvedCount, test.replicateCount)
@@ -77,7 +92,7 @@ func TestImprovementsOfOtherServicesDoNotHideHarm(t *testing.T) {
 
 func TestOnlyAChangeOfOverFourThousandServicesNeedsMorePoints(t *testing.T) {
 	for serviceCount, expected := range map[int]int{1: 9, 4000: 9, 8000: 12, 32_000: 18, 1_000_000: 18} {
-		_, confirming := scoreSpread{worseCount: 1, changedServiceCount: serviceCount}.computeBounds(maxReplicateCount)
+		_, confirming := scoreSpread{worseCount: 1, changedServiceCount: serviceCount}.computeBounds(intermediateCount)
 		if confirming != convertCount(expected) {
 			t.Errorf("a change of %d services needs %s points, expected %d", serviceCount, confirming, expected)
 		}

@@ -11,16 +11,19 @@ import (
 type trial struct {
 	*Evaluation
 	// kind is PairChange or PairFaultFree.
-	kind         PairKind
-	envelopeStep int
-	allowances   []allowance
+	kind                PairKind
+	envelopeStep        int
+	omitsControllerKeys bool
+	allowances          []allowance
 	// replicateOffset is added to the number of each replicate but the first.
 	replicateOffset int
-	// first is nil until the first pair has been measured.
-	first *firstPair
-	test  sequentialTest
+	// isStressed is the result of hasStress. screening is nil until its pairs have been measured.
+	isStressed bool
+	screening  *screening
+	test       sequentialTest
 	// faultFree tests the change without the scenario's faults. It is nil if this trial does so itself.
-	faultFree *trial
+	faultFree          *trial
+	failsWithoutFaults bool
 	// missing lists the pairs that getPair did not find. companionKinds lists those that it was asked for in
 	// every replicate, beside the change's own.
 	missing        []PairKey
@@ -63,9 +66,9 @@ func (t *trial) getKey(kind PairKind, replicate int) PairKey {
 	}
 	switch kind {
 	case PairChange:
-		return PairKey{t.kind, replicate, t.envelopeStep}
+		return PairKey{t.kind, replicate, t.envelopeStep, t.omitsControllerKeys}
 	case PairFaultFree, PairFaultFreePush:
-		return PairKey{kind, replicate, t.envelopeStep}
+		return PairKey{kind, replicate, t.envelopeStep, t.omitsControllerKeys}
 	}
 	return PairKey{Kind: kind, Replicate: replicate} // The other changes have no envelope.
 }
@@ -91,7 +94,7 @@ func (t *trial) getPair(kind PairKind, replicate int) *PairResult {
 
 // advance consumes the replicates whose pairs are complete.
 func (t *trial) advance() demand {
-	if t.first == nil && !t.measureFirstPair() {
+	if t.screening == nil && !t.screenSubjects() {
 		return t.describeFirstDemand()
 	}
 	if t.test.replicateCount == 0 {
@@ -103,25 +106,6 @@ func (t *trial) advance() demand {
 		continue
 	}
 	return t.describeLaterDemand()
-}
-
-// measureFirstPair sets t.first, unless a pair is missing.
-func (t *trial) measureFirstPair() (isComplete bool) {
-	t.missing = nil
-	var measurements []Measurement
-	own := t.getPair(PairChange, 0).Measurements
-	for _, raw := range own {
-		measurements = append(measurements, t.measureExcess(raw.Subject, 0))
-	}
-	for _, earlier := range t.listContinuedSteps(0) {
-		if findMeasurement(own, earlier.Subject) == (Measurement{Subject: earlier.Subject}) {
-			measurements = append(measurements, t.measureExcess(earlier.Subject, 0))
-		}
-	}
-	if len(t.missing) == 0 {
-		t.first = t.summarizeFirstPair(measurements)
-	}
-	return t.first != nil
 }
 
 // consumeReplicate passes the next replicate to the test, unless one of its pairs is missing.
@@ -142,18 +126,16 @@ const likelyProbability, evenProbability, unlikelyProbability, leastProbability 
 
 func (t *trial) describeFirstDemand() demand {
 	pending := demand{needed: t.missing}
-	if t.faultFree != nil {
-		pending.addProbable(likelyProbability, t.getKey(PairFaultFree, 0))
+	if t.isStressed {
+		pending.needed = slices.Concat(t.missing, t.listKeys(1, screeningCount))
+		return pending
 	}
 	if !t.isDeployed() && t.reloadsHosts {
 		pending.addProbable(likelyProbability,
 			t.getKey(t.selectInertPush(CheckFailedRequests), 0), t.getKey(PairFaultFreeInertPush, 0))
 	}
-	for replicate := 1; replicate < minFailingCount && t.faultFree == nil; replicate++ {
-		pending.addProbable(evenProbability, t.getKey(PairChange, replicate)) // Every scenario may wait for these.
-	}
-	for replicate := 1; replicate < minFailingCount && t.disturbsAllServices(); replicate++ {
-		pending.addProbable(leastProbability, t.getKey(PairChange, replicate))
+	for replicate := 1; replicate < screeningCount && t.disturbsAllServices(); replicate++ {
+		pending.addProbable(evenProbability, t.getKey(PairChange, replicate))
 		if !t.isDeployed() && t.reloadsHosts {
 			pending.addProbable(leastProbability, t.getKey(t.selectInertPush(CheckFailedRequests), replicate))
 		}

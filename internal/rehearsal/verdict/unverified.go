@@ -18,6 +18,9 @@ const maxUnverifiedServiceCount = 10
 // relativeKeys have a default that is right by definition: it is the recording.
 var relativeKeys = []string{"cpu_cost", "call_factor", "memory_cost", "memory_limit"}
 
+// The recording is fitted to concurrencyKey, so the effect of a new value depends on the old one.
+const concurrencyKey = "concurrency"
+
 // modelledEdit is one key of a change, with a built-in key of one service whose value it alters.
 type modelledEdit struct {
 	*scenario.Effect
@@ -157,12 +160,12 @@ func describeUntestedProtection(edit modelledEdit, changedServiceCount int) stri
 	return ""
 }
 
-// listDefaults describes those of keys that have twin's default in a service, and that the change does not set.
+// listDefaults describes those of keys that have twin's default in a service, and whose old value the change does not replace.
 func listDefaults(prepared *model.Prepared, effect *scenario.Effect, keys []string) (defaults []string) {
 	fleet := &prepared.Snapshot.Fleet
 	name := fleet.Services[effect.Service].Name
 	keys = slices.DeleteFunc(keys, func(key string) bool {
-		return effect.Edit.Set[key] != "" || fleet.Config.Defaults[key] != "" || fleet.Config.Services[name][key] != ""
+		return effect.Edit.Set[key] != "" && key != concurrencyKey || fleet.Config.Defaults[key] != "" || fleet.Config.Services[name][key] != ""
 	})
 	if len(keys) == 0 {
 		return nil
@@ -176,6 +179,20 @@ func listDefaults(prepared *model.Prepared, effect *scenario.Effect, keys []stri
 		}
 	}
 	return defaults
+}
+
+// listUntestedKeys returns the keys of a group whose runs cannot show the harm that the snapshot leaves open.
+func (e *Evaluation) listUntestedKeys(group *scenario.Effect) (keys []string, reason string) {
+	if e.prepared.ExceedsReplacedHostMemory(group.Service, group.Before, group.After) {
+		return e.listEffectiveKeys(group), "the recorded peak memory of a host that the runs do not start with would exceed the limit"
+	}
+	config := &e.prepared.Snapshot.Config
+	edits, unedited := listModelledEdits(config, group), &scenario.Effect{Service: group.Service}
+	return slices.DeleteFunc(group.Edit.ListKeys(), func(key string) bool {
+		isTwinSetting := slices.Contains(relativeKeys, key) || strings.HasPrefix(key, "pusher.")
+		return group.Edit.Set[key] == "" || !spec.IsBuiltInKey(key) || isTwinSetting ||
+			slices.ContainsFunc(edits, func(edit modelledEdit) bool { return edit.key == key }) || len(listDefaults(e.prepared, unedited, []string{key})) == 0
+	}), "the fleet does not state the old value, and the new one is twin's default, so no run tested a difference"
 }
 
 func describeMissingTelemetry(fleet *snapshot.Fleet, service int, kind telemetryKind) string {

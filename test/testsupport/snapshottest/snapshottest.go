@@ -36,6 +36,8 @@ type Service struct {
 	// CPU is the utilization of every host, from 0 to 1, unless GetCPU is set.
 	CPU    float64
 	GetCPU func(slot int, at time.Duration) float64
+	// EditSlot, unless it is nil, adjusts each slot after the other fields have applied.
+	EditSlot func(index int, slot *snapshot.Slot)
 	// PeakMemory is that of every host, as a fraction of its limit.
 	PeakMemory float64
 	Metrics    []snapshot.MetricsPoint
@@ -130,6 +132,9 @@ func buildService(fleet *snapshot.Fleet, description Service) snapshot.Service {
 		slot.PeakMemory = uint16(math.Round(description.PeakMemory * snapshot.CPUScale))
 		if description.GetMembership != nil {
 			slot.FirstSample, slot.LastSample = description.GetMembership(index)
+		}
+		if description.EditSlot != nil {
+			description.EditSlot(index, &slot)
 		}
 		service.Slots = append(service.Slots, slot)
 		for sample := slot.FirstSample; sample <= slot.LastSample; sample++ {

@@ -1,0 +1,18 @@
+# rare-harm-passes
+
+- Found by a developer, with `twin bench accuracy --seed 30000 --fleets 32 --random 50 --harmless 30`.
+- Got: 10 of 349 harmful changes pass, 3 of them with five margins or more.
+- Causes, from 32 replicates of each:
+
+  | Changes | Cause |
+  |---|---|
+  | The 3 severe ones | The first pair scores 0, and a quarter to two thirds of the others score 3 to 67 |
+  | 2, which lower the CPU cost of all services | Improvements in two of the first four pairs cancel the points of a mean of 2.5 |
+  | 1 | The mean is 1.0 |
+  | 2 | The rule's mean is 0.7; the oracle lacks the wider margin in an outage |
+  | 2 | The rule's mean is 0 or 0.7, probably after exemptions that the oracle computes differently |
+
+- Fix: A scenario in which anything differs, or a changed service has errors, takes its suspects from four pairs. A high mean without the points stays open, and ends in an approval.
+  The suspects at 0.05 and the clearing by the pairs without faults are gone.
+- Failed attempt: Failing every suspect with enough points and a mean above 1 after 32 pairs blocked 25 of 960 common-sense changes, not 8.
+- Test: TestHarmThatTheFirstPairLacksIsBlocked, TestSequentialTestDecidesRepeatingScores.

@@ -1,0 +1,38 @@
+package gate
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+)
+
+func TestStageIsRehearsedWithTheValuesOfTheLiveController(t *testing.T) {
+	for _, isAdopted := range []bool{false, true} {
+		t.Run(fmt.Sprint("adopted ", isAdopted), func(t *testing.T) {
+			c := startCluster(t, localcluster.Options{}, "api")
+			c.runCommand("policy", "apply", c.writeFile("staged.yaml", "{min_bake: 0s, max_service_percent: 100, scenarios: [{name: push, change: staged}]}"))
+			c.startAgent("api-controllers", "api", "--controller")
+			c.completeChange("set: {repair.startup_grace: 10m}")
+			c.waitForValue("repair.startup_grace", `"10m"`, "api-controllers")
+			c.writeHostConfig("api-controllers", `{"repair.startup_grace": "1s"}`)
+			c.waitForDriftCount(1)
+			if isAdopted {
+				c.runCommand("config", "adopt", "api")
+			}
+			rehearsal := c.rehearseChange("services: [api], set: {startup_time: 90s, reload: restart}", fastPlan).ID
+			c.runCommand("approve", rehearsal, "--reason", "the drift is known")
+			id := c.startRollout(rehearsal)
+			var current api.Rollout
+			c.waitUntil("a stage fails its rehearsal, or the rollout ends", func() bool {
+				current = c.getRollout(id)
+				return strings.Contains(current.WaitingFor, "the change fails") || current.Status == api.RolloutComplete
+			})
+			if current.Status == api.RolloutComplete {
+				t.Errorf("rollout %+v completed: expected a failed rehearsal of a stage", current)
+			}
+		})
+	}
+}
