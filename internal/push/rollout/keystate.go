@@ -119,6 +119,17 @@ func (h *reconciler) hasWritten(key string) bool {
 	return false
 }
 
+// holdsWrittenValue reports whether held is what the agent's last write of key, or of a mapping that contains it, gave to key.
+func (h *reconciler) holdsWrittenValue(key string, held heldValue) bool {
+	for parent, found := key, true; found; parent, found = h.host.findParentKey(parent) {
+		report := h.request.GetHeld()[parent]
+		if report != nil && report.Written != nil && held.part == h.host.selectPart(key, Value(report.GetWritten()).getMember(parent, key)) {
+			return true
+		}
+	}
+	return false
+}
+
 // observeNewKey returns the first state of a key, without its fingerprint. The keys that contain it have theirs.
 func (h *reconciler) observeNewKey(key string, previous *HostConfig) KeyState {
 	held := h.decodeHeldValue(key)
@@ -246,7 +257,7 @@ func (h *reconciler) storeState(key string, state KeyState) {
 		state.Fallbacks = selectFallbacks(state.Fallbacks, setting.Sequence)
 	} else if fallback, found := h.findHeldFallback(key); found && h.getRollout(state.Rollout).IsReversing {
 		state.Rollout = fallback.Rollout
-	} else if state.HasDrifted && held.isWritten && !held.isEdited {
+	} else if state.HasDrifted && h.holdsWrittenValue(key, held) {
 		state = h.attributeUnknownWrite(key, held, state)
 	}
 	state.DriftValue = ""

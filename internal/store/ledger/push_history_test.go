@@ -77,3 +77,16 @@ func TestRevertAfterTheBackupIsDriftOnAHostThatTheBackupLacks(t *testing.T) {
 	f.assertState(reverted, `{"mode":0}`, "api-reverted [mode] []")
 	f.assertState(f.addHost("api-new", `{"mode":0}`), `{"mode":1}`, "api-reverted [mode] []")
 }
+
+// An agent of a6dcb8e recorded the write of a mapping, but not that of its members.
+func TestRevertAfterARestoreRestoresAMemberOfTheMappingThatALostStageReplaced(t *testing.T) {
+	f := newFileFleet(t, nil, `{"cache":{"size":10,"ttl":1}}`, `{"cache":{"size":10,"ttl":1}}`)
+	f.pushValue("cache.size", "50")
+	id, later := f.startSettings(rollout.Setting{Key: "cache", Value: "false"}), f.hosts[1]
+	f.runStage(id, f.hosts[:1])
+	f.writeFile(later, `{"cache":false}`)
+	later.request.Held["cache"] = &twinv1.HeldValue{Value: "false", Written: new("false"), Original: `{"size":50,"ttl":1}`}
+	f.pollHosts()
+	f.revertRollouts(id)
+	f.assertState(later, `{"cache":{"size":50,"ttl":1}}`, "")
+}
