@@ -43,3 +43,14 @@ Two corrupt disks of three cannot recover automatically: the third may lack an a
 Every 5 s each server decoded the chunk list of every snapshot. An incremental pass would need reference counts in the ledger and a
 migration. The interval now grows with the number of chunks instead. Uploads replicate by themselves, and a start makes a pass at once,
 so the interval only delays collection, and the catching up after a partition.
+
+## Leads that showed no bug
+
+| Lead | Check |
+|---|---|
+| Backups with process controllers | On three real servers, a controller was upgraded and the backup restored. With an empty worker, a replay, new rehearsals and the revert succeeded. |
+| A failed write, a diverged replica, a replaced server | `TestFailedWriteStopsReplica`, the ledger's test of `ErrDiverged`, `TestReplaceReplicaAtNewAddress` |
+| TLS and roles | A real server and relay refused TLS 1.2. `TestEveryRouteEnforcesItsRole`, `TestContradictoryResultIsNotSaved` |
+| Limits and sign-in links | A real server refused an excessive body, nesting, header and long poll with the documented codes. `TestRateLimitIsPerSubmitter`, `TestSignInLinkWorksOnceOnEveryServer` |
+| A derived snapshot without its parent | [deleted-recording-returns](bugs/deleted-recording-returns.md) covers those that a server derives. An uploaded one lists all its chunks. |
+| The Debian package | Only read, not installed: its scripts enable nothing and delete nothing, and only the agent's unit has no `User`. |
