@@ -236,12 +236,9 @@ func mergeSettled(fleet *snapshot.Fleet, config rollout.ServiceConfig) []rollout
 }
 
 func listCommittedPushes(service string, settings []rollout.Setting) []sequencedPush {
-	// A recording reflects a correction throughout, because the hosts held its value all along.
 	appliedAt := map[uint64]int64{}
 	for _, setting := range settings {
-		if setting.Corrects == nil {
-			appliedAt[setting.Sequence] = setting.CommittedAt.UnixMilli()
-		}
+		appliedAt[setting.Sequence] = max(appliedAt[setting.Sequence], setting.GetAppliedAt().UnixMilli())
 	}
 	pushes := groupSettings(service, settings)
 	for index := range pushes {

@@ -45,7 +45,7 @@ func ReadPast(fleet *snapshot.Fleet, configs Configs, history RolloutHistory) Pa
 
 // affectsRecording reports whether a setting has an effect on its service's telemetry in the model.
 func affectsRecording(fleet *spec.FleetConfig, setting rollout.Setting) bool {
-	return setting.Corrects == nil && !setting.IsSecret &&
+	return (setting.Corrects == nil || setting.EditedUnixMilli != 0) && !setting.IsSecret &&
 		slices.ContainsFunc(fleet.ListAffectedKeys(setting.Key), func(affected string) bool { return !spec.IsPlatformKey(affected) })
 }
 
@@ -69,9 +69,9 @@ func (p Past) addReplaced(fleet *snapshot.Fleet, configs Configs, history Rollou
 			}
 			for _, old := range listReplaced(setting.Rollout, service) {
 				isCovered := rollout.ContainsKey(setting.Key, old.Key) && (setting.Zone == "" || setting.Zone == old.Zone) && old.Sequence < setting.Sequence
-				if isCovered && old.Corrects == nil && !slices.Contains(settings, old) {
+				if isCovered && (old.Corrects == nil || old.EditedUnixMilli != 0) && !slices.Contains(settings, old) {
 					settings = append(settings, old)
-					group := p.getGroup(service, 0, interval{old.CommittedAt, setting.CommittedAt})
+					group := p.getGroup(service, 0, interval{old.GetAppliedAt(), setting.CommittedAt})
 					group.settings = append(group.settings, old)
 				}
 			}

@@ -63,7 +63,27 @@ func PlanAdoption(recording *Recording, service string, config *ServiceConfig, h
 		}
 		adoption.addKey(template, groups, behindHosts)
 	}
+	for index, setting := range adoption.Committed {
+		if setting.Corrects != nil {
+			adoption.Committed[index].EditedUnixMilli = findMedianEditTime(hosts, setting)
+		}
+	}
 	return adoption
+}
+
+// findMedianEditTime returns the median KeyState.EditedUnixMilli of the hosts that have drifted to the value of setting.
+func findMedianEditTime(hosts []HostConfig, setting Setting) int64 {
+	var times []int64
+	for index := range hosts {
+		if host := &hosts[index]; host.GetDriftValue(setting.Key) == setting.Value {
+			times = append(times, host.Keys[setting.Key].EditedUnixMilli)
+		}
+	}
+	if len(times) == 0 {
+		return 0
+	}
+	slices.Sort(times)
+	return times[len(times)/2]
 }
 
 // PlanPlatform returns the adoption that gives the platform those of a's values that are then committed for most of the fleet's hosts.

@@ -40,6 +40,8 @@ type KeyState struct {
 	// IsOriginalUnknown is true if ledger version 2 may have assumed Original, and the agent has not confirmed it.
 	// The host then returns to no value, which is drift if fleet.yaml states one.
 	IsOriginalUnknown bool `json:"original_unknown,omitempty"`
+	// EditedUnixMilli is when the ledger saw the file change to Original, or zero, as always before ledger version 3.
+	EditedUnixMilli int64 `json:"edited_unix_ms,omitempty"`
 	// Held and Permitted are the fingerprints of the value in the file, and of the one in the last permit.
 	Held      string `json:"held"`
 	Permitted string `json:"permitted,omitempty"`
@@ -67,6 +69,18 @@ func (h *HostConfig) HasValueOf(rolloutID string) bool {
 // HasDrift reports whether any key had drifted in the host's last report.
 func (h *HostConfig) HasDrift() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(h.Keys)), func(state KeyState) bool { return state.HasDrifted })
+}
+
+// RecordEditTimes sets EditedUnixMilli of each key, for an update of previous at the given time.
+func (h *HostConfig) RecordEditTimes(previous *HostConfig, unixMilli int64) {
+	for key, state := range h.Keys {
+		old, isKnown := previous.Keys[key]
+		state.EditedUnixMilli = old.EditedUnixMilli
+		if isKnown && old.Held != state.Held && normalizeValue(string(old.Original)) != normalizeValue(string(state.Original)) {
+			state.EditedUnixMilli = unixMilli
+		}
+		h.Keys[key] = state
+	}
 }
 
 // HostUpdate replaces a host's record if that has the previous revision, and then applies Reports.

@@ -95,9 +95,18 @@ func (s *Setting) IsOutdatedCorrection(fleet *spec.FleetConfig, service string) 
 	return s.Corrects != nil && !EqualValues(s.Key, *s.Corrects, GetGivenValue(fleet, service, s.Key))
 }
 
-// HasGivenDifference reports whether two versions of fleet.yaml differ for service in a key that no committed setting overrides.
+// HasGivenDifference reports whether two versions of fleet.yaml differ for service in a key that no committed setting overrides,
+// or in the effects of a key that it has.
 func (c *ServiceConfig) HasGivenDifference(before, after *spec.FleetConfig, service string) bool {
 	desired := (&HostResolver{config: *c}).ResolveHost(Member{})
+	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(before.Keys)), maps.Keys(after.Keys)) {
+		if maps.Equal(before.Keys[key].Effects, after.Keys[key].Effects) {
+			continue
+		}
+		if _, isPushed := desired.findSetting(key); isPushed || GetGivenValue(after, service, key) != "" {
+			return true
+		}
+	}
 	return slices.ContainsFunc(append(ListGivenKeys(before, service), ListGivenKeys(after, service)...), func(key string) bool {
 		_, isPushed := desired.findSetting(key)
 		isRelevant := !isPushed && (service != "" || spec.IsPlatformKey(key))

@@ -80,6 +80,9 @@ func applyUpdateHosts(tx *transaction, updates []rollout.HostUpdate) (refusedHos
 	for _, update := range updates {
 		host := update.Config
 		previous, isKnown := tx.GetHostConfig(host.Name)
+		if tx.HasVersion3() {
+			host.RecordEditTimes(&previous, tx.now.UnixMilli())
+		}
 		// A request travels through two relays, so two servers may compute the same update.
 		if reflect.DeepEqual(previous, host) {
 			continue
