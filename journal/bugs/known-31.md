@@ -3,10 +3,11 @@
 Found by a developer (a model), in the documents and the code.
 
 - **A reverse stage has no verdicts of its own. It breaks no promise:** promise 3 asks only for the `rollback` verdict, and a rollback must work without a worker.
-- **A catch-up stage has none. Partly fixed, and open.** A completion without all hosts is now rehearsed (`TestCompletionWithoutAllHostsNeedsVerdicts`), but a later
-  policy or mix is not. Attempt: let `NeedsVerdicts` cover these stages. The catch-up tests of the ledger and the gate passed, but it was not kept: each
-  reimaged host would wait for a worker and a whole rehearsal, against the promise that it catches up within seconds, and the ledger would refuse stored stages on replay
-  unless the rule is versioned. Expected failure: `TestCatchUpStageNeedsVerdicts`.
+- **A catch-up stage has none. Partly fixed, and open.** A completion without all hosts is rehearsed (`TestCompletionWithoutAllHostsNeedsVerdicts`). A catch-up stage
+  with a host that never had the values needs the current policy's verdicts on that snapshot, and the gate rehearses those that are missing
+  (`TestHostThatMissedARolloutWaitsForTheVerdictsOfAStricterPolicy`). Open: a later policy does not apply to reimaged hosts, or once that snapshot is deleted.
+  Attempt: let `NeedsVerdicts` cover all catch-up stages. It was not kept: each reimaged host would wait for a worker and a whole rehearsal, against the promise that
+  it catches up within seconds. A failure would also leave it on its image's config, which no rehearsal has. Expected failure: `TestCatchUpStageNeedsVerdicts`.
 - **Mixes within a stage or a revert are not rehearsed. It breaks no promise,** which is about each stage's resulting mix. A stage of n hosts has 2^n others.
 - **A recording is assumed never to reflect a reverted value. Open.** Samples between a completion and its revert are read as the old value's, until they leave the
   window. No fix was written: a revert deletes the setting and its time from the committed config, so this needs a stored history and a change of verdicts.

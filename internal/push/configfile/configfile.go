@@ -168,7 +168,7 @@ func (d *Document) applyValues(values map[string]string, originals []Original) (
 
 func (d *Document) setValue(key, text string) error {
 	if text == "" {
-		return d.removePaths(d.listPaths(key))
+		return d.removeKey(key)
 	}
 	value, err := parseJSON([]byte(text))
 	if err != nil {
@@ -178,6 +178,24 @@ func (d *Document) setValue(key, text string) error {
 		return err
 	}
 	return d.removePaths(listDottedMembers(d.root.Content[0], key))
+}
+
+// removeKey also removes an empty mapping whose last member the file spells as a dotted name beside it, as it would a nested one.
+func (d *Document) removeKey(key string) error {
+	paths := d.listPaths(key)
+	var emptyParents []string
+	for end := strings.LastIndexByte(key, '.'); end > 0 && len(paths) > 0; end = strings.LastIndexByte(key[:end], '.') {
+		if node := d.findNode(d.resolvePath(key[:end])); node != nil && node.Kind == yaml.MappingNode && len(node.Content) == 0 {
+			emptyParents = append(emptyParents, key[:end])
+		}
+	}
+	err := d.removePaths(paths)
+	for _, parent := range emptyParents {
+		if err == nil && len(listDottedMembers(d.root.Content[0], parent)) == 0 {
+			err = d.removePaths(d.listPaths(parent))
+		}
+	}
+	return err
 }
 
 // listPaths returns the paths of the entries that hold key or its members.

@@ -26,6 +26,7 @@ func TestWriteValuesKeepsYAMLValuesAndComments(t *testing.T) {
 		"unset":            {"# head\na: 1\n# foot\n\nb: 2\n", "a", "", "# head\n# foot\nb: 2\n"},
 		"unset of a child": {"b: 2\na:\n  # head\n  k: 1\n", "a.k", "", "b: 2\n# head\n"},
 		"dotted members":   {"cache.size: 4\ncached: 1\n", "cache", "", "cached: 1\n"},
+		"beside a mapping": {"cache: {}\ncache.size: 4\nb: 1\n", "cache.size", "", "b: 1\n"},
 		"merged parent":    {"a: &x\n  f: {}\nb:\n  <<: *x\n  f: {k: 1}\n", "b.f.k", "", "a: &x\n  f: {}\nb:\n  <<: *x\n"},
 		"merged member":    {"a: &x {k: 1, m: 2}\nb: {<<: *x}\n", "b.k", "", "a: &x {k: 1, m: 2}\nb: {<<: {m: 2}}\n"},
 		"only merged":      {"a: &x {k: 1}\nb: {<<: *x}\n", "b.k", "", "a: &x {k: 1}\n"},

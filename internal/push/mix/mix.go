@@ -94,8 +94,8 @@ func listOverrides(fleet *snapshot.Fleet, restored Configs) (overrides []snapsho
 		config = config.SelectEffective(&fleet.Config, fleet.Zones, service)
 		removeUnreadableSettings(&fleet.Config, &config)
 		pushes := groupSettings(service, config.Committed)
-		for _, layer := range config.Layers {
-			pushes = append(pushes, listLayerPushes(service, layer)...)
+		for _, restoredLayer := range config.Layers {
+			pushes = append(pushes, listLayerPushes(service, restoredLayer)...)
 		}
 		slices.SortStableFunc(pushes, func(a, b sequencedPush) int { return cmp.Compare(a.sequence, b.sequence) })
 		for _, push := range pushes {

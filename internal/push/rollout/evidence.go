@@ -46,6 +46,8 @@ type evidenceBuilder struct {
 	*hostInventory
 	stage health.Stage
 	now   controller.Millis
+	// stageAge is the time since the start of the current stage.
+	stageAge controller.Millis
 	// A report of a survey before answeredAt is out of date.
 	answeredAt controller.Millis
 	// entries is a buffer of addService.
@@ -252,6 +254,8 @@ func (b *evidenceBuilder) getHostState(entry health.Host, report *twinv1.HealthR
 		return health.StateReloadFailed
 	case report.GetReloadFailed() || !report.GetWasHealthy() || !isUpdated && report.GetFailingMillis() > b.now:
 		return health.StateDown
+	case b.Rollout.HasEnded() && entry.Cohort != health.CohortStage && report.GetFailingMillis() > b.stageAge:
+		return health.StateDown // A catch-up is judged only by the failures since the start of its stage.
 	case entry.FailingFor <= 0:
 		return health.StateUnknown
 	}

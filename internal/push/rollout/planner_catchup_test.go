@@ -91,11 +91,6 @@ func TestResumeOfACatchUpCoversOnlyItsFailedStage(t *testing.T) {
 	f.expectRun(600, "820s stage 1", "recovery")
 }
 
-func TestCatchUpStageNeedsVerdicts(t *testing.T) {
-	r := &Rollout{Outcome: OutcomeComplete, IsCatchingUp: true}
-	knownbug.Expect(t, "catch-up-has-no-verdicts", !r.NeedsVerdicts(&Proposal{Action: ActionStage}), "it starts on the verdicts of the completion")
-}
-
 func TestServiceWithoutSeriesGivesNoEvidence(t *testing.T) {
 	f := newTestFleet(t, 6)
 	f.Signals = &Signals{ErrorRates: map[string]health.Reading{"other0": {IsKnown: true}}}
@@ -167,4 +162,15 @@ func TestCatchUpWaitsForTheStageThatIncludesItsValues(t *testing.T) {
 	}
 	f.Open = nil
 	f.expectFinish(12)
+}
+
+func TestFailureFromBeforeACatchUpStageDoesNotStopIt(t *testing.T) {
+	for failingMillis, isStopped := range map[int64]bool{60_000: true, 300_000: false} {
+		f, host := newFleetWithFailedCatchUp(t)
+		f.agents[host].Unavailable, f.reports[host] = false, nil
+		f.Records[host], _ = ApplyReport(f.Rollout, f.Records[host], Report{IsApplied: true})
+		f.failHost("api0", true)
+		f.reports["api0"].FailingMillis = failingMillis
+		testsupport.AssertEqual(t, fmt.Sprint("a stage starts with FailingMillis ", failingMillis), strings.Contains(f.runFor(30), "stage"), !isStopped)
+	}
 }

@@ -47,6 +47,7 @@ func (p *Planner) assessStage(hosts *hostInventory) assessment {
 	p.surveys.collectAnswers(checkpoint.Now, hosts.findOldestAnswer(watched))
 	p.scheduleSurvey(hosts.Rollout, watched, int64(bake))
 	builder := evidenceBuilder{hostInventory: hosts, now: checkpoint.Now, answeredAt: p.surveys.answeredAt}
+	builder.stageAge = checkpoint.Now - checkpoint.StageStartedAt
 	builder.stage = health.Stage{
 		Elapsed: spec.Duration(p.surveys.answeredAt - checkpoint.AppliedAt), Bake: max(bake, spec.Millisecond),
 		IsRepeat: checkpoint.IsRepeat && hosts.stoppedCount == 0, Suspects: decodeSuspects(checkpoint.Suspects, watched),
