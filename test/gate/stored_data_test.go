@@ -92,12 +92,7 @@ func TestStoredDataOfEachReleaseOpensWhole(t *testing.T) {
 					if halts, _ := expected["halts"].([]any); isBackup && len(halts) > 0 {
 						delete(halts[0].(map[string]any), "id")
 					}
-					// A rollout's health is not stored: its driver computes it, and starts after the first answers.
-					var actual map[string]any
-					c.waitUntil(path+" has its health checks", func() bool {
-						actual = testsupport.RequireValue(client.Call[map[string]any](t.Context(), c.Client, http.MethodGet, path, nil))
-						return findMissingValue(expected["health"], actual["health"]) == "" || expected["health"] == nil
-					})
+					actual := testsupport.RequireValue(client.Call[any](t.Context(), c.Client, http.MethodGet, path, nil))
 					if missing := findMissingValue(expected, actual); missing != "" {
 						t.Errorf("GET %s: %s", path, missing)
 					}
