@@ -12,17 +12,25 @@ import (
 var (
 	// flowStartPattern matches the anchor, tag and bracket of a flow collection, and captures the comments before its first item.
 	flowStartPattern = regexp.MustCompile(`^[^\[{]*[\[{]((?:\s+#.*)*)`)
+	// anchorCommentPattern matches the anchor or tag of a block collection, and captures the comment after it.
+	anchorCommentPattern = regexp.MustCompile(`^(?:[&!]\S*[ \t]+)+(#[^\r\n]*)`)
 	// timePattern matches the plain scalars with a colon that some YAML reader takes for a timestamp or a number.
 	timePattern = regexp.MustCompile(`^([-+]?\d[\d_]*|\d{4}-\d\d?-\d\d?[Tt ]+\d\d?):`)
 )
 
 // recoverFlowComments attaches the comments after an opening bracket, which the parser drops, to the enclosing entry.
-// owner is that entry's key, and lines are those of the parsed text.
+// So it does with a comment after an anchor, which the parser gives to the first member. owner is that entry's key, and lines are those of the parsed text.
 func recoverFlowComments(node, owner *yaml.Node, lines []string) {
 	isFlow := node.Style&yaml.FlowStyle != 0
 	// The parser also counts other line breaks and decodes UTF-16, so a position need not exist in lines.
-	if isFlow && node.Line <= len(lines) && node.Column <= utf8.RuneCountInString(lines[node.Line-1]) {
-		start := string([]rune(lines[node.Line-1])[node.Column-1:])
+	start := ""
+	if (isFlow || len(node.Content) > 0) && node.Line > 0 && node.Line <= len(lines) && node.Column <= utf8.RuneCountInString(lines[node.Line-1]) {
+		start = string([]rune(lines[node.Line-1])[node.Column-1:])
+	}
+	if match := anchorCommentPattern.FindStringSubmatch(start); match != nil && !isFlow && removeLineComment(node, match[1]) {
+		owner.HeadComment = joinComments(owner.HeadComment, match[1])
+	}
+	if isFlow && start != "" {
 		// Only blank lines and comments can lie between the bracket and the first item.
 		end := node.Line
 		for end < len(lines) && strings.HasPrefix(strings.TrimSpace(lines[end])+"#", "#") {
@@ -42,6 +50,15 @@ func recoverFlowComments(node, owner *yaml.Node, lines []string) {
 		}
 		recoverFlowComments(child, owner, lines)
 	}
+}
+
+// removeLineComment removes comment from the first node within node whose line comment starts with it, and reports whether there is one.
+func removeLineComment(node *yaml.Node, comment string) bool {
+	if first, rest, _ := strings.Cut(node.LineComment, "\n"); first == comment {
+		node.LineComment = rest
+		return true
+	}
+	return slices.ContainsFunc(node.Content, func(child *yaml.Node) bool { return removeLineComment(child, comment) })
 }
 
 func hasComment(node *yaml.Node, comment string) bool {

@@ -60,6 +60,7 @@ func (b *grantBuilder) reconcileHost(request *twinv1.PermitRequest, reply *twinv
 		h.markSecretStates()
 		reply.Permit, reply.Behind = h.permit, h.isBehind
 		h.host.HasOpenPermit = h.permit != nil
+		h.clearWriteError()
 	} else if request.GetError() != "" {
 		h.leaveAbortedLayers()
 		reply.Behind = h.isBehind
@@ -68,6 +69,15 @@ func (b *grantBuilder) reconcileHost(request *twinv1.PermitRequest, reply *twinv
 		h.host.Keys = nil
 	}
 	h.addUpdate(&previous, reply)
+}
+
+// clearWriteError drops the error of a host that can read its file and has all desired values. Its agent repeats
+// the error of a failed write until another write succeeds.
+func (h *reconciler) clearWriteError() {
+	isLacking := func(key string) bool { return !h.desired.isHeld(&h.host, key) }
+	if h.host.Error != "" && len(h.request.GetHeld()) > 0 && !slices.ContainsFunc(h.desired.listKeys(&h.host), isLacking) {
+		h.host.Error = ""
+	}
 }
 
 // addUpdate adds the host's record to the grant if it differs from previous, or if reply has a new permit.

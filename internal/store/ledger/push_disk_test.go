@@ -40,3 +40,20 @@ func TestReimagedHostGetsAnAdoptedValueInAStage(t *testing.T) {
 	f.assertState(h, `{"mode":2}`, "")
 	testsupport.AssertEqual(t, "writes", h.writes, []string{id, id})
 }
+
+func TestWriteErrorEndsOnceTheHostHasNothingToWrite(t *testing.T) {
+	f := newFileFleet(t, nil, `{"mode":0}`)
+	h, id := f.hosts[0], f.startSettings(rollout.Setting{Key: "mode", Value: "1"})
+	f.pollHosts()
+	f.requireStage(id, nil, "api-0")
+	reportError := func() string {
+		h.request.Id, h.request.Error = h.request.GetId()+1, "read-only"
+		f.sendBothCopies(h.request)
+		_, hosts := f.readHostConfigs()
+		return hosts[0].Error
+	}
+	testsupport.AssertEqual(t, "error during the stage", reportError(), "read-only")
+	f.requireError(f.startRevert(id), nil)
+	f.requireStage(id, nil)
+	testsupport.AssertEqual(t, "error after the revert", reportError(), "")
+}
