@@ -37,6 +37,14 @@ func MkdirAll(filesystem vfs.FS, path string, permissions fs.FileMode) error {
 	return SyncDirectory(filesystem, parent)
 }
 
+// MkdirPrivate is MkdirAll for a directory that only its owner may read. It also restricts an existing one that the process owns.
+func MkdirPrivate(filesystem vfs.FS, path string) error {
+	if filesystem == vfs.Default {
+		_ = os.Chmod(path, 0o700) // It fails for a missing directory, and for another owner's.
+	}
+	return MkdirAll(filesystem, path, 0o700)
+}
+
 // WriteFile atomically and durably replaces the file at path, or the target if path is a symbolic
 // link. An existing file keeps its permissions, and its owner and group where the process may set them.
 func WriteFile(path string, data []byte, permissions fs.FileMode) (err error) {

@@ -32,6 +32,8 @@ type currentConfig struct {
 	// mutex guards pinned, and makes concurrent submissions derive it once.
 	mutex  sync.Mutex
 	pinned pinnedConfig
+	// pinnedSequence is that of pinned's recording. Each upload renews it, and may follow a loss of chunks.
+	pinnedSequence uint64
 }
 
 type committedConfigs struct {
@@ -145,11 +147,13 @@ func (s *Server) pinCommitted(ctx context.Context) (pinnedConfig, error) {
 	cached := s.current.pinned
 	var latest api.Snapshot
 	var committed *committedConfigs
+	var recording ledger.Snapshot
 	isCurrent := false
 	err := s.ledger.ReadLocal(func(view *ledger.View) (err error) {
 		committed = s.readCommitted(view)
 		latest, err = findSnapshot(view, "")
-		if err == nil && cached.recordingID == latest.ID && cached.revision == committed.revision {
+		recording, _ = view.GetSnapshot(latest.ID)
+		if err == nil && cached.recordingID == latest.ID && cached.revision == committed.revision && s.current.pinnedSequence == recording.Sequence {
 			_, isCurrent = view.GetSnapshot(cached.ID)
 		}
 		return err
@@ -160,7 +164,7 @@ func (s *Server) pinCommitted(ctx context.Context) (pinnedConfig, error) {
 	pinned, err := s.pinConfigs(ctx, latest.ID, committed.configs, mix.Stage{})
 	if err == nil {
 		pinned.revision = committed.revision
-		s.current.pinned = pinned
+		s.current.pinned, s.current.pinnedSequence = pinned, recording.Sequence
 	}
 	return pinned, err
 }
@@ -312,8 +316,12 @@ func (s *Server) deriveSnapshot(ctx context.Context, base *snapshot.Snapshot, pi
 		needsCopy = hasRecording && base.Manifest.ModelVersion < snapshot.ModelVersion
 		return nil
 	})
-	if err != nil || isStored {
-		return derived, err
+	if err != nil {
+		return nil, err
+	}
+	if isStored {
+		s.replaceLostChunks(derived)
+		return derived, nil
 	}
 	if derived.Manifest.BaseID == "" {
 		return s.copyRecording(ctx, base)
@@ -324,6 +332,18 @@ func (s *Server) deriveSnapshot(ctx context.Context, base *snapshot.Snapshot, pi
 		}
 	}
 	return derived, s.storeDerived(ctx, derived, base.ID)
+}
+
+// replaceLostChunks writes the chunks of a stored snapshot that this server lacks, because no client can upload those.
+// A failure stops no rehearsal: the peers usually have them.
+func (s *Server) replaceLostChunks(derived *snapshot.Snapshot) {
+	missing, err := s.blobs.FindMissing(slices.Collect(maps.Keys(derived.Chunks())))
+	for _, digest := range missing {
+		err = cmp.Or(err, s.blobs.Put(digest, derived.Chunks()[digest]))
+	}
+	if err != nil {
+		s.logger.Warn("cannot replace the chunks of a derived snapshot", "snapshot", derived.ID, "error", err)
+	}
 }
 
 // copyRecording stores the recording of base under the current model version. The copy directly

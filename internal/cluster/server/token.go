@@ -34,6 +34,9 @@ func (s *Server) createToken(r *http.Request) (document api.Token, err error) {
 	if request.Name == "" || len(request.Name) > maxTokenNameBytes || strings.ContainsFunc(request.Name, unicode.IsControl) {
 		return document, api.Errorf(api.CodeInvalidInput, "token name %.200q must have 1 to %d bytes and no control character", request.Name, maxTokenNameBytes)
 	}
+	if ledger.IsInternalActor(request.Name) {
+		return document, api.Errorf(api.CodeInvalidInput, "token name %q is reserved", request.Name)
+	}
 	if request.Validity < 0 {
 		return document, api.Errorf(api.CodeInvalidInput, "validity %v must not be negative", request.Validity)
 	}

@@ -58,10 +58,10 @@ func checkFreeSpace(directory string) error {
 }
 
 func openStore(dataDirectory string) (*store, error) {
-	if err := durable.MkdirAll(vfs.Default, dataDirectory, 0o700); err != nil {
+	directory := filepath.Join(dataDirectory, "state")
+	if err := durable.MkdirPrivate(vfs.Default, directory); err != nil {
 		return nil, err
 	}
-	directory := filepath.Join(dataDirectory, "state")
 	if err := checkFreeSpace(dataDirectory); err != nil {
 		return nil, err
 	}

@@ -19,6 +19,9 @@ const (
 
 const tokenIDLength = 16
 
+// IsInternalActor reports whether the ledger attributes the cluster's own actions to name.
+func IsInternalActor(name string) bool { return name == gateActor || name == restoreActor }
+
 // Token describes a client credential. The ledger stores only the SHA-256 of its secret.
 type Token struct {
 	ID string `json:"id"`

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"slices"
 	"strings"
@@ -119,8 +118,11 @@ func renameCorruptDirectory(options Options, cause error) error {
 }
 
 func openDatabase(options Options) (*Store, error) {
+	if err := durable.MkdirPrivate(options.FS, options.Directory); err != nil {
+		return nil, err
+	}
 	names, err := options.FS.List(options.Directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
 		return nil, err
 	}
 	if slices.Contains(names, corruptionMarker) {

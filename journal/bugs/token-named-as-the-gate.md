@@ -1,0 +1,7 @@
+# token-named-as-the-gate
+
+Found by an independent tester (a model). A token could be named `the gate`. Its rehearsals then got no webhook message, and its halts counted as the gate's.
+
+- Cause: submitters and the cluster's own actors share one namespace.
+- Fix: a new token cannot have the name of the gate or of a restore.
+- Test: `TestTokenCannotHaveTheNameOfAnInternalActor`
