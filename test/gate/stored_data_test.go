@@ -92,7 +92,12 @@ func TestStoredDataOfEachReleaseOpensWhole(t *testing.T) {
 					if halts, _ := expected["halts"].([]any); isBackup && len(halts) > 0 {
 						delete(halts[0].(map[string]any), "id")
 					}
-					actual := testsupport.RequireValue(client.Call[any](t.Context(), c.Client, http.MethodGet, path, nil))
+					actual := testsupport.RequireValue(client.Call[map[string]any](t.Context(), c.Client, http.MethodGet, path, nil))
+					// The server soon measures an unfinished rollout's health again, and then finds no agent.
+					withoutAgents := []any{map[string]any{"check": "hosts_without_evidence", "measured": 1.0}}
+					if expected["status"] == string(api.RolloutHalted) && findMissingValue(withoutAgents, actual["health"]) == "" {
+						delete(expected, "health")
+					}
 					if missing := findMissingValue(expected, actual); missing != "" {
 						t.Errorf("GET %s: %s", path, missing)
 					}
