@@ -45,6 +45,8 @@ type cluster struct {
 	nodeLastSeen    map[model.LabelValue]float64 // the time of nodeLabels, in Unix seconds
 	freeCores       map[model.LabelValue]float64 // by node
 	nodesByHost     map[string]model.LabelValue
+	// deferredCPU holds the series that count only if another pod shows their container to be a sidecar.
+	deferredCPU model.Matrix
 }
 
 // pod is a host. CPU is in cores, and times are in Unix seconds.
@@ -74,6 +76,8 @@ type workload struct {
 	size           podSize
 	containerUse   map[model.LabelValue][]containerUse // by name and sample
 	clusters       map[string]bool                     // the values of clusterLabels
+	// unlistedSidecars holds the containers that cpuLimits lacks, but that ran in a ready pod for over maxCPUDelay.
+	unlistedSidecars []model.LabelValue
 	// These describe the workload's autoscaler. maxReplicas is 0 if it has none.
 	minReplicas, maxReplicas, targetPercent float64
 }

@@ -53,3 +53,22 @@ func TestEndedInitContainerIsNoDemand(t *testing.T) {
 	testsupport.AssertEqual(t, "CPU", service.CPURow(103), []uint16{5000, 5000})
 	testsupport.AssertEqual(t, "memory", service.Slots[1].PeakMemory, service.Slots[0].PeakMemory)
 }
+
+func TestSidecarWithoutRestartPolicyLabelIsMeasured(t *testing.T) {
+	url := startPrometheusWith(t, func(minute int) map[string]float64 {
+		values := map[string]float64{}
+		for name, firstMinute := range map[string]int{"web-0": -10, "web-1": 355} {
+			if minute >= firstMinute {
+				maps.Copy(values, testPod{"shop", name, "StatefulSet/web", "n1", 0.25, 1, firstMinute, 999, -1}.scrapePod(minute))
+				copyWithLabels(values, map[string]float64{
+					`__name__="container_cpu_usage_seconds_total"`: 15 * float64(minute+10), `__name__="container_memory_working_set_bytes"`: 900,
+					`__name__="kube_pod_init_container_resource_limits",resource="memory"`: 1000,
+				}, `namespace="shop",container="proxy",pod="`+name+`"`)
+			}
+		}
+		return values
+	})
+	service := &testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset = PresetKubernetes })).Snapshot.Services[0]
+	testsupport.AssertEqual(t, "CPU", service.CPURow(359), []uint16{5000, 5000})
+	testsupport.AssertEqual(t, "memory", service.Slots[1].PeakMemory, 9000)
+}

@@ -30,6 +30,8 @@ const (
 
 	// unlimitedHeadroom is the assumed capacity of a pod without a CPU limit, relative to its workload's highest use.
 	unlimitedHeadroom = 2
+	// maxCPUDelay is how long an ended container has CPU values: five minutes by a range function, and up to two by cAdvisor.
+	maxCPUDelay = 7 * time.Minute
 )
 
 func (c *cluster) listPodNames() (names model.LabelValues) {
@@ -40,11 +42,11 @@ func (c *cluster) listPodNames() (names model.LabelValues) {
 	return slices.Compact(names)
 }
 
-// findMeasuredPods is findPods, but returns none for the series of a debug container or of an init container that is no sidecar.
+// findMeasuredPods is findPods, but returns none for the series of a short-lived init or debug container.
 func (c *cluster) findMeasuredPods(labels model.Metric) []*pod {
 	return slices.DeleteFunc(c.findPods(labels), func(p *pod) bool {
 		_, isListed := p.cpuLimits[labels["container"]]
-		return labels["container"] != "" && p.hasContainerList && !isListed
+		return labels["container"] != "" && p.hasContainerList && !isListed && !slices.Contains(p.workload.unlistedSidecars, labels["container"])
 	})
 }
 
@@ -67,7 +69,7 @@ func (c *cluster) fetchSamples(ctx context.Context) error {
 	}
 	for _, query := range []*rangeQuery{
 		newQuery("kube_pod_status_ready", podReadyQuery, func(p *pod, sample int, value float64) { p.isReady[sample] = float32(value) }),
-		{flag: "container_cpu_usage_seconds_total", expression: podCPUQuery, prepareSeries: truncatePredecessors, addSeries: c.addContainerCPU},
+		{flag: "container_cpu_usage_seconds_total", expression: podCPUQuery, prepareSeries: truncatePredecessors, addSeries: c.addOrDeferCPU},
 		newQuery("container_memory_working_set_bytes", podMemoryQuery, func(p *pod, sample int, value float64) {
 			if !c.server.window.SampleTime(sample).Before(time.Unix(int64(p.createdAt), 0)) { // An earlier value is a predecessor's.
 				p.peakMemory = max(p.peakMemory, value)
@@ -78,12 +80,39 @@ func (c *cluster) fetchSamples(ctx context.Context) error {
 			return err
 		}
 	}
+	for _, stream := range c.deferredCPU {
+		c.addContainerCPU(stream)
+	}
 	return c.checkDisjointLifetimes()
+}
+
+// addOrDeferCPU detects the native sidecars that an older kube-state-metrics does not mark with restart_policy.
+func (c *cluster) addOrDeferCPU(stream *model.SampleStream) error {
+	if len(c.findMeasuredPods(stream.Metric)) > 0 {
+		c.addContainerCPU(stream)
+		return nil
+	}
+	pods := c.findPods(stream.Metric)
+	for _, target := range pods {
+		readyCount := 0
+		for sample := range c.server.listFiniteValues(stream) {
+			if target.isReady[sample] == 1 {
+				readyCount++
+			}
+		}
+		if window := c.server.window; window.SampleTime(max(readyCount-1, 0)).Sub(window.SampleTime(0)) > maxCPUDelay {
+			target.workload.unlistedSidecars = append(target.workload.unlistedSidecars, stream.Metric["container"])
+		}
+	}
+	if len(pods) > 0 {
+		c.deferredCPU = append(c.deferredCPU, stream)
+	}
+	return nil
 }
 
 // addContainerCPU adds a container's use to its pod's, after the readiness is known: the CPU of a pod that starts or
 // stops is not demand.
-func (c *cluster) addContainerCPU(stream *model.SampleStream) error {
+func (c *cluster) addContainerCPU(stream *model.SampleStream) {
 	for _, target := range c.findMeasuredPods(stream.Metric) {
 		uses := target.workload.containerUse[stream.Metric["container"]]
 		if uses == nil {
@@ -98,7 +127,6 @@ func (c *cluster) addContainerCPU(stream *model.SampleStream) error {
 		}
 		target.workload.containerUse[stream.Metric["container"]] = uses
 	}
-	return nil
 }
 
 // truncatePredecessors removes the points that a later series of the same container covers. cAdvisor has a series for
@@ -228,8 +256,6 @@ func (p *pod) findLastSample(minReadiness float32) int {
 
 // hasLostExporter reports whether the pod still runs, although kube-state-metrics has long ceased to report it.
 func (p *pod) hasLostExporter(window snapshot.Window) bool {
-	// A range function prolongs a removed pod's CPU by five minutes, and cAdvisor by up to two more.
-	const maxCPUDelay = 7 * time.Minute
 	last := p.findLastSample(0)
 	return p.hasFinalCPU && !p.isDeleted && last >= 0 && window.SampleTime(window.SampleCount-1).Sub(window.SampleTime(last+1)) > maxCPUDelay
 }

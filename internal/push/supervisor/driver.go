@@ -12,6 +12,7 @@ import (
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/wakeup"
+	"github.com/kobaltline/twin/internal/push/health"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
@@ -141,9 +142,8 @@ func (d *driver) loadSignals(ctx context.Context) time.Duration {
 		if r.HasEnded() {
 			query.before = d.startedAt
 		}
-		signals := query.readSignals(ctx)
-		lowerBaselines(signals.ErrorRates, current.Agents, current.Records)
-		d.signals.Store(signals)
+		query.lowerBaselines = func(rates map[string]health.Reading) { lowerBaselines(rates, current.Agents, current.Records) }
+		d.signals.Store(query.readSignals(ctx))
 	}
 	return min(max(bake/10, minSignalInterval), maxSignalInterval)
 }

@@ -31,6 +31,8 @@ type signalQuery struct {
 	// isHost accepts the connected hosts and those that the rollout has listed. recorded also has hosts without an agent.
 	isHost   func(name string) bool
 	recorded rollout.Membership
+	// lowerBaselines, unless it is nil, corrects the past error rates.
+	lowerBaselines func(rates map[string]health.Reading)
 	// A host's error rate at before is compared with the lower one of those at confirmedAt and now,
 	// so that a single spike, such as that of a restart, is no excess.
 	before, confirmedAt, now time.Time
@@ -46,12 +48,24 @@ func (q *signalQuery) readSignals(ctx context.Context) *rollout.Signals {
 	if err := cmp.Or(currentError, earlierError, beforeError, rateError); err != nil {
 		return &rollout.Signals{Err: err}
 	}
-	signals := &rollout.Signals{ErrorRates: map[string]health.Reading{}}
+	signals, maxima := &rollout.Signals{ErrorRates: map[string]health.Reading{}}, map[string]health.Reading{}
 	for _, values := range []map[string]hostSeries{before, current, requestRates} {
 		for host := range values {
 			reading := selectLargestIncrease(before[host], earlier[host], current[host])
 			reading.IsKnown = (len(current[host]) > 0 || q.ErrorRate == "") && (requestRates[host].findMaximum() > 0 || q.RequestsPerSecond == "")
-			signals.ErrorRates[host] = reading
+			maximum := selectLargestIncrease(before[host].mergeSeries(), earlier[host].mergeSeries(), current[host].mergeSeries())
+			maximum.IsKnown = reading.IsKnown
+			signals.ErrorRates[host], maxima[host] = reading, maximum
+		}
+	}
+	if q.lowerBaselines != nil {
+		q.lowerBaselines(signals.ErrorRates)
+		q.lowerBaselines(maxima)
+	}
+	// A series that recovers from a spike has risen less than a constant one, so only the maxima show that recovery.
+	for host, maximum := range maxima {
+		if reading := signals.ErrorRates[host]; maximum.After-maximum.Before > reading.After-reading.Before {
+			signals.ErrorRates[host] = maximum
 		}
 	}
 	if !slices.ContainsFunc(slices.Collect(maps.Keys(signals.ErrorRates)), q.isHost) {
@@ -68,6 +82,14 @@ func (s hostSeries) findMaximum() (maximum float64) {
 		maximum = max(maximum, value)
 	}
 	return maximum
+}
+
+// mergeSeries returns one series with the largest value, or none if s is empty.
+func (s hostSeries) mergeSeries() hostSeries {
+	if len(s) == 0 {
+		return nil
+	}
+	return hostSeries{0: s.findMaximum()}
 }
 
 // getValue returns the host's largest value if the series is missing, because a restart may have changed its labels.

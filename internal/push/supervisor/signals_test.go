@@ -6,7 +6,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -50,4 +52,30 @@ func TestSignalsIncludeListedAndRecordedHostsWithoutAConnection(t *testing.T) {
 	d := newDriver(nil, observation)
 	d.loadSignals(t.Context())
 	testsupport.AssertEqual(t, "hosts", slices.Sorted(maps.Keys(d.signals.Load().ErrorRates)), []string{"connected", "listed", "recorded"})
+}
+
+func TestEndedErrorSpikeLeavesTheBaselineBesideASecondSeries(t *testing.T) {
+	prometheus := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		rates := map[string]float64{"canary:80": 0.25, "control:80": 0, "canary:81": 0, "control:81": 0}
+		if r.FormValue("time") == "1" {
+			rates["canary:80"], rates["control:80"] = 0.5, 0.5
+		}
+		var series []string
+		for instance, rate := range rates {
+			series = append(series, fmt.Sprintf(`{"metric": {"instance": %q}, "value": [0, "%v"]}`, instance, rate))
+		}
+		fmt.Fprintf(w, `{"status": "success", "data": {"resultType": "vector", "result": [%s]}}`, strings.Join(series, ","))
+	}))
+	defer prometheus.Close()
+	observation := &rollout.Observation{
+		Rollout: &rollout.Rollout{Definition: rollout.Definition{Stages: []spec.Stage{{}}}}, Agents: rollout.NewAgents(2), Recording: &rollout.Recording{},
+		Policy:  &spec.Policy{Signals: &spec.Signals{Prometheus: prometheus.URL, ErrorRate: "errors"}},
+		Records: map[string]rollout.HostRecord{"canary": {Status: rollout.HostConfirmed}},
+	}
+	observation.Rollout.StartedAt = time.Unix(1, 0)
+	observation.Agents.AddAgent(&twinv1.HostPresence{Host: "canary", Service: "api"})
+	observation.Agents.AddAgent(&twinv1.HostPresence{Host: "control", Service: "api"})
+	d := newDriver(nil, observation)
+	d.loadSignals(t.Context())
+	testsupport.AssertEqual(t, "rates", d.signals.Load().ErrorRates, map[string]health.Reading{"canary": {IsKnown: true, After: 250_000}, "control": {IsKnown: true}})
 }
