@@ -54,7 +54,7 @@ func (e *Evaluation) getAnalysis() *changeAnalysis {
 
 func (e *Evaluation) analyzeChange() *changeAnalysis {
 	analysis := &changeAnalysis{recipientCounts: e.countRecipients()}
-	analysis.unverified = slices.Concat(e.listUnmeasurableKeys(analysis.recipientCounts), e.listUnreached())
+	analysis.unverified = slices.Concat(e.listUnmeasurableKeys(analysis.recipientCounts), e.listUnreached(), e.listKeysWithAssumedAutoscaler())
 	// An envelope is no known step, and the rehearsal of a whole change has covered those of its stages.
 	if len(e.prepared.Snapshot.Config.ListOpaqueKeys(e.run.Change)) == 0 && !e.isStage() {
 		e.addBaseline(analysis)

@@ -112,3 +112,15 @@ func TestAValueThatIsJudgedAgainstAnAssumedOneIsUnverified(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEnvelopeThatAnAssumedAutoscalerAbsorbsIsUnverified(t *testing.T) {
+	for _, test := range []struct {
+		cpu         float64
+		config      string
+		isPlainPass bool
+	}{{0.58, "", false}, {0.58, "defaults: {autoscaler.enabled: true}", true}, {0.35, "", true}} {
+		fleet := newShop(t, 12, test.cpu, test.config)
+		result := rehearseChange(t, fleet, parseChange(fleet, "services: [db], set: {image: v2}"), "steady-state")
+		testsupport.AssertEqual(t, fmt.Sprintf("plain pass of %+v", test), result.isPlainPass(), test.isPlainPass)
+	}
+}

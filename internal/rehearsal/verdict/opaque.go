@@ -153,3 +153,26 @@ func (e *Evaluation) listUnmeasurableKeys(recipientCounts map[opaqueValue]int) (
 	}
 	return unverified
 }
+
+// listKeysWithAssumedAutoscaler returns the opaque keys of services that need an autoscaler to bear the envelope under a fault, if
+// neither the fleet nor the recording shows that they have one.
+func (e *Evaluation) listKeysWithAssumedAutoscaler() (unverified unverifiedList) {
+	const maxLoadFactor = 2 // that of the largest built-in surge
+	for index := range e.effects.Groups {
+		group := &e.effects.Groups[index]
+		inferred, values := e.prepared.GetInferred(group.Service), e.listOpaqueValues(group)
+		hasFixedSize := inferred.MaxHosts == 2*inferred.MinHosts
+		needsScaling := func(span model.SpanMetrics) bool {
+			return maxLoadFactor*multiply(span.Utilization, e.run.Change.Envelope.CPUCost) > spec.One
+		}
+		if len(values) == 0 || !hasFixedSize || !slices.ContainsFunc(e.prepared.GetRecordedSpans(group.Service), needsScaling) {
+			continue
+		}
+		for _, setting := range listDefaults(e.prepared, group, []string{"autoscaler.enabled"}) {
+			for _, value := range values {
+				unverified.addKeys(e.getServiceName(group.Service), []string{value.key}, "the effect of its envelope depends on a setting that the fleet does not state: "+setting)
+			}
+		}
+	}
+	return unverified
+}
