@@ -17,6 +17,9 @@ const MaxFrameBytes = 64 << 20
 // ErrInvalidFrame reports a stream that does not consist of the codec's frames.
 var ErrInvalidFrame = errors.New("invalid frame")
 
+// ErrFrameTooLarge is the ErrInvalidFrame of a frame that exceeds MaxFrameBytes.
+var ErrFrameTooLarge = fmt.Errorf("%w", ErrInvalidFrame)
+
 // Batch is a list of inputs of one role, or of the decisions that answer them.
 type Batch struct {
 	// ID pairs a response with its request.

@@ -50,7 +50,7 @@ func (JSON) ReadFrame(reader *bufio.Reader) ([]byte, error) {
 			return line, err
 		}
 	}
-	return nil, fmt.Errorf("%w: line exceeds %d bytes", ErrInvalidFrame, MaxFrameBytes)
+	return nil, fmt.Errorf("%w: line exceeds %d bytes", ErrFrameTooLarge, MaxFrameBytes)
 }
 
 // AppendRequests implements Codec.

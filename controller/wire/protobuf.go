@@ -35,7 +35,7 @@ func (Protobuf) ReadFrame(reader *bufio.Reader) ([]byte, error) {
 	length := binary.BigEndian.Uint32(prefix[:])
 	if length > MaxFrameBytes {
 		buffered, _ := reader.Peek(reader.Buffered())
-		return nil, fmt.Errorf("%w: length prefix %d exceeds %d bytes in %.80q", ErrInvalidFrame, length, MaxFrameBytes, append(prefix[:], buffered...))
+		return nil, fmt.Errorf("%w: length prefix %d exceeds %d bytes in %.80q", ErrFrameTooLarge, length, MaxFrameBytes, append(prefix[:], buffered...))
 	}
 	frame := make([]byte, length)
 	_, err := io.ReadFull(reader, frame)

@@ -234,6 +234,7 @@ func (c *child) stopWithFault(err error) *Fault {
 	switch {
 	case errors.Is(err, wire.ErrInvalidFrame):
 		fault = c.newFault(FaultProtocol, "%s codec: %v", c.codec.Name(), err)
+		fault.isResponseTooLarge = errors.Is(err, wire.ErrFrameTooLarge)
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		fault = c.newFault(FaultHang, "no %s response within %v", c.codec.Name(), c.timeout)
 	default:

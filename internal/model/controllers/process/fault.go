@@ -53,6 +53,8 @@ type Fault struct {
 	// operator's, or by a damaged copy of the executable. Another attempt is then likely to succeed.
 	IsKilled bool `json:"-"`
 
+	// isResponseTooLarge marks a FaultProtocol that a smaller batch may avoid.
+	isResponseTooLarge bool
 	// request is the input whose decisions differed, for FaultNondeterministic.
 	request []byte
 }

@@ -5,10 +5,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
 	"github.com/kobaltline/twin/internal/model/controllers/sandbox"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -93,4 +96,16 @@ func TestProcessCountOfAControllerIsLimited(t *testing.T) {
 	if expected := fmt.Sprintf("crashed: it has %d processes", sandbox.MaxProcessCount+1); !strings.Contains(output, expected) {
 		t.Errorf("output is %q; expected %q", output, expected)
 	}
+}
+
+func TestLargeValidStatesDoNotExceedTheResponseLimitTogether(t *testing.T) {
+	command := writePythonScript(t, `for line in sys.stdin:
+    batch = json.loads(line)
+    print(json.dumps({"id": batch["id"], "decisions": [{"state": "A" * (1 << 20)}] * len(batch["autoscaler"])}), flush=True)`)
+	processes := newPool(&program{command: command, codec: wire.JSON{}, timeout: time.Minute})
+	defer processes.close()
+	requests := slices.Repeat([][]byte{wire.Autoscaler.AppendInput(nil, new(controller.AutoscalerInput))}, 70)
+	replies, err := processes.exchange(t.Context(), requests, new(atomic.Int64))
+	testsupport.RequireNoError(t, err)
+	testsupport.AssertEqual(t, "reply count", len(replies), len(requests))
 }

@@ -14,6 +14,8 @@ import (
 const (
 	maxBatchRequests = 1024
 	maxBatchBytes    = 1 << 20
+	// The response to smallBatchRequests fits even if every state has its maximum size.
+	smallBatchRequests = 32
 )
 
 var errHostClosed = errors.New("controller process host is closed")
@@ -57,8 +59,13 @@ func (p *pool) exchange(ctx context.Context, requests [][]byte, cpuTime *atomic.
 		return nil, err
 	}
 	replies := make([][]byte, 0, len(requests))
-	for len(replies) < len(requests) {
-		batch, err := process.exchangeBatch(ctx, limitBatch(requests[len(replies):]))
+	for maxCount := maxBatchRequests; len(replies) < len(requests); {
+		sent := limitBatch(requests[len(replies):min(len(requests), len(replies)+maxCount)])
+		batch, err := process.exchangeBatch(ctx, sent)
+		if fault, isFault := errors.AsType[*Fault](err); isFault && fault.isResponseTooLarge && len(sent) > smallBatchRequests {
+			maxCount = smallBatchRequests
+			process, err = p.acquireChild()
+		}
 		if err != nil {
 			p.breaker.recordError(err, start, time.Now())
 			return nil, err
