@@ -5,3 +5,6 @@
 - Check after the fix, once: 128 workers with `--cores 1 --memory-mib 54` shared 4 cores of one loaded machine, with a divided fleet of 16,000 hosts.
   Four workers were killed and four paused for 8 s. All 50 verdicts arrived in 57 s, and equal those on 16 workers.
 - The original run, with 400,000 hosts on separate machines, has not been repeated.
+- A second check, on 4 cores with the same fleet: 16 workers gave 50 verdicts in 67 s. With four killed and four paused for 4 s, they took 89 s, and 128 workers 165 s. All verdicts were equal.
+  So two leads did not repeat: a missing verdict under faults, and a stall because disconnected workers keep their group index. Groups then overlap, which costs time, but runs take their workers in address order.
+- A third lead, a timeout of one fleet-wide scenario behind prewarming at 400,000 hosts, was tried only at this size, where it took 8 s.

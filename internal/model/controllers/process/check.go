@@ -180,7 +180,7 @@ func (p *program) diagnoseMismatch(ctx context.Context, err error) error {
 	for attempt := range diagnosisProcessCount + 1 {
 		identity, dependency := standardIdentity, "it probably reads a clock or a random source, or depends on map order"
 		if attempt == diagnosisProcessCount {
-			identity, dependency = alternateIdentity, "it probably reads the host name, the date or the time zone"
+			identity, dependency = selectAlternateIdentity(time.Now()), "it probably reads the host name, the date or the time zone"
 		}
 		replies, runError := p.runOnce(ctx, identity, [][]byte{fault.request})
 		if runError != nil || sleep(ctx, 2*clockProbeDelay/diagnosisProcessCount) != nil {

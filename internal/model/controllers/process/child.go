@@ -37,16 +37,6 @@ const (
 // receives: enough to find an interpreter, and no credentials.
 var inheritedVariables = []string{"PATH", "HOME", "LANG", "TMPDIR"}
 
-// machineIdentity is what a process reads about its machine.
-type machineIdentity struct{ hostName, timeZone string }
-
-var (
-	// standardIdentity is the same on every machine, so that no decision depends on its worker.
-	standardIdentity = machineIdentity{hostName: "localhost", timeZone: "UTC"}
-	// alternateIdentity is that with which Check repeats decisions. Its local date is always an earlier one.
-	alternateIdentity = machineIdentity{hostName: "twin-check-2.invalid", timeZone: "ALT+24:59"}
-)
-
 // program describes how to start the processes of one controller.
 type program struct {
 	role         controller.Role

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
@@ -32,7 +33,7 @@ type comparison[S, O any] struct {
 func (p *program) runWorkload(ctx context.Context, result *CheckResult) (err error) {
 	b, session := newBackend(p), &Session{ctx: ctx}
 	defer b.close()
-	b.verifier.pool.identity = alternateIdentity
+	b.verifier.pool.identity = selectAlternateIdentity(time.Now())
 	session.backends[p.role] = b
 	checked, stock := session.NewControllerSet(), controllers.NewSet()
 	switch p.role {

@@ -60,7 +60,7 @@ func checkWakeExpression(t *testing.T, expression string) CheckResult {
 
 func TestCheckFindsADependencyOnTheHostNameOrTheLocalDate(t *testing.T) {
 	t.Parallel()
-	for _, expression := range []string{"len(os.uname().nodename)", "time.localtime().tm_wday"} {
+	for _, expression := range []string{"len(os.uname().nodename)", `int(time.strftime("%d%H"))`} {
 		if result := checkWakeExpression(t, expression); result.Status != CheckFailed {
 			t.Errorf("a controller that reads %s has the status %s", expression, result.Status)
 		}
@@ -108,4 +108,20 @@ func TestLargeValidStatesDoNotExceedTheResponseLimitTogether(t *testing.T) {
 	replies, err := processes.exchange(t.Context(), requests, new(atomic.Int64))
 	testsupport.RequireNoError(t, err)
 	testsupport.AssertEqual(t, "reply count", len(replies), len(requests))
+}
+
+func TestCheckPassesAControllerThatOnlyFormatsTheLocalTime(t *testing.T) {
+	t.Parallel()
+	result := checkWakeExpression(t, `0 * len(__import__("datetime").datetime.now().astimezone().isoformat())`)
+	testsupport.AssertEqual(t, "status", result.Status, CheckPassed)
+}
+
+func TestAlternateTimeZoneAlwaysHasAnotherDate(t *testing.T) {
+	offsets := map[string]time.Duration{"GMT+12": -12 * time.Hour, "GMT-14": 14 * time.Hour}
+	for minute := range 24 * 60 {
+		now := time.Date(2026, time.May, 5, 0, minute, 0, 0, time.UTC)
+		if name := selectAlternateIdentity(now).timeZone; now.Add(offsets[filepath.Base(name)]).Day() == now.Day() {
+			t.Fatalf("at %v, time zone %s has the UTC date", now, name)
+		}
+	}
 }
