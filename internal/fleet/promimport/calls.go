@@ -65,14 +65,15 @@ func fetchCalls(ctx context.Context, server *server, fleet *snapshot.Fleet) ([]s
 	return calls, nil
 }
 
-// applyMovedTraffic gives the calls of a callee their recent rates instead of the window's means, if a caller has taken over
-// a part of its traffic. Otherwise the means are better, because they include the callers that are idle now.
+// applyMovedTraffic transfers the mean rate that some callers of a service have recently lost to the services that have gained
+// it. The other means stay, so neither an idle periodic caller nor a burst changes the shares.
 func (s *server) applyMovedTraffic(ctx context.Context, fleet *snapshot.Fleet, edges []serviceRate) error {
-	const minRateFactor, minShareGain, retainedFraction = 1.5, 0.2, 0.05
+	const minFactor, retainedFraction = 1.5, 0.05
 	expression := strings.Replace(s.options.CallsQuery, "[6h]", "[15m]", 1)
 	s.splitLabels[expression] = s.options.CalleeLabel
 	recentEdges, err := s.fetchRates(ctx, "--calls-query", expression, fleet, s.options.CallerLabel, s.options.CalleeLabel)
-	recentRates, recentTotals, meanTotals := map[model.Fingerprint]float64{}, map[int]float64{}, map[int]float64{}
+	recentRates, gains, losses := map[model.Fingerprint]float64{}, map[int]float64{}, map[int]float64{}
+	recentTotals, meanTotals := map[int]float64{}, map[int]float64{}
 	for _, edge := range recentEdges {
 		recentRates[edge.labels.Fingerprint()] = edge.rate
 		recentTotals[edge.services[1]] += edge.rate
@@ -80,16 +81,27 @@ func (s *server) applyMovedTraffic(ctx context.Context, fleet *snapshot.Fleet, e
 	for _, edge := range edges {
 		meanTotals[edge.services[1]] += edge.rate
 	}
-	hasMoved := map[int]bool{}
-	for _, edge := range edges {
-		callee, recentRate := edge.services[1], recentRates[edge.labels.Fingerprint()]
-		if recentRate > minRateFactor*edge.rate && recentRate/recentTotals[callee] > edge.rate/meanTotals[callee]+minShareGain {
-			hasMoved[callee] = true
+	differences := make([]float64, len(edges))
+	for index, edge := range edges {
+		loadFactor := 1.0 // Calls that fall only with the caller's own requests have not moved, unless they have almost ended.
+		if caller := edge.services[0]; recentTotals[caller] < meanTotals[caller] {
+			loadFactor = max(recentTotals[caller]/meanTotals[caller], retainedFraction)
+		}
+		switch callee, recentRate := edge.services[1], recentRates[edge.labels.Fingerprint()]; {
+		case recentRate > minFactor*edge.rate && edge.services[0] != externalService:
+			differences[index] = recentRate - edge.rate
+			gains[callee] += differences[index]
+		case recentRate < edge.rate*loadFactor/minFactor:
+			differences[index] = max(recentRate, retainedFraction*edge.rate) - edge.rate
+			losses[callee] -= differences[index]
 		}
 	}
-	for index, edge := range edges {
-		if hasMoved[edge.services[1]] {
-			edges[index].rate = max(recentRates[edge.labels.Fingerprint()], retainedFraction*edge.rate)
+	for index, difference := range differences {
+		gain, loss := gains[edges[index].services[1]], losses[edges[index].services[1]]
+		if difference > 0 {
+			edges[index].rate += difference * min(1, loss/gain)
+		} else if difference < 0 {
+			edges[index].rate += difference * min(1, gain/loss)
 		}
 	}
 	return err

@@ -35,10 +35,11 @@ func scrapeRecentEvents(minute int) map[string]float64 {
 	}, `namespace="rollback",horizontalpodautoscaler="web"`)
 	copyWithLabels(values, map[string]float64{
 		`__name__="kube_pod_container_resource_limits",resource="cpu"`: 0.5, `__name__="container_cpu_usage_seconds_total"`: 12 * float64(minute+10),
-	}, `namespace="sidecar",pod="web-0",container="proxy"`)
-	// new takes over the calls to db, but not those to cache.
+	}, `namespace="sidecar",pod="web-0",container="istio-proxy"`)
+	// new takes over the calls to db, but not those to cache. Nor does a burst of a job take over those to old.
 	for call, minuteCount := range map[[2]string]int{
 		{"old", "db"}: min(minute, 330) + 10, {"new", "db"}: max(minute-330, 0), {"old", "cache"}: min(minute, 179) + 10, {"new", "cache"}: minute + 10,
+		{"new", "old"}: minute + 10, {"job", "old"}: 10 * max(minute-355, 0),
 	} {
 		values[fmt.Sprintf(`__name__="istio_requests_total",namespace="moved",reporter="destination",source_workload=%q,destination_workload=%q`,
 			call[0], call[1])] = 600 * float64(minuteCount)
@@ -63,7 +64,7 @@ func TestKubernetesPresetDescribesThePresentCluster(t *testing.T) {
 		for _, call := range fleet.Calls {
 			shares[fleet.Services[call.Caller].Name+" "+fleet.Services[call.Callee].Name] = int(call.Share / 10_000)
 		}
-		testsupport.AssertEqual(t, "percent", shares, map[string]int{"new db": 95, "old db": 4, "new cache": 66, "old cache": 33})
+		testsupport.AssertEqual(t, "percent", shares, map[string]int{"new db": 95, "old db": 4, "new cache": 66, "old cache": 33, "new old": 90})
 	})
 	t.Run("lost shard", func(t *testing.T) {
 		testsupport.RequireValue(importNamespace(t, "draining", base))
@@ -81,5 +82,23 @@ func TestKubernetesPresetDescribesThePresentCluster(t *testing.T) {
 	t.Run("busy sidecar", func(t *testing.T) {
 		config := testsupport.RequireValue(importNamespace(t, "sidecar", base)).Snapshot.Config
 		testsupport.AssertEqual(t, "ratio", config.Imported["web"]["sidecar_cpu_ratio"], "0.8")
+		result := testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset, o.Selector = PresetKubernetes, `namespace="sidecar"` }))
+		testsupport.AssertEqual(t, "ratio without manifests", result.Snapshot.Config.Imported["web"]["sidecar_cpu_ratio"], "0.8")
 	})
+}
+
+func TestBurstOffThePeakTakesNoShareFromAnotherCaller(t *testing.T) {
+	url := startPrometheusWith(t, func(minute int) map[string]float64 {
+		values := map[string]float64{}
+		for _, name := range []string{"batch", "db", "web"} {
+			maps.Copy(values, testPod{"shop", name + "-0", "StatefulSet/" + name, "n1", 0.5, 1, -10, 999, -1}.scrapePod(minute))
+		}
+		webCount := minute + 10 + 4*min(minute+10, 200)
+		for call, count := range map[[2]string]int{{"unknown", "web"}: webCount, {"web", "db"}: webCount, {"batch", "db"}: 5 * max(minute-345, 0)} {
+			values[fmt.Sprintf(`__name__="istio_requests_total",reporter="destination",source_workload=%q,destination_workload=%q`, call[0], call[1])] = float64(count)
+		}
+		return values
+	})
+	calls := testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset = PresetKubernetes })).Snapshot.Calls
+	testsupport.AssertEqual(t, "percent of web", int(calls[1].Share/10_000), 94) // 1,124 of 1,194 requests
 }

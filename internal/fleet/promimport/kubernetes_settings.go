@@ -33,7 +33,7 @@ func (r *recording) addClusterSettings(c *cluster, manifests manifest.Workloads)
 			continue
 		}
 		settings := spec.Settings{"restart_overlaps": spec.EncodeValue(source.hasReplicaSets)}
-		isSidecar := func(name string) bool { return name != id.Name && len(source.size.newest.cpuLimits) > 1 }
+		isSidecar := func(name string) bool { return name != source.size.newest.findMainContainer(id.Name) }
 		if stated := cmp.Or(manifests[id.objectID], manifests[objectID{Name: id.Name}]); stated != nil &&
 			(c.findOnlyWorkload(id.objectID) == source || stated.GetKind() == string(id.kind)) {
 			maps.Copy(settings, stated.Settings)
@@ -64,6 +64,20 @@ func (r *recording) addClusterSettings(c *cluster, manifests manifest.Workloads)
 	r.server.warnAboutNames("services whose autoscaler has no target for CPU utilization, so one is inferred", withoutCPUTarget)
 	r.server.warnAboutNames("services whose autoscaler's target is below 0.01% of a pod's capacity, and is replayed at that bound", withClampedTarget)
 	return err
+}
+
+// findMainContainer returns the pod's only container besides a service mesh's proxy, or else workloadName.
+func (p *pod) findMainContainer(workloadName string) string {
+	var names []string
+	for name := range p.cpuLimits {
+		if name != "istio-proxy" && name != "linkerd-proxy" || len(p.cpuLimits) == 1 {
+			names = append(names, string(name))
+		}
+	}
+	if len(names) != 1 {
+		return workloadName
+	}
+	return names[0]
 }
 
 // measureInjectedRequest returns the request of the containers that the manifest lacks, over that of the others.
